@@ -41,13 +41,11 @@ type channel struct {
 	mismatched  wire.Mismatches
 	oldUploadAt time.Duration // when its encoder last began a gap that is older than max_source_skew; 0 if never
 
+	lastPlan   lastPlan
 	voterSets  voterset.Chain // empty until the cluster file has had the channel
-	founding   founding
-	token      uint64      // of this incarnation; see bench.Member
-	seized     uint64      // another that it answers to: 0 if it has forgotten no vote on the channel, or one from `recover`
-	renounced  uint64      // a fingerprint under which it left its first membership to another or took part in a reconfiguration, and was wiped
-	admissions *admissions // from a record of version 1, until it has voter sets
-	disputed   bool        // a peer founded the channel with another store of this site
+	token      uint64         // of this incarnation; see voterset.Member
+	seized     uint64         // another that it answers to: 0 if it has forgotten no vote on the channel, or one from `recover`
+	admissions *admissions    // from a record of version 1, until it has voter sets
 	reminded   reminder
 
 	heldBelow   timeline.Slot // it abstains from lower slots, or 0; see holdback.go
@@ -134,14 +132,9 @@ func (ch *channel) configure(cfg *config.Channel) {
 	for site := range ch.Tenures {
 		ch.Tenures[site] = s.cluster.Tenures(outcome.Site(site), cfg)
 	}
-	ch.drawLines()
 	ch.formats.RecallRecord(ch.voterSets)
-	if len(ch.voterSets) == 0 {
-		// Only a store that has forgotten something since a channel began can have voted on it if its disk lacks it.
-		// A channel that is changed before it starts, as when its start is put off, begins afresh.
-		afresh := differs && !s.hindsight.outdated && ch.Slot() < cfg.First && fingerprint != ch.renounced
-		ch.found(isNew && (s.history.Now.Incarnation == 0 || s.hindsight.predates(cfg)) || afresh)
-	}
+	ch.takeFirstVoters()
+	ch.notePlan()
 	ch.drawMemberships()
 	ch.MeetOwners()
 	ch.MarkAbsent(ch.LowWatermark.Below, config.Forever)
@@ -150,6 +143,7 @@ func (ch *channel) configure(cfg *config.Channel) {
 	}
 	ch.aim()
 	ch.save()
+	ch.hearFiredCues()
 }
 
 // isBound reports whether the store has an outcome of the channel, or has said anything that binds it.
@@ -176,13 +170,11 @@ func (ch *channel) wipe() bool {
 	if ch.isBound() {
 		return false
 	}
-	if len(ch.voterSets) > 0 && (ch.voterSets.Last().Number > 0 || ch.reconfiguration.Sealed() || ch.founding.leftToAnother()) {
-		ch.renounced = ch.Fingerprint
-	}
+	ch.forgetVoterSets()
 	ch.Wipe()
 	ch.supply.Reset()
 	ch.retention.Reset()
-	*ch = channel{Channel: ch.Channel, s: ch.s, retention: ch.retention, renounced: ch.renounced, supply: ch.supply, askedAt: health.Never}
+	*ch = channel{Channel: ch.Channel, s: ch.s, retention: ch.retention, supply: ch.supply, askedAt: health.Never}
 	ch.joinParts()
 	ch.s.commits.CheckpointDue = true
 	return true
@@ -198,7 +190,6 @@ func (ch *channel) chores() {
 	ch.tendCues()
 	ch.tendAnchors(nil)
 	ch.reviewHold()
-	ch.pursueFounding()
 	ch.askForLegacy()
 	if !ch.IsMember() {
 		ch.retention.AskPeers()
@@ -221,6 +212,7 @@ func (ch *channel) chores() {
 	if ch.Clock.Since(ch.askedAt) >= policy.Repeat {
 		ch.askedAt = ch.Clock.Now.Mono
 		ch.greet()
+		ch.hearFiredCues()
 		ch.compareOutcomes()
 		ch.pursueReconfiguration()
 	}

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"lockstep/internal/media/timeline"
-	"lockstep/internal/plan/config"
 	"lockstep/internal/protocol/wire"
 	"lockstep/internal/store/health"
 )
@@ -49,39 +48,6 @@ func TestALostArchiveDoesNotCountForARemovedChannel(t *testing.T) {
 		a.news().hearPackager(owner, message)
 		if (removed.retention.Archives.RecordedBelow() == 120) != (i != 1) {
 			t.Errorf("after message %d, two archives count below %d", i, removed.retention.Archives.RecordedBelow())
-		}
-	}
-}
-
-func TestARemovedChannelIsHandedOnWhileAnArchiveIsInDoubt(t *testing.T) {
-	for _, archived := range []timeline.Slot{105, 106} {
-		r := afterOneSlot(t)
-		r.addChannels(1)
-		other, ended, owner := r.cluster.Channels[1], *r.ch, &health.Peer{Name: "first", Place: "north"}
-		with := func(channels ...*config.Channel) {
-			next := *r.cluster
-			next.Channels, next.Edition = channels, next.Edition+1
-			r.cluster = &next
-			for _, h := range r.hosts {
-				h.Reconfigure(&next, r.now)
-			}
-			r.run(20 * time.Second)
-		}
-		ended.End = 106
-		with(&ended, other)
-		r.archive("north", archived, 1)
-		with(other)
-		for _, h := range r.hosts {
-			h.channels[other.ID()].hearPackager(owner, archivedTo(100, 1))
-			h.channels[other.ID()].hearPackager(owner, &wire.Claimed{})
-		}
-		r.run(10 * time.Second)
-		for _, h := range r.hosts {
-			h.loseDisk()
-			r.run(10 * time.Second)
-			if knows := h.channel(ended.ID()).ending.decided == 106; knows != (archived == 106) {
-				t.Errorf("with the archive at %d of 106, a refilled store knows the end: %t", archived, knows)
-			}
 		}
 	}
 }

@@ -38,6 +38,20 @@ func (s *Store) Signal(cfg *config.Channel, signal cue.Signal, now timeline.Inst
 	return nil
 }
 
+// hearFiredCues takes the breaks that operators have fired, and that an undecided slot may still show. The plan has each
+// cue with its recall, and a store's view of the time may change, so they are simply heard again from time to time.
+func (ch *channel) hearFiredCues() {
+	if len(ch.Cfg.Cues) == 0 {
+		return
+	}
+	undecided := ch.Cfg.Start(min(ch.FirstUnknown(), ch.Slot()))
+	for _, fired := range ch.Cfg.Cues {
+		if !fired.End.Before(undecided) {
+			ch.hearSignals(cue.Fired(ch.Cfg, fired))
+		}
+	}
+}
+
 func (ch *channel) inReach(s cue.Signal) bool {
 	return s.At > 0 && (s.At-ch.Now()).Abs() <= cue.Reach
 }

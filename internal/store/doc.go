@@ -25,8 +25,8 @@
 //	What may a packager rely on?      freshness, subscribers
 //	What does the cluster file add?   plans, ladder, absent, distrust, end, legacy
 //	What else is decided with slots?  cues, cues_trailing, cues_late
-//	Which store votes for a site?     memberships, voter_sets, reconfiguration, founding, hindsight, outgoing
-//	What if too much was forgotten?   standoff, recover, recorded, holdback, givenup, removed
+//	Which store votes for a site?     memberships, voter_sets, reconfiguration, first_voters, outgoing
+//	What if too much was forgotten?   standoff, recover, recorded, holdback, givenup
 //	What becomes of a gap's media?    late_copies
 //	What is in the votes log?         records, disk_records, load, upgrade
 //	When may a copy go?               disk, takedowns

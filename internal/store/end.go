@@ -84,7 +84,7 @@ func (ch *channel) remindOfEnd(p *health.Peer) {
 }
 
 func (ch *channel) hearEnd(m *wire.End) {
-	if m.Stage == wire.EndDecided {
+	if m.Stage != wire.EndPassed {
 		ch.learnEnd(m.Slot)
 		return
 	}

@@ -1,7 +1,6 @@
 package store
 
 import (
-	"slices"
 	"testing"
 	"time"
 
@@ -58,38 +57,6 @@ func TestAChannelGoesOnIfTheOnlyStoreThatWouldEndItGoesAway(t *testing.T) {
 		r.run(time.Second)
 		if e := a.channels[r.ch.ID()].tracks[0].Ledger().At(103); e == nil || e.Val.IsGap() {
 			t.Errorf("b forgets: %v; slot 103 has %+v", forgets, e)
-		}
-	}
-}
-
-func TestAChannelIsPutBackAfterEveryDiskWasReplaced(t *testing.T) {
-	for _, replaced := range []int{2, 3} {
-		r := afterOneSlot(t)
-		r.addChannels(1)
-		other := r.cluster.Channels[1]
-		with := func(channels ...*config.Channel) {
-			next := *r.cluster
-			next.Channels, next.Edition = channels, next.Edition+1
-			r.cluster = &next
-			for _, h := range r.hosts {
-				h.Reconfigure(&next, r.now)
-			}
-			r.run(20 * time.Second)
-		}
-		ended := *r.ch
-		ended.End = 106
-		with(&ended, other)
-		r.expectEnd(106, r.hosts...)
-		r.archive("north", 106, 1) // or it could not be removed
-		with(other)
-		for _, h := range r.hosts[:replaced] {
-			h.loseDisk()
-			r.run(10 * time.Second)
-		}
-		r.restartAllAfter(time.Second)
-		with(&ended, other)
-		if slices.ContainsFunc(r.hosts, func(h *host) bool { return h.lostState || h.channels[ended.ID()].needsRecovery() }) {
-			t.Errorf("with %d disks replaced, a store waits for a recovery", replaced)
 		}
 	}
 }

@@ -24,10 +24,13 @@ func (s *Store) load(saved Saved) error {
 		later = later[1:]
 	}
 	for _, ledger := range saved.Ledgers {
-		c.LedgerNumber = max(c.LedgerNumber, ledger.Number+1)
 		if err := s.replay(ledger.Records, ledger.Number); err != nil {
 			return fmt.Errorf("ledger %d: %w", ledger.Number, err)
 		}
+	}
+	// Until here it was the snapshot's, so a channel that the snapshot lacks has taken nothing from the ledgers before it.
+	for _, ledger := range saved.Ledgers {
+		c.LedgerNumber = max(c.LedgerNumber, ledger.Number+1)
 	}
 	c.LedgerNumber = max(c.LedgerNumber, 1)
 	number, position := c.LedgerNumber, s.history.Now.Position
@@ -74,7 +77,7 @@ func (s *Store) replay(records []byte, file uint32) error {
 		case channelRecord:
 			s.readChannel(c).code(c)
 		case slots.FingerprintRecord:
-			s.readChannel(c).CodeFingerprint(c)
+			s.readChannel(c).ReplayFingerprint(c, file)
 		case slots.OnlyInitRecord, slots.InitRecord, slots.RunInitsRecord, slots.RangeRecord, slots.EntryRecord, slots.SuspectRecord:
 			t := s.readTrack(c)
 			t.Replay(kind%commit.Framed, c, file, t.ch.retention.Archives.LedgerFrom(t.ch.LowWatermark.Below))

@@ -79,7 +79,7 @@ func (s *Store) send(p *health.Peer, body []byte) {
 	p.SentAt = s.clock.Now.Mono
 	s.env.Send(p.Name, wire.Seal(wire.Header{
 		Mine: synced, Yours: p.Stamp, Checked: p.Checked,
-		Sent: s.clock.Running(), Echo: p.Echo, Edition: s.cluster.Edition, Testimony: s.testimony(), GivenUp: p.GivingUp.Ours,
+		Sent: s.clock.Running(), Echo: p.Echo, Edition: s.cluster.Edition, GivenUp: p.GivingUp.Ours,
 		Starting: s.self.Starting() || s.lostState, LostState: s.lostState, Behind: s.clock.Overloaded(), Stalled: s.stalled(), BacklogTime: s.clock.BacklogTime(),
 		Fullness: s.book.Room.Fullness, Versions: s.gate.Versions(), Paused: s.clock.Uptime() - s.clock.Running(),
 	}, body))

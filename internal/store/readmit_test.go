@@ -78,15 +78,13 @@ func TestAStoreThatWasAdmittedLongAgoFoundsAChannelThatStartedWhileItWasStopped(
 	r := afterOneSlot(t)
 	a, c := r.hosts[0], r.hosts[2]
 	a.loseDisk()
+	r.follow(a)
 	r.run(5 * time.Second)
 
 	r.hosts = r.hosts[1:]
-	next, added := *r.cluster, *r.ch
-	added.Name, added.First = "added", 110
-	next.Channels, next.Edition = []*config.Channel{r.ch, &added}, next.Edition+1
-	r.cluster, r.ch = &next, &added
+	r.ch = r.create("added", 110)
+	r.follow(r.hosts...)
 	for _, h := range r.hosts {
-		h.Reconfigure(&next, r.now)
 		h.putInits()
 	}
 	r.play(110, 113)

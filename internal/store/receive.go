@@ -27,10 +27,7 @@ func (s *Store) Receive(from string, envelope []byte, now timeline.Instant) erro
 		s.beat(p, policy.Heartbeat/2)
 	}
 	for _, item := range items {
-		end, _ := item.Message.(*wire.End)
 		switch ch := s.channels[item.ID]; {
-		case p.IsStore && end != nil && end.Stage == wire.EndArchived:
-			s.hearRemoved(item.Topic, end.Slot)
 		case ch == nil || !ch.Active():
 		case item.Fingerprint != ch.Fingerprint:
 			ch.refuse(p)
@@ -85,8 +82,6 @@ func (ch *channel) hearStore(p *health.Peer, message wire.Message) {
 		ch.hearAnchors(p, m)
 	case *wire.Late:
 		ch.hearLate(p, m)
-	case *wire.Founding:
-		ch.hearFounding(p, m)
 	case *wire.Join:
 		ch.hearJoin(p, m)
 	case *wire.Proposal:

@@ -45,8 +45,7 @@ func (ch *channel) pursueReconfiguration() {
 		return
 	}
 	ch.noteRefusal()
-	// A founder that one peer does not count keeps its membership, since the other may. The next voter set settles it.
-	if ch.awaitsMembership(ch.dueSlot()) || ch.disputed && last.Number == 0 {
+	if ch.awaitsMembership(ch.dueSlot()) {
 		for _, p := range ch.concerned() {
 			ch.Tell(p, &wire.Join{VoterSet: last.Number, Token: ch.token})
 		}
@@ -62,7 +61,7 @@ func (ch *channel) pursueReconfiguration() {
 }
 
 // invite sends the chain to each store that the cluster file names and the last voter set does not. It may
-// believe that it has the membership: by founding the channel on another file, or by `recover`.
+// believe that it has the membership: by `recover`, or because it has missed its replacement.
 func (ch *channel) invite() {
 	last, due := ch.voterSets.Last(), ch.dueSlot()
 	for site, tenures := range ch.Tenures {

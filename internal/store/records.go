@@ -5,8 +5,10 @@ import (
 
 	"lockstep/internal/base/codec"
 	"lockstep/internal/base/span"
+	"lockstep/internal/outcome"
 	"lockstep/internal/plan/config"
 	"lockstep/internal/protocol/fields"
+	"lockstep/internal/protocol/voterset"
 	"lockstep/internal/store/commit"
 	"lockstep/internal/store/gate"
 )
@@ -63,20 +65,36 @@ func (s *Store) codeSelf(c *codec.Coder, name *string) {
 	s.history.Code(c)
 	codec.Bool(c, &s.lostState)
 	codec.Uint(c, &s.commits.LedgerNumber)
-	if c.Version != 1 {
-		s.hindsight.code(c)
+	memoryLost := s.memory == voterset.Lost
+	if c.Version == 1 {
+		memoryLost = s.lostState
 	} else {
-		now := s.clock.Now.Wall.UnixNano()
-		s.hindsight = hindsight{through: now, outdated: s.lostState, currentSince: now} // version 1 went by its file
+		codec.Int(c, new(int64)) // only the second release uses this
+		codec.Bool(c, &memoryLost)
+	}
+	if c.Reading() { // earlier releases knew no channel that the log has created
+		s.memory = voterset.Memory(min(s.history.Now.Incarnation, 1))
+	}
+	if c.Version != 1 && c.Later() {
+		codec.Int(c, new(int64)) // likewise
 	}
 	if c.Version != 1 && c.Later() {
 		s.gate.Code(c)
+	}
+	if c.Version != 1 && c.Later() {
+		codec.Uint(c, &s.memory)
+	}
+	if memoryLost {
+		s.memory = voterset.Lost
 	}
 }
 
 func (ch *channel) appendState(b []byte) []byte { return ch.AppendRecord(b, channelRecord, ch.code) }
 
 func (ch *channel) code(c *codec.Coder) {
+	if c.Reading() {
+		ch.FirstLedger = 0 // an earlier release's record has none
+	}
 	codec.Fixed(c, &ch.Fingerprint)
 	codec.Bytes(c, &ch.Halted)
 	codec.Int(c, &ch.Source.Offset)
@@ -91,8 +109,7 @@ func (ch *channel) code(c *codec.Coder) {
 	ch.voterSets.Code(c)
 	codec.Uint(c, &ch.token)
 	codec.Uint(c, &ch.seized)
-	codec.Uint(c, &ch.renounced)
-	ch.founding.code(c)
+	skipFounders(c)
 	ch.reconfiguration.Code(c)
 	codec.Int(c, &ch.ending.decided)
 	awaitsUpgrade := ch.admissions != nil
@@ -111,6 +128,20 @@ func (ch *channel) code(c *codec.Coder) {
 	if c.Later() {
 		ch.codeGuessedGain(c)
 	}
+	if c.Later() {
+		ch.lastPlan.code(c)
+		codec.Uint(c, &ch.FirstLedger)
+	}
+}
+
+// skipFounders passes over the fields in which the second release worked out a channel's first voters.
+func skipFounders(c *codec.Coder) {
+	codec.Uint(c, new(uint64))
+	for range outcome.Sites {
+		codec.Fixed(c, new(uint64))
+	}
+	codec.Bool(c, new(bool))
+	codec.Fixed(c, new(uint64))
 }
 
 func codeSpans[T any](c *codec.Coder, m *span.Map[T], value func(*codec.Coder, *T)) {

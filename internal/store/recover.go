@@ -61,7 +61,6 @@ func (s *Store) tickRecovery() {
 	}
 	if done {
 		r.running, s.lostState, s.self.Vouched = false, false, true
-		s.hindsight.catchUp(s.clock.Now.Wall)
 		s.saveSelf()
 		s.log.Warn("recovered: this store votes again")
 	}
@@ -142,7 +141,6 @@ func (ch *channel) seize() {
 			ch.seized, me.Token = me.Token, ch.token // later voter sets may copy the old token from a peer's chain
 		}
 	}
-	ch.noteOwnFounding()
 	ch.learnVoterSets()
 	ch.holdBack(before, votedTill)
 }

@@ -9,6 +9,7 @@ import (
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/outcome"
 	"lockstep/internal/plan/config"
+	"lockstep/internal/protocol/voterset"
 	"lockstep/internal/protocol/witness"
 	"lockstep/internal/store/catchup"
 	"lockstep/internal/store/commit"
@@ -34,10 +35,12 @@ type Store struct {
 	cluster *config.Cluster
 
 	lostStateAt time.Duration // or when it started, if that is later
+	droppedAt   time.Duration // when it last looked for channels to drop
 
 	gate      gate.Gate
 	history   witness.History
-	hindsight hindsight
+	memory    voterset.Memory
+	current   bool // see SetCurrent
 	lostState bool // no peers have admitted this incarnation yet
 	nonce     uint64
 
@@ -106,13 +109,12 @@ func Open(o Options, now timeline.Instant) (*Store, error) {
 	return s, nil
 }
 
-// Reconfigure adopts a new cluster file. A channel that it leaves out keeps its state.
+// Reconfigure adopts a new plan. See dropping.go for a channel that it leaves out.
 func (s *Store) Reconfigure(cluster *config.Cluster, now timeline.Instant) {
 	s.clock.Advance(now)
 	s.cluster, s.book.Cluster = cluster, cluster
 	share := cluster.ShareOf(s.name)
 	s.peers.Meet(cluster, share, s.site)
-	s.hindsight.read(cluster, s.name)
 	for _, ch := range s.channelList {
 		ch.Cfg, ch.Memberships, ch.misfit = nil, nil, false
 	}
@@ -136,8 +138,8 @@ func (s *Store) Tick(now timeline.Instant) {
 	}
 	s.tickRecovery()
 	s.noteReturn()
-	s.lookBack()
-	s.tellRemoved()
+	s.boundMemory()
+	s.dropChannels()
 	s.callTurns()
 	s.tickRepairs()
 	s.tickLate()
@@ -166,7 +168,7 @@ func (s *Store) forget(known witness.Stamp, why string) {
 	s.log.Warn("this store votes again only once both other sites admit it", "because", why)
 	s.history.Forget(known)
 	s.lostStateAt = s.clock.Now.Mono
-	s.lostState, s.self.Vouched, s.hindsight.outdated = true, false, true
+	s.lostState, s.self.Vouched, s.memory = true, false, voterset.Lost
 	s.book.Media.KeptThrough = space.Unlisted // see damage.go
 	s.scrub.alarm(s.clock.Now.Mono)           // what is left of its records may name copies that are gone
 	for _, p := range s.peers.All() {

@@ -67,7 +67,7 @@ func (t *track) tellPart(p *health.Peer, sp *slots.Span) {
 		} else if membership.Member && !r.HasCopy() && !r.Mine().Binding() {
 			part.Record.Stage = r.Mine().Stage // which binds nothing
 		}
-		if role != slots.Voter || r.Lending || t.ch.disputed && membership.VoterSet == 0 {
+		if role != slots.Voter || r.Lending {
 			part.Lent = r.Copies()[0].Value
 		}
 		t.TellTrust(r, p.Site, &part)

@@ -30,10 +30,10 @@ func (a *admissions) code(c *codec.Coder) {
 	}
 }
 
-// foundAsUpgraded keeps the first voter set that version 1 took on the file's word. It reports false, and leaves the
-// channel to be founded like a new one, if version 1 gave this store no membership and the store can never have voted.
+// keepUpgraded keeps the first voter set that version 1 took on the file's word. It reports false, and leaves the
+// channel to begin like a new one, if version 1 gave this store no membership and the store can never have voted.
 // Stores that were replaced before a channel's start may all be in that case, and then nobody could admit them.
-func (ch *channel) foundAsUpgraded(old *admissions) bool {
+func (ch *channel) keepUpgraded(old *admissions) bool {
 	s, first := ch.s, ch.voterSets[0]
 	keepsMemberships := ch.upgrade(old) && !s.lostState && len(old.grants) > 0
 	ch.token, ch.seized, ch.admissions = 0, 0, nil
@@ -41,12 +41,6 @@ func (ch *channel) foundAsUpgraded(old *admissions) bool {
 	if !keepsMemberships && !s.lostState && s.history.Now.Incarnation == 0 && !decided && !ch.isBound() {
 		ch.voterSets = voterset.Chain{first}
 		return false
-	}
-	// Until something is decided, another site's membership may still have to be handed on.
-	for site, member := range first.Members {
-		if decided || outcome.Site(site) == s.site {
-			ch.founding.founders[site] = member.Store
-		}
 	}
 	if !keepsMemberships {
 		ch.renounce()

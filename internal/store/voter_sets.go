@@ -36,7 +36,7 @@ func (ch *channel) concerned() (peers []*health.Peer) {
 			continue
 		}
 		planned := slices.ContainsFunc(ch.Tenures[p.Site], func(t config.Tenure) bool { return t.Store == p.Name })
-		if planned || ch.inLine(p) || slices.ContainsFunc(ch.voterSets, func(b voterset.Set) bool { return b.Members[p.Site].Store == p.ID }) {
+		if planned || slices.ContainsFunc(ch.voterSets, func(b voterset.Set) bool { return b.Members[p.Site].Store == p.ID }) {
 			peers = append(peers, p)
 		}
 	}
@@ -44,10 +44,7 @@ func (ch *channel) concerned() (peers []*health.Peer) {
 }
 
 func (ch *channel) hearVoterSets(p *health.Peer, m *wire.VoterSets) {
-	last, theirs := ch.voterSets.Last(), m.Chain[0]
-	if theirs.Number == 0 && ch.namedOn(ch.voterSets[0]) && !ch.namedOn(theirs) {
-		ch.disputed = true
-	}
+	last := ch.voterSets.Last()
 	if m.Chain.Last().Number < last.Number {
 		ch.remindOfVoterSets(p)
 	} else if news := m.Chain.After(last); len(news) > 0 && !last.IsEnd() {
@@ -83,7 +80,7 @@ func (ch *channel) addVoterSet(b voterset.Set) {
 		ch.ending.voteFrom = ch.Clock.Now.Mono + policy.MaxLease
 		ch.leases.Assume(b.From, ch.ending.voteFrom)
 	}
-	ch.voterSets = append(ch.voterSets, b)
+	ch.voterSets = ch.voterSets.With(b)
 	ch.reconfiguration, ch.joiners, ch.ending.joining = voterset.Record{}, [outcome.Sites]joiner{}, 0
 	ch.ladder.heard = voterset.LadderTurn{}
 	ch.Unhear(b.From, config.Forever, 1<<outcome.Sites-1) // what peers said there, they said on another voter set
@@ -94,7 +91,6 @@ func (ch *channel) renounce() {
 	ch.s.nonce++
 	ch.token = ch.s.nonce + uint64(ch.s.history.Now.Incarnation)<<32 | 1<<63
 	ch.seized, ch.reconfiguration, ch.ending.joining = ch.token, voterset.Record{}, 0
-	ch.founding.disown(ch.s)
 	if ch.admissions != nil {
 		ch.admissions.grants = nil
 	}

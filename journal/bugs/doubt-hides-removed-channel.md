@@ -11,4 +11,4 @@
 
 **Cost.** None: a refilled store frees nothing on this word, since it has nothing.
 
-**Test.** `TestARemovedChannelIsHandedOnWhileAnArchiveIsInDoubt` fails without the fix. On real processes the channel was put back whole in 2 of 2 runs.
+**Test.** `TestStoresNeedNoRecoveryForAnArchivedChannelAfterEveryDiskWasReplaced` fails without the fix. On real processes the channel was put back whole in 2 of 2 runs.

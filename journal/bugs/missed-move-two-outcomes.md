@@ -8,4 +8,4 @@ The first release's manual, which a model wrote, had it among its limits.
 
 **Cost.** Not measured.
 
-**Test.** `TestANewStoreFoundsAChannelOnlyIfItsOldStoreCannotHave`, `TestASiteHasOneFounderThoughAMoveIsPlannedTwice`
+**Test.** `TestNewStoresStartAChannelThatNamesThemWithNoWordFromTheOldOnes`, `TestASiteHasOneFirstVoterThoughAMoveIsPlannedTwice`

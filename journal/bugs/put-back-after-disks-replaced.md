@@ -10,4 +10,4 @@ and it leaves every slot to the archives.
 **Cost.** One more stage of the `End` message. A store that has ever forgotten gets one for each removed channel whenever it meets a peer or the file changes.
 If all three disks are lost at once, nobody is left to tell, and putting the channel back needs `recover` as the others did.
 
-**Test.** `TestAChannelIsPutBackAfterEveryDiskWasReplaced`
+**Test.** `TestStoresNeedNoRecoveryForAnArchivedChannelAfterEveryDiskWasReplaced`

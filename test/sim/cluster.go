@@ -120,7 +120,7 @@ func must[T any](v T, err error) T {
 func (w *world) build(c *config.Cluster) {
 	w.cutIntoParts(c)
 	w.addSubtitles(c)
-	w.cluster = c
+	w.commit(c)
 	w.drawLoad(c)
 	w.tracef("%+v %+v window %d repair %v retention %v span %d", w.habits, w.load, c.Window, c.RepairAfter, c.Retention, c.ArchiveSpan)
 	w.net = newNetwork(outcome.Sites+len(c.Regions), pick(w.dice, 40*ms, 40*ms, 40*ms, c.Channels[0].SegmentDuration()/16), w.dice)
@@ -210,7 +210,7 @@ func (w *world) publishFile(c *config.Cluster) bool {
 	if config.CheckChange(w.cluster, c, w.began.Add(w.now)) != nil {
 		return false
 	}
-	c.Edition, w.cluster = w.cluster.Edition+1, c
+	w.commit(c)
 	for _, ch := range w.channels {
 		ch.configure(c)
 	}

@@ -88,6 +88,7 @@ func (s *storeNode) boot() {
 	s.every(store.StateEvery, s.tickAdapter)
 	s.every(s.tick, func() {
 		s.core.SetRoom(s.room())
+		s.core.SetCurrent(s.isCurrent())
 		if s.core.Tick(s.instant()); s.trace != nil {
 			s.traceClock()
 		}

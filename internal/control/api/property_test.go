@@ -186,6 +186,14 @@ func (c *cluster) expectPlan(want *config.Cluster, followers map[string]*followi
 
 func (c *cluster) expectShare(node config.Node, got, whole *config.Cluster) {
 	c.Helper()
+	for _, ch := range got.Channels {
+		if ch.Creation.Edition == 0 || slices.Contains(ch.Creation.Voters[:], "") {
+			c.Fatalf("%s has no first voters for %s", node.Name, ch.Name)
+		}
+		if parsed := whole.Channel(ch.Name); parsed != nil {
+			parsed.Creation = ch.Creation // which no file has
+		}
+	}
 	if !reflect.DeepEqual(got.Sites, whole.Sites) || !reflect.DeepEqual(got.Regions, whole.Regions) || !reflect.DeepEqual(got.ShareOf(node.Name), whole.ShareOf(node.Name)) {
 		c.Fatalf("%s follows\n%s\nof\n%s", node.Name, config.Marshal(got), config.Marshal(whole))
 	}

@@ -132,7 +132,7 @@ func TestAFiredCueIsABreakOnAStoresBoard(t *testing.T) {
 		share, board := c.shareOf("a-store-0"), new(cue.Board)
 		ch := share.Cluster(&config.Cluster{}).Channel("news")
 		for _, fired := range share.Channels[state.ChannelKey("news")].Cues {
-			for _, signal := range fired.Signals(ch) {
+			for _, signal := range cue.Fired(ch, fired) {
 				board.Hear(signal)
 			}
 		}

@@ -37,6 +37,9 @@ func (d *Draft) finishChannels(old, next *config.Topology) error {
 	}
 	for _, e := range edits {
 		d.complete(e, old, next)
+		if old != nil && e.is != nil && e.next.Start.After(d.now) && !keepsFirstVoters(e, next) {
+			return refuse(Mistake, "channel %s has yet to start, and needs two of the stores %v; delete it first", e.next.Name, e.next.FirstVoters)
+		}
 		if e.record != nil && reflect.DeepEqual(*e.record, e.next) {
 			continue
 		}
@@ -181,7 +184,7 @@ func (d *Draft) complete(e *edit, old, next *config.Topology) {
 	}
 	// Stores take a channel with another fingerprint for a new one.
 	if !r.Imported && e.was == nil || e.was != nil && e.was.Fingerprint() != ch.Fingerprint() {
-		r.FirstVoters, r.Imported = next.FirstVoters(ch), false
+		r.FirstVoters, r.Created, r.Imported = next.FirstVoters(ch), 0, false
 	}
 	r.Group, r.Start, r.End = config.GroupLabel(ch.LastGroup()), ch.Start(ch.First).UTC(), time.Time{}
 	if ch.End != config.Forever {
@@ -218,9 +221,12 @@ func tagsOf(r *state.Channel, ch *config.Channel, nodes *config.Topology) []stri
 	return slices.Compact(tags)
 }
 
-// keepsFirstVoters reports whether two of the stores that a channel names are still in the plan. They can replace the third.
-func keepsFirstVoters(r *state.Channel, nodes *config.Topology) bool {
-	gone := slices.DeleteFunc(slices.Clone(r.FirstVoters[:]), func(name string) bool { return nodes.Nodes().Store(name) != nil })
+// keepsFirstVoters reports whether two of the stores that a channel names still have it in their shares. They can replace the third.
+func keepsFirstVoters(e *edit, nodes *config.Topology) bool {
+	gone := slices.DeleteFunc(slices.Clone(e.next.FirstVoters[:]), func(name string) bool {
+		store := nodes.Nodes().Store(name)
+		return store != nil && slices.Contains(e.is.Groups(), store.Group)
+	})
 	return len(gone) < outcome.Sites-1
 }
 

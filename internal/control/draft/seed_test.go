@@ -40,6 +40,9 @@ func TestASeededStoreFollowsWhatItsFileSays(t *testing.T) {
 	}
 	want, _ := config.Parse(text, "/etc/lockstep")
 	want.Edition = 2
+	for _, ch := range want.Channels {
+		ch.Creation = config.Creation{Edition: 1, Voters: config.VoterSet{"ashford-store-1", "brennan-point-store-1", "coralline-store-1"}}
+	}
 	want.Place()
 	if got := share.Cluster(want); !reflect.DeepEqual(got, want) {
 		t.Errorf("the share is\n%s\nand the file\n%s", config.Marshal(got), config.Marshal(want))

@@ -68,9 +68,6 @@ func (d *Draft) finishTopology(old *config.Topology) (*config.Topology, error) {
 	d.needAdmin(config.AdminOnly(old.Nodes(), next.Nodes(), d.now))
 	for _, tag := range affectedTags(old, next) {
 		for _, record := range d.tagged(tag) {
-			if record.Start.After(d.now) && !keepsFirstVoters(record, next) {
-				return nil, refuse(Mistake, "channel %s has yet to start, and needs two of the stores %v; delete it first", record.Name, record.FirstVoters)
-			}
 			d.edit(record.Name)
 		}
 	}

@@ -23,6 +23,9 @@ const (
 	Deleted Stage = "deleted"
 )
 
+// Cue is an ad break that an operator has fired.
+type Cue = config.Cue
+
 // Channel is the record of one channel. It stands by itself, so that a recording outlasts the ladder that it was made with.
 type Channel struct {
 	Name    string            `json:"name"`
@@ -32,6 +35,8 @@ type Channel struct {
 
 	// FirstVoters decide its first slots, and who votes after them.
 	FirstVoters config.VoterSet `json:"first_voters,omitzero"`
+	// Created is the edition of the plan that named them. Apply sets it if it is 0, unless the channel is Imported.
+	Created uint64 `json:"created,omitempty"`
 	// Imported says that the channel is older than the log. FirstVoters are then those that it had at the import, and
 	// the stores have its voter sets already.
 	Imported bool `json:"imported,omitempty"`
@@ -64,7 +69,12 @@ func (ch *Channel) Read(t *config.Topology) (*config.Channel, error) {
 	if ch.Stage == Archived {
 		return t.ReadRecorded(document.Tree(ch.Keys.Value()), document.Tree(ch.Ladders.Value()))
 	}
-	return document.ReadChannel(t, ch.Keys.Keys(), ch.Ladders.Keys())
+	read, err := document.ReadChannel(t, ch.Keys.Keys(), ch.Ladders.Keys())
+	if err != nil {
+		return nil, err
+	}
+	read.Creation, read.Cues = config.Creation{Edition: ch.Created, Voters: ch.FirstVoters, Imported: ch.Imported}, ch.Cues
+	return read, nil
 }
 
 func (s *contents) putChannel(ch *Channel) {
@@ -72,6 +82,9 @@ func (s *contents) putChannel(ch *Channel) {
 	ch.Revision, ch.KeysRevision = s.revision, s.revision
 	if was != nil && was.Keys == ch.Keys && was.Ladders == ch.Ladders {
 		ch.KeysRevision = was.KeysRevision
+	}
+	if ch.Stage == Active && ch.Created == 0 && !ch.Imported && s.topology != nil {
+		ch.Created = s.topology.editionAt(s.revision)
 	}
 	s.indexChannel(ch)
 }

@@ -139,7 +139,7 @@ func (s *Share) ClusterWith(host *config.Cluster, channels []*config.Channel) *c
 	}
 	c := s.nodes.Unplaced(channels)
 	document.SetHostSettings(c, host, s.Topology.Former)
-	c.Edition, c.Revoked = s.Topology.LastEdition+s.revision, s.Revoked
+	c.Edition, c.Revoked = s.Topology.editionAt(s.revision), s.Revoked
 	c.Place()
 	return c
 }

@@ -100,6 +100,7 @@ func (s *contents) write(c *Change, entry raftlog.Entry) {
 	if c.Topology != nil {
 		s.putTopology(c.Topology)
 	}
+	s.countRecoveries(entry.Generation)
 	for name, tracks := range c.Ladders {
 		s.ladders[name] = Revised[document.Document]{tracks, s.revision}
 		if tracks == "" {

@@ -18,7 +18,9 @@ type Topology struct {
 	// LastEdition is the number of the cluster file that the log took over, or 0. Stores rank plans by such numbers, and
 	// have earlier ones on disk, so a share counts on from it.
 	LastEdition uint64 `json:"last_edition,omitempty"`
-	Revision    uint64 `json:"revision,omitempty"`
+	// Recoveries counts the generations of the log before this one. Apply sets it.
+	Recoveries uint64 `json:"recoveries,omitempty"`
+	Revision   uint64 `json:"revision,omitempty"`
 
 	parsing sync.Once
 	parsed  *config.Topology
@@ -121,5 +123,18 @@ func (t *Topology) list() {
 		case n.role == "store" && n.member:
 			t.members[i] = Member{n.name, n.site, n.address}
 		}
+	}
+}
+
+// editionAt returns the config.Cluster.Edition of a revision.
+func (t *Topology) editionAt(revision uint64) uint64 {
+	return t.Recoveries*config.EditionsPerGeneration + t.LastEdition + revision
+}
+
+// countRecoveries puts the log's generation where every share has it.
+func (s *contents) countRecoveries(generation uint64) {
+	if s.topology != nil && s.topology.Recoveries+1 < generation {
+		t := s.topology
+		s.putTopology(&Topology{Document: t.Document, Former: t.Former, LastEdition: t.LastEdition, Recoveries: generation - 1})
 	}
 }

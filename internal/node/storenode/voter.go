@@ -92,6 +92,12 @@ func (v *voter) reconfigure(next *lineup) {
 	}
 }
 
+// hasCurrentPlan reports whether the core has been given all that the control log has for this store.
+func (v *voter) hasCurrentPlan() bool {
+	live := v.node.config
+	return live.Confirmed() && live.Refusal() == nil && live.Current() == v.node.lineup.Load().cluster
+}
+
 // keepTime ticks and flushes the core.
 func (v *voter) keepTime(ctx context.Context) {
 	ticker := time.NewTicker(store.TickEvery)
@@ -106,6 +112,7 @@ func (v *voter) keepTime(ctx context.Context) {
 			room := roomOf(v.node.media)
 			_ = v.current().do(func(core *store.Store, now timeline.Instant) error {
 				core.SetRoom(room)
+				core.SetCurrent(v.hasCurrentPlan())
 				core.Tick(now)
 				v.overworked.Store(core.Overworked(now))
 				return nil

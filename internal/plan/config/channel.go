@@ -52,6 +52,10 @@ type Channel struct {
 	Archived         bool          // it has ended and left the stores, and End is the slot that was decided
 	ArchiveRetention time.Duration // in place of every region's; 0 leaves it to them
 	Holds            []Hold
+
+	// These come from the control log, and are no part of a file.
+	Creation Creation
+	Cues     []Cue
 }
 
 // Track is one rendition.

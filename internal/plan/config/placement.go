@@ -48,12 +48,17 @@ func (c *Cluster) Tenures(site outcome.Site, ch *Channel) Tenures {
 	return c.tenures(site, ch)
 }
 
-// Lineage is Tenures, and before them the stores that would have had the channel had it always run. One of
-// those may have taken it on from an earlier file, and then stands in until the first store replaces it.
+// Lineage is Tenures, and before them the stores that may vote until the first of those replaces them: the one that the
+// channel's creation named, and those that would have had the channel had it always run.
 func (c *Cluster) Lineage(site outcome.Site, ch *Channel) Tenures {
 	always := *ch
 	always.First = Always
-	return c.tenures(site, &always)
+	line, first := c.tenures(site, &always), ch.Creation.Voters[site]
+	inLine := slices.ContainsFunc(line, func(t Tenure) bool { return t.Store == first && t.From <= ch.First })
+	if first == "" || inLine || c.Store(first) == nil || !slices.Contains(ch.Groups(), c.Store(first).Group) {
+		return line
+	}
+	return slices.Insert(line, 0, Tenure{Always, Always, first})
 }
 
 func (c *Cluster) place(channels []*Channel) map[*Channel]placement {

@@ -26,7 +26,7 @@ type Removal struct {
 	End timeline.Slot `json:"end,omitempty"`
 	// Carried is a digest of its tracks, slate, changes and kind of encoder, on which its recording's entries depend.
 	Carried uint64 `json:"carried"`
-	// Stores are those of its last slot or, if it had not started, the first in line to found it.
+	// Stores are those of its last slot or, if it had not started, its first voters.
 	Stores VoterSet `json:"stores"`
 }
 
@@ -39,7 +39,8 @@ func Removals(old, next *Cluster, now time.Time, earlier []Removal) []Removal {
 			continue
 		}
 		r := Removal{Name: was.Name, Fingerprint: was.Fingerprint(), Start: was.Start(was.First), Carried: was.carried()}
-		if r.Stores = old.linedUp(was, Always); was.First < was.SlotFrom(now.Add(MinNotice)) {
+		r.Stores = old.FirstVoters(was)
+		if was.First < was.SlotFrom(now.Add(MinNotice)) {
 			r.End, r.Stores = was.End, old.linedUp(was, was.End-1)
 		}
 		all = append(all, r)
@@ -100,8 +101,8 @@ func (c change) checkAdded(is *Channel) error {
 			return errors.New("it cannot be put back, since its stores have changed")
 		case r.End != 0:
 			return nil
-		case same && (r.Stores != c.next.linedUp(is, Always) || r.Stores != c.next.linedUp(is, is.SlotFrom(c.horizon))):
-			// Its old store may have founded it, and the new one would take it for a channel that is new.
+		case same && r.Stores != c.next.linedUp(is, is.First):
+			// Its earlier voters may not have heard that it was removed, and would decide the same slots.
 			return errors.New("it has been in the file before, and its stores have changed; give it another `start` or name")
 		}
 	}

@@ -35,13 +35,6 @@ func (chain *Chain) Code(c *codec.Coder) {
 	codec.Slice(c, chain, maxVoterSets, func(c *codec.Coder, b *Set) { b.Code(c) })
 }
 
-// Code reads or writes the founders.
-func (f *Founders) Code(c *codec.Coder) {
-	for site := range f {
-		codec.Fixed(c, &f[site])
-	}
-}
-
 // Code reads or writes the record.
 func (r *Record) Code(c *codec.Coder) {
 	codec.Uint(c, &r.Promised)

@@ -23,7 +23,7 @@ type Member struct {
 
 // Set is the members that vote from a slot until the next voter set's From. One with none ends the channel.
 type Set struct {
-	Number  uint64 // from 0
+	Number  uint64 // one more than its predecessor's; see First
 	From    timeline.Slot
 	Members [outcome.Sites]Member
 	Ladder  Ladder

@@ -19,7 +19,7 @@ const (
 	EndPassed EndStage = iota
 	// EndDecided says that the last voter set has decided the end. It is final.
 	EndDecided
-	// EndArchived says the same of a channel that the sender's cluster file no longer has, and that the archives hold all of it.
+	// EndArchived is the second release's EndDecided for a channel that has left its plan.
 	EndArchived
 )
 

@@ -31,9 +31,8 @@ type Header struct {
 	Behind    bool // the sender has lately had more to do than it could
 	// BacklogTime is how much longer the sender expects to be short of time. It is 0 after a mere hiccup.
 	BacklogTime time.Duration
-	Edition     uint64 // of a store's cluster file
+	Edition     uint64 // of a store's plan
 
-	Testimony Testimony
 	// GivenUp names the last recovery in which the sender went on without the receiver, or is 0.
 	GivenUp uint64
 
@@ -79,10 +78,10 @@ func (h *Header) code(c *codec.Coder) {
 	}
 	// An older release may stop before any of the rest.
 	versioned := h.Versions != Versions{} || h.Paused != 0
-	if h.Testimony != (Testimony{}) || h.GivenUp != 0 || h.Fullness != Roomy || versioned || c.Reading() && c.More() {
-		h.Testimony.code(c)
-	}
 	if h.GivenUp != 0 || h.Fullness != Roomy || versioned || c.Reading() && c.More() {
+		codec.Int(c, new(int64)) // three fields that only the second release uses
+		codec.Int(c, new(int64))
+		codec.Fixed(c, new(uint64))
 		codec.Uint(c, &h.GivenUp)
 	}
 	if h.Fullness != Roomy || versioned || c.Reading() && c.More() {

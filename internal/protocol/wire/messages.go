@@ -36,7 +36,7 @@ var blanks = [...]func() Message{
 	13: func() Message { return new(WantInit) },
 	14: func() Message { return new(End) },
 	15: func() Message { return new(Lack) },
-	16: func() Message { return new(Founding) },
+	// 16 is still sent by the second release.
 	17: func() Message { return new(Claimed) },
 	20: func() Message { return new(Leaving) },
 	21: func() Message { return new(Staying) },

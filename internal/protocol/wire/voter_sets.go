@@ -52,22 +52,6 @@ func (m *VoterSets) code(c *codec.Coder) {
 	c.Check(len(m.Chain) > 0, "no bench")
 }
 
-// Founding says who is known to have taken a channel's first memberships. With Heir, it also hands the first membership
-// of Site to that store, by way of a peer.
-type Founding struct {
-	Founders voterset.Founders
-	Site     outcome.Site
-	Heir     uint64
-}
-
-func (*Founding) kind() kind { return 16 }
-func (m *Founding) code(c *codec.Coder) {
-	m.Founders.Code(c)
-	codec.Uint(c, &m.Site)
-	codec.Fixed(c, &m.Heir)
-	c.Check(m.Site < outcome.Sites, "no such site")
-}
-
 // Lack is a late store's word that it will get no copy of the slots [From, To). A peer passes it to the
 // store that stands in at Site. It binds nothing.
 type Lack struct {

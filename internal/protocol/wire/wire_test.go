@@ -45,7 +45,6 @@ var samples = []Message{
 	&Outcome{Track: 1, From: 0, To: 1, Choice: outcome.Choice{Value: media, Holders: 5}},
 	&Init{Track: 2, Digest: media.Init, Bytes: []byte("moov")},
 	&LowWatermark{outcome.Bookmark{Below: 900, PeriodStart: 30}, []int64{30, 60}},
-	&Founding{Founders: voterset.Founders{1, 0, 3}, Site: 1, Heir: 2},
 	&Lack{Site: 2, Track: 1, From: 7, To: 9, Disowned: true},
 	&Join{VoterSet: 2, Token: math.MaxUint64},
 	&Proposal{VoterSet: 2, Record: voterset.Record{Promised: 7, Seal: 5, Clear: 6, VotedIn: 4, Vote: voterset.Set{Number: 3, From: 6}}, Wish: voterset.Wish{End: 9}},
@@ -112,6 +111,14 @@ func TestMessagesKeepTheirBytes(t *testing.T) {
 	}
 	if want, err := os.ReadFile(goldenPath); err != nil || !bytes.Equal(text, want) {
 		t.Errorf("messages are written as\n%s(%v)", text, err)
+	}
+}
+
+func TestAMessageThatOnlyTheSecondReleaseUsesIsSkipped(t *testing.T) {
+	founders, _ := hex.DecodeString("103111000000000000002200000000000000010000000000000000000000000000000300000000000000010200000000000000")
+	_, items, err := Open(Seal(header, Append(founders, topic, &Subscribe{})))
+	if err != nil || len(items) != 1 {
+		t.Errorf("it and the next are read as %+v, %v", items, err)
 	}
 }
 

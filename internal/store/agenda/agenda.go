@@ -113,3 +113,6 @@ func (e *Entry) TakeStale(a Age) bool {
 
 // Reset forgets all but the visits that are planned, for a channel that begins afresh.
 func (e *Entry) Reset() { *e = Entry{queue: e.queue, channel: e.channel, DueAt: e.DueAt} }
+
+// Cancel calls off the visits that are planned, and any later ones.
+func (e *Entry) Cancel() { e.DueAt = [Ages]time.Duration{math.MinInt64, math.MinInt64} }

@@ -28,7 +28,6 @@ type Peer struct {
 	// It is given so much longer to be heard. Were it taken for dead in each burst, it would be told everything again after each.
 	BacklogTime time.Duration
 	Versions    wire.Versions // zero until it is heard
-	Testimony   wire.Testimony
 	HeardAt     time.Duration // monotonic
 	Echo        time.Duration // its wire.Header.Sent
 	Uptime      time.Duration
@@ -62,7 +61,6 @@ type Peer struct {
 	Writing          [][]byte    // waits for the write under way
 	Unsent           agenda.Unsent
 	SentAt, WarnedAt time.Duration // monotonic
-	ToldRemoved      Meeting
 }
 
 // Standing is what open slots may be waiting for a store to become.
@@ -100,7 +98,7 @@ func (p *Peer) Hear(h *wire.Header, knowsUs bool) {
 	c, wasLive := p.clock, p.Live()
 	p.HeardAt, p.Echo, p.Uptime = c.Now.Mono, h.Sent, h.Uptime()
 	p.Starting, p.stalled, p.Overloaded, p.BacklogTime = h.Starting, h.Stalled, h.Behind, min(h.BacklogTime, policy.MaxBacklogTime)
-	p.Edition, p.Testimony, p.Fullness, p.Versions = h.Edition, h.Testimony, h.Fullness, h.Versions.Stated()
+	p.Edition, p.Fullness, p.Versions = h.Edition, h.Fullness, h.Versions.Stated()
 	if !knowsUs || h.Echo < c.resumedAt || c.RanSince(h.Echo) > policy.EchoWithin+p.BacklogTime {
 		return
 	}
@@ -125,11 +123,4 @@ func (p *Peer) Review() bool {
 		p.standing = standing
 	}
 	return changed
-}
-
-// Meeting is the state in which a peer was last told of the removed channels.
-type Meeting struct {
-	LiveSince    time.Duration
-	Incarnation  uint32
-	Mine, Theirs uint64 // editions
 }

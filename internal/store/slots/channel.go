@@ -21,6 +21,7 @@ type Channel struct {
 	Halted          string          // why, if it is
 	Tracks          []*Track
 	LowWatermark    outcome.Bookmark // nobody votes below it
+	FirstLedger     uint32           // the number of the ledger file that was next when the channel was added
 
 	Tenures     [outcome.Sites]config.Tenures // whose the slots are by the cluster file
 	Memberships []Membership                  // and who votes on them; none while Cfg is nil
@@ -66,6 +67,6 @@ func (ch *Channel) Wipe() {
 		t.Close(BeforeAll, config.Forever)
 	}
 	ch.dropSuspects()
-	*ch = Channel{Book: ch.Book, ID: ch.ID, Due: ch.Due}
+	*ch = Channel{Book: ch.Book, ID: ch.ID, FirstLedger: ch.FirstLedger, Due: ch.Due}
 	ch.Due.Reset()
 }

@@ -6,12 +6,13 @@ import (
 
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/outcome"
+	"lockstep/internal/protocol/voterset"
 	"lockstep/internal/store/health"
 	"lockstep/internal/store/policy"
 )
 
 // BeforeAll is below every slot. A channel's first voter set begins there.
-const BeforeAll timeline.Slot = -1
+const BeforeAll = voterset.BeforeAll
 
 // Membership is a range of slots in which a store has the same voter set and the same part.
 //

@@ -98,7 +98,7 @@ func (t *Track) replayEntry(c *codec.Coder, file uint32, ledgerFrom timeline.Slo
 	codeEntry(c, &from, &to, &e)
 	t.Channel.ledgers.noteRecord(file)
 	from = max(from, ledgerFrom)
-	if from < to && c.Err() == nil {
+	if from < to && c.Err() == nil && !t.Channel.droppedSince(file) {
 		if len(t.open) > 0 {
 			t.open.Delete(from, to)
 		}
