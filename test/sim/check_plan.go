@@ -16,6 +16,7 @@ type plan struct {
 	soonest timeline.Slot   // the earliest end that any file has named
 	unsure  outcome.SiteSet // sites that may at some time have missed a file, the time or their peers
 	stale   outcome.SiteSet // those of them that may have spoken of a slot before they had its file
+	forked  bool            // a recovery of the control log has lost a plan that any site may have followed
 }
 
 // end returns where the channel has ended, or else is planned to.
@@ -37,6 +38,7 @@ func (s *storeNode) checkEnd(ch *channel, end timeline.Slot) {
 		s.failf("two ends", "%s ends %s at %d, which had ended at %d", s.name, ch.Name, end, ch.ended)
 	case end < ch.soonest:
 		s.failf("wrong end", "%s ends %s at %d, and no file ends it before %d", s.name, ch.Name, end, ch.soonest)
+	case ch.forked:
 	case end < ch.End && bits.OnesCount8(uint8(ch.unsure)) < 2:
 		s.failf("wrong end", "%s ends %s at %d, though two sites knew that it goes on to %d", s.name, ch.Name, end, ch.End)
 	case end > ch.End && ch.unsure == 0:
@@ -106,7 +108,7 @@ func (s *storeNode) checkLadder(ch *channel, from, to timeline.Slot, lead outcom
 	if decided != 0 {
 		s.mark("slot of a changed plan")
 	}
-	for n := from; n < to && !several(ch.stale); n = ch.NextChange(n) {
+	for n := from; n < to && !several(ch.stale) && !ch.forked; n = ch.NextChange(n) {
 		if planned := ch.MarksAt(ch.Lead(), n); decided != planned {
 			s.failf("wrong ladder", "%s slot %d has the marks %x, and the file in force says %x", ch.Name, n, decided, planned)
 		}
@@ -146,7 +148,8 @@ func (f *fate) absent() bool { return f.announced && f.value.Marks.Has(outcome.A
 
 // growTracks makes room for the tracks that a new file adds. No slot so far has them.
 func (ch *channel) growTracks() {
-	if len(ch.fates) == len(ch.Tracks) {
+	if len(ch.fates) >= len(ch.Tracks) {
+		ch.fates = ch.fates[:len(ch.Tracks)]
 		return
 	}
 	ch.fates = append(ch.fates, make([]span.Map[fate], len(ch.Tracks)-len(ch.fates))...)

@@ -205,18 +205,12 @@ func edited(old *config.Cluster, change func(*config.Cluster)) *config.Cluster {
 	return &c
 }
 
-// publishFile hands every host a new cluster file within a second, unless the product would refuse it.
+// publishFile spreads a change of the plan, unless the product would refuse it or the control log is down.
 func (w *world) publishFile(c *config.Cluster) bool {
-	if config.CheckChange(w.cluster, c, w.began.Add(w.now)) != nil {
+	if w.control.outages > 0 || config.CheckChange(w.cluster, c, w.began.Add(w.now)) != nil {
 		return false
 	}
-	w.commit(c)
-	for _, ch := range w.channels {
-		ch.configure(c)
-	}
-	for _, p := range w.everyProcess() {
-		w.after(w.dice.between(0, time.Second), p.refreshFile)
-	}
+	w.spread(c)
 	return true
 }
 

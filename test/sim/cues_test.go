@@ -11,6 +11,7 @@ import (
 	"lockstep/internal/media/scte35"
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/outcome"
+	"lockstep/internal/plan/config"
 	"lockstep/internal/protocol/cue"
 )
 
@@ -170,5 +171,37 @@ func TestBreaksUnderAnyFaults(t *testing.T) {
 				opened[b.Event] = b.Opens
 			}
 		})
+	})
+}
+
+// No encoder hears these. One site has no word from the control log, and every store may be down for the whole break.
+func TestABreakThatAnOperatorFiresIsListed(t *testing.T) {
+	playCues(t, func(w *world) {
+		w.perform(scene{"fired cues", []setting{dutiful}, func(w *world) {
+			ch := w.channels[0]
+			for site := range outcome.Site(outcome.Sites) {
+				missing := each(w.processesAt(int(site)), (*process).missFiles)
+				start := (w.live(ch) + 6*time.Second).Truncate(ms)
+				want := announced{event: uint32(site), start: start, end: start + 10*time.Second}
+				fired := config.Cue{Event: want.event, Fired: ch.Epoch.Add(w.live(ch)), Start: ch.Epoch.Add(want.start), End: ch.Epoch.Add(want.end)}
+				fire := func() {
+					w.publishFile(edited(w.cluster, func(c *config.Cluster) { c.Channels[0].Cues = append(ch.Cues[:site:site], fired) }))
+					w.during(2*time.Second, nothing)
+				}
+				fire()
+				switch w.dice.IntN(3) {
+				case 0:
+					want.cancelled, fired.Return = true, fired.Fired
+				case 1:
+					want.end -= 3 * time.Second
+					fired.Return = ch.Epoch.Add(want.end)
+				}
+				fired.Recalled = ch.Epoch.Add(w.live(ch))
+				fire()
+				w.during(w.dice.between(0, 20*time.Second), pick(w.dice, func() func() { return nothing }, func() func() { return each(w.stores, (*storeNode).kill) })())
+				w.during(15*time.Second+2*grace, missing)
+				w.demand(want)
+			}
+		}}, w.drawCluster())
 	})
 }

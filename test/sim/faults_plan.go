@@ -10,9 +10,7 @@ import (
 
 // planFaults are changes of plan. Any host may miss any of them.
 var planFaults = []fault{
-	changing("end a channel", func(w *world, c *config.Cluster, _ outcome.Site) {
-		inSegments(c.Channels[0], func(ch *config.Channel) { ch.End = min(ch.End, max(ch.SlotFrom(w.soon()), ch.First+1)) })
-	}),
+	changing("end a channel", func(w *world, c *config.Cluster, _ outcome.Site) { w.endSoon(c) }),
 	{"extra time", false, func(w *world, site outcome.Site) func() {
 		whole := w.channels[0].Joined()
 		end := max(whole.SlotFrom(w.soon().Add(3*time.Second)), whole.First+1)

@@ -21,6 +21,8 @@ type scene struct {
 
 var scenes = slices.Concat(timingScenes, loadScenes, sickScenes, ruleScenes, stageScenes, diskScenes, planScenes, archiveScenes, moveScenes)
 
+func allScenes() []scene { return slices.Concat(scenes, controlScenes) }
+
 var timingScenes = []scene{
 	{"stores lose their processors", []setting{dutiful}, func(w *world) {
 		defer w.demandMedia()()
@@ -99,8 +101,13 @@ func (w *world) returnEmptyHanded() {
 const sceneEvery = 14
 
 func (w *world) drawScene() (s scene, ok bool) {
-	if i := slices.IndexFunc(scenes, func(s scene) bool { return s.name == focus }); i >= 0 {
-		return scenes[i], true
+	for _, s := range allScenes() {
+		if s.name == focus {
+			return s, true
+		}
+	}
+	if focus == "control" || focus == "" && w.seed < PartSeeds && w.seed%controlSceneEvery == controlSceneEvery-1 {
+		return controlScenes[(w.seed/controlSceneEvery+w.seed%controlSceneEvery)%uint64(len(controlScenes))], true
 	}
 	s = scenes[w.seed/sceneEvery%uint64(len(scenes))]
 	return s, w.seed%sceneEvery == 0 && focus == ""
@@ -192,5 +199,5 @@ func twoSeconds(w *world, c *config.Cluster) {
 }
 
 func isScene(name string) bool {
-	return slices.ContainsFunc(scenes, func(s scene) bool { return s.name == name })
+	return slices.ContainsFunc(allScenes(), func(s scene) bool { return s.name == name })
 }

@@ -74,7 +74,7 @@ func TestSeeds(t *testing.T) {
 	for _, f := range faults {
 		wanted = append(wanted, "fault: "+f.name)
 	}
-	for _, s := range scenes {
+	for _, s := range allScenes() {
 		wanted = append(wanted, "scene: "+s.name)
 	}
 	for _, mark := range wanted {

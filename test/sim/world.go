@@ -47,7 +47,8 @@ type world struct {
 	heldUntil time.Duration // see Violation.Held
 
 	began   time.Time       // true time at the start
-	cluster *config.Cluster // the operator's newest file
+	cluster *config.Cluster // the newest plan
+	control controlLog
 	net     network
 	habits
 	load
