@@ -111,11 +111,25 @@ func (ch *channel) grow(tracks int) {
 	}
 }
 
+// withTracks fills a channel up to so many tracks, with ones that it never starts. A plan lacks a track that the store knows
+// if a recovery of the control log has lost the change that added it, or if the store has come back with an old share.
+func withTracks(cfg *config.Channel, count int) *config.Channel {
+	if len(cfg.Tracks) >= count {
+		return cfg
+	}
+	filled, unplanned := *cfg, config.Track{Name: "(unplanned)", Kind: cfg.Tracks[0].Kind, Grid: cfg.Tracks[0].Grid, From: config.Forever}
+	filled.Tracks = slices.Concat(cfg.Tracks, slices.Repeat([]config.Track{unplanned}, count-len(cfg.Tracks)))
+	return &filled
+}
+
 // configure takes the channel from a new cluster file.
 func (ch *channel) configure(cfg *config.Channel) {
 	s, fingerprint := ch.s, cfg.Fingerprint()
 	isNew := ch.Fingerprint == 0
-	differs := ch.Fingerprint != fingerprint || len(ch.tracks) > len(cfg.Tracks)
+	if ch.Fingerprint == fingerprint {
+		cfg = withTracks(cfg, len(ch.tracks))
+	}
+	differs := ch.Fingerprint != fingerprint
 	if !isNew && differs && !ch.wipe() {
 		ch.misfit = true
 		s.log.Error("a channel is halted: "+misfitReason, "channel", cfg.Name)

@@ -88,7 +88,12 @@ func (ch *channel) configure(c *config.Cluster) {
 	if ch.Channel != nil && ch.soonest == config.Forever && len(ch.Changes) == 0 {
 		ch.unsure, ch.stale = 0, 0 // there was no plan to be unsure of, and no site is sure while a cluster starts
 	}
-	ch.Channel = c.Channel(ch.Name)
+	next := *c.Channel(ch.Name)
+	for _, lost := range ch.Tracks[min(len(next.Tracks), len(ch.Tracks)):] { // by a recovery of the log; some nodes still have it
+		lost.From = config.Forever
+		next.Tracks = append(slices.Clip(next.Tracks), lost)
+	}
+	ch.Channel = &next
 	ch.streams, ch.soonest = feed.Streams(ch.Channel), min(ch.soonest, ch.End)
 	ch.growTracks()
 	for site := range ch.tenures {

@@ -148,8 +148,7 @@ func (f *fate) absent() bool { return f.announced && f.value.Marks.Has(outcome.A
 
 // growTracks makes room for the tracks that a new file adds. No slot so far has them.
 func (ch *channel) growTracks() {
-	if len(ch.fates) >= len(ch.Tracks) {
-		ch.fates = ch.fates[:len(ch.Tracks)]
+	if len(ch.fates) == len(ch.Tracks) {
 		return
 	}
 	ch.fates = append(ch.fates, make([]span.Map[fate], len(ch.Tracks)-len(ch.fates))...)

@@ -54,8 +54,10 @@ var controlScenes = []scene{
 		w.runFor(w.dice.between(0, 6*time.Second))
 		missing := w.someMissFiles(w.anySite())
 		w.publishFile(edited(w.cluster, func(c *config.Cluster) { c.Channels = c.Channels[:1] }))
+		w.channels[1].added = w.now + time.Hour // no viewer is owed it meanwhile
 		w.runFor(w.dice.between(0, 8*time.Second))
 		w.publishFile(edited(w.cluster, func(c *config.Cluster) { c.Channels = append(c.Channels, new(*created)) }))
+		w.channels[1].added = w.now
 		w.moveStore(w.anySite())
 		w.during(w.dice.between(0, 40*time.Second), missing)
 		w.runFor(4 * config.MinNotice)

@@ -64,9 +64,8 @@ func (ch *Channel) Reconsider() { ch.Due.WakeAll(ch.Clock.Running()) }
 // Wipe frees every copy and leaves the channel as it was when it was added. It must have no outcome.
 func (ch *Channel) Wipe() {
 	for _, t := range ch.Tracks {
-		t.Close(BeforeAll, config.Forever)
+		t.empty()
 	}
-	ch.dropSuspects()
 	*ch = Channel{Book: ch.Book, ID: ch.ID, FirstLedger: ch.FirstLedger, Due: ch.Due}
 	ch.Due.Reset()
 }

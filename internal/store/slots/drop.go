@@ -29,13 +29,17 @@ func (ch *Channel) HasAnyCopy(counts func(timeline.Slot) bool) bool {
 // It is left empty and never due, for any queue that still names it.
 func (ch *Channel) Drop() {
 	for _, t := range ch.Tracks {
-		t.Close(BeforeAll, config.Forever)
-		t.Expire(0, config.Forever)
+		t.empty()
 	}
-	ch.dropSuspects()
 	ch.Due.Cancel()
 	ch.channels = slices.DeleteFunc(ch.channels, func(other *Channel) bool { return other == ch })
 	ch.Commits.CheckpointDue = true
+}
+
+func (t *Track) empty() {
+	t.Close(BeforeAll, config.Forever)
+	t.Expire(0, config.Forever)
+	t.dropSuspects()
 }
 
 // droppedSince reports whether what a ledger file says of the channel is from before the store dropped it. Other channels may still need that file.

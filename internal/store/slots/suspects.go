@@ -77,13 +77,13 @@ func (b *Book) NextSuspect(needless func(Suspect) bool) (u Suspect, kept bool) {
 	return u, true
 }
 
-// dropSuspects lets go of a channel's, when its slots come to mean other times.
-func (ch *Channel) dropSuspects() {
-	ch.Suspects.queue = slices.DeleteFunc(ch.Suspects.queue, func(u Suspect) bool {
-		if u.Track.Channel == ch {
-			ch.dropSuspect(u)
+// dropSuspects lets go of a track's.
+func (t *Track) dropSuspects() {
+	t.Channel.Suspects.queue = slices.DeleteFunc(t.Channel.Suspects.queue, func(u Suspect) bool {
+		if u.Track == t {
+			t.Channel.dropSuspect(u)
 		}
-		return u.Track.Channel == ch
+		return u.Track == t
 	})
 }
 
