@@ -108,6 +108,20 @@ groups:
         labels: {severity: warn}
         annotations:
           summary: 'A clock at {{ $labels.place }} is {{ $value | humanizeDuration }} from those of the other sites.'
+      - alert: LockstepBadInput
+        expr: sum by (job, place) (lockstep_store_channels_outranked) > 0
+        for: 30s
+        labels: {severity: page}
+        annotations:
+          summary: 'The input of {{ $value }} channels is worse at {{ $labels.place }} than at another site.'
+          channels: '{{ range printf "group by (channel) (lockstep_troubled_channel{trouble=%q,place=%q})" "outranked" $labels.place | query | sortByLabel "channel" }}{{ .Labels.channel }} {{ end }}'
+      - alert: LockstepProgrammeBlank
+        expr: max by (job) (sum by (job, place) (lockstep_store_channels_blank)) > 0
+        for: 20s
+        labels: {severity: page}
+        annotations:
+          summary: '{{ $value }} channels are publishing black, frozen or silent media.'
+          channels: '{{ range printf "group by (channel) (lockstep_troubled_channel{trouble=%q})" "blank" | query | sortByLabel "channel" }}{{ .Labels.channel }} {{ end }}'
       - alert: LockstepLinkDown
         expr: |
           (

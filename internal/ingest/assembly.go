@@ -42,6 +42,7 @@ type assembly struct {
 	track       *config.Track
 	run         string
 	flaws       outcome.Flaws // that it had from its first frame
+	evidence    outcome.Evidence
 	encoding    *encoding
 	incarnation Incarnation
 	draft       Draft // nil if the bytes are not being kept
@@ -190,6 +191,7 @@ func (a *assembly) judge() Copy {
 	}
 	g := &a.track.Grid
 	c.Verdict, c.Value, c.Flaws = Complete, a.hasher.Value(), a.flaws|a.joinFlaws()
+	c.Evidence = a.evidence
 	c.Init, c.Value.Init = a.encoding.published(g.Timescale, (shown[0]-a.first)*g.FrameTicks+int64(a.frames[0].lag))
 	return c
 }

@@ -7,6 +7,7 @@ import (
 
 	"lockstep/internal/media/cmaf"
 	"lockstep/internal/plan/config"
+	"lockstep/internal/protocol/cmsd"
 )
 
 const (
@@ -23,6 +24,7 @@ type contents interface {
 	initSegment(segment []byte) error
 	segment(isFiller bool)
 	event(emsg []byte)
+	evidence(dictionary []byte)
 	fragment(moof []byte) (cmaf.Fragment, error)
 	// data takes the next bytes of that fragment's samples, and of nothing else.
 	data(p []byte) error
@@ -155,6 +157,8 @@ func (b *body) endBox() (err error) {
 		b.to.segment(cmaf.HasBrand(bytes, "slat"))
 	case cmaf.Emsg:
 		b.to.event(bytes)
+	case cmsd.Box:
+		b.to.evidence(bytes[box.HeaderSize:])
 	case cmaf.Moof:
 		if b.fragment.Samples > 0 || b.inInit {
 			return refuse(ErrBroken, "a moof where an mdat or a moov was expected")

@@ -36,6 +36,7 @@ type Store interface {
 	Progress(ref store.Ref, now timeline.Instant)
 	Discount(ref store.Ref)
 	NoteFlaws(ref store.Ref, flaws outcome.Flaws)
+	NoteEvidence(ref store.Ref, e outcome.Evidence, now timeline.Instant)
 	Complete(ref store.Ref, c store.Copy, init []byte, now timeline.Instant) error
 	MarkIncomplete(ref store.Ref, now timeline.Instant)
 	Short(ref store.Ref, now timeline.Instant)
@@ -116,6 +117,8 @@ type Copy struct {
 	Value outcome.Value
 	Init  []byte // the canonical init segment that Value names
 	Flaws outcome.Flaws
+
+	Evidence outcome.Evidence
 }
 
 func (c Copy) String() string {

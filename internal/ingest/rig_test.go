@@ -122,6 +122,9 @@ func changed(samples []cmaf.Sample, change func(i int, s *cmaf.Sample)) []cmaf.S
 
 // rig is a Host and a Store that keep what they are told.
 type rig struct {
+	cmsd     string
+	evidence []outcome.Evidence
+
 	signals []cue.Signal
 
 	incomplete, discounted     []timeline.Slot
@@ -232,6 +235,10 @@ func (r *rig) RunInit(ref store.Ref, run string) ([]byte, bool) {
 	return r.runInits[trackRun{ref.Track, run}], r.now >= r.sureAt
 }
 func (r *rig) NoteFlaws(ref store.Ref, flaws outcome.Flaws) { r.flaws[ref.Slot] = flaws }
+func (r *rig) NoteEvidence(_ store.Ref, e outcome.Evidence, _ timeline.Instant) {
+	r.evidence = append(r.evidence, e)
+}
+
 func (r *rig) PlannedStore(ref store.Ref) string {
 	if r.sibling != nil && r.movesAt != 0 && ref.Slot >= r.movesAt {
 		return "sibling"
@@ -339,7 +346,7 @@ func (d *draft) Save(c Copy, done func(store.Location, error)) {
 
 func (r *rig) begin(track int) *Upload {
 	u := new(Upload)
-	u.Reset(Request{Host: r, Channel: r.ch, Index: track, Track: &r.tracks[track], ProgressSource: &r.progressSource, From: r.from, Run: r.run})
+	u.Reset(Request{Host: r, Channel: r.ch, Index: track, Track: &r.tracks[track], ProgressSource: &r.progressSource, From: r.from, Run: r.run, CMSD: r.cmsd})
 	return u
 }
 

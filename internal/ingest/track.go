@@ -9,6 +9,7 @@ import (
 
 	"lockstep/internal/media/cmaf"
 	"lockstep/internal/media/timeline"
+	"lockstep/internal/outcome"
 	"lockstep/internal/plan/config"
 	"lockstep/internal/store"
 )
@@ -41,6 +42,7 @@ type Track struct {
 // parked is a chunk that came before the frames that it follows.
 type parked struct {
 	chunk
+	evidence     outcome.Evidence
 	encoding     *encoding
 	data, events []byte
 	at           time.Duration
@@ -227,6 +229,7 @@ func (t *Track) catchUp(a *assembly, s *scratch) error {
 		p := t.unpark(i)
 		if i = -1; fit == joins {
 			a.noteJoin(&p.chunk, index, p.from)
+			a.evidence = merged(a.evidence, p.evidence)
 			c := a.cursorAt(&p.chunk, index)
 			if _, err := c.write(p.data, p.events, s); err != nil {
 				return err

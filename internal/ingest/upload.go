@@ -27,6 +27,7 @@ type Request struct {
 	ProgressSource *ProgressSource
 	From           Sender
 	Run            string // from RunName
+	CMSD           string // its cmsd.Header
 	// Passed is set if another store of this site sends it: one whole slot, already in the channel's form.
 	Passed bool
 	Flaws  outcome.Flaws // of that slot
@@ -61,6 +62,7 @@ type Upload struct {
 	began   int64 // the decode time at which its segment starts, at the earliest; 0 until that is known
 	filler  bool
 	marks   marks
+	stated  stated
 	scratch scratch
 
 	// The same, if it is subtitles.
@@ -90,6 +92,7 @@ func (u *Upload) Reset(r Request) {
 		samples: u.samples, frames: u.frames, chunks: u.chunks[:0], events: u.events[:0], scratch: u.scratch,
 		recorded: codec.Coder{Buf: u.recorded.Buf[:0]},
 	}
+	u.stated.header = u.stated.read(r.CMSD)
 	if !u.mayResume() {
 		u.placer = &placer{proven: true}
 	}
@@ -202,7 +205,7 @@ func (u *Upload) Answer() (a Answer, ready bool) {
 		}
 		u.withhold(ErrEarly)
 	}
-	return Answer{cmp.Or(u.note, u.shortNote), u.refused, u.incarnation}, true
+	return Answer{cmp.Or(u.note, u.shortNote, u.stated.note), u.refused, u.incarnation}, true
 }
 
 // collect notes how the copies that are settled have fared.
@@ -281,6 +284,7 @@ func (u *Upload) offset() timeline.Ratio {
 }
 
 func (u *Upload) fragment(moof []byte) (f cmaf.Fragment, err error) {
+	u.stated.startFragment()
 	if u.encoding == nil && u.mayResume() && u.Run == "" {
 		u.encoding = u.run.steady.encodingFor(u.From, moof, &u.samples)
 	}

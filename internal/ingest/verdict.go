@@ -60,6 +60,7 @@ func (u *Upload) land() *assembly {
 	if v.parking == nil {
 		return v.copy
 	}
+	v.parking.evidence = u.stated.fragment
 	u.Track.park(*v.parking, CopyLimit(v.Ref))
 	v.parking = nil
 	return u.Track.unfinishedOf(v.Slot, u.Run, u.encoding) // it may have got there meanwhile
@@ -82,6 +83,7 @@ func (u *Upload) gather(a *assembly) error {
 // advance follows a chunk that has gone into a copy, and finishes the copy if that was all of it.
 func (u *Upload) advance(a *assembly) error {
 	v := &u.visit
+	a.evidence = merged(a.evidence, u.stated.fragment)
 	if err := u.gather(a); err != nil || !a.whole() {
 		return err
 	}
@@ -99,6 +101,7 @@ func (u *Upload) advance(a *assembly) error {
 		u.leave(true)
 		return nil
 	}
+	a.tellEvidence()
 	u.Track.end(a)
 	u.Track.forget(v.Slot)
 	u.placer.proven, u.completed, u.note, v.over = true, true, c.rankNote(), true

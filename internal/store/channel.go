@@ -12,6 +12,7 @@ import (
 	"lockstep/internal/protocol/voterset"
 	"lockstep/internal/protocol/wire"
 	"lockstep/internal/store/catchup"
+	"lockstep/internal/store/comparison"
 	"lockstep/internal/store/formats"
 	"lockstep/internal/store/health"
 	"lockstep/internal/store/lease"
@@ -29,11 +30,12 @@ type channel struct {
 	*slots.Channel
 	s *Store
 
-	supply  *supply.Channel
-	routes  *routes.Channel
-	catchup *catchup.Channel
-	formats *formats.Channel
-	leases  *lease.Channel
+	supply     *supply.Channel
+	comparison *comparison.Channel
+	routes     *routes.Channel
+	catchup    *catchup.Channel
+	formats    *formats.Channel
+	leases     *lease.Channel
 
 	misfit      bool // the cluster file has it differently from the disk
 	agreed      bool // a peer has it with the same fingerprint; see wipe
@@ -93,7 +95,8 @@ func (s *Store) channel(id uint64) *channel {
 func (ch *channel) joinParts() {
 	s := ch.s
 	ch.formats, ch.leases = formats.New(ch.Channel, &s.gate), lease.New(ch.Channel)
-	ch.routes = routes.New(ch.supply)
+	ch.comparison = comparison.New(ch.supply, &ch.anchors)
+	ch.routes = routes.New(ch.supply, ch.comparison)
 	ch.catchup = catchup.New(ch.supply, ch.routes, &s.catchup)
 }
 
@@ -214,6 +217,7 @@ func (ch *channel) chores() {
 	ch.retention.WatchRoom()
 	ch.openExpired()
 	ch.routes.JudgeOwnUploads()
+	ch.s.counters.Outranked += ch.comparison.Close()
 	ch.routes.CompareInputs()
 	ch.supply.TendStatuses(ch.routes.Hints())
 	ch.supply.WatchRelief()

@@ -230,6 +230,9 @@ func (t *track) keep(n timeline.Slot, c Copy, isOwn bool) {
 		return
 	}
 	sp := t.RangeOf(n) // in any membership, since the store may have lost its own while the copy came
+	if isOwn {
+		sp.Val.Evidence = t.ch.comparison.Own(t.Track, n)
+	}
 	t.KeepOpen(sp, c, isOwn)
 	t.step(sp)
 }

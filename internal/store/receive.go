@@ -70,6 +70,8 @@ func (ch *channel) hearStore(p *health.Peer, message wire.Message) {
 		ch.supply.HearStatusHeard(p, m)
 	case *wire.Flawed:
 		ch.hearFlawed(p, m)
+	case *wire.Evidence:
+		ch.hearEvidence(p, m)
 	case *wire.Delay:
 		if t := ch.track(m.Track); t != nil {
 			t.formats.HearDelay(p, m)

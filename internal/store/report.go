@@ -6,6 +6,7 @@ import (
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/outcome"
 	"lockstep/internal/protocol/anchor"
+	"lockstep/internal/store/evidence"
 )
 
 // Status is a store's account of itself.
@@ -55,7 +56,8 @@ type ChannelStatus struct {
 	Halted       string        `json:"halted,omitempty"`
 	Mismatched   []string      `json:"mismatched,omitempty"` // nodes that configure it differently
 
-	Feeds *anchor.Status `json:"feeds,omitempty"`
+	Feeds  *anchor.Status   `json:"feeds,omitempty"`
+	Spells []evidence.Spell `json:"spells,omitempty"` // those that are going on
 }
 
 // Counters are totals since the store started. Those of slots count each track.
@@ -67,7 +69,8 @@ type Counters struct {
 	Ejects        int64 `json:"shuns"`   // times that a channel passed over a site for being late
 	Complete      int64 `json:"complete"`
 	Short         int64 `json:"short"`
-	Flawed        int64 `json:"flawed"` // complete copies that ranked last
+	Flawed        int64 `json:"flawed"`    // complete copies that ranked last
+	Outranked     int64 `json:"outranked"` // and those whose evidence was worse than another site's
 	Fetches       int64 `json:"fetches"`
 	FetchedBytes  int64 `json:"fetched_bytes"` // the host counts these
 	FailedFetches int64 `json:"failed_fetches"`

@@ -6,6 +6,7 @@ import (
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/outcome"
 	"lockstep/internal/plan/config"
+	"lockstep/internal/store/evidence"
 	"lockstep/internal/store/policy"
 	"lockstep/internal/store/slots"
 )
@@ -87,6 +88,7 @@ func (ch *channel) status() ChannelStatus {
 	}
 	status.Behind = status.Unfed && ch.oldUploadAt != 0 && ch.Clock.Since(ch.oldUploadAt) < unfedSegments*ch.Segment
 	status.Feeds = ch.feedsStatus()
+	status.Spells = evidence.Current(ch.comparison.Spells(), status.Now, ch.Cfg.Slots(1))
 	status.Mismatched = ch.mismatched.Recent(ch.Clock.Now.Mono)
 	return status
 }

@@ -5,6 +5,7 @@ import (
 
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/plan/config"
+	"lockstep/internal/store/evidence"
 	"lockstep/internal/store/gaprule"
 )
 
@@ -21,6 +22,7 @@ type Timing struct {
 type TimedSlot struct {
 	SlotReport
 	Timing
+	Evidence []evidence.Account `json:"evidence,omitempty"` // which does not outlast one either
 }
 
 // TimedSlots is Slots with each one's Timing.
@@ -35,6 +37,7 @@ func (s *Store) TimedSlots(cfg *config.Channel, from, to timeline.Slot) (slots [
 				slot.Why = r.Val.Why.String()
 			}
 		}
+		slot.Evidence = s.channels[cfg.ID()].comparison.Accounts(report.Slot)
 		slots = append(slots, slot)
 	}
 	return slots

@@ -207,6 +207,7 @@ func (t *track) scene(sp *slots.Span) policy.Scene {
 		scene.Peers[site].Lends = p.Live()
 	}
 	scene.Held, scene.InLine = t.Usable(sp), sp.Val.Queued[policy.CatchUpFetch]
+	ch.comparison.AddTo(&scene, t.Track, sp)
 	scene.Unmatched = routes.Unmatched(t.Track, &scene.Sites)
 	scene.OnStandby = s.cluster.Standby
 	scene.Aged = last < ch.WindowFrom() && !t.HoldsUpPeriod(sp)

@@ -9,8 +9,6 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [busy-stores-come-back-late](busy-stores-come-back-late.md) | Stores that have little to spare take over 5 s to publish again after a pause |
 | [busy-stores-late-after-site-loss](busy-stores-late-after-site-loss.md) | With encoders that differ, stores that have little to spare pass three segments when a site is lost |
 | [clip-across-layout-change](clip-across-layout-change.md) | Chromium stops in a clip where AAC changes from stereo to 5.1 |
-| [feed-burst-inside-a-picture](feed-burst-inside-a-picture.md) | In a feed of varying rate, a burst of loss inside one picture can go unseen, and the ruined pictures are published |
-| [feed-evenly-thinned](feed-evenly-thinned.md) | A fast feed that loses every second picture can pass for half the rate |
 | [full-stores-agree-on-gaps](full-stores-agree-on-gaps.md) | Stores on the last of their room can agree on a gap that the third site's encoder keeps whole |
 | [guessed-hold-stalls-live](guessed-hold-stalls-live.md) | A recovery that does not know the source's time keeps live off for `max_source_skew` |
 | [hold-keeps-live-off-a-window](hold-keeps-live-off-a-window.md) | After a `recover` that has not heard every node, live stays off for up to a window |
@@ -111,9 +109,11 @@ Each entry argues that no design avoids it.
 | [failing-disk-floods-log](failing-disk-floods-log.md) | A media disk that refused writes logged the same error every second |
 | [far-playlists-crowd-out-archive](far-playlists-crowd-out-archive.md) | While a region was paused, playlists that only it could serve made those of the own archive answer 503 |
 | [far-rewinds-crowd-out-archive](far-rewinds-crowd-out-archive.md) | Rewinds that only another region could serve made those of the region's own archive answer 503 |
+| [feed-burst-inside-a-picture](feed-burst-inside-a-picture.md) | In a feed of varying rate, a burst of loss inside one picture could go unseen, and the ruined pictures were published |
 | [feed-captions-halved](feed-captions-halved.md) | A track at half a feed's rate lost half of its closed captions |
 | [feed-change-of-look-costs-a-slot](feed-change-of-look-costs-a-slot.md) | A feed's change of aspect ratio, gamut or transfer function cost a slot of pictures |
 | [feed-descriptor-makes-gaps](feed-descriptor-makes-gaps.md) | A new descriptor, or a signalled jump of the counters, made gaps in a whole feed |
+| [feed-evenly-thinned](feed-evenly-thinned.md) | A fast feed that loses every second picture could pass for half the rate |
 | [feed-false-hole-after-new-rate](feed-false-hole-after-new-rate.md) | A whole feed lost a slot just after its rate was first stated, or fell |
 | [feed-false-hole-at-shorter-delay](feed-false-hole-at-shorter-delay.md) | A whole feed lost a slot where its reorder delay shrank |
 | [feed-fields-counted-as-frames](feed-fields-counted-as-frames.md) | Field pictures made false holes, and hid real ones |
@@ -242,6 +242,7 @@ Each entry argues that no design avoids it.
 | [one-hole-ends-a-repair](one-hole-ends-a-repair.md) | After one hole or read error, `repair` and the refill skipped what another region had whole |
 | [one-init-segment-for-ever](one-init-segment-for-ever.md) | A track's first init segment was final, so a restarted encoder or a wrong first one made gaps for good |
 | [one-refusal-moves-all-channels](one-refusal-moves-all-channels.md) | One channel's 503s made the shipped nginx leave a healthy packager for every channel |
+| [one-sites-black-airs](one-sites-black-airs.md) | One site's black, silent feed went on air beside two good ones |
 | [one-stores-floor-taken-for-all](one-stores-floor-taken-for-all.md) | Copies that two stores kept could not be read, and were freed unarchived |
 | [only-copy-fetched-late](only-copy-fetched-late.md) | Live was late if a slot's only copy was at a slow site that was cut off from one other |
 | [ordinary-encoders-refused](ordinary-encoders-refused.md) | Ordinary encoders' output was refused or called short |

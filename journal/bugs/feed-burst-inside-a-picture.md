@@ -1,4 +1,4 @@
-# In a feed of varying rate, a burst of loss inside one picture can go unseen, and the ruined pictures are published (open)
+# In a feed of varying rate, a burst of loss inside one picture could go unseen, and the ruined pictures were published
 
 **Found by** a model-run test of real feeds. One site lost 16 datagrams inside an HEVC keyframe, and its slot was published with 44 bad pictures of 50, in place of two good copies.
 
@@ -23,15 +23,21 @@ and those two were in the one stream that has filler. No hardware encoder was tr
 4:4:4 was added later, and tried on five streams from x265. Its profiles allow tools that change the syntax, so it is read only if its sequence parameters end with no extension.
 So that a feed which it misreads does not become gaps, a failure counts only while the feed has had eight whole groups of pictures for each failed one before, and one more.
 
-**Open for a varying rate over plain UDP,** and in the 10 s after a start or a loss at a constant one:
+**A site alone can still miss these,** at a varying rate over plain UDP, and in the 10 s after a start or a loss at a constant one:
 
 - H.264, which rests on ffmpeg. It missed none of 100 bursts in a second trial, and none of 50 in MPEG-2. A reader like HEVC's would need both entropy codes and interlaced macroblocks.
 - HEVC with an extension to its parameters, its first group after an encoder starts, and a feed that fails more than one group in nine. In the last two, a damaged slice looks
   the same as one that its encoder pads, and refusing those would make gaps of a feed that plays.
+
+**Closed by [comparing the sites](../best-copy.md).** Each states the size and a fingerprint of the bytes that a slot is decoded from, back to the keyframe before it. A copy with a piece missing
+loses to two that agree, and to one that is larger, whatever the codec or the rate.
+
+**The limit** is a burst that is the same at every site that has the slot. Take a feed whose encoder wrote a slice with just those bytes, and one that lost the rest ahead of the paths' fork.
+Every node gets the same bytes at the same times in both. The first must be published, so the second is. The same burst at two sites wins too: to the stores, the third is then a site with another stream.
 
 **Cost.** A feed of constant rate is delayed by up to one interval, usually 20 to 40 ms. A sender that lowers its constant rate while running looks like a loss at every site. So does a filter's first shortfall, if they come over 10 s apart.
 Reading HEVC takes a core for each 55 Mbit/s, beside ffmpeg. A known burst now cuts the run even if it took only another programme's packets.
 
 **Tests.** `TestAStreamThatKeepsFallingShortWithNoCounterSkippingIsNotCounted`, `TestABurstThatSRTGaveUpInsideAPictureIsALoss`, `TestDatagramsThatAFullSocketDroppedAreCounted`,
 `TestAnHEVCPictureWithAPieceMissingIncompletesItsSlotAtAnyRate`, `TestOnlyAFeedThatUsuallyReadsWholeIsHeldToIt`, and `TestABurstInsideAPictureIsNeverPassedOn`.
-`TestAPictureWithAPieceMissingIsRefusedInAFeedsFirstGroup` is marked as expected to fail.
+`TestDamageThatOneSiteCannotTellLosesToAWholeFeed` has the picture that the check passes, and `TestTheBestCopyGoesOnAir` has unseen damage with real ffmpeg.

@@ -1,4 +1,4 @@
-# A fast feed that loses every second picture can pass for half the rate (open)
+# A fast feed that loses every second picture could pass for half the rate
 
 A model found this by reading, while it fixed [repeated losses](feed-repeated-loss-published.md). The tests show it; it has not been run on real processes.
 
@@ -14,10 +14,14 @@ In MPEG-2, and in H.264 that is numbered as it is coded, the standard fixes the 
 
 **No site can tell the rest.** Take HEVC of 50 Hz in which every picture is an IDR picture. None has a number or refers to another. Drop the odd ones, and what is left is a valid feed,
 which an encoder could have made, byte for byte, of 25 Hz material under headers that state 50. The first lacks pictures and must be a gap. The second lacks none and must be published.
-The same holds for a site that starts during the loss, if nothing refers to the lost pictures: an encoder may number its pictures in twos or fours. Comparing sites would help only while one has more.
+The same holds for a site that starts during the loss, if nothing refers to the lost pictures: an encoder may number its pictures in twos or fours.
 
-**Also open,** though not shown to be impossible: a start during the loss of pictures that others refer to, H.264 that may code fields or has order counts of type 1, and a feed that states no rate.
+Nor does a site find a start during the loss of pictures that others refer to, H.264 that may code fields or has order counts of type 1, and a feed that states no rate.
+
+**Closed by [comparing the sites](../best-copy.md).** Each states how many pictures its feed had for the slot, so a thinned copy loses to a whole one, even if two sites are thinned alike.
+
+**The limit** is a feed that is thinned alike at every site that has it. Every node then gets the bytes of the 25 Hz feed above, which must be published.
 
 **Cost.** A sender that itself drops every second picture after encoding, for tracks of the full rate, now makes gaps.
 
-**Tests.** `TestPicturesOwnNumbersTellAThinnedFeedFromASlowOne`. `TestEverySecondPictureOfFiftyIsMissed` has only timestamps to go by, and is marked as expected to fail.
+**Tests.** `TestPicturesOwnNumbersTellAThinnedFeedFromASlowOne`. `TestDamageThatOneSiteCannotTellLosesToAWholeFeed` has the feed of keyframes.

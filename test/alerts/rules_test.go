@@ -50,6 +50,8 @@ var faults = []fault{
 	{"StoreNotVoting", set("lockstep_store_voting", store, zero)},
 	{"StoreForgot", map[string]string{"lockstep_store_voting{" + store + "}": zero, "lockstep_store_forgot{" + store + "}": one}},
 	{"SiteUnfed", set("lockstep_store_channels_unfed", store, one)},
+	{"BadInput", set("lockstep_store_channels_outranked", store, one)},
+	{"ProgrammeBlank", set("lockstep_store_channels_blank", store, one)},
 	{"FeedTrouble", set("lockstep_store_feeds", `condition="no such stream"`, one)},
 	{"", set("lockstep_store_feeds", `condition="working"`, one)},
 	{"FeedDiffers", set("lockstep_store_channels_feed_differs", store, one)},

@@ -159,6 +159,7 @@ func (s *storeNode) checkOutcome(ch *channel, track int, from, to timeline.Slot,
 		default:
 			s.mark("media")
 			s.checkSaved(ch, track, from, f)
+			s.checkBest(ch, track, from, f)
 			s.checkPause(ch, track, from, v)
 		}
 	})

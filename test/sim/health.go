@@ -66,6 +66,7 @@ func (w *world) observe() {
 	allWell := allLinked && !w.twoLostState
 	for _, s := range w.stores {
 		s.healthy.set(s.fit() && s.disk == diskFaults{} && w.now >= s.slowUntil, w.now)
+		s.down.set(!s.up, w.now)
 		allWell = allWell && s.healthy.lasted(w.now, w.admission())
 		// A store cannot tell uploads that are held up from a source that is behind.
 		at := w.sites[s.site]

@@ -81,7 +81,7 @@ func (r *request) take(p synthetic.Part, body []byte) {
 		}
 		in := s.intake(r.ref.Channel)
 		r.adapter = new(ingest.Upload)
-		r.adapter.Reset(ingest.Request{Host: requestHost{storeHost{s}, r}, Channel: r.ref.Channel, Index: p.Track, Track: in.tracks[p.Track], ProgressSource: &in.progressSource, Run: r.run})
+		r.adapter.Reset(ingest.Request{Host: requestHost{storeHost{s}, r}, Channel: r.ref.Channel, Index: p.Track, Track: in.tracks[p.Track], ProgressSource: &in.progressSource, Run: r.run, CMSD: s.cmsd()})
 	}
 	r.part = p
 	err := r.adapter.Write(body)

@@ -15,6 +15,8 @@ import (
 // storeNode hosts the production store and its votes log.
 type storeNode struct {
 	*process
+	down spell
+
 	site   outcome.Site
 	core   *store.Store
 	loaded *config.Cluster // what the core was last given

@@ -127,6 +127,10 @@ var bugs = []bug{
 		"closed := ch.turnFrom()", "closed := config.Forever"},
 	{"deadlines follow the host's clock", "store/slots/time.go",
 		"{ return ch.Source.Now(ch.Clock.Now) }", "{ return ch.HostNow() }"},
+	{"a copy is seconded before the third site's evidence has come", "store/policy/evidence.go",
+		"(harmless || !c.comparing)", "(harmless || true)"},
+	{"two black sites outvote the one with pictures", "store/evidence/rank.go",
+		"byProgramme, byBlank,", "byProgramme, byMajority, byBlank,"},
 	{"boundaries leave out the track's phase", "media/timeline/grid.go",
 		"phase:     unit / phase.Den * phase.Num,", "phase:     0,"},
 	{"timestamps are unwrapped without crossing the wrap", "media/timeline/pts.go",
@@ -135,6 +139,8 @@ var bugs = []bug{
 
 // lairs names, for a bug that few seeds would reach, the scene or fault for every seed to play.
 var lairs = map[string]string{
+	"a copy is seconded before the third site's evidence has come":         badInputs,
+	"two black sites outvote the one with pictures":                        badInputs,
 	"a store that lost its disk keeps its seat":                            "a disk is lost at the only site that both others hear",
 	"a stand-in gives up the slots that are kept for a late store":         "a new store has the only copies, and their init segment",
 	"time wins over media that had left the window":                        "the only holder is away as the others return",

@@ -15,6 +15,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"lockstep/internal/media/timeline"
 	"lockstep/internal/outcome"
 	"lockstep/internal/plan/config"
 	"lockstep/internal/protocol/wire"
@@ -78,6 +79,8 @@ type world struct {
 	twoLostState  bool         // two sites have waited for admission at once
 	recovered     bool         // an operator has run recover after a loss during a move
 	amnesia       bool         // a vote that nobody heard of may have been lost unnoticed
+
+	inputQuality func(outcome.Site, timeline.Slot) quality // a test's, in place of the seed's
 
 	digest uint64
 	marks  map[string]int

@@ -37,11 +37,15 @@ func (r *Run) Arguments() []string {
 		return append(args, strings.Fields(fmt.Sprintf("-map 0:0 %s -c:a pcm_f32le -f nut -flush_packets 1 pipe:%d", r.outputs[0].cutter.mix(), FirstOutput))...)
 	}
 	graph, threads := r.pictureGraph()
+	var thumbnails []string
+	if r.meter != nil {
+		graph, thumbnails = r.withThumbnails(graph)
+	}
 	args = append(args, "-filter_complex_threads", fmt.Sprint(threads), "-filter_complex", graph)
 	for j, o := range r.outputs {
 		args = append(args, strings.Fields(fmt.Sprintf("-map [out%d] %s %s pipe:%d", j, o.pictureOptions(), fragments, FirstOutput+j))...)
 	}
-	return args
+	return append(args, thumbnails...)
 }
 
 // SoundArguments returns those of the ffmpeg that turns an output of sound into fragmented MP4, from its standard input to
@@ -61,9 +65,10 @@ func (r *Run) SoundArguments(output int) []string {
 		const block = 256
 		zero, container = zero+block*timeline.PTSRate/c.sampleRate(), fragments+"+delay_moov"
 	}
+	tap, samples := r.soundTap()
 	return strings.Fields(fmt.Sprintf(`-nostdin -loglevel error -xerror -copyts -probesize 32 -f nut -i pipe:0 -filter_complex_threads 1
-		-filter_complex [0:0]asettb=1/90000[in];[in]asetpts=PTS-%d,aresample=%s:first_pts=0 -c:a %s -b:a %d -frag_duration 85000 %s pipe:1`,
-		zero, onTime, c.declared().Codec, c.bitrate(), container))
+		-filter_complex [0:0]asettb=1/90000[in];[in]asetpts=PTS-%d,aresample=%s:first_pts=0%s -map [encoded] -c:a %s -b:a %d -frag_duration 85000 %s pipe:1 %s`,
+		zero, onTime, tap, c.declared().Codec, c.bitrate(), container, samples))
 }
 
 func (c *cutter) bitrate() int64 { return c.run.cfg.BitrateAt(c.index, c.run.from) }

@@ -97,7 +97,7 @@ func (c *cutter) take(samples []cmaf.Sample) {
 		k, n := c.next, g.SlotOf(c.next)
 		frames := c.held[:min(int64(len(c.held)), g.FirstFrame(n+1)-k)]
 		if k+int64(len(frames)) == g.FirstFrame(n+1) {
-			if reached < c.restsOn[n] {
+			if reached < c.restsOn[n] || c.awaitsReadings(n) {
 				return
 			}
 			delete(c.restsOn, n)
@@ -129,11 +129,12 @@ func (c *cutter) add(first int64, frames []cmaf.Sample) {
 		Sequence: uint32(c.pending[0]), DecodeTime: g.DecodeTime(first) * c.scale.Num / c.scale.Den, SampleDuration: g.FrameTicks * c.scale.Num / c.scale.Den,
 		FirstIsSync: frames[0].Sync, RestAreSync: c.track.Kind == config.Audio,
 	}
+	box := c.evidenceBefore(first + int64(len(frames)) - 1)
 	var data []byte
 	for _, s := range frames {
 		header.Sizes, data = append(header.Sizes, uint32(len(s.Data))), append(data, s.Data...)
 	}
-	c.body, c.size = append(c.body, append(cmaf.AppendChunkHeader(nil, header), data...)), c.size+len(data)
+	c.body, c.size = append(c.body, append(cmaf.AppendChunkHeader(box, header), data...)), c.size+len(data)
 }
 
 // put hands over the first slot that is pending.

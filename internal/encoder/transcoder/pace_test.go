@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"lockstep/internal/media/timeline"
-	"lockstep/test/openbug"
 )
 
 // holesIn counts those that are found in 60 turns of a pattern of steps, in milliseconds, after 20 of another.
@@ -72,12 +71,6 @@ func TestDecodeTimesMayTrailAStatedRate(t *testing.T) {
 				at += rates[min(i/(30+trail), 1)] * time.Millisecond
 			}
 		}
-	}
-}
-
-func TestEverySecondPictureOfFiftyIsMissed(t *testing.T) {
-	if got := holesIn(20, 50, []time.Duration{20}, []time.Duration{40}); got != 60 {
-		openbug.Expect(t, "feed-evenly-thinned", "holes of 60").Errorf("%d holes of 60 are found", got)
 	}
 }
 

@@ -52,6 +52,7 @@ type Run struct {
 	outputs     []*output     // likewise, and for life
 	muxer       mpegts.Muxer
 	vetter      *vetter // if its pictures are HEVC
+	meter       *meter  // if it states evidence
 	unsent      []byte
 	leading     bool // the newest picture is shown before the run's keyframe
 
@@ -72,6 +73,7 @@ type input struct {
 	shown    time.Duration // when the newest picture is
 	furthest time.Duration // the latest that any picture so far is shown
 	holes    []hole
+	measures
 }
 
 // hole is a time in which sound is missing, which ffmpeg fills with silence, or of which no ffmpeg has made pictures.
@@ -117,8 +119,10 @@ func (r *Run) feed(u mpegts.Unit) {
 	switch {
 	case in == nil, !in.begun && !u.Timed:
 	case u.Stream.Kind == mpegts.Sound:
+		r.notePayload(u)
 		r.feedSound(in, u)
 	default:
+		r.notePayload(u)
 		r.feedPicture(in, u)
 	}
 }

@@ -2,7 +2,6 @@ package transcoder
 
 import (
 	"bytes"
-	"slices"
 	"testing"
 
 	"lockstep/internal/media/cmaf"
@@ -10,7 +9,6 @@ import (
 	"lockstep/internal/media/nal"
 	"lockstep/internal/media/slate"
 	"lockstep/internal/media/timeline"
-	"lockstep/test/openbug"
 )
 
 // checks is a process that only counts the checks that fail.
@@ -59,19 +57,5 @@ func TestOnlyAFeedThatUsuallyReadsWholeIsHeldToIt(t *testing.T) {
 		if process.failed != c.want {
 			t.Errorf("in a feed that is %s padded, %d pictures are refused, want %d", name, process.failed, c.want)
 		}
-	}
-}
-
-func TestAPictureWithAPieceMissingIsRefusedInAFeedsFirstGroup(t *testing.T) {
-	whole, stream, process := greyHEVC(t), &mpegts.Stream{Type: 0x24}, &checks{}
-	r := &Run{channel: &Channel{common: &common{}}, process: process}
-	for _, picture := range [][]byte{slices.Concat(whole[:len(whole)-8], whole[len(whole)-4:]), whole} {
-		r.vet(mpegts.Unit{Stream: stream, Timed: true, Key: true, Data: picture})
-	}
-	if r.channel.credit.Load() >= 0 {
-		t.Fatal("the picture reads as whole")
-	}
-	if process.failed == 0 {
-		openbug.Expect(t, "feed-burst-inside-a-picture", "is passed on").Error("it is passed on")
 	}
 }

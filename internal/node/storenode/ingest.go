@@ -16,6 +16,7 @@ import (
 
 	"lockstep/internal/ingest"
 	"lockstep/internal/media/timeline"
+	"lockstep/internal/protocol/cmsd"
 	"lockstep/internal/protocol/wire"
 	"lockstep/internal/store"
 	"lockstep/internal/store/policy"
@@ -103,7 +104,7 @@ func (n *node) ingest(r *http.Request, to address, passed bool, read func(*reade
 	defer readers.Put(u)
 	u.Reset(ingest.Request{
 		Host: ingestHost{n}, Channel: to.Channel, Index: to.track, Track: &intake.track, ProgressSource: to.progressSource,
-		From: senderOf(r), Run: run, Passed: passed, Flaws: flawsOf(r, passed),
+		From: senderOf(r), Run: run, Passed: passed, Flaws: flawsOf(r, passed), CMSD: strings.Join(r.Header.Values(cmsd.Header), ","),
 	})
 	defer u.Abort()
 	if err := read(u); err != nil {

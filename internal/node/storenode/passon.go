@@ -12,6 +12,7 @@ import (
 	"lockstep/internal/ingest"
 	"lockstep/internal/outcome"
 	"lockstep/internal/plan/config"
+	"lockstep/internal/protocol/cmsd"
 	"lockstep/internal/protocol/wire"
 	"lockstep/internal/store"
 )
@@ -81,6 +82,9 @@ func (p *passing) Save(c ingest.Copy, done func(store.Location, error)) {
 func (p *passing) deliver(ctx context.Context, c ingest.Copy) error {
 	url := "https://" + p.to.Address + ingestPrefix + p.ref.Channel.Name + "/" + p.ref.Channel.Tracks[p.ref.Track].Name
 	header := http.Header{wire.FlawsHeader: {strconv.Itoa(int(c.Flaws))}}
+	if c.Evidence.Stated() {
+		header.Set(cmsd.Header, cmsd.Format(c.Evidence))
+	}
 	err := persist(ctx, ingest.RecheckEvery, func() error {
 		return p.node.put(ctx, p.to.Name, url, header, io.MultiReader(bytes.NewReader(c.Init), bytes.NewReader(p.segment)))
 	})

@@ -42,6 +42,7 @@ func (n *node) routes() http.Handler {
 	allow("POST "+trunk.Path, n.serveTrunk, pki.Store)
 	allow("GET /status", n.serveStatus, pki.Reader, pki.Packager, pki.Store)
 	allow("GET /slots/{channel}", n.serveSlots, pki.Reader, pki.Packager)
+	allow("GET /incidents", n.serveIncidents, pki.Reader)
 	allow("POST /recover", n.serveRecover, pki.Admin)
 	allow("POST "+recordsPath, n.serveRecords, pki.Admin)
 	allow("GET /metrics", n.metrics.handler.ServeHTTP, pki.Reader)

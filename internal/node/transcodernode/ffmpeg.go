@@ -13,6 +13,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"lockstep/internal/encoder/evidence"
 	"lockstep/internal/encoder/ffmpeg"
 	"lockstep/internal/encoder/transcoder"
 	"lockstep/internal/media/cmaf"
@@ -29,6 +30,7 @@ const (
 type process struct {
 	lock   sync.Locker
 	run    *transcoder.Run
+	meter  *evidence.Meter
 	queue  chan queued
 	vetted func() error // waits for the checks so far, and returns the first failure
 	ended  func() error
@@ -43,7 +45,7 @@ type queued struct {
 // Launch starts a run's ffmpeg, which ends with ctx. It calls the run with the lock held.
 func Launch(ctx context.Context, lock sync.Locker, r *transcoder.Run) transcoder.Process {
 	ctx, end := context.WithCancelCause(ctx)
-	p := &process{lock: lock, run: r, queue: make(chan queued, maxQueued), vetted: ctx.Err, ended: ctx.Err, end: end}
+	p := &process{lock: lock, run: r, meter: r.Measure(), queue: make(chan queued, maxQueued), vetted: ctx.Err, ended: ctx.Err, end: end}
 	args, sounds := r.Arguments(), make([][]string, r.Outputs())
 	for output := range sounds {
 		sounds[output] = r.SoundArguments(output)
@@ -108,6 +110,9 @@ func (p *process) live(ctx context.Context, args []string, sounds [][]string) er
 			})
 		}
 	}
+	if err == nil && sounds[0] == nil {
+		err = p.addMeter(cmd, &readers)
+	}
 	if err == nil {
 		err = ffmpeg.Run(cmd)
 	}
@@ -129,13 +134,24 @@ func (p *process) encodeSound(ctx context.Context, output int, args []string, mi
 	defer from.Close()
 	cmd := ffmpeg.Command(ctx, args...)
 	cmd.Stdin, cmd.Stdout = mixed, to
+	var readers errgroup.Group
+	err = p.addMeter(cmd, &readers)
+	if err != nil {
+		_ = to.Close()
+		return err
+	}
 	go func() {
 		defer to.Close()
+		defer cmd.ExtraFiles[0].Close()
 		if err := ffmpeg.Run(cmd); err != nil {
 			p.end(err)
 		}
 	}()
-	return p.read(output, bufio.NewReader(from))
+	err = p.read(output, bufio.NewReader(from))
+	if err != nil {
+		p.end(err)
+	}
+	return cmp.Or(readers.Wait(), err)
 }
 
 // feed closes the input only when it has passed all on. At that, ffmpeg gives what it holds, and fills any hole in it.

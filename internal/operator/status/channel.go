@@ -70,6 +70,7 @@ func channels(c *config.Cluster, got answers, at time.Time) []Channel {
 		all[i].explainInputs()
 		all[i].Feeds = feedsOf(votes[ch.Name])
 		all[i].explainFeeds()
+		all[i].explainEvidence(ch, votes[ch.Name])
 	}
 	return all
 }

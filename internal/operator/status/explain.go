@@ -11,7 +11,7 @@ func (h History) explain(slot Slot) []string {
 	var stories []string
 	tracks := map[string][]string{}
 	for i, track := range slot.Tracks {
-		story := h.story(track)
+		story := h.story(track) + h.verdict(track)
 		if !slices.Contains(stories, story) {
 			stories = append(stories, story)
 		}

@@ -32,7 +32,7 @@ type Incident struct {
 	What    string   `json:"what"`
 }
 
-// Incidents asks a channel's owners, or with no channel every packager.
+// Incidents asks a channel's owners, or with no channel every packager, and the stores.
 func (c Client) Incidents(ctx context.Context, ch *config.Channel) Incidents {
 	path := "/incidents"
 	if ch != nil {
@@ -40,6 +40,12 @@ func (c Client) Incidents(ctx context.Context, ch *config.Channel) Incidents {
 	}
 	var all sync.WaitGroup
 	asked := askOwners[[]incident.Incident](ctx, c, &all, ch, path)
+	for _, s := range c.Cluster.Stores() {
+		node, err := c.Cluster.Node("store", s.Name)
+		if err == nil {
+			asked[s.Name] = ask[[]incident.Incident](ctx, c, &all, node, path)
+		}
+	}
 	all.Wait()
 	return sumUpIncidents(c.Cluster, asked)
 }
@@ -68,6 +74,11 @@ func sumUpIncidents(c *config.Cluster, asked map[string]*answer[[]incident.Incid
 			sum.Silent = append(sum.Silent, p.Name)
 		} else if a != nil {
 			said = append(said, a.said...)
+		}
+	}
+	for _, s := range c.Stores() { // one that is silent is an incident of its own
+		if asked[s.Name] != nil {
+			said = append(said, asked[s.Name].said...)
 		}
 	}
 	for _, g := range slices.Backward(incident.Group(said)) {
@@ -102,6 +113,12 @@ func describe(g incident.Incident, regions int) string {
 		return fmt.Sprintf("%s: %s with a gap", list(names), slots)
 	case incident.Cue:
 		return fmt.Sprintf("%s: an ad cue came too late, and its break is marked up to %v after its start", list(names), brief(g.Lag))
+	case incident.Input:
+		return fmt.Sprintf("%s: %s with bad input at %s", list(names), slots, list(g.Regions))
+	case incident.Blank:
+		return fmt.Sprintf("%s: the programme was black, frozen or silent for %s", list(names), slots)
+	case incident.Filled:
+		return fmt.Sprintf("%s: %s filled from the inactive input at %s", list(names), slots, list(g.Regions))
 	case incident.Late:
 		return fmt.Sprintf("%s: %s late in %s, with a lag of %v at worst", list(names), slots, where, brief(g.Lag))
 	}

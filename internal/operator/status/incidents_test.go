@@ -37,6 +37,9 @@ func TestIncidentsOfFourThousandChannelsStaySmallAndAreCountedOnce(t *testing.T)
 	for _, p := range c.Packagers() {
 		nodes[p.Name] = &http.Client{Transport: simulated{troubled(c, p, times), &sent}}
 	}
+	for _, s := range c.Stores() {
+		nodes[s.Name] = &http.Client{Transport: simulated{[]incident.Incident{}, &sent}}
+	}
 	began := time.Now()
 	got := Client{Cluster: c, HTTP: func(name string) *http.Client { return nodes[name] }}.Incidents(t.Context(), nil)
 	page, err := json.Marshal(got)

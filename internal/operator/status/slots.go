@@ -60,6 +60,8 @@ type Slot struct {
 	Reasons []string `json:"reasons,omitempty"`
 	Timing  Timing   `json:"timing"`
 	When    []string `json:"when,omitempty"` // the timing in words
+	// Evidence is each site's, in words.
+	Evidence []string `json:"evidence,omitempty"`
 }
 
 // Track is one track's slot.
@@ -74,6 +76,9 @@ type Track struct {
 type Copy struct {
 	Own    string `json:"own"`
 	Chosen bool   `json:"chosen"` // it is the published one, byte for byte
+
+	Evidence  outcome.Evidence `json:"evidence,omitzero"`
+	Outranked string           `json:"outranked,omitempty"` // why it ranked below another site's
 }
 
 // History asks the stores that vote on the slots [from, to) of a channel, and its owners.
@@ -137,6 +142,7 @@ func merge(c *config.Cluster, ch *config.Channel, from, to timeline.Slot, report
 			for i, said := range r.Tracks {
 				h.Slots[r.Slot-from].Tracks[i].add(site, said)
 			}
+			h.Slots[r.Slot-from].addEvidence(r.Evidence)
 			if reasons := &h.Slots[r.Slot-from].Reasons; r.Why != "" && !slices.Contains(*reasons, r.Why) {
 				*reasons = append(*reasons, r.Why)
 			}
@@ -173,6 +179,7 @@ func (h *History) noteRefusals(ch *config.Channel, site int, refusals []storenod
 func (h *History) explainAll() {
 	for i := range h.Slots {
 		h.Slots[i].Why, h.Slots[i].When = h.explain(h.Slots[i]), h.Slots[i].Timing.explain()
+		h.Slots[i].Evidence = h.evidenceLines(h.Slots[i])
 		if reasons := h.Slots[i].Reasons; len(reasons) > 0 {
 			h.Slots[i].Why = append(h.Slots[i].Why, "The stores say: "+strings.Join(reasons, "; ")+".")
 		}
@@ -187,7 +194,7 @@ func (t *Track) add(site int, said store.TrackReport) {
 		said.State = noSubtitles
 	}
 	if said.State != "archived" {
-		t.Copies[site] = Copy{said.Own, said.Chosen}
+		t.Copies[site].Own, t.Copies[site].Chosen = said.Own, said.Chosen
 	}
 	if slices.Index(outcomes, said.State) > slices.Index(outcomes, t.Outcome) {
 		t.Outcome, t.Digest = said.State, said.Digest

@@ -102,12 +102,12 @@ func (h History) Text() string {
 		row := []any{slot.Slot, slot.Start.Format(time.RFC3339Nano), distinct(slot, func(t Track) string { return t.Outcome })}
 		usual := len(h.Slots) > 1 && row[2] == "media"
 		for site := range h.Sites {
-			own := distinct(slot, func(t Track) string { return t.Copies[site].Own })
+			own := distinct(slot, func(t Track) string { return t.Copies[site].word() })
 			row, usual = append(row, own), usual && (own == Complete || own == Unknown)
 		}
 		rows = append(rows, row)
 		if len(h.Slots) == 1 {
-			slot.Why = slices.Concat(slot.Why, slot.When)
+			slot.Why = slices.Concat(slot.Why, slot.Evidence, slot.When)
 		}
 		if !usual {
 			fmt.Fprintf(&reasons, "\nSlot %d\n  %s\n", slot.Slot, strings.Join(slot.Why, "\n  "))

@@ -23,6 +23,11 @@ const (
 	Late    Kind = "late"    // slots of a channel were listed over a segment later than usual
 	Cue     Kind = "cue"     // an ad break was listed after the slot in which it starts
 	Unheard Kind = "unheard" // a packager did not hear a store
+
+	// Stores tell of these, and give their sites in place of regions.
+	Input  Kind = "input"  // a site's copies of a channel ranked below another site's
+	Blank  Kind = "blank"  // the programme was long black, frozen or silent
+	Filled Kind = "filled" // slots were published from the input that was not active
 )
 
 // Incident is runs of one kind that began together. Its Slots and Lag are those of the worst.

@@ -51,6 +51,7 @@ var blanks = [...]func() Message{
 	80: func() Message { return new(Late) },
 
 	100: func() Message { return new(Anchors) },
+	108: func() Message { return new(Evidence) },
 }
 
 func (k kind) blank() Message {

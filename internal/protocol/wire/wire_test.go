@@ -68,6 +68,10 @@ var samples = []Message{
 	},
 	&StatusHeard{Serial: 9},
 	&Flawed{Track: 1, Slot: 7, Flaws: outcome.MissingStyp},
+	&Evidence{Track: 1, Slot: 7, Sites: [outcome.Sites]outcome.Evidence{
+		{Measured: true, Fingerprint: 1 << 63, Size: 2, Black: 3, Frozen: 4, Silent: 5, Luma: [8]byte{6}, Input: 1, Losses: 7, OtherStream: true, OtherProgramme: true},
+		{Scored: true, Score: 87},
+	}},
 	&Vouch{Boot: 3, Asked: 4, Edge: 7, End: 98, Lease: 5},
 	&Part{From: 7, To: 8, Lent: media, LendsOwn: true, Distrusts: true, Plan: Plan{Edition: 3, Marks: outcome.SlateTurned}},
 	&Signals{All: []cue.Signal{{Section: "\xfc", At: 9, Sent: 5, Lasts: 6}}},

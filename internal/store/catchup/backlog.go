@@ -59,7 +59,7 @@ func (ch *Channel) sortPending(t *slots.Track, pending []supply.Slots, sends *se
 			}
 			if r := t.Open().At(n); r != nil && n >= live && r.Val.PeersEmpty() {
 				urgent = AppendSlot(urgent, n) // they will give it up if it is long in coming
-			} else if t.Differs && ch.comesFromPeer(t, r, sends) || !t.IsLead() && resume.leavesOut(n) {
+			} else if t.Differs && ch.comesFromPeer(t, r, sends) && !ch.routes.Comparison.HasSuspect(t, n) || !t.IsLead() && resume.leavesOut(n) {
 				later = AppendSlot(later, n)
 				ch.supply.Of(t).NotePutOff(min(n, current))
 			} else if t.IsLead() && resume.skips(n) {

@@ -40,6 +40,7 @@ type Contest struct {
 	prepared   int          // how many ballots this site has started
 	followed   paxos.Ballot // the last that it promised while in touch with the leader
 	deliveries [outcome.Sites]delivery
+	comparison
 }
 
 // moment is since when something has been true.
@@ -122,9 +123,12 @@ func (c *Contest) watch(sc *Scene) {
 // bestHeld returns a copy here that a peer has offered, since that opens ballot 0, or else the first.
 func (c *Contest) bestHeld(sc *Scene) outcome.Value {
 	for _, site := range sc.Order {
-		if v := c.Records[site].Offer.Value; sc.holds(v) {
+		if v := c.Records[site].Offer.Value; sc.holds(v) && !c.isOutranked(sc, v) {
 			return v
 		}
+	}
+	if c.isOutranked(sc, sc.Held[0]) {
+		return sc.OwnCopy
 	}
 	return sc.Held[0]
 }

@@ -28,7 +28,7 @@ func (sc *Scene) mediaMarks() outcome.Marks { return sc.Marks &^ outcome.SlateFo
 // offer offers v, if the site holds it and has made no offer. If the slot is itself as late as a pause, or stores are overloaded,
 // it follows the mark on a peer's offer of the same bytes, since a difference in that alone would cost a ballot.
 func (c *Contest) offer(sc *Scene, v outcome.Value) {
-	if c.Mine().Offered() || !sc.holds(v) {
+	if c.Mine().Offered() || !sc.holds(v) || !c.mayOffer(sc, v) {
 		return
 	}
 	offer := c.decree(sc, v, sc.Paused)

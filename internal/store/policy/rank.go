@@ -17,17 +17,19 @@ import (
 //
 // Invariant: ranking only reorders and delays. It ends once there is nothing better to wait for, so it makes no gap.
 
-// rank puts last the sites whose copies are worse than another's.
+// rank puts last the sites whose copies are worse than another's: the flawed, after them the outranked, and last of all the premature.
 func (c *Contest) rank(sc *Scene) {
 	premature := c.prematureSite(sc)
-	for _, worse := range [...]outcome.SiteSet{c.flawedSites(sc, premature), premature} {
-		if worse != 0 {
-			sc.rankLast(worse)
-		}
-	}
+	c.weigh(sc, premature)
+	sc.rankLast(c.flawedSites(sc, premature|c.outranked))
+	c.rankByEvidence(sc)
+	sc.rankLast(premature)
 }
 
 func (sc *Scene) rankLast(sites outcome.SiteSet) {
+	if sites == 0 {
+		return
+	}
 	for site := range outcome.Site(outcome.Sites) {
 		if sites.Has(site) {
 			sc.Peers[site].RanksLast = true
@@ -77,14 +79,14 @@ func (c *Contest) mayDoBetter(sc *Scene, site outcome.Site, waited time.Duration
 	return false
 }
 
-// heldBack reports whether v is a flawed copy that ranks last.
+// heldBack reports whether no ballot may propose v yet: it is a flawed copy that ranks last, or the evidence does not allow it.
 func (c *Contest) heldBack(sc *Scene, v outcome.Value) bool {
 	for site, record := range c.Records {
 		if c.Flaws[site] != 0 && sc.Peers[site].RanksLast && record.Offer.Value == v {
 			return true
 		}
 	}
-	return false
+	return c.comparing || c.isOutranked(sc, v)
 }
 
 // seconded reports whether a site's offer has a vote, or is another site's too.

@@ -25,7 +25,7 @@ func (s *Sites) Route(empty outcome.SiteSet) (best Route, found bool) {
 	for _, sender := range s.Order {
 		for _, receiver := range s.Order {
 			from, to := &s.Peers[sender], &s.Peers[receiver]
-			if sender == receiver || empty.Has(sender) || !from.ready() || !to.ready() {
+			if sender == receiver || empty.Has(sender) || from.Outranked || !from.ready() || !to.ready() {
 				continue
 			}
 			flaws := 0

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"lockstep/internal/outcome"
+	"lockstep/internal/store/evidence"
 	"lockstep/internal/store/gaprule"
 )
 
@@ -39,6 +40,10 @@ type Scene struct {
 	Own  Supply
 	Held [outcome.Sites]outcome.Value // complete copies on this site's disk, oldest first; zero if unused
 
+	// These are set only for a slot of which some site has stated evidence, and so are each Peer's Incomplete and HasInput.
+	Evidence *evidence.Case
+	OwnCopy  outcome.Value // the one that this site's encoder made, once it is on disk
+
 	// Due is when a step could next come out differently with no news. Each step lowers it.
 	Due time.Duration
 }
@@ -71,6 +76,9 @@ type Peer struct {
 	Starting     bool            // it is live, but may not vote yet
 	FetchFailing bool            // its bytes for other slots have not come, so it is passed over if another will do
 	RanksLast    bool            // its copy is worse than another site's is, or is expected to be; see rank.go
+	Outranked    bool            // its evidence is worse than another site's, so it sends on no route; see evidence.go
+	Incomplete   bool            // it has said that its copy of the slot lacks frames
+	HasInput     bool            // it has said that its encoder is delivering
 	Lends        bool            // the store that lends the site's copy is live; it may be another than the voter
 	Ejects       outcome.SiteSet // sites that were late for it; itself, if its encoder is not delivering
 	Unreached    outcome.SiteSet // sites that it has said it is not in touch with

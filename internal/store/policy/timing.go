@@ -90,6 +90,8 @@ const (
 	// Lagging is how far behind both others a site's input must be for it to send no slots, until a quarter of that is
 	// left. Less would gain no more than the longer way to another receiver can cost.
 	Lagging = 60 * time.Millisecond
+	// LongBlank is for how long a programme must be black, frozen or silent before operators are told.
+	LongBlank = 10 * time.Second
 	// HandOver is how long a peer has to say that it keeps a copy which a full disk would give up, fetching it first if need be.
 	HandOver = 3 * time.Second
 	// FlowTime is how much of a link's time may be taken by bytes that no on-time slot waits for. More

@@ -52,7 +52,7 @@ func (ch *Channel) ejections() outcome.SiteSet {
 	if ch.supply.Refusing() {
 		return 1<<outcome.Sites - 1
 	}
-	if !ch.supply.Fed() || ch.ejecting.late[ch.Site].Holds(ch.Clock.Now.Mono) {
+	if !ch.supply.Fed() || ch.ejecting.late[ch.Site].Holds(ch.Clock.Now.Mono) || ch.Comparison.LostLately() {
 		ejections = ejections.With(ch.Site)
 	}
 	return ejections

@@ -13,6 +13,7 @@ import (
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/outcome"
 	"lockstep/internal/protocol/wire"
+	"lockstep/internal/store/comparison"
 	"lockstep/internal/store/policy"
 	"lockstep/internal/store/slots"
 	"lockstep/internal/store/supply"
@@ -21,15 +22,16 @@ import (
 // Channel is one channel's judgement of the sites.
 type Channel struct {
 	*slots.Channel
-	supply *supply.Channel
+	supply     *supply.Channel
+	Comparison *comparison.Channel
 
 	ejecting ejecting
 	lagging  lagging
 }
 
 // New returns a channel that has nothing against any site.
-func New(encoders *supply.Channel) *Channel {
-	return &Channel{Channel: encoders.Channel, supply: encoders}
+func New(encoders *supply.Channel, compared *comparison.Channel) *Channel {
+	return &Channel{Channel: encoders.Channel, supply: encoders, Comparison: compared}
 }
 
 // HearHints takes those of a peer's status that this store must adopt.
@@ -61,11 +63,11 @@ func (ch *Channel) Sites(n timeline.Slot) policy.Sites {
 	return sites
 }
 
-// SitesOf is Sites for one track, but that a site whose copy of the slot is incomplete ejects itself as a sender.
+// SitesOf is Sites for one track, but that a site whose copy of the slot is incomplete, or whose last was outranked, ejects itself as a sender.
 func (ch *Channel) SitesOf(t *slots.Track, n timeline.Slot) policy.Sites {
-	sites := ch.Sites(n)
+	sites, justLost := ch.Sites(n), ch.Comparison.Losers(t, n-1)
 	for site := range outcome.Site(outcome.Sites) {
-		if ch.supply.Of(t).IsIncomplete(site, n) {
+		if ch.supply.Of(t).IsIncomplete(site, n) || justLost.Has(site) {
 			sites.Peers[site].Ejects = sites.Peers[site].Ejects.With(site)
 		}
 	}

@@ -22,6 +22,7 @@ type Range struct {
 	copies   [outcome.Sites]Copy // oldest first
 	own      Own
 	ownValue outcome.Value
+	Evidence outcome.Evidence // of that copy
 
 	LackedElsewhere   bool // the store that this one stands in for has no copy
 	DisownedElsewhere bool // and has the encoder's word for it

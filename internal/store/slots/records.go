@@ -172,11 +172,14 @@ func codeRange(c *codec.Coder, sp *Span) {
 		}
 	}
 	flaws := &r.Flaws[r.Me]
-	if r.Spared != 0 || *flaws != 0 || c.Reading() && c.Version != 1 && c.More() {
+	if r.Spared != 0 || *flaws != 0 || r.Evidence.Stated() || c.Reading() && c.Version != 1 && c.More() {
 		codec.Uint(c, &r.Spared)
 	}
-	if *flaws != 0 || c.Reading() && c.Version != 1 && c.More() {
+	if *flaws != 0 || r.Evidence.Stated() || c.Reading() && c.Version != 1 && c.More() {
 		codec.Uint(c, flaws)
+	}
+	if r.Evidence.Stated() || c.Reading() && c.Version != 1 && c.More() {
+		fields.Evidence(c, &r.Evidence)
 	}
 }
 

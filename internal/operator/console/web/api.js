@@ -7,11 +7,11 @@
  * @typedef {{site: string, condition: string, detail: string}} Input
  * @typedef {Health & {name: string, edge: number | null, lag_ms: number, inputs?: Input[]}} Channel
  * @typedef {Health & {at: string, sites: Place[], regions: Place[], channels: Channel[], mend?: string, running?: Record<string, boolean>}} Report
- * @typedef {{own: string, chosen: boolean}} Copy
+ * @typedef {{own: string, chosen: boolean, outranked?: string}} Copy
  * @typedef {{outcome: string, copies: Copy[]}} Track
- * @typedef {{slot: number, start: string, tracks: Track[], why: string[], when?: string[]}} Slot
+ * @typedef {{slot: number, start: string, tracks: Track[], why: string[], when?: string[], evidence?: string[]}} Slot
  * @typedef {{channel: string, sites: string[], tracks: string[], slots: Slot[]}} History
- * @typedef {{kind: "gap" | "late" | "cue" | "unheard", from: string, to: string, names: string[], what: string}} Incident
+ * @typedef {{kind: "gap" | "late" | "cue" | "unheard" | "input" | "blank" | "filled", from: string, to: string, names: string[], what: string}} Incident
  */
 
 const PATIENCE_MS = 10_000;

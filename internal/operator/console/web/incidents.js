@@ -5,7 +5,7 @@ import { byID, element, reconcile, roam } from "./dom.js";
 
 /** @typedef {import("./api.js").Incident} Incident */
 
-const TONES = { gap: "gap", late: "late", cue: "late", unheard: "degraded" };
+const TONES = { gap: "gap", late: "late", cue: "late", unheard: "degraded", input: "degraded", blank: "degraded", filled: "degraded" };
 
 const list = byID("incidents");
 const scope = /** @type {HTMLSelectElement} */ (byID("scope"));

@@ -6,7 +6,7 @@ import { byID, element, reconcile, roam } from "./dom.js";
 /** @typedef {import("./api.js").History} History @typedef {import("./api.js").Slot} Slot */
 
 /** Over all tracks, a cell shows the first of these that any track has. */
-const WORST_FIRST = ["gap", "refused", "absent", "short", "distrusted", "unknown", "open", "archived", "complete", "chosen", "media"];
+const WORST_FIRST = ["gap", "refused", "absent", "short", "outranked", "distrusted", "unknown", "open", "archived", "complete", "chosen", "media"];
 
 /** The outcomes of a track on which nothing was due. */
 const IDLE = ["not carried", "no subtitles"];
@@ -84,7 +84,8 @@ function cells(slot) {
   if (tracks.length === 0) return [...chosen[0].copies.map(() => "open"), "open"];
   const worst = (/** @type {string[]} */ words) => WORST_FIRST.find((word) => words.includes(word)) ?? "unknown";
   const sites = tracks[0].copies.map((_, site) =>
-    worst(tracks.map(({ outcome, copies: { [site]: { own, chosen } } }) => {
+    worst(tracks.map(({ outcome, copies: { [site]: { own, chosen, outranked } } }) => {
+      if (outranked && !chosen) return "outranked";
       if (own === "absent" && outcome === "open") return "open";
       return chosen ? "chosen" : own;
     })),
@@ -98,7 +99,7 @@ function draw() {
   // Unless one is pinned, explain the newest gap, or else the newest slot that a site missed.
   const newest = (/** @type {string} */ word) => slots.findLast((slot) => cells(slot).includes(word));
   pinned = slots.find((slot) => slot.slot === pinned?.slot) ?? pinned;
-  const explained = pinned ?? newest("gap") ?? newest("short") ?? newest("media") ?? slots.at(-1);
+  const explained = pinned ?? newest("gap") ?? newest("short") ?? newest("outranked") ?? newest("media") ?? slots.at(-1);
 
   const makeColumn = (/** @type {Slot} */ slot) => element("button", {}, ...cells(slot).map(() => element("i", {})));
   reconcile(strip, slots, (slot) => String(slot.slot), makeColumn, (column, slot) => {
@@ -113,7 +114,8 @@ function draw() {
   keepTabStop();
   if (!explained) return;
   const title = `${subject.channel}, slot ${explained.slot}, ${explained.start.slice(11, 19)} UTC`;
-  // Only a slot that was chosen gets the times of every place.
+  // Only a slot that was chosen gets the times of every place, and each site's evidence.
   const when = explained.when?.slice(0, pinned ? undefined : 1) ?? [];
-  byID("why").replaceChildren(element("b", {}, title), ["", ...explained.why, ...when].join("\n"));
+  const evidence = (pinned && explained.evidence) ?? [];
+  byID("why").replaceChildren(element("b", {}, title), ["", ...explained.why, ...evidence, ...when].join("\n"));
 }

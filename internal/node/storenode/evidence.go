@@ -1,0 +1,46 @@
+package storenode
+
+import (
+	"net/http"
+	"slices"
+
+	"lockstep/internal/base/monitor"
+	"lockstep/internal/media/timeline"
+	"lockstep/internal/packager/incident"
+	"lockstep/internal/store"
+	"lockstep/internal/store/evidence"
+	"lockstep/internal/transport/mtls"
+)
+
+var incidentKinds = map[evidence.Kind]incident.Kind{evidence.Lost: incident.Input, evidence.Blank: incident.Blank, evidence.Filled: incident.Filled}
+
+// serveIncidents answers GET /incidents, or with ?channel that channel's, with what the encoders' evidence has shown.
+func (n *node) serveIncidents(w http.ResponseWriter, r *http.Request) {
+	lineup, only := n.lineup.Load(), r.FormValue("channel")
+	var all []incident.Incident
+	n.voter.current().read(func(core *store.Store, _ timeline.Instant) {
+		for _, ch := range lineup.channels {
+			if only != "" && only != ch.Name {
+				continue
+			}
+			for _, s := range core.Spells(ch.Channel) {
+				run := incident.Run{From: ch.Start(s.From).UTC(), To: ch.Start(s.To).UTC(), Slots: s.To - s.From}
+				all = append(all, incident.Of(incidentKinds[s.Kind], ch.Name, true, run))
+			}
+		}
+	})
+	mtls.Reply(w, incident.Account(n.name, lineup.site(), all))
+}
+
+func sampleEvidence(m monitor.Samples, s *store.Status, troubles monitor.Troubles) {
+	for _, ch := range s.Channels {
+		has := func(kind evidence.Kind) bool {
+			return slices.ContainsFunc(ch.Spells, func(s evidence.Spell) bool { return s.Kind == kind })
+		}
+		troubles.Note("outranked", ch.Name, has(evidence.Lost))
+		troubles.Note("blank", ch.Name, has(evidence.Blank))
+	}
+	m.Gauge("channels_outranked", "Channels whose input is worse at this site than at another.", troubles.Count("outranked"))
+	m.Gauge("channels_blank", "Channels whose best copies have been black, frozen or silent for ten seconds.", troubles.Count("blank"))
+	m.Counter("outranked_copies_total", "Copies from this site's encoders whose evidence was worse than another site's.", s.Counters.Outranked)
+}

@@ -1,0 +1,48 @@
+package store
+
+import (
+	"lockstep/internal/media/timeline"
+	"lockstep/internal/outcome"
+	"lockstep/internal/plan/config"
+	"lockstep/internal/protocol/wire"
+	"lockstep/internal/store/evidence"
+	"lockstep/internal/store/health"
+)
+
+// NoteEvidence takes what this site's encoder says of a copy that is whole, though it may not be on disk yet, or be needed.
+func (s *Store) NoteEvidence(ref Ref, e outcome.Evidence, now timeline.Instant) {
+	s.clock.Advance(now)
+	t, err := s.trackOf(ref.Channel, ref.Track)
+	if err != nil {
+		return
+	}
+	news := t.ch.comparison.NoteOwn(t.Track, ref.Slot, e)
+	if news {
+		t.weighEvidence(ref.Slot)
+	}
+}
+
+func (ch *channel) hearEvidence(p *health.Peer, m *wire.Evidence) {
+	t := ch.track(m.Track)
+	news := t != nil && ch.comparison.Hear(p, t.Track, m)
+	if news {
+		t.weighEvidence(m.Slot)
+	}
+}
+
+// weighEvidence opens the slot if need be, so that every site's wait for more evidence begins at about the same time.
+func (t *track) weighEvidence(n timeline.Slot) {
+	sp := t.Undecided(n, t.ch.Horizon())
+	if sp != nil {
+		t.step(sp)
+	}
+}
+
+// Spells returns what has come of a channel's evidence since the store started.
+func (s *Store) Spells(cfg *config.Channel) []evidence.Spell {
+	ch := s.channels[cfg.ID()]
+	if ch == nil || ch.Cfg == nil {
+		return nil
+	}
+	return ch.comparison.Spells()
+}

@@ -1,0 +1,203 @@
+package evidence
+
+import (
+	"math"
+
+	"lockstep/internal/base/span"
+	"lockstep/internal/media/timeline"
+	"lockstep/internal/outcome"
+)
+
+const (
+	// lately is for how many segments a site's last evidence says what to expect of it. A slot's comparison is closed after as many.
+	lately = 2
+	// unlikeLuma is by how much the brightness of a part of the pictures must differ, for them to be another programme's.
+	unlikeLuma = 16
+	// unlikeSlots is in how many slots they must, since damage can do that to one or two.
+	unlikeSlots = 3
+)
+
+// Book is one store's evidence for one channel. It is in memory only, and the zero value is empty.
+type Book struct {
+	tracks []track
+	spells []Spell
+
+	unlike   uint8         // slots in which this site's pictures were unlike those of two that agreed, since they were last like another's
+	unlikeTo timeline.Slot // one past the last of those, which counts once however many tracks it has
+}
+
+type track struct {
+	slots  span.Map[Set]
+	latest Set
+	heard  [outcome.Sites]timeline.Slot // the slot of each of those, or the track's first here
+	closed timeline.Slot                // comparisons below it have been counted
+
+	losses      uint8
+	otherStream bool
+}
+
+// Key names one track's slot.
+type Key struct {
+	Track int
+	Slot  timeline.Slot
+}
+
+// At returns what is known of a slot, or nil.
+func (b *Book) At(k Key) *Set {
+	if k.Track >= len(b.tracks) {
+		return nil
+	}
+	known := b.tracks[k.Track].slots.At(k.Slot)
+	if known == nil {
+		return nil
+	}
+	return &known.Val
+}
+
+// Of returns what is known of one site's copy.
+func (b *Book) Of(k Key, site outcome.Site) outcome.Evidence {
+	set := b.At(k)
+	if set == nil {
+		return outcome.Evidence{}
+	}
+	return set[site]
+}
+
+// WithHistory adds how this site has fared on a track to what its encoder says.
+func (b *Book) WithHistory(index int, e outcome.Evidence) outcome.Evidence {
+	if index < len(b.tracks) {
+		e.Losses, e.OtherStream = b.tracks[index].losses, b.tracks[index].otherStream
+	}
+	e.OtherProgramme = b.unlike >= unlikeSlots
+	return e
+}
+
+// Put records a site's evidence, and reports whether it is news.
+func (b *Book) Put(k Key, site outcome.Site, e outcome.Evidence) bool {
+	set := b.At(k)
+	if !e.Stated() || set != nil && set[site] == e {
+		return false
+	}
+	for len(b.tracks) <= k.Track {
+		b.tracks = append(b.tracks, track{heard: [...]timeline.Slot{k.Slot, k.Slot, k.Slot}})
+	}
+	t := &b.tracks[k.Track]
+	if set == nil {
+		t.slots.Set(k.Slot, k.Slot+1, Set{})
+		set = b.At(k)
+	}
+	set[site] = e
+	if k.Slot >= t.heard[site] {
+		t.latest[site], t.heard[site] = e, k.Slot
+	}
+	return true
+}
+
+// Case returns a slot's, or nil if no site has stated evidence for it. perSegment is how many slots a segment has.
+func (b *Book) Case(k Key, active uint8, perSegment int64) *Case {
+	set := b.At(k)
+	if set == nil {
+		return nil
+	}
+	t := &b.tracks[k.Track]
+	c := &Case{Set: *set, Ranking: Rank(*set, active), Active: active}
+	// After a break in every site's input, each is expected as it was before the break.
+	last := k.Slot - 1
+	if i := t.slots.Search(k.Slot); i > 0 {
+		last = t.slots[i-1].From
+	}
+	for site := range outcome.Site(outcome.Sites) {
+		if t.heard[site] > last-lately*perSegment {
+			c.Expected, c.Latest[site] = c.Expected.With(site), t.latest[site]
+		}
+	}
+	return c
+}
+
+// Scene is what a Book needs to know of its channel to close comparisons.
+type Scene struct {
+	Me           outcome.Site
+	Now          timeline.Slot
+	KeepFrom     timeline.Slot // earlier slots are forgotten
+	PerSegment   int64
+	Milliseconds int64 // in a slot
+	Fate         func(Key) Fate
+}
+
+// Fate is what has become of a track's slot.
+type Fate struct {
+	Active  uint8
+	Decided bool
+	Chosen  bool // this site's encoder made what is published
+}
+
+// Close counts, in order, the slots of which nothing more is expected. It returns in how many this site's copy lost.
+func (b *Book) Close(sc Scene) (lost int64) {
+	for i := range b.tracks {
+		t := &b.tracks[i]
+		for _, known := range t.slots[t.slots.Search(t.closed):] {
+			k := Key{i, known.From}
+			fate := sc.Fate(k)
+			allStated := known.Val[0].Stated() && known.Val[1].Stated() && known.Val[2].Stated()
+			finished := allStated && fate.Decided || k.Slot < sc.Now-lately*sc.PerSegment
+			if !finished {
+				break
+			}
+			t.closed = k.Slot + 1
+			if b.count(k, fate, &sc) {
+				lost++
+			}
+		}
+		t.slots = t.slots[t.slots.Search(min(sc.KeepFrom, t.closed)):]
+	}
+	return lost
+}
+
+func (b *Book) count(k Key, fate Fate, sc *Scene) (lost bool) {
+	t, c := &b.tracks[k.Track], b.Case(k, fate.Active, sc.PerSegment)
+	best, stated := c.best()
+	own, place := c.Set[sc.Me], c.Ranking[sc.Me]
+	if !markedlyMore(sc.Milliseconds, best.Blank()) {
+		b.note(Blank, blankReason(best), k, sc.PerSegment)
+	}
+	if fate.Chosen && isInactive(own, fate.Active) {
+		b.note(Filled, InactiveInput, k, sc.PerSegment)
+	}
+	if !own.Stated() || stated < 2 {
+		return false
+	}
+	peer, third := c.Set[(sc.Me+1)%outcome.Sites], c.Set[(sc.Me+2)%outcome.Sites]
+	b.comparePictures(k.Slot, own, peer, third)
+	if own.SamePayload(peer) || own.SamePayload(third) {
+		t.otherStream = false
+	} else if place.Reason == Outvoted && own.Size > best.Size {
+		t.otherStream = true
+	}
+	if place.Level == 0 {
+		t.losses = 0
+		return false
+	}
+	t.losses = min(t.losses, math.MaxUint8-1) + 1
+	b.note(Lost, place.Reason, k, sc.PerSegment)
+	return true
+}
+
+// comparePictures works out whether this site has another programme. Blank slots and sound say nothing of that.
+func (b *Book) comparePictures(n timeline.Slot, own, peer, third outcome.Evidence) {
+	switch {
+	case own.Luma == [len(own.Luma)]byte{}:
+	case looksLike(own, peer), looksLike(own, third):
+		b.unlike = 0
+	case n >= b.unlikeTo && peer.SamePayload(third) && own.Blank() == 0 && peer.Blank() == 0:
+		b.unlike, b.unlikeTo = min(b.unlike+1, unlikeSlots), n+1
+	}
+}
+
+func looksLike(a, b outcome.Evidence) bool {
+	for i := range a.Luma {
+		if max(a.Luma[i], b.Luma[i])-min(a.Luma[i], b.Luma[i]) > unlikeLuma {
+			return false
+		}
+	}
+	return b.Measured
+}

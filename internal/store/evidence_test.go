@@ -1,0 +1,24 @@
+package store
+
+import (
+	"testing"
+
+	"lockstep/internal/outcome"
+)
+
+func TestACopysEvidenceOutlastsARestart(t *testing.T) {
+	r := afterOneSlot(t)
+	a, black := r.hosts[0], outcome.Evidence{Measured: true, Fingerprint: 7, Size: 9, Black: 2000}
+	r.deliver(101)
+	a.losing = true
+	a.NoteEvidence(Ref{Channel: r.ch, Track: 0, Slot: 101}, black, r.now)
+	a.complete(r.ch, 101, 1)
+	r.run(10 * TickEvery)
+	a.mustOpen()
+	a.losing = false
+	r.run(r.ch.Duration())
+	heard := r.hosts[1].TimedSlots(r.ch, 101, 102)[0].Evidence
+	if len(heard) != 1 || heard[0].Sites[0] != black {
+		t.Errorf("its peer has heard %+v", heard)
+	}
+}

@@ -1,0 +1,130 @@
+package policy
+
+import (
+	"time"
+
+	"lockstep/internal/outcome"
+	"lockstep/internal/protocol/paxos"
+	"lockstep/internal/store/evidence"
+)
+
+// Package evidence says which copy is best. This file keeps the others from being decided.
+//
+// Two offers of the same bytes decide a slot, and cannot be taken back. So while a site is comparing, it offers nothing
+// but its own copy, and that only if nothing speaks against it. A site that is outranked keeps its one offer for the winner's
+// bytes: it sends on no route, but can still receive, so ballot 0 decides even if two sites have lost.
+//
+// Invariant: every wait here is bounded, and is for a site that has not said "no copy". So none makes a gap.
+
+// comparison is where a slot's evidence stood at the last Step.
+type comparison struct {
+	comparing bool            // more evidence is awaited
+	outranked outcome.SiteSet // a better copy than these sites' can be had
+
+	began, contested moment
+}
+
+// weigh brings the comparison up to date. Sites in unfit outrank nobody.
+func (c *Contest) weigh(sc *Scene, unfit outcome.SiteSet) {
+	if sc.Evidence == nil {
+		c.comparison = comparison{}
+		return
+	}
+	if c.comparing {
+		c.routedAt = sc.Now // nobody on the route is to blame for this wait
+	}
+	others := c.Others()
+	inReach := sc.Peers[others[0]].Live || sc.Peers[others[1]].Live
+	c.began.note(inReach, sc.Now)
+	c.comparing, c.outranked = false, 0
+	for site := range outcome.Site(outcome.Sites) {
+		c.comparing = c.comparing || c.awaitsEvidence(sc, site)
+	}
+	c.contested.note(inReach && !c.comparing && sc.Evidence.Contested(), sc.Now)
+	for site := range outcome.Site(outcome.Sites) {
+		for better := range outcome.Site(outcome.Sites) {
+			if sc.Evidence.Beats(better, site) && !unfit.Has(better) && c.maySupply(sc, better) {
+				c.outranked = c.outranked.With(site)
+			}
+		}
+	}
+	sc.Unmatched = sc.Unmatched || c.outranked != 0
+}
+
+// awaitsEvidence reports whether a site's evidence is still worth waiting for. One that has offered without any will send none.
+func (c *Contest) awaitsEvidence(sc *Scene, site outcome.Site) bool {
+	record, peer := c.Records[site], &sc.Peers[site]
+	if record.Offered() || record.Stage != paxos.Waiting || !peer.Live || peer.Incomplete {
+		return false
+	}
+	waited := sc.Now - c.began.at
+	switch sc.Evidence.Awaits(site) {
+	case evidence.GapWait:
+		return !sc.Overdue || !sc.over(waited, sc.RepairAfter)
+	case evidence.LongWait:
+		return !sc.outOfTime(waited)
+	case evidence.BriefWait:
+		return peer.Prompt && peer.HasInput && !sc.Overdue && !sc.over(waited, sc.RepairAfter)
+	default:
+		return false
+	}
+}
+
+// maySupply reports whether the copy of which a site has given evidence can still be expected to reach a second site.
+func (c *Contest) maySupply(sc *Scene, site outcome.Site) bool {
+	record := c.Records[site]
+	reachable := site == c.Me || c.delivers(sc, site) && !sc.Peers[site].FetchFailing
+	waited := sc.Now - c.contested.at
+	if record.Offered() {
+		return reachable && !sc.over(waited, sc.Segment) // a worse copy would have as far to go
+	}
+	return reachable && record.Stage == paxos.Waiting && !sc.outOfTime(waited)
+}
+
+// outOfTime reports whether a wait for a better copy is over. It lasts a segment, but a live slot that is overdue has
+// only as long as a route waits.
+func (sc *Scene) outOfTime(waited time.Duration) bool {
+	return sc.over(waited, sc.Segment) || sc.Overdue && !sc.Old && sc.over(waited, sc.routeWait())
+}
+
+// rankByEvidence puts the outranked sites last, the worst at the very end.
+func (c *Contest) rankByEvidence(sc *Scene) {
+	for level := 1; c.outranked != 0 && level < outcome.Sites; level++ {
+		for site := range outcome.Site(outcome.Sites) {
+			if !c.outranked.Has(site) || sc.Evidence.Ranking[site].Level != level {
+				continue
+			}
+			sc.Peers[site].Outranked = true
+			if c.Records[site].Offered() && !c.seconded(site) {
+				sc.rankLast(outcome.SiteSet(0).With(site)) // with its offer spent, it cannot receive either
+			}
+		}
+	}
+}
+
+// isOutranked reports whether v is a copy that a better one should be published in place of.
+func (c *Contest) isOutranked(sc *Scene, v outcome.Value) bool {
+	if c.outranked == 0 {
+		return false
+	}
+	loses := v == sc.OwnCopy && c.outranked.Has(c.Me)
+	for site := range outcome.Site(outcome.Sites) {
+		if c.Records[site].Offer.Value != v {
+			continue
+		}
+		if !c.outranked.Has(site) || c.seconded(site) {
+			return false
+		}
+		loses = loses || v != sc.OwnCopy
+	}
+	return loses
+}
+
+// mayOffer reports whether the evidence lets this site offer v now. One that has said "no copy", and then gets its own, must offer that at once.
+func (c *Contest) mayOffer(sc *Scene, v outcome.Value) bool {
+	if sc.Evidence == nil || v == sc.OwnCopy && c.Mine().Stage != paxos.Waiting {
+		return true
+	}
+	harmless := v == sc.OwnCopy && !sc.Evidence.Suspect(c.Me)
+	return !c.isOutranked(sc, v) && (harmless || !c.comparing)
+}

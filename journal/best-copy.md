@@ -1,0 +1,42 @@
+# The best copy, and not only a whole one
+
+## Problem
+
+[One site's black feed aired](bugs/one-sites-black-airs.md) beside two good ones. Two more bugs were damage that no site can see alone: [a burst inside a picture](bugs/feed-burst-inside-a-picture.md), and
+[every second picture lost](bugs/feed-evenly-thinned.md). Each earlier fix had added a reader for one codec. The missing fact was what the other sites had got.
+
+## Choices
+
+These were reasoned. Only the chosen ones were built.
+
+| Question | Chosen | Passed over, and why |
+|---|---|---|
+| How does evidence reach the store? | A box before the slot's last chunk, with the text of a CMSD header | A header leaves before the slot is measured. A trailer or a progress report comes after the copy is complete, and perhaps offered. |
+| How does it reach the peers? | A message of its own, before the copy is on disk | Flaws travel with offers. But the receiver and the third site offer nothing until they have chosen, and the third's copy is never written. |
+| What does a loser do? | It keeps its offer, and can still receive | Ranking it last, as for a flaw, takes it off both ends of the route. Two black sites would then cost a ballot in every slot. |
+| What is fingerprinted? | All that the slot is decoded from, back to the keyframe; sound frame by frame | The slot's own pictures are the same bytes after a damaged keyframe. Units of sound are regrouped by a remultiplexer. |
+| What finds black and frozen pictures? | Grey thumbnails on one more output of the same ffmpeg, counted as frames are | `blackdetect` and `freezedetect` report spells after a least duration, and never say that a frame was fine. A slot could not tell when it had been judged. |
+| When does a freeze count? | From its first repeat, unless the programme has been repeating | A least duration lets the start of a freeze air when two sites agree on it. With none at all, any other programme beats film at 60 Hz. |
+
+The scores' keys, `vqat` and `vqas`, are those of the proposal in the CTA's public tracker (cta-wave/common-media-client-data, 131). The text of SVTA2128 was not read.
+
+## Waiting
+
+The plan was to wait `repair_after` in all. That airs two black sites whenever the good one is 250 ms behind, which a longer path is enough for. Waiting longer for every blank slot would make
+a black programme as late as its slowest site. So the wait goes by what the missing site said last: a segment if that was better than what is in hand, and `repair_after` if it was as blank.
+
+## Black against another programme
+
+Two sites agree on black, and the third has pictures. Either two paths have failed, or the programme has faded and the third has the wrong one. One slot cannot tell which.
+Having been outvoted before does not tell either, since a site may get the same programme in other bytes. So evidence carries eight mean brightnesses, and a site whose pictures have looked unlike
+the majority's ranks below black. A site adds its own history to its evidence, so all three stores rank by the same facts.
+
+## What failed
+
+The simulator's judge found the first four, and real ffmpeg the last.
+
+- Between two payloads, the site with a run of losses lost. A site that had just come back from black then lost to a damaged one. Now only having been outvoted while larger counts.
+- The wait for the winner's bytes ran during the wait for evidence, and both ended together. It now starts when the comparison ends.
+- An overdue slot gave up a better copy that was already offered, though the worse one had as far to go.
+- A site that had said "no copy" was let off comparing, so that it could take that back at once. It then seconded a peer's damaged copy.
+- Silence was measured up to the slot's end, but a slot's last frame of sound runs past that. A part aired with 8 ms of silence. It is now measured a frame beyond both ends.
