@@ -1,0 +1,62 @@
+package store
+
+import (
+	"testing"
+
+	"lockstep/internal/media/timeline"
+	"lockstep/internal/outcome"
+)
+
+// BenchmarkSlot is what three stores' cores spend on one slot of 200 channels, with every tick and message.
+func BenchmarkSlot(b *testing.B) {
+	for _, encoders := range []string{"alike", "differing"} {
+		b.Run(encoders, func(b *testing.B) {
+			r := newTrio(b)
+			r.addChannels(199)
+			for _, h := range r.hosts {
+				h.Reconfigure(r.cluster, r.now)
+				h.putInits()
+			}
+			b.ReportAllocs()
+			n := r.ch.First
+			for ; b.Loop(); n++ {
+				r.uploadEverywhere(n, encoders == "differing")
+			}
+			for _, ch := range r.hosts[0].Status(r.now).Channels {
+				if ch.Top < n-1 {
+					b.Fatalf("%s is decided up to slot %d of %d", ch.Name, ch.Top, n)
+				}
+			}
+		})
+	}
+}
+
+// uploadEverywhere runs through slot n, which every site's encoder uploads on every channel.
+func (r *trio) uploadEverywhere(n timeline.Slot, differing bool) {
+	for _, h := range r.hosts {
+		h.fetched, h.streamed, h.released, r.sent = nil, nil, nil, nil
+		for _, ch := range r.cluster.Channels {
+			_, err := h.Begin(Ref{Channel: ch, Slot: n}, r.now)
+			r.check(err)
+		}
+	}
+	pending := [][]Slots{{{From: n, To: n + 2}}}
+	for r.now.Wall.Before(r.ch.Start(n + 1)) {
+		for _, h := range r.hosts {
+			for _, ch := range r.cluster.Channels {
+				h.State(ch, ProgressReport{From: "encoder", Now: r.now.Wall.Sub(ch.Epoch), Pending: pending}, r.now)
+			}
+		}
+		r.run(min(StateEvery, r.ch.Start(n+1).Sub(r.now.Wall)))
+	}
+	for i, h := range r.hosts {
+		bytes := []byte{byte(n)}
+		if differing {
+			bytes = append(bytes, byte(i))
+		}
+		own := Copy{Value: outcome.Of(bytes), At: Location{First: 1, File: 1, Offset: uint32(n)}}
+		for _, ch := range r.cluster.Channels {
+			r.check(h.Complete(Ref{Channel: ch, Slot: n}, own, initSegment, r.now))
+		}
+	}
+}

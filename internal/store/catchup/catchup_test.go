@@ -1,0 +1,62 @@
+package catchup
+
+import (
+	"slices"
+	"testing"
+
+	"lockstep/internal/media/timeline"
+	"lockstep/internal/outcome"
+	"lockstep/internal/protocol/anchor"
+	"lockstep/internal/protocol/paxos"
+	"lockstep/internal/protocol/wire"
+	"lockstep/internal/store/comparison"
+	"lockstep/internal/store/policy"
+	"lockstep/internal/store/routes"
+	"lockstep/internal/store/slots/slotstest"
+	"lockstep/internal/store/supply"
+)
+
+const first = slotstest.First
+
+// afterAPause returns a channel that has decided nothing, and meets its peers as that slot begins.
+func afterAPause(t *testing.T, until timeline.Slot) (*slotstest.Rig, *Channel) {
+	r := slotstest.New(t)
+	peers := r.Heard
+	r.Heard = nil
+	r.RunTo(until)
+	r.Heard = peers
+	r.Run(policy.Chores)
+	encoders := supply.New(r.Channel, new(supply.Shared))
+	encoders.Follow(r.Track)
+	return r, New(encoders, routes.New(encoders, comparison.New(encoders, new(anchor.Voter))), new(Shared))
+}
+
+func TestTheFirstEdgeResumesOnlyOnceItsWholeWindowIsSkipped(t *testing.T) {
+	const edge = first + 29
+	r, ch := afterAPause(t, edge+1)
+	lead := r.Track
+	lead.KeepOpen(lead.RangeOf(edge), slotstest.Copy("media", 1), true)
+	for n := r.Cluster.WindowFrom(r.Cfg, edge); n < edge; n++ {
+		if !ch.AwaitsSkips(lead, lead.RangeOf(edge)) || ch.ResumeMarks(lead, lead.RangeOf(edge)) != 0 {
+			t.Fatalf("the edge does not wait for slot %d", n)
+		}
+		lead.Enter(n, n+1, outcome.Choice{Marks: ch.ResumeMarks(lead, lead.RangeOf(n))}, false)
+	}
+	if marks := ch.ResumeMarks(lead, lead.RangeOf(edge)); marks != outcome.Resumes {
+		t.Errorf("the edge is proposed with the marks %v", marks)
+	}
+}
+
+func TestABacklogIsSortedIntoWhatIsDoneAndWhatIsAtRisk(t *testing.T) {
+	r, ch := afterAPause(t, first+4)
+	r.Decide(first, slotstest.Copy("media", 1), 0b011)
+	records := &r.Track.RangeOf(first + 2).Val.Records
+	records[1].Stage, records[2].Stage = paxos.NoCopy, paxos.NoCopy
+	ch.supply.Hear(supply.ProgressReport{Now: r.Now(), Pending: [][]supply.Slots{{{From: first, To: first + 4}}}})
+	var reply wire.Reply
+	ch.SortBacklog(&reply)
+	done, urgent := []wire.Pending{{From: first, To: first + 1}}, []wire.Pending{{From: first + 2, To: first + 3}}
+	if !slices.Equal(reply.Done[0], done) || !slices.Equal(reply.Urgent[0], urgent) || len(reply.Later[0]) > 0 {
+		t.Errorf("the reply is %+v", reply)
+	}
+}

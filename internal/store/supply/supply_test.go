@@ -1,0 +1,88 @@
+package supply
+
+import (
+	"slices"
+	"testing"
+
+	"lockstep/internal/protocol/wire"
+	"lockstep/internal/store/policy"
+	"lockstep/internal/store/slots"
+	"lockstep/internal/store/slots/slotstest"
+)
+
+const first = slotstest.First
+
+func newChannel(t *testing.T) (*slotstest.Rig, *Channel, *Track) {
+	r := slotstest.New(t)
+	ch := New(r.Channel, new(Shared))
+	return r, ch, ch.Follow(r.Track)
+}
+
+func TestAnOverdueCopyIsMissingOnlyOnTheEncodersWord(t *testing.T) {
+	pending := [][]Slots{{{From: first, To: first + 1}}}
+	for name, c := range map[string]struct {
+		pending [][]Slots
+		refused bool
+		want    policy.Supply
+	}{
+		"pending":     {pending, false, policy.Arriving},
+		"refused":     {pending, true, policy.Withheld},
+		"not pending": {nil, false, policy.Missing},
+	} {
+		r, ch, track := newChannel(t)
+		r.RunTo(first + 5)
+		ch.Hear(ProgressReport{From: "encoder", Now: r.Now(), Pending: c.pending})
+		if c.refused {
+			ch.NoteRefused()
+		}
+		if got := track.Supply(track.RangeOf(first)); got != c.want {
+			t.Errorf("%s: the supply is %d, not %d", name, got, c.want)
+		}
+	}
+}
+
+func TestASilentEncoderIsCutOffUnlessItHasHungUp(t *testing.T) {
+	for _, hungUp := range []bool{false, true} {
+		r, ch, _ := newChannel(t)
+		ch.Hear(ProgressReport{From: "encoder", Now: r.Now()})
+		if hungUp {
+			ch.shared.HangUp("encoder")
+			ch.Dismiss("encoder")
+		}
+		r.Run(policy.StalledProgressSource)
+		ch.shared.WatchLines(r.Commits, r.Clock.Running())
+		_, cutOff := ch.ResentFrom()
+		saved := len(r.Sync()) > 0
+		if cutOff == hungUp || saved == hungUp {
+			t.Errorf("hung up: %v; cut off: %v; saved: %v", hungUp, cutOff, saved)
+		}
+	}
+}
+
+func TestAReportSetsTheSourcesTimeAndAJumpBackRevivesShortSlots(t *testing.T) {
+	r, ch, track := newChannel(t)
+	r.RunTo(first + 5)
+	track.NoteShort(first + 4)
+	ch.Hear(ProgressReport{Now: r.Cfg.Segment.Times(first + 1)})
+	if own := track.RangeOf(first + 4).Val.Own(); r.Slot() != first+1 || own != slots.OwnAbsent {
+		t.Errorf("it is at slot %d, and the copy is in state %d", r.Slot(), own)
+	}
+}
+
+func TestAStatusIsRepeatedUntilItIsAcknowledged(t *testing.T) {
+	r, ch, _ := newChannel(t)
+	r.RunTo(first + 20) // so that the status no longer changes
+	ch.TendStatuses(wire.Hints{})
+	r.Told(r.C)
+	ch.HearStatusHeard(r.B, &wire.StatusHeard{Serial: r.Told(r.B)[0].(*wire.Status).Serial})
+	r.Run(policy.StatusRepeat)
+	ch.TendStatuses(wire.Hints{})
+	isStatus := func(m wire.Message) bool {
+		_, is := m.(*wire.Status)
+		return is
+	}
+	toB, toC := slices.ContainsFunc(r.Told(r.B), isStatus), slices.ContainsFunc(r.Told(r.C), isStatus)
+	if toB || !toC {
+		t.Errorf("repeated to b: %v; to c: %v", toB, toC)
+	}
+}
