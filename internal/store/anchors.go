@@ -26,7 +26,7 @@ func (ch *channel) anchorScene() *anchor.Scene {
 	}
 	scene := &anchor.Scene{
 		Now: ch.Clock.Now.Mono, Host: ch.HostNow(), Channel: cfg, MaxSkew: s.cluster.MaxSourceSkew,
-		Me: s.site, VoterSet: newest.VoterSet, Member: newest.Member, Token: ch.token, MayVote: s.self.Started() && s.Writes(outcome.Presented),
+		Me: s.site, VoterSet: newest.VoterSet, Member: newest.Member, Token: ch.voters.Token(), MayVote: s.self.Started() && s.Writes(outcome.Presented),
 	}
 	for _, p := range newest.Peers {
 		if p.Live() {

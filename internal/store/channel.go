@@ -9,13 +9,13 @@ import (
 	"lockstep/internal/plan/config"
 	"lockstep/internal/protocol/anchor"
 	"lockstep/internal/protocol/cue"
-	"lockstep/internal/protocol/voterset"
 	"lockstep/internal/protocol/wire"
 	"lockstep/internal/store/catchup"
 	"lockstep/internal/store/comparison"
 	"lockstep/internal/store/formats"
 	"lockstep/internal/store/health"
 	"lockstep/internal/store/lease"
+	"lockstep/internal/store/membership"
 	"lockstep/internal/store/policy"
 	"lockstep/internal/store/retention"
 	"lockstep/internal/store/routes"
@@ -36,35 +36,18 @@ type channel struct {
 	catchup    *catchup.Channel
 	formats    *formats.Channel
 	leases     *lease.Channel
+	voters     *membership.Channel
 
 	misfit      bool // the cluster file has it differently from the disk
-	agreed      bool // a peer has it with the same fingerprint; see wipe
 	tracks      []*track
 	mismatched  wire.Mismatches
 	oldUploadAt time.Duration // when its encoder last began a gap that is older than max_source_skew; 0 if never
 
-	lastPlan   lastPlan
-	voterSets  voterset.Chain // empty until the cluster file has had the channel
-	token      uint64         // of this incarnation; see voterset.Member
-	seized     uint64         // another that it answers to: 0 if it has forgotten no vote on the channel, or one from `recover`
-	admissions *admissions    // from a record of version 1, until it has voter sets
-	reminded   reminder
+	uncompared uncompared
 
-	heldBelow   timeline.Slot // it abstains from lower slots, or 0; see holdback.go
-	guessedGain *gain         // set while heldBelow allows for any time that the source may have
-	uncompared  uncompared
-
-	reconfiguration voterset.Record // on the last voter set
-	promisedAt      time.Duration   // running time
-	joiners         [outcome.Sites]joiner
-	standoffUntil   time.Duration // a peer waits for a membership, as it does itself
-	refusedSince    time.Duration // running time; see noteRefusal
-	ending          ending
-	legacy          legacy
-	ladder          ladderTurns
-	anchors         anchor.Voter
-	cues            *cue.Board      // nil while it knows of no ad break
-	lateCues        []time.Duration // when they are due; see cues_late.go
+	anchors  anchor.Voter
+	cues     *cue.Board      // nil while it knows of no ad break
+	lateCues []time.Duration // when they are due; see cues_late.go
 
 	savedOffset time.Duration
 	opened      timeline.Slot // every slot of its memberships below this is open or decided
@@ -96,6 +79,7 @@ func (ch *channel) joinParts() {
 	s := ch.s
 	ch.formats, ch.leases = formats.New(ch.Channel, &s.gate), lease.New(ch.Channel)
 	ch.comparison = comparison.New(ch.supply, &ch.anchors)
+	ch.voters = membership.New(ch.supply, ch.leases, &s.member)
 	ch.routes = routes.New(ch.supply, ch.comparison)
 	ch.catchup = catchup.New(ch.supply, ch.routes, &s.catchup)
 }
@@ -140,7 +124,7 @@ func (ch *channel) configure(cfg *config.Channel) {
 	}
 	ch.Cfg, ch.Fingerprint, ch.Segment = cfg, fingerprint, cfg.SegmentDuration()
 	ch.grow(len(cfg.Tracks))
-	ch.agreed = ch.agreed || ch.isBound()
+	ch.voters.Agreed = ch.voters.Agreed || ch.voters.IsBound()
 	c := &ch.Source
 	c.Epoch, c.Segment, c.MaxSkew = cfg.Epoch, ch.Segment, s.cluster.MaxSourceSkew
 	if ch.LowWatermark.Below <= cfg.First {
@@ -149,45 +133,21 @@ func (ch *channel) configure(cfg *config.Channel) {
 	for site := range ch.Tenures {
 		ch.Tenures[site] = s.cluster.Tenures(outcome.Site(site), cfg)
 	}
-	ch.formats.RecallRecord(ch.voterSets)
-	ch.takeFirstVoters()
-	ch.notePlan()
-	ch.drawMemberships()
+	ch.formats.RecallRecord(ch.voters.VoterSets())
+	ch.applyVoters(ch.voters.Follow(s.lostState))
 	ch.MeetOwners()
 	ch.MarkAbsent(ch.LowWatermark.Below, config.Forever)
-	if e := &ch.ending; e.planned != cfg.End { // a file that changes something else must not put the end off
-		e.planned, e.voteFrom = cfg.End, s.clock.Now.Mono+policy.MaxLease
-	}
-	ch.aim()
-	ch.save()
 	ch.hearFiredCues()
-}
-
-// isBound reports whether the store has an outcome of the channel, or has said anything that binds it.
-func (ch *channel) isBound() bool {
-	lowWatermarkHasRisen := ch.LowWatermark != outcome.Bookmark{} && ch.LowWatermark != outcome.Outset(ch.LowWatermark.Below)
-	return lowWatermarkHasRisen || ch.LateCopies.KnowsChannel(ch.ID) || ch.votedToEnd() || ch.ending.decided != 0 || slices.ContainsFunc(ch.tracks, func(t *track) bool {
-		return len(t.Ledger()) > 0 || t.Reach(func(r *slots.Range) bool { return r.Mine().Binding() }) > slots.BeforeAll
-	})
-}
-
-// greet draws a word about the channel from each peer, until one has shown that it has the same one.
-func (ch *channel) greet() {
-	for _, p := range ch.MembershipAt(ch.Slot()).Peers {
-		if !ch.agreed && p.Live() {
-			ch.Tell(p, &wire.Want{From: slots.BeforeAll, To: slots.BeforeAll + 1})
-		}
-	}
 }
 
 // wipe drops what was done under a mistaken configuration. It never drops an offer, promise or vote,
 // since the store could come back to that configuration and make another. So that a mistake can still
 // be repaired, a store binds itself to nothing until a peer has agreed on the channel.
 func (ch *channel) wipe() bool {
-	if ch.isBound() {
+	if ch.voters.IsBound() {
 		return false
 	}
-	ch.forgetVoterSets()
+	ch.voters.Forget()
 	ch.Wipe()
 	ch.supply.Reset()
 	ch.retention.Reset()
@@ -206,13 +166,13 @@ func (ch *channel) chores() {
 	}
 	ch.tendCues()
 	ch.tendAnchors(nil)
-	ch.reviewHold()
-	ch.askForLegacy()
+	ch.applyVoters(ch.voters.ReviewHold())
+	ch.voters.AskForLegacy()
 	if !ch.IsMember() {
 		ch.retention.AskPeers()
 		return
 	}
-	ch.aim()
+	ch.voters.Aim()
 	ch.choresAt = ch.Clock.Running() + policy.Chores
 	ch.retention.WatchRoom()
 	ch.openExpired()
@@ -222,17 +182,17 @@ func (ch *channel) chores() {
 	ch.supply.TendStatuses(ch.routes.Hints())
 	ch.supply.WatchRelief()
 	ch.subscribe()
+	ch.voters.NoteOldest()
 	for _, t := range ch.tracks {
-		t.noteOldest()
 		t.formats.ShareInit()
 	}
 	ch.watchHolders()
 	if ch.Clock.Since(ch.askedAt) >= policy.Repeat {
 		ch.askedAt = ch.Clock.Now.Mono
-		ch.greet()
+		ch.voters.Greet()
 		ch.hearFiredCues()
 		ch.compareOutcomes()
-		ch.pursueReconfiguration()
+		ch.applyVoters(ch.voters.PursueReconfiguration())
 	}
 	if (ch.Source.Offset - ch.savedOffset).Abs() > ch.Segment/4 {
 		ch.save()

@@ -113,7 +113,7 @@ func (s *Store) followRetentions() {
 }
 
 func (ch *channel) moveLowWatermark() {
-	if ch.retention.Tend(ch.ending.decided) {
+	if ch.retention.Tend(ch.voters.End()) {
 		ch.save()
 	}
 }

@@ -25,7 +25,7 @@
 //	What may a packager rely on?      freshness, subscribers
 //	What does the cluster file add?   plans, ladder, absent, distrust, end, legacy
 //	What else is decided with slots?  cues, cues_trailing, cues_late
-//	Which store votes for a site?     memberships, voter_sets, reconfiguration, first_voters, outgoing
+//	Which store votes for a site?     membership
 //	What if too much was forgotten?   standoff, recover, recorded, holdback, givenup
 //	What becomes of a gap's media?    late_copies
 //	What is in the votes log?         records, disk_records, load, upgrade

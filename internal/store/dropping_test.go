@@ -105,8 +105,8 @@ func TestADroppedChannelComesBackWithNoCopyAndNoMembership(t *testing.T) {
 		r.restartAllAfter(time.Second)
 		r.run(20 * time.Second)
 		for _, h := range r.hosts {
-			if ch := h.channels[r.ch.ID()]; h.copiesOf(r.ch) > 0 || ch.isBound() || h.votesOn(r.ch) {
-				t.Errorf("restarts: %t; %s has %d copies, is bound: %t, and votes: %t", restarts, h.name, h.copiesOf(r.ch), ch.isBound(), h.votesOn(r.ch))
+			if ch := h.channels[r.ch.ID()]; h.copiesOf(r.ch) > 0 || ch.voters.IsBound() || h.votesOn(r.ch) {
+				t.Errorf("restarts: %t; %s has %d copies, is bound: %t, and votes: %t", restarts, h.name, h.copiesOf(r.ch), ch.voters.IsBound(), h.votesOn(r.ch))
 			}
 		}
 	}

@@ -13,7 +13,7 @@ import (
 func (r *trio) expectEnd(want timeline.Slot, hosts ...*host) {
 	r.tb.Helper()
 	for _, h := range hosts {
-		if got := h.channels[r.ch.ID()].ending.decided; got != want {
+		if got := h.channels[r.ch.ID()].voters.End(); got != want {
 			r.tb.Errorf("%s has the end %d, want %d", h.name, got, want)
 		}
 	}
@@ -47,7 +47,7 @@ func TestAChannelGoesOnIfTheOnlyStoreThatWouldEndItGoesAway(t *testing.T) {
 		r := afterOneSlot(t)
 		a, b, c := r.hosts[0], r.hosts[1], r.hosts[2]
 		for _, h := range []*host{a, c} {
-			h.channels[r.ch.ID()].hearProposal(h.peers.Named("b"), &wire.Proposal{Record: voterset.Record{Promised: 4, Seal: 102, Clear: 102}, Wish: voterset.Wish{End: 102}})
+			h.channels[r.ch.ID()].hearStore(h.peers.Named("b"), &wire.Proposal{Record: voterset.Record{Promised: 4, Seal: 102, Clear: 102}, Wish: voterset.Wish{End: 102}})
 		}
 		if r.hosts = []*host{a, c}; forgets {
 			b.saved = Saved{}

@@ -74,7 +74,7 @@ func (r *trio) startNewStores() {
 }
 
 func (h *host) votesOn(cfg *config.Channel) bool {
-	role, _ := h.channels[cfg.ID()].roleAt(cfg.First)
+	role, _ := h.channels[cfg.ID()].voters.RoleAt(cfg.First)
 	return role == slots.Voter
 }
 
@@ -100,7 +100,7 @@ func TestASiteHasOneFirstVoterThoughAMoveIsPlannedTwice(t *testing.T) {
 		r.follow(all...)
 		var first [outcome.Sites][]string
 		for _, h := range all {
-			if ch := h.channels[added.ID()]; ch.sitsOn(ch.voterSets[0]) {
+			if ch := h.channels[added.ID()]; ch.Memberships[0].Member {
 				first[h.site] = append(first[h.site], h.name)
 			}
 		}
@@ -197,7 +197,7 @@ func TestAChannelThatIsCreatedAgainLeavesItsEarlierVoterSetsBehind(t *testing.T)
 		}
 		r.play(120, 123)
 		for _, h := range r.hosts {
-			if chain := h.channels[r.ch.ID()].voterSets; len(chain) != 1 || chain[0].Edition() != r.cluster.Edition || !h.votesOn(r.ch) {
+			if chain := h.channels[r.ch.ID()].voters.VoterSets(); len(chain) != 1 || chain[0].Edition() != r.cluster.Edition || !h.votesOn(r.ch) {
 				t.Errorf("b catches up: %t; %s votes: %t, by %v", catchesUp, h.name, h.votesOn(r.ch), chain)
 			}
 		}
@@ -217,7 +217,7 @@ func TestAnImportedChannelGivesNoStoreAMembership(t *testing.T) {
 	r.follow(all...)
 	for _, running := range []int{2, 3} {
 		r.hosts = all[:running]
-		if r.run(5 * time.Second); all[0].channels[imported.ID()].sitsOn(all[1].channels[imported.ID()].voterSets.Last()) != (running == 3) {
+		if r.run(5 * time.Second); all[0].channels[imported.ID()].voters.OnLastSet() != (running == 3) {
 			t.Errorf("a has a membership just when %d stores do not run", running)
 		}
 	}

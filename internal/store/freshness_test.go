@@ -19,7 +19,7 @@ func TestGapsFarAheadHideAHoleOnlyIfTheyFillAWindow(t *testing.T) {
 			b, window := r.hosts[1], r.cluster.Window
 			ch := b.channels[r.ch.ID()]
 			ch.tracks[0].learn(from, from+length, outcome.Choice{})
-			ch.answer(b.peers.Named("a"), wire.Question{Next: next})
+			ch.voters.Answer(b.peers.Named("a"), wire.Question{Next: next})
 			r.sent = nil
 			r.run(TickEvery)
 			items := r.messagesSent()

@@ -103,7 +103,7 @@ func TestHeldSlotsCountAsVotedOn(t *testing.T) {
 	a.loseDisk()
 	lostAt := r.ch.SlotAt(r.now.Wall)
 	r.recoverAll()
-	if answer := a.channels[r.ch.ID()].leases.Testify(wire.Answer{Question: wire.Question{Next: 101}}, a.news().heldUntil()); answer.Clear[0] <= lostAt || answer.Holes != 0 {
+	if answer := a.channels[r.ch.ID()].leases.Testify(wire.Answer{Question: wire.Question{Next: 101}}, a.news().voters.HeldUntil()); answer.Clear[0] <= lostAt || answer.Holes != 0 {
 		t.Fatalf("its answer is %+v", answer)
 	}
 }
@@ -127,13 +127,13 @@ func TestAHoldCoversASourceThatIsAheadOfTheHosts(t *testing.T) {
 		a.Recover(r.now)
 		r.feedLive(2*policy.RecoverAfter, encoders)
 		ch := a.channels[r.ch.ID()]
-		if ch.heldBelow <= lostAt {
-			t.Errorf("%s: it holds back below %d, and may have voted on %d", name, ch.heldBelow, lostAt)
+		if ch.voters.HeldBelow() <= lostAt {
+			t.Errorf("%s: it holds back below %d, and may have voted on %d", name, ch.voters.HeldBelow(), lostAt)
 		}
 		r.feedLive(10*time.Second, map[*host]feeding{a: fed, c: fed})
 		live := r.ch.SlotAt(r.now.Wall.Add(ahead)) - 2
-		if e := ch.tracks[0].Ledger().At(live); ch.heldBelow != lostAt+2 || e == nil || e.Val.IsGap() {
-			t.Errorf("%s: with input it holds back below %d, not %d, and live slot %d is %v", name, ch.heldBelow, lostAt+2, live, e)
+		if e := ch.tracks[0].Ledger().At(live); ch.voters.HeldBelow() != lostAt+2 || e == nil || e.Val.IsGap() {
+			t.Errorf("%s: with input it holds back below %d, not %d, and live slot %d is %v", name, ch.voters.HeldBelow(), lostAt+2, live, e)
 		}
 	}
 }
@@ -176,7 +176,7 @@ func TestAGuessedHoldNarrowsWhenInputReturns(t *testing.T) {
 			r.restartAllAfter(time.Second)
 		}
 		r.feedLive(10*time.Second, map[*host]feeding{a: {}, c: {}})
-		if live := r.ch.SlotAt(r.now.Wall) - 2; live < a.channels[r.ch.ID()].heldBelow {
+		if live := r.ch.SlotAt(r.now.Wall) - 2; live < a.channels[r.ch.ID()].voters.HeldBelow() {
 			t.Errorf("restarts: %t; live slot %d is still held", restarts, live)
 		}
 	}
@@ -195,7 +195,7 @@ func TestAGuessedHoldStillCoversWhatWasVotedOnAfterARestart(t *testing.T) {
 	r.now.Wall = r.now.Wall.Add(ahead)
 	r.restartAllAfter(time.Second)
 	r.feedLive(10*time.Second, map[*host]feeding{a: {}, c: {}})
-	if held, live := a.channels[r.ch.ID()].heldBelow, r.ch.SlotAt(r.now.Wall)-2; held < lostAt+2 || held > live {
+	if held, live := a.channels[r.ch.ID()].voters.HeldBelow(), r.ch.SlotAt(r.now.Wall)-2; held < lostAt+2 || held > live {
 		t.Errorf("it holds back below %d, may have voted on %d, and live is at %d", held, lostAt, live)
 	}
 }
@@ -223,7 +223,7 @@ func TestAHoldDoesNotTakeABacklogForTheSourcesTime(t *testing.T) {
 		if !c.stalls {
 			r.feedLive(10*time.Second, map[*host]feeding{a: {off: c.ahead}})
 		}
-		if held := a.channels[r.ch.ID()].heldBelow; held != lostAt+2 {
+		if held := a.channels[r.ch.ID()].voters.HeldBelow(); held != lostAt+2 {
 			t.Errorf("%s: it holds back below %d, not %d", name, held, lostAt+2)
 		}
 	}
@@ -241,7 +241,7 @@ func TestAHoldIsNoWiderForASourceThatIsBehindTheHosts(t *testing.T) {
 	lostAt := r.ch.SlotAt(r.now.Wall.Add(-overloaded))
 	a.Recover(r.now)
 	r.feedLive(10*time.Second, map[*host]feeding{a: {off: -overloaded}})
-	if held := a.channels[r.ch.ID()].heldBelow; held != lostAt+2 {
+	if held := a.channels[r.ch.ID()].voters.HeldBelow(); held != lostAt+2 {
 		t.Errorf("it holds back below %d, not %d", held, lostAt+2)
 	}
 }

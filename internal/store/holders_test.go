@@ -6,6 +6,8 @@ import (
 
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/outcome"
+	"lockstep/internal/protocol/voterset"
+	"lockstep/internal/protocol/wire"
 	"lockstep/internal/store/policy"
 	"lockstep/internal/store/slots"
 )
@@ -86,10 +88,10 @@ func TestWhichOutcomesAStoreCountsItselfAHolderOf(t *testing.T) {
 	if c.mustOpen(); !named(100) {
 		t.Fatal("a restart undid it")
 	}
-	next := track().ch.voterSets.Last()
-	next.Number, next.From, next.Members[c.site].Token = next.Number+1, 350, track().ch.token+1
-	track().ch.token, track().ch.seized = track().ch.token+1, track().ch.token+1
-	track().ch.learnVoterSets(next)
+	track().ch.applyVoters(track().ch.voters.LoseState())
+	next := track().ch.voters.VoterSets().Last()
+	next.Number, next.From, next.Members[c.site].Token = next.Number+1, 350, track().ch.voters.Token()
+	track().ch.hearStore(c.peers.Named("a"), &wire.VoterSets{Chain: voterset.Chain{next}})
 	track().learn(349, 350, elsewhere)
 	track().learn(350, 351, elsewhere)
 	if !named(349) || named(350) {

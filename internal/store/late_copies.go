@@ -140,9 +140,9 @@ func (p place) lateScene() late.Scene {
 		}
 	}
 	// A store drops the voter sets below its low watermark, and then cannot tell who votes there.
-	first := ch.voterSets[0]
+	first := ch.voters.VoterSets()[0]
 	knowsVoters := first.Number == 0 || first.From <= n
-	role, _ := ch.roleAt(n)
+	role, _ := ch.voters.RoleAt(n)
 	order := s.cluster.Preference(ch.Cfg, n)
 	// Nothing is chosen while a release without late copies may run: its store would drop a vote, and its packager would not erase them.
 	scene.VoterSet, scene.Votes = membership.VoterSet, knowsVoters && role == slots.Voter && s.Writes(outcome.Presented)
@@ -269,7 +269,7 @@ func (ch *channel) takeDownLate(from, to timeline.Slot) {
 
 // abstainFromLate follows a recovery. Which late copies the store voted for is not among what it has recalled.
 func (ch *channel) abstainFromLate() {
-	if ch.isBound() {
+	if ch.voters.IsBound() {
 		place{t: ch.lead()}.carryOut(ch.LateCopies.Abstain(ch.ID, max(ch.Top(), ch.Slot())))
 	}
 }

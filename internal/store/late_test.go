@@ -117,7 +117,7 @@ func moveLate(t *testing.T, random *rand.Rand) {
 func (r *trio) expectOneSetOfVoters(n timeline.Slot) {
 	counts := func(x, y *host) bool {
 		ch := x.channels[r.ch.ID()]
-		role, _ := ch.roleAt(n)
+		role, _ := ch.voters.RoleAt(n)
 		membership, p := ch.MembershipAt(n), x.peers.Named(y.name)
 		return role == slots.Voter && p != nil && membership.Peers[p.Site] == p && membership.VoterSet == y.channels[r.ch.ID()].MembershipAt(n).VoterSet
 	}

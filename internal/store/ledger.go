@@ -19,7 +19,7 @@ func (t *track) hearOutcome(p *health.Peer, m *wire.Outcome) {
 // decide takes an outcome that this store has counted itself, and tells its peers.
 func (t *track) decide(from, to timeline.Slot, choice outcome.Choice) {
 	if t.IsLead() {
-		choice.Marks |= t.ch.turnedAt(from)
+		choice.Marks |= t.ch.voters.TurnedAt(from)
 	}
 	t.learn(from, to, choice)
 	t.TellOutcome(from, to, choice)
@@ -90,4 +90,14 @@ func (t *track) enter(from, to timeline.Slot, choice outcome.Choice) {
 		t.ch.MarkAbsent(from, to)
 	}
 	t.ch.announce(from, to, voted)
+}
+
+// hearRow learns the row's slots that are this store's and, if the channel has ended, the others too.
+func (ch *channel) hearRow(row outcome.Row) {
+	for i, choice := range row.Tracks[:min(len(row.Tracks), len(ch.tracks))] {
+		t := ch.tracks[i]
+		if t.learn(row.From, row.To, choice); ch.Active() {
+			t.Inherit(max(row.From, ch.LowWatermark.Below), min(row.To, ch.voters.End()), choice)
+		}
+	}
 }

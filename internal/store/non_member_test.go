@@ -40,7 +40,7 @@ func missHandover(t *testing.T) (r *trio, a *host) {
 
 func TestACopyConfirmedInAMembershipThatWasLostIsPublished(t *testing.T) {
 	hear := func(r *trio, a *host) {
-		r.hosts[0].channels[r.ch.ID()].remindOfVoterSets(r.hosts[0].peers.Named(a.name))
+		r.hosts[0].channels[r.ch.ID()].voters.RemindOfVoterSets(r.hosts[0].peers.Named(a.name))
 		r.run(3 * TickEvery)
 	}
 	for name, c := range map[string]struct{ during, after func(*trio, *host) }{

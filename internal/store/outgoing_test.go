@@ -62,7 +62,7 @@ func (r *trio) expectVoters(n timeline.Slot, want ...string) {
 	r.tb.Helper()
 	var got []string
 	for _, h := range r.hosts {
-		if role, _ := h.channels[r.ch.ID()].roleAt(n); role == slots.Voter {
+		if role, _ := h.channels[r.ch.ID()].voters.RoleAt(n); role == slots.Voter {
 			got = append(got, h.name)
 		}
 	}

@@ -41,8 +41,8 @@ func (s *Store) Receive(from string, envelope []byte, now timeline.Instant) erro
 }
 
 func (ch *channel) hearStore(p *health.Peer, message wire.Message) {
-	if !ch.agreed {
-		ch.agreed = true
+	if !ch.voters.Agreed {
+		ch.voters.Agreed = true
 		ch.Reconsider()
 	}
 	switch m := message.(type) {
@@ -51,7 +51,7 @@ func (ch *channel) hearStore(p *health.Peer, message wire.Message) {
 			t.hearPart(p, m)
 		}
 		if m.To > ch.Cfg.End {
-			ch.remindOfEnd(p)
+			ch.voters.RemindOfEnd(p)
 		}
 	case *wire.Outcome:
 		if t := ch.track(m.Track); t != nil {
@@ -84,16 +84,15 @@ func (ch *channel) hearStore(p *health.Peer, message wire.Message) {
 		ch.hearAnchors(p, m)
 	case *wire.Late:
 		ch.hearLate(p, m)
-	case *wire.Join:
-		ch.hearJoin(p, m)
-	case *wire.Proposal:
-		ch.hearProposal(p, m)
 	case *wire.VoterSets:
-		ch.hearVoterSets(p, m)
-	case *wire.End:
-		ch.hearEnd(m)
+		if ch.voters.IsNews(m) {
+			ch.raiseLowWatermark(m.LowWatermark)
+		}
+		ch.applyVoters(ch.voters.Hear(p, m))
+	case *wire.Join, *wire.Proposal, *wire.End:
+		ch.applyVoters(ch.voters.Hear(p, m))
 	case *wire.Question:
-		ch.answer(p, *m)
+		ch.voters.Answer(p, *m)
 	case *wire.Answer:
 		if asker := ch.s.peers.Named(m.For); asker != nil && !asker.IsStore && m.Store == p.Name {
 			ch.Tell(asker, m)
@@ -121,7 +120,10 @@ func (ch *channel) hearPackager(p *health.Peer, message wire.Message) {
 	switch m := message.(type) {
 	case *wire.Subscribe:
 	case *wire.Question:
-		ch.hearQuestion(p, *m)
+		q := *m
+		q.For = ""
+		ch.voters.Answer(p, q)
+		ch.leases.Relay(p, q)
 	case *wire.Want:
 		ch.hearWant(p, m)
 	case *wire.WantInit:
@@ -152,7 +154,7 @@ func (ch *channel) hearFact(message wire.Message) {
 		}
 	case *wire.End:
 		if m.Stage == wire.EndDecided {
-			ch.learnEnd(m.Slot)
+			ch.applyVoters(ch.voters.LearnEnd(m.Slot))
 		}
 	case *wire.Row:
 		ch.hearRow(m.Row)

@@ -31,7 +31,7 @@ func (s *Store) Recall(all []Recorded) {
 			ch.recalled = outcome.Bookmark{Below: r.Below, PeriodStart: r.Below, Unfed: ch.startingFrom(r.Below)}
 		}
 		if r.End > ch.Cfg.First && r.End != config.Forever {
-			ch.learnEnd(r.End)
+			ch.applyVoters(ch.voters.LearnEnd(r.End))
 		}
 	}
 }

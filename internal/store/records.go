@@ -1,12 +1,7 @@
 package store
 
 import (
-	"cmp"
-
 	"lockstep/internal/base/codec"
-	"lockstep/internal/base/span"
-	"lockstep/internal/outcome"
-	"lockstep/internal/plan/config"
 	"lockstep/internal/protocol/fields"
 	"lockstep/internal/protocol/voterset"
 	"lockstep/internal/store/commit"
@@ -65,7 +60,7 @@ func (s *Store) codeSelf(c *codec.Coder, name *string) {
 	s.history.Code(c)
 	codec.Bool(c, &s.lostState)
 	codec.Uint(c, &s.commits.LedgerNumber)
-	memoryLost := s.memory == voterset.Lost
+	memoryLost := s.member.Memory == voterset.Lost
 	if c.Version == 1 {
 		memoryLost = s.lostState
 	} else {
@@ -73,7 +68,7 @@ func (s *Store) codeSelf(c *codec.Coder, name *string) {
 		codec.Bool(c, &memoryLost)
 	}
 	if c.Reading() { // earlier releases knew no channel that the log has created
-		s.memory = voterset.Memory(min(s.history.Now.Incarnation, 1))
+		s.member.Memory = voterset.Memory(min(s.history.Now.Incarnation, 1))
 	}
 	if c.Version != 1 && c.Later() {
 		codec.Int(c, new(int64)) // likewise
@@ -82,10 +77,10 @@ func (s *Store) codeSelf(c *codec.Coder, name *string) {
 		s.gate.Code(c)
 	}
 	if c.Version != 1 && c.Later() {
-		codec.Uint(c, &s.memory)
+		codec.Uint(c, &s.member.Memory)
 	}
 	if memoryLost {
-		s.memory = voterset.Lost
+		s.member.Memory = voterset.Lost
 	}
 }
 
@@ -101,57 +96,20 @@ func (ch *channel) code(c *codec.Coder) {
 	ch.savedOffset = ch.Source.Offset
 	fields.Bookmark(c, &ch.LowWatermark)
 	ch.retention.Archives.CodeMarks(c)
+	ch.voters.Code(c)
 	if c.Version == 1 {
-		ch.admissions = new(admissions)
-		ch.admissions.code(c)
 		return
-	}
-	ch.voterSets.Code(c)
-	codec.Uint(c, &ch.token)
-	codec.Uint(c, &ch.seized)
-	skipFounders(c)
-	ch.reconfiguration.Code(c)
-	codec.Int(c, &ch.ending.decided)
-	awaitsUpgrade := ch.admissions != nil
-	if codec.Bool(c, &awaitsUpgrade); !awaitsUpgrade {
-		ch.admissions = nil
-	} else {
-		ch.admissions = cmp.Or(ch.admissions, new(admissions))
-		ch.admissions.code(c)
-	}
-	if c.Later() {
-		codec.Int(c, &ch.heldBelow)
 	}
 	if c.Later() {
 		ch.uncompared.code(c)
 	}
 	if c.Later() {
-		ch.codeGuessedGain(c)
+		ch.voters.CodeGuessedGain(c)
 	}
 	if c.Later() {
-		ch.lastPlan.code(c)
+		ch.voters.CodeLastPlan(c)
 		codec.Uint(c, &ch.FirstLedger)
 	}
-}
-
-// skipFounders passes over the fields in which the second release worked out a channel's first voters.
-func skipFounders(c *codec.Coder) {
-	codec.Uint(c, new(uint64))
-	for range outcome.Sites {
-		codec.Fixed(c, new(uint64))
-	}
-	codec.Bool(c, new(bool))
-	codec.Fixed(c, new(uint64))
-}
-
-func codeSpans[T any](c *codec.Coder, m *span.Map[T], value func(*codec.Coder, *T)) {
-	end := config.Always
-	codec.Slice(c, m, commit.MaxList, func(c *codec.Coder, s *span.Span[T]) {
-		fields.Range(c, &s.From, &s.To)
-		value(c, &s.Val)
-		c.Check(s.From >= end, "ranges of slots are out of order")
-		end = s.To
-	})
 }
 
 // appendKeeping adds the records of what the disk keeps to a snapshot.

@@ -9,6 +9,7 @@ import (
 	"lockstep/internal/protocol/wire"
 	"lockstep/internal/store/health"
 	"lockstep/internal/store/policy"
+	"lockstep/internal/store/slots"
 )
 
 // recovery is an operator's order to vote again without both peers' word.
@@ -115,32 +116,25 @@ func (ch *channel) voteAgain() {
 	if slices.ContainsFunc(ch.tracks, func(t *track) bool { return len(t.Open().Within(0, ch.recalled.Below)) > 0 }) {
 		ch.raiseLowWatermark(ch.recalled)
 	}
-	ch.agreed = true
-	ch.seize()
+	ch.voters.Agreed = true
+	ch.applyVoters(ch.voters.Seize(ch.s.lostStateAt))
 	ch.abstainFromLate()
 	if ch.lacksWitness() {
-		ch.s.log.Warn("older slots stay undecided, since a node that may know them is out of reach", "channel", ch.Cfg.Name, "below", ch.heldBelow)
+		ch.s.log.Warn("older slots stay undecided, since a node that may know them is out of reach", "channel", ch.Cfg.Name, "below", ch.voters.HeldBelow())
 	} else {
-		ch.heldBelow, ch.guessedGain = 0, nil
+		ch.voters.EndHold()
 	}
 	ch.save()
 	ch.StopAbstaining()
 }
 
-// seize takes the memberships of this store's earlier incarnations. If the cluster file gives it a membership that the last
-// voter set does not, or the voter sets have lost a change of tracks, it first adds the voter sets that the file plans. Any store that recovers adds the same.
-func (ch *channel) seize() {
-	// Its own earlier lives were over when it lost state. Another store that had the membership may have voted until now.
-	before, votedTill := ch.Memberships, ch.s.lostStateAt
-	if last, due := ch.voterSets.Last(), ch.dueSlot(); ch.awaitsMembership(due) && !ch.namedOn(last) || ch.lostTurns() {
-		ch.followFile(due)
-		votedTill = ch.Clock.Now.Mono
+// lacksWitness reports whether a node that may know the outcome of a held slot has had no say in the recovery.
+func (ch *channel) lacksWitness() bool {
+	r := &ch.s.recovery
+	silent := func(p *health.Peer) bool {
+		return p != nil && p.Present && !r.hasHeard(ch.s, p) && !slices.Contains(r.without, p.Name)
 	}
-	for i, b := range ch.voterSets {
-		if me := &ch.voterSets[i].Members[ch.s.site]; ch.namedOn(b) && !ch.sitsOn(b) {
-			ch.seized, me.Token = me.Token, ch.token // later voter sets may copy the old token from a peer's chain
-		}
-	}
-	ch.learnVoterSets()
-	ch.holdBack(before, votedTill)
+	return slices.ContainsFunc(ch.voters.HeldMemberships(), func(s slots.Membership) bool {
+		return r.partial[ch.ID] || slices.ContainsFunc(s.Peers[:], silent)
+	})
 }

@@ -12,7 +12,7 @@ func (s *Store) Reply(cfg *config.Channel) (reply wire.Reply, some bool) {
 		return reply, false
 	}
 	ch := t.ch
-	reply = wire.Reply{Channel: ch.ID, Voters: ch.statedVoters(), Published: ch.formats.PublishedFormats(), Anchors: ch.answerFeeds()}
+	reply = wire.Reply{Channel: ch.ID, Voters: ch.voters.StatedVoters(), Published: ch.formats.PublishedFormats(), Anchors: ch.answerFeeds()}
 	ch.catchup.SortBacklog(&reply)
 	for i := range reply.Done {
 		ch.tracks[i].listGaps(&reply)

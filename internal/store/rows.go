@@ -44,7 +44,7 @@ func (ch *channel) hearWant(p *health.Peer, m *wire.Want) {
 		ch.retention.AnswerPeer(p)
 	}
 	ch.retention.TellLowWatermark(p)
-	ch.remindOfEnd(p)
+	ch.voters.RemindOfEnd(p)
 	ch.tellWaypoint(p)
 	for range wire.MaxRows {
 		row, ok := ch.RowFrom(from, to)

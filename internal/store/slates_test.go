@@ -515,7 +515,7 @@ func TestAnUpgradedStoreTakesItsFormatsFromItsLedger(t *testing.T) {
 			if slices.ContainsFunc(slices.Collect(ch.lead().AllInits), presentation.Is) {
 				t.Fatal("the disk has a record already")
 			}
-			ch.formats.RecallRecord(ch.voterSets)
+			ch.formats.RecallRecord(ch.voters.VoterSets())
 		}
 		r.packagerSays(upToDate)
 		r.expectGate(outcome.Newest, "after the upgrade")

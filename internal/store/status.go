@@ -24,8 +24,8 @@ func (s *Store) Status(now timeline.Instant) Status {
 	s.clock.Advance(now)
 	status := Status{
 		Name: s.name, Site: s.cluster.Sites[s.site].Name,
-		LostState:   s.lostState || slices.ContainsFunc(s.channelList, (*channel).needsRecovery),
-		HoldsBack:   slices.ContainsFunc(s.channelList, func(ch *channel) bool { return ch.Active() && ch.heldBelow > 0 }),
+		LostState:   s.lostState || slices.ContainsFunc(s.channelList, func(ch *channel) bool { return ch.voters.NeedsRecovery() }),
+		HoldsBack:   slices.ContainsFunc(s.channelList, func(ch *channel) bool { return ch.Active() && ch.voters.HeldBelow() > 0 }),
 		Incarnation: s.history.Now.Incarnation, Counters: s.counters,
 		Writes: s.gate.Version(), Outdated: s.gate.OutdatedPeers(),
 	}
@@ -68,9 +68,9 @@ func (ch *channel) status() ChannelStatus {
 		Unrepaired: ch.unrepaired, SourceOffset: ch.Source.Offset, Halted: ch.Halted,
 	}
 	status.ArchiveLead = max(0, status.Archived-ch.retention.DispensableBelow())
-	status.Ended = ch.ending.decided != 0 && status.Top >= ch.ending.decided
+	status.Ended = ch.voters.End() != 0 && status.Top >= ch.voters.End()
 	status.Left = !ch.MembershipAt(status.Top).Mine && !ch.MembershipAt(status.Now).Mine
-	status.Voting = ch.Active() && !ch.Self.Starting() && !ch.awaitsMembership(status.Now)
+	status.Voting = ch.Active() && !ch.Self.Starting() && !ch.voters.AwaitsMembership(status.Now)
 	status.Outgoing = slices.ContainsFunc(ch.Memberships, func(s slots.Membership) bool {
 		kept := max(s.From, ch.ExpiredBelow()) < min(s.To, status.Now+1, ch.Cfg.End)
 		return kept && s.Named && ch.Tenures[ch.s.site].At(s.From).Store != ch.s.name

@@ -15,6 +15,7 @@ import (
 	"lockstep/internal/store/commit"
 	"lockstep/internal/store/gate"
 	"lockstep/internal/store/health"
+	"lockstep/internal/store/membership"
 	"lockstep/internal/store/policy"
 	"lockstep/internal/store/retention"
 	"lockstep/internal/store/slots"
@@ -39,10 +40,9 @@ type Store struct {
 
 	gate      gate.Gate
 	history   witness.History
-	memory    voterset.Memory
+	member    membership.Self
 	current   bool // see SetCurrent
 	lostState bool // no peers have admitted this incarnation yet
-	nonce     uint64
 
 	clock   health.Clock
 	self    health.Self
@@ -87,7 +87,8 @@ func Open(o Options, now timeline.Instant) (*Store, error) {
 		return nil, fmt.Errorf("the cluster has no store named %q", o.Name)
 	}
 	s := newStore(o.Name, stores[i].Site, now)
-	s.env, s.log, s.nonce = o.Env, o.Log, o.Boot
+	s.env, s.log = o.Env, o.Log
+	s.member.Start(o.Name, &s.history, o.Boot)
 	s.cluster, s.book.Cluster = o.Cluster, o.Cluster
 	if err := s.load(o.Saved); err != nil {
 		return nil, err
@@ -109,7 +110,7 @@ func Open(o Options, now timeline.Instant) (*Store, error) {
 	return s, nil
 }
 
-// Reconfigure adopts a new plan. See dropping.go for a channel that it leaves out.
+// Reconfigure adopts a new plan. See dropChannels for a channel that it leaves out.
 func (s *Store) Reconfigure(cluster *config.Cluster, now timeline.Instant) {
 	s.clock.Advance(now)
 	s.cluster, s.book.Cluster = cluster, cluster
@@ -138,8 +139,7 @@ func (s *Store) Tick(now timeline.Instant) {
 	}
 	s.tickRecovery()
 	s.noteReturn()
-	s.boundMemory()
-	s.dropChannels()
+	s.followCurrentPlan()
 	s.callTurns()
 	s.tickRepairs()
 	s.tickLate()
@@ -168,7 +168,7 @@ func (s *Store) forget(known witness.Stamp, why string) {
 	s.log.Warn("this store votes again only once both other sites admit it", "because", why)
 	s.history.Forget(known)
 	s.lostStateAt = s.clock.Now.Mono
-	s.lostState, s.self.Vouched, s.memory = true, false, voterset.Lost
+	s.lostState, s.self.Vouched, s.member.Memory = true, false, voterset.Lost
 	s.book.Media.KeptThrough = space.Unlisted // see damage.go
 	s.scrub.alarm(s.clock.Now.Mono)           // what is left of its records may name copies that are gone
 	for _, p := range s.peers.All() {
@@ -176,9 +176,7 @@ func (s *Store) forget(known witness.Stamp, why string) {
 		p.Writing = nil
 	}
 	for _, ch := range s.channelList {
-		if ch.renounce(); ch.Cfg != nil {
-			ch.drawMemberships()
-		}
+		ch.applyVoters(ch.voters.LoseState())
 	}
 	s.eachTrack((*track).Disown)
 	s.eachTrack((*track).DoubtOwnInit)

@@ -23,7 +23,7 @@ func (ch *channel) subscribe() {
 		if ch.Late(n) > s.cluster.RepairAfter || n >= ch.Cfg.End || s.clock.Overloaded() {
 			continue
 		}
-		if role, _ := ch.roleAt(n); role != slots.Voter {
+		if role, _ := ch.voters.RoleAt(n); role != slots.Voter {
 			continue
 		}
 		for _, t := range ch.tracks {

@@ -20,8 +20,7 @@ type track struct {
 	supply  *supply.Track
 	formats *formats.Track
 
-	oldest oldest
-	pace   late.Pace
+	pace late.Pace
 
 	subscribed [2]subscriptions           // by slot number, modulo their count
 	flawed     [outcome.Sites]wire.Flawed // the last from each peer, and for this site that of a late copy
@@ -35,7 +34,7 @@ type track struct {
 func (t *track) rangeAt(n, limit timeline.Slot) *slots.Span {
 	ch, joins := t.ch, false
 	if limit > n+1 {
-		_, roleEnd := ch.roleAt(n)
+		_, roleEnd := ch.voters.RoleAt(n)
 		limit, joins = min(limit, ch.MembershipAt(n).To, roleEnd), true
 		if kept, cutOff := ch.supply.ResentFrom(); cutOff && n < kept {
 			limit = min(limit, kept)

@@ -51,7 +51,7 @@ func (t *track) tellPart(p *health.Peer, sp *slots.Span) {
 	}
 	r := &sp.Val
 	r.ToldAt[p.Site] = t.ch.Clock.Running()
-	role, _ := t.ch.roleAt(sp.From)
+	role, _ := t.ch.voters.RoleAt(sp.From)
 	membership := t.ch.MembershipAt(sp.From)
 	if membership.LacksForOutgoing(r, r.Supply) {
 		t.ch.Tell(p, &wire.Lack{Site: t.ch.s.site, Track: t.Index, From: sp.From, To: sp.To, Disowned: t.supply.Disowned(sp)})

@@ -26,6 +26,13 @@ func replaced(store string, at timeline.Slot) []term {
 	return []term{{store, slots.BeforeAll, at}, {store + "2", at, config.Forever}}
 }
 
+func writeSpans[T any](c *codec.Coder, m span.Map[T], value func(*codec.Coder, *T)) {
+	codec.Slice(c, &m, commit.MaxList, func(c *codec.Coder, s *span.Span[T]) {
+		fields.Range(c, &s.From, &s.To)
+		value(c, &s.Val)
+	})
+}
+
 // upgrade opens the host on the record that version 1 kept of the channel under those terms.
 func (h *host) upgrade(sites ...[]term) {
 	var grants span.Map[timeline.Slot]
@@ -53,9 +60,9 @@ func (h *host) upgrade(sites ...[]term) {
 	codec.Int(c, new(time.Duration))
 	fields.Bookmark(c, &lowWatermark)
 	codec.Slice(c, new([]outcome.Bookmark), commit.MaxList, fields.Bookmark)
-	codeSpans(c, &grants, codec.Int)
+	writeSpans(c, grants, codec.Int)
 	for site := range fences {
-		codeSpans(c, &fences[site], codec.Fixed)
+		writeSpans(c, fences[site], codec.Fixed)
 	}
 	h.saved = Saved{Batches: [][]byte{c.Buf}}
 	h.mustOpen()
@@ -137,8 +144,8 @@ func TestAChannelThatEndedBeforeItsStoresChangedEndsAfterAnUpgrade(t *testing.T)
 	}
 	r.runTo(110)
 	for _, h := range r.hosts {
-		if ch := h.channels[r.ch.ID()]; ch.ending.decided != 102 || ch.needsRecovery() {
-			t.Errorf("%s has the end at %d, and needs recovery: %t", h.name, ch.ending.decided, ch.needsRecovery())
+		if ch := h.channels[r.ch.ID()]; ch.voters.End() != 102 || ch.voters.NeedsRecovery() {
+			t.Errorf("%s has the end at %d, and needs recovery: %t", h.name, ch.voters.End(), ch.voters.NeedsRecovery())
 		}
 	}
 }

@@ -31,7 +31,7 @@ func (t *track) hearPart(p *health.Peer, m *wire.Part) {
 	}
 	// Outcomes alone would never tell a store that it has been replaced.
 	if m.To > ch.LowWatermark.Below && ch.MembershipAt(m.To-1).VoterSet != m.VoterSet {
-		ch.remindOfVoterSets(p)
+		ch.voters.RemindOfVoterSets(p)
 	}
 	live := ch.LiveFrom()
 	old := from < live
@@ -59,7 +59,7 @@ func (t *track) hearRecord(p *health.Peer, n, limit timeline.Slot, m *wire.Part)
 	seated := membership.Peers[p.Site] == p && membership.VoterSet == m.VoterSet
 	blank, open := record == paxos.Record{}, t.Open().At(n)
 	if membership.VoterSet != m.VoterSet || !seated && !blank {
-		ch.remindOfVoterSets(p)
+		ch.voters.RemindOfVoterSets(p)
 	}
 	saysNothing := !seated || blank && (open == nil || open.Val.Records[p.Site].Stage == paxos.Waiting)
 	if !membership.Mine || saysNothing && m.Lent.IsGap() {
@@ -114,7 +114,7 @@ func (t *track) step(sp *slots.Span) {
 	membership := ch.MembershipAt(sp.From)
 	r.DropForgotten(membership)
 	before, spared, scene := r.Mine(), r.Spared, t.scene(sp)
-	role, _ := ch.roleAt(sp.From)
+	role, _ := ch.voters.RoleAt(sp.From)
 	var wanted policy.Fetch
 	var fetches bool
 	r.CuesDue = role == slots.Voter && t.awaitsCues(sp)
@@ -137,7 +137,7 @@ func (t *track) step(sp *slots.Span) {
 	case slots.Abstainer:
 		r.Hear(r.Me, paxos.Record{Stage: paxos.Abstains})
 	case slots.Learner:
-		if s.self.Vouched && membership.Member && sp.From < ch.closedFrom() {
+		if s.self.Vouched && membership.Member && sp.From < ch.voters.ClosedFrom() {
 			wanted, fetches = r.StepAhead(&scene)
 		}
 	}

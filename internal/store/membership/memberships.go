@@ -1,4 +1,4 @@
-package store
+package membership
 
 import (
 	"lockstep/internal/media/timeline"
@@ -9,9 +9,8 @@ import (
 	"lockstep/internal/store/slots"
 )
 
-// drawMemberships brings the memberships into line with the voter sets and the cluster file.
-func (ch *channel) drawMemberships() {
-	s := ch.s
+// drawMemberships brings the memberships into line with the voter sets and the plan.
+func (ch *Channel) drawMemberships() {
 	ch.voterSets, ch.Memberships = ch.voterSets.Above(ch.LowWatermark.Below), nil
 	from := slots.BeforeAll
 	for i, b := range ch.voterSets {
@@ -20,25 +19,25 @@ func (ch *channel) drawMemberships() {
 			to = ch.voterSets[i+1].From
 		}
 		for from < to {
-			tenure := ch.Tenures[s.site].At(from)
+			tenure := ch.Tenures[ch.Site].At(from)
 			next := slots.Membership{From: from, To: min(to, tenure.To), VoterSet: b.Number, Turned: b.Ladder.Marks(), Member: ch.sitsOn(b), Named: ch.namedOn(b), Peers: ch.peersOn(b)}
-			next.Mine = next.Named || tenure.Store == s.name
+			next.Mine = next.Named || tenure.Store == ch.Store
 			ch.Memberships, from = append(ch.Memberships, next), next.To
 		}
 	}
-	ch.opened, ch.ladder.planned = ch.LowWatermark.Below, ch.plannedTurn()
+	ch.pending.Reopen, ch.ladder.planned = true, ch.plannedTurn()
 	ch.Reconsider()
 }
 
-func (ch *channel) namedOn(b voterset.Set) bool { return b.Members[ch.s.site].Store == ch.s.id }
+func (ch *Channel) namedOn(b voterset.Set) bool { return b.Members[ch.Site].Store == ch.self.id }
 
-func (ch *channel) sitsOn(b voterset.Set) bool {
-	token := b.Members[ch.s.site].Token
+func (ch *Channel) sitsOn(b voterset.Set) bool {
+	token := b.Members[ch.Site].Token
 	return ch.namedOn(b) && (token == ch.token || token == ch.seized)
 }
 
-func (ch *channel) peersOn(b voterset.Set) (peers [outcome.Sites]*health.Peer) {
-	for _, p := range ch.s.peers.All() {
+func (ch *Channel) peersOn(b voterset.Set) (peers [outcome.Sites]*health.Peer) {
+	for _, p := range ch.Peers.All() {
 		if p.IsStore && p.ID == b.Members[p.Site].Store {
 			peers[p.Site] = p
 		}
@@ -46,16 +45,16 @@ func (ch *channel) peersOn(b voterset.Set) (peers [outcome.Sites]*health.Peer) {
 	return peers
 }
 
-// roleAt returns the store's role in slot n, and the slot at which that, or what it would propose, may change.
-func (ch *channel) roleAt(n timeline.Slot) (slots.Role, timeline.Slot) {
-	closed := ch.closedFrom()
+// RoleAt returns the store's role in slot n, and the slot at which that, or what it would propose, may change.
+func (ch *Channel) RoleAt(n timeline.Slot) (slots.Role, timeline.Slot) {
+	closed := ch.ClosedFrom()
 	if n >= closed {
 		return slots.Learner, config.Forever
 	}
 	membership := ch.MembershipAt(n)
 	end := min(membership.To, closed, ch.Cfg.NextChange(n))
 	switch {
-	case !ch.Self.Started() || !ch.agreed || ch.Self.Starting() && ch.HasReadyPair(n):
+	case !ch.Self.Started() || !ch.Agreed || ch.Self.Starting() && ch.HasReadyPair(n):
 	case membership.Member && n < ch.heldBelow:
 		return slots.Abstainer, min(end, ch.heldBelow)
 	case membership.Member:
@@ -66,8 +65,8 @@ func (ch *channel) roleAt(n timeline.Slot) (slots.Role, timeline.Slot) {
 	return slots.Learner, end
 }
 
-// closedFrom returns the slot from which this store may not vote, for its seal, a change of tracks or the channel's end.
-func (ch *channel) closedFrom() timeline.Slot {
+// ClosedFrom returns the slot from which this store may not vote, for its seal, a change of tracks or the channel's end.
+func (ch *Channel) ClosedFrom() timeline.Slot {
 	closed := ch.turnFrom()
 	if ch.reconfiguration.Sealed() {
 		closed = min(closed, ch.reconfiguration.Seal)

@@ -1,16 +1,15 @@
-package store
+package membership
 
 import (
 	"time"
 
-	"lockstep/internal/outcome"
 	"lockstep/internal/plan/config"
 	"lockstep/internal/protocol/wire"
 	"lockstep/internal/store/policy"
 )
 
 // An ended channel has no next voter set, and its low watermark never passes its last windows. Once the stores that decided
-// those have left the cluster file, it falls to whichever store the file then names. So every store that has
+// those have left the plan, it falls to whichever store the plan then names. So every store that has
 // the channel learns its end, and the outcomes and init segments above its low watermark. The bytes stay with the archives.
 
 // legacy is how far a store has come with that.
@@ -20,23 +19,23 @@ type legacy struct {
 }
 
 // isOver reports whether the store knows the channel's end, and every outcome from its low watermark to there.
-func (ch *channel) isOver() bool {
+func (ch *Channel) isOver() bool {
 	return ch.ending.decided != 0 && ch.FirstUnknown() >= ch.ending.decided
 }
 
-// askForLegacy asks for what the store lacks of a channel whose last slot should be decided by now.
-func (ch *channel) askForLegacy() {
-	s, l := ch.s, &ch.legacy
-	if l.whole || ch.Cfg.End == config.Forever || ch.Late(ch.Cfg.End-1) < ch.Deadline() || s.clock.Since(l.askedAt) < policy.IdleChores {
+// AskForLegacy asks for what the store lacks of a channel whose last slot should be decided by now.
+func (ch *Channel) AskForLegacy() {
+	l := &ch.legacy
+	if l.whole || ch.Cfg.End == config.Forever || ch.Late(ch.Cfg.End-1) < ch.Deadline() || ch.Clock.Since(l.askedAt) < policy.IdleChores {
 		return
 	}
-	l.askedAt = s.clock.Now.Mono
+	l.askedAt = ch.Clock.Now.Mono
 	var wants []wire.Message
 	if !ch.isOver() {
 		from := ch.FirstUnknown()
 		wants = append(wants, &wire.Want{From: from, To: max(ch.Cfg.End, from+1)})
 	}
-	for _, t := range ch.tracks {
+	for _, t := range ch.Tracks {
 		for _, d := range t.LackedInits() {
 			wants = append(wants, &wire.WantInit{Track: t.Index, Digest: d})
 		}
@@ -45,16 +44,6 @@ func (ch *channel) askForLegacy() {
 	for _, p := range ch.concerned() {
 		for _, m := range wants {
 			ch.Tell(p, m)
-		}
-	}
-}
-
-// hearRow learns the row's slots that are this store's and, if the channel has ended, the others too.
-func (ch *channel) hearRow(row outcome.Row) {
-	for i, choice := range row.Tracks[:min(len(row.Tracks), len(ch.tracks))] {
-		t := ch.tracks[i]
-		if t.learn(row.From, row.To, choice); ch.Active() {
-			t.Inherit(max(row.From, ch.LowWatermark.Below), min(row.To, ch.ending.decided), choice)
 		}
 	}
 }

@@ -1,4 +1,4 @@
-package store
+package membership
 
 import (
 	"slices"
@@ -21,17 +21,17 @@ type reminder struct {
 	at time.Duration
 }
 
-// remindOfVoterSets sends a peer the chain, once for a burst of its messages.
-func (ch *channel) remindOfVoterSets(p *health.Peer) {
+// RemindOfVoterSets sends a peer the chain, once for a burst of its messages.
+func (ch *Channel) RemindOfVoterSets(p *health.Peer) {
 	if ch.reminded.to != p || ch.Clock.Since(ch.reminded.at) >= policy.Repeat {
 		ch.reminded = reminder{p, ch.Clock.Now.Mono}
 		ch.Tell(p, &wire.VoterSets{LowWatermark: ch.LowWatermark, Chain: ch.voterSets})
 	}
 }
 
-// concerned returns the stores in reach that the voter sets or the cluster file name for the channel.
-func (ch *channel) concerned() (peers []*health.Peer) {
-	for _, p := range ch.s.peers.All() {
+// concerned returns the stores in reach that the voter sets or the plan name for the channel.
+func (ch *Channel) concerned() (peers []*health.Peer) {
+	for _, p := range ch.Peers.All() {
 		if !p.IsStore || !p.Live() {
 			continue
 		}
@@ -43,18 +43,24 @@ func (ch *channel) concerned() (peers []*health.Peer) {
 	return peers
 }
 
-func (ch *channel) hearVoterSets(p *health.Peer, m *wire.VoterSets) {
+func (ch *Channel) hearVoterSets(p *health.Peer, m *wire.VoterSets) {
 	last := ch.voterSets.Last()
 	if m.Chain.Last().Number < last.Number {
-		ch.remindOfVoterSets(p)
-	} else if news := m.Chain.After(last); len(news) > 0 && !last.IsEnd() {
-		ch.raiseLowWatermark(m.LowWatermark)
-		ch.learnVoterSets(news...)
+		ch.RemindOfVoterSets(p)
+	} else if ch.IsNews(m) {
+		ch.learnVoterSets(m.Chain.After(last)...)
 	}
 }
 
+// IsNews reports whether a peer's chain goes beyond this store's. If so, the store must take the message's low watermark
+// before Hear, since the chain leaves out the voter sets below that.
+func (ch *Channel) IsNews(m *wire.VoterSets) bool {
+	last := ch.voterSets.Last()
+	return len(m.Chain.After(last)) > 0 && !last.IsEnd()
+}
+
 // learnVoterSets takes decided voter sets that are newer than all in the chain, and passes them on.
-func (ch *channel) learnVoterSets(news ...voterset.Set) {
+func (ch *Channel) learnVoterSets(news ...voterset.Set) {
 	for _, b := range news {
 		ch.addVoterSet(b)
 	}
@@ -62,18 +68,18 @@ func (ch *channel) learnVoterSets(news ...voterset.Set) {
 	if last := ch.voterSets.Last(); last.IsEnd() {
 		ch.learnEnd(last.From)
 	}
-	ch.aim()
-	ch.save()
+	ch.Aim()
+	ch.pending.Save = true
 	ch.tellVoterSets()
 }
 
-func (ch *channel) tellVoterSets() {
+func (ch *Channel) tellVoterSets() {
 	for _, p := range ch.concerned() {
 		ch.Tell(p, &wire.VoterSets{LowWatermark: ch.LowWatermark, Chain: ch.voterSets})
 	}
 }
 
-func (ch *channel) addVoterSet(b voterset.Set) {
+func (ch *Channel) addVoterSet(b voterset.Set) {
 	last := ch.voterSets.Last()
 	// The leases of a site bind the store that takes its membership, which does not know them.
 	if stays := ch.sitsOn(last) && b.Number == last.Number+1; ch.sitsOn(b) && !stays {
@@ -87,9 +93,8 @@ func (ch *channel) addVoterSet(b voterset.Set) {
 }
 
 // renounce gives up every membership that the store holds on the channel, for good.
-func (ch *channel) renounce() {
-	ch.s.nonce++
-	ch.token = ch.s.nonce + uint64(ch.s.history.Now.Incarnation)<<32 | 1<<63
+func (ch *Channel) renounce() {
+	ch.token = ch.self.newToken()
 	ch.seized, ch.reconfiguration, ch.ending.joining = ch.token, voterset.Record{}, 0
 	if ch.admissions != nil {
 		ch.admissions.grants = nil

@@ -1,4 +1,4 @@
-package store
+package membership
 
 import (
 	"slices"
@@ -11,34 +11,34 @@ import (
 )
 
 // noteStandoff notes that a store of another site asks for a membership while this one does. If both were
-// members, the third cannot membership them alone.
-func (ch *channel) noteStandoff() {
-	if ch.awaitsMembership(ch.Slot()) {
+// members, the third cannot admit them alone.
+func (ch *Channel) noteStandoff() {
+	if ch.AwaitsMembership(ch.Slot()) {
 		ch.standoffUntil = ch.Clock.Now.Mono + policy.EchoWithin
 	}
 }
 
 // noteRefusal keeps the time since which this store has been asking a member in reach for its membership.
-func (ch *channel) noteRefusal() {
-	s, members := ch.s, ch.peersOn(ch.voterSets.Last())
+func (ch *Channel) noteRefusal() {
+	members := ch.peersOn(ch.voterSets.Last())
 	switch {
-	case !ch.awaitsMembership(ch.Slot()) || !slices.ContainsFunc(members[:], (*health.Peer).Live):
+	case !ch.AwaitsMembership(ch.Slot()) || !slices.ContainsFunc(members[:], (*health.Peer).Live):
 		ch.refusedSince = 0
 	case ch.refusedSince == 0:
-		ch.refusedSince = s.clock.Running()
+		ch.refusedSince = ch.Clock.Running()
 	}
 }
 
-// needsRecovery reports whether the channel waits for a vote of this store's that only an operator
+// NeedsRecovery reports whether the channel waits for a vote of this store's that only an operator
 // can allow. The store then says that it lost state, since that is what `lockstep recover` acts on.
-func (ch *channel) needsRecovery() bool {
+func (ch *Channel) NeedsRecovery() bool {
 	if !ch.Active() {
 		return false
 	}
 	lostState := ch.namedOn(ch.voterSets.Last()) // though it may have been admitted to other channels since
 	noSecondMember := ch.refusedSince != 0 && ch.Clock.RanSince(ch.refusedSince) >= policy.StuckFor
 	nonMember := lostState || noSecondMember || ch.Clock.Now.Mono < ch.standoffUntil
-	return nonMember && ch.awaitsMembership(ch.Slot()) || slices.ContainsFunc(ch.tracks, (*track).stuck)
+	return nonMember && ch.AwaitsMembership(ch.Slot()) || slices.ContainsFunc(ch.Tracks, ch.stuck)
 }
 
 // oldest is a track's oldest open slot, and since when it has been that.
@@ -47,26 +47,30 @@ type oldest struct {
 	since time.Duration
 }
 
-func (t *track) noteOldest() {
-	if len(t.Open()) > 0 && t.Open()[0].From != t.oldest.slot {
-		t.oldest = oldest{t.Open()[0].From, t.ch.Clock.Now.Mono}
+// NoteOldest keeps each track's up to date.
+func (ch *Channel) NoteOldest() {
+	ch.oldest = append(ch.oldest, make([]oldest, len(ch.Tracks)-len(ch.oldest))...)
+	for i, t := range ch.Tracks {
+		if len(t.Open()) > 0 && t.Open()[0].From != ch.oldest[i].slot {
+			ch.oldest[i] = oldest{t.Open()[0].From, ch.Clock.Now.Mono}
+		}
 	}
 }
 
 // stuck reports whether the track's oldest open slot is one that its peers cannot decide alone.
 // A backlog that they are working through does not count.
-func (t *track) stuck() bool {
-	ch, s := t.ch, t.ch.s
-	if len(t.Open()) == 0 {
+func (ch *Channel) stuck(t *slots.Track) bool {
+	if len(t.Open()) == 0 || int(t.Index) >= len(ch.oldest) {
 		return false
 	}
-	n := t.Open()[0].From
-	if role, _ := ch.roleAt(n); role != slots.Abstainer || n != t.oldest.slot || s.clock.Since(t.oldest.since) < policy.StuckFor {
+	n, oldest := t.Open()[0].From, ch.oldest[t.Index]
+	role, _ := ch.RoleAt(n)
+	if role != slots.Abstainer || n != oldest.slot || ch.Clock.Since(oldest.since) < policy.StuckFor {
 		return false
 	}
 	able := 0
 	for _, p := range ch.MembershipAt(n).Peers {
-		if p.Live() && s.clock.RanSince(p.LiveSince) >= policy.StuckFor {
+		if p.Live() && ch.Clock.RanSince(p.LiveSince) >= policy.StuckFor {
 			able++
 		}
 	}

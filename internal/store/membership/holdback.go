@@ -1,13 +1,11 @@
-package store
+package membership
 
 import (
 	"cmp"
 	"slices"
 	"time"
 
-	"lockstep/internal/base/codec"
 	"lockstep/internal/media/timeline"
-	"lockstep/internal/store/health"
 	"lockstep/internal/store/slots"
 )
 
@@ -23,24 +21,27 @@ type gain struct {
 	heldBelow      timeline.Slot // before it
 }
 
-// codeGuessedGain leaves out votedTill, since only the wall clock could carry it over a restart, and that may be set
-// forward meanwhile. The start is later, and so as safe.
-func (ch *channel) codeGuessedGain(c *codec.Coder) {
-	guessed := ch.guessedGain != nil
-	if codec.Bool(c, &guessed); !guessed {
-		ch.guessedGain = nil
-		return
+// Seize takes the memberships of this store's earlier incarnations. If the plan gives it a membership that the last
+// voter set does not, or the voter sets have lost a change of tracks, it first adds the voter sets that the plan plans. Any store that recovers adds the same.
+func (ch *Channel) Seize(lostStateAt time.Duration) Actions {
+	// Its own earlier lives were over when it lost state. Another store that had the membership may have voted until now.
+	before, votedTill := ch.Memberships, lostStateAt
+	if last, due := ch.voterSets.Last(), ch.DueSlot(); ch.AwaitsMembership(due) && !ch.namedOn(last) || ch.lostTurns() {
+		ch.followPlan(due)
+		votedTill = ch.Clock.Now.Mono
 	}
-	ch.guessedGain = cmp.Or(ch.guessedGain, &gain{votedTill: ch.Clock.StartedAt})
-	membershipsEnd := min(ch.guessedGain.membershipsEnd, ch.heldBelow) // so that it never widens
-	if codec.Int(c, &membershipsEnd); c.Reading() {
-		ch.guessedGain.membershipsEnd = membershipsEnd
+	for i, b := range ch.voterSets {
+		if me := &ch.voterSets[i].Members[ch.Site]; ch.namedOn(b) && !ch.sitsOn(b) {
+			ch.seized, me.Token = me.Token, ch.token // later voter sets may copy the old token from a peer's chain
+		}
 	}
-	codec.Int(c, &ch.guessedGain.heldBelow)
+	ch.learnVoterSets()
+	ch.holdBack(before, votedTill)
+	return ch.actions()
 }
 
 // holdBack extends the held slots over the memberships that the store has gained, up to the first slot that those cannot have voted on.
-func (ch *channel) holdBack(before []slots.Membership, votedTill time.Duration) {
+func (ch *Channel) holdBack(before []slots.Membership, votedTill time.Duration) {
 	g := &gain{votedTill: votedTill, heldBelow: ch.heldBelow}
 	for _, now := range ch.Memberships {
 		had := func(b slots.Membership) bool {
@@ -56,7 +57,7 @@ func (ch *channel) holdBack(before []slots.Membership, votedTill time.Duration) 
 }
 
 // hold places the end of the held slots. It keeps the gain for as long as that rests on a guess at the source's time.
-func (ch *channel) hold(g *gain) {
+func (ch *Channel) hold(g *gain) {
 	latest, known := ch.supply.LatestNow()
 	unvoted := ch.SlotAt(latest-ch.Clock.Since(g.votedTill)) + ch.Cfg.Slots(2)
 	ch.heldBelow, ch.guessedGain = max(g.heldBelow, min(g.membershipsEnd, unvoted)), nil
@@ -65,50 +66,46 @@ func (ch *channel) hold(g *gain) {
 	}
 }
 
-// reviewHold narrows the hold once the source's time is known, and ends it once every held slot is decided.
-func (ch *channel) reviewHold() {
+// ReviewHold narrows the hold once the source's time is known, and ends it once every held slot is decided.
+func (ch *Channel) ReviewHold() Actions {
 	if ch.heldBelow == 0 {
 		ch.guessedGain = nil
-		return
+		return Actions{}
 	}
 	if _, known := ch.supply.LatestNow(); known && ch.guessedGain != nil {
 		ch.hold(ch.guessedGain)
-		ch.save()
+		ch.pending.Save = true
 		ch.StopAbstaining()
 	}
-	if len(ch.heldMemberships()) == 0 {
+	if len(ch.HeldMemberships()) == 0 {
 		ch.heldBelow = 0
-		ch.save()
+		ch.pending.Save = true
 	}
+	return ch.actions()
 }
 
-// heldUntil returns one past the last held slot that the channel has.
-func (ch *channel) heldUntil() timeline.Slot {
+// HeldBelow returns the slot below which the store holds back, or 0.
+func (ch *Channel) HeldBelow() timeline.Slot { return ch.heldBelow }
+
+// EndHold is for a recovery in which every node that may know a held slot has had its say. The caller saves the channel.
+func (ch *Channel) EndHold() { ch.heldBelow, ch.guessedGain = 0, nil }
+
+// HeldUntil returns one past the last held slot that the channel has.
+func (ch *Channel) HeldUntil() timeline.Slot {
 	return min(ch.heldBelow, ch.Cfg.End, cmp.Or(ch.ending.decided, ch.Cfg.End))
 }
 
-// heldMemberships returns the memberships that have a held slot which is undecided here.
-func (ch *channel) heldMemberships() (held []slots.Membership) {
+// HeldMemberships returns the memberships that have a held slot which is undecided here.
+func (ch *Channel) HeldMemberships() (held []slots.Membership) {
 	for _, membership := range ch.Memberships {
-		from, to := max(membership.From, ch.LowWatermark.Below), min(membership.To, ch.heldUntil())
-		undecided := func(t *track) bool {
+		from, to := max(membership.From, ch.LowWatermark.Below), min(membership.To, ch.HeldUntil())
+		undecided := func(t *slots.Track) bool {
 			start, end := t.Ledger().Hole(from, to)
 			return start < end
 		}
-		if membership.Member && from < to && slices.ContainsFunc(ch.tracks, undecided) {
+		if membership.Member && from < to && slices.ContainsFunc(ch.Tracks, undecided) {
 			held = append(held, membership)
 		}
 	}
 	return held
-}
-
-// lacksWitness reports whether a node that may know the outcome of a held slot has had no say in the recovery.
-func (ch *channel) lacksWitness() bool {
-	r := &ch.s.recovery
-	silent := func(p *health.Peer) bool {
-		return p != nil && p.Present && !r.hasHeard(ch.s, p) && !slices.Contains(r.without, p.Name)
-	}
-	return slices.ContainsFunc(ch.heldMemberships(), func(s slots.Membership) bool {
-		return r.partial[ch.ID] || slices.ContainsFunc(s.Peers[:], silent)
-	})
 }

@@ -1,4 +1,4 @@
-package store
+package membership
 
 import (
 	"slices"
@@ -25,73 +25,74 @@ type joiner struct {
 	heardAt time.Duration
 }
 
-// dueSlot returns the slot whose stores, by the cluster file, should be on the last voter set by now.
-func (ch *channel) dueSlot() timeline.Slot {
+// DueSlot returns the slot whose stores, by the plan, should be on the last voter set by now.
+func (ch *Channel) DueSlot() timeline.Slot {
 	return min(max(ch.SlotAt(ch.Now()+policy.MoveLead), ch.voterSets.Last().From), ch.Cfg.End-1)
 }
 
-// awaitsMembership reports whether the store is not on the last voter set, though that names it, or the cluster
-// file does for slot n, and there may be something left to vote on.
-func (ch *channel) awaitsMembership(n timeline.Slot) bool {
+// AwaitsMembership reports whether the store is not on the last voter set, though that names it, or the cluster
+// plan does for slot n, and there may be something left to vote on.
+func (ch *Channel) AwaitsMembership(n timeline.Slot) bool {
 	last := ch.voterSets.Last()
-	called := ch.namedOn(last) || ch.Tenures[ch.s.site].At(min(n, ch.Cfg.End-1)).Store == ch.s.name
+	called := ch.namedOn(last) || ch.Tenures[ch.Site].At(min(n, ch.Cfg.End-1)).Store == ch.Store
 	return called && !last.IsEnd() && !ch.sitsOn(last) && !ch.isOver()
 }
 
-// pursueReconfiguration repeats what this store has to say of the next voter set.
-func (ch *channel) pursueReconfiguration() {
-	s, last, mine := ch.s, ch.voterSets.Last(), &ch.reconfiguration
-	if !s.self.Started() {
-		return
+// PursueReconfiguration repeats what this store has to say of the next voter set.
+func (ch *Channel) PursueReconfiguration() Actions {
+	last, mine := ch.voterSets.Last(), &ch.reconfiguration
+	if !ch.Self.Started() {
+		return Actions{}
 	}
 	ch.noteRefusal()
-	if ch.awaitsMembership(ch.dueSlot()) {
+	if ch.AwaitsMembership(ch.DueSlot()) {
 		for _, p := range ch.concerned() {
 			ch.Tell(p, &wire.Join{VoterSet: last.Number, Token: ch.token})
 		}
 	}
 	if ch.sitsOn(last) {
 		peers, reachable := ch.peersOn(last), func(p *health.Peer) bool { return ch.wayTo(p) != nil }
-		if mine.Sealed() && s.clock.RanSince(ch.promisedAt) >= ch.ballotTime() && slices.ContainsFunc(peers[:], reachable) {
+		if mine.Sealed() && ch.Clock.RanSince(ch.promisedAt) >= ch.ballotTime() && slices.ContainsFunc(peers[:], reachable) {
 			ch.prepare(mine.Seal)
 		}
 		ch.tellProposal()
 		ch.invite()
 	}
+	return ch.actions()
 }
 
-// invite sends the chain to each store that the cluster file names and the last voter set does not. It may
+// invite sends the chain to each store that the plan names and the last voter set does not. It may
 // believe that it has the membership: by `recover`, or because it has missed its replacement.
-func (ch *channel) invite() {
-	last, due := ch.voterSets.Last(), ch.dueSlot()
+func (ch *Channel) invite() {
+	last, due := ch.voterSets.Last(), ch.DueSlot()
 	for site, tenures := range ch.Tenures {
-		if p := ch.s.peers.Named(tenures.At(due).Store); p.Live() && p.ID != last.Members[site].Store {
-			ch.remindOfVoterSets(p)
+		if p := ch.Peers.Named(tenures.At(due).Store); p.Live() && p.ID != last.Members[site].Store {
+			ch.RemindOfVoterSets(p)
 		}
 	}
 }
 
 // ballotTime is how long a ballot has before this store starts another. It grows, for slow links and disks.
-func (ch *channel) ballotTime() time.Duration {
-	return time.Duration(min(ch.reconfiguration.Promised.Round(), 8)+1) * (policy.Repeat + time.Duration(ch.s.site)*policy.Chores)
+func (ch *Channel) ballotTime() time.Duration {
+	return time.Duration(min(ch.reconfiguration.Promised.Round(), 8)+1) * (policy.Repeat + time.Duration(ch.Site)*policy.Chores)
 }
 
-func (ch *channel) prepare(from timeline.Slot) {
-	ch.reconfiguration.Prepare(ch.s.site, from, ch.ownReach())
+func (ch *Channel) prepare(from timeline.Slot) {
+	ch.reconfiguration.Prepare(ch.Site, from, ch.ownReach())
 	ch.promisedAt = ch.Clock.Running()
-	ch.save()
+	ch.pending.Save = true
 }
 
-func (ch *channel) ownReach() voterset.Reach {
+func (ch *Channel) ownReach() voterset.Reach {
 	return voterset.Reach{Voted: ch.VotedBelow(), Bound: ch.Reach(func(r *slots.Range) bool { return r.Mine().Binding() })}
 }
 
-func (ch *channel) wish() (w voterset.Wish) {
+func (ch *Channel) wish() (w voterset.Wish) {
 	w.End, w.Turn, w.TurnDue = ch.dueEnd(), ch.nextTurn(), ch.turnDue()
 	// A late store leaves the slots under way to the old one, and has time to wait out its leases.
 	ahead := min(max(ch.Slot()+1, ch.SlotAt(ch.Now()+policy.MaxLease+policy.Repeat)), ch.Cfg.End)
 	for site, j := range ch.joiners {
-		tenure := ch.Tenures[site].At(ch.dueSlot())
+		tenure := ch.Tenures[site].At(ch.DueSlot())
 		w.Sites[site] = voterset.SiteWish{Store: config.NameID(tenure.Store), From: max(tenure.From, ahead)}
 		if ch.asks(j) {
 			w.Sites[site].Joiner = j.Member
@@ -100,11 +101,11 @@ func (ch *channel) wish() (w voterset.Wish) {
 	return w
 }
 
-func (ch *channel) asks(j joiner) bool {
+func (ch *Channel) asks(j joiner) bool {
 	return j.Store != 0 && ch.Clock.Since(j.heardAt) < policy.EchoWithin
 }
 
-func (ch *channel) tellProposal() {
+func (ch *Channel) tellProposal() {
 	if !ch.reconfiguration.Sealed() && ch.joiners == [len(ch.joiners)]joiner{} && ch.dueEnd() == 0 && !ch.turnDue() {
 		return
 	}
@@ -122,26 +123,26 @@ func (ch *channel) tellProposal() {
 }
 
 // wayTo returns the store through which a member can be reached: itself, or one that asks for the third membership.
-func (ch *channel) wayTo(member *health.Peer) *health.Peer {
+func (ch *Channel) wayTo(member *health.Peer) *health.Peer {
 	if member == nil || member.Live() {
 		return member
 	}
-	if j := ch.joiners[0+1+2-ch.s.site-member.Site]; ch.asks(j) {
-		return ch.s.peers.StoreByID(j.Store)
+	if j := ch.joiners[0+1+2-ch.Site-member.Site]; ch.asks(j) {
+		return ch.Peers.StoreByID(j.Store)
 	}
 	return nil
 }
 
-func (ch *channel) hearJoin(p *health.Peer, m *wire.Join) {
+func (ch *Channel) hearJoin(p *health.Peer, m *wire.Join) {
 	last := ch.voterSets.Last()
 	if m.VoterSet != last.Number {
-		ch.remindOfVoterSets(p)
+		ch.RemindOfVoterSets(p)
 		return
 	}
 	ch.noteStandoff()
 	j, asker := &ch.joiners[p.Site], voterset.Member{Store: p.ID, Token: m.Token}
-	// The store that the file names comes before one that is only returning.
-	planned := ch.Tenures[p.Site].At(ch.dueSlot()).Store == p.Name
+	// The store that the plan names comes before one that is only returning.
+	planned := ch.Tenures[p.Site].At(ch.DueSlot()).Store == p.Name
 	returns := p.ID == last.Members[p.Site].Store && (!ch.asks(*j) || j.Store == p.ID)
 	if !planned && !returns {
 		return
@@ -152,17 +153,17 @@ func (ch *channel) hearJoin(p *health.Peer, m *wire.Join) {
 	}
 }
 
-func (ch *channel) hearProposal(sender *health.Peer, m *wire.Proposal) {
+func (ch *Channel) hearProposal(sender *health.Peer, m *wire.Proposal) {
 	last, mine, p := ch.voterSets.Last(), &ch.reconfiguration, sender
 	if m.For != 0 && m.VoterSet >= last.Number {
-		ch.Tell(ch.s.peers.StoreByID(m.For), &wire.Proposal{VoterSet: m.VoterSet, Record: m.Record, Wish: m.Wish, Author: sender.ID})
+		ch.Tell(ch.Peers.StoreByID(m.For), &wire.Proposal{VoterSet: m.VoterSet, Record: m.Record, Wish: m.Wish, Author: sender.ID})
 		return
 	}
 	if m.Author != 0 {
-		p = ch.s.peers.StoreByID(m.Author)
+		p = ch.Peers.StoreByID(m.Author)
 	}
 	if p == nil || m.VoterSet != last.Number || last.Members[p.Site].Store != p.ID {
-		ch.remindOfVoterSets(sender)
+		ch.RemindOfVoterSets(sender)
 		return
 	}
 	if !ch.Self.Started() || !ch.sitsOn(last) {
@@ -188,16 +189,16 @@ func (ch *channel) hearProposal(sender *health.Peer, m *wire.Proposal) {
 	if mine.Decided(m.Record) {
 		ch.learnVoterSets(mine.Vote)
 	} else if *mine != before {
-		ch.save()
+		ch.pending.Save = true
 		ch.tellProposal()
 	}
 }
 
 // choose returns what to vote for beside a peer. A voter set that has sealed for a change which two members no
 // longer agree on is succeeded by one like it, but not at once: the other peer's promise may be on its way.
-func (ch *channel) choose(peer voterset.Record, wished voterset.Set, changes bool) (voterset.Set, bool) {
+func (ch *Channel) choose(peer voterset.Record, wished voterset.Set, changes bool) (voterset.Set, bool) {
 	mine := &ch.reconfiguration
-	next, free, ok := mine.Choice(ch.s.site, peer)
+	next, free, ok := mine.Choice(ch.Site, peer)
 	if !ok || !free {
 		return next, ok
 	}
@@ -211,18 +212,4 @@ func (ch *channel) choose(peer voterset.Record, wished voterset.Set, changes boo
 	same.Number++
 	next, _ = mine.Fit(same, peer)
 	return next, mine.Promised.Round() > 1
-}
-
-// noteReturn ends the store's time as one that lost state, once it has a membership again or needs none.
-func (s *Store) noteReturn() {
-	if !s.lostState || !s.self.Started() {
-		return
-	}
-	seated := func(ch *channel) bool { return ch.Active() && ch.sitsOn(ch.voterSets.Last()) }
-	waits := func(ch *channel) bool { return ch.Active() && ch.awaitsMembership(ch.dueSlot()) }
-	if slices.ContainsFunc(s.channelList, seated) || !slices.ContainsFunc(s.channelList, waits) {
-		s.lostState = false
-		s.saveSelf()
-		s.log.Info("both other sites have admitted this store")
-	}
 }
