@@ -63,7 +63,7 @@ regions:
       - name: north-packager-1
         viewers: 127.0.0.1:8040          # HLS and DASH; ":8040" listens on every interface
         address: 127.0.0.1:8041          # mutual TLS, for operators and other packagers
-        data: data/north-packager-1      # its spool, and the cluster file that it accepted
+        data: data/north-packager-1      # its spool, and its share of the plan
         cache: 1GiB                      # segments kept in memory
         # viewer_cert: tls/fullchain.pem # these two turn on TLS for viewers
         # viewer_key: tls/key.pem

@@ -123,11 +123,12 @@ its figures are of that day too. The [manual](../README.md#manual) has today's p
 | Entry | Decision and result | Replaced |
 |---|---|---|
 | [configuration](configuration.md) | One file, in which every change names a future time. | That each node believes its own, by changes-of-plan |
-| [control-log](control-log.md) | Members on hashicorp/raft, with a floor on votes and packagers as witnesses, so that an old disk loses no change. No node uses it yet. | |
+| [control-log](control-log.md) | Members on hashicorp/raft, with a floor on votes and packagers as witnesses, so that an old disk loses no change. | |
 | [changes-of-plan](changes-of-plan.md) | Outcomes decide ends and ladders, every voter applies a distrust, editions spread the file, and a living store hands its channels over. | When a file is in force, by groups; ends, moves and ladders, by benches |
 | [links-and-credentials](links-and-credentials.md) | Links are frames on mutual TLS that never block a sender. Certificates are checked again while a connection lasts. | |
 | [users](users.md) | A certificate has one of three roles, and the plan revokes a name for good. | |
-| [plan-in-the-log](plan-in-the-log.md) | A change is validated once, on the channels that it touches, and commits if all that it read still holds. The entry lists the steps that replace the editions. | |
+| [plan-in-the-log](plan-in-the-log.md) | A change is validated once, on the channels that it touches, and commits if all that it read still holds. | |
+| [switching-to-the-log](switching-to-the-log.md) | An upgraded cluster imports its plan by itself, a host's file gives only its settings, and commands that read need no quorum. | |
 | [looking-channels-up](looking-channels-up.md) | How a packager serves the channels that are not in its share |
 | [monitoring](monitoring.md) | Whoever asks gathers the status from every node, and one pure function judges it. | |
 | [running-locally](running-locally.md) | Local clusters are real processes, and `up` formats only when everything is empty. | |

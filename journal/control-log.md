@@ -6,7 +6,7 @@ The plan moves into one replicated log ([plan-in-the-log](plan-in-the-log.md)). 
 given. Two members confirm a change; one stops; the other comes back empty or old, and forms a majority with the third. The change is gone, and the first member later
 diverges in silence. The library also answers several disk errors with a panic, which would end the store that it runs in.
 
-**No node uses any of this yet.** The last section says what the switch must do.
+[switching-to-the-log](switching-to-the-log.md) says how nodes came to run on it.
 
 | Package | Job |
 |---|---|
@@ -74,23 +74,3 @@ The long forms passed 4,000 seeds of the model, 250 schedules with real members,
 | An idle packager with 400 channels of its own, at 400 and at 40,000 in the cluster (`-channels`, `-ended 0`) | 20 and 19 MiB; 0.38% and 0.40% of a core |
 
 These nodes carry no media, so the last row is Control's cost alone. The ended channels are copies of one record and have no history, so real ones take more memory.
-
-## What the switch has left to do
-
-The steps for the plan and the catalog are in their own entries. Steps 1 to 3 were tried on a copy: `up` ran, and two channels that were created through the API were each listed 4.0 s later, with 2 s segments.
-That cluster then started and published with two members' folders and a packager's share deleted, and `control recover` brought the log back.
-
-1. In `cmd/lockstep/node.go`, load the file with `config.Load`, call `controlnode.Start`, and run the node on its `Live()`. Call `Wait` after the node has ended. `--restored` needs nothing from Control.
-2. In `cmd/lockstep/format.go`, call `controlnode.Format` **after** `storenode.Format`, which wants an empty folder. `up` runs that command, so it needs nothing else.
-3. In `storenode/server.go`, pass `controlnode.Prefix` and `api.Path` to `Live.Service`. In `packagernode/private.go`, pass the first. `up` and `console` cannot use `edition.Follow` any more.
-4. `Start` runs before the store locks its folder and checks the cluster's id. Take that lock first, so that a second process on the same folder touches nothing. Check that every test for an empty data folder passes over `control`.
-5. **Upgrading.** `Start` waits until there is a plan. So read an old `cluster-file.json`, if there is one, and give its cluster as `Options.Before`; add the old takedowns with `Live.TakeDown`.
-   The node runs on those until the import, whose order is `POST /control/bootstrap` at each member. Delete the old files once the node has a share.
-6. Give the nodes what is not in `Live`. Stores need `Channel` for first voters and cues. Packagers need `Catalog`, `Lookup`, and `Tell` every few seconds. One packager of each region calls `KeepImage` every `ImageEvery`, once it owns the archive.
-   Until then no archive has a copy. Have the archive's listings and audit pass over `_control/`.
-7. Put `Node.Status` in each node's status and metrics, with alerts for no leader, a member in trouble and a fork. Fold `control status` into `status`, and `control recover` into `recover`, ahead of the stores' recovery.
-   Both go by the members in the operator's file. `control recover` reads only the archives that its host can open; add packagers' `blob.Remote` to its `open` function.
-8. A test or drill that empties or restores a store now does so to its member too. Two at once need `recover`.
-9. Move the waits in `raftlog/timing.go` and `follower/follower.go` to `docs/timeouts.md`. Move the layouts in `raftlog/folder.go`, `image.go`, `command.go` and `follower/file.go`, and the paths in `controlnode/routes.go`, to `docs/formats.md`.
-   "What can still be lost" and "What waits" belong in the promises and the runbook. Unhide `control`.
-10. Not yet run, since they need media: ten minutes without a quorum, the lag during 1,000 creations, the upgrade under load, and the old bugs of the cluster file, whose tests are in `control/edition` and `test/sim/editions.go`.

@@ -6,8 +6,7 @@ The plan was one YAML file that nodes passed round. Every change replaced all of
 needed 86 s and 29 retries to create 50 events. Every node parsed every channel that had ever been recorded, since removing one made its recording
 answer 404. Nothing recorded who had changed what.
 
-This entry is about what the log holds, and how it is changed. All of it is built beside the editions. No node that a user starts runs it yet, and
-[the steps that remain](#what-the-switch-has-left-to-do) are at the end.
+This entry is about what the log holds, and how it is changed. [switching-to-the-log](switching-to-the-log.md) says how nodes came to run on it.
 
 ## Design
 
@@ -75,7 +74,7 @@ Applying a file that adds 10,000 channels took 2.2 s, and one edit to it 1.7 s. 
 - `TestAppliesInARowAllStand` and `TestAFileIsRefusedForGoodOrElseItsFateIsUnknown` are the editions' two faults of `apply` under this design.
 - Eight conditions and branches were taken out in turn. Tests missed two, and gained a case for each.
 - The import was run against a real cluster of `01d3ce3`, whose answers are its test's data. That showed that a removed channel's digest had come to cover tracks' new fields, so it could not be put back.
-  `lockstep control import --yes` then began a real log from that cluster, on members that ran beside it. No cluster has been upgraded in place.
+  `lockstep control import --yes` then began a real log from that cluster, on members that ran beside it.
 - `openapi.yaml` is tested against the routes, and has not been through an outside validator.
 
 ## What differs from the editions
@@ -84,31 +83,7 @@ Applying a file that adds 10,000 channels took 2.2 s, and one edit to it 1.7 s. 
   into the live window of a channel whose publishing has paused. Stores refused both.
 - A member whose clock is wrong judges notices wrongly. Holding it to the entry's time was passed over, since that never goes back, and one leader's jump would stop all changes.
 - A channel that has started can be deleted only once it is archived, and has no hold. While a region is down, none is archived.
-- A store can go only when the catalog shows two archives past its slots, which is recorded every ten minutes. The member also asks it whether it is an outgoing voter,
+- A store can go only when the catalog shows two archives past its slots, which is recorded four times in each `retention`, and at least every ten minutes. The member also asks it whether it is an outgoing voter,
   and asks a channel's stores before it deletes or replaces one that may have started by its source's clock.
 - An ended channel stays in its group's load until it is archived, and placement goes by bitrates and not by measured load.
 - Members of two releases would apply an entry with new fields differently. A new field of `state.Change` must wait for a version gate.
-
-## What the switch has left to do
-
-These are the steps for the plan. [The log's](control-log.md#what-the-switch-has-left-to-do) come first: they start `controlnode` in each node, and have `format` seed the plan. The catalog's entry has its own.
-
-1. **The API's port.** A store must serve `api.Path` with no overall timeout, since the API sets its own. Add the members' URLs to `cluster.json` as `api`, in `operator/local/describe.go`.
-2. **First voters.** A store takes a new channel's first voter set from its record's `FirstVoters`, unless `Imported` is set: it then has the voter sets on disk, or gets them from its peers.
-   `store/founding.go`, `store/hindsight.go` and `voterset/founding.go` can then go. A named store may have left the plan, and the other two then replace it.
-3. **A channel that leaves a share** has been archived, deleted, or moved and folded. `Live.Removed` is not set, since the log refuses a name that has been used. Check that a store then frees all of it, with its memory, and that `store/removed.go` can go.
-4. **Editions.** `Cluster.Edition` is the imported file's number plus the revision, so it skips. `store/plans.go` and `voterset/ladder.go` only compare it. `store/terms.go` takes a skip for a missed file, and must go with the catalog's switch.
-5. **Packagers** know only their group's active channels. For any other name they must ask a member (`State.Lookup`; read the items with `state.Items` and `Channel.Read`), cache the answer, and ask again for
-   one that is active. An archived channel is served from the archive alone. Without a member they cannot learn of it, so write its record into the archive before it is archived. Answer 503, and not 404, while no member answers.
-   Owners must also expire, repair and erase archived channels, which are in no share: page through `State.Channels`.
-6. **Cues.** A store hears `Cue.Signals` for each of a record's `Cues` when the record changes, as it would an encoder's.
-7. **A feed with no offset** has `Feed.FindOffset`, and its voters [find one](following-anchors.md).
-8. **Commands.** In `cmd/lockstep/main.go`, unhide `channel`, `history` and `export`, and put the commands of `control.go` in the places of `apply`, `takedown` and `cue`. `control place` makes its moves itself, where `place FILE`
-   writes a file; keep both or say so in the changelog. `apply` and `takedown` no longer say which nodes have heard. `clusterFlags.operator` and the console take the cluster from `client.Export`, parsed with the host's settings, and fall back on the file. `archive confirm` and `abandon` post to `/v1/catalog`.
-   `status` names a node whose own file's plan has been edited.
-9. **Upgrading.** Until the import, an upgraded store must still answer `GET /edition/report`, `/edition/file` and `/edition/takedowns` from its old files, run on that file, and refuse changes. Then an admin runs `lockstep control import --yes`,
-   checks `export`, and resumes deleting with `{"suspend": {"on": false}}`. The import has not been tried with `87e0ef2`.
-10. **Delete** `control/edition`, `control/takedown/keeper.go` and its book (`draft` uses `Over`, `Check` and `Max`), `operator/apply`, `operator/rights`, config's `watch.go` and `agreed.go`, `Concerned` and the `KeepsAlike` family, and the store's `POST /takedowns`.
-    Keep `config.AdminOnly`, `CheckChange`, `CheckHoldings` and `Removals`.
-11. **The manual** needs a page on the API, with the limits in `api/limits.go`, the exit codes, a match's walkthrough and the key `member`. Its waits go in `timeouts.md`, and the entry and snapshot in `formats.md`.
-    The changelog must say that copying a file to a running node no longer changes the plan.

@@ -15,9 +15,11 @@ import (
 const (
 	// tellEvery is the longest between two reports of progress to the log's leader.
 	tellEvery = 10 * time.Second
-	// imageEvery is how often a region's archive gets a new copy of the log's state. Nodes' shares have what is newer,
+	// imageEvery is the longest that a change waits to reach a region's copy of the log's state. Nodes' shares have what is newer,
 	// but for the history and the channels that have ended.
 	imageEvery = 10 * time.Minute
+	// imageRest is how many times as long as a copy took the next one waits, so that a small plan is copied within seconds.
+	imageRest = 100
 )
 
 // Log is the control log, as a packager's archive uses it. controlnode.Node describes the methods.
@@ -113,12 +115,13 @@ func (t *session) keepImage(ctx context.Context) {
 		if describer(region) != t.packager || t.trouble.Load() != nil {
 			continue
 		}
+		began := timeline.Mono()
 		position, err := t.control.KeepImage(ctx, t.writer.Store, kept)
 		if err != nil && ctx.Err() == nil {
 			pause = imageEvery / 10
 			t.complain("the plan cannot be copied to it", err)
 		} else if position != kept {
-			kept, pause = position, imageEvery
+			kept, pause = position, min(max(imageRest*(timeline.Mono()-began), pause), imageEvery)
 		}
 	}
 }

@@ -258,32 +258,6 @@ func TestARecoveryDoubtsArchivesThatAreAllEmptyAndYoungerThanTheChannel(t *testi
 	})
 }
 
-func TestArchivesKeepTheRemovedChannelsThatTheirPackagersHaveForgotten(t *testing.T) {
-	inWorld(t, func(w *world) {
-		final := testChannel("final", time.Now())
-		removeAndRestart := func(chs ...*config.Channel) (names []string) {
-			var removed []config.Removal
-			for _, ch := range chs {
-				removed = append(removed, config.Removal{Name: ch.Name, Fingerprint: ch.Fingerprint(), End: ch.First + 1})
-			}
-			w.stop("a1", "a2")
-			w.start("a1").config.SetRemoved(removed)
-			w.start("a2").config.SetRemoved(removed)
-			w.run(spanTime)
-			listed, _ := audit.Removed(w.t.Context(), w.cluster, w) // the other regions are down
-			for _, r := range listed {
-				names = append(names, r.Name)
-			}
-			return names
-		}
-		removeAndRestart(final)
-		// The world's own channel has been put back.
-		if names := removeAndRestart(testChannel("replay", time.Now()), w.ch); !slices.Equal(names, []string{"final", "replay"}) {
-			w.t.Errorf("the archives list %v", names)
-		}
-	})
-}
-
 func TestAnArchiveFromBeforeClaimsIsAdoptedOnlyIfItsIndexesMatch(t *testing.T) {
 	for _, matches := range []bool{true, false} {
 		inWorld(t, func(w *world) {

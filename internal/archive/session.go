@@ -236,7 +236,7 @@ func (t *session) checkClaim(ctx context.Context, cluster *config.Cluster) (lost
 }
 
 // keepNotes brings up to date what the archive records of the cluster file. One packager of the
-// region keeps a copy of all of it, from which a cluster can be rebuilt.
+// region keeps a copy of its own share, which has every node. Hosts can be set up again from that.
 func (t *session) keepNotes(ctx context.Context, cluster *config.Cluster) {
 	ctx, cancel := context.WithTimeout(ctx, record.StallTimeout)
 	defer cancel()
@@ -244,8 +244,7 @@ func (t *session) keepNotes(ctx context.Context, cluster *config.Cluster) {
 	if t.described == cluster || !t.confirmed() || describer(region) != t.packager {
 		return
 	}
-	err := errors.Join(ownership.NoteRemoved(ctx, t.writer.Store, cluster, t.config.Removed()),
-		blob.Write(ctx, t.writer.Store.Replace, ownership.ClusterFileKey, config.Marshal(cluster)))
+	err := blob.Write(ctx, t.writer.Store.Replace, ownership.ClusterFileKey, config.Marshal(cluster))
 	if err != nil {
 		t.complain("the cluster file cannot be copied to it", err)
 	} else {

@@ -13,4 +13,4 @@ The archives refused to record that one, and `status` said so, but the stores co
 
 **Cost.** One more note, and one more request. The stores know nothing else of such a channel, so once it is put back it needs `recover` as the others did.
 
-**Test.** `TestArchivesKeepTheRemovedChannelsThatTheirPackagersHaveForgotten`. [The control log](../plan-in-the-log.md) has since replaced this mechanism. The same fault is tried there by `TestRecoveryTakesTheArchivesCopyAndWhatNodesHaveBeyondIt`.
+**Test.** [The control log](../plan-in-the-log.md) has since replaced this mechanism. The same fault is tried there by `TestRecoveryTakesTheArchivesCopyAndWhatNodesHaveBeyondIt`.

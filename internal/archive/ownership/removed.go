@@ -3,16 +3,13 @@ package ownership
 import (
 	"context"
 	"errors"
-	"reflect"
-	"time"
 
 	"lockstep/internal/archive/blob"
 	"lockstep/internal/archive/object"
 	"lockstep/internal/plan/config"
 )
 
-// removedKey has the channels that have left the cluster file. The file's text does not list them, so a cluster that
-// is rebuilt from its copy needs this too.
+// removedKey is where 01d3ce3 listed the channels that had left the cluster file. An upgrade imports them.
 const removedKey = Dir + "/removed.json"
 
 // ReadRemoved takes a missing or damaged note for one that says nothing.
@@ -21,16 +18,4 @@ func ReadRemoved(ctx context.Context, r blob.Reader) (removed []config.Removal, 
 		return nil, nil
 	}
 	return removed, err
-}
-
-// NoteRemoved adds to the note, since a packager that started on an empty folder knows of no earlier removal.
-func NoteRemoved(ctx context.Context, store blob.Store, cluster *config.Cluster, removed []config.Removal) error {
-	noted, err := ReadRemoved(ctx, store)
-	if err != nil {
-		return err
-	}
-	if all := config.JoinRemovals(cluster, time.Now(), noted, removed); !reflect.DeepEqual(all, noted) {
-		return writeNote(ctx, store.Replace, removedKey, all)
-	}
-	return nil
 }

@@ -124,19 +124,27 @@ func (f *Follower) Status() Status {
 // position, so the first member with a quorum replaces them all.
 func (f *Follower) Run(ctx context.Context, borrow func(context.Context) []Item) {
 	var borrowed time.Time
-	for ctx.Err() == nil {
-		var failures []error
-		for _, member := range f.Members() {
-			failures = append(failures, f.stayWith(ctx, member))
-		}
+	tryBorrowing := func() {
 		f.mu.Lock()
-		f.silence = errors.Join(failures...)
 		empty := len(f.items) == 0
 		f.mu.Unlock()
 		if empty && borrow != nil && time.Since(borrowed) > borrowEvery {
 			f.take(chain.Position{}, Changes{Whole: true, Items: borrow(ctx)})
 			borrowed = time.Now()
 		}
+	}
+	for ctx.Err() == nil {
+		var failures []error
+		for _, member := range f.Members() {
+			failures = append(failures, f.stayWith(ctx, member))
+			if f.Dir == "" { // an encoder would lose media while it waited for each silent member
+				tryBorrowing()
+			}
+		}
+		f.mu.Lock()
+		f.silence = errors.Join(failures...)
+		f.mu.Unlock()
+		tryBorrowing()
 		raftlog.Pause(ctx, retryEvery)
 	}
 }

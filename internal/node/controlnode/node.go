@@ -82,9 +82,8 @@ type plan struct {
 	channels        map[string]*state.Channel
 	catalog         *catalog.State
 	nodes           map[string]config.Node
-	revision        uint64 // of the share; 0 for a Predecessor's plan, or one that is borrowed
-	inherited       bool   // it is a Predecessor's
-	trouble         error  // with what this release cannot read
+	inherited       bool  // it is a Predecessor's
+	trouble         error // with what this release cannot read
 	catalogRevision uint64
 	topology        *state.Topology
 }
@@ -217,7 +216,7 @@ func (n *Node) deliver(changes follower.Changes) {
 	n.changing.Lock()
 	defer n.changing.Unlock()
 	trouble := n.share.Apply(changes)
-	next := &plan{trouble: trouble, catalog: n.share.Catalog(), channels: maps.Clone(n.share.Channels), revision: changes.Revision}
+	next := &plan{trouble: trouble, catalog: n.share.Catalog(), channels: maps.Clone(n.share.Channels)}
 	next.catalogRevision, next.topology = n.share.CatalogRevision, n.share.Topology
 	if next.trouble != nil {
 		n.Log.Error("this release cannot read all of the plan, and follows the rest", "cause", next.trouble)
@@ -246,7 +245,7 @@ func (n *Node) follow(next *plan, takedowns config.Takedowns) {
 		n.live.Set(next.cluster)
 	case next.nodes[n.Name].Role == n.Role:
 		n.live = config.Fixed(next.cluster)
-		n.live.Service, n.live.Reconfirm = n.handler, n.stillInForce
+		n.live.Service = n.handler
 		n.live.TakeDown(takedowns...)
 		close(n.planned)
 	}

@@ -121,7 +121,7 @@ func (o Observer) fromMember(ctx context.Context, member string, archived []stri
 
 // fromShares has the operator's file stand in for what no share can show: archived channels, and those of groups that are silent.
 func (o Observer) fromShares(ctx context.Context, archived []string) *config.Cluster {
-	shares, host := o.gatherShares(ctx), o.host.Load()
+	shares, host := o.gatherQuickly(ctx), o.host.Load()
 	heard := map[string]bool{} // by group
 	for _, s := range host.Stores() {
 		heard[s.Group] = heard[s.Group] || shares.positions[s.Name].Revision > 0

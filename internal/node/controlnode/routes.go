@@ -29,12 +29,11 @@ const (
 )
 
 const (
-	sharePath     = Prefix + "share"
-	lookupPath    = Prefix + "lookup"
-	progressPath  = Prefix + "progress"
-	planPath      = Prefix + "plan"
-	appliedPath   = Prefix + "applied"
-	unchangedPath = Prefix + "unchanged"
+	sharePath    = Prefix + "share"
+	lookupPath   = Prefix + "lookup"
+	progressPath = Prefix + "progress"
+	planPath     = Prefix + "plan"
+	appliedPath  = Prefix + "applied"
 
 	maxProgress = 4 << 10
 	maxOrder    = 256 << 20
@@ -96,7 +95,6 @@ func (n *Node) routes() http.Handler {
 	allow("POST "+BootstrapPath, m.serveBootstrap, pki.Admin, pki.Store)
 	allow("GET "+planPath, m.servePlan, pki.Reader)
 	allow("GET "+appliedPath, m.serveApplied, append(anyNode, pki.Reader)...)
-	allow("POST "+unchangedPath, m.serveUnchanged, pki.Packager)
 	allow("POST "+RecoverPath, m.serveRecover, pki.Admin)
 	allow("DELETE "+ForksPath, func(w http.ResponseWriter, r *http.Request) { reply(w, struct{}{}, m.ClearForks(r.Context())) }, pki.Admin)
 	return mux

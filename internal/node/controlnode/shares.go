@@ -25,6 +25,8 @@ const (
 	askedAtOnce = 64
 	// shareTimeout is for one node's share, of up to some megabytes.
 	shareTimeout = 3 * time.Second
+	// stragglerTimeout leaves a distant node time to connect and answer.
+	stragglerTimeout = 750 * time.Millisecond
 )
 
 // gathered is what stores and packagers have of the plan, in the latest generation that any of them knows.
@@ -37,7 +39,17 @@ type gathered struct {
 }
 
 // gatherShares asks each store and packager that either the plan or the host's file names.
-func (n *peers) gatherShares(ctx context.Context) gathered {
+func (n *peers) gatherShares(ctx context.Context) gathered { return n.gather(ctx, nil) }
+
+// gatherQuickly is gatherShares, but waits little longer once it has a share of every group.
+func (n *peers) gatherQuickly(ctx context.Context) gathered {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	return n.gather(ctx, func() { time.AfterFunc(stragglerTimeout, cancel) })
+}
+
+// gather calls covered, which may be nil, for each answer from the one with which it has a share of every group.
+func (n *peers) gather(ctx context.Context, covered func()) gathered {
 	groups := map[string]string{} // by node
 	for _, s := range slices.Concat(n.host.Load().Stores(), n.known().Stores()) {
 		groups[s.Name] = s.Group
@@ -47,6 +59,7 @@ func (n *peers) gatherShares(ctx context.Context) gathered {
 	}
 	g := gathered{positions: map[string]chain.Position{}}
 	newest := map[string]follower.Copy{} // by group
+	groupCount := len(slices.Compact(slices.Sorted(maps.Values(groups))))
 	var mu sync.Mutex
 	var asking errgroup.Group
 	asking.SetLimit(askedAtOnce)
@@ -64,6 +77,9 @@ func (n *peers) gatherShares(ctx context.Context) gathered {
 			}
 			if share.Position.After(g.newest) {
 				g.newest = share.Position
+			}
+			if covered != nil && len(newest) == groupCount {
+				covered()
 			}
 			return nil
 		})
@@ -96,7 +112,7 @@ func (n *Node) borrow(ctx context.Context) []follower.Item {
 	if n.AwaitsImport() {
 		return nil // other nodes may be of a release that has no shares
 	}
-	lent := n.gatherShares(ctx).items
+	lent := n.gatherQuickly(ctx).items
 	plan := state.New()
 	change, err := draft.Adopt(plan, lent, 0, false, api.Cluster, time.Now())
 	if err != nil || change == nil {

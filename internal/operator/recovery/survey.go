@@ -2,7 +2,6 @@
 package recovery
 
 import (
-	"cmp"
 	"context"
 	"maps"
 	"slices"
@@ -45,8 +44,6 @@ type Survey struct {
 	Recorded []store.Recorded
 	// Records are the archives' last presentation records, for the channels of outside encoders and feeds, whose formats can change.
 	Records []store.ArchivedRecord
-	// Removed are the channels that the archives know to have left the cluster file.
-	Removed []config.Removal
 	// ArchiveErr says why some region's archive gave no answer.
 	ArchiveErr error
 	// Replaced are the regions that may have recorded more than the archive that they answer from. They count as silent.
@@ -79,13 +76,7 @@ func (s *Survey) askArchives(ctx context.Context, cluster *config.Cluster, creds
 	const atOnce, within = 32, 10 * time.Second
 	s.Recorded = make([]store.Recorded, len(cluster.Channels))
 	asking, cancel := context.WithTimeout(ctx, within)
-	var listing errgroup.Group
-	listing.Go(func() (err error) {
-		s.Removed, err = audit.Removed(asking, cluster, creds)
-		return err
-	})
 	replaced := audit.FindReplaced(asking, cluster, creds)
-	unlisted := listing.Wait()
 	cancel()
 	silent := map[string][]string{}
 	var mu sync.Mutex
@@ -110,7 +101,7 @@ func (s *Survey) askArchives(ctx context.Context, cluster *config.Cluster, creds
 			return err
 		})
 	}
-	s.ArchiveErr = cmp.Or(group.Wait(), unlisted)
+	s.ArchiveErr = group.Wait()
 	slices.Sort(s.Replaced)
 	s.Replaced = slices.Compact(s.Replaced)
 	return silent

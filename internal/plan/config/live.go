@@ -1,7 +1,6 @@
 package config
 
 import (
-	"context"
 	"net/http"
 	"sync"
 	"sync/atomic"
@@ -11,14 +10,10 @@ import (
 type Live struct {
 	// Service answers for the node's part in the control log. It is set before any use.
 	Service http.Handler
-	// Reconfirm is Confirmed for what cannot be undone. It reports whether a configuration is the current one, and is
-	// confirmed by stores that were asked after the call began. It too is set before any use.
-	Reconfirm func(context.Context, *Cluster) bool
 
 	current   atomic.Pointer[Cluster]
 	verdict   atomic.Pointer[verdict]
 	takedowns atomic.Pointer[Takedowns]
-	removed   atomic.Pointer[[]Removal]
 
 	mu        sync.Mutex // held while listeners run, so that they see changes one at a time, in order
 	listeners []func(*Cluster)
@@ -27,7 +22,6 @@ type Live struct {
 // Fixed returns a Live that changes only through Set.
 func Fixed(c *Cluster) *Live {
 	l := &Live{Service: http.NotFoundHandler()}
-	l.Reconfirm = func(_ context.Context, c *Cluster) bool { return l.Confirmed() && l.Current() == c }
 	l.SetStanding(Standing{Confirmed: true}, nil)
 	l.current.Store(c)
 	return l
@@ -51,17 +45,6 @@ func (l *Live) Set(c *Cluster) {
 	for _, f := range l.listeners {
 		f(c)
 	}
-}
-
-// SetRemoved records the channels that earlier files had. Call it before Set.
-func (l *Live) SetRemoved(removed []Removal) { l.removed.Store(&removed) }
-
-// Removed returns what was last set, which is no older than what Current returned before.
-func (l *Live) Removed() []Removal {
-	if removed := l.removed.Load(); removed != nil {
-		return *removed
-	}
-	return nil
 }
 
 // Standing is how the plan in use stands with the control log.
