@@ -87,7 +87,12 @@ func (t *session) visitArchived(ctx context.Context) {
 				withTakedowns[name] = archive
 			}
 			visits.Go(func() error {
-				visit := t.visit(ctx, name, archive)
+				ch, rules, err := t.findArchived(ctx, name)
+				if err != nil {
+					t.archived.Postpone(name, timeline.Mono())
+					return fmt.Errorf("%s: %w", name, err)
+				}
+				visit := t.visit(ctx, ch, rules, archive)
 				t.archived.Visited(name, visit, timeline.Mono())
 				if trouble := cmp.Or(visit.Obstacle, visit.Hole); trouble != nil {
 					return fmt.Errorf("%s: %w", name, trouble)
@@ -102,12 +107,9 @@ func (t *session) visitArchived(ctx context.Context) {
 }
 
 // visit gives a new worker turns until it has nothing left to do.
-func (t *session) visit(ctx context.Context, name string, archive *spans.Archive) schedule.Visit {
-	ch, rules, err := t.findArchived(ctx, name)
-	if err != nil {
-		return schedule.Visit{Obstacle: err}
-	}
-	log, grid := &lookedUp{t.control, name, rules}, t.grid(ch)
+func (t *session) visit(ctx context.Context, ch *config.Channel, rules *catalog.State, archive *spans.Archive) schedule.Visit {
+	var err error
+	log, grid := &lookedUp{t.control, ch.Name, rules}, t.grid(ch)
 	w := t.newWorker(budgeted{archive, t, nil}, log)
 	more := true
 	for began := timeline.Mono(); more && timeline.Mono()-began < visitFor && ctx.Err() == nil; {

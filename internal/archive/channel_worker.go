@@ -55,6 +55,7 @@ type channelWorker struct {
 	setback            error         // of the scrub's last step
 	hole, disagreement error
 	written            reconcile.Slots // by the recorder, and not yet in the worker's status
+	waitingSince       time.Duration   // timeline.Mono since which deleting has waited for the log; else 0
 	lostLate           reconcile.Slots // whose late copies no region has
 }
 

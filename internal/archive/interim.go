@@ -19,6 +19,9 @@ import (
 
 // This file is for a packager that has no catalog: between its upgrade and the import, or on a borrowed share.
 
+// importWithin is how long that may last before the packager reports that expiry waits.
+const importWithin = 10 * time.Minute
+
 // readOldRecord reads what an earlier release noted of the archive's retentions and holds, unless that is known or not needed.
 func (t *session) readOldRecord(ctx context.Context) error {
 	if t.catalog().Known() || t.oldRecord.Load() != nil {

@@ -162,8 +162,8 @@ func TestWithoutTheLogNothingIsDeleted(t *testing.T) {
 		w.region("a").Archive.Retention = testRetention
 		w.log.down.Store(true)
 		w.start("a1")
-		if w.run(20 * spanTime); w.verify("a", false).From != w.ch.First {
-			w.t.Fatal("it has deleted")
+		if w.run(20 * spanTime); !w.hasOldSpan("a") || !w.packagers["a1"].Status().ExpiryWaits {
+			w.t.Fatalf("it has deleted, or does not say why not: %+v", w.packagers["a1"].Status())
 		}
 		w.log.down.Store(false)
 		w.run(2 * spanTime)

@@ -44,6 +44,7 @@ type session struct {
 	writer   *record.Writer
 	repairer repair.Repairer
 
+	began time.Duration // by timeline.Mono
 	// used says that the archive may have a past of which the catalog knows nothing.
 	used bool
 
@@ -69,7 +70,7 @@ func (a *Archive) newWriter(store blob.Store, c ownership.Claim, live record.Liv
 }
 
 func (a *Archive) newSession(region config.Region, store blob.Store, c ownership.Claim) *session {
-	t := &session{Archive: a, region: region, writer: a.newWriter(store, c, a.live)}
+	t := &session{Archive: a, region: region, began: timeline.Mono(), writer: a.newWriter(store, c, a.live)}
 	t.repairer = repair.Repairer{Writer: t.writer, Repaired: &a.counts.repaired}
 	t.used = c.Used || time.Since(time.Unix(c.Staked, 0)) > claimedWithin
 	a.canary.Restart()

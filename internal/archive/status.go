@@ -87,13 +87,12 @@ func (a *Archive) Status() Status {
 	for _, d := range *t.channelWorkers.Load() {
 		ch, overdue := d.status()
 		status.Channels, status.Waiting = append(status.Channels, ch), max(status.Waiting, overdue.Seconds())
-		status.ExpiryWaits = status.ExpiryWaits || d.worker.Status().ExpiryWaits
+		status.ExpiryWaits = status.ExpiryWaits || d.expiryWaits()
 	}
 	var troubled map[string]schedule.Visit
 	status.Archived, troubled = t.archived.Status()
 	for name, visit := range troubled {
 		status.Channels = append(status.Channels, ChannelStatus{Channel: name, Archived: true, Error: text(visit.Obstacle), Filling: visit.Filling, Hole: text(visit.Hole)})
-		status.ExpiryWaits = status.ExpiryWaits || visit.ExpiryWaits
 	}
 	status.ExpiryWaits = status.ExpiryWaits && !status.Suspended // the mark stands still then too
 	for _, ch := range status.Channels {
@@ -125,6 +124,15 @@ func (t *session) describeRules(status *Status) {
 		}
 	}
 	status.Releasing = append(status.Releasing, t.archived.Releasing()...)
+}
+
+// expiryPatience is how long deleting may wait for the log before that is reported. It is more than an election takes.
+const expiryPatience = 30 * time.Second
+
+func (d *channelWorker) expiryWaits() bool {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.waitingSince != 0 && timeline.Mono()-d.waitingSince >= expiryPatience
 }
 
 func (d *channelWorker) status() (status ChannelStatus, overdue time.Duration) {

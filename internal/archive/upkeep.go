@@ -169,6 +169,7 @@ func (d *channelWorker) noteUpkeep(ch *config.Channel, scrub *repair.Scrub, err 
 	duty, _ := status.Report.Terms.Of(d.region.Name)
 	owed := d.grid(ch).Touching(duty.Owed)
 	findings, lost := scrub.Findings(owed), d.describeLoss(ch, status)
+	waits := d.waitsForLog(status, duty)
 
 	d.mu.Lock()
 	defer d.mu.Unlock()
@@ -181,6 +182,19 @@ func (d *channelWorker) noteUpkeep(ch *config.Channel, scrub *repair.Scrub, err 
 		d.grumble("archives disagree", findings.Disagreement)
 	}
 	d.obstacle, d.hole, d.disagreement = cmp.Or(err, status.Obstacle), hole, findings.Disagreement
+	d.waitingSince = cmp.Or(d.waitingSince, timeline.Mono())
+	if !waits {
+		d.waitingSince = 0
+	}
+}
+
+// waitsForLog reports whether a channel's recordings pile up for want of the log.
+func (t *session) waitsForLog(s worker.Status, duty catalog.Duty) bool {
+	expires := duty.Keeps != catalog.Forever
+	if s.Report.Terms.Serial == 0 {
+		return expires && timeline.Mono()-t.began > importWithin
+	}
+	return s.ExpiryWaits || expires && !t.confirmed()
 }
 
 // describeLoss names the oldest slots that the archive owes and nobody has, if there are any.

@@ -18,11 +18,16 @@ import (
 	"lockstep/internal/transport/mtls"
 )
 
+// A wiped archive lacks every span, and each reading of the rules costs the log an entry. So they are read again only after
+// rulesLast, or for a span that lies within expiresWithin of the retention's edge.
+const rulesLast, expiresWithin = time.Second, 3 * time.Minute
+
 // rules is what one region should have of one channel.
 type rules struct {
 	catalog *catalog.State // empty if there is none to be had
 	// guessed is why the rest goes by the plan and the clock, and not by the catalog.
 	guessed error
+	readAt  time.Time
 
 	planned time.Duration // the plan's retention, if there is no catalog
 	owed    reconcile.Slots
@@ -32,7 +37,7 @@ type rules struct {
 // readRules asks any packager for the catalog. An archive can be verified while the cluster is down, so failing that it takes the plan's
 // word, less what an earlier release has marked as expired.
 func readRules(ctx context.Context, cluster *config.Cluster, creds reader.Credentials, region string, own reader.Set, ch *config.Channel) (rules, error) {
-	var r rules
+	r := rules{readAt: time.Now()}
 	r.catalog, r.guessed = reader.First(ctx, reader.Others(cluster, "", "", creds), func(ctx context.Context, s *reader.Reader) (*catalog.State, error) {
 		packager, said := s.Reader.(blob.Remote), new(catalog.State)
 		err := mtls.Call(ctx, packager.Client, http.MethodGet, packager.URL+ownership.CatalogPath+ch.Name, nil, said)
@@ -71,7 +76,8 @@ func (v *Verifier) rulesOf(ctx context.Context, ch *config.Channel) (rules, erro
 
 // stillOwes is asked when something is missing, since retention may have overtaken the check.
 func (a *audit) stillOwes(ctx context.Context, slot timeline.Slot) bool {
-	if a.rules.owed.Overlaps(slot, slot+1) && a.rules.guessed == nil {
+	mayHaveExpired := time.Since(a.rules.readAt) > rulesLast || a.ch.Start(slot).Sub(a.ch.Start(a.rules.from)) < expiresWithin
+	if mayHaveExpired && a.rules.owed.Overlaps(slot, slot+1) && a.rules.guessed == nil {
 		fresh, err := a.rulesOf(ctx, a.ch)
 		if err == nil && fresh.guessed == nil {
 			a.rules = fresh

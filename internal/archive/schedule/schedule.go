@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	// A visit that leaves work undone is repeated after a pause that doubles between these.
+	// A visit that fails is repeated after a pause that doubles between these.
 	minRetry, maxRetry = 5 * time.Second, 10 * time.Minute
 	// rescanAfter is the least time between two visits that only look for what has been lost.
 	rescanAfter = time.Minute
@@ -34,7 +34,7 @@ type Visit struct {
 
 func (v Visit) isUnfinished() bool { return v.Filling || v.ExpiryWaits || v.Obstacle != nil }
 
-// Schedule is safe for concurrent use. The zero Schedule is empty. Its times are those of any monotonic clock.
+// Schedule is safe for concurrent use. The zero Schedule is empty. Its times are those of any monotonic clock, and are not negative.
 type Schedule struct {
 	mu       sync.Mutex
 	channels map[string]*channel
@@ -50,6 +50,7 @@ type channel struct {
 	visited   bool
 	visitedAt time.Duration
 	retry     time.Duration
+	notBefore time.Duration
 
 	// What the catalog said when it was last judged, which is once for each change of it.
 	judged             judgement
@@ -132,12 +133,11 @@ func (s *Schedule) Due(head *catalog.State, region string, now time.Duration) []
 			s.caughtUp = min(s.caughtUp, c.widened-1)
 		}
 		switch age := now - c.visitedAt; {
+		case now < c.notBefore:
 		case !c.visited:
 			toCopy = append(toCopy, c.Name)
 		case c.last.isUnfinished():
-			if age >= c.retry {
-				toRetry = append(toRetry, c.Name)
-			}
+			toRetry = append(toRetry, c.Name)
 		case c.expires && (head.Serial != c.last.Serial || age >= min(c.keeps/visitsPerRetention, maxExpiryDelay)):
 			toDelete = append(toDelete, c.Name)
 		case c.widened > c.last.Serial, c.last.Hole != nil && head.Serial > c.last.Serial: // it may have been given up
@@ -176,11 +176,26 @@ func (s *Schedule) Visited(name string, v Visit, now time.Duration) {
 	if c == nil {
 		return
 	}
-	c.retry = min(max(2*c.retry, minRetry), maxRetry)
-	if v.Obstacle == nil && !v.ExpiryWaits {
-		c.retry = minRetry
+	if v.Obstacle != nil || v.ExpiryWaits {
+		c.postpone(now)
+	} else {
+		c.retry = 0
 	}
 	c.last, c.visited, c.visitedAt, c.judged = v, true, now, judgement{}
+}
+
+// Postpone says that a visit could not be made.
+func (s *Schedule) Postpone(name string, now time.Duration) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if c := s.channels[name]; c != nil {
+		c.postpone(now)
+	}
+}
+
+func (c *channel) postpone(now time.Duration) {
+	c.retry = min(max(2*c.retry, minRetry), maxRetry)
+	c.notBefore = now + c.retry
 }
 
 // CaughtUp returns the Serial under which the last call of Due found every channel to have caught up.
