@@ -7,7 +7,6 @@ import (
 
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/protocol/wire"
-	"lockstep/internal/store/health"
 	"lockstep/internal/store/policy"
 )
 
@@ -55,25 +54,6 @@ func TestTheBacklogTricklesUntilTheWindowHasArrivedAndIsThenAnnounced(t *testing
 	for n := timeline.Slot(101); n < 131; n++ {
 		if !slices.Contains(r.listed, n) {
 			t.Fatalf("a packager that did not ask was not told of slot %d: %v", n, r.listed)
-		}
-	}
-}
-
-func TestAFlowSettlesAtWhatItsLinkDeliversPromptly(t *testing.T) {
-	const size = 1 << 20
-	for _, rate := range []int64{40 << 20, 200 << 20} { // bytes a second
-		var s Store
-		var began []time.Duration
-		from, flow := &health.Peer{}, &s.fetches.flows[policy.CatchUpFetch][0]
-		for now := time.Duration(0); now < 20*time.Second; began = began[1:] {
-			for ; s.hasRoom(policy.CatchUpFetch, from); began = append(began, now) {
-				flow.begin(size)
-			}
-			now += time.Second * size / time.Duration(rate)
-			flow.end(size, now-began[0])
-			if queued := time.Duration(flow.bytes * int64(time.Second) / rate); now > 5*time.Second && (queued < policy.FlowTime/4 || queued > 2*policy.FlowTime) {
-				t.Fatalf("at %d MiB/s, %v of bytes are under way after %v", rate>>20, queued, now)
-			}
 		}
 	}
 }

@@ -8,10 +8,10 @@ import (
 	"lockstep/internal/outcome"
 	"lockstep/internal/plan/config"
 	"lockstep/internal/protocol/anchor"
-	"lockstep/internal/protocol/cue"
 	"lockstep/internal/protocol/wire"
 	"lockstep/internal/store/catchup"
 	"lockstep/internal/store/comparison"
+	"lockstep/internal/store/cues"
 	"lockstep/internal/store/formats"
 	"lockstep/internal/store/health"
 	"lockstep/internal/store/lease"
@@ -21,6 +21,7 @@ import (
 	"lockstep/internal/store/routes"
 	"lockstep/internal/store/slots"
 	"lockstep/internal/store/supply"
+	"lockstep/internal/store/transfer"
 )
 
 // channel is a store's state for one channel, whether or not it has a share in it.
@@ -34,6 +35,8 @@ type channel struct {
 	comparison *comparison.Channel
 	routes     *routes.Channel
 	catchup    *catchup.Channel
+	transfer   *transfer.Channel
+	cues       *cues.Channel
 	formats    *formats.Channel
 	leases     *lease.Channel
 	voters     *membership.Channel
@@ -45,9 +48,7 @@ type channel struct {
 
 	uncompared uncompared
 
-	anchors  anchor.Voter
-	cues     *cue.Board      // nil while it knows of no ad break
-	lateCues []time.Duration // when they are due; see cues_late.go
+	anchors anchor.Voter
 
 	savedOffset time.Duration
 	opened      timeline.Slot // every slot of its memberships below this is open or decided
@@ -58,8 +59,6 @@ type channel struct {
 	wantedAt time.Duration // running time; when a Want was last answered
 	choresAt time.Duration // running time
 	askedAt  time.Duration
-
-	unrepaired int
 }
 
 func (s *Store) channel(id uint64) *channel {
@@ -82,6 +81,7 @@ func (ch *channel) joinParts() {
 	ch.voters = membership.New(ch.supply, ch.leases, &s.member)
 	ch.routes = routes.New(ch.supply, ch.comparison)
 	ch.catchup = catchup.New(ch.supply, ch.routes, &s.catchup)
+	ch.transfer, ch.cues = transfer.New(s.fetches, ch.retention, ch.routes), cues.New(ch.supply)
 }
 
 func (ch *channel) track(i uint8) *track {
@@ -93,8 +93,10 @@ func (ch *channel) track(i uint8) *track {
 
 func (ch *channel) grow(tracks int) {
 	for len(ch.tracks) < tracks {
-		t := ch.AddTrack()
-		ch.tracks = append(ch.tracks, &track{Track: t, ch: ch, supply: ch.supply.Follow(t), formats: ch.formats.Follow(t)})
+		t := &track{Track: ch.AddTrack(), ch: ch}
+		t.supply, t.formats = ch.supply.Follow(t.Track), ch.formats.Follow(t.Track)
+		t.transfer = ch.transfer.Follow(t.formats)
+		ch.tracks = append(ch.tracks, t)
 	}
 }
 
@@ -137,7 +139,7 @@ func (ch *channel) configure(cfg *config.Channel) {
 	ch.applyVoters(ch.voters.Follow(s.lostState))
 	ch.MeetOwners()
 	ch.MarkAbsent(ch.LowWatermark.Below, config.Forever)
-	ch.hearFiredCues()
+	ch.cues.HearFiredCues()
 }
 
 // wipe drops what was done under a mistaken configuration. It never drops an offer, promise or vote,
@@ -164,7 +166,7 @@ func (ch *channel) chores() {
 	if !ch.Active() {
 		return
 	}
-	ch.tendCues()
+	ch.cues.TendCues()
 	ch.tendAnchors(nil)
 	ch.applyVoters(ch.voters.ReviewHold())
 	ch.voters.AskForLegacy()
@@ -186,11 +188,11 @@ func (ch *channel) chores() {
 	for _, t := range ch.tracks {
 		t.formats.ShareInit()
 	}
-	ch.watchHolders()
+	ch.transfer.WatchHolders()
 	if ch.Clock.Since(ch.askedAt) >= policy.Repeat {
 		ch.askedAt = ch.Clock.Now.Mono
 		ch.voters.Greet()
-		ch.hearFiredCues()
+		ch.cues.HearFiredCues()
 		ch.compareOutcomes()
 		ch.applyVoters(ch.voters.PursueReconfiguration())
 	}

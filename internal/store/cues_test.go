@@ -7,8 +7,8 @@ import (
 
 	"lockstep/internal/media/scte35"
 	"lockstep/internal/media/timeline"
-	"lockstep/internal/outcome"
 	"lockstep/internal/protocol/cue"
+	"lockstep/internal/store/slots"
 )
 
 // signal gives a host a cue that was sent so long after the start of slot 105, for a break of 2 s in that slot and the next.
@@ -158,17 +158,17 @@ func TestASavedCueThatWasDueLongAgoStartsNoBreakUntilItIsHeardAgain(t *testing.T
 	a := r.hosts[0]
 	a.signalFor(cue.Longest, scte35.Out, -4*time.Second)
 	r.run(time.Second / 2)
-	signals := a.news().cues.Signals()
 	r.restartAllAfter(cue.Reach)
 	r.run(time.Second)
 	proposes := func() bool {
-		now := a.news().Now()
-		return !a.news().cues.Propose(now, now+time.Second, outcome.Cues{}, now).IsZero()
+		ch := a.news()
+		return !ch.cues.CuesOf(ch.Lead(), &slots.Span{From: ch.Slot(), To: ch.Slot() + 1}).IsZero()
 	}
 	if proposes() {
 		t.Error("it starts the break")
 	}
-	if a.news().cues.Hear(signals[0]); !proposes() {
+	a.signalFor(cue.Longest, scte35.Out, -4*time.Second)
+	if !proposes() {
 		t.Error("it does not start the break once it hears the cue")
 	}
 }

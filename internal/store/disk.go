@@ -1,6 +1,8 @@
 package store
 
 import (
+	"slices"
+
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/outcome"
 	"lockstep/internal/plan/config"
@@ -51,7 +53,7 @@ func (s *Store) Holdings() (all []config.Holding) {
 // SetRoom says how full the disk is. The host calls it before each Tick.
 func (s *Store) SetRoom(room Room) {
 	s.disk.SetRoom(room)
-	s.boundDamage()
+	s.scrub.BoundDamage()
 }
 
 // Closes reports whether an upload may use the last of the disk.
@@ -71,7 +73,7 @@ func (s *Store) CanWait(ref Ref) bool {
 func (s *Store) ToMove(now timeline.Instant) (batch []Held) {
 	s.clock.Advance(now)
 	for _, c := range s.disk.ToMove() {
-		batch = append(batch, held(c.Track, c.Slot, c.Copy))
+		batch = append(batch, c.Track.Held(c.Slot, c.Copy))
 	}
 	return batch
 }
@@ -79,7 +81,7 @@ func (s *Store) ToMove(now timeline.Instant) (batch []Held) {
 // Moved says that the bytes of a copy from ToMove are durable at another place too.
 func (s *Store) Moved(h Held, to Location, now timeline.Instant) {
 	s.clock.Advance(now)
-	t, n := h.track, h.Slot
+	t, n := h.Place().Track, h.Slot
 	if !t.HasCopy(n, h.Copy) {
 		return
 	}
@@ -97,7 +99,7 @@ func (s *Store) tickDisk() {
 		s.disk.Shed(s.history.Now.Boot)
 	}
 	if s.disk.TakeRefill() {
-		s.eachTrack((*track).takeStock)
+		s.eachTrack(func(t *track) { t.transfer.TakeStock() })
 	}
 	s.endDamage()
 	inUse, due := s.disk.ToRelease()
@@ -140,7 +142,7 @@ func (ch *channel) hearOfDisk(p *health.Peer, message wire.Message) {
 	case *wire.Leaving:
 		t := ch.track(m.Track)
 		if t != nil && ch.retention.HearLeaving(t.Track, p, m, ch.s.lostState) {
-			t.queueRepair(m.Slot)
+			t.transfer.QueueRepair(m.Slot)
 		}
 	case *wire.Staying:
 		t := ch.track(m.Track)
@@ -150,4 +152,21 @@ func (ch *channel) hearOfDisk(p *health.Peer, message wire.Message) {
 	case *wire.Archived:
 		ch.retention.HearPeer(m)
 	}
+}
+
+// missingPartners returns the stores out of reach with which this one decided slots that are not archived yet.
+func (s *Store) missingPartners() (names []string) {
+	for _, ch := range s.channelList {
+		for _, membership := range ch.Memberships {
+			if !membership.Mine || max(membership.From, ch.retention.ArchivedBelow()) >= min(membership.To, ch.Top()) {
+				continue
+			}
+			for _, p := range membership.Peers {
+				if p != nil && !p.Live() && !slices.Contains(names, p.Name) {
+					names = append(names, p.Name)
+				}
+			}
+		}
+	}
+	return names
 }

@@ -8,19 +8,6 @@ import (
 	"lockstep/internal/store/policy"
 )
 
-func TestARepairAlsoTriesTheStoreThatTheClusterFileNames(t *testing.T) {
-	r := afterOneSlot(t)
-	a := r.hosts[0]
-	tr := a.channels[r.ch.ID()].tracks[0]
-	tr.ch.MembershipAt(100).Peers[1] = a.peers.Add("one that b took over from")
-	for failures := range 2 {
-		if (repair{t: tr, slot: 100, failures: failures}).supplier(&tr.Ledger().At(100).Val) == a.peers.Named("b") {
-			return
-		}
-	}
-	t.Error("it never asks b")
-}
-
 func TestSuspectsHurryTheScrubAfterARestartToo(t *testing.T) {
 	r := unevenTrio(t, policy.ScrubBytes)
 	a := r.hosts[0]

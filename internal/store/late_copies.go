@@ -212,20 +212,11 @@ func (s *Store) fetchNextLate() bool {
 		s.book.LateCopies.FetchEnded(key, s.clock.Running())
 		return true
 	}
-	if !s.hasRoom(policy.RepairFetch, from) {
+	if !s.fetches.HasRoom(policy.RepairFetch, from) {
 		return false
 	}
 	s.book.LateCopies.LeaveLine()
-	if p.t.Init(wanted.Value.Init) == nil {
-		p.t.ch.Tell(from, &wire.WantInit{Track: key.Track, Digest: wanted.Value.Init})
-	}
-	s.fetches.flows[policy.RepairFetch][from.Site].begin(int64(wanted.Value.Size))
-	s.fetches.share(policy.RepairFetch, from.Site, int64(wanted.Value.Size))
-	s.counters.Fetches++
-	s.env.Fetch(Fetch{
-		Ref: Ref{Channel: p.t.ch.Cfg, Track: int(key.Track), Slot: key.Slot}, Value: wanted.Value, From: from.Name, Background: true, Bulk: true, Spare: true,
-		site: from.Site, class: policy.RepairFetch, began: s.clock.Running(), late: true,
-	})
+	p.t.transfer.FetchLate(key.Slot, wanted.Value, from)
 	return true
 }
 

@@ -72,7 +72,7 @@ func (t *track) enter(from, to timeline.Slot, choice outcome.Choice) {
 	if news {
 		s.OpenGate(outcome.Presented) // it was open when that was decided, though every store may have lost its disk since
 	}
-	t.ch.learnCues(choice.Cues)
+	t.ch.cues.LearnCues(choice.Cues)
 	if !choice.IsGap() {
 		s.counters.Media++
 	} else if choice.IsLost() {
@@ -81,7 +81,7 @@ func (t *track) enter(from, to timeline.Slot, choice outcome.Choice) {
 		s.counters.NoText += to - from
 	}
 	if t.Needs(from, &e) {
-		t.queueRepair(from)
+		t.transfer.QueueRepair(from)
 	}
 	if s.recovery.running && t.ch.Late(from) > s.clock.Since(s.recovery.beganAt) {
 		s.recovery.learnedAt = s.clock.Running() // later slots do not count: the other sites may be publishing
@@ -100,4 +100,10 @@ func (ch *channel) hearRow(row outcome.Row) {
 			t.Inherit(max(row.From, ch.LowWatermark.Below), min(row.To, ch.voters.End()), choice)
 		}
 	}
+}
+
+// mayHaveForgotten reports whether the store could have held slot n before it lost state. It then counts
+// itself a holder: each store has its own Holders, and one peer's may name it where the other's does not.
+func (ch *channel) mayHaveForgotten(n timeline.Slot) bool {
+	return ch.s.history.Now.Incarnation > 0 && !ch.MembershipAt(n).Member
 }

@@ -7,8 +7,10 @@ import (
 	"lockstep/internal/outcome"
 	"lockstep/internal/plan/config"
 	"lockstep/internal/store/commit"
+	"lockstep/internal/store/cues"
 	"lockstep/internal/store/health"
 	"lockstep/internal/store/retention"
+	"lockstep/internal/store/scrub"
 	"lockstep/internal/store/slots"
 	"lockstep/internal/store/supply"
 )
@@ -46,7 +48,7 @@ func (s *Store) load(saved Saved) error {
 	}
 	s.book.EachCopy(func(p slots.Place, c Copy) { p.Track.Retain(p.Slot, c) })
 	if len(s.book.Suspects.All()) > 0 {
-		s.scrub.alarm(s.clock.Now.Mono) // at the usual pace, hundreds would take minutes to try
+		s.scrub.Alarm() // at the usual pace, hundreds would take minutes to try
 	}
 	return nil
 }
@@ -83,14 +85,14 @@ func (s *Store) replay(records []byte, file uint32) error {
 			t.Replay(kind%commit.Framed, c, file, t.ch.retention.Archives.LedgerFrom(t.ch.LowWatermark.Below))
 		case retention.Record:
 			s.readChannel(c).retention.Archives.Read(c)
-		case signalsRecord:
-			s.readChannel(c).board().Code(c)
+		case cues.SignalsRecord:
+			s.readChannel(c).cues.Replay(c)
 		case anchorsRecord:
 			s.readChannel(c).anchors.Code(c)
 		case lateRecord:
 			s.replayLate(c)
-		case damageRecord:
-			s.codeDamage(c)
+		case scrub.DamageRecord:
+			s.scrub.CodeDamage(c)
 		case supply.LinesRecord:
 			s.supply.Replay(c)
 		default: // a later release's, which has a length

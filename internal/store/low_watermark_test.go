@@ -45,7 +45,7 @@ func TestAnUndecidedCopyBelowAPeersLowWatermarkStaysUntilItIsArchived(t *testing
 		t.Fatalf("by its digest it finds %v; without one: %v; %+v", found, a.holds(101), a.DiskStatus())
 	}
 	r.archive("north", 102, 1)
-	a.suspectsToTry(1, 1)
+	a.scrub.SuspectsToTry(1, 1)
 	if _, found := a.Lookup(ref, held.Digest); found {
 		t.Fatal("it outlasts the proof")
 	}

@@ -1,8 +1,12 @@
 package store
 
 import (
+	"cmp"
+	"fmt"
+
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/plan/config"
+	"lockstep/internal/protocol/cue"
 	"lockstep/internal/protocol/wire"
 	"lockstep/internal/store/policy"
 	"lockstep/internal/store/supply"
@@ -34,7 +38,7 @@ func (s *Store) State(cfg *config.Channel, st ProgressReport, now timeline.Insta
 		return
 	}
 	t.ch.supply.Hear(st)
-	t.ch.hearSignals(st.Signals)
+	t.ch.cues.HearSignals(st.Signals)
 	t.ch.observeFeeds(st.Feeds)
 }
 
@@ -45,4 +49,19 @@ func (s *Store) Dismiss(encoder string) {
 	for _, ch := range s.channelList {
 		ch.supply.Dismiss(encoder)
 	}
+}
+
+// Signal takes SCTE-35 that this site's encoder has heard. One that does not say when it was sent was sent now.
+func (s *Store) Signal(cfg *config.Channel, signal cue.Signal, now timeline.Instant) error {
+	s.clock.Advance(now)
+	t, err := s.trackOf(cfg, 0)
+	if err != nil {
+		return err
+	}
+	if !t.ch.cues.InReach(signal) {
+		return fmt.Errorf("%w: a cue is due in %v; the limit is %v either way", ErrOutOfTime, signal.At-t.ch.Now(), cue.Reach)
+	}
+	signal.Sent = cmp.Or(signal.Sent, t.ch.Now())
+	t.ch.cues.HearSignals([]cue.Signal{signal})
+	return nil
 }

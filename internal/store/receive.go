@@ -60,7 +60,7 @@ func (ch *channel) hearStore(p *health.Peer, message wire.Message) {
 	case *wire.Leaving, *wire.Staying, *wire.Archived:
 		ch.hearOfDisk(p, message)
 	case *wire.Signals:
-		ch.answerSignals(p, m.All)
+		ch.cues.AnswerSignals(p, m.All)
 	case *wire.Status:
 		whole := ch.supply.HearStatus(p, m)
 		if whole {

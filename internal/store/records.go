@@ -6,6 +6,7 @@ import (
 	"lockstep/internal/protocol/voterset"
 	"lockstep/internal/store/commit"
 	"lockstep/internal/store/gate"
+	"lockstep/internal/store/scrub"
 )
 
 // A record is a kind and its fields, and replaces what earlier records said of the same thing. The
@@ -115,12 +116,12 @@ func (ch *channel) code(c *codec.Coder) {
 // appendKeeping adds the records of what the disk keeps to a snapshot.
 func (s *Store) appendKeeping(b []byte) []byte {
 	for _, ch := range s.channelList {
-		b = ch.appendSignals(ch.retention.AppendSnapshot(b))
+		b = ch.cues.AppendSignals(ch.retention.AppendSnapshot(b))
 	}
 	b = s.book.Suspects.AppendSnapshot(b)
 	b = s.appendLate(b)
 	if s.Damaged() {
-		b = commit.Append(b, damageRecord, s.codeDamage)
+		b = commit.Append(b, scrub.DamageRecord, s.scrub.CodeDamage)
 	}
 	return b
 }

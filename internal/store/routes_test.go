@@ -139,9 +139,9 @@ func TestAStreamEndsWhenItsSenderLosesItsMembership(t *testing.T) {
 	receiver, sender := r.hosts[0], r.hosts[1]
 	ch := receiver.channels[r.ch.ID()]
 	n := ch.Slot() + 1
-	ch.tracks[0].stream(n, outcome.SiteSet(0).With(1), false)
+	ch.tracks[0].transfer.Stream(n, outcome.SiteSet(0).With(1), false)
 	ch.MembershipAt(n).Peers[1] = nil
-	ch.tracks[0].stream(n, 0, false)
+	ch.tracks[0].transfer.Stream(n, 0, false)
 
 	ref := Ref{Channel: ch.Cfg, Track: 0, Slot: n}
 	want := []Stream{{Ref: ref, From: sender.name}, {Ref: ref, From: sender.name, Cancel: true}}

@@ -1,107 +1,62 @@
 package store
 
 import (
-	"time"
-
 	"lockstep/internal/media/timeline"
-	"lockstep/internal/store/policy"
 	"lockstep/internal/store/slots"
 )
 
-// Held is a copy on this store's disk. Its Channel is nil if that has left the cluster file.
-type Held struct {
-	Ref
-	Copy
-	Suspect bool
-	track   *slots.Track
-}
-
-func held(t *slots.Track, n timeline.Slot, c Copy) Held {
-	return Held{Ref: t.Ref(n), Copy: c, track: t}
-}
-
-func (h Held) suspect() slots.Suspect {
-	return slots.Suspect{Place: slots.Place{Track: h.track, Slot: h.Slot}, Copy: h.Copy}
-}
-
-// scrub is the search for bad copies among those that two archives do not have yet.
-type scrub struct {
-	scarce, ample pass
-	credit, extra int64 // bytes: for any copy, and for scarce ones only
-	hurryUntil    time.Duration
-}
-
-// alarm starts the passes again at once and in a hurry, unless they are in one.
-func (c *scrub) alarm(now time.Duration) {
-	if now >= c.hurryUntil {
-		c.scarce, c.ample = pass{}, pass{}
-	}
-	c.hurryUntil = now + policy.HurryFor
-}
-
-// pass is a walk through every track's ledger.
-type pass struct {
-	channel, track int
-	slot           timeline.Slot
-	nextAt         time.Duration // when the next may start; 0 before the first
-}
+// Held is a copy on this store's disk, which the host is to read.
+type Held = slots.Held
 
 // ToScrub returns the next copies to read back from the disk. The host reports suspects with Intact or Garbled,
 // and other copies that are bad with Unreadable.
-// Suspects come first, and then those that are not known to be at all three sites, since one more loss would be the last.
 func (s *Store) ToScrub(now timeline.Instant) (batch []Held) {
-	if s.clock.Advance(now); !s.self.Started() {
+	s.clock.Advance(now)
+	if !s.self.Started() {
 		return nil
 	}
-	c := &s.scrub
-	speed := 1
-	if s.clock.Now.Mono < c.hurryUntil {
-		speed = policy.Hurry
-	}
-	c.credit = min(c.credit, 0) + int64(speed)*policy.ScrubBytes
-	batch = s.suspectsToTry(speed*policy.ScrubCopies/2, c.credit/2)
-	for _, h := range batch {
-		c.credit -= int64(h.Size)
-	}
-	// Scarce copies are read as fast as they are made, or most would be archived or lost before their turn.
-	c.extra = min(c.extra, 0) + max(int64(float64(s.fetches.liveRate)*policy.ScrubEvery.Seconds())-policy.ScrubBytes, 0)
-	batch = s.walk(&c.scarce, policy.ScarcePassEvery, speed, &c.extra, batch)
-	batch = s.walk(&c.scarce, policy.ScarcePassEvery, speed, &c.credit, batch)
-	return s.walk(&c.ample, policy.AmplePassEvery, speed, &c.credit, batch)
+	return s.scrub.Next(s.fetches.LiveRate())
 }
 
-// walk adds copies of a pass's kind to the batch until that is full, or the pass is over.
-func (s *Store) walk(p *pass, every time.Duration, speed int, credit *int64, batch []Held) []Held {
-	c := &s.scrub
-	for effort := 0; effort < speed*policy.ScrubEffort && len(batch) < speed*policy.ScrubCopies && *credit > 0; effort++ {
-		if p.nextAt == 0 || p.channel >= len(s.channelList) {
-			if s.clock.Now.Mono < p.nextAt {
-				break
-			}
-			*p = pass{nextAt: s.clock.Now.Mono + every}
-			continue
-		}
-		ch := s.channelList[p.channel]
-		if !ch.Active() || p.track >= len(ch.tracks) {
-			p.channel, p.track, p.slot = p.channel+1, 0, 0
-			continue
-		}
-		t := ch.tracks[p.track]
-		from := p.slot
-		if p == &c.scarce || speed == 1 {
-			from = max(from, ch.retention.ArchivedBelow()) // only a suspect disk is worth reading all through
-		}
-		i := t.Ledger().Search(from)
-		if i == len(t.Ledger()) {
-			p.track, p.slot = p.track+1, 0
-			continue
-		}
-		e := &t.Ledger()[i]
-		ample := e.From < ch.retention.ArchivedBelow() || t.SafeElsewhere(e.From, &e.Val)
-		if p.slot = e.To; e.Val.Held() && ample == (p == &c.ample) {
-			batch = append(batch, held(t.Track, e.From, e.Val.Copy()))
-			*credit -= int64(e.Val.Size)
-		}
+// Corrupt says that a copy from Lookup failed its check, or could not be read.
+func (s *Store) Corrupt(ref Ref, c Copy, now timeline.Instant) {
+	if t, _ := s.trackOf(ref.Channel, ref.Track); t != nil {
+		s.Unreadable(t.Held(ref.Slot, c), now)
 	}
-	return batch
+}
+
+// Unreadable says the same of a copy from ToScrub or ToMove. It is no news of one that has been moved or freed since.
+func (s *Store) Unreadable(h Held, now timeline.Instant) (isNews bool) {
+	s.clock.Advance(now)
+	t, n, c := h.Place().Track, h.Slot, h.Copy
+	if !t.HasCopy(n, c) {
+		return false
+	}
+	s.counters.Corrupt++
+	s.scrub.Alarm()
+	t.Suspect(n, c)
+	s.book.Free(c)
+	_, isLate := t.LateCopy(n)
+	if isLate {
+		place{s.trackFor(t), n}.carryOut(s.book.LateCopies.Unreadable(t.LateKey(n)))
+	} else if t.Lose(n, c) {
+		s.trackFor(t).transfer.QueueRepair(n)
+	}
+	return true
+}
+
+// Intact says that a suspect has passed its check.
+func (s *Store) Intact(h Held, now timeline.Instant) {
+	s.clock.Advance(now)
+	t := h.Place().Track
+	playable := t.Ledger().At(h.Slot) != nil || t.Init(h.Init) != nil
+	if s.book.Suspects.Has(h.AsSuspect()) && t.Channel.Active() && playable {
+		s.trackFor(t).keep(h.Slot, h.Copy, false)
+	}
+}
+
+// Garbled says that a suspect was read, and failed its check.
+func (s *Store) Garbled(h Held, now timeline.Instant) {
+	s.clock.Advance(now)
+	s.book.Suspects.NoteGarbled(h.AsSuspect())
 }

@@ -29,6 +29,7 @@ func (s *Store) Status(now timeline.Instant) Status {
 		Incarnation: s.history.Now.Incarnation, Counters: s.counters,
 		Writes: s.gate.Version(), Outdated: s.gate.OutdatedPeers(),
 	}
+	status.Counters.Fetches = s.fetches.Begun()
 	for _, p := range s.peers.All() {
 		role := "packager"
 		if p.IsStore {
@@ -65,7 +66,7 @@ func (s *Store) Status(now timeline.Instant) Status {
 func (ch *channel) status() ChannelStatus {
 	status := ChannelStatus{
 		Name: ch.Cfg.Name, Now: ch.Slot(), Top: ch.Top(), LowWatermark: ch.LowWatermark.Below, Archived: max(ch.LowWatermark.Below, ch.retention.Archives.Furthest()),
-		Unrepaired: ch.unrepaired, SourceOffset: ch.Source.Offset, Halted: ch.Halted,
+		Unrepaired: ch.transfer.Unrepaired(), SourceOffset: ch.Source.Offset, Halted: ch.Halted,
 	}
 	status.ArchiveLead = max(0, status.Archived-ch.retention.DispensableBelow())
 	status.Ended = ch.voters.End() != 0 && status.Top >= ch.voters.End()

@@ -18,9 +18,10 @@ import (
 	"lockstep/internal/store/membership"
 	"lockstep/internal/store/policy"
 	"lockstep/internal/store/retention"
+	"lockstep/internal/store/scrub"
 	"lockstep/internal/store/slots"
-	"lockstep/internal/store/space"
 	"lockstep/internal/store/supply"
+	"lockstep/internal/store/transfer"
 )
 
 // Store is one site's voter for its share of the channels.
@@ -58,24 +59,24 @@ type Store struct {
 
 	wasStarted [2]bool // started and starting, at the last tick
 
-	fetches  fetches
-	scrub    scrub
+	fetches  *transfer.Scheduler
+	scrub    *scrub.Scrubber
 	recovery recovery
 	disk     *retention.Disk
-	salvaged map[uint64]uint64 // each channel's fingerprint, as the damaged files last gave it
 	counters Counters
 }
 
 // newStore returns a store that has nothing, with its parts joined up.
-func newStore(name string, site outcome.Site, now timeline.Instant) *Store {
+func newStore(name string, site outcome.Site, env Env, now timeline.Instant) *Store {
 	s := &Store{
-		name: name, id: config.NameID(name), site: site, clock: health.NewClock(now), lostStateAt: now.Mono,
-		channels: map[uint64]*channel{}, salvaged: map[uint64]uint64{},
+		env: env, name: name, id: config.NameID(name), site: site, clock: health.NewClock(now), lostStateAt: now.Mono,
+		channels: map[uint64]*channel{},
 	}
 	s.self, s.peers = health.NewSelf(&s.clock), health.NewRoster(&s.clock)
 	s.gate = gate.New(&s.self, &s.peers)
 	s.book = slots.Book{Store: name, Site: site, Clock: &s.clock, Self: &s.self, Peers: &s.peers, Commits: &s.commits}
 	s.disk = retention.NewDisk(&s.book)
+	s.fetches, s.scrub = transfer.NewScheduler(&s.book, s.disk, env), scrub.New(&s.book, s.disk)
 	return s
 }
 
@@ -86,15 +87,15 @@ func Open(o Options, now timeline.Instant) (*Store, error) {
 	if i < 0 {
 		return nil, fmt.Errorf("the cluster has no store named %q", o.Name)
 	}
-	s := newStore(o.Name, stores[i].Site, now)
-	s.env, s.log = o.Env, o.Log
+	s := newStore(o.Name, stores[i].Site, o.Env, now)
+	s.log = o.Log
 	s.member.Start(o.Name, &s.history, o.Boot)
 	s.cluster, s.book.Cluster = o.Cluster, o.Cluster
 	if err := s.load(o.Saved); err != nil {
 		return nil, err
 	}
 	s.history.Start(o.Boot)
-	s.eachTrack((*track).takeStock)
+	s.eachTrack(func(t *track) { t.transfer.TakeStock() })
 	switch {
 	case o.Saved.Damaged:
 		s.forget(witness.Stamp{}, "its votes log is damaged")
@@ -141,7 +142,7 @@ func (s *Store) Tick(now timeline.Instant) {
 	s.noteReturn()
 	s.followCurrentPlan()
 	s.callTurns()
-	s.tickRepairs()
+	s.fetches.TickRepairs()
 	s.tickLate()
 	s.tickDisk()
 	s.commits.PlanCheckpoint(&s.book.Room, s.clock.Now.Mono)
@@ -169,8 +170,7 @@ func (s *Store) forget(known witness.Stamp, why string) {
 	s.history.Forget(known)
 	s.lostStateAt = s.clock.Now.Mono
 	s.lostState, s.self.Vouched, s.member.Memory = true, false, voterset.Lost
-	s.book.Media.KeptThrough = space.Unlisted // see damage.go
-	s.scrub.alarm(s.clock.Now.Mono)           // what is left of its records may name copies that are gone
+	s.scrub.BeginDamage()
 	for _, p := range s.peers.All() {
 		p.Next.Take()
 		p.Writing = nil
@@ -180,7 +180,7 @@ func (s *Store) forget(known witness.Stamp, why string) {
 	}
 	s.eachTrack((*track).Disown)
 	s.eachTrack((*track).DoubtOwnInit)
-	s.eachTrack((*track).answerForAll)
+	s.eachTrack(func(t *track) { t.transfer.AnswerForAll() })
 	s.commits.CheckpointDue = true
 }
 

@@ -54,7 +54,7 @@ func TestAnOfferedCopyThatHasGoneBadBecomesAGapAmongMedia(t *testing.T) {
 					}
 				}
 				b.fetched = nil
-				for _, held := range a.suspectsToTry(1, 1) {
+				for _, held := range a.scrub.SuspectsToTry(1, 1) {
 					if garbled {
 						a.Garbled(held, r.now)
 					}

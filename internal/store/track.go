@@ -9,6 +9,7 @@ import (
 	"lockstep/internal/store/late"
 	"lockstep/internal/store/slots"
 	"lockstep/internal/store/supply"
+	"lockstep/internal/store/transfer"
 )
 
 // track is one rendition's slots, and what each part knows of it.
@@ -16,14 +17,14 @@ import (
 // Invariant: every overdue slot of the store's memberships is open or decided.
 type track struct {
 	*slots.Track
-	ch      *channel
-	supply  *supply.Track
-	formats *formats.Track
+	ch       *channel
+	supply   *supply.Track
+	formats  *formats.Track
+	transfer *transfer.Track
 
 	pace late.Pace
 
-	subscribed [2]subscriptions           // by slot number, modulo their count
-	flawed     [outcome.Sites]wire.Flawed // the last from each peer, and for this site that of a late copy
+	flawed [outcome.Sites]wire.Flawed // the last from each peer, and for this site that of a late copy
 
 	timings span.Map[Timing] // of all the channel's tracks, and kept by the first; see timing.go
 }

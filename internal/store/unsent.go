@@ -60,7 +60,7 @@ func (t *track) tellPart(p *health.Peer, sp *slots.Span) {
 		t.ch.supply.TellStatusFirst(p)
 	}
 	t.ch.comparison.TellEvidence(p, t.Track, sp.From)
-	t.tellSignals(p, sp.From)
+	t.ch.cues.TellSignals(t.Track, p, sp.From)
 	for from := sp.From; from < sp.To; {
 		part := wire.Part{Track: t.Index, From: from, To: sp.To, VoterSet: membership.VoterSet}
 		if role != slots.Learner {

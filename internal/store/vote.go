@@ -142,7 +142,10 @@ func (t *track) step(sp *slots.Span) {
 		}
 	}
 	if fetches {
-		t.fetch(sp, wanted, &scene)
+		scene.Due = min(scene.Due, scene.Now+2*scene.RepairAfter) // to judge the attempt
+		if !ch.catchup.MayBeLeftOut(t.Track, sp.From) {
+			t.transfer.Fetch(sp, wanted, &scene)
+		}
 	}
 	mine := r.Mine()
 	if mine.Promised > 0 && before.Promised == 0 {
@@ -189,7 +192,7 @@ func (t *track) scene(sp *slots.Span) policy.Scene {
 	scene := policy.Scene{
 		Now: now, Due: now + policy.Recheck,
 		Segment: ch.Segment, RepairAfter: s.cluster.RepairAfter, WaitForSite: s.cluster.WaitForSite,
-		Sites: t.ch.routes.SitesOf(t.Track, sp.From), Own: t.supply.Supply(sp), Marks: t.marksAt(&sp.Val, last) | t.ch.catchup.ResumeMarks(t.Track, sp), Cues: t.cuesOf(sp),
+		Sites: t.ch.routes.SitesOf(t.Track, sp.From), Own: t.supply.Supply(sp), Marks: t.marksAt(&sp.Val, last) | t.ch.catchup.ResumeMarks(t.Track, sp), Cues: t.ch.cues.CuesOf(t.Track, sp),
 		Slot: gaprule.Slot{Number: sp.From, Late: ch.Late(sp.From), Overdue: late >= ch.Deadline()}, Old: last < ch.LiveFrom(),
 		Paused: t.Awaits(last - ch.Cfg.Slots(outcome.PauseSlots)),
 	}

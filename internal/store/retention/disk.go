@@ -36,6 +36,9 @@ func (d *Disk) Add(of *slots.Channel) *Channel {
 	return ch
 }
 
+// Of returns the channel with that id, or nil.
+func (d *Disk) Of(id uint64) *Channel { return d.channels[id] }
+
 // Remove forgets a channel.
 func (d *Disk) Remove(ch *Channel) {
 	delete(d.channels, ch.ID)

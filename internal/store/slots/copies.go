@@ -209,3 +209,20 @@ func (b *Book) EachCopy(visit func(Place, Copy)) {
 		visit(u.Place, u.Copy)
 	}
 }
+
+// Held is a copy on this store's disk. Its Channel is nil if that has left the cluster file.
+type Held struct {
+	Ref
+	Copy
+	Suspect bool
+	track   *Track
+}
+
+// Held returns a copy of slot n in that form.
+func (t *Track) Held(n timeline.Slot, c Copy) Held { return Held{Ref: t.Ref(n), Copy: c, track: t} }
+
+// Place returns its slot.
+func (h Held) Place() Place { return Place{h.track, h.Slot} }
+
+// AsSuspect returns what it is among the suspects, if it is one.
+func (h Held) AsSuspect() Suspect { return Suspect{h.Place(), h.Copy} }

@@ -1,4 +1,4 @@
-package store
+package transfer
 
 import (
 	"time"
@@ -35,36 +35,36 @@ func (h *headroom) left(now time.Duration) int64 {
 }
 
 // ceiling returns how many bytes a background class may have under way from a peer.
-func (s *Store) ceiling(l policy.FetchClass, from *health.Peer) int64 {
+func (s *Scheduler) ceiling(l policy.FetchClass, from *health.Peer) int64 {
 	// Rewinds and archives wait for the backlog, so it may always go half as fast again as live. Repairs are of slots that are served already.
 	least := policy.HushTime
 	if l == policy.BacklogFetch {
 		least += from.BestRoundTrip() * 3 / 2
 	}
-	ceiling := max(policy.HushFlow, int64(float64(s.fetches.liveRate)*least.Seconds()))
+	ceiling := max(policy.HushFlow, int64(float64(s.liveRate)*least.Seconds()))
 	if s.hushed() {
 		return ceiling
 	}
-	return ceiling + s.fetches.flows[l][from.Site].headroom.left(s.clock.Running())
+	return ceiling + s.flows[l][from.Site].headroom.left(s.book.Clock.Running())
 }
 
 // hush keeps the links clear for the end of a slot whose last bytes must cross, in so much time. Its offers, bytes
 // and votes cross one after another, so they would each wait in any queue.
-func (s *Store) hush(in time.Duration) {
+func (s *Scheduler) hush(in time.Duration) {
 	if in < policy.FlowTime {
-		s.fetches.hushedUntil = max(s.fetches.hushedUntil, s.clock.Now.Mono+in+policy.Suspect)
+		s.hushedUntil = max(s.hushedUntil, s.book.Clock.Now.Mono+in+policy.Suspect)
 	}
 }
 
-func (s *Store) hushed() bool { return s.clock.Now.Mono < s.fetches.hushedUntil }
+func (s *Scheduler) hushed() bool { return s.book.Clock.Now.Mono < s.hushedUntil }
 
-// liveRate returns how many bytes a second the store's channels put on a link: as configured, or as last decided if that is more.
-func (s *Store) liveRate() (rate int64) {
-	for _, ch := range s.channelList {
+// measureLiveRate returns how many bytes a second the store's channels put on a link: as configured, or as last decided if that is more.
+func (s *Scheduler) measureLiveRate() (rate int64) {
+	for _, ch := range s.book.Channels() {
 		if !ch.Active() {
 			continue
 		}
-		for i, t := range ch.tracks {
+		for i, t := range ch.Tracks {
 			var decided int64
 			if last := len(t.Ledger()) - 1; last >= 0 {
 				decided = int64(t.Ledger()[last].Val.Size)

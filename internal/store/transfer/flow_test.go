@@ -1,4 +1,4 @@
-package store
+package transfer
 
 import (
 	"testing"
@@ -33,6 +33,25 @@ func TestBackgroundBytesFillALinkAndKeepItsQueueShort(t *testing.T) {
 		}
 		if share := float64(moved) / float64(rate) / span.Seconds(); share < 0.85 || worst > 5*policy.HushTime {
 			t.Errorf("at %d MiB/s they took %.0f%% of the link, and queued for up to %v", rate>>20, 100*share, worst)
+		}
+	}
+}
+
+func TestAFlowSettlesAtWhatItsLinkDeliversPromptly(t *testing.T) {
+	const size = 1 << 20
+	for _, rate := range []int64{40 << 20, 200 << 20} { // bytes a second
+		var s Scheduler
+		var began []time.Duration
+		from, flow := &health.Peer{}, &s.flows[policy.CatchUpFetch][0]
+		for now := time.Duration(0); now < 20*time.Second; began = began[1:] {
+			for ; s.HasRoom(policy.CatchUpFetch, from); began = append(began, now) {
+				flow.begin(size)
+			}
+			now += time.Second * size / time.Duration(rate)
+			flow.end(size, now-began[0])
+			if queued := time.Duration(flow.bytes * int64(time.Second) / rate); now > 5*time.Second && (queued < policy.FlowTime/4 || queued > 2*policy.FlowTime) {
+				t.Fatalf("at %d MiB/s, %v of bytes are under way after %v", rate>>20, queued, now)
+			}
 		}
 	}
 }

@@ -1,4 +1,4 @@
-package store
+package transfer
 
 import (
 	"time"
@@ -46,17 +46,16 @@ func (f *flow) end(size int64, took time.Duration) {
 	f.add(-1, size)
 }
 
-// hasRoom reports whether a class may start another fetch from a peer.
-func (s *Store) hasRoom(l policy.FetchClass, from *health.Peer) bool {
-	f := &s.fetches
-	flow := &f.flows[l][from.Site]
+// HasRoom reports whether a class may start another fetch from a peer.
+func (s *Scheduler) HasRoom(l policy.FetchClass, from *health.Peer) bool {
+	flow := &s.flows[l][from.Site]
 	switch {
 	case l == policy.LiveFetch:
 		return flow.running < maxFetches[l]
 	case l == policy.CatchUpFetch:
-	case f.pace > 0 && flow.running >= f.pace:
+	case s.pace > 0 && flow.running >= s.pace:
 		return false
-	case f.catchingUp(from.Site) && (flow.running >= policy.Trickle || f.pending[from.Site] > 0):
+	case s.catchingUp(from.Site) && (flow.running >= policy.Trickle || s.pending[from.Site] > 0):
 		return false
 	case flow.onLink >= s.ceiling(l, from):
 		return false
@@ -65,17 +64,17 @@ func (s *Store) hasRoom(l policy.FetchClass, from *health.Peer) bool {
 }
 
 // catchingUp reports whether the live window waits for a site's bytes.
-func (f *fetches) catchingUp(site outcome.Site) bool {
-	return len(f.waiting[policy.CatchUpFetch][site])+f.flows[policy.CatchUpFetch][site].running > 0
+func (s *Scheduler) catchingUp(site outcome.Site) bool {
+	return len(s.waiting[policy.CatchUpFetch][site])+s.flows[policy.CatchUpFetch][site].running > 0
 }
 
 // share counts a fetch that begins. A full link is shared by connection, so even one background fetch at a time
 // would take a third of it from the live window. Each must be earned by policy.TrickleShare times its bytes.
-func (f *fetches) share(l policy.FetchClass, site outcome.Site, size int64) {
-	switch pending := &f.pending[site]; {
+func (s *Scheduler) share(l policy.FetchClass, site outcome.Site, size int64) {
+	switch pending := &s.pending[site]; {
 	case l == policy.CatchUpFetch:
 		*pending = max(0, *pending-size)
-	case l > policy.CatchUpFetch && f.catchingUp(site):
+	case l > policy.CatchUpFetch && s.catchingUp(site):
 		*pending += size * policy.TrickleShare
 	case l > policy.CatchUpFetch:
 		*pending = 0

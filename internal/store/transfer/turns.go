@@ -1,4 +1,4 @@
-package store
+package transfer
 
 import (
 	"cmp"
@@ -14,7 +14,7 @@ import (
 
 // turn is an open slot's place in a class's queue for one site's bytes.
 type turn struct {
-	t     *track
+	t     *Track
 	slot  timeline.Slot
 	from  *health.Peer
 	place int64
@@ -29,10 +29,10 @@ func (a turn) Before(b turn) bool {
 }
 
 // takeTurn reports whether a range may fetch in a class now. If not, it is stepped when it may.
-func (t *track) takeTurn(r *slots.Span, l policy.FetchClass, from *health.Peer) bool {
-	ch, f := t.ch, &t.ch.s.fetches
-	queue := &f.waiting[l][from.Site]
-	if f.called == queue {
+func (t *Track) takeTurn(r *slots.Span, l policy.FetchClass, from *health.Peer) bool {
+	ch, s := t.ch, t.ch.scheduler
+	queue := &s.waiting[l][from.Site]
+	if s.called == queue {
 		return true
 	}
 	if r.Val.Queued[l].Has(from.Site) {
@@ -48,7 +48,7 @@ func (t *track) takeTurn(r *slots.Span, l policy.FetchClass, from *health.Peer) 
 		next.place += math.MinInt64 / 2 // it is small, and a short window needs two rounds of its decisions
 	}
 	// When both other sites fetch from one, they start at opposite ends, so that few slots go twice.
-	if ch.s.site == (from.Site+1)%outcome.Sites {
+	if ch.Site == (from.Site+1)%outcome.Sites {
 		next.rank = ^next.rank
 	}
 	r.Val.Queued[l] = r.Val.Queued[l].With(from.Site)
@@ -56,22 +56,20 @@ func (t *track) takeTurn(r *slots.Span, l policy.FetchClass, from *health.Peer) 
 	return false
 }
 
-// callTurns steps the ranges that are next in line. One that no longer needs the bytes fetches nothing.
-func (s *Store) callTurns() {
-	f := &s.fetches
+// CallTurns steps the ranges that are next in line. One that no longer needs the bytes fetches nothing.
+func (s *Scheduler) CallTurns(step func(*slots.Track, *slots.Span)) {
 	for l := range policy.FetchClasses {
-		for site := range f.waiting[l] {
-			s.callQueue(l, &f.waiting[l][site])
+		for site := range s.waiting[l] {
+			s.callQueue(l, &s.waiting[l][site], step)
 		}
 	}
 }
 
-func (s *Store) callQueue(l policy.FetchClass, queue *turns) {
-	f := &s.fetches
+func (s *Scheduler) callQueue(l policy.FetchClass, queue *turns, step func(*slots.Track, *slots.Span)) {
 	for len(*queue) > 0 {
 		next := (*queue)[0]
 		r := next.t.Open().At(next.slot)
-		if r != nil && !s.hasRoom(l, next.from) {
+		if r != nil && !s.HasRoom(l, next.from) {
 			return
 		}
 		if queue.Pop(); r == nil {
@@ -79,9 +77,9 @@ func (s *Store) callQueue(l policy.FetchClass, queue *turns) {
 		}
 		r.Val.Queued[l] &^= outcome.SiteSet(0).With(next.from.Site)
 		if next.t.ch.Active() {
-			f.called = queue
-			next.t.step(r)
-			f.called = nil
+			s.called = queue
+			step(next.t.Track, r)
+			s.called = nil
 		}
 	}
 }

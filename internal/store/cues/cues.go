@@ -1,0 +1,152 @@
+// Package cues carries SCTE-35 signals between the sites, and says which ad breaks a slot is proposed with.
+// Package cue has the rules by which signals make breaks.
+//
+// Ad breaks are decided with the lead track, as the slate is. A store passes on each signal as it hears it, and
+// again ahead of each part that the signal could bear on. No ballot has a value before two sites have spoken, so a
+// signal that two stores have is never left out, and one store's is enough once either peer has heard from it.
+//
+// A break outlives a restart because each of its slots' outcomes repeats it. One that was cancelled is in no outcome, so
+// signals are saved too, and a store that tells of a cue is answered with what came after it.
+package cues
+
+import (
+	"time"
+
+	"lockstep/internal/base/codec"
+	"lockstep/internal/media/timeline"
+	"lockstep/internal/outcome"
+	"lockstep/internal/protocol/cue"
+	"lockstep/internal/protocol/wire"
+	"lockstep/internal/store/health"
+	"lockstep/internal/store/slots"
+	"lockstep/internal/store/supply"
+)
+
+// Channel is what a store knows of one channel's ad breaks.
+type Channel struct {
+	*slots.Channel
+	supply *supply.Channel
+
+	cues     *cue.Board      // nil while it knows of none
+	lateCues []time.Duration // when they are due; see late.go
+}
+
+// New returns a channel that has heard no signal.
+func New(encoders *supply.Channel) *Channel {
+	return &Channel{Channel: encoders.Channel, supply: encoders}
+}
+
+// SignalsRecord is the kind of record that has a channel's signals. The number is a released format.
+const SignalsRecord uint8 = 30
+
+// HearFiredCues takes the breaks that operators have fired, and that an undecided slot may still show. The plan has each
+// cue with its recall, and a store's view of the time may change, so they are simply heard again from time to time.
+func (ch *Channel) HearFiredCues() {
+	if len(ch.Cfg.Cues) == 0 {
+		return
+	}
+	undecided := ch.Cfg.Start(min(ch.FirstUnknown(), ch.Slot()))
+	for _, fired := range ch.Cfg.Cues {
+		if !fired.End.Before(undecided) {
+			ch.HearSignals(cue.Fired(ch.Cfg, fired))
+		}
+	}
+}
+
+// InReach reports whether a signal is due near enough to now to be taken.
+func (ch *Channel) InReach(s cue.Signal) bool {
+	return s.At > 0 && (s.At-ch.Now()).Abs() <= cue.Reach
+}
+
+// HearSignals saves those that are news, and passes them on.
+func (ch *Channel) HearSignals(all []cue.Signal) {
+	var news []cue.Signal
+	for _, s := range all {
+		if ch.InReach(s) && ch.board().Hear(s) {
+			news = append(news, s)
+			ch.noteLateCue(s)
+		}
+	}
+	if len(news) == 0 {
+		return
+	}
+	ch.Commits.Records = ch.AppendSignals(ch.Commits.Records)
+	for _, p := range ch.MembershipAt(ch.Slot()).Peers {
+		ch.Tell(p, &wire.Signals{All: news})
+	}
+}
+
+// AnswerSignals takes a peer's signals, and tells it of later ones that it may have missed.
+func (ch *Channel) AnswerSignals(p *health.Peer, theirs []cue.Signal) {
+	if ch.HearSignals(theirs); ch.cues == nil {
+		return
+	}
+	if sequel := ch.cues.Sequel(theirs); len(sequel) > 0 {
+		ch.Tell(p, &wire.Signals{All: sequel})
+	}
+}
+
+// Replay reads a SignalsRecord.
+func (ch *Channel) Replay(c *codec.Coder) { ch.board().Code(c) }
+
+// AppendSignals adds one to b, if there are any signals.
+func (ch *Channel) AppendSignals(b []byte) []byte {
+	if ch.cues == nil {
+		return b
+	}
+	return ch.AppendRecord(b, SignalsRecord, ch.cues.Code)
+}
+
+func (ch *Channel) board() *cue.Board {
+	if ch.cues == nil {
+		ch.cues = new(cue.Board)
+	}
+	return ch.cues
+}
+
+// LearnCues takes the breaks of an outcome.
+func (ch *Channel) LearnCues(cues outcome.Cues) {
+	if !cues.IsZero() {
+		ch.board().Learn(cues)
+	}
+}
+
+// TellSignals goes ahead of a part from slot n on: one of the lead track, or one that may end its wait for cues.
+func (ch *Channel) TellSignals(t *slots.Track, p *health.Peer, n timeline.Slot) {
+	if ch.cues == nil {
+		return
+	}
+	bears := t.IsLead() || !ch.supply.EncoderReports() && !t.IsText() && ch.Lead().Awaits(n)
+	if bears && ch.Cfg.Segment.Times(n-ch.Cfg.Slots(outcome.PauseSlots)) <= ch.cues.Quiet() {
+		ch.Tell(p, &wire.Signals{All: ch.cues.Signals()})
+	}
+}
+
+// CuesOf returns the breaks that this store proposes with a range.
+func (ch *Channel) CuesOf(t *slots.Track, sp *slots.Span) outcome.Cues {
+	if !t.IsLead() {
+		return outcome.Cues{}
+	}
+	ch.settleLateCues()
+	var before outcome.Cues
+	var settled timeline.Slot
+	if i := t.Ledger().Search(sp.From); i > 0 {
+		before, settled = t.Ledger()[i-1].Val.Cues, t.Ledger()[i-1].To
+	}
+	if ch.LearnCues(before); ch.cues == nil { // after a start, the ledger is all that it knows
+		return outcome.Cues{}
+	}
+	at := ch.Cfg.Segment.Times
+	return ch.cues.Propose(at(sp.From), at(sp.To), before, at(settled))
+}
+
+// TendCues drops a board that has long been quiet, and renews one from before a restart.
+func (ch *Channel) TendCues() {
+	switch {
+	case ch.cues == nil:
+	case ch.Now() > ch.cues.Quiet()+cue.Reach:
+		ch.cues = nil
+	default:
+		ch.cues.Renew(ch.Now())
+	}
+}

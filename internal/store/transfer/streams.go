@@ -1,0 +1,65 @@
+package transfer
+
+import (
+	"lockstep/internal/media/timeline"
+	"lockstep/internal/outcome"
+	"lockstep/internal/store/policy"
+	"lockstep/internal/store/routes"
+)
+
+// subscriptions is a track's Streams of one slot.
+type subscriptions struct {
+	slot timeline.Slot
+	from [outcome.Sites]string // by store, since a site's membership may change hands meanwhile
+}
+
+// Subscribed reports whether Subscribe has found a route for slot n.
+func (t *Track) Subscribed(n timeline.Slot) bool { return t.subscribed[n&1].slot == n }
+
+// Subscribe has slot n streamed here if its route calls for that, and ends the streams that it no longer does.
+func (t *Track) Subscribe(n timeline.Slot) {
+	s, sites := t.ch.scheduler, t.ch.routes.SitesOf(t.Track, n)
+	if !routes.Unmatched(t.Track, &sites) {
+		return
+	}
+	if left := -t.ch.Late(n); left > policy.Chores {
+		s.hush(left)
+	}
+	var contest policy.Contest
+	if r := t.Open().At(n); r != nil {
+		contest.Records = r.Val.Records
+	}
+	empty := contest.Empty()
+	switch route, ok := sites.Route(empty); {
+	case !ok, contest.Records[route.Sender].Offered(): // a fetch takes over from here
+	case route.Receiver == t.ch.Site:
+		t.Stream(n, outcome.SiteSet(0).With(route.Sender), false)
+	case route.Sender != t.ch.Site && t.ch.Cluster.Standby:
+		t.Stream(n, sites.Standby(route, t.ch.Site)&^empty, true)
+	default:
+		t.Stream(n, 0, false)
+	}
+}
+
+// Stream has slot n come from just those sites. A stream that is no longer wanted is ended, since
+// its link may be the one that is sick.
+func (t *Track) Stream(n timeline.Slot, from outcome.SiteSet, standby bool) {
+	had := &t.subscribed[n&1]
+	if had.slot != n {
+		*had = subscriptions{slot: n}
+	}
+	ref := t.Ref(n)
+	for site, p := range t.ch.MembershipAt(n).Peers {
+		var wanted string
+		if p != nil && from.Has(outcome.Site(site)) {
+			wanted = p.Name
+		}
+		if old := had.from[site]; old != wanted && old != "" {
+			t.ch.scheduler.host.Stream(Stream{Ref: ref, From: old, Standby: standby, Cancel: true})
+		}
+		if had.from[site] != wanted && wanted != "" {
+			t.ch.scheduler.host.Stream(Stream{Ref: ref, From: wanted, Standby: standby})
+		}
+		had.from[site] = wanted
+	}
+}
