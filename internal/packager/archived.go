@@ -14,6 +14,9 @@ func (ch *channel) configureArchived(cfg *config.Channel) {
 		ch.visit, ch.view.Role = newVisit(ch.p.now.Mono), Proxy
 		ch.lowWatermark, ch.whole, ch.archive.report.Below = outcome.Bookmark{Below: cfg.End}, cfg.End, cfg.End
 	}
+	for site := range ch.tenures {
+		ch.tenures[site] = config.Tenures{{From: config.Always, To: config.Forever}} // of no store
+	}
 	ch.touch()
 }
 

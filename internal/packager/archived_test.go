@@ -28,6 +28,9 @@ func TestAnArchivedChannelIsListedWithNoStoreAndCostsNothingWhenIdle(t *testing.
 	if v := r.view; v.Edge != 119 || v.Channel.End != 120 || len(v.Rows) != 6 || v.FreshUntil < now.Mono || len(r.linked) > 0 || !r.IsArchived(&archived, 119) {
 		t.Fatalf("with %d links, the view is %+v", len(r.linked), v)
 	}
+	if holders := r.Holders(&archived, 119, outcome.Choice{}, now); holders != nil {
+		t.Errorf("it would ask %v", holders)
+	}
 	now.Mono += idleAfter
 	r.Tick(now)
 	if r.Follows("news") {

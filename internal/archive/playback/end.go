@@ -11,8 +11,8 @@ import (
 // Own returns the region's own archive.
 func (r *Reader) Own() blob.Reader { return r.own }
 
-// DecidedEnd is that of reader.Set.
-func (r *Reader) DecidedEnd(ctx context.Context, ch *config.Channel) timeline.Slot {
+// DecidedEnd returns the slot at which the stores ended a channel, if any archive has a note of that.
+func (r *Reader) DecidedEnd(ctx context.Context, ch *config.Channel) (timeline.Slot, bool) {
 	end, _ := r.others().After(r.own).DecidedEnd(ctx, ch)
-	return end
+	return end, true
 }

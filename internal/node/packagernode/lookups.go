@@ -21,18 +21,31 @@ func (n *node) newLookups() *lookup.Cache {
 		Ask: directory.Ask, Changed: n.reconfigure,
 		Read: func(ctx context.Context, record *state.Channel) (*config.Channel, error) {
 			ch, err := directory.Read(record)
-			if err != nil || !ch.Archived {
-				return ch, err
+			if err != nil {
+				return nil, err
 			}
-			ctx, cancel := context.WithTimeout(ctx, readEndWithin)
-			defer cancel()
-			return ch.EndingAt(n.archive.DecidedEnd(ctx, ch)), nil
+			n.takeRecordedEnd(ctx, ch)
+			return ch, nil
 		},
 		InUse: func(name string) (inUse bool) {
 			n.follower.do(func(core *packager.Packager, _ timeline.Instant) { inUse = core.Follows(name) })
 			return inUse
 		},
 	})
+}
+
+// takeRecordedEnd gives a channel that is long over the end that its stores decided. That differs from the plan's only if they
+// had missed a change. The record may be from before the channel was archived, which the archives' note then shows.
+func (n *node) takeRecordedEnd(ctx context.Context, ch *config.Channel) {
+	if !ch.Archived && ch.End > ch.SlotAt(time.Now().Add(-n.config.Current().Retention)) {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, readEndWithin)
+	defer cancel()
+	end, noted := n.archive.DecidedEnd(ctx, ch)
+	if noted {
+		ch.End, ch.Archived = end, true
+	}
 }
 
 // withLookups widens a new share by the channels that have been looked up. It needs the core's lock.
