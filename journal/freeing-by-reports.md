@@ -14,7 +14,7 @@ The options were weighed by argument, and only the chosen ones were built.
 |---|---|---|
 | In what units do terms travel? | Slots. A store needs no catalog code, and can go by saved terms for a channel that has left its plan | The catalog's times, which need the channel's timeline |
 | What does a store keep below its low watermark? | A set of spans | Everything from its oldest copy on. One span that can never be made whole would then keep every later outcome in memory, at the store and at each owner |
-| Does a hole stop the low watermark? | Not one that no store or region can fill | Stopping there, which fills every disk for the sake of one lost segment |
+| What does a lost span above the low watermark hold up? | The low watermark, until it is salvaged. A disk under pressure still gives up every later span that is verified | Going by the one number there too, which fills every disk for the sake of one lost segment |
 | Which rows does an owner keep below its low watermark? | Those that some store has and its own archive has not verified | Going by the lowest store's low watermark, so that one stale store holds up every live manifest's Period |
 
 **During an upgrade** there is no catalog, and reports have no terms. A store then needs enough archives both by its plan's retentions and by the one that each region last stated, which it has on disk.

@@ -37,6 +37,7 @@ import (
 	"lockstep/internal/control/catalog"
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/plan/config"
+	"lockstep/internal/protocol/wire"
 	"lockstep/internal/transport/mtls"
 )
 
@@ -53,11 +54,8 @@ type Live interface {
 	// Claimed says which archive this packager finds in its region's place. With id 0 it can vouch for none, and what was
 	// reported before is in doubt. A packager that merely starts or stops says nothing.
 	Claimed(id uint64)
-	// Archived says that the archive with this id durably holds all that the stores have below a slot, but for what
-	// is older than keeps and outside ch's holds; zero is for ever. With id 0, this packager no longer speaks for the channel.
-	Archived(ch *config.Channel, id uint64, below timeline.Slot, keeps time.Duration)
-	// AlsoArchived follows Archived, and says that the same archive holds [from, to), beyond its holes.
-	AlsoArchived(ch *config.Channel, from, to timeline.Slot)
+	// Archived gives the report that the packager is to repeat to the stores. With the zero report it no longer speaks for the channel.
+	Archived(ch *config.Channel, report wire.Archived)
 	// Unreadable takes the place of Archived until that is next called. What was reported of this one channel is in doubt.
 	Unreadable(ch *config.Channel)
 }

@@ -113,7 +113,7 @@ func (t *session) visit(ctx context.Context, ch *config.Channel, rules *catalog.
 	w := t.newWorker(budgeted{archive, t, nil}, log)
 	more := true
 	for began := timeline.Mono(); more && timeline.Mono()-began < visitFor && ctx.Err() == nil; {
-		more, err = w.Turn(ctx, worker.Live{Grid: grid, Decided: ch.End, Stored: ch.End, Takedowns: *t.erased.Load()})
+		more, err = w.Turn(ctx, worker.Live{Grid: grid, Decided: ch.End, Takedowns: *t.erased.Load()})
 		more = more || errors.Is(err, worker.ErrUnavailable) // that span is put aside, and the next may be had
 	}
 
@@ -186,6 +186,7 @@ func (noStores) Rows(*config.Channel, timeline.Slot, timeline.Slot) ([]outcome.R
 	return nil, false
 }
 func (noStores) LowWatermark(ch *config.Channel) timeline.Slot { return ch.End }
+func (noStores) Stored(*config.Channel) reconcile.Slots        { return nil }
 func (noStores) Init(*config.Channel, outcome.InitName) []byte { return nil }
 
 func (noStores) Segments(context.Context, []segments.Decided, *segments.Scratch) ([][]byte, error) {

@@ -20,6 +20,7 @@ import (
 	"time"
 
 	"lockstep/internal/archive/blob"
+	"lockstep/internal/archive/reconcile"
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/outcome"
 	"lockstep/internal/packager/segments"
@@ -58,13 +59,15 @@ func (*distant) Init(*config.Channel, outcome.InitName) []byte { return tiny }
 func (*distant) Unreadable(*config.Channel)                    {}
 func (*distant) Claimed(uint64)                                {}
 
-func (*distant) AlsoArchived(*config.Channel, timeline.Slot, timeline.Slot) {}
+func (*distant) Stored(ch *config.Channel) reconcile.Slots {
+	return reconcile.Range(ch.First, config.Forever)
+}
 
-func (*distant) Archived(*config.Channel, uint64, timeline.Slot, time.Duration) {}
-func (*distant) ClusterID() string                                              { return "ours" }
-func (*distant) Client(string) *http.Client                                     { return nil }
-func (*distant) Settle(context.Context, string) error                           { return nil }
-func (*distant) Sweep(context.Context) error                                    { return nil }
+func (*distant) Archived(*config.Channel, wire.Archived) {}
+func (*distant) ClusterID() string                       { return "ours" }
+func (*distant) Client(string) *http.Client              { return nil }
+func (*distant) Settle(context.Context, string) error    { return nil }
+func (*distant) Sweep(context.Context) error             { return nil }
 
 // Segments gives one at a time, as when each is too large to share a request.
 func (d *distant) Segments(context.Context, []segments.Decided, *segments.Scratch) ([][]byte, error) {

@@ -334,8 +334,8 @@ func TestEmptyArchivesRecordOnAndReportTheirLossUntilItIsGivenUp(t *testing.T) {
 		if s := p.Status(); w.now()-w.lowWatermark() > 4*testSpan || s.Holed != 1 || !strings.Contains(s.Channels[0].Hole, "archive abandon") {
 			w.t.Fatalf("the stores keep %d slots, with %+v", w.now()-w.lowWatermark(), s)
 		}
-		if h, _ := p.worker().holdings(); h.Held.Overlaps(w.ch.First, freed) {
-			w.t.Errorf("a store that still has the past is told that %v is held", h.Held)
+		if h, _ := p.worker().holdings(); h.Verified.Overlaps(w.ch.First, freed) {
+			w.t.Errorf("a store that still has the past is told that %v is held", h.Verified)
 		}
 
 		_, err := w.abandon("b", freed)

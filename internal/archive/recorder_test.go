@@ -230,7 +230,7 @@ func TestSlotsThatNobodyHasAreMissedUntilAbandoned(t *testing.T) {
 		w.lost = object.SpanStart(w.ch, testSpan, w.now())
 		p := w.start("a1", "b1", "c1")
 		w.run(4 * spanTime)
-		if h, _ := p.worker().holdings(); h.Held.Overlaps(w.ch.First, w.lost) || p.Status().Holed != 1 {
+		if h, _ := p.worker().holdings(); h.Verified.Overlaps(w.ch.First, w.lost) || p.Status().Holed != 1 {
 			w.t.Fatalf("it has passed over them: %+v", p.Status())
 		}
 		abandoned, err := w.abandon("c", w.lost)

@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"os"
@@ -9,6 +10,7 @@ import (
 	"time"
 
 	"lockstep/internal/archive/object"
+	"lockstep/internal/archive/reconcile"
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/plan/config"
 )
@@ -206,11 +208,35 @@ func TestARefillingArchiveReportsWhatItHasRecordedMeanwhile(t *testing.T) {
 		})
 		p := w.start("b1")
 		w.run(6 * spanTime)
-		if h, _ := p.worker().holdings(); p.Status().Filling != 1 || h.Held.Overlaps(w.ch.First, lowWatermark) || w.below("b") < w.now()-3*testSpan {
+		if h, _ := p.worker().holdings(); p.Status().Filling != 1 || h.Verified.Overlaps(w.ch.First, lowWatermark) || w.below("b") < w.now()-3*testSpan {
 			w.t.Fatalf("with the low watermark at %d, it reports %+v", lowWatermark, h)
 		}
 		if w.run(12 * spanTime); p.alsoFrom.Load() != w.span(19) || p.alsoTo.Load() < w.now()-3*testSpan {
 			w.t.Fatalf("with a hole before %d, it reports %d to %d", w.span(19), p.alsoFrom.Load(), p.alsoTo.Load())
+		}
+	})
+}
+
+func TestWhatOneStoreKeepsBelowTheLowWatermarkIsRecordedAgain(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.cluster.Regions = w.cluster.Regions[:2]
+		w.gap = func(int, timeline.Slot) bool { return false }
+		w.start("a1", "b1")
+		w.run(10 * spanTime)
+		w.stop("a1", "b1")
+		w.must(errors.Join(os.RemoveAll(w.path("a", "")), os.RemoveAll(w.path("b", ""))))
+		p := w.start("a1", "b1")
+		w.run(3 * spanTime) // they find the past nowhere, before that store is heard
+
+		kept := reconcile.Range(w.span(2), w.span(4))
+		w.locked(func() { w.keptByOne = kept })
+		w.run(spanTime)
+		h, _ := p.worker().holdings()
+		if !kept.Within(h.Verified) || h.Verified.Has(kept[0]-1) || h.Verified.Has(kept[1]) {
+			w.t.Fatalf("with %v kept, it reports %v", kept, h.Verified)
+		}
+		for n := kept[0]; n < kept[1]; n++ {
+			w.must(errors.Join(w.holds(w.reader("a"), 0, n), w.holds(w.reader("b"), 1, n)))
 		}
 	})
 }

@@ -1,22 +1,17 @@
 package archive
 
 import (
-	"time"
-
 	"lockstep/internal/archive/object"
 	"lockstep/internal/archive/reconcile"
 	"lockstep/internal/control/catalog"
-	"lockstep/internal/media/timeline"
+	"lockstep/internal/protocol/wire"
 )
 
 // holdings is what a packager can tell the stores of one channel, provided that its archive is then found to be the same.
 type holdings struct {
-	// Report has Serial 0 while there is no catalog.
-	reconcile.Report
+	wire.Archived
 
-	below    timeline.Slot // as for Live.Archived
-	keeps    time.Duration // likewise
-	upToDate bool          // all that is recorded has been checked
+	upToDate bool // all that is recorded has been checked
 }
 
 // wrote takes the recorder's word that it has written a span whole.
@@ -44,28 +39,20 @@ func (d *channelWorker) holdings() (holdings, bool) {
 	}
 	written = written.Intersect(d.grid(ch).Touching(duty.Owed))
 
-	h := holdings{Report: status.Report, below: ch.End}
-	h.Held = h.Held.Union(written)
+	var h holdings
+	h.Below, h.Terms = ch.End, d.grid(ch).ForStores(status.Report.Terms)
+	h.Verifies, h.Verified = true, status.Report.Held.Union(written)
 	if duty.Keeps != catalog.Forever {
-		h.keeps = duty.Keeps
+		h.Keeps = duty.Keeps
 	}
 	end, _ := d.recorder.End()
 	awaited := status.Awaited.Minus(written).Minus(reconcile.Range(0, min(d.live.LowWatermark(ch), end)))
-	if h.Terms.Serial == 0 { // the stores then take the one slot to speak for the history too
+	if h.Terms.Serial == 0 { // a store of the last release takes the one slot to speak for the history too
 		awaited = awaited.Union(status.Missing)
 	}
 	if len(awaited) > 0 {
-		h.below = awaited[0]
+		h.Below = awaited[0]
 	}
-	h.upToDate = h.below >= end
+	h.upToDate = h.Below >= end
 	return h, true
-}
-
-// beyondHoles returns the newest run of slots that is held above a hole. It is empty if there is none.
-func (h holdings) beyondHoles() (from, to timeline.Slot) {
-	beyond := h.Held.Minus(reconcile.Range(0, h.below))
-	if len(beyond) == 0 {
-		return 0, 0
-	}
-	return beyond[len(beyond)-2], beyond[len(beyond)-1]
 }

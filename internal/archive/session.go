@@ -22,6 +22,7 @@ import (
 	"lockstep/internal/control/catalog"
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/plan/config"
+	"lockstep/internal/protocol/wire"
 )
 
 const (
@@ -126,7 +127,7 @@ func (t *session) vouch(ctx context.Context) error {
 	withdrawAllBut := func(held map[*channelWorker]holdings) {
 		for d := range told {
 			if _, still := held[d]; !still {
-				t.live.Archived(d.channel.Load(), 0, 0, 0)
+				t.live.Archived(d.channel.Load(), wire.Archived{})
 				delete(told, d)
 			}
 		}
@@ -169,10 +170,8 @@ func (t *session) vouch(ctx context.Context) error {
 		t.progress.Store(progress)
 		t.live.Claimed(id)
 		for d, h := range held {
-			ch := d.channel.Load()
-			from, to := h.beyondHoles()
-			t.live.Archived(ch, id, h.below, h.keeps)
-			t.live.AlsoArchived(ch, from, to)
+			h.Archive = id
+			t.live.Archived(d.channel.Load(), h.Archived)
 			told[d] = h.upToDate
 		}
 		if err == nil {
@@ -186,7 +185,7 @@ func (t *session) vouch(ctx context.Context) error {
 func (t *session) tellUnreadable(told map[*channelWorker]bool, channelWorkers []*channelWorker) {
 	for d := range told {
 		if !slices.Contains(channelWorkers, d) {
-			t.live.Archived(d.channel.Load(), 0, 0, 0)
+			t.live.Archived(d.channel.Load(), wire.Archived{})
 			delete(told, d)
 		}
 	}

@@ -61,7 +61,7 @@ func (b budgeted) Ensure(ctx context.Context, g reconcile.Grid, from timeline.Sl
 		if end, _ := b.recorder.End(); from >= end {
 			return g.Channel.End, worker.ErrUnsettled
 		}
-		if from >= b.Live.LowWatermark(g.Channel) { // the stores wait for it, so it does not queue behind repairs
+		if b.Live.Stored(g.Channel).Has(from) { // the stores wait for it, so it does not queue behind repairs
 			budget = b.session.recording
 		}
 	}
@@ -140,17 +140,15 @@ func (d *channelWorker) workerTurn(ctx context.Context, ch *config.Channel, end 
 	return more, err
 }
 
-// stored returns the slot from which the stores may have copies. Until one has been heard, their low watermark is not known, and
-// there are no outcomes to compare an index with. Nothing that is recorded below end is then checked for them.
-func (d *channelWorker) stored(ch *config.Channel, end timeline.Slot) timeline.Slot {
-	lowWatermark := d.live.LowWatermark(ch)
-	if lowWatermark >= end {
-		return lowWatermark
+// stored returns the slots of which the stores may have copies. Until one has been heard, their low watermark is not known, and
+// there are no outcomes to compare an index with. Nothing that is recorded between that and end is then checked for them.
+func (d *channelWorker) stored(ch *config.Channel, end timeline.Slot) reconcile.Slots {
+	stored, lowWatermark := d.live.Stored(ch), d.live.LowWatermark(ch)
+	_, told := d.live.Rows(ch, lowWatermark, lowWatermark+1)
+	if !told {
+		return stored.Minus(reconcile.Range(lowWatermark, end))
 	}
-	if _, told := d.live.Rows(ch, lowWatermark, lowWatermark+1); !told {
-		return end
-	}
-	return lowWatermark
+	return stored
 }
 
 func (d *channelWorker) stepScrub(ctx context.Context, ch *config.Channel, scrub *repair.Scrub) {
@@ -205,7 +203,7 @@ func (t *session) describeLoss(ch *config.Channel, s worker.Status) error {
 	advice := "mount or restore the archive that had them, or run lockstep archive abandon"
 	if s.MayHaveExpired {
 		advice = "they may have expired, which only the control log can tell"
-	} else if t.config.Current().Channel(ch.Name) != nil && s.Lost[0] >= t.live.LowWatermark(ch) {
+	} else if t.config.Current().Channel(ch.Name) != nil && t.live.Stored(ch).Has(s.Lost[0]) {
 		advice = "if the stores' disks are lost, see lockstep archive salvage"
 	}
 	return fmt.Errorf("slots %d to %d, up to %s, are in no store or region; %s", s.Lost[0], s.Lost[1], ch.Start(s.Lost[1]).Add(time.Second-1).UTC().Format(time.RFC3339), advice)

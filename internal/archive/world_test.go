@@ -25,12 +25,14 @@ import (
 	"lockstep/internal/archive/object"
 	"lockstep/internal/archive/ownership"
 	"lockstep/internal/archive/reader"
+	"lockstep/internal/archive/reconcile"
 	"lockstep/internal/archive/spread"
 	"lockstep/internal/control/catalog"
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/outcome"
 	"lockstep/internal/packager/segments"
 	"lockstep/internal/plan/config"
+	"lockstep/internal/protocol/wire"
 	"lockstep/internal/store"
 )
 
@@ -54,6 +56,7 @@ type world struct {
 	packagers      map[string]*packager
 	archived       map[string]report // by region
 	freed          timeline.Slot
+	keptByOne      reconcile.Slots // below the low watermark
 	log            *book
 	id             string                   // the cluster's
 	lost           timeline.Slot            // the stores have nothing below, whatever is archived
@@ -252,7 +255,7 @@ func (w *world) stop(names ...string) {
 type stores struct{ *packager }
 
 func (s stores) Rows(_ *config.Channel, from, to timeline.Slot) ([]outcome.Row, bool) {
-	if s.cutOff.Load() || from < s.w.lowWatermark() || to > s.w.now() {
+	if s.cutOff.Load() || !reconcile.Range(from, max(to, from+1)).Within(s.Stored(s.w.ch)) || to > s.w.now() {
 		return nil, false
 	}
 	return s.w.rows(from, to, outcome.SiteSet(s.region[0]%7)), true
@@ -263,6 +266,11 @@ func (s stores) LowWatermark(ch *config.Channel) timeline.Slot {
 		return ch.First
 	}
 	return s.w.lowWatermark()
+}
+
+func (s stores) Stored(ch *config.Channel) (slots reconcile.Slots) {
+	s.w.locked(func() { slots = s.w.keptByOne })
+	return slots.Union(reconcile.Range(s.LowWatermark(ch), config.Forever))
 }
 
 func (s stores) End(ch *config.Channel) timeline.Slot {
@@ -313,7 +321,7 @@ func (s stores) Segments(ctx context.Context, run []segments.Decided, _ *segment
 func (s stores) segment(ctx context.Context, track int, n timeline.Slot) ([]byte, error) {
 	time.Sleep(10 * time.Millisecond)
 	_ = s.trouble("dial", "") // which can only take its time
-	if s.cutOff.Load() || n < s.w.lowWatermark() || ctx.Err() != nil || s.trouble("find", fmt.Sprint(n)) != nil {
+	if s.cutOff.Load() || !s.Stored(s.w.ch).Has(n) || ctx.Err() != nil || s.trouble("find", fmt.Sprint(n)) != nil {
 		return nil, io.EOF
 	}
 	if s.w.emptied.Load() && !slices.Contains(s.w.watched, track) {
@@ -327,8 +335,8 @@ func (s stores) segment(ctx context.Context, track int, n timeline.Slot) ([]byte
 }
 
 // Archived checks the report before the stores act on it: the archive has all that they have below.
-func (s stores) Archived(ch *config.Channel, id uint64, below timeline.Slot, keeps time.Duration) {
-	w := s.w
+func (s stores) Archived(ch *config.Channel, m wire.Archived) {
+	w, id, below, keeps := s.w, m.Archive, m.Below, m.Keeps
 	if ch.Name != w.ch.Name {
 		return
 	}
@@ -353,6 +361,7 @@ func (s stores) Archived(ch *config.Channel, id uint64, below timeline.Slot, kee
 		}
 	}
 	s.lastWord.Store(below)
+	s.checkBeyondHoles(m.Verified.Minus(reconcile.Range(0, below)))
 	w.locked(func() { w.archived[s.region] = report{id, max(before.below, below), keeps, ch.HoldsID()} })
 }
 
@@ -365,12 +374,13 @@ func (s stores) Unreadable(ch *config.Channel) {
 
 func (s stores) Claimed(id uint64) { s.finds.Store(&id) }
 
-// AlsoArchived checks that the archive has those slots.
-func (s stores) AlsoArchived(ch *config.Channel, from, to timeline.Slot) {
-	w := s.w
-	if ch.Name != w.ch.Name {
-		return
+// checkBeyondHoles checks that the archive has the newest of those ranges.
+func (s stores) checkBeyondHoles(verified reconcile.Slots) {
+	var from, to timeline.Slot
+	if len(verified) > 0 {
+		from, to = verified[len(verified)-2], verified[len(verified)-1]
 	}
+	w := s.w
 	own := w.reader(s.region)
 	for n := max(from, s.alsoTo.Load()); n < to; n++ {
 		err := errors.Join(w.holds(own, 0, n), w.holds(own, 1, n))

@@ -62,13 +62,6 @@ func (p *Packager) Unreadable(cfg *config.Channel) {
 	}
 }
 
-// AlsoArchived adds to ArchivedIn that the archive holds [from, to), beyond its holes.
-func (p *Packager) AlsoArchived(cfg *config.Channel, from, to timeline.Slot) {
-	if ch := p.channels[cfg.ID()]; ch != nil {
-		ch.archive.report.AlsoFrom, ch.archive.report.AlsoTo = from, to
-	}
-}
-
 // IsArchived reports whether ArchivedIn has covered a slot.
 func (p *Packager) IsArchived(cfg *config.Channel, n timeline.Slot) bool {
 	ch := p.channels[cfg.ID()]

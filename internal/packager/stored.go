@@ -65,11 +65,7 @@ func (ch *channel) reachOf(s *peer) timeline.Slot {
 
 // unverified returns the slots below the low watermark whose rows are worth having.
 func (ch *channel) unverified() span.Set[timeline.Slot] {
-	report := &ch.archive.report
-	if !report.Verifies {
-		return ch.storedBelow().Minus(span.Range(0, report.Below))
-	}
-	return ch.storedBelow().Minus(report.Verified)
+	return ch.storedBelow().Minus(ch.archive.report.Verified)
 }
 
 // keepOlderRow takes a row that lies below the low watermark, or is about to.

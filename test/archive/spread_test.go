@@ -100,7 +100,7 @@ func (r *recording) testCatalogExpires(t *testing.T) {
 		Archive: &spans.Archive{Repairer: repair.Repairer{Writer: &record.Writer{Store: store, Own: own, Span: span}}},
 	}
 	for more := true; more; {
-		more, err = w.Turn(t.Context(), worker.Live{Grid: g, Decided: newest.To, Stored: newest.To})
+		more, err = w.Turn(t.Context(), worker.Live{Grid: g, Decided: newest.To})
 		rig.Must(t, err)
 	}
 	page, err := spans.List(t.Context(), own, g, ch.First)

@@ -7,9 +7,11 @@ import (
 	"log/slog"
 	"slices"
 
+	"lockstep/internal/archive/reconcile"
 	"lockstep/internal/archive/worker"
 	"lockstep/internal/control/catalog"
 	"lockstep/internal/media/timeline"
+	"lockstep/internal/plan/config"
 )
 
 // maxTurns bounds a worker's turns in one slot.
@@ -175,7 +177,7 @@ func (p *packager) hear(c *channel) worker.Live {
 		}
 		p.decided, p.stored[c.n] = p.slot, slotOf(min(copies.first(), p.span()))
 	}
-	return worker.Live{Grid: c.Grid, Decided: p.decided, Stored: p.stored[c.n], Takedowns: p.takedowns}
+	return worker.Live{Grid: c.Grid, Decided: p.decided, Stored: reconcile.Range(p.stored[c.n], config.Forever), Takedowns: p.takedowns}
 }
 
 // milestone is how far a channel was known to be decided when its worker first caught up under a Serial.

@@ -45,7 +45,7 @@ func TestTheFirstReleasesArchivesAreImportedWholeAndSpared(t *testing.T) {
 			}
 			listing := reconcile.Listing{Listed: reconcile.Range(ch.First, page.To), Present: page.Present, Whole: page.Whole}
 			todo := reconcile.Compare(reconcile.Situation{
-				Grid: g, Terms: state.Terms(ch.Name), Region: region.Name, Archive: id, Listing: listing, Decided: page.Whole[1], Stored: page.Whole[1],
+				Grid: g, Terms: state.Terms(ch.Name), Region: region.Name, Archive: id, Listing: listing, Decided: page.Whole[1],
 			})
 			if len(todo.Delete)+len(todo.Copy) > 0 {
 				t.Errorf("%s would delete %v of %s, and copy %v", region.Name, todo.Delete, ch.Name, todo.Copy)

@@ -33,7 +33,7 @@ type Situation struct {
 	Listing
 
 	Decided   timeline.Slot // every slot below this has its outcome
-	Stored    timeline.Slot // no store has a copy below this, whatever its low watermark
+	Stored    Slots         // that a store may have a copy of, whatever its low watermark
 	Takedowns config.Takedowns
 }
 
@@ -66,7 +66,11 @@ func Compare(s Situation) Plan {
 	// What any archive once had was decided, so a packager that hears no store still knows what it lacks.
 	decided := s.Below(max(s.Decided, s.slotFrom(reached(s.Terms.Duties...))))
 	wanted, owed := s.Touching(duty.Wanted), s.Touching(duty.Owed)
-	due, stored := wanted.Intersect(decided), s.Over(s.Stored, config.Forever)
+	due := wanted.Intersect(decided)
+	var stored Slots
+	for from, to := range s.Stored.Ranges() {
+		stored = stored.Union(s.Over(from, to))
+	}
 
 	plan.Record = due.Intersect(stored).Minus(s.Checked)
 	plan.List = decided.Minus(s.Listed).Minus(plan.Record)

@@ -53,7 +53,7 @@ func BenchmarkCompare(b *testing.B) {
 	const now = 920_000_010
 	month := testGrid.Over(now-1_300_000, now)
 	s := Situation{
-		Grid: testGrid, Terms: termsOf(b, now, 30*day, 30*day, 30*day, 30*day), Region: "a", Archive: 1, Decided: now, Stored: now - 300,
+		Grid: testGrid, Terms: termsOf(b, now, 30*day, 30*day, 30*day, 30*day), Region: "a", Archive: 1, Decided: now, Stored: Range(now-300, config.Forever),
 		Listing: Listing{Listed: testGrid.Below(now), Present: month, Whole: month, Checked: month},
 	}
 	for b.Loop() {

@@ -6,6 +6,7 @@ import (
 
 	"lockstep/internal/archive/object"
 	"lockstep/internal/archive/reader"
+	"lockstep/internal/base/span"
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/plan/config"
 )
@@ -56,11 +57,11 @@ func (w *Writer) fit(ctx context.Context, ch *config.Channel, x *object.Index, s
 
 // Contradiction returns an error if the stores still know an index's slots, and decided otherwise.
 func (w *Writer) Contradiction(ch *config.Channel, x *object.Index) error {
-	from := max(x.From, w.Live.LowWatermark(ch))
-	if from >= x.To {
+	stored := w.Live.Stored(ch).Intersect(span.Range(x.From, x.To))
+	if len(stored) == 0 {
 		return nil
 	}
-	rows, _ := w.Live.Rows(ch, from, x.To)
+	rows, _ := w.Live.Rows(ch, stored[len(stored)-2], stored[len(stored)-1])
 	if _, slot, differ := x.Compare(rows); differ {
 		return fmt.Errorf("slot %d of %s: %w; move it away, with its track objects", slot, object.Indexes(ch).Key(x.From), ErrDiffers)
 	}

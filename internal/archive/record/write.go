@@ -20,6 +20,7 @@ import (
 	"lockstep/internal/archive/object"
 	"lockstep/internal/archive/ownership"
 	"lockstep/internal/archive/reader"
+	"lockstep/internal/base/span"
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/outcome"
 	"lockstep/internal/packager/segments"
@@ -31,10 +32,12 @@ const StallTimeout = blob.WriteTimeout
 
 // Live is what the packager knows from the stores. It is called from many goroutines.
 type Live interface {
-	// Rows returns the outcomes of [from, to), or false unless all are decided and none is below Low watermark.
+	// Rows returns the outcomes of [from, to), or false unless all are decided and known.
 	Rows(ch *config.Channel, from, to timeline.Slot) ([]outcome.Row, bool)
-	// LowWatermark returns the slot below which only archives know the outcomes.
+	// LowWatermark returns the slot below which the stores no longer vote.
 	LowWatermark(ch *config.Channel) timeline.Slot
+	// Stored returns the slots of which a store may have a copy: all from there on, and any that one has kept.
+	Stored(ch *config.Channel) span.Set[timeline.Slot]
 	// Init returns an init segment, or nil. The zero digest stands for the track's first.
 	Init(ch *config.Channel, name outcome.InitName) []byte
 	// Segments fetches a segments.Run at the lowest priority: its first at least, and maybe not all.

@@ -62,7 +62,7 @@ func (a *Archive) Ensure(ctx context.Context, g reconcile.Grid, from timeline.Sl
 	}
 	var lacking, unavailable error
 	err = a.Objects(ctx, ch, x, prior, func(cause error) error {
-		storesLackIt := x.To <= a.Live.LowWatermark(ch) || errors.Is(cause, segments.ErrNotHeld)
+		storesLackIt := !a.Live.Stored(ch).Overlaps(x.From, x.To) || errors.Is(cause, segments.ErrNotHeld)
 		if reader.Lacking(cause) && storesLackIt {
 			lacking = cause
 		} else {
@@ -113,10 +113,10 @@ func (a *Archive) ownIndex(ctx context.Context, ch *config.Channel, from timelin
 // withoutIndex says why no index of a span can be had, and how far the same is true.
 func (a *Archive) withoutIndex(ctx context.Context, g reconcile.Grid, from timeline.Slot, cause error) (timeline.Slot, error) {
 	_, to := g.SpanAt(from)
+	stored := a.Live.Stored(g.Channel).Minus(reconcile.Range(0, from))
 	if _, decided := a.Live.Rows(g.Channel, from, to); decided {
-		return g.Channel.End, worker.ErrUnsettled // where later gaps are cut depends on this one
+		return min(stored.FirstMissing(from), g.Channel.End), worker.ErrUnsettled // where later gaps are cut depends on this one
 	}
-	lowWatermark := a.Live.LowWatermark(g.Channel)
 	theirs, silent := reader.Each(ctx, a.Others().After(a.Own), func(ctx context.Context, s *reader.Reader) (timeline.Slot, error) {
 		return following(ctx, s, g, from)
 	})
@@ -124,10 +124,13 @@ func (a *Archive) withoutIndex(ctx context.Context, g reconcile.Grid, from timel
 	for _, slot := range theirs {
 		next = min(next, slot)
 	}
-	if from >= lowWatermark {
-		return next, fmt.Errorf("%w: no store has given its outcomes: %w", worker.ErrUnavailable, cause)
+	if stored.Overlaps(from, to) {
+		return min(next, stored[1]), fmt.Errorf("%w: no store has given its outcomes: %w", worker.ErrUnavailable, cause)
 	}
-	next = object.SpanStart(g.Channel, g.Span, min(next, lowWatermark))
+	if len(stored) > 0 {
+		next = min(next, stored[0])
+	}
+	next = object.SpanStart(g.Channel, g.Span, next)
 	if silent != nil || !reader.Lacking(cause) {
 		return next, fmt.Errorf("%w: %w", worker.ErrUnavailable, errors.Join(cause, silent))
 	}

@@ -63,8 +63,9 @@ type Archive interface {
 // Live is what the packager knows of the channel at the start of a turn. The fields are those of reconcile.Situation.
 type Live struct {
 	reconcile.Grid
-	Decided, Stored timeline.Slot
-	Takedowns       config.Takedowns
+	Decided   timeline.Slot
+	Stored    reconcile.Slots
+	Takedowns config.Takedowns
 }
 
 // Worker looks after one channel. It lives only while its packager finds the same archive with no rollback, since all
@@ -82,6 +83,7 @@ type Worker struct {
 	postponed reconcile.Slots // failed; they are tried again when nothing else is left
 	failed    reconcile.Slots // when they were last tried
 	failure   error           // of the last of those
+	stored    reconcile.Slots // at the last turn
 	takedowns int             // how many listing.Erased speaks of
 	widened   uint64          // the Duty's, when the listing was last used
 
@@ -125,6 +127,8 @@ func (w *Worker) Turn(ctx context.Context, live Live) (more bool, err error) {
 	if takedowns != w.takedowns {
 		w.listing.Erased, w.takedowns = nil, takedowns
 	}
+	turnedUp := live.Stored.Minus(w.stored) // a store that was not heard before has these
+	w.tried, w.listing.Nowhere, w.stored = w.tried.Minus(turnedUp), w.listing.Nowhere.Minus(turnedUp), live.Stored
 	t.compare()
 	err = errors.Join(t.list(ctx), t.delete(ctx), t.erase(ctx), t.obtain(ctx))
 	if t.worked {

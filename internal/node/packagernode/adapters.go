@@ -4,11 +4,11 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"time"
 
 	"lockstep/internal/archive/object"
 	"lockstep/internal/archive/playback"
 	"lockstep/internal/archive/reader"
+	"lockstep/internal/base/span"
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/outcome"
 	"lockstep/internal/packager"
@@ -203,8 +203,9 @@ func (n forArchive) Segments(ctx context.Context, run []segments.Decided, scratc
 	return n.reader.Record(ctx, run, scratch)
 }
 
-func (n forArchive) AlsoArchived(ch *config.Channel, from, to timeline.Slot) {
-	n.follower.do(func(core *packager.Packager, _ timeline.Instant) { core.AlsoArchived(ch, from, to) })
+func (n forArchive) Stored(ch *config.Channel) (slots span.Set[timeline.Slot]) {
+	n.follower.do(func(core *packager.Packager, _ timeline.Instant) { slots = core.Stored(ch) })
+	return slots
 }
 
 func (n forArchive) Unreadable(ch *config.Channel) {
@@ -215,7 +216,6 @@ func (n forArchive) Claimed(id uint64) {
 	n.follower.do(func(core *packager.Packager, _ timeline.Instant) { core.Claimed(id) })
 }
 
-func (n forArchive) Archived(ch *config.Channel, id uint64, below timeline.Slot, keeps time.Duration) {
-	report := wire.Archived{Bookmark: outcome.Bookmark{Below: below}, Archive: id, Keeps: keeps}
+func (n forArchive) Archived(ch *config.Channel, report wire.Archived) {
 	n.follower.do(func(core *packager.Packager, _ timeline.Instant) { core.ArchivedIn(ch, report) })
 }

@@ -26,7 +26,7 @@ type Archived struct {
 	outcome.Bookmark
 	Archive uint64 // its id; 0 if the region has none that it can vouch for on this channel
 
-	AlsoFrom, AlsoTo timeline.Slot // later slots that it holds whole, while it has holes before them
+	AlsoFrom, AlsoTo timeline.Slot // from a release that lacks Verified: later slots that it holds whole
 
 	// Keeps and Holds stand in for Terms where a release lacks those, and until the cluster has a catalog.
 	Keeps time.Duration // the retention under which all this was found: slots that are older may be gone. Zero is for ever
