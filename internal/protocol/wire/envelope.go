@@ -82,7 +82,9 @@ func (h *Header) code(c *codec.Coder) {
 		codec.Int(c, new(int64)) // three fields that only the second release uses
 		codec.Int(c, new(int64))
 		codec.Fixed(c, new(uint64))
-		codec.Uint(c, &h.GivenUp)
+		if c.Later() {
+			codec.Uint(c, &h.GivenUp)
+		}
 	}
 	if h.Fullness != Roomy || versioned || c.Reading() && c.More() {
 		codec.Uint(c, &h.Fullness)

@@ -136,6 +136,16 @@ func TestAHeaderCarriesFullnessWithOrWithoutTheFieldsBeforeIt(t *testing.T) {
 	}
 }
 
+func TestAHeaderOfTheSecondReleaseMayEndBeforeGivenUp(t *testing.T) {
+	longer := header
+	longer.GivenUp = 1
+	envelope := Seal(longer, nil)
+	envelope[1]-- // the header's length
+	if got, _, err := Open(envelope[:len(envelope)-1]); err != nil || got != header {
+		t.Errorf("it is read as %+v, %v", got, err)
+	}
+}
+
 // later is a message as a later release might write it: of any kind, and with one more field.
 type later struct {
 	Message
