@@ -8,7 +8,6 @@ import (
 	"lockstep/internal/outcome"
 	"lockstep/internal/plan/config"
 	"lockstep/internal/protocol/anchor"
-	"lockstep/internal/protocol/wire"
 	"lockstep/internal/store/catchup"
 	"lockstep/internal/store/comparison"
 	"lockstep/internal/store/cues"
@@ -17,6 +16,8 @@ import (
 	"lockstep/internal/store/lease"
 	"lockstep/internal/store/membership"
 	"lockstep/internal/store/policy"
+	"lockstep/internal/store/recall"
+	"lockstep/internal/store/report"
 	"lockstep/internal/store/retention"
 	"lockstep/internal/store/routes"
 	"lockstep/internal/store/slots"
@@ -39,14 +40,12 @@ type channel struct {
 	cues       *cues.Channel
 	formats    *formats.Channel
 	leases     *lease.Channel
+	recall     *recall.Channel
+	report     *report.Channel
 	voters     *membership.Channel
 
-	misfit      bool // the cluster file has it differently from the disk
-	tracks      []*track
-	mismatched  wire.Mismatches
-	oldUploadAt time.Duration // when its encoder last began a gap that is older than max_source_skew; 0 if never
-
-	uncompared uncompared
+	misfit bool // the cluster file has it differently from the disk
+	tracks []*track
 
 	anchors anchor.Voter
 
@@ -54,7 +53,6 @@ type channel struct {
 	opened      timeline.Slot // every slot of its memberships below this is open or decided
 
 	retention *retention.Channel
-	recalled  outcome.Bookmark // the highest low watermark that a packager gave in a recovery
 
 	wantedAt time.Duration // running time; when a Want was last answered
 	choresAt time.Duration // running time
@@ -82,6 +80,7 @@ func (ch *channel) joinParts() {
 	ch.routes = routes.New(ch.supply, ch.comparison)
 	ch.catchup = catchup.New(ch.supply, ch.routes, &s.catchup)
 	ch.transfer, ch.cues = transfer.New(s.fetches, ch.retention, ch.routes), cues.New(ch.supply)
+	ch.recall, ch.report = recall.New(ch.Channel), report.New(ch.supply)
 }
 
 func (ch *channel) track(i uint8) *track {
@@ -193,7 +192,10 @@ func (ch *channel) chores() {
 		ch.askedAt = ch.Clock.Now.Mono
 		ch.voters.Greet()
 		ch.cues.HearFiredCues()
-		ch.compareOutcomes()
+		compared := ch.recall.CompareOutcomes()
+		if compared {
+			ch.save()
+		}
 		ch.applyVoters(ch.voters.PursueReconfiguration())
 	}
 	if (ch.Source.Offset - ch.savedOffset).Abs() > ch.Segment/4 {

@@ -46,7 +46,7 @@ func (s *Store) Begin(ref Ref, now timeline.Instant) (keep bool, err error) {
 	isSlow := t.notePace(n, isOld)
 	if p := (place{t, n}); p.takesLate() {
 		if isOld {
-			ch.oldUploadAt = s.clock.Running()
+			ch.report.NoteOldUpload()
 		}
 		if !isSlow {
 			return p.beginLate()
@@ -121,7 +121,7 @@ func (s *Store) Complete(ref Ref, c Copy, init []byte, now timeline.Instant) err
 		return nil
 	}
 	s.counters.Complete++
-	t.ch.noteCopied(ref.Slot)
+	t.ch.report.NoteCopied(ref.Slot)
 	t.supply.NoteDelivered(ref.Slot)
 	t.keep(ref.Slot, c, true)
 	return nil

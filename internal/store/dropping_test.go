@@ -125,3 +125,21 @@ func TestStoresNeedNoRecoveryForAnArchivedChannelAfterEveryDiskWasReplaced(t *te
 		t.Error("a store waits for a recovery, or knows of the channel")
 	}
 }
+
+func TestAFetchMayEndAfterItsChannelWasDropped(t *testing.T) {
+	r := withRecording(t)
+	a, b := r.hosts[0], r.hosts[1]
+	b.stalled, b.fetched = true, nil
+	r.supply(110, 111, 1, a)
+	r.run(5 * time.Second)
+	r.remove("match")
+	r.follow(r.hosts...)
+	r.run(2 * policy.ReleaseEvery)
+	if len(b.fetched) == 0 || b.channels[r.ch.ID()] != nil {
+		t.Fatalf("b has %d fetches under way, or keeps the channel", len(b.fetched))
+	}
+	b.Fetched(b.fetched[0], Location{First: 3, File: 3}, r.now)
+	if b.uses(3) {
+		t.Error("it keeps the bytes")
+	}
+}

@@ -46,3 +46,13 @@ func (s *Store) Spells(cfg *config.Channel) []evidence.Spell {
 	}
 	return ch.comparison.Spells()
 }
+
+// NoteFlaws gives the evidence against the copy that Complete is about to take. Other sites' copies then rank above it.
+func (s *Store) NoteFlaws(ref Ref, flaws outcome.Flaws) {
+	t, err := s.trackOf(ref.Channel, ref.Track)
+	if err != nil {
+		return
+	}
+	s.counters.Flawed++
+	t.ch.comparison.NoteFlaws(t.Track, ref.Slot, flaws)
+}

@@ -100,9 +100,7 @@ func (s *Store) hasRoomForLate() bool {
 func (p place) keepLate(c Copy, isOwn bool) {
 	origin, s := late.Origin{Own: isOwn, Doubted: isOwn && p.t.pace.Doubts(p.slot)}, p.t.ch.s
 	if isOwn {
-		r, noted := p.t.Open().At(p.slot), p.t.flawed[s.site]
-		origin.Flawed = r != nil && r.Val.Flaws[s.site] != 0 || noted.Slot == p.slot && noted.Flaws != 0
-		p.t.flawed[s.site] = wire.Flawed{}
+		origin.Flawed = p.t.ch.comparison.TakeLateFlaws(p.t.Track, p.slot)
 	}
 	if p.t.Init(c.Init) != nil {
 		p.carryOut(s.book.LateCopies.Take(p.lateKey(), late.Copy(c), origin, p.lateScene()))

@@ -9,6 +9,7 @@ import (
 	"lockstep/internal/outcome"
 	"lockstep/internal/plan/config"
 	"lockstep/internal/protocol/wire"
+	"lockstep/internal/store/report"
 )
 
 // withGaps returns a trio with two regions, in which the slots from 101 to 110 at least are gaps.
@@ -343,7 +344,7 @@ func TestAStoreReportsAnEncoderThatIsOverTheSkewBehind(t *testing.T) {
 	expectBehind(false, "within the skew")
 	a.sendBehind(lag, "old")
 	expectBehind(true, "beyond the skew")
-	r.feed(unfedSegments * r.ch.Duration())
+	r.feed(report.UnfedSegments * r.ch.Duration())
 	expectBehind(false, "once it has stopped")
 
 	a.sendBehind(lag, "resent")

@@ -60,7 +60,7 @@ func (t *track) enter(from, to timeline.Slot, choice outcome.Choice) {
 	open := t.Open().At(from)
 	voted := open != nil && open.Val.Mine().Voted
 	if voted && choice.IsLost() {
-		t.ch.noteGivenUp(from, to, open.Val.Why)
+		t.ch.report.NoteGivenUp(from, to, open.Val.Why)
 	}
 	if choice.IsLost() {
 		t.keepLosers(from, to)
@@ -83,9 +83,7 @@ func (t *track) enter(from, to timeline.Slot, choice outcome.Choice) {
 	if t.Needs(from, &e) {
 		t.transfer.QueueRepair(from)
 	}
-	if s.recovery.running && t.ch.Late(from) > s.clock.Since(s.recovery.beganAt) {
-		s.recovery.learnedAt = s.clock.Running() // later slots do not count: the other sites may be publishing
-	}
+	s.recovery.NoteLearned(t.ch.Late(from))
 	if t.IsLead() {
 		t.ch.MarkAbsent(from, to)
 	}

@@ -69,7 +69,9 @@ func (ch *channel) hearStore(p *health.Peer, message wire.Message) {
 	case *wire.StatusHeard:
 		ch.supply.HearStatusHeard(p, m)
 	case *wire.Flawed:
-		ch.hearFlawed(p, m)
+		if t := ch.track(m.Track); t != nil {
+			ch.comparison.HearFlawed(p, t.Track, m)
+		}
 	case *wire.Evidence:
 		ch.hearEvidence(p, m)
 	case *wire.Delay:
@@ -109,7 +111,7 @@ func (ch *channel) hearStore(p *health.Peer, message wire.Message) {
 		}
 	case *wire.Row:
 		ch.hearRow(m.Row)
-		ch.noteCompared(m.Row)
+		ch.recall.NoteCompared(m.Row)
 	default:
 		ch.hearFact(message)
 	}
@@ -137,7 +139,7 @@ func (ch *channel) hearPackager(p *health.Peer, message wire.Message) {
 		ch.retention.HearClaimed(p, m)
 	default:
 		// A packager's word on outcomes counts only when an operator has asked for it.
-		if ch.s.recovery.running {
+		if ch.s.recovery.Running() {
 			ch.hearRecalled(message)
 		}
 	}
@@ -162,7 +164,7 @@ func (ch *channel) hearFact(message wire.Message) {
 }
 
 func (ch *channel) refuse(p *health.Peer) {
-	ch.mismatched.Note(p.Name, ch.Clock.Now.Mono)
+	ch.report.NoteMismatch(p)
 	if ch.Clock.Since(p.WarnedAt) >= wire.MismatchLasts {
 		p.WarnedAt = ch.Clock.Now.Mono
 		ch.s.log.Warn("refusing a node that has another timeline or ladder for a channel", "peer", p.Name, "channel", ch.Cfg.Name)

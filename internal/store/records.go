@@ -102,7 +102,7 @@ func (ch *channel) code(c *codec.Coder) {
 		return
 	}
 	if c.Later() {
-		ch.uncompared.code(c)
+		ch.recall.CodeUncompared(c)
 	}
 	if c.Later() {
 		ch.voters.CodeGuessedGain(c)

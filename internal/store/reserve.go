@@ -1,11 +1,8 @@
 package store
 
 import (
-	"slices"
-
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/outcome"
-	"lockstep/internal/protocol/paxos"
 )
 
 // Need is whether a store has use for a reserve: an upload that its host keeps in memory, because the
@@ -42,29 +39,8 @@ func (s *Store) NeedOf(ref Ref, own outcome.Digest, now timeline.Instant) Need {
 	}
 	if e := t.Ledger().At(ref.Slot); e != nil && e.Val.Digest != own && !e.Val.IsLost() {
 		return Superseded
-	} else if e == nil && t.goesOnWithout(ref.Slot) && !t.ch.comparison.Wins(t.Track, ref.Slot) {
+	} else if e == nil && t.ch.routes.GoesOnWithout(t.Track, ref.Slot) && !t.ch.comparison.Wins(t.Track, ref.Slot) {
 		return NotYet
 	}
 	return Needed
-}
-
-// goesOnWithout reports whether an undecided slot is well on its way with another site's bytes.
-func (t *track) goesOnWithout(n timeline.Slot) bool {
-	ch, patience := t.ch, 2*t.ch.s.cluster.RepairAfter
-	var empty outcome.SiteSet
-	if r := t.Open().At(n); r != nil {
-		records := r.Val.Records[:]
-		if slices.ContainsFunc(records, func(r paxos.Record) bool { return r.Promised > 0 }) {
-			return false
-		}
-		if r.Val.Flaws != [outcome.Sites]outcome.Flaws{} {
-			return false // this site's copy may be the best
-		}
-		if empty = r.Val.Empty(); slices.ContainsFunc(records, paxos.Record.Offered) {
-			patience *= 2
-		}
-	}
-	sites := t.ch.routes.SitesOf(t.Track, n)
-	route, ok := sites.Route(empty)
-	return ok && route.Sender != ch.s.site && -ch.Segment/2 < ch.Late(n) && ch.Late(n) < patience
 }

@@ -11,7 +11,7 @@ import (
 // announce tells packagers of the live rows that a new outcome completes, and of some older ones if
 // this store has voted on them. They ask for the rest.
 func (ch *channel) announce(from, to timeline.Slot, voted bool) {
-	ch.noteDecided(from, to)
+	ch.report.NoteDecided(from, to)
 	for told, live := 0, ch.Top()-2*ch.Window(); ; told++ {
 		if !voted || told >= wire.MaxRows {
 			from = max(from, live)
@@ -20,7 +20,7 @@ func (ch *channel) announce(from, to timeline.Slot, voted bool) {
 		if !ok {
 			return
 		}
-		if ch.mayTellPackagers(row) {
+		if ch.recall.MayTellPackagers(row) {
 			ch.TellPackagers(&wire.Row{Row: row})
 		}
 		from = row.To
@@ -51,7 +51,7 @@ func (ch *channel) hearWant(p *health.Peer, m *wire.Want) {
 		if !ok {
 			return
 		}
-		if p.IsStore || ch.mayTellPackagers(row) {
+		if p.IsStore || ch.recall.MayTellPackagers(row) {
 			ch.Tell(p, &wire.Row{Row: row})
 		}
 		from = row.To

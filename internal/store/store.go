@@ -17,6 +17,7 @@ import (
 	"lockstep/internal/store/health"
 	"lockstep/internal/store/membership"
 	"lockstep/internal/store/policy"
+	"lockstep/internal/store/recall"
 	"lockstep/internal/store/retention"
 	"lockstep/internal/store/scrub"
 	"lockstep/internal/store/slots"
@@ -61,7 +62,7 @@ type Store struct {
 
 	fetches  *transfer.Scheduler
 	scrub    *scrub.Scrubber
-	recovery recovery
+	recovery recall.Recovery
 	disk     *retention.Disk
 	counters Counters
 }

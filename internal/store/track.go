@@ -1,10 +1,7 @@
 package store
 
 import (
-	"lockstep/internal/base/span"
 	"lockstep/internal/media/timeline"
-	"lockstep/internal/outcome"
-	"lockstep/internal/protocol/wire"
 	"lockstep/internal/store/formats"
 	"lockstep/internal/store/late"
 	"lockstep/internal/store/slots"
@@ -23,10 +20,6 @@ type track struct {
 	transfer *transfer.Track
 
 	pace late.Pace
-
-	flawed [outcome.Sites]wire.Flawed // the last from each peer, and for this site that of a late copy
-
-	timings span.Map[Timing] // of all the channel's tracks, and kept by the first; see timing.go
 }
 
 // rangeAt returns a range that starts at the undecided slot n and ends by limit, making, splitting or

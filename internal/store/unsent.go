@@ -72,8 +72,8 @@ func (t *track) tellPart(p *health.Peer, sp *slots.Span) {
 			part.Lent = r.Copies()[0].Value
 		}
 		t.TellTrust(r, p.Site, &part)
-		t.tellFlaws(p, r, &part)
-		t.tellPlan(&part)
+		t.ch.comparison.TellFlaws(t.Track, p, r, &part)
+		t.TellPlan(&part)
 		t.formats.TellRecord(p, &part)
 		t.ch.Tell(p, &part)
 		from = part.To

@@ -76,7 +76,7 @@ func (t *track) hearRecord(p *health.Peer, n, limit timeline.Slot, m *wire.Part)
 	}
 	if record = heard.Record; !blank { // a mere question may say nothing of the sender's file
 		r.Val.HearTrust(p.Site, m.Distrusts)
-		r.Val.Plan = newer(r.Val.Plan, m.Plan)
+		r.Val.HearPlan(m.Plan)
 	}
 	if record.Offered() {
 		t.Compare(r.Val.OwnValue(), record.Offer.Value, r.Val.Mine().Offered())
@@ -85,7 +85,7 @@ func (t *track) hearRecord(p *health.Peer, n, limit timeline.Slot, m *wire.Part)
 		t.formats.WantInit(n, record.Offer.Value) // so that it is here before the bytes are
 	}
 	r.Val.Hear(p.Site, record)
-	t.noteOfferedFlaws(p.Site, r)
+	t.ch.comparison.NoteOfferedFlaws(t.Track, p.Site, r)
 	// A stage can go back, with the peer's clock or after a recovery. It binds no vote.
 	r.Val.Records[p.Site].Stage, r.Val.Lost[p.Site] = record.Stage, m.Lost
 	// Repeats may be seconds apart, which is too slow for a peer that is heading for a gap. An answer
@@ -192,7 +192,7 @@ func (t *track) scene(sp *slots.Span) policy.Scene {
 	scene := policy.Scene{
 		Now: now, Due: now + policy.Recheck,
 		Segment: ch.Segment, RepairAfter: s.cluster.RepairAfter, WaitForSite: s.cluster.WaitForSite,
-		Sites: t.ch.routes.SitesOf(t.Track, sp.From), Own: t.supply.Supply(sp), Marks: t.marksAt(&sp.Val, last) | t.ch.catchup.ResumeMarks(t.Track, sp), Cues: t.ch.cues.CuesOf(t.Track, sp),
+		Sites: t.ch.routes.SitesOf(t.Track, sp.From), Own: t.supply.Supply(sp), Marks: t.MarksAt(&sp.Val, last) | t.ch.catchup.ResumeMarks(t.Track, sp), Cues: t.ch.cues.CuesOf(t.Track, sp),
 		Slot: gaprule.Slot{Number: sp.From, Late: ch.Late(sp.From), Overdue: late >= ch.Deadline()}, Old: last < ch.LiveFrom(),
 		Paused: t.Awaits(last - ch.Cfg.Slots(outcome.PauseSlots)),
 	}

@@ -119,7 +119,7 @@ var bugs = []bug{
 		"if t.Channel.Cfg.Trusts(from, part.From) {", "if true {"},
 	{"a distrusted site is not told", "store/slots/distrust.go",
 		"part.Distrusts = !t.Channel.Cfg.Trusts(to, part.From)", "part.Distrusts = false"},
-	{"a store proposes the slate of its own file", "store/plans.go",
+	{"a store proposes the slate of its own file", "store/slots/plans.go",
 		"if b.Edition > a.Edition {", "if false {"},
 	{"a slot has the tracks of the file at the store that counts its votes", "store/membership/ladder.go",
 		"{ return ch.MembershipAt(n).Turned }", "{ return ladderAt(ch.Cfg, n).Marks() }"},

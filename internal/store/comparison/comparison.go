@@ -21,6 +21,7 @@ type Channel struct {
 	anchors *anchor.Voter
 	book    evidence.Book
 	penalty health.Penalty
+	flawed  [][outcome.Sites]wire.Flawed // by track; see lastFlawed
 }
 
 // New returns a channel with none.

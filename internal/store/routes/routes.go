@@ -10,8 +10,11 @@
 package routes
 
 import (
+	"slices"
+
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/outcome"
+	"lockstep/internal/protocol/paxos"
 	"lockstep/internal/protocol/wire"
 	"lockstep/internal/store/comparison"
 	"lockstep/internal/store/policy"
@@ -88,4 +91,25 @@ func Unmatched(t *slots.Track, sites *policy.Sites) bool {
 		}
 	}
 	return t.Differs || fed < 2
+}
+
+// GoesOnWithout reports whether an undecided slot is well on its way with another site's bytes.
+func (ch *Channel) GoesOnWithout(t *slots.Track, n timeline.Slot) bool {
+	patience := 2 * ch.Cluster.RepairAfter
+	var empty outcome.SiteSet
+	if r := t.Open().At(n); r != nil {
+		records := r.Val.Records[:]
+		if slices.ContainsFunc(records, func(r paxos.Record) bool { return r.Promised > 0 }) {
+			return false
+		}
+		if r.Val.Flaws != [outcome.Sites]outcome.Flaws{} {
+			return false // this site's copy may be the best
+		}
+		if empty = r.Val.Empty(); slices.ContainsFunc(records, paxos.Record.Offered) {
+			patience *= 2
+		}
+	}
+	sites := ch.SitesOf(t, n)
+	route, ok := sites.Route(empty)
+	return ok && route.Sender != ch.Site && -ch.Segment/2 < ch.Late(n) && ch.Late(n) < patience
 }

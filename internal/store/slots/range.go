@@ -27,7 +27,7 @@ type Range struct {
 	LackedElsewhere   bool // the store that this one stands in for has no copy
 	DisownedElsewhere bool // and has the encoder's word for it
 	regard            regard
-	Plan              wire.Plan // the newest that a peer has told of
+	plan              wire.Plan // the newest that a peer has told of
 
 	Lenders [outcome.Sites]*health.Peer          // of the copies in Lent
 	HeardIn [outcome.Sites]uint32                // the incarnation that each peer's record is from

@@ -1,10 +1,9 @@
-package store
+package report
 
 import (
 	"time"
 
 	"lockstep/internal/media/timeline"
-	"lockstep/internal/plan/config"
 	"lockstep/internal/store/evidence"
 	"lockstep/internal/store/gaprule"
 )
@@ -25,32 +24,28 @@ type TimedSlot struct {
 	Evidence []evidence.Account `json:"evidence,omitempty"` // which does not outlast one either
 }
 
-// TimedSlots is Slots with each one's Timing.
-func (s *Store) TimedSlots(cfg *config.Channel, from, to timeline.Slot) (slots []TimedSlot) {
-	for _, report := range s.Slots(cfg, from, to) {
-		slot := TimedSlot{SlotReport: report}
-		if known := s.channels[cfg.ID()].tracks[0].timings.At(report.Slot); known != nil {
-			slot.Timing = known.Val
-		}
-		for _, t := range s.channels[cfg.ID()].tracks {
-			if r := t.Open().At(report.Slot); r != nil && slot.Why == "" {
-				slot.Why = r.Val.Why.String()
-			}
-		}
-		slot.Evidence = s.channels[cfg.ID()].comparison.Accounts(report.Slot)
-		slots = append(slots, slot)
+// Timing returns slot n's.
+func (ch *Channel) Timing(n timeline.Slot) (timing Timing) {
+	if known := ch.timings.At(n); known != nil {
+		timing = known.Val
 	}
-	return slots
+	for _, t := range ch.Tracks {
+		if r := t.Open().At(n); r != nil && timing.Why == "" {
+			timing.Why = r.Val.Why.String()
+		}
+	}
+	return timing
 }
 
-func (ch *channel) noteCopied(n timeline.Slot) {
+// NoteCopied says that this site's copy of slot n is complete on some track.
+func (ch *Channel) NoteCopied(n timeline.Slot) {
 	if timing := ch.timingToSet(n); timing != nil {
 		timing.Copied = ch.Clock.Now.Wall.Sub(ch.Cfg.Start(n + 1))
 	}
 }
 
-// noteDecided leaves ranges out, so that a day's outage costs nothing here either.
-func (ch *channel) noteDecided(from, to timeline.Slot) {
+// NoteDecided says that some track has decided [from, to). It leaves ranges out, so that a day's outage costs nothing here either.
+func (ch *Channel) NoteDecided(from, to timeline.Slot) {
 	if to != from+1 {
 		return
 	}
@@ -59,8 +54,8 @@ func (ch *channel) noteDecided(from, to timeline.Slot) {
 	}
 }
 
-// noteGivenUp keeps the rule's reason for a gap. A store that only joined its peers has none.
-func (ch *channel) noteGivenUp(from, to timeline.Slot, why gaprule.Reason) {
+// NoteGivenUp keeps the rule's reason for a gap. A store that only joined its peers has none.
+func (ch *Channel) NoteGivenUp(from, to timeline.Slot, why gaprule.Reason) {
 	if to != from+1 || why.Waits() {
 		return
 	}
@@ -70,8 +65,8 @@ func (ch *channel) noteGivenUp(from, to timeline.Slot, why gaprule.Reason) {
 }
 
 // timingToSet returns nil for a slot that is older than the retention, and forgets those.
-func (ch *channel) timingToSet(n timeline.Slot) *Timing {
-	timings := &ch.tracks[0].timings
+func (ch *Channel) timingToSet(n timeline.Slot) *Timing {
+	timings := &ch.timings
 	if known := timings.At(n); known != nil {
 		return &known.Val
 	}

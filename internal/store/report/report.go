@@ -1,4 +1,8 @@
-package store
+// Package report is what a store tells its operators: the JSON behind `lockstep status`, the console and the metrics.
+//
+// [Status] describes the store and its channels, and [SlotReport] one slot. The package also keeps the few facts that are
+// of use only to people, such as how long after its end a slot was decided (timing.go). No decision depends on any of it.
+package report
 
 import (
 	"time"
@@ -77,27 +81,4 @@ type Counters struct {
 	Corrupt       int64 `json:"corrupt"`
 	Writes        int64 `json:"writes"`
 	Checkpoints   int64 `json:"checkpoints"`
-}
-
-// SlotReport is what a store knows of one slot, in the ladder's order.
-type SlotReport struct {
-	Slot   timeline.Slot `json:"slot"`
-	Tracks []TrackReport `json:"tracks"`
-}
-
-// TrackReport is what this site's encoder delivered for one track's slot, and what became of it.
-type TrackReport struct {
-	Own   string `json:"own"`   // "complete", "short", "distrusted" or "absent"
-	State string `json:"state"` // "open", "media", "gap" or "archived"
-	outcome.Value
-	Cues    []byte   `json:"cues,omitempty"`    // the ad breaks that were decided with it, as outcome.Cues codes them
-	Holders []string `json:"holders,omitempty"` // sites known to hold the chosen bytes
-	Chosen  bool     `json:"chosen,omitempty"`  // this site's encoder made the chosen bytes
-	Held    bool     `json:"held,omitempty"`    // they are on this store's disk
-
-	Marks   outcome.Marks `json:"marks,omitzero"`    // that were decided with it
-	Doubted bool          `json:"doubted,omitempty"` // a copy here has lately failed a read, and may yet pass one
-
-	GapInit outcome.Digest `json:"gap_init,omitzero"` // these two are its outcome.Names
-	Record  outcome.Digest `json:"record,omitzero"`
 }
