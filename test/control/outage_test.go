@@ -11,7 +11,7 @@ import (
 	"strings"
 	"testing"
 
-	"lockstep/internal/node/controlnode"
+	"lockstep/internal/control/follower"
 	"lockstep/test/control/controlrig"
 	"lockstep/test/rig"
 )
@@ -147,7 +147,7 @@ func TestAForkIsAnAlarmAndOnlyItsTakedownsAndHoldsAreKept(t *testing.T) {
 			c.Kill("a-0", "north-0")
 			rig.Must(t, c.Empty("b-0"))
 			// The member's own share would bring the fork in too.
-			rig.Must(t, os.RemoveAll(filepath.Join(c.Store("a-0").Data, controlnode.Folder, "share")))
+			rig.Must(t, os.RemoveAll(filepath.Join(c.Store("a-0").Data, follower.ShareFile)))
 
 			c.start("b-0", "c-0", "south-0")
 			c.expectRunning("b-0", "c-0")

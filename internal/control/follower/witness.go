@@ -9,7 +9,7 @@ import (
 	"lockstep/internal/control/raftlog/chain"
 )
 
-const witnessFile = "witness"
+const witnessFile = "log-position"
 
 // witness keeps the newest position that any member has told it.
 type witness struct {

@@ -10,7 +10,6 @@ import (
 	"net"
 	"net/http"
 	"os"
-	"path/filepath"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -28,7 +27,7 @@ import (
 )
 
 const (
-	// Folder is the name of Control's files in a node's data folder.
+	// Folder is the name of a member's files in its store's data folder.
 	Folder = "control"
 	// WaitsForPlan is what a store answers to all but Control until it has a plan.
 	WaitsForPlan = "this store is waiting for the plan"
@@ -161,11 +160,7 @@ func open(o Options) (n *Node, err error) {
 }
 
 func (n *Node) followerOptions(members func() []string) follower.Options {
-	o := follower.Options{Cluster: n.creds.ClusterID(), Log: n.Log, Client: n.client, Members: members}
-	if n.self.Data != "" {
-		o.Dir = filepath.Join(n.self.Data, Folder)
-	}
-	return o
+	return follower.Options{Dir: n.self.Data, Cluster: n.creds.ClusterID(), Log: n.Log, Client: n.client, Members: members}
 }
 
 func (n *Node) awaitPlan(ctx context.Context) error {

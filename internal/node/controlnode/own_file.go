@@ -26,7 +26,7 @@ const (
 	// askAppliedEvery is how often it asks whether that file's plan has been applied, until it has.
 	askAppliedEvery = 2 * time.Second
 	// appliedFile has the digest of the last plan of the node's own file that is known to be no edit. Members forget old files.
-	appliedFile = "applied"
+	appliedFile = "applied-plan"
 )
 
 // ownFile is what a node knows of its own cluster file. It obeys the host's settings in that, and never the plan.
@@ -125,14 +125,14 @@ func (n *Node) complainOfFile(err error) {
 
 // checkApplied complains of a file whose plan was never applied. Whoever edited it expects a change that will not come.
 func (n *Node) checkApplied(ctx context.Context) {
-	f, note := &n.ownFile, filepath.Join(n.self.Data, Folder, appliedFile)
+	f, note := &n.ownFile, filepath.Join(n.self.Data, appliedFile)
 	applied := n.AwaitsImport() // the release before has judged it
 	if f.digest == "" || time.Since(f.askedAt) < askAppliedEvery || !applied && !n.follower.Status().Current {
 		return
 	}
 	f.askedAt = time.Now()
 	noted, _ := os.ReadFile(note) // without it the members are asked
-	if string(noted) == f.digest {
+	if n.self.Data != "" && string(noted) == f.digest {
 		f.digest = ""
 		return
 	}
@@ -147,7 +147,7 @@ func (n *Node) checkApplied(ctx context.Context) {
 		n.complainOfFile(fmt.Errorf("the plan in %s has been edited, and no node obeys that; use `lockstep apply`", n.File))
 		return
 	}
-	if n.self.Data != "" && disk.MakeDir(filepath.Dir(note)) == nil {
+	if n.self.Data != "" {
 		_ = disk.WriteFile(note, []byte(f.digest), 0o600) // as above
 	}
 	f.digest = ""

@@ -18,7 +18,6 @@ import (
 	"lockstep/internal/base/disk"
 	"lockstep/internal/control/draft"
 	"lockstep/internal/control/follower"
-	"lockstep/internal/node/controlnode"
 	"lockstep/internal/plan/config"
 	"lockstep/internal/plan/document"
 	"lockstep/internal/transport/mtls"
@@ -62,7 +61,7 @@ func Open(ctx context.Context, s Survey, self config.Node, clusterID string, log
 	if self.Data == "" {
 		return k, s.refuseFirstRelease(ctx)
 	}
-	_, err := os.Stat(filepath.Join(self.Data, controlnode.Folder, follower.ShareFile))
+	_, err := os.Stat(filepath.Join(self.Data, follower.ShareFile))
 	if err == nil {
 		return k, nil
 	}
