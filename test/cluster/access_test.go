@@ -147,7 +147,7 @@ func TestRoleAndSiteLimitWhatACertificateMayDo(t *testing.T) {
 		{"ashford-store-1", "PUT /ingest/ch001/1080p/init.mp4", picture.Init(c.Config.Channels[0], 0), append(encoders, admin, operator)},
 		{"ashford-store-1", "GET /copies/ch001/1080p/init.mp4", nil, []string{admin, scheduler, operator, store, packager}},
 		{"ashford-store-1", "GET /link", nil, []string{store, packager}},
-		{"ashford-store-1", "GET /status", nil, []string{admin, scheduler, reader, operator, packager}},
+		{"ashford-store-1", "GET /status", nil, []string{admin, scheduler, reader, operator, store, packager}},
 		{"ashford-store-1", "GET /slots/ch001", nil, []string{admin, scheduler, reader, operator, packager}},
 		{"ashford-store-1", "GET /metrics", nil, []string{admin, scheduler, reader, operator}},
 		{"ashford-store-1", "POST /recover", nil, []string{admin, operator}},
@@ -165,6 +165,9 @@ func TestRoleAndSiteLimitWhatACertificateMayDo(t *testing.T) {
 		{"ashford-store-1", "POST /control/recover", nil, []string{admin, operator}},
 		{"ashford-store-1", "POST /control/bootstrap", nil, []string{admin, operator}},
 		{"ashford-store-1", "DELETE /control/forks", nil, []string{admin, operator}},
+		{"ashford-store-1", "POST /control/changes", nil, append(encoders, store, packager, source, "coralline-encoder-1", "coralline-ingest")},
+		{"ashford-store-1", "POST /control/progress", nil, []string{packager}},
+		{"north-packager-1", "GET /control/takedowns", nil, []string{admin, scheduler, reader, operator}},
 		{"north-packager-1", "GET /incidents", nil, []string{admin, scheduler, reader, operator}},
 	} {
 		method, path, _ := strings.Cut(admission.request, " ")

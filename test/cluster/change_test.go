@@ -44,8 +44,11 @@ func (o operator) awaitRefusal(cause string) {
 			if !p.Running() {
 				return nil
 			}
-			status := string(o.mustGet(p.Name, "/status"))
-			if _, refusal, refused := strings.Cut(status, `"config_refus`); refused != (cause != "") || !strings.Contains(refusal, cause) {
+			status, err := o.get(p.Name, "/status") // a node that has just been started first fetches its share
+			if err != nil {
+				return err
+			}
+			if _, refusal, refused := strings.Cut(string(status), `"config_refus`); refused != (cause != "") || !strings.Contains(refusal, cause) {
 				return fmt.Errorf("%s should have the refusal %q, and has %q", p.Name, cause, refusal)
 			}
 			return nil

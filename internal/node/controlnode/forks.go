@@ -3,6 +3,7 @@ package controlnode
 import (
 	"context"
 	"fmt"
+	"net/http"
 	"os"
 	"slices"
 	"time"
@@ -14,7 +15,18 @@ import (
 	"lockstep/internal/control/raftlog/chain"
 	"lockstep/internal/control/state"
 	"lockstep/internal/plan/document"
+	"lockstep/internal/transport/pki"
 )
+
+// serveFollower takes a fork only from a store or packager. Other nodes' shares have nothing that those lack, and outside
+// encoders hold credentials that must not be able to erase a recording or revoke a user.
+func (m *member) serveFollower(w http.ResponseWriter, r *http.Request) {
+	server, peer := m.followers, pki.Peer(r)
+	if peer.Role != pki.Store && peer.Role != pki.Packager {
+		server.Fork = func(context.Context, string, []follower.Item) error { return nil }
+	}
+	server.Serve(w, r, peer.Name)
+}
 
 // saveFork raises the alarm, and takes a fork's takedowns, revocations and holds into the plan.
 func (m *member) saveFork(ctx context.Context, node string, items []follower.Item) error {

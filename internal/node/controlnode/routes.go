@@ -84,7 +84,7 @@ func (n *Node) routes() http.Handler {
 	}
 	mux.Handle(api.Path, m.onlyAtMember(m.api))
 	allow(raftlog.Prefix, m.Handler().ServeHTTP, pki.Store)
-	allow("POST "+follower.Path, func(w http.ResponseWriter, r *http.Request) { m.followers.Serve(w, r, pki.Peer(r).Name) }, anyNode...)
+	allow("POST "+follower.Path, m.serveFollower, anyNode...)
 	allow("POST "+raftlog.WitnessPath, func(w http.ResponseWriter, r *http.Request) { m.ServeWitness(w, r, pki.Peer(r).Name) }, pki.Packager)
 	allow("POST "+progressPath, m.serveProgress, pki.Packager)
 	allow("POST "+lookupPath, m.serveQuestion, pki.Packager)
