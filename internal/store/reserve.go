@@ -39,7 +39,7 @@ func (s *Store) NeedOf(ref Ref, own outcome.Digest, now timeline.Instant) Need {
 	}
 	if e := t.Ledger().At(ref.Slot); e != nil && e.Val.Digest != own && !e.Val.IsLost() {
 		return Superseded
-	} else if e == nil && t.ch.routes.GoesOnWithout(t.Track, ref.Slot) && !t.ch.comparison.Wins(t.Track, ref.Slot) {
+	} else if e == nil && t.ch.routes.GoesOnWithout(t.Track, ref.Slot) {
 		return NotYet
 	}
 	return Needed

@@ -111,10 +111,15 @@ func (ch *Channel) Losers(t *slots.Track, n timeline.Slot) outcome.SiteSet {
 	return evidence.Rank(*set, ch.activeInput(n)).Losers()
 }
 
-// Wins reports whether this site's copy of slot n may have to take the place of one that ranks below it.
-func (ch *Channel) Wins(t *slots.Track, n timeline.Slot) bool {
-	losers := ch.Losers(t, n)
-	return losers != 0 && !losers.Has(ch.Site)
+// PassedOver returns the sites that will not send slot n, if a copy ranks below another: all but the winners.
+func (ch *Channel) PassedOver(t *slots.Track, n timeline.Slot) outcome.SiteSet {
+	sites := ch.Losers(t, n)
+	for site := range outcome.Site(outcome.Sites) {
+		if sites != 0 && !ch.book.Of(key(t, n), site).Stated() {
+			sites = sites.With(site)
+		}
+	}
+	return sites
 }
 
 // HasSuspect reports whether some site's evidence speaks against its copy of slot n, so that this site's may be needed.

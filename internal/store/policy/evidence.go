@@ -87,9 +87,16 @@ func (sc *Scene) outOfTime(waited time.Duration) bool {
 	return sc.over(waited, sc.Segment) || sc.Overdue && !sc.Old && sc.over(waited, sc.routeWait())
 }
 
-// rankByEvidence puts the outranked sites last, the worst at the very end.
+// rankByEvidence puts the outranked sites last, the worst at the very end. The winner's time is limited,
+// so no route waits for a sender that has yet to show a copy.
 func (c *Contest) rankByEvidence(sc *Scene) {
-	for level := 1; c.outranked != 0 && level < outcome.Sites; level++ {
+	if c.outranked == 0 {
+		return
+	}
+	for site, e := range sc.Evidence.Set {
+		sc.Peers[site].Outranked = !e.Stated() && !c.Records[site].Offered()
+	}
+	for level := 1; level < outcome.Sites; level++ {
 		for site := range outcome.Site(outcome.Sites) {
 			if !c.outranked.Has(site) || sc.Evidence.Ranking[site].Level != level {
 				continue

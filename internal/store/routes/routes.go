@@ -110,6 +110,6 @@ func (ch *Channel) GoesOnWithout(t *slots.Track, n timeline.Slot) bool {
 		}
 	}
 	sites := ch.SitesOf(t, n)
-	route, ok := sites.Route(empty)
+	route, ok := sites.Route(empty | ch.Comparison.PassedOver(t, n))
 	return ok && route.Sender != ch.Site && -ch.Segment/2 < ch.Late(n) && ch.Late(n) < patience
 }
