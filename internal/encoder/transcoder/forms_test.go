@@ -51,6 +51,7 @@ func transcodeAt(t *testing.T, stream []byte, rate timeline.Ratio, slot timeline
 	s.Lock()
 	defer s.Unlock()
 	now := timeline.Now()
+	s.Receive(nil, now) // the encoder reads nothing until a store has answered it
 	s.Receive(append(tables, rest...), now)
 	s.Tick(now)
 	return s
