@@ -130,7 +130,10 @@ func (j *judge) sinceJoining(r *region, c *channel) spans {
 	return c.spans(c.Over(c.Channel.SlotAt(j.joined[r.n]), c.Channel.End))
 }
 
-func (j *judge) leave(r *region) { j.end(j.membership[r.n]) }
+func (j *judge) leave(r *region) {
+	j.end(j.membership[r.n])
+	j.refresh()
+}
 
 func isPlanned(rules []*rule, retention time.Duration) bool {
 	return slices.ContainsFunc(rules, func(r *rule) bool { return r.lapses.IsZero() && r.retention == retention })
