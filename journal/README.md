@@ -102,7 +102,7 @@ its figures are of that day too. The [manual](../README.md#manual) has today's p
 | [archive-format](archive-format.md) | One object for each track and span, and a chain of indexes that any packager may extend. | That the newest index proves all, by archive-proof |
 | [archive-load](archive-load.md) | Channels write at different moments, within a budget of bytes and a pace. | |
 | [archive-proof](archive-proof.md) | An archive has a claim with an id, mends itself, and waits a day before a shorter retention. | |
-| [archive-catalog](archive-catalog.md) | The log says what each region wants and owes, under one mark that only rises. It is built and simulated, and has the steps of the switch. | |
+| [archive-catalog](archive-catalog.md) | The log says what each region wants and owes, under one mark that only rises. It replaced the archives' notes. Archived channels are visited, and have no workers. | |
 | [freeing-by-reports](freeing-by-reports.md) | Stores free only the ranges that archives have verified, by terms that the reports carry, and say what they keep below their low watermarks. | |
 | [spread-archives](spread-archives.md) | A channel's name chooses its place, and the archive's id is a hash of the places' own. | |
 | [rights](rights.md) | Two seals decide a takedown, and archives put zeros in its place. Holds stay below the retention's mark. | |

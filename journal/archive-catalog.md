@@ -1,11 +1,9 @@
 # A catalog of what the archives should have
 
-**State.** It is built and simulated beside the old code. No node runs it. [The switch](#the-switch) is still to be made.
-
 ## Problem
 
-A region pieces its retention together from 13 kinds of note, its packagers' memory and the other regions' notes about it. It then guesses whether a missing span was deleted or lost.
-That caused 71 of 385 bugs. Five are open, because no note has the fact that they need.
+A region pieced its retention together from 13 kinds of note, its packagers' memory and the other regions' notes about it. It then guessed whether a missing span was deleted or lost.
+That caused 71 of 385 bugs. Five stayed open, because no note had the fact that they needed.
 
 ## Decision
 
@@ -16,6 +14,7 @@ The replicated log holds the rules, and the archives only objects.
 | `control/catalog` | The state machine. For each region and channel it gives what is *wanted* (not to be deleted) and what is *owed* (lost if it is missing) |
 | `archive/reconcile` | Three pure functions: what an archive does, what a store frees, and what a viewer is told |
 | `archive/worker`, `archive/spans` | Carry out the plan, and do so on a real store |
+| `archive/schedule` | Says when an archived channel needs a worker |
 | `archive/upgrade` | Reads both released formats into commands |
 
 **One mark for the whole cluster.** The mark is the time that every retention counts back from. When a rule comes to keep more, what was unwanted until then is saved as excused.
@@ -60,36 +59,46 @@ At first four planted bugs went unseen. One did not compile, and the others led 
 On real folders, a test ran a dry worker beside the old code through six changes of retention and holds. The old code deleted nothing that the catalog says is owed,
 and left nothing that it would delete but the newest four spans. A worker alone writes the same files as the old recorder, but for `end.txt`.
 
+## The switch
+
+Packagers went over to the catalog in one commit, which deleted the notes. The tests of `internal/archive` were kept, on a real catalog and tally in memory, and each test of a note was rewritten for the same fault.
+They found what the simulator could not, since it has whole spans and no bytes:
+
+| Fault | Fix |
+|---|---|
+| `abandon` excused everything before a time, so a later loss of what lay between the holes passed for expiry | It records the ranges that are missing |
+| The scrub found a damaged index, and the next listing made the span whole again by its name | A doubt stands until the span has been checked |
+| A hold over nothing but gaps was copied without the init segments that its playlist names | They go with a run of gaps |
+
+Four more were found by reading. A channel's record leaves the share when the channel is archived, so a worker in mid-turn would have deleted its holds; it now gets no terms.
+A renamed region's packagers were known by the name in their certificates, so it would never have claimed its archive. Every start would have listed the whole history at once, and is now paced.
+And stores would have waited for a turn that was busy copying the past, so the recorder's own writes are reported directly.
+
+**Before the import** a packager has no catalog. Wanting everything would have made a region with a short retention copy a month from the others. So it goes by its archive's old notes and the plan, and deletes nothing.
+
+**`reach.json` stays.** The plan was for `recover` to use the catalog's reach. That is minutes old, and the file a second, so a backup from within those minutes would have passed. The catalog replaces only the other regions' sightings.
+
+**Late copies** get an empty object each, in a folder of their own. Listing them in the catalog would have put media's bookkeeping into the log, and one index for a span would have to be rewritten by two owners at once.
+
+One of the first 25,000 fresh seeds after the switch failed: 6,011,561. The judge excuses a notice that counts from a clock which is behind, but did not look again after a region's removal. It now does.
+
+### Archived channels
+
+| Option | Cost for 100,000 |
+|---|---|
+| A worker each | 1,700 listings a second in each region, by arithmetic |
+| Each packager pages through all the records, and visits its own in turn | Every packager reads every record each round, and a takedown waits for its turn |
+| **A member sends each owner its names and catalog records, and then only changes** | In `BenchmarkArchivedChannels`, one run: 30 ms for a whole list, 6 ms if any has changed, and 24 ns if none has |
+
+A packager remembers the times that its archive has of each, so the catalog alone says which has something to delete. It also visits one every 2 s to look for losses, and all once after a start, at up to 16 a second.
+With few packagers that is slow: one that has 50,000 takes over a day to come round.
+
 ## What differs from the old code
 
 - A hold or longer retention that comes after the mark has passed is copied back where it can be. Until the region has caught up, a missing span there has expired.
+- What had expired in every region and comes back, as from a backup under a late hold, is kept but never owed. The old code reported its second loss if a track of the span was left. Owing it again would break the rule
+  that lets old terms be used safely: nothing that has expired is owed again.
+- An archive that lacks its past counts at once for the ranges that it has. A store that alone has the past keeps it, since no report covers it.
+- A region that is in the plan owes its retention whether or not it has ever run.
 - What only a removed region kept answers 503 for a day, and then 410.
-- The age of a recording counts from the mark, so deleting is up to a minute later, and stops while the log is down.
-
-## The switch
-
-Do steps 1 and 2 first. They change no behaviour, and let a real cluster log what the catalog would delete.
-
-1. **Log.** Give each packager a `worker.Log`: `Terms` from its share's catalog, and `Sync` as a barrier followed by waiting for that revision. Let callers share a barrier that starts after their call.
-   Every 10 s, or every `AdvanceEvery` if that is less, each packager sends `worker.Sum(...)` to the leader, with `Archive` 0 unless the claim was just checked, `Newest` from `Archive.Witness`, and `Used` if `ownership.Inspect` found recordings.
-   The leader keeps one `catalog.Tally`, and proposes each command of `Due` as its own entry. A refusal is no fault.
-2. **Worker.** In `startChannelWorker`, start a goroutine with a `worker.Worker` on `&spans.Archive{Repairer: d.repairer}`. It calls `Turn` inside `d.turn`, again at once while that returns true, and `Rescan` once a span.
-   `Decided` is the recorder's `Extent().End`, so that `record.Recorder` goes on writing the head and `end.txt`. `Stored` is the low watermark until step 7.
-   To only look, set `DryRun`, and wrap the archive as `onlooker` in `catalog_test.go` does: the real `Ensure` would copy back what the old code deletes.
-3. **Import.** `operator/importer` already calls `upgrade.Import`. Give it each packager's `terms.json` as `Remembered`, which no packager serves yet. It leaves deleting suspended until an admin confirms.
-   Open the version gate first, and have old packagers gone: they go by the `expired/` marks, which nothing writes any more.
-4. **Delete by the worker.** Clear `DryRun`. Delete `channelWorker.expire`, `expireLate`, `fill`, `follow`, `vouchesFor`, package `expire`, and of `repair` the files `fill`, `follow`, `check`, `void`, `glean`, `held`, `lapses` and `regain`.
-   Keep `Scrub`, `Heal` and `session.erase`, which notes when a takedown is done. Drop `Chain`'s holes and `Claim.Filled`: the recorder then simply leaps. `Scrub` and `late.Recorder` take what is wanted from `Duty.Wanted`.
-5. **Answer by the catalog.** `Reader.Explain` and `reader.summarise` stop reading marks: where no region has a span, `playback` asks `reconcile.Explain`, and `Expired` is 410. `KeptFrom` and `Held` become `reconcile.Offered`.
-   An offered span that has expired is listed only if an archive has all its objects, which is all that is left of `playback.Deleted`. `audit` verifies `Duty.Owed` and whatever else is there, and gets the terms from the API.
-   `archive confirm --retention`, `abandon` and `confirm --history` become the commands `Confirm`, `Abandon`, and `Abandon` before the low watermark.
-6. **Free by reports.** Add a message with `reconcile.Report`, its sets cut to `Stored` and to a bounded number of ranges, and keep `Archived`'s bookmark for the low watermark. `session.vouch` takes `Status().Report` before it checks the claim and canary.
-   A store keeps each region's last report in memory, drops it on `Claimed` as today, and frees a copy only inside `reconcile.Freeable`. A full store needs the same with `once` alone, which `unmet` has but does not export yet.
-   Then delete `store/terms.go` and the measures in `store/archives.go`. A channel that has left the plan gets no reports, so refuse its removal until its stores are empty.
-7. **Copies below the low watermark.** A store tells packagers its oldest copy, and already gives rows from `ledgerFrom`. The lowest of those is `Stored`. The packager must keep rows from there, apart from its live rows,
-   and `supply.fetch` and `spans` must go by `Stored` and not by `LowWatermark`. Do this with step 6: without the ranges a store frees what nobody has read, and without this it never frees.
-8. **Status.** Show `Lost`, `MayHaveExpired`, `Missing`, `Duty.Due`, `Suspended` and `ExpiryWaits`. Add a gauge and an alert for the last.
-9. **Delete the notes.** These go: `archive/{notices,remembered,blind,neighbours,reach}.go`, most of `retention.go`, `audit/{replaced,room}.go`, `reader/emptied.go`, `origin/stored.go`, and all of `ownership` but the claim,
-   `adopt`, the canary, `takedowns` and `removed`. Move what `upgrade` reads there. `recover` takes `Archive.Reached` in place of `reach.json`.
-10. **Close the bugs.** The marked tests of notice-lost-with-every-record, early-backup-excuses-loss and added-region-keeps-a-hole-at-its-start pass after step 5, unsure-store-frees-nothing after step 6, and copies-below-two-floors-unread after step 7.
-    That is expected, and not yet seen. `scenes_test.go` names the old bugs that each scene stands for.
+- The age of a recording counts from the mark, so deleting is up to a minute later, and stops while the log is down. So does the upkeep of archived channels, but for what a viewer's read repairs.

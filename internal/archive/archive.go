@@ -24,6 +24,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
 
 	"lockstep/internal/archive/blob"
 	"lockstep/internal/archive/ownership"
@@ -101,6 +102,7 @@ type Archive struct {
 
 	recording, repairing *semaphore.Weighted // memory for turns
 	pace                 *record.Pace
+	listing              *rate.Limiter
 	counts               counts
 }
 
@@ -123,6 +125,7 @@ func newOn(open func(config.Archive) (blob.Store, error), cfg *config.Live, cont
 		complaints: monitor.NewComplaints(log), open: open, confirmed: cfg.Confirmed, canary: ownership.Canary{Packager: packager},
 		changed: make(chan struct{}, 1), harms: make(chan repair.Harm, harmQueue),
 		recording: semaphore.NewWeighted(turnBudget), repairing: semaphore.NewWeighted(repairBudget), pace: record.NewPace(),
+		listing: rate.NewLimiter(pagesPerSecond, pagesPerSecond*int(maxLookEvery/time.Second)),
 	}
 	a.Reader = playback.NewReader(&reader.Reader{Reader: claimed{a}, Region: thisRegion}, a.otherRegions, a.viewersCatalog, a.span, func(h repair.Harm) {
 		select {

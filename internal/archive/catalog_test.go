@@ -2,10 +2,14 @@ package archive
 
 import (
 	"errors"
+	"fmt"
 	"slices"
+	"strings"
 	"syscall"
 	"testing"
+	"time"
 
+	"lockstep/internal/archive/blob"
 	"lockstep/internal/archive/object"
 	"lockstep/internal/archive/reconcile"
 	"lockstep/internal/archive/spans"
@@ -72,6 +76,34 @@ func TestWithoutTheLogAllButExpiryGoesOnAndThenAFullArchiveDeletes(t *testing.T)
 		}
 		if files := w.files("a"); files[held] == "" || files[gone[0]]+files[gone[1]] != "" {
 			w.t.Error("late copies do not go by the hold, the retention and the takedown")
+		}
+	})
+}
+
+func TestLongHistoriesAreListedAtAPace(t *testing.T) {
+	const channels = 8 * pagesPerSecond
+	inWorld(t, func(w *world) {
+		w.cluster.Regions, w.region("a").Packagers = w.cluster.Regions[:1], w.region("a").Packagers[:1]
+		w.lost = w.ch.First - w.ch.First%testSpan
+		w.ch.First -= 2 * blob.MaxList * testSpan
+		for i := 1; i < channels; i++ {
+			twin := *w.ch
+			twin.Name = fmt.Sprint("twin", i)
+			w.cluster.Channels = append(w.cluster.Channels, &twin)
+		}
+		listed := map[string]bool{}
+		w.inject(func(_, op, dir string) error {
+			if op == "list" && strings.HasSuffix(dir, "/tracks/audio") {
+				w.locked(func() { listed[dir] = true })
+			}
+			return nil
+		})
+		w.start("a1")
+		if w.run(time.Second); len(listed) > channels/2 {
+			w.t.Errorf("it has listed %d of %d at once", len(listed), channels)
+		}
+		if w.run(4 * spanTime); len(listed) != channels {
+			w.t.Errorf("it has listed only %d of %d", len(listed), channels)
 		}
 	})
 }

@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -80,7 +81,7 @@ func (a *Archive) tell(ctx context.Context) {
 			p = *t.progress.Load()
 		}
 		region, _ := regionOf(a.config.Current(), a.packager)
-		p.Region, p.Packager, p.Newest = region.Name, a.packager, catalog.Time(a.newest.Load())
+		p.Region, p.Packager, p.Newest = cmp.Or(p.Region, region.Name), a.packager, catalog.Time(a.newest.Load())
 		isNews := p.Archive != told.Archive || p.CaughtUp != told.CaughtUp
 		if isNews || timeline.Mono()-toldAt >= min(tellEvery, a.catalog().AdvanceEvery()) {
 			told, toldAt = p, timeline.Mono()
@@ -101,7 +102,7 @@ func (t *session) sumProgress() *catalog.Progress {
 			unfinished = min(unfinished, catalog.StartOf(planned, planned.End)-1)
 		}
 	}
-	p := worker.Sum(catalog.Progress{Archive: uint64(t.writer.Claim.ID), Used: t.used}, serial, workers)
+	p := worker.Sum(catalog.Progress{Region: t.region.Name, Archive: uint64(t.writer.Claim.ID), Used: t.used}, serial, workers)
 	p.Reached = min(p.Reached, unfinished)
 	return &p
 }

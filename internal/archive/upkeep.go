@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"lockstep/internal/archive/blob"
 	"lockstep/internal/archive/reconcile"
 	"lockstep/internal/archive/record"
 	"lockstep/internal/archive/repair"
@@ -19,6 +20,9 @@ import (
 )
 
 // This file gives a channel's worker.Worker its turns, its log and its archive.
+
+// pagesPerSecond is the pace at which a packager lists long histories. A page is a listing of each track, and of the indexes.
+const pagesPerSecond = 10
 
 const heldUp = "repairing or deleting is held up and is retried"
 
@@ -53,6 +57,26 @@ type budgeted struct {
 	session *session
 	// recorder has the spans from its End on to itself. It is nil for an archived channel.
 	recorder *record.Recorder
+}
+
+// List paces long histories. A packager that starts lists all that it owns, and for 400 channels of a month that is a hundred million names.
+func (b budgeted) List(ctx context.Context, g reconcile.Grid, from timeline.Slot) (worker.Page, error) {
+	end, pace := g.Channel.End, b.session.listing
+	if b.recorder != nil {
+		end, _ = b.recorder.End()
+	}
+	var err error
+	switch {
+	case end-from <= g.Channel.Slots(blob.MaxList*g.Span):
+	case b.recorder == nil:
+		err = pace.Wait(ctx)
+	case !pace.Allow(): // the rest of its turn must not wait
+		err = worker.ErrNotNow
+	}
+	if err != nil {
+		return worker.Page{}, err
+	}
+	return b.Archive.List(ctx, g, from)
 }
 
 func (b budgeted) Ensure(ctx context.Context, g reconcile.Grid, from timeline.Slot) (next timeline.Slot, err error) {
@@ -192,7 +216,8 @@ func (t *session) waitsForLog(s worker.Status, duty catalog.Duty) bool {
 	if s.Report.Terms.Serial == 0 {
 		return expires && timeline.Mono()-t.began > importWithin
 	}
-	return s.ExpiryWaits || expires && !t.confirmed()
+	_, claimed := duty.Archive(s.Report.Archive)
+	return s.ExpiryWaits || expires && (!claimed || !t.confirmed())
 }
 
 // describeLoss names the oldest slots that the archive owes and nobody has, if there are any.

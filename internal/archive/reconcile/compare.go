@@ -79,7 +79,7 @@ func Compare(s Situation) Plan {
 		plan.Erase = plan.Erase.Union(s.Over(takedown.Slots(s.Channel)))
 	}
 	plan.Erase = plan.Erase.Intersect(s.Present).Minus(s.Erased)
-	_, claimed := duty.Archive(s.Archive)
+	archive, claimed := duty.Archive(s.Archive)
 	if claimed && duty.MayDelete {
 		plan.Delete = s.Present.Minus(wanted)
 	}
@@ -89,7 +89,8 @@ func Compare(s Situation) Plan {
 
 	settled := s.Whole.Union(s.Nowhere)
 	plan.Reached = catalog.Never
-	awaited := owed.Minus(settled).Union(Range(s.Channel.First, s.Channel.End).Minus(decided))
+	hadOnce := s.Below(s.slotFrom(archive.Reached)).Minus(s.Listed) // so that the reach does not wait for a long listing after each start
+	awaited := owed.Minus(settled).Minus(hadOnce).Union(Range(s.Channel.First, s.Channel.End).Minus(decided))
 	if len(awaited) > 0 {
 		plan.Reached = catalog.StartOf(s.Channel, awaited[0])
 	}

@@ -30,6 +30,9 @@ var (
 	ErrUnsettled = errors.New("its index is not settled yet")
 )
 
+// ErrNotNow says that List has put a page off, to spare the archive. A later turn asks again.
+var ErrNotNow = errors.New("the listing is put off")
+
 // ErrStillNeeded says that Delete has left an index: it is a channel's newest, or its run of gaps is partly wanted.
 var ErrStillNeeded = errors.New("the index is still needed")
 
@@ -176,6 +179,9 @@ func (t *turn) list(ctx context.Context) error {
 		return nil
 	}
 	page, err := t.Archive.List(ctx, t.live.Grid, from)
+	if errors.Is(err, ErrNotNow) {
+		return nil
+	}
 	if err != nil {
 		return fmt.Errorf("listing from slot %d: %w", from, err)
 	}

@@ -148,7 +148,7 @@ func TestARunningClusterGoesOverToTheLog(t *testing.T) {
 		})
 	}
 	await(t, "the catalog has the packager's archive", func() bool {
-		packager.Tell(t.Context(), catalog.Progress{Archive: 123456789})
+		packager.Tell(t.Context(), catalog.Progress{Region: "north", Archive: 123456789})
 		return strings.Contains(string(document.Of(packager.Catalog())), "123456789")
 	})
 }

@@ -149,7 +149,7 @@ func (m *member) serveProgress(w http.ResponseWriter, r *http.Request) {
 	if !raftlog.Decode(w, r, maxProgress, &p) {
 		return
 	}
-	p.Packager, p.Region = pki.Peer(r).Name, pki.Peer(r).Place
+	p.Packager = pki.Peer(r).Name // the tally checks its region by the plan, since a certificate may have the region's old name
 	m.hear(p)
 	mtls.Reply(w, struct{}{})
 }
