@@ -2,11 +2,12 @@ package api
 
 import (
 	"context"
+	"golang.org/x/sync/errgroup"
+	"sync"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"lockstep/internal/control/draft"
+	"lockstep/internal/media/timeline"
 )
 
 // storesAnswerWithin is how long the stores have to object to a change.
@@ -27,10 +28,15 @@ func (c *call) inquire(d *draft.Draft) error {
 	ctx, cancel := context.WithTimeout(c.ctx, storesAnswerWithin)
 	defer cancel()
 	var asking errgroup.Group
+	var mu sync.Mutex
+	var top timeline.Slot
 	for store, inquiries := range byStore {
 		asking.Go(func() error {
 			says := c.AskStore(ctx, store)
+			mu.Lock()
+			defer mu.Unlock()
 			for _, inquiry := range inquiries {
+				top = max(top, says[inquiry.Channel.Name].Top)
 				err := inquiry.Check(says[inquiry.Channel.Name])
 				if err != nil {
 					return err
@@ -39,5 +45,9 @@ func (c *call) inquire(d *draft.Draft) error {
 			return nil
 		})
 	}
-	return asking.Wait()
+	err := asking.Wait()
+	if err != nil {
+		return err
+	}
+	return d.CheckPublished(top)
 }

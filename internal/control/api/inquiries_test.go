@@ -43,3 +43,22 @@ func TestAChannelThatHasStartedByItsSourcesClockStaysAsItIs(t *testing.T) {
 	c.storeSays("b-store-0", nil)
 	maria.expect(200, "DELETE /v1/channels/final", "")
 }
+
+func TestATakedownKeepsOutOfALiveWindowThatHasPaused(t *testing.T) {
+	c := newCluster(t, planText(1, ""))
+	const call = "POST /v1/channels/news/takedowns"
+	until := func(end time.Duration) string {
+		return `{"start": ` + c.in(end-time.Minute) + `, "end": ` + c.in(end) + `}`
+	}
+	c.recordedToNow()
+	c.wait(20 * time.Minute)
+	news := c.shareOf("a-store-0").Cluster(new(config.Cluster)).Channel("news")
+	c.storeSays("b-store-0", map[string]draft.StoreSays{"news": {Top: news.SlotAt(c.time().Add(-10 * time.Minute))}})
+	c.admin().refused(422, "has been published up to", call, until(-5*time.Minute))
+	c.admin().refused(422, "has been published up to", call, until(-10*time.Minute-10*time.Second))
+	c.admin().expect(201, call, until(-11*time.Minute))
+
+	c.storeSays("b-store-0", nil)
+	c.admin().refused(422, "has been published up to", call, until(-15*time.Minute))
+	c.admin().expect(201, call, until(-21*time.Minute))
+}

@@ -33,7 +33,8 @@ type Draft struct {
 
 	adminOnly string
 
-	inquiries []Inquiry
+	inquiries      []Inquiry
+	publishedBelow int64 // the slot that a takedown needs a store to have reached, or 0
 
 	mayArchive []string // see archivable
 }

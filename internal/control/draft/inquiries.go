@@ -2,6 +2,7 @@ package draft
 
 import (
 	"slices"
+	"time"
 
 	"lockstep/internal/control/state"
 	"lockstep/internal/media/timeline"
@@ -14,8 +15,17 @@ import (
 type Inquiry struct {
 	Store   string
 	Channel *config.Channel // as it is before the change
-	leaves  bool            // the change takes the channel from the store; otherwise it deletes or replaces the channel
+	about   question
 }
+
+// question is what a change would do to the channel.
+type question int
+
+const (
+	replaces  question = iota // or deletes it
+	leaves                    // takes it from the store
+	takesDown                 // see CheckPublished
+)
 
 // StoreSays is a store's word on a channel.
 type StoreSays struct {
@@ -26,9 +36,9 @@ type StoreSays struct {
 // Check returns why a store's word rules the change out, or nil.
 func (i Inquiry) Check(says StoreSays) error {
 	switch {
-	case i.leaves && says.Outgoing:
+	case i.about == leaves && says.Outgoing:
 		return refuse(Mistake, "store %s has been voting on channel %s in place of its successor; start that one, and leave the move in the plan for the retention after it takes over", i.Store, i.Channel.Name)
-	case !i.leaves && says.Top > i.Channel.First:
+	case i.about == replaces && says.Top > i.Channel.First:
 		return refuse(Mistake, "channel %s has started by its source's clock, so it stays as it is; give it an `end`", i.Channel.Name)
 	}
 	return nil
@@ -53,8 +63,33 @@ func (d *Draft) inquire(e *edit, old, next *config.Cluster) {
 		staying := next.Lineage(site, e.is)
 		for _, t := range old.Lineage(site, e.was) {
 			if !slices.ContainsFunc(staying, func(stays config.Tenure) bool { return stays.Store == t.Store }) {
-				d.inquiries = append(d.inquiries, Inquiry{Store: t.Store, Channel: e.was, leaves: true})
+				d.inquiries = append(d.inquiries, Inquiry{Store: t.Store, Channel: e.was, about: leaves})
 			}
 		}
 	}
+}
+
+// inquireOfWindow makes a takedown wait for proof that the live window has passed it, since that stands still while
+// publishing pauses. The catalog has the proof for all but the last minutes, so the rest needs no store to be running.
+func (d *Draft) inquireOfWindow(c *config.Cluster, ch *config.Channel, t config.Takedown) {
+	_, end := t.Slots(ch)
+	needed := min(end+ch.Slots(c.Window+liveMargin-1), ch.End)
+	recorded := slices.MaxFunc(reached(d.state, c), time.Time.Compare)
+	if !recorded.Before(ch.Start(needed)) {
+		return
+	}
+	d.publishedBelow = needed
+	for _, name := range c.Voters(ch) {
+		d.inquiries = append(d.inquiries, Inquiry{Store: name, Channel: ch, about: takesDown})
+	}
+}
+
+// CheckPublished refuses a takedown unless the highest Top that any store has said shows the live window to be past it.
+func (d *Draft) CheckPublished(top timeline.Slot) error {
+	if top >= d.publishedBelow {
+		return nil
+	}
+	ch := d.inquiries[0].Channel
+	return refuse(Mistake, "a takedown covers only what is older than the live window, and no store says that channel %s has been published up to %s; see `lockstep status`",
+		ch.Name, timeText(ch.Start(d.publishedBelow)))
 }

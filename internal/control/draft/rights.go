@@ -33,7 +33,7 @@ func Describe(ch *config.Channel, t config.Takedown) Withdrawn {
 // TakeDown withdraws for good the whole segments of a channel that overlap [start, end).
 func (d *Draft) TakeDown(name string, start, end time.Time) (Withdrawn, error) {
 	d.needAdmin("take a recording down")
-	_, ch, err := d.parsed(name)
+	record, ch, err := d.parsed(name)
 	if err != nil {
 		return Withdrawn{}, err
 	}
@@ -53,6 +53,9 @@ func (d *Draft) TakeDown(name string, start, end time.Time) (Withdrawn, error) {
 	}
 	if d.state.TakedownCount() >= takedown.Max {
 		return Withdrawn{}, refuse(Mistake, "a cluster can have at most %d takedowns", takedown.Max)
+	}
+	if record.Stage == state.Active {
+		d.inquireOfWindow(nodes.With(ch), ch, t)
 	}
 	d.change.Takedowns = append(d.change.Takedowns, t)
 	d.note("takedown", document.Channel, name, canonical(Describe(ch, t)))
