@@ -63,7 +63,6 @@ type Packager struct {
 
 	wasHalted func(*config.Channel) bool
 	claimed   *wire.Claimed // nil until it has looked at its archive
-	outdated  outdated
 
 	// Each map has a list beside it, so that every walk is in a repeatable order.
 	stores      map[string]*peer

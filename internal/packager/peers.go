@@ -151,7 +151,6 @@ func (p *Packager) hearHeader(s *peer, h wire.Header) bool {
 			p.send(s, nil)
 		}
 	}
-	p.hearVersions(s, h.Versions)
 	s.starting, s.hasBacklog = h.Starting, h.BacklogTime > 0
 	// An echo from the future is one of an earlier run's times.
 	if sample := p.since(h.Echo); h.Echo > s.echoed && sample >= 0 {
@@ -163,7 +162,7 @@ func (p *Packager) hearHeader(s *peer, h wire.Header) bool {
 
 func (p *Packager) send(s *peer, body []byte) {
 	s.sentAt = p.now.Mono
-	header := wire.Header{Yours: s.stamp, Echo: s.heard, Versions: p.versions()}
+	header := wire.Header{Yours: s.stamp, Echo: s.heard, Versions: wire.Versions{Reads: outcome.Newest}}
 	if s.linked {
 		header.Sent = p.now.Mono
 	}

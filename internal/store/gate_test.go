@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"lockstep/internal/outcome"
+	"lockstep/internal/plan/config"
 	"lockstep/internal/protocol/wire"
 )
 
@@ -26,6 +27,7 @@ func (h *host) asReadBy(peer *host, envelope []byte) []byte {
 
 // outdate makes a trio that has not run yet one of the release before the gate.
 func (r *trio) outdate() {
+	r.cluster.Inherited = true
 	for _, h := range r.hosts {
 		h.outdated, h.saved = true, Saved{Batches: [][]byte{new(Store).appendSelf(nil)}}
 	}
@@ -40,6 +42,12 @@ func (r *trio) upgrade(hosts ...*host) {
 		h.mustOpen()
 		r.run(5 * time.Second)
 	}
+}
+
+func (r *trio) importPlan() {
+	r.commit(func(c *config.Cluster) { c.Inherited = false })
+	r.follow(r.hosts...)
+	r.run(time.Second)
 }
 
 // packagerSays has the packager greet every store.
@@ -59,7 +67,7 @@ func (r *trio) expectGate(want outcome.Version, when string) {
 	}
 }
 
-var upToDate = wire.Versions{Reads: outcome.Newest, Ready: outcome.Newest}
+var upToDate = wire.Versions{Reads: outcome.Newest}
 
 func TestANewClusterOpensItsGateWithNodesDown(t *testing.T) {
 	r := newTrio(t)
@@ -80,10 +88,12 @@ func TestTheGateWaitsForEveryNodeOfAnUpgrade(t *testing.T) {
 	if waits := r.hosts[2].Status(r.now).Outdated; !slices.Equal(waits, []string{"p"}) {
 		t.Errorf("the gate is said to wait for %v", waits)
 	}
-	r.packagerSays(wire.Versions{Reads: outcome.Newest, Ready: outcome.Ungated})
-	r.expectGate(outcome.Ungated, "with an old proxy")
 	r.packagerSays(upToDate)
-	r.expectGate(outcome.Newest, "with every node upgraded")
+	r.expectGate(outcome.Ungated, "while a proxy or another group may be old")
+	inherited := r.cluster
+	r.importPlan()
+	r.expectGate(outcome.Newest, "once the control log has begun")
+	r.cluster = inherited
 
 	r.restartAllAfter(time.Minute)
 	r.expectGate(outcome.Newest, "after a restart")
@@ -113,6 +123,7 @@ func TestAGateThatIsOpenedAtOneStoreOpensAtItsPeers(t *testing.T) {
 
 func TestARecoveryOpensTheGateThatItsOutcomesWereDecidedBehind(t *testing.T) {
 	r := newTrio(t)
+	r.cluster.Inherited = true
 	for _, h := range r.hosts {
 		h.saved = Saved{}
 	}

@@ -52,8 +52,8 @@ func (s *Store) hearHeader(p *health.Peer, h wire.Header) bool {
 	}
 	knowsUs := h.Yours.Boot == s.history.Now.Boot && h.Yours.Incarnation == s.history.Now.Incarnation
 	p.Hear(&h, knowsUs)
-	s.hearVersions(p)
 	if p.IsStore {
+		s.OpenGate(p.Versions.Writes)
 		s.hearGivenUp(p, h.GivenUp)
 	}
 	s.self.HeardAll = s.self.HeardAll || s.peers.HeardAll()
@@ -101,15 +101,5 @@ func (s *Store) OpenGate(v outcome.Version) {
 	if opened {
 		s.saveSelf()
 		s.log.Info("the version gate is open: older releases can no longer take part", "version", v)
-	}
-}
-
-func (s *Store) hearVersions(p *health.Peer) {
-	if p.IsStore {
-		s.OpenGate(p.Versions.Writes)
-	}
-	changed := s.gate.HearReads(p.Versions.Reads)
-	if changed {
-		s.saveSelf()
 	}
 }

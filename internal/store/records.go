@@ -5,7 +5,6 @@ import (
 	"lockstep/internal/protocol/fields"
 	"lockstep/internal/protocol/voterset"
 	"lockstep/internal/store/commit"
-	"lockstep/internal/store/gate"
 	"lockstep/internal/store/scrub"
 )
 
@@ -18,7 +17,7 @@ const (
 
 // Format returns the first write for a store of a new cluster.
 func Format() Write {
-	s := Store{gate: gate.Formatted()}
+	var s Store
 	return Write{Records: s.appendSelf(nil), Checkpoint: &Checkpoint{}}
 }
 

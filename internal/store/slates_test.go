@@ -41,6 +41,10 @@ func eachSideOfTheGate(t *testing.T, test func(t *testing.T, newTrio func(...fun
 			test(t, func(edits ...func(*config.Channel)) *trio {
 				r := newSlateTrio(t, edits...)
 				if shut {
+					r.outdate()
+					for _, h := range r.hosts {
+						h.outdated = false
+					}
 					r.packagerSays(wire.Versions{})
 				}
 				return r
@@ -517,7 +521,7 @@ func TestAnUpgradedStoreTakesItsFormatsFromItsLedger(t *testing.T) {
 			}
 			ch.formats.RecallRecord(ch.voters.VoterSets())
 		}
-		r.packagerSays(upToDate)
+		r.importPlan()
 		r.expectGate(outcome.Newest, "after the upgrade")
 		r.feedIn(0, 108, 110)
 		r.run(5 * time.Second)

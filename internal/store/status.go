@@ -34,7 +34,7 @@ func (s *Store) Status(now timeline.Instant) Status {
 		LostState:   s.lostState || slices.ContainsFunc(s.channelList, func(ch *channel) bool { return ch.voters.NeedsRecovery() }),
 		HoldsBack:   slices.ContainsFunc(s.channelList, func(ch *channel) bool { return ch.Active() && ch.voters.HeldBelow() > 0 }),
 		Incarnation: s.history.Now.Incarnation, Counters: s.counters, Peers: report.Peers(&s.book),
-		Writes: s.gate.Version(), Outdated: s.gate.OutdatedPeers(),
+		Writes: s.gate.Version(), Outdated: s.gate.OutdatedPeers(s.peers.All()),
 	}
 	status.Counters.Fetches = s.fetches.Begun()
 	for _, cfg := range s.cluster.ShareOf(s.name).Channels {

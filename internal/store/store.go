@@ -74,7 +74,6 @@ func newStore(name string, site outcome.Site, env Env, now timeline.Instant) *St
 		channels: map[uint64]*channel{},
 	}
 	s.self, s.peers = health.NewSelf(&s.clock), health.NewRoster(&s.clock)
-	s.gate = gate.New(&s.self, &s.peers)
 	s.book = slots.Book{Store: name, Site: site, Clock: &s.clock, Self: &s.self, Peers: &s.peers, Commits: &s.commits}
 	s.disk = retention.NewDisk(&s.book)
 	s.fetches, s.scrub = transfer.NewScheduler(&s.book, s.disk, env), scrub.New(&s.book, s.disk)
@@ -116,6 +115,9 @@ func Open(o Options, now timeline.Instant) (*Store, error) {
 func (s *Store) Reconfigure(cluster *config.Cluster, now timeline.Instant) {
 	s.clock.Advance(now)
 	s.cluster, s.book.Cluster = cluster, cluster
+	if !cluster.Inherited {
+		s.OpenGate(outcome.Presented) // a later version needs an entry in the log of its own
+	}
 	share := cluster.ShareOf(s.name)
 	s.peers.Meet(cluster, share, s.site)
 	for _, ch := range s.channelList {
@@ -132,7 +134,6 @@ func (s *Store) Tick(now timeline.Instant) {
 	s.clock.Advance(now)
 	s.clock.Tick()
 	s.peers.DropVisitors()
-	s.OpenGate(s.gate.Due())
 	s.watchStandings()
 	s.supply.WatchLines(&s.commits, s.clock.Running())
 	s.book.Agenda.VisitDue(s.clock.Running(), s.visit)

@@ -23,7 +23,7 @@ func (w *world) commit(c *config.Cluster) {
 	c.Edition = max(c.Edition, before.Edition) + 1
 	for _, ch := range c.Channels {
 		was := before.Channel(ch.Name)
-		if was == nil || was.Fingerprint() != ch.Fingerprint() {
+		if !c.Inherited && (was == nil || was.Fingerprint() != ch.Fingerprint()) {
 			ch.Creation = config.Creation{Edition: c.Edition}
 			ch.Creation.Voters = c.FirstVoters(ch)
 		}
@@ -46,7 +46,7 @@ func (w *world) spread(c *config.Cluster) {
 
 // isCurrent reports whether a member would tell a store that its core has the newest plan.
 func (s *storeNode) isCurrent() bool {
-	return s.control.outages == 0 && s.loaded == s.cluster && s.staleFile == 0
+	return s.control.outages == 0 && !s.loaded.Inherited && s.loaded == s.cluster && s.staleFile == 0
 }
 
 // stopLog takes every member away. That is no excuse for a node which has the newest plan.

@@ -105,7 +105,7 @@ func (w *world) moveStore(site outcome.Site) (undo func()) {
 
 func (w *world) addChannelAt(start time.Time) (undo func()) {
 	ch := w.drawChannel(len(w.channels), w.channels[0].Joined().Segment, start)
-	if len(w.channels) > 1 || !w.publishFile(edited(w.cluster, func(c *config.Cluster) { c.Channels = append(c.Channels, ch) })) {
+	if len(w.channels) > 1 || w.cluster.Inherited || !w.publishFile(edited(w.cluster, func(c *config.Cluster) { c.Channels = append(c.Channels, ch) })) {
 		return nil
 	}
 	w.addChannel(ch)

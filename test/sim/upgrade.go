@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"lockstep/internal/outcome"
+	"lockstep/internal/plan/config"
 	"lockstep/internal/protocol/wire"
 )
 
@@ -12,20 +13,36 @@ import (
 // Such a node is this release's code, with the versions taken out of all that it sends and reads.
 func RunUpgrade(seed uint64, trace io.Writer) Result {
 	return play(seed, trace, func(w *world) {
-		w.build(w.drawCluster())
+		c := w.drawCluster()
+		c.Inherited = true
+		w.build(c)
 		var last time.Duration
 		for _, p := range w.cores() {
 			p.upgradedAt = w.dice.between(time.Second, 30*time.Second)
 			last = max(last, p.upgradedAt)
 		}
+		w.after(last+time.Second, w.importPlan)
 		w.round(w.drawMenu())
-		w.runFor(max(0, last-w.now) + 2*time.Minute) // an older proxy holds the gate for a minute
+		w.runFor(max(0, last-w.now) + 2*grace)
 		for _, s := range w.stores {
 			if s.up && s.core.Writes(outcome.Newest) {
 				w.mark("gate opened by an upgrade")
 			}
 		}
 	})
+}
+
+// importPlan begins the control log with what is in force.
+func (w *world) importPlan() {
+	w.spread(edited(w.cluster, func(c *config.Cluster) {
+		c.Inherited = false
+		for i, ch := range c.Channels {
+			ch.Creation.Imported = true
+			for site, tenures := range w.channels[i].tenures {
+				ch.Creation.Voters[site] = tenures.At(w.liveSlot(w.channels[i])).Store
+			}
+		}
+	}))
 }
 
 // cores returns the stores and packagers.

@@ -54,6 +54,7 @@ func (n *Node) inherit() {
 	switch p := n.plan.Load(); {
 	case cluster == nil || p != nil && !p.inherited:
 	case p == nil || p.cluster != cluster:
+		cluster.Inherited = true
 		n.follow(&plan{cluster: cluster, catalog: new(catalog.State), inherited: true}, takedowns)
 	case n.started():
 		n.live.TakeDown(takedowns...)

@@ -30,6 +30,9 @@ type Cluster struct {
 
 	// Edition is the number under which this node knows the file's plan, which orders plans. It is no part of the file.
 	Edition uint64
+	// Inherited says that the plan is the file that was in force before an upgrade, and that the control log has yet to begin.
+	// Nodes of the release before may then still be running.
+	Inherited bool
 
 	index  *index                     // see Place
 	others func(name string) *Channel // see Also

@@ -15,7 +15,7 @@ var segment = []byte("moov")
 
 func newTrack(t *testing.T) (*slotstest.Rig, *Track) {
 	r := slotstest.New(t)
-	return r, New(r.Channel, new(gate.New(r.Self, r.Peers))).Follow(r.Track)
+	return r, New(r.Channel, new(gate.Gate)).Follow(r.Track)
 }
 
 func TestAPartIsAdmittedOnlyOnceWhatItNamesIsHere(t *testing.T) {

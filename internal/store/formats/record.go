@@ -142,7 +142,7 @@ func (t *Track) AdmitsPart(p *health.Peer, m *wire.Part) bool {
 // TellRecord adds this store's record to a part that may lead to a gap. It sends ahead any record that the part names, once.
 func (t *Track) TellRecord(p *health.Peer, part *wire.Part) {
 	ch := t.ch
-	if part.Record.Stage != paxos.Waiting && !part.Record.Offered() && !t.IsText() && ch.gate.ReadBy(p) >= outcome.Presented {
+	if part.Record.Stage != paxos.Waiting && !part.Record.Offered() && !t.IsText() && max(p.Versions.Reads, ch.gate.Version()) >= outcome.Presented {
 		ch.noteDeclared(part.From)
 		part.Presentation, part.LastCopy = ch.saveRecord(), t.lastCopyBefore(part.From)
 	}

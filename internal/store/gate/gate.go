@@ -1,8 +1,8 @@
 // Package gate holds back new fields of outcomes during a rolling upgrade.
 //
-// A store is ready for a version once its peers, its packagers and their proxies have said that they read it. The gate
-// opens when the store and all its peers are ready, or when a peer's has opened. It never closes. From then on the store's
-// envelopes and its votes log carry that version, so an older release refuses both instead of misreading them.
+// The control log opens it: that begins only once every store and packager of the cluster is upgraded, or the operator has given
+// up the rest. A store that has yet to get its share follows its peers. The gate never closes. From then on the store's
+// envelopes and its votes log carry the new version, so an older release refuses both instead of misreading them.
 package gate
 
 import (
@@ -12,28 +12,13 @@ import (
 	"lockstep/internal/store/health"
 )
 
-// Gate is one store's version gate. The store saves it whenever a method reports a change.
+// Gate is one store's version gate. Its zero value is closed. The store saves it whenever it opens.
 type Gate struct {
 	open outcome.Version // 0 stands for outcome.Ungated
-	// presumed is what a node that has not been heard is taken to read. It is the version of the release that formatted
-	// the disk, until an older node is heard. So a new cluster waits for no node that is down, and an upgrade waits for all.
-	presumed outcome.Version
-
-	self  *health.Self
-	peers *health.Roster
 }
-
-// New returns a closed gate that presumes nothing.
-func New(self *health.Self, peers *health.Roster) Gate { return Gate{self: self, peers: peers} }
-
-// Formatted returns what the disk of a new cluster has. It is only for Code and Version.
-func Formatted() Gate { return Gate{presumed: outcome.Newest} }
 
 // Code covers what is on disk.
-func (g *Gate) Code(c *codec.Coder) {
-	codec.Uint(c, &g.open)
-	codec.Uint(c, &g.presumed)
-}
+func (g *Gate) Code(c *codec.Coder) { codec.Uint(c, &g.open) }
 
 // Version returns the newest that the store may write.
 func (g *Gate) Version() outcome.Version { return max(g.open, outcome.Ungated) }
@@ -50,71 +35,17 @@ func (g *Gate) OpenTo(v outcome.Version) bool {
 	return opens
 }
 
-// HearReads takes the newest version that some node reads, and reports whether that lowers what is presumed.
-func (g *Gate) HearReads(v outcome.Version) bool {
-	lower := v < g.presumed
-	if lower {
-		g.presumed = v
-	}
-	return lower
-}
-
-// Due returns the version that this store and all its peers are ready for.
-func (g *Gate) Due() outcome.Version {
-	ready := g.readyFor()
-	if g.Writes(ready) {
-		return ready
-	}
-	for _, p := range g.peers.All() {
-		if p.Present && p.IsStore {
-			ready = min(ready, g.versionsOf(p).Ready)
-		}
-	}
-	return ready
-}
-
 // Versions returns what the store's envelopes say.
 func (g *Gate) Versions() wire.Versions {
-	return wire.Versions{Reads: outcome.Newest, Ready: g.readyFor(), Writes: g.Version()}
+	return wire.Versions{Reads: outcome.Newest, Writes: g.Version()}
 }
 
-// versionsOf returns what a peer has said since the store started, or else what is presumed of it.
-func (g *Gate) versionsOf(p *health.Peer) wire.Versions {
-	if p.Versions == (wire.Versions{}) {
-		return wire.Versions{Reads: g.presumed, Ready: g.presumed}.Stated()
-	}
-	return p.Versions
-}
-
-// ReadBy returns the newest version that a peer reads. A packager answers for its proxies too.
-func (g *Gate) ReadBy(p *health.Peer) outcome.Version {
-	if p.IsStore {
-		return g.versionsOf(p).Reads
-	}
-	return g.versionsOf(p).Ready
-}
-
-// readyFor returns the newest version that all the nodes which this store deals with read. Until it has started,
-// a node that is up may be yet to speak.
-func (g *Gate) readyFor() outcome.Version {
-	if g.Writes(outcome.Newest) || !g.self.Started() {
-		return g.Version()
-	}
-	ready := outcome.Newest
-	for _, p := range g.peers.All() {
-		if p.Present {
-			ready = min(ready, g.ReadBy(p))
-		}
-	}
-	return max(ready, g.Version())
-}
-
-// OutdatedPeers names the nodes that are not known to read the newest version, while the gate waits for them, and
+// OutdatedPeers names the nodes that are not known to read the newest version, while the gate is closed, and
 // those that it has shut out.
-func (g *Gate) OutdatedPeers() (names []string) {
-	for _, p := range g.peers.All() {
+func (g *Gate) OutdatedPeers(peers []*health.Peer) (names []string) {
+	for _, p := range peers {
 		unheard := p.Versions == wire.Versions{}
-		if p.Present && g.ReadBy(p) < outcome.Newest && (!unheard || !g.Writes(outcome.Newest)) {
+		if p.Present && p.Versions.Reads < outcome.Newest && (!unheard || !g.Writes(outcome.Newest)) {
 			names = append(names, p.Name)
 		}
 	}

@@ -17,6 +17,7 @@ import (
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/node/controlnode"
 	"lockstep/internal/plan/config"
+	"lockstep/internal/store"
 	"lockstep/internal/transport/mtls"
 	"lockstep/internal/transport/pki"
 )
@@ -77,6 +78,7 @@ func runNode(ctx context.Context, path, role, name, snapshotAfter string) error 
 	}
 	mux := http.NewServeMux()
 	mux.Handle("/", n.Live().Service)
+	mux.HandleFunc("/status", func(w http.ResponseWriter, _ *http.Request) { mtls.Reply(w, publishing(n.Live().Current())) })
 	mux.HandleFunc(planPath, func(w http.ResponseWriter, _ *http.Request) { mtls.Reply(w, planOf(n.Live())) })
 	return mtls.Server{Credentials: creds, Handler: mux, Log: options.Log}.Serve(ctx, listener)
 }
@@ -100,4 +102,12 @@ func keepImages(ctx context.Context, n *controlnode.Node, host *config.Cluster) 
 			}
 		}
 	})
+}
+
+// publishing is the status of a store whose channels are all on time.
+func publishing(c *config.Cluster) (status store.Status) {
+	for _, ch := range c.Channels {
+		status.Channels = append(status.Channels, store.ChannelStatus{Name: ch.Name, Top: ch.SlotAt(time.Now())})
+	}
+	return status
 }
