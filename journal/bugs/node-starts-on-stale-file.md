@@ -8,4 +8,4 @@ A model-run test of the operator's tools found it. All its slots were gaps.
 
 **Cost.** Its own file must still name one node that runs.
 
-**Test.** [The control log](../plan-in-the-log.md) has since replaced this mechanism. The same fault is tried there by `TestNodesFollowTheirOwnSharesAndStartWithEveryMemberDead`.
+**Test.** [The control log](../plan-in-the-log.md) has since replaced this mechanism. The same fault is tried there by `TestANodeWhoseFileNamesNoLivingStoreFindsTheCluster`.

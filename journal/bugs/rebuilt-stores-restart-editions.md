@@ -8,4 +8,4 @@ A model-run test of the operator's tools found it. An added channel answered 503
 
 **Cost.** One parameter in a request.
 
-**Test.** [The control log](../plan-in-the-log.md) has since replaced this mechanism. The same fault is tried there by `TestStoresThatLostTheirDisksTakeNoOldPlan`.
+**Test.** [The control log](../plan-in-the-log.md) has since replaced this mechanism. The same fault is tried there by `TestEveryPlanAfterARecoveryOutranksThoseThatItLost`.

@@ -12,4 +12,4 @@ A restart cured it, which hid it from the tests. The same 0 ranked its word on s
 
 **Cost.** An empty store reads its configuration once more as it starts.
 
-**Test.** [The control log](../plan-in-the-log.md) has since replaced this mechanism. The same fault is tried there by `TestAHostKeepsItsOwnSettingsWhateverOthersAreGiven`.
+**Test.** [The control log](../plan-in-the-log.md) has since replaced this mechanism. The same fault is tried there by `TestAStoreThatLostStateIsAFirstVoterOnlyOfAChannelThatWasCreatedSince`.

@@ -27,7 +27,7 @@ func TestTheSeedsThatASweepFoundLateAreOnTime(t *testing.T) {
 		}
 	}
 	for _, seed := range []uint64{
-		3200001502, 3400026994, 3400031102, 3500009276, 3500035935, 3500051142, 7200004966, 1003400102868, 1003400108955, 2003400206279,
+		3200001502, 3400026994, 3400031102, 3500009276, 3500035935, 7200004966, 1003400102868, 1003400108955, 2003400206279,
 		8844643, 77301910, 4100024894, 4100037606, 4100045430, 4100069789, 1004100007836, 1007100002271,
 		5100003327, 5100005579, 2005100001618, 2005100005778, 7100011253, 7100017332, 7100017760,
 	} {
@@ -35,7 +35,7 @@ func TestTheSeedsThatASweepFoundLateAreOnTime(t *testing.T) {
 			openbug.Expect(t, "rare-seeds-late", "late at").Errorf("seed %d: %v", seed, v)
 		}
 	}
-	for _, seed := range []uint64{3400052992} {
+	for _, seed := range []uint64{3400052992, 3500051142} {
 		if v := Run(seed, nil).Violation; v != nil {
 			openbug.Expect(t, "rare-seeds-late", "late for a viewer").Errorf("seed %d: %v", seed, v)
 		}

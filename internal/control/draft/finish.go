@@ -222,10 +222,11 @@ func tagsOf(r *state.Channel, ch *config.Channel, nodes *config.Topology) []stri
 }
 
 // keepsFirstVoters reports whether two of the stores that a channel names still have it in their shares. They can replace the third.
+// A channel that a recovery took from a file names none.
 func keepsFirstVoters(e *edit, nodes *config.Topology) bool {
 	gone := slices.DeleteFunc(slices.Clone(e.next.FirstVoters[:]), func(name string) bool {
 		store := nodes.Nodes().Store(name)
-		return store != nil && slices.Contains(e.is.Groups(), store.Group)
+		return name == "" || store != nil && slices.Contains(e.is.Groups(), store.Group)
 	})
 	return len(gone) < outcome.Sites-1
 }

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"lockstep/internal/node/controlnode"
+	"lockstep/internal/operator/local"
 	"lockstep/internal/transport/pki"
 )
 
@@ -167,5 +168,48 @@ func TestCommandsGoByThePlanWithOrWithoutAQuorum(t *testing.T) {
 		if summary(got) != c.summaryOf(step.want) {
 			t.Errorf("once %v had stopped, a command went by %s", step.stop, summary(got))
 		}
+	}
+}
+
+// A packager has lost its disk, and its file has no store's present address.
+func TestANodeWhoseFileNamesNoLivingStoreFindsTheCluster(t *testing.T) {
+	c := start(t)
+	newest, stale := c.first+sport, c.first
+	must(t, c.apply(newest))
+	c.expect(newest, everyone...)
+	unused, reservation, err := local.ReservePorts()
+	must(t, err)
+	defer reservation.Close()
+	var former []string
+	for i, name := range stores {
+		former = append(former, c.known.Store(name).Address, fmt.Sprint("127.0.0.1:", unused+1+i))
+		must(t, c.apply(strings.Replace(newest, former[2*i], former[2*i+1], 1)))
+		must(t, c.apply(newest))
+	}
+	c.expect(newest, everyone...)
+	c.copyTo(strings.NewReplacer(former...).Replace(stale), "n")
+	c.empty("n")
+	c.expect(newest, "n")
+}
+
+// A packager follows changes that the recovery loses, and so has seen revisions that it uses again.
+func TestEveryPlanAfterARecoveryOutranksThoseThatItLost(t *testing.T) {
+	c := start(t)
+	c.stop("c", "s")
+	for _, retention := range []string{"48h", "72h", "96h", "120h"} {
+		must(t, c.apply(keeping(c.first, retention)))
+	}
+	c.expect(keeping(c.first, "120h"), "n")
+	lost := c.live("n").Current().Edition
+	c.stop("n")
+	c.empty("a", "b")
+	c.start("c", "s")
+	c.recover()
+	must(t, c.apply(c.first+sport))
+	c.start("n")
+	c.expect(c.first+sport, everyone...)
+	plan := c.live("n").Current()
+	if created := plan.Channel("sport").Creation.Edition; created <= lost || plan.Edition < created || plan.Channel("news").Creation.Edition != 1 {
+		t.Errorf("after edition %d was lost, the plan has %d, and its channels %+v", lost, plan.Edition, plan.Channels)
 	}
 }
