@@ -29,7 +29,7 @@ its figures are of that day too. The [manual](../README.md#manual) has today's p
 | [late-and-spoiled-inputs](late-and-spoiled-inputs.md) | A route turns as soon as a copy is spoiled, and a site whose input lags only receives. With five times the drop-outs, steady p99.9 fell from 1,105 ms to 507. | |
 | [many-small-channels](many-small-channels.md) | Why 4,000 channels failed: four stores were short of processors, and reserves held up small uploads. With 125 channels on 4 cores, one group had p99.9 of 0.7 s through faults. | |
 | [full-size-runs](full-size-runs.md) | Six runs on 160 machines. At real size p99.9 through a loss fell to 0.7 to 0.9 s, but one run broke promise 5, and so did all three of 4,000 channels. | |
-| [benches](benches.md) | A channel's three voters decide their successor. That one decision moves it, seats a store that forgot, and ends it. | |
+| [benches](benches.md) | A channel's three voters decide their successor. That one decision moves it, seats a store that forgot, and ends it. | Its founders, by first-voters |
 | [seats](seats.md) | One admission serves a store that forgot and a channel that moves. | Its claims, fences and first voters, by benches |
 | [stand-ins](stand-ins.md) | The old store votes until a move is committed, so a late new store costs no vote. | How it is committed, by benches |
 
@@ -129,6 +129,8 @@ its figures are of that day too. The [manual](../README.md#manual) has today's p
 | [users](users.md) | A certificate has one of three roles, and the plan revokes a name for good. | |
 | [plan-in-the-log](plan-in-the-log.md) | A change is validated once, on the channels that it touches, and commits if all that it read still holds. | |
 | [switching-to-the-log](switching-to-the-log.md) | An upgraded cluster imports its plan by itself, a host's file gives only its settings, and commands that read need no quorum. | |
+| [first-voters](first-voters.md) | The entry that creates a channel names its first voters. A store drops a channel that leaves its share, and the log opens the version gate. | |
+| [old-bugs-under-the-log](old-bugs-under-the-log.md) | Where the fault behind each bug of the cluster file is tried now. | |
 | [looking-channels-up](looking-channels-up.md) | How a packager serves the channels that are not in its share |
 | [monitoring](monitoring.md) | Whoever asks gathers the status from every node, and one pure function judges it. | |
 | [running-locally](running-locally.md) | Local clusters are real processes, and `up` formats only when everything is empty. | |

@@ -32,7 +32,7 @@ A key in the cluster file was the simplest gate, but the fixes would have been o
 So a disk that this release formatted presumes silent nodes to be new, until it hears an old one. A packager does not pass the gate on, since it would carry it into groups that are not ready.
 
 No store hears from the whole cluster. An old packager that serves another group's channel as a proxy, and has no viewer of it while the gate opens, is shut out of that channel until it is upgraded.
-Upgrading packagers first avoids that.
+Upgrading packagers first avoided that. [The control log has since taken over the opening](first-voters.md#the-version-gate).
 
 ## What failed
 

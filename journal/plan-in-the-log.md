@@ -79,8 +79,8 @@ Applying a file that adds 10,000 channels took 2.2 s, and one edit to it 1.7 s. 
 
 ## What differs from the editions
 
-- The log goes by a member's clock, and does not know the source's time. A channel whose source is ahead can be changed for that long after it has started, and a takedown can reach
-  into the live window of a channel whose publishing has paused. Stores refused both.
+- The log goes by a member's clock, and does not know the source's time. So it asks the stores
+  before a change that depends on that, and [before a takedown](first-voters.md#cues-and-takedowns).
 - A member whose clock is wrong judges notices wrongly. Holding it to the entry's time was passed over, since that never goes back, and one leader's jump would stop all changes.
 - A channel that has started can be deleted only once it is archived, and has no hold. While a region is down, none is archived.
 - A store can go only when the catalog shows two archives past its slots, which is recorded four times in each `retention`, and at least every ten minutes. The member also asks it whether it is an outgoing voter,

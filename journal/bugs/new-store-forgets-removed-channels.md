@@ -8,4 +8,4 @@ A model-run test of the list of removed channels found it. A channel could not b
 
 **Cost.** One more field in a report.
 
-**Test.** [The control log](../plan-in-the-log.md) has since replaced this mechanism. The same fault is tried there by `TestAnEmptiedMemberJoinsAsANewOneByItself`.
+**Test.** [The control log](../plan-in-the-log.md) has since replaced this mechanism. The same fault is tried there by `TestADeletedNameStaysTakenAtAMemberThatIsRefilled`.

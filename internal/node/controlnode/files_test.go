@@ -204,6 +204,9 @@ func TestEveryPlanAfterARecoveryOutranksThoseThatItLost(t *testing.T) {
 	c.stop("n")
 	c.empty("a", "b")
 	c.start("c", "s")
+	for _, name := range stores {
+		c.live(name)
+	}
 	c.recover()
 	must(t, c.apply(c.first+sport))
 	c.start("n")
