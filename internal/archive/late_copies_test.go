@@ -245,3 +245,19 @@ func TestALateCopyThatEveryRegionHasLostIsReportedUntilItIsGivenUp(t *testing.T)
 		w.expectLate("a", slots[1])
 	})
 }
+
+func TestACopyThatNobodyVotedForNeverReplacesOneThatIsArchived(t *testing.T) {
+	inWorld(t, func(w *world) {
+		n := w.withLateCopies("a1", "b1")[0]
+		w.chooseLate(n)
+		w.run(spanTime)
+		w.must(os.Remove(w.path("b", late.Name{Slot: n}.Key(w.ch))))
+		w.locked(func() { w.late.copies = []wire.LateCopy{{Slot: n, Value: w.value(0, n+1), Unvoted: true}} })
+		w.run(spanTime)
+		w.expectLate("a", n)
+		w.expectLate("b", n)
+		if w.lateReports() != 4 {
+			t.Errorf("%d are reported", w.lateReports())
+		}
+	})
+}

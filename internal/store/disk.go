@@ -7,7 +7,10 @@ import (
 	"lockstep/internal/outcome"
 	"lockstep/internal/plan/config"
 	"lockstep/internal/protocol/wire"
+	"lockstep/internal/store/catchup"
 	"lockstep/internal/store/health"
+	"lockstep/internal/store/late"
+	"lockstep/internal/store/loans"
 	"lockstep/internal/store/retention"
 	"lockstep/internal/store/slots"
 	"lockstep/internal/store/space"
@@ -31,7 +34,7 @@ type DiskStatus struct {
 
 // DiskStatus describes the store's side of its disk.
 func (s *Store) DiskStatus() DiskStatus {
-	status := DiskStatus{Status: s.disk.Status(), Missing: s.missingPartners(), Damaged: s.Damaged(), Late: s.book.LateCopies.Counts()}
+	status := DiskStatus{Status: s.disk.Status(), Missing: s.missingPartners(), Damaged: s.Damaged(), Late: s.book.LateCopies.Counts(s.clock.Running())}
 	for _, c := range s.book.Suspects.All() {
 		if !c.Stray() {
 			status.Suspects++
@@ -94,7 +97,73 @@ func (s *Store) Moved(h Held, to Location, now timeline.Instant) {
 	s.disk.Moved(retention.Placed{Place: slots.Place{Track: t, Slot: n}, Copy: h.Copy}, to)
 }
 
+// Loan is a complete copy that is in memory alone.
+type Loan = loans.Loan
+
+// MayLend reports whether the host should gather an upload that the disk has refused, for Lend.
+func (s *Store) MayLend(ref Ref) bool {
+	t, err := s.trackOf(ref.Channel, ref.Track)
+	return err == nil && s.loans.Wants(t.Track, ref.Slot)
+}
+
+// Lend takes such an upload, and reports whether its encoder should be told of the refusal. If not, call Complete with no Location.
+func (s *Store) Lend(ref Ref, loan Loan, init []byte, now timeline.Instant) (refuse bool) {
+	s.clock.Advance(now)
+	t, err := s.trackOf(ref.Channel, ref.Track)
+	if err != nil {
+		return true
+	}
+	p := place{t, ref.Slot}
+	loan.Place, loan.Value.Init = slots.Place{Track: t.Track, Slot: ref.Slot}, t.formats.KeepInit(init)
+	if t.pace.Doubts(ref.Slot) {
+		loan.Verdict = late.Doubted
+	}
+	if p.isGap() {
+		if s.loans.Take(loan) {
+			p.lendLate()
+		}
+		return p.resendsLate()
+	}
+	sp := t.Undecided(ref.Slot, t.ch.Horizon())
+	if sp != nil && s.loans.Take(loan) {
+		sp.Val.InMemory = true
+		t.step(sp)
+	}
+	return true
+}
+
+// Lent returns the bytes of a loan. Only another store may be given them.
+func (s *Store) Lent(ref Ref, want outcome.Digest) ([]byte, bool) {
+	t, err := s.trackOf(ref.Channel, ref.Track)
+	if err != nil {
+		return nil, false
+	}
+	loan := s.loans.Of(t.Track, ref.Slot)
+	if loan == nil || loan.Value.Digest != want {
+		return nil, false
+	}
+	return loan.Body, true
+}
+
+// listLoans tells an encoder that is being refused which slots to send for lending.
+func (t *track) listLoans(reply *wire.Reply) {
+	pending, i := t.ch.supply.Report().Pending, int(t.Index)
+	if i >= len(pending) || !t.ch.supply.Refusing() && t.ch.Room.Fullness == wire.Roomy {
+		return
+	}
+	for _, run := range pending[i] {
+		first, lent := t.ch.s.loans.Sort(t.Track, run.From, run.To, wire.MaxRows)
+		for _, n := range first {
+			reply.Urgent[i] = catchup.AppendSlot(reply.Urgent[i], n)
+		}
+		for _, n := range lent {
+			reply.Later[i] = catchup.AppendSlot(reply.Later[i], n)
+		}
+	}
+}
+
 func (s *Store) tickDisk() {
+	s.loans.Sweep(s.clock.Now.Mono)
 	if s.self.Started() {
 		s.disk.Shed(s.history.Now.Boot)
 	}

@@ -1,18 +1,19 @@
 package store
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"lockstep/internal/media/timeline"
+	"lockstep/internal/outcome"
 	"lockstep/internal/protocol/wire"
-	"lockstep/test/openbug"
 )
 
 // fill sets what the disk takes, and the spans that its last room goes by. One that is not roomy refuses the live slot's upload.
 func (h *host) fill(f wire.Fullness) {
 	h.trio.cluster.ArchiveSpan = 10
-	if h.SetRoom(Room{Fullness: f}); f != wire.Roomy {
+	if h.SetRoom(Room{Fullness: f, Exhausted: f == wire.Shut}); f != wire.Roomy && !h.unfed {
 		h.Refused(Ref{Channel: h.ch, Track: 0, Slot: h.ch.SlotAt(h.now.Wall)}, h.now)
 	}
 }
@@ -63,6 +64,7 @@ func TestADiskThatFailsNowAndThenHoldsUpNoGap(t *testing.T) {
 func TestASlotThatAgedForWantOfRoomWaitsUnlessItHoldsUpTheLastOfIt(t *testing.T) {
 	for pair, want := range map[wire.Fullness]string{wire.Roomy: "open", wire.Pressed: "gap"} {
 		r := afterOneSlot(t)
+		r.hosts[2].unfed = true
 		r.keepAtThirdEncoder(30*time.Second, wire.Shut, wire.Shut, wire.Shut)
 		if r.keepAtThirdEncoder(5*time.Second, pair, pair, wire.Shut); r.stateOf(101) != want {
 			t.Errorf("with two disks at %d, the slot is %s", pair, r.stateOf(101))
@@ -120,6 +122,7 @@ func TestASlotThatWaitedForRoomIsNoOutageAfterARestart(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			r := afterOneSlot(t)
+			r.hosts[2].unfed = true
 			r.keepAtThirdEncoder(30*time.Second, wire.Shut, wire.Shut, wire.Shut)
 			for _, h := range r.hosts {
 				h.commits.CheckpointDue = c.checkpoint
@@ -164,6 +167,7 @@ func (r *trio) loseAtThePair(d time.Duration, pair wire.Fullness, pending ...Slo
 // The slots before and after the restart stand alike in all else.
 func TestSlotsThatWaitedForRoomAreNotJoinedWithAnOutages(t *testing.T) {
 	r, pending := afterOneSlot(t), []Slots{{From: 102, To: 103}, {From: 200, To: 201}}
+	r.hosts[2].unfed = true
 	r.loseAtThePair(20*time.Second, wire.Shut, pending...)
 	r.restartAllAfter(60 * time.Second)
 	r.loseAtThePair(10*time.Second, wire.Shut, pending...)
@@ -176,6 +180,7 @@ func TestSlotsThatWaitedForRoomAreNotJoinedWithAnOutages(t *testing.T) {
 func TestGapsDoNotWaitForRoomThatOnlyTheyWouldFree(t *testing.T) {
 	for pendingFrom, want := range map[timeline.Slot]string{109: "open", 110: "gap"} {
 		r := afterOneSlot(t)
+		r.hosts[2].unfed = true
 		if r.loseAtThePair(26*time.Second, wire.FetchesOnly, Slots{From: pendingFrom, To: 200}); r.stateOf(101) != want || r.stateOf(103) != want {
 			t.Errorf("with slots owed from %d, the lost ones are %s and %s", pendingFrom, r.stateOf(101), r.stateOf(103))
 		}
@@ -196,17 +201,64 @@ func TestAFullSiteThatIsStartingAgainIsStillWaitedFor(t *testing.T) {
 	}
 }
 
-// The holder is in reach and says that its encoder has the slot. The tests above pin today's answer, and a fix changes theirs too.
+// sendToFullStore is an upload that the disk refuses. It reports whether the store had a use for it.
+func (h *host) sendToFullStore(n timeline.Slot, bytes string) bool {
+	ref := Ref{Channel: h.ch, Slot: n}
+	wanted := h.MayLend(ref)
+	if wanted {
+		h.Lend(ref, Loan{Value: outcome.Of([]byte(bytes)), Body: []byte(bytes)}, initSegment, h.trio.now)
+	}
+	return wanted
+}
+
 func TestASlotThatOnlyAFullStoresEncoderHasIsNotGivenUp(t *testing.T) {
 	for name, lose := range map[string]func(*trio){
-		"the other two have room":  func(r *trio) { r.keepAtThirdEncoder(7*time.Second, wire.Roomy, wire.Roomy, wire.Shut) },
-		"its span lacks no others": func(r *trio) { r.loseAtThePair(26*time.Second, wire.FetchesOnly, Slots{From: 110, To: 200}) },
+		"the other two have room":   func(r *trio) { r.keepAtThirdEncoder(7*time.Second, wire.Roomy, wire.Roomy, wire.Shut) },
+		"its span lacks no others":  func(r *trio) { r.loseAtThePair(26*time.Second, wire.FetchesOnly, Slots{From: 110, To: 200}) },
+		"its encoder has let it go": func(r *trio) { r.feed(7 * time.Second) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			r := afterOneSlot(t)
-			if lose(r); r.stateOf(101) == "gap" {
-				openbug.Expect(t, "full-stores-agree-on-gaps", "is a gap").Error("the slot is a gap")
+			c := r.hosts[2]
+			c.stalled = true
+			r.deliver(101)
+			c.sendToFullStore(101, "only copy")
+			lose(r)
+			_, stillLent := c.Lent(Ref{Channel: r.ch, Slot: 101}, outcome.Of([]byte("only copy")).Digest)
+			if r.stateOf(101) != "media" || r.copiesOf(101) != 2 || c.holds(101) || stillLent {
+				t.Errorf("the slot is %s at %d sites, and still in memory: %t", r.stateOf(101), r.copiesOf(101), stillLent)
 			}
 		})
+	}
+}
+
+func TestAFullStoreThatHasRestartedAsksItsEncoderForTheSlotThatTheOthersLack(t *testing.T) {
+	r := afterOneSlot(t)
+	c := r.hosts[2]
+	r.keepAtThirdEncoder(30*time.Second, wire.Shut, wire.Shut, wire.Shut)
+	c.mustOpen()
+	r.keepAtThirdEncoder(15*time.Second, wire.Pressed, wire.Pressed, wire.Shut)
+	reply, _ := c.Reply(r.ch)
+	if !slices.Equal(reply.Urgent[0], []wire.Pending{{From: 101, To: 102}}) || c.sendToFullStore(102, "all have this") {
+		t.Fatalf("it asks for %v", reply.Urgent)
+	}
+	c.sendToFullStore(101, "only copy")
+	r.keepAtThirdEncoder(3*time.Second, wire.Pressed, wire.Pressed, wire.Shut)
+	if r.stateOf(101) != "media" {
+		t.Errorf("the slot is %s", r.stateOf(101))
+	}
+}
+
+func TestALoanThatNoDiskCanTakeDoesNotKeepFullDisksFromEmptying(t *testing.T) {
+	r := afterOneSlot(t)
+	r.deliver(101)
+	r.hosts[2].sendToFullStore(101, "only copy")
+	r.loseAtThePair(26*time.Second, wire.Shut, Slots{From: 110, To: 200})
+	if r.stateOf(101) != "gap" {
+		t.Fatalf("the slot is %s", r.stateOf(101))
+	}
+	r.loseAtThePair(20*time.Second, wire.Pressed, Slots{From: 110, To: 200})
+	if got := r.hosts[0].DiskStatus().Late; got.Chosen != 1 {
+		t.Errorf("once two disks have room, the late copies are %+v", got)
 	}
 }

@@ -49,30 +49,39 @@ func (s *Store) IsGap(ref Ref) bool {
 // takesLate reports whether the slot is a gap inside the retention.
 func (p place) takesLate() bool { return p.isGap() && p.slot >= p.t.ch.ExpiredBelow() }
 
-// beginLate answers Begin for a slot that takesLate. With no room, only Lockstep's encoders are asked to try again.
-// Another might go on trying, and send nothing live meanwhile.
+// beginLate answers Begin for a slot that takesLate.
 func (p place) beginLate() (keep bool, err error) {
-	s, cfg := p.t.ch.s, p.t.ch.Cfg
-	switch key := p.lateKey(); {
-	case !s.book.LateCopies.Lacks(key):
+	s, book, key := p.t.ch.s, &p.t.ch.LateCopies, p.lateKey()
+	switch {
+	case !book.Lacks(key), !s.hasRoomForLate() && !book.Awaits(key):
 		return false, nil
-	case s.hasRoomForLate() && s.book.LateCopies.HasRoom(key):
+	case book.HasRoom(key) && (s.hasRoomForLate() || s.loans.Wants(p.t.Track, p.slot)):
 		return true, nil
-	case cfg.External && cfg.Feed == nil:
-		return false, nil
+	case p.resendsLate():
+		return false, ErrNoRoomForLate
 	}
-	return false, ErrNoRoomForLate
+	if s.loans.Of(p.t.Track, p.slot) == nil && book.IsNowhere(key) {
+		book.NoteLost(s.clock.Running())
+	}
+	return false, nil
 }
 
-// notePace follows an outside encoder's uploads, and reports whether they show that its clock is slow. Lockstep's encoders state their time.
-func (t *track) notePace(n timeline.Slot, isOld bool) (isSlow bool) {
-	ch, now := t.ch, t.ch.Clock.Running()
-	if ch.Cfg.Feed != nil || ch.supply.EncoderReports() {
-		t.pace = late.Pace{}
-		return false
+// resendsLate reports whether the encoder is Lockstep's. Another that is refused might go on trying, and send nothing live meanwhile.
+func (p place) resendsLate() bool { return !p.t.ch.Cfg.External || p.t.ch.Cfg.Feed != nil }
+
+// LateRefusal returns an error if an upload is a late copy that may not go to the disk. It may still be lent.
+func (s *Store) LateRefusal(ref Ref) error {
+	if !s.hasRoomForLate() && s.IsGap(ref) {
+		return ErrNoRoomForLate
 	}
-	t.pace.Note(late.Upload{Slot: n, Behind: ch.HostNow() - ch.Cfg.Segment.Times(n), IsOld: isOld, At: now, Segment: ch.Segment, Parts: ch.Cfg.Slots(1)})
-	return t.pace.Verdict(n, now, ch.Segment) == late.SlowClock
+	return nil
+}
+
+// lendLate tells the other sites of the slot's loan, if it has one.
+func (p place) lendLate() {
+	if p.t.ch.s.loans.Of(p.t.Track, p.slot) != nil {
+		p.carryOut(p.t.ch.LateCopies.Lend(p.lateKey(), p.lateScene()))
+	}
 }
 
 // listGaps adds to a reply those of the track's slots in Done that are worth sending as late copies.
@@ -91,9 +100,9 @@ func (t *track) listGaps(reply *wire.Reply) {
 	}
 }
 
-// hasRoomForLate leaves the last of the disk to slots that can still be published.
+// hasRoomForLate leaves the last of the disk to slots that can still be published. A disk that is merely under pressure makes room.
 func (s *Store) hasRoomForLate() bool {
-	return s.book.Room.Spare >= 0 && s.book.Room.Fullness == wire.Roomy
+	return !s.book.Room.Urgent && s.book.Room.Fullness <= wire.Pressed
 }
 
 // keepLate takes a durable copy of a gap, if its init segment is here.
@@ -102,7 +111,7 @@ func (p place) keepLate(c Copy, isOwn bool) {
 	if isOwn {
 		origin.Flawed = p.t.ch.comparison.TakeLateFlaws(p.t.Track, p.slot)
 	}
-	if p.t.Init(c.Init) != nil {
+	if p.t.Init(c.Init) != nil && c.At != (Location{}) {
 		p.carryOut(s.book.LateCopies.Take(p.lateKey(), late.Copy(c), origin, p.lateScene()))
 	}
 }
@@ -112,6 +121,7 @@ func (t *track) keepLosers(from, to timeline.Slot) {
 	ranges := t.Open().Within(from, to)
 	for i := range ranges {
 		r := &ranges[i]
+		place{t, r.From}.lendLate()
 		usable := t.Usable(r)
 		for _, c := range r.Val.Copies() {
 			if !c.IsGap() && slices.Contains(usable[:], c.Value) {
@@ -143,8 +153,10 @@ func (p place) lateScene() late.Scene {
 	role, _ := ch.voters.RoleAt(n)
 	order := s.cluster.Preference(ch.Cfg, n)
 	// Nothing is chosen while a release without late copies may run: its store would drop a vote, and its packager would not erase them.
-	scene.VoterSet, scene.Votes = membership.VoterSet, knowsVoters && role == slots.Voter && s.Writes(outcome.Presented)
+	scene.Gated = !s.Writes(outcome.Presented)
+	scene.VoterSet, scene.Votes = membership.VoterSet, knowsVoters && role == slots.Voter && !scene.Gated
 	scene.Verdict = p.t.pace.Verdict(n, scene.Now, ch.Segment)
+	s.loans.Show(p.t.Track, n, &scene)
 	scene.Rank, scene.Expired = slices.Index(order[:], s.site), n < ch.ExpiredBelow()
 	return scene
 }
@@ -276,4 +288,15 @@ func (s *Store) replayLate(c *codec.Coder) {
 		s.channel(r.Channel).grow(int(r.Track) + 1)
 		s.book.LateCopies.Replay(r)
 	}
+}
+
+// notePace follows an outside encoder's uploads, and reports whether they show that its clock is slow. Lockstep's encoders state their time.
+func (t *track) notePace(n timeline.Slot, isOld bool) (isSlow bool) {
+	ch, now := t.ch, t.ch.Clock.Running()
+	if ch.Cfg.Feed != nil || ch.supply.EncoderReports() {
+		t.pace = late.Pace{}
+		return false
+	}
+	t.pace.Note(late.Upload{Slot: n, Behind: ch.HostNow() - ch.Cfg.Segment.Times(n), IsOld: isOld, At: now, Segment: ch.Segment, Parts: ch.Cfg.Slots(1)})
+	return t.pace.Verdict(n, now, ch.Segment) == late.SlowClock
 }

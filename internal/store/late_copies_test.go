@@ -71,7 +71,7 @@ func (r *trio) expectLate(n timeline.Slot, content string) wire.LateCopy {
 func (r *trio) expectNoLateCopy() {
 	r.tb.Helper()
 	for _, h := range r.hosts {
-		if counts := h.DiskStatus().Late; counts != (LateCounts{GivenUp: counts.GivenUp}) || h.uses(9) || h.uses(3) {
+		if counts := h.DiskStatus().Late; counts != (LateCounts{}) || h.uses(9) || h.uses(3) {
 			r.tb.Fatalf("%s has %+v; it uses their files: %t, %t", h.name, counts, h.uses(9), h.uses(3))
 		}
 	}
@@ -174,20 +174,51 @@ func TestADistrustedSitesLateCopyIsNotChosen(t *testing.T) {
 	r.expectLate(105, "good")
 }
 
-func TestALateCopyThatFindsNoSecondSiteIsDroppedInTheEnd(t *testing.T) {
+func TestALateCopyThatFindsNoSecondSiteIsArchivedInTheEnd(t *testing.T) {
 	r := withGaps(t)
 	a := r.hosts[0]
 	r.hosts = r.hosts[:1]
 	a.sendLate(105, "late")
-	r.feed(r.cluster.Retention + r.cluster.WaitForSite - time.Minute)
+	r.feed(r.cluster.Retention - time.Minute)
 	if !a.holdsLate(105, "late") || len(a.reportLate("north", 1)) > 0 {
 		t.Fatal("it should be held, and not chosen")
 	}
-	r.feed(time.Minute)
-	r.expectNoLateCopy()
-	if counts := a.DiskStatus().Late; counts.GivenUp != 1 {
-		t.Errorf("its status says %+v", counts)
+	r.feed(r.cluster.WaitForSite + 2*time.Minute)
+	r.archiveUnvoted(105, "late")
+}
+
+// archiveUnvoted checks that each store offers that copy with no vote, and frees it once two archives have one.
+func (r *trio) archiveUnvoted(n timeline.Slot, content string) {
+	r.tb.Helper()
+	want := wire.LateCopy{Slot: n, Value: lateValue(content), Unvoted: true}
+	for _, h := range r.hosts {
+		if due := h.reportLate("north", 1); len(due) != 1 || due[0] != want {
+			r.tb.Fatalf("%s offers %+v", h.name, due)
+		}
 	}
+	r.hosts[0].reportLate("north", 1, want)
+	r.hosts[0].reportLate("south", 2, want)
+	r.feed(2 * time.Second)
+	for _, h := range r.hosts {
+		if h.holdsLate(n, content) || h.uses(9) {
+			r.tb.Errorf("%s keeps its copy", h.name)
+		}
+	}
+}
+
+func TestALateCopyOutlastsTheOtherTwoDisks(t *testing.T) {
+	r := withGaps(t)
+	a := r.hosts[0]
+	for _, h := range r.hosts[1:] {
+		h.loseDisk()
+	}
+	a.sendLate(105, "late")
+	r.feed(5 * time.Second)
+	for _, h := range r.hosts[1:] {
+		h.Recover(r.now)
+	}
+	r.feed(40 * time.Second)
+	r.archiveUnvoted(105, "late")
 }
 
 // Sites a and b choose a copy, archive it and forget it. Site c has another, and was away all the while.
@@ -210,28 +241,58 @@ func TestASlotThatIsForgottenIsNotDecidedAgain(t *testing.T) {
 	if !all[2].holdsLate(105, "second") {
 		t.Fatal("site c has lost its copy")
 	}
-	for _, h := range all {
-		if due := h.reportLate("north", 1); len(due) > 0 {
-			t.Errorf("%s offers %+v", h.name, due)
+	r.archiveUnvoted(105, "second") // so the archives keep the first
+}
+
+func TestADiskThatIsOnlyUnderPressureTakesLateCopies(t *testing.T) {
+	r := withGaps(t)
+	for _, h := range r.hosts {
+		h.SetRoom(Room{Spare: -1, Fullness: wire.Pressed})
+	}
+	r.hosts[0].sendLate(105, "late")
+	r.feed(3 * time.Second)
+	r.expectLate(105, "late")
+}
+
+func TestAStoreOnTheLastOfItsRoomLendsItsLateCopy(t *testing.T) {
+	for _, outside := range []bool{false, true} {
+		r := withGaps(t)
+		a, ref := r.hosts[0], Ref{Channel: r.ch, Track: 0, Slot: 105}
+		r.ch.External = outside
+		a.SetRoom(Room{Spare: -1, Urgent: true})
+		keep, err := a.Begin(ref, r.now)
+		if !keep || err != nil || !errors.Is(a.LateRefusal(ref), ErrNoRoomForLate) {
+			t.Fatalf("the host is told %t, %v, %v", keep, err, a.LateRefusal(ref))
 		}
+		refused := a.Lend(ref, Loan{Value: lateValue("late")}, initSegment, r.now)
+		if refused == outside {
+			t.Fatalf("the encoder is refused: %t", refused)
+		}
+		if !refused {
+			r.check(a.Complete(ref, Copy{Value: lateValue("late")}, initSegment, r.now))
+		}
+		r.feed(20 * time.Second)
+		if a.holdsLate(105, "late") {
+			t.Error("only the stores with room should have it")
+		}
+		r.hosts = r.hosts[1:]
+		r.expectLate(105, "late")
 	}
 }
 
-func TestAPressedDiskTakesNoLateCopy(t *testing.T) {
+func TestALateCopyThatNoDiskTakesIsReportedLost(t *testing.T) {
 	r := withGaps(t)
-	a, ref := r.hosts[0], Ref{Channel: r.ch, Track: 0, Slot: 105}
-	a.press(1)
-	if keep, err := a.Begin(ref, r.now); keep || !errors.Is(err, ErrNoRoomForLate) {
-		t.Errorf("Lockstep's encoder is told %t, %v", keep, err)
+	a := r.hosts[0]
+	r.cluster.Retention, r.cluster.WaitForSite = time.Minute, time.Minute
+	for _, h := range r.hosts {
+		h.SetRoom(Room{Spare: -1, Urgent: true})
 	}
-	r.ch.External = true
-	if keep, err := a.Begin(ref, r.now); keep || err != nil {
-		t.Errorf("an outside encoder is told %t, %v", keep, err)
-	}
-	r.hosts[1].sendLate(105, "late")
-	r.feed(3 * time.Second)
-	if a.holdsLate(105, "late") || !r.hosts[2].holdsLate(105, "late") {
-		t.Error("only the store with room should fetch it")
+	a.sendToFullStore(105, "late")
+	for lost := range int64(2) {
+		r.feed(40 * time.Second)
+		if counts := a.DiskStatus().Late; counts.GivenUp != lost {
+			t.Errorf("its status says %+v", counts)
+		}
 	}
 }
 

@@ -16,6 +16,7 @@ func (s *Store) Reply(cfg *config.Channel) (reply wire.Reply, some bool) {
 	ch.catchup.SortBacklog(&reply)
 	for i := range reply.Done {
 		ch.tracks[i].listGaps(&reply)
+		ch.tracks[i].listLoans(&reply)
 	}
 	return reply, true
 }

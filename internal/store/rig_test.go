@@ -39,6 +39,7 @@ type host struct {
 	released []map[uint32]bool
 	stalled  bool // fetches do not end
 	losing   bool // what it sends is lost
+	unfed    bool // its encoder says what it owes, and sends nothing
 	hung     bool // writes do not end
 	outdated bool // it stands for a release that has no version gate; see gate_test.go
 }

@@ -15,6 +15,7 @@ import (
 	"lockstep/internal/store/commit"
 	"lockstep/internal/store/gate"
 	"lockstep/internal/store/health"
+	"lockstep/internal/store/loans"
 	"lockstep/internal/store/membership"
 	"lockstep/internal/store/policy"
 	"lockstep/internal/store/recall"
@@ -64,6 +65,7 @@ type Store struct {
 	scrub    *scrub.Scrubber
 	recovery recall.Recovery
 	disk     *retention.Disk
+	loans    loans.Book
 	counters Counters
 }
 

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"slices"
 
 	"lockstep/internal/protocol/wire"
@@ -71,6 +72,7 @@ func (t *track) tellPart(p *health.Peer, sp *slots.Span) {
 		if role != slots.Voter || r.Lending {
 			part.Lent = r.Copies()[0].Value
 		}
+		part.Lent = cmp.Or(part.Lent, r.Lent[r.Me])
 		t.TellTrust(r, p.Site, &part)
 		t.ch.comparison.TellFlaws(t.Track, p, r, &part)
 		t.TellPlan(&part)

@@ -165,6 +165,9 @@ func (t *track) step(sp *slots.Span) {
 	lends := (role != slots.Voter || r.KeptBack() && r.AtRisk(&scene) || r.LacksOffered()) && r.HasCopy()
 	news := mine != before || lends != r.Lending || role != r.Role && mine != paxos.Record{}
 	news = news || membership.LacksForOutgoing(r, scene.Own) && r.Supply != scene.Own
+	if s.loans.Tell(t.Track, sp, scene.Overdue) {
+		news = true
+	}
 	if lost := r.LacksOffered() && (lends || scene.Own == policy.Missing); lost != r.Lost[r.Me] {
 		r.Lost[r.Me], news = lost, true
 	}
@@ -207,7 +210,7 @@ func (t *track) scene(sp *slots.Span) policy.Scene {
 	ch.routes.NoteFlows(&scene, sp.From)
 	ch.retention.NoteRoom(sp, ch.opened, &scene)
 	for site, p := range sp.Val.Lenders {
-		scene.Peers[site].Lends = p.Live()
+		scene.Peers[site].Lends = p.Live() && !ch.Room.Exhausted
 	}
 	scene.Held, scene.InLine = t.Usable(sp), sp.Val.Queued[policy.CatchUpFetch]
 	ch.comparison.AddTo(&scene, t.Track, sp)

@@ -268,3 +268,20 @@ func TestFileSystemIsFilledBySomethingElse(t *testing.T) {
 		c.awaitServed(slot, nil)
 	}
 }
+
+// One store is full, and the other two lose the same input.
+func TestAFullStoreLendsTheSlotsThatOnlyItsEncoderHas(t *testing.T) {
+	c := newCluster(t, rig.Options{Differ: true, Edit: func(c *config.Cluster) { c.Sites[0].Stores[0].MaxDisk = 64 << 20 }})
+	rig.Must(t, c.Processes.Start())
+	c.AwaitLive()
+	full := c.Config.Stores()[0]
+	rig.Must(t, os.WriteFile(filepath.Join(full.Data, "filler"), make([]byte, 64<<20), 0o600))
+	c.awaitHealth(full, http.StatusServiceUnavailable, "nearly full")
+
+	from := c.now() + 1
+	time.Sleep(time.Until(c.channel().Start(from)))
+	c.Run("drop", "--sites", c.Config.Sites[1].Name+","+c.Config.Sites[2].Name, "--channel", c.channel().Name, "--for", "5s")
+	for slot := from; slot < from+5; slot++ {
+		c.awaitServed(slot, nil)
+	}
+}

@@ -35,12 +35,14 @@ type channel struct {
 	leftOut      span.Map[struct{}] // of short ones
 	ailing       timeline.Slot      // the source's slot when two sites last had not been healthy for long
 	freed        timeline.Slot      // a store has let go of an archived segment just below, so its low watermark has been here
+	destroyed    timeline.Slot      // every archive was lost at once, after they had come this far
 	settled      timeline.Slot      // every slot below has been found decided, archived and saved
 }
 
 // fate is all that has happened to one track's slot.
 type fate struct {
 	copies   []*heldCopy
+	loans    []*heldCopy                          // uploads that no disk took; they count as saved nowhere
 	said     [outcome.Sites][outcome.Sites]saying // by one site to another
 	votes    []vote
 	promised [outcome.Sites]paxos.Ballot // the highest that each site has sent

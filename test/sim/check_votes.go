@@ -44,7 +44,7 @@ func (s *storeNode) checkSaid(hearer int, h wire.Header, items []wire.Item) {
 				s.checkEnd(ch, m.Slot)
 			}
 		case *wire.LowWatermark:
-			if archived := s.archivedBelow(ch); m.Below > archived {
+			if archived := max(s.archivedBelow(ch), ch.destroyed); m.Below > archived {
 				s.failf("floor above the archives", "%s has floor %d; two regions have archived below %d", s.name, m.Below, archived)
 			}
 			if m.Below > max(ch.First, s.lowWatermarks[ch]) {
@@ -198,7 +198,7 @@ func (w *world) checkSaved(ch *channel, track int, n timeline.Slot, f *fate) {
 	if sites := f.savedAt(f.value.Value); !several(sites) {
 		w.failf("listed but not saved", "%s %d/%d is at sites %03b", ch.Name, track, n, sites)
 	}
-	if !slices.ContainsFunc(f.copies, func(c *heldCopy) bool {
+	if !slices.ContainsFunc(slices.Concat(f.copies, f.loans), func(c *heldCopy) bool {
 		return c.Value == f.value.Value && c.init == c.Init && ch.Trusts(c.at.site, n)
 	}) {
 		w.failf("wrong pictures", "%s %d/%d was made by no trusted encoder with that init segment", ch.Name, track, n)

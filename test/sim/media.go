@@ -115,3 +115,15 @@ func (s *storeNode) serves(ch *channel, track int, slot timeline.Slot, v outcome
 	s.core.Flush(s.instant())
 	return false
 }
+
+// lends answers a fetch from memory, if it can.
+func (s *storeNode) lends(f store.Fetch) bool {
+	if !s.running() {
+		return false
+	}
+	_, lent := s.core.Lent(f.Ref, f.Value.Digest)
+	if lent {
+		s.mark("copy lent from memory")
+	}
+	return lent
+}

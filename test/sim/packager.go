@@ -185,6 +185,12 @@ func (p *packagerNode) record(ch *channel) {
 func (p *packagerNode) report(cfg *config.Channel, n timeline.Slot) {
 	report := wire.Archived{Archive: p.region.id, Verifies: true, Terms: wire.Terms{Serial: 1}}
 	report.Below, report.Verified = max(n, p.core.LowWatermark(cfg)), span.Range(cfg.First, n).Intersect(p.core.Stored(cfg))
+	if p.now < p.upgradedAt {
+		report = wire.Archived{Bookmark: outcome.Bookmark{Below: n}, Archive: report.Archive}
+	}
+	if slices.ContainsFunc(p.cores(), func(node *process) bool { return p.now < node.upgradedAt }) {
+		report.Terms.Serial = 0 // the import comes last
+	}
 	all := span.Range(cfg.First, p.core.End(cfg))
 	for _, region := range p.file.Regions {
 		report.Terms.Duties = append(report.Terms.Duties, wire.Duty{Region: region.Name, Keeps: wire.Lasting, Wanted: all, Owed: all})

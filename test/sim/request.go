@@ -212,10 +212,14 @@ type requestHost struct {
 }
 
 func (h requestHost) Open(ref store.Ref) (ingest.Draft, error) {
-	if h.disk.full+h.disk.mediaFails > 0 {
-		return nil, errNoRoom
+	refusal := h.core.LateRefusal(ref)
+	if refusal == nil && h.disk.full+h.disk.mediaFails > 0 {
+		refusal = errNoRoom
 	}
-	return &draft{request: h.request, ref: ref, unpin: func() {}, reserve: h.core.MayReserve(ref, h.instant())}, nil
+	if refusal != nil && !h.core.MayLend(ref) {
+		return nil, refusal
+	}
+	return &draft{request: h.request, ref: ref, unpin: func() {}, refusal: refusal, reserve: h.core.MayReserve(ref, h.instant())}, nil
 }
 
 // draft is an ingest.Draft. The simulated media log keeps only a copy's digest.
@@ -224,6 +228,7 @@ type draft struct {
 	ref     store.Ref // its own: the request may have gone on to the next part
 	unpin   func()
 	reserve bool
+	refusal error // of the disk, so that it can only be lent
 }
 
 func (*draft) Write([]byte) error { return nil }
@@ -236,7 +241,7 @@ func (d *draft) Save(c ingest.Copy, done func(store.Location, error)) {
 	d.checkFrames(c)
 	d.saving++
 	d.settle(c, func(at store.Location) {
-		done(at, nil)
+		done(at, d.refusal)
 		if d.saving--; d.part.Last {
 			d.finish()
 		}
@@ -247,6 +252,15 @@ func (d *draft) Save(c ingest.Copy, done func(store.Location, error)) {
 // settle writes a copy, unless it is a reserve that the store turns out not to need.
 func (d *draft) settle(c ingest.Copy, done func(store.Location)) {
 	s, need := d.to, store.Needed
+	if d.refusal != nil {
+		loan := &heldCopy{Copy: store.Copy{Value: s.weighed(c.Value)}, at: s, init: d.needs}
+		s.channel(d.ref.Channel.ID()).update(d.ref.Track, c.Slot, c.Slot+1, func(f *fate, _, _ timeline.Slot) { f.loans = append(slices.Clip(f.loans), loan) })
+		if !s.core.Lend(d.ref, store.Loan{Value: loan.Value}, c.Init, s.instant()) {
+			d.refusal = nil
+		}
+		s.later(0, func() { done(store.Location{}) })
+		return
+	}
 	if d.reserve {
 		need = s.core.NeedOf(d.ref, c.Value.Digest, s.instant())
 	}

@@ -145,6 +145,7 @@ func (w *world) checkReleased(c *heldCopy) {
 	}
 	switch {
 	case !f.announced || several(sites) || sites.Has(s.site) || c.slot < w.archivedBelow(c.ch):
+	case c.slot < c.ch.destroyed && sites != 0: // it had its proof, and another store can fill the new archives
 	case c.slot >= w.onceArchivedBelow(c.ch) || !s.pressed || sites == 0:
 		w.failf("freed too soon", "%s deletes %s %d/%d, which is left at sites %03b", s.name, c.ch.Name, c.track, c.slot, sites)
 	default:

@@ -68,7 +68,7 @@ func TestSeeds(t *testing.T) {
 	}
 	// A run that never gets to a fault or a check proves nothing about it.
 	wanted := []string{"gap judged", "lag judged with a site down", "viewer answered under a lease", "copy freed", "floor", "torn write",
-		"prefetch", "paused", "late copy archived", "corrupt copy found", "old disk left to its witnesses", "recover: two sites forgot", "recovered",
+		"prefetch", "paused", "late copy archived", "copy lent from memory", "corrupt copy found", "old disk left to its witnesses", "recover: two sites forgot", "recovered",
 		"end decided", "load", "connection broken", "encoder: whole segments", "encoder: no resends", "encoder: no statements", "encoder: skewed tracks", "encoder: changing inits",
 		"encoder: named runs", "encoder: no runs", "presentation record", "gap that names an init segment"}
 	for _, f := range faults {

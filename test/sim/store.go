@@ -192,7 +192,7 @@ func (s *storeNode) Fetch(f store.Fetch) {
 		return
 	}
 	s.later(took/2, func() {
-		if !peer.serves(s.channel(f.Channel.ID()), f.Track, f.Slot, f.Value) {
+		if !peer.lends(f) && !peer.serves(s.channel(f.Channel.ID()), f.Track, f.Slot, f.Value) {
 			fail(took/2, true)
 			return
 		}

@@ -10,7 +10,6 @@ import (
 	"lockstep/internal/archive/object"
 	"lockstep/internal/archive/reader"
 	"lockstep/internal/media/timeline"
-	"lockstep/internal/outcome"
 	"lockstep/internal/plan/config"
 	"lockstep/internal/protocol/wire"
 )
@@ -76,7 +75,7 @@ func (r Recorder) settle(ctx context.Context, store Store, c wire.LateCopy) erro
 	defer cancel()
 	had, err := Read(ctx, r.Archive, r.Channel, name)
 	switch {
-	case err == nil && had.Value != c.Value:
+	case err == nil && had.Value != c.Value && !c.Unvoted:
 		return fmt.Errorf("%s: %w", name.Key(r.Channel), ErrOtherCopy)
 	case err == nil:
 		return errors.Join(r.Archive.Settle(ctx, name.Key(r.Channel)), r.Index(ctx, name))
@@ -87,7 +86,7 @@ func (r Recorder) settle(ctx context.Context, store Store, c wire.LateCopy) erro
 	if errors.Is(err, blob.ErrNotFound) {
 		put = r.Archive.Put
 	}
-	got, err := r.fetch(ctx, store, name, c.Value)
+	got, err := r.fetch(ctx, store, name, c)
 	if err != nil {
 		return fmt.Errorf("%s: %w", name.Key(r.Channel), err)
 	}
@@ -99,13 +98,19 @@ func (r Recorder) settle(ctx context.Context, store Store, c wire.LateCopy) erro
 }
 
 // fetch asks the store, and then the other regions: once two of them have a copy, the stores free it.
-func (r Recorder) fetch(ctx context.Context, store Store, name Name, v outcome.Value) (Copy, error) {
-	got, fromStore := store.Fetch(ctx, r.Channel, name, v)
+func (r Recorder) fetch(ctx context.Context, store Store, name Name, c wire.LateCopy) (Copy, error) {
+	if c.Unvoted { // so that all regions come to have the same one
+		earlier, err := ReadAny(ctx, r.Others, r.Channel, name)
+		if err == nil {
+			return earlier, nil
+		}
+	}
+	got, fromStore := store.Fetch(ctx, r.Channel, name, c.Value)
 	if fromStore = cmp.Or(fromStore, got.check()); fromStore == nil {
 		return got, nil
 	}
 	got, err := ReadAny(ctx, r.Others, r.Channel, name)
-	if err == nil && got.Value != v {
+	if err == nil && got.Value != c.Value {
 		err = ErrOtherCopy
 	}
 	if err != nil {

@@ -85,6 +85,10 @@ func (t *Track) settleLate(u *Upload, status int, message string, now time.Durat
 		t.late.parcels = slices.DeleteFunc(t.late.parcels, func(other *parcel) bool { return other == p })
 		return
 	}
+	// It goes last, since a store with no room may have kept it in memory, and be able to lend the next one too.
+	if i := slices.Index(t.late.parcels, p); i >= 0 {
+		t.late.parcels = append(slices.Delete(t.late.parcels, i, i+1), p)
+	}
 	t.late.retryAt = now + t.channel.cfg.SegmentDuration()
 	c.Failed(u, status, message)
 	if p.spurned() || c.Terms.NoResends {

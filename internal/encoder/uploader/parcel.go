@@ -88,7 +88,7 @@ func (t *Track) nextRetry() *parcel {
 			// After a jump back, a retry waits for the source to pass its slot again, and so tells the true time.
 		case p.spurned():
 			spurned = p
-		case t.crowdedOut:
+		case t.crowdedOut && !within(t.routeOf(p).advice.urgent, p.slot):
 			oldest = p // a full store can free nothing until its oldest slots are archived
 		case t.classOn(t.routeOf(p), p) == live:
 			return p

@@ -52,6 +52,9 @@ func (l *incarnation) fetch(f store.Fetch, d *download) {
 }
 
 func roomFor(f store.Fetch) medialog.Purpose {
+	if f.Closes && f.Lent {
+		return medialog.Lent
+	}
 	if f.Closes {
 		return medialog.Deciding
 	}

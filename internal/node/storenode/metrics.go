@@ -122,6 +122,7 @@ func (c statusCollector) Collect(out chan<- prometheus.Metric) {
 	for held, copies := range s.Disk.GivenUp {
 		m.Counter("given_up_copies_total", "Copies given up for room, by where else they were.", copies, "held", held)
 	}
+	m.Counter("lost_late_copies_total", "Late copies of gaps that were dropped before any archive had one.", s.Disk.Late.GivenUp)
 	m.Gauge("disk_refusing", "1 if new copies are refused.", monitor.One(s.Disk.Refusal != ""))
 	m.Gauge("connections", "Open connections from other nodes.", float64(c.listener.Open()))
 	m.Node(s.ConfigRefusal != "", s.CertificateExpires)

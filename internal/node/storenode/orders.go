@@ -41,6 +41,13 @@ func (n *node) serveTrunk(w http.ResponseWriter, r *http.Request) {
 func (n *node) lend(ctx context.Context, to *copyReader, wanted found, p priority, memory *semaphore.Weighted) {
 	copies := []found{wanted}
 	err := n.lookUp(copies)
+	if err != nil {
+		loan := n.loanOf(wanted)
+		if loan != nil {
+			to.set(loan, io.EOF)
+			return
+		}
+	}
 	amount := min(max(sizeOf(copies), minLoad), maxLoaded)
 	var segment []byte
 	if err == nil && memory.Acquire(ctx, amount) == nil {

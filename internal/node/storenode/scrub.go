@@ -23,6 +23,7 @@ func roomOf(media *medialog.Log) store.Room {
 	return store.Room{
 		Spare: s.Spare(), Files: s.Closed, Open: s.Open, FileSize: s.FileSize,
 		Urgent: s.Urgent(), Refusing: s.Refusing(), Stuck: s.Stuck(), Writing: s.Writing, Fullness: fullnessOf(media),
+		Exhausted: !media.HasRoom(medialog.Lent),
 	}
 }
 

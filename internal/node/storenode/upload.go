@@ -33,12 +33,20 @@ func (h ingestHost) Open(ref store.Ref) (ingest.Draft, error) {
 	if intake == nil {
 		return nil, store.ErrNotMine
 	}
+	var mayReserve bool
+	var err error
+	h.voter.current().read(func(core *store.Store, now timeline.Instant) {
+		mayReserve, err = core.MayReserve(ref, now), core.LateRefusal(ref)
+	})
+	if err != nil {
+		return h.openLoan(ref, err)
+	}
 	c, err := h.media.Begin(h.purposeOf(ref))
 	if err != nil {
-		return nil, err
+		return h.openLoan(ref, err)
 	}
 	d := &draft{slot: ref.Slot, stager: stager{Copy: c, pieceSize: pieceSize(segmentSize(ref.Channel, ref.Track))}}
-	h.voter.current().read(func(core *store.Store, now timeline.Instant) { d.inMemory = core.MayReserve(ref, now) })
+	d.inMemory = mayReserve
 	intake.drafts.begin(d)
 	return &upload{draft: d, ref: ref, node: h.node, drafts: &intake.drafts}, nil
 }

@@ -13,6 +13,9 @@ const certificateNotice = 30 * 24 * time.Hour
 
 // Each check names the worst trouble first, since a node shows one reason.
 
+// lateLossLasts is how long a store shows that it has dropped a late copy.
+const lateLossLasts = 10 * time.Minute
+
 func (n *Node) checkDisk(d storenode.DiskStatus) {
 	switch why := d.Shortage(); {
 	case d.Refusal != "" && why != "":
@@ -21,6 +24,9 @@ func (n *Node) checkDisk(d storenode.DiskStatus) {
 		n.worsen(Degraded, "refuses new copies: %s", d.Refusal)
 	case why != "":
 		n.worsen(Degraded, "is running out of room: %s", why)
+	}
+	if d.Late.GivenUp > 0 && d.Late.GivenUpAgo < lateLossLasts {
+		n.worsen(Degraded, "has dropped %d late copies that no disk had room for, or that came from a distrusted site; clips keep those gaps", d.Late.GivenUp)
 	}
 	if d.Suspects > 0 {
 		n.worsen(Degraded, "cannot read %d of its copies", d.Suspects)

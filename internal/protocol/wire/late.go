@@ -22,6 +22,8 @@ type Late struct {
 	Chosen   outcome.Value // once it is decided
 	Done     bool          // no store needs a copy any more
 	Asks     bool          // the sender wants an answer, even if this is no news
+	Lent     bool          // Held is only in the sender's memory
+	Unvoted  bool          // one store picked Chosen, since no two could vote
 }
 
 // LateEvidence is what is known of where a late copy came from. It goes with the copy from store to store.
@@ -47,6 +49,8 @@ func (m *Late) code(c *codec.Coder) {
 	fields.Value(c, &m.Chosen)
 	codec.Bool(c, &m.Done)
 	codec.Bool(c, &m.Asks)
+	codec.Bool(c, &m.Lent)
+	codec.Bool(c, &m.Unvoted)
 	c.Check(m.Slot >= 0, "a late copy's slot is negative")
 }
 
@@ -62,6 +66,8 @@ type LateCopy struct {
 	Track uint8         `json:"track"`
 	Slot  timeline.Slot `json:"slot"`
 	outcome.Value
+	// Unvoted says that one store picked it. Any copy of the slot that a region has already then stands in for it.
+	Unvoted bool `json:"unvoted,omitempty"`
 }
 
 // LateReport says which late copies of a channel an archive has, and asks for those that it has yet to report.

@@ -49,7 +49,7 @@ func (ch *Channel) sortPending(t *slots.Track, pending []supply.Slots, sends *se
 				continue
 			}
 			if e := t.Ledger().At(n); e != nil {
-				if n < current && (e.Val.IsGap() || e.Val.Held() || t.Differs) {
+				if n < current && (e.Val.IsGap() || e.Val.Held() || t.Differs || ch.Room.Fullness >= wire.FetchesOnly) {
 					done = AppendSlot(done, n)
 				}
 				continue

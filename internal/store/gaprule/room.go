@@ -14,6 +14,8 @@ type Room struct {
 	ShortFor, Wait time.Duration
 	// SpanOver says that the slot's archive span has ended. Full disks give their last room to the first undecided span alone.
 	SpanOver bool
+	// Exhausted says that this site could not even fetch the slot.
+	Exhausted bool
 }
 
 // OutOfRoom reports whether no two of the disks in reach could save a slot. That takes one with room for its encoder's
@@ -31,8 +33,13 @@ func (j *judge) lacksRoom(peer *Site) bool {
 }
 
 // holdsUpRoom reports whether waiting for a site would cost later slots. It does not while two stores take every
-// copy, or one of the pair does and is being fed: that one keeps whatever comes meanwhile.
+// copy, or one of the pair does and is being fed: that one keeps whatever comes meanwhile. Nor does it while the site's encoder
+// goes on sending, since a store lends a copy that it has no room for.
 func (j *judge) holdsUpRoom(site outcome.Site) bool {
+	holder := &j.Sites[site]
+	if !j.absent(holder) && holder.Encoder == wire.EncoderRefused && !j.Room.Exhausted {
+		return false
+	}
 	roomy := 0
 	for other := range outcome.Site(outcome.Sites) {
 		s := &j.Sites[other]

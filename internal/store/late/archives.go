@@ -81,7 +81,7 @@ func (b *Book) DueTo(a Archive, id uint64, after *wire.LateCopy) (due []wire.Lat
 	}
 	for _, e := range entries {
 		if e.isDueTo(a) && len(due) < wire.MaxLateCopies {
-			due = append(due, wire.LateCopy{Track: e.Track, Slot: e.Slot, Value: e.chosen})
+			due = append(due, wire.LateCopy{Track: e.Track, Slot: e.Slot, Value: e.chosen, Unvoted: e.unvoted})
 		}
 	}
 	if after == nil && len(due) == 0 && b.archives[a.Region] == a.ID && !slices.Contains(ch.upToDate, a) {
@@ -136,11 +136,21 @@ type Counts struct {
 	Chosen int   `json:"chosen,omitempty"` // they wait for the archives
 	Bytes  int64 `json:"bytes,omitempty"`  // of the copies that this store holds
 	// GivenUp counts the copies that it has dropped since its start, with none known to be chosen.
-	GivenUp int64 `json:"given_up,omitempty"`
+	GivenUp    int64         `json:"given_up,omitempty"`
+	GivenUpAgo time.Duration `json:"given_up_ago_ns,omitempty"` // the last of those
 }
 
+// NoteLost counts a late copy that no store has.
+func (b *Book) NoteLost(now time.Duration) { b.counts.GivenUp, b.lostAt = b.counts.GivenUp+1, now }
+
 // Counts returns the Book's.
-func (b *Book) Counts() Counts { return b.counts }
+func (b *Book) Counts(now time.Duration) Counts {
+	counts := b.counts
+	if counts.GivenUp > 0 {
+		counts.GivenUpAgo = now - b.lostAt
+	}
+	return counts
+}
 
 // add counts a slot's state in, or with a sign of -1 out.
 func (c *Counts) add(s state, sign int) {

@@ -84,6 +84,29 @@ func (e *entry) isItsTurn(scene Scene) bool {
 	return e.holdsTrusted(scene) && !leads && !aboutToJoin && scene.Now-e.changedAt >= time.Duration(turns)*policy.LateTurn
 }
 
+// chooseAlone saves a copy on which no two stores can vote: because two have lost state, or because none has answered by the time
+// that the slot has expired. Another may have been chosen, and so an archive takes this one only if no region has any.
+func (e *entry) chooseAlone(scene Scene) {
+	if scene.Gated || !e.holdsTrusted(scene) {
+		return
+	}
+	abstainers := 0
+	for _, r := range e.votes.Records {
+		if r.Stage == paxos.Abstains {
+			abstainers++
+		}
+	}
+	// Of the holders that hear each other, the first in the channel's order acts, and the rest take its word.
+	turn := time.Duration(1+scene.Rank) * policy.LateTurn
+	if e.evidence.Flawed {
+		turn += outcome.Sites * policy.LateTurn
+	}
+	waited := scene.Now - e.madeAt
+	if abstainers >= outcome.Sites-1 && scene.Now-e.changedAt >= turn || scene.Expired && waited >= scene.Patience+turn {
+		e.chosen, e.unvoted = e.copy.Value, true
+	}
+}
+
 // Abstain ends this store's voting on a channel's slots below n. A store that takes back a membership by force calls it,
 // since it may have voted on them before it lost state.
 func (b *Book) Abstain(id uint64, n timeline.Slot) (do Actions) {

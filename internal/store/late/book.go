@@ -4,7 +4,8 @@
 // slot of a track gets a second instance of Paxos among the slot's own voters, which nothing waits for:
 //
 //	open     stores tell each other what they hold, and one of them leads a ballot (ballots.go)
-//	chosen   two sites have voted for one copy, and so hold it; the third fetches it too (fetches.go)
+//	chosen   two sites have voted for one copy, and so hold it; the third fetches it too (fetches.go).
+//	         If no two can vote, one that holds a copy chooses it alone
 //	done     two archives have reported it, or it is taken down, and the bytes are freed (archives.go)
 //
 // Some time after the store's retention has passed it, the slot is forgotten. The store then takes no new part in that slot or any
@@ -64,6 +65,11 @@ type Scene struct {
 	Expired  bool                  // the slot is past the store's retention
 	Verdict  Verdict               // on its copy, if that is doubted
 	Patience time.Duration         // how much longer an expired slot waits for a second site, or for its chosen bytes
+	Gated    bool                  // a release without late copies may still run, so none may be chosen
+
+	// Lent is this site's copy, if the store has it in memory alone.
+	Lent         outcome.Value
+	LentIsFlawed bool
 }
 
 // Actions is what the store must do after a call. Its messages may leave, and its freed bytes go, only once its records are durable.
@@ -84,6 +90,7 @@ type Book struct {
 	channels map[uint64]*channel
 	count    int
 	counts   Counts
+	lostAt   time.Duration
 	archives map[string]uint64   // the id by which each region last asked
 	visits   minheap.Heap[visit] // one for each entry, or after a start perhaps more
 	wanting  []Key               // entries that wait for their turn to fetch
@@ -109,6 +116,7 @@ type entry struct {
 	reports []report
 	fetch   fetch
 
+	madeAt    time.Duration
 	changedAt time.Duration // when it was made, or a ballot last moved, or it was done
 	askedAt   time.Duration
 	stuckAt   time.Duration // when it was first found expired with nothing for the archives; 0 if it is not
@@ -122,6 +130,7 @@ type state struct {
 	doubted  bool // it is retained, and waits for a Verdict
 	evidence wire.LateEvidence
 	chosen   outcome.Value
+	unvoted  bool // see chooseAlone
 	done     bool
 }
 
@@ -130,6 +139,7 @@ type peer struct {
 	name     string
 	held     outcome.Value
 	evidence wire.LateEvidence
+	lent     bool
 }
 
 // maxPeers allows for two stores at each other site, as during a move.
@@ -174,12 +184,21 @@ func (b *Book) channel(id uint64) *channel {
 func (b *Book) channelIDs() []uint64 { return slices.Sorted(maps.Keys(b.channels)) }
 
 func (b *Book) add(key Key, now time.Duration) *entry {
-	ch, e := b.channel(key.Channel), &entry{Key: key, changedAt: now, askedAt: now}
+	ch, e := b.channel(key.Channel), &entry{Key: key, madeAt: now, changedAt: now, askedAt: now}
 	at, _ := ch.search(key)
 	ch.entries = slices.Insert(ch.entries, at, e)
 	b.count++
 	b.counts.add(e.state, 1)
 	b.visits.Push(visit{now, key})
+	return e
+}
+
+// begin is add for a slot on which the store may have forgotten a vote.
+func (b *Book) begin(key Key, now time.Duration) *entry {
+	e := b.add(key, now)
+	if key.Slot < b.channel(key.Channel).closedBelow {
+		e.mine.Stage = paxos.Abstains
+	}
 	return e
 }
 
@@ -229,21 +248,42 @@ func (b *Book) Lacks(key Key) bool {
 	return e == nil || !e.done && !e.held || e.isOpen() && (e.evidence.Flawed || e.doubted)
 }
 
+// Awaits reports whether a gap has no chosen copy, and none on this disk.
+func (b *Book) Awaits(key Key) bool {
+	e := b.find(key)
+	return e == nil || e.isOpen() && !e.held
+}
+
+// IsNowhere is Awaits, if no other store has said that it has one either.
+func (b *Book) IsNowhere(key Key) bool {
+	e := b.find(key)
+	return e == nil || b.Awaits(key) && !slices.ContainsFunc(e.peers, func(p peer) bool { return !p.lent })
+}
+
+// Lend tells the other voters of the Scene's copy in memory.
+func (b *Book) Lend(key Key, scene Scene) (do Actions) {
+	e := b.find(key)
+	if e == nil && b.HasRoom(key) {
+		e = b.begin(key, scene.Now)
+	}
+	if e != nil {
+		e.tellVoters(scene, false, &do)
+	}
+	return do
+}
+
 // HasRoom reports whether a copy of a slot could be taken.
 func (b *Book) HasRoom(key Key) bool { return b.count < MaxSlots || b.Knows(key) }
 
 // Take is given a durable copy of a gap, and retains it if it is or may become the chosen one.
 func (b *Book) Take(key Key, c Copy, origin Origin, scene Scene) (do Actions) {
 	if !b.HasRoom(key) {
-		b.counts.GivenUp++
+		b.NoteLost(scene.Now)
 		return do
 	}
 	e := b.find(key)
 	if e == nil {
-		e = b.add(key, scene.Now)
-		if key.Slot < b.channel(key.Channel).closedBelow {
-			e.mine.Stage = paxos.Abstains
-		}
+		e = b.begin(key, scene.Now)
 	}
 	before := e.state
 	e.restore(scene)
@@ -310,22 +350,23 @@ func (b *Book) Misses(key Key, v outcome.Value) bool {
 func (b *Book) Hear(key Key, from string, site outcome.Site, m *wire.Late, scene Scene) (do Actions) {
 	e := b.find(key)
 	if e == nil {
-		if !b.HasRoom(key) || key.Slot < b.channel(key.Channel).closedBelow {
+		isClosed := key.Slot < b.channel(key.Channel).closedBelow
+		if !b.HasRoom(key) || isClosed && m.Held.IsGap() {
 			return do
 		}
-		e = b.add(key, scene.Now)
+		e = b.begin(key, scene.Now)
 	}
 	before := e.state
 	e.restore(scene)
-	e.hearHeld(peer{from, m.Held, m.Evidence})
+	e.hearHeld(peer{from, m.Held, m.Evidence, m.Lent})
 	if was := e.votes.Records[site]; scene.Voters[site] == from && m.VoterSet == scene.VoterSet && e.isOpen() {
 		e.votes.Hear(site, m.Record)
 		if e.votes.Records[site] != was {
 			e.changedAt = scene.Now
 		}
 	}
-	if e.chosen.IsGap() {
-		e.chosen = m.Chosen
+	if overrules := e.unvoted && !m.Unvoted; !m.Chosen.IsGap() && (e.chosen.IsGap() || overrules) {
+		e.chosen, e.unvoted, e.reports = m.Chosen, m.Unvoted, nil
 	}
 	e.done = e.done || m.Done
 	b.step(e, before, scene, &do)
@@ -360,7 +401,9 @@ func (b *Book) Visit(key Key, scene Scene) (do Actions) {
 	if e.isOver(scene) {
 		b.forget(key)
 		e.release(&do)
-		b.counts.GivenUp += int64(len(do.Free))
+		if len(do.Free) > 0 {
+			b.NoteLost(scene.Now)
+		}
 		do.Save = append(do.Save, Record{kind: forgotten, Key: key})
 		return do
 	}
@@ -378,10 +421,10 @@ func (b *Book) Visit(key Key, scene Scene) (do Actions) {
 	return do
 }
 
-// isOver reports whether an entry may be forgotten. One that holds the chosen copy never is, until it is done.
+// isOver reports whether an entry may be forgotten. One that holds the chosen copy, or one that may become so, never is until it is done.
 func (e *entry) isOver(scene Scene) bool {
 	switch {
-	case !scene.Expired || !e.chosen.IsGap() && e.held:
+	case !scene.Expired || !e.chosen.IsGap() && e.held || e.isOpen() && (e.holdsTrusted(scene) || !scene.Lent.IsGap()):
 		e.stuckAt = 0
 		return false
 	case e.done:
@@ -406,6 +449,9 @@ func (b *Book) step(e *entry, before state, scene Scene, do *Actions) {
 	if e.isOpen() {
 		e.contest(scene)
 	}
+	if e.isOpen() {
+		e.chooseAlone(scene)
+	}
 	if e.done || !e.chosen.IsGap() && e.copy.Value != e.chosen {
 		e.release(do)
 	}
@@ -424,9 +470,11 @@ func (b *Book) step(e *entry, before state, scene Scene, do *Actions) {
 }
 
 func (e *entry) word(scene Scene) wire.Late {
-	m := wire.Late{Track: e.Track, Slot: e.Slot, VoterSet: scene.VoterSet, Record: e.mine, Chosen: e.chosen, Done: e.done}
+	m := wire.Late{Track: e.Track, Slot: e.Slot, VoterSet: scene.VoterSet, Record: e.mine, Chosen: e.chosen, Done: e.done, Unvoted: e.unvoted}
 	if e.held && !e.doubted {
 		m.Held, m.Evidence = e.copy.Value, e.evidence
+	} else if e.isOpen() && !scene.Lent.IsGap() {
+		m.Held, m.Evidence, m.Lent = scene.Lent, e.evidenceOn(scene.Lent, Origin{Own: true, Flawed: scene.LentIsFlawed}, scene), true
 	}
 	return m
 }

@@ -64,7 +64,7 @@ func (s *site) holds(v outcome.Value) bool {
 	return ok && held.Value == v
 }
 
-// carryOut also judges: one copy at most is ever chosen, two sites hold it at that moment, and the disk has only what the Book names.
+// carryOut also judges: one copy at most is ever chosen by a vote, two sites hold it at that moment, and the disk has only what the Book names.
 func (c *contest) carryOut(s *site, do Actions) {
 	for _, kept := range do.Retain {
 		s.retained[kept] = true
@@ -83,14 +83,14 @@ func (c *contest) carryOut(s *site, do Actions) {
 	if held, ok := s.Held(slot); len(s.retained) > 1 || ok != s.retained[held] || !ok && len(s.retained) > 0 {
 		c.t.Fatalf("seed %d: site %d retains %v", c.seed, s.index, s.retained)
 	}
-	e, counts := s.find(slot), Counts{GivenUp: s.Counts().GivenUp}
+	e, counts := s.find(slot), Counts{GivenUp: s.counts.GivenUp}
 	if e != nil {
 		counts.add(e.state, 1)
 	}
-	if s.Counts() != counts {
-		c.t.Fatalf("seed %d: site %d counts %+v; want %+v", c.seed, s.index, s.Counts(), counts)
+	if s.counts != counts {
+		c.t.Fatalf("seed %d: site %d counts %+v; want %+v", c.seed, s.index, s.counts, counts)
 	}
-	if e == nil || e.chosen.IsGap() || e.chosen == c.chosen {
+	if e == nil || e.chosen.IsGap() || e.chosen == c.chosen || e.unvoted && c.mayLackVoters() {
 		return
 	}
 	if !c.chosen.IsGap() {
@@ -100,6 +100,16 @@ func (c *contest) carryOut(s *site, do Actions) {
 	if !c.expired && c.holders() < 2 {
 		c.t.Fatalf("seed %d: the chosen copy is at %d sites", c.seed, c.holders())
 	}
+}
+
+func (c *contest) mayLackVoters() bool {
+	closed := 0
+	for _, s := range c.sites {
+		if s.channel(slot.Channel).closedBelow > slot.Slot {
+			closed++
+		}
+	}
+	return c.expired || closed >= 2
 }
 
 func (c *contest) holders() (count int) {
@@ -263,6 +273,12 @@ func TestAStoreThatAbstainsOnlyLendsItsCopy(t *testing.T) {
 		c.runCalmly(10 * time.Second)
 		if c.chosen.IsGap() == want {
 			t.Errorf("with %d that abstain, %+v is chosen", abstainers, c.chosen)
+		}
+		for _, s := range c.sites {
+			e := s.find(slot)
+			if e.unvoted == want || !s.holds(c.sites[0].find(slot).chosen) {
+				t.Errorf("with %d that abstain, site %d has %+v", abstainers, s.index, e.state)
+			}
 		}
 	}
 }

@@ -38,7 +38,7 @@ func (e *entry) needs(scene Scene) outcome.Value {
 // sources returns the fetches that would bring an entry on. A voter with no copy takes any, so that one which a store merely lends can be chosen.
 func (e *entry) sources(scene Scene) (all []Fetch) {
 	needed := e.needs(scene)
-	takesAny := needed.IsGap() && e.isOpen() && e.mayVote(scene) && !e.held
+	takesAny := needed.IsGap() && e.isOpen() && scene.Votes && !e.held
 	for _, p := range e.peers {
 		if (p.held == needed || takesAny) && (p.held == e.chosen || trusts(scene, p.evidence)) {
 			all = append(all, Fetch{p.name, p.held})

@@ -45,6 +45,9 @@ func (r *Record) Code(c *codec.Coder) {
 		r.copy.At.Code(c)
 		c.Check(!r.copy.IsGap(), "a late copy is of no segment")
 	}
+	if c.Later() {
+		codec.Bool(c, &r.unvoted)
+	}
 	if r.doubted || c.Reading() && c.More() {
 		codec.Bool(c, &r.doubted)
 	}

@@ -24,6 +24,7 @@ const (
 	Repair   // a copy from a peer
 	Closing  // an upload without which no more can be archived
 	Deciding // a copy from a peer, without which the same holds
+	Lent     // the same, if no encoder that could send it to a disk has it
 	Move     // a copy out of an old file
 )
 

@@ -26,7 +26,11 @@ func TestEachPurposeLeavesRoomForTheNext(t *testing.T) {
 					t.Fatal(err)
 				}
 			}
-			if stuck := l.Space().Stuck(); saved < mib*3/4 || stuck != (purpose == Move) {
+			share := mib
+			if purpose >= Lent {
+				share /= 2 // these two share the last file
+			}
+			if stuck := l.Space().Stuck(); saved < share*3/4 || stuck != (purpose == Move) {
 				t.Fatalf("purpose %d had room for %d bytes; stuck: %v", purpose, saved, stuck)
 			}
 		}

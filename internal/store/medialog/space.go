@@ -25,7 +25,7 @@ const (
 
 // keptFiles is how many files' worth of writable bytes a copy must leave to the purposes after its own.
 // Each of those frees room, or lets the core free some, so a disk that has filled can always empty again.
-var keptFiles = [...]int64{Backlog: 2, Ingest: 2, Repair: 3, Closing: 2, Deciding: 1, Move: 0}
+var keptFiles = [...]float64{Backlog: 2, Ingest: 2, Repair: 3, Closing: 2, Deciding: 1, Lent: 0.5, Move: 0}
 
 // Space is how full the disk is, in bytes.
 type Space struct {
@@ -70,7 +70,7 @@ func (s Space) shortage(whom string, kept int64) error {
 
 // lacksRoom returns an error if so many more bytes would leave too few for the later purposes.
 func (l *Log) lacksRoom(purpose Purpose, size int64) error {
-	if s := &l.space; s.end-l.head-size < keptFiles[purpose]*s.FileSize {
+	if s := &l.space; s.end-l.head-size < int64(keptFiles[purpose]*float64(s.FileSize)) {
 		return s.shortage("votes", s.votes+s.FileSize)
 	}
 	return nil

@@ -47,7 +47,7 @@ func (ch *Channel) WatchRoom() {
 // Every slot below opened is open or decided.
 func (ch *Channel) NoteRoom(sp *slots.Span, opened timeline.Slot, scene *policy.Scene) {
 	room := &ch.pairRoom
-	scene.Room = gaprule.Room{ShortFor: scene.Now - room.since, Wait: max(room.until-scene.Now, 0)}
+	scene.Room = gaprule.Room{ShortFor: scene.Now - room.since, Wait: max(room.until-scene.Now, 0), Exhausted: ch.Room.Exhausted}
 	if sp.Val.Spared == 0 {
 		return
 	}

@@ -226,3 +226,9 @@ func (h Held) Place() Place { return Place{h.track, h.Slot} }
 
 // AsSuspect returns what it is among the suspects, if it is one.
 func (h Held) AsSuspect() Suspect { return Suspect{h.Place(), h.Copy} }
+
+// IsLent reports whether some site lends v as a copy of the undecided slot n.
+func (t *Track) IsLent(n timeline.Slot, v outcome.Value) bool {
+	sp := t.open.At(n)
+	return sp != nil && slices.Contains(sp.Val.Lent[:], v)
+}

@@ -82,6 +82,7 @@ func (t *Track) TellTrust(r *Range, to outcome.Site, part *wire.Part) {
 	if own := r.ownValue; !own.IsGap() {
 		part.OffersOwn, part.LendsOwn = part.Record.Offer.Value == own, part.Lent == own
 	}
+	part.LendsOwn = part.LendsOwn || !part.Lent.IsGap() && part.Lent == r.Lent[r.Me]
 	part.To = min(part.To, t.Channel.Cfg.NextTrustChange(to, part.From))
 	part.Distrusts = !t.Channel.Cfg.Trusts(to, part.From)
 }

@@ -29,9 +29,10 @@ type Range struct {
 	regard            regard
 	plan              wire.Plan // the newest that a peer has told of
 
-	Lenders [outcome.Sites]*health.Peer          // of the copies in Lent
-	HeardIn [outcome.Sites]uint32                // the incarnation that each peer's record is from
-	Queued  [policy.FetchClasses]outcome.SiteSet // whose bytes it waits its turn for
+	Lenders  [outcome.Sites]*health.Peer          // of the copies in Lent
+	InMemory bool                                 // the disk has refused this site's copy; see package loans
+	HeardIn  [outcome.Sites]uint32                // the incarnation that each peer's record is from
+	Queued   [policy.FetchClasses]outcome.SiteSet // whose bytes it waits its turn for
 
 	// As of the last step. Times are running time.
 	Role    Role
@@ -83,7 +84,7 @@ func (r *Range) HasMedia() bool {
 			return true
 		}
 	}
-	return !r.copies[0].IsGap() || r.Fetching() || r.Queued != [policy.FetchClasses]outcome.SiteSet{}
+	return !r.copies[0].IsGap() || r.InMemory || r.Fetching() || r.Queued != [policy.FetchClasses]outcome.SiteSet{}
 }
 
 // HasNoCopy reports whether a site has said so.

@@ -20,12 +20,13 @@ type Room struct {
 	Spare int64
 	// Files has the size of each media file that is written no more, and so would go if it were released.
 	// The store keeps the map, which must not change.
-	Files    map[uint32]int64
-	Open     []uint32 // the other media files
-	FileSize int64    // of new files
-	Urgent   bool     // uploads will soon be refused, or are
-	Refusing bool     // they are
-	Stuck    bool     // there is not even room to move a copy
+	Files     map[uint32]int64
+	Open      []uint32 // the other media files
+	FileSize  int64    // of new files
+	Urgent    bool     // uploads will soon be refused, or are
+	Refusing  bool     // they are
+	Stuck     bool     // there is not even room to move a copy
+	Exhausted bool     // there is no room to fetch even the one copy of a slot that holds up the archives
 	// Fullness is what the disk still has room for.
 	Fullness wire.Fullness
 	// Writing is how long the write or sync of media that is under way has taken.

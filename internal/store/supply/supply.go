@@ -85,6 +85,9 @@ func (ch *Channel) Reset() {
 
 // Supply says where this site's own copies of an open range stand.
 func (t *Track) Supply(sp *slots.Span) policy.Supply {
+	if sp.Val.InMemory && !t.Distrusted(&sp.Val, sp.From) {
+		return policy.Withheld
+	}
 	ch, last := t.ch, sp.To-1
 	late, gone := ch.Late(last), ch.progressSourceGone(last < ch.LiveFrom()) && !t.mayBeKept(sp)
 	ruledOut := sp.Val.Own() == slots.OwnShort || sp.From == last && t.Distrusted(&sp.Val, last)

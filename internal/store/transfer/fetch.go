@@ -43,6 +43,7 @@ func (t *Track) startFetch(n timeline.Slot, v outcome.Value, from *health.Peer, 
 		Ref: ref, Value: v, From: from.Name, Background: class > policy.CatchUpFetch,
 		Bulk:  class > policy.CatchUpFetch || class == policy.CatchUpFetch && (v.Size < SmallSegment || len(s.waiting[class][from.Site]) > 0),
 		Spare: class == policy.RepairFetch && t.spare(n), Closes: t.ch.Room.Urgent && class != policy.RepairFetch && t.ch.retention.Closes(n),
+		Lent: t.IsLent(n, v),
 		site: from.Site, class: class, began: t.ch.Clock.Running(), failures: failures,
 	})
 }

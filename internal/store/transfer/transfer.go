@@ -43,6 +43,7 @@ type Fetch struct {
 	Spare      bool   // the segment is in two places without it
 	Bulk       bool   // it is one of many, which must not hold up the live edge
 	Closes     bool   // the disk is nearly full, and nothing more can be archived without it
+	Lent       bool   // the site that made it cannot offer it
 
 	site     outcome.Site
 	class    policy.FetchClass

@@ -1,0 +1,50 @@
+package storenode
+
+import (
+	"lockstep/internal/ingest"
+	"lockstep/internal/media/timeline"
+	"lockstep/internal/store"
+)
+
+// loanDraft gathers in memory an upload that the disk has refused, so that the core can lend it to the other sites.
+// The adapter bounds its size. The encoder is refused all the same, and so keeps its copy.
+type loanDraft struct {
+	incarnation *incarnation
+	ref         store.Ref
+	refusal     error
+	body        []byte
+}
+
+// openLoan returns the refusal unless the core has a use for the copy.
+func (h ingestHost) openLoan(ref store.Ref, refusal error) (ingest.Draft, error) {
+	l, wanted := h.voter.current(), false
+	l.read(func(core *store.Store, _ timeline.Instant) { wanted = core.MayLend(ref) })
+	if !wanted {
+		return nil, refusal
+	}
+	return &loanDraft{incarnation: l, ref: ref, refusal: refusal}, nil
+}
+
+func (d *loanDraft) Write(p []byte) error {
+	d.body = append(d.body, p...)
+	return nil
+}
+
+func (d *loanDraft) Save(c ingest.Copy, done func(store.Location, error)) {
+	answer := d.refusal
+	d.incarnation.tell(func(core *store.Store, now timeline.Instant) {
+		if !core.Lend(d.ref, store.Loan{Value: c.Value, Flawed: c.Flaws != 0, Body: d.body}, c.Init, now) {
+			answer = nil
+		}
+	})
+	done(store.Location{}, answer)
+}
+
+func (*loanDraft) Pause() error { return nil }
+func (d *loanDraft) Close()     { d.body = nil }
+
+// loanOf returns a copy that the core keeps in memory, or nil.
+func (n *node) loanOf(wanted found) (body []byte) {
+	n.voter.current().read(func(core *store.Store, _ timeline.Instant) { body, _ = core.Lent(wanted.ref, wanted.want) })
+	return body
+}
