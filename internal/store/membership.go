@@ -73,6 +73,6 @@ func (s *Store) dropChannels() {
 // mayBeUnarchived reports whether neither the archives' reports nor the log vouch for a slot of a channel that has left the share.
 func (ch *channel) mayBeUnarchived(n timeline.Slot) bool {
 	reports := ch.retention.Archives
-	passedOver := n < reports.RecordedBelow()
+	passedOver := n < ch.retention.ArchivedBelow()
 	return !reports.Proof().Twice.Has(n) && (passedOver || !ch.voters.LogVouchesFor(n))
 }

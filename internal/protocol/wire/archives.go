@@ -106,7 +106,7 @@ func (m *Claimed) code(c *codec.Coder) { codec.Fixed(c, &m.Archive) }
 // LowWatermark says that every slot below the mark is decided, and that nobody votes there any more.
 type LowWatermark struct {
 	outcome.Bookmark
-	// Kept is the spans below the mark of which a store still has copies, for want of proof that the archives have them.
+	// Kept is the spans below the mark of which a store still has outcomes or copies, for want of proof that the archives have them.
 	Kept span.Set[timeline.Slot]
 }
 

@@ -39,7 +39,7 @@ func (ch *Recordings) LastMark(limit timeline.Slot) (outcome.Bookmark, bool) {
 	return ch.marks[at], true
 }
 
-// raise moves the low watermark between two slots. stored is the spans there of which the store has copies; it may leave out
+// raise moves the low watermark between two slots. stored is the spans there of which the store has outcomes or copies; it may leave out
 // those that are proved. Raise returns the slots whose outcomes and copies go.
 func (ch *Recordings) raise(from, to timeline.Slot, stored Slots) (expired Slots) {
 	ch.marks = slices.DeleteFunc(ch.marks, func(m outcome.Bookmark) bool { return m.Below <= to })

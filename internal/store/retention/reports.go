@@ -37,7 +37,7 @@ type Recordings struct {
 	recorded counts
 
 	marks []outcome.Bookmark // every point above the low watermark that was reported, in order: where the low watermark may rest
-	kept  Slots              // the spans below the low watermark that have a copy here
+	kept  Slots              // the spans below the low watermark that the archives are not proved to have
 
 	// unproven is how far below the low watermark the ledger begins. It stands in for kept in a record that has none.
 	unproven timeline.Slot

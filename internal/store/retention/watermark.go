@@ -52,7 +52,7 @@ func (ch *Channel) Loaded() {
 // Salvaged takes a copy that a damaged record names, and makes it a suspect unless it is needless.
 func (ch *Channel) Salvaged(c slots.Suspect) {
 	if c.Stray() && !ch.inTwoArchives(c.Slot) {
-		ch.Archives.keep(ch.spanAround(c.Slot), ch.LowWatermark.Below)
+		ch.Archives.keep(ch.spansOver(c.Slot, c.Slot+1), ch.LowWatermark.Below)
 		ch.disk.saveArchives()
 	}
 	if !ch.disk.Needless(c) {
@@ -111,7 +111,7 @@ func (ch *Channel) RaiseLowWatermark(mark outcome.Bookmark) (save bool) {
 	for first, end := range span.Range(from, mark.Below).Minus(ch.Archives.Proof().Twice).Ranges() {
 		for _, t := range ch.Tracks {
 			setAsideUndecided(t, first, end)
-			stored = stored.Union(ch.spansHeld(t, first, end))
+			stored = stored.Union(ch.spansDecided(t, first, end))
 		}
 		stored = stored.Union(ch.spansSuspected(first, end))
 	}
@@ -133,11 +133,11 @@ func setAsideUndecided(t *slots.Track, from, to timeline.Slot) {
 	}
 }
 
-// spansHeld returns the spans of the decided copies in [from, to).
-func (ch *Channel) spansHeld(t *slots.Track, from, to timeline.Slot) (spans Slots) {
+// spansDecided returns the spans of the outcomes in [from, to). Those of gaps count, since no playlist can cross a span that nobody knows.
+func (ch *Channel) spansDecided(t *slots.Track, from, to timeline.Slot) (spans Slots) {
 	for _, e := range t.Ledger().Within(from, to) {
-		if e.Val.Held() && !spans.Has(e.From) {
-			spans = spans.Union(ch.spanAround(e.From))
+		if !spans.Has(e.To - 1) {
+			spans = spans.Union(ch.spansOver(e.From, min(e.To, to)))
 		}
 	}
 	return spans
@@ -147,19 +147,19 @@ func (ch *Channel) spansHeld(t *slots.Track, from, to timeline.Slot) (spans Slot
 func (ch *Channel) spansSuspected(from, to timeline.Slot) (spans Slots) {
 	for _, c := range ch.Suspects.All() {
 		if c.Track.Channel == ch.Channel && from <= c.Slot && c.Slot < to && !c.Track.IsGap(c.Slot) && !spans.Has(c.Slot) {
-			spans = spans.Union(ch.spanAround(c.Slot))
+			spans = spans.Union(ch.spansOver(c.Slot, c.Slot+1))
 		}
 	}
 	return spans
 }
 
-// spanAround returns the slots whose outcomes an archive needs to record slot n. No archive records a channel that the plan lacks.
-func (ch *Channel) spanAround(n timeline.Slot) Slots {
+// spansOver returns the slots whose outcomes an archive needs to record [from, to). No archive records a channel that the plan lacks.
+func (ch *Channel) spansOver(from, to timeline.Slot) Slots {
 	if ch.Cfg == nil {
-		return span.Range(n, n+1)
+		return span.Range(from, to)
 	}
 	length := ch.Cfg.Slots(ch.Cluster.ArchiveSpan)
-	return span.Range(n-n%length, n-n%length+length)
+	return span.Range(ch.SpanOf(from)*length, (ch.SpanOf(to-1)+1)*length)
 }
 
 // expire drops some slots' outcomes and copies. Their files go only once that is durable.
