@@ -30,6 +30,16 @@ It changes its copy only in the same step in which it votes for the new one, so 
 - **The object holds its own init segment,** and no index names it. Indexes are immutable and the same in every region, and a late copy may come after its index is written. The cost is that nothing notices a late copy that every region has lost.
 - **Nothing is chosen until the version gate is open.** An older packager would note a takedown as erased and leave the late objects, and a store that went back to the older release would drop its votes.
 
+## When the rules above dropped a whole copy
+
+| Case | Now | Not chosen |
+|---|---|---|
+| Two voters have lost their disks, have forgotten the slot, or stay away beyond the retention | A store that holds a trusted copy chooses it alone, and marks it as unvoted. An archive takes such a copy only if no region in reach has any of that slot | Letting recovered stores vote afresh, which needs no mark but could choose a second copy that the archives would refuse for ever |
+| Every disk is under pressure | Late copies are taken until uploads are about to be refused. A disk that is smaller than its retention is always under pressure, and took none | |
+| A disk is full | The store [lends its copy from memory](bugs/full-stores-agree-on-gaps.md), which outlasts the encoder's `keep` | |
+
+Two regions can still get different whole copies of one slot, if one was chosen with no vote while they could not reach each other. `archive verify` reports that. We judged it better than having neither.
+
 ## Wrong guesses
 
 - A resend of a gap counted, to the ingest adapter, as a sign that more of a backlog was coming, which would have held up other slots' gaps. `TestLateCopiesHoldUpNoOtherSlot` has the case.

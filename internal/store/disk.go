@@ -133,7 +133,7 @@ func (s *Store) Lend(ref Ref, loan Loan, init []byte, now timeline.Instant) (ref
 }
 
 // Lent returns the bytes of a loan. Only another store may be given them.
-func (s *Store) Lent(ref Ref, want outcome.Digest) ([]byte, bool) {
+func (s *Store) Lent(ref Ref, want outcome.Digest) (body []byte, found bool) {
 	t, err := s.trackOf(ref.Channel, ref.Track)
 	if err != nil {
 		return nil, false

@@ -206,7 +206,7 @@ func (h *host) sendToFullStore(n timeline.Slot, bytes string) bool {
 	ref := Ref{Channel: h.ch, Slot: n}
 	wanted := h.MayLend(ref)
 	if wanted {
-		h.Lend(ref, Loan{Value: outcome.Of([]byte(bytes)), Body: []byte(bytes)}, initSegment, h.trio.now)
+		h.Lend(ref, Loan{Value: outcome.Of([]byte(bytes)), Body: []byte(bytes)}, initSegment, h.now)
 	}
 	return wanted
 }

@@ -1,4 +1,4 @@
-# Stores on the last of their room can agree on a gap that the third site's encoder keeps whole (open)
+# Stores on the last of their room could agree on a gap that the third site's encoder kept whole
 
 **Found by** a model-run record of clients' requests. All three disks were full for about 30 s, and two sites lost the same 300 ms of input. 13 of 26 such slots were final gaps, though publishing was paused and no viewer gained any time.
 
@@ -21,19 +21,26 @@ By the code, so do a holder that falls silent before it can say that it is full,
 - A slot that has left the window gives way only if waiting would cost later slots. It does not while one of the pair takes every copy and its encoder is on time, since that store keeps whatever comes.
   Live then stays paused until the holder has room, its encoder drops the slot, or that store fills too.
 
-Both were tested on a fake clock, and not with real disks. Two kinds of gap stay, and are in the promises' limits. A pair that still saves slots is publishing, so time wins as promise 5 says;
+Both were tested on a fake clock, and not with real disks. Two kinds of gap stayed. A pair that still saves slots is publishing, so time wins as promise 5 says;
 waiting there [stalled live](nearly-full-pair-stalls-at-a-gap.md). And a slot that is all that the first undecided span lacks is given up, since [nothing else frees any room](wait-for-room-stalls-live.md).
 
 **A second reading,** made by a model that had no part in the rule, found that neither kind is shown to be a limit. That takes two runs which no node can tell apart, and which need different answers.
 Both arguments show only that waiting is costly, and waiting is not the only other answer. The holder is in reach, and knows that its encoder has the slot.
 
-| Kind | An answer that keeps promises 4 and 5 | What stands in its way today |
-|---|---|---|
-| The pair still saves slots | The full store passes its encoder's copy on from memory, or the encoder sends it to another site. The pair has room to save it. | A site offers only what is on its own disk. |
-| The first undecided span lacks nothing else | The span's decided slots are archived and freed, and the room goes to this slot. Or the last of the room is kept for it. | Archives take only whole spans. |
+**Fix.** A store keeps in memory an upload that its disk refuses or fails, and lends it once the others say that they lack the slot (`store/loans`). They fetch it and offer it as theirs, as they would from a store that is starting.
+The upload is still refused, so nothing is acknowledged that is not saved.
 
-Those are choices of this design, and not missing facts. Neither answer was built, and the first may be the easier. It is a limit only where the holder is out of reach.
-A [late copy](../late-copies.md) saves the media for clips if the holder has room again while its encoder keeps the slot, but viewers still get a gap.
+| Case | What happens |
+|---|---|
+| The pair still saves slots | It saves this one too. |
+| The encoder never sends a slot again | Every refused live upload is kept for three segments, until it is known whether the others have it. |
+| The holder has restarted, or the slot is older | Its reply tells the encoder which slot to send first. The pair waits for as long as that encoder goes on sending. |
+| The first undecided span lacks nothing else | A lent copy may use half of the last media file, which no other fetch may. |
+| Both of the pair have used even that, or the holder's encoder hangs before it has sent the slot | No two sites can save it, and only the gap lets the disks empty. The loan becomes a [late copy](../late-copies.md). |
+
+A holder that cannot even write its votes says nothing, and is treated as any site that is down.
+
+**Not chosen.** These were reasoned, and not built. An encoder that uploads to another site needs credentials and addresses there, and outside encoders could not. Archiving part of a span would change the archive's format.
 
 **What failed.** Five earlier forms went by refused uploads, and were undone. The reasons here are from the code.
 
@@ -55,4 +62,4 @@ A true gap in the window can put off the return from full disks by up to 3.5 s.
 
 **Tests.** `TestTimeWinsOnlyIfTwoStoresTakeWrites`, `TestFullStoresDoNotPresumeAnAbsentOneEmpty`, `TestASlotThatAnEncoderKeptThroughFullDisksOutlastsTheNextOne` and
 `TestAGapNeedsOneDiskThatTakesUploadsAndAnotherThatFetches` fail without the fix. `TestASlotThatAnEncoderKeptOutlastsRoomAtOneStore` and `TestFullStoresWaitForOneThatFellSilentAtOnce` fail without the rule.
-`TestASlotThatOnlyAFullStoresEncoderHasIsNotGivenUp` is marked, and shows the two kinds that stay.
+`TestASlotThatOnlyAFullStoresEncoderHasIsNotGivenUp`, `TestASlotThatOnlyAFullOrFailingStoresEncoderHasIsNoGap` in the simulator, and `TestAFullStoreLendsTheSlotsThatOnlyItsEncoderHas` on real processes show the loans.

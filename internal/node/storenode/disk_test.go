@@ -121,6 +121,17 @@ func TestFailingMediaLogAcknowledgesNothing(t *testing.T) {
 	c.publish(c.sites[:]...)
 }
 
+// The encoder sends the slot once, and the sync of that very copy is the first to fail.
+func TestTheOnlyCopyOutlastsItsFailedSync(t *testing.T) {
+	c := startCluster(t)
+	s, segment := c.sites[0], c.segment()
+	s.mediaFault.failing.Store(true)
+	s.expect(http.StatusServiceUnavailable, "input/output error", s.put(segment.Bytes()))
+	c.sites[1].awaitCopy(segment)
+	c.sites[2].awaitCopy(segment)
+	s.awaitState(segment.Slot, "media")
+}
+
 func TestVotesDoNotWaitForMedia(t *testing.T) {
 	c := startCluster(t)
 	s := c.sites[0]

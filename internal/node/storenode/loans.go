@@ -17,12 +17,38 @@ type loanDraft struct {
 
 // openLoan returns the refusal unless the core has a use for the copy.
 func (h ingestHost) openLoan(ref store.Ref, refusal error) (ingest.Draft, error) {
-	l, wanted := h.voter.current(), false
-	l.read(func(core *store.Store, _ timeline.Instant) { wanted = core.MayLend(ref) })
-	if !wanted {
+	if !h.mayLend(ref) {
 		return nil, refusal
 	}
-	return &loanDraft{incarnation: l, ref: ref, refusal: refusal}, nil
+	return &loanDraft{incarnation: h.voter.current(), ref: ref, refusal: refusal}, nil
+}
+
+func (n *node) mayLend(ref store.Ref) (wanted bool) {
+	n.voter.current().read(func(core *store.Store, _ timeline.Instant) { wanted = core.MayLend(ref) })
+	return wanted
+}
+
+// goOnInMemory takes the result of a write to the disk, and returns it unless the upload may yet be lent.
+func (u *upload) goOnInMemory(err error) error {
+	if err == nil || !u.node.mayLend(u.ref) {
+		return err
+	}
+	u.refusal, u.inMemory = err, true
+	return nil
+}
+
+// lendingOnFailure returns a done that first lends a copy which could not be saved. Whoever fetches it checks its digest.
+func (u *upload) lendingOnFailure(c ingest.Copy, done func(store.Location, error)) func(store.Location, error) {
+	return func(at store.Location, err error) {
+		if err != nil && u.node.mayLend(u.ref) {
+			loan := loanDraft{incarnation: u.node.voter.current(), ref: u.ref, refusal: err, body: make([]byte, u.size)}
+			if u.readAt(loan.body, 0) == nil {
+				loan.Save(c, done)
+				return
+			}
+		}
+		done(at, err)
+	}
 }
 
 func (d *loanDraft) Write(p []byte) error {

@@ -78,21 +78,32 @@ type upload struct {
 	ref    store.Ref
 	node   *node
 	drafts *drafts
+
+	refusal error // the disk has failed it part of the way, and the rest is gathered only to be lent
 }
 
 func (u *upload) Write(p []byte) error {
-	u.inMemory = u.inMemory && u.size < maxReserve
+	u.inMemory = u.refusal != nil || u.inMemory && u.size < maxReserve
+	before := u.size
 	_, err := u.stager.Write(p)
+	if err != nil && u.goOnInMemory(err) == nil {
+		_, err = u.stager.Write(p[u.size-before:])
+	}
 	return err
 }
 
 func (u *upload) Pause() error {
 	u.drafts.update(u.draft, progress{readable: u.size})
-	return u.pause()
+	return u.goOnInMemory(u.pause())
 }
 
 func (u *upload) Save(c ingest.Copy, done func(store.Location, error)) {
 	u.drafts.update(u.draft, progress{readable: u.size, digest: c.Value.Digest}) // a peer that is reading it syncs at the same time
+	done = u.lendingOnFailure(c, done)
+	if u.refusal != nil {
+		done(store.Location{}, u.refusal)
+		return
+	}
 	r, need := reserve{u, c.Value.Digest, done}, store.Needed
 	if u.inMemory && u.size >= minReserve {
 		u.node.voter.current().read(func(core *store.Store, now timeline.Instant) { need = core.NeedOf(u.ref, r.digest, now) })

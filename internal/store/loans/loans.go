@@ -96,11 +96,11 @@ func isLacked(sp *slots.Span) bool {
 // so a site that may have a better copy on its own disk is given until the deadline.
 func (b *Book) Tell(t *slots.Track, sp *slots.Span, overdue bool) bool {
 	r := &sp.Val
-	if !r.InMemory || !r.Lent[r.Me].IsGap() || !r.PeersEmpty() && !(overdue && isLacked(sp)) {
-		return false
+	isDue := r.InMemory && r.Lent[r.Me].IsGap() && (r.PeersEmpty() || overdue && isLacked(sp))
+	if isDue {
+		r.Lent[r.Me] = b.Of(t, sp.From).Value
 	}
-	r.Lent[r.Me] = b.Of(t, sp.From).Value
-	return true
+	return isDue
 }
 
 // Show puts a gap's loan into its scene, unless its encoder's clock may be slow.
