@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"lockstep/internal/base/span"
+	"lockstep/internal/media/timeline"
 	"lockstep/internal/plan/config"
 	"lockstep/internal/store/policy"
 	"lockstep/internal/store/slots"
@@ -66,6 +68,13 @@ func TestAStoreKeepsAChannelUnlessTheLogVouchesForItsCopies(t *testing.T) {
 		},
 		"a recovery of the log has lost the channel": func(r *trio) {
 			r.commit(func(c *config.Cluster) { c.Channels, c.Edition = c.Channels[:1], config.EditionsPerGeneration })
+			r.follow(r.hosts...)
+		},
+		"the archive has reported a hole": func(r *trio) {
+			report := archivedTo(106, 1)
+			report.Verifies, report.Verified = true, span.Range[timeline.Slot](0, 103)
+			r.hosts[0].news().hearPackager(r.hosts[0].peers.Named("p"), report)
+			r.remove("match")
 			r.follow(r.hosts...)
 		},
 		"it voted in place of a store that never came": func(r *trio) {

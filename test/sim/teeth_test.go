@@ -113,6 +113,8 @@ var bugs = []bug{
 		"	return !fedHere &&", "	return false && !fedHere &&"},
 	{"a store that lost its disk keeps its seat", "protocol/voterset/first.go",
 		"return Memory(edition) >= m", "return true"},
+	{"a store that once lost its disk is never a first voter", "store/membership/channel.go",
+		"s.Memory = voterset.After(current)", "s.Memory = voterset.Lost - 1"},
 	{"one store's file ends a channel", "store/membership/end.go",
 		"	if !due || ch.Clock.Now.Mono < e.voteFrom {", "	if due {\n		ch.learnEnd(ch.Cfg.End)\n	}\n	if !due || ch.Clock.Now.Mono < e.voteFrom {"},
 	{"a distrusted site's own copy is fetched", "store/slots/distrust.go",
@@ -139,6 +141,7 @@ var bugs = []bug{
 
 // lairs names, for a bug that few seeds would reach, the scene or fault for every seed to play.
 var lairs = map[string]string{
+	"a store that once lost its disk is never a first voter":               "a channel is created after a lost disk, while another site is down",
 	"a copy is seconded before the third site's evidence has come":         badInputs,
 	"two black sites outvote the one with pictures":                        badInputs,
 	"a store that lost its disk keeps its seat":                            "a disk is lost at the only site that both others hear",
