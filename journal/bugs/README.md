@@ -52,6 +52,7 @@ Each entry argues that no design avoids it.
 | [bucket-settings-not-honoured](bucket-settings-not-honoured.md) | Buckets in other regions or with Object Lock were refused, and retention freed nothing in one with versions |
 | [caches-keep-stale-manifests](caches-keep-stale-manifests.md) | CDNs could keep a stale manifest, and the shipped nginx file lost to Debian's default site |
 | [can-stop-ignores-ended-channels](can-stop-ignores-ended-channels.md) | `status --can-stop` let a second site stop while it had an ended channel's only copies |
+| [can-stop-misses-an-encoders-restart](can-stop-misses-an-encoders-restart.md) | `status --can-stop` passed just after another site's encoder had restarted |
 | [cancel-forgotten](cancel-forgotten.md) | A long ad break was listed after its cancel, by stores that had forgotten or missed that |
 | [cancel-in-trailing-pictures](cancel-in-trailing-pictures.md) | An ad break was listed if its cancel came only with pictures that trailed the sound |
 | [cancelled-break-listed-late](cancelled-break-listed-late.md) | A cancelled ad break was listed after its end |

@@ -4,6 +4,7 @@ import (
 	"io"
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"lockstep/internal/base/monitor"
@@ -57,8 +58,18 @@ func (n *node) serveProgressReports(w http.ResponseWriter, r *http.Request) {
 
 // lines counts each encoder's open connections that have carried progress reports.
 type lines struct {
-	mu   sync.Mutex
-	open map[string]int
+	mu     sync.Mutex
+	open   map[string]int
+	hungUp atomic.Pointer[time.Time] // when an encoder last closed all of its own
+}
+
+// sinceHangUp returns how long ago that was, or 0 if none has.
+func (all *lines) sinceHangUp() time.Duration {
+	at := all.hungUp.Load()
+	if at == nil {
+		return 0
+	}
+	return time.Since(*at)
 }
 
 // watchLine has the core told when an encoder closes the last of its lines, which is how it knows dead from slow.
@@ -73,6 +84,7 @@ func (n *node) watchLine(r *http.Request, encoder string) {
 		if all.open[encoder]--; all.open[encoder] == 0 {
 			delete(all.open, encoder)
 			if byPeer {
+				all.hungUp.Store(new(time.Now()))
 				n.voter.current().tell(func(core *store.Store, _ timeline.Instant) { core.Dismiss(encoder) })
 			}
 		}

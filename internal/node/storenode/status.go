@@ -33,6 +33,9 @@ type Status struct {
 	Refusals           []Refusal           `json:"refusals,omitempty"`       // of uploads, in the last minute
 	ConfigRefusal      string              `json:"config_refusal,omitempty"` // why the file on disk is not in use
 	CertificateExpires time.Time           `json:"certificate_expires"`
+
+	// EncoderEnded is how long ago one of the encoders that report to the store last ended, if any has.
+	EncoderEnded time.Duration `json:"encoder_ended_ns,omitempty"`
 }
 
 // DiskStatus has its sizes in bytes.
@@ -61,7 +64,7 @@ func (d DiskStatus) problems() (all []string) {
 func (n *node) status() Status {
 	space := n.media.Space()
 	s := Status{
-		Problems: []string{}, Refusals: n.refusals.list(), Version: monitor.Version(), Encoders: n.encoders.list(),
+		Problems: []string{}, Refusals: n.refusals.list(), Version: monitor.Version(), Encoders: n.encoders.list(), EncoderEnded: n.lines.sinceHangUp(),
 		Disk: DiskStatus{
 			Used: space.Used, Free: space.Free, Filling: space.Filling(),
 			Refusal: message(n.media.Refusal(medialog.Ingest)), VotesFailure: message(n.voter.trouble()),

@@ -21,6 +21,7 @@ type standing struct {
 	hears             outcome.SiteSet
 	fed, everFed      bool // its encoder delivers; or has since the store started
 	repairing         bool
+	restarting        bool // its encoder has ended, and no slot that began since has been delivered
 }
 
 // standings is every site's part in a channel. It is zero for one that has ended, and is in an archive.
@@ -71,6 +72,10 @@ func (c *Channel) weighSites(cluster *config.Cluster, ch *config.Channel, got an
 
 func standingOf(v vote, ch *config.Channel, got answers) standing {
 	s := standing{store: v.node, everFed: v.Delivered > 0, fed: v.Delivered > 0 && !v.Ended && v.Now-v.Delivered < ch.Slots(fedWithin), repairing: v.Unrepaired > 0}
+	if a := got.stores[v.node]; a != nil && a.said.EncoderEnded > 0 {
+		interrupted := v.Now - int64(a.said.EncoderEnded/ch.Duration())
+		s.restarting = s.fed && v.Delivered <= interrupted+1
+	}
 	hinder := func(hindrance, remedy string) { s.hindrance, s.remedy = v.node+" "+hindrance, remedy+" "+v.node }
 	switch a := got.stores[v.node]; {
 	case a == nil || a.err != nil:
@@ -145,6 +150,8 @@ func needed(site outcome.Site, channels []Channel) string {
 				return fmt.Sprintf("%s would pause: %s", ch.Name, s.hindrance)
 			case !s.fed && ch.sites.anyFed():
 				return fmt.Sprintf("%s would lack an encoder: %s gets no complete copies", ch.Name, s.store)
+			case s.restarting:
+				return fmt.Sprintf("%s would lack an encoder: that of %s has just stopped", ch.Name, s.store)
 			case s.repairing:
 				return fmt.Sprintf("segments of %s could be out of reach: %s is still fetching them", ch.Name, s.store)
 			}

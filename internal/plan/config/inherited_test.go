@@ -16,3 +16,13 @@ func TestAnInheritedAddressLosesOnlyWhatNoEncoderWouldObey(t *testing.T) {
 		}
 	}
 }
+
+func FuzzMendFeedAddress(f *testing.F) {
+	f.Add("srt://user@:9000/x?rcvbuf=1&mode=listener&passphrase=0123456789#end")
+	f.Fuzz(func(t *testing.T, text string) {
+		mended := mendFeedAddress(text)
+		if _, err := ParseFeedAddress(text); err == nil && mended != text {
+			t.Errorf("%q is valid, and became %q", text, mended)
+		}
+	})
+}
