@@ -18,7 +18,7 @@ import (
 )
 
 const (
-	source = "internal/store/resume.go"
+	source = "internal/store/catchup/window.go"
 	rule   = "func (ch *channel) resuming() (first timeline.Slot, ok bool) {\n"
 )
 

@@ -50,7 +50,7 @@ func TestATickTakesOnlySoManyStepsAndEveryRangeGetsItsTurn(t *testing.T) {
 	for _, ch := range b.channelList {
 		ch.Reconsider()
 	}
-	most := agenda.TickSteps[agenda.Live] + agenda.TickSteps[agenda.Old] + 50 // a tick finishes the channel that it is in
+	most := policy.LiveSteps + policy.OldSteps + 50 // a tick finishes the channel that it is in
 	if stepped, open := b.stepsIn(TickEvery); stepped < most/2 || stepped > most || open < 2*most {
 		t.Fatalf("one tick stepped %d of %d ranges", stepped, open)
 	}

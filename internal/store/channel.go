@@ -13,6 +13,7 @@ import (
 	"lockstep/internal/store/cues"
 	"lockstep/internal/store/formats"
 	"lockstep/internal/store/health"
+	"lockstep/internal/store/latecopy"
 	"lockstep/internal/store/lease"
 	"lockstep/internal/store/membership"
 	"lockstep/internal/store/policy"
@@ -32,6 +33,7 @@ type channel struct {
 	*slots.Channel
 	s *Store
 
+	// Each part's share of the channel.
 	supply     *supply.Channel
 	comparison *comparison.Channel
 	routes     *routes.Channel
@@ -43,16 +45,15 @@ type channel struct {
 	recall     *recall.Channel
 	report     *report.Channel
 	voters     *membership.Channel
+	retention  *retention.Channel
+	lateCopies *latecopy.Channel
+	anchors    anchor.Voter
 
 	misfit bool // the cluster file has it differently from the disk
 	tracks []*track
 
-	anchors anchor.Voter
-
 	savedOffset time.Duration
 	opened      timeline.Slot // every slot of its memberships below this is open or decided
-
-	retention *retention.Channel
 
 	wantedAt time.Duration // running time; when a Want was last answered
 	choresAt time.Duration // running time
@@ -81,6 +82,7 @@ func (ch *channel) joinParts() {
 	ch.catchup = catchup.New(ch.supply, ch.routes, &s.catchup)
 	ch.transfer, ch.cues = transfer.New(s.fetches, ch.retention, ch.routes), cues.New(ch.supply)
 	ch.recall, ch.report = recall.New(ch.Channel), report.New(ch.supply)
+	ch.lateCopies = s.lateCopies.Add(ch.supply, ch.voters, ch.retention)
 }
 
 func (ch *channel) track(i uint8) *track {
@@ -95,6 +97,7 @@ func (ch *channel) grow(tracks int) {
 		t := &track{Track: ch.AddTrack(), ch: ch}
 		t.supply, t.formats = ch.supply.Follow(t.Track), ch.formats.Follow(t.Track)
 		t.transfer = ch.transfer.Follow(t.formats)
+		t.lateCopies = ch.lateCopies.Follow(t.transfer, ch.comparison)
 		ch.tracks = append(ch.tracks, t)
 	}
 }

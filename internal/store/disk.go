@@ -7,10 +7,7 @@ import (
 	"lockstep/internal/outcome"
 	"lockstep/internal/plan/config"
 	"lockstep/internal/protocol/wire"
-	"lockstep/internal/store/catchup"
 	"lockstep/internal/store/health"
-	"lockstep/internal/store/late"
-	"lockstep/internal/store/loans"
 	"lockstep/internal/store/retention"
 	"lockstep/internal/store/slots"
 	"lockstep/internal/store/space"
@@ -20,38 +17,6 @@ import (
 
 // Room is how full the disk is.
 type Room = space.Room
-
-// DiskStatus says what the disk's troubles have cost.
-type DiskStatus struct {
-	retention.Status
-	Suspects int  `json:"suspects,omitempty"` // copies that could not be read, and are not replaced yet
-	Damaged  bool `json:"damaged,omitempty"`  // the votes log was, or is missing or old, and older media is kept until all is repaired
-	// Missing names the stores out of reach with which this one decided slots that are not archived yet.
-	Missing []string `json:"missing,omitempty"`
-	// Late is the late copies of gaps that the archives do not have yet.
-	Late LateCounts `json:"late,omitzero"`
-}
-
-// DiskStatus describes the store's side of its disk.
-func (s *Store) DiskStatus() DiskStatus {
-	status := DiskStatus{Status: s.disk.Status(), Missing: s.missingPartners(), Damaged: s.Damaged(), Late: s.book.LateCopies.Counts(s.clock.Running())}
-	for _, c := range s.book.Suspects.All() {
-		if !c.Stray() {
-			status.Suspects++
-		}
-	}
-	return status
-}
-
-// Holdings says how far each channel has come that the store has a membership on.
-func (s *Store) Holdings() (all []config.Holding) {
-	for _, ch := range s.channelList {
-		if ch.Active() && ch.IsMember() {
-			all = append(all, config.Holding{Channel: ch.Cfg.Name, Archived: ch.retention.DispensableBelow(), Decided: ch.Top()})
-		}
-	}
-	return all
-}
 
 // SetRoom says how full the disk is. The host calls it before each Tick.
 func (s *Store) SetRoom(room Room) {
@@ -90,76 +55,11 @@ func (s *Store) Moved(h Held, to Location, now timeline.Instant) {
 	}
 	_, isLate := t.LateCopy(n)
 	if isLate {
-		place{s.trackFor(t), n}.carryOut(s.book.LateCopies.Moved(t.LateKey(n), to))
+		s.trackFor(t).lateCopies.Moved(n, to)
 	} else {
 		t.Relocate(n, h.Copy, to)
 	}
 	s.disk.Moved(retention.Placed{Place: slots.Place{Track: t, Slot: n}, Copy: h.Copy}, to)
-}
-
-// Loan is a complete copy that is in memory alone.
-type Loan = loans.Loan
-
-// MayLend reports whether the host should gather an upload that the disk has refused, for Lend.
-func (s *Store) MayLend(ref Ref) bool {
-	t, err := s.trackOf(ref.Channel, ref.Track)
-	return err == nil && s.loans.Wants(t.Track, ref.Slot)
-}
-
-// Lend takes such an upload, and reports whether its encoder should be told of the refusal. If not, call Complete with no Location.
-func (s *Store) Lend(ref Ref, loan Loan, init []byte, now timeline.Instant) (refuse bool) {
-	s.clock.Advance(now)
-	t, err := s.trackOf(ref.Channel, ref.Track)
-	if err != nil {
-		return true
-	}
-	p := place{t, ref.Slot}
-	loan.Place, loan.Value.Init = slots.Place{Track: t.Track, Slot: ref.Slot}, t.formats.KeepInit(init)
-	if t.pace.Doubts(ref.Slot) {
-		loan.Verdict = late.Doubted
-	}
-	if p.isGap() {
-		if s.loans.Take(loan) {
-			p.lendLate()
-		}
-		return p.resendsLate()
-	}
-	sp := t.Undecided(ref.Slot, t.ch.Horizon())
-	if sp != nil && s.loans.Take(loan) {
-		sp.Val.InMemory = true
-		t.step(sp)
-	}
-	return true
-}
-
-// Lent returns the bytes of a loan. Only another store may be given them.
-func (s *Store) Lent(ref Ref, want outcome.Digest) (body []byte, found bool) {
-	t, err := s.trackOf(ref.Channel, ref.Track)
-	if err != nil {
-		return nil, false
-	}
-	loan := s.loans.Of(t.Track, ref.Slot)
-	if loan == nil || loan.Value.Digest != want {
-		return nil, false
-	}
-	return loan.Body, true
-}
-
-// listLoans tells an encoder that is being refused which slots to send for lending.
-func (t *track) listLoans(reply *wire.Reply) {
-	pending, i := t.ch.supply.Report().Pending, int(t.Index)
-	if i >= len(pending) || !t.ch.supply.Refusing() && t.ch.Room.Fullness == wire.Roomy {
-		return
-	}
-	for _, run := range pending[i] {
-		first, lent := t.ch.s.loans.Sort(t.Track, run.From, run.To, wire.MaxRows)
-		for _, n := range first {
-			reply.Urgent[i] = catchup.AppendSlot(reply.Urgent[i], n)
-		}
-		for _, n := range lent {
-			reply.Later[i] = catchup.AppendSlot(reply.Later[i], n)
-		}
-	}
 }
 
 func (s *Store) tickDisk() {
@@ -223,19 +123,49 @@ func (ch *channel) hearOfDisk(p *health.Peer, message wire.Message) {
 	}
 }
 
-// missingPartners returns the stores out of reach with which this one decided slots that are not archived yet.
-func (s *Store) missingPartners() (names []string) {
-	for _, ch := range s.channelList {
-		for _, membership := range ch.Memberships {
-			if !membership.Mine || max(membership.From, ch.retention.ArchivedBelow()) >= min(membership.To, ch.Top()) {
-				continue
-			}
-			for _, p := range membership.Peers {
-				if p != nil && !p.Live() && !slices.Contains(names, p.Name) {
-					names = append(names, p.Name)
-				}
+// Forsake gives up the copies of a takedown that have expired, and returns how many it still has. Most go with the
+// low watermark, but that never passes the last windows of a channel, however long it is paused. Outcomes stay, and no rule on
+// voting or repair changes: a copy that is archived and past the retention is one that nobody asks for again.
+func (s *Store) Forsake(takedown config.Takedown, now timeline.Instant) (left int, known bool) {
+	s.clock.Advance(now)
+	ch := s.channels[config.NameID(takedown.Channel)]
+	if ch == nil || !ch.Active() || !s.self.Started() {
+		return 0, false
+	}
+	from, to := takedown.Slots(ch.Cfg)
+	ch.lateCopies.TakeDown(from, to)
+	ch.retention.FreeExpired(from, to)
+	for _, t := range ch.tracks {
+		for _, e := range t.Ledger().Within(from, to) {
+			if e.Val.Held() {
+				left++
 			}
 		}
 	}
-	return names
+	return left, true
+}
+
+// Damaged reports whether the store still keeps the media files that its lost records may have named, and any damaged files of its votes log.
+func (s *Store) Damaged() bool { return s.scrub.Damaged() }
+
+func (s *Store) endDamage() {
+	if s.Damaged() && s.self.Started() && !s.lostState && !slices.ContainsFunc(s.channelList, (*channel).incomplete) {
+		s.scrub.EndDamage()
+		s.log.Info("all that its lost records may have named is repaired")
+	}
+}
+
+// incomplete reports whether the store lacks an outcome or a copy from before its start.
+func (ch *channel) incomplete() bool {
+	if !ch.Active() {
+		return false
+	}
+	end := min(ch.SlotAt(ch.Now()-ch.Clock.Since(ch.Clock.StartedAt))+1, ch.Cfg.End)
+	for _, membership := range ch.Memberships {
+		from, to := max(membership.From, ch.LowWatermark.Below), min(membership.To, end)
+		if membership.Mine && from < to && slices.ContainsFunc(ch.tracks, func(t *track) bool { return t.LacksOutcome(from, to) }) {
+			return true
+		}
+	}
+	return ch.transfer.Unrepaired() > 0
 }

@@ -5,44 +5,53 @@
 // it under one lock, and it acts through Env. Nothing that it says leaves before the records behind
 // it are on disk.
 //
-// A Store has channels, a channel has tracks, and each slot of a track is either in an open range or in
-// the ledger. Read api.go, store.go, channel.go and track.go first. Then follow one slot:
+// This package only coordinates. The state and the rules are in its parts, none of which can call it: a part leaves
+// records in the commit batch, messages in the peers' outboxes and due times in the agenda, and returns whatever else must
+// be done. A Store has channels and a channel has tracks, and each of the three holds its share of every part.
 //
-//	copies.go  the site's own copy is complete
-//	vote.go    its range takes a step, by the rules of packages policy and paxos
-//	commit.go  the site's record is synced, and only then sent
-//	receive.go the peers' records come
-//	ledger.go  two votes have decided it
-//	rows.go    packagers are told
+// Read package slots first, then api.go, store.go and channel.go. Then follow one slot:
 //
-// The other files, by the question that they answer:
+//	uploads.go   the site's own copy is complete
+//	vote.go      its range takes a step, by the rules of packages policy and paxos
+//	parts.go     the site's record goes to the peers, and theirs come
+//	commit.go    but each leaves only once it is synced
+//	outcomes.go  two votes have decided the slot
+//	rows.go      packagers are told
 //
-//	What does the encoder send?       progress_source, stated, reply, rewind, inits, reserve
-//	When is a slot looked at?         agenda, deadline, clock_offsets, running, resume, text
-//	When is it given up?              gaps, statuses, own_status, cutoff
-//	Who is in reach, and who is well? peers, unsent, suspicions, routes, slowest_input, incomplete, failing_fetches
-//	How do bytes cross between sites? streams, fetch, catchup, flow, headroom, repair
-//	What may a packager rely on?      freshness, subscribers
-//	What does the cluster file add?   plans, ladder, absent, distrust, end, legacy
-//	What else is decided with slots?  cues, cues_trailing, cues_late
-//	Which store votes for a site?     membership
-//	What if too much was forgotten?   standoff, recover, recorded, holdback, givenup
-//	What becomes of a gap's media?    late_copies
-//	What is in the votes log?         records, disk_records, load, upgrade
-//	When may a copy go?               disk, takedowns
-//	What if the disk is damaged?      scrub, suspects, damage
-//	What does an operator see?        status, report, timing
+// # The parts
 //
-// The packages below this one know nothing of it, but for storenode:
+// Each uses only those above it in this list.
 //
-//	paxos     the rules that keep a slot's outcome single; no clock
-//	voter set     the rules by which three voters decide the next three; no clock
-//	policy    when to use them; every duration and amount
-//	retention when a copy may leave the disk
-//	late      which late copy of a gap is kept, and until when
-//	gaprule   when a site stops waiting for a slot, and why; no clock
-//	space     what each media file is needed for
-//	medialog  copies on disk
-//	statelog  records on disk
-//	storenode the host: sockets, disks and time
+//	commit      What waits for the next sync?
+//	agenda      Which channel is looked at next?
+//	health      Who is in reach, and is this store overloaded?
+//	slots       Which slots are open or decided, with which copies? When are they due?
+//	gate        Which version of outcomes may be written?
+//	lease       What may a packager rely on?
+//	retention   When may a copy leave the disk?
+//	loans       Which copies are lent from memory, for want of room?
+//	scrub       Which copies have gone bad?
+//	recall      What was decided, if too much has been forgotten?
+//	formats     Which init segment goes with a slot, or with a gap?
+//	supply      What can the encoders still be expected to deliver?
+//	membership  Which store votes for a site?
+//	cues        Which ad breaks go with a slot?
+//	comparison  Whose copy is the best?
+//	routes      Which site should send it, and to which?
+//	catchup     What comes first after a pause?
+//	transfer    Which bytes are fetched, and in what order?
+//	latecopy    What becomes of media that comes after its gap?
+//	report      What does an operator see?
+//
+// Below them lie rules that know nothing of a store, and the disk:
+//
+//	policy      when to offer, promise and vote; every duration and amount
+//	gaprule     when a site stops waiting for a slot, and why
+//	evidence    how copies rank
+//	late        which late copy of a gap is kept, and until when
+//	space       what each media file is needed for
+//	medialog    copies on disk
+//	statelog    records on disk
+//
+// Package node/storenode is the host, with the sockets, disks and time.
 package store

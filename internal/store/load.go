@@ -4,11 +4,14 @@ import (
 	"fmt"
 
 	"lockstep/internal/base/codec"
+	"lockstep/internal/media/timeline"
 	"lockstep/internal/outcome"
 	"lockstep/internal/plan/config"
 	"lockstep/internal/store/commit"
 	"lockstep/internal/store/cues"
 	"lockstep/internal/store/health"
+	"lockstep/internal/store/late"
+	"lockstep/internal/store/latecopy"
 	"lockstep/internal/store/retention"
 	"lockstep/internal/store/scrub"
 	"lockstep/internal/store/slots"
@@ -89,7 +92,7 @@ func (s *Store) replay(records []byte, file uint32) error {
 			s.readChannel(c).cues.Replay(c)
 		case anchorsRecord:
 			s.readChannel(c).anchors.Code(c)
-		case lateRecord:
+		case latecopy.LateRecord:
 			s.replayLate(c)
 		case scrub.DamageRecord:
 			s.scrub.CodeDamage(c)
@@ -122,4 +125,25 @@ func (s *Store) readTrack(c *codec.Coder) *track {
 	index %= config.MaxTracks
 	ch.grow(int(index) + 1)
 	return ch.tracks[index]
+}
+
+func (s *Store) replayLate(c *codec.Coder) {
+	var r late.Record
+	r.Code(c)
+	c.Check(r.Track < config.MaxTracks, "a track's number is too high")
+	if c.Err() == nil {
+		s.channel(r.Channel).grow(int(r.Track) + 1)
+		s.book.LateCopies.Replay(r)
+	}
+}
+
+// Salvage takes one batch of records from a damaged file. Nothing in it is believed but where copies
+// may lie: each becomes a suspect, which the scrub checks against its digest.
+func (s *Store) Salvage(records []byte, now timeline.Instant) {
+	s.clock.Advance(now)
+	old := newStore(s.name, s.site, nil, timeline.Instant{})
+	err := old.replay(records, 0)
+	if err == nil {
+		s.scrub.Salvage(&old.book)
+	}
 }

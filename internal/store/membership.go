@@ -65,6 +65,7 @@ func (s *Store) dropChannels() {
 		ch.voters.Forget()
 		ch.Drop()
 		s.disk.Remove(ch.retention)
+		s.lateCopies.Remove(ch.lateCopies)
 		delete(s.channels, ch.ID)
 		return true
 	})

@@ -85,7 +85,9 @@ func (ch *channel) hearStore(p *health.Peer, message wire.Message) {
 	case *wire.Anchors:
 		ch.hearAnchors(p, m)
 	case *wire.Late:
-		ch.hearLate(p, m)
+		if t := ch.track(m.Track); t != nil {
+			t.lateCopies.Hear(p, m)
+		}
 	case *wire.VoterSets:
 		if ch.voters.IsNews(m) {
 			ch.raiseLowWatermark(m.LowWatermark)

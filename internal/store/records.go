@@ -118,7 +118,7 @@ func (s *Store) appendKeeping(b []byte) []byte {
 		b = ch.cues.AppendSignals(ch.retention.AppendSnapshot(b))
 	}
 	b = s.book.Suspects.AppendSnapshot(b)
-	b = s.appendLate(b)
+	b = s.lateCopies.AppendSnapshot(b)
 	if s.Damaged() {
 		b = commit.Append(b, scrub.DamageRecord, s.scrub.CodeDamage)
 	}

@@ -47,12 +47,12 @@ func TestAnotherGroupsPackagerIsAPeerOnlyWhileItTalks(t *testing.T) {
 	if err := a.Receive("bg7", wire.Seal(wire.Header{}, nil), r.now); err == nil {
 		t.Error("it hears another group's store")
 	}
-	if ch.DropExpired(); len(a.peers.All()) != 4 || len(ch.Subscribers) != 2 {
-		t.Errorf("with a visitor it has %d peers and %d subscribers", len(a.peers.All()), len(ch.Subscribers))
+	if len(a.peers.All()) != 4 || ch.Subscribers() != 2 {
+		t.Errorf("with a visitor it has %d peers and %d subscribers", len(a.peers.All()), ch.Subscribers())
 	}
 	r.run(wire.SubscriptionLasts + time.Second)
-	if ch.DropExpired(); len(a.peers.All()) != 3 || len(ch.Subscribers) != 1 {
-		t.Errorf("after the visit it has %d peers and %d subscribers", len(a.peers.All()), len(ch.Subscribers))
+	if len(a.peers.All()) != 3 || ch.Subscribers() != 1 {
+		t.Errorf("after the visit it has %d peers and %d subscribers", len(a.peers.All()), ch.Subscribers())
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 	"lockstep/internal/plan/config"
 	"lockstep/internal/store/evidence"
 	"lockstep/internal/store/report"
+	"lockstep/internal/store/retention"
 )
 
 const misfitReason = "the cluster file gives it another timeline or ladder than this disk has"
@@ -87,6 +88,55 @@ func (s *Store) TimedSlots(cfg *config.Channel, from, to timeline.Slot) (all []T
 	ch := s.channels[cfg.ID()]
 	for _, slot := range s.Slots(cfg, from, to) {
 		all = append(all, TimedSlot{SlotReport: slot, Timing: ch.report.Timing(slot.Slot), Evidence: ch.comparison.Accounts(slot.Slot)})
+	}
+	return all
+}
+
+// DiskStatus says what the disk's troubles have cost.
+type DiskStatus struct {
+	retention.Status
+	Suspects int  `json:"suspects,omitempty"` // copies that could not be read, and are not replaced yet
+	Damaged  bool `json:"damaged,omitempty"`  // the votes log was, or is missing or old, and older media is kept until all is repaired
+	// Missing names the stores out of reach with which this one decided slots that are not archived yet.
+	Missing []string `json:"missing,omitempty"`
+	// Late is the late copies of gaps that the archives do not have yet.
+	Late LateCounts `json:"late,omitzero"`
+}
+
+// DiskStatus describes the store's side of its disk.
+func (s *Store) DiskStatus() DiskStatus {
+	status := DiskStatus{Status: s.disk.Status(), Missing: s.missingPartners(), Damaged: s.Damaged(), Late: s.book.LateCopies.Counts(s.clock.Running())}
+	for _, c := range s.book.Suspects.All() {
+		if !c.Stray() {
+			status.Suspects++
+		}
+	}
+	return status
+}
+
+// missingPartners returns the stores out of reach with which this one decided slots that are not archived yet.
+func (s *Store) missingPartners() (names []string) {
+	for _, ch := range s.channelList {
+		for _, membership := range ch.Memberships {
+			if !membership.Mine || max(membership.From, ch.retention.ArchivedBelow()) >= min(membership.To, ch.Top()) {
+				continue
+			}
+			for _, p := range membership.Peers {
+				if p != nil && !p.Live() && !slices.Contains(names, p.Name) {
+					names = append(names, p.Name)
+				}
+			}
+		}
+	}
+	return names
+}
+
+// Holdings says how far each channel has come that the store has a membership on.
+func (s *Store) Holdings() (all []config.Holding) {
+	for _, ch := range s.channelList {
+		if ch.Active() && ch.IsMember() {
+			all = append(all, config.Holding{Channel: ch.Cfg.Name, Archived: ch.retention.DispensableBelow(), Decided: ch.Top()})
+		}
 	}
 	return all
 }

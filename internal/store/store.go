@@ -15,6 +15,7 @@ import (
 	"lockstep/internal/store/commit"
 	"lockstep/internal/store/gate"
 	"lockstep/internal/store/health"
+	"lockstep/internal/store/latecopy"
 	"lockstep/internal/store/loans"
 	"lockstep/internal/store/membership"
 	"lockstep/internal/store/policy"
@@ -34,7 +35,6 @@ type Store struct {
 	env     Env
 	log     *slog.Logger
 	name    string
-	id      uint64 // by config.NameID
 	site    outcome.Site
 	cluster *config.Cluster
 
@@ -61,24 +61,26 @@ type Store struct {
 
 	wasStarted [2]bool // started and starting, at the last tick
 
-	fetches  *transfer.Scheduler
-	scrub    *scrub.Scrubber
-	recovery recall.Recovery
-	disk     *retention.Disk
-	loans    loans.Book
-	counters Counters
+	fetches    *transfer.Scheduler
+	scrub      *scrub.Scrubber
+	recovery   recall.Recovery
+	disk       *retention.Disk
+	loans      loans.Book
+	lateCopies *latecopy.Keeper
+	counters   Counters
 }
 
 // newStore returns a store that has nothing, with its parts joined up.
 func newStore(name string, site outcome.Site, env Env, now timeline.Instant) *Store {
 	s := &Store{
-		env: env, name: name, id: config.NameID(name), site: site, clock: health.NewClock(now), lostStateAt: now.Mono,
+		env: env, name: name, site: site, clock: health.NewClock(now), lostStateAt: now.Mono,
 		channels: map[uint64]*channel{},
 	}
 	s.self, s.peers = health.NewSelf(&s.clock), health.NewRoster(&s.clock)
 	s.book = slots.Book{Store: name, Site: site, Clock: &s.clock, Self: &s.self, Peers: &s.peers, Commits: &s.commits}
 	s.disk = retention.NewDisk(&s.book)
 	s.fetches, s.scrub = transfer.NewScheduler(&s.book, s.disk, env), scrub.New(&s.book, s.disk)
+	s.lateCopies = latecopy.NewKeeper(&s.book, &s.gate, s.fetches, &s.loans)
 	return s
 }
 
@@ -147,7 +149,7 @@ func (s *Store) Tick(now timeline.Instant) {
 	s.followCurrentPlan()
 	s.callTurns()
 	s.fetches.TickRepairs()
-	s.tickLate()
+	s.lateCopies.Tick()
 	s.tickDisk()
 	s.commits.PlanCheckpoint(&s.book.Room, s.clock.Now.Mono)
 	s.Flush(now)
@@ -193,4 +195,18 @@ func (s *Store) forget(known witness.Stamp, why string) {
 func (s *Store) Overworked(now timeline.Instant) bool {
 	s.clock.Advance(now)
 	return s.clock.Overworked()
+}
+
+// trackOf returns the track even with an error, if the channel is only halted.
+func (s *Store) trackOf(cfg *config.Channel, i int) (*track, error) {
+	switch ch := s.channels[cfg.ID()]; {
+	case ch != nil && ch.misfit:
+		return nil, fmt.Errorf("%w: %s", ErrHalted, misfitReason)
+	case ch == nil || ch.Cfg == nil || i >= len(ch.tracks):
+		return nil, fmt.Errorf("%w: this store does not know channel %s yet", ErrNotMine, cfg.Name)
+	case ch.Halted != "":
+		return ch.tracks[i], fmt.Errorf("%w: %s", ErrHalted, ch.Halted)
+	default:
+		return ch.tracks[i], nil
+	}
 }

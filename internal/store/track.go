@@ -3,7 +3,7 @@ package store
 import (
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/store/formats"
-	"lockstep/internal/store/late"
+	"lockstep/internal/store/latecopy"
 	"lockstep/internal/store/slots"
 	"lockstep/internal/store/supply"
 	"lockstep/internal/store/transfer"
@@ -14,12 +14,11 @@ import (
 // Invariant: every overdue slot of the store's memberships is open or decided.
 type track struct {
 	*slots.Track
-	ch       *channel
-	supply   *supply.Track
-	formats  *formats.Track
-	transfer *transfer.Track
-
-	pace late.Pace
+	ch         *channel
+	supply     *supply.Track
+	formats    *formats.Track
+	transfer   *transfer.Track
+	lateCopies *latecopy.Track
 }
 
 // rangeAt returns a range that starts at the undecided slot n and ends by limit, making, splitting or
@@ -55,12 +54,6 @@ func (t *track) openHoles(from, to timeline.Slot) {
 	}
 }
 
-// place is one track's slot.
-type place struct {
-	t    *track
-	slot timeline.Slot
-}
-
 // trackFor returns the track that has those slots, or nil if its channel has been wiped since.
 func (s *Store) trackFor(of *slots.Track) *track {
 	t := s.channels[of.Channel.ID].track(of.Index)
@@ -68,4 +61,23 @@ func (s *Store) trackFor(of *slots.Track) *track {
 		return nil
 	}
 	return t
+}
+
+// openExpired starts a range for every overdue slot that has none. The range finds out what the peers
+// decided, or leads to a gap.
+func (ch *channel) openExpired() {
+	ch.supply.OpenText()
+	due := ch.OverdueBelow()
+	from := max(ch.opened, ch.LowWatermark.Below)
+	if due <= from {
+		return
+	}
+	ch.opened = due
+	for _, t := range ch.tracks {
+		for _, membership := range ch.Memberships {
+			if membership.Mine {
+				t.openHoles(max(from, membership.From), min(due, membership.To))
+			}
+		}
+	}
 }

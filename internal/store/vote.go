@@ -7,7 +7,6 @@ import (
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/outcome"
 	"lockstep/internal/protocol/paxos"
-	"lockstep/internal/protocol/wire"
 	"lockstep/internal/store/agenda"
 	"lockstep/internal/store/gaprule"
 	"lockstep/internal/store/health"
@@ -15,95 +14,6 @@ import (
 	"lockstep/internal/store/routes"
 	"lockstep/internal/store/slots"
 )
-
-// hearPart answers for the slots that are decided, and takes the peer's record for the rest.
-func (t *track) hearPart(p *health.Peer, m *wire.Part) {
-	ch := t.ch
-	from, to := max(m.From, ch.LowWatermark.Below), min(m.To, t.Horizon())
-	if m.Record.Voted {
-		to = min(m.To, ch.Cfg.End)
-	} else if stage := m.Record.Stage; to < m.To && (stage == paxos.NoCopy || stage == paxos.GivenUp) {
-		// The peer's clock is ahead, and it may remember a stage from when this one's was too.
-		ch.Tell(p, &wire.Part{Track: t.Index, From: max(m.From, to), To: m.To, VoterSet: m.VoterSet})
-	}
-	if m.From < ch.LowWatermark.Below {
-		ch.retention.TellLowWatermark(p)
-	}
-	// Outcomes alone would never tell a store that it has been replaced.
-	if m.To > ch.LowWatermark.Below && ch.MembershipAt(m.To-1).VoterSet != m.VoterSet {
-		ch.voters.RemindOfVoterSets(p)
-	}
-	live := ch.LiveFrom()
-	old := from < live
-	for budget := wire.MaxRows; from < to && budget > 0 && ch.Active(); {
-		if e := t.Ledger().At(from); e == nil {
-			if from = t.hearRecord(p, from, to, m); from <= live {
-				budget -= wire.MaxRows / policy.OldRanges
-			}
-		} else if crossed := e.Val.LearnedAt() > max(p.HeardUs, p.LiveSince); crossed {
-			from = e.To // the outcome is on its way there
-		} else if old && p.Next.Crowded() {
-			return
-		} else {
-			end := min(e.To, to)
-			ch.Tell(p, &wire.Outcome{Track: t.Index, From: from, To: end, Choice: e.Val.Choice})
-			from, budget = end, budget-1
-		}
-	}
-}
-
-// hearRecord takes a peer's record for some undecided slots from n on, and returns where it stopped.
-func (t *track) hearRecord(p *health.Peer, n, limit timeline.Slot, m *wire.Part) timeline.Slot {
-	ch, record := t.ch, m.Record
-	membership := ch.MembershipAt(n)
-	seated := membership.Peers[p.Site] == p && membership.VoterSet == m.VoterSet
-	blank, open := record == paxos.Record{}, t.Open().At(n)
-	if membership.VoterSet != m.VoterSet || !seated && !blank {
-		ch.voters.RemindOfVoterSets(p)
-	}
-	saysNothing := !seated || blank && (open == nil || open.Val.Records[p.Site].Stage == paxos.Waiting)
-	if !membership.Mine || saysNothing && m.Lent.IsGap() {
-		_, end := t.Ledger().Hole(n, min(limit, membership.To))
-		return end
-	}
-	r := t.rangeAt(n, limit)
-	end, before, lentBefore, wasDistrusted := r.To, r.Val.Records[p.Site], r.Val.Lent[p.Site], t.Distrusted(&r.Val, n)
-	r.Val.DropForgotten(membership)
-	heard := t.Screen(&r.Val, p.Site, *m)
-	if r.Val.HearLoan(p, heard.Lent); !seated {
-		t.step(r)
-		return end
-	}
-	if record = heard.Record; !blank { // a mere question may say nothing of the sender's file
-		r.Val.HearTrust(p.Site, m.Distrusts)
-		r.Val.HearPlan(m.Plan)
-	}
-	if record.Offered() {
-		t.Compare(r.Val.OwnValue(), record.Offer.Value, r.Val.Mine().Offered())
-	}
-	if record.Offered() && !before.Offered() {
-		t.formats.WantInit(n, record.Offer.Value) // so that it is here before the bytes are
-	}
-	r.Val.Hear(p.Site, record)
-	t.ch.comparison.NoteOfferedFlaws(t.Track, p.Site, r)
-	// A stage can go back, with the peer's clock or after a recovery. It binds no vote.
-	r.Val.Records[p.Site].Stage, r.Val.Lost[p.Site] = record.Stage, m.Lost
-	// Repeats may be seconds apart, which is too slow for a peer that is heading for a gap. An answer
-	// may be lost, so while both peers are, and could agree on one, each is answered every time.
-	atRisk := record.Stage > before.Stage && !record.Offered() || r.Val.PeersEmpty()
-	if atRisk && r.Val.Mine().Offered() && ch.Clock.RanSince(r.Val.ToldAt[p.Site]) >= policy.Repeat {
-		t.tellPart(p, r)
-	}
-	// After an outage most messages are repeats. An old range may be out of play here, and in play there.
-	news := r.Val.Records[p.Site] != before || heard.Lent != lentBefore || t.Distrusted(&r.Val, n) != wasDistrusted
-	if news || n < ch.LiveFrom() {
-		if n < ch.LiveFrom() && r.Val.Mine() != (paxos.Record{}) && ch.s.mayLack(p, &r.Val) && !p.Next.Crowded() {
-			t.tellPart(p, r)
-		}
-		t.step(r)
-	}
-	return end
-}
 
 // step makes the site's moves in a range, and then records and tells them. The range may be gone after.
 func (t *track) step(sp *slots.Span) {
@@ -254,4 +164,24 @@ func (ch *channel) stepAwaitingCues(n timeline.Slot) {
 	if sp := ch.lead().Open().At(n); sp != nil && sp.Val.CuesDue && ch.Active() {
 		ch.lead().step(sp)
 	}
+}
+
+// keep records a durable copy if it is, or may become, the chosen one.
+func (t *track) keep(n timeline.Slot, c Copy, isOwn bool) {
+	if t.IsGap(n) {
+		t.lateCopies.Keep(n, c, isOwn)
+	}
+	if t.Ledger().At(n) != nil {
+		t.KeepDecided(n, c, isOwn)
+		return
+	}
+	if n < t.ch.LowWatermark.Below || n >= t.MediaEnd(t.ch.Horizon()) || t.IsGap(n) {
+		return
+	}
+	sp := t.RangeOf(n) // in any membership, since the store may have lost its own while the copy came
+	if isOwn {
+		sp.Val.Evidence = t.ch.comparison.Own(t.Track, n)
+	}
+	t.KeepOpen(sp, c, isOwn)
+	t.step(sp)
 }

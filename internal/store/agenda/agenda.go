@@ -28,7 +28,7 @@ const (
 // NotDue is later than any running time.
 const NotDue = time.Duration(math.MaxInt64)
 
-var TickSteps = [Ages]int{Live: policy.LiveSteps, Old: policy.OldSteps}
+var tickSteps = [Ages]int{Live: policy.LiveSteps, Old: policy.OldSteps}
 
 // rest is the least time between two visits by a store with a backlog. A visit walks every range in play,
 // and would otherwise take the more of its time the later it is. News still gets its step at once.
@@ -68,7 +68,7 @@ func (q *Queue) NewEntry(channel uint64) Entry {
 func (q *Queue) VisitDue(now time.Duration, visit func(channel uint64, a Age) int) {
 	for a := range Ages {
 		due := &q.due[a]
-		for steps := 0; steps < TickSteps[a] && len(*due) > 0 && (*due)[0].at <= now; {
+		for steps := 0; steps < tickSteps[a] && len(*due) > 0 && (*due)[0].at <= now; {
 			next := due.Pop()
 			if next.at == next.entry.DueAt[a] {
 				next.entry.DueAt[a] = NotDue

@@ -33,7 +33,7 @@ type Channel struct {
 	// RecordDigest names the presentation record in use, which is never pruned. It is zero from a change until the record is next needed.
 	RecordDigest outcome.Digest
 
-	Subscribers []subscriber
+	subscribers []subscriber
 	resumed     shortWindow
 	emptied     timeline.Slot // an ended channel has no copy below this
 }

@@ -115,6 +115,7 @@ func (t *Track) Expire(from, to timeline.Slot) {
 	t.ledger.Delete(from, to)
 }
 
+// TellOutcome sends an outcome to the slots' other voters.
 func (t *Track) TellOutcome(from, to timeline.Slot, choice outcome.Choice) {
 	for _, p := range t.Channel.MembershipAt(from).Peers {
 		t.Channel.Tell(p, &wire.Outcome{Track: t.Index, From: from, To: to, Choice: choice})

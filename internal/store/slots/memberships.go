@@ -45,6 +45,7 @@ const (
 	Voter
 )
 
+// MembershipAt returns the one that has slot n. The channel must have a Cfg.
 func (ch *Channel) MembershipAt(n timeline.Slot) *Membership {
 	i := 0
 	for i < len(ch.Memberships)-1 && n >= ch.Memberships[i].To {
@@ -53,6 +54,7 @@ func (ch *Channel) MembershipAt(n timeline.Slot) *Membership {
 	return &ch.Memberships[i]
 }
 
+// IsMember reports whether any of the slots are this store's.
 func (ch *Channel) IsMember() bool {
 	return slices.ContainsFunc(ch.Memberships, func(s Membership) bool { return s.Mine })
 }

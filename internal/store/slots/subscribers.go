@@ -19,8 +19,8 @@ type subscriber struct {
 // MeetOwners makes the channel's owners its subscribers. Those of the last file stay for one more
 // subscription, since they may not have this file yet.
 func (ch *Channel) MeetOwners() {
-	for i := range ch.Subscribers {
-		if sub := &ch.Subscribers[i]; sub.owner {
+	for i := range ch.subscribers {
+		if sub := &ch.subscribers[i]; sub.owner {
 			sub.owner, sub.askedAt = false, ch.Clock.Now.Mono
 		}
 	}
@@ -38,27 +38,33 @@ func (ch *Channel) Subscribe(p *health.Peer) { ch.subscriber(p) }
 
 // subscriber starts or renews p's subscription.
 func (ch *Channel) subscriber(p *health.Peer) *subscriber {
-	i := slices.IndexFunc(ch.Subscribers, func(sub subscriber) bool { return sub.Peer == p })
+	i := slices.IndexFunc(ch.subscribers, func(sub subscriber) bool { return sub.Peer == p })
 	if i < 0 {
-		ch.DropExpired()
-		i, ch.Subscribers = len(ch.Subscribers), append(ch.Subscribers, subscriber{Peer: p})
+		ch.dropExpired()
+		i, ch.subscribers = len(ch.subscribers), append(ch.subscribers, subscriber{Peer: p})
 	}
-	ch.Subscribers[i].askedAt = ch.Clock.Now.Mono
-	return &ch.Subscribers[i]
+	ch.subscribers[i].askedAt = ch.Clock.Now.Mono
+	return &ch.subscribers[i]
 }
 
-func (ch *Channel) DropExpired() {
-	ch.Subscribers = slices.DeleteFunc(ch.Subscribers, func(sub subscriber) bool {
+func (ch *Channel) dropExpired() {
+	ch.subscribers = slices.DeleteFunc(ch.subscribers, func(sub subscriber) bool {
 		return !sub.owner && ch.Clock.Since(sub.askedAt) > wire.SubscriptionLasts
 	})
 }
 
 // TellPackagers is Tell for every subscriber that has lately been heard.
 func (ch *Channel) TellPackagers(m wire.Message) {
-	ch.DropExpired()
-	for _, sub := range ch.Subscribers {
+	ch.dropExpired()
+	for _, sub := range ch.subscribers {
 		if ch.Clock.Since(sub.HeardAt) < policy.EchoWithin {
 			ch.Tell(sub.Peer, m)
 		}
 	}
+}
+
+// Subscribers returns how many packagers the channel is announced to.
+func (ch *Channel) Subscribers() int {
+	ch.dropExpired()
+	return len(ch.subscribers)
 }

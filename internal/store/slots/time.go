@@ -15,8 +15,10 @@ func (ch *Channel) Now() time.Duration { return ch.Source.Now(ch.Clock.Now) }
 // HostNow returns the same by this host's clock.
 func (ch *Channel) HostNow() time.Duration { return ch.Clock.Now.Wall.Sub(ch.Cfg.Epoch) }
 
+// SlotAt returns the slot that has that time of the source.
 func (ch *Channel) SlotAt(t time.Duration) timeline.Slot { return ch.Cfg.Segment.Into(t) }
 
+// Slot returns the one that is being made.
 func (ch *Channel) Slot() timeline.Slot { return ch.SlotAt(ch.Now()) }
 
 // Late returns how long ago slot n ended.
@@ -39,6 +41,7 @@ func (ch *Channel) Horizon() timeline.Slot { return min(ch.Slot()+ch.Cfg.Slots(2
 // ExpiredBelow returns the first slot inside the retention.
 func (ch *Channel) ExpiredBelow() timeline.Slot { return ch.SlotAt(ch.Now() - ch.Cluster.Retention) }
 
+// SpanOf returns the number of the archives' span that has slot n.
 func (ch *Channel) SpanOf(n timeline.Slot) int64 { return n / ch.Cfg.Slots(ch.Cluster.ArchiveSpan) }
 
 // RanThrough reports whether the store has run with no pause since slot n began.
@@ -87,6 +90,7 @@ type shortWindow struct {
 	from, edge timeline.Slot // as decided
 }
 
+// NoteResumed says that a short window has been decided, with that first edge.
 func (ch *Channel) NoteResumed(edge timeline.Slot) {
 	ch.resumed.from, ch.resumed.edge = ch.Cfg.ShortWindowFrom(edge), edge
 	ch.Reconsider()

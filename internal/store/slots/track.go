@@ -43,6 +43,7 @@ func (t *Track) RecallVoted() { t.clear = t.Reach(func(r *Range) bool { return r
 // IsLead reports whether this is the channel's Lead.
 func (t *Track) IsLead() bool { return t == t.Channel.Lead() }
 
+// IsText reports whether the track has subtitles.
 func (t *Track) IsText() bool {
 	return int(t.Index) < len(t.Channel.Cfg.Tracks) && t.Channel.Cfg.Tracks[t.Index].Kind == config.Text
 }
@@ -52,6 +53,7 @@ func (t *Track) Awaits(n timeline.Slot) bool {
 	return n >= t.Channel.LowWatermark.Below && t.Channel.MembershipAt(n).Mine && t.ledger.At(n) == nil
 }
 
+// LacksOutcome reports whether any slot of [from, to) is not in the ledger.
 func (t *Track) LacksOutcome(from, to timeline.Slot) bool {
 	start, end := t.ledger.Hole(from, to)
 	return start < end

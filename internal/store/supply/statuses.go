@@ -38,11 +38,12 @@ type peerStatus struct {
 
 // statusOf returns the exchange with p, or nil if there is none.
 func (ch *Channel) statusOf(p *health.Peer) *peerStatus {
-	i := slices.IndexFunc(ch.statuses.peers, func(ps peerStatus) bool { return ps.p == p })
-	if i < 0 {
-		return nil
+	for i := range ch.statuses.peers { // slices.IndexFunc would copy each, and they are large
+		if ps := &ch.statuses.peers[i]; ps.p == p {
+			return ps
+		}
 	}
-	return &ch.statuses.peers[i]
+	return nil
 }
 
 // exchangeWith is statusOf, but begins an exchange if there is none.

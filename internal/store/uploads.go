@@ -6,8 +6,6 @@ import (
 	"time"
 
 	"lockstep/internal/media/timeline"
-	"lockstep/internal/outcome"
-	"lockstep/internal/plan/config"
 	"lockstep/internal/store/slots"
 )
 
@@ -43,13 +41,13 @@ func (s *Store) Begin(ref Ref, now timeline.Instant) (keep bool, err error) {
 		return false, nil
 	}
 	isOld := n < min(earliest, ch.LiveFrom())
-	isSlow := t.notePace(n, isOld)
-	if p := (place{t, n}); p.takesLate() {
+	isSlow := t.lateCopies.NotePace(n, isOld)
+	if t.lateCopies.Takes(n) {
 		if isOld {
 			ch.report.NoteOldUpload()
 		}
 		if !isSlow {
-			return p.beginLate()
+			return t.lateCopies.Begin(n)
 		}
 	}
 	if e := t.Ledger().At(n); e != nil {
@@ -117,7 +115,7 @@ func (s *Store) Complete(ref Ref, c Copy, init []byte, now timeline.Instant) err
 	}
 	c.Init = t.formats.KeepInit(init)
 	if t.IsGap(ref.Slot) && !t.supply.Watches(ref.Slot) { // nothing has waited for it
-		place{t, ref.Slot}.keepLate(c, true)
+		t.lateCopies.Keep(ref.Slot, c, true)
 		return nil
 	}
 	s.counters.Complete++
@@ -152,89 +150,6 @@ func (s *Store) Refused(ref Ref, now timeline.Instant) {
 			t.ch.supply.NoteRefused()
 		}
 	}
-}
-
-// Lookup finds a copy by its digest. With a zero digest it finds the decided copy, or while this
-// store knows of no decision, the one that it voted for or else the first.
-func (s *Store) Lookup(ref Ref, want outcome.Digest) (Copy, bool) {
-	copies, voted := s.copiesOf(ref)
-	if want.IsZero() && s.IsGap(ref) {
-		return Copy{}, false // a late copy is found only by its digest
-	}
-	if want.IsZero() {
-		want = voted // a peer may have announced it already
-	}
-	if c, found := firstCopy(copies, func(c Copy) bool { return want.IsZero() || want == c.Digest }); found {
-		return c, true
-	}
-	t, _ := s.trackOf(ref.Channel, ref.Track)
-	if t == nil {
-		return Copy{}, false
-	}
-	return t.StrayOf(ref.Slot, want)
-}
-
-// LookupChecksum finds a copy by its checksum, which is what viewers see of it.
-func (s *Store) LookupChecksum(ref Ref, want outcome.Checksum) (Copy, bool) {
-	copies, _ := s.copiesOf(ref)
-	return firstCopy(copies, func(c Copy) bool { return want == c.Checksum })
-}
-
-// copiesOf returns the decided copy of a slot, or else all its copies and this store's vote.
-func (s *Store) copiesOf(ref Ref) (copies [outcome.Sites]Copy, voted outcome.Digest) {
-	t, _ := s.trackOf(ref.Channel, ref.Track)
-	if t == nil || ref.Slot < 0 {
-		return copies, voted
-	}
-	_, isLate := t.LateCopy(ref.Slot)
-	r := t.Open().At(ref.Slot)
-	if r != nil && !isLate {
-		voted = r.Val.Mine().Vote.Digest
-	}
-	return t.CopiesOf(ref.Slot), voted
-}
-
-func firstCopy(copies [outcome.Sites]Copy, matches func(Copy) bool) (Copy, bool) {
-	for _, c := range copies {
-		if !c.IsGap() && matches(c) {
-			return c, true
-		}
-	}
-	return Copy{}, false
-}
-
-// trackOf returns the track even with an error, if the channel is only halted.
-func (s *Store) trackOf(cfg *config.Channel, i int) (*track, error) {
-	switch ch := s.channels[cfg.ID()]; {
-	case ch != nil && ch.misfit:
-		return nil, fmt.Errorf("%w: %s", ErrHalted, misfitReason)
-	case ch == nil || ch.Cfg == nil || i >= len(ch.tracks):
-		return nil, fmt.Errorf("%w: this store does not know channel %s yet", ErrNotMine, cfg.Name)
-	case ch.Halted != "":
-		return ch.tracks[i], fmt.Errorf("%w: %s", ErrHalted, ch.Halted)
-	default:
-		return ch.tracks[i], nil
-	}
-}
-
-// keep records a durable copy if it is, or may become, the chosen one.
-func (t *track) keep(n timeline.Slot, c Copy, isOwn bool) {
-	if t.IsGap(n) {
-		place{t, n}.keepLate(c, isOwn)
-	}
-	if t.Ledger().At(n) != nil {
-		t.KeepDecided(n, c, isOwn)
-		return
-	}
-	if n < t.ch.LowWatermark.Below || n >= t.MediaEnd(t.ch.Horizon()) || t.IsGap(n) {
-		return
-	}
-	sp := t.RangeOf(n) // in any membership, since the store may have lost its own while the copy came
-	if isOwn {
-		sp.Val.Evidence = t.ch.comparison.Own(t.Track, n)
-	}
-	t.KeepOpen(sp, c, isOwn)
-	t.step(sp)
 }
 
 // MarkIncomplete says that an upload has skipped frames. Short follows when it is over.

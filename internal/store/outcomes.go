@@ -63,7 +63,7 @@ func (t *track) enter(from, to timeline.Slot, choice outcome.Choice) {
 		t.ch.report.NoteGivenUp(from, to, open.Val.Why)
 	}
 	if choice.IsLost() {
-		t.keepLosers(from, to)
+		t.lateCopies.KeepLosers(from, to)
 	}
 	e := t.Enter(from, to, choice, t.ch.mayHaveForgotten(from))
 	t.formats.WantInit(from, choice.Value)

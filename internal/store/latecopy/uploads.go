@@ -1,0 +1,103 @@
+package latecopy
+
+import (
+	"slices"
+
+	"lockstep/internal/media/timeline"
+	"lockstep/internal/protocol/wire"
+	"lockstep/internal/store/catchup"
+	"lockstep/internal/store/late"
+	"lockstep/internal/store/medialog"
+	"lockstep/internal/store/slots"
+)
+
+// Takes reports whether the slot is a gap inside the retention.
+func (t *Track) Takes(n timeline.Slot) bool { return t.IsGap(n) && n >= t.ch.ExpiredBelow() }
+
+// Begin reports whether an upload is wanted, for a slot that Takes late copies.
+func (t *Track) Begin(n timeline.Slot) (keep bool, err error) {
+	k, book, key := t.ch.keeper, &t.ch.LateCopies, t.LateKey(n)
+	switch {
+	case !book.Lacks(key), !k.HasRoom() && !book.Awaits(key):
+		return false, nil
+	case book.HasRoom(key) && (k.HasRoom() || k.loans.Wants(t.Track, n)):
+		return true, nil
+	case t.ch.EncoderResends():
+		return false, ErrNoRoom
+	}
+	if k.loans.Of(t.Track, n) == nil && book.IsNowhere(key) {
+		book.NoteLost(t.ch.Clock.Running())
+	}
+	return false, nil
+}
+
+// EncoderResends reports whether the encoder is Lockstep's. Another that is refused might go on trying, and send nothing live meanwhile.
+func (ch *Channel) EncoderResends() bool { return !ch.Cfg.External || ch.Cfg.Feed != nil }
+
+// HasRoom reports whether late copies may go to the disk. Its last room is for slots that can still be published.
+// A disk that is merely under pressure makes room.
+func (k *Keeper) HasRoom() bool {
+	return !k.book.Room.Urgent && k.book.Room.Fullness <= wire.Pressed
+}
+
+// NotePace follows an outside encoder's uploads, and reports whether they show that its clock is slow. Lockstep's encoders state their time.
+func (t *Track) NotePace(n timeline.Slot, isOld bool) (isSlow bool) {
+	ch, now := t.ch, t.ch.Clock.Running()
+	if ch.Cfg.Feed != nil || ch.supply.EncoderReports() {
+		t.pace = late.Pace{}
+		return false
+	}
+	t.pace.Note(late.Upload{Slot: n, Behind: ch.HostNow() - ch.Cfg.Segment.Times(n), IsOld: isOld, At: now, Segment: ch.Segment, Parts: ch.Cfg.Slots(1)})
+	return t.pace.Verdict(n, now, ch.Segment) == late.SlowClock
+}
+
+// Doubts reports whether the upload of slot n may have been from such a clock.
+func (t *Track) Doubts(n timeline.Slot) bool { return t.pace.Doubts(n) }
+
+// Keep takes a durable copy of a gap, if its init segment is here.
+func (t *Track) Keep(n timeline.Slot, c slots.Copy, isOwn bool) {
+	origin, k := late.Origin{Own: isOwn, Doubted: isOwn && t.pace.Doubts(n)}, t.ch.keeper
+	if isOwn {
+		origin.Flawed = t.flaws.TakeLateFlaws(t.Track, n)
+	}
+	if t.Init(c.Init) != nil && c.At != (medialog.Location{}) {
+		t.carryOut(n, k.book.LateCopies.Take(t.LateKey(n), late.Copy(c), origin, t.scene(n)))
+	}
+}
+
+// KeepLosers takes what the store holds of the slots [from, to), which have just been decided to be gaps.
+func (t *Track) KeepLosers(from, to timeline.Slot) {
+	ranges := t.Open().Within(from, to)
+	for i := range ranges {
+		r := &ranges[i]
+		t.Lend(r.From)
+		usable := t.Usable(r)
+		for _, c := range r.Val.Copies() {
+			if !c.IsGap() && slices.Contains(usable[:], c.Value) {
+				t.Keep(r.From, c, c.Value == r.Val.OwnValue())
+			}
+		}
+	}
+}
+
+// Lend tells the other sites of the slot's loan, if it has one.
+func (t *Track) Lend(n timeline.Slot) {
+	if t.ch.keeper.loans.Of(t.Track, n) != nil {
+		t.carryOut(n, t.ch.LateCopies.Lend(t.LateKey(n), t.scene(n)))
+	}
+}
+
+// ListGaps adds to a reply those of the track's slots in Done that are worth sending as late copies.
+func (t *Track) ListGaps(reply *wire.Reply) {
+	for _, done := range reply.Done[t.Index] {
+		for n := done.From; n < done.To; n++ {
+			if !t.Takes(n) || !t.ch.LateCopies.Lacks(t.LateKey(n)) {
+				continue
+			}
+			if reply.Gaps == nil {
+				reply.Gaps = make([][]wire.Pending, len(reply.Done))
+			}
+			reply.Gaps[t.Index] = catchup.AppendSlot(reply.Gaps[t.Index], n)
+		}
+	}
+}

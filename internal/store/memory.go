@@ -1,0 +1,117 @@
+package store
+
+import (
+	"lockstep/internal/media/timeline"
+	"lockstep/internal/outcome"
+	"lockstep/internal/protocol/wire"
+	"lockstep/internal/store/catchup"
+	"lockstep/internal/store/late"
+	"lockstep/internal/store/loans"
+	"lockstep/internal/store/slots"
+)
+
+// An upload may stay in the host's memory and off the disk: as a reserve, which is probably not needed, or as a loan, for which there is no room.
+
+// Need is whether a store has use for a reserve: an upload that its host keeps in memory, because the
+// site is at neither end of the slot's route. That saves one of four writes of each published byte.
+//
+// Invariant: a reserve is neither acknowledged nor offered. To the core it is an upload that is still
+// arriving, so losing it is no worse than losing that.
+type Need uint8
+
+const (
+	NotYet     Need = iota // ask again after TickEvery
+	Needed                 // make it durable, and then call Complete
+	Superseded             // other bytes are decided, and so are durable at two sites; call Complete with no Location
+)
+
+// MayReserve reports whether an upload that has just begun may be kept as a reserve.
+func (s *Store) MayReserve(ref Ref, now timeline.Instant) bool {
+	s.clock.Advance(now)
+	t, err := s.trackOf(ref.Channel, ref.Track)
+	if err != nil || !t.Differs {
+		return false
+	}
+	sites := t.ch.routes.SitesOf(t.Track, ref.Slot)
+	route, ok := sites.Route(0)
+	return ok && route.Sender != s.site && route.Receiver != s.site && t.ch.Late(ref.Slot) < t.ch.Segment/2
+}
+
+// NeedOf says what to do with a reserve that is complete.
+func (s *Store) NeedOf(ref Ref, own outcome.Digest, now timeline.Instant) Need {
+	s.clock.Advance(now)
+	t, err := s.trackOf(ref.Channel, ref.Track)
+	if err != nil {
+		return Needed
+	}
+	if e := t.Ledger().At(ref.Slot); e != nil && e.Val.Digest != own && !e.Val.IsLost() {
+		return Superseded
+	} else if e == nil && t.ch.routes.GoesOnWithout(t.Track, ref.Slot) {
+		return NotYet
+	}
+	return Needed
+}
+
+// Loan is a complete copy that is in memory alone.
+type Loan = loans.Loan
+
+// MayLend reports whether the host should gather an upload that the disk has refused, for Lend.
+func (s *Store) MayLend(ref Ref) bool {
+	t, err := s.trackOf(ref.Channel, ref.Track)
+	return err == nil && s.loans.Wants(t.Track, ref.Slot)
+}
+
+// Lend takes such an upload, and reports whether its encoder should be told of the refusal. If not, call Complete with no Location.
+func (s *Store) Lend(ref Ref, loan Loan, init []byte, now timeline.Instant) (refuse bool) {
+	s.clock.Advance(now)
+	t, err := s.trackOf(ref.Channel, ref.Track)
+	if err != nil {
+		return true
+	}
+	loan.Place, loan.Value.Init = slots.Place{Track: t.Track, Slot: ref.Slot}, t.formats.KeepInit(init)
+	if t.lateCopies.Doubts(ref.Slot) {
+		loan.Verdict = late.Doubted
+	}
+	if t.IsGap(ref.Slot) {
+		if s.loans.Take(loan) {
+			t.lateCopies.Lend(ref.Slot)
+		}
+		return t.ch.lateCopies.EncoderResends()
+	}
+	sp := t.Undecided(ref.Slot, t.ch.Horizon())
+	if sp != nil && s.loans.Take(loan) {
+		sp.Val.InMemory = true
+		t.step(sp)
+	}
+	return true
+}
+
+// Lent returns the bytes of a loan. Only another store may be given them.
+func (s *Store) Lent(ref Ref, want outcome.Digest) (body []byte, found bool) {
+	t, err := s.trackOf(ref.Channel, ref.Track)
+	if err != nil {
+		return nil, false
+	}
+	loan := s.loans.Of(t.Track, ref.Slot)
+	if loan == nil || loan.Value.Digest != want {
+		return nil, false
+	}
+	return loan.Body, true
+}
+
+// listLoans tells an encoder that is being refused which slots to send for lending.
+func (t *track) listLoans(reply *wire.Reply) {
+	pending, i := t.ch.supply.Report().Pending, int(t.Index)
+	if i >= len(pending) || !t.ch.supply.Refusing() && t.ch.Room.Fullness == wire.Roomy {
+		return
+	}
+	for _, run := range pending[i] {
+		first, lent := t.ch.s.loans.Sort(t.Track, run.From, run.To, wire.MaxRows)
+		for _, n := range first {
+			reply.Urgent[i] = catchup.AppendSlot(reply.Urgent[i], n)
+		}
+		for _, n := range lent {
+			reply.Later[i] = catchup.AppendSlot(reply.Later[i], n)
+		}
+	}
+}
