@@ -232,6 +232,18 @@ func TestASlotThatOnlyAFullStoresEncoderHasIsNotGivenUp(t *testing.T) {
 	}
 }
 
+func TestASlotThatEveryDiskRefusedIsSavedWhenRoomReturns(t *testing.T) {
+	r := afterOneSlot(t)
+	r.deliver(101)
+	for _, h := range r.hosts {
+		h.sendToFullStore(101, "sent once, to "+h.name)
+	}
+	r.feed(3 * time.Second)
+	if r.stateOf(101) != "media" {
+		t.Errorf("the slot is %s", r.stateOf(101))
+	}
+}
+
 func TestAFullStoreThatHasRestartedAsksItsEncoderForTheSlotThatTheOthersLack(t *testing.T) {
 	r := afterOneSlot(t)
 	c := r.hosts[2]

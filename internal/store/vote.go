@@ -75,7 +75,7 @@ func (t *track) step(sp *slots.Span) {
 	lends := (role != slots.Voter || r.KeptBack() && r.AtRisk(&scene) || r.LacksOffered()) && r.HasCopy()
 	news := mine != before || lends != r.Lending || role != r.Role && mine != paxos.Record{}
 	news = news || membership.LacksForOutgoing(r, scene.Own) && r.Supply != scene.Own
-	if s.loans.Tell(t.Track, sp, scene.Overdue) {
+	if s.loans.Tell(t.Track, sp, &scene, ch.retention.PairHasRoom()) {
 		news = true
 	}
 	if lost := r.LacksOffered() && (lends || scene.Own == policy.Missing); lost != r.Lost[r.Me] {

@@ -77,26 +77,29 @@ func isLive(t *slots.Track, n timeline.Slot) bool {
 	return t.Channel.Late(n) < outcome.PauseSlots*t.Channel.Segment
 }
 
-// isLacked reports whether a peer has said that it has no copy, and nobody has offered one.
-func isLacked(sp *slots.Span) bool {
+// isUnoffered reports whether no site is known to have a copy on its disk.
+func isUnoffered(sp *slots.Span) bool {
 	if sp == nil || sp.Val.HasCopy() {
 		return false
 	}
-	lacked := false
-	for _, site := range sp.Val.Others() {
-		if sp.Val.Records[site].Offered() && !sp.Val.Lost[site] {
-			return false
-		}
-		lacked = lacked || sp.Val.Empty().Has(site)
-	}
-	return lacked
+	peers := sp.Val.Others()
+	return !slices.ContainsFunc(peers[:], func(site outcome.Site) bool { return sp.Val.Records[site].Offered() && !sp.Val.Lost[site] })
+}
+
+// isLacked is isUnoffered, if a peer has also said that its encoder brings none.
+func isLacked(sp *slots.Span) bool {
+	return isUnoffered(sp) && sp.Val.Empty()&^outcome.SiteSet(0).With(sp.Val.Me) != 0
 }
 
 // Tell lends a range's copy once the others need it, and reports whether that is news. A peer takes a loan without ranking it,
-// so a site that may have a better copy on its own disk is given until the deadline.
-func (b *Book) Tell(t *slots.Track, sp *slots.Span, overdue bool) bool {
+// so a site that may have a better copy is first given half a segment. While no pair has room, the last of it goes only to slots that a site lacks.
+func (b *Book) Tell(t *slots.Track, sp *slots.Span, scene *policy.Scene, pairHasRoom bool) bool {
 	r := &sp.Val
-	isDue := r.InMemory && r.Lent[r.Me].IsGap() && (r.PeersEmpty() || overdue && isLacked(sp))
+	if !r.InMemory || !r.Lent[r.Me].IsGap() {
+		return false
+	}
+	scene.Due = min(scene.Due, scene.Now+policy.Chores)
+	isDue := r.PeersEmpty() || scene.Late >= scene.Segment/2 && (isLacked(sp) || pairHasRoom && isUnoffered(sp))
 	if isDue {
 		r.Lent[r.Me] = b.Of(t, sp.From).Value
 	}

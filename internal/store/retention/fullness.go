@@ -43,6 +43,9 @@ func (ch *Channel) WatchRoom() {
 	}
 }
 
+// PairHasRoom reports whether two of the voters in reach could save a slot.
+func (ch *Channel) PairHasRoom() bool { return !ch.pairRoom.out }
+
 // NoteRoom tells a range's scene of it. Under pressure, the slots of later spans wait for the first that is undecided.
 // Every slot below opened is open or decided.
 func (ch *Channel) NoteRoom(sp *slots.Span, opened timeline.Slot, scene *policy.Scene) {
