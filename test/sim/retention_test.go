@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"lockstep/internal/outcome"
+	"lockstep/internal/plan/config"
 )
 
 // loseInputBeside takes the input from the other two sites.
@@ -56,7 +57,7 @@ func TestLateCopiesOutlastFullDisksAndTheirEncoders(t *testing.T) {
 func TestNewArchivesAreFilledFromWhatOneStoreKeeps(t *testing.T) {
 	eachSeed(t, func(t *testing.T, seed uint64) {
 		r := play(seed, traceOf(seed), func(w *world) {
-			w.perform(scene{"both archives are lost, and one store has heard neither", []setting{twoRegions, startNow, shortRetention, matching, dutiful}, func(w *world) {
+			w.perform(scene{"both archives are lost, and one store has heard neither", []setting{twoRegions, startNow, shortRetention, matching, sameSettings, dutiful}, func(w *world) {
 				keeper := w.storeAt(w.anySite())
 				w.during(2*time.Second, w.wipeArchives()) // so that it has no report at all
 				hear := each(w.regions, func(r *region) func() { return cut(&w.net[r.place][keeper.place]) })
@@ -75,6 +76,13 @@ func TestNewArchivesAreFilledFromWhatOneStoreKeeps(t *testing.T) {
 			t.Errorf("seed %d: %d rises of a low watermark; violation: %v", seed, r.Marks["floor"], r.Violation)
 		}
 	})
+}
+
+// sameSettings, with matching, leaves every chosen copy at all three sites.
+func sameSettings(_ *world, c *config.Cluster) {
+	for i := range c.Sites {
+		c.Sites[i].Encoders[0].Habits.Restarts = ""
+	}
 }
 
 // wipeArchives gives every region a new one, which takes nothing until fill is called.
