@@ -137,3 +137,45 @@ func TestAnotherProgrammeThatThePlansOffsetFitsIsDropped(t *testing.T) {
 		w.expect(odd.voter().status().Standings[0].Differs, "status says %+v", odd.voter().status())
 	})
 }
+
+func TestASiteIsNotAloneBecauseALinkIsCut(t *testing.T) {
+	tell(t, func(w *world) {
+		w.open()
+		w.expectAfter("one site has the programme, one has none, and one that cannot hear the first has another", 0, func() {
+			unfed, odd := &w.sites[1].paths[anchor.Primary], &w.sites[2].paths[anchor.Primary]
+			mend := w.sever(w.sites[2], 0)
+			unfed.cut = true
+			w.run(5 * second)
+			odd.foreign = timeline.PTSOf(time.Hour)
+			w.run(30 * second)
+			unfed.cut, odd.foreign = false, 0
+			mend()
+		})
+	})
+}
+
+// Nothing need be on air during the storm, but no decision may be made twice, and no slot get two pictures.
+func TestBallotsHoldInAStorm(t *testing.T) {
+	tell(t, func(w *world) {
+		w.open()
+		const length = 2 * time.Minute
+		w.expectAfter("all goes wrong at once", int(length/second), func() {
+			loss, latency, sync := w.loss, w.latency, w.sync
+			w.loss, w.latency, w.sync = 0.3, 400*ms, 200*ms
+			for end := w.now + length; w.now < end && w.violation == nil; {
+				s := pick(w, w.sites[:]...)
+				mend := w.sever(s, (s.index+1)%outcome.Sites)
+				if w.dice.IntN(2) == 0 {
+					victim := pick(w, w.sites[:]...).voter()
+					w.restart(victim.stop, victim.start)
+				}
+				w.jump(pick(w, anchor.Primary, anchor.Backup))
+				w.run(w.between(500*ms, 3*second))
+				w.jump(anchor.Primary)
+				w.run(4500 * ms)
+				mend()
+			}
+			w.loss, w.latency, w.sync = loss, latency, sync
+		})
+	})
+}

@@ -5,6 +5,7 @@ import (
 
 	"lockstep/internal/base/codec"
 	"lockstep/internal/media/timeline"
+	"lockstep/internal/outcome"
 	"lockstep/internal/protocol/fields"
 	"lockstep/internal/protocol/paxos"
 )
@@ -62,6 +63,8 @@ type Sighting struct {
 	Reached  time.Duration // the channel's time of the last picture that the site placed, or 0
 	Delay    time.Duration // by which its feed usually trails the channel's time
 	Steady   time.Duration // for which it has been Placed with no break
+	// AlsoPlaced is the other sites that have told this one so. The receiver may be cut off from them.
+	AlsoPlaced outcome.SiteSet
 
 	// Fit is the offset that would go on with the channel's time, were the time base a new one.
 	Fit   timeline.PTS
@@ -102,6 +105,7 @@ func (s *Sighting) code(c *codec.Coder) {
 	codec.Int(c, &s.Reached)
 	codec.Int(c, &s.Delay)
 	codec.Int(c, &s.Steady)
+	codec.Uint(c, &s.AlsoPlaced)
 	codeTimestamp(c, &s.Fit)
 	codeTimestamp(c, &s.First)
 	codeTimestamp(c, &s.Shown)

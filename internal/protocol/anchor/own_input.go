@@ -185,7 +185,7 @@ func (v *Voter) fit(i Input, s *Scene) timeline.PTS {
 
 func (v *Voter) sighting(i Input, s *Scene) Sighting {
 	in := &v.inputs[i]
-	word := Sighting{Standing: in.standing, Reached: in.reached, Delay: v.delays[i], Steady: in.steady.elapsed(s.Now)}
+	word := Sighting{Standing: in.standing, Reached: in.reached, Delay: v.delays[i], Steady: in.steady.elapsed(s.Now), AlsoPlaced: v.placedPeers(i, s)}
 	if in.standing == Unfed {
 		return word
 	}

@@ -6,13 +6,14 @@ import (
 	"time"
 
 	"lockstep/internal/media/timeline"
+	"lockstep/internal/outcome"
 )
 
 // sightings are the words on one input of this site, which is first, and of the peers in touch.
 type sightings []Sighting
 
 func (v *Voter) sightings(i Input, s *Scene) sightings {
-	all := sightings{v.sighting(i, s)}
+	all, heardOf := sightings{v.sighting(i, s)}, outcome.SiteSet(0)
 	for _, p := range v.current(s) {
 		word := p.Inputs[i]
 		if word.Standing == Placed {
@@ -21,9 +22,21 @@ func (v *Voter) sightings(i Input, s *Scene) sightings {
 		if p.Version != v.version && word.Standing != Unfed {
 			word.Standing = Arriving // it is fed, but has judged that by other anchors
 		}
-		all = append(all, word)
+		all, heardOf = append(all, word), heardOf|word.AlsoPlaced
+	}
+	if len(all) < outcome.Sites && heardOf&^outcome.SiteSet(0).With(s.Me) != 0 {
+		all = append(all, Sighting{Standing: Arriving}) // the third site is fed, and no more is known of it
 	}
 	return all
+}
+
+func (v *Voter) placedPeers(i Input, s *Scene) (placed outcome.SiteSet) {
+	for site := range outcome.Site(outcome.Sites) {
+		if v.isCurrent(site, s) && v.peers[site].Inputs[i].Standing == Placed {
+			placed = placed.With(site)
+		}
+	}
+	return placed
 }
 
 // that returns those with any of the standings.

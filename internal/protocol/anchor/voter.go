@@ -89,6 +89,7 @@ type news struct {
 	voterSet  uint64
 	record    paxos.Record
 	standings [Inputs]Standing
+	placed    [Inputs]outcome.SiteSet
 	live      outcome.SiteSet
 }
 
@@ -163,7 +164,10 @@ func (v *Voter) Step(s *Scene) (do Actions) {
 }
 
 func (v *Voter) isTimeToTell(s *Scene) bool {
-	latest := news{v.version, s.VoterSet, v.record, [Inputs]Standing{v.inputs[Primary].standing, v.inputs[Backup].standing}, s.Live}
+	latest := news{version: v.version, voterSet: s.VoterSet, record: v.record, live: s.Live}
+	for i := range Inputs {
+		latest.standings[i], latest.placed[i] = v.inputs[i].standing, v.placedPeers(i, s)
+	}
 	if latest != v.told {
 		v.told, v.newsAt = latest, s.Now
 		return true
