@@ -95,10 +95,19 @@ func (e *encoder) report() {
 		node.later(e.between(ms, 5*ms), func() {
 			answer := node.state(post)
 			if e.follower == asker {
-				asker.Hear(answer, e.now)
-				e.make(anchor.Primary)
-				e.make(anchor.Backup)
+				e.hear(answer)
 			}
 		})
+	}
+}
+
+func (e *encoder) hear(answer *anchor.Answer) {
+	before := *e.follower
+	e.follower.Hear(answer, e.now)
+	for input := range anchor.Inputs {
+		if !slices.Equal(before.Anchors(input), e.follower.Anchors(input)) {
+			e.tracef("encoder %d places the %s by %v", e.site.index, input, e.follower.Anchors(input))
+		}
+		e.make(input)
 	}
 }

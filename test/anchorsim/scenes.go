@@ -73,7 +73,7 @@ var scenes = []scene{
 
 // jump moves a head end's timestamps either way, by seconds or hours.
 func (w *world) jump(input anchor.Input) {
-	by := w.between(1500*ms, pick(w, 5*second, 30*second, 13*time.Hour)) * pick[time.Duration](w, 1, -1)
+	by := w.between(1200*ms, pick(w, 2*second, 5*second, 30*second, 13*time.Hour)) * pick[time.Duration](w, 1, -1)
 	w.tracef("the %s jumps by %v", input, by)
 	w.headEnds[input].shift += timeline.PTSOf(by)
 }

@@ -46,6 +46,7 @@ func (n *storeNode) start() {
 	core, err := store.Open(store.Options{Cluster: n.cluster, Name: n.name, Env: n, Saved: n.saved, Boot: n.dice.Uint64() | 1, Log: slog.New(tracer{n})}, n.instant())
 	n.must(err)
 	n.core = core
+	n.tracef("%s starts", n.name)
 }
 
 func (n *storeNode) stop() { n.core = nil }

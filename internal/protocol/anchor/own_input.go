@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"lockstep/internal/media/timeline"
+	"lockstep/internal/outcome"
 )
 
 // ownInput is what a voter knows of an input at its own site.
@@ -43,8 +44,9 @@ func (v *Voter) Observe(r *Report, s *Scene) {
 			// No report comes early, so one that is behind was held up, unless drift can account for it.
 			expected := in.reading.by(s.Now)
 			timestamp = advanced(expected, max(between(expected, o.Now), -(s.Now-in.reading.at)/slewRate))
+			o.Silent += between(o.Now, timestamp)
 			if between(expected, o.Now) > leastJump/2 {
-				in.beganAt = s.Now // so those before were
+				in.beganAt = s.Now // the reports before this one were held up
 			}
 		}
 		in.Observation, in.reading = o, reading{timestamp, s.Now}
@@ -61,9 +63,9 @@ func (v *Voter) judge(i Input, s *Scene) {
 	if fed && v.isFarFromPeers(i, s) {
 		in.series, in.placedSeries, v.delays[i] = 0, 0, 0
 	}
-	confirmed := in.reading.at-in.beganAt >= confirmAfter
+	confirmed, unsure := in.reading.at-in.beganAt >= confirmAfter, false
 	if fed && confirmed && !v.isPlaced(i, s) && !v.mayBeBehind(s) {
-		v.seekSeries(i, s)
+		unsure = v.seekSeries(i, s)
 	}
 	switch {
 	case !fed:
@@ -73,7 +75,7 @@ func (v *Voter) judge(i Input, s *Scene) {
 		v.notePlaced(i, s)
 	case in.contradicted:
 		in.standing = Stray
-	case in.reading.at-in.beganAt < settleAfter:
+	case unsure || in.reading.at-in.beganAt < settleAfter:
 		in.standing = Arriving
 	default:
 		in.standing = Unplaced
@@ -113,38 +115,51 @@ func (v *Voter) hasUnknownSeries(i Input) bool {
 }
 
 // seekSeries gives the time base the input's newest series, if it is the source's time base that the series was decided for.
-func (v *Voter) seekSeries(i Input, s *Scene) {
+// A near miss may be a small jump that is measured badly. The site is then unsure for a while, and goes by its peers.
+func (v *Voter) seekSeries(i Input, s *Scene) (unsure bool) {
 	in, last := &v.inputs[i], v.decision.lastAnchor(i)
 	if last.Series == 0 {
 		in.series = 0
 		if len(v.anchorsOf(i, plannedSeries, s)) > 0 && !v.hasUnknownSeries(i) {
 			in.series = plannedSeries
 		}
-		return
+		return false
 	}
 	series := v.decision.series(i, last.Series)
 	anchor, _ := inForce(series, in.reading.by(s.Now), s)
 	miss := between(anchor.Offset, v.fit(i, s)).Abs()
-	resumes := in.placedSeries == last.Series && between(in.placed.by(s.Now), in.reading.by(s.Now)).Abs() <= leastJump
+	if in.placedSeries == last.Series { // it may go on from where it stopped, however long ago
+		miss = min(miss, between(in.placed.by(s.Now), in.reading.by(s.Now)).Abs())
+	}
+	isNear, age := miss <= leastJump, s.Now-in.beganAt
 	// While a series is new, a site that is slower than it knows may still be getting the time base before.
 	established := v.channelTime(s)-s.Channel.Segment.Times(series[0].From) > maxDelay || len(series) == len(v.decision.Anchors[i])
 	switch {
-	case miss <= leastJump || resumes:
+	case miss <= leastJump/2:
 		in.series = last.Series
+	case isNear && v.peerStaysPlaced(i, aloneAfter, s), isNear && len(v.current(s)) == 0 && age > maxDelay/2:
+		in.series = last.Series
+	case isNear:
+		return age < unsureFor
 	case !v.isContradicted(i, s):
-	case miss <= leastSlip || miss <= maxDelay && established:
+	case miss <= maxDelay && established:
 		in.series = last.Series // the source has not jumped, so it is this site's delay that has changed
 	default:
 		in.contradicted, in.contradictedAt = true, s.Now
 	}
+	return false
 }
 
 // isContradicted reports whether a peer is still placed, though it has had time to see any jump that this site has seen.
-func (v *Voter) isContradicted(i Input, s *Scene) bool {
+func (v *Voter) isContradicted(i Input, s *Scene) bool { return v.peerStaysPlaced(i, contradictedAfter, s) }
+
+// peerStaysPlaced reports whether some site has been placed throughout so much of this time base, beyond its greater delay.
+func (v *Voter) peerStaysPlaced(i Input, margin time.Duration, s *Scene) bool {
 	for _, p := range v.current(s) {
-		theirs := &p.Inputs[i]
-		needs := max(theirs.Delay-v.delays[i], 0) + contradictedAfter
-		if p.Version == v.version && theirs.Standing == Placed && p.heardAt-v.inputs[i].beganAt > needs {
+		theirs, age := &p.Inputs[i], p.heardAt-v.inputs[i].beganAt
+		itself := theirs.Standing == Placed && min(theirs.Steady, age) > max(theirs.Delay-v.delays[i], 0)+margin
+		third := theirs.AlsoPlaced&^outcome.SiteSet(0).With(s.Me) != 0 && age > maxDelay+margin
+		if p.Version == v.version && (itself || third) {
 			return true
 		}
 	}
@@ -177,7 +192,7 @@ func (v *Voter) fit(i Input, s *Scene) timeline.PTS {
 		return in.Offset
 	}
 	due, known := v.feedTime(i, s)
-	if !known || s.Now-in.placed.at > maxDelay {
+	if !known || s.Now-in.placed.at > ownTimeLasts {
 		due = v.channelTime(s) - v.delays[i]
 	}
 	return wrapped(timeline.PTSOf(due) - in.reading.by(s.Now))

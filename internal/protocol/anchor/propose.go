@@ -17,7 +17,7 @@ func (v *Voter) sightings(i Input, s *Scene) sightings {
 	for _, p := range v.current(s) {
 		word := p.Inputs[i]
 		if word.Standing == Placed {
-			word.Reached += s.Now - p.heardAt
+			word.Reached += min(s.Now-p.heardAt, tellEvery)
 		}
 		if p.Version != v.version && word.Standing != Unfed {
 			word.Standing = Arriving // it is fed, but has judged that by other anchors

@@ -25,7 +25,11 @@ const (
 	// aloneAfter takes its place for the only site that is fed. The others' feeds may be about to start too.
 	aloneAfter = 700 * time.Millisecond
 	// contradictedAfter is how long a peer must stay on the anchor, beyond its delay, to show that it has seen no jump.
-	contradictedAfter = 1500 * time.Millisecond
+	contradictedAfter = 2500 * time.Millisecond
+	// unsureFor is how long a site waits for the others' word before it goes by a near miss, or by the plan's offset.
+	unsureFor = 1500 * time.Millisecond
+	// ownTimeLasts is how long a site goes by where its own feed stopped. Peers' clocks are less exact, by a message's way.
+	ownTimeLasts = time.Minute
 	// strayAfter is how long a site that was contradicted must be the only one fed. It outlasts a head end's restart.
 	strayAfter = 10 * time.Second
 

@@ -222,7 +222,7 @@ func (v *Voter) Answer(s *Scene) *Answer {
 
 // awaitsFirstDecision reports whether the plan's offset is held back for a moment, since the other sites may show that this one has another feed.
 func (v *Voter) awaitsFirstDecision(i Input, s *Scene) bool {
-	return len(v.decision.Anchors[i]) == 0 && s.MayVote && len(v.current(s)) > 0 && s.Now-v.inputs[i].beganAt < contradictedAfter
+	return len(v.decision.Anchors[i]) == 0 && s.MayVote && len(v.current(s)) > 0 && s.Now-v.inputs[i].beganAt < unsureFor
 }
 
 // mayBeBehind reports whether there is reason to think that decisions are missing here. A store that is alone
