@@ -51,7 +51,7 @@ func (v *Voter) Observe(r *Report, s *Scene) {
 		}
 		in.Observation, in.reading = o, reading{timestamp, s.Now}
 		if o.Series != 0 && !v.clock.remembered { // every store may have lost its disk
-			v.clock = ownClock{Anchor{Offset: o.Offset}.Place(o.Now, s.Host) - s.Now, true}
+			v.clock = ownClock{Anchor{Offset: o.Offset}.Place(o.Now, s.Host) + v.delays[i] - s.Now, true}
 		}
 	}
 }
