@@ -22,6 +22,7 @@ const (
 type judge struct {
 	violation error
 	scene     string
+	clash     func(format string, args ...any) // is told of a slot with two pictures
 
 	slots    [anchor.Inputs]map[timeline.Slot]madeSlot
 	newest   timeline.Slot
@@ -55,7 +56,9 @@ func (w *world) must(err error) {
 // made checks a slot against every other site's, and against the time.
 func (w *world) made(by *site, input anchor.Input, n timeline.Slot, first picture) {
 	slot, known := w.slots[input][n]
-	w.expect(!known || slot.first == first, "site %d starts slot %d of the %s with %+v, and sites %03b with %+v", by.index, n, input, first, slot.by, slot.first)
+	if known && slot.first != first {
+		w.clash("site %d starts slot %d of the %s with %+v, and sites %03b with %+v", by.index, n, input, first, slot.by, slot.first)
+	}
 	w.expect(!first.foreign, "site %d made slot %d of another programme", by.index, n)
 	ahead := w.channel.Segment.Times(n) - first.takenAt - w.lead
 	w.expect(ahead.Abs() < nearTrueTime, "slot %d of the %s is %v ahead of when its pictures were taken", n, input, ahead)
@@ -112,6 +115,9 @@ func (w *world) expectLost(since timeline.Slot, most int) {
 
 // expectWell checks that every site makes the primary, knows what is taken from it, and is named for nothing but its clock.
 func (w *world) expectWell() {
+	if w.violation != nil {
+		return
+	}
 	n := w.newest - w.channel.Slots(4)
 	w.expect(w.slots[anchor.Primary][n].by == 1<<outcome.Sites-1, "only sites %03b made slot %d", w.slots[anchor.Primary][n].by, n)
 	w.expect(w.switches().At(w.newest) == anchor.Primary, "the primary is not active")

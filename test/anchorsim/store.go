@@ -99,14 +99,14 @@ func (n *storeNode) Send(name string, envelope []byte) {
 		return
 	}
 	n.overhear(envelope)
-	if !n.cut[n.site.index][to.site.index] && n.dice.Float64() >= n.loss {
-		to.later(n.between(n.latency/2, n.latency), func() { _ = to.core.Receive(n.name, envelope, to.instant()) })
+	if !n.cut[n.site.index][to.site.index] && n.chance.Float64() >= n.loss {
+		to.later(n.latency/2+n.upTo(n.latency/2), func() { _ = to.core.Receive(n.name, envelope, to.instant()) })
 	}
 }
 
 // Write may reach the disk just before a crash, or not at all.
 func (n *storeNode) Write(w store.Write) {
-	n.later(n.between(0, n.sync), func() {
+	n.later(n.upTo(n.sync), func() {
 		if c := w.Checkpoint; c != nil {
 			kept := slices.DeleteFunc(slices.Clone(n.saved.Ledgers), func(l store.Ledger) bool { return !slices.Contains(c.Keep, l.Number) })
 			n.saved = store.Saved{Ledgers: append(kept, store.Ledger{Number: c.Number, Records: c.Ledger})}

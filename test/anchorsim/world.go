@@ -18,7 +18,9 @@ const ms, second = time.Millisecond, time.Second
 
 // world is one run: a channel, its two head ends and three sites.
 type world struct {
-	dice   *rand.Rand
+	dice *rand.Rand
+	// chance is for links and disks, so that a seed's story does not depend on how much the stores send and write.
+	chance *rand.Rand
 	trace  func(format string, args ...any)
 	began  time.Time
 	now    time.Duration // true time since then
@@ -56,7 +58,8 @@ type site struct {
 }
 
 func newWorld(seed uint64, trace func(string, ...any)) *world {
-	w := &world{dice: rand.New(rand.NewPCG(seed, 0)), trace: trace, stores: map[string]*storeNode{}, judge: newJudge()}
+	w := &world{dice: rand.New(rand.NewPCG(seed, 0)), chance: rand.New(rand.NewPCG(seed, 1)), trace: trace, stores: map[string]*storeNode{}, judge: newJudge()}
+	w.clash = func(format string, args ...any) { w.expect(false, format, args...) }
 	w.began = time.Unix(1_700_000_000, 0).Add(w.between(0, 1000*time.Hour))
 	w.loss, w.latency, w.sync = pick(w, 0, 0, 0.03), pick(w, 2*ms, 40*ms), pick(w, ms, 30*ms)
 	w.drawCluster()
@@ -149,6 +152,10 @@ func (w *world) tracef(format string, args ...any) {
 
 func (w *world) between(least, most time.Duration) time.Duration {
 	return least + time.Duration(w.dice.Int64N(int64(most-least)+1))
+}
+
+func (w *world) upTo(most time.Duration) time.Duration {
+	return time.Duration(w.chance.Int64N(int64(most)))
 }
 
 func pick[T any](w *world, all ...T) T { return all[w.dice.IntN(len(all))] }

@@ -19,6 +19,7 @@ type Decision struct {
 	VoterSet uint64 // the number of the one in which it was proposed
 
 	Anchors    [Inputs][]Anchor
+	Firsts     [Inputs]timeline.PTS // the first timestamp of the time base that each newest series was decided for
 	Selections [Inputs]Selection
 	Switches   Switches
 
@@ -57,6 +58,7 @@ func (d *Decision) code(c *codec.Coder) {
 	codec.Uint(c, &d.VoterSet)
 	for i := range Inputs {
 		codeAnchors(c, &d.Anchors[i])
+		codeTimestamp(c, &d.Firsts[i])
 		d.Selections[i].code(c)
 	}
 	d.Switches.code(c)

@@ -23,6 +23,7 @@ type Report [Inputs]Observation
 type Observation struct {
 	// TimeBase is the encoder's own name for it. It is 0 until a picture has come, and then so is all the rest.
 	TimeBase uint64
+	Jumped   bool         // the encoder had another before it, so the feed's timing changed at First
 	Series   uint64       // of the anchors that the encoder has been given for it, or 0; so a store that restarts need not judge again
 	Offset   timeline.PTS // of the newest of those; so the channel's time outlasts the loss of every store's disk
 
@@ -63,6 +64,7 @@ func (r *Report) Code(c *codec.Coder) {
 func (o *Observation) code(c *codec.Coder) {
 	defer c.EndFrame(c.BeginFrame())
 	codec.Uint(c, &o.TimeBase)
+	codec.Bool(c, &o.Jumped)
 	codec.Uint(c, &o.Series)
 	codeTimestamp(c, &o.Offset)
 	codeTimestamp(c, &o.First)

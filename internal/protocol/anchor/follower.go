@@ -17,6 +17,7 @@ type Follower struct {
 
 type followed struct {
 	base    timeBase
+	jumped  bool
 	anchors []Anchor
 	taken   Selection
 }
@@ -34,7 +35,7 @@ func (f *Follower) Picture(input Input, dts, pts timeline.PTS, now time.Duration
 	begins = jumps || old.slipped(now)
 	if begins {
 		f.lastID++
-		in.base, in.anchors = newTimeBase(f.lastID, dts, now), nil
+		in.base, in.jumped, in.anchors = newTimeBase(f.lastID, dts, now), old.id != 0, nil
 	}
 	in.base.take(dts, pts, now)
 	return begins
@@ -58,7 +59,7 @@ func (f *Follower) Report(now time.Duration) *Report {
 		if b.id == 0 {
 			continue
 		}
-		r[i] = Observation{TimeBase: b.id, First: b.first, Now: b.due(now), Shown: b.shown, Silent: max(now-b.lastAt, 0), Selection: in.taken}
+		r[i] = Observation{TimeBase: b.id, Jumped: in.jumped, First: b.first, Now: b.due(now), Shown: b.shown, Silent: max(now-b.lastAt, 0), Selection: in.taken}
 		if len(in.anchors) > 0 {
 			last := in.anchors[len(in.anchors)-1]
 			r[i].Series, r[i].Offset = last.Series, last.Offset

@@ -128,14 +128,14 @@ func (v *Voter) seekSeries(i Input, s *Scene) (unsure bool) {
 	series := v.decision.series(i, last.Series)
 	anchor, _ := inForce(series, in.reading.by(s.Now), s)
 	miss := between(anchor.Offset, v.fit(i, s)).Abs()
-	if in.placedSeries == last.Series { // it may go on from where it stopped, however long ago
-		miss = min(miss, between(in.placed.by(s.Now), in.reading.by(s.Now)).Abs())
-	}
+	resumes := in.placedSeries == last.Series && between(in.placed.by(s.Now), in.reading.by(s.Now)).Abs() <= leastJump/2
+	// After a jump, a series that seems to fit may still be that of another time base. Where they began tells.
+	beganAlike := between(v.decision.Firsts[i], in.First).Abs() <= window
 	isNear, age := miss <= leastJump, s.Now-in.beganAt
 	// While a series is new, a site that is slower than it knows may still be getting the time base before.
 	established := v.channelTime(s)-s.Channel.Segment.Times(series[0].From) > maxDelay || len(series) == len(v.decision.Anchors[i])
 	switch {
-	case miss <= leastJump/2:
+	case resumes, isNear && beganAlike, miss <= leastJump/2 && !in.Jumped:
 		in.series = last.Series
 	case isNear && v.peerStaysPlaced(i, aloneAfter, s), isNear && len(v.current(s)) == 0 && age > maxDelay/2:
 		in.series = last.Series
@@ -151,7 +151,9 @@ func (v *Voter) seekSeries(i Input, s *Scene) (unsure bool) {
 }
 
 // isContradicted reports whether a peer is still placed, though it has had time to see any jump that this site has seen.
-func (v *Voter) isContradicted(i Input, s *Scene) bool { return v.peerStaysPlaced(i, contradictedAfter, s) }
+func (v *Voter) isContradicted(i Input, s *Scene) bool {
+	return v.peerStaysPlaced(i, contradictedAfter, s)
+}
 
 // peerStaysPlaced reports whether some site has been placed throughout so much of this time base, beyond its greater delay.
 func (v *Voter) peerStaysPlaced(i Input, margin time.Duration, s *Scene) bool {

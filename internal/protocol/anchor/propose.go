@@ -94,10 +94,9 @@ func (v *Voter) proposeSeries(next *Decision, i Input, words sightings, s *Scene
 	anchor := Anchor{Offset: onGrid(chosen.Fit, chosen.Shown, s)}
 	// Series rise with time, so that none is used twice though every disk is lost.
 	anchor.Series = max(uint64(max(now.Milliseconds(), 0)), next.lastAnchor(i).Series+1, plannedSeries+1)
-	began := anchor.Place(chosen.First, now)
-	for _, word := range asking {
-		began = min(began, anchor.Place(word.First, now))
-	}
+	earliest := slices.MinFunc(asking, func(a, b Sighting) int { return cmp.Compare(0, between(a.First, b.First)) })
+	next.Firsts[i] = earliest.First
+	began := anchor.Place(earliest.First, now)
 	// No site may have made a slot of the new anchor's by the old one, nor be about to.
 	anchor.From = max(s.slotFrom(began), s.slotAt(words.reached()), s.slotFrom(words.that(Placed).reached()))
 	if i == Primary && len(next.Anchors[i]) == 0 {
