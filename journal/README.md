@@ -71,6 +71,7 @@ its figures are of that day too. The [manual](../README.md#manual) has today's p
 | [ffmpeg-recipe](ffmpeg-recipe.md) | The recipe leaves a loss as a hole. ffmpeg's defaults hide one in four places. | |
 | [contribution-feed](contribution-feed.md) | Our encoder never shows ffmpeg a loss. Each unbroken piece of a feed gets its own, and a slot is complete only within one. | One ffmpeg for all streams, by choosing-streams; following a feed's look, by converting-feeds |
 | [choosing-streams](choosing-streams.md) | A channel takes the programme and sounds that its file names or that alone fit, and otherwise none. Each stream has its own ffmpeg. | |
+| [deciding-anchors](deciding-anchors.md) | The voters replace one bounded record of anchors and switches by Paxos. Encoders only describe their time bases, and stores judge them. | |
 | [following-anchors](following-anchors.md) | A feed with nothing to make runs through a delay line, so the encoder can obey a decision about slots that are already past. | Encoding both inputs all the time |
 | [best-copy](best-copy.md) | Encoders state evidence of their input. Stores send it ahead of their offers, and a site that loses keeps its offer for the winner's bytes. | |
 | [converting-feeds](converting-feeds.md) | The encoder converts to the declared format, and a second ffmpeg takes over in mid-slot at a change. | |

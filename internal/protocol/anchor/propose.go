@@ -17,7 +17,8 @@ func (v *Voter) sightings(i Input, s *Scene) sightings {
 	for _, p := range v.current(s) {
 		word := p.Inputs[i]
 		if word.Standing == Placed {
-			word.Reached += min(s.Now-p.heardAt, tellEvery)
+			age := min(s.Now-p.heardAt, tellEvery) // it would have said so if its feed had stopped
+			word.Reached, word.Steady = word.Reached+age, word.Steady+age
 		}
 		if p.Version != v.version && word.Standing != Unfed {
 			word.Standing = Arriving // it is fed, but has judged that by other anchors
