@@ -38,6 +38,7 @@ the time of capture is meant to be behind. An edit before the start, or an entry
 | After all restarted, a slow site set the channel's time, and the others got a new anchor. | Its usual delay, which is on disk |
 | A restarted store measured a jump of 1.4 s as none, by a clock that had crossed slow links. | The timestamp at which the anchor's time base began. Three changes of tolerances were tried first, and left from 4 to 8 of 80 storms failing. |
 | With every disk lost, empty stores took their anchors from encoders that were running. | The offset that the encoder goes by |
+| Once anchors named their first timestamp, no site took one for a jump over 10 s old, and they were decided without end. | That the offset was the site's own |
 
 [One fault is open](bugs/anchors-of-quick-jumps-overlap.md). Two limits remain by design. With only two hosts' clocks and no feed ever placed, nothing says which is right, so the earlier is taken.
 Another programme whose timestamps are within 10 s of the true one's passes for a delayed feed, and is left to [the comparison of copies](best-copy.md).

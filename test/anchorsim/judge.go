@@ -24,11 +24,12 @@ type judge struct {
 	scene     string
 	clash     func(format string, args ...any) // is told of a slot with two pictures
 
-	slots    [anchor.Inputs]map[timeline.Slot]madeSlot
-	newest   timeline.Slot
-	lead     time.Duration     // by which the plan's offset puts the channel ahead of true time
-	versions map[uint64]uint64 // the digest of each decision, by its number
-	largest  int               // message about anchors, in bytes
+	slots         [anchor.Inputs]map[timeline.Slot]madeSlot
+	allowsForeign bool
+	newest        timeline.Slot
+	lead          time.Duration     // by which the plan's offset puts the channel ahead of true time
+	versions      map[uint64]uint64 // the digest of each decision, by its number
+	largest       int               // message about anchors, in bytes
 }
 
 type madeSlot struct {
@@ -59,7 +60,7 @@ func (w *world) made(by *site, input anchor.Input, n timeline.Slot, first pictur
 	if known && slot.first != first {
 		w.clash("site %d starts slot %d of the %s with %+v, and sites %03b with %+v", by.index, n, input, first, slot.by, slot.first)
 	}
-	w.expect(!first.foreign, "site %d made slot %d of another programme", by.index, n)
+	w.expect(!first.foreign || w.allowsForeign, "site %d made slot %d of another programme", by.index, n)
 	ahead := w.channel.Segment.Times(n) - first.takenAt - w.lead
 	w.expect(ahead.Abs() < nearTrueTime, "slot %d of the %s is %v ahead of when its pictures were taken", n, input, ahead)
 	waited := w.trueTime() - first.takenAt - w.channel.Duration() - by.paths[input].delay

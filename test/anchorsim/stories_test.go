@@ -79,6 +79,36 @@ func TestAFeedOutlastsEveryStore(t *testing.T) {
 	})
 }
 
+func TestAJumpWhileTwoStoresAreAwayIsAnchoredWhenOneReturns(t *testing.T) {
+	tell(t, func(w *world) {
+		w.open()
+		away := w.between(5*second, 30*second)
+		w.expectAfter("two stores are away", int(away/w.channel.SegmentDuration())+3, func() {
+			w.sites[0].voter().stop()
+			w.sites[1].voter().stop()
+			w.jump(anchor.Primary)
+			w.run(away)
+			w.sites[0].voter().start()
+			w.run(20 * second)
+			w.sites[1].voter().start()
+		})
+	})
+}
+
+func TestASiteThatDiffersGoesOnAirOnceItIsLeftAlone(t *testing.T) {
+	tell(t, func(w *world) {
+		w.open()
+		w.headEnds[anchor.Backup].on = false
+		w.sites[2].paths[anchor.Primary].foreign = timeline.PTSOf(time.Hour)
+		w.run(15 * second)
+		w.sites[0].paths[anchor.Primary].cut, w.sites[1].paths[anchor.Primary].cut = true, true
+		w.run(9 * second)
+		w.allowsForeign = true
+		w.run(9 * second)
+		w.expect(w.slots[anchor.Primary][w.newest].first.foreign, "the only feed there is makes nothing")
+	})
+}
+
 func TestRecoverKeepsTheChannelsTime(t *testing.T) {
 	tell(t, func(w *world) {
 		w.open()

@@ -99,6 +99,11 @@ func (v *Voter) isFarFromPeers(i Input, s *Scene) bool {
 	return decided && isFar && (in.Series == 0 || v.isContradicted(i, s))
 }
 
+// isOld reports whether the time base began over maxDelay ago. Its timestamps alone may have come round again.
+func (in *ownInput) isOld(s *Scene) bool {
+	return between(in.First, in.reading.timestamp).Abs() > maxDelay || s.Now-in.beganAt > maxDelay
+}
+
 func (in *ownInput) lastPicture() timeline.PTS { return advanced(in.reading.timestamp, -in.Silent) }
 
 // anchorsOf returns a series of an input's anchors. The plan's offsets stand in until the voters have decided some.
@@ -130,12 +135,15 @@ func (v *Voter) seekSeries(i Input, s *Scene) (unsure bool) {
 	miss := between(anchor.Offset, v.fit(i, s)).Abs()
 	resumes := in.placedSeries == last.Series && between(in.placed.by(s.Now), in.reading.by(s.Now)).Abs() <= leastJump/2
 	// After a jump, a series that seems to fit may still be that of another time base. Where they began tells.
+	justJumped := in.Jumped && !in.isOld(s)
 	beganAlike := between(v.decision.Firsts[i], in.First).Abs() <= window
 	isNear, age := miss <= leastJump, s.Now-in.beganAt
 	// While a series is new, a site that is slower than it knows may still be getting the time base before.
 	established := v.channelTime(s)-s.Channel.Segment.Times(series[0].From) > maxDelay || len(series) == len(v.decision.Anchors[i])
 	switch {
-	case resumes, isNear && beganAlike, miss <= leastJump/2 && !in.Jumped:
+	case resumes, isNear && beganAlike, miss <= leastJump/2 && !justJumped:
+		in.series = last.Series
+	case miss <= leastJump/8: // as at the site whose offset was chosen, so no decision is in vain
 		in.series = last.Series
 	case isNear && v.peerStaysPlaced(i, aloneAfter, s), isNear && len(v.current(s)) == 0 && age > maxDelay/2:
 		in.series = last.Series
@@ -207,8 +215,7 @@ func (v *Voter) sighting(i Input, s *Scene) Sighting {
 		return word
 	}
 	word.Fit, word.First, word.Shown = v.fit(i, s), in.First, in.Shown
-	age := between(in.First, in.reading.timestamp)
-	if age.Abs() > maxDelay || s.Now-in.beganAt > maxDelay {
+	if in.isOld(s) {
 		word.First = advanced(in.reading.timestamp, -maxDelay)
 	}
 	if !in.Selection.Equal(v.decision.Selections[i]) {
