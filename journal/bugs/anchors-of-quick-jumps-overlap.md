@@ -1,6 +1,6 @@
 # After jumps that come quicker than their anchors, two sites can make one slot of different pictures (open)
 
-**Found by** `test/anchorsim`, in 4 of 200 storms. A storm has some 40 jumps in two minutes, while stores restart, a link is always cut, and the others lose 30% and take up to 400 ms.
+**Found by** `test/anchorsim`, in 5 of 50 storms. A storm has some 40 jumps in two minutes, while stores restart, a link is always cut, and the others lose 30% and take up to 400 ms.
 It has not shown with one jump at a time.
 
 **How it shows.** Two sites have copies of a slot whose pictures are up to 1.5 s apart. One is published, as ever. But tracks are decided apart, so a slot's sound could come from the one and its pictures from the other.
