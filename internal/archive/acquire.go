@@ -24,7 +24,7 @@ const (
 )
 
 // Run claims the region's archive and looks after it until ctx ends. When the ownership record is lost or the
-// cluster file moves the archive, all that was known of it is dropped and it starts again. Failures
+// plan moves the archive, all that was known of it is dropped and it starts again. Failures
 // are retried for ever and shown in Status.
 func (a *Archive) Run(ctx context.Context) {
 	var keeping sync.WaitGroup
@@ -60,14 +60,14 @@ func (a *Archive) Run(ctx context.Context) {
 	}
 }
 
-// acquire returns a session of the archive that the cluster file names now. lost is the one before, if any.
+// acquire returns a session of the archive that the plan names now. lost is the one before, if any.
 func (a *Archive) acquire(ctx context.Context, lost *session) (*session, error) {
 	ctx, cancel := context.WithTimeout(ctx, 2*record.StallTimeout) // to read, and to write
 	defer cancel()
 	cluster := a.config.Current()
 	region, ok := regionOf(cluster, a.packager)
 	if !ok {
-		return nil, errors.New("this packager has left the cluster file")
+		return nil, errors.New("this packager has left the plan")
 	}
 	store, err := a.open(region.Archive)
 	if err != nil {

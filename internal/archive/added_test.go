@@ -15,9 +15,9 @@ import (
 // withHistory runs regions a and b until they have deleted a good deal.
 func (w *world) withHistory() {
 	w.gap = func(int, timeline.Slot) bool { return false }
-	w.region("a").Archive.Retention, w.region("b").Archive.Retention = 8*spanTime, 8*spanTime
+	w.change(func() { w.region("a").Archive.Retention, w.region("b").Archive.Retention = 8*spanTime, 8*spanTime })
+	w.confirmRetention("a", "b")
 	w.start("a1", "b1")
-	w.confirmRetention("a", "b") // the plan is older if c has been started
 	w.run(30 * spanTime)
 }
 

@@ -51,7 +51,7 @@ func TestWhatOnlyALostArchiveKeptIsMissingAndNotExpired(t *testing.T) {
 			w.run(20 * spanTime)
 			w.stop("a1")
 			w.must(os.RemoveAll(w.path("a", "")))
-			w.region("a").Archive.Retention = 0
+			w.change(func() { w.region("a").Archive.Retention = 0 })
 			p := w.start("a1")
 			w.run(8 * spanTime)
 			_, err := p.Segment(w.t.Context(), w.ch, 0, w.firstMedia(0, w.span(2)))

@@ -83,7 +83,7 @@ type Archive struct {
 	log        *slog.Logger
 	complaints *monitor.Complaints
 	open       func(config.Archive) (blob.Store, error)
-	confirmed  func() bool // two sites follow this node's cluster file
+	confirmed  func() bool // the share of the plan is up to date
 
 	others  atomic.Pointer[reader.Set]
 	session atomic.Pointer[session] // nil while the archive is not claimed

@@ -99,11 +99,13 @@ func TestLongHistoriesAreListedAtAPace(t *testing.T) {
 			return nil
 		})
 		w.start("a1")
-		if w.run(time.Second); len(listed) > channels/2 {
-			w.t.Errorf("it has listed %d of %d at once", len(listed), channels)
+		listedAfter := func(d time.Duration) (count int) {
+			w.run(d)
+			w.locked(func() { count = len(listed) })
+			return count
 		}
-		if w.run(4 * spanTime); len(listed) != channels {
-			w.t.Errorf("it has listed only %d of %d", len(listed), channels)
+		if early, late := listedAfter(time.Second), listedAfter(4*spanTime); early > channels/2 || late != channels {
+			w.t.Errorf("of %d it has listed %d at once, and %d in the end", channels, early, late)
 		}
 	})
 }

@@ -37,7 +37,7 @@ const (
 // and one finds out whether the recordings can be read.
 type channelWorker struct {
 	*session
-	channel  atomic.Pointer[config.Channel] // as the cluster file has it
+	channel  atomic.Pointer[config.Channel] // as the plan has it
 	first    bool                           // this packager is its first owner
 	recorder *record.Recorder
 	stop     context.CancelFunc

@@ -74,7 +74,7 @@ func (t *session) askStuck(ctx context.Context, p config.Packager, within time.D
 }
 
 // assign keeps a channel worker running for each channel that this packager should record now. It returns when
-// the cluster file no longer has the archive where the session began.
+// the plan no longer has the archive where the session began.
 func (t *session) assign(ctx context.Context, running *sync.WaitGroup) error {
 	for {
 		cluster := t.config.Current()

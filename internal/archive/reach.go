@@ -61,7 +61,7 @@ func (a *Archive) keepReach(ctx context.Context) {
 	save()
 }
 
-// raisedReach adds what the channel workers know now. It drops a channel only when that has surely left the cluster file.
+// raisedReach adds what the channel workers know now. It drops a channel only when that has surely left the plan.
 func (a *Archive) raisedReach() ownership.Reach {
 	was, reach := *a.reach.Load(), map[string]timeline.Slot{}
 	maps.Copy(reach, was.Below)

@@ -35,7 +35,7 @@ const (
 	claimedWithin = time.Hour
 )
 
-var errMoved = errors.New("the cluster file has moved the archive, or renamed its region")
+var errMoved = errors.New("the plan has moved the archive, or renamed its region")
 
 // session is the time for which a packager has found one claim in one place, with no rollback. All that it knows about
 // the archive's contents lives and dies with it.
@@ -87,7 +87,7 @@ func (t *session) isAt(region config.Region) bool {
 	return here.Dir == there.Dir && here.Spread == there.Spread && reflect.DeepEqual(here.S3, there.S3)
 }
 
-// hasMoved reports whether a cluster file puts the archive elsewhere, or names its region otherwise.
+// hasMoved reports whether a plan puts the archive elsewhere, or names its region otherwise.
 func (t *session) hasMoved(cluster *config.Cluster) bool {
 	region, _ := regionOf(cluster, t.packager)
 	return region.Name != t.region.Name || !t.isAt(region)

@@ -138,7 +138,7 @@ func (j *judge) checkAnswers() {
 			answer := reconcile.Explain(c.Grid, terms, max(slotOf(n), c.Channel.First))
 			j.require(answer != reconcile.Expired, "span %d of channel %d is promised, and its loss would pass for expiry", n, c.n)
 		}
-		hidden := promised &^ c.spans(reconcile.Offered(c.Grid, terms))
+		hidden := promised &^ c.spans(reconcile.Offered(c.Grid, terms).Intersect(reconcile.Unexpired(c.Grid, terms)))
 		j.require(hidden == 0, "spans %v of channel %d are promised, and not offered", hidden, c.n)
 	}
 }

@@ -40,7 +40,7 @@ func (a *audit) verifyEnd(ctx context.Context) error {
 	}
 	return a.judge(object.EndKey(a.ch), problem, func() error {
 		if !endsHere {
-			return errors.New("neither the cluster file nor another region ends the channel where its last index does")
+			return errors.New("neither the plan nor another region ends the channel where its last index does")
 		}
 		return blob.Write(ctx, a.store.Replace, object.EndKey(a.ch), object.EndNote(a.To))
 	})

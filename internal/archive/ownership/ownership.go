@@ -24,7 +24,7 @@ import (
 const (
 	// Dir holds the notes. No channel's name starts with an underscore.
 	Dir = "_archive"
-	// ClusterFileKey is a copy of the cluster file, which has what is needed to serve each channel.
+	// ClusterFileKey is a cluster file with every node, and one group's channels. The log's image has all the channels.
 	ClusterFileKey = Dir + "/cluster.yaml"
 
 	// ClaimKey is the ownership record.

@@ -3,6 +3,7 @@ package playback
 import (
 	"context"
 	"errors"
+	"fmt"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
@@ -12,6 +13,7 @@ import (
 	"lockstep/internal/archive/reader"
 	"lockstep/internal/archive/reconcile"
 	"lockstep/internal/archive/upgrade"
+	"lockstep/internal/control/catalog"
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/plan/config"
 )
@@ -20,7 +22,7 @@ const probesAtOnce = 16
 
 // offer is what the catalog says of a channel at one moment, as far as viewers are concerned.
 type offer struct {
-	known              bool // there is a catalog
+	terms              catalog.Terms // with no duties if there is no catalog
 	offered, unexpired reconcile.Slots
 	widened            uint64
 }
@@ -28,7 +30,7 @@ type offer struct {
 func (r *Reader) offerOf(ch *config.Channel) offer {
 	rules, grid := r.catalogOf(ch.Name), reconcile.Grid{Channel: ch, Span: r.span}
 	terms := rules.Terms(ch.Name)
-	return offer{rules.Known(), reconcile.Offered(grid, terms), reconcile.Unexpired(grid, terms), rules.Widened(ch.Name)}
+	return offer{terms, reconcile.Offered(grid, terms), reconcile.Unexpired(grid, terms), rules.Widened(ch.Name)}
 }
 
 // KeptFrom returns the slot below which no region keeps a channel, but for holds. It never waits.
@@ -47,15 +49,18 @@ func (r *Reader) Held(ch *config.Channel, from, to timeline.Slot) bool {
 
 // explain turns the word of every region that it lacks a slot into ErrExpired, unless some region owes it.
 func (r *Reader) explain(ctx context.Context, ch *config.Channel, o offer, slot timeline.Slot, err error) error {
-	if errors.Is(err, reader.ErrNotArchived) && r.expired(ctx, ch, o).Overlaps(slot, slot+1) {
+	if !errors.Is(err, reader.ErrNotArchived) {
+		return err
+	}
+	if r.expired(ctx, ch, o).Overlaps(slot, slot+1) {
 		return reader.ErrExpired
 	}
-	return err
+	return fmt.Errorf("%w: it is %s", err, reconcile.Explain(reconcile.Grid{Channel: ch, Span: r.span}, o.terms, slot))
 }
 
 // expired returns the spans that no region owes. Until there is a catalog, it goes by the marks of earlier releases.
 func (r *Reader) expired(ctx context.Context, ch *config.Channel, o offer) reconcile.Slots {
-	if o.known {
+	if len(o.terms.Duties) > 0 {
 		return reconcile.Range(ch.First, ch.End).Minus(o.unexpired)
 	}
 	below, err := upgrade.ExpiredBelow(ctx, r.own, ch)

@@ -88,7 +88,7 @@ func (s *Reader) IndexAt(ctx context.Context, ch *config.Channel, from timeline.
 	case x.Fingerprint != ch.Fingerprint():
 		return nil, fmt.Errorf("%w: it holds a channel %s with another timeline or ladder; give the new one another name", ErrForeign, ch.Name)
 	case x.Tracks() > len(ch.Tracks):
-		return nil, fmt.Errorf("%w: %s has a track that this node's cluster file lacks", ErrForeign, ch.Name)
+		return nil, fmt.Errorf("%w: %s has a track that this node's plan lacks", ErrForeign, ch.Name)
 	case len(rest) > 0 || x.From != from:
 		return nil, fmt.Errorf("%s: %w: it is not the index that its name says", key, object.ErrDamaged)
 	}

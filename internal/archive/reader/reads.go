@@ -67,7 +67,7 @@ func (s *Reader) IndexesIn(ctx context.Context, ch *config.Channel, from, to tim
 	}
 }
 
-// IndexesIn is Shelf.IndexesIn over every region that answers, and says why any were silent.
+// IndexesIn is Reader.IndexesIn over every region that answers, and says why any were silent.
 func (set Set) IndexesIn(ctx context.Context, ch *config.Channel, from, to timeline.Slot) ([]timeline.Slot, error) {
 	found, silent := Each(ctx, set, func(ctx context.Context, s *Reader) ([]timeline.Slot, error) { return s.IndexesIn(ctx, ch, from, to) })
 	starts := slices.Concat(slices.Collect(maps.Values(found))...)

@@ -18,9 +18,6 @@ type Hold struct {
 	Until time.Time `json:"until,omitzero"`
 }
 
-// Equal reports whether two holds are of the same times.
-func (h Hold) Equal(o Hold) bool { return h.From.Equal(o.From) && h.Until.Equal(o.Until) }
-
 // Within reports whether another hold keeps all that this one does.
 func (h Hold) Within(o Hold) bool {
 	return !h.From.Before(o.From) && (o.Until.IsZero() || !h.Until.IsZero() && !h.Until.After(o.Until))
