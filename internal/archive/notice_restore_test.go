@@ -37,10 +37,10 @@ func (w *world) safeguard(name string, on bool) {
 }
 
 // recordUnder has a1 record the whole channel under a safeguard, and returns a backup from before that was added.
-func (w *world) recordUnder(safeguard string) (backup string) {
+func (w *world) recordUnder(safeguard string, beside ...string) (backup string) {
 	w.region("a").Archive.Retention, w.region("a").Packagers[0].Data = testRetention, w.t.TempDir()
 	w.endAfter(3)
-	w.start("a1")
+	w.start(append(beside, "a1")...)
 	w.run(spanTime / 2)
 	w.confirmRetention("a") // which ends no later notice
 	w.run(spanTime)
@@ -159,10 +159,7 @@ func TestANoticeOutlastsItsArchive(t *testing.T) {
 		} {
 			t.Run(safeguard+", "+name, func(t *testing.T) {
 				inWorld(t, func(w *world) {
-					if c.witness {
-						w.start("b1")
-					}
-					w.recordUnder(safeguard)
+					w.recordUnder(safeguard, map[bool][]string{true: {"b1"}}[c.witness]...)
 					backup := w.backUp("a")
 					w.must(os.RemoveAll(filepath.Join(backup, ownership.Dir)))
 					w.safeguard(safeguard, false)
@@ -236,8 +233,7 @@ func TestAPackagerThatComesBackWithAnOldDataFolderAndArchiveGoesByTheCatalog(t *
 		} {
 			t.Run(safeguard+", "+name, func(t *testing.T) {
 				inWorld(t, func(w *world) {
-					w.start("b1")
-					snapshot := w.recordUnder(safeguard)
+					snapshot := w.recordUnder(safeguard, "b1")
 					whole := w.backUp("a")
 					w.must(os.RemoveAll(filepath.Join(whole, ownership.Dir)))
 					w.safeguard(safeguard, false)
@@ -261,8 +257,7 @@ func TestARegionThatHasMissedAConfirmationDoesNotUndoIt(t *testing.T) {
 	for safeguard := range safeguards {
 		t.Run(safeguard, func(t *testing.T) {
 			inWorld(t, func(w *world) {
-				w.start("b1")
-				w.recordUnder(safeguard)
+				w.recordUnder(safeguard, "b1")
 				w.safeguard(safeguard, false)
 				w.runBesideAnotherChannel(2)
 				w.stop("b1")

@@ -79,6 +79,8 @@ var faults = []fault{
 	{"ArchiveIncomplete", set("lockstep_archive_holed_channels", packager, one)},
 	{"ArchiveIncomplete", set("lockstep_archive_filling_channels", packager, one)},
 	{"RetentionShortened", set("lockstep_archive_retention_pending", packager, one)},
+	{"ExpiryWaits", set("lockstep_archive_expiry_waits", packager, one)},
+	{"ExpiryWaits", set("lockstep_archive_deleting_suspended", packager, one)},
 	{"DiskAwaitsArchives", set("lockstep_store_channels_unarchived", store, one)},
 	{"Corruption", set("lockstep_store_suspect_copies", store, one)},
 	{"ConfigRefused", set("lockstep_config_refused", store, one)},
