@@ -1,4 +1,4 @@
-# One file describes a whole cluster, and every node reads the same one. This example runs on one
+# One file describes a whole cluster, and gives it its first plan. This example runs on one
 # machine: copy it to an empty folder, and there run `lockstep up --config cluster.example.yaml`.
 # Values shown for optional keys are the defaults unless the comment says otherwise. Relative paths
 # start from this file's folder. Times are RFC 3339, with a zone.

@@ -36,8 +36,8 @@ func (f *nodeFlags) run(ctx context.Context, log *slog.Logger, role string, run 
 	defer func() { _ = lock.Close() }() // there may be none
 	open := func(host *config.Cluster, creds *pki.Credentials) (controlnode.Predecessor, error) {
 		self, err := host.Node(role, f.Name)
-		if err == nil && role == "store" {
-			lock, err = disk.Lock(self.Data)
+		if err == nil {
+			lock, err = lockFolder(self)
 		}
 		if err != nil {
 			return nil, err
@@ -62,6 +62,18 @@ func (f *nodeFlags) run(ctx context.Context, log *slog.Logger, role string, run 
 		return nil
 	}
 	return err
+}
+
+// lockFolder keeps a second process of the same name from writing to a node's share. The lock may be nil:
+// some nodes have no folder, and a packager serves even if it cannot use its own.
+func lockFolder(self config.Node) (lock *os.File, err error) {
+	if self.Data != "" {
+		lock, err = disk.Lock(self.Data)
+	}
+	if self.Role != "store" && !errors.Is(err, syscall.EWOULDBLOCK) {
+		err = nil
+	}
+	return lock, err
 }
 
 func awaitControl(control *controlnode.Node) {

@@ -26,7 +26,7 @@ func (c *recoverCmd) recoverControl(ctx context.Context, cluster *config.Cluster
 		return false, nil
 	}
 	fmt.Println("control log: it has no quorum, and is to be rebuilt")
-	order := controlnode.Recovery{DryRun: !c.Yes}
+	order := controlnode.Recovery{Takedowns: control.Takedowns(ctx), DryRun: !c.Yes}
 	_, order.File, _, err = c.splitOwnFile()
 	if err != nil {
 		return true, err

@@ -16,9 +16,6 @@ func TestAStoreHoldsOnToAChannelUntilTwoRegionsHaveIt(t *testing.T) {
 	a := r.hosts[0]
 	for i, region := range r.cluster.Regions {
 		a.channels[r.ch.ID()].hearRegion(region.Name, &wire.Archived{Bookmark: outcome.Bookmark{Below: 101}, Archive: uint64(i + 1)})
-		if want := []config.Holding{{Channel: r.ch.Name, Archived: int64(100 + i), Decided: 101}}; !slices.Equal(a.Holdings(), want) {
-			t.Errorf("with %d archives it holds %+v", i+1, a.Holdings())
-		}
 		if status := a.channels[r.ch.ID()].status(); status.Archived != 101 || status.ArchiveLead != int64(1-i) {
 			t.Errorf("with %d archives its status is %+v", i+1, status)
 		}

@@ -130,13 +130,3 @@ func (s *Store) missingPartners() (names []string) {
 	}
 	return names
 }
-
-// Holdings says how far each channel has come that the store has a membership on.
-func (s *Store) Holdings() (all []config.Holding) {
-	for _, ch := range s.channelList {
-		if ch.Active() && ch.IsMember() {
-			all = append(all, config.Holding{Channel: ch.Cfg.Name, Archived: ch.retention.DispensableBelow(), Decided: ch.Top()})
-		}
-	}
-	return all
-}

@@ -62,7 +62,7 @@ func Lock(path string) (*os.File, error) {
 	}
 	if err := unix.Flock(int(dir.Fd()), unix.LOCK_EX|unix.LOCK_NB); err != nil {
 		_ = dir.Close()
-		return nil, fmt.Errorf("another store is using the data folder %s: %w", path, err)
+		return nil, fmt.Errorf("another node is using the data folder %s: %w", path, err)
 	}
 	return dir, nil
 }

@@ -35,8 +35,8 @@ func Import(in Inheritance, who string, now time.Time) (*state.Change, error) {
 
 // Restart is Import for a cluster that has lost every copy of its plan, and has only an operator's file.
 // Its channels may have begun long ago, so none gets first voters that would begin it again.
-func Restart(file *document.File, who string, now time.Time) (*state.Change, error) {
-	change, err := Import(Inheritance{File: file}, who, now)
+func Restart(in Inheritance, who string, now time.Time) (*state.Change, error) {
+	change, err := Import(in, who, now)
 	if err != nil {
 		return nil, err
 	}

@@ -129,6 +129,9 @@ func TestTheOperatorsFileIsTakenOnlyByARecoveryThatFindsNoPlan(t *testing.T) {
 	}
 	c.recover()
 	c.expect(c.first, everyone...)
+	if len(c.live("n").Takedowns()) != 1 {
+		t.Error("the takedown that came with the order is not in force")
+	}
 	packager, _ := c.nodes.Load("n")
 	if n := packager.(*controlnode.Node); !n.Catalog().Suspended || !n.Channel("news").Imported {
 		t.Errorf("archives may delete, or the channel may be begun again: %+v, %+v", n.Catalog(), n.Channel("news"))

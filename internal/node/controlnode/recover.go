@@ -10,6 +10,7 @@ import (
 	"lockstep/internal/control/raftlog"
 	"lockstep/internal/control/raftlog/chain"
 	"lockstep/internal/control/state"
+	"lockstep/internal/plan/config"
 	"lockstep/internal/plan/document"
 )
 
@@ -18,8 +19,9 @@ type Recovery struct {
 	Members []string          `json:"members"`
 	Images  map[string][]byte `json:"images,omitempty"` // by where each came from
 	// File is the operator's cluster file. Its plan is taken only if no member, node or archive has one.
-	File   *document.File `json:"file,omitempty"`
-	DryRun bool           `json:"dry_run,omitempty"`
+	File      *document.File   `json:"file,omitempty"`
+	Takedowns config.Takedowns `json:"takedowns,omitempty"` // taken with File
+	DryRun    bool             `json:"dry_run,omitempty"`
 }
 
 // Recovered answers a Recovery.
@@ -41,7 +43,7 @@ func (m *member) recover(ctx context.Context, order Recovery, who string) (Recov
 		}
 		change, err := draft.Adopt(m.state, shares.items, since, false, who, time.Now())
 		if errors.Is(err, draft.ErrNotSeeded) && order.File != nil {
-			change, err = draft.Restart(order.File, who, time.Now())
+			change, err = draft.Restart(draft.Inheritance{File: order.File, Takedowns: order.Takedowns}, who, time.Now())
 		}
 		if errors.Is(err, draft.ErrNotSeeded) {
 			return nil, nil, errors.New("no member, node or archive has a plan to recover")

@@ -153,7 +153,7 @@ func (c *cluster) apply(text string) (err error) {
 
 // recover rebuilds the log as an operator would whose file is the first.
 func (c *cluster) recover() {
-	order, err := json.Marshal(controlnode.Recovery{Members: stores, File: c.split(c.first)})
+	order, err := json.Marshal(controlnode.Recovery{Members: stores, File: c.split(c.first), Takedowns: config.Takedowns{{Channel: "news", From: 1, To: 2}}})
 	must(c.t, err)
 	admin := c.credentials(pki.OperatorName).Client("a")
 	await(c.t, "the log is rebuilt", func() bool {

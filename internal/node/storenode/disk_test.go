@@ -182,7 +182,7 @@ func TestHealthFailsWhenTheLiveEdgeStops(t *testing.T) {
 func TestDataFolderHasOneUser(t *testing.T) {
 	c := startCluster(t)
 	s := c.sites[0]
-	if err := (Options{}).Run(t.Context(), c.config, s.Name, slog.Default()); err == nil || !strings.Contains(err.Error(), "another store is using") {
+	if err := (Options{}).Run(t.Context(), c.config, s.Name, slog.Default()); err == nil || !strings.Contains(err.Error(), "another node is using") {
 		t.Fatalf("a second store got %v", err)
 	}
 	s.stop()

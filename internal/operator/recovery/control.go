@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"lockstep/internal/archive/blob"
+	"lockstep/internal/control/takedown"
 	"lockstep/internal/node/controlnode"
 	"lockstep/internal/plan/config"
 	"lockstep/internal/transport/mtls"
@@ -36,15 +37,18 @@ type Control struct {
 func AskControl(ctx context.Context, cluster *config.Cluster, creds *pki.Credentials) Control {
 	for began := time.Now(); ; time.Sleep(electionWithin / 20) {
 		c := Control{cluster: cluster, creds: creds}
-		withLog := 0
+		withLog, upgrading := 0, 0
 		for _, site := range cluster.Sites {
 			var status controlnode.Status
 			err := c.call(ctx, site.Member(), statusWithin, http.MethodGet, controlnode.StatusPath, nil, &status)
 			if err != nil || status.Member == nil {
 				continue
 			}
-			// A cluster that is being upgraded has had no log to lose.
-			c.HasQuorum = c.HasQuorum || status.Quorum || status.AwaitsImport
+			if status.AwaitsImport {
+				upgrading++
+			}
+			// A cluster that is being upgraded has had no log to lose, and two sites can still import its plan.
+			c.HasQuorum = c.HasQuorum || status.Quorum || upgrading >= 2
 			c.InReach = append(c.InReach, site.Member())
 			if status.Member.ID != "" {
 				withLog++
@@ -75,6 +79,29 @@ func (c Control) Images(ctx context.Context) (map[string][]byte, error) {
 		}
 		return blob.Open(region.Archive)
 	})
+}
+
+// Takedowns returns those that any store or packager of the first group obeys. Before an upgrade's import they are in no share.
+func (c Control) Takedowns(ctx context.Context) (all config.Takedowns) {
+	var mu sync.Mutex
+	var asking sync.WaitGroup
+	ask := func(name, address string) {
+		asking.Go(func() {
+			theirs, _ := takedown.Ask(ctx, c.creds.Client(name), address) // a recovery names the nodes that are silent
+			mu.Lock()
+			defer mu.Unlock()
+			all = all.With(theirs...)
+		})
+	}
+	group := c.cluster.Groups()[0]
+	for _, s := range group.AllStores() {
+		ask(s.Name, s.Address)
+	}
+	for _, p := range group.Packagers {
+		ask(p.Name, p.Address)
+	}
+	asking.Wait()
+	return all
 }
 
 // Rebuild gives the order to one member only, since two would each begin a generation.
