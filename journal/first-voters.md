@@ -43,6 +43,7 @@ The simulator has the log as nodes see it: a series of plans, with outages, old 
 | Finding | Fix |
 |---|---|
 | A recovery that lost a planned track halted the channel at every store that had heard of it, in 6 of that scene's first 20 seeds | A store keeps such a track as one that never starts. Deleting it was tried first, and needed every part of the store to shrink its lists. |
+| After a recovery lost a move, the store that had voted meanwhile never freed its copies, since no packager reported to it. One seed of a sweep. | Such a store asks its peers, as one that never voted does. |
 | In moving this code to `store/membership`, one promise was no longer saved at once | Found by 3 of 450 seeds, whose digests changed. |
 
 Taking the testimony out of the header made some of `01d3ce3`'s envelopes unreadable. Only the upgrade test with real processes saw that, and the header now has a unit test for it.

@@ -172,8 +172,8 @@ func (ch *channel) chores() {
 	ch.tendAnchors(nil)
 	ch.applyVoters(ch.voters.ReviewHold())
 	ch.voters.AskForLegacy()
+	ch.retention.AskPeers()
 	if !ch.IsMember() {
-		ch.retention.AskPeers()
 		return
 	}
 	ch.voters.Aim()

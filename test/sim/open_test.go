@@ -73,3 +73,10 @@ func TestAStandInDoesNotWaitForAnEncoderThatHasMoved(t *testing.T) {
 		t.Error(v)
 	}
 }
+
+// A recovery of the control log loses a move that has been made, so no packager knows the store that voted meanwhile.
+func TestAStoreThatVotedUnderALostMoveFreesItsCopies(t *testing.T) {
+	if v := Run(8100005449, nil).Violation; v != nil {
+		t.Error(v)
+	}
+}

@@ -1,10 +1,12 @@
 package retention
 
 import (
+	"slices"
 	"time"
 
 	"lockstep/internal/base/span"
 	"lockstep/internal/media/timeline"
+	"lockstep/internal/plan/config"
 	"lockstep/internal/protocol/wire"
 	"lockstep/internal/store/health"
 	"lockstep/internal/store/slots"
@@ -18,6 +20,7 @@ type Channel struct {
 	disk     *Disk
 	pairRoom pairRoom
 	namedAt  time.Duration // when the plan last had the channel
+	inPlan   bool          // the plan has this store among the channel's voters
 	askedAt  time.Duration // see AskPeers
 }
 
@@ -29,6 +32,7 @@ func (ch *Channel) Reset() {
 
 // Follow is called with each new plan. misfit says that the plan has the channel otherwise than the disk.
 func (ch *Channel) Follow(misfit bool) {
+	ch.inPlan = ch.Cfg != nil && slices.ContainsFunc(ch.Cluster.Lineage(ch.Site, ch.Cfg), func(t config.Tenure) bool { return t.Store == ch.Store })
 	ch.Archives.follow(Plan{Regions: ch.Cluster.Regions, Channel: ch.Cfg, Removed: ch.Cfg == nil && !misfit})
 	ch.disk.saveArchives()
 }

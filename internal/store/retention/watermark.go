@@ -19,7 +19,7 @@ func (ch *Channel) Tend(end timeline.Slot) (save bool) {
 	if !ch.Archives.plan.Removed {
 		ch.namedAt = ch.Clock.Now.Mono
 	}
-	if ch.IsMember() {
+	if ch.hearsReports() {
 		ch.Archives.dropRelayed()
 	}
 	ch.expire(ch.Archives.expire())
@@ -73,9 +73,16 @@ func (ch *Channel) keptFrom() timeline.Slot {
 	return from
 }
 
+// hearsReports reports whether packagers tell this store of their archives. They do not know of a store that voted for a
+// while under a move which the plan no longer has.
+func (ch *Channel) hearsReports() bool { return ch.inPlan && ch.IsMember() }
+
 // AskPeers lets a store free what it took under an earlier plan. Packagers report their
 // archives only to the stores that their plan names, so those pass on what the reports come to.
 func (ch *Channel) AskPeers() {
+	if ch.hearsReports() {
+		return
+	}
 	hasSlots := func(t *slots.Track) bool { return len(t.Ledger())+len(t.Open().Within(0, config.Forever)) > 0 }
 	if ch.Clock.Since(ch.askedAt) < policy.AskLowWatermarkEvery || len(ch.Suspects.All()) == 0 && !slices.ContainsFunc(ch.Tracks, hasSlots) {
 		return
@@ -88,14 +95,14 @@ func (ch *Channel) AskPeers() {
 
 // AnswerPeer answers AskPeers.
 func (ch *Channel) AnswerPeer(p *health.Peer) {
-	if ch.IsMember() {
+	if ch.hearsReports() {
 		ch.Tell(p, &wire.Archived{Bookmark: outcome.Outset(ch.Archives.relay(ch.LowWatermark.Below))})
 	}
 }
 
 // HearPeer takes that answer.
 func (ch *Channel) HearPeer(m *wire.Archived) {
-	if !ch.IsMember() {
+	if !ch.hearsReports() {
 		ch.Archives.hearRelayed(m.Below, ch.Clock.Now.Mono)
 	}
 }
