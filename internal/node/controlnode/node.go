@@ -249,8 +249,13 @@ func (n *Node) follow(next *plan, takedowns config.Takedowns) {
 func changesCluster(item follower.Item) bool { return item.Key != state.CatalogKey }
 
 func (n *Node) noteStanding() {
+	p := n.plan.Load()
+	trouble := p.trouble
+	if _, planned := p.nodes[n.Name]; planned { // the file of a node that has been removed rightly lacks it
+		trouble = cmp.Or(trouble, n.ownFile.complaint())
+	}
 	s := n.follower.Status()
-	n.live.SetStanding(config.Standing{Number: n.known().Edition, Confirmed: s.Current}, cmp.Or(n.plan.Load().trouble, n.ownFile.complaint()))
+	n.live.SetStanding(config.Standing{Number: n.known().Edition, Confirmed: s.Current}, trouble)
 }
 
 // Live returns the plan as the node follows it.
