@@ -33,10 +33,27 @@ the majority's ranks below black. A site adds its own history to its evidence, s
 
 ## What failed
 
-The simulator's judge found the first four, and real ffmpeg the last.
+The simulator found all but the last two, which took real ffmpeg.
 
 - Between two payloads, the site with a run of losses lost. A site that had just come back from black then lost to a damaged one. Now only having been outvoted while larger counts.
 - The wait for the winner's bytes ran during the wait for evidence, and both ended together. It now starts when the comparison ends.
 - An overdue slot gave up a better copy that was already offered, though the worse one had as far to go.
 - A site that had said "no copy" was let off comparing, so that it could take that back at once. It then seconded a peer's damaged copy.
+- A route waited for a sender with no copy, since the winner had lost earlier and ejected itself, until the loser's patience ran out. Now only a site with evidence sends a contested slot.
+- With parts, a loser's ejection reached its peers a part late, so the pictures went there and back. Each store now passes over the last slot's losers by itself.
+- A freeze was no point changing by over 5 of 255. A grainy 720p picture, frozen and then coded as MPEG-2, broke that in about a third of its frames, and so passed for a programme that repeats by nature.
+  The bounds are now 12 at any point and 2 on average, and only repeats of up to 150 ms are natural.
 - Silence was measured up to the slot's end, but a slot's last frame of sound runs past that. A part aired with 8 ms of silence. It is now measured a frame beyond both ends.
+
+## Cost
+
+[The manual](../docs/performance.md#evidence) has the figures. For processor time, two clusters ran side by side on the same four cores of a very busy machine, one built without the measuring. The columns are ticks of the three
+encoders and their ffmpegs in 30 s, and the median lag of 15 slots. Each encoder also made one small synthetic channel.
+
+| Run | Ticks with, without | Lag with, without |
+|---|---|---|
+| 1 | 2,613, 2,493 | 372 ms, 193. One slot took 1.6 s; the cause was not traced. |
+| 2 | 2,483, 2,402 | 164, 155 |
+| 3 | 2,660, 2,562 | 160, 160 |
+
+In a real cluster that was upgraded from `01d3ce3` by hand, with a programme that was black half of the time, no sampled slot was a gap. While a new store had an old encoder, some slots took 400 ms in place of 145, which fits one wait of `repair_after`.

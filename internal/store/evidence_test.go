@@ -2,6 +2,7 @@ package store
 
 import (
 	"testing"
+	"time"
 
 	"lockstep/internal/outcome"
 )
@@ -21,4 +22,14 @@ func TestACopysEvidenceOutlastsARestart(t *testing.T) {
 	if len(heard) != 1 || heard[0].Sites[0] != black {
 		t.Errorf("its peer has heard %+v", heard)
 	}
+}
+
+func TestABlackLateCopyRanksLast(t *testing.T) {
+	r := withGaps(t)
+	r.hosts[0].NoteEvidence(Ref{Channel: r.ch, Track: 0, Slot: 105}, outcome.Evidence{Measured: true, Black: 2000}, r.now)
+	r.hosts[0].sendLate(105, "black")
+	r.feed(2 * time.Second)
+	r.hosts[2].sendLate(105, "good")
+	r.feed(5 * time.Second)
+	r.expectLate(105, "good")
 }

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -28,21 +29,26 @@ func TestSeedsWithEvidence(t *testing.T) {
 	}
 }
 
-// withRealEncoders plays a story on clusters whose encoders all differ, with and without parts.
-func withRealEncoders(t *testing.T, story func(w *world, ch *channel)) {
-	t.Helper()
+// playWithRealEncoders plays a story on a cluster whose encoders all differ.
+func playWithRealEncoders(seed uint64, story func(w *world, ch *channel)) Result {
 	unlike := func(_ *world, c *config.Cluster) {
 		c.RepairAfter, c.Channels = config.DefaultRepairAfter, c.Channels[:1]
 		for i := range c.Sites {
 			c.Sites[i].Encoders[0].Differ, c.Sites[i].Encoders[0].Habits = true, config.Habits{}
 		}
 	}
+	return play(seed, nil, func(w *world) {
+		w.inputQuality = func(outcome.Site, timeline.Slot) quality { return programme }
+		w.perform(scene{"inputs", []setting{unlike}, func(w *world) { story(w, w.channels[0]) }}, w.drawCluster())
+	})
+}
+
+// withRealEncoders plays it with several seeds, with and without parts.
+func withRealEncoders(t *testing.T, story func(w *world, ch *channel)) {
+	t.Helper()
 	for i := range uint64(18) {
 		seed := i%2*PartSeeds + EvidenceSeeds + i
-		r := play(seed, nil, func(w *world) {
-			w.inputQuality = func(outcome.Site, timeline.Slot) quality { return programme }
-			w.perform(scene{"inputs", []setting{unlike}, func(w *world) { story(w, w.channels[0]) }}, w.drawCluster())
-		})
+		r := playWithRealEncoders(seed, story)
 		if r.Violation != nil {
 			t.Errorf("seed %d: %v", seed, r.Violation)
 		}
@@ -137,4 +143,38 @@ func TestARouteLeavesASiteThatKeepsLosingAndComesBackOnce(t *testing.T) {
 			w.failf("flapping", "the pictures changed site in slots %d of the fault, want there and back", changes)
 		}
 	})
+}
+
+// BenchmarkLagOfEvidence reports simulated time from a slot's end to its first listing, with inputs 40, 90 and 180 ms late.
+func BenchmarkLagOfEvidence(b *testing.B) {
+	for _, c := range []struct {
+		name, focus string
+		black       outcome.SiteSet
+	}{{"none", "", 0}, {"healthy", badInputs, 0}, {"one black", badInputs, 0b001}, {"two black", badInputs, 0b011}, {"all black", badInputs, 0b111}} {
+		b.Run(c.name, func(b *testing.B) {
+			focus = c.focus
+			defer func() { focus = "" }()
+			var lags []time.Duration
+			for seed := range uint64(100) {
+				r := playWithRealEncoders(seed, func(w *world, ch *channel) {
+					for i, site := range w.dice.Perm(outcome.Sites) {
+						defer add(&w.sites[site].input.late, []time.Duration{40, 90, 180}[i]*ms)()
+					}
+					w.runFor(2 * grace)
+					w.spoil(blank, c.black, w.liveSlot(ch), config.Forever)
+					before := len(ch.edges)
+					w.runFor(20 * w.segment())
+					for _, e := range ch.edges[before:] {
+						lags = append(lags, w.live(ch)-(w.now-e.at)-ch.Segment.Times(e.slot+1))
+					}
+				})
+				if r.Violation != nil {
+					b.Fatalf("seed %d: %v", seed, r.Violation)
+				}
+			}
+			slices.Sort(lags)
+			b.ReportMetric(float64(lags[len(lags)/2]/ms), "median-ms")
+			b.ReportMetric(float64(lags[len(lags)*99/100]/ms), "p99-ms")
+		})
+	}
 }

@@ -44,7 +44,7 @@ func watch(levels string) string {
 	m, seen := PictureMeter(frame), ""
 	for i, digit := range []byte(levels) {
 		picture := bytes.Repeat([]byte{(digit - '0') * 28}, m.Size)
-		picture[i] += 3 // the noise of coding
+		picture[i] += 10 // the noise of coding
 		switch r := m.Read(picture); {
 		case r.Black:
 			seen += "B"
@@ -59,9 +59,10 @@ func watch(levels string) string {
 
 func TestPicturesAreBlackOrFrozenFromTheFirstThatIs(t *testing.T) {
 	for levels, want := range map[string]string{
-		"1230004":            "...BBB.",
-		"1233334":            "...FFF.",
-		"112223344455666666": ".F.FF.F........FFF", // film, which then freezes
+		"1230004":                  "...BBB.",
+		"111111222222333333444444": ".FFFFF.FFFFF.FFFFF.FFFFF", // stirred by each keyframe
+		"1233334":                  "...FFF.",
+		"112223344455666666":       ".F.FF.F........FFF", // film, which then freezes
 	} {
 		if got := watch(levels); got != want {
 			t.Errorf("%s reads as %s, want %s", levels, got, want)

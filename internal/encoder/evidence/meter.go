@@ -15,13 +15,15 @@ const (
 
 	// A picture is black if at most one point in fifty is brighter than a tenth, as ffmpeg's blackdetect has it.
 	blackLevel, mostBright = 25, Width * Height / 50
-	// stillLevel is by how much a point may differ, of 255, when a frozen picture is coded again.
-	stillLevel = 5
+	// When a frozen picture with grain is coded again, its points may differ by so much of 255: at most, and on average.
+	stillPeak, stillMean = 12, 2
 	// silentLevel is -60 dBFS in 16 bits.
 	silentLevel = 32
 
-	// A programme that has lately paused so many times, each for at most longestPause, pauses by nature.
-	usualPauses, pauseMemory, longestPause = 3, 10 * time.Second, time.Second
+	// A programme that has lately paused so many times, each only briefly, pauses by nature. For pictures that
+	// is less than the time between keyframes, each of which may stir a frozen one.
+	usualPauses, pauseMemory  = 3, 10 * time.Second
+	briefRepeat, briefSilence = 150 * time.Millisecond, time.Second
 )
 
 // ThumbnailFilters returns ffmpeg's for pictures of some size. Each point is the mean of 16 of theirs, so a large picture costs little more than a small one.
@@ -40,6 +42,7 @@ type Meter struct {
 	Size  int           // in bytes, of what one Reading is made of
 	Step  time.Duration // how long that lasts, roughly
 	sound bool
+	brief time.Duration
 	still []byte // the last picture that was unlike the one before it
 
 	count  int     // of readings
@@ -50,11 +53,13 @@ type Meter struct {
 type pause struct{ end, length int }
 
 // PictureMeter returns one for frames of that length.
-func PictureMeter(frame time.Duration) *Meter { return &Meter{Size: Width * Height, Step: frame} }
+func PictureMeter(frame time.Duration) *Meter {
+	return &Meter{Size: Width * Height, Step: frame, brief: briefRepeat}
+}
 
 // SoundMeter returns one for interleaved channels.
 func SoundMeter(rate int64, channels int) *Meter {
-	return &Meter{Size: 2 * Block * channels, Step: Block * time.Second / time.Duration(rate), sound: true}
+	return &Meter{Size: 2 * Block * channels, Step: Block * time.Second / time.Duration(rate), sound: true, brief: briefSilence}
 }
 
 // Read takes the next Size bytes.
@@ -78,7 +83,7 @@ func (m *Meter) isUnusualPause(paused bool) bool {
 		m.pauses = m.pauses[1:]
 	}
 	if !paused {
-		if m.paused > 0 && time.Duration(m.paused)*m.Step <= longestPause {
+		if m.paused > 0 && time.Duration(m.paused)*m.Step <= m.brief {
 			m.pauses = append(m.pauses, pause{m.count, m.paused})
 		}
 		m.paused = 0
@@ -116,5 +121,13 @@ func readPicture(points []byte) (r Reading) {
 }
 
 func looksTheSame(a, b []byte) bool {
-	return slices.EqualFunc(a, b, func(x, y byte) bool { return max(x, y)-min(x, y) <= stillLevel })
+	if len(a) != len(b) {
+		return false
+	}
+	peak, sum := 0, 0
+	for i := range a {
+		change := int(max(a[i], b[i]) - min(a[i], b[i]))
+		peak, sum = max(peak, change), sum+change
+	}
+	return peak <= stillPeak && sum <= stillMean*len(a)
 }

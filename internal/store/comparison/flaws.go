@@ -28,11 +28,13 @@ func (ch *Channel) NoteFlaws(t *slots.Track, n timeline.Slot, flaws outcome.Flaw
 }
 
 // TakeLateFlaws reports whether this site's copy of the gap in slot n has any, and forgets them.
+// Evidence against the copy counts as one, since the sites' late copies come too far apart to be compared.
 func (ch *Channel) TakeLateFlaws(t *slots.Track, n timeline.Slot) bool {
 	r, noted := t.Open().At(n), ch.lastFlawed(t, ch.Site)
 	flawed := r != nil && r.Val.Flaws[ch.Site] != 0 || noted.Slot == n && noted.Flaws != 0
 	*noted = wire.Flawed{}
-	return flawed
+	c := ch.caseOf(t, n)
+	return flawed || c != nil && (c.Suspect(ch.Site) || c.Ranking.Losers().Has(ch.Site))
 }
 
 // HearFlawed keeps a peer's word until the offer that follows it.
