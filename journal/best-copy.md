@@ -43,7 +43,8 @@ The simulator found all but the last two, which took real ffmpeg.
 - With parts, a loser's ejection reached its peers a part late, so the pictures went there and back. Each store now passes over the last slot's losers by itself.
 - A freeze was no point changing by over 5 of 255. A grainy 720p picture, frozen and then coded as MPEG-2, broke that in about a third of its frames, and so passed for a programme that repeats by nature.
   The bounds are now 12 at any point and 2 on average, and only repeats of up to 150 ms are natural.
-- Silence was measured up to the slot's end, but a slot's last frame of sound runs past that. A part aired with 8 ms of silence. It is now measured a frame beyond both ends.
+- Silence was measured up to the slot's end, but a slot's last frame of sound runs past that. A part aired with 8 ms of silence. Measuring one frame further did not help, nor did two:
+  the fingerprint still ended with the slot, and equal fingerprints rank alike. Both now reach as far as the AAC encoder looks ahead.
 
 ## Cost
 

@@ -127,13 +127,18 @@ func (r *Run) notePayload(u mpegts.Unit) {
 	payload.Forget(r.input.to - r.longestPending())
 }
 
-// measuredTime returns what slot n's readings cover. Frames of sound overlap, so silence in the next one fades this one's end.
+// measuredTime returns what slot n's readings cover. That is all that its bytes depend on: frames of sound overlap,
+// and an AAC encoder looks one further ahead to choose its window.
 func (c *cutter) measuredTime(n timeline.Slot) (from, to time.Duration) {
 	g := &c.track.Grid
 	if c.run.lane == picturesLane {
 		return g.Segment.Times(n), g.Segment.Times(n + 1)
 	}
-	return g.FrameTime(g.FirstFrame(n) - 1), g.FrameTime(g.FirstFrame(n+1) + 1)
+	ahead := int64(2)
+	if c.isDolby() {
+		ahead = 1
+	}
+	return g.FrameTime(g.FirstFrame(n) - 1), g.FrameTime(g.FirstFrame(n+1) + ahead)
 }
 
 // awaitsReadings reports whether some of slot n's are still to come.
@@ -149,12 +154,16 @@ func (c *cutter) evidenceBefore(last int64) []byte {
 	if c.run.meter == nil || last+1 < g.FirstFrame(n+1) {
 		return nil
 	}
-	e := c.input.readings.Of(c.measuredTime(n))
-	from, to := g.FrameTime(g.FirstFrame(n)), g.FrameTime(last)
-	e.Fingerprint, e.Size = c.input.payload.Of(from+offGrid, to+offGrid)
+	from, to := c.measuredTime(n)
+	e := c.input.readings.Of(from, to)
+	// Stores take copies of the same payload for equally good, so it must cover all that was measured.
 	if c.run.lane == picturesLane {
-		e.Pictures = c.input.payload.Count(from-offGrid, to+offGrid)
+		from, to = g.FrameTime(g.FirstFrame(n)), g.FrameTime(last)+offGrid
+		e.Pictures = c.input.payload.Count(from-offGrid, to)
+	} else {
+		to -= offGrid
 	}
+	e.Fingerprint, e.Size = c.input.payload.Of(from+offGrid, to)
 	e.Measured, e.Input = true, uint8(c.run.channel.which)
 	return cmsd.AppendBox(nil, e)
 }
