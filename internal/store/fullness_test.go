@@ -8,6 +8,7 @@ import (
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/outcome"
 	"lockstep/internal/protocol/wire"
+	"lockstep/internal/store/loans"
 )
 
 // fill sets what the disk takes, and the spans that its last room goes by. One that is not roomy refuses the live slot's upload.
@@ -241,6 +242,23 @@ func TestASlotThatEveryDiskRefusedIsSavedWhenRoomReturns(t *testing.T) {
 	r.feed(3 * time.Second)
 	if r.stateOf(101) != "media" {
 		t.Errorf("the slot is %s", r.stateOf(101))
+	}
+}
+
+func TestTheLastOfTheMemoryGoesToSlotsThatTheOthersLack(t *testing.T) {
+	r := afterOneSlot(t)
+	c := r.hosts[2]
+	r.loseAtThePair(8*time.Second, wire.Shut, Slots{From: 103, To: 200})
+	lend := func(n timeline.Slot, size uint32) bool {
+		ref := Ref{Channel: r.ch, Slot: n}
+		wanted, v := c.MayLend(ref), outcome.Of([]byte{byte(n)})
+		v.Size = size
+		c.Lend(ref, Loan{Value: v}, initSegment, r.now)
+		return wanted
+	}
+	got := []bool{lend(104, loans.MaxBytes*3/4), lend(103, 1), lend(101, loans.MaxBytes/4), lend(102, 1)}
+	if !slices.Equal(got, []bool{true, false, true, false}) {
+		t.Errorf("of two live slots and then two that are lacked, it keeps %v", got)
 	}
 }
 

@@ -25,7 +25,7 @@ func TestASlotThatOnlyAFullOrFailingStoresEncoderHasIsNoGap(t *testing.T) {
 				refusing := together(add(pick(w.dice, &disk.full, &disk.mediaFails), 1), add(&disk.noRoomToFetch, w.dice.IntN(2)))
 				defer w.demandMedia()()
 				w.observe()
-				w.runFor(w.dice.between(0, 20*time.Second))
+				w.runFor(w.dice.between(2*w.segment(), 20*time.Second)) // a simulated disk still takes the uploads that it has begun
 				w.during(w.dice.between(300*ms, 8*time.Second), w.loseInputBeside(holder.site))
 				w.during(15*time.Second, refusing)
 			}}, w.drawCluster())
