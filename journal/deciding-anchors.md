@@ -42,3 +42,8 @@ the time of capture is meant to be behind. An edit before the start, or an entry
 
 [One fault is open](bugs/anchors-of-quick-jumps-overlap.md). Two limits remain by design. With only two hosts' clocks and no feed ever placed, nothing says which is right, so the earlier is taken.
 Another programme whose timestamps are within 10 s of the true one's passes for a delayed feed, and is left to [the comparison of copies](best-copy.md).
+
+## Measured
+
+1,000 fresh seeds, each with four faults of the feeds during faults of a site, had no violation. Four runs of two hours, in which the two sources drifted 1% in opposite directions, lost no slot.
+That is as much drift as four weeks at 30 parts in a million. What the voters' messages cost at 400 channels has not been measured.
