@@ -82,12 +82,15 @@ func TestAnAddedRegionOwesAnArchivedChannelOnlyOnceItHasCopiedIt(t *testing.T) {
 		})
 		addC(0)
 		w.start("c1")
-		if w.run(4 * spanTime); w.log.Catalog().Regions["c"].CaughtUp != 0 {
+		if w.run(14 * spanTime); w.log.Catalog().Regions["c"].CaughtUp != 0 {
 			w.t.Fatal("it has caught up with nothing")
 		}
 		w.inject(nil)
 		w.run(18 * spanTime)
 		w.expectWhole("a", "c")
+		if c := w.log.Catalog().Regions["c"]; c.CaughtUp == 0 || c.Start != 0 {
+			w.t.Errorf("it has not caught up: %+v", w.log.Catalog())
+		}
 	})
 }
 

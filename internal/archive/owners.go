@@ -76,6 +76,7 @@ func (t *session) askStuck(ctx context.Context, p config.Packager, within time.D
 // assign keeps a channel worker running for each channel that this packager should record now. It returns when
 // the plan no longer has the archive where the session began.
 func (t *session) assign(ctx context.Context, running *sync.WaitGroup) error {
+	var serial uint64 // as it was a tick ago, since the catalog changes just before the plan does
 	for {
 		cluster := t.config.Current()
 		if t.hasMoved(cluster) {
@@ -88,7 +89,6 @@ func (t *session) assign(ctx context.Context, running *sync.WaitGroup) error {
 		for _, c := range colleagues {
 			running.Go(func() { t.ask(asking, c, every) })
 		}
-		var serial uint64 // as it was a tick ago, since the catalog changes just before the plan does
 		for again := true; again; again = sleep(ctx, tickEvery) && t.config.Current() == cluster {
 			t.keepChannelWorkers(ctx, running, own, t.covered(colleagues))
 			t.assignedUnder.Store(serial)
