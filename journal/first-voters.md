@@ -46,6 +46,9 @@ The simulator has the log as nodes see it: a series of plans, with outages, old 
 | After a recovery lost a move, the store that had voted meanwhile never freed its copies, since no packager reported to it. One seed of a sweep. | Such a store asks its peers, as one that never voted does. |
 | In moving this code to `store/membership`, one promise was no longer saved at once | Found by 3 of 450 seeds, whose digests changed. |
 
+On `89674bb`, 41,750 fresh seeds, about one in seven with parts or subtitles, had no loss, wrong answer or avoidable gap. 100 were late while `recover` held slots. Two were late with heavily loaded stores, and were not traced:
+8500005685 and 8500005962. 400 seeds of a rolling upgrade, which now ends with the import, all passed.
+
 Taking the testimony out of the header made some of `01d3ce3`'s envelopes unreadable. Only the upgrade test with real processes saw that, and the header now has a unit test for it.
 
 ## Cues and takedowns
