@@ -49,3 +49,4 @@ Falling back on the operator's file alone would have hidden every channel that t
 | With every disk lost and no image in an archive, nothing could start | `recover` takes the operator's file as a last resort |
 
 An encoder keeps no share, so one that restarts while no store or packager is in reach now waits, where it used to start on its own file.
+When every node restarted at once, encoders took 1.1 to 1.3 s to get a plan, since their first try to borrow one came too early and the next was 3 s later. With pauses that grow from 60 ms they take 0.3 to 0.4 s (four restarts each, on a busy machine).

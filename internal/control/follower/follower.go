@@ -26,7 +26,8 @@ const (
 	wholeTimeout = time.Minute
 	// retryEvery is the pause after no member had a quorum.
 	retryEvery = 250 * time.Millisecond
-	// borrowEvery is the pause between tries to borrow a share, each of which may ask every node.
+	// borrowEvery is the longest pause between tries to borrow a share, each of which may ask every node. The first
+	// come sooner: after a power cut an encoder starts with the stores, and loses media until it has a plan.
 	borrowEvery = 3 * time.Second
 	// currentFor is how long a member's answer shows that the share is up to date.
 	currentFor = 2 * answerTimeout
@@ -123,14 +124,15 @@ func (f *Follower) Status() Status {
 // If the node has no share and no member gives it one, it starts on the items that borrow returns, if any. Those have no
 // position, so the first member with a quorum replaces them all.
 func (f *Follower) Run(ctx context.Context, borrow func(context.Context) []Item) {
-	var borrowed time.Time
+	var borrowAt time.Time
+	pause := retryEvery / 4
 	tryBorrowing := func() {
 		f.mu.Lock()
 		empty := len(f.items) == 0
 		f.mu.Unlock()
-		if empty && borrow != nil && time.Since(borrowed) > borrowEvery {
+		if empty && borrow != nil && time.Now().After(borrowAt) {
 			f.take(chain.Position{}, Changes{Whole: true, Items: borrow(ctx)})
-			borrowed = time.Now()
+			borrowAt, pause = time.Now().Add(pause), min(2*pause, borrowEvery)
 		}
 	}
 	for ctx.Err() == nil {
