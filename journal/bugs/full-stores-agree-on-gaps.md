@@ -38,7 +38,7 @@ The upload is still refused, so nothing is acknowledged that is not saved.
 | The first undecided span lacks nothing else | A lent copy may use half of the last media file, which no other fetch may. |
 | Both of the pair have used even that, or the holder's encoder hangs before it has sent the slot | No two sites can save it, and only the gap lets the disks empty. The loan becomes a [late copy](../late-copies.md). |
 
-A holder that cannot even write its votes says nothing, and is treated as any site that is down.
+**What is left.** A holder that [cannot even write its votes](store-without-votes-lends-nothing.md) lends nothing.
 
 **Not chosen.** These were reasoned, and not built. An encoder that uploads to another site needs credentials and addresses there, and outside encoders could not. Archiving part of a span would change the archive's format.
 

@@ -200,7 +200,8 @@ func TestEveryBugIsFound(t *testing.T) {
 			// A panic is no broken promise. If one comes first, the search goes on for a few more violations.
 			for _, most := range []string{"1", "8"} {
 				out, _ = exec.CommandContext(t.Context(), "go", "test", "-vet=off", "-overlay", overlay, "-run", "^TestSeeds$", "-seeds", strconv.FormatUint(*seeds, 10), "-most", most, "-focus", lairs[b.name]).CombinedOutput()
-				all := regexp.MustCompile(`seed (\d+): .*`).FindAllStringSubmatch(string(out), -1)
+				// A seed that shows an open bug is logged with that bug's name in front.
+				all := regexp.MustCompile(`\.go:\d+: seed (\d+): .*`).FindAllStringSubmatch(string(out), -1)
 				if i := slices.IndexFunc(all, func(m []string) bool { return !strings.Contains(m[0], ": panic at") }); i >= 0 {
 					found = all[i]
 				}

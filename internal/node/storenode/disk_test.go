@@ -3,6 +3,7 @@ package storenode
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"log/slog"
 	"net/http"
 	"os"
@@ -13,6 +14,7 @@ import (
 	"lockstep/internal/outcome"
 	"lockstep/internal/protocol/presentation"
 	"lockstep/internal/store"
+	"lockstep/test/openbug"
 	"lockstep/test/sample"
 )
 
@@ -130,6 +132,28 @@ func TestTheOnlyCopyOutlastsItsFailedSync(t *testing.T) {
 	c.sites[1].awaitCopy(segment)
 	c.sites[2].awaitCopy(segment)
 	s.awaitState(segment.Slot, "media")
+}
+
+func TestAStoreThatCannotWriteItsVotesStillLends(t *testing.T) {
+	c := startCluster(t)
+	s, peer := c.sites[0], c.sites[1]
+	s.votesFault.failing.Store(true)
+	s.mediaFault.failing.Store(true)
+	c.publish(c.sites[1:]...)
+	eventually(t, "it stops voting", func() bool { return strings.Contains(s.get("/healthz").body, "votes log") })
+	segment := c.segment()
+	s.expect(http.StatusServiceUnavailable, "", s.put(segment.Bytes()))
+	for range 3 { // which takes the source's time past the slot's last deadline
+		c.publish(c.sites[1:]...)
+	}
+	var report string
+	eventually(t, "the slot is decided", func() bool {
+		report = peer.get(fmt.Sprintf("/slots/%s?from=%d&to=%d", c.ch.Name, segment.Slot, segment.Slot+1)).body
+		return strings.Contains(report, `"state":"gap"`) || strings.Contains(report, `"state":"media"`)
+	})
+	if strings.Contains(report, `"state":"gap"`) {
+		openbug.Expect(t, "store-without-votes-lends-nothing", "is a gap").Error("the slot is a gap")
+	}
 }
 
 func TestVotesDoNotWaitForMedia(t *testing.T) {
