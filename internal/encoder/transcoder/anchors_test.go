@@ -186,3 +186,34 @@ func TestARestartedEncoderTakesNoOtherProgrammeOrSound(t *testing.T) {
 		all.expect(1, 11, 13)
 	}
 }
+
+// The primary is about to return, so both inputs have runs.
+func TestMakingTheBackupTheOnlyInputEndsTheOldPrimarysRuns(t *testing.T) {
+	a, b := headEnds()
+	all := newSites(t, func(f *config.Feed) { withBackup(f); f.Use = config.UseBackup }, a, b)
+	all.run(8, 0)
+	all.change(func(f *config.Feed) { f.Use = config.UsePrimary })
+	all.run(8, 40)
+	all.change(func(f *config.Feed) { f.Inputs, f.Backups, f.Use = f.Backups, [3]string{}, "" })
+	all.run(16, 10)
+	all.expect(2, 4, 16)
+	if got := all.at[0].Addresses(); len(got) != 1 {
+		t.Errorf("it still reads %v", got)
+	}
+}
+
+func TestASiteWithNoFeedKeepsItsTimeThroughManyCorrections(t *testing.T) {
+	t.Parallel()
+	a, _ := headEnds()
+	a.sounds = nil
+	all := newSites(t, asItIs, a)
+	for slot := 4; slot < 400; slot++ {
+		all.run(slot, 0)
+		a.stopped[0], a.shift = true, a.shift+timeline.PTSOf(20*time.Millisecond)
+		all.run(slot, 25)
+		a.shift += timeline.PTSOf(20 * time.Millisecond)
+	}
+	if off := all.at[0].report.Now - all.scene(0).Host; off.Abs() > time.Second {
+		t.Errorf("it states a time that is %v off", off)
+	}
+}

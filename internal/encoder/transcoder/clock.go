@@ -106,8 +106,7 @@ func (ch *Channel) setClock() {
 	if !c.timed {
 		return
 	}
-	// The feed may have been silent for longer than its timestamps take to wrap.
-	c.anchor, c.reading = usable[0], usable[0].Place(c.lastDTS, ch.channelNow()-(ch.now.Mono-c.at))
+	c.anchor, c.reading = usable[0], ch.place(c.lastDTS, usable[0])
 	if n := ch.cfg.Segment.Into(c.reading); n > c.reached {
 		c.reached = n
 		ch.release()

@@ -19,7 +19,10 @@ func (ch *Channel) takeAnchors() (changed bool) {
 		newest := given[len(given)-1]
 		ch.log.Info("the feed has an anchor", "from_slot", newest.From, "offset", newest.Offset)
 	}
-	ch.setClock()
+	// Corrections of drift do not apply to a picture from before them, so a feed that has stopped keeps its time.
+	if len(given) == 0 || ch.now.Mono-ch.clock.at < keepFor {
+		ch.setClock()
+	}
 	return true
 }
 

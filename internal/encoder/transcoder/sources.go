@@ -20,7 +20,8 @@ const handOverWithin = 10 * time.Second
 
 // followSources gives each input a feed that reads what the plan names.
 func (t *Transcoder) followSources() {
-	before := t.feeds
+	before, onAir := t.feeds, t.Active()
+	t.takeSwitches()
 	t.feeds = nil
 	for i, source := range t.cfg.Feed.Sources(t.site) {
 		if i < len(before) && before[i].reads(source) {
@@ -34,7 +35,7 @@ func (t *Transcoder) followSources() {
 		// The primary takes the place of a backup that is removed.
 		next := t.feeds[min(i, len(t.feeds)-1)]
 		if next != old {
-			t.replace(old, next)
+			t.replace(old, next, onAir)
 		}
 	}
 }
@@ -45,17 +46,18 @@ func (ch *Channel) reads(source config.FeedSource) bool {
 	return source.Address == ch.source.Address && (source.Program == 0 || chosen == 0 || source.Program == chosen)
 }
 
-func (t *Transcoder) replace(old, next *Channel) {
+func (t *Transcoder) replace(old, next *Channel, onAir anchor.Input) {
 	if old.replaces != nil {
 		old = old.replaces // the plan has changed again, and that one is still on air
 	}
 	was, is := old.source.Address, next.source.Address
 	needsItsPort := was.Excludes(is) || was != is && was.Socket() == is.Socket()
-	old.replacedBy, old.replacedAt = next, t.now.Mono
 	if !slices.Contains(t.replaced, old) {
 		t.replaced = append(t.replaced, old)
 	}
-	if needsItsPort {
+	isOnAir := old.which == onAir || old.replacedBy != nil
+	old.replacedBy, old.replacedAt = next, t.now.Mono
+	if needsItsPort || !isOnAir {
 		old.cutRuns()
 		old.source = config.FeedSource{}
 	}

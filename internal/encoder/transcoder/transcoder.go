@@ -71,7 +71,6 @@ func (t *Transcoder) Configure(cfg *config.Channel, maxSkew time.Duration, tenur
 		return
 	}
 	t.cfg = cfg
-	t.takeSwitches()
 	t.followSources()
 	for _, ch := range t.all() {
 		ch.followPlan()
