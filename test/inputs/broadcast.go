@@ -66,7 +66,7 @@ func Start(t *testing.T, channels ...Channel) *Broadcast {
 	b.AwaitLive()
 	for _, described := range channels {
 		f := b.Feeds[described.Name]
-		f.Channel = b.Config.Channel(described.Name)
+		f.Channel = b.Config.Channel(described.Name).Joined()
 		if !described.Unfed {
 			rig.Eventually(t, 30*time.Second, f.isOnAir(t))
 		}
@@ -76,7 +76,7 @@ func Start(t *testing.T, channels ...Channel) *Broadcast {
 }
 
 // CountFromNow makes the next slot the one that is counted as 0.
-func (b *Broadcast) CountFromNow() { b.first = b.Config.Channels[0].SlotAt(time.Now()) + 1 }
+func (b *Broadcast) CountFromNow() { b.first = b.Config.Channels[0].Joined().SlotAt(time.Now()) + 1 }
 
 func encodeAll(channels []Channel) error {
 	var group errgroup.Group
@@ -134,12 +134,23 @@ func (f *Feed) ChangeFeed(edit func(*config.Feed)) {
 func (f *Feed) ExpectStatus(t testing.TB, words string) {
 	t.Helper()
 	rig.Eventually(t, 15*time.Second, func() error {
-		report, _ := rig.Lockstep(t, "status", "--dir", f.Dir, "--channel", f.Channel.Name) // trouble gives it an exit code
+		report := f.status(t)
 		if !strings.Contains(report, words) {
 			return fmt.Errorf("status does not say %q:\n%s", words, report)
 		}
 		return nil
 	})
+}
+
+func (f *Feed) status(t testing.TB) string {
+	report, _ := rig.Lockstep(t, "status", "--dir", f.Dir, "--channel", f.Channel.Name) // trouble gives it an exit code
+	return report
+}
+
+func (f *Feed) explainFailure(t testing.TB) {
+	if t.Failed() {
+		t.Log(f.status(t))
+	}
 }
 
 // Slot returns a slot's number on the channels' timeline.

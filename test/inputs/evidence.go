@@ -66,7 +66,6 @@ func withSlowThirdSite(s Story) Story {
 }
 
 func inParts(s Story) Story {
-	tell := s.Tell
 	s.Edit = func(ch *config.Channel) {
 		inPlainOrder(ch)
 		cut, err := ch.InParts(timeline.NewRatio(1, 2))
@@ -74,10 +73,6 @@ func inParts(s Story) Story {
 			panic(err)
 		}
 		*ch = *cut
-	}
-	s.Tell = func(t *testing.T, f *Feed) {
-		f.Channel = f.Channel.Joined()
-		tell(t, f)
 	}
 	return s
 }

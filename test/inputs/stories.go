@@ -30,7 +30,13 @@ func ChannelsOf(stories []Story) (channels []Channel) {
 func (b *Broadcast) Tell(t *testing.T, stories ...Story) {
 	var telling sync.WaitGroup
 	for _, story := range stories {
-		telling.Go(func() { t.Run(story.Name, func(t *testing.T) { story.Tell(t, b.Feeds[story.Name]) }) })
+		telling.Go(func() {
+			t.Run(story.Name, func(t *testing.T) {
+				f := b.Feeds[story.Name]
+				defer f.explainFailure(t)
+				story.Tell(t, f)
+			})
+		})
 	}
 	telling.Wait()
 }

@@ -2,6 +2,7 @@ package transcoder_test
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -83,7 +84,7 @@ func TestAChannelStaysOnAirThroughTwoWeeksOfDrift(t *testing.T) {
 	}
 }
 
-func TestTheBackupAirsFromTheSlotAfterThePrimaryDiesUntilThatHasRecovered(t *testing.T) {
+func TestTheBackupAirsFromTheSlotInWhichThePrimaryDiesUntilThatHasRecovered(t *testing.T) {
 	for _, frame := range []int{5, 25, 48} {
 		a, b := headEnds()
 		all := newSites(t, withBackup, a, b)
@@ -96,8 +97,7 @@ func TestTheBackupAirsFromTheSlotAfterThePrimaryDiesUntilThatHasRecovered(t *tes
 		a.stop(false)
 		all.run(27, 10)
 		all.expect(1, 1, 10)
-		all.expect(0, 10, 11)
-		all.expect(2, 11, 23)
+		all.expect(2, 10, 23)
 		all.expect(1, 23, 27)
 		if got := len(all.at[0].ffmpegs); got != 2 {
 			t.Errorf("%d ffmpegs run after the primary's return", got)
@@ -215,5 +215,76 @@ func TestASiteWithNoFeedKeepsItsTimeThroughManyCorrections(t *testing.T) {
 	}
 	if off := all.at[0].report.Now - all.scene(0).Host; off.Abs() > time.Second {
 		t.Errorf("it states a time that is %v off", off)
+	}
+}
+
+func TestTheBackupFillsWhatThePrimaryLosesUnlessThatIsPinned(t *testing.T) {
+	for use, filler := range map[config.FeedUse]int{"": 2, config.UsePrimary: 0} {
+		a, b := headEnds()
+		all := newSites(t, func(f *config.Feed) { withBackup(f); f.Use = use }, a, b)
+		all.run(4, 45)
+		a.shift = timeline.PTSOf(time.Hour)
+		all.run(10, 10)
+		a.stop(true)
+		all.run(10, 15)
+		a.stop(false)
+		all.run(14, 10)
+		all.expect(1, 1, 4)
+		all.expect(filler, 4, 6)
+		all.expect(1, 6, 10)
+		all.expect(filler, 10, 11)
+		all.expect(1, 11, 14)
+		if got := len(all.at[0].ffmpegs); got != 2 {
+			t.Errorf("%d ffmpegs run at the end", got)
+		}
+	}
+}
+
+// Whatever the faults, each slot has one input's pictures in order, sites place an input alike, and all ends well.
+func TestSitesStayInStepThroughAnyFaultsOfTheInputs(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(12) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			random := rand.New(rand.NewPCG(seed, 0))
+			a, b := headEnds()
+			all := newSites(t, withBackup, a, b)
+			for all.run(4, 0); all.frame < 20*perSlot; all.run(0, all.frame+1+random.IntN(3*perSlot)) {
+				s, site := all.senders[random.IntN(2)], random.IntN(3)
+				switch random.IntN(6) {
+				case 0:
+					s.shift += timeline.PTSOf(time.Minute) * timeline.PTS(1+random.IntN(1000))
+				case 1, 2:
+					s.stop(!s.stopped[site])
+				case 3:
+					s.stopped[site] = !s.stopped[site]
+				case 4:
+					all.restart(site)
+				case 5:
+					all.change(func(f *config.Feed) { f.Use = []config.FeedUse{"", config.UsePrimary, config.UseBackup}[site] })
+				}
+			}
+			a.stop(false)
+			b.stop(false)
+			all.change(func(f *config.Feed) { f.Use = config.UsePrimary })
+			all.run(32, 10)
+			all.expect(1, 28, 32)
+			for slot := range 32 {
+				shifts := map[int]int{}
+				for i, p := range all.at {
+					s := p.shown(t, slot)
+					shift, seen := shifts[s.sender]
+					if seen && shift != s.shift || s.sender != 0 && s.sound != 0 && s.sender != int(s.sound) {
+						t.Errorf("in slot %d site %d has %+v, and others have the shifts %v", slot, i, s, shifts)
+					}
+					shifts[s.sender] = s.shift
+				}
+			}
+			for i, p := range all.at {
+				if len(p.ffmpegs) != 2 || p.report.Pending[0][0].From < first+31 {
+					t.Errorf("site %d ends with %d ffmpegs, and owes %v", i, len(p.ffmpegs), p.report.Pending)
+				}
+			}
+		})
 	}
 }

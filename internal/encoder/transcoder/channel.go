@@ -65,6 +65,7 @@ type Channel struct {
 	runs       []*Run
 	failures   map[lane]string // why ffmpeg last ended, unless it has made a slot since
 	early      []early
+	madeTo     timeline.Slot // one past the last of which it has made any track
 	launchAt   time.Duration // the earliest that a run may replace one
 	encodingAt time.Duration // when there last was a run of pictures, or no need of one
 	saidAt     map[string]time.Duration
@@ -241,7 +242,7 @@ func (ch *Channel) keyframe(u mpegts.Unit) {
 // cue passes on an SCTE-35 section, if its picture is one that airs.
 func (ch *Channel) cue(section []byte) {
 	placing, n := ch.cueAnchor(section)
-	if !ch.clock.timed || !ch.hasTurn(n) {
+	if !ch.clock.timed || !ch.isActiveIn(n) {
 		return
 	}
 	ch.out.SetTime(ch.sourceNow(), true)
@@ -281,7 +282,8 @@ func (ch *Channel) tick() {
 }
 
 // madeSlot notes that a lane works. From then on the programme is the channel's own: its input may have carried another before it started.
-func (ch *Channel) madeSlot(l lane) {
+func (ch *Channel) madeSlot(l lane, n timeline.Slot) {
+	ch.madeTo = max(ch.madeTo, n+1)
 	delete(ch.failures, l)
 	ch.demuxer.Provisional = false
 	ch.reportSelection()

@@ -113,7 +113,7 @@ func (c *cutter) take(samples []cmaf.Sample) {
 			continue
 		}
 		c.put(uploader.Complete)
-		c.run.channel.madeSlot(c.run.lane)
+		c.run.channel.madeSlot(c.run.lane, n)
 		c.pending = c.pending[1:]
 	}
 }

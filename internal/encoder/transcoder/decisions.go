@@ -36,19 +36,26 @@ func (ch *Channel) anchorOf(n timeline.Slot) (a anchor.Anchor, placed bool) {
 	return anchor.Anchor{}, false
 }
 
-// hasTurn reports whether slot n is to be made from this feed, and not another.
-func (ch *Channel) hasTurn(n timeline.Slot) bool {
+// isActiveIn reports whether slot n is this feed's, and not another's.
+func (ch *Channel) isActiveIn(n timeline.Slot) bool {
 	isRemoved := ch.which == anchor.Backup && !ch.cfg.Feed.HasBackup() // it then goes on until the primary takes over
 	return (isRemoved || ch.switches.At(n) == ch.which) && ch.from <= n && n < ch.until
 }
 
-// turnEnd returns the first slot after n for which hasTurn may differ.
+// hasTurn reports whether slot n is to be made from this feed.
+func (ch *Channel) hasTurn(n timeline.Slot) bool {
+	return ch.isActiveIn(n) || ch.fill.gives(ch.which, n) && ch.replacedBy == nil && ch.replaces == nil
+}
+
+// turnEnd returns the first slot after n for which hasTurn differs.
 func (ch *Channel) turnEnd(n timeline.Slot) timeline.Slot {
-	end := firstAfter(n, ch.from, ch.until)
-	for _, s := range ch.switches {
-		if s.Input != ch.switches.At(n) {
-			end = firstAfter(n, end, s.From)
+	end := n
+	for end < config.Forever && ch.hasTurn(end) == ch.hasTurn(n) {
+		next := firstAfter(end, ch.from, ch.until, ch.fill.from, ch.fill.until)
+		for _, s := range ch.switches {
+			next = firstAfter(end, next, s.From)
 		}
+		end = next
 	}
 	return end
 }

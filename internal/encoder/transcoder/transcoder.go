@@ -53,6 +53,7 @@ type common struct {
 	now      timeline.Instant // of the call under way
 	follower *anchor.Follower
 	switches anchor.Switches // that the runs go by
+	fill     fill
 	opening  opening
 }
 
@@ -129,10 +130,15 @@ func (t *Transcoder) followVoters() {
 		}
 	}
 	t.handOver()
+	if switched {
+		t.cutDeadFeeds()
+	}
+	t.openFill(t.timeTeller())
 	// Only now has every feed given up the slots that another is to make.
 	for _, ch := range t.feeds {
 		ch.catchUp()
 	}
+	t.closeFill()
 }
 
 // takeSwitches reports whether they are new. A site may lose its backup from the plan before the voters do.

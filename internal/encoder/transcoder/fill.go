@@ -1,0 +1,80 @@
+package transcoder
+
+import (
+	"time"
+
+	"lockstep/internal/media/timeline"
+	"lockstep/internal/plan/config"
+	"lockstep/internal/protocol/anchor"
+)
+
+// While the active input is broken at this site, the other one makes its slots. Stores rank such copies last, so one is
+// published only where there would have been a gap, as in the slot during which the primary dies or its timestamps jump.
+//
+// Only slots of which the active input has made no track are filled, since its sound would outrank the other's and go out
+// under the other's pictures. Nothing is filled while an input is pinned: the other may be carrying something else.
+
+// deadAfter is how long an input that the voters have just left must have been silent for its open slots to be given up.
+const deadAfter = 700 * time.Millisecond
+
+// fill is the slots [from, until) that an input makes although it is not active. It is open while until is config.Forever.
+type fill struct {
+	by          anchor.Input
+	from, until timeline.Slot
+}
+
+func (f fill) gives(input anchor.Input, n timeline.Slot) bool {
+	return f.by == input && f.from <= n && n < f.until
+}
+
+// cutDeadFeeds is called at a switch. The backup must learn of a slot to fill before it empties its delay line.
+func (t *Transcoder) cutDeadFeeds() {
+	for _, ch := range t.feeds {
+		if t.now.Mono-ch.clock.at >= deadAfter && ch.which != t.switches.At(config.Forever) {
+			ch.cutRuns()
+			t.openFill(ch)
+		}
+	}
+}
+
+// openFill has the other input go on from where a feed has broken off, if it has.
+func (t *Transcoder) openFill(broken *Channel) {
+	mayFill := t.cfg.Feed.HasBackup() && t.cfg.Feed.Use == "" && t.fill.until != config.Forever
+	if !mayFill || broken.madeTo == 0 || broken.isEncoding() {
+		return
+	}
+	from := max(broken.madeTo, t.feeds[broken.which.Other()].madeTo, broken.current()-t.cfg.Slots(2))
+	for _, r := range broken.runs {
+		for _, c := range r.cutters {
+			if len(c.pending) > 0 {
+				from = max(from, c.pending[len(c.pending)-1]+1)
+			}
+		}
+	}
+	if broken.isActiveIn(from) {
+		t.fill = fill{broken.which.Other(), from, config.Forever}
+	}
+}
+
+// closeFill ends an open one at the first slot that the active input can make again, or that is no longer that input's.
+func (t *Transcoder) closeFill() {
+	if t.fill.until != config.Forever {
+		return
+	}
+	if !t.cfg.Feed.HasBackup() {
+		t.fill = fill{}
+		return
+	}
+	filler, broken := t.feeds[t.fill.by], t.feeds[t.fill.by.Other()]
+	if t.cfg.Feed.Use != "" || t.Active() == filler.which {
+		t.fill.until = filler.current() + 1
+	}
+	for _, r := range broken.runs {
+		if r.lane == picturesLane && !r.ending {
+			t.fill.until = min(t.fill.until, r.firstUnmade())
+		}
+	}
+	if t.fill.until != config.Forever {
+		filler.trimRuns()
+	}
+}
