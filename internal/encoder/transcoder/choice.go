@@ -47,29 +47,29 @@ var (
 )
 
 // choosePictures settles the stream of the video tracks.
-func (ch *Channel) choosePictures() {
+func (f *feed) choosePictures() {
 	var candidates []candidate
-	pid := ch.cfg.PicturesPID()
-	for _, s := range ch.streams {
+	pid := f.cfg.PicturesPID()
+	for _, s := range f.streams {
 		if s.Kind == mpegts.Pictures && (pid == 0 || s.PID == pid) {
 			candidates = append(candidates, candidate{stream: s})
 		}
 	}
-	firstVideo := slices.IndexFunc(ch.cfg.Tracks, func(t config.Track) bool { return t.Kind == config.Video })
-	ch.settle(&ch.pictures, firstVideo, pid, candidates)
-	if ch.pictures.stream != ch.video {
-		for _, r := range ch.runs {
-			r.stop(ch.video)
+	firstVideo := slices.IndexFunc(f.cfg.Tracks, func(t config.Track) bool { return t.Kind == config.Video })
+	f.settle(&f.pictures, firstVideo, pid, candidates)
+	if f.pictures.stream != f.video {
+		for _, r := range f.runs {
+			r.stop(f.video)
 		}
-		ch.video, ch.form, ch.preferred, ch.pace = ch.pictures.stream, mpegts.UnknownForm, 0, pace{}
+		f.video, f.form, f.preferred, f.pace = f.pictures.stream, mpegts.UnknownForm, 0, pace{}
 	}
 }
 
 // chooseSounds settles the stream of each audio track. Those that name a pid go first, so that no other takes theirs for something else.
-func (ch *Channel) chooseSounds() {
-	tracks := ch.cfg.Tracks
-	for len(ch.sounds) < len(tracks) {
-		ch.sounds = append(ch.sounds, choice{})
+func (f *feed) chooseSounds() {
+	tracks := f.cfg.Tracks
+	for len(f.sounds) < len(tracks) {
+		f.sounds = append(f.sounds, choice{})
 	}
 	var order []int
 	for i, t := range tracks {
@@ -86,39 +86,39 @@ func (ch *Channel) chooseSounds() {
 	slices.SortStableFunc(order, func(a, b int) int { return turn(a) - turn(b) })
 	for at, i := range order {
 		var candidates []candidate
-		for _, s := range ch.streams {
-			rank, fits := ch.fit(i, s, order[:at])
+		for _, s := range f.streams {
+			rank, fits := f.fit(i, s, order[:at])
 			if fits {
 				candidates = append(candidates, candidate{s, rank})
 			}
 		}
 		slices.SortStableFunc(candidates, func(a, b candidate) int { return cmp.Compare(a.rank, b.rank) })
-		ch.settle(&ch.sounds[i], i, tracks[i].PID, candidates)
+		f.settle(&f.sounds[i], i, tracks[i].PID, candidates)
 	}
 }
 
 // fit reports whether an audio track may take a stream, given the tracks that have chosen before it.
-func (ch *Channel) fit(track int, s *mpegts.Stream, earlier []int) (rank int, fits bool) {
-	t := &ch.cfg.Tracks[track]
+func (f *feed) fit(track int, s *mpegts.Stream, earlier []int) (rank int, fits bool) {
+	t := &f.cfg.Tracks[track]
 	if s.Kind != mpegts.Sound || t.PID != 0 {
 		return 0, s.Kind == mpegts.Sound && s.PID == t.PID
 	}
 	rank = slices.Index(purposes[t.Role], s.Purpose)
 	wanted, spoken := baseOf(t.Language), baseOf(s.Language)
 	// A sound that states no language passes for that of the first track to ask, if it leads the feed's sounds of its purpose.
-	assumed := wanted != "" && spoken == "" && ch.leads(s)
+	assumed := wanted != "" && spoken == "" && f.leads(s)
 	if rank < 0 || wanted != "" && wanted != spoken && !assumed {
 		return 0, false
 	}
 	unmarked := s.Purpose == mpegts.MainSound || s.Purpose == mpegts.CleanEffects
 	for _, i := range earlier {
-		rival, taken := &ch.cfg.Tracks[i], ch.sounds[i].stream
+		rival, taken := &f.cfg.Tracks[i], f.sounds[i].stream
 		otherLanguage := baseOf(rival.Language) != "" && wanted != "" && rival.Language != t.Language
 		otherRole := rival.Role != t.Role
 		// Feeds often carry their main sound twice, in two codecs. So only its language can show that an unmarked sound is something else.
 		mayBeRivals := wanted == "" || spoken == "" || spoken == baseOf(rival.Language) || taken != nil && spoken == baseOf(taken.Language)
 		switch {
-		case !ch.overlap(track, i):
+		case !f.overlap(track, i):
 		case taken == s && (otherRole || otherLanguage),
 			assumed && otherLanguage && !otherRole && rival.PID == 0,
 			t.Role != config.Main && unmarked && otherRole && rival.Role != config.AudioDescription && mayBeRivals:
@@ -141,30 +141,30 @@ func baseOf(tag string) string {
 }
 
 // leads reports whether every sound of its purpose that is listed before this one is empty.
-func (ch *Channel) leads(s *mpegts.Stream) bool {
-	return !slices.ContainsFunc(ch.streams[:slices.Index(ch.streams, s)], func(o *mpegts.Stream) bool {
-		return o.Kind == mpegts.Sound && o.Purpose == s.Purpose && !ch.isEmpty(o)
+func (f *feed) leads(s *mpegts.Stream) bool {
+	return !slices.ContainsFunc(f.streams[:slices.Index(f.streams, s)], func(o *mpegts.Stream) bool {
+		return o.Kind == mpegts.Sound && o.Purpose == s.Purpose && !f.isEmpty(o)
 	})
 }
 
 // overlap reports whether two tracks are ever carried together.
-func (ch *Channel) overlap(a, b int) bool {
-	fromA, untilA := ch.cfg.Span(a)
-	fromB, untilB := ch.cfg.Span(b)
+func (f *feed) overlap(a, b int) bool {
+	fromA, untilA := f.cfg.Span(a)
+	fromB, untilB := f.cfg.Span(b)
 	return fromA < untilB && fromB < untilA
 }
 
 // isEmpty reports whether a stream has been listed for some time, and has never brought anything.
-func (ch *Channel) isEmpty(s *mpegts.Stream) bool { return !ch.played[s] && !ch.heard(s) }
+func (f *feed) isEmpty(s *mpegts.Stream) bool { return !f.played[s] && !f.heard(s) }
 
 // settle picks one of the candidates, which are in order. A stream that has played stays for as long as none fits better, even
 // through silence. One that is empty gives way to the next, unless that is in another language.
-func (ch *Channel) settle(c *choice, track int, pid uint16, candidates []candidate) {
+func (f *feed) settle(c *choice, track int, pid uint16, candidates []candidate) {
 	if c.pid != pid || c.others == nil {
 		*c = choice{pid: pid, hasPlayed: c.hasPlayed, others: map[*mpegts.Stream]label{}}
 	}
-	maps.DeleteFunc(c.others, func(s *mpegts.Stream, was label) bool { return labelOf(s) != was || !slices.Contains(ch.streams, s) })
-	recalled := ch.recall(c, track)
+	maps.DeleteFunc(c.others, func(s *mpegts.Stream, was label) bool { return labelOf(s) != was || !slices.Contains(f.streams, s) })
+	recalled := f.recall(c, track)
 	candidates = slices.DeleteFunc(candidates, func(o candidate) bool {
 		_, isOther := c.others[o.stream]
 		return isOther && pid == 0
@@ -174,16 +174,16 @@ func (ch *Channel) settle(c *choice, track int, pid uint16, candidates []candida
 	for _, o := range candidates {
 		best := candidates[0]
 		standsIn := baseOf(best.stream.Language) == "" || best.stream.Language == o.stream.Language
-		stays := o.stream == was && (ch.played[was] || was == recalled) && (o.rank == best.rank || ch.isEmpty(best.stream))
-		if c.stream == nil || stays || c.stream != recalled && ch.isEmpty(c.stream) && !ch.isEmpty(o.stream) && standsIn {
+		stays := o.stream == was && (f.played[was] || was == recalled) && (o.rank == best.rank || f.isEmpty(best.stream))
+		if c.stream == nil || stays || c.stream != recalled && f.isEmpty(c.stream) && !f.isEmpty(o.stream) && standsIn {
 			c.stream = o.stream
 		}
 	}
-	if !ch.played[c.stream] {
+	if !f.played[c.stream] {
 		return
 	}
 	c.taken, c.hasPlayed = c.stream.PID, true
-	for _, s := range ch.streams {
+	for _, s := range f.streams {
 		if s != c.stream {
 			c.others[s] = labelOf(s)
 		}

@@ -26,18 +26,18 @@ type clock struct {
 	reached  timeline.Slot // the furthest that any reading of this time base has been
 }
 
-func (ch *Channel) sourceNow() time.Duration {
-	if !ch.clock.timed {
-		return ch.channelNow()
+func (f *feed) sourceNow() time.Duration {
+	if !f.clock.timed {
+		return f.channelNow()
 	}
-	return ch.clock.reading + ch.now.Mono - ch.clock.at
+	return f.clock.reading + f.now.Mono - f.clock.at
 }
 
-func (ch *Channel) current() timeline.Slot { return ch.cfg.Segment.Into(ch.sourceNow()) }
+func (f *feed) current() timeline.Slot { return f.cfg.Segment.Into(f.sourceNow()) }
 
 // place returns a timestamp's time since the epoch.
-func (ch *Channel) place(t timeline.PTS, by anchor.Anchor) time.Duration {
-	return by.Place(t, ch.channelNow())
+func (f *feed) place(t timeline.PTS, by anchor.Anchor) time.Duration {
+	return by.Place(t, f.channelNow())
 }
 
 // anchorsFor returns those that have slots left for a timestamp or a later one. The first tells its time.
@@ -45,72 +45,72 @@ func (ch *Channel) place(t timeline.PTS, by anchor.Anchor) time.Duration {
 // After a step forward, the new anchor reaches its first slot while the old one still has some to make. The old one
 // tells the time until it has made them, unless it is going over old ground, as an offset of the plan does after a jump
 // back: live would stand still until it had caught up.
-func (ch *Channel) anchorsFor(t timeline.PTS) (usable []anchor.Anchor) {
+func (f *feed) anchorsFor(t timeline.PTS) (usable []anchor.Anchor) {
 	superseded := false
-	for _, a := range slices.Backward(ch.anchors) {
-		at := ch.place(t, a)
-		if max(ch.cfg.Segment.Into(at), a.From) >= a.Until {
+	for _, a := range slices.Backward(f.anchors) {
+		at := f.place(t, a)
+		if max(f.cfg.Segment.Into(at), a.From) >= a.Until {
 			continue
 		}
-		if superseded && ch.place(ch.clock.lastDTS, a) < ch.clock.furthest-silence {
+		if superseded && f.place(f.clock.lastDTS, a) < f.clock.furthest-silence {
 			break
 		}
-		usable, superseded = slices.Insert(usable, 0, a), superseded || ch.cfg.Segment.Into(at) >= a.From
+		usable, superseded = slices.Insert(usable, 0, a), superseded || f.cfg.Segment.Into(at) >= a.From
 	}
 	return usable
 }
 
 // cueAnchor returns the one that places the picture which an SCTE-35 section is for, and that picture's slot. It may be one still to come.
 // Of a picture that a step repeats it is the later, so that the answer does not depend on when the section is heard.
-func (ch *Channel) cueAnchor(section []byte) (anchor.Anchor, timeline.Slot) {
-	chosen := ch.clock.anchor
+func (f *feed) cueAnchor(section []byte) (anchor.Anchor, timeline.Slot) {
+	chosen := f.clock.anchor
 	parsed, _ := scte35.Parse(section)
 	if !parsed.Timed {
-		return chosen, ch.cfg.Segment.Into(ch.place(ch.pace.last, chosen))
+		return chosen, f.cfg.Segment.Into(f.place(f.pace.last, chosen))
 	}
-	for _, next := range ch.anchorsFor(ch.clock.lastDTS) {
-		latest := max(ch.place(parsed.Time, chosen), ch.place(parsed.Time, next))
-		if ch.cfg.Segment.Into(latest+rounding) >= next.From {
+	for _, next := range f.anchorsFor(f.clock.lastDTS) {
+		latest := max(f.place(parsed.Time, chosen), f.place(parsed.Time, next))
+		if f.cfg.Segment.Into(latest+rounding) >= next.From {
 			chosen = next
 		}
 	}
-	return chosen, ch.cfg.Segment.Into(ch.place(parsed.Time, chosen) + rounding)
+	return chosen, f.cfg.Segment.Into(f.place(parsed.Time, chosen) + rounding)
 }
 
 // observe takes each timed picture as it comes. At a jump of the timestamps the runs end, and the feed waits for an anchor.
-func (ch *Channel) observe(u mpegts.Unit) {
-	c := &ch.clock
-	c.furthest = max(c.furthest, ch.sourceNow())
-	if ch.isObserved() && ch.follower.Picture(ch.which, u.DTS, u.PTS, ch.now.Mono) {
+func (f *feed) observe(u mpegts.Unit) {
+	c := &f.clock
+	c.furthest = max(c.furthest, f.sourceNow())
+	if f.isObserved() && f.follower.Picture(f.which, u.DTS, u.PTS, f.now.Mono) {
 		if c.begun {
-			jump := mpegts.Between(c.lastDTS, u.DTS) - (ch.now.Mono - c.at)
-			ch.say("the feed's timestamps jumped, or its delay did; its frames are kept until the stores give it an anchor", "by", jump.Round(time.Millisecond))
+			jump := mpegts.Between(c.lastDTS, u.DTS) - (f.now.Mono - c.at)
+			f.say("the feed's timestamps jumped, or its delay did; its frames are kept until the stores give it an anchor", "by", jump.Round(time.Millisecond))
 		}
-		ch.discardEarly(func(anchor.Anchor) bool { return true })
-		ch.cutRuns()
-		for range len(ch.kept.events) {
-			ch.handle(ch.kept.pop(), false)
+		f.discardEarly(func(anchor.Anchor) bool { return true })
+		f.cutRuns()
+		for range len(f.kept.events) {
+			f.handle(f.kept.pop(), false)
 		}
-		ch.anchors, c.reached = nil, 0
-		ch.out.ReportSoon()
+		f.anchors, c.reached = nil, 0
+		f.out.ReportSoon()
 	}
-	c.begun, c.lastDTS, c.at = true, u.DTS, ch.now.Mono
-	ch.setClock()
+	c.begun, c.lastDTS, c.at = true, u.DTS, f.now.Mono
+	f.setClock()
 }
 
 // setClock places the newest picture.
-func (ch *Channel) setClock() {
-	c := &ch.clock
-	usable := ch.anchorsFor(c.lastDTS)
+func (f *feed) setClock() {
+	c := &f.clock
+	usable := f.anchorsFor(c.lastDTS)
 	c.timed = len(usable) > 0
 	if !c.timed {
 		return
 	}
-	c.anchor, c.reading = usable[0], ch.place(c.lastDTS, usable[0])
-	if n := ch.cfg.Segment.Into(c.reading); n > c.reached {
+	c.anchor, c.reading = usable[0], f.place(c.lastDTS, usable[0])
+	if n := f.cfg.Segment.Into(c.reading); n > c.reached {
 		c.reached = n
-		ch.release()
+		f.release()
 	}
 }
 
-func (ch *Channel) grid() timeline.Grid { return ch.cfg.FinestGrid() }
+func (f *feed) grid() timeline.Grid { return f.cfg.FinestGrid() }

@@ -42,7 +42,7 @@ type cutter struct {
 // newCutter also returns the first frame that ffmpeg is to make.
 func newCutter(r *Run, index int) (c *cutter, anchor int64) {
 	t := &r.cfg.Tracks[index]
-	c = &cutter{run: r, input: r.input, index: index, track: t, out: r.channel.out.Track(index), restsOn: map[timeline.Slot]time.Duration{}}
+	c = &cutter{run: r, input: r.input, index: index, track: t, out: r.feed.out.Track(index), restsOn: map[timeline.Slot]time.Duration{}}
 	anchor = t.Grid.NearestFrame(r.keyAt)
 	if t.Kind == config.Audio {
 		anchor = t.Grid.NearestFrame(r.keyAt - soundEarly)
@@ -113,7 +113,7 @@ func (c *cutter) take(samples []cmaf.Sample) {
 			continue
 		}
 		c.put(uploader.Complete)
-		c.run.channel.madeSlot(c.run.lane, n)
+		c.run.feed.madeSlot(c.run.lane, n)
 		c.pending = c.pending[1:]
 	}
 }
@@ -150,7 +150,7 @@ func (c *cutter) put(state uploader.State) {
 }
 
 func (c *cutter) send(n timeline.Slot, s uploader.Segment) {
-	c.run.emit(func() { c.out.Put(n, s, c.run.channel.now.Mono) })
+	c.run.emit(func() { c.out.Put(n, s, c.run.feed.now.Mono) })
 }
 
 // giveUp closes some of the slots that are pending as short. They lack their last frame at least, so no store takes them for complete.

@@ -9,26 +9,26 @@ import (
 )
 
 // takeAnchors takes those that the store has given for the feed's present time base, and reports whether they are new.
-func (ch *Channel) takeAnchors() (changed bool) {
-	given := ch.follower.Anchors(ch.which)
-	if !ch.isObserved() || !ch.clock.begun || slices.Equal(given, ch.anchors) {
+func (f *feed) takeAnchors() (changed bool) {
+	given := f.follower.Anchors(f.which)
+	if !f.isObserved() || !f.clock.begun || slices.Equal(given, f.anchors) {
 		return false
 	}
-	ch.anchors = given
+	f.anchors = given
 	if len(given) > 0 {
 		newest := given[len(given)-1]
-		ch.log.Info("the feed has an anchor", "from_slot", newest.From, "offset", newest.Offset)
+		f.log.Info("the feed has an anchor", "from_slot", newest.From, "offset", newest.Offset)
 	}
 	// Corrections of drift do not apply to a picture from before them, so a feed that has stopped keeps its time.
-	if len(given) == 0 || ch.now.Mono-ch.clock.at < keepFor {
-		ch.setClock()
+	if len(given) == 0 || f.now.Mono-f.clock.at < keepFor {
+		f.setClock()
 	}
 	return true
 }
 
 // anchorOf returns the anchor that places slot n.
-func (ch *Channel) anchorOf(n timeline.Slot) (a anchor.Anchor, placed bool) {
-	for _, a := range ch.anchors {
+func (f *feed) anchorOf(n timeline.Slot) (a anchor.Anchor, placed bool) {
+	for _, a := range f.anchors {
 		if a.From <= n && n < a.Until {
 			return a, true
 		}
@@ -37,22 +37,22 @@ func (ch *Channel) anchorOf(n timeline.Slot) (a anchor.Anchor, placed bool) {
 }
 
 // isActiveIn reports whether slot n is this feed's, and not another's.
-func (ch *Channel) isActiveIn(n timeline.Slot) bool {
-	isRemoved := ch.which == anchor.Backup && !ch.cfg.Feed.HasBackup() // it then goes on until the primary takes over
-	return (isRemoved || ch.switches.At(n) == ch.which) && ch.from <= n && n < ch.until
+func (f *feed) isActiveIn(n timeline.Slot) bool {
+	isRemoved := f.which == anchor.Backup && !f.cfg.Feed.HasBackup() // it then goes on until the primary takes over
+	return (isRemoved || f.switches.At(n) == f.which) && f.from <= n && n < f.until
 }
 
 // hasTurn reports whether slot n is to be made from this feed.
-func (ch *Channel) hasTurn(n timeline.Slot) bool {
-	return ch.isActiveIn(n) || ch.fill.gives(ch.which, n) && ch.replacedBy == nil && ch.replaces == nil
+func (f *feed) hasTurn(n timeline.Slot) bool {
+	return f.isActiveIn(n) || f.fill.gives(f.which, n) && f.replacedBy == nil && f.replaces == nil
 }
 
 // turnEnd returns the first slot after n for which hasTurn differs.
-func (ch *Channel) turnEnd(n timeline.Slot) timeline.Slot {
+func (f *feed) turnEnd(n timeline.Slot) timeline.Slot {
 	end := n
-	for end < config.Forever && ch.hasTurn(end) == ch.hasTurn(n) {
-		next := firstAfter(end, ch.from, ch.until, ch.fill.from, ch.fill.until)
-		for _, s := range ch.switches {
+	for end < config.Forever && f.hasTurn(end) == f.hasTurn(n) {
+		next := firstAfter(end, f.from, f.until, f.fill.from, f.fill.until)
+		for _, s := range f.switches {
 			next = firstAfter(end, next, s.From)
 		}
 		end = next
@@ -61,9 +61,9 @@ func (ch *Channel) turnEnd(n timeline.Slot) timeline.Slot {
 }
 
 // decisionEnd returns the first slot after n whose turn or anchor may differ.
-func (ch *Channel) decisionEnd(n timeline.Slot) timeline.Slot {
-	end := ch.turnEnd(n)
-	for _, a := range ch.anchors {
+func (f *feed) decisionEnd(n timeline.Slot) timeline.Slot {
+	end := f.turnEnd(n)
+	for _, a := range f.anchors {
 		end = firstAfter(n, end, a.From, a.Until)
 	}
 	return end
@@ -80,18 +80,18 @@ func firstAfter(n timeline.Slot, slots ...timeline.Slot) timeline.Slot {
 }
 
 // trimRuns ends each run where its slots have become another feed's, or another anchor's.
-func (ch *Channel) trimRuns() {
-	ch.discardEarly(func(was anchor.Anchor) bool { return !ch.placesAlike(was.From, was) || !ch.hasTurn(was.From) })
-	for _, r := range ch.runs {
+func (f *feed) trimRuns() {
+	f.discardEarly(func(was anchor.Anchor) bool { return !f.placesAlike(was.From, was) || !f.hasTurn(was.From) })
+	for _, r := range f.runs {
 		n := r.firstUnmade()
 		// A run that has all its input may be of the time base before, whose frames keep the anchor that they had.
-		end := ch.turnEnd(n)
+		end := f.turnEnd(n)
 		if !r.ending {
-			end = ch.decisionEnd(n)
+			end = f.decisionEnd(n)
 		}
 		switch {
 		case r.over || n >= r.until:
-		case !ch.hasTurn(n) || !r.ending && !ch.placesAlike(n, r.anchor):
+		case !f.hasTurn(n) || !r.ending && !f.placesAlike(n, r.anchor):
 			r.abort()
 		default:
 			r.endBefore(end)
@@ -99,8 +99,8 @@ func (ch *Channel) trimRuns() {
 	}
 }
 
-func (ch *Channel) placesAlike(n timeline.Slot, was anchor.Anchor) bool {
-	is, placed := ch.anchorOf(n)
+func (f *feed) placesAlike(n timeline.Slot, was anchor.Anchor) bool {
+	is, placed := f.anchorOf(n)
 	return placed && is.Offset == was.Offset
 }
 

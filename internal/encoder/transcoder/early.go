@@ -15,21 +15,21 @@ type early struct {
 	deliver func()
 }
 
-func (r *Run) isEarly() bool { return r.anchor.From > r.channel.clock.reached }
+func (r *Run) isEarly() bool { return r.anchor.From > r.feed.clock.reached }
 
 // emit hands some of a run's output to the uploader, now or when its anchor takes over.
 func (r *Run) emit(deliver func()) {
 	if r.isEarly() {
-		r.channel.early = append(r.channel.early, early{r.anchor, deliver})
+		r.feed.early = append(r.feed.early, early{r.anchor, deliver})
 		return
 	}
 	deliver()
 }
 
 // release delivers what is no longer early, in the order that it was made.
-func (ch *Channel) release() {
-	ch.early = slices.DeleteFunc(ch.early, func(e early) bool {
-		due := e.anchor.From <= ch.clock.reached
+func (f *feed) release() {
+	f.early = slices.DeleteFunc(f.early, func(e early) bool {
+		due := e.anchor.From <= f.clock.reached
 		if due {
 			e.deliver()
 		}
@@ -38,11 +38,11 @@ func (ch *Channel) release() {
 }
 
 // discardEarly forgets all that was made by the anchors still to come which match.
-func (ch *Channel) discardEarly(which func(anchor.Anchor) bool) {
-	for _, r := range ch.runs {
+func (f *feed) discardEarly(which func(anchor.Anchor) bool) {
+	for _, r := range f.runs {
 		if r.isEarly() && !r.over && which(r.anchor) {
 			r.abort()
 		}
 	}
-	ch.early = slices.DeleteFunc(ch.early, func(e early) bool { return which(e.anchor) })
+	f.early = slices.DeleteFunc(f.early, func(e early) bool { return which(e.anchor) })
 }

@@ -105,7 +105,7 @@ func (r *Run) Measured(readings []evidence.Reading, now timeline.Instant) {
 		r.input.readings.Add(from, m.reached(), reading)
 	}
 	r.input.readings.Forget(m.reached() - r.longestPending())
-	r.channel.now = now
+	r.feed.now = now
 	for _, c := range newest.cutters {
 		c.take(nil)
 	}
@@ -164,6 +164,6 @@ func (c *cutter) evidenceBefore(last int64) []byte {
 		to -= offGrid
 	}
 	e.Fingerprint, e.Size = c.input.payload.Of(from+offGrid, to)
-	e.Measured, e.Input = true, uint8(c.run.channel.which)
+	e.Measured, e.Input = true, uint8(c.run.feed.which)
 	return cmsd.AppendBox(nil, e)
 }

@@ -29,16 +29,16 @@ func (f fill) gives(input anchor.Input, n timeline.Slot) bool {
 
 // cutDeadFeeds is called at a switch. The backup must learn of a slot to fill before it empties its delay line.
 func (t *Transcoder) cutDeadFeeds() {
-	for _, ch := range t.feeds {
-		if t.now.Mono-ch.clock.at >= deadAfter && ch.which != t.switches.At(config.Forever) {
-			ch.cutRuns()
-			t.openFill(ch)
+	for _, f := range t.feeds {
+		if t.now.Mono-f.clock.at >= deadAfter && f.which != t.switches.At(config.Forever) {
+			f.cutRuns()
+			t.openFill(f)
 		}
 	}
 }
 
 // openFill has the other input go on from where a feed has broken off, if it has.
-func (t *Transcoder) openFill(broken *Channel) {
+func (t *Transcoder) openFill(broken *feed) {
 	mayFill := t.cfg.Feed.HasBackup() && t.cfg.Feed.Use == "" && t.fill.until != config.Forever
 	if !mayFill || broken.madeTo == 0 || broken.isEncoding() {
 		return

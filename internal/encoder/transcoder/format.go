@@ -41,17 +41,17 @@ func (c *cutter) declared() config.Format { return c.run.declared(c.index) }
 // formatOf returns what a track is to be made as. Where it declares no colour or shape, it keeps those that it is published
 // in. So every site makes the same, whenever its encoder started. A track that is added goes by the others.
 func (r *Run) formatOf(track int) config.Format {
-	ch, t, f := r.channel, &r.cfg.Tracks[track], r.declared(track)
+	t, f := &r.cfg.Tracks[track], r.declared(track)
 	if t.Kind != config.Video {
 		return f
 	}
-	published := ch.out.Published(track)
+	published := r.feed.out.Published(track)
 	for i := range r.cfg.Tracks {
 		if r.declared(i).Colour == "" {
-			published = cmp.Or(published, ch.out.Published(i))
+			published = cmp.Or(published, r.feed.out.Published(i))
 		}
 	}
-	kept := t.Undeclared(ch.opening.colour, ch.opening.shape)
+	kept := t.Undeclared(r.feed.opening.colour, r.feed.opening.shape)
 	if published.Aspect.Height > 0 {
 		kept = t.Undeclared(published.Colour.CodePoints(), published.Aspect.Ratio())
 	}

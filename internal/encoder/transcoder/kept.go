@@ -36,15 +36,15 @@ type kept struct {
 }
 
 // admit takes each event as it comes.
-func (ch *Channel) admit(e event) {
-	if len(ch.kept.events) == 0 && (ch.isEncoding() || ch.isWanted()) {
-		ch.handle(e, true)
+func (f *feed) admit(e event) {
+	if len(f.kept.events) == 0 && (f.isEncoding() || f.isWanted()) {
+		f.handle(e, true)
 		return
 	}
-	e.at = ch.now.Mono
-	ch.kept.events, ch.kept.bytes = append(ch.kept.events, e), ch.kept.bytes+e.size()
-	for ch.kept.bytes > mostKept || e.at-ch.kept.events[0].at > keepFor {
-		ch.handle(ch.kept.pop(), false)
+	e.at = f.now.Mono
+	f.kept.events, f.kept.bytes = append(f.kept.events, e), f.kept.bytes+e.size()
+	for f.kept.bytes > mostKept || e.at-f.kept.events[0].at > keepFor {
+		f.handle(f.kept.pop(), false)
 	}
 }
 
@@ -56,38 +56,38 @@ func (k *kept) pop() event {
 }
 
 // catchUp empties the delay line if the feed has slots to make. Runs start at the last keyframe that is early enough for the first of those.
-func (ch *Channel) catchUp() {
-	if len(ch.kept.events) == 0 || !ch.isWanted() {
+func (f *feed) catchUp() {
+	if len(f.kept.events) == 0 || !f.isWanted() {
 		return
 	}
-	for len(ch.kept.events) > 0 && ch.now.Mono-ch.kept.events[0].at > keepFor {
-		ch.handle(ch.kept.pop(), false)
+	for len(f.kept.events) > 0 && f.now.Mono-f.kept.events[0].at > keepFor {
+		f.handle(f.kept.pop(), false)
 	}
 	start, first := 0, config.Forever
-	for i, e := range ch.kept.events {
-		if !e.unit.Key || e.unit.Stream != ch.video {
+	for i, e := range f.kept.events {
+		if !e.unit.Key || e.unit.Stream != f.video {
 			continue
 		}
-		at := ch.place(e.unit.PTS, ch.clock.anchor)
-		first = min(first, ch.firstToMake(ch.cfg.Segment.Into(at)))
-		if ch.cfg.Segment.Into(at+soundAhead) < first {
+		at := f.place(e.unit.PTS, f.clock.anchor)
+		first = min(first, f.firstToMake(f.cfg.Segment.Into(at)))
+		if f.cfg.Segment.Into(at+soundAhead) < first {
 			start = i
 		}
 	}
-	for i := range len(ch.kept.events) {
-		ch.handle(ch.kept.pop(), i >= start)
+	for i := range len(f.kept.events) {
+		f.handle(f.kept.pop(), i >= start)
 	}
 }
 
 // isWanted reports whether the feed has slots to make, now or within the lead.
-func (ch *Channel) isWanted() bool {
-	return ch.clock.timed && ch.firstToMake(ch.current()) <= ch.cfg.Segment.Into(ch.sourceNow()+lead)
+func (f *feed) isWanted() bool {
+	return f.clock.timed && f.firstToMake(f.current()) <= f.cfg.Segment.Into(f.sourceNow()+lead)
 }
 
 // firstToMake returns the first slot from n on that is the feed's to make, or config.Forever.
-func (ch *Channel) firstToMake(n timeline.Slot) timeline.Slot {
-	for ; n < config.Forever; n = ch.decisionEnd(n) {
-		if _, placed := ch.anchorOf(n); placed && ch.hasTurn(n) {
+func (f *feed) firstToMake(n timeline.Slot) timeline.Slot {
+	for ; n < config.Forever; n = f.decisionEnd(n) {
+		if _, placed := f.anchorOf(n); placed && f.hasTurn(n) {
 			break
 		}
 	}

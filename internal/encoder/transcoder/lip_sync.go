@@ -11,11 +11,11 @@ import "time"
 const mostPictureDelay, soundDelay = 18 * time.Millisecond, 25 * time.Millisecond
 
 // delayOfSound returns that of a run whose keyframe is placed at a time.
-func (ch *Channel) delayOfSound(keyAt time.Duration) time.Duration {
-	grid := ch.grid()
+func (f *feed) delayOfSound(keyAt time.Duration) time.Duration {
+	grid := f.grid()
 	frame := frameOf(grid.Rate)
 	shownAt := grid.FrameTime(grid.NearestFrame(keyAt + biasOf(grid.Rate)))
-	sameRate := (ch.form.Frame - frame).Abs() < frame/2000
+	sameRate := (f.form.Frame - frame).Abs() < frame/2000
 	if sameRate && shownAt-keyAt > mostPictureDelay {
 		return soundDelay
 	}

@@ -27,17 +27,17 @@ type lane int
 
 const picturesLane lane = -1
 
-func (ch *Channel) laneOf(track int) lane {
-	if ch.cfg.Tracks[track].Kind == config.Video {
+func (f *feed) laneOf(track int) lane {
+	if f.cfg.Tracks[track].Kind == config.Video {
 		return picturesLane
 	}
 	return lane(track)
 }
 
 // tracksIn returns those of a lane in slot n.
-func (ch *Channel) tracksIn(l lane, n timeline.Slot) (tracks []int) {
-	for i, t := range ch.cfg.Tracks {
-		if t.Kind != config.Text && ch.laneOf(i) == l && ch.cfg.Carries(i, n) {
+func (f *feed) tracksIn(l lane, n timeline.Slot) (tracks []int) {
+	for i, t := range f.cfg.Tracks {
+		if t.Kind != config.Text && f.laneOf(i) == l && f.cfg.Carries(i, n) {
 			tracks = append(tracks, i)
 		}
 	}
@@ -45,73 +45,73 @@ func (ch *Channel) tracksIn(l lane, n timeline.Slot) (tracks []int) {
 }
 
 // sourceOf returns the stream that a lane is made from, or nil while that is not there or is silent.
-func (ch *Channel) sourceOf(l lane) *mpegts.Stream {
+func (f *feed) sourceOf(l lane) *mpegts.Stream {
 	if l == picturesLane {
-		return ch.video
+		return f.video
 	}
-	if int(l) < len(ch.sounds) && ch.sounds[l].stream != nil && ch.heard(ch.sounds[l].stream) {
-		return ch.sounds[l].stream
+	if int(l) < len(f.sounds) && f.sounds[l].stream != nil && f.heard(f.sounds[l].stream) {
+		return f.sounds[l].stream
 	}
 	return nil
 }
 
 // cover starts, at a keyframe, the runs that the slots up to the lead lack.
-func (ch *Channel) cover(key mpegts.Unit) {
-	if ch.now.Mono < ch.launchAt {
+func (f *feed) cover(key mpegts.Unit) {
+	if f.now.Mono < f.launchAt {
 		return
 	}
-	ch.choosePictures()
-	ch.chooseSounds()
-	for _, a := range ch.anchorsFor(key.PTS) {
-		at := ch.place(key.PTS, a)
-		horizon := min(ch.cfg.Segment.Into(at+lead)+1, a.Until, ch.cfg.End)
-		for l := picturesLane; int(l) < len(ch.cfg.Tracks); l++ {
-			for n := max(ch.cfg.Segment.Into(at), a.From, ch.cfg.First); n < horizon; {
-				n = ch.coverSlot(l, n, key, at)
+	f.choosePictures()
+	f.chooseSounds()
+	for _, a := range f.anchorsFor(key.PTS) {
+		at := f.place(key.PTS, a)
+		horizon := min(f.cfg.Segment.Into(at+lead)+1, a.Until, f.cfg.End)
+		for l := picturesLane; int(l) < len(f.cfg.Tracks); l++ {
+			for n := max(f.cfg.Segment.Into(at), a.From, f.cfg.First); n < horizon; {
+				n = f.coverSlot(l, n, key, at)
 			}
 		}
 	}
 }
 
 // coverSlot sees that a run makes a lane's slot n, if one can. It returns the next slot to see to.
-func (ch *Channel) coverSlot(l lane, n timeline.Slot, key mpegts.Unit, at time.Duration) timeline.Slot {
-	source, tracks := ch.sourceOf(l), ch.tracksIn(l, n)
-	for _, r := range ch.runs {
+func (f *feed) coverSlot(l lane, n timeline.Slot, key mpegts.Unit, at time.Duration) timeline.Slot {
+	source, tracks := f.sourceOf(l), f.tracksIn(l, n)
+	for _, r := range f.runs {
 		if r.lane != l || r.ending || n < r.from || n >= r.until {
 			continue
 		}
 		// A track gets another sound at every site at once, so the run goes on until the next can make a whole slot.
 		if r.input.stream != source {
-			r.handOver(ch.cfg.Segment.Into(at+soundAhead) + 1)
+			r.handOver(f.cfg.Segment.Into(at+soundAhead) + 1)
 		}
 		if !r.ending && n < r.until {
 			return r.until
 		}
 	}
-	if len(tracks) == 0 || !ch.hasTurn(n) {
-		return ch.planEnd(n)
+	if len(tracks) == 0 || !f.hasTurn(n) {
+		return f.planEnd(n)
 	}
 	if source == nil {
-		ch.say("the feed has no sound for a track, which has gaps until it does", "track", ch.cfg.Tracks[l].Name, "detail", ch.status().Detail)
-		return ch.planEnd(n)
+		f.say("the feed has no sound for a track, which has gaps until it does", "track", f.cfg.Tracks[l].Name, "detail", f.status().Detail)
+		return f.planEnd(n)
 	}
-	r := newRun(ch, source, tracks, key, at, n, min(ch.planEnd(n), n+ch.cfg.Segment.Into(longestRun)))
-	r.process = ch.launch(r)
-	ch.prime(r)
-	ch.runs, ch.launchAt = append(ch.runs, r), ch.now.Mono+launchEvery
+	r := newRun(f, source, tracks, key, at, n, min(f.planEnd(n), n+f.cfg.Segment.Into(longestRun)))
+	r.process = f.launch(r)
+	f.prime(r)
+	f.runs, f.launchAt = append(f.runs, r), f.now.Mono+launchEvery
 	return r.until
 }
 
 // planEnd returns the first slot after n that needs another ffmpeg, since its ladder, input or anchor differs.
-func (ch *Channel) planEnd(n timeline.Slot) timeline.Slot {
-	return min(ch.decisionEnd(n), ch.cfg.NextChange(n), ch.cfg.End)
+func (f *feed) planEnd(n timeline.Slot) timeline.Slot {
+	return min(f.decisionEnd(n), f.cfg.NextChange(n), f.cfg.End)
 }
 
 // fitsPlan reports whether a run that has not begun is the one that the channel's present file would start. It is then
 // kept, since there may be no keyframe left to start another from.
 func (r *Run) fitsPlan(current timeline.Slot) bool {
-	ch, was, is, n := r.channel, r.cfg, r.channel.cfg, r.from
-	overlapped := ch.planEnd(current) < n && ch.planEnd(n-1) > n // by the run of a change that comes sooner
+	f, was, is, n := r.feed, r.cfg, r.feed.cfg, r.from
+	overlapped := f.planEnd(current) < n && f.planEnd(n-1) > n // by the run of a change that comes sooner
 	if overlapped || n < is.First || n >= is.End {
 		return false
 	}

@@ -37,7 +37,7 @@ type Process interface {
 // Run is one ffmpeg, which makes a lane's slots [from, until) for as long as its input is unbroken.
 // The host calls Init and Samples with what each output gives, and last of all Ended.
 type Run struct {
-	channel     *Channel
+	feed        *feed
 	cfg         *config.Channel
 	process     Process
 	from, until timeline.Slot
@@ -79,11 +79,11 @@ type input struct {
 // hole is a time in which sound is missing, which ffmpeg fills with silence, or of which no ffmpeg has made pictures.
 type hole struct{ from, to time.Duration }
 
-func newRun(ch *Channel, source *mpegts.Stream, tracks []int, key mpegts.Unit, at time.Duration, from, until timeline.Slot) *Run {
-	r := &Run{channel: ch, cfg: ch.cfg, lane: ch.laneOf(tracks[0]), input: &input{stream: source}, from: from, until: until}
-	r.anchor, _ = ch.anchorOf(from)
+func newRun(f *feed, source *mpegts.Stream, tracks []int, key mpegts.Unit, at time.Duration, from, until timeline.Slot) *Run {
+	r := &Run{feed: f, cfg: f.cfg, lane: f.laneOf(tracks[0]), input: &input{stream: source}, from: from, until: until}
+	r.anchor, _ = f.anchorOf(from)
 	if r.lane != picturesLane {
-		at += ch.delayOfSound(at)
+		at += f.delayOfSound(at)
 	}
 	r.startAt(key, at)
 	for _, i := range tracks {
@@ -94,7 +94,7 @@ func newRun(ch *Channel, source *mpegts.Stream, tracks []int, key mpegts.Unit, a
 }
 
 func (r *Run) startAt(key mpegts.Unit, at time.Duration) {
-	r.key, r.keyAt, r.videoFormat, r.listed = key.PTS, at, r.channel.form.VideoFormat, *r.input.stream
+	r.key, r.keyAt, r.videoFormat, r.listed = key.PTS, at, r.feed.form.VideoFormat, *r.input.stream
 	r.unsent = r.muxer.AppendTables(nil, []*mpegts.Stream{&r.listed})
 }
 
@@ -114,20 +114,20 @@ func soundFrom(key, first time.Duration) time.Duration {
 	return max(key-soundEarly, first) + soundSettles
 }
 
-func (r *Run) feed(u mpegts.Unit) {
+func (r *Run) take(u mpegts.Unit) {
 	in := r.inputOf(u.Stream)
 	switch {
 	case in == nil, !in.begun && !u.Timed:
 	case u.Stream.Kind == mpegts.Sound:
 		r.notePayload(u)
-		r.feedSound(in, u)
+		r.takeSound(in, u)
 	default:
 		r.notePayload(u)
-		r.feedPicture(in, u)
+		r.takePicture(in, u)
 	}
 }
 
-func (r *Run) feedSound(in *input, u mpegts.Unit) {
+func (r *Run) takeSound(in *input, u mpegts.Unit) {
 	if !in.begun {
 		u, in.begun, in.from = u.FromFrameStart(), true, soundFrom(r.keyAt, r.timeOf(u.PTS))
 	} else if u.Timed {
@@ -136,10 +136,10 @@ func (r *Run) feedSound(in *input, u mpegts.Unit) {
 	r.write(u)
 }
 
-func (r *Run) feedPicture(in *input, u mpegts.Unit) {
+func (r *Run) takePicture(in *input, u mpegts.Unit) {
 	if u.Timed {
 		r.leading = r.timeOf(u.PTS) < r.keyAt
-	} else if r.leading && r.channel.form.CountFields(u) >= 2 {
+	} else if r.leading && r.feed.form.CountFields(u) >= 2 {
 		r.leading = false // another picture, whose time is not known
 	}
 	if r.before != nil {
@@ -255,25 +255,25 @@ func (r *Run) abort() {
 }
 
 func (r *Run) tick() {
-	ch := r.channel
-	reached := ch.clock.reading
-	if own := r.timeOf(ch.clock.lastDTS); r.cfg.Segment.Into(own) >= r.until {
+	f := r.feed
+	reached := f.clock.reading
+	if own := r.timeOf(f.clock.lastDTS); r.cfg.Segment.Into(own) >= r.until {
 		reached = own // the clock may have leapt to the next anchor, while sound and late pictures are still to come
 	}
 	if r.until <= r.cfg.Segment.Into(reached-silence) {
 		r.cut()
 	}
-	if !ch.heard(r.input.stream) {
+	if !f.heard(r.input.stream) {
 		r.cut()
 	}
 	stuckBefore := r.cfg.Segment.Into(reached - MaxBehind)
 	for _, c := range r.cutters {
 		if !r.ending {
-			c.owe(ch.current())
+			c.owe(f.current())
 		}
 		if !r.ending && len(c.pending) > 0 && c.pending[0] < stuckBefore {
-			ch.say("ffmpeg cannot keep up with the feed, and is started again", "behind", MaxBehind)
-			ch.failures[r.lane] = "it cannot keep up with the feed"
+			f.say("ffmpeg cannot keep up with the feed, and is started again", "behind", MaxBehind)
+			f.failures[r.lane] = "it cannot keep up with the feed"
 			r.abort()
 		}
 	}
@@ -292,7 +292,7 @@ func (r *Run) Init(output int, segment []byte, parsed cmaf.Init) {
 func (r *Run) Samples(output int, samples []cmaf.Sample, now timeline.Instant) {
 	o := r.outputs[output]
 	if !r.over && slices.Contains(o.cutter.outputs, o) {
-		r.channel.now = now
+		r.feed.now = now
 		o.waiting = append(o.waiting, samples...)
 		o.cutter.drain()
 	}
@@ -300,10 +300,10 @@ func (r *Run) Samples(output int, samples []cmaf.Sample, now timeline.Instant) {
 
 // Ended says that ffmpeg has, and why. The next keyframe starts another.
 func (r *Run) Ended(cause error, now timeline.Instant) {
-	r.channel.now, r.exited = now, true
+	r.feed.now, r.exited = now, true
 	if !r.ending {
-		r.channel.say("ffmpeg ended, as it does at a damaged frame, and starts again at the next keyframe", "cause", cause)
-		r.channel.failures[r.lane] = fmt.Sprint(cause)
+		r.feed.say("ffmpeg ended, as it does at a damaged frame, and starts again at the next keyframe", "cause", cause)
+		r.feed.failures[r.lane] = fmt.Sprint(cause)
 		r.cut()
 	}
 	// The slots are over once every ffmpeg that makes them has ended.

@@ -29,37 +29,37 @@ type arrival struct {
 	at    timeline.Instant
 }
 
-func (ch *Channel) setAside(p []byte) {
-	ch.unread = append(ch.unread, arrival{slices.Clone(p), ch.now})
-	for len(ch.unread) > mostUnread || ch.now.Mono-ch.unread[0].at.Mono > unreadFor {
-		ch.unread = ch.unread[1:]
+func (f *feed) setAside(p []byte) {
+	f.unread = append(f.unread, arrival{slices.Clone(p), f.now})
+	for len(f.unread) > mostUnread || f.now.Mono-f.unread[0].at.Mono > unreadFor {
+		f.unread = f.unread[1:]
 	}
 }
 
 // startReading takes the voters' record, if it is of this source, and then reads what has waited for it.
-func (ch *Channel) startReading() {
-	if ch.reading {
+func (f *feed) startReading() {
+	if f.reading {
 		return
 	}
-	ch.reading = true
-	recorded := ch.follower.Recorded(ch.which)
-	if recorded.Source == ch.sourceDigest() && recorded.Program != 0 && cmp.Or(ch.source.Program, recorded.Program) == recorded.Program {
-		ch.recorded = recorded
-		ch.demuxer.Resume(recorded.Program)
+	f.reading = true
+	recorded := f.follower.Recorded(f.which)
+	if recorded.Source == f.sourceDigest() && recorded.Program != 0 && cmp.Or(f.source.Program, recorded.Program) == recorded.Program {
+		f.recorded = recorded
+		f.demuxer.Resume(recorded.Program)
 	}
-	now := ch.now
-	for _, a := range ch.unread {
-		ch.now = a.at
-		ch.receive(a.bytes)
+	now := f.now
+	for _, a := range f.unread {
+		f.now = a.at
+		f.receive(a.bytes)
 	}
-	ch.now, ch.unread = now, nil
+	f.now, f.unread = now, nil
 }
 
 // sourceDigest is the same at every site, and changes when the plan gives the input another address.
-func (ch *Channel) sourceDigest() uint32 {
-	addresses := ch.cfg.Feed.Inputs
-	if ch.which == anchor.Backup {
-		addresses = ch.cfg.Feed.Backups
+func (f *feed) sourceDigest() uint32 {
+	addresses := f.cfg.Feed.Inputs
+	if f.which == anchor.Backup {
+		addresses = f.cfg.Feed.Backups
 	}
 	for site, address := range addresses {
 		addresses[site] = config.WithoutSecrets(address)
@@ -72,15 +72,15 @@ func listingOf(s *mpegts.Stream) anchor.Stream {
 }
 
 // recall gives a track's choice what an encoder that had not restarted would know. It returns the track's own stream, if that is listed.
-func (ch *Channel) recall(c *choice, track int) (own *mpegts.Stream) {
-	if c.hasPlayed || track >= len(ch.recorded.PIDs) || ch.recorded.PIDs[track] == 0 {
+func (f *feed) recall(c *choice, track int) (own *mpegts.Stream) {
+	if c.hasPlayed || track >= len(f.recorded.PIDs) || f.recorded.PIDs[track] == 0 {
 		return nil
 	}
-	c.taken = ch.recorded.PIDs[track]
-	for _, s := range ch.streams {
+	c.taken = f.recorded.PIDs[track]
+	for _, s := range f.streams {
 		if s.PID == c.taken {
 			own = s
-		} else if slices.Contains(ch.recorded.Listed, listingOf(s)) {
+		} else if slices.Contains(f.recorded.Listed, listingOf(s)) {
 			c.others[s] = labelOf(s)
 		}
 	}
@@ -88,21 +88,21 @@ func (ch *Channel) recall(c *choice, track int) (own *mpegts.Stream) {
 }
 
 // reportSelection tells the store what the tracks are made from.
-func (ch *Channel) reportSelection() {
-	if ch.replacedBy != nil || len(ch.streams) == 0 {
+func (f *feed) reportSelection() {
+	if f.replacedBy != nil || len(f.streams) == 0 {
 		return
 	}
-	taken := anchor.Selection{Source: ch.sourceDigest(), Program: ch.demuxer.Programmes().Chosen}
-	for i, t := range ch.cfg.Tracks {
+	taken := anchor.Selection{Source: f.sourceDigest(), Program: f.demuxer.Programmes().Chosen}
+	for i, t := range f.cfg.Tracks {
 		if t.Kind == config.Video {
-			taken.PIDs = append(taken.PIDs, ch.pictures.taken)
+			taken.PIDs = append(taken.PIDs, f.pictures.taken)
 		} else {
-			taken.PIDs = append(taken.PIDs, ch.sounds[i].taken)
+			taken.PIDs = append(taken.PIDs, f.sounds[i].taken)
 		}
 	}
-	for _, s := range ch.streams {
+	for _, s := range f.streams {
 		taken.Listed = append(taken.Listed, listingOf(s))
 	}
 	slices.SortFunc(taken.Listed, func(a, b anchor.Stream) int { return cmp.Compare(a.PID, b.PID) })
-	ch.follower.Select(ch.which, taken)
+	f.follower.Select(f.which, taken)
 }

@@ -28,16 +28,16 @@ func (s *sound) primes(i int) bool {
 }
 
 // hearSound returns a unit of sound as runs are to get it.
-func (ch *Channel) hearSound(u mpegts.Unit) mpegts.Unit {
+func (f *feed) hearSound(u mpegts.Unit) mpegts.Unit {
 	const mostUnits = 256 // of a stream whose timestamps stand still
-	s := ch.heardOf[u.Stream]
+	s := f.heardOf[u.Stream]
 	if s == nil {
 		s = &sound{}
-		ch.heardOf[u.Stream] = s
+		f.heardOf[u.Stream] = s
 	}
 	if missing := s.meter.Missing(u); missing > 0 {
-		ch.say("some of the feed's sound is missing, so its tracks are short at this site", "slot", ch.current(), "missing", missing.Round(time.Millisecond))
-		for _, r := range ch.runs {
+		f.say("some of the feed's sound is missing, so its tracks are short at this site", "slot", f.current(), "missing", missing.Round(time.Millisecond))
+		for _, r := range f.runs {
 			r.missSound(u)
 		}
 		s.recent = nil
@@ -59,10 +59,10 @@ func (ch *Channel) hearSound(u mpegts.Unit) mpegts.Unit {
 }
 
 // prime gives a new run of sound the most recent, so that it has settled by its keyframe.
-func (ch *Channel) prime(r *Run) {
-	if s := ch.heardOf[r.input.stream]; s != nil {
+func (f *feed) prime(r *Run) {
+	if s := f.heardOf[r.input.stream]; s != nil {
 		for _, u := range s.recent {
-			r.feed(u)
+			r.take(u)
 		}
 	}
 }

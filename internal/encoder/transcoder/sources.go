@@ -27,7 +27,7 @@ func (t *Transcoder) followSources() {
 		if i < len(before) && before[i].reads(source) {
 			t.feeds = append(t.feeds, before[i])
 		} else {
-			t.feeds = append(t.feeds, newChannel(&t.common, anchor.Input(i), t.log))
+			t.feeds = append(t.feeds, newFeed(&t.common, anchor.Input(i), t.log))
 		}
 		t.feeds[i].source = source
 	}
@@ -41,12 +41,12 @@ func (t *Transcoder) followSources() {
 }
 
 // reads reports whether a source is what the feed already takes.
-func (ch *Channel) reads(source config.FeedSource) bool {
-	chosen := ch.demuxer.Programmes().Chosen
-	return source.Address == ch.source.Address && (source.Program == 0 || chosen == 0 || source.Program == chosen)
+func (f *feed) reads(source config.FeedSource) bool {
+	chosen := f.demuxer.Programmes().Chosen
+	return source.Address == f.source.Address && (source.Program == 0 || chosen == 0 || source.Program == chosen)
 }
 
-func (t *Transcoder) replace(old, next *Channel, onAir anchor.Input) {
+func (t *Transcoder) replace(old, next *feed, onAir anchor.Input) {
 	if old.replaces != nil {
 		old = old.replaces // the plan has changed again, and that one is still on air
 	}
@@ -87,11 +87,11 @@ func (t *Transcoder) handOver() {
 }
 
 // firstWholeSlot returns the first that the feed could make of what it has kept.
-func (ch *Channel) firstWholeSlot() (n timeline.Slot, known bool) {
-	for _, e := range ch.kept.events {
-		if e.unit.Key && e.unit.Stream == ch.video && ch.clock.timed {
-			at := ch.place(e.unit.PTS, ch.clock.anchor)
-			return max(ch.cfg.Segment.Into(at+soundAhead)+1, ch.anchors[0].From), true
+func (f *feed) firstWholeSlot() (n timeline.Slot, known bool) {
+	for _, e := range f.kept.events {
+		if e.unit.Key && e.unit.Stream == f.video && f.clock.timed {
+			at := f.place(e.unit.PTS, f.clock.anchor)
+			return max(f.cfg.Segment.Into(at+soundAhead)+1, f.anchors[0].From), true
 		}
 	}
 	return 0, false
@@ -108,6 +108,6 @@ func (r *Run) firstUnbegun() (n timeline.Slot) {
 }
 
 // isObserved reports whether the store is told of this feed's pictures. Of two for one input, the old one speaks until the new one can.
-func (ch *Channel) isObserved() bool {
-	return ch.replacedBy == nil || ch.replacedBy.replaces == ch && !ch.replacedBy.clock.begun
+func (f *feed) isObserved() bool {
+	return f.replacedBy == nil || f.replacedBy.replaces == f && !f.replacedBy.clock.begun
 }

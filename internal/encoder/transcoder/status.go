@@ -58,46 +58,46 @@ func (t *Transcoder) Status(input anchor.Input) Status {
 	return s
 }
 
-func (ch *Channel) status() Status {
-	all := ch.tracksWhere(func(int) bool { return true })
-	lately := func(at time.Duration) bool { return at != 0 && ch.now.Mono-at < silence }
+func (f *feed) status() Status {
+	all := f.tracksWhere(func(int) bool { return true })
+	lately := func(at time.Duration) bool { return at != 0 && f.now.Mono-at < silence }
 	switch {
-	case !lately(ch.receivedAt):
+	case !lately(f.receivedAt):
 		return Status{Condition: NoPackets, Detail: "nothing arrives at the feed's address", Tracks: all}
-	case !ch.reading:
+	case !f.reading:
 		return Status{Condition: NoAnchor, Detail: "packets arrive, and the site's store has not answered", Tracks: all}
-	case !lately(ch.tabledAt) && !slices.ContainsFunc(ch.streams, ch.heard):
+	case !lately(f.tabledAt) && !slices.ContainsFunc(f.streams, f.heard):
 		return Status{Condition: NotMPEGTS, Detail: "what arrives has no MPEG-TS tables", Tracks: all}
-	case len(ch.streams) == 0:
-		return Status{Condition: NoProgramme, Detail: ch.demuxer.Programmes().WhyNone(), Tracks: all}
-	case ch.video == nil || !ch.heard(ch.video):
-		return Status{Condition: NoStream, Detail: ch.whyNoStream("H.264, HEVC or MPEG-2 pictures", ch.pictures, mpegts.Pictures), Tracks: all}
-	case ch.clock.begun && !ch.clock.timed:
+	case len(f.streams) == 0:
+		return Status{Condition: NoProgramme, Detail: f.demuxer.Programmes().WhyNone(), Tracks: all}
+	case f.video == nil || !f.heard(f.video):
+		return Status{Condition: NoStream, Detail: f.whyNoStream("H.264, HEVC or MPEG-2 pictures", f.pictures, mpegts.Pictures), Tracks: all}
+	case f.clock.begun && !f.clock.timed:
 		return Status{Condition: NoAnchor, Detail: "the stores have no anchor for these timestamps; see whether the other sites get the same feed", Tracks: all}
 	}
-	failing := ch.tracksWhere(func(i int) bool { return ch.failures[ch.laneOf(i)] != "" && ch.sourceOf(ch.laneOf(i)) != nil })
-	unfed := ch.tracksWhere(func(i int) bool { return ch.sourceOf(ch.laneOf(i)) == nil })
+	failing := f.tracksWhere(func(i int) bool { return f.failures[f.laneOf(i)] != "" && f.sourceOf(f.laneOf(i)) != nil })
+	unfed := f.tracksWhere(func(i int) bool { return f.sourceOf(f.laneOf(i)) == nil })
 	switch {
 	case len(unfed) > 0:
-		t := &ch.cfg.Tracks[unfed[0]]
+		t := &f.cfg.Tracks[unfed[0]]
 		sought := fmt.Sprintf("%s sound in %s for track %s", cmp.Or(t.Role, "main"), cmp.Or(t.Language, "any language"), t.Name)
 		if t.PID != 0 {
 			sought = "sound for track " + t.Name
 		}
-		return Status{Condition: NoStream, Detail: ch.whyNoStream(sought, ch.sounds[unfed[0]], mpegts.Sound), Tracks: unfed}
+		return Status{Condition: NoStream, Detail: f.whyNoStream(sought, f.sounds[unfed[0]], mpegts.Sound), Tracks: unfed}
 	case len(failing) > 0:
-		return Status{Condition: FFmpegFailing, Detail: ch.failures[ch.laneOf(failing[0])], Tracks: failing}
-	case ch.onAir() && ch.now.Mono-ch.encodingAt >= sayEvery:
+		return Status{Condition: FFmpegFailing, Detail: f.failures[f.laneOf(failing[0])], Tracks: failing}
+	case f.onAir() && f.now.Mono-f.encodingAt >= sayEvery:
 		return Status{Condition: NoKeyframe, Detail: "the feed has pictures, and no keyframe to start from", Tracks: all}
 	}
-	return Status{Detail: fmt.Sprintf("programme %d, %dx%d", ch.demuxer.Programmes().Chosen, ch.form.Width, ch.form.Height)}
+	return Status{Detail: fmt.Sprintf("programme %d, %dx%d", f.demuxer.Programmes().Chosen, f.form.Width, f.form.Height)}
 }
 
 // tracksWhere picks from the tracks that are made from the feed now.
-func (ch *Channel) tracksWhere(picks func(track int) bool) (tracks []int) {
-	n := max(ch.current(), ch.cfg.First)
-	for i, t := range ch.cfg.Tracks {
-		if t.Kind != config.Text && ch.cfg.Carries(i, n) && picks(i) {
+func (f *feed) tracksWhere(picks func(track int) bool) (tracks []int) {
+	n := max(f.current(), f.cfg.First)
+	for i, t := range f.cfg.Tracks {
+		if t.Kind != config.Text && f.cfg.Carries(i, n) && picks(i) {
 			tracks = append(tracks, i)
 		}
 	}
@@ -105,7 +105,7 @@ func (ch *Channel) tracksWhere(picks func(track int) bool) (tracks []int) {
 }
 
 // whyNoStream names what was sought, and the streams of that kind which the programme has instead.
-func (ch *Channel) whyNoStream(sought string, c choice, kind mpegts.Kind) string {
+func (f *feed) whyNoStream(sought string, c choice, kind mpegts.Kind) string {
 	if c.stream != nil {
 		return fmt.Sprintf("no %s: pid %d is listed, and is empty, scrambled or far out of time", sought, c.stream.PID)
 	}
@@ -113,19 +113,19 @@ func (ch *Channel) whyNoStream(sought string, c choice, kind mpegts.Kind) string
 		sought += fmt.Sprint(" on pid ", c.pid)
 	}
 	var listed []string
-	for _, s := range ch.streams {
+	for _, s := range f.streams {
 		if s.Kind == kind {
-			listed = append(listed, s.String()+ch.takenBy(s))
+			listed = append(listed, s.String()+f.takenBy(s))
 		}
 	}
 	return fmt.Sprintf("no %s; the programme has %s", sought, cmp.Or(strings.Join(listed, ", "), "none"))
 }
 
 // takenBy names the audio track that has a stream, since that keeps tracks of another role or language from taking it.
-func (ch *Channel) takenBy(s *mpegts.Stream) string {
-	takers := ch.tracksWhere(func(i int) bool { return i < len(ch.sounds) && ch.sounds[i].stream == s })
+func (f *feed) takenBy(s *mpegts.Stream) string {
+	takers := f.tracksWhere(func(i int) bool { return i < len(f.sounds) && f.sounds[i].stream == s })
 	if len(takers) == 0 {
 		return ""
 	}
-	return " taken by " + ch.cfg.Tracks[takers[0]].Name
+	return " taken by " + f.cfg.Tracks[takers[0]].Name
 }

@@ -37,15 +37,15 @@ func newOutput(r *Run, c *cutter, anchor int64) *output {
 }
 
 // followFormat replaces each run that cannot convert the pictures from a keyframe on.
-func (ch *Channel) followFormat(key mpegts.Unit) {
-	for i, r := range ch.runs {
+func (f *feed) followFormat(key mpegts.Unit) {
+	for i, r := range f.runs {
 		switch {
-		case !r.reads(key.Stream) || r.converts(ch.form.VideoFormat):
+		case !r.reads(key.Stream) || r.converts(f.form.VideoFormat):
 		case r.tookOver && r.timeOf(key.PTS)-r.keyAt < launchEvery:
-			ch.say("the feed's pictures change their format too often to be followed, so their slots are short")
+			f.say("the feed's pictures change their format too often to be followed, so their slots are short")
 			r.cut()
 		default:
-			ch.runs[i] = r.successor(key)
+			f.runs[i] = r.successor(key)
 		}
 	}
 }
@@ -54,7 +54,7 @@ func (ch *Channel) followFormat(key mpegts.Unit) {
 func (r *Run) successor(key mpegts.Unit) *Run {
 	r.finishBefore()
 	next := &Run{
-		channel: r.channel, cfg: r.cfg, from: r.from, until: r.until, anchor: r.anchor, lane: r.lane, input: r.input, cutters: r.cutters,
+		feed: r.feed, cfg: r.cfg, from: r.from, until: r.until, anchor: r.anchor, lane: r.lane, input: r.input, cutters: r.cutters,
 		before: r, tookOver: true,
 	}
 	next.startAt(key, r.timeOf(key.PTS))
@@ -64,7 +64,7 @@ func (r *Run) successor(key mpegts.Unit) *Run {
 		o.end, c.run = max(c.track.Grid.NearestFrame(next.keyAt+c.bias()), o.anchor, c.given()), next
 		next.outputs = append(next.outputs, newOutput(next, c, o.end))
 	}
-	next.process = r.channel.launch(next)
+	next.process = r.feed.launch(next)
 	return next
 }
 
@@ -79,7 +79,7 @@ func (r *Run) feedBefore(u mpegts.Unit) {
 			r.before.write(held.AsContinuation())
 		}
 		r.keyframe = nil
-	case u.PTS == r.key || !u.Timed && r.channel.form.CountFields(u) < 2 && len(r.keyframe) < mostKeyframeUnits:
+	case u.PTS == r.key || !u.Timed && r.feed.form.CountFields(u) < 2 && len(r.keyframe) < mostKeyframeUnits:
 		r.keyframe = append(r.keyframe, u)
 	default:
 		r.finishBefore()

@@ -39,8 +39,8 @@ type Transcoder struct {
 	common
 	site     outcome.Site
 	log      *slog.Logger
-	feeds    []*Channel // by input
-	replaced []*Channel // those that the plan no longer names, while they finish their slots
+	feeds    []*feed // by input
+	replaced []*feed // those that the plan no longer names, while they finish their slots
 	isOld    func(store string) bool
 	maxSkew  time.Duration
 }
@@ -73,12 +73,12 @@ func (t *Transcoder) Configure(cfg *config.Channel, maxSkew time.Duration, tenur
 	}
 	t.cfg = cfg
 	t.followSources()
-	for _, ch := range t.all() {
-		ch.followPlan()
+	for _, f := range t.all() {
+		f.followPlan()
 	}
 }
 
-func (t *Transcoder) all() []*Channel {
+func (t *Transcoder) all() []*feed {
 	if len(t.replaced) == 0 {
 		return t.feeds
 	}
@@ -87,9 +87,9 @@ func (t *Transcoder) all() []*Channel {
 
 // Addresses returns those whose bytes are wanted, starting with each input's.
 func (t *Transcoder) Addresses() (addresses []config.FeedAddress) {
-	for _, ch := range t.all() {
-		if ch.source != (config.FeedSource{}) {
-			addresses = append(addresses, ch.source.Address)
+	for _, f := range t.all() {
+		if f.source != (config.FeedSource{}) {
+			addresses = append(addresses, f.source.Address)
 		}
 	}
 	return addresses
@@ -98,9 +98,9 @@ func (t *Transcoder) Addresses() (addresses []config.FeedAddress) {
 // Receive takes the next bytes that have arrived at an address.
 func (t *Transcoder) Receive(at config.FeedAddress, p []byte, now timeline.Instant) {
 	t.now = now
-	for _, ch := range t.all() {
-		if ch.source.Address == at {
-			ch.receive(p)
+	for _, f := range t.all() {
+		if f.source.Address == at {
+			f.receive(p)
 		}
 	}
 }
@@ -119,14 +119,14 @@ func (t *Transcoder) followVoters() {
 	if !t.follower.Answered() {
 		return
 	}
-	for _, ch := range t.feeds {
-		ch.startReading()
+	for _, f := range t.feeds {
+		f.startReading()
 	}
 	switched := t.takeSwitches()
-	for _, ch := range t.all() {
-		anchored := ch.takeAnchors()
+	for _, f := range t.all() {
+		anchored := f.takeAnchors()
 		if anchored || switched {
-			ch.trimRuns()
+			f.trimRuns()
 		}
 	}
 	t.handOver()
@@ -135,8 +135,8 @@ func (t *Transcoder) followVoters() {
 	}
 	t.openFill(t.timeTeller())
 	// Only now has every feed given up the slots that another is to make.
-	for _, ch := range t.feeds {
-		ch.catchUp()
+	for _, f := range t.feeds {
+		f.catchUp()
 	}
 	t.closeFill()
 }
@@ -157,17 +157,17 @@ func (t *Transcoder) Tick(now timeline.Instant) {
 	t.followVoters()
 	teller := t.timeTeller()
 	t.out.SetTime(teller.sourceNow(), teller.clock.timed)
-	for _, ch := range t.all() {
-		ch.tick()
+	for _, f := range t.all() {
+		f.tick()
 	}
-	t.replaced = slices.DeleteFunc(t.replaced, func(ch *Channel) bool { return len(ch.runs) == 0 })
+	t.replaced = slices.DeleteFunc(t.replaced, func(f *feed) bool { return len(f.runs) == 0 })
 }
 
 // Active returns the input that is on air.
 func (t *Transcoder) Active() anchor.Input { return t.switches.At(t.cfg.Segment.Into(t.channelNow())) }
 
 // timeTeller returns the feed whose time is the source's.
-func (t *Transcoder) timeTeller() *Channel {
+func (t *Transcoder) timeTeller() *feed {
 	active := t.feeds[t.Active()]
 	if active.replaces != nil {
 		return active.replaces
@@ -177,8 +177,8 @@ func (t *Transcoder) timeTeller() *Channel {
 
 // Close ends the runs and the uploads.
 func (t *Transcoder) Close() {
-	for _, ch := range t.all() {
-		ch.abortRuns()
+	for _, f := range t.all() {
+		f.abortRuns()
 	}
 	t.out.Close()
 }

@@ -47,7 +47,7 @@ func (r *Run) vet(u mpegts.Unit) {
 		return
 	}
 	if r.vetter == nil {
-		r.vetter = &vetter{credit: &r.channel.credit}
+		r.vetter = &vetter{credit: &r.feed.credit}
 	}
 	v := r.vetter
 	if !u.Timed {
@@ -58,7 +58,7 @@ func (r *Run) vet(u mpegts.Unit) {
 		r.process.Vet(func() error { return v.check(picture, u.Key) })
 	}
 	if v.pending = slices.Clip(u.Data); v.credit.Load() < -failureCost {
-		r.channel.say("the feed's HEVC keeps failing its check, so a burst of loss inside a picture may pass")
+		r.feed.say("the feed's HEVC keeps failing its check, so a burst of loss inside a picture may pass")
 	}
 }
 

@@ -43,8 +43,8 @@ func TestOnlyAFeedThatUsuallyReadsWholeIsHeldToIt(t *testing.T) {
 	padded := append(bytes.Clone(whole), 0xff, 0xff)
 	for name, c := range map[string]struct{ paddedEvery, want int }{"never": {1000, 0}, "seldom": {20, 10}, "often": {3, 1}, "always": {1, 0}} {
 		process := &checks{}
-		r := &Run{channel: &Channel{common: &common{}}, process: process}
-		r.channel.now.Mono = -1 // before anything is said
+		r := &Run{feed: &feed{common: &common{}}, process: process}
+		r.feed.now.Mono = -1 // before anything is said
 		for group := 1; group <= 201; group++ {
 			picture := whole
 			if group%c.paddedEvery == 0 {

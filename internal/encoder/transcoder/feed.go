@@ -1,0 +1,301 @@
+package transcoder
+
+import (
+	"cmp"
+	"log/slog"
+	"slices"
+	"time"
+
+	"lockstep/internal/media/mpegts"
+	"lockstep/internal/media/timeline"
+	"lockstep/internal/plan/config"
+	"lockstep/internal/protocol/anchor"
+)
+
+const (
+	// silence is how long a stream may bring nothing before it counts as stopped.
+	silence = 2 * time.Second
+	// missedTicks is a time between ticks which shows that the encoder was not running.
+	missedTicks = 500 * time.Millisecond
+	// soundSkew is how far the timestamps of sound and pictures that arrive together may be apart.
+	soundSkew = 10 * time.Second
+	// sayEvery spaces the log lines about one kind of trouble.
+	sayEvery = 10 * time.Second
+
+	makesNothing = "no pictures are being encoded"
+)
+
+// feed is one input of a channel, at one site.
+type feed struct {
+	*common
+	which  anchor.Input
+	source config.FeedSource
+	log    *slog.Logger
+
+	reading  bool // a store has answered
+	unread   []arrival
+	recorded anchor.Selection
+	anchors  []anchor.Anchor // of the present time base
+	kept     kept
+
+	// Where the plan has changed the input's source, each feed has the slots [from, until).
+	from, until          timeline.Slot
+	replaces, replacedBy *feed
+	replacedAt           time.Duration
+
+	demuxer    mpegts.Demuxer
+	streams    []*mpegts.Stream // of the programme
+	pictures   choice
+	video      *mpegts.Stream // which that has settled on
+	sounds     []choice       // by track
+	receivedAt time.Duration  // when bytes last came
+	tabledAt   time.Duration  // and when a table did
+	tickedAt   time.Duration
+	heardAt    map[*mpegts.Stream]time.Duration
+	heardOf    map[*mpegts.Stream]*sound
+	played     map[*mpegts.Stream]bool // it has brought something
+	form       mpegts.Form
+	preferred  int // the transfer function that SEI gives for the present sequence, or 0
+	pace       pace
+	reorder    reorder
+	thinning   thinning
+	clock      clock
+	credit     credit
+
+	runs       []*Run
+	failures   map[lane]string // why ffmpeg last ended, unless it has made a slot since
+	early      []early
+	madeTo     timeline.Slot // one past the last of which it has made any track
+	launchAt   time.Duration // the earliest that a run may replace one
+	encodingAt time.Duration // when there last was a run of pictures, or no need of one
+	saidAt     map[string]time.Duration
+}
+
+func newFeed(c *common, which anchor.Input, log *slog.Logger) *feed {
+	f := &feed{common: c, which: which, log: log.With("input", which), until: config.Forever, encodingAt: c.now.Mono, saidAt: map[string]time.Duration{}}
+	f.heardOf, f.played, f.failures = map[*mpegts.Stream]*sound{}, map[*mpegts.Stream]bool{}, map[lane]string{}
+	f.demuxer = mpegts.Demuxer{
+		Provisional: true, OnProgramme: f.programme, OnUnit: f.arrive,
+		OnLoss: func(s *mpegts.Stream) { f.admit(event{unit: mpegts.Unit{Stream: s}, lost: true}) },
+		OnCue:  func(section []byte) { f.admit(event{cue: slices.Clone(section)}) },
+	}
+	return f
+}
+
+// followPlan takes a change of the channel.
+func (f *feed) followPlan() {
+	f.demuxer.Choose(f.source.Program)
+	f.choosePictures()
+	f.chooseSounds()
+	current := f.current()
+	for _, r := range f.runs {
+		if r.from > current && !r.fitsPlan(current) {
+			r.abort() // it has not begun
+		} else {
+			r.until = min(r.until, f.planEnd(max(r.from, current)))
+		}
+	}
+}
+
+func (f *feed) cutRuns() {
+	for _, r := range f.runs {
+		r.cut()
+	}
+}
+
+func (f *feed) abortRuns() {
+	for _, r := range f.runs {
+		r.abort()
+	}
+}
+
+func (f *feed) isEncoding() bool {
+	return slices.ContainsFunc(f.runs, func(r *Run) bool { return !r.ending })
+}
+
+// receive takes the feed's next bytes.
+func (f *feed) receive(p []byte) {
+	f.receivedAt = f.now.Mono
+	if !f.reading {
+		f.setAside(p)
+		return
+	}
+	tables := f.demuxer.Tables()
+	_, _ = f.demuxer.Write(p) // it never fails
+	if f.demuxer.Tables() != tables {
+		f.tabledAt = f.now.Mono
+	}
+}
+
+func (f *feed) programme(streams []*mpegts.Stream) {
+	before := f.heardAt
+	f.streams, f.heardAt = streams, map[*mpegts.Stream]time.Duration{}
+	for _, s := range streams {
+		f.heardAt[s] = cmp.Or(before[s], f.now.Mono)
+	}
+	for s := range before {
+		if !slices.Contains(streams, s) {
+			delete(f.heardOf, s)
+			delete(f.played, s)
+		}
+	}
+	f.choosePictures()
+	f.chooseSounds()
+	// A sound that has gone, or is now labelled as something else, leaves its track at once.
+	for _, r := range f.runs {
+		if r.lane != picturesLane && r.input.stream != f.sourceOf(r.lane) {
+			r.cut()
+		}
+	}
+}
+
+func (f *feed) loss(s *mpegts.Stream) {
+	for stream, sound := range f.heardOf {
+		if s == stream || s == f.video { // then the timestamps may have jumped
+			sound.lose()
+		}
+	}
+	for _, r := range f.runs {
+		if r.reads(s) || s == f.video && !r.ending {
+			f.say("some of the feed was lost or damaged, so its slots are short at this site until the next keyframe", "slot", f.current())
+			r.cut()
+		}
+	}
+}
+
+// arrive takes each unit as it comes.
+func (f *feed) arrive(u mpegts.Unit) {
+	if u.Stream.Kind == mpegts.Sound && u.Timed && f.clock.begun && mpegts.Between(f.clock.lastDTS, u.DTS).Abs() > soundSkew {
+		f.admit(event{unit: mpegts.Unit{Stream: u.Stream}, lost: true})
+		return
+	}
+	f.heardAt[u.Stream], f.played[u.Stream] = f.now.Mono, true
+	if u.Stream == f.video && u.Timed {
+		f.observe(u)
+	}
+	f.admit(event{unit: u})
+}
+
+// handle takes each event in order, either as it comes or as it leaves the delay line.
+func (f *feed) handle(e event, mayStartRuns bool) {
+	switch {
+	case e.unit.Stream == nil:
+		f.cue(e.cue)
+	case !slices.Contains(f.streams, e.unit.Stream): // it has left the programme since
+	case e.lost:
+		f.loss(e.unit.Stream)
+	default:
+		f.unit(e.unit, mayStartRuns)
+	}
+}
+
+func (f *feed) unit(u mpegts.Unit, mayStartRuns bool) {
+	switch {
+	case u.Stream.Kind == mpegts.Sound:
+		u = f.hearSound(u)
+	case u.Stream != f.video:
+	case u.Timed:
+		f.picture(u)
+		if u.Key && mayStartRuns {
+			f.keyframe(u)
+		}
+	default:
+		f.pace.fields += f.form.CountFields(u)
+	}
+	for _, r := range f.runs {
+		r.take(u)
+	}
+}
+
+func (f *feed) picture(u mpegts.Unit) {
+	bridged := f.reorder.bridges(u, &f.pace, f.grid().Rate)
+	follows := f.pace.follows(u.DTS, f.grid().Rate) || bridged
+	if f.thinning.lacks(f.form.Order(u), u.PTS, &f.pace, f.grid().Rate) || !follows {
+		f.loss(u.Stream)
+	}
+	if form, ok := u.Form(); ok {
+		if form.Fields && f.form.Width == 0 {
+			f.pace.steps = nil // a field may have been counted as a frame
+		}
+		f.form = form
+		f.pace.state(form.Frame)
+	}
+	if u.Key {
+		transfer, startsSequence := u.PreferredTransfer()
+		if transfer != 0 || startsSequence {
+			f.preferred = transfer
+		}
+		f.form.Transfer = cmp.Or(f.preferred, f.form.Transfer)
+	}
+	f.pace.fields = f.form.CountFields(u)
+}
+
+// keyframe starts the runs that are lacking, and those that its format needs.
+func (f *feed) keyframe(u mpegts.Unit) {
+	f.opening.note(f.form.VideoFormat, f.current() >= f.cfg.First)
+	f.followFormat(u)
+	if f.replacedBy == nil {
+		f.cover(u)
+	}
+}
+
+// cue passes on an SCTE-35 section, if its picture is one that airs.
+func (f *feed) cue(section []byte) {
+	placing, n := f.cueAnchor(section)
+	if !f.clock.timed || !f.isActiveIn(n) {
+		return
+	}
+	f.out.SetTime(f.sourceNow(), true)
+	// The cue's own time is rounded down, so this is rounded up. A splice on a slot's boundary then stays there.
+	offset := -(-placing.Offset).Unwrap(0)
+	if err := f.out.Cue(section, offset); err != nil {
+		f.say("an SCTE-35 section of the feed cannot be read, and is passed over", "cause", err)
+	}
+}
+
+func (f *feed) tick() {
+	now := f.now
+	// An encoder that was not running has heard no silence: the feed may be waiting in its socket.
+	if missed := now.Mono - f.tickedAt; missed > missedTicks {
+		for s, at := range f.heardAt {
+			f.heardAt[s] = min(at+missed, now.Mono)
+		}
+	}
+	f.tickedAt = now.Mono
+	if !f.hasTurn(f.current()) {
+		f.encodingAt = now.Mono
+	}
+	f.runs = slices.DeleteFunc(f.runs, func(r *Run) bool { return r.over })
+	for _, r := range f.runs {
+		if r.lane == picturesLane {
+			f.encodingAt = now.Mono
+		}
+		r.tick()
+	}
+	if f.video != nil && f.isEmpty(f.video) {
+		f.choosePictures()
+	}
+	if f.onAir() && now.Mono-f.encodingAt >= sayEvery && now.Mono >= f.saidAt[makesNothing] {
+		status := f.status()
+		f.say(makesNothing, "cause", status.Condition, "detail", status.Detail)
+	}
+}
+
+// madeSlot notes that a lane works. From then on the programme is the channel's own: its input may have carried another before it started.
+func (f *feed) madeSlot(l lane, n timeline.Slot) {
+	f.madeTo = max(f.madeTo, n+1)
+	delete(f.failures, l)
+	f.demuxer.Provisional = false
+	f.reportSelection()
+}
+
+func (f *feed) onAir() bool { return f.cfg.First <= f.current() && f.current() < f.cfg.End }
+
+func (f *feed) heard(s *mpegts.Stream) bool { return f.now.Mono-f.heardAt[s] < silence }
+
+func (f *feed) say(message string, args ...any) {
+	if f.now.Mono >= f.saidAt[message] {
+		f.saidAt[message] = f.now.Mono + sayEvery
+		f.log.Warn(message, args...)
+	}
+}
