@@ -24,7 +24,7 @@ Only the clock and the signs of life are taken before the delay line. The same l
 | Fault | Slots lost | Pictures skipped or repeated |
 |---|---|---|
 | A jump of seconds or hours, either way, also with a site down | 1, or 2 if the next keyframe is in the next slot | 0 |
-| The primary dies. The backup is MPEG-2 of another size, and 130 ms later | 1 | 3 |
+| The primary dies. The backup is MPEG-2 of another size, and 130 ms later | 0; 1 before the other input filled | 3 |
 | The primary returns; a pin; a new `input` | 0 | 3 |
 | A correction of drift | 0 | 12 or 13 |
 
@@ -34,6 +34,7 @@ Only the clock and the signs of life are taken before the delay line. The same l
   the same, and the plan's offset may be hours stale. Stores now state their version in the reply's header.
 - A backup that was removed from the plan while on air lost a slot: the voters saw it fall silent, and dated their switch before the encoder's own handover.
   A site with no backup now ignores switches.
+- A site whose feed had stopped applied each later correction of drift to its last picture, and stated a time that was 7 s off after 13 minutes at 2%.
 - The first test of drift ran the head end 12% fast, and nothing was corrected in 40 s. Voters follow a feed's clock by at most 2.5%. The test now starts near the limit.
 - The rule that an old offset does not go over old ground was deleted as needless, and four tests showed that it is not: until the version gate opens, the plan's offsets are the anchors.
 
@@ -43,7 +44,7 @@ A tester once saw sound 35 ms early. That run was not kept, but one cause of abo
 up to 32 ms late at 25 Hz, while the sound stayed where it was. The sound is now delayed by a fixed 25 ms where pictures are over 18 ms late. The exact amount was not used, since it
 depends on the keyframe at which a site's run starts, and [sites' sound must be in phase](bugs/sound-dips-between-sites.md).
 
-## Not built
+## Filling from the other input
 
-The inactive input does not fill a slot that the active one lacks. That would save the one slot in which the primary dies. But its sound may be whole there when its pictures
-are not, and the slot would then mix two inputs.
+A switch starts at the segment after the primary's last picture, so at first the slot in which it died was lost. Now the other input makes every slot of which the active one has
+made no track at that site (`transcoder/fill.go`), and stores rank those copies last. A site may so encode its backup for hours while its primary is cut, which costs it no more than the primary did.

@@ -8,12 +8,13 @@ import (
 	"lockstep/internal/plan/config"
 )
 
-// Stories of what a head end does to all three sites. Players are also taken through them.
+// Stories of what head ends do. Players are taken through some of them too.
 var (
 	SmallJumps = Story{Channel{Name: "jumps-of-seconds"}, jumps(3*time.Second+7*time.Millisecond, -5*time.Second)}
 	LargeJumps = Story{Channel{Name: "jumps-of-hours", Offset: true}, jumps(-2*time.Hour, 11*time.Hour+13*time.Millisecond)}
 	Drift      = Story{Channel{Name: "drift", Offset: true, MaxSourceSkew: 10 * time.Second, Edit: Ahead(6800 * time.Millisecond)}, drift}
 	Failover   = Story{Channel{Name: "failover", Backup: &Programme{Name: 1, MPEG2: true}}, failover}
+	StraySite  = Story{Channel{Name: "stray-site", Others: []Programme{{Name: 1}}}, straySite}
 )
 
 // aligned is how many pictures may be skipped or repeated where two time bases meet. They are aligned by when they arrive.
@@ -37,7 +38,7 @@ func (f *Feed) ExpectSitesAgree(t *testing.T, from int) {
 	t.Helper()
 	for site := range 3 {
 		others := []int{(site + 1) % 3, (site + 2) % 3}
-		f.SleepUntil(from+2*site, time.Second)
+		f.SleepUntil(from+2*site, 500*time.Millisecond)
 		f.Primary.Stop(others...)
 		time.Sleep(200 * time.Millisecond)
 		f.Primary.Resume(others...)
@@ -89,3 +90,11 @@ var Pin = Story{Channel{Name: "pin", Backup: &Programme{Name: 1, MPEG2: true}}, 
 		}
 	}
 }}
+
+func straySite(t *testing.T, f *Feed) {
+	f.SleepUntil(1, 500*time.Millisecond)
+	f.Primary.Jump(40*time.Minute, 0)
+	f.Primary.Replace(Programme{Name: 1}, 0)
+	f.Published(t, 0, 8).Expect(t, Want{})
+	f.ExpectStatus(t, "ashford: no anchor")
+}
