@@ -57,6 +57,9 @@ func Start(t *testing.T, channels ...Channel) *Broadcast {
 	b, port := &Broadcast{Feeds: map[string]*Feed{}}, rig.Ports(t)+1
 	b.Cluster = rig.New(t, rig.Options{Channels: len(channels), Edit: func(c *config.Cluster) {
 		c.Source = nil
+		for i := range c.Regions {
+			c.Regions[i].URL = "" // as under up, manifests list no other region; at a gap hls.js would race through them all
+		}
 		for i, described := range channels {
 			c.MaxSourceSkew = cmp.Or(described.MaxSourceSkew, c.MaxSourceSkew)
 			b.Feeds[described.Name] = b.newFeed(t, described, c.Channels[i], port+2*outcome.Sites*i)

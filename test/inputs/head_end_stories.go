@@ -26,24 +26,28 @@ func jumps(by ...time.Duration) func(*testing.T, *Feed) {
 			f.SleepUntil(1+5*i, time.Duration(300+1400*i)*time.Millisecond)
 			f.Primary.Jump(jump)
 		}
+		f.ExpectSitesAgree(t, 5*len(by))
 		for i := range by {
 			f.Published(t, 5*i, 5*i+5).Expect(t, Want{Lost: 2, Steps: 1, Step: aligned})
 		}
-		f.ExpectSitesAgree(t, 5*len(by)+2)
 	}
 }
 
-// ExpectSitesAgree feeds each site alone for a slot, in the six slots from one on. The programme must not step from one site's copy to the next.
+// ExpectSitesAgree feeds each site alone for a slot, starting no sooner than a given one. The programme must not step from one site's copy to the next.
 func (f *Feed) ExpectSitesAgree(t *testing.T, from int) {
 	t.Helper()
+	from = max(from, f.Now()+1)
+	next := from
 	for site := range 3 {
 		others := []int{(site + 1) % 3, (site + 2) % 3}
-		f.SleepUntil(from+2*site, 500*time.Millisecond)
+		f.SleepUntil(next, 500*time.Millisecond)
 		f.Primary.Stop(others...)
 		time.Sleep(200 * time.Millisecond)
 		f.Primary.Resume(others...)
+		time.Sleep(time.Second) // for a keyframe
+		next = max(next+2, f.Now()+1)
 	}
-	f.Published(t, from-1, from+6).Expect(t, Want{})
+	f.Published(t, from-1, next).Expect(t, Want{})
 }
 
 // Ahead returns an edit that adds to the offset of a channel's feed.
