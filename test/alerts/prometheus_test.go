@@ -138,7 +138,7 @@ func TestRealFaultsRaiseTheirAlerts(t *testing.T) {
 	p.awaitChannels("Gaps", "ch001 ")
 
 	c.Processes.At("brennan-point").Kill()
-	p.await("ControlMember", "ControlNoQuorum", "EdgeStalled", "Gaps", "NodeDown")
+	p.await("ControlNoQuorum", "EdgeStalled", "Gaps", "NodeDown")
 	p.awaitChannels("EdgeStalled", "ch001 ch002 ")
 	// The alert needs only one channel. The other may have got a slot further, as it had no gap to decide.
 	rig.Eventually(t, 2*c.Config.Channels[0].Duration(), func() error {

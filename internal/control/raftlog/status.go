@@ -92,10 +92,13 @@ func (m *Member) Status() Status {
 	case self.Admitted && self.Leader == "" && self.Last.Compare(floor.Last) < 0:
 		status.Trouble = "no leader, and this member lacks changes that others have seen; if no member has them, use `recover`"
 	case self.Admitted && self.Leader == "":
-		status.Trouble = "no leader"
+		status.Trouble = NoLeader
 	}
 	return status
 }
+
+// NoLeader is the Trouble of a member that is sound, and waits for the others.
+const NoLeader = "no leader"
 
 // Current reports whether the member is in touch with a leader, and has applied an entry of that leader's. Its state is
 // then at most a moment old. Only Barrier promises more.

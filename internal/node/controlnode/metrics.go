@@ -1,10 +1,21 @@
 package controlnode
 
-import "lockstep/internal/base/monitor"
+import (
+	"lockstep/internal/base/monitor"
+	"lockstep/internal/control/raftlog"
+)
 
 // IsMember reports whether the node has a copy of the log, or trouble with one.
 func (s Status) IsMember() bool {
 	return s.Member != nil && (s.Member.ID != "" || s.Member.Trouble != "")
+}
+
+// MemberTrouble returns what is wrong with the node's own member, or "". A lack of a leader is the whole log's trouble.
+func (s Status) MemberTrouble() string {
+	if s.Member == nil || s.Member.Trouble == raftlog.NoLeader {
+		return ""
+	}
+	return s.Member.Trouble
 }
 
 // Collect reports a store's member. Every store does, so that a cluster whose members are all gone still says so.
@@ -12,7 +23,7 @@ func (s Status) Collect(m monitor.Samples) {
 	var troubled bool
 	var forks int
 	if s.IsMember() {
-		troubled, forks = s.Member.Trouble != "" || !s.Member.Votes(), len(s.Member.Forks)
+		troubled, forks = s.MemberTrouble() != "" || !s.Member.Votes(), len(s.Member.Forks)
 	}
 	m.Gauge("quorum", "1 while this store is a control member that is in touch with a quorum.", monitor.One(s.Quorum))
 	m.Gauge("member_troubled", "1 while this store's control member does not vote, or has trouble with its disk.", monitor.One(troubled))

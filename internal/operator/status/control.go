@@ -55,7 +55,7 @@ func controlOf(c *config.Cluster, got answers) (control Control) {
 func (n *Node) checkControl(said *controlnode.Status, control Control) {
 	switch {
 	case said == nil:
-	case said.IsMember() && said.Member.Trouble != "":
+	case said.MemberTrouble() != "":
 		n.worsen(Degraded, "its control member takes no part: %s", said.Member.Trouble)
 	case control.Voting == nil:
 	case !said.Share.Current:
