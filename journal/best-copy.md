@@ -41,6 +41,7 @@ The simulator found all but the last two, which took real ffmpeg.
 - A site that had said "no copy" was let off comparing, so that it could take that back at once. It then seconded a peer's damaged copy.
 - A route waited for a sender with no copy, since the winner had lost earlier and ejected itself, until the loser's patience ran out. Now only a site with evidence sends a contested slot.
 - With parts, a loser's ejection reached its peers a part late, so the pictures went there and back. Each store now passes over the last slot's losers by itself.
+- A loser lent its copy while it waited for cues, and a site with none fetched that and offered it as its own. A fetched copy now needs a winner behind it.
 - A freeze was no point changing by over 5 of 255. A grainy 720p picture, frozen and then coded as MPEG-2, broke that in about a third of its frames, and so passed for a programme that repeats by nature.
   The bounds are now 12 at any point and 2 on average, and only repeats of up to 150 ms are natural.
 - Silence was measured up to the slot's end, but a slot's last frame of sound runs past that. A part aired with 8 ms of silence. Measuring one frame further did not help, nor did two:

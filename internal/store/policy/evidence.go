@@ -109,22 +109,19 @@ func (c *Contest) rankByEvidence(sc *Scene) {
 	}
 }
 
-// isOutranked reports whether v is a copy that a better one should be published in place of.
+// isOutranked reports whether v is a copy that a better one should be published in place of. In a contested slot that
+// goes for any fetched copy which no winner stands behind, since a loser may have lent it and then taken the loan back.
 func (c *Contest) isOutranked(sc *Scene, v outcome.Value) bool {
-	if c.outranked == 0 {
+	if c.outranked == 0 || v.IsGap() {
 		return false
 	}
-	loses := v == sc.OwnCopy && c.outranked.Has(c.Me)
 	for site := range outcome.Site(outcome.Sites) {
-		if c.Records[site].Offer.Value != v {
-			continue
-		}
-		if !c.outranked.Has(site) || c.seconded(site) {
+		offers, lends := c.Records[site].Offer.Value == v, c.Lent[site] == v && sc.Evidence.Set[site].Stated()
+		if (offers || lends) && !c.outranked.Has(site) || offers && c.seconded(site) {
 			return false
 		}
-		loses = loses || v != sc.OwnCopy
 	}
-	return loses
+	return v != sc.OwnCopy || c.outranked.Has(c.Me)
 }
 
 // mayOffer reports whether the evidence lets this site offer v now. One that has said "no copy", and then gets its own, must offer that at once.

@@ -91,10 +91,10 @@ func (c *Contest) delivers(sc *Scene, site outcome.Site) bool {
 }
 
 // lender returns a peer that has a copy but cannot offer it. Whoever fetches it offers it as its own.
-// One that is failing comes last. It is still worth asking, but holds up no gap.
+// One that is outranked comes after the other, and one that is failing last. It is still worth asking, but holds up no gap.
 func (c *Contest) lender(sc *Scene) (site outcome.Site, ok bool) {
 	for _, peer := range c.Others() {
-		if !c.Lent[peer].IsGap() && sc.Peers[peer].Lends && (!ok || c.failing(sc, site)) {
+		if !c.Lent[peer].IsGap() && sc.Peers[peer].Lends && (!ok || c.failing(sc, site) || c.outranked.Has(site) && !c.failing(sc, peer)) {
 			site, ok = peer, true
 		}
 	}
