@@ -36,6 +36,23 @@ var EvidenceStories = []Story{
 	}},
 }
 
+// BlackProgramme is black and silent at every site, and must be published on time.
+var BlackProgramme = Story{Channel{Name: "all-black", Others: []Programme{blackAndSilent}}, func(t *testing.T, f *Feed) {
+	f.Primary.Splice(blackAndSilent)
+	slots := f.Published(t, 1, 6)
+	for _, s := range slots {
+		if s.Lost() || s.Black != PerSlot || s.Silent < time.Second {
+			t.Fatalf("slot %d is not black and silent:\n%s", s.Number, slots)
+		}
+	}
+	f.expectReason(t, "the programme has been black for", "the programme has been silent for")
+	incidents := f.statusClient().Incidents(t.Context(), f.Channel).Text()
+	rig.Must(t, lacking(incidents, []string{"the programme was black"}))
+	if strings.Contains(incidents, " late ") {
+		t.Errorf("it was late:\n%s", incidents)
+	}
+}}
+
 func inPlainOrder(ch *config.Channel) { ch.Order = [outcome.Sites]outcome.Site{0, 1, 2} }
 
 // goesBad sends sites something else for three slots' time, which begins and ends in mid-slot.
