@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"lockstep/internal/outcome"
+	"lockstep/internal/protocol/anchor"
 	"lockstep/internal/protocol/witness"
 	"lockstep/internal/store/comparison"
 	"lockstep/internal/store/gate"
@@ -31,7 +32,7 @@ func withGap(t *testing.T) (*slotstest.Rig, *Track, slots.Copy) {
 	r.Sync()
 	c := slotstest.Copy("late", 1)
 	c.Init = outcome.DigestOf([]byte("moov"))
-	return r, ch.Follow(&transfer.Track{Track: r.Track}, comparison.New(encoders, nil)), c
+	return r, ch.Follow(&transfer.Track{Track: r.Track}, comparison.New(encoders, new(anchor.Voter))), c
 }
 
 func TestALateCopyIsKeptOnlyWithItsInitSegment(t *testing.T) {
