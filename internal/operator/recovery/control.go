@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"lockstep/internal/archive/blob"
+	"lockstep/internal/control/api"
 	"lockstep/internal/control/takedown"
 	"lockstep/internal/node/controlnode"
 	"lockstep/internal/plan/config"
@@ -38,6 +39,7 @@ func AskControl(ctx context.Context, cluster *config.Cluster, creds *pki.Credent
 	for began := time.Now(); ; time.Sleep(electionWithin / 20) {
 		c := Control{cluster: cluster, creds: creds}
 		withLog, upgrading := 0, 0
+		var inTouch []config.Store // with a quorum, by their own word
 		for _, site := range cluster.Sites {
 			var status controlnode.Status
 			err := c.call(ctx, site.Member(), statusWithin, http.MethodGet, controlnode.StatusPath, nil, &status)
@@ -47,17 +49,25 @@ func AskControl(ctx context.Context, cluster *config.Cluster, creds *pki.Credent
 			if status.AwaitsImport {
 				upgrading++
 			}
-			// A cluster that is being upgraded has had no log to lose, and two sites can still import its plan.
-			c.HasQuorum = c.HasQuorum || status.Quorum || upgrading >= 2
+			if status.Quorum {
+				inTouch = append(inTouch, site.Member())
+			}
 			c.InReach = append(c.InReach, site.Member())
 			if status.Member.ID != "" {
 				withLog++
 			}
 		}
+		// A cluster that is being upgraded has had no log to lose, and two sites can still import its plan.
+		c.HasQuorum = upgrading >= 2 || len(inTouch) >= 2 || len(inTouch) == 1 && c.canCommit(ctx, inTouch[0])
 		if c.HasQuorum || withLog < 2 || ctx.Err() != nil || time.Since(began) > electionWithin {
 			return c
 		}
 	}
+}
+
+// canCommit has a member pass a barrier, as any read of the API does. One that has just lost both others takes a moment to notice.
+func (c Control) canCommit(ctx context.Context, member config.Store) bool {
+	return c.call(ctx, member, electionWithin, http.MethodGet, api.Path+"catalog", nil, &struct{}{}) == nil
 }
 
 // CanRebuild reports whether enough members' stores run, though their disks may be empty.
