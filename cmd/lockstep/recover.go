@@ -51,8 +51,11 @@ func (c *recoverCmd) Run(ctx context.Context) error {
 	}
 	rebuilt, err := c.recoverControl(ctx, cluster, creds)
 	if err == nil && rebuilt && c.Yes && !c.OnlyControl {
-		recovery.AwaitNodes(ctx, cluster, creds)
+		recovery.AskControl(ctx, cluster, creds) // which waits for the new generation's leader
 		cluster, _, err = c.operator()
+		if err == nil {
+			recovery.AwaitNodes(ctx, cluster, creds)
+		}
 	}
 	if err != nil {
 		return err

@@ -61,6 +61,9 @@ func (c *recoverCmd) printRebuilt(done controlnode.Recovered) {
 	if done.Newest.Revision > 0 {
 		fmt.Printf("control log: nodes have followed to revision %d of generation %d\n", done.Newest.Revision, done.Newest.Generation.Number)
 	}
+	if done.From != "" && done.Newest.After(done.Base) {
+		fmt.Println("control log: nodes do not follow archived channels, so make the latest changes to those again, above all holds and retentions")
+	}
 	if len(done.Silent) > 0 {
 		fmt.Printf("control log: these have not told their shares: %s\n", strings.Join(done.Silent, ", "))
 	}

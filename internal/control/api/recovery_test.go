@@ -55,3 +55,37 @@ func TestARecoveryTakesWhatNodesStillHave(t *testing.T) {
 		}
 	}
 }
+
+func TestARecoveryBringsBackNoCancelledBooking(t *testing.T) {
+	for _, test := range []struct {
+		node   string
+		behind bool
+		want   int
+	}{{"north-0", false, 404}, {"north-0", true, 200}, {"n-2", false, 200}, {"removed", false, 200}} {
+		c := newCluster(t, planText(1, ""))
+		c.admin().expect(200, "PATCH /v1/nodes", secondGroup)
+		share := c.plan().Changes(test.node, 0)
+		c.admin().expect(201, "PUT /v1/ladders/radio", `[{"name": "audio", "kind": "audio", "bitrate": "64k"}]`)
+		booking := `{"ladder": "radio", "group": "default", "start": ` + c.in(time.Hour) + `}`
+		c.admin().expect(201, "PUT /v1/channels/talk", booking)
+		kept, entries := c.snapshot(c.members[0]), len(c.entries)
+		c.admin().expect(200, "DELETE /v1/channels/talk", "")
+		if !test.behind {
+			share = c.plan().Changes(test.node, 0)
+		}
+		c.entries = c.entries[:entries]
+		c.must(c.members[0].state.Restore(bytes.NewReader(kept)))
+
+		shares := draft.Shares{Items: share.Items, Revisions: map[string]uint64{test.node: share.Revision}}
+		change, err := draft.Recover(c.plan(), shares, c.plan().Revision(), "recover", c.time())
+		c.must(err)
+		if change != nil {
+			c.commit(change)
+		}
+		c.admin().expect(test.want, "GET /v1/channels/talk", "")
+		c.admin().expect(200, "GET /v1/channels/news", "")
+		if test.want == 404 {
+			c.admin().expect(201, "PUT /v1/channels/talk", booking)
+		}
+	}
+}

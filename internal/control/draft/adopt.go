@@ -19,7 +19,10 @@ import (
 //
 // With fork set, the items are of another history. Only their takedowns, revocations and holds are then taken.
 func Adopt(s *state.State, items []follower.Item, since uint64, fork bool, who string, now time.Time) (*state.Change, error) {
-	d := New(s, who, now)
+	return New(s, who, now).adopt(items, since, fork)
+}
+
+func (d *Draft) adopt(items []follower.Item, since uint64, fork bool) (*state.Change, error) {
 	var newest state.Items
 	var holders []*state.Channel
 	takedowns, revoked := config.Takedowns(nil), []string(nil)
@@ -39,12 +42,12 @@ func Adopt(s *state.State, items []follower.Item, since uint64, fork bool, who s
 		}
 	}
 	for _, t := range takedowns {
-		if !s.Takedowns(t.Channel).Value.Has(t) {
+		if !d.state.Takedowns(t.Channel).Value.Has(t) {
 			d.addTakedown(t)
 		}
 	}
 	for _, name := range slices.Compact(slices.Sorted(slices.Values(revoked))) {
-		if !slices.Contains(s.Revoked().Value, name) {
+		if !slices.Contains(d.state.Revoked().Value, name) {
 			d.addRevoked(name)
 		}
 	}

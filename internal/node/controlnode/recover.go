@@ -37,11 +37,11 @@ func (m *member) recover(ctx context.Context, order Recovery, who string) (Recov
 		since := base.Revision
 		switch {
 		case base.Generation.Supersedes(shares.newest.Generation):
-			shares.items, shares.positions = nil, nil // each of those is behind, or will turn up as a fork
+			shares.items, shares.itemsFrom, shares.positions = nil, nil, nil // each of those is behind, or will turn up as a fork
 		case m.state.Topology() == nil:
 			since = 0
 		}
-		change, err := draft.Adopt(m.state, shares.items, since, false, who, time.Now())
+		change, err := draft.Recover(m.state, draft.Shares{Items: shares.items, Revisions: shares.itemsFrom}, since, who, time.Now())
 		if errors.Is(err, draft.ErrNotSeeded) && order.File != nil {
 			change, err = draft.Restart(draft.Inheritance{File: order.File, Takedowns: order.Takedowns}, who, time.Now())
 		}

@@ -33,6 +33,7 @@ const (
 type gathered struct {
 	// items is the newest share of each group. An older one could bring back a channel that has been deleted.
 	items     []follower.Item
+	itemsFrom map[string]uint64         // the revisions of those shares, by node
 	positions map[string]chain.Position // by node
 	newest    chain.Position
 	silent    []string
@@ -57,8 +58,8 @@ func (n *peers) gather(ctx context.Context, covered func()) gathered {
 	for _, p := range slices.Concat(n.host.Load().Packagers(), n.known().Packagers()) {
 		groups[p.Name] = p.Group
 	}
-	g := gathered{positions: map[string]chain.Position{}}
-	newest := map[string]follower.Copy{} // by group
+	g := gathered{positions: map[string]chain.Position{}, itemsFrom: map[string]uint64{}}
+	newest, newestAt := map[string]follower.Copy{}, map[string]string{} // by group
 	groupCount := len(slices.Compact(slices.Sorted(maps.Values(groups))))
 	var mu sync.Mutex
 	var asking errgroup.Group
@@ -73,7 +74,7 @@ func (n *peers) gather(ctx context.Context, covered func()) gathered {
 			}
 			g.positions[node] = share.Position
 			if share.Position.After(newest[group].Position) {
-				newest[group] = share
+				newest[group], newestAt[group] = share, node
 			}
 			if share.Position.After(g.newest) {
 				g.newest = share.Position
@@ -87,9 +88,10 @@ func (n *peers) gather(ctx context.Context, covered func()) gathered {
 	_ = asking.Wait() // none returns an error
 	slices.Sort(g.silent)
 	maps.DeleteFunc(g.positions, func(_ string, p chain.Position) bool { return p.Revision == 0 || p.Generation != g.newest.Generation })
-	for _, share := range newest {
+	for group, share := range newest {
 		if share.Position.Generation == g.newest.Generation {
 			g.items = append(g.items, share.Items...)
+			g.itemsFrom[newestAt[group]] = share.Position.Revision
 		}
 	}
 	return g

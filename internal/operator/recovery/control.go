@@ -134,7 +134,8 @@ func (c Control) call(ctx context.Context, node config.Store, within time.Durati
 	return mtls.Call(ctx, c.creds.Client(node.Name), method, "https://"+node.Address+path, body, answer)
 }
 
-// AwaitNodes gives the stores and packagers that were waiting for a plan some time to start on the rebuilt one.
+// AwaitNodes gives the stores and packagers some time to run on cluster, the rebuilt plan. A store recovers only the channels that it
+// knows, and one that has been restored runs on an old plan until then.
 func AwaitNodes(ctx context.Context, cluster *config.Cluster, creds *pki.Credentials) {
 	ctx, cancel := context.WithTimeout(ctx, linkWithin)
 	defer cancel()
@@ -144,7 +145,11 @@ func AwaitNodes(ctx context.Context, cluster *config.Cluster, creds *pki.Credent
 			continue
 		}
 		runs := func() bool {
-			return mtls.Call(ctx, creds.Client(node.Name), http.MethodGet, "https://"+node.Address+"/status", nil, &struct{}{}) == nil
+			var status struct {
+				File config.Standing `json:"file"`
+			}
+			err := mtls.Call(ctx, creds.Client(node.Name), http.MethodGet, "https://"+node.Address+"/status", nil, &status)
+			return err == nil && status.File.Number/config.EditionsPerGeneration >= cluster.Edition/config.EditionsPerGeneration
 		}
 		waiting.Go(func() {
 			for !runs() && ctx.Err() == nil {

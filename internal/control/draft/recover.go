@@ -1,0 +1,91 @@
+package draft
+
+import (
+	"fmt"
+	"time"
+
+	"lockstep/internal/control/follower"
+	"lockstep/internal/control/state"
+	"lockstep/internal/plan/config"
+	"lockstep/internal/plan/document"
+)
+
+// Shares are the whole shares of some stores and packagers.
+type Shares struct {
+	Items     []follower.Item
+	Revisions map[string]uint64 // how far each of those nodes had followed
+}
+
+// Recover is Adopt for whole shares, which also tell by what they lack.
+func Recover(s *state.State, shares Shares, since uint64, who string, now time.Time) (*state.Change, error) {
+	d := New(s, who, now)
+	_, err := d.adopt(shares.Items, since, false)
+	if err == nil {
+		err = d.adoptDeletions(shares, since)
+	}
+	if err != nil || len(d.change.Events) == 0 {
+		return nil, err
+	}
+	return &d.change, nil
+}
+
+// adoptDeletions deletes the channels that have yet to start, and that a later share of their group lacks. Such a channel
+// cannot have been archived or moved. One that has started may have been, so it stays.
+func (d *Draft) adoptDeletions(shares Shares, since uint64) error {
+	if d.topology == nil {
+		return nil
+	}
+	old, err := d.nodes()
+	if err != nil {
+		return err
+	}
+	heard, err := d.groupsHeard(shares, since)
+	if err != nil {
+		return err
+	}
+	kept := map[string]bool{}
+	for _, item := range shares.Items {
+		kept[item.Key] = kept[item.Key] || len(item.Value) > 0
+	}
+	active, _ := d.state.Tagged(state.ActiveTag)
+	for _, record := range active {
+		if kept[state.ChannelKey(record.Name)] {
+			continue
+		}
+		ch, err := record.Read(old)
+		if err != nil {
+			return fmt.Errorf("channel %s: %w", record.Name, err)
+		}
+		if heard[ch.Group] && !d.hasStarted(ch) {
+			d.putDeleted(old, ch, record.Removals)
+			d.note("delete", document.Channel, record.Name, "")
+		}
+	}
+	return nil
+}
+
+// groupsHeard returns those of which a node had followed past since, and as far as the topology that puts it in the group.
+func (d *Draft) groupsHeard(shares Shares, since uint64) (map[string]bool, error) {
+	topology := d.topology
+	if d.change.Topology != nil {
+		topology = d.change.Topology
+	}
+	nodes, err := topology.Parsed()
+	if err != nil {
+		return nil, err
+	}
+	needed, heard := max(since+1, topology.Revision), map[string]bool{}
+	for _, s := range nodes.Nodes().Stores() {
+		heard[s.Group] = heard[s.Group] || shares.Revisions[s.Name] >= needed
+	}
+	for _, p := range nodes.Nodes().Packagers() {
+		heard[p.Group] = heard[p.Group] || shares.Revisions[p.Name] >= needed
+	}
+	return heard, nil
+}
+
+// putDeleted adds the record that deleting a channel leaves.
+func (d *Draft) putDeleted(nodes *config.Topology, ch *config.Channel, earlier []config.Removal) {
+	removals := config.Removals(nodes.With(ch), nodes.With(), d.now, earlier)
+	d.change.Channels = append(d.change.Channels, &state.Channel{Name: ch.Name, Stage: state.Deleted, Removals: removals})
+}
