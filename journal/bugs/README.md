@@ -304,6 +304,7 @@ Each entry argues that no design avoids it.
 | [regained-recordings-pass-as-expired](regained-recordings-pass-as-expired.md) | What an unmounted archive had below its mark of expiry answered 410 |
 | [region-down-fills-disks](region-down-fills-disks.md) | With one of two regions down, the disks filled and the other region listed only gaps |
 | [removed-name-in-other-letters](removed-name-in-other-letters.md) | After channel `a` was removed, a new channel `A` was accepted |
+| [removed-node-lends-no-channels](removed-node-lends-no-channels.md) | With no quorum, a removed node that still ran made others start with no channels |
 | [repeated-fragment-loses-subtitles](repeated-fragment-loses-subtitles.md) | A repeated or overtaken fragment threw away its slot's subtitles |
 | [replaced-disk-stops-next-channel](replaced-disk-stops-next-channel.md) | After a disk was replaced, the next channel that was added could stay off air until `recover` |
 | [replacements-last-chunk-distrusted](replacements-last-chunk-distrusted.md) | A replacement encoder's whole slot is confirmed and not used, if the one before died just before its last request |

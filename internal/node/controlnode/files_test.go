@@ -219,3 +219,25 @@ func TestEveryPlanAfterARecoveryOutranksThoseThatItLost(t *testing.T) {
 		t.Errorf("after edition %d was lost, the plan has %d, and its channels %+v", lost, plan.Edition, plan.Channels)
 	}
 }
+
+// A node that has left the plan is still sent the topology, so its share can be the newest, and yet have no channel.
+func TestTheShareOfANodeThatHasLeftThePlanStandsForNoGroup(t *testing.T) {
+	c := start(t)
+	must(t, c.apply(c.first+sport))
+	c.expect(c.first+sport, everyone...)
+	c.stop("n")
+	south := c.first[strings.Index(c.first, "  - {name: south"):strings.Index(c.first, "ladders:")]
+	must(t, c.apply(strings.Replace(c.first, south, "", 1)+sport))
+	await(t, "s has left", func() bool { return c.live("s").Current().Packager("s") == nil })
+	c.stop(stores...)
+	c.start("n")
+	c.live("n")
+
+	c.empty("a")
+	if got, want := summary(c.live("a").Current()), c.summaryOf(c.first+sport); got != want {
+		t.Errorf("an empty store starts on %q, not %q", got, want)
+	}
+	if c.live("a").Current().Packager("s") != nil {
+		t.Error("it starts on an older topology than the one that s has")
+	}
+}

@@ -61,6 +61,7 @@ func (n *peers) gather(ctx context.Context, covered func()) gathered {
 	g := gathered{positions: map[string]chain.Position{}, itemsFrom: map[string]uint64{}}
 	newest, newestAt := map[string]follower.Copy{}, map[string]string{} // by group
 	groupCount := len(slices.Compact(slices.Sorted(maps.Values(groups))))
+	var outside follower.Copy // the newest of a node that is not in the plan
 	var mu sync.Mutex
 	var asking errgroup.Group
 	asking.SetLimit(askedAtOnce)
@@ -73,10 +74,14 @@ func (n *peers) gather(ctx context.Context, covered func()) gathered {
 				g.silent = append(g.silent, node)
 			}
 			g.positions[node] = share.Position
-			if share.Position.After(newest[group].Position) {
+			inPlan := isOfPlannedNode(share)
+			if inPlan && share.Position.After(newest[group].Position) {
 				newest[group], newestAt[group] = share, node
 			}
-			if share.Position.After(g.newest) {
+			if !inPlan && share.Position.After(outside.Position) {
+				outside = share
+			}
+			if inPlan && share.Position.After(g.newest) {
 				g.newest = share.Position
 			}
 			if covered != nil && len(newest) == groupCount {
@@ -94,7 +99,16 @@ func (n *peers) gather(ctx context.Context, covered func()) gathered {
 			g.itemsFrom[newestAt[group]] = share.Position.Revision
 		}
 	}
+	if len(g.items) > 0 && outside.Position.Generation == g.newest.Generation {
+		g.items = append(g.items, outside.Items...)
+	}
 	return g
+}
+
+// isOfPlannedNode tells the share of a store or packager from that of one that has left the plan, or has yet to join it.
+// That has only the topology and the revocations, so it says nothing of any group's channels.
+func isOfPlannedNode(share follower.Copy) bool {
+	return slices.ContainsFunc(share.Items, func(item follower.Item) bool { return item.Key == state.CatalogKey })
 }
 
 func (n *peers) shareOf(ctx context.Context, node string) (follower.Copy, error) {
