@@ -59,7 +59,7 @@ func (c *controlStatusCmd) Run(ctx context.Context) error {
 		}
 	}
 	for _, fork := range forks {
-		fmt.Printf("fork at %s, found %s: it had changes that the log has lost; only their takedowns and holds were kept\n", fork.Node, fork.Time.Format(clipTime))
+		fmt.Printf("fork at %s, found %s: it had changes that the log has lost; only their takedowns and holds were kept, and `lockstep history` lists those to channels\n", fork.Node, fork.Time.Format(clipTime))
 	}
 	switch {
 	case c.ClearForks:

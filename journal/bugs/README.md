@@ -151,6 +151,7 @@ Each entry argues that no design avoids it.
 | [fold-changes-every-encoder](fold-changes-every-encoder.md) | Folding a move, or adding encoders, made gaps at all three sites at once |
 | [folder-ownership-stops-recording](folder-ownership-stops-recording.md) | Recording stopped after `repair` as root, or under a folder that cannot be listed |
 | [forgetful-stores-take-wrong-file](forgetful-stores-take-wrong-file.md) | After stores lost their disks, nodes could end up on an old cluster file |
+| [fork-loses-a-recording](fork-loses-a-recording.md) | A channel that only a fork had was named nowhere, and its recording could never be served again |
 | [format-changes-in-mid-segment](format-changes-in-mid-segment.md) | With parts, a rolling change of format listed a segment of which half decoded |
 | [full-archive-cannot-delete](full-archive-cannot-delete.md) | An archive that had run out of inodes could never delete again |
 | [full-archive-deletes-by-stale-file](full-archive-deletes-by-stale-file.md) | On a full disk, `archive confirm --retention` deleted by a stale cluster file |

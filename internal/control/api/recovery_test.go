@@ -2,12 +2,15 @@ package api
 
 import (
 	"bytes"
+	"slices"
 	"testing"
 	"time"
 
 	"lockstep/internal/control/draft"
 	"lockstep/internal/control/follower"
+	"lockstep/internal/control/state"
 	"lockstep/internal/plan/config"
+	"lockstep/internal/plan/document"
 )
 
 // lostChanges returns a cluster whose log has lost its latest changes, and the shares of the nodes that had them.
@@ -88,4 +91,30 @@ func TestARecoveryBringsBackNoCancelledBooking(t *testing.T) {
 			c.admin().expect(201, "PUT /v1/channels/talk", booking)
 		}
 	}
+}
+
+func TestAForksChangesToChannelsAreInTheHistory(t *testing.T) {
+	c, items := lostChanges(t)
+	found := c.time().Add(time.Minute)
+	change, err := draft.Adopt(c.plan(), items, 0, true, Cluster, found)
+	c.must(err)
+	c.commit(change)
+	lost := func(name string) string {
+		events := c.plan().History(document.Channel, name, 0)
+		i := slices.IndexFunc(events, func(e *state.Event) bool { return e.Action == "lose" })
+		if i < 0 {
+			t.Fatalf("the history does not say what channel %s has lost", name)
+		}
+		return string(events[i].Change)
+	}
+	if got, want := lost("news"), `{"end":`+c.in(2*time.Hour)+`}`; got != want {
+		t.Errorf("news has lost %s, not %s", got, want)
+	}
+	again, err := draft.Adopt(c.plan(), items, 0, true, Cluster, found.Add(time.Minute))
+	if again != nil || err != nil {
+		t.Errorf("a second node of the fork makes %+v, %v", again, err)
+	}
+	c.admin().refused(422, "choose a new name", "PUT /v1/channels/talk", `{"ladder": "`+document.Text(c.plan().Channel("news").Keys.Keys()["ladder"])+`"}`)
+	c.admin().expect(201, "PUT /v1/ladders/radio", `[{"name": "audio", "kind": "audio", "bitrate": "64k"}]`)
+	c.admin().expect(201, "PUT /v1/channels/talk", lost("talk"))
 }

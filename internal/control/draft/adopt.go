@@ -17,7 +17,8 @@ import (
 // items are from the shares of any nodes, and since is the last revision that the state had before the recovery. What they say
 // was validated when it was committed, so it is not judged again. Takedowns and revocations are joined, whatever their revisions.
 //
-// With fork set, the items are of another history. Only their takedowns, revocations and holds are then taken.
+// With fork set, the items are of another history. Only their takedowns, revocations and holds are then taken, and
+// the history gets their other changes to channels.
 func Adopt(s *state.State, items []follower.Item, since uint64, fork bool, who string, now time.Time) (*state.Change, error) {
 	return New(s, who, now).adopt(items, since, fork)
 }
@@ -61,6 +62,10 @@ func (d *Draft) adopt(items []follower.Item, since uint64, fork bool) (*state.Ch
 				_ = d.AddHold(theirs.Name, document.Of(hold).Keys()) // the channel exists
 			}
 		}
+	}
+	err := d.noteLost(holders)
+	if err != nil {
+		return nil, err
 	}
 	return d.Finish()
 }

@@ -1,0 +1,73 @@
+package draft
+
+import (
+	"maps"
+	"slices"
+
+	"lockstep/internal/control/state"
+	"lockstep/internal/plan/config"
+	"lockstep/internal/plan/document"
+)
+
+// lose is the action of an event that tells of a fork's change which the plan does not have.
+const lose = "lose"
+
+// noteLost puts in the history how a fork's channels differ from the plan's. Each of the fork's nodes reports it, so a
+// difference is noted only once. records are in the order of their revisions.
+func (d *Draft) noteLost(records []*state.Channel) error {
+	nodes, err := d.nodes()
+	if err != nil {
+		return err
+	}
+	newest := map[string]*state.Channel{}
+	for _, record := range records {
+		newest[record.Name] = record
+	}
+	for _, name := range slices.Sorted(maps.Keys(newest)) {
+		ours, theirs := d.record(name), newest[name]
+		history := d.state.History(document.Channel, name, 0)
+		lost := theirs.Keys
+		switch {
+		case ours == nil:
+			lost = d.keepName(nodes, theirs)
+		case ours.Exists():
+			lost = withoutHolds(ours.Keys).PatchTo(withoutHolds(theirs.Keys))
+		case len(history) > 0 && history[len(history)-1].Action == lose:
+			continue // keepName has made the record
+		}
+		isNoted := slices.ContainsFunc(history, func(e *state.Event) bool { return e.Action == lose && e.Change == lost })
+		if len(lost.Keys()) > 0 && !isNoted {
+			d.note(lose, document.Channel, name, lost)
+		}
+	}
+	return nil
+}
+
+func withoutHolds(channel document.Document) document.Document {
+	keys := channel.Keys()
+	delete(keys, "holds")
+	return document.Of(keys)
+}
+
+// keepName records a fork's channel as deleted if it has started, since archives and caches may have its segments.
+// It returns the keys with which the channel can be put back.
+func (d *Draft) keepName(nodes *config.Topology, theirs *state.Channel) document.Document {
+	recorded := *theirs
+	recorded.Stage = state.Archived // which can be read even if its group was only in the fork
+	ch, err := recorded.Read(nodes)
+	if err != nil || ch.First >= ch.SlotFrom(d.now) {
+		return theirs.Keys
+	}
+	joined := ch.Joined()
+	if end := joined.SlotFrom(d.now); end < joined.End {
+		keys := theirs.Keys.Keys()
+		keys["end"] = timeText(joined.Start(end))
+		recorded.Keys = document.Of(keys)
+	}
+	ended, err := recorded.Read(nodes)
+	if err != nil { // as when it has changes after that end
+		ended, recorded.Keys = ch, theirs.Keys
+	}
+	d.putDeleted(nodes, ended, nil)
+	return recorded.Keys
+}
