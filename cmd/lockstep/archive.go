@@ -70,8 +70,11 @@ func named[T any](kind string, names []string, all []T, nameOf func(T) string) (
 	var picked []T
 	for _, name := range names {
 		i := slices.IndexFunc(all, func(t T) bool { return nameOf(t) == name })
+		if i < 0 && kind == "channel" {
+			return nil, errNoChannel(name)
+		}
 		if i < 0 {
-			return nil, fmt.Errorf("the cluster file has no %s named %q", kind, name)
+			return nil, fmt.Errorf("the plan has no %s named %q", kind, name)
 		}
 		picked = append(picked, all[i])
 	}

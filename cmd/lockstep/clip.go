@@ -89,7 +89,7 @@ func (c *clipCmd) archives() func() (clip.Archives, error) {
 		}
 		ch := cluster.Channel(c.Channel)
 		if ch == nil {
-			return clip.Archives{}, fmt.Errorf("the cluster file has no channel %q", c.Channel)
+			return clip.Archives{}, errNoChannel(c.Channel)
 		}
 		return clip.Archives{Channel: ch, Regions: reader.Others(cluster, "", "", creds)}, nil
 	})

@@ -54,6 +54,14 @@ func (f *clusterFlags) operator(archived ...string) (*config.Cluster, *pki.Crede
 	return controlnode.NewObserver(known, creds).Plan(context.Background(), archived...), creds, nil
 }
 
+func errNoChannel(name string) error {
+	return fmt.Errorf("the plan has no channel %q, or it is archived and the control log has no quorum", name)
+}
+
+func errArchived(name string) error {
+	return fmt.Errorf("channel %s is archived, so no store has it; see `lockstep archive list --channel %[1]s`", name)
+}
+
 // need refuses a command that the user's role does not allow, before it has asked any node or touched any archive.
 func (f *clusterFlags) need(role pki.Role) error {
 	_, creds, err := f.offline()

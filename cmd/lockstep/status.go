@@ -49,7 +49,9 @@ func (c *statusCmd) Run(ctx context.Context) error {
 	ch := cluster.Channel(c.Channel)
 	switch {
 	case ch == nil && c.Channel != "":
-		return fmt.Errorf("the cluster file has no channel %q", c.Channel)
+		return errNoChannel(c.Channel)
+	case ch != nil && ch.Archived:
+		return errArchived(ch.Name)
 	case c.Incidents:
 		incidents := client.Incidents(ctx, ch)
 		return c.print(incidents, incidents.Text())

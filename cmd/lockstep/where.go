@@ -28,7 +28,10 @@ func (c *whereCmd) Run() error {
 	for _, name := range c.Channels {
 		ch := cluster.Channel(name)
 		if ch == nil {
-			return fmt.Errorf("the cluster file has no channel %q", name)
+			return errNoChannel(name)
+		}
+		if ch.Archived {
+			return errArchived(name)
 		}
 		channels = append(channels, ch)
 	}

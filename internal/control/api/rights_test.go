@@ -58,6 +58,8 @@ func TestOnlyAnAdminKeepsLessByAnyCall(t *testing.T) {
 
 func TestARevokedUserIsRefusedAndEveryNodeHears(t *testing.T) {
 	c := newCluster(t, planText(1, ""))
+	c.admin().refused(422, "only users can be revoked", "PUT /v1/revocations/a-store-0", "")
+	c.admin().refused(422, "only users can be revoked", "PUT /v1/revocations/a-ingest", "")
 	c.admin().refused(422, "cannot revoke itself", "PUT /v1/revocations/root", "")
 	c.admin().expect(201, "PUT /v1/revocations/maria", "")
 	c.admin().expect(200, "PUT /v1/revocations/maria", "")

@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"net/http/httptrace"
 	"net/url"
 	"slices"
 	"sync/atomic"
@@ -25,7 +26,9 @@ const (
 	answerWithin = api.AnswerWithin + 1500*time.Millisecond
 	// wholeWithin is that for a call that carries or checks the whole plan.
 	wholeWithin = 2 * time.Minute
-	maxAnswer   = 1 << 30
+	// connectWithin is how long a member gets to accept a connection before the others are tried first.
+	connectWithin = time.Second
+	maxAnswer     = 1 << 30
 )
 
 // Member is one place where the API may be.
@@ -131,9 +134,17 @@ func (c *Client) Do(ctx context.Context, r Request, into any) (Answer, error) {
 	}
 	key, first := rand.Text(), int(c.first.Load())
 	var failures []error
+	var turns []int
 	for i := range c.members {
-		n := (first + i) % len(c.members)
-		answer, err := c.members[n].do(ctx, r, body, key, into)
+		turns = append(turns, (first+i)%len(c.members))
+	}
+	for i := 0; i < len(turns); i++ {
+		n := turns[i]
+		answer, err := c.members[n].doUnlessSilent(ctx, i < len(c.members), r, body, key, into)
+		if errors.Is(err, errSilent) {
+			turns = append(turns, n)
+			continue
+		}
 		refusal, answered := errors.AsType[*Error](err)
 		if err == nil || answered && refusal.Status != http.StatusServiceUnavailable && refusal.Status != http.StatusTooManyRequests {
 			c.first.Store(int64(n))
@@ -149,6 +160,26 @@ func (c *Client) Do(ctx context.Context, r Request, into any) (Answer, error) {
 		summary += ", so the change may or may not be made"
 	}
 	return Answer{}, &Error{http.StatusServiceUnavailable, fmt.Sprintf("%s:\n%v", summary, errors.Join(failures...))}
+}
+
+var errSilent = errors.New("it is slow to accept a connection")
+
+// doUnlessSilent is do, but in a member's first turn it returns errSilent if there is no connection soon. A site that is cut
+// off would otherwise delay every command, and so every cue, by the time limit of a handshake.
+func (m Member) doUnlessSilent(ctx context.Context, firstTurn bool, r Request, body []byte, key string, into any) (Answer, error) {
+	if !firstTurn {
+		return m.do(ctx, r, body, key, into)
+	}
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	silence := time.AfterFunc(connectWithin, func() { cancel(errSilent) })
+	defer silence.Stop()
+	trace := &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { silence.Stop() }}
+	answer, err := m.do(httptrace.WithClientTrace(ctx, trace), r, body, key, into)
+	if err != nil && errors.Is(context.Cause(ctx), errSilent) {
+		return Answer{}, errSilent
+	}
+	return answer, err
 }
 
 func (m Member) do(ctx context.Context, r Request, body []byte, key string, into any) (Answer, error) {

@@ -6,6 +6,8 @@ import (
 	"net/http"
 	"strings"
 	"testing"
+	"testing/synctest"
+	"time"
 )
 
 // scripted is a member that always gives one answer, or none if its status is 0.
@@ -52,4 +54,33 @@ func TestAChangeGoesOnToTheNextMemberUnderOneKey(t *testing.T) {
 			t.Errorf("%v: got %v, which exits with %d, after the keys %q", test.members, err, exit, keys)
 		}
 	}
+}
+
+// slow is a member whose handshake takes this long.
+type slow time.Duration
+
+func (s slow) RoundTrip(r *http.Request) (*http.Response, error) {
+	select {
+	case <-r.Context().Done():
+		return nil, r.Context().Err()
+	case <-time.After(time.Duration(s)):
+		return &http.Response{StatusCode: http.StatusOK, Body: io.NopCloser(strings.NewReader("{}"))}, nil
+	}
+}
+
+func TestAMemberThatIsSlowToConnectIsTriedLast(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const handshake = 4 * time.Second
+		for status, want := range map[int]time.Duration{200: connectWithin, 0: connectWithin + handshake} {
+			c := New(
+				Member{URL: "https://slow", HTTP: &http.Client{Transport: slow(handshake)}},
+				Member{URL: "https://other", HTTP: &http.Client{Transport: scripted{status, "{}", new([]string)}}},
+			)
+			began := time.Now()
+			_, err := c.Do(t.Context(), Request{Method: http.MethodGet, Path: "channels"}, new(any))
+			if err != nil || time.Since(began) != want {
+				t.Errorf("the other member gives %d: the call takes %v, not %v: %v", status, time.Since(began), want, err)
+			}
+		}
+	})
 }

@@ -119,9 +119,16 @@ func (d *Draft) Revoke(name string) error {
 	if err != nil {
 		return mistake("user", err)
 	}
+	nodes, err := d.nodes()
+	if err != nil {
+		return err
+	}
+	isNodes := slices.ContainsFunc(nodes.Nodes().Nodes(), func(n config.Node) bool { return name == n.Name || name == config.IngestName(n.Place) })
 	switch revoked := d.Revoked(); {
 	case slices.Contains(revoked, name) || slices.Contains(d.change.Revoked, name):
 		return nil
+	case isNodes:
+		return refuse(Mistake, "%s is a node's or an encoder's name, and only users can be revoked; to shut its certificate out, replace the authority", name)
 	case name == d.change.Who:
 		return refuse(Mistake, "user %s cannot revoke itself, since that could leave no admin; use another admin's credential", name)
 	case len(revoked)+len(d.change.Revoked) >= config.MaxRevoked:

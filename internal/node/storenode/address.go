@@ -52,7 +52,7 @@ func (l *lineup) addressOf(path string) (address, error) {
 	rest = strings.TrimLeft(rest, "/")
 	a := address{channel: l.channels[name], track: -1, rest: rest}
 	if a.Channel == nil {
-		return a, l.unknownAddress("the cluster file has no channel %.80q", name)
+		return a, l.unknownAddress("the plan has no channel %.80q", name)
 	}
 	first, _, _ := strings.Cut(rest, "/")
 	if a.track = a.Track(first); a.track >= 0 {

@@ -56,7 +56,7 @@ func (n *node) serveIngest(w http.ResponseWriter, r *http.Request) {
 	case to.isEventTrack():
 		err = n.ingestEvents(w, r, to)
 	case unknown != nil:
-		err = unknown
+		err = unknownPath{unknown, r.URL.Path}
 	default:
 		note, err = n.ingest(r, to, from.Role == pki.Store, func(u *reader) error { return readBody(u, u.buffer[:], http.NewResponseController(w), r) })
 	}

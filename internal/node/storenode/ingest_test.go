@@ -160,11 +160,22 @@ func TestChannelIsAddedWithoutARestart(t *testing.T) {
 	cfg, added := *c.config.Current(), *c.ch
 	added.Name, added.First = "added", c.next+30
 	cfg.Channels = append(slices.Clone(cfg.Channels), &added)
+	early := c.sites[0]
+	early.expect(http.StatusNotFound, "no channel", early.send(early.encoder, http.MethodPut, "/ingest/added/"+c.track().Name+"/init.mp4", bytes.NewReader(sample.Init(c.track()))))
+	isListed := func() bool {
+		return slices.ContainsFunc(early.status().Refusals, func(r Refusal) bool { return r.Cause == "address" })
+	}
+	if !isListed() {
+		t.Error("the status does not have the refusal")
+	}
 	c.config.Set(&cfg)
 	for _, s := range c.sites {
 		eventually(t, "the new channel takes an init segment", func() bool {
 			return s.send(s.encoder, http.MethodPut, "/ingest/added/"+c.track().Name+"/init.mp4", bytes.NewReader(sample.Init(c.track()))).status == http.StatusOK
 		})
+	}
+	if isListed() {
+		t.Error("an encoder that heard of the channel first leaves its store degraded")
 	}
 	c.publish(c.sites[:]...)
 }

@@ -120,7 +120,7 @@ func (l *lineup) channelOf(r *http.Request) (channel, error) {
 		return ch, refuse(l.unknownName(), "channel %s is in group %s; `lockstep where` names its stores", other.Name, config.GroupLabel(other.LastGroup()))
 	}
 	if !ok {
-		return ch, refuse(l.unknownName(), "the cluster file has no channel %.80q", r.PathValue("channel"))
+		return ch, refuse(l.unknownName(), "the plan has no channel %.80q", r.PathValue("channel"))
 	}
 	return ch, nil
 }

@@ -23,6 +23,8 @@ type Refusal struct {
 	Message string    `json:"message"` // of the latest; it may quote what an encoder sent
 	Count   int64     `json:"count"`
 	Last    time.Time `json:"last"`
+
+	unknown string // the upload's path, if it named nothing in the plan
 }
 
 var refusalCauses = []string{"address", "broken", "codec", "credential", "disk", "init", "misaligned", "size", "store", "time"}
@@ -70,7 +72,28 @@ func (n *node) refused(channel, track string, err error, args ...any) {
 	if all.recent == nil {
 		all.recent = map[[3]string]Refusal{}
 	}
-	all.recent[key] = Refusal{channel, track, cause, message[:min(len(message), maxMessage)], all.recent[key].Count + 1, time.Now()}
+	unknown, _ := errors.AsType[unknownPath](err)
+	all.recent[key] = Refusal{channel, track, cause, message[:min(len(message), maxMessage)], all.recent[key].Count + 1, time.Now(), unknown.path}
+}
+
+// unknownPath is the error for an upload to a channel or track that the store's plan lacks.
+type unknownPath struct {
+	error
+	path string
+}
+
+func (u unknownPath) Unwrap() error { return u.error }
+
+// standingRefusals leaves out those of an address that the plan has gained since. An encoder often hears of a new channel a
+// moment before its store does.
+func (n *node) standingRefusals() []Refusal {
+	return slices.DeleteFunc(n.refusals.list(), func(r Refusal) bool {
+		if r.unknown == "" {
+			return false
+		}
+		_, err := n.lineup.Load().addressOf(r.unknown)
+		return err == nil
+	})
 }
 
 func (all *refusals) list() []Refusal {

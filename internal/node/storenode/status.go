@@ -64,7 +64,7 @@ func (d DiskStatus) problems() (all []string) {
 func (n *node) status() Status {
 	space := n.media.Space()
 	s := Status{
-		Problems: []string{}, Refusals: n.refusals.list(), Version: monitor.Version(), Encoders: n.encoders.list(), EncoderEnded: n.lines.sinceHangUp(),
+		Problems: []string{}, Refusals: n.standingRefusals(), Version: monitor.Version(), Encoders: n.encoders.list(), EncoderEnded: n.lines.sinceHangUp(),
 		Disk: DiskStatus{
 			Used: space.Used, Free: space.Free, Filling: space.Filling(),
 			Refusal: message(n.media.Refusal(medialog.Ingest)), VotesFailure: message(n.voter.trouble()),
