@@ -34,6 +34,15 @@ func (p *Packager) Expire(cfg *config.Channel) {
 	}
 }
 
+// MissEnd lets an archived channel's recording play though no archive has its last window. The channel stays Unlisted.
+func (p *Packager) MissEnd(cfg *config.Channel) {
+	ch := p.channels[cfg.ID()]
+	if ch != nil && ch.cfg.Archived && ch.unlisted() && !ch.view.EndMissing {
+		ch.view.EndMissing, ch.view.FreshUntil = true, math.MaxInt64
+		ch.touch()
+	}
+}
+
 // Restore lists an Unlisted channel from its last rows, and the init segments that its last window
 // names. The rows should reach back to the start of that window's DASH Period, which otherwise starts
 // with them.
@@ -57,7 +66,7 @@ func (p *Packager) Restore(cfg *config.Channel, rows []outcome.Row, inits outcom
 	period, _ := past.markAt(past.lowWatermark, window[0].To)
 	v.Edge, v.Rows, v.PeriodStart, v.PeriodKnown = ch.cfg.End-1, window, period.PeriodStart, true
 	if ch.cfg.Archived {
-		v.FreshUntil = math.MaxInt64
+		v.FreshUntil, v.EndMissing = math.MaxInt64, false
 		for track, last := range window[len(window)-1].Tracks {
 			if last.Marks.Has(outcome.Unfed) {
 				ch.lowWatermark.Unfed |= 1 << track

@@ -62,6 +62,9 @@ type View struct {
 	// Expired says that the channel has ended, and that neither stores nor archives have its last window any more.
 	// It has no live manifest, but parts of it may be held.
 	Expired bool
+	// EndMissing says that the channel is archived, and that no archive has its last window, though one may again.
+	// Its earlier slots play meanwhile.
+	EndMissing bool
 
 	Role   Role
 	Halted bool // two outcomes were seen for one slot

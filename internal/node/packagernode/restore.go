@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"lockstep/internal/archive/reader"
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/outcome"
 	"lockstep/internal/packager"
@@ -76,6 +77,12 @@ func (n *node) restore(ctx context.Context, ch *config.Channel) error {
 	if errors.Is(err, origin.ErrExpired) {
 		n.follower.do(func(core *packager.Packager, _ timeline.Instant) { core.Expire(ch) })
 		return nil
+	}
+	if errors.Is(err, reader.ErrNotArchived) {
+		n.follower.do(func(core *packager.Packager, now timeline.Instant) {
+			core.MissEnd(ch)
+			core.Flush(now)
+		})
 	}
 	if err != nil {
 		return err

@@ -46,6 +46,8 @@ func (c *channel) answer(s *state, q *request, later web.Replier) web.Response {
 		return c.shifted(s, q, later)
 	case s.Expired && !s.listed() && q.kind != segment && (q.shift == nil || q.shift.from < s.Channel.End):
 		return expired // it would list the last window
+	case s.EndMissing:
+		return endMissing
 	case !s.listed() && c.onAir(s):
 		return paused
 	case !s.listed():

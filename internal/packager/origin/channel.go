@@ -209,7 +209,7 @@ func (c *channel) isPast(s *state, n timeline.Slot) bool {
 	if s.listed() {
 		return n <= s.Edge
 	}
-	if s.Expired {
+	if s.Expired || s.EndMissing {
 		return n < s.Channel.End
 	}
 	return n < min(s.Channel.End, s.Channel.SlotAt(c.origin.options.Now().Wall.Add(-historyAfter)))
@@ -338,6 +338,7 @@ func (c *channel) review() {
 }
 
 var (
+	endMissing  = web.Text(http.StatusServiceUnavailable, "no archive has the end of this recording; ask for a range with an earlier end")
 	unconfirmed = web.Text(http.StatusServiceUnavailable, "this region cannot confirm that it is up to date; try another")
 	paused      = web.Text(http.StatusServiceUnavailable, "the slot has not been published yet")
 )

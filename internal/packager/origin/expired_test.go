@@ -140,3 +140,13 @@ func TestOneDeletedSlotOfAnEndedChannelIsListedInNoRange(t *testing.T) {
 		})
 	}
 }
+
+func TestARecordingPlaysThoughNoArchiveHasItsLastWindow(t *testing.T) {
+	simulate(t, func(r *rig) {
+		r.origin.Publish(packager.View{Channel: r.ch.EndingAt(r.edge), Edge: r.ch.First - 1, EndMissing: true, FreshUntil: math.MaxInt64})
+		r.get(playlist + "?start=" + r.timeOf(r.edge-30) + "&end=" + r.timeOf(r.edge-20)).is(200)
+		for _, path := range []string{playlist, mpd, master} {
+			r.get(path).is(503)
+		}
+	})
+}
