@@ -47,6 +47,15 @@ The simulator found all but the last two, which took real ffmpeg.
 - Silence was measured up to the slot's end, but a slot's last frame of sound runs past that. A part aired with 8 ms of silence. Measuring one frame further did not help, nor did two:
   the fingerprint still ended with the slot, and equal fingerprints rank alike. Both now reach as far as the AAC encoder looks ahead.
 
+## Sweeps
+
+In these seeds each site's input is bad half of the time. The last sweep had 20,000 fresh ones, and the judge of the best copy was in force in over 9,000. None published a worse copy, lost media or had an avoidable gap.
+Leaving out those that `recover` held up, four were late (250001040226, 750001040025, 750001070154, 1250001070249) and one began a needless DASH Period (250001020648). They were not traced, so evidence may be their cause.
+
+In the sweep before it, three seeds of 13,000 published a damaged copy, and still do (250000720977, 1250000500448, 1250000710422). In each, both other sites were bad, and the good one finished last, by under 200 ms.
+In the first, two encoders made the same bytes of unlike payloads, which only simulated ones can. In the other two, the short wait for the last site had ended, or was skipped; which was not traced.
+That sweep also had about ten seeds late after every disk had filled. Those that were replayed pass since the fix for loans, but their cause was not shown.
+
 ## Cost
 
 [The manual](../docs/performance.md#evidence) has the figures. For processor time, two clusters ran side by side on the same four cores of a very busy machine, one built without the measuring. The columns are ticks of the three
