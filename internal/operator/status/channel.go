@@ -31,6 +31,7 @@ type Channel struct {
 	Feeds  *Feeds         `json:"feeds,omitempty"`
 
 	sites standings
+	ended bool // whatever the plan says
 }
 
 // vote and listing are what one store and one packager say of a channel.
@@ -111,7 +112,7 @@ func judgeChannel(ch *config.Channel, votes []vote, listings []listing, at time.
 		c.worsen(Down, "no packager answers for it")
 	case c.State == Halted:
 	case !slices.ContainsFunc(listings, func(l listing) bool { return !l.Ended }):
-		c.Health = Health{State: Ended}
+		c.Health, c.ended = c.endedHealth(ch, at), true
 	case c.Edge == nil && c.State != Late:
 		c.Health = Health{Starting, "its first slot starts at " + ch.Start(ch.First).UTC().Format(time.RFC3339)}
 	case len(c.Voting) < outcome.Sites:
@@ -120,6 +121,18 @@ func judgeChannel(ch *config.Channel, votes []vote, listings []listing, at time.
 		c.worsen(Degraded, "no complete copies at %s", list(c.Unfed))
 	}
 	return c
+}
+
+// endedHealth tells of an end that is not the plan's, as when the channel's stores had missed an extension.
+func (c *Channel) endedHealth(ch *config.Channel, at time.Time) Health {
+	if c.Edge == nil || *c.Edge+1 == ch.End {
+		return Health{State: Ended}
+	}
+	end, state := *c.Edge+1, Ended
+	if now := ch.SlotAt(at); end < now && now < ch.End {
+		state = OffAir
+	}
+	return Health{state, "its stores ended it for good at " + ch.Start(end).UTC().Format(time.RFC3339) + ", since they had missed a change to its `end`"}
 }
 
 func (c *Channel) addVote(v vote) {

@@ -66,7 +66,7 @@ func (c *Channel) explainInputs() {
 	case why == "":
 	case c.State == OK, c.State == Starting:
 		c.worsen(Degraded, "%s", why)
-	case c.State == OffAir:
+	case c.State == OffAir && !c.ended:
 		c.Reason = why
 	case c.State == Degraded, c.State == Gap:
 		c.Reason += ": " + why

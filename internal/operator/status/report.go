@@ -21,7 +21,7 @@ const (
 	Starting State = "starting" // nothing is due yet, or a store does not vote yet
 	Degraded State = "degraded" // viewers notice nothing, but redundancy is reduced
 	Gap      State = "gap"      // the live window has a gap
-	OffAir   State = "off-air"  // no site makes it, and the newest slots are gaps on every track
+	OffAir   State = "off-air"  // no site makes it, and the newest slots are gaps on every track; or it has ended early
 	Late     State = "late"     // the live edge has stopped, or trails by more than three segments
 	Paused   State = "paused"   // fewer than two sites can decide slots together, so nothing new is published
 	Halted   State = "halted"   // two outcomes were seen for one slot

@@ -42,7 +42,7 @@ func linksOf(got answers) links {
 
 // weighSites works out each site's standing, and from those whether the channel is paused.
 func (c *Channel) weighSites(cluster *config.Cluster, ch *config.Channel, got answers, links links, votes []vote, listings []listing) {
-	if c.State == Ended && !slices.ContainsFunc(votes, func(v vote) bool { return v.Archived < v.Top }) {
+	if c.ended && !slices.ContainsFunc(votes, func(v vote) bool { return v.Archived < v.Top }) {
 		return
 	}
 	for site := range outcome.Site(outcome.Sites) {
@@ -65,7 +65,7 @@ func (c *Channel) weighSites(cluster *config.Cluster, ch *config.Channel, got an
 	}
 	// Stores that do not answer from here may still reach each other, so an edge that moves prevails.
 	moving := slices.ContainsFunc(listings, func(l listing) bool { return l.Still <= ch.SegmentDuration()*3/2 })
-	if len(listings) > 0 && !moving && !c.sites.havePair() && c.State != Halted && c.State != Ended {
+	if len(listings) > 0 && !moving && !c.sites.havePair() && c.State != Halted && !c.ended {
 		c.Health = Health{Paused, strings.Join(c.sites.obstacles(func(s standing) string { return s.hindrance }, "%s and %s do not hear each other"), "; ")}
 	}
 }
@@ -144,7 +144,7 @@ func needed(site outcome.Site, channels []Channel) string {
 		a, b, linked := ch.sites.without(site)
 		for _, s := range []standing{a, b} {
 			switch {
-			case s.hindrance != "" && ch.State == Ended:
+			case s.hindrance != "" && ch.ended:
 				return fmt.Sprintf("segments of %s could be out of reach: no archive has them all, and %s", ch.Name, s.hindrance)
 			case s.hindrance != "":
 				return fmt.Sprintf("%s would pause: %s", ch.Name, s.hindrance)
@@ -156,7 +156,7 @@ func needed(site outcome.Site, channels []Channel) string {
 				return fmt.Sprintf("segments of %s could be out of reach: %s is still fetching them", ch.Name, s.store)
 			}
 		}
-		if !linked && ch.State != Ended {
+		if !linked && !ch.ended {
 			return fmt.Sprintf("%s would pause: %s and %s do not hear each other", ch.Name, a.store, b.store)
 		}
 	}

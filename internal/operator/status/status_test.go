@@ -183,6 +183,12 @@ func TestEachTroubleIsNamed(t *testing.T) {
 				p.said.Channels[1] = packager.ChannelStatus{Name: "ch002"}
 			}
 		}, OK, "its first slot starts at"},
+		{func(g answers) {
+			for _, p := range g.packagers {
+				p.said.Channels[0].Ended = true
+				p.said.Channels[0].Edge -= 30
+			}
+		}, OffAir, "its stores ended it for good at 2027-01-05T11:59:00Z"},
 	} {
 		got := healthy(cluster())
 		c.trouble(got)

@@ -1,0 +1,14 @@
+# What a channel aired after its planned end cannot be taken down (open)
+
+**Found by** a model, on real processes. A group was down while one of its channels was extended and another was ended early. It then ran while no node that knew of those changes did.
+
+**How it shows.** The stores ended the first channel at its old end, and the second 11 s after its new one. Every packager played both as decided, but the plan kept its own ends.
+`archive list` left out those 11 s, and a takedown is cut off at the planned end. `status` said `ended` and `OK` of the channel that the plan still had on air.
+
+**Cause.** The log never learns the end that the stores decided.
+
+**Narrowed.** `status` names an end that differs from the plan's, and shows the channel as `off-air` while the plan has it running.
+
+**Not fixed.** A takedown could pass the planned end, but a mistyped date would then be reported as taken down. The entry that archives a channel should carry its decided end.
+
+**Tests.** `TestATakedownCoversWhatAiredAfterThePlannedEnd`, which is marked, and `TestEachTroubleIsNamed`.
