@@ -11,6 +11,7 @@ import (
 	"lockstep/internal/archive/reconcile"
 	"lockstep/internal/control/api"
 	"lockstep/internal/control/catalog"
+	"lockstep/internal/control/client"
 	"lockstep/internal/plan/config"
 	"lockstep/internal/transport/pki"
 )
@@ -27,6 +28,13 @@ func (c *archiveConfirmCmd) Run(ctx context.Context, of *archiveCmd) error {
 	}
 	if len(of.Region) == 0 || !c.Retention && !c.History && !c.Owner {
 		return errors.New("name the archive with --region, and what to confirm with --retention, --history or --owner")
+	}
+	if c.Retention && len(of.Channels) == 0 {
+		inPlan, err := confirmRemovals(ctx, of)
+		if err != nil || len(inPlan) == 0 {
+			return err
+		}
+		of.Region = inPlan
 	}
 	on, err := of.pick()
 	if err != nil {
@@ -61,6 +69,40 @@ func (c *archiveConfirmCmd) confirm(ctx context.Context, on archiveScope, region
 		}
 	}
 	return nil
+}
+
+// confirmRemovals ends the notice of each named region that has left the plan, and returns the other names.
+func confirmRemovals(ctx context.Context, of *archiveCmd) (others []string, err error) {
+	cluster, creds, err := of.operator()
+	if err != nil {
+		return nil, err
+	}
+	nameOf := func(r config.Region) string { return r.Name }
+	_, unknown := named("region", of.Region, cluster.Regions, nameOf)
+	if unknown == nil {
+		return of.Region, nil
+	}
+	control := client.Of(cluster, creds)
+	rules, err := control.Catalog(ctx, "")
+	if err != nil {
+		return nil, errors.Join(unknown, err)
+	}
+	others = slices.DeleteFunc(slices.Clone(of.Region), rules.IsLeaving)
+	_, unknown = named("region", others, cluster.Regions, nameOf)
+	if unknown != nil {
+		return nil, unknown
+	}
+	for _, name := range of.Region {
+		if !rules.IsLeaving(name) {
+			continue
+		}
+		err = control.ChangeCatalog(ctx, api.CatalogCommand{Confirm: &catalog.Confirm{Region: name, Serial: rules.Serial}})
+		if err != nil {
+			return nil, fmt.Errorf("%s: %w", name, err)
+		}
+		fmt.Printf("%s: it has left the plan, and what only it kept has now expired\n", name)
+	}
+	return others, nil
 }
 
 // confirmRetention ends the notices that are running now. One that starts while it works goes on.

@@ -85,3 +85,20 @@ func TestAChannelsConfirmationThatComesBackWithABackupEndsNoLaterNotice(t *testi
 		})
 	}
 }
+
+func TestRemovingTheRegionThatAloneKeptThePastShowsUntilItIsConfirmed(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.withHistory()
+		w.change(func() { w.cluster.Regions = w.cluster.Regions[:2] })
+		w.run(spanTime)
+		departures := w.packagers["a1"].Status().Departures
+		if len(departures) != 1 || departures[0].Region != "c" {
+			t.Errorf("the departures are %v", departures)
+		}
+		w.confirm("c", "")
+		w.run(spanTime)
+		if len(w.packagers["a1"].Status().Departures) > 0 {
+			t.Error("it still shows after it was confirmed")
+		}
+	})
+}

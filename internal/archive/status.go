@@ -35,6 +35,8 @@ type Status struct {
 	ExpiryWaits bool `json:"expiry_waits,omitempty"`
 	// SparedUntil is when deleting begins in an archive that was found with recordings.
 	SparedUntil time.Time `json:"spared_until,omitzero"`
+	// Departures is the regions that have left the plan with recordings that no other keeps.
+	Departures []catalog.Departure `json:"departures,omitempty"`
 
 	Waiting     float64 `json:"waiting_seconds"` // the longest that a span is overdue
 	Failing     int     `json:"failing"`         // channels with an Error
@@ -115,6 +117,7 @@ func (t *session) describeRules(status *Status) {
 		return
 	}
 	status.Retention, status.Suspended = rules.InForce(region, ""), rules.Suspended
+	status.Departures = rules.Departures()
 	if until := rules.SparedUntil(region); until != 0 {
 		status.SparedUntil = until.UTC()
 	}
@@ -168,7 +171,8 @@ func (a *Archive) Describe(out chan<- *prometheus.Desc) { prometheus.DescribeByC
 func (a *Archive) Collect(out chan<- prometheus.Metric) {
 	status, s := a.Status(), monitor.SamplesOf("archive", out)
 	s.Gauge("unclaimed", "1 if the archive is refused, or its claim cannot be checked.", monitor.One(status.Problem != ""))
-	s.Gauge("retention_pending", "1 while a shorter retention, or the lapse of a hold, waits to take effect.", monitor.One(status.Retention.Pending != 0 || len(status.Releasing) > 0))
+	s.Gauge("retention_pending", "1 while a shorter retention, the lapse of a hold, or the removal of the only region that kept something waits to take effect.",
+		monitor.One(status.Retention.Pending != 0 || len(status.Releasing)+len(status.Departures) > 0))
 	s.Gauge("expiry_waits", "1 while recordings that have passed their retention are kept for want of the control log.", monitor.One(status.ExpiryWaits))
 	s.Gauge("deleting_suspended", "1 while nothing is deleted until an admin resumes that.", monitor.One(status.Suspended))
 	s.Gauge("archived_channels", "Archived channels that this packager looks after.", float64(status.Archived))

@@ -237,6 +237,7 @@ Each entry argues that no design avoids it.
 | [new-track-cannot-trail](new-track-cannot-trail.md) | A track that a change of ladder started lost its first slot if it trailed |
 | [node-gives-way-too-readily](node-gives-way-too-readily.md) | A node gave way to a recovered cluster file too readily |
 | [node-starts-on-stale-file](node-starts-on-stale-file.md) | Once every store had been replaced, a restarted encoder never found the cluster |
+| [notice-hides-a-hole](notice-hides-a-hole.md) | While a shorter retention waited, `status` showed no hole or failure of the archive |
 | [notice-lost-with-archive](notice-lost-with-archive.md) | A notice did not outlast a move of the archive, or the loss of a packager's data folder with it |
 | [notice-lost-with-every-record](notice-lost-with-every-record.md) | A notice is lost with the last record of it, and a restored backup is then deleted early |
 | [offset-before-its-jump](offset-before-its-jump.md) | A new offset that was entered before the jump it was meant for published earlier programme in later slots |
@@ -309,6 +310,7 @@ Each entry argues that no design avoids it.
 | [region-down-fills-disks](region-down-fills-disks.md) | With one of two regions down, the disks filled and the other region listed only gaps |
 | [removed-name-in-other-letters](removed-name-in-other-letters.md) | After channel `a` was removed, a new channel `A` was accepted |
 | [removed-node-lends-no-channels](removed-node-lends-no-channels.md) | With no quorum, a removed node that still ran made others start with no channels |
+| [removed-region-goes-unreported](removed-region-goes-unreported.md) | Removing the only region that kept the past left `status` well, and its notice could not be confirmed |
 | [repeated-fragment-loses-subtitles](repeated-fragment-loses-subtitles.md) | A repeated or overtaken fragment threw away its slot's subtitles |
 | [replaced-disk-stops-next-channel](replaced-disk-stops-next-channel.md) | After a disk was replaced, the next channel that was added could stay off air until `recover` |
 | [replacements-last-chunk-distrusted](replacements-last-chunk-distrusted.md) | A replacement encoder's whole slot is confirmed and not used, if the one before died just before its last request |

@@ -2,6 +2,8 @@ package catalog
 
 import (
 	"cmp"
+	"maps"
+	"slices"
 	"time"
 )
 
@@ -51,4 +53,40 @@ func (s *State) SparedUntil(region string) Time {
 		return 0
 	}
 	return r.Spared.Due
+}
+
+// Departure is a region that has left the plan while it owed what no other does. Viewers get 503 for that until Due, and then 410.
+type Departure struct {
+	Region string    `json:"region"`
+	Due    time.Time `json:"due"`
+}
+
+// Departures returns them by name. No archive reports their recordings as a hole, since none of those in the plan owes them.
+func (s *State) Departures() (departures []Departure) {
+	for _, name := range slices.Sorted(maps.Keys(s.Regions)) {
+		if s.IsLeaving(name) && s.owesAlone(name) {
+			departures = append(departures, Departure{name, s.Regions[name].Left.Due.UTC()})
+		}
+	}
+	return departures
+}
+
+// IsLeaving reports whether a region has left the plan, and the notice of that still runs.
+func (s *State) IsLeaving(region string) bool {
+	r := s.Regions[region]
+	return r.hasLeft() && !s.isGone(r)
+}
+
+// owesAlone reports whether a region owes anything, of any channel, that no region in the plan does.
+func (s *State) owesAlone(region string) bool {
+	channels := slices.AppendSeq([]Channel{s.channel("")}, maps.Values(s.Channels))
+	return slices.ContainsFunc(channels, func(ch Channel) bool {
+		alone := s.pair(region, ch).owed().Minus(Range(0, ch.Begins))
+		for name, other := range s.Regions {
+			if !other.hasLeft() {
+				alone = alone.Minus(s.pair(name, ch).owed())
+			}
+		}
+		return len(alone) > 0
+	})
 }

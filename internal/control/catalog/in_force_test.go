@@ -31,3 +31,34 @@ func TestOnlyAHoldThatKeepsLessGetsANotice(t *testing.T) {
 		}
 	}
 }
+
+func TestARegionThatLeavesIsNamedWhileItAloneOwesSomething(t *testing.T) {
+	add := func(r *rig) { r.do(Command{SetRegion: &SetRegion{"west", 10 * time.Hour}}) }
+	for name, c := range map[string]struct {
+		leaves string
+		first  func(*rig)
+		named  bool
+	}{
+		"it kept the least":                     {"north", func(*rig) {}, false},
+		"it kept the most":                      {"south", func(*rig) {}, true},
+		"its successor has not copied the past": {"south", add, true},
+		"its successor has copied the past": {"south", func(r *rig) {
+			add(r)
+			r.do(Command{CatchUp: &CatchUp{Region: "west", Serial: r.Serial}})
+		}, false},
+	} {
+		r := newRig(t, map[string]time.Duration{"north": time.Hour, "south": 10 * time.Hour})
+		r.pass(20 * time.Hour)
+		c.first(r)
+		r.do(Command{RemoveRegion: &RemoveRegion{c.leaves}})
+		r.pass(time.Minute)
+		departures := r.Departures()
+		if len(departures) > 0 != c.named {
+			t.Errorf("%s: the departures are %v", name, departures)
+		}
+		r.pass(Notice)
+		if len(r.Departures()) > 0 {
+			t.Errorf("%s: it is named after its notice", name)
+		}
+	}
+}

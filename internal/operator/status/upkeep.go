@@ -37,6 +37,7 @@ func (n *Node) checkArchive(region string, a archive.Status) {
 	if a.Problem != "" {
 		n.worsen(Degraded, "its archive does not count: %s", a.Problem)
 	}
+	n.checkRecordings(a)
 	if r := a.Retention; r.Pending != 0 {
 		n.worsen(Degraded, "will delete recordings older than %v from %s; undo that, or run `lockstep archive confirm --retention --region %s`",
 			r.Pending, r.Due.UTC().Format(time.RFC3339), region)
@@ -45,15 +46,9 @@ func (n *Node) checkArchive(region string, a archive.Status) {
 		n.worsen(Degraded, "will delete more of channel %s (%d in all), whose retention is shortened or whose hold is dropped; undo that, or run `lockstep archive confirm --retention --region %s`",
 			a.Releasing[0], len(a.Releasing), region)
 	}
-	for _, ch := range a.Channels {
-		switch {
-		case ch.Disagreement != "":
-			n.worsen(Degraded, "its archive of %s disagrees: %s", ch.Channel, ch.Disagreement)
-		case ch.Error != "":
-			n.worsen(Degraded, "cannot archive %s: %s", count(a.Failing, "channel"), ch.Error)
-		case ch.Hole != "":
-			n.worsen(Degraded, "its archive of %s has a hole: %s", ch.Channel, ch.Hole)
-		}
+	for _, d := range a.Departures {
+		n.worsen(Degraded, "cannot serve what only the removed region %s kept, which expires at %s; put that region back until another has copied it, or run `lockstep archive confirm --retention --region %s`",
+			d.Region, d.Due.Format(time.RFC3339), d.Region)
 	}
 	switch {
 	case a.Suspended:
@@ -69,6 +64,28 @@ func (n *Node) checkArchive(region string, a archive.Status) {
 	}
 	if a.Filling > 0 {
 		n.worsen(Degraded, "is refilling its archive of %s", count(a.Filling, "channel"))
+	}
+}
+
+// checkRecordings names the worst fault of any channel. These come before notices, which last for a day and would hide them.
+func (n *Node) checkRecordings(a archive.Status) {
+	for _, ch := range a.Channels {
+		if ch.Disagreement != "" {
+			n.worsen(Degraded, "its archive of %s disagrees: %s", ch.Channel, ch.Disagreement)
+		}
+	}
+	for _, ch := range a.Channels {
+		if ch.Error != "" {
+			n.worsen(Degraded, "cannot archive %s: %s", count(a.Failing, "channel"), ch.Error)
+		}
+	}
+	for _, ch := range a.Channels {
+		switch {
+		case ch.Hole != "" && a.Holed > 1:
+			n.worsen(Degraded, "its archive of %s has a hole: %s; %d channels have holes, and `lockstep archive verify` lists them", ch.Channel, ch.Hole, a.Holed)
+		case ch.Hole != "":
+			n.worsen(Degraded, "its archive of %s has a hole: %s", ch.Channel, ch.Hole)
+		}
 	}
 }
 
