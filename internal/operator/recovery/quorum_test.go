@@ -1,0 +1,68 @@
+package recovery
+
+import (
+	"log/slog"
+	"net"
+	"net/http"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"lockstep/internal/control/raftlog"
+	"lockstep/internal/node/controlnode"
+	"lockstep/internal/operator/local"
+	"lockstep/internal/transport/mtls"
+	"lockstep/internal/transport/pki"
+)
+
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
+}
+
+// member stands in for one of the control log's. The zero member has an empty disk.
+type member struct{ saysQuorum, commits bool }
+
+func (m member) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	status := controlnode.Status{Quorum: m.saysQuorum, Member: new(raftlog.Status)}
+	if m.saysQuorum {
+		status.Member.ID = "a member"
+	}
+	switch {
+	case r.URL.Path == controlnode.StatusPath:
+		mtls.Reply(w, status)
+	case m.commits:
+		mtls.Reply(w, struct{}{})
+	default:
+		http.Error(w, "no leader", http.StatusServiceUnavailable)
+	}
+}
+
+func TestALoneMemberHasAQuorumOnlyIfItCanCommit(t *testing.T) {
+	for name, c := range map[string]struct {
+		members [3]member
+		quorum  bool
+	}{
+		"it has yet to notice that both others lost their disks": {[3]member{1: {saysQuorum: true}}, false},
+		"the others have joined it since they were asked":        {[3]member{2: {saysQuorum: true, commits: true}}, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			dir := t.TempDir()
+			plan := local.Plan{Layout: local.Loopback(local.Size{}.For(1)), Dir: dir, Port: 8000, Channels: 1, BitrateScale: 0.05, Start: time.Now()}
+			cluster := must(local.Save(filepath.Join(dir, "cluster.yaml"), must(local.Generate(plan))))
+			must(0, pki.Issue(cluster.Credentials, cluster))
+			for site, m := range c.members {
+				listener, store := must(net.Listen("tcp", "127.0.0.1:0")), &cluster.Sites[site].Stores[0]
+				store.Address = listener.Addr().String()
+				server := mtls.Server{Credentials: must(pki.Load(cluster.Credentials, store.Name)), Handler: m, Log: slog.New(slog.DiscardHandler)}
+				go func() { _ = server.Serve(t.Context(), listener) }()
+			}
+			said := AskControl(t.Context(), cluster, must(pki.Load(cluster.Credentials, pki.OperatorName)))
+			if said.HasQuorum != c.quorum || !said.CanRebuild() {
+				t.Errorf("%d members are in reach, and they have a quorum: %t", len(said.InReach), said.HasQuorum)
+			}
+		})
+	}
+}
