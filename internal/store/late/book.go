@@ -113,8 +113,9 @@ type entry struct {
 	votes paxos.Slot // its own record is in state too
 	peers []peer
 
-	reports []report
-	fetch   fetch
+	reports    []report
+	fetch      fetch
+	loanIsGone bool // it went with the last run's memory, and no other copy has turned up
 
 	madeAt    time.Duration
 	changedAt time.Duration // when it was made, or a ballot last moved, or it was done
@@ -132,6 +133,7 @@ type state struct {
 	chosen   outcome.Value
 	unvoted  bool // see chooseAlone
 	done     bool
+	lent     bool // its only known copy is in memory, or was before the start
 }
 
 // peer is what another store last said that it holds. It need not be a voter.
@@ -257,7 +259,22 @@ func (b *Book) Awaits(key Key) bool {
 // IsNowhere is Awaits, if no other store has said that it has one either.
 func (b *Book) IsNowhere(key Key) bool {
 	e := b.find(key)
-	return e == nil || b.Awaits(key) && !slices.ContainsFunc(e.peers, func(p peer) bool { return !p.lent })
+	return e == nil || e.isOnNoDisk()
+}
+
+func (e *entry) isOnNoDisk() bool {
+	return e.isOpen() && !e.held && !slices.ContainsFunc(e.peers, func(p peer) bool { return !p.lent })
+}
+
+// followLoan records that a copy is in memory alone, so that the next run can count its loss. That one first
+// gives the encoder and the peers time to come up with it.
+func (b *Book) followLoan(e *entry, scene Scene) {
+	e.loanIsGone = e.loanIsGone && e.isOnNoDisk() && scene.Lent.IsGap()
+	if e.loanIsGone && scene.Now >= scene.Patience && len(e.peers) == 0 {
+		e.loanIsGone = false
+		b.NoteLost(scene.Now)
+	}
+	e.lent = e.loanIsGone || e.isOnNoDisk() && !scene.Lent.IsGap()
 }
 
 // Lend tells the other voters of the Scene's copy in memory.
@@ -267,6 +284,8 @@ func (b *Book) Lend(key Key, scene Scene) (do Actions) {
 		e = b.begin(key, scene.Now)
 	}
 	if e != nil {
+		b.followLoan(e, scene)
+		do.Save = append(do.Save, e.record())
 		e.tellVoters(scene, false, &do)
 	}
 	return do
@@ -401,7 +420,7 @@ func (b *Book) Visit(key Key, scene Scene) (do Actions) {
 	if e.isOver(scene) {
 		b.forget(key)
 		e.release(&do)
-		if len(do.Free) > 0 {
+		if len(do.Free) > 0 || e.loanIsGone {
 			b.NoteLost(scene.Now)
 		}
 		do.Save = append(do.Save, Record{kind: forgotten, Key: key})
@@ -461,6 +480,7 @@ func (b *Book) step(e *entry, before state, scene Scene, do *Actions) {
 	if e.mine != before.mine || e.done != before.done {
 		e.changedAt = scene.Now
 	}
+	b.followLoan(e, scene)
 	if e.state != before {
 		b.changed(e, before)
 		do.Save = append(do.Save, e.record())

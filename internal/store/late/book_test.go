@@ -314,3 +314,34 @@ func FuzzRecord(f *testing.F) {
 		}
 	})
 }
+
+func TestACopyThatWasOnlyInMemoryIsCountedOnceIfARestartLosesIt(t *testing.T) {
+	value := outcome.Value{Digest: outcome.DigestOf([]byte("late")), Size: 4}
+	for isSentAgain, want := range map[bool]int64{false: 1, true: 0} {
+		scene := Scene{Lent: value, Patience: 20 * time.Second}
+		book := new(Book)
+		log := book.Lend(slot, scene).Save
+		scene.Lent = outcome.Value{}
+		var lost int64
+		for range 2 {
+			book = new(Book)
+			for _, r := range log {
+				var written codec.Coder
+				var read Record
+				r.Code(&written)
+				read.Code(codec.Reader(written.Buf))
+				book.Replay(read)
+			}
+			if isSentAgain {
+				log = append(log, book.Take(slot, Copy{Value: value}, Origin{Own: true}, scene).Save...)
+			}
+			for scene.Now = 0; scene.Now < 2*scene.Patience; scene.Now += time.Second {
+				log = append(log, book.Visit(slot, scene).Save...)
+			}
+			lost += book.Counts(scene.Now).GivenUp
+		}
+		if lost != want {
+			t.Errorf("sent again: %v; %d are counted as lost", isSentAgain, lost)
+		}
+	}
+}

@@ -48,8 +48,11 @@ func (r *Record) Code(c *codec.Coder) {
 	if c.Later() {
 		codec.Bool(c, &r.unvoted)
 	}
-	if r.doubted || c.Reading() && c.More() {
+	if r.doubted || r.lent || c.Reading() && c.More() {
 		codec.Bool(c, &r.doubted)
+	}
+	if r.lent || c.Reading() && c.More() {
+		codec.Bool(c, &r.lent)
 	}
 }
 
@@ -62,7 +65,7 @@ func (b *Book) Replay(r Record) {
 			e = b.add(r.Key, 0)
 		}
 		before := e.state
-		e.state = r.state
+		e.state, e.loanIsGone = r.state, r.lent
 		b.changed(e, before)
 	case forgotten:
 		b.forget(r.Key)
