@@ -38,7 +38,12 @@ func (s *Store) Status(now timeline.Instant) Status {
 		Writes: s.gate.Version(), Outdated: s.gate.OutdatedPeers(s.peers.All()),
 	}
 	status.Counters.Fetches = s.fetches.Begun()
+	status.LateCopies = map[string]int{}
 	for _, cfg := range s.cluster.ShareOf(s.name).Channels {
+		unarchived := s.book.LateCopies.Unfinished(cfg.ID(), 0, config.Forever)
+		if len(unarchived) > 0 {
+			status.LateCopies[cfg.Name] = len(unarchived)
+		}
 		if ch := s.channels[cfg.ID()]; ch.misfit {
 			status.Channels = append(status.Channels, ChannelStatus{Name: cfg.Name, Halted: misfitReason})
 		} else if ch.IsMember() {

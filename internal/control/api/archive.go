@@ -19,10 +19,14 @@ const ArchiveEvery = 30 * time.Second
 // archiveBatch bounds the channels in one entry, so that a change to one of them makes few others wait for the next round.
 const archiveBatch = 100
 
+// silentStoreWait is how much longer a channel stays active for a store that does not answer. It may have the only late copy of a gap.
+const silentStoreWait = 24 * time.Hour
+
 // ArchiveEnded takes the channels that stores no longer need out of their nodes' shares. Any member may call it at any time.
 func (s *Server) ArchiveEnded(ctx context.Context) error {
 	var problems []error
-	for names := range slices.Chunk(draft.Archivable(s.state, s.now()), archiveBatch) {
+	ended := s.withoutLateCopies(ctx, draft.Archivable(s.state, s.now()))
+	for names := range slices.Chunk(ended, archiveBatch) {
 		d := draft.New(s.state, Cluster, s.now())
 		for _, name := range names {
 			_ = d.ArchiveChannel(name) // one that is refused has changed since it was listed, or has a longer retention
@@ -34,4 +38,26 @@ func (s *Server) ArchiveEnded(ctx context.Context) error {
 		problems = append(problems, err)
 	}
 	return errors.Join(problems...)
+}
+
+// withoutLateCopies leaves out the channels of which a store has, or may have, late copies that the archives lack. Packagers
+// collect those only from their shares. No new one can follow a store's answer, since the retention has passed.
+func (s *Server) withoutLateCopies(ctx context.Context, names []string) []string {
+	if s.AskStore == nil || len(names) == 0 {
+		return names
+	}
+	plan := draft.New(s.state, Cluster, s.now())
+	storesOf := map[string][]string{}
+	var all []string
+	for _, name := range names {
+		storesOf[name] = plan.StoresOf(name)
+		all = append(all, storesOf[name]...)
+	}
+	answers := s.askStores(ctx, all)
+	waitedFor := draft.Archivable(s.state, s.now().Add(-silentStoreWait))
+	return slices.DeleteFunc(names, func(name string) bool {
+		return slices.ContainsFunc(storesOf[name], func(store string) bool {
+			return answers[store][name].LateCopies > 0 || answers[store] == nil && !slices.Contains(waitedFor, name)
+		})
+	})
 }

@@ -2,7 +2,7 @@ package api
 
 import (
 	"context"
-	"golang.org/x/sync/errgroup"
+	"slices"
 	"sync"
 	"time"
 
@@ -16,38 +16,44 @@ const storesAnswerWithin = 1500 * time.Millisecond
 // AskStore returns a store's word on each of its channels, or nil if it does not answer.
 type AskStore func(ctx context.Context, store string) map[string]draft.StoreSays
 
+// askStores asks each of some stores once, all at the same time.
+func (s *Server) askStores(ctx context.Context, stores []string) map[string]map[string]draft.StoreSays {
+	ctx, cancel := context.WithTimeout(ctx, storesAnswerWithin)
+	defer cancel()
+	var asking sync.WaitGroup
+	var mu sync.Mutex
+	answers := map[string]map[string]draft.StoreSays{}
+	slices.Sort(stores)
+	for _, store := range slices.Compact(stores) {
+		asking.Go(func() {
+			says := s.AskStore(ctx, store)
+			mu.Lock()
+			defer mu.Unlock()
+			answers[store] = says
+		})
+	}
+	asking.Wait()
+	return answers
+}
+
 // inquire returns the first objection of the stores that a draft depends on.
 func (c *call) inquire(d *draft.Draft) error {
 	if c.AskStore == nil || len(d.Inquiries()) == 0 {
 		return nil
 	}
-	byStore := map[string][]draft.Inquiry{}
+	var stores []string
 	for _, inquiry := range d.Inquiries() {
-		byStore[inquiry.Store] = append(byStore[inquiry.Store], inquiry)
+		stores = append(stores, inquiry.Store)
 	}
-	ctx, cancel := context.WithTimeout(c.ctx, storesAnswerWithin)
-	defer cancel()
-	var asking errgroup.Group
-	var mu sync.Mutex
+	answers := c.askStores(c.ctx, stores)
 	var top timeline.Slot
-	for store, inquiries := range byStore {
-		asking.Go(func() error {
-			says := c.AskStore(ctx, store)
-			mu.Lock()
-			defer mu.Unlock()
-			for _, inquiry := range inquiries {
-				top = max(top, says[inquiry.Channel.Name].Top)
-				err := inquiry.Check(says[inquiry.Channel.Name])
-				if err != nil {
-					return err
-				}
-			}
-			return nil
-		})
-	}
-	err := asking.Wait()
-	if err != nil {
-		return err
+	for _, inquiry := range d.Inquiries() {
+		says := answers[inquiry.Store][inquiry.Channel.Name]
+		top = max(top, says.Top)
+		err := inquiry.Check(says)
+		if err != nil {
+			return err
+		}
 	}
 	return d.CheckPublished(top)
 }

@@ -62,3 +62,35 @@ func TestATakedownKeepsOutOfALiveWindowThatHasPaused(t *testing.T) {
 	c.admin().refused(422, "has been published up to", call, until(-15*time.Minute))
 	c.admin().expect(201, call, until(-21*time.Minute))
 }
+
+func TestAChannelStaysActiveWhileAStoreMayHaveLateCopiesOfIt(t *testing.T) {
+	c := newCluster(t, planText(1, ""))
+	for _, name := range []string{"final", "semi"} {
+		c.operator().expect(201, "PUT /v1/channels/"+name, `{"ladder": "hd", "end": `+c.in(time.Minute)+`}`)
+	}
+	c.wait(time.Hour)
+	c.recordedToNow()
+	archiveWith := func(oneSays map[string]draft.StoreSays, final, semi string) {
+		t.Helper()
+		c.members[0].AskStore = func(_ context.Context, store string) map[string]draft.StoreSays {
+			if store == "b-store-0" {
+				return oneSays
+			}
+			return map[string]draft.StoreSays{}
+		}
+		c.must(c.members[0].ArchiveEnded(t.Context()))
+		for name, want := range map[string]string{"final": final, "semi": semi} {
+			stage := c.reader().expect(200, "GET /v1/channels/"+name, "").Header().Get(StageHeader)
+			if stage != want {
+				t.Fatalf("when a store says %v, %s is %s", oneSays, name, stage)
+			}
+		}
+	}
+	archiveWith(nil, "active", "active")
+	hasOne := map[string]draft.StoreSays{"final": {LateCopies: 1}}
+	archiveWith(hasOne, "active", "archived")
+	c.admin().refused(422, "has late copies", "DELETE /v1/channels/final", "")
+	c.wait(silentStoreWait)
+	archiveWith(hasOne, "active", "archived")
+	archiveWith(nil, "archived", "archived")
+}

@@ -24,13 +24,15 @@ type question int
 const (
 	replaces  question = iota // or deletes it
 	leaves                    // takes it from the store
+	drops                     // deletes it once it has ended
 	takesDown                 // see CheckPublished
 )
 
 // StoreSays is a store's word on a channel.
 type StoreSays struct {
-	Outgoing bool          // it has lately voted in place of its successor
-	Top      timeline.Slot // one past the newest slot that it knows to be decided
+	Outgoing   bool          // it has lately voted in place of its successor
+	Top        timeline.Slot // one past the newest slot that it knows to be decided
+	LateCopies int           // that the archives do not have yet
 }
 
 // Check returns why a store's word rules the change out, or nil.
@@ -38,6 +40,8 @@ func (i Inquiry) Check(says StoreSays) error {
 	switch {
 	case i.about == leaves && says.Outgoing:
 		return refuse(Mistake, "store %s has been voting on channel %s in place of its successor; start that one, and leave the move in the plan for the retention after it takes over", i.Store, i.Channel.Name)
+	case i.about == drops && says.LateCopies > 0:
+		return refuse(Mistake, "store %s has late copies of channel %s that the archives lack; delete it once its stage is %s", i.Store, i.Channel.Name, state.Archived)
 	case i.about == replaces && says.Top > i.Channel.First:
 		return refuse(Mistake, "channel %s has started by its source's clock, so it stays as it is; give it an `end`", i.Channel.Name)
 	}
@@ -50,6 +54,11 @@ func (d *Draft) Inquiries() []Inquiry { return d.inquiries }
 func (d *Draft) inquire(e *edit, old, next *config.Cluster) {
 	if e.before().Stage != state.Active || e.next.Stage == state.Archived {
 		return
+	}
+	if e.is == nil && d.hasStarted(e.was) {
+		for _, name := range storesOf(old, e.was) {
+			d.inquiries = append(d.inquiries, Inquiry{Store: name, Channel: e.was, about: drops})
+		}
 	}
 	if e.is == nil || e.is.Fingerprint() != e.was.Fingerprint() {
 		if !d.hasStarted(e.was) && e.was.First < e.was.SlotFrom(d.now.Add(old.MaxSourceSkew)) {
@@ -67,6 +76,25 @@ func (d *Draft) inquire(e *edit, old, next *config.Cluster) {
 			}
 		}
 	}
+}
+
+// StoresOf returns every store that the plan gives any of a channel's slots.
+func (d *Draft) StoresOf(name string) []string {
+	_, ch, err := d.parsed(name)
+	if err != nil {
+		return nil
+	}
+	nodes, _ := d.nodes() // parsed has checked it
+	return storesOf(nodes.Nodes(), ch)
+}
+
+func storesOf(c *config.Cluster, ch *config.Channel) (names []string) {
+	for site := range outcome.Site(outcome.Sites) {
+		for _, t := range c.Lineage(site, ch) {
+			names = append(names, t.Store)
+		}
+	}
+	return names
 }
 
 // inquireOfWindow makes a takedown wait for proof that the live window has passed it, since that stands still while

@@ -25,5 +25,10 @@ func (n *Node) askStore(ctx context.Context, name string) map[string]draft.Store
 	for _, ch := range status.Channels {
 		says[ch.Name] = draft.StoreSays{Outgoing: ch.Outgoing, Top: ch.Top}
 	}
+	for channel, count := range status.LateCopies { // it may no longer vote on these
+		word := says[channel]
+		word.LateCopies = count
+		says[channel] = word
+	}
 	return says
 }

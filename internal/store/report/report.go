@@ -26,6 +26,9 @@ type Status struct {
 	Channels    []ChannelStatus `json:"channels"`
 	Counters    Counters        `json:"counters"`
 
+	// LateCopies counts, by channel, those that the archives do not have yet.
+	LateCopies map[string]int `json:"late_copies,omitempty"`
+
 	Writes   outcome.Version `json:"writes"`             // the version of outcomes that its gate lets through
 	Outdated []string        `json:"outdated,omitempty"` // nodes that its gate waits for, or has shut out
 }
