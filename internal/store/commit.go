@@ -11,6 +11,10 @@ func (s *Store) AfterSync(f func()) { s.commits.AfterSync(f) }
 // Flush starts a write unless one is under way. What needs no write goes out at once.
 func (s *Store) Flush(now timeline.Instant) {
 	s.clock.Advance(now)
+	if s.self.CannotWrite {
+		s.flushLoans()
+		return
+	}
 	if s.commits.Busy() {
 		return
 	}
@@ -32,6 +36,29 @@ func (s *Store) Synced(now timeline.Instant) {
 	s.clock.Advance(now)
 	s.finish(s.commits.End())
 	s.Flush(now)
+}
+
+// WriteFailed says that the last Write is not durable. The store writes no more, and its host must open another from the disk.
+// Until that succeeds, this one lends its encoder's copies. To its peers it is a store that is starting.
+func (s *Store) WriteFailed(now timeline.Instant) {
+	s.clock.Advance(now)
+	durable := s.commits.Durable()
+	if durable.Boot != s.history.Now.Boot && s.opened.Now.Incarnation == s.history.Now.Incarnation {
+		s.history, durable = s.opened, s.opened.Now // the disk lacks this start, so nobody may hear of it
+	}
+	s.commits.Discard(durable)
+	s.self.CannotWrite, s.self.Vouched = true, false
+}
+
+// flushLoans sends what needs no write, and drops all else.
+func (s *Store) flushLoans() {
+	s.commits.Discard(s.commits.Durable())
+	for _, p := range s.peers.All() {
+		p.Next.Take()
+		for _, body := range p.Loans.Take() {
+			s.send(p, body)
+		}
+	}
 }
 
 func (s *Store) beginWrite() Write {

@@ -20,6 +20,9 @@ type Room = space.Room
 
 // SetRoom says how full the disk is. The host calls it before each Tick.
 func (s *Store) SetRoom(room Room) {
+	if s.self.CannotWrite {
+		room.Fullness = wire.Shut
+	}
 	s.disk.SetRoom(room)
 	s.scrub.BoundDamage()
 }

@@ -9,6 +9,7 @@ import (
 	"lockstep/internal/outcome"
 	"lockstep/internal/protocol/wire"
 	"lockstep/internal/store/loans"
+	"lockstep/test/openbug"
 )
 
 // fill sets what the disk takes, and the spans that its last room goes by. One that is not roomy refuses the live slot's upload.
@@ -290,5 +291,16 @@ func TestALoanThatNoDiskCanTakeDoesNotKeepFullDisksFromEmptying(t *testing.T) {
 	r.loseAtThePair(20*time.Second, wire.Pressed, Slots{From: 110, To: 200})
 	if got := r.hosts[0].DiskStatus().Late; got.Chosen != 1 {
 		t.Errorf("once two disks have room, the late copies are %+v", got)
+	}
+}
+
+func TestALoanOutlastsTwoDisksThatHaveUsedTheirLastRoom(t *testing.T) {
+	r := afterOneSlot(t)
+	r.deliver(101)
+	r.hosts[2].sendToFullStore(101, "only copy")
+	r.loseAtThePair(26*time.Second, wire.Shut, Slots{From: 110, To: 200})
+	r.loseAtThePair(20*time.Second, wire.Pressed, Slots{From: 110, To: 200})
+	if r.stateOf(101) != "media" {
+		openbug.Expect(t, "exhausted-disks-give-up-a-loan", "is gap").Errorf("the slot is %s", r.stateOf(101))
 	}
 }

@@ -86,6 +86,22 @@ func (s *Store) Lend(ref Ref, loan Loan, init []byte, now timeline.Instant) (ref
 	return true
 }
 
+// InheritLoans takes over from a store whose write has failed. An outside encoder would not send those copies again.
+func (s *Store) InheritLoans(failed *Store, now timeline.Instant) {
+	for _, loan := range failed.loans.All() {
+		t, n := loan.Track, loan.Slot
+		init := t.Init(loan.Value.Init)
+		if !t.Channel.Active() || init == nil {
+			continue
+		}
+		s.Lend(t.Ref(n), *loan, init, now)
+		_, kept := s.Lent(t.Ref(n), loan.Value.Digest)
+		if !kept && t.IsGap(n) && failed.book.LateCopies.IsNowhere(t.LateKey(n)) {
+			s.book.LateCopies.NoteLost(s.clock.Running())
+		}
+	}
+}
+
 // Lent returns the bytes of a loan. Only another store may be given them.
 func (s *Store) Lent(ref Ref, want outcome.Digest) (body []byte, found bool) {
 	t, err := s.trackOf(ref.Channel, ref.Track)

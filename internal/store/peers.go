@@ -57,7 +57,7 @@ func (s *Store) hearHeader(p *health.Peer, h wire.Header) bool {
 		s.hearGivenUp(p, h.GivenUp)
 	}
 	s.self.HeardAll = s.self.HeardAll || s.peers.HeardAll()
-	if knowsUs && p.IsStore && !h.LostState {
+	if knowsUs && p.IsStore && !h.LostState && !s.self.CannotWrite {
 		s.self.Vouched = true
 	}
 	return true
@@ -66,7 +66,8 @@ func (s *Store) hearHeader(p *health.Peer, h wire.Header) bool {
 // beat sends an empty envelope if nothing has gone to p for the given time.
 func (s *Store) beat(p *health.Peer, every time.Duration) {
 	stuck := s.commits.BusyFor(s.clock.Now.Mono) > policy.StuckWrite
-	if p.Present && !stuck && s.clock.Since(p.SentAt) >= every {
+	isOfUse := p.IsStore || !s.self.CannotWrite
+	if p.Present && isOfUse && !stuck && s.clock.Since(p.SentAt) >= every {
 		s.send(p, nil)
 	}
 }

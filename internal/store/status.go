@@ -53,6 +53,8 @@ func (s *Store) Status(now timeline.Instant) Status {
 	switch {
 	case s.recovery.Running():
 		status.Reason = "it is recovering"
+	case s.self.CannotWrite:
+		status.Reason = "it cannot write its votes log"
 	case !s.self.Vouched:
 		status.Reason = "no store of another site has confirmed yet that its disk is current"
 	case s.self.Starting():

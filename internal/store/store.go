@@ -43,6 +43,7 @@ type Store struct {
 
 	gate      gate.Gate
 	history   witness.History
+	opened    witness.History // as it was read from the disk
 	member    membership.Self
 	current   bool // see SetCurrent
 	lostState bool // no peers have admitted this incarnation yet
@@ -98,6 +99,7 @@ func Open(o Options, now timeline.Instant) (*Store, error) {
 	if err := s.load(o.Saved); err != nil {
 		return nil, err
 	}
+	s.opened = s.history
 	s.history.Start(o.Boot)
 	s.eachTrack(func(t *track) { t.transfer.TakeStock() })
 	switch {

@@ -21,7 +21,7 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [short-window-agreed-slowly](short-window-agreed-slowly.md) | With parts, two sites that meet after a pause can take just over 5 s to publish |
 | [slow-start-in-quick-turns](slow-start-in-quick-turns.md) | When stores restart in quick turns on a busy machine, live manifests are late or answer 503 |
 | [start-over-waits-for-the-backlog](start-over-waits-for-the-backlog.md) | After two sites were down, `start=` playlists answer 503 until the whole backlog has crossed |
-| [store-without-votes-lends-nothing](store-without-votes-lends-nothing.md) | A slot that only one encoder has becomes a gap while its store cannot write its votes |
+| [exhausted-disks-give-up-a-loan](exhausted-disks-give-up-a-loan.md) | When all three disks are wholly full, a slot that one store lends can become a gap |
 
 ## Limits
 
@@ -361,6 +361,9 @@ Each entry argues that no design avoids it.
 | [slates-queue-behind-rewinds](slates-queue-behind-rewinds.md) | Live slates queued behind rewinds, and a frozen HTTP/2 viewer was never dropped |
 | [slot-split-between-two-stores](slot-split-between-two-stores.md) | A slot is lost at a site whose encoder turns to another store within it |
 | [slow-archive-doubted-for-anothers-expiry](slow-archive-doubted-for-anothers-expiry.md) | A region with a slow bucket refused an ended channel that it had whole, because another region keeps less |
+| [store-without-votes-lends-nothing](store-without-votes-lends-nothing.md) | A slot that only one encoder had became a gap while its store could not write its votes |
+| [archived-before-its-late-copies](archived-before-its-late-copies.md) | A channel was archived while its late copies were still in the stores |
+| [late-loan-lost-uncounted](late-loan-lost-uncounted.md) | A late copy that was only in memory was lost uncounted at a restart |
 | [slow-clock-fills-gaps-in-clips](slow-clock-fills-gaps-in-clips.md) | An outside encoder whose clock was behind filled gaps in clips with later pictures |
 | [slow-disks-give-up-third-site](slow-disks-give-up-third-site.md) | Stores whose disks were all too slow gave up a slot that the third site had |
 | [slow-fetch-becomes-gap](slow-fetch-becomes-gap.md) | Segments that were crossing a slow link were given up as gaps |

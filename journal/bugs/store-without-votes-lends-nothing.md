@@ -1,4 +1,4 @@
-# A slot that only one encoder has becomes a gap while its store cannot write its votes (open)
+# A slot that only one encoder had became a gap while its store could not write its votes
 
 **Found by** a model-run test of [lending from memory](full-stores-agree-on-gaps.md), in one run on real processes.
 
@@ -7,9 +7,11 @@ Then its votes log needed a new file, and it stopped voting. Every later loss be
 
 **Cause.** A store whose votes log cannot be written refuses uploads and sends nothing, so the others take it to be down. A loan binds nothing and needs no write, but it is told in the same envelopes as votes.
 
-**Not built.** The host could keep a store that has failed a write alive for taking uploads and lending alone. Its envelopes must then carry no stamp that its disk lacks.
-A file that reserves room for votes would cover less, since the other program may take that room too.
+**Fix.** The core whose write has failed goes on running, and only lends. To its peers it is a store that is starting. Its envelopes carry the last stamp that its disk holds, which after a start on a full disk is the previous run's.
+Loans have an outbox of their own, which takes only fields that bind nothing. All else that the core would save or say is dropped. The host replaces it only once a new core has made its first write, and that one takes over the loans.
 
-**What to do.** Give each store a file system of its own. Lockstep's encoders send such a slot as a [late copy](../late-copies.md) if the store is back within their `keep`.
+**Not chosen.** A file that reserves room for votes would cover less, since the other program may take that room too, and a disk may fail with room to spare.
 
-**Test.** `TestAStoreThatCannotWriteItsVotesStillLends` is marked.
+**Left.** A store whose write hangs, and does not fail, is still taken to be down. One that has lost its state and cannot record so stays silent.
+
+**Tests.** `TestAStoreThatCannotWriteItsVotesStillLends`, `TestAStoreThatStartsOnAFullDiskLendsAndLaterVotesAsItself`, `TestAStoreWhoseWriteHasFailedLendsAndSaysNothingThatBindsIt` and `TestLoansOutlastTheReopeningOfTheVotesLog`.

@@ -14,7 +14,6 @@ import (
 	"lockstep/internal/outcome"
 	"lockstep/internal/protocol/presentation"
 	"lockstep/internal/store"
-	"lockstep/test/openbug"
 	"lockstep/test/sample"
 )
 
@@ -152,7 +151,29 @@ func TestAStoreThatCannotWriteItsVotesStillLends(t *testing.T) {
 		return strings.Contains(report, `"state":"gap"`) || strings.Contains(report, `"state":"media"`)
 	})
 	if strings.Contains(report, `"state":"gap"`) {
-		openbug.Expect(t, "store-without-votes-lends-nothing", "is a gap").Error("the slot is a gap")
+		t.Error("the slot is a gap")
+	}
+}
+
+func TestAStoreThatStartsOnAFullDiskLendsAndLaterVotesAsItself(t *testing.T) {
+	c := startCluster(t)
+	s := c.sites[0]
+	incarnation := s.status().Incarnation
+	s.stop()
+	s.votesFault.failing.Store(true)
+	s.start(Options{})
+	eventually(t, "it finds that it cannot write", func() bool { return strings.Contains(s.get("/healthz").body, "votes log") })
+	eventually(t, "it hears a peer", func() bool { return s.status().Peers[0].Live })
+	s.expect(http.StatusServiceUnavailable, "votes log", s.put(sample.Init(c.track())))
+	segment := c.segment()
+	s.expect(http.StatusServiceUnavailable, "votes log", s.put(segment.Bytes()))
+	c.sites[1].awaitCopy(segment)
+	c.sites[2].awaitCopy(segment)
+
+	s.votesFault.failing.Store(false)
+	s.awaitVoting()
+	if s.status().Incarnation != incarnation {
+		t.Error("a peer has heard more than its disk holds")
 	}
 }
 

@@ -12,7 +12,7 @@ import (
 	"lockstep/internal/store/statelog"
 )
 
-// incarnation is one core, from its Open until a write of its votes log fails or the store stops. It is
+// incarnation is one core, from its Open until the store stops, or it is replaced after a failed write. It is
 // that core's Env. Work begun in one incarnation is never reported to the next.
 type incarnation struct {
 	*voter
@@ -23,6 +23,9 @@ type incarnation struct {
 
 	ctx context.Context // ends, under the voter's lock, with the reason
 	end context.CancelCauseFunc
+
+	writable  context.Context // ends with ctx, or before it when a write fails
+	endWrites context.CancelCauseFunc
 }
 
 // do calls the core, unless its incarnation is over.
@@ -69,8 +72,8 @@ func (l *incarnation) awaitSync() error {
 	select {
 	case <-synced:
 		return nil
-	case <-l.ctx.Done():
-		return context.Cause(l.ctx)
+	case <-l.writable.Done():
+		return context.Cause(l.writable)
 	case <-timeout.C:
 		return errSlowVotes
 	}

@@ -92,8 +92,9 @@ func (n *node) ingest(r *http.Request, to address, passed bool, read func(*reade
 	if err != nil {
 		return "", err
 	}
-	if err := n.voter.trouble(); err != nil {
-		return "", err
+	trouble := n.voter.trouble()
+	if errors.Is(trouble, errSlowVotes) { // after a write that has failed, the upload is read so that it can be lent
+		return "", trouble
 	}
 	intake := to.intakes[to.track]
 	defer intake.uploads.Add(-1)

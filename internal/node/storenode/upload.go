@@ -1,6 +1,8 @@
 package storenode
 
 import (
+	"cmp"
+	"context"
 	"lockstep/internal/ingest"
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/store"
@@ -35,9 +37,11 @@ func (h ingestHost) Open(ref store.Ref) (ingest.Draft, error) {
 	}
 	var mayReserve bool
 	var err error
-	h.voter.current().read(func(core *store.Store, now timeline.Instant) {
+	l := h.voter.current()
+	l.read(func(core *store.Store, now timeline.Instant) {
 		mayReserve, err = core.MayReserve(ref, now), core.LateRefusal(ref)
 	})
+	err = cmp.Or(context.Cause(l.writable), err)
 	if err != nil {
 		return h.openLoan(ref, err)
 	}

@@ -56,30 +56,62 @@ func (v *voter) trouble() error {
 	return nil
 }
 
-// open starts an incarnation from what the disk holds.
+// open starts the first incarnation.
 func (v *voter) open() error {
+	l, err := v.load()
+	if err != nil {
+		return err
+	}
+	v.incarnation.Store(l)
+	wake(v.unflushed)
+	return nil
+}
+
+// load makes an incarnation from what the disk holds. Nothing else knows of it yet, so it needs no lock.
+func (v *voter) load() (*incarnation, error) {
 	log, saved, err := v.readVotes()
 	if err != nil {
-		return fmt.Errorf("reading the votes log: %w", err)
+		return nil, fmt.Errorf("reading the votes log: %w", err)
 	}
 	if saved.Damaged {
 		v.node.log.Error("the votes log is damaged; this store counts as one that forgot", "damage", log.Damage())
 	}
 	l := &incarnation{voter: v, disk: log, writes: make(chan store.Write, 1), streams: map[streamKey]*stream{}}
 	l.ctx, l.end = context.WithCancelCause(context.Background())
-
-	v.mu.Lock()
-	defer v.mu.Unlock()
+	l.writable, l.endWrites = context.WithCancelCause(l.ctx)
 	l.core, err = store.Open(store.Options{
 		Cluster: v.node.lineup.Load().cluster, Name: v.node.name, Env: l, Saved: saved,
 		Boot: rand.Uint64() | 1, Restored: v.restored, Log: v.node.log,
 	}, timeline.Now())
 	if err != nil {
 		l.end(errStopping)
+		return nil, err
+	}
+	return l, nil
+}
+
+// replace ends an incarnation whose write has failed, but only once the next has made its first. So loans go on until then.
+func (v *voter) replace(failed *incarnation) error {
+	l, err := v.load()
+	if err != nil {
 		return err
 	}
+	l.core.Flush(timeline.Now())
+	err = v.write(l.disk, <-l.writes) // a core begins with a checkpoint
+	if err != nil {
+		l.end(err)
+		_ = l.disk.Close() // nothing was acknowledged
+		return err
+	}
+	v.mu.Lock()
+	defer l.leave()
+	failed.end(context.Cause(failed.writable))
+	now := timeline.Now()
+	l.core.Reconfigure(v.node.lineup.Load().cluster, now) // it may have changed meanwhile
+	l.core.Synced(now)
+	l.core.InheritLoans(failed.core, now)
 	v.incarnation.Store(l)
-	wake(v.unflushed)
+	v.failure.Store(nil)
 	return nil
 }
 
@@ -126,18 +158,18 @@ func (v *voter) keepTime(ctx context.Context) {
 
 // keepWriting does the writes of one incarnation after another.
 func (v *voter) keepWriting(ctx context.Context) {
+	defer v.stop()
 	for {
 		l := v.current()
 		err := v.writeFor(ctx, l)
-		v.mu.Lock()
-		l.end(err)
-		v.mu.Unlock()
+		l.endWrites(err)
 		_ = l.disk.Close() // all that was acknowledged is synced
+		if ctx.Err() != nil {
+			return
+		}
+		l.tell(func(core *store.Store, now timeline.Instant) { core.WriteFailed(now) })
 
 		for err != nil {
-			if ctx.Err() != nil {
-				return
-			}
 			failure := err
 			v.failure.Store(&failure)
 			v.node.metrics.votesFailures.Inc()
@@ -147,11 +179,19 @@ func (v *voter) keepWriting(ctx context.Context) {
 				return
 			case <-time.After(policy.ReopenAfter):
 			}
-			if err = v.open(); err != nil {
+			err = v.replace(l)
+			if err != nil {
 				err = fmt.Errorf("%w: %w", errVotesLog, err)
 			}
 		}
+		v.node.log.Info("the votes log can be written again")
 	}
+}
+
+func (v *voter) stop() {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	v.current().end(errStopping)
 }
 
 func (v *voter) writeFor(ctx context.Context, l *incarnation) error {
@@ -165,10 +205,6 @@ func (v *voter) writeFor(ctx context.Context, l *incarnation) error {
 				return fmt.Errorf("%w: %w", errVotesLog, err)
 			}
 		}
-		v.restored = false
-		if v.failure.Swap(nil) != nil {
-			v.node.log.Info("the votes log can be written again")
-		}
 		time.Sleep(lastSync + policy.SyncSpacing - timeline.Mono())
 		lastSync = timeline.Mono()
 		_ = l.do(func(core *store.Store, now timeline.Instant) error { core.Synced(now); return nil })
@@ -180,6 +216,7 @@ func (v *voter) write(log *statelog.Log, w store.Write) error {
 	v.writingSince.Store(int64(began))
 	defer v.writingSince.Store(0)
 	err := log.Write(w)
+	v.restored = v.restored && err != nil
 	v.node.metrics.votesSync.Observe((timeline.Mono() - began).Seconds())
 	v.node.metrics.votesWritten.Add(float64(log.Written() - before))
 	return err

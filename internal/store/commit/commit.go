@@ -117,6 +117,11 @@ func (g *Group) End() Batch {
 	return done.Batch
 }
 
+// Discard drops both batches, with all that waits for them, once nothing more can be written. durable is what the disk holds.
+func (g *Group) Discard(durable witness.Stamp) {
+	*g = Group{LedgerNumber: g.LedgerNumber, synced: durable}
+}
+
 // PlanCheckpoint makes one due if the log has grown enough. It waits for a lull if it can, because votes queue behind a checkpoint.
 func (g *Group) PlanCheckpoint(room *space.Room, now time.Duration) {
 	slack := policy.CheckpointAfter

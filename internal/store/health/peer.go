@@ -59,6 +59,7 @@ type Peer struct {
 	// What is on its way there.
 	Next             wire.Outbox // waits for the next write
 	Writing          [][]byte    // waits for the write under way
+	Loans            wire.Outbox // takes the place of both in a store that cannot write
 	Unsent           agenda.Unsent
 	SentAt, WarnedAt time.Duration // monotonic
 }

@@ -8,6 +8,9 @@ type Self struct {
 	HeardAll bool    // every witness has been heard since the start
 	Disk     Penalty // for having stalled
 
+	// CannotWrite says that a write of its votes log has failed. It then never trusts its disk again, and only lends.
+	CannotWrite bool
+
 	clock *Clock
 }
 
@@ -17,7 +20,7 @@ func NewSelf(clock *Clock) Self { return Self{clock: clock} }
 // Started reports whether the store may trust its disk and act on it.
 // That takes one peer's word, and time for every other witness in reach to speak against it.
 func (s *Self) Started() bool {
-	return s.Vouched && (s.HeardAll || s.clock.Uptime() >= policy.WitnessWait)
+	return s.Vouched && !s.CannotWrite && (s.HeardAll || s.clock.Uptime() >= policy.WitnessWait)
 }
 
 // Starting reports whether the store may not vote yet, if only for the leases of an earlier incarnation.

@@ -44,6 +44,9 @@ func (b *Book) Of(t *slots.Track, n timeline.Slot) *Loan {
 	return b.byPlace[slots.Place{Track: t, Slot: n}]
 }
 
+// All returns every loan.
+func (b *Book) All() []*Loan { return b.list }
+
 // Wants reports whether a refused upload is worth keeping. An encoder may never send a slot again, so a live one is kept
 // until it is known whether the others have it. The last of the memory goes to the slots that they lack.
 func (b *Book) Wants(t *slots.Track, n timeline.Slot) bool {

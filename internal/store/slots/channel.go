@@ -53,7 +53,11 @@ func (ch *Channel) Lead() *Track { return ch.Tracks[ch.Cfg.Lead()] }
 
 // Tell queues a message, which leaves once everything before it is durable. p may be nil.
 func (ch *Channel) Tell(p *health.Peer, m wire.Message) {
-	if p != nil && p.Present {
+	switch {
+	case p == nil || !p.Present:
+	case ch.Self.CannotWrite:
+		ch.tellLoan(p, m)
+	default:
 		p.Next.Add(wire.Topic{ID: ch.ID, Fingerprint: ch.Fingerprint}, m)
 	}
 }

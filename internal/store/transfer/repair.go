@@ -102,6 +102,9 @@ func (s *Scheduler) TickRepairs() {
 
 // StartRepairs restores the segments that may be at one site only, and then the rest.
 func (s *Scheduler) StartRepairs() {
+	if s.book.Self.CannotWrite {
+		return // no record would name the copies
+	}
 	for s.takeBack() || len(s.repairs) > 0 || s.sparesMayStart() {
 		queue := &s.repairs
 		if len(s.repairs) == 0 {

@@ -1,0 +1,85 @@
+package store
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"lockstep/internal/outcome"
+	"lockstep/internal/protocol/paxos"
+	"lockstep/internal/protocol/wire"
+)
+
+// failVotes has b vote on slot 101 in a write that fails.
+func failVotes(t *testing.T) (r *trio, b *host) {
+	r = afterOneSlot(t)
+	b = r.hosts[1]
+	r.deliver(101)
+	onDisk := slices.Clone(b.saved.Batches)
+	b.hung = true
+	r.deliver(101, "same", "same", "same")
+	r.run(2 * TickEvery)
+	b.WriteFailed(r.now)
+	b.saved.Batches, b.hung, r.sent = onDisk, false, nil
+	return r, b
+}
+
+func TestAStoreWhoseWriteHasFailedLendsAndSaysNothingThatBindsIt(t *testing.T) {
+	r, b := failVotes(t)
+	written, released, fetched := len(b.saved.Batches), len(b.released), len(b.fetched)
+	r.deliver(102)
+	b.sendToFullStore(102, "only copy")
+	r.feed(12 * time.Second)
+	if r.stateOf(102) != "media" || r.stateOf(103) != "gap" {
+		t.Fatalf("the slot that it lent is %s, and one that nobody has is %s", r.stateOf(102), r.stateOf(103))
+	}
+	b.sendToFullStore(103, "late")
+	r.feed(15 * time.Second)
+	if !r.hosts[0].holdsLate(103, "late") || !r.hosts[2].holdsLate(103, "late") {
+		t.Error("its late copy is not at both other sites")
+	}
+	if len(b.saved.Batches) != written || len(b.released) != released || len(b.fetched) != fetched {
+		t.Error("it has gone on using its disk")
+	}
+	for _, item := range r.messagesSent() {
+		binds := true
+		switch m := item.Message.(type) {
+		case *wire.Part:
+			binds = m.Record != paxos.Record{}
+		case *wire.Late:
+			binds = m.Record != paxos.Record{} || !m.Chosen.IsGap()
+		case *wire.Init, *wire.WantInit, *wire.Evidence:
+			binds = false
+		}
+		if binds {
+			t.Fatalf("it has sent %#v", item.Message)
+		}
+	}
+}
+
+func TestLoansOutlastTheReopeningOfTheVotesLog(t *testing.T) {
+	r, b := failVotes(t)
+	r.deliver(102)
+	b.sendToFullStore(102, "only copy")
+	failed := b.Store
+	b.mustOpen()
+	b.InheritLoans(failed, r.now)
+	_, kept := b.Lent(Ref{Channel: r.ch, Slot: 102}, outcome.DigestOf([]byte("only copy")))
+	r.feed(10 * time.Second)
+	if !kept || r.stateOf(102) != "media" || !b.Status(r.now).Voting {
+		t.Errorf("the slot is %s, and the store says %q", r.stateOf(102), b.Status(r.now).Reason)
+	}
+}
+
+func TestAStoresStatusCountsEachChannelsUnarchivedLateCopies(t *testing.T) {
+	r := afterOneSlot(t)
+	r.feed(12 * time.Second)
+	r.hosts[0].sendLate(101, "late")
+	r.feed(15 * time.Second)
+	for _, h := range r.hosts {
+		counts := h.Status(r.now).LateCopies
+		if counts[r.ch.Name] != 1 {
+			t.Errorf("%s says %v", h.name, counts)
+		}
+	}
+}
