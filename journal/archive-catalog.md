@@ -97,8 +97,7 @@ With few packagers that is slow: one that has 50,000 takes over a day to come ro
 ## What differs from the old code
 
 - A hold or longer retention that comes after the mark has passed is copied back where it can be. Until the region has caught up, a missing span there has expired.
-- What had expired in every region and comes back, as from a backup under a late hold, is kept but never owed. The old code reported its second loss if a track of the span was left. Owing it again would break the rule
-  that lets old terms be used safely: nothing that has expired is owed again.
+- What had expired in every region and comes back, as from a backup under a late hold, is [owed again once it is seen whole](bugs/second-loss-passes-for-expiry.md).
 - An archive that lacks its past counts at once for the ranges that it has. A store that alone has the past keeps it, since no report covers it.
 - A region that is in the plan owes its retention whether or not it has ever run.
 - What only a removed region kept answers 503 for a day, and then 410.

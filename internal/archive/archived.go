@@ -122,10 +122,11 @@ func (t *session) visit(ctx context.Context, ch *config.Channel, rules *catalog.
 	owed := grid.Touching(duty.Owed)
 	findings, scrubErr := scrubOnce(ctx, archive, grid, status.Whole, owed)
 	lostLate, lateErr := t.reconcileLate(ctx, ch, log)
+	regainErr := t.regain(ctx, grid, log.rules, status.Whole)
 	return schedule.Visit{
 		Serial: status.Report.Terms.Serial, CaughtUp: status.CaughtUp, Present: grid.Times(status.Present),
 		Filling: more || len(status.Missing) > 0, ExpiryWaits: status.ExpiryWaits,
-		Obstacle: cmp.Or(err, status.Obstacle, scrubErr, lateErr, findings.Disagreement),
+		Obstacle: cmp.Or(err, status.Obstacle, scrubErr, lateErr, regainErr, findings.Disagreement),
 		Hole:     cmp.Or(t.describeLoss(ch, status), findings.LostInit, describeLateLoss(lostLate.Intersect(owed))),
 	}
 }

@@ -50,7 +50,7 @@ func TestAHoldOverASpanThatWasHalfDeletedFindsNothingBroken(t *testing.T) {
 	})
 }
 
-func TestAHoldRegainsAHalfDeletedSpanThatCanBeMadeWholeAndMissesItUnlessItHadExpired(t *testing.T) {
+func TestAHoldRegainsAHalfDeletedSpanThatCanBeMadeWholeAndMissesItIfItIsLost(t *testing.T) {
 	for name, c := range map[string]struct {
 		stuck        func(*world) string
 		retentionOfB bool
@@ -70,7 +70,8 @@ func TestAHoldRegainsAHalfDeletedSpanThatCanBeMadeWholeAndMissesItUnlessItHadExp
 					w.must(os.Remove(w.path(region, object.TrackKey(w.ch, 0, w.spanAt(2), w.spanAt(3)))))
 					w.must(os.Remove(w.path(region, object.Indexes(w.ch).Key(w.spanAt(2)))))
 				}
-				if w.run(4 * spanTime); w.packagers["a1"].Status().Holed == 0 != c.retentionOfB { // what had expired everywhere stays expired
+				w.run(4 * spanTime)
+				if w.packagers["a1"].Status().Holed == 0 {
 					w.t.Errorf("after a later loss: %+v", w.packagers["a1"].Status())
 				}
 			})

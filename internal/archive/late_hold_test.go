@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"slices"
 	"testing"
 	"time"
 
@@ -90,7 +89,7 @@ func TestALateHoldListsNothingWhileAnotherRegionIsSilent(t *testing.T) {
 	})
 }
 
-func TestALateHoldKeepsASpanThatComesBackWholeAndListsItOnlyWhileItIsWhole(t *testing.T) {
+func TestALateHoldKeepsASpanThatComesBackWholeAndReportsItsSecondLoss(t *testing.T) {
 	inWorld(t, func(w *world) {
 		w.holdTooLate(0, 1)
 		for _, region := range []string{"a", "b"} {
@@ -108,9 +107,12 @@ func TestALateHoldKeepsASpanThatComesBackWholeAndListsItOnlyWhileItIsWhole(t *te
 		w.run(4 * spanTime)
 		w.expectKept("a", w.spanAt(2), w.ch.End, true)
 		deleted, _ := w.packagers["a1"].Deleted(w.t.Context(), w.ch, w.ch.First, w.ch.End)
-		if !slices.Equal(deleted, reconcile.Range(w.spanAt(1), w.spanAt(2))) {
-			w.t.Errorf("viewers are told that %v is deleted", deleted)
+		_, err := w.packagers["a1"].Rows(w.t.Context(), w.ch, w.spanAt(1), w.spanAt(2))
+		if len(deleted) > 0 || errors.Is(err, reader.ErrExpired) {
+			w.t.Errorf("viewers are told that %v is deleted, and a playlist of the lost span gets %v", deleted, err)
 		}
+		w.expectAlarm("a", true)
+		w.expectAlarm("b", true)
 	})
 }
 

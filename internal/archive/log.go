@@ -79,10 +79,11 @@ func (a *Archive) tell(ctx context.Context) {
 		var p catalog.Progress
 		if t := a.session.Load(); t != nil {
 			p = *t.progress.Load()
+			p.Regained = t.nextRegained()
 		}
 		region, _ := regionOf(a.config.Current(), a.packager)
 		p.Region, p.Packager, p.Newest = cmp.Or(p.Region, region.Name), a.packager, catalog.Time(a.newest.Load())
-		isNews := p.Archive != told.Archive || p.CaughtUp != told.CaughtUp
+		isNews := p.Archive != told.Archive || p.CaughtUp != told.CaughtUp || p.Regained != nil
 		if isNews || timeline.Mono()-toldAt >= min(tellEvery, a.catalog().AdvanceEvery()) {
 			told, toldAt = p, timeline.Mono()
 			a.control.Tell(ctx, p)

@@ -52,6 +52,7 @@ type session struct {
 	channelWorkers atomic.Pointer[map[string]*channelWorker]
 	assignedUnder  atomic.Uint64 // the catalog's Serial when those were chosen
 	archived       schedule.Schedule
+	regained       sync.Map                         // a *catalog.Regain by channel, until it is told
 	progress       atomic.Pointer[catalog.Progress] // as of the last check of the ownership record
 	erased         atomic.Pointer[config.Takedowns] // those that are done; workers look for bytes that a backup brings back
 	oldRecord      atomic.Pointer[upgrade.Record]   // see readOldRecord

@@ -127,6 +127,7 @@ func (d *channelWorker) keepUp(ctx context.Context, archive *spans.Archive) {
 			}
 			stepAt, steps = max(stepAt, now-d.spanTime())+d.spanTime(), steps+1
 			d.stepScrub(ctx, ch, scrub)
+			d.grumble(heldUp, d.regain(ctx, d.grid(ch), d.viewersCatalog(ch.Name), d.worker.Status().Whole))
 		}
 
 		more, err := d.workerTurn(ctx, ch, end)

@@ -17,4 +17,4 @@ A span that an earlier release left half deleted has no mark: shorten the hold t
 
 **Since then.** [The catalog](../archive-catalog.md) has replaced the notes and marks named here, and the tests show the same fault under it.
 
-**Test.** `TestAHoldOverASpanThatWasHalfDeletedFindsNothingBroken`, `TestAHoldRegainsAHalfDeletedSpanThatCanBeMadeWholeAndMissesItUnlessItHadExpired`.
+**Test.** `TestAHoldOverASpanThatWasHalfDeletedFindsNothingBroken`, `TestAHoldRegainsAHalfDeletedSpanThatCanBeMadeWholeAndMissesItIfItIsLost`.

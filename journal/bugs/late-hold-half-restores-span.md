@@ -22,4 +22,4 @@ An archive that is already in this state has no mark: take the hold out, run `ar
 **Since then.** [The catalog](../archive-catalog.md) has replaced the notes and marks named here, and the tests show the same fault under it.
 
 **Test.** `TestALateHoldListsNoSpanOfWhichOnlySomeTracksComeBack`, `TestALateHoldListsNothingWhileTheStoresAreSilent`, `TestALateHoldListsNothingWhileAnotherRegionIsSilent`,
-`TestALateHoldKeepsASpanThatComesBackWholeAndListsItOnlyWhileItIsWhole`.
+`TestALateHoldKeepsASpanThatComesBackWholeAndReportsItsSecondLoss`.

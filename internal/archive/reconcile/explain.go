@@ -22,7 +22,7 @@ func (a Absence) String() string {
 }
 
 // Explain says why the span of a slot is missing. It asks no archive, so one that is unmounted, restored or silent cannot change
-// the answer. Old terms never call a span expired too soon, since nothing that has expired is owed again.
+// the answer. Old terms never call a span expired too soon: what has expired is owed again only once an archive has it whole.
 func Explain(g Grid, terms catalog.Terms, slot timeline.Slot) Absence {
 	first, end := g.SpanAt(slot)
 	from, until := catalog.StartOf(g.Channel, first), catalog.StartOf(g.Channel, end)

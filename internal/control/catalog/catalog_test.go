@@ -284,3 +284,21 @@ func FuzzDecode(f *testing.F) {
 		}
 	})
 }
+
+func TestARegionOwesWhatItHasRegainedOnlyIfItHadStoppedDeleting(t *testing.T) {
+	r := newRig(t, map[string]time.Duration{"north": time.Hour})
+	held := Range(r.ago(5*time.Hour), r.ago(3*time.Hour))
+	r.do(Command{SetChannel: &SetChannel{Channel: "news", Held: held}})
+	regain := &Regain{Region: "north", Channel: "news", Whole: Range(r.ago(4*time.Hour), r.ago(2*time.Hour))}
+	if r.Check(Command{Regain: regain}, r.now) == nil {
+		t.Error("a listing from before it caught up is believed")
+	}
+	regain.CaughtUp = r.Serial
+	r.do(Command{CatchUp: &CatchUp{"north", r.Serial}})
+	r.do(Command{Regain: regain})
+	r.pass(day)
+	r.expect("north", "news", held.Union(r.last(time.Hour)), held.Intersect(regain.Whole).Union(r.last(time.Hour)))
+	if r.Check(Command{Regain: regain}, r.now) == nil {
+		t.Error("a repeat would be logged")
+	}
+}

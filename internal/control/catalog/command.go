@@ -24,6 +24,7 @@ type Command struct {
 	Claim   *Claim   `json:"claim,omitempty"`
 	Reach   *Reach   `json:"reach,omitempty"`
 	CatchUp *CatchUp `json:"catch_up,omitempty"`
+	Regain  *Regain  `json:"regain,omitempty"`
 }
 
 // SetRegion adds a region, or changes its retention. A longer one is in force at once, and a shorter one after a notice.
@@ -106,6 +107,16 @@ type CatchUp struct {
 	Serial uint64 `json:"serial"`
 }
 
+// Regain says that a region has whole spans which had expired and are wanted again, as from a backup under a late hold. It then
+// owes them, so that a second loss is reported. It counts only if the region had caught up, and so stopped deleting, before they were seen.
+type Regain struct {
+	Region  string `json:"region"`
+	Channel string `json:"channel"`
+	Whole   Set    `json:"whole"`
+	// CaughtUp is the region's, from before it listed them.
+	CaughtUp uint64 `json:"caught_up"`
+}
+
 // change is a Command's one field.
 type change interface {
 	// check returns why the change is refused. apply is called only if it is not.
@@ -126,6 +137,7 @@ func (c Command) change() (change, error) {
 	set = appendSet(set, c.Claim)
 	set = appendSet(set, c.Reach)
 	set = appendSet(set, c.CatchUp)
+	set = appendSet(set, c.Regain)
 	if len(set) != 1 {
 		return nil, fmt.Errorf("a command to the catalog makes one change, and this makes %d", len(set))
 	}

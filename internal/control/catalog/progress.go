@@ -114,6 +114,31 @@ func (c CatchUp) apply(s *State, _ Time) {
 	s.Regions[c.Region] = r
 }
 
+func (c Regain) check(s *State, _ Time) error {
+	if !c.Whole.IsValid() {
+		return errBadRanges
+	}
+	before := s.pair(c.Region, s.channel(c.Channel))
+	after := before
+	after.standing = c.standing(s)
+	isSettled := c.CaughtUp >= before.region.Behind
+	return cmp.Or(s.checkPresent(c.Region), unless(c.Channel != "", errNoName),
+		unless(isSettled, fmt.Errorf("region %s may still have been deleting", c.Region)),
+		unless(len(after.standing.Excused)/2 <= maxGivenUp, fmt.Errorf("channel %s would have over %d expired ranges", c.Channel, maxGivenUp)),
+		unless(!after.owed().Within(before.owed()), fmt.Errorf("region %s would owe no more", c.Region)))
+}
+
+// standing returns the channel's after the command.
+func (c Regain) standing(s *State) Standing {
+	p := s.pair(c.Region, s.channel(c.Channel))
+	return p.excusing(p.excused().Minus(c.Whole.Intersect(p.wanted())))
+}
+
+func (c Regain) apply(s *State, _ Time) {
+	next := c.standing(s)
+	s.changeStanding(c.Region, c.Channel, func(standing *Standing) { *standing = next })
+}
+
 // takeOn makes a region owe what it wants of all that the sources owe, so nothing that has expired is owed again.
 // It leaves out the channels of which more has been wanted since a Serial.
 func (s *State) takeOn(name string, sources []string, serial uint64) {

@@ -38,6 +38,8 @@ type Progress struct {
 	// Reached is as in Reach, and CaughtUp as CatchUp's Serial, each for all the channels that it owns. With none, Reached is Never.
 	Reached  Time   `json:"reached,omitzero"`
 	CaughtUp uint64 `json:"caught_up,omitzero"`
+	// Regained is for one of its channels at a time.
+	Regained *Regain `json:"regained,omitempty"`
 }
 
 // Tally turns the progress of every packager into a few commands: an Advance a minute, and a Reach for each region
@@ -100,6 +102,9 @@ func (t *Tally) dueIn(s *State, region string, words []Progress, newest Time) (c
 	for _, word := range words {
 		if word.Archive != 0 && indexOf(r.Archives, word.Archive) < 0 {
 			commands = append(commands, Command{Claim: &Claim{region, word.Archive, word.Used}})
+		}
+		if word.Regained != nil && word.Regained.Region == region {
+			commands = append(commands, Command{Regain: word.Regained})
 		}
 		if word.Archive != all.Archive {
 			all.Archive = 0

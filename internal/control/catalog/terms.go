@@ -59,7 +59,7 @@ func (t Terms) Of(region string) (Duty, bool) {
 	return t.Duties[i], true
 }
 
-// Expired reports whether no region owes any of [from, until). Once that is so, it stays so.
+// Expired reports whether no region owes any of [from, until). Only a Regain undoes that.
 func (t Terms) Expired(from, until Time) bool {
 	owes := func(d Duty) bool { return d.Owed.Overlaps(from, until) }
 	return len(t.Duties) > 0 && !slices.ContainsFunc(t.Duties, owes)

@@ -64,6 +64,8 @@ func recordsChangedBy(c catalog.Command) (channel string, all bool) {
 		return c.SetChannel.Channel, false
 	case c.Confirm != nil:
 		return c.Confirm.Channel, false
+	case c.Regain != nil:
+		return c.Regain.Channel, false
 	case c.Abandon != nil:
 		return c.Abandon.Channel, false
 	}
