@@ -38,7 +38,8 @@ It changes its copy only in the same step in which it votes for the new one, so 
 | Every disk is under pressure | Late copies are taken until uploads are about to be refused. A disk that is smaller than its retention is always under pressure, and took none | |
 | A disk is full | The store [lends its copy from memory](bugs/full-stores-agree-on-gaps.md), which outlasts the encoder's `keep` | |
 
-Two regions can still get different whole copies of one slot, if one was chosen with no vote while they could not reach each other. `archive verify` reports that. We judged it better than having neither.
+A copy that was voted for replaces an unvoted one in an archive. Refusing it left the regions different, and kept it in the stores for ever.
+Two regions can still differ if two stores each chose alone, while both the stores and the regions were cut off from each other. Each copy is whole, trusted and of the right time, and no viewer's URL names it. `archive verify` reports that.
 
 ## Wrong guesses
 
@@ -60,4 +61,4 @@ In the simulator, 1,600 fresh seeds of a closed cut with faults, 600 without and
 
 With 65,536 slots, a checkpoint of the votes log grows by 6.7 MB, which took 29 ms to encode on a busy machine (`BenchmarkFullBook`).
 
-An upload of a gap that is older than `max_source_skew` was refused, which told an operator of an encoder with a wrong clock. Inside the `retention` it is now kept, so [a clip can show the wrong pictures](bugs/slow-clock-fills-gaps-in-clips.md).
+An upload of a gap that is older than `max_source_skew` was refused, which told an operator of an encoder with a wrong clock. Inside the `retention` it is now kept, unless [its encoder's clock seems slow](bugs/slow-clock-fills-gaps-in-clips.md).

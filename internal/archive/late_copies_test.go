@@ -261,3 +261,18 @@ func TestACopyThatNobodyVotedForNeverReplacesOneThatIsArchived(t *testing.T) {
 		}
 	})
 }
+
+func TestARegionThatArchivedAnUnvotedCopyComesToHaveTheVotersOne(t *testing.T) {
+	inWorld(t, func(w *world) {
+		n := w.withLateCopies("a1", "b1")[0]
+		unvoted := late.Copy{Name: late.Name{Slot: n}, Value: w.value(1, n), Init: w.initBytes(1, n), Segment: segmentBytes(1, n)}
+		w.must(blob.Write(w.t.Context(), blob.NewFolder(w.region("a").Archive.Dir).Put, unvoted.Key(w.ch), unvoted.Encode(w.ch)))
+		w.chooseLate(n)
+		w.run(spanTime)
+		w.expectLate("a", n)
+		w.expectLate("b", n)
+		if w.lateReports() != 2 {
+			t.Errorf("%d archives let the stores free it", w.lateReports())
+		}
+	})
+}

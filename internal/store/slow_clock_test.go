@@ -64,6 +64,10 @@ func TestAnEncoderWhoseClockStaysSlowIsRefused(t *testing.T) {
 	}
 	r.feed(r.ch.Duration())
 	r.expectNoLate(n-14, n, "pictures of now")
+	dropped := a.DiskStatus().Late.GivenUp
+	if dropped != 15 {
+		t.Errorf("it says that it has dropped %d of the 15 copies that it took", dropped)
+	}
 }
 
 func TestAnOldBacklogIsKeptFromItsStart(t *testing.T) {

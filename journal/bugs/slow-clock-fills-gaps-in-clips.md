@@ -20,4 +20,8 @@ If the channel is off air, `status` names the site.
 - A slow clock that sends fewer than four segments, or whose uploads vary by over half a segment just before it stops, passes for a backlog.
 - A backlog that begins beyond the skew, does not follow on from what the store last saw, and gains less than one part in thirty, is refused.
 
+A model that had no part in the fix checked that these are limits. Take any sequence of requests from an outside encoder, and two runs that send it: in one the timestamps are right and the input is delayed,
+and in the other there is no delay and the clock is behind by as much, steadily or while it is being slewed. One needs the copies kept and the other dropped. Only another site's copy could tell them apart, and a gap has none.
+The third case was silent while other sites kept the channel on air, though its first copies had been acknowledged. They now count as dropped late copies, which `status` shows.
+
 **Tests.** `TestAnEncoderWithASlowClockLeavesNoLateCopy`, `TestAnEncoderWhoseClockStaysSlowIsRefused`, `TestAnOldBacklogIsKeptFromItsStart` and `TestAStoreReportsAnEncoderThatIsOverTheSkewBehind`.

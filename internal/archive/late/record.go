@@ -14,7 +14,7 @@ import (
 	"lockstep/internal/protocol/wire"
 )
 
-// ErrOtherCopy says that two different late copies of one slot have turned up. The archive keeps the one that it has.
+// ErrOtherCopy says that the stores no longer give a late copy, and another region has a different one.
 var ErrOtherCopy = errors.New("two late copies of one slot differ")
 
 // Recorder puts one channel's late copies into an archive. Two that write the same one at once do no harm.
@@ -76,7 +76,7 @@ func (r Recorder) settle(ctx context.Context, store Store, c wire.LateCopy) erro
 	had, err := Read(ctx, r.Archive, r.Channel, name)
 	switch {
 	case err == nil && had.Value != c.Value && !c.Unvoted:
-		return fmt.Errorf("%s: %w", name.Key(r.Channel), ErrOtherCopy)
+		// One store chose the archive's alone. The voters' takes its place, as it does in every region.
 	case err == nil:
 		return errors.Join(r.Archive.Settle(ctx, name.Key(r.Channel)), r.Index(ctx, name))
 	case !reader.NeedsRewrite(err):

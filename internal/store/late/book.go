@@ -464,7 +464,7 @@ func (b *Book) changed(e *entry, before state) {
 
 // step does all that an entry can do now, and saves and tells whatever has changed since before.
 func (b *Book) step(e *entry, before state, scene Scene, do *Actions) {
-	e.settleDoubt(scene, do)
+	b.settleDoubt(e, scene, do)
 	if e.isOpen() {
 		e.contest(scene)
 	}

@@ -100,12 +100,16 @@ func (s *sequence) isSteadyFor(segments timeline.Slot) bool {
 }
 
 // settleDoubt keeps or frees a doubted copy, once there is a verdict or the voters have chosen the same bytes.
-func (e *entry) settleDoubt(scene Scene, do *Actions) {
+// A backlog may be taken for a slow clock, and its uploads were acknowledged, so one that is freed counts as lost.
+func (b *Book) settleDoubt(e *entry, scene Scene, do *Actions) {
 	switch {
 	case !e.doubted:
 	case scene.Verdict == Genuine, e.chosen == e.copy.Value, e.mine.Voted:
 		e.doubted = false
 	case scene.Verdict == SlowClock:
 		e.release(do)
+		if e.isOnNoDisk() {
+			b.NoteLost(scene.Now)
+		}
 	}
 }
