@@ -1,4 +1,4 @@
-# What a channel aired after its planned end cannot be taken down (open)
+# What a channel aired after its planned end cannot be taken down
 
 **Found by** a model, on real processes. A group was down while one of its channels was extended and another was ended early. It then ran while no node that knew of those changes did.
 
@@ -7,8 +7,9 @@
 
 **Cause.** The log never learns the end that the stores decided.
 
-**Narrowed.** `status` names an end that differs from the plan's, and shows the channel as `off-air` while the plan has it running.
+**Fix.** Before a channel is archived, and before a takedown once its planned end has passed, the member asks its stores. If they ended it later, the cluster writes that end into the plan, and the history shows it.
+`status` names an end that differs from the plan's, and shows the channel as `off-air` while the plan has it running.
 
-**Not fixed.** A takedown could pass the planned end, but a mistyped date would then be reported as taken down. The entry that archives a channel should carry its decided end.
+**Left.** Stores that hear of an extension from nobody end the match at its old end, for good. They cannot tell that from no extension, and waiting for the log would put it on the media path.
 
-**Tests.** `TestATakedownCoversWhatAiredAfterThePlannedEnd`, which is marked, and `TestEachTroubleIsNamed`.
+**Tests.** `TestATakedownCoversWhatAiredAfterThePlannedEnd`, `TestAChannelIsArchivedWithTheEndThatItsStoresDecided` and `TestEachTroubleIsNamed`.

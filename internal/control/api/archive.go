@@ -3,11 +3,13 @@ package api
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
 	"lockstep/internal/control/draft"
 	"lockstep/internal/control/raftlog"
+	"lockstep/internal/control/state"
 )
 
 // Cluster is the `who` of the changes that the cluster makes by itself. No user can have this name.
@@ -24,6 +26,10 @@ const silentStoreWait = 24 * time.Hour
 
 // ArchiveEnded takes the channels that stores no longer need out of their nodes' shares. Any member may call it at any time.
 func (s *Server) ArchiveEnded(ctx context.Context) error {
+	err := s.noteLaterEnds(ctx, draft.Archivable(s.state, s.now())...)
+	if err != nil {
+		return err
+	}
 	var problems []error
 	ended := s.withoutLateCopies(ctx, draft.Archivable(s.state, s.now()))
 	for names := range slices.Chunk(ended, archiveBatch) {
@@ -38,6 +44,34 @@ func (s *Server) ArchiveEnded(ctx context.Context) error {
 		problems = append(problems, err)
 	}
 	return errors.Join(problems...)
+}
+
+// noteLaterEnds asks the stores where they ended some channels, and brings the plan into line; see draft.NoteLaterEnd.
+func (s *Server) noteLaterEnds(ctx context.Context, names ...string) error {
+	if s.AskStore == nil || len(names) == 0 {
+		return nil
+	}
+	d := draft.New(s.state, Cluster, s.now())
+	var stores []string
+	for _, name := range names {
+		stores = append(stores, d.StoresOf(name)...)
+	}
+	for _, says := range s.askStores(ctx, stores) {
+		for _, name := range names {
+			if says[name].Ended {
+				d.NoteLaterEnd(name, says[name].Top)
+			}
+		}
+	}
+	change, err := d.Finish()
+	if change == nil {
+		return err
+	}
+	result, err := s.log.Propose(ctx, raftlog.Proposal{Data: change.Encode()})
+	if err == nil && state.Outcome(result.Data) != state.Done {
+		err = fmt.Errorf("a channel's decided end could not be recorded: %s", result.Data)
+	}
+	return err
 }
 
 // withoutLateCopies leaves out the channels of which a store has, or may have, late copies that the archives lack. Packagers

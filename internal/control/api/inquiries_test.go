@@ -2,11 +2,13 @@ package api
 
 import (
 	"context"
+	"strings"
 	"testing"
 	"time"
 
 	"lockstep/internal/control/draft"
 	"lockstep/internal/plan/config"
+	"lockstep/internal/plan/document"
 )
 
 // storeSays has one store answer, and the others stay silent.
@@ -93,4 +95,35 @@ func TestAChannelStaysActiveWhileAStoreMayHaveLateCopiesOfIt(t *testing.T) {
 	c.wait(silentStoreWait)
 	archiveWith(hasOne, "active", "archived")
 	archiveWith(nil, "archived", "archived")
+}
+
+// overrun returns a cluster whose stores had missed a channel's end, and aired another minute.
+func overrun(t *testing.T) (c *cluster, decided string) {
+	c = newCluster(t, planText(1, ""))
+	c.operator().expect(200, "PATCH /v1/channels/news", `{"end": `+c.in(time.Minute)+`}`)
+	decided = c.in(2 * time.Minute)
+	top := c.shareOf("a-store-0").Cluster(&config.Cluster{}).Channel("news").SlotFrom(c.time().Add(2 * time.Minute))
+	c.members[0].AskStore = func(context.Context, string) map[string]draft.StoreSays {
+		return map[string]draft.StoreSays{"news": {Top: top, Ended: true}}
+	}
+	c.wait(time.Hour)
+	return c, decided
+}
+
+func TestATakedownCoversWhatAiredAfterThePlannedEnd(t *testing.T) {
+	c, decided := overrun(t)
+	taken := c.admin().expect(201, "POST /v1/channels/news/takedowns", `{"start": `+c.in(-time.Hour)+`, "end": `+c.in(0)+`}`)
+	if !strings.Contains(string(document.Of(taken.keys)), decided) {
+		t.Errorf("the takedown is %v, and the channel ended at %s", taken.keys, decided)
+	}
+}
+
+func TestAChannelIsArchivedWithTheEndThatItsStoresDecided(t *testing.T) {
+	c, decided := overrun(t)
+	c.recordedToNow()
+	c.must(c.admin().ArchiveEnded(t.Context()))
+	c.expectKeys("news", `{"end": `+decided+`}`)
+	if stage := c.plan().Channel("news").Stage; stage != "archived" {
+		t.Errorf("it is %s", stage)
+	}
 }

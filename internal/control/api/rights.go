@@ -1,6 +1,7 @@
 package api
 
 import (
+	"context"
 	"net/http"
 	"time"
 
@@ -64,6 +65,10 @@ func (c *call) takeDown() (reply, error) {
 	if !isUsual(asked.Start) || !isUsual(asked.End) {
 		return reply{}, malformed("a takedown needs a start and an end, in the years 1950 to 2200")
 	}
+	err = c.noteEnd()
+	if err != nil {
+		return reply{}, failure{http.StatusServiceUnavailable, err.Error() + "; nothing was taken down"}
+	}
 	return create(c, func(d *draft.Draft) (draft.Withdrawn, error) { return d.TakeDown(c.name(), asked.Start, asked.End) })
 }
 
@@ -122,4 +127,15 @@ func (c *call) commandCatalog() (reply, error) {
 		},
 		answer: func(*draft.Draft, *state.Change) reply { return reply{body: asked} },
 	})
+}
+
+// noteEnd has the plan know all that the call's channel has aired, if its planned end has passed.
+func (c *call) noteEnd() error {
+	record := c.state.Channel(c.name())
+	if !record.Exists() || record.Stage != state.Active || record.End.IsZero() || record.End.After(c.now()) {
+		return nil
+	}
+	ctx, cancel := context.WithDeadline(c.ctx, c.deadline)
+	defer cancel()
+	return c.noteLaterEnds(ctx, record.Name)
 }

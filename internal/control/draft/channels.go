@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"lockstep/internal/control/state"
+	"lockstep/internal/media/timeline"
 	"lockstep/internal/plan/config"
 	"lockstep/internal/plan/document"
 )
@@ -18,6 +19,8 @@ type edit struct {
 	record *state.Channel // as it is in the state; nil if there is none
 	next   state.Channel  // as it is to be; Finish fills in what follows from its keys
 	notice time.Duration
+	// reports says that the edit records what the stores have done, and so is held to no rule.
+	reports bool
 
 	was, is *config.Channel // nil where there is no channel
 }
@@ -170,6 +173,18 @@ func (d *Draft) DeleteChannel(name string) error {
 	e := d.edit(name)
 	e.next = state.Channel{Name: name, Stage: state.Deleted, Removals: e.next.Removals}
 	return nil
+}
+
+// NoteLaterEnd gives a channel the end that its stores have decided, if that is after the plan's. They had then missed a change,
+// and what they published must stay within reach of takedowns and the archives' tools.
+func (d *Draft) NoteLaterEnd(name string, end timeline.Slot) {
+	record, ch, err := d.parsed(name)
+	if err != nil || record.Stage != state.Active || end <= ch.End {
+		return
+	}
+	keys, e := record.Keys.Keys(), d.edit(name)
+	keys["end"] = timeText(ch.Start(end))
+	e.next.Keys, e.reports = document.Of(keys), true
 }
 
 // ArchiveChannel takes a channel that has ended out of its nodes' shares. The caller must know that the archives have all of it.

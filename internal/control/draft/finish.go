@@ -111,6 +111,7 @@ func (d *Draft) checkEdits(edits []*edit, old, next *config.Topology) error {
 		switch {
 		case e.was == nil && (active > config.MaxChannels || all > MaxRecords):
 			return refuse(Mistake, "a plan has at most %d active channels, and %d with those that are archived or deleted", config.MaxChannels, MaxRecords)
+		case e.reports:
 		case before.Stage == state.Active && e.next.Stage == state.Archived:
 			// Only its stage changes.
 		case old == next || before.Stage == state.Archived || e.next.Stage == state.Archived:
@@ -139,7 +140,7 @@ func (d *Draft) checkEdits(edits []*edit, old, next *config.Topology) error {
 			return mistake("", err)
 		}
 	}
-	return d.checkPorts(edits, old, next)
+	return d.checkPorts(slices.DeleteFunc(slices.Clone(edits), func(e *edit) bool { return e.reports }), old, next)
 }
 
 func appendSome(channels []*config.Channel, ch *config.Channel) []*config.Channel {

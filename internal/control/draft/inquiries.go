@@ -32,6 +32,7 @@ const (
 type StoreSays struct {
 	Outgoing   bool          // it has lately voted in place of its successor
 	Top        timeline.Slot // one past the newest slot that it knows to be decided
+	Ended      bool          // at Top
 	LateCopies int           // that the archives do not have yet
 }
 

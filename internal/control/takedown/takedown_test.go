@@ -7,7 +7,6 @@ import (
 
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/plan/config"
-	"lockstep/test/openbug"
 )
 
 func TestATakedownIsWholeSegmentsOlderThanTheWindowAndOutsideHolds(t *testing.T) {
@@ -44,17 +43,5 @@ func TestATakedownIsWholeSegmentsOlderThanTheWindowAndOutsideHolds(t *testing.T)
 		if Check(ch, odd, 202) == nil {
 			t.Errorf("%+v passed", odd)
 		}
-	}
-}
-
-// The plan ended the channel at slot 100, but its stores had missed that, and published up to slot 120.
-func TestATakedownCoversWhatAiredAfterThePlannedEnd(t *testing.T) {
-	ch := &config.Channel{Name: "match", Epoch: time.Unix(0, 0), Segment: timeline.NewRatio(2, 1), First: 40, End: 100}
-	takedown, err := Over(ch, ch.Start(90), ch.Start(120))
-	if err != nil {
-		t.Fatal(err)
-	}
-	if takedown.To != 120 {
-		openbug.Expect(t, "plan-ignores-the-decided-end", "stops at segment 100").Errorf("the takedown stops at segment %d", takedown.To)
 	}
 }
