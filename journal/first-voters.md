@@ -66,6 +66,5 @@ A later version will need an entry of its own; nodes still say what they read.
 
 ## What is left
 
-- A node that was away during a change, and returns while no member answers at all, keeps its old share until one does. Only a node with no share borrows one.
-  If two sites lack a change that adds a track, and the third has it, that channel pauses at the change until a member answers.
+- While no member answers, a node [takes a later share from its peers](bugs/old-share-kept-without-a-quorum.md), but not across a recovery of the log.
 - A channel on air that a recovery of the log has lost cannot be created again under its name, since its start has passed. Its copies stay on the stores.

@@ -243,6 +243,7 @@ Each entry argues that no design avoids it.
 | [offset-step-drops-slots-before](offset-step-drops-slots-before.md) | A new offset that put a feed forward by over 2 s turned the slots before it into gaps |
 | [old-data-folder-cuts-notice](old-data-folder-cuts-notice.md) | A packager that came back with an old data folder cut a notice short |
 | [old-file-outranks-recovery](old-file-outranks-recovery.md) | An old file with a higher number outranked the one that stores were recovered on, and recordings were deleted |
+| [old-share-kept-without-a-quorum](old-share-kept-without-a-quorum.md) | With no member running, a node kept its old share though its peers had a later one |
 | [old-store-drops-confirmed-slot](old-store-drops-confirmed-slot.md) | An old store that missed its move confirms a slot and then drops it |
 | [old-store-not-made-up-for](old-store-not-made-up-for.md) | A store that died just after handing on its seat was not made up for, and `status` called it retired |
 | [one-apply-undoes-the-next](one-apply-undoes-the-next.md) | One `apply` undid the next, and a file that was "taken back" came into force |

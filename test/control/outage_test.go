@@ -174,3 +174,23 @@ func TestAForkIsAnAlarmAndOnlyItsTakedownsAndHoldsAreKept(t *testing.T) {
 		})
 	}
 }
+
+func TestARunningEncoderAndAPackagerTakeWhatTheyMissedWithEveryMemberDead(t *testing.T) {
+	c := start(t)
+	c.create("a-0", "one", "g0")
+	c.expectPlan("south-0", "news", "one")
+	c.Kill("south-0")
+	c.create("a-0", "two", "g0")
+	c.expect(http.StatusCreated, "a-0", "POST /v1/channels/news/takedowns", takedown)
+	c.create("a-0", "three", "g0")
+	c.expectPlan("north-0", "news", "one", "three", "two")
+	c.Kill(slices.Concat(members, witnesses)...)
+
+	c.start("south-0", controlrig.Encoder)
+	c.expectPlan(controlrig.Encoder, "news", "one")
+	c.start("north-0")
+	c.expectPlan(controlrig.Encoder, "news", "one", "three", "two")
+	if c.expectPlan("south-0", "news", "one", "three", "two").Takedowns != 1 {
+		t.Error("the packager lacks the takedown")
+	}
+}

@@ -24,10 +24,11 @@ const (
 
 // record is one line.
 type record struct {
-	Version  int            `json:"version"`
-	Cluster  string         `json:"cluster"`
-	Position chain.Position `json:"position"`
-	Changes  Changes        `json:"changes"`
+	Version  int                       `json:"version"`
+	Cluster  string                    `json:"cluster"`
+	Position chain.Position            `json:"position"`
+	Lent     map[string]chain.Position `json:"lent,omitempty"` // see Copy
+	Changes  Changes                   `json:"changes"`
 }
 
 func checksum(text []byte) string { return fmt.Sprintf("%08x", crc32.ChecksumIEEE(text)) }
@@ -78,14 +79,15 @@ func (f *file) read() ([]record, error) {
 func (f *file) appendable() bool { return f.size > 0 && f.size < 2*f.first+slack }
 
 // write returns once a record is on disk. A whole one replaces the file.
-func (f *file) write(position chain.Position, changes Changes) error {
+func (f *file) write(r record) error {
 	if f.path == "" {
 		return nil
 	}
-	line, err := record{Cluster: f.cluster, Position: position, Changes: changes}.line()
+	r.Cluster = f.cluster
+	line, err := r.line()
 	switch {
 	case err != nil:
-	case changes.Whole:
+	case r.Changes.Whole:
 		f.first, f.size = len(line), 0
 		err = errors.Join(disk.MakeDir(filepath.Dir(f.path)), disk.WriteFile(f.path, line, 0o600))
 	default:

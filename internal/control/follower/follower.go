@@ -29,14 +29,18 @@ const (
 	// borrowEvery is the longest pause between tries to borrow a share, each of which may ask every node. The first
 	// come sooner: after a power cut an encoder starts with the stores, and loses media until it has a plan.
 	borrowEvery = 3 * time.Second
+	// askPeersEvery is the longest pause between questions for a later share. Those go to few nodes, and most have an empty answer.
+	askPeersEvery = time.Second
 	// currentFor is how long a member's answer shows that the share is up to date.
 	currentFor = 2 * answerTimeout
 )
 
 // Copy is a whole share.
 type Copy struct {
-	Position chain.Position `json:"position"` // zero if it has not come from a member
+	Position chain.Position `json:"position"` // zero if it is borrowed
 	Items    []Item         `json:"items"`
+	// Lent has, by group, the positions of the shares that a borrowed one was made of.
+	Lent map[string]chain.Position `json:"-"`
 }
 
 // Options is what a Follower or a Witness needs of its node.
@@ -60,10 +64,13 @@ func (o Options) file(name string) file {
 type Follower struct {
 	Options
 	deliver func(Changes)
-	file    file
+
+	taking sync.Mutex // held while changes are saved and delivered
+	file   file
 
 	mu       sync.Mutex
 	position chain.Position
+	lent     map[string]chain.Position
 	items    map[string]Item
 	heard    time.Time // from a member with a quorum
 	silence  error     // why not since
@@ -79,23 +86,23 @@ func Open(o Options, deliver func(Changes)) *Follower {
 		o.Log.Warn("not all of the plan that this node kept can be read; the members have the rest", "path", f.file.path, "cause", err)
 	}
 	for _, r := range records {
-		f.merge(r.Position, r.Changes)
+		f.merge(r)
 	}
 	if len(f.items) > 0 {
-		deliver(f.Copy().whole())
+		deliver(f.Copy().record().Changes)
 	}
 	return f
 }
 
-func (c Copy) whole() Changes {
-	return Changes{Revision: c.Position.Revision, Whole: true, Items: c.Items}
+func (c Copy) record() record {
+	return record{Position: c.Position, Lent: c.Lent, Changes: Changes{Revision: c.Position.Revision, Whole: true, Items: c.Items}}
 }
 
 // Copy returns the share as it is now.
 func (f *Follower) Copy() Copy {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	return Copy{f.position, slices.SortedFunc(maps.Values(f.items), func(a, b Item) int { return strings.Compare(a.Key, b.Key) })}
+	return Copy{f.position, slices.SortedFunc(maps.Values(f.items), func(a, b Item) int { return strings.Compare(a.Key, b.Key) }), f.lent}
 }
 
 // Status is how a share stands with the log.
@@ -121,17 +128,22 @@ func (f *Follower) Status() Status {
 
 // Run follows the log until ctx ends. It stays with one member for as long as that has a quorum.
 //
-// If the node has no share and no member gives it one, it starts on the items that borrow returns, if any. Those have no
-// position, so the first member with a quorum replaces them all.
-func (f *Follower) Run(ctx context.Context, borrow func(context.Context) []Item) {
+// If the node has no share and no member gives it one, it starts on a borrowed one. That has no position, so the first
+// member with a quorum replaces it all. The lender may be nil.
+func (f *Follower) Run(ctx context.Context, lender Lender) {
+	var beside sync.WaitGroup
+	defer beside.Wait()
+	if lender != nil {
+		beside.Go(func() { f.followPeers(ctx, lender) })
+	}
 	var borrowAt time.Time
 	pause := retryEvery / 4
 	tryBorrowing := func() {
 		f.mu.Lock()
 		empty := len(f.items) == 0
 		f.mu.Unlock()
-		if empty && borrow != nil && time.Now().After(borrowAt) {
-			f.take(chain.Position{}, Changes{Whole: true, Items: borrow(ctx)})
+		if empty && lender != nil && time.Now().After(borrowAt) {
+			f.take(chain.Position{}, lender.Borrow(ctx).record())
 			borrowAt, pause = time.Now().Add(pause), min(2*pause, borrowEvery)
 		}
 	}
@@ -154,7 +166,8 @@ func (f *Follower) Run(ctx context.Context, borrow func(context.Context) []Item)
 // stayWith returns why it has left a member.
 func (f *Follower) stayWith(ctx context.Context, member string) error {
 	for wait := false; ; wait = true {
-		a, err := f.ask(ctx, member, request{At: f.Status().Position, Wait: wait})
+		at := f.Status().Position
+		a, err := f.ask(ctx, member, request{At: at, Wait: wait})
 		if err == nil && a.Forked {
 			f.Log.Error("this node has followed changes that the control log has lost; only their takedowns and holds will stay")
 			share := f.Copy()
@@ -163,7 +176,10 @@ func (f *Follower) stayWith(ctx context.Context, member string) error {
 		if err != nil {
 			return errors.New(member + ": " + err.Error())
 		}
-		f.take(a.Position, a.Changes)
+		taken := f.take(at, record{Position: a.Position, Changes: a.Changes})
+		if !taken {
+			continue
+		}
 		if !a.Current {
 			return errors.New(member + ": it has no quorum")
 		}
@@ -191,28 +207,35 @@ func (f *Follower) ask(ctx context.Context, member string, q request) (answer, e
 }
 
 // take saves and delivers changes. A node that cannot write still follows, and tries again with each answer.
-func (f *Follower) take(position chain.Position, changes Changes) {
-	changed := len(changes.Items) > 0
-	if !changed && changes.Whole {
-		return // every share has something, and to obey would take every channel off the air
+// It reports false if the share is no longer at the position for which they were fetched.
+func (f *Follower) take(from chain.Position, r record) bool {
+	f.taking.Lock()
+	defer f.taking.Unlock()
+	if f.Status().Position != from {
+		return false
 	}
-	f.merge(position, changes)
+	changed := len(r.Changes.Items) > 0
+	if !changed && r.Changes.Whole {
+		return true // every share has something, and to obey would take every channel off the air
+	}
+	f.merge(r)
 	if changed || f.unsaved != nil {
-		f.save(position, changes)
+		f.save(r)
 	}
 	if changed {
-		f.deliver(changes)
+		f.deliver(r.Changes)
 	}
+	return true
 }
 
-func (f *Follower) save(position chain.Position, changes Changes) {
+func (f *Follower) save(r record) {
 	if f.file.path == "" {
 		return
 	}
 	if !f.file.appendable() {
-		changes = f.Copy().whole()
+		r = f.Copy().record()
 	}
-	err := f.file.write(position, changes)
+	err := f.file.write(r)
 	if err != nil && f.unsaved == nil {
 		f.Log.Error("the plan cannot be kept for the next start", "cause", err)
 	}
@@ -221,14 +244,14 @@ func (f *Follower) save(position chain.Position, changes Changes) {
 	f.unsaved = err
 }
 
-func (f *Follower) merge(position chain.Position, changes Changes) {
+func (f *Follower) merge(r record) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	f.position = position
-	if changes.Whole {
+	f.position, f.lent = r.Position, r.Lent
+	if r.Changes.Whole {
 		clear(f.items)
 	}
-	for _, item := range changes.Items {
+	for _, item := range r.Changes.Items {
 		if len(item.Value) == 0 {
 			delete(f.items, item.Key)
 		} else {

@@ -27,10 +27,10 @@ type node struct {
 	deliveries []follower.Changes
 }
 
-func follow(c *logtest.Cluster, borrow func(context.Context) []follower.Item) *node {
+func follow(c *logtest.Cluster, lender follower.Lender) *node {
 	n := &node{values: map[string]string{}}
 	n.Follower = follower.Open(c.FollowerOptions("n"), n.deliver)
-	c.Go("n", &logtest.Node{}, func(ctx context.Context) { n.Run(ctx, borrow) })
+	c.Go("n", &logtest.Node{}, func(ctx context.Context) { n.Run(ctx, lender) })
 	return n
 }
 
@@ -152,14 +152,18 @@ func TestANodeThatCannotWriteFollowsAndSavesLater(t *testing.T) {
 	})
 }
 
+// lends is a Lender that never has anything later.
+type lends []follower.Item
+
+func (l lends) Borrow(context.Context) follower.Copy             { return follower.Copy{Items: l} }
+func (lends) Later(context.Context, follower.Copy) follower.Copy { return follower.Copy{} }
+
 func TestABorrowedShareGivesWayToAMembers(t *testing.T) {
 	logtest.Run(t, nil, func(c *logtest.Cluster) {
 		c.Change("a", "n=true")
 		c.Stop("b", "c")
 		time.Sleep(5 * time.Second)
-		n := follow(c, func(context.Context) []follower.Item {
-			return []follower.Item{{Key: "n-borrowed", Revision: 99, Value: []byte(`"1"`)}}
-		})
+		n := follow(c, lends{{Key: "n-borrowed", Revision: 99, Value: []byte(`"1"`)}})
 		c.Await("it has borrowed", n.has("n-borrowed:1"))
 		c.Start("b", "c")
 		c.Await("it has the true share", n.has("n:true"))

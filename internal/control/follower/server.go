@@ -81,7 +81,7 @@ func (s Server) answer(ctx context.Context, node string, q request) (answer, err
 	case relation == chain.Forked && q.Fork == nil:
 		return answer{Forked: true}, nil
 	case relation == chain.Forked:
-		err := s.SaveFork(ctx, node, Copy{q.At, *q.Fork})
+		err := s.SaveFork(ctx, node, Copy{Position: q.At, Items: *q.Fork})
 		if err != nil {
 			return answer{}, err
 		}

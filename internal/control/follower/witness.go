@@ -75,7 +75,7 @@ func (w *witness) keep(claimed chain.Position, notice raftlog.Notice) bool {
 	if !notice.Position.After(w.kept) && (!notice.Forked || claimed != w.kept) {
 		return true
 	}
-	err := w.file.write(notice.Position, Changes{Whole: !w.file.appendable()})
+	err := w.file.write(record{Position: notice.Position, Changes: Changes{Whole: !w.file.appendable()}})
 	if err != nil && !w.unsaved {
 		w.Log.Error("this node cannot be a witness of the control log", "cause", err)
 	}

@@ -27,9 +27,9 @@ func (s *State) changed(node string, after uint64) (follower.Changes, map[string
 		return follower.Changes{Revision: s.revision, Whole: after == 0}, nil
 	}
 	var tags []*tag
-	keepsMedia := slices.Contains(s.topology.tagsOf(node), everyone)
+	keepsMedia := slices.Contains(s.topology.TagsOf(node), everyone)
 	whole := after < s.tagsSince(node) || keepsMedia && after < s.archives.Rewritten
-	for _, name := range s.topology.tagsOf(node) {
+	for _, name := range s.topology.TagsOf(node) {
 		if t := s.tags[name]; t != nil {
 			tags, whole = append(tags, t), whole || after < t.since
 		}

@@ -60,7 +60,7 @@ func (s *contents) putTopology(next *Topology) {
 	since := map[string]uint64{}
 	next.listing.Do(next.list)
 	for node, tags := range next.follows {
-		if s.topology != nil && slices.Equal(tags, s.topology.tagsOf(node)) {
+		if s.topology != nil && slices.Equal(tags, s.topology.TagsOf(node)) {
 			since[node] = s.tagsSince(node)
 		}
 	}
@@ -73,7 +73,8 @@ func (s *contents) tagsSince(node string) uint64 {
 	return cmp.Or(s.sameTagsSince[node], s.topology.Revision)
 }
 
-func (t *Topology) tagsOf(node string) []string {
+// TagsOf returns the tags that make up a node's share. They must not be changed.
+func (t *Topology) TagsOf(node string) []string {
 	t.listing.Do(t.list)
 	return t.follows[node]
 }

@@ -17,6 +17,10 @@ import (
 func TestOnlyStoresAndPackagersBringTakedownsFromAFork(t *testing.T) {
 	c := start(t)
 	member, _ := c.nodes.Load("a")
+	await(t, "a's own member has the plan", func() bool {
+		status := member.(*controlnode.Node).Status()
+		return status.Quorum && status.Member.Applied.Revision > 0
+	})
 	at := member.(*controlnode.Node).Status().Share.Position
 	at.Hash++
 	for i, holder := range []string{config.IngestName("a"), "s"} {

@@ -97,7 +97,7 @@ func Start(ctx context.Context, o Options) (*Node, error) {
 	if err != nil {
 		return nil, err
 	}
-	n.running.Go(func() { n.follower.Run(ctx, n.borrow) })
+	n.running.Go(func() { n.follower.Run(ctx, n) })
 	n.running.Go(func() { n.keepReadingFile(ctx) })
 	if n.before != nil {
 		n.running.Go(func() { n.awaitImport(ctx) })

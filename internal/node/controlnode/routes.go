@@ -75,7 +75,7 @@ func (n *Node) routes() http.Handler {
 		mux.Handle(pattern, pki.Allow(n.unlessRevoked(handler), roles...))
 	}
 	allow("GET "+StatusPath, func(w http.ResponseWriter, _ *http.Request) { mtls.Reply(w, n.Status()) }, pki.Reader)
-	allow("GET "+sharePath, func(w http.ResponseWriter, r *http.Request) { replyWithPlan(w, r, n.follower.Copy()) }, append(anyNode, pki.Reader)...)
+	allow("GET "+sharePath, n.serveShare, append(anyNode, pki.Reader)...)
 	allow("GET "+PredecessorPrefix, n.servePredecessor, append(anyNode, pki.Operator)...)
 	allow("GET "+takedown.Path, n.serveTakedowns, pki.Reader)
 	m := n.member

@@ -18,6 +18,7 @@ import (
 	"lockstep/internal/control/raftlog"
 	"lockstep/internal/control/raftlog/chain"
 	"lockstep/internal/control/state"
+	"lockstep/internal/plan/config"
 	"lockstep/internal/plan/document"
 )
 
@@ -35,6 +36,7 @@ type gathered struct {
 	items     []follower.Item
 	itemsFrom map[string]uint64         // the revisions of those shares, by node
 	positions map[string]chain.Position // by node
+	groups    map[string]chain.Position // of items
 	newest    chain.Position
 	silent    []string
 }
@@ -49,16 +51,22 @@ func (n *peers) gatherQuickly(ctx context.Context) gathered {
 	return n.gather(ctx, func() { time.AfterFunc(stragglerTimeout, cancel) })
 }
 
-// gather calls covered, which may be nil, for each answer from the one with which it has a share of every group.
-func (n *peers) gather(ctx context.Context, covered func()) gathered {
-	groups := map[string]string{} // by node
+// groupsByNode returns the label of each store's and packager's group.
+func (n *peers) groupsByNode() map[string]string {
+	groups := map[string]string{}
 	for _, s := range slices.Concat(n.host.Load().Stores(), n.known().Stores()) {
-		groups[s.Name] = s.Group
+		groups[s.Name] = config.GroupLabel(s.Group)
 	}
 	for _, p := range slices.Concat(n.host.Load().Packagers(), n.known().Packagers()) {
-		groups[p.Name] = p.Group
+		groups[p.Name] = config.GroupLabel(p.Group)
 	}
-	g := gathered{positions: map[string]chain.Position{}, itemsFrom: map[string]uint64{}}
+	return groups
+}
+
+// gather calls covered, which may be nil, for each answer from the one with which it has a share of every group.
+func (n *peers) gather(ctx context.Context, covered func()) gathered {
+	groups := n.groupsByNode()
+	g := gathered{positions: map[string]chain.Position{}, itemsFrom: map[string]uint64{}, groups: map[string]chain.Position{}}
 	newest, newestAt := map[string]follower.Copy{}, map[string]string{} // by group
 	groupCount := len(slices.Compact(slices.Sorted(maps.Values(groups))))
 	var outside follower.Copy // the newest of a node that is not in the plan
@@ -67,7 +75,7 @@ func (n *peers) gather(ctx context.Context, covered func()) gathered {
 	asking.SetLimit(askedAtOnce)
 	for node, group := range groups {
 		asking.Go(func() error {
-			share, err := n.shareOf(ctx, node)
+			share, err := n.shareOf(ctx, node, "")
 			mu.Lock()
 			defer mu.Unlock()
 			if err != nil {
@@ -95,7 +103,7 @@ func (n *peers) gather(ctx context.Context, covered func()) gathered {
 	maps.DeleteFunc(g.positions, func(_ string, p chain.Position) bool { return p.Revision == 0 || p.Generation != g.newest.Generation })
 	for group, share := range newest {
 		if share.Position.Generation == g.newest.Generation {
-			g.items = append(g.items, share.Items...)
+			g.items, g.groups[group] = append(g.items, share.Items...), share.Position
 			g.itemsFrom[newestAt[group]] = share.Position.Revision
 		}
 	}
@@ -111,24 +119,32 @@ func isOfPlannedNode(share follower.Copy) bool {
 	return slices.ContainsFunc(share.Items, func(item follower.Item) bool { return item.Key == state.CatalogKey })
 }
 
-func (n *peers) shareOf(ctx context.Context, node string) (follower.Copy, error) {
+func (n *peers) shareOf(ctx context.Context, node, query string) (follower.Copy, error) {
 	ctx, cancel := context.WithTimeout(ctx, shareTimeout)
 	defer cancel()
 	var share follower.Copy
-	body, err := raftlog.Call(ctx, n.client, http.MethodGet, node, sharePath, nil)
+	body, err := raftlog.Call(ctx, n.client, http.MethodGet, node, sharePath+query, nil)
 	if err == nil {
 		err = json.Unmarshal(body, &share)
 	}
 	return share, err
 }
 
-// borrow makes this node's share out of the others', for a node with no disk, or an empty one, while no member has a
-// quorum. It leaves the catalog out, so that nothing is deleted on such a share's word.
-func (n *Node) borrow(ctx context.Context) []follower.Item {
+// Borrow implements follower.Lender, for a node with no disk or an empty one.
+func (n *Node) Borrow(ctx context.Context) follower.Copy {
 	if n.AwaitsImport() {
-		return nil // other nodes may be of a release that has no shares
+		return follower.Copy{} // other nodes may be of a release that has no shares
 	}
-	lent := n.gatherQuickly(ctx).items
+	lent := n.gatherQuickly(ctx)
+	own := n.ownItems(lent.items)
+	if len(own) > 0 {
+		n.Log.Warn("no control member has a quorum; starting on what other nodes have of the plan")
+	}
+	return follower.Copy{Items: own, Lent: lent.groups}
+}
+
+// ownItems makes this node's share out of others'. It leaves the catalog out, so that nothing is deleted on such a share's word.
+func (n *Node) ownItems(lent []follower.Item) []follower.Item {
 	plan := state.New()
 	change, err := draft.Adopt(plan, lent, 0, false, api.Cluster, time.Now())
 	if err != nil || change == nil {
@@ -148,9 +164,6 @@ func (n *Node) borrow(ctx context.Context) []follower.Item {
 		if wasLent && !strings.HasPrefix(string(kind), state.CatalogKey) {
 			own = append(own, original)
 		}
-	}
-	if len(own) > 0 {
-		n.Log.Warn("no control member has a quorum; starting on what other nodes have of the plan")
 	}
 	return own
 }
