@@ -67,4 +67,4 @@ A later version will need an entry of its own; nodes still say what they read.
 ## What is left
 
 - While no member answers, a node [takes a later share from its peers](bugs/old-share-kept-without-a-quorum.md), but not across a recovery of the log.
-- A channel on air that a recovery of the log has lost cannot be created again under its name, since its start has passed. Its copies stay on the stores.
+- A channel on air that a recovery of the log has lost keeps its copies on the stores until it is [created again](bugs/lost-channel-cannot-come-back.md).

@@ -210,6 +210,7 @@ Each entry argues that no design avoids it.
 | [longest-region-down-stops-live](longest-region-down-stops-live.md) | Losing the one region with the longest retention stopped live, though two others archived |
 | [lost-archive-still-counted](lost-archive-still-counted.md) | Stores went on freeing on the word of an archive that was lost |
 | [lost-end-stops-a-recording](lost-end-stops-a-recording.md) | An archived channel whose last window was in no archive played none of its recording |
+| [lost-channel-cannot-come-back](lost-channel-cannot-come-back.md) | A channel on air that a recovery of the log had lost could not be created again |
 | [lost-long-archive-passes-as-expired](lost-long-archive-passes-as-expired.md) | What only an unmounted or lost archive had kept answered 410, and nothing reported it |
 | [lost-records-delete-media](lost-records-delete-media.md) | A store whose `state` folder was missing or old deleted its intact media within seconds |
 | [manifests-misdescribe-media](manifests-misdescribe-media.md) | Manifests misdescribed codecs, languages and bitrates, and an ended channel's MPD never ended |

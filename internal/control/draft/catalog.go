@@ -61,7 +61,11 @@ func (d *Draft) checkHoldings(old, next *config.Cluster) error {
 	safe := times[max(0, len(times)-2)]
 	var holdings []config.Holding
 	for _, ch := range old.Channels {
-		holdings = append(holdings, config.Holding{Channel: ch.Name, Archived: ch.SlotAt(safe), Decided: min(ch.End, ch.SlotAt(d.now))})
+		archived := ch.SlotAt(safe)
+		if d.record(ch.Name).Restored.After(safe) {
+			archived = ch.First
+		}
+		holdings = append(holdings, config.Holding{Channel: ch.Name, Archived: archived, Decided: min(ch.End, ch.SlotAt(d.now))})
 	}
 	return config.CheckHoldings(old, next, d.now, holdings)
 }
@@ -80,7 +84,7 @@ func Archivable(s *state.State, now time.Time) (names []string) {
 	recorded, freed := reached(s, nodes.Nodes())[0], now.Add(-nodes.Nodes().Retention)
 	active, _ := s.Tagged(state.ActiveTag)
 	for _, ch := range active {
-		if !ch.End.IsZero() && !ch.End.After(recorded) && !ch.End.After(freed) {
+		if !ch.End.IsZero() && !ch.End.After(recorded) && !ch.End.After(freed) && !ch.Restored.After(recorded) {
 			names = append(names, ch.Name)
 		}
 	}

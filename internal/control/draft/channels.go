@@ -116,6 +116,10 @@ func (d *Draft) CreateChannel(name string, keys document.Keys) (created bool, er
 	if err != nil {
 		return false, err
 	}
+	record := d.record(name)
+	if record != nil && record.Lost != nil {
+		keys = withLostKeys(record.Lost, keys, request)
+	}
 	soon := keys["start"] == nil
 	d.fillIn(nodes, keys)
 	err = d.SetChannel(name, keys)

@@ -114,6 +114,8 @@ func (d *Draft) checkEdits(edits []*edit, old, next *config.Topology) error {
 		case e.reports:
 		case before.Stage == state.Active && e.next.Stage == state.Archived:
 			// Only its stage changes.
+		case e.restores():
+			err = d.checkRestored(e, next)
 		case old == next || before.Stage == state.Archived || e.next.Stage == state.Archived:
 			err = next.CheckChannelChange(e.was, e.is, d.now, e.notice, before.Removals)
 			if err == nil && e.was != nil && e.is != nil && before.Stage == state.Active {
@@ -186,6 +188,9 @@ func (d *Draft) complete(e *edit, old, next *config.Topology) {
 	// Stores take a channel with another fingerprint for a new one.
 	if !r.Imported && e.was == nil || e.was != nil && e.was.Fingerprint() != ch.Fingerprint() {
 		r.FirstVoters, r.Created, r.Imported = next.FirstVoters(ch), 0, false
+	}
+	if e.restores() {
+		d.completeRestored(e)
 	}
 	r.Group, r.Start, r.End = config.GroupLabel(ch.LastGroup()), ch.Start(ch.First).UTC(), time.Time{}
 	if ch.End != config.Forever {

@@ -46,6 +46,10 @@ type Channel struct {
 	Cues []Cue `json:"cues,omitempty"`
 	// Request is a digest of the body that created it through the API, by which a repeat is known.
 	Request string `json:"request,omitempty"`
+	// Lost is, for a deleted channel, the record that a fork had of it.
+	Lost *Channel `json:"lost,omitempty"`
+	// Restored is when nodes had a lost channel again. Until an archive has reached that time, its reach says nothing of the channel.
+	Restored time.Time `json:"restored,omitzero"`
 
 	// The rest of the record is worked out from Keys when a change is validated, so that Apply need not parse them.
 	Tags    []string  `json:"tags,omitempty"`
