@@ -26,7 +26,7 @@ So a first voter set's number is its edition times 65,536. The later creation is
 
 **Revisions repeat after a recovery** that has lost some. Stores rank slates and ladders by edition, and would have preferred the lost plan, and taken no seat on the next channels. So editions jump by 2³² with each generation.
 
-**A channel that is older than the log** gives nobody a seat. The stores have its voter sets on disk, and admit one that does not. If `01d3ce3` was still handing on the seats of two sites at the upgrade, that channel needs `recover`.
+**A channel that is older than the log** gives nobody a seat. The stores have its voter sets on disk, and admit one that does not. Seats that `01d3ce3` was still handing on are [settled by the import](bugs/upgrade-leaves-first-voters-unsettled.md).
 
 ## Leaving a share
 

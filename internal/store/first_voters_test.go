@@ -9,6 +9,7 @@ import (
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/outcome"
 	"lockstep/internal/plan/config"
+	"lockstep/internal/protocol/voterset"
 	"lockstep/internal/store/policy"
 	"lockstep/internal/store/slots"
 )
@@ -219,6 +220,36 @@ func TestAnImportedChannelGivesNoStoreAMembership(t *testing.T) {
 		r.hosts = all[:running]
 		if r.run(5 * time.Second); all[0].channels[imported.ID()].voters.OnLastSet() != (running == 3) {
 			t.Errorf("a has a membership just when %d stores do not run", running)
+		}
+	}
+}
+
+// The second release left a placeholder for a store's own site until it had been handed the membership.
+func TestAChannelWhoseFirstVotersWereUnsettledAtTwoSitesStartsAfterTheImport(t *testing.T) {
+	for _, losesState := range []bool{false, true} {
+		r := newTrio(t)
+		a, b := r.hosts[0], r.hosts[1]
+		r.commit(func(c *config.Cluster) { c.Inherited = true })
+		for _, h := range []*host{a, b} {
+			h.news().voters.VoterSets()[0].Members[h.site].Store = 1
+		}
+		r.follow(r.hosts...)
+		for i, want := range []voterset.Standing{voterset.NeverVoted, voterset.NeverVoted, voterset.Sitting} {
+			if got, said := r.hosts[i].Status(r.now).FirstVoters[r.ch.Name]; !said || got != want {
+				t.Errorf("store %d says %q, not %q", i, got, want)
+			}
+		}
+		if losesState {
+			a.loseDisk()
+		}
+		imported, all := *r.ch, config.VoterSet{"a", "b", "c"}
+		imported.Creation = config.Creation{Voters: all, Imported: true, Settled: all}
+		r.commit(func(c *config.Cluster) { c.Inherited, c.Channels[0] = false, &imported })
+		r.follow(r.hosts...)
+		r.hosts = r.hosts[:2]
+		r.run(policy.WitnessWait + 2*policy.MaxLease)
+		if a.votesOn(r.ch) == losesState || !b.news().voters.OnLastSet() {
+			t.Errorf("a loses state: %t; a votes: %t, and b: %t", losesState, a.votesOn(r.ch), b.news().voters.OnLastSet())
 		}
 	}
 }

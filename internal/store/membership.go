@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"lockstep/internal/media/timeline"
+	"lockstep/internal/protocol/voterset"
 	"lockstep/internal/store/membership"
 	"lockstep/internal/store/policy"
 )
@@ -36,6 +37,20 @@ func (s *Store) noteReturn() {
 		s.saveSelf()
 		s.log.Info("both other sites have admitted this store")
 	}
+}
+
+// standings returns nil unless the plan has yet to be imported.
+func (s *Store) standings() map[string]voterset.Standing {
+	if !s.cluster.Inherited {
+		return nil
+	}
+	all := map[string]voterset.Standing{}
+	for _, ch := range s.channelList {
+		if ch.Cfg != nil {
+			all[ch.Cfg.Name] = ch.voters.Standing()
+		}
+	}
+	return all
 }
 
 // SetCurrent says whether the control log has lately had nothing newer than the store's plan, and all of that could be read.

@@ -37,6 +37,7 @@ func (s *Store) Status(now timeline.Instant) Status {
 		Incarnation: s.history.Now.Incarnation, Counters: s.counters, Peers: report.Peers(&s.book),
 		Writes: s.gate.Version(), Outdated: s.gate.OutdatedPeers(s.peers.All()),
 	}
+	status.FirstVoters = s.standings()
 	status.Counters.Fetches = s.fetches.Begun()
 	status.LateCopies = map[string]int{}
 	for _, cfg := range s.cluster.ShareOf(s.name).Channels {

@@ -421,6 +421,7 @@ Each entry argues that no design avoids it.
 | [untimed-statement-speaks-for-ever](untimed-statement-speaks-for-ever.md) | A channel that started while its encoders were cut off lost every slot until they were heard again |
 | [up-on-a-renamed-folder](up-on-a-renamed-folder.md) | `up` on a renamed folder started a new cluster in the old place, and listed the history as gaps |
 | [upgrade-changes-slate-bytes](upgrade-changes-slate-bytes.md) | After the upgrade from the first release, slates that it listed had other bytes under the same URLs |
+| [upgrade-leaves-first-voters-unsettled](upgrade-leaves-first-voters-unsettled.md) | A channel whose first voters were still being settled at an upgrade needed `recover` |
 | [upgrade-reports-shorter-retention](upgrade-reports-shorter-retention.md) | After an upgrade, a young archive reported a shortened retention though nothing had changed |
 | [upgrade-strands-unseated-channel](upgrade-strands-unseated-channel.md) | A channel whose stores were being replaced before its start stayed off air after an upgrade |
 | [upload-outlives-its-authority](upload-outlives-its-authority.md) | An endless upload went on after its authority was retired |

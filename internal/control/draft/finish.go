@@ -187,7 +187,7 @@ func (d *Draft) complete(e *edit, old, next *config.Topology) {
 	}
 	// Stores take a channel with another fingerprint for a new one.
 	if !r.Imported && e.was == nil || e.was != nil && e.was.Fingerprint() != ch.Fingerprint() {
-		r.FirstVoters, r.Created, r.Imported = next.FirstVoters(ch), 0, false
+		r.FirstVoters, r.Created, r.Imported, r.Settled = next.FirstVoters(ch), 0, false, config.VoterSet{}
 	}
 	if e.restores() {
 		d.completeRestored(e)

@@ -21,6 +21,7 @@ type Inheritance struct {
 	File      *document.File
 	Edition   uint64                     // the number of File
 	Voters    map[string]config.VoterSet // by channel
+	Settled   map[string]config.VoterSet // by channel; see config.Creation
 	Takedowns config.Takedowns
 	Removals  []config.Removal
 	// Catalog has the commands for what the archives keep beyond the plan, while notices run.
@@ -69,6 +70,7 @@ func first(in Inheritance, who string, now time.Time) (*state.Change, error) {
 		}
 		next := &d.edit(name).next
 		next.FirstVoters, next.Imported = in.Voters[name]
+		next.Settled = in.Settled[name]
 	}
 	for _, r := range in.Removals {
 		next := &d.edit(r.Name).next

@@ -40,6 +40,8 @@ type Channel struct {
 	// Imported says that the channel is older than the log. FirstVoters are then those that it had at the import, and
 	// the stores have its voter sets already.
 	Imported bool `json:"imported,omitempty"`
+	// Settled is as in config.Creation.
+	Settled config.VoterSet `json:"settled,omitzero"`
 	// Removals are the earlier channels of this name.
 	Removals []config.Removal `json:"removals,omitempty"`
 	// Cues are the ad breaks that operators have fired, and that were not long over when it last changed.
@@ -77,7 +79,7 @@ func (ch *Channel) Read(t *config.Topology) (*config.Channel, error) {
 	if err != nil {
 		return nil, err
 	}
-	read.Creation, read.Cues = config.Creation{Edition: ch.Created, Voters: ch.FirstVoters, Imported: ch.Imported}, ch.Cues
+	read.Creation, read.Cues = config.Creation{Edition: ch.Created, Voters: ch.FirstVoters, Imported: ch.Imported, Settled: ch.Settled}, ch.Cues
 	return read, nil
 }
 

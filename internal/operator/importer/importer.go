@@ -60,6 +60,7 @@ func (s Survey) Run(ctx context.Context, now time.Time) (draft.Inheritance, erro
 		return in, err
 	}
 	in.Voters = s.voters(ctx, file.cluster)
+	in.Settled = s.firstVoters(ctx, file.cluster, now)
 	err = s.addArchives(ctx, file.cluster, now, &in)
 	if err != nil {
 		return in, err

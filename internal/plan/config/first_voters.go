@@ -17,6 +17,8 @@ type Creation struct {
 	Voters  VoterSet // see Cluster.FirstVoters
 	// Imported says that the channel is older than the log. Voters are then those that it had at the import, and Edition is 0.
 	Imported bool
+	// Settled has, for an imported channel that was still on its first voter set, the member at each site where that is certain.
+	Settled VoterSet
 }
 
 // FirstVoters returns the stores that decide a channel's first slots, and who votes after them.

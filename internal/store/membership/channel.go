@@ -122,6 +122,7 @@ func (ch *Channel) actions() Actions {
 // Follow takes up a new Cfg and Tenures. lostState says that no peers have admitted this incarnation of the store yet.
 func (ch *Channel) Follow(lostState bool) Actions {
 	ch.takeFirstVoters(lostState)
+	ch.settleFirstVoters()
 	ch.notePlan()
 	ch.drawMemberships()
 	if e := &ch.ending; e.planned != ch.Cfg.End { // a plan that changes something else must not put the end off

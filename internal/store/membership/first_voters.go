@@ -36,6 +36,33 @@ func (ch *Channel) takeFirstVoters(lostState bool) {
 	}
 }
 
+// Standing is for the import of the plan into the control log.
+func (ch *Channel) Standing() voterset.Standing {
+	switch last := ch.voterSets.Last(); {
+	case last.Number > 0:
+		return voterset.Superseded
+	case ch.sitsOn(last):
+		return voterset.Sitting
+	case ch.seized != 0:
+		return voterset.Forgotten
+	}
+	return voterset.NeverVoted
+}
+
+// settleFirstVoters corrects the first voter set of a channel that is older than the log, at the sites that the import has settled.
+// A store that has lost state since then answers to another token, and so gains no membership by it.
+func (ch *Channel) settleFirstVoters() {
+	for site, name := range ch.Cfg.Creation.Settled {
+		first, id := ch.voterSets.Last(), config.NameID(name)
+		if first.Number > 0 || name == "" || first.Members[site].Store == id {
+			continue
+		}
+		first.Members[site] = voterset.Member{Store: id}
+		ch.voterSets = voterset.Chain{first}
+		ch.Unhear(voterset.BeforeAll, config.Forever, outcome.SiteSet(0).With(outcome.Site(site)))
+	}
+}
+
 // plannedVoterSet returns the stores that the plan names for slot n. Those that are on b keep their tokens.
 func (ch *Channel) plannedVoterSet(b voterset.Set, n timeline.Slot) voterset.Set {
 	for site, tenures := range ch.Tenures {

@@ -10,6 +10,7 @@ import (
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/outcome"
 	"lockstep/internal/protocol/anchor"
+	"lockstep/internal/protocol/voterset"
 	"lockstep/internal/store/evidence"
 )
 
@@ -31,6 +32,9 @@ type Status struct {
 
 	Writes   outcome.Version `json:"writes"`             // the version of outcomes that its gate lets through
 	Outdated []string        `json:"outdated,omitempty"` // nodes that its gate waits for, or has shut out
+
+	// FirstVoters is by channel. It is nil once the control log has begun.
+	FirstVoters map[string]voterset.Standing `json:"first_voters,omitzero"`
 }
 
 // PeerStatus is how a store of another site, or a packager, looks from here.
