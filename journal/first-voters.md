@@ -51,6 +51,13 @@ On `89674bb`, 41,750 fresh seeds, about one in seven with parts or subtitles, ha
 
 Taking the testimony out of the header made some of `01d3ce3`'s envelopes unreadable. Only the upgrade test with real processes saw that, and the header now has a unit test for it.
 
+## A change to one channel
+
+Stores and packagers configured every channel anew at each plan. A store then saved them all, and a packager threw away every rendered manifest. Both now leave a channel alone if it, the nodes and the settings are equal to what they were.
+
+At a store with 1,000 channels, a change to one writes 132 bytes in place of 132,000, and holds the lock for 1.1 to 1.4 ms in place of 6.0 to 7.2 (`BenchmarkChangeOfOneChannel`, three runs each, on a busy machine).
+What remains is the comparison, at about a microsecond for each channel. Records' revisions would be quicker to compare, but the simulator's plans have none, so it would never have taken this path.
+
 ## Cues and takedowns
 
 An operator's cues are in the channel's record, and each store hears them again twice a second until no undecided slot can show them. A break is therefore listed though every store was down for all of it.

@@ -14,6 +14,7 @@ import (
 type channel struct {
 	p          *Packager
 	cfg        *config.Channel
+	planned    *config.Channel // cfg, but with the end that the plan has
 	topic      wire.Topic
 	tenures    [outcome.Sites]config.Tenures
 	mismatched wire.Mismatches

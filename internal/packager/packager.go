@@ -95,12 +95,17 @@ func New(o Options, now timeline.Instant) *Packager {
 // Reconfigure adopts a new cluster file.
 func (p *Packager) Reconfigure(cluster *config.Cluster, now timeline.Instant) {
 	p.advance(now)
+	sameNodes := cluster != p.cluster && cluster.EqualButForChannels(p.cluster) // the same plan is taken anew
 	p.cluster = cluster
 	p.meetPeers()
 	before, followed := p.channels, p.channelList
 	p.channels, p.channelList, p.relink = map[uint64]*channel{}, nil, true
 	for _, cfg := range cluster.ShareOf(p.name).Channels {
 		ch := before[cfg.ID()]
+		if ch != nil && sameNodes && cfg.Equal(ch.planned) {
+			p.keep(ch)
+			continue
+		}
 		if ch == nil || !ch.continuesAs(cfg) {
 			ch = p.newChannel(cfg)
 		}
@@ -110,6 +115,8 @@ func (p *Packager) Reconfigure(cluster *config.Cluster, now timeline.Instant) {
 		cfg := cluster.Channel(ch.cfg.Name)
 		switch {
 		case p.channels[ch.topic.ID] != nil || cfg == nil:
+		case sameNodes && cfg.Equal(ch.planned):
+			p.keep(ch)
 		case ch.continuesAs(cfg):
 			p.follow(ch, cfg)
 		case cfg.Archived:
@@ -127,6 +134,11 @@ func (p *Packager) follow(ch *channel, cfg *config.Channel) {
 	if ch.configure(cfg); p.wasHalted != nil && p.wasHalted(cfg) {
 		ch.halt("it was halted before this packager restarted")
 	}
+	ch.planned = cfg
+	p.keep(ch)
+}
+
+func (p *Packager) keep(ch *channel) {
 	p.channels[ch.topic.ID], p.channelList = ch, append(p.channelList, ch)
 }
 

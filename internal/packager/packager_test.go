@@ -294,3 +294,17 @@ func TestAnOwnerWithNoReportRepeatsWhichArchiveItFinds(t *testing.T) {
 	expect("just afterwards", choresEvery)
 	expect("later", wire.ReportEvery, 0)
 }
+
+func TestAPlanPublishesOnlyTheChannelsThatItChanges(t *testing.T) {
+	r := newRig(nil)
+	r.Flush(start)
+	for _, changes := range []bool{false, true} {
+		plan, ch := *r.cluster, *r.cfg
+		plan.Channels, ch.Slate, r.view = []*config.Channel{&ch}, changes, View{}
+		r.Reconfigure(&plan, start)
+		r.Flush(start)
+		if published := r.view.Channel != nil; published != changes {
+			t.Errorf("the plan changes the channel: %t; it is published: %t", changes, published)
+		}
+	}
+}

@@ -80,12 +80,6 @@ func (s *Store) tickDisk() {
 	}
 }
 
-func (s *Store) followRetentions() {
-	for _, ch := range s.channelList {
-		ch.retention.Follow(ch.misfit)
-	}
-}
-
 func (ch *channel) moveLowWatermark() {
 	if ch.retention.Tend(ch.voters.End()) {
 		ch.save()

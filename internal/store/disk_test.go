@@ -346,3 +346,10 @@ func TestAnArchiveThatIsRestoredCountsOnlyForWhatItHas(t *testing.T) {
 		expect("the archive was put back", 110)
 	}
 }
+
+// followRetentions is for tests that edit the plan in place.
+func (s *Store) followRetentions() {
+	for _, ch := range s.channelList {
+		ch.retention.Follow(ch.misfit)
+	}
+}

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"lockstep/internal/media/timeline"
 	"lockstep/internal/outcome"
 	"lockstep/internal/plan/config"
 	"lockstep/internal/protocol/wire"
@@ -82,4 +83,45 @@ func BenchmarkReconfigure(b *testing.B) {
 			}
 		})
 	}
+}
+
+// changeOneChannel commits a plan that has copies of all the channels, as a node's has, and another end for the first.
+func (r *trio) changeOneChannel() *config.Cluster {
+	return r.commit(func(c *config.Cluster) {
+		for i, ch := range c.Channels {
+			c.Channels[i] = new(*ch)
+		}
+		c.Channels[0].End = 10_000 + timeline.Slot(c.Edition)
+		c.Place()
+		c.ShareOf("a")
+	})
+}
+
+func TestAChangeToOneChannelSavesNoOther(t *testing.T) {
+	saved := func(others int) int {
+		r := newTrio(t)
+		a := r.hosts[0]
+		r.addChannels(others)
+		r.follow(a)
+		before := len(a.commits.Records)
+		a.Reconfigure(r.changeOneChannel(), r.now)
+		return len(a.commits.Records) - before
+	}
+	if alone, amongMany := saved(0), saved(100); alone == 0 || amongMany != alone {
+		t.Errorf("it saves %d bytes, and %d beside 100 other channels", alone, amongMany)
+	}
+}
+
+// BenchmarkChangeOfOneChannel is how long that holds the lock of a store with 1,000 channels.
+func BenchmarkChangeOfOneChannel(b *testing.B) {
+	r := newTrio(b)
+	r.addChannels(999)
+	a, plan, next := r.hosts[0], r.changeOneChannel(), r.changeOneChannel()
+	r.follow(a)
+	for b.Loop() {
+		a.commits.Records = a.commits.Records[:0]
+		a.Reconfigure(plan, r.now)
+		plan, next = next, plan
+	}
+	b.ReportMetric(float64(len(a.commits.Records)), "saved-B/op")
 }

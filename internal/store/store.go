@@ -120,19 +120,37 @@ func Open(o Options, now timeline.Instant) (*Store, error) {
 // Reconfigure adopts a new plan. See dropChannels for a channel that it leaves out.
 func (s *Store) Reconfigure(cluster *config.Cluster, now timeline.Instant) {
 	s.clock.Advance(now)
+	sameNodes := cluster != s.cluster && cluster.EqualButForChannels(s.cluster) // the same plan is taken anew
 	s.cluster, s.book.Cluster = cluster, cluster
 	if !cluster.Inherited {
 		s.OpenGate(outcome.Presented) // a later version needs an entry in the log of its own
 	}
 	share := cluster.ShareOf(s.name)
 	s.peers.Meet(cluster, share, s.site)
+	unchanged := make(map[uint64]bool, len(share.Channels))
+	for _, cfg := range share.Channels {
+		ch := s.channels[cfg.ID()]
+		unchanged[cfg.ID()] = sameNodes && ch != nil && cfg.Equal(ch.Cfg)
+	}
 	for _, ch := range s.channelList {
-		ch.Cfg, ch.Memberships, ch.misfit = nil, nil, false
+		if !unchanged[ch.ID] {
+			ch.Cfg, ch.Memberships, ch.misfit = nil, nil, false
+		}
 	}
 	for _, cfg := range share.Channels {
-		s.channel(cfg.ID()).configure(cfg)
+		ch := s.channel(cfg.ID())
+		if unchanged[ch.ID] {
+			ch.Cfg = cfg
+			ch.applyVoters(ch.voters.FollowUnchanged())
+		} else {
+			ch.configure(cfg)
+		}
 	}
-	s.followRetentions()
+	for _, ch := range s.channelList {
+		if !unchanged[ch.ID] {
+			ch.retention.Follow(ch.misfit)
+		}
+	}
 }
 
 // Tick runs the timers.

@@ -134,6 +134,15 @@ func (c *channel) publish(view packager.View) {
 	}
 }
 
+// isShownAs reports whether a new configuration leaves the channel's View as it is, and so its rendered manifests too.
+func (c *channel) isShownAs(ch *config.Channel) bool {
+	view := c.state.Load().given()
+	if view.Role == packager.Unfollowed {
+		return view.Channel.Equal(packager.NoView(ch).Channel)
+	}
+	return view.Channel.Equal(ch.EndingAt(view.Channel.End))
+}
+
 // continuesAs reports whether what is known of the channel holds under a new configuration. Of one that
 // is not followed, nothing is known.
 func (c *channel) continuesAs(ch *config.Channel) bool {

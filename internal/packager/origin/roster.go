@@ -60,11 +60,16 @@ func (o *Origin) carryOver(cluster *config.Cluster) {
 	r := &o.roster
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.cluster.Store(cluster)
+	sameNodes := cluster.EqualButForChannels(r.cluster.Swap(cluster))
 	for i := range r.parts {
 		before, after := contents(&r.parts[i]), map[string]*channel{}
 		for name, c := range before {
-			if ch := cluster.Channel(name); ch != nil && c.continuesAs(ch) {
+			ch := cluster.Channel(name)
+			switch {
+			case ch == nil:
+			case sameNodes && c.isShownAs(ch):
+				after[name] = c
+			case c.continuesAs(ch):
 				view := packager.NoView(ch)
 				if last := c.state.Load().given(); last.Role != packager.Unfollowed {
 					view = last.Under(ch.EndingAt(last.Channel.End))

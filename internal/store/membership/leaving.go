@@ -30,6 +30,15 @@ func (ch *Channel) notePlan() {
 	}
 }
 
+// FollowUnchanged takes up a plan that has the channel and the nodes as they were. The disk may keep the earlier edition, since
+// a current plan that lacks the channel is newer than both.
+func (ch *Channel) FollowUnchanged() Actions {
+	before := ch.lastPlan
+	ch.notePlan()
+	recovered := before.edition/config.EditionsPerGeneration != ch.lastPlan.edition/config.EditionsPerGeneration
+	return Actions{Save: recovered || before.until != ch.lastPlan.until}
+}
+
 // HasLeft reports whether the store's plan lacks the channel, and is newer than any that had it.
 func (ch *Channel) HasLeft() bool { return ch.Cfg == nil && ch.Cluster.Edition > ch.lastPlan.edition }
 
