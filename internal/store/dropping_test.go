@@ -152,3 +152,20 @@ func TestAFetchMayEndAfterItsChannelWasDropped(t *testing.T) {
 		t.Error("it keeps the bytes")
 	}
 }
+
+func TestALostChannelKeepsItsVotersThoughNoCopyNeedsKeeping(t *testing.T) {
+	r := newTrio(t)
+	r.ch = r.create("match", 100)
+	r.follow(r.hosts...)
+	r.run(time.Minute) // it has only gaps
+	r.commit(func(c *config.Cluster) { c.Channels, c.Edition = c.Channels[:1], config.EditionsPerGeneration })
+	r.follow(r.hosts...)
+	r.run(2 * policy.ReleaseEvery)
+	r.commit(func(c *config.Cluster) { c.Channels = append(c.Channels, r.ch) })
+	r.follow(r.hosts...)
+	for _, h := range r.hosts {
+		if !h.channels[r.ch.ID()].voters.OnLastSet() {
+			t.Errorf("%s has lost its membership", h.name)
+		}
+	}
+}

@@ -11,6 +11,9 @@ first voters, and is judged as a change to it. Putting it back with nobody askin
 The archives' reach may pass the channel's end while it is lost. It would then be archived at once, and the stores would drop the only copies. So the record has the time of its return,
 and the reach must pass that too.
 
+A store that had no copy to keep used to drop such a channel, and its membership with it. It now keeps every channel that has begun and that left its share across a recovery.
+
 If the name is given to a new channel before any node has handed in the fork, the old one cannot come back. Stores that have both halt the new one, which then needs another name.
 
-**Tests.** `TestALostChannelThatIsCreatedAgainIsTheOneThatItsStoresHave`, `TestALostChannelThatHasEndedIsRecordedBeforeItIsArchived`
+**Tests.** `TestALostChannelThatIsCreatedAgainIsTheOneThatItsStoresHave`, `TestALostChannelThatHasEndedIsRecordedBeforeItIsArchived`,
+`TestALostChannelKeepsItsVotersThoughNoCopyNeedsKeeping`

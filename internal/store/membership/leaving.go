@@ -35,17 +35,23 @@ func (ch *Channel) notePlan() {
 func (ch *Channel) FollowUnchanged() Actions {
 	before := ch.lastPlan
 	ch.notePlan()
-	recovered := before.edition/config.EditionsPerGeneration != ch.lastPlan.edition/config.EditionsPerGeneration
-	return Actions{Save: recovered || before.until != ch.lastPlan.until}
+	return Actions{Save: ch.recoveredSince(before) || before.until != ch.lastPlan.until}
 }
 
-// HasLeft reports whether the store's plan lacks the channel, and is newer than any that had it.
-func (ch *Channel) HasLeft() bool { return ch.Cfg == nil && ch.Cluster.Edition > ch.lastPlan.edition }
+// HasLeft reports whether the store's plan lacks the channel, and is newer than any that had it. One that has begun, and that a recovery
+// of the log may have lost, has not left: it can be created again, and then needs its voters.
+func (ch *Channel) HasLeft() bool {
+	return ch.Cfg == nil && ch.Cluster.Edition > ch.lastPlan.edition && (!ch.recoveredSince(ch.lastPlan) || !ch.IsBound())
+}
+
+// recoveredSince reports whether the store's plan is of another generation of the log than an earlier one.
+func (ch *Channel) recoveredSince(earlier lastPlan) bool {
+	return ch.Cluster.Edition/config.EditionsPerGeneration != earlier.edition/config.EditionsPerGeneration
+}
 
 // LogVouchesFor reports whether the channel could leave the share only with slot n archived.
 func (ch *Channel) LogVouchesFor(n timeline.Slot) bool {
-	recovered := ch.Cluster.Edition/config.EditionsPerGeneration != ch.lastPlan.edition/config.EditionsPerGeneration
-	return !recovered && n < ch.lastPlan.until
+	return !ch.recoveredSince(ch.lastPlan) && n < ch.lastPlan.until
 }
 
 // Forget keeps the store from taking its first membership again, once it has dropped or wiped the channel. The caller saves Self.
