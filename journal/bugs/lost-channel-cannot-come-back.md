@@ -14,6 +14,7 @@ and the reach must pass that too.
 A store that had no copy to keep used to drop such a channel, and its membership with it. It now keeps every channel that has begun and that left its share across a recovery.
 
 If the name is given to a new channel before any node has handed in the fork, the old one cannot come back. Stores that have both halt the new one, which then needs another name.
+If the recovery lost its group too, only its recording can be put back. In both cases the stores keep what the archives lack.
 
 **Tests.** `TestALostChannelThatIsCreatedAgainIsTheOneThatItsStoresHave`, `TestALostChannelThatHasEndedIsRecordedBeforeItIsArchived`,
 `TestALostChannelKeepsItsVotersThoughNoCopyNeedsKeeping`

@@ -56,7 +56,6 @@ func (d *Draft) adopt(items []follower.Item, since uint64, fork bool) (*state.Ch
 		return d.adoptNewest(newest)
 	}
 	for _, theirs := range holders {
-		d.rememberLost(theirs)
 		holds, _ := theirs.Keys.Keys()["holds"].([]any)
 		for _, hold := range holds {
 			if ours := d.record(theirs.Name); ours.Exists() && ours.Name == theirs.Name {

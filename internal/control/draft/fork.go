@@ -28,12 +28,16 @@ func (d *Draft) noteLost(records []*state.Channel) error {
 		history := d.state.History(document.Channel, name, 0)
 		lost := theirs.Keys
 		switch {
+		case d.canRestore(nodes, theirs):
+			d.edit(name).next.Lost = theirs
+			d.note(lose, document.Channel, name, lost)
+			continue
 		case ours == nil:
 			lost = d.keepName(nodes, theirs)
 		case ours.Exists():
 			lost = withoutHolds(ours.Keys).PatchTo(withoutHolds(theirs.Keys))
 		case len(history) > 0 && history[len(history)-1].Action == lose:
-			continue // keepName has made the record
+			continue // an earlier node of the fork has made the record
 		}
 		isNoted := slices.ContainsFunc(history, func(e *state.Event) bool { return e.Action == lose && e.Change == lost })
 		if len(lost.Keys()) > 0 && !isNoted {
@@ -50,7 +54,7 @@ func withoutHolds(channel document.Document) document.Document {
 }
 
 // keepName records a fork's channel as deleted if it has started, since archives and caches may have its segments.
-// It returns the keys with which the channel can be put back.
+// It is for one whose group the plan lacks, and returns the keys with which its recording can be put back.
 func (d *Draft) keepName(nodes *config.Topology, theirs *state.Channel) document.Document {
 	recorded := *theirs
 	recorded.Stage = state.Archived // which can be read even if its group was only in the fork

@@ -14,20 +14,21 @@ import (
 // what the archives lack of it. A fork is not merged, so the log only remembers the channel's record. Whoever creates the channel
 // again gets that one back, with its timeline and its voters, and the change is judged against it.
 
-// rememberLost keeps the record of a fork's channel, if that has begun and the plan knows of no such beginning.
-func (d *Draft) rememberLost(theirs *state.Channel) {
+// canRestore reports whether a fork's record is one to remember: the channel has begun, the plan has its groups, and the plan
+// knows nothing later of it.
+func (d *Draft) canRestore(nodes *config.Topology, theirs *state.Channel) bool {
 	ours := d.record(theirs.Name)
 	if ours.Exists() || theirs.Stage != state.Active || theirs.Start.After(d.now.Add(config.MinNotice)) {
-		return
+		return false
 	}
 	if ours != nil {
 		hasEnded := slices.ContainsFunc(ours.Removals, func(r config.Removal) bool { return r.End != 0 })
 		if hasEnded || ours.Lost != nil && ours.Lost.Revision >= theirs.Revision {
-			return
+			return false
 		}
 	}
-	d.edit(theirs.Name).next.Lost = theirs
-	d.note("lose", document.Channel, theirs.Name, theirs.Keys)
+	_, err := theirs.Read(nodes)
+	return err == nil
 }
 
 // withLostKeys returns the keys that a request to create a lost channel stands for. The request that first created it
