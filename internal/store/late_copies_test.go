@@ -15,8 +15,7 @@ import (
 // withGaps returns a trio with two regions, in which the slots from 101 to 110 at least are gaps.
 func withGaps(t *testing.T) *trio {
 	r := afterOneSlot(t)
-	r.cluster.Regions = append(r.cluster.Regions, config.Region{Name: "south"})
-	r.replan(func(*config.Cluster) {})
+	r.replan(func(c *config.Cluster) { c.Regions = append(c.Regions, config.Region{Name: "south"}) })
 	r.feed(30 * time.Second)
 	if state := r.stateOf(110); state != "gap" {
 		t.Fatalf("slot 110 is %s", state)

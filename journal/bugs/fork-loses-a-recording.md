@@ -7,6 +7,6 @@
 **Fix.** The fork is still not merged. The history gets a `lose` event for each channel that differs. One that had started, and that the plan never had, gets the record of a deleted channel, so its name is kept and an admin can put it back, with its holds.
 If it had no end, the time at which the fork was found stands in.
 
-**What remains.** Stores drop what they alone had of such a channel, as they do of any that leaves their share.
+**Since then.** That is only for a channel whose group was lost too. Any other [can go on air again](lost-channel-cannot-come-back.md), with what the stores alone had.
 
 **Test.** `TestAForksChangesToChannelsAreInTheHistory`.

@@ -9,7 +9,7 @@ Either way, they kept its copies for good.
 first voters, and is judged as a change to it. Putting it back with nobody asking would have merged a fork.
 
 The archives' reach may pass the channel's end while it is lost. It would then be archived at once, and the stores would drop the only copies. So the record has the time of its return,
-and the reach must pass that too.
+and the reach and the retention must pass that too.
 
 A store that had no copy to keep used to drop such a channel, and its membership with it. It now keeps every channel that has begun and that left its share across a recovery.
 

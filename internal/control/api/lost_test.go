@@ -60,7 +60,7 @@ func TestALostChannelThatHasEndedIsRecordedBeforeItIsArchived(t *testing.T) {
 	c.wait(48 * time.Hour)
 	c.recordedToNow()
 	c.admin().expect(201, "PUT /v1/channels/talk", radio)
-	c.wait(time.Minute)
+	c.wait(48 * time.Hour)
 	if slices.Contains(draft.Archivable(c.plan(), c.time()), "talk") {
 		t.Error("it may be archived on the word of packagers that did not have it")
 	}

@@ -82,9 +82,10 @@ func Archivable(s *state.State, now time.Time) (names []string) {
 		return nil
 	}
 	recorded, freed := reached(s, nodes.Nodes())[0], now.Add(-nodes.Nodes().Retention)
+	hasPassed := func(t time.Time) bool { return !t.After(recorded) && !t.After(freed) }
 	active, _ := s.Tagged(state.ActiveTag)
 	for _, ch := range active {
-		if !ch.End.IsZero() && !ch.End.After(recorded) && !ch.End.After(freed) && !ch.Restored.After(recorded) {
+		if !ch.End.IsZero() && hasPassed(ch.End) && hasPassed(ch.Restored) {
 			names = append(names, ch.Name)
 		}
 	}
