@@ -21,6 +21,8 @@ type recoverCmd struct {
 	Without     []string `placeholder:"NAME" help:"Stores, packagers or regions that are gone for good. A slot that only they know may be decided again, differently."`
 	OnlyControl bool     `help:"Rebuild only the control log, and leave the stores as they are."`
 	Image       []string `type:"existingfile" placeholder:"FILE" help:"A copy of the control log's state to consider too, from an archive's _control folder or a store's control/forks."`
+
+	generation uint64 // of the control log, once it is rebuilt
 }
 
 const recoveryRisk = `a store that forgot normally waits for both other sites. Recovery lets it vote on the word of
@@ -51,10 +53,10 @@ func (c *recoverCmd) Run(ctx context.Context) error {
 	}
 	rebuilt, err := c.recoverControl(ctx, cluster, creds)
 	if err == nil && rebuilt && c.Yes && !c.OnlyControl {
-		recovery.AskControl(ctx, cluster, creds) // which waits for the new generation's leader
+		recovery.AwaitNodes(ctx, cluster, creds, c.generation) // the log then has a leader, and can give the rebuilt plan
 		cluster, _, err = c.operator()
 		if err == nil {
-			recovery.AwaitNodes(ctx, cluster, creds)
+			recovery.AwaitNodes(ctx, cluster, creds, c.generation) // which may have more nodes
 		}
 	}
 	if err != nil {

@@ -45,6 +45,7 @@ func (c *recoverCmd) recoverControl(ctx context.Context, cluster *config.Cluster
 	if err != nil {
 		return true, err
 	}
+	c.generation = done.Now.Generation.Number
 	c.printRebuilt(done)
 	return true, nil
 }

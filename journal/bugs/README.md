@@ -290,6 +290,7 @@ Each entry argues that no design avoids it.
 | [recipe-new-size-costs-a-slot](recipe-new-size-costs-a-slot.md) | Through the ffmpeg recipe, a change of the pictures' size cost a slot |
 | [recipe-pads-sound-from-its-start](recipe-pads-sound-from-its-start.md) | A change between stereo and 5.1 made the ffmpeg recipe pad silence from its start |
 | [recording-ends-before-its-frames](recording-ends-before-its-frames.md) | dash.js sometimes never ended a recording, whose MPD stopped short of its last frames |
+| [recover-asks-stores-before-the-new-plan](recover-asks-stores-before-the-new-plan.md) | After rebuilding the log, `recover` said that no store needed it, though all three did |
 | [recover-decides-slot-again](recover-decides-slot-again.md) | `recover` decided a listed slot again if every node that knew it was out of reach |
 | [recover-forgets-archives](recover-forgets-archives.md) | After `recover`, ended matches answered 503, and a new encoder replaced `init.mp4` |
 | [recover-goes-by-first-file](recover-goes-by-first-file.md) | After two lost disks, `recover` put the cluster back on the file that it was installed with |

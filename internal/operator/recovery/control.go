@@ -134,9 +134,9 @@ func (c Control) call(ctx context.Context, node config.Store, within time.Durati
 	return mtls.Call(ctx, c.creds.Client(node.Name), method, "https://"+node.Address+path, body, answer)
 }
 
-// AwaitNodes gives the stores and packagers some time to run on cluster, the rebuilt plan. A store recovers only the channels that it
+// AwaitNodes gives the stores and packagers some time to follow the rebuilt log's generation. A store recovers only the channels that it
 // knows, and one that has been restored runs on an old plan until then.
-func AwaitNodes(ctx context.Context, cluster *config.Cluster, creds *pki.Credentials) {
+func AwaitNodes(ctx context.Context, cluster *config.Cluster, creds *pki.Credentials, generation uint64) {
 	ctx, cancel := context.WithTimeout(ctx, linkWithin)
 	defer cancel()
 	var waiting sync.WaitGroup
@@ -149,7 +149,7 @@ func AwaitNodes(ctx context.Context, cluster *config.Cluster, creds *pki.Credent
 				File config.Standing `json:"file"`
 			}
 			err := mtls.Call(ctx, creds.Client(node.Name), http.MethodGet, "https://"+node.Address+"/status", nil, &status)
-			return err == nil && status.File.Number/config.EditionsPerGeneration >= cluster.Edition/config.EditionsPerGeneration
+			return err == nil && status.File.Number/config.EditionsPerGeneration+1 >= generation
 		}
 		waiting.Go(func() {
 			for !runs() && ctx.Err() == nil {

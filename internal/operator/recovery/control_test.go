@@ -22,7 +22,7 @@ func TestARecoveryWaitsForAStoreThatRunsOnAnOldPlan(t *testing.T) {
 	}
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	must(err)
-	cluster := &config.Cluster{Credentials: t.TempDir(), Edition: config.EditionsPerGeneration + 9}
+	cluster := &config.Cluster{Credentials: t.TempDir(), Edition: 20} // the command has the old plan too
 	cluster.Sites[0] = config.Site{Name: "a", Stores: []config.Store{{Name: "a1", Address: listener.Addr().String()}}}
 	cluster.Sites[1].Name, cluster.Sites[2].Name = "b", "c"
 	must(pki.Issue(cluster.Credentials, cluster))
@@ -39,7 +39,7 @@ func TestARecoveryWaitsForAStoreThatRunsOnAnOldPlan(t *testing.T) {
 	server := mtls.Server{Credentials: store, Handler: http.HandlerFunc(status), Log: slog.New(slog.DiscardHandler)}
 	go server.Serve(t.Context(), listener) //nolint:errcheck // calls would fail
 
-	AwaitNodes(t.Context(), cluster, operator)
+	AwaitNodes(t.Context(), cluster, operator, 2)
 	if int(asked.Load()) != len(editions) {
 		t.Errorf("it asked %d times, and the store had the new generation at the third", asked.Load())
 	}
