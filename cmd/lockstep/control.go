@@ -3,9 +3,13 @@ package main
 import (
 	"context"
 	"fmt"
+	"net/http"
 
 	"lockstep/internal/control/api"
 	"lockstep/internal/control/catalog"
+	"lockstep/internal/control/client"
+	"lockstep/internal/node/controlnode"
+	"lockstep/internal/operator/recovery"
 )
 
 // controlCmd is the upkeep of the control log.
@@ -15,7 +19,10 @@ type controlCmd struct {
 	Confirm controlConfirmCmd `cmd:"" help:"Confirm the plan after an upgrade or a recovery, so that archives delete by it again."`
 }
 
-type controlConfirmCmd struct{ apiFlags }
+type controlConfirmCmd struct {
+	apiFlags
+	Force bool `help:"Confirm it though your cluster file has a hold or a longer retention that the plan lacks."`
+}
 
 func (controlConfirmCmd) Help() string {
 	return "First check the retentions and holds in what `lockstep export` prints. " + exitCodesHelp
@@ -26,6 +33,12 @@ func (c *controlConfirmCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if !c.Force {
+		err = c.checkAgainstFile(ctx, control)
+		if err != nil {
+			return err
+		}
+	}
 	resume := api.CatalogCommand{Suspend: &catalog.Suspend{On: false}}
 	err = control.ChangeCatalog(ctx, resume)
 	if err != nil {
@@ -35,4 +48,27 @@ func (c *controlConfirmCmd) Run(ctx context.Context) error {
 		_, err := fmt.Println("The plan is confirmed, and archives delete by it.")
 		return err
 	})
+}
+
+// checkAgainstFile refuses to resume deleting by a plan that keeps less than the operator's file.
+func (c *controlConfirmCmd) checkAgainstFile(ctx context.Context, control *client.Client) error {
+	rules, err := control.Catalog(ctx, "")
+	if err != nil || !rules.Suspended {
+		return err
+	}
+	file, err := c.load()
+	if err != nil {
+		return err
+	}
+	plan, _, err := c.operator(controlnode.AllArchived)
+	if err != nil {
+		return err
+	}
+	less := recovery.KeptLess(plan, file)
+	if len(less) == 0 {
+		return nil
+	}
+	return &client.Error{Status: http.StatusConflict, Cause: fmt.Sprintf(
+		"%s has a hold or a longer retention for channel %s (%d in all) that the plan lacks, so recordings that it keeps would be deleted; make that change again, or give --force",
+		c.path(), less[0], len(less))}
 }

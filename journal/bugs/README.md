@@ -70,6 +70,7 @@ Each entry argues that no design avoids it.
 | [clip-sound-runs-early](clip-sound-runs-early.md) | A clip's sound ran early after a gap, and `clip` failed on slot numbers over 31 bits |
 | [closed-cut-taken-for-death](closed-cut-taken-for-death.md) | Encoders that were cut off by closing their connections lost the outage, though they still had it |
 | [commands-keep-stale-copy](commands-keep-stale-copy.md) | Commands kept a stale cluster file if only packagers or archives' places had changed |
+| [confirm-deletes-a-lost-hold](confirm-deletes-a-lost-hold.md) | After a recovery to an older plan, `control confirm` deleted what the operator's own file held |
 | [confirm-ignores-channel](confirm-ignores-channel.md) | `archive confirm --retention --channel X` ended every channel's notice, and held recordings were deleted |
 | [confirmed-start-of-slot-lost](confirmed-start-of-slot-lost.md) | Frames that had been confirmed were lost in a restart if their request ended within a slot |
 | [confirmed-subtitles-and-passed-slots-lost](confirmed-subtitles-and-passed-slots-lost.md) | Confirmed subtitles, and frames of a slot that was being passed on, were lost in a restart |
