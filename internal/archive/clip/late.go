@@ -50,7 +50,30 @@ func (t *track) fillGaps(ctx context.Context, open func() (Archives, error)) err
 	for i := range t.entries {
 		gaps.Go(func() error { return t.fill(ctx, &t.entries[i]) })
 	}
-	return cmp.Or(gaps.Wait(), silent)
+	err = cmp.Or(gaps.Wait(), silent)
+	if err != nil {
+		return err
+	}
+	return t.late.findLost(ctx, t.entries)
+}
+
+// findLost names the first late copy that was archived and that no region has, so that its loss does not pass for a plain gap.
+func (l *lateTrack) findLost(ctx context.Context, entries []entry) error {
+	from, _ := l.slots(entries[0])
+	_, to := l.slots(entries[len(entries)-1])
+	for from < to {
+		page, err := late.ListIndexed(ctx, l.Regions, l.Channel, from, to)
+		if err != nil {
+			return err
+		}
+		for _, name := range page.Names {
+			if name.Track == l.index && !l.listed.Has(name) {
+				return fmt.Errorf("the late copy %s was archived, and no region lists it; see `lockstep archive verify`", name.Key(l.Channel))
+			}
+		}
+		from = page.To
+	}
+	return nil
 }
 
 // slots returns an entry's: one, or on a channel with parts, one for each.

@@ -134,3 +134,19 @@ func TestASegmentOfPartsIsFilledOnlyIfEveryPartIsThere(t *testing.T) {
 		t.Errorf("it fills %s and leaves %s: %v, %v", filled, left, err, result.LateUnknown)
 	}
 }
+
+func TestAClipSaysThatALateCopyIsLost(t *testing.T) {
+	r, archives := newRecording("x-x"), regions{}
+	archives.keep(t, "north", r.Channel)
+	archives.keep(t, "south", r.Channel)
+	err := late.Recorder{Archive: archives["south"], Channel: r.Channel}.Index(t.Context(), late.Name{Slot: r.Channel.First + 1})
+	if err != nil {
+		t.Fatal(err)
+	}
+	req := r.request(t)
+	req.Archives = archives.archives(r.Channel)
+	result, err := Export(t.Context(), req, new(memoryFile))
+	if err != nil || !strings.Contains(fmt.Sprint(result.LateUnknown), "was archived") {
+		t.Errorf("it says %v, %v", result.LateUnknown, err)
+	}
+}

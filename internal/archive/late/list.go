@@ -122,7 +122,7 @@ func Survey(ctx context.Context, archive blob.Reader, others reader.Set, ch *con
 			return err
 		}
 		theirs, _ := ListAny(ctx, others, ch, from, indexed.To)
-		all, _ := listAny(ctx, others, object.LateIndex, ch, from, theirs.To)
+		all, _ := ListIndexed(ctx, others, ch, from, theirs.To)
 		all.Names = slices.Concat(all.Names, theirs.Names, indexed.Names, present.Names)
 		slices.SortFunc(all.Names, compare)
 
@@ -158,4 +158,9 @@ func Remove(ctx context.Context, archive blob.Store, ch *config.Channel, name Na
 		return err
 	}
 	return archive.Delete(ctx, name.Key(ch))
+}
+
+// ListIndexed is ListAny for the late copies that any region has noted as archived, whether or not it still has them.
+func ListIndexed(ctx context.Context, regions reader.Set, ch *config.Channel, from, to timeline.Slot) (all Page, silent error) {
+	return listAny(ctx, regions, object.LateIndex, ch, from, to)
 }
