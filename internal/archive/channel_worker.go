@@ -56,6 +56,7 @@ type channelWorker struct {
 	hole, disagreement error
 	written            reconcile.Slots // by the recorder, and not yet in the worker's status
 	waitingSince       time.Duration   // timeline.Mono since which deleting has waited for the log; else 0
+	lateFailure        error           // of the last try to record the stores' late copies
 	lostLate           reconcile.Slots // whose late copies no region has
 }
 

@@ -36,10 +36,12 @@ func (t *session) collectLate(ctx context.Context) {
 		due := t.storesWithLate(ctx)
 		var channels errgroup.Group
 		channels.SetLimit(lateChannelsAtOnce)
-		for name, stores := range due {
-			if d := (*t.channelWorkers.Load())[name]; d != nil {
-				channels.Go(func() error { return d.collectLate(ctx, stores) })
+		for name, d := range *t.channelWorkers.Load() {
+			if len(due[name]) == 0 {
+				d.noteLate(nil)
+				continue
 			}
+			channels.Go(func() error { return d.collectLate(ctx, due[name]) })
 		}
 		if err := channels.Wait(); err != nil && ctx.Err() == nil {
 			t.complain("a late copy was not recorded, and is retried", err)
@@ -81,7 +83,14 @@ func (d *channelWorker) collectLate(ctx context.Context, stores []late.Store) (e
 		}
 		err = d.lateRecorder(ch, duty).Collect(ctx, stores, report)
 	})
+	d.noteLate(err)
 	return err
+}
+
+func (d *channelWorker) noteLate(err error) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.lateFailure = err
 }
 
 // compareLate reconciles the late copies, one channel at a time.

@@ -276,3 +276,26 @@ func TestARegionThatArchivedAnUnvotedCopyComesToHaveTheVotersOne(t *testing.T) {
 		}
 	})
 }
+
+func TestALateCopyThatCannotBeWrittenShowsInStatus(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.inject(func(_, op, key string) error {
+			if op == "put" && strings.Contains(key, "/late/") {
+				return errInjected
+			}
+			return nil
+		})
+		w.chooseLate(w.withLateCopies("a1", "b1")...)
+		w.run(2 * spanTime)
+		status := w.packagers["a1"].Status()
+		if status.Failing != 1 {
+			t.Errorf("while writes fail, its status is %+v", status)
+		}
+		w.inject(nil)
+		w.run(2 * spanTime)
+		status = w.packagers["a1"].Status()
+		if status.Failing != 0 {
+			t.Errorf("afterwards its status is %+v", status)
+		}
+	})
+}

@@ -143,7 +143,7 @@ func (d *channelWorker) status() (status ChannelStatus, overdue time.Duration) {
 	defer d.mu.Unlock()
 	ch := d.channel.Load()
 	status = ChannelStatus{
-		Channel: ch.Name, Owner: d.first, Error: text(cmp.Or(d.failure, d.obstacle, d.setback)),
+		Channel: ch.Name, Owner: d.first, Error: text(cmp.Or(d.failure, d.obstacle, d.setback, d.lateFailure)),
 		Hole: text(d.hole), Disagreement: text(d.disagreement),
 	}
 	if end, ok := d.recorder.End(); ok {

@@ -422,6 +422,7 @@ Each entry argues that no design avoids it.
 | [unreadable-recordings-still-counted](unreadable-recordings-still-counted.md) | An archive still counted when its claim could be read and a channel's recordings could not |
 | [unsure-store-frees-nothing](unsure-store-frees-nothing.md) | While a region was down, a store that was new or had missed a cluster file freed only after both its peers |
 | [untimed-statement-speaks-for-ever](untimed-statement-speaks-for-ever.md) | A channel that started while its encoders were cut off lost every slot until they were heard again |
+| [unwritten-late-copy-shows-nowhere](unwritten-late-copy-shows-nowhere.md) | `status` was well while no region could write a late copy |
 | [up-on-a-renamed-folder](up-on-a-renamed-folder.md) | `up` on a renamed folder started a new cluster in the old place, and listed the history as gaps |
 | [upgrade-changes-slate-bytes](upgrade-changes-slate-bytes.md) | After the upgrade from the first release, slates that it listed had other bytes under the same URLs |
 | [upgrade-leaves-first-voters-unsettled](upgrade-leaves-first-voters-unsettled.md) | A channel whose first voters were still being settled at an upgrade needed `recover` |
