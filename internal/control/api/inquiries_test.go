@@ -30,6 +30,8 @@ func TestAStoreThatVotesForItsSuccessorIsNotRemoved(t *testing.T) {
 	removal := `{"a-store-0": null, "a-new": {"from": null}}`
 	c.storeSays("a-store-0", map[string]draft.StoreSays{"news": {Outgoing: true}})
 	c.admin().refused(422, "in place of its successor", "PATCH /v1/nodes", removal)
+	c.storeSays("a-store-0", map[string]draft.StoreSays{"news": {LateCopies: 1}})
+	c.admin().refused(422, "has late copies", "PATCH /v1/nodes", removal)
 	c.storeSays("a-store-0", map[string]draft.StoreSays{"news": {Top: config.Forever}, "other": {Outgoing: true}})
 	c.admin().expect(200, "PATCH /v1/nodes", removal)
 }

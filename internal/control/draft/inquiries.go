@@ -41,6 +41,8 @@ func (i Inquiry) Check(says StoreSays) error {
 	switch {
 	case i.about == leaves && says.Outgoing:
 		return refuse(Mistake, "store %s has been voting on channel %s in place of its successor; start that one, and leave the move in the plan for the retention after it takes over", i.Store, i.Channel.Name)
+	case i.about == leaves && says.LateCopies > 0:
+		return refuse(Mistake, "store %s has late copies of channel %s that the archives lack, so it must stay in the plan; see `lockstep status`", i.Store, i.Channel.Name)
 	case i.about == drops && says.LateCopies > 0:
 		return refuse(Mistake, "store %s has late copies of channel %s that the archives lack; delete it once its stage is %s", i.Store, i.Channel.Name, state.Archived)
 	case i.about == replaces && says.Top > i.Channel.First:
