@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"lockstep/internal/media/timeline"
 	"lockstep/internal/outcome"
 	"lockstep/internal/protocol/paxos"
 	"lockstep/internal/protocol/wire"
@@ -80,6 +81,40 @@ func TestAStoresStatusCountsEachChannelsUnarchivedLateCopies(t *testing.T) {
 		counts := h.Status(r.now).LateCopies
 		if counts[r.ch.Name] != 1 {
 			t.Errorf("%s says %v", h.name, counts)
+		}
+	}
+}
+
+func TestAnOutsideEncodersCopiesOutlastALongShortageOfRoom(t *testing.T) {
+	for _, votesFail := range []bool{false, true} {
+		r := afterOneSlot(t)
+		r.ch.External = true
+		for n := timeline.Slot(101); n < 121; n++ {
+			for _, h := range r.hosts {
+				h.fill(wire.Shut)
+				if votesFail && n == 101 {
+					h.WriteFailed(r.now)
+				}
+			}
+			r.deliver(n)
+			for _, h := range r.hosts {
+				h.sendToFullStore(n, "sent once, to "+h.name)
+			}
+		}
+		for _, h := range r.hosts {
+			if votesFail {
+				failed := h.Store
+				h.mustOpen()
+				h.InheritLoans(failed, r.now)
+			}
+			h.fill(wire.Roomy)
+			r.feed(300 * time.Millisecond)
+		}
+		r.feed(20 * time.Second)
+		for n := timeline.Slot(101); n < 121; n++ {
+			if r.stateOf(n) != "media" {
+				t.Errorf("votes fail too: %t; slot %d is %s", votesFail, n, r.stateOf(n))
+			}
 		}
 	}
 }

@@ -76,7 +76,7 @@ func (s *Store) Lend(ref Ref, loan Loan, init []byte, now timeline.Instant) (ref
 		if s.loans.Take(loan) {
 			t.lateCopies.Lend(ref.Slot)
 		}
-		return t.ch.lateCopies.EncoderResends()
+		return t.ch.EncoderResends()
 	}
 	sp := t.Undecided(ref.Slot, t.ch.Horizon())
 	if sp != nil && s.loans.Take(loan) {

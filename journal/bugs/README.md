@@ -369,6 +369,7 @@ Each entry argues that no design avoids it.
 | [store-without-votes-lends-nothing](store-without-votes-lends-nothing.md) | A slot that only one encoder had became a gap while its store could not write its votes |
 | [archived-before-its-late-copies](archived-before-its-late-copies.md) | A channel was archived while its late copies were still in the stores |
 | [second-loss-passes-for-expiry](second-loss-passes-for-expiry.md) | A held span that had once expired could be lost with no alarm |
+| [loans-dropped-in-a-pause](loans-dropped-in-a-pause.md) | While every disk was full, stores threw away an outside encoder's copies that they had in memory |
 | [late-loan-lost-uncounted](late-loan-lost-uncounted.md) | A late copy that was only in memory was lost uncounted at a restart |
 | [slow-clock-fills-gaps-in-clips](slow-clock-fills-gaps-in-clips.md) | An outside encoder whose clock was behind filled gaps in clips with later pictures |
 | [slow-disks-give-up-third-site](slow-disks-give-up-third-site.md) | Stores whose disks were all too slow gave up a slot that the third site had |

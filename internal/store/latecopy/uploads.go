@@ -31,9 +31,6 @@ func (t *Track) Begin(n timeline.Slot) (keep bool, err error) {
 	return false, nil
 }
 
-// EncoderResends reports whether the encoder is Lockstep's. Another that is refused might go on trying, and send nothing live meanwhile.
-func (ch *Channel) EncoderResends() bool { return !ch.Cfg.External || ch.Cfg.Feed != nil }
-
 // HasRoom reports whether late copies may go to the disk. Its last room is for slots that can still be published.
 // A disk that is merely under pressure makes room.
 func (k *Keeper) HasRoom() bool {

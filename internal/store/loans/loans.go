@@ -58,7 +58,7 @@ func (b *Book) Wants(t *slots.Track, n timeline.Slot) bool {
 	case isLacked(t.Open().At(n)):
 		return b.bytes < MaxBytes
 	}
-	return t.Awaits(n) && isLive(t, n) && b.bytes < MaxBytes*3/4
+	return t.Awaits(n) && (isLive(t, n) || !t.Channel.EncoderResends()) && b.bytes < MaxBytes*3/4
 }
 
 // Take keeps a complete copy, if it is still wanted.
@@ -149,7 +149,8 @@ func (l *Loan) isOfUse() bool {
 		return false
 	}
 	isLent := !sp.Val.Lent[ch.Site].IsGap()
-	return recent && (isLent || isLacked(sp) || isLive(t, l.Slot))
+	mayBeTheLast := isUnoffered(sp) && !ch.EncoderResends()
+	return recent && (isLent || mayBeTheLast || isLacked(sp) || isLive(t, l.Slot))
 }
 
 func (b *Book) drop(loan *Loan) {

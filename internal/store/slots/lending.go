@@ -5,6 +5,10 @@ import (
 	"lockstep/internal/store/health"
 )
 
+// EncoderResends reports whether the encoder is Lockstep's. Another that is refused might never send the slot again,
+// or might go on trying, and send nothing live meanwhile.
+func (ch *Channel) EncoderResends() bool { return !ch.Cfg.External || ch.Cfg.Feed != nil }
+
 // tellLoan is Tell for a store that cannot write. Of a message it sends only what a loan needs, none of which binds the sender:
 // no offer, promise, vote or outcome.
 func (ch *Channel) tellLoan(p *health.Peer, message wire.Message) {
