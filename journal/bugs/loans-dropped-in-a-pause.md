@@ -7,7 +7,8 @@
 **Cause.** A [loan](full-stores-agree-on-gaps.md) was kept beyond three segments only if another site said that it lacked the slot. No site said so, and ffmpeg never sends a slot again.
 
 **Fix.** An outside encoder's loan is kept until some site has the slot on its disk, for `wait_for_site` at most. The same test then had no gap in one run, and in another lost one part just as room returned.
+An upload that was under way when the votes log was reopened had been lent to the old core. It now goes to the new one.
 
 **Left.** A store keeps 384 MiB of such copies, and loses them if it restarts.
 
-**Test.** `TestAnOutsideEncodersCopiesOutlastALongShortageOfRoom`
+**Tests.** `TestAnOutsideEncodersCopiesOutlastALongShortageOfRoom` and `TestAnUploadThatSpansTheReopeningOfTheVotesLogIsLent`.

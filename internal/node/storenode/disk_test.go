@@ -235,3 +235,22 @@ func TestDataFolderHasOneUser(t *testing.T) {
 		t.Fatalf("formatting a used folder gave %v", err)
 	}
 }
+
+func TestAnUploadThatSpansTheReopeningOfTheVotesLogIsLent(t *testing.T) {
+	c := startCluster(t)
+	s := c.sites[0]
+	s.votesFault.failing.Store(true)
+	c.publish(c.sites[1:]...)
+	cannotVote := func() bool { return strings.Contains(s.get("/healthz").body, "votes log") }
+	eventually(t, "it stops voting", cannotVote)
+	segment := c.segment()
+	w, answered := s.stream()
+	must(w.Write(segment.Bytes()[:50<<10]))
+	s.votesFault.failing.Store(false)
+	eventually(t, "it has reopened its log", func() bool { return !cannotVote() })
+	must(w.Write(segment.Bytes()[50<<10:]))
+	must(0, w.Close())
+	<-answered
+	byDigest := s.copyPath(segment.Slot) + "?digest=" + outcome.DigestOf(segment.Bytes()).String() // as a late copy, if the machine is slow
+	eventually(t, "another site has it", func() bool { return c.sites[1].get(byDigest).status == http.StatusOK })
+}

@@ -9,10 +9,10 @@ import (
 // loanDraft gathers in memory an upload that the disk has refused, so that the core can lend it to the other sites.
 // The adapter bounds its size. The encoder is refused all the same, and so keeps its copy.
 type loanDraft struct {
-	incarnation *incarnation
-	ref         store.Ref
-	refusal     error
-	body        []byte
+	voter   *voter // a loan binds nothing, so it goes to whichever incarnation runs when it is complete
+	ref     store.Ref
+	refusal error
+	body    []byte
 }
 
 // openLoan returns the refusal unless the core has a use for the copy.
@@ -20,7 +20,7 @@ func (h ingestHost) openLoan(ref store.Ref, refusal error) (ingest.Draft, error)
 	if !h.mayLend(ref) {
 		return nil, refusal
 	}
-	return &loanDraft{incarnation: h.voter.current(), ref: ref, refusal: refusal}, nil
+	return &loanDraft{voter: h.voter, ref: ref, refusal: refusal}, nil
 }
 
 func (n *node) mayLend(ref store.Ref) (wanted bool) {
@@ -41,7 +41,7 @@ func (u *upload) goOnInMemory(err error) error {
 func (u *upload) lendingOnFailure(c ingest.Copy, done func(store.Location, error)) func(store.Location, error) {
 	return func(at store.Location, err error) {
 		if err != nil && u.node.mayLend(u.ref) {
-			loan := loanDraft{incarnation: u.node.voter.current(), ref: u.ref, refusal: err, body: make([]byte, u.size)}
+			loan := loanDraft{voter: u.node.voter, ref: u.ref, refusal: err, body: make([]byte, u.size)}
 			if u.readAt(loan.body, 0) == nil {
 				loan.Save(c, done)
 				return
@@ -58,7 +58,7 @@ func (d *loanDraft) Write(p []byte) error {
 
 func (d *loanDraft) Save(c ingest.Copy, done func(store.Location, error)) {
 	answer := d.refusal
-	d.incarnation.tell(func(core *store.Store, now timeline.Instant) {
+	d.voter.current().tell(func(core *store.Store, now timeline.Instant) {
 		if !core.Lend(d.ref, store.Loan{Value: c.Value, Flawed: c.Flaws != 0, Body: d.body}, c.Init, now) {
 			answer = nil
 		}
