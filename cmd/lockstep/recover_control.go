@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"os"
+	"slices"
 	"strings"
 
 	"lockstep/internal/node/controlnode"
@@ -31,7 +32,8 @@ func (c *recoverCmd) recoverControl(ctx context.Context, cluster *config.Cluster
 	if err != nil {
 		return true, err
 	}
-	order.Images, err = control.Images(ctx)
+	var unread []string
+	order.Images, unread, err = control.Images(ctx)
 	if err != nil {
 		fmt.Printf("control log: not every archive could be read; --image takes a copy from a file: %v\n", err)
 	}
@@ -40,6 +42,13 @@ func (c *recoverCmd) recoverControl(ctx context.Context, cluster *config.Cluster
 		if err != nil {
 			return true, err
 		}
+	}
+	// A file lacks what the API has made, so it stands in only once some archive has shown that it has no copy, or all are given up.
+	awaited := slices.DeleteFunc(slices.Clone(unread), func(region string) bool { return slices.Contains(c.Without, region) })
+	if len(unread) == len(cluster.Regions) && len(awaited) > 0 {
+		order.File = nil
+		fmt.Printf("control log: %s is not used while an archive may have the plan; if all are gone for good, add --without %s\n",
+			c.path(), strings.Join(slices.Concat(c.Without, awaited), ","))
 	}
 	done, err := control.Rebuild(ctx, order)
 	if err != nil {

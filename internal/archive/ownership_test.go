@@ -405,8 +405,5 @@ func TestAnArchiveTellsARecoveryHowFarItCameAndKeepsItsFirstInit(t *testing.T) {
 				}
 			}
 		}
-		if _, err := os.Stat(w.path("a", ownership.ClusterFileKey)); err != nil {
-			w.t.Error(err)
-		}
 	})
 }

@@ -57,8 +57,7 @@ type session struct {
 	erased         atomic.Pointer[config.Takedowns] // those that are done; workers look for bytes that a backup brings back
 	oldRecord      atomic.Pointer[upgrade.Record]   // see readOldRecord
 
-	described *config.Cluster // the cluster file of which the archive has a copy
-	canaryAt  time.Duration   // when the canary was last renewed; it is vouch's own
+	canaryAt time.Duration // when the canary was last renewed; it is vouch's own
 
 	freesNothing atomic.Bool  // there is a retention, and the bucket keeps what it deletes
 	troubledAt   atomic.Int64 // timeline.Mono when a turn on a channel of its own last failed or was slow
@@ -175,9 +174,6 @@ func (t *session) vouch(ctx context.Context) error {
 			t.live.Archived(d.channel.Load(), h.Archived)
 			told[d] = h.upToDate
 		}
-		if err == nil {
-			t.keepNotes(ctx, cluster)
-		}
 	}
 	return nil
 }
@@ -234,23 +230,6 @@ func (t *session) checkClaim(ctx context.Context, cluster *config.Cluster) (lost
 		err = found.Impose(ctx, t.writer.Store)
 	}
 	return lost, err
-}
-
-// keepNotes brings up to date what the archive records of the cluster file. One packager of the
-// region keeps a copy of its own share, which has every node. Hosts can be set up again from that.
-func (t *session) keepNotes(ctx context.Context, cluster *config.Cluster) {
-	ctx, cancel := context.WithTimeout(ctx, record.StallTimeout)
-	defer cancel()
-	region, _ := regionOf(cluster, t.packager)
-	if t.described == cluster || !t.confirmed() || describer(region) != t.packager {
-		return
-	}
-	err := blob.Write(ctx, t.writer.Store.Replace, ownership.ClusterFileKey, config.Marshal(cluster))
-	if err != nil {
-		t.complain("the cluster file cannot be copied to it", err)
-	} else {
-		t.described = cluster
-	}
 }
 
 // heal repairs, one at a time, what viewers' reads have found.

@@ -24,7 +24,7 @@ import (
 const (
 	// Dir holds the notes. No channel's name starts with an underscore.
 	Dir = "_archive"
-	// ClusterFileKey is a cluster file with every node, and one group's channels. The log's image has all the channels.
+	// ClusterFileKey is the plan as `lockstep export` prints it, from which hosts can be set up again.
 	ClusterFileKey = Dir + "/cluster.yaml"
 
 	// ClaimKey is the ownership record.

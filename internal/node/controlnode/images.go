@@ -5,13 +5,21 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net/http"
+	"path/filepath"
 	"slices"
 	"time"
 
 	"lockstep/internal/archive/blob"
+	"lockstep/internal/archive/ownership"
+	"lockstep/internal/archive/spread"
+	"lockstep/internal/control/api"
+	"lockstep/internal/control/draft"
 	"lockstep/internal/control/raftlog"
 	"lockstep/internal/control/raftlog/chain"
+	"lockstep/internal/control/state"
 	"lockstep/internal/plan/config"
+	"lockstep/internal/plan/document"
 )
 
 const (
@@ -34,16 +42,68 @@ func (n *Node) KeepImage(ctx context.Context, archive blob.Store, last chain.Pos
 	}
 	generation := share.Position.Generation
 	err = blob.Write(ctx, archive.Replace, fmt.Sprintf("%s/%06d-%s.image", ImagesDir, generation.Number, generation.ID), image)
+	if err == nil {
+		err = n.keepClusterFile(ctx, archive, image)
+	}
 	if err != nil {
 		return last, err
 	}
 	return share.Position, nil
 }
 
+// keepClusterFile puts an image's plan in the archive, with this host's settings. The node's own share would not do: to apply
+// a file that lacks the other groups' channels is to delete them.
+func (n *Node) keepClusterFile(ctx context.Context, archive blob.Store, image []byte) error {
+	text, err := config.ReadFile(n.File)
+	if err != nil {
+		return err
+	}
+	_, host, err := document.Split(text, filepath.Dir(n.File))
+	if err != nil {
+		return fmt.Errorf("%s: %w", n.File, err)
+	}
+	plan := state.New()
+	_, err = raftlog.Load(image, plan)
+	if err != nil {
+		return err
+	}
+	file, err := draft.Export(plan.View(), false)
+	if err != nil {
+		return err
+	}
+	return blob.Write(ctx, archive.Replace, ownership.ClusterFileKey, api.Exported{Revision: plan.Revision(), File: file}.Text(host))
+}
+
+// OpenClaimed opens an archive on this host. It fails if that has no claim, since a folder that is unmounted, or is
+// on another host, would otherwise pass for an archive with no image.
+func OpenClaimed(ctx context.Context, archive config.Archive) (blob.Reader, error) {
+	store, err := spread.Open(archive)
+	if err != nil {
+		return nil, err
+	}
+	_, err = ownership.Read(ctx, store)
+	if errors.Is(err, blob.ErrNotFound) {
+		return nil, errors.New("no archive is there")
+	}
+	return store, err
+}
+
+// serveArchivedImages lets `recover` read the images through a packager that has no plan yet, and so cannot start its archive.
+func (n *Node) serveArchivedImages(w http.ResponseWriter, r *http.Request) {
+	host := n.host.Load()
+	own := slices.IndexFunc(host.Regions, func(region config.Region) bool { return region.Name == host.Packager(n.Name).Region })
+	archive, err := OpenClaimed(r.Context(), host.Regions[own].Archive)
+	if err != nil {
+		http.Error(w, err.Error(), http.StatusServiceUnavailable)
+		return
+	}
+	blob.Handler(archive).ServeHTTP(w, r)
+}
+
 // ArchivedImages returns the latest generation's copy from each region's archive that has one, by the archive's name.
-// The error names those that could not be read.
-func ArchivedImages(ctx context.Context, regions []config.Region, open func(config.Region) (blob.Reader, error)) (map[string][]byte, error) {
-	images := map[string][]byte{}
+// unread names the regions whose archive could not be read, and the error says why.
+func ArchivedImages(ctx context.Context, regions []config.Region, open func(config.Region) (blob.Reader, error)) (images map[string][]byte, unread []string, err error) {
+	images = map[string][]byte{}
 	var problems []error
 	for _, region := range regions {
 		archive, err := open(region)
@@ -52,12 +112,13 @@ func ArchivedImages(ctx context.Context, regions []config.Region, open func(conf
 			image, err = newestImage(ctx, archive)
 		}
 		if err != nil {
+			unread = append(unread, region.Name)
 			problems = append(problems, fmt.Errorf("the archive of %s: %w", region.Name, err))
 		} else if image != nil {
 			images["the archive of "+region.Name] = image
 		}
 	}
-	return images, errors.Join(problems...)
+	return images, unread, errors.Join(problems...)
 }
 
 // newestImage returns nil if the archive has none.

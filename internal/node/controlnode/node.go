@@ -91,7 +91,8 @@ type plan struct {
 // if it has kept one.
 //
 // A store or packager must then serve Live().Service under Prefix, and a store under api.Path too. A store that has no
-// plan yet may be a member that the others need, so until it has one, Start answers on the store's port itself.
+// plan yet may be a member that the others need, and such a packager's archive may have the only copy of the plan. So until
+// the node has one, Start answers on its port itself.
 func Start(ctx context.Context, o Options) (*Node, error) {
 	n, err := open(o)
 	if err != nil {
@@ -163,9 +164,32 @@ func (n *Node) followerOptions(members func() []string) follower.Options {
 	return follower.Options{Dir: n.self.Data, Cluster: n.creds.ClusterID(), Log: n.Log, Client: n.client, Members: members}
 }
 
+// waitingService returns what the node serves until it has a plan, and where. The handler is nil if it serves nothing.
+func (n *Node) waitingService() (listen string, handler http.Handler) {
+	mux, refusal := http.NewServeMux(), WaitsForPlan
+	switch n.Role {
+	case "store":
+		listen = n.host.Load().Store(n.Name).Listen
+		mux.Handle(Prefix, n.handler)
+		mux.Handle(api.Path, n.handler)
+	case "packager":
+		listen, refusal = n.host.Load().Packager(n.Name).Listen, "this packager is waiting for the plan"
+		images := pki.Allow(n.unlessRevoked(http.HandlerFunc(n.serveArchivedImages)), pki.Admin)
+		mux.Handle("/archive/v1/keys/"+ImagesDir, images)
+		mux.Handle("/archive/v1/objects/"+ImagesDir+"/", images)
+	default:
+		return "", nil
+	}
+	mux.HandleFunc("/", func(w http.ResponseWriter, _ *http.Request) { // an encoder takes a 404 for a refusal
+		http.Error(w, refusal, http.StatusServiceUnavailable)
+	})
+	return listen, mux
+}
+
 func (n *Node) awaitPlan(ctx context.Context) error {
-	if n.member != nil && !n.started() {
-		listener, err := net.Listen("tcp", n.host.Load().Store(n.Name).Listen)
+	listen, handler := n.waitingService()
+	if handler != nil && !n.started() {
+		listener, err := net.Listen("tcp", listen)
 		if err != nil {
 			return err
 		}
@@ -173,13 +197,7 @@ func (n *Node) awaitPlan(ctx context.Context) error {
 		var server sync.WaitGroup
 		defer server.Wait()
 		defer stop()
-		mux := http.NewServeMux()
-		mux.Handle(Prefix, n.handler)
-		mux.Handle(api.Path, n.handler)
-		mux.HandleFunc("/", func(w http.ResponseWriter, _ *http.Request) { // an encoder takes a 404 for a refusal
-			http.Error(w, WaitsForPlan, http.StatusServiceUnavailable)
-		})
-		server.Go(func() { _ = mtls.Server{Credentials: n.creds, Handler: mux, Log: n.Log}.Serve(serving, listener) }) // if it fails, the node says that it waits
+		server.Go(func() { _ = mtls.Server{Credentials: n.creds, Handler: handler, Log: n.Log}.Serve(serving, listener) }) // if it fails, the node says that it waits
 	}
 	for {
 		select {

@@ -73,22 +73,31 @@ func (c Control) canCommit(ctx context.Context, member config.Store) bool {
 // CanRebuild reports whether enough members' stores run, though their disks may be empty.
 func (c Control) CanRebuild() bool { return len(c.InReach) >= 2 }
 
-// Images returns the archives' copies of the log's state. Each archive is read through its packagers, or else from this host.
-func (c Control) Images(ctx context.Context) (map[string][]byte, error) {
+// Images returns the archives' copies of the log's state. unread names the regions whose archive may have one all the same.
+func (c Control) Images(ctx context.Context) (images map[string][]byte, unread []string, err error) {
 	ctx, cancel := context.WithTimeout(ctx, imageWithin)
 	defer cancel()
-	return controlnode.ArchivedImages(ctx, c.cluster.Regions, func(region config.Region) (blob.Reader, error) {
-		for _, p := range region.Packagers {
-			archive := blob.Remote{Client: c.creds.Client(p.Name), URL: "https://" + p.Address}
-			asking, cancel := context.WithTimeout(ctx, statusWithin)
-			_, err := archive.List(asking, controlnode.ImagesDir, "", 1)
-			cancel()
-			if err == nil {
-				return archive, nil
-			}
+	return controlnode.ArchivedImages(ctx, c.cluster.Regions, func(region config.Region) (blob.Reader, error) { return c.reach(ctx, region) })
+}
+
+// reach returns a region's archive through one of its packagers, or else from this host.
+func (c Control) reach(ctx context.Context, region config.Region) (blob.Reader, error) {
+	var last error
+	for _, p := range region.Packagers {
+		archive := blob.Remote{Client: c.creds.Client(p.Name), URL: "https://" + p.Address}
+		asking, cancel := context.WithTimeout(ctx, statusWithin)
+		_, err := archive.List(asking, controlnode.ImagesDir, "", 1)
+		cancel()
+		if err == nil {
+			return archive, nil
 		}
-		return blob.Open(region.Archive)
-	})
+		last = fmt.Errorf("at %s: %w", p.Name, err)
+	}
+	archive, err := controlnode.OpenClaimed(ctx, region.Archive)
+	if err != nil {
+		return nil, fmt.Errorf("%w; from this host: %w", last, err)
+	}
+	return archive, nil
 }
 
 // Takedowns returns those that any store or packager of the first group obeys. Before an upgrade's import they are in no share.
