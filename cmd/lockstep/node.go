@@ -22,6 +22,9 @@ import (
 type nodeFlags struct {
 	Config string `required:"" type:"path" placeholder:"FILE" help:"The cluster file. It gives this host's settings and the way to the other nodes; 'lockstep apply' changes the plan."`
 	Name   string `required:"" help:"This node's name in the cluster file."`
+
+	// `up` sets this. Its nodes share one file, which --port may take back to addresses that the plan has since replaced.
+	OwnAddresses bool `hidden:"" env:"LOCKSTEP_OWN_ADDRESSES"`
 }
 
 // controlStopsWithin bounds the wait for Control at a node's end, since a disk may hang. All that it acknowledged is synced.
@@ -51,7 +54,7 @@ func (f *nodeFlags) run(ctx context.Context, log *slog.Logger, role string, run 
 
 	running, stop := context.WithCancel(ctx)
 	defer stop()
-	control, err := controlnode.Start(running, controlnode.Options{File: f.Config, Role: role, Name: f.Name, Log: log, Reload: reload, Open: open})
+	control, err := controlnode.Start(running, controlnode.Options{File: f.Config, Role: role, Name: f.Name, Log: log, Reload: reload, Open: open, OwnAddresses: f.OwnAddresses})
 	if err == nil {
 		debug.FreeOSMemory() // reading a cluster file takes about fifty times its size
 		err = run(running, control)

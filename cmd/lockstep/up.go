@@ -18,9 +18,7 @@ import (
 	"github.com/dustin/go-humanize"
 	"golang.org/x/sync/errgroup"
 
-	"lockstep/internal/control/api"
 	"lockstep/internal/control/client"
-	"lockstep/internal/control/draft"
 	"lockstep/internal/encoder/survey"
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/node/controlnode"
@@ -36,9 +34,6 @@ const (
 	upBitrateScale = 0.02
 	upPort         = 8000
 )
-
-// upQuorumWithin is how long `up` waits for the control log before it goes on without.
-const upQuorumWithin = 15 * time.Second
 
 // upCmd's flags are pointers where a resumed cluster must tell "not given" from the default.
 type upCmd struct {
@@ -76,6 +71,10 @@ func (u *upCmd) Run(ctx context.Context, log *slog.Logger) (err error) {
 	if err := cluster.Prepare(); err != nil {
 		return err
 	}
+	err = os.Setenv("LOCKSTEP_OWN_ADDRESSES", "true") // see nodeFlags
+	if err != nil {
+		return err
+	}
 	defer cluster.Processes.Stop()
 	if err := cluster.Processes.Start(); err != nil {
 		return err
@@ -86,7 +85,8 @@ func (u *upCmd) Run(ctx context.Context, log *slog.Logger) (err error) {
 		return err
 	}
 	observer := controlnode.NewObserver(cfg, operator)
-	err = applyEdits(ctx, cluster, observer, client.Of(cfg, operator), local.FileIn(folder.Dir))
+	err = applyEdits(ctx, cluster, observer, client.Of(cfg, operator), folder)
+	defer noteEditsWhileRunning(folder)
 	if err != nil && ctx.Err() == nil && cluster.Processes.Failure() == nil {
 		fmt.Printf("Any edits to %s are not in force: %v\n", local.FileIn(folder.Dir), err)
 	}
@@ -98,31 +98,6 @@ func (u *upCmd) Run(ctx context.Context, log *slog.Logger) (err error) {
 		return err
 	}
 	return present(ctx, folder, cluster, console.Options{Config: live, Credentials: operator, Sites: local.Places{Processes: cluster.Processes}}, listener, log)
-}
-
-// applyEdits applies the folder's file if it was edited while the cluster was stopped.
-func applyEdits(ctx context.Context, cluster *local.Cluster, observer controlnode.Observer, control *client.Client, path string) error {
-	text, file, _, err := (&clusterFlags{Config: path}).splitFile(path)
-	if err != nil {
-		return err
-	}
-	applied, err := observer.WasApplied(ctx, file)
-	for deadline := time.Now().Add(upQuorumWithin); err != nil; applied, err = observer.WasApplied(ctx, file) {
-		if ctx.Err() != nil || cluster.Processes.Failure() != nil || time.Now().After(deadline) {
-			return errors.New("the control log has no quorum; see `lockstep control status`")
-		}
-		time.Sleep(100 * time.Millisecond)
-	}
-	if applied || api.IsExport(text, file) {
-		return nil
-	}
-	// Every node reads this file, and so has its addresses. Were they in the plan, --port could not go back to earlier ones.
-	planned, err := control.Export(ctx, false)
-	if err != nil {
-		return err
-	}
-	_, err = control.Apply(ctx, draft.Application{File: file.WithAddressesOf(planned.File.Topology)}, false)
-	return err
 }
 
 // consolePort returns 0, for any free port, where the user's own file chose the nodes' ports.

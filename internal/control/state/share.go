@@ -15,6 +15,9 @@ import (
 
 // Share is what a node knows of the plan. The zero Share is empty. It is not safe for concurrent use, but what it returns is.
 type Share struct {
+	// OwnAddresses lets a host's addresses stand even where the plan has replaced them.
+	OwnAddresses bool
+
 	Items
 	revision uint64
 	nodes    *config.Topology
@@ -138,7 +141,11 @@ func (s *Share) ClusterWith(host *config.Cluster, channels []*config.Channel) *c
 		return nil
 	}
 	c := s.nodes.Unplaced(channels)
-	document.SetHostSettings(c, host, s.Topology.Former)
+	former := s.Topology.Former
+	if s.OwnAddresses {
+		former = nil
+	}
+	document.SetHostSettings(c, host, former)
 	c.Edition, c.Revoked = s.Topology.editionAt(s.revision), s.Revoked
 	c.Place()
 	return c

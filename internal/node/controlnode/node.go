@@ -46,6 +46,8 @@ type Options struct {
 	Role, Name string
 	Log        *slog.Logger
 
+	// OwnAddresses says that File's addresses are never out of date, so they stand even where the plan has replaced them.
+	OwnAddresses bool
 	// Reload, which may be nil, has the node read File again at once.
 	Reload <-chan os.Signal
 	// Open, which may be nil, is called once File has been read, and before anything is written.
@@ -127,6 +129,7 @@ func Start(ctx context.Context, o Options) (*Node, error) {
 
 func open(o Options) (n *Node, err error) {
 	n = &Node{Options: o, planned: make(chan struct{})}
+	n.share.OwnAddresses = o.OwnAddresses
 	host, err := n.readFile()
 	if err != nil {
 		return nil, err

@@ -20,6 +20,7 @@ import (
 //
 //	cluster.yaml  the generated cluster file, or a link to the user's
 //	cluster.json  there while the cluster runs, once it has published
+//	last-plan     a digest of the file's plan at the last start; empty if the file changed during that run
 //	logs/         a file for each node
 type Folder struct {
 	Dir  string
@@ -61,6 +62,9 @@ func OpenFolder(dir string) (*Folder, error) {
 
 // DescriptionFile returns the path of cluster.json.
 func (f *Folder) DescriptionFile() string { return filepath.Join(f.Dir, "cluster.json") }
+
+// LastPlanFile returns the path of last-plan.
+func (f *Folder) LastPlanFile() string { return filepath.Join(f.Dir, "last-plan") }
 
 func (f *Folder) removeDescription() error {
 	if err := os.Remove(f.DescriptionFile()); !errors.Is(err, fs.ErrNotExist) {
