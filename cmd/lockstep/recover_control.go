@@ -37,6 +37,11 @@ func (c *recoverCmd) recoverControl(ctx context.Context, cluster *config.Cluster
 	if err != nil {
 		fmt.Printf("control log: not every archive could be read; --image takes a copy from a file: %v\n", err)
 	}
+	marked, removals, err := control.Marks(ctx, unread)
+	if err != nil {
+		return true, err
+	}
+	order.Takedowns, order.Removals = order.Takedowns.With(marked...), removals
 	for _, path := range c.Image {
 		order.Images[path], err = os.ReadFile(path)
 		if err != nil {

@@ -11,7 +11,8 @@ import (
 	"lockstep/internal/plan/config"
 )
 
-const takedownsDir = Dir + "/takedowns"
+// TakedownsDir holds the marks of takedowns.
+const TakedownsDir = Dir + "/takedowns"
 
 func takedownKey(dir string, t config.Takedown) string {
 	return fmt.Sprintf("%s/%s/%014d_%014d", dir, t.Channel, t.From, t.To)
@@ -19,9 +20,9 @@ func takedownKey(dir string, t config.Takedown) string {
 
 // MarkTakedown records a takedown in an archive, for ever. The name says it all, so a full disk can still take it.
 func MarkTakedown(ctx context.Context, store blob.Store, t config.Takedown) error {
-	err := blob.Write(ctx, store.Put, takedownKey(takedownsDir, t), nil)
+	err := blob.Write(ctx, store.Put, takedownKey(TakedownsDir, t), nil)
 	if errors.Is(err, blob.ErrExists) {
-		return store.Settle(ctx, takedownKey(takedownsDir, t))
+		return store.Settle(ctx, takedownKey(TakedownsDir, t))
 	}
 	return err
 }
@@ -30,14 +31,14 @@ func MarkTakedown(ctx context.Context, store blob.Store, t config.Takedown) erro
 func Takedowns(ctx context.Context, r blob.Reader) (config.Takedowns, error) {
 	var marked []config.Takedown
 	for after := ""; ; {
-		keys, err := r.List(ctx, takedownsDir, after, blob.MaxList)
+		keys, err := r.List(ctx, TakedownsDir, after, blob.MaxList)
 		if err != nil {
 			return nil, err
 		}
 		for _, after = range keys {
-			channel, segments, _ := strings.Cut(strings.TrimPrefix(after, takedownsDir+"/"), "/")
+			channel, segments, _ := strings.Cut(strings.TrimPrefix(after, TakedownsDir+"/"), "/")
 			t := config.Takedown{Channel: channel}
-			if _, err := fmt.Sscanf(strings.Replace(segments, "_", " ", 1), "%d %d", &t.From, &t.To); err == nil && takedownKey(takedownsDir, t) == after {
+			if _, err := fmt.Sscanf(strings.Replace(segments, "_", " ", 1), "%d %d", &t.From, &t.To); err == nil && takedownKey(TakedownsDir, t) == after {
 				marked = append(marked, t)
 			}
 		}

@@ -2,6 +2,7 @@ package draft
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"lockstep/internal/control/follower"
@@ -14,6 +15,7 @@ import (
 type Shares struct {
 	Items     []follower.Item
 	Revisions map[string]uint64 // how far each of those nodes had followed
+	Takedowns config.Takedowns  // known from elsewhere, as from the marks in archives
 }
 
 // Recover is Adopt for whole shares, which also tell by what they lack.
@@ -22,6 +24,11 @@ func Recover(s *state.State, shares Shares, since uint64, who string, now time.T
 	_, err := d.adopt(shares.Items, since, false)
 	if err == nil {
 		err = d.adoptDeletions(shares, since)
+	}
+	for _, t := range shares.Takedowns {
+		if !s.Takedowns(t.Channel).Value.Has(t) && !slices.Contains(d.change.Takedowns, t) {
+			d.addTakedown(t)
+		}
 	}
 	if err != nil || len(d.change.Events) == 0 {
 		return nil, err

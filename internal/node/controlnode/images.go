@@ -88,8 +88,8 @@ func OpenClaimed(ctx context.Context, archive config.Archive) (blob.Reader, erro
 	return store, err
 }
 
-// serveArchivedImages lets `recover` read the images through a packager that has no plan yet, and so cannot start its archive.
-func (n *Node) serveArchivedImages(w http.ResponseWriter, r *http.Request) {
+// serveArchive lets `recover` read through a packager that has no plan yet, and so cannot start its archive.
+func (n *Node) serveArchive(w http.ResponseWriter, r *http.Request) {
 	host := n.host.Load()
 	own := slices.IndexFunc(host.Regions, func(region config.Region) bool { return region.Name == host.Packager(n.Name).Region })
 	archive, err := OpenClaimed(r.Context(), host.Regions[own].Archive)

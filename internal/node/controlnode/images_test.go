@@ -43,14 +43,19 @@ func TestAnArchivesClusterFileIsAnExportOfThePlan(t *testing.T) {
 func TestARecoveryOnAnotherHostGetsTheImageThroughAPackagerWithNoPlan(t *testing.T) {
 	c := start(t)
 	c.keepImage()
+	later := config.Takedown{Channel: "news", From: 5, To: 9}
+	must(t, ownership.MarkTakedown(t.Context(), blob.NewFolder(c.known.Regions[0].Archive.Dir), later))
 	c.empty(everyone...)
 
 	elsewhere, err := config.Parse([]byte(strings.ReplaceAll(c.first, "{dir: ", "{dir: not-here/")), c.dir)
 	must(t, err)
-	control := recovery.AskControl(t.Context(), elsewhere, c.credentials(pki.OperatorName))
+	var control recovery.Control
+	var order controlnode.Recovery
+	var unread []string
 	await(t, "north gives its image, and south's empty folder counts as unread", func() bool {
-		images, unread, _ := control.Images(t.Context())
-		return len(images) == 1 && slices.Equal(unread, []string{"south"})
+		control = recovery.AskControl(t.Context(), elsewhere, c.credentials(pki.OperatorName))
+		order.Images, unread, _ = control.Images(t.Context())
+		return len(control.InReach) == len(stores) && len(order.Images) == 1 && slices.Equal(unread, []string{"south"})
 	})
 
 	byAStore := blob.Remote{Client: c.credentials("a").Client("n"), URL: "https://" + c.known.Packager("n").Address}
@@ -58,4 +63,10 @@ func TestARecoveryOnAnotherHostGetsTheImageThroughAPackagerWithNoPlan(t *testing
 	if err == nil || !strings.Contains(err.Error(), "403") {
 		t.Errorf("a store that asked for the images got %v", err)
 	}
+
+	order.Takedowns, _, err = control.Marks(t.Context(), unread)
+	must(t, err)
+	_, err = control.Rebuild(t.Context(), order)
+	must(t, err)
+	await(t, "south obeys the takedown that only north had marked", func() bool { return c.live("s").Takedowns().Has(later) })
 }

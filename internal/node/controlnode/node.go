@@ -15,6 +15,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"lockstep/internal/archive/ownership"
 	"lockstep/internal/base/flight"
 	"lockstep/internal/control/api"
 	"lockstep/internal/control/catalog"
@@ -177,9 +178,10 @@ func (n *Node) waitingService() (listen string, handler http.Handler) {
 		mux.Handle(api.Path, n.handler)
 	case "packager":
 		listen, refusal = n.host.Load().Packager(n.Name).Listen, "this packager is waiting for the plan"
-		images := pki.Allow(n.unlessRevoked(http.HandlerFunc(n.serveArchivedImages)), pki.Admin)
-		mux.Handle("/archive/v1/keys/"+ImagesDir, images)
-		mux.Handle("/archive/v1/objects/"+ImagesDir+"/", images)
+		notes := pki.Allow(n.unlessRevoked(http.HandlerFunc(n.serveArchive)), pki.Admin)
+		for _, path := range []string{"keys/" + ImagesDir, "objects/" + ImagesDir + "/", "keys/" + ownership.TakedownsDir, "objects/" + ownership.RemovedKey} {
+			mux.Handle("/archive/v1/"+path, notes)
+		}
 	default:
 		return "", nil
 	}

@@ -20,7 +20,8 @@ type Recovery struct {
 	Images  map[string][]byte `json:"images,omitempty"` // by where each came from
 	// File is the operator's cluster file. Its plan is taken only if no member, node or archive has one.
 	File      *document.File   `json:"file,omitempty"`
-	Takedowns config.Takedowns `json:"takedowns,omitempty"` // taken with File
+	Removals  []config.Removal `json:"removals,omitempty"`  // taken with File
+	Takedowns config.Takedowns `json:"takedowns,omitempty"` // always taken
 	DryRun    bool             `json:"dry_run,omitempty"`
 }
 
@@ -41,9 +42,9 @@ func (m *member) recover(ctx context.Context, order Recovery, who string) (Recov
 		case m.state.Topology() == nil:
 			since = 0
 		}
-		change, err := draft.Recover(m.state, draft.Shares{Items: shares.items, Revisions: shares.itemsFrom}, since, who, time.Now())
+		change, err := draft.Recover(m.state, draft.Shares{Items: shares.items, Revisions: shares.itemsFrom, Takedowns: order.Takedowns}, since, who, time.Now())
 		if errors.Is(err, draft.ErrNotSeeded) && order.File != nil {
-			change, err = draft.Restart(draft.Inheritance{File: order.File, Takedowns: order.Takedowns}, who, time.Now())
+			change, err = draft.Restart(draft.Inheritance{File: order.File, Removals: order.Removals, Takedowns: order.Takedowns}, who, time.Now())
 		}
 		if errors.Is(err, draft.ErrNotSeeded) {
 			return nil, nil, errors.New("no member, node or archive has a plan to recover")

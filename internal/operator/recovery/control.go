@@ -5,10 +5,12 @@ import (
 	"encoding/json"
 	"fmt"
 	"net/http"
+	"slices"
 	"sync"
 	"time"
 
 	"lockstep/internal/archive/blob"
+	"lockstep/internal/archive/ownership"
 	"lockstep/internal/control/api"
 	"lockstep/internal/control/takedown"
 	"lockstep/internal/node/controlnode"
@@ -78,6 +80,32 @@ func (c Control) Images(ctx context.Context) (images map[string][]byte, unread [
 	ctx, cancel := context.WithTimeout(ctx, imageWithin)
 	defer cancel()
 	return controlnode.ArchivedImages(ctx, c.cluster.Regions, func(region config.Region) (blob.Reader, error) { return c.reach(ctx, region) })
+}
+
+// Marks returns the takedowns that the archives have marked, which an image may be too old for, and the removed channels that
+// 01d3ce3 noted there. It passes over the regions in unread.
+func (c Control) Marks(ctx context.Context, unread []string) (takedowns config.Takedowns, removals []config.Removal, err error) {
+	ctx, cancel := context.WithTimeout(ctx, imageWithin)
+	defer cancel()
+	for _, region := range c.cluster.Regions {
+		if slices.Contains(unread, region.Name) {
+			continue
+		}
+		archive, err := c.reach(ctx, region)
+		var marked config.Takedowns
+		if err == nil {
+			marked, err = ownership.Takedowns(ctx, archive)
+		}
+		var removed []config.Removal
+		if err == nil {
+			removed, err = ownership.ReadRemoved(ctx, archive)
+		}
+		if err != nil {
+			return nil, nil, fmt.Errorf("the archive of %s: %w", region.Name, err)
+		}
+		takedowns, removals = takedowns.With(marked...), config.JoinRemovals(c.cluster, time.Now(), removals, removed)
+	}
+	return takedowns, removals, nil
 }
 
 // reach returns a region's archive through one of its packagers, or else from this host.
