@@ -159,6 +159,9 @@ func open(o Options) (n *Node, err error) {
 	n.handler = n.routes()
 	n.follower = follower.Open(n.followerOptions(n.membersToAsk), n.deliver)
 	if n.before != nil {
+		if n.before.KnowsOwnFile() {
+			n.ownFile.inherited = n.ownFile.digest
+		}
 		n.inherit()
 	}
 	return n, nil

@@ -61,6 +61,7 @@ type before struct {
 }
 
 func (b before) Plan() (*config.Cluster, config.Takedowns) { return b.cluster, nil }
+func (before) KnowsOwnFile() bool                          { return true }
 func (before) Refresh(context.Context)                     {}
 func (before) Discard() error                              { return nil }
 func (before) Survey(context.Context) (draft.Inheritance, error) {

@@ -32,9 +32,10 @@ const (
 // ownFile is what a node knows of its own cluster file. It obeys the host's settings in that, and never the plan.
 type ownFile struct {
 	// After the start only keepReadingFile uses these.
-	read    os.FileInfo
-	digest  string // of the plan, until that is known to be no edit
-	askedAt time.Time
+	read      os.FileInfo
+	digest    string // of the plan, until that is known to be no edit
+	inherited string // the digest of a plan that the release before has judged
+	askedAt   time.Time
 
 	trouble atomic.Pointer[error]
 }
@@ -126,7 +127,7 @@ func (n *Node) complainOfFile(err error) {
 // checkApplied complains of a file whose plan was never applied. Whoever edited it expects a change that will not come.
 func (n *Node) checkApplied(ctx context.Context) {
 	f, note := &n.ownFile, filepath.Join(n.self.Data, appliedFile)
-	applied := n.AwaitsImport() // the release before has judged it
+	applied := n.AwaitsImport() || f.digest == f.inherited // the release before has judged it
 	if f.digest == "" || time.Since(f.askedAt) < askAppliedEvery || !applied && !n.follower.Status().Current {
 		return
 	}

@@ -35,6 +35,7 @@ type cluster struct {
 	known *config.Cluster // that text
 	nodes sync.Map        // those that have a plan, by name
 	stops map[string]func()
+	kept  sync.Map // the Predecessors of those that have one, by name
 }
 
 func start(t *testing.T) *cluster {
@@ -96,7 +97,12 @@ func (c *cluster) start(names ...string) {
 
 func (c *cluster) run(ctx context.Context, self config.Node, creds *pki.Credentials) error {
 	log := slog.New(slog.DiscardHandler)
-	n, err := controlnode.Start(ctx, controlnode.Options{File: c.fileOf(self.Name), Role: self.Role, Name: self.Name, Log: log})
+	options := controlnode.Options{File: c.fileOf(self.Name), Role: self.Role, Name: self.Name, Log: log}
+	kept, upgraded := c.kept.Load(self.Name)
+	if upgraded {
+		options.Open = func(*config.Cluster, *pki.Credentials) (controlnode.Predecessor, error) { return kept.(before), nil }
+	}
+	n, err := controlnode.Start(ctx, options)
 	if err != nil {
 		return err
 	}

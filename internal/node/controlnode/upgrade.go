@@ -32,6 +32,8 @@ type Predecessor interface {
 	http.Handler
 	// Plan returns what the node has. The cluster is nil if it has nothing.
 	Plan() (*config.Cluster, config.Takedowns)
+	// KnowsOwnFile reports whether the host's file was, at the start, as the release before last saw it. It is then no edit.
+	KnowsOwnFile() bool
 	// Refresh asks the stores for what the node has missed.
 	Refresh(context.Context)
 	// Survey finds what is in force in the whole cluster.
@@ -115,6 +117,7 @@ func (n *Node) importIfUpgraded(ctx context.Context) error {
 }
 
 // Import orders every member to begin the log with what is in force. Of the orders of several runs, the first to commit stands.
+// It succeeds if a majority takes the order, since the log brings in the rest.
 func (n *peers) Import(ctx context.Context, in draft.Inheritance, who string) error {
 	seed, err := draft.Import(in, who, time.Now())
 	if err != nil {
@@ -138,5 +141,9 @@ func (n *peers) Import(ctx context.Context, in draft.Inheritance, who string) er
 		})
 	}
 	ordering.Wait()
+	failures = slices.DeleteFunc(failures, func(err error) bool { return err == nil })
+	if 2*len(failures) < len(order.Members) {
+		return nil
+	}
 	return errors.Join(failures...)
 }

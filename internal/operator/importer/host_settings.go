@@ -31,8 +31,8 @@ func (k *Kept) checkHostSettings(log *slog.Logger) error {
 	if err != nil {
 		return err
 	}
-	editedSince := digest(text) != k.state.OnDisk // so it is not merely old
-	if len(differ) == 0 || editedSince {
+	k.knowsOwnFile = digest(text) == k.state.OnDisk // otherwise it is not merely old
+	if len(differ) == 0 || !k.knowsOwnFile {
 		if sizeOf(used, k.self.Name) != sizeOf(own, k.self.Name) {
 			log.Warn("this host's file has another max_disk or cache than the cluster file that was in use, and the host's now counts")
 		}

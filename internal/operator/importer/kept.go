@@ -46,8 +46,9 @@ type keptState struct {
 // Kept is what one node has from the release 01d3ce3. The node runs on it until the import, and answers for it as that release
 // does, except that it takes no change. It implements controlnode.Predecessor, and is safe for concurrent use.
 type Kept struct {
-	survey Survey
-	self   config.Node
+	survey       Survey
+	self         config.Node
+	knowsOwnFile bool
 
 	mu    sync.Mutex
 	state keptState
@@ -117,6 +118,9 @@ func (k *Kept) Plan() (*config.Cluster, config.Takedowns) {
 	}
 	return k.file.cluster, k.book.Decided
 }
+
+// KnowsOwnFile reports whether the host's file is as 01d3ce3 last saw it.
+func (k *Kept) KnowsOwnFile() bool { return k.knowsOwnFile }
 
 // current returns a survey that begins with the file in use.
 func (k *Kept) current() Survey {

@@ -40,7 +40,8 @@ func controlOf(c *config.Cluster, got answers) (control Control) {
 	switch {
 	case !told:
 	case control.Voting == nil && awaitsImport:
-		control.Health = Health{OK, "it begins once every store and packager is upgraded: " + cmp.Or(importWaits, "some are not")}
+		const noImporter = "the first site's member has not said which it awaits; if that store is gone for good, run `lockstep control import`"
+		control.Health = Health{OK, "it begins once every store and packager is upgraded: " + cmp.Or(importWaits, noImporter)}
 	case control.Voting == nil:
 		control.Health = Health{Degraded, "it has no quorum, so changes and the deletion of recordings wait"}
 	case forkedAt != "":
