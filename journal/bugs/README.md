@@ -368,9 +368,11 @@ Each entry argues that no design avoids it.
 | [slow-archive-doubted-for-anothers-expiry](slow-archive-doubted-for-anothers-expiry.md) | A region with a slow bucket refused an ended channel that it had whole, because another region keeps less |
 | [store-without-votes-lends-nothing](store-without-votes-lends-nothing.md) | A slot that only one encoder had became a gap while its store could not write its votes |
 | [archived-before-its-late-copies](archived-before-its-late-copies.md) | A channel was archived while its late copies were still in the stores |
+| [import-without-a-node-misleads](import-without-a-node-misleads.md) | An upgrade that went on without a node reported a failure, and later an edit that nobody had made |
 | [second-loss-passes-for-expiry](second-loss-passes-for-expiry.md) | A held span that had once expired could be lost with no alarm |
 | [loans-dropped-in-a-pause](loans-dropped-in-a-pause.md) | While every disk was full, stores threw away an outside encoder's copies that they had in memory |
 | [late-loan-lost-uncounted](late-loan-lost-uncounted.md) | A late copy that was only in memory was lost uncounted at a restart |
+| [rebuild-misses-the-archives-plan](rebuild-misses-the-archives-plan.md) | A rebuild from one archive lost all channels but one group's |
 | [slow-clock-fills-gaps-in-clips](slow-clock-fills-gaps-in-clips.md) | An outside encoder whose clock was behind filled gaps in clips with later pictures |
 | [slow-disks-give-up-third-site](slow-disks-give-up-third-site.md) | Stores whose disks were all too slow gave up a slot that the third site had |
 | [slow-fetch-becomes-gap](slow-fetch-becomes-gap.md) | Segments that were crossing a slow link were given up as gaps |
@@ -424,6 +426,7 @@ Each entry argues that no design avoids it.
 | [unsure-store-frees-nothing](unsure-store-frees-nothing.md) | While a region was down, a store that was new or had missed a cluster file freed only after both its peers |
 | [untimed-statement-speaks-for-ever](untimed-statement-speaks-for-ever.md) | A channel that started while its encoders were cut off lost every slot until they were heard again |
 | [unwritten-late-copy-shows-nowhere](unwritten-late-copy-shows-nowhere.md) | `status` was well while no region could write a late copy |
+| [up-cannot-go-back](up-cannot-go-back.md) | `up` ignored an edit that undid another, and hung on ports that it had used before |
 | [up-on-a-renamed-folder](up-on-a-renamed-folder.md) | `up` on a renamed folder started a new cluster in the old place, and listed the history as gaps |
 | [upgrade-changes-slate-bytes](upgrade-changes-slate-bytes.md) | After the upgrade from the first release, slates that it listed had other bytes under the same URLs |
 | [upgrade-leaves-first-voters-unsettled](upgrade-leaves-first-voters-unsettled.md) | A channel whose first voters were still being settled at an upgrade needed `recover` |
