@@ -74,14 +74,17 @@ func (n *Node) keepClusterFile(ctx context.Context, archive blob.Store, image []
 	return blob.Write(ctx, archive.Replace, ownership.ClusterFileKey, api.Exported{Revision: plan.Revision(), File: file}.Text(host))
 }
 
-// OpenClaimed opens an archive on this host. It fails if that has no claim, since a folder that is unmounted, or is
+// OpenArchive opens an archive on this host. It fails if that has neither an image nor a claim, since a folder that is unmounted, or is
 // on another host, would otherwise pass for an archive with no image.
-func OpenClaimed(ctx context.Context, archive config.Archive) (blob.Reader, error) {
+func OpenArchive(ctx context.Context, archive config.Archive) (blob.Reader, error) {
 	store, err := spread.Open(archive)
 	if err != nil {
 		return nil, err
 	}
-	_, err = ownership.Read(ctx, store)
+	images, err := store.List(ctx, ImagesDir, "", 1)
+	if err == nil && len(images) == 0 {
+		_, err = ownership.Read(ctx, store)
+	}
 	if errors.Is(err, blob.ErrNotFound) {
 		return nil, errors.New("no archive is there")
 	}
@@ -92,7 +95,7 @@ func OpenClaimed(ctx context.Context, archive config.Archive) (blob.Reader, erro
 func (n *Node) serveArchive(w http.ResponseWriter, r *http.Request) {
 	host := n.host.Load()
 	own := slices.IndexFunc(host.Regions, func(region config.Region) bool { return region.Name == host.Packager(n.Name).Region })
-	archive, err := OpenClaimed(r.Context(), host.Regions[own].Archive)
+	archive, err := OpenArchive(r.Context(), host.Regions[own].Archive)
 	if err != nil {
 		http.Error(w, err.Error(), http.StatusServiceUnavailable)
 		return

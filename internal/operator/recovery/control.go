@@ -121,7 +121,7 @@ func (c Control) reach(ctx context.Context, region config.Region) (blob.Reader, 
 		}
 		last = fmt.Errorf("at %s: %w", p.Name, err)
 	}
-	archive, err := controlnode.OpenClaimed(ctx, region.Archive)
+	archive, err := controlnode.OpenArchive(ctx, region.Archive)
 	if err != nil {
 		return nil, fmt.Errorf("%w; from this host: %w", last, err)
 	}
