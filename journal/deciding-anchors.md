@@ -40,7 +40,7 @@ the time of capture is meant to be behind. An edit before the start, or an entry
 | With every disk lost, empty stores took their anchors from encoders that were running. | The offset that the encoder goes by |
 | Once anchors named their first timestamp, no site took one for a jump over 10 s old, and they were decided without end. | That the offset was the site's own |
 
-[One fault is open](bugs/anchors-of-quick-jumps-overlap.md). Two limits remain by design. With only two hosts' clocks and no feed ever placed, nothing says which is right, so the earlier is taken.
+Where [two anchors overlap](bugs/anchors-of-quick-jumps-overlap.md), the copies of the later one win. Two limits remain by design. With only two hosts' clocks and no feed ever placed, nothing says which is right, so the earlier is taken.
 Another programme whose timestamps are within 10 s of the true one's passes for a delayed feed, and is left to [the comparison of copies](best-copy.md).
 
 ## Measured

@@ -1,6 +1,7 @@
 package outcome
 
 import (
+	"cmp"
 	"fmt"
 	"strings"
 )
@@ -24,6 +25,8 @@ type Evidence struct {
 	Input    uint8   `json:"input,omitempty"`    // 0 for the primary, and 1 for the backup
 	Measured bool    `json:"measured,omitempty"` // all the fields above are stated
 
+	Anchor AnchorID `json:"anchor,omitzero"` // that placed the input in the slot
+
 	Score  uint8 `json:"score,omitempty"` // an outside encoder's, from 0 to MaxScore
 	Scored bool  `json:"scored,omitempty"`
 
@@ -31,6 +34,17 @@ type Evidence struct {
 	Losses         uint8 `json:"losses,omitempty"`          // comparisons in a row that the track has lost
 	OtherStream    bool  `json:"other_stream,omitempty"`    // its payload has been larger than that of two sites that agree
 	OtherProgramme bool  `json:"other_programme,omitempty"` // its pictures have been unlike those of two sites that agree
+}
+
+// AnchorID names one of an input's anchors. The zero value names none.
+type AnchorID struct {
+	Series uint64 `json:"series"`
+	From   int64  `json:"from"` // its first slot
+}
+
+// Precedes reports whether both name an anchor, and other takes this one's place in any slot that both have placed.
+func (a AnchorID) Precedes(other AnchorID) bool {
+	return a.Series != 0 && cmp.Or(cmp.Compare(a.Series, other.Series), cmp.Compare(a.From, other.From)) < 0
 }
 
 // MaxScore is the best Score.

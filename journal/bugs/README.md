@@ -6,7 +6,6 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 
 | Entry | What is seen |
 |---|---|
-| [anchors-of-quick-jumps-overlap](anchors-of-quick-jumps-overlap.md) | After jumps that come quicker than their anchors, two sites can make one slot of different pictures |
 | [busy-stores-come-back-late](busy-stores-come-back-late.md) | Stores that have little to spare take over 5 s to publish again after a pause |
 | [busy-stores-late-after-site-loss](busy-stores-late-after-site-loss.md) | With encoders that differ, stores that have little to spare pass three segments when a site is lost |
 | [clip-across-layout-change](clip-across-layout-change.md) | Chromium stops in a clip where AAC changes from stereo to 5.1 |
@@ -40,6 +39,7 @@ Each entry argues that no design avoids it.
 | [added-region-keeps-a-hole-at-its-start](added-region-keeps-a-hole-at-its-start.md) | An added region that keeps longer can be left with a lasting hole at its start |
 | [added-store-unhealthy](added-store-unhealthy.md) | A store that was added after a channel had ended failed `/healthz` for ever |
 | [ambiguous-request-body](ambiguous-request-body.md) | The viewers' port answered 200 to a request whose body had two lengths |
+| [anchors-of-quick-jumps-overlap](anchors-of-quick-jumps-overlap.md) | After jumps that come quicker than their anchors, two sites can make one slot of different pictures |
 | [answer-confirms-dropped-slots](answer-confirms-dropped-slots.md) | An upload got 200 though some of its slots had been dropped |
 | [apply-before-handover-gaps](apply-before-handover-gaps.md) | Any change to a channel just before a planned handover of its feed cost a slot at every site |
 | [apply-says-taken-back](apply-says-taken-back.md) | `apply` said "it was taken back" of a file that was in force |

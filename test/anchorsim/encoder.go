@@ -1,6 +1,7 @@
 package anchorsim
 
 import (
+	"cmp"
 	"slices"
 
 	"lockstep/internal/media/timeline"
@@ -68,7 +69,7 @@ func (e *encoder) make(input anchor.Input) {
 		for n := max(a.From, r.next, grid.SlotOf(first-1)+1); n < a.Until && grid.FirstFrame(n+1) <= end; n++ {
 			p := r.pictures[grid.FirstFrame(n)-first]
 			r.next = n + 1
-			e.made(e.site, input, n, p)
+			e.made(e.site, input, n, p, a)
 			e.follower.Select(input, selectionOf(input, p))
 		}
 		if grid.SlotOf(end) < a.Until {
@@ -107,6 +108,11 @@ func (e *encoder) hear(answer *anchor.Answer) {
 	for input := range anchor.Inputs {
 		if !slices.Equal(before.Anchors(input), e.follower.Anchors(input)) {
 			e.tracef("encoder %d places the %s by %v", e.site.index, input, e.follower.Anchors(input))
+		}
+		for _, a := range e.follower.Anchors(input) {
+			if answer != nil {
+				e.decidedBy[a.ID()] = cmp.Or(e.decidedBy[a.ID()], answer.Number)
+			}
 		}
 		e.make(input)
 	}

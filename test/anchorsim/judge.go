@@ -9,6 +9,7 @@ import (
 	"lockstep/internal/outcome"
 	"lockstep/internal/protocol/anchor"
 	"lockstep/internal/protocol/wire"
+	"lockstep/internal/store/evidence"
 )
 
 const (
@@ -20,26 +21,28 @@ const (
 
 // judge knows only what the encoders made and what went between the stores.
 type judge struct {
-	violation error
-	scene     string
-	clash     func(format string, args ...any) // is told of a slot with two pictures
+	violation  error
+	scene      string
+	mayOverlap bool // jumps come quicker than their anchors, so two anchors may place one slot
 
 	slots         [anchor.Inputs]map[timeline.Slot]madeSlot
 	allowsForeign bool
 	newest        timeline.Slot
-	lead          time.Duration     // by which the plan's offset puts the channel ahead of true time
-	versions      map[uint64]uint64 // the digest of each decision, by its number
-	largest       int               // message about anchors, in bytes
+	lead          time.Duration               // by which the plan's offset puts the channel ahead of true time
+	versions      map[uint64]uint64           // the digest of each decision, by its number
+	decidedBy     map[outcome.AnchorID]uint64 // the first decision by which an encoder was given each anchor
+	largest       int                         // message about anchors, in bytes
 }
 
 type madeSlot struct {
 	first  picture
+	anchor anchor.Anchor
 	by     outcome.SiteSet
 	inTime bool
 }
 
 func newJudge() judge {
-	return judge{slots: [anchor.Inputs]map[timeline.Slot]madeSlot{{}, {}}, versions: map[uint64]uint64{}}
+	return judge{slots: [anchor.Inputs]map[timeline.Slot]madeSlot{{}, {}}, versions: map[uint64]uint64{}, decidedBy: map[outcome.AnchorID]uint64{}}
 }
 
 func (w *world) expect(ok bool, format string, args ...any) {
@@ -55,17 +58,30 @@ func (w *world) must(err error) {
 }
 
 // made checks a slot against every other site's, and against the time.
-func (w *world) made(by *site, input anchor.Input, n timeline.Slot, first picture) {
+func (w *world) made(by *site, input anchor.Input, n timeline.Slot, first picture, a anchor.Anchor) {
 	slot, known := w.slots[input][n]
 	if known && slot.first != first {
-		w.clash("site %d starts slot %d of the %s with %+v, and sites %03b with %+v", by.index, n, input, first, slot.by, slot.first)
+		w.expect(w.mayOverlap && w.laterAnchorWins(slot, madeSlot{first: first, anchor: a}),
+			"site %d starts slot %d of the %s with %+v, and sites %03b with %+v", by.index, n, input, first, slot.by, slot.first)
 	}
 	w.expect(!first.foreign || w.allowsForeign, "site %d made slot %d of another programme", by.index, n)
 	ahead := w.channel.Segment.Times(n) - first.takenAt - w.lead
 	w.expect(ahead.Abs() < nearTrueTime, "slot %d of the %s is %v ahead of when its pictures were taken", n, input, ahead)
 	waited := w.trueTime() - first.takenAt - w.channel.Duration() - by.paths[input].delay
-	w.slots[input][n] = madeSlot{first, slot.by.With(by.index), slot.inTime || waited <= inTime}
+	w.slots[input][n] = madeSlot{first, a, slot.by.With(by.index), slot.inTime || waited <= inTime}
 	w.newest = max(w.newest, n)
+}
+
+// laterAnchorWins reports whether stores rank the copy of the later decision first, even if two sites have the other.
+func (w *world) laterAnchorWins(a, b madeSlot) bool {
+	if w.decidedBy[a.anchor.ID()] > w.decidedBy[b.anchor.ID()] {
+		a, b = b, a
+	}
+	return evidence.Rank(evidence.Set{a.evidence(), a.evidence(), b.evidence()}, 0).Losers() == 0b011
+}
+
+func (s madeSlot) evidence() outcome.Evidence {
+	return outcome.Evidence{Measured: true, Fingerprint: uint64(s.first.number), Anchor: s.anchor.ID()}
 }
 
 // overhear checks that no two stores know different decisions by one number.

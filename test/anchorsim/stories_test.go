@@ -12,7 +12,6 @@ import (
 	"lockstep/internal/plan/config"
 	"lockstep/internal/protocol/anchor"
 	"lockstep/internal/store"
-	"lockstep/test/openbug"
 )
 
 var (
@@ -185,15 +184,14 @@ func TestASiteIsNotAloneBecauseALinkIsCut(t *testing.T) {
 	})
 }
 
-// Nothing need be on air during the storm, but no decision may be made twice, and no slot get two pictures.
+// Nothing need be on air during the storm, but no decision may be made twice, and where a slot gets two pictures the later anchor's must win.
 func TestBallotsHoldInAStorm(t *testing.T) {
-	overlap := openbug.Expect(t, "anchors-of-quick-jumps-overlap", "starts slot")
 	tell(t, func(w *world) {
 		w.open()
 		const length = 2 * time.Minute
 		w.expectAfter("all goes wrong at once", int(length/second), func() {
-			loss, latency, sync, clash := w.loss, w.latency, w.sync, w.clash
-			w.loss, w.latency, w.sync, w.clash = 0.3, 400*ms, 200*ms, overlap.Errorf
+			loss, latency, sync := w.loss, w.latency, w.sync
+			w.loss, w.latency, w.sync, w.mayOverlap = 0.3, 400*ms, 200*ms, true
 			for end := w.now + length; w.now < end && w.violation == nil; {
 				s := pick(w, w.sites[:]...)
 				mend := w.sever(s, (s.index+1)%outcome.Sites)
@@ -209,7 +207,7 @@ func TestBallotsHoldInAStorm(t *testing.T) {
 			}
 			w.loss, w.latency, w.sync = loss, latency, sync
 			w.run(5 * second)
-			w.clash = clash
+			w.mayOverlap = false
 		})
 	})
 }

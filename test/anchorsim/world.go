@@ -59,7 +59,6 @@ type site struct {
 
 func newWorld(seed uint64, trace func(string, ...any)) *world {
 	w := &world{dice: rand.New(rand.NewPCG(seed, 0)), chance: rand.New(rand.NewPCG(seed, 1)), trace: trace, stores: map[string]*storeNode{}, judge: newJudge()}
-	w.clash = func(format string, args ...any) { w.expect(false, format, args...) }
 	w.began = time.Unix(1_700_000_000, 0).Add(w.between(0, 1000*time.Hour))
 	w.loss, w.latency, w.sync = pick(w, 0, 0, 0.03), pick(w, 2*ms, 40*ms), pick(w, ms, 30*ms)
 	w.drawCluster()

@@ -164,6 +164,6 @@ func (c *cutter) evidenceBefore(last int64) []byte {
 		to -= offGrid
 	}
 	e.Fingerprint, e.Size = c.input.payload.Of(from+offGrid, to)
-	e.Measured, e.Input = true, uint8(c.run.feed.which)
+	e.Measured, e.Input, e.Anchor = true, uint8(c.run.feed.which), c.run.anchor.ID()
 	return cmsd.AppendBox(nil, e)
 }

@@ -21,6 +21,7 @@ import (
 	"time"
 
 	"lockstep/internal/media/timeline"
+	"lockstep/internal/outcome"
 )
 
 // Input is one of a channel's feeds.
@@ -52,6 +53,9 @@ type Anchor struct {
 	// Series is shared by the anchors of one time base of the source, which differ only by corrections. It is never 0.
 	Series uint64 `json:"series"`
 }
+
+// ID returns the name by which a copy's evidence gives the anchor.
+func (a Anchor) ID() outcome.AnchorID { return outcome.AnchorID{Series: a.Series, From: a.From} }
 
 // Place returns a timestamp's time since the epoch. The channel's present time only picks the turn of the 33-bit counter.
 func (a Anchor) Place(t timeline.PTS, now time.Duration) time.Duration {

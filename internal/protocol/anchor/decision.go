@@ -96,6 +96,16 @@ func (d *Decision) lastAnchor(input Input) Anchor {
 	return all[len(all)-1]
 }
 
+// AnchorAt returns an input's anchor in slot n, which is zero if none is known.
+func (d *Decision) AnchorAt(input Input, n timeline.Slot) Anchor {
+	for _, a := range slices.Backward(d.Anchors[input]) {
+		if a.From <= n {
+			return a
+		}
+	}
+	return Anchor{}
+}
+
 // series returns the anchors of one.
 func (d *Decision) series(input Input, series uint64) (anchors []Anchor) {
 	for _, a := range d.Anchors[input] {

@@ -37,6 +37,7 @@ const (
 	picturesKey                    = "lockstep-pictures"
 	blackKey, frozenKey, silentKey = "lockstep-black", "lockstep-frozen", "lockstep-silent"
 	fingerprintKey, lumaKey        = "lockstep-fingerprint", "lockstep-luma"
+	seriesKey, fromKey             = "lockstep-anchor-series", "lockstep-anchor-from"
 )
 
 // scoreTypes are those that run from 0 to 100, the most telling first.
@@ -57,6 +58,10 @@ func Format(e outcome.Evidence) string {
 		d.Add(silentKey, httpsfv.NewItem(int64(e.Silent)))
 		d.Add(fingerprintKey, httpsfv.NewItem(binary.BigEndian.AppendUint64(nil, e.Fingerprint)))
 		d.Add(lumaKey, httpsfv.NewItem(e.Luma[:]))
+	}
+	if e.Measured && e.Anchor.Series != 0 {
+		d.Add(seriesKey, httpsfv.NewItem(int64(e.Anchor.Series)))
+		d.Add(fromKey, httpsfv.NewItem(e.Anchor.From))
 	}
 	text, _ := httpsfv.Marshal(d) // these keys and types are all valid
 	return text
@@ -161,5 +166,10 @@ func readMeasures(d *httpsfv.Dictionary, e *outcome.Evidence) (err error) {
 	e.Fingerprint, e.Luma = binary.BigEndian.Uint64(fingerprint[:]), eightBytes(lumaKey)
 	e.Input, e.Size, e.Pictures = uint8(number(inputKey, 1)), number(sizeKey, math.MaxUint32), number(picturesKey, math.MaxUint32)
 	e.Black, e.Frozen, e.Silent = number(blackKey, math.MaxUint32), number(frozenKey, math.MaxUint32), number(silentKey, math.MaxUint32)
+	series, _ := value(seriesKey).(int64)
+	from, _ := value(fromKey).(int64)
+	if series > 0 {
+		e.Anchor = outcome.AnchorID{Series: uint64(series), From: from}
+	}
 	return err
 }

@@ -24,5 +24,7 @@ func Evidence(c *codec.Coder, e *outcome.Evidence) {
 		for _, n := range [...]*uint32{&e.Size, &e.Pictures, &e.Black, &e.Frozen, &e.Silent} {
 			codec.Uint(c, n)
 		}
+		codec.Uint(c, &e.Anchor.Series)
+		codec.Int(c, &e.Anchor.From)
 	}
 }

@@ -81,7 +81,12 @@ func (ch *Channel) Hear(p *health.Peer, t *slots.Track, m *wire.Evidence) (news 
 
 // caseOf returns nil for a slot with no evidence.
 func (ch *Channel) caseOf(t *slots.Track, n timeline.Slot) *evidence.Case {
-	return ch.book.Case(key(t, n), ch.activeInput(n), ch.Cfg.Slots(1))
+	active := ch.activeInput(n)
+	c := ch.book.Case(key(t, n), active, ch.Cfg.Slots(1))
+	if c != nil {
+		c.Anchor = ch.anchors.Decision().AnchorAt(anchor.Input(active), n).ID()
+	}
+	return c
 }
 
 // AddTo completes a range's scene. The evidence that was saved with the site's own copy goes back into the book after a restart.

@@ -24,6 +24,7 @@ type Reason uint8
 const (
 	Best           Reason = iota // no copy ranks above it
 	InactiveInput                // it is from the input that is not active
+	Superseded                   // another site has placed the input in this slot by a later anchor
 	OtherProgramme               // its site has been showing other pictures, so it gains nothing when the programme fades to black
 	Black
 	Frozen
@@ -36,7 +37,7 @@ const (
 	reasons
 )
 
-var reasonNames = [reasons]string{"", "inactive input", "another programme", "black", "frozen", "silent", "low score", "fewer pictures", "outvoted", "another stream", "smaller payload"}
+var reasonNames = [reasons]string{"", "inactive input", "superseded anchor", "another programme", "black", "frozen", "silent", "low score", "fewer pictures", "outvoted", "another stream", "smaller payload"}
 
 func (r Reason) String() string { return reasonNames[r] }
 
@@ -71,7 +72,7 @@ func Rank(set Set, active uint8) (ranking Ranking) {
 	byInput := func(e outcome.Evidence, _ []outcome.Evidence) (int64, Reason) {
 		return oneIf(isInactive(e, active)), InactiveInput
 	}
-	for _, judge := range [...]criterion{byInput, byProgramme, byBlank, byBlack, byScore, byPictures, byMajority, byStream, bySize} {
+	for _, judge := range [...]criterion{byInput, byAnchor, byProgramme, byBlank, byBlack, byScore, byPictures, byMajority, byStream, bySize} {
 		ranking.refine(&set, judge)
 	}
 	return ranking
@@ -95,6 +96,9 @@ func (set *Set) reconcile() {
 			if e := &set[i]; e.SamePayload(other) {
 				e.Black, e.Frozen, e.Silent = min(e.Black, other.Black), min(e.Frozen, other.Frozen), min(e.Silent, other.Silent)
 				e.Losses = min(e.Losses, other.Losses)
+				if e.Anchor.Precedes(other.Anchor) {
+					e.Anchor = other.Anchor
+				}
 				e.OtherStream, e.OtherProgramme = e.OtherStream && other.OtherStream, e.OtherProgramme && other.OtherProgramme
 			}
 		}
@@ -138,6 +142,14 @@ func oneIf(holds bool) int64 {
 }
 
 func isInactive(e outcome.Evidence, active uint8) bool { return e.Measured && e.Input != active }
+
+// byAnchor goes by the copies alone, so a store that has missed a decision ranks as the others do.
+func byAnchor(e outcome.Evidence, level []outcome.Evidence) (later int64, why Reason) {
+	for _, other := range level {
+		later += oneIf(e.Anchor.Precedes(other.Anchor))
+	}
+	return later, Superseded
+}
 
 func byProgramme(e outcome.Evidence, _ []outcome.Evidence) (int64, Reason) {
 	return oneIf(e.OtherProgramme), OtherProgramme

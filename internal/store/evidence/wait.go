@@ -13,7 +13,8 @@ const PoorScore = 50
 type Case struct {
 	Set     Set
 	Ranking Ranking
-	Active  uint8 // the slot's active input
+	Active  uint8            // the slot's active input
+	Anchor  outcome.AnchorID // that input's, as far as this store knows
 
 	Expected outcome.SiteSet // sites that have lately stated evidence, or have not yet had the time to
 	Latest   Set             // what each of those said last
@@ -33,7 +34,7 @@ const (
 // Suspect reports whether a site's evidence speaks against its copy, even with no other to compare it with.
 func (c *Case) Suspect(site outcome.Site) bool {
 	e := c.Set[site]
-	return e.Blank() > 0 || isInactive(e, c.Active) || isPoor(e) || e.OtherProgramme || e.Losses > 0
+	return e.Blank() > 0 || isInactive(e, c.Active) || e.Anchor.Precedes(c.Anchor) || isPoor(e) || e.OtherProgramme || e.Losses > 0
 }
 
 func isPoor(e outcome.Evidence) bool { return e.Scored && e.Score < PoorScore }
@@ -75,6 +76,8 @@ func (c *Case) Awaits(site outcome.Site) Wait {
 		return NoWait
 	case isInactive(best, c.Active):
 		return GapWait
+	case best.Anchor.Precedes(c.Anchor):
+		return LongWait
 	case confirmed && best.Blank() == 0 && !isPoor(best):
 		return NoWait
 	case c.Expected.Has(site) && (mayBeBetter || inDoubt):
