@@ -4,10 +4,13 @@ import (
 	"context"
 	"fmt"
 	"net/http"
+	"os"
+	"strings"
 
 	"lockstep/internal/control/api"
 	"lockstep/internal/control/client"
 	"lockstep/internal/control/draft"
+	"lockstep/internal/control/takedown"
 )
 
 type takedownCmd struct {
@@ -29,6 +32,9 @@ func (c *takedownCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if c.Yes {
+		c.await(ctx)
+	}
 	return c.print(gone, func() error {
 		what := fmt.Sprintf("%s from %s to %s (%d segments of each track)", gone.Channel, gone.Start.Format(clipTime), gone.End.Format(clipTime), gone.Segments)
 		if !c.Yes {
@@ -38,4 +44,31 @@ func (c *takedownCmd) Run(ctx context.Context) error {
 		fmt.Printf("Taken down: %s.\nNow purge it from your caches. `lockstep archive list` shows when each archive has erased it.\n", what)
 		return nil
 	})
+}
+
+// await holds back the advice to purge until the nodes obey. The takedown is final whatever they say, so it only warns.
+func (c *takedownCmd) await(ctx context.Context) {
+	unaware, err := c.unaware(ctx)
+	if err != nil {
+		fmt.Fprintf(os.Stderr, "It is not known which nodes have heard: %v\n", err)
+	}
+	if len(unaware) > 0 {
+		fmt.Fprintf(os.Stderr, "These have not heard, and may serve it until they reach a control member: %s.\n", strings.Join(unaware, ", "))
+	}
+}
+
+func (c *takedownCmd) unaware(ctx context.Context) ([]string, error) {
+	cluster, creds, err := c.operator(c.Channel)
+	if err != nil {
+		return nil, err
+	}
+	ch := cluster.Channel(c.Channel)
+	if ch == nil {
+		return nil, errNoChannel(c.Channel)
+	}
+	made, err := takedown.Over(ch, c.Start.at, c.End.at)
+	if err != nil {
+		return nil, err
+	}
+	return takedown.Await(ctx, cluster.Nodes(), creds.Client, made), nil
 }

@@ -83,8 +83,8 @@ func TestHoldsKeepAndTakedownsErase(t *testing.T) {
 		}()
 	}
 	for range cap(made) {
-		if output := <-made; !strings.Contains(output, "Taken down") {
-			t.Fatalf("two members should be enough:\n%s", output)
+		if output := <-made; !strings.Contains(output, "Taken down") || !strings.Contains(output, away[0].Name) {
+			t.Fatalf("it should name those that have not heard:\n%s", output)
 		}
 	}
 	rig.Must(t, absent.Start())
