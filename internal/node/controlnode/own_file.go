@@ -21,7 +21,7 @@ import (
 )
 
 const (
-	// lookEvery is how often a node looks whether its own file has changed. A change must hold still from one look to the next.
+	// lookEvery is how often a node looks whether its own file has changed. A change must hold still from one look to the next, with no writer.
 	lookEvery = 250 * time.Millisecond
 	// askAppliedEvery is how often it asks whether that file's plan has been applied, until it has.
 	askAppliedEvery = 2 * time.Second
@@ -90,7 +90,7 @@ func (n *Node) keepReadingFile(ctx context.Context) {
 			n.rereadFile()
 		case <-ticker.C:
 			info := n.look()
-			if !sameFile(info, n.ownFile.read) && (info == nil || sameFile(info, seen)) {
+			if !sameFile(info, n.ownFile.read) && (info == nil || sameFile(info, seen)) && !disk.HasWriter(n.File) {
 				n.rereadFile()
 			}
 			seen = info
