@@ -1,4 +1,4 @@
-about: A site's encoders, then a whole site, then a region, start with the wrong epoch.
+about: A site's encoders, then a whole site, then a region, start with the wrong epoch in their own files, and must go by the plan.
 duration: 70s
 channels: 10
 faults:

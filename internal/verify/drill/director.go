@@ -149,8 +149,11 @@ func (d *director) inject(ctx context.Context, step scenario.Step, fault source.
 }
 
 // note records an outage that ends now.
-func (d *director) note(from time.Time, o judge.Outage) {
-	if o.Window = (judge.Window{From: from, To: now()}); o.Part != "" {
+func (d *director) note(from time.Time, o judge.Outage) { d.noteBetween(from, now(), o) }
+
+func (d *director) noteBetween(from, to time.Time, o judge.Outage) {
+	o.Window = judge.Window{From: from, To: to}
+	if o.Part != "" {
 		d.mu.Lock()
 		defer d.mu.Unlock()
 		d.faults.Outages = append(d.faults.Outages, o)

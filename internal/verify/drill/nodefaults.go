@@ -31,7 +31,12 @@ func (d *director) hitNode(ctx context.Context, step scenario.Step, a *actor) {
 	}
 	from, keptInput := now(), d.watchInput(step, a.Node)
 	undo := d.breakNode(step, a, saved)
+	broken := now()
 	d.await(ctx, step.At+step.For)
+	if step.Do == scenario.Misconfigure {
+		d.noteBetween(from, broken, d.toNode(step, a.Node))
+		from = now()
+	}
 	undo()
 	if step.Do == scenario.FullDisk {
 		sleep(ctx, fileNotice)
@@ -102,8 +107,9 @@ func fill(store config.Node) edit {
 }
 
 // misconfigure restarts a node with the epoch of some channels moved, and later with its own file again.
+// The node must work by the plan meanwhile, so only the two restarts are outages.
 func misconfigure(a *actor, step scenario.Step) (undo func()) {
-	release, start := a.hold(&a.mayEnd), a.takeDown(a.Stop, nil)
+	start := a.takeDown(a.Stop, nil)
 	restore := a.editFile(func(c *config.Cluster) {
 		for i, ch := range c.Channels {
 			if len(step.Channels) == 0 || slices.Contains(step.Channels, ch.Name) {
@@ -118,6 +124,5 @@ func misconfigure(a *actor, step scenario.Step) (undo func()) {
 		start := a.takeDown(a.Stop, nil)
 		restore()
 		start()
-		release()
 	}
 }

@@ -48,8 +48,6 @@ func (h harm) toNode(step scenario.Step, n config.Node) judge.Outage {
 		return h.outageOf(n, judge.Disk)
 	case step.Do == scenario.CorruptMedia:
 		return h.outageOf(n, judge.Damage)
-	case step.Do == scenario.Misconfigure:
-		return h.outageOf(n, judge.Store)
 	}
 	return h.stopOf(n)
 }
