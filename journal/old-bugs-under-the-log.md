@@ -6,7 +6,7 @@ from their titles and some of their causes, and looked for a test that brings ea
 | Fault | Bugs | Tried by |
 |---|---|---|
 | Two operators, or two applies in a row | [apply-says-taken-back](bugs/apply-says-taken-back.md), [apply-undoes-anothers-change](bugs/apply-undoes-anothers-change.md), [changed-file-stays-pending](bugs/changed-file-stays-pending.md), [one-apply-undoes-the-next](bugs/one-apply-undoes-the-next.md), [stale-copy-puts-address-back](bugs/stale-copy-puts-address-back.md) | `TestAppliesInARowStandAndARefusedOneNeverComesIntoForce`, `TestAFileIsRefusedForGoodOrElseItsFateIsUnknown`, `TestTwoFilesFromOneCopyConflictOnlyOnOneKey` |
-| A host's file is cut short, unreadable, or refused and then restarted on | [half-a-cluster-file](bugs/half-a-cluster-file.md), [unreadable-file-not-read-again](bugs/unreadable-file-not-read-again.md), [restart-takes-refused-file](bugs/restart-takes-refused-file.md) | `TestANodeNamesAnEditOfItsOwnFileAndNeverObeysIt`, `TestAStoreWithNoFromDoesNotStartAndARestartDoesNotAcceptIt` |
+| A host's file is cut short, unreadable, or refused and then restarted on | [half-a-cluster-file](bugs/half-a-cluster-file.md), [unreadable-file-not-read-again](bugs/unreadable-file-not-read-again.md), [restart-takes-refused-file](bugs/restart-takes-refused-file.md) | `TestANodeNamesAnEditOfItsOwnFileAndNeverObeysIt`, `TestAHostsFileIsNotReadUntilItsWriterHasFinished`, `TestAStoreWithNoFromDoesNotStartAndARestartDoesNotAcceptIt` |
 | Hosts' files differ in folders or addresses, with a late copy or a lost disk | [empty-store-drops-hosts-own-file](bugs/empty-store-drops-hosts-own-file.md), [late-copy-drops-hosts-own-file](bugs/late-copy-drops-hosts-own-file.md), [late-file-refused-for-good](bugs/late-file-refused-for-good.md), [own-earlier-file-taken-for-stale](bugs/own-earlier-file-taken-for-stale.md), [spare-store-takes-old-address](bugs/spare-store-takes-old-address.md), [store-runs-on-two-folders](bugs/store-runs-on-two-folders.md) | `TestAHostKeepsItsOwnSettingsWhateverOthersAreGiven` |
 | Two or three stores lose their disks, and come back with old files | [forgetful-stores-take-wrong-file](bugs/forgetful-stores-take-wrong-file.md), [node-gives-way-too-readily](bugs/node-gives-way-too-readily.md), [old-file-outranks-recovery](bugs/old-file-outranks-recovery.md), [rebuilt-store-keeps-stale-file](bugs/rebuilt-store-keeps-stale-file.md), [recover-goes-by-first-file](bugs/recover-goes-by-first-file.md), [recover-refuses-for-ever](bugs/recover-refuses-for-ever.md), [recover-takes-hearsay-for-memory](bugs/recover-takes-hearsay-for-memory.md), [recovered-stores-go-back-to-undone-file](bugs/recovered-stores-go-back-to-undone-file.md), [third-store-brings-back-old-file](bugs/third-store-brings-back-old-file.md), [two-new-disks-split-cluster](bugs/two-new-disks-split-cluster.md) | `TestStoresThatLostTheirDisksTakeNoOldPlan`, `TestTheOperatorsFileIsTakenOnlyByARecoveryThatFindsNoPlan`, `TestRecoveryStartsFromTheSurvivorWhereverItIsOrdered` |
 | Plans are numbered anew after a rebuild | [rebuilt-stores-restart-editions](bugs/rebuilt-stores-restart-editions.md) | `TestEveryPlanAfterARecoveryOutranksThoseThatItLost`; the scene "a recovery of the control log loses a change" |

@@ -175,6 +175,8 @@ func TestAFirstVoterKeepsItsMembershipThoughOnePeerFirstHearsOfAnother(t *testin
 	r.play(100, 103)
 	r.hosts = []*host{all[0], all[2]}
 	r.play(103, 106)
+	r.hosts = all[:2]
+	r.play(106, 109)
 }
 
 // Before the channel starts, c loses its disk and is admitted again. The start is then put off and put back, which only b misses.

@@ -38,6 +38,17 @@ func TestFullStoresCountARefillingArchiveForWhatItHasAndNoMore(t *testing.T) {
 	r.expectLowWatermark(100)
 }
 
+func TestFullStoresLeaveToRefillingArchivesOnlyWhatBothHave(t *testing.T) {
+	r := filled(t, 3)
+	r.refilling("north", 1, 110, 125)
+	r.refilling("south", 2, 105, 130)
+	r.pressAll()
+	r.expectCopies(100, 105, 2)
+	r.expectCopies(105, 110, 1)
+	r.expectCopies(110, 125, 0)
+	r.expectCopies(125, 130, 1)
+}
+
 func TestFullStoresLeaveNoSegmentToArchivesThatWillDeleteItEarly(t *testing.T) {
 	const forever, short = 0, 12 * time.Hour
 	for name, c := range map[string]struct {

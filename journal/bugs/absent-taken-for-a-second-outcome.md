@@ -13,4 +13,4 @@ What packagers hear is judged as before.
 
 **Cost.** None. The product is unchanged.
 
-**Tests.** `TestAbsentMayOverrideAGapBeforeTheLeadIsAnnounced` and `TestTheCheckerRefusesAnAbsentThatTheLeadDoesNotBearOut`
+**Tests.** `TestAbsentMayOverrideAGapBeforeTheLeadIsAnnounced`, `TestTheCheckerLetsAnAbsentOverrideAGapUntilTheLeadIsAnnounced` and `TestTheCheckerRefusesAnAbsentThatTheLeadDoesNotBearOut`

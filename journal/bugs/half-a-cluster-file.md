@@ -14,4 +14,4 @@ halt.
 **Cost.** Up to 10,000 entries in `cluster-file.json`. A node that runs neither as root nor as the file's owner may follow the half until the rest
 comes.
 
-**Test.** `TestARemovedChannelComesBackOnlyAsItsStoresKnowIt`. [The control log](../plan-in-the-log.md) has since replaced this mechanism. The same fault is tried there by `TestANodeNamesAnEditOfItsOwnFileAndNeverObeysIt`.
+**Test.** `TestARemovedChannelComesBackOnlyAsItsStoresKnowIt`. [The control log](../plan-in-the-log.md) has since replaced this mechanism. The same fault is tried there by `TestANodeNamesAnEditOfItsOwnFileAndNeverObeysIt` and `TestAHostsFileIsNotReadUntilItsWriterHasFinished`.

@@ -10,4 +10,4 @@
 
 **Cost.** Just after a pause, a slot that only a late store could have is given up as much later, or waits for that store if it is three segments late by then.
 
-**Test.** `TestALateGroupsBacklogIsNotTakenForAnotherSitesEncoder`
+**Test.** `TestMediaAfterAPauseShowsAnotherEncoderAtWorkOnlyAfterAWhile`. `TestALateGroupsBacklogIsNotTakenForAnotherSitesEncoder` plays the seed, which has since changed course.

@@ -19,6 +19,7 @@ func TestEachProtocolHoldsAndNeedsEveryRule(t *testing.T) {
 		{"homes", SearchOwners, []Flaw{ShareWithLatecomers}},
 		{"benches in turn", func(flaw Flaw) Result { return SearchVoterSets(flaw, inTurn) }, []Flaw{AnyVoterSet, KeepsToken, VotePastSeal, SealOverVote, SuccessorOnBond}},
 		{"a contested bench", func(flaw Flaw) Result { return SearchVoterSets(flaw, contested) }, []Flaw{KeepsToken, IgnoresVote}},
+		{"first voters", SearchFirstVoters, []Flaw{OwnPlansWord, TrustsEmpty, OwnEdition}},
 		{"leaving", SearchLeaving, []Flaw{LeaverKeeps, StaleKeeps, YieldAndLeave, OnePeerKeeps}},
 	} {
 		t.Run(p.name, func(t *testing.T) {

@@ -29,3 +29,21 @@ func TestTheCheckerRefusesAnAbsentThatTheLeadDoesNotBearOut(t *testing.T) {
 		}
 	}
 }
+
+// The seed above no longer changes its ladder, so this tells the checker the same story.
+func TestTheCheckerLetsAnAbsentOverrideAGapUntilTheLeadIsAnnounced(t *testing.T) {
+	v := play(TextSeeds, nil, func(w *world) {
+		w.build(w.drawCluster())
+		w.runFor(grace + 6*w.segment())
+		ch := w.channels[0]
+		track, n := len(ch.Tracks)-1, w.liveSlot(ch)+1
+		w.stores[1].checkOutcome(ch, track, n, n+1, outcome.Decree{})
+		w.stores[0].checkOutcome(ch, track, n, n+1, outcome.Decree{Marks: outcome.Absent})
+		if !ch.fate(track, n).calledAbsent {
+			t.Error("the lead's outcome will not be held to it")
+		}
+	}).Violation
+	if v != nil {
+		t.Error(v)
+	}
+}

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"math/bits"
+	"slices"
 
 	"lockstep/internal/base/span"
 	"lockstep/internal/media/timeline"
@@ -27,6 +28,14 @@ func (ch *channel) end() timeline.Slot {
 	return ch.End
 }
 
+// wasPlannedEnd reports whether any plan, lost or not, has ended the channel there.
+func (w *world) wasPlannedEnd(ch *channel, end timeline.Slot) bool {
+	return slices.ContainsFunc(w.control.plans, func(c *config.Cluster) bool {
+		planned := c.Channel(ch.Name)
+		return planned != nil && planned.End == end
+	})
+}
+
 // checkEnd judges a store's word that a channel has ended.
 func (s *storeNode) checkEnd(ch *channel, end timeline.Slot) {
 	if ch.ended == end {
@@ -38,7 +47,7 @@ func (s *storeNode) checkEnd(ch *channel, end timeline.Slot) {
 		s.failf("two ends", "%s ends %s at %d, which had ended at %d", s.name, ch.Name, end, ch.ended)
 	case end < ch.soonest:
 		s.failf("wrong end", "%s ends %s at %d, and no file ends it before %d", s.name, ch.Name, end, ch.soonest)
-	case ch.forked:
+	case ch.forked && s.wasPlannedEnd(ch, end):
 	case end < ch.End && bits.OnesCount8(uint8(ch.unsure)) < 2:
 		s.failf("wrong end", "%s ends %s at %d, though two sites knew that it goes on to %d", s.name, ch.Name, end, ch.End)
 	case end > ch.End && ch.unsure == 0:

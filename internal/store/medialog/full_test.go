@@ -14,9 +14,17 @@ import (
 )
 
 func TestEachPurposeLeavesRoomForTheNext(t *testing.T) {
+	t.Run("with loans", func(t *testing.T) { fillByPurpose(t, true) })
+	t.Run("without", func(t *testing.T) { fillByPurpose(t, false) })
+}
+
+func fillByPurpose(t *testing.T, withLoans bool) {
 	synctest.Test(t, func(t *testing.T) {
 		l, segment := open(t, Options{MaxDisk: smallDisk}), noise(1, mib/16)
 		for purpose := Backlog; purpose <= Move; purpose++ {
+			if purpose == Lent && !withLoans {
+				continue
+			}
 			saved := 0
 			for ; ; saved += len(segment) {
 				synctest.Wait()
@@ -27,7 +35,7 @@ func TestEachPurposeLeavesRoomForTheNext(t *testing.T) {
 				}
 			}
 			share := mib
-			if purpose >= Lent {
+			if purpose >= Lent && withLoans {
 				share /= 2 // these two share the last file
 			}
 			if stuck := l.Space().Stuck(); saved < share*3/4 || stuck != (purpose == Move) {
