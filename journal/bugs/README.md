@@ -143,6 +143,7 @@ Each entry argues that no design avoids it.
 | [feed-unstated-look-makes-gaps](feed-unstated-look-makes-gaps.md) | A feed that stated its shape or colour in only some keyframes was all gaps |
 | [feed-with-open-groups-never-joined](feed-with-open-groups-never-joined.md) | A site could never join an H.264 feed with open groups of pictures, so one loss at each site took the channel off air |
 | [file-drops-unarchived-slots](file-drops-unarchived-slots.md) | A channel, store or move could be removed while no archive had its slots |
+| [filled-slot-beats-the-active-input](filled-slot-beats-the-active-input.md) | In the slot in which two sites lost the primary, the backup could air though the third had the primary |
 | [filler-forgotten-in-a-restart](filler-forgotten-in-a-restart.md) | Filler was published as programme after a restart of its store, or if a chunk overtook its `styp` |
 | [filler-in-several-requests](filler-in-several-requests.md) | Filler was published as programme if the chunks of its segment came in separate requests |
 | [filler-outlives-its-encoder](filler-outlives-its-encoder.md) | After an encoder was replaced, one filler segment turned all later programme into gaps |

@@ -20,6 +20,7 @@ import (
 type comparison struct {
 	comparing bool            // more evidence is awaited
 	outranked outcome.SiteSet // a better copy than these sites' can be had
+	filled    moment          // when its own copy came, after it had said "no copy"
 
 	began, contested moment
 }
@@ -124,11 +125,29 @@ func (c *Contest) isOutranked(sc *Scene, v outcome.Value) bool {
 	return v != sc.OwnCopy || c.outranked.Has(c.Me)
 }
 
-// mayOffer reports whether the evidence lets this site offer v now. One that has said "no copy", and then gets its own, must offer that at once.
+// mayOffer reports whether the evidence lets this site offer v now. One that has said "no copy", and then gets its own, must offer that at once,
+// lest the slot be given up.
 func (c *Contest) mayOffer(sc *Scene, v outcome.Value) bool {
-	if sc.Evidence == nil || v == sc.OwnCopy && c.Mine().Stage != paxos.Waiting {
+	if sc.Evidence == nil || v == sc.OwnCopy && c.Mine().Stage != paxos.Waiting && !c.wouldDecideEarly(sc, v) {
 		return true
 	}
 	harmless := v == sc.OwnCopy && !sc.Evidence.Suspect(c.Me)
 	return !c.isOutranked(sc, v) && (harmless || !c.comparing)
+}
+
+// wouldDecideEarly reports whether an offer of this site's own copy could match a peer's while a better copy may still come.
+// Of two sites that have said "no copy", the second gives the first's offer time to arrive, if its own copy is suspect.
+func (c *Contest) wouldDecideEarly(sc *Scene, own outcome.Value) bool {
+	if !c.comparing && !c.outranked.Has(c.Me) {
+		return false
+	}
+	c.filled.note(true, sc.Now)
+	yields := sc.Evidence.Suspect(c.Me) && !sc.Overdue && !sc.over(sc.Now-c.filled.at, sc.RepairAfter)
+	for _, peer := range c.Others() {
+		record := c.Records[peer]
+		if record.Offer.Value == own || yields && peer < c.Me && record.Stage == paxos.NoCopy && !record.Offered() {
+			return true
+		}
+	}
+	return false
 }
