@@ -5,6 +5,7 @@ package players
 import (
 	"context"
 	"fmt"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -14,17 +15,25 @@ import (
 	"lockstep/test/rig"
 )
 
-// The stories check each picture. Here players must get through them, stalling and skipping only for the slots that were lost.
-func TestPlayersPlayThroughFaultsOfTheInputs(t *testing.T) {
+func TestPlayersPlayThroughFaultsOfTheHeadEnd(t *testing.T) {
 	t.Parallel()
-	stories := []inputs.Story{inputs.LargeJumps, inputs.Drift, inputs.Failover, inputs.StraySite}
-	for _, story := range inputs.EvidenceStories {
-		if story.Name == "two-black" || story.Name == "unseen-damage" {
-			stories = append(stories, story)
-		}
+	playThrough(t, inputs.LargeJumps, inputs.Drift, inputs.Failover, inputs.StraySite)
+}
+
+func TestPlayersPlayThroughFaultsOfOneSitesFeed(t *testing.T) {
+	t.Parallel()
+	stories := []inputs.Story{inputs.BlackProgramme}
+	for _, name := range []string{"two-black", "two-frozen", "two-silent", "unseen-damage"} {
+		i := slices.IndexFunc(inputs.EvidenceStories, func(story inputs.Story) bool { return story.Name == name })
+		stories = append(stories, inputs.EvidenceStories[i])
 	}
+	playThrough(t, stories...)
+}
+
+// playThrough has players get through some stories, stalling and skipping only for the slots that were lost. The stories check each picture.
+func playThrough(t *testing.T, stories ...inputs.Story) {
 	b, browser := inputs.Start(t, inputs.ChannelsOf(stories)...), launch(t)
-	b.SleepUntil(3, 0) // so that players start at their usual distance from live
+	b.SleepUntil(8, 0) // so that players start in media: DASH goes by the clock, and the drifting channel is 7 s ahead of that
 	houses := map[string]*house{}
 	for name, f := range b.Feeds {
 		h := &house{Cluster: b.Cluster, t: t, channel: f.Channel, players: []audience.Player{audience.HLSJS, audience.DashJS}}
