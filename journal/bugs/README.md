@@ -185,6 +185,7 @@ Each entry argues that no design avoids it.
 | [joined-gap-has-two-dates](joined-gap-has-two-dates.md) | A segment that lost a later part had one date live and another with `start=` |
 | [judge-excuses-too-much](judge-excuses-too-much.md) | The judge excused what the promises do not |
 | [jump-back-within-a-slot](jump-back-within-a-slot.md) | Stores did not follow a source that jumped back to expired slots, and made gaps of slots to come |
+| [kept-frames-lose-their-sound](kept-frames-lose-their-sound.md) | After a head end's restart, the frames that waited for an anchor lost their sound |
 | [keeper-test-writes-after-stop](keeper-test-writes-after-stop.md) | A test of cluster files failed now and then as its folder was removed |
 | [kept-filler-drops-programme](kept-filler-drops-programme.md) | Filler that was kept across a restart dropped the programme after it |
 | [last-block-of-votes-log](last-block-of-votes-log.md) | A bad last block of the votes log silently lost a vote, so a slot could get two outcomes |

@@ -49,6 +49,22 @@ func TestFramesAreKeptWhileTheVotersCannotDecide(t *testing.T) {
 	all.expect(1, 5, 11)
 }
 
+func TestALossAmongKeptFramesCostsOnlyItsOwnSlot(t *testing.T) {
+	a, _ := headEnds()
+	all := newSites(t, asItIs, a)
+	all.run(4, 10)
+	a.shift, all.cutOff = timeline.PTSOf(time.Hour), true
+	all.run(5, 2)
+	a.stop(true)
+	all.run(5, 4)
+	a.stop(false)
+	all.run(8, 10)
+	all.cutOff = false
+	all.run(11, 10)
+	all.expect(0, 4, 6)
+	all.expect(1, 6, 11)
+}
+
 func TestAHostWhoseClockIsAMinuteOffPlacesFramesAsTheOthersDo(t *testing.T) {
 	for _, skew := range []time.Duration{time.Minute, -time.Minute} {
 		a, _ := headEnds()

@@ -66,7 +66,8 @@ type feed struct {
 	failures   map[lane]string // why ffmpeg last ended, unless it has made a slot since
 	early      []early
 	madeTo     timeline.Slot // one past the last of which it has made any track
-	launchAt   time.Duration // the earliest that a run may replace one
+	eventAt    time.Duration // when the event that is being handled came
+	launchAt   time.Duration // a keyframe that came before this starts no run
 	encodingAt time.Duration // when there last was a run of pictures, or no need of one
 	saidAt     map[string]time.Duration
 }
@@ -178,6 +179,7 @@ func (f *feed) arrive(u mpegts.Unit) {
 
 // handle takes each event in order, either as it comes or as it leaves the delay line.
 func (f *feed) handle(e event, mayStartRuns bool) {
+	f.eventAt = e.at
 	switch {
 	case e.unit.Stream == nil:
 		f.cue(e.cue)

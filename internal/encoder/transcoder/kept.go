@@ -37,11 +37,11 @@ type kept struct {
 
 // admit takes each event as it comes.
 func (f *feed) admit(e event) {
+	e.at = f.now.Mono
 	if len(f.kept.events) == 0 && (f.isEncoding() || f.isWanted()) {
 		f.handle(e, true)
 		return
 	}
-	e.at = f.now.Mono
 	f.kept.events, f.kept.bytes = append(f.kept.events, e), f.kept.bytes+e.size()
 	for f.kept.bytes > mostKept || e.at-f.kept.events[0].at > keepFor {
 		f.handle(f.kept.pop(), false)

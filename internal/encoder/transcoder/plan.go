@@ -57,7 +57,7 @@ func (f *feed) sourceOf(l lane) *mpegts.Stream {
 
 // cover starts, at a keyframe, the runs that the slots up to the lead lack.
 func (f *feed) cover(key mpegts.Unit) {
-	if f.now.Mono < f.launchAt {
+	if f.eventAt < f.launchAt {
 		return
 	}
 	f.choosePictures()
@@ -98,7 +98,7 @@ func (f *feed) coverSlot(l lane, n timeline.Slot, key mpegts.Unit, at time.Durat
 	r := newRun(f, source, tracks, key, at, n, min(f.planEnd(n), n+f.cfg.Segment.Into(longestRun)))
 	r.process = f.launch(r)
 	f.prime(r)
-	f.runs, f.launchAt = append(f.runs, r), f.now.Mono+launchEvery
+	f.runs, f.launchAt = append(f.runs, r), f.eventAt+launchEvery
 	return r.until
 }
 
