@@ -90,7 +90,7 @@ func (f *Feeds) text() string {
 	if f == nil {
 		return ""
 	}
-	heading := fmt.Sprintf("The %s input is on air", f.Active)
+	heading := fmt.Sprintf("The %s input is active", f.Active)
 	if f.Since != 0 {
 		heading += fmt.Sprint(", since slot ", f.Since)
 	}
