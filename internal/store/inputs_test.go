@@ -13,11 +13,17 @@ import (
 	"lockstep/internal/store/policy"
 )
 
+// encoderDown is the delay of a site whose encoder says nothing.
+const encoderDown time.Duration = -1
+
 // lagged runs the slots [from, to) with differing encoders, whose inputs are so late. It returns whose copy each slot got.
 func (r *trio) lagged(from, to timeline.Slot, delays map[string]time.Duration) (chosen string) {
 	copyOf := func(h *host, n timeline.Slot) outcome.Value { return outcome.Of(fmt.Append(nil, n, h.name)) }
 	for end := r.ch.Start(to).Add(300 * time.Millisecond); r.now.Wall.Before(end); r.run(TickEvery) {
 		for _, h := range r.hosts {
+			if delays[h.name] == encoderDown {
+				continue
+			}
 			now := r.now.Wall.Sub(r.ch.Epoch) - delays[h.name]
 			h.State(r.ch, ProgressReport{Now: now}, r.now)
 			if n := r.ch.Segment.Into(now - TickEvery); n >= from && n < r.ch.Segment.Into(now) {

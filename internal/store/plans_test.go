@@ -1,6 +1,7 @@
 package store
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -75,6 +76,35 @@ func TestADrainedSitesCopyWaitsForAnySitesThatIsOnItsWay(t *testing.T) {
 		r.run(time.Second)
 		if e := late.channels[r.ch.ID()].tracks[0].Ledger().At(n); e == nil || e.Val.IsGap() || e.Val.Digest == outcome.Of([]byte("drained")).Digest {
 			t.Fatalf("slot %d has %+v", n, e)
+		}
+	}
+}
+
+// Only the topology changes, and the channel stays as it was. The other sites' inputs may be later than a route waits for a sender.
+func TestADrainedSiteIsChosenOnlyIfNoOtherHasACopyWithinASegment(t *testing.T) {
+	const ms = time.Millisecond
+	for _, test := range []struct {
+		b, c time.Duration
+		want string // any of these sites
+	}{
+		{0, 0, "b"},
+		{700 * ms, 700 * ms, "b"},
+		{1500 * ms, 1500 * ms, "bc"},
+		{1500 * ms, 0, "bc"},
+		{encoderDown, 600 * ms, "c"},
+		{encoderDown, 1200 * ms, "c"},
+		{encoderDown, 1800 * ms, "c"},
+		{1200 * ms, encoderDown, "b"},
+		{encoderDown, 5000 * ms, "a"},
+		{encoderDown, encoderDown, "a"},
+	} {
+		r := newTrio(t)
+		r.lagged(100, 101, nil) // shows that the encoders differ
+		r.replan(func(c *config.Cluster) { c.Sites[0].DrainFrom = r.ch.Start(101) })
+		r.lagged(101, 104, nil)
+		chosen := r.lagged(104, 116, map[string]time.Duration{"b": test.b, "c": test.c})
+		if len(chosen) < 10 || strings.Trim(chosen, test.want) != "" { // the last two may be undecided
+			t.Errorf("with b %v and c %v late, slots are %q's; want %q's", test.b, test.c, chosen, test.want)
 		}
 	}
 }

@@ -179,14 +179,29 @@ func (c *Contest) plan(sc *Scene, promised bool) (outcome.Decree, bool) {
 	return outcome.Decree{}, false
 }
 
-// preferred returns the obtainable offer that is first in the order of sites.
+// preferred returns the obtainable offer that is first in the order of sites. A drained site may be early
+// in that order as a route's receiver, which says nothing for its pictures.
 func (c *Contest) preferred(sc *Scene) (outcome.Decree, bool) {
 	for _, site := range sc.Order {
+		if sc.Peers[site].Drained && c.hasUndrainedOffer(sc) {
+			continue
+		}
 		if v := c.Records[site].Offer.Value; c.obtainable(sc, v) {
 			return c.decree(sc, v, sc.Paused), true
 		}
 	}
 	return outcome.Decree{Marks: sc.Marks, Cues: sc.Cues, Names: outcome.NamesOf(sc.GapInit, sc.Record)}, false
+}
+
+// hasUndrainedOffer reports whether the first obtainable offer of a site that is not drained has nothing against it.
+func (c *Contest) hasUndrainedOffer(sc *Scene) bool {
+	for _, site := range sc.Order {
+		peer := &sc.Peers[site]
+		if !peer.Drained && c.obtainable(sc, c.Records[site].Offer.Value) {
+			return !peer.RanksLast && !peer.Outranked && !peer.FetchFailing
+		}
+	}
+	return false
 }
 
 // shouldPrepare starts the first ballot at once on the one site that is next in line. Any other

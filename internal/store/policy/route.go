@@ -111,7 +111,7 @@ func (c *Contest) follow(sc *Scene) (Route, bool) {
 	case !received.Offered() && received.Stage == paxos.GivenUp && c.Me != r.Receiver && !sc.Old:
 		return Route{}, false // it has written the sender off, and the edge cannot wait for it to learn better
 	case !sent.Offered():
-		if sc.over(sc.Now-max(c.firstCopy.at, c.routedAt), sc.routeWait()) {
+		if sc.over(sc.Now-max(c.firstCopy.at, c.routedAt), sc.routeWait()) && !c.sparesDrained(sc, r.Sender) {
 			c.blame(sc, r.Sender)
 			return Route{}, false
 		}
@@ -122,6 +122,22 @@ func (c *Contest) follow(sc *Scene) (Route, bool) {
 		return Route{}, false
 	}
 	return r, true
+}
+
+// sparesDrained reports whether a late sender is still worth waiting for, because only drained sites could take its place.
+// It has until a segment after the slot's end, unless it has said that its encoder is not delivering.
+func (c *Contest) sparesDrained(sc *Scene, sender outcome.Site) bool {
+	from := &sc.Peers[sender]
+	if from.Drained || from.Ejects.Has(sender) {
+		return false
+	}
+	for site := range outcome.Site(outcome.Sites) {
+		hasCopy := c.hadCopy[site].set || site == c.Me && sc.hasCopy()
+		if hasCopy && !sc.Peers[site].Drained {
+			return false
+		}
+	}
+	return !sc.over(max(sc.Late, sc.Now-c.firstCopy.at), sc.Segment)
 }
 
 // onTime reports whether the slot is at the live edge. Later ones come in crowds, and say nothing of a site.

@@ -77,6 +77,7 @@ type Peer struct {
 	FetchFailing bool            // its bytes for other slots have not come, so it is passed over if another will do
 	RanksLast    bool            // its copy is worse than another site's is, or is expected to be; see rank.go
 	Outranked    bool            // its evidence is worse than another site's, so it sends on no route; see evidence.go
+	Drained      bool            // the plan makes its pictures the last choice
 	Incomplete   bool            // it has said that its copy of the slot lacks frames
 	HasInput     bool            // it has said that its encoder is delivering
 	Lends        bool            // the store that lends the site's copy is live; it may be another than the voter

@@ -59,6 +59,7 @@ func (ch *Channel) Sites(n timeline.Slot) policy.Sites {
 			hints := &ch.supply.StatedBy(p).Hints
 			sites.Peers[site].Ejects, sites.Peers[site].Unreached = hints.Ejects, hints.Unreached
 		}
+		sites.Peers[site].Drained = ch.Cluster.Drained(outcome.Site(site), ch.Cfg, n)
 		if site := outcome.Site(site); !ch.Cfg.Trusts(site, n) { // it has nothing to send, whether or not it knows
 			sites.Peers[site].Ejects = sites.Peers[site].Ejects.With(site)
 		}
