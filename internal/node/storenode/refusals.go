@@ -29,6 +29,9 @@ type Refusal struct {
 
 var refusalCauses = []string{"address", "broken", "codec", "credential", "disk", "init", "misaligned", "size", "store", "time"}
 
+// IsStoresFault reports whether the store could not keep an upload, as opposed to finding fault with it.
+func (r Refusal) IsStoresFault() bool { return r.Cause == "disk" || r.Cause == "store" }
+
 // causeOf is ingest.CauseOf, for the node's own errors too.
 func causeOf(err error) ingest.Cause {
 	if errors.Is(err, medialog.ErrNoRoom) {

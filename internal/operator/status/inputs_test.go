@@ -19,11 +19,11 @@ func TestAnUnheardEncoderIsDownBeforeItsChannelStarts(t *testing.T) {
 		"heard": {func(_ *config.Channel, a *answer[storenode.Status]) {
 			a.said.Encoders = []storenode.EncoderStatus{{Name: "a-encoder"}}
 		}, OK},
-		"its store does not answer":   {func(_ *config.Channel, a *answer[storenode.Status]) { a.err = errors.New("refused") }, OK},
-		"its store is too old to say": {func(_ *config.Channel, a *answer[storenode.Status]) { a.said.Version = "" }, OK},
+		"its store does not answer":   {func(_ *config.Channel, a *answer[storenode.Status]) { a.err = errors.New("refused") }, Unheard},
+		"its store is too old to say": {func(_ *config.Channel, a *answer[storenode.Status]) { a.said.Version = "" }, Unheard},
 		"its channel has ended": {func(ch *config.Channel, _ *answer[storenode.Status]) {
 			ch.First, ch.End = ch.SlotAt(now.Add(-time.Hour)), ch.SlotAt(now.Add(-time.Minute))
-		}, OK},
+		}, Unheard},
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := cluster()

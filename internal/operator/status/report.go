@@ -17,6 +17,7 @@ type State string
 // The states, from best to worst.
 const (
 	OK       State = "ok"
+	Unheard  State = "unheard"  // an encoder that no store hears, and that may not be needed
 	Ended    State = "ended"    // the channel's last slot is listed
 	Starting State = "starting" // nothing is due yet, or a store does not vote yet
 	Degraded State = "degraded" // viewers notice nothing, but redundancy is reduced
@@ -28,7 +29,7 @@ const (
 	Down     State = "down"     // no answer
 )
 
-var states = []State{OK, Ended, Starting, Degraded, Gap, OffAir, Late, Paused, Halted, Down}
+var states = []State{OK, Unheard, Ended, Starting, Degraded, Gap, OffAir, Late, Paused, Halted, Down}
 
 func (s State) rank() int { return slices.Index(states, s) }
 

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 
+	"lockstep/internal/node/storenode"
 	"lockstep/internal/outcome"
 	"lockstep/internal/plan/config"
 )
@@ -21,6 +22,7 @@ type standing struct {
 	hears             outcome.SiteSet
 	fed, everFed      bool // its encoder delivers; or has since the store started
 	repairing         bool
+	unsaved           bool // its encoder has lately sent copies that the store could not keep
 	restarting        bool // its encoder has ended, and no slot that began since has been delivered
 }
 
@@ -75,6 +77,9 @@ func standingOf(v vote, ch *config.Channel, got answers) standing {
 	if a := got.stores[v.node]; a != nil && a.said.EncoderEnded > 0 {
 		interrupted := v.Now - int64(a.said.EncoderEnded/ch.Duration())
 		s.restarting = s.fed && v.Delivered <= interrupted+1
+	}
+	if a := got.stores[v.node]; a != nil {
+		s.unsaved = slices.ContainsFunc(a.said.Refusals, func(r storenode.Refusal) bool { return r.Channel == ch.Name && r.IsStoresFault() })
 	}
 	hinder := func(hindrance, remedy string) { s.hindrance, s.remedy = v.node+" "+hindrance, remedy+" "+v.node }
 	switch a := got.stores[v.node]; {
@@ -155,6 +160,10 @@ func needed(site outcome.Site, channels []Channel) string {
 			case s.repairing:
 				return fmt.Sprintf("segments of %s could be out of reach: %s is still fetching them", ch.Name, s.store)
 			}
+		}
+		own := ch.sites[site]
+		if own.unsaved && !ch.sites.anyFed() && !ch.ended {
+			return fmt.Sprintf("%s would lose its only input, whose copies %s cannot save", ch.Name, own.store)
 		}
 		if !linked && !ch.ended {
 			return fmt.Sprintf("%s would pause: %s and %s do not hear each other", ch.Name, a.store, b.store)

@@ -99,6 +99,9 @@ func TestEachTroubleIsNamed(t *testing.T) {
 			s.said.Channels[0].Unfed = true
 		}
 	}
+	refusing := func(g answers, channel, cause string) {
+		g.stores["a-1"].said.Refusals = []storenode.Refusal{{Channel: channel, Track: "audio", Cause: cause}}
+	}
 	for _, c := range []struct {
 		trouble func(answers)
 		state   State
@@ -158,6 +161,14 @@ func TestEachTroubleIsNamed(t *testing.T) {
 		{func(g answers) { g.stores["b-1"].said.Channels[0].Delivered = 0 }, Degraded, "only b can be stopped"},
 		{func(g answers) { g.stores["b-1"].said.Peers[2].Live = false }, Degraded, "only b or c can be stopped"},
 		{func(g answers) { g.stores["b-1"].said.Channels[0].Unrepaired = 1 }, OK, "only b can be stopped"},
+		{func(g answers) { // the only input is at a site that is full
+			unfed(g)
+			refusing(g, "ch001", "disk")
+			g.stores["a-1"].said.Disk.Refusal = "disk full"
+		}, Degraded, "No site can be stopped now. Without a, ch001 would lose its only input"},
+		{func(g answers) { unfed(g); refusing(g, "ch001", "store") }, Degraded, "only b or c can be stopped"},
+		{func(g answers) { unfed(g); refusing(g, "ch001", "codec") }, Degraded, "Any one site can be stopped"},
+		{func(g answers) { unfed(g); refusing(g, "ch002", "disk") }, Degraded, "Any one site can be stopped"},
 		{func(g answers) { endedWithADown(g, 99) }, Degraded, "only a can be stopped"},
 		{func(g answers) { endedWithADown(g, 100) }, Degraded, "Any one site can be stopped"},
 		{twoDown, Paused, "paused on 2 channels: a-1 does not answer; b-1 does not answer"},
