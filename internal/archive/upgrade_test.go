@@ -162,3 +162,28 @@ func TestAnArchiveFromBeforeClaimsWaitsOnlyForARetentionThatWouldDeleteSomething
 		})
 	}
 }
+
+// The channel's own retention is shorter than either region's. It is in force in a, and still pending in b.
+func TestAnImportGivesNoNoticeToAChannelsRetentionThatIsInForce(t *testing.T) {
+	const own = testRetention / 2
+	for _, packagerKeepsMore := range []bool{false, true} {
+		inWorld(t, func(w *world) {
+			w.asUpgraded()
+			w.ch.ArchiveRetention = own
+			w.must(os.Remove(w.path("a", "_archive/terms.json")))
+			w.restore("a", map[string]string{"_archive/terms.json": fmt.Sprintf(`{"channels":{"news":{"in_force_ns":%d}}}`, own)})
+			want := map[string]time.Duration{"a": own, "b": 3 * testRetention}
+			var remembered []upgrade.Record
+			if packagerKeepsMore {
+				want["a"], remembered = testRetention, []upgrade.Record{{Own: catalog.InForce{Keeps: testRetention}}}
+			}
+			w.importCatalog(remembered...)
+			for region, keeps := range want {
+				got := w.log.Catalog().InForce(region, w.ch.Name)
+				if got.Keeps != keeps || (got.Pending == 0) != (keeps == own) {
+					w.t.Errorf("region %s has %+v, and should keep %v", region, got, keeps)
+				}
+			}
+		})
+	}
+}

@@ -36,6 +36,7 @@ func Import(ctx context.Context, plan *config.Cluster, regions map[string]Region
 	i := &importer{plan: plan, regions: regions, now: now}
 	i.add(catalog.Command{Suspend: &catalog.Suspend{On: true}})
 	i.add(i.state.Follow(plan)...)
+	i.planned = i.state.Serial
 	for _, region := range plan.Regions {
 		if regions[region.Name].Archive == nil {
 			return nil, fmt.Errorf("region %s's archive is not given", region.Name)
@@ -61,6 +62,7 @@ type importer struct {
 	state    catalog.State // that the commands so far lead to
 	commands []catalog.Command
 	refused  error
+	planned  uint64       // the state's Serial once it has the plan's rules
 	newest   catalog.Time // the end of the newest index anywhere
 }
 
@@ -104,10 +106,23 @@ func (i *importer) importRules(ctx context.Context, region string) error {
 			return fmt.Errorf("what %s has noted of it: %w", other.Name, err)
 		}
 	}
+	i.confirmInForce(region, records)
 	for _, record := range records {
 		i.importRecord(region, record)
 	}
 	return nil
+}
+
+// confirmInForce ends the notice that a new catalog gives to a channel's own retention, if every record says that it is in force already.
+func (i *importer) confirmInForce(region string, records []Record) {
+	for _, ch := range i.plan.Channels {
+		mayKeepMore := func(r Record) bool {
+			return cmp.Or(r.Channels[ch.Name].Keeps, catalog.Forever) > ch.ArchiveRetention
+		}
+		if len(records) > 0 && !slices.ContainsFunc(records, mayKeepMore) {
+			i.add(catalog.Command{Confirm: &catalog.Confirm{Region: region, Channel: ch.Name, Serial: i.planned}})
+		}
+	}
 }
 
 func (i *importer) importRecord(region string, record Record) {
