@@ -37,7 +37,18 @@ func (w *world) qualityAt(site outcome.Site, n timeline.Slot) quality {
 		return w.inputQuality(site, n)
 	}
 	spell := n / int64(1+w.lot("spell", site)%7)
-	return max(programme, quality(w.lot("quality", site, spell)%8)-3)
+	q := max(programme, quality(w.lot("quality", site, spell)%8)-3)
+	// No encoders make the same bytes of unlike damage, but simulated ones that do not differ would.
+	for other := range site {
+		if q == damaged && w.makeTheSameBytes(site, other) && w.qualityAt(other, n) == damaged {
+			return programme
+		}
+	}
+	return q
+}
+
+func (w *world) makeTheSameBytes(a, b outcome.Site) bool {
+	return a == b || !w.cluster.Sites[a].Encoders[0].Differ && !w.cluster.Sites[b].Encoders[0].Differ
 }
 
 // evidenceAt returns what a site's encoder measures.
@@ -91,7 +102,7 @@ func (w *world) checkBest(ch *channel, track int, n timeline.Slot, f *fate) {
 		trusted := ch.Trusts(site.index, n) && ch.Trusts(site.index, n-ch.Slots(2))
 		// With no sign that a site may do better, it is awaited only for repair_after.
 		wasBlankToo := isBlank(w.qualityAt(site.index, n-1)) || isBlank(w.qualityAt(site.index, n-2)) && ch.HasParts()
-		noSign := published == damaged || isBlank(published) && wasBlankToo
+		noSign := isBlank(published) && wasBlankToo
 		if !steady || !trusted || noSign && !w.comparesInTime() {
 			continue
 		}
@@ -108,11 +119,9 @@ func (w *world) checkBest(ch *channel, track int, n timeline.Slot, f *fate) {
 // qualityOf returns the best input of the encoders that make a slot's chosen bytes.
 func (w *world) qualityOf(f *fate, n timeline.Slot) quality {
 	best := inactive
-	differs := func(site outcome.Site) bool { return w.cluster.Sites[site].Encoders[0].Differ }
 	for _, c := range f.copies {
 		for site := range outcome.Site(outcome.Sites) {
-			makesTheSame := site == c.at.site || !differs(site) && !differs(c.at.site)
-			if c.Value == f.value.Value && !c.init.IsZero() && makesTheSame {
+			if c.Value == f.value.Value && !c.init.IsZero() && w.makeTheSameBytes(site, c.at.site) {
 				best = min(best, w.qualityAt(site, n))
 			}
 		}

@@ -94,6 +94,33 @@ func TestNothingBlankAirsWhileASlowSiteHasTheProgramme(t *testing.T) {
 	})
 }
 
+func TestDamageAtASiteThatIsFarAheadDoesNotAir(t *testing.T) {
+	t.Parallel()
+	withRealEncoders(t, func(w *world, ch *channel) {
+		ahead := w.anySite()
+		second, third := (ahead+1)%outcome.Sites, (ahead+2)%outcome.Sites
+		defer add(&w.sites[second].input.late, w.segment()/5)()
+		defer add(&w.sites[third].input.late, w.segment()*2/5)()
+		w.runFor(grace)
+		n := w.liveSlot(ch) + 1
+		w.spoil(damaged, outcome.SiteSet(0).With(ahead), n, n+1)
+		w.spoil(pick(w.dice, programme, blank), outcome.SiteSet(0).With(second), n, n+1)
+		w.runFor(5 * w.segment())
+		if w.qualityAt(w.makerOf(ch, n), n) != programme {
+			w.failf("worse copy published", "site %d made it, and site %d is ahead", w.makerOf(ch, n), ahead)
+		}
+	})
+}
+
+func TestTheOnlyGoodCopyAirsThoughItIsTheLast(t *testing.T) {
+	t.Parallel()
+	for _, seed := range []uint64{250000720977, 1250000500448, 1250000710422} {
+		if v := Run(seed, nil).Violation; v != nil {
+			t.Errorf("seed %d: %v", seed, v)
+		}
+	}
+}
+
 func TestTheBetterOfTwoAirsWhileASiteIsDown(t *testing.T) {
 	t.Parallel()
 	withRealEncoders(t, func(w *world, ch *channel) {

@@ -88,9 +88,10 @@ func TestHowLongTheThirdSiteIsAwaited(t *testing.T) {
 	}{
 		"two agree":                   {Set{good, good}, good, NoWait},
 		"two good scores":             {Set{scored(90), scored(70)}, scored(90), NoWait},
-		"one alone":                   {Set{good}, good, BriefWait},
+		"one alone":                   {Set{good}, good, CheckWait},
+		"one score alone":             {Set{scored(90)}, scored(90), BriefWait},
 		"one alone that lost before":  {Set{measured(5, e{Losses: 1})}, good, LongWait},
-		"one is black":                {Set{good, black}, good, BriefWait},
+		"one is black":                {Set{good, black}, good, CheckWait},
 		"two differ only in size":     {Set{good, other}, good, LongWait},
 		"two have gone black":         {Set{black, black}, good, LongWait},
 		"two poor scores":             {Set{scored(10), scored(10)}, scored(90), LongWait},

@@ -27,6 +27,7 @@ type Wait uint8
 const (
 	NoWait    Wait = iota // it could not change the winner
 	BriefWait             // it could, but nothing suggests so
+	CheckWait             // no second site has the best copy's payload, and a site cannot see all of its own damage
 	LongWait              // the best copy so far is suspect
 	GapWait               // the best copy so far may only fill what would be a gap
 )
@@ -82,6 +83,8 @@ func (c *Case) Awaits(site outcome.Site) Wait {
 		return NoWait
 	case c.Expected.Has(site) && (mayBeBetter || inDoubt):
 		return LongWait
+	case c.Expected.Has(site) && !confirmed && best.Measured:
+		return CheckWait
 	}
 	return BriefWait
 }

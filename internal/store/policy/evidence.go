@@ -22,7 +22,7 @@ type comparison struct {
 	outranked outcome.SiteSet // a better copy than these sites' can be had
 	filled    moment          // when its own copy came, after it had said "no copy"
 
-	began, contested moment
+	began, contested, doubted moment
 }
 
 // weigh brings the comparison up to date. Sites in unfit outrank nobody.
@@ -64,6 +64,11 @@ func (c *Contest) awaitsEvidence(sc *Scene, site outcome.Site) bool {
 		return !sc.Overdue || !sc.over(waited, sc.RepairAfter)
 	case evidence.LongWait:
 		return !sc.outOfTime(waited)
+	case evidence.CheckWait:
+		if sc.Overloaded {
+			return !sc.over(waited, sc.RepairAfter) // queues then use up the time that promise 5 leaves
+		}
+		return peer.Prompt && !sc.outOfTime(waited)
 	case evidence.BriefWait:
 		return peer.Prompt && peer.HasInput && !sc.Overdue && !sc.over(waited, sc.RepairAfter)
 	default:
@@ -132,7 +137,15 @@ func (c *Contest) mayOffer(sc *Scene, v outcome.Value) bool {
 		return true
 	}
 	harmless := v == sc.OwnCopy && !sc.Evidence.Suspect(c.Me)
-	return !c.isOutranked(sc, v) && (harmless || !c.comparing)
+	return !c.isOutranked(sc, v) && (harmless || !c.comparing) && !c.doubtsPause(sc)
+}
+
+// doubtsPause reports whether this site may only have missed the outcome whose lack makes a slot paused, as one that has just started has.
+// A peer's unmarked offer would tell it so, but losers make none. So the winner gives their outcomes time to come.
+func (c *Contest) doubtsPause(sc *Scene) bool {
+	wins := c.outranked != 0 && !c.outranked.Has(c.Me)
+	c.doubted.note(sc.Paused && wins && !sc.Overdue, sc.Now)
+	return c.doubted.set && !sc.over(sc.Now-c.doubted.at, sc.RepairAfter)
 }
 
 // wouldDecideEarly reports whether an offer of this site's own copy could match a peer's while a better copy may still come.

@@ -108,6 +108,8 @@ func (c *Contest) follow(sc *Scene) (Route, bool) {
 	switch {
 	case received.Offered() && received.Offer != sent.Offer:
 		return Route{}, false
+	case received.Stage == paxos.Abstains:
+		return Route{}, false
 	case !received.Offered() && received.Stage == paxos.GivenUp && c.Me != r.Receiver && !sc.Old:
 		return Route{}, false // it has written the sender off, and the edge cannot wait for it to learn better
 	case !sent.Offered():

@@ -6,6 +6,7 @@ import (
 
 	"lockstep/internal/outcome"
 	"lockstep/internal/protocol/paxos"
+	"lockstep/internal/store/evidence"
 )
 
 // Each test here fails without one rule of timing that random faults seldom need.
@@ -304,13 +305,24 @@ func TestStoresThatAreAllBehindGiveUpNoSiteThatIsStillThere(t *testing.T) {
 
 // The route is from site 0 to site 1, which cannot hear it.
 func TestARouteDoesNotWaitForAReceiverThatHasGivenTheSlotUp(t *testing.T) {
-	for stage, wait := range map[paxos.Stage]time.Duration{paxos.NoCopy: 2 * repairAfter, paxos.GivenUp: 0} {
+	for stage, wait := range map[paxos.Stage]time.Duration{paxos.NoCopy: 2 * repairAfter, paxos.GivenUp: 0, paxos.Abstains: 0} {
 		s := newStage(2, offersX, paxos.Record{Stage: stage}, noCopy)
 		s.Overdue, s.Unmatched, s.Late = true, true, 3*segment/2
 		for site := range s.Peers {
 			s.Peers[site].Prompt = true
 		}
 		expectWait(t, "the third site fetches", s.untilFetch(), wait)
+	}
+}
+
+func TestAWinnerGivesAMissedOutcomeTimeToComeBeforeItMarksAPause(t *testing.T) {
+	black := outcome.Evidence{Measured: true, Fingerprint: 1, Black: 2000}
+	set := evidence.Set{black, black, {Measured: true}}
+	for paused, wait := range map[bool]time.Duration{true: repairAfter, false: 0} {
+		s := newStage(2, silent, silent, silent)
+		s.Paused, s.Held[0], s.OwnCopy = paused, x.Value, x.Value
+		s.Evidence = &evidence.Case{Set: set, Ranking: evidence.Rank(set, 0)}
+		expectWait(t, "it offers", s.until(func(bool) bool { return s.Mine().Offered() }), wait)
 	}
 }
 
