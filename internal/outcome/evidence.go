@@ -1,6 +1,7 @@
 package outcome
 
 import (
+	"bytes"
 	"cmp"
 	"fmt"
 	"strings"
@@ -20,6 +21,8 @@ type Evidence struct {
 	Frozen uint32 `json:"frozen_ms,omitempty"`
 	Silent uint32 `json:"silent_ms,omitempty"`
 
+	// Samples are hashes of the slot's first picture and of its middle one. Damage seldom changes both, and another encoding does. Sound has none.
+	Samples [8]byte `json:"-"`
 	// Luma is the mean brightness of each eighth of the pictures. Two encodings of one programme differ little in it.
 	Luma     [8]byte `json:"-"`
 	Input    uint8   `json:"input,omitempty"`    // 0 for the primary, and 1 for the backup
@@ -59,6 +62,11 @@ func (e Evidence) Blank() int64 { return int64(e.Black) + int64(e.Frozen) + int6
 // SamePayload reports whether two copies were made from the same bytes.
 func (e Evidence) SamePayload(other Evidence) bool {
 	return e.Measured && other.Measured && e.Fingerprint == other.Fingerprint && e.Size == other.Size
+}
+
+// SharesPicture reports whether two copies' feeds have the same bytes for one of the sampled pictures.
+func (e Evidence) SharesPicture(other Evidence) bool {
+	return bytes.Equal(e.Samples[:4], other.Samples[:4]) || bytes.Equal(e.Samples[4:], other.Samples[4:])
 }
 
 // String words the evidence for an operator.

@@ -5,6 +5,8 @@
 package evidence
 
 import (
+	"encoding/binary"
+	"math"
 	"slices"
 	"time"
 
@@ -29,16 +31,19 @@ type total struct {
 
 type mark struct {
 	shown time.Duration
+	own   uint32 // a hash of the unit's first piece alone
 	total
 }
 
 // Add takes the next unit. Decoding can start at a keyframe, and at any frame of sound.
 func (p *Payload) Add(shown time.Duration, starts bool, data []byte) {
 	if starts {
-		p.starts = append(p.starts[max(0, len(p.starts)-mostUnits):], mark{shown, p.total})
+		p.starts = append(p.starts[max(0, len(p.starts)-mostUnits):], mark{shown: shown, total: p.total})
 	}
 	p.units = append(p.units[max(0, len(p.units)-mostUnits):], mark{shown: shown})
+	before := p.total.hash
 	p.Continue(data)
+	p.units[len(p.units)-1].own = uint32(p.total.hash - before)
 }
 
 // Continue takes more bytes of the newest unit.
@@ -56,6 +61,20 @@ func (p *Payload) Of(first, last time.Duration) (fingerprint uint64, size uint32
 		return 0, 0
 	}
 	return to.hash - from.hash, to.size - from.size
+}
+
+// Samples returns a hash of the unit that is on show at each of two times.
+func (p *Payload) Samples(times [2]time.Duration) (hashes [8]byte) {
+	for i, at := range times {
+		onShow := mark{shown: math.MinInt64}
+		for _, u := range p.units {
+			if onShow.shown <= u.shown && u.shown <= at {
+				onShow = u
+			}
+		}
+		binary.BigEndian.PutUint32(hashes[4*i:], onShow.own)
+	}
+	return hashes
 }
 
 // Count returns how many units are shown after one time, and by another.

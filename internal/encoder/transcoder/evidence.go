@@ -160,6 +160,7 @@ func (c *cutter) evidenceBefore(last int64) []byte {
 	if c.run.lane == picturesLane {
 		from, to = g.FrameTime(g.FirstFrame(n)), g.FrameTime(last)+offGrid
 		e.Pictures = c.input.payload.Count(from-offGrid, to)
+		e.Samples = c.input.payload.Samples([2]time.Duration{from + offGrid, g.FrameTime((g.FirstFrame(n)+last)/2) + offGrid})
 	} else {
 		to -= offGrid
 	}

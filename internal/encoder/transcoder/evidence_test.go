@@ -5,11 +5,13 @@ import (
 	"testing"
 	"time"
 
+	measuring "lockstep/internal/encoder/evidence"
 	"lockstep/internal/media/mpegts"
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/outcome"
 	"lockstep/internal/plan/config"
 	"lockstep/internal/store/evidence"
+	"lockstep/test/openbug"
 )
 
 // evidenceOf returns that of a slot of 100 HEVC keyframes, given what arrives of each.
@@ -40,5 +42,25 @@ func TestDamageThatOneSiteCannotTellLosesToAWholeFeed(t *testing.T) {
 				t.Errorf("%s, and the third site states %q: the ranking is %v", name, third, ranking)
 			}
 		}
+	}
+}
+
+func TestAStillPictureThatBeginsAtASlotsLastFrameCountsInThatSlot(t *testing.T) {
+	grid, err := timeline.NewGrid(timeline.NewRatio(2, 1), timeline.NewRatio(25, 1), timeline.Ratio{}, 0)
+	if err != nil {
+		t.Fatal(err)
+	}
+	var readings measuring.Readings
+	meter := measuring.PictureMeter(40 * time.Millisecond)
+	for frame := range int64(60) {
+		level := byte(100 + 50*(frame%2))
+		if frame >= 49 {
+			level = 200
+		}
+		readings.Add(grid.FrameTime(frame), grid.FrameTime(frame+1), meter.Read(slices.Repeat([]byte{level}, meter.Size)))
+	}
+	c := cutter{run: &Run{lane: picturesLane}, track: &config.Track{Grid: grid}}
+	if readings.Of(c.measuredTime(0)).Frozen == 0 {
+		openbug.Expect(t, "first-frame-of-a-still-airs", "nothing is frozen").Error("nothing is frozen in the slot")
 	}
 }

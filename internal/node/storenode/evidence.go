@@ -24,6 +24,9 @@ func (n *node) serveIncidents(w http.ResponseWriter, r *http.Request) {
 				continue
 			}
 			for _, s := range core.Spells(ch.Channel) {
+				if s.Kind == evidence.Differs {
+					continue
+				}
 				run := incident.Run{From: ch.Start(s.From).UTC(), To: ch.Start(s.To).UTC(), Slots: s.To - s.From}
 				all = append(all, incident.Of(incidentKinds[s.Kind], ch.Name, true, run))
 			}

@@ -23,7 +23,7 @@ func (c Copy) word() string {
 
 // explainEvidence names the sites whose input is bad, and says if the programme itself has long been blank.
 func (c *Channel) explainEvidence(ch *config.Channel, votes []vote) {
-	var findings []string
+	var findings, recoded []string
 	blank := map[string]bool{}
 	for _, v := range votes {
 		var reasons []string
@@ -31,6 +31,8 @@ func (c *Channel) explainEvidence(ch *config.Channel, votes []vote) {
 			switch {
 			case s.Kind == evidence.Lost && !slices.Contains(reasons, s.Reason):
 				reasons = append(reasons, s.Reason)
+			case s.Kind == evidence.Differs && !slices.Contains(recoded, v.site):
+				recoded = append(recoded, v.site)
 			case s.Kind == evidence.Blank && !blank[s.Reason] && s.Track < len(ch.Tracks):
 				blank[s.Reason] = true
 				length := ch.Segment.Times(s.To - s.From).Round(time.Second)
@@ -43,6 +45,8 @@ func (c *Channel) explainEvidence(ch *config.Channel, votes []vote) {
 	}
 	why := strings.Join(findings, "; ")
 	switch {
+	case why == "" && c.Reason == "" && len(recoded) > 0:
+		c.Reason = "another encoding at " + list(recoded)
 	case why == "":
 	case c.State == OK:
 		c.worsen(Degraded, "%s", why)
@@ -74,15 +78,19 @@ func (s *Slot) addEvidence(accounts []evidence.Account) {
 
 // verdict says what the evidence had to do with a track's outcome, or nothing if no copy ranked below another.
 func (h History) verdict(t Track) string {
-	var losers []string
+	var losers, recoded []string
 	for site, c := range t.Copies {
-		if c.Outranked != "" {
+		if c.Outranked == evidence.Recoded.String() {
+			recoded = append(recoded, h.Sites[site])
+		} else if c.Outranked != "" {
 			losers = append(losers, fmt.Sprintf("%s (%s)", h.Sites[site], c.Outranked))
 		}
 	}
 	isWinner := func(c Copy) bool { return c.Chosen && c.Outranked == "" }
 	isStopgap := func(c Copy) bool { return c.Chosen && c.Outranked != "" }
 	switch {
+	case len(losers) == 0 && len(recoded) > 0:
+		return " The input is another encoding at " + list(recoded) + "."
 	case len(losers) == 0 || t.Outcome != "media":
 		return ""
 	case slices.ContainsFunc(t.Copies[:], isStopgap) && !slices.ContainsFunc(t.Copies[:], isWinner):

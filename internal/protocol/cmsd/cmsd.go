@@ -34,7 +34,7 @@ const (
 const (
 	typeKey, scoreKey              = "vqat", "vqas"
 	inputKey, sizeKey              = "lockstep-input", "lockstep-size"
-	picturesKey                    = "lockstep-pictures"
+	picturesKey, samplesKey        = "lockstep-pictures", "lockstep-samples"
 	blackKey, frozenKey, silentKey = "lockstep-black", "lockstep-frozen", "lockstep-silent"
 	fingerprintKey, lumaKey        = "lockstep-fingerprint", "lockstep-luma"
 	seriesKey, fromKey             = "lockstep-anchor-series", "lockstep-anchor-from"
@@ -58,6 +58,7 @@ func Format(e outcome.Evidence) string {
 		d.Add(silentKey, httpsfv.NewItem(int64(e.Silent)))
 		d.Add(fingerprintKey, httpsfv.NewItem(binary.BigEndian.AppendUint64(nil, e.Fingerprint)))
 		d.Add(lumaKey, httpsfv.NewItem(e.Luma[:]))
+		d.Add(samplesKey, httpsfv.NewItem(e.Samples[:]))
 	}
 	if e.Measured && e.Anchor.Series != 0 {
 		d.Add(seriesKey, httpsfv.NewItem(int64(e.Anchor.Series)))
@@ -163,7 +164,7 @@ func readMeasures(d *httpsfv.Dictionary, e *outcome.Evidence) (err error) {
 		return eight
 	}
 	fingerprint := eightBytes(fingerprintKey)
-	e.Fingerprint, e.Luma = binary.BigEndian.Uint64(fingerprint[:]), eightBytes(lumaKey)
+	e.Fingerprint, e.Luma, e.Samples = binary.BigEndian.Uint64(fingerprint[:]), eightBytes(lumaKey), eightBytes(samplesKey)
 	e.Input, e.Size, e.Pictures = uint8(number(inputKey, 1)), number(sizeKey, math.MaxUint32), number(picturesKey, math.MaxUint32)
 	e.Black, e.Frozen, e.Silent = number(blackKey, math.MaxUint32), number(frozenKey, math.MaxUint32), number(silentKey, math.MaxUint32)
 	series, _ := value(seriesKey).(int64)

@@ -26,5 +26,6 @@ func Evidence(c *codec.Coder, e *outcome.Evidence) {
 		}
 		codec.Uint(c, &e.Anchor.Series)
 		codec.Int(c, &e.Anchor.From)
+		codec.Array(c, e.Samples[:])
 	}
 }

@@ -101,6 +101,7 @@ func (b *Book) Case(k Key, active uint8, perSegment int64) *Case {
 	}
 	t := &b.tracks[k.Track]
 	c := &Case{Set: *set, Ranking: Rank(*set, active), Active: active}
+	b.nameRecodings(c, k.Slot, perSegment)
 	// After a break in every site's input, each is expected as it was before the break.
 	last := k.Slot - 1
 	if i := t.slots.Search(k.Slot); i > 0 {
@@ -178,7 +179,11 @@ func (b *Book) count(k Key, fate Fate, sc *Scene) (lost bool) {
 		return false
 	}
 	t.losses = min(t.losses, math.MaxUint8-1) + 1
-	b.note(Lost, place.Reason, k, sc.PerSegment)
+	if b.losesHarmlessly(c, k.Slot, sc) {
+		b.note(Differs, Recoded, k, sc.PerSegment)
+	} else {
+		b.note(Lost, place.Reason, k, sc.PerSegment)
+	}
 	return true
 }
 
@@ -193,9 +198,11 @@ func (b *Book) comparePictures(n timeline.Slot, own, peer, third outcome.Evidenc
 	}
 }
 
-func looksLike(a, b outcome.Evidence) bool {
+func looksLike(a, b outcome.Evidence) bool { return lumaWithin(a, b, unlikeLuma) }
+
+func lumaWithin(a, b outcome.Evidence, most byte) bool {
 	for i := range a.Luma {
-		if max(a.Luma[i], b.Luma[i])-min(a.Luma[i], b.Luma[i]) > unlikeLuma {
+		if max(a.Luma[i], b.Luma[i])-min(a.Luma[i], b.Luma[i]) > most {
 			return false
 		}
 	}

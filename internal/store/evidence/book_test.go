@@ -5,6 +5,8 @@ import (
 	"testing"
 
 	"lockstep/internal/media/timeline"
+	"lockstep/internal/outcome"
+	"lockstep/test/openbug"
 )
 
 // site is the first site's book, of one track.
@@ -47,6 +49,43 @@ func TestAnotherEncodingOfTheProgrammeStillCoversForTwoBlackSites(t *testing.T) 
 	s.play(9, Set{recoded, good, good})
 	if s.play(1, Set{recoded, good})[0].Reason != OtherStream || s.play(1, Set{recoded, black, black})[0].Level != 0 {
 		t.Error("it should lose to the feed's own stream, and win over black")
+	}
+}
+
+func TestAnotherEncodingIsNoBadInputButDamageIs(t *testing.T) {
+	pictures := func(fingerprint uint64, first, middle, luma byte) e {
+		return measured(fingerprint, e{Pictures: 50, Samples: [8]byte{0: first, 4: middle}, Luma: [8]byte{luma}})
+	}
+	whole, recoded, sound := pictures(1, 1, 1, 100), pictures(2, 2, 2, 102), measured(3, e{})
+	for name, c := range map[string]struct {
+		pictures, sound e
+		bad             bool
+	}{
+		"another encoding":              {recoded, measured(4, e{}), false},
+		"whose pause is a block longer": {recoded, measured(4, e{Silent: 5}), false},
+		"whose sound has gone":          {recoded, measured(4, e{Silent: 2000}), true},
+		"a damaged keyframe":            {pictures(2, 2, 1, 100), sound, true},
+		"other pictures":                {pictures(2, 2, 2, 110), sound, true},
+		"other sound":                   {whole, measured(4, e{}), true},
+	} {
+		var s site
+		for site, said := range (Set{c.sound, sound, sound}) {
+			s.Put(Key{Track: 1}, outcome.Site(site), said)
+		}
+		s.play(1, Set{c.pictures, whole, whole})
+		spells := s.Spells(5)
+		if len(spells) == 0 || slices.ContainsFunc(spells, func(s Spell) bool { return s.Kind == Lost }) != c.bad {
+			t.Errorf("%s: got %v", name, spells)
+		}
+	}
+}
+
+func TestASiteWithOtherSoundStaysOffAirInASilence(t *testing.T) {
+	var s site
+	sound, otherSound, silence := measured(1, e{}), measured(2, e{}), measured(3, e{Silent: 2000})
+	s.play(30, Set{otherSound, sound, sound})
+	if s.play(1, Set{otherSound, silence, silence})[0].Level == 0 {
+		openbug.Expect(t, "likeness-goes-by-brightness", "other sound wins").Error("the other sound wins")
 	}
 }
 

@@ -34,10 +34,11 @@ const (
 	Outvoted    // its payload differs from that of two sites which agree
 	OtherStream // no two payloads agree, and its site's have not been the feed's
 	Smaller     // no two payloads agree, and damage only ever takes bytes away
+	Recoded     // it lost for one of the last three, and is another encoding of the winner's programme; see recoded.go
 	reasons
 )
 
-var reasonNames = [reasons]string{"", "inactive input", "superseded anchor", "another programme", "black", "frozen", "silent", "low score", "fewer pictures", "outvoted", "another stream", "smaller payload"}
+var reasonNames = [reasons]string{"", "inactive input", "superseded anchor", "another programme", "black", "frozen", "silent", "low score", "fewer pictures", "outvoted", "another stream", "smaller payload", "another encoding"}
 
 func (r Reason) String() string { return reasonNames[r] }
 

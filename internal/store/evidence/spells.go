@@ -15,9 +15,10 @@ type Kind string
 
 // The kinds.
 const (
-	Lost   Kind = "lost"   // this site's copies ranked below another's
-	Blank  Kind = "blank"  // the best copies were black, frozen or silent
-	Filled Kind = "filled" // this site's copies from the inactive input were published
+	Lost    Kind = "lost"    // this site's copies ranked below another's
+	Differs Kind = "differs" // they did so only for being another encoding, which is no fault
+	Blank   Kind = "blank"   // the best copies were black, frozen or silent
+	Filled  Kind = "filled"  // this site's copies from the inactive input were published
 )
 
 // Spell is a run of slots that an operator should know of. It takes in breaks of less than a segment.
