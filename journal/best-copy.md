@@ -50,11 +50,33 @@ The simulator found all but the last two, which took real ffmpeg.
 ## Sweeps
 
 In these seeds each site's input is bad half of the time. The last sweep had 20,000 fresh ones, and the judge of the best copy was in force in over 9,000. None published a worse copy, lost media or had an avoidable gap.
-Leaving out those that `recover` held up, four were late (250001040226, 750001040025, 750001070154, 1250001070249) and one began a needless DASH Period (250001020648). They were not traced, so evidence may be their cause.
+Leaving out those that `recover` held up, four were late and one began a needless DASH Period. In the sweep before it, three seeds of 13,000 published a damaged copy.
+All were traced on `cd6677d9`. They have since changed course.
 
-In the sweep before it, three seeds of 13,000 published a damaged copy, and still do (250000720977, 1250000500448, 1250000710422). In each, both other sites were bad, and the good one finished last, by under 200 ms.
-In the first, two encoders made the same bytes of unlike payloads, which only simulated ones can. In the other two, the short wait for the last site had ended, or was skipped; which was not traced.
-That sweep also had about ten seeds late after every disk had filled. Those that were replayed pass since the fix for loans, but their cause was not shown.
+| Seeds | Cause |
+|---|---|
+| 1250000500448, 1250000710422 | [Nobody waited for a second payload](bugs/damage-airs-from-a-site-ahead.md). |
+| 250000720977 | The simulator's fault: two encoders made the same bytes of unlike damage. It no longer gives damage to two such encoders at once. |
+| 250001020648 | [A winner that had just started marked a pause](bugs/winner-marks-a-needless-pause.md). |
+| 750001040025 | [A route waited for a receiver that abstained](bugs/route-waits-for-an-abstainer.md). With that fixed the run was still late, on busy stores, with no slot undecided. |
+| 250001040226, 750001070154 | [Stores came back with little to spare](bugs/busy-stores-come-back-late.md), with over 600 calls waiting. |
+| 1250001070249 | Two sites said "no copy" just after the third lost its votes, and had not given up on it 2.9 s later. The slot had no evidence, so it is one of [the rare late seeds](bugs/rare-seeds-late.md). |
+
+The earlier sweep also had about ten seeds late after every disk had filled. Those that were replayed pass since the fix for loans, but their cause was not shown.
+
+## Limits
+
+A model that wrote none of this checked each stated limit. It holds only if two runs that no node can tell apart need different answers.
+
+| Stated limit | Verdict |
+|---|---|
+| The same damage at every site, or at the only one | It holds. A head end may have written just those bytes. Nothing can report it; `status --slot` shows whose payloads agreed. |
+| The same damage at two sites | It holds. In the other run those bytes are the feed, and the third site has another stream, which must move nobody. `status` reports the disagreement, but names the good site. |
+| Two frozen sites against a nearly still programme | It was not stated, and holds. In the other run the programme is still, and damage stirs the same pictures at the third site. |
+| A good site that is too far behind | It holds for some bound. In the other run that site hangs, and the slot is owed on time. The bound itself is a choice: promise 5 would allow somewhat over a segment. |
+| Damage at a site that is `repair_after` ahead; one site blank and one damaged | No limits. [Fixed](bugs/damage-airs-from-a-site-ahead.md). |
+| A still that begins at a slot's last frame | No limit, since the next frame tells. [Open](bugs/first-frame-of-a-still-airs.md). |
+| Another programme that is as bright | No limit, since the encoders see more than they state. [Open](bugs/likeness-goes-by-brightness.md). |
 
 ## Cost
 

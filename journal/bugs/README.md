@@ -9,9 +9,11 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [busy-stores-come-back-late](busy-stores-come-back-late.md) | Stores that have little to spare take over 5 s to publish again after a pause |
 | [busy-stores-late-after-site-loss](busy-stores-late-after-site-loss.md) | With encoders that differ, stores that have little to spare pass three segments when a site is lost |
 | [clip-across-layout-change](clip-across-layout-change.md) | Chromium stops in a clip where AAC changes from stereo to 5.1 |
+| [first-frame-of-a-still-airs](first-frame-of-a-still-airs.md) | If two sites cut to the same still picture at a slot's last frame, that frame airs |
 | [guessed-hold-stalls-live](guessed-hold-stalls-live.md) | A recovery that does not know the source's time keeps live off for `max_source_skew` |
 | [hold-keeps-live-off-a-window](hold-keeps-live-off-a-window.md) | After a `recover` that has not heard every node, live stays off for up to a window |
 | [hung-encoder-stalls-a-window](hung-encoder-stalls-a-window.md) | With one encoder hung and another site down, a short restart of the third encoder stalls live for a window |
+| [likeness-goes-by-brightness](likeness-goes-by-brightness.md) | A site with other sound, or with other pictures that are as bright, airs while the programme is blank |
 | [lone-jump-holds-live](lone-jump-holds-live.md) | With one fed site, a forward jump of the source holds live media for the length of the jump |
 | [rare-seeds-late](rare-seeds-late.md) | A simulated run now and then passes three segments, for a reason that is not known |
 | [shaka-skips-after-a-late-gap](shaka-skips-after-a-late-gap.md) | In HLS, Shaka sometimes skips one slot more than a gap that is listed at its deadline |
@@ -40,6 +42,7 @@ Each entry argues that no design avoids it.
 | [added-store-unhealthy](added-store-unhealthy.md) | A store that was added after a channel had ended failed `/healthz` for ever |
 | [ambiguous-request-body](ambiguous-request-body.md) | The viewers' port answered 200 to a request whose body had two lengths |
 | [anchors-of-quick-jumps-overlap](anchors-of-quick-jumps-overlap.md) | After jumps that come quicker than their anchors, two sites can make one slot of different pictures |
+| [another-encoding-alarms-for-ever](another-encoding-alarms-for-ever.md) | A site that was fed another encoding of the programme was reported as bad input for ever |
 | [answer-confirms-dropped-slots](answer-confirms-dropped-slots.md) | An upload got 200 though some of its slots had been dropped |
 | [apply-before-handover-gaps](apply-before-handover-gaps.md) | Any change to a channel just before a planned handover of its feed cost a slot at every site |
 | [apply-says-taken-back](apply-says-taken-back.md) | `apply` said "it was taken back" of a file that was in force |
@@ -87,6 +90,7 @@ Each entry argues that no design avoids it.
 | [cut-off-encoders-given-up](cut-off-encoders-given-up.md) | Encoders that were all cut off from their stores for over a minute lost the whole outage, though they still had it |
 | [cut-off-packager-hides-archive](cut-off-packager-hides-archive.md) | A packager that lost the stores refused old recordings that its own archive had |
 | [cut-off-region-falls-behind](cut-off-region-falls-behind.md) | A region that was cut off from the stores recorded at half of real time |
+| [damage-airs-from-a-site-ahead](damage-airs-from-a-site-ahead.md) | Damage that a site could not see aired if no second good site spoke within `repair_after` |
 | [dead-encoders-chunk-joined](dead-encoders-chunk-joined.md) | A dead encoder's late chunk could end its replacement's copy of a slot |
 | [deleting-outlasts-longer-retention](deleting-outlasts-longer-retention.md) | A packager deleted by the old retention for 5 s after a longer one was in force |
 | [distrusted-pictures-published](distrusted-pictures-published.md) | A distrusted site's pictures were published if its own store missed the file, and a drained site's though another had them |
@@ -343,6 +347,7 @@ Each entry argues that no design avoids it.
 | [rewinds-refused-after-a-pause](rewinds-refused-after-a-pause.md) | When a backlog had crossed, some of its listed segments answered 503, "too many requests" |
 | [rewinds-wait-for-dead-stores](rewinds-wait-for-dead-stores.md) | With a site or every store down, rewinds took 7.5 s or got 503, though the archive had them |
 | [room-in-wrong-block-size](room-in-wrong-block-size.md) | Free room was counted in the wrong block size, and dials piled up on a paused store |
+| [route-waits-for-an-abstainer](route-waits-for-an-abstainer.md) | A route waited for a receiver that had said that it abstains |
 | [run-unknown-at-another-store](run-unknown-at-another-store.md) | A run that turned to another store could be read under its old init segment, or have filler published |
 | [runaway-encoder-owns-future](runaway-encoder-owns-future.md) | One encoder that ran faster than real time had its pictures published for minutes in place of two live ones |
 | [salvage-gives-up-healthy-segments](salvage-gives-up-healthy-segments.md) | `archive salvage --yes` gave up segments that stores held |
@@ -443,4 +448,5 @@ Each entry argues that no design avoids it.
 | [waiting-chunks-mixed-or-lost](waiting-chunks-mixed-or-lost.md) | Waiting for a second version of a chunk mixed two encoders' frames, and lost slots that had been whole |
 | [wall-step-drops-waiting-frames](wall-step-drops-waiting-frames.md) | Frames that waited in the socket while the wall clock stepped were dropped at every site |
 | [windows-far-end-given-up](windows-far-end-given-up.md) | After an outage of all stores, a slot just behind the window can be given up while its only site restarts |
+| [winner-marks-a-needless-pause](winner-marks-a-needless-pause.md) | A store that had just started, and had the best copy, began a needless DASH Period |
 | [wiped-archive-does-not-refill](wiped-archive-does-not-refill.md) | A wiped archive did not refill, or stopped at one missing object, and `verify` passed |

@@ -21,6 +21,7 @@ Nor does a site find a start during the loss of pictures that others refer to, H
 **Closed by [comparing the sites](../best-copy.md).** Each states how many pictures its feed had for the slot, so a thinned copy loses to a whole one, even if two sites are thinned alike.
 
 **The limit** is a feed that is thinned alike at every site that has it. Every node then gets the bytes of the 25 Hz feed above, which must be published.
+A second model checked this. It holds where nothing refers to the lost pictures. For the other cases above the two feeds' bytes differ, but a reader that told them apart could only make a gap of damage that no site can mend.
 
 **Cost.** A sender that itself drops every second picture after encoding, for tracks of the full rate, now makes gaps.
 
