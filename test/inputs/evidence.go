@@ -31,8 +31,8 @@ var EvidenceStories = []Story{
 	{Channel{Name: "unseen-damage", Primary: Programme{MPEG2: true}, Edit: inPlainOrder}, func(t *testing.T, f *Feed) {
 		f.SleepUntil(1, 0)
 		f.Primary.Damage(flattenKeyframes, 0)
+		f.expectReason(t, "bad input at ashford (outvoted") // pictures so flat soon count as another programme
 		f.Published(t, 0, 5).Expect(t, Want{})
-		f.expectReason(t, "bad input at ashford (outvoted")
 	}},
 }
 
