@@ -1,0 +1,77 @@
+package store
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"lockstep/internal/outcome"
+	"lockstep/internal/protocol/anchor"
+	"lockstep/test/openbug"
+)
+
+// sendFrom uploads a copy that was made from an input, and returns its digest.
+func (h *host) sendFrom(input anchor.Input, ref Ref) outcome.Digest {
+	v := outcome.Of(append([]byte(h.name), byte(input), byte(ref.Track)))
+	_, err := h.Begin(ref, h.now)
+	h.check(err)
+	h.NoteEvidence(ref, outcome.Evidence{Measured: true, Input: uint8(input), Fingerprint: 1 + uint64(input), Size: 1000}, h.now)
+	h.check(h.Complete(ref, Copy{Value: v, At: Location{First: 1, File: 3, Offset: uint32(ref.Track)}}, initSegment, h.now))
+	return v.Digest
+}
+
+// publishedInputs has the first site make some of a slot's two tracks from the primary, while the others fill both from the backup.
+func publishedInputs(t *testing.T, ofPrimary ...int) (inputs [2]string) {
+	const n = 105
+	r := afterOneSlot(t)
+	r.addTrack(103, r.hosts...)
+	for before := int64(101); before < n; before++ {
+		r.feed(r.ch.Start(before + 1).Sub(r.now.Wall))
+		r.send(before, r.hosts, 0)
+		if before >= 103 {
+			r.send(before, r.hosts, 1)
+		}
+	}
+	r.feed(r.ch.Start(n + 1).Sub(r.now.Wall))
+	madeFrom := map[outcome.Digest]string{}
+	for track := range inputs {
+		ref := Ref{Channel: r.ch, Track: track, Slot: n}
+		if slices.Contains(ofPrimary, track) {
+			madeFrom[r.hosts[0].sendFrom(anchor.Primary, ref)] = "primary"
+		} else {
+			r.hosts[0].Short(ref, r.now)
+		}
+	}
+	for _, h := range r.hosts[1:] {
+		for track := range inputs {
+			madeFrom[h.sendFrom(anchor.Backup, Ref{Channel: r.ch, Track: track, Slot: n})] = "backup"
+		}
+	}
+	r.feed(6 * time.Second)
+	for track, report := range r.hosts[0].Slots(r.ch, n, n+1)[0].Tracks {
+		if report.State == "open" {
+			t.Fatalf("track %d is still open", track)
+		}
+		inputs[track] = madeFrom[report.Digest] // empty for a gap
+	}
+	return inputs
+}
+
+func TestTheInactiveInputFillsOnlyASlotThatTheActiveOneLacks(t *testing.T) {
+	whole, lost := publishedInputs(t, 0, 1), publishedInputs(t)
+	if whole != [2]string{"primary", "primary"} || lost != [2]string{"backup", "backup"} {
+		t.Errorf("with the primary the tracks are from %q, and without it from %q", whole, lost)
+	}
+}
+
+func TestASlotsTracksAreFromOneInput(t *testing.T) {
+	bug := openbug.Expect(t, "filled-slot-mixes-inputs", "mixes the inputs")
+	for track := range 2 {
+		got := publishedInputs(t, track)
+		if got[track] == "" {
+			t.Errorf("track %d is a gap, though both inputs have it", track)
+		} else if got[1-track] != "" && got[0] != got[1] {
+			bug.Errorf("with only track %d of the primary, the slot mixes the inputs: %q", track, got)
+		}
+	}
+}
