@@ -113,6 +113,7 @@ Each entry argues that no design avoids it.
 | [ended-playlist-lists-expired](ended-playlist-lists-expired.md) | An ended channel's live manifests listed expired segments for ever |
 | [expired-channel-fails-new-archive](expired-channel-fails-new-archive.md) | A new archive failed for ever on a channel that had expired everywhere |
 | [expired-start-still-listed](expired-start-still-listed.md) | A region went on listing a `start=` whose segments were gone |
+| [export-conflicts-with-archived-channel](export-conflicts-with-archived-channel.md) | Applying an export conflicted if an archived channel's ladder had changed or gone |
 | [external-dropped-changes-slate](external-dropped-changes-slate.md) | Changing `external` on a channel gave its listed slates other bytes |
 | [failed-read-deletes-copy](failed-read-deletes-copy.md) | Six seconds of failing reads made the scrub delete intact copies |
 | [failed-read-discards-votes](failed-read-discards-votes.md) | One failed read of the votes log discarded the file, and the media that it named |

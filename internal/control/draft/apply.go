@@ -26,7 +26,7 @@ type Application struct {
 // file leaves alone what the API has made.
 func (d *Draft) Apply(a Application) error {
 	file, base := a.File, a.Base
-	_, err := d.nodes()
+	nodes, err := d.nodes()
 	if err != nil {
 		return err
 	}
@@ -45,6 +45,10 @@ func (d *Draft) Apply(a Application) error {
 			continue // and the change does not depend on it
 		}
 		v.current = d.part(key, topology)
+		v, err = d.undoExport(key, v, nodes)
+		if err != nil {
+			return err
+		}
 		value, last, err := m.merge(key, v)
 		if err == nil && value != v.current {
 			err = d.setPart(key, value, topology)

@@ -66,3 +66,34 @@ func exportArchived(file *document.File, record *state.Channel, nodes *config.To
 	}
 	return document.Of(document.WithoutNulls(keys)), nil
 }
+
+// undoExport gives an archived channel back the names that exportArchived has replaced in a file, since those are nobody's edit.
+func (d *Draft) undoExport(key string, v versions, nodes *config.Topology) (versions, error) {
+	kind, name := document.SplitKey(key)
+	if kind != document.Channel || v.current == "" || d.record(name).Stage != state.Archived {
+		return v, nil
+	}
+	own, today := v.current.Keys(), &document.File{Ladders: map[string]document.Document{}}
+	for _, ladder := range document.LaddersOf(own) {
+		today.Ladders[ladder] = d.Ladder(ladder)
+	}
+	exported, err := exportArchived(today, d.record(name), nodes)
+	if err != nil || exported == v.current {
+		return v, err
+	}
+	replaced := exported.Keys()
+	undo := func(inFile document.Document) document.Document {
+		if inFile == "" {
+			return ""
+		}
+		keys := inFile.Keys()
+		for _, field := range keysOfAny(own, replaced) {
+			if document.Of(keys[field]) == document.Of(replaced[field]) {
+				keys[field] = own[field]
+			}
+		}
+		return document.Of(document.WithoutNulls(keys))
+	}
+	v.base, v.wanted = undo(v.base), undo(v.wanted)
+	return v, nil
+}
