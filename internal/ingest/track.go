@@ -115,11 +115,22 @@ func (r *run) ownInit(incarnation Incarnation, ref store.Ref) (e *encoding, doub
 	return e, !sure, err
 }
 
+// MissingInit is the error for media whose run has sent this store no init segment.
+type MissingInit struct {
+	error
+	Ref store.Ref
+	Run string
+}
+
+func (m MissingInit) Unwrap() error { return m.error }
+
 func noInit(ref store.Ref, run string) error {
+	track := ref.Channel.Tracks[ref.Track].Name
+	err := refuse(ErrInit, "this store has none for track %s; send it, and then this segment again", track)
 	if run != "" {
-		return refuse(ErrInit, "this store has none from run %q for track %s; send it under that name, and then this segment again", run, ref.Channel.Tracks[ref.Track].Name)
+		err = refuse(ErrInit, "this store has none from run %q for track %s; send it under that name, and then this segment again", run, track)
 	}
-	return refuse(ErrInit, "this store has none for track %s; send it, and then this segment again", ref.Channel.Tracks[ref.Track].Name)
+	return MissingInit{err, ref, run}
 }
 
 // inDoubt reports whether the store still doubts an encoding that it gave, or fails if it has disowned it.

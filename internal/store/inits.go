@@ -111,6 +111,12 @@ func (s *Store) RunInit(ref Ref, run string) (segment []byte, sure bool) {
 	return segment, known && (fresh || s.self.WitnessesHeard())
 }
 
+// HasInitOf reports whether a run of this site's encoder has sent a track's init segment.
+func (s *Store) HasInitOf(ref Ref, run string) bool {
+	t, err := s.trackOf(ref.Channel, ref.Track)
+	return err == nil && t.HasInitOf(run)
+}
+
 // AnnounceDelay tells the other sites by how many ticks this site's encoder presents a part late.
 func (s *Store) AnnounceDelay(ref Ref, ticks int64, now timeline.Instant) {
 	s.clock.Advance(now)

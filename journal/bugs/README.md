@@ -45,6 +45,7 @@ Each entry argues that no design avoids it.
 | [anchors-of-quick-jumps-overlap](anchors-of-quick-jumps-overlap.md) | After jumps that come quicker than their anchors, two sites can make one slot of different pictures |
 | [another-encoding-alarms-for-ever](another-encoding-alarms-for-ever.md) | A site that was fed another encoding of the programme was reported as bad input for ever |
 | [answer-confirms-dropped-slots](answer-confirms-dropped-slots.md) | An upload got 200 though some of its slots had been dropped |
+| [answered-request-shows-degraded](answered-request-shows-degraded.md) | `status` called a store degraded for a minute because it had asked an encoder for its init segment |
 | [apply-before-handover-gaps](apply-before-handover-gaps.md) | Any change to a channel just before a planned handover of its feed cost a slot at every site |
 | [apply-says-taken-back](apply-says-taken-back.md) | `apply` said "it was taken back" of a file that was in force |
 | [apply-undoes-anothers-change](apply-undoes-anothers-change.md) | `apply` from a stale copy silently undid another operator's change |

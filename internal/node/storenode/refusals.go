@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"lockstep/internal/ingest"
+	"lockstep/internal/media/timeline"
+	"lockstep/internal/store"
 	"lockstep/internal/store/medialog"
 	"lockstep/internal/store/policy"
 )
@@ -25,6 +27,7 @@ type Refusal struct {
 	Last    time.Time `json:"last"`
 
 	unknown string // the upload's path, if it named nothing in the plan
+	missing ingest.MissingInit
 }
 
 var refusalCauses = []string{"address", "broken", "codec", "credential", "disk", "init", "misaligned", "size", "store", "time"}
@@ -70,13 +73,17 @@ func (n *node) refused(channel, track string, err error, args ...any) {
 	n.complaints.Add("refused an upload: "+cause, append(args, "channel", channel, "track", track, "error", err)...)
 
 	all, key := &n.refusals, [3]string{channel, track, cause}
+	missing, asksForInit := errors.AsType[ingest.MissingInit](err)
+	if asksForInit {
+		key[2] += " missing" // so that it hides no init segment that did not fit
+	}
 	all.mu.Lock()
 	defer all.mu.Unlock()
 	if all.recent == nil {
 		all.recent = map[[3]string]Refusal{}
 	}
 	unknown, _ := errors.AsType[unknownPath](err)
-	all.recent[key] = Refusal{channel, track, cause, message[:min(len(message), maxMessage)], all.recent[key].Count + 1, time.Now(), unknown.path}
+	all.recent[key] = Refusal{channel, track, cause, message[:min(len(message), maxMessage)], all.recent[key].Count + 1, time.Now(), unknown.path, missing}
 }
 
 // unknownPath is the error for an upload to a channel or track that the store's plan lacks.
@@ -88,15 +95,20 @@ type unknownPath struct {
 func (u unknownPath) Unwrap() error { return u.error }
 
 // standingRefusals leaves out those of an address that the plan has gained since. An encoder often hears of a new channel a
-// moment before its store does.
+// moment before its store does. It also leaves out a request for an init segment that the encoder has answered.
 func (n *node) standingRefusals() []Refusal {
 	return slices.DeleteFunc(n.refusals.list(), func(r Refusal) bool {
 		if r.unknown == "" {
-			return false
+			return r.missing.Ref.Channel != nil && n.hasInit(r.missing)
 		}
 		_, err := n.lineup.Load().addressOf(r.unknown)
 		return err == nil
 	})
+}
+
+func (n *node) hasInit(m ingest.MissingInit) (has bool) {
+	n.voter.current().read(func(core *store.Store, _ timeline.Instant) { has = core.HasInitOf(m.Ref, m.Run) })
+	return has
 }
 
 func (all *refusals) list() []Refusal {

@@ -73,3 +73,12 @@ func (t *Track) RunInit(run string) (segment []byte, fresh, known bool) {
 	}
 	return t.inits.find(heard.digest), heard.fresh, true
 }
+
+// HasInitOf reports whether a run, which may have no name, has sent an init segment. Unlike RunInit, it changes nothing.
+func (t *Track) HasInitOf(run string) bool {
+	if run == "" {
+		segment, _ := t.OwnInit()
+		return segment != nil
+	}
+	return slices.ContainsFunc(t.inits.runs, func(known runInit) bool { return known.run == run })
+}
