@@ -12,3 +12,7 @@ Clips still have it, as a [late copy](../late-copies.md), unless the lender rest
 **Not built.** An archive that took part of a span would free room with no gap, but its format would change. More room for loans only makes the case rarer.
 
 **Test.** `TestALoanOutlastsTwoDisksThatHaveUsedTheirLastRoom` is marked.
+Passing it does not show a fix, since it returns room whether or not the span is decided.
+`TestALoanThatNoDiskCanTakeDoesNotKeepFullDisksFromEmptying` demands the gap from the same inputs. A fix must replace both with a test in which only archiving frees room.
+
+**What failed.** Waiting while the disk is exhausted was tried on a fake clock. The marked test passed, but the slot was still undecided after 120 s of full disks, so its span could not have been archived.
