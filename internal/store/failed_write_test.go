@@ -118,3 +118,17 @@ func TestAnOutsideEncodersCopiesOutlastALongShortageOfRoom(t *testing.T) {
 		}
 	}
 }
+
+func TestALoanOutlastsTheReopeningThoughTheSourceHasJumpedMeanwhile(t *testing.T) {
+	r, b := failVotes(t)
+	r.deliver(102)
+	b.State(r.ch, ProgressReport{Now: r.ch.Segment.Times(111)}, r.now)
+	b.sendToFullStore(110, "only copy")
+	failed := b.Store
+	b.mustOpen()
+	b.InheritLoans(failed, r.now)
+	_, kept := b.Lent(Ref{Channel: r.ch, Slot: 110}, outcome.DigestOf([]byte("only copy")))
+	if !kept {
+		t.Error("the loan is lost")
+	}
+}

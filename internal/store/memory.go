@@ -88,6 +88,12 @@ func (s *Store) Lend(ref Ref, loan Loan, init []byte, now timeline.Instant) (ref
 
 // InheritLoans takes over from a store whose write has failed. An outside encoder would not send those copies again.
 func (s *Store) InheritLoans(failed *Store, now timeline.Instant) {
+	for _, was := range failed.channelList {
+		// The disk may have an old offset, by which a loan would be too far ahead to take.
+		if ch := s.channels[was.ID]; ch != nil && was.Source.Anchored() {
+			ch.Source.Offset = was.Source.Offset
+		}
+	}
 	for _, loan := range failed.loans.All() {
 		t, n := loan.Track, loan.Slot
 		init := t.Init(loan.Value.Init)
