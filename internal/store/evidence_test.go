@@ -33,3 +33,29 @@ func TestABlackLateCopyRanksLast(t *testing.T) {
 	r.feed(5 * time.Second)
 	r.expectLate(105, "good")
 }
+
+func TestALoneCopyDoesNotWaitForTheEvidenceOfDeadEncoders(t *testing.T) {
+	r := afterOneSlot(t)
+	for n := int64(101); n < 107; n++ {
+		running := r.hosts
+		if n >= 105 {
+			running = r.hosts[:1]
+		}
+		ref := Ref{Channel: r.ch, Track: 0, Slot: n}
+		for ; r.now.Wall.Before(r.ch.Start(n + 1)); r.run(StateEvery) {
+			for _, h := range running {
+				h.State(r.ch, ProgressReport{From: "encoder", Now: r.now.Wall.Sub(r.ch.Epoch)}, r.now)
+			}
+		}
+		for _, h := range running {
+			_, err := h.Begin(ref, h.now)
+			h.check(err)
+			h.NoteEvidence(ref, outcome.Evidence{Measured: true, Fingerprint: uint64(n), Size: 1000}, h.now)
+			h.check(h.Complete(ref, Copy{Value: outcome.Of([]byte{byte(n)}), At: Location{First: 1, File: 3, Offset: uint32(n)}}, initSegment, h.now))
+		}
+	}
+	r.run(500 * time.Millisecond)
+	if state := r.stateOf(106); state != "media" {
+		t.Errorf("half a second after its end the slot is %s", state)
+	}
+}

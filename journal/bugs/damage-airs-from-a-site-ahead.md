@@ -12,3 +12,6 @@ So did damage at one site while a second was blank.
 **Cost.** A channel with evidence is as late as its second good site, up to a segment.
 
 **Tests.** `TestDamageAtASiteThatIsFarAheadDoesNotAir` and `TestTheOnlyGoodCopyAirsThoughItIsTheLast`. The simulator's judge no longer excuses damage when sites finish far apart.
+
+At first the wait was also for sites whose encoders had died, so the slot after the death of two was listed 2 s late. `TestSitesAreLostInTurnAndReturnWithAnotherFFmpeg` found that.
+It now ends when a site says that its encoder is not delivering (`TestALoneCopyDoesNotWaitForTheEvidenceOfDeadEncoders`).

@@ -33,3 +33,5 @@
 Of the seeds from 4100024894 to 4100045430, all but the last fail at the same moment on `794e05a`. There 4100045430 rolls other faults. It still fails with the newer waits for encoders and for room switched off.
 
 **Test.** `TestTheSeedsThatASweepFoundLateAreOnTime` is marked for those seeds.
+
+Of 74,000 seeds on `d820a84`, these were late and are not traced: 9100002736, 9100005654, 9100029309, 9100030422, 9100038530, 9100038828 and 9100058926.

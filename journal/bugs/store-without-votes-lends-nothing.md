@@ -15,3 +15,6 @@ Loans have an outbox of their own, which takes only fields that bind nothing. Al
 **Left.** A store whose write hangs, and does not fail, is still taken to be down. One that has lost its state and cannot record so stays silent.
 
 **Tests.** `TestAStoreThatCannotWriteItsVotesStillLends`, `TestAStoreThatStartsOnAFullDiskLendsAndLaterVotesAsItself`, `TestAStoreWhoseWriteHasFailedLendsAndSaysNothingThatBindsIt` and `TestLoansOutlastTheReopeningOfTheVotesLog`.
+
+`TestAnUploadThatSpansTheReopeningOfTheVotesLogIsLent` then failed about once in thirty runs. The reopened store had the source's offset from its disk, and dropped the loan as too far ahead.
+It now takes the offset over with the loans (`TestALoanOutlastsTheReopeningThoughTheSourceHasJumpedMeanwhile`), and 120 runs passed.

@@ -68,7 +68,7 @@ func (c *Contest) awaitsEvidence(sc *Scene, site outcome.Site) bool {
 		if sc.Overloaded {
 			return !sc.over(waited, sc.RepairAfter) // queues then use up the time that promise 5 leaves
 		}
-		return peer.Prompt && !sc.outOfTime(waited)
+		return peer.Prompt && peer.HasInput && !sc.outOfTime(waited)
 	case evidence.BriefWait:
 		return peer.Prompt && peer.HasInput && !sc.Overdue && !sc.over(waited, sc.RepairAfter)
 	default:
