@@ -12,6 +12,7 @@ type encoderCmd struct{ nodeFlags }
 
 func (c *encoderCmd) Run(ctx context.Context, log *slog.Logger) error {
 	return c.run(ctx, log, "encoder", func(ctx context.Context, n *controlnode.Node) error {
+		go n.KeepReporting(ctx, nil)
 		return encodernode.Run(ctx, n.Live(), n.Name, n.Log)
 	})
 }

@@ -70,6 +70,9 @@ func (s *Store) Status(now timeline.Instant) Status {
 	return status
 }
 
+// Peers is that part of Status.
+func (s *Store) Peers() []PeerStatus { return report.Peers(&s.book) }
+
 // Slots describes those of the slots [from, to) that are this store's.
 func (s *Store) Slots(cfg *config.Channel, from, to timeline.Slot) []SlotReport {
 	ch := s.channels[cfg.ID()]

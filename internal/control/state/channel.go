@@ -93,6 +93,7 @@ func (s *contents) putChannel(ch *Channel) {
 		ch.Created = s.topology.editionAt(s.revision)
 	}
 	s.indexChannel(ch)
+	s.channelLog.remember(ch.key, s.revision)
 }
 
 func (s *contents) indexChannel(ch *Channel) {

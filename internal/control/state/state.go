@@ -45,6 +45,7 @@ type contents struct {
 	// The rest follows from the above, apart from the tags' revisions.
 	tags          map[string]*tag
 	loads         map[string]int64 // bits a second, by group
+	channelLog    *tag             // the latest changes to any channel, by its name in lower case
 	takedownCount int
 	// inactiveRevision is the newest of any channel that is archived or deleted.
 	inactiveRevision uint64
@@ -72,6 +73,8 @@ func emptyContents() contents {
 		archives:  archives{Catalog: new(catalog.State)},
 		tags:      map[string]*tag{},
 		loads:     map[string]int64{},
+
+		channelLog: new(tag),
 	}
 }
 

@@ -70,9 +70,12 @@ func (s *contents) retag(key string, before, after []string) {
 
 func (t *tag) touch(name, key string, revision uint64) {
 	t.revision = revision
-	if !strings.HasPrefix(name, sharePrefix) {
-		return
+	if strings.HasPrefix(name, sharePrefix) {
+		t.remember(key, revision)
 	}
+}
+
+func (t *tag) remember(key string, revision uint64) {
 	t.recent = append(t.recent, touch{revision, key})
 	if len(t.recent) > maxRecent {
 		t.since, t.recent = t.recent[0].revision, t.recent[1:]

@@ -16,6 +16,7 @@ import (
 	"lockstep/internal/control/catalog"
 	"lockstep/internal/control/draft"
 	"lockstep/internal/control/follower"
+	"lockstep/internal/control/load"
 	"lockstep/internal/control/raftlog"
 	"lockstep/internal/control/state"
 	"lockstep/internal/plan/config"
@@ -31,6 +32,7 @@ type member struct {
 	node      *Node
 	state     *state.State
 	api       *api.Server
+	loads     *load.Tracker
 	followers follower.Server
 	barriers  flight.Rounds[uint64]
 
@@ -52,6 +54,7 @@ func newMember(n *Node) (m *member, err error) {
 	if err != nil {
 		return nil, err
 	}
+	m.loads = load.NewTracker(m.state)
 	m.api = api.New(m.state, m.Member, time.Now)
 	m.api.AskStore = n.askStore
 	m.followers = follower.Server{Member: m.Member, Source: m.state, Fork: m.saveFork}

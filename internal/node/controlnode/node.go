@@ -109,6 +109,7 @@ func Start(ctx context.Context, o Options) (*Node, error) {
 	if n.member != nil {
 		n.running.Go(func() { n.member.run(ctx) })
 		n.running.Go(func() { timeline.Every(ctx, choresEvery, func() { n.member.chores(ctx) }) })
+		n.running.Go(func() { timeline.Every(ctx, choresEvery, func() { n.member.loads.Tick(time.Now()) }) })
 	}
 	if o.Role == "packager" {
 		n.running.Go(func() { follower.Witness(ctx, n.followerOptions(n.witnessed)) })

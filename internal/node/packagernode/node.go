@@ -128,6 +128,7 @@ func (o Options) Run(ctx context.Context, cfg *config.Live, name string, log *sl
 	background(n.keepHalts)
 	if n.lookups != nil {
 		background(n.lookups.Run)
+		background(func(ctx context.Context) { o.Control.KeepReporting(ctx, nil) })
 	}
 	background(n.archive.Run)
 	background(func(ctx context.Context) {

@@ -184,6 +184,9 @@ func (n *node) run(ctx context.Context, changed <-chan struct{}) error {
 	workers.Go(func() { n.keepReserves(ctx) })
 	workers.Go(func() { n.keepPartialUploads(ctx) })
 	workers.Go(func() { n.keepHandingOver(ctx) })
+	if n.control != nil {
+		workers.Go(func() { n.control.KeepReporting(ctx, n.describe) })
+	}
 
 	server := mtls.Server{Credentials: n.creds, Handler: n.routes(), Log: n.log, Anonymous: http.HandlerFunc(n.serveAnonymous), Refused: n.refusedConnection}
 	failed := make(chan error, 1)

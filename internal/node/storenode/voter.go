@@ -35,6 +35,7 @@ type voter struct {
 	incarnation atomic.Pointer[incarnation]
 
 	writingSince atomic.Int64          // by timeline.Mono; 0 between writes
+	lastWrite    atomic.Int64          // how long it took
 	overworked   atomic.Bool           // at the last tick
 	failure      atomic.Pointer[error] // of the last write
 }
@@ -217,6 +218,7 @@ func (v *voter) write(log *statelog.Log, w store.Write) error {
 	defer v.writingSince.Store(0)
 	err := log.Write(w)
 	v.restored = v.restored && err != nil
+	v.lastWrite.Store(int64(timeline.Mono() - began))
 	v.node.metrics.votesSync.Observe((timeline.Mono() - began).Seconds())
 	v.node.metrics.votesWritten.Add(float64(log.Written() - before))
 	return err

@@ -13,6 +13,9 @@ func (c *Cluster) untilFreed(ch *Channel) time.Duration {
 	return ch.SegmentDuration() * time.Duration(2*c.ArchiveSpan+2*c.Window)
 }
 
+// KeptFor returns how long a store holds each of a channel's segments while the archives keep up.
+func (c *Cluster) KeptFor(ch *Channel) time.Duration { return max(c.Retention, c.untilFreed(ch)) }
+
 // DiskNeeded returns the bytes that each store needs to hold its channels for the retention, or until
 // they can be freed if that is longer, by name.
 // It takes the busiest of the times from now on at which a channel starts or changes, or stores do.

@@ -1,0 +1,124 @@
+package load
+
+import (
+	"math"
+	"time"
+
+	"lockstep/internal/media/timeline"
+	"lockstep/internal/outcome"
+	"lockstep/internal/plan/config"
+)
+
+// Demand is what channels take of one node.
+type Demand struct {
+	Cores float64
+	Disk  int64 // bytes
+}
+
+// Plus returns the sum.
+func (d Demand) Plus(more Demand) Demand { return Demand{d.Cores + more.Cores, d.Disk + more.Disk} }
+
+// What one core does in a second on the machines of docs/performance.md. These only estimate a channel's cost before it is on air.
+// A node that turns out to use more says so in its reports.
+const (
+	storeUploads, storeBytes         = 1000, 100e6
+	packagerSegments, packagerBytes  = 4000, 400e6
+	syntheticUploads, syntheticBytes = 2000, 400e6
+	encodedPixels                    = 120e6
+)
+
+// StoreDemand returns what a channel takes of its store at one site, from slot n until its next change.
+func StoreDemand(c *config.Cluster, ch *config.Channel, n timeline.Slot) Demand {
+	segments, bytes, _ := rates(ch, n)
+	return Demand{segments/storeUploads + bytes/storeBytes, int64(bytes * c.KeptFor(ch).Seconds())}
+}
+
+// EncoderDemand is StoreDemand for its encoder.
+func EncoderDemand(ch *config.Channel, n timeline.Slot) Demand {
+	segments, bytes, pixels := rates(ch, n)
+	if ch.Feed == nil {
+		pixels = 0
+	}
+	return Demand{Cores: segments/syntheticUploads + bytes/syntheticBytes + pixels/encodedPixels}
+}
+
+// PackagerDemand is StoreDemand for each of its owners, with no viewers.
+func PackagerDemand(ch *config.Channel, n timeline.Slot) Demand {
+	segments, bytes, _ := rates(ch, n)
+	return Demand{Cores: segments/packagerSegments + bytes/packagerBytes}
+}
+
+// rates returns what a channel's tracks make in a second of slot n.
+func rates(ch *config.Channel, n timeline.Slot) (segments, bytes, pixels float64) {
+	n = max(n, ch.First)
+	for i := range ch.Tracks {
+		t := &ch.Tracks[i]
+		if ch.Carries(i, n) {
+			segments += 1 / ch.Duration().Seconds()
+			pixels += float64(t.Width*t.Height) * float64(t.Grid.Rate.Num) / float64(max(t.Grid.Rate.Den, 1))
+		}
+	}
+	return segments, float64(ch.BitrateIn(n)) / 8, pixels
+}
+
+// Period is the Unix seconds [From, To).
+type Period struct{ From, To int64 }
+
+// Onward returns the period from a time on.
+func Onward(from time.Time) Period { return Period{from.Unix(), math.MaxInt64} }
+
+// Rest returns what is left of a channel's life. It is empty if the channel has ended.
+func Rest(ch *config.Channel, now time.Time) Period {
+	return periodOf(ch, max(ch.First, ch.SlotAt(now)), ch.End)
+}
+
+func periodOf(ch *config.Channel, from, to timeline.Slot) Period {
+	p := Onward(ch.Start(from))
+	if to != config.Forever {
+		p.To = ch.Start(to).Unix()
+	}
+	return p
+}
+
+func (p Period) overlaps(other Period) bool { return max(p.From, other.From) < min(p.To, other.To) }
+
+// Booking is a channel's demand on one node for a period.
+type Booking struct {
+	Node string
+	Period
+	Demand
+}
+
+// Bookings returns all that the plan has a channel take of stores, encoders and packagers from now on.
+func Bookings(c *config.Cluster, ch *config.Channel, now time.Time) (all []Booking) {
+	var stores []config.Tenure
+	var encoders, owners []string
+	for site := range outcome.Site(outcome.Sites) {
+		stores = append(stores, c.Tenures(site, ch)...)
+		if ch.IsCutByCluster() {
+			encoders = append(encoders, c.EncoderOf(site, ch))
+		}
+	}
+	for _, region := range c.Regions {
+		both := c.Owners(region.Name, ch)
+		owners = append(owners, both[:]...)
+	}
+	book := func(node string, from, to timeline.Slot, d Demand) {
+		if node != "" && from < to {
+			all = append(all, Booking{node, periodOf(ch, from, to), d})
+		}
+	}
+	for n := max(ch.First, ch.SlotAt(now)); n < ch.End; n = ch.NextChange(n) {
+		until := min(ch.NextChange(n), ch.End)
+		for _, t := range stores {
+			book(t.Store, max(n, t.From), min(until, t.To), StoreDemand(c, ch, n))
+		}
+		for _, name := range encoders {
+			book(name, n, until, EncoderDemand(ch, n))
+		}
+		for _, name := range owners {
+			book(name, n, until, PackagerDemand(ch, n))
+		}
+	}
+	return all
+}

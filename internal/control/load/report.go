@@ -1,0 +1,138 @@
+// Package load says how busy and how well each node is, and which has room for a channel.
+//
+// It joins two kinds of fact. Nodes' reports give their health, their capacity and the processor time that they use. Those are soft
+// state: every control member hears them, none enters the log, and a member that restarts has them again within a second.
+// The plan gives what is booked on each node and when, which includes channels that no report can show yet.
+//
+// Nothing here reads a clock or does I/O.
+package load
+
+import (
+	"errors"
+	"time"
+)
+
+const (
+	// ReportEvery is how often a node reports to each member.
+	ReportEvery = time.Second
+	// SilentAfter is how long a node may go unheard and still be given work.
+	SilentAfter = 3 * ReportEvery
+	// longestTick is the most that one Tick adds to a Table's time. A member that was paused has heard nobody, through no fault of theirs.
+	longestTick = ReportEvery / 2
+	// smoothing is about how many reports make up a node's Busy.
+	smoothing = 20
+
+	// MaxReport is the most bytes of a report as JSON.
+	MaxReport = 64 << 10
+	maxCores  = 1 << 16
+)
+
+// Report is what a store, an encoder or a packager says of itself.
+type Report struct {
+	// Boot differs for each run of the process.
+	Boot uint64 `json:"boot"`
+	// Trouble is why it cannot do its work just now, such as a disk that has failed or is full.
+	Trouble string `json:"trouble,omitempty"`
+
+	// Cores is how many it may use, and Busy how many it and its children did use since the last report. Other programs on its host count in neither.
+	Cores float64 `json:"cores"`
+	Busy  float64 `json:"busy"`
+
+	// Disk is how many bytes of media a store can hold, with those that it has.
+	Disk int64 `json:"disk,omitempty"`
+	// WriteTime is how long a store's last write took, or the one under way if that is longer.
+	WriteTime time.Duration `json:"write_ns,omitempty"`
+	// Hears names the other stores that a store has heard lately. It is a second opinion on a store that a member does not hear.
+	Hears []string `json:"hears,omitempty"`
+}
+
+// Check returns why a report cannot be true.
+func (r *Report) Check() error {
+	if r.Cores <= 0 || r.Cores > maxCores || r.Busy < 0 || r.Busy > maxCores || r.Disk < 0 || r.WriteTime < 0 {
+		return errors.New("a figure of the report is out of range")
+	}
+	return nil
+}
+
+// Health is what a member knows of one node. Its durations count only time in which the member ran.
+type Health struct {
+	// Report is the last one, but that Busy is an average.
+	Report
+	// Heard is false for a node that has not reported since the member started. It may be down, or run an earlier release.
+	Heard bool
+	// Silent is the time since its last report, or else since the member first saw it in the plan.
+	Silent time.Duration
+	// Troubled is for how long every report has had a Trouble.
+	Troubled time.Duration
+	// Steady is for how long it has reported with no trouble, silence or restart.
+	Steady time.Duration
+}
+
+// Well reports whether the node is in touch and able to work.
+func (h Health) Well() bool { return h.Heard && h.Silent < SilentAfter && h.Trouble == "" }
+
+// Table has the last report of each node of the plan. The zero Table has no nodes.
+type Table struct {
+	ticked  time.Time
+	running time.Duration
+	rows    map[string]*row
+}
+
+// row has its times by Table.running.
+type row struct {
+	report  Report
+	heard   bool
+	heardAt time.Duration
+	since   time.Duration // when its present trouble or steadiness began
+}
+
+// Tick advances the table's time. Call it several times in each ReportEvery.
+func (t *Table) Tick(now time.Time) {
+	if !t.ticked.IsZero() {
+		t.running += min(max(now.Sub(t.ticked), 0), longestTick)
+	}
+	t.ticked = now
+}
+
+// SetNodes says which nodes the plan has.
+func (t *Table) SetNodes(names []string) {
+	rows := make(map[string]*row, len(names))
+	for _, name := range names {
+		rows[name] = t.rows[name]
+		if rows[name] == nil {
+			rows[name] = &row{heardAt: t.running}
+		}
+	}
+	t.rows = rows
+}
+
+// Hear takes a node's report. It ignores a node that the plan lacks.
+func (t *Table) Hear(node string, report Report) {
+	r := t.rows[node]
+	if r == nil {
+		return
+	}
+	unbroken := r.heard && r.report.Boot == report.Boot && t.running-r.heardAt < SilentAfter
+	troubled, wasTroubled := report.Trouble != "", r.report.Trouble != ""
+	if troubled != wasTroubled || !troubled && !unbroken {
+		r.since = t.running
+	}
+	report.Busy = r.report.Busy + (report.Busy-r.report.Busy)/smoothing
+	r.report, r.heard, r.heardAt = report, true, t.running
+}
+
+// Health describes a node. It is zero for one that the plan lacks.
+func (t *Table) Health(node string) Health {
+	r := t.rows[node]
+	if r == nil {
+		return Health{}
+	}
+	h := Health{Report: r.report, Heard: r.heard, Silent: t.running - r.heardAt}
+	switch {
+	case h.Well():
+		h.Steady = t.running - r.since
+	case h.Trouble != "":
+		h.Troubled = t.running - r.since
+	}
+	return h
+}

@@ -1,0 +1,108 @@
+package load
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/dustin/go-humanize"
+)
+
+const (
+	// MostBusy is the share of its cores that a node may be booked for. All channels end their slots together, and another site's loss adds work.
+	MostBusy = 0.75
+	// A node's processor time goes up and down with what else its host does. So it counts only where it passes
+	// tolerance times the estimate for its channels, and idleCores more.
+	tolerance, idleCores = 2, 0.5
+	// assumedCores is for a node that has not reported.
+	assumedCores = 4
+)
+
+// Survey is the reports and the bookings together.
+type Survey struct {
+	Table
+	Calendar
+}
+
+// Room answers questions about a Survey at one moment. It remembers what it has given out, so that many picks in a row do not all go to one node.
+type Room struct {
+	*Survey
+	now   time.Time
+	given map[string]Demand
+}
+
+// Room begins a round of picks.
+func (s *Survey) Room(now time.Time) *Room { return &Room{s, now, map[string]Demand{}} }
+
+// Now returns the time of the round.
+func (r *Room) Now() time.Time { return r.now }
+
+// Give counts a demand against a node for the rest of the round. A negative one frees room.
+func (r *Room) Give(node string, d Demand) { r.given[node] = r.given[node].Plus(d) }
+
+func (r *Room) onAir(node string) float64 {
+	return r.Peak(node, Period{r.now.Unix(), r.now.Unix() + 1}).Cores
+}
+
+// Share returns the part of its cores that a node would use at the busiest moment of a period, with one more demand. It is for
+// comparing nodes, so it leaves out differences that may be noise: nodes that are alike then compare by their bookings alone.
+func (r *Room) Share(node string, during Period, more Demand) float64 {
+	h := r.Health(node)
+	unexplained := max(0, h.Busy-tolerance*r.onAir(node)-idleCores)
+	return (r.Peak(node, during).Cores + r.given[node].Cores + more.Cores + unexplained) / cmp.Or(h.Cores, assumedCores)
+}
+
+// Fits returns why a node has no room for one more demand during a period, or nil. One that has not reported is taken to have room.
+func (r *Room) Fits(node string, during Period, more Demand) error {
+	h := r.Health(node)
+	if !h.Heard {
+		return nil
+	}
+	need := r.Peak(node, during).Plus(r.given[node]).Plus(more)
+	need.Cores += max(0, h.Busy-r.onAir(node)-idleCores)
+	switch {
+	case need.Cores > MostBusy*h.Cores:
+		return fmt.Errorf("%s would need %.2f of its %.3g cores, and may be booked for %.2f", node, need.Cores, h.Cores, MostBusy*h.Cores)
+	case h.Disk > 0 && need.Disk > h.Disk:
+		return fmt.Errorf("%s would need %s of disk, and has %s", node, humanize.Bytes(uint64(need.Disk)), humanize.Bytes(uint64(h.Disk)))
+	}
+	return nil
+}
+
+// Unwell returns why a node should be given no work, or nil.
+func (r *Room) Unwell(node string) error {
+	h := r.Health(node)
+	switch {
+	case h.Well():
+		return nil
+	case h.Heard && h.Silent < SilentAfter:
+		return fmt.Errorf("%s is in trouble: %s", node, h.Trouble)
+	}
+	return fmt.Errorf("%s has not reported for %s", node, h.Silent.Round(time.Second))
+}
+
+// Pick gives a demand to the least busy of some nodes that is well and has room for it. Of equals it takes the first.
+// If there is none, the error says why the nearest miss was one.
+func (r *Room) Pick(nodes []string, during Period, need Demand) (string, error) {
+	var best string
+	var least float64
+	var full, unwell error
+	for _, node := range nodes {
+		sickness, shortage := r.Unwell(node), r.Fits(node, during, need)
+		share := r.Share(node, during, need)
+		switch {
+		case sickness != nil:
+			unwell = cmp.Or(unwell, sickness)
+		case shortage != nil:
+			full = cmp.Or(full, shortage)
+		case best == "" || share < least:
+			best, least = node, share
+		}
+	}
+	if best == "" {
+		return "", cmp.Or(full, unwell, errors.New("there is no other node"))
+	}
+	r.Give(best, need)
+	return best, nil
+}

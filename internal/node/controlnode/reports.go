@@ -1,0 +1,68 @@
+package controlnode
+
+// This file has nodes' reports of their health and load, and the members' side of them.
+
+import (
+	"context"
+	"math/rand/v2"
+	"net/http"
+	"sync"
+	"time"
+
+	"lockstep/internal/base/usage"
+	"lockstep/internal/control/load"
+	"lockstep/internal/control/raftlog"
+	"lockstep/internal/media/timeline"
+	"lockstep/internal/transport/mtls"
+	"lockstep/internal/transport/pki"
+)
+
+const reportPath = Prefix + "report"
+
+// KeepReporting tells every member how the node is, until ctx ends. Each of them places channels, and any may lead next.
+// describe, which may be nil, adds what only the node's role knows. If it hangs the node falls silent, as it should.
+func (n *Node) KeepReporting(ctx context.Context, describe func(*load.Report)) {
+	var calls sync.WaitGroup
+	defer calls.Wait()
+	boot, used, at := rand.Uint64(), n.processorTime(), time.Now()
+	report := func() {
+		r := load.Report{Boot: boot, Cores: float64(usage.Cores)}
+		usedBefore, before := used, at
+		used, at = n.processorTime(), time.Now()
+		r.Busy = max(0, used-usedBefore).Seconds() / max(at.Sub(before), load.ReportEvery).Seconds()
+		if describe != nil {
+			describe(&r)
+		}
+		for _, member := range MembersOf(n.known()) {
+			calls.Go(func() {
+				ctx, cancel := context.WithTimeout(ctx, load.SilentAfter)
+				defer cancel()
+				_ = raftlog.CallJSON(ctx, n.client, member, reportPath, r, &struct{}{}) // the next may get through
+			})
+		}
+	}
+	report()
+	raftlog.Pause(ctx, rand.N(load.ReportEvery)) // nodes that start together do not report together
+	timeline.Every(ctx, load.ReportEvery, report)
+}
+
+func (n *Node) processorTime() time.Duration {
+	if n.Role == "encoder" { // it runs ffmpeg
+		return usage.Own() + usage.Children()
+	}
+	return usage.Own()
+}
+
+func (m *member) serveReport(w http.ResponseWriter, r *http.Request) {
+	var report load.Report
+	if !raftlog.Decode(w, r, load.MaxReport, &report) {
+		return
+	}
+	err := report.Check()
+	if err != nil {
+		http.Error(w, err.Error(), http.StatusBadRequest)
+		return
+	}
+	m.loads.Hear(pki.Peer(r).Name, report)
+	mtls.Reply(w, struct{}{})
+}
