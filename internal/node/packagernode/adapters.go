@@ -103,9 +103,7 @@ func (n forOrigin) LowWatermark(ch *config.Channel) timeline.Slot {
 	return forArchive(n).LowWatermark(ch)
 }
 
-func (n forOrigin) Oldest(_ context.Context, ch *config.Channel) (timeline.Slot, error) {
-	return n.archive.KeptFrom(ch), nil
-}
+func (n forOrigin) Oldest(ch *config.Channel) timeline.Slot { return n.archive.KeptFrom(ch) }
 
 func (n forOrigin) HearsStores() (hears bool) {
 	n.follower.do(func(core *packager.Packager, now timeline.Instant) { hears = core.InTouch(now) })

@@ -150,3 +150,18 @@ func TestARecordingPlaysThoughNoArchiveHasItsLastWindow(t *testing.T) {
 		}
 	})
 }
+
+func TestAnExpiredSegmentIsNotServedFromMemory(t *testing.T) {
+	simulate(t, func(r *rig) {
+		r.ch = r.ch.EndingAt(r.edge + 1)
+		r.publish(0, time.Hour)
+		old, last := r.segmentPath(r.edge-100), r.segmentPath(r.edge)
+		r.get(old).is(200)
+		r.get(last).is(200)
+		r.expired = r.edge + 1
+		r.get(old).is(410)
+		r.get(last).is(200) // the live playlist still lists it
+		r.pass(25 * time.Second)
+		r.get(last).is(410)
+	})
+}

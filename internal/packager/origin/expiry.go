@@ -12,12 +12,10 @@ import (
 )
 
 const (
-	// What the archives said of their oldest slot is asked again, in the background, after recheckAfter.
+	// What the archives said of an ended channel's last slots is asked again, in the background, after recheckAfter.
 	// After trustFor a request waits for the answer, though not for an archive that hangs.
 	recheckAfter = time.Second
 	trustFor     = 3 * time.Second
-
-	oldestWithin = 500 * time.Millisecond
 )
 
 var expiryLimits = flight.Limits{Running: 512, Jobs: 4096, Callers: 256 << 10, Queued: 500 * time.Millisecond, Timeout: 3 * time.Second}
@@ -26,7 +24,6 @@ var expiryLimits = flight.Limits{Running: 512, Jobs: 4096, Callers: 256 << 10, Q
 // a range that starts before it is gone whole, and never trimmed, unless that part is held.
 // Its slots are the archives': parts, if the channel has them.
 type expiry struct {
-	oldest  atomic.Int64 // a slot
 	askedAt atomic.Int64 // by timeline.Mono; 0 for never
 	// ending is what is gone of an ended channel's last window, and of the slots just before. Their outcomes outlast their media,
 	// so that no read of them tells.
@@ -45,16 +42,30 @@ func (c *channel) era() uint64 {
 	return c.origin.options.ArchiveEra(c.name)
 }
 
+// asArchived returns the state whose slots the archives have, and its slots that make up [from, to) of s.
+func (s *state) asArchived(from, to timeline.Slot) (_ *state, _, _ timeline.Slot) {
+	if parts := s.parts; parts != nil {
+		return parts, parts.Channel.Slots(from), min(parts.Channel.Slots(to), parts.Channel.End)
+	}
+	return s, from, to
+}
+
+// isPastRetention reports whether any of the slots [from, to) is kept by no retention and no hold.
+func (c *channel) isPastRetention(s *state, from, to timeline.Slot) bool {
+	s, from, to = s.asArchived(from, to)
+	options := &c.origin.options
+	oldest := options.Core.Oldest(s.Channel)
+	return from < oldest && (options.Held == nil || !options.Held(s.Channel, from, min(to, oldest)))
+}
+
 // unlessExpired responds with answer, or with 410 if any of the slots [from, to) has passed out of retention, or 503 if one may have.
 func (c *channel) unlessExpired(s *state, from, to timeline.Slot, later web.Replier, answer func() web.Response) web.Response {
-	o, e := c.origin, &c.expiry
-	if parts := s.parts; parts != nil {
-		s, from, to = parts, parts.Channel.Slots(from), min(parts.Channel.Slots(to), parts.Channel.End)
+	if c.isPastRetention(s, from, to) {
+		return expired
 	}
+	o, e := c.origin, &c.expiry
+	s, from, to = s.asArchived(from, to)
 	decide := func() web.Response {
-		if oldest := e.oldest.Load(); from < oldest && (o.options.Held == nil || !o.options.Held(s.Channel, from, min(to, oldest))) {
-			return expired
-		}
 		switch ending := e.ending.Load(); {
 		case ending == nil:
 		case ending.deleted.Overlaps(from, to):
@@ -71,11 +82,6 @@ func (c *channel) unlessExpired(s *state, from, to timeline.Slot, later web.Repl
 		return decide()
 	}
 	o.past.expiries.Do(c.name, func(ctx context.Context) (struct{}, error) {
-		asking, cancel := context.WithTimeout(ctx, oldestWithin)
-		defer cancel()
-		if oldest, err := o.options.Core.Oldest(asking, s.Channel); err == nil {
-			e.oldest.Store(oldest)
-		}
 		c.askDeleted(ctx, s)
 		e.askedAt.Store(int64(o.options.Now().Mono))
 		return struct{}{}, nil

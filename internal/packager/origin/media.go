@@ -84,6 +84,10 @@ func (c *channel) mediaSegment(s *state, q *request, later web.Replier) web.Resp
 	ref := segments.Ref{Channel: s.Channel, Track: int(q.track), Slot: q.slot}
 	age := s.Edge - q.slot
 	live := s.listed() && age < min(int64(len(s.Rows)), s.Channel.Slots(liveSlots))
+	onOffer := age < int64(len(s.Rows)) && s.listed() && !s.closed(c.origin.options.Now)
+	if !onOffer && c.isPastRetention(s, q.slot, q.slot+1) {
+		return expired
+	}
 	if !live && q.busy {
 		return c.origin.shed(later)
 	}

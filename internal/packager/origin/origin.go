@@ -37,8 +37,8 @@ type Core interface {
 	Nearby(context.Context) context.Context
 	// LowWatermark returns the slot below which Rows needs an archive.
 	LowWatermark(ch *config.Channel) timeline.Slot
-	// Oldest returns the first slot that retention has left in any archive.
-	Oldest(ctx context.Context, ch *config.Channel) (timeline.Slot, error)
+	// Oldest returns the first slot that retention has left in any archive. It must not block.
+	Oldest(ch *config.Channel) timeline.Slot
 	// HearsStores reports whether any store is being heard, or any owner if this packager needs no store.
 	HearsStores() bool
 	// ArchivedInit returns an init segment from an archive: for the zero digest, the track's first.

@@ -169,11 +169,11 @@ func (r *rig) LowWatermark(*config.Channel) timeline.Slot { return r.lowWatermar
 
 func (r *rig) HearsStores() bool { return !r.cutOff.Load() }
 
-func (r *rig) Oldest(ctx context.Context, _ *config.Channel) (timeline.Slot, error) {
+func (r *rig) Oldest(*config.Channel) timeline.Slot {
 	if r.keepsAll {
-		return r.ch.First, nil
+		return r.ch.First
 	}
-	return r.expired, r.readArchive(ctx, r.expired)
+	return r.expired
 }
 
 func (r *rig) Ask(string) { r.asks.Add(1) }
