@@ -113,6 +113,7 @@ Each entry argues that no design avoids it.
 | [ended-channels-fill-disk](ended-channels-fill-disk.md) | Each channel that ended kept room on every store for ever, until live channels became gaps |
 | [ended-playlist-lists-expired](ended-playlist-lists-expired.md) | An ended channel's live manifests listed expired segments for ever |
 | [expired-channel-fails-new-archive](expired-channel-fails-new-archive.md) | A new archive failed for ever on a channel that had expired everywhere |
+| [expired-segment-served-from-memory](expired-segment-served-from-memory.md) | A segment past its retention answered 200 while a packager had it in memory |
 | [expired-start-still-listed](expired-start-still-listed.md) | A region went on listing a `start=` whose segments were gone |
 | [export-conflicts-with-archived-channel](export-conflicts-with-archived-channel.md) | Applying an export conflicted if an archived channel's ladder had changed or gone |
 | [external-dropped-changes-slate](external-dropped-changes-slate.md) | Changing `external` on a channel gave its listed slates other bytes |
