@@ -434,7 +434,7 @@ components:
               revision: {type: integer}
               time: *time
               who: {type: string}
-              action: {type: string, examples: [create, change, delete, archive, takedown, cue, recall, revoke, adopt, lose]}
+              action: {type: string, examples: [create, change, delete, archive, takedown, cue, recall, revoke, adopt, lose, reassign, tidy]}
               kind: {type: string, examples: [channel, ladder, node, site, region, settings, user, archive]}
               name: {type: string}
               change: {description: "The new value, or a merge patch from the old one"}

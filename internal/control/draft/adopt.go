@@ -87,7 +87,8 @@ func (d *Draft) adoptNewest(newest state.Items) (*state.Change, error) {
 	records := slices.SortedFunc(maps.Values(newest.Channels), func(a, b *state.Channel) int { return cmp.Compare(a.Revision, b.Revision) })
 	for _, record := range records {
 		ours := d.record(record.Name)
-		if ours != nil && ours.Keys == record.Keys && ours.Ladders == record.Ladders && ours.Created == record.Created && slices.Equal(ours.Cues, record.Cues) {
+		if ours != nil && ours.Keys == record.Keys && ours.Ladders == record.Ladders && ours.Created == record.Created && slices.Equal(ours.Cues, record.Cues) &&
+			ours.Assigned.Equal(record.Assigned) {
 			continue
 		}
 		ch, err := record.Read(nodes)

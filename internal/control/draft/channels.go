@@ -21,6 +21,7 @@ type edit struct {
 	notice time.Duration
 	// reports says that the edit records what the stores have done, and so is held to no rule.
 	reports bool
+	assigns bool // see onlyAssigns
 
 	was, is *config.Channel // nil where there is no channel
 }

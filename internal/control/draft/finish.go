@@ -69,6 +69,11 @@ func (d *Draft) readEdit(e *edit, old, next *config.Topology) (err error) {
 	if e.next.Stage == state.Deleted {
 		return nil
 	}
+	if e.was != nil {
+		e.next.Assigned = e.next.Assigned.EndedBy(e.was.Moves, d.now)
+	} else if e.before().Lost != nil {
+		e.next.Assigned = e.record.Lost.Assigned
+	}
 	e.next.Ladders = document.Of(d.laddersOf(e.next.Keys.Keys(), e.record))
 	e.is, err = e.next.Read(next)
 	if err != nil {
@@ -111,7 +116,7 @@ func (d *Draft) checkEdits(edits []*edit, old, next *config.Topology) error {
 		switch {
 		case e.was == nil && (active > config.MaxChannels || all > MaxRecords):
 			return refuse(Mistake, "a plan has at most %d active channels, and %d with those that are archived or deleted", config.MaxChannels, MaxRecords)
-		case e.reports:
+		case e.reports, old == next && e.onlyAssigns():
 		case before.Stage == state.Active && e.next.Stage == state.Archived:
 			// Only its stage changes.
 		case e.restores():
@@ -197,7 +202,7 @@ func (d *Draft) complete(e *edit, old, next *config.Topology) {
 		r.End = ch.Start(ch.End).UTC()
 	}
 	if r.Stage == state.Archived {
-		r.Tags, r.Bitrate, r.Cues = nil, 0, nil
+		r.Tags, r.Bitrate, r.Cues, r.Assigned = nil, 0, nil, config.Assignments{}
 		return
 	}
 	r.Tags, r.Bitrate = tagsOf(r, ch, next), ch.BitrateIn(config.Forever-1)
@@ -213,6 +218,14 @@ func tagsOf(r *state.Channel, ch *config.Channel, nodes *config.Topology) []stri
 		if ch.Encoders != "" {
 			tags = append(tags, state.EncodersTag(ch.Encoders))
 		}
+	}
+	for site, name := range ch.Assigned.Encoders {
+		if name != "" {
+			tags = append(tags, state.EncodersTag(config.GroupLabel(nodes.Nodes().Encoder(outcome.Site(site), name).Group)))
+		}
+	}
+	if len(ch.Assigned.Stores) > 0 {
+		tags = append(tags, state.AssignedTag)
 	}
 	if ch.FromSource() {
 		tags = append(tags, state.SourceTag)

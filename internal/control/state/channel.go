@@ -46,6 +46,8 @@ type Channel struct {
 	Removals []config.Removal `json:"removals,omitempty"`
 	// Cues are the ad breaks that operators have fired, and that were not long over when it last changed.
 	Cues []Cue `json:"cues,omitempty"`
+	// Assigned are the stores and encoders that the cluster has given it by itself.
+	Assigned config.Assignments `json:"assigned,omitzero"`
 	// Request is a digest of the body that created it through the API, by which a repeat is known.
 	Request string `json:"request,omitempty"`
 	// Lost is, for a deleted channel, the record that a fork had of it.
@@ -80,6 +82,7 @@ func (ch *Channel) Read(t *config.Topology) (*config.Channel, error) {
 		return nil, err
 	}
 	read.Creation, read.Cues = config.Creation{Edition: ch.Created, Voters: ch.FirstVoters, Imported: ch.Imported, Settled: ch.Settled}, ch.Cues
+	read.Assigned = t.Nodes().Resolve(ch.Assigned)
 	return read, nil
 }
 

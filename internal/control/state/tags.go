@@ -14,6 +14,8 @@ import (
 const (
 	// ActiveTag is on every active channel.
 	ActiveTag = "active"
+	// AssignedTag is on those that have or had a store outside their group's choice; see config.Assignments.
+	AssignedTag = "assigned"
 	// SourceTag is on those whose input the simulated source makes or relays.
 	SourceTag = sharePrefix + "source"
 

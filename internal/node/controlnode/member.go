@@ -157,7 +157,7 @@ func (m *member) lead(ctx context.Context) error {
 	}
 	if leads && time.Since(m.archived) > api.ArchiveEvery {
 		m.archived = time.Now()
-		problems = append(problems, m.api.ArchiveEnded(ctx))
+		problems = append(problems, m.api.ArchiveEnded(ctx), m.api.TidyAssignments(ctx))
 	}
 	return errors.Join(problems...)
 }

@@ -56,6 +56,7 @@ type Channel struct {
 	// These come from the control log, and are no part of a file.
 	Creation Creation
 	Cues     []Cue
+	Assigned Assignments
 }
 
 // Track is one rendition.

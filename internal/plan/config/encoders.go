@@ -11,9 +11,12 @@ import (
 // IsCutByCluster reports whether the cluster's own encoders cut the channel, and not outside ones.
 func (ch *Channel) IsCutByCluster() bool { return !ch.External || ch.Feed != nil }
 
-// EncoderOf returns the name of the encoder that cuts a channel at a site, or "" if it has none. That is one of the
+// EncoderOf returns the name of the encoder that cuts a channel at a site, or "" if it has none. That is its assigned one, or else one of the
 // group that ch.Encoders names, or else of the group in which the channel starts, or else any. It stays when the channel moves.
 func (c *Cluster) EncoderOf(site outcome.Site, ch *Channel) string {
+	if ch.Assigned.Encoders[site] != "" {
+		return ch.Assigned.Encoders[site]
+	}
 	var encoders []Encoder
 	if ch.Encoders != "" {
 		encoders = c.nodesOf(GroupNamed(ch.Encoders)).Encoders[site]

@@ -15,7 +15,7 @@ type Group struct {
 	Stores    [outcome.Sites][]Store
 	Encoders  [outcome.Sites][]Encoder
 	Packagers []Packager // of every region
-	Channels  []*Channel // those that start in it, or move into it
+	Channels  []*Channel // those that start in it, move into it, or are assigned to one of its stores
 
 	once   sync.Once
 	placed map[*Channel]placement
@@ -35,12 +35,17 @@ func (m Move) At(site outcome.Site) time.Time {
 	return m.From.Add(time.Duration(site) * StoreChangeSpacing)
 }
 
-// Groups returns the names of the groups that the channel passes through, each once.
+// Groups returns the names of the groups that the channel passes through or has an assigned store in, each once.
 func (ch *Channel) Groups() []string {
 	names := []string{ch.Group}
 	for _, m := range ch.Moves {
 		if !slices.Contains(names, m.To) {
 			names = append(names, m.To)
+		}
+	}
+	for _, a := range ch.Assigned.Stores {
+		if a.Store != "" && !slices.Contains(names, a.Group) {
+			names = append(names, a.Group)
 		}
 	}
 	return names

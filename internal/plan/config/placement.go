@@ -36,7 +36,7 @@ func (ts Tenures) At(n timeline.Slot) Tenure {
 type placement [outcome.Sites]Tenures
 
 // Tenures spreads a channel over its group's configured stores at a site, never the live ones, by
-// rendezvous hashing. Every node learns from it who votes on what. The result must not be changed.
+// rendezvous hashing, unless it has an Assignment there. Every node learns from it who votes on what. The result must not be changed.
 func (c *Cluster) Tenures(site outcome.Site, ch *Channel) Tenures {
 	if c.index != nil {
 		g := c.index.group(ch.Group)
@@ -87,6 +87,9 @@ func (c *Cluster) tenures(site outcome.Site, ch *Channel) Tenures {
 	for _, m := range ch.Moves {
 		changes = append(changes, max(ch.SlotFrom(m.At(site)), ch.First))
 	}
+	for _, a := range ch.Assigned.Stores {
+		changes = append(changes, max(ch.SlotFrom(a.From), ch.First))
+	}
 	slices.Sort(changes)
 
 	var ts Tenures
@@ -95,9 +98,14 @@ func (c *Cluster) tenures(site outcome.Site, ch *Channel) Tenures {
 			break // a channel that has ended stays where it was
 		}
 		var serving []string
-		group := ch.groupAt(site, n)
+		group, assigned := ch.groupAt(site, n), ch.assignedAt(site, n)
 		for _, s := range stores {
-			if s.Group == group && slot(s.From, Always) <= n && n < slot(s.Until, Forever) {
+			serves := slot(s.From, Always) <= n && n < slot(s.Until, Forever)
+			if serves && s.Name == assigned {
+				serving = []string{assigned}
+				break
+			}
+			if serves && s.Group == group {
 				serving = append(serving, s.Name)
 			}
 		}

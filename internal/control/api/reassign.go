@@ -1,0 +1,91 @@
+package api
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+
+	"lockstep/internal/control/draft"
+	"lockstep/internal/control/raftlog"
+	"lockstep/internal/control/state"
+)
+
+// errStale says that another change to one of the channels came first.
+var errStale = errors.New("another change came first")
+
+// Reassign commits reassignments in the cluster's own name, and returns those that it has made. One that is refused, or
+// whose channel has just been changed, holds up no other. The error names the refusals, or why the log took nothing more.
+func (s *Server) Reassign(ctx context.Context, all []draft.Reassignment) (made []draft.Reassignment, err error) {
+	err = s.reassignAll(ctx, all)
+	_, refused := errors.AsType[*draft.Refusal](err)
+	switch {
+	case err == nil:
+		return all, nil
+	case len(all) > 1 && (refused || errors.Is(err, errStale)):
+		first, firstErr := s.Reassign(ctx, all[:len(all)/2:len(all)/2])
+		second, secondErr := s.Reassign(ctx, all[len(all)/2:])
+		return append(first, second...), errors.Join(firstErr, secondErr)
+	case errors.Is(err, errStale):
+		return nil, nil
+	}
+	return nil, err
+}
+
+func (s *Server) reassignAll(ctx context.Context, all []draft.Reassignment) error {
+	d := draft.New(s.state, Cluster, s.now())
+	for _, r := range all {
+		err := d.Reassign(r)
+		if err != nil {
+			return err
+		}
+	}
+	return s.commitOwn(ctx, d)
+}
+
+// commitOwn finishes and proposes a change that the cluster makes by itself.
+func (s *Server) commitOwn(ctx context.Context, d *draft.Draft) error {
+	change, err := d.Finish()
+	if change == nil {
+		return err
+	}
+	result, err := s.log.Propose(ctx, raftlog.Proposal{Data: change.Encode()})
+	switch outcome := state.Outcome(result.Data); {
+	case err != nil || outcome == state.Done:
+		return err
+	case outcome == state.Stale:
+		return errStale
+	default:
+		return fmt.Errorf("the log could not apply the change: %s", outcome)
+	}
+}
+
+// TidyAssignments takes channels out of the shares of the stores that they were once assigned to, and that no longer hold any
+// of their slots. Any member may call it at any time.
+func (s *Server) TidyAssignments(ctx context.Context) error {
+	assigned, _ := s.state.Tagged(state.AssignedTag)
+	trial := draft.New(s.state, Cluster, s.now())
+	var names, stores []string
+	for _, ch := range assigned {
+		if len(names) < archiveBatch && trial.TidyAssignments(ch.Name) {
+			names, stores = append(names, ch.Name), append(stores, trial.StoresOf(ch.Name)...)
+		}
+	}
+	var answers []map[string]draft.StoreSays
+	if s.AskStore != nil {
+		answers = slices.Collect(maps.Values(s.askStores(ctx, stores)))
+	}
+	d := draft.New(s.state, Cluster, s.now())
+	for _, name := range names {
+		isNeeded := func(says map[string]draft.StoreSays) bool { return says[name].Outgoing || says[name].LateCopies > 0 }
+		if !slices.ContainsFunc(answers, isNeeded) {
+			d.TidyAssignments(name)
+		}
+	}
+	err := s.commitOwn(ctx, d)
+	if errors.Is(err, errStale) {
+		return nil
+	}
+	return err
+}

@@ -1,0 +1,122 @@
+package draft
+
+import (
+	"slices"
+	"time"
+
+	"lockstep/internal/control/state"
+	"lockstep/internal/outcome"
+	"lockstep/internal/plan/config"
+	"lockstep/internal/plan/document"
+)
+
+// Reassignment gives a channel another store or encoder at one site, or both.
+type Reassignment struct {
+	Channel string
+	Site    outcome.Site
+	Store   string    // of that site, in any group; "" leaves the store as it is
+	Encoder string    // likewise. It takes over as soon as it hears of the change
+	From    time.Time // when the store takes over; zero for at once
+	Reason  string    // for the history
+}
+
+// reassigned is a Reassignment as the history has it.
+type reassigned struct {
+	Site       string    `json:"site"`
+	Store      string    `json:"store,omitempty"`
+	WasStore   string    `json:"was_store,omitempty"`
+	Encoder    string    `json:"encoder,omitempty"`
+	WasEncoder string    `json:"was_encoder,omitempty"`
+	From       time.Time `json:"from,omitzero"`
+	Reason     string    `json:"reason"`
+}
+
+// Reassign adds a reassignment to the change. It needs no notice: the channel's voters decide from which slot the new store
+// votes, so no slot that has begun changes hands. If it returns an error, the draft is as it was.
+func (d *Draft) Reassign(r Reassignment) error {
+	record, ch, err := d.parsed(r.Channel)
+	if err != nil {
+		return err
+	}
+	nodes, _ := d.nodes() // parsed has checked it
+	c, from := nodes.With(ch), d.now.UTC()
+	if r.From.After(from) {
+		from = r.From.UTC()
+	}
+	if record.Stage != state.Active || ch.SlotFrom(from) >= ch.End {
+		return refuse(Mistake, "channel %s has ended", r.Channel)
+	}
+	earlier := d.edits[state.ChannelKey(r.Channel)]
+	if earlier != nil {
+		ch.Assigned = c.Resolve(earlier.next.Assigned)
+	}
+	ch.Assigned = ch.Assigned.EndedBy(ch.Moves, d.now).Since(d.freedBefore(c))
+	made := reassigned{Site: c.Sites[r.Site].Name, Reason: r.Reason}
+	store, encoder := c.Tenures(r.Site, ch).At(ch.SlotFrom(from)).Store, c.EncoderOf(r.Site, ch)
+	if r.Store != "" && r.Store != store {
+		ch.Assigned = c.WithStore(ch, config.Assignment{Site: r.Site, From: from, Store: r.Store, AtOnce: r.From.IsZero()})
+		made.Store, made.WasStore, made.From = r.Store, store, from
+		err = checkAssignedStore(nodes, ch, r, from)
+		if err != nil {
+			return err
+		}
+	}
+	if r.Encoder != "" && r.Encoder != encoder {
+		if !c.CanCut(r.Site, ch, r.Encoder) {
+			return refuse(Mistake, "channel %s: %s has no encoder %s that would get its input", r.Channel, made.Site, r.Encoder)
+		}
+		ch.Assigned = c.WithEncoder(ch, r.Site, r.Encoder)
+		made.Encoder, made.WasEncoder = r.Encoder, encoder
+	}
+	if made.Store != "" || made.Encoder != "" {
+		d.assign(r.Channel, ch.Assigned)
+		d.note("reassign", document.Channel, r.Channel, canonical(made))
+	}
+	return nil
+}
+
+func checkAssignedStore(nodes *config.Topology, ch *config.Channel, r Reassignment, from time.Time) error {
+	c := nodes.Nodes()
+	if c.Tenures(r.Site, ch).At(ch.SlotFrom(from)).Store != r.Store || !nodes.HasGroup(c.Store(r.Store).Group) {
+		return refuse(Mistake, "channel %s: %s has no store %s that carries channels at %s", r.Channel, c.Sites[r.Site].Name, r.Store, timeText(from))
+	}
+	atSite := slices.DeleteFunc(slices.Clone(ch.Assigned.Stores), func(a config.Assignment) bool { return a.Site != r.Site })
+	if len(atSite) > config.MaxAssignments {
+		return refuse(Mistake, "channel %s has changed its store at %s %d times within what stores still hold", r.Channel, c.Sites[r.Site].Name, config.MaxAssignments)
+	}
+	return nil
+}
+
+// TidyAssignments forgets those of a channel's assignments whose slots have been freed, so that it leaves those stores' shares.
+// The caller must know that they have no late copies of it, and are not its outgoing voters. It reports whether there were any.
+func (d *Draft) TidyAssignments(name string) bool {
+	record, ch, err := d.parsed(name)
+	if err != nil {
+		return false
+	}
+	nodes, _ := d.nodes() // parsed has checked it
+	all := ch.Assigned.EndedBy(ch.Moves, d.now)
+	needed := all.Since(d.freedBefore(nodes.With(ch)))
+	if record.Stage != state.Active || needed.Equal(all) {
+		return false
+	}
+	d.assign(name, needed)
+	d.note("tidy", document.Channel, name, "")
+	return true
+}
+
+// freedBefore returns the time before which stores need hold no slot: enough archives have it, and retention has passed.
+func (d *Draft) freedBefore(c *config.Cluster) time.Time {
+	times := reached(d.state, c)
+	return slices.MinFunc([]time.Time{times[max(0, len(times)-2)], d.now.Add(-c.Retention)}, time.Time.Compare)
+}
+
+func (d *Draft) assign(name string, all config.Assignments) {
+	e := d.edit(name)
+	e.next.Assigned, e.assigns = all, true
+}
+
+// onlyAssigns reports whether the edit changes nothing but a channel's assignments, which have been checked as they were made.
+func (e *edit) onlyAssigns() bool {
+	return e.assigns && e.record.Keys == e.next.Keys && e.record.Ladders == e.next.Ladders
+}
