@@ -20,6 +20,7 @@ import (
 	"lockstep/internal/node/controlnode"
 	"lockstep/internal/packager"
 	"lockstep/internal/packager/origin"
+	"lockstep/internal/packager/secrets"
 	"lockstep/internal/packager/segments"
 	"lockstep/internal/packager/spool"
 	"lockstep/internal/packager/web"
@@ -70,6 +71,7 @@ type node struct {
 	lookups  *lookup.Cache // nil if the plan is fixed
 	origin   *origin.Origin
 	viewers  *web.Server
+	secrets  secrets.Files
 	metrics  *metrics
 
 	restoreNow chan struct{}
@@ -126,6 +128,7 @@ func (o Options) Run(ctx context.Context, cfg *config.Live, name string, log *sl
 	background(n.keepRestoring)
 	background(n.keepFirstInits)
 	background(n.keepHalts)
+	background(n.keepSecrets)
 	if n.lookups != nil {
 		background(n.lookups.Run)
 		background(func(ctx context.Context) { o.Control.KeepReporting(ctx, nil) })
@@ -182,7 +185,7 @@ func (n *node) assemble(ctx context.Context, witnesses []byte, publicMetrics boo
 	n.metrics = newMetrics(n)
 	options := origin.Options{Cluster: cluster, Core: forOrigin{n}, Reader: n.reader, Confirmed: n.config.Confirmed, Now: timeline.Now}
 	options.Takedowns, options.Held, options.Deleted = n.config.Takedowns, n.archive.Held, n.archive.Deleted
-	options.ArchiveEra = n.archive.Era
+	options.ArchiveEra, options.Secrets = n.archive.Era, &n.secrets
 	n.restoreNow = make(chan struct{}, 1)
 	if n.options.Control != nil {
 		n.lookups = n.newLookups()
@@ -202,6 +205,7 @@ func (n *node) assemble(ctx context.Context, witnesses []byte, publicMetrics boo
 
 // reconfigure adopts the newest configuration. The core's lock orders it with Publish and itself.
 func (n *node) reconfigure() {
+	n.secrets.ReadNew(n.secretsFiles())
 	n.follower.do(func(core *packager.Packager, now timeline.Instant) {
 		cluster := n.withLookups(core, n.config.Current())
 		n.origin.Reconfigure(cluster) // first, so that it takes a new channel's first View

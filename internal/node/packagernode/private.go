@@ -31,7 +31,8 @@ type Status struct {
 	packager.Status
 	Version            string              `json:"version"`
 	Started            time.Time           `json:"started"`
-	Stalled            []string            `json:"stalled,omitempty"` // the channels whose live edge has stopped
+	Stalled            []string            `json:"stalled,omitempty"`        // the channels whose live edge has stopped
+	SecretsUnread      []string            `json:"secrets_unread,omitempty"` // why outputs' files could not be read
 	Viewers            ViewerStatus        `json:"viewers"`
 	Archive            archive.Status      `json:"archive"`
 	CertificateExpires time.Time           `json:"certificate_expires"`
@@ -49,7 +50,7 @@ type ViewerStatus struct {
 
 func (n *node) status() Status {
 	status := Status{
-		Status: n.follower.status(), Version: monitor.Version(), Started: n.started, Stalled: n.origin.Stalled(),
+		Status: n.follower.status(), Version: monitor.Version(), Started: n.started, Stalled: n.origin.Stalled(), SecretsUnread: n.secrets.Troubles(),
 		Viewers: ViewerStatus{n.viewers.Stats.Connections.Load(), n.origin.Stats.Held.Load(), n.reader.Used()},
 		Archive: n.archive.Status(), CertificateExpires: n.creds.Expires(), File: n.config.Standing(),
 	}

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"lockstep/internal/media/timeline"
+	"lockstep/internal/packager/secrets"
 )
 
 // rereadCertificateEvery is how soon a renewed certificate for viewers is in use.
@@ -57,3 +58,22 @@ func (n *node) viewerTLS(ctx context.Context) (*tls.Config, error) {
 
 // isLoopback reports whether only this machine can reach a listener.
 func isLoopback(address net.Addr) bool { return address.(*net.TCPAddr).IP.IsLoopback() }
+
+func (n *node) secretsFiles() (paths []string) {
+	for _, output := range n.config.Current().Outputs {
+		if output.SecretsFile != "" {
+			paths = append(paths, output.SecretsFile)
+		}
+	}
+	return paths
+}
+
+// keepSecrets follows the outputs' files of secrets until ctx ends.
+func (n *node) keepSecrets(ctx context.Context) {
+	timeline.Every(ctx, secrets.RereadEvery, func() {
+		n.secrets.Read(n.secretsFiles())
+		for _, trouble := range n.secrets.Troubles() {
+			n.follower.complaints.Add("cannot read an output's secrets_file", "error", trouble)
+		}
+	})
+}

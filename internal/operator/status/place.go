@@ -100,6 +100,9 @@ func regionPlace(region config.Region, got answers, channels []Channel, control 
 			node.worsen(Down, "%v", a.err)
 		}
 		node.checkUpkeep(a.said.ConfigRefused, a.said.CertificateExpires, at)
+		for _, why := range a.said.SecretsUnread {
+			node.worsen(Degraded, "cannot read an output's secrets_file: %s", why)
+		}
 		for _, s := range a.said.Stores {
 			if other := got.stores[s.Name]; !s.Live && other != nil && other.err == nil {
 				node.worsen(Degraded, "does not hear %s", s.Name)

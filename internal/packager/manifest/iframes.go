@@ -25,7 +25,7 @@ func (m *master) iFrameStreams(base string) {
 	for _, track := range m.video {
 		m.raw("#EXT-X-I-FRAME-STREAM-INF:BANDWIDTH=").number(m.peak(track))
 		m.codecList(m.codecs(nil, track)).resolution(track).videoRange(track)
-		m.raw(`,URI="`).folder(base, m.Channel.Name).name(m.Channel.Tracks[track].Name)
+		m.raw(`,URI="`).folder(base, m.Listing).name(m.Channel.Tracks[track].Name)
 		m.raw("/"+IFrameFolder+"media.m3u8").query(m.Query, "&").raw("\"\n")
 	}
 }

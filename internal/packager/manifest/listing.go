@@ -35,6 +35,10 @@ type Listing struct {
 	// segment or the ladder, was made during a pause, or is the channel's first. Only the live MPD reads it.
 	PeriodStart timeline.Slot
 
+	Output    string           // whose manifest it is; "" stands for config.LiveOutput
+	Excluded  outcome.TrackSet // by its filter
+	OwnWindow bool             // the form is Live, but the slots are the output's own, and Rows are folded
+
 	Query   string   // "start=…&end=…", URL-encoded, passed on to the URLs of other manifests
 	Backups []string // every region's base URL, in the cluster file's order; see BackupsOf
 	Ended   bool     // the last row is the channel's last slot
@@ -57,9 +61,9 @@ func (l *Listing) to() timeline.Slot   { return l.Rows[len(l.Rows)-1].To }
 // finished reports whether the manifest will never change again.
 func (l *Listing) finished() bool { return l.Ended || l.Form == Recording }
 
-// Lists reports whether any listed slot has the track.
+// Lists reports whether the output offers the track, and any listed slot has it.
 func (l *Listing) Lists(track int) bool {
-	return slices.ContainsFunc(l.Rows, func(row outcome.Row) bool { return !row.Tracks[track].IsAbsent() })
+	return !l.Excluded.Has(track) && slices.ContainsFunc(l.Rows, func(row outcome.Row) bool { return !row.Tracks[track].IsAbsent() })
 }
 
 // tracksOf returns the ladder positions of the listed tracks of one kind.

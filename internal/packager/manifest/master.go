@@ -193,5 +193,5 @@ func (m *master) videoRange(track int) {
 }
 
 func (t *text) playlistURL(l *Listing, track int, base string) *text {
-	return t.folder(base, l.Channel.Name).name(l.Channel.Tracks[track].Name).raw("/media.m3u8").query(l.Query, "&")
+	return t.folder(base, l).name(l.Channel.Tracks[track].Name).raw("/media.m3u8").query(l.Query, "&")
 }

@@ -41,12 +41,13 @@ func Media(l Listing, track int, skip bool) []byte {
 	breaks := breakTags{text: t}
 	// begin writes all of segment n that can be listed before it is whole.
 	begin := func(n timeline.Slot, row outcome.Row) {
+		row.From = n
 		if own := l.mapOf(track, row); own != "" && own != init {
 			init = own
 			t.initMap(init)
 		}
 		t.segmentDate(ch, g, n, formats.dateDelay(track, l.opening(row)))
-		if l.Parts != nil {
+		if len(l.Parts.of(n)) > 0 {
 			t.parts(l.Parts, &breaks, track, n, target)
 		} else {
 			breaks.ranges(ch, row, n, n+1)

@@ -2,6 +2,7 @@ package manifest
 
 import (
 	"slices"
+	"strings"
 	"time"
 
 	"lockstep/internal/media/timeline"
@@ -62,7 +63,8 @@ func MPD(l Listing) []byte {
 	}
 	if l.Form != Recording {
 		// The first clock is that of the region that was asked, under whatever prefix it has.
-		for _, base := range append([]string{"../.."}, l.Backups...) {
+		root := strings.Repeat("../", strings.Count(config.OutputPath(l.Output), "/"))
+		for _, base := range append([]string{root}, l.Backups...) {
 			t.raw(`<UTCTiming schemeIdUri="urn:mpeg:dash:utc:http-xsdate:2014" value="`).region(base).raw("/time\"/>\n")
 		}
 	}
@@ -128,7 +130,7 @@ func (t *text) backups(l *Listing) {
 	}
 	t.raw("<BaseURL serviceLocation=\"nearest\">./</BaseURL>\n")
 	for i, base := range l.Backups {
-		t.raw(`<BaseURL serviceLocation="backup-`).number(int64(i+1)).raw(`">`).folder(base, l.Channel.Name).raw("</BaseURL>\n")
+		t.raw(`<BaseURL serviceLocation="backup-`).number(int64(i+1)).raw(`">`).folder(base, l).raw("</BaseURL>\n")
 	}
 	if l.finished() {
 		return
@@ -139,7 +141,7 @@ func (t *text) backups(l *Listing) {
 	}
 	// dash.js reads only the first Location, and older ExoPlayers only the last.
 	for _, base := range slices.Concat([]string{""}, l.Backups, []string{""}) {
-		t.raw("<Location>").folder(base, l.Channel.Name).raw(name).query(l.Query, "&amp;").raw("</Location>\n")
+		t.raw("<Location>").folder(base, l).raw(name).query(l.Query, "&amp;").raw("</Location>\n")
 	}
 }
 

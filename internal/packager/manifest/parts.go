@@ -35,8 +35,11 @@ func (p *Parts) room() int64 {
 	return 96 * (p.Channel.Slots(partTargets+1) + int64(len(p.Channel.Tracks)))
 }
 
-// of returns the rows of as many of segment n's parts as there are.
+// of returns the rows of as many of segment n's parts as there are. An output's own window may begin before the first.
 func (p *Parts) of(n int64) []outcome.Row {
+	if p == nil || p.Channel.Slots(n) < p.Rows[0].From {
+		return nil
+	}
 	rows := p.Rows[p.Channel.Slots(n)-p.Rows[0].From:]
 	return rows[:min(p.Channel.Parts, int64(len(rows)))]
 }
@@ -44,9 +47,9 @@ func (p *Parts) of(n int64) []outcome.Row {
 // mapOf returns the init segment that a row's segment is listed under, or "" if it has no media. With parts
 // it is that of the first saved one, even if another makes the segment a gap, so that no saved part changes its init.
 func (l *Listing) mapOf(track int, row outcome.Row) string {
-	rows := []outcome.Row{row}
-	if l.Parts != nil {
-		rows = l.Parts.of(row.From)
+	rows := l.Parts.of(row.From)
+	if len(rows) == 0 {
+		rows = []outcome.Row{row}
 	}
 	for _, r := range rows {
 		if _, init := initOf(l.Channel, track, r); init != "" {
@@ -58,10 +61,10 @@ func (l *Listing) mapOf(track int, row outcome.Row) string {
 
 // opening returns the row that settles a segment's date, which is listed with its first part.
 func (l *Listing) opening(row outcome.Row) outcome.Row {
-	if l.Parts == nil {
-		return row
+	if parts := l.Parts.of(row.From); len(parts) > 0 {
+		return parts[0]
 	}
-	return l.Parts.of(row.From)[0]
+	return row
 }
 
 // partControl continues EXT-X-SERVER-CONTROL.

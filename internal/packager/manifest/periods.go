@@ -2,6 +2,7 @@ package manifest
 
 import (
 	"slices"
+	"time"
 
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/outcome"
@@ -20,6 +21,9 @@ type period struct {
 // and PeriodStart is all that is known of the slots that have left a live window: so there, each slot with a gap
 // stands alone. A slot that was made during a pause starts a live Period too, since those before it may be undecided.
 func periods(l *Listing) []period {
+	if l.OwnWindow && l.Form == Live {
+		return l.ownPeriods()
+	}
 	var all []period
 	live := l.Form == Live
 	for i, row := range l.Rows {
@@ -40,6 +44,30 @@ func periods(l *Listing) []period {
 		all = append(all, p)
 	}
 	return all
+}
+
+// PeriodSlots is how often a Period starts, at least, in an output's own window. So the Period of its first slot can be told from
+// so many rows before it. The archives, which may have to give those, do not record pauses.
+func PeriodSlots(ch *config.Channel) timeline.Slot { return ch.Segment.Into(5 * time.Minute) }
+
+// ownPeriods cuts an output's own window as an Event is cut, and also at each multiple of PeriodSlots.
+func (l *Listing) ownPeriods() (all []period) {
+	event, every := *l, PeriodSlots(l.Channel)
+	event.Form = Event
+	for _, p := range periods(&event) {
+		for from := p.listedFrom; from < p.listedTo; from = all[len(all)-1].listedTo {
+			all = append(all, period{from, from, min(from-from%every+every, p.listedTo), p.row})
+		}
+	}
+	all[0].start = l.PeriodStart
+	return all
+}
+
+// PeriodOf returns where the Period of a listed slot starts in an output's own window, given rows that begin with a Period.
+func (l Listing) PeriodOf(n timeline.Slot) timeline.Slot {
+	l.PeriodStart = l.from()
+	all := l.ownPeriods()
+	return all[slices.IndexFunc(all, func(p period) bool { return n < p.listedTo })].start
 }
 
 func sharePeriod(ch *config.Channel, a, b outcome.Row) bool {

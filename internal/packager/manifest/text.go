@@ -4,6 +4,8 @@ import (
 	"strconv"
 	"strings"
 	"time"
+
+	"lockstep/internal/plan/config"
 )
 
 // text is a manifest under construction. Numbers are written from integers, never from floats.
@@ -78,11 +80,11 @@ func (t *text) region(base string) *text { return t.escaped(strings.TrimRight(ba
 
 // folder writes the URL of a channel's folder in a region. For the base "" it writes nothing, which
 // leaves the URL relative to the manifest.
-func (t *text) folder(base, channel string) *text {
+func (t *text) folder(base string, l *Listing) *text {
 	if base == "" {
 		return t
 	}
-	return t.region(base).raw("/live/").name(channel).raw("/")
+	return t.region(base).raw(config.OutputPath(l.Output)).name(l.Channel.Name).raw("/")
 }
 
 // query writes a URL-encoded query, if there is one, with the format's own spelling of "&".

@@ -30,6 +30,7 @@ var (
 
 // answer responds to a request that is ready in state s: s is fresh for it, or it is final.
 func (c *channel) answer(s *state, q *request, later web.Replier) web.Response {
+	undelayed := s.inSlotsOf(q)
 	s = s.of(q)
 	switch final := c.isFinal(s, q); {
 	case s.Halted:
@@ -41,7 +42,7 @@ func (c *channel) answer(s *state, q *request, later web.Replier) web.Response {
 	case q.kind == initSegment:
 		return c.initSegment(s, q, later)
 	case final && q.kind == segment:
-		return c.mediaSegment(s, q, later)
+		return c.mediaSegment(undelayed, q, later)
 	case final:
 		return c.shifted(s, q, later)
 	case s.Expired && !s.listed() && q.kind != segment && (q.shift == nil || q.shift.from < s.Channel.End):
@@ -58,6 +59,8 @@ func (c *channel) answer(s *state, q *request, later web.Replier) web.Response {
 		return tooFar
 	case q.shift != nil:
 		return c.shifted(s, q, later)
+	case q.hasOwnWindow():
+		return c.ownWindow(s, *q, later)
 	case s.closed(c.origin.options.Now):
 		return c.lastWindow(s, *q, later)
 	}

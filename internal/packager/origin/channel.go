@@ -53,11 +53,15 @@ type channel struct {
 type state struct {
 	packager.View
 	backups   []string
-	documents []document    // shared by the states of one slot
+	documents *documents    // shared by the states of one slot
 	advanced  time.Duration // when the edge last moved
 
 	parts, joined *state         // the channel's other state, if it has parts
 	window        manifest.Parts // of the state whose slots are parts
+
+	// These are set only by delayed.
+	delay   time.Duration
+	nextDue time.Duration // when the clock moves the edge on, or 0 if only a View does
 }
 
 func (s *state) listed() bool { return len(s.Rows) > 0 }
@@ -96,8 +100,8 @@ func (c *channel) stateOf(view packager.View, last *state) *state {
 	} else {
 		next.advanced = c.origin.options.Now().Mono
 	}
-	if next.documents == nil && next.listed() {
-		next.documents = newDocuments(view.Channel)
+	if next.documents == nil {
+		next.documents = new(documents)
 	}
 	return next
 }
@@ -195,7 +199,7 @@ func (c *channel) standing(s *state, q *request) standing {
 
 // onAir reports whether, by this host's clock, a channel's first slot has ended and its last has not.
 func (c *channel) onAir(s *state) bool {
-	now := s.Channel.SlotAt(c.origin.options.Now().Wall)
+	now := s.Channel.SlotAt(s.clock(c.origin.options.Now))
 	return s.Channel.First < now && now < s.Channel.End
 }
 
@@ -219,9 +223,9 @@ func (c *channel) isPast(s *state, n timeline.Slot) bool {
 		return n <= s.Edge
 	}
 	if s.Expired || s.EndMissing {
-		return n < s.Channel.End
+		return n < s.Channel.End && (s.delay == 0 || n < s.Channel.SlotAt(s.clock(c.origin.options.Now)))
 	}
-	return n < min(s.Channel.End, s.Channel.SlotAt(c.origin.options.Now().Wall.Add(-historyAfter)))
+	return n < min(s.Channel.End, s.Channel.SlotAt(s.clock(c.origin.options.Now).Add(-historyAfter)))
 }
 
 // hold parks a request that was not ready in state s.
@@ -270,6 +274,9 @@ func (c *channel) deadline(s *state, q *request, why standing) time.Duration {
 // arrived before it, so for an answer that a cache will share it is asked again at the cover's end.
 func (c *channel) nextReview(s *state, q *request, why standing, now time.Duration) time.Duration {
 	deadline := c.deadline(s, q, why)
+	if due := s.of(q).nextDue; due != 0 {
+		deadline = min(deadline, due)
+	}
 	switch {
 	case why != stale:
 		return deadline

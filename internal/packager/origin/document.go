@@ -13,9 +13,9 @@ import (
 	"lockstep/internal/base/flight"
 	"lockstep/internal/base/spare"
 	"lockstep/internal/media/timeline"
+	"lockstep/internal/outcome"
 	"lockstep/internal/packager/manifest"
 	"lockstep/internal/packager/web"
-	"lockstep/internal/plan/config"
 )
 
 // body is a manifest in one encoding.
@@ -34,10 +34,22 @@ type document struct {
 // trackDocuments is a track's playlist and I-frame playlist, each whole and as a delta update.
 const trackDocuments = 4
 
-// newDocuments makes room for the master, the MPD, each track's documents, and last the MPD of a window
-// that has closed.
-func newDocuments(ch *config.Channel) []document {
-	return make([]document, int(media)+trackDocuments*len(ch.Tracks)+1)
+// documents is the live manifests for one slot, of each output that has been asked for any.
+type documents struct{ byOutput sync.Map }
+
+// outputDocuments is those of one output: the master, the MPD, each track's, and last the MPD of a window that has closed.
+type outputDocuments struct {
+	all      []document
+	excluded outcome.TrackSet // by its filter
+}
+
+func (s *state) documentsOf(out *output) *outputDocuments {
+	found, ok := s.documents.byOutput.Load(out)
+	if !ok {
+		all := make([]document, int(media)+trackDocuments*len(s.Channel.Tracks)+1)
+		found, _ = s.documents.byOutput.LoadOrStore(out, &outputDocuments{all, out.Filter.Excluded(s.Channel)})
+	}
+	return found.(*outputDocuments)
 }
 
 var unrendered = web.Text(http.StatusServiceUnavailable, "this manifest could not be rendered; the packager's log says why")
@@ -49,14 +61,14 @@ func (c *channel) live(s *state, q *request) web.Response {
 	if q.skip {
 		i += 2
 	}
-	l := s.listing(q.kind)
+	l, all := s.listing(q), s.documentsOf(q.output).all
 	if q.kind.isPlaylist() && !l.Lists(int(q.track)) {
 		return notCarried
 	}
 	if q.kind == mpd && s.closed(c.origin.options.Now) {
-		i, l.Form = len(s.documents)-1, manifest.Recording
+		i, l.Form = len(all)-1, manifest.Recording
 	}
-	d := &s.documents[i]
+	d := &all[i]
 	d.rendered.Do(func() {
 		_ = flight.Contain(func() error { d.plain = c.render(q, l); return nil }) // a failure leaves no bytes
 	})

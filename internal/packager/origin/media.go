@@ -91,7 +91,7 @@ func (c *channel) mediaSegment(s *state, q *request, later web.Replier) web.Resp
 	if !live && q.busy {
 		return c.origin.shed(later)
 	}
-	if live && q.delay != 0 && q.delay != s.delay(q) {
+	if live && q.delay != 0 && q.delay != s.lateness(q) {
 		return noName
 	}
 	if !s.isStored(q, live) {
@@ -141,8 +141,8 @@ func (c *channel) segmentResponse(s *state, ref segments.Ref, found *segments.Se
 	return response
 }
 
-// delay returns the ticks by which a segment of the live window is presented late.
-func (s *state) delay(q *request) int64 {
+// lateness returns the ticks by which a segment of the live window is presented late.
+func (s *state) lateness(q *request) int64 {
 	row := s.Rows[q.slot-s.Rows[0].From]
 	if q.standIn == slate {
 		return manifest.SlateDelay(s.Channel, s.Inits, int(q.track), row)

@@ -6,6 +6,7 @@
 package origin
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"net/http"
@@ -19,6 +20,7 @@ import (
 	"lockstep/internal/outcome"
 	"lockstep/internal/packager"
 	"lockstep/internal/packager/manifest"
+	"lockstep/internal/packager/secrets"
 	"lockstep/internal/packager/segments"
 	"lockstep/internal/packager/web"
 	"lockstep/internal/plan/config"
@@ -50,7 +52,8 @@ type Options struct {
 	Cluster *config.Cluster
 	Core    Core
 	Reader  *segments.Cache
-	Metrics func() []byte // the page at /metrics, or nil if it is not public; it may block
+	Secrets *secrets.Files // has read the files of Cluster's outputs
+	Metrics func() []byte  // the page at /metrics, or nil if it is not public; it may block
 	// Confirmed reports whether the cluster file is known to be the one in force. Nil stands for always.
 	Confirmed func() bool
 	// Seek looks up a channel that Cluster lacks, as lookup.Cache does. Nil stands for a Cluster that has them all.
@@ -83,6 +86,7 @@ type Origin struct {
 	roster   roster
 	followed sync.Map // of the channels, as keys, those that the packager follows
 	backups  []string
+	outputs  atomic.Pointer[outputs]
 	past     past
 	pages    pages
 }
@@ -90,13 +94,15 @@ type Origin struct {
 // New returns an Origin whose background work ends with ctx. Call Sweep regularly.
 func New(ctx context.Context, options Options) *Origin {
 	o := &Origin{options: options, past: newPast(ctx), pages: newPages(ctx)}
+	o.outputs.Store(&outputs{})
 	o.Reconfigure(options.Cluster)
 	return o
 }
 
-// Reconfigure adopts a new list of channels and of backup regions.
+// Reconfigure adopts a new list of channels, outputs and backup regions.
 func (o *Origin) Reconfigure(cluster *config.Cluster) {
 	o.backups = manifest.BackupsOf(cluster)
+	o.configureOutputs(cluster)
 	o.carryOver(cluster)
 }
 
@@ -133,20 +139,31 @@ func (o *Origin) Serve(r *web.Request, later web.Replier) web.Response {
 }
 
 func (o *Origin) serve(r *web.Request, later web.Replier) web.Response {
-	name, rest, ok := cutChannel(r.Path)
+	name, rest, ok := cutOutput(r.Path)
 	if !ok {
 		return o.page(r, later)
+	}
+	out, refusal := o.admit(name, r)
+	if refusal != nil {
+		return *refusal
+	}
+	name, rest, ok = bytes.Cut(rest, []byte{'/'})
+	if !ok {
+		return noPath
 	}
 	c := o.channel(name)
 	if c == nil {
 		return o.seek(string(name), r, later)
 	}
 	s := c.state.Load()
-	q := request{arrived: r.Arrived, gzip: r.Gzip, busy: r.Busy, impatient: r.Patience > 0}
+	q := request{output: out, arrived: r.Arrived, gzip: r.Gzip, busy: r.Busy, impatient: r.Patience > 0}
 	if refusal := q.parse(s, rest, r); refusal == &noTrack || refusal == &noSlate {
 		return o.unknown(*refusal)
 	} else if refusal != nil {
 		return *refusal
+	}
+	if s.isFilteredOut(&q) {
+		return filteredOut
 	}
 	if c.standing(s, &q) != ready {
 		return c.hold(s, &q, later)

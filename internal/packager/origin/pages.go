@@ -25,7 +25,7 @@ func newPages(ctx context.Context) pages {
 
 var noMetrics = web.Text(http.StatusForbidden, "metrics need an operator's certificate, at the packager's other address")
 
-// page answers the paths outside /live/.
+// page answers the paths outside the outputs.
 func (o *Origin) page(r *web.Request, later web.Replier) web.Response {
 	var build func() web.Response
 	switch string(r.Path) {

@@ -57,20 +57,29 @@ func (s *state) given() packager.View {
 
 // of returns the state that answers a request.
 func (s *state) of(q *request) *state {
+	if q.output.Delay > 0 && s.delay == 0 {
+		return s.inSlotsOf(q).delayed(q.output)
+	}
+	return s.inSlotsOf(q)
+}
+
+// inSlotsOf returns the state whose slots are those that a request counts in.
+func (s *state) inSlotsOf(q *request) *state {
 	if q.inParts && s.parts != nil {
 		return s.parts
 	}
 	return s
 }
 
-// listing returns what a live manifest of that kind is made from. A media playlist changes with each
+// listing returns what a live manifest is made from. A media playlist changes with each
 // part, but lists segments.
-func (s *state) listing(k kind) manifest.Listing {
-	if k == media && s.joined != nil {
+func (s *state) listing(q *request) manifest.Listing {
+	if q.kind == media && s.joined != nil {
 		s = s.joined
 	}
 	l := manifest.Listing{
 		Channel: s.Channel, Inits: s.Inits, Firsts: s.FirstInits, Rows: s.Rows, PeriodStart: s.PeriodStart, Backups: s.backups, Ended: s.ended(),
+		Output: q.output.Name, Excluded: s.documentsOf(q.output).excluded,
 	}
 	if s.parts != nil {
 		l.Parts = &s.parts.window

@@ -45,6 +45,7 @@ const (
 
 // request is a viewer's request for something of one channel, parsed. It holds none of its bytes.
 type request struct {
+	output             *output
 	init               outcome.Digest // of an init segment; zero for the first
 	arrived, sharedFor time.Duration
 
@@ -88,14 +89,6 @@ var (
 	tooLong     = web.Text(http.StatusBadRequest, fmt.Sprintf("a manifest holds at most %d slots: ask for a later start", MaxSpan))
 )
 
-// cutChannel splits /live/{channel}/{rest}.
-func cutChannel(path []byte) (name, rest []byte, ok bool) {
-	if path, ok = bytes.CutPrefix(unescape(path), []byte("/live/")); !ok {
-		return nil, nil, false
-	}
-	return bytes.Cut(path, []byte{'/'})
-}
-
 // unescape undoes percent-encoding. It leaves "+" alone, so that a time zone needs no escaping.
 func unescape(b []byte) []byte {
 	if bytes.IndexByte(b, '%') < 0 {
@@ -107,14 +100,14 @@ func unescape(b []byte) []byte {
 
 // parse reads the path below the channel's folder, and the query. It returns a refusal or nil.
 func (q *request) parse(s *state, path []byte, r *web.Request) *web.Response {
-	ch := s.Channel
+	ch, listsParts := s.Channel, s.parts != nil && q.output.Delay == 0
 	track, file, nested := bytes.Cut(path, []byte{'/'})
 	switch {
 	case string(path) == "master.m3u8":
 		q.kind = master
 	case string(path) == "manifest.mpd":
 		q.kind = mpd
-	case string(path) == manifest.PartsMPD && s.parts != nil:
+	case string(path) == manifest.PartsMPD && listsParts:
 		q.kind, q.inParts = mpd, true
 	case !nested:
 		return &noPath
@@ -132,7 +125,7 @@ func (q *request) parse(s *state, path []byte, r *web.Request) *web.Response {
 		case q.firstFrame:
 			q.kind = iFrames
 		default:
-			q.kind, q.inParts = media, s.parts != nil
+			q.kind, q.inParts = media, listsParts
 		}
 	}
 	if q.kind != master {

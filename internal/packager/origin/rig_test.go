@@ -25,6 +25,7 @@ import (
 	"lockstep/internal/outcome"
 	"lockstep/internal/packager"
 	"lockstep/internal/packager/origin"
+	"lockstep/internal/packager/secrets"
 	"lockstep/internal/packager/segments"
 	"lockstep/internal/packager/web"
 	"lockstep/internal/plan/config"
@@ -43,6 +44,7 @@ const (
 type rig struct {
 	*testing.T
 	origin  *origin.Origin
+	secrets secrets.Files
 	ch      *config.Channel
 	inits   [][]byte
 	started time.Time
@@ -93,6 +95,7 @@ func newRig(t *testing.T, ch *config.Channel) *rig {
 	r.inits = [][]byte{picture.Init(ch, 0), picture.Init(ch, 1)}
 	r.origin = origin.New(t.Context(), origin.Options{
 		Cluster: &config.Cluster{Channels: []*config.Channel{ch}}, Core: r, Reader: segments.NewCache(t.Context(), r, segments.NoKeeper{}, 1<<20), Now: r.now,
+		Secrets:   &r.secrets,
 		Confirmed: func() bool { return !r.cutOff.Load() }, ArchiveEra: func(string) uint64 { return r.era.Load() },
 		Deleted: func(ctx context.Context, _ *config.Channel, from, to timeline.Slot) (deleted, doubted span.Set[timeline.Slot]) {
 			if r.probing > 0 {

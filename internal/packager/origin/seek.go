@@ -15,7 +15,7 @@ func (o *Origin) seek(name string, r *web.Request, later web.Replier) web.Respon
 		return o.unknown(noChannel)
 	}
 	kept := *r // the server reuses its memory
-	kept.Path, kept.Query = bytes.Clone(r.Path), bytes.Clone(r.Query)
+	kept.Path, kept.Query, kept.Secret = bytes.Clone(r.Path), bytes.Clone(r.Query), bytes.Clone(r.Secret)
 	o.options.Seek(name, func(err error) {
 		switch {
 		case o.channel([]byte(name)) != nil:

@@ -62,6 +62,7 @@ func (t turns) take(work func() error) error {
 // recipe is everything that the bytes of a made body depend on.
 type recipe struct {
 	channel      *config.Channel
+	output       *output // of a manifest
 	backups      *string // the first; a reload makes a new list
 	query        string
 	era          uint64 // see expiry
@@ -76,7 +77,7 @@ type recipe struct {
 	ended, slate bool
 }
 
-// product is a made body. An append-only manifest replaces its own version for the slot before.
+// product is a made body. A manifest that follows the edge replaces its own version for the slot before.
 type product struct {
 	body
 	to timeline.Slot
@@ -88,6 +89,8 @@ func (c *channel) made(r recipe, later web.Replier, build func(context.Context) 
 	key := r
 	if r.form == manifest.Event {
 		key.to = 0
+	} else if r.form == manifest.Live && r.output != nil {
+		key.from, key.to = 0, 0
 	}
 	if kept, ok := p.made.Get(key); ok && kept.to >= r.to {
 		return respond(&kept.body)
@@ -114,7 +117,8 @@ func (c *channel) made(r recipe, later web.Replier, build func(context.Context) 
 // shifted answers a request for a manifest with ?start=. A range grows as an Event until all of it is decided.
 func (c *channel) shifted(s *state, asked *request, later web.Replier) web.Response {
 	q := *asked // outlives this call
-	r := recipe{channel: s.Channel, era: c.era(), from: q.shift.from, track: q.track, firsts: int32(len(s.FirstInits)), kind: q.kind, gzip: q.gzip}
+	r := c.recipeFor(s, &q)
+	r.from = q.shift.from
 	if c.isFinal(s, &q) {
 		r.form, r.to = manifest.Recording, min(q.shift.to, s.Channel.End)
 		q.blocking, q.skip = false, false // nothing blocks or skips after EXT-X-ENDLIST
@@ -125,9 +129,7 @@ func (c *channel) shifted(s *state, asked *request, later web.Replier) web.Respo
 		return noSlots
 	}
 	if !q.kind.isPlaylist() { // so playlists are shared by all the starts within a slot
-		if r.query = q.shift.query; len(s.backups) > 0 {
-			r.backups = &s.backups[0]
-		}
+		r.query = q.shift.query
 	}
 	low := !q.blocking && !q.skip // those follow the live edge
 	if q.busy && low {
@@ -135,19 +137,11 @@ func (c *channel) shifted(s *state, asked *request, later web.Replier) web.Respo
 	}
 	build := func(ctx context.Context) (b body, err error) {
 		l := manifest.Listing{Channel: s.Channel, Firsts: s.FirstInits, Form: r.form, Query: r.query, Backups: s.backups, Ended: r.ended}
-		if err := c.gather(ctx, s, r, &l); err != nil {
+		l.Output, l.Excluded = q.output.Name, s.documentsOf(q.output).excluded
+		if err := c.gather(ctx, s, r.from, r.to, &l); err != nil {
 			return b, err
 		}
-		if q.kind.isPlaylist() && !l.Lists(int(q.track)) {
-			return b, errNotCarried
-		}
-		err = c.origin.past.renderers.take(func() error {
-			if b = c.render(&q, l); q.gzip {
-				b = b.compress()
-			}
-			return nil
-		})
-		return b, err
+		return c.renderInTurn(&q, l)
 	}
 	respond := func(b *body) web.Response {
 		response := q.manifest(b, recordingLife)
@@ -164,9 +158,33 @@ func (c *channel) shifted(s *state, asked *request, later web.Replier) web.Respo
 	})
 }
 
-// gather fills in a listing's init segments and rows.
-func (c *channel) gather(ctx context.Context, s *state, r recipe, l *manifest.Listing) (err error) {
-	if l.Rows, err = c.origin.past.history.rows(ctx, c, s, r.from, r.to); err != nil {
+// recipeFor returns the recipe of the manifest that q asks for, but for its form and its slots.
+func (c *channel) recipeFor(s *state, q *request) recipe {
+	r := recipe{channel: s.Channel, output: q.output, era: c.era(), track: q.track, firsts: int32(len(s.FirstInits)), kind: q.kind, gzip: q.gzip}
+	if !q.kind.isPlaylist() && len(s.backups) > 0 {
+		r.backups = &s.backups[0]
+	}
+	return r
+}
+
+// renderInTurn renders a manifest that may be long, once the processor can be spared.
+func (c *channel) renderInTurn(q *request, l manifest.Listing) (b body, err error) {
+	if q.kind.isPlaylist() && !l.Lists(int(q.track)) {
+		return b, errNotCarried
+	}
+	err = c.origin.past.renderers.take(func() error {
+		b = c.render(q, l)
+		if q.gzip {
+			b = b.compress()
+		}
+		return nil
+	})
+	return b, err
+}
+
+// gather fills in a listing's rows, those of [from, to), and their init segments.
+func (c *channel) gather(ctx context.Context, s *state, from, to timeline.Slot, l *manifest.Listing) (err error) {
+	if l.Rows, err = c.origin.past.history.rows(ctx, c, s, from, to); err != nil {
 		return err
 	}
 	l.Inits, err = initsOf(ctx, c.core(s), s, l.Rows)

@@ -28,6 +28,8 @@ func (r *Request) take(name, value []byte) {
 		r.IfNoneMatch = join(r.IfNoneMatch, value)
 	case is(name, "lockstep-period"):
 		r.SharedFor = max(r.SharedFor, restOfPeriod(value))
+	case is(name, "lockstep-cdn-secret"):
+		r.Secret = value
 	case is(name, "prefer"):
 		r.Patience = max(r.Patience, preferredWait(value))
 	}

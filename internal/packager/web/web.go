@@ -32,6 +32,7 @@ type Replier interface{ Reply(Response) }
 // Request is what a Handler needs to know. Path and Query are as the viewer encoded them.
 type Request struct {
 	Path, Query []byte
+	Secret      []byte        // the header Lockstep-CDN-Secret
 	Arrived     time.Duration // timeline.Mono, read after the request's last byte
 	SharedFor   time.Duration // a cache will give the answer to requests that arrive this much later
 	Patience    time.Duration // how long the sender waits for an answer; 0 if it has not said

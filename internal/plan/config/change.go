@@ -20,7 +20,7 @@ func CheckChange(old, next *Cluster, now time.Time, removed ...Removal) error {
 	case next.ArchiveSpan != old.ArchiveSpan:
 		return errors.New("archive_span cannot change: it names the archive's objects")
 	}
-	if err := checkRevoked(old, next); err != nil {
+	if err := cmp.Or(checkRevoked(old, next), checkOutputs(old, next)); err != nil {
 		return err
 	}
 	c := newChange(old, next, now, MinNotice, removed)

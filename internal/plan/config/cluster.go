@@ -15,6 +15,7 @@ type Cluster struct {
 	Sites       [outcome.Sites]Site
 	Regions     []Region
 	Channels    []*Channel
+	Outputs     []Output // by name
 	Revoked     []string // the users whose credentials no longer count, in order
 
 	Window        int64         // slots in a live manifest

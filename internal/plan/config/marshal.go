@@ -30,6 +30,7 @@ func treeOf(c *Cluster) *yaml.Node {
 	root := block().set("version", Version).set("credentials", c.Credentials).set("window", c.Window).
 		set("max_source_skew", c.MaxSourceSkew).set("repair_after", c.RepairAfter.String()).set("wait_for_site", c.WaitForSite).
 		set("standby", c.Standby).set("retention", c.Retention).set("archive_span", c.ArchiveSpan).set("revoked", marshalRevoked(c.Revoked))
+	root.set("outputs", marshalOutputs(c.Outputs))
 	if c.Source != nil {
 		root.set("source", nodeLine(c.Source.Name, c.Source.Address, c.Source.Listen).set("seed", c.Source.Seed))
 	}

@@ -95,7 +95,7 @@ func onlyDocument(text []byte) (*yaml.Node, error) {
 
 func readCluster(root value) *Cluster {
 	field := root.fields("version", "credentials", "window", "max_source_skew", "repair_after", "standby", "wait_for_site", "retention",
-		"archive_span", "source", "sites", "regions", "ladders", "channels", "revoked")
+		"archive_span", "source", "sites", "regions", "ladders", "channels", "revoked", "outputs")
 	if version := field("version").integer(Version, 1, 1<<31); version != Version {
 		field("version").failf("this program reads version %d, not %d", Version, version)
 		return nil
@@ -108,6 +108,7 @@ func readCluster(root value) *Cluster {
 		Standby:       field("standby").flag(),
 		WaitForSite:   field("wait_for_site").duration(DefaultWaitForSite, 10*time.Second, 24*time.Hour),
 		ArchiveSpan:   field("archive_span").integer(DefaultArchiveSpan, 1, 1000),
+		Outputs:       readOutputs(field("outputs")),
 		Revoked:       readRevoked(field("revoked")),
 	}
 	if c.Credentials == "" {

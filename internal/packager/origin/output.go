@@ -1,0 +1,92 @@
+package origin
+
+import (
+	"bytes"
+	"errors"
+	"net/http"
+	"reflect"
+
+	"lockstep/internal/media/timeline"
+	"lockstep/internal/packager/secrets"
+	"lockstep/internal/packager/web"
+	"lockstep/internal/plan/config"
+)
+
+// output is one of the plan's outputs. It keeps its address while its settings stay, so that can be part of a cache's key.
+type output struct {
+	config.Output
+	now func() timeline.Instant
+}
+
+// outputs is all of them, by name.
+type outputs map[string]*output
+
+func (o *Origin) configureOutputs(cluster *config.Cluster) {
+	before, after := *o.outputs.Load(), outputs{}
+	live, _ := cluster.Output(config.LiveOutput)
+	for _, planned := range append([]config.Output{live}, cluster.Outputs...) {
+		kept := before[planned.Name]
+		if kept == nil || !reflect.DeepEqual(kept.Output, planned) {
+			kept = &output{planned, o.options.Now}
+		}
+		after[planned.Name] = kept
+	}
+	o.outputs.Store(&after)
+}
+
+// cutOutput splits /out/{output}/{rest}, or /live/{rest}.
+func cutOutput(path []byte) (name, rest []byte, ok bool) {
+	path = unescape(path)
+	if bytes.HasPrefix(path, []byte("/live/")) {
+		return bytes.Cut(path[1:], []byte{'/'})
+	}
+	path, ok = bytes.CutPrefix(path, []byte("/out/"))
+	if !ok {
+		return nil, nil, false
+	}
+	return bytes.Cut(path, []byte{'/'})
+}
+
+var (
+	noOutput    = web.Text(http.StatusNotFound, "no such output")
+	filteredOut = web.Text(http.StatusNotFound, "this output's filter leaves that out")
+	wrongSecret = web.Text(http.StatusForbidden, secrets.ErrWrong.Error())
+	noSecrets   = web.Text(http.StatusServiceUnavailable, "this packager cannot read the output's secrets; try another")
+)
+
+// admit returns the output that a request names, or else a refusal. It comes before all else, so that a stranger
+// learns nothing of the channels and starts no work.
+func (o *Origin) admit(name []byte, r *web.Request) (*output, *web.Response) {
+	out := (*o.outputs.Load())[string(name)]
+	switch {
+	case out == nil:
+		return nil, new(o.unknown(noOutput))
+	case out.SecretsFile == "":
+		return out, nil
+	}
+	err := o.options.Secrets.Check(out.SecretsFile, r.Secret)
+	switch {
+	case errors.Is(err, secrets.ErrWrong):
+		return nil, &wrongSecret
+	case err != nil:
+		return nil, &noSecrets
+	}
+	return out, nil
+}
+
+// isFilteredOut reports whether q asks for a track that its output leaves out, or for a manifest that would have nothing to play.
+func (s *state) isFilteredOut(q *request) bool {
+	if q.output.Filter.String() == "" {
+		return false
+	}
+	excluded := s.documentsOf(q.output).excluded
+	if q.kind != master && q.kind != mpd {
+		return excluded.Has(int(q.track))
+	}
+	for i := range s.Channel.Tracks {
+		if s.Channel.Tracks[i].Kind != config.Text && !excluded.Has(i) {
+			return false
+		}
+	}
+	return true
+}

@@ -1,0 +1,68 @@
+package origin
+
+import (
+	"context"
+
+	"lockstep/internal/media/timeline"
+	"lockstep/internal/packager/manifest"
+	"lockstep/internal/packager/web"
+)
+
+// hasOwnWindow reports whether q, if it asks for a live manifest, is answered by ownWindow. An MPD of parts is only for those who
+// stay at the edge, so it always has the cluster's window.
+func (q *request) hasOwnWindow() bool {
+	return q.output.HasOwnWindow() && (q.kind != mpd || !q.inParts)
+}
+
+// ownWindow answers with a live manifest of an output that has its own window or a delay. The rows come folded, from the channel's
+// history, so a delta update costs by the gaps and cues in the window and not by its length.
+func (c *channel) ownWindow(s *state, q request, later web.Replier) web.Response {
+	whole, to := s, s.Edge+1 // the state and the end in segments
+	if s.joined != nil {
+		whole, to = s.joined, s.joined.Edge+1
+	}
+	from, readFrom := c.windowStart(whole, q.output, to)
+	r := c.recipeFor(whole, &q)
+	r.form, r.from, r.to, r.ended, r.skip = manifest.Live, from, s.Edge+1, s.ended(), q.skip
+	closed := s.ended() && s.clock(q.output.now).Sub(whole.Channel.Start(to)) > manifest.Depth(whole.Channel, to-from)
+	if closed && q.kind == mpd {
+		r.form = manifest.Recording
+	}
+	life := c.life(s, &q)
+	answer := func() web.Response {
+		return c.made(r, later, func(ctx context.Context) (body, error) {
+			l := whole.listing(&q)
+			l.Form, l.Ended, l.OwnWindow = r.form, r.ended, true
+			if !q.inParts {
+				l.Parts = nil
+			}
+			if err := c.gather(ctx, whole, readFrom, to, &l); err != nil {
+				return body{}, err
+			}
+			l.PeriodStart = l.PeriodOf(from)
+			l.Rows = clip(l.Rows, from, to)
+			return c.renderInTurn(&q, l)
+		}, func(b *body) web.Response { return q.manifest(b, life) })
+	}
+	if closed {
+		return c.unlessExpired(whole, from, to, later, answer)
+	}
+	return answer()
+}
+
+// windowStart returns the first segment of an output's window that ends before to, and the first whose row tells where its DASH
+// Period starts. The window gives up what retention has taken, but is never shorter than the cluster's on that account.
+func (c *channel) windowStart(s *state, out *output, to timeline.Slot) (from, readFrom timeline.Slot) {
+	ch, usual := s.Channel, c.origin.roster.cluster.Load().Window
+	every := manifest.PeriodSlots(ch)
+	from = max(ch.First, to-min(out.WindowIn(ch, usual), MaxSpan-every))
+	readFrom = max(ch.First, from-from%every)
+	stored, _, _ := s.asArchived(from, to)
+	oldest := stored.Channel.SegmentFrom(c.origin.options.Core.Oldest(stored.Channel))
+	if readFrom >= oldest {
+		return from, readFrom
+	}
+	nextPeriod := (oldest + every - 1) / every * every
+	from = max(from, min(nextPeriod, to-usual))
+	return from, min(from, max(oldest, from-from%every))
+}

@@ -1,0 +1,107 @@
+package config
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+)
+
+// LiveOutput is the output that is served under /live/. Every cluster has it, whether or not its file says so.
+const LiveOutput = "live"
+
+// Limits on outputs.
+const (
+	MaxOutputs      = 64
+	MaxOutputWindow = 24 * time.Hour
+	MaxOutputDelay  = 24 * time.Hour
+)
+
+// Output is a named view of every channel. Only its secrets may change, since viewers hold its manifests.
+type Output struct {
+	Name        string
+	Filter      Filter
+	Window      time.Duration // of its live manifests; 0 for the cluster's
+	Delay       time.Duration // behind the live edge
+	SecretsFile string        // on each packager's host; "" if anyone may ask
+}
+
+// Output returns the output with that name.
+func (c *Cluster) Output(name string) (_ Output, exists bool) {
+	i := slices.IndexFunc(c.Outputs, func(o Output) bool { return o.Name == name })
+	if i < 0 {
+		return Output{Name: name}, name == LiveOutput
+	}
+	return c.Outputs[i], true
+}
+
+// OutputPath returns the path under which the named output has its channels' folders. "" stands for LiveOutput.
+func OutputPath(name string) string {
+	if name == "" || name == LiveOutput {
+		return "/live/"
+	}
+	return "/out/" + name + "/"
+}
+
+// HasOwnWindow reports whether its live manifests list other slots than the cluster's window has.
+func (o *Output) HasOwnWindow() bool { return o.Window > 0 || o.Delay > 0 }
+
+// DelayIn returns the delay as a number of a channel's segments, rounded up.
+func (o *Output) DelayIn(ch *Channel) int64 { return ch.SegmentFrom(-ch.Segment.Into(-o.Delay)) }
+
+// WindowIn returns how many of a channel's segments its live manifests list, given the cluster's window.
+func (o *Output) WindowIn(ch *Channel, usual int64) int64 {
+	if o.Window == 0 {
+		return usual
+	}
+	const leastTargets = 3 // RFC 8216, section 6.2.2
+	length := max(o.Window, leastTargets*time.Duration(ch.TargetDuration())*time.Second)
+	return ch.SegmentFrom(-ch.Segment.Into(-length))
+}
+
+func readOutputs(v value) (outputs []Output) {
+	entries := v.entries()
+	if len(entries) > MaxOutputs {
+		v.failf("at most %d are allowed", MaxOutputs)
+		return nil
+	}
+	for _, entry := range entries {
+		if !namePattern.MatchString(entry.key) {
+			entry.failf("expected %s", nameForm)
+		}
+		if !entry.present() {
+			entry.failf("has no settings; write {} for an output that needs none")
+		}
+		field := entry.fields("filter", "window", "delay", "secrets_file")
+		filter, err := ParseFilter(field("filter").text())
+		if err != nil {
+			field("filter").failf("%v", err)
+		}
+		outputs = append(outputs, Output{
+			Name: entry.key, Filter: filter, SecretsFile: field("secrets_file").path(),
+			Window: field("window").duration(0, time.Second, MaxOutputWindow), Delay: field("delay").duration(0, 0, MaxOutputDelay),
+		})
+	}
+	slices.SortFunc(outputs, func(a, b Output) int { return strings.Compare(a.Name, b.Name) })
+	return outputs
+}
+
+func marshalOutputs(outputs []Output) mapping {
+	all := block()
+	for _, o := range outputs {
+		settings := line().set("filter", o.Filter.String()).set("window", o.Window).set("delay", o.Delay).set("secrets_file", o.SecretsFile)
+		all.Content = append(all.Content, word(o.Name), settings.Node)
+	}
+	return all
+}
+
+func checkOutputs(old, next *Cluster) error {
+	for _, named := range append([]Output{{Name: LiveOutput}}, old.Outputs...) {
+		was, _ := old.Output(named.Name)
+		is, stays := next.Output(named.Name)
+		if stays && (is.Filter.String() != was.Filter.String() || is.Window != was.Window || is.Delay != was.Delay) {
+			return fmt.Errorf("output %s: only its secrets_file can change, since viewers hold its manifests; add an output with another name", was.Name)
+		}
+	}
+	return nil
+}
