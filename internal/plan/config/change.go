@@ -124,6 +124,8 @@ func (c change) checkChannel(was, is *Channel) error {
 		return fmt.Errorf("stores still hold it: give it an `end`, and remove it once retention (%s) has passed", c.old.Retention)
 	case is == nil:
 		return nil
+	case is.Protect != was.Protect:
+		return errors.New("`protect` is fixed when a channel is created; add a channel with a new name")
 	case was.First >= horizon && is.First < is.SlotFrom(c.horizon):
 		return c.tooSoon("start")
 	case is.Fingerprint() == was.Fingerprint() && !keepsTracks(was, is):

@@ -49,6 +49,9 @@ type Channel struct {
 	Order    [outcome.Sites]outcome.Site // whose pictures to prefer, best first; zero leaves it to Preference
 	Distrust []Distrust
 
+	Protect   Protection
+	Blackouts []Blackout
+
 	Archived         bool          // it has ended and left the stores, and End is the slot that was decided
 	ArchiveRetention time.Duration // in place of every region's; 0 leaves it to them
 	Holds            []Hold
@@ -93,6 +96,9 @@ func (ch *Channel) Fingerprint() uint64 {
 	text := fmt.Sprintln(ch.Name, ch.Epoch.UnixNano(), ch.Segment, ch.Offset, ch.First)
 	if ch.HasParts() {
 		text += fmt.Sprintln(ch.Parts)
+	}
+	if ch.Protected() {
+		text += fmt.Sprintln("protect", ch.Protect.Keys, int64(ch.Protect.Rotate))
 	}
 	for _, t := range ch.Tracks {
 		if t.From != 0 {

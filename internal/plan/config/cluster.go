@@ -17,6 +17,7 @@ type Cluster struct {
 	Channels    []*Channel
 	Outputs     []Output // by name
 	Revoked     []string // the users whose credentials no longer count, in order
+	KeyServers  map[string]KeyServer
 
 	Window        int64         // slots in a live manifest
 	MaxSourceSkew time.Duration // how far a source may be from a host's clock

@@ -31,6 +31,7 @@ func treeOf(c *Cluster) *yaml.Node {
 		set("max_source_skew", c.MaxSourceSkew).set("repair_after", c.RepairAfter.String()).set("wait_for_site", c.WaitForSite).
 		set("standby", c.Standby).set("retention", c.Retention).set("archive_span", c.ArchiveSpan).set("revoked", marshalRevoked(c.Revoked))
 	root.set("outputs", marshalOutputs(c.Outputs))
+	root.set("key_servers", marshalKeyServers(c.KeyServers))
 	if c.Source != nil {
 		root.set("source", nodeLine(c.Source.Name, c.Source.Address, c.Source.Listen).set("seed", c.Source.Seed))
 	}
@@ -153,6 +154,7 @@ func marshalChannel(c *Cluster, ch *Channel, ladder string) mapping {
 		m.set("order", order)
 	}
 	marshalRights(m, ch)
+	m.set("protect", line().set("keys", ch.Protect.Keys).set("rotate", ch.Protect.Rotate)).set("blackouts", marshalBlackouts(ch))
 	var distrust []mapping
 	for _, d := range ch.Distrust {
 		distrust = append(distrust, line().set("site", c.Sites[d.Site].Name).set("from", start(d.From)).set("until", start(d.To)))

@@ -95,7 +95,7 @@ func onlyDocument(text []byte) (*yaml.Node, error) {
 
 func readCluster(root value) *Cluster {
 	field := root.fields("version", "credentials", "window", "max_source_skew", "repair_after", "standby", "wait_for_site", "retention",
-		"archive_span", "source", "sites", "regions", "ladders", "channels", "revoked", "outputs")
+		"archive_span", "source", "sites", "regions", "ladders", "channels", "revoked", "key_servers", "outputs")
 	if version := field("version").integer(Version, 1, 1<<31); version != Version {
 		field("version").failf("this program reads version %d, not %d", Version, version)
 		return nil
@@ -111,6 +111,7 @@ func readCluster(root value) *Cluster {
 		Outputs:       readOutputs(field("outputs")),
 		Revoked:       readRevoked(field("revoked")),
 	}
+	c.KeyServers = readKeyServers(field("key_servers"))
 	if c.Credentials == "" {
 		c.Credentials = filepath.Join(root.r.dir, "certs")
 	}

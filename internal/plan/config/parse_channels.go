@@ -107,7 +107,7 @@ func readChannels(c *Cluster, v value, ladders map[string][]rung) {
 	ports := feedPorts{}
 	for _, entry := range v.list(0, MaxChannels) {
 		field := entry.fields("name", "ladder", "start", "end", "epoch", "segment", "part", "offset", "external", "feed", "slate", "order", "distrust", "changes", "group", "encoders", "moves",
-			"archive_retention", "holds")
+			"archive_retention", "holds", "protect", "blackouts")
 		ch := &Channel{
 			Name: field("name").uniqueName("channel"), Epoch: field("epoch").time(defaultEpoch),
 			Segment: field("segment").ratio(defaultSegment), Offset: field("offset").ratio(zero),
@@ -133,6 +133,8 @@ func readChannels(c *Cluster, v value, ladders map[string][]rung) {
 			readMoves(ch, moves)
 		}
 		readRights(ch, field("archive_retention"), field("holds"))
+		ch.Protect, ch.Blackouts = readProtection(ch, field("protect")), readBlackouts(ch, field("blackouts"))
+		checkKeyServerOf(c, ch, field("protect"))
 		checkText(ch, field)
 		checkWindow(c, ch, field("segment"))
 		checkFitsS3(c, ch, entry)

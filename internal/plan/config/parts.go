@@ -103,6 +103,10 @@ func (ch *Channel) regridded(length timeline.Ratio, renumber func(timeline.Slot)
 	for i, d := range c.Distrust {
 		c.Distrust[i].From, c.Distrust[i].To = renumber(d.From), renumber(d.To)
 	}
+	c.Blackouts = slices.Clone(ch.Blackouts)
+	for i, b := range c.Blackouts {
+		c.Blackouts[i].From, c.Blackouts[i].To = renumber(b.From), renumber(b.To)
+	}
 	return &c, nil
 }
 

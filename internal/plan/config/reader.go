@@ -34,6 +34,7 @@ func (ms Mistakes) Error() string {
 // reader collects mistakes, so that the code that reads a file runs straight down and checks once.
 type reader struct {
 	inherited bool // see ParseInherited
+	recorded  bool // see Topology.ReadRecorded
 
 	groups       map[string]value         // where each was first named
 	storeChanges map[string][]storeChange // by group

@@ -66,6 +66,7 @@ func (t *Topology) ReadRecorded(keys, ladders *yaml.Node) (*Channel, error) {
 	for i, site := range t.cluster.Sites {
 		c.Sites[i] = Site{Name: site.Name, Encoders: []Encoder{{}}}
 	}
+	r.recorded = true
 	list := &yaml.Node{Kind: yaml.SequenceNode, Content: []*yaml.Node{keys}}
 	readChannels(&c, r.value("channels", list), readLadders(r.value("ladders", ladders)))
 	if r.failed() {

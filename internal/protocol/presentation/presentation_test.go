@@ -117,6 +117,7 @@ func TestARecordWithFieldsOfALaterReleaseIsRead(t *testing.T) {
 		codec.Bytes(c, &f.Init)
 		codec.Bytes(c, &extra)
 	})
+	c.Buf = append(c.Buf, 0, 0) // no keys, and no blackouts
 	codec.Bytes(&c, &extra)
 	c.EndFrame(whole)
 	r, err := Decode(c.Buf)

@@ -26,6 +26,10 @@ const formatsKept = 4
 // Record is a channel's presentation record. The zero Record is empty.
 type Record struct {
 	formats []Format // by track, and then by first slot
+
+	// These are what is in force in the slots that name the record. A segment goes by its first part's record.
+	Keys      *KeySet // nil for a clear channel
+	Blackouts []config.Blackout
 }
 
 // At returns a track's format in slot n, if the record reaches so far back.
@@ -115,12 +119,18 @@ func Decode(coded []byte) (*Record, error) {
 		return nil, c.Err()
 	}
 	r.Merge(&read) // which puts the formats in order
+	r.Keys, r.Blackouts = read.Keys, read.Blackouts
 	return &r, nil
 }
 
 func (r *Record) code(c *codec.Coder) {
 	defer c.EndFrame(c.BeginFrame())
 	codec.Slice(c, &r.formats, config.MaxTracks*formatsKept, codeFormat)
+	if !c.Later() {
+		return
+	}
+	codec.Optional(c, &r.Keys, (*KeySet).code)
+	codec.Slice(c, &r.Blackouts, config.MaxBlackouts, codeBlackout)
 }
 
 func codeFormat(c *codec.Coder, f *Format) {

@@ -1,0 +1,138 @@
+package presentation
+
+import (
+	"slices"
+
+	"lockstep/internal/base/codec"
+	"lockstep/internal/media/timeline"
+	"lockstep/internal/outcome"
+	"lockstep/internal/plan/config"
+)
+
+// Class is the tracks that share a key. The numbers, and the limits in ClassOf, are a released format.
+type Class uint8
+
+// The classes.
+const (
+	Audio Class = iota
+	SD
+	HD
+	UHD
+	Classes = 4 // how many there are
+)
+
+// String returns the class as SPEKE's intendedTrackType has it.
+func (c Class) String() string { return [Classes]string{"AUDIO", "SD", "HD", "UHD"}[c] }
+
+// The most pixels in a picture of each class.
+const (
+	MaxSDPixels = 1024 * 576
+	MaxHDPixels = 1920 * 1080
+)
+
+// ClassOf returns the class of a track of sound or pictures. Subtitles are not encrypted.
+func ClassOf(t *config.Track) Class {
+	switch pixels := t.Width * t.Height; {
+	case t.Kind != config.Video:
+		return Audio
+	case pixels <= MaxSDPixels:
+		return SD
+	case pixels <= MaxHDPixels:
+		return HD
+	}
+	return UHD
+}
+
+// Layout says which boxes an encrypted segment has, and in what order. A published URL keeps its bytes, so packagers keep every layout.
+type Layout uint8
+
+// CBCS is the only layout so far.
+const CBCS Layout = 1
+
+// KeySet is one answer of a key server. It is never changed once it is in a record.
+type KeySet struct {
+	// From is the first slot of the period that it was fetched for. It also serves other periods that have no set.
+	From       timeline.Slot
+	Layout     Layout
+	WrappingID uint64 // names the wrapping key
+	Keys       []Key  // by class, and never empty
+}
+
+// Key is one class's content key. Nothing in it is secret; package wrapping gives the key itself.
+type Key struct {
+	Class   Class
+	ID, IV  [16]byte
+	Wrapped []byte
+	Systems []Signalling
+}
+
+// Signalling is what manifests say of a key for one DRM, as the server gave it and package cpix has checked it.
+// For Clear Key it is empty, since packagers write their own.
+type Signalling struct {
+	System            config.DRM
+	PSSH              []byte // a whole box; none for FairPlay
+	ContentProtection string // the XML inside DASH's element; none for FairPlay
+	MediaTags         string // EXT-X-KEY lines, with no newline after the last
+	MasterTags        string // EXT-X-SESSION-KEY lines, likewise
+}
+
+// Of returns a class's key. A track may be added to a ladder after its period's keys were fetched. Until there is a set
+// with its class, it has the key of the nearest class below, or else the first.
+func (s *KeySet) Of(class Class) *Key {
+	for i := len(s.Keys) - 1; i > 0; i-- {
+		if s.Keys[i].Class <= class && s.Keys[i].Class != Audio {
+			return &s.Keys[i]
+		}
+	}
+	if class != Audio && s.Keys[0].Class == Audio && len(s.Keys) > 1 {
+		return &s.Keys[1] // devices guard the sound's key least
+	}
+	return &s.Keys[0]
+}
+
+// Has reports whether a class has a key of its own.
+func (s *KeySet) Has(class Class) bool {
+	return slices.ContainsFunc(s.Keys, func(k Key) bool { return k.Class == class })
+}
+
+// Encode returns a record that has only these keys, which is how stores save and exchange them ahead of their period.
+func (s *KeySet) Encode() []byte { return (&Record{Keys: s}).Encode() }
+
+// Digest names those bytes.
+func (s *KeySet) Digest() outcome.Digest { return outcome.DigestOf(s.Encode()) }
+
+// Key returns a track's key in the slots that name the record. It is nil for subtitles, and if the record has no keys.
+func (r *Record) Key(t *config.Track) *Key {
+	if r.Keys == nil || t.Kind == config.Text {
+		return nil
+	}
+	return r.Keys.Of(ClassOf(t))
+}
+
+func (s *KeySet) code(c *codec.Coder) {
+	defer c.EndFrame(c.BeginFrame())
+	codec.Int(c, &s.From)
+	codec.Uint(c, &s.Layout)
+	codec.Fixed(c, &s.WrappingID)
+	codec.Slice(c, &s.Keys, Classes, codeKey)
+	c.Check(len(s.Keys) > 0, "a key set is empty")
+}
+
+func codeKey(c *codec.Coder, k *Key) {
+	defer c.EndFrame(c.BeginFrame())
+	codec.Uint(c, &k.Class)
+	c.Check(k.Class < Classes, "a key's class is unknown")
+	codec.Array(c, k.ID[:])
+	codec.Array(c, k.IV[:])
+	codec.Bytes(c, &k.Wrapped)
+	codec.Slice(c, &k.Systems, len(config.DRMs), codeSignalling)
+}
+
+func codeSignalling(c *codec.Coder, s *Signalling) {
+	defer c.EndFrame(c.BeginFrame())
+	codec.Bytes(c, &s.System)
+	codec.Bytes(c, &s.PSSH)
+	codec.Bytes(c, &s.ContentProtection)
+	codec.Bytes(c, &s.MediaTags)
+	codec.Bytes(c, &s.MasterTags)
+}
