@@ -69,15 +69,23 @@ func (c *recoverCmd) printRebuilt(done controlnode.Recovered) {
 	case done.From != "":
 		fmt.Printf("control log: the newest whole state is at %s: revision %d or later, of generation %d\n", done.From, done.Base.Revision, done.Base.Generation.Number)
 	case done.Newest.Revision > 0:
-		fmt.Println("control log: no member or archive has the whole state, so its history and its list of archived channels are lost")
+		fmt.Println("control log: no member or archive has the whole state, so its history is lost")
 	default:
 		fmt.Printf("control log: no node or archive has a plan, so it is taken from %s, which must be the newest\n", c.path())
 	}
 	if done.Newest.Revision > 0 {
 		fmt.Printf("control log: nodes have followed to revision %d of generation %d\n", done.Newest.Revision, done.Newest.Generation.Number)
 	}
-	if done.From != "" && done.Newest.After(done.Base) {
-		fmt.Println("control log: nodes do not follow archived channels, so make the latest changes to those again, above all holds and retentions")
+	if done.Dropped > done.Base.Revision {
+		fmt.Printf("control log: nobody has all that revisions %d to %d did to archived channels; make those changes again, above all holds and retentions\n",
+			done.Base.Revision+1, done.Dropped)
+	}
+	if done.From != "" || done.Newest.Revision > 0 {
+		fmt.Printf("control log: any change after revision %d is lost, even if it was confirmed; check the latest holds and cancellations in `lockstep export --archived`\n",
+			max(done.Base.Revision, done.Newest.Revision))
+	}
+	if len(done.Behind) > 0 {
+		fmt.Printf("control log: earlier changes may be lost too in these groups, of which no node has followed that far: %s\n", strings.Join(done.Behind, ", "))
 	}
 	if len(done.Silent) > 0 {
 		fmt.Printf("control log: these have not told their shares: %s\n", strings.Join(done.Silent, ", "))

@@ -315,6 +315,7 @@ Each entry argues that no design avoids it.
 | [recover-trusts-stale-reach](recover-trusts-stale-reach.md) | `recover` trusted an empty mount point on the word of a packager's stale note |
 | [recovered-stores-go-back-to-undone-file](recovered-stores-go-back-to-undone-file.md) | Stores that had lost their disks went back to an undone file, and recordings were deleted by it |
 | [recovery-forgets-formats](recovery-forgets-formats.md) | After every store's disk was lost, slates went back to a track's first format |
+| [recovery-loses-a-late-hold](recovery-loses-a-late-hold.md) | `recover` lost a confirmed hold on an archived match, and put a cancelled booking on air once its start had passed |
 | [recovery-revives-a-booking](recovery-revives-a-booking.md) | `recover` brought back a cancelled booking, and left out of the stores' recovery a channel that it had just adopted |
 | [refill-leaves-holds-behind](refill-leaves-holds-behind.md) | A refilled archive reported that it was whole before it had its holds |
 | [refill-skips-what-stores-hold](refill-skips-what-stores-hold.md) | A refilling archive skipped slots that only the stores had, and they then freed them |

@@ -9,6 +9,6 @@ The new one had one voter until `recover` was run a second time. A hold on an ar
 
 **Fix.** A channel that has yet to start is deleted if a later share of its group lacks it. `recover` waits until nodes run on the new generation, and says when changes to archived channels may be missing.
 
-**What remains.** A channel whose start has passed stays in the plan, since a share that lacks it cannot tell a deletion from archiving. A change to an archived channel is lost if no surviving member has it and no archive has copied it.
+That left bookings whose start had passed, and changes to archived channels. [A later fix](recovery-loses-a-late-hold.md) covers those.
 
 **Tests.** `TestARecoveryBringsBackNoCancelledBooking` and `TestARecoveryWaitsForAStoreThatRunsOnAnOldPlan`.

@@ -79,6 +79,7 @@ func TestARecoveryBringsBackNoCancelledBooking(t *testing.T) {
 		c.entries = c.entries[:entries]
 		c.must(c.members[0].state.Restore(bytes.NewReader(kept)))
 
+		share.Items = slices.DeleteFunc(share.Items, state.IsOnlyForRecovery) // as once the node has dropped the deleted record
 		shares := draft.Shares{Items: share.Items, Revisions: map[string]uint64{test.node: share.Revision}}
 		change, err := draft.Recover(c.plan(), shares, c.plan().Revision(), "recover", c.time())
 		c.must(err)

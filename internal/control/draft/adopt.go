@@ -30,6 +30,7 @@ func (d *Draft) adopt(items []follower.Item, since uint64, fork bool) (*state.Ch
 	items = slices.Clone(items)
 	slices.SortStableFunc(items, func(a, b follower.Item) int { return cmp.Compare(a.Revision, b.Revision) })
 	for _, item := range items {
+		item = state.AsChannel(item)
 		var one state.Items
 		err := one.Put(item)
 		if err != nil {
@@ -87,8 +88,12 @@ func (d *Draft) adoptNewest(newest state.Items) (*state.Change, error) {
 	records := slices.SortedFunc(maps.Values(newest.Channels), func(a, b *state.Channel) int { return cmp.Compare(a.Revision, b.Revision) })
 	for _, record := range records {
 		ours := d.record(record.Name)
-		if ours != nil && ours.Keys == record.Keys && ours.Ladders == record.Ladders && ours.Created == record.Created && slices.Equal(ours.Cues, record.Cues) &&
-			ours.Assigned.Equal(record.Assigned) {
+		if ours != nil && saysTheSame(ours, record) {
+			continue
+		}
+		if !record.Exists() {
+			d.change.Channels = append(d.change.Channels, record)
+			d.note("delete", document.Channel, record.Name, "")
 			continue
 		}
 		ch, err := record.Read(nodes)
@@ -97,7 +102,9 @@ func (d *Draft) adoptNewest(newest state.Items) (*state.Change, error) {
 		}
 		// Ladders are in no share, but an active channel's are the plan's.
 		for name, tracks := range record.Ladders.Keys() {
-			d.SetLadder(name, document.Of(tracks))
+			if record.Stage == state.Active {
+				d.SetLadder(name, document.Of(tracks))
+			}
 		}
 		edits, d.change.Channels = append(edits, &edit{is: ch}), append(d.change.Channels, record)
 		d.note("adopt", document.Channel, record.Name, record.Keys)
@@ -107,4 +114,11 @@ func (d *Draft) adoptNewest(newest state.Items) (*state.Change, error) {
 	}
 	d.followPlan(edits, nodes.Nodes())
 	return &d.change, nil
+}
+
+// saysTheSame compares two records of a channel, whichever entries wrote them.
+func saysTheSame(one, other *state.Channel) bool {
+	renumbered := *other
+	renumbered.Revision, renumbered.KeysRevision = one.Revision, one.KeysRevision
+	return document.Of(one) == document.Of(&renumbered)
 }

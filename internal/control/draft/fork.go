@@ -28,6 +28,10 @@ func (d *Draft) noteLost(records []*state.Channel) error {
 		history := d.state.History(document.Channel, name, 0)
 		lost := theirs.Keys
 		switch {
+		case !theirs.Exists() && !ours.Exists():
+			continue
+		case !theirs.Exists():
+			lost = document.Of(document.Keys{"stage": state.Deleted})
 		case d.canRestore(nodes, theirs):
 			d.edit(name).next.Lost = theirs
 			d.note(lose, document.Channel, name, lost)
@@ -56,22 +60,31 @@ func withoutHolds(channel document.Document) document.Document {
 // keepName records a fork's channel as deleted if it has started, since archives and caches may have its segments.
 // It is for one whose group the plan lacks, and returns the keys with which its recording can be put back.
 func (d *Draft) keepName(nodes *config.Topology, theirs *state.Channel) document.Document {
-	recorded := *theirs
-	recorded.Stage = state.Archived // which can be read even if its group was only in the fork
+	recorded, ended := d.endedByNow(nodes, theirs)
+	if ended == nil {
+		return theirs.Keys
+	}
+	d.putDeleted(nodes, ended, nil)
+	return recorded.Keys
+}
+
+// endedByNow returns a channel as an archived one, whose end is no later than now. It returns nil for one that has yet to start.
+func (d *Draft) endedByNow(nodes *config.Topology, record *state.Channel) (*state.Channel, *config.Channel) {
+	recorded := *record
+	recorded.Stage = state.Archived // which can be read even if the plan lacks its group
 	ch, err := recorded.Read(nodes)
 	if err != nil || ch.First >= ch.SlotFrom(d.now) {
-		return theirs.Keys
+		return nil, nil
 	}
 	joined := ch.Joined()
 	if end := joined.SlotFrom(d.now); end < joined.End {
-		keys := theirs.Keys.Keys()
+		keys := record.Keys.Keys()
 		keys["end"] = timeText(joined.Start(end))
 		recorded.Keys = document.Of(keys)
 	}
 	ended, err := recorded.Read(nodes)
 	if err != nil { // as when it has changes after that end
-		ended, recorded.Keys = ch, theirs.Keys
+		ended, recorded.Keys = ch, record.Keys
 	}
-	d.putDeleted(nodes, ended, nil)
-	return recorded.Keys
+	return &recorded, ended
 }

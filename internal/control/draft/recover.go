@@ -2,6 +2,7 @@ package draft
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -36,8 +37,9 @@ func Recover(s *state.State, shares Shares, since uint64, who string, now time.T
 	return &d.change, nil
 }
 
-// adoptDeletions deletes the channels that have yet to start, and that a later share of their group lacks. Such a channel
-// cannot have been archived or moved. One that has started may have been, so it stays.
+// adoptDeletions deals with the active channels of which a later share of their group has no record at all, as when the
+// state is older than nodes remember. One that has yet to start was cancelled. One that has started may have moved to a
+// group that has not been heard. If there is none, it is archived: it then stays off the air, and keeps any recording.
 func (d *Draft) adoptDeletions(shares Shares, since uint64) error {
 	if d.topology == nil {
 		return nil
@@ -52,8 +54,10 @@ func (d *Draft) adoptDeletions(shares Shares, since uint64) error {
 	}
 	kept := map[string]bool{}
 	for _, item := range shares.Items {
-		kept[item.Key] = kept[item.Key] || len(item.Value) > 0
+		key := state.AsChannel(item).Key
+		kept[key] = kept[key] || len(item.Value) > 0
 	}
+	allHeard := !slices.Contains(slices.Collect(maps.Values(heard)), false)
 	active, _ := d.state.Tagged(state.ActiveTag)
 	for _, record := range active {
 		if kept[state.ChannelKey(record.Name)] {
@@ -63,9 +67,16 @@ func (d *Draft) adoptDeletions(shares Shares, since uint64) error {
 		if err != nil {
 			return fmt.Errorf("channel %s: %w", record.Name, err)
 		}
-		if heard[ch.Group] && !d.hasStarted(ch) {
+		recorded, ended := d.endedByNow(old, record)
+		switch {
+		case ended == nil && heard[ch.Group]:
 			d.putDeleted(old, ch, record.Removals)
 			d.note("delete", document.Channel, record.Name, "")
+		case ended != nil && allHeard:
+			e := &edit{record: record, next: *recorded, was: ch, is: ended}
+			d.complete(e, old, old)
+			d.change.Channels = append(d.change.Channels, &e.next)
+			d.note("archive", document.Channel, record.Name, recorded.Keys)
 		}
 	}
 	return nil

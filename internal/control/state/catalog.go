@@ -49,7 +49,7 @@ func (s *contents) applyToCatalog(commands []catalog.Command, entry raftlog.Entr
 			s.archives.Rewritten = s.revision
 		case ch == nil:
 		case ch.Stage == Archived: // its owners find it by its revision
-			s.putChannel(new(*ch))
+			s.putChannel(new(*ch), entry.Time)
 		default:
 			s.retag(ChannelKey(name), ch.Tags, ch.Tags)
 		}

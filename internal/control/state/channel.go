@@ -17,7 +17,7 @@ type Stage string
 const (
 	// Active is a channel that is to come, is on air, or has ended and is still in the stores. It is in its nodes' shares.
 	Active Stage = "active"
-	// Archived is a channel that has ended, and that only the archives have. It is in no share, and is looked up when it is asked for.
+	// Archived is a channel that has ended, and that only the archives have. No node runs it, and it is looked up when it is asked for.
 	Archived Stage = "archived"
 	// Deleted is what is left of a channel that has left the plan. It keeps the name from being used again.
 	Deleted Stage = "deleted"
@@ -86,7 +86,7 @@ func (ch *Channel) Read(t *config.Topology) (*config.Channel, error) {
 	return read, nil
 }
 
-func (s *contents) putChannel(ch *Channel) {
+func (s *contents) putChannel(ch *Channel, at time.Time) {
 	was := s.channel(ch.Name)
 	ch.Revision, ch.KeysRevision = s.revision, s.revision
 	if was != nil && was.Keys == ch.Keys && was.Ladders == ch.Ladders {
@@ -96,6 +96,7 @@ func (s *contents) putChannel(ch *Channel) {
 		ch.Created = s.topology.editionAt(s.revision)
 	}
 	s.indexChannel(ch)
+	s.shareInactive(was, ch, at)
 	s.channelLog.remember(ch.key, s.revision)
 }
 

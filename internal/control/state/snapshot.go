@@ -28,6 +28,8 @@ type snapshotHead struct {
 	Applied     Applied                               `json:"applied"`
 	PausedUntil time.Time                             `json:"paused_until"`
 	Archives    archives                              `json:"archives"`
+	Inactive    inactiveChanges                       `json:"inactive,omitempty"`
+	Dropped     map[string]Revised[uint64]            `json:"inactive_dropped,omitempty"`
 	Tags        map[string]uint64                     `json:"tags"` // the revision of each
 
 	Channels int `json:"channels"`
@@ -45,6 +47,7 @@ func (s *State) Snapshot() func(io.Writer) error {
 		Revoked: s.revoked, Applied: s.applied.clone(), PausedUntil: s.pausedUntil, Tags: make(map[string]uint64, len(s.tags)),
 		Channels: channels.Len(), Receipts: len(receipts), Events: len(events),
 	}
+	head.Inactive, head.Dropped = s.inactive.clone(), maps.Clone(s.dropped)
 	head.Archives = s.archives
 	head.Archives.Catalog = s.archives.Catalog.Clone()
 	for name, t := range s.tags {
@@ -117,6 +120,7 @@ func readSnapshot(decoder *json.Decoder) (*contents, error) {
 	if err == nil {
 		err = readEach(decoder, head.Events, s.history.add)
 	}
+	s.restoreInactive(head.Inactive, head.Dropped)
 	for name, revision := range head.Tags {
 		restored := &tag{members: map[string]struct{}{}, revision: revision, since: revision}
 		if s.tags[name] != nil {

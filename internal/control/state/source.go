@@ -12,7 +12,8 @@ import (
 var _ follower.Source = (*State)(nil)
 
 // Changes implements follower.Source. Every node has the topology and the revoked users. A store or packager also has its
-// group's active channels, their catalog and all takedowns. An encoder or the source has the active channels that it may have to feed.
+// group's active channels, their catalog, all takedowns, and what inactive.go describes.
+// An encoder or the source has the active channels that it may have to feed.
 func (s *State) Changes(node string, after uint64) follower.Changes {
 	changes, values := s.changed(node, after)
 	changes.Items = encodeItems(values)
@@ -130,6 +131,9 @@ func (s *contents) item(key string) Revised[any] {
 	kind, name := document.SplitKey(key)
 	if kind == takedownsKind {
 		return Revised[any]{s.takedowns[name].Value, s.takedowns[name].Revision}
+	}
+	if kind == droppedKind {
+		return Revised[any]{s.dropped[name].Value, s.dropped[name].Revision}
 	}
 	ch := s.channel(name)
 	return Revised[any]{ch, ch.Revision}

@@ -41,6 +41,8 @@ type contents struct {
 	history     history
 	pausedUntil time.Time
 	archives    archives
+	inactive    inactiveChanges
+	dropped     map[string]Revised[uint64] // by group; see droppedKind
 
 	// The rest follows from the above, apart from the tags' revisions.
 	tags          map[string]*tag
@@ -71,6 +73,8 @@ func emptyContents() contents {
 		receipts:  receipts{byKey: map[string]*Receipt{}},
 		history:   history{bySubject: map[string][]*Event{}},
 		archives:  archives{Catalog: new(catalog.State)},
+		inactive:  inactiveChanges{},
+		dropped:   map[string]Revised[uint64]{},
 		tags:      map[string]*tag{},
 		loads:     map[string]int64{},
 
@@ -111,8 +115,9 @@ func (s *contents) write(c *Change, entry raftlog.Entry) {
 		}
 	}
 	for _, ch := range c.Channels {
-		s.putChannel(ch)
+		s.putChannel(ch, entry.Time)
 	}
+	s.expireInactive(entry.Time)
 	for _, t := range c.Takedowns {
 		s.putTakedowns(t.Channel, Revised[config.Takedowns]{s.takedowns[t.Channel].Value.With(t), s.revision})
 	}

@@ -26,9 +26,10 @@ type Topology struct {
 	parsed  *config.Topology
 	err     error
 
-	listing sync.Once
-	follows map[string][]string // the tags of each node's share
-	members []Member
+	listing     sync.Once
+	follows     map[string][]string // the tags of each node's share
+	members     []Member
+	storeGroups []string
 }
 
 // Member is a store that is to hold a copy of the log.
@@ -115,7 +116,10 @@ func (t *Topology) list() {
 				}
 			}
 		default:
-			t.follows[n.name] = []string{GroupTag(n.group), everyone}
+			t.follows[n.name] = []string{GroupTag(n.group), inactiveTag(n.group), everyone}
+		}
+		if n.role == "store" && !slices.Contains(t.storeGroups, n.group) {
+			t.storeGroups = append(t.storeGroups, n.group)
 		}
 		// This is config.Site.Member.
 		switch i := slices.IndexFunc(t.members, func(m Member) bool { return m.Site == n.site }); {

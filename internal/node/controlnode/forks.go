@@ -34,7 +34,7 @@ func (m *member) saveFork(ctx context.Context, node string, items []follower.Ite
 	if err != nil { // the node follows nothing until its fork is saved, so a hold that the plan refuses must not stop that
 		m.Log.Error("a fork's holds cannot be kept", "fork_at", node, "cause", err)
 		items = slices.DeleteFunc(items, func(item follower.Item) bool {
-			kind, _ := document.SplitKey(item.Key)
+			kind, _ := document.SplitKey(state.AsChannel(item).Key)
 			return kind == document.Channel
 		})
 		change, err = draft.Adopt(m.state, items, 0, true, api.Cluster, time.Now())
@@ -89,14 +89,14 @@ func (m *member) mergeForkImages(ctx context.Context) error {
 	return nil
 }
 
-// everyItem returns a state's takedowns and revocations, which are in any store's share, and all its channels.
+// everyItem returns a state's takedowns and revocations, which are in any store's share, and all its channels' records.
 func everyItem(s *state.State) []follower.Item {
 	var items []follower.Item
 	for _, member := range s.Members() {
 		items = s.Changes(member.Name, 0).Items
 	}
 	for ch := range s.View().Channels {
-		items = append(items, s.Lookup(ch.Name)...)
+		items = append(items, follower.Item{Key: state.ChannelKey(ch.Name), Revision: ch.Revision, Value: []byte(document.Of(ch))})
 	}
 	return items
 }

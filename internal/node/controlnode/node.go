@@ -273,7 +273,9 @@ func (n *Node) follow(next *plan, takedowns config.Takedowns) {
 	}
 }
 
-func changesCluster(item follower.Item) bool { return item.Key != state.CatalogKey }
+func changesCluster(item follower.Item) bool {
+	return item.Key != state.CatalogKey && !state.IsOnlyForRecovery(item)
+}
 
 func (n *Node) noteStanding() {
 	p := n.plan.Load()

@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
 	"time"
 
 	"lockstep/internal/control/draft"
@@ -30,6 +32,10 @@ type Recovered struct {
 	raftlog.Recovered
 	Newest chain.Position `json:"newest"` // of any node's share
 	Silent []string       `json:"silent"` // stores and packagers that did not answer
+	// Behind names the groups for which neither the whole state nor a share reaches Newest.
+	Behind []string `json:"behind,omitempty"`
+	// Dropped is the revision up to which nodes no longer have every change to archived and deleted channels.
+	Dropped uint64 `json:"dropped,omitempty"`
 }
 
 func (m *member) recover(ctx context.Context, order Recovery, who string) (Recovered, error) {
@@ -61,5 +67,13 @@ func (m *member) recover(ctx context.Context, order Recovery, who string) (Recov
 	if err == nil && !order.DryRun && state.Outcome(done.Adopted) != state.Done {
 		err = fmt.Errorf("the log runs again, but what the nodes had beyond it was %s", done.Adopted)
 	}
-	return Recovered{done, shares.newest, shares.silent}, err
+	return Recovered{done, shares.newest, shares.silent, m.groupsBehind(shares, done.Base), state.DroppedUpTo(shares.items)}, err
+}
+
+func (m *member) groupsBehind(shares gathered, base chain.Position) []string {
+	if !shares.newest.After(base) {
+		return nil
+	}
+	groups := slices.Compact(slices.Sorted(maps.Values(m.node.groupsByNode())))
+	return slices.DeleteFunc(groups, func(group string) bool { return shares.groups[group].Revision >= shares.newest.Revision })
 }
