@@ -5,6 +5,7 @@ import (
 
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/plan/config"
+	"lockstep/internal/protocol/voterset"
 	"lockstep/internal/store/evidence"
 	"lockstep/internal/store/report"
 	"lockstep/internal/store/retention"
@@ -72,6 +73,18 @@ func (s *Store) Status(now timeline.Instant) Status {
 
 // Peers is that part of Status.
 func (s *Store) Peers() []PeerStatus { return report.Peers(&s.book) }
+
+// Endings returns the store's word on where those of some channels end that it has.
+func (s *Store) Endings(names []string) map[string]voterset.Ending {
+	endings := map[string]voterset.Ending{}
+	for _, name := range names {
+		ch := s.channels[config.NameID(name)]
+		if ch != nil && ch.Cfg != nil && !ch.misfit {
+			endings[name] = ch.voters.Ending()
+		}
+	}
+	return endings
+}
 
 // Slots describes those of the slots [from, to) that are this store's.
 func (s *Store) Slots(cfg *config.Channel, from, to timeline.Slot) []SlotReport {

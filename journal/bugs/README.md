@@ -282,6 +282,7 @@ Each entry argues that no design avoids it.
 | [peers-floor-frees-copies](peers-floor-frees-copies.md) | A store deleted its copies on a peer's floor, which might rest on one archive |
 | [pictures-only-site-owes-too-little](pictures-only-site-owes-too-little.md) | A short restart lost a trailing break if the site with the pictures had no sound |
 | [place-moves-merged-channels](place-moves-merged-channels.md) | `place` moved every channel that merged an anchored one |
+| [unheard-extension-called-done](unheard-extension-called-done.md) | The API answered "done" to an extension that no store had heard of, and the match ended at its old end |
 | [plan-ignores-the-decided-end](plan-ignores-the-decided-end.md) | What a channel aired after its planned end could not be taken down |
 | [planned-stores-stop-channels](planned-stores-stop-channels.md) | Planning stores an hour ahead, or calling that off, stopped channels at once |
 | [put-back-after-disks-replaced](put-back-after-disks-replaced.md) | A removed channel that was put back after all three of its stores' disks were replaced answered 503 until `recover` was run |

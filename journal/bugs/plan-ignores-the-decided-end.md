@@ -10,6 +10,6 @@
 **Fix.** Before a channel is archived, and before a takedown once its planned end has passed, the member asks its stores. If they ended it later, the cluster writes that end into the plan, and the history shows it.
 `status` names an end that differs from the plan's, and shows the channel as `off-air` while the plan has it running.
 
-**Left.** Stores that hear of an extension from nobody end the match at its old end, for good. They cannot tell that from no extension, and waiting for the log would put it on the media path.
+**Left.** Stores that hear of an extension from nobody end the match at its old end, for good. They cannot tell that from no extension, and waiting for the log would put it on the media path. The API [no longer calls such an extension done](unheard-extension-called-done.md).
 
 **Tests.** `TestATakedownCoversWhatAiredAfterThePlannedEnd`, `TestAChannelIsArchivedWithTheEndThatItsStoresDecided` and `TestEachTroubleIsNamed`.

@@ -2,7 +2,7 @@
 //
 // An answer is one of three. 2xx is done. 4xx is refused, and nothing has changed. 503 is unknown: the change may yet be made, and
 // is safe to repeat with the same Idempotency-Key. Every answer but 503 is as if the calls of all clients, at all members, had
-// run one at a time.
+// run one at a time. The one exception is the 409 for an extension that came too late; see awaitExtensions.
 package api
 
 import (
@@ -28,8 +28,9 @@ const Path = "/v1/"
 
 // Server answers the API at one member.
 type Server struct {
-	// AskStore may be set before the first call.
+	// AskStore and AskEnds may be set before the first call.
 	AskStore AskStore
+	AskEnds  AskEnds
 
 	state  *state.State
 	log    raftlog.Log

@@ -63,6 +63,11 @@ func (s *Server) noteLaterEnds(ctx context.Context, names ...string) error {
 			}
 		}
 	}
+	return s.commitEnds(ctx, d)
+}
+
+// commitEnds commits a draft that records where stores have ended channels.
+func (s *Server) commitEnds(ctx context.Context, d *draft.Draft) error {
 	change, err := d.Finish()
 	if change == nil {
 		return err

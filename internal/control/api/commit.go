@@ -13,6 +13,7 @@ import (
 	"lockstep/internal/control/draft"
 	"lockstep/internal/control/raftlog"
 	"lockstep/internal/control/state"
+	"lockstep/internal/media/timeline"
 	"lockstep/internal/plan/document"
 	"lockstep/internal/transport/pki"
 )
@@ -78,10 +79,13 @@ type attempt struct {
 	reply  reply
 	err    error
 	took   time.Duration
+	// extensions are the ends that stores must have taken before the reply is true.
+	extensions map[string]timeline.Slot
 }
 
 // commit validates a step against this member's state, and proposes it. That state may be behind, but then the change is stale,
 // and is validated again. So a change takes one commit and no other round trip. An answer that commits nothing needs a barrier.
+// Only an extension then waits for stores.
 func (c *call) commit(s step) (reply, error) {
 	dryRun, err := c.flag("dry_run")
 	if err != nil {
@@ -103,6 +107,9 @@ func (c *call) commit(s step) (reply, error) {
 				a.change.Pause = new(time.Duration(0))
 			}
 			done, err := c.proposeAttempt(&a)
+			if done {
+				err = c.awaitExtensions(a.extensions)
+			}
 			if done || err != nil {
 				return a.reply, err
 			}
@@ -110,6 +117,9 @@ func (c *call) commit(s step) (reply, error) {
 			fresh, err = true, c.barrier()
 			continue
 		case a.draft.Current():
+			if a.err == nil && !dryRun {
+				a.err = c.awaitExtensions(a.extensions)
+			}
 			return a.reply, a.err // any pause runs out by itself
 		}
 		fresh = true
@@ -169,6 +179,7 @@ func (c *call) validate(s step) (a attempt) {
 	if receipt != nil {
 		if earlier := a.draft.Receipt(receipt.Key); earlier != nil {
 			a.reply, a.err = repeat(earlier, receipt)
+			a.extensions = earlier.Extensions
 			return a
 		}
 	}
@@ -185,10 +196,10 @@ func (c *call) validate(s step) (a attempt) {
 	if err != nil {
 		return attempt{draft: a.draft, err: err}
 	}
-	a.reply = s.answer(a.draft, a.change)
+	a.reply, a.extensions = s.answer(a.draft, a.change), a.draft.Extensions()
 	if a.change != nil && receipt != nil {
 		receipt.Answer = document.Of(keptReply{document.Of(a.reply.body), a.reply.etag, a.reply.tagWithRevision})
-		a.change.Receipt = receipt
+		a.change.Receipt, receipt.Extensions = receipt, a.extensions
 	}
 	return a
 }

@@ -10,6 +10,9 @@ info:
     repeat the call at any member, with the same Idempotency-Key. A change commits whole or not at all, and conflicts only with
     a change to the same thing.
 
+    A later `end` is done only once the channel's stores at two sites have taken it, and is 503 until then. If they have ended
+    the channel meanwhile it is 409, the plan gets the true end, and the call's other changes stand.
+
 
     Each call names the least role that may make it, in x-role. A change that shortens a retention or a hold, removes a channel
     that has started or puts one back, or changes settings, regions or nodes needs an admin, whichever call makes it. Readers are not shown

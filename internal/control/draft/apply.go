@@ -26,6 +26,7 @@ type Application struct {
 // file leaves alone what the API has made.
 func (d *Draft) Apply(a Application) error {
 	file, base := a.File, a.Base
+	d.file = file
 	nodes, err := d.nodes()
 	if err != nil {
 		return err

@@ -147,6 +147,10 @@ func (d *Draft) PatchChannel(name string, patch document.Keys) error {
 	if err != nil {
 		return mistake("the patch", err)
 	}
+	_, hasEnd := patch["end"]
+	if hasEnd {
+		d.AskEnd(name)
+	}
 	return d.SetChannel(name, keys.Keys())
 }
 
@@ -187,9 +191,14 @@ func (d *Draft) NoteLaterEnd(name string, end timeline.Slot) {
 	if err != nil || record.Stage != state.Active || end <= ch.End {
 		return
 	}
-	keys, e := record.Keys.Keys(), d.edit(name)
-	keys["end"] = timeText(ch.Start(end))
+	d.reportEnd(record, ch.Start(end))
+}
+
+func (d *Draft) reportEnd(record *state.Channel, end time.Time) *edit {
+	keys, e := record.Keys.Keys(), d.edit(record.Name)
+	keys["end"] = timeText(end)
 	e.next.Keys, e.reports = document.Of(keys), true
+	return e
 }
 
 // ArchiveChannel takes a channel that has ended out of its nodes' shares. The caller must know that the archives have all of it.

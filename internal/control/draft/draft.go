@@ -36,6 +36,10 @@ type Draft struct {
 	inquiries      []Inquiry
 	publishedBelow int64 // the slot that a takedown needs a store to have reached, or 0
 
+	// What the request asks for, whether or not the plan has it already.
+	askedEnds map[string]bool // by channel
+	file      *document.File
+
 	mayArchive []string // see archivable
 }
 
@@ -44,7 +48,7 @@ func New(s *state.State, who string, now time.Time) *Draft {
 	d := &Draft{
 		state: s, now: now, topology: s.Topology(),
 		change:  state.Change{Who: who, Conditions: map[string]uint64{state.TopologyKey: 0}, Ladders: map[string]document.Document{}},
-		ladders: map[string]document.Document{}, records: map[string]*state.Channel{}, edits: map[string]*edit{},
+		ladders: map[string]document.Document{}, records: map[string]*state.Channel{}, edits: map[string]*edit{}, askedEnds: map[string]bool{},
 	}
 	if d.topology != nil {
 		d.read(state.TopologyKey, d.topology.Revision)

@@ -197,6 +197,7 @@ func (d *Draft) complete(e *edit, old, next *config.Topology) {
 	if e.restores() {
 		d.completeRestored(e)
 	}
+	e.noteFormerEnd()
 	r.Group, r.Start, r.End = config.GroupLabel(ch.LastGroup()), ch.Start(ch.First).UTC(), time.Time{}
 	if ch.End != config.Forever {
 		r.End = ch.Start(ch.End).UTC()

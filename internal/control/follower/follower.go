@@ -126,6 +126,13 @@ func (f *Follower) Status() Status {
 	return s
 }
 
+// Saved reports whether the last write of the share succeeded.
+func (f *Follower) Saved() bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.unsaved == nil
+}
+
 // Run follows the log until ctx ends. It stays with one member for as long as that has a quorum.
 //
 // If the node has no share and no member gives it one, it starts on a borrowed one. That has no position, so the first

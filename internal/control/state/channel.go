@@ -54,6 +54,10 @@ type Channel struct {
 	Lost *Channel `json:"lost,omitempty"`
 	// Restored is when nodes had a lost channel again. Until an archive has reached that time, its reach says nothing of the channel.
 	Restored time.Time `json:"restored,omitzero"`
+	// FormerEnd is the earliest end that an extension has put off.
+	FormerEnd time.Time `json:"former_end,omitzero"`
+	// EndedEarly says that its stores missed an extension, and that its end is now the one which they decided.
+	EndedEarly bool `json:"ended_early,omitempty"`
 
 	// The rest of the record is worked out from Keys when a change is validated, so that Apply need not parse them.
 	Tags    []string  `json:"tags,omitempty"`

@@ -1,6 +1,9 @@
 package state
 
-import "lockstep/internal/plan/document"
+import (
+	"lockstep/internal/media/timeline"
+	"lockstep/internal/plan/document"
+)
 
 // MaxReceipts is how many of the latest receipts are kept.
 const MaxReceipts = 100_000
@@ -12,6 +15,8 @@ type Receipt struct {
 	Request  string            `json:"request"`          // a digest of what was asked
 	Answer   document.Document `json:"answer,omitempty"` // if it cannot be read from the state again
 	Revision uint64            `json:"revision,omitempty"`
+	// Extensions has, by channel, the end that its stores must have taken before Answer is true.
+	Extensions map[string]timeline.Slot `json:"extensions,omitempty"`
 }
 
 type receipts struct {

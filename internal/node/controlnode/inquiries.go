@@ -5,8 +5,12 @@ import (
 	"encoding/json"
 	"net/http"
 
+	"lockstep/internal/base/flight"
+	"lockstep/internal/control/api"
 	"lockstep/internal/control/draft"
 	"lockstep/internal/control/raftlog"
+	"lockstep/internal/media/timeline"
+	"lockstep/internal/protocol/voterset"
 	"lockstep/internal/store"
 )
 
@@ -32,3 +36,43 @@ func (n *Node) askStore(ctx context.Context, name string) map[string]draft.Store
 	}
 	return says
 }
+
+// EndsPath is where a store says where some channels end.
+const EndsPath = "/ends"
+
+// askEnds is the API's AskEnds. The API seldom waits for the third site. Its call still runs to the end, since to cancel it
+// would close the connection.
+func (n *Node) askEnds(ctx context.Context, name string, channels []string) map[string]voterset.Ending {
+	answer := make(chan map[string]voterset.Ending, 1)
+	go func() {
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), shareTimeout)
+		defer cancel()
+		var endings map[string]voterset.Ending
+		_ = raftlog.CallJSON(ctx, n.client, name, EndsPath, channels, &endings) // nil stands for no answer
+		answer <- endings
+	}()
+	select {
+	case endings := <-answer:
+		return endings
+	case <-ctx.Done():
+		return nil
+	}
+}
+
+// noteEarlyEnds runs beside the chores, since a silent store holds each round up.
+func (m *member) noteEarlyEnds(ctx context.Context) {
+	var reported string
+	timeline.Every(ctx, api.EarlyEndsEvery, func() {
+		if !m.Status().Leads() {
+			return
+		}
+		err := flight.Contain(func() error { return m.api.NoteEarlyEnds(ctx) })
+		if err != nil && ctx.Err() == nil && err.Error() != reported {
+			reported = err.Error()
+			m.Log.Error("stores have missed an extension, and the plan does not show that yet", "cause", err)
+		}
+	})
+}
+
+// HasSavedPlan reports whether the node would start again on the plan that it runs on.
+func (n *Node) HasSavedPlan() bool { return n.follower.Saved() }

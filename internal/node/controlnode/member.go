@@ -56,7 +56,7 @@ func newMember(n *Node) (m *member, err error) {
 	}
 	m.loads = load.NewTracker(m.state)
 	m.api = api.New(m.state, m.Member, time.Now)
-	m.api.AskStore = n.askStore
+	m.api.AskStore, m.api.AskEnds = n.askStore, n.askEnds
 	m.followers = follower.Server{Member: m.Member, Source: m.state, Fork: m.saveFork}
 	return m, nil
 }

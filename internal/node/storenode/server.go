@@ -41,6 +41,7 @@ func (n *node) routes() http.Handler {
 	allow("GET /relay/{store}/copies/{channel}/{track}/{name}", n.serveRelay, pki.Packager)
 	allow("POST "+trunk.Path, n.serveTrunk, pki.Store)
 	allow("GET /status", n.serveStatus, pki.Reader, pki.Packager, pki.Store)
+	allow("POST "+controlnode.EndsPath, n.serveEnds, pki.Store)
 	allow("GET /slots/{channel}", n.serveSlots, pki.Reader, pki.Packager)
 	allow("GET /incidents", n.serveIncidents, pki.Reader)
 	allow("POST /recover", n.serveRecover, pki.Admin)

@@ -6,6 +6,7 @@ import (
 
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/plan/config"
+	"lockstep/internal/protocol/voterset"
 	"lockstep/internal/protocol/wire"
 	"lockstep/internal/store/health"
 	"lockstep/internal/store/policy"
@@ -43,6 +44,16 @@ func (ch *Channel) Aim() {
 		e.voteFrom = ch.Clock.Now.Mono + policy.MaxLease
 	}
 	ch.Cfg = ch.Cfg.EndingAt(end)
+}
+
+// Ending returns the store's word on the end. An end is proposed only when two members wish for it, and a wish counts only
+// beside its author's promise. So a member that has not sealed has no part in any but the end that its plan has now.
+// One that has lost its disk may have sealed before that.
+func (ch *Channel) Ending() voterset.Ending {
+	if ch.ending.decided != 0 || ch.reconfiguration.Sealed() || !ch.Self.Started() || ch.AwaitsMembership(ch.Slot()) {
+		return voterset.Ending{Decided: ch.ending.decided}
+	}
+	return voterset.Ending{NotBefore: ch.ending.planned}
 }
 
 func (ch *Channel) votedToEnd() bool {

@@ -64,3 +64,23 @@ func TestEachPromiseAndTheSuccessorAreSaved(t *testing.T) {
 		t.Error("it takes a second end")
 	}
 }
+
+func TestAStoreVouchesForItsPlansEndOnlyWhileItHasNotSealed(t *testing.T) {
+	expect := func(ch *Channel, want voterset.Ending) {
+		t.Helper()
+		if ch.Ending() != want {
+			t.Errorf("it says %+v, not %+v", ch.Ending(), want)
+		}
+	}
+	_, forgetful := newMember(t, voterset.Lost)
+	expect(forgetful, voterset.Ending{})
+
+	r, ch := newMember(t, 0)
+	expect(ch, voterset.Ending{NotBefore: config.Forever})
+	var leader voterset.Record
+	leader.Prepare(r.B.Site, 110, voterset.Reach{})
+	ch.Hear(r.B, &wire.Proposal{VoterSet: ch.VoterSets().Last().Number, Record: leader})
+	expect(ch, voterset.Ending{})
+	ch.LearnEnd(110)
+	expect(ch, voterset.Ending{Decided: 110})
+}

@@ -13,10 +13,12 @@ import (
 	"time"
 
 	"lockstep/internal/archive/blob"
+	"lockstep/internal/control/raftlog"
 	"lockstep/internal/control/raftlog/chain"
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/node/controlnode"
 	"lockstep/internal/plan/config"
+	"lockstep/internal/protocol/voterset"
 	"lockstep/internal/store"
 	"lockstep/internal/transport/mtls"
 	"lockstep/internal/transport/pki"
@@ -79,6 +81,7 @@ func runNode(ctx context.Context, path, role, name, snapshotAfter string) error 
 	mux := http.NewServeMux()
 	mux.Handle("/", n.Live().Service)
 	mux.HandleFunc("/status", func(w http.ResponseWriter, _ *http.Request) { mtls.Reply(w, publishing(n.Live().Current())) })
+	mux.HandleFunc(controlnode.EndsPath, func(w http.ResponseWriter, r *http.Request) { servePlannedEnds(w, r, n.Live().Current()) })
 	mux.HandleFunc(planPath, func(w http.ResponseWriter, _ *http.Request) { mtls.Reply(w, planOf(n.Live())) })
 	return mtls.Server{Credentials: creds, Handler: mux, Log: options.Log}.Serve(ctx, listener)
 }
@@ -110,4 +113,20 @@ func publishing(c *config.Cluster) (status store.Status) {
 		status.Channels = append(status.Channels, store.ChannelStatus{Name: ch.Name, Top: ch.SlotAt(time.Now())})
 	}
 	return status
+}
+
+// servePlannedEnds answers as a store that has ended no channel.
+func servePlannedEnds(w http.ResponseWriter, r *http.Request, c *config.Cluster) {
+	var names []string
+	if !raftlog.Decode(w, r, config.MaxFileBytes, &names) {
+		return
+	}
+	endings := map[string]voterset.Ending{}
+	for _, name := range names {
+		ch := c.Channel(name)
+		if ch != nil {
+			endings[name] = voterset.Ending{NotBefore: ch.End}
+		}
+	}
+	mtls.Reply(w, endings)
 }

@@ -1,0 +1,117 @@
+package api
+
+import (
+	"context"
+	"slices"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"lockstep/internal/media/timeline"
+	"lockstep/internal/plan/config"
+	"lockstep/internal/plan/document"
+	"lockstep/internal/protocol/voterset"
+)
+
+// endsAre has some stores give one word on the channel news, and the others stay silent.
+func (c *cluster) endsAre(ending voterset.Ending, stores ...string) {
+	for _, m := range c.members {
+		m.AskEnds = func(_ context.Context, store string, _ []string) map[string]voterset.Ending {
+			if !slices.Contains(stores, store) {
+				return nil
+			}
+			return map[string]voterset.Ending{"news": ending}
+		}
+	}
+}
+
+func (c *cluster) slotIn(d time.Duration) timeline.Slot {
+	return c.shareOf("a-store-0").Cluster(new(config.Cluster)).Channel("news").SlotFrom(c.time().Add(d))
+}
+
+// forEachWayToExtend runs a test with a call that moves the end of news from in a minute to in an hour.
+func forEachWayToExtend(t *testing.T, test func(c *cluster, extend func(u user, status int))) {
+	for _, way := range []string{"patch", "patch with a key", "patch of many", "apply"} {
+		t.Run(way, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				c := newCluster(t, planText(1, ""))
+				file := func(end time.Duration) string {
+					return c.application(strings.Replace(planText(1, ""), "name: news,", "name: news, end: "+c.in(end)+",", 1), "")
+				}
+				c.admin().expect(200, "POST /v1/apply", file(time.Minute))
+				request, body, headers := "PATCH /v1/channels/news", `{"end": `+c.in(time.Hour)+`}`, []string(nil)
+				switch way {
+				case "patch with a key":
+					headers = []string{"Idempotency-Key", "extra-time"}
+				case "patch of many":
+					request, body = "PATCH /v1/channels", `{"news": `+body+`}`
+				case "apply":
+					request, body = "POST /v1/apply", file(time.Hour)
+				}
+				test(c, func(u user, status int) {
+					t.Helper()
+					got := u.call(request, body, headers...)
+					if got.Code != status && (got.Code/100 != 4 || status/100 != 4) { // with no key, a repeat is a new change and gets 422
+						t.Fatalf("got %d %s, want %d", got.Code, got.Body, status)
+					}
+				})
+			})
+		})
+	}
+}
+
+func TestAnExtensionIsDoneOnlyOnceTwoSitesHaveTakenIt(t *testing.T) {
+	forEachWayToExtend(t, func(c *cluster, extend func(user, int)) {
+		c.endsAre(voterset.Ending{})
+		extend(c.admin(), 503)
+		c.endsAre(voterset.Ending{NotBefore: c.slotIn(time.Minute)}, "a-store-0", "b-store-0", "c-store-0")
+		extend(c.admin().elsewhere(), 503)
+		taken := voterset.Ending{NotBefore: c.slotIn(time.Hour)}
+		c.endsAre(taken, "b-store-0")
+		extend(c.admin(), 503)
+		c.admin().expect(200, "PATCH /v1/channels/news", `{"holds": [{"from": `+c.in(0)+`}]}`) // which needs no store
+		c.endsAre(taken, "b-store-0", "c-store-0")
+		extend(c.admin(), 200)
+	})
+}
+
+func TestAnExtensionThatCameTooLateIsRefusedAndThePlanSaysSo(t *testing.T) {
+	for _, repeated := range []bool{false, true} {
+		forEachWayToExtend(t, func(c *cluster, extend func(user, int)) {
+			old, decided := c.in(time.Minute), voterset.Ending{Decided: c.slotIn(time.Minute)}
+			c.endsAre(voterset.Ending{})
+			extend(c.admin(), 503)
+			c.wait(2 * time.Minute)
+			c.endsAre(decided, "c-store-0")
+			if repeated {
+				extend(c.admin(), 409)
+			} else {
+				c.must(c.members[0].NoteEarlyEnds(c.Context()))
+			}
+			c.expectKeys("news", `{"end": `+old+`}`)
+			events := c.plan().History(document.Channel, "news", 0)
+			last := events[len(events)-1]
+			if last.Who != Cluster || string(last.Change) != `{"end":`+old+`}` {
+				c.Errorf("the history ends with %+v", last)
+			}
+			c.endsAre(voterset.Ending{})
+			extend(c.admin().elsewhere(), 409)
+		})
+	}
+}
+
+func TestAnExtensionWaitsForTheStoresThatAChannelMovesTo(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(t, planText(2, ""))
+		c.admin().expect(200, "PATCH /v1/channels/news", `{"end": `+c.in(time.Hour)+`, "moves": [{"to": "g1", "from": `+c.in(time.Minute)+`}]}`)
+		open := voterset.Ending{NotBefore: config.Forever}
+		c.endsAre(open, "a-store-0", "b-store-0", "c-store-0", "a-store-1")
+		c.admin().expect(503, "PATCH /v1/channels/news", `{"end": null}`)
+		c.endsAre(open, "a-store-0", "b-store-0", "a-store-1", "b-store-1")
+		c.admin().expect(200, "PATCH /v1/channels/news", `{"end": null}`)
+		c.wait(10 * time.Minute)
+		c.endsAre(open, "a-store-1", "b-store-1")
+		c.admin().expect(200, "PATCH /v1/channels/news", `{"end": null}`)
+	})
+}

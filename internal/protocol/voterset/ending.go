@@ -1,0 +1,10 @@
+package voterset
+
+import "lockstep/internal/media/timeline"
+
+// Ending is a store's word on where a channel ends. A slot of 0 stands for none.
+type Ending struct {
+	Decided timeline.Slot `json:"decided,omitempty"`
+	// NotBefore says that the store has taken no part in an end before this slot, and takes none unless its plan changes again.
+	NotBefore timeline.Slot `json:"not_before,omitempty"`
+}
