@@ -27,6 +27,7 @@ var (
 	share   = flag.Int("share", 400, "how many of the channels the first group has")
 	rate    = flag.Int("rate", 500, "changes a second that are offered, to the three members in turn")
 	length  = flag.Duration("for", 30*time.Second, "how long they are offered")
+	extend  = flag.Bool("extend", false, "make each change an extension of one of the first group's channels, which also waits for their stores")
 	losses  = flag.Int("losses", 5, "how often the leader's site is cut off")
 	idleFor = flag.Duration("idle", 10*time.Second, "how long an idle packager's processor time is measured")
 )
@@ -86,8 +87,12 @@ func settle(c *controlrig.Cluster) (leader string, err error) {
 
 // setEnd makes one change, and checks its answer. No two have the same serial.
 func setEnd(ctx context.Context, c *controlrig.Cluster, member string, serial int) error {
-	end := time.Date(2090, 1, 1, 0, 0, 2*serial, 0, time.UTC).Format(time.RFC3339)
-	answer, err := c.Call(ctx, member, http.MethodPatch, "/v1/channels/"+channelName(serial%*active), `{"end": "`+end+`"}`)
+	channel, seconds := serial%*active, -2*serial
+	if *extend {
+		channel, seconds = serial%*share, 2*serial
+	}
+	end := time.Date(2090, 1, 1, 0, 0, seconds, 0, time.UTC).Format(time.RFC3339)
+	answer, err := c.Call(ctx, member, http.MethodPatch, "/v1/channels/"+channelName(channel), `{"end": "`+end+`"}`)
 	if err == nil && (answer.Status != http.StatusOK || !strings.Contains(answer.Body, end)) {
 		err = fmt.Errorf("%d %s", answer.Status, answer.Body)
 	}

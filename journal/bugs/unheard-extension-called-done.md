@@ -24,4 +24,4 @@ A repeat asks again, with or without an idempotency key. The log's leader also a
 **Limits.** Stores that hear from nobody still end the match, since they cannot tell that from no extension. An `apply` that changes something else does not ask again about an earlier extension.
 
 **Tests.** `TestAnExtensionIsDoneOnlyOnceTwoSitesHaveTakenIt`, `TestAnExtensionThatCameTooLateIsRefusedAndThePlanSaysSo`, `TestAnExtensionWaitsForTheStoresThatAChannelMovesTo`
-and `TestAStoreVouchesForItsPlansEndOnlyWhileItHasNotSealed`.
+and `TestAStoreVouchesForItsPlansEndOnlyWhileItHasNotSealed`. `TestAnExtensionThatNoStoreHearsOfIsNotCalledDone` has real processes.
