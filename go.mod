@@ -3,6 +3,7 @@ module lockstep
 go 1.26.0
 
 require (
+	github.com/Eyevinn/mp4ff v0.64.0
 	github.com/alecthomas/kong v1.17.0
 	github.com/anishathalye/porcupine v1.3.1
 	github.com/bluenviron/gohlslib/v2 v2.4.3

@@ -12,7 +12,7 @@ import (
 // where a player has been given another init segment of the track.
 func WithParameterSets(sample []byte, init Init) []byte {
 	const avcDelimiter, hevcDelimiter = 9, 35
-	units, lengthSize := parameterSets(init)
+	units, lengthSize := ParameterSets(init)
 	lacks := func(unit []byte) bool { return !bytes.Contains(sample, nal.AppendUnits(nil, unit)) }
 	if lengthSize != nal.LengthSize || len(sample) <= nal.LengthSize || !slices.ContainsFunc(units, lacks) {
 		return sample
@@ -24,8 +24,8 @@ func WithParameterSets(sample []byte, init Init) []byte {
 	return slices.Concat(sample[:at], nal.AppendUnits(nil, units...), sample[at:])
 }
 
-// parameterSets reads an avcC or hvcC box (ISO/IEC 14496-15, 5.3.3.1 and 8.3.3.1).
-func parameterSets(init Init) (units [][]byte, lengthSize int) {
+// ParameterSets reads an avcC or hvcC box (ISO/IEC 14496-15, 5.3.3.1 and 8.3.3.1).
+func ParameterSets(init Init) (units [][]byte, lengthSize int) {
 	rest := []byte(init.Config)
 	take := func(count int) []byte {
 		taken := make([]byte, count)
