@@ -19,12 +19,13 @@ const (
 	AvoidableGap Kind = "avoidable-gap" // promise 4: a gap though a reachable site had a copy
 	Invented     Kind = "invented"      // promise 4: media though no site got all its frames
 	Late         Kind = "late"          // promise 5
+	Clear        Kind = "clear"         // a protected channel's media is not encrypted under the key that is listed
 	Malformed    Kind = "malformed"     // a manifest that does not parse
 	Unobserved   Kind = "unobserved"    // the record shows nothing to judge
 )
 
 // Kinds lists every Kind in the order of a report.
-var Kinds = []Kind{WrongLength, Unsaved, Different, Unfetchable, Backwards, AvoidableGap, Invented, Late, Malformed, Unobserved}
+var Kinds = []Kind{WrongLength, Unsaved, Different, Unfetchable, Backwards, AvoidableGap, Invented, Late, Clear, Malformed, Unobserved}
 
 // examplesOfKind bounds the violations that a report spells out.
 const examplesOfKind = 8

@@ -191,6 +191,7 @@ func TestEachViolationIsCaught(t *testing.T) {
 			s.outage(3000*ms, Disk, "b", "")
 			s.copyAt(0).Purpose, s.copyAt(1).Purpose, s.copyAt(2).Purpose, s.copyAt(1).Status = AtEnd, AtEnd, AtEnd, 404
 		}},
+		{"a protected channel that is served clear", Clear, func(s *scene) { s.Cluster.Channels[0].Protected = true }},
 		{"two bodies", Different, func(s *scene) { s.served(1).Hash++ }},
 		{"a segment whose init segment changes", Different, func(s *scene) {
 			e := *entryOf(&s.hls)

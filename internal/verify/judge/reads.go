@@ -13,6 +13,9 @@ func (t *track) judgeReads() {
 	inits := map[string][]Read{}
 	for _, p := range t.playlists {
 		for _, r := range p.Reads {
+			if t.channel.Protected && !r.Copy && r.Status == http.StatusOK && !r.Shape.Encrypted {
+				t.blame(Clear, r.Slot, "%s served %s clear, or under another key than is listed", t.origin(r.Place), cmp.Or(r.Init, "it"))
+			}
 			if r.Slot == InitSlot {
 				inits[r.Init] = append(inits[r.Init], r)
 			} else if !t.absent(r.Slot) {

@@ -40,6 +40,7 @@ type Channel struct {
 	First, End int64 // its slots are [First, End)
 	Slate      bool  // a gap's URL serves filler
 	External   bool  // the source does not feed it
+	Protected  bool  // viewers must get it encrypted
 	Tracks     []Track
 	Parts      int64 // in a segment; 0 for none
 	Cut        bool  // its slots are those parts, and Segment is the length of one; see InParts
@@ -120,6 +121,7 @@ type Entry struct {
 	Target int16         // the playlist's target duration in seconds; 0 in DASH
 	Gap    bool
 	Init   string // the init segment that it is to be decoded under, relative to the track's folder; none for a gap
+	Key    string // where its key is, likewise, if an HLS playlist gives that to anyone
 }
 
 // leftOut reports whether the entry only stands for a slot that an MPD skips.
@@ -148,7 +150,7 @@ type Read struct {
 	Init      string // which one, if Slot is InitSlot
 	Sent, Got Time
 	Hash      uint64
-	Essence   uint64 // of a part: a hash of its samples alone
+	Essence   uint64 // of a part, or on a protected channel: a hash of its samples alone
 	Size      int32
 	Status    int16  // 0 if no whole answer came
 	Cause     string // why not
@@ -170,6 +172,7 @@ type Shape struct {
 	Shortest, Longest uint32 // sample durations in ticks
 	Sound             bool   // it parses, starts on a keyframe, has no hole in time and holds all its samples' bytes
 	Filler            bool
+	Encrypted         bool // an init segment names a key; every fragment names that of its init segment
 }
 
 // Source is the source's account of what it did not deliver, and of its clocks. Its times are by its own host's clock.

@@ -35,12 +35,12 @@ func HLS(text []byte) ([]judge.Entry, error) {
 			next.Name, err = strconv.ParseInt(string(bytes.TrimSuffix(name, []byte(".m4s"))), 10, 64)
 			entry := next
 			if entry.Gap {
-				entry.Init = "" // whichever is in force, nothing of the channel's is decoded under it
+				entry.Init, entry.Key = "", "" // whichever is in force, nothing of the channel's is decoded under it
 			} else if entry.Init == "" {
 				err = errors.New("a segment with no init segment")
 			}
 			entries = append(entries, entry)
-			next = judge.Entry{Slot: next.Slot + 1, Group: next.Group, Target: next.Target, Init: next.Init}
+			next = judge.Entry{Slot: next.Slot + 1, Group: next.Group, Target: next.Target, Init: next.Init, Key: next.Key}
 		}
 		if err != nil {
 			return nil, fmt.Errorf("line %.80q: %w", line, err)
@@ -70,6 +70,10 @@ func applyTag(next *judge.Entry, line []byte) (err error) {
 		_, quoted, _ := bytes.Cut(value, []byte(`URI="`))
 		name, _, _ := bytes.Cut(quoted, []byte(`"`))
 		next.Init = unique.Make(string(name)).Value()
+	case "#EXT-X-KEY":
+		if attribute(string(value), "KEYFORMAT") == "identity" {
+			next.Key = unique.Make(attribute(string(value), "URI")).Value()
+		}
 	case "#EXT-X-GAP":
 		next.Gap = true
 	case "#EXT-X-PROGRAM-DATE-TIME":

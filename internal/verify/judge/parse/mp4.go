@@ -16,19 +16,21 @@ const notSync = 1 << 16
 type Init struct {
 	Timescale             int64
 	duration, size, flags uint32 // defaults for samples
+	key                   keyUse
 }
 
 // ParseInit returns the zero Init if b is not an init segment.
 func ParseInit(b []byte) Init {
 	moov := child(b, "moov")
-	mdhd := &fields{b: child(child(child(moov, "trak"), "mdia"), "mdhd")}
+	mdia := child(child(moov, "trak"), "mdia")
+	mdhd := &fields{b: child(mdia, "mdhd")}
 	if mdhd.u32()>>24 == 1 {
 		mdhd.take(8)
 	}
 	mdhd.take(8)
 	trex := &fields{b: child(child(moov, "mvex"), "trex")}
 	trex.take(12)
-	init := Init{int64(mdhd.u32()), trex.u32(), trex.u32(), trex.u32()}
+	init := Init{int64(mdhd.u32()), trex.u32(), trex.u32(), trex.u32(), trackKey(mdia)}
 	if mdhd.short || trex.short {
 		return Init{}
 	}
@@ -37,7 +39,7 @@ func ParseInit(b []byte) Init {
 
 // Segment measures a media segment of one or more chunks.
 func Segment(b []byte, init Init) judge.Shape {
-	m := measure{Shape: judge.Shape{Sound: true, Shortest: math.MaxUint32}}
+	m := measure{Shape: judge.Shape{Sound: true, Shortest: math.MaxUint32, Encrypted: init.IsProtected()}}
 	covered := 0
 	for kind, body := range boxes(b) {
 		covered += 8 + len(body)
@@ -58,26 +60,32 @@ func Segment(b []byte, init Init) judge.Shape {
 
 type measure struct {
 	judge.Shape
-	next int64 // decode time after the last sample
-	owed int64 // bytes that the next mdat must hold
+	next  int64    // decode time after the last sample
+	owed  int64    // bytes that the next mdat must hold
+	sizes []uint32 // of each sample
 }
 
 func (m *measure) require(ok bool) { m.Sound = m.Sound && ok }
 
-func (m *measure) fragment(traf []byte, defaults Init) {
+func (m *measure) fragment(traf []byte, init Init) {
+	tfdt := &fields{b: child(traf, "tfdt")}
+	at := int64(tfdt.either(tfdt.u32()>>24, 0))<<32 | int64(tfdt.u32())
+	if m.Samples == 0 {
+		m.DecodeTime, m.next = at, at
+	}
+	m.require(!tfdt.short && at == m.next)
+	m.Encrypted = m.Encrypted && fragmentKey(traf) == init.key
+	m.runs(traf, init)
+}
+
+func (m *measure) runs(traf []byte, defaults Init) {
 	tfhd := &fields{b: child(traf, "tfhd")}
 	has := tfhd.u32()
 	tfhd.take(4 + 8*int(has&1) + 4*int(has>>1&1))
 	defaults.duration = tfhd.either(has&0x08, defaults.duration)
 	defaults.size = tfhd.either(has&0x10, defaults.size)
 	defaults.flags = tfhd.either(has&0x20, defaults.flags)
-
-	tfdt := &fields{b: child(traf, "tfdt")}
-	at := int64(tfdt.either(tfdt.u32()>>24, 0))<<32 | int64(tfdt.u32())
-	if m.Samples == 0 {
-		m.DecodeTime, m.next = at, at
-	}
-	m.require(!tfhd.short && !tfdt.short && at == m.next)
+	m.require(!tfhd.short)
 	for kind, body := range boxes(traf) {
 		if kind == "trun" {
 			m.run(&fields{b: body}, defaults)
@@ -92,7 +100,8 @@ func (m *measure) run(trun *fields, defaults Init) {
 	m.require(count <= math.MaxUint16)
 	for i := uint32(0); i < count && m.Sound; i++ {
 		duration := trun.either(has&0x100, defaults.duration)
-		m.owed += int64(trun.either(has&0x200, defaults.size))
+		size := trun.either(has&0x200, defaults.size)
+		m.owed, m.sizes = m.owed+int64(size), append(m.sizes, size)
 		flags := trun.either(has&0x400, firstFlags)
 		shown := m.next + int64(int32(trun.either(has&0x800, 0))) - m.DecodeTime
 		if m.Samples == 0 || shown < m.Delay {

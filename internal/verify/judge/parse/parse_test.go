@@ -98,7 +98,11 @@ func FuzzManifests(f *testing.F) {
 
 func FuzzSegment(f *testing.F) {
 	f.Add(read(f, mediaFile))
+	f.Add(read(f, "../../../media/cenc/testdata/h264.mp4"))
 	f.Fuzz(func(t *testing.T, body []byte) {
+		if Outline(Decrypted(body, ParseInit(body), [16]byte{})) != Outline(body) {
+			t.Error("decrypting changed the samples' sizes")
+		}
 		if shape := Segment(body, ParseInit(body)); shape.Sound && (shape.Samples <= 0 || shape.Shortest > shape.Longest) {
 			t.Errorf("sound, but %+v", shape)
 		}

@@ -46,14 +46,14 @@ func Parts(text []byte, perSegment int64) (parts []judge.Entry, err error) {
 			}
 		default:
 			switch isURL := line[0] != '#'; {
-			case !isURL && position > 0 && (tag == "#EXT-X-MAP" || tag == "#EXT-X-PROGRAM-DATE-TIME"):
+			case !isURL && position > 0 && (tag == "#EXT-X-MAP" || tag == "#EXT-X-KEY" || tag == "#EXT-X-PROGRAM-DATE-TIME"):
 				err = errors.New("it comes after its segment's first part")
 			case !isURL:
 				err = applyTag(&segment, line)
 			case position != perSegment && len(parts) > 0:
 				err = fmt.Errorf("a segment of %d parts", position)
 			default:
-				segment, position = judge.Entry{Slot: segment.Slot + 1, Group: segment.Group, Init: segment.Init}, 0
+				segment, position = judge.Entry{Slot: segment.Slot + 1, Group: segment.Group, Init: segment.Init, Key: segment.Key}, 0
 			}
 		}
 		if err != nil {
@@ -72,7 +72,7 @@ func readPart(attributes string, segment judge.Entry, position int64, target tim
 		part.Date = segment.Date
 	}
 	if !part.Gap {
-		part.Init = segment.Init
+		part.Init, part.Key = segment.Init, segment.Key
 	}
 	name, inFolder := strings.CutPrefix(attribute(attributes, "URI"), PartFolder)
 	part.Name, err = strconv.ParseInt(strings.TrimSuffix(name, ".m4s"), 10, 64)

@@ -35,6 +35,9 @@ func (w *Watcher) readBody(ctx context.Context, l *log, e judge.Entry, origin in
 // needInit reads an entry's init segment if this origin has not served it yet, and reports whether
 // the entry's body can be parsed. A gap has none.
 func (w *Watcher) needInit(ctx context.Context, l *log, e judge.Entry, origin int, purpose judge.Purpose) bool {
+	if !w.needKey(ctx, l, e, origin, purpose) {
+		return false
+	}
 	if e.Gap || l.hasInit(e.Init, origin) {
 		return true
 	}

@@ -50,6 +50,7 @@ type log struct {
 	refused   map[int16]judge.Time  // the same, of each origin's refusals
 	inits     map[string]parse.Init // by name
 	initsRead map[servedInit]bool
+	keys      map[string][16]byte // by judge.Entry.Key
 }
 
 func newLog(ch *judge.Channel, track int, dash bool) *log {
@@ -64,7 +65,7 @@ func newLog(ch *judge.Channel, track int, dash bool) *log {
 		playlist: judge.Playlist{Track: track, DASH: dash, Parts: ch.Cut},
 		grid:     judge.NewGrid(ch, &ch.Tracks[track]),
 		entries:  map[int64]judge.Entry{}, parsed: map[uint64]listing{}, bodies: map[int64]uint64{},
-		refused: map[int16]judge.Time{}, inits: map[string]parse.Init{}, initsRead: map[servedInit]bool{},
+		refused: map[int16]judge.Time{}, inits: map[string]parse.Init{}, initsRead: map[servedInit]bool{}, keys: map[string][16]byte{},
 	}
 }
 
@@ -245,7 +246,7 @@ func (l *log) body(e judge.Entry, read judge.Read, body []byte) {
 			return
 		}
 		l.bodies[read.Slot] = read.Hash
-		read.Shape, read.Essence = parse.Segment(body, l.inits[e.Init]), l.essence(body)
+		read.Shape, read.Essence = parse.Segment(body, l.inits[e.Init]), l.servedEssence(e, body)
 	}
 	l.playlist.Reads = append(l.playlist.Reads, read)
 }
@@ -258,7 +259,7 @@ func (l *log) init(name string, r reply, origin int, purpose judge.Purpose) {
 	defer l.mu.Unlock()
 	if read.Status == http.StatusOK {
 		l.inits[name], l.initsRead[servedInit{name, origin}] = parse.ParseInit(r.body), true
-		read.Shape.Timescale = l.inits[name].Timescale
+		read.Shape.Timescale, read.Shape.Encrypted = l.inits[name].Timescale, l.inits[name].IsProtected()
 	}
 	l.playlist.Reads = append(l.playlist.Reads, read)
 }
@@ -289,14 +290,6 @@ func (l *log) initNames() []string {
 
 func (l *log) segmentPath(e judge.Entry) string {
 	return fmt.Sprintf("%s%s%d.m4s", l.path, l.folder, e.Name)
-}
-
-// essence returns a body's judge.Read.Essence.
-func (l *log) essence(body []byte) uint64 {
-	if !l.channel.Cut {
-		return 0
-	}
-	return parse.Essence(body)
 }
 
 // playlistPath asks for a playlist that lists the slot, or for the current one if slot is 0.

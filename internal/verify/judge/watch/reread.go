@@ -78,10 +78,15 @@ func (r rereader) playlist(ctx context.Context, ch *channel, l *log) {
 		if !l.hasInit(e.Init, origin) {
 			r.get(ctx, origin, l.path+e.Init, func(got reply) { l.init(e.Init, got, origin, judge.AtEnd) })
 		}
+		if !l.hasKey(e) {
+			r.get(ctx, origin, l.keyPath(e), func(got reply) { l.key(e, got, origin, judge.AtEnd) })
+		}
 		var hash uint64
 		r.get(ctx, origin, l.segmentPath(e), func(got reply) {
 			read := readOf(got, slot, origin, judge.AtEnd)
-			read.Essence = l.essence(got.body)
+			l.mu.Lock()
+			read.Essence = l.servedEssence(e, got.body)
+			l.mu.Unlock()
 			hash = read.Content()
 			l.body(e, read, got.body)
 		})

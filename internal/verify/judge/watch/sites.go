@@ -50,7 +50,7 @@ func (w *Watcher) readCopies(ctx context.Context, ch *channel, l *log, e judge.E
 			case <-ctx.Done():
 			}
 			reads[position] = readOf(r, e.Slot, position, purpose)
-			reads[position].Copy, reads[position].Essence = true, l.essence(r.body)
+			reads[position].Copy, reads[position].Essence = true, l.essence(e, r.body)
 		})
 	}
 	asking.Wait()
