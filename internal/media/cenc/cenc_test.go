@@ -31,8 +31,8 @@ func must[T any](value T, err error) T {
 // recorded returns the init segment and the fragments of a file that ffmpeg has made.
 func recorded(codec string) (init, segment []byte) {
 	file := must(os.ReadFile("testdata/clear-" + codec + ".mp4"))
-	for box := range cmaf.Boxes(file) {
-		switch box.Type {
+	for box, err := range cmaf.Boxes(file) {
+		switch must(box, err).Type {
 		case cmaf.Ftyp, cmaf.Moov:
 			init = append(init, box.Bytes...)
 		case cmaf.Moof, cmaf.Mdat:

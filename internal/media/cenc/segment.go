@@ -54,7 +54,10 @@ func FirstFrame(encrypted []byte, duration int64) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	for box := range cmaf.Boxes(encrypted) {
+	for box, err := range cmaf.Boxes(encrypted) {
+		if err != nil {
+			return nil, err
+		}
 		if box.Type != cmaf.Moof {
 			continue
 		}
