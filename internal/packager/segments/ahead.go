@@ -47,8 +47,21 @@ func (s *Cache) isWatched(ref Ref) bool {
 // playlist is on its way to the first viewer. The archive needs them anyway. It does not block.
 func (s *Cache) Expect(ch *config.Channel, row outcome.Row) {
 	for track, choice := range row.Tracks {
-		if ref := (Ref{ch, track, row.From}); !choice.IsGap() && s.isWatched(ref) {
-			s.load(read{class: &s.live, Ref: ref, chosen: known(choice), viaOwners: true}, func(*Segment, error) {})
+		r := read{class: &s.live, Ref: Ref{ch, track, row.From}, chosen: known(choice)}
+		switch {
+		case choice.IsGap() || !s.isWatched(r.Ref):
+		case r.IsProtected():
+			go s.expectProtected(r)
+		default:
+			r.viaOwners = true
+			s.load(r, func(*Segment, error) {})
 		}
+	}
+}
+
+// expectProtected fetches clear media only at the packager that is to encrypt it. It may block.
+func (s *Cache) expectProtected(r read) {
+	if len(s.sources.Owners(r.Ref)) == 0 {
+		s.load(r, func(*Segment, error) {})
 	}
 }

@@ -39,13 +39,14 @@ type Ref struct {
 
 // key is a Ref that survives a reload of the configuration.
 type key struct {
-	channel string
-	track   int
-	slot    timeline.Slot
-	joined  int64 // the parts of a Joint; 0 for a slot as it was decided
+	channel   string
+	track     int
+	slot      timeline.Slot
+	joined    int64 // the parts of a Joint; 0 for a slot as it was decided
+	encrypted bool
 }
 
-func (r Ref) key() key { return key{r.Channel.Name, r.Track, r.Slot, 0} }
+func (r Ref) key() key { return key{channel: r.Channel.Name, track: r.Track, slot: r.Slot} }
 
 // Sources is where segments come from. Its methods may block.
 type Sources interface {
@@ -92,6 +93,7 @@ type Stats struct {
 	Hedged                                          atomic.Int64 // times a second holder was asked because one was slow
 	Corrupt                                         atomic.Int64 // copies that did not match their digest
 	Failed                                          atomic.Int64 // viewers' requests
+	Encrypted                                       atomic.Int64 // segments and parts, by this packager
 }
 
 // Cache is a packager's segments. It is safe for concurrent use.
@@ -117,6 +119,8 @@ type class struct {
 	guesses  *flight.Pool[key, *Segment] // reads of archives that may have to wait for other regions
 	priority wire.Priority
 
+	encryptions *flight.Pool[key, *Segment] // joins wait for these, and these for flights
+
 	flightRoom, joinRoom room
 }
 
@@ -129,7 +133,7 @@ func newClass(ctx context.Context, limits flight.Limits, priority wire.Priority,
 	return class{
 		cache: weighted.New[key](0, dropped), priority: priority,
 		flights: flight.NewPool[key, *Segment](ctx, limits), joins: flight.NewPool[key, *Segment](ctx, limits),
-		guesses: flight.NewPool[key, *Segment](ctx, archiveLimits),
+		guesses: flight.NewPool[key, *Segment](ctx, archiveLimits), encryptions: flight.NewPool[key, *Segment](ctx, limits),
 	}
 }
 

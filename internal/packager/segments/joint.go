@@ -46,10 +46,7 @@ func (s *Cache) CachedJoint(j Joint, live bool) *Segment {
 // Join loads a Joint and calls done once. It is a gap if any of its parts is. trace returns the Ancestry
 // of its last part, and may block; Join does not.
 func (s *Cache) Join(j Joint, live bool, trace func(context.Context) (Ancestry, error), done func(*Segment, error)) {
-	c := &s.rewind
-	if live {
-		c = &s.live
-	}
+	c := s.classOf(live)
 	c.joins.Do(j.key(), func(ctx context.Context) (*Segment, error) {
 		if segment := s.cached(j.key()); segment != nil {
 			return segment, nil
@@ -112,5 +109,5 @@ func (s *Cache) join(j Joint, live bool, a Ancestry) (*Segment, error) {
 		}
 	}
 	body := slices.Concat(bodies...)
-	return newSegment(body, outcome.Value{Checksum: outcome.ChecksumOf(body), Size: uint32(len(body))}), nil
+	return segmentOf(body), nil
 }

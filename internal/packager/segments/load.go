@@ -167,7 +167,7 @@ func (s *Cache) fromArchive(r read, nearby bool, done func(*Segment, error)) {
 		if err != nil {
 			return nil, err
 		}
-		return s.rewind.keep(ref, newSegment(body, outcome.Value{Checksum: outcome.ChecksumOf(body), Size: uint32(len(body))})), nil
+		return s.rewind.keep(ref, segmentOf(body)), nil
 	}, func(segment *Segment, err error) {
 		if errors.Is(err, ErrNotNearby) {
 			s.fromArchive(r, false, done)

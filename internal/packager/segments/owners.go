@@ -43,6 +43,10 @@ func (s *Cache) Proxies(channel func(name string) *config.Channel) http.Handler 
 			http.Error(w, "this packager's cluster file has no such segment", http.StatusBadRequest)
 			return
 		}
+		if d.IsProtected() {
+			http.Error(w, "a protected channel's media is served only encrypted", http.StatusForbidden)
+			return
+		}
 		class := &s.rewind
 		if wire.PriorityOf(r) == wire.Live {
 			class = &s.live
