@@ -24,7 +24,7 @@ const (
 	loggedTarget = 512
 )
 
-var methodNames = [...]string{Get: "GET", Head: "HEAD", Options: "OPTIONS", Other: "other"}
+var methodNames = [...]string{Get: "GET", Head: "HEAD", Options: "OPTIONS", Post: "POST", Other: "other"}
 
 // AccessLog appends a line of JSON to a file for each response. Servers never wait for it: a line that
 // finds the queue full is lost, and counted.

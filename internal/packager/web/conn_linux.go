@@ -2,6 +2,7 @@ package web
 
 import (
 	"bytes"
+	"cmp"
 	"syscall"
 	"time"
 
@@ -55,7 +56,8 @@ type conn struct {
 
 	since      time.Duration // when the present wait began
 	input      []byte        // read but not parsed
-	partial    bool          // input is known to hold no whole head
+	partial    bool          // input is known to hold no whole request
+	awaited    int           // see Parsed
 	connection string        // the Connection header of the response that is due
 	conditions Conditions    // of the held request
 	unsent     *unsent
@@ -148,7 +150,7 @@ func (c *conn) read() bool {
 	case len(c.input) > 0:
 		// Parsing again only at a line's end keeps a head that comes byte by byte cheap.
 		c.input = append(c.input, l.in[:n]...)
-		c.partial = bytes.IndexByte(l.in[:n], '\n') < 0 && len(c.input) < MaxHead
+		c.partial = bytes.IndexByte(l.in[:n], '\n') < 0 && len(c.input) < cmp.Or(c.awaited, MaxHead)
 	default:
 		if !c.fresh {
 			c.since = l.now
@@ -165,7 +167,7 @@ func (c *conn) serve(input []byte) (rest []byte) {
 	l := c.loop
 	r := &l.request
 	parsed := Parse(input, r)
-	c.connection = parsed.Connection
+	c.connection, c.awaited = parsed.Connection, parsed.Awaited
 	if c.partial = parsed.Length == 0; parsed.Refusal != nil {
 		c.respond(&r.Conditions, parsed.Refusal)
 		return nil

@@ -34,7 +34,7 @@ const (
 // into receive and come out of send, and it knows no socket and no clock. x/net parses the frames and
 // unpacks the headers; this file keeps their order, and multiplex_send.go the streams and windows.
 //
-// No path takes a body, so a request is answered on its headers and nothing is kept of what follows.
+// Unless it asks for a licence, a request is answered on its headers and nothing is kept of what follows.
 type multiplex struct {
 	host    host
 	reader  *frameReader
@@ -189,7 +189,7 @@ func (m *multiplex) takeFrame(frame http2.Frame, now time.Duration) error {
 		if unopened {
 			return errProtocol
 		}
-		return m.discardBody(id, f.Length, f.StreamEnded())
+		return m.takeData(id, f.Length, f.Data(), f.StreamEnded())
 	case *http2.SettingsFrame:
 		if m.settled = true; !f.IsAck() {
 			m.control = appendFrame(m.control, http2.FrameSettings, http2.FlagSettingsAck, 0, nil)
@@ -228,7 +228,7 @@ func (m *multiplex) takeBlock(block *headerBlock) error {
 	case block.id%2 == 0, block.id <= m.lastID && !m.hadBody:
 		return errProtocol
 	case block.id <= m.lastID: // trailers
-		return m.discardBody(block.id, 0, true)
+		return m.takeData(block.id, 0, nil, true)
 	}
 	m.lastID, m.hadBody = block.id, m.hadBody || block.hasBody
 	r := &fields.request
@@ -240,21 +240,24 @@ func (m *multiplex) takeBlock(block *headerBlock) error {
 	default:
 		s := &stream{multiplex: m, id: block.id, window: m.streamWindow, uploading: block.hasBody, conditions: r.Conditions}
 		m.streams, m.kept = append(m.streams, s), m.kept+s.conditions.size()
-		m.host.ask(s, r, fields.refused)
+		if fields.refused != nil || !m.awaitsBody(s, r, block.since) {
+			m.host.ask(s, r, fields.refused)
+		}
 	}
 	return nil
 }
 
-// discardBody gives the connection's window back, so that a body holds up no other request.
-func (m *multiplex) discardBody(id, length uint32, ended bool) error {
+// takeData gives the connection's window back, so that a body holds up no other request.
+func (m *multiplex) takeData(id, length uint32, data []byte, ended bool) error {
 	if !m.hadBody {
 		return http2.ConnectionError(http2.ErrCodeStreamClosed)
 	}
 	if length > 0 {
 		m.control = appendFrame(m.control, http2.FrameWindowUpdate, 0, 0, binary.BigEndian.AppendUint32(nil, length))
 	}
-	if s := m.find(id); s != nil && ended {
-		s.uploading = false
+	if s := m.find(id); s != nil {
+		s.uploading = s.uploading && !ended
+		m.takeBody(s, data)
 	}
 	return nil
 }

@@ -20,6 +20,7 @@ type stream struct {
 	abandoned bool // it was reset while held, and keeps its place until the Handler lets go of it
 	weighed   bool // it is in the backlog
 
+	unasked    *Request // while its body is coming
 	conditions Conditions
 	head, body []byte        // what is left to send
 	since      time.Duration // when it last moved
@@ -122,7 +123,7 @@ func (m *multiplex) reset(id uint32, code http2.ErrCode) {
 // abandon ends a stream. One that is held still counts against maxStreams, or else a viewer who
 // resets its requests as fast as it makes them could have any number of them held.
 func (m *multiplex) abandon(s *stream, now time.Duration) {
-	if s.abandoned = true; s.answered {
+	if s.abandoned = true; s.answered || s.unasked != nil {
 		m.remove(s, now)
 	}
 }
@@ -155,7 +156,7 @@ func (m *multiplex) fail(code http2.ErrCode) {
 // expire cuts the streams that have stalled, and ends the connection if it is out of time.
 func (m *multiplex) expire(limits *Limits, now time.Duration) {
 	for _, s := range slices.Backward(m.streams) {
-		if s.answered && now-s.since > limits.Stall {
+		if s.answered && now-s.since > limits.Stall || s.unasked != nil && now-s.since > limits.Head {
 			m.cut(s, http2.ErrCodeCancel, now)
 		}
 	}

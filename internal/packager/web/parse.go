@@ -12,6 +12,7 @@ const MaxHead = 16 << 10
 // Parsed is what Parse found out besides the Request.
 type Parsed struct {
 	Length     int       // bytes in the head; 0 if more are needed
+	Awaited    int       // bytes in the head and the body, if only some of the body is still needed
 	Refusal    *Response // if set, send this and close
 	Connection string    // the reply's Connection header; after "close" nothing more may be read
 }
@@ -70,7 +71,7 @@ func Parse(b []byte, r *Request) Parsed {
 		case p.hosts > 1 || p.hosts == 0 && !p.old:
 			refused = badHost
 		default:
-			return Parsed{Length: min(len(b), MaxHead) - len(rest), Connection: p.connection()}
+			return p.withBody(b, min(len(b), MaxHead)-len(rest))
 		}
 		if refused != nil {
 			return Parsed{Refusal: refused, Connection: "close"}
@@ -141,6 +142,8 @@ func methodNamed(name string) Method {
 		return Head
 	case http.MethodOptions:
 		return Options
+	case http.MethodPost:
+		return Post
 	}
 	return Other
 }

@@ -56,6 +56,8 @@ func (s *site) Serve(r *web.Request, later web.Replier) web.Response {
 	switch string(r.Path) {
 	case "/small":
 		return ok(small)
+	case "/licence":
+		return ok([]byte("got " + r.Body))
 	case "/large":
 	case "/low":
 		response.Low = true

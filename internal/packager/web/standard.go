@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
+	"io"
 	"log"
 	"log/slog"
 	"net"
@@ -100,9 +101,13 @@ func requestOf(in *http.Request) Request {
 func (s *Server) answer(w http.ResponseWriter, in *http.Request, sending *senders) {
 	r := requestOf(in)
 	if in.ContentLength != 0 {
-		// No path takes a body, so do not wait for one.
+		// Most paths take no body, so do not wait for one.
 		w.Header().Set("Connection", "close")
 		_ = http.NewResponseController(w).SetReadDeadline(time.Now().Add(s.Limits.Head))
+	}
+	if r.takesBody() && 0 < in.ContentLength && in.ContentLength <= maxBody {
+		body, _ := io.ReadAll(in.Body) // the Handler refuses one that is cut short
+		r.Body = string(body)
 	}
 	later := make(awaited, 1)
 	response := Dispatch(s.Handler, &r, later)

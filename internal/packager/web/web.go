@@ -19,7 +19,7 @@ import (
 
 const maxConnections = 1 << 20
 
-// Handler answers GET and HEAD requests.
+// Handler answers GET and HEAD requests, and a POST to a LicenceFile.
 type Handler interface {
 	// Serve must not block, and must not keep r. It returns either the response or Later, and in
 	// that case calls later.Reply exactly once, from any goroutine and within a bounded time.
@@ -38,6 +38,7 @@ type Request struct {
 	Patience    time.Duration // how long the sender waits for an answer; 0 if it has not said
 	Gzip        bool          // the viewer accepts gzip
 	Busy        bool          // requests are queueing for the server
+	Body        string        // of a POST to a LicenceFile
 	Conditions
 }
 
@@ -57,6 +58,7 @@ const (
 	Get Method = iota
 	Head
 	Options
+	Post
 	Other
 )
 
@@ -150,7 +152,7 @@ func Dispatch(h Handler, r *Request, later Replier) Response {
 	switch {
 	case r.Method == Options:
 		return Response{Status: http.StatusNoContent}
-	case r.Method == Other:
+	case r.Method == Other, r.Method == Post && !r.takesBody():
 		return notAllowed
 	case r.SharedFor == badlyShared:
 		return badPeriod
