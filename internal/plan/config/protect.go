@@ -53,6 +53,9 @@ type Protection struct {
 // Protected reports whether the channel may be served only encrypted.
 func (ch *Channel) Protected() bool { return ch.Protect.Keys != "" }
 
+// Encrypts reports whether viewers get a track encrypted. Subtitles stay clear.
+func (ch *Channel) Encrypts(track int) bool { return ch.Protected() && ch.Tracks[track].Kind != Text }
+
 // KeyPeriod returns the slots [from, to) that are meant to have the same keys as slot n. They are whole segments.
 // Each channel's periods are shifted by a hash of its name, so that channels do not rotate together.
 func (ch *Channel) KeyPeriod(n timeline.Slot) (from, to timeline.Slot) {

@@ -74,7 +74,7 @@ func describe(slots *config.Channel) judge.Channel {
 	ch := slots.Joined()
 	d := judge.Channel{
 		Name: ch.Name, Epoch: ch.Epoch.UnixNano(), Segment: ch.Segment.String(), First: ch.First, End: ch.End,
-		Slate: ch.EverSlate(), External: ch.External, Parts: slots.Parts,
+		Slate: ch.EverSlate(), External: ch.External, Protected: ch.Protected(), Parts: slots.Parts,
 	}
 	for i, t := range ch.Tracks {
 		if t.Kind == config.Text {
