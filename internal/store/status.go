@@ -80,7 +80,9 @@ func (s *Store) Endings(names []string) map[string]voterset.Ending {
 	for _, name := range names {
 		ch := s.channels[config.NameID(name)]
 		if ch != nil && ch.Cfg != nil && !ch.misfit {
-			endings[name] = ch.voters.Ending()
+			ending := ch.voters.Ending()
+			ending.Edition = s.cluster.Edition
+			endings[name] = ending
 		}
 	}
 	return endings

@@ -17,6 +17,8 @@ beside a promise, so two sites that vouch rule out the old end. A site vouches o
 
 A repeat asks again, with or without an idempotency key. The log's leader also asks every 2 s about channels that are past a former end, so the plan and the history come right with no repeat.
 
+**Wrong guess.** At first any plan with a late enough end counted. But a store that had heard of no end at all could vouch, take the earlier end next, and miss the extension. So a store also names its plan's edition.
+
 **Not chosen.** Waiting only near the end would leave the answer false for a group that stays out of reach for hours. Reviving the match would take back an end that packagers have already published.
 
 **Cost.** An extension takes as long as its stores need to follow the log, and one more round trip. It cannot be confirmed while two of the channel's sites are down.

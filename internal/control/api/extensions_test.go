@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"strings"
@@ -14,14 +15,16 @@ import (
 	"lockstep/internal/protocol/voterset"
 )
 
-// endsAre has some stores give one word on the channel news, and the others stay silent.
+// endsAre has some stores give one word on the channel news, and the others stay silent. With no edition, they have the newest.
 func (c *cluster) endsAre(ending voterset.Ending, stores ...string) {
 	for _, m := range c.members {
 		m.AskEnds = func(_ context.Context, store string, _ []string) map[string]voterset.Ending {
 			if !slices.Contains(stores, store) {
 				return nil
 			}
-			return map[string]voterset.Ending{"news": ending}
+			word := ending
+			word.Edition = cmp.Or(word.Edition, m.state.Revision())
+			return map[string]voterset.Ending{"news": word}
 		}
 	}
 }
@@ -67,6 +70,8 @@ func TestAnExtensionIsDoneOnlyOnceTwoSitesHaveTakenIt(t *testing.T) {
 		extend(c.admin(), 503)
 		c.endsAre(voterset.Ending{NotBefore: c.slotIn(time.Minute)}, "a-store-0", "b-store-0", "c-store-0")
 		extend(c.admin().elsewhere(), 503)
+		c.endsAre(voterset.Ending{NotBefore: config.Forever, Edition: 1}, "a-store-0", "b-store-0", "c-store-0") // the first end has yet to reach them
+		extend(c.admin(), 503)
 		taken := voterset.Ending{NotBefore: c.slotIn(time.Hour)}
 		c.endsAre(taken, "b-store-0")
 		extend(c.admin(), 503)

@@ -93,10 +93,11 @@ type Extension struct {
 	Verdict Verdict
 	EndedAt timeline.Slot // if it is Missed
 
-	end   timeline.Slot
-	now   timeline.Slot
-	sites [outcome.Sites]config.Tenures
-	has   map[string]bool // by store that has answered: whether it has taken the end
+	end     timeline.Slot
+	edition uint64 // of the plan in which the channel last changed
+	now     timeline.Slot
+	sites   [outcome.Sites]config.Tenures
+	has     map[string]bool // by store that has answered: whether it has taken the end
 }
 
 // Extension begins with what the plan alone shows. A later change that ends or deletes the channel sooner has taken its place.
@@ -108,7 +109,7 @@ func (d *Draft) Extension(name string, end timeline.Slot) *Extension {
 	case err != nil || record.Stage != state.Active:
 		return &Extension{Verdict: Taken}
 	}
-	x := &Extension{Channel: ch, end: min(end, ch.End), has: map[string]bool{}}
+	x := &Extension{Channel: ch, end: min(end, ch.End), edition: d.topology.EditionAt(record.KeysRevision), has: map[string]bool{}}
 	x.now = min(max(ch.SlotAt(d.now), ch.First), x.end-1)
 	nodes, _ := d.nodes() // parsed has checked it
 	for site := range outcome.Site(outcome.Sites) {
@@ -139,7 +140,7 @@ func (x *Extension) Hear(store string, says voterset.Ending) {
 	if x.Verdict != Unheard {
 		return
 	}
-	x.has[store] = x.has[store] || says.NotBefore >= x.end
+	x.has[store] = x.has[store] || says.Edition >= x.edition && says.NotBefore >= x.end
 	taken := 0
 	for _, tenures := range x.sites {
 		if !slices.ContainsFunc(tenures, x.mayEndSooner) {

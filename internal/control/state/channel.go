@@ -97,7 +97,7 @@ func (s *contents) putChannel(ch *Channel, at time.Time) {
 		ch.KeysRevision = was.KeysRevision
 	}
 	if ch.Stage == Active && ch.Created == 0 && !ch.Imported && s.topology != nil {
-		ch.Created = s.topology.editionAt(s.revision)
+		ch.Created = s.topology.EditionAt(s.revision)
 	}
 	s.indexChannel(ch)
 	s.shareInactive(was, ch, at)

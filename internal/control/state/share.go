@@ -146,7 +146,7 @@ func (s *Share) ClusterWith(host *config.Cluster, channels []*config.Channel) *c
 		former = nil
 	}
 	document.SetHostSettings(c, host, former)
-	c.Edition, c.Revoked = s.Topology.editionAt(s.revision), s.Revoked
+	c.Edition, c.Revoked = s.Topology.EditionAt(s.revision), s.Revoked
 	c.Place()
 	return c
 }

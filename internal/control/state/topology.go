@@ -131,8 +131,8 @@ func (t *Topology) list() {
 	}
 }
 
-// editionAt returns the config.Cluster.Edition of a revision.
-func (t *Topology) editionAt(revision uint64) uint64 {
+// EditionAt returns the config.Cluster.Edition of a revision.
+func (t *Topology) EditionAt(revision uint64) uint64 {
 	return t.Recoveries*config.EditionsPerGeneration + t.LastEdition + revision
 }
 

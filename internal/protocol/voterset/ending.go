@@ -7,4 +7,6 @@ type Ending struct {
 	Decided timeline.Slot `json:"decided,omitempty"`
 	// NotBefore says that the store has taken no part in an end before this slot, and takes none unless its plan changes again.
 	NotBefore timeline.Slot `json:"not_before,omitempty"`
+	// Edition is that of the plan. A store that is several changes behind may have an earlier end yet to come.
+	Edition uint64 `json:"edition,omitempty"`
 }

@@ -125,7 +125,7 @@ func servePlannedEnds(w http.ResponseWriter, r *http.Request, c *config.Cluster)
 	for _, name := range names {
 		ch := c.Channel(name)
 		if ch != nil {
-			endings[name] = voterset.Ending{NotBefore: ch.End}
+			endings[name] = voterset.Ending{NotBefore: ch.End, Edition: c.Edition}
 		}
 	}
 	mtls.Reply(w, endings)
