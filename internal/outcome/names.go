@@ -50,11 +50,14 @@ func (c Choice) Needs(yield func(Digest) bool) {
 }
 
 // Record returns the presentation record of the row's slots, or the zero Digest if they have none.
-func (r Row) Record() Digest {
+func (r Row) Record() Digest { return r.RecordName().Digest }
+
+// RecordName returns the name of that record among Inits.
+func (r Row) RecordName() InitName {
 	for i := range r.Tracks {
 		if record := r.Tracks[i].Names.Record(); !record.IsZero() {
-			return record
+			return InitName{i, record}
 		}
 	}
-	return Digest{}
+	return InitName{}
 }

@@ -123,6 +123,7 @@ func (m *metrics) collectViewers(s monitor.Samples) {
 	s.Counter("fetched_segments_total", "Segments fetched.", reader.FromArchive.Load(), "from", "archive")
 	s.Counter("fetched_segments_total", "Segments fetched.", reader.FromOwners.Load(), "from", "home")
 	s.Counter("fetched_segments_total", "Segments fetched.", reader.FromKeeper.Load(), "from", "spool")
+	s.Counter("encrypted_segments_total", "Segments and parts that this packager has encrypted.", reader.Encrypted.Load())
 	s.Gauge("spool_bytes", "Segments kept on disk for the archive.", float64(m.node.spool.Used()))
 	s.Counter("unspooled_segments_total", "Segments that the disk did not take, and so are fetched twice.", m.node.spool.Skipped.Load())
 	s.Counter("fetched_bytes_total", "Bytes of segments fetched from stores.", reader.Bytes.Load())

@@ -25,6 +25,7 @@ import (
 	"lockstep/internal/packager/spool"
 	"lockstep/internal/packager/web"
 	"lockstep/internal/plan/config"
+	"lockstep/internal/protect/wrapping"
 	"lockstep/internal/transport/link"
 	"lockstep/internal/transport/pki"
 )
@@ -185,6 +186,7 @@ func (n *node) assemble(ctx context.Context, witnesses []byte, publicMetrics boo
 	n.metrics = newMetrics(n)
 	options := origin.Options{Cluster: cluster, Core: forOrigin{n}, Reader: n.reader, Confirmed: n.config.Confirmed, Now: timeline.Now}
 	options.Takedowns, options.Held, options.Deleted = n.config.Takedowns, n.archive.Held, n.archive.Deleted
+	options.Wrapping = wrapping.In(cluster.Credentials)
 	options.ArchiveEra, options.Secrets = n.archive.Era, &n.secrets
 	n.restoreNow = make(chan struct{}, 1)
 	if n.options.Control != nil {

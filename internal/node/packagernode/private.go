@@ -70,6 +70,7 @@ func (n *node) servePrivate(ctx context.Context, listener net.Listener) error {
 	mux.Handle(link.Path, pki.Allow(n.proxies, pki.Packager))
 	channel := func(name string) *config.Channel { return n.config.Current().Channel(name) }
 	mux.Handle(segments.ProxyPattern, pki.Allow(n.unlessTakenDown(n.reader.Proxies(channel)), pki.Packager))
+	mux.Handle(segments.EncryptedPattern, pki.Allow(n.unlessTakenDown(n.reader.EncryptedProxies(channel, n.origin)), pki.Packager))
 	mux.Handle(controlnode.Prefix, n.config.Service)
 	mux.Handle("GET /metrics", pki.Allow(n.metrics.handler(), pki.Reader))
 	mux.Handle("GET /status", pki.Allow(mtls.Compressed(func(w http.ResponseWriter, _ *http.Request) { mtls.Reply(w, n.status()) }), pki.Reader))

@@ -153,6 +153,10 @@ func (f *formats) codecs(codecs []string, track int) []string {
 			codecs = append(codecs, init.Codec)
 		}
 	}
+	if f.Channel.Protected() { // hls.js finds no key system for a variant that has two codecs of one kind
+		add(f.usual(track))
+		return codecs
+	}
 	media, foreseen := false, f.finished()
 	var slates []*cmaf.Init
 	for _, row := range slices.Backward(f.Rows) {

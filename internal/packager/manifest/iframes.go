@@ -12,7 +12,7 @@ const IFrameFolder = "iframe/"
 // IFrames renders a video track's I-frame playlist. That is its media playlist without parts, read from
 // IFrameFolder, so the two always agree on slots, dates, gaps and init segments.
 func IFrames(l Listing, track int, skip bool) []byte {
-	l.Parts = nil
+	l.Parts, l.iFrames = nil, true
 	playlist := Media(l, track, skip)
 	return slices.Insert(playlist, bytes.Index(playlist, []byte("#EXT-X-MEDIA-SEQUENCE")), []byte("#EXT-X-I-FRAMES-ONLY\n")...)
 }
@@ -26,6 +26,6 @@ func (m *master) iFrameStreams(base string) {
 		m.raw("#EXT-X-I-FRAME-STREAM-INF:BANDWIDTH=").number(m.peak(track))
 		m.codecList(m.codecs(nil, track)).resolution(track).videoRange(track)
 		m.raw(`,URI="`).folder(base, m.Listing).name(m.Channel.Tracks[track].Name)
-		m.raw("/"+IFrameFolder+"media.m3u8").query(m.Query, "&").raw("\"\n")
+		m.raw("/"+IFrameFolder+"media.m3u8").query(m.playlistQuery(), "&").raw("\"\n")
 	}
 }

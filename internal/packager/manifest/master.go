@@ -26,6 +26,7 @@ func Master(l Listing) []byte {
 		version = 7 // RFC 8216, section 7
 	}
 	m.raw("#EXTM3U\n#EXT-X-VERSION:").number(version).raw("\n#EXT-X-INDEPENDENT-SEGMENTS\n")
+	m.sessionKeys()
 	bases := append([]string{""}, l.Backups...)
 	for place, base := range bases {
 		m.ladder(place, base)
@@ -193,5 +194,5 @@ func (m *master) videoRange(track int) {
 }
 
 func (t *text) playlistURL(l *Listing, track int, base string) *text {
-	return t.folder(base, l).name(l.Channel.Tracks[track].Name).raw("/media.m3u8").query(l.Query, "&")
+	return t.folder(base, l).name(l.Channel.Tracks[track].Name).raw("/media.m3u8").query(l.playlistQuery(), "&")
 }

@@ -42,9 +42,9 @@ func Media(l Listing, track int, skip bool) []byte {
 	// begin writes all of segment n that can be listed before it is whole.
 	begin := func(n timeline.Slot, row outcome.Row) {
 		row.From = n
-		if own := l.mapOf(track, row); own != "" && own != init {
+		if own := l.mapOf(track, row); own.file != "" && !own.equal(init) {
 			init = own
-			t.initMap(init)
+			t.initMap(&l, init)
 		}
 		t.segmentDate(ch, g, n, formats.dateDelay(track, l.opening(row)))
 		if len(l.Parts.of(n)) > 0 {
@@ -89,7 +89,7 @@ func Media(l Listing, track int, skip bool) []byte {
 	return t.b
 }
 
-func (t *text) mediaHeader(l *Listing, target int64, listFrom timeline.Slot, init string) {
+func (t *text) mediaHeader(l *Listing, target int64, listFrom timeline.Slot, init mapping) {
 	skipped := listFrom - l.from()
 	version := int64(6)
 	if skipped > 0 {
@@ -116,12 +116,10 @@ func (t *text) mediaHeader(l *Listing, target int64, listFrom timeline.Slot, ini
 		t.raw("#EXT-X-SKIP:SKIPPED-SEGMENTS=").number(skipped).raw("\n")
 	}
 	// EXT-X-SKIP stands for the skipped segments' tags too, so a player takes their last map to be in force after it.
-	if init != "" {
-		t.initMap(init)
+	if init.file != "" {
+		t.initMap(l, init)
 	}
 }
-
-func (t *text) initMap(file string) { t.raw(`#EXT-X-MAP:URI="`).raw(file).raw("\"\n") }
 
 // initOf returns the folder of a track's segments in a row, and their init segment. A gap has none.
 func initOf(ch *config.Channel, track int, row outcome.Row) (folder, init string) {
@@ -139,12 +137,12 @@ func initOf(ch *config.Channel, track int, row outcome.Row) (folder, init string
 // live window take the one after them; in the other forms that would rewrite the playlist when it came.
 // Gaps that were decided before the track's first media have none, since its first init segment may not exist. Nor have
 // slots that lack the track, unless they are from before presentation records, and so are published with one.
-func (l *Listing) initAt(track int, n timeline.Slot) (init string) {
+func (l *Listing) initAt(track int, n timeline.Slot) (init mapping) {
 	if l.Channel.Tracks[track].Codec == config.WebVTT {
-		return "" // it is listed as text files
+		return mapping{} // it is listed as text files
 	}
 	for _, row := range l.Rows {
-		if row.From > n && (init != "" || l.Form != Live) {
+		if row.From > n && (init.file != "" || l.Form != Live) {
 			break
 		}
 		init = cmp.Or(l.mapOf(track, row), init)
@@ -154,7 +152,7 @@ func (l *Listing) initAt(track int, n timeline.Slot) (init string) {
 	if opening.Marks.Has(outcome.Unfed) || isOutside {
 		return init
 	}
-	return cmp.Or(init, outcome.InitFile(opening.Names.GapInit()))
+	return cmp.Or(init, mapping{outcome.InitFile(opening.Names.GapInit()), l.key(track, l.Rows[0])})
 }
 
 // dateDelay is delay, but that a segment which has lost a later part keeps the date that was listed with its first.

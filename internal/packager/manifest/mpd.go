@@ -98,6 +98,9 @@ func (t *text) mpdHeader(l *Listing, zero timeline.Slot, length time.Duration) {
 	ch := l.Channel
 	t.raw(`<?xml version="1.0" encoding="UTF-8"?>` + "\n")
 	t.raw(`<MPD xmlns="urn:mpeg:dash:schema:mpd:2011" profiles="urn:mpeg:dash:profile:isoff-live:2011" id="`).name(ch.Name)
+	if ch.Protected() {
+		t.raw(protectionNamespaces)
+	}
 	t.raw(`" minBufferTime="`).period(ch.Duration())
 	if l.Form == Recording {
 		t.raw(`" type="static`)

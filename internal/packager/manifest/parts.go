@@ -44,19 +44,19 @@ func (p *Parts) of(n int64) []outcome.Row {
 	return rows[:min(p.Channel.Parts, int64(len(rows)))]
 }
 
-// mapOf returns the init segment that a row's segment is listed under, or "" if it has no media. With parts
+// mapOf returns the init segment that a row's segment is listed under, or none if it has no media. With parts
 // it is that of the first saved one, even if another makes the segment a gap, so that no saved part changes its init.
-func (l *Listing) mapOf(track int, row outcome.Row) string {
+func (l *Listing) mapOf(track int, row outcome.Row) mapping {
 	rows := l.Parts.of(row.From)
 	if len(rows) == 0 {
 		rows = []outcome.Row{row}
 	}
 	for _, r := range rows {
 		if _, init := initOf(l.Channel, track, r); init != "" {
-			return init
+			return mapping{init, l.key(track, row)}
 		}
 	}
-	return ""
+	return mapping{}
 }
 
 // opening returns the row that settles a segment's date, which is listed with its first part.

@@ -33,13 +33,16 @@ func periods(l *Listing) []period {
 			}
 			continue
 		}
-		if last := len(all) - 1; last >= 0 && (!live || !row.Paused()) && sharePeriod(l.Channel, all[last].row, row) {
+		if last := len(all) - 1; last >= 0 && (!live || !row.Paused()) && sharePeriod(l.Channel, all[last].row, row) && row.From != settled(l.Channel, all[last].start) {
 			all[last].listedTo = row.To
 			continue
 		}
 		p := period{row.From, row.From, row.To, row}
 		if i == 0 && live {
 			p.start = l.PeriodStart
+			if end := settled(l.Channel, p.start); end <= row.From {
+				p.start = end
+			}
 		}
 		all = append(all, p)
 	}
@@ -70,9 +73,18 @@ func (l Listing) PeriodOf(n timeline.Slot) timeline.Slot {
 	return all[slices.IndexFunc(all, func(p period) bool { return n < p.listedTo })].start
 }
 
+// settled returns the slot from which a Period's presentation record is surely in force. Keys go by a segment's first part, so on a
+// protected channel a Period that starts inside a segment ends with it.
+func settled(ch *config.Channel, start timeline.Slot) timeline.Slot {
+	if !ch.Protected() {
+		return start
+	}
+	return ch.Slots(ch.SegmentFrom(start))
+}
+
 func sharePeriod(ch *config.Channel, a, b outcome.Row) bool {
 	sameSlate := !a.HasGap() || ch.SlateIn(a) == ch.SlateIn(b)
-	return sameSlate && slices.EqualFunc(a.Tracks, b.Tracks, func(x, y outcome.Choice) bool {
+	return sameSlate && a.Record() == b.Record() && slices.EqualFunc(a.Tracks, b.Tracks, func(x, y outcome.Choice) bool {
 		if x.Marks.Has(outcome.Text) && y.Marks.Has(outcome.Text) {
 			return true
 		}

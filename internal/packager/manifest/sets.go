@@ -10,6 +10,7 @@ import (
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/outcome"
 	"lockstep/internal/plan/config"
+	"lockstep/internal/protocol/presentation"
 )
 
 // kinds numbers the AdaptationSets.
@@ -52,7 +53,7 @@ func (w periodWriter) sets() {
 	all := w.grouped()
 	slices.SortStableFunc(all, func(a, b set) int { return cmp.Compare(w.keptBy(a), w.keptBy(b)) })
 	for _, s := range all {
-		w.adaptationSet(s)
+		w.adaptationSet(s, all)
 	}
 	w.textSets()
 }
@@ -74,18 +75,26 @@ func (w periodWriter) keptBy(s set) int {
 	return somePlayers
 }
 
+// purpose is what tracks must share for a player to switch among them.
+type purpose struct {
+	coding
+	content
+}
+
+func (w periodWriter) purpose(track int) purpose {
+	return purpose{codingOf(w.like(track)), contentOf(&w.Channel.Tracks[track], w.like(track))}
+}
+
 // grouped returns the Period's sets by kind, and then in the ladder's order.
 func (w periodWriter) grouped() (all []set) {
 	type key struct {
-		coding
-		content
+		purpose
+		class presentation.Class
 	}
 	lost := func(track int) bool { return w.row.Tracks[track].IsGap() }
 	for k, kind := range kinds {
 		carried := slices.DeleteFunc(w.tracksOf(kind), func(track int) bool { return w.row.Tracks[track].IsAbsent() })
-		groups := groupBy(carried, func(track int) key {
-			return key{codingOf(w.like(track)), contentOf(&w.Channel.Tracks[track], w.like(track))}
-		})
+		groups := groupBy(carried, func(track int) key { return key{w.purpose(track), w.keyClass(track)} })
 		for g, group := range groups {
 			offered := set{id: 2*len(kinds)*g + k, tracks: slices.DeleteFunc(slices.Clone(group), lost)}
 			if len(groups) > 1 {
@@ -104,7 +113,7 @@ func (w periodWriter) grouped() (all []set) {
 	return all
 }
 
-func (w periodWriter) adaptationSet(s set) {
+func (w periodWriter) adaptationSet(s set, all []set) {
 	track, init := &w.Channel.Tracks[s.tracks[0]], w.like(s.tracks[0])
 	kind, content := string(track.Kind), contentOf(track, init)
 	w.raw(`<AdaptationSet id="`).number(int64(s.id)).raw(`" contentType="`).raw(kind).raw(`" mimeType="`).raw(kind).raw("/mp4")
@@ -118,9 +127,11 @@ func (w periodWriter) adaptationSet(s set) {
 		w.raw(`" selectionPriority="`).number(int64(s.priority))
 	}
 	w.raw("\" startWithSAP=\"1\">\n")
+	w.contentProtection(w.key(s.tracks[0], w.row))
 	if s.withheld {
 		w.raw(`<EssentialProperty schemeIdUri="` + gapScheme + "\"/>\n")
 	}
+	w.switching(s, all)
 	if codingOf(init).hdr != 0 {
 		w.colour(init.Colour)
 	}
@@ -231,7 +242,7 @@ func (w periodWriter) representation(i int) {
 	if ch.HasParts() {
 		folder = PartFolder + folder
 	}
-	w.segmentTemplate(g, folder, file)
+	w.segmentTemplate(g, folder, labelled(file, w.key(i, w.row)))
 	delay := w.delay(i, w.row)
 	if choice.IsGap() {
 		// With no d it lasts to the Period's end, so it stays as it is while the Period grows.

@@ -39,6 +39,8 @@ func (c *channel) answer(s *state, q *request, later web.Replier) web.Response {
 		return takenDown
 	case q.kind == initSegment && !final && c.neverFed(s, q):
 		return noInit
+	case q.kind == initSegment && s.Channel.Encrypts(int(q.track)):
+		return c.encryptedInit(s, q, later)
 	case q.kind == initSegment:
 		return c.initSegment(s, q, later)
 	case final && q.kind == segment:

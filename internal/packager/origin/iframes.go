@@ -5,6 +5,7 @@ import (
 	"context"
 	"net/http"
 
+	"lockstep/internal/media/cenc"
 	"lockstep/internal/media/cmaf"
 	"lockstep/internal/packager/manifest"
 	"lockstep/internal/packager/web"
@@ -46,7 +47,11 @@ func (c *cutter) from(whole web.Response) web.Response {
 	r.query = whole.ETag // a slate's bytes may change once
 	g := &r.channel.Tracks[r.track].Grid
 	return c.channel.made(r, c.viewer, func(context.Context) (body, error) {
-		frame, err := cmaf.FirstFrame(whole.Body, g.Frames(r.from)*g.FrameTicks)
+		cut := cmaf.FirstFrame
+		if r.channel.Protected() {
+			cut = cenc.FirstFrame
+		}
+		frame, err := cut(whole.Body, g.Frames(r.from)*g.FrameTicks)
 		return newBody(frame), err
 	}, func(b *body) web.Response {
 		response := whole

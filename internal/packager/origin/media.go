@@ -94,6 +94,9 @@ func (c *channel) mediaSegment(s *state, q *request, later web.Replier) web.Resp
 	if live && q.delay != 0 && q.delay != s.lateness(q) {
 		return noName
 	}
+	if ref.IsProtected() {
+		return c.encryptedSegment(s, q, live, later)
+	}
 	if !s.isStored(q, live) {
 		return c.joint(s, q, live, later)
 	}
@@ -174,11 +177,9 @@ func (c *channel) slateInit(s *state, r recipe, later web.Replier) web.Response 
 
 // decidedSlate returns the slate in the format that was decided with a gap, if any was.
 func (c *channel) decidedSlate(ctx context.Context, s *state, track int, n timeline.Slot) (_ slates.Track, decided bool, err error) {
-	rows := clip(s.Rows, n, n+1)
-	if !covers(rows, n, n+1, len(s.Channel.Tracks)) {
-		if rows, err = readRows(ctx, c.core(s), s.Channel, n, n+1); err != nil {
-			return slates.Track{}, false, err
-		}
+	rows, err := c.rowsAt(ctx, s, n, n+1)
+	if err != nil {
+		return slates.Track{}, false, err
 	}
 	gap := rows[0].Tracks[track]
 	if gap.Names.GapInit().IsZero() {
@@ -195,11 +196,11 @@ func (c *channel) standIn(s *state, r recipe, later web.Replier) web.Response {
 	ch, name := s.Channel, outcome.InitName{Track: int(r.track)}
 	track := &ch.Tracks[r.track]
 	like, other := s.FirstInits[name], manifest.AnyInit(s.Inits, s.Rows, name.Track)
-	render := func(like []byte) body {
+	render := func(ctx context.Context, like []byte) (body, error) {
 		if r.kind == initSegment {
-			return newBody(manifest.Slate(ch, name.Track, like).Init())
+			return newBody(manifest.Slate(ch, name.Track, like).Init()), nil
 		}
-		return newBody(manifest.Slate(ch, name.Track, like).Segment(r.from))
+		return c.slateBody(ctx, s, name.Track, manifest.Slate(ch, name.Track, like), r.from)
 	}
 	r.channel, r.slate = ch, true
 	return c.made(r, later, func(ctx context.Context) (body, error) {
@@ -209,21 +210,21 @@ func (c *channel) standIn(s *state, r recipe, later web.Replier) web.Response {
 				return body{}, err
 			}
 			if decided {
-				return newBody(named.Segment(r.from)), nil
+				return c.slateBody(ctx, s, name.Track, named, r.from)
 			}
 		}
 		if like != nil || !ch.External {
-			return render(like), nil
+			return render(ctx, like)
 		}
-		ctx, cancel := context.WithTimeout(ctx, expiryLimits.Timeout)
+		asking, cancel := context.WithTimeout(ctx, expiryLimits.Timeout)
 		defer cancel()
-		first, err := c.core(s).ArchivedInit(ctx, ch, name)
-		if err != nil {
+		first, unread := c.core(s).ArchivedInit(asking, ch, name)
+		if unread != nil {
 			first = other
 		}
-		b := render(first)
-		b.passing = err != nil
-		return b, nil
+		b, err := render(ctx, first)
+		b.passing = unread != nil
+		return b, err
 	}, func(b *body) web.Response {
 		response := mediaResponse(track, *b)
 		if b.passing {

@@ -24,6 +24,7 @@ import (
 	"lockstep/internal/packager/segments"
 	"lockstep/internal/packager/web"
 	"lockstep/internal/plan/config"
+	"lockstep/internal/protect/wrapping"
 )
 
 // ErrExpired says that the archives no longer keep a slot.
@@ -49,11 +50,12 @@ type Core interface {
 
 // Options is what an Origin needs.
 type Options struct {
-	Cluster *config.Cluster
-	Core    Core
-	Reader  *segments.Cache
-	Secrets *secrets.Files // has read the files of Cluster's outputs
-	Metrics func() []byte  // the page at /metrics, or nil if it is not public; it may block
+	Cluster  *config.Cluster
+	Core     Core
+	Reader   *segments.Cache
+	Secrets  *secrets.Files // has read the files of Cluster's outputs
+	Wrapping *wrapping.File // unwraps protected channels' keys
+	Metrics  func() []byte  // the page at /metrics, or nil if it is not public; it may block
 	// Confirmed reports whether the cluster file is known to be the one in force. Nil stands for always.
 	Confirmed func() bool
 	// Seek looks up a channel that Cluster lacks, as lookup.Cache does. Nil stands for a Cluster that has them all.
@@ -156,6 +158,9 @@ func (o *Origin) serve(r *web.Request, later web.Replier) web.Response {
 		return o.seek(string(name), r, later)
 	}
 	s := c.state.Load()
+	if isKeyFile(rest) {
+		return c.keyFile(s, rest, r)
+	}
 	q := request{output: out, arrived: r.Arrived, gzip: r.Gzip, busy: r.Busy, impatient: r.Patience > 0}
 	if refusal := q.parse(s, rest, r); refusal == &noTrack || refusal == &noSlate {
 		return o.unknown(*refusal)

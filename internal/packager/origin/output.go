@@ -16,6 +16,9 @@ import (
 type output struct {
 	config.Output
 	now func() timeline.Instant
+
+	licensed     bool    // see manifest.Listing
+	whenLicensed *output // the same, with that set
 }
 
 // outputs is all of them, by name.
@@ -27,7 +30,8 @@ func (o *Origin) configureOutputs(cluster *config.Cluster) {
 	for _, planned := range append([]config.Output{live}, cluster.Outputs...) {
 		kept := before[planned.Name]
 		if kept == nil || !reflect.DeepEqual(kept.Output, planned) {
-			kept = &output{planned, o.options.Now}
+			kept = &output{Output: planned, now: o.options.Now}
+			kept.whenLicensed = &output{Output: planned, now: o.options.Now, licensed: true}
 		}
 		after[planned.Name] = kept
 	}

@@ -79,7 +79,7 @@ func (s *state) listing(q *request) manifest.Listing {
 	}
 	l := manifest.Listing{
 		Channel: s.Channel, Inits: s.Inits, Firsts: s.FirstInits, Rows: s.Rows, PeriodStart: s.PeriodStart, Backups: s.backups, Ended: s.ended(),
-		Output: q.output.Name, Excluded: s.documentsOf(q.output).excluded,
+		Output: q.output.Name, Licensed: q.output.licensed, Excluded: s.documentsOf(q.output).excluded,
 	}
 	if s.parts != nil {
 		l.Parts = &s.parts.window
@@ -115,17 +115,22 @@ func column(choices []outcome.Choice, rows []outcome.Row, track int) []outcome.C
 // joint answers for a segment of parts, or for a part that may need its parameter sets.
 func (c *channel) joint(s *state, q *request, live bool, later web.Replier) web.Response {
 	ref, wanted := segments.Ref{Channel: s.Channel, Track: int(q.track), Slot: q.slot}, q.standIn
-	j, parts := segments.Joint{Ref: ref, Parts: 1}, s
-	if s.parts != nil {
-		parts = s.parts
-		j.Channel, j.Slot, j.Parts = parts.Channel, parts.Channel.Slots(q.slot), parts.Channel.Parts
-	}
+	j, parts := s.jointOf(ref)
 	reader := c.origin.options.Reader
 	if found := reader.CachedJoint(j, live); found != nil {
 		return c.segmentResponse(s, ref, found, wanted, live, later)
 	}
 	reader.Join(j, live, func(ctx context.Context) (segments.Ancestry, error) { return c.trace(ctx, parts, j) }, c.whenLoaded(s, ref, wanted, live, later))
 	return web.Later
+}
+
+// jointOf returns the slots that were decided for one of the state's own, and the state that has them.
+func (s *state) jointOf(ref segments.Ref) (segments.Joint, *state) {
+	if s.parts == nil {
+		return segments.Joint{Ref: ref, Parts: 1}, s
+	}
+	ch := s.parts.Channel
+	return segments.Joint{Ref: segments.Ref{Channel: ch, Track: ref.Track, Slot: ch.Slots(ref.Slot)}, Parts: ch.Parts}, s.parts
 }
 
 // trace finds what was decided for a Joint's parts, and for those before them in their segment.

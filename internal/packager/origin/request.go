@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"lockstep/internal/base/when"
+	"lockstep/internal/media/cenc"
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/outcome"
 	"lockstep/internal/packager/manifest"
@@ -47,6 +48,7 @@ const (
 type request struct {
 	output             *output
 	init               outcome.Digest // of an init segment; zero for the first
+	label              *cenc.Label    // of the key that an init segment is named with, if any
 	arrived, sharedFor time.Duration
 
 	slot  timeline.Slot // the segment's, or _HLS_msn if blocking
@@ -150,6 +152,9 @@ func (q *request) parseFile(ch *config.Channel, file []byte) *web.Response {
 		return &noGap
 	}
 	if bytes.HasPrefix(file, []byte("init")) {
+		if ch.Encrypts(int(q.track)) {
+			file, q.label = manifest.CutLabel(file)
+		}
 		var named bool
 		if q.init, named = outcome.ParseInitFile(string(file)); !named {
 			return &noPath
@@ -195,6 +200,10 @@ func (q *request) parseQuery(s *state, query []byte) *web.Response {
 			sequence, hasSequence = value, true
 		case "_HLS_part":
 			part, hasPart = value, true
+		case "keyformat":
+			if string(pair) == manifest.LicensedQuery && manifest.GivesKeys(s.Channel) && !q.output.licensed {
+				q.output = q.output.whenLicensed
+			}
 		case "_HLS_skip":
 			q.skip = q.kind.isPlaylist() && (string(value) == "YES" || string(value) == "v2") // v2 permits more, and demands no more
 		}

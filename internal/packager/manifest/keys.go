@@ -1,0 +1,56 @@
+package manifest
+
+import (
+	"bytes"
+	"encoding/hex"
+	"fmt"
+	"strings"
+
+	"lockstep/internal/media/cenc"
+	"lockstep/internal/outcome"
+	"lockstep/internal/plan/config"
+	"lockstep/internal/protocol/presentation"
+)
+
+// Each key has its own init segment, and so its own EXT-X-MAP and DASH Period. The name ends with the key's id and IV, as in
+// init-{digest}.{id}{iv}.mp4. Neither is secret, and with them any packager can make the file, for ever, with no record.
+
+const initSuffix = ".mp4"
+
+// key returns a track's key in a row's segment, or nil if it has none.
+func (l *Listing) key(track int, row outcome.Row) *presentation.Key {
+	if !l.Channel.Encrypts(track) {
+		return nil
+	}
+	return l.record(row).Key(&l.Channel.Tracks[track])
+}
+
+// labelled returns the name of an init segment under a key, which may be nil.
+func labelled(file string, key *presentation.Key) string {
+	if key == nil || file == "" {
+		return file
+	}
+	return fmt.Sprintf("%s.%x%x%s", strings.TrimSuffix(file, initSuffix), key.ID[:], key.IV[:], initSuffix)
+}
+
+// CutLabel splits the name of an init segment under a key into the clear one's name and the key's label.
+func CutLabel(file []byte) (clear []byte, label *cenc.Label) {
+	stem, rest, _ := bytes.Cut(file, []byte{'.'})
+	digits, suffixed := bytes.CutSuffix(rest, []byte(initSuffix))
+	both, _ := hex.AppendDecode(nil, digits)
+	if !suffixed || len(both) != 32 || hex.EncodeToString(both) != string(digits) {
+		return file, nil
+	}
+	return []byte(string(stem) + initSuffix), &cenc.Label{ID: [16]byte(both), IV: [16]byte(both[16:])}
+}
+
+// These are in the folder of a channel that has the built-in source of keys.
+const (
+	// LicenceFile is a Clear Key licence server.
+	LicenceFile = "licence"
+	// KeySuffix follows a key's id, in hexadecimal, in the name of its 16 bytes.
+	KeySuffix = ".key"
+)
+
+// GivesKeys reports whether packagers give a channel's keys to its viewers.
+func GivesKeys(ch *config.Channel) bool { return ch.Protect.Keys == config.BuiltInKeys }

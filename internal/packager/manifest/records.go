@@ -1,0 +1,47 @@
+package manifest
+
+import (
+	"lockstep/internal/base/weighted"
+	"lockstep/internal/outcome"
+	"lockstep/internal/protocol/presentation"
+)
+
+// decoded keeps presentation records, since every manifest of a channel reads the same few. A digest names one content.
+var decoded = weighted.New[outcome.Digest, *presentation.Record](32<<20, nil)
+
+var noRecord = new(presentation.Record)
+
+// DecodedRecord returns the presentation record with that digest and those bytes, which the caller must not change.
+// It is empty if they are no record.
+func DecodedRecord(digest outcome.Digest, coded []byte) *presentation.Record {
+	if coded == nil {
+		return noRecord
+	}
+	record, kept := decoded.Get(digest)
+	if kept {
+		return record
+	}
+	record, err := presentation.Decode(coded)
+	if err != nil {
+		return noRecord
+	}
+	decoded.Put(digest, record, 2*int64(len(coded)))
+	return record
+}
+
+// record returns the presentation record of a row's segment, which is that of its first part.
+func (l *Listing) record(row outcome.Row) *presentation.Record {
+	opening := l.opening(row)
+	if start := l.Channel.SegmentStart(row.From); start != row.From {
+		for _, earlier := range l.Rows {
+			if earlier.From <= start && start < earlier.To {
+				opening = earlier
+			}
+		}
+	}
+	name := opening.RecordName()
+	if name.Digest.IsZero() {
+		return noRecord
+	}
+	return DecodedRecord(name.Digest, l.Inits[name])
+}

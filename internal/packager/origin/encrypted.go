@@ -1,0 +1,207 @@
+package origin
+
+import (
+	"context"
+	"errors"
+	"net/http"
+
+	"lockstep/internal/media/cenc"
+	"lockstep/internal/media/cmaf"
+	slates "lockstep/internal/media/slate"
+	"lockstep/internal/media/timeline"
+	"lockstep/internal/outcome"
+	"lockstep/internal/packager/manifest"
+	"lockstep/internal/packager/segments"
+	"lockstep/internal/packager/web"
+	"lockstep/internal/protocol/presentation"
+)
+
+// A protected channel's pictures and sound are encrypted last, with the keys in the presentation record of each segment's
+// first part. Whatever is missing, be it the record, its keys or this host's wrapping key, the request fails: nothing falls
+// back to clear media.
+
+var (
+	errNoKey     = errors.New("no key that this packager can use is recorded for the slot")
+	errUnwrapped = errors.New("this packager lacks the wrapping key of the channel's keys; try another")
+
+	noFirstKey = web.Text(http.StatusNotFound, "the channel's first slot has no key; take an init segment's name from a manifest")
+)
+
+// recordedKey returns a track's key in a presentation record.
+func (c *channel) recordedKey(ctx context.Context, s *state, track int, name outcome.InitName) (*presentation.Key, error) {
+	if name.Digest.IsZero() {
+		return nil, errNoKey
+	}
+	coded, err := c.namedInit(ctx, s, name)
+	if err != nil {
+		return nil, err
+	}
+	record := manifest.DecodedRecord(name.Digest, coded)
+	key := record.Key(&s.Channel.Tracks[track])
+	if key == nil || record.Keys.Layout != presentation.CBCS {
+		return nil, errNoKey
+	}
+	return key, nil
+}
+
+// contentKey is recordedKey with the secret.
+func (c *channel) contentKey(ctx context.Context, s *state, track int, record outcome.InitName) (cenc.Key, error) {
+	key, err := c.recordedKey(ctx, s, track, record)
+	if err != nil {
+		return cenc.Key{}, err
+	}
+	secret, err := c.origin.options.Wrapping.Unwrap(key)
+	if err != nil {
+		return cenc.Key{}, errors.Join(errUnwrapped, err)
+	}
+	return cenc.Key{Label: cenc.Label{ID: key.ID, IV: key.IV}, Secret: secret}, nil
+}
+
+// rowsAt returns the rows of a few slots, [from, to).
+func (c *channel) rowsAt(ctx context.Context, s *state, from, to timeline.Slot) ([]outcome.Row, error) {
+	rows := clip(s.Rows, from, to)
+	if covers(rows, from, to, len(s.Channel.Tracks)) {
+		return rows, nil
+	}
+	return readRows(ctx, c.core(s), s.Channel, from, to)
+}
+
+// recordAt names the presentation record of the segment that slot n is in.
+func (c *channel) recordAt(ctx context.Context, s *state, n timeline.Slot) (outcome.InitName, error) {
+	opening := s.Channel.SegmentStart(n)
+	rows, err := c.rowsAt(ctx, s, opening, opening+1)
+	if err != nil {
+		return outcome.InitName{}, err
+	}
+	return rows[0].RecordName(), nil
+}
+
+// Encrypt implements segments.Encrypter.
+func (o *Origin) Encrypt(ctx context.Context, p segments.Protected, decided []byte) ([]byte, error) {
+	c := o.channel([]byte(p.Channel.Name))
+	if c == nil {
+		return nil, errNoKey
+	}
+	s := &state{View: c.state.Load().given()}
+	s.Channel = p.Channel
+	key, err := c.contentKey(ctx, s, p.Track, p.Record)
+	if err != nil {
+		return nil, err
+	}
+	init, err := c.namedInit(ctx, s, outcome.InitName{Track: p.Track, Digest: p.Choice.Init})
+	if err != nil {
+		return nil, err
+	}
+	if p.ParameterSets {
+		parsed, _ := cmaf.ParseInit(init) // cenc.Segment refuses one that does not parse
+		decided, err = cmaf.SelfDescribing(decided, parsed)
+		if err != nil {
+			return nil, err
+		}
+	}
+	return cenc.Segment(decided, init, key)
+}
+
+// encryptedSegment is mediaSegment for a track that is encrypted.
+func (c *channel) encryptedSegment(s *state, q *request, live bool, later web.Replier) web.Response {
+	ref, reader := segments.Ref{Channel: s.Channel, Track: int(q.track), Slot: q.slot}, c.origin.options.Reader
+	j, parts := s.jointOf(ref)
+	if found := reader.CachedEncrypted(j, live); found != nil {
+		return c.segmentResponse(s, ref, found, q.standIn, live, later)
+	}
+	trace := func(ctx context.Context) ([]segments.Protected, error) { return c.protectedParts(ctx, parts, j) }
+	reader.Encrypted(j, live, c.origin, trace, c.whenLoaded(s, ref, q.standIn, live, later))
+	return web.Later
+}
+
+// protectedParts finds what was decided for a Joint's parts.
+func (c *channel) protectedParts(ctx context.Context, s *state, j segments.Joint) (parts []segments.Protected, err error) {
+	opening := s.Channel.SegmentStart(j.Slot)
+	rows, err := c.rowsAt(ctx, s, opening, j.Slot+j.Parts)
+	if err != nil {
+		return nil, err
+	}
+	choices := column(nil, rows, j.Track)
+	for ref := j.Ref; ref.Slot < j.Slot+j.Parts; ref.Slot++ {
+		soFar := choices[:ref.Slot-opening+1]
+		parts = append(parts, segments.Protected{
+			Decided:       segments.Decided{Ref: ref, Choice: soFar[len(soFar)-1]},
+			Record:        rows[0].RecordName(),
+			ParameterSets: s.Channel.HasParts() && segments.NeedsParameterSets(s.Channel, j.Track, soFar),
+		})
+	}
+	return parts, nil
+}
+
+// slateBody returns a track's slate for slot n, encrypted as its media would have been.
+func (c *channel) slateBody(ctx context.Context, s *state, track int, slate slates.Track, n timeline.Slot) (body, error) {
+	if !s.Channel.Encrypts(track) {
+		return newBody(slate.Segment(n)), nil
+	}
+	record, err := c.recordAt(ctx, s, n)
+	if err != nil {
+		return body{}, err
+	}
+	key, err := c.contentKey(ctx, s, track, record)
+	if err != nil {
+		return body{}, err
+	}
+	encrypted, err := cenc.Segment(slate.Segment(n), slate.Init(), key)
+	return newBody(encrypted), err
+}
+
+// encryptedInit is initSegment for a track that is encrypted. It asks for the clear init segment, and puts the answer under
+// the key that the request names. A name with no key, such as init.mp4, has that of the channel's first slot.
+func (c *channel) encryptedInit(s *state, q *request, later web.Replier) web.Response {
+	l := &labeller{c, s, int(q.track), q.label, later}
+	return l.from(c.initSegment(s, q, l))
+}
+
+// labeller stands between a viewer and the answer that has a clear init segment.
+type labeller struct {
+	channel *channel
+	state   *state
+	track   int
+	label   *cenc.Label
+	viewer  web.Replier
+}
+
+// Reply implements web.Replier.
+func (l *labeller) Reply(clear web.Response) { reply(l.viewer, l.from(clear)) }
+
+func (l *labeller) from(clear web.Response) web.Response {
+	if clear.Status != http.StatusOK {
+		return clear
+	}
+	respond := func(b *body) web.Response {
+		if b.bytes == nil {
+			return noFirstKey
+		}
+		response := clear
+		response.Body, response.ETag = b.bytes, b.etag
+		return response
+	}
+	if l.label == nil {
+		r := recipe{channel: l.state.Channel, kind: initSegment, track: int32(l.track), query: clear.ETag}
+		return l.channel.made(r, l.viewer, func(ctx context.Context) (body, error) { return l.underFirstKey(ctx, clear.Body) }, respond)
+	}
+	init, err := cenc.Init(clear.Body, *l.label) // not kept, since anyone can make up labels
+	if err != nil {
+		return unreadable
+	}
+	return respond(new(newBody(init)))
+}
+
+func (l *labeller) underFirstKey(ctx context.Context, clear []byte) (body, error) {
+	c, s := l.channel, l.state
+	record, err := c.recordAt(ctx, s, s.Channel.First)
+	if err != nil || record.Digest.IsZero() {
+		return body{}, err
+	}
+	key, err := c.recordedKey(ctx, s, l.track, record)
+	if err != nil {
+		return body{}, err
+	}
+	init, err := cenc.Init(clear, cenc.Label{ID: key.ID, IV: key.IV})
+	return newBody(init), err
+}
