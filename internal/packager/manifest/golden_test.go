@@ -3,6 +3,7 @@ package manifest
 import (
 	"bytes"
 	"flag"
+	"maps"
 	"os"
 	"path/filepath"
 	"strings"
@@ -33,7 +34,7 @@ func TestGolden(t *testing.T) {
 	slate := h.listing(Live, today+3, today+10, false)
 	slate.Channel = &slated
 
-	for name, got := range map[string][]byte{
+	all := map[string][]byte{
 		"master.m3u8":         Master(live),
 		"master-backups.m3u8": Master(event),
 		"live.m3u8":           Media(live, 0, false),
@@ -48,7 +49,9 @@ func TestGolden(t *testing.T) {
 		"slate.mpd":           MPD(slate),
 		"one-kind.mpd":        MPD(history{ch, []int{0, 4, 4, 3, 5}}.whole(Recording)),
 		"silent.mpd":          MPD(h.listing(Live, today+4, today+6, false)),
-	} {
+	}
+	maps.Copy(all, protectedManifests())
+	for name, got := range all {
 		path := filepath.Join("testdata", name)
 		if *update {
 			if err := os.WriteFile(path, got, 0o644); err != nil {

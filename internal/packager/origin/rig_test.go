@@ -57,6 +57,9 @@ type rig struct {
 	keepsAll bool // the cluster file wants even what has expired
 	alike    bool // every slot has the same outcome, which spares hashing a long history
 
+	bytesOf   func(track int, n timeline.Slot) []byte
+	leadNames func(timeline.Slot) outcome.Names // if set, of the first track's outcomes
+
 	named        outcome.Inits // in the archive, beside each track's first
 	unfedArchive bool
 	elsewhere    timeline.Slot // the rows below it are only in a region that answers nothing
@@ -92,6 +95,7 @@ func simulate(t *testing.T, test func(*rig)) {
 
 func newRig(t *testing.T, ch *config.Channel) *rig {
 	r := &rig{T: t, ch: ch, started: time.Now(), edge: ch.First + age, gaps: map[timeline.Slot]bool{}}
+	r.bytesOf = segmentBytes
 	r.inits = [][]byte{picture.Init(ch, 0), picture.Init(ch, 1)}
 	r.origin = origin.New(t.Context(), origin.Options{
 		Cluster: &config.Cluster{Channels: []*config.Channel{ch}}, Core: r, Reader: segments.NewCache(t.Context(), r, segments.NoKeeper{}, 1<<20), Now: r.now,
@@ -149,12 +153,20 @@ func segmentBytes(track int, n timeline.Slot) []byte {
 }
 
 func (r *rig) choice(track int, n timeline.Slot) outcome.Choice {
+	choice := r.unnamedChoice(track, n)
+	if track == 0 && r.leadNames != nil {
+		choice.Names = r.leadNames(n)
+	}
+	return choice
+}
+
+func (r *rig) unnamedChoice(track int, n timeline.Slot) outcome.Choice {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.gaps[n] {
 		return outcome.Choice{Marks: (outcome.SlateIn(r.formats[n]) | outcome.Unfed.If(r.unfed)).If(track == 0), Names: r.names[n][track]}
 	}
-	return outcome.Choice{Value: outcome.Of(segmentBytes(track, n))}
+	return outcome.Choice{Value: outcome.Of(r.bytesOf(track, n))}
 }
 
 func (r *rig) rows(from, to timeline.Slot) (rows []outcome.Row) {
@@ -253,7 +265,7 @@ func (r *rig) RoundTrip(request *http.Request) (*http.Response, error) {
 	if n < r.lowWatermark || r.deleted.At(n) != nil {
 		return &http.Response{StatusCode: http.StatusNotFound, Body: http.NoBody}, nil
 	}
-	return &http.Response{StatusCode: http.StatusOK, Body: io.NopCloser(bytes.NewReader(segmentBytes(track, n)))}, nil
+	return &http.Response{StatusCode: http.StatusOK, Body: io.NopCloser(bytes.NewReader(r.bytesOf(track, n)))}, nil
 }
 
 func (r *rig) Archived(ctx context.Context, ref segments.Ref, _ bool) ([]byte, error) {
@@ -264,7 +276,7 @@ func (r *rig) Archived(ctx context.Context, ref segments.Ref, _ bool) ([]byte, e
 	if err := r.readArchive(ctx, ref.Slot); err != nil || r.choice(ref.Track, ref.Slot).IsGap() {
 		return nil, err
 	}
-	return segmentBytes(ref.Track, ref.Slot), nil
+	return r.bytesOf(ref.Track, ref.Slot), nil
 }
 
 func (r *rig) segmentPath(n timeline.Slot) string {

@@ -1,0 +1,234 @@
+package origin_test
+
+import (
+	"bytes"
+	"encoding/base64"
+	"fmt"
+	"maps"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"lockstep/internal/encoder/synthetic/picture"
+	"lockstep/internal/media/cenc"
+	"lockstep/internal/media/cmaf"
+	"lockstep/internal/media/timeline"
+	"lockstep/internal/outcome"
+	"lockstep/internal/packager/manifest"
+	"lockstep/internal/packager/origin"
+	"lockstep/internal/packager/segments"
+	"lockstep/internal/packager/web"
+	"lockstep/internal/plan/config"
+	"lockstep/internal/protect/wrapping"
+	"lockstep/internal/protocol/presentation"
+)
+
+func must[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
+
+// protectedRig is a rig whose channel has real segments, and two sets of keys: an old one, and a new one from the slot rotation.
+type protectedRig struct {
+	*rig
+	credentials string
+	source      *wrapping.Key
+	rotation    timeline.Slot
+	keyless     timeline.Slot // it names a record that has no keys
+}
+
+func simulateProtected(t *testing.T, edit func(*config.Channel) *config.Channel, test func(*protectedRig)) {
+	synctest.Test(t, func(t *testing.T) {
+		ch := newChannel()
+		ch.Protect.Keys = config.BuiltInKeys
+		if edit != nil {
+			ch = edit(ch)
+		}
+		r := &protectedRig{rig: newRig(t, ch), credentials: t.TempDir()}
+		must(0, wrapping.Create(r.credentials))
+		r.source, r.rotation, r.named = must(wrapping.Load(r.credentials)), r.edge-6, outcome.Inits{}
+		old, rotated, empty := r.name(r.record(ch.First)), r.name(r.record(r.rotation)), r.name(&presentation.Record{})
+		r.bytesOf = func(track int, n timeline.Slot) []byte { return picture.Segment(ch, track, n, 1, 0) }
+		r.leadNames = func(n timeline.Slot) outcome.Names {
+			switch {
+			case n == r.keyless:
+				return empty
+			case n < r.rotation:
+				return old
+			}
+			return rotated
+		}
+		r.origin = origin.New(t.Context(), origin.Options{
+			Cluster: &config.Cluster{Channels: []*config.Channel{ch}}, Core: r, Now: r.now, Wrapping: wrapping.In(r.credentials),
+			Reader: segments.NewCache(t.Context(), r, segments.NoKeeper{}, 8<<20),
+		})
+		test(r)
+	})
+}
+
+func (r *protectedRig) key(track int, n timeline.Slot) cenc.Key {
+	label := cenc.Label{ID: [16]byte{1, byte(track)}, IV: [16]byte{2, byte(track)}}
+	if n >= r.rotation {
+		label.ID[2], label.IV[2] = 1, 1
+	}
+	return cenc.Key{Label: label, Secret: r.source.BuiltIn(r.ch.Name, label.ID)}
+}
+
+func (r *protectedRig) record(n timeline.Slot) *presentation.Record {
+	set := &presentation.KeySet{From: n, Layout: presentation.CBCS, WrappingID: r.source.ID()}
+	for _, track := range []int{1, 0} {
+		key := r.key(track, n)
+		set.Keys = append(set.Keys, presentation.Key{
+			Class: presentation.ClassOf(&r.ch.Tracks[track]), ID: key.ID, IV: key.IV, Wrapped: r.source.Wrap(key.ID, key.Secret),
+			Systems: []presentation.Signalling{{System: config.ClearKey}},
+		})
+	}
+	return &presentation.Record{Keys: set}
+}
+
+func (r *protectedRig) name(record *presentation.Record) outcome.Names {
+	digest := outcome.DigestOf(record.Encode())
+	r.named[outcome.InitName{Digest: digest}] = record.Encode()
+	return outcome.NamesOf(outcome.Digest{}, digest)
+}
+
+func (r *protectedRig) list() {
+	view := r.view(time.Hour)
+	maps.Copy(view.Inits, r.named)
+	r.origin.Publish(view)
+}
+
+// encrypted returns the first track's slot n under the key of slot keyed.
+func (r *protectedRig) encrypted(n, keyed timeline.Slot) []byte {
+	return must(cenc.Segment(r.bytesOf(0, n), r.inits[0], r.key(0, keyed)))
+}
+
+func (r *protectedRig) serves(path string, want []byte) {
+	r.Helper()
+	if !bytes.Equal(r.get(path).is(http.StatusOK).Body, want) {
+		r.Errorf("%s is not the bytes that its key makes", path)
+	}
+}
+
+func (r *protectedRig) pathIn(folder string, n timeline.Slot) string {
+	return fmt.Sprintf("/live/news/360p/%s%d.m4s", folder, r.ch.Tracks[0].Grid.Name(n))
+}
+
+func initUnder(key cenc.Key) string { return fmt.Sprintf("init.%x%x.mp4", key.ID, key.IV) }
+
+func withSlate(ch *config.Channel) *config.Channel {
+	ch.Slate = true
+	return ch
+}
+
+func TestEveryFormOfAProtectedTrackIsEncrypted(t *testing.T) {
+	simulateProtected(t, withSlate, func(r *protectedRig) {
+		lost := r.edge - 1
+		r.gaps[lost], r.lowWatermark = true, r.edge-100
+		r.list()
+		g := &r.ch.Tracks[0].Grid
+		for _, n := range []timeline.Slot{r.edge, r.rotation - 1, r.edge - 50, r.edge - 200} { // live, from the stores, from the archive
+			r.serves(r.pathIn("", n), r.encrypted(n, n))
+			frame := must(cmaf.FirstFrame(r.bytesOf(0, n), g.Frames(n)*g.FrameTicks))
+			r.serves(r.pathIn("iframe/", n), must(cenc.Segment(frame, r.inits[0], r.key(0, n))))
+		}
+		r.serves(fmt.Sprintf("/live/news/audio/%d.m4s", r.ch.Tracks[1].Grid.Name(r.edge)), must(cenc.Segment(r.bytesOf(1, r.edge), r.inits[1], r.key(1, r.edge))))
+
+		key, slate := r.key(0, lost), manifest.Slate(r.ch, 0, nil)
+		r.get(r.pathIn("", lost)).is(http.StatusGone)
+		r.serves(r.pathIn("slate/", lost), must(cenc.Segment(slate.Segment(lost), slate.Init(), key)))
+		r.get(r.pathIn("iframe/slate/", lost)).has("senc")
+		for folder, init := range map[string][]byte{"": r.inits[0], "iframe/": r.inits[0], "slate/": slate.Init(), "gap/": slate.Init()} {
+			r.serves("/live/news/360p/"+folder+initUnder(key), must(cenc.Init(init, key.Label)))
+			r.serves("/live/news/360p/"+folder+"init.mp4", must(cenc.Init(init, r.key(0, r.ch.First).Label)))
+		}
+		for name := range r.named {
+			r.get("/live/news/360p/" + outcome.InitFile(name.Digest)).is(http.StatusNotFound)
+		}
+		for _, query := range []string{"", "?start=" + r.timeOf(r.edge-200)} {
+			r.get(playlist+query).has(initUnder(r.key(0, r.ch.First)), initUnder(key))
+			r.get(mpd+query).has(initUnder(r.key(1, r.ch.First)), initUnder(key))
+		}
+	})
+}
+
+func TestAPartHasTheKeyOfItsSegmentsFirst(t *testing.T) {
+	inParts := func(ch *config.Channel) *config.Channel { return must(ch.InParts(timeline.NewRatio(1, 2))) }
+	simulateProtected(t, inParts, func(r *protectedRig) {
+		r.list()
+		opening := r.ch.SegmentStart(r.rotation)
+		equal(t, "the part with the new record", r.rotation-opening, 2)
+		var whole []byte
+		for n := opening; n < opening+4; n++ {
+			r.serves(r.pathIn("part/", n), r.encrypted(n, opening))
+			whole = slices.Concat(whole, r.encrypted(n, opening))
+		}
+		r.serves(r.pathIn("", opening), whole)
+		r.serves(r.pathIn("part/", opening+4), r.encrypted(opening+4, r.rotation))
+	})
+}
+
+func TestWithoutItsKeyASegmentIsRefused(t *testing.T) {
+	simulateProtected(t, withSlate, func(r *protectedRig) {
+		lost := r.edge - 1
+		r.keyless, r.gaps[lost] = r.edge-2, true
+		r.list()
+		r.get(r.pathIn("", r.keyless)).is(http.StatusServiceUnavailable)
+		r.get(r.pathIn("iframe/", r.keyless)).is(http.StatusServiceUnavailable)
+
+		file := filepath.Join(r.credentials, wrapping.FileName)
+		right := must(os.ReadFile(file))
+		for _, wrong := range [][]byte{nil, bytes.Repeat([]byte("5"), 64)} {
+			must(0, os.WriteFile(file, wrong, 0o600))
+			time.Sleep(5 * time.Second)
+			for _, path := range []string{r.pathIn("", r.edge), r.pathIn("iframe/", r.edge), r.pathIn("slate/", lost), fmt.Sprintf("/live/news/%x.key", r.key(0, r.edge).ID)} {
+				if got := r.get(path).is(http.StatusServiceUnavailable).Body; !bytes.Contains(got, []byte("wrapping key")) {
+					t.Errorf("%s does not name the cause: %s", path, got)
+				}
+			}
+		}
+		must(0, os.WriteFile(file, right, 0o600))
+		time.Sleep(5 * time.Second)
+		r.serves(r.pathIn("", r.edge), r.encrypted(r.edge, r.edge))
+	})
+}
+
+func posting(body string) func(*web.Request) {
+	return func(r *web.Request) { r.Method, r.Body = web.Post, body }
+}
+
+func licenceFor(key cenc.Key) func(*web.Request) {
+	return posting(`{"kids":["` + base64.RawURLEncoding.EncodeToString(key.ID[:]) + `"],"type":"temporary"}`)
+}
+
+func TestPackagersGiveOutOnlyTheBuiltInKeys(t *testing.T) {
+	simulateProtected(t, nil, func(r *protectedRig) {
+		r.list()
+		key := r.key(0, r.edge)
+		r.get(playlist).has(fmt.Sprintf(`URI="../%x.key"`, key.ID))
+		r.get(master+"?keyformat=clearkey").has("360p/media.m3u8?keyformat=clearkey", "iframe/media.m3u8?keyformat=clearkey")
+		r.get(playlist + "?keyformat=clearkey&keyformat=clearkey").has("org.w3.clearkey")
+		r.serves(fmt.Sprintf("/live/news/%x.key", key.ID), key.Secret[:])
+		r.get("/live/news/licence", licenceFor(key)).has(`"k":"` + base64.RawURLEncoding.EncodeToString(key.Secret[:]))
+		r.get("/live/news/0102.key").is(http.StatusNotFound)
+		for _, bad := range []string{"", "{}", `{"kids":["AQ"]}`, `{"kids":[1]}`} {
+			r.get("/live/news/licence", posting(bad)).is(http.StatusBadRequest)
+		}
+	})
+	fromAServer := func(ch *config.Channel) *config.Channel {
+		ch.Protect.Keys = "vendor"
+		return ch
+	}
+	simulateProtected(t, fromAServer, func(r *protectedRig) {
+		r.list()
+		key := r.key(0, r.edge)
+		r.get(fmt.Sprintf("/live/news/%x.key", key.ID)).is(http.StatusNotFound)
+		r.get("/live/news/licence", licenceFor(key)).is(http.StatusNotFound)
+	})
+}
