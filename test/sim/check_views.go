@@ -130,9 +130,10 @@ func (p *packagerNode) checkRun(ch *channel, v *packager.View) {
 		}
 		return paused
 	}
-	changesInit := func(n timeline.Slot) (changes bool) {
+	changesSetup := func(n timeline.Slot) (changes bool) {
 		for track := range ch.fates {
 			this, last := ch.fate(track, n), ch.fate(track, n-1)
+			changes = changes || this.value.Names.Record() != last.value.Names.Record()
 			if ch.Tracks[track].Kind == config.Text {
 				changes = changes || this.absent() != last.absent()
 			} else {
@@ -146,11 +147,11 @@ func (p *packagerNode) checkRun(ch *channel, v *packager.View) {
 		return
 	}
 	for n := first - 1; n >= max(v.PeriodStart, first-100); n-- {
-		if hasGap(n) || paused(n+1) || changesInit(n+1) {
-			p.failf("wrong period", "%s says that %s has no gap, pause or change of init segment from %d to %d; see %d", p.name, ch.Name, v.PeriodStart, first, n)
+		if hasGap(n) || paused(n+1) || changesSetup(n+1) {
+			p.failf("wrong period", "%s says that %s has no gap, pause or change of init segment or record from %d to %d; see %d", p.name, ch.Name, v.PeriodStart, first, n)
 		}
 	}
-	if v.PeriodStart > first || v.PeriodStart < ch.First || v.PeriodStart > ch.First && !hasGap(v.PeriodStart-1) && !paused(v.PeriodStart) && !changesInit(v.PeriodStart) {
+	if v.PeriodStart > first || v.PeriodStart < ch.First || v.PeriodStart > ch.First && !hasGap(v.PeriodStart-1) && !paused(v.PeriodStart) && !changesSetup(v.PeriodStart) {
 		p.failf("wrong period", "%s says that the run of %s which reaches %d starts at %d", p.name, ch.Name, first, v.PeriodStart)
 	}
 }

@@ -56,7 +56,7 @@ func protectedManifests() map[string][]byte {
 	everyFive := func(n timeline.Slot) byte { return byte(1 + (n-today)/5) }
 	drm := keyed(h.listing(Event, today, today+8, false), "vendor", everyFive, config.Widevine, config.PlayReady, config.FairPlay)
 	builtIn := keyed(h.listing(Recording, today+7, h.end(), false), config.BuiltInKeys, everyFive, config.ClearKey)
-	builtIn.Backups = []string{"https://east.example.com"}
+	builtIn.LicenceBase = "https://east.example.com"
 	licensed := builtIn
 	licensed.Licensed = true
 	return map[string][]byte{

@@ -39,8 +39,9 @@ type Listing struct {
 	Excluded  outcome.TrackSet // by its filter
 	OwnWindow bool             // the form is Live, but the slots are the output's own, and Rows are folded
 
-	Licensed bool // HLS has players get Clear Key keys in a licence, as hls.js needs, and not each from a URL
-	iFrames  bool // the playlist is read from IFrameFolder
+	LicenceBase string // the base URL at which an MPD's players ask for Clear Key licences
+	Licensed    bool   // HLS has players get Clear Key keys in a licence, as hls.js needs, and not each from a URL
+	iFrames     bool   // the playlist is read from IFrameFolder
 
 	Query   string   // "start=…&end=…", URL-encoded, passed on to the URLs of other manifests
 	Backups []string // every region's base URL, in the cluster file's order; see BackupsOf

@@ -9,6 +9,7 @@ import (
 
 	"lockstep/internal/packager/manifest"
 	"lockstep/internal/packager/web"
+	"lockstep/internal/plan/config"
 	"lockstep/internal/protect/wrapping"
 )
 
@@ -20,6 +21,18 @@ var (
 	badLicence    = web.Text(http.StatusBadRequest, `POST a Clear Key request of at most 2 KiB: {"kids": [key ids of 16 bytes, in base64url]}`)
 	noWrappingKey = web.Text(http.StatusServiceUnavailable, errUnwrapped.Error())
 )
+
+// licenceBase returns the first region's URL, or else the first packager's. Every region must name the same one.
+func licenceBase(cluster *config.Cluster) string {
+	backups, packagers := manifest.BackupsOf(cluster), cluster.Packagers()
+	switch {
+	case len(backups) > 0:
+		return backups[0]
+	case len(packagers) > 0:
+		return packagers[0].ViewerURL()
+	}
+	return ""
+}
 
 // isKeyFile reports whether a path in a channel's folder asks for keys.
 func isKeyFile(path []byte) bool {

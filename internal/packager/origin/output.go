@@ -17,6 +17,7 @@ type output struct {
 	config.Output
 	now func() timeline.Instant
 
+	licenceBase  string
 	licensed     bool    // see manifest.Listing
 	whenLicensed *output // the same, with that set
 }
@@ -26,12 +27,13 @@ type outputs map[string]*output
 
 func (o *Origin) configureOutputs(cluster *config.Cluster) {
 	before, after := *o.outputs.Load(), outputs{}
+	base := licenceBase(cluster)
 	live, _ := cluster.Output(config.LiveOutput)
 	for _, planned := range append([]config.Output{live}, cluster.Outputs...) {
 		kept := before[planned.Name]
-		if kept == nil || !reflect.DeepEqual(kept.Output, planned) {
-			kept = &output{Output: planned, now: o.options.Now}
-			kept.whenLicensed = &output{Output: planned, now: o.options.Now, licensed: true}
+		if kept == nil || !reflect.DeepEqual(kept.Output, planned) || kept.licenceBase != base {
+			kept = &output{Output: planned, now: o.options.Now, licenceBase: base}
+			kept.whenLicensed = &output{Output: planned, now: o.options.Now, licenceBase: base, licensed: true}
 		}
 		after[planned.Name] = kept
 	}

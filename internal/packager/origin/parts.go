@@ -79,7 +79,7 @@ func (s *state) listing(q *request) manifest.Listing {
 	}
 	l := manifest.Listing{
 		Channel: s.Channel, Inits: s.Inits, Firsts: s.FirstInits, Rows: s.Rows, PeriodStart: s.PeriodStart, Backups: s.backups, Ended: s.ended(),
-		Output: q.output.Name, Licensed: q.output.licensed, Excluded: s.documentsOf(q.output).excluded,
+		Output: q.output.Name, LicenceBase: q.output.licenceBase, Licensed: q.output.licensed, Excluded: s.documentsOf(q.output).excluded,
 	}
 	if s.parts != nil {
 		l.Parts = &s.parts.window

@@ -137,7 +137,8 @@ func (c *channel) shifted(s *state, asked *request, later web.Replier) web.Respo
 	}
 	build := func(ctx context.Context) (b body, err error) {
 		l := manifest.Listing{Channel: s.Channel, Firsts: s.FirstInits, Form: r.form, Query: r.query, Backups: s.backups, Ended: r.ended}
-		l.Output, l.Licensed, l.Excluded = q.output.Name, q.output.licensed, s.documentsOf(q.output).excluded
+		l.LicenceBase, l.Licensed = q.output.licenceBase, q.output.licensed
+		l.Output, l.Excluded = q.output.Name, s.documentsOf(q.output).excluded
 		if err := c.gather(ctx, s, r.from, r.to, &l); err != nil {
 			return b, err
 		}

@@ -1,4 +1,5 @@
 // A monitor's player: one video track of a live HLS playlist, through Media Source Extensions.
+import { clearKey } from "./clearkey.js";
 import { sleep } from "./dom.js";
 
 /** Segments behind the live edge at which playing starts. */
@@ -7,7 +8,7 @@ const START_BACK = 2;
 const MAX_BEHIND = 10;
 const SCREEN_WIDTH = 540;
 
-/** @typedef {{slot: number, url: URL, init: URL, gap: boolean}} Segment */
+/** @typedef {{slot: number, url: URL, init: URL, key?: URL, gap: boolean}} Segment */
 
 /** @param {URL} url @param {AbortSignal} signal */
 async function get(url, signal) {
@@ -31,13 +32,15 @@ function parsePlaylist(text, base) {
   const segments = [];
   let slot = 0;
   let init = base;
+  let key;
   let gap = false;
   for (const line of text.split("\n")) {
     if (line.startsWith("#EXT-X-MEDIA-SEQUENCE:")) slot = Number(line.split(":")[1]);
     else if (line.startsWith("#EXT-X-MAP:")) init = new URL(line.split('"')[1], base);
+    else if (line.endsWith('KEYFORMAT="identity"')) key = new URL(line.split('"')[1], base);
     else if (line === "#EXT-X-GAP") gap = true;
     else if (line && !line.startsWith("#")) {
-      segments.push({ slot: slot++, url: new URL(line, base), init, gap });
+      segments.push({ slot: slot++, url: new URL(line, base), init, key, gap });
       gap = false;
     }
   }
@@ -83,16 +86,19 @@ async function follow(video, master, show, signal) {
     await once(buffer, "updateend", signal);
   };
 
+  const useKey = clearKey(video, codec, async (url) => (await get(url, signal)).arrayBuffer());
   let next = -1;
   let init = "";
   for (;;) {
     const url = next < 0 ? playlist : new URL(`?_HLS_msn=${next}`, playlist);
     const text = await (await get(url, signal)).text();
+    if (text.includes("#EXT-X-KEY:") && !text.includes('KEYFORMAT="identity"')) return show("Only a player with a DRM licence can show this channel");
     for (const segment of parsePlaylist(text, playlist).slice(-START_BACK)) {
       if (segment.slot < next) continue;
       next = segment.slot + 1;
       show(`${segment.gap ? "Gap in" : "Live ·"} ${playlist.pathname.split("/").at(-2)} · slot ${segment.slot}`);
       if (segment.gap) continue;
+      if (segment.key) await useKey(segment.key);
       if (segment.init.href !== init) await append(segment.init);
       init = segment.init.href;
       await append(segment.url);

@@ -36,6 +36,7 @@ func (s *Scenario) Generate(dir string, port int, start time.Time) (*config.Clus
 	if err := s.setEncoders(generated); err != nil {
 		return nil, err
 	}
+	s.Protect.apply(generated)
 	if s.MembersApart {
 		addMembers(generated, dir, port)
 	}
@@ -65,6 +66,20 @@ func (s *Scenario) Generate(dir string, port int, start time.Time) (*config.Clus
 		put(lookUp(root, "sites").Content[site], "input", &input)
 	}
 	return config.ParseTree(root, dir)
+}
+
+// Protect gives channels the built-in source of keys, which lets the judge decrypt them.
+type Protect struct {
+	Rotate time.Duration `yaml:"rotate"`
+}
+
+func (p *Protect) apply(c *config.Cluster) {
+	if p == nil {
+		return
+	}
+	for _, ch := range c.Channels {
+		ch.Protect = config.Protection{Keys: config.BuiltInKeys, Rotate: p.Rotate}
+	}
 }
 
 // addMembers gives each site a store that is only its control member. They have the cluster's last ports.

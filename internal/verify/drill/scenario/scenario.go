@@ -36,6 +36,7 @@ type Scenario struct {
 	Nodes            local.Size    `yaml:"nodes"`
 	MembersApart     bool          `yaml:"members_apart"` // the control members are stores with no channels
 	Part             string        `yaml:"part"`          // seconds in a low-latency part of the generated channels
+	Protect          *Protect      `yaml:"protect"`       // the generated channels are encrypted
 	Differ           bool          `yaml:"differ"`
 	Dropouts         bool          `yaml:"dropouts"`
 	ArchiveRetention time.Duration `yaml:"archive_retention"`

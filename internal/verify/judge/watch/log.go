@@ -277,12 +277,12 @@ func (l *log) hasInit(name string, origin int) bool {
 }
 
 // initNames returns the name of every init segment that has been read, and that of the track's first
-// if it has had any.
+// if it has had any. On a protected channel, that one expires with the first slot, which has its key.
 func (l *log) initNames() []string {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	names := slices.Sorted(maps.Keys(l.inits))
-	if len(names) > 0 && !slices.Contains(names, judge.FirstInit) {
+	if len(names) > 0 && !l.channel.Protected && !slices.Contains(names, judge.FirstInit) {
 		names = append(names, judge.FirstInit)
 	}
 	return names
