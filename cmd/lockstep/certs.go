@@ -33,7 +33,7 @@ func (c *certsCmd) change(step func(dir string, cluster *config.Cluster) error, 
 type certsIssueCmd struct{}
 
 func (certsIssueCmd) Run(certs *certsCmd) error {
-	return certs.change(pki.Issue, "Each node needs ca.pem and its own <name>.pem; authority.pem stays here.")
+	return certs.change(pki.Issue, "Each node needs ca.pem and its own <name>.pem, and for protected channels wrapping.key; authority.pem stays here.")
 }
 
 type certsUserCmd struct {

@@ -33,6 +33,7 @@ const (
 	upChannels     = 4
 	upBitrateScale = 0.02
 	upPort         = 8000
+	upRotation     = 10 * time.Minute
 )
 
 // upCmd's flags are pointers where a resumed cluster must tell "not given" from the default.
@@ -41,10 +42,11 @@ type upCmd struct {
 	BitrateScale *float64 `xor:"scale" placeholder:"X" help:"A channel is about 16 Mbit/s at 1 (default: 0.02)."`
 	Dir          string   `type:"path" default:"lockstep-data" help:"Where the cluster keeps everything. Run again on the same folder, it resumes."`
 	Port         *int     `placeholder:"P" help:"The console's port. Generated nodes take some of the next 199 (default: 8000)."`
-	Config       string   `xor:"channels,scale,part,differ,backups,feed" type:"existingfile" placeholder:"FILE" help:"Run this cluster file in place of a generated one."`
+	Config       string   `xor:"channels,scale,part,differ,backups,feed,protect" type:"existingfile" placeholder:"FILE" help:"Run this cluster file in place of a generated one."`
 	Part         seconds  `xor:"part" placeholder:"SECONDS" help:"Give the generated channels low-latency parts of this length, such as 1/2."`
 	Feed         string   `xor:"feed" placeholder:"URL|FILE" help:"Add a channel named feed, from MPEG-TS at udp://HOST:PORT or from a video file in a loop. It needs ffmpeg."`
 	Differ       bool     `xor:"differ" help:"Give each site's encoders different bytes, as real encoders have."`
+	Protect      bool     `xor:"protect" help:"Encrypt the channels with Clear Key, and change their keys every ten minutes."`
 	Backups      bool     `xor:"backups" help:"List every region in the manifests, so that players fail over. ffmpeg then needs -http_persistent 0."`
 }
 
@@ -187,6 +189,11 @@ func (u *upCmd) generate(ctx context.Context, folder *local.Folder) (_ *config.C
 	if err != nil {
 		return nil, err
 	}
+	for _, ch := range cfg.Channels {
+		if u.Protect {
+			ch.Protect = config.Protection{Keys: config.BuiltInKeys, Rotate: upRotation}
+		}
+	}
 	for i := range cfg.Regions {
 		if !u.Backups {
 			cfg.Regions[i].URL = ""
@@ -214,6 +221,8 @@ func (u *upCmd) contradiction(cfg *config.Cluster) string {
 		return "--part"
 	case u.Differ && len(cfg.Sites[0].Encoders) > 0 && !cfg.Sites[0].Encoders[0].Differ:
 		return "--differ"
+	case u.Protect && first != nil && !first.Protected():
+		return "--protect"
 	case u.Backups && cfg.Regions[0].URL == "":
 		return "--backups"
 	}

@@ -8,11 +8,13 @@ import (
 	"lockstep/internal/outcome"
 	"lockstep/internal/plan/config"
 	"lockstep/internal/protocol/anchor"
+	"lockstep/internal/store/blackouts"
 	"lockstep/internal/store/catchup"
 	"lockstep/internal/store/comparison"
 	"lockstep/internal/store/cues"
 	"lockstep/internal/store/formats"
 	"lockstep/internal/store/health"
+	"lockstep/internal/store/keyring"
 	"lockstep/internal/store/latecopy"
 	"lockstep/internal/store/lease"
 	"lockstep/internal/store/membership"
@@ -41,6 +43,8 @@ type channel struct {
 	transfer   *transfer.Channel
 	cues       *cues.Channel
 	formats    *formats.Channel
+	keys       *keyring.Channel
+	blackouts  *blackouts.Channel
 	leases     *lease.Channel
 	recall     *recall.Channel
 	report     *report.Channel
@@ -75,7 +79,8 @@ func (s *Store) channel(id uint64) *channel {
 // joinParts makes the parts that keep nothing when a channel is wiped. It must have no tracks yet.
 func (ch *channel) joinParts() {
 	s := ch.s
-	ch.formats, ch.leases = formats.New(ch.Channel, &s.gate), lease.New(ch.Channel)
+	ch.keys, ch.blackouts = keyring.New(ch.Channel, &s.keys), blackouts.New(ch.Channel, &s.blackouts)
+	ch.formats, ch.leases = formats.New(ch.Channel, &s.gate, ch.keys, ch.blackouts), lease.New(ch.Channel)
 	ch.comparison = comparison.New(ch.supply, &ch.anchors)
 	ch.voters = membership.New(ch.supply, ch.leases, &s.member)
 	ch.routes = routes.New(ch.supply, ch.comparison)
@@ -138,6 +143,7 @@ func (ch *channel) configure(cfg *config.Channel) {
 		ch.Tenures[site] = s.cluster.Tenures(outcome.Site(site), cfg)
 	}
 	ch.formats.RecallRecord(ch.voters.VoterSets())
+	ch.blackouts.FollowPlan()
 	ch.applyVoters(ch.voters.Follow(s.lostState))
 	ch.MeetOwners()
 	ch.MarkAbsent(ch.LowWatermark.Below, config.Forever)
@@ -179,6 +185,7 @@ func (ch *channel) chores() {
 	ch.voters.Aim()
 	ch.choresAt = ch.Clock.Running() + policy.Chores
 	ch.retention.WatchRoom()
+	ch.keys.Tend()
 	ch.openExpired()
 	ch.routes.JudgeOwnUploads()
 	ch.s.counters.Outranked += ch.comparison.Close()
@@ -194,6 +201,7 @@ func (ch *channel) chores() {
 	if ch.Clock.Since(ch.askedAt) >= policy.Repeat {
 		ch.askedAt = ch.Clock.Now.Mono
 		ch.voters.Greet()
+		ch.blackouts.Report(ch.voters.VoterSets().Last().Number, ch.voters.Stays())
 		ch.cues.HearFiredCues()
 		compared := ch.recall.CompareOutcomes()
 		if compared {

@@ -4,6 +4,7 @@ import (
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/outcome"
 	"lockstep/internal/plan/config"
+	"lockstep/internal/protocol/presentation"
 	"lockstep/internal/store/formats"
 	"lockstep/internal/store/slots"
 )
@@ -126,3 +127,22 @@ func (s *Store) AnnounceDelay(ref Ref, ticks int64, now timeline.Instant) {
 	}
 	t.formats.AnnounceDelay(ticks)
 }
+
+// KeyRequests returns the key sets that the host should fetch. It must answer each with PutKeys.
+// wrappingID names its wrapping key. If it has none, that is 0 and trouble says why.
+func (s *Store) KeyRequests(wrappingID uint64, trouble string) []presentation.KeyRequest {
+	s.keys.WrappingID, s.keys.WrappingTrouble = wrappingID, trouble
+	return s.keys.TakeRequests()
+}
+
+// PutKeys takes the set that was fetched for a request, or why there is none.
+func (s *Store) PutKeys(r presentation.KeyRequest, set *presentation.KeySet, err error, now timeline.Instant) {
+	s.clock.Advance(now)
+	ch := s.channels[r.Channel.ID()]
+	if ch != nil && ch.Active() && ch.Fingerprint == r.Channel.Fingerprint() {
+		ch.keys.Fetched(r.From, set, err)
+	}
+}
+
+// BlackoutReports returns the blackouts that have begun here, and whose start the control log has yet to record.
+func (s *Store) BlackoutReports() []presentation.BlackoutReport { return s.blackouts.All(s.cluster) }

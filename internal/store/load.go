@@ -7,9 +7,11 @@ import (
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/outcome"
 	"lockstep/internal/plan/config"
+	"lockstep/internal/store/blackouts"
 	"lockstep/internal/store/commit"
 	"lockstep/internal/store/cues"
 	"lockstep/internal/store/health"
+	"lockstep/internal/store/keyring"
 	"lockstep/internal/store/late"
 	"lockstep/internal/store/latecopy"
 	"lockstep/internal/store/retention"
@@ -90,6 +92,10 @@ func (s *Store) replay(records []byte, file uint32) error {
 			s.readChannel(c).retention.Archives.Read(c)
 		case cues.SignalsRecord:
 			s.readChannel(c).cues.Replay(c)
+		case keyring.Record:
+			s.readChannel(c).keys.Replay(c)
+		case blackouts.Record:
+			s.readChannel(c).blackouts.Replay(c)
 		case anchorsRecord:
 			s.readChannel(c).anchors.Code(c)
 		case latecopy.LateRecord:

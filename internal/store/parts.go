@@ -80,6 +80,7 @@ func (t *track) tellPart(p *health.Peer, sp *slots.Span) {
 		t.TellTrust(r, p.Site, &part)
 		t.ch.comparison.TellFlaws(t.Track, p, r, &part)
 		t.TellPlan(&part)
+		t.ch.blackouts.TellEdition(p, &part)
 		t.formats.TellRecord(p, &part)
 		t.ch.Tell(p, &part)
 		from = part.To

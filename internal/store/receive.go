@@ -47,7 +47,7 @@ func (ch *channel) hearStore(p *health.Peer, message wire.Message) {
 	}
 	switch m := message.(type) {
 	case *wire.Part:
-		if t := ch.track(m.Track); t != nil && t.formats.AdmitsPart(p, m) {
+		if t := ch.track(m.Track); t != nil && ch.blackouts.AdmitsPart(p, m) && t.formats.AdmitsPart(p, m) {
 			t.hearPart(p, m)
 		}
 		if m.To > ch.Cfg.End {
@@ -88,12 +88,20 @@ func (ch *channel) hearStore(p *health.Peer, message wire.Message) {
 		if t := ch.track(m.Track); t != nil {
 			t.lateCopies.Hear(p, m)
 		}
+	case *wire.Keys:
+		ch.keys.Hear(p, m)
+	case *wire.Blackouts:
+		ch.blackouts.Hear(p, m)
 	case *wire.VoterSets:
+		ch.blackouts.Hear(p, &m.Blackouts)
 		if ch.voters.IsNews(m) {
 			ch.raiseLowWatermark(m.LowWatermark)
 		}
 		ch.applyVoters(ch.voters.Hear(p, m))
-	case *wire.Join, *wire.Proposal, *wire.End:
+	case *wire.Proposal:
+		ch.blackouts.Hear(p, &m.Blackouts)
+		ch.applyVoters(ch.voters.Hear(p, m))
+	case *wire.Join, *wire.End:
 		ch.applyVoters(ch.voters.Hear(p, m))
 	case *wire.Question:
 		ch.voters.Answer(p, *m)

@@ -512,7 +512,7 @@ func TestAnUpgradedStoreTakesItsFormatsFromItsLedger(t *testing.T) {
 			if ch.lead().Expire(0, forgotten); len(ch.lead().Ledger()) == 0 {
 				t.Fatal("no gap is decided")
 			}
-			ch.formats, h.outdated = formats.New(ch.Channel, &h.gate), false
+			ch.formats, h.outdated = formats.New(ch.Channel, &h.gate, ch.keys, ch.blackouts), false
 			for _, tr := range ch.tracks {
 				tr.formats = ch.formats.Follow(tr.Track)
 			}

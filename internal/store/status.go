@@ -105,6 +105,7 @@ func (ch *channel) status() ChannelStatus {
 	status.Ended = ch.voters.End() != 0 && status.Top >= ch.voters.End()
 	status.Voting = ch.Active() && !ch.Self.Starting() && !ch.voters.AwaitsMembership(status.Now)
 	status.Feeds = ch.feedsStatus()
+	status.Keys = ch.keys.Status()
 	status.Spells = evidence.Current(ch.comparison.Spells(), status.Now, ch.Cfg.Slots(1))
 	return status
 }

@@ -11,10 +11,12 @@ import (
 	"lockstep/internal/plan/config"
 	"lockstep/internal/protocol/voterset"
 	"lockstep/internal/protocol/witness"
+	"lockstep/internal/store/blackouts"
 	"lockstep/internal/store/catchup"
 	"lockstep/internal/store/commit"
 	"lockstep/internal/store/gate"
 	"lockstep/internal/store/health"
+	"lockstep/internal/store/keyring"
 	"lockstep/internal/store/latecopy"
 	"lockstep/internal/store/loans"
 	"lockstep/internal/store/membership"
@@ -55,6 +57,9 @@ type Store struct {
 	book    slots.Book
 	supply  supply.Shared
 	catchup catchup.Shared
+
+	keys      keyring.Host
+	blackouts blackouts.Reports
 
 	// The map has a list beside it, so that every walk is in a repeatable order.
 	channels    map[uint64]*channel
@@ -141,6 +146,7 @@ func (s *Store) Reconfigure(cluster *config.Cluster, now timeline.Instant) {
 		ch := s.channel(cfg.ID())
 		if unchanged[ch.ID] {
 			ch.Cfg = cfg
+			ch.blackouts.FollowPlan()
 			ch.applyVoters(ch.voters.FollowUnchanged())
 		} else {
 			ch.configure(cfg)

@@ -29,6 +29,9 @@ func (t *track) rangeAt(n, limit timeline.Slot) *slots.Span {
 	if limit > n+1 {
 		_, roleEnd := ch.voters.RoleAt(n)
 		limit, joins = min(limit, ch.MembershipAt(n).To, roleEnd), true
+		if t.IsLead() {
+			limit = min(limit, ch.blackouts.NextChange(n))
+		}
 		if kept, cutOff := ch.supply.ResentFrom(); cutOff && n < kept {
 			limit = min(limit, kept)
 		}

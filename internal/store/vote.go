@@ -28,6 +28,7 @@ func (t *track) step(sp *slots.Span) {
 	var wanted policy.Fetch
 	var fetches bool
 	r.CuesDue = role == slots.Voter && t.awaitsCues(sp)
+	lacksKeys := t.IsLead() && ch.keys.Lacking()
 	switch role {
 	case slots.Voter:
 		if t.ch.catchup.AwaitsSkips(t.Track, sp) {
@@ -37,7 +38,7 @@ func (t *track) step(sp *slots.Span) {
 		if scene.CuesDue = r.CuesDue; r.CuesDue {
 			scene.Due = min(scene.Due, scene.Now+policy.Chores) // nothing says when a track is no longer pending
 		}
-		if r.KeptBack() {
+		if r.KeptBack() || lacksKeys {
 			break
 		}
 		wanted, fetches = r.Step(&scene)
@@ -72,7 +73,7 @@ func (t *track) step(sp *slots.Span) {
 	if mine != before && mine.Binding() || r.Spared != spared {
 		t.SaveRange(sp)
 	}
-	lends := (role != slots.Voter || r.KeptBack() && r.AtRisk(&scene) || r.LacksOffered()) && r.HasCopy()
+	lends := (role != slots.Voter || (r.KeptBack() || lacksKeys) && r.AtRisk(&scene) || r.LacksOffered()) && r.HasCopy()
 	news := mine != before || lends != r.Lending || role != r.Role && mine != paxos.Record{}
 	news = news || membership.LacksForOutgoing(r, scene.Own) && r.Supply != scene.Own
 	if s.loans.Tell(t.Track, sp, &scene, ch.retention.PairHasRoom()) {

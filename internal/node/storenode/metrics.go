@@ -101,6 +101,7 @@ func (c statusCollector) Collect(out chan<- prometheus.Metric) {
 	}
 	sampleEncoders(m, s.Encoders, troubles)
 	sampleAnchors(m, s.Channels, troubles)
+	sampleKeys(m, s.Channels, troubles)
 	sampleEvidence(m, &s.Status, troubles)
 	m.Troubles(troubles)
 	m.Gauge("healthy", "1 if /healthz succeeds.", monitor.One(len(s.Problems) == 0))

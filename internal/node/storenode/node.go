@@ -184,6 +184,7 @@ func (n *node) run(ctx context.Context, changed <-chan struct{}) error {
 	workers.Go(func() { n.keepReserves(ctx) })
 	workers.Go(func() { n.keepPartialUploads(ctx) })
 	workers.Go(func() { n.keepHandingOver(ctx) })
+	workers.Go(func() { n.keepFetchingKeys(ctx) })
 	if n.control != nil {
 		workers.Go(func() { n.control.KeepReporting(ctx, n.describe) })
 	}

@@ -16,8 +16,9 @@ const (
 // Blackout puts the slate in place of the slots [From, To), which are whole segments, on some outputs.
 // It is what an operator intends. What a slot has is in its presentation record.
 type Blackout struct {
-	From, To timeline.Slot // To is Forever until an end is set
-	Outputs  []string      // in order; none stands for all
+	From    timeline.Slot `json:"from"`
+	To      timeline.Slot `json:"to"`                // Forever until an end is set
+	Outputs []string      `json:"outputs,omitempty"` // in order; none stands for all
 }
 
 // Covers reports whether slot n lies in the blackout.
@@ -30,7 +31,7 @@ func (b Blackout) Hides(output string) bool {
 
 // Equal reports whether two blackouts are alike in every field.
 func (b Blackout) Equal(other Blackout) bool {
-	return b.From == other.From && b.To == other.To && slices.Equal(b.Outputs, other.Outputs)
+	return b.To == other.To && b.SameStart(other)
 }
 
 // readBlackouts rounds outwards, so that nothing between `from` and `until` is shown.
@@ -67,4 +68,27 @@ func marshalBlackouts(ch *Channel) (list []mapping) {
 		list = append(list, line().set("from", from).set("until", until).set("outputs", words(b.Outputs)))
 	}
 	return list
+}
+
+// SameStart reports whether two blackouts differ at most in their ends, and so are one that has been edited.
+func (b Blackout) SameStart(other Blackout) bool {
+	return b.From == other.From && slices.Equal(b.Outputs, other.Outputs)
+}
+
+// BlackoutStart is the voters' word that a blackout has begun.
+type BlackoutStart struct {
+	Blackout
+	// First is the first slot of the segment from which every one has it. That is To if it came too late for all.
+	First timeline.Slot `json:"first"`
+}
+
+// BlackoutStart returns the first slot of one of the channel's blackouts, once the control log has recorded that.
+func (ch *Channel) BlackoutStart(b Blackout) (first timeline.Slot, recorded bool) {
+	for _, start := range ch.BlackoutStarts {
+		// One that came too late may yet begin if it is prolonged.
+		if start.SameStart(b) && (start.First < start.To || b.To <= start.To) {
+			return min(start.First, b.To), true
+		}
+	}
+	return 0, false
 }

@@ -57,9 +57,10 @@ type Channel struct {
 	Holds            []Hold
 
 	// These come from the control log, and are no part of a file.
-	Creation Creation
-	Cues     []Cue
-	Assigned Assignments
+	Creation       Creation
+	Cues           []Cue
+	BlackoutStarts []BlackoutStart
+	Assigned       Assignments
 }
 
 // Track is one rendition.

@@ -62,10 +62,24 @@ func (ch *Channel) KeyPeriod(n timeline.Slot) (from, to timeline.Slot) {
 	if ch.Protect.Rotate == 0 {
 		return ch.First, Forever
 	}
-	length := ch.SegmentFrom(ch.SlotFrom(ch.Epoch.Add(ch.Protect.Rotate)))
+	length := ch.segmentsPerKey()
 	segment := ch.SegmentOf(max(n, ch.First))
 	first := segment - (segment+int64(ch.ID()%uint64(length)))%length
 	return max(ch.Slots(first), ch.First), ch.Slots(first + length)
+}
+
+// KeyPeriodIndex counts the key periods before slot n's.
+func (ch *Channel) KeyPeriodIndex(n timeline.Slot) int64 {
+	if ch.Protect.Rotate == 0 {
+		return 0
+	}
+	_, firstEnd := ch.KeyPeriod(ch.First)
+	_, end := ch.KeyPeriod(n)
+	return (end - firstEnd) / ch.Slots(ch.segmentsPerKey())
+}
+
+func (ch *Channel) segmentsPerKey() int64 {
+	return ch.SegmentFrom(ch.SlotFrom(ch.Epoch.Add(ch.Protect.Rotate)))
 }
 
 // SecretPath returns where this host has a file that the plan names. A relative name starts from its credentials folder.

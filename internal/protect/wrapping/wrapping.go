@@ -18,8 +18,7 @@ import (
 	"path/filepath"
 	"strings"
 
-	"github.com/google/renameio/v2"
-
+	"lockstep/internal/base/disk"
 	"lockstep/internal/protocol/presentation"
 )
 
@@ -83,7 +82,7 @@ func Create(dir string) error {
 	}
 	var secret [32]byte
 	_, _ = rand.Read(secret[:]) // it never fails
-	return renameio.WriteFile(path, fmt.Appendf(nil, "%x\n", secret), 0o600)
+	return disk.WriteFile(path, fmt.Appendf(nil, "%x\n", secret), 0o600)
 }
 
 // ID names the wrapping key, and reveals nothing of it. It is never 0.

@@ -12,9 +12,17 @@ func (r *Record) BlackedOut(output string) bool {
 	return slices.ContainsFunc(r.Blackouts, func(b config.Blackout) bool { return b.Hides(output) })
 }
 
-func codeBlackout(c *codec.Coder, b *config.Blackout) {
+// CodeBlackout is its layout in records and messages.
+func CodeBlackout(c *codec.Coder, b *config.Blackout) {
 	defer c.EndFrame(c.BeginFrame())
 	codec.Int(c, &b.From)
 	codec.Int(c, &b.To)
 	codec.Slice(c, &b.Outputs, config.MaxBlackoutOutputs, codec.Bytes[string])
+}
+
+// BlackoutReport is one voter's word on the blackouts of a channel that have begun.
+type BlackoutReport struct {
+	Channel  string                 `json:"channel"`
+	VoterSet uint64                 `json:"voter_set"`
+	Starts   []config.BlackoutStart `json:"starts"`
 }

@@ -130,7 +130,7 @@ func (r *Record) code(c *codec.Coder) {
 		return
 	}
 	codec.Optional(c, &r.Keys, (*KeySet).code)
-	codec.Slice(c, &r.Blackouts, config.MaxBlackouts, codeBlackout)
+	codec.Slice(c, &r.Blackouts, config.MaxBlackouts, CodeBlackout)
 }
 
 func codeFormat(c *codec.Coder, f *Format) {

@@ -52,6 +52,8 @@ var blanks = [...]func() Message{
 
 	100: func() Message { return new(Anchors) },
 	108: func() Message { return new(Evidence) },
+	112: func() Message { return new(Keys) },
+	113: func() Message { return new(Blackouts) },
 }
 
 func (k kind) blank() Message {
@@ -76,6 +78,8 @@ type Part struct {
 
 	Presentation outcome.Digest // the sender's presentation record, if the slots may become gaps
 	LastCopy     LastCopy       // likewise, if a slate would fill them
+
+	BlackoutEdition uint64 // on the lead track, that of the Blackouts which the sender goes by
 }
 
 // LastCopy is a store's newest undecided copy before some slots. Its peers may not have heard of it, since a backlog
@@ -110,6 +114,9 @@ func (m *Part) code(c *codec.Coder) {
 	if !m.Presentation.IsZero() {
 		codec.Int(c, &m.LastCopy.Slot)
 		fields.Digest(c, &m.LastCopy.Init)
+	}
+	if c.Later() {
+		codec.Uint(c, &m.BlackoutEdition)
 	}
 	c.Check(m.To == m.From+1 || !m.Record.Offered() && m.Record.Vote.IsGap() && m.Lent.IsGap(), "one segment is named for many slots")
 }

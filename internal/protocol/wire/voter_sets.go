@@ -28,6 +28,8 @@ type Proposal struct {
 	// Members that cannot reach each other go by way of a store that asks for the third membership. To it, a proposal
 	// names the member that it is For; from it, its Author. Both are otherwise 0.
 	For, Author uint64
+
+	Blackouts Blackouts // the sender's, so that no later voter set is without them
 }
 
 func (*Proposal) kind() kind { return 6 }
@@ -37,18 +39,25 @@ func (m *Proposal) code(c *codec.Coder) {
 	m.Wish.Code(c)
 	codec.Fixed(c, &m.For)
 	codec.Fixed(c, &m.Author)
+	if c.Later() {
+		m.Blackouts.Code(c)
+	}
 }
 
 // VoterSets tells a store which voter sets are decided. Any that it leaves out lie below LowWatermark.
 type VoterSets struct {
 	LowWatermark outcome.Bookmark
 	Chain        voterset.Chain
+	Blackouts    Blackouts // as in a Proposal
 }
 
 func (*VoterSets) kind() kind { return 7 }
 func (m *VoterSets) code(c *codec.Coder) {
 	fields.Bookmark(c, &m.LowWatermark)
 	m.Chain.Code(c)
+	if c.Later() {
+		m.Blackouts.Code(c)
+	}
 	c.Check(len(m.Chain) > 0, "no bench")
 }
 

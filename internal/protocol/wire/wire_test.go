@@ -14,6 +14,7 @@ import (
 
 	"lockstep/internal/base/codec"
 	"lockstep/internal/outcome"
+	"lockstep/internal/plan/config"
 	"lockstep/internal/protocol/anchor"
 	"lockstep/internal/protocol/cue"
 	"lockstep/internal/protocol/paxos"
@@ -91,7 +92,14 @@ var samples = []Message{
 	&Delay{Track: 1, Ticks: 2002},
 	&Outcome{From: 7, To: 9, Choice: outcome.Choice{Marks: outcome.Unfed, Names: outcome.NamesOf(media.Init, media.Digest)}},
 	&Part{From: 7, To: 9, Record: paxos.Record{Stage: paxos.NoCopy}, Presentation: media.Digest},
+	&Keys{WrappingID: 9, Wants: []int64{30, 60}, WantsAll: true, Set: []byte("record"), Published: true},
+	&someBlackouts,
+	&Part{From: 7, To: 8, BlackoutEdition: 5},
+	&Proposal{VoterSet: 2, Blackouts: someBlackouts},
+	&VoterSets{Chain: voterset.Chain{{From: -1}}, Blackouts: someBlackouts},
 }
+
+var someBlackouts = Blackouts{Edition: 5, All: []config.Blackout{{From: 7, To: 9, Outputs: []string{"abroad"}}}}
 
 func TestMessagesKeepTheirBytes(t *testing.T) {
 	for k, blank := range blanks {

@@ -10,7 +10,9 @@
 package formats
 
 import (
+	"lockstep/internal/store/blackouts"
 	"lockstep/internal/store/gate"
+	"lockstep/internal/store/keyring"
 	"lockstep/internal/store/slots"
 )
 
@@ -18,6 +20,8 @@ import (
 type Channel struct {
 	*slots.Channel
 	gate       *gate.Gate
+	keys       *keyring.Channel
+	blackouts  *blackouts.Channel
 	tracks     []*Track
 	presenting presenting
 }
@@ -31,8 +35,8 @@ type Track struct {
 }
 
 // New returns a channel whose record is still to be recalled.
-func New(ch *slots.Channel, versions *gate.Gate) *Channel {
-	return &Channel{Channel: ch, gate: versions}
+func New(ch *slots.Channel, versions *gate.Gate, keys *keyring.Channel, planned *blackouts.Channel) *Channel {
+	return &Channel{Channel: ch, gate: versions, keys: keys, blackouts: planned}
 }
 
 // Follow adds the channel's next track.

@@ -6,7 +6,9 @@ import (
 	"lockstep/internal/outcome"
 	"lockstep/internal/protocol/presentation"
 	"lockstep/internal/protocol/wire"
+	"lockstep/internal/store/blackouts"
 	"lockstep/internal/store/gate"
+	"lockstep/internal/store/keyring"
 	"lockstep/internal/store/policy"
 	"lockstep/internal/store/slots/slotstest"
 )
@@ -15,7 +17,7 @@ var segment = []byte("moov")
 
 func newTrack(t *testing.T) (*slotstest.Rig, *Track) {
 	r := slotstest.New(t)
-	return r, New(r.Channel, new(gate.Gate)).Follow(r.Track)
+	return r, New(r.Channel, new(gate.Gate), keyring.New(r.Channel, nil), blackouts.New(r.Channel, nil)).Follow(r.Track)
 }
 
 func TestAPartIsAdmittedOnlyOnceWhatItNamesIsHere(t *testing.T) {

@@ -22,7 +22,8 @@ import (
 
 // presenting is a store's record of a channel.
 type presenting struct {
-	record   presentation.Record
+	record   presentation.Record              // its formats
+	inForce  inForce                          // the rest of the record that RecordDigest names
 	declared struct{ from, to timeline.Slot } // the slots whose declarations have been noted
 	recalled bool                             // from the disk
 	given    [outcome.Sites]givenRecord
@@ -46,9 +47,13 @@ func (ch *Channel) MergeRecord(coded []byte) {
 		return
 	}
 	heard, err := presentation.Decode(coded)
-	if err == nil && ch.presenting.record.Merge(heard) {
+	if err != nil {
+		return
+	}
+	if ch.presenting.record.Merge(heard) {
 		ch.RecordDigest = outcome.Digest{}
 	}
+	ch.keys.Take(heard.Keys, false)
 }
 
 // RecallRecord rebuilds the record from the disk at the start, and has a new cluster file's declarations noted.
@@ -75,10 +80,15 @@ func (ch *Channel) RecallRecord(voterSets voterset.Chain) {
 	}
 }
 
-// saveRecord makes sure that the record is among the init segments, and returns its digest.
-func (ch *Channel) saveRecord() outcome.Digest {
-	if ch.RecordDigest.IsZero() {
-		coded := ch.presenting.record.Encode()
+// saveRecord makes sure that the record of the slots [from, to) is among the init segments, and returns its digest.
+func (ch *Channel) saveRecord(from, to timeline.Slot) outcome.Digest {
+	now := ch.inForceIn(from, to)
+	stale := ch.RecordDigest.IsZero() || !now.equal(ch.presenting.inForce)
+	ch.presenting.inForce = now
+	if stale {
+		record := ch.presenting.record
+		record.Keys, record.Blackouts = now.keys, now.blackouts
+		coded := record.Encode()
 		ch.RecordDigest = outcome.DigestOf(coded)
 		ch.lead().KeepNamed(ch.RecordDigest, coded)
 	}
@@ -92,7 +102,8 @@ func (t *Track) Present(sp *slots.Span, scene *policy.Scene) {
 	marks, gapInit := t.gapIn(sp.From)
 	scene.Marks, scene.GapInit = scene.Marks|marks, gapInit
 	if t.IsLead() && ch.gate.Writes(outcome.Presented) {
-		scene.Record = ch.saveRecord()
+		scene.Record = ch.saveRecord(sp.From, sp.To)
+		scene.Outdated = t.outdatedOffers(sp)
 	}
 }
 
@@ -144,7 +155,7 @@ func (t *Track) TellRecord(p *health.Peer, part *wire.Part) {
 	ch := t.ch
 	if part.Record.Stage != paxos.Waiting && !part.Record.Offered() && !t.IsText() && max(p.Versions.Reads, ch.gate.Version()) >= outcome.Presented {
 		ch.noteDeclared(part.From)
-		part.Presentation, part.LastCopy = ch.saveRecord(), t.lastCopyBefore(part.From)
+		part.Presentation, part.LastCopy = ch.saveRecord(part.From, part.To), t.lastCopyBefore(part.From)
 	}
 	for _, d := range [...]outcome.Digest{part.Record.Offer.Names.Record(), part.Record.Vote.Names.Record(), part.Presentation} {
 		given := givenRecord{d, part.VoterSet}
@@ -172,6 +183,7 @@ func (t *Track) LearnNames(n timeline.Slot, names outcome.Names) bool {
 			t.ch.TellPackagers(&wire.Init{Track: t.Index, Digest: d, Bytes: t.Init(d)})
 		}
 	}
+	t.notePublishedKeys(names.Record())
 	t.inits.lastNames = names
 	return true
 }

@@ -10,7 +10,6 @@ import (
 	"lockstep/internal/protocol/wire"
 	"lockstep/internal/store/health"
 	"lockstep/internal/store/policy"
-	"lockstep/internal/store/slots"
 )
 
 // A store that wants a membership asks for it, and any two members of the last voter set can give it. So a living
@@ -84,7 +83,7 @@ func (ch *Channel) prepare(from timeline.Slot) {
 }
 
 func (ch *Channel) ownReach() voterset.Reach {
-	return voterset.Reach{Voted: ch.VotedBelow(), Bound: ch.Reach(func(r *slots.Range) bool { return r.Mine().Binding() })}
+	return voterset.Reach{Voted: ch.VotedBelow(), Bound: ch.BoundBelow()}
 }
 
 func (ch *Channel) wish() (w voterset.Wish) {
@@ -113,7 +112,7 @@ func (ch *Channel) tellProposal() {
 	wish := ch.wish()
 	for _, p := range ch.peersOn(last) {
 		if way := ch.wayTo(p); way != nil && (ch.reconfiguration.Sealed() || wish.Urges()) {
-			m := &wire.Proposal{VoterSet: last.Number, Record: ch.reconfiguration, Wish: wish}
+			m := &wire.Proposal{VoterSet: last.Number, Record: ch.reconfiguration, Wish: wish, Blackouts: ch.Blackouts}
 			if way != p {
 				m.For = p.ID
 			}
@@ -156,7 +155,7 @@ func (ch *Channel) hearJoin(p *health.Peer, m *wire.Join) {
 func (ch *Channel) hearProposal(sender *health.Peer, m *wire.Proposal) {
 	last, mine, p := ch.voterSets.Last(), &ch.reconfiguration, sender
 	if m.For != 0 && m.VoterSet >= last.Number {
-		ch.Tell(ch.Peers.StoreByID(m.For), &wire.Proposal{VoterSet: m.VoterSet, Record: m.Record, Wish: m.Wish, Author: sender.ID})
+		ch.Tell(ch.Peers.StoreByID(m.For), &wire.Proposal{VoterSet: m.VoterSet, Record: m.Record, Wish: m.Wish, Author: sender.ID, Blackouts: ch.Blackouts})
 		return
 	}
 	if m.Author != 0 {
@@ -175,7 +174,7 @@ func (ch *Channel) hearProposal(sender *health.Peer, m *wire.Proposal) {
 	outdated := ch.hearTurn(m.Wish.Turn)
 	before, wish := *mine, ch.wish()
 	if outdated && sender == p {
-		ch.Tell(p, &wire.Proposal{VoterSet: last.Number, Record: *mine, Wish: wish})
+		ch.Tell(p, &wire.Proposal{VoterSet: last.Number, Record: *mine, Wish: wish, Blackouts: ch.Blackouts})
 	}
 	wished, changes := last.Agree(&wish, &m.Wish)
 	if mine.Follow(m.Record, ch.ownReach()); mine.Promised != before.Promised {
@@ -213,3 +212,6 @@ func (ch *Channel) choose(peer voterset.Record, wished voterset.Set, changes boo
 	next, _ = mine.Fit(same, peer)
 	return next, mine.Promised.Round() > 1
 }
+
+// Stays reports whether the store is on the last voter set, and has promised nothing about its successor.
+func (ch *Channel) Stays() bool { return ch.OnLastSet() && !ch.reconfiguration.Sealed() }

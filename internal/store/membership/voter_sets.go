@@ -25,7 +25,7 @@ type reminder struct {
 func (ch *Channel) RemindOfVoterSets(p *health.Peer) {
 	if ch.reminded.to != p || ch.Clock.Since(ch.reminded.at) >= policy.Repeat {
 		ch.reminded = reminder{p, ch.Clock.Now.Mono}
-		ch.Tell(p, &wire.VoterSets{LowWatermark: ch.LowWatermark, Chain: ch.voterSets})
+		ch.Tell(p, &wire.VoterSets{LowWatermark: ch.LowWatermark, Chain: ch.voterSets, Blackouts: ch.Blackouts})
 	}
 }
 
@@ -75,7 +75,7 @@ func (ch *Channel) learnVoterSets(news ...voterset.Set) {
 
 func (ch *Channel) tellVoterSets() {
 	for _, p := range ch.concerned() {
-		ch.Tell(p, &wire.VoterSets{LowWatermark: ch.LowWatermark, Chain: ch.voterSets})
+		ch.Tell(p, &wire.VoterSets{LowWatermark: ch.LowWatermark, Chain: ch.voterSets, Blackouts: ch.Blackouts})
 	}
 }
 

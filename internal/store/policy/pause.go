@@ -12,10 +12,10 @@ func (c *Contest) decree(sc *Scene, v outcome.Value, paused bool) outcome.Decree
 }
 
 // names returns the presentation record to name with v. That of an offer of the same bytes prevails over this site's,
-// which may be a moment newer, since a difference in that alone would cost a ballot.
+// which may be a moment newer, since a difference in that alone would cost a ballot. Newer keys or blackouts are worth one.
 func (c *Contest) names(sc *Scene, v outcome.Value) outcome.Names {
 	for i := range c.Records {
-		if offer := &c.Records[i].Offer; offer.Value == v {
+		if offer := &c.Records[i].Offer; offer.Value == v && !sc.Outdated.Has(outcome.Site(i)) {
 			return offer.Names
 		}
 	}

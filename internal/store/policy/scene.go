@@ -32,8 +32,9 @@ type Scene struct {
 	Marks outcome.Marks // what the channel's plan adds to any decree that starts here, and a gap's SlateFormat
 	Cues  outcome.Cues  // and the ad breaks that it adds
 
-	Record  outcome.Digest // the presentation record that such a decree names, if any
-	GapInit outcome.Digest // and the init segment, if it is a gap
+	Record   outcome.Digest  // the presentation record that such a decree names, if any
+	GapInit  outcome.Digest  // and the init segment, if it is a gap
+	Outdated outcome.SiteSet // sites whose offers name a record with older keys or blackouts
 
 	InLine outcome.SiteSet // sites whose bytes for this slot wait their turn behind others of the live window
 

@@ -85,6 +85,13 @@ const (
 	LongQueue, PaceMemory = Suspect + Heartbeat, time.Minute
 	// StatusRepeat is how often a store sends its status of a channel again, or asks for a peer's, until it is answered.
 	StatusRepeat = time.Second
+
+	// KeysAhead is how long before its period a key set is fetched, if that is longer than two periods. It is above the key server's timeout.
+	KeysAhead = 30 * time.Second
+	// KeyTurn and MaxKeyTurn bound how long a voter leaves a key set to each site before it in line.
+	KeyTurn, MaxKeyTurn = time.Second, 30 * time.Second
+	// KeyRetry is the wait after a key server's first failure. It doubles up to MaxKeyRetry, if the channel has a key.
+	KeyRetry, MaxKeyRetry = time.Second, 8 * time.Second
 	// CompareEvery is how often at most a store compares the source's time at the three sites.
 	CompareEvery = time.Second
 	// Lagging is how far behind both others a site's input must be for it to send no slots, until a quarter of that is

@@ -12,6 +12,7 @@ import (
 	"lockstep/internal/protocol/anchor"
 	"lockstep/internal/protocol/voterset"
 	"lockstep/internal/store/evidence"
+	"lockstep/internal/store/keyring"
 )
 
 // Status is a store's account of itself.
@@ -67,6 +68,7 @@ type ChannelStatus struct {
 	Halted       string        `json:"halted,omitempty"`
 	Mismatched   []string      `json:"mismatched,omitempty"` // nodes that configure it differently
 
+	Keys   keyring.Status   `json:"keys,omitzero"`
 	Feeds  *anchor.Status   `json:"feeds,omitempty"`
 	Spells []evidence.Spell `json:"spells,omitempty"` // those that are going on
 }

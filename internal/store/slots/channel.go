@@ -32,6 +32,8 @@ type Channel struct {
 
 	// RecordDigest names the presentation record in use, which is never pruned. It is zero from a change until the record is next needed.
 	RecordDigest outcome.Digest
+	// Blackouts are those of the newest plan that this store or a peer has. Only package blackouts changes them.
+	Blackouts wire.Blackouts
 
 	subscribers []subscriber
 	resumed     shortWindow

@@ -67,3 +67,8 @@ func (ch *Channel) MayResumeFrom(n timeline.Slot) bool {
 	return slices.ContainsFunc(t.Ledger().Within(n, config.Forever), func(e span.Span[Entry]) bool { return e.Val.Marks.Has(outcome.Resumes) }) ||
 		slices.ContainsFunc(t.Open().Within(n, config.Forever), func(r Span) bool { return r.Val.Mine().Vote.Marks.Has(outcome.Resumes) })
 }
+
+// BoundBelow returns the slot from which this store has neither bound itself nor learned an outcome.
+func (ch *Channel) BoundBelow() timeline.Slot {
+	return ch.Reach(func(r *Range) bool { return r.Mine().Binding() })
+}

@@ -34,7 +34,7 @@ func newTrack(t *testing.T) (*slotstest.Rig, *Track, *host) {
 	encoders.Follow(r.Track)
 	sites := routes.New(encoders, comparison.New(encoders, new(anchor.Voter)))
 	ch := New(NewScheduler(r.Book, disk, h), disk.Add(r.Channel), sites)
-	return r, ch.Follow(formats.New(r.Channel, nil).Follow(r.Track)), h
+	return r, ch.Follow(formats.New(r.Channel, nil, nil, nil).Follow(r.Track)), h
 }
 
 func TestARepairAlsoTriesTheStoreThatTheClusterFileNames(t *testing.T) {

@@ -11,6 +11,7 @@ import (
 
 	"lockstep/internal/base/disk"
 	"lockstep/internal/plan/config"
+	"lockstep/internal/protect/wrapping"
 )
 
 const (
@@ -59,7 +60,7 @@ func Issue(dir string, cluster *config.Cluster) error {
 			return err
 		}
 	}
-	return issueSecrets(dir, cluster)
+	return errors.Join(issueSecrets(dir, cluster), wrapping.Create(dir))
 }
 
 func (h holder) fits(cert *x509.Certificate) bool {

@@ -1,0 +1,63 @@
+package keysource
+
+import (
+	"fmt"
+	"io/fs"
+	"os"
+
+	"lockstep/internal/plan/config"
+	"lockstep/internal/protect/cpix"
+	"lockstep/internal/protect/wrapping"
+	"lockstep/internal/protocol/presentation"
+)
+
+// file is a CPIX file as it was last read. Thousands of channels may share one.
+type file struct {
+	info     fs.FileInfo
+	document *cpix.Document
+	err      error
+}
+
+func (s *Sources) read(c *config.Cluster, r presentation.KeyRequest, w *wrapping.Key) ([]presentation.Key, error) {
+	name := r.Channel.Protect.Keys
+	path := c.SecretPath(c.KeyServers[name].CPIX)
+	f, err := s.file(name, path)
+	if err != nil {
+		return nil, err
+	}
+	if f.err != nil {
+		return nil, fmt.Errorf("%s: %w", path, f.err)
+	}
+	keys, err := f.document.Listed(r, c.KeyServers[name].Systems, w)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return keys, nil
+}
+
+func (s *Sources) file(name, path string) (*file, error) {
+	info, err := os.Stat(path)
+	if err != nil {
+		return nil, err
+	}
+	if !info.Mode().IsRegular() || info.Size() > cpix.MaxBytes {
+		return nil, fmt.Errorf("%s is not a file of at most %d MiB", path, cpix.MaxBytes>>20)
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	f := s.files[name]
+	if f != nil && os.SameFile(f.info, info) && f.info.ModTime().Equal(info.ModTime()) && f.info.Size() == info.Size() {
+		return f, nil
+	}
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	f = &file{info: info}
+	f.document, f.err = cpix.Parse(text)
+	if s.files == nil {
+		s.files = map[string]*file{}
+	}
+	s.files[name] = f
+	return f, nil
+}

@@ -1,0 +1,47 @@
+package presentation
+
+import (
+	"slices"
+
+	"lockstep/internal/media/timeline"
+	"lockstep/internal/plan/config"
+)
+
+// KeyRequest asks for the KeySet of the period [From, To).
+type KeyRequest struct {
+	Channel  *config.Channel
+	From, To timeline.Slot
+	First    bool // the channel has no key yet, so it waits for this one
+}
+
+// KeyPeriod is the channel's KeyPeriod, cut in two where a change of ladder brings a class that needs a key.
+func KeyPeriod(ch *config.Channel, n timeline.Slot) (from, to timeline.Slot) {
+	from, to = ch.KeyPeriod(n)
+	for i := ch.OpeningTracks(); i < len(ch.Tracks); i++ {
+		t := &ch.Tracks[i]
+		switch {
+		case t.From <= from || t.From >= to || t.Kind == config.Text || slices.Contains(ClassesIn(ch, t.From-1), ClassOf(t)):
+		case t.From <= n:
+			from = t.From
+		default:
+			to = t.From
+		}
+	}
+	return from, to
+}
+
+// ClassesIn returns, in order, the classes of the tracks that are planned for slot n. It has at least one.
+func ClassesIn(ch *config.Channel, n timeline.Slot) []Class {
+	classes := make([]Class, 0, Classes)
+	for i := range ch.Tracks {
+		t := &ch.Tracks[i]
+		if ch.Carries(i, n) && t.Kind != config.Text && !slices.Contains(classes, ClassOf(t)) {
+			classes = append(classes, ClassOf(t))
+		}
+	}
+	if len(classes) == 0 {
+		return append(classes, Audio)
+	}
+	slices.Sort(classes)
+	return classes
+}

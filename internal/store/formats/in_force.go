@@ -1,0 +1,58 @@
+package formats
+
+import (
+	"slices"
+
+	"lockstep/internal/media/timeline"
+	"lockstep/internal/outcome"
+	"lockstep/internal/plan/config"
+	"lockstep/internal/protocol/presentation"
+	"lockstep/internal/store/slots"
+)
+
+// inForce is the part of a record that depends on the slot. Two stores' records may differ in their formats for a
+// moment, and either will do. If they differ in this, the older will not.
+type inForce struct {
+	keys      *presentation.KeySet
+	blackouts []config.Blackout
+}
+
+func (ch *Channel) inForceIn(from, to timeline.Slot) inForce {
+	return inForce{ch.keys.At(from), ch.blackouts.In(from, to)}
+}
+
+func (f inForce) equal(other inForce) bool {
+	sameKeys := f.keys == other.keys || f.keys != nil && other.keys != nil && f.keys.From == other.keys.From && f.keys.Digest() == other.keys.Digest()
+	return sameKeys && slices.EqualFunc(f.blackouts, other.blackouts, config.Blackout.Equal)
+}
+
+// outdatedOffers returns the sites whose offers in a range have other keys or blackouts than the record that was saved last.
+// The store has taken all that their records and plans had to tell, so its own is the newer.
+func (t *Track) outdatedOffers(sp *slots.Span) (outdated outcome.SiteSet) {
+	ch := t.ch
+	if !ch.Cfg.Protected() && ch.Blackouts.Edition == 0 {
+		return 0
+	}
+	for site := range outcome.Site(outcome.Sites) {
+		theirs := &sp.Val.Records[site]
+		if !theirs.Offered() || theirs.Offer.Names.Record() == ch.RecordDigest {
+			continue
+		}
+		r, err := presentation.Decode(t.Init(theirs.Offer.Names.Record()))
+		if err != nil || !ch.presenting.inForce.equal(inForce{r.Keys, r.Blackouts}) {
+			outdated = outdated.With(site)
+		}
+	}
+	return outdated
+}
+
+// notePublishedKeys tells the keyring which set an outcome names.
+func (t *Track) notePublishedKeys(record outcome.Digest) {
+	if !t.ch.Cfg.Protected() {
+		return
+	}
+	r, err := presentation.Decode(t.Init(record))
+	if err == nil {
+		t.ch.keys.Take(r.Keys, true)
+	}
+}

@@ -1,0 +1,172 @@
+// Package keyring holds a protected channel's key sets at one voter, and says when to fetch the next.
+//
+// Each slot's outcome names its keys through its presentation record, so regions cannot differ, whatever happens here.
+// This package only makes it likely that all slots of a period name one set, and that it is at hand before they are due:
+//
+//   - The voters take turns, so that one asks the key server and the others hear the answer from it (requests.go).
+//   - If two have asked, and were given different keys, every store keeps the same one; see entry.outranks.
+//   - A slot whose period has no set takes the one before, so a dead key server stops no channel that has a key.
+//
+// A store never sees a key in the clear. Its host fetches and wraps them.
+package keyring
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+
+	"lockstep/internal/base/codec"
+	"lockstep/internal/media/timeline"
+	"lockstep/internal/outcome"
+	"lockstep/internal/protocol/presentation"
+	"lockstep/internal/protocol/wire"
+	"lockstep/internal/store/health"
+	"lockstep/internal/store/slots"
+)
+
+// Record is the kind of record that has one key set. The number is a released format.
+const Record uint8 = 45
+
+// maxSets bounds what a channel holds through a long pause. The oldest slots of its backlog then take a later period's set.
+const maxSets = 2 * maxPeriods
+
+// Channel is the key sets that a store has of one channel.
+type Channel struct {
+	*slots.Channel
+	host *Host
+
+	sets []entry // by first slot, one for each
+	requesting
+}
+
+type entry struct {
+	*presentation.KeySet
+	digest    outcome.Digest
+	published bool // an outcome names it
+}
+
+// outranks orders the sets of one period. One that viewers may have stays, and otherwise one that covers more classes.
+func (e entry) outranks(other entry) bool {
+	if e.published != other.published {
+		return e.published
+	}
+	return cmp.Or(cmp.Compare(len(other.Keys), len(e.Keys)), bytes.Compare(e.digest[:], other.digest[:])) < 0
+}
+
+// New returns a channel that has no keys.
+func New(ch *slots.Channel, host *Host) *Channel { return &Channel{Channel: ch, host: host} }
+
+// At returns the set that this store proposes with slot n, or nil if it has none at all.
+func (ch *Channel) At(n timeline.Slot) *presentation.KeySet {
+	if len(ch.sets) == 0 {
+		return nil
+	}
+	return ch.sets[ch.inForce(n)].KeySet
+}
+
+// Lacking reports whether the channel is protected and this store has no key. It then proposes nothing on the lead track.
+func (ch *Channel) Lacking() bool { return len(ch.sets) == 0 && ch.Cfg.Protected() }
+
+func (ch *Channel) find(from timeline.Slot) (int, bool) {
+	return slices.BinarySearchFunc(ch.sets, from, func(e entry, n timeline.Slot) int { return cmp.Compare(e.From, n) })
+}
+
+func (ch *Channel) inForce(n timeline.Slot) int {
+	i, found := ch.find(n)
+	if found {
+		return i
+	}
+	return max(i-1, 0)
+}
+
+// Take adds a set, which may be nil, unless the store has a better one for its period.
+func (ch *Channel) Take(set *presentation.KeySet, published bool) {
+	if set == nil || !ch.Cfg.Protected() {
+		return
+	}
+	lacked, e := ch.Lacking(), entry{set, set.Digest(), published}
+	if !ch.add(e) {
+		return
+	}
+	ch.Commits.Records = ch.appendEntry(ch.Commits.Records, e)
+	if lacked {
+		ch.Reconsider()
+	}
+}
+
+func (ch *Channel) add(e entry) (changed bool) {
+	i, found := ch.find(e.From)
+	switch {
+	case !found:
+		ch.sets = slices.Insert(ch.sets, i, e)
+	case e.outranks(ch.sets[i]):
+		ch.sets[i] = e
+	default:
+		return false
+	}
+	return true
+}
+
+// prune drops the sets that no undecided slot needs. It keeps the one that is in force.
+func (ch *Channel) prune() {
+	now := ch.inForce(ch.Slot())
+	if now > 0 {
+		ch.sets = slices.Delete(ch.sets, 0, min(now, max(ch.inForce(ch.FirstUnknown()), len(ch.sets)-maxSets)))
+	}
+	ch.sets = ch.sets[:min(len(ch.sets), maxSets)]
+}
+
+// Hear takes a peer's set, and answers its questions.
+func (ch *Channel) Hear(p *health.Peer, m *wire.Keys) {
+	ch.wrappingIDs[p.Site] = m.WrappingID
+	for _, e := range ch.sets {
+		if m.WantsAll || slices.Contains(m.Wants, e.From) && ch.suffices(e) {
+			ch.tell(p, e)
+		}
+	}
+	record, err := presentation.Decode(m.Set)
+	if err != nil || record.Keys == nil {
+		return
+	}
+	ch.Take(record.Keys, m.Published)
+	i, found := ch.find(record.Keys.From)
+	if found && ch.sets[i].digest != record.Keys.Digest() {
+		ch.tell(p, ch.sets[i])
+	}
+}
+
+func (ch *Channel) tell(p *health.Peer, e entry) {
+	if p != nil {
+		ch.Tell(p, &wire.Keys{WrappingID: ch.host.WrappingID, Set: e.Encode(), Published: e.published})
+	}
+}
+
+func (ch *Channel) appendEntry(b []byte, e entry) []byte {
+	coded := e.Encode()
+	return ch.AppendRecord(b, Record, func(c *codec.Coder) { codeEntry(c, &coded, &e.published) })
+}
+
+func codeEntry(c *codec.Coder, coded *[]byte, published *bool) {
+	codec.Bytes(c, coded)
+	codec.Bool(c, published)
+}
+
+// AppendSnapshot adds a Record for each set.
+func (ch *Channel) AppendSnapshot(b []byte) []byte {
+	for _, e := range ch.sets {
+		b = ch.appendEntry(b, e)
+	}
+	return b
+}
+
+// Replay reads a Record.
+func (ch *Channel) Replay(c *codec.Coder) {
+	var coded []byte
+	var published bool
+	codeEntry(c, &coded, &published)
+	record, err := presentation.Decode(coded)
+	c.Check(err == nil && record.Keys != nil, "a key set is broken")
+	if c.Err() == nil {
+		ch.add(entry{record.Keys, record.Keys.Digest(), published})
+	}
+}

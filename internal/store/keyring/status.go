@@ -1,0 +1,44 @@
+package keyring
+
+import (
+	"slices"
+
+	"lockstep/internal/protocol/presentation"
+)
+
+// Status is what is wrong with a protected channel's keys at one store. It is zero if nothing is.
+type Status struct {
+	Waiting  bool   `json:"waiting,omitempty"`  // the channel has started and has no key, so nothing is listed
+	Extended bool   `json:"extended,omitempty"` // the present period has no keys of its own, and the last go on
+	Failure  string `json:"failure,omitempty"`  // why the last request failed, while a set is still wanted
+	Wrapping string `json:"wrapping,omitempty"` // why this host's wrapping key cannot be used
+}
+
+// Status describes the channel's keys.
+func (ch *Channel) Status() Status {
+	if !ch.Cfg.Protected() || !ch.MembershipAt(ch.present()).Mine {
+		return Status{}
+	}
+	from, _ := presentation.KeyPeriod(ch.Cfg, ch.present())
+	_, current := ch.find(from)
+	started := ch.Slot() > ch.Cfg.First
+	return Status{
+		Waiting: started && ch.Lacking(), Extended: started && !ch.Lacking() && !current,
+		Failure: ch.failure, Wrapping: ch.wrappingTrouble(),
+	}
+}
+
+func (ch *Channel) wrappingTrouble() string {
+	heard := slices.ContainsFunc(ch.wrappingIDs[:], func(id uint64) bool { return id != 0 })
+	switch {
+	case ch.host.WrappingID == 0:
+		return ch.host.WrappingTrouble
+	case ch.mayWrap():
+		return ""
+	case len(ch.sets) > 0:
+		return "the wrapping key is wrong: the channel's keys were wrapped with another"
+	case heard:
+		return "the wrapping key differs from the other sites'"
+	}
+	return ""
+}
