@@ -102,6 +102,34 @@ groups:
         annotations:
           summary: '{{ $value }} channels are on their backup input.'
           channels: '{{ range printf "group by (channel) (lockstep_troubled_channel{trouble=%q})" "on_backup" | query | sortByLabel "channel" }}{{ .Labels.channel }} {{ end }}'
+      - alert: LockstepNoKey
+        expr: max by (job) (sum by (job, place) (lockstep_store_channels_without_key)) > 0
+        for: 10s
+        labels: {severity: page}
+        annotations:
+          summary: '{{ $value }} protected channels list nothing, since they have no key.'
+          channels: '{{ range printf "group by (channel) (lockstep_troubled_channel{trouble=%q})" "without_key" | query | sortByLabel "channel" }}{{ .Labels.channel }} {{ end }}'
+      - alert: LockstepKeysNotRotated
+        expr: max by (job) (sum by (job, place) (lockstep_store_channels_key_extended)) > 0
+        for: 30s
+        labels: {severity: page}
+        annotations:
+          summary: '{{ $value }} channels go on with the keys of an earlier period.'
+          channels: '{{ range printf "group by (channel) (lockstep_troubled_channel{trouble=%q})" "key_extended" | query | sortByLabel "channel" }}{{ .Labels.channel }} {{ end }}'
+      - alert: LockstepKeyServerFailing
+        expr: max by (job) (sum by (job, place) (lockstep_store_channels_key_server_failing)) > 0
+        for: 1m
+        labels: {severity: warn}
+        annotations:
+          summary: 'Requests for the next keys of {{ $value }} channels are failing.'
+          channels: '{{ range printf "group by (channel) (lockstep_troubled_channel{trouble=%q})" "key_server_failing" | query | sortByLabel "channel" }}{{ .Labels.channel }} {{ end }}'
+      - alert: LockstepWrappingKeyWrong
+        expr: lockstep_store_channels_wrapping_key_wrong > 0 or lockstep_packager_wrapping_key_wrong_channels > 0
+        for: 10s
+        labels: {severity: page}
+        annotations:
+          summary: 'The wrapping key of a node at {{ $labels.place }} is missing or wrong.'
+          channels: '{{ range printf "group by (channel) (lockstep_troubled_channel{trouble=%q})" "wrapping_key" | query | sortByLabel "channel" }}{{ .Labels.channel }} {{ end }}'
       - alert: LockstepClockDiffers
         expr: lockstep_store_clock_off_seconds > 0
         for: 1m

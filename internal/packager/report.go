@@ -38,4 +38,8 @@ type ChannelStatus struct {
 	Blank      int64         `json:"blank,omitempty"` // how many slots at its end have a gap on every track
 	Halted     bool          `json:"halted,omitempty"`
 	Mismatched []string      `json:"mismatched,omitempty"` // stores that configure it differently
+
+	Protected bool   `json:"protected,omitempty"`
+	Record    []byte `json:"-"`                  // the presentation record at a protected channel's edge
+	Wrapping  string `json:"wrapping,omitempty"` // why the host's wrapping key does not open that; the host fills this in
 }

@@ -47,6 +47,10 @@ func (ch *channel) status() ChannelStatus {
 			status.Blank = 0
 		}
 	}
+	status.Protected = ch.cfg.Protected()
+	if status.Protected && status.Listed {
+		status.Record = v.Inits[outcome.InitName{Track: ch.cfg.Lead(), Digest: v.Rows[len(v.Rows)-1].Record()}]
+	}
 	status.Mismatched = ch.mismatched.Recent(p.now.Mono)
 	return status
 }

@@ -143,8 +143,8 @@ func (ch *channel) configure(cfg *config.Channel) {
 		ch.Tenures[site] = s.cluster.Tenures(outcome.Site(site), cfg)
 	}
 	ch.formats.RecallRecord(ch.voters.VoterSets())
-	ch.blackouts.FollowPlan()
 	ch.applyVoters(ch.voters.Follow(s.lostState))
+	ch.blackouts.FollowPlan()
 	ch.MeetOwners()
 	ch.MarkAbsent(ch.LowWatermark.Below, config.Forever)
 	ch.cues.HearFiredCues()

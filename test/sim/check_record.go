@@ -16,7 +16,8 @@ func (s *storeNode) checkNamed(ch *channel, track int, n timeline.Slot, vote out
 	if d := vote.Names.Record(); !d.IsZero() {
 		s.mark("presentation record")
 		coded := s.core.Init(cfg, track, d)
-		_, err := presentation.Decode(coded)
+		record, err := presentation.Decode(coded)
+		s.noteRecord(d, record)
 		if err != nil || track != ch.Lead() || outcome.DigestOf(coded) != d {
 			s.failf("vote without the record", "%s on %s %d/%d: %v", s.name, ch.Name, track, n, err)
 		}

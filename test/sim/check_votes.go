@@ -149,6 +149,7 @@ func (s *storeNode) checkOutcome(ch *channel, track int, from, to timeline.Slot,
 		}
 		if f.announced, f.chosen, f.value = true, true, v; track == ch.Lead() {
 			s.checkLadder(ch, from, to, v)
+			s.checkProtection(ch, from, to, v)
 		}
 		s.checkSkipped(ch, to-1, v)
 		switch {

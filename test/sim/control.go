@@ -28,6 +28,7 @@ func (w *world) commit(c *config.Cluster) {
 			ch.Creation.Voters = c.FirstVoters(ch)
 		}
 	}
+	w.followBlackouts(c)
 	w.cluster, w.control.plans = c, append(w.control.plans, c)
 }
 

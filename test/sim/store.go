@@ -96,6 +96,9 @@ func (s *storeNode) boot() {
 		}
 	})
 	s.keepDisk()
+	if s.keyServer != nil {
+		s.every(100*ms, s.fetchKeys)
+	}
 }
 
 func (s *storeNode) traceClock() {

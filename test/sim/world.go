@@ -53,6 +53,7 @@ type world struct {
 	net     network
 	habits
 	load
+	protection
 	linkRate     int64             // bytes a second between any two places; 0 for no limit
 	linkFree     [][]time.Duration // when each link has sent all that it holds
 	delayedUntil [][]time.Duration // when the last thing that a fault held up on each link arrives
@@ -102,7 +103,11 @@ type site struct {
 func Run(seed uint64, trace io.Writer) Result {
 	return play(seed, trace, func(w *world) {
 		c := w.drawCluster()
-		if s, ok := w.drawScene(); ok {
+		if seed%EvidenceSeeds >= ProtectSeeds {
+			w.protect(c)
+			w.keepBlackingOut(newDice(seed, 48))
+			w.keepNotingStarts()
+		} else if s, ok := w.drawScene(); ok {
 			w.perform(s, c)
 			return
 		}

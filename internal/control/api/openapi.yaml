@@ -129,6 +129,30 @@ paths:
         content: {application/json: {schema: {type: object, required: [start, end], properties: {start: *time, end: *time}}}}
       responses: &made {"201": *anObject, <<: *done}
 
+  /v1/channels/{name}/blackouts:
+    parameters: [*name]
+    get:
+      summary: List a channel's blackouts. Each has a state (pending, begun, ended or missed), and once the voters have fixed it, a first_segment.
+      x-role: reader
+      responses: *done
+    post:
+      summary: Add a blackout to the channel's keys, and drop those that ended over a day ago. The body {} puts the slate on every output at once.
+      x-role: operator
+      parameters: *conditional
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/Blackout"}}}
+      responses: *done
+    delete:
+      summary: End the blackouts that are running on exactly those outputs.
+      x-role: operator
+      parameters:
+        - *dryRun
+        - *key
+        - {name: outputs, in: query, description: Names with commas between them. The default is the blackouts that name no output., schema: {type: string}}
+        - {name: at, in: query, description: The default is now, schema: *time}
+      responses: *done
+
   /v1/channels/{name}/cues:
     parameters: [*name]
     get:
@@ -373,6 +397,14 @@ components:
         moves: {type: array, items: {type: object}}
         archive_retention: *duration
         holds: {type: array, items: {$ref: "#/components/schemas/Hold"}}
+        protect: {type: object, required: [keys], description: It is fixed when the channel is created., properties: {keys: {type: string}, rotate: *duration}}
+        blackouts: {type: array, items: {$ref: "#/components/schemas/Blackout"}}
+    Blackout:
+      type: object
+      properties:
+        from: {<<: *time, description: Without it the blackout starts at once.}
+        until: {<<: *time, description: Without it the end is open.}
+        outputs: {type: array, items: {type: string}, description: Without it every output has the slate.}
     Hold:
       type: object
       required: [from]

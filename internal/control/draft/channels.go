@@ -95,6 +95,7 @@ func (d *Draft) SetChannel(name string, keys document.Keys) error {
 	case e.next.Name != name:
 		return refuse(Conflict, "channel %s exists, and letter case does not tell names apart", e.next.Name)
 	}
+	d.fillInBlackouts(name, keys)
 	e.next.Keys = document.Of(document.WithoutNulls(keys))
 	return nil
 }

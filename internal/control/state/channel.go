@@ -46,6 +46,8 @@ type Channel struct {
 	Removals []config.Removal `json:"removals,omitempty"`
 	// Cues are the ad breaks that operators have fired, and that were not long over when it last changed.
 	Cues []Cue `json:"cues,omitempty"`
+	// BlackoutStarts are the first segments that the voters have fixed for the blackouts among its Keys.
+	BlackoutStarts []config.BlackoutStart `json:"blackout_starts,omitempty"`
 	// Assigned are the stores and encoders that the cluster has given it by itself.
 	Assigned config.Assignments `json:"assigned,omitzero"`
 	// Request is a digest of the body that created it through the API, by which a repeat is known.
@@ -79,7 +81,11 @@ func (ch *Channel) Exists() bool { return ch != nil && ch.Stage != Deleted }
 // Read returns the channel as nodes use it.
 func (ch *Channel) Read(t *config.Topology) (*config.Channel, error) {
 	if ch.Stage == Archived {
-		return t.ReadRecorded(document.Tree(ch.Keys.Value()), document.Tree(ch.Ladders.Value()))
+		read, err := t.ReadRecorded(document.Tree(ch.Keys.Value()), document.Tree(ch.Ladders.Value()))
+		if err == nil {
+			read.BlackoutStarts = ch.BlackoutStarts
+		}
+		return read, err
 	}
 	read, err := document.ReadChannel(t, ch.Keys.Keys(), ch.Ladders.Keys())
 	if err != nil {
@@ -87,6 +93,7 @@ func (ch *Channel) Read(t *config.Topology) (*config.Channel, error) {
 	}
 	read.Creation, read.Cues = config.Creation{Edition: ch.Created, Voters: ch.FirstVoters, Imported: ch.Imported, Settled: ch.Settled}, ch.Cues
 	read.Assigned = t.Nodes().Resolve(ch.Assigned)
+	read.BlackoutStarts = ch.BlackoutStarts
 	return read, nil
 }
 

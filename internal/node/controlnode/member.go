@@ -34,6 +34,7 @@ type member struct {
 	api       *api.Server
 	loads     *load.Tracker
 	followers follower.Server
+	blackouts blackoutReports
 	barriers  flight.Rounds[uint64]
 
 	mu    sync.Mutex
@@ -154,6 +155,10 @@ func (m *member) lead(ctx context.Context) error {
 	for _, command := range m.due(leads) { // one by one, so that a refusal holds up no other
 		_, err := m.Propose(ctx, raftlog.Proposal{Data: (&state.Change{Who: api.Cluster, Catalog: []catalog.Command{command}}).Encode()})
 		problems = append(problems, err)
+	}
+	agreed := m.blackouts.agreed()
+	if leads {
+		problems = append(problems, m.api.NoteBlackoutStarts(ctx, agreed))
 	}
 	if leads && time.Since(m.archived) > api.ArchiveEvery {
 		m.archived = time.Now()

@@ -87,6 +87,7 @@ func (n *Node) routes() http.Handler {
 	allow("POST "+follower.Path, m.serveFollower, anyNode...)
 	allow("POST "+raftlog.WitnessPath, func(w http.ResponseWriter, r *http.Request) { m.ServeWitness(w, r, pki.Peer(r).Name) }, pki.Packager)
 	allow("POST "+reportPath, m.serveReport, anyNode...)
+	allow("POST "+blackoutsPath, m.blackouts.serve, pki.Store)
 	allow("POST "+progressPath, m.serveProgress, pki.Packager)
 	allow("POST "+lookupPath, m.serveQuestion, pki.Packager)
 	allow("GET "+lookupPath, m.serveLookup, pki.Packager)

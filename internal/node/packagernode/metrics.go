@@ -72,10 +72,11 @@ func (m *metrics) Collect(out chan<- prometheus.Metric) {
 
 func (m *metrics) collectChannels(s monitor.Samples) {
 	n := m.node
-	status := n.follower.status()
+	status := n.checkWrapping(n.follower.status())
 	troubles := monitor.Troubles{"stalled": n.origin.Stalled()}
 	var still time.Duration
 	for _, ch := range status.Channels {
+		troubles.Note("wrapping_key", ch.Name, ch.Wrapping != "")
 		troubles.Note("halted", ch.Name, ch.Halted)
 		troubles.Note("mismatched", ch.Name, len(ch.Mismatched) > 0)
 		troubles.Note("gaps", ch.Name, ch.Gaps > 0)
@@ -89,6 +90,7 @@ func (m *metrics) collectChannels(s monitor.Samples) {
 	s.Gauge("bypassing_channels", "Those of them whose homes do not deliver.", float64(status.Bypassing))
 	s.Gauge("stalled_channels", "Channels on air whose live edge has stopped.", troubles.Count("stalled"))
 	s.Gauge("halted_channels", "Channels halted because a slot had two outcomes.", troubles.Count("halted"))
+	s.Gauge("wrapping_key_wrong_channels", "Protected channels for which this host's wrapping key is missing or wrong.", troubles.Count("wrapping_key"))
 	s.Gauge("mismatched_channels", "Channels that some store configures differently.", troubles.Count("mismatched"))
 	s.Gauge("gapped_channels", "Channels with a gap in the live window.", troubles.Count("gaps"))
 	s.Gauge("edge_still_seconds", "The longest that a live edge has not moved.", still.Seconds())

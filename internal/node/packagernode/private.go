@@ -50,7 +50,7 @@ type ViewerStatus struct {
 
 func (n *node) status() Status {
 	status := Status{
-		Status: n.follower.status(), Version: monitor.Version(), Started: n.started, Stalled: n.origin.Stalled(), SecretsUnread: n.secrets.Troubles(),
+		Status: n.checkWrapping(n.follower.status()), Version: monitor.Version(), Started: n.started, Stalled: n.origin.Stalled(), SecretsUnread: n.secrets.Troubles(),
 		Viewers: ViewerStatus{n.viewers.Stats.Connections.Load(), n.origin.Stats.Held.Load(), n.reader.Used()},
 		Archive: n.archive.Status(), CertificateExpires: n.creds.Expires(), File: n.config.Standing(),
 	}

@@ -6,6 +6,7 @@ import (
 
 	"lockstep/internal/control/load"
 	"lockstep/internal/media/timeline"
+	"lockstep/internal/protocol/presentation"
 	"lockstep/internal/store"
 	"lockstep/internal/store/medialog"
 )
@@ -27,4 +28,9 @@ func (n *node) describe(r *load.Report) {
 			}
 		}
 	})
+}
+
+func (n *node) blackoutReports() (all []presentation.BlackoutReport) {
+	n.voter.current().read(func(core *store.Store, _ timeline.Instant) { all = core.BlackoutReports() })
+	return all
 }

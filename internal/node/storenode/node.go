@@ -187,6 +187,7 @@ func (n *node) run(ctx context.Context, changed <-chan struct{}) error {
 	workers.Go(func() { n.keepFetchingKeys(ctx) })
 	if n.control != nil {
 		workers.Go(func() { n.control.KeepReporting(ctx, n.describe) })
+		workers.Go(func() { n.control.KeepReportingBlackouts(ctx, n.blackoutReports) })
 	}
 
 	server := mtls.Server{Credentials: n.creds, Handler: n.routes(), Log: n.log, Anonymous: http.HandlerFunc(n.serveAnonymous), Refused: n.refusedConnection}

@@ -72,6 +72,7 @@ func channels(c *config.Cluster, got answers, at time.Time) []Channel {
 		all[i].Feeds = feedsOf(votes[ch.Name])
 		all[i].explainFeeds()
 		all[i].explainEvidence(ch, votes[ch.Name])
+		all[i].explainKeys(votes[ch.Name], listings[ch.Name])
 	}
 	return all
 }

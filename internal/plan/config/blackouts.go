@@ -1,6 +1,7 @@
 package config
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
@@ -91,4 +92,33 @@ func (ch *Channel) BlackoutStart(b Blackout) (first timeline.Slot, recorded bool
 		}
 	}
 	return 0, false
+}
+
+func checkBlackoutOutputs(c *Cluster, ch *Channel, where value) {
+	for _, b := range ch.Blackouts {
+		for _, name := range b.Outputs {
+			_, exists := c.Output(name)
+			if !exists && name != "" && !where.r.recorded {
+				where.failf("there is no output %q", name)
+			}
+		}
+	}
+}
+
+// checkBlackouts refuses what could only seem to hide something. A new blackout needs no notice, since the voters fix its first segment.
+func (c change) checkBlackouts(was, is *Channel) error {
+	now, horizon := was.SlotAt(c.now), was.SlotFrom(c.horizon)
+	for _, b := range is.Blackouts {
+		includes := func(old Blackout) bool { return old.SameStart(b) && old.To >= b.To }
+		goesOn := func(old Blackout) bool { return old.SameStart(b) && old.To >= horizon }
+		from := is.Start(b.From).UTC().Format(time.RFC3339)
+		switch {
+		case slices.ContainsFunc(was.Blackouts, includes):
+		case min(b.To, is.End) <= now:
+			return fmt.Errorf("the blackout from %s is already over; what is published can only be taken down", from)
+		case slices.ContainsFunc(was.Blackouts, b.SameStart) && !slices.ContainsFunc(was.Blackouts, goesOn) && b.From < was.SegmentStart(now):
+			return fmt.Errorf("the blackout from %s has ended, or ends within %s, so it cannot be prolonged; add another", from, MinNotice)
+		}
+	}
+	return nil
 }

@@ -157,7 +157,7 @@ func (c change) checkChannel(was, is *Channel) error {
 			}
 		}
 	}
-	return cmp.Or(c.checkVoters(was, is, max(kept, was.First), min(horizon, was.End)), c.checkHeirs(was, is, horizon), c.checkEncoders(was, is))
+	return cmp.Or(c.checkVoters(was, is, max(kept, was.First), min(horizon, was.End)), c.checkHeirs(was, is, horizon), c.checkEncoders(was, is), c.checkBlackouts(was, is))
 }
 
 // checkHeirs demands that an ended channel falls only to stores that have had it in their share, and so know

@@ -135,6 +135,7 @@ func readChannels(c *Cluster, v value, ladders map[string][]rung) {
 		readRights(ch, field("archive_retention"), field("holds"))
 		ch.Protect, ch.Blackouts = readProtection(ch, field("protect")), readBlackouts(ch, field("blackouts"))
 		checkKeyServerOf(c, ch, field("protect"))
+		checkBlackoutOutputs(c, ch, field("blackouts"))
 		checkText(ch, field)
 		checkWindow(c, ch, field("segment"))
 		checkFitsS3(c, ch, entry)

@@ -11,10 +11,10 @@ import (
 	"net"
 	"net/http"
 	"os"
+	"regexp"
 	"strings"
 	"time"
 
-	"golang.org/x/net/http/httpguts"
 	"golang.org/x/sync/semaphore"
 
 	"lockstep/internal/plan/config"
@@ -31,6 +31,9 @@ const (
 	// maxAnswer is several times what four keys take with every system.
 	maxAnswer = 1 << 20
 )
+
+// authorizationForm also keeps the plan from having another of the host's secrets, such as its wrapping key, sent to a server.
+var authorizationForm = regexp.MustCompile(`^[A-Za-z][A-Za-z0-9-]* [ -~]+$`)
 
 // server is the connections to one SPEKE server. Each has its own line, so one that hangs holds up no other.
 type server struct {
@@ -70,8 +73,8 @@ func (s *Sources) ask(ctx context.Context, c *config.Cluster, r presentation.Key
 	if err != nil {
 		return nil, err
 	}
-	if !httpguts.ValidHeaderFieldValue(authorization) {
-		return nil, errors.New("its authorization_file must have one line")
+	if source.AuthorizationFile != "" && !authorizationForm.MatchString(authorization) {
+		return nil, errors.New("its authorization_file must have one line, with a scheme and its credentials, such as Basic dXNlcjpwYXNz")
 	}
 	to, err := s.server(r.Channel.Protect.Keys, roots)
 	if err != nil {

@@ -19,10 +19,3 @@ func CodeBlackout(c *codec.Coder, b *config.Blackout) {
 	codec.Int(c, &b.To)
 	codec.Slice(c, &b.Outputs, config.MaxBlackoutOutputs, codec.Bytes[string])
 }
-
-// BlackoutReport is one voter's word on the blackouts of a channel that have begun.
-type BlackoutReport struct {
-	Channel  string                 `json:"channel"`
-	VoterSet uint64                 `json:"voter_set"`
-	Starts   []config.BlackoutStart `json:"starts"`
-}

@@ -85,7 +85,7 @@ func (ch *Channel) firstOf(p *pending) (first timeline.Slot, known bool) {
 		}
 	}
 	if from >= to {
-		return p.To, true
+		return 0, false
 	}
 	first = from
 	var record outcome.Digest

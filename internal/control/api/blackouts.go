@@ -1,0 +1,72 @@
+package api
+
+import (
+	"context"
+	"errors"
+	"strings"
+	"time"
+
+	"lockstep/internal/control/draft"
+	"lockstep/internal/control/state"
+	"lockstep/internal/plan/document"
+	"lockstep/internal/protocol/presentation"
+)
+
+// Blackouts is a channel's, in the order of its key `blackouts`.
+type Blackouts struct {
+	Blackouts []draft.Blackout `json:"blackouts"`
+}
+
+func (c *call) listBlackouts() (reply, error) {
+	return c.readChannel(func(record *state.Channel) (reply, error) {
+		nodes, err := c.state.Topology().Parsed()
+		if err != nil {
+			return reply{}, err
+		}
+		ch, err := record.Read(nodes)
+		if err != nil {
+			return reply{}, err
+		}
+		all := []draft.Blackout{}
+		for _, b := range ch.Blackouts {
+			all = append(all, draft.DescribeBlackout(ch, b, c.now()))
+		}
+		return reply{body: Blackouts{all}}, nil
+	})
+}
+
+func (c *call) addBlackout() (reply, error) {
+	return c.withKeys(new(int), func(d *draft.Draft, blackout document.Keys) error { return d.AddBlackout(c.name(), blackout) })
+}
+
+func (c *call) endBlackouts() (reply, error) {
+	at, err := time.Parse(time.RFC3339, c.query("at"))
+	if c.query("at") != "" && (err != nil || !isUsual(at)) {
+		return reply{}, malformed("at: expected a time such as 2030-06-01T18:00:00Z")
+	}
+	outputs := strings.FieldsFunc(c.query("outputs"), func(r rune) bool { return r == ',' })
+	return c.changeChannel(new(int), func(d *draft.Draft) error {
+		if at.IsZero() {
+			return d.EndBlackouts(c.name(), outputs, d.Now())
+		}
+		return d.EndBlackouts(c.name(), outputs, at)
+	})
+}
+
+// NoteBlackoutStarts records, in the cluster's own name, the starts on which voters agree. They go on reporting any that it misses.
+func (s *Server) NoteBlackoutStarts(ctx context.Context, agreed []presentation.BlackoutReport) error {
+	if len(agreed) == 0 {
+		return nil
+	}
+	d := draft.New(s.state, Cluster, s.now())
+	for _, report := range agreed {
+		for _, start := range report.Starts {
+			d.NoteBlackoutStart(report.Channel, start)
+		}
+	}
+	err := s.commitOwn(ctx, d)
+	if errors.Is(err, errStale) {
+		return nil
+	}
+	return err
+}

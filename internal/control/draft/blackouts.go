@@ -1,0 +1,178 @@
+package draft
+
+import (
+	"slices"
+	"time"
+
+	"lockstep/internal/control/state"
+	"lockstep/internal/plan/config"
+	"lockstep/internal/plan/document"
+)
+
+// Each new blackout makes a channel forget those that ended more than blackoutsKeptFor ago, and all but the last endedBlackoutsKept
+// that have ended. What is decided keeps its blackouts, and the history has them all.
+const blackoutsKeptFor, endedBlackoutsKept = 24 * time.Hour, config.MaxBlackouts / 4
+
+func blackoutsOf(keys document.Keys) []any {
+	all, _ := keys["blackouts"].([]any)
+	return all
+}
+
+// fillInBlackouts gives a time to each of a channel's blackouts that has no `from`. That is now, unless the channel has one running
+// on the same outputs. It is then that one, so a request is safe to repeat.
+func (d *Draft) fillInBlackouts(name string, keys document.Keys) {
+	for _, item := range blackoutsOf(keys) {
+		b, isObject := item.(document.Keys)
+		if !isObject || b["from"] != nil {
+			continue
+		}
+		b["from"] = timeText(d.now)
+		record, ch, err := d.parsed(name)
+		if err != nil {
+			continue // it is new
+		}
+		for i, was := range ch.Blackouts {
+			if was.Covers(ch.SlotAt(d.now)) && slices.Equal(was.Outputs, outputsOf(b)) {
+				b["from"] = blackoutsOf(record.Keys.Keys())[i].(document.Keys)["from"]
+			}
+		}
+	}
+}
+
+func outputsOf(blackout document.Keys) (names []string) {
+	outputs, _ := blackout["outputs"].([]any)
+	for _, name := range outputs {
+		names = append(names, document.Text(name))
+	}
+	slices.Sort(names)
+	return slices.Compact(names)
+}
+
+// AddBlackout adds one to a channel's `blackouts`, unless the channel has it. With no `from` it starts at once.
+func (d *Draft) AddBlackout(name string, blackout document.Keys) error {
+	record, ch, err := d.parsed(name)
+	if err != nil {
+		return err
+	}
+	document.WithoutNulls(blackout)
+	keys, now := record.Keys.Keys(), ch.SlotAt(d.now)
+	var kept []any
+	ended := 0
+	for i, item := range slices.Backward(blackoutsOf(keys)) {
+		b, written := ch.Blackouts[i], document.Of(item).Keys()
+		if blackout["from"] == nil && b.Covers(now) {
+			delete(written, "from")
+		}
+		if document.Of(written) == document.Of(blackout) {
+			return nil
+		}
+		if b.To <= now {
+			ended++
+		}
+		if b.To > now || ended <= endedBlackoutsKept && b.To > ch.SlotAt(d.now.Add(-blackoutsKeptFor)) {
+			kept = slices.Insert(kept, 0, item)
+		}
+	}
+	if blackout["from"] == nil {
+		blackout["from"] = timeText(d.now)
+	}
+	keys["blackouts"] = append(kept, blackout)
+	return d.SetChannel(name, keys)
+}
+
+// EndBlackouts ends, at a time, the blackouts that are running then on exactly those outputs. So ending an operator's slate,
+// which names none, leaves a territory's blackout as it is.
+func (d *Draft) EndBlackouts(name string, outputs []string, at time.Time) error {
+	record, ch, err := d.parsed(name)
+	if err != nil {
+		return err
+	}
+	outputs = slices.Compact(slices.Sorted(slices.Values(outputs)))
+	keys, found := record.Keys.Keys(), false
+	for i, b := range ch.Blackouts {
+		if !slices.Equal(b.Outputs, outputs) || b.From > ch.SlotAt(at) {
+			continue
+		}
+		found = true
+		if ch.SegmentFrom(ch.SlotFrom(at)) < ch.SegmentFrom(b.To) {
+			blackoutsOf(keys)[i].(document.Keys)["until"] = timeText(at)
+		}
+	}
+	if !found {
+		return refuse(NotFound, "channel %s has no blackout that has started by then, and whose outputs are exactly %.200q", name, outputs)
+	}
+	return d.SetChannel(name, keys)
+}
+
+// NoteBlackoutStart records what the voters have fixed, unless that is no news.
+func (d *Draft) NoteBlackoutStart(name string, start config.BlackoutStart) {
+	record, ch, err := d.parsed(name)
+	if err != nil || record.Stage != state.Active || !slices.ContainsFunc(ch.Blackouts, start.Equal) {
+		return
+	}
+	_, recorded := ch.BlackoutStart(start.Blackout)
+	if recorded {
+		return
+	}
+	e := d.edit(name)
+	others := slices.DeleteFunc(slices.Clone(e.next.BlackoutStarts), func(s config.BlackoutStart) bool { return s.SameStart(start.Blackout) })
+	e.next.BlackoutStarts, e.reports = append(others, start), true
+	ch.BlackoutStarts = e.next.BlackoutStarts
+	d.note("blackout", document.Channel, name, canonical(DescribeBlackout(ch, start.Blackout, d.now)))
+}
+
+// forgetBlackoutStarts drops those of the blackouts that the channel no longer has.
+func (e *edit) forgetBlackoutStarts() {
+	var kept []config.BlackoutStart
+	for _, start := range e.next.BlackoutStarts {
+		if slices.ContainsFunc(e.is.Blackouts, start.SameStart) {
+			kept = append(kept, start)
+		}
+	}
+	e.next.BlackoutStarts = kept
+}
+
+// BlackoutState is how far a blackout has come.
+type BlackoutState string
+
+// The states.
+const (
+	BlackoutPending BlackoutState = "pending" // the voters have yet to fix its first segment
+	BlackoutBegun   BlackoutState = "begun"
+	BlackoutEnded   BlackoutState = "ended"
+	BlackoutMissed  BlackoutState = "missed" // its last segment was decided without it
+)
+
+// Blackout is one as the API reports it. Its times are those of whole segments.
+type Blackout struct {
+	From    time.Time     `json:"from"`
+	Until   time.Time     `json:"until,omitzero"`
+	Outputs []string      `json:"outputs,omitempty"`
+	State   BlackoutState `json:"state"`
+
+	// Every segment from this one on has the slate. Its number is its HLS media sequence number.
+	FirstSegment *int64    `json:"first_segment,omitempty"`
+	Began        time.Time `json:"began,omitzero"`
+}
+
+// DescribeBlackout returns one of a channel's blackouts as it stands at a time.
+func DescribeBlackout(ch *config.Channel, b config.Blackout, now time.Time) Blackout {
+	described := Blackout{From: ch.Start(b.From).UTC(), Outputs: b.Outputs, State: BlackoutPending}
+	if b.To != config.Forever {
+		described.Until = ch.Start(b.To).UTC()
+	}
+	first, recorded := ch.BlackoutStart(b)
+	switch {
+	case !recorded:
+		return described
+	case first >= b.To:
+		described.State = BlackoutMissed
+		return described
+	case ch.SlotAt(now) >= min(b.To, ch.End):
+		described.State = BlackoutEnded
+	default:
+		described.State = BlackoutBegun
+	}
+	described.FirstSegment, described.Began = new(ch.SegmentOf(first)), ch.Start(first).UTC()
+	return described
+}
