@@ -23,6 +23,8 @@ type checkCmd struct {
 	Bodies    float64       `default:"0.02" help:"Share of their segments to read from every region and every site's disk when listed; more on a small cluster."`
 	Hops      float64       `default:"0.25" help:"Share of slots for which another region is asked the moment that one lists them."`
 	Reread    float64       `default:"0" help:"Share of the listed segments to read again at the end."`
+	Output    string        `default:"live" help:"The output to watch."`
+	Secret    string        `env:"LOCKSTEP_CDN_SECRET" help:"One of that output's secrets, if it has any. Packagers' certificates for viewers are not verified."`
 	Faults    string        `type:"existingfile" placeholder:"FILE" help:"Outages that you know of, such as partitions. Nodes that do not answer are found without it."`
 }
 
@@ -38,12 +40,16 @@ func (c *checkCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	target := watch.NewTarget(cluster, creds)
+	if err := target.Through(cluster, c.Output, c.Secret); err != nil {
+		return err
+	}
 	record, err := c.createRecord()
 	if err != nil {
 		return err
 	}
 	defer record.Close()
-	watcher, err := watch.New(watch.NewTarget(cluster, creds), watch.Options{
+	watcher, err := watch.New(target, watch.Options{
 		Sampling: judge.Sampling{Playlists: c.Playlists, Bodies: c.Bodies, Hops: c.Hops, Reread: c.Reread},
 		Shard:    c.Shard, Seed: rand.Uint64(), Probe: true, Patience: watch.DefaultPatience,
 	}, record)

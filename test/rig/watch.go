@@ -16,11 +16,19 @@ import (
 // region and site. The function that it returns ends the watch and judges it, given all the outages
 // that there were; it fails the test if any promise was broken.
 func (c *Cluster) Watch(cfg *config.Cluster) (verdict func(...judge.Outage) *judge.Report) {
+	c.t.Helper()
+	return c.WatchOutput(cfg, config.LiveOutput)
+}
+
+// WatchOutput is Watch through the named output.
+func (c *Cluster) WatchOutput(cfg *config.Cluster, output string) (verdict func(...judge.Outage) *judge.Report) {
 	t := c.t
 	t.Helper()
+	target := watch.NewTarget(cfg, c.Credentials(pki.OperatorName))
+	Must(t, target.Through(cfg, output, ""))
 	record, err := os.Create(filepath.Join(t.TempDir(), "record"))
 	Must(t, err)
-	watcher, err := watch.New(watch.NewTarget(cfg, c.Credentials(pki.OperatorName)), watch.Options{
+	watcher, err := watch.New(target, watch.Options{
 		Sampling: judge.Sampling{Playlists: 1, Bodies: 1, Hops: 1, Reread: 1}, Seed: rand.Uint64(), Patience: watch.DefaultPatience,
 	}, record)
 	Must(t, err)

@@ -63,6 +63,11 @@ func split(plain any, dir string) (_ *File, _ Host, err error) {
 		}
 		f.Channels[Text(keys["name"])] = Of(keys)
 	}
+	for _, output := range object(root["outputs"]) {
+		if file := Text(object(output)["secrets_file"]); file != "" && !filepath.IsAbs(file) {
+			object(output)["secrets_file"] = filepath.Join(dir, file)
+		}
+	}
 	revoked, _ := root["revoked"].([]any)
 	for _, name := range revoked {
 		f.Revoked = append(f.Revoked, Text(name))

@@ -46,7 +46,7 @@ func (t *track) judgeMPD(a Answer, slots, shown []int64) {
 	if next < t.channel.End && t.due(next, int(a.Origin)) < a.Sent {
 		t.blame(Late, next, "%s gave an MPD from before its end at %.3f s", t.origin(a.Origin), t.since(a.Sent))
 	}
-	oldest, _ := slices.BinarySearch(slots, t.mustStartBy(shown, next-t.channel.Slots(t.record.Cluster.Window), next-1))
+	oldest, _ := slices.BinarySearch(slots, t.mustStartBy(shown, next-t.window(), next-1))
 	for _, slot := range slots[oldest:] {
 		switch {
 		case a.First <= slot && slot <= a.Last:

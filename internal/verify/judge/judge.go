@@ -182,6 +182,17 @@ func (t *track) liveUntil(slot int64) Time {
 	return t.end(slot) + t.record.Cluster.Window*Time(t.grid.Segment())
 }
 
+// delay returns how long the watched output holds a slot back.
+func (t *track) delay() Time { return t.channel.Delay * Time(t.grid.Segment()) }
+
+// window returns how many slots a whole live manifest lists. Parts are listed only within the cluster's window.
+func (t *track) window() int64 {
+	if usual := t.record.Cluster.Window; t.channel.Window == 0 || t.channel.Cut && t.channel.Window > usual {
+		return t.channel.Slots(usual)
+	}
+	return t.channel.Slots(t.channel.Window)
+}
+
 // since returns a moment as seconds into the record.
 func (t *track) since(at Time) float64 {
 	return time.Duration(at - t.record.Start).Round(time.Millisecond).Seconds()

@@ -31,7 +31,7 @@ func (p *period) of(gap bool) *histogram {
 
 // due returns the first moment at which an origin breaks promise 5 by not listing a slot.
 func (t *track) due(slot int64, origin int) Time {
-	return t.health.excused[origin].after(t.end(slot) + allowedSegments*Time(t.grid.Segment()))
+	return t.health.excused[origin].after(t.end(slot) + t.delay() + allowedSegments*Time(t.grid.Segment()))
 }
 
 func (t *track) judgeLag() {
@@ -48,8 +48,8 @@ func (t *track) judgeLag() {
 func (t *track) judgeFollower(p *Playlist, origin int) {
 	excused := t.health.excused[origin]
 	// Whatever was due before the watch began is owed from its start, and is blamed on one slot.
-	next := max(t.channel.First, t.grid.SlotAt(p.start)-t.channel.Slots(allowedSegments)-1)
-	for next > t.channel.First && t.end(next) > p.start {
+	next := max(t.channel.First, t.grid.SlotAt(p.start-t.delay())-t.channel.Slots(allowedSegments)-1)
+	for next > t.channel.First && t.end(next)+t.delay() > p.start {
 		next--
 	}
 	var updated Time
@@ -78,10 +78,13 @@ func (t *track) judgeFollower(p *Playlist, origin int) {
 }
 
 func (t *track) timeSlot(slot int64, a Answer) {
-	end := t.end(slot)
+	end := t.end(slot) + t.delay()
 	lag := time.Duration(a.Got - end)
-	if first, ok := t.listed[slot]; !ok || a.Got < first {
-		t.listed[slot] = a.Got
+	if first, ok := t.listed[slot]; !ok || a.Got-t.delay() < first {
+		t.listed[slot] = a.Got - t.delay()
+	}
+	if t.delay() > 0 && a.Got < end-margin {
+		t.blame(Invented, slot, "%s listed it %v before the output's delay had passed", t.origin(a.Origin), -lag.Round(time.Millisecond))
 	}
 	if a.Got > t.due(slot, int(a.Origin)) {
 		t.blame(Late, slot, "%s listed it %v after its end", t.origin(a.Origin), lag.Round(time.Millisecond))

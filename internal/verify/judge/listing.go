@@ -80,7 +80,7 @@ func (t *track) judgeOrder() {
 				t.blame(Different, a.Last, "%s and %s gave different manifests for one edge", t.origin(old.Origin), t.origin(a.Origin))
 			}
 			editions[edition{p.DASH, a.Edition}] = a
-			whole := max(a.Last-t.channel.Slots(t.record.Cluster.Window)+1, t.channel.First)
+			whole := max(a.Last-t.window()+1, t.channel.First)
 			if oldest := t.mustStartBy(shown, whole, a.Last); !p.DASH && a.First > oldest {
 				t.blame(Backwards, oldest, "%s dropped it from a window that ends at %d", t.origin(a.Origin), a.Last)
 			}

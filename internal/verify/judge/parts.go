@@ -74,3 +74,6 @@ func (t *track) judgeJoints(parts *track) {
 	}
 	t.report.BadSlots += len(t.blamed) - blamed
 }
+
+// ListsParts reports whether its live playlists have parts. Those of a delayed output do not.
+func (ch *Channel) ListsParts() bool { return ch.Parts > 0 && ch.Delay == 0 }

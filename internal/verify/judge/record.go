@@ -44,6 +44,10 @@ type Channel struct {
 	Tracks     []Track
 	Parts      int64 // in a segment; 0 for none
 	Cut        bool  // its slots are those parts, and Segment is the length of one; see InParts
+
+	// These are the watched output's, in segments.
+	Window int64 // 0 for the cluster's
+	Delay  int64
 }
 
 // Track is one rendition.

@@ -8,12 +8,14 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"strings"
 	"syscall"
 	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
 
+	"lockstep/internal/plan/config"
 	"lockstep/internal/verify/judge"
 )
 
@@ -97,7 +99,14 @@ func readBody(into *bytes.Buffer, response *http.Response) error {
 }
 
 func (c *client) send(path string) error {
-	_, err := io.WriteString(c.conn, "GET "+path+" HTTP/1.1\r\nHost: "+c.origin.Address+"\r\n\r\n")
+	if rest, inOutput := strings.CutPrefix(path, "/live/"); inOutput && c.origin.Output != "" {
+		path = config.OutputPath(c.origin.Output) + rest
+	}
+	secret := ""
+	if c.origin.Secret != "" {
+		secret = "\r\nLockstep-CDN-Secret: " + c.origin.Secret
+	}
+	_, err := io.WriteString(c.conn, "GET "+path+" HTTP/1.1\r\nHost: "+c.origin.Address+secret+"\r\n\r\n")
 	return err
 }
 

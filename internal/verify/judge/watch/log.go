@@ -144,7 +144,7 @@ func (l *log) parse(text []byte, live bool) (listing, []judge.Entry, error) {
 		return listing{}, nil, err
 	}
 	first, last := segments[0].Slot, segments[len(segments)-1].Slot
-	if !live || l.channel.Parts == 0 {
+	if !live || !l.channel.ListsParts() {
 		return listing{first, last, last}, segments, nil
 	}
 	parts, err := parse.Parts(text, l.channel.Parts)
@@ -177,7 +177,7 @@ func (l *log) enter(entries []judge.Entry) {
 // a slot. The judge times an MPD by when it was asked for, so some repeats of those are kept.
 func (l *log) add(a judge.Answer) {
 	switch {
-	case a.Status == http.StatusNotFound && l.grid.SlotAt(a.Sent) <= l.channel.Carrying(l.track).First:
+	case a.Status == http.StatusNotFound && l.grid.SlotAt(a.Sent) <= l.channel.Carrying(l.track).First+l.channel.Slots(l.channel.Delay):
 		return // it is not on air yet
 	case a.Status != http.StatusOK:
 		l.playlist.Refused++

@@ -25,6 +25,8 @@ type Target struct {
 type Origin struct {
 	Address string
 	TLS     *tls.Config // nil for plain HTTP
+	// Output is asked in place of /live/, with Secret. See Target.Through.
+	Output, Secret string
 }
 
 // Store is where an operator reaches one store.
@@ -91,7 +93,7 @@ func describe(slots *config.Channel) judge.Channel {
 func originOf(p config.Packager) Origin {
 	origin := Origin{Address: p.ViewerAddress()}
 	if p.ViewerCert != "" {
-		// The certificate is for the public name, which the cluster file does not give. Nothing secret is sent.
+		// The certificate is for the public name, which the cluster file does not give.
 		origin.TLS = &tls.Config{InsecureSkipVerify: true}
 	}
 	return origin

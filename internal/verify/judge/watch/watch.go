@@ -113,7 +113,7 @@ func (w *Watcher) newChannel(described *judge.Channel, position int) *channel {
 	for _, region := range w.target.regions() {
 		ch.origins = append(ch.origins, region[position%len(region)])
 	}
-	if described.Joined() {
+	if described.Joined() && described.ListsParts() {
 		ch.parts = w.newChannel(described.InParts(), position)
 	}
 	return ch
@@ -188,7 +188,7 @@ func (w *Watcher) keepWriting(ctx context.Context) {
 }
 
 func (w *Watcher) writeOut(ch *channel) {
-	keep := 2*w.target.Cluster.Window + int64(w.options.Audience.deepest()/ch.segment)
+	keep := 2*max(w.target.Cluster.Window, ch.Window) + int64(w.options.Audience.deepest()/ch.segment)
 	w.writing.Lock()
 	defer w.writing.Unlock()
 	var playlists []*judge.Playlist
