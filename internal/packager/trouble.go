@@ -43,7 +43,7 @@ func (ch *channel) noteLateCues(row outcome.Row) {
 		return
 	}
 	for _, b := range cue.Unpack(row.Tracks[ch.cfg.Lead()].Cues) {
-		if n := ch.cfg.Segment.Into(b.Opens); b.Opens > b.Start && row.From <= n && n < row.To {
+		if n := ch.cfg.Segment.Into(b.Opens); b.Opens > b.Start && !b.IsMessage() && row.From <= n && n < row.To {
 			run := ch.runOf(ch.cfg.Segment.Into(b.Start), n)
 			run.Lag = b.Opens - b.Start
 			ch.trouble.cues.Add(run)

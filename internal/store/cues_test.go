@@ -2,11 +2,13 @@ package store
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"lockstep/internal/media/scte35"
 	"lockstep/internal/media/timeline"
+	"lockstep/internal/plan/config"
 	"lockstep/internal/protocol/cue"
 	"lockstep/internal/store/slots"
 )
@@ -171,4 +173,18 @@ func TestASavedCueThatWasDueLongAgoStartsNoBreakUntilItIsHeardAgain(t *testing.T
 	if !proposes() {
 		t.Error("it does not start the break once it hears the cue")
 	}
+}
+
+func TestAMessageIsDecidedOnlyOnceEveryPackagerCanListIt(t *testing.T) {
+	eachSideOfTheGate(t, func(t *testing.T, newTrio func(...func(*config.Channel)) *trio) {
+		r := newTrio()
+		r.slotsWithBreaks(100, 104)
+		h, due := r.hosts[2], r.ch.Segment.Times(105)
+		s, err := cue.FromSection(scte35.TimeSignal(0x10, 1, timeline.PTSOf(due)), 0, due-time.Second)
+		h.check(err)
+		h.check(h.Signal(h.ch, s, h.now))
+		if got := r.slotsWithBreaks(104, 112); slices.Contains(got, 105) != strings.HasSuffix(t.Name(), "open") {
+			t.Errorf("it is in %v", got)
+		}
+	})
 }

@@ -15,7 +15,7 @@ const signalLingers = 10 * time.Second
 func (ch *Channel) Cue(section []byte, offset time.Duration) error {
 	s, err := cue.FromSection(section, offset, ch.sourceNow)
 	if !s.IsZero() && ch.timed && !slices.ContainsFunc(ch.signals, s.Repeats) {
-		ch.signals = append(ch.signals[max(0, len(ch.signals)+1-cue.MaxSignals):], s)
+		ch.signals = cue.Newest(append(ch.signals, s), cue.MaxSignals)
 	}
 	return err
 }

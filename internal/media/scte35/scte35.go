@@ -1,4 +1,4 @@
-// Package scte35 reads the part of an SCTE-35 section that starts, ends or cancels an ad break, and writes
+// Package scte35 reads the part of an SCTE-35 section that starts, ends or cancels an ad break, tells when any other is due, and writes
 // the sections that the simulated source sends.
 package scte35
 
@@ -17,8 +17,10 @@ const MaxSection = 1024
 
 const (
 	tableID      = 0xfc
+	spliceNull   = 0x00
 	spliceInsert = 0x05
 	timeSignal   = 0x06
+	reservation  = 0x07 // of bandwidth
 	crcBytes     = 4
 	// unknownLength stands for a command's length in sections of the standard's first editions.
 	unknownLength = 0xfff
@@ -45,6 +47,7 @@ const (
 	Out    Verb = iota // leave the programme
 	In                 // return to it
 	Cancel             // withdraw an Out or an In that is not yet due
+	Pass               // nothing: the section is about something else, and is only passed on
 )
 
 // Action is one thing that a section asks for.
@@ -60,7 +63,10 @@ type Action struct {
 // Segmentation is the Type of a descriptor that cancels, which does not say what type it had.
 const Segmentation = 0xff
 
-// Section is a splice_info_section. One that has nothing to do with breaks has no Actions.
+// Message is the Type of a Pass.
+const Message = 0xfe
+
+// Section is a splice_info_section. One that only keeps its stream alive has no Actions.
 type Section struct {
 	Timed   bool         // otherwise it takes effect as it arrives
 	Time    timeline.PTS // with the section's adjustment added
@@ -98,12 +104,33 @@ func Parse(b []byte) (s Section, err error) {
 	case timeSignal:
 		s.readTime(command)
 		s.readDescriptors(r)
+		if len(s.Actions) == 0 {
+			s.pass(0)
+		}
+	case spliceNull, reservation:
+		if r.Left() > 0 && r.Int(16) > 0 { // it has descriptors
+			s.pass(0)
+		}
+	default:
+		s.pass(0)
+	}
+	if slices.ContainsFunc(s.Actions, func(a Action) bool { return a.Verb == Out || a.Verb == In }) {
+		s.Actions = slices.DeleteFunc(s.Actions, Action.passes) // the break lists the whole section
 	}
 	if r.Failed() || command.Failed() {
 		return Section{}, errors.New("an SCTE-35 section ends inside a field")
 	}
 	s.Time = (s.Time + adjustment) % timeline.PTSWrap
 	return s, nil
+}
+
+func (a Action) passes() bool { return a.Verb == Pass }
+
+// pass has the section passed on, under the first event id that asks for it.
+func (s *Section) pass(event uint32) {
+	if !slices.ContainsFunc(s.Actions, Action.passes) {
+		s.Actions = append(s.Actions, Action{Verb: Pass, Event: event, Type: Message})
+	}
 }
 
 func (s *Section) readTime(r *bitstream.Reader) {
@@ -180,5 +207,7 @@ func (s *Section) readSegmentation(r *bitstream.Reader) {
 	}
 	if slices.Contains(breakTypes, a.Type) {
 		s.Actions = append(s.Actions, a)
+	} else {
+		s.pass(a.Event)
 	}
 }

@@ -47,6 +47,10 @@ func TestSectionsAreRead(t *testing.T) {
 		"immediate":         {section(spliceInsert, []byte{0, 0, 0, 7, 0x7f, 0xdf, 0, 0, 0, 0}, nil), Section{Actions: []Action{{Event: 7}}}},
 		"by component":      {section(spliceInsert, slices.Concat([]byte{0, 0, 0, 7, 0x7f, 0x8f, 1, 1}, at5, make([]byte, 4)), nil), Section{true, 5, []Action{{Event: 7}}}},
 		"null":              {section(0, nil, nil), Section{}},
+		"a programme's end": {TimeSignal(0x11, 3, 5), Section{true, 5, []Action{{Pass, 3, Message, 0}}}},
+		"a bare time":       {section(timeSignal, at5, nil), Section{true, 5, []Action{{Verb: Pass, Type: Message}}}},
+		"private":           {section(0xff, []byte("ACME!"), nil), Section{Actions: []Action{{Verb: Pass, Type: Message}}}},
+		"null, with more":   {section(0, nil, []byte{9, 4, 'A', 'C', 'M', 'E'}), Section{Actions: []Action{{Verb: Pass, Type: Message}}}},
 		"time signal": {section(timeSignal, at5, slices.Concat(
 			descriptor(1, 0x7f, 0xbf, 0, 0, 0x35, 0, 0),
 			[]byte{0, 4, 'C', 'U', 'E', 'I'},

@@ -24,6 +24,14 @@ func Insert(a Action, at timeline.PTS) []byte {
 	return section(spliceInsert, append(command, 0, 0, 0, 0), nil) // no programme id, and no count of avails
 }
 
+// TimeSignal returns a section with one segmentation descriptor, of a type, that has no duration and names no content.
+func TimeSignal(kind uint8, event uint32, at timeline.PTS) []byte {
+	const stands, unrestricted = 0x7f, 0xbf
+	body := binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(nil, identifier), event)
+	body = append(body, stands, unrestricted, 0, 0, kind, 0, 0)
+	return section(timeSignal, appendTicks(nil, int64(at)), append([]byte{segmentationTag, byte(len(body))}, body...))
+}
+
 // appendTicks appends 33 bits under seven that are set, as a time that is given and a duration that returns both are.
 func appendTicks(b []byte, ticks int64) []byte {
 	return binary.BigEndian.AppendUint32(append(b, 0xfe|byte(ticks>>32)), uint32(ticks))

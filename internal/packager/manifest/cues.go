@@ -45,9 +45,13 @@ func (w *breakTags) ranges(ch *config.Channel, row outcome.Row, from, to timelin
 			if w.dateRange(ch, b); b.Planned > 0 {
 				w.raw(",PLANNED-DURATION=").seconds(b.Planned)
 			}
-			w.section("SCTE35-OUT", b.Out).raw("\n")
+			attribute := "SCTE35-OUT"
+			if b.IsMessage() {
+				attribute = "SCTE35-CMD"
+			}
+			w.section(attribute, b.Out).raw("\n")
 		}
-		if b.Closed() && b.Closes < ch.Segment.Times(to) && !slices.Contains(w.ended, id) {
+		if !b.IsMessage() && b.Closed() && b.Closes < ch.Segment.Times(to) && !slices.Contains(w.ended, id) {
 			w.ended = append(w.ended, id)
 			w.dateRange(ch, b).raw(",DURATION=").seconds(b.End-b.Start).section("SCTE35-IN", b.In).raw("\n")
 		}
@@ -85,7 +89,7 @@ func (w *breakTags) markers(ch *config.Channel, row outcome.Row, n timeline.Slot
 	for i, b := range w.read(row) {
 		earlier, lasts := b.Opens < from, !b.Closed() || b.Closes >= to
 		switch b := &w.breaks[i]; {
-		case !b.Touches(from, to), scte35.IsOverlay(b.Type):
+		case !b.Touches(from, to), scte35.IsOverlay(b.Type), b.IsMessage():
 		case earlier && lasts && through == nil:
 			through = b
 		case earlier && entered == nil:

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"lockstep/internal/media/scte35"
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/outcome"
 	"lockstep/internal/plan/config"
@@ -183,5 +184,22 @@ func TestTheMPDDeclaresTheEventsThatSegmentsMayCarry(t *testing.T) {
 		if !strings.Contains(mpd, c.want) || strings.Count(mpd, "<InbandEventStream") != c.streams*strings.Count(mpd, "<AdaptationSet") {
 			t.Errorf("with the events %q:\n%s", c.events, mpd)
 		}
+	}
+}
+
+func TestAMessageIsPassedOnAndMarksNoBreak(t *testing.T) {
+	l, _ := cued(Live, 5, 8)
+	at := l.Channel.Segment.Times
+	message := cue.Break{Event: 9, Type: scte35.Message, Start: at(l.from() + 1), Opens: at(l.from() + 1), Out: "\xfc\x04"}
+	over := message
+	over.End, over.Closes = at(l.from()+2), at(l.from()+2)
+	for i, all := range [][]cue.Break{nil, {message}, {over}} {
+		l.Rows[i].Tracks[l.Channel.Lead()].Cues = cue.Pack(all)
+	}
+	if got := tagsOf(Media(l, 0, false)); got != ". 9,SCTE35-CMD=0xFC04 . ." {
+		t.Errorf("the playlist has %s", got)
+	}
+	if mpd := string(MPD(l)); strings.Count(mpd, "<Event ") != 1 || !strings.Contains(mpd, "<Binary>/AQ=<") {
+		t.Errorf("the MPD is\n%s", mpd)
 	}
 }

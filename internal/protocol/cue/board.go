@@ -30,7 +30,7 @@ type heard struct {
 }
 
 func (h heard) starts() bool {
-	return slices.ContainsFunc(h.parsed.Actions, func(a scte35.Action) bool { return a.Verb == scte35.Out })
+	return slices.ContainsFunc(h.parsed.Actions, func(a scte35.Action) bool { return a.Verb == scte35.Out || a.Verb == scte35.Pass })
 }
 
 // Hear takes a signal, and reports whether it is news. One that cannot be read is not.
@@ -43,8 +43,6 @@ func (b *Board) Hear(s Signal) bool {
 		return false
 	case i >= 0:
 		b.signals[i].Signal = s
-	case len(b.signals) == MaxSignals && bySending(s, b.signals[0].Signal) < 0:
-		return false
 	default:
 		parsed, _ := scte35.Parse([]byte(s.Section))
 		if len(parsed.Actions) == 0 {
@@ -53,7 +51,10 @@ func (b *Board) Hear(s Signal) bool {
 		b.signals = append(b.signals, heard{Signal: s, parsed: parsed})
 	}
 	slices.SortFunc(b.signals, func(x, y heard) int { return bySending(x.Signal, y.Signal) })
-	b.signals = b.signals[max(0, len(b.signals)-MaxSignals):]
+	b.signals = Newest(b.signals, MaxSignals)
+	if !slices.ContainsFunc(b.signals, func(h heard) bool { return h.Repeats(s) }) {
+		return false
+	}
 	b.resolve()
 	return true
 }
@@ -66,7 +67,7 @@ func bySending(x, y Signal) int {
 func (b *Board) Learn(cues outcome.Cues) {
 	all := merged(slices.Clone(b.decided), Unpack(cues))
 	slices.SortFunc(all, byStart)
-	if all = all[max(0, len(all)-MaxSignals):]; !slices.Equal(all, b.decided) {
+	if all = Newest(all, MaxSignals); !slices.Equal(all, b.decided) {
 		b.decided = all
 		b.resolve()
 	}
@@ -188,9 +189,12 @@ func (b *Board) resolve() {
 	})
 	b.breaks = slices.Clone(b.decided)
 	for _, s := range steps {
-		if s.Verb == scte35.Out {
+		switch s.Verb {
+		case scte35.Out:
 			b.start(s)
-		} else {
+		case scte35.Pass:
+			b.pass(s)
+		default:
 			b.finish(s)
 		}
 	}
@@ -214,7 +218,7 @@ func (s step) withdraws(earlier step) bool {
 	if s.Verb == scte35.Cancel {
 		return (s.Type == 0) == (earlier.Type == 0) // the two kinds of event are numbered apart
 	}
-	return s.Verb == earlier.Verb && s.Type == earlier.Type
+	return s.Verb == earlier.Verb && s.Type == earlier.Type && s.Verb != scte35.Pass
 }
 
 // follows reports whether an Out is for a later break than one that is running, and not that one's signal again. Many

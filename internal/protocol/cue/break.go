@@ -3,6 +3,7 @@ package cue
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/zeebo/xxh3"
@@ -57,6 +58,9 @@ func (b Break) Is(other Break) bool {
 
 // end returns when the break ends, as far as is known.
 func (b Break) end() time.Duration {
+	if b.IsMessage() {
+		return b.Start + messageLasts
+	}
 	return cmp.Or(b.End, b.Start+min(cmp.Or(b.Planned, Longest), Longest))
 }
 
@@ -83,12 +87,15 @@ func codeBreaks(c *codec.Coder, all *[]Break) {
 	})
 }
 
-// Pack returns the first MaxBreaks of some breaks in the form that is decided.
+// Pack returns the first MaxBreaks of some breaks in the form that is decided, and the newest messages that fit beside them.
 func Pack(all []Break) outcome.Cues {
 	if len(all) == 0 {
 		return outcome.Cues{}
 	}
 	var c codec.Coder
+	for len(all) > MaxBreaks && slices.ContainsFunc(all, Break.IsMessage) {
+		all = Newest(all, len(all)-1)
+	}
 	all = all[:min(len(all), MaxBreaks)]
 	codeBreaks(&c, &all)
 	return outcome.CuesOf(string(c.Buf))

@@ -27,7 +27,7 @@ const repeatsWithin = 5 * time.Second
 // sameSpliceWithin allows for sites whose feeds were stamped anew, or whose encoders moved a splice to a frame.
 const sameSpliceWithin = time.Second
 
-// Signal is a section that starts, ends or cancels a break.
+// Signal is a section that starts, ends or cancels a break, or is a message.
 type Signal struct {
 	Section string
 	At      time.Duration // the splice
@@ -36,7 +36,7 @@ type Signal struct {
 }
 
 // FromSection reads a section that arrives now, in a stream whose timestamps are offset behind the channel's time.
-// The Signal is zero if the section has nothing to do with breaks.
+// The Signal is zero if the section only keeps its stream alive.
 func FromSection(section []byte, offset, now time.Duration) (Signal, error) {
 	parsed, err := scte35.Parse(section)
 	if len(parsed.Actions) == 0 {

@@ -10,6 +10,7 @@
 package cues
 
 import (
+	"slices"
 	"time"
 
 	"lockstep/internal/base/codec"
@@ -17,6 +18,7 @@ import (
 	"lockstep/internal/outcome"
 	"lockstep/internal/protocol/cue"
 	"lockstep/internal/protocol/wire"
+	"lockstep/internal/store/gate"
 	"lockstep/internal/store/health"
 	"lockstep/internal/store/slots"
 	"lockstep/internal/store/supply"
@@ -26,14 +28,15 @@ import (
 type Channel struct {
 	*slots.Channel
 	supply *supply.Channel
+	gate   *gate.Gate
 
 	cues     *cue.Board      // nil while it knows of none
 	lateCues []time.Duration // when they are due; see late.go
 }
 
 // New returns a channel that has heard no signal.
-func New(encoders *supply.Channel) *Channel {
-	return &Channel{Channel: encoders.Channel, supply: encoders}
+func New(encoders *supply.Channel, gate *gate.Gate) *Channel {
+	return &Channel{Channel: encoders.Channel, supply: encoders, gate: gate}
 }
 
 // SignalsRecord is the kind of record that has a channel's signals. The number is a released format.
@@ -137,7 +140,11 @@ func (ch *Channel) CuesOf(t *slots.Track, sp *slots.Span) outcome.Cues {
 		return outcome.Cues{}
 	}
 	at := ch.Cfg.Segment.Times
-	return ch.cues.Propose(at(sp.From), at(sp.To), before, at(settled))
+	cues := ch.cues.Propose(at(sp.From), at(sp.To), before, at(settled))
+	if !ch.gate.Writes(outcome.Presented) { // an older packager would list a message as a break
+		return cue.Pack(slices.DeleteFunc(cue.Unpack(cues), cue.Break.IsMessage))
+	}
+	return cues
 }
 
 // TendCues drops a board that has long been quiet, and renews one from before a restart.

@@ -9,6 +9,7 @@ import (
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/protocol/cue"
 	"lockstep/internal/protocol/wire"
+	"lockstep/internal/store/gate"
 	"lockstep/internal/store/slots/slotstest"
 	"lockstep/internal/store/supply"
 )
@@ -17,7 +18,7 @@ const first = slotstest.First
 
 func newChannel(t *testing.T) (*slotstest.Rig, *Channel) {
 	r := slotstest.New(t)
-	return r, New(supply.New(r.Channel, new(supply.Shared)))
+	return r, New(supply.New(r.Channel, new(supply.Shared)), new(gate.Gate))
 }
 
 // signal returns one about a break of a second, in the middle of the third slot.
