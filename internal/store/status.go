@@ -88,6 +88,9 @@ func (s *Store) Endings(names []string) map[string]voterset.Ending {
 	return endings
 }
 
+// HeardEncoders names those whose progress reports are coming.
+func (s *Store) HeardEncoders() []string { return s.supply.Speaking(s.clock.Running()) }
+
 // Slots describes those of the slots [from, to) that are this store's.
 func (s *Store) Slots(cfg *config.Channel, from, to timeline.Slot) []SlotReport {
 	ch := s.channels[cfg.ID()]
@@ -104,6 +107,7 @@ func (ch *channel) status() ChannelStatus {
 	status.ArchiveLead = max(0, status.Archived-ch.retention.DispensableBelow())
 	status.Ended = ch.voters.End() != 0 && status.Top >= ch.voters.End()
 	status.Voting = ch.Active() && !ch.Self.Starting() && !ch.voters.AwaitsMembership(status.Now)
+	status.VotersFrom = max(ch.Cfg.First, ch.voters.VoterSets().Last().From)
 	status.Feeds = ch.feedsStatus()
 	status.Keys = ch.keys.Status()
 	status.Spells = evidence.Current(ch.comparison.Spells(), status.Now, ch.Cfg.Slots(1))

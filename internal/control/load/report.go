@@ -40,15 +40,17 @@ type Report struct {
 
 	// Disk is how many bytes of media a store can hold, with those that it has.
 	Disk int64 `json:"disk,omitempty"`
+	// Used is how many of those it has.
+	Used int64 `json:"used,omitempty"`
 	// WriteTime is how long a store's last write took, or the one under way if that is longer.
 	WriteTime time.Duration `json:"write_ns,omitempty"`
-	// Hears names the other stores that a store has heard lately. It is a second opinion on a store that a member does not hear.
+	// Hears names the other stores and the encoders that a store has heard lately. It is a second opinion on a node that a member does not hear.
 	Hears []string `json:"hears,omitempty"`
 }
 
 // Check returns why a report cannot be true.
 func (r *Report) Check() error {
-	if r.Cores <= 0 || r.Cores > maxCores || r.Busy < 0 || r.Busy > maxCores || r.Disk < 0 || r.WriteTime < 0 {
+	if r.Cores <= 0 || r.Cores > maxCores || r.Busy < 0 || r.Busy > maxCores || r.Disk < 0 || r.Used < 0 || r.WriteTime < 0 {
 		return errors.New("a figure of the report is out of range")
 	}
 	return nil

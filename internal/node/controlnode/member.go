@@ -33,6 +33,7 @@ type member struct {
 	state     *state.State
 	api       *api.Server
 	loads     *load.Tracker
+	mending   mending
 	followers follower.Server
 	blackouts blackoutReports
 	barriers  flight.Rounds[uint64]

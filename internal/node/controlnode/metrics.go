@@ -28,4 +28,10 @@ func (s Status) Collect(m monitor.Samples) {
 	m.Gauge("quorum", "1 while this store is a control member that is in touch with a quorum.", monitor.One(s.Quorum))
 	m.Gauge("member_troubled", "1 while this store's control member does not vote, or has trouble with its disk.", monitor.One(troubled))
 	m.Gauge("forks", "Nodes that were found to have changes which the control log has lost.", float64(forks))
+	unmended := 0
+	for _, shortage := range s.Mending.Shortages {
+		unmended += shortage.Channels
+	}
+	m.Gauge("unmended_channels", "Channels that need another store or encoder at some site, where none has room. Only the leader counts them.", float64(unmended))
+	m.Counter("mended_total", "Times that this member has given a channel another store or encoder in place of a failed one.", s.Mending.Made)
 }

@@ -48,6 +48,7 @@ type Status struct {
 	AwaitsImport bool            `json:"awaits_import,omitempty"`
 	ImportWaits  string          `json:"import_waits,omitempty"` // why, at the member that is to make it
 	Quorum       bool            `json:"quorum,omitempty"`       // its member is in touch with one
+	Mending      Mending         `json:"mending,omitzero"`
 }
 
 // Status describes the node's share, and its member if it is a store.
@@ -59,6 +60,7 @@ func (n *Node) Status() Status {
 	}
 	if n.member != nil {
 		s.Member, s.Quorum = new(n.member.Status()), n.member.Current()
+		s.Mending = n.member.mending.status()
 	}
 	return s
 }

@@ -14,7 +14,7 @@ import (
 // describe fills in the store's report to the control members. It looks at no channel, since votes wait meanwhile.
 func (n *node) describe(r *load.Report) {
 	space := n.media.Space()
-	r.Disk = space.Used + max(space.Free, 0)
+	r.Disk, r.Used = space.Used+max(space.Free, 0), space.Used
 	r.Trouble = message(cmp.Or(n.voter.trouble(), n.media.Refusal(medialog.Ingest)))
 	r.WriteTime = max(space.Writing, time.Duration(n.voter.lastWrite.Load()))
 	since := n.voter.writingSince.Load()
@@ -22,6 +22,7 @@ func (n *node) describe(r *load.Report) {
 		r.WriteTime = max(r.WriteTime, timeline.Mono()-time.Duration(since))
 	}
 	n.voter.current().read(func(core *store.Store, _ timeline.Instant) {
+		r.Hears = core.HeardEncoders()
 		for _, peer := range core.Peers() {
 			if peer.Role == "store" && peer.Live {
 				r.Hears = append(r.Hears, peer.Name)

@@ -29,6 +29,8 @@ type Cluster struct {
 	Standby     bool
 	Retention   time.Duration // how long stores keep segments that two regions have archived
 	ArchiveSpan int64         // slots in an archive object
+	// ManualPlacement keeps the cluster from giving channels other nodes by itself, even when theirs have failed.
+	ManualPlacement bool
 
 	// Edition is the number under which this node knows the file's plan, which orders plans. It is no part of the file.
 	Edition uint64

@@ -29,7 +29,7 @@ func Marshal(c *Cluster) []byte {
 func treeOf(c *Cluster) *yaml.Node {
 	root := block().set("version", Version).set("credentials", c.Credentials).set("window", c.Window).
 		set("max_source_skew", c.MaxSourceSkew).set("repair_after", c.RepairAfter.String()).set("wait_for_site", c.WaitForSite).
-		set("standby", c.Standby).set("retention", c.Retention).set("archive_span", c.ArchiveSpan).set("revoked", marshalRevoked(c.Revoked))
+		set("standby", c.Standby).set("manual_placement", c.ManualPlacement).set("retention", c.Retention).set("archive_span", c.ArchiveSpan).set("revoked", marshalRevoked(c.Revoked))
 	root.set("outputs", marshalOutputs(c.Outputs))
 	root.set("key_servers", marshalKeyServers(c.KeyServers))
 	if c.Source != nil {

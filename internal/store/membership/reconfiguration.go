@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"lockstep/internal/media/timeline"
+	"lockstep/internal/outcome"
 	"lockstep/internal/plan/config"
 	"lockstep/internal/protocol/voterset"
 	"lockstep/internal/protocol/wire"
@@ -26,7 +27,11 @@ type joiner struct {
 
 // DueSlot returns the slot whose stores, by the plan, should be on the last voter set by now.
 func (ch *Channel) DueSlot() timeline.Slot {
-	return min(max(ch.SlotAt(ch.Now()+policy.MoveLead), ch.voterSets.Last().From), ch.Cfg.End-1)
+	due := max(ch.SlotAt(ch.Now()+policy.MoveLead), ch.voterSets.Last().From)
+	for site := range outcome.Site(outcome.Sites) {
+		due = max(due, ch.Cfg.AssignedAtOnce(site))
+	}
+	return min(due, ch.Cfg.End-1)
 }
 
 // AwaitsMembership reports whether the store is not on the last voter set, though that names it, or the cluster
@@ -93,6 +98,9 @@ func (ch *Channel) wish() (w voterset.Wish) {
 	for site, j := range ch.joiners {
 		tenure := ch.Tenures[site].At(ch.DueSlot())
 		w.Sites[site] = voterset.SiteWish{Store: config.NameID(tenure.Store), From: max(tenure.From, ahead)}
+		if tenure.From == ch.Cfg.AssignedAtOnce(outcome.Site(site)) {
+			w.Sites[site].From = ahead // the source may be well short of the plan's time
+		}
 		if ch.asks(j) {
 			w.Sites[site].Joiner = j.Member
 		}

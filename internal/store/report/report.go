@@ -51,6 +51,7 @@ type PeerStatus struct {
 type ChannelStatus struct {
 	Name         string        `json:"name"`
 	Voting       bool          `json:"voting"`
+	VotersFrom   timeline.Slot `json:"voters_from"`            // the first slot of the newest voter set
 	Now          timeline.Slot `json:"now"`                    // by this site's view of the source
 	Top          timeline.Slot `json:"top"`                    // one past the newest slot decided on every track
 	LowWatermark timeline.Slot `json:"floor"`                  // slots below it are left to the archives

@@ -42,6 +42,16 @@ func (s *Shared) HangUp(encoder string) {
 // isCutOff reports whether an encoder has fallen silent without hanging up, in this incarnation of the store or an earlier one.
 func (s *Shared) isCutOff(encoder string) bool { return slices.Contains(s.lines.silent, encoder) }
 
+// Speaking names the encoders that are not silent at that running time.
+func (s *Shared) Speaking(now time.Duration) (encoders []string) {
+	for _, l := range s.lines.open {
+		if now < l.silentAt {
+			encoders = append(encoders, l.encoder)
+		}
+	}
+	return encoders
+}
+
 // WatchLines works out which encoders are silent at that running time, and saves any change.
 func (s *Shared) WatchLines(commits *commit.Group, now time.Duration) {
 	var silent []string

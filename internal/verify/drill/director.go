@@ -31,8 +31,9 @@ type director struct {
 	progress io.Writer
 	fail     func(error)
 
-	mu     sync.Mutex
-	faults judge.Faults
+	mu       sync.Mutex
+	faults   judge.Faults
+	mendings []Mending
 }
 
 func now() time.Time { return time.Unix(0, watch.Now()) }
@@ -79,6 +80,8 @@ func (d *director) perform(ctx context.Context, step scenario.Step) {
 	d.faults.Windows = append(d.faults.Windows, judge.Window{From: now(), To: now().Add(step.For + aftermath), Name: step.String()})
 	d.mu.Unlock()
 	switch {
+	case step.Mended:
+		d.timeMending(ctx, step)
 	case outside:
 	case step.Do.Subject() == scenario.Paths:
 		d.hitPaths(ctx, step)

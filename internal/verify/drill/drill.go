@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"lockstep/internal/control/client"
+	"lockstep/internal/node/controlnode"
 	"lockstep/internal/operator/local"
 	"lockstep/internal/plan/config"
 	"lockstep/internal/transport/pki"
@@ -116,13 +117,18 @@ func (d *Drill) run(ctx context.Context, c *config.Cluster, steps []scenario.Ste
 		return nil, err
 	}
 	target := watch.NewTarget(c, creds)
+	following, stopFollowing := context.WithCancel(ctx)
+	defer stopFollowing()
+	plan := controlnode.NewObserver(c, creds).Follow(following)
+	plan.OnChange(target.Follow)
+	target.Follow(plan.Current())
 	watcher, err := watch.New(target, watch.Options{
 		Sampling: s.Watch, Shard: d.Shard, Audience: s.Viewers, Seed: s.Seed, Probe: st == nil, Patience: watch.DefaultPatience,
 	}, d.Record)
 	if err != nil {
 		return nil, err
 	}
-	direction := &director{stage: st, harm: harm{c, target}, start: d.Start, progress: d.Progress, fail: d.fail, faults: judge.Faults{Complete: st != nil}}
+	direction := &director{stage: st, harm: harm{c, target, plan}, start: d.Start, progress: d.Progress, fail: d.fail, faults: judge.Faults{Complete: st != nil}}
 	direction.control = client.Of(c, creds)
 	if d.Start.IsZero() {
 		direction.start = time.Now().Truncate(beat).Add(beat)
@@ -155,7 +161,7 @@ func (d *Drill) run(ctx context.Context, c *config.Cluster, steps []scenario.Ste
 	for _, step := range steps {
 		report.Steps = append(report.Steps, Step{step.At.Seconds(), step.For.Seconds(), step.String()})
 	}
-	report.Failures = d.failures
+	report.Failures, report.Mendings = d.failures, direction.mendings
 	report.Report, err = judge.Judge(judge.Faults{}, record)
 	return report, err
 }

@@ -30,8 +30,12 @@ func (d *director) hitNode(ctx context.Context, step scenario.Step, a *actor) {
 		return
 	}
 	from, keptInput := now(), d.watchInput(step, a.Node)
+	outage := d.toNode(step, a.Node) // of the channels that it has now, and may lose
 	undo := d.breakNode(step, a, saved)
 	broken := now()
+	if step.Do == scenario.Lose {
+		<-ctx.Done()
+	}
 	d.await(ctx, step.At+step.For)
 	if step.Do == scenario.Misconfigure {
 		d.noteBetween(from, broken, d.toNode(step, a.Node))
@@ -41,9 +45,15 @@ func (d *director) hitNode(ctx context.Context, step scenario.Step, a *actor) {
 	if step.Do == scenario.FullDisk {
 		sleep(ctx, fileNotice)
 	}
-	outage := d.toNode(step, a.Node)
 	outage.Resent = outage.Resent || keptInput()
-	d.note(from, outage)
+	excusedUntil := now()
+	if step.Mended && a.Role != "packager" && excusedUntil.Sub(from) > mendedWithin {
+		excusedUntil = from.Add(mendedWithin)
+	}
+	if (step.Mended || step.Do == scenario.Lose) && a.Role == "store" {
+		outage.Resent = false // what an encoder keeps of the store's own slots goes to no other
+	}
+	d.noteBetween(from, excusedUntil, outage)
 }
 
 // breakNode starts a fault.
@@ -51,6 +61,9 @@ func (d *director) breakNode(step scenario.Step, a *actor, saved string) (undo f
 	switch step.Do {
 	case scenario.Kill:
 		return a.takeDown(a.Kill, nil)
+	case scenario.Lose:
+		a.takeDown(a.Kill, func() error { return os.RemoveAll(a.Data) })
+		return func() {}
 	case scenario.Stop:
 		return a.takeDown(a.Stop, nil)
 	case scenario.Pause:

@@ -24,6 +24,7 @@ const (
 type harm struct {
 	cluster *config.Cluster
 	target  *watch.Target
+	plan    *config.Live // as the cluster has changed it since
 }
 
 // toLinks returns the outages of a step that hits paths.
@@ -75,8 +76,9 @@ func (h harm) outageOf(n config.Node, part judge.Part) judge.Outage {
 	case "encoder":
 		site, _ := h.cluster.SiteNamed(n.Place)
 		cuts := map[string]bool{}
-		for _, ch := range h.cluster.Channels {
-			cuts[ch.Name] = h.cluster.EncoderOf(site, ch) == n.Name
+		plan := h.plan.Current()
+		for _, ch := range plan.Channels {
+			cuts[ch.Name] = plan.EncoderOf(site, ch) == n.Name
 		}
 		return h.target.ShareOutage(n.Place, judge.Encoder, func(channel string) bool { return cuts[channel] })
 	case "packager":

@@ -23,7 +23,7 @@ func (d *Drill) Timetable(c *config.Cluster) (judge.Faults, error) {
 	if err != nil {
 		return known, err
 	}
-	h := harm{c, watch.NewTarget(c, creds)}
+	h := harm{c, watch.NewTarget(c, creds), config.Fixed(c)}
 	for _, step := range steps {
 		if step.Do.Subject() == scenario.Input {
 			continue

@@ -15,9 +15,10 @@ type Report struct {
 	About string `json:"about"`
 	Seed  uint64 `json:"seed"`
 	*judge.Report
-	Failures []string `json:"failures"` // nodes that ended unasked, and faults that could not be done
-	Steps    []Step   `json:"steps"`
-	Cost     Cost     `json:"cost"`
+	Failures []string  `json:"failures"` // nodes that ended unasked, and faults that could not be done
+	Steps    []Step    `json:"steps"`
+	Mendings []Mending `json:"mendings,omitempty"`
+	Cost     Cost      `json:"cost"`
 }
 
 // Step is a fault as it was timed and cast.
@@ -58,6 +59,9 @@ func (r *Report) String() string {
 	if len(r.Cost.Nodes) > 0 {
 		r.writeNodes(&b)
 		r.writeTotals(&b)
+	}
+	for _, mending := range r.Mendings {
+		fmt.Fprintln(&b, mending)
 	}
 	fmt.Fprintf(&b, "Seed %d. %v", r.Seed, r.Report)
 	for _, failure := range r.Failures {

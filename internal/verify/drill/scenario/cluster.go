@@ -16,7 +16,7 @@ import (
 )
 
 // clusterKeys are the keys of the cluster file that a scenario may set.
-var clusterKeys = []string{"window", "max_source_skew", "repair_after", "standby", "retention", "archive_span", "ladders", "channels"}
+var clusterKeys = []string{"window", "max_source_skew", "repair_after", "standby", "manual_placement", "retention", "archive_span", "ladders", "channels"}
 
 // Generate returns the scenario's cluster on this machine. Its channels begin at start, less their age.
 func (s *Scenario) Generate(dir string, port int, start time.Time) (*config.Cluster, error) {

@@ -22,6 +22,7 @@ type Action string
 // The actions. Those on input and on the source's clock have the names that the source gives them.
 const (
 	Kill         Action = "kill"
+	Lose         Action = "lose"
 	Stop         Action = "stop"
 	Pause        Action = "pause"
 	Starve       Action = "starve"
@@ -79,18 +80,19 @@ var (
 	withDisks = []string{"store", "packager"}
 
 	usages = map[Action]usage{
-		Kill:           {Nodes, "to", "role for", nil},
+		Kill:           {Nodes, "to", "role for mended", nil},
+		Lose:           {Nodes, "to", "role mended", nil},
 		Stop:           {Nodes, "to", "role for", nil},
-		Pause:          {Nodes, "to for", "role", nil},
+		Pause:          {Nodes, "to for", "role mended", nil},
 		Starve:         {Nodes, "to for cores", "role enough", nil},
 		Misconfigure:   {Nodes, "to for by", "role channels", []string{"encoder", "store", "packager"}},
 		EmptyDisk:      {Nodes, "to", "role for", withDisks},
 		OldDisk:        {Nodes, "to by", "role for", withDisks},
 		CorruptMedia:   {Nodes, "to blocks", "role", stores},
 		CorruptVotes:   {Nodes, "to blocks", "role for", stores},
-		FullDisk:       {Nodes, "to for", "role", stores},
-		FailingDisk:    {Nodes, "to for", "role", withDisks},
-		SlowDisk:       {Nodes, "to for by", "role", stores},
+		FullDisk:       {Nodes, "to for", "role mended", stores},
+		FailingDisk:    {Nodes, "to for", "role mended", withDisks},
+		SlowDisk:       {Nodes, "to for by", "role mended", stores},
 		FailingReads:   {Nodes, "to for", "role", stores},
 		CorruptArchive: {Nodes, "to blocks channels", "role for", packagers},
 		EmptyArchive:   {Nodes, "to", "role for", packagers},
@@ -134,6 +136,7 @@ type Fault struct {
 	Capacity float64       `yaml:"capacity"` // in place of Mbit: times the published bitrate
 	Cores    float64       `yaml:"cores"`
 	Enough   bool          `yaml:"enough"` // so many cores suffice, and so excuse nothing
+	Mended   bool          `yaml:"mended"` // other nodes are to take over, so it excuses only its first moments
 	Blocks   int           `yaml:"blocks"`
 	Count    int           `yaml:"count"`
 
@@ -155,7 +158,7 @@ func (f *Fault) check(duration time.Duration) error {
 	given := map[string]bool{
 		"to": f.To != nil, "for": f.For != 0, "role": f.Role != "", "from": f.From != nil, "one_way": f.OneWay, "channels": f.Channels != nil,
 		"kind": f.Kind != "", "by": f.By != 0, "ppm": f.PPM != 0, "loss": f.Loss != 0, "mbit": f.Mbit != 0, "blocks": f.Blocks != 0,
-		"capacity": f.Capacity != 0, "cores": f.Cores != 0, "enough": f.Enough, "count": f.Count != 0,
+		"capacity": f.Capacity != 0, "cores": f.Cores != 0, "enough": f.Enough, "count": f.Count != 0, "mended": f.Mended,
 	}
 	needs, takes := strings.Fields(usage.needs), strings.Fields(usage.takes)
 	for _, key := range slices.Sorted(maps.Keys(given)) {

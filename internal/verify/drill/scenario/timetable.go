@@ -78,6 +78,11 @@ func (c cast) step(f Fault, at time.Duration) (step Step, err error) {
 	return step, err
 }
 
+// Hits reports whether the named node is one of the step's.
+func (s Step) Hits(node string) bool {
+	return slices.ContainsFunc(s.Nodes, func(n config.Node) bool { return n.Name == node })
+}
+
 func (s Step) String() string {
 	var hit []string
 	for _, node := range s.Nodes {

@@ -19,12 +19,13 @@ const (
 
 // site reads copies from one site's stores.
 type site struct {
+	target *Target
 	stores []*Store
 	places chan struct{} // bounds the requests in flight
 }
 
 func newSite(t *Target, position int) *site {
-	s := &site{places: make(chan struct{}, poolSize)}
+	s := &site{target: t, places: make(chan struct{}, poolSize)}
 	for i := range t.Stores {
 		if t.Stores[i].Site == position {
 			s.stores = append(s.stores, &t.Stores[i])
@@ -61,7 +62,7 @@ func (w *Watcher) readCopies(ctx context.Context, ch *channel, l *log, e judge.E
 func (s *site) read(ctx context.Context, channel, path string, buffer *bytes.Buffer) reply {
 	best := reply{sent: Now(), status: http.StatusNotFound}
 	for _, store := range s.stores {
-		if !store.Channels[channel] {
+		if !s.target.votesOn(store.Name, channel) {
 			continue
 		}
 		if status := store.get(ctx, path, buffer); status != http.StatusNotFound {

@@ -4,6 +4,7 @@ import (
 	"crypto/tls"
 	"net/http"
 	"slices"
+	"sync"
 	"time"
 
 	"lockstep/internal/encoder/synthetic/source"
@@ -19,6 +20,9 @@ type Target struct {
 	Stores  []Store
 	Source  *source.Client // nil if real encoders feed every channel
 	History time.Duration  // the shortest time for which a region keeps its archive; 0 if all keep everything
+
+	votersMu sync.RWMutex
+	voters   map[[2]string]bool // each store, with each channel that it has voted on or is to
 }
 
 // Origin is where viewers reach one packager.
@@ -31,32 +35,25 @@ type Origin struct {
 
 // Store is where an operator reaches one store.
 type Store struct {
-	Name     string
-	Site     int
-	URL      string
-	Client   *http.Client
-	Channels map[string]bool // those that it votes on at any time
+	Name   string
+	Site   int
+	URL    string
+	Client *http.Client
 }
 
 // NewTarget describes the cluster of a cluster file, reached with the operator's credential.
 func NewTarget(c *config.Cluster, creds *pki.Credentials) *Target {
-	t := &Target{Cluster: judge.Cluster{Window: c.Window, Keeps: c.Retention}}
+	t := &Target{Cluster: judge.Cluster{Window: c.Window, Keeps: c.Retention}, voters: map[[2]string]bool{}}
 	for _, site := range c.Sites {
 		t.Cluster.Sites = append(t.Cluster.Sites, site.Name)
 	}
-	votesOn := map[string]map[string]bool{}
 	for _, s := range c.Stores() {
-		votesOn[s.Name] = map[string]bool{}
-		t.Stores = append(t.Stores, Store{s.Name, int(s.Site), "https://" + s.Address, creds.Client(s.Name), votesOn[s.Name]})
+		t.Stores = append(t.Stores, Store{s.Name, int(s.Site), "https://" + s.Address, creds.Client(s.Name)})
 	}
 	for _, ch := range c.Channels {
 		t.Cluster.Channels = append(t.Cluster.Channels, describe(ch))
-		for _, site := range c.Sites {
-			for _, tenure := range c.Tenures(site.Stores[0].Site, ch) {
-				votesOn[tenure.Store][ch.Name] = true
-			}
-		}
 	}
+	t.Follow(c)
 	for _, region := range c.Regions {
 		if keeps := region.Archive.Retention; keeps > 0 && (t.History == 0 || keeps < t.History) {
 			t.History = keeps
@@ -70,6 +67,25 @@ func NewTarget(c *config.Cluster, creds *pki.Credentials) *Target {
 		t.Source = &source.Client{HTTP: creds.Client(c.Source.Name), Address: c.Source.Address}
 	}
 	return t
+}
+
+// Follow adds the stores that a later plan gives the channels.
+func (t *Target) Follow(c *config.Cluster) {
+	t.votersMu.Lock()
+	defer t.votersMu.Unlock()
+	for _, ch := range c.Channels {
+		for _, site := range c.Sites {
+			for _, tenure := range c.Tenures(site.Stores[0].Site, ch) {
+				t.voters[[2]string{tenure.Store, ch.Name}] = true
+			}
+		}
+	}
+}
+
+func (t *Target) votesOn(store, channel string) bool {
+	t.votersMu.RLock()
+	defer t.votersMu.RUnlock()
+	return t.voters[[2]string{store, channel}]
 }
 
 func describe(slots *config.Channel) judge.Channel {
@@ -113,7 +129,7 @@ func (t *Target) regions() (regions [][]int) {
 // StoreOutage returns an outage, with no times, of the named store's share of its site.
 func (t *Target) StoreOutage(name string, part judge.Part) judge.Outage {
 	store := t.Stores[slices.IndexFunc(t.Stores, func(s Store) bool { return s.Name == name })]
-	return t.ShareOutage(t.Cluster.Sites[store.Site], part, func(channel string) bool { return store.Channels[channel] })
+	return t.ShareOutage(t.Cluster.Sites[store.Site], part, func(channel string) bool { return t.votesOn(name, channel) })
 }
 
 // ShareOutage returns an outage, with no times, of some of a site's channels.

@@ -1,0 +1,232 @@
+// Package mend decides when a channel gets another store or encoder at a site because its own has failed, and which.
+//
+// A [Watch] turns nodes' reports into verdicts: dead, sick, flapping or trusted. [Mender.Decide] turns those into reassignments, which
+// the control log's leader commits. The channel's voters then decide the move itself, so a wrong verdict costs work and never an answer.
+//
+// For example, store a1 dies. Ten seconds later no member has its reports, and neither b1 nor c1 has heard it. Its 50 channels go to a2, a3,
+// a4 and a5, which are the least busy stores of that site. If a1 comes back, it lends its copies and keeps none of the channels.
+//
+// Nothing here reads a clock or does I/O.
+package mend
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"lockstep/internal/control/draft"
+	"lockstep/internal/control/load"
+	"lockstep/internal/outcome"
+	"lockstep/internal/plan/config"
+)
+
+const (
+	// A site may have siteBurst reassignments at once, which is a full store's and its encoder's, and then sitePace a second.
+	siteBurst, sitePace = 1000, 100
+	// spreadOver is how many nodes share a failed one's channels, while they have room. Each store that takes one links to its other stores and its packagers.
+	spreadOver = 4
+	// lookAhead is how long before its start a channel is mended. A later one's store may well be back by then.
+	lookAhead = 2 * time.Minute
+	// settleTime is how long a node that came up after another went away waits for that one. The hosts of a site do not all start at once.
+	settleTime = time.Minute
+	// retryEvery is how often a channel that found no room looks again.
+	retryEvery = 2 * time.Second
+	// A store takes channels only if this share of its disk would still be free.
+	diskReserve = 0.1
+)
+
+// Plan is the plan as the leader has it.
+type Plan struct {
+	Nodes *config.Cluster
+	// Channel returns an active channel, or nil.
+	Channel func(name string) *config.Channel
+}
+
+// Shortage says that some channels of a failed node have nowhere to go.
+type Shortage struct {
+	Node     string `json:"node"`
+	Channels int    `json:"channels"`
+	Why      string `json:"why"`
+}
+
+// Mender decides on reassignments. The zero Mender is ready.
+type Mender struct {
+	Watch
+	paces     [outcome.Sites]*rate.Limiter
+	shortages map[string]shortage // by node
+}
+
+type shortage struct {
+	Shortage
+	at time.Duration
+}
+
+// Decide returns the reassignments that are due, and what cannot be mended for want of room. Observe must have seen the same nodes.
+//
+// It does nothing while a whole site is out of touch. This member may be the one that is cut off, and otherwise the other two sites
+// carry everything alone and are best left undisturbed.
+func (m *Mender) Decide(plan Plan, room *load.Room) (due []draft.Reassignment, short []Shortage) {
+	earlier := m.shortages
+	m.shortages = map[string]shortage{}
+	if plan.Nodes.ManualPlacement || !m.hasEverySite(plan.Nodes) {
+		return nil, nil
+	}
+	for site := range outcome.Site(outcome.Sites) {
+		if m.paces[site] == nil {
+			m.paces[site] = rate.NewLimiter(sitePace, siteBurst)
+		}
+		for _, name := range slices.Concat(storesOf(plan.Nodes.Sites[site]), encodersOf(plan.Nodes.Sites[site])) {
+			r := relief{Mender: m, plan: plan, room: room, site: site, failed: name, reason: m.Failure(name)}
+			if r.reason == "" {
+				continue
+			}
+			lack, lacked := earlier[name]
+			if !lacked || m.running-lack.at >= retryEvery {
+				r.run()
+				due, lack = append(due, r.due...), shortage{r.short, m.running}
+			}
+			if lack.Channels > 0 {
+				m.shortages[name], short = lack, append(short, lack.Shortage)
+			}
+		}
+	}
+	return due, short
+}
+
+// relief takes the channels off one failed node.
+type relief struct {
+	*Mender
+	plan           Plan
+	room           *load.Room
+	site           outcome.Site
+	failed, reason string
+
+	disk  map[string]int64 // given to each store so far
+	due   []draft.Reassignment
+	short Shortage
+}
+
+func (r *relief) run() {
+	c, now := r.plan.Nodes, r.room.Now()
+	channels := r.room.Channels(r.failed, load.Period{From: now.Unix(), To: now.Add(lookAhead).Unix()})
+	isStore := c.Store(r.failed) != nil
+	others := r.otherNodes(isStore)
+	if len(channels) == 0 || len(others) == 0 {
+		return // with no other node there is nothing to mend with, and nothing that more room would help
+	}
+	takers := r.takers(others)
+	r.disk = map[string]int64{}
+	for _, name := range channels {
+		ch := r.plan.Channel(name)
+		if r.paces[r.site].TokensAt(now) < 1 {
+			return
+		}
+		if ch == nil || ch.SlotFrom(now.Add(config.MinNotice)) >= ch.End {
+			continue
+		}
+		move := draft.Reassignment{Channel: name, Site: r.site, Reason: r.reason}
+		var err error
+		switch {
+		case isStore && r.mayReplaceStore(ch):
+			move.Store, err = r.pickStore(takers, ch)
+		case !isStore && r.mayReplaceEncoder(ch, others):
+			move.Encoder, err = r.pickEncoder(takers, ch)
+		default:
+			continue
+		}
+		if err != nil {
+			r.short = Shortage{r.failed, r.short.Channels + 1, err.Error()}
+			continue
+		}
+		r.paces[r.site].AllowN(now, 1)
+		r.due = append(r.due, move)
+	}
+}
+
+// otherNodes returns the site's other nodes of the same role, but for stores that carry no channels now or are to leave.
+func (r *relief) otherNodes(isStore bool) (names []string) {
+	c := r.plan.Nodes
+	if !isStore {
+		names = encodersOf(c.Sites[r.site])
+	}
+	for _, s := range c.Sites[r.site].Stores {
+		if isStore && !s.From.After(r.room.Now()) && s.Until.IsZero() && len(c.Group(s.Group).Packagers) > 0 {
+			names = append(names, s.Name)
+		}
+	}
+	return slices.DeleteFunc(names, func(name string) bool { return name == r.failed })
+}
+
+// takers returns those of some nodes that may take the failed one's channels, least busy first. One that was steady as the other
+// failed shows that the trouble is not the site's.
+func (r *relief) takers(nodes []string) (takers []string) {
+	away := min(max(r.nodes[r.failed].Silent-load.ReportEvery, witnessFor), settleTime)
+	shares := map[string]float64{}
+	for _, name := range nodes {
+		if r.Trusted(name) && r.nodes[name].Steady >= away && (r.nodes[r.failed].Heard || away == settleTime) {
+			takers, shares[name] = append(takers, name), r.room.Share(name, load.Onward(r.room.Now()), load.Demand{})
+		}
+	}
+	slices.SortStableFunc(takers, func(a, b string) int { return cmp.Compare(shares[a], shares[b]) })
+	return takers
+}
+
+// voters returns the stores that the plan has for a channel's next slot.
+func (r *relief) voters(ch *config.Channel) (names config.VoterSet) {
+	for site := range outcome.Site(outcome.Sites) {
+		names[site] = r.plan.Nodes.Tenures(site, ch).At(ch.SlotFrom(r.room.Now())).Store
+	}
+	return names
+}
+
+// mayReplaceStore demands the channel's other two voters, since they decide the move. If the store is still alive, they must be
+// better off than it is: disks that fill or crawl at several sites have a common cause, which would follow the channel.
+func (r *relief) mayReplaceStore(ch *config.Channel) bool {
+	voters, isDead := r.voters(ch), r.isDead(r.nodes[r.failed])
+	isUnfit := func(store string) bool {
+		return store != r.failed && (!r.isWitness(store) || !isDead && r.nodes[store].sickFor > FailedAfter/4)
+	}
+	return voters[r.site] == r.failed && !slices.ContainsFunc(voters[:], isUnfit)
+}
+
+// mayReplaceEncoder demands the word of the channel's store, which alone would hear the encoder, unless that is dead too.
+func (r *relief) mayReplaceEncoder(ch *config.Channel, others []string) bool {
+	c, store := r.plan.Nodes, r.voters(ch)[r.site]
+	canFollow := slices.ContainsFunc(others, func(encoder string) bool { return c.CanCut(r.site, ch, encoder) })
+	hasHadItsSay := r.isWitness(store) || r.nodes[store] != nil && r.isDead(r.nodes[store])
+	return c.EncoderOf(r.site, ch) == r.failed && canFollow && hasHadItsSay
+}
+
+func (r *relief) pickStore(takers []string, ch *config.Channel) (string, error) {
+	need := load.StoreDemand(r.plan.Nodes, ch, ch.SlotAt(r.room.Now()))
+	roomy := slices.DeleteFunc(slices.Clone(takers), func(store string) bool {
+		n := r.nodes[store]
+		return n.Disk > 0 && float64(n.Used+r.disk[store]+need.Disk) > (1-diskReserve)*float64(n.Disk)
+	})
+	if len(roomy) == 0 && len(takers) > 0 {
+		return "", fmt.Errorf("%s has too little free disk", takers[0])
+	}
+	store, err := r.pick(roomy, ch, need)
+	r.disk[store] += need.Disk
+	return store, err
+}
+
+func (r *relief) pickEncoder(takers []string, ch *config.Channel) (string, error) {
+	able := slices.DeleteFunc(slices.Clone(takers), func(encoder string) bool { return !r.plan.Nodes.CanCut(r.site, ch, encoder) })
+	return r.pick(able, ch, load.EncoderDemand(ch, ch.SlotAt(r.room.Now())))
+}
+
+func (r *relief) pick(nodes []string, ch *config.Channel, need load.Demand) (node string, err error) {
+	err = errors.New("no other at its site has been well for long enough")
+	for few := range slices.Chunk(nodes, spreadOver) {
+		node, err = r.room.Pick(few, load.Rest(ch, r.room.Now()), need)
+		if err == nil {
+			break
+		}
+	}
+	return node, err
+}

@@ -1,0 +1,168 @@
+package mend
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"lockstep/internal/control/load"
+	"lockstep/internal/outcome"
+	"lockstep/internal/plan/config"
+)
+
+const (
+	// FailedAfter is how long a node is dead or sick before it loses its channels. That is longer than a restart.
+	FailedAfter = 10 * time.Second
+	// witnessFor is how long the stores around a silent node must have been in touch, and not have heard it.
+	witnessFor = FailedAfter / 2
+	// slowWrite is the longest write of a disk that does not crawl. A slot needs three in a row.
+	slowWrite = 500 * time.Millisecond
+
+	// A node that lapses flapLapses times within flapWithin has failed, though it was never away for long.
+	flapLapses, flapWithin = 4, 2 * time.Minute
+	// After a lapse a node must be steady for firstProbation before it is given channels. That doubles with each further lapse
+	// within lapseMemory, up to longestProbation.
+	firstProbation, longestProbation, lapseMemory = 15 * time.Second, 16 * time.Minute, time.Hour
+	maxLapses                                     = 8
+)
+
+// Watch is what a member makes of the reports over time. Every member keeps one, so a new leader need not begin again.
+// Its durations count only time in which the member ran. The zero Watch has seen nothing.
+type Watch struct {
+	observed time.Time
+	running  time.Duration
+	nodes    map[string]*node
+}
+
+// node is the history of one store or encoder. Its times are by Watch.running.
+type node struct {
+	load.Health
+	vouchedAt time.Duration // when a store in touch last heard it
+	awayAt    time.Duration // when it was last out of touch, or restarted
+	missed    bool          // nobody has heard it for a while, and it is not back yet
+	// sickFor rises while its disk fails or crawls and falls otherwise, so that one good write in a hundred hides nothing.
+	sickFor  time.Duration
+	sickness string
+	isSick   bool            // from when sickFor reaches FailedAfter until it has halved
+	lapses   []time.Duration // its own restarts, absences and sicknesses, and not its whole site's
+}
+
+func (n *node) inTouch() bool { return n.Heard && n.Silent < load.SilentAfter }
+
+// Observe takes in the newest reports. Call it several times in each load.ReportEvery.
+func (w *Watch) Observe(c *config.Cluster, room *load.Room) {
+	var passed time.Duration
+	if !w.observed.IsZero() {
+		passed = min(max(room.Now().Sub(w.observed), 0), load.ReportEvery/2)
+	}
+	w.observed, w.running = room.Now(), w.running+passed
+	known := w.nodes
+	w.nodes = make(map[string]*node, len(known))
+	for _, site := range c.Sites {
+		var siteSteady time.Duration
+		for _, s := range site.Stores {
+			siteSteady = max(siteSteady, room.Health(s.Name).Steady)
+		}
+		for _, name := range slices.Concat(storesOf(site), encodersOf(site)) {
+			w.nodes[name] = cmp.Or(known[name], &node{vouchedAt: w.running})
+			w.observe(w.nodes[name], room.Health(name), siteSteady, passed)
+		}
+	}
+	for _, n := range w.nodes {
+		for _, heard := range n.Hears {
+			if n.inTouch() && w.nodes[heard] != nil {
+				w.nodes[heard].vouchedAt = w.running
+			}
+		}
+	}
+}
+
+func (w *Watch) observe(n *node, h load.Health, siteSteady, passed time.Duration) {
+	restarted, wasSick := n.Heard && h.Boot != n.Boot, n.isSick
+	siteStayed := siteSteady > n.Silent+load.SilentAfter
+	n.Health = h
+	returned := n.missed && n.inTouch()
+	n.missed = n.Heard && !n.inTouch() && (n.missed || w.running-n.vouchedAt > load.ReportEvery)
+	if restarted || !n.inTouch() {
+		n.awayAt = w.running
+	}
+	n.observeDisk(passed)
+	if (restarted || returned) && siteStayed || n.isSick && !wasSick {
+		n.lapses = append(n.lapses[max(0, len(n.lapses)-maxLapses+1):], w.running)
+	}
+	n.lapses = slices.DeleteFunc(n.lapses, func(at time.Duration) bool { return w.running-at > lapseMemory })
+}
+
+func (n *node) observeDisk(passed time.Duration) {
+	sickness := n.Trouble
+	if sickness == "" && n.WriteTime > slowWrite {
+		sickness = fmt.Sprintf("a write takes %s", n.WriteTime.Round(10*time.Millisecond))
+	}
+	if sickness != "" && n.inTouch() {
+		n.sickFor, n.sickness = min(n.sickFor+passed, FailedAfter), sickness
+	} else {
+		n.sickFor = max(n.sickFor-passed/2, 0)
+	}
+	n.isSick = n.sickFor == FailedAfter || n.isSick && n.sickFor > FailedAfter/2
+}
+
+// isDead needs more than this member's own view, since it may be the one that is cut off.
+func (w *Watch) isDead(n *node) bool {
+	return n.Silent >= FailedAfter && w.running-n.vouchedAt >= witnessFor
+}
+
+// isWitness reports whether a store has been in touch for long enough to have heard its peers, and to decide with them.
+func (w *Watch) isWitness(store string) bool {
+	n := w.nodes[store]
+	return n != nil && w.running-n.awayAt >= witnessFor
+}
+
+// Failure returns why a store or encoder should lose its channels, or "" if it should not.
+func (w *Watch) Failure(name string) string {
+	n := w.nodes[name]
+	switch {
+	case n == nil:
+		return ""
+	case w.isDead(n):
+		return fmt.Sprintf("%s has been silent for %s", name, n.Silent.Round(time.Second))
+	case n.isSick:
+		return fmt.Sprintf("%s is sick: %.200s", name, n.sickness)
+	case len(n.lapses) >= flapLapses && w.running-n.lapses[len(n.lapses)-flapLapses] <= flapWithin && n.Steady < FailedAfter:
+		return fmt.Sprintf("%s has restarted or been away %d times within %s", name, flapLapses, flapWithin)
+	}
+	return ""
+}
+
+// Trusted reports whether a store or encoder may be given channels: it is well, and has served any probation.
+func (w *Watch) Trusted(name string) bool {
+	n := w.nodes[name]
+	if n == nil || !n.Well() || n.sickFor > FailedAfter/4 {
+		return false
+	}
+	return len(n.lapses) == 0 || n.Steady >= min(firstProbation<<(len(n.lapses)-1), longestProbation)
+}
+
+// hasEverySite is false if this member hears no store of some site.
+func (w *Watch) hasEverySite(c *config.Cluster) bool {
+	for site := range outcome.Sites {
+		if !slices.ContainsFunc(storesOf(c.Sites[site]), w.isWitness) {
+			return false
+		}
+	}
+	return true
+}
+
+func storesOf(site config.Site) (names []string) {
+	for _, s := range site.Stores {
+		names = append(names, s.Name)
+	}
+	return names
+}
+
+func encodersOf(site config.Site) (names []string) {
+	for _, e := range site.Encoders {
+		names = append(names, e.Name)
+	}
+	return names
+}

@@ -1,0 +1,92 @@
+package controlnode
+
+import (
+	"context"
+	"errors"
+	"sync/atomic"
+	"time"
+
+	"lockstep/internal/base/flight"
+	"lockstep/internal/control/draft"
+	"lockstep/internal/control/load"
+	"lockstep/internal/control/mend"
+	"lockstep/internal/control/raftlog"
+	"lockstep/internal/control/state"
+	"lockstep/internal/plan/config"
+)
+
+// Mending is a member's account of it. Only the leader mends.
+type Mending struct {
+	Made      int64           `json:"made,omitempty"` // reassignments, since the store started
+	Shortages []mend.Shortage `json:"shortages,omitempty"`
+}
+
+// mending is a member's part in package mend. It has a goroutine of its own, since other chores may wait for a dead store.
+type mending struct {
+	mender    mend.Mender // only within loads.Look
+	reported  string      // the last failure, so that it is logged once
+	made      atomic.Int64
+	shortages atomic.Pointer[[]mend.Shortage]
+}
+
+func (m *mending) status() Mending {
+	s := Mending{Made: m.made.Load()}
+	shortages := m.shortages.Load()
+	if shortages != nil {
+		s.Shortages = *shortages
+	}
+	return s
+}
+
+func (m *member) mendOnce(ctx context.Context) {
+	err := flight.Contain(func() error { return m.mend(ctx) })
+	if err != nil && !errors.Is(err, raftlog.ErrNoQuorum) && ctx.Err() == nil && err.Error() != m.mending.reported {
+		m.mending.reported = err.Error()
+		m.Log.Warn("some channels of a failed node could not be reassigned; that will be tried again", "cause", err)
+	}
+}
+
+func (m *member) mend(ctx context.Context) error {
+	topology := m.state.Topology()
+	if topology == nil {
+		return nil
+	}
+	nodes, err := topology.Parsed()
+	if err != nil {
+		return err
+	}
+	plan := mend.Plan{Nodes: nodes.Nodes(), Channel: func(name string) *config.Channel { return activeChannel(m.state, nodes, name) }}
+	leads := m.Current() && m.Status().Leads()
+	var due []draft.Reassignment
+	var shortages []mend.Shortage
+	m.loads.Look(time.Now(), func(room *load.Room) {
+		m.mending.mender.Observe(plan.Nodes, room)
+		if leads {
+			due, shortages = m.mending.mender.Decide(plan, room)
+		}
+	})
+	m.mending.shortages.Store(&shortages)
+	if len(due) == 0 {
+		return nil
+	}
+	made, err := m.api.Reassign(ctx, due)
+	m.mending.made.Add(int64(len(made)))
+	counts := map[string]int{}
+	for _, r := range made {
+		counts[r.Reason]++
+	}
+	for reason, count := range counts {
+		m.Log.Info("channels have been reassigned", "channels", count, "because", reason)
+	}
+	return err
+}
+
+// activeChannel returns nil for one that this release cannot read, too.
+func activeChannel(plan *state.State, nodes *config.Topology, name string) *config.Channel {
+	record := plan.Channel(name)
+	if record == nil || record.Stage != state.Active {
+		return nil
+	}
+	ch, _ := record.Read(nodes)
+	return ch
+}
