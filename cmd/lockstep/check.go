@@ -8,6 +8,7 @@ import (
 	"os"
 	"time"
 
+	"lockstep/internal/node/controlnode"
 	"lockstep/internal/transport/pki"
 	"lockstep/internal/verify/judge"
 	"lockstep/internal/verify/judge/watch"
@@ -49,6 +50,7 @@ func (c *checkCmd) Run(ctx context.Context) error {
 		return err
 	}
 	defer record.Close()
+	controlnode.NewObserver(cluster, creds).Follow(ctx).OnChange(target.Follow) // channels may change their stores meanwhile
 	watcher, err := watch.New(target, watch.Options{
 		Sampling: judge.Sampling{Playlists: c.Playlists, Bodies: c.Bodies, Hops: c.Hops, Reread: c.Reread},
 		Shard:    c.Shard, Seed: rand.Uint64(), Probe: true, Patience: watch.DefaultPatience,

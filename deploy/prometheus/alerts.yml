@@ -289,6 +289,12 @@ groups:
         labels: {severity: page}
         annotations:
           summary: 'A node had changes to the plan that the control log has lost.'
+      - alert: LockstepNoRoomToMend
+        expr: max(lockstep_control_unmended_channels) > 0
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: '{{ $value }} channels have lost a store or an encoder, and no other at its site can take them.'
       - alert: LockstepClockSkew
         expr: lockstep_store_source_offset_max_seconds > 30
         for: 5m

@@ -23,8 +23,9 @@ type storeNode struct {
 
 	votes     *folder
 	votesLog  *statelog.Log
-	pending   *store.Write // started, and not yet on the disk
-	writing   bool         // set by each write, for a fault that waits for one
+	pending   *store.Write  // started, and not yet on the disk
+	writing   bool          // set by each write, for a fault that waits for one
+	writeTime time.Duration // of the last that began
 	media     mediaLog
 	disk      diskFaults
 	pressed   bool          // its disk has been under pressure
@@ -153,6 +154,7 @@ func (s *storeNode) Write(w store.Write) {
 	}
 	s.pending, s.writing, s.untold = &w, true, s.untold+1
 	took := s.syncTime(s.disk.slowVotes)
+	s.writeTime = took
 	s.later(took*3/4, func() {
 		if s.disk.votesFail > 0 && s.dice.chance(0.5) {
 			s.crash()

@@ -188,7 +188,7 @@ func (r *relief) voters(ch *config.Channel) (names config.VoterSet) {
 func (r *relief) mayReplaceStore(ch *config.Channel) bool {
 	voters, isDead := r.voters(ch), r.isDead(r.nodes[r.failed])
 	isUnfit := func(store string) bool {
-		return store != r.failed && (!r.isWitness(store) || !isDead && r.nodes[store].sickFor > FailedAfter/4)
+		return store != r.failed && (!r.isWitness(store) || !isDead && r.nodes[store].sickFor > ailingAfter)
 	}
 	return voters[r.site] == r.failed && !slices.ContainsFunc(voters[:], isUnfit)
 }

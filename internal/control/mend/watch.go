@@ -14,6 +14,8 @@ import (
 const (
 	// FailedAfter is how long a node is dead or sick before it loses its channels. That is longer than a restart.
 	FailedAfter = 10 * time.Second
+	// sickAfter is FailedAfter, less the time that a sickness takes to show in a report. A node is ailing well before.
+	sickAfter, ailingAfter = FailedAfter - 2*load.ReportEvery, 2 * load.ReportEvery
 	// witnessFor is how long the stores around a silent node must have been in touch, and not have heard it.
 	witnessFor = FailedAfter / 2
 	// slowWrite is the longest write of a disk that does not crawl. A slot needs three in a row.
@@ -44,7 +46,7 @@ type node struct {
 	// sickFor rises while its disk fails or crawls and falls otherwise, so that one good write in a hundred hides nothing.
 	sickFor  time.Duration
 	sickness string
-	isSick   bool            // from when sickFor reaches FailedAfter until it has halved
+	isSick   bool            // from when sickFor reaches sickAfter until it has halved
 	lapses   []time.Duration // its own restarts, absences and sicknesses, and not its whole site's
 }
 
@@ -100,11 +102,11 @@ func (n *node) observeDisk(passed time.Duration) {
 		sickness = fmt.Sprintf("a write takes %s", n.WriteTime.Round(10*time.Millisecond))
 	}
 	if sickness != "" && n.inTouch() {
-		n.sickFor, n.sickness = min(n.sickFor+passed, FailedAfter), sickness
+		n.sickFor, n.sickness = min(n.sickFor+passed, sickAfter), sickness
 	} else {
 		n.sickFor = max(n.sickFor-passed/2, 0)
 	}
-	n.isSick = n.sickFor == FailedAfter || n.isSick && n.sickFor > FailedAfter/2
+	n.isSick = n.sickFor == sickAfter || n.isSick && n.sickFor > sickAfter/2
 }
 
 // isDead needs more than this member's own view, since it may be the one that is cut off.
@@ -137,7 +139,7 @@ func (w *Watch) Failure(name string) string {
 // Trusted reports whether a store or encoder may be given channels: it is well, and has served any probation.
 func (w *Watch) Trusted(name string) bool {
 	n := w.nodes[name]
-	if n == nil || !n.Well() || n.sickFor > FailedAfter/4 {
+	if n == nil || !n.Well() || n.sickFor > ailingAfter {
 		return false
 	}
 	return len(n.lapses) == 0 || n.Steady >= min(firstProbation<<(len(n.lapses)-1), longestProbation)

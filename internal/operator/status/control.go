@@ -19,7 +19,7 @@ type Control struct {
 
 func controlOf(c *config.Cluster, got answers) (control Control) {
 	var told, awaitsImport bool
-	var importWaits, forkedAt string
+	var importWaits, forkedAt, unmended string
 	for _, s := range c.Stores() {
 		said := got.stores[s.Name].said.Control
 		if said == nil {
@@ -36,6 +36,9 @@ func controlOf(c *config.Cluster, got answers) (control Control) {
 		for _, fork := range said.Member.Forks {
 			forkedAt = fork.Node
 		}
+		for _, lack := range said.Mending.Shortages {
+			unmended = fmt.Sprintf("%s has failed, and %d of its channels have nowhere to go: %s", lack.Node, lack.Channels, lack.Why)
+		}
 	}
 	switch {
 	case !told:
@@ -46,6 +49,8 @@ func controlOf(c *config.Cluster, got answers) (control Control) {
 		control.Health = Health{Degraded, "it has no quorum, so changes and the deletion of recordings wait"}
 	case forkedAt != "":
 		control.Health = Health{Degraded, forkedAt + " had changes that it has lost; see `lockstep control status`"}
+	case unmended != "":
+		control.Health = Health{Degraded, unmended}
 	default:
 		control.Health = Health{OK, fmt.Sprintf("revision %d; %s leads, and %d of 3 members vote", control.Revision, control.Leader, len(control.Voting))}
 	}
