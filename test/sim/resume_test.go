@@ -19,11 +19,11 @@ const (
 	referenceSeeds    = 3
 )
 
-func buildReference(w *world, parts int64) {
-	buildChannels(w, referenceChannels, parts, 50)
+func buildReference(w *world, parts int64, settings ...setting) {
+	buildChannels(w, referenceChannels, parts, 50, settings...)
 	var published int64
 	for _, ch := range w.channels {
-		rows := w.packagers[0].views[ch].Rows
+		rows := w.ownerOf(ch).views[ch].Rows
 		for _, row := range rows[len(rows)-int(ch.Slots(2)):] {
 			for _, choice := range row.Tracks {
 				published += int64(choice.Size)
@@ -34,7 +34,7 @@ func buildReference(w *world, parts int64) {
 }
 
 // buildChannels puts so many channels on air, over links with no limit. A byte of their media stands for bulk real ones.
-func buildChannels(w *world, channels int, parts int64, bulk int) {
+func buildChannels(w *world, channels int, parts int64, bulk int, settings ...setting) {
 	c := w.drawCluster()
 	w.habits = habits{sync: 5 * ms, tick: 20 * ms, minPart: 1 << 20, leases: true, ordered: true, asking: 2 * time.Second}
 	c.Window, c.RepairAfter, c.Standby, c.Retention, c.ArchiveSpan = config.DefaultWindow, config.DefaultRepairAfter, false, 10*time.Minute, 1000
@@ -57,6 +57,9 @@ func buildChannels(w *world, channels int, parts int64, bulk int) {
 		ch.Tracks = append(ch.Tracks, audio(ch.Segment, 8000))
 		c.Channels = append(c.Channels, cutInto(ch, parts))
 	}
+	for _, set := range settings {
+		set(w, c)
+	}
 	w.build(c)
 	w.weight, w.bulk, w.linkRate, w.catchUp = 1, bulk, 0, time.Minute // lag is judged here
 	for a := range outcome.Sites {
@@ -67,10 +70,14 @@ func buildChannels(w *world, channels int, parts int64, bulk int) {
 	w.runFor(12 * time.Second)
 }
 
+func (w *world) ownerOf(ch *channel) *packagerNode {
+	return w.processes[w.cluster.Owners(w.cluster.Regions[0].Name, ch.Channel)[0]].node.(*packagerNode)
+}
+
 // trailing returns how long the oldest slot that is not listed has been over.
 func (w *world) trailing() (worst time.Duration) {
 	for _, ch := range w.channels {
-		worst = max(worst, w.live(ch)-ch.Segment.Times(w.packagers[0].views[ch].Edge+2))
+		worst = max(worst, w.live(ch)-ch.Segment.Times(w.ownerOf(ch).views[ch].Edge+2))
 	}
 	return worst
 }
@@ -116,12 +123,12 @@ func (w *world) repaired() bool {
 	return true
 }
 
-func onReference(t *testing.T, parts int64, story func(*testing.T, *world)) {
+func onReference(t *testing.T, parts int64, story func(*testing.T, *world), settings ...setting) {
 	for seed := range uint64(referenceSeeds) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			r := play(seed, nil, func(w *world) {
-				buildReference(w, parts)
+				buildReference(w, parts, settings...)
 				w.runFor(w.segment() * time.Duration(seed) / referenceSeeds)
 				story(t, w)
 			})

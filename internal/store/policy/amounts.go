@@ -29,7 +29,7 @@ const (
 	MinCharge = 32 << 10
 	// MinOnLink is what it counts as against a link's capacity, with its request, its framing and the votes that follow.
 	MinOnLink = 4 << 10
-	// HushFlow is the least that HushTime allows, so that a store with few channels still makes headway.
+	// HushFlow is the least that HushTime allows a site's stores between them, so that a site with few channels still makes headway.
 	HushFlow = 1 << 20
 	// Trickle is how many background fetches from a site go on while the live window waits for it.
 	Trickle = 2

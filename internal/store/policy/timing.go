@@ -147,6 +147,8 @@ const (
 	// Links are sized by the bitrate, so that is about the most by which those bytes delay a slot's last ones.
 	// At other times it asks for more, until a link's queue is this long.
 	HushTime = 20 * time.Millisecond
+	// LongestRest bounds the pause after a background fetch that was larger than the store's share of the link.
+	LongestRest = 2 * time.Second
 	// ScrubEvery and MoveEvery are how often the host asks for copies to check and to move. Moves are
 	// the more pressing, since they make room.
 	ScrubEvery, MoveEvery = 250 * time.Millisecond, 50 * time.Millisecond

@@ -22,6 +22,10 @@ type flow struct {
 	growth  int64 // what it may have under way, less policy.FirstFlow
 
 	headroom headroom // of a background class
+	last     struct { // fetch to end
+		size int64
+		took time.Duration
+	}
 }
 
 func (f *flow) begin(size int64) { f.add(1, size) }
@@ -43,6 +47,7 @@ func (f *flow) end(size int64, took time.Duration) {
 	} else if 2*f.bytes >= policy.FirstFlow+f.growth {
 		f.growth = min(f.growth+charge, policy.MaxFlow-policy.FirstFlow)
 	}
+	f.last.size, f.last.took = size, took
 	f.add(-1, size)
 }
 
@@ -57,7 +62,7 @@ func (s *Scheduler) HasRoom(l policy.FetchClass, from *health.Peer) bool {
 		return false
 	case s.catchingUp(from.Site) && (flow.running >= policy.Trickle || s.pending[from.Site] > 0):
 		return false
-	case flow.onLink >= s.ceiling(l, from):
+	case flow.onLink >= s.ceiling(l, from), s.rests(flow, s.ceiling(l, from)):
 		return false
 	}
 	return flow.large < maxFetches[l] && flow.bytes < policy.FirstFlow+flow.growth

@@ -41,11 +41,24 @@ func (s *Scheduler) ceiling(l policy.FetchClass, from *health.Peer) int64 {
 	if l == policy.BacklogFetch {
 		least += from.BestRoundTrip() * 3 / 2
 	}
-	ceiling := max(policy.HushFlow, int64(float64(s.liveRate)*least.Seconds()))
+	ceiling := max(policy.HushFlow/s.siteStores(), int64(float64(s.liveRate)*least.Seconds()))
 	if s.hushed() {
 		return ceiling
 	}
 	return ceiling + s.flows[l][from.Site].headroom.left(s.book.Clock.Running())
+}
+
+func (s *Scheduler) siteStores() int64 {
+	return int64(max(1, len(s.book.Cluster.Sites[s.book.Site].Stores)))
+}
+
+// rests reports whether a background flow is still making up for a segment that was larger than its ceiling. One segment
+// at a time from each of a site's many stores would fill a link. So a site may be over its ceilings by one segment in all, and
+// each of its stores rests until its average is down to its share of that.
+func (s *Scheduler) rests(f *flow, ceiling int64) bool {
+	allowed := ceiling + f.last.size/s.siteStores()
+	rest := time.Duration(float64(f.last.took) * (float64(f.last.size)/float64(allowed) - 1))
+	return s.book.Clock.RanSince(f.headroom.at) < min(rest, policy.LongestRest)
 }
 
 // hush keeps the links clear for the end of a slot whose last bytes must cross, in so much time. Its offers, bytes
@@ -59,9 +72,10 @@ func (s *Scheduler) hush(in time.Duration) {
 func (s *Scheduler) hushed() bool { return s.book.Clock.Now.Mono < s.hushedUntil }
 
 // measureLiveRate returns how many bytes a second the store's channels put on a link: as configured, or as last decided if that is more.
+// It leaves out those that only other stores of its group vote on, so that the rates of a site's stores add up to the site's.
 func (s *Scheduler) measureLiveRate() (rate int64) {
 	for _, ch := range s.book.Channels() {
-		if !ch.Active() {
+		if !ch.Active() || !ch.IsMember() {
 			continue
 		}
 		for i, t := range ch.Tracks {
