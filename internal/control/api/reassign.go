@@ -89,3 +89,13 @@ func (s *Server) TidyAssignments(ctx context.Context) error {
 	}
 	return err
 }
+
+// ReplaceMember makes a store its site's control member, in the cluster's own name.
+func (s *Server) ReplaceMember(ctx context.Context, store, reason string) error {
+	d := draft.New(s.state, Cluster, s.now())
+	err := d.MakeMember(store, reason)
+	if err != nil {
+		return err
+	}
+	return s.commitOwn(ctx, d)
+}

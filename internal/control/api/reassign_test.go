@@ -98,3 +98,24 @@ func TestARefusedReassignmentHoldsUpNoOther(t *testing.T) {
 	}
 	c.expectAtFirstSite("a-store-1", "a-store-1", "a-encoder-0")
 }
+
+func TestAReplacedMemberStaysReplacedWhenTheOldFileIsEdited(t *testing.T) {
+	text := strings.Replace(planText(2, ""), "name: a-store-0,", "name: a-store-0, member: true,", 1)
+	c := newCluster(t, text)
+	c.must(c.members[0].ReplaceMember(t.Context(), "a-store-1", "a-store-0 is dead"))
+	c.admin().expect(200, "POST /v1/apply", c.application(strings.Replace(text, "'a0:1'", "'a0:7'", 1), ""))
+	if member := c.plan().Members()[0]; member.Name != "a-store-1" {
+		t.Errorf("the member is %v", member)
+	}
+}
+
+func TestADeadStoreAndItsEncoderCanLeaveThePlanAfterMending(t *testing.T) {
+	c := newCluster(t, planText(2, ""))
+	c.reassign(draft.Reassignment{Channel: "news", Store: "a-store-1", Encoder: "a-encoder-1"})
+	c.admin().expect(200, "PATCH /v1/nodes", `{"a-store-0": {"until": `+c.in(time.Minute)+`},
+		"a-store-9": {"role": "store", "site": "a", "address": "a9:1", "from": `+c.in(time.Minute)+`}}`)
+	c.wait(time.Hour)
+	c.recordedToNow()
+	c.admin().expect(200, "PATCH /v1/nodes", `{"a-store-0": null, "a-encoder-0": null, "a-store-9": {"from": null}}`)
+	c.expectAtFirstSite("b-store-0", "a-store-1", "a-encoder-1")
+}

@@ -249,3 +249,14 @@ func TestAFeedKeepsItsEncoderUnlessAnotherWouldGetIt(t *testing.T) {
 		r.expect(want)
 	}
 }
+
+func TestAControlMemberIsReplacedAMinuteAfterItsChannels(t *testing.T) {
+	r := newRig(t, 3, 1)
+	r.down["b0"], r.reports["b1"].Trouble = true, "EIO"
+	for _, want := range []string{"", "b2"} {
+		r.run(replaceMemberAfter)
+		if store, _ := r.NextMember(r.plan); store != want {
+			t.Errorf("got %q, want %q", store, want)
+		}
+	}
+}

@@ -42,6 +42,7 @@ type node struct {
 	load.Health
 	vouchedAt time.Duration // when a store in touch last heard it
 	awayAt    time.Duration // when it was last out of touch, or restarted
+	soundAt   time.Duration // when it last had no Failure
 	missed    bool          // nobody has heard it for a while, and it is not back yet
 	// sickFor rises while its disk fails or crawls and falls otherwise, so that one good write in a hundred hides nothing.
 	sickFor  time.Duration
@@ -69,6 +70,9 @@ func (w *Watch) Observe(c *config.Cluster, room *load.Room) {
 		for _, name := range slices.Concat(storesOf(site), encodersOf(site)) {
 			w.nodes[name] = cmp.Or(known[name], &node{vouchedAt: w.running})
 			w.observe(w.nodes[name], room.Health(name), siteSteady, passed)
+			if w.Failure(name) == "" {
+				w.nodes[name].soundAt = w.running
+			}
 		}
 	}
 	for _, n := range w.nodes {

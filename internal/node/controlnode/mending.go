@@ -42,7 +42,7 @@ func (m *member) mendOnce(ctx context.Context) {
 	err := flight.Contain(func() error { return m.mend(ctx) })
 	if err != nil && !errors.Is(err, raftlog.ErrNoQuorum) && ctx.Err() == nil && err.Error() != m.mending.reported {
 		m.mending.reported = err.Error()
-		m.Log.Warn("some channels of a failed node could not be reassigned; that will be tried again", "cause", err)
+		m.Log.Warn("a failed node could not be wholly replaced; that will be tried again", "cause", err)
 	}
 }
 
@@ -59,16 +59,25 @@ func (m *member) mend(ctx context.Context) error {
 	leads := m.Current() && m.Status().Leads()
 	var due []draft.Reassignment
 	var shortages []mend.Shortage
+	var nextMember, why string
 	m.loads.Look(time.Now(), func(room *load.Room) {
 		m.mending.mender.Observe(plan.Nodes, room)
 		if leads {
 			due, shortages = m.mending.mender.Decide(plan, room)
+			nextMember, why = m.mending.mender.NextMember(plan.Nodes)
 		}
 	})
 	m.mending.shortages.Store(&shortages)
-	if len(due) == 0 {
-		return nil
+	switch {
+	case len(due) > 0:
+		return m.reassign(ctx, due)
+	case nextMember != "":
+		return m.api.ReplaceMember(ctx, nextMember, why)
 	}
+	return nil
+}
+
+func (m *member) reassign(ctx context.Context, due []draft.Reassignment) error {
 	made, err := m.api.Reassign(ctx, due)
 	m.mending.made.Add(int64(len(made)))
 	counts := map[string]int{}
