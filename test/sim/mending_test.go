@@ -9,7 +9,7 @@ import (
 	"testing"
 )
 
-var mendingSeeds = flag.Uint64("mending-seeds", 24, "how many seeds play a cluster that mends itself, from -first on; 1 prints every event")
+var mendingSeeds = flag.Uint64("mending-seeds", 32, "how many seeds play a cluster that mends itself, from -first on; 1 prints every event")
 
 func TestMendingKeepsEveryPromise(t *testing.T) {
 	var mended atomic.Uint64

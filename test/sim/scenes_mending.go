@@ -56,6 +56,8 @@ var mendingStories = []struct {
 	{"a store fails, and then another site falls silent", func(m *menders) {
 		s := m.storeAt(m.unlucky)
 		defer m.demandMedia()()
+		defer each(m.regions, func(r *region) func() { return add(&r.outages, 1) })() // so that there is something to copy
+		m.runFor(3 * m.segment())
 		defer m.fail(s)()
 		m.onTime = true
 		m.during(votersWithin, nothing)

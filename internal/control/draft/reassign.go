@@ -16,7 +16,7 @@ type Reassignment struct {
 	Site    outcome.Site
 	Store   string    // of that site, in any group; "" leaves the store as it is
 	Encoder string    // likewise. It takes over as soon as it hears of the change
-	From    time.Time // when the store takes over; zero for at once
+	From    time.Time // when the store takes over; zero for at once, which is only for replacing one that has failed
 	Reason  string    // for the history
 }
 

@@ -24,7 +24,7 @@ type Assignment struct {
 	Site  outcome.Site `json:"site"`
 	From  time.Time    `json:"from"`
 	Store string       `json:"store,omitempty"` // "" gives the site back to the group
-	// AtOnce says that the voters need not wait for From, which a source that runs late may be minutes short of.
+	// AtOnce says that the store before it has failed. The voters make up its copies, and do not wait for From, which a source that runs late may be minutes short of.
 	AtOnce bool `json:"at_once,omitempty"`
 	// Group is the store's; see Cluster.Resolve.
 	Group string `json:"-"`

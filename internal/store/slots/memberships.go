@@ -110,10 +110,10 @@ func (ch *Channel) AllOverloaded(n timeline.Slot) bool {
 	return overloaded > 0 && well < 2
 }
 
-// NoteMissed reports whether another of the membership's peers is now presumed down.
-func (s *Membership) NoteMissed(looks [outcome.Sites]policy.Peer) bool {
+// NoteMissed reports whether another of the membership's peers is now presumed down. Those that have failed are, even if they still talk.
+func (s *Membership) NoteMissed(looks [outcome.Sites]policy.Peer, failed outcome.SiteSet) bool {
 	before := s.Missed
-	s.Missed = 0
+	s.Missed = failed
 	for site, look := range looks {
 		if look.Silent >= policy.PresumedDown || !look.Live && before.Has(outcome.Site(site)) {
 			s.Missed = s.Missed.With(outcome.Site(site))

@@ -66,10 +66,30 @@ func (t *Track) AnswerForAll() {
 // WatchHolders makes up for a store once it is presumed down, also for one that has handed its membership on.
 func (ch *Channel) WatchHolders() {
 	for i := range ch.Memberships {
-		if membership := &ch.Memberships[i]; membership.Mine && membership.To > ch.retention.ArchivedBelow() && membership.NoteMissed(ch.Looks(membership.From)) {
+		membership := &ch.Memberships[i]
+		if !membership.Mine || membership.To <= ch.retention.ArchivedBelow() {
+			continue
+		}
+		newlyMissed := membership.NoteMissed(ch.Looks(membership.From), ch.failedPeers(membership))
+		if newlyMissed {
 			ch.makeUpFor(max(membership.From, ch.retention.ArchivedBelow()), membership.To)
 		}
 	}
+}
+
+// failedPeers returns the sites at which the plan has taken the channel from a membership's peer because that has failed.
+// A disk that fails or crawls may be about to lose its copies.
+func (ch *Channel) failedPeers(membership *slots.Membership) (failed outcome.SiteSet) {
+	for _, p := range membership.Peers {
+		if p == nil {
+			continue
+		}
+		from, tenures := ch.Cfg.AssignedAtOnce(p.Site), ch.Tenures[p.Site]
+		if membership.From < from && tenures.At(from-1).Store == p.Name && tenures.At(from).Store != p.Name {
+			failed = failed.With(p.Site)
+		}
+	}
+	return failed
 }
 
 func (ch *Channel) makeUpFor(from, to timeline.Slot) {
