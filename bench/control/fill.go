@@ -80,7 +80,7 @@ func largeSeed(c *controlrig.Cluster) (*state.Change, error) {
 	for i := range *ended {
 		archived := *over
 		keys := over.Keys.Keys()
-		archived.Name, archived.Stage, archived.Tags, archived.Bitrate = fmt.Sprint("match", i), state.Archived, nil, 0
+		archived.Name, archived.Stage, archived.Tags = fmt.Sprint("match", i), state.Archived, nil
 		keys["name"] = archived.Name
 		archived.Keys = document.Of(keys)
 		seed.Channels = append(seed.Channels, &archived)

@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"lockstep/internal/control/draft"
+	"lockstep/internal/control/load"
 	"lockstep/internal/control/raftlog"
 	"lockstep/internal/control/state"
 	"lockstep/internal/plan/config"
@@ -31,6 +32,8 @@ type Server struct {
 	// AskStore and AskEnds may be set before the first call.
 	AskStore AskStore
 	AskEnds  AskEnds
+	// Loads is to be given nodes' reports. Until it has any, channels are placed by their bookings alone, and none is refused for lack of room.
+	Loads *load.Tracker
 
 	state  *state.State
 	log    raftlog.Log
@@ -41,7 +44,7 @@ type Server struct {
 
 // New returns the API of a member whose log feeds s. Changes are judged at the time that now gives.
 func New(s *state.State, log raftlog.Log, now func() time.Time) *Server {
-	server := &Server{state: s, log: log, now: now, limits: newLimits(), mux: http.NewServeMux()}
+	server := &Server{Loads: load.NewTracker(s), state: s, log: log, now: now, limits: newLimits(), mux: http.NewServeMux()}
 	allowed := map[string][]string{}
 	for _, r := range routes {
 		server.mux.Handle(r.method+" "+r.path, server.handler(r))

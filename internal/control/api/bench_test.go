@@ -18,6 +18,7 @@ func grown(b *testing.B, active, archived int) *cluster {
 	create := func(prefix string, count int, keys func(int) string) {
 		for i := 0; i < count; {
 			d := draft.New(c.plan(), "bench", c.time())
+			d.Loads = c.members[0].Loads
 			for end := min(i+100, count); i < end; i++ {
 				_, err := d.CreateChannel(fmt.Sprint(prefix, i), document.Document(keys(i)).Keys())
 				c.must(err)

@@ -81,6 +81,8 @@ type attempt struct {
 	took   time.Duration
 	// extensions are the ends that stores must have taken before the reply is true.
 	extensions map[string]timeline.Slot
+	// release gives back the room that the change has reserved. It is set if there is a change.
+	release func()
 }
 
 // commit validates a step against this member's state, and proposes it. That state may be behind, but then the change is stale,
@@ -101,6 +103,9 @@ func (c *call) commit(s step) (reply, error) {
 		}
 		a := c.validate(s)
 		c.deadline = c.deadline.Add(a.took)
+		if a.change != nil && dryRun {
+			a.release()
+		}
 		switch {
 		case a.change != nil && !dryRun:
 			if pausing {
@@ -141,6 +146,7 @@ func (c *call) commit(s step) (reply, error) {
 
 // proposeAttempt reports whether the change was made. If not, and with no error, it was stale.
 func (c *call) proposeAttempt(a *attempt) (done bool, err error) {
+	defer a.release()
 	result, err := c.propose(a.change)
 	switch outcome := state.Outcome(result.Data); {
 	case err != nil, outcome == state.Stale:
@@ -169,6 +175,7 @@ func (c *call) validate(s step) (a attempt) {
 	started := time.Now()
 	defer func() { a.took = time.Since(started) }()
 	a.draft = draft.New(c.state, c.user.Name, c.now())
+	a.draft.Loads = c.Loads
 	receipt, err := c.receipt()
 	if err == nil {
 		err = c.checkNotAmong(a.draft.Revoked())
@@ -192,6 +199,9 @@ func (c *call) validate(s step) (a attempt) {
 	}
 	if err == nil {
 		err = c.inquire(a.draft)
+	}
+	if err == nil && a.change != nil {
+		a.release, err = a.draft.Reserve()
 	}
 	if err != nil {
 		return attempt{draft: a.draft, err: err}

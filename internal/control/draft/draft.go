@@ -11,6 +11,7 @@ import (
 	"strings"
 	"time"
 
+	"lockstep/internal/control/load"
 	"lockstep/internal/control/state"
 	"lockstep/internal/plan/config"
 	"lockstep/internal/plan/document"
@@ -18,6 +19,9 @@ import (
 
 // Draft is one change that is being prepared. It is not safe for concurrent use.
 type Draft struct {
+	// Loads says where there is room. A member replaces it with its own, which has nodes' reports and has read the plan already.
+	Loads *load.Tracker
+
 	state  *state.State
 	now    time.Time
 	change state.Change
@@ -30,6 +34,7 @@ type Draft struct {
 	// What is to be. Finish validates it.
 	nextTopology document.Document
 	edits        map[string]*edit // by state.ChannelKey
+	finished     *config.Topology // as Finish has found it to be
 
 	adminOnly string
 
@@ -46,7 +51,7 @@ type Draft struct {
 // New begins a change that the named user asks for at the time now.
 func New(s *state.State, who string, now time.Time) *Draft {
 	d := &Draft{
-		state: s, now: now, topology: s.Topology(),
+		Loads: load.NewTracker(s), state: s, now: now, topology: s.Topology(),
 		change:  state.Change{Who: who, Conditions: map[string]uint64{state.TopologyKey: 0}, Ladders: map[string]document.Document{}},
 		ladders: map[string]document.Document{}, records: map[string]*state.Channel{}, edits: map[string]*edit{}, askedEnds: map[string]bool{},
 	}
@@ -114,6 +119,7 @@ func (d *Draft) Finish() (*state.Change, error) {
 	if err != nil {
 		return nil, err
 	}
+	d.finished = next
 	err = d.finishLadders(next)
 	if err != nil {
 		return nil, err

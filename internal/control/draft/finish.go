@@ -204,10 +204,10 @@ func (d *Draft) complete(e *edit, old, next *config.Topology) {
 		r.End = ch.Start(ch.End).UTC()
 	}
 	if r.Stage == state.Archived {
-		r.Tags, r.Bitrate, r.Cues, r.Assigned = nil, 0, nil, config.Assignments{}
+		r.Tags, r.Cues, r.Assigned = nil, nil, config.Assignments{}
 		return
 	}
-	r.Tags, r.Bitrate = tagsOf(r, ch, next), ch.BitrateIn(config.Forever-1)
+	r.Tags = tagsOf(r, ch, next)
 }
 
 func tagsOf(r *state.Channel, ch *config.Channel, nodes *config.Topology) []string {

@@ -1,24 +1,24 @@
 package draft
 
 import (
-	"cmp"
 	"slices"
 
-	"lockstep/internal/outcome"
+	"lockstep/internal/control/load"
+	"lockstep/internal/control/state"
 	"lockstep/internal/plan/config"
 	"lockstep/internal/plan/document"
 )
 
-// fillIn gives a new channel a `start` and a `group`, where its keys have none.
+// fillIn gives a new channel a `start` and a `group`, where its keys have none. The change does not depend on the loads,
+// or every creation would conflict with every other.
 func (d *Draft) fillIn(nodes *config.Topology, keys document.Keys) {
 	soon, unplaced := keys["start"] == nil, keys["group"] == nil
-	var groups []string
+	groups := slices.DeleteFunc(slices.Clone(nodes.Nodes().Groups()), (*config.Group).OnlyForControl)
 	if soon {
 		keys["start"] = timeText(d.now.Add(StartNotice))
 	}
 	if unplaced {
-		groups = d.groupsByLoad(nodes)
-		keys["group"] = config.GroupLabel(groups[0])
+		keys["group"] = config.GroupLabel(groups[0].Name)
 	}
 	ch, err := document.ReadChannel(nodes, keys, d.laddersOf(keys, nil))
 	if err != nil {
@@ -27,32 +27,34 @@ func (d *Draft) fillIn(nodes *config.Topology, keys document.Keys) {
 	if soon {
 		keys["start"] = timeText(ch.Start(ch.First))
 	}
-	for _, ch.Group = range groups {
-		if receivesItsFeed(nodes.Nodes(), ch) {
-			keys["group"] = config.GroupLabel(ch.Group)
-			return
-		}
+	if !unplaced {
+		return
 	}
+	if keys["pinned"] == nil {
+		keys["pinned"] = false
+	}
+	d.Loads.Look(d.now, func(r *load.Room) {
+		suits := func(placed *config.Channel) bool { return receivesItsFeed(nodes.Nodes(), placed) }
+		keys["group"] = config.GroupLabel(r.Place(ch, groups, suits))
+	})
 }
 
-// groupsByLoad returns the groups that can carry channels, with the least bitrate for each store first. The change does not depend
-// on the loads, or every creation would conflict with every other.
-func (d *Draft) groupsByLoad(nodes *config.Topology) (names []string) {
-	loads := map[string]float64{}
-	for _, g := range nodes.Nodes().Groups() {
-		var staying [outcome.Sites]int
-		for _, s := range g.AllStores() {
-			if s.Until.IsZero() {
-				staying[s.Site]++
-			}
-		}
-		if !g.OnlyForControl() {
-			names = append(names, g.Name)
-			loads[g.Name] = float64(d.state.Load(config.GroupLabel(g.Name))) / float64(max(1, slices.Min(staying[:])))
+// Reserve refuses a finished draft if it would put a channel on a node that has no room for it. Otherwise that room counts as
+// taken until release is called, which the caller does once the change is committed or given up.
+func (d *Draft) Reserve() (release func(), err error) {
+	var claims []load.Claim
+	for _, record := range d.change.Channels {
+		e := d.edits[state.ChannelKey(record.Name)]
+		if e != nil && e.is != nil && record.Stage == state.Active && !e.restores() && e.before().Keys != record.Keys {
+			onAir := e.was != nil && d.hasStarted(e.was)
+			claims = append(claims, load.Claim{Channel: record.Name, Bookings: load.Bookings(d.finished.Nodes(), e.is, d.now), OnAir: onAir})
 		}
 	}
-	slices.SortStableFunc(names, func(a, b string) int { return cmp.Compare(loads[a], loads[b]) })
-	return names
+	release, err = d.Loads.Reserve(d.now, claims)
+	if err != nil {
+		return nil, mistake("", err)
+	}
+	return release, nil
 }
 
 // receivesItsFeed is false if a channel's feed is sent to the host of one encoder, and another would cut it.

@@ -21,9 +21,9 @@ func (d Demand) Plus(more Demand) Demand { return Demand{d.Cores + more.Cores, d
 // What one core does in a second on the machines of docs/performance.md. These only estimate a channel's cost before it is on air.
 // A node that turns out to use more says so in its reports.
 const (
-	storeUploads, storeBytes         = 1000, 100e6
-	packagerSegments, packagerBytes  = 4000, 400e6
-	syntheticUploads, syntheticBytes = 2000, 400e6
+	storeUploads, storeBytes         = 3000, 200e6
+	packagerSegments, packagerBytes  = 5000, 300e6
+	syntheticUploads, syntheticBytes = 5000, 300e6
 	encodedPixels                    = 120e6
 )
 
@@ -66,6 +66,9 @@ type Period struct{ From, To int64 }
 
 // Onward returns the period from a time on.
 func Onward(from time.Time) Period { return Period{from.Unix(), math.MaxInt64} }
+
+// Moment returns the second that a time lies in.
+func Moment(at time.Time) Period { return Period{at.Unix(), at.Unix() + 1} }
 
 // Rest returns what is left of a channel's life. It is empty if the channel has ended.
 func Rest(ch *config.Channel, now time.Time) Period {
@@ -119,6 +122,9 @@ func Bookings(c *config.Cluster, ch *config.Channel, now time.Time) (all []Booki
 		for _, name := range owners {
 			book(name, n, until, PackagerDemand(ch, n))
 		}
+	}
+	for _, name := range owners { // they have its last spans to record
+		book(name, ch.End, config.Forever, Demand{})
 	}
 	return all
 }

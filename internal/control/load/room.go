@@ -19,12 +19,6 @@ const (
 	assumedCores = 4
 )
 
-// Survey is the reports and the bookings together.
-type Survey struct {
-	Table
-	Calendar
-}
-
 // Room answers questions about a Survey at one moment. It remembers what it has given out, so that many picks in a row do not all go to one node.
 type Room struct {
 	*Survey
@@ -42,15 +36,21 @@ func (r *Room) Now() time.Time { return r.now }
 func (r *Room) Give(node string, d Demand) { r.given[node] = r.given[node].Plus(d) }
 
 func (r *Room) onAir(node string) float64 {
-	return r.Peak(node, Period{r.now.Unix(), r.now.Unix() + 1}).Cores
+	return r.Peak(node, Moment(r.now)).Cores
 }
 
 // Share returns the part of its cores that a node would use at the busiest moment of a period, with one more demand. It is for
 // comparing nodes, so it leaves out differences that may be noise: nodes that are alike then compare by their bookings alone.
 func (r *Room) Share(node string, during Period, more Demand) float64 {
 	h := r.Health(node)
-	unexplained := max(0, h.Busy-tolerance*r.onAir(node)-idleCores)
+	unexplained := max(0, (h.Busy-idleCores)/tolerance-r.onAir(node))
 	return (r.Peak(node, during).Cores + r.given[node].Cores + more.Cores + unexplained) / cmp.Or(h.Cores, assumedCores)
+}
+
+// Expected returns what a node will use at the busiest moment of a period: all that is booked, and what it now uses beyond the estimate for the channels on air.
+func (r *Room) Expected(node string, during Period) Demand {
+	beyond := Demand{Cores: max(0, r.Health(node).Busy-r.onAir(node)-idleCores)}
+	return r.Peak(node, during).Plus(r.given[node]).Plus(beyond)
 }
 
 // Fits returns why a node has no room for one more demand during a period, or nil. One that has not reported is taken to have room.
@@ -59,8 +59,7 @@ func (r *Room) Fits(node string, during Period, more Demand) error {
 	if !h.Heard {
 		return nil
 	}
-	need := r.Peak(node, during).Plus(r.given[node]).Plus(more)
-	need.Cores += max(0, h.Busy-r.onAir(node)-idleCores)
+	need := r.Expected(node, during).Plus(more)
 	switch {
 	case need.Cores > MostBusy*h.Cores:
 		return fmt.Errorf("%s would need %.2f of its %.3g cores, and may be booked for %.2f", node, need.Cores, h.Cores, MostBusy*h.Cores)

@@ -1,21 +1,24 @@
 package load
 
 import (
+	"slices"
 	"sync"
 	"time"
 
 	"lockstep/internal/control/state"
 	"lockstep/internal/plan/config"
+	"lockstep/internal/plan/document"
 )
 
 // Tracker keeps a member's Survey in step with its plan. It is safe for concurrent use.
 type Tracker struct {
 	plan *state.State
 
-	mu       sync.Mutex
-	survey   Survey
-	topology *state.Topology
-	cursor   state.Cursor
+	mu     sync.Mutex
+	survey Survey
+	nodes  *config.Topology
+	tracks map[document.Document][]config.Track // by ladders. Most channels have the same, and share them
+	cursor state.Cursor
 
 	// Reports wait here, so that none is held up while a large plan is read.
 	inboxMu sync.Mutex
@@ -23,7 +26,9 @@ type Tracker struct {
 }
 
 // NewTracker returns a Tracker that has heard nobody.
-func NewTracker(plan *state.State) *Tracker { return &Tracker{plan: plan, inbox: map[string]Report{}} }
+func NewTracker(plan *state.State) *Tracker {
+	return &Tracker{plan: plan, tracks: map[document.Document][]config.Track{}, inbox: map[string]Report{}}
+}
 
 // Hear takes a node's report.
 func (t *Tracker) Hear(node string, r Report) {
@@ -60,33 +65,44 @@ func (t *Tracker) followPlan(now time.Time) {
 	if err != nil {
 		return // a later release wrote it, and no change can be drafted here either
 	}
-	t.cursor = changes.Cursor
-	if changes.Topology != t.topology {
-		t.topology = changes.Topology
-		t.survey.SetNodes(namesOf(nodes.Nodes()))
-	}
+	t.cursor, t.nodes = changes.Cursor, nodes
 	if changes.Whole {
-		t.survey.Calendar = Calendar{}
+		t.survey.SetPlan(nodes.Nodes())
+		clear(t.tracks)
 	}
 	for _, record := range changes.Channels {
-		t.survey.Book(record.Name, bookingsOf(nodes, record, now))
+		t.read(record.Name, record, now)
 	}
 }
 
-func namesOf(c *config.Cluster) (names []string) {
-	for _, node := range c.Nodes() {
-		names = append(names, node.Name)
+// read books a channel as its record has it. The record may be nil.
+func (t *Tracker) read(name string, record *state.Channel, now time.Time) {
+	t.survey.Drop(name)
+	if record == nil || record.Name != name || record.Stage != state.Active {
+		return
 	}
-	return names
-}
-
-func bookingsOf(nodes *config.Topology, record *state.Channel, now time.Time) []Booking {
-	if record == nil || record.Stage != state.Active {
-		return nil
-	}
-	ch, err := record.Read(nodes)
+	ch, err := record.Read(t.nodes)
 	if err != nil {
-		return nil // a later release wrote it
+		return // a later release wrote it
 	}
-	return Bookings(nodes.With(ch), ch, now)
+	if slices.Equal(ch.Tracks, t.tracks[record.Ladders]) {
+		ch.Tracks = t.tracks[record.Ladders]
+	}
+	t.tracks[record.Ladders] = ch.Tracks
+	t.survey.Put(ch, now)
+}
+
+// Reserve is Room.Reserve for a change that is on its way to the log. release goes back to what the plan then has.
+func (t *Tracker) Reserve(now time.Time, claims []Claim) (release func(), err error) {
+	if len(claims) == 0 {
+		return func() {}, nil
+	}
+	t.Look(now, func(r *Room) { err = r.Reserve(claims) })
+	return func() {
+		t.Look(now, func(*Room) {
+			for _, claim := range claims {
+				t.read(claim.Channel, t.plan.Channel(claim.Channel), now)
+			}
+		})
+	}, err
 }

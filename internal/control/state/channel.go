@@ -62,11 +62,10 @@ type Channel struct {
 	EndedEarly bool `json:"ended_early,omitempty"`
 
 	// The rest of the record is worked out from Keys when a change is validated, so that Apply need not parse them.
-	Tags    []string  `json:"tags,omitempty"`
-	Group   string    `json:"group,omitempty"`   // the label of the one in which its moves leave it
-	Bitrate int64     `json:"bitrate,omitempty"` // its load on that group; 0 unless it is Active
-	Start   time.Time `json:"start,omitzero"`
-	End     time.Time `json:"end,omitzero"`
+	Tags  []string  `json:"tags,omitempty"`
+	Group string    `json:"group,omitempty"` // the label of the one in which its moves leave it
+	Start time.Time `json:"start,omitzero"`
+	End   time.Time `json:"end,omitzero"`
 
 	// Apply sets these. KeysRevision is that of the last change to Keys or Ladders.
 	Revision     uint64 `json:"revision,omitempty"`
@@ -120,8 +119,6 @@ func (s *contents) indexChannel(ch *Channel) {
 	if ch.Stage != Active {
 		s.inactiveRevision = max(s.inactiveRevision, ch.Revision)
 	}
-	s.loads[was.Group] -= was.Bitrate
-	s.loads[ch.Group] += ch.Bitrate
 	s.retag(ChannelKey(ch.Name), was.Tags, ch.Tags)
 }
 
@@ -156,11 +153,4 @@ func (s *State) ChannelCount() (active, all int) {
 		active = len(t.members)
 	}
 	return active, s.channels.Len()
-}
-
-// Load returns the bits a second of a group's active channels, by its label.
-func (s *State) Load(group string) int64 {
-	s.mu.RLock()
-	defer s.mu.RUnlock()
-	return s.loads[group]
 }

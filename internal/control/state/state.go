@@ -46,8 +46,7 @@ type contents struct {
 
 	// The rest follows from the above, apart from the tags' revisions.
 	tags          map[string]*tag
-	loads         map[string]int64 // bits a second, by group
-	channelLog    *tag             // the latest changes to any channel, by its name in lower case
+	channelLog    *tag // the latest changes to any channel, by its name in lower case
 	takedownCount int
 	// inactiveRevision is the newest of any channel that is archived or deleted.
 	inactiveRevision uint64
@@ -76,7 +75,6 @@ func emptyContents() contents {
 		inactive:  inactiveChanges{},
 		dropped:   map[string]Revised[uint64]{},
 		tags:      map[string]*tag{},
-		loads:     map[string]int64{},
 
 		channelLog: new(tag),
 	}

@@ -56,8 +56,8 @@ func newMember(n *Node) (m *member, err error) {
 	if err != nil {
 		return nil, err
 	}
-	m.loads = load.NewTracker(m.state)
 	m.api = api.New(m.state, m.Member, time.Now)
+	m.loads = m.api.Loads
 	m.api.AskStore, m.api.AskEnds = n.askStore, n.askEnds
 	m.followers = follower.Server{Member: m.Member, Source: m.state, Fork: m.saveFork}
 	return m, nil

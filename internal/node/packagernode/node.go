@@ -221,7 +221,8 @@ func (n *node) reconfigure() {
 			return
 		}
 		n.reader.Resize(self.Cache)
-		if self.Cache, self.Address = n.self.Cache, n.self.Address; self != n.self {
+		self.Cache, self.Address, self.Drain = n.self.Cache, n.self.Address, n.self.Drain
+		if self != n.self {
 			n.log.Warn("a change to this packager's own addresses, folder or certificate files needs a restart")
 		}
 	})

@@ -81,6 +81,9 @@ func Generate(p Plan) (*config.Cluster, error) {
 		ch := p.Mix.channel(i, p.BitrateScale, p.Start)
 		lightest := slices.Index(bitrates, slices.Min(bitrates))
 		ch.Group, bitrates[lightest] = p.groupOf(lightest), bitrates[lightest]+ch.BitrateIn(ch.First)
+		if ch.Group != "" {
+			ch.Pinning = config.Unpinned // no operator has chosen its group
+		}
 		ch.External = c.Source == nil
 		if p.Part.Num > 0 {
 			var err error

@@ -16,6 +16,7 @@ const MaxAssignments = 12
 type Assignments struct {
 	Stores   []Assignment          `json:"stores,omitempty"`  // in the order of From at each site
 	Encoders [outcome.Sites]string `json:"encoders,omitzero"` // "" leaves a site to the group
+	Owners   []OwnerAssignment     `json:"owners,omitempty"`
 }
 
 // Assignment gives a site's membership to a store of any group. It holds until the site's next assignment, the channel's
@@ -32,12 +33,13 @@ type Assignment struct {
 
 // Equal reports whether two are alike in every field.
 func (a Assignments) Equal(other Assignments) bool {
-	return a.Encoders == other.Encoders && slices.Equal(a.Stores, other.Stores)
+	sameOwners := func(x, y OwnerAssignment) bool { return x.Packagers == y.Packagers }
+	return a.Encoders == other.Encoders && slices.Equal(a.Stores, other.Stores) && slices.EqualFunc(a.Owners, other.Owners, sameOwners)
 }
 
 // Resolve returns assignments as a Channel has them: with each store's group, and without the nodes that have left the plan.
 func (c *Cluster) Resolve(a Assignments) Assignments {
-	a.Stores = slices.Clone(a.Stores)
+	a.Stores, a.Owners = slices.Clone(a.Stores), c.resolveOwners(a.Owners)
 	for i, assignment := range a.Stores {
 		store := c.Store(assignment.Store)
 		if store == nil || store.Site != assignment.Site {

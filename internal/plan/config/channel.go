@@ -39,8 +39,9 @@ type Channel struct {
 
 	Feed *Feed // nil unless its encoders read MPEG-TS; it is then External too
 
-	Group string // the group that it starts in
-	Moves []Move // in order
+	Group   string // the group that it starts in
+	Moves   []Move // in order
+	Pinning Pinning
 	// Encoders labels the group whose encoders cut it, at the sites where that has any. It is "" for Group's.
 	Encoders string
 

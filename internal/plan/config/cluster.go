@@ -64,6 +64,7 @@ type Site struct {
 	Encoders  []Encoder
 	Stores    []Store
 	DrainFrom time.Time // from then on its pictures are the last choice; zero if never
+	Ingest    string    // an address that leads outside encoders to any of its stores; may be empty
 }
 
 // Encoder is one process of the synthetic encoder.
@@ -76,6 +77,7 @@ type Encoder struct {
 	Beside  string        // a store whose name places its channels, in place of its own
 	Keep    time.Duration // how long it goes on sending a segment that no store has taken; 0 for its default
 	Habits  Habits
+	Drain   bool // its channels are to be moved to others
 }
 
 // Store is one voter. It votes on its share of the channels for slots that start in [From, Until).
@@ -89,6 +91,7 @@ type Store struct {
 	From, Until time.Time // zero for no bound
 	MaxDisk     int64     // bytes; 0 for the whole file system
 	Member      bool      // see Site.Member
+	Drain       bool      // its channels are to be moved to others
 }
 
 // Region is one place that serves viewers and keeps an archive.
@@ -110,6 +113,7 @@ type Packager struct {
 	Data                  string
 	Cache                 int64  // bytes of segments kept in memory
 	ViewerCert, ViewerKey string // PEM files that turn on TLS for viewers
+	Drain                 bool   // its channels are to be moved to others
 }
 
 // Archive is where a region records: a folder, or a bucket if S3 is set.

@@ -15,7 +15,7 @@ type Group struct {
 	Stores    [outcome.Sites][]Store
 	Encoders  [outcome.Sites][]Encoder
 	Packagers []Packager // of every region
-	Channels  []*Channel // those that start in it, move into it, or are assigned to one of its stores
+	Channels  []*Channel // those that start in it, move into it, or are assigned to one of its stores or packagers
 
 	once   sync.Once
 	placed map[*Channel]placement
@@ -35,7 +35,7 @@ func (m Move) At(site outcome.Site) time.Time {
 	return m.From.Add(time.Duration(site) * StoreChangeSpacing)
 }
 
-// Groups returns the names of the groups that the channel passes through or has an assigned store in, each once.
+// Groups returns the names of the groups that the channel passes through or has an assigned store or owner in, each once.
 func (ch *Channel) Groups() []string {
 	names := []string{ch.Group}
 	for _, m := range ch.Moves {
@@ -46,6 +46,13 @@ func (ch *Channel) Groups() []string {
 	for _, a := range ch.Assigned.Stores {
 		if a.Store != "" && !slices.Contains(names, a.Group) {
 			names = append(names, a.Group)
+		}
+	}
+	for _, a := range ch.Assigned.Owners {
+		for _, group := range a.Groups {
+			if !slices.Contains(names, group) {
+				names = append(names, group)
+			}
 		}
 	}
 	return names
@@ -68,22 +75,6 @@ func (c *Cluster) Groups() []*Group { return c.lookup().groups }
 
 // Group returns the group with that name, which is empty if the file has none.
 func (c *Cluster) Group(name string) *Group { return c.lookup().group(name) }
-
-// Owners returns the two packagers of a region that follow and record a channel, first owner first.
-// The second is "" if the channel's group has only one packager there.
-func (c *Cluster) Owners(region string, ch *Channel) (owners [2]string) {
-	var names []string
-	for _, p := range c.nodesOf(ch.LastGroup()).Packagers {
-		if p.Region == region {
-			names = append(names, p.Name)
-		}
-	}
-	for i := range owners {
-		owners[i] = Rendezvous(ch.Name, names)
-		names = slices.DeleteFunc(names, func(name string) bool { return name == owners[i] })
-	}
-	return owners
-}
 
 // Voters returns the names of the stores that may vote on any slot of a channel.
 func (c *Cluster) Voters(ch *Channel) (names []string) {

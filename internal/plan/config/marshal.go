@@ -48,7 +48,7 @@ func treeOf(c *Cluster) *yaml.Node {
 
 func marshalSite(c *Cluster, i int) mapping {
 	site := c.Sites[i]
-	m := block().set("name", site.Name).set("drain_from", site.DrainFrom)
+	m := block().set("name", site.Name).set("drain_from", site.DrainFrom).set("ingest", site.Ingest)
 	if c.Source != nil {
 		in := c.Source.Inputs[i]
 		m.set("input", line().set("delay", in.Delay).set("jitter", in.Jitter).set("loss", in.Loss).set("duplicate", in.Duplicate).
@@ -57,11 +57,11 @@ func marshalSite(c *Cluster, i int) mapping {
 	var encoders, stores []mapping
 	for _, e := range site.Encoders {
 		encoders = append(encoders, nodeLine(e.Name, e.Address, e.Listen).set("group", e.Group).set("differ", e.Differ).set("beside", e.Beside).
-			set("keep", e.Keep).set("habits", e.Habits.line()))
+			set("keep", e.Keep).set("habits", e.Habits.line()).set("drain", e.Drain))
 	}
 	for _, s := range site.Stores {
 		stores = append(stores, nodeLine(s.Name, s.Address, s.Listen).set("group", s.Group).set("data", s.Data).
-			set("max_disk", exactBytes(s.MaxDisk)).set("from", s.From).set("until", s.Until).set("member", s.Member))
+			set("max_disk", exactBytes(s.MaxDisk)).set("from", s.From).set("until", s.Until).set("member", s.Member).set("drain", s.Drain))
 	}
 	return m.set("encoders", encoders).set("stores", stores)
 }
@@ -74,7 +74,7 @@ func marshalRegion(region Region) mapping {
 	var packagers []mapping
 	for _, p := range region.Packagers {
 		packagers = append(packagers, nodeLine(p.Name, p.Address, p.Listen).set("group", p.Group).set("viewers", p.Viewers).set("data", p.Data).
-			set("cache", exactBytes(p.Cache)).set("viewer_cert", p.ViewerCert).set("viewer_key", p.ViewerKey))
+			set("cache", exactBytes(p.Cache)).set("viewer_cert", p.ViewerCert).set("viewer_key", p.ViewerKey).set("drain", p.Drain))
 	}
 	return block().set("name", region.Name).set("url", region.URL).set("archive", archive).set("packagers", packagers)
 }
@@ -142,7 +142,7 @@ func marshalChannel(c *Cluster, ch *Channel, ladder string) mapping {
 		}
 		return ch.Start(max(n, 0))
 	}
-	m := line().set("name", ch.Name).set("group", ch.Group).set("encoders", ch.Encoders).set("ladder", ladder).set("start", start(ch.First)).set("end", start(ch.End)).
+	m := line().set("name", ch.Name).set("group", ch.Group).set("pinned", ch.Pinning.text()).set("encoders", ch.Encoders).set("ladder", ladder).set("start", start(ch.First)).set("end", start(ch.End)).
 		set("epoch", unless(ch.Epoch.UTC(), defaultEpoch)).set("segment", unless(ch.Segment, defaultSegment)).
 		set("offset", ch.Offset).set("external", ch.External).set("slate", ch.Slate)
 	m.set("feed", marshalFeed(c, ch))

@@ -106,7 +106,7 @@ func checkNotRounded(v value, rate timeline.Ratio) {
 func readChannels(c *Cluster, v value, ladders map[string][]rung) {
 	ports := feedPorts{}
 	for _, entry := range v.list(0, MaxChannels) {
-		field := entry.fields("name", "ladder", "start", "end", "epoch", "segment", "part", "offset", "external", "feed", "slate", "order", "distrust", "changes", "group", "encoders", "moves",
+		field := entry.fields("name", "ladder", "start", "end", "epoch", "segment", "part", "offset", "external", "feed", "slate", "order", "distrust", "changes", "group", "encoders", "pinned", "moves",
 			"archive_retention", "holds", "protect", "blackouts")
 		ch := &Channel{
 			Name: field("name").uniqueName("channel"), Epoch: field("epoch").time(defaultEpoch),
@@ -126,6 +126,7 @@ func readChannels(c *Cluster, v value, ladders map[string][]rung) {
 		readFeed(c, ch, field("feed"))
 		checkPIDs(ch, entry)
 		ch.Group = field("group").group()
+		readPinning(ch, field("pinned"), field("group"))
 		if encoders := field("encoders"); encoders.present() {
 			ch.Encoders = GroupLabel(encoders.group())
 		}

@@ -83,9 +83,10 @@ type storeChange struct {
 
 func readSites(c *Cluster, v value) {
 	for i, entry := range v.list(outcome.Sites, outcome.Sites) {
-		field := entry.fields("name", "input", "drain_from", "encoders", "stores")
+		field := entry.fields("name", "input", "drain_from", "ingest", "encoders", "stores")
 		site := &c.Sites[i]
 		site.Name, site.DrainFrom = field("name").uniqueName("site or region"), field("drain_from").time(time.Time{})
+		site.Ingest = field("ingest").address("", false)
 		if c.Source != nil {
 			c.Source.Inputs[i] = readInput(field("input"))
 		} else if field("input").present() {
@@ -112,9 +113,9 @@ func readSites(c *Cluster, v value) {
 }
 
 func readEncoder(v value, site *Site) Encoder {
-	field := v.fields("name", "address", "listen", "differ", "beside", "keep", "habits", "group")
+	field := v.fields("name", "address", "listen", "differ", "beside", "keep", "habits", "group", "drain")
 	e := Encoder{Name: field("name").nodeName(), Address: field("address").uniqueAddress("UDP"), Differ: field("differ").flag()}
-	e.Group = field("group").group()
+	e.Group, e.Drain = field("group").group(), field("drain").flag()
 	e.Listen = field("listen").address(e.Address, true)
 	e.Keep, e.Habits = field("keep").duration(0, time.Second, time.Hour), readHabits(field("habits"))
 	if beside := field("beside"); beside.present() {
@@ -129,13 +130,13 @@ func readEncoder(v value, site *Site) Encoder {
 }
 
 func readStore(v value, site outcome.Site) (Store, []storeChange) {
-	field := v.fields("name", "address", "listen", "data", "max_disk", "from", "until", "group", "member")
+	field := v.fields("name", "address", "listen", "data", "max_disk", "from", "until", "group", "member", "drain")
 	s := Store{
 		Name: field("name").nodeName(), Site: site, Group: field("group").group(), Address: field("address").uniqueAddress("TCP"),
 		MaxDisk: field("max_disk").bytes(0), From: field("from").time(time.Time{}), Until: field("until").time(time.Time{}),
 	}
 	s.Listen, s.Data = field("listen").address(s.Address, true), field("data").dataFolder(s.Address)
-	s.Member = field("member").flag()
+	s.Member, s.Drain = field("member").flag(), field("drain").flag()
 	var changes []storeChange
 	if !s.From.IsZero() {
 		changes = append(changes, storeChange{s.From, site, field("from")})
@@ -202,11 +203,11 @@ func readRegion(v value) Region {
 }
 
 func readPackager(v value, region string) Packager {
-	field := v.fields("name", "viewers", "address", "listen", "data", "cache", "viewer_cert", "viewer_key", "group")
+	field := v.fields("name", "viewers", "address", "listen", "data", "cache", "viewer_cert", "viewer_key", "group", "drain")
 	p := Packager{
 		Name: field("name").nodeName(), Region: region, Group: field("group").group(), Address: field("address").uniqueAddress("TCP"),
 		Viewers: field("viewers").required().address("", true), Cache: field("cache").bytes(DefaultCache),
-		ViewerCert: field("viewer_cert").path(), ViewerKey: field("viewer_key").path(),
+		ViewerCert: field("viewer_cert").path(), ViewerKey: field("viewer_key").path(), Drain: field("drain").flag(),
 	}
 	p.Listen, p.Data = field("listen").address(p.Address, true), field("data").dataFolder(p.Address)
 	if p.Viewers != "" && p.Address != "" {

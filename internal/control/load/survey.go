@@ -1,0 +1,39 @@
+package load
+
+import (
+	"time"
+
+	"lockstep/internal/plan/config"
+)
+
+// Survey is the reports, the plan and its bookings together. The zero Survey is empty.
+type Survey struct {
+	Table
+	Calendar
+
+	// Nodes is the plan without its channels, and Active has the active ones by name. Neither may be changed.
+	Nodes  *config.Cluster
+	Active map[string]*config.Channel
+}
+
+// SetPlan replaces the nodes, and forgets every channel.
+func (s *Survey) SetPlan(nodes *config.Cluster) {
+	var names []string
+	for _, node := range nodes.Nodes() {
+		names = append(names, node.Name)
+	}
+	s.SetNodes(names)
+	s.Nodes, s.Active, s.Calendar = nodes, map[string]*config.Channel{}, Calendar{}
+}
+
+// Put adds or replaces a channel.
+func (s *Survey) Put(ch *config.Channel, now time.Time) {
+	s.Active[ch.Name] = ch
+	s.Book(ch.Name, Bookings(s.Nodes, ch, now))
+}
+
+// Drop forgets a channel.
+func (s *Survey) Drop(channel string) {
+	delete(s.Active, channel)
+	s.Book(channel, nil)
+}
