@@ -22,6 +22,13 @@ type Share struct {
 	revision uint64
 	nodes    *config.Topology
 	parsed   map[string]*config.Channel // by key
+	hosted   hosted
+}
+
+// hosted is a topology's nodes with one host's settings.
+type hosted struct {
+	topology    *Topology
+	host, nodes *config.Cluster
 }
 
 // Items are the decoded items of a share.
@@ -140,13 +147,16 @@ func (s *Share) ClusterWith(host *config.Cluster, channels []*config.Channel) *c
 	if s.nodes == nil {
 		return nil
 	}
-	c := s.nodes.Unplaced(channels)
-	former := s.Topology.Former
-	if s.OwnAddresses {
-		former = nil
+	if s.hosted.topology != s.Topology || s.hosted.host != host {
+		former := s.Topology.Former
+		if s.OwnAddresses {
+			former = nil
+		}
+		s.hosted = hosted{s.Topology, host, s.nodes.Unplaced(nil)}
+		document.SetHostSettings(s.hosted.nodes, host, former)
+		s.hosted.nodes.Place()
 	}
-	document.SetHostSettings(c, host, former)
+	c := s.hosted.nodes.WithChannels(channels)
 	c.Edition, c.Revoked = s.Topology.EditionAt(s.revision), s.Revoked
-	c.Place()
 	return c
 }

@@ -83,9 +83,9 @@ type plan struct {
 	cluster         *config.Cluster
 	channels        map[string]*state.Channel
 	catalog         *catalog.State
-	nodes           map[string]config.Node
-	inherited       bool  // it is a Predecessor's
-	trouble         error // with what this release cannot read
+	role            string // that it gives this node; "" if it lacks it
+	inherited       bool   // it is a Predecessor's
+	trouble         error  // with what this release cannot read
 	catalogRevision uint64
 	topology        *state.Topology
 }
@@ -247,7 +247,7 @@ func (n *Node) deliver(changes follower.Changes) {
 	}
 	before := n.plan.Load()
 	if before != nil && !slices.ContainsFunc(changes.Items, changesCluster) {
-		next.cluster, next.nodes = before.cluster, before.nodes
+		next.cluster, next.role = before.cluster, before.role
 		n.plan.Store(next)
 		return
 	}
@@ -260,14 +260,14 @@ func (n *Node) deliver(changes follower.Changes) {
 // follow puts a plan in force. Its takedowns come first, so that no listener serves a new channel without them.
 // The node starts on the first plan that has it.
 func (n *Node) follow(next *plan, takedowns config.Takedowns) {
-	next.nodes = nodesByName(next.cluster)
+	next.role = next.cluster.NodeNamed(n.Name).Role
 	next.cluster.ShareOf(n.Name) // worked out here, so that no listener does it under its lock
 	n.plan.Store(next)
 	switch {
 	case n.started():
 		n.live.TakeDown(takedowns...)
 		n.live.Set(next.cluster)
-	case next.nodes[n.Name].Role == n.Role:
+	case next.role == n.Role:
 		n.live = config.Fixed(next.cluster)
 		n.live.Service = n.handler
 		n.live.TakeDown(takedowns...)
@@ -282,7 +282,7 @@ func changesCluster(item follower.Item) bool {
 func (n *Node) noteStanding() {
 	p := n.plan.Load()
 	trouble := p.trouble
-	if _, planned := p.nodes[n.Name]; planned { // the file of a node that has been removed rightly lacks it
+	if p.role != "" { // the file of a node that has been removed rightly lacks it
 		trouble = cmp.Or(trouble, n.ownFile.complaint())
 	}
 	s := n.follower.Status()

@@ -51,7 +51,7 @@ func (o Observer) Plan(ctx context.Context, archived ...string) *config.Cluster 
 	if cluster == nil {
 		return o.host.Load()
 	}
-	o.plan.Store(&plan{cluster: cluster, nodes: nodesByName(cluster)})
+	o.plan.Store(&plan{cluster: cluster})
 	return cluster
 }
 
@@ -67,7 +67,7 @@ func (o Observer) Follow(ctx context.Context) *config.Live {
 		cluster := o.fromMember(ctx, member, nil)
 		if cluster != nil {
 			last = at
-			o.plan.Store(&plan{cluster: cluster, nodes: nodesByName(cluster)})
+			o.plan.Store(&plan{cluster: cluster})
 			live.Set(cluster)
 		}
 	})

@@ -1,6 +1,7 @@
 package controlnode
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"fmt"
@@ -33,14 +34,6 @@ func newPeers(host *config.Cluster, creds *pki.Credentials) *peers {
 	return n
 }
 
-func nodesByName(c *config.Cluster) map[string]config.Node {
-	nodes := map[string]config.Node{}
-	for _, node := range c.Nodes() {
-		nodes[node.Name] = node
-	}
-	return nodes
-}
-
 // known returns the nodes as the plan has them, or as the host's file does until there is a plan.
 func (n *peers) known() *config.Cluster {
 	p := n.plan.Load()
@@ -51,16 +44,7 @@ func (n *peers) known() *config.Cluster {
 }
 
 func (n *peers) address(name string) string {
-	p := n.plan.Load()
-	if p != nil && p.nodes[name].Address != "" {
-		return p.nodes[name].Address
-	}
-	for _, node := range n.host.Load().Nodes() {
-		if node.Name == name {
-			return node.Address
-		}
-	}
-	return ""
+	return cmp.Or(n.known().NodeNamed(name).Address, n.host.Load().NodeNamed(name).Address)
 }
 
 func (n *peers) dial(ctx context.Context, name string) (net.Conn, error) {

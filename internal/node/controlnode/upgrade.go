@@ -101,8 +101,8 @@ func (n *Node) awaitImport(ctx context.Context) {
 // importIfUpgraded waits for every store and packager, since one of the release before would miss all later changes.
 func (n *Node) importIfUpgraded(ctx context.Context) error {
 	shares := n.gatherShares(ctx)
-	planned := n.plan.Load().nodes
-	silent := slices.DeleteFunc(shares.silent, func(name string) bool { return planned[name].Name == "" })
+	planned := n.known()
+	silent := slices.DeleteFunc(shares.silent, func(name string) bool { return planned.NodeNamed(name).Name == "" })
 	switch {
 	case shares.newest.Revision > 0:
 		return nil

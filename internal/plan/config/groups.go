@@ -14,8 +14,8 @@ type Group struct {
 	Name      string
 	Stores    [outcome.Sites][]Store
 	Encoders  [outcome.Sites][]Encoder
-	Packagers []Packager // of every region
-	Channels  []*Channel // those that start in it, move into it, or are assigned to one of its stores or packagers
+	Packagers []*Packager // of every region
+	Channels  []*Channel  // those that start in it, move into it, or are assigned to one of its stores or packagers
 
 	once   sync.Once
 	placed map[*Channel]placement

@@ -1,6 +1,7 @@
 package config
 
 import (
+	"maps"
 	"slices"
 
 	"lockstep/internal/outcome"
@@ -19,10 +20,39 @@ type index struct {
 // Place indexes the cluster. Without it every look-up walks the whole file, which suits a program that
 // is still putting one together. The cluster must not be changed afterwards, nor a copy of it.
 func (c *Cluster) Place() {
-	// Tracks are most of what a channel takes in memory, and most channels have the same ones.
+	shareLadders(c.Channels)
+	c.index = c.newIndex(c.Channels)
+}
+
+// WithChannels returns a placed cluster with copies of some channels. c must be placed, and have no channels. The two share
+// their nodes, so a change of channels costs a node little however many other nodes there are.
+func (c *Cluster) WithChannels(channels []*Channel) *Cluster {
+	next, nodes := *c, c.index
+	x := &index{named: maps.Clone(nodes.named), channels: make(map[uint64]*Channel, len(channels)), stores: nodes.stores, packagers: nodes.packagers}
+	for _, given := range channels {
+		ch := new(*given)
+		next.Channels, x.channels[ch.ID()] = append(next.Channels, ch), ch
+		for _, name := range ch.Groups() {
+			g := x.group(name)
+			if len(g.Channels) == 0 {
+				g = &Group{Name: name, Stores: g.Stores, Encoders: g.Encoders, Packagers: g.Packagers}
+			}
+			g.Channels, x.named[name] = append(g.Channels, ch), g
+		}
+	}
+	for _, g := range nodes.groups {
+		x.groups = append(x.groups, x.named[g.Name])
+	}
+	shareLadders(next.Channels)
+	next.index, next.Retention = x, max(next.Retention, next.twoWindows())
+	return &next
+}
+
+// shareLadders saves most of what channels take in memory, since most have the same tracks.
+func shareLadders(channels []*Channel) {
 	ladders := map[[MaxTracks]Track][]Track{}
 	var previous []Track // hashing a ladder costs far more than comparing it
-	for _, ch := range c.Channels {
+	for _, ch := range channels {
 		if !slices.Equal(ch.Tracks, previous) {
 			var key [MaxTracks]Track
 			if copy(key[:], ch.Tracks); ladders[key] == nil {
@@ -32,7 +62,6 @@ func (c *Cluster) Place() {
 		}
 		ch.Tracks = previous
 	}
-	c.index = c.newIndex(c.Channels)
 }
 
 func (c *Cluster) lookup() *index {
@@ -91,15 +120,14 @@ func (c *Cluster) newIndex(channels []*Channel) *index {
 		}
 	}
 	for _, region := range c.Regions {
-		for _, p := range region.Packagers {
+		for i := range region.Packagers {
+			p := &region.Packagers[i]
+			if p.Region != region.Name { // in a cluster that a program has put together
+				p = new(*p)
+				p.Region = region.Name
+			}
 			g := join(p.Group)
-			p.Region = region.Name
-			g.Packagers = append(g.Packagers, p)
-		}
-	}
-	for _, g := range x.groups {
-		for i, p := range g.Packagers {
-			x.packagers[p.Name] = &g.Packagers[i]
+			g.Packagers, x.packagers[p.Name] = append(g.Packagers, p), p
 		}
 	}
 	for _, ch := range channels {

@@ -23,27 +23,40 @@ func (n Node) Host() string {
 }
 
 // Nodes returns every node in an order that suits starting them: stores, packagers, encoders, source.
-func (c *Cluster) Nodes() []Node {
-	var all []Node
+func (c *Cluster) Nodes() (all []Node) {
+	c.eachNode(func(n Node) { all = append(all, n) })
+	return all
+}
+
+// NodeNamed returns the zero Node if there is none of that name.
+func (c *Cluster) NodeNamed(name string) (found Node) {
+	c.eachNode(func(n Node) {
+		if n.Name == name {
+			found = n
+		}
+	})
+	return found
+}
+
+func (c *Cluster) eachNode(visit func(Node)) {
 	for _, site := range c.Sites {
 		for _, s := range site.Stores {
-			all = append(all, Node{s.Name, "store", site.Name, s.Address, s.Data})
+			visit(Node{s.Name, "store", site.Name, s.Address, s.Data})
 		}
 	}
 	for _, region := range c.Regions {
 		for _, p := range region.Packagers {
-			all = append(all, Node{p.Name, "packager", region.Name, p.Address, p.Data})
+			visit(Node{p.Name, "packager", region.Name, p.Address, p.Data})
 		}
 	}
 	for _, site := range c.Sites {
 		for _, e := range site.Encoders {
-			all = append(all, Node{e.Name, "encoder", site.Name, e.Address, ""})
+			visit(Node{e.Name, "encoder", site.Name, e.Address, ""})
 		}
 	}
 	if c.Source != nil {
-		all = append(all, Node{c.Source.Name, "source", "", c.Source.Address, ""})
+		visit(Node{c.Source.Name, "source", "", c.Source.Address, ""})
 	}
-	return all
 }
 
 // Node returns the node with that role and name, or an error that lists those there are.

@@ -79,7 +79,7 @@ func checkGroups(c *Cluster, r *reader) {
 			}
 		}
 		for _, region := range c.Regions {
-			if !slices.ContainsFunc(g.Packagers, func(p Packager) bool { return p.Region == region.Name }) {
+			if !slices.ContainsFunc(g.Packagers, func(p *Packager) bool { return p.Region == region.Name }) {
 				where.failf("group %s has no packager in %s", GroupLabel(g.Name), region.Name)
 				return
 			}

@@ -66,7 +66,7 @@ func (c *Cluster) storeShare(s *Store) *Share {
 		share.Stores = append(share.Stores, g.AllStores()...)
 		for _, p := range g.Packagers {
 			if owners[p.Name] {
-				share.Packagers = append(share.Packagers, p)
+				share.Packagers = append(share.Packagers, *p)
 			}
 		}
 	}
