@@ -191,7 +191,7 @@ func (a *assembly) judge() Copy {
 	}
 	g := &a.track.Grid
 	c.Verdict, c.Value, c.Flaws = Complete, a.hasher.Value(), a.flaws|a.joinFlaws()
-	c.Evidence = a.evidence
+	c.Evidence, c.Value.Provenance = a.evidence, a.evidence.Provenance()
 	c.Init, c.Value.Init = a.encoding.published(g.Timescale, (shown[0]-a.first)*g.FrameTicks+int64(a.frames[0].lag))
 	return c
 }

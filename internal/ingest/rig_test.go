@@ -336,6 +336,7 @@ func (d *draft) Close()               { d.rig.unclosed-- }
 
 func (d *draft) Save(c Copy, done func(store.Location, error)) {
 	want := outcome.Of(d.segment)
+	want.Provenance = c.Evidence.Provenance()
 	if want.Init = outcome.DigestOf(c.Init); c.Value != want {
 		d.rig.Errorf("the Value of slot %d is not that of its bytes", c.Slot)
 	}

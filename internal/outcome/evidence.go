@@ -8,7 +8,7 @@ import (
 )
 
 // Evidence is what an encoder says of the input from which it made one track's slot. Stores compare the sites' evidence
-// to rank their copies. It is no part of what is decided. The zero value says nothing.
+// to rank their copies. Only its Provenance is part of what is decided. The zero value says nothing.
 type Evidence struct {
 	// Fingerprint and Size are of the slot's payload in the feed's elementary stream. For pictures that starts at the
 	// keyframe before the slot, since damage there spoils the slot too.
@@ -42,7 +42,8 @@ type Evidence struct {
 // AnchorID names one of an input's anchors. The zero value names none.
 type AnchorID struct {
 	Series uint64 `json:"series"`
-	From   int64  `json:"from"` // its first slot
+	From   int64  `json:"from"`   // its first slot
+	Offset int64  `json:"offset"` // what it adds to the input's timestamps
 }
 
 // Precedes reports whether both name an anchor, and other takes this one's place in any slot that both have placed.

@@ -86,6 +86,8 @@ type Value struct {
 	Size     uint32   `json:"size,omitzero"`
 	// Init is zero in an outcome of format version 1, where a track had one init segment for life.
 	Init Digest `json:"init,omitzero"`
+	// Provenance is zero unless the copy is of a feed, and of version Presented.
+	Provenance Provenance `json:"provenance,omitzero"`
 }
 
 // Of returns the Value of a segment's bytes, with no init segment named.

@@ -9,7 +9,7 @@ type Version uint8
 const (
 	// Ungated is the version of the releases that say nothing of versions.
 	Ungated Version = 2
-	// Presented adds the presentation record, and gaps that name an init segment.
+	// Presented adds the presentation record, gaps that name an init segment, and provenance.
 	Presented Version = 3
 
 	// Newest is the highest that this build reads.

@@ -7,7 +7,6 @@ import (
 
 	"lockstep/internal/outcome"
 	"lockstep/internal/protocol/anchor"
-	"lockstep/test/openbug"
 )
 
 // sendFrom uploads a copy that was made from an input, and returns its digest.
@@ -15,14 +14,15 @@ func (h *host) sendFrom(input anchor.Input, ref Ref) outcome.Digest {
 	v := outcome.Of(append([]byte(h.name), byte(input), byte(ref.Track)))
 	_, err := h.Begin(ref, h.now)
 	h.check(err)
-	h.NoteEvidence(ref, outcome.Evidence{Measured: true, Input: uint8(input), Fingerprint: 1 + uint64(input), Size: 1000}, h.now)
+	e := outcome.Evidence{Measured: true, Input: uint8(input), Fingerprint: 1 + uint64(input), Size: 1000}
+	v.Provenance = e.Provenance()
+	h.NoteEvidence(ref, e, h.now)
 	h.check(h.Complete(ref, Copy{Value: v, At: Location{First: 1, File: 3, Offset: uint32(ref.Track)}}, initSegment, h.now))
 	return v.Digest
 }
 
-// publishedInputs has the first site make some of a slot's two tracks from the primary, while the others fill both from the backup.
-func publishedInputs(t *testing.T, ofPrimary ...int) (inputs [2]string) {
-	const n = 105
+// withTwoTracks returns a trio at the end of slot n, of which no site has a copy yet.
+func withTwoTracks(t *testing.T, n int64) *trio {
 	r := afterOneSlot(t)
 	r.addTrack(103, r.hosts...)
 	for before := int64(101); before < n; before++ {
@@ -33,6 +33,13 @@ func publishedInputs(t *testing.T, ofPrimary ...int) (inputs [2]string) {
 		}
 	}
 	r.feed(r.ch.Start(n + 1).Sub(r.now.Wall))
+	return r
+}
+
+// publishedInputs has the first site make some of a slot's two tracks from the primary, while the others fill both from the backup.
+func publishedInputs(t *testing.T, ofPrimary ...int) (inputs [2]string) {
+	const n = 105
+	r := withTwoTracks(t, n)
 	madeFrom := map[outcome.Digest]string{}
 	for track := range inputs {
 		ref := Ref{Channel: r.ch, Track: track, Slot: n}
@@ -65,13 +72,33 @@ func TestTheInactiveInputFillsOnlyASlotThatTheActiveOneLacks(t *testing.T) {
 }
 
 func TestASlotsTracksAreFromOneInput(t *testing.T) {
-	bug := openbug.Expect(t, "filled-slot-mixes-inputs", "mixes the inputs")
 	for track := range 2 {
 		got := publishedInputs(t, track)
 		if got[track] == "" {
 			t.Errorf("track %d is a gap, though both inputs have it", track)
 		} else if got[1-track] != "" && got[0] != got[1] {
-			bug.Errorf("with only track %d of the primary, the slot mixes the inputs: %q", track, got)
+			t.Errorf("with only track %d of the primary, the slot mixes the inputs: %q", track, got)
+		}
+	}
+}
+
+func TestOnceOneTrackIsFilledTheOthersAreToo(t *testing.T) {
+	const n = 105
+	r := withTwoTracks(t, n)
+	first, second := Ref{Channel: r.ch, Track: 0, Slot: n}, Ref{Channel: r.ch, Track: 1, Slot: n}
+	r.hosts[0].Short(second, r.now)
+	for _, h := range r.hosts[1:] {
+		h.sendFrom(anchor.Backup, second)
+	}
+	r.feed(time.Second)
+	r.hosts[0].sendFrom(anchor.Primary, first)
+	for _, h := range r.hosts[1:] {
+		h.sendFrom(anchor.Backup, first)
+	}
+	r.feed(time.Second)
+	for track, report := range r.hosts[0].Slots(r.ch, n, n+1)[0].Tracks {
+		if report.State != "media" || report.Chosen {
+			t.Errorf("track %d is %s; it is the primary's: %v", track, report.State, report.Chosen)
 		}
 	}
 }

@@ -69,6 +69,7 @@ func (s *Store) Lend(ref Ref, loan Loan, init []byte, now timeline.Instant) (ref
 		return true
 	}
 	loan.Place, loan.Value.Init = slots.Place{Track: t.Track, Slot: ref.Slot}, t.formats.KeepInit(init)
+	loan.Value.Provenance = s.gate.Provenance(loan.Value.Provenance)
 	if t.lateCopies.Doubts(ref.Slot) {
 		loan.Verdict = late.Doubted
 	}

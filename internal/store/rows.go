@@ -21,7 +21,7 @@ func (ch *channel) announce(from, to timeline.Slot, voted bool) {
 			return
 		}
 		if ch.recall.MayTellPackagers(row) {
-			ch.TellPackagers(&wire.Row{Row: row})
+			ch.TellPackagers(&wire.Row{Row: ch.Published(row)})
 		}
 		from = row.To
 	}
@@ -51,8 +51,10 @@ func (ch *channel) hearWant(p *health.Peer, m *wire.Want) {
 		if !ok {
 			return
 		}
-		if p.IsStore || ch.recall.MayTellPackagers(row) {
+		if p.IsStore {
 			ch.Tell(p, &wire.Row{Row: row})
+		} else if ch.recall.MayTellPackagers(row) {
+			ch.Tell(p, &wire.Row{Row: ch.Published(row)})
 		}
 		from = row.To
 	}

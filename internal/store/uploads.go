@@ -114,6 +114,7 @@ func (s *Store) Complete(ref Ref, c Copy, init []byte, now timeline.Instant) err
 		return fmt.Errorf("%w: it is slot %d, and this site is at slot %d until its feeder says otherwise", ErrOutOfTime, ref.Slot, t.ch.Slot())
 	}
 	c.Init = t.formats.KeepInit(init)
+	c.Provenance = s.gate.Provenance(c.Provenance)
 	if t.IsGap(ref.Slot) && !t.supply.Watches(ref.Slot) { // nothing has waited for it
 		t.lateCopies.Keep(ref.Slot, c, true)
 		return nil

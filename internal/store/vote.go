@@ -73,13 +73,15 @@ func (t *track) step(sp *slots.Span) {
 	if mine != before && mine.Binding() || r.Spared != spared {
 		t.SaveRange(sp)
 	}
-	lends := (role != slots.Voter || (r.KeptBack() || lacksKeys) && r.AtRisk(&scene) || r.LacksOffered()) && r.HasCopy()
+	outOfStep := t.OutOfStep(sp)
+	lends := (role != slots.Voter || (r.KeptBack() || lacksKeys) && r.AtRisk(&scene) || r.LacksOffered()) && r.HasCopy() && !outOfStep
 	news := mine != before || lends != r.Lending || role != r.Role && mine != paxos.Record{}
 	news = news || membership.LacksForOutgoing(r, scene.Own) && r.Supply != scene.Own
 	if s.loans.Tell(t.Track, sp, &scene, ch.retention.PairHasRoom()) {
 		news = true
 	}
-	if lost := r.LacksOffered() && (lends || scene.Own == policy.Missing); lost != r.Lost[r.Me] {
+	lost := r.LacksOffered() && (lends || scene.Own == policy.Missing) || outOfStep && mine.Offer.Value == r.OwnValue()
+	if lost != r.Lost[r.Me] {
 		r.Lost[r.Me], news = lost, true
 	}
 	r.Role, r.Lending, r.Supply, r.DueAt = role, lends, scene.Own, scene.Due

@@ -9,7 +9,6 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [busy-stores-come-back-late](busy-stores-come-back-late.md) | Stores that have little to spare take over 5 s to publish again after a pause |
 | [busy-stores-late-after-site-loss](busy-stores-late-after-site-loss.md) | With encoders that differ, stores that have little to spare pass three segments when a site is lost |
 | [clip-across-layout-change](clip-across-layout-change.md) | Chromium stops in a clip where AAC changes from stereo to 5.1 |
-| [filled-slot-mixes-inputs](filled-slot-mixes-inputs.md) | The inactive input can fill one track of a slot while the active input's other track is published |
 | [first-frame-of-a-still-airs](first-frame-of-a-still-airs.md) | If two sites cut to the same still picture at a slot's last frame, that frame airs |
 | [guessed-hold-stalls-live](guessed-hold-stalls-live.md) | A recovery that does not know the source's time keeps live off for `max_source_skew` |
 | [hold-keeps-live-off-a-window](hold-keeps-live-off-a-window.md) | After a `recover` that has not heard every node, live stays off for up to a window |
@@ -152,6 +151,7 @@ Each entry argues that no design avoids it.
 | [feed-with-open-groups-never-joined](feed-with-open-groups-never-joined.md) | A site could never join an H.264 feed with open groups of pictures, so one loss at each site took the channel off air |
 | [file-drops-unarchived-slots](file-drops-unarchived-slots.md) | A channel, store or move could be removed while no archive had its slots |
 | [filled-slot-beats-the-active-input](filled-slot-beats-the-active-input.md) | In the slot in which two sites lost the primary, the backup could air though the third had the primary |
+| [filled-slot-mixes-inputs](filled-slot-mixes-inputs.md) | The inactive input could fill one track of a slot while the active input's other track was published |
 | [filler-forgotten-in-a-restart](filler-forgotten-in-a-restart.md) | Filler was published as programme after a restart of its store, or if a chunk overtook its `styp` |
 | [filler-in-several-requests](filler-in-several-requests.md) | Filler was published as programme if the chunks of its segment came in separate requests |
 | [filler-outlives-its-encoder](filler-outlives-its-encoder.md) | After an encoder was replaced, one filler segment turned all later programme into gaps |

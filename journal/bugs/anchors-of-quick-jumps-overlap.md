@@ -13,6 +13,6 @@ That also covers a site that is cut off while drift is corrected. A store which 
 
 Copies are compared with each other, and not with the store's own anchor for the slot. A store that had missed the decision would otherwise rank them the other way round.
 
-**What remains.** Evidence never makes a gap, and each track is decided by itself. So a superseded copy is still published on a track for which no other comes in time, though another track may get the later anchor's.
+A superseded copy can still be chosen on a track for which no other comes in time. It is [never published](../provenance.md) beside the later anchor's.
 
 **Tests.** `TestBallotsHoldInAStorm` ranks every pair of copies that differ. `TestTheLatestAnchorWins` and `TestTwoSupersededCopiesAwaitTheThird` have the rules.

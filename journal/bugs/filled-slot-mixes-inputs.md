@@ -1,4 +1,4 @@
-# A slot's sound and pictures can be from different inputs (open)
+# A slot's sound and pictures could be from different inputs
 
 **Found by** reading, and reproduced with three stores on a fake clock.
 
@@ -9,14 +9,8 @@ The filled track is reported as an incident. A pinned channel fills nothing, so 
 **Cause.** An encoder fills only slots of which its active input has made no track, so one site's copies never mix. But the stores decide each track by itself,
 and in each the active input's copy ranks first.
 
-**Not fixed.** It is no limit, since the stores could learn all that they need. These options were reasoned through, and none was built.
+**Fix.** A copy's input and its anchor's offset are decided with its bytes, and a row is published with the tracks of only one of those. The others are gaps.
+Clips hold late copies to the same rule. [provenance.md](../provenance.md) has the options and the cost.
 
-| Option | Against it |
-|---|---|
-| Rank the inactive input first in every track, if only it has them all | The active input's pictures can have two offers before any store hears that its sound is lost. It only narrows the bug. |
-| Offer no track until the site has made them all | Each track of a channel with a backup waits for the slowest, in every slot. If that site is cut off between two offers, the slot still mixes. |
-| Offer a filling copy only once no track can choose the active input's | This is safe, and costs a healthy slot nothing. It needs a durable promise from two stores that covers all of a slot's tracks. Where it cannot be given, the lost track is a gap. |
-
-The last is the one to build.
-
-**Test.** `TestASlotsTracksAreFromOneInput` is marked. It accepts one input for both tracks, or a gap in the lost one.
+**Tests.** `TestASlotsTracksAreFromOneInput`, `TestTracksStayInStepWhenThePrimaryHasOnlySome` and `TestAClipUsesOnlyLateCopiesThatGoWithTheRestOfTheirSlot`.
+The simulator judges every row that reaches a packager.

@@ -49,8 +49,9 @@ type fate struct {
 
 	chosen, announced bool
 	value             outcome.Decree
-	inRow             bool // announced in a whole row, as packagers need it
-	listed            bool // a packager has heard that row, or a store still knew the outcome at a `recover`
+	withheld          outcome.Decree // the gap that packagers get in its place, if any
+	inRow             bool           // announced in a whole row, as packagers need it
+	listed            bool           // a packager has heard that row, or a store still knew the outcome at a `recover`
 	gapVoted          bool
 	calledAbsent      bool // a store has said so, and the lead's outcome must bear it out
 }

@@ -32,7 +32,7 @@ func (s *storeNode) checkGap(ch *channel, track int, from, to timeline.Slot, f *
 	w.mark("gap judged")
 	for _, c := range f.copies {
 		site, age := c.at.site, w.now-c.savedAt
-		if c.savedAt == 0 || !c.intact() || !ch.Trusts(site, from) || age < offerMargin {
+		if c.savedAt == 0 || !c.intact() || !ch.Trusts(site, from) || age < offerMargin || ch.outOfStep(from, c.Provenance) {
 			continue
 		}
 		if c.lateBy < segment*3/2-offerMargin && reachable(site, from, age+segment) && w.source.steady.lasted(w.now, age+2*segment) {
@@ -45,11 +45,11 @@ func (s *storeNode) checkGap(ch *channel, track int, from, to timeline.Slot, f *
 	for _, site := range w.sites {
 		n := to - 1
 		d := max(w.live(ch)-ch.Segment.Times(n), 0) + segment + offerMargin
-		if w.gotEveryFrame(ch, site, n) && ch.Trusts(site.index, n) && reachable(site.index, n, d) {
+		if w.gotEveryFrame(ch, site, n) && ch.Trusts(site.index, n) && reachable(site.index, n, d) && w.makesInStep(ch, track, site.index, n) {
 			avoidable(n, "site %d got every frame", site.index)
 		}
 	}
-	if from < ch.sacred[1] && to > ch.sacred[0] {
+	if from < ch.sacred[1] && to > ch.sacred[0] && !ch.allOutOfStep(from, f.copies) {
 		avoidable(max(from, ch.sacred[0]), "the scene leaves a way to save it")
 	}
 	s.checkKept(ch, track, from, to)

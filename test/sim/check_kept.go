@@ -79,7 +79,7 @@ func (s *storeNode) checkKept(ch *channel, track int, from, to timeline.Slot) {
 // encoder that has gone on saying so. The store itself may be in any state, short of losing its disk.
 func (w *world) keeps(ch *channel, track int, site outcome.Site, n timeline.Slot) bool {
 	i := slices.IndexFunc(ch.made[site], func(m made) bool { return m.slot == n })
-	if i < 0 {
+	if i < 0 || !w.makesInStep(ch, track, site, n) {
 		return false
 	}
 	s, age := w.voter(ch, site, n), w.now-ch.made[site][i].at

@@ -116,6 +116,9 @@ func (w *world) demandLate(ch *channel, track int, site outcome.Site, m made) {
 	if !isLost || !ch.Carries(track, m.slot) || m.slot >= ch.soonest || !ch.Trusts(site, m.slot) || ch.late.isTakenDown(m.slot) {
 		return
 	}
+	if !w.makesInStep(ch, track, site, m.slot) {
+		return // no clip could use it
+	}
 	// What it promises needs the slot's voters to remember, the store to know the time, and an acknowledged copy to stay readable.
 	forgot := slices.ContainsFunc(w.stores, func(s *storeNode) bool { return !s.seated.lasted(w.now, since) })
 	harmed := slices.ContainsFunc(first.copies, func(c *heldCopy) bool { return c.ruined || c.disowned })

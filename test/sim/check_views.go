@@ -89,7 +89,7 @@ func (p *packagerNode) checkFirstInits(ch *channel, v *packager.View) {
 		}
 		p.mark("first init judged")
 		if ch.firstInits[track].IsZero() {
-			if i := slices.IndexFunc(fates, func(s span.Span[fate]) bool { return s.Val.announced && !s.Val.value.IsGap() }); i >= 0 {
+			if i := slices.IndexFunc(fates, func(s span.Span[fate]) bool { return s.Val.announced && !s.Val.shown().IsGap() }); i >= 0 {
 				ch.firstInits[track] = fates[i].Val.value.Init
 			}
 		}
@@ -107,7 +107,7 @@ func (p *packagerNode) checkRow(ch *channel, row outcome.Row) {
 			wrong = true
 		}
 		for _, s := range fates.Within(row.From, row.To) {
-			wrong = wrong || !s.Val.announced || s.Val.value != row.Tracks[track].Decree()
+			wrong = wrong || !s.Val.announced || s.Val.shown() != row.Tracks[track].Decree()
 		}
 		if wrong {
 			p.failf("wrong row", "%s has %+v for %s, which no store announced", p.name, row, ch.Name)
@@ -120,13 +120,13 @@ func (p *packagerNode) checkRun(ch *channel, v *packager.View) {
 	hasGap := func(n timeline.Slot) (gap bool) {
 		for track := range ch.fates {
 			f := ch.fate(track, n)
-			gap = gap || !f.announced || f.value.IsGap() && !f.absent() && ch.Tracks[track].Kind != config.Text
+			gap = gap || !f.announced || f.shown().IsGap() && !f.absent() && ch.Tracks[track].Kind != config.Text
 		}
 		return gap
 	}
 	paused := func(n timeline.Slot) (paused bool) {
 		for track := range ch.fates {
-			paused = paused || ch.fate(track, n).value.Marks.Has(outcome.Paused)
+			paused = paused || ch.fate(track, n).shown().Marks.Has(outcome.Paused)
 		}
 		return paused
 	}
@@ -137,7 +137,7 @@ func (p *packagerNode) checkRun(ch *channel, v *packager.View) {
 			if ch.Tracks[track].Kind == config.Text {
 				changes = changes || this.absent() != last.absent()
 			} else {
-				changes = changes || this.value.Init != last.value.Init
+				changes = changes || this.shown().Init != last.shown().Init
 			}
 		}
 		return changes

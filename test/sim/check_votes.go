@@ -23,13 +23,13 @@ func (s *storeNode) checkSaid(hearer int, h wire.Header, items []wire.Item) {
 		}
 		switch m := item.Message.(type) {
 		case *wire.Part:
-			s.checkGated(h, m.Record.Offer.Names, m.Record.Vote.Names)
+			s.checkGated(h, m.Record.Offer, m.Record.Vote, outcome.Decree{Value: m.Lent})
 			if m.Record.Binding() && m.From < s.lowWatermarks[ch] && s.now > s.flooredAt {
 				s.failf("vote below the floor", "%s on slot %d, with floor %d", s.name, m.From, s.lowWatermarks[ch])
 			}
 			ch.update(int(m.Track), m.From, m.To, func(f *fate, from, to timeline.Slot) { s.checkRecord(hearer, ch, int(m.Track), from, to, f, m.Record) })
 		case *wire.Outcome:
-			s.checkGated(h, m.Choice.Names)
+			s.checkGated(h, m.Choice.Decree())
 			s.checkOutcome(ch, int(m.Track), m.From, m.To, m.Choice.Decree())
 		case *wire.Row:
 			s.checkOutcome(ch, ch.Lead(), m.From, m.To, m.Tracks[ch.Lead()].Decree())
@@ -124,6 +124,10 @@ func (f *fate) backs(site outcome.Site, cast vote, amnesia bool) bool {
 
 // checkOutcome judges an announcement, which any packager would list.
 func (s *storeNode) checkOutcome(ch *channel, track int, from, to timeline.Slot, v outcome.Decree) {
+	if v.IsWithheld() {
+		s.checkWithheld(ch, track, from, v)
+		return
+	}
 	if track == ch.Lead() {
 		defer s.checkTurnsOnce(ch)
 		defer s.checkAbsent(ch, from, to, v.Marks)
@@ -172,9 +176,10 @@ func (p *packagerNode) checkRows(items []wire.Item) {
 	for _, item := range items {
 		row, ok := item.Message.(*wire.Row)
 		if ch := p.channel(item.ID); ok && item.Fingerprint == ch.fingerprint {
+			p.checkInStep(ch, row.Row)
 			for track, choice := range row.Tracks {
 				ch.update(track, row.From, row.To, func(f *fate, from, _ timeline.Slot) {
-					if f.listed = true; f.value != choice.Decree() {
+					if f.listed = true; f.shown() != choice.Decree() {
 						p.failf("two outcomes", "%s %d/%d: %s hears %s after %s", ch.Name, track, from, p.name, short(choice.Decree()), short(f.value))
 					}
 				})

@@ -68,7 +68,8 @@ func (w *world) evidenceAt(site outcome.Site, ref store.Ref) outcome.Evidence {
 	case blank:
 		*blankFor = length
 	case inactive:
-		e.Input = 1
+		anchor := 1 + w.lot("anchor", site, ref.Slot/4)%2 // so a slot's three copies may all be out of step
+		e.Input, e.Anchor, e.Fingerprint = 1, outcome.AnchorID{Series: anchor, Offset: int64(anchor)}, e.Fingerprint+anchor
 	}
 	return e
 }

@@ -190,6 +190,7 @@ func (c watchedCore) Short(ref store.Ref, now timeline.Instant) {
 
 func (c watchedCore) Complete(ref store.Ref, saved store.Copy, init []byte, now timeline.Instant) error {
 	saved.Value = c.node.weighed(saved.Value)
+	saved.Provenance = c.node.provenanceAt(c.node.site, ref)
 	if flaws := c.node.flawsAt(c.node.site, ref.Slot); flaws != 0 {
 		c.NoteFlaws(ref, flaws)
 	}
@@ -199,6 +200,7 @@ func (c watchedCore) Complete(ref store.Ref, saved store.Copy, init []byte, now 
 	}
 	for _, held := range slices.Backward(s.media.copies) {
 		if held.At == saved.At {
+			held.Provenance = s.recorded(saved.Provenance)
 			c.AfterSync(func() { held.savedAt, held.lateBy = s.now, s.live(held.ch)-held.ch.Segment.Times(held.slot+1) })
 			break
 		}
@@ -254,8 +256,10 @@ func (d *draft) settle(c ingest.Copy, done func(store.Location)) {
 	s, need := d.to, store.Needed
 	if d.refusal != nil {
 		loan := &heldCopy{Copy: store.Copy{Value: s.weighed(c.Value)}, at: s, init: d.needs}
+		c.Value.Provenance = s.provenanceAt(s.site, d.ref)
+		loan.Provenance = s.recorded(c.Value.Provenance)
 		s.channel(d.ref.Channel.ID()).update(d.ref.Track, c.Slot, c.Slot+1, func(f *fate, _, _ timeline.Slot) { f.loans = append(slices.Clip(f.loans), loan) })
-		if !s.core.Lend(d.ref, store.Loan{Value: loan.Value}, c.Init, s.instant()) {
+		if !s.core.Lend(d.ref, store.Loan{Value: s.weighed(c.Value)}, c.Init, s.instant()) {
 			d.refusal = nil
 		}
 		s.later(0, func() { done(store.Location{}) })

@@ -33,6 +33,8 @@ var bugs = []bug{
 		"latest := s.Mine().Merge(s.Records[peer])", "latest := s.Mine()"},
 	{"a promise does not close lower ballots", "protocol/paxos/slot.go",
 		"b >= mine.Promised && (!mine.Voted", "(!mine.Voted"},
+	{"tracks of different inputs are published together", "outcome/provenance.go",
+		"kept := r.Provenance()", "kept := Provenance{}"},
 	{"a site votes without the bytes", "store/policy/contest.go",
 		"!sc.Leased && (v.IsGap() || sc.holds(v.Value))", "!sc.Leased"},
 	{"two short copies make a gap", "store/gaprule/rule.go",

@@ -70,10 +70,10 @@ func (p *process) asReadBy(peer *process, header wire.Header, envelope []byte) [
 }
 
 // checkGated demands that new fields of outcomes travel only in envelopes that an older release refuses.
-func (s *storeNode) checkGated(h wire.Header, names ...outcome.Names) {
-	for _, n := range names {
-		if !n.IsZero() && h.Versions.Writes < outcome.Presented {
-			s.failf("new field before the gate", "%s names a record or a gap's init segment", s.name)
+func (s *storeNode) checkGated(h wire.Header, decrees ...outcome.Decree) {
+	for _, d := range decrees {
+		if (!d.Names.IsZero() || !d.Provenance.IsZero()) && h.Versions.Writes < outcome.Presented {
+			s.failf("new field before the gate", "%s names a provenance, a record or a gap's init segment", s.name)
 		}
 	}
 }

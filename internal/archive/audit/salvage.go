@@ -210,7 +210,7 @@ func (a *audit) askStores(ctx context.Context, from, to timeline.Slot) ([]outcom
 			}
 			row.Tracks = append(row.Tracks, v)
 		}
-		rows = append(rows, row)
+		rows = append(rows, row.Published(a.ch.HasParts()))
 	}
 	return rows, words, nil
 }

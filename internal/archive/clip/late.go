@@ -28,11 +28,12 @@ type lateTrack struct {
 	Archives
 	index  int
 	listed late.Page
+	used   *provenances
 }
 
 // fillGaps turns each gap that the archives can make whole into an entry with media. It does what it can, and
 // returns why some gap may have a late copy that it did not find.
-func (t *track) fillGaps(ctx context.Context, open func() (Archives, error)) error {
+func (t *track) fillGaps(ctx context.Context, open func() (Archives, error), used *provenances) error {
 	if open == nil || !slices.ContainsFunc(t.entries, func(e entry) bool { return e.gap }) {
 		return nil
 	}
@@ -40,7 +41,7 @@ func (t *track) fillGaps(ctx context.Context, open func() (Archives, error)) err
 	if err != nil {
 		return err
 	}
-	t.late = lateTrack{Archives: archives, index: archives.Channel.Track(t.name)}
+	t.late = lateTrack{Archives: archives, index: archives.Channel.Track(t.name), used: used}
 	if t.late.index < 0 {
 		return fmt.Errorf("the cluster file gives %s no track %s", archives.Channel.Name, t.name)
 	}
@@ -98,18 +99,18 @@ func (l *lateTrack) list(ctx context.Context, entries []entry) (silent error) {
 // fill gives a gap media if each of its slots has a late copy, or is a part that was published. Like a published segment, it
 // is decoded with one init segment.
 func (t *track) fill(ctx context.Context, e *entry) error {
-	var first *late.Name
+	var copies []late.Name
 	var published []timeline.Slot
 	from, to := t.late.slots(*e)
 	for n := from; n < to && e.gap; n++ {
 		name := late.Name{Track: t.late.index, Slot: n}
 		if t.late.listed.Has(name) {
-			first = cmp.Or(first, &name)
+			copies = append(copies, name)
 		} else {
 			published = append(published, n)
 		}
 	}
-	if first == nil {
+	if len(copies) == 0 {
 		return nil
 	}
 	for _, n := range published {
@@ -120,13 +121,21 @@ func (t *track) fill(ctx context.Context, e *entry) error {
 			return err
 		}
 	}
-	value, err := reader.First(ctx, t.late.Regions, func(ctx context.Context, r *reader.Reader) (outcome.Value, error) {
-		return late.ReadValue(ctx, r, t.late.Channel, *first)
-	})
-	if err != nil {
-		return err
+	var init outcome.Digest
+	for _, name := range copies {
+		value, err := reader.First(ctx, t.late.Regions, func(ctx context.Context, r *reader.Reader) (outcome.Value, error) {
+			return late.ReadValue(ctx, r, t.late.Channel, name)
+		})
+		if err != nil {
+			return err
+		}
+		inStep, err := t.late.used.admit(ctx, t.late.Archives, name.Slot, value.Provenance)
+		if !inStep {
+			return err
+		}
+		init = cmp.Or(init, value.Init)
 	}
-	e.gap, e.late, e.init = false, first, outcome.InitFile(value.Init)
+	e.gap, e.late, e.init = false, &copies[0], outcome.InitFile(init)
 	return nil
 }
 

@@ -87,6 +87,7 @@ func openTracks(ctx context.Context, req Request) ([]*track, error) {
 	}
 
 	var tracks []*track
+	var used provenances
 	for _, pick := range []struct {
 		name  string
 		among []string
@@ -98,7 +99,7 @@ func openTracks(ctx context.Context, req Request) ([]*track, error) {
 			pick.name = pick.among[0]
 		}
 		// The master may leave out a track that starts or ends within the range.
-		t, err := openTrack(ctx, folder.JoinPath(pick.name), pick.name, req.Archives)
+		t, err := openTrack(ctx, folder.JoinPath(pick.name), pick.name, req.Archives, &used)
 		if err != nil && !slices.Contains(pick.among, pick.name) || err == nil && len(t.inits) > 0 && t.isSound() != pick.sound {
 			return nil, fmt.Errorf("%s has no such track %q; choose from %q", req.Channel, pick.name, pick.among)
 		} else if err != nil {
@@ -123,7 +124,7 @@ func appendName(names []string, uri string) []string {
 	return names
 }
 
-func openTrack(ctx context.Context, folder *url.URL, name string, archives func() (Archives, error)) (*track, error) {
+func openTrack(ctx context.Context, folder *url.URL, name string, archives func() (Archives, error), used *provenances) (*track, error) {
 	text, err := get(ctx, folder.JoinPath("media.m3u8"))
 	if err != nil {
 		return nil, err
@@ -133,7 +134,7 @@ func openTrack(ctx context.Context, folder *url.URL, name string, archives func(
 	if t.entries, err = readPlaylist(string(text)); err != nil {
 		return nil, err
 	}
-	t.lateUnknown = t.fillGaps(ctx, archives)
+	t.lateUnknown = t.fillGaps(ctx, archives, used)
 	for _, e := range t.entries {
 		if !e.gap && t.initNamed(e.init) < 0 {
 			if err := t.readInit(ctx, e); err != nil {

@@ -5,7 +5,7 @@ import (
 	"fmt"
 )
 
-// An index with ad breaks or a presentation record has version 3. Between its head and its rows, which are those of version 2, it has
+// An index with ad breaks, a presentation record or a provenance has version 3. Between its head and its rows, which are those of version 2, it has
 //
 //	u32 count
 //	for each choice with cues: u32 its place among all the rows' choices, u32 length, the cues
@@ -26,6 +26,10 @@ func (x *Index) cueTable() (table []byte) {
 			}
 			if record, isNew := x.newRecordAt(r, track); isNew {
 				add(recordEntry|place, string(record[:]))
+			}
+			provenance, isNew := x.newProvenanceAt(r, track)
+			if isNew {
+				add(provenanceEntry|place, string(provenance[:]))
 			}
 		}
 	}

@@ -10,7 +10,7 @@
 //	u64 XXH3-64 of everything before
 //
 // A choice is u32 size and 16 bytes of checksum. In version 2 there follow 21 bytes of digest, 21 of
-// the init segment's digest, and u32 marks. cues.go and records.go have what version 3 adds. An index has the lowest version that can express it, so
+// the init segment's digest, and u32 marks. cues.go, records.go and provenance.go have what version 3 adds. An index has the lowest version that can express it, so
 // outcomes of the first release keep the bytes that it gave them.
 package object
 
@@ -162,7 +162,7 @@ var choiceBytes = [newestVersion + 1]int{1: 20, 2: 66, 3: 66}
 // encodedSize returns the size of an index; or for the version with cues, the most that it can be.
 func encodedSize(version uint16, rows, tracks int) int {
 	if version == cuedVersion {
-		return encodedSize(version-1, rows, tracks) + 4 + rows*(cueHeadBytes+outcome.MaxCues+recordEntryBytes)
+		return encodedSize(version-1, rows, tracks) + 4 + rows*(cueHeadBytes+outcome.MaxCues+recordEntryBytes+provenanceEntryBytes)
 	}
 	return headBytes + rows*(8+tracks*choiceBytes[version]) + sumBytes
 }
@@ -258,6 +258,7 @@ func Decode(b []byte) (x *Index, rest []byte, err error) {
 				gapInit, c.Init = c.Init, gapInit
 			}
 			c.Names = outcome.NamesOf(gapInit, x.recordAt(table, tracks, i))
+			c.Provenance = x.provenanceAt(table, tracks, i)
 		}
 		x.Rows, next = append(x.Rows, row), row.To
 	}

@@ -55,7 +55,9 @@ type Anchor struct {
 }
 
 // ID returns the name by which a copy's evidence gives the anchor.
-func (a Anchor) ID() outcome.AnchorID { return outcome.AnchorID{Series: a.Series, From: a.From} }
+func (a Anchor) ID() outcome.AnchorID {
+	return outcome.AnchorID{Series: a.Series, From: a.From, Offset: int64(wrapped(a.Offset))}
+}
 
 // Place returns a timestamp's time since the epoch. The channel's present time only picks the turn of the 33-bit counter.
 func (a Anchor) Place(t timeline.PTS, now time.Duration) time.Duration {

@@ -38,6 +38,7 @@ const (
 	blackKey, frozenKey, silentKey = "lockstep-black", "lockstep-frozen", "lockstep-silent"
 	fingerprintKey, lumaKey        = "lockstep-fingerprint", "lockstep-luma"
 	seriesKey, fromKey             = "lockstep-anchor-series", "lockstep-anchor-from"
+	offsetKey                      = "lockstep-anchor-offset"
 )
 
 // scoreTypes are those that run from 0 to 100, the most telling first.
@@ -63,6 +64,7 @@ func Format(e outcome.Evidence) string {
 	if e.Measured && e.Anchor.Series != 0 {
 		d.Add(seriesKey, httpsfv.NewItem(int64(e.Anchor.Series)))
 		d.Add(fromKey, httpsfv.NewItem(e.Anchor.From))
+		d.Add(offsetKey, httpsfv.NewItem(e.Anchor.Offset))
 	}
 	text, _ := httpsfv.Marshal(d) // these keys and types are all valid
 	return text
@@ -169,8 +171,9 @@ func readMeasures(d *httpsfv.Dictionary, e *outcome.Evidence) (err error) {
 	e.Black, e.Frozen, e.Silent = number(blackKey, math.MaxUint32), number(frozenKey, math.MaxUint32), number(silentKey, math.MaxUint32)
 	series, _ := value(seriesKey).(int64)
 	from, _ := value(fromKey).(int64)
+	offset, _ := value(offsetKey).(int64)
 	if series > 0 {
-		e.Anchor = outcome.AnchorID{Series: uint64(series), From: from}
+		e.Anchor = outcome.AnchorID{Series: uint64(series), From: from, Offset: offset}
 	}
 	return err
 }

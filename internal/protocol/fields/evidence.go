@@ -26,6 +26,7 @@ func Evidence(c *codec.Coder, e *outcome.Evidence) {
 		}
 		codec.Uint(c, &e.Anchor.Series)
 		codec.Int(c, &e.Anchor.From)
+		codec.Int(c, &e.Anchor.Offset)
 		codec.Array(c, e.Samples[:])
 	}
 }

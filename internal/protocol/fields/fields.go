@@ -40,16 +40,33 @@ func Digest(c *codec.Coder, d *outcome.Digest) {
 	}
 }
 
-// Value codes a segment's size, checksum, digest and init segment, or a gap in one byte.
+// Value codes a segment's size, checksum, digest, init segment and provenance, or a gap in one byte.
 func Value(c *codec.Coder, v *outcome.Value) {
 	if c.Version == 1 {
 		versionOne(c, v, new(outcome.Marks))
-	} else if codec.Uint(c, &v.Size); !v.IsGap() {
+		return
+	}
+	size := uint64(v.Size)
+	if !v.Provenance.IsZero() {
+		size |= provenanceFollows
+	}
+	codec.Uint(c, &size)
+	if c.Reading() {
+		v.Size = uint32(size)
+		c.Check(size < 2*provenanceFollows, "a size is too large")
+	}
+	if !v.IsGap() {
 		codec.Array(c, v.Checksum[:])
 		Digest(c, &v.Digest)
 		Digest(c, &v.Init)
 	}
+	if size&provenanceFollows != 0 {
+		codec.Array(c, v.Provenance[:])
+	}
 }
+
+// provenanceFollows is the bit above a coded size. A release without the version gate cannot read past it.
+const provenanceFollows = 1 << 32
 
 func decree(c *codec.Coder, v *outcome.Value, marks *outcome.Marks, cues *outcome.Cues, names *outcome.Names) {
 	if c.Version == 1 {

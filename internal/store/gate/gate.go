@@ -26,6 +26,14 @@ func (g *Gate) Version() outcome.Version { return max(g.open, outcome.Ungated) }
 // Writes reports whether the store may put the fields of a version into outcomes. Once true, it stays so.
 func (g *Gate) Writes(v outcome.Version) bool { return g.Version() >= v }
 
+// Provenance returns what the store may record of a copy's.
+func (g *Gate) Provenance(p outcome.Provenance) outcome.Provenance {
+	if !g.Writes(outcome.Presented) {
+		return outcome.Provenance{}
+	}
+	return p
+}
+
 // OpenTo lets a version through, and reports whether that is a change.
 func (g *Gate) OpenTo(v outcome.Version) bool {
 	opens := v <= outcome.Newest && !g.Writes(v)

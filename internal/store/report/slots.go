@@ -44,9 +44,20 @@ func (ch *Channel) Slots(from, to timeline.Slot) []SlotReport {
 		for _, t := range ch.Tracks {
 			report.Tracks = append(report.Tracks, ch.report(t, n))
 		}
+		ch.showWithheld(&report)
 		reports = append(reports, report)
 	}
 	return reports
+}
+
+// showWithheld gives the tracks that are out of step with the rest as the gaps that viewers get.
+func (ch *Channel) showWithheld(report *SlotReport) {
+	for i, c := range ch.PublishedAt(report.Slot) {
+		if c.IsWithheld() {
+			t := &report.Tracks[i]
+			*t = TrackReport{Own: t.Own, State: "gap", Value: c.Value, Cues: t.Cues, Marks: c.Marks, GapInit: c.Names.GapInit(), Record: t.Record}
+		}
+	}
 }
 
 func (ch *Channel) report(t *slots.Track, n timeline.Slot) TrackReport {

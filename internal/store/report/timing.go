@@ -1,9 +1,11 @@
 package report
 
 import (
+	"slices"
 	"time"
 
 	"lockstep/internal/media/timeline"
+	"lockstep/internal/outcome"
 	"lockstep/internal/store/evidence"
 	"lockstep/internal/store/gaprule"
 )
@@ -33,6 +35,9 @@ func (ch *Channel) Timing(n timeline.Slot) (timing Timing) {
 		if r := t.Open().At(n); r != nil && timing.Why == "" {
 			timing.Why = r.Val.Why.String()
 		}
+	}
+	if slices.ContainsFunc(ch.PublishedAt(n), outcome.Choice.IsWithheld) {
+		timing.Why = "a track's copy was from another input or anchor than the rest of the slot"
 	}
 	return timing
 }

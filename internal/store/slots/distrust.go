@@ -56,7 +56,7 @@ func (t *Track) Usable(sp *Span) (held [outcome.Sites]outcome.Value) {
 	for i := range r.copies {
 		held[i] = r.copies[i].Value
 	}
-	if own := r.ownValue; !own.IsGap() && t.Distrusted(r, sp.From) && !r.backed(own, r.Me) {
+	if own := r.ownValue; !own.IsGap() && t.Distrusted(r, sp.From) && !r.backed(own, r.Me) || t.OutOfStep(sp) {
 		_ = slices.DeleteFunc(held[:], func(v outcome.Value) bool { return v == own }) // which zeroes the rest
 	}
 	return held

@@ -42,7 +42,7 @@ func (e *Entry) Sites() outcome.SiteSet { return e.Holders | e.shown }
 // Contradicts returns a slot of [from, to) that is decided for another value, if there is one.
 func (t *Track) Contradicts(from, to timeline.Slot, choice outcome.Choice) (timeline.Slot, bool) {
 	for _, e := range t.ledger.Within(from, to) {
-		if e.Val.Value != choice.Value && !e.Val.IsAbsent() && !choice.IsAbsent() {
+		if !e.Val.SameOutcome(choice.Value) && !e.Val.IsAbsent() && !choice.IsAbsent() {
 			return max(from, e.From), true
 		}
 	}
@@ -64,6 +64,9 @@ func (t *Track) Enter(from, to timeline.Slot, choice outcome.Choice, mayHaveHeld
 	}
 	t.put(from, to, e)
 	t.clear = max(t.clear, to)
+	if !choice.Provenance.IsZero() {
+		t.Channel.wakeOutOfStep(from)
+	}
 	return e
 }
 

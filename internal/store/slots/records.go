@@ -190,7 +190,7 @@ func codeEntry(c *codec.Coder, from, to *timeline.Slot, e *Entry) {
 	if codec.Bool(c, &e.held); e.held {
 		e.at.Code(c)
 	}
-	c.Check(*to == *from+1 || e.Value == outcome.Value{}, "one segment is named for many slots")
+	c.Check(*to == *from+1 || e.IsGap(), "one segment is named for many slots")
 }
 
 func codeOwn(c *codec.Coder, o *Own) {

@@ -90,7 +90,7 @@ func (t *Track) Supply(sp *slots.Span) policy.Supply {
 	}
 	ch, last := t.ch, sp.To-1
 	late, gone := ch.Late(last), ch.progressSourceGone(last < ch.LiveFrom()) && !t.mayBeKept(sp)
-	ruledOut := sp.Val.Own() == slots.OwnShort || sp.From == last && t.Distrusted(&sp.Val, last)
+	ruledOut := sp.Val.Own() == slots.OwnShort || sp.From == last && t.Distrusted(&sp.Val, last) || t.OutOfStep(sp)
 	pending := !gone && ch.progressSource.owes(t.Index, sp.From, sp.To)
 	if t.textMissing(sp, late, pending) && (gone || ch.spokeAfter(ch.Cfg.Segment.Times(last)+ch.Cfg.Duration()/2)) && !t.MayRecover(sp.From) {
 		return policy.Missing
