@@ -323,6 +323,7 @@ Each entry argues that no design avoids it.
 | [refill-takes-live-off-air](refill-takes-live-off-air.md) | With two regions, refilling one archive filled the stores and stopped live, though both regions recorded |
 | [refused-bundle-splits](refused-bundle-splits.md) | Small live segments that one store had refused together went to the next in two requests |
 | [refused-subtitles-given-up](refused-subtitles-given-up.md) | Subtitles that a full store had refused were given up before the encoder sent them again |
+| [regained-span-called-lost](regained-span-called-lost.md) | A channel's second owner reported the loss of a span that its archive had just regained |
 | [regained-recordings-pass-as-expired](regained-recordings-pass-as-expired.md) | What an unmounted archive had below its mark of expiry answered 410 |
 | [region-down-fills-disks](region-down-fills-disks.md) | With one of two regions down, the disks filled and the other region listed only gaps |
 | [removed-name-in-other-letters](removed-name-in-other-letters.md) | After channel `a` was removed, a new channel `A` was accepted |

@@ -19,8 +19,8 @@ func (w *world) during(slots int, kind string, fault *int) {
 
 // impair is during for a fault that can keep a region from recording.
 func (w *world) impair(slots int, kind string, fault *int) {
-	w.judge.harmed = true
 	w.during(slots, kind, fault)
+	w.judge.noteDelays()
 }
 
 func (w *world) logOutage(slots int) {
@@ -54,7 +54,7 @@ func (w *world) restartFromOldDisk(p *packager) {
 
 func (w *world) fill(r *region, slots int) {
 	w.note("an archive is full", r.name)
-	w.judge.harmed, r.capacity = true, r.mounted.size()+1
+	r.capacity = r.mounted.size() + 1
 	w.after(slots, func() { r.capacity = 0 })
 }
 
@@ -62,7 +62,7 @@ func (w *world) backUp(r *region) { r.backups = append(r.backups, *r.mounted) }
 
 // mount puts another place where the region's archive is.
 func (w *world) mount(r *region, p *place) {
-	w.judge.destroy(r, allSpans)
+	w.judge.destroy(r)
 	r.mounted = p
 }
 
@@ -142,7 +142,6 @@ func (w *world) changePlan() {
 	case draw == 15 && roomForMore:
 		w.addRegion(retention, &place{})
 	case draw == 16 && len(w.present()) > 1 && !w.judge.gentle:
-		w.judge.harmed = true
 		w.removeRegion(r)
 	case draw == 17 && other.left && len(w.present()) < 4:
 		w.putBack(other, retention)

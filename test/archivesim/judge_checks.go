@@ -11,25 +11,6 @@ import (
 	"lockstep/internal/control/catalog"
 )
 
-// destroy notes that a fault may have taken some spans of every channel from a region.
-func (j *judge) destroy(r *region, lost spans) {
-	j.harmed = true
-	for _, c := range j.channels {
-		j.destroyed[r.n][c.n] |= lost & r.mounted.channels[c.n].present()
-	}
-}
-
-// rot notes a loss that only the next listing can show.
-func (j *judge) rot(r *region, c *channel, lost spans) {
-	j.harmed = true
-	lost &= j.decided(c)
-	j.destroyed[r.n][c.n] |= lost
-	j.unseen[r.n][c.n] |= lost
-}
-
-// strayed notes that a call went to another place than the packager's. If its own is back before it looks, nothing tells it.
-func (j *judge) strayed(r *region, c *channel) { j.rot(r, c, allSpans) }
-
 // checkDeletion is called before an object is deleted.
 func (j *judge) checkDeletion(p *packager, c *channel, n int) {
 	r := p.region
@@ -143,11 +124,12 @@ func (j *judge) checkAnswers() {
 	}
 }
 
-// checkAlarm sees that no loss is reported in a cluster to which nothing has been done.
+// checkAlarm sees that no loss is reported of a span to which nothing has been done.
 func (j *judge) checkAlarm(p *packager, c *channel, status worker.Status) {
 	if len(status.Lost) > 0 {
 		j.note("a loss is reported")
-		j.require(j.harmed || status.MayHaveExpired, "%s says that spans %v of channel %d are lost, with no fault", p.name, c.spans(status.Lost), c.n)
+		unharmed := c.spans(status.Lost) &^ j.harmed[p.region.n][c.n]
+		j.require(unharmed == 0 || status.MayHaveExpired, "%s says that spans %v of channel %d are lost, with no fault", p.name, unharmed, c.n)
 	}
 }
 
@@ -178,7 +160,11 @@ func (j *judge) checkArchive(r *region, c *channel, old, anywhere, keptLately sp
 	j.require(record.CaughtUp >= record.Behind, "%s has not caught up", r.name)
 
 	lost := old & j.promised[r.n][c.n] &^ o.whole()
-	j.require(lost == 0 || j.harmed, "%s lacks spans %v of channel %d, with no fault", r.name, lost, c.n)
+	unharmed := lost &^ j.harmed[r.n][c.n]
+	j.require(unharmed == 0, "%s lacks spans %v of channel %d, with no fault", r.name, unharmed, c.n)
+	_, owed, _ := j.wanted(j.log.newest(), r, c)
+	unowed := old & j.kept[r.n][c.n] & o.whole() &^ j.abandoned[r.n][c.n] &^ owed
+	j.require(unowed == 0, "%s keeps spans %v of channel %d, and their loss would pass for expiry", r.name, unowed, c.n)
 	for _, p := range r.packagers {
 		status := p.workers[c.n].Status()
 		said := c.spans(status.Lost)

@@ -21,8 +21,7 @@ type rule struct {
 
 type judge struct {
 	*world
-	gentle bool // the seed draws nothing that sets harmed
-	harmed bool // something has happened that can lose a recording, or keep one from being made
+	gentle bool // the seed draws nothing that harms
 
 	retentions [maxRegions][]*rule
 	membership [maxRegions]*rule     // binds while the region is in the plan, and for a notice
@@ -33,7 +32,8 @@ type judge struct {
 	promised  [maxRegions][maxChannels]spans // kept without a break since the region took it on
 	abandoned [maxRegions][maxChannels]spans
 
-	destroyed [maxRegions][maxChannels]spans         // at any time, by a fault
+	harmed    [maxRegions][maxChannels]spans         // a fault has taken them from the region, or kept it from getting them
+	destroyed [maxRegions][maxChannels]spans         // at any time, by a fault or by a deletion that landed late
 	unseen    [maxRegions][maxChannels]spans         // by a fault that only a listing shows
 	writtenAt [maxChannels][maxSpans]timeline.Slot   // last, in any region
 	deletedAt [maxRegions][maxChannels][maxSpans]int // the log's revision then
@@ -207,7 +207,7 @@ func (j *judge) abandon(r *region, c *channel, given spans) {
 	j.promised[r.n][c.n] &^= given
 }
 
-// beforeCommit follows the two commands by which a region takes on what others have promised.
+// beforeCommit follows the commands by which a region promises more.
 func (j *judge) beforeCommit(command catalog.Command) {
 	for _, r := range j.present() {
 		if claim := command.Claim; claim != nil && claim.Region == r.name && r.renamedFrom != nil {
@@ -217,7 +217,21 @@ func (j *judge) beforeCommit(command catalog.Command) {
 			j.note("a region catches up", r.name)
 			j.takeOn(r, j.present()...)
 		}
+		if command.Regain != nil && command.Regain.Region == r.name {
+			j.regain(r, *command.Regain)
+		}
 	}
+}
+
+// regain makes a region answer for spans that had expired. It must have them, unless a fault has taken them since it looked.
+func (j *judge) regain(r *region, command catalog.Regain) {
+	c := j.channels[slices.IndexFunc(j.channels, func(c *channel) bool { return c.Channel.Name == command.Channel })]
+	regained := c.spans(c.Touching(command.Whole))
+	j.note("expired spans are regained", r.name, c.n, regained)
+	wanted, _, _ := j.wanted(j.log.newest(), r, c)
+	lacking := regained & wanted &^ r.mounted.channels[c.n].whole() &^ j.harmed[r.n][c.n]
+	j.require(lacking == 0, "%s has regained spans %v of channel %d, which it lacks", r.name, lacking, c.n)
+	j.promised[r.n][c.n] |= regained & j.kept[r.n][c.n] &^ j.abandoned[r.n][c.n]
 }
 
 func (j *judge) rename(r *region, archive uint64) {

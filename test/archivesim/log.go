@@ -63,6 +63,9 @@ func (l *replicatedLog) tally() {
 		if l.state().Check(c, l.clock()) == nil { // an earlier one may have made it out of date
 			l.judge.beforeCommit(c)
 			l.commit(c)
+			if c.CatchUp != nil || c.Claim != nil {
+				l.judge.inheritHarm()
+			}
 			if c.CatchUp != nil {
 				l.judge.checkCatchUp(*c.CatchUp)
 			}

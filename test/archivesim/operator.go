@@ -26,6 +26,7 @@ func (w *world) putBack(r *region, retention time.Duration) {
 	r.left = false
 	w.judge.join(r)
 	w.setRetention(r, retention)
+	w.judge.inheritHarm() // by a clock that is behind, it has joined in the past
 	for _, p := range r.packagers {
 		p.revision = w.log.newest() // it has the catalog with the plan that names it
 	}
@@ -38,6 +39,7 @@ func (w *world) removeRegion(r *region) {
 		p.kill()
 	}
 	w.judge.leave(r)
+	w.judge.noteDelays()
 	w.log.commit(catalog.Command{RemoveRegion: &catalog.RemoveRegion{Region: r.name}})
 	w.log.tally()
 }

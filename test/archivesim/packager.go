@@ -37,7 +37,9 @@ type packager struct {
 	keptSinceSync [maxChannels]spans // the judge's
 	archive       uint64             // that its workers are of
 	canary        int
+	place         *place // the judge's: where that archive was
 	workers       []*worker.Worker
+	regained      []*catalog.Regain // that the log has yet to be told
 	resume        func() (idle, alive bool)
 	stop          func()
 	yield         func(idle bool) bool
@@ -133,6 +135,7 @@ func (p *packager) claim() {
 		place.id = p.rand.Uint64() | 1
 	}
 	p.archive, p.canary, p.workers = place.id, place.canary, []*worker.Worker{}
+	p.place, p.regained = place, nil
 	p.note("claimed", p.name, place.id)
 }
 
@@ -154,6 +157,7 @@ func (p *packager) work() {
 		}
 		if !p.stopped {
 			p.judge.checkAlarm(p, p.channels[i], channelWorker.Status())
+			p.regain(p.channels[i], channelWorker.Status().Whole)
 		}
 	}
 	if !p.wait() || p.region.down > 0 || !p.finds() {
@@ -164,7 +168,25 @@ func (p *packager) work() {
 	}
 	if p.hearsLog() {
 		progress := catalog.Progress{Region: p.region.name, Packager: p.name, Archive: p.archive, Newest: catalog.At(p.timeOf(p.decided))}
+		if len(p.regained) > 0 {
+			progress.Regained, p.regained = p.regained[0], p.regained[1:]
+		}
 		p.log.heard.Hear(worker.Sum(progress, serial, workers))
+	}
+}
+
+func (p *packager) regain(c *channel, whole reconcile.Slots) {
+	lacking := func(found reconcile.Slots) (reconcile.Slots, error) {
+		o, err := shelf{p, c}.look(c.spans(found))
+		if err != nil {
+			return nil, err
+		}
+		return c.slots(c.spans(found) &^ o.whole()), nil
+	}
+	report, _ := worker.Regained(c.Grid, p.log.revisions[p.revision].state, p.region.name, whole, lacking) // a fault's errors are expected
+	if report != nil {
+		others := slices.DeleteFunc(p.regained, func(r *catalog.Regain) bool { return r.Channel == report.Channel })
+		p.regained = append(others, report)
 	}
 }
 

@@ -71,19 +71,28 @@ type shelf struct {
 	c *channel
 }
 
-// call waits for the archive, and returns the channel's objects there.
-func (s shelf) call() (*objects, error) {
+// call waits for the archive, and returns the channel's objects there. The caller may change those of the touched spans.
+func (s shelf) call(touched spans) (*objects, error) {
 	if !s.wait() || s.region.down > 0 {
 		return nil, errDown
 	}
 	if !s.finds() {
-		s.judge.strayed(s.region, s.c)
+		s.judge.strayed(s.region, s.c, touched)
 	}
 	return &s.region.mounted.channels[s.c.n], nil
 }
 
+// look is call for a reading. Another place misleads only about the spans that it has, and the packager's own lacks.
+func (s shelf) look(at spans) (*objects, error) {
+	o, err := s.call(0)
+	if err == nil && !s.finds() {
+		s.judge.strayed(s.region, s.c, at&o.whole()&^s.place.channels[s.c.n].whole())
+	}
+	return o, err
+}
+
 func (s shelf) List(_ context.Context, _ reconcile.Grid, from timeline.Slot) (worker.Page, error) {
-	o, err := s.call()
+	o, err := s.look(between(spanOf(from), maxSpans))
 	if err != nil {
 		return worker.Page{}, err
 	}
@@ -94,12 +103,12 @@ func (s shelf) List(_ context.Context, _ reconcile.Grid, from timeline.Slot) (wo
 
 func (s shelf) Ensure(_ context.Context, _ reconcile.Grid, from timeline.Slot) (timeline.Slot, error) {
 	n, next := spanOf(from), slotOf(spanOf(from)+1)
-	o, err := s.call()
+	o, err := s.look(one(n))
 	if err != nil || o.whole().has(n) {
 		return next, err
 	}
 	have, silent := s.sources()
-	later := have &^ between(0, n)
+	later := (have | o.index) &^ between(0, n+1) // as in spans.Archive, a hole ends at the archive's own next index too
 	switch {
 	case have.has(n):
 		return next, s.write(n)
@@ -132,7 +141,7 @@ func (s shelf) sources() (have spans, silent bool) {
 func (s shelf) write(n int) error {
 	takenDown := s.c.takenDown // as it was when the write began
 	for part := range 3 {
-		o, err := s.call()
+		o, err := s.call(one(n))
 		if err != nil {
 			return err
 		}
@@ -155,7 +164,7 @@ func (s shelf) write(n int) error {
 }
 
 func (s shelf) Erase(_ context.Context, _ reconcile.Grid, from, to timeline.Slot) error {
-	o, err := s.call()
+	o, err := s.call(0)
 	if err == nil {
 		o.banned &^= s.c.spans(reconcile.Range(from, to))
 	}
@@ -165,7 +174,7 @@ func (s shelf) Erase(_ context.Context, _ reconcile.Grid, from, to timeline.Slot
 func (s shelf) Delete(_ context.Context, _ reconcile.Grid, from timeline.Slot, _ reconcile.Slots) (timeline.Slot, error) {
 	n := spanOf(from)
 	for part := range 3 {
-		o, err := s.call()
+		o, err := s.call(one(n))
 		if err != nil {
 			return from, err
 		}

@@ -120,7 +120,12 @@ var scenes = map[string]scene{
 			s.during(2*spanSlots, "an archive is slow", &added.slow) // so the others delete what it was about to copy
 			s.run(12)
 			s.expectLost(added, 0)
-			s.expectAnswer(5, reconcile.Expired)
+			s.expectAnswer(4, reconcile.Expired)
+			if s.has(added).has(5) { // its copy was under way, and it has regained the span
+				s.expectAnswer(5, reconcile.Lost)
+			} else {
+				s.expectAnswer(5, reconcile.Expired)
+			}
 			s.rot(added, s.news, one(10))
 			s.run(4)
 			s.expectLost(added, one(10))

@@ -32,7 +32,7 @@ var mustReach = []string{
 	"holes are abandoned", "a span is taken down", "deleting is suspended", "the log is down", "the leader's clock is wrong",
 	"an archive is wiped", "an archive is unmounted", "an archive is rolled back", "a backup is copied in", "objects are lost",
 	"an archive is slow", "a write is refused for want of room", "a packager is paused", "a packager starts from an old disk",
-	"deleted", "a loss is reported", "a viewer is told of a loss",
+	"expired spans are regained", "deleted", "a loss is reported", "a viewer is told of a loss",
 }
 
 func TestSeeds(t *testing.T) {
@@ -84,6 +84,15 @@ func TestReplay(t *testing.T) {
 		playSeed(seed, &again)
 		if !bytes.Equal(once.Bytes(), again.Bytes()) {
 			t.Errorf("seed %d does not replay", seed)
+		}
+	}
+}
+
+func TestARegainCausesNoFalseLoss(t *testing.T) {
+	for _, seed := range []uint64{438, 4108, 11915} {
+		w := playSeed(seed, nil)
+		if w.violation != nil || !w.reached["expired spans are regained"] {
+			t.Errorf("seed %d regains nothing, or breaks a promise: %v", seed, w.violation)
 		}
 	}
 }

@@ -48,6 +48,9 @@ var bugs = []struct{ name, file, right, wrong string }{
 	{"a worker trusts what it saw before a longer retention", "archive/worker/worker.go", "duty.Widened != t.widened", "false"},
 	{"a backup's bytes are not erased again", "archive/worker/worker.go", "l.Erased = l.Erased.Minus(covered)", ""},
 	{"a loss is reported by an old copy of the catalog", "archive/worker/worker.go", "		t.sync(ctx)\n		mayHaveExpired = t.syncErr != nil", "		mayHaveExpired = false"},
+	{"what is regained is not owed", "control/catalog/tally.go", "word.Regained != nil &&", "false &&"},
+	{"a region regains while it may be deleting", "control/catalog/progress.go", "c.CaughtUp >= before.region.Behind", "true"},
+	{"a regained span is called lost by an old search", "archive/worker/worker.go", "owed.Minus(t.owed)", "owed.Minus(owed)"},
 	{"a hole is never tried again", "archive/worker/worker.go", "t.tried.Minus(covered), true", "t.tried, true"},
 }
 

@@ -32,8 +32,6 @@ const (
 // spans is a set of a channel's spans, with a bit for each.
 type spans uint64
 
-const allSpans = spans(1)<<maxSpans - 1
-
 func one(n int) spans { return 1 << n }
 func between(from, to int) spans {
 	return (one(min(max(to, 0), maxSpans)) - 1) &^ (one(min(max(from, 0), maxSpans)) - 1)
@@ -206,6 +204,7 @@ func (w *world) step(meddle func()) {
 	for _, c := range w.channels {
 		w.saveNewSpans(c)
 	}
+	w.judge.noteDelays()
 	var busy []*packager
 	for _, r := range w.regions {
 		for _, p := range r.packagers {

@@ -89,6 +89,7 @@ type Worker struct {
 	stored    reconcile.Slots // at the last turn
 	takedowns int             // how many listing.Erased speaks of
 	widened   uint64          // the Duty's, when the listing was last used
+	owed      reconcile.Slots // likewise
 
 	rescanDue  bool
 	rescanFrom timeline.Slot
@@ -150,10 +151,13 @@ func (w *Worker) Turn(ctx context.Context, live Live) (more bool, err error) {
 func (t *turn) compare() {
 	terms := t.Log.Terms(t.live.Channel.Name)
 	duty, _ := terms.Of(t.Region)
+	l, owed := &t.listing, t.live.Touching(duty.Owed)
+	// What was nowhere may have become owed because the other owner has found it, so it is looked for again before it is called lost.
+	gained := owed.Minus(t.owed)
+	l.Nowhere, t.tried, t.owed = l.Nowhere.Minus(gained), t.tried.Minus(gained), owed
 	if duty.Widened != t.widened {
 		// The other owner may have deleted what is wanted again, under a mark that this one never saw.
 		// And a region that is back may have what was nowhere.
-		l, owed := &t.listing, t.live.Touching(duty.Owed)
 		doubtful := l.Whole.Minus(owed)
 		l.Nowhere, t.tried = l.Nowhere.Intersect(owed), nil
 		l.Listed, l.Whole, l.Checked = l.Listed.Minus(doubtful), l.Whole.Minus(doubtful), l.Checked.Minus(doubtful)

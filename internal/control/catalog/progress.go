@@ -137,6 +137,17 @@ func (c Regain) standing(s *State) Standing {
 func (c Regain) apply(s *State, _ Time) {
 	next := c.standing(s)
 	s.changeStanding(c.Region, c.Channel, func(standing *Standing) { *standing = next })
+
+	// A region that is catching up has not had to copy these spans so far, so its word on this channel is out of date.
+	ch := s.Channels[c.Channel]
+	ch.Widened = s.Serial
+	s.Channels[c.Channel] = ch
+	for name, r := range s.Regions {
+		if r.CaughtUp < r.Behind {
+			r.Behind = s.Serial
+			s.Regions[name] = r
+		}
+	}
 }
 
 // takeOn makes a region owe what it wants of all that the sources owe, so nothing that has expired is owed again.

@@ -125,7 +125,7 @@ type Channel struct {
 	Retention Retention           `json:"retention,omitzero"`
 	Holds     []Hold              `json:"holds,omitempty"`
 	In        map[string]Standing `json:"in,omitempty"` // by region
-	// Widened is the Serial at which some region last came to want more of it.
+	// Widened is the Serial at which some region last came to want more of it, or regained some.
 	Widened uint64 `json:"widened,omitzero"`
 }
 
