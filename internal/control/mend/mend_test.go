@@ -191,7 +191,7 @@ func TestWhatCountsAsAFailure(t *testing.T) {
 }
 
 func TestChannelsWaitForRoomAndSaySo(t *testing.T) {
-	for why, report := range map[string]load.Report{"cores": {Cores: 0.02}, "free disk": {Cores: 4, Disk: 1e12, Used: 0.95e12}, "well": {Cores: 4, WriteTime: time.Second}} {
+	for why, report := range map[string]load.Report{"cores": {Cores: 0.008}, "free disk": {Cores: 4, Disk: 1e12, Used: 0.95e12}, "well": {Cores: 4, WriteTime: time.Second}} {
 		r := newRig(t, 2, 10)
 		*r.reports["a1"], r.down["a0"] = report, true
 		r.run(time.Minute)
