@@ -64,7 +64,9 @@ func (c *checkCmd) Run(ctx context.Context) error {
 	watcher.Watch(watching)
 	watcher.Reread(ctx)
 	if now, _, err := c.operator(); err == nil { // a file that has become unreadable is in force nowhere
-		watcher.Replan(watch.NewTarget(now, creds))
+		replanned := watch.NewTarget(now, creds)
+		_ = replanned.Through(now, c.Output, c.Secret) // if the output has gone, its refusals are in the record
+		watcher.Replan(replanned)
 	}
 	if err := watcher.Finish(judge.Faults{}); err != nil {
 		return err

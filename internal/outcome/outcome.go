@@ -56,7 +56,7 @@ const SlateFormat Marks = 0xff<<slateFormatAt | Unfed
 const Unfed Marks = 1 << 15
 
 // Dated is set on a lost part that is not Unfed. If it makes its segment a gap, that keeps the date of its first part.
-// A channel with parts has no slate, and no slate has this format.
+// No slate has this format.
 const Dated Marks = 0xff << slateFormatAt
 
 const slateFormatAt = 3
@@ -74,6 +74,8 @@ const Text Marks = 1 << 11
 const LiveOnly = Paused | Skipped | Resumes
 
 const (
+	// Hidden stands, in the rows of one output's manifest, for a slot that is blacked out there. It is never decided.
+	Hidden Marks = 1 << 12
 	// Absent stands, in a Row, for a track that the channel does not have in that slot: one that is yet
 	// to start, or has ended. Its Value is zero, like a gap's, but nothing is missing.
 	Absent Marks = 1 << 13

@@ -51,6 +51,7 @@ type house struct {
 	*rig.Cluster
 	t       *testing.T
 	channel *config.Channel
+	output  string // that viewers watch; "" for live
 	players []audience.Player
 	viewers []*audience.Viewer
 }
@@ -88,7 +89,9 @@ func (h *house) awaitSlots(n int64) {
 	})
 }
 
-func (h *house) folder(base string) string { return base + "/live/" + h.channel.Name + "/" }
+func (h *house) folder(base string) string {
+	return base + config.OutputPath(h.output) + h.channel.Name + "/"
+}
 
 // seat returns once each of the players shows the channel.
 func (h *house) seat(base string, players ...audience.Player) {

@@ -7,7 +7,7 @@ const PartSeeds = 1_000_000_000_000
 
 // cutIntoParts gives a cluster's channels parts of about half a second, or of half a segment.
 func (w *world) cutIntoParts(c *config.Cluster) {
-	if w.seed < PartSeeds || w.seed >= TextSeeds {
+	if w.seed < PartSeeds || w.seed >= TextSeeds && w.seed < TextPartSeeds {
 		return
 	}
 	w.mark("parts")

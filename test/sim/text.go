@@ -6,8 +6,8 @@ import (
 	"lockstep/internal/plan/config"
 )
 
-// TextSeeds is the first seed whose channels have subtitles. They have no parts.
-const TextSeeds = 2 * PartSeeds
+// TextSeeds is the first seed whose channels have subtitles. They have parts too from TextPartSeeds on.
+const TextSeeds, TextPartSeeds = 2 * PartSeeds, 3 * PartSeeds
 
 // addSubtitles gives each channel a text track, whose frames a site may lose with the sound, or alone.
 func (w *world) addSubtitles(c *config.Cluster) {

@@ -9,10 +9,17 @@ import (
 
 // For more, give TestSeeds a -first of TextSeeds or over.
 func TestSeedsWithSubtitles(t *testing.T) {
+	var all []uint64
 	for n := range uint64(32) {
-		t.Run(fmt.Sprint(TextSeeds+n), func(t *testing.T) {
+		all = append(all, TextSeeds+n)
+	}
+	for n := range uint64(8) {
+		all = append(all, TextPartSeeds+n)
+	}
+	for _, seed := range all {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			if r := Run(TextSeeds+n, nil); r.Violation != nil || r.Marks["subtitles"] == 0 {
+			if r := Run(seed, nil); r.Violation != nil || r.Marks["subtitles"] == 0 {
 				t.Errorf("violation: %v", r.Violation)
 			}
 		})

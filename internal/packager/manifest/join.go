@@ -27,7 +27,7 @@ func Join(ch *config.Channel, parts []outcome.Row) (segments []outcome.Row) {
 			if n == ch.SegmentStart(n) {
 				open, breaks = opened(part.Tracks, breaks), false
 			} else {
-				extend(open, part.Tracks)
+				extend(open, part.Tracks, ch.SlateIn(part))
 			}
 			// Only gaps come as a row of many slots, and all the segments inside one are alike.
 			from, to := ch.SegmentOf(n), ch.SegmentOf(n)+1
@@ -58,14 +58,14 @@ func opened(first []outcome.Choice, startsPeriod bool) []outcome.Choice {
 	return segment
 }
 
-func extend(segment, parts []outcome.Choice) {
+func extend(segment, parts []outcome.Choice, slate bool) {
 	for i, part := range parts {
 		segment[i].Cues = cue.Merge(segment[i].Cues, part.Cues)
 		switch {
 		case segment[i].IsGap():
 		case !part.IsGap():
 			segment[i].Size += part.Size
-		case part.Marks.Has(outcome.Dated | outcome.Unfed):
+		case slate || part.Marks.Has(outcome.Dated|outcome.Unfed):
 			segment[i].Size = 0
 			segment[i].Names = outcome.NamesOf(part.Names.GapInit(), segment[i].Names.Record())
 		default:

@@ -19,6 +19,7 @@ type master struct {
 // Master renders the HLS multivariant playlist. The ladder appears once with relative URLs, which
 // keep a viewer in the region that it asked, and then once for each backup region.
 func Master(l Listing) []byte {
+	l.blackOut()
 	m := master{text: newText(384 * int64(len(l.Channel.Tracks)*(1+len(l.Backups)))), formats: l.formats()}
 	m.chooseTracks()
 	version := int64(6)

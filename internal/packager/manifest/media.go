@@ -25,6 +25,7 @@ func Media(l Listing, track int, skip bool) []byte {
 	for l.Form == Live && len(l.Rows) > 1 && l.Rows[0].Tracks[track].IsAbsent() {
 		l.Rows = l.Rows[1:]
 	}
+	l.blackOut()
 	ch := l.Channel
 	g := &ch.Tracks[track].Grid
 	target := ch.TargetDuration()
@@ -55,7 +56,7 @@ func Media(l Listing, track int, skip bool) []byte {
 	}
 	opening, steer := l.openingSlot()
 	for _, row := range l.Rows {
-		from, flagged := max(row.From, listFrom), ch.SlateIn(row) && row.HasGap()
+		from, flagged := max(row.From, listFrom), ch.SlateIn(row) && row.HasGap() && !row.Has(outcome.Hidden)
 		for n := row.From; flagged && n < min(row.To, listFrom); n++ {
 			t.slateRange(ch, row, n) // a delta update keeps date ranges
 		}
@@ -65,10 +66,13 @@ func Media(l Listing, track int, skip bool) []byte {
 			if steer && n == max(opening, listFrom) {
 				t.startAt(ch, opening-l.from())
 			}
-			if flagged {
+			if flagged && !ch.OfParts {
 				t.slateRange(ch, row, n)
 			}
 			begin(n, row)
+			if flagged && ch.OfParts { // its first parts were listed before any was known to be lost
+				t.slateRange(ch, row, n)
+			}
 			breaks.markers(ch, row, n)
 			if ch.Tracks[track].Kind == config.Text {
 				t.textSegment(&ch.Tracks[track], n, row.Tracks[track])
@@ -125,10 +129,11 @@ func (t *text) mediaHeader(l *Listing, target int64, listFrom timeline.Slot, ini
 func initOf(ch *config.Channel, track int, row outcome.Row) (folder, init string) {
 	switch choice := row.Tracks[track]; {
 	case ch.Tracks[track].Kind == config.Text: // its map never changes
+		return hiddenFolder(choice), ""
 	case !choice.IsGap():
 		return "", outcome.InitFile(choice.Init)
 	case ch.SlateIn(row) && !choice.IsAbsent():
-		return SlateFolder, SlateFolder + standInFile(ch, track, row)
+		return SlateFolder, slateInitPath(ch, track, row)
 	}
 	return "", ""
 }

@@ -26,6 +26,10 @@ func suggestedDelay(ch *config.Channel) time.Duration {
 func MPD(l Listing) []byte {
 	ch := l.Channel
 	all, formats := periods(&l), l.formats()
+	for i := range all {
+		all[i].row = l.shown(all[i].row)
+	}
+	l.blackOut()
 
 	// A live MPD keeps to the epoch's timeline. The others start at zero, so that an Event can
 	// become a Recording under its viewers.

@@ -83,8 +83,9 @@ func (t *text) parts(p *Parts, breaks *breakTags, track int, n, target int64) {
 		if breaks.ranges(ch, row, row.From, row.To); far {
 			continue
 		}
-		t.raw("#EXT-X-PART:DURATION=").decimal(g.Frames(row.From)*g.FrameTicks, g.Timescale, 1e6).raw(",").partURI(g, row.From)
-		if row.Tracks[track].IsGap() {
+		folder, _ := initOf(ch, track, row)
+		t.raw("#EXT-X-PART:DURATION=").decimal(g.Frames(row.From)*g.FrameTicks, g.Timescale, 1e6).raw(",").partURI(&ch.Tracks[track], row.From, folder)
+		if choice := row.Tracks[track]; choice.IsAbsent() || choice.IsLost() && folder == "" {
 			t.raw(",GAP=YES\n")
 		} else {
 			t.raw(",INDEPENDENT=YES\n")
@@ -92,8 +93,8 @@ func (t *text) parts(p *Parts, breaks *breakTags, track int, n, target int64) {
 	}
 }
 
-func (t *text) partURI(g *timeline.Grid, n timeline.Slot) *text {
-	return t.raw(`URI="` + PartFolder).number(g.Name(n)).raw(`.m4s"`)
+func (t *text) partURI(track *config.Track, n timeline.Slot, folder string) *text {
+	return t.raw(`URI="` + PartFolder).raw(folder).number(track.Grid.Name(n)).raw(suffixOf(track)).raw(`"`)
 }
 
 // outlook ends a live playlist with the part that comes next, and with where the other tracks are. A
@@ -101,8 +102,8 @@ func (t *text) partURI(g *timeline.Grid, n timeline.Slot) *text {
 func (t *text) outlook(l *Listing, track int) {
 	p := l.Parts
 	ch, last := p.Channel, p.Rows[len(p.Rows)-1]
-	if !last.Tracks[track].IsAbsent() {
-		t.raw("#EXT-X-PRELOAD-HINT:TYPE=PART,").partURI(&ch.Tracks[track].Grid, last.To).raw("\n")
+	if !last.Tracks[track].IsAbsent() { // a blackout is taken to go on
+		t.raw("#EXT-X-PRELOAD-HINT:TYPE=PART,").partURI(&ch.Tracks[track], last.To, hiddenFolder(last.Tracks[track])).raw("\n")
 	}
 	for other, choice := range last.Tracks {
 		if other != track && !choice.IsAbsent() && l.Lists(other) {

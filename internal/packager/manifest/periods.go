@@ -33,14 +33,14 @@ func periods(l *Listing) []period {
 			}
 			continue
 		}
-		if last := len(all) - 1; last >= 0 && (!live || !row.Paused()) && sharePeriod(l.Channel, all[last].row, row) && row.From != settled(l.Channel, all[last].start) {
+		if last := len(all) - 1; last >= 0 && (!live || !row.Paused()) && sharePeriod(l.Channel, all[last].row, row) && row.From != settled(l.Channel, all[last]) {
 			all[last].listedTo = row.To
 			continue
 		}
 		p := period{row.From, row.From, row.To, row}
 		if i == 0 && live {
 			p.start = l.PeriodStart
-			if end := settled(l.Channel, p.start); end <= row.From {
+			if end := settled(l.Channel, p); end <= row.From {
 				p.start = end
 			}
 		}
@@ -73,13 +73,13 @@ func (l Listing) PeriodOf(n timeline.Slot) timeline.Slot {
 	return all[slices.IndexFunc(all, func(p period) bool { return n < p.listedTo })].start
 }
 
-// settled returns the slot from which a Period's presentation record is surely in force. Keys go by a segment's first part, so on a
-// protected channel a Period that starts inside a segment ends with it.
-func settled(ch *config.Channel, start timeline.Slot) timeline.Slot {
-	if !ch.Protected() {
-		return start
+// settled returns the slot from which a Period's presentation record is surely in force. Keys and blackouts go by a segment's
+// first part, so a Period that starts inside a segment ends with it.
+func settled(ch *config.Channel, p period) timeline.Slot {
+	if p.row.Record().IsZero() {
+		return p.start
 	}
-	return ch.Slots(ch.SegmentFrom(start))
+	return ch.Slots(ch.SegmentFrom(p.start))
 }
 
 func sharePeriod(ch *config.Channel, a, b outcome.Row) bool {

@@ -29,8 +29,8 @@ func DecodedRecord(digest outcome.Digest, coded []byte) *presentation.Record {
 	return record
 }
 
-// record returns the presentation record of a row's segment, which is that of its first part.
-func (l *Listing) record(row outcome.Row) *presentation.Record {
+// firstPart returns the row with which a row's segment starts.
+func (l *Listing) firstPart(row outcome.Row) outcome.Row {
 	opening := l.opening(row)
 	if start := l.Channel.SegmentStart(row.From); start != row.From {
 		for _, earlier := range l.Rows {
@@ -39,7 +39,12 @@ func (l *Listing) record(row outcome.Row) *presentation.Record {
 			}
 		}
 	}
-	name := opening.RecordName()
+	return opening
+}
+
+// record returns the presentation record of a row's segment, which is that of its first part.
+func (l *Listing) record(row outcome.Row) *presentation.Record {
+	name := l.firstPart(row).RecordName()
 	if name.Digest.IsZero() {
 		return noRecord
 	}

@@ -207,17 +207,23 @@ func (f *formats) delay(track int, row outcome.Row) int64 {
 	return SlateDelay(f.Channel, f.Inits, track, row)
 }
 
+// segmentTemplate names a folder of segments and an init segment, both within the track's folder or that of its parts.
 func (w periodWriter) segmentTemplate(g *timeline.Grid, folder, init string) {
+	if w.Channel.HasParts() {
+		folder, init = PartFolder+folder, PartFolder+init
+	}
 	offset := timeline.NewRatio(1, g.Timescale).Into(w.Channel.Segment.Times(w.start))
 	w.raw(`<SegmentTemplate timescale="`).number(g.Timescale).raw(`" presentationTimeOffset="`).number(offset)
-	w.raw(`" initialization="$RepresentationID$/`).raw(folder).raw(init)
+	w.raw(`" initialization="$RepresentationID$/`).raw(init)
 	w.raw(`" media="$RepresentationID$/`).raw(folder).raw("$Time$.m4s\">\n")
 }
 
 func (w periodWriter) representation(i int) {
 	ch, choice := w.Channel, w.row.Tracks[i]
 	track, g, init, slate := &ch.Tracks[i], &ch.Tracks[i].Grid, w.like(i), ch.SlateIn(w.row)
-	if choice.IsGap() {
+	if slate && choice.NamesInit() {
+		init = w.named(i, choice.Init)
+	} else if choice.IsGap() {
 		init = w.standIn(i, w.row)
 	}
 	w.raw(`<Representation id="`).name(track.Name).raw(`" bandwidth="`).number(StatedPeak(ch, i, w.listedFrom, w.listedTo))
@@ -234,13 +240,10 @@ func (w periodWriter) representation(i int) {
 	folder, file := "", outcome.InitFile(choice.Init)
 	switch {
 	case choice.IsGap() && slate:
-		folder, file = SlateFolder, standInFile(ch, i, w.row)
+		folder, file = SlateFolder, slateInitPath(ch, i, w.row)
 		w.raw(`<SupplementalProperty schemeIdUri="` + slateClass + "\"/>\n")
 	case choice.IsGap():
-		folder, file = GapFolder, standInFile(ch, i, w.row)
-	}
-	if ch.HasParts() {
-		folder = PartFolder + folder
+		folder, file = GapFolder, GapFolder+standInFile(ch, i, w.row)
 	}
 	w.segmentTemplate(g, folder, labelled(file, w.key(i, w.row)))
 	delay := w.delay(i, w.row)

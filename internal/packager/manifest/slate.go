@@ -35,7 +35,10 @@ const gapScheme = "urn:lockstep:gap:1"
 func Slate(ch *config.Channel, track int, init []byte) slate.Track {
 	t := &ch.Tracks[track]
 	s := slate.Track{Grid: t.Grid, Width: t.Width, Height: t.Height, Plain: true}
-	if !ch.External || init != nil && (!cmaf.IsRewritten(init) || bytes.Equal(init, s.Init())) {
+	if ch.HasParts() || ch.OfParts { // its slates lie among media, and must decode under its init segment
+		s.Plain = false
+	}
+	if !ch.External || s.Plain && init != nil && (!cmaf.IsRewritten(init) || bytes.Equal(init, s.Init())) {
 		return s
 	}
 	s.Like, _ = cmaf.ParseInit(init)
@@ -86,6 +89,10 @@ func SlateDelay(ch *config.Channel, inits outcome.Inits, track int, row outcome.
 	if !choice.IsLost() || !ch.SlateIn(row) {
 		return 0
 	}
+	if choice.NamesInit() { // it begins with media
+		init, _ := cmaf.ParseInit(inits.Of(track, choice.Value))
+		return init.Delay
+	}
 	if named := slateModel(ch, choice); !named.IsZero() {
 		return SlateLike(ch, track, inits[outcome.InitName{Track: track, Digest: named}]).Delay()
 	}
@@ -93,6 +100,15 @@ func SlateDelay(ch *config.Channel, inits outcome.Inits, track int, row outcome.
 		return s.Delay()
 	}
 	return 0
+}
+
+// slateInitPath returns the init segment, within its track's folder, of a segment that has the slate. If that begins only
+// at a later part, it is the init segment of the first.
+func slateInitPath(ch *config.Channel, track int, row outcome.Row) string {
+	if choice := row.Tracks[track]; choice.NamesInit() {
+		return outcome.InitFile(choice.Init)
+	}
+	return SlateFolder + standInFile(ch, track, row)
 }
 
 // standInFile returns the name of the init segment of a track's gap or slate in a row.

@@ -23,11 +23,15 @@ func Subtitles(track *config.Track) subtitle.Track {
 
 // textSegment is segment for a text track. It is a gap only in the slots that do not have the track.
 func (t *text) textSegment(track *config.Track, n int64, choice outcome.Choice) {
-	suffix := ".m4s"
+	t.segmentAs(&track.Grid, n, hiddenFolder(choice), suffixOf(track), choice.IsAbsent())
+}
+
+// suffixOf returns how the names of a track's segments end in HLS.
+func suffixOf(track *config.Track) string {
 	if track.Codec == config.WebVTT {
-		suffix = WebVTTSuffix
+		return WebVTTSuffix
 	}
-	t.segmentAs(&track.Grid, n, "", suffix, choice.IsAbsent())
+	return ".m4s"
 }
 
 // captions returns the services inside the pictures. The first video track that names any speaks for all.
@@ -124,7 +128,7 @@ func (w periodWriter) textSets() {
 		w.descriptor("Role", roleScheme, role)
 		w.raw(`<Representation id="`).name(track.Name).raw(`" bandwidth="`).number(StatedPeak(w.Channel, i, w.listedFrom, w.listedTo))
 		w.raw(`" codecs="`).raw(Subtitles(track).Codec()).raw("\">\n")
-		w.segmentTemplate(&track.Grid, "", outcome.FirstInitFile)
+		w.segmentTemplate(&track.Grid, hiddenFolder(w.row.Tracks[i]), outcome.FirstInitFile)
 		w.segmentTimeline(&track.Grid, w.listedFrom, w.listedTo, 0)
 		w.raw("</SegmentTemplate>\n</Representation>\n</AdaptationSet>\n")
 	}

@@ -32,7 +32,7 @@ func (s *state) delayed(out *output) *state {
 	}
 	d.Edge = min(ch.Slots(segments), ch.End) - 1
 	if d.Edge < ch.First {
-		d.Rows = nil
+		d.Rows, d.documents = nil, new(documents)
 	}
 	return &d
 }

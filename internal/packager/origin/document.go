@@ -41,13 +41,14 @@ type documents struct{ byOutput sync.Map }
 type outputDocuments struct {
 	all      []document
 	excluded outcome.TrackSet // by its filter
+	hidesAny bool             // of the window's slots, by a blackout
 }
 
 func (s *state) documentsOf(out *output) *outputDocuments {
 	found, ok := s.documents.byOutput.Load(out)
 	if !ok {
 		all := make([]document, int(media)+trackDocuments*len(s.Channel.Tracks)+1)
-		found, _ = s.documents.byOutput.LoadOrStore(out, &outputDocuments{all, out.Filter.Excluded(s.Channel)})
+		found, _ = s.documents.byOutput.LoadOrStore(out, &outputDocuments{all, out.Filter.Excluded(s.Channel), manifest.HidesAny(s.Rows, s.Inits, out.Name)})
 	}
 	return found.(*outputDocuments)
 }

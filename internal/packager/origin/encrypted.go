@@ -107,10 +107,10 @@ func (c *channel) encryptedSegment(s *state, q *request, live bool, later web.Re
 	ref, reader := segments.Ref{Channel: s.Channel, Track: int(q.track), Slot: q.slot}, c.origin.options.Reader
 	j, parts := s.jointOf(ref)
 	if found := reader.CachedEncrypted(j, live); found != nil {
-		return c.segmentResponse(s, ref, found, q.standIn, live, later)
+		return c.segmentResponse(s, ref, found, q.form, live, later)
 	}
 	trace := func(ctx context.Context) ([]segments.Protected, error) { return c.protectedParts(ctx, parts, j) }
-	reader.Encrypted(j, live, c.origin, trace, c.whenLoaded(s, ref, q.standIn, live, later))
+	reader.Encrypted(j, live, c.origin, trace, c.whenLoaded(s, ref, q.form, live, later))
 	return web.Later
 }
 

@@ -86,11 +86,7 @@ func (h history) rows(ctx context.Context, c *channel, s *state, from, to timeli
 					read = piece
 					return err
 				}
-				if n >= core.LowWatermark(s.Channel) {
-					err = work(ctx)
-				} else if err = h.readers.take(func() error { return work(core.Nearby(ctx)) }); errors.Is(err, segments.ErrNotNearby) {
-					err = h.farReaders.take(func() error { return work(ctx) })
-				}
+				err = h.inTurn(ctx, core, s.Channel, n, work)
 				return read, err
 			})
 			if err != nil {
@@ -102,6 +98,34 @@ func (h history) rows(ctx context.Context, c *channel, s *state, from, to timeli
 		h.keep(key, rows)
 	}
 	return rows, nil
+}
+
+// inTurn runs work that reads about slot n: at once if the stores have that, and otherwise in its turn at an archive.
+func (h history) inTurn(ctx context.Context, core Core, ch *config.Channel, n timeline.Slot, work func(context.Context) error) error {
+	if n >= core.LowWatermark(ch) {
+		return work(ctx)
+	}
+	err := h.readers.take(func() error { return work(core.Nearby(ctx)) })
+	if errors.Is(err, segments.ErrNotNearby) {
+		return h.farReaders.take(func() error { return work(ctx) })
+	}
+	return err
+}
+
+// recordAt names slot n's presentation record, from memory if a manifest has lately listed it.
+func (h history) recordAt(ctx context.Context, c *channel, s *state, n timeline.Slot) (name outcome.InitName, err error) {
+	if s.joined != nil {
+		s, n = s.joined, s.Channel.SegmentOf(n)
+	}
+	stretch, _ := h.stretches.Get(ladder{c, len(s.Channel.Tracks), c.era()})
+	if rows := clip(stretch, n, n+1); len(rows) > 0 {
+		return rows[0].RecordName(), nil
+	}
+	err = h.inTurn(ctx, c.core(s), s.Channel, n, func(ctx context.Context) (err error) {
+		name, err = c.recordAt(ctx, s, n)
+		return err
+	})
+	return name, err
 }
 
 func readRows(ctx context.Context, core Core, ch *config.Channel, from, to timeline.Slot) ([]outcome.Row, error) {

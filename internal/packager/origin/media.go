@@ -1,6 +1,7 @@
 package origin
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"net/http"
@@ -91,8 +92,23 @@ func (c *channel) mediaSegment(s *state, q *request, later web.Replier) web.Resp
 	if !live && q.busy {
 		return c.origin.shed(later)
 	}
-	if live && q.delay != 0 && q.delay != s.lateness(q) {
+	q.visibility = cmp.Or(q.visibility, s.visibilityInWindow(q))
+	isText := s.Channel.Tracks[q.track].Kind == config.Text
+	switch {
+	case q.visibility == unchecked:
+		return c.onceChecked(s, *q, later)
+	case q.visibility == hidden && q.standIn != slate:
+		return blackedOut
+	case q.visibility == shown && q.standIn == slate && (isText || !s.Channel.EverSlate()):
+		return c.origin.unknown(noSlate)
+	case live && q.delay != 0 && q.delay != s.lateness(q):
 		return noName
+	case s.parts != nil && (isText || q.standIn == slate):
+		return c.assembled(s, *q, later)
+	case q.visibility == hidden && isText:
+		return textResponse(ref, &segments.Segment{}, q.asTextFile)
+	case q.visibility == hidden:
+		return c.standIn(s, recipe{kind: segment, track: q.track, from: q.slot, visibility: hidden}, later)
 	}
 	if ref.IsProtected() {
 		return c.encryptedSegment(s, q, live, later)
@@ -100,11 +116,10 @@ func (c *channel) mediaSegment(s *state, q *request, later web.Replier) web.Resp
 	if !s.isStored(q, live) {
 		return c.joint(s, q, live, later)
 	}
-	wanted := q.standIn
 	if found := reader.Cached(ref, live); found != nil {
-		return c.segmentResponse(s, ref, found, wanted, live, later)
+		return c.segmentResponse(s, ref, found, q.form, live, later)
 	}
-	done := c.whenLoaded(s, ref, wanted, live, later)
+	done := c.whenLoaded(s, ref, q.form, live, later)
 	if live {
 		reader.Live(ref, s.Rows[int64(len(s.Rows))-1-age].Tracks[q.track], done)
 	} else {
@@ -114,7 +129,7 @@ func (c *channel) mediaSegment(s *state, q *request, later web.Replier) web.Resp
 }
 
 // whenLoaded returns what answers a request once the reader has its segment.
-func (c *channel) whenLoaded(s *state, ref segments.Ref, wanted standIn, live bool, later web.Replier) func(*segments.Segment, error) {
+func (c *channel) whenLoaded(s *state, ref segments.Ref, wanted form, live bool, later web.Replier) func(*segments.Segment, error) {
 	return func(found *segments.Segment, err error) {
 		if err != nil {
 			c.origin.fail(later, err)
@@ -125,16 +140,16 @@ func (c *channel) whenLoaded(s *state, ref segments.Ref, wanted standIn, live bo
 }
 
 // segmentResponse serves media under a segment's URL, and a stand-in only for a gap.
-func (c *channel) segmentResponse(s *state, ref segments.Ref, found *segments.Segment, wanted standIn, live bool, later web.Replier) web.Response {
+func (c *channel) segmentResponse(s *state, ref segments.Ref, found *segments.Segment, wanted form, live bool, later web.Replier) web.Response {
 	track := &ref.Channel.Tracks[ref.Track]
 	switch {
 	case track.Kind == config.Text:
-		return textResponse(ref, found, wanted)
-	case !found.IsGap() && wanted != noStandIn:
+		return textResponse(ref, found, wanted.asTextFile)
+	case !found.IsGap() && wanted.standIn != noStandIn:
 		return noGap
-	case wanted == missingContent:
+	case wanted.standIn == missingContent:
 		return mediaResponse(track, missing)
-	case wanted == slate:
+	case wanted.standIn == slate:
 		return c.standIn(s, recipe{kind: segment, track: int32(ref.Track), from: ref.Slot}, later)
 	case found.IsGap():
 		return gap
@@ -146,7 +161,7 @@ func (c *channel) segmentResponse(s *state, ref segments.Ref, found *segments.Se
 
 // lateness returns the ticks by which a segment of the live window is presented late.
 func (s *state) lateness(q *request) int64 {
-	row := s.Rows[q.slot-s.Rows[0].From]
+	row := lastShown(clip(s.Rows, s.Channel.SegmentStart(q.slot), q.slot+1), q.visibility)
 	if q.standIn == slate {
 		return manifest.SlateDelay(s.Channel, s.Inits, int(q.track), row)
 	}
@@ -176,12 +191,12 @@ func (c *channel) slateInit(s *state, r recipe, later web.Replier) web.Response 
 }
 
 // decidedSlate returns the slate in the format that was decided with a gap, if any was.
-func (c *channel) decidedSlate(ctx context.Context, s *state, track int, n timeline.Slot) (_ slates.Track, decided bool, err error) {
-	rows, err := c.rowsAt(ctx, s, n, n+1)
+func (c *channel) decidedSlate(ctx context.Context, s *state, track int, n timeline.Slot, v visibility) (_ slates.Track, decided bool, err error) {
+	row, err := c.shownRow(ctx, s, n, v)
 	if err != nil {
 		return slates.Track{}, false, err
 	}
-	gap := rows[0].Tracks[track]
+	gap := row.Tracks[track]
 	if gap.Names.GapInit().IsZero() {
 		numbered, decided := manifest.SlateIn(s.Channel, track, gap.Marks.Slate())
 		return numbered, decided, nil
@@ -205,7 +220,7 @@ func (c *channel) standIn(s *state, r recipe, later web.Replier) web.Response {
 	r.channel, r.slate = ch, true
 	return c.made(r, later, func(ctx context.Context) (body, error) {
 		if r.kind == segment && ch.External {
-			named, decided, err := c.decidedSlate(ctx, s, name.Track, r.from)
+			named, decided, err := c.decidedSlate(ctx, s, name.Track, r.from, r.visibility)
 			if err != nil {
 				return body{}, err
 			}
@@ -225,11 +240,13 @@ func (c *channel) standIn(s *state, r recipe, later web.Replier) web.Response {
 		b, err := render(ctx, first)
 		b.passing = unread != nil
 		return b, err
-	}, func(b *body) web.Response {
-		response := mediaResponse(track, *b)
-		if b.passing {
-			response.CacheControl = oneSecond
-		}
-		return response
-	})
+	}, func(b *body) web.Response { return slateResponse(track, b) })
+}
+
+func slateResponse(track *config.Track, b *body) web.Response {
+	response := mediaResponse(track, *b)
+	if b.passing {
+		response.CacheControl = oneSecond
+	}
+	return response
 }

@@ -162,7 +162,7 @@ func (o *Origin) serve(r *web.Request, later web.Replier) web.Response {
 		return c.keyFile(s, rest, r)
 	}
 	q := request{output: out, arrived: r.Arrived, gzip: r.Gzip, busy: r.Busy, impatient: r.Patience > 0}
-	if refusal := q.parse(s, rest, r); refusal == &noTrack || refusal == &noSlate {
+	if refusal := q.parse(s, rest, r); refusal == &noTrack {
 		return o.unknown(*refusal)
 	} else if refusal != nil {
 		return *refusal

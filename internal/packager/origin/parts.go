@@ -114,13 +114,13 @@ func column(choices []outcome.Choice, rows []outcome.Row, track int) []outcome.C
 
 // joint answers for a segment of parts, or for a part that may need its parameter sets.
 func (c *channel) joint(s *state, q *request, live bool, later web.Replier) web.Response {
-	ref, wanted := segments.Ref{Channel: s.Channel, Track: int(q.track), Slot: q.slot}, q.standIn
+	ref := segments.Ref{Channel: s.Channel, Track: int(q.track), Slot: q.slot}
 	j, parts := s.jointOf(ref)
 	reader := c.origin.options.Reader
 	if found := reader.CachedJoint(j, live); found != nil {
-		return c.segmentResponse(s, ref, found, wanted, live, later)
+		return c.segmentResponse(s, ref, found, q.form, live, later)
 	}
-	reader.Join(j, live, func(ctx context.Context) (segments.Ancestry, error) { return c.trace(ctx, parts, j) }, c.whenLoaded(s, ref, wanted, live, later))
+	reader.Join(j, live, func(ctx context.Context) (segments.Ancestry, error) { return c.trace(ctx, parts, j) }, c.whenLoaded(s, ref, q.form, live, later))
 	return web.Later
 }
 

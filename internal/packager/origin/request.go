@@ -34,15 +34,20 @@ const (
 // isPlaylist reports whether the kind is one that lists a track's slots.
 func (k kind) isPlaylist() bool { return k == media || k == iFrames }
 
-// standIn is what a path asks for in place of a gap's segment, or of one of WebVTT.
+// standIn is what a path asks for in place of a segment that is lost or blacked out.
 type standIn uint8
 
 const (
 	noStandIn standIn = iota
 	slate
 	missingContent
-	textFile
 )
+
+// form is how a path asks for a slot.
+type form struct {
+	standIn    standIn
+	asTextFile bool // WebVTT, and not in MP4
+}
 
 // request is a viewer's request for something of one channel, parsed. It holds none of its bytes.
 type request struct {
@@ -57,7 +62,8 @@ type request struct {
 	track int32
 	kind  kind
 
-	standIn    standIn
+	form
+	visibility visibility
 	firstFrame bool // of the segment, and no more of it
 
 	blocking, skip bool
@@ -141,14 +147,12 @@ func (q *request) parse(s *state, path []byte, r *web.Request) *web.Response {
 
 func (q *request) parseFile(ch *config.Channel, file []byte) *web.Response {
 	if rest, ok := bytes.CutPrefix(file, []byte(manifest.SlateFolder)); ok {
-		if file, q.standIn = rest, slate; !ch.EverSlate() {
-			return &noSlate
-		}
+		file, q.standIn = rest, slate
 	} else if rest, ok := bytes.CutPrefix(file, []byte(manifest.GapFolder)); ok {
 		file, q.standIn = rest, missingContent
 	}
 	track := &ch.Tracks[q.track]
-	if track.Kind == config.Text && q.standIn != noStandIn {
+	if track.Kind == config.Text && (q.standIn == missingContent || q.standIn == slate && bytes.HasPrefix(file, []byte("init"))) {
 		return &noGap
 	}
 	if bytes.HasPrefix(file, []byte("init")) {
@@ -165,7 +169,7 @@ func (q *request) parseFile(ch *config.Channel, file []byte) *web.Response {
 	digits, suffixed := bytes.CutSuffix(file, []byte(".m4s"))
 	if !suffixed && track.Codec == config.WebVTT {
 		digits, suffixed = bytes.CutSuffix(file, []byte(manifest.WebVTTSuffix))
-		q.standIn = textFile
+		q.asTextFile = true
 	}
 	name, numeric := web.Number(digits)
 	if !suffixed || !numeric || len(digits) > 1 && digits[0] == '0' || name >= 1<<62 {

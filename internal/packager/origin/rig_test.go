@@ -67,7 +67,7 @@ type rig struct {
 	mu           sync.Mutex
 	gaps         map[timeline.Slot]bool
 	formats      map[timeline.Slot]uint8            // of the slates of the first track
-	names        map[timeline.Slot][2]outcome.Names // of gaps, by track
+	names        map[timeline.Slot][3]outcome.Names // of gaps, by track
 	unfed        bool                               // its gaps are marked so
 	lowWatermark timeline.Slot                      // the stores have freed what lies below
 	expired      timeline.Slot                      // and so has the archive
@@ -175,7 +175,12 @@ func (r *rig) rows(from, to timeline.Slot) (rows []outcome.Row) {
 			rows = append(rows, outcome.Row{From: n, To: n + 1, Tracks: slices.Clone(rows[0].Tracks)})
 			continue
 		}
-		rows = append(rows, outcome.Row{From: n, To: n + 1, Tracks: []outcome.Choice{r.choice(0, n), r.choice(1, n)}})
+		row := outcome.Row{From: n, To: n + 1, Tracks: []outcome.Choice{r.choice(0, n), r.choice(1, n)}}
+		if text := len(r.ch.Tracks) - 1; r.ch.Tracks[text].Kind == config.Text {
+			row.Tracks = append(row.Tracks, r.choice(text, n))
+			row.Tracks[text].Marks |= outcome.Text
+		}
+		rows = append(rows, row)
 	}
 	return rows
 }
@@ -259,6 +264,9 @@ func (r *rig) RoundTrip(request *http.Request) (*http.Response, error) {
 	r.storeReads.Add(1)
 	time.Sleep(20 * time.Millisecond)
 	parts := strings.Split(strings.TrimSuffix(request.URL.Path, ".m4s"), "/")
+	if len(parts) < 5 { // it serves no bundles
+		return &http.Response{StatusCode: http.StatusNotFound, Body: http.NoBody}, nil
+	}
 	track := r.ch.Track(parts[3])
 	name, _ := strconv.ParseInt(parts[4], 10, 64)
 	n, _ := r.ch.Tracks[track].Grid.SlotNamed(name)

@@ -75,6 +75,8 @@ type recipe struct {
 	form         manifest.Form
 	skip, gzip   bool
 	ended, slate bool
+	visibility   visibility // of a slate's slot
+	checksFor    *output    // see onceChecked
 }
 
 // product is a made body. A manifest that follows the edge replaces its own version for the slot before.
@@ -108,7 +110,7 @@ func (c *channel) made(r recipe, later web.Replier, build func(context.Context) 
 		if err != nil {
 			c.origin.fail(later, err)
 		} else {
-			later.Reply(respond(&b))
+			reply(later, respond(&b))
 		}
 	})
 	return web.Later

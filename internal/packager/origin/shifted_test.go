@@ -3,6 +3,7 @@ package origin_test
 import (
 	"bytes"
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -111,7 +112,7 @@ func TestBadRequestsSayWhy(t *testing.T) {
 			{"/live/news/../news/master.m3u8", 404, "no such track"},
 			{"/live/news/4k/media.m3u8", 404, "no such track"},
 			{"/live/news/360p/%zz", 404, "no such path"},
-			{"/live/news/360p/slate/init.mp4", 404, "no slate"},
+			{strings.Replace(r.segmentPath(r.edge), "360p/", "360p/slate/", 1), 404, "no slate"},
 			{fmt.Sprintf("/live/news/360p/%d.m4s", name+1), 404, "starts at that time"},
 			{fmt.Sprintf("/live/news/360p/0%d.m4s", name), 404, "no such path"},
 			{"/live/news/360p/99999999999999999999999.m4s", 404, "no such path"},

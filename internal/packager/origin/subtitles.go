@@ -11,13 +11,13 @@ import (
 var unreadableText = web.Text(http.StatusInternalServerError, "this slot's subtitles cannot be read")
 
 // textResponse serves a slot of subtitles, and a gap as a segment in which nothing is said.
-func textResponse(ref segments.Ref, found *segments.Segment, wanted standIn) web.Response {
+func textResponse(ref segments.Ref, found *segments.Segment, asTextFile bool) web.Response {
 	track := &ref.Channel.Tracks[ref.Track]
 	subtitles, segment := manifest.Subtitles(track), found.Bytes
 	if found.IsGap() {
 		segment = subtitles.Segment(ref.Slot, nil)
 	}
-	if wanted != textFile {
+	if !asTextFile {
 		return mediaResponse(track, newBody(segment))
 	}
 	file, err := subtitles.File(ref.Slot, segment)

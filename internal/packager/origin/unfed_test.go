@@ -66,9 +66,9 @@ func (r *rig) nameInGaps(slots ...timeline.Slot) (init []byte) {
 	init, _ = cmaf.Canonical(slate.Track{Grid: track.Grid}.Coded("aac", 6).Init(), track.Grid.Timescale, 3840)
 	names := outcome.NamesOf(outcome.DigestOf(init), outcome.DigestOf(emptyRecord))
 	r.named = outcome.Inits{{Track: 1, Digest: names.GapInit()}: init, {Track: 1, Digest: names.Record()}: emptyRecord}
-	r.names = map[timeline.Slot][2]outcome.Names{}
+	r.names = map[timeline.Slot][3]outcome.Names{}
 	for _, n := range slots {
-		r.gaps[n], r.names[n] = true, [2]outcome.Names{1: names}
+		r.gaps[n], r.names[n] = true, [3]outcome.Names{1: names}
 	}
 	return init
 }

@@ -30,6 +30,7 @@ type Channel struct {
 	Epoch      time.Time
 	Segment    timeline.Ratio // seconds in a slot: a segment, or with Parts one of those
 	Parts      int64          // slots in a segment; 0 for a channel with no parts
+	OfParts    bool           // it is what Joined has made of a channel with parts
 	Offset     timeline.Ratio // seconds added to the source's timestamps (REaP's STS)
 	First, End timeline.Slot  // its slots are [First, End); End is Forever while it runs on
 	Tracks     []Track        // those that it opens with, and then those that Changes add

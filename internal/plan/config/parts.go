@@ -76,7 +76,7 @@ func (ch *Channel) Joined() *Channel {
 	}
 	// A segment's grid needs no finer unit than its parts' does, so this cannot fail.
 	joined, _ := ch.regridded(timeline.NewRatio(ch.Segment.Num*ch.Parts, ch.Segment.Den), ch.SegmentFrom)
-	joined.Parts = 0
+	joined.Parts, joined.OfParts = 0, true
 	return joined
 }
 
@@ -88,7 +88,12 @@ func (ch *Channel) regridded(length timeline.Ratio, renumber func(timeline.Slot)
 	c.Feed = ch.Feed.renumbered(renumber)
 	for i := range c.Tracks {
 		t := &c.Tracks[i]
-		if t.Grid, err = timeline.NewGrid(length, t.Grid.Rate, t.Grid.Phase, t.Grid.Timescale); err != nil {
+		if t.Kind == Text {
+			t.Grid, err = TextGrid(length)
+		} else {
+			t.Grid, err = timeline.NewGrid(length, t.Grid.Rate, t.Grid.Phase, t.Grid.Timescale)
+		}
+		if err != nil {
 			return nil, fmt.Errorf("track %s: %w", t.Name, err)
 		}
 		t.From, t.Until = renumber(t.From), renumber(t.Until)
@@ -129,9 +134,6 @@ func readParts(ch *Channel, v value) *Channel {
 	part := v.ratio(zero)
 	if !v.present() || v.r.failed() {
 		return ch
-	}
-	if ch.EverSlate() {
-		v.failf("cannot go with the slate: a slate replaces a whole segment, whose first parts are already published")
 	}
 	cut, err := ch.InParts(part)
 	if err != nil {

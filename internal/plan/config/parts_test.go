@@ -31,6 +31,7 @@ func TestPartsLieOnTheSegmentsGrid(t *testing.T) {
 			t.Fatal(err)
 		}
 		ch, whole := c.Channels[0], plain.Channels[0]
+		whole.OfParts = true
 		if !reflect.DeepEqual(ch.Joined(), whole) || ch.Fingerprint() == whole.Fingerprint() {
 			t.Errorf("with parts of %s, the segments are not those of the channel without, or the fingerprint is", part)
 		}
@@ -47,7 +48,7 @@ func TestPartsLieOnTheSegmentsGrid(t *testing.T) {
 
 func TestPartsThatCannotWorkAreRefused(t *testing.T) {
 	for keys, want := range map[string]string{
-		"part: 0.3": "whole parts", "part: 2": "whole parts", "part: 0.1": "at least 0.2", "part: 1, slate: true": "slate",
+		"part: 0.3": "whole parts", "part: 2": "whole parts", "part: 0.1": "at least 0.2",
 	} {
 		if _, err := config.Parse(fileWith(t, keys), "/d"); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("%s: got %v, want an error with %q", keys, err, want)

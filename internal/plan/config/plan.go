@@ -118,7 +118,7 @@ func (ch *Channel) Has(track int, lead outcome.Marks) bool {
 // SlateIn reports whether viewers get a slate in place of the row's gaps.
 func (ch *Channel) SlateIn(row outcome.Row) bool {
 	turned := slices.ContainsFunc(row.Tracks, func(c outcome.Choice) bool { return c.Marks.Has(outcome.SlateTurned) })
-	return ch.Slate != turned
+	return ch.Slate != turned || row.Has(outcome.Hidden)
 }
 
 // EverSlate reports whether any slot is planned to have the slate.

@@ -38,7 +38,11 @@ func readText(field func(string) value, t *Track) {
 
 // TextGrid returns the grid of a text track whose slots last so many seconds.
 func TextGrid(segment timeline.Ratio) (timeline.Grid, error) {
-	return timeline.NewGrid(segment, timeline.NewRatio(textSteps*segment.Den, segment.Num), zero, textTimescale)
+	steps := int64(textSteps)
+	for steps > 1 && segment.Num*textTimescale%(steps*segment.Den) != 0 { // as in a part of 0.5005 s
+		steps--
+	}
+	return timeline.NewGrid(segment, timeline.NewRatio(steps*segment.Den, segment.Num), zero, textTimescale)
 }
 
 // checkText refuses the channels in which subtitles could not be shown at the right time.
@@ -48,8 +52,6 @@ func checkText(ch *Channel, field func(string) value) {
 		case t.Kind != Text:
 		case i == ch.Lead():
 			field("ladder").failf("needs an audio track, or else a video track first: subtitles follow the other tracks")
-		case field("part").present():
-			field("part").failf("cannot go with the text track %s: subtitles come in whole segments", t.Name)
 		case t.Codec == IMSC && ch.External && ch.Offset.Num != 0:
 			field("offset").failf("cannot go with the IMSC track %s, whose documents hold their own times; use wvtt", t.Name)
 		}

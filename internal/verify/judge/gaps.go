@@ -25,6 +25,9 @@ func (t *track) judgeGaps() {
 	slots := slices.Sorted(maps.Keys(t.entries))
 	inputs := t.inputs(slots)
 	for _, slot := range slots {
+		if t.judgeBlackout(slot) {
+			continue
+		}
 		got := inputs[slot]
 		if got == nil {
 			got = make([]input, len(t.record.Cluster.Sites))

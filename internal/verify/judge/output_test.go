@@ -21,3 +21,20 @@ func TestAnOutputIsHeldToItsDelayAndItsWindow(t *testing.T) {
 		}
 	}
 }
+
+func TestABlackoutAccountsForItsOwnSlatesAndMustHideItsMedia(t *testing.T) {
+	for _, c := range []struct {
+		slate bool
+		from  int64
+		want  Kind
+	}{{true, victim, ""}, {true, victim + 1, AvoidableGap}, {false, victim, Invented}} {
+		s, planned := healthy(), []Blackout{{c.from, c.from + 1}}
+		s.Cluster.Channels[0].Blackouts, s.Cluster.Channels[0].EarlyBlackouts = planned, planned
+		if c.slate {
+			s.gap()
+		}
+		if report := verdictOn(t, s); report.Clean() != (c.want == "") || c.want != "" && report.ByKind[c.want] == 0 {
+			t.Errorf("%+v:\n%v", c, report)
+		}
+	}
+}

@@ -48,6 +48,8 @@ type Channel struct {
 	// These are the watched output's, in segments.
 	Window int64 // 0 for the cluster's
 	Delay  int64
+	// Blackouts are those in the plan at the end of the watch, and EarlyBlackouts those at its start.
+	Blackouts, EarlyBlackouts []Blackout
 }
 
 // Track is one rendition.

@@ -22,6 +22,7 @@ func (c Cluster) Replanned(later *Cluster) Cluster {
 
 func (ch *Channel) replan(now *Channel) {
 	ch.First, ch.End, ch.Tracks = now.First, now.End, slices.Clone(ch.Tracks)
+	ch.Blackouts = now.Blackouts
 	for i := range ch.Tracks {
 		t := &ch.Tracks[i]
 		if k := slices.IndexFunc(now.Tracks, func(other Track) bool { return other.Name == t.Name }); k >= 0 {

@@ -68,13 +68,15 @@ func Parts(text []byte, perSegment int64) (parts []judge.Entry, err error) {
 
 func readPart(attributes string, segment judge.Entry, position int64, target time.Duration) (part judge.Entry, err error) {
 	part.Group, part.Gap = segment.Group, attribute(attributes, "GAP") == "YES"
+	name, inFolder := strings.CutPrefix(attribute(attributes, "URI"), PartFolder)
+	name, slate := strings.CutPrefix(name, "slate/")
+	part.Gap = part.Gap || slate
 	if position == 0 {
 		part.Date = segment.Date
 	}
 	if !part.Gap {
 		part.Init, part.Key = segment.Init, segment.Key
 	}
-	name, inFolder := strings.CutPrefix(attribute(attributes, "URI"), PartFolder)
 	part.Name, err = strconv.ParseInt(strings.TrimSuffix(name, ".m4s"), 10, 64)
 	if err != nil || !inFolder {
 		return part, errors.New("not the URL of a part")

@@ -29,8 +29,20 @@ func (t *Target) Through(c *config.Cluster, name, secret string) error {
 		ch := c.Channel(described.Name)
 		excluded := output.Filter.Excluded(ch)
 		described.Window, described.Delay = output.WindowIn(ch, c.Window), output.DelayIn(ch)
+		blackOut(described, ch, name)
 		described.Tracks = slices.DeleteFunc(described.Tracks, func(track judge.Track) bool { return excluded.Has(ch.Track(track.Name)) })
 	}
 	t.Cluster.Channels = slices.DeleteFunc(t.Cluster.Channels, func(ch judge.Channel) bool { return len(ch.Tracks) == 0 })
 	return nil
+}
+
+// blackOut describes a channel's blackouts of one output.
+func blackOut(described *judge.Channel, ch *config.Channel, output string) {
+	described.Blackouts = nil
+	for _, b := range ch.Joined().Blackouts {
+		if b.Hides(output) {
+			described.Blackouts = append(described.Blackouts, judge.Blackout{From: b.From, To: b.To})
+		}
+	}
+	described.EarlyBlackouts = described.Blackouts
 }

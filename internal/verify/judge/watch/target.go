@@ -103,6 +103,7 @@ func describe(slots *config.Channel) judge.Channel {
 			Name: t.Name, Rate: t.Grid.Rate.String(), Phase: t.Grid.Phase.String(), Timescale: t.Grid.Timescale, First: first, End: end,
 		})
 	}
+	blackOut(&d, slots, config.LiveOutput)
 	return d
 }
 

@@ -1,0 +1,77 @@
+package manifest
+
+import (
+	"slices"
+
+	"lockstep/internal/outcome"
+)
+
+// A blackout is rendered as gaps that have the slate, whatever the channel's own setting. Rows are changed for the one
+// manifest, and Periods are cut before that, so that they start alike on every output.
+
+// Hide returns a row as an output that is blacked out has it. opening is the first part of its segment, or the row
+// itself. The slate is like that one's media, so that a segment has one init segment.
+func Hide(row, opening outcome.Row) outcome.Row {
+	row.Tracks = slices.Clone(row.Tracks)
+	for i, choice := range row.Tracks {
+		if choice.IsAbsent() {
+			continue
+		}
+		first := opening.Tracks[i]
+		like := first.Names.GapInit()
+		if first.NamesInit() {
+			like = first.Init
+		}
+		row.Tracks[i] = outcome.Choice{
+			Marks: choice.Marks&^outcome.SlateFormat | outcome.Hidden,
+			Cues:  choice.Cues, Names: outcome.NamesOf(like, choice.Names.Record()),
+		}
+	}
+	return row
+}
+
+// shown returns one of the listing's rows as its output has it.
+func (l *Listing) shown(row outcome.Row) outcome.Row {
+	if !l.record(row).BlackedOut(l.Output) {
+		return row
+	}
+	return Hide(row, l.firstPart(row))
+}
+
+// blackOut replaces the rows that the listing's output hides.
+func (l *Listing) blackOut() {
+	if l.Parts != nil {
+		parts := Listing{Channel: l.Parts.Channel, Rows: l.Parts.Rows, Inits: l.Inits, Output: l.Output}
+		parts.blackOut()
+		l.Parts = &Parts{parts.Channel, parts.Rows}
+	}
+	if !HidesAny(l.Rows, l.Inits, l.Output) {
+		return
+	}
+	rows := make([]outcome.Row, 0, len(l.Rows))
+	for _, row := range l.Rows {
+		rows = append(rows, l.shown(row))
+	}
+	l.Rows = rows
+}
+
+// HidesAny reports whether any of some rows names a presentation record with a blackout of an output.
+func HidesAny(rows []outcome.Row, inits outcome.Inits, output string) bool {
+	var last outcome.InitName
+	for _, row := range rows {
+		name := row.RecordName()
+		if name != last && DecodedRecord(name.Digest, inits[name]).BlackedOut(output) {
+			return true
+		}
+		last = name
+	}
+	return false
+}
+
+// hiddenFolder returns SlateFolder for a slot that is blacked out, and otherwise "".
+func hiddenFolder(choice outcome.Choice) string {
+	if choice.Marks.Has(outcome.Hidden) {
+		return SlateFolder
+	}
+	return ""
+}

@@ -1,0 +1,26 @@
+package judge
+
+import "slices"
+
+// Blackout is the segments [From, To) in which the watched output is to show the slate.
+type Blackout struct{ From, To int64 }
+
+// A change of a blackout that is made at once takes effect with the first segment that is still open, at most so many later.
+const blackoutNotice = allowedSegments
+
+func covered(all []Blackout, segment, overrun int64) bool {
+	return slices.ContainsFunc(all, func(b Blackout) bool { return b.From <= segment && segment-overrun < b.To })
+}
+
+// judgeBlackout blames media that a blackout should have hidden, and reports whether one accounts for a slate.
+func (t *track) judgeBlackout(slot int64) (hidden bool) {
+	segment := slot / t.channel.Slots(1)
+	if t.entries[slot].Gap {
+		return covered(t.channel.Blackouts, segment, blackoutNotice)
+	}
+	noticed := t.end(slot) > t.record.Start+(blackoutNotice+1)*Time(t.grid.Segment())
+	if noticed && covered(t.channel.EarlyBlackouts, segment, 0) && covered(t.channel.Blackouts, segment, 0) {
+		t.blame(Invented, slot, "listed as media, though the output is blacked out")
+	}
+	return false
+}

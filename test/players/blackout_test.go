@@ -1,0 +1,61 @@
+//go:build system
+
+package players
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"lockstep/internal/media/timeline"
+	"lockstep/internal/operator/local"
+	"lockstep/internal/plan/config"
+	"lockstep/test/players/audience"
+	"lockstep/test/rig"
+)
+
+// The channel has parts and subtitles, and the output has a window of its own.
+func TestPlayersCrossALostPartAndABlackoutOnTheSlate(t *testing.T) {
+	t.Parallel()
+	c := rig.Start(t, rig.Options{Edit: func(c *config.Cluster) {
+		whole := barCoded(c.Channels[0])
+		grid, err := config.TextGrid(whole.Segment)
+		rig.Must(t, err)
+		whole.Slate = true
+		whole.Tracks = append(whole.Tracks, config.Track{
+			Name: "en", Kind: config.Text, Codec: config.WebVTT, Grid: grid, Bitrate: 8000, Description: config.Description{Language: "en"},
+		})
+		c.Channels[0], err = whole.InParts(timeline.NewRatio(1, 2))
+		rig.Must(t, err)
+		c.Outputs = []config.Output{{Name: "uk", Window: time.Minute}}
+	}})
+	h := &house{Cluster: c, t: t, channel: c.Config.Channels[0].Joined(), output: "uk"}
+	h.awaitSlots(settled)
+	from := h.now() + 9
+	c.Run("channel", "blackout", "start", h.channel.Name, "--outputs", "uk",
+		"--from", h.channel.Start(from).Format(time.RFC3339), "--until", h.channel.Start(from+2).Format(time.RFC3339))
+	c.Config.Channels[0].Blackouts = []config.Blackout{{From: 4 * from, To: 4 * (from + 2), Outputs: []string{"uk"}}}
+	verdict := c.WatchOutput(c.Config, "uk")
+	var players []audience.Player
+	for _, p := range []audience.Player{advised(audience.HLSJS), audience.ShakaHLS, audience.DashJS, audience.ShakaDASH} {
+		players = append(players, choosing(p, "en"))
+	}
+	lost := h.drop(200*time.Millisecond, local.SiteNames[:]...) // the DASH players start before it
+	h.awaitSlots(lost + 3 - h.channel.First)
+	h.seat(h.Viewers(0), players...)
+	h.watchThrough(max(h.now(), from+2))
+	for i, v := range h.viewers {
+		var said int
+		rig.Must(t, v.Evaluate("new Set(words.map(w => w.text)).size", &said))
+		if said < 5 {
+			t.Errorf("%s showed only %d subtitles", players[i].Name, said)
+		}
+	}
+	h.leave(func(p audience.Player, e audience.Experience) error {
+		if e.Slates < 60 {
+			return errors.New("it did not show the slate for the blackout")
+		}
+		return seamless(p, e)
+	})
+	verdict()
+}
