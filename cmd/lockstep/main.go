@@ -40,7 +40,8 @@ type commands struct {
 	Cue     cueCmd     `cmd:"" group:"Operate" help:"Signal an ad break on a channel."`
 	Apply   applyCmd   `cmd:"" group:"Operate" help:"Change what differs between a cluster file and the one that was last applied."`
 	Place   placeCmd   `cmd:"" group:"Operate" help:"Even out the channels over the groups."`
-	Where   whereCmd   `cmd:"" group:"Operate" help:"Say which store takes a channel at each site, now and after planned moves."`
+	Load    loadCmd    `cmd:"" group:"Operate" help:"Show how busy each node is, and what is booked on it."`
+	Where   whereCmd   `cmd:"" group:"Operate" help:"Say which store takes a channel at each site, or which packagers own it in a region."`
 	Status  statusCmd  `cmd:"" group:"Operate" help:"Show the state of nodes and channels, or why a slot was a gap."`
 	Console consoleCmd `cmd:"" group:"Operate" help:"Serve the web console, read-only, on this machine."`
 	Targets targetsCmd `cmd:"" group:"Operate" help:"Print the stores and packagers as Prometheus targets."`

@@ -94,6 +94,7 @@ func (a *Archive) tell(ctx context.Context) {
 // sumProgress returns what the session can say of all its channels. It holds only if the archive is then found to be the same.
 func (t *session) sumProgress() *catalog.Progress {
 	serial := min(t.assignedUnder.Load(), t.archived.CaughtUp()) // first, so that it speaks for no channel that is added meanwhile
+	edition := t.assignedBy.Load()
 	var workers []*worker.Worker
 	unfinished := catalog.Never
 	for _, d := range *t.channelWorkers.Load() {
@@ -103,7 +104,7 @@ func (t *session) sumProgress() *catalog.Progress {
 			unfinished = min(unfinished, catalog.StartOf(planned, planned.End)-1)
 		}
 	}
-	p := worker.Sum(catalog.Progress{Region: t.region.Name, Archive: uint64(t.writer.Claim.ID), Used: t.used}, serial, workers)
+	p := worker.Sum(catalog.Progress{Region: t.region.Name, Archive: uint64(t.writer.Claim.ID), Used: t.used, Edition: edition}, serial, workers)
 	p.Reached = min(p.Reached, unfinished)
 	return &p
 }

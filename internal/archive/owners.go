@@ -92,6 +92,7 @@ func (t *session) assign(ctx context.Context, running *sync.WaitGroup) error {
 		for again := true; again; again = sleep(ctx, tickEvery) && t.config.Current() == cluster {
 			t.keepChannelWorkers(ctx, running, own, t.covered(colleagues))
 			t.assignedUnder.Store(serial)
+			t.assignedBy.Store(cluster.Edition)
 			serial = t.catalog().Serial
 		}
 		if stopAsking(); ctx.Err() != nil {

@@ -51,6 +51,7 @@ type session struct {
 
 	channelWorkers atomic.Pointer[map[string]*channelWorker]
 	assignedUnder  atomic.Uint64 // the catalog's Serial when those were chosen
+	assignedBy     atomic.Uint64 // the edition of the plan that they were chosen by
 	archived       schedule.Schedule
 	regained       sync.Map                         // a *catalog.Regain by channel, until it is told
 	progress       atomic.Pointer[catalog.Progress] // as of the last check of the ownership record

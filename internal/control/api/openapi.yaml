@@ -356,6 +356,14 @@ paths:
         "200": {description: A page, content: {application/json: {schema: {$ref: "#/components/schemas/History"}}}}
         <<: *failures
 
+  /v1/load:
+    get:
+      summary: >
+        List each store, encoder and packager under `nodes`, with its `channels`, those `on_air`, its `cores`, `busy_cores` and `booked_cores`,
+        its `disk` and `booked_disk` in bytes, and any `trouble`. It is this member's own view, and needs no quorum.
+      x-role: reader
+      responses: *done
+
   /v1/openapi.json:
     get:
       summary: Read this description. It needs no quorum.

@@ -78,7 +78,10 @@ func (s *Server) TidyAssignments(ctx context.Context) error {
 	}
 	d := draft.New(s.state, Cluster, s.now())
 	for _, name := range names {
-		isNeeded := func(says map[string]draft.StoreSays) bool { return says[name].Outgoing || says[name].LateCopies > 0 }
+		isNeeded := func(says map[string]draft.StoreSays) bool {
+			passesOn := says[name].Uploading && !says[name].Voting // an encoder's stream would break
+			return says[name].Outgoing || says[name].LateCopies > 0 || passesOn
+		}
 		if !slices.ContainsFunc(answers, isNeeded) {
 			d.TidyAssignments(name)
 		}

@@ -38,6 +38,8 @@ type Progress struct {
 	// Reached is as in Reach, and CaughtUp as CatchUp's Serial, each for all the channels that it owns. With none, Reached is Never.
 	Reached  Time   `json:"reached,omitzero"`
 	CaughtUp uint64 `json:"caught_up,omitzero"`
+	// Edition is that of the plan by which it chose those channels.
+	Edition uint64 `json:"edition,omitzero"`
 	// Regained is for one of its channels at a time.
 	Regained *Regain `json:"regained,omitempty"`
 }
@@ -48,6 +50,11 @@ type Tally struct {
 	// Retention, if it is set, is the stores'. A channel or a store can leave the plan once that has passed and the archives
 	// have its slots, so a Reach is recorded at least four times in it.
 	Retention time.Duration
+	// Editions has the last edition of the plan that handed each packager a channel. Its word from before that leaves the channel out,
+	// as the old owner's may by now, so it counts for no progress.
+	Editions map[string]uint64
+	// Excused are the packagers that are silent and own no active channel. They hold back no Reach.
+	Excused map[string]bool
 
 	heard map[string]Progress // by packager
 
@@ -72,11 +79,7 @@ func (t *Tally) Due(s *State, packagers map[string][]string, at time.Time) (comm
 		newest = max(newest, word.Newest)
 	}
 	for _, region := range slices.Sorted(maps.Keys(packagers)) {
-		words := make([]Progress, len(packagers[region]))
-		for i, name := range packagers[region] {
-			words[i] = t.heard[name]
-		}
-		commands = append(commands, t.dueIn(s, region, words, newest)...)
+		commands = append(commands, t.dueIn(s, region, t.wordsOf(packagers[region]), newest)...)
 	}
 	if t.every == 0 || t.everySerial != s.Serial {
 		t.every, t.everySerial = s.AdvanceEvery(), s.Serial
@@ -91,6 +94,24 @@ func (t *Tally) Due(s *State, packagers map[string][]string, at time.Time) (comm
 		commands = append(commands, Command{Advance: &advance})
 	}
 	return slices.DeleteFunc(commands, func(c Command) bool { return s.Check(c, at) != nil })
+}
+
+// wordsOf returns what counts of some packagers' progress.
+func (t *Tally) wordsOf(packagers []string) (words []Progress) {
+	anyExcused := slices.ContainsFunc(packagers, func(name string) bool { return t.Excused[name] })
+	for _, name := range packagers {
+		word := t.heard[name]
+		if word.Edition < t.Editions[name] {
+			word.Reached, word.CaughtUp = 0, 0
+		}
+		if anyExcused { // it still answers for its share of the archived channels
+			word.CaughtUp = 0
+		}
+		if !t.Excused[name] {
+			words = append(words, word)
+		}
+	}
+	return words
 }
 
 // dueIn returns one region's commands. A packager that has not been heard has an empty word, and holds back all but claims.

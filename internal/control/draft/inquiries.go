@@ -34,6 +34,9 @@ type StoreSays struct {
 	Top        timeline.Slot // one past the newest slot that it knows to be decided
 	Ended      bool          // at Top
 	LateCopies int           // that the archives do not have yet
+	Voting     bool          // it does so now
+	Fed        bool          // its own encoder delivers
+	Uploading  bool          // an outside encoder has a request under way there
 }
 
 // Check returns why a store's word rules the change out, or nil.

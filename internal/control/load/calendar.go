@@ -82,6 +82,11 @@ func (c *Calendar) Peak(node string, during Period) (peak Demand) {
 	return peak
 }
 
+// IsEmpty reports whether no channel is booked on a node.
+func (c *Calendar) IsEmpty(node string) bool {
+	return c.nodes[node] == nil || len(c.nodes[node].channels) == 0
+}
+
 // Channels returns the names of those that are booked on a node at some moment of a period, in order.
 func (c *Calendar) Channels(node string, during Period) []string {
 	s := c.nodes[node]

@@ -19,8 +19,11 @@ const (
 	SilentAfter = 3 * ReportEvery
 	// longestTick is the most that one Tick adds to a Table's time. A member that was paused has heard nobody, through no fault of theirs.
 	longestTick = ReportEvery / 2
-	// smoothing is about how many reports make up a node's Busy.
-	smoothing = 20
+	// Smoothing is about how many reports make up a node's Busy.
+	Smoothing = 20
+
+	// SlowShare is the Stalled from which a packager counts as short of processor time.
+	SlowShare = 0.25
 
 	// MaxReport is the most bytes of a report as JSON.
 	MaxReport = 64 << 10
@@ -37,6 +40,9 @@ type Report struct {
 	// Cores is how many it may use, and Busy how many it and its children did use since the last report. Other programs on its host count in neither.
 	Cores float64 `json:"cores"`
 	Busy  float64 `json:"busy"`
+
+	// Stalled is the share of that time for which a packager's timers were overdue.
+	Stalled float64 `json:"stalled,omitempty"`
 
 	// Disk is how many bytes of media a store can hold, with those that it has.
 	Disk int64 `json:"disk,omitempty"`
@@ -119,7 +125,7 @@ func (t *Table) Hear(node string, report Report) {
 	if troubled != wasTroubled || !troubled && !unbroken {
 		r.since = t.running
 	}
-	report.Busy = r.report.Busy + (report.Busy-r.report.Busy)/smoothing
+	report.Busy = r.report.Busy + (report.Busy-r.report.Busy)/Smoothing
 	r.report, r.heard, r.heardAt = report, true, t.running
 }
 

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"runtime"
+	"sync"
 	"time"
 
 	"github.com/dustin/go-humanize"
@@ -24,13 +26,27 @@ type Room struct {
 	*Survey
 	now   time.Time
 	given map[string]Demand
+	lock  sync.Locker // the Tracker's, if it is from one
 }
 
 // Room begins a round of picks.
-func (s *Survey) Room(now time.Time) *Room { return &Room{s, now, map[string]Demand{}} }
+func (s *Survey) Room(now time.Time) *Room {
+	return &Room{Survey: s, now: now, given: map[string]Demand{}}
+}
 
 // Now returns the time of the round.
 func (r *Room) Now() time.Time { return r.now }
+
+// Yield lets others look at the Survey in the middle of a long round, so channels may have changed afterwards. It returns false if the nodes have.
+func (r *Room) Yield() bool {
+	nodes := r.Nodes
+	if r.lock != nil {
+		r.lock.Unlock()
+		runtime.Gosched()
+		r.lock.Lock()
+	}
+	return r.Nodes == nodes
+}
 
 // Give counts a demand against a node for the rest of the round. A negative one frees room.
 func (r *Room) Give(node string, d Demand) { r.given[node] = r.given[node].Plus(d) }

@@ -1,6 +1,7 @@
 package load
 
 import (
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -14,11 +15,12 @@ import (
 type Tracker struct {
 	plan *state.State
 
-	mu     sync.Mutex
-	survey Survey
-	nodes  *config.Topology
-	tracks map[document.Document][]config.Track // by ladders. Most channels have the same, and share them
-	cursor state.Cursor
+	mu         sync.Mutex
+	survey     Survey
+	nodes      *config.Topology
+	tracks     map[document.Document][]config.Track // by ladders. Most channels have the same, and share them
+	handedOver map[string]uint64                    // see HandedOverAt
+	cursor     state.Cursor
 
 	// Reports wait here, so that none is held up while a large plan is read.
 	inboxMu sync.Mutex
@@ -53,7 +55,9 @@ func (t *Tracker) Look(now time.Time, look func(*Room)) {
 	}
 	clear(t.inbox)
 	t.inboxMu.Unlock()
-	look(t.survey.Room(now))
+	room := t.survey.Room(now)
+	room.lock = &t.mu
+	look(room)
 }
 
 func (t *Tracker) followPlan(now time.Time) {
@@ -69,10 +73,34 @@ func (t *Tracker) followPlan(now time.Time) {
 	if changes.Whole {
 		t.survey.SetPlan(nodes.Nodes())
 		clear(t.tracks)
+		t.handedOver = map[string]uint64{}
 	}
 	for _, record := range changes.Channels {
+		was := t.survey.Active[record.Name]
 		t.read(record.Name, record, now)
+		is := t.survey.Active[record.Name]
+		if is != nil && (was != nil || changes.Whole) {
+			t.noteOwners(was, is, changes.Topology.EditionAt(record.Revision))
+		}
 	}
+}
+
+// noteOwners takes a nil was for a channel whose earlier owners are not known.
+func (t *Tracker) noteOwners(was, is *config.Channel, edition uint64) {
+	c := t.survey.Nodes
+	for _, region := range c.Regions {
+		owners := c.Owners(region.Name, is)
+		if was == nil || owners != c.Owners(region.Name, was) {
+			t.handedOver[owners[0]] = max(t.handedOver[owners[0]], edition)
+		}
+	}
+}
+
+// HandedOverAt returns, for each packager, the edition of the plan that last made it the first owner of another's channel.
+func (t *Tracker) HandedOverAt() map[string]uint64 {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return maps.Clone(t.handedOver)
 }
 
 // read books a channel as its record has it. The record may be nil.

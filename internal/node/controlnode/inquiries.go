@@ -27,11 +27,16 @@ func (n *Node) askStore(ctx context.Context, name string) map[string]draft.Store
 	}
 	says := map[string]draft.StoreSays{}
 	for _, ch := range status.Channels {
-		says[ch.Name] = draft.StoreSays{Outgoing: ch.Outgoing, Top: ch.Top, Ended: ch.Ended}
+		says[ch.Name] = draft.StoreSays{Outgoing: ch.Outgoing, Top: ch.Top, Ended: ch.Ended, Voting: ch.Voting && !ch.Left, Fed: !ch.Unfed}
 	}
 	for channel, count := range status.LateCopies { // it may no longer vote on these
 		word := says[channel]
 		word.LateCopies = count
+		says[channel] = word
+	}
+	for _, channel := range status.Uploading {
+		word := says[channel]
+		word.Uploading = true
 		says[channel] = word
 	}
 	return says

@@ -34,7 +34,7 @@ func (m *member) serveQuestion(w http.ResponseWriter, r *http.Request) {
 	mtls.Reply(w, answer)
 }
 
-// Directory answers a packager's questions about channels outside its share. Ask must not be called concurrently.
+// Directory answers a packager's or a store's questions about channels outside its share. Ask must not be called concurrently.
 type Directory struct {
 	node    *Node
 	archive blob.Reader
@@ -44,7 +44,7 @@ type Directory struct {
 	imageAt time.Time
 }
 
-// Directory returns one that falls back on the copy of the state in the packager's own archive.
+// Directory returns one that falls back on the copy of the state in the packager's own archive. A store gives nil.
 func (n *Node) Directory(archive blob.Reader) *Directory {
 	return &Directory{node: n, archive: archive}
 }
@@ -73,7 +73,7 @@ func (d *Directory) Ask(ctx context.Context, q lookup.Question) (newest lookup.A
 			newest = answer
 		}
 	}
-	if len(newest.Found) < len(q.Names) {
+	if len(newest.Found) < len(q.Names) && d.archive != nil {
 		d.readImage(ctx)
 	}
 	if d.image != nil && d.image.Revision() > newest.Revision {

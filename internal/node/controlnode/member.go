@@ -36,6 +36,7 @@ type member struct {
 	mending   mending
 	followers follower.Server
 	blackouts blackoutReports
+	balancing balancing
 	barriers  flight.Rounds[uint64]
 
 	mu    sync.Mutex
@@ -170,13 +171,18 @@ func (m *member) lead(ctx context.Context) error {
 
 // due returns the catalog's commands that packagers' progress calls for. Only a leader keeps their tally.
 func (m *member) due(leads bool) (commands []catalog.Command) {
+	var editions map[string]uint64
+	var excused map[string]bool
+	if leads {
+		editions, excused = m.owing()
+	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if !leads {
 		m.tally = catalog.Tally{}
 		return nil
 	}
-	m.tally.Retention = m.node.known().Retention
+	m.tally.Retention, m.tally.Editions, m.tally.Excused = m.node.known().Retention, editions, excused
 	packagers := map[string][]string{}
 	for _, p := range m.node.known().Packagers() {
 		packagers[p.Region] = append(packagers[p.Region], p.Name)

@@ -20,6 +20,7 @@ import (
 	"lockstep/internal/control/api"
 	"lockstep/internal/control/catalog"
 	"lockstep/internal/control/follower"
+	"lockstep/internal/control/rebalance"
 	"lockstep/internal/control/state"
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/plan/config"
@@ -112,6 +113,7 @@ func Start(ctx context.Context, o Options) (*Node, error) {
 		n.running.Go(func() { timeline.Every(ctx, choresEvery, func() { n.member.chores(ctx) }) })
 		n.running.Go(func() { timeline.Every(ctx, choresEvery, func() { n.member.mendOnce(ctx) }) })
 		n.running.Go(func() { timeline.Every(ctx, choresEvery, func() { n.member.loads.Tick(time.Now()) }) })
+		n.running.Go(func() { timeline.Every(ctx, rebalance.DecideEvery, func() { n.member.balanceOnce(ctx) }) })
 	}
 	if o.Role == "packager" {
 		n.running.Go(func() { follower.Witness(ctx, n.followerOptions(n.witnessed)) })

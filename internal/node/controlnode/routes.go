@@ -43,12 +43,13 @@ var anyNode = []pki.Role{pki.Source, pki.Encoder, pki.Store, pki.Packager}
 
 // Status is a node's account of Control.
 type Status struct {
-	Share        follower.Status `json:"share"`
-	Member       *raftlog.Status `json:"member,omitempty"` // of a store
-	AwaitsImport bool            `json:"awaits_import,omitempty"`
-	ImportWaits  string          `json:"import_waits,omitempty"` // why, at the member that is to make it
-	Quorum       bool            `json:"quorum,omitempty"`       // its member is in touch with one
-	Mending      Mending         `json:"mending,omitzero"`
+	Share        follower.Status   `json:"share"`
+	Member       *raftlog.Status   `json:"member,omitempty"` // of a store
+	AwaitsImport bool              `json:"awaits_import,omitempty"`
+	ImportWaits  string            `json:"import_waits,omitempty"` // why, at the member that is to make it
+	Quorum       bool              `json:"quorum,omitempty"`       // its member is in touch with one
+	Mending      Mending           `json:"mending,omitzero"`
+	Unmoved      map[string]string `json:"unmoved,omitempty"` // at the leader: why a drained or failed node keeps channels, by node
 }
 
 // Status describes the node's share, and its member if it is a store.
@@ -59,6 +60,7 @@ func (n *Node) Status() Status {
 		s.ImportWaits = (*waits).Error()
 	}
 	if n.member != nil {
+		s.Unmoved = n.member.balancing.status()
 		s.Member, s.Quorum = new(n.member.Status()), n.member.Current()
 		s.Mending = n.member.mending.status()
 	}
@@ -91,7 +93,7 @@ func (n *Node) routes() http.Handler {
 	allow("POST "+reportPath, m.serveReport, anyNode...)
 	allow("POST "+blackoutsPath, m.blackouts.serve, pki.Store)
 	allow("POST "+progressPath, m.serveProgress, pki.Packager)
-	allow("POST "+lookupPath, m.serveQuestion, pki.Packager)
+	allow("POST "+lookupPath, m.serveQuestion, pki.Packager, pki.Store)
 	allow("GET "+lookupPath, m.serveLookup, pki.Packager)
 	allow("GET "+barrierPath, m.serveBarrier, pki.Packager)
 	allow("GET "+archivedPath, m.serveArchived, pki.Packager)

@@ -25,6 +25,7 @@ const overloadDelay, overloadLasts = 50 * time.Millisecond, time.Second
 type follower struct {
 	refused         atomic.Int64 // envelopes
 	overloadedUntil atomic.Int64 // by timeline.Mono
+	overdue         atomic.Int64 // the sum of its ticks' delays, since the last report
 	complaints      *monitor.Complaints
 
 	delay time.Duration // of recent ticks; only run touches it
@@ -102,6 +103,7 @@ func (f *follower) run(ctx context.Context) {
 
 // noteDelay judges the processors by how long a tick took to be run.
 func (f *follower) noteDelay(delay time.Duration) {
+	f.overdue.Add(int64(delay))
 	if f.delay += (min(delay, 4*overloadDelay) - f.delay) / 16; f.delay > overloadDelay {
 		f.overloadedUntil.Store(int64(timeline.Mono() + overloadLasts))
 	}

@@ -74,6 +74,7 @@ type node struct {
 	viewers  *web.Server
 	secrets  secrets.Files
 	metrics  *metrics
+	standing standing
 
 	restoreNow chan struct{}
 
@@ -132,7 +133,7 @@ func (o Options) Run(ctx context.Context, cfg *config.Live, name string, log *sl
 	background(n.keepSecrets)
 	if n.lookups != nil {
 		background(n.lookups.Run)
-		background(func(ctx context.Context) { o.Control.KeepReporting(ctx, nil) })
+		background(func(ctx context.Context) { o.Control.KeepReporting(ctx, n.describe) })
 	}
 	background(n.archive.Run)
 	background(func(ctx context.Context) {
@@ -188,6 +189,7 @@ func (n *node) assemble(ctx context.Context, witnesses []byte, publicMetrics boo
 	options.Takedowns, options.Held, options.Deleted = n.config.Takedowns, n.archive.Held, n.archive.Deleted
 	options.Wrapping = wrapping.In(cluster.Credentials)
 	options.ArchiveEra, options.Secrets = n.archive.Era, &n.secrets
+	options.Retired = n.standing.Retired
 	n.restoreNow = make(chan struct{}, 1)
 	if n.options.Control != nil {
 		n.lookups = n.newLookups()

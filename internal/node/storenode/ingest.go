@@ -1,6 +1,7 @@
 package storenode
 
 import (
+	"cmp"
 	"compress/gzip"
 	"context"
 	"errors"
@@ -50,6 +51,8 @@ func (n *node) serveIngest(w http.ResponseWriter, r *http.Request) {
 	case r.Method != http.MethodPut && r.Method != http.MethodPost:
 		w.Header().Set("Allow", "PUT, POST, DELETE")
 		err = refuse(http.StatusMethodNotAllowed, "expected PUT or POST")
+	case n.forwarded(w, r):
+		return
 	case to.Channel != nil && (ext == ".mpd" || ext == ".m3u8"):
 		note = "ignored: the cluster file describes the channel"
 	case to.Channel != nil && to.rest == "" && isEmpty(w, r): // a probe of the publishing point
@@ -58,7 +61,7 @@ func (n *node) serveIngest(w http.ResponseWriter, r *http.Request) {
 	case unknown != nil:
 		err = unknownPath{unknown, r.URL.Path}
 	default:
-		note, err = n.ingest(r, to, from.Role == pki.Store, func(u *reader) error { return readBody(u, u.buffer[:], http.NewResponseController(w), r) })
+		note, err = n.ingest(r, to, from.Role == pki.Store && forwardedFor(r) == "", func(u *reader) error { return readBody(u, u.buffer[:], http.NewResponseController(w), r) })
 	}
 	n.answerUpload(w, r, to, note, err)
 }
@@ -132,8 +135,9 @@ func runOf(r *http.Request) (string, error) {
 }
 
 func senderOf(r *http.Request) ingest.Sender {
-	host, _, _ := net.SplitHostPort(r.RemoteAddr)
-	return ingest.Sender{Host: host, Agent: r.UserAgent(), Connection: r.RemoteAddr}
+	from := cmp.Or(forwardedFor(r), r.RemoteAddr)
+	host, _, _ := net.SplitHostPort(from)
+	return ingest.Sender{Host: host, Agent: r.UserAgent(), Connection: from}
 }
 
 // bodyTaker is what a request's body is read into.

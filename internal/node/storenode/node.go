@@ -48,6 +48,7 @@ type node struct {
 	name    string
 	config  *config.Live
 	control *controlnode.Node // may be nil
+	others  *otherChannels    // nil if control is
 	lineup  atomic.Pointer[lineup]
 	creds   *pki.Credentials
 	secrets pki.Secrets
@@ -186,6 +187,8 @@ func (n *node) run(ctx context.Context, changed <-chan struct{}) error {
 	workers.Go(func() { n.keepHandingOver(ctx) })
 	workers.Go(func() { n.keepFetchingKeys(ctx) })
 	if n.control != nil {
+		n.others = newOtherChannels(n.control)
+		workers.Go(func() { n.others.Run(ctx) })
 		workers.Go(func() { n.control.KeepReporting(ctx, n.describe) })
 		workers.Go(func() { n.control.KeepReportingBlackouts(ctx, n.blackoutReports) })
 	}

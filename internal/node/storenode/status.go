@@ -77,7 +77,7 @@ func (n *node) status() Status {
 	if n.control != nil {
 		s.Control = new(n.control.Status())
 	}
-	s.Counters.FetchedBytes = n.fetched.Load()
+	s.Counters.FetchedBytes, s.Uploading = n.fetched.Load(), n.lineup.Load().uploading()
 	if s.Disk.VotesFailure != "" {
 		s.Voting, s.Reason = false, s.Disk.VotesFailure
 	}

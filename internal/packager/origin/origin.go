@@ -56,6 +56,8 @@ type Options struct {
 	Secrets  *secrets.Files // has read the files of Cluster's outputs
 	Wrapping *wrapping.File // unwraps protected channels' keys
 	Metrics  func() []byte  // the page at /metrics, or nil if it is not public; it may block
+	// Retired, if set, returns why balancers should send viewers elsewhere, or "".
+	Retired func() string
 	// Confirmed reports whether the cluster file is known to be the one in force. Nil stands for always.
 	Confirmed func() bool
 	// Seek looks up a channel that Cluster lacks, as lookup.Cache does. Nil stands for a Cluster that has them all.

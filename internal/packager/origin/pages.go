@@ -61,6 +61,9 @@ func (o *Origin) Health() web.Response {
 	if !o.options.Core.HearsStores() {
 		return web.Text(http.StatusServiceUnavailable, "this packager hears no store")
 	}
+	if o.options.Retired != nil && o.options.Retired() != "" {
+		return web.Text(http.StatusServiceUnavailable, o.options.Retired())
+	}
 	now, starting := o.options.Now().Wall, false
 	for c := range o.eachFollowed {
 		s := c.state.Load()

@@ -67,3 +67,11 @@ func (c *Cluster) WithOwners(ch *Channel, region string, owners [2]string) Assig
 	}
 	return c.Resolve(all)
 }
+
+// HasHandedOver reports whether another packager has a channel that this one's group would give it.
+func (c *Cluster) HasHandedOver(p *Packager) bool {
+	return slices.ContainsFunc(c.Group(p.Group).Channels, func(ch *Channel) bool {
+		home, owners := c.HomeOwners(p.Region, ch), c.Owners(p.Region, ch)
+		return slices.Contains(home[:], p.Name) && !slices.Contains(owners[:], p.Name)
+	})
+}

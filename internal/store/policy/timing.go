@@ -202,6 +202,8 @@ const (
 	WarmEvery = 250 * time.Millisecond
 	// ReplyTimeout bounds a small answer, or one that is relayed, so that a stuck reader holds nothing for long.
 	ReplyTimeout = 10 * time.Second
+	// ForwardPatience ends a forwarded upload in which nothing moves. The channel's own store gives up on a stalled encoder sooner.
+	ForwardPatience = 2 * time.Minute
 	// DrainTimeout is how long a refused upload is read on, so that its sender sees the answer and not a reset.
 	DrainTimeout = time.Second
 	// RefusalLasts is how long a refusal stays in the status: long enough for an operator to come and look.

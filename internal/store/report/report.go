@@ -30,6 +30,8 @@ type Status struct {
 
 	// LateCopies counts, by channel, those that the archives do not have yet.
 	LateCopies map[string]int `json:"late_copies,omitempty"`
+	// Uploading names the channels to which an outside encoder has a request under way.
+	Uploading []string `json:"uploading,omitempty"`
 
 	Writes   outcome.Version `json:"writes"`             // the version of outcomes that its gate lets through
 	Outdated []string        `json:"outdated,omitempty"` // nodes that its gate waits for, or has shut out

@@ -24,15 +24,18 @@ const (
 // holder is someone who needs a certificate.
 type holder struct {
 	Identity
-	host  string   // named in the certificate for clients that match hosts, such as curl and ffmpeg
+	hosts []string // named in the certificate for clients that match hosts, such as curl and ffmpeg
 	feeds []string // sites whose feed keys it gets
 }
 
 func holders(cluster *config.Cluster) []holder {
 	all := []holder{{Identity: Identity{Role: Admin, Name: OperatorName}}}
 	for _, node := range cluster.Nodes() {
-		h := holder{Identity: Identity{Role(node.Role), node.Place, node.Name}, host: node.Host()}
+		h := holder{Identity: Identity{Role(node.Role), node.Place, node.Name}, hosts: []string{node.Host()}}
 		for _, site := range cluster.Sites {
+			if h.Role == Store && h.Place == site.Name && site.Ingest != "" {
+				h.hosts = append(h.hosts, config.Node{Address: site.Ingest}.Host())
+			}
 			if h.Role == Source || h.Role == Encoder && h.Place == site.Name {
 				h.feeds = append(h.feeds, site.Name)
 			}
@@ -65,7 +68,7 @@ func Issue(dir string, cluster *config.Cluster) error {
 
 func (h holder) fits(cert *x509.Certificate) bool {
 	return identityOf(cert) == h.Identity && time.Until(cert.NotAfter) > renewWithin &&
-		(h.host == "" || cert.VerifyHostname(h.host) == nil)
+		!slices.ContainsFunc(h.hosts, func(host string) bool { return host != "" && cert.VerifyHostname(host) != nil })
 }
 
 // Renew gives the named holders, or all if none is named, a new key and certificate from the
@@ -137,10 +140,13 @@ func (a *authority) issue(dir string, h holder) error {
 	if h.Place != "" {
 		template.Subject.Locality = []string{h.Place}
 	}
-	if ip := net.ParseIP(h.host); ip != nil {
-		template.IPAddresses = []net.IP{ip}
-	} else if h.host != "" {
-		template.DNSNames = []string{h.host}
+	for _, host := range h.hosts {
+		ip := net.ParseIP(host)
+		if ip != nil {
+			template.IPAddresses = append(template.IPAddresses, ip)
+		} else if host != "" {
+			template.DNSNames = append(template.DNSNames, host)
+		}
 	}
 	leaf, err := certify(template, Life, a.issuer())
 	if err != nil {

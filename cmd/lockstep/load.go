@@ -1,0 +1,42 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"os"
+	"text/tabwriter"
+
+	"github.com/dustin/go-humanize"
+
+	"lockstep/internal/control/api"
+	"lockstep/internal/control/client"
+)
+
+type loadCmd struct{ apiFlags }
+
+func (loadCmd) Help() string { return exitCodesHelp }
+
+func (c *loadCmd) Run(ctx context.Context) error {
+	control, err := c.client()
+	if err != nil {
+		return err
+	}
+	var load api.Load
+	_, err = control.Do(ctx, client.Request{Method: http.MethodGet, Path: "load"}, &load)
+	if err != nil {
+		return err
+	}
+	return c.print(load, func() error {
+		table := tabwriter.NewWriter(os.Stdout, 0, 0, 2, ' ', 0)
+		fmt.Fprintln(table, "NODE\tON AIR\tCHANNELS\tCORES\tIN USE\tBOOKED\tDISK BOOKED\tTROUBLE")
+		for _, n := range load.Nodes {
+			var disk string
+			if n.Disk > 0 {
+				disk = humanize.Bytes(uint64(n.BookedDisk)) + " of " + humanize.Bytes(uint64(n.Disk))
+			}
+			fmt.Fprintf(table, "%s\t%d\t%d\t%.3g\t%.2f\t%.2f\t%s\t%s\n", n.Name, n.OnAir, n.Channels, n.Cores, n.BusyCores, n.BookedCores, disk, n.Trouble)
+		}
+		return table.Flush()
+	})
+}

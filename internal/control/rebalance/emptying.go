@@ -1,0 +1,107 @@
+package rebalance
+
+// This file takes every channel off a node: one that is drained, or a packager that has failed.
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+
+	"lockstep/internal/control/load"
+	"lockstep/internal/outcome"
+)
+
+// A slow packager's channels go only to one whose timers are overdue this many times less. If all are slow, their hosts share the cause.
+const muchQuicker = 3
+
+// relieve hands over the channels of a region's dead and slow packagers.
+func (r *round) relieve(p *pool) {
+	if p.role != packagers {
+		return
+	}
+	for _, n := range p.nodes {
+		h := r.room.Health(n.name)
+		if !n.failed || n.fit > 0 || !isDead(h) && !p.canSpare(n) {
+			continue
+		}
+		isBetter := func(other *node) bool {
+			return other.isSteady() && !other.onProbation() && (isDead(h) || muchQuicker*r.room.Health(other.name).Stalled < h.Stalled)
+		}
+		if len(p.takers(isBetter)) > 0 {
+			r.relieveOne(p, n, isBetter)
+		}
+	}
+}
+
+// canSpare reports whether a region may do without a slow packager. It may be a channel's audience that makes it slow,
+// and that would follow the channel from one packager to the next.
+func (p *pool) canSpare(slow *node) bool {
+	out := slices.DeleteFunc(slices.Clone(p.nodes), func(n *node) bool { return n != slow && !n.onProbation() })
+	return len(out) <= max(1, len(p.nodes)/4)
+}
+
+func (r *round) relieveOne(p *pool, n *node, isBetter func(*node) bool) {
+	h := r.room.Health(n.name)
+	for _, c := range r.channelsOf(p, n) {
+		if p.taken[c.Name] || len(p.taken) >= reliefPerPool {
+			continue
+		}
+		takers := p.takers(isBetter)
+		to, err := r.refuge(p, c, takers)
+		secondIsBetter := slices.ContainsFunc(takers, func(other *node) bool { return other.name == c.holders[1] })
+		switch {
+		case err == nil:
+			c.readiness = ready
+			r.move(p, c, n, to, failure(n.name, h))
+		case secondIsBetter && !isDead(h): // it stands in for a dead first owner by itself
+			r.handOver(p, c, swapped(c.holders), failure(n.name, h))
+		case !errors.Is(err, errNoOther):
+			r.stuck[n.name] = err.Error()
+		}
+	}
+}
+
+// drain empties the nodes that an operator has marked.
+func (r *round) drain(p *pool) {
+	for _, n := range p.nodes {
+		if !n.drained {
+			continue
+		}
+		for _, c := range r.channelsOf(p, n) {
+			if n.moves >= MovesPerNode || p.moves >= MovesPerPool || p.taken[c.Name] || r.readiness(p, c) != ready {
+				continue
+			}
+			to, err := r.refuge(p, c, p.takers((*node).isSteady))
+			if err != nil {
+				r.stuck[n.name] = err.Error()
+			} else if to.moves < MovesPerNode {
+				r.move(p, c, n, to, n.name+" is drained")
+			}
+		}
+	}
+}
+
+var errNoOther = errors.New("no other node there is well, not drained, and able to take them")
+
+// refuge returns the best of some nodes for a channel that must leave its own.
+func (r *round) refuge(p *pool, c *candidate, takers []*node) (best *node, err error) {
+	bestScore := -1
+	for _, n := range takers {
+		score := r.affinity(p, n, c)
+		if c.pinned && n.group == c.homeGroup {
+			score += 2 * outcome.Sites
+		}
+		if score <= bestScore || !r.accepts(p, n, c) {
+			continue
+		}
+		shortage := r.room.Fits(n.name, load.Rest(c.Channel, r.now), c.need)
+		if shortage == nil {
+			best, bestScore = n, score
+		}
+		err = cmp.Or(err, shortage)
+	}
+	if best == nil {
+		return nil, cmp.Or(err, errNoOther)
+	}
+	return best, nil
+}

@@ -1,0 +1,84 @@
+package rebalance
+
+import (
+	"fmt"
+	"time"
+
+	"lockstep/internal/control/load"
+)
+
+const (
+	// failedAfter is how long a node is unfit before that counts as a failure. It is longer than a restart.
+	failedAfter = 10 * time.Second
+	// A node must be fit for firstProbation before it is given channels that could stay where they are. Each failure makes that
+	// four times as long, up to maxFailures of them, until it has been fit for forgetAfter.
+	firstProbation = time.Minute
+	maxFailures    = 3
+	forgetAfter    = 3 * time.Hour
+)
+
+// record is how a node has fared.
+type record struct {
+	fit      time.Duration // for how long it has been
+	unfit    time.Duration // rises while it is not, and falls while it is, so that one good second hides nothing
+	failed   bool          // from when unfit reaches failedAfter until it is 0 again
+	failures int
+	// unseen is the cores that its newest channels were measured to use elsewhere beyond their estimate. It fades as its own average takes them in.
+	unseen float64
+}
+
+// Observe takes in the newest reports. Every member calls it, so a new leader need not begin again. trusted is package mend's word on a store or encoder.
+func (b *Balancer) Observe(room *load.Room, trusted func(node string) bool) {
+	known := b.records
+	b.records = make(map[string]*record, len(known))
+	for _, node := range room.Nodes.Nodes() {
+		r, h := known[node.Name], room.Health(node.Name)
+		if r == nil {
+			r = new(record)
+		}
+		b.records[node.Name], r.unseen = r, r.unseen-r.unseen/load.Smoothing
+		switch {
+		case !h.Heard:
+			r.failed = h.Silent >= firstProbation // it may still be starting
+		case node.Role == "packager":
+			r.observe(h.Well() && h.Stalled < load.SlowShare, h.Silent)
+		default:
+			r.observe(h.Well() && trusted(node.Name), h.Silent)
+		}
+	}
+}
+
+func (r *record) observe(isFit bool, silent time.Duration) {
+	if isFit {
+		r.fit, r.unfit = r.fit+DecideEvery, max(r.unfit-DecideEvery/2, 0)
+	} else {
+		r.fit, r.unfit = 0, min(max(r.unfit+DecideEvery, silent), failedAfter)
+	}
+	if r.unfit == failedAfter && !r.failed {
+		r.fail()
+	}
+	r.failed = r.unfit == failedAfter || r.failed && r.unfit > 0
+	if r.fit >= forgetAfter {
+		r.failures = 0
+	}
+}
+
+func (r *record) fail() { r.fit, r.failures = 0, min(r.failures+1, maxFailures) }
+
+// isProven reports whether the node may take any channel.
+func (r *record) isProven() bool { return r.fit >= firstProbation<<(2*r.failures) }
+
+// isSteady reports whether the node can be relied on just now.
+func (r *record) isSteady() bool { return r != nil && r.fit >= failedAfter }
+
+func (r *record) onProbation() bool { return r.failures > 0 && !r.isProven() }
+
+func isDead(h load.Health) bool { return h.Silent >= load.SilentAfter }
+
+// failure says what is wrong with a packager that has failed.
+func failure(packager string, h load.Health) string {
+	if isDead(h) {
+		return fmt.Sprintf("%s has been silent for %s", packager, h.Silent.Round(time.Second))
+	}
+	return fmt.Sprintf("%s is short of processor time: its timers are overdue %.0f%% of the time", packager, 100*h.Stalled)
+}

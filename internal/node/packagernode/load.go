@@ -1,0 +1,55 @@
+package packagernode
+
+import (
+	"sync/atomic"
+	"time"
+
+	"lockstep/internal/control/load"
+	"lockstep/internal/media/timeline"
+)
+
+// slowMemory is how long after it was last slow a packager takes the loss of all its channels to be for that reason.
+const slowMemory = 30 * time.Second
+
+// standing is what a packager's reports have said of it.
+type standing struct {
+	reportedAt, slowAt time.Duration // by timeline.Mono; only describe uses them
+	retired            atomic.Pointer[string]
+}
+
+// describe fills in the packager's report to the control members.
+func (n *node) describe(r *load.Report) {
+	s, now := &n.standing, timeline.Mono()
+	r.Stalled = min(1, float64(n.follower.overdue.Swap(0))/float64(max(now-s.reportedAt, load.ReportEvery)))
+	s.reportedAt = now
+	if r.Stalled >= load.SlowShare {
+		s.slowAt = now
+	}
+	cluster := n.config.Current()
+	self := cluster.Packager(n.self.Name)
+	switch {
+	case self == nil || len(cluster.ShareOf(self.Name).Channels) > 0:
+		s.retired.Store(nil)
+	case self.Drain:
+		s.retired.Store(&drained)
+	case s.slowAt != 0 && now-s.slowAt < slowMemory && cluster.HasHandedOver(self):
+		s.retired.Store(&relieved)
+	case s.retired.Load() == &drained || !cluster.HasHandedOver(self):
+		s.retired.Store(nil)
+	}
+}
+
+var (
+	drained  = "this packager is drained"
+	relieved = "this packager was short of processor time, and has handed over its channels"
+)
+
+// Retired implements origin.Options.Retired. A packager that was slow stays so until it is given a channel again,
+// since it is quick enough as soon as its viewers have left.
+func (s *standing) Retired() string {
+	reason := s.retired.Load()
+	if reason == nil {
+		return ""
+	}
+	return *reason
+}
