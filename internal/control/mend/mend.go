@@ -158,7 +158,10 @@ func (r *relief) otherNodes(isStore bool) (names []string) {
 			names = append(names, s.Name)
 		}
 	}
-	return slices.DeleteFunc(names, func(name string) bool { return name == r.failed })
+	isDrained := func(name string) bool {
+		return isStore && c.Store(name).Drain || !isStore && c.Encoder(r.site, name).Drain
+	}
+	return slices.DeleteFunc(names, func(name string) bool { return name == r.failed || isDrained(name) })
 }
 
 // takers returns those of some nodes that may take the failed one's channels, least busy first. One that was steady as the other

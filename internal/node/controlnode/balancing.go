@@ -43,8 +43,8 @@ func (m *member) balance(ctx context.Context) (err error) {
 		if room.Nodes == nil {
 			return
 		}
-		balancer.Observe(room, func(string) bool { return true })
-		if leads {
+		balancer.Observe(room, m.mending.mender.Trusted)
+		if leads && !room.Nodes.ManualPlacement {
 			moves, stuck = balancer.Decide(room), balancer.Stuck()
 		}
 	})

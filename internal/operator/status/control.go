@@ -3,6 +3,7 @@ package status
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"slices"
 
 	"lockstep/internal/node/controlnode"
@@ -35,6 +36,9 @@ func controlOf(c *config.Cluster, got answers) (control Control) {
 		}
 		for _, fork := range said.Member.Forks {
 			forkedAt = fork.Node
+		}
+		for _, node := range slices.Sorted(maps.Keys(said.Unmoved)) {
+			unmended = fmt.Sprintf("the channels of %s have nowhere to go: %s", node, said.Unmoved[node])
 		}
 		for _, lack := range said.Mending.Shortages {
 			unmended = fmt.Sprintf("%s has failed, and %d of its channels have nowhere to go: %s", lack.Node, lack.Channels, lack.Why)

@@ -56,7 +56,7 @@ func (d *director) run(ctx context.Context, steps []scenario.Step) {
 	var all sync.WaitGroup
 	for _, step := range steps {
 		all.Go(func() { d.perform(ctx, step) })
-		if d.stage != nil {
+		if d.stage != nil && step.Do != scenario.Drain {
 			for _, node := range step.Nodes {
 				all.Go(func() { d.hitNode(ctx, step, d.stage.actors[node.Name]) })
 			}
@@ -83,6 +83,8 @@ func (d *director) perform(ctx context.Context, step scenario.Step) {
 	case step.Mended:
 		d.timeMending(ctx, step)
 	case outside:
+	case step.Do == scenario.Drain:
+		d.drain(ctx, step)
 	case step.Do.Subject() == scenario.Paths:
 		d.hitPaths(ctx, step)
 	case step.Do.Subject() == scenario.Input:

@@ -54,6 +54,7 @@ const (
 	Drift  Action = "drift"
 
 	Create Action = "create"
+	Drain  Action = "drain"
 )
 
 // Subject is what an Action is done to.
@@ -107,6 +108,7 @@ var (
 		Shift:          {Input, "for by", "to channels kind", nil},
 		Jump:           {Input, "by", "channels", nil},
 		Drift:          {Input, "ppm", "for channels", nil},
+		Drain:          {Nodes, "to for", "role", []string{"encoder", "store", "packager"}},
 		Create:         {Plan, "count for", "by", nil},
 	}
 )
