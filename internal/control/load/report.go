@@ -56,7 +56,7 @@ type Report struct {
 
 // Check returns why a report cannot be true.
 func (r *Report) Check() error {
-	if r.Cores <= 0 || r.Cores > maxCores || r.Busy < 0 || r.Busy > maxCores || r.Disk < 0 || r.Used < 0 || r.WriteTime < 0 {
+	if r.Cores < 1 || r.Cores > maxCores || r.Busy < 0 || r.Busy > maxCores || r.Disk < 0 || r.Used < 0 || r.WriteTime < 0 {
 		return errors.New("a figure of the report is out of range")
 	}
 	return nil

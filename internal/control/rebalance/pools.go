@@ -88,7 +88,8 @@ func (r *round) pools() []*pool {
 }
 
 func (r *round) join(p *pool, n *node) {
-	n.record, n.cores, n.booked = r.records[n.name], max(r.room.Health(n.name).Cores, 1), r.room.Peak(n.name, load.Moment(r.now)).Cores
+	settled := load.Moment(r.moveTime().Add(config.MaxSegment)) // earlier rounds' moves have taken effect by then
+	n.record, n.cores, n.booked = r.records[n.name], max(r.room.Health(n.name).Cores, 1), r.room.Peak(n.name, settled).Cores
 	p.nodes = append(p.nodes, n)
 }
 

@@ -35,6 +35,18 @@ func TestANewGroupTakesWholeChannels(t *testing.T) {
 	w.expectNoMove(2 * stayFor)
 }
 
+func TestAMoveThatHasYetToTakeEffectCountsInTheNextRound(t *testing.T) {
+	for channels := 16; channels <= 48; channels += 4 {
+		w := newWorld(t, 2)
+		w.add(channels, "small", 0)
+		for _, s := range w.run(2 * time.Minute) {
+			if s.from == "a-store-1" {
+				t.Fatalf("of %d channels it was given too many: %v", channels, s)
+			}
+		}
+	}
+}
+
 // Hosts differ in size, and their processor time swings by half. Some nodes die for a while, and some groups are drained.
 func TestAnyClusterSettlesWithinAQuarterOfItsMedian(t *testing.T) {
 	for seed := range *seeds {
