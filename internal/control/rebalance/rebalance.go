@@ -72,13 +72,18 @@ func (b *Balancer) Decide(room *load.Room) Moves {
 	b.decidedAt = now
 	r := &round{Balancer: b, room: room, now: now, stores: map[string]*storesOf{}, stuck: map[string]string{}}
 	isDue := now.Sub(b.roundAt) >= RoundEvery && now.Sub(b.leadsSince) >= spacing
+	byItself := !room.Nodes.ManualPlacement
 	for _, p := range r.pools() {
 		if !room.Yield() {
 			return Moves{}
 		}
-		r.relieve(p)
+		if byItself {
+			r.relieve(p)
+		}
 		if isDue {
 			r.drain(p)
+		}
+		if isDue && byItself {
 			r.shed(p)
 			r.sendHome(p)
 			r.even(p)

@@ -128,6 +128,16 @@ func TestADrainedGroupIsEmptiedAndGetsItsPinnedChannelsBack(t *testing.T) {
 	w.expectNoMove(2 * stayFor)
 }
 
+func TestAManualClusterMovesOnlyWhatIsDrained(t *testing.T) {
+	w := newWorld(t, 2)
+	w.add(10, "small", 0)
+	w.Nodes.ManualPlacement, w.reports["north-0-0"] = true, nil
+	w.expectNoMove(3 * time.Minute)
+	w.setDrain(0, true)
+	w.run(3 * time.Minute)
+	w.expectCount(0, "a-store-0", "north-0-0", "north-0-1")
+}
+
 func TestADrainStopsWhereThereIsNoRoomAndSaysWhy(t *testing.T) {
 	w := newWorld(t, 2)
 	w.add(10, "small", 0, pin)

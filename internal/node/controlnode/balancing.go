@@ -44,7 +44,7 @@ func (m *member) balance(ctx context.Context) (err error) {
 			return
 		}
 		balancer.Observe(room, m.mending.mender.Trusted)
-		if leads && !room.Nodes.ManualPlacement {
+		if leads {
 			moves, stuck = balancer.Decide(room), balancer.Stuck()
 		}
 	})
