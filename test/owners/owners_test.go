@@ -28,6 +28,7 @@ func start(t *testing.T, channels int, edit func(*config.Channel)) *rig.Cluster 
 		Channels: channels, BitrateScale: 0.05, Differ: true, Size: local.Size{Packagers: packagers, Groups: 1},
 		Edit: func(c *config.Cluster) {
 			c.Regions, c.ArchiveSpan = c.Regions[:2], 5
+			c.ManualPlacement = true // so that a channel can be left with no owner, as while the control log is out
 			for i := range c.Regions[0].Packagers {
 				c.Regions[0].Packagers[i].Cache = 1 << 20 // the archive finds little in memory, as at real size
 			}
