@@ -28,7 +28,7 @@ a black programme as late as its slowest site. So the wait goes by what the miss
 ## Black against another programme
 
 Two sites agree on black, and the third has pictures. Either two paths have failed, or the programme has faded and the third has the wrong one. One slot cannot tell which.
-Having been outvoted before does not tell either, since a site may get the same programme in other bytes. So evidence carries eight mean brightnesses, and a site whose pictures have looked unlike
+Having been outvoted before does not tell either, since a site may get the same programme in other bytes. So evidence carries an outline, and a site whose pictures or sound have been unlike
 the majority's ranks below black. A site adds its own history to its evidence, so all three stores rank by the same facts.
 
 ## What failed
@@ -75,8 +75,15 @@ A model that wrote none of this checked each stated limit. It holds only if two 
 | Two frozen sites against a nearly still programme | It was not stated, and holds. In the other run the programme is still, and damage stirs the same pictures at the third site. |
 | A good site that is too far behind | It holds for some bound. In the other run that site hangs, and the slot is owed on time. The bound itself is a choice: promise 5 would allow somewhat over a segment. |
 | Damage at a site that is `repair_after` ahead; one site blank and one damaged | No limits. [Fixed](bugs/damage-airs-from-a-site-ahead.md). |
-| A still that begins at a slot's last frame | No limit, since the next frame tells. [Open](bugs/first-frame-of-a-still-airs.md). |
-| Another programme that is as bright | No limit, since the encoders see more than they state. [Open](bugs/likeness-goes-by-brightness.md). |
+| A still that begins at a slot's last frame | No limit, since the next frame tells. [Fixed](bugs/first-frame-of-a-still-airs.md). |
+| Another programme that is as bright | No limit, since the encoders see more than they state. [Fixed](bugs/likeness-goes-by-brightness.md). |
+
+These were stated later, and only their author has checked them.
+
+| Stated limit | Argument |
+|---|---|
+| Another programme for under three slots, or one that differs in a detail | In the other run that site had a burst of damage, or an encoding with another logo, and the two blank sites have failed. It holds for some bound, and the bounds are a choice. |
+| A pause at two sites that is no longer than the programme's own when the slot ends | In the other run the programme pauses there, and damage stirs the third site. If the pause then ends, nothing ever tells the two apart. If it goes on, waiting would tell, but would hold every slot that ends in a pause, by up to a second for sound. |
 
 ## Cost
 

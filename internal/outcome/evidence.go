@@ -21,10 +21,11 @@ type Evidence struct {
 	Frozen uint32 `json:"frozen_ms,omitempty"`
 	Silent uint32 `json:"silent_ms,omitempty"`
 
-	// Samples are hashes of the slot's first picture and of its middle one. Damage seldom changes both, and another encoding does. Sound has none.
+	// Samples are hashes of the slot's first frame and of its middle one. Damage seldom changes both, and another encoding does.
 	Samples [8]byte `json:"-"`
 	// Luma is the mean brightness of each eighth of the pictures. Two encodings of one programme differ little in it.
 	Luma     [8]byte `json:"-"`
+	Outline  Outline `json:"-"`
 	Input    uint8   `json:"input,omitempty"`    // 0 for the primary, and 1 for the backup
 	Measured bool    `json:"measured,omitempty"` // all the fields above are stated
 
@@ -35,8 +36,8 @@ type Evidence struct {
 
 	// The site's store adds how it has fared until this slot, so that every store ranks by the same history.
 	Losses         uint8 `json:"losses,omitempty"`          // comparisons in a row that the track has lost
-	OtherStream    bool  `json:"other_stream,omitempty"`    // its payload has been larger than that of two sites that agree
-	OtherProgramme bool  `json:"other_programme,omitempty"` // its pictures have been unlike those of two sites that agree
+	OtherStream    bool  `json:"other_stream,omitempty"`    // its payload has been outvoted, though it was no smaller
+	OtherProgramme bool  `json:"other_programme,omitempty"` // its pictures or this sound have been unlike those of two sites that agree
 }
 
 // AnchorID names one of an input's anchors. The zero value names none.
@@ -65,8 +66,8 @@ func (e Evidence) SamePayload(other Evidence) bool {
 	return e.Measured && other.Measured && e.Fingerprint == other.Fingerprint && e.Size == other.Size
 }
 
-// SharesPicture reports whether two copies' feeds have the same bytes for one of the sampled pictures.
-func (e Evidence) SharesPicture(other Evidence) bool {
+// SharesFrame reports whether two copies' feeds have the same bytes for one of the sampled frames.
+func (e Evidence) SharesFrame(other Evidence) bool {
 	return bytes.Equal(e.Samples[:4], other.Samples[:4]) || bytes.Equal(e.Samples[4:], other.Samples[4:])
 }
 

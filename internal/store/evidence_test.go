@@ -59,3 +59,41 @@ func TestALoneCopyDoesNotWaitForTheEvidenceOfDeadEncoders(t *testing.T) {
 		t.Errorf("half a second after its end the slot is %s", state)
 	}
 }
+
+// On starved processors an encoder can fall silent, and still be about to deliver. Damage need not change a payload's size.
+func TestTwoPayloadsOfOneSizeAwaitASiteWhoseEncoderHasFallenSilent(t *testing.T) {
+	r := afterOneSlot(t)
+	runTo := func(n int64, running []*host) {
+		for ; r.now.Wall.Before(r.ch.Start(n)); r.run(StateEvery) {
+			for _, h := range running {
+				h.State(r.ch, ProgressReport{From: "encoder", Now: r.now.Wall.Sub(r.ch.Epoch)}, r.now)
+			}
+		}
+	}
+	deliver := func(h *host, n int64, fingerprint uint64) {
+		ref := Ref{Channel: r.ch, Track: 0, Slot: n}
+		_, err := h.Begin(ref, h.now)
+		h.check(err)
+		h.NoteEvidence(ref, outcome.Evidence{Measured: true, Fingerprint: fingerprint, Size: 1000}, h.now)
+		h.check(h.Complete(ref, Copy{Value: outcome.Of([]byte{byte(n), byte(fingerprint)}), At: Location{First: 1, File: 3, Offset: uint32(n)}}, initSegment, h.now))
+	}
+	const whole, damaged = 1, 2
+	for n := int64(101); n < 106; n++ {
+		runTo(n+1, r.hosts)
+		for _, h := range r.hosts {
+			deliver(h, n, whole)
+		}
+	}
+	runTo(107, r.hosts[:2])
+	deliver(r.hosts[0], 106, damaged)
+	deliver(r.hosts[1], 106, whole)
+	r.run(time.Second)
+	if state := r.stateOf(106); state != "open" {
+		t.Fatalf("the slot is %s before the third site has said which payload is whole", state)
+	}
+	deliver(r.hosts[2], 106, whole)
+	r.run(500 * time.Millisecond)
+	if state := r.stateOf(106); state != "media" {
+		t.Errorf("once it has, the slot is %s", state)
+	}
+}

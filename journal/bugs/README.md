@@ -9,11 +9,9 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [busy-stores-come-back-late](busy-stores-come-back-late.md) | Stores that have little to spare take over 5 s to publish again after a pause |
 | [busy-stores-late-after-site-loss](busy-stores-late-after-site-loss.md) | With encoders that differ, stores that have little to spare pass three segments when a site is lost |
 | [clip-across-layout-change](clip-across-layout-change.md) | Chromium stops in a clip where AAC changes from stereo to 5.1 |
-| [first-frame-of-a-still-airs](first-frame-of-a-still-airs.md) | If two sites cut to the same still picture at a slot's last frame, that frame airs |
 | [guessed-hold-stalls-live](guessed-hold-stalls-live.md) | A recovery that does not know the source's time keeps live off for `max_source_skew` |
 | [hold-keeps-live-off-a-window](hold-keeps-live-off-a-window.md) | After a `recover` that has not heard every node, live stays off for up to a window |
 | [hung-encoder-stalls-a-window](hung-encoder-stalls-a-window.md) | With one encoder hung and another site down, a short restart of the third encoder stalls live for a window |
-| [likeness-goes-by-brightness](likeness-goes-by-brightness.md) | A site with other sound, or with other pictures that are as bright, airs while the programme is blank |
 | [lone-jump-holds-live](lone-jump-holds-live.md) | With one fed site, a forward jump of the source holds live media for the length of the jump |
 | [rare-seeds-late](rare-seeds-late.md) | A simulated run now and then passes three segments, for a reason that is not known |
 | [shaka-skips-after-a-late-gap](shaka-skips-after-a-late-gap.md) | In HLS, Shaka sometimes skips one slot more than a gap that is listed at its deadline |
@@ -92,6 +90,9 @@ Each entry argues that no design avoids it.
 | [cut-off-packager-hides-archive](cut-off-packager-hides-archive.md) | A packager that lost the stores refused old recordings that its own archive had |
 | [cut-off-region-falls-behind](cut-off-region-falls-behind.md) | A region that was cut off from the stores recorded at half of real time |
 | [damage-airs-from-a-site-ahead](damage-airs-from-a-site-ahead.md) | Damage that a site could not see aired if no second good site spoke within `repair_after` |
+| [damage-of-the-same-size-airs](damage-of-the-same-size-airs.md) | Damage that kept a payload's size aired if the third site's encoder was starved, or the stores were overloaded |
+| [first-frame-of-a-still-airs](first-frame-of-a-still-airs.md) | If two sites cut to the same still picture at a slot's last frame, that frame aired |
+| [likeness-goes-by-brightness](likeness-goes-by-brightness.md) | A site with other sound, or with other pictures that were as bright, aired while the programme was blank |
 | [dead-encoders-chunk-joined](dead-encoders-chunk-joined.md) | A dead encoder's late chunk could end its replacement's copy of a slot |
 | [deleting-outlasts-longer-retention](deleting-outlasts-longer-retention.md) | A packager deleted by the old retention for 5 s after a longer one was in force |
 | [distrusted-pictures-published](distrusted-pictures-published.md) | A distrusted site's pictures were published if its own store missed the file, and a drained site's though another had them |

@@ -7,6 +7,6 @@
 **Fix.** Evidence has a hash of the slot's first picture and of its middle one. A loser that shares neither with the winner, and is within 4 of 255 of its brightness in every part, is another encoding.
 So is its sound. It ranks as before and `status` names it, with no incident or alert.
 
-**Cost.** Damage that changes both of those pictures, and hardly their brightness, is reported so too. It still loses. Sound that alone is encoded differently [still alarms](likeness-goes-by-brightness.md).
+**Cost.** Damage that changes both of those pictures, and hardly their brightness, is reported so too. It still loses. Sound that alone is encoded differently [goes by its outline](likeness-goes-by-brightness.md).
 
 **Test.** `TestAnotherEncodingIsNoBadInputButDamageIs`.

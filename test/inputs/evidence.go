@@ -28,6 +28,10 @@ var EvidenceStories = []Story{
 	goesBad("other-programme", Programme{Name: 3}, "outvoted", 0),
 	withSlowThirdSite(goesBad("two-silent", Programme{Silent: true}, "silent", 0, 1)),
 	inParts(goesBad("parts-black", blackAndSilent, "black", 0, 1)),
+	{Channel{Name: "two-stills", Others: []Programme{{Stills: true}}, Edit: inPlainOrder}, func(t *testing.T, f *Feed) {
+		f.Primary.Splice(Programme{Stills: true}, 0, 1)
+		f.Published(t, 1, 6).Expect(t, Want{})
+	}},
 	{Channel{Name: "unseen-damage", Primary: Programme{MPEG2: true}, Edit: inPlainOrder}, func(t *testing.T, f *Feed) {
 		f.SleepUntil(1, 0)
 		f.Primary.Damage(flattenKeyframes, 0)

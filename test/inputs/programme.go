@@ -35,6 +35,7 @@ const (
 type Programme struct {
 	Name                  int // from 0 to 7; it shows in the pictures and in the tone's pitch
 	Black, Frozen, Silent bool
+	Stills                bool // it cuts to a still at the last frame of every second slot, for ten frames
 	MPEG2                 bool // at 320x180, with AC-3
 }
 
@@ -64,6 +65,9 @@ func (p Programme) encode() (*encoded, error) {
 	number, size, codecs := "N", "192:108", "-c:v libx264 -preset veryfast -sc_threshold 0 -c:a mp2"
 	if p.Frozen {
 		number = "0"
+	}
+	if p.Stills {
+		number = "N*gte(mod(N+1,100),10)"
 	}
 	if p.MPEG2 {
 		size, codecs = "320:180", "-c:v mpeg2video -q:v 3 -sc_threshold 1000000000 -c:a ac3"

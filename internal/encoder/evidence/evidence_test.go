@@ -70,6 +70,29 @@ func TestPicturesAreBlackOrFrozenFromTheFirstThatIs(t *testing.T) {
 	}
 }
 
+func TestASlotsLastPictureIsJudgedByThoseAfterIt(t *testing.T) {
+	for levels, want := range map[string]string{
+		"1234|":           "unknown",
+		"1234|5":          "moves",
+		"1234|55":         "moves",
+		"1239|9":          "stays",
+		"1230|0":          "moves",   // black needs no repeat
+		"11222334449|99":  "unknown", // film
+		"11222334449|995": "moves",
+		"11222334449|999": "stays",
+	} {
+		var rs Readings
+		m, end := PictureMeter(frame), time.Duration(strings.Index(levels, "|"))*frame
+		for i, digit := range []byte(strings.Replace(levels, "|", "", 1)) {
+			rs.Add(time.Duration(i)*frame, time.Duration(i+1)*frame, m.Read(bytes.Repeat([]byte{(digit - '0') * 28}, m.Size)))
+		}
+		stays, known := rs.StaysAfter(end)
+		if stays != (want == "stays") || known != (want != "unknown") {
+			t.Errorf("%s: stays is %v and known is %v, want %s", levels, stays, known, want)
+		}
+	}
+}
+
 func TestSoundIsSilentOnlyIfEveryChannelIs(t *testing.T) {
 	for samples, want := range map[string]bool{"\x05\x00\xfb\xff": true, "\x00\x00\x00\x01": false, "\x00\x80\x00\x00": false} {
 		if SoundMeter(48000, 2).Read([]byte(strings.Repeat(samples, Block))).Silent != want {

@@ -3,6 +3,7 @@ package evidence
 import (
 	"encoding/binary"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 )
@@ -17,6 +18,8 @@ const (
 	blackLevel, mostBright = 25, Width * Height / 50
 	// When a frozen picture with grain is coded again, its points may differ by so much of 255: at most, and on average.
 	stillPeak, stillMean = 12, 2
+	// cutMean is by how much a picture's points differ on average from those before a cut. Fast motion does as much.
+	cutMean = 6
 	// silentLevel is -60 dBFS in 16 bits.
 	silentLevel = 32
 
@@ -35,15 +38,20 @@ func ThumbnailFilters(width, height int) string {
 type Reading struct {
 	Black, Frozen, Silent bool
 	Luma                  [8]byte // the mean of each eighth of the picture: four across, and two down
+
+	cells     []float32 // a picture's brightness, in more detail
+	bands     []float32 // a block's power in each band
+	mayFreeze bool      // it repeats a picture that came by a cut, though not yet for longer than the programme's usual pauses
 }
 
 // Meter reads one ffmpeg's thumbnails, or its sound as 16-bit samples.
 type Meter struct {
 	Size  int           // in bytes, of what one Reading is made of
 	Step  time.Duration // how long that lasts, roughly
-	sound bool
+	sound *filterBank
 	brief time.Duration
 	still []byte // the last picture that was unlike the one before it
+	cut   bool   // that picture came by a cut
 
 	count  int     // of readings
 	paused int     // how many of the last were still or silent
@@ -59,20 +67,31 @@ func PictureMeter(frame time.Duration) *Meter {
 
 // SoundMeter returns one for interleaved channels.
 func SoundMeter(rate int64, channels int) *Meter {
-	return &Meter{Size: 2 * Block * channels, Step: Block * time.Second / time.Duration(rate), sound: true, brief: briefSilence}
+	return &Meter{Size: 2 * Block * channels, Step: Block * time.Second / time.Duration(rate), sound: newFilterBank(rate), brief: briefSilence}
 }
 
 // Read takes the next Size bytes.
 func (m *Meter) Read(raw []byte) Reading {
-	if m.sound {
-		return Reading{Silent: m.isUnusualPause(isSilent(raw))}
+	if m.sound != nil {
+		return m.readSound(raw)
 	}
-	r, still := readPicture(raw), looksTheSame(raw, m.still)
+	r := readPicture(raw)
+	peak, sum := difference(raw, m.still)
+	still := peak <= stillPeak && sum <= stillMean*len(raw)
 	if !still {
-		m.still = append(m.still[:0], raw...)
+		m.still, m.cut = append(m.still[:0], raw...), sum > cutMean*len(raw)
 	}
 	r.Frozen = m.isUnusualPause(still && !r.Black)
+	r.mayFreeze = m.cut && m.paused > 0 && !r.Frozen
 	return r
+}
+
+func (m *Meter) readSound(samples []byte) Reading {
+	silent, powers := isSilent(samples), m.sound.powers(samples)
+	if silent {
+		clear(powers)
+	}
+	return Reading{Silent: m.isUnusualPause(silent), bands: powers}
 }
 
 // isUnusualPause takes whether the next reading is still or silent. Film at 60 Hz repeats most pictures, and speech may have
@@ -116,18 +135,18 @@ func readPicture(points []byte) (r Reading) {
 	for i, sum := range sums {
 		r.Luma[i] = byte(sum * len(sums) / len(points))
 	}
-	r.Black = bright <= mostBright
+	r.Black, r.cells = bright <= mostBright, cellsOf(points)
 	return r
 }
 
-func looksTheSame(a, b []byte) bool {
+// difference returns by how much two pictures' points differ, at most and in all.
+func difference(a, b []byte) (peak, sum int) {
 	if len(a) != len(b) {
-		return false
+		return math.MaxUint8, math.MaxUint8 * len(a)
 	}
-	peak, sum := 0, 0
 	for i := range a {
 		change := int(max(a[i], b[i]) - min(a[i], b[i]))
 		peak, sum = max(peak, change), sum+change
 	}
-	return peak <= stillPeak && sum <= stillMean*len(a)
+	return peak, sum
 }

@@ -141,10 +141,15 @@ func (c *cutter) measuredTime(n timeline.Slot) (from, to time.Duration) {
 	return g.FrameTime(g.FirstFrame(n) - 1), g.FrameTime(g.FirstFrame(n+1) + ahead)
 }
 
-// awaitsReadings reports whether some of slot n's are still to come.
+// awaitsReadings reports whether some of slot n's are still to come. Pictures also need the one after the slot,
+// since nothing else tells the first frame of a still from the programme.
 func (c *cutter) awaitsReadings(n timeline.Slot) bool {
 	_, end := c.measuredTime(n)
-	return slices.ContainsFunc(c.input.meters, func(m *meter) bool { return !m.finished() && m.reached() < end })
+	known := true
+	if c.run.lane == picturesLane {
+		_, known = c.input.readings.StaysAfter(end)
+	}
+	return slices.ContainsFunc(c.input.meters, func(m *meter) bool { return !m.finished() && (m.reached() < end || !known) })
 }
 
 // evidenceBefore returns what goes before the chunk that ends with a frame: nothing, unless that is its slot's last.
@@ -157,13 +162,14 @@ func (c *cutter) evidenceBefore(last int64) []byte {
 	from, to := c.measuredTime(n)
 	e := c.input.readings.Of(from, to)
 	// Stores take copies of the same payload for equally good, so it must cover all that was measured.
+	// The picture after the slot is left out: sites with the same last picture are as good, whatever follows it.
 	if c.run.lane == picturesLane {
 		from, to = g.FrameTime(g.FirstFrame(n)), g.FrameTime(last)+offGrid
 		e.Pictures = c.input.payload.Count(from-offGrid, to)
-		e.Samples = c.input.payload.Samples([2]time.Duration{from + offGrid, g.FrameTime((g.FirstFrame(n)+last)/2) + offGrid})
 	} else {
 		to -= offGrid
 	}
+	e.Samples = c.input.payload.Samples([2]time.Duration{from + offGrid, g.FrameTime((g.FirstFrame(n)+last)/2) + offGrid})
 	e.Fingerprint, e.Size = c.input.payload.Of(from+offGrid, to)
 	e.Measured, e.Input, e.Anchor = true, uint8(c.run.feed.which), c.run.anchor.ID()
 	return cmsd.AppendBox(nil, e)

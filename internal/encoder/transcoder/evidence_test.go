@@ -11,7 +11,6 @@ import (
 	"lockstep/internal/outcome"
 	"lockstep/internal/plan/config"
 	"lockstep/internal/store/evidence"
-	"lockstep/test/openbug"
 )
 
 // evidenceOf returns that of a slot of 100 HEVC keyframes, given what arrives of each.
@@ -61,6 +60,6 @@ func TestAStillPictureThatBeginsAtASlotsLastFrameCountsInThatSlot(t *testing.T) 
 	}
 	c := cutter{run: &Run{lane: picturesLane}, track: &config.Track{Grid: grid}}
 	if readings.Of(c.measuredTime(0)).Frozen == 0 {
-		openbug.Expect(t, "first-frame-of-a-still-airs", "nothing is frozen").Error("nothing is frozen in the slot")
+		t.Error("nothing is frozen in the slot")
 	}
 }

@@ -37,6 +37,7 @@ const (
 	picturesKey, samplesKey        = "lockstep-pictures", "lockstep-samples"
 	blackKey, frozenKey, silentKey = "lockstep-black", "lockstep-frozen", "lockstep-silent"
 	fingerprintKey, lumaKey        = "lockstep-fingerprint", "lockstep-luma"
+	layoutKey, changeKey           = "lockstep-layout", "lockstep-change"
 	seriesKey, fromKey             = "lockstep-anchor-series", "lockstep-anchor-from"
 	offsetKey                      = "lockstep-anchor-offset"
 )
@@ -60,6 +61,8 @@ func Format(e outcome.Evidence) string {
 		d.Add(fingerprintKey, httpsfv.NewItem(binary.BigEndian.AppendUint64(nil, e.Fingerprint)))
 		d.Add(lumaKey, httpsfv.NewItem(e.Luma[:]))
 		d.Add(samplesKey, httpsfv.NewItem(e.Samples[:]))
+		d.Add(layoutKey, httpsfv.NewItem(e.Outline.Layout[:]))
+		d.Add(changeKey, httpsfv.NewItem(e.Outline.Change[:]))
 	}
 	if e.Measured && e.Anchor.Series != 0 {
 		d.Add(seriesKey, httpsfv.NewItem(int64(e.Anchor.Series)))
@@ -157,16 +160,20 @@ func readMeasures(d *httpsfv.Dictionary, e *outcome.Evidence) (err error) {
 		}
 		return uint32(n)
 	}
-	eightBytes := func(key string) (eight [8]byte) {
+	fill := func(field []byte, key string) {
 		b, _ := value(key).([]byte)
-		if len(b) != len(eight) {
-			err = fmt.Errorf("expected %s to be %d bytes", key, len(eight))
+		if len(b) != len(field) {
+			err = fmt.Errorf("expected %s to be %d bytes", key, len(field))
 		}
-		copy(eight[:], b)
-		return eight
+		copy(field, b)
 	}
-	fingerprint := eightBytes(fingerprintKey)
-	e.Fingerprint, e.Luma, e.Samples = binary.BigEndian.Uint64(fingerprint[:]), eightBytes(lumaKey), eightBytes(samplesKey)
+	var fingerprint [8]byte
+	fill(fingerprint[:], fingerprintKey)
+	fill(e.Luma[:], lumaKey)
+	fill(e.Samples[:], samplesKey)
+	fill(e.Outline.Layout[:], layoutKey)
+	fill(e.Outline.Change[:], changeKey)
+	e.Fingerprint = binary.BigEndian.Uint64(fingerprint[:])
 	e.Input, e.Size, e.Pictures = uint8(number(inputKey, 1)), number(sizeKey, math.MaxUint32), number(picturesKey, math.MaxUint32)
 	e.Black, e.Frozen, e.Silent = number(blackKey, math.MaxUint32), number(frozenKey, math.MaxUint32), number(silentKey, math.MaxUint32)
 	series, _ := value(seriesKey).(int64)

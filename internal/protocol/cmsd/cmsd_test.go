@@ -39,7 +39,7 @@ func TestMistakesAreNamedAndSayNothing(t *testing.T) {
 }
 
 var everything = outcome.Evidence{Measured: true, Fingerprint: 1<<63 + 5, Size: 1, Pictures: 6, Black: 2, Frozen: 3, Silent: 4, Input: 1, Samples: [8]byte{3}, Luma: [8]byte{7: 9}, Scored: true, Score: 8,
-	Anchor: outcome.AnchorID{Series: 1 << 41, From: 10, Offset: 1 << 32}}
+	Outline: outcome.Outline{Layout: outcome.Pattern{1}, Change: outcome.Pattern{31: 255}}, Anchor: outcome.AnchorID{Series: 1 << 41, From: 10, Offset: 1 << 32}}
 
 func TestAllThatAnEncoderSaysIsReadBack(t *testing.T) {
 	got, err := Parse(Format(everything))

@@ -28,5 +28,7 @@ func Evidence(c *codec.Coder, e *outcome.Evidence) {
 		codec.Int(c, &e.Anchor.From)
 		codec.Int(c, &e.Anchor.Offset)
 		codec.Array(c, e.Samples[:])
+		codec.Array(c, e.Outline.Layout[:])
+		codec.Array(c, e.Outline.Change[:])
 	}
 }

@@ -70,7 +70,7 @@ var samples = []Message{
 	&StatusHeard{Serial: 9},
 	&Flawed{Track: 1, Slot: 7, Flaws: outcome.MissingStyp},
 	&Evidence{Track: 1, Slot: 7, Sites: [outcome.Sites]outcome.Evidence{
-		{Measured: true, Fingerprint: 1 << 63, Size: 2, Black: 3, Frozen: 4, Silent: 5, Samples: [8]byte{3}, Luma: [8]byte{6}, Input: 1, Losses: 7, OtherStream: true, OtherProgramme: true, Anchor: outcome.AnchorID{Series: 8, From: 9, Offset: 10}},
+		{Measured: true, Fingerprint: 1 << 63, Size: 2, Black: 3, Frozen: 4, Silent: 5, Samples: [8]byte{3}, Luma: [8]byte{6}, Outline: outcome.Outline{Layout: outcome.Pattern{1}, Change: outcome.Pattern{2}}, Input: 1, Losses: 7, OtherStream: true, OtherProgramme: true, Anchor: outcome.AnchorID{Series: 8, From: 9, Offset: 10}},
 		{Scored: true, Score: 87},
 	}},
 	&Vouch{Boot: 3, Asked: 4, Edge: 7, End: 98, Lease: 5},

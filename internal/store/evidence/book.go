@@ -8,22 +8,14 @@ import (
 	"lockstep/internal/outcome"
 )
 
-const (
-	// lately is for how many segments a site's last evidence says what to expect of it. A slot's comparison is closed after as many.
-	lately = 2
-	// unlikeLuma is by how much the brightness of a part of the pictures must differ, for them to be another programme's.
-	unlikeLuma = 16
-	// unlikeSlots is in how many slots they must, since damage can do that to one or two.
-	unlikeSlots = 3
-)
+// lately is for how many segments a site's last evidence says what to expect of it. A slot's comparison is closed after as many.
+const lately = 2
 
 // Book is one store's evidence for one channel. It is in memory only, and the zero value is empty.
 type Book struct {
-	tracks []track
-	spells []Spell
-
-	unlike   uint8         // slots in which this site's pictures were unlike those of two that agreed, since they were last like another's
-	unlikeTo timeline.Slot // one past the last of those, which counts once however many tracks it has
+	tracks   []track
+	spells   []Spell
+	pictures likeness
 }
 
 type track struct {
@@ -34,6 +26,7 @@ type track struct {
 
 	losses      uint8
 	otherStream bool
+	sound       likeness
 }
 
 // Key names one track's slot.
@@ -65,10 +58,11 @@ func (b *Book) Of(k Key, site outcome.Site) outcome.Evidence {
 
 // WithHistory adds how this site has fared on a track to what its encoder says.
 func (b *Book) WithHistory(index int, e outcome.Evidence) outcome.Evidence {
+	e.OtherProgramme = b.pictures.other
 	if index < len(b.tracks) {
-		e.Losses, e.OtherStream = b.tracks[index].losses, b.tracks[index].otherStream
+		t := &b.tracks[index]
+		e.Losses, e.OtherStream, e.OtherProgramme = t.losses, t.otherStream, b.pictures.other || t.sound.other
 	}
-	e.OtherProgramme = b.unlike >= unlikeSlots
 	return e
 }
 
@@ -168,10 +162,14 @@ func (b *Book) count(k Key, fate Fate, sc *Scene) (lost bool) {
 		return false
 	}
 	peer, third := c.Set[(sc.Me+1)%outcome.Sites], c.Set[(sc.Me+2)%outcome.Sites]
-	b.comparePictures(k.Slot, own, peer, third)
+	history := &t.sound
+	if isOfPictures(own) {
+		history = &b.pictures
+	}
+	history.compare(k.Slot, sc.Milliseconds, own, peer, third)
 	if own.SamePayload(peer) || own.SamePayload(third) {
 		t.otherStream = false
-	} else if place.Reason == Outvoted && own.Size > best.Size {
+	} else if place.Reason == Outvoted && own.Size >= best.Size {
 		t.otherStream = true
 	}
 	if place.Level == 0 {
@@ -185,26 +183,4 @@ func (b *Book) count(k Key, fate Fate, sc *Scene) (lost bool) {
 		b.note(Lost, place.Reason, k, sc.PerSegment)
 	}
 	return true
-}
-
-// comparePictures works out whether this site has another programme. Blank slots and sound say nothing of that.
-func (b *Book) comparePictures(n timeline.Slot, own, peer, third outcome.Evidence) {
-	switch {
-	case own.Luma == [len(own.Luma)]byte{}:
-	case looksLike(own, peer), looksLike(own, third):
-		b.unlike = 0
-	case n >= b.unlikeTo && peer.SamePayload(third) && own.Blank() == 0 && peer.Blank() == 0:
-		b.unlike, b.unlikeTo = min(b.unlike+1, unlikeSlots), n+1
-	}
-}
-
-func looksLike(a, b outcome.Evidence) bool { return lumaWithin(a, b, unlikeLuma) }
-
-func lumaWithin(a, b outcome.Evidence, most byte) bool {
-	for i := range a.Luma {
-		if max(a.Luma[i], b.Luma[i])-min(a.Luma[i], b.Luma[i]) > most {
-			return false
-		}
-	}
-	return b.Measured
 }

@@ -6,7 +6,6 @@ import (
 
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/outcome"
-	"lockstep/test/openbug"
 )
 
 // site is the first site's book, of one track.
@@ -80,12 +79,66 @@ func TestAnotherEncodingIsNoBadInputButDamageIs(t *testing.T) {
 	}
 }
 
+// encodingOf returns evidence of sound, or of pictures that are all as bright. Each programme has its peak in another place.
+func encodingOf(programme, encoding byte, pictures bool) e {
+	said := e{Samples: [8]byte{programme, encoding, 4: programme, 5: encoding}}
+	said.Outline.Change[6*programme] = 100 + encoding
+	if pictures {
+		said.Pictures, said.Luma = 50, good.Luma
+	}
+	return measured(uint64(programme)<<8|uint64(encoding), said)
+}
+
+var (
+	commentary, recodedCommentary, otherCommentary = encodingOf(1, 1, false), encodingOf(1, 2, false), encodingOf(2, 1, false)
+	silence                                        = measured(3, e{Silent: 2000})
+)
+
 func TestASiteWithOtherSoundStaysOffAirInASilence(t *testing.T) {
+	for name, third := range map[string]e{"one encoding": commentary, "two encodings": recodedCommentary} {
+		var s site
+		if s.play(1, Set{otherCommentary, commentary, third})[0].Reason != Outvoted {
+			t.Errorf("%s: the other sound is not outvoted", name)
+		}
+		s.play(30, Set{otherCommentary, commentary, third})
+		s.play(5, Set{silence, silence, silence})
+		s.play(1, Set{encodingOf(1, 3, false), commentary, third}) // alike by chance
+		if s.play(1, Set{otherCommentary, silence, silence})[0].Level == 0 {
+			t.Errorf("%s: the other sound wins", name)
+		}
+		if s.WithHistory(1, good).OtherProgramme {
+			t.Errorf("%s: it counts against the site's other tracks", name)
+		}
+		s.play(3, Set{encodingOf(1, 3, false), commentary, third})
+		if s.play(1, Set{encodingOf(1, 3, false), silence, silence})[0].Level != 0 {
+			t.Errorf("%s: with the right sound again, it does not cover for two silent sites", name)
+		}
+	}
+}
+
+func TestASiteWithOtherPicturesThatAreAsBrightStaysOffAirInAFade(t *testing.T) {
 	var s site
-	sound, otherSound, silence := measured(1, e{}), measured(2, e{}), measured(3, e{Silent: 2000})
-	s.play(30, Set{otherSound, sound, sound})
-	if s.play(1, Set{otherSound, silence, silence})[0].Level == 0 {
-		openbug.Expect(t, "likeness-goes-by-brightness", "other sound wins").Error("the other sound wins")
+	ours, theirs := encodingOf(1, 1, true), encodingOf(2, 1, true)
+	s.play(3, Set{theirs, ours, ours})
+	if s.play(1, Set{theirs, black, black})[0].Reason != OtherProgramme {
+		t.Error("the other pictures win")
+	}
+}
+
+func TestAnotherEncodingOfSoundAloneIsNoBadInput(t *testing.T) {
+	var s site
+	s.play(9, Set{recodedCommentary, commentary, commentary})
+	if got := s.Spells(5); !slices.Equal(got, []Spell{{Differs, "another encoding", 0, 0, 9}}) {
+		t.Errorf("got %v", got)
+	}
+}
+
+func TestDamageThatKeepsTheSizeStillLosesWhenTheThirdSiteIsLate(t *testing.T) {
+	var s site
+	flipped := measured(9, e{Luma: good.Luma})
+	s.play(1, Set{flipped, good, good})
+	if s.play(1, Set{flipped, good})[0].Level == 0 {
+		t.Error("it is level with the whole copy")
 	}
 }
 

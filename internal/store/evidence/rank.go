@@ -25,7 +25,7 @@ const (
 	Best           Reason = iota // no copy ranks above it
 	InactiveInput                // it is from the input that is not active
 	Superseded                   // another site has placed the input in this slot by a later anchor
-	OtherProgramme               // its site has been showing other pictures, so it gains nothing when the programme fades to black
+	OtherProgramme               // its site has been showing other pictures or sound, so it gains nothing when the programme is blank
 	Black
 	Frozen
 	Silent
@@ -73,7 +73,7 @@ func Rank(set Set, active uint8) (ranking Ranking) {
 	byInput := func(e outcome.Evidence, _ []outcome.Evidence) (int64, Reason) {
 		return oneIf(isInactive(e, active)), InactiveInput
 	}
-	for _, judge := range [...]criterion{byInput, byAnchor, byProgramme, byBlank, byBlack, byScore, byPictures, byMajority, byStream, bySize} {
+	for _, judge := range [...]criterion{byInput, byAnchor, byProgramme, byBlank, byBlack, byScore, byPictures, byMajority, byLikeness, byStream, bySize} {
 		ranking.refine(&set, judge)
 	}
 	return ranking
@@ -201,7 +201,7 @@ func byScore(e outcome.Evidence, level []outcome.Evidence) (int64, Reason) {
 
 func byPictures(e outcome.Evidence, level []outcome.Evidence) (int64, Reason) {
 	loses := slices.ContainsFunc(level, func(other outcome.Evidence) bool {
-		return looksLike(other, e) && markedlyMore(int64(other.Pictures), int64(e.Pictures))
+		return hasLayoutOf(other, e) && markedlyMore(int64(other.Pictures), int64(e.Pictures))
 	})
 	return oneIf(loses), Thinned
 }
@@ -218,6 +218,12 @@ func agreeing(e outcome.Evidence, all []outcome.Evidence) (count int) {
 func byMajority(e outcome.Evidence, level []outcome.Evidence) (int64, Reason) {
 	twoAgree := slices.ContainsFunc(level, func(other outcome.Evidence) bool { return agreeing(other, level) > 1 })
 	return oneIf(twoAgree && agreeing(e, level) == 1), Outvoted
+}
+
+// byLikeness is the majority of sites that are fed different encodings.
+func byLikeness(e outcome.Evidence, level []outcome.Evidence) (int64, Reason) {
+	unlike := slices.DeleteFunc(slices.Clone(level), func(other outcome.Evidence) bool { return Alike(e, other) })
+	return oneIf(e.Measured && len(unlike) == 2 && Alike(unlike[0], unlike[1]) && !unlike[0].SharesFrame(unlike[1])), Outvoted
 }
 
 // byStream keeps a site with another stream from winning by size, when one of the two that outvoted it goes down.

@@ -20,17 +20,23 @@ func (b *Book) isRecoded(site, other outcome.Site, n timeline.Slot, perSegment i
 		for track := range b.tracks {
 			own, theirs := b.Of(Key{track, slot}, site), b.Of(Key{track, slot}, other)
 			if own.Pictures > 0 && theirs.Pictures > 0 {
-				return !own.SharesPicture(theirs) && lumaWithin(own, theirs, recodedLuma)
+				return !own.SharesFrame(theirs) && Alike(own, theirs) && lumaWithin(own, theirs, recodedLuma)
 			}
 		}
 	}
 	return false
 }
 
+// isRecodedSound is the same for sound, which may be encoded again by itself, or have no pictures.
+func isRecodedSound(own, theirs outcome.Evidence) bool {
+	return !isOfPictures(own) && !own.SharesFrame(theirs) && Alike(own, theirs)
+}
+
 // lostToRecoding reports whether a site's copy ranks below one of another encoding.
 func (b *Book) lostToRecoding(c *Case, site outcome.Site, n timeline.Slot, perSegment int64) bool {
 	for winner := range outcome.Site(outcome.Sites) {
-		if c.Ranking[winner].Level == 0 && c.Beats(winner, site) && b.isRecoded(site, winner, n, perSegment) {
+		wins := c.Ranking[winner].Level == 0 && c.Beats(winner, site)
+		if wins && (isRecodedSound(c.Set[site], c.Set[winner]) || b.isRecoded(site, winner, n, perSegment)) {
 			return true
 		}
 	}

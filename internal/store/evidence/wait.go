@@ -61,6 +61,16 @@ func (c *Case) best() (best outcome.Evidence, stated int) {
 	return best, stated
 }
 
+// hasRivals reports whether the best copy is level with one of another payload, so that only a third site can say which is damaged.
+func (c *Case) hasRivals(best outcome.Evidence) bool {
+	for site, e := range c.Set {
+		if e.Measured && best.Measured && c.Ranking[site].Level == 0 && !e.SamePayload(best) {
+			return true
+		}
+	}
+	return false
+}
+
 // Awaits says how long to wait for a site's evidence before any copy gets a second offer, which cannot be taken back.
 //
 // For example, two sites are black. If the third had pictures in its last slot, it may have them still, and gets a LongWait.
@@ -71,7 +81,7 @@ func (c *Case) Awaits(site outcome.Site) Wait {
 	confirmed := agreeing(best, c.Set[:]) > 1 || !best.Measured && stated > 1
 	bySize := slices.ContainsFunc(c.Ranking[:], func(p Place) bool { return p.Reason == Smaller })
 	mayBeBetter := blanker(best, latest) || isPoor(best) && !isPoor(latest)
-	inDoubt := !confirmed && (bySize || best.Losses > 0 && stated == 1 || best.OtherProgramme)
+	inDoubt := !confirmed && (bySize || c.hasRivals(best) || best.Losses > 0 && stated == 1 || best.OtherProgramme)
 	switch {
 	case c.Set[site].Stated():
 		return NoWait
