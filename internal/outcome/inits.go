@@ -1,6 +1,7 @@
 package outcome
 
 import (
+	"iter"
 	"maps"
 	"strings"
 )
@@ -35,22 +36,37 @@ func (c *Choice) needsSame(other *Choice) bool {
 
 // Lacks returns an init segment or presentation record that rows name and that is not here, if there is one.
 func (in Inits) Lacks(rows ...Row) (InitName, bool) {
-	var before []Choice
-	for _, row := range rows {
-		for track := range row.Tracks {
-			choice := &row.Tracks[track]
-			if track < len(before) && before[track].needsSame(choice) {
-				continue
-			}
-			for d := range choice.Needs {
-				if in[InitName{track, d}] == nil {
-					return InitName{track, d}, true
-				}
-			}
-		}
-		before = row.Tracks
+	for name := range in.Lacking(rows) {
+		return name, true
 	}
 	return InitName{}, false
+}
+
+// Lacking yields each of them once.
+func (in Inits) Lacking(rows []Row) iter.Seq[InitName] {
+	return func(yield func(InitName) bool) {
+		var before []Choice
+		yielded := map[InitName]bool{}
+		for _, row := range rows {
+			for track := range row.Tracks {
+				choice := &row.Tracks[track]
+				if track < len(before) && before[track].needsSame(choice) {
+					continue
+				}
+				for d := range choice.Needs {
+					name := InitName{track, d}
+					if in[name] != nil || yielded[name] {
+						continue
+					}
+					yielded[name] = true
+					if !yield(name) {
+						return
+					}
+				}
+			}
+			before = row.Tracks
+		}
+	}
 }
 
 // FirstInitFile is the file name of a track's first init segment: that of its first slot with media.

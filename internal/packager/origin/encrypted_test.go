@@ -232,3 +232,26 @@ func TestPackagersGiveOutOnlyTheBuiltInKeys(t *testing.T) {
 		r.get("/live/news/licence", licenceFor(key)).is(http.StatusNotFound)
 	})
 }
+
+func TestALongRewindReadsEachKeysRecordOnce(t *testing.T) {
+	simulateProtected(t, nil, func(r *protectedRig) {
+		const records = 500
+		view, from, recent := r.view(time.Hour), r.edge-20-3*records, r.leadNames
+		maps.Copy(view.Inits, r.named)
+		r.origin.Publish(view)
+		var archived []outcome.Names
+		for i := range timeline.Slot(records) {
+			archived = append(archived, r.name(r.record(from+3*i)))
+		}
+		r.bytesOf, r.leadNames = segmentBytes, func(n timeline.Slot) outcome.Names {
+			if n < from+3*records {
+				return archived[(n-from)/3]
+			}
+			return recent(n)
+		}
+		for _, manifest := range []string{playlist, mpd, master} {
+			r.get(manifest + "?start=" + r.timeOf(from)).is(http.StatusOK)
+		}
+		equal(t, "reads of the archive", r.initsRead.Load(), records)
+	})
+}

@@ -68,14 +68,6 @@ func initResponse(track *config.Track, b body) web.Response {
 	return mediaResponse(track, b)
 }
 
-// namedInit returns an init segment that an outcome names.
-func (c *channel) namedInit(ctx context.Context, s *state, name outcome.InitName) ([]byte, error) {
-	if init := s.Inits[name]; init != nil {
-		return init, nil
-	}
-	return c.core(s).ArchivedInit(ctx, s.Channel, name)
-}
-
 // mediaSegment answers for a slot at or behind the edge.
 func (c *channel) mediaSegment(s *state, q *request, later web.Replier) web.Response {
 	if q.firstFrame {

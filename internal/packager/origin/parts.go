@@ -144,7 +144,7 @@ func (c *channel) trace(ctx context.Context, s *state, j segments.Joint) (a segm
 	}
 	a.Choices, a.Inits = column(nil, rows, j.Track), s.Inits
 	if segments.NeedsParameterSets(s.Channel, j.Track, a.Choices) || segments.NeedsParameterSets(s.Channel, j.Track, a.Choices[:1]) {
-		a.Inits, err = initsOf(ctx, core, s, rows)
+		a.Inits, err = c.initsOf(ctx, s, rows)
 	}
 	return a, err
 }

@@ -50,7 +50,7 @@ type rig struct {
 	started time.Time
 	edge    timeline.Slot // of the last View; the first test slot is ch.First+age
 
-	asks, storeReads, archiveReads, rowsRead atomic.Int64
+	asks, storeReads, archiveReads, rowsRead, initsRead atomic.Int64
 
 	era      atomic.Uint64 // the archive's
 	cutOff   atomic.Bool
@@ -234,6 +234,7 @@ func (r *rig) Rows(ctx context.Context, _ *config.Channel, from, to timeline.Slo
 }
 
 func (r *rig) ArchivedInit(_ context.Context, _ *config.Channel, name outcome.InitName) ([]byte, error) {
+	r.initsRead.Add(1)
 	if r.unfedArchive {
 		return nil, errors.New("no init segment is archived")
 	}

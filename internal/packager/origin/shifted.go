@@ -31,6 +31,7 @@ type past struct {
 	expiries  *flight.Pool[string, struct{}]
 	renderers turns
 	history   history
+	inits     archivedInits
 }
 
 func newPast(ctx context.Context) past {
@@ -42,6 +43,7 @@ func newPast(ctx context.Context) past {
 		expiries:  flight.NewPool[string, struct{}](ctx, expiryLimits),
 		renderers: make(turns, max(1, runtime.GOMAXPROCS(0)/4)),
 		history:   newHistory(),
+		inits:     newArchivedInits(),
 	}
 }
 
@@ -190,24 +192,6 @@ func (c *channel) gather(ctx context.Context, s *state, from, to timeline.Slot, 
 	if l.Rows, err = c.origin.past.history.rows(ctx, c, s, from, to); err != nil {
 		return err
 	}
-	l.Inits, err = initsOf(ctx, c.core(s), s, l.Rows)
+	l.Inits, err = c.initsOf(ctx, s, l.Rows)
 	return err
-}
-
-// initsOf returns a state's init segments, and any others that rows name.
-func initsOf(ctx context.Context, core Core, s *state, rows []outcome.Row) (outcome.Inits, error) {
-	for inits := s.Inits; ; {
-		name, lacks := inits.Lacks(rows...)
-		if !lacks {
-			return inits, nil
-		}
-		segment := s.FirstInits[name]
-		if segment == nil {
-			var err error
-			if segment, err = core.ArchivedInit(ctx, s.Channel, name); err != nil {
-				return nil, err
-			}
-		}
-		inits = inits.With(name, segment)
-	}
 }
