@@ -23,6 +23,7 @@ type Player struct {
 	Name, Library, Manifest string
 	Advised                 bool   // it has the settings of web/advised.js
 	Mended                  bool   // it is Shaka without the races of web/mended.js
+	Licences                string // the URL of a Clear Key licence server; see web/clearkey.js
 	Setup                   string // JavaScript that changes the defaults; it sees player and video
 }
 
@@ -101,7 +102,7 @@ func (b *Browser) Watch(p Player, folder string) (*Viewer, error) {
 	v := &Viewer{b, strconv.FormatInt(b.pages.Add(1), 10)}
 	page := url.Values{
 		"player": {p.Library}, "advised": {strconv.FormatBool(p.Advised)}, "mended": {strconv.FormatBool(p.Mended)},
-		"setup": {p.Setup}, "url": {folder + p.Manifest},
+		"licences": {p.Licences}, "setup": {p.Setup}, "url": {folder + p.Manifest},
 	}
 	return v, b.call(map[string]any{"page": v.page, "open": b.site.URL + "/web/?" + page.Encode()}, nil)
 }

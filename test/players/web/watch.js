@@ -1,5 +1,6 @@
 // Plays one stream and records what a viewer sees: the number in each picture, and when.
 import { advised } from "./advised.js";
+import { clearKey } from "./clearkey.js";
 import { players } from "./players.js";
 
 /**
@@ -15,6 +16,7 @@ import { players } from "./players.js";
 
 const BLOCK = 16;
 const BITS = 24;
+const RATE = 30000 / 1001;
 const FOREIGN = -1;
 const SLATE = -2;
 
@@ -44,12 +46,18 @@ function barCode(frame) {
   return level(0) < 100 ? number : FOREIGN;
 }
 
-function onPicture() {
+/** @param {number} _now @param {VideoFrameCallbackMetadata} shown */
+function onPicture(_now, shown) {
   video.requestVideoFrameCallback(onPicture);
   if (video.readyState < video.HAVE_CURRENT_DATA) return;
+  const decoded = video.getVideoPlaybackQuality().totalVideoFrames;
+  if (video.mediaKeys) {
+    // A page cannot read decrypted pictures, so they are numbered by their time.
+    const number = Math.round(shown.mediaTime * RATE) % 2 ** BITS;
+    return void record.pictures.push({ at: Date.now(), number, time: shown.mediaTime, height: shown.height, decoded });
+  }
   // A VideoFrame ties the pixels to their time; the element may move on while it is read.
   const frame = new VideoFrame(video);
-  const decoded = video.getVideoPlaybackQuality().totalVideoFrames;
   record.pictures.push({ at: Date.now(), number: barCode(frame), time: frame.timestamp / 1e6, height: frame.displayHeight, decoded });
   frame.close();
 }
@@ -70,6 +78,8 @@ const [library, url] = [query.get("player") ?? "", query.get("url") ?? ""];
 function setup(player) {
   Object.assign(globalThis, { player });
   if (query.get("advised") === "true") advised[library](player, video, url);
+  const licences = query.get("licences");
+  if (licences) clearKey[library](player, licences);
   new Function("player", "video", query.get("setup") ?? "")(player, video);
 }
 
