@@ -15,10 +15,12 @@ import (
 	"lockstep/internal/archive/object"
 	"lockstep/internal/archive/reader"
 	"lockstep/internal/archive/repair"
+	"lockstep/internal/base/weighted"
 	"lockstep/internal/control/catalog"
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/outcome"
 	"lockstep/internal/plan/config"
+	"lockstep/internal/protocol/presentation"
 )
 
 // ErrGap is the answer for a slot that has no segment.
@@ -31,9 +33,10 @@ const (
 	// MaxRows bounds what one call of Rows holds in memory. A run of gaps is one row.
 	MaxRows = 1 << 20
 
-	cachedSlots = 150_000          // about 75 MB with six tracks
-	cachedFor   = 10 * time.Minute // so that what retention deletes is not listed for ever
-	readAhead   = 64               // indexes
+	cachedSlots       = 150_000          // about 75 MB with six tracks
+	cachedFor         = 10 * time.Minute // so that what retention deletes is not listed for ever
+	cachedRecordBytes = 64 << 20         // each render of a long window needs the record of every key period in it
+	readAhead         = 64               // indexes
 )
 
 type cacheKey struct {
@@ -58,13 +61,15 @@ type Reader struct {
 	harmed    func(repair.Harm)
 	span      int64
 	indexes   *lru.Cache[cacheKey, cachedIndex]
+	records   *weighted.LRU[outcome.Digest, []byte]
 }
 
 // NewReader returns a Reader that tells harmed of what another region delivered and its own lacks.
 // catalogOf returns an empty catalog while there is none.
 func NewReader(own *reader.Reader, others func() reader.Set, catalogOf func(channel string) *catalog.State, span int64, harmed func(repair.Harm)) *Reader {
 	indexes, _ := lru.New[cacheKey, cachedIndex](int(max(cachedSlots/span, 2*readAhead))) // fails only for a size below 1
-	return &Reader{own: own, others: others, catalogOf: catalogOf, harmed: harmed, span: span, indexes: indexes}
+	records := weighted.New[outcome.Digest, []byte](cachedRecordBytes, nil)
+	return &Reader{own: own, others: others, catalogOf: catalogOf, harmed: harmed, span: span, indexes: indexes, records: records}
 }
 
 type nearby struct{}
@@ -135,9 +140,17 @@ func (r *Reader) Segment(ctx context.Context, ch *config.Channel, track int, slo
 
 // Init returns an init segment, checked against its digest.
 func (r *Reader) Init(ctx context.Context, ch *config.Channel, name outcome.InitName) ([]byte, error) {
-	return readAnywhere(ctx, r, repair.Harm{Channel: ch, Init: &name}, func(ctx context.Context, s *reader.Reader) ([]byte, error) {
+	coded, cached := r.records.Get(name.Digest)
+	if cached {
+		return coded, nil
+	}
+	coded, err := readAnywhere(ctx, r, repair.Harm{Channel: ch, Init: &name}, func(ctx context.Context, s *reader.Reader) ([]byte, error) {
 		return s.Init(ctx, ch, name.Track, name.Digest)
 	})
+	if err == nil && !name.Digest.IsZero() && presentation.Is(coded) {
+		r.records.Put(name.Digest, coded, int64(cap(coded)))
+	}
+	return coded, err
 }
 
 func (r *Reader) keyOf(ch *config.Channel, slot timeline.Slot) cacheKey {

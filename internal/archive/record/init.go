@@ -18,7 +18,7 @@ import (
 func (w *Writer) EnsureInits(ctx context.Context, ch *config.Channel, track int, x *object.Index, lookAgain bool) error {
 	t := x.Track(track)
 	for _, digest := range t.Inits() {
-		if _, known := w.inits.Load(object.InitKey(ch, track, digest)); known && !lookAgain {
+		if _, known := w.archivedInits().Get(object.InitKey(ch, track, digest)); known && !lookAgain {
 			continue
 		}
 		_, err := w.CheckInit(ctx, ch, track, digest)
@@ -48,7 +48,7 @@ func (w *Writer) CheckInit(ctx context.Context, ch *config.Channel, track int, d
 	if err != nil {
 		return false, err
 	}
-	w.inits.Store(key, nil)
+	w.archivedInits().Add(key, struct{}{})
 	return wrote, nil
 }
 

@@ -61,19 +61,30 @@ type Writer struct {
 	// Takedowns returns those that are decided. Their segments are written as fillers.
 	Takedowns func() config.Takedowns
 
-	inits sync.Map // keys of the init segments that are known to be archived
 	// storesSilent has, by channel, the slot that was on air when the stores last failed to give what another region had.
 	// The spans before it are asked of the regions first, so that a backlog costs one wait and not one a span.
 	storesSilent sync.Map
 
 	once  sync.Once
 	fresh *lru.Cache[string, struct{}] // see whole
+	inits *lru.Cache[string, struct{}] // see archivedInits
 }
 
 // whole returns the keys of the track objects that were last written, or checked in full.
 func (w *Writer) whole() *lru.Cache[string, struct{}] {
-	w.once.Do(func() { w.fresh, _ = lru.New[string, struct{}](1 << 13) }) // fails only for a size below 1
+	w.once.Do(w.makeCaches)
 	return w.fresh
+}
+
+// archivedInits returns the keys of init segments that are known to be archived. Each change of a channel's keys adds one.
+func (w *Writer) archivedInits() *lru.Cache[string, struct{}] {
+	w.once.Do(w.makeCaches)
+	return w.inits
+}
+
+func (w *Writer) makeCaches() {
+	w.fresh, _ = lru.New[string, struct{}](1 << 13) // fails only for a size below 1
+	w.inits, _ = lru.New[string, struct{}](1 << 17)
 }
 
 // Unobtainable is the error of an object whose bytes no source gave, as opposed to one that the

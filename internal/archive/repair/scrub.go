@@ -86,7 +86,7 @@ func (p *Scrub) Step(ctx context.Context, ch *config.Channel, whole span.Set[tim
 	return p.read(ctx, ch)
 }
 
-// CheckInits takes a listing that reached the end of a track's folder, where its init segments lie.
+// CheckInits takes a listing that reached the end of a track's folder, where its init segments lie. It reads those that are not listed.
 func (p *Scrub) CheckInits(ctx context.Context, ch *config.Channel, track int, keys []string) (err error) {
 	for name := range p.inits {
 		if name.Track != track {
@@ -102,6 +102,9 @@ func (p *Scrub) CheckInits(ctx context.Context, ch *config.Channel, track int, k
 			p.lostInits[name] = failed
 		} else {
 			err = errors.Join(err, failed)
+		}
+		if failed == nil && ch.Protected() {
+			delete(p.inits, name) // it may never be listed, and is read again when an index next names it
 		}
 	}
 	return err

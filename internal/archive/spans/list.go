@@ -64,7 +64,8 @@ func (l *listing) addTrack(ctx context.Context, own *reader.Reader, track int, f
 	if objects == blob.MaxList {
 		l.page.To = min(l.page.To, listedTo)
 	}
-	if len(keys) < blob.MaxList {
+	// A protected channel has a presentation record for each key period, so in time no page holds them all.
+	if len(keys) < blob.MaxList || objects < blob.MaxList && ch.Protected() {
 		l.inits[track] = slices.Clone(keys[objects:])
 	}
 	return nil

@@ -132,6 +132,7 @@ func TestARecordWithFieldsOfALaterReleaseIsRead(t *testing.T) {
 func FuzzDecode(f *testing.F) {
 	r := Record{formats: someFormats(f, rand.New(rand.NewPCG(1, 0)))}
 	f.Add(r.Encode())
+	f.Add(protectedRecord.Encode())
 	f.Fuzz(func(t *testing.T, coded []byte) {
 		r, err := Decode(coded)
 		if err != nil {

@@ -89,6 +89,8 @@ func (d *director) perform(ctx context.Context, step scenario.Step) {
 		d.hitPaths(ctx, step)
 	case step.Do.Subject() == scenario.Input:
 		d.hitInput(ctx, step)
+	case step.Do.Subject() == scenario.KeyServer:
+		d.silenceKeys(ctx, step)
 	case step.Do.Subject() == scenario.Plan:
 		d.create(ctx, step)
 	}

@@ -73,6 +73,11 @@ func (d *Drill) RunHere(ctx context.Context, binary, dir string) (report *Report
 	}
 	defer network.Close()
 	st := &stage{dir: dir, network: network, fail: d.fail}
+	stopKeys, err := st.serveKeys(c)
+	if err != nil {
+		return nil, err
+	}
+	defer stopKeys()
 	if err := st.build(d.Scenario, c, cmp.Or(d.Binary, binary)); err != nil {
 		return nil, err
 	}

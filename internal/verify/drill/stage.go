@@ -12,6 +12,7 @@ import (
 
 	"lockstep/internal/operator/local"
 	"lockstep/internal/plan/config"
+	"lockstep/internal/protect/spekemock"
 	"lockstep/internal/verify/drill/relay"
 	"lockstep/internal/verify/drill/scenario"
 )
@@ -27,6 +28,7 @@ type stage struct {
 	relays  map[string]map[string]string // by the caller's place and the callee's name
 	actors  map[string]*actor
 	fail    func(error)
+	keys    spekemock.Server
 }
 
 // build writes the files and opens the relays. It starts no node.

@@ -68,17 +68,26 @@ func (s *Scenario) Generate(dir string, port int, start time.Time) (*config.Clus
 	return config.ParseTree(root, dir)
 }
 
-// Protect gives channels the built-in source of keys, which lets the judge decrypt them.
+// MockKeyServer names the SPEKE server that a drill runs itself.
+const MockKeyServer = "mock"
+
+// Protect gives channels keys from the built-in source, or from MockKeyServer.
 type Protect struct {
 	Rotate time.Duration `yaml:"rotate"`
+	SPEKE  bool          `yaml:"speke"`
 }
 
 func (p *Protect) apply(c *config.Cluster) {
 	if p == nil {
 		return
 	}
+	keys := config.BuiltInKeys
+	if p.SPEKE {
+		keys = MockKeyServer // whose port is added once it listens
+		c.KeyServers = map[string]config.KeyServer{keys: {SPEKE: "http://127.0.0.1", Systems: []config.DRM{config.Widevine, config.PlayReady, config.FairPlay}}}
+	}
 	for _, ch := range c.Channels {
-		ch.Protect = config.Protection{Keys: config.BuiltInKeys, Rotate: p.Rotate}
+		ch.Protect = config.Protection{Keys: keys, Rotate: p.Rotate}
 	}
 }
 

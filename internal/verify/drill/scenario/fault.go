@@ -55,6 +55,8 @@ const (
 
 	Create Action = "create"
 	Drain  Action = "drain"
+
+	SilenceKeys Action = "silence-keys"
 )
 
 // Subject is what an Action is done to.
@@ -66,6 +68,7 @@ const (
 	Paths
 	Input
 	Plan
+	KeyServer
 )
 
 // usage is the keys that an Action needs and those that it may have, besides the timing.
@@ -109,6 +112,7 @@ var (
 		Jump:           {Input, "by", "channels", nil},
 		Drift:          {Input, "ppm", "for channels", nil},
 		Drain:          {Nodes, "to for", "role", []string{"encoder", "store", "packager"}},
+		SilenceKeys:    {KeyServer, "for", "", nil},
 		Create:         {Plan, "count for", "by", nil},
 	}
 )

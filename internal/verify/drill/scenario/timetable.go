@@ -69,6 +69,10 @@ func (c cast) step(f Fault, at time.Duration) (step Step, err error) {
 			}
 		}
 	case Plan:
+	case KeyServer:
+		if c.cluster.KeyServers == nil {
+			err = errors.New("no channel has a key server; give protect: {speke: true}")
+		}
 	case Input:
 		step.Sites, err = c.places(f.To, nil)
 		if slices.ContainsFunc(step.Sites, func(p string) bool { return !slices.Contains(c.sites(), p) }) {

@@ -1,0 +1,136 @@
+package api
+
+import (
+	"encoding/json"
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"lockstep/internal/control/draft"
+	"lockstep/internal/plan/config"
+	"lockstep/internal/protocol/presentation"
+)
+
+const (
+	newsBlackouts = " /v1/channels/news/blackouts"
+	withAbroad    = "outputs: {abroad: {window: 1h}}\n"
+)
+
+func (c *cluster) expectBlackouts(states ...draft.BlackoutState) []draft.Blackout {
+	c.Helper()
+	var listed Blackouts
+	c.must(json.Unmarshal(c.reader().expect(200, "GET"+newsBlackouts, "").Body.Bytes(), &listed))
+	var got []draft.BlackoutState
+	for _, b := range listed.Blackouts {
+		got = append(got, b.State)
+	}
+	if fmt.Sprint(got) != fmt.Sprint(states) {
+		c.Fatalf("expected %v, got %+v", states, listed)
+	}
+	return listed.Blackouts
+}
+
+// reportStart has stores say that the channel's last blackout began, each a segment later than the one before.
+func (c *cluster) reportStart(voterSets ...uint64) {
+	nodes, err := c.plan().Topology().Parsed()
+	c.must(err)
+	ch, err := c.plan().Channel("news").Read(nodes)
+	c.must(err)
+	b, reports := ch.Blackouts[len(ch.Blackouts)-1], map[string][]presentation.BlackoutReport{}
+	for i, set := range voterSets {
+		reports[fmt.Sprint(i)] = []presentation.BlackoutReport{{Channel: "news", VoterSet: set, Starts: []config.BlackoutStart{{Blackout: b, First: b.From + int64(i)}}}}
+	}
+	c.members[0].catchUp()
+	c.must(c.members[0].NoteBlackoutStarts(c.Context(), presentation.AgreedStarts(reports)))
+}
+
+func TestABlackoutIsPendingUntilTwoVotersHaveFixedItsFirstSegment(t *testing.T) {
+	c := newCluster(t, planText(1, withAbroad))
+	etag := c.operator().expect(200, "POST"+newsBlackouts, `{"outputs": ["abroad"]}`).etag()
+	c.wait(10 * time.Second)
+	c.operator().expect(200, "POST"+newsBlackouts, `{"outputs": ["abroad"]}`)
+	c.reportStart(1)
+	c.reportStart(1, 2)
+	c.expectBlackouts(draft.BlackoutPending)
+	c.reportStart(2, 2)
+	begun := c.expectBlackouts(draft.BlackoutBegun)[0]
+	if begun.Began.Sub(begun.From) != 2*time.Second || *begun.FirstSegment != begun.Began.Unix()/2 {
+		t.Errorf("it began as %+v", begun)
+	}
+
+	c.operator().expect(200, "PATCH /v1/channels/news", `{"blackouts": [{"outputs": ["abroad"], "until": `+c.in(time.Minute)+`}]}`, "If-Match", etag)
+	c.wait(2 * time.Minute)
+	ended := c.expectBlackouts(draft.BlackoutEnded)[0]
+	if !ended.Began.Equal(begun.Began) {
+		t.Errorf("an end made it %+v", ended)
+	}
+}
+
+func TestEndingTheSlateLeavesATerritoryBlackedOut(t *testing.T) {
+	c := newCluster(t, planText(1, withAbroad))
+	c.operator().expect(200, "POST"+newsBlackouts, `{"outputs": ["abroad"]}`)
+	c.operator().refused(404, "no blackout", "DELETE"+newsBlackouts, "")
+	c.operator().expect(200, "POST"+newsBlackouts, `{}`)
+	c.wait(time.Minute)
+	end := c.time()
+	for range 2 {
+		c.operator().expect(200, "DELETE"+newsBlackouts, "")
+		c.wait(time.Minute)
+	}
+	all := c.expectBlackouts(draft.BlackoutPending, draft.BlackoutPending)
+	if !all[0].Until.IsZero() || all[1].Until.Sub(end).Abs() > 2*time.Second {
+		t.Errorf("got %+v", all)
+	}
+}
+
+func TestOldBlackoutsDoNotPileUp(t *testing.T) {
+	c := newCluster(t, planText(1, ""))
+	add := func() {
+		c.operator().expect(200, "POST"+newsBlackouts, `{"until": `+c.in(10*time.Second)+`}`)
+		c.reportStart(1, 1)
+		c.wait(time.Minute)
+	}
+	for range config.MaxBlackouts + 1 {
+		add()
+	}
+	c.wait(24 * time.Hour)
+	add()
+	c.expectBlackouts(draft.BlackoutEnded)
+	if starts := c.plan().Channel("news").BlackoutStarts; len(starts) != 1 {
+		t.Errorf("the record keeps %d starts", len(starts))
+	}
+}
+
+func TestMistakesInBlackoutsAreRefused(t *testing.T) {
+	c := newCluster(t, planText(1, withAbroad))
+	for cause, body := range map[string]string{
+		"no output":    `{"outputs": ["abraod"]}`,
+		"at least 1":   `{"outputs": []}`,
+		"unknown key":  `{"output": "abroad"}`,
+		"after from":   `{"from": ` + c.in(time.Hour) + `, "until": ` + c.in(time.Minute) + `}`,
+		"already over": `{"from": ` + c.in(-time.Minute) + `, "until": ` + c.in(-10*time.Second) + `}`,
+	} {
+		c.operator().refused(422, cause, "POST"+newsBlackouts, body)
+	}
+	from := c.in(0)
+	c.operator().expect(200, "POST"+newsBlackouts, `{"outputs": ["abroad"], "from": `+from+`, "until": `+c.in(time.Minute)+`}`)
+	c.admin().refused(422, "no output", "PATCH /v1/settings", `{"outputs": null}`)
+	c.wait(time.Hour)
+	c.operator().refused(422, "cannot be prolonged", "PATCH /v1/channels/news", `{"blackouts": [{"outputs": ["abroad"], "from": `+from+`}]}`)
+}
+
+func TestProtectionIsFixedAtCreation(t *testing.T) {
+	c := newCluster(t, planText(1, ""))
+	const server = `{"key_servers": {"drm": {"speke": "https://keys.example/v2", "systems": ["widevine"]}}}`
+	protected := `{"ladder": "hd", "start": ` + c.in(time.Hour) + `, "protect": {"keys": "drm", "rotate": "6s"}}`
+	c.operator().refused(422, "no key server", "PUT /v1/channels/cup", protected)
+	c.operator().expect(403, "PATCH /v1/settings", server)
+	c.admin().refused(422, "loopback", "PATCH /v1/settings", strings.Replace(server, "https", "http", 1))
+	c.admin().expect(200, "PATCH /v1/settings", server)
+	c.operator().refused(422, "3 segments", "PUT /v1/channels/cup", strings.Replace(protected, "6s", "5s", 1))
+	c.operator().expect(201, "PUT /v1/channels/cup", protected)
+	c.admin().refused(422, "is fixed", "PATCH /v1/channels/cup", `{"protect": null}`)
+	c.admin().refused(422, "is fixed", "PATCH /v1/channels/news", `{"protect": {"keys": "drm"}}`)
+	c.admin().refused(422, "no key server", "PATCH /v1/settings", `{"key_servers": null}`)
+}
