@@ -13,6 +13,9 @@ import (
 // ProtectSeeds is where the seeds with keys and blackouts start, counted from the start of any other kind.
 const ProtectSeeds = EvidenceSeeds / 2
 
+// protected is the focus that gives every seed those.
+const protected = "keys and blackouts"
+
 // rightWrapping names the wrapping key that packagers have.
 const rightWrapping = 1
 

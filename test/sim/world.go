@@ -103,7 +103,7 @@ type site struct {
 func Run(seed uint64, trace io.Writer) Result {
 	return play(seed, trace, func(w *world) {
 		c := w.drawCluster()
-		if seed%EvidenceSeeds >= ProtectSeeds {
+		if seed%EvidenceSeeds >= ProtectSeeds || focus == protected {
 			w.protect(c)
 			w.keepBlackingOut(newDice(seed, 48))
 			w.keepNotingStarts()
