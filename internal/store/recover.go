@@ -83,7 +83,7 @@ type ArchivedRecord struct {
 	Record  []byte `json:"record"`
 }
 
-// RecallRecords merges the archives' records into the store's, so that gaps keep their tracks' formats even if no store
+// RecallRecords merges the archives' records into the store's, so that gaps keep their tracks' formats, and channels their keys, even if no store
 // or packager remembers an outcome. A record never goes out of date, so it is safe to take one at any time.
 func (s *Store) RecallRecords(all []ArchivedRecord, now timeline.Instant) {
 	s.clock.Advance(now)

@@ -15,11 +15,8 @@ type shownSlots struct {
 	*presentation.Record
 }
 
-func (w *world) noteRecord(d outcome.Digest, r *presentation.Record) {
-	if w.records == nil {
-		w.records, w.shown, w.promised = map[outcome.Digest]*presentation.Record{}, map[*channel][]shownSlots{}, map[*channel][]config.BlackoutStart{}
-	}
-	w.records[d] = r
+func newProtection() protection {
+	return protection{records: map[outcome.Digest]*presentation.Record{}, shown: map[*channel][]shownSlots{}, promised: map[*channel][]config.BlackoutStart{}}
 }
 
 // checkProtection judges the first announcement of the lead track's slots [from, to).

@@ -17,7 +17,7 @@ func (s *storeNode) checkNamed(ch *channel, track int, n timeline.Slot, vote out
 		s.mark("presentation record")
 		coded := s.core.Init(cfg, track, d)
 		record, err := presentation.Decode(coded)
-		s.noteRecord(d, record)
+		s.records[d] = record
 		if err != nil || track != ch.Lead() || outcome.DigestOf(coded) != d {
 			s.failf("vote without the record", "%s on %s %d/%d: %v", s.name, ch.Name, track, n, err)
 		}

@@ -8,6 +8,7 @@ import (
 	"lockstep/internal/outcome"
 	"lockstep/internal/plan/config"
 	"lockstep/internal/protocol/presentation"
+	"lockstep/internal/store/policy"
 )
 
 // ProtectSeeds is where the seeds with keys and blackouts start, counted from the start of any other kind.
@@ -25,6 +26,7 @@ type protection struct {
 	keyServer     func(outcome.Site, presentation.KeyRequest) (took time.Duration, answered bool)
 	wrongWrapping outcome.SiteSet
 	keysGiven     uint64
+	keylessUntil  time.Duration // no request is answered before then
 
 	records  map[outcome.Digest]*presentation.Record // that any vote has named
 	shown    map[*channel][]shownSlots
@@ -32,7 +34,7 @@ type protection struct {
 }
 
 // protect gives most channels keys that rotate as often as they may, from a server that has good and bad spells.
-// First keys always come at once, since no promise holds for a channel that has none.
+// First keys come at once, but for a spell at the start of some runs.
 func (w *world) protect(c *config.Cluster) {
 	d := newDice(w.seed, 47)
 	for _, ch := range c.Channels {
@@ -40,9 +42,15 @@ func (w *world) protect(c *config.Cluster) {
 			ch.Protect = config.Protection{Keys: config.BuiltInKeys, Rotate: ch.Segment.Times(pick[int64](d, 3, 3, 5, 0))}
 		}
 	}
+	if d.chance(0.15) {
+		w.keylessUntil = d.between(0, 30*time.Second)
+	}
 	w.keyServer = func(site outcome.Site, r presentation.KeyRequest) (time.Duration, bool) {
 		spell := w.lot("key server", int64(w.now/(15*time.Second))) % 8
 		switch {
+		case w.now < w.keylessUntil:
+			w.mark("first key is late")
+			return ms, false
 		case r.First || spell < 3:
 			return d.between(0, 50*ms), true
 		case spell < 5:
@@ -50,6 +58,11 @@ func (w *world) protect(c *config.Cluster) {
 		}
 		return d.skewed(ms, 20*time.Second), spell == 5 && site == 0
 	}
+}
+
+// awaitsFirstKey reports whether a channel may list nothing yet, or is still making up for that.
+func (w *world) awaitsFirstKey(ch *channel) bool {
+	return ch.Protected() && w.keylessUntil > 0 && w.now < w.keylessUntil+policy.KeyRetry+grace+w.catchUp
 }
 
 // fetchKeys is the store's host.

@@ -159,3 +159,22 @@ func TestABlackoutHoldsFromExactlyTheSegmentThatIsReported(t *testing.T) {
 		})
 	}
 }
+
+func TestNewVotersGetKeysAndBlackoutsFromTheOld(t *testing.T) {
+	playProtected(t, func(w *world, ch *channel) {
+		w.runFor(10 * time.Second)
+		w.answerKeys(ms, false)
+		for _, s := range w.addGroup() {
+			s.missFiles()
+		}
+		w.editBlackouts(func(whole *config.Channel) {
+			whole.Blackouts = []config.Blackout{{From: whole.First, To: config.Forever}}
+		})
+		w.runFor(config.MoveTakes + 30*time.Second)
+		moved := w.slotNow(ch)
+		w.runFor(10 * time.Second)
+		if last := w.shown[ch][len(w.shown[ch])-1]; last.from <= moved || len(last.Blackouts) != 1 || len(w.promised[ch]) != 1 {
+			w.failf("lost in the move", "slot %d has %+v, and the move was over by %d", last.from, last.Blackouts, moved)
+		}
+	})
+}

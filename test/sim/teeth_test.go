@@ -35,14 +35,8 @@ var bugs = []bug{
 		" && !sc.Outdated.Has(outcome.Site(i))", ""},
 	{"a store goes only by its own plan's blackouts", "store/blackouts/blackouts.go",
 		"own.Edition >= ch.Blackouts.Edition && !slices.EqualFunc(own.All, ch.Blackouts.All, config.Blackout.Equal) {\n", "!slices.EqualFunc(own.All, ch.Blackouts.All, config.Blackout.Equal) {\n\t\town.Edition = max(own.Edition, ch.Blackouts.Edition)\n"},
-	{"a part counts though its sender's blackouts were lost", "store/blackouts/blackouts.go",
-		"known := part.BlackoutEdition <= ch.Blackouts.Edition", "known := true"},
-	{"a voter vouches for slots on which it had bound itself before a blackout", "store/blackouts/starts.go",
-		"min(max(p.boundBelow, first+1), to)", "min(first, to)"},
 	{"a run of gaps is not cut where a blackout starts", "store/track.go",
 		"limit = min(limit, ch.blackouts.NextChange(n))", "_ = limit"},
-	{"new voters do not hear of blackouts from the old", "store/receive.go",
-		"\t\tch.blackouts.Hear(p, &m.Blackouts)\n\t\tif ch.voters.IsNews(m)", "\t\tif ch.voters.IsNews(m)"},
 	{"one voter's word begins a blackout", "protocol/presentation/blackout_tally.go",
 		"seconded(starts, heard[of])", "seconded(starts, starts)"},
 
@@ -160,14 +154,11 @@ var bugs = []bug{
 
 // lairs names, for a bug that few seeds would reach, the scene or fault for every seed to play.
 var lairs = map[string]string{
-	"a store with no key proposes all the same":                                protected,
-	"an offer's record prevails over a newer blackout":                         protected,
-	"a store goes only by its own plan's blackouts":                            protected,
-	"a part counts though its sender's blackouts were lost":                    protected,
-	"a voter vouches for slots on which it had bound itself before a blackout": protected,
-	"a run of gaps is not cut where a blackout starts":                         protected,
-	"new voters do not hear of blackouts from the old":                         protected,
-	"one voter's word begins a blackout":                                       protected,
+	"a store with no key proposes all the same":        protected,
+	"an offer's record prevails over a newer blackout": protected,
+	"a store goes only by its own plan's blackouts":    protected,
+	"a run of gaps is not cut where a blackout starts": protected,
+	"one voter's word begins a blackout":               protected,
 
 	"a store that once lost its disk is never a first voter":               "a channel is created after a lost disk, while another site is down",
 	"a copy is seconded before the third site's evidence has come":         badInputs,

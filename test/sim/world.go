@@ -124,6 +124,7 @@ func Run(seed uint64, trace io.Writer) Result {
 
 func play(seed uint64, trace io.Writer, script func(*world)) (result Result) {
 	w := &world{seed: seed, dice: newDice(seed, 0), trace: trace, processes: map[string]*process{}, byID: map[uint64]*channel{}, marks: map[string]int{}, prints: map[*config.Channel]uint64{}}
+	w.protection = newProtection()
 	if w.log = slog.New(slog.DiscardHandler); trace != nil {
 		w.log = slog.New(slog.NewTextHandler(trace, nil))
 	}

@@ -15,8 +15,8 @@ import (
 
 const (
 	recordsPath = "/recover/records"
-	// recordsPerCall keeps a call to a few hundred kilobytes, however many channels there are.
-	recordsPerCall = 100
+	// recordsPerCall keeps a call to a megabyte or two with keys, however many channels there are.
+	recordsPerCall = 40
 )
 
 // RecallRecords gives a store the archives' presentation records, ahead of a recovery.

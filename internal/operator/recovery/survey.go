@@ -95,7 +95,7 @@ func (s *Survey) askArchives(ctx context.Context, cluster *config.Cluster, creds
 				}
 			}
 			s.Recorded[i], silent[ch.Name] = store.Recorded{Channel: ch.Name, Below: r.Below, End: r.End}, regions
-			if ch.External && r.Presentation != "" {
+			if (ch.External || ch.Protected()) && r.Presentation != "" {
 				s.Records = append(s.Records, store.ArchivedRecord{Channel: ch.Name, Record: []byte(r.Presentation)})
 			}
 			return err

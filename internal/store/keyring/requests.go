@@ -60,7 +60,8 @@ func (ch *Channel) Tend() {
 		return
 	}
 	ch.askPeers()
-	if ch.wrappingTrouble() == "" && ch.mayWrap() {
+	// A store that is not yet a voter cannot tell that the channel has never had a key.
+	if ch.mayWrap() && (!ch.Lacking() || ch.MembershipAt(ch.present()).Member) {
 		ch.request()
 	}
 }

@@ -1,0 +1,104 @@
+package blackouts
+
+import (
+	"testing"
+
+	"lockstep/internal/media/timeline"
+	"lockstep/internal/outcome"
+	"lockstep/internal/plan/config"
+	"lockstep/internal/protocol/presentation"
+	"lockstep/internal/protocol/wire"
+	"lockstep/internal/store/slots/slotstest"
+)
+
+const first = slotstest.First
+
+var slate = []config.Blackout{{From: first, To: config.Forever}}
+
+type rig struct {
+	*slotstest.Rig
+	ch *Channel
+}
+
+func newRig(t *testing.T) rig {
+	r := slotstest.New(t)
+	return rig{r, New(r.Channel, new(Reports))}
+}
+
+func (r rig) plan(edition uint64, all []config.Blackout) {
+	r.Cluster.Edition, r.Cfg.Blackouts = edition, all
+	r.ch.FollowPlan()
+}
+
+func (r rig) sync() {
+	for _, synced := range r.Commits.Skip().Waiters {
+		synced()
+	}
+}
+
+func (r rig) decide(n timeline.Slot, blackouts []config.Blackout) {
+	coded := (&presentation.Record{Blackouts: blackouts}).Encode()
+	r.Track.KeepNamed(outcome.DigestOf(coded), coded)
+	r.Track.Enter(n, n+1, outcome.Choice{Names: outcome.NamesOf(outcome.Digest{}, outcome.DigestOf(coded))}, false)
+}
+
+// reported returns the first slot that the store vouches for, or 0.
+func (r rig) reported(stays bool) timeline.Slot {
+	r.ch.Report(1, stays)
+	for _, report := range r.ch.reports.All(r.Cluster) {
+		return report.Starts[0].First
+	}
+	return 0
+}
+
+func TestAStoreVouchesOnlyOnceTheSlotsOnWhichItWasBoundAreDecided(t *testing.T) {
+	r := newRig(t)
+	r.Track.RangeOf(first + 1).Val.Prepare()
+	r.plan(2, slate)
+	r.sync()
+	r.decide(first, slate)
+	if n := r.reported(true); n != 0 {
+		t.Errorf("it vouches from %d, though its promise may still decide the next slot", n)
+	}
+	r.decide(first+1, nil)
+	r.decide(first+2, slate)
+	if n := r.reported(true); n != first+2 {
+		t.Errorf("it vouches from %d", n)
+	}
+}
+
+func TestAStoreDoesNotVouchForWhatItOrItsSuccessorsCouldLack(t *testing.T) {
+	r := newRig(t)
+	r.plan(2, slate)
+	r.decide(first, slate)
+	unsynced := r.reported(true)
+	r.sync()
+	if unsynced != 0 || r.reported(false) != 0 || r.reported(true) != first {
+		t.Errorf("it vouches from %d, %d and %d", unsynced, r.reported(false), r.reported(true))
+	}
+}
+
+func TestAPartCountsOnlyOnceItsSendersPlanIsHere(t *testing.T) {
+	sender, r := newRig(t), newRig(t)
+	sender.plan(2, slate)
+	var part wire.Part
+	sender.ch.TellEdition(sender.B, &part)
+	sender.Told(sender.B) // and it is lost
+	if r.ch.AdmitsPart(r.B, &part) {
+		t.Fatal("it counts")
+	}
+	sender.ch.Hear(sender.B, r.Told(r.B)[0].(*wire.Blackouts))
+	r.ch.Hear(r.B, sender.Told(sender.B)[0].(*wire.Blackouts))
+	if !r.ch.AdmitsPart(r.B, &part) || len(r.ch.In(first, first+1)) != 1 {
+		t.Errorf("after the answer, the store has %+v", r.Blackouts)
+	}
+}
+
+func TestAPeersOlderPlanDoesNotBringBackABlackoutThatThisStoreSkipped(t *testing.T) {
+	r := newRig(t)
+	r.plan(3, nil)
+	r.ch.Hear(r.B, &wire.Blackouts{Edition: 2, All: slate})
+	if r.Blackouts.Edition != 3 || len(r.ch.In(first, first+1)) != 0 || len(r.Told(r.B)) == 0 {
+		t.Errorf("the store has %+v", r.Blackouts)
+	}
+}
