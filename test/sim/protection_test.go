@@ -164,6 +164,7 @@ func TestNewVotersGetKeysAndBlackoutsFromTheOld(t *testing.T) {
 	playProtected(t, func(w *world, ch *channel) {
 		w.runFor(10 * time.Second)
 		w.answerKeys(ms, false)
+		old := w.storeProcesses()
 		for _, s := range w.addGroup() {
 			s.missFiles()
 		}
@@ -171,6 +172,7 @@ func TestNewVotersGetKeysAndBlackoutsFromTheOld(t *testing.T) {
 			whole.Blackouts = []config.Blackout{{From: whole.First, To: config.Forever}}
 		})
 		w.runFor(config.MoveTakes + 30*time.Second)
+		each(old, (*process).kill)
 		moved := w.slotNow(ch)
 		w.runFor(10 * time.Second)
 		if last := w.shown[ch][len(w.shown[ch])-1]; last.from <= moved || len(last.Blackouts) != 1 || len(w.promised[ch]) != 1 {
