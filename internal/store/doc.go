@@ -32,6 +32,8 @@
 //	loans       Which copies are lent from memory, for want of room?
 //	scrub       Which copies have gone bad?
 //	recall      What was decided, if too much has been forgotten?
+//	keyring     Which keys go with a slot, and when are the next fetched?
+//	blackouts   Which blackouts do, and from which segment for good?
 //	formats     Which init segment goes with a slot, or with a gap?
 //	supply      What can the encoders still be expected to deliver?
 //	membership  Which store votes for a site?

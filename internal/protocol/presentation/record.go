@@ -3,8 +3,9 @@
 // The outcome of each slot's lead track names a record by its digest. A record is self-contained, so regions cannot
 // differ, and need no cluster file to agree. No choice of a copy depends on one, since other tracks may be decided first.
 //
-// A record says only what has happened: that an operator's declaration came into force, that two sites' encoders agreed,
-// or that media was decided. So it never goes out of date, and a store may Merge any record that it hears into its own.
+// A record's formats say only what has happened: that an operator's declaration came into force, that two sites' encoders agreed,
+// or that media was decided. So they never go out of date, and a store may Merge any record that it hears into its own.
+// Its keys and blackouts are only those of the slots that name it, so it does not grow with the channel's age.
 package presentation
 
 import (

@@ -6,6 +6,8 @@
 // For example, if a track has carried HEVC and then has a gap, [Track.Present] has the gap name the HEVC init segment,
 // so that its slate is HEVC too.
 //
+// The record that a slot names also has the keys and blackouts that are in force in it (in_force.go).
+//
 // The bytes themselves are kept by package slots, and package presentation has the record's rules.
 package formats
 
