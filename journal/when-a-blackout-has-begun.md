@@ -24,6 +24,6 @@ This covers a start, and not a later `until`. Two stores that miss a prolongatio
 
 ## How it was checked
 
-The simulator holds every slot to each report, while stores miss plans. 5,500 seeds with all its faults passed. With the rule for stale offers taken out, seed 325 showed a slot in a blackout, and with peers' plans ignored, seed 28 did.
+The simulator holds every slot to each report, while stores miss plans. In 7,000 seeds with all its faults, none broke a report. With the rule for stale offers taken out, seed 325 showed a slot in a blackout, and with peers' plans ignored, seed 28 did.
 600 seeds did not notice three other omissions: the wait for bound slots, the refusal of a part whose plan was lost, and the blackouts in the news of a voter set.
 The first two have unit tests. No test needs the third, since new voters also hear of blackouts in other ways.

@@ -53,7 +53,11 @@ func TestABlackoutIsPendingUntilTwoVotersHaveFixedItsFirstSegment(t *testing.T) 
 	c.reportStart(1)
 	c.reportStart(1, 2)
 	c.expectBlackouts(draft.BlackoutPending)
-	c.reportStart(2, 2)
+	c.reportStart(2, 2, 2)
+	history := c.reader().expect(200, "GET /v1/history?channel=news", "").Body.String()
+	if strings.Count(history, "first_segment") != 1 {
+		t.Errorf("the history is %s", history)
+	}
 	begun := c.expectBlackouts(draft.BlackoutBegun)[0]
 	if begun.Began.Sub(begun.From) != 2*time.Second || *begun.FirstSegment != begun.Began.Unix()/2 {
 		t.Errorf("it began as %+v", begun)

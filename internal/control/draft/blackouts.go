@@ -110,6 +110,10 @@ func (d *Draft) NoteBlackoutStart(name string, start config.BlackoutStart) {
 	if err != nil || record.Stage != state.Active || !slices.ContainsFunc(ch.Blackouts, start.Equal) {
 		return
 	}
+	earlier := d.edits[state.ChannelKey(name)]
+	if earlier != nil {
+		ch.BlackoutStarts = earlier.next.BlackoutStarts
+	}
 	_, recorded := ch.BlackoutStart(start.Blackout)
 	if recorded {
 		return
