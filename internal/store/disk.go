@@ -8,6 +8,7 @@ import (
 	"lockstep/internal/plan/config"
 	"lockstep/internal/protocol/wire"
 	"lockstep/internal/store/health"
+	"lockstep/internal/store/medialog"
 	"lockstep/internal/store/retention"
 	"lockstep/internal/store/slots"
 	"lockstep/internal/store/space"
@@ -25,6 +26,17 @@ func (s *Store) SetRoom(room Room) {
 	}
 	s.disk.SetRoom(room)
 	s.scrub.BoundDamage()
+}
+
+// PurposeOf returns how much of the room of a disk under pressure an upload may use.
+func (s *Store) PurposeOf(ref Ref) medialog.Purpose {
+	switch {
+	case s.Closes(ref):
+		return medialog.Closing
+	case s.CanWait(ref):
+		return medialog.Backlog
+	}
+	return medialog.Ingest
 }
 
 // Closes reports whether an upload may use the last of the disk.

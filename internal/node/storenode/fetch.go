@@ -8,7 +8,6 @@ import (
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/protocol/wire"
 	"lockstep/internal/store"
-	"lockstep/internal/store/medialog"
 	"lockstep/internal/store/policy"
 	"lockstep/internal/transport/trunk"
 )
@@ -34,7 +33,7 @@ func (l *incarnation) fetch(f store.Fetch, d *download) {
 	}
 	if mayHelp := err != nil && !errors.Is(err, trunk.ErrStalled); d == nil || mayHelp {
 		d.close()
-		if d, err = l.node.order(f.From, f.Ref, roomFor(f), class, trunk.Order{Digest: f.Value.Digest, Priority: p}, int64(f.Value.Size)); err == nil {
+		if d, err = l.node.order(f.From, f.Ref, f.Purpose(), class, trunk.Order{Digest: f.Value.Digest, Priority: p}, int64(f.Value.Size)); err == nil {
 			at, err = d.await(ctx, f.Value, silence)
 		}
 	}
@@ -49,16 +48,6 @@ func (l *incarnation) fetch(f store.Fetch, d *download) {
 			core.Fetched(f, at, now)
 		}
 	})
-}
-
-func roomFor(f store.Fetch) medialog.Purpose {
-	if f.Closes && f.Lent {
-		return medialog.Lent
-	}
-	if f.Closes {
-		return medialog.Deciding
-	}
-	return medialog.Repair
 }
 
 // rank returns a fetch's place on the link and at the peer's disk, and how long the peer may be silent.

@@ -9,7 +9,6 @@ import (
 
 	"lockstep/internal/base/buffers"
 	"lockstep/internal/media/timeline"
-	"lockstep/internal/protocol/wire"
 	"lockstep/internal/store"
 	"lockstep/internal/store/medialog"
 	"lockstep/internal/store/policy"
@@ -17,27 +16,6 @@ import (
 
 // movesAtOnce lets small copies share a sync.
 const movesAtOnce = 32
-
-func roomOf(media *medialog.Log) store.Room {
-	s := media.Space()
-	return store.Room{
-		Spare: s.Spare(), Files: s.Closed, Open: s.Open, FileSize: s.FileSize,
-		Urgent: s.Urgent(), Refusing: s.Refusing(), Stuck: s.Stuck(), Writing: s.Writing, Fullness: fullnessOf(media),
-		Exhausted: !media.HasRoom(medialog.Lent),
-	}
-}
-
-func fullnessOf(media *medialog.Log) wire.Fullness {
-	switch {
-	case media.HasRoom(medialog.Backlog):
-		return wire.Roomy
-	case media.HasRoom(medialog.Closing):
-		return wire.Pressed
-	case media.HasRoom(medialog.Deciding):
-		return wire.FetchesOnly
-	}
-	return wire.Shut
-}
 
 // keepDisk does the disk's own work until ctx ends. That ranks below all other, and rests while the
 // disk is behind with ingest.

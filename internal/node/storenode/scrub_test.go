@@ -12,6 +12,7 @@ import (
 	"lockstep/internal/base/disk/disktest"
 	"lockstep/internal/protocol/wire"
 	"lockstep/internal/store/medialog"
+	"lockstep/internal/store/space"
 )
 
 func TestScrubHealsACopyThatNobodyReads(t *testing.T) {
@@ -43,13 +44,13 @@ func TestAFailedWriteIsNoLackOfRoom(t *testing.T) {
 		folder := disktest.Faulty{Folder: medialog.Folder(data), BeforeSync: func() error { return syscall.EIO }}
 		media := must(medialog.Open(medialog.Options{Data: data, Folder: folder, Log: slog.New(slog.DiscardHandler)}))
 		defer media.Close()
-		before, c := fullnessOf(media), must(media.Begin(medialog.Deciding))
+		before, c := space.RoomOf(media.Space()).Fullness, must(media.Begin(medialog.Deciding))
 		defer c.Close()
 		_ = c.Append([]byte("media"))
 		if _, err := c.Commit(); err == nil || media.Refusal(medialog.Deciding) == nil {
 			t.Fatal("the write did not fail")
 		}
-		if got := fullnessOf(media); got != before || got == wire.Shut {
+		if got := space.RoomOf(media.Space()).Fullness; got != before || got == wire.Shut {
 			t.Errorf("the disk's fullness went from %d to %d", before, got)
 		}
 	})

@@ -58,13 +58,7 @@ func (h ingestHost) Open(ref store.Ref) (ingest.Draft, error) {
 func (h ingestHost) purposeOf(ref store.Ref) medialog.Purpose {
 	purpose := medialog.Ingest
 	if h.media.Space().Filling() {
-		h.voter.current().read(func(core *store.Store, _ timeline.Instant) {
-			if core.Closes(ref) {
-				purpose = medialog.Closing
-			} else if core.CanWait(ref) {
-				purpose = medialog.Backlog
-			}
-		})
+		h.voter.current().read(func(core *store.Store, _ timeline.Instant) { purpose = core.PurposeOf(ref) })
 	}
 	return purpose
 }

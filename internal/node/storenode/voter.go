@@ -14,6 +14,7 @@ import (
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/store"
 	"lockstep/internal/store/policy"
+	"lockstep/internal/store/space"
 	"lockstep/internal/store/statelog"
 )
 
@@ -142,7 +143,7 @@ func (v *voter) keepTime(ctx context.Context) {
 		case <-ticker.C:
 			// Ticks measure running time, so one waits its turn behind what has come from the network.
 			runtime.Gosched()
-			room := roomOf(v.node.media)
+			room := space.RoomOf(v.node.media.Space())
 			_ = v.current().do(func(core *store.Store, now timeline.Instant) error {
 				core.SetRoom(room)
 				core.SetCurrent(v.hasCurrentPlan())

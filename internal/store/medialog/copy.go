@@ -85,24 +85,7 @@ func (l *Log) refusal(purpose Purpose) error {
 	if l.writing() > policy.SyncPatience {
 		return ErrSlow
 	}
-	return l.shortageFor(purpose)
-}
-
-// HasRoom reports whether there is room to begin a copy, whether or not writes succeed just now.
-func (l *Log) HasRoom(purpose Purpose) bool {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	return l.shortageFor(purpose) == nil
-}
-
-func (l *Log) shortageFor(purpose Purpose) error {
-	switch s := &l.space; {
-	case purpose <= Ingest && s.Refusing():
-		return s.shortage("votes and repairs", s.votes+ingestFiles*s.FileSize)
-	case purpose == Backlog && s.Filling():
-		return s.shortage("live and earlier slots", s.Free-s.Spare())
-	}
-	return l.lacksRoom(purpose, l.fileSize/16) // so that few are begun in vain
+	return l.spaceNow().Refusal(purpose)
 }
 
 // Append adds the next piece. It waits only if the disk is far behind.
@@ -125,7 +108,7 @@ func (c *Copy) append(piece []byte) error {
 	if err := c.awaitRoom(len(piece)); err != nil {
 		return err
 	}
-	if err := l.lacksRoom(c.purpose, int64(len(piece))); err != nil {
+	if err := l.spaceNow().lacksRoom(c.purpose, int64(len(piece))); err != nil {
 		return err
 	}
 	for len(piece) > 0 {

@@ -32,6 +32,7 @@ type Space struct {
 	Used int64 // by the data folder
 	Free int64 // before the file system or MaxDisk, whichever comes first
 
+	Writable int64 // in the files that the log has or may make
 	FileSize int64 // of new files
 	// Closed has the size of each file that Release could delete. The map is never changed.
 	Closed map[uint32]int64
@@ -44,7 +45,6 @@ type Space struct {
 	limit        string // which of the two
 	votes, total int64
 	end          int64 // the position at which the log runs out of files that it has or may make
-	writable     int64 // up to there
 }
 
 // Spare returns what may be written before the core must make room, or how much it must make. It starts
@@ -61,16 +61,27 @@ func (s Space) Urgent() bool { return s.Free < s.votes+urgentFiles*s.FileSize }
 func (s Space) Refusing() bool { return s.Free < s.votes+ingestFiles*s.FileSize }
 
 // Stuck reports whether there is too little room for any Move.
-func (s Space) Stuck() bool { return s.writable < s.FileSize/16 }
+func (s Space) Stuck() bool { return s.Writable < s.FileSize/16 }
 
 func (s Space) shortage(whom string, kept int64) error {
 	return fmt.Errorf("%w: %s is left %s, and the last %s is kept for %s; a segment is given up only once it is in two other places",
 		ErrNoRoom, humanize.IBytes(uint64(s.Free)), s.limit, humanize.IBytes(uint64(kept)), whom)
 }
 
+// Refusal returns nil if there is room to begin a copy, whether or not writes succeed just now.
+func (s Space) Refusal(purpose Purpose) error {
+	switch {
+	case purpose <= Ingest && s.Refusing():
+		return s.shortage("votes and repairs", s.votes+ingestFiles*s.FileSize)
+	case purpose == Backlog && s.Filling():
+		return s.shortage("live and earlier slots", s.Free-s.Spare())
+	}
+	return s.lacksRoom(purpose, s.FileSize/16) // so that few are begun in vain
+}
+
 // lacksRoom returns an error if so many more bytes would leave too few for the later purposes.
-func (l *Log) lacksRoom(purpose Purpose, size int64) error {
-	if s := &l.space; s.end-l.head-size < int64(keptFiles[purpose]*float64(s.FileSize)) {
+func (s Space) lacksRoom(purpose Purpose, size int64) error {
+	if s.Writable-size < int64(keptFiles[purpose]*float64(s.FileSize)) {
 		return s.shortage("votes", s.votes+s.FileSize)
 	}
 	return nil
@@ -80,9 +91,15 @@ func (l *Log) lacksRoom(purpose Purpose, size int64) error {
 func (l *Log) Space() Space {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	space := l.space
-	space.writable = space.end - l.head
+	space := l.spaceNow()
 	space.Writing = l.writing()
+	return space
+}
+
+// spaceNow allows for what has been appended since the measurement. The caller holds the lock.
+func (l *Log) spaceNow() Space {
+	space := l.space
+	space.Writable = space.end - l.head
 	return space
 }
 

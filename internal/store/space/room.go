@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"lockstep/internal/protocol/wire"
+	"lockstep/internal/store/medialog"
 	"lockstep/internal/store/policy"
 )
 
@@ -31,6 +32,27 @@ type Room struct {
 	Fullness wire.Fullness
 	// Writing is how long the write or sync of media that is under way has taken.
 	Writing time.Duration
+}
+
+// RoomOf returns what a media log's measurement means to its store.
+func RoomOf(s medialog.Space) Room {
+	return Room{
+		Spare: s.Spare(), Files: s.Closed, Open: s.Open, FileSize: s.FileSize,
+		Urgent: s.Urgent(), Refusing: s.Refusing(), Stuck: s.Stuck(), Writing: s.Writing, Fullness: fullnessOf(s),
+		Exhausted: s.Refusal(medialog.Lent) != nil,
+	}
+}
+
+func fullnessOf(s medialog.Space) wire.Fullness {
+	switch {
+	case s.Refusal(medialog.Backlog) == nil:
+		return wire.Roomy
+	case s.Refusal(medialog.Closing) == nil:
+		return wire.Pressed
+	case s.Refusal(medialog.Deciding) == nil:
+		return wire.FetchesOnly
+	}
+	return wire.Shut
 }
 
 // Ample reports whether there is room for copies that are safe without this store, once so many

@@ -8,6 +8,7 @@ import (
 	"lockstep/internal/protocol/wire"
 	"lockstep/internal/store/agenda"
 	"lockstep/internal/store/health"
+	"lockstep/internal/store/medialog"
 	"lockstep/internal/store/policy"
 	"lockstep/internal/store/slots"
 )
@@ -65,6 +66,17 @@ func (s *Scheduler) begin(class policy.FetchClass, from *health.Peer, v outcome.
 	s.flows[class][from.Site].begin(int64(v.Size))
 	s.share(class, from.Site, int64(v.Size))
 	s.begun++
+}
+
+// Purpose returns how much of the disk's last room the fetch may use.
+func (f *Fetch) Purpose() medialog.Purpose {
+	switch {
+	case f.Closes && f.Lent:
+		return medialog.Lent
+	case f.Closes:
+		return medialog.Deciding
+	}
+	return medialog.Repair
 }
 
 // IsLive reports whether the fetch is for a slot that is on time.
