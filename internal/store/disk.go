@@ -31,12 +31,22 @@ func (s *Store) SetRoom(room Room) {
 // PurposeOf returns how much of the room of a disk under pressure an upload may use.
 func (s *Store) PurposeOf(ref Ref) medialog.Purpose {
 	switch {
-	case s.Closes(ref):
-		return medialog.Closing
 	case s.CanWait(ref):
 		return medialog.Backlog
+	case s.isHeldUp(ref):
+		return medialog.HeldUp
+	case s.Closes(ref):
+		return medialog.Closing
 	}
 	return medialog.Ingest
+}
+
+// ReservedRoom returns the room that the media log must keep from medialog.HeldUp copies.
+func (s *Store) ReservedRoom() int64 { return s.disk.Reserve() }
+
+func (s *Store) isHeldUp(ref Ref) bool {
+	t, err := s.trackOf(ref.Channel, ref.Track)
+	return err == nil && !t.IsGap(ref.Slot) && t.ch.retention.IsHeldUp(ref.Slot) // a late copy is archived by itself
 }
 
 // Closes reports whether an upload may use the last of the disk.

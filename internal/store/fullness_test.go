@@ -9,13 +9,12 @@ import (
 	"lockstep/internal/outcome"
 	"lockstep/internal/protocol/wire"
 	"lockstep/internal/store/loans"
-	"lockstep/test/openbug"
 )
 
 // fill sets what the disk takes, and the spans that its last room goes by. One that is not roomy refuses the live slot's upload.
 func (h *host) fill(f wire.Fullness) {
 	h.trio.cluster.ArchiveSpan = 10
-	if h.SetRoom(Room{Fullness: f, Exhausted: f == wire.Shut}); f != wire.Roomy && !h.unfed {
+	if h.SetRoom(Room{Fullness: f}); f != wire.Roomy && !h.unfed {
 		h.Refused(Ref{Channel: h.ch, Track: 0, Slot: h.ch.SlotAt(h.now.Wall)}, h.now)
 	}
 }
@@ -277,30 +276,5 @@ func TestAFullStoreThatHasRestartedAsksItsEncoderForTheSlotThatTheOthersLack(t *
 	r.keepAtThirdEncoder(3*time.Second, wire.Pressed, wire.Pressed, wire.Shut)
 	if r.stateOf(101) != "media" {
 		t.Errorf("the slot is %s", r.stateOf(101))
-	}
-}
-
-func TestALoanThatNoDiskCanTakeDoesNotKeepFullDisksFromEmptying(t *testing.T) {
-	r := afterOneSlot(t)
-	r.deliver(101)
-	r.hosts[2].sendToFullStore(101, "only copy")
-	r.loseAtThePair(26*time.Second, wire.Shut, Slots{From: 110, To: 200})
-	if r.stateOf(101) != "gap" {
-		t.Fatalf("the slot is %s", r.stateOf(101))
-	}
-	r.loseAtThePair(20*time.Second, wire.Pressed, Slots{From: 110, To: 200})
-	if got := r.hosts[0].DiskStatus().Late; got.Chosen != 1 {
-		t.Errorf("once two disks have room, the late copies are %+v", got)
-	}
-}
-
-func TestALoanOutlastsTwoDisksThatHaveUsedTheirLastRoom(t *testing.T) {
-	r := afterOneSlot(t)
-	r.deliver(101)
-	r.hosts[2].sendToFullStore(101, "only copy")
-	r.loseAtThePair(26*time.Second, wire.Shut, Slots{From: 110, To: 200})
-	r.loseAtThePair(20*time.Second, wire.Pressed, Slots{From: 110, To: 200})
-	if r.stateOf(101) != "media" {
-		openbug.Expect(t, "exhausted-disks-give-up-a-loan", "is gap").Errorf("the slot is %s", r.stateOf(101))
 	}
 }

@@ -123,7 +123,7 @@ func (t *track) scene(sp *slots.Span) policy.Scene {
 	ch.routes.NoteFlows(&scene, sp.From)
 	ch.retention.NoteRoom(sp, ch.opened, &scene)
 	for site, p := range sp.Val.Lenders {
-		scene.Peers[site].Lends = p.Live() && !ch.Room.Exhausted
+		scene.Peers[site].Lends = p.Live()
 	}
 	scene.Held, scene.InLine = t.Usable(sp), sp.Val.Queued[policy.CatchUpFetch]
 	ch.comparison.AddTo(&scene, t.Track, sp)

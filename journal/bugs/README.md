@@ -19,7 +19,6 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [short-window-agreed-slowly](short-window-agreed-slowly.md) | With parts, two sites that meet after a pause can take just over 5 s to publish |
 | [slow-start-in-quick-turns](slow-start-in-quick-turns.md) | When stores restart in quick turns on a busy machine, live manifests are late or answer 503 |
 | [start-over-waits-for-the-backlog](start-over-waits-for-the-backlog.md) | After two sites were down, `start=` playlists answer 503 until the whole backlog has crossed |
-| [exhausted-disks-give-up-a-loan](exhausted-disks-give-up-a-loan.md) | When all three disks are wholly full, a slot that one store lends can become a gap |
 
 ## Limits
 
@@ -112,6 +111,7 @@ Each entry argues that no design avoids it.
 | [ended-channel-outlives-its-stores](ended-channel-outlives-its-stores.md) | Once its stores were replaced, an ended channel answered 503, or was decided again as gaps |
 | [ended-channels-fill-disk](ended-channels-fill-disk.md) | Each channel that ended kept room on every store for ever, until live channels became gaps |
 | [ended-playlist-lists-expired](ended-playlist-lists-expired.md) | An ended channel's live manifests listed expired segments for ever |
+| [exhausted-disks-give-up-a-loan](exhausted-disks-give-up-a-loan.md) | When all three disks were wholly full, a slot that one store lent could become a gap |
 | [expired-channel-fails-new-archive](expired-channel-fails-new-archive.md) | A new archive failed for ever on a channel that had expired everywhere |
 | [expired-segment-served-from-memory](expired-segment-served-from-memory.md) | A segment past its retention answered 200 while a packager had it in memory |
 | [expired-start-still-listed](expired-start-still-listed.md) | A region went on listing a `start=` whose segments were gone |

@@ -1,18 +1,16 @@
-# When all three disks are wholly full, a slot that one store lends can become a gap (open)
+# When all three disks were wholly full, a slot that one store lent could become a gap
 
-**Found by** a model, in checking whether what [loans](full-stores-agree-on-gaps.md) leave is a limit. It was not run on real processes.
+**Found by** a model, in checking whether what [loans](full-stores-agree-on-gaps.md) leave is a limit.
 
-**How it shows.** Only one site's encoder has a slot, and its store is full. The other two have used even the half of a media file that is kept for loans. When the slot's span has ended, it becomes a gap.
-Clips still have it, as a [late copy](../late-copies.md), unless the lender restarts first and its encoder does not send it again.
+**How it showed.** Only one site's encoder had a slot, and its store was full. The other two had used even the half of a media file that is kept for loans. When the slot's span had ended, it became a gap.
 
-**Cause.** A span is archived only once all its slots are decided, so the gap is what lets the disks empty.
+**Cause.** A span is archived only once all its slots are decided, and later spans could take the room that deciding needs. The gap was then what let the disks empty.
 
-**Why it is no limit.** Every store knows that the copy exists and that nobody has room, so there are no two runs to confuse. Publishing has paused, which promise 5 allows. Waiting is ruled out only by how room is freed.
+**Fix.** Each store [keeps the room to finish its first undecided spans](../room-to-finish-a-span.md). So a loan is waited for however full the disks are, and is kept for as long as that takes.
 
-**Not built.** An archive that took part of a span would free room with no gap, but its format would change. More room for loans only makes the case rarer.
+**What failed.** Waiting alone. In the simulator, 14 of 50 clusters that filled with undecided spans then never recovered.
 
-**Test.** `TestALoanOutlastsTwoDisksThatHaveUsedTheirLastRoom` is marked.
-Passing it does not show a fix, since it returns room whether or not the span is decided.
-`TestALoanThatNoDiskCanTakeDoesNotKeepFullDisksFromEmptying` demands the gap from the same inputs. A fix must replace both with a test in which only archiving frees room.
+**Left.** A loan is in memory. It is lost if its store restarts after its encoder has dropped the slot.
 
-**What failed.** Waiting while the disk is exhausted was tried on a fake clock. The marked test passed, but the slot was still undecided after 120 s of full disks, so its span could not have been archived.
+**Tests.** `TestFullDisksEmptyWithNoGapThoughOnlyArchivingFreesRoom` replaces two tests that contradicted each other. One demanded the gap, and the other returned room whether or not the span was decided.
+The simulator has `TestALoanOutlastsDisksThatAreWhollyFull` and `TestDisksThatFillWithUndecidedSpansEmptyAgain`.

@@ -38,7 +38,7 @@ The upload is still refused, so nothing is acknowledged that is not saved.
 | The first undecided span lacks nothing else | A lent copy may use half of the last media file, which no other fetch may. |
 | Both of the pair have used even that, or the holder's encoder hangs before it has sent the slot | No two sites can save it, and only the gap lets the disks empty. The loan becomes a [late copy](../late-copies.md). |
 
-**What is left.** A model that had no part in the loans checked the last row's two cases. Two disks with no room at all are [an open bug](exhausted-disks-give-up-a-loan.md).
+**What is left.** A model that had no part in the loans checked the last row's two cases. Two disks with no room at all were [a bug, since fixed](exhausted-disks-give-up-a-loan.md).
 The hung encoder is a limit. One that hangs for good and one that wakes a moment after the gap have sent the same until then. The first needs the gap, since no store will ever have the slot, so any wait has an end that the second outlasts.
 
 **Not chosen.** These were reasoned, and not built. An encoder that uploads to another site needs credentials and addresses there, and outside encoders could not. Archiving part of a span would change the archive's format.

@@ -18,6 +18,7 @@ type mediaLog struct {
 	rolled            time.Duration
 	offset            uint32
 	written, rolledAt int64    // bytes
+	unsynced          int64    // the bytes that are not among copies yet
 	pinned            []uint32 // files with a copy that the core has yet to hear of
 	numbers           uint32   // the highest file number used
 }
@@ -49,14 +50,14 @@ func (c *heldCopy) known() bool {
 
 func (m *mediaLog) open() {
 	m.numbers++
-	m.file, m.pinned = m.numbers, nil
+	m.file, m.pinned, m.unsynced = m.numbers, nil, 0
 }
 
 // writeMedia calls durable once a copy is on the disk. Its file is safe from Release until done.
 func (s *storeNode) writeMedia(ref store.Ref, v outcome.Value, durable func(held *heldCopy, done func())) {
 	s.spend(copyCost)
-	m := &s.media
-	if isFull := s.disk.size > 0 && m.written-m.rolledAt > s.disk.size/32; isFull || s.now-m.rolled > fileEvery {
+	m, size := &s.media, max(s.disk.size, s.disk.capacity)
+	if isFull := size > 0 && m.written-m.rolledAt > size/32; isFull || s.now-m.rolled > fileEvery {
 		m.numbers++
 		m.file, m.rolled, m.rolledAt = m.numbers, s.now, m.written
 	}
@@ -66,9 +67,9 @@ func (s *storeNode) writeMedia(ref store.Ref, v outcome.Value, durable func(held
 		Copy: store.Copy{Value: v, At: store.Location{First: file, File: file, Offset: m.offset}},
 		at:   s, ch: s.channel(ref.Channel.ID()), track: ref.Track, slot: ref.Slot,
 	}
-	m.pinned = append(m.pinned, file)
+	m.pinned, m.unsynced = append(m.pinned, file), m.unsynced+int64(v.Size)
 	s.later(s.syncTime(s.disk.slowMedia), func() {
-		m.copies = append(m.copies, held)
+		m.copies, m.unsynced = append(m.copies, held), m.unsynced-int64(v.Size)
 		held.ch.update(held.track, held.slot, held.slot+1, func(f *fate, _, _ timeline.Slot) { f.copies = append(slices.Clip(f.copies), held) })
 		durable(held, func() {
 			i := slices.Index(m.pinned, file)

@@ -12,6 +12,7 @@ import (
 	"lockstep/internal/outcome"
 	"lockstep/internal/plan/config"
 	"lockstep/internal/store"
+	"lockstep/internal/store/medialog"
 )
 
 var errNoRoom = errors.New("the disk takes no copy")
@@ -64,6 +65,10 @@ func (r *request) abort() {
 func (r *request) refuse(err error) {
 	r.abort()
 	r.to.tracef("%s refuses %d/%d: %v", r.to.name, r.upload.Track, r.upload.Slot, err)
+	if errors.Is(err, medialog.ErrNoRoom) {
+		r.answer(http.StatusInsufficientStorage)
+		return
+	}
 	r.answer(ingest.CauseOf(err).Status)
 }
 
@@ -215,19 +220,24 @@ type requestHost struct {
 
 func (h requestHost) Open(ref store.Ref) (ingest.Draft, error) {
 	refusal := h.core.LateRefusal(ref)
+	purpose := h.purposeOf(ref)
+	if refusal == nil && h.lacksRoom(purpose) {
+		refusal = medialog.ErrNoRoom
+	}
 	if refusal == nil && h.disk.full+h.disk.mediaFails > 0 {
 		refusal = errNoRoom
 	}
 	if refusal != nil && !h.core.MayLend(ref) {
 		return nil, refusal
 	}
-	return &draft{request: h.request, ref: ref, unpin: func() {}, refusal: refusal, reserve: h.core.MayReserve(ref, h.instant())}, nil
+	return &draft{request: h.request, ref: ref, purpose: purpose, unpin: func() {}, refusal: refusal, reserve: h.core.MayReserve(ref, h.instant())}, nil
 }
 
 // draft is an ingest.Draft. The simulated media log keeps only a copy's digest.
 type draft struct {
 	*request
 	ref     store.Ref // its own: the request may have gone on to the next part
+	purpose medialog.Purpose
 	unpin   func()
 	reserve bool
 	refusal error // of the disk, so that it can only be lent
@@ -254,6 +264,9 @@ func (d *draft) Save(c ingest.Copy, done func(store.Location, error)) {
 // settle writes a copy, unless it is a reserve that the store turns out not to need.
 func (d *draft) settle(c ingest.Copy, done func(store.Location)) {
 	s, need := d.to, store.Needed
+	if s.overruns(d.purpose, s.weighed(c.Value).Size) {
+		d.refusal = medialog.ErrNoRoom
+	}
 	if d.refusal != nil {
 		loan := &heldCopy{Copy: store.Copy{Value: s.weighed(c.Value)}, at: s, init: d.needs}
 		c.Value.Provenance = s.provenanceAt(s.site, d.ref)

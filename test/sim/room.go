@@ -9,6 +9,7 @@ import (
 	"lockstep/internal/outcome"
 	"lockstep/internal/protocol/wire"
 	"lockstep/internal/store"
+	"lockstep/internal/store/medialog"
 	"lockstep/internal/store/policy"
 	"lockstep/internal/store/statelog"
 )
@@ -32,7 +33,7 @@ func (s *storeNode) keepDisk() {
 			return
 		}
 		for _, held := range s.core.ToMove(s.instant()) {
-			if held.Channel != nil && s.check(held) {
+			if held.Channel != nil && !s.overruns(medialog.Move, held.Size) && s.check(held) {
 				moving++
 				s.writeMedia(held.Ref, held.Value, func(to *heldCopy, done func()) {
 					s.mark("copy moved")
@@ -90,6 +91,9 @@ func (m *mediaLog) firstOpen() uint32 { return slices.Min(append(slices.Clip(m.p
 // room is how full the disk is. A full one is so whatever the store frees, and a small one has a size.
 func (s *storeNode) room() store.Room {
 	d := &s.disk
+	if d.capacity > 0 {
+		return s.boundedRoom()
+	}
 	if d.full == 0 && d.size == 0 && !s.core.Damaged() {
 		return store.Room{Fullness: d.fullness()}
 	}

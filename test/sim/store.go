@@ -53,6 +53,7 @@ type diskFaults struct {
 	full, noRoomToFetch   int
 	readsFail             int   // of media that is intact
 	size                  int64 // in bytes; 0 for no limit
+	capacity              int64 // the same, but for a disk that refuses copies as package medialog does
 }
 
 func (w *world) newStore(c config.Store) *storeNode {
@@ -186,7 +187,7 @@ func (s *storeNode) Fetch(f store.Fetch) {
 			s.core.Flush(s.instant())
 		})
 	}
-	if s.disk.noRoomToFetch+s.disk.mediaFails > 0 {
+	if s.disk.noRoomToFetch+s.disk.mediaFails > 0 || s.lacksRoom(f.Purpose()) {
 		fail(ms, false)
 		return
 	}
@@ -202,6 +203,10 @@ func (s *storeNode) Fetch(f store.Fetch) {
 			return
 		}
 		s.later(took/2, func() {
+			if s.overruns(f.Purpose(), f.Value.Size) {
+				fail(ms, false)
+				return
+			}
 			s.writeMedia(f.Ref, f.Value, func(held *heldCopy, done func()) {
 				s.mark("fetch")
 				s.core.Fetched(f, held.At, s.instant())

@@ -9,6 +9,7 @@ import (
 
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/plan/config"
+	"lockstep/internal/protocol/wire"
 )
 
 // chainRig is one track with four parts to a segment, whose store has its init segment.
@@ -145,4 +146,19 @@ func TestAFullStoreIsSentTheOldestSlotsFirst(t *testing.T) {
 	r.uploader.Answered(r.uploads[1], http.StatusInsufficientStorage, "", 0)
 	r.at(5)
 	r.expect("0-1-2-3-.", "0-.", "0-.")
+}
+
+func TestASlotThatAFullStoreAsksForWaitsForNoBackOff(t *testing.T) {
+	r := newChainRig(t, false)
+	r.make(0, 2, Complete)
+	r.at(4)
+	for i := 0; i < len(r.uploads); i++ { // the first refusal is followed by a retry at once
+		r.uploader.Answered(r.uploads[i], http.StatusInsufficientStorage, "", 2*time.Second)
+	}
+	r.uploads, r.bodies = nil, nil
+	r.at(4)
+	r.expect()
+	r.uploader.Replied("store", []wire.Reply{{Channel: r.channel.topic.ID, Urgent: [][]wire.Pending{{{From: 1, To: 2}}}}})
+	r.at(4)
+	r.expect("1-.")
 }

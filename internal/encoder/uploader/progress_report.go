@@ -69,7 +69,7 @@ func (c *Uploader) Replied(store string, all []wire.Reply) {
 		for i, t := range ch.tracks {
 			for _, r := range t.routes {
 				if r.store.name == store {
-					r.advice = advice{ofTrack(reply.Later, i), ofTrack(reply.Urgent, i)}
+					r.advise(advice{ofTrack(reply.Later, i), ofTrack(reply.Urgent, i)})
 				}
 			}
 			t.setAside(ofTrack(reply.Gaps, i))
@@ -98,6 +98,15 @@ func ofTrack(lists [][]wire.Pending, i int) []wire.Pending {
 
 // advice is what a store's last reply said of a track.
 type advice struct{ later, urgent []wire.Pending }
+
+// advise ends the back-off if a full store asks for other slots than before. It refuses each one that it takes for lending,
+// so they would otherwise come only one to a segment, while live waits for them.
+func (r *route) advise(next advice) {
+	if r.track.crowdedOut && len(next.urgent) > 0 && !slices.Equal(next.urgent, r.advice.urgent) {
+		r.track.retryAt = 0
+	}
+	r.advice = next
+}
 
 // classOn returns how urgent a parcel is to a route's store.
 func (t *Track) classOn(r *route, p *parcel) class {

@@ -44,6 +44,13 @@ func (v *voter) keepDisk(ctx context.Context) {
 			}
 		})
 	})
+	workers.Go(func() {
+		timeline.Every(ctx, policy.Chores, func() {
+			var reserve int64
+			v.current().read(func(core *store.Store, _ timeline.Instant) { reserve = core.ReservedRoom() })
+			v.node.media.SetReserve(reserve)
+		})
+	})
 	workers.Go(func() { v.keepSalvaging(ctx) })
 	workers.Wait()
 }

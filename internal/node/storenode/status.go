@@ -9,6 +9,8 @@ import (
 	"strconv"
 	"time"
 
+	"github.com/dustin/go-humanize"
+
 	"lockstep/internal/base/monitor"
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/node/controlnode"
@@ -46,6 +48,16 @@ type DiskStatus struct {
 	Filling      bool   `json:"filling"`           // it is making room, by moving copies and giving up spare ones
 	Refusal      string `json:"refusal,omitempty"` // why new copies are refused
 	VotesFailure string `json:"votes_failure,omitempty"`
+	// TooSmallBy is how much larger the disk must be for it to be sure to empty again once it has filled.
+	TooSmallBy int64 `json:"too_small_by,omitempty"`
+}
+
+// Undersized says that a disk under pressure is too small for its channels, if it is.
+func (d DiskStatus) Undersized() string {
+	if !d.Filling || d.TooSmallBy == 0 {
+		return ""
+	}
+	return fmt.Sprintf("its disk is too small for the `archive_span` of its channels, and may not empty by itself; give it %s more", humanize.IBytes(uint64(d.TooSmallBy)))
 }
 
 func (d DiskStatus) problems() (all []string) {
@@ -53,6 +65,9 @@ func (d DiskStatus) problems() (all []string) {
 		all = append(all, "refusing copies: "+d.Refusal)
 		if why := d.Shortage(); why != "" {
 			all = append(all, why)
+		}
+		if d.Undersized() != "" {
+			all = append(all, d.Undersized())
 		}
 	}
 	if d.Suspects > 0 {
@@ -66,7 +81,7 @@ func (n *node) status() Status {
 	s := Status{
 		Problems: []string{}, Refusals: n.standingRefusals(), Version: monitor.Version(), Encoders: n.encoders.list(), EncoderEnded: n.lines.sinceHangUp(),
 		Disk: DiskStatus{
-			Used: space.Used, Free: space.Free, Filling: space.Filling(),
+			Used: space.Used, Free: space.Free, Filling: space.Filling(), TooSmallBy: space.TooSmallBy(),
 			Refusal: message(n.media.Refusal(medialog.Ingest)), VotesFailure: message(n.voter.trouble()),
 		},
 		ConfigRefusal: message(n.config.Refusal()), CertificateExpires: n.creds.Expires(), File: n.config.Standing(),
@@ -74,6 +89,9 @@ func (n *node) status() Status {
 	n.voter.current().read(func(core *store.Store, now timeline.Instant) {
 		s.Status, s.Disk.DiskStatus = core.Status(now), core.DiskStatus()
 	})
+	if s.Disk.HeldUp {
+		s.Disk.Refusal = message(n.media.Refusal(medialog.HeldUp))
+	}
 	if n.control != nil {
 		s.Control = new(n.control.Status())
 	}

@@ -20,10 +20,14 @@ func (n *Node) checkDisk(d storenode.DiskStatus) {
 	switch why := d.Shortage(); {
 	case d.Refusal != "" && why != "":
 		n.worsen(Degraded, "is full and refuses new copies: %s", why)
+	case d.Refusal != "" && d.Undersized() != "":
+		n.worsen(Degraded, "is full and refuses new copies: %s", d.Undersized())
 	case d.Refusal != "":
 		n.worsen(Degraded, "refuses new copies: %s", d.Refusal)
 	case why != "":
 		n.worsen(Degraded, "is running out of room: %s", why)
+	case d.Undersized() != "":
+		n.worsen(Degraded, "%s", d.Undersized())
 	}
 	if d.Late.GivenUp > 0 && d.Late.GivenUpAgo < lateLossLasts {
 		n.worsen(Degraded, "has dropped %d late copies that no disk had room for, or that came from a distrusted site or an encoder whose clock seems slow; clips keep those gaps", d.Late.GivenUp)

@@ -40,7 +40,7 @@ const (
 	EncoderSilent
 	// EncoderBehind makes no progress reports, and its uploads are late or have stopped.
 	EncoderBehind
-	// EncoderRefused has lately had a copy refused by the store.
+	// EncoderRefused has lately had a copy refused by the store, or is still sending such copies again.
 	EncoderRefused
 )
 

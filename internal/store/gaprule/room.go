@@ -12,10 +12,8 @@ import (
 type Room struct {
 	// ShortFor is how long ago the last shortage began, and Wait how long it and encoders' resends are still waited for.
 	ShortFor, Wait time.Duration
-	// SpanOver says that the slot's archive span has ended. Full disks give their last room to the first undecided span alone.
+	// SpanOver says that the slot's archive span has ended, and is the next to be archived. Full disks give their last room to the first undecided span alone.
 	SpanOver bool
-	// Exhausted says that this site could not even fetch the slot.
-	Exhausted bool
 }
 
 // OutOfRoom reports whether no two of the disks in reach could save a slot. That takes one with room for its encoder's
@@ -28,6 +26,9 @@ func OutOfRoom(disks []wire.Fullness) bool {
 // lacksRoom reports whether a peer is waited for because a gap would gain no time. One that is out of reach may merely be
 // unable to write its votes, so it is too, unless it went with room and was presumed down before the shortage began.
 func (j *judge) lacksRoom(peer *Site) bool {
+	if peer.Lent && peer.Delivers && j.Sites[j.Me].Disk >= wire.FetchesOnly {
+		return true // only this site's own disk keeps the loan from coming
+	}
 	wentEarlier := !peer.Live && peer.Disk < wire.FetchesOnly && peer.Unheard-j.Room.ShortFor >= j.PresumedDown
 	return !wentEarlier && !j.over(0, j.Room.Wait)
 }
@@ -36,22 +37,32 @@ func (j *judge) lacksRoom(peer *Site) bool {
 // copy, or one of the pair does and is being fed: that one keeps whatever comes meanwhile. Nor does it while the site's encoder
 // goes on sending, since a store lends a copy that it has no room for.
 func (j *judge) holdsUpRoom(site outcome.Site) bool {
-	holder := &j.Sites[site]
-	if !j.absent(holder) && holder.Encoder == wire.EncoderRefused && !j.Room.Exhausted {
+	if j.mayYetLend(&j.Sites[site]) {
 		return false
 	}
-	roomy := 0
 	for other := range outcome.Site(outcome.Sites) {
 		s := &j.Sites[other]
-		if !s.Live || s.Disk != wire.Roomy {
-			continue
-		}
-		if other != site && s.Encoder == wire.EncoderOnTime {
+		if other != site && s.Disk == wire.Roomy && s.OnTime() {
 			return false
 		}
-		roomy++
 	}
-	return j.Room.SpanOver && roomy < 2
+	return j.Room.SpanOver && !j.hasRoomyPair()
+}
+
+// hasRoomyPair reports whether two stores in reach take every copy.
+func (c *Case) hasRoomyPair() bool {
+	roomy := 0
+	for i := range c.Sites {
+		if c.Sites[i].Live && c.Sites[i].Disk == wire.Roomy {
+			roomy++
+		}
+	}
+	return roomy >= 2
+}
+
+// mayYetLend reports whether a site in reach is being sent copies that its disk refuses. It asks first for those that the others lack.
+func (j *judge) mayYetLend(peer *Site) bool {
+	return !j.absent(peer) && peer.Encoder == wire.EncoderRefused
 }
 
 // underPressure reports whether a disk in reach is short of room. Slots may then be late because this one is undecided.

@@ -147,6 +147,12 @@ var table = []struct {
 	{"full-stores-agree-on-gaps", "the holder is being sent copies to lend", newCase(40*s, spared, disks(wire.Pressed, wire.Pressed, wire.Shut), func(c *Case) { c.Sites[third].Encoder = wire.EncoderRefused }), MediaWins, 263 * s, false},
 	{"wait-for-room-stalls-live", "it went with room, long before", newCase(10*s, outOfRoom(5*s), away(20*s), agreed), PresumedDown, 0, true},
 	{"wait-for-room-stalls-live", "a slot that waited for room is no outage's", newCase(long, spared, away(10*s)), DropOut, 0, false},
+	{"exhausted-disks-give-up-a-loan", "the holder has restarted, and is being sent a live slot again", newCase(8*s, agreed, disks(wire.Roomy, wire.Pressed, wire.Pressed), func(c *Case) {
+		c.Sites[third].Spared, c.Sites[third].Encoder = true, wire.EncoderRefused
+	}), NoRoom, Indefinitely, false},
+	{"exhausted-disks-give-up-a-loan", "there is no room for its loan", newCase(8*s, agreed, disks(wire.Shut, wire.Shut, wire.Pressed), func(c *Case) {
+		c.Sites[third].Lent, c.Sites[third].Delivers = true, true
+	}), NoRoom, Indefinitely, false},
 	{"nearly-full-pair-stalls-at-a-gap", "the pair still saves slots", newCase(5*s, disks(wire.Roomy, wire.FetchesOnly, wire.Shut), agreed), TimeWins, 0, true},
 	{"spared-slot-of-a-hung-encoder", "only the third has room", newCase(40*s, spared, disks(wire.Pressed, wire.Pressed, wire.Roomy), agreed), HoldsUpRoom, 0, true},
 
@@ -216,7 +222,7 @@ func drawCase(r *rand.Rand) *Case {
 	span := func() time.Duration { return []time.Duration{0, 500 * ms, 2 * s, 4 * s, 12 * s, long}[r.IntN(6)] }
 	c := newCase(span())
 	c.Aged, c.Unpaired, c.Overloaded, c.Witnessed, c.Subtitles, c.PicturesDecided = flip(), flip(), flip(), flip(), flip(), flip()
-	c.Room = Room{span(), span() * time.Duration(r.IntN(2)), flip(), flip()}
+	c.Room = Room{span(), span() * time.Duration(r.IntN(2)), flip()}
 	for i := range c.Sites {
 		c.Sites[i] = Site{
 			Status{wire.EncoderState(r.IntN(5)), wire.Fullness(r.IntN(4)), Progress{Until: slot + r.Int64N(2)}},

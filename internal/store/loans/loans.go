@@ -150,7 +150,8 @@ func (l *Loan) isOfUse() bool {
 	}
 	isLent := !sp.Val.Lent[ch.Site].IsGap()
 	mayBeTheLast := isUnoffered(sp) && !ch.EncoderResends()
-	return recent && (isLent || mayBeTheLast || isLacked(sp) || isLive(t, l.Slot))
+	awaitsRoom := isLent && isLacked(sp) // the peers wait for it for as long as they are full
+	return awaitsRoom || recent && (isLent || mayBeTheLast || isLacked(sp) || isLive(t, l.Slot))
 }
 
 func (b *Book) drop(loan *Loan) {

@@ -20,6 +20,7 @@ type Purpose int
 // Each is still taken when the one before is refused.
 const (
 	Backlog Purpose = iota // an upload that cannot be archived before earlier ones have come
+	HeldUp                 // any other copy that lies beyond an overdue, undecided span
 	Ingest
 	Repair   // a copy from a peer
 	Closing  // an upload without which no more can be archived
@@ -108,7 +109,7 @@ func (c *Copy) append(piece []byte) error {
 	if err := c.awaitRoom(len(piece)); err != nil {
 		return err
 	}
-	if err := l.spaceNow().lacksRoom(c.purpose, int64(len(piece))); err != nil {
+	if err := l.spaceNow().Overrun(c.purpose, int64(len(piece))); err != nil {
 		return err
 	}
 	for len(piece) > 0 {

@@ -21,6 +21,7 @@ func TestEachPurposeLeavesRoomForTheNext(t *testing.T) {
 func fillByPurpose(t *testing.T, withLoans bool) {
 	synctest.Test(t, func(t *testing.T) {
 		l, segment := open(t, Options{MaxDisk: smallDisk}), noise(1, mib/16)
+		l.SetReserve(2 * mib)
 		for purpose := Backlog; purpose <= Move; purpose++ {
 			if purpose == Lent && !withLoans {
 				continue

@@ -89,11 +89,12 @@ type Log struct {
 	failure  error
 	failedAt time.Time
 
-	files  map[uint32]int64 // the size of each file on disk
-	pins   map[uint32]int   // open copies, by their first file
-	doomed map[uint32]bool
-	space  Space
-	stats  Stats
+	files   map[uint32]int64 // the size of each file on disk
+	pins    map[uint32]int   // open copies, by their first file
+	doomed  map[uint32]bool
+	space   Space
+	reserve int64
+	stats   Stats
 }
 
 // Stats are totals since Open.

@@ -21,16 +21,21 @@ const (
 	ingestFiles  = 3
 	urgentFiles  = 5
 	fillingFiles = 8
+
+	reserveShare = 3 // the reserve is at most this fraction of the disk, so that a small one is not always under pressure
 )
 
 // keptFiles is how many files' worth of writable bytes a copy must leave to the purposes after its own.
 // Each of those frees room, or lets the core free some, so a disk that has filled can always empty again.
-var keptFiles = [...]float64{Backlog: 2, Ingest: 2, Repair: 3, Closing: 2, Deciding: 1, Lent: 0.5, Move: 0}
+var keptFiles = [...]float64{Backlog: 2, HeldUp: 2, Ingest: 2, Repair: 3, Closing: 2, Deciding: 1, Lent: 0.5, Move: 0}
 
 // Space is how full the disk is, in bytes.
 type Space struct {
 	Used int64 // by the data folder
 	Free int64 // before the file system or MaxDisk, whichever comes first
+
+	// Reserve is what the core needs to decide every channel's first undecided span. No HeldUp copy may use it.
+	Reserve int64
 
 	Writable int64 // in the files that the log has or may make
 	FileSize int64 // of new files
@@ -49,7 +54,20 @@ type Space struct {
 
 // Spare returns what may be written before the core must make room, or how much it must make. It starts
 // well before any copy is refused, and earlier on a large disk, which takes longer to look through.
-func (s Space) Spare() int64 { return s.Free - s.votes - max(fillingFiles*s.FileSize, s.total/32) }
+func (s Space) Spare() int64 {
+	return s.Free - s.votes - max(fillingFiles*s.FileSize, s.reserved()+urgentFiles*s.FileSize, s.total/32)
+}
+
+// reserved returns as much of the Reserve as the disk can afford.
+func (s Space) reserved() int64 { return min(s.Reserve, (s.Used+s.Free)/reserveShare) }
+
+// TooSmallBy returns how much larger the disk must be to keep the whole Reserve, or 0.
+func (s Space) TooSmallBy() int64 { return max(reserveShare*s.Reserve-s.Used-s.Free, 0) }
+
+// AtReserve reports whether HeldUp copies are refused.
+func (s Space) AtReserve() bool { return s.Free < s.reserveMark() }
+
+func (s Space) reserveMark() int64 { return s.votes + ingestFiles*s.FileSize + s.reserved() }
 
 // Filling reports whether the core must make room.
 func (s Space) Filling() bool { return s.Spare() < 0 }
@@ -75,16 +93,26 @@ func (s Space) Refusal(purpose Purpose) error {
 		return s.shortage("votes and repairs", s.votes+ingestFiles*s.FileSize)
 	case purpose == Backlog && s.Filling():
 		return s.shortage("live and earlier slots", s.Free-s.Spare())
+	case purpose == HeldUp && s.AtReserve():
+		return s.reserveShortage()
 	}
-	return s.lacksRoom(purpose, s.FileSize/16) // so that few are begun in vain
+	return s.Overrun(purpose, s.FileSize/16) // so that few are begun in vain
 }
 
-// lacksRoom returns an error if so many more bytes would leave too few for the later purposes.
-func (s Space) lacksRoom(purpose Purpose, size int64) error {
-	if s.Writable-size < int64(keptFiles[purpose]*float64(s.FileSize)) {
+// Overrun returns an error if so many more bytes of a copy would leave too few for the later purposes.
+func (s Space) Overrun(purpose Purpose, size int64) error {
+	kept := int64(keptFiles[purpose] * float64(s.FileSize))
+	switch {
+	case s.Writable-size < kept:
 		return s.shortage("votes", s.votes+s.FileSize)
+	case purpose <= HeldUp && s.Writable-size < kept+s.reserved():
+		return s.reserveShortage()
 	}
 	return nil
+}
+
+func (s Space) reserveShortage() error {
+	return s.shortage("the undecided slots that the archives wait for", s.reserveMark())
 }
 
 // Space returns the latest measurement, which is at most half a second old.
@@ -99,7 +127,7 @@ func (l *Log) Space() Space {
 // spaceNow allows for what has been appended since the measurement. The caller holds the lock.
 func (l *Log) spaceNow() Space {
 	space := l.space
-	space.Writable = space.end - l.head
+	space.Writable, space.Reserve = space.end-l.head, l.reserve
 	return space
 }
 
@@ -109,6 +137,13 @@ func (l *Log) writing() time.Duration {
 		return time.Since(*since)
 	}
 	return 0
+}
+
+// SetReserve changes Space.Reserve.
+func (l *Log) SetReserve(bytes int64) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.reserve = bytes
 }
 
 // SetMaxDisk changes Options.MaxDisk.

@@ -84,8 +84,9 @@ func (c *Contest) pairCanGoOn(sc *Scene) bool {
 
 // missedLastCall reports whether a site that kept such a pair waiting for over a Patience has failed to deliver in the time
 // that is left. Without this, an offer just before the last deadline would have a Patience more, and make the gap late.
+// A slot that has waited for room has no time left, and its copy gets that Patience.
 func (c *Contest) missedLastCall(sc *Scene, site outcome.Site) bool {
-	if !c.pairLacks.set || c.empty(site) || !c.mayVote(sc, c.Third(site)) {
+	if !c.pairLacks.set || c.Spared.Has(site) || c.empty(site) || !c.mayVote(sc, c.Third(site)) {
 		return false
 	}
 	spokeAt := sc.Now

@@ -14,7 +14,7 @@
 //	watermark.go  expiry
 //	shed.go       what a disk under pressure gives up, and departure.go how it asks its peers first
 //	emptying.go   which copies are moved, so that whole files come free
-//	closing.go    who gets the last of the room
+//	closing.go    who gets the last of the room, and reserve.go why that is enough
 //	fullness.go   whether any two sites have room to save a slot
 //
 // A [Disk] has a [Channel] for each of the store's. They change the ledger only through package slots, and return whatever else the store must do.

@@ -23,17 +23,9 @@ type pairRoom struct {
 	until time.Duration // the same; when encoders will have had time to send what was refused
 }
 
-// WatchRoom keeps pairRoom current. An encoder backs off for about as long as it has been refused, so the wait
+// note keeps it current. An encoder backs off for about as long as it has been refused, so the wait
 // outlasts a shortage by no more than its length.
-func (ch *Channel) WatchRoom() {
-	room, now := &ch.pairRoom, ch.Clock.Running()
-	disks := append(make([]wire.Fullness, 0, outcome.Sites), ch.Room.Fullness)
-	for _, p := range ch.MembershipAt(ch.Slot()).Peers {
-		if p.Live() {
-			disks = append(disks, p.Fullness)
-		}
-	}
-	out := gaprule.OutOfRoom(disks)
+func (room *pairRoom) note(out bool, now time.Duration) {
 	if out && !room.out {
 		room.since = now
 	}
@@ -43,21 +35,50 @@ func (ch *Channel) WatchRoom() {
 	}
 }
 
+// WatchRoom looks at the disks in reach.
+func (ch *Channel) WatchRoom() {
+	disks, roomyPeers := append(make([]wire.Fullness, 0, outcome.Sites), ch.Room.Fullness), 0
+	for _, p := range ch.MembershipAt(ch.Slot()).Peers {
+		if !p.Live() {
+			continue
+		}
+		disks = append(disks, p.Fullness)
+		if p.Fullness == wire.Roomy {
+			roomyPeers++
+		}
+	}
+	out, now := gaprule.OutOfRoom(disks), ch.Clock.Running()
+	ch.pairRoom.note(out, now)
+	ch.heldUpRoom.note(out || roomyPeers < 2 && ch.AwaitsEarlierSpan(ch.Slot()), now)
+}
+
 // PairHasRoom reports whether two of the voters in reach could save a slot.
 func (ch *Channel) PairHasRoom() bool { return !ch.pairRoom.out }
 
 // NoteRoom tells a range's scene of it. Under pressure, the slots of later spans wait for the first that is undecided.
 // Every slot below opened is open or decided.
 func (ch *Channel) NoteRoom(sp *slots.Span, opened timeline.Slot, scene *policy.Scene) {
+	if sp.Val.Spared != 0 {
+		ch.WatchRoom() // a peer that had room may have gone this instant
+	}
 	room := &ch.pairRoom
-	scene.Room = gaprule.Room{ShortFor: scene.Now - room.since, Wait: max(room.until-scene.Now, 0), Exhausted: ch.Room.Exhausted}
+	if ch.heldUpRoom.until > max(room.until, scene.Now) && ch.IsHeldUp(sp.From) {
+		room = &ch.heldUpRoom
+	}
+	scene.Room = gaprule.Room{ShortFor: scene.Now - room.since, Wait: max(room.until-scene.Now, 0)}
 	if sp.Val.Spared == 0 {
 		return
 	}
-	scene.Room.SpanOver = ch.SpanOf(sp.From) < ch.SpanOf(ch.Slot())
-	if room.out && ch.lacksOnlySpared(sp.From, opened) {
+	scene.Room.SpanOver = ch.SpanOf(sp.From) < ch.SpanOf(ch.Slot()) && ch.isNextToArchive(sp.From)
+	if room.out && ch.isNextToArchive(sp.From) && ch.lacksOnlySpared(sp.From, opened) {
 		scene.Room.Wait = 0 // the room may come only from archiving this span
 	}
+}
+
+// isNextToArchive reports whether an archive has got as far as slot n's span. Until then, deciding it frees nothing.
+func (ch *Channel) isNextToArchive(n timeline.Slot) bool {
+	start := ch.spanStart(n)
+	return start <= max(ch.Cfg.First, ch.ArchivedBelow()) || ch.InOneArchive(start-1)
 }
 
 // lacksOnlySpared reports whether slot n's span is over and the first undecided, and all that it lacks waits only for room.

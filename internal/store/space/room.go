@@ -27,7 +27,7 @@ type Room struct {
 	Urgent    bool     // uploads will soon be refused, or are
 	Refusing  bool     // they are
 	Stuck     bool     // there is not even room to move a copy
-	Exhausted bool     // there is no room to fetch even the one copy of a slot that holds up the archives
+	AtReserve bool     // the rest is kept for each channel's first undecided span
 	// Fullness is what the disk still has room for.
 	Fullness wire.Fullness
 	// Writing is how long the write or sync of media that is under way has taken.
@@ -39,7 +39,7 @@ func RoomOf(s medialog.Space) Room {
 	return Room{
 		Spare: s.Spare(), Files: s.Closed, Open: s.Open, FileSize: s.FileSize,
 		Urgent: s.Urgent(), Refusing: s.Refusing(), Stuck: s.Stuck(), Writing: s.Writing, Fullness: fullnessOf(s),
-		Exhausted: s.Refusal(medialog.Lent) != nil,
+		AtReserve: s.AtReserve(),
 	}
 }
 

@@ -51,7 +51,7 @@ func (ch *Channel) restateEncoder() {
 // encoderState goes by the encoder's own word if it gives any, and otherwise by its uploads.
 func (ch *Channel) encoderState() wire.EncoderState {
 	switch {
-	case ch.Refusing():
+	case ch.Refusing(), ch.isResending():
 		return wire.EncoderRefused
 	case ch.progressSourceSilent(false):
 		return wire.EncoderSilent

@@ -39,6 +39,9 @@ type Channel struct {
 	settling         settling
 	queuedSlot       timeline.Slot // see NoteQueued
 	usualShift       time.Duration // this site's shift, with its input's jitter smoothed away
+
+	refusedBelow   timeline.Slot // the slot that was being made at the last refusal
+	resendingUntil time.Duration // see isResending
 }
 
 // Track is what is known of one track's uploads.

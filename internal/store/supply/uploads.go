@@ -25,6 +25,9 @@ func (t *Track) Uploading(from, to timeline.Slot) bool {
 
 // NoteBegun says that an upload of slot n has begun. Even a copy that is ruled out shows that the encoder will deliver the next.
 func (t *Track) NoteBegun(n timeline.Slot) {
+	if n < t.ch.refusedBelow {
+		t.ch.resendingUntil = t.ch.Clock.Now.Mono + policy.Deadline(t.ch.Segment)
+	}
 	if n >= t.ch.Slot()-2 && t.inStep(n) {
 		t.begun = n
 		t.noteSubtitles(n)
@@ -58,7 +61,12 @@ func (t *Track) NoteDelivered(n timeline.Slot) {
 func (t *Track) Delivered() timeline.Slot { return t.delivered }
 
 // NoteRefused says that the store could not keep a copy of a live slot.
-func (ch *Channel) NoteRefused() { ch.progressSource.refusedAt = ch.Clock.Now.Mono }
+func (ch *Channel) NoteRefused() {
+	ch.progressSource.refusedAt, ch.refusedBelow = ch.Clock.Now.Mono, ch.Slot()
+}
+
+// isResending reports whether the encoder is still working through the slots that it kept while the store refused them.
+func (ch *Channel) isResending() bool { return ch.Clock.Now.Mono < ch.resendingUntil }
 
 // Refusing reports whether the store could not keep the channel's last copies.
 func (ch *Channel) Refusing() bool {

@@ -44,7 +44,7 @@ func (t *Track) startFetch(n timeline.Slot, v outcome.Value, from *health.Peer, 
 		Ref: ref, Value: v, From: from.Name, Background: class > policy.CatchUpFetch,
 		Bulk:  class > policy.CatchUpFetch || class == policy.CatchUpFetch && (v.Size < SmallSegment || len(s.waiting[class][from.Site]) > 0),
 		Spare: class == policy.RepairFetch && t.spare(n), Closes: t.ch.Room.Urgent && class != policy.RepairFetch && t.ch.retention.Closes(n),
-		Lent: t.IsLent(n, v),
+		Lent: t.IsLent(n, v), HeldUp: t.ch.Room.Spare < 0 && t.ch.retention.IsHeldUp(n),
 		site: from.Site, class: class, began: t.ch.Clock.Running(), failures: failures,
 	})
 }
@@ -71,6 +71,8 @@ func (s *Scheduler) begin(class policy.FetchClass, from *health.Peer, v outcome.
 // Purpose returns how much of the disk's last room the fetch may use.
 func (f *Fetch) Purpose() medialog.Purpose {
 	switch {
+	case f.HeldUp:
+		return medialog.HeldUp
 	case f.Closes && f.Lent:
 		return medialog.Lent
 	case f.Closes:

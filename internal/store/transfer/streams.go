@@ -48,6 +48,9 @@ func (t *Track) Stream(n timeline.Slot, from outcome.SiteSet, standby bool) {
 	if had.slot != n {
 		*had = subscriptions{slot: n}
 	}
+	if t.ch.retention.AwaitsEarlierSpan(n) {
+		from = 0
+	}
 	ref := t.Ref(n)
 	for site, p := range t.ch.MembershipAt(n).Peers {
 		var wanted string

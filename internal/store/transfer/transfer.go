@@ -43,6 +43,7 @@ type Fetch struct {
 	Spare      bool   // the segment is in two places without it
 	Bulk       bool   // it is one of many, which must not hold up the live edge
 	Closes     bool   // the disk is nearly full, and nothing more can be archived without it
+	HeldUp     bool   // the disk is under pressure, and the slot cannot be archived before an overdue span is decided
 	Lent       bool   // the site that made it cannot offer it
 
 	site     outcome.Site
