@@ -78,7 +78,7 @@ A model that wrote none of this checked each stated limit. It holds only if two 
 | A still that begins at a slot's last frame | No limit, since the next frame tells. [Fixed](bugs/first-frame-of-a-still-airs.md). |
 | Another programme that is as bright | No limit, since the encoders see more than they state. [Fixed](bugs/likeness-goes-by-brightness.md). |
 
-These were stated later, and only their author has checked them.
+These were stated later. A second model has checked them: both hold for some bound, since a silent or still programme is owed on time.
 
 | Stated limit | Argument |
 |---|---|
