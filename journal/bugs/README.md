@@ -458,3 +458,4 @@ Each entry argues that no design avoids it.
 | [windows-far-end-given-up](windows-far-end-given-up.md) | After an outage of all stores, a slot just behind the window can be given up while its only site restarts |
 | [winner-marks-a-needless-pause](winner-marks-a-needless-pause.md) | A store that had just started, and had the best copy, began a needless DASH Period |
 | [wiped-archive-does-not-refill](wiped-archive-does-not-refill.md) | A wiped archive did not refill, or stopped at one missing object, and `verify` passed |
+| [worse-copy-after-a-move](worse-copy-after-a-move.md) | A store seconded a damaged copy in its first slot after a move, just before its own whole one came |

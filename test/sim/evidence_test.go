@@ -205,3 +205,9 @@ func BenchmarkLagOfEvidence(b *testing.B) {
 		})
 	}
 }
+
+func TestAStoreThatHasJustTakenAChannelAwaitsItsOwnEvidence(t *testing.T) {
+	if r := Run(2375000001240, nil); r.Violation != nil || r.Marks["best copy judged"] == 0 {
+		t.Errorf("violation: %v", r.Violation)
+	}
+}

@@ -100,11 +100,13 @@ func (ch *Channel) AddTo(scene *policy.Scene, t *slots.Track, sp *slots.Span) {
 		return
 	}
 	scene.OwnCopy = sp.Val.OwnValue()
-	for site, p := range ch.MembershipAt(n).Peers {
+	voters := ch.MembershipAt(n)
+	justMoved := n < voters.From+ch.Cfg.Slots(2) // a new voter has had no time to see that it is fed
+	for site, p := range voters.Peers {
 		scene.Peers[site].Incomplete = ch.supply.Of(t).IsIncomplete(outcome.Site(site), n)
-		scene.Peers[site].HasInput = p != nil && ch.supply.StatedBy(p).HasInput
+		scene.Peers[site].HasInput = justMoved || p != nil && ch.supply.StatedBy(p).HasInput
 	}
-	scene.Peers[ch.Site].HasInput = ch.supply.HasInput() && ch.supply.Fed()
+	scene.Peers[ch.Site].HasInput = justMoved || ch.supply.HasInput() && ch.supply.Fed()
 }
 
 // Losers returns the sites whose copies of slot n rank below another's.
