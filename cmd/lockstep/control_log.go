@@ -29,7 +29,7 @@ type controlStatusCmd struct {
 }
 
 func (c *controlStatusCmd) Run(ctx context.Context) error {
-	cluster, creds, err := c.offline()
+	cluster, creds, err := c.operator() // the members may have changed since the file was written
 	if err != nil {
 		return err
 	}

@@ -75,6 +75,22 @@ func TestScenarios(t *testing.T) {
 	}
 }
 
+// The judge excuses the lost store for 15 s only, so the later cut is clean only if its channels have a third voter by then.
+func TestALostStoreIsReplacedBeforeAnotherSiteFallsSilent(t *testing.T) {
+	t.Parallel()
+	file := filepath.Join(t.TempDir(), "report.json")
+	output, err := rig.Lockstep(t, "drill", scenario(t, "mending"), "--report", file,
+		"--set", "channels=4", "--set", "nodes={groups: 2, stores: 2, packagers: 2, encoders: 2}")
+	t.Log(output)
+	rig.Must(t, err)
+	var report drill.Report
+	readJSON(t, file, &report)
+	mended := report.Mendings[0]
+	if report.PausedSeconds > 0 || mended.Channels == 0 || min(mended.Voters, mended.Encoders, mended.Copies) == 0 {
+		t.Errorf("it paused for %g s. %v", report.PausedSeconds, mended)
+	}
+}
+
 // isOnlyHeldUp reports whether all that a drill holds against a cluster is live manifests that were late, or got 503.
 func isOnlyHeldUp(r drill.Report) bool {
 	isOther := func(v judge.Violation) bool { return v.Kind != judge.Late && v.Kind != judge.Unfetchable }

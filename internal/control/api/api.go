@@ -179,6 +179,8 @@ func writeJSON(w http.ResponseWriter, status int, value any) {
 // Failure is the body of every answer that is not 2xx.
 type Failure struct {
 	Error string `json:"error"`
+	// Members names the stores to ask instead. Only a store that is no member gives it.
+	Members []string `json:"members,omitempty"`
 }
 
 // failure is an error with its status.
@@ -213,5 +215,5 @@ func fail(w http.ResponseWriter, err error) {
 	if status == http.StatusServiceUnavailable || status == http.StatusTooManyRequests {
 		w.Header().Set("Retry-After", "1")
 	}
-	writeJSON(w, status, Failure{err.Error()})
+	writeJSON(w, status, Failure{Error: err.Error()})
 }

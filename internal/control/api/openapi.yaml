@@ -378,7 +378,7 @@ components:
       description: >
         Nothing has changed. 400: the request is malformed. 403: the role may not. 404: there is no such thing. 409: it collides with
         another change. 412: the ETag is stale. 413: the body is too large. 422: the plan's rules refuse it. 429: too many calls.
-      content: &failure {application/json: {schema: {type: object, required: [error], properties: {error: {type: string}}}}}
+      content: &failure {application/json: {schema: {type: object, required: [error], properties: {error: {type: string}, members: {type: array, items: {type: string}}}}}}
     Unknown:
       description: No quorum answered within 5 s. A change may yet be made, and is safe to repeat.
       content: *failure

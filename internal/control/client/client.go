@@ -42,6 +42,8 @@ type Member struct {
 type Client struct {
 	members []Member
 	first   atomic.Int64 // the one that last answered
+	// find returns the way to any store, for when the members have changed since the caller's file was written. It may be nil.
+	find func(store string) (Member, bool)
 }
 
 // New returns a client that tries the members in order.
@@ -64,13 +66,37 @@ func Of(cluster *config.Cluster, creds Credentials) *Client {
 			second = append(second, at(site.Stores[i]))
 		}
 	}
-	return New(append(first, second...)...)
+	c := New(append(first, second...)...)
+	c.find = func(name string) (Member, bool) {
+		store := cluster.Store(name)
+		if store == nil {
+			return Member{}, false
+		}
+		return at(*store), true
+	}
+	return c
+}
+
+// referred returns those of the named stores that are not among some members.
+func (c *Client) referred(names []string, known []Member) (more []Member) {
+	for _, name := range names {
+		if c.find == nil || slices.ContainsFunc(known, func(m Member) bool { return m.Name == name }) {
+			continue
+		}
+		member, found := c.find(name)
+		if found {
+			more = append(more, member)
+		}
+	}
+	return more
 }
 
 // Error is an answer that is not 2xx. With no member in reach its status is 503.
 type Error struct {
 	Status int
 	Cause  string
+
+	members []string // see api.Failure
 }
 
 func (e *Error) Error() string { return e.Cause }
@@ -102,7 +128,7 @@ func (e *Error) ExitCode() int {
 }
 
 // Mistake returns an Error for a mistake that is found before any call.
-func Mistake(err error) error { return &Error{http.StatusBadRequest, err.Error()} }
+func Mistake(err error) error { return &Error{Status: http.StatusBadRequest, Cause: err.Error()} }
 
 // Request is one call.
 type Request struct {
@@ -135,22 +161,28 @@ func (c *Client) Do(ctx context.Context, r Request, into any) (Answer, error) {
 	key, first := rand.Text(), int(c.first.Load())
 	var failures []error
 	var turns []int
+	members := slices.Clone(c.members)
 	for i := range c.members {
 		turns = append(turns, (first+i)%len(c.members))
 	}
 	for i := 0; i < len(turns); i++ {
 		n := turns[i]
-		answer, err := c.members[n].doUnlessSilent(ctx, i < len(c.members), r, body, key, into)
+		answer, err := members[n].doUnlessSilent(ctx, !slices.Contains(turns[:i], n), r, body, key, into)
 		if errors.Is(err, errSilent) {
 			turns = append(turns, n)
 			continue
 		}
 		refusal, answered := errors.AsType[*Error](err)
 		if err == nil || answered && refusal.Status != http.StatusServiceUnavailable && refusal.Status != http.StatusTooManyRequests {
-			c.first.Store(int64(n))
+			c.first.Store(int64(n % len(c.members)))
 			return answer, err
 		}
-		failures = append(failures, fmt.Errorf("%s: %w", c.members[n].Name, err))
+		failures = append(failures, fmt.Errorf("%s: %w", members[n].Name, err))
+		if answered {
+			for _, member := range c.referred(refusal.members, members) {
+				turns, members = slices.Insert(turns, i+1, len(members)), append(members, member)
+			}
+		}
 		if ctx.Err() != nil {
 			break
 		}
@@ -159,7 +191,7 @@ func (c *Client) Do(ctx context.Context, r Request, into any) (Answer, error) {
 	if r.Method != http.MethodGet && !r.DryRun {
 		summary += ", so the change may or may not be made"
 	}
-	return Answer{}, &Error{http.StatusServiceUnavailable, fmt.Sprintf("%s:\n%v", summary, errors.Join(failures...))}
+	return Answer{}, &Error{Status: http.StatusServiceUnavailable, Cause: fmt.Sprintf("%s:\n%v", summary, errors.Join(failures...))}
 }
 
 var errSilent = errors.New("it is slow to accept a connection")
@@ -216,7 +248,7 @@ func (m Member) do(ctx context.Context, r Request, body []byte, key string, into
 	if json.Unmarshal(text, &failure) != nil || failure.Error == "" {
 		return Answer{}, fmt.Errorf("it serves no control API, and answered %s", response.Status)
 	}
-	return Answer{}, &Error{response.StatusCode, failure.Error}
+	return Answer{}, &Error{response.StatusCode, failure.Error, failure.Members}
 }
 
 func (r Request) query() string {

@@ -8,6 +8,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"lockstep/internal/plan/config"
 )
 
 // scripted is a member that always gives one answer, or none if its status is 0.
@@ -83,4 +85,27 @@ func TestAMemberThatIsSlowToConnectIsTriedLast(t *testing.T) {
 			}
 		}
 	})
+}
+
+// stores has each store's answer, by its name. Any other is dead.
+type stores map[string]scripted
+
+func (s stores) Client(peer string) *http.Client {
+	answer := s[peer]
+	answer.keys = new([]string)
+	return &http.Client{Transport: answer}
+}
+
+func TestAFileWhoseMembersHaveAllBeenReplacedStillLeadsToTheAPI(t *testing.T) {
+	var file config.Cluster
+	for i, site := range []string{"a", "b", "c"} {
+		for _, name := range []string{site + "1", site + "2", site + "3"} {
+			file.Sites[i].Stores = append(file.Sites[i].Stores, config.Store{Name: name, Address: name})
+		}
+	}
+	c := Of(&file, stores{"a2": {status: 503, body: `{"error": "no member", "members": ["a3", "b9", "c3"]}`}, "c3": {status: 200, body: "{}"}})
+	_, err := c.Do(t.Context(), Request{Method: http.MethodGet, Path: "channels"}, new(any))
+	if err != nil {
+		t.Error(err)
+	}
 }

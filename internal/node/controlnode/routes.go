@@ -135,7 +135,7 @@ func (m *member) onlyAtMember(handler http.Handler) http.Handler {
 		}
 		w.Header().Set("Content-Type", "application/json")
 		w.WriteHeader(http.StatusServiceUnavailable)
-		mtls.Reply(w, api.Failure{Error: fmt.Sprintf("%s is no control member; the members are %v", m.Store, members)})
+		mtls.Reply(w, api.Failure{Error: fmt.Sprintf("%s is no control member; the members are %v", m.Store, members), Members: members})
 	})
 }
 

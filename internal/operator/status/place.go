@@ -69,7 +69,7 @@ func sitePlace(site config.Site, got answers, channels []Channel, control Contro
 		node.checkControl(a.said.Control, control)
 		unfed := 0
 		for _, ch := range a.said.Channels {
-			if ch.Voting {
+			if ch.Voting && !ch.Left {
 				node.Channels++
 			}
 			if ch.Unfed && !offAir[ch.Name] {

@@ -76,6 +76,10 @@ func (d *director) timeMending(ctx context.Context, step scenario.Step) {
 		for _, p := range left {
 			look.examine(ctx, p)
 		}
+		// Counting copies may wait for a store that another fault has hit, which would spoil the other two times.
+		if !slices.ContainsFunc(left, func(p *patient) bool { return min(p.voters, p.encoders) == 0 }) || time.Since(began) > 2*mendedWithin {
+			look.countCopies(ctx, left)
+		}
 	}
 	last := func(of func(*patient) time.Duration) (seconds float64) {
 		for _, p := range patients {
@@ -118,12 +122,20 @@ func (c checkup) examine(ctx context.Context, p *patient) {
 	if p.encoders == 0 && said.Delivered > ch.SlotAt(c.began)+1 && !c.step.Hits(plan.EncoderOf(p.site, ch)) {
 		p.encoders = ch.Start(said.Delivered - 1).Sub(c.began)
 	}
-	if p.copies == 0 && p.voters > 0 && c.hasTwoCopies(ctx, plan.Voters(ch), p) {
-		p.copies = time.Since(c.began)
+}
+
+func (c checkup) countCopies(ctx context.Context, patients []*patient) {
+	plan := c.plan.Current()
+	for _, p := range patients {
+		ch := plan.Channel(p.Name)
+		if ch != nil && p.copies == 0 && p.voters > 0 && c.hasTwoCopies(ctx, plan.Voters(ch), p) {
+			p.copies = time.Since(c.began)
+		}
 	}
 }
 
 func (c checkup) hasTwoCopies(ctx context.Context, stores []string, p *patient) bool {
+	stores = slices.DeleteFunc(stores, func(store string) bool { return len(c.status(ctx, store)) == 0 })
 	from := p.First
 	for _, store := range stores {
 		from = max(from, c.status(ctx, store)[p.Name].Archived)
@@ -154,7 +166,7 @@ func (c checkup) hasTwoCopies(ctx context.Context, stores []string, p *patient) 
 			return false
 		}
 	}
-	return true
+	return len(stores) >= 2
 }
 
 // status is empty for a store that does not answer.

@@ -46,7 +46,7 @@ func (w *Watcher) readCopies(ctx context.Context, ch *channel, l *log, e judge.E
 			r := reply{sent: Now(), got: Now()}
 			select {
 			case s.places <- struct{}{}:
-				r = s.read(ctx, ch.Name, path, new(bytes.Buffer))
+				r = s.read(ctx, ch.Name, path)
 				<-s.places
 			case <-ctx.Done():
 			}
@@ -58,18 +58,25 @@ func (w *Watcher) readCopies(ctx context.Context, ch *channel, l *log, e judge.E
 	return reads
 }
 
-// read asks each store that has ever voted on the channel, until one has the copy.
-func (s *site) read(ctx context.Context, channel, path string, buffer *bytes.Buffer) reply {
+// read asks every store that has ever voted on the channel, until one has the copy. It asks all at once, since one
+// that has been replaced may hang.
+func (s *site) read(ctx context.Context, channel, path string) reply {
 	best := reply{sent: Now(), status: http.StatusNotFound}
+	replies, asked := make(chan reply, len(s.stores)), 0
 	for _, store := range s.stores {
-		if !s.target.votesOn(store.Name, channel) {
-			continue
+		if s.target.votesOn(store.Name, channel) {
+			asked++
+			go func() {
+				var body bytes.Buffer
+				status := store.get(ctx, path, &body)
+				replies <- reply{status: status, body: body.Bytes()}
+			}()
 		}
-		if status := store.get(ctx, path, buffer); status != http.StatusNotFound {
-			best.status, best.body = status, buffer.Bytes()
-		}
-		if best.status == http.StatusOK {
-			break
+	}
+	for ; asked > 0 && best.status != http.StatusOK; asked-- {
+		r := <-replies
+		if r.status != http.StatusNotFound {
+			best.status, best.body = r.status, r.body
 		}
 	}
 	best.got = Now()
