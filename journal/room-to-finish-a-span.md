@@ -52,6 +52,11 @@ Once two sites take every copy again, promise 5 holds, and a live slot that the 
 
 **Wrong guess.** One run seemed to deadlock with room to spare. The simulated disk had answered 503, and only a 507 makes an encoder send its oldest slots first.
 
+## On real processes
+
+Three disks of 48 or 64 MiB filled while every packager was down, and two sites lost their input. Slots waited for room, and when the packagers came back every slot of the first track was served and the stores were healthy.
+That held in three forms of the run. The build before this change passed all three too, so they show no harm, and not the fix. Its gap and its deadlock were shown only on a fake clock.
+
 ## Cost
 
 With the default span, a disk is under pressure at 170 s of media from its end, and was at 80 s. While a span waits for an absent site, live is refused two minutes of media sooner.
