@@ -15,7 +15,7 @@ import (
 )
 
 // startMove runs only the first site's two stores, and returns the slot from which the plan gives the second their channel.
-func startMove(t *testing.T) (*cluster, timeline.Slot) {
+func startMove(t *testing.T, edits ...func(*config.Cluster)) (*cluster, timeline.Slot) {
 	t.Parallel()
 	port, reservation, err := local.ReservePorts()
 	if err != nil {
@@ -33,6 +33,9 @@ func startMove(t *testing.T) (*cluster, timeline.Slot) {
 	heir.Address, heir.Listen = first.Encoders[0].Address, "" // no encoder runs
 	first.Stores[0].Until, first.Encoders[0].Address = heir.From, "127.0.0.1:1"
 	first.Stores = append(first.Stores, heir)
+	for _, edit := range edits {
+		edit(cfg)
+	}
 	cfg = must(local.Save(filepath.Join(dir, "cluster.yaml"), cfg))
 	must(0, pki.Issue(cfg.Credentials, cfg))
 
