@@ -77,7 +77,7 @@ func (t *Tracker) followPlan(now time.Time) {
 	}
 	for _, record := range changes.Channels {
 		was := t.survey.Active[record.Name]
-		t.read(record.Name, record, now)
+		t.read(record, now)
 		is := t.survey.Active[record.Name]
 		if is != nil && (was != nil || changes.Whole) {
 			t.noteOwners(was, is, changes.Topology.EditionAt(record.Revision))
@@ -103,10 +103,10 @@ func (t *Tracker) HandedOverAt() map[string]uint64 {
 	return maps.Clone(t.handedOver)
 }
 
-// read books a channel as its record has it. The record may be nil.
-func (t *Tracker) read(name string, record *state.Channel, now time.Time) {
-	t.survey.Drop(name)
-	if record == nil || record.Name != name || record.Stage != state.Active {
+// read books a channel as its record has it.
+func (t *Tracker) read(record *state.Channel, now time.Time) {
+	t.survey.Drop(record.Name)
+	if record.Stage != state.Active {
 		return
 	}
 	ch, err := record.Read(t.nodes)
@@ -129,7 +129,10 @@ func (t *Tracker) Reserve(now time.Time, claims []Claim) (release func(), err er
 	return func() {
 		t.Look(now, func(*Room) {
 			for _, claim := range claims {
-				t.read(claim.Channel, t.plan.Channel(claim.Channel), now)
+				t.survey.Book(claim.Channel, nil)
+				if t.survey.Active[claim.Channel] != nil {
+					t.survey.Put(t.survey.Active[claim.Channel], now)
+				}
 			}
 		})
 	}, err
