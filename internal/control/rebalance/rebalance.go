@@ -44,6 +44,7 @@ type Moves struct {
 // Balancer decides on moves. The zero Balancer is ready.
 type Balancer struct {
 	records map[string]*record // by node
+	inTouch time.Duration      // for how long this member has heard most nodes
 
 	leadsSince, roundAt, decidedAt time.Time
 	moved                          map[membership]time.Time // within stayFor

@@ -190,6 +190,20 @@ func TestAFailedPackagerHandsOverInTenSecondsAndComesBackEverMoreSlowly(t *testi
 	}
 }
 
+func TestAMemberThatWasCutOffPutsNobodyOnProbation(t *testing.T) {
+	w := newWorld(t, 2)
+	w.add(20, "small", 0, pin)
+	w.run(time.Minute)
+	reports := w.reports
+	w.reports = nil
+	w.expectNoMove(time.Minute)
+	w.reports = reports
+	w.expectNoMove(failedAfter)
+	w.reports["north-0-0"] = nil
+	w.run(failedAfter)
+	w.expectCount(0, "north-0-0")
+}
+
 func TestTheSlowerOfOnlyTwoPackagersBecomesTheSecondOwner(t *testing.T) {
 	w := newWorld(t, 1)
 	w.add(20, "small", 0)

@@ -2,9 +2,11 @@ package rebalance
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"lockstep/internal/control/load"
+	"lockstep/internal/plan/config"
 )
 
 const (
@@ -29,15 +31,22 @@ type record struct {
 
 // Observe takes in the newest reports. Every member calls it, so a new leader need not begin again. trusted is package mend's word on a store or encoder.
 func (b *Balancer) Observe(room *load.Room, trusted func(node string) bool) {
-	known := b.records
+	known, nodes := b.records, room.Nodes.Nodes()
+	silent := slices.DeleteFunc(slices.Clone(nodes), func(n config.Node) bool { return !isDead(room.Health(n.Name)) })
+	b.inTouch += DecideEvery
+	if 2*len(silent) > len(nodes) {
+		b.inTouch = 0
+	}
 	b.records = make(map[string]*record, len(known))
-	for _, node := range room.Nodes.Nodes() {
+	for _, node := range nodes {
 		r, h := known[node.Name], room.Health(node.Name)
 		if r == nil {
 			r = new(record)
 		}
 		b.records[node.Name], r.unseen = r, r.unseen-r.unseen/load.Smoothing
 		switch {
+		case isDead(h) && b.inTouch < failedAfter: // this member may be the one that was cut off
+			r.fit = 0
 		case !h.Heard:
 			r.failed = h.Silent >= firstProbation // it may still be starting
 		case node.Role == "packager":
