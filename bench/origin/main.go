@@ -39,6 +39,8 @@ var cases = []benchCase{
 	{"rewind", "live viewers during a storm of rewinds", (*bench).rewind},
 	{"history", "start-up and manifests with an hour and with 14 days of history", (*bench).history},
 	{"channels", "a whole packager's cost for each channel", (*bench).channelCost},
+	{"encryptors", "cbcs for each core, against Shaka Packager; it needs ffmpeg", (*bench).encryptors},
+	{"protection", "lag and cached segments of protected channels, against clear ones; it needs ffmpeg", (*bench).protection},
 }
 
 // bench is what all cases share.
@@ -48,6 +50,7 @@ type bench struct {
 	scale            float64
 	span             int64
 	seed             uint64
+	shaka            string
 	dir, profiles    string
 	protocol         protocol
 	alone            bool
@@ -80,10 +83,12 @@ func main() {
 	flag.Uint64Var(&b.seed, "seed", rand.Uint64(), "for the source and the viewers")
 	flag.StringVar(&b.dir, "dir", "/dev/shm", "where to keep the cluster's data")
 	flag.StringVar(&b.profiles, "profiles", "", "a `folder` for the packager's CPU profiles")
+	flag.StringVar(&b.shaka, "shaka", "", "the `path` of Shaka Packager, for the case encryptors")
+	first := flag.Int("first-cpu", 0, "the lowest processor to use")
 	processors := flag.Int("cpus", runtime.NumCPU(), "processors to use: an eighth for the server, half for the viewers")
 	flag.Parse()
 	server := max(*processors/8, 1)
-	b.server, b.cluster, b.viewers = cpus{0, server}, cpus{server, *processors / 2}, cpus{*processors / 2, *processors}
+	b.server, b.cluster, b.viewers = cpus{*first, *first + server}, cpus{*first + server, *first + *processors/2}, cpus{*first + *processors/2, *first + *processors}
 
 	ctx, _ := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	if err := b.run(ctx, flag.Args()); err != nil {
@@ -93,7 +98,7 @@ func main() {
 
 func (b *bench) run(ctx context.Context, names []string) (err error) {
 	if b.cluster.count() < 1 {
-		return fmt.Errorf("it needs 4 processors, and has %d", b.viewers.to)
+		return fmt.Errorf("it needs 4 processors, and has %d", b.viewers.to-b.server.from)
 	}
 	for _, name := range names {
 		if !slices.ContainsFunc(cases, func(c benchCase) bool { return c.name == name }) {

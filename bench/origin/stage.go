@@ -30,6 +30,7 @@ type setting struct {
 	age      time.Duration // of the channels; what lies before the cluster's start is gaps
 	far      bool          // the packager is roundTrips away from the sites
 	edit     func(*config.Cluster)
+	feed     func(context.Context, *stage) error // starts the encoders of external channels
 	// archived makes up an archive. The cluster then starts as one that is rebuilt from that.
 	archived func(context.Context, *stage) error
 }
@@ -82,6 +83,12 @@ func (b *bench) onStage(ctx context.Context, set setting, use func(*stage) error
 	}
 	defer s.Processes.Kill()
 	if err := s.connect(ctx, set.far); err != nil {
+		return err
+	}
+	if set.feed != nil {
+		err = set.feed(ctx, s)
+	}
+	if err != nil {
 		return err
 	}
 	for _, p := range s.Processes {
