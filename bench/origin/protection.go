@@ -38,6 +38,8 @@ func (b *bench) protection(ctx context.Context) error {
 		return nil
 	}}
 	return b.onStage(ctx, set, func(s *stage) error {
+		ch := s.Config.Channels[0]
+		time.Sleep(time.Until(ch.Start(ch.First + 3))) // the stage does not wait for external channels
 		kinds := []string{"clear", "protected"}
 		for range b.rounds {
 			err := s.timeNewSegments(ctx)

@@ -30,8 +30,7 @@ func Segment(clear, init []byte, key Key) ([]byte, error) {
 			layout[i] = pictures.divide(sample.Data)
 		}
 	}
-	tenc := key.defaults(track.Kind)
-	out, err := described(clear, keyGroup(tenc), layout)
+	out, err := described(clear, keyGroup(key.defaults(track.Kind)), layout)
 	if err != nil {
 		return nil, err
 	}
@@ -39,11 +38,9 @@ func Segment(clear, init []byte, key Key) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
+	cipher := newSampleCipher(key)
 	for i, sample := range samples {
-		err = mp4.EncryptSampleCbcs(sample.Data, key.Secret[:], key.IV[:], layout[i], tenc)
-		if err != nil {
-			return nil, err
-		}
+		cipher.encrypt(sample.Data, layout[i])
 	}
 	return out, nil
 }
