@@ -161,6 +161,7 @@ its figures are of that day too. The [manual](../README.md#manual) has today's p
 | [declared-formats](declared-formats.md) | A track's format is declared or agreed, and recorded, so no store infers a slate's. New fields of outcomes wait for one version gate. | |
 | [keys-in-the-record](keys-in-the-record.md) | A slot's record has the one key set that is in force, so keys need no agreement of their own. | |
 | [when-a-blackout-has-begun](when-a-blackout-has-begun.md) | Two voters vouch for a blackout's first segment, and no slot waits for that. | |
+| [encryption-in-packagers](encryption-in-packagers.md) | A region's first owner encrypts each slot once, and an init segment is named with its key. | |
 | [declared-events](declared-events.md) | The MPD declares in-band events from the plan, since a Period cannot gain them later. | |
 | [hlsjs-stall-after-a-switch](hlsjs-stall-after-a-switch.md) | A freeze of 3.7 s with parts is hls.js's own, and a setting avoids it. | |
 | [outside-parsers](outside-parsers.md) | The audit reads segments with mp4ff, and colours are read with mediacommon. | |
