@@ -3,6 +3,7 @@ package store
 import (
 	"math"
 	"slices"
+	"time"
 
 	"lockstep/internal/store/agenda"
 	"lockstep/internal/store/policy"
@@ -19,32 +20,63 @@ func (ch *channel) visit(a agenda.Age) (steps int) {
 		ch.Due.Rest(a, now)
 	}
 	if a == agenda.Live {
-		if ch.Due.Stale(a) || now >= ch.choresAt {
+		if ch.Due.Stale(a) {
+			ch.settlesAt = now + policy.Settle
+		}
+		if ch.Due.Stale(a) || now >= ch.Due.ChoresAt {
 			ch.chores()
+			ch.Due.ChoresAt = now + ch.untilChores()
 		}
-		ch.Due.Wake(a, ch.choresAt)
-		if ch.Due.Asleep(agenda.Old) && ch.hasOldRange() {
-			ch.Due.Wake(agenda.Old, now)
-		}
+		ch.Due.Wake(a, ch.Due.ChoresAt)
+		ch.handOverAged()
 	}
 	stale := ch.Due.TakeStale(a)
 	ch.inPlay(a, func(t *track, sp *slots.Span) {
 		r := &sp.Val
-		t.noteUnsent(a, sp)
-		if stale || r.DueAt <= now || !r.HasCopy() && t.supply.Supply(sp) != r.Supply {
+		if stale || r.DueAt <= now || r.AwaitsEncoder() && t.supply.Supply(sp) != r.Supply {
+			t.noteUnsent(a, sp)
 			steps++
 			t.step(sp)
 		} else {
-			ch.Due.Wake(a, r.DueAt)
+			ch.Due.Wake(a, min(t.noteUnsent(a, sp), r.NextLook(a, now)))
 		}
-		ch.Due.Wake(a, now+policy.Repeat)
 	})
 	return steps
 }
 
-// hasOldRange reports whether an open range has aged, or was old when it was opened.
-func (ch *channel) hasOldRange() bool {
-	return ch.Active() && slices.ContainsFunc(ch.tracks, func(t *track) bool { return len(t.Open()) > 0 && t.Open()[0].From < ch.LiveFrom() })
+// untilChores returns how long the channel can do without chores, unless it has to reconsider.
+func (ch *channel) untilChores() time.Duration {
+	if !ch.Active() || !ch.IsMember() {
+		return policy.IdleChores
+	}
+	// A feed's anchors and missing keys have timers of their own, which chores run.
+	steady := ch.Clock.Running() >= ch.settlesAt && ch.Cfg.Feed == nil && !ch.keys.Lacking() && ch.voters.Steady()
+	steadyFor := ch.supply.SteadyFor()
+	if !steady || steadyFor <= 0 {
+		return policy.Chores
+	}
+	n := ch.Slot()
+	wait := agenda.UntilSteadyChores(ch.Late(n-1), ch.Cfg.Duration())
+	oldest := ch.OverdueBelow()
+	if oldest < n && slices.ContainsFunc(ch.Tracks, func(t *slots.Track) bool { return t.Awaits(oldest) }) {
+		wait = min(wait, ch.Deadline()-ch.Late(oldest)) // for openExpired
+	}
+	return max(min(wait, steadyFor), policy.Tick)
+}
+
+// handOverAged has the old ranges looked at if any has aged since the last visit, or was old when it was opened.
+func (ch *channel) handOverAged() {
+	if !ch.Active() {
+		return
+	}
+	from, live := ch.agedBelow, ch.LiveFrom()
+	if ch.Due.Asleep(agenda.Old) {
+		from = 0
+	}
+	ch.agedBelow = live
+	if from < live && slices.ContainsFunc(ch.Tracks, func(t *slots.Track) bool { return len(t.Open().Within(from, live)) > 0 }) {
+		ch.Due.Wake(agenda.Old, ch.Clock.Running())
+	}
 }
 
 // inPlay calls do for each open range of one age that the store is working on. do may decide it.
@@ -71,7 +103,10 @@ func (ch *channel) inPlay(a agenda.Age, do func(*track, *slots.Span)) {
 				if i == len(t.Open()) || max(n, t.Open()[i].From) >= end {
 					break
 				}
-				sp := t.rangeAt(max(n, t.Open()[i].From), end)
+				sp := &t.Open()[i]
+				if sp.To > sp.From+1 || !sp.Val.HasMedia() { // no other can be split or joined
+					sp = t.rangeAt(max(n, sp.From), end)
+				}
 				n = sp.To
 				do(t, sp)
 			}

@@ -58,10 +58,11 @@ type channel struct {
 
 	savedOffset time.Duration
 	opened      timeline.Slot // every slot of its memberships below this is open or decided
+	agedBelow   timeline.Slot // LiveFrom, at the last visit
 
-	wantedAt time.Duration // running time; when a Want was last answered
-	choresAt time.Duration // running time
-	askedAt  time.Duration
+	wantedAt  time.Duration // running time; when a Want was last answered
+	settlesAt time.Duration // running time; until then it is not steady
+	askedAt   time.Duration
 }
 
 func (s *Store) channel(id uint64) *channel {
@@ -169,7 +170,6 @@ func (ch *channel) wipe() bool {
 
 // chores is what a channel does whether or not it has open slots.
 func (ch *channel) chores() {
-	ch.choresAt = ch.Clock.Running() + policy.IdleChores
 	ch.moveLowWatermark()
 	if !ch.Active() {
 		return
@@ -183,7 +183,6 @@ func (ch *channel) chores() {
 		return
 	}
 	ch.voters.Aim()
-	ch.choresAt = ch.Clock.Running() + policy.Chores
 	ch.retention.WatchRoom()
 	ch.keys.Tend()
 	ch.openExpired()

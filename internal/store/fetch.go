@@ -2,7 +2,7 @@ package store
 
 import (
 	"lockstep/internal/media/timeline"
-	"lockstep/internal/store/policy"
+	"lockstep/internal/store/agenda"
 	"lockstep/internal/store/slots"
 )
 
@@ -67,7 +67,7 @@ func (s *Store) callTurns() {
 // stands by to be. So too the one before, whose route may turn to a sender that is still making it.
 // A store that is behind has no use for a head start.
 func (ch *channel) subscribe() {
-	s, next := ch.s, ch.SlotAt(ch.Now()+policy.Chores)
+	s, next := ch.s, ch.SlotAt(ch.Now()+agenda.StreamLead(ch.Cfg.Duration()))
 	for n := max(next-1, 0); n <= next; n++ {
 		if ch.Late(n) > s.cluster.RepairAfter || n >= ch.Cfg.End || s.clock.Overloaded() {
 			continue

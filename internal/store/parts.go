@@ -3,6 +3,7 @@ package store
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/protocol/paxos"
@@ -17,22 +18,33 @@ import (
 
 // mayLack reports whether p could hear a range's record now, and has had time to answer the last.
 func (s *Store) mayLack(p *health.Peer, r *slots.Range) bool {
+	return s.repeatAt(p, r) <= s.clock.Running()
+}
+
+// repeatAt returns the running time from which that holds.
+func (s *Store) repeatAt(p *health.Peer, r *slots.Range) time.Duration {
 	if !p.Live() {
-		return false
+		return agenda.NotDue
 	}
 	wait := max(policy.Repeat, 3*p.RoundTrip) // its link may have a queue
 	if s.clock.BacklogTime()+p.BacklogTime > 0 {
 		wait = max(wait, policy.RepeatWithBacklog)
 	}
-	return s.clock.RanSince(r.ToldAt[p.Site]) >= wait
+	return r.ToldAt[p.Site] + wait
 }
 
-func (t *track) noteUnsent(a agenda.Age, sp *slots.Span) {
+// noteUnsent puts the channel in line for each peer that may lack a range's record. It returns when to look again.
+func (t *track) noteUnsent(a agenda.Age, sp *slots.Span) time.Duration {
+	now, next := t.ch.Clock.Running(), agenda.NotDue
 	for _, p := range t.ch.MembershipAt(sp.From).Peers {
-		if t.ch.s.mayLack(p, &sp.Val) {
+		at := t.ch.s.repeatAt(p, &sp.Val)
+		if at <= now {
 			p.Unsent.Add(t.ch.ID, a)
+			at = now + policy.Repeat
 		}
+		next = min(next, at)
 	}
+	return next
 }
 
 // serveUnsent sends p its next helping of records, if one is due.

@@ -53,9 +53,11 @@ func (t *track) step(sp *slots.Span) {
 		}
 	}
 	if fetches {
-		scene.Due = min(scene.Due, scene.Now+2*scene.RepairAfter) // to judge the attempt
 		if !ch.catchup.MayBeLeftOut(t.Track, sp.From) {
 			t.transfer.Fetch(sp, wanted, &scene)
+		}
+		if !r.InLine() {
+			scene.Due = min(scene.Due, scene.Now+2*scene.RepairAfter) // to judge the attempt
 		}
 	}
 	mine := r.Mine()
@@ -84,6 +86,11 @@ func (t *track) step(sp *slots.Span) {
 	if lost != r.Lost[r.Me] {
 		r.Lost[r.Me], news = lost, true
 	}
+	alone := !slices.ContainsFunc(membership.Peers[:], (*health.Peer).Live)
+	onlyNewsMoves := alone && r.HasCopy() && mine.Offered() || fetches && scene.Old && r.Queued[policy.BacklogFetch].Has(wanted.From)
+	if !onlyNewsMoves {
+		scene.Due = min(scene.Due, scene.Now+policy.Recheck)
+	}
 	r.Role, r.Lending, r.Supply, r.DueAt = role, lends, scene.Own, scene.Due
 	for _, p := range membership.Peers {
 		switch {
@@ -94,10 +101,10 @@ func (t *track) step(sp *slots.Span) {
 			t.tellPart(p, sp)
 		}
 	}
-	if scene.Old {
-		ch.Due.Wake(agenda.Old, r.DueAt)
-	} else {
-		ch.Due.Wake(agenda.Live, r.DueAt)
+	age := agenda.AgeOf(scene.Old)
+	ch.Due.Wake(age, r.NextLook(age, scene.Now))
+	if !alone {
+		ch.Due.Wake(age, scene.Now+policy.Repeat) // its record may be lost
 	}
 }
 
@@ -106,7 +113,7 @@ func (t *track) scene(sp *slots.Span) policy.Scene {
 	ch, s, last := t.ch, t.ch.s, sp.To-1
 	now, late := s.clock.Running(), ch.Late(last)
 	scene := policy.Scene{
-		Now: now, Due: now + policy.Recheck,
+		Now: now, Due: now + policy.IdleRecheck,
 		Segment: ch.Segment, RepairAfter: s.cluster.RepairAfter, WaitForSite: s.cluster.WaitForSite,
 		Sites: t.ch.routes.SitesOf(t.Track, sp.From), Own: t.supply.Supply(sp), Marks: t.MarksAt(&sp.Val, last) | t.ch.catchup.ResumeMarks(t.Track, sp), Cues: t.ch.cues.CuesOf(t.Track, sp),
 		Slot: gaprule.Slot{Number: sp.From, Late: ch.Late(sp.From), Overdue: late >= ch.Deadline()}, Old: last < ch.LiveFrom(),

@@ -25,6 +25,17 @@ const (
 	Ages
 )
 
+// AgeOf returns Old or Live.
+func AgeOf(old bool) Age {
+	if old {
+		return Old
+	}
+	return Live
+}
+
+// Watch is how often a range that waits for the site's encoder is looked at.
+var Watch = [Ages]time.Duration{Live: policy.Chores, Old: policy.Repeat}
+
 // NotDue is later than any running time.
 const NotDue = time.Duration(math.MaxInt64)
 
@@ -56,6 +67,8 @@ type Entry struct {
 	DueAt      [Ages]time.Duration
 	restsUntil [Ages]time.Duration
 	stale      [Ages]bool // every range in play needs a step
+
+	ChoresAt time.Duration // when the channel's chores are next due
 }
 
 // NewEntry returns the place of a channel that is not due.
@@ -93,6 +106,12 @@ func (e *Entry) WakeAll(now time.Duration) {
 		e.stale[a] = true
 		e.Wake(a, now)
 	}
+}
+
+// Hurry makes the channel's chores due.
+func (e *Entry) Hurry(now time.Duration) {
+	e.ChoresAt = now
+	e.Wake(Live, now)
 }
 
 // Asleep reports whether no visit is planned.

@@ -112,8 +112,18 @@ func (ch *Channel) asks(j joiner) bool {
 	return j.Store != 0 && ch.Clock.Since(j.heardAt) < policy.EchoWithin
 }
 
+// Steady reports whether the store votes, holds nothing back, and has no next voter set and no end coming up.
+func (ch *Channel) Steady() bool {
+	endsSoon := ch.Cfg.End <= ch.SlotAt(ch.Now()+policy.MoveLead)
+	return ch.OnLastSet() && ch.heldBelow == 0 && !endsSoon && ch.proposesNothing()
+}
+
+func (ch *Channel) proposesNothing() bool {
+	return !ch.reconfiguration.Sealed() && ch.joiners == [len(ch.joiners)]joiner{} && ch.dueEnd() == 0 && !ch.turnDue()
+}
+
 func (ch *Channel) tellProposal() {
-	if !ch.reconfiguration.Sealed() && ch.joiners == [len(ch.joiners)]joiner{} && ch.dueEnd() == 0 && !ch.turnDue() {
+	if ch.proposesNothing() {
 		return
 	}
 	last := ch.voterSets.Last()

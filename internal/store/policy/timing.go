@@ -25,10 +25,16 @@ const (
 	MaxBacklogTime = 2500 * time.Millisecond
 	// PutOff is how long after another site's offer a store still has its own encoder hold a slot back.
 	PutOff = 4 * time.Second
-	// Chores is how often a store looks after each channel that it has a share in, and IdleChores each other.
+	// Chores is how often a store looks after a channel on which something is changing. It leaves none for longer than IdleChores.
 	Chores, IdleChores = 100 * time.Millisecond, time.Second
 	// Recheck is the longest that an open slot goes without a step, in case nothing woke it.
 	Recheck = time.Second
+	// IdleRecheck takes its place for a slot that only news can move: its store has no peer, or its bytes wait in the backlog's queue.
+	IdleRecheck = 10 * time.Second
+	// Settle is how long after any change of its peers, plan or statuses a channel counts as steady again.
+	Settle = 1500 * time.Millisecond
+	// StreamLead is how long before a slot begins its streams are ordered. It is inside FlowTime, so that links are hushed in time.
+	StreamLead = 300 * time.Millisecond
 	// Repeat is how long a message has to take effect before it is sent again. It is above any round trip.
 	Repeat = 300 * time.Millisecond
 	// RepeatWhenOverloaded is for a store whose slots are open because work is queueing, and not because messages

@@ -67,6 +67,11 @@ func (ch *Channel) Tell(p *health.Peer, m wire.Message) {
 // Reconsider has every range in play stepped, because something that they all depend on has changed.
 func (ch *Channel) Reconsider() { ch.Due.WakeAll(ch.Clock.Running()) }
 
+// WakeFor has the ranges of slot n's age looked at within so much time.
+func (ch *Channel) WakeFor(n timeline.Slot, within time.Duration) {
+	ch.Due.Wake(agenda.AgeOf(ch.Cfg != nil && n < ch.LiveFrom()), ch.Clock.Running()+within)
+}
+
 // Wipe frees every copy and leaves the channel as it was when it was added. It must have no outcome.
 func (ch *Channel) Wipe() {
 	for _, t := range ch.Tracks {

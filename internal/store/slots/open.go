@@ -31,6 +31,7 @@ func (t *Track) RangeFrom(n, limit timeline.Slot, joins bool) *Span {
 		_, limit = t.open.Hole(n, limit)
 		_, limit = t.ledger.Hole(n, limit)
 		t.open.Set(n, limit, t.newRange())
+		t.Channel.WakeFor(n, policy.Chores) // in case the caller does not step it
 	}
 	t.open.Split(n)
 	if joins {

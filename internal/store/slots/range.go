@@ -8,6 +8,7 @@ import (
 	"lockstep/internal/outcome"
 	"lockstep/internal/protocol/paxos"
 	"lockstep/internal/protocol/wire"
+	"lockstep/internal/store/agenda"
 	"lockstep/internal/store/health"
 	"lockstep/internal/store/policy"
 )
@@ -84,7 +85,7 @@ func (r *Range) HasMedia() bool {
 			return true
 		}
 	}
-	return !r.copies[0].IsGap() || r.InMemory || r.Fetching() || r.Queued != [policy.FetchClasses]outcome.SiteSet{}
+	return !r.copies[0].IsGap() || r.InMemory || r.Fetching() || r.InLine()
 }
 
 // HasNoCopy reports whether a site has said so.
@@ -122,4 +123,18 @@ func (r *Range) KeptBack() bool { return r.CuesDue && r.HasCopy() }
 // AtRisk reports whether peers may take this site's silence for the lack of a copy. One that is kept back is then lent.
 func (r *Range) AtRisk(scene *policy.Scene) bool {
 	return scene.Overdue || slices.ContainsFunc(r.Records[:], func(record paxos.Record) bool { return record.Stage >= paxos.NoCopy })
+}
+
+// InLine reports whether the range waits its turn to fetch. It is stepped when that comes.
+func (r *Range) InLine() bool { return r.Queued != [policy.FetchClasses]outcome.SiteSet{} }
+
+// AwaitsEncoder reports whether the range's next move depends on what the site's encoder may still deliver, which changes with no news.
+func (r *Range) AwaitsEncoder() bool { return !r.HasCopy() && !r.InLine() }
+
+// NextLook returns by when a visit must come to the range, which is of that age.
+func (r *Range) NextLook(a agenda.Age, now time.Duration) time.Duration {
+	if r.AwaitsEncoder() {
+		return min(r.DueAt, now+agenda.Watch[a])
+	}
+	return r.DueAt
 }

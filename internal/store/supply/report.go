@@ -85,6 +85,9 @@ func (ch *Channel) Hear(st ProgressReport) {
 	ch.progressSource.ProgressReport, ch.progressSource.heard, ch.progressSource.heardAt = st, true, ch.Clock.Running()
 	if st.Now != 0 && !stale {
 		ch.noteStated(st.Now)
+		if (st.Now - ch.Now()).Abs() > ch.Segment/4 {
+			ch.Due.Hurry(ch.Clock.Running()) // its chores were planned by the old time
+		}
 		ch.Source.Anchor(ch.Clock.Now, st.Now)
 		ch.ExpectAgain(ch.SlotAt(st.Now) + 1)
 		ch.markIncomplete(st.Incomplete)

@@ -62,6 +62,9 @@ func (t *Track) Delivered() timeline.Slot { return t.delivered }
 
 // NoteRefused says that the store could not keep a copy of a live slot.
 func (ch *Channel) NoteRefused() {
+	if !ch.Refusing() {
+		ch.Due.Hurry(ch.Clock.Running())
+	}
 	ch.progressSource.refusedAt, ch.refusedBelow = ch.Clock.Now.Mono, ch.Slot()
 }
 

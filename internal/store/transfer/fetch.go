@@ -6,7 +6,6 @@ import (
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/outcome"
 	"lockstep/internal/protocol/wire"
-	"lockstep/internal/store/agenda"
 	"lockstep/internal/store/health"
 	"lockstep/internal/store/medialog"
 	"lockstep/internal/store/policy"
@@ -121,7 +120,7 @@ func (t *Track) End(f *Fetch, peersFault bool) {
 		}
 		r.Val.FetchEnded(f.site, wasted, ch.Clock.Running())
 		r.Val.DueAt = ch.Clock.Running()
-		ch.Due.Wake(agenda.Live, r.Val.DueAt)
+		ch.WakeFor(f.Slot, 0)
 	}
 }
 

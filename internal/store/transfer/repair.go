@@ -108,7 +108,7 @@ func (ch *Channel) makeUpFor(from, to timeline.Slot) {
 // TickRepairs puts back in line the repairs that have waited long enough, and starts those that it can.
 func (s *Scheduler) TickRepairs() {
 	if s.book.Clock.Now.Mono >= s.rateDueAt {
-		s.liveRate, s.rateDueAt = s.measureLiveRate(), s.book.Clock.Now.Mono+policy.Chores
+		s.liveRate, s.rateDueAt = s.measureLiveRate(), s.book.Clock.Now.Mono+policy.IdleChores
 	}
 	for ; len(s.asked) > 0 && s.book.Clock.Since(s.asked[0].askedAt) >= policy.Repeat; s.asked = s.asked[1:] {
 		s.repairs = append(s.repairs, s.asked[0])
