@@ -22,6 +22,7 @@ With the last, nothing about keys needs agreement to be safe. If two slots of a 
 - **Voters take turns to ask.** In the simulator a period then costs one request, and not three. When a server takes 9 to 18 s, several sites ask, and each period still had one set.
 - **An offer's record no longer always prevails.** That saved a ballot when only formats differed. It would have let a stale store's keys and blackouts win.
 - **A first key needs two sites with the same wrapping key.** Otherwise one host's mistake could wrap keys that no packager opens, and stop the channel.
+- **The next record is sent before its first slot starts.** At first it went with that slot's offer and outcome. That took no further round trip, but it put 21 KB for each peer and packager into the instant when all slots end.
 - **Only the lead track waits for the first key.** The others are decided meanwhile, and so are at two sites.
 
 ## Sizes
@@ -30,6 +31,9 @@ With three DRMs, a set of four keys takes 23 KB, nearly all of it PlayReady's si
 A store holds three to ten sets, and the records that its ledger names: 2 at `rotate: 10m`, and about 100 at 6 s.
 
 An archive gets one record for each period, and retention does not delete them, since nothing shows that no kept span names one. At `rotate: 10m` that is 53,000 objects and 1.1 GB a year for each channel.
+
+With 30 channels on three cores of a busy machine, `rotate: 6s` took the stores from 0.29 to 0.34 cores in one pair of drills, and from 0.39 to 0.47 in another.
+Median lag went from 139 to 157 ms, and from 154 to 186 ms. That was before records were sent ahead. Thousands of channels have not been tried.
 
 ## What failed
 

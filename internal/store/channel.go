@@ -185,6 +185,7 @@ func (ch *channel) chores() {
 	ch.voters.Aim()
 	ch.retention.WatchRoom()
 	ch.keys.Tend()
+	ch.formats.SendNextRecord()
 	ch.openExpired()
 	ch.routes.JudgeOwnUploads()
 	ch.s.counters.Outranked += ch.comparison.Close()

@@ -7,6 +7,7 @@ import (
 	"lockstep/internal/outcome"
 	"lockstep/internal/plan/config"
 	"lockstep/internal/protocol/presentation"
+	"lockstep/internal/protocol/wire"
 )
 
 // shownSlots are slots that were announced with one presentation record.
@@ -82,5 +83,16 @@ func (w *world) followBlackouts(c *config.Cluster) {
 func (w *world) checkHidden(ch *channel, slots shownSlots, start config.BlackoutStart) {
 	if max(slots.from, start.First) < min(slots.to, start.To) && !slices.ContainsFunc(slots.Blackouts, start.SameStart) {
 		w.failf("slot shown in a blackout", "%s [%d, %d), though the API has reported %+v", ch.Name, slots.from, slots.to, start)
+	}
+}
+
+// noteRecordSent marks whether a record with keys travels before its first slot has ended.
+func (w *world) noteRecordSent(ch *channel, m *wire.Init) {
+	if !ch.Protected() {
+		return
+	}
+	r, err := presentation.Decode(m.Bytes)
+	if err == nil && r.Keys != nil {
+		w.mark(map[bool]string{true: "keys sent ahead", false: "keys sent late"}[w.liveSlot(ch) <= r.Keys.From])
 	}
 }

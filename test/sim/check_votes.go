@@ -37,6 +37,8 @@ func (s *storeNode) checkSaid(hearer int, h wire.Header, items []wire.Item) {
 				s.checkOutcome(ch, track, m.From, m.To, choice.Decree())
 				ch.update(track, m.From, m.To, func(f *fate, _, _ timeline.Slot) { f.inRow = true })
 			}
+		case *wire.Init:
+			s.noteRecordSent(ch, m)
 		case *wire.Late:
 			s.checkLate(ch, m)
 		case *wire.End:

@@ -180,3 +180,14 @@ func TestNewVotersGetKeysAndBlackoutsFromTheOld(t *testing.T) {
 		}
 	})
 }
+
+func TestNoRecordIsSentOnceItsSlotHasEnded(t *testing.T) {
+	playProtected(t, func(w *world, _ *channel) {
+		w.runFor(15 * time.Second)
+		clear(w.marks)
+		w.runFor(30 * time.Second)
+		if w.marks["keys sent ahead"] == 0 || w.marks["keys sent late"] > 0 {
+			w.failf("on the critical path", "%d sent ahead, and %d late", w.marks["keys sent ahead"], w.marks["keys sent late"])
+		}
+	})
+}

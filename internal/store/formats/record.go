@@ -25,7 +25,8 @@ type presenting struct {
 	record   presentation.Record              // its formats
 	inForce  inForce                          // the rest of the record that RecordDigest names
 	declared struct{ from, to timeline.Slot } // the slots whose declarations have been noted
-	recalled bool                             // from the disk
+	ahead    sentAhead
+	recalled bool // from the disk
 	given    [outcome.Sites]givenRecord
 }
 
@@ -86,13 +87,18 @@ func (ch *Channel) saveRecord(from, to timeline.Slot) outcome.Digest {
 	stale := ch.RecordDigest.IsZero() || !now.equal(ch.presenting.inForce)
 	ch.presenting.inForce = now
 	if stale {
-		record := ch.presenting.record
-		record.Keys, record.Blackouts = now.keys, now.blackouts
-		coded := record.Encode()
-		ch.RecordDigest = outcome.DigestOf(coded)
-		ch.lead().KeepNamed(ch.RecordDigest, coded)
+		ch.RecordDigest = ch.keepRecord(now)
 	}
 	return ch.RecordDigest
+}
+
+func (ch *Channel) keepRecord(with inForce) outcome.Digest {
+	record := ch.presenting.record
+	record.Keys, record.Blackouts = with.keys, with.blackouts
+	coded := record.Encode()
+	digest := outcome.DigestOf(coded)
+	ch.lead().KeepNamed(digest, coded)
+	return digest
 }
 
 // Present adds to a scene what a decree that starts here says of its presentation.
@@ -161,7 +167,9 @@ func (t *Track) TellRecord(p *health.Peer, part *wire.Part) {
 		given := givenRecord{d, part.VoterSet}
 		if !d.IsZero() && ch.presenting.given[p.Site] != given {
 			ch.presenting.given[p.Site] = given
-			ch.lead().SendInit(p, d)
+			if given != ch.presenting.ahead.givenRecord {
+				ch.lead().SendInit(p, d)
+			}
 		}
 	}
 }
@@ -179,7 +187,7 @@ func (t *Track) LearnNames(n timeline.Slot, names outcome.Names) bool {
 		return true
 	}
 	for d := range names.Each {
-		if last := t.inits.lastNames; d != last.GapInit() && d != last.Record() {
+		if last := t.inits.lastNames; d != last.GapInit() && d != last.Record() && d != t.ch.presenting.ahead.digest {
 			t.ch.TellPackagers(&wire.Init{Track: t.Index, Digest: d, Bytes: t.Init(d)})
 		}
 	}
