@@ -100,7 +100,7 @@ func (m *menders) tick() {
 		room := member.look(m.cluster, m.began.Add(m.now))
 		if member == m.leader && m.hasQuorum(member) {
 			m.ledAt = m.now
-			due, _ := member.Decide(mend.Plan{Nodes: m.cluster, Channel: m.cluster.Channel}, room)
+			due, _ := member.Decide(room)
 			m.reassign(due)
 		}
 	}
@@ -112,18 +112,14 @@ func (m *mender) look(plan *config.Cluster, now time.Time) *reports.Room {
 	}
 	if m.booked != plan {
 		m.booked = plan
-		var names []string
-		for _, s := range plan.Stores() {
-			names = append(names, s.Name)
-		}
-		m.survey.SetNodes(names)
+		m.survey.SetPlan(plan)
 		for _, ch := range plan.Channels {
-			m.survey.Book(ch.Name, reports.Bookings(plan, ch, now))
+			m.survey.Put(ch, now)
 		}
 	}
 	m.survey.Tick(now)
 	room := m.survey.Room(now)
-	m.Observe(plan, room)
+	m.Observe(room)
 	return room
 }
 

@@ -29,8 +29,29 @@ func (s *Server) Reassign(ctx context.Context, all []draft.Reassignment) (made [
 		return append(first, second...), errors.Join(firstErr, secondErr)
 	case errors.Is(err, errStale):
 		return nil, nil
+	case refused:
+		return nil, Refused{all[0], err}
 	}
 	return nil, err
+}
+
+// Refused is the error for one reassignment that the plan does not take.
+type Refused struct {
+	draft.Reassignment
+	error
+}
+
+// Refusals returns those in an error of Reassign.
+func Refusals(err error) (all []Refused) {
+	switch err := err.(type) { //nolint:errorlint // errors.As would find only the first
+	case Refused:
+		all = append(all, err)
+	case interface{ Unwrap() []error }:
+		for _, part := range err.Unwrap() {
+			all = append(all, Refusals(part)...)
+		}
+	}
+	return all
 }
 
 func (s *Server) reassignAll(ctx context.Context, all []draft.Reassignment) error {

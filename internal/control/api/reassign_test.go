@@ -93,7 +93,7 @@ func TestARefusedReassignmentHoldsUpNoOther(t *testing.T) {
 	made, err := c.members[0].Reassign(t.Context(), []draft.Reassignment{
 		{Channel: "news", Store: "b-store-1"}, good, {Channel: "gone", Store: "a-store-1"}, {Channel: "feed", Encoder: "a-encoder-1"},
 	})
-	if !slices.Equal(made, []draft.Reassignment{good}) || err == nil || strings.Count(err.Error(), "\n") != 2 {
+	if !slices.Equal(made, []draft.Reassignment{good}) || len(Refusals(err)) != 3 {
 		t.Errorf("made %v, with %v", made, err)
 	}
 	c.expectAtFirstSite("a-store-1", "a-store-1", "a-encoder-0")

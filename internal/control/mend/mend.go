@@ -13,6 +13,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -33,18 +34,11 @@ const (
 	lookAhead = 2 * time.Minute
 	// settleTime is how long a node that came up after another went away waits for that one. The hosts of a site do not all start at once.
 	settleTime = time.Minute
-	// retryEvery is how often a channel that found no room looks again.
-	retryEvery = 2 * time.Second
+	// retryEvery is how often a channel that found no room looks again. One that the plan has refused waits for refusalLasts.
+	retryEvery, refusalLasts = 2 * time.Second, 2 * time.Minute
 	// A store takes channels only if this share of its disk would still be free.
 	diskReserve = 0.1
 )
-
-// Plan is the plan as the leader has it.
-type Plan struct {
-	Nodes *config.Cluster
-	// Channel returns an active channel, or nil.
-	Channel func(name string) *config.Channel
-}
 
 // Shortage says that some channels of a failed node have nowhere to go.
 type Shortage struct {
@@ -58,6 +52,28 @@ type Mender struct {
 	Watch
 	paces     [outcome.Sites]*rate.Limiter
 	shortages map[string]shortage // by node
+	refusals  map[move]refusal
+}
+
+// move is a Reassignment without its destination.
+type move struct {
+	channel string
+	site    outcome.Site
+	ofStore bool
+}
+
+type refusal struct {
+	why error
+	at  time.Duration
+}
+
+// NoteRefusal says that the plan has not taken a reassignment, as when a feed's port is in use at the new encoder. For a while the
+// channel then counts as having no room, so that it raises the alarm and does not use up its site's pace.
+func (m *Mender) NoteRefusal(r draft.Reassignment, why error) {
+	if m.refusals == nil {
+		m.refusals = map[move]refusal{}
+	}
+	m.refusals[move{r.Channel, r.Site, r.Store != ""}] = refusal{why, m.running}
 }
 
 type shortage struct {
@@ -65,22 +81,23 @@ type shortage struct {
 	at time.Duration
 }
 
-// Decide returns the reassignments that are due, and what cannot be mended for want of room. Observe must have seen the same nodes.
+// Decide returns the reassignments that are due, and what cannot be mended for want of room. Observe must have seen the same Room.
 //
 // It does nothing while a whole site is out of touch. This member may be the one that is cut off, and otherwise the other two sites
 // carry everything alone and are best left undisturbed.
-func (m *Mender) Decide(plan Plan, room *load.Room) (due []draft.Reassignment, short []Shortage) {
+func (m *Mender) Decide(room *load.Room) (due []draft.Reassignment, short []Shortage) {
 	earlier := m.shortages
 	m.shortages = map[string]shortage{}
-	if plan.Nodes.ManualPlacement || !m.hasEverySite(plan.Nodes) {
+	maps.DeleteFunc(m.refusals, func(_ move, r refusal) bool { return m.running-r.at >= refusalLasts })
+	if room.Nodes.ManualPlacement || !m.hasEverySite(room.Nodes) {
 		return nil, nil
 	}
 	for site := range outcome.Site(outcome.Sites) {
 		if m.paces[site] == nil {
 			m.paces[site] = rate.NewLimiter(sitePace, siteBurst)
 		}
-		for _, name := range slices.Concat(storesOf(plan.Nodes.Sites[site]), encodersOf(plan.Nodes.Sites[site])) {
-			r := relief{Mender: m, plan: plan, room: room, site: site, failed: name, reason: m.Failure(name)}
+		for _, name := range slices.Concat(storesOf(room.Nodes.Sites[site]), encodersOf(room.Nodes.Sites[site])) {
+			r := relief{Mender: m, room: room, site: site, failed: name, reason: m.Failure(name)}
 			if r.reason == "" {
 				continue
 			}
@@ -100,7 +117,6 @@ func (m *Mender) Decide(plan Plan, room *load.Room) (due []draft.Reassignment, s
 // relief takes the channels off one failed node.
 type relief struct {
 	*Mender
-	plan           Plan
 	room           *load.Room
 	site           outcome.Site
 	failed, reason string
@@ -111,7 +127,7 @@ type relief struct {
 }
 
 func (r *relief) run() {
-	c, now := r.plan.Nodes, r.room.Now()
+	c, now := r.room.Nodes, r.room.Now()
 	channels := r.room.Channels(r.failed, load.Period{From: now.Unix(), To: now.Add(lookAhead).Unix()})
 	isStore := c.Store(r.failed) != nil
 	others := r.otherNodes(isStore)
@@ -121,20 +137,21 @@ func (r *relief) run() {
 	takers := r.takers(others)
 	r.disk = map[string]int64{}
 	for _, name := range channels {
-		ch := r.plan.Channel(name)
+		ch := r.room.Active[name]
 		if r.paces[r.site].TokensAt(now) < 1 {
 			return
 		}
 		if ch == nil || ch.SlotFrom(now.Add(config.MinNotice)) >= ch.End {
 			continue
 		}
-		move := draft.Reassignment{Channel: name, Site: r.site, Reason: r.reason}
-		var err error
+		next := draft.Reassignment{Channel: name, Site: r.site, Reason: r.reason}
+		err := r.refusals[move{name, r.site, isStore}].why
 		switch {
+		case err != nil:
 		case isStore && r.mayReplaceStore(ch):
-			move.Store, err = r.pickStore(takers, ch)
+			next.Store, err = r.pickStore(takers, ch)
 		case !isStore && r.mayReplaceEncoder(ch, others):
-			move.Encoder, err = r.pickEncoder(takers, ch)
+			next.Encoder, err = r.pickEncoder(takers, ch)
 		default:
 			continue
 		}
@@ -143,13 +160,13 @@ func (r *relief) run() {
 			continue
 		}
 		r.paces[r.site].AllowN(now, 1)
-		r.due = append(r.due, move)
+		r.due = append(r.due, next)
 	}
 }
 
 // otherNodes returns the site's other nodes of the same role, but for stores that carry no channels now or are to leave.
 func (r *relief) otherNodes(isStore bool) (names []string) {
-	c := r.plan.Nodes
+	c := r.room.Nodes
 	if !isStore {
 		names = encodersOf(c.Sites[r.site])
 	}
@@ -181,7 +198,7 @@ func (r *relief) takers(nodes []string) (takers []string) {
 // voters returns the stores that the plan has for a channel's next slot.
 func (r *relief) voters(ch *config.Channel) (names config.VoterSet) {
 	for site := range outcome.Site(outcome.Sites) {
-		names[site] = r.plan.Nodes.Tenures(site, ch).At(ch.SlotFrom(r.room.Now())).Store
+		names[site] = r.room.Nodes.Tenures(site, ch).At(ch.SlotFrom(r.room.Now())).Store
 	}
 	return names
 }
@@ -198,14 +215,14 @@ func (r *relief) mayReplaceStore(ch *config.Channel) bool {
 
 // mayReplaceEncoder demands the word of the channel's store, which alone would hear the encoder, unless that is dead too.
 func (r *relief) mayReplaceEncoder(ch *config.Channel, others []string) bool {
-	c, store := r.plan.Nodes, r.voters(ch)[r.site]
+	c, store := r.room.Nodes, r.voters(ch)[r.site]
 	canFollow := slices.ContainsFunc(others, func(encoder string) bool { return c.CanCut(r.site, ch, encoder) })
 	hasHadItsSay := r.isWitness(store) || r.nodes[store] != nil && r.isDead(r.nodes[store])
 	return c.EncoderOf(r.site, ch) == r.failed && canFollow && hasHadItsSay
 }
 
 func (r *relief) pickStore(takers []string, ch *config.Channel) (string, error) {
-	need := load.StoreDemand(r.plan.Nodes, ch, ch.SlotAt(r.room.Now()))
+	need := load.StoreDemand(r.room.Nodes, ch, ch.SlotAt(r.room.Now()))
 	roomy := slices.DeleteFunc(slices.Clone(takers), func(store string) bool {
 		n := r.nodes[store]
 		return n.Disk > 0 && float64(n.Used+r.disk[store]+need.Disk) > (1-diskReserve)*float64(n.Disk)
@@ -219,7 +236,7 @@ func (r *relief) pickStore(takers []string, ch *config.Channel) (string, error) 
 }
 
 func (r *relief) pickEncoder(takers []string, ch *config.Channel) (string, error) {
-	able := slices.DeleteFunc(slices.Clone(takers), func(encoder string) bool { return !r.plan.Nodes.CanCut(r.site, ch, encoder) })
+	able := slices.DeleteFunc(slices.Clone(takers), func(encoder string) bool { return !r.room.Nodes.CanCut(r.site, ch, encoder) })
 	return r.pick(able, ch, load.EncoderDemand(ch, ch.SlotAt(r.room.Now())))
 }
 

@@ -1,8 +1,8 @@
 package mend
 
 import (
+	"errors"
 	"fmt"
-	"maps"
 	"slices"
 	"strings"
 	"testing"
@@ -61,7 +61,7 @@ func newRig(t *testing.T, groups int, channels ...int) *rig {
 	for _, node := range plan.Nodes() {
 		r.reports[node.Name] = &load.Report{Cores: 64}
 	}
-	r.survey.SetNodes(slices.Collect(maps.Keys(r.reports)))
+	r.survey.SetPlan(plan)
 	r.book()
 	r.run(time.Minute)
 	return r
@@ -70,7 +70,7 @@ func newRig(t *testing.T, groups int, channels ...int) *rig {
 func (r *rig) book() {
 	r.plan.Place()
 	for _, ch := range r.plan.Channels {
-		r.survey.Book(ch.Name, load.Bookings(r.plan, ch, r.now))
+		r.survey.Put(ch, r.now)
 	}
 }
 
@@ -82,9 +82,9 @@ func (r *rig) run(d time.Duration) {
 			r.report()
 		}
 		room := r.survey.Room(r.now)
-		r.Observe(r.plan, room)
+		r.Observe(room)
 		var due []draft.Reassignment
-		due, r.short = r.Decide(Plan{r.plan, r.plan.Channel}, room)
+		due, r.short = r.Decide(room)
 		for _, move := range due {
 			ch := r.plan.Channel(move.Channel)
 			if move.Store != "" {
@@ -205,6 +205,19 @@ func TestChannelsWaitForRoomAndSaySo(t *testing.T) {
 			t.Errorf("it still says %v", r.short)
 		}
 	}
+}
+
+func TestAReassignmentThatThePlanRefusesCountsAsAShortageUntilItIsTriedAgain(t *testing.T) {
+	r := newRig(t, 2, 2)
+	r.down["a0"] = true
+	r.NoteRefusal(draft.Reassignment{Channel: "ch0-0", Store: "a1"}, errors.New("it has moved too often"))
+	r.run(2 * FailedAfter)
+	r.expect("a1:1")
+	if !slices.Equal(r.short, []Shortage{{"a0", 1, "it has moved too often"}}) {
+		t.Errorf("it says %v", r.short)
+	}
+	r.run(refusalLasts)
+	r.expect("a1:1")
 }
 
 func TestARackIsMendedAtTheSitesPace(t *testing.T) {

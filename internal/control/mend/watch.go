@@ -54,7 +54,7 @@ type node struct {
 func (n *node) inTouch() bool { return n.Heard && n.Silent < load.SilentAfter }
 
 // Observe takes in the newest reports. Call it several times in each load.ReportEvery.
-func (w *Watch) Observe(c *config.Cluster, room *load.Room) {
+func (w *Watch) Observe(room *load.Room) {
 	var passed time.Duration
 	if !w.observed.IsZero() {
 		passed = min(max(room.Now().Sub(w.observed), 0), load.ReportEvery/2)
@@ -62,7 +62,7 @@ func (w *Watch) Observe(c *config.Cluster, room *load.Room) {
 	w.observed, w.running = room.Now(), w.running+passed
 	known := w.nodes
 	w.nodes = make(map[string]*node, len(known))
-	for _, site := range c.Sites {
+	for _, site := range room.Nodes.Sites {
 		var siteSteady time.Duration
 		for _, s := range site.Stores {
 			siteSteady = max(siteSteady, room.Health(s.Name).Steady)

@@ -7,12 +7,11 @@ import (
 	"time"
 
 	"lockstep/internal/base/flight"
+	"lockstep/internal/control/api"
 	"lockstep/internal/control/draft"
 	"lockstep/internal/control/load"
 	"lockstep/internal/control/mend"
 	"lockstep/internal/control/raftlog"
-	"lockstep/internal/control/state"
-	"lockstep/internal/plan/config"
 )
 
 // Mending is a member's account of it. Only the leader mends.
@@ -47,24 +46,18 @@ func (m *member) mendOnce(ctx context.Context) {
 }
 
 func (m *member) mend(ctx context.Context) error {
-	topology := m.state.Topology()
-	if topology == nil {
-		return nil
-	}
-	nodes, err := topology.Parsed()
-	if err != nil {
-		return err
-	}
-	plan := mend.Plan{Nodes: nodes.Nodes(), Channel: func(name string) *config.Channel { return activeChannel(m.state, nodes, name) }}
 	leads := m.Current() && m.Status().Leads()
 	var due []draft.Reassignment
 	var shortages []mend.Shortage
 	var nextMember, why string
 	m.loads.Look(time.Now(), func(room *load.Room) {
-		m.mending.mender.Observe(plan.Nodes, room)
+		if room.Nodes == nil {
+			return
+		}
+		m.mending.mender.Observe(room)
 		if leads {
-			due, shortages = m.mending.mender.Decide(plan, room)
-			nextMember, why = m.mending.mender.NextMember(plan.Nodes)
+			due, shortages = m.mending.mender.Decide(room)
+			nextMember, why = m.mending.mender.NextMember(room.Nodes)
 		}
 	})
 	m.mending.shortages.Store(&shortages)
@@ -80,6 +73,11 @@ func (m *member) mend(ctx context.Context) error {
 func (m *member) reassign(ctx context.Context, due []draft.Reassignment) error {
 	made, err := m.api.Reassign(ctx, due)
 	m.mending.made.Add(int64(len(made)))
+	m.loads.Look(time.Now(), func(*load.Room) {
+		for _, refused := range api.Refusals(err) {
+			m.mending.mender.NoteRefusal(refused.Reassignment, refused)
+		}
+	})
 	counts := map[string]int{}
 	for _, r := range made {
 		counts[r.Reason]++
@@ -88,14 +86,4 @@ func (m *member) reassign(ctx context.Context, due []draft.Reassignment) error {
 		m.Log.Info("channels have been reassigned", "channels", count, "because", reason)
 	}
 	return err
-}
-
-// activeChannel returns nil for one that this release cannot read, too.
-func activeChannel(plan *state.State, nodes *config.Topology, name string) *config.Channel {
-	record := plan.Channel(name)
-	if record == nil || record.Stage != state.Active {
-		return nil
-	}
-	ch, _ := record.Read(nodes)
-	return ch
 }

@@ -103,7 +103,7 @@ func encodersOf(c *config.Cluster, site outcome.Site, got answers, channels []Ch
 		case allTell && toMake[e.Name] > 0:
 			node.worsen(Down, "its stores do not hear it, and it has %s to make", count(toMake[e.Name], "channel"))
 		default:
-			node.worsen(Unheard, "no store that answers has heard from it lately")
+			node.worsen(Unheard, "no store that answers has heard from it lately, as is usual if it has no channel on air")
 		}
 		for _, said := range heard[e.Name] {
 			if i := slices.IndexFunc(said.Inputs, storenode.InputStatus.Troubled); i >= 0 {
