@@ -51,6 +51,11 @@ These are drills on four cores of a machine that was busy with other work. Encod
 | With parts: a member's syncs take 1.5 s | 1 | 2 | 12.1 | 12.0 | 12.7 | 0 |
 | Then the leader's writes fail | 1 | 2 | 12.4 | 12.0 | 13.7 | 0 |
 | Then the next leader and its encoder hang | 1 | 2 | 11.8 | 10.0 | 11.9 | 0 |
+| `mending-disks.yaml`: writes fail at one site | 1 | 4 | 10.5 | 10.1 | 12.6 | 0 |
+| 22 s later a second site's disk crawls | 1 | 4 | 13.1 | 12.7 | 49.3 | 0 |
+| Then the third site's encoder dies | 1 | 4 | | 10.1 | | 0 |
+
+The 49 s shows a limit. A new voter takes no copy of the slots before its own. When a second of their stores fails, they have no third site to go to, and wait for the archives.
 
 We first ran the ten drills five at a time on those cores. Six had bad slots, and two of those never showed as mended. We take that for a lack of processors, since lag was seconds on
 channels that no fault had hit. The table's ten ran two at a time.

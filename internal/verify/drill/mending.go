@@ -119,8 +119,9 @@ func (c checkup) examine(ctx context.Context, p *patient) {
 	if p.voters == 0 && said.Voting && !said.Left && said.Now >= said.VotersFrom {
 		p.voters, p.mendedIn = time.Since(c.began), said.Now
 	}
-	if p.encoders == 0 && said.Delivered > ch.SlotAt(c.began)+1 && !c.step.Hits(plan.EncoderOf(p.site, ch)) {
-		p.encoders = ch.Start(said.Delivered - 1).Sub(c.began)
+	beganAtSource := c.began.Add(said.SourceOffset.Round(time.Second)) // less is the input's delay
+	if p.encoders == 0 && said.Delivered > ch.SlotAt(beganAtSource)+1 && !c.step.Hits(plan.EncoderOf(p.site, ch)) {
+		p.encoders = ch.Start(said.Delivered - 1).Sub(beganAtSource)
 	}
 }
 
