@@ -73,19 +73,40 @@ func isEmpty(w http.ResponseWriter, r *http.Request) bool {
 }
 
 func (n *node) answerUpload(w http.ResponseWriter, r *http.Request, to address, note string, err error) {
-	status := http.StatusOK
-	if err != nil {
-		status, note = causeOf(err).Status, err.Error()
-		channel, track := to.names()
-		n.refused(channel, track, err, "path", r.URL.Path, "from", r.RemoteAddr)
-	} else if to.Channel != nil && !to.External && n.voter.overworked.Load() {
-		status = http.StatusAccepted // it is saved, and the synthetic encoder is to hold back its backlog
-	}
-	if n.metrics.uploads.add(status); note != "" {
-		reply(w, r, status, note)
+	status, message := n.judgeUpload(to, r.URL.Path, r.RemoteAddr, note, err)
+	if message != "" {
+		reply(w, r, status, message)
 	} else {
 		mtls.AnswerAndStay(w, r, status)
 	}
+}
+
+// judgeUpload returns the answer to an upload, and counts it.
+func (n *node) judgeUpload(to address, path, from, note string, err error) (status int, message string) {
+	status = http.StatusOK
+	if err != nil {
+		status, note = causeOf(err).Status, err.Error()
+		channel, track := to.names()
+		n.refused(channel, track, err, "path", path, "from", from)
+	} else if to.Channel != nil && !to.External && n.voter.overworked.Load() {
+		status = http.StatusAccepted // it is saved, and the synthetic encoder is to hold back its backlog
+	}
+	n.metrics.uploads.add(status)
+	return status, note
+}
+
+// admit counts an upload among its track's, unless it is refused unread. The caller takes it off that count in the end.
+func (n *node) admit(to address) (*intake, error) {
+	trouble := n.voter.trouble()
+	if errors.Is(trouble, errSlowVotes) { // after a write that has failed, the upload is read so that it can be lent
+		return nil, trouble
+	}
+	intake := to.intakes[to.track]
+	if intake.uploads.Add(1) > maxUploadsPerTrack {
+		intake.uploads.Add(-1)
+		return nil, refuse(http.StatusServiceUnavailable, "track %s has %d uploads in progress, which is the limit", to.Tracks[to.track].Name, maxUploadsPerTrack)
+	}
+	return intake, nil
 }
 
 // ingest returns once the upload is durable, with a note if it was not a complete copy. passed is
@@ -95,15 +116,11 @@ func (n *node) ingest(r *http.Request, to address, passed bool, read func(*reade
 	if err != nil {
 		return "", err
 	}
-	trouble := n.voter.trouble()
-	if errors.Is(trouble, errSlowVotes) { // after a write that has failed, the upload is read so that it can be lent
-		return "", trouble
+	intake, err := n.admit(to)
+	if err != nil {
+		return "", err
 	}
-	intake := to.intakes[to.track]
 	defer intake.uploads.Add(-1)
-	if intake.uploads.Add(1) > maxUploadsPerTrack {
-		return "", refuse(http.StatusServiceUnavailable, "track %s has %d uploads in progress, which is the limit", to.Tracks[to.track].Name, maxUploadsPerTrack)
-	}
 	u := readers.Get().(*reader)
 	defer readers.Put(u)
 	u.Reset(ingest.Request{
@@ -166,11 +183,19 @@ func readBody(u bodyTaker, buffer []byte, control *http.ResponseController, r *h
 	case errors.Is(err, io.EOF):
 		return u.Close()
 	case errors.Is(err, os.ErrDeadlineExceeded):
-		return refuse(http.StatusRequestTimeout, "the upload stalled; expected a segment to end within %v", patience)
+		return tookTooLong(patience)
 	case errors.As(err, new(refusal)):
 		return err
 	}
-	return refuse(http.StatusBadRequest, "the upload broke off: %w", err)
+	return brokeOff(err)
+}
+
+func tookTooLong(patience time.Duration) error {
+	return refuse(http.StatusRequestTimeout, "the upload stalled; expected a segment to end within %v", patience)
+}
+
+func brokeOff(cause error) error {
+	return refuse(http.StatusBadRequest, "the upload broke off: %w", cause)
 }
 
 // decoded returns a request's body without its content coding.

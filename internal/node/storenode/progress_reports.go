@@ -15,6 +15,7 @@ import (
 	"lockstep/internal/store/policy"
 	"lockstep/internal/transport/mtls"
 	"lockstep/internal/transport/pki"
+	"lockstep/internal/transport/uploads"
 )
 
 // serveProgressReports takes what one of the site's encoders says of its channels. The body is read and
@@ -53,6 +54,7 @@ func (n *node) serveProgressReports(w http.ResponseWriter, r *http.Request) {
 	})
 	_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(policy.ReplyTimeout))
 	w.Header().Set(wire.VersionHeader, monitor.Version())
+	w.Header().Set(uploads.Header, "1")
 	_, _ = w.Write(wire.AppendReplies(nil, replies))
 }
 

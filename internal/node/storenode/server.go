@@ -20,6 +20,7 @@ import (
 	"lockstep/internal/transport/link"
 	"lockstep/internal/transport/pki"
 	"lockstep/internal/transport/trunk"
+	"lockstep/internal/transport/uploads"
 )
 
 const (
@@ -33,6 +34,7 @@ func (n *node) routes() http.Handler {
 		mux.Handle(pattern, pki.Allow(handler, roles...))
 	}
 	allow("POST "+wire.ProgressReportsPath, n.serveProgressReports, pki.Encoder)
+	allow("POST "+uploads.Path, n.serveUploads, pki.Encoder)
 	allow("GET /copies/{channel}/{track}/part/{name}", n.serveCopy, pki.Operator)
 	allow("GET /copies/{channel}/{track}/{name}", n.serveSegment, pki.Store, pki.Packager, pki.Operator)
 	allow("GET "+handoverPrefix+"{channel}/{track}", n.describeRun, pki.Store)

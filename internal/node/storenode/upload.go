@@ -76,6 +76,7 @@ type upload struct {
 	ref    store.Ref
 	node   *node
 	drafts *drafts
+	batch  *uploadBatch // that its stream is gathering; nil if it is a request
 
 	refusal error // the disk has failed it part of the way, and the rest is gathered only to be lent
 }
@@ -106,9 +107,12 @@ func (u *upload) Save(c ingest.Copy, done func(store.Location, error)) {
 	if u.inMemory && u.size >= minReserve {
 		u.node.voter.current().read(func(core *store.Store, now timeline.Instant) { need = core.NeedOf(u.ref, r.digest, now) })
 	}
-	if need == store.NotYet {
+	switch {
+	case need == store.NotYet:
 		u.node.reserves.add(r)
-	} else {
+	case need == store.Needed && u.batch != nil:
+		u.batch.seal(r)
+	default:
 		r.settle(need)
 	}
 }

@@ -25,23 +25,27 @@ type Client struct {
 	// Replied is called with the lock held, for each answer to progress reports. It may be nil.
 	Replied func(store string, all []wire.Reply)
 
-	streams map[*uploader.Upload]chan uploader.Part // uploads that wait for more parts
+	growing map[*uploader.Upload]chan uploader.Part // requests that wait for more parts
+	carried map[*uploader.Upload]*turn              // uploads on streams
 	pools   map[string]*pool
 }
 
 // NewClient returns a Client that works until ctx ends. lock is the one that guards the uploader.
 func NewClient(ctx context.Context, lock sync.Locker, live *config.Live, creds *pki.Credentials) *Client {
-	return &Client{ctx: ctx, lock: lock, live: live, creds: creds, run: rand.Text(), streams: map[*uploader.Upload]chan uploader.Part{}, pools: map[string]*pool{}}
+	return &Client{
+		ctx: ctx, lock: lock, live: live, creds: creds, run: rand.Text(),
+		growing: map[*uploader.Upload]chan uploader.Part{}, carried: map[*uploader.Upload]*turn{}, pools: map[string]*pool{},
+	}
 }
 
 func (c *Client) poolOf(store string) *pool {
 	if c.pools[store] == nil {
 		p := newPool(store, c.live, c.creds)
 		c.pools[store] = p
-		go p.keepStating(c.ctx, func(version string, all []wire.Reply) {
+		go p.keepStating(c.ctx, func(a answer, all []wire.Reply) {
 			c.lock.Lock()
 			defer c.lock.Unlock()
-			p.isOld = version == ""
+			p.isOld, p.streams.accepted = a.version == "", a.streams
 			if c.Replied != nil {
 				c.Replied(store, all)
 			}
@@ -60,11 +64,27 @@ func (c *Client) State(store string, all []wire.ProgressReport) {
 
 // Send is uploader.Options.Send.
 func (c *Client) Send(p uploader.Part) {
-	if parts := c.streams[p.Upload]; parts != nil {
+	if parts := c.growing[p.Upload]; parts != nil {
 		replace(parts, p) // each part holds the whole body so far
 		return
 	}
+	if t := c.carried[p.Upload]; t != nil {
+		t.part = p
+		t.stream.enqueue(t)
+		return
+	}
 	r, pool := &request{part: p, run: c.run}, c.poolOf(p.Store)
+	// An init segment also probes a store that is away, for which it needs a connection of its own.
+	if pool.streams.accepted && !p.Init {
+		c.sendOnStream(pool, r, false)
+	} else {
+		c.sendAlone(pool, r)
+	}
+}
+
+// sendAlone starts an upload as a request of its own.
+func (c *Client) sendAlone(pool *pool, r *request) {
+	p := r.part
 	if p.Last {
 		if pool.whole.add(r); pool.whole.senders < maxWhole {
 			pool.whole.senders++
@@ -73,12 +93,12 @@ func (c *Client) Send(p uploader.Part) {
 		return
 	}
 	r.more = make(chan uploader.Part, 1)
-	c.streams[p.Upload] = r.more
+	c.growing[p.Upload] = r.more
 	go func() {
 		status, message := pool.upload(c.ctx, r)
 		c.lock.Lock()
 		defer c.lock.Unlock()
-		delete(c.streams, p.Upload)
+		delete(c.growing, p.Upload)
 		c.answered(r, status, message)
 	}()
 }

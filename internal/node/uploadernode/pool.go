@@ -28,13 +28,14 @@ const minLife = 10 * time.Minute
 // pool is the connections to one store. A connection carries one request at a time, and has no
 // goroutine while it is idle.
 type pool struct {
-	store string
-	live  *config.Live
-	tls   *tls.Config
-	idle  chan *conn
-	dials chan struct{}
-	whole queue // guarded by the host's lock
-	isOld bool  // likewise
+	store   string
+	live    *config.Live
+	tls     *tls.Config
+	idle    chan *conn
+	dials   chan struct{}
+	whole   queue   // guarded by the host's lock
+	isOld   bool    // likewise
+	streams streams // likewise
 
 	progressReports chan []wire.ProgressReport // the newest that have not gone out
 	closed          chan struct{}
@@ -54,6 +55,7 @@ func newPool(store string, live *config.Live, creds *pki.Credentials) *pool {
 		idle: make(chan *conn, uploader.MaxUploads), dials: make(chan struct{}, maxDials),
 		progressReports: make(chan []wire.ProgressReport, 1), closed: make(chan struct{}),
 	}
+	p.streams.forgetChannels()
 	p.tls.DynamicRecordSizingDisabled = true
 	p.tls.ClientSessionCache = tls.NewLRUClientSessionCache(1)
 	return p

@@ -21,7 +21,7 @@ const statePatience = 5 * time.Second
 //
 // The store takes the end of the last such connection for the encoder's death. So the one on which it
 // last answered stays open until it has answered on another.
-func (p *pool) keepStating(ctx context.Context, replied func(version string, all []wire.Reply)) {
+func (p *pool) keepStating(ctx context.Context, replied func(a answer, all []wire.Reply)) {
 	var c, answered *conn
 	defer func() { c.hangUp(); answered.hangUp() }()
 	for {
@@ -59,7 +59,7 @@ func (c *conn) hangUp() {
 }
 
 // state reports whether the connection can be used again.
-func (c *conn) state(all []wire.ProgressReport, replied func(version string, all []wire.Reply)) bool {
+func (c *conn) state(all []wire.ProgressReport, replied func(a answer, all []wire.Reply)) bool {
 	body := wire.AppendProgressReports(nil, all)
 	post := fmt.Appendf(nil, "POST %s HTTP/1.1\r\nHost: %s\r\n%s: %s\r\nContent-Length: %d\r\n\r\n%s",
 		wire.ProgressReportsPath, c.host, wire.VersionHeader, monitor.Version(), len(body), body)
@@ -68,7 +68,7 @@ func (c *conn) state(all []wire.ProgressReport, replied func(version string, all
 	}
 	a, err := readAnswer(c, wire.MaxProgressReportsSize)
 	if replies, unreadable := wire.ParseReplies(a.body); err == nil && a.status == http.StatusOK && unreadable == nil {
-		replied(a.version, replies)
+		replied(a, replies)
 	}
 	return err == nil && a.reusable
 }

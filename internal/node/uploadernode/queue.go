@@ -28,6 +28,7 @@ type turn struct {
 	slotStart int64 // nanoseconds since 1970; 0 for an init segment
 	channel   uint64
 	until     time.Time
+	carriage  // if it goes on a stream
 }
 
 func (t *turn) Before(other *turn) bool {
@@ -37,12 +38,14 @@ func (t *turn) Before(other *turn) bool {
 	return cmp.Or(cmp.Compare(t.slotStart, other.slotStart), cmp.Compare(t.channel, other.channel)) < 0
 }
 
-func (q *queue) add(r *request) {
+func (q *queue) add(r *request) { q.waiting.Push(newTurn(r)) }
+
+func newTurn(r *request) *turn {
 	t := &turn{request: r, channel: r.part.Channel.ID(), until: time.Now().Add(r.patience())}
 	if !r.part.Init {
 		t.slotStart = r.part.Channel.Start(r.part.Slot).UnixNano()
 	}
-	q.waiting.Push(t)
+	return t
 }
 
 // take returns the next turn, or nil.

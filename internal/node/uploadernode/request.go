@@ -12,6 +12,7 @@ import (
 
 	"lockstep/internal/encoder/uploader"
 	"lockstep/internal/protocol/wire"
+	"lockstep/internal/transport/uploads"
 )
 
 const (
@@ -33,6 +34,7 @@ type answer struct {
 	status   int
 	body     []byte
 	version  string // of the store
+	streams  bool   // it accepts upload streams
 	reusable bool   // the connection is
 }
 
@@ -97,12 +99,18 @@ func (r *request) write(c *conn) error {
 	return nil
 }
 
-// appendHTTPChunk frames what fill appends. An empty chunk would end the body, so it is left out.
+// appendHTTPChunk frames what fill appends.
 func appendHTTPChunk(dst []byte, fill func([]byte) []byte) []byte {
-	const head = "00000000\r\n"
-	start := len(dst)
-	dst = fill(append(dst, head...))
-	size := len(dst) - start - len(head)
+	return endHTTPChunk(fill(beginHTTPChunk(dst)), len(dst))
+}
+
+const chunkHead = "00000000\r\n"
+
+func beginHTTPChunk(dst []byte) []byte { return append(dst, chunkHead...) }
+
+// endHTTPChunk ends the chunk that was begun at start. An empty one would end the body, so it is left out.
+func endHTTPChunk(dst []byte, start int) []byte {
+	size := len(dst) - start - len(chunkHead)
 	if size == 0 {
 		return dst[:start]
 	}
@@ -115,6 +123,10 @@ func (c *conn) send(p []byte, patience time.Duration) error {
 	if err := c.SetDeadline(time.Now().Add(patience)); err != nil {
 		return err
 	}
+	return c.gather(p)
+}
+
+func (c *conn) gather(p []byte) error {
 	return c.socket.Gather(func() error {
 		_, err := c.Write(p)
 		return err
@@ -127,6 +139,7 @@ func readAnswer(c *conn, limit int) (answer, error) {
 		return answer{}, err
 	}
 	a := answer{status: response.StatusCode, version: response.Header.Get(wire.VersionHeader), reusable: !response.Close}
+	a.streams = response.Header.Get(uploads.Header) != ""
 	if response.ContentLength != 0 {
 		a.body, err = io.ReadAll(io.LimitReader(response.Body, int64(limit)))
 		a.reusable = a.reusable && err == nil && len(a.body) < limit

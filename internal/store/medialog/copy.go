@@ -49,14 +49,30 @@ type Copy struct {
 	extents  []extent
 
 	// Once it is sealed.
-	at    Location
-	batch *batch
+	at       Location
+	batch    *batch
+	sealedAt time.Time
 }
 
 // batch is the copies that share one sync.
 type batch struct {
 	done chan struct{}
 	err  error
+}
+
+// await reports whether the sync has ended, by the deadline or before the call.
+func (b *batch) await(deadline time.Time) bool {
+	select {
+	case <-b.done:
+		return true
+	default:
+	}
+	select {
+	case <-b.done:
+		return true
+	case <-time.After(time.Until(deadline)):
+		return false
+	}
 }
 
 // Begin starts a copy, or refuses it with ErrNoRoom or with the disk's recent failure.
@@ -157,7 +173,7 @@ func (c *Copy) Seal() error {
 		l.waiting = &batch{done: make(chan struct{})}
 		wake(l.wakeWriter)
 	}
-	c.batch = l.waiting
+	c.batch, c.sealedAt = l.waiting, time.Now()
 	return nil
 }
 
@@ -167,9 +183,7 @@ func (c *Copy) Commit() (Location, error) {
 	if err := c.Seal(); err != nil {
 		return Location{}, err
 	}
-	select {
-	case <-c.batch.done:
-	case <-time.After(policy.HungDisk):
+	if !c.batch.await(c.sealedAt.Add(policy.HungDisk)) {
 		return Location{}, ErrSlow
 	}
 	if c.batch.err != nil {
@@ -201,6 +215,8 @@ func (c *Copy) awaitRoom(size int) error {
 			return l.failure
 		case l.head+int64(size)-l.written <= l.firm/2:
 			return nil
+		case l.writing() > policy.SyncPatience: // one goroutine may have many copies, and must not wait for each
+			return ErrSlow
 		case timeout == nil:
 			timeout = time.After(policy.SyncPatience)
 		}

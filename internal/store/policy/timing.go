@@ -183,6 +183,8 @@ const (
 	FlushSpacing, SyncSpacing = time.Millisecond, 2 * time.Millisecond
 	// MediaSyncSpacing does the same on a fast disk, where each sync would pad and cover only a few copies.
 	MediaSyncSpacing = 3 * time.Millisecond
+	// AnswerSpacing gathers the answers on an upload stream. No slot waits for them.
+	AnswerSpacing = 10 * time.Millisecond
 	// SyncPatience is how long an upload waits for either log. It is then refused, and its encoder keeps it.
 	SyncPatience = 5 * time.Second
 	// HungDisk is how long a copy waits for its sync, and a store that is told to stop for its disks.
