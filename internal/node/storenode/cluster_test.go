@@ -103,7 +103,7 @@ func eventually(t *testing.T, what string, done func() bool) {
 }
 
 // startCluster returns once a first slot is decided.
-func startCluster(t *testing.T) *cluster {
+func startCluster(t *testing.T, edits ...func(*config.Channel)) *cluster {
 	t.Parallel()
 	port, reservation, err := local.ReservePorts()
 	if err != nil {
@@ -117,6 +117,9 @@ func startCluster(t *testing.T) *cluster {
 	cfg.Channels[0].Tracks = cfg.Channels[0].Tracks[:1]
 	cfg = must(local.Save(filepath.Join(dir, "cluster.yaml"), cfg))
 	must(0, pki.Issue(cfg.Credentials, cfg))
+	for _, edit := range edits {
+		edit(cfg.Channels[0])
+	}
 
 	c := &cluster{t: t, config: config.Fixed(cfg), ch: cfg.Channels[0], next: cfg.Channels[0].First}
 	for i, s := range cfg.Stores() {

@@ -36,6 +36,8 @@ func (s *site) openUploads() *testStream {
 	return ts
 }
 
+func cutByCluster(ch *config.Channel) { ch.External = false }
+
 func frame(kind uploads.Kind, number uint32, body []byte) []byte {
 	return uploads.Append(nil, kind, number, func(b []byte) []byte { return append(b, body...) })
 }
@@ -50,7 +52,7 @@ func (ts *testStream) upload(number uint32, path string, body []byte, then ...up
 }
 
 func TestNoUploadOnAStreamHoldsUpAnother(t *testing.T) {
-	c := startCluster(t)
+	c := startCluster(t, cutByCluster)
 	s, segment := c.sites[0], c.segment()
 	ts, whole := s.openUploads(), segment.Bytes()
 	ts.upload(1, s.ingestPath(), whole[:len(whole)/2])
@@ -76,7 +78,7 @@ func TestAStreamAcknowledgesNothingThatASyncHasFailed(t *testing.T) {
 		"votes": func(s *site) *fault { return &s.votesFault },
 	} {
 		t.Run(name, func(t *testing.T) {
-			c := startCluster(t)
+			c := startCluster(t, cutByCluster)
 			s, segment := c.sites[0], c.segment()
 			ts, release := s.openUploads(), faultOf(s).hang(t)
 			ts.upload(1, s.ingestPath(), segment.Bytes(), uploads.End)
@@ -89,7 +91,7 @@ func TestAStreamAcknowledgesNothingThatASyncHasFailed(t *testing.T) {
 }
 
 func TestUploadsOfAStreamThatBreaksMakeWayForOthers(t *testing.T) {
-	c := startCluster(t)
+	c := startCluster(t, cutByCluster)
 	s := c.sites[0]
 	for range maxUploadsPerTrack / 4 {
 		ts := s.openUploads()
@@ -104,7 +106,7 @@ func TestUploadsOfAStreamThatBreaksMakeWayForOthers(t *testing.T) {
 }
 
 func TestOnlyTheSitesOwnEncodersMayOpenAStream(t *testing.T) {
-	c := startCluster(t)
+	c := startCluster(t, cutByCluster)
 	s := c.sites[0]
 	stranger := c.client(config.IngestName(c.config.Current().Sites[1].Name), s.Store)
 	s.expect(http.StatusForbidden, "expected one at", s.send(stranger, http.MethodPost, uploads.Path, nil))
