@@ -255,3 +255,26 @@ func TestALongRewindReadsEachKeysRecordOnce(t *testing.T) {
 		equal(t, "reads of the archive", r.initsRead.Load(), records)
 	})
 }
+
+func TestSlatesOfPartsAndOfBlackoutsAreEncrypted(t *testing.T) {
+	inParts := func(ch *config.Channel) *config.Channel { return must(withSlate(ch).InParts(timeline.NewRatio(1, 2))) }
+	simulateProtected(t, inParts, func(r *protectedRig) {
+		damaged, hidden, usual := r.edge-4, r.edge-12, r.leadNames
+		record := r.record(r.ch.First)
+		record.Blackouts = []config.Blackout{{From: hidden, To: hidden + 4}}
+		blackedOut := r.name(record)
+		r.gaps[damaged+1], r.leadNames = true, func(n timeline.Slot) outcome.Names {
+			if n == hidden {
+				return blackedOut
+			}
+			return usual(n)
+		}
+		r.list()
+		for _, n := range []timeline.Slot{damaged, hidden} {
+			segment, id := r.get(r.pathIn("slate/", n)), r.key(0, n).ID
+			r.pass(time.Second)
+			body := segment.is(http.StatusOK).Body
+			equal(t, "fragments that name the key", bytes.Count(body, id[:]), bytes.Count(body, []byte("moof")))
+		}
+	})
+}

@@ -19,6 +19,7 @@ func FuzzParse(f *testing.F) {
 		"GET /live/a/b/media.m3u8?_HLS_msn=4 HTTP/1.1\r\nHost: a\r\nAccept-Encoding: gzip\r\n\r\nGET",
 		"\r\nHEAD http://a/b?c HTTP/1.0\nConnection: Keep-Alive\nRange: bytes=1-\nrange: 2\n\n",
 		"POST / HTTP/1.1\r\nHost: a\r\nContent-Length: 3\r\nIf-None-Match: \"a\"\r\n\r\nabc",
+		"POST /a/licence HTTP/1.1\r\nHost: a\r\nContent-Length: 3\r\n\r\nabc",
 		"GET / HTTP/1.1\r\nHost: a\r\nTransfer-Encoding: chunked\r\nConnection: x, close\r\n\r\n0\r\n\r\n",
 		"OPTIONS * HTTP/1.1\r\nHost: a\r\nA: b\r\n c\r\n\r\n",
 	} {

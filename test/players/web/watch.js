@@ -46,15 +46,15 @@ function barCode(frame) {
   return level(0) < 100 ? number : FOREIGN;
 }
 
-/** @param {number} _now @param {VideoFrameCallbackMetadata} shown */
-function onPicture(_now, shown) {
+function onPicture() {
   video.requestVideoFrameCallback(onPicture);
   if (video.readyState < video.HAVE_CURRENT_DATA) return;
   const decoded = video.getVideoPlaybackQuality().totalVideoFrames;
   if (video.mediaKeys) {
     // A page cannot read decrypted pictures, so they are numbered by their time.
-    const number = Math.round(shown.mediaTime * RATE) % 2 ** BITS;
-    return void record.pictures.push({ at: Date.now(), number, time: shown.mediaTime, height: shown.height, decoded });
+    const time = video.currentTime;
+    const number = Math.floor(time * RATE) % 2 ** BITS;
+    return void record.pictures.push({ at: Date.now(), number, time, height: video.videoHeight, decoded });
   }
   // A VideoFrame ties the pixels to their time; the element may move on while it is read.
   const frame = new VideoFrame(video);
