@@ -52,8 +52,8 @@ function onPicture() {
   const decoded = video.getVideoPlaybackQuality().totalVideoFrames;
   if (video.mediaKeys) {
     // A page cannot read decrypted pictures, so they are numbered by their time.
-    const time = video.currentTime;
-    const number = Math.floor(time * RATE) % 2 ** BITS;
+    const index = Math.floor(video.currentTime * RATE);
+    const [number, time] = [index % 2 ** BITS, index / RATE];
     return void record.pictures.push({ at: Date.now(), number, time, height: video.videoHeight, decoded });
   }
   // A VideoFrame ties the pixels to their time; the element may move on while it is read.
