@@ -189,7 +189,7 @@ func (ch *channel) chores() {
 	ch.openExpired()
 	ch.routes.JudgeOwnUploads()
 	ch.s.counters.Outranked += ch.comparison.Close()
-	ch.routes.CompareInputs()
+	ch.routes.CompareRoutes()
 	ch.supply.TendStatuses(ch.routes.Hints())
 	ch.supply.WatchRelief()
 	ch.subscribe()

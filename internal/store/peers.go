@@ -21,6 +21,7 @@ func (s *Store) watchStandings() {
 			changed = append(changed, p)
 		}
 	}
+	s.self.GaugeDisk(s.writing())
 	self := [...]bool{s.self.Started(), s.self.Starting()}
 	ownSuspicion := s.stalled() && s.self.Disk.Impose(s.clock.Now.Mono, policy.FirstSuspicion)
 	selfChanged := self != s.wasStarted || ownSuspicion
@@ -80,16 +81,18 @@ func (s *Store) send(p *health.Peer, body []byte) {
 	p.SentAt = s.clock.Now.Mono
 	s.env.Send(p.Name, wire.Seal(wire.Header{
 		Mine: synced, Yours: p.Stamp, Checked: p.Checked,
-		Sent: s.clock.Running(), Echo: p.Echo, Edition: s.cluster.Edition, GivenUp: p.GivingUp.Ours,
+		Sent: s.clock.Running(), Echo: p.Echo, Held: min(s.clock.Since(p.HeardAt), policy.EchoWithin), Edition: s.cluster.Edition, GivenUp: p.GivingUp.Ours,
 		Starting: s.self.Starting() || s.lostState, LostState: s.lostState, Behind: s.clock.Overloaded(), Stalled: s.stalled(), BacklogTime: s.clock.BacklogTime(),
 		Fullness: s.book.Room.Fullness, Versions: s.gate.Versions(), Paused: s.clock.Uptime() - s.clock.Running(),
 	}, body))
 }
 
 // stalled reports whether a write of votes or of media has been under way for as long as a peer may be silent.
-func (s *Store) stalled() bool {
-	votesStalled := s.commits.BusyFor(s.clock.Now.Mono) > policy.Suspect
-	return (votesStalled || s.book.Room.Writing > policy.Suspect) && !s.clock.Overloaded()
+func (s *Store) stalled() bool { return s.writing() > policy.Suspect && !s.clock.Overloaded() }
+
+// writing returns how long the oldest write of votes or of media has been under way.
+func (s *Store) writing() time.Duration {
+	return max(s.commits.BusyFor(s.clock.Now.Mono), s.book.Room.Writing)
 }
 
 // Writes reports whether the store may put the fields of a version into outcomes. Once true, it stays so.

@@ -18,6 +18,7 @@ type habits struct {
 	sync    time.Duration // the longest that a sync takes
 	tick    time.Duration // how often stores and packagers get to run their timers
 	minPart int
+	chunks  int // see streamChunks
 	leases  bool
 	ordered bool          // links are connections; otherwise they lose, repeat and reorder single envelopes
 	asking  time.Duration // the longest that a viewer waits between requests

@@ -17,10 +17,11 @@ type mediaLog struct {
 	file              uint32 // being written
 	rolled            time.Duration
 	offset            uint32
-	written, rolledAt int64    // bytes
-	unsynced          int64    // the bytes that are not among copies yet
-	pinned            []uint32 // files with a copy that the core has yet to hear of
-	numbers           uint32   // the highest file number used
+	written, rolledAt int64           // bytes
+	unsynced          int64           // the bytes that are not among copies yet
+	pinned            []uint32        // files with a copy that the core has yet to hear of
+	numbers           uint32          // the highest file number used
+	writing           []time.Duration // when each write under way began
 }
 
 // heldCopy is a durable copy, and what has become of it.
@@ -50,7 +51,7 @@ func (c *heldCopy) known() bool {
 
 func (m *mediaLog) open() {
 	m.numbers++
-	m.file, m.pinned, m.unsynced = m.numbers, nil, 0
+	m.file, m.pinned, m.unsynced, m.writing = m.numbers, nil, 0, nil
 }
 
 // writeMedia calls durable once a copy is on the disk. Its file is safe from Release until done.
@@ -68,7 +69,11 @@ func (s *storeNode) writeMedia(ref store.Ref, v outcome.Value, durable func(held
 		at:   s, ch: s.channel(ref.Channel.ID()), track: ref.Track, slot: ref.Slot,
 	}
 	m.pinned, m.unsynced = append(m.pinned, file), m.unsynced+int64(v.Size)
+	began := s.now
+	m.writing = append(m.writing, began)
 	s.later(s.syncTime(s.disk.slowMedia), func() {
+		place := slices.Index(m.writing, began)
+		m.writing = slices.Delete(m.writing, place, place+1)
 		m.copies, m.unsynced = append(m.copies, held), m.unsynced-int64(v.Size)
 		held.ch.update(held.track, held.slot, held.slot+1, func(f *fate, _, _ timeline.Slot) { f.copies = append(slices.Clip(f.copies), held) })
 		durable(held, func() {

@@ -91,7 +91,11 @@ func (s *storeNode) boot() {
 	s.intakes = map[string]*intake{}
 	s.every(store.StateEvery, s.tickAdapter)
 	s.every(s.tick, func() {
-		s.core.SetRoom(s.room())
+		room := s.room()
+		if len(s.media.writing) > 0 {
+			room.Writing = s.now - s.media.writing[0]
+		}
+		s.core.SetRoom(room)
 		s.core.SetCurrent(s.isCurrent())
 		if s.core.Tick(s.instant()); s.trace != nil {
 			s.traceClock()
@@ -192,7 +196,7 @@ func (s *storeNode) Fetch(f store.Fetch) {
 		return
 	}
 	peer := s.processes[f.From].node.(*storeNode)
-	took := s.exchange(s.place, peer.place, s.unstreamed(f)) + s.dice.between(0, peer.disk.slowMedia) + peer.disk.slowReads + max(peer.busyUntil-s.now, 0)
+	took := s.crossing(f, peer) + s.dice.between(0, peer.disk.slowMedia) + peer.disk.slowReads + max(peer.busyUntil-s.now, 0)
 	if took > patience || !s.net.open(s.place, peer.place) || peer.pauses > 0 {
 		fail(patience, true)
 		return

@@ -3,6 +3,7 @@ package storenode
 import (
 	"context"
 	"errors"
+	"sync/atomic"
 	"time"
 
 	"lockstep/internal/media/timeline"
@@ -64,7 +65,6 @@ func rank(f store.Fetch) (trunk.Class, priority, time.Duration) {
 }
 
 // keepTrunks keeps the live trunks warm, from each peer that is in reach and shares a channel.
-// It also tells the core what they have brought.
 func (n *node) keepTrunks(ctx context.Context) {
 	timeline.Every(ctx, policy.WarmEvery, func() {
 		peers := n.lineup.Load().peers
@@ -72,9 +72,16 @@ func (n *node) keepTrunks(ctx context.Context) {
 			if peer := peers[name]; peer.Rate > 0 {
 				n.trunks.Warm(peer)
 			}
-			if bytes := n.arrivedFrom(name).Swap(0); bytes > 0 {
-				n.voter.current().tell(func(core *store.Store, now timeline.Instant) { core.Arrived(name, bytes, now) })
-			}
 		}
 	})
+}
+
+// tellArrivals tells the core what the trunks have brought since the last tick.
+func (n *node) tellArrivals(core *store.Store, now timeline.Instant) {
+	for name, count := range n.arrived.Range {
+		bytes := count.(*atomic.Int64).Swap(0)
+		if bytes > 0 {
+			core.Arrived(name.(string), bytes, now)
+		}
+	}
 }

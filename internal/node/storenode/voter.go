@@ -147,6 +147,7 @@ func (v *voter) keepTime(ctx context.Context) {
 			_ = v.current().do(func(core *store.Store, now timeline.Instant) error {
 				core.SetRoom(room)
 				core.SetCurrent(v.hasCurrentPlan())
+				v.node.tellArrivals(core, now)
 				core.Tick(now)
 				v.overworked.Store(core.Overworked(now))
 				return nil

@@ -42,6 +42,8 @@ type Header struct {
 
 	// Paused is for how long in all a store has not been running since it started. Sent leaves that time out.
 	Paused time.Duration
+	// Held is how long ago a store read the envelope that Echo names. The rest of a round trip is the link's.
+	Held time.Duration
 }
 
 // Uptime returns how long ago the sending store started, by its monotonic clock.
@@ -77,7 +79,7 @@ func (h *Header) code(c *codec.Coder) {
 		codec.Uint(c, &h.Edition)
 	}
 	// An older release may stop before any of the rest.
-	versioned := h.Versions != Versions{} || h.Paused != 0
+	versioned := h.Versions != Versions{} || h.Paused != 0 || h.Held != 0
 	if h.GivenUp != 0 || h.Fullness != Roomy || versioned || c.Reading() && c.More() {
 		codec.Int(c, new(int64)) // three fields that only the second release uses
 		codec.Int(c, new(int64))
@@ -92,8 +94,9 @@ func (h *Header) code(c *codec.Coder) {
 	if versioned || c.Reading() && c.More() {
 		h.Versions.code(c)
 	}
-	if h.Paused != 0 || c.Reading() && c.More() {
+	if h.Paused != 0 || h.Held != 0 || c.Reading() && c.More() {
 		codec.Int(c, &h.Paused)
+		codec.Int(c, &h.Held)
 	}
 }
 

@@ -64,16 +64,44 @@ type Incomplete struct {
 // Hints steer routes. They have no bearing on whether a slot is given up.
 type Hints struct {
 	// Ejects has the sites with which the sender would rather not exchange live bytes, and its own if its encoder is not delivering.
-	Ejects       outcome.SiteSet
-	Unreached    outcome.SiteSet // those whose voters it is not in touch with at all
-	Differ       uint32          // a bit for each track whose copies the sender has found to differ
-	SlowestInput SlowestInput
+	Ejects    outcome.SiteSet
+	Unreached outcome.SiteSet // those whose voters it is not in touch with at all
+	Differ    uint32          // a bit for each track whose copies the sender has found to differ
+	Slow      SlowRoutes
+	Delays    Delays
 }
 
-// SlowestInput names the site whose input is well behind both others'. The one with the highest Version holds.
-type SlowestInput struct {
+// Delays has how slow a store's disk and its links to the channel's other voters are. Each is 0 unless it is slower than usual.
+type Delays struct {
+	Write      time.Duration
+	RoundTrips [outcome.Sites]time.Duration
+}
+
+// Routes is a set of routes: for each sender, some receivers.
+type Routes [outcome.Sites]outcome.SiteSet
+
+// Union returns the routes that are in either set.
+func (r Routes) Union(other Routes) Routes {
+	for sender := range r {
+		r[sender] |= other[sender]
+	}
+	return r
+}
+
+// BothWays returns the sites with which the set joins one in both directions.
+func (r Routes) BothWays(site outcome.Site) (others outcome.SiteSet) {
+	for other := range outcome.Site(outcome.Sites) {
+		if r[site].Has(other) && r[other].Has(site) {
+			others = others.With(other)
+		}
+	}
+	return others
+}
+
+// SlowRoutes names the routes that a channel keeps off, from a slot on. The one with the highest Version holds.
+type SlowRoutes struct {
 	Version uint64
-	Site    outcome.SiteSet // one, or none
+	Routes  Routes
 	From    timeline.Slot
 }
 
@@ -103,10 +131,14 @@ func (m *Status) code(c *codec.Coder) {
 	})
 	codec.Slice(c, &m.Incomplete, maxIncomplete, func(c *codec.Coder, m *Incomplete) { m.code(c) })
 	codec.Uint(c, &m.Differ)
-	codec.Uint(c, &m.SlowestInput.Version)
-	codec.Uint(c, &m.SlowestInput.Site)
-	codec.Int(c, &m.SlowestInput.From)
 	codec.Uint(c, &m.Unreached)
+	codec.Uint(c, &m.Slow.Version)
+	codec.Int(c, &m.Slow.From)
+	codec.Int(c, &m.Delays.Write)
+	for site := range outcome.Sites {
+		codec.Uint(c, &m.Slow.Routes[site])
+		codec.Int(c, &m.Delays.RoundTrips[site])
+	}
 }
 
 func (m *Incomplete) code(c *codec.Coder) {

@@ -53,7 +53,7 @@ func TestASilentPeerIsSuspectedAndThenUnreachable(t *testing.T) {
 		c, p := livePeer()
 		run(c, silence)
 		changed := p.Review()
-		if p.Standing() != want || changed != (want != Ready) || p.UnderGraveSuspicion() != (want == Unreachable) {
+		if p.Standing() != want || changed != (want != Ready) || p.Ejection.Grave(p.clock.Now.Mono) != (want == Unreachable) {
 			t.Errorf("after %v its standing is %d, and changed is %v", silence, p.Standing(), changed)
 		}
 	}
@@ -65,8 +65,8 @@ func TestAStoreThatWasPausedBlamesNobodyAndTrustsNoOldEcho(t *testing.T) {
 	pass(c, time.Minute)
 	p.Hear(&wire.Header{Echo: echo}, true)
 	p.Review()
-	if p.Live() || p.UnderSuspicion() {
-		t.Errorf("live: %v; suspected: %v", p.Live(), p.UnderSuspicion())
+	if p.Live() || p.Ejection.Holds(p.clock.Now.Mono) {
+		t.Errorf("live: %v; suspected: %v", p.Live(), p.Ejection.Holds(p.clock.Now.Mono))
 	}
 }
 

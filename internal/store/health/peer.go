@@ -42,14 +42,19 @@ type Peer struct {
 
 	MetAt time.Duration // LiveSince, in monotonic time
 
+	Ejection Ejection
+
 	clock      *Clock
 	standing   Standing // at the last Review
 	pace       pace
+	onWire     time.Duration // the last round trip, less its wait at the peer
+	trips      period
+	link       gauge
 	inbound    Inbound
 	yield      yield
-	suspicion  Penalty
-	graveUntil time.Duration // the end of its penalty for being stalled or out of reach
 	savedStamp witness.Stamp
+
+	soundAt, queueExpectedUntil time.Duration // monotonic
 
 	// What each is a witness to.
 	Stamp    witness.Stamp // of the peer
@@ -86,7 +91,7 @@ func (p *Peer) Standing() Standing {
 	switch {
 	case !p.Live():
 		return Unreachable
-	case p.clock.RanSince(p.PromptAt) > policy.Suspect:
+	case p.clock.RanSince(max(p.PromptAt, p.yield.bytesAt)) > policy.Suspect: // its heartbeats may be queueing behind its bytes
 		return Suspected
 	case p.Starting:
 		return Starting
@@ -108,7 +113,7 @@ func (p *Peer) Hear(h *wire.Header, knowsUs bool) {
 		p.LiveSince, p.MetAt, p.standing = now, c.Now.Mono, Unreachable
 	}
 	p.HeardUs, p.PromptAt = max(p.HeardUs, h.Echo), now
-	p.RoundTrip = now - p.HeardUs
+	p.RoundTrip, p.onWire = now-p.HeardUs, max(now-h.Echo-h.Held, 0)
 	if !p.Starting {
 		p.ReadyAt = now
 	}
@@ -118,6 +123,7 @@ func (p *Peer) Hear(h *wire.Header, knowsUs bool) {
 
 // Review is called at each tick. It reports whether a store has changed its standing or come under suspicion since the last.
 func (p *Peer) Review() bool {
+	p.gaugeLink()
 	suspected, standing := p.judge(), p.Standing()
 	changed := suspected || p.IsStore && standing != p.standing
 	if changed {

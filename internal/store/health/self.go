@@ -11,7 +11,9 @@ type Self struct {
 	// CannotWrite says that a write of its votes log has failed. It then never trusts its disk again, and only lends.
 	CannotWrite bool
 
-	clock *Clock
+	clock  *Clock
+	writes period
+	disk   gauge
 }
 
 // NewSelf returns that of a store which nobody has vouched for.

@@ -16,7 +16,7 @@ type yield struct {
 	began  time.Duration
 	since  time.Duration // when the first of an unbroken run of failures ended
 
-	flowsUntil time.Duration
+	bytesAt, flowsUntil time.Duration
 }
 
 // NoteFetch takes the end of a fetch for a live window, which began at that running time. failed is only for the peer's own fault.
@@ -42,7 +42,7 @@ func (p *Peer) FetchesFailing() (since time.Duration, failing bool) {
 func (p *Peer) NoteBytes(bytes int64) {
 	now := p.clock.Running()
 	earned := max(p.yield.flowsUntil, now) + policy.TimeAtMinRate(bytes)
-	p.yield.flowsUntil = min(earned, now+policy.LiveSilence)
+	p.yield.bytesAt, p.yield.flowsUntil = now, min(earned, now+policy.LiveSilence)
 }
 
 // FlowsUntil returns the running time until which the bytes so far make up for policy.MinRate.

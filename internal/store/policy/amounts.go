@@ -62,5 +62,5 @@ const (
 	RefillFiles = 4
 )
 
-// Comparisons is how many in a row must show that a site's input has fallen behind, or caught up, since pictures then change.
+// Comparisons is how many in a row must show that a route has become slow, or quick again, since pictures may then change.
 const Comparisons = 3

@@ -13,6 +13,11 @@ import (
 // Each site works the route out alone. Sites that disagree lose time and bytes, and then hold a ballot.
 type Route struct{ Sender, Receiver outcome.Site }
 
+// Order returns the route's ends, and then the third site.
+func (r Route) Order() [outcome.Sites]outcome.Site {
+	return [...]outcome.Site{r.Sender, r.Receiver, 0 + 1 + 2 - r.Sender - r.Receiver}
+}
+
 // Route returns the first pair of sites, in order of preference, that can both vote and do not eject
 // each other. If all such pairs do, the first is as good as any. No site in empty is the sender.
 func (s *Sites) Route(empty outcome.SiteSet) (best Route, found bool) {
@@ -77,7 +82,7 @@ func (p *Peer) ready() bool { return p.Prompt && !p.Starting && !p.FetchFailing 
 // Rank puts the route's ends first in the order, so that a ballot too passes over a site that is ejected.
 func (s *Sites) Rank() {
 	if r, ok := s.Route(0); ok {
-		s.Order = [...]outcome.Site{r.Sender, r.Receiver, 0 + 1 + 2 - r.Sender - r.Receiver}
+		s.Order = r.Order()
 		return
 	}
 	if i := slices.IndexFunc(s.Order[:], func(site outcome.Site) bool { return s.Peers[site].FetchFailing }); i >= 0 {

@@ -89,6 +89,8 @@ const (
 	// LongQueue is how much longer than its best, within PaceMemory, a round trip may take. It allows for
 	// a peer that answers only with its next heartbeat.
 	LongQueue, PaceMemory = Suspect + Heartbeat, time.Minute
+	// TurnTime is how long links may queue after a route has turned in mid-slot. A whole slot of all channels crosses sooner.
+	TurnTime = 1500 * time.Millisecond
 	// StatusRepeat is how often a store sends its status of a channel again, or asks for a peer's, until it is answered.
 	StatusRepeat = time.Second
 
@@ -100,9 +102,15 @@ const (
 	KeyRetry, MaxKeyRetry = time.Second, 8 * time.Second
 	// CompareEvery is how often at most a store compares the source's time at the three sites.
 	CompareEvery = time.Second
-	// Lagging is how far behind both others a site's input must be for it to send no slots, until a quarter of that is
-	// left. Less would gain no more than the longer way to another receiver can cost.
-	Lagging = 60 * time.Millisecond
+	// InputJitter is the largest step in the source's time that is smoothed away. A drift of a quarter of it is told to peers.
+	InputJitter = 60 * time.Millisecond
+	// SlowRoute is how much later than the best pair of sites a route must be for channels to leave it, until half of that is left.
+	SlowRoute = 40 * time.Millisecond
+	// Links and disks within UsualRoundTrip and UsualWrite count as equal. To favour the nearest pair would gain a little in
+	// every slot, but leave more bytes to be moved at once when one of the two is lost.
+	UsualRoundTrip, UsualWrite = 90 * time.Millisecond, 40 * time.Millisecond
+	// GaugePeriod is over how long links and disks are measured. It spans the burst at a slot's end.
+	GaugePeriod = 2 * time.Second
 	// LongBlank is for how long a programme must be black, frozen or silent before operators are told.
 	LongBlank = 10 * time.Second
 	// HandOver is how long a peer has to say that it keeps a copy which a full disk would give up, fetching it first if need be.

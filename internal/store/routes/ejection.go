@@ -3,6 +3,7 @@ package routes
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/outcome"
@@ -15,9 +16,34 @@ import (
 // the cause: a slow link, disk, processor or input all show as a slot that had to wait for it. Each
 // store's status says whom it ejects, so that all three choose the same policy.Route.
 type ejecting struct {
-	late [outcome.Sites]health.Penalty
+	late [outcome.Sites]health.Ejection
 
 	lateSlot timeline.Slot // the last whose own upload began later than a route waits
+
+	followed     [2]followed   // by slot, modulo 2
+	turningUntil time.Duration // monotonic
+}
+
+// followed is the route of one of the lead track's slots.
+type followed struct {
+	slot  timeline.Slot
+	route policy.Route
+}
+
+// Follow notes the route of a slot that is being made. If that has turned, all of the slot so far must cross another link.
+// The queue that this makes is nobody's fault, and to eject a site for it would turn more routes, and so on without end.
+func (ch *Channel) Follow(t *slots.Track, n timeline.Slot, route policy.Route) {
+	if !t.IsLead() {
+		return
+	}
+	last := &ch.ejecting.followed[n&1]
+	if last.slot == n && last.route != route {
+		ch.ejecting.turningUntil = ch.Clock.Now.Mono + policy.TurnTime
+		for _, p := range ch.MembershipAt(n).Peers {
+			p.ExpectQueue()
+		}
+	}
+	*last = followed{n, route}
 }
 
 // Eject passes over sites that were late, and returns how many. One that has just died is passed over anyway, until it is back.
@@ -26,10 +52,10 @@ func (ch *Channel) Eject(tardy outcome.SiteSet, sites *policy.Sites) (count int6
 	now := ch.Clock.Now.Mono
 	for site := range outcome.Site(outcome.Sites) {
 		p := &ch.ejecting.late[site]
-		if !tardy.Has(site) || ch.Clock.Overloaded() || !sites.Peers[site].Prompt || p.Holds(now) {
+		if !tardy.Has(site) || ch.Clock.Overloaded() || !sites.Peers[site].Prompt || p.Holds(now) || now < ch.ejecting.turningUntil {
 			continue
 		}
-		p.Impose(now, policy.FirstEjection)
+		p.Note(now, policy.FirstEjection, false)
 		count++
 		ch.Reconsider()
 	}
@@ -93,20 +119,38 @@ func (ch *Channel) mayPardon() bool {
 	return slot <= 4*policy.Chores || slot/2 <= left && left <= slot*3/4
 }
 
-// suspected returns the sites that the channel ejects for a suspicion, or because they were late. While one is
-// gravely at fault the other is forgiven a queue or a late slot: it is carrying both shares, and to
-// eject it too would make the sick site look no worse.
+// suspected returns the sites that are ejected here. Of two, only the one that is more to blame counts: the other
+// is carrying both shares, and to eject it too would make the sick site look no worse.
 func (ch *Channel) suspected() outcome.SiteSet {
-	var grave, slight outcome.SiteSet
+	var slight, unfed outcome.SiteSet
+	var cause *health.Ejection
 	now := ch.Clock.Now.Mono
-	for i, p := range ch.MembershipAt(ch.Slot()).Peers {
-		switch site := outcome.Site(i); {
-		case p == nil:
-		case p.UnderGraveSuspicion() || ch.Self.Disk.Holds(now):
-			grave = grave.With(site)
-		case p.UnderSuspicion() || ch.ejecting.late[site].Holds(now):
-			slight = slight.With(site)
+	for _, p := range ch.MembershipAt(ch.Slot()).Peers {
+		if p == nil {
+			continue
+		}
+		for _, e := range [...]*health.Ejection{&p.Ejection, &ch.ejecting.late[p.Site]} {
+			switch {
+			case !e.Holds(now):
+			case ch.supply.StatedBy(p).Ejects.Has(p.Site): // it had no share to pass on
+				unfed = unfed.With(p.Site)
+			case cause == nil || e.Explains(cause):
+				cause, slight = e, outcome.SiteSet(0).With(p.Site)
+			case !cause.Explains(e):
+				slight = slight.With(p.Site)
+			}
 		}
 	}
-	return cmp.Or(grave, slight)
+	return cmp.Or(ch.grave(), slight|unfed)
+}
+
+// grave returns the sites that are of no use to this one, which is both if its own disk has stalled.
+func (ch *Channel) grave() (sites outcome.SiteSet) {
+	now := ch.Clock.Now.Mono
+	for _, p := range ch.MembershipAt(ch.Slot()).Peers {
+		if p != nil && (p.Ejection.Grave(now) || ch.Self.Disk.Holds(now)) {
+			sites = sites.With(p.Site)
+		}
+	}
+	return sites
 }

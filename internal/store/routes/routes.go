@@ -2,7 +2,7 @@
 //
 // When encoders differ, one site's copy of each slot must cross to another. [Channel.SitesOf] says how the sites look
 // for that, and policy.Sites.Route picks the pair. A site is passed over if it has been late or is suspected (ejection.go),
-// if its fetches fail (fetches.go), or if its input is the slowest (slowest_input.go). For example, after a slot has had
+// if its fetches fail (fetches.go), or if its input, link or disk is slow (slow.go). For example, after a slot has had
 // to wait for site B, the next ones go from A to C until B's penalty is over.
 //
 // Sites tell each other their [Channel.Hints], so that all three choose alike. None of it bears on what may be decided:
@@ -29,7 +29,7 @@ type Channel struct {
 	Comparison *comparison.Channel
 
 	ejecting ejecting
-	lagging  lagging
+	slow     slowRoutes
 }
 
 // New returns a channel that has nothing against any site.
@@ -38,11 +38,11 @@ func New(encoders *supply.Channel, compared *comparison.Channel) *Channel {
 }
 
 // HearHints takes those of a peer's status that this store must adopt.
-func (ch *Channel) HearHints(hints *wire.Hints) { ch.lagging.adopt(hints.SlowestInput) }
+func (ch *Channel) HearHints(hints *wire.Hints) { ch.slow.adopt(hints.Slow) }
 
 // Hints returns what this store's status should say of routes.
 func (ch *Channel) Hints() wire.Hints {
-	hints := wire.Hints{Ejects: ch.ejectionsToState(), Unreached: ch.unreached(), Differ: ch.supply.OwnHints().Differ, SlowestInput: ch.lagging.SlowestInput}
+	hints := wire.Hints{Ejects: ch.ejectionsToState(), Unreached: ch.unreached(), Differ: ch.supply.OwnHints().Differ, Slow: ch.slow.SlowRoutes, Delays: ch.delays()}
 	if !ch.Clock.Overloaded() {
 		hints.Differ = ch.Differing()
 	}
@@ -50,8 +50,12 @@ func (ch *Channel) Hints() wire.Hints {
 }
 
 // Sites returns how the three voters of slot n look.
-func (ch *Channel) Sites(n timeline.Slot) policy.Sites {
-	sites := policy.Sites{Order: ch.order(n, 1), Peers: ch.Looks(n)}
+func (ch *Channel) Sites(n timeline.Slot) policy.Sites { return ch.sites(n, 0) }
+
+// sites is Sites, but that those in unfit eject themselves as senders.
+func (ch *Channel) sites(n timeline.Slot, unfit outcome.SiteSet) policy.Sites {
+	passedOver := unfit
+	sites := policy.Sites{Peers: ch.Looks(n)}
 	sites.Peers[ch.Site] = policy.Peer{Live: true, Prompt: true, Starting: ch.Self.Starting()}
 	sites.Peers[ch.Site].Ejects = ch.supply.OwnHints().Ejects
 	for site, p := range ch.MembershipAt(n).Peers {
@@ -60,26 +64,29 @@ func (ch *Channel) Sites(n timeline.Slot) policy.Sites {
 			sites.Peers[site].Ejects, sites.Peers[site].Unreached = hints.Ejects, hints.Unreached
 		}
 		sites.Peers[site].Drained = ch.Cluster.Drained(outcome.Site(site), ch.Cfg, n)
-		if site := outcome.Site(site); !ch.Cfg.Trusts(site, n) { // it has nothing to send, whether or not it knows
-			sites.Peers[site].Ejects = sites.Peers[site].Ejects.With(site)
+		look, site := &sites.Peers[site], outcome.Site(site)
+		if unfit.Has(site) || !ch.Cfg.Trusts(site, n) { // it has nothing to send, whether or not it knows
+			look.Ejects = look.Ejects.With(site)
+		}
+		// One slot loads no link. But while a site is away, a slow sender takes its share of the channels that give no order.
+		if !ch.Cfg.Spread() && (look.Ejects.Has(site) || !look.Prompt || look.Starting) {
+			passedOver = passedOver.With(site)
 		}
 	}
+	sites.Order = ch.order(n, passedOver)
+	ejectSlowPairs(&sites, ch.slow.at(n))
 	return sites
 }
 
 // SitesOf is Sites for one track, but that a site whose copy of the slot is incomplete, or whose last was outranked, ejects itself as a sender.
 func (ch *Channel) SitesOf(t *slots.Track, n timeline.Slot) policy.Sites {
-	sites, justLost := ch.Sites(n), ch.Comparison.Losers(t, n-1)
+	unfit := ch.Comparison.Losers(t, n-1)
 	for site := range outcome.Site(outcome.Sites) {
-		if ch.supply.Of(t).IsIncomplete(site, n) || justLost.Has(site) {
-			sites.Peers[site].Ejects = sites.Peers[site].Ejects.With(site)
+		if ch.supply.Of(t).IsIncomplete(site, n) {
+			unfit = unfit.With(site)
 		}
 	}
-	// One slot loads no link, so the slowest-input site need not take its share.
-	if ch.supply.Of(t).IsIncomplete(sites.Order[0], n) {
-		sites.Order = ch.order(n, 2)
-	}
-	return sites
+	return ch.sites(n, unfit)
 }
 
 // Unmatched reports whether the track's bytes must cross between sites: its encoders differ, or

@@ -2,8 +2,11 @@ package routes
 
 import (
 	"testing"
+	"time"
 
+	"lockstep/internal/outcome"
 	"lockstep/internal/protocol/anchor"
+	"lockstep/internal/protocol/wire"
 	"lockstep/internal/store/comparison"
 	"lockstep/internal/store/policy"
 	"lockstep/internal/store/slots/slotstest"
@@ -57,15 +60,54 @@ func TestFailingFetchesCountOnlyWhileTheOtherPeersSucceed(t *testing.T) {
 	}
 }
 
-func TestASiteNamesItsInputTheSlowestOnlyAfterAStreakAndFromALaterSlot(t *testing.T) {
+const ms = time.Millisecond
+
+func TestRoutesBecomeSlowOnlyAfterAStreakAndFromALaterSlot(t *testing.T) {
 	_, ch := newChannel(t)
+	ch.Cfg.First -= policy.Comparisons
 	for range policy.Comparisons {
-		if ch.lagging.Site != 0 {
-			t.Fatal("it names itself too soon")
+		if ch.slow.Version != 0 {
+			t.Fatal("they change too soon")
 		}
-		ch.judgeInput(policy.Lagging)
+		ch.judgeRoutes(&measures{behind: [...]time.Duration{0, -60 * ms, -60 * ms}})
 	}
-	if ch.lagging.at(first+1) != 0 || ch.lagging.at(first+2) != 0b001 {
-		t.Errorf("it states %+v", ch.Hints().SlowestInput)
+	if ch.slow.at(first+1) != (wire.Routes{}) || ch.slow.at(first+2) != (wire.Routes{0b110}) {
+		t.Errorf("it states %+v", ch.Hints().Slow)
+	}
+	for range 2 * policy.Comparisons {
+		ch.judgeRoutes(&measures{})
+	}
+	if ch.slow.Version != 1 {
+		t.Error("they change back with no back-off")
+	}
+}
+
+func TestWhichRoutesAreSlow(t *testing.T) {
+	type three = [outcome.Sites]time.Duration
+	for name, c := range map[string]struct {
+		measures
+		before, want wire.Routes
+	}{
+		"all alike":                  {},
+		"a later input may receive":  {measures: measures{behind: three{0, 50 * ms, 140 * ms}}, want: wire.Routes{2: 0b011}},
+		"unless its lease holds":     {measures: measures{behind: three{0, 110 * ms, 450 * ms}}, want: wire.Routes{0b100, 0b100, 0b011}},
+		"a channel that must move":   {measures: measures{behind: three{0, -450 * ms, -340 * ms}}, want: wire.Routes{0b110, 0b001, 0b011}},
+		"one long link":              {measures: measures{delays: [...]wire.Delays{2: {RoundTrips: three{200 * ms}}}}, want: wire.Routes{0b100, 0, 0b001}},
+		"one slow disk":              {measures: measures{delays: [...]wire.Delays{{Write: 90 * ms}, {}, {}}}, want: wire.Routes{0b110, 0b001, 0b001}},
+		"three busy disks":           {measures: measures{delays: [...]wire.Delays{{Write: 190 * ms}, {Write: 100 * ms}, {Write: 60 * ms}}}},
+		"not slow enough to leave":   {measures: measures{behind: three{2: 30 * ms}}},
+		"nor quick enough to return": {measures: measures{behind: three{2: 30 * ms}}, before: wire.Routes{2: 0b011}, want: wire.Routes{2: 0b011}},
+	} {
+		if got := c.slowRoutes(0, c.before); got != c.want {
+			t.Errorf("%s: %03b; want %03b", name, got, c.want)
+		}
+	}
+}
+
+func TestANewChannelLeavesASlowRouteAtOnce(t *testing.T) {
+	_, ch := newChannel(t)
+	ch.judgeRoutes(&measures{behind: [...]time.Duration{0, time.Second, 0}})
+	if order := ch.order(first+2, 0); order[2] != 1 {
+		t.Errorf("the order is %v", order)
 	}
 }

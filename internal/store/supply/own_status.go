@@ -25,10 +25,10 @@ func (ch *Channel) restate(hints wire.Hints) {
 func (ch *Channel) shift() time.Duration { return ch.Now() - ch.Clock.Uptime() }
 
 // timeHasMoved reports whether the source has jumped since the last status, or has drifted by enough to bear on which
-// site's input is the slowest.
+// routes are slow.
 func (ch *Channel) timeHasMoved() bool {
 	stated := ch.statuses.own.Shift
-	drifted := ch.Differing() != 0 && (ch.usualShift-stated).Abs() >= policy.Lagging/4
+	drifted := ch.Differing() != 0 && (ch.usualShift-stated).Abs() >= policy.InputJitter/4
 	return drifted || (ch.shift()-stated).Abs() > ch.Segment/4
 }
 

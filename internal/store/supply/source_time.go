@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"lockstep/internal/outcome"
-	"lockstep/internal/store/agenda"
 	"lockstep/internal/store/health"
 	"lockstep/internal/store/policy"
 )
@@ -71,15 +70,15 @@ func middle(a, b, c time.Duration) time.Duration { return max(min(a, b), min(max
 
 // Inputs is how this site's input compares with those of the peers that have any.
 type Inputs struct {
-	Peers  int           // how many do
-	Differ uint32        // a bit for each track whose copies one of them has found to differ
-	Behind time.Duration // how far this site is behind the later of them
+	Peers  int                          // how many do
+	Differ uint32                       // a bit for each track whose copies one of them has found to differ
+	Behind [outcome.Sites]time.Duration // how far each of them is behind this site
 }
 
 // ReadInputs reads the source's time from the peers' statuses. A site with no input sets its own by them.
 func (ch *Channel) ReadInputs() Inputs {
 	ch.smoothShift()
-	inputs := Inputs{Behind: agenda.NotDue}
+	var inputs Inputs
 	for _, p := range ch.MembershipAt(ch.Slot()).Peers {
 		ps := ch.statusOf(p)
 		if !p.Live() || !ps.current() || !ps.stated.HasInput {
@@ -89,7 +88,7 @@ func (ch *Channel) ReadInputs() Inputs {
 		ch.takePeerClockOffset(p, there)
 		inputs.Peers++
 		inputs.Differ |= ps.stated.Differ
-		inputs.Behind = min(inputs.Behind, there+p.BestRoundTrip()/2-ch.Now())
+		inputs.Behind[p.Site] = ch.usualShift + ch.Clock.Uptime() - there - max(p.BestRoundTrip(), p.SlowRoundTrips())/2
 	}
 	return inputs
 }
@@ -97,7 +96,7 @@ func (ch *Channel) ReadInputs() Inputs {
 // smoothShift moves usualShift a little way to a new reading, or all the way if that is too far off to be jitter.
 func (ch *Channel) smoothShift() {
 	step := ch.shift() - ch.usualShift
-	if step.Abs() < policy.Lagging {
+	if step.Abs() < policy.InputJitter {
 		step /= 4
 	}
 	ch.usualShift += step

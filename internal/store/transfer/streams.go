@@ -30,7 +30,9 @@ func (t *Track) Subscribe(n timeline.Slot) {
 		contest.Records = r.Val.Records
 	}
 	empty := contest.Empty()
-	switch route, ok := sites.Route(empty); {
+	route, ok := sites.Route(empty)
+	t.ch.routes.Follow(t.Track, n, route)
+	switch {
 	case !ok, contest.Records[route.Sender].Offered(): // a fetch takes over from here
 	case route.Receiver == t.ch.Site:
 		t.Stream(n, outcome.SiteSet(0).With(route.Sender), false)
