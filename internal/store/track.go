@@ -70,6 +70,7 @@ func (s *Store) trackFor(of *slots.Track) *track {
 // decided, or leads to a gap.
 func (ch *channel) openExpired() {
 	ch.supply.OpenText()
+	ch.supply.OpenSkipped()
 	due := ch.OverdueBelow()
 	from := max(ch.opened, ch.LowWatermark.Below)
 	if due <= from {

@@ -40,10 +40,9 @@ func TestPlayersCrossALostPartAndABlackoutOnTheSlate(t *testing.T) {
 	for _, p := range []audience.Player{advised(audience.HLSJS), audience.ShakaHLS, audience.DashJS, audience.ShakaDASH} {
 		players = append(players, choosing(p, "en"))
 	}
-	lost := h.drop(200*time.Millisecond, local.SiteNames[:]...) // the DASH players start before it
-	h.awaitSlots(lost + 3 - h.channel.First)
 	h.seat(h.Viewers(0), players...)
-	h.watchThrough(max(h.now(), from+2))
+	lost := h.drop(200*time.Millisecond, local.SiteNames[:]...)
+	h.watchThrough(max(lost+2, from+2))
 	for i, v := range h.viewers {
 		var said int
 		rig.Must(t, v.Evaluate("new Set(words.map(w => w.text)).size", &said))

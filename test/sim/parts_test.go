@@ -3,6 +3,7 @@ package sim
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"lockstep/test/openbug"
 )
@@ -25,5 +26,32 @@ func TestAShortWindowOfPartsIsAgreedInTime(t *testing.T) {
 		if v := Run(seed, nil).Violation; v != nil {
 			judge.Errorf("seed %d: %v", seed, v)
 		}
+	}
+}
+
+// A player holds three parts, so a part that is listed within two of its end comes in time.
+func TestAPartThatEverySiteLostIsListedBeforePlayersRunDry(t *testing.T) {
+	for _, dead := range []int{0, 1} {
+		t.Run(fmt.Sprint(dead, " sites down"), func(t *testing.T) {
+			t.Parallel()
+			r := play(1, traceOf(1), func(w *world) {
+				buildChannels(w, 6, 4, 1)
+				if dead > 0 {
+					killSite(w, 1)
+					w.observe()
+					w.runFor(15 * time.Second)
+				}
+				for range 8 { // at different moments of a part
+					w.after(200*ms, each(w.sites[:], func(s *site) func() { return add(&s.input.dropped[0], 1) }))
+					w.observe()
+					if lag := w.lagsIn(4070 * ms).worst(); lag > time.Second {
+						t.Errorf("a part was listed %v after its end", lag)
+					}
+				}
+			})
+			if r.Violation != nil || r.Marks["gap judged"] == 0 {
+				t.Errorf("%d gaps; violation: %v", r.Marks["gap judged"], r.Violation)
+			}
+		})
 	}
 }

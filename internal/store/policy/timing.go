@@ -77,6 +77,9 @@ const (
 	// TextGrace is how long after its pictures and sound a slot waits for subtitles, if the last slot's came in time.
 	TextGrace = 100 * time.Millisecond
 
+	// Overtake is how long after a later part has begun an earlier one may still begin, on another connection.
+	Overtake = 100 * time.Millisecond
+
 	// StepIn is how long after a sender's offer the third site, if it is on standby, waits for the receiver's.
 	StepIn = 100 * time.Millisecond
 	// RetryFetch spaces the attempts to get one slot's bytes from one site.

@@ -53,6 +53,7 @@ type Track struct {
 	begun       timeline.Slot // the last slot whose upload began on time
 	delivered   timeline.Slot
 	deliveredAt time.Duration // running time; when delivered last rose
+	passed      [8]passing    // by slot number, modulo their count
 	incompletes incompletes
 	subtitled   subtitled
 }
@@ -110,7 +111,7 @@ func (t *Track) Supply(sp *slots.Span) policy.Supply {
 		return policy.Withheld
 	case pending || t.Uploading(sp.From, sp.To):
 		return policy.Arriving
-	case late >= ch.Deadline() && (ch.spokeOf(sp) || gone):
+	case late >= ch.Deadline() && (ch.spokeOf(sp) || gone), sp.From == last && t.skips(last):
 		return policy.Missing
 	}
 	return policy.Expected
