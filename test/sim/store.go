@@ -211,6 +211,7 @@ func (s *storeNode) Fetch(f store.Fetch) {
 				fail(ms, false)
 				return
 			}
+			s.core.Arrived(f.From, int64(f.Value.Size), s.instant())
 			s.writeMedia(f.Ref, f.Value, func(held *heldCopy, done func()) {
 				s.mark("fetch")
 				s.core.Fetched(f, held.At, s.instant())

@@ -157,12 +157,9 @@ func (c *Contest) blame(sc *Scene, site outcome.Site) {
 	}
 }
 
-// stepsIn reports whether a third site on standby should do what the receiver is slow to. It has the
+// stepsIn reports whether a third site on standby should give the vote that either end of the route is slow to. It has the
 // sender's bytes at hand, so this costs a write to disk, and does not wait for anyone to be suspected.
 func (c *Contest) stepsIn(sc *Scene, r Route) bool {
-	if c.Records[r.Receiver].Offered() {
-		return false
-	}
 	hasBytes := sc.OnStandby && sc.onTime() && c.Me != r.Sender && sc.Standby(r, c.Me).Has(r.Sender)
 	return hasBytes && sc.over(sc.Now-c.offered[r.Sender].at, StepIn)
 }
