@@ -31,7 +31,7 @@ func TestPlayersCrossALostPartAndABlackoutOnTheSlate(t *testing.T) {
 	}})
 	h := &house{Cluster: c, t: t, channel: c.Config.Channels[0].Joined(), output: "uk"}
 	h.awaitSlots(settled)
-	from := h.now() + 9
+	from := h.now() + 10
 	c.Run("channel", "blackout", "start", h.channel.Name, "--outputs", "uk",
 		"--from", h.channel.Start(from).Format(time.RFC3339), "--until", h.channel.Start(from+2).Format(time.RFC3339))
 	c.Config.Channels[0].Blackouts = []config.Blackout{{From: 4 * from, To: 4 * (from + 2), Outputs: []string{"uk"}}}
@@ -42,7 +42,19 @@ func TestPlayersCrossALostPartAndABlackoutOnTheSlate(t *testing.T) {
 	}
 	h.seat(h.Viewers(0), players...)
 	lost := h.drop(200*time.Millisecond, local.SiteNames[:]...)
-	h.watchThrough(max(lost+2, from+2))
+	h.watchThrough(lost + 1)
+	// Shaka may wait a moment at the lost part, whose preload hint fails. A segment's deadline would stall it for over 2 s.
+	waits := map[string]int{}
+	for i, v := range h.viewers {
+		var record audience.Record
+		rig.Must(t, v.Evaluate("record", &record))
+		e := record.Judge(audience.Rate)
+		waits[players[i].Name] = e.Waits
+		if e.Stall > time.Second {
+			t.Errorf("%s stalled for %v at the lost part", players[i].Name, e.Stall)
+		}
+	}
+	h.watchThrough(max(h.now(), from+2))
 	for i, v := range h.viewers {
 		var said int
 		rig.Must(t, v.Evaluate("new Set(words.map(w => w.text)).size", &said))
@@ -54,6 +66,7 @@ func TestPlayersCrossALostPartAndABlackoutOnTheSlate(t *testing.T) {
 		if e.Slates < 60 {
 			return errors.New("it did not show the slate for the blackout")
 		}
+		e.Waits -= waits[p.Name]
 		return seamless(p, e)
 	})
 	verdict()

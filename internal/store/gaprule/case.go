@@ -38,7 +38,7 @@ type Slot struct {
 	Late       time.Duration // the source's time since its end
 	Overdue    bool          // the deadline has passed
 	OverdueFor time.Duration
-	Skipped    bool // it is a part that this site's encoder has gone past, and that ended a part ago at every site
+	Skipped    bool // it is a part that this site's encoder has gone past, and that ended half a part ago at every site
 	Aged       bool // no live manifest waits for it: it has left the window, or had before this site and a peer met
 	Unpaired   bool // it began before this site was well in touch with any peer
 	Overloaded bool // every pair of sites has one that is short of processors

@@ -9,8 +9,11 @@ import (
 )
 
 // A low-latency player holds three parts, so it would stall for a lost part that had a segment's deadline. That deadline is for an encoder
-// that may only be late. One that has gone on to later parts, on time, has skipped the part, and its site says "no copy" one part after its end.
+// that may only be late. One that has gone on to later parts, on time, has skipped the part, and its site says "no copy" half a part after its end.
 // If no site has it by then, it is a gap. journal/lost-parts.md has what that gives up.
+
+// partDeadline is how long after its end a skipped part may still come.
+func (ch *Channel) partDeadline() time.Duration { return ch.Cfg.Duration() / 2 }
 
 // passing is when an encoder went on from a part to a later one.
 type passing struct {
@@ -35,7 +38,7 @@ func (t *Track) skips(n timeline.Slot) bool {
 	if passed.next != n+1 || ch.Refusing() || ch.Clock.Overloaded() || !ch.RanThrough(n) {
 		return false
 	}
-	return ch.Late(n) >= ch.Cfg.Duration() && ch.Clock.RanSince(passed.at) >= policy.Overtake
+	return ch.Late(n) >= ch.partDeadline() && ch.Clock.RanSince(passed.at) >= policy.Overtake
 }
 
 // OpenSkipped starts a range for each part that the encoder has skipped. One that was never begun has none.
@@ -52,17 +55,17 @@ func (ch *Channel) OpenSkipped() {
 	}
 }
 
-// HurryPart says in the scene of a part whether it may be given up before the deadline. A site whose input is later has its part's time too.
+// HurryPart says in the scene of a part whether it may be given up before the deadline. A site whose input is later has until its own.
 func (t *Track) HurryPart(sp *slots.Span, scene *policy.Scene) {
 	ch, n := t.ch, sp.From
 	if !ch.Cfg.HasParts() || t.IsText() || scene.Overdue || sp.To > n+1 || sp.Val.HasMedia() {
 		return
 	}
-	scene.Due = min(scene.Due, scene.Now+max(ch.Cfg.Duration()-scene.Late, policy.Tick))
+	scene.Due = min(scene.Due, scene.Now+max(ch.partDeadline()-scene.Late, policy.Tick))
 	scene.Skipped = t.skips(n)
 	for _, p := range ch.MembershipAt(n).Peers {
 		ps := ch.statusOf(p)
-		if p.Live() && (!ps.current() || ps.sourceNow(ch.Clock) < ch.Cfg.Segment.Times(n+2)) {
+		if p.Live() && (!ps.current() || ps.sourceNow(ch.Clock) < ch.Cfg.Segment.Times(n+1)+ch.partDeadline()) {
 			scene.Skipped = false
 		}
 	}
