@@ -8,7 +8,6 @@ import (
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/protocol/wire"
 	"lockstep/internal/store/policy"
-	"lockstep/test/openbug"
 )
 
 // feed runs for d while each site's progress source states the time, and owes the given slots.
@@ -179,7 +178,7 @@ func TestAHungEncoderHoldsUpNoLiveSlotOnceAPunctualOneIsBack(t *testing.T) {
 		r.check(err)
 	}
 	if got := r.stateOf(101); got != "gap" {
-		openbug.Expect(t, "hung-encoder-stalls-a-window", "is open").Errorf("5 s after its return, the slot is %s", got)
+		t.Errorf("5 s after its return, the slot is %s", got)
 	}
 }
 
@@ -201,6 +200,21 @@ func TestASilentEncoderKeepsLateSlotsWhileItMayFollowOrTheyHoldUpNoWindow(t *tes
 		if got := r.stateOf(101); got != "open" {
 			t.Errorf("%s, and the slot is %s", name, got)
 		}
+	}
+}
+
+func TestTwoSilentEncodersKeepTheirLateSlots(t *testing.T) {
+	r := afterOneSlot(t)
+	for _, silent := range r.hosts[:2] {
+		silent.State(r.ch, ProgressReport{Now: r.now.Wall.Sub(r.ch.Epoch), From: "encoder", Pending: [][]Slots{{{From: 101, To: 102}}}}, r.now)
+	}
+	r.run(9 * time.Second)
+	for range 8 * time.Second / StateEvery {
+		r.hosts[2].State(r.ch, ProgressReport{From: "encoder", Now: r.now.Wall.Sub(r.ch.Epoch)}, r.now)
+		r.run(StateEvery)
+	}
+	if got := r.stateOf(101); got != "open" {
+		t.Errorf("the slot is %s", got)
 	}
 }
 

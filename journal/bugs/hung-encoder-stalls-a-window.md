@@ -1,4 +1,4 @@
-# With one encoder hung and another site down, a short restart of the third encoder stalls live for a window (open)
+# With one encoder hung and another site down, a short restart of the third encoder stalls live for a window
 
 **Found by** a model-run record of clients' requests, in 5 of 5 runs. The third encoder was away for 7 s, and lag reached 18.5 s. `start=` playlists waited until the hung encoder returned. Nothing was lost.
 
@@ -17,6 +17,9 @@ But a hung encoder looks like one that is cut off, and that one keeps everything
 
 Lost media is worse than lateness, so the change was taken out. It also widened [another hole](returning-store-passes-for-punctual.md).
 
-**Not tried.** A [short window](../short-window.md) could pass those slots without giving them up.
+**Fix.** The same, with two limits. The store waits 4 s, which is all that promise 5 leaves. And it does so only for the one silent encoder among the sites in reach: in all three runs above, two were silent.
+What the encoder sends afterwards is now kept as [late copies](../late-copies.md), so no media is lost.
 
-**Test.** `TestAHungEncoderHoldsUpNoLiveSlotOnceAPunctualOneIsBack` is marked. `TestASilentEncoderKeepsLateSlotsWhileItMayFollowOrTheyHoldUpNoWindow` fails with the change that was undone.
+**Cost.** With a site down, an encoder that is cut off for over 4 s longer than the other has gaps in the live window, where live used to wait for it.
+
+**Test.** `TestAHungEncoderHoldsUpNoLiveSlotOnceAPunctualOneIsBack` fails without the fix. `TestASilentEncoderKeepsLateSlotsWhileItMayFollowOrTheyHoldUpNoWindow` and `TestTwoSilentEncodersKeepTheirLateSlots` hold its limits.

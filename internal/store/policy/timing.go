@@ -134,6 +134,8 @@ const (
 	// Comeback is how long after a start, or after two sites meet, live slots wait for copies that encoders have kept.
 	// It leaves their gaps time to be listed within 5 s.
 	Comeback = 3500 * time.Millisecond
+	// FollowWithin is the same for a lone silent encoder, after another site's has come back. The stores are in touch already, so a gap needs less time.
+	FollowWithin = 4 * time.Second
 
 	// RecoverAfter is how long nobody must have had anything to add before a recovery ends.
 	RecoverAfter = 3 * time.Second

@@ -126,7 +126,10 @@ func (ch *Channel) ShortFrom() time.Duration { return -ch.Cfg.Duration() / 4 }
 // A store that is just back does not speak for its progress source: if two others are healthy, they do without its word.
 func (t *Track) passedOver(sp *slots.Span) bool {
 	ch := t.ch
-	if !ch.progressSourceSilent(false) || ch.Clock.JustBack() || ch.Late(sp.From) >= outcome.PauseSlots*ch.Segment || ch.AllOverloaded(sp.From) {
+	if !ch.progressSourceSilent(false) || ch.Clock.JustBack() || ch.AllOverloaded(sp.From) {
+		return false
+	}
+	if ch.Late(sp.From) >= outcome.PauseSlots*ch.Segment && !t.leftBehind(sp) {
 		return false
 	}
 	c := ch.encodersCase(sp.From, &sp.Val)
