@@ -25,6 +25,7 @@ its figures are of that day too. The [manual](../README.md#manual) has today's p
 | [repair](repair.md) | A site waits 250 ms for its own copy before it fetches. Fetching at once moved 155 to 183% of the published bytes. | For differing encoders, by routes |
 | [prefetch](prefetch.md) | A store guessed that it would need a peer's bytes, and fetched them early. | Whole, by routes |
 | [routes](routes.md) | Differing bytes stream from one site to a second by rule, and ballot 0 decides. The worst lag at a site's death fell from 2.1 s to 0.9. | Its transport and the third site's write, by store-cost; finding a sick site, by lag-through-a-loss |
+| [routes-by-time](routes-by-time.md) | Channels keep off routes that measured inputs, links and disks show to be slow. Only `standby` keeps the worst moment of a loss under 600 ms. | |
 | [lag-through-a-loss](lag-through-a-loss.md) | A lapse shuns a sick site as soon as a dead one, and spread preferences stay the default over `standby`. The target of 500 ms at p99.9 was missed. | Its tail and the late site, by late-and-spoiled-inputs |
 | [late-and-spoiled-inputs](late-and-spoiled-inputs.md) | A route turns as soon as a copy is spoiled, and a site whose input lags only receives. With five times the drop-outs, steady p99.9 fell from 1,105 ms to 507. | |
 | [many-small-channels](many-small-channels.md) | Why 4,000 channels failed: four stores were short of processors, and reserves held up small uploads. With 125 channels on 4 cores, one group had p99.9 of 0.7 s through faults. | |
@@ -91,6 +92,7 @@ its figures are of that day too. The [manual](../README.md#manual) has today's p
 | [truthful-manifests](truthful-manifests.md) | Manifests describe the real codecs, languages, peaks and init segments. HLS has no discontinuity at a change of init. | |
 | [order-of-adaptation-sets](order-of-adaptation-sets.md) | An MPD lists first the sets that every player keeps, since dash.js finds its own by place. | |
 | [parts](parts.md) | A part is a small slot, joined only in the origin. hls.js is 1.6 s behind the source. | Its costs, by cost-of-a-part |
+| [lost-parts](lost-parts.md) | A part that every encoder has gone past is a gap half a part after its end, so players do not stall. | |
 | [cost-of-a-part](cost-of-a-part.md) | A segment's parts share an upload, and small live fetches share a request. Parts cost about twice what none do. | |
 | [event-loop](event-loop.md) | Our own event loop serves viewers: three times `net/http`'s playlists, and under 1 KiB for a held reload. | Its leaving TLS to `net/http`, by viewers-tls |
 | [viewers-tls](viewers-tls.md) | TLS and HTTP/2 run in the loop too, at 2.7 times the playlists, and a door refuses handshakes that would make others late. | |
