@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"testing"
 
 	"lockstep/test/openbug"
@@ -12,15 +13,27 @@ func TestASlotThatTheSourceJumpsBackOverIsNoGap(t *testing.T) {
 	}
 }
 
+// expectLate plays a seed that an open bug may make late. Which of the three checks of promise 5 sees that first is chance.
+func expectLate(t *testing.T, bug string, seed uint64) {
+	t.Run(fmt.Sprint(seed), func(t *testing.T) {
+		t.Parallel()
+		switch v := Run(seed, nil).Violation; {
+		case v == nil:
+		case v.Kind == "late" || v.Kind == "late in DASH" || v.Kind == "late for a viewer":
+			openbug.Expect(t, bug, v.Kind).Error(v)
+		default:
+			t.Error(v)
+		}
+	})
+}
+
 func TestTheSeedsThatASweepFoundLateAreOnTime(t *testing.T) {
 	for _, seed := range []uint64{3100012890, 4100003445} {
 		if v := Run(seed, nil).Violation; v != nil {
 			t.Errorf("seed %d: %v", seed, v)
 		}
 	}
-	if v := Run(3100020882, nil).Violation; v != nil {
-		openbug.Expect(t, "busy-stores-come-back-late", "late at").Error(v)
-	}
+	expectLate(t, "busy-stores-come-back-late", 3100020882)
 	for _, seed := range []uint64{3100025885, 2000009104855} {
 		if v := Run(seed, nil).Violation; v != nil {
 			openbug.Expect(t, "busy-stores-late-after-site-loss", ": late").Errorf("seed %d: %v", seed, v)
@@ -29,16 +42,9 @@ func TestTheSeedsThatASweepFoundLateAreOnTime(t *testing.T) {
 	for _, seed := range []uint64{
 		3200001502, 3400026994, 3400031102, 3500009276, 3500035935, 7200004966, 1003400102868, 1003400108955, 2003400206279,
 		8844643, 77301910, 4100024894, 4100037606, 4100045430, 4100069789, 1004100007836, 1007100002271,
-		5100003327, 5100005579, 2005100001618, 2005100005778, 7100011253, 7100017332, 7100017760,
+		5100003327, 5100005579, 2005100001618, 2005100005778, 7100011253, 7100017332, 7100017760, 3400052992, 3500051142,
 	} {
-		if v := Run(seed, nil).Violation; v != nil {
-			openbug.Expect(t, "rare-seeds-late", "late at").Errorf("seed %d: %v", seed, v)
-		}
-	}
-	for _, seed := range []uint64{3400052992, 3500051142} {
-		if v := Run(seed, nil).Violation; v != nil {
-			openbug.Expect(t, "rare-seeds-late", "late for a viewer").Errorf("seed %d: %v", seed, v)
-		}
+		expectLate(t, "rare-seeds-late", seed)
 	}
 	for _, seed := range []uint64{3400046316, 7100021876} {
 		if v := Run(seed, nil).Violation; v != nil {
