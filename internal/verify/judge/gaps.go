@@ -142,23 +142,21 @@ func (t *track) outOfReach(site int, slot int64, decided Time) bool {
 	return h.witnessed(site, end) || h.away[site].longest(end, decided) >= thirdSiteWait
 }
 
-// of returns the part of the account that concerns one channel.
-func (s *Source) of(channel string) *Source {
+// byChannel returns a function that gives the part of the account that concerns one channel.
+func (s *Source) byChannel() func(channel string) *Source {
 	if s == nil {
-		return nil
+		return func(string) *Source { return nil }
 	}
-	var part Source
-	for i := range s.Losses {
-		if name := s.Losses[i].Channel; name == "" || name == channel {
-			part.Losses = append(part.Losses, s.Losses[i])
-		}
+	losses, clocks := map[string][]Loss{}, map[string][]ClockChange{}
+	for _, loss := range s.Losses {
+		losses[loss.Channel] = append(losses[loss.Channel], loss)
 	}
 	for _, change := range s.Clock {
-		if change.Channel == channel {
-			part.Clock = append(part.Clock, change)
-		}
+		clocks[change.Channel] = append(clocks[change.Channel], change)
 	}
-	return &part
+	return func(channel string) *Source {
+		return &Source{Losses: slices.Concat(losses[""], losses[channel]), Clock: clocks[channel]}
+	}
 }
 
 func (s *Source) losses() []Loss {

@@ -55,6 +55,7 @@ type trial struct {
 	lags    lags
 	windows spans
 	grids   map[string]*Grid
+	outages map[string][]int // the positions of those that name a channel; under "", of those that hit all
 	healths map[string]*health
 	sizes   map[string]*sizes // by the track's name
 }
@@ -70,18 +71,23 @@ func Judge(known Faults, files ...*File) (*Report, error) {
 	for _, w := range r.Faults.Windows {
 		tr.windows = append(tr.windows, spanOf(w))
 	}
+	tr.outages = outagesByChannel(r.Faults.Outages)
+	accounts := make([]func(channel string) *Source, len(files))
+	for i, f := range files {
+		accounts[i] = f.Source.byChannel()
+	}
 	tr.lags.byWindow = make([]period, len(tr.windows))
 	for c := range r.Cluster.Channels {
 		ch := &r.Cluster.Channels[c]
 		var playlists []*Playlist
 		var source *Source
-		for _, f := range files {
+		for i, f := range files {
 			seen, err := f.playlists(c)
 			if err != nil {
 				return nil, err
 			}
 			if playlists = append(playlists, seen...); len(seen) > 0 && source == nil {
-				source = f.Source.of(ch.Name)
+				source = accounts[i](ch.Name)
 			}
 		}
 		if len(playlists) > 0 {
@@ -136,17 +142,31 @@ func (tr *trial) gridOf(ch *Channel, t *Track) *Grid {
 	return tr.grids[key]
 }
 
-// healthOf shares one health among channels that the same outages hit.
-func (tr *trial) healthOf(ch *Channel, segment time.Duration) *health {
-	var outages []Outage
-	var numbers []int
-	for i, o := range tr.record.Faults.Outages {
-		if len(o.Channels) == 0 || slices.Contains(o.Channels, ch.Name) {
-			outages, numbers = append(outages, o), append(numbers, i)
+func outagesByChannel(outages []Outage) map[string][]int {
+	positions := map[string][]int{}
+	for i, o := range outages {
+		if len(o.Channels) == 0 {
+			positions[""] = append(positions[""], i)
+		}
+		for _, name := range o.Channels {
+			if name != "" { // which stands for no channel at all
+				positions[name] = append(positions[name], i)
+			}
 		}
 	}
-	key := fmt.Sprint(segment, numbers)
+	return positions
+}
+
+// healthOf shares one health among channels that the same outages hit.
+func (tr *trial) healthOf(ch *Channel, segment time.Duration) *health {
+	positions := slices.Concat(tr.outages[""], tr.outages[ch.Name])
+	slices.Sort(positions)
+	key := fmt.Sprint(segment, positions)
 	if tr.healths[key] == nil {
+		var outages []Outage
+		for _, i := range slices.Compact(positions) {
+			outages = append(outages, tr.record.Faults.Outages[i])
+		}
 		tr.healths[key] = healthOf(&tr.record.Cluster, outages, segment)
 		tr.report.PausedSeconds = max(tr.report.PausedSeconds, tr.healths[key].paused.seconds(tr.record.Start, tr.record.End))
 	}

@@ -93,9 +93,12 @@ func (t *track) judgeOrder() {
 func (t *track) judgeRefusals() {
 	for _, p := range t.playlists {
 		for _, a := range p.Answers {
+			if !a.Refusal() {
+				continue
+			}
 			slot := t.grid.SlotAt(a.Sent)
 			onAir := t.due(t.channel.First, int(a.Origin)) < a.Sent && slot < t.channel.End
-			if a.Refusal() && onAir && !t.health.excused[a.Origin].touches(a.Sent, a.Got+margin) {
+			if onAir && !t.health.excused[a.Origin].touches(a.Sent, a.Got+margin) {
 				if a.Status != http.StatusServiceUnavailable {
 					t.report.Unserved++
 				}
