@@ -33,6 +33,7 @@ type node struct {
 
 	mu   sync.Mutex
 	core *source.Source
+	out  *sender
 }
 
 // Run runs the source until ctx ends.
@@ -50,18 +51,18 @@ func Run(ctx context.Context, live *config.Live, name string, log *slog.Logger) 
 	if err != nil {
 		return err
 	}
-	defer out.socket.Close()
+	defer out.close()
 	listener, err := new(net.ListenConfig).Listen(ctx, "tcp", cmp.Or(cluster.Source.Listen, cluster.Source.Address))
 	if err != nil {
 		return fmt.Errorf("control endpoint: %w", err)
 	}
 
-	out.resolve(cluster)
-	n := &node{live: live, relays: &relay.Relays{Log: log}, core: source.New(cluster, out.send, time.Now())}
+	out.resolve(cluster, true)
+	n := &node{live: live, out: out, relays: &relay.Relays{Log: log}, core: source.New(cluster, out.send, time.Now())}
 	n.relays.Reconfigure(ctx, cluster)
 	n.core.SendCue = out.sendCue
 	reconfigure := func(*config.Cluster) {
-		out.resolve(live.Current())
+		out.resolve(live.Current(), false)
 		n.relays.Reconfigure(ctx, live.Current())
 		n.do(func(now time.Time) { n.core.Reconfigure(live.Current(), now) })
 	}
@@ -75,7 +76,7 @@ func Run(ctx context.Context, live *config.Live, name string, log *slog.Logger) 
 	defer workers.Wait()
 	defer stop()
 	workers.Go(func() { timeline.Every(ctx, sendEvery, func() { n.do(n.core.Advance) }) })
-	workers.Go(func() { timeline.Every(ctx, resolveEvery, func() { out.resolve(live.Current()) }) })
+	workers.Go(func() { timeline.Every(ctx, resolveEvery, func() { out.resolve(live.Current(), true) }) })
 	server := mtls.Server{Credentials: creds, Handler: n.routes(log), Log: log, Timeout: requestTimeout}
 	return server.Serve(ctx, netutil.LimitListener(listener, maxConnections))
 }
@@ -84,4 +85,5 @@ func (n *node) do(f func(now time.Time)) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	f(time.Now())
+	n.out.flush()
 }

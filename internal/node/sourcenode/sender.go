@@ -14,62 +14,143 @@ import (
 	"lockstep/internal/transport/pki"
 )
 
-const resolveEvery = 5 * time.Second
+const (
+	resolveEvery = 5 * time.Second
+	// Most of a large source's time goes to the kernel's sending, so that is shared among so many sockets.
+	lanes = 4
+	// manyFrames is from how many in one flush it is worth waking other threads. That is about 2,000 channels.
+	manyFrames = 1000
+)
 
-// sender puts frames into datagrams. Its socket is not connected, so an encoder that is down is no error.
+// sender puts frames into datagrams. Its sockets are not connected, so an encoder that is down is no error.
+// Only resolve is safe for concurrent use.
 type sender struct {
-	socket     *net.UDPConn
 	creds      *pki.Credentials
 	complaints *monitor.Complaints
 	targets    sync.Map // an encoder's name to its *target
-	datagram   []byte
+	lanes      [lanes]lane
 }
 
 type target struct {
+	name    string
+	given   string // the address in the plan
 	address *net.UDPAddr
 	codec   *feed.Codec
+	lane    *lane
+}
+
+// lane is a socket, and the frames that wait to leave by it.
+type lane struct {
+	socket   *net.UDPConn
+	frames   []feed.Frame
+	batches  []batch
+	datagram []byte
+}
+
+// batch is a lane's frames [from, to), which are for one encoder.
+type batch struct {
+	target   *target
+	from, to int
 }
 
 func newSender(creds *pki.Credentials, log *slog.Logger) (*sender, error) {
-	socket, err := net.ListenUDP("udp", nil)
-	return &sender{socket: socket, creds: creds, complaints: monitor.NewComplaints(log)}, err
+	s := &sender{creds: creds, complaints: monitor.NewComplaints(log)}
+	for i := range s.lanes {
+		socket, err := net.ListenUDP("udp", nil)
+		if err != nil {
+			s.close()
+			return nil, err
+		}
+		s.lanes[i].socket = socket
+	}
+	return s, nil
 }
 
-// resolve looks up the encoders' addresses. One that cannot be found keeps its last.
-func (s *sender) resolve(c *config.Cluster) {
-	for _, site := range c.Sites {
-		for _, e := range site.Encoders {
-			if address, err := net.ResolveUDPAddr("udp", e.Address); err != nil {
-				s.complain(e.Name, err)
-			} else {
-				s.targets.Store(e.Name, &target{address, feed.NewCodec(func() []byte { return s.creds.FeedKey(site.Name) })})
-			}
+func (s *sender) close() {
+	for _, l := range s.lanes {
+		if l.socket != nil {
+			_ = l.socket.Close()
 		}
 	}
 }
 
+// resolve looks up the addresses of the encoders that are new or have moved, or else of all. One that cannot be found keeps its last.
+func (s *sender) resolve(c *config.Cluster, all bool) {
+	count := 0
+	for _, site := range c.Sites {
+		for _, e := range site.Encoders {
+			count++
+			known := s.target(e.Name)
+			if !all && known != nil && known.given == e.Address {
+				continue
+			}
+			address, err := net.ResolveUDPAddr("udp", e.Address)
+			if err != nil {
+				s.complain(e.Name, err)
+				continue
+			}
+			codec := feed.NewCodec(func() []byte { return s.creds.FeedKey(site.Name) })
+			s.targets.Store(e.Name, &target{e.Name, e.Address, address, codec, &s.lanes[count%lanes]})
+		}
+	}
+}
+
+// target returns nil for an encoder whose address has never been found.
+func (s *sender) target(encoder string) *target {
+	found, _ := s.targets.Load(encoder)
+	to, _ := found.(*target)
+	return to
+}
+
+// send keeps frames for the next flush.
 func (s *sender) send(_ outcome.Site, encoder string, frames []feed.Frame) {
-	found, ok := s.targets.Load(encoder)
-	if !ok {
+	to := s.target(encoder)
+	if to == nil {
 		return
 	}
-	to := found.(*target)
-	for some := range slices.Chunk(frames, feed.MaxFrames) {
-		s.write(encoder, to, to.codec.Append(s.datagram[:0], some))
+	l := to.lane
+	l.batches = append(l.batches, batch{to, len(l.frames), len(l.frames) + len(frames)})
+	l.frames = append(l.frames, frames...)
+}
+
+// flush returns once every frame has left. So a slow network holds up the core, which records that as its own lateness.
+func (s *sender) flush() {
+	waiting := 0
+	for i := range s.lanes {
+		waiting += len(s.lanes[i].frames)
 	}
+	var others sync.WaitGroup
+	for i := range s.lanes {
+		if waiting >= manyFrames && i < lanes-1 {
+			others.Go(func() { s.empty(&s.lanes[i]) })
+		} else {
+			s.empty(&s.lanes[i])
+		}
+	}
+	others.Wait()
+}
+
+func (s *sender) empty(l *lane) {
+	for _, b := range l.batches {
+		for some := range slices.Chunk(l.frames[b.from:b.to], feed.MaxFrames) {
+			l.datagram = b.target.codec.Append(l.datagram[:0], some)
+			s.write(b.target, l.datagram)
+		}
+	}
+	l.frames, l.batches = l.frames[:0], l.batches[:0]
 }
 
 func (s *sender) sendCue(encoder string, c feed.Cue) {
-	if found, ok := s.targets.Load(encoder); ok {
-		to := found.(*target)
-		s.write(encoder, to, to.codec.AppendCue(s.datagram[:0], c))
+	to := s.target(encoder)
+	if to != nil {
+		s.write(to, to.codec.AppendCue(nil, c))
 	}
 }
 
-func (s *sender) write(encoder string, to *target, datagram []byte) {
-	s.datagram = datagram
-	if _, err := s.socket.WriteToUDP(datagram, to.address); err != nil {
-		s.complain(encoder, err)
+func (s *sender) write(to *target, datagram []byte) {
+	_, err := to.lane.socket.WriteToUDP(datagram, to.address)
+	if err != nil {
+		s.complain(to.name, err)
 	}
 }
 

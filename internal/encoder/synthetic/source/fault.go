@@ -84,12 +84,16 @@ func (s *Source) resolve(f Fault) (fault, []*channel, error) {
 	}
 	var channels []*channel
 	active.channels = map[*channel]bool{}
+	named := make(map[string]*channel, len(s.channels))
+	for _, ch := range s.channels {
+		named[ch.cfg.Name] = ch
+	}
 	for _, name := range f.Channels {
-		i := slices.IndexFunc(s.channels, func(ch *channel) bool { return ch.cfg.Name == name })
-		if i < 0 {
+		ch := named[name]
+		if ch == nil {
 			return active, nil, fmt.Errorf("the source feeds no channel %q", name)
 		}
-		if ch := s.channels[i]; !active.channels[ch] {
+		if !active.channels[ch] {
 			active.channels[ch], channels = true, append(channels, ch)
 		}
 	}

@@ -8,6 +8,8 @@
 package source
 
 import (
+	"reflect"
+	"slices"
 	"time"
 
 	"lockstep/internal/encoder/synthetic/feed"
@@ -61,29 +63,47 @@ func New(c *config.Cluster, send Send, now time.Time) *Source {
 	return s
 }
 
-// Reconfigure follows a change of the cluster file. Channels that stay lose no frame.
+// Reconfigure follows a change of the plan. Channels that stay lose no frame. No frame leaves meanwhile, and a scheduler
+// makes many changes a second, so a channel that is as it was must cost next to nothing.
 func (s *Source) Reconfigure(c *config.Cluster, now time.Time) {
 	s.Advance(now)
-	known := make(map[uint64]*channel, len(s.channels))
+	known := make(map[string]*channel, len(s.channels))
 	for _, ch := range s.channels {
-		known[ch.cfg.Fingerprint()] = ch
+		known[ch.cfg.Name] = ch
 	}
-	s.cluster, s.channels, s.streams = c, nil, nil
+	sameNodes := s.cluster != nil && reflect.DeepEqual(s.cluster.Source, c.Source) && reflect.DeepEqual(s.cluster.Sites, c.Sites)
+	s.cluster, s.channels, s.streams = c, s.channels[:0], s.streams[:0]
 	for _, cfg := range c.Channels {
 		if cfg.External || c.Source == nil {
 			continue
 		}
-		ch := known[cfg.Fingerprint()]
-		if ch == nil {
-			ch = newChannel(cfg, s.started)
+		ch := known[cfg.Name]
+		if ch == nil || !sameNodes || !isFedAlike(ch.cfg, cfg) {
+			ch = s.configure(ch, cfg)
 		}
-		ch.configure(cfg, c.Source.Seed, s.now)
-		for site := range outcome.Site(outcome.Sites) {
-			ch.outlets[site] = s.outlet(site, c.EncoderOf(site, cfg))
-		}
+		ch.cfg = cfg
 		s.channels, s.streams = append(s.channels, ch), append(s.streams, ch.streams...)
 	}
 	s.reschedule()
+}
+
+// isFedAlike reports whether two states of a channel have the same frames, and the same encoders among the same nodes.
+func isFedAlike(a, b *config.Channel) bool {
+	sameSlots := a.Epoch.Equal(b.Epoch) && a.Segment == b.Segment && a.Offset == b.Offset && a.First == b.First && a.End == b.End
+	sameEncoders := a.Group == b.Group && a.Encoders == b.Encoders && a.Assigned.Encoders == b.Assigned.Encoders
+	return sameSlots && sameEncoders && slices.Equal(a.Tracks, b.Tracks)
+}
+
+// configure returns ch brought up to date, or a new channel if ch is nil or only shares the name.
+func (s *Source) configure(ch *channel, cfg *config.Channel) *channel {
+	if ch == nil || ch.cfg.Fingerprint() != cfg.Fingerprint() {
+		ch = newChannel(cfg, s.started)
+	}
+	ch.configure(cfg, s.cluster.Source.Seed, s.now)
+	for site := range outcome.Site(outcome.Sites) {
+		ch.outlets[site] = s.outlet(site, s.cluster.EncoderOf(site, cfg))
+	}
+	return ch
 }
 
 func (s *Source) outlet(site outcome.Site, encoder string) *outlet {

@@ -252,14 +252,52 @@ func TestTheRecordIsBounded(t *testing.T) {
 	}
 }
 
-// BenchmarkSecond is one second of the reference load.
+func TestEachChangeOfThePlanReachesAChannelThatStays(t *testing.T) {
+	encoders := func(names ...string) (all []config.Encoder) {
+		for _, name := range names {
+			all = append(all, config.Encoder{Name: name})
+		}
+		return all
+	}
+	for want, change := range map[string]func(*config.Cluster){
+		"old":      func(*config.Cluster) {},
+		"assigned": func(c *config.Cluster) { c.Channels[0].Assigned.Encoders[0] = "assigned" },
+		"new":      func(c *config.Cluster) { c.Sites[0].Encoders = encoders("new") },
+		"none":     func(c *config.Cluster) { c.Channels[0].End = c.Channels[0].First },
+	} {
+		before, after := clusterOf(1, [outcome.Sites]config.Input{}), clusterOf(1, [outcome.Sites]config.Input{})
+		before.Sites[0].Encoders, after.Sites[0].Encoders = encoders("old"), encoders("old")
+		change(after)
+		got := "none"
+		s := source.New(before, func(site outcome.Site, encoder string, _ []feed.Frame) {
+			if site == 0 {
+				got = encoder
+			}
+		}, start)
+		s.Reconfigure(after, start)
+		s.Advance(start.Add(100 * ms))
+		if got != want {
+			t.Errorf("frames went to %s, not %s", got, want)
+		}
+	}
+}
+
+// BenchmarkSecond is one second of 10,000 channels.
 func BenchmarkSecond(b *testing.B) {
-	s := source.New(clusterOf(400, local.ReferenceInputs(true)), func(outcome.Site, string, []feed.Frame) {}, start)
+	s := source.New(clusterOf(10_000, local.ReferenceInputs(true)), func(outcome.Site, string, []feed.Frame) {}, start)
 	for now := start; b.Loop(); {
 		for range time.Second / step {
 			now = now.Add(step)
 			s.Advance(now)
 		}
+	}
+}
+
+func BenchmarkReconfigure(b *testing.B) {
+	c := clusterOf(10_000, local.ReferenceInputs(true))
+	s := source.New(c, func(outcome.Site, string, []feed.Frame) {}, start)
+	for b.Loop() {
+		s.Reconfigure(c, start)
 	}
 }
 

@@ -9,8 +9,8 @@ import (
 
 const (
 	grain = time.Millisecond
-	// maxInTransit is about three seconds of 4,000 channels. Further frames are withheld.
-	maxInTransit = 4 << 20
+	// maxInTransit is about three seconds of 10,000 channels. Further frames are withheld.
+	maxInTransit = 8 << 20
 	maxSpare     = 256
 )
 
