@@ -93,7 +93,7 @@ func (u *upCmd) Run(ctx context.Context, log *slog.Logger) (err error) {
 		fmt.Printf("Any edits to %s are not in force: %v\n", local.FileIn(folder.Dir), err)
 	}
 	live := observer.Follow(ctx)
-	cluster.Config = live.Current()
+	cluster.Config, cluster.Waiting = live.Current(), os.Stdout
 	if err := cluster.AwaitLive(ctx); ctx.Err() != nil {
 		return nil
 	} else if err != nil {
@@ -179,7 +179,7 @@ func (u *upCmd) generate(ctx context.Context, folder *local.Folder) (_ *config.C
 	channels := *cmp.Or(u.Channels, new(upChannels))
 	plan := local.Plan{
 		Layout: local.Loopback(local.Size{}.For(channels)), Dir: folder.Dir, Port: *cmp.Or(u.Port, new(upPort)),
-		Channels: channels, BitrateScale: *cmp.Or(u.BitrateScale, new(upBitrateScale)), Start: time.Now().Add(local.StartLead),
+		Channels: channels, BitrateScale: *cmp.Or(u.BitrateScale, new(upBitrateScale)), Start: local.StartOf(channels),
 		Seed: rand.Uint64(), Differ: u.Differ, Part: timeline.Ratio(u.Part),
 	}
 	cfg, err := local.Generate(plan)

@@ -172,3 +172,22 @@ func TestUpRunsTheExampleFile(t *testing.T) {
 		t.Errorf("%v\n%s", err, output)
 	}
 }
+
+func TestUpComesUpThoughTheLiveOutputNeedsASecret(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	secrets, file := filepath.Join(dir, "secrets"), filepath.Join(dir, "own.yaml")
+	rig.Must(t, os.WriteFile(secrets, []byte(strings.Repeat("s", 32)+"\n"), 0o600))
+	c, err := local.Generate(local.Plan{Layout: local.Loopback(local.Size{}), Dir: dir, Port: rig.Ports(t), Channels: 1, BitrateScale: 0.01, Start: local.StartOf(1)})
+	rig.Must(t, err)
+	c.Outputs = []config.Output{{Name: config.LiveOutput, SecretsFile: secrets}}
+	_, err = local.Save(file, c)
+	rig.Must(t, err)
+	_, d := rig.Up(t, rig.Binary(t), t.TempDir(), "--config", file)
+	answer, err := http.Get(named(t, d, "north-packager-1").URL + "/live/ch001/master.m3u8")
+	rig.Must(t, err)
+	defer answer.Body.Close()
+	if answer.StatusCode != http.StatusForbidden {
+		t.Errorf("a viewer with no secret got %s", answer.Status)
+	}
+}

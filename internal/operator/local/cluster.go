@@ -1,8 +1,11 @@
 package local
 
 import (
+	"io"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
+	"time"
 
 	"lockstep/internal/plan/config"
 )
@@ -11,6 +14,9 @@ import (
 type Cluster struct {
 	Config    *config.Cluster
 	Processes Processes
+	Waiting   io.Writer // if set, a long AwaitLive says here what it waits for
+
+	told atomic.Pointer[time.Time] // when it last did
 }
 
 // Processes is some of a cluster's nodes.

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"reflect"
 	"strconv"
 	"strings"
 	"time"
@@ -25,10 +26,13 @@ const (
 	// askedAtOnce is how many channels a packager is asked for at a time. Each answer takes it a
 	// round trip to the stores.
 	askedAtOnce = 64
+	// tellEvery is how often a wait says what it is for.
+	tellEvery = 10 * time.Second
 )
 
 // AwaitLive returns once every store and packager has started, and every packager lists a new segment of
 // each of its owner channels that the source is feeding. It fails if a process ends first, or ctx does.
+// If the output "live" has secrets, a filter or a delay, it takes the packagers' word that a new slot is listed.
 func (c *Cluster) AwaitLive(ctx context.Context) error {
 	// Viewers' certificates are for public names, and these are our own children.
 	client := &http.Client{Timeout: 10 * time.Second, Transport: &http.Transport{
@@ -42,6 +46,7 @@ func (c *Cluster) AwaitLive(ctx context.Context) error {
 	}
 
 	began := time.Now() // a resumed cluster first lists its earlier life
+	c.told.Store(&began)
 	group, ctx := errgroup.WithContext(ctx)
 	for _, p := range c.Processes.Of("packager") {
 		group.Go(func() error {
@@ -51,6 +56,10 @@ func (c *Cluster) AwaitLive(ctx context.Context) error {
 			// A packager keeps renewing leases for a channel that it was asked for. To ask for thousands
 			// would load the cluster more than its viewers do.
 			own := c.Config.ShareOf(p.Name).Channels
+			if !showsEverything(c.Config) {
+				_, err := c.awaitEdges(ctx, creds, p, own, began)
+				return err
+			}
 			first := min(len(own), askedAtOnce)
 			if err := c.awaitPlaylists(ctx, client, p, own[:first], began); err != nil {
 				return err
@@ -69,6 +78,12 @@ func (c *Cluster) AwaitLive(ctx context.Context) error {
 		return err
 	}
 	return c.Processes.Failure()
+}
+
+// showsEverything reports whether anyone may ask /live/ for any track's newest segment.
+func showsEverything(c *config.Cluster) bool {
+	live, _ := c.Output(config.LiveOutput)
+	return reflect.DeepEqual(live, config.Output{Name: live.Name, Window: live.Window})
 }
 
 func (c *Cluster) awaitPlaylists(ctx context.Context, client *http.Client, p *Process, channels []*config.Channel, since time.Time) error {
@@ -101,12 +116,17 @@ func (c *Cluster) awaitEdges(ctx context.Context, creds *pki.Credentials, p *Pro
 			edges[e.Name] = e
 		}
 		doubtful = nil
+		missing := 0
 		for _, ch := range channels {
-			if e := edges[ch.Name]; fed(ch) && (!e.Listed || e.Edge < ch.SlotAt(since)) {
-				return fmt.Errorf("%s lists no new slot of %s yet", p.Name, ch.Name)
+			e := edges[ch.Name]
+			if fed(ch) && (!e.Listed || e.Edge < ch.SlotAt(since)) {
+				missing++
 			} else if e.Gaps > 0 {
 				doubtful = append(doubtful, ch)
 			}
+		}
+		if missing > 0 {
+			return fmt.Errorf("%s lists no new slot of %d channels yet", p.Name, missing)
 		}
 		return nil
 	})
@@ -129,6 +149,7 @@ func fed(ch *config.Channel) bool {
 
 func (c *Cluster) retry(ctx context.Context, try func() error) error {
 	for {
+		asked := time.Now()
 		err := try()
 		if err == nil {
 			return nil
@@ -136,11 +157,20 @@ func (c *Cluster) retry(ctx context.Context, try func() error) error {
 		if failure := c.Processes.Failure(); failure != nil {
 			return failure
 		}
+		c.tell(err)
 		select {
 		case <-ctx.Done():
 			return fmt.Errorf("%w while waiting for the cluster to publish: %w", ctx.Err(), err)
-		case <-time.After(100 * time.Millisecond):
+		case <-time.After(100*time.Millisecond + min(time.Since(asked), time.Second)): // a busy node is asked less often
 		}
+	}
+}
+
+// tell passes on why a wait goes on, unless that was done lately.
+func (c *Cluster) tell(why error) {
+	last, now := c.told.Load(), time.Now()
+	if c.Waiting != nil && now.Sub(*last) >= tellEvery && c.told.CompareAndSwap(last, &now) {
+		fmt.Fprintf(c.Waiting, "Still waiting: %v.\n", why)
 	}
 }
 

@@ -83,6 +83,7 @@ func (d *Drill) RunHere(ctx context.Context, binary, dir string) (report *Report
 	}
 	defer st.Processes.Kill()
 	fmt.Fprintf(d.Progress, "Seed %d. Starting %d processes for %d channels in %s.\n", d.Scenario.Seed, len(st.Processes), len(c.Channels), dir)
+	st.Waiting = d.Progress
 	if err := st.open(ctx); err != nil {
 		return nil, err
 	}
