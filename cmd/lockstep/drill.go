@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"strconv"
 	"time"
 
@@ -42,15 +43,16 @@ func (m *moment) UnmarshalText(text []byte) error {
 }
 
 func (c *drillCmd) Run(ctx context.Context) error {
-	if c.Seed != 0 {
-		c.Set = append(c.Set, fmt.Sprint("seed=", c.Seed))
-	}
-	s, err := scenario.Load(c.Scenario, c.Set...)
+	s, err := loadScenario(c.Scenario, c.Seed, c.Set)
 	if err != nil {
 		return err
 	}
 	if c.Config == "" && c.Shard.Of > 1 {
 		return errors.New("--shard needs --config")
+	}
+	mustAgree := slices.ContainsFunc(s.Faults, func(f scenario.Fault) bool { return f.HasEvents() || f.Mended })
+	if c.Shard.Of > 1 && mustAgree && (c.Seed == 0 || time.Time(c.Start).IsZero()) {
+		return errors.New("this scenario's shards need one --seed and one --start, to expect the same of the cluster")
 	}
 	if c.Timetable != "" {
 		return c.writeTimetable(s)
@@ -68,6 +70,14 @@ func (c *drillCmd) Run(ctx context.Context) error {
 		return err
 	}
 	return errors.New("the drill was stopped before its end")
+}
+
+// loadScenario leaves the seed to the scenario if seed is 0.
+func loadScenario(path string, seed uint64, settings []string) (*scenario.Scenario, error) {
+	if seed != 0 {
+		settings = append(settings, fmt.Sprint("seed=", seed))
+	}
+	return scenario.Load(path, settings...)
 }
 
 func (c *drillCmd) writeTimetable(s *scenario.Scenario) error {

@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"net"
@@ -9,10 +10,14 @@ import (
 	"os/signal"
 	"path/filepath"
 	"slices"
+	"sync"
 	"syscall"
+	"time"
 
 	"lockstep/internal/operator/local"
 	"lockstep/internal/plan/config"
+	"lockstep/internal/verify/drill"
+	"lockstep/internal/verify/drill/scenario"
 )
 
 type hostCmd struct {
@@ -20,10 +25,36 @@ type hostCmd struct {
 	Host   string `placeholder:"HOST" help:"This machine, as the file's addresses name it (default: its host name, and any name or address of its network interfaces)."`
 	Logs   string `type:"path" placeholder:"DIR" help:"Folder for each node's log (default: logs/ beside the file)."`
 	Format bool   `help:"Format this host's stores first. Only for a new cluster's first start; never after a lost disk."`
+
+	Drill string   `and:"drill" group:"Drills" type:"existingfile" placeholder:"SCENARIO" help:"Do this scenario's faults of nodes to this host's own. They may delete their data."`
+	Start moment   `and:"drill" group:"Drills" placeholder:"TIME" help:"The drill's --start."`
+	Seed  uint64   `and:"drill" group:"Drills" help:"The drill's --seed."`
+	Set   []string `sep:"none" group:"Drills" placeholder:"KEY=VALUE" help:"The drill's --set."`
+}
+
+// timetable returns no steps without --drill.
+func (h *hostCmd) timetable(cfg *config.Cluster) ([]scenario.Step, error) {
+	switch {
+	case h.Drill == "":
+		return nil, nil
+	case h.Seed == 0:
+		return nil, errors.New("--drill needs a --seed above 0")
+	case time.Time(h.Start).Before(time.Now()):
+		return nil, errors.New("the drill's --start has passed")
+	}
+	s, err := loadScenario(h.Drill, h.Seed, h.Set)
+	if err != nil {
+		return nil, err
+	}
+	return s.Timetable(cfg)
 }
 
 func (h *hostCmd) Run(ctx context.Context, log *slog.Logger) error {
 	cfg, err := config.Load(h.Config)
+	if err != nil {
+		return err
+	}
+	steps, err := h.timetable(cfg)
 	if err != nil {
 		return err
 	}
@@ -61,6 +92,9 @@ func (h *hostCmd) Run(ctx context.Context, log *slog.Logger) error {
 	for _, p := range own {
 		log.Info("started", "node", p.Name, "pid", p.Pid(), "log", p.Log)
 	}
+	var faults sync.WaitGroup
+	defer faults.Wait()
+	faults.Go(func() { drill.BreakOwn(ctx, cfg, own, steps, time.Time(h.Start), log) })
 	return own.Follow(ctx, log, func() error { return nil })
 }
 

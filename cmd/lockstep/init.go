@@ -26,6 +26,8 @@ type initCmd struct {
 	Port      int      `group:"Hosts" default:"7100" help:"Each host's nodes take the ports after this one."`
 	Data      string   `group:"Hosts" placeholder:"DIR" help:"Where each host keeps data/ and archive/ (default: beside its copy of the file)."`
 
+	Scenario     string        `group:"Channels" type:"existingfile" placeholder:"FILE" help:"Take the channels, inputs, retentions and sizes from this drill's scenario, in place of their flags."`
+	Set          []string      `sep:"none" group:"Channels" placeholder:"KEY=VALUE" help:"Replaces a value of that scenario."`
 	Channels     int           `group:"Channels" default:"4" help:"How many channels of the reference mix to generate."`
 	BitrateScale float64       `group:"Channels" default:"1" help:"A channel is about 16 Mbit/s at 1."`
 	StartIn      time.Duration `group:"Channels" default:"1m" help:"When the channels start. Slots that pass before the nodes run are gaps."`
@@ -37,6 +39,7 @@ type initCmd struct {
 
 	Retention        time.Duration `group:"Storage" placeholder:"10m" help:"How long stores keep what two regions have archived."`
 	ArchiveRetention time.Duration `group:"Storage" placeholder:"TIME" help:"How long archives keep anything (default: for ever)."`
+	Buckets          []string      `name:"bucket" sep:"none" group:"Storage" placeholder:"REGION=URL" help:"A region's archive in S3, such as north=https://s3.example.net/north (default: a folder)."`
 	MaxDisk          byteSize      `group:"Storage" placeholder:"SIZE" help:"The most that a store keeps (default: its whole file system)."`
 	Cache            byteSize      `group:"Storage" placeholder:"1GiB" help:"A packager's memory for segments."`
 }
@@ -49,16 +52,10 @@ func (c *initCmd) Run() error {
 	if err != nil {
 		return err
 	}
-	mix, err := local.ParseMix(c.Mix)
-	if err != nil {
-		return err
+	cluster, err := c.generate(layout)
+	if err == nil {
+		err = local.UseBuckets(cluster, c.Buckets)
 	}
-	cluster, err := local.Generate(local.Plan{
-		Layout: layout, Dir: c.Data, Port: c.Port,
-		Channels: c.Channels, BitrateScale: c.BitrateScale, Mix: mix, Start: time.Now().Add(c.StartIn),
-		Seed: cmp.Or(c.Seed, rand.Uint64()), Dropouts: c.Dropouts, Differ: c.Differ, Part: timeline.Ratio(c.Part),
-		Retention: c.Retention, ArchiveRetention: c.ArchiveRetention, MaxDisk: int64(c.MaxDisk), Cache: int64(c.Cache),
-	})
 	if err != nil {
 		return err
 	}
@@ -71,13 +68,42 @@ func (c *initCmd) Run() error {
 	}
 	fmt.Printf("Wrote %s (%d nodes, %d channels) and %s.\n", c.File, len(cluster.Nodes()), len(cluster.Channels), cluster.Credentials)
 	fmt.Println("Give each host the file, certs/ca.pem and its nodes' certs/<name>.pem. There, run `lockstep host --format` once, and `lockstep host` ever after.")
-	for _, region := range layout.Regions {
-		if hosts := slices.Compact(slices.Sorted(slices.Values(region.Packagers))); len(hosts) > 1 {
+	for i, region := range layout.Regions {
+		if hosts := slices.Compact(slices.Sorted(slices.Values(region.Packagers))); len(hosts) > 1 && cluster.Regions[i].Archive.S3 == nil {
 			fmt.Printf("%s has packagers on %d hosts, so it needs a shared archive. "+
 				"Mount one folder as its archive on all of them, or give it `s3` in the file.\n", region.Name, len(hosts))
 		}
 	}
 	return nil
+}
+
+func (c *initCmd) generate(layout local.Layout) (*config.Cluster, error) {
+	if c.Scenario != "" {
+		return c.generateForDrill(layout)
+	}
+	mix, err := local.ParseMix(c.Mix)
+	if err != nil {
+		return nil, err
+	}
+	return local.Generate(local.Plan{
+		Layout: layout, Dir: c.Data, Port: c.Port,
+		Channels: c.Channels, BitrateScale: c.BitrateScale, Mix: mix, Start: time.Now().Add(c.StartIn),
+		Seed: cmp.Or(c.Seed, rand.Uint64()), Dropouts: c.Dropouts, Differ: c.Differ, Part: timeline.Ratio(c.Part),
+		Retention: c.Retention, ArchiveRetention: c.ArchiveRetention, MaxDisk: int64(c.MaxDisk), Cache: int64(c.Cache),
+	})
+}
+
+func (c *initCmd) generateForDrill(layout local.Layout) (*config.Cluster, error) {
+	s, err := loadScenario(c.Scenario, c.Seed, c.Set)
+	switch {
+	case err != nil:
+		return nil, err
+	case s.MembersApart || s.Protect != nil && s.Protect.SPEKE:
+		return nil, errors.New("members_apart and the mock key server are only for a drill that starts its own cluster")
+	case c.Source == "":
+		return nil, errors.New("--scenario needs --source and the other hosts")
+	}
+	return s.GenerateOn(layout, c.Data, c.Port, time.Now().Add(c.StartIn))
 }
 
 func (c *initCmd) layout() (local.Layout, error) {

@@ -78,7 +78,7 @@ func (t *track) publish(c *cut, now time.Duration) {
 		s.State, tokens = uploader.Short, slices.Clone(c.tokens) // a late frame may yet fill a hole
 	}
 	if len(tokens) > 0 {
-		s.Body = &Frames{Tokens: tokens, coder: t.coder, slot: c.slot, frames: len(c.tokens)}
+		s.Body = &Frames{Tokens: tokens, coder: t.coder, slot: c.slot, frames: len(c.tokens), evidence: t.evidenceOf(c)}
 	}
 	t.put(c.slot, s, now)
 }

@@ -12,6 +12,7 @@ type Habits struct {
 	VideoLag          time.Duration `yaml:"video_lag"`     // video goes so much later than audio
 	NoResends         bool          `yaml:"no_resends"`    // a finished segment gets one try
 	NoProgressReports bool          `yaml:"no_statements"` // the store is told neither the time nor what is owed
+	Measures          bool          `yaml:"measures"`      // it states evidence of its pictures, as an encoder of a real feed does
 	Restarts          Restarts      `yaml:"restarts"`
 }
 
@@ -26,10 +27,11 @@ const (
 )
 
 func readHabits(v value) Habits {
-	field := v.fields("whole", "chunk", "video_lag", "no_resends", "no_statements", "restarts")
+	field := v.fields("whole", "chunk", "video_lag", "no_resends", "no_statements", "measures", "restarts")
 	h := Habits{
 		Whole: field("whole").flag(), Chunk: field("chunk").duration(0, 0, time.Minute), VideoLag: field("video_lag").duration(0, 0, time.Minute),
 		NoResends: field("no_resends").flag(), NoProgressReports: field("no_statements").flag(), Restarts: Restarts(field("restarts").text()),
+		Measures: field("measures").flag(),
 	}
 	if !slices.Contains([]Restarts{SameInits, NewDates, NewMeaning}, h.Restarts) {
 		field("restarts").failf("expected %s or %s", NewDates, NewMeaning)
@@ -39,5 +41,5 @@ func readHabits(v value) Habits {
 
 func (h Habits) line() mapping {
 	return line().set("whole", h.Whole).set("chunk", h.Chunk).set("video_lag", h.VideoLag).set("no_resends", h.NoResends).
-		set("no_statements", h.NoProgressReports).set("restarts", string(h.Restarts))
+		set("no_statements", h.NoProgressReports).set("measures", h.Measures).set("restarts", string(h.Restarts))
 }

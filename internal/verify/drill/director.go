@@ -70,7 +70,7 @@ func (d *director) perform(ctx context.Context, step scenario.Step) {
 	if !d.await(ctx, step.At) {
 		return
 	}
-	outside := d.stage == nil && step.Do.Subject() != scenario.Input
+	outside := d.stage == nil && !isRemote(step)
 	d.mu.Lock()
 	if outside {
 		fmt.Fprintf(d.progress, "%7.1f s  left to you: %v\n", step.At.Seconds(), step)
@@ -92,7 +92,7 @@ func (d *director) perform(ctx context.Context, step scenario.Step) {
 	case step.Do.Subject() == scenario.KeyServer:
 		d.silenceKeys(ctx, step)
 	case step.Do.Subject() == scenario.Plan:
-		d.create(ctx, step)
+		d.changePlan(ctx, step)
 	}
 }
 

@@ -29,6 +29,9 @@ import (
 // beat is the reference load's segment. A drill starts on one, so a fault's place in its slot repeats.
 const beat = 2 * time.Second
 
+// setUpEach is about how long an observer takes to prepare for one channel.
+const setUpEach = 200 * time.Microsecond
+
 // Drill is one run of a scenario.
 type Drill struct {
 	Scenario *scenario.Scenario
@@ -99,15 +102,12 @@ func (d *Drill) tidy(dir string, clean bool) error {
 	return errors.Join(os.RemoveAll(filepath.Join(dir, "data")), os.RemoveAll(filepath.Join(dir, "archive")))
 }
 
-// RunAgainst puts the scenario's viewers and faults of input on a cluster that is running. All other
+// RunAgainst puts the scenario's viewers, faults of input and changes of plan on a cluster that is running. All other
 // faults are left to the operator, and the scenario's cluster is not used.
 func (d *Drill) RunAgainst(ctx context.Context, c *config.Cluster) (*Report, error) {
-	var steps []scenario.Step
-	if d.Shard.Index == 0 {
-		var err error
-		if steps, err = d.Scenario.Timetable(c); err != nil {
-			return nil, err
-		}
+	steps, err := d.Scenario.Timetable(c)
+	if err != nil {
+		return nil, err
 	}
 	if c.Source == nil && slices.ContainsFunc(steps, func(s scenario.Step) bool { return s.Do.Subject() == scenario.Input }) {
 		return nil, errors.New("the scenario has faults of input, and the cluster has no source")
@@ -128,17 +128,21 @@ func (d *Drill) run(ctx context.Context, c *config.Cluster, steps []scenario.Ste
 	plan := controlnode.NewObserver(c, creds).Follow(following)
 	plan.OnChange(target.Follow)
 	target.Follow(plan.Current())
+	start := cmp.Or(d.Start, time.Now().Add(time.Duration(len(c.Channels))*setUpEach).Truncate(beat).Add(beat))
+	target.Expect(scenario.Planned(steps, start))
 	watcher, err := watch.New(target, watch.Options{
 		Sampling: s.Watch, Shard: d.Shard, Audience: s.Viewers, Seed: s.Seed, Probe: st == nil, Patience: watch.DefaultPatience,
+		Excuses: mendedStores(steps),
 	}, d.Record)
 	if err != nil {
 		return nil, err
 	}
-	direction := &director{stage: st, harm: harm{c, target, plan}, start: d.Start, progress: d.Progress, fail: d.fail, faults: judge.Faults{Complete: st != nil}}
+	direction := &director{stage: st, harm: harm{c, target, plan}, start: start, progress: d.Progress, fail: d.fail, faults: judge.Faults{Complete: st != nil}}
 	direction.control = client.Of(c, creds)
-	if d.Start.IsZero() {
-		direction.start = time.Now().Truncate(beat).Add(beat)
-	} else if late := time.Since(d.Start); late > beat {
+	if d.Shard.Index != 0 {
+		steps = nil // the first does them
+	}
+	if late := time.Since(start); late > beat && !d.Start.IsZero() {
 		return nil, fmt.Errorf("the start was %v ago", late.Round(time.Second))
 	}
 	if !direction.await(ctx, 0) {

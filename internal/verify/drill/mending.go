@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"sync"
 	"time"
 
 	"lockstep/internal/media/timeline"
@@ -20,8 +21,10 @@ const (
 	// mendedWithin is how long a fault that is to be mended excuses anything.
 	mendedWithin = 15 * time.Second
 	// lookEvery is how often the stores are asked how far the mending has come.
-	lookEvery   = 250 * time.Millisecond
+	lookEvery   = 500 * time.Millisecond
 	lookTimeout = 2 * time.Second
+	// countedAtOnce is how many channels have their copies counted at a time.
+	countedAtOnce = 16
 )
 
 // Mending is how many seconds after a fault the last of its nodes' channels was whole again, by the stores' own accounts.
@@ -125,18 +128,32 @@ func (c checkup) examine(ctx context.Context, p *patient) {
 	}
 }
 
+// countCopies stops at the first batch with a channel that lacks a copy, since only the last to be whole sets the time.
+// So each round costs the stores one batch, and each channel is asked after about once in all.
 func (c checkup) countCopies(ctx context.Context, patients []*patient) {
 	plan := c.plan.Current()
-	for _, p := range patients {
-		ch := plan.Channel(p.Name)
-		if ch != nil && p.copies == 0 && p.voters > 0 && c.hasTwoCopies(ctx, plan.Voters(ch), p) {
-			p.copies = time.Since(c.began)
+	due := slices.DeleteFunc(slices.Clone(patients), func(p *patient) bool { return plan.Channel(p.Name) == nil || p.copies > 0 || p.voters == 0 })
+	for batch := range slices.Chunk(due, countedAtOnce) {
+		stores := make([][]string, len(batch))
+		for i, p := range batch { // which fetches every status that the goroutines read
+			stores[i] = slices.DeleteFunc(plan.Voters(plan.Channel(p.Name)), func(store string) bool { return len(c.status(ctx, store)) == 0 })
+		}
+		var counting sync.WaitGroup
+		for i, p := range batch {
+			counting.Go(func() {
+				if c.hasTwoCopies(ctx, stores[i], p) {
+					p.copies = time.Since(c.began)
+				}
+			})
+		}
+		counting.Wait()
+		if slices.ContainsFunc(batch, func(p *patient) bool { return p.copies == 0 }) {
+			return
 		}
 	}
 }
 
 func (c checkup) hasTwoCopies(ctx context.Context, stores []string, p *patient) bool {
-	stores = slices.DeleteFunc(stores, func(store string) bool { return len(c.status(ctx, store)) == 0 })
 	from := p.First
 	for _, store := range stores {
 		from = max(from, c.status(ctx, store)[p.Name].Archived)

@@ -69,7 +69,12 @@ func (d *director) breakNode(step scenario.Step, a *actor, saved string) (undo f
 	case scenario.Pause:
 		return a.hold(&a.paused)
 	case scenario.Starve:
+		if step.Share > 0 {
+			return a.timeSlice(step.Share)
+		}
 		return a.starve(step.Cores)
+	case scenario.StallArchive:
+		return a.tamper(stalledLinks(step.For))
 	case scenario.SlowDisk:
 		return a.tamper(slowSyncs(step.By))
 	case scenario.FailingReads:

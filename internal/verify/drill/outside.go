@@ -11,6 +11,11 @@ import (
 	"lockstep/internal/verify/judge/watch"
 )
 
+// isRemote reports whether a drill can do a step from any machine, by asking the source or the API.
+func isRemote(step scenario.Step) bool {
+	return step.Do.Subject() == scenario.Input || step.Do.Subject() == scenario.Plan || step.Do == scenario.Drain
+}
+
 // Timetable prints the faults that RunAgainst leaves to the operator, so that they can be scheduled
 // beforehand. It returns what the judge must be told if each is done on time.
 func (d *Drill) Timetable(c *config.Cluster) (judge.Faults, error) {
@@ -25,7 +30,7 @@ func (d *Drill) Timetable(c *config.Cluster) (judge.Faults, error) {
 	}
 	h := harm{c, watch.NewTarget(c, creds), config.Fixed(c)}
 	for _, step := range steps {
-		if step.Do.Subject() == scenario.Input {
+		if isRemote(step) {
 			continue
 		}
 		from := d.Start.Add(step.At).UTC()
@@ -35,10 +40,35 @@ func (d *Drill) Timetable(c *config.Cluster) (judge.Faults, error) {
 			outages = append(outages, h.toNode(step, n))
 		}
 		for _, o := range outages {
-			if o.Window = (judge.Window{From: from, To: from.Add(step.For)}); o.Part != "" {
+			o.Window = judge.Window{From: from, To: from.Add(d.excusedFor(step, o.Part))}
+			if o.Part != "" {
 				known.Outages = append(known.Outages, o)
 			}
 		}
 	}
 	return known, nil
+}
+
+func (d *Drill) excusedFor(step scenario.Step, part judge.Part) time.Duration {
+	lasts := step.For
+	if step.Do == scenario.Lose {
+		lasts = d.Scenario.Duration - step.At
+	}
+	if step.Mended && part != judge.Packager {
+		return min(lasts, mendedWithin)
+	}
+	return lasts
+}
+
+// mendedStores keeps an observer from excusing a store for as long as it does not answer, when others are to take over.
+func mendedStores(steps []scenario.Step) map[string]time.Duration {
+	excuses := map[string]time.Duration{}
+	for _, step := range steps {
+		for _, n := range step.Nodes {
+			if step.Mended && n.Role == "store" {
+				excuses[n.Name] = mendedWithin
+			}
+		}
+	}
+	return excuses
 }

@@ -95,6 +95,10 @@ func (r *Report) writeTotals(b *strings.Builder) {
 	ratio := func(part, whole int64) float64 { return float64(part) / float64(max(whole, 1)) }
 	fmt.Fprintf(b, "\nPublished about %.0f Mbit/s with %.2f cores of stores and %.2f of packagers.\n",
 		float64(r.PublishedBytes)*8/1e6/r.Seconds, c.CPUSeconds["store"]/r.Seconds, c.CPUSeconds["packager"]/r.Seconds)
+	if c.CPUSeconds["source"] > 0 {
+		fmt.Fprintf(b, "Synthetic encoders took %.2f cores, the source %.2f, and relays, viewers and observers %.2f.\n",
+			c.CPUSeconds["encoder"]/r.Seconds, c.CPUSeconds["source"]/r.Seconds, c.CPUSeconds["drill"]/r.Seconds)
+	}
 	fmt.Fprintf(b, "Between sites: media %.2f%% of the bytes published", 100*ratio(c.MediaBetweenSites, r.PublishedBytes))
 	if c.AllBetweenSites > 0 {
 		fmt.Fprintf(b, ", everything %.2f%%", 100*ratio(c.AllBetweenSites, r.PublishedBytes))

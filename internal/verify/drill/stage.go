@@ -2,13 +2,12 @@ package drill
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"lockstep/internal/operator/local"
 	"lockstep/internal/plan/config"
@@ -62,13 +61,17 @@ func (st *stage) build(s *scenario.Scenario, c *config.Cluster, binary string) e
 			}
 		}
 	}
-	var writes errgroup.Group
+	views := map[string][]byte{} // by place
 	for _, p := range st.Processes {
 		st.actors[p.Name] = &actor{Process: p, stage: st}
-		writes.Go(func() error { return st.writeFile(p.Node, nil) })
-	}
-	if err := writes.Wait(); err != nil {
-		return err
+		if views[p.Place] == nil {
+			views[p.Place] = config.Marshal(st.viewFrom(p.Place))
+		}
+		file := st.fileOf(p.Node)
+		err = errors.Join(os.MkdirAll(filepath.Dir(file), 0o755), os.WriteFile(file, views[p.Place], 0o644))
+		if err != nil {
+			return err
+		}
 	}
 	return st.Prepare()
 }
@@ -77,9 +80,19 @@ func (st *stage) fileOf(n config.Node) string { return filepath.Join(st.dir, "no
 
 // writeFile gives a node its view of the cluster, after the edits.
 func (st *stage) writeFile(n config.Node, edits []*edit) error {
+	c := st.viewFrom(n.Place)
+	for _, edit := range edits {
+		(*edit)(c)
+	}
+	_, err := local.Save(st.fileOf(n), c)
+	return err
+}
+
+// viewFrom returns a copy of the cluster with the addresses by which a place reaches each node.
+func (st *stage) viewFrom(place string) *config.Cluster {
 	c := *st.Config
 	through := func(name string, address, listen *string) {
-		if relayed, ok := st.relays[n.Place][name]; ok {
+		if relayed, ok := st.relays[place][name]; ok {
 			*address, *listen = relayed, relayed
 		}
 	}
@@ -99,11 +112,7 @@ func (st *stage) writeFile(n config.Node, edits []*edit) error {
 		}
 	}
 	c.Channels = slices.Clone(c.Channels)
-	for _, edit := range edits {
-		(*edit)(&c)
-	}
-	_, err := local.Save(st.fileOf(n), &c)
-	return err
+	return &c
 }
 
 // open starts every node and waits until the cluster publishes.

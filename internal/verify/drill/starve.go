@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"strconv"
+	"sync"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -53,6 +54,25 @@ func (a *actor) starve(cores float64) (undo func()) {
 		stop()
 		<-done
 		confine(a.Pid(), all)
+	}
+}
+
+// timeSlice lets the node run for only a share of each savedUp, as a machine does that loses time to other tenants.
+// Unlike a number of cores, that means the same under any load and on any machine.
+func (a *actor) timeSlice(share float64) (undo func()) {
+	ctx, stop := context.WithCancel(context.Background())
+	running := time.Duration(share * float64(savedUp))
+	var slicing sync.WaitGroup
+	slicing.Go(func() {
+		for sleep(ctx, running) {
+			resume := a.hold(&a.paused)
+			sleep(ctx, savedUp-running)
+			resume()
+		}
+	})
+	return func() {
+		stop()
+		slicing.Wait()
 	}
 }
 

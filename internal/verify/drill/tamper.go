@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os/exec"
 	"strconv"
+	"strings"
 	"syscall"
 	"time"
 )
@@ -19,6 +20,11 @@ func slowSyncs(by time.Duration) string {
 	return fmt.Sprintf("%s:delay_exit=%d", diskSyncs, by.Microseconds())
 }
 
+// stalledLinks holds up the call with which an archive in a folder gives each new object its name.
+func stalledLinks(by time.Duration) string {
+	return fmt.Sprintf("linkat:delay_enter=%d", by.Microseconds())
+}
+
 const failingReads = diskReads + ":error=EIO"
 
 // tamper has strace alter some of a running node's system calls. So any build can be given a sick disk,
@@ -26,7 +32,8 @@ const failingReads = diskReads + ":error=EIO"
 func (a *actor) tamper(injection string) (undo func()) {
 	var complaint bytes.Buffer
 	pid := a.Pid()
-	strace := exec.Command("strace", "--follow-forks", "--quiet=all", "--output=/dev/null", "--trace="+diskSyncs+","+diskReads,
+	calls, _, _ := strings.Cut(injection, ":")
+	strace := exec.Command("strace", "--follow-forks", "--quiet=all", "--output=/dev/null", "--trace="+calls,
 		"--inject="+injection, "--attach="+strconv.Itoa(pid))
 	strace.Stderr, strace.SysProcAttr = &complaint, &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	if err := strace.Start(); err != nil {

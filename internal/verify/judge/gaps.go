@@ -49,7 +49,7 @@ func (t *track) inputs(slots []int64) map[int64][]input {
 		}
 		state := withheld
 		switch {
-		case loss.Late > 0 && loss.Late <= reordering:
+		case loss.Black, loss.Late > 0 && loss.Late <= reordering:
 			continue
 		case loss.Late > 0 && loss.Late <= t.grid.Segment()/2:
 			// An encoder waits so long. Only the last of these frames are overtaken by punctual ones.

@@ -18,6 +18,7 @@ const (
 	Backwards    Kind = "backwards"     // promise 3: an older manifest after a newer one, or an entry dropped early
 	AvoidableGap Kind = "avoidable-gap" // promise 4: a gap though a reachable site had a copy
 	Invented     Kind = "invented"      // promise 4: media though no site got all its frames
+	Black        Kind = "black"         // black pictures, though a healthy site had the programme
 	Late         Kind = "late"          // promise 5
 	Clear        Kind = "clear"         // a protected channel's media is not encrypted under the key that is listed
 	Malformed    Kind = "malformed"     // a manifest that does not parse
@@ -25,7 +26,7 @@ const (
 )
 
 // Kinds lists every Kind in the order of a report.
-var Kinds = []Kind{WrongLength, Unsaved, Different, Unfetchable, Backwards, AvoidableGap, Invented, Late, Clear, Malformed, Unobserved}
+var Kinds = []Kind{WrongLength, Unsaved, Different, Unfetchable, Backwards, AvoidableGap, Invented, Black, Late, Clear, Malformed, Unobserved}
 
 // examplesOfKind bounds the violations that a report spells out.
 const examplesOfKind = 8
@@ -127,6 +128,7 @@ func (tr *trial) judgeChannel(ch *Channel, playlists []*Playlist, source *Source
 		t.judgeLag()
 		t.judgeReads()
 		t.judgeGaps()
+		t.judgeBlack()
 		t.judgeDASH()
 		tr.report.BadSlots += len(t.blamed)
 	}

@@ -178,6 +178,7 @@ type Shape struct {
 	Shortest, Longest uint32 // sample durations in ticks
 	Sound             bool   // it parses, starts on a keyframe, has no hole in time and holds all its samples' bytes
 	Filler            bool
+	Black             bool // it has a picture that the simulated source made black
 	Encrypted         bool // an init segment names a key; every fragment names that of its init segment
 }
 
@@ -195,6 +196,7 @@ type Loss struct {
 	From, To Time
 	Doubtful bool          // the source cannot say whether they arrived
 	Late     time.Duration // if not 0 they did arrive, up to so much later than usual
+	Black    bool          // they did arrive, as black pictures
 	Skipped  bool          // the source never made them: it jumped, or could not run
 }
 

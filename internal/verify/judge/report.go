@@ -94,6 +94,7 @@ type Seen struct {
 	Slots        int `json:"slots"`   // distinct slots of a track
 	Gaps         int `json:"gaps"`
 	SourceGaps   int `json:"source_gaps"` // of those, the ones excused only by frames that were late or never made
+	Black        int `json:"black"`       // segments that were read, and had black input in them
 	Bodies       int `json:"bodies"`
 	Segments     int `json:"segments"`      // distinct segments among the bodies
 	Saved        int `json:"saved"`         // times that two sites showed the listed bytes

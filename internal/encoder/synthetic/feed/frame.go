@@ -16,6 +16,9 @@ type Token uint32
 // Missing is the token of no frame.
 const Missing Token = 0
 
+// Black is the token of a black picture. It reads "dark" in the sample's mark, where a judge can find it.
+const Black Token = 'd'<<24 | 'a'<<16 | 'r'<<8 | 'k'
+
 // Frame is one frame of one of a channel's streams.
 type Frame struct {
 	Channel   uint64 // config.Channel.ID

@@ -20,6 +20,7 @@ type Action string
 // Actions on the path to a site. Each lasts For.
 const (
 	Drop   Action = "drop"   // withhold frames; from every site, that is a silent source
+	Black  Action = "black"  // send black pictures in place of the programme's
 	Late   Action = "late"   // hold frames back By longer
 	Double Action = "double" // send each frame again By later
 	Wild   Action = "wild"   // send each frame again with its timestamp moved By; one frame if For is 0
@@ -54,9 +55,10 @@ type Fate string
 
 // The fates of a frame.
 const (
-	Withheld Fate = "withheld" // not sent: a Drop, a drop-out or random loss
-	Delayed  Fate = "delayed"  // sent up to By later than the site's delay and jitter allow
-	Skipped  Fate = "skipped"  // passed over by a Jump, or while the source could not run
+	Withheld  Fate = "withheld" // not sent: a Drop, a drop-out or random loss
+	Delayed   Fate = "delayed"  // sent up to By later than the site's delay and jitter allow
+	Blackened Fate = "black"    // sent in time, as a black picture
+	Skipped   Fate = "skipped"  // passed over by a Jump, or while the source could not run
 )
 
 // Range is the frames [From, To) of one track's own grid, on their way to one site. After a

@@ -37,7 +37,7 @@ type path struct {
 
 // effects is what the faults do to one frame.
 type effects struct {
-	drop, double                  bool
+	drop, black, double           bool
 	late, doubleBy, shift, wildBy time.Duration
 }
 
@@ -103,8 +103,8 @@ func (s *Source) resolve(f Fault) (fault, []*channel, error) {
 func (s *Source) check(f Fault, channels []*channel) error {
 	onClock := f.Action == Jump || f.Action == Drift
 	switch {
-	case !slices.Contains([]Action{Drop, Late, Double, Wild, Shift, Jump, Drift}, f.Action):
-		return fmt.Errorf("there is no action %q; use drop, late, double, wild, shift, jump or drift", f.Action)
+	case !slices.Contains([]Action{Drop, Black, Late, Double, Wild, Shift, Jump, Drift}, f.Action):
+		return fmt.Errorf("there is no action %q; use drop, black, late, double, wild, shift, jump or drift", f.Action)
 	case f.Kind != "" && f.Kind != config.Video && f.Kind != config.Audio && f.Kind != config.Text:
 		return fmt.Errorf("there is no kind %q; use video, audio or text", f.Kind)
 	case onClock && (len(f.Sites) > 0 || f.Kind != ""):
@@ -165,6 +165,8 @@ func (s *Source) effects(st *stream, site outcome.Site, due time.Duration) (e ef
 		switch f.Action {
 		case Drop:
 			e.drop = true
+		case Black:
+			e.black = st.Kind == config.Video
 		case Late:
 			e.late += f.By
 		case Double:

@@ -56,6 +56,10 @@ func (s *Source) dispatch(st *stream, due time.Duration) {
 			s.ledger.note(st, site, k, k+1, Withheld, 0, s.now)
 			continue
 		}
+		if e.black {
+			p.frame.Token = feed.Black
+			s.ledger.note(st, site, k, k+1, Blackened, 0, s.now)
+		}
 		if d.hits(forReorder, in.Reorder) {
 			p.extra += (st.Grid.FrameTime(k+1) - t) * 3 / 2
 		}

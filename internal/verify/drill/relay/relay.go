@@ -5,12 +5,16 @@ import (
 	"context"
 	"io"
 	"net"
+	"slices"
 	"sync"
+	"syscall"
 	"time"
 )
 
 const (
 	readSize = 32 << 10
+	// smallRead is up to how many bytes are copied, so that they hold no whole buffer on their way.
+	smallRead = 2 << 10
 	// inFlight bounds the reads on their way in each direction of a connection, as TCP's window would.
 	inFlight = 256
 	// readAhead is how long before its last bytes have left a connection offers a narrow pipe more. A timer may
@@ -70,37 +74,85 @@ func carry(ctx context.Context, caller net.Conn, target string, out, back *Path)
 // flight is bytes on their way. One with none is the end of the connection.
 type flight struct {
 	bytes  []byte
+	buffer *[readSize]byte // that holds them, if it is one of spareBuffers
 	arrive time.Time
 }
 
-func take(ctx context.Context, from io.Reader, path *Path, flights chan<- flight) {
-	buffer := make([]byte, readSize)
-	for n := -1; n != 0; {
-		n, _ = from.Read(buffer) // a socket gives bytes or an error, and any error is its end
-		left, arrive := path.send(n)
+var spareBuffers = sync.Pool{New: func() any { return new([readSize]byte) }}
+
+// read takes a buffer only once there are bytes, since most of a large drill's connections are idle. Any error is the socket's end.
+func read(from syscall.RawConn) (f flight) {
+	_ = from.Read(func(fd uintptr) bool {
+		buffer := spareBuffers.Get().(*[readSize]byte)
+		n, err := syscall.Read(int(fd), buffer[:])
+		if n > smallRead {
+			f.bytes, f.buffer = buffer[:n], buffer
+			return true
+		}
+		f.bytes = bytes.Clone(buffer[:max(n, 0)])
+		spareBuffers.Put(buffer)
+		return err != syscall.EAGAIN
+	})
+	return f
+}
+
+func take(ctx context.Context, from net.Conn, path *Path, flights chan<- flight) {
+	socket, _ := from.(*net.TCPConn).SyscallConn() // fails only for a nil connection
+	for {
+		f := read(socket)
+		var left time.Time
+		left, f.arrive = path.send(len(f.bytes))
 		select {
-		case flights <- flight{bytes.Clone(buffer[:n]), arrive}:
+		case flights <- f:
 		case <-ctx.Done():
 			return
 		}
 		sleepUntil(ctx, left.Add(-readAhead))
+		if len(f.bytes) == 0 {
+			return
+		}
 	}
 }
 
 func deliver(ctx context.Context, flights <-chan flight, path *Path, to io.Writer, hangUp func()) {
+	var taken []flight // of which only the last may be the end, or not have arrived
 	for {
-		select {
-		case f := <-flights:
-			if !sleepUntil(ctx, f.arrive) || !path.awaitOpen(ctx.Done()) {
+		if len(taken) == 0 {
+			select {
+			case f := <-flights:
+				taken = append(taken, f)
+			case <-ctx.Done():
 				return
 			}
-			if len(f.bytes) == 0 {
-				hangUp()
-				return
-			}
-			_, _ = to.Write(f.bytes) // if that end has gone, the news travels by the other direction
-		case <-ctx.Done():
+		}
+		if !sleepUntil(ctx, taken[0].arrive) || !path.awaitOpen(ctx.Done()) {
 			return
+		}
+		if len(taken[0].bytes) == 0 {
+			hangUp()
+			return
+		}
+		arrived := 0
+		for now := time.Now(); arrived < len(taken) && len(taken[arrived].bytes) > 0 && !taken[arrived].arrive.After(now); arrived++ {
+			if len(flights) > 0 {
+				taken = append(taken, <-flights)
+			}
+		}
+		write(to, taken[:arrived])
+		taken = slices.Delete(taken, 0, arrived)
+	}
+}
+
+// write passes on several flights in one system call, which also wakes the reader once.
+func write(to io.Writer, flights []flight) {
+	all := make(net.Buffers, len(flights))
+	for i, f := range flights {
+		all[i] = f.bytes
+	}
+	_, _ = all.WriteTo(to) // if that end has gone, the news travels by the other direction
+	for _, f := range flights {
+		if f.buffer != nil {
+			spareBuffers.Put(f.buffer)
 		}
 	}
 }

@@ -15,7 +15,8 @@ import (
 // cast finds what the words of a fault stand for in a cluster.
 type cast struct {
 	cluster *config.Cluster
-	random  *rand.Rand // nil where nothing may be left to chance
+	random  *rand.Rand      // nil where nothing may be left to chance
+	ended   map[string]bool // the channels that steps have ended so far
 }
 
 func (c cast) sites() (names []string) {

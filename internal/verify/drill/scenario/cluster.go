@@ -20,13 +20,18 @@ var clusterKeys = []string{"window", "max_source_skew", "repair_after", "standby
 
 // Generate returns the scenario's cluster on this machine. Its channels begin at start, less their age.
 func (s *Scenario) Generate(dir string, port int, start time.Time) (*config.Cluster, error) {
+	return s.GenerateOn(local.Loopback(s.Nodes.For(s.Channels)), dir, port, start)
+}
+
+// GenerateOn is Generate for any hosts.
+func (s *Scenario) GenerateOn(layout local.Layout, dir string, port int, start time.Time) (*config.Cluster, error) {
 	start = start.Add(-s.Age)
 	part, err := timeline.ParseRatio(cmp.Or(s.Part, "0"))
 	if err != nil {
 		return nil, fmt.Errorf("part: %w", err)
 	}
 	generated, err := local.Generate(local.Plan{
-		Layout: local.Loopback(s.Nodes.For(s.Channels)), Dir: dir, Port: port,
+		Layout: layout, Dir: dir, Port: port,
 		Channels: s.Channels, BitrateScale: s.BitrateScale, Mix: s.Mix, Part: part, Start: start, Seed: s.Seed, Dropouts: s.Dropouts, Differ: s.Differ,
 		ArchiveRetention: s.ArchiveRetention, Cache: s.CacheMiB << 20, MaxDisk: s.MaxDiskMiB << 20,
 	})
@@ -111,7 +116,9 @@ type Encoders struct {
 }
 
 func (s *Scenario) setEncoders(c *config.Cluster) error {
-	for _, e := range s.Encoders {
+	goesBlack := slices.ContainsFunc(s.Faults, func(f Fault) bool { return f.Do == Black })
+	for _, e := range slices.Concat([]Encoders{{}}, s.Encoders) {
+		e.Measures = e.Measures || goesBlack
 		if slices.ContainsFunc(e.At, func(name string) bool { return !slices.Contains(local.SiteNames[:], name) }) {
 			return fmt.Errorf("encoders: at: %v are not all among %v", e.At, local.SiteNames)
 		}
@@ -124,6 +131,13 @@ func (s *Scenario) setEncoders(c *config.Cluster) error {
 		}
 	}
 	return nil
+}
+
+// measuresInput reports whether every encoder states evidence, without which stores cannot tell a black copy from a good one.
+func measuresInput(c *config.Cluster) bool {
+	return !slices.ContainsFunc(c.Sites[:], func(site config.Site) bool {
+		return slices.ContainsFunc(site.Encoders, func(e config.Encoder) bool { return !e.Habits.Measures })
+	})
 }
 
 // startedAt returns the channels with a start for each that has none.

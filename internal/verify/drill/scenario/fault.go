@@ -14,6 +14,8 @@ import (
 const (
 	maxTimes = 10_000
 	maxDelay = time.Minute
+	// leastNotice is the 5 s by which a change to a channel must be ahead, and time for the call.
+	leastNotice = 6 * time.Second
 )
 
 // Action is what a Fault does.
@@ -39,6 +41,7 @@ const (
 
 	CorruptArchive Action = "corrupt-archive"
 	EmptyArchive   Action = "empty-archive"
+	StallArchive   Action = "stall-archive"
 
 	Cut      Action = "cut"
 	Slow     Action = "slow"
@@ -46,6 +49,7 @@ const (
 	Throttle Action = "throttle"
 
 	Drop   Action = "drop"
+	Black  Action = "black"
 	Late   Action = "late"
 	Double Action = "double"
 	Wild   Action = "wild"
@@ -54,6 +58,7 @@ const (
 	Drift  Action = "drift"
 
 	Create Action = "create"
+	End    Action = "end"
 	Drain  Action = "drain"
 
 	SilenceKeys Action = "silence-keys"
@@ -88,7 +93,7 @@ var (
 		Lose:           {Nodes, "to", "role mended", nil},
 		Stop:           {Nodes, "to", "role for", nil},
 		Pause:          {Nodes, "to for", "role mended", nil},
-		Starve:         {Nodes, "to for cores", "role enough", nil},
+		Starve:         {Nodes, "to for", "cores share role enough", nil},
 		Misconfigure:   {Nodes, "to for by", "role channels", []string{"encoder", "store", "packager"}},
 		EmptyDisk:      {Nodes, "to", "role for", withDisks},
 		OldDisk:        {Nodes, "to by", "role for", withDisks},
@@ -100,11 +105,13 @@ var (
 		FailingReads:   {Nodes, "to for", "role", stores},
 		CorruptArchive: {Nodes, "to blocks channels", "role for", packagers},
 		EmptyArchive:   {Nodes, "to", "role for", packagers},
+		StallArchive:   {Nodes, "to for", "role", packagers},
 		Cut:            {Paths, "to for", "from one_way", nil},
 		Slow:           {Paths, "to for by", "from one_way", nil},
 		Lossy:          {Paths, "to for loss", "from one_way", nil},
 		Throttle:       {Paths, "to for", "mbit capacity from one_way", nil},
 		Drop:           {Input, "for", "to channels kind", nil},
+		Black:          {Input, "for", "to channels", nil},
 		Late:           {Input, "for by", "to channels kind", nil},
 		Double:         {Input, "for", "by to channels kind", nil},
 		Wild:           {Input, "by", "for to channels kind", nil},
@@ -113,7 +120,8 @@ var (
 		Drift:          {Input, "ppm", "for channels", nil},
 		Drain:          {Nodes, "to for", "role", []string{"encoder", "store", "packager"}},
 		SilenceKeys:    {KeyServer, "for", "", nil},
-		Create:         {Plan, "count for", "by", nil},
+		Create:         {Plan, "count for", "by fed", nil},
+		End:            {Plan, "count for by", "", nil},
 	}
 )
 
@@ -141,10 +149,12 @@ type Fault struct {
 	Mbit     float64       `yaml:"mbit"`
 	Capacity float64       `yaml:"capacity"` // in place of Mbit: times the published bitrate
 	Cores    float64       `yaml:"cores"`
+	Share    float64       `yaml:"share"`  // in place of Cores: of the time, for which it runs
 	Enough   bool          `yaml:"enough"` // so many cores suffice, and so excuse nothing
 	Mended   bool          `yaml:"mended"` // other nodes are to take over, so it excuses only its first moments
 	Blocks   int           `yaml:"blocks"`
 	Count    int           `yaml:"count"`
+	Fed      bool          `yaml:"fed"` // the source feeds the created channels, and they are judged
 
 	line int
 }
@@ -165,6 +175,7 @@ func (f *Fault) check(duration time.Duration) error {
 		"to": f.To != nil, "for": f.For != 0, "role": f.Role != "", "from": f.From != nil, "one_way": f.OneWay, "channels": f.Channels != nil,
 		"kind": f.Kind != "", "by": f.By != 0, "ppm": f.PPM != 0, "loss": f.Loss != 0, "mbit": f.Mbit != 0, "blocks": f.Blocks != 0,
 		"capacity": f.Capacity != 0, "cores": f.Cores != 0, "enough": f.Enough, "count": f.Count != 0, "mended": f.Mended,
+		"share": f.Share != 0, "fed": f.Fed,
 	}
 	needs, takes := strings.Fields(usage.needs), strings.Fields(usage.takes)
 	for _, key := range slices.Sorted(maps.Keys(given)) {
@@ -191,8 +202,12 @@ func (f *Fault) check(duration time.Duration) error {
 		return errors.New("throttle needs either mbit or capacity, above 0")
 	case f.Count < 0 || f.Count > maxTimes:
 		return fmt.Errorf("count is from 1 to %d", maxTimes)
-	case !(f.Cores >= 0):
-		return errors.New("cores is above 0")
+	case !(f.Cores >= 0 && f.Share >= 0 && f.Share < 1):
+		return errors.New("cores is above 0, and share is between 0 and 1")
+	case f.Do == Starve && (f.Cores > 0) == (f.Share > 0):
+		return errors.New("starve needs either cores or share")
+	case f.HasEvents() && (f.By < leastNotice || f.By > maxDuration):
+		return fmt.Errorf("by is from %v to 720h, so that every node hears of the change in time", leastNotice)
 	case (f.Do == Slow || f.Do == SlowDisk) && f.By > maxDelay:
 		return fmt.Errorf("by is at most %v", maxDelay)
 	case !(f.Loss >= 0 && f.Loss <= 0.5) || !(f.Mbit >= 0) || f.Blocks < 0 || f.Blocks > maxTimes:

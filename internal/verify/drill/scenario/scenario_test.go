@@ -98,23 +98,26 @@ func TestWhatAFaultHits(t *testing.T) {
 
 func TestAMistakeNamesItsLineAndCause(t *testing.T) {
 	for text, want := range map[string]string{
-		"viewer: {count: 3}":                              `line 3: unknown key "viewer"; the keys here are about, seed`,
-		"viewers: {hopping: 2}":                           "shares from 0 to 1",
-		"faults: {do: kill}":                              "line 3: expected a list",
-		"faults:\n- {at: 5, do: kill, to: north}":         "line 4: expected a time with its unit, such as 300ms or 20s, not `5`",
-		"faults:\n- {do: explode}":                        `line 4: faults: do: "explode" is not one of`,
-		"faults:\n- {do: pause, to: north}":               `line 4: faults: pause needs "for"`,
-		"faults:\n- {do: kill, to: north, loss: 0.1}":     `line 4: faults: kill has no use for "loss"`,
-		"faults:\n- {do: kill, to: ashfort}":              `line 4: faults: "ashfort" is not one of [ashford`,
-		"faults:\n- {do: kill, to: north, for: 61s}":      "line 4: faults: it must be over by the end",
-		"faults:\n- {do: drop, to: north, for: 1s}":       "line 4: faults: only sites have input",
-		"faults:\n- {do: full-disk, to: north, for: 1s}":  "line 4: faults: [north] has no node with a role in [store]",
-		"faults:\n- {do: jump, channels: ch011, by: 1s}":  `line 4: faults: channels: "ch011" is neither`,
-		"links:\n- {between: mars, round_trip: 1s}":       `line 4: links: "mars" is not one of`,
-		"cluster:\n  sites: []":                           `line 4: cluster: unknown key "sites"`,
-		"cluster:\n  repair_after: soon":                  "line 4: repair_after:",
-		"cluster:\n  channels:\n  - {name: x, ladder: y}": `line 5: ladder: there is no ladder "y"`,
-		"inputs:\n  ashford: {loss: 7}":                   "line 4: loss:",
+		"viewer: {count: 3}":                               `line 3: unknown key "viewer"; the keys here are about, seed`,
+		"viewers: {hopping: 2}":                            "shares from 0 to 1",
+		"faults: {do: kill}":                               "line 3: expected a list",
+		"faults:\n- {at: 5, do: kill, to: north}":          "line 4: expected a time with its unit, such as 300ms or 20s, not `5`",
+		"faults:\n- {do: explode}":                         `line 4: faults: do: "explode" is not one of`,
+		"faults:\n- {do: pause, to: north}":                `line 4: faults: pause needs "for"`,
+		"faults:\n- {do: kill, to: north, loss: 0.1}":      `line 4: faults: kill has no use for "loss"`,
+		"faults:\n- {do: kill, to: ashfort}":               `line 4: faults: "ashfort" is not one of [ashford`,
+		"faults:\n- {do: kill, to: north, for: 61s}":       "line 4: faults: it must be over by the end",
+		"faults:\n- {do: drop, to: north, for: 1s}":        "line 4: faults: only sites have input",
+		"faults:\n- {do: full-disk, to: north, for: 1s}":   "line 4: faults: [north] has no node with a role in [store]",
+		"faults:\n- {do: jump, channels: ch011, by: 1s}":   `line 4: faults: channels: "ch011" is neither`,
+		"faults:\n- {do: end, count: 11, by: 9s, for: 1s}": "only 10 channels are left to end",
+		"faults:\n- {do: end, count: 1, by: 1s, for: 1s}":  "by is from 6s",
+		"faults:\n- {do: starve, to: north, for: 1s}":      "starve needs either cores or share",
+		"links:\n- {between: mars, round_trip: 1s}":        `line 4: links: "mars" is not one of`,
+		"cluster:\n  sites: []":                            `line 4: cluster: unknown key "sites"`,
+		"cluster:\n  repair_after: soon":                   "line 4: repair_after:",
+		"cluster:\n  channels:\n  - {name: x, ladder: y}":  `line 5: ladder: there is no ladder "y"`,
+		"inputs:\n  ashford: {loss: 7}":                    "line 4: loss:",
 	} {
 		if _, err := timetable(head + text); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("%q: got %v, want %s", text, err, want)
@@ -130,6 +133,27 @@ func TestASettingReplacesOneValue(t *testing.T) {
 	c, err := s.Generate("/drill", 9000, time.Now())
 	if err != nil || s.Viewers.Count != 9 || s.Viewers.Rewind != 0.5 || c.Window != 7 || c.RepairAfter != time.Second {
 		t.Errorf("got %+v, %v", s, err)
+	}
+}
+
+func TestEventsStartAndEndOnSegmentsThatTheTimetableFixes(t *testing.T) {
+	steps, err := timetable(head + `part: 1/2
+faults:
+  - {at: 1s, do: create, count: 2, fed: true, by: 10s, for: 4s}
+  - {at: 20s, every: 10s, times: 2, do: end, count: 1, by: 7s, for: 1s}`)
+	if err != nil {
+		t.Fatal(err)
+	}
+	start := time.Unix(1_800_000_100, 0)
+	ch := Planned(steps, start)
+	got := []time.Time{ch[0].Start(ch[0].First), ch[1].Start(ch[1].First), ch[2].Start(ch[2].End), ch[3].Start(ch[3].End)}
+	for i, want := range []time.Duration{12, 14, 28, 38} {
+		if got[i].Sub(start) != want*time.Second {
+			t.Errorf("%s: after %v, not %d s", ch[i].Name, got[i].Sub(start), want)
+		}
+	}
+	if ch[0].Name == ch[1].Name || ch[2].Name != "ch010" || ch[3].Name != "ch009" {
+		t.Errorf("got %s, %s, %s and %s", ch[0].Name, ch[1].Name, ch[2].Name, ch[3].Name)
 	}
 }
 

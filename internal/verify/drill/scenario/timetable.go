@@ -19,14 +19,16 @@ type Step struct {
 	Paths    []Path
 	Sites    []string // whose input is hit; all if empty
 	Channels []string // all if empty
+	Events   []Event
 	Seed     uint64
 }
 
 // Timetable returns the steps in order. One seed always gives the same ones.
 func (s *Scenario) Timetable(c *config.Cluster) (steps []Step, err error) {
 	var mistakes []error
+	ended := map[string]bool{}
 	for i, f := range s.Faults {
-		draw := cast{c, rand.New(rand.NewPCG(s.Seed, uint64(i)))}
+		draw := cast{c, rand.New(rand.NewPCG(s.Seed, uint64(i))), ended}
 		for n, at := 0, f.At; n < max(f.Times, 1) || f.Times == 0 && f.Every > 0; n, at = n+1, at+f.Every {
 			if at+f.Jitter+f.For > s.Duration {
 				if f.Times > 0 {
@@ -69,6 +71,7 @@ func (c cast) step(f Fault, at time.Duration) (step Step, err error) {
 			}
 		}
 	case Plan:
+		step.Events, err = c.events(step)
 	case KeyServer:
 		if c.cluster.KeyServers == nil {
 			err = errors.New("no channel has a key server; give protect: {speke: true}")
@@ -77,6 +80,9 @@ func (c cast) step(f Fault, at time.Duration) (step Step, err error) {
 		step.Sites, err = c.places(f.To, nil)
 		if slices.ContainsFunc(step.Sites, func(p string) bool { return !slices.Contains(c.sites(), p) }) {
 			err = errors.New("only sites have input")
+		}
+		if f.Do == Black && !measuresInput(c.cluster) {
+			err = errors.New("black needs every encoder to have the habit `measures`")
 		}
 	}
 	return step, err
@@ -110,6 +116,9 @@ func (s Step) String() string {
 	}
 	if s.Cores != 0 {
 		hit = append(hit, fmt.Sprintf("to %g cores", s.Cores))
+	}
+	if s.Share != 0 {
+		hit = append(hit, fmt.Sprintf("to %g%% of the time", 100*s.Share))
 	}
 	if s.For != 0 {
 		hit = append(hit, "for", s.For.String())

@@ -77,7 +77,7 @@ type viewer struct {
 
 func (w *Watcher) seatAudience(ctx context.Context) {
 	a := w.options.Audience
-	popularity, total := make([]float64, len(w.channels)), 0.0
+	popularity, total := make([]float64, len(w.present)), 0.0
 	for i := range popularity {
 		total += math.Pow(float64(i+1), -a.Zipf)
 		popularity[i] = total
@@ -85,7 +85,7 @@ func (w *Watcher) seatAudience(ctx context.Context) {
 	seats := rand.New(rand.NewPCG(w.options.Seed, uint64(w.options.Shard.Index)))
 	anyChannel := func() *channel {
 		i, _ := slices.BinarySearch(popularity, seats.Float64()*total)
-		return w.channels[i]
+		return w.present[i]
 	}
 	seat := func(ch *channel, after time.Duration, act func(*viewer, context.Context)) {
 		v := &viewer{Watcher: w, random: rand.New(rand.NewPCG(seats.Uint64(), 0)), ch: ch, client: new(client)}
@@ -101,7 +101,7 @@ func (w *Watcher) seatAudience(ctx context.Context) {
 	for range w.options.Shard.part(a.Count) {
 		ch := anyChannel()
 		seat(ch, 0, (*viewer).play)
-		if a.Match != nil && ch == w.channels[0] {
+		if a.Match != nil && ch == w.present[0] {
 			seat(ch, a.Match.At+time.Duration(seats.Float64()*float64(a.Match.Over)), (*viewer).play)
 		}
 	}
@@ -245,7 +245,7 @@ func (v *viewer) download(ctx context.Context, slot int64, purpose judge.Purpose
 func (v *viewer) storm(ctx context.Context, storm Storm) {
 	for end := time.Now().Add(storm.For); ctx.Err() == nil && time.Now().Before(end); {
 		if storm.Depth > 0 { // spread out, so that caches miss
-			v.ch = v.channels[v.random.IntN(len(v.channels))]
+			v.ch = v.present[v.random.IntN(len(v.present))]
 		}
 		v.log = v.ch.hls[v.random.IntN(len(v.ch.hls))]
 		if !v.download(ctx, v.pastSlot(storm.Depth), judge.InStorm) {

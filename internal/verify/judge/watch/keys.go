@@ -43,12 +43,12 @@ func (l *log) key(e judge.Entry, r reply, origin int, purpose judge.Purpose) {
 	l.keys[e.Key] = secret
 }
 
-// servedEssence is essence for a body that an origin has served. The caller holds l.mu.
-func (l *log) servedEssence(e judge.Entry, body []byte) uint64 {
-	if e.Key != "" {
-		body = parse.Decrypted(body, l.inits[e.Init], l.keys[e.Key])
+// decrypted returns a body that an origin has served, in the clear if its key is known. The caller holds l.mu.
+func (l *log) decrypted(e judge.Entry, body []byte) []byte {
+	if e.Key == "" {
+		return body
 	}
-	return l.essence(e, body)
+	return parse.Decrypted(body, l.inits[e.Init], l.keys[e.Key])
 }
 
 // essence returns the judge.Read.Essence of a site's copy.

@@ -246,7 +246,9 @@ func (l *log) body(e judge.Entry, read judge.Read, body []byte) {
 			return
 		}
 		l.bodies[read.Slot] = read.Hash
-		read.Shape, read.Essence = parse.Segment(body, l.inits[e.Init]), l.servedEssence(e, body)
+		read.Shape = parse.Segment(body, l.inits[e.Init])
+		plain := l.decrypted(e, body)
+		read.Essence, read.Shape.Black = l.essence(e, plain), parse.Black(plain)
 	}
 	l.playlist.Reads = append(l.playlist.Reads, read)
 }

@@ -85,7 +85,7 @@ func (r rereader) playlist(ctx context.Context, ch *channel, l *log) {
 		r.get(ctx, origin, l.segmentPath(e), func(got reply) {
 			read := readOf(got, slot, origin, judge.AtEnd)
 			l.mu.Lock()
-			read.Essence = l.servedEssence(e, got.body)
+			read.Essence = l.essence(e, l.decrypted(e, got.body))
 			l.mu.Unlock()
 			hash = read.Content()
 			l.body(e, read, got.body)

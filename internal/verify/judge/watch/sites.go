@@ -2,6 +2,7 @@ package watch
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"net/http"
 	"strings"
@@ -106,7 +107,8 @@ func (w *Watcher) probeAll(ctx context.Context) {
 	for _, store := range w.target.Stores {
 		var body bytes.Buffer
 		w.tasks.Go(func() {
-			w.probe(ctx, w.target.StoreOutage(store.Name, judge.Store), func() bool {
+			outage := func() judge.Outage { return w.target.StoreOutage(store.Name, judge.Store) }
+			w.probe(ctx, store.Name, outage, func() bool {
 				ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 				defer cancel()
 				return store.get(ctx, "/healthz", &body) != 0
@@ -116,27 +118,34 @@ func (w *Watcher) probeAll(ctx context.Context) {
 	for i, origin := range w.target.Cluster.Origins {
 		c := &client{origin: &w.target.Origins[i]}
 		w.tasks.Go(func() {
-			w.probe(ctx, judge.Outage{Part: judge.Packager, Place: origin.Name}, func() bool { return c.get(ctx, "/healthz", probeTimeout).status != 0 })
+			outage := func() judge.Outage { return judge.Outage{Part: judge.Packager, Place: origin.Name} }
+			w.probe(ctx, origin.Name, outage, func() bool { return c.get(ctx, "/healthz", probeTimeout).status != 0 })
 		})
 	}
 }
 
-func (w *Watcher) probe(ctx context.Context, outage judge.Outage, answers func() bool) {
-	outage.From = time.Unix(0, w.record.Start)
+// probe describes each outage as it begins, since the node's channels change.
+func (w *Watcher) probe(ctx context.Context, node string, describe func() judge.Outage, answers func() bool) {
+	var outage judge.Outage
+	lastUp := time.Unix(0, w.record.Start)
 	for down := false; ; pause(ctx, probeEvery) {
 		asked := time.Unix(0, Now())
 		up, over := answers(), ctx.Err() != nil
 		if down && (up || over) {
-			outage.To = time.Unix(0, Now())
+			lasted := time.Unix(0, Now()).Sub(lastUp)
+			outage.From, outage.To = lastUp, lastUp.Add(min(lasted, cmp.Or(w.options.Excuses[node], lasted)))
 			w.probed.Lock()
 			w.record.Faults.Outages = append(w.record.Faults.Outages, outage)
 			w.probed.Unlock()
 		}
-		if over {
+		switch {
+		case over:
 			return
+		case up:
+			lastUp = asked
+		case !down:
+			outage = describe()
 		}
-		if down = !up; up {
-			outage.From = asked
-		}
+		down = !up
 	}
 }

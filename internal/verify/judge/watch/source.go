@@ -125,6 +125,7 @@ func (a *account) source(channels []*channel, sites []string) *judge.Source {
 			grid := ch.hls[track].grid
 			loss := judge.Loss{
 				Site: site, Channel: ch.Name, Track: r.Track, From: grid.FrameTime(r.From), To: grid.FrameTime(r.To), Skipped: r.Fate == source.Skipped,
+				Black: r.Fate == source.Blackened,
 			}
 			if r.Fate == source.Delayed {
 				loss.Late = r.By

@@ -21,6 +21,8 @@ type Target struct {
 	Source  *source.Client // nil if real encoders feed every channel
 	History time.Duration  // the shortest time for which a region keeps its archive; 0 if all keep everything
 
+	toCome int // how many of the last channels do not exist yet; see Expect
+
 	votersMu sync.RWMutex
 	voters   map[[2]string]bool // each store, with each channel that it has voted on or is to
 }
@@ -67,6 +69,23 @@ func NewTarget(c *config.Cluster, creds *pki.Credentials) *Target {
 		t.Source = &source.Client{HTTP: creds.Client(c.Source.Name), Address: c.Source.Address}
 	}
 	return t
+}
+
+// Expect has channels judged as they will be once they have been changed or created. Call it before New.
+func (t *Target) Expect(planned []*config.Channel) {
+	positions := map[string]int{}
+	for i, ch := range t.Cluster.Channels {
+		positions[ch.Name] = i
+	}
+	for _, ch := range planned {
+		i, exists := positions[ch.Name]
+		if exists {
+			t.Cluster.Channels[i] = describe(ch)
+		} else {
+			t.Cluster.Channels = append(t.Cluster.Channels, describe(ch))
+			t.toCome++
+		}
+	}
 }
 
 // Follow adds the stores that a later plan gives the channels.

@@ -38,7 +38,9 @@ type Options struct {
 	Shard    Shard
 	Audience Audience
 	Seed     uint64
-	Probe    bool          // note as outages the times when a node does not answer
+	Probe    bool // note as outages the times when a node does not answer
+	// Excuses has, for some stores, the longest that one such outage excuses anything.
+	Excuses  map[string]time.Duration
 	Patience time.Duration // how long the reading at the end waits for repairs
 }
 
@@ -50,7 +52,8 @@ type Watcher struct {
 	target   *Target
 	options  Options
 	channels []*channel
-	own      []*channel // those of its shard, which it follows; its viewers go to any
+	own      []*channel // those of its shard, which it follows
+	present  []*channel // those that exist from the start, to any of which its viewers go
 	pools    []pool     // by origin
 	sites    []*site
 	tasks    sync.WaitGroup
@@ -93,6 +96,7 @@ func New(target *Target, o Options, out io.Writer) (*Watcher, error) {
 			w.own = append(w.own, ch)
 		}
 	}
+	w.present = w.channels[:len(w.channels)-target.toCome]
 	if len(w.own) == 0 {
 		return nil, errors.New("there is no channel to watch")
 	}
@@ -223,6 +227,9 @@ func (w *Watcher) Finish(known judge.Faults) error {
 func (w *Watcher) follow(ctx context.Context, ch *channel, l *log, origin int) {
 	c := &client{origin: &w.target.Origins[origin]}
 	defer c.close()
+	if ch.position >= len(w.present) {
+		pause(ctx, time.Duration(l.grid.Middle(ch.First)-Now()))
+	}
 	pause(ctx, rand.N(retryAfter)) // or the origin's listen queue overflows
 	// The channel's end may be put off meanwhile, so the playlist must say when it has come.
 	for next := int64(0); ctx.Err() == nil && next < cmp.Or(ch.Tracks[l.track].End, judge.Endless); {

@@ -1,0 +1,23 @@
+about: The faults of friday-night.yaml on 3,000 of the smallest channels, for one machine with 32 cores.
+duration: 200s
+channels: 3000
+bitrate_scale: 0.005
+nodes: {groups: 4, stores: 4, encoders: 4, packagers: 8}
+differ: true
+dropouts: true
+protect: {rotate: 1m}
+links: [{between: sites, and: sites, capacity: 2.5}]
+cluster: {retention: 40s}
+archive_retention: 5m
+cache_mib: 64
+viewers: {count: 1000, zipf: 1.1, blocking: 0.5, hopping: 0.05, rewind: 0.02, match: {at: 10s, over: 60s}}
+# One track of every second channel, which takes 14,000 open files. With a limit of 22,000, set playlists to 0.17 for every channel.
+watch: {playlists: 0.085, bodies: 0.005, hops: 0.05, reread: 0.002}
+faults:
+  - {at: 0s, do: starve, to: [north-packager-1, east-packager-2, south-packager-3, west-packager-4], share: 0.5, enough: true, for: 200s}
+  # Copies of the last channels, which are events. Each starts 10 s after its call.
+  - {at: 30s, do: create, count: 300, fed: true, by: 10s, for: 60s}
+  # It is no control member. If it were, the API would have no quorum while the other site is silent.
+  - {at: 70s, jitter: 2s, do: lose, to: [ashford-store-2, ashford-encoder-2], mended: true}
+  - {at: 100s, jitter: 2s, do: cut, to: brennan-point, for: 60s}
+  - {at: 100s, do: end, count: 300, by: 10s, for: 60s}
