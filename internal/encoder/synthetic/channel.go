@@ -25,6 +25,7 @@ const (
 type channel struct {
 	encoder *Encoder
 	cfg     *config.Channel
+	node    config.Encoder // that its coders were made for
 	offset  time.Duration
 	streams []stream
 	tracks  []*track
@@ -60,8 +61,12 @@ func newChannel(e *Encoder, cfg *config.Channel) *channel {
 func (ch *channel) configure(cfg *config.Channel, maxSkew time.Duration, tenures config.Tenures) {
 	e := ch.encoder
 	ch.handOverAll(0) // held frames send nothing, so the time is of no account
-	ch.cfg, ch.clock.MaxSkew = cfg, maxSkew
+	unchanged := ch.node == e.node && cfg.Equal(ch.cfg)
+	ch.cfg, ch.node, ch.clock.MaxSkew = cfg, e.node, maxSkew
 	ch.out.Route(cfg, tenures)
+	if unchanged {
+		return // no frame is read meanwhile, and most changes of plan are to another channel
+	}
 	ch.fitLadder()
 	for i, t := range ch.tracks {
 		t.grid, t.coder = cfg.Tracks[i].Grid, NewCoder(cfg, i, e.site, e.node, e.options.Life)
