@@ -53,15 +53,20 @@ type assembly struct {
 	rivalry
 	count
 
-	first, wanted int64     // the slot's first frame, and how many it has
-	frames        []written // all that a header has named
-	filled        int       // how many of those are whole
+	first, wanted int64 // the slot's first frame, and how many it has
+	*workspace          // of no use once the copy is over
+	filled        int   // how many of its frames are whole
 	size, limit   int64
-	hasher        outcome.Hasher
 
 	requests  int // that are feeding it
 	touchedAt time.Duration
 	over      bool // it takes no more bytes
+}
+
+// workspace is the larger memory of an assembly.
+type workspace struct {
+	frames []written // all that a header has named
+	hasher outcome.Hasher
 }
 
 // written is a frame, and what has come of its bytes.

@@ -71,6 +71,7 @@ type Upload struct {
 	opensText bool // it has a slot's textOpening
 
 	visit          visit
+	workspace      *workspace
 	recorded       codec.Coder     // the visit's chunks
 	partialUploads []partialUpload // to be saved before it is answered
 	brought        textSlots       // its own subtitles, of slots whose copies it has not made
@@ -89,7 +90,7 @@ type Upload struct {
 func (u *Upload) Reset(r Request) {
 	*u = Upload{
 		Request: r, config: &r.Channel.Tracks[r.Index], body: body{to: u, held: u.body.held[:0]},
-		samples: u.samples, frames: u.frames, chunks: u.chunks[:0], events: u.events[:0], scratch: u.scratch,
+		samples: u.samples, frames: u.frames, chunks: u.chunks[:0], events: u.events[:0], scratch: u.scratch, workspace: u.workspace,
 		recorded: codec.Coder{Buf: u.recorded.Buf[:0]},
 	}
 	u.stated.header = u.stated.read(r.CMSD)

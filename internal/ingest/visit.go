@@ -150,7 +150,7 @@ func (u *Upload) open(r *chunk, passOn Draft) {
 		ref: v.Ref, track: u.config, run: u.Run, flaws: r.flaws, encoding: u.encoding, incarnation: v.incarnation, draft: passOn, passed: v.passed, refused: v.refused,
 		shared: u.mayResume(), doubted: u.doubted, first: g.FirstFrame(v.Slot), wanted: g.Frames(v.Slot), limit: CopyLimit(v.Ref), requests: 1,
 	}
-	a.frames, a.touchedAt, a.opener = make([]written, 0, a.wanted), u.Host.Now().Mono, u.From
+	a.workspace, a.touchedAt, a.opener = u.workspaceFor(a), u.Host.Now().Mono, u.From
 	a.writer = u.From.Connection
 	if v.copy = a; a.shared {
 		u.Track.share(a)
@@ -158,6 +158,18 @@ func (u *Upload) open(r *chunk, passOn Draft) {
 	if v.keep && v.refused == nil && !v.passed {
 		a.draft, a.refused = u.Host.Open(v.Ref)
 	}
+}
+
+// workspaceFor returns the request's own for a copy that is not shared. Such a copy is over before the request opens another.
+func (u *Upload) workspaceFor(a *assembly) *workspace {
+	if a.shared {
+		return &workspace{frames: make([]written, 0, a.wanted)}
+	}
+	if u.workspace == nil {
+		u.workspace = new(workspace)
+	}
+	*u.workspace = workspace{frames: u.workspace.frames[:0]}
+	return u.workspace
 }
 
 // route sends a chunk into the slot's copy, or parks it until the frames before it have come.

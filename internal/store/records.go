@@ -18,7 +18,7 @@ const (
 // Format returns the first write for a store of a new cluster.
 func Format() Write {
 	var s Store
-	return Write{Records: s.appendSelf(nil), Checkpoint: &Checkpoint{}}
+	return Write{Records: s.appendSelf(s.commits.SnapshotBuffer()), Checkpoint: &Checkpoint{}}
 }
 
 func (s *Store) saveSelf() { s.commits.Records = s.appendSelf(s.commits.Records) }

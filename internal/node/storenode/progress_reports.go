@@ -33,20 +33,23 @@ func (n *node) serveProgressReports(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	// An encoder with another timing for a channel says nothing of ours. Its uploads are refused by name.
-	progressReports := map[*config.Channel]store.ProgressReport{}
-	for _, sent := range all {
+	channels, now := make([]*config.Channel, len(all)), timeline.Now()
+	for i, sent := range all {
 		if ch, ok := lineup.byID[sent.Channel]; ok && ch.fingerprint == sent.Fingerprint {
-			ch.progressSource.Yield(ch.Channel, timeline.Now())
-			progressReports[ch.Channel] = store.Stated(from.Name, sent)
+			ch.progressSource.Yield(ch.Channel, now)
+			channels[i] = ch.Channel
 		}
 	}
 	n.encoders.hear(from.Name, r.Header.Get(wire.VersionHeader), lineup, all)
-	var replies []wire.Reply
+	replies := make([]wire.Reply, 0, len(all))
 	n.watchLine(r, from.Name)
 	n.voter.current().tell(func(core *store.Store, now timeline.Instant) {
 		core.Dismiss(from.Name)
-		for ch, st := range progressReports {
-			core.State(ch, st, now)
+		for i, ch := range channels {
+			if ch == nil {
+				continue
+			}
+			core.State(ch, store.Stated(from.Name, all[i]), now)
 			if reply, some := core.Reply(ch); some {
 				replies = append(replies, reply)
 			}

@@ -94,9 +94,12 @@ func (g *Group) Begin(stamp witness.Stamp, now time.Duration) statelog.Write {
 // CloseLedger returns the ledger file of a checkpoint, and starts the next. keep names the earlier ones that are still needed.
 func (g *Group) CloseLedger(keep []uint32) *statelog.Checkpoint {
 	checkpoint := &statelog.Checkpoint{Number: g.LedgerNumber, Ledger: g.ledger, Keep: keep}
-	g.ledger, g.LedgerNumber = nil, g.LedgerNumber+1
+	g.ledger, g.LedgerNumber = make([]byte, 0, len(g.ledger)), g.LedgerNumber+1
 	return checkpoint
 }
+
+// SnapshotBuffer returns memory for the next snapshot. Growing one of many megabytes would hold up every vote.
+func (g *Group) SnapshotBuffer() []byte { return make([]byte, 0, g.snapshot+g.snapshot/4) }
 
 // BeginCheckpoint is Begin for a write that replaces the log. The snapshot, taken after CloseLedger, stands for the batch's records.
 func (g *Group) BeginCheckpoint(checkpoint *statelog.Checkpoint, snapshot []byte, stamp witness.Stamp, now time.Duration) statelog.Write {

@@ -35,18 +35,13 @@ type ProgressReport struct {
 }
 
 // Slots is the range [From, To).
-type Slots struct{ From, To timeline.Slot }
+type Slots = wire.Pending
 
 // Stated returns the progress report that the named encoder sent.
 func Stated(from string, sent wire.ProgressReport) ProgressReport {
-	st := ProgressReport{From: from, Feeds: sent.Feeds, Incomplete: sent.Incomplete, OnlyHereFrom: sent.OnlyHereFrom, Signals: sent.Signals, Pending: make([][]Slots, len(sent.Pending))}
+	st := ProgressReport{From: from, Feeds: sent.Feeds, Incomplete: sent.Incomplete, OnlyHereFrom: sent.OnlyHereFrom, Signals: sent.Signals, Pending: sent.Pending}
 	if sent.Timed {
 		st.Now = sent.Now
-	}
-	for track, ranges := range sent.Pending {
-		for _, r := range ranges {
-			st.Pending[track] = append(st.Pending[track], Slots(r))
-		}
 	}
 	return st
 }
