@@ -157,11 +157,28 @@ func (a *assembly) emit(p []byte) error {
 		return refuse(ErrTooLarge, "it is over %d bytes; expected about %d, at the track's configured %d bit/s",
 			a.limit, usualSize(a.ref), a.ref.Channel.BitrateAt(a.ref.Track, a.ref.Slot))
 	}
-	a.hasher.Add(p)
+	if a.needsDigest() {
+		a.hasher.Add(p)
+	} else {
+		a.hasher.Checker.Add(p)
+	}
 	if a.draft != nil {
 		a.check(a.draft.Write(p))
 	}
 	return nil
+}
+
+// needsDigest never turns true: a copy gets its draft before its first byte, or not at all.
+func (a *assembly) needsDigest() bool {
+	_, makesItsOwn := a.draft.(Digesting)
+	return a.draft != nil && !makesItsOwn
+}
+
+func (a *assembly) value() outcome.Value {
+	if a.needsDigest() {
+		return a.hasher.Value()
+	}
+	return a.hasher.Checker.Value()
 }
 
 // check stops keeping the copy if its draft has failed.
@@ -195,7 +212,7 @@ func (a *assembly) judge() Copy {
 		return c
 	}
 	g := &a.track.Grid
-	c.Verdict, c.Value, c.Flaws = Complete, a.hasher.Value(), a.flaws|a.joinFlaws()
+	c.Verdict, c.Value, c.Flaws = Complete, a.value(), a.flaws|a.joinFlaws()
 	c.Evidence, c.Value.Provenance = a.evidence, a.evidence.Provenance()
 	c.Init, c.Value.Init = a.encoding.published(g.Timescale, (shown[0]-a.first)*g.FrameTicks+int64(a.frames[0].lag))
 	return c

@@ -95,6 +95,14 @@ type Draft interface {
 	Close()
 }
 
+// Digesting is a Draft that makes its copy's digest itself, so that it can spare that for a copy which nobody needs.
+// The Copy that it is given to save has none.
+type Digesting interface {
+	Draft
+	// Digest may be called from done on. It is zero if other bytes had been decided.
+	Digest() outcome.Digest
+}
+
 // Verdict is what a well-formed copy turned out to be.
 type Verdict uint8
 

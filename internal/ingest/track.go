@@ -282,7 +282,7 @@ func (t *Track) deliver(host Host, d *delivery) {
 		d.err, t.early = nil, append(t.early, d)
 		return
 	}
-	if d.err == nil && !d.passed && d.outside {
+	if d.err == nil && !d.passed && d.outside && !d.copy.Value.Digest.IsZero() { // see Digesting
 		host.Kept(d.ref, d.copy)
 	}
 	d.settle()

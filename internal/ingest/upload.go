@@ -123,6 +123,9 @@ func (u *Upload) save(err error) error {
 			track.mu.Lock()
 			defer track.mu.Unlock()
 			d.saved, d.savedAt, d.at, d.err = true, host.Now().Mono, at, err
+			if draft, ok := d.draft.(Digesting); ok {
+				d.copy.Value.Digest = draft.Digest()
+			}
 			if err != nil && !d.passed {
 				_ = d.incarnation.Do(func(s Store, now timeline.Instant) error { s.Refused(d.ref, now); return nil })
 			}

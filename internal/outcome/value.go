@@ -26,9 +26,9 @@ type Digest [21]byte
 
 // DigestOf returns the identity of b.
 func DigestOf(b []byte) Digest {
-	var d digester
-	d.add(b)
-	return d.end()
+	var d Digester
+	d.Add(b)
+	return d.End()
 }
 
 func newDigest(algorithm Algorithm, hash []byte) Digest {
@@ -128,16 +128,20 @@ func (c *Checker) Matches(v Value) bool {
 	return c.size == v.Size && c.hash.Sum128().Bytes() == v.Checksum
 }
 
+// Value returns that of the pieces so far, but for its digest.
+func (c *Checker) Value() Value { return Value{Checksum: c.hash.Sum128().Bytes(), Size: c.size} }
+
 // serialBytes is the most that the library hashes without starting goroutines, whose waking would cost
 // more than the hash.
 const serialBytes = 48 << 10
 
 var blakes = sync.Pool{New: func() any { return blake3.New(len(Digest{})-1, nil) }}
 
-// digester is DigestOf for a segment that arrives in pieces.
-type digester struct{ hash *blake3.Hasher }
+// Digester is DigestOf for a segment that arrives in pieces.
+type Digester struct{ hash *blake3.Hasher }
 
-func (d *digester) add(p []byte) {
+// Add takes the next piece.
+func (d *Digester) Add(p []byte) {
 	if d.hash == nil {
 		d.hash = blakes.Get().(*blake3.Hasher)
 	}
@@ -146,8 +150,9 @@ func (d *digester) add(p []byte) {
 	}
 }
 
-func (d *digester) end() Digest {
-	d.add(nil)
+// End returns the digest of the pieces, and starts afresh.
+func (d *Digester) End() Digest {
+	d.Add(nil)
 	var sum Digest
 	sum = newDigest(BLAKE3, d.hash.Sum(sum[:0]))
 	d.hash.Reset()
@@ -159,12 +164,12 @@ func (d *digester) end() Digest {
 // Hasher computes Of for a segment that arrives in pieces.
 type Hasher struct {
 	Checker
-	digester digester
+	digester Digester
 }
 
 // Add takes the next piece.
 func (h *Hasher) Add(p []byte) {
-	h.digester.add(p)
+	h.digester.Add(p)
 	h.Checker.Add(p)
 }
 
@@ -176,5 +181,7 @@ func (h *Hasher) Write(p []byte) (int, error) {
 
 // Value returns the Value of the pieces. It ends the Hasher's use.
 func (h *Hasher) Value() Value {
-	return Value{Digest: h.digester.end(), Checksum: h.hash.Sum128().Bytes(), Size: h.size}
+	v := h.Checker.Value()
+	v.Digest = h.digester.End()
+	return v
 }

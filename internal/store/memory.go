@@ -37,14 +37,14 @@ func (s *Store) MayReserve(ref Ref, now timeline.Instant) bool {
 	return ok && route.Sender != s.site && route.Receiver != s.site && t.ch.Late(ref.Slot) < t.ch.Segment/2
 }
 
-// NeedOf says what to do with a reserve that is complete.
-func (s *Store) NeedOf(ref Ref, own outcome.Digest, now timeline.Instant) Need {
+// NeedOf says what to do with a reserve that is complete. Bytes with another checksum are other bytes, so it needs no digest.
+func (s *Store) NeedOf(ref Ref, own outcome.Checksum, now timeline.Instant) Need {
 	s.clock.Advance(now)
 	t, err := s.trackOf(ref.Channel, ref.Track)
 	if err != nil {
 		return Needed
 	}
-	if e := t.Ledger().At(ref.Slot); e != nil && e.Val.Digest != own && !e.Val.IsLost() {
+	if e := t.Ledger().At(ref.Slot); e != nil && e.Val.Checksum != own && !e.Val.IsLost() {
 		return Superseded
 	} else if e == nil && t.ch.routes.GoesOnWithout(t.Track, ref.Slot) {
 		return NotYet

@@ -279,7 +279,7 @@ func (d *draft) settle(c ingest.Copy, done func(store.Location)) {
 		return
 	}
 	if d.reserve {
-		need = s.core.NeedOf(d.ref, c.Value.Digest, s.instant())
+		need = s.core.NeedOf(d.ref, c.Value.Checksum, s.instant())
 	}
 	switch need {
 	case store.NotYet:

@@ -43,6 +43,7 @@ func (u *upload) lendingOnFailure(c ingest.Copy, done func(store.Location, error
 		if err != nil && u.node.mayLend(u.ref) {
 			loan := loanDraft{voter: u.node.voter, ref: u.ref, refusal: err, body: make([]byte, u.size)}
 			if u.readAt(loan.body, 0) == nil {
+				c.Value.Digest = u.Digest()
 				loan.Save(c, done)
 				return
 			}

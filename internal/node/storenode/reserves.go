@@ -18,14 +18,15 @@ type reserves struct {
 
 type reserve struct {
 	*upload
-	digest outcome.Digest
-	done   func(store.Location, error)
+	checksum outcome.Checksum
+	done     func(store.Location, error)
 }
 
 func (r reserve) settle(need store.Need) {
 	if need == store.Superseded {
 		r.done(store.Location{}, nil)
 	} else {
+		r.makeDigest()
 		r.done(r.commit())
 	}
 }
@@ -47,7 +48,7 @@ func (n *node) keepReserves(ctx context.Context) {
 		}
 		n.voter.current().read(func(core *store.Store, now timeline.Instant) {
 			all.waiting = slices.DeleteFunc(all.waiting, func(r reserve) bool {
-				need := core.NeedOf(r.ref, r.digest, now)
+				need := core.NeedOf(r.ref, r.checksum, now)
 				if need != store.NotYet {
 					n.fetches.Go(func() { r.settle(need) })
 				}

@@ -4,6 +4,7 @@ import (
 	"sync"
 
 	"lockstep/internal/base/buffers"
+	"lockstep/internal/outcome"
 	"lockstep/internal/store"
 	"lockstep/internal/store/medialog"
 )
@@ -23,6 +24,9 @@ type stager struct {
 	*medialog.Copy
 	pieceSize int
 	inMemory  bool // nothing goes to the log before seal
+
+	digester *outcome.Digester // if set, it is given all bytes before they leave for the log
+	digested int64
 
 	mu       sync.Mutex // around changes of these, and never while waiting for the log
 	appended int64      // the bytes that are in the log
@@ -75,6 +79,7 @@ func (s *stager) flush(atLeast int) error {
 	if s.inMemory || s.size-s.appended < int64(atLeast) {
 		return nil
 	}
+	s.feedDigester()
 	for _, piece := range s.pieces {
 		if err := s.Append(piece); err != nil {
 			return err
@@ -82,6 +87,18 @@ func (s *stager) flush(atLeast int) error {
 	}
 	s.drop(s.size)
 	return nil
+}
+
+func (s *stager) feedDigester() {
+	if s.digester == nil || s.digested == s.size {
+		return
+	}
+	skip := s.digested - s.appended
+	for _, piece := range s.pieces {
+		s.digester.Add(piece[min(skip, int64(len(piece))):])
+		skip = max(skip-int64(len(piece)), 0)
+	}
+	s.digested = s.size
 }
 
 func (s *stager) drop(appended int64) {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"lockstep/internal/ingest"
 	"lockstep/internal/media/timeline"
+	"lockstep/internal/outcome"
 	"lockstep/internal/store"
 	"lockstep/internal/store/medialog"
 	"time"
@@ -50,7 +51,7 @@ func (h ingestHost) Open(ref store.Ref) (ingest.Draft, error) {
 		return h.openLoan(ref, err)
 	}
 	d := &draft{slot: ref.Slot, stager: stager{Copy: c, pieceSize: pieceSize(segmentSize(ref.Channel, ref.Track))}}
-	d.inMemory = mayReserve
+	d.inMemory, d.digester = mayReserve, new(outcome.Digester)
 	intake.drafts.begin(d)
 	return &upload{draft: d, ref: ref, node: h.node, drafts: &intake.drafts}, nil
 }
@@ -78,7 +79,8 @@ type upload struct {
 	drafts *drafts
 	batch  *uploadBatch // that its stream is gathering; nil if it is a request
 
-	refusal error // the disk has failed it part of the way, and the rest is gathered only to be lent
+	made    outcome.Digest // by makeDigest
+	refusal error          // the disk has failed it part of the way, and the rest is gathered only to be lent
 }
 
 func (u *upload) Write(p []byte) error {
@@ -97,25 +99,36 @@ func (u *upload) Pause() error {
 }
 
 func (u *upload) Save(c ingest.Copy, done func(store.Location, error)) {
-	u.drafts.update(u.draft, progress{readable: u.size, digest: c.Value.Digest}) // a peer that is reading it syncs at the same time
 	done = u.lendingOnFailure(c, done)
 	if u.refusal != nil {
+		u.makeDigest()
 		done(store.Location{}, u.refusal)
 		return
 	}
-	r, need := reserve{u, c.Value.Digest, done}, store.Needed
-	if u.inMemory && u.size >= minReserve {
-		u.node.voter.current().read(func(core *store.Store, now timeline.Instant) { need = core.NeedOf(u.ref, r.digest, now) })
+	r, need := reserve{u, c.Value.Checksum, done}, store.Needed
+	if u.inMemory && (u.size >= minReserve || u.batch != nil) {
+		u.node.voter.current().read(func(core *store.Store, now timeline.Instant) { need = core.NeedOf(u.ref, r.checksum, now) })
 	}
 	switch {
-	case need == store.NotYet:
+	case need == store.NotYet && u.size >= minReserve:
+		u.drafts.update(u.draft, progress{readable: u.size})
 		u.node.reserves.add(r)
-	case need == store.Needed && u.batch != nil:
+	case need != store.Superseded && u.batch != nil:
 		u.batch.seal(r)
 	default:
 		r.settle(need)
 	}
 }
+
+// makeDigest is called once for a complete copy that may be needed. A peer that is reading it syncs at the same time.
+func (u *upload) makeDigest() {
+	u.feedDigester()
+	u.made = u.digester.End()
+	u.drafts.update(u.draft, progress{readable: u.size, digest: u.made})
+}
+
+// Digest implements ingest.Digesting.
+func (u *upload) Digest() outcome.Digest { return u.made }
 
 func (u *upload) Close() {
 	u.node.metrics.ingested.Add(float64(u.size))

@@ -19,6 +19,7 @@ type uploadBatch struct {
 
 // seal starts a complete copy's sync, and leaves the wait for later.
 func (b *uploadBatch) seal(c reserve) {
+	c.makeDigest()
 	err := c.seal()
 	if err != nil {
 		c.done(store.Location{}, err)
