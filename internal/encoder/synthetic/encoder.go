@@ -48,7 +48,9 @@ type Options struct {
 	State func(store string, all []wire.ProgressReport)
 	// MinPart replaces DefaultMinPart.
 	MinPart int
-	Log     *slog.Logger
+	// HasStreams reports whether an open upload costs no connection. Most of a small segment is then sent ahead too. It may be nil.
+	HasStreams func() bool
+	Log        *slog.Logger
 }
 
 // Encoder cuts one node's share of a site's channels.

@@ -114,9 +114,19 @@ func (t *track) cutOf(j int64, now time.Duration) *cut {
 	if size, part := t.coder.Budget(n), t.channel.encoder.minPart(); part < size {
 		c.stride = part*frames/size + 1
 	}
+	if t.sendsMostAhead() {
+		c.stride = min(c.stride, frames*3/4+1)
+	}
 	t.cuts, t.closesAt = slices.Insert(t.cuts, at, c), min(t.closesAt, c.lastTime)
 	t.publish(c, now)
 	return c
+}
+
+// sendsMostAhead reports whether three quarters of any segment go before its end, when all tracks compete for the store.
+// In a short slot they would only compete with the slot before.
+func (t *track) sendsMostAhead() bool {
+	e := t.channel.encoder
+	return t.channel.cfg.Duration() >= time.Second && !e.node.Habits.Whole && e.options.HasStreams != nil && e.options.HasStreams()
 }
 
 // closePassed closes short each slot whose end the input has reached, and whose first hole it has

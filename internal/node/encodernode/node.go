@@ -44,7 +44,7 @@ func Run(ctx context.Context, live *config.Live, name string, log *slog.Logger) 
 	return RunWith(ctx, live, synthetic.Options{Name: name, Log: log})
 }
 
-// RunWith is Run with the core's options. It sets Cluster, Send, State and Life itself.
+// RunWith is Run with the core's options. It sets Cluster, Send, State, Life and HasStreams itself.
 func RunWith(ctx context.Context, live *config.Live, o synthetic.Options) error {
 	cluster := live.Current()
 	site, self, found := synthetic.Find(cluster, o.Name)
@@ -76,6 +76,7 @@ func RunWith(ctx context.Context, live *config.Live, o synthetic.Options) error 
 
 	n.mu.Lock()
 	o.Cluster, o.Send, o.State, o.Life = cluster, n.stores.Send, n.stores.State, rand.Uint64()
+	o.HasStreams = n.stores.HasStreams
 	n.core = synthetic.New(o)
 	n.feeds = transcodernode.Feeds{Site: site, Encoder: o.Name, Lock: &n.mu, Uploader: n.core.Uploader(), Log: o.Log, IsOld: n.stores.IsOld}
 	n.feeds.Reconfigure(ctx, cluster)

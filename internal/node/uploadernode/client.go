@@ -57,6 +57,17 @@ func (c *Client) poolOf(store string) *pool {
 // IsOld reports whether the last replies of a store came from a release that does not state its version.
 func (c *Client) IsOld(store string) bool { return c.pools[store] != nil && c.pools[store].isOld }
 
+// HasStreams reports whether stores have replied, and all of those accept upload streams.
+func (c *Client) HasStreams() (some bool) {
+	for _, p := range c.pools {
+		if p.isOld {
+			return false
+		}
+		some = some || p.streams.accepted
+	}
+	return some
+}
+
 // State is uploader.Options.State.
 func (c *Client) State(store string, all []wire.ProgressReport) {
 	replace(c.poolOf(store).progressReports, all)
