@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"lockstep/internal/encoder/uploader"
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/operator/local"
 	"lockstep/internal/plan/config"
@@ -22,7 +23,8 @@ type load struct {
 	channels  []*config.Channel
 	tracks    []track
 	receivers []receiver
-	live      bool // each slot is sent at its time
+	streamers map[string]*streamer // by receiver, with -streams
+	live      bool                 // each slot is sent at its time
 
 	bytes atomic.Int64 // to one receiver
 	mu    sync.Mutex
@@ -51,14 +53,14 @@ func makeChannels() []*config.Channel {
 				ch.Tracks[t].Bitrate = max(int64(*size)*8/2, 8000)
 			}
 		}
-		ch.Name, ch.External = local.ChannelName(i), true
+		ch.Name, ch.External = local.ChannelName(i), !*streams
 		all = append(all, ch)
 	}
 	return all
 }
 
 func newLoad(channels []*config.Channel, receivers []receiver) *load {
-	l := &load{channels: channels, receivers: receivers}
+	l := &load{channels: channels, receivers: receivers, streamers: map[string]*streamer{}}
 	for _, ch := range channels {
 		for t := range ch.Tracks {
 			l.tracks = append(l.tracks, track{&ch.Tracks[t], ch, *seed + uint64(len(l.tracks))})
@@ -91,7 +93,13 @@ func (l *load) sendInits(ctx context.Context) error {
 		workers = 1
 	}
 	return l.eachTrack(ctx, workers, func(ctx context.Context, t track) error {
-		return l.toAll(func(r receiver) error { return r.put(ctx, t.path("init"), [][]byte{sample.Init(t.Track)}, nil) })
+		return l.toAll(func(r receiver) error {
+			pieces := [][]byte{sample.Init(t.Track)}
+			if *streams {
+				return l.streamers[r.name].put(ctx, t, &uploader.Upload{Init: true}, pieces)
+			}
+			return r.put(ctx, t.path("init"), pieces, nil)
+		})
 	})
 }
 
@@ -127,7 +135,13 @@ func (l *load) sendSegment(ctx context.Context, t track, slot timeline.Slot) err
 			time.Sleep(time.Until(t.channel.Start(slot).Add(t.channel.Duration() * time.Duration(i+1) / time.Duration(len(pieces)))))
 		}
 	}
-	err := l.toAll(func(r receiver) error { return r.put(ctx, t.path(slot), pieces, await) })
+	err := l.toAll(func(r receiver) error {
+		if !*streams {
+			return r.put(ctx, t.path(slot), pieces, await)
+		}
+		time.Sleep(time.Until(ready))
+		return l.streamers[r.name].put(ctx, t, &uploader.Upload{Slot: slot}, pieces)
+	})
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.acks = append(l.acks, time.Since(ready))

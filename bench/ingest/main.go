@@ -29,6 +29,7 @@ var (
 	clients  = flag.Int("clients", 64, "connections to each receiver; with -chunks, one for each track")
 	live     = flag.Bool("live", false, "send each slot at its time, not as fast as possible")
 	chunks   = flag.Int("chunks", 1, "stream each segment in so many chunks; more than 1 implies -live")
+	streams  = flag.Bool("streams", false, "send whole segments on upload streams, as Lockstep's encoders do, and not as a request each")
 	sites    = flag.Int("sites", 3, "sites to run; 2 leaves one down, and 1 decides nothing but has the disk to itself")
 	cores    = flag.String("cores", "4", "GOMAXPROCS of each store")
 	restart  = flag.Bool("restart", false, "at the end, kill a store three times, and time how soon it votes again")

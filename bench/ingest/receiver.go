@@ -48,7 +48,7 @@ func (r receiver) do(ctx context.Context, method, url string, body io.Reader) ([
 	}
 	defer response.Body.Close()
 	text, err := io.ReadAll(response.Body)
-	if err == nil && response.StatusCode != http.StatusOK {
+	if err == nil && response.StatusCode/100 != 2 {
 		err = fmt.Errorf("%s %s: %s: %s", method, url, response.Status, text)
 	}
 	return text, err

@@ -75,7 +75,9 @@ func prepare(ctx context.Context, folder string, port int) (*local.Cluster, erro
 		}
 	}
 	layout := local.Loopback(local.Size{Encoders: 1, Stores: 1, Packagers: 1})
-	layout.Source = ""
+	if !*streams {
+		layout.Source = ""
+	}
 	cfg, err := local.Generate(local.Plan{Layout: layout, Dir: folder, Port: port})
 	if err != nil {
 		return nil, err
@@ -107,7 +109,11 @@ func (s *stores) start(ctx context.Context, cfg *config.Cluster) error {
 		s.clients = append(s.clients, storenode.NewClient(creds, store))
 	}
 	s.load = newLoad(cfg.Channels, receivers)
-	if err := errors.Join(s.await(ctx, s.clients, voting), s.sendInits(ctx)); err != nil {
+	err = s.await(ctx, s.clients, voting)
+	for site := 0; *streams && site < len(receivers) && err == nil; site++ {
+		s.streamers[receivers[site].name], err = newStreamer(ctx, cfg, site)
+	}
+	if err := errors.Join(err, s.sendInits(ctx)); err != nil {
 		return err
 	}
 	// A second store was needed to decide the init segments.
