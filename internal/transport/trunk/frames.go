@@ -30,6 +30,8 @@ const (
 	headerSize = 9
 	// maxBatch is the most that is written at once. With TLS's overhead it fills two of a socket's buffers.
 	maxBatch = 252 << 10
+	// readAhead lets small frames share a read of the layers below. Most of a large one is read past it.
+	readAhead = 16 << 10
 	// maxOrders is how many a trunk may have under way.
 	maxOrders = 1 << 15
 	// MaxPadding is what Linux lets a connection have in flight. More would warm nothing.

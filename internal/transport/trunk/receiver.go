@@ -1,6 +1,7 @@
 package trunk
 
 import (
+	"bufio"
 	"context"
 	"errors"
 	"fmt"
@@ -65,7 +66,7 @@ func (t *Trunk) receive(client *http.Client, address string) error {
 	if response.StatusCode != http.StatusOK {
 		return fmt.Errorf("the peer refused a trunk: %s", response.Status)
 	}
-	in, buffer := watched{response.Body, watchdog}, make([]byte, maxBatch)
+	in, buffer := bufio.NewReaderSize(watched{response.Body, watchdog}, readAhead), make([]byte, maxBatch)
 	for {
 		f, err := readFrame(in, buffer)
 		if err != nil {

@@ -1,6 +1,7 @@
 package trunk
 
 import (
+	"bufio"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -71,7 +72,7 @@ func Serve(w http.ResponseWriter, r *http.Request, open Opener, sent func(bytes 
 	broken := make(chan struct{})
 	go func() {
 		defer close(broken)
-		_ = s.readOrders(r.Body, open) // the receiver finds the trunk closed, and reports that
+		_ = s.readOrders(bufio.NewReader(r.Body), open) // the receiver finds the trunk closed, and reports that
 	}()
 	s.writeUntil(broken, func(batch []byte) error {
 		sent(len(batch))
