@@ -89,17 +89,22 @@ func (n *node) serveUploads(w http.ResponseWriter, r *http.Request) {
 			}
 		})
 	})
+	defer stages.Wait()
+	defer func() { s.close(err) }()
+	defer conn.Close()
 	err = uploads.Read(r.Body, s.take, func() {
 		s.endBatch()
 		_ = control.SetReadDeadline(time.Now().Add(policy.ReplyTimeout))
 	})
-	_ = conn.Close()
+}
+
+// close ends the uploads that are still open, and then the later stages.
+func (s *uploadStream) close(cause error) {
 	for _, u := range s.open {
-		s.end(u, brokeOff(err))
+		s.end(u, brokeOff(cause))
 	}
 	s.endBatch()
 	close(s.toSave)
-	stages.Wait()
 }
 
 // take acts on a frame. An error ends the whole stream, so an upload's own fault is none.

@@ -148,6 +148,7 @@ func (c *Client) answered(r *request, status int, message string) {
 // Prune closes the connections to stores that have left the cluster file.
 func (c *Client) Prune() {
 	for store, p := range c.pools {
+		p.streams.forgetChannels()
 		if _, err := c.live.Current().Node("store", store); err != nil {
 			p.close()
 			delete(c.pools, store)
