@@ -34,6 +34,8 @@ var start = time.Date(2031, 5, 4, 12, 0, 0, 0, time.UTC) // of a slot
 
 // world is the real source and one site's encoder on a fake clock, and a store that only judges.
 type world struct {
+	hasStreams bool
+
 	t       *testing.T
 	cluster *config.Cluster
 	ch      *config.Channel
@@ -100,6 +102,7 @@ func (w *world) restart() {
 	w.encoder = synthetic.New(synthetic.Options{
 		Cluster: w.cluster, Name: "e", Life: w.life, Log: slog.New(slog.NewTextHandler(&w.log, nil)),
 		Send: w.receive, State: func(_ string, all []wire.ProgressReport) { w.stated = all },
+		HasStreams: func() bool { return w.hasStreams },
 	})
 }
 
