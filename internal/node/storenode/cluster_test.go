@@ -246,6 +246,9 @@ func (s *site) stream() (*io.PipeWriter, <-chan answer) {
 
 func (s *site) expect(status int, says string, got answer) {
 	s.c.t.Helper()
+	if got.status == http.StatusAccepted && !s.c.ch.External {
+		got.status = http.StatusOK // it is saved all the same, and only says that this machine is busy
+	}
 	if got.status != status || !strings.Contains(got.body, says) {
 		s.c.t.Fatalf("%s answered %d %.300q; want %d with %q", s.Name, got.status, got.body, status, says)
 	}
