@@ -6,6 +6,7 @@ import (
 	"math"
 	"sort"
 	"strconv"
+	"strings"
 	"sync/atomic"
 
 	"lockstep/internal/media/timeline"
@@ -51,14 +52,24 @@ func (p *playlist) segment(n timeline.Slot) string {
 	return p.folder + strconv.FormatInt(p.track.Grid.Name(n), 10) + ".m4s"
 }
 
+const skipTag = "#EXT-X-SKIP:SKIPPED-SEGMENTS="
+
+// numberAfter returns the value of a playlist's tag, or 0 if it has none.
+func numberAfter(body []byte, tag string) int {
+	_, rest, _ := bytes.Cut(body, []byte(tag))
+	digits, _, _ := bytes.Cut(rest, []byte{'\n'})
+	n, _ := web.Number(digits)
+	return n
+}
+
 // edgeOf returns the newest slot in a playlist, having checked that it has the right name.
 func (p *playlist) edgeOf(body []byte) (timeline.Slot, error) {
-	_, rest, _ := bytes.Cut(body, []byte("#EXT-X-MEDIA-SEQUENCE:"))
-	digits, _, _ := bytes.Cut(rest, []byte{'\n'})
-	first, _ := web.Number(digits)
-	edge := timeline.Slot(first + bytes.Count(rest, []byte("#EXTINF")) - 1)
+	edge := timeline.Slot(numberAfter(body, "#EXT-X-MEDIA-SEQUENCE:") + bytes.Count(body, []byte("#EXTINF")) - 1)
+	if strings.HasSuffix(p.path, deltaQuery) {
+		edge += timeline.Slot(numberAfter(body, skipTag))
+	}
 	var name [32]byte
-	if !bytes.Contains(rest, append(strconv.AppendInt(name[:0], p.track.Grid.Name(edge), 10), ".m4s\n"...)) {
+	if !bytes.Contains(body, append(strconv.AppendInt(name[:0], p.track.Grid.Name(edge), 10), ".m4s\n"...)) {
 		return 0, fmt.Errorf("%s does not end with slot %d:\n%.2000s", p.path, edge, body)
 	}
 	return edge, nil

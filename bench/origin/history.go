@@ -40,7 +40,7 @@ func (b *bench) history(ctx context.Context) error {
 				if err := writeIndexes(s.view.Regions[0].Archive.Dir, recorded, s.view.ArchiveSpan); err != nil {
 					return err
 				}
-				return s.vouchFor(ctx, recorded)
+				return s.vouchFor(ctx)
 			},
 		}
 		err := b.onStage(ctx, set, func(s *stage) (err error) {
@@ -77,7 +77,7 @@ func (s *stage) rebuild(ctx context.Context) error {
 }
 
 // vouchFor confirms the made-up history, which no store could bear out.
-func (s *stage) vouchFor(ctx context.Context, recorded *config.Channel) error {
+func (s *stage) vouchFor(ctx context.Context) error {
 	creds, err := pki.Load(s.view.Credentials, pki.OperatorName)
 	if err != nil {
 		return err

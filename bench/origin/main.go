@@ -32,6 +32,7 @@ type benchCase struct {
 
 var cases = []benchCase{
 	{"playlists", "polled playlists for each core, against nginx", (*bench).playlists},
+	{"windows", "delta updates of a two-hour window, against those of 20 s", (*bench).windows},
 	{"segments", "cached segments for each core, against nginx", (*bench).segments},
 	{"held", "memory and delay of 15,000 blocking reloads", (*bench).held},
 	{"rush", "15,000 viewers at once, at real size, on two cores", (*bench).rush},
@@ -54,6 +55,7 @@ type bench struct {
 	dir, profiles    string
 	protocol         protocol
 	alone            bool
+	pollers, workers int // connections that poll; nginx's processes
 
 	// The server under test, the rest of the cluster and the viewers each have their own processors.
 	server, cluster, viewers cpus
@@ -86,9 +88,15 @@ func main() {
 	flag.StringVar(&b.shaka, "shaka", "", "the `path` of Shaka Packager, for the case encryptors")
 	first := flag.Int("first-cpu", 0, "the lowest processor to use")
 	processors := flag.Int("cpus", runtime.NumCPU(), "processors to use: an eighth for the server, half for the viewers")
+	flag.IntVar(&b.pollers, "pollers", connections, "connections, in the cases playlists and windows")
+	unpinned := flag.Bool("unpinned", false, "let the server use every processor, as under lockstep up, and give nginx one worker")
 	flag.Parse()
 	server := max(*processors/8, 1)
 	b.server, b.cluster, b.viewers = cpus{*first, *first + server}, cpus{*first + server, *first + *processors/2}, cpus{*first + *processors/2, *first + *processors}
+	b.workers = server
+	if *unpinned {
+		b.server, b.workers = cpus{b.server.from, b.viewers.to}, 1
+	}
 
 	ctx, _ := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	if err := b.run(ctx, flag.Args()); err != nil {

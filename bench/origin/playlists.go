@@ -24,7 +24,7 @@ func (b *bench) playlists(ctx context.Context) error {
 				if err := s.run(ctx, v); err != nil {
 					return err
 				}
-				if err := s.pollFlatOut(ctx, v.name, s.packager, s.self.Viewers, true); err != nil {
+				if err := s.pollFlatOut(ctx, v.name, newGuide(s.Config.Channels), s.packager, s.self.Viewers, true); err != nil {
 					return err
 				}
 			}
@@ -64,26 +64,27 @@ func (s *stage) pollRivals(ctx context.Context) error {
 	} {
 		if inClear := s.protocol == plainHTTP; err == nil && (peer.forward || inClear) { // the cache speaks no TLS to the packager
 			err = s.withNginx(ctx, peer.block, func(p *local.Process, address string) error {
-				return s.pollFlatOut(ctx, peer.name, p, address, peer.forward)
+				return s.pollFlatOut(ctx, peer.name, newGuide(s.Config.Channels), p, address, peer.forward)
 			})
 		}
 	}
 	if err != nil {
 		return err
 	}
-	return s.withFloor(ctx, files, func(p *local.Process, address string) error { return s.pollFlatOut(ctx, "floor", p, address, true) })
+	return s.withFloor(ctx, files, func(p *local.Process, address string) error {
+		return s.pollFlatOut(ctx, "floor", newGuide(s.Config.Channels), p, address, true)
+	})
 }
 
 // pollFlatOut saturates a server with polls. Only if forward is set must its answers never go back.
-func (s *stage) pollFlatOut(ctx context.Context, name string, server *local.Process, address string, forward bool) error {
-	g := newGuide(s.Config.Channels)
+func (s *stage) pollFlatOut(ctx context.Context, name string, g *guide, server *local.Process, address string, forward bool) error {
 	var answered atomic.Int64
 	var waits *delays
 	pollFor := func(length time.Duration) error {
 		answered.Store(0)
 		waits = &delays{}
 		end := time.Now().Add(length)
-		return s.crowd(ctx, address, connections, func(v *viewer) (err error) {
+		return s.crowd(ctx, address, s.pollers, func(v *viewer) (err error) {
 			var own []time.Duration
 			for began := time.Now(); err == nil && began.Before(end); {
 				p := g.pick(v)

@@ -20,7 +20,7 @@ func (s *stage) withNginx(ctx context.Context, block func(listen string) (string
 	if err != nil {
 		return err
 	}
-	p, err := nginx.New(dir, s.server.count(), text)
+	p, err := nginx.New(dir, s.workers, text)
 	if err != nil {
 		return err
 	}
