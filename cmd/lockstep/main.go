@@ -70,6 +70,7 @@ func main() {
 		kong.ConfigureHelp(kong.HelpOptions{Compact: true, NoExpandSubcommands: true}),
 		kong.ShortUsageOnError(),
 		kong.Vars{"version": "lockstep " + monitor.Version()})
+	relaxTimers(parsed.Command() == "store" || parsed.Command() == "packager")
 
 	flush := func() {}
 	if _, ok := parsed.Selected().Target.Addr().Interface().(service); ok {

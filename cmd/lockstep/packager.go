@@ -20,7 +20,6 @@ type packagerCmd struct {
 }
 
 func (c *packagerCmd) Run(ctx context.Context, log *slog.Logger) error {
-	relaxTimers()
 	debug.SetGCPercent(packagerGarbage)
 	return c.run(ctx, log, "packager", func(ctx context.Context, n *controlnode.Node) error {
 		return packagernode.Options{Control: n, AccessLog: c.AccessLog}.Run(ctx, n.Live(), n.Name, n.Log)

@@ -2,4 +2,4 @@
 
 package main
 
-func relaxTimers() {}
+func relaxTimers(bool) {}

@@ -17,7 +17,6 @@ type storeCmd struct {
 }
 
 func (c *storeCmd) Run(ctx context.Context, log *slog.Logger) error {
-	relaxTimers()
 	options := storenode.Options{Restored: c.Restored, Locked: true}
 	if cores := runtime.GOMAXPROCS(0); os.Getenv("GOMAXPROCS") == "" {
 		options.UseCores = func(wanted int) { runtime.GOMAXPROCS(min(wanted, cores)) }
