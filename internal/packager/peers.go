@@ -126,11 +126,17 @@ func (p *Packager) InTouch(now timeline.Instant) bool {
 	return len(p.linked) == 0 || slices.ContainsFunc(p.linked, func(s *peer) bool { return p.live(s) && (s.isStore || !needsStores) })
 }
 
+// Hears reports whether the named store is in reach.
+func (p *Packager) Hears(store string) bool { return p.live(p.stores[store]) }
+
 func (p *Packager) live(s *peer) bool { return s != nil && p.since(s.echoed) <= liveFor }
 
 // storesWithBacklog reports whether two of the channel's stores have said that they are short of time.
 // It then asks less of them, since questions only lengthen the queues that hold its rows up.
 func (ch *channel) storesWithBacklog() bool {
+	if !slices.ContainsFunc(ch.p.storeList, func(s *peer) bool { return s.hasBacklog }) {
+		return false
+	}
 	var sites outcome.SiteSet
 	for _, s := range ch.voters(ch.view.Edge + 1) {
 		if s.hasBacklog && ch.p.since(s.echoed) < watchedFor {

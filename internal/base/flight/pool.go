@@ -70,12 +70,10 @@ func (p *Pool[K, V]) finish(key K, work func(context.Context) (V, error)) {
 }
 
 func (p *Pool[K, V]) run(work func(context.Context) (V, error)) (value V, err error) {
-	select {
-	case p.turns <- struct{}{}:
-		defer func() { <-p.turns }()
-	case <-time.After(p.limits.Queued):
+	if !p.awaitTurn() {
 		return value, ErrShed
 	}
+	defer func() { <-p.turns }()
 	ctx, cancel := context.WithTimeout(p.ctx, p.limits.Timeout)
 	defer cancel()
 	err = Contain(func() (err error) {
@@ -83,4 +81,19 @@ func (p *Pool[K, V]) run(work func(context.Context) (V, error)) (value V, err er
 		return err
 	})
 	return value, err
+}
+
+// awaitTurn sets a timer only if it must wait.
+func (p *Pool[K, V]) awaitTurn() bool {
+	select {
+	case p.turns <- struct{}{}:
+		return true
+	default:
+	}
+	select {
+	case p.turns <- struct{}{}:
+		return true
+	case <-time.After(p.limits.Queued):
+		return false
+	}
 }

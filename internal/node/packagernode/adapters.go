@@ -143,11 +143,16 @@ func (n forReader) Choice(ref segments.Ref) (choice outcome.Choice, ok bool) {
 }
 
 func (n forReader) Holders(ref segments.Ref, choice outcome.Choice) []segments.Holder {
-	var names []string
+	var names, unheard []string
 	n.follower.do(func(core *packager.Packager, now timeline.Instant) {
 		names = core.Holders(ref.Channel, ref.Slot, choice, now)
+		unheard = slices.DeleteFunc(slices.Clone(names), core.Hears)
 	})
-	return n.holders.named(names)
+	stores := n.holders.named(names)
+	for i := range stores {
+		stores[i].Unheard = slices.Contains(unheard, stores[i].Name)
+	}
+	return stores
 }
 
 func (n forReader) Owners(ref segments.Ref) []segments.Holder {

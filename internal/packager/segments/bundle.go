@@ -14,7 +14,8 @@ import (
 // All channels end their slots together, and a request costs both ends more than a small segment's bytes
 // do. So the small live segments that are wanted from one store at about the same time share a request.
 //
-// A bundle is only a short cut. Whatever it does not bring is fetched alone, with hedges and relays.
+// A bundle that one store fails goes on to the next: a request and a connection for each segment would add to the work of
+// stores that are late already. But it is only a short cut. Whatever no bundle brings is fetched alone, with hedges and relays.
 const (
 	maxBundled = wire.MaxRunBytes / wire.MaxRun
 	// bundleSpacing is the least time between two bundles to a store. The first after a lull does not wait.
@@ -36,6 +37,15 @@ type bundle struct {
 	done   chan struct{}
 	bodies [][]byte
 	err    error
+
+	waiting sync.WaitGroup // if it fails, its segments that have neither joined another nor gone alone
+}
+
+// goOn says that one segment has done either. A nil bundle has none.
+func (b *bundle) goOn() {
+	if b != nil {
+		b.waiting.Done()
+	}
 }
 
 // bundles is the newest bundle of each key.
@@ -48,31 +58,40 @@ var errAlone = errors.New("nothing shares its request")
 
 // fetchBundled returns a small live segment, or else the order in which to ask its holders for it alone.
 func (s *Cache) fetchBundled(ctx context.Context, d Decided, holders []Holder) (body []byte, rest []Holder) {
+	var failed *bundle // the last that it was in, until it has gone on from there
+	defer func() { failed.goOn() }()
 	for i, store := range holders {
 		if s.suspects.Has(route{store, store.Name}.suspicion(false)) {
-			break
+			continue
 		}
 		key := bundleKey{store.Name, d.Choice.Holders.Has(store.Site)}
-		b, place := s.bundles.join(key, d, i > 0)
+		b, place := s.bundles.join(key, d)
+		failed.goOn()
+		before := failed
+		failed = nil
 		if place == 0 {
+			if before != nil {
+				before.waiting.Wait() // most of those that failed with it are on their way here
+			}
 			time.Sleep(time.Until(b.leaves))
 			s.bundles.close(b)
 			b.bodies, b.err = s.bring(ctx, store, b.wanted)
 			close(b.done)
 		}
-		if <-b.done; b.err == nil {
+		<-b.done
+		if b.err == nil {
 			return bytes.Clone(b.bodies[place]), nil // so that a cached segment keeps no other alive
 		}
-		if key.voted || !errors.Is(b.err, ErrNotHeld) {
+		failed = b
+		if errors.Is(b.err, errAlone) || key.voted && errors.Is(b.err, ErrNotHeld) || ctx.Err() != nil {
 			return nil, slices.Concat(holders[i:], holders[:i])
 		}
 	}
 	return nil, holders
 }
 
-// join returns a segment's bundle and its place in that. The first is to send it. One that another store has
-// refused is among others that were refused with it, so even after a lull it waits for them.
-func (all *bundles) join(key bundleKey, d Decided, refused bool) (b *bundle, place int) {
+// join returns a segment's bundle and its place in that. The first is to send it.
+func (all *bundles) join(key bundleKey, d Decided) (b *bundle, place int) {
 	all.mu.Lock()
 	defer all.mu.Unlock()
 	if b = all.newest[key]; b == nil || b.left || len(b.wanted) == wire.MaxRun {
@@ -81,13 +100,12 @@ func (all *bundles) join(key bundleKey, d Decided, refused bool) (b *bundle, pla
 			leaves = b.leaves.Add(bundleSpacing)
 		} else if b != nil && !b.left {
 			leaves = b.leaves // with the one that is full
-		} else if refused {
-			leaves = leaves.Add(bundleSpacing)
 		}
 		b = &bundle{leaves: leaves, done: make(chan struct{})}
 		all.newest[key] = b
 	}
 	b.wanted = append(b.wanted, d)
+	b.waiting.Add(1)
 	return b, len(b.wanted) - 1
 }
 

@@ -71,8 +71,8 @@ func TestSmallLiveSegmentsShareARequest(t *testing.T) {
 		"the nearest has them":    {&store{after: 5 * ms, status: 200}, 0b011, 1, 1, 15 * ms},
 		"it did not vote":         {&store{after: 5 * ms, status: 404}, 0b110, 2, 2, 30 * ms},
 		"it voted, and lacks one": {&store{after: 5 * ms, status: 404}, 0b011, 1, wanted, 20 * ms},
-		"it sends other bytes":    {&store{after: 5 * ms, status: 200, body: []byte{0}}, 0b011, 1, wanted, 20 * ms},
-		"it is paused":            {&store{after: never}, 0b011, 1, wanted, 265 * ms},
+		"it sends other bytes":    {&store{after: 5 * ms, status: 200, body: []byte{0}}, 0b011, 2, 2, 20 * ms},
+		"it is paused":            {&store{after: never}, 0b011, 2, 2, 265 * ms},
 	} {
 		t.Run(name, func(t *testing.T) {
 			simulate(t, nil, func(r *rig) {

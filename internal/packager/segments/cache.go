@@ -104,6 +104,7 @@ type Cache struct {
 	keeper                   Keeper
 	watched                  watched
 	bundles                  bundles
+	misses                   misses
 	live, rewind             class
 	mirrors                  *weighted.LRU[*Segment, *Segment]
 	archiveReads             *flight.Pool[key, *Segment] // apart from both, so that a slow archive holds up neither
@@ -143,6 +144,7 @@ func NewCache(ctx context.Context, sources Sources, keeper Keeper, cacheBytes in
 		sources:      sources,
 		keeper:       keeper,
 		bundles:      bundles{newest: map[bundleKey]*bundle{}},
+		misses:       newMisses(),
 		live:         newClass(ctx, liveLimits, wire.Live, keeper),
 		rewind:       newClass(ctx, rewindLimits, wire.Rewind, keeper),
 		rewindTurns:  make(overloadedTurns, overloadedReads),

@@ -16,7 +16,6 @@ import (
 
 	"lockstep/internal/base/hedge"
 	"lockstep/internal/base/socket"
-	"lockstep/internal/outcome"
 	"lockstep/internal/protocol/wire"
 )
 
@@ -49,15 +48,15 @@ func (s *Cache) fetch(ctx context.Context, d Decided, how terms) (body []byte, f
 	if how.viaOwners {
 		owners = s.sources.Owners(d.Ref)
 	}
-	holders := s.sources.Holders(d.Ref, choice)
+	holders := s.holdersOf(d, how.priority)
 	if how.priority == wire.Live && len(owners) == 0 && choice.Size <= maxBundled {
 		if body, holders = s.fetchBundled(ctx, d, holders); body != nil {
 			return body, true, nil
 		}
 	}
 	path := d.copyPath()
-	for pause := retryAfter; ; pause, owners, holders = 2*pause, nil, s.sources.Holders(d.Ref, choice) {
-		r := race{cache: s, path: path, want: []outcome.Choice{choice}, terms: how}
+	for pause := retryAfter; ; pause, owners, holders = 2*pause, nil, s.holdersOf(d, how.priority) {
+		r := race{cache: s, path: path, want: []Decided{d}, terms: how}
 		if len(owners) > 0 {
 			r.ownerPath = proxyPath(d.Ref, choice)
 		}
@@ -87,7 +86,7 @@ type race struct {
 	cache     *Cache
 	path      string // at a store
 	ownerPath string
-	want      []outcome.Choice // what the answer holds, in order
+	want      []Decided // what the answer holds, in order
 	terms
 	routes   []route  // not yet tried
 	lacking  []string // stores that have said ErrNotHeld
@@ -143,6 +142,9 @@ func (r *race) run(ctx context.Context, owners, holders []Holder) ([][]byte, err
 // so it may relay the others' copies, though not as a run.
 func (r *race) noteLack(asked route, holders []Holder) {
 	r.lacking = append(r.lacking, asked.from)
+	if !asked.relayed() {
+		r.cache.misses.note(asked.via, r.want, r.priority)
+	}
 	if !asked.relayed() && len(r.want) == 1 {
 		for _, h := range holders {
 			r.routes = append(r.routes, route{asked.via, h.Name})
@@ -152,8 +154,8 @@ func (r *race) noteLack(asked route, holders []Holder) {
 }
 
 func (r *race) size() (bytes int64) {
-	for _, choice := range r.want {
-		bytes += int64(choice.Size)
+	for _, d := range r.want {
+		bytes += int64(d.Choice.Size)
 	}
 	return bytes
 }
@@ -201,7 +203,8 @@ func (r *race) get(ctx context.Context, a route) ([][]byte, error) {
 		if !a.via.IsOwner {
 			r.cache.Stats.Bytes.Add(int64(n)) // the losers of a race have crossed too
 		}
-		for i, choice := range r.want {
+		for i, d := range r.want {
+			choice := d.Choice
 			if bodies[i], rest = rest[:choice.Size], rest[choice.Size:]; err == nil && !choice.Matches(bodies[i]) {
 				r.cache.Stats.Corrupt.Add(1)
 				return errors.New("its copy does not match the decided digest")

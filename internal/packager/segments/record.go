@@ -80,16 +80,15 @@ func (s *Cache) fetchRun(ctx context.Context, run []Decided, how terms) [][]byte
 	for _, d := range run {
 		shared.Holders &= d.Choice.Holders
 	}
-	bodies, _ := s.raceFor(run, how).run(ctx, nil, s.sources.Holders(run[0].Ref, shared)) // the reads of single segments will tell why
+	bodies, _ := s.raceFor(run, how).run(ctx, nil, s.holdersOf(Decided{run[0].Ref, shared}, how.priority)) // the reads of single segments will tell why
 	return bodies
 }
 
 // raceFor returns a race whose one answer is all the segments.
 func (s *Cache) raceFor(run []Decided, how terms) *race {
-	r, names := &race{cache: s, terms: how}, make([]wire.RunCopy, len(run))
+	r, names := &race{cache: s, want: run, terms: how}, make([]wire.RunCopy, len(run))
 	for i, d := range run {
 		names[i] = wire.RunCopy{Channel: d.Channel.Name, Track: d.Track, Slot: d.Slot, Digest: d.Choice.Digest}
-		r.want = append(r.want, d.Choice)
 	}
 	r.path = wire.RunPath(names)
 	return r

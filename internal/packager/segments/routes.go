@@ -15,6 +15,7 @@ type Holder struct {
 	Live, Low *http.Client
 	IsOwner   bool
 	Site      outcome.Site // of a store
+	Unheard   bool         // it is a store that is out of reach
 }
 
 // route is a way to one store's copy. A region may list a slot while it reaches only a site that
