@@ -44,6 +44,7 @@ type channelWorker struct {
 
 	worker *worker.Worker
 
+	terms        atomic.Pointer[termsIn]       // the last that were worked out
 	oldMark      atomic.Pointer[timeline.Slot] // see readOldMark
 	stalledSince atomic.Int64                  // timeline.Mono since which it has tried to write and not succeeded; else 0
 	unreadable   atomic.Bool                   // see watchReadable
@@ -89,7 +90,13 @@ func (d *channelWorker) lookEvery() time.Duration { return min(d.spanTime()/10, 
 func (d *channelWorker) beat() time.Duration { return min(d.lookEvery(), maxBeat) }
 
 func (d *channelWorker) untilNextLook() time.Duration {
-	return timeline.OnBeat(d.lookEvery()-d.beat()+1, d.beat())
+	return d.pauseOfAtLeast(d.lookEvery() - d.beat() + 1)
+}
+
+// pauseOfAtLeast returns one that ends together with other channel workers', and not while live segments are being decided.
+func (d *channelWorker) pauseOfAtLeast(least time.Duration) time.Duration {
+	pause := timeline.OnBeat(least, d.beat())
+	return pause + d.channel.Load().UntilLull(time.Now().Add(pause))
 }
 
 func (d *channelWorker) stalledFor() time.Duration {
@@ -147,7 +154,7 @@ func (d *channelWorker) record(ctx context.Context) {
 		case more:
 			pause, failures = 0, 0
 		case d.recorder.Due() != 0 && due > 0:
-			pause, failures = min(d.untilNextLook(), timeline.OnBeat(due, d.beat())), 0
+			pause, failures = min(d.untilNextLook(), d.pauseOfAtLeast(due)), 0
 		default:
 			pause, failures = d.untilNextLook(), 0
 		}

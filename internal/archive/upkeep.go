@@ -39,7 +39,18 @@ func (d *channelWorker) Terms(channel string) catalog.Terms {
 	if rules == nil {
 		return catalog.Terms{}
 	}
-	return rules.Terms(channel)
+	last := d.terms.Load()
+	if last == nil || last.rules != rules {
+		last = &termsIn{rules.Terms(channel), rules}
+		d.terms.Store(last)
+	}
+	return last.Terms
+}
+
+// termsIn is a channel's terms in one catalog. They are asked for far more often than the catalog is replaced.
+type termsIn struct {
+	catalog.Terms
+	rules *catalog.State
 }
 
 // Sync implements worker.Log.

@@ -25,7 +25,7 @@ var chunks = spare.New(func() *[chunkBytes]byte { return (*[chunkBytes]byte)(dis
 
 // writeSynced creates a file of exactly size bytes, durable but for its name.
 func writeSynced(name string, size int64, body io.Reader, to *owner) error {
-	file, err := os.OpenFile(name, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o640)
+	file, err := disk.OpenFile(name, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o640)
 	if err != nil {
 		return err
 	}

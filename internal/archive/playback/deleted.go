@@ -13,25 +13,11 @@ import (
 	"lockstep/internal/archive/reader"
 	"lockstep/internal/archive/reconcile"
 	"lockstep/internal/archive/upgrade"
-	"lockstep/internal/control/catalog"
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/plan/config"
 )
 
 const probesAtOnce = 16
-
-// offer is what the catalog says of a channel at one moment, as far as viewers are concerned.
-type offer struct {
-	terms              catalog.Terms // with no duties if there is no catalog
-	offered, unexpired reconcile.Slots
-	widened            uint64
-}
-
-func (r *Reader) offerOf(ch *config.Channel) offer {
-	rules, grid := r.catalogOf(ch.Name), reconcile.Grid{Channel: ch, Span: r.span}
-	terms := rules.Terms(ch.Name)
-	return offer{terms, reconcile.Offered(grid, terms), reconcile.Unexpired(grid, terms), rules.Widened(ch.Name)}
-}
 
 // KeptFrom returns the slot below which no region keeps a channel, but for holds. It never waits.
 func (r *Reader) KeptFrom(ch *config.Channel) timeline.Slot {

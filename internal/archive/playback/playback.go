@@ -62,6 +62,7 @@ type Reader struct {
 	span      int64
 	indexes   *lru.Cache[cacheKey, cachedIndex]
 	records   *weighted.LRU[outcome.Digest, []byte]
+	offers    recentOffers
 }
 
 // NewReader returns a Reader that tells harmed of what another region delivered and its own lacks.

@@ -33,6 +33,7 @@ type Recorder struct {
 	head       *object.Index // the newest index; nil if there is none
 	current    bool          // nobody else is known to have written since head was read
 	readySince time.Duration // when the next index was first seen to be settled; 0 if it is not
+	readyTo    timeline.Slot // where that index ends
 	askedAt    time.Duration // when other regions last had nothing to add
 	hurrying   bool          // it wrote head itself and has not been idle since
 	ended      bool          // the archive has the channel's end
@@ -94,6 +95,9 @@ func (r *Recorder) step(ctx context.Context, ch *config.Channel) (more bool, err
 	if lowWatermark := min(w.Live.LowWatermark(ch), ch.End); from < lowWatermark {
 		return true, r.leap(ctx, ch, from, lowWatermark)
 	}
+	if r.readySince != 0 && !r.hasWaited(ch, r.readyTo) {
+		return false, nil
+	}
 	x, err := plan(ch, w.Span, from, r.head, w.Live.Rows)
 	switch {
 	case err != nil:
@@ -101,7 +105,7 @@ func (r *Recorder) step(ctx context.Context, ch *config.Channel) (more bool, err
 	case x == nil:
 		r.readySince = 0
 		return r.followOthers(ctx, ch, from)
-	case !r.hasWaited(ch, x):
+	case !r.hasWaited(ch, x.To):
 		return false, nil
 	}
 	later := min(x.To+ch.Slots(triesBeforeHole*w.Span), ch.End) - 1
@@ -124,16 +128,17 @@ func (r *Recorder) noteEnd(ctx context.Context, ch *config.Channel) error {
 	return err
 }
 
-// hasWaited reports whether it is time to write x. Nobody waits with a backlog.
-func (r *Recorder) hasWaited(ch *config.Channel, x *object.Index) bool {
+// hasWaited reports whether it is time to write the index that ends at a slot. Nobody waits with a backlog.
+func (r *Recorder) hasWaited(ch *config.Channel, to timeline.Slot) bool {
 	now := timeline.Mono()
+	r.readyTo = to
 	if r.readySince == 0 {
 		r.readySince = now
 	}
 	if r.hurrying || now >= r.Due() {
 		return true
 	}
-	later := x.To + ch.Segment.Into(r.wait) + 1
+	later := to + ch.Segment.Into(r.wait) + 1
 	_, overdue := r.writer.Live.Rows(ch, later, later+1)
 	return overdue
 }

@@ -18,9 +18,22 @@ const Block = 4096
 // RoundUp returns the first multiple of Block at or after n.
 func RoundUp(n int64) int64 { return (n + Block - 1) &^ (Block - 1) }
 
+// OpenFile is os.OpenFile for an ordinary file or a folder. It spares the five system calls in which package os finds out that it cannot poll one.
+func OpenFile(path string, flags int, mode os.FileMode) (*os.File, error) {
+	for {
+		fd, err := unix.Open(path, flags|unix.O_CLOEXEC, uint32(mode.Perm()))
+		if err == nil {
+			return os.NewFile(uintptr(fd), path), nil
+		}
+		if !errors.Is(err, unix.EINTR) {
+			return nil, &os.PathError{Op: "open", Path: path, Err: err}
+		}
+	}
+}
+
 // SyncDir makes the names in a folder durable.
 func SyncDir(path string) error {
-	dir, err := os.Open(path)
+	dir, err := OpenFile(path, os.O_RDONLY, 0)
 	if err != nil {
 		return err
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -17,20 +18,14 @@ import (
 // movesAtOnce lets small copies share a sync.
 const movesAtOnce = 32
 
+// maxScrubsOwed bounds how many batches are put off, should the ticks keep missing a short lull.
+const maxScrubsOwed = 8
+
 // keepDisk does the disk's own work until ctx ends. That ranks below all other, and rests while the
 // disk is behind with ingest.
 func (v *voter) keepDisk(ctx context.Context) {
 	var workers sync.WaitGroup
-	workers.Go(func() {
-		timeline.Every(ctx, policy.ScrubEvery, func() {
-			l, batch := v.background((*store.Store).ToScrub)
-			for _, held := range batch {
-				if ctx.Err() == nil {
-					l.scrub(held)
-				}
-			}
-		})
-	})
+	workers.Go(func() { v.keepScrubbing(ctx) })
 	workers.Go(func() {
 		timeline.Every(ctx, policy.MoveEvery, func() {
 			l, batch := v.background((*store.Store).ToMove)
@@ -53,6 +48,31 @@ func (v *voter) keepDisk(ctx context.Context) {
 	})
 	workers.Go(func() { v.keepSalvaging(ctx) })
 	workers.Wait()
+}
+
+// keepScrubbing reads a batch for each policy.ScrubEvery, but puts them off while live segments are being decided.
+func (v *voter) keepScrubbing(ctx context.Context) {
+	owed := 0
+	timeline.Every(ctx, policy.ScrubEvery, func() {
+		owed++
+		if owed < maxScrubsOwed && !v.node.lineup.Load().inLull(time.Now()) {
+			return
+		}
+		for ; owed > 0; owed-- {
+			l, batch := v.background((*store.Store).ToScrub)
+			for _, held := range batch {
+				if ctx.Err() == nil {
+					l.scrub(held)
+				}
+			}
+		}
+	})
+}
+
+// inLull goes by one channel, since most end their segments together.
+func (l *lineup) inLull(now time.Time) bool {
+	channels := l.cluster.ShareOf(l.self.Name).Channels
+	return len(channels) == 0 || channels[0].UntilLull(now) == 0
 }
 
 // background asks the core for the next copies to work on, unless the disk is behind.
