@@ -62,7 +62,7 @@ func (c *channel) answer(s *state, q *request, later web.Replier) web.Response {
 	case q.shift != nil:
 		return c.shifted(s, q, later)
 	case q.hasOwnWindow():
-		return c.ownWindow(s, *q, later)
+		return c.ownWindow(s, q, later)
 	case s.closed(c.origin.options.Now):
 		return c.lastWindow(s, *q, later)
 	}

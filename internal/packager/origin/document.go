@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strconv"
 	"sync"
+	"sync/atomic"
 
 	"github.com/klauspost/compress/gzip"
 	"github.com/zeebo/xxh3"
@@ -29,6 +30,8 @@ type body struct {
 type document struct {
 	plain, gzipped     body
 	rendered, deflated sync.Once
+
+	ownPlain, ownGzipped atomic.Pointer[windowBody] // in place of those, on an output with its own window
 }
 
 // trackDocuments is a track's playlist and I-frame playlist, each whole and as a delta update.
@@ -53,16 +56,21 @@ func (s *state) documentsOf(out *output) *outputDocuments {
 	return found.(*outputDocuments)
 }
 
+// document returns the place of q's manifest among an output's.
+func (q *request) document() int {
+	i := int(q.kind) + trackDocuments*int(q.track)
+	if q.skip {
+		i += 2
+	}
+	return i
+}
+
 var unrendered = web.Text(http.StatusServiceUnavailable, "this manifest could not be rendered; the packager's log says why")
 
 // live answers with a manifest of the live window. After the first request for a slot it takes no
 // lock and allocates nothing.
 func (c *channel) live(s *state, q *request) web.Response {
-	i := int(q.kind) + trackDocuments*int(q.track)
-	if q.skip {
-		i += 2
-	}
-	l, all := s.listing(q), s.documentsOf(q.output).all
+	i, l, all := q.document(), s.listing(q), s.documentsOf(q.output).all
 	if q.kind.isPlaylist() && !l.Lists(int(q.track)) {
 		return notCarried
 	}

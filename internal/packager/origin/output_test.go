@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"lockstep/internal/media/timeline"
 	"lockstep/internal/packager"
 	"lockstep/internal/packager/web"
 	"lockstep/internal/plan/config"
@@ -175,6 +176,17 @@ func TestALongWindowGivesUpWhatHasExpired(t *testing.T) {
 		r.addOutput(config.Output{Window: 2 * time.Hour})
 		r.get(uk(playlist)).lists((r.expired+149)/150*150, r.edge+1)
 		r.get(uk(mpd)).is(200)
+	})
+}
+
+func TestAWindowFollowsRetentionWhileTheEdgeStandsStill(t *testing.T) {
+	simulate(t, func(r *rig) {
+		r.alike = true
+		r.addOutput(config.Output{Window: 2 * time.Hour})
+		for _, expired := range []timeline.Slot{r.edge - 1000, r.edge - 500} {
+			r.expired = expired
+			r.get(uk(playlist) + "?_HLS_skip=YES").has(fmt.Sprintf("MEDIA-SEQUENCE:%d\n", (expired+149)/150*150))
+		}
 	})
 }
 

@@ -84,8 +84,11 @@ type recipe struct {
 // product is a made body. A manifest that follows the edge replaces its own version for the slot before.
 type product struct {
 	body
-	to timeline.Slot
+	from, to timeline.Slot
 }
+
+// serves reports whether it is as new as r asks. Retention can move a window's start while its end stands still.
+func (p *product) serves(r recipe) bool { return p.to > r.to || p.to == r.to && p.from >= r.from }
 
 // made responds with a body that is kept from before or is built once for all who ask.
 func (c *channel) made(r recipe, later web.Replier, build func(context.Context) (body, error), respond func(*body) web.Response) web.Response {
@@ -96,16 +99,16 @@ func (c *channel) made(r recipe, later web.Replier, build func(context.Context) 
 	} else if r.form == manifest.Live && r.output != nil {
 		key.from, key.to = 0, 0
 	}
-	if kept, ok := p.made.Get(key); ok && kept.to >= r.to {
+	if kept, ok := p.made.Get(key); ok && kept.serves(r) {
 		return respond(&kept.body)
 	}
 	p.jobs.Do(r, func(ctx context.Context) (body, error) {
-		if kept, ok := p.made.Get(key); ok && kept.to >= r.to {
+		if kept, ok := p.made.Get(key); ok && kept.serves(r) {
 			return kept.body, nil
 		}
 		b, err := build(ctx)
 		if err == nil && !b.passing {
-			p.made.Put(key, product{b, r.to}, int64(cap(b.bytes))+madeEntryBytes)
+			p.made.Put(key, product{b, r.from, r.to}, int64(cap(b.bytes))+madeEntryBytes)
 		}
 		return b, err
 	}, func(b body, err error) {

@@ -1,7 +1,9 @@
 package origin
 
 import (
+	"cmp"
 	"context"
+	"sync/atomic"
 
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/packager/manifest"
@@ -14,16 +16,39 @@ func (q *request) hasOwnWindow() bool {
 	return q.output.HasOwnWindow() && (q.kind != mpd || !q.inParts)
 }
 
+// maxWindowBody is the largest manifest of an own window that a slot's documents keep. Nothing bounds their memory
+// but the number of tracks, so longer ones are only in the cache of made bodies.
+const maxWindowBody = 16 << 10
+
+// windowBody is a manifest of an own window, with what it depends on that can change while a slot's documents last.
+type windowBody struct {
+	body
+	recipe recipe
+}
+
 // ownWindow answers with a live manifest of an output that has its own window or a delay. The rows come folded, from the channel's
 // history, so a delta update costs by the gaps and cues in the window and not by its length.
-func (c *channel) ownWindow(s *state, q request, later web.Replier) web.Response {
-	whole, to := s, s.Edge+1 // the state and the end in segments
-	if s.joined != nil {
-		whole, to = s.joined, s.joined.Edge+1
-	}
-	from, readFrom := c.windowStart(whole, q.output, to)
-	r := c.recipeFor(whole, &q)
+func (c *channel) ownWindow(s *state, q *request, later web.Replier) web.Response {
+	whole := cmp.Or(s.joined, s) // the state in segments
+	from, readFrom := c.windowStart(whole, q.output, whole.Edge+1)
+	r := c.recipeFor(whole, q)
 	r.form, r.from, r.to, r.ended, r.skip = manifest.Live, from, s.Edge+1, s.ended(), q.skip
+	d := &s.documentsOf(q.output).all[q.document()]
+	place := &d.ownPlain
+	if q.gzip {
+		place = &d.ownGzipped
+	}
+	kept := place.Load()
+	if kept != nil && kept.recipe == r {
+		return q.manifest(&kept.body, c.life(s, q))
+	}
+	return c.makeWindow(s, *q, r, readFrom, place, later)
+}
+
+// makeWindow is ownWindow for a manifest that is not in its place yet.
+func (c *channel) makeWindow(s *state, q request, r recipe, readFrom timeline.Slot, place *atomic.Pointer[windowBody], later web.Replier) web.Response {
+	whole := cmp.Or(s.joined, s)
+	from, to := r.from, whole.Edge+1
 	closed := s.ended() && s.clock(q.output.now).Sub(whole.Channel.Start(to)) > manifest.Depth(whole.Channel, to-from)
 	if closed && q.kind == mpd {
 		r.form = manifest.Recording
@@ -42,7 +67,12 @@ func (c *channel) ownWindow(s *state, q request, later web.Replier) web.Response
 			l.PeriodStart = l.PeriodOf(from)
 			l.Rows = clip(l.Rows, from, to)
 			return c.renderInTurn(&q, l)
-		}, func(b *body) web.Response { return q.manifest(b, life) })
+		}, func(b *body) web.Response {
+			if !r.ended && cap(b.bytes) <= maxWindowBody {
+				place.Store(&windowBody{*b, r})
+			}
+			return q.manifest(b, life)
+		})
 	}
 	if closed {
 		return c.unlessExpired(whole, from, to, later, answer)
