@@ -41,7 +41,10 @@ type wants struct {
 // catchUp asks for what the live edge lacks, and for older rows back to the low watermark.
 func (ch *channel) catchUp() {
 	p, w, top := ch.p, &ch.wants, ch.top()
-	live := max(ch.windowFrom(top), ch.lowWatermark.Below)
+	live := top // where the live window starts matters only if a row is lacking
+	if ch.whole < top {
+		live = max(ch.windowFrom(top), ch.lowWatermark.Below)
+	}
 	if p.since(max(w.liveAt, w.pastAt)) < 3*pollEvery && ch.storesWithBacklog() {
 		return
 	}

@@ -44,8 +44,7 @@ func (l *Listing) formats() *formats {
 func (f *formats) named(track int, digest outcome.Digest) *cmaf.Init {
 	name := outcome.InitName{Track: track, Digest: digest}
 	if f.parsed[name] == nil {
-		init, _ := cmaf.ParseInit(f.Inits[name])
-		f.parsed[name] = &init
+		f.parsed[name] = new(parseInit(f.Inits[name]))
 	}
 	return f.parsed[name]
 }

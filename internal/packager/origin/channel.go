@@ -293,15 +293,6 @@ func sooner(due int64, at time.Duration) int64 {
 	return min(due, max(int64(at), 1))
 }
 
-func (c *channel) reviewSoon() {
-	if c.reviewQueued.CompareAndSwap(false, true) {
-		go func() {
-			c.reviewQueued.Store(false)
-			c.review()
-		}()
-	}
-}
-
 // review answers the waiters that are ready or out of time.
 func (c *channel) review() {
 	o := c.origin

@@ -93,11 +93,13 @@ type Origin struct {
 	outputs  atomic.Pointer[outputs]
 	past     past
 	pages    pages
+
+	reviewers *reviewers
 }
 
 // New returns an Origin whose background work ends with ctx. Call Sweep regularly.
 func New(ctx context.Context, options Options) *Origin {
-	o := &Origin{options: options, past: newPast(ctx), pages: newPages(ctx)}
+	o := &Origin{options: options, past: newPast(ctx), pages: newPages(ctx), reviewers: newReviewers()}
 	o.outputs.Store(&outputs{})
 	o.Reconfigure(options.Cluster)
 	return o
