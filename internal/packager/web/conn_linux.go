@@ -40,7 +40,7 @@ const (
 	closed
 )
 
-// conn is one viewer's connection. It belongs to its loop's goroutine.
+// conn is one viewer's connection. It belongs to its loop.
 type conn struct {
 	loop   *loop
 	fd     int

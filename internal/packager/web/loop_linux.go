@@ -1,11 +1,7 @@
 package web
 
 import (
-	"context"
-	"encoding/binary"
 	"errors"
-	"os"
-	"runtime"
 	"sync"
 	"time"
 
@@ -20,19 +16,18 @@ const (
 	// busyTurn is the average length of a turn from which a loop counts as behind.
 	busyTurn = 50 * time.Millisecond
 
-	// yieldAfter is the longest that a loop keeps its processor from the rest of the packager.
-	yieldAfter = 2 * time.Millisecond
-
 	wakeEvent = -1 // stands in an event for the mailbox
 )
 
-// loop serves its share of the connections from one goroutine. Only post may be called from others.
+// loop serves its share of the connections, in turns that one worker at a time gives it. Others may call only post and wake.
 type loop struct {
+	place
+	worker *worker // of this turn; nil once it is closing
+
 	server    *Server
 	backlog   *backlog
 	admission *admission // nil without TLS
 	epollFD   int
-	epoll     *os.File // the runtime's own poller watches it, so an idle loop holds no thread
 	wakeFD    int
 
 	conns []*conn // by the number in their events
@@ -41,6 +36,7 @@ type loop struct {
 
 	deferred  []deferred // oldest first
 	restUntil time.Duration
+	rested    *time.Timer // wakes it then
 
 	knocking, shaking []*conn // those in each phase, oldest first
 
@@ -52,10 +48,10 @@ type loop struct {
 	frames  *frameReader
 	date    []byte
 
-	now, yielded, swept time.Duration
-	turn                time.Duration // moving average
-	responses           [6]int64      // not yet added to the server's Stats
-	bytes               int64
+	now, swept time.Duration
+	turn       time.Duration // moving average
+	responses  [6]int64      // not yet added to the server's Stats
+	bytes      int64
 
 	mu      sync.Mutex
 	mailbox []letter
@@ -76,12 +72,12 @@ func newLoop(s *Server, b *backlog, d *admission) (*loop, error) {
 		return nil, err
 	}
 	wakeFD, err := unix.Eventfd(0, unix.EFD_CLOEXEC|unix.EFD_NONBLOCK)
-	err = errors.Join(err, unix.SetNonblock(epollFD, true),
-		unix.EpollCtl(epollFD, unix.EPOLL_CTL_ADD, wakeFD, &unix.EpollEvent{Events: unix.EPOLLIN | unix.EPOLLET, Fd: wakeEvent}))
+	err = errors.Join(err, unix.EpollCtl(epollFD, unix.EPOLL_CTL_ADD, wakeFD, &unix.EpollEvent{Events: unix.EPOLLIN | unix.EPOLLET, Fd: wakeEvent}))
 	l := &loop{
-		server: s, backlog: b, admission: d, epollFD: epollFD, epoll: os.NewFile(uintptr(epollFD), "epoll"), wakeFD: wakeFD,
+		server: s, backlog: b, admission: d, epollFD: epollFD, wakeFD: wakeFD,
 		in: make([]byte, MaxHead), out: make([]byte, 0, 2*inlineBody), frames: newFrameReader(),
 	}
+	l.rested = time.AfterFunc(0, l.wake)
 	if err != nil {
 		l.close()
 	}
@@ -96,57 +92,48 @@ func (l *loop) post(m letter) {
 		return
 	}
 	if l.mailbox = append(l.mailbox, m); len(l.mailbox) == 1 {
-		// Each write is an edge, so the counter is never read; it would take centuries to fill.
-		_, _ = unix.Write(l.wakeFD, binary.NativeEndian.AppendUint64(make([]byte, 0, 8), 1))
+		signal(l.wakeFD)
 	}
 }
 
-func (l *loop) run(ctx context.Context) error {
-	raw, err := l.epoll.SyscallConn()
-	if err != nil {
-		return err
+// wake gets the loop a turn.
+func (l *loop) wake() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if !l.closed {
+		signal(l.wakeFD)
 	}
-	events := make([]unix.EpollEvent, maxEvents)
-	for ctx.Err() == nil {
-		if l.now = timeline.Mono(); l.now-l.swept >= sweepEvery || l.date == nil {
-			l.sweep()
-		}
-		l.wakeAt(l.swept + sweepEvery)
-		err := raw.Read(func(uintptr) bool { return l.work(events) })
-		if err != nil && !errors.Is(err, os.ErrDeadlineExceeded) {
-			return err
-		}
-	}
-	return nil
 }
 
-// work runs until it is time to sweep, and then returns true, or until there is nothing to do.
-func (l *loop) work(events []unix.EpollEvent) bool {
-	l.yielded = timeline.Mono()
-	for l.now = l.yielded; l.now-l.swept < sweepEvery; {
-		if ready := poll(l.epollFD, events); len(ready) > 0 || len(l.again) > 0 {
-			l.takeTurn(ready)
-			l.answerAdmission(false)
-			continue
-		}
-		switch l.turn = 0; {
-		case len(l.deferred) == 0 && len(l.knocking) == 0:
-			return false
-		case l.now < l.restUntil:
-			l.wakeAt(l.restUntil)
-			return false
-		}
-		l.serveDeferred()
+// work is one turn. It reports whether the loop needs another even if no event comes.
+func (l *loop) work(w *worker) (more bool) {
+	l.worker, l.now = w, timeline.Mono()
+	if l.now-l.swept >= sweepEvery || l.date == nil {
+		l.sweep()
 	}
+	defer l.yield()
+	ready := poll(l.epollFD, w.events)
+	if len(ready) > 0 || len(l.again) > 0 {
+		l.takeTurn(ready)
+		l.answerAdmission(false)
+		// After long turns it looks again, since only an empty one shows that it has caught up.
+		return len(ready) == maxEvents || len(l.again) > 0 || l.hasLowWork() || l.turn > lowSlice
+	}
+	l.turn = 0
+	switch {
+	case !l.hasLowWork():
+		return false
+	case l.now < l.restUntil:
+		l.rested.Reset(l.restUntil - l.now)
+		return false
+	}
+	l.serveDeferred()
 	return true
 }
 
-func (l *loop) readClock() { l.now = timeline.Mono() }
+func (l *loop) hasLowWork() bool { return len(l.deferred) > 0 || len(l.knocking) > 0 }
 
-// wakeAt ends the wait for events at a time by timeline.Mono.
-func (l *loop) wakeAt(at time.Duration) {
-	_ = l.epoll.SetReadDeadline(time.Now().Add(at - l.now)) // Read reports what could be wrong with the file
-}
+func (l *loop) readClock() { l.now = timeline.Mono() }
 
 func (l *loop) takeTurn(ready []unix.EpollEvent) {
 	began := l.now
@@ -204,12 +191,11 @@ func (l *loop) report() {
 	l.responses, l.bytes = [6]int64{}, 0
 }
 
-// yield lets the goroutines that follow the stores run, however busy every loop is.
+// yield lets other work go on, however long this turn is.
 func (l *loop) yield() {
-	if l.now-l.yielded > yieldAfter {
-		runtime.Gosched()
-		l.now = timeline.Mono()
-		l.yielded = l.now
+	l.readClock()
+	if l.worker != nil {
+		l.worker.share(l.now)
 	}
 }
 
@@ -244,10 +230,10 @@ func (l *loop) adopt(fd int) {
 	}
 }
 
-// close ends every connection. run and the accepting of connections must have ended.
+// close ends every connection. The workers and the accepting of connections must have ended.
 func (l *loop) close() {
 	l.mu.Lock()
-	l.closed = true
+	l.closed, l.worker = true, nil
 	l.mu.Unlock()
 	l.readMail()
 	for _, c := range l.conns {
@@ -255,6 +241,7 @@ func (l *loop) close() {
 			c.close()
 		}
 	}
-	_ = l.epoll.Close()
+	l.rested.Stop()
+	_ = unix.Close(l.epollFD)
 	_ = unix.Close(l.wakeFD)
 }

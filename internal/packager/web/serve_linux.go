@@ -28,18 +28,16 @@ func (s *Server) Serve(ctx context.Context, listener *net.TCPListener) error {
 	if s.TLS != nil {
 		secure = newAdmission(s)
 	}
-	loops := make([]*loop, runtime.GOMAXPROCS(0))
-	for i := range loops {
-		if loops[i], err = newLoop(s, unsent, secure); err != nil {
-			return err
-		}
-		defer loops[i].close()
+	workers, err := newWorkers(runtime.GOMAXPROCS(0), func() (*loop, error) { return newLoop(s, unsent, secure) })
+	if err != nil {
+		return err
 	}
+	defer workers.close()
+	loops := workers.loops
 
 	group, running := errgroup.WithContext(ctx)
-	for _, l := range loops {
-		group.Go(func() error { return l.run(running) })
-	}
+	group.Go(func() error { return workers.run(running) })
+	group.Go(func() error { workers.keepSweeping(running); return nil })
 	context.AfterFunc(running, func() { _ = file.SetDeadline(time.Now()) })
 	group.Go(func() error {
 		turn := 0

@@ -21,6 +21,12 @@ func send(fd int, b []byte, flags uintptr) (int, syscall.Errno) {
 	return int(n), errno
 }
 
+// signal makes an edge on an eventfd. Its counter is never read; it would take centuries to fill.
+func signal(fd int) {
+	one := uint64(1)
+	_, _, _ = unix.RawSyscall(unix.SYS_WRITE, uintptr(fd), uintptr(unsafe.Pointer(&one)), unsafe.Sizeof(one))
+}
+
 // poll returns the events that are ready now.
 func poll(epoll int, events []unix.EpollEvent) []unix.EpollEvent {
 	n, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(epoll), uintptr(unsafe.Pointer(&events[0])), uintptr(len(events)), 0, 0, 0)
