@@ -53,6 +53,14 @@ type testimony struct {
 	pending    []*wire.Answer // these will show more once the edge has moved
 }
 
+// deposition is an entry of freshness.stores.
+type deposition struct {
+	deponent
+	*testimony
+}
+
+type depositions []deposition
+
 // Ask says that a request, which has arrived by now, is waiting for a fresher View.
 func (p *Packager) Ask(channel string, now timeline.Instant) {
 	p.advance(now)
@@ -196,39 +204,41 @@ func (ch *channel) freshUntil() time.Duration {
 	if next >= ch.cfg.End && len(ch.view.Rows) > 0 {
 		return math.MaxInt64
 	}
-	for _, t := range ch.freshness.stores {
+	all := make(depositions, 0, 2*outcome.Sites) // each pair is looked at for each track, which is slow in a map
+	for d, t := range ch.freshness.stores {
 		t.apply(next)
+		all = append(all, deposition{d, t})
 	}
-	best := ch.shownUntil(next, 0)
-	for _, t := range ch.freshness.stores {
+	best := ch.shownUntil(all, next, 0)
+	for _, t := range all {
 		if a := t.latest; a.Next == next && a.Shift != 0 {
-			best = max(best, ch.shownUntil(next, a.Shift))
+			best = max(best, ch.shownUntil(all, next, a.Shift))
 		}
 	}
 	return best
 }
 
 // shownUntil is freshUntil, by the holes of one shift. Two sites must have left out the same slots.
-func (ch *channel) shownUntil(next, shift timeline.Slot) time.Duration {
+func (ch *channel) shownUntil(all depositions, next, shift timeline.Slot) time.Duration {
 	best := never
 	for track := range ch.cfg.Tracks {
-		best = max(best, ch.freshness.shownFrom(0, next, func(t *testimony) time.Duration { return t.until(track, next, shift) }))
+		best = max(best, all.shownFrom(0, next, func(t *testimony) time.Duration { return t.until(track, next, shift) }))
 	}
 	return best
 }
 
 // shownFrom returns until when the voter sets from a number on had decided nothing from slot n on. That takes two
 // members of each voter set, up to one of which two had voted for no successor.
-func (f *freshness) shownFrom(first uint64, n timeline.Slot, shown func(*testimony) time.Duration) time.Duration {
+func (all depositions) shownFrom(first uint64, n timeline.Slot, shown func(*testimony) time.Duration) time.Duration {
 	best := never
-	for a, x := range f.stores {
-		for b, y := range f.stores {
+	for _, a := range all {
+		for _, b := range all {
 			if a.voterSet != b.voterSet || a.store.site >= b.store.site || a.voterSet < first || a.from > n {
 				continue
 			}
-			pair := min(shown(x), shown(y))
-			if until := min(a.until, b.until); until != config.Forever && pair > best {
-				pair = min(pair, f.shownFrom(a.voterSet+1, max(n, until), shown))
+			pair := min(shown(a.testimony), shown(b.testimony))
+			if until := min(a.deponent.until, b.deponent.until); until != config.Forever && pair > best {
+				pair = min(pair, all.shownFrom(a.voterSet+1, max(n, until), shown))
 			}
 			best = max(best, pair)
 		}

@@ -25,11 +25,11 @@ func TestFreshnessTakesTwoMembersOfEveryVoterSetUpToAnOpenOne(t *testing.T) {
 		"only a bench that is still to come": {[]deponent{next(a2), next(c)}, 10, false},
 		"the edge has reached that bench":    {[]deponent{next(a2), next(c)}, 19, true},
 	} {
-		f := freshness{stores: map[deponent]*testimony{}}
+		var all depositions
 		for _, who := range c.said {
-			f.stores[who] = nil
+			all = append(all, deposition{deponent: who})
 		}
-		until := f.shownFrom(0, c.edge+1, func(*testimony) time.Duration { return time.Second })
+		until := all.shownFrom(0, c.edge+1, func(*testimony) time.Duration { return time.Second })
 		if fresh := until == time.Second; fresh != c.fresh {
 			t.Errorf("%s: fresh: %t", name, fresh)
 		}
