@@ -53,12 +53,33 @@ func (p *Pool[K, V]) Do(key K, work func(context.Context) (V, error), done func(
 		var none V
 		done(none, ErrShed)
 	case !started:
-		go p.finish(key, work)
+		p.Start(key, work)
 	}
 }
 
-func (p *Pool[K, V]) finish(key K, work func(context.Context) (V, error)) {
-	value, err := p.run(work)
+// Claim makes a job for key that later callers of Do wait for, unless there is one or the pool is full. The claimant
+// must end it with Settle or Start. That lets one Run do the work of several keys.
+func (p *Pool[K, V]) Claim(key K) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	_, started := p.jobs[key]
+	if started || len(p.jobs) >= p.limits.Jobs {
+		return false
+	}
+	p.jobs[key] = nil
+	return true
+}
+
+// Start does a claimed job's work in the background.
+func (p *Pool[K, V]) Start(key K, work func(context.Context) (V, error)) {
+	go func() {
+		value, err := p.Run(work)
+		p.Settle(key, value, err)
+	}()
+}
+
+// Settle ends a claimed job, and gives its callers the result.
+func (p *Pool[K, V]) Settle(key K, value V, err error) {
 	p.mu.Lock()
 	waiting := p.jobs[key]
 	delete(p.jobs, key)
@@ -69,7 +90,8 @@ func (p *Pool[K, V]) finish(key K, work func(context.Context) (V, error)) {
 	}
 }
 
-func (p *Pool[K, V]) run(work func(context.Context) (V, error)) (value V, err error) {
+// Run does some work in its turn, within the time limit.
+func (p *Pool[K, V]) Run(work func(context.Context) (V, error)) (value V, err error) {
 	if !p.awaitTurn() {
 		return value, ErrShed
 	}

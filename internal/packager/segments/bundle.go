@@ -38,10 +38,10 @@ type bundle struct {
 	bodies [][]byte
 	err    error
 
-	waiting sync.WaitGroup // if it fails, its segments that have neither joined another nor gone alone
+	waiting sync.WaitGroup // if it fails, those in it that have neither joined another nor gone alone
 }
 
-// goOn says that one segment has done either. A nil bundle has none.
+// goOn says that one of those has done either. A nil bundle has none.
 func (b *bundle) goOn() {
 	if b != nil {
 		b.waiting.Done()
@@ -56,16 +56,16 @@ type bundles struct {
 
 var errAlone = errors.New("nothing shares its request")
 
-// fetchBundled returns a small live segment, or else the order in which to ask its holders for it alone.
-func (s *Cache) fetchBundled(ctx context.Context, d Decided, holders []Holder) (body []byte, rest []Holder) {
+// fetchBundled returns a few small live segments that have the same voters, or else the order in which to ask their holders for each alone.
+func (s *Cache) fetchBundled(ctx context.Context, wanted []Decided, holders []Holder) (bodies [][]byte, rest []Holder) {
 	var failed *bundle // the last that it was in, until it has gone on from there
 	defer func() { failed.goOn() }()
 	for i, store := range holders {
 		if s.suspects.Has(route{store, store.Name}.suspicion(false)) {
 			continue
 		}
-		key := bundleKey{store.Name, d.Choice.Holders.Has(store.Site)}
-		b, place := s.bundles.join(key, d)
+		key := bundleKey{store.Name, wanted[0].Choice.Holders.Has(store.Site)}
+		b, place := s.bundles.join(key, wanted)
 		failed.goOn()
 		before := failed
 		failed = nil
@@ -80,7 +80,10 @@ func (s *Cache) fetchBundled(ctx context.Context, d Decided, holders []Holder) (
 		}
 		<-b.done
 		if b.err == nil {
-			return bytes.Clone(b.bodies[place]), nil // so that a cached segment keeps no other alive
+			for _, body := range b.bodies[place:][:len(wanted)] {
+				bodies = append(bodies, bytes.Clone(body)) // so that a cached segment keeps no other alive
+			}
+			return bodies, nil
 		}
 		failed = b
 		if errors.Is(b.err, errAlone) || key.voted && errors.Is(b.err, ErrNotHeld) || ctx.Err() != nil {
@@ -90,11 +93,11 @@ func (s *Cache) fetchBundled(ctx context.Context, d Decided, holders []Holder) (
 	return nil, holders
 }
 
-// join returns a segment's bundle and its place in that. The first is to send it.
-func (all *bundles) join(key bundleKey, d Decided) (b *bundle, place int) {
+// join returns some segments' bundle and their place in that. The first is to send it.
+func (all *bundles) join(key bundleKey, wanted []Decided) (b *bundle, place int) {
 	all.mu.Lock()
 	defer all.mu.Unlock()
-	if b = all.newest[key]; b == nil || b.left || len(b.wanted) == wire.MaxRun {
+	if b = all.newest[key]; b == nil || b.left || len(b.wanted)+len(wanted) > wire.MaxRun {
 		leaves := time.Now()
 		if b != nil && b.left && leaves.Sub(b.leaves) < bundleSpacing {
 			leaves = b.leaves.Add(bundleSpacing)
@@ -104,9 +107,9 @@ func (all *bundles) join(key bundleKey, d Decided) (b *bundle, place int) {
 		b = &bundle{leaves: leaves, done: make(chan struct{})}
 		all.newest[key] = b
 	}
-	b.wanted = append(b.wanted, d)
+	b.wanted = append(b.wanted, wanted...)
 	b.waiting.Add(1)
-	return b, len(b.wanted) - 1
+	return b, len(b.wanted) - len(wanted)
 }
 
 func (all *bundles) close(b *bundle) {

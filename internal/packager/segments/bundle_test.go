@@ -100,3 +100,44 @@ func TestSmallLiveSegmentsShareARequest(t *testing.T) {
 		})
 	}
 }
+
+func TestAWatchedRowIsOneRequestThatItsViewersWaitFor(t *testing.T) {
+	const tracks = 6
+	for name, c := range map[string]struct{ status, runs, copies int }{
+		"the store has them all": {http.StatusOK, 1, 0},
+		"it lacks one":           {http.StatusNotFound, 1, tracks},
+	} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, nil, func(r *rig) {
+				r.ch.Segment, r.ch.Tracks = timeline.NewRatio(2, 1), slices.Repeat(r.ch.Tracks, tracks)
+				near := &smallStore{asked: map[string]int{}}
+				near.runs.after, near.runs.status = 5*ms, c.status
+				cache := segments.NewCache(r.Context(), smallSources{r, near, near}, r, cacheBytes)
+				chosen := func(n timeline.Slot) outcome.Choice {
+					return outcome.Choice{Value: outcome.Of(small(n)), Holders: 0b011}
+				}
+				view := func(n timeline.Slot) {
+					var loads sync.WaitGroup
+					loads.Add(tracks)
+					for track := range tracks {
+						cache.Live(segments.Ref{Channel: r.ch, Track: track, Slot: n}, chosen(n), func(s *segments.Segment, err error) {
+							defer loads.Done()
+							if err != nil || !bytes.Equal(s.Bytes, small(n)) {
+								t.Errorf("track %d of slot %d has other bytes, or none: %v", track, n, err)
+							}
+						})
+					}
+					loads.Wait()
+				}
+				view(1)
+				time.Sleep(2 * time.Second)
+				clear(near.asked)
+				cache.Expect(r.ch, outcome.Row{From: 2, To: 3, Tracks: slices.Repeat([]outcome.Choice{chosen(2)}, tracks)})
+				view(2)
+				if near.asked["runs"] != c.runs || near.asked["copies"] != c.copies {
+					t.Errorf("the store was asked for %v", near.asked)
+				}
+			})
+		})
+	}
+}

@@ -36,6 +36,7 @@ var ErrNotHeld = errors.New("it does not hold the segment")
 type terms struct {
 	priority  wire.Priority
 	viaOwners bool
+	alone     bool     // bundles have been tried
 	doubt     func()   // if set, it is called when another source should be asked too
 	scratch   *Scratch // if set, it owns the bytes
 }
@@ -49,9 +50,11 @@ func (s *Cache) fetch(ctx context.Context, d Decided, how terms) (body []byte, f
 		owners = s.sources.Owners(d.Ref)
 	}
 	holders := s.holdersOf(d, how.priority)
-	if how.priority == wire.Live && len(owners) == 0 && choice.Size <= maxBundled {
-		if body, holders = s.fetchBundled(ctx, d, holders); body != nil {
-			return body, true, nil
+	if how.priority == wire.Live && len(owners) == 0 && choice.Size <= maxBundled && !how.alone {
+		var bodies [][]byte
+		bodies, holders = s.fetchBundled(ctx, []Decided{d}, holders)
+		if bodies != nil {
+			return bodies[0], true, nil
 		}
 	}
 	path := d.copyPath()

@@ -58,10 +58,12 @@ type read struct {
 	Ref
 	chosen    chooser
 	viaOwners bool
+	alone     bool // see terms
 }
 
-func (s *Cache) load(r read, done func(*Segment, error)) {
-	r.flights.Do(r.key(), func(ctx context.Context) (*Segment, error) {
+// flightOf returns the work of a read's job.
+func (s *Cache) flightOf(r read) func(context.Context) (*Segment, error) {
+	return func(ctx context.Context) (*Segment, error) {
 		if segment := s.cached(r.key()); segment != nil {
 			return segment, nil // another flight landed after the caller looked
 		}
@@ -72,7 +74,11 @@ func (s *Cache) load(r read, done func(*Segment, error)) {
 			defer s.rewindTurns.release()
 		}
 		return s.fromHolders(ctx, r)
-	}, func(segment *Segment, err error) {
+	}
+}
+
+func (s *Cache) load(r read, done func(*Segment, error)) {
+	r.flights.Do(r.key(), s.flightOf(r), func(segment *Segment, err error) {
 		switch {
 		case errors.Is(err, errForgotten):
 			s.fromArchive(r, true, done)
@@ -124,7 +130,7 @@ func (s *Cache) fromHolders(ctx context.Context, r read) (*Segment, error) {
 		case <-time.After(lowPatience * hedgeAfter):
 		}
 	}
-	body, fromStore, err := s.fetch(ctx, Decided{r.Ref, choice}, terms{priority: r.priority, viaOwners: r.viaOwners, doubt: askArchive})
+	body, fromStore, err := s.fetch(ctx, Decided{r.Ref, choice}, terms{priority: r.priority, viaOwners: r.viaOwners, alone: r.alone, doubt: askArchive})
 	switch {
 	case err == nil:
 		segment := newSegment(body, choice.Value)
