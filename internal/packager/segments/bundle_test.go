@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"lockstep/internal/media/timeline"
@@ -92,6 +93,7 @@ func TestSmallLiveSegmentsShareARequest(t *testing.T) {
 					time.Sleep(ms / 10)
 				}
 				loads.Wait()
+				synctest.Wait()
 				runs, copies := near.asked["runs"]+far.asked["runs"], near.asked["copies"]+far.asked["copies"]
 				if took := time.Since(began); runs > c.runs || copies > c.copies || took > c.took {
 					t.Errorf("%d runs and %d single reads took %v", runs, copies, took)
