@@ -69,7 +69,7 @@ var bugs = []bug{
 	{"a request waits for votes beyond an undecided slot", "store/lease/answer.go",
 		"a.Holes |= 1 << i", "a.Holes = 0"},
 	{"one site's answer makes a view fresh", "packager/freshness.go",
-		"pair := min(shown(x), shown(y))", "pair := max(shown(x), shown(y))"},
+		"pair := min(shown(a.testimony), shown(b.testimony))", "pair := max(shown(a.testimony), shown(b.testimony))"},
 	{"a guest relies on a home's word before it has the home's edge", "packager/proxy.go",
 		"if m.Edge <= ch.view.Edge {", "if m.Edge <= ch.view.Edge+1 {"},
 	{"a home vouches for a view that is older than the question", "packager/host.go",
