@@ -400,6 +400,7 @@ components:
         part: *exact
         external: {type: boolean}
         slate: {type: boolean}
+        priority: {type: integer, minimum: -1000000, maximum: 1000000, description: Under overload the channels with a higher one stay on time.}
         feed: {type: object}
         changes: {type: array, items: {type: object}}
         moves: {type: array, items: {type: object}}

@@ -14,9 +14,10 @@ type Mix []Sort
 
 // Sort is one sort of channel in a Mix.
 type Sort struct {
-	Share   int           `yaml:"share"`   // so many channels of each round through the mix
-	Size    float64       `yaml:"size"`    // times the plan's bitrate scale; 0 is 1
-	Segment time.Duration `yaml:"segment"` // 0 is the reference load's
+	Share    int           `yaml:"share"`   // so many channels of each round through the mix
+	Size     float64       `yaml:"size"`    // times the plan's bitrate scale; 0 is 1
+	Segment  time.Duration `yaml:"segment"` // 0 is the reference load's
+	Priority int           `yaml:"priority"`
 }
 
 // ParseMix reads sorts of the form "share,size,segment".
@@ -59,7 +60,9 @@ func (m Mix) channel(i int, bitrateScale float64, start time.Time) *config.Chann
 	place := i % max(round, 1)
 	for _, s := range m {
 		if place -= s.Share; place < 0 {
-			return referenceChannel(i, bitrateScale*cmp.Or(s.Size, 1), cmp.Or(s.Segment, referenceSegment), start)
+			ch := referenceChannel(i, bitrateScale*cmp.Or(s.Size, 1), cmp.Or(s.Segment, referenceSegment), start)
+			ch.Priority = s.Priority
+			return ch
 		}
 	}
 	return ReferenceChannel(i, bitrateScale, start)

@@ -50,6 +50,7 @@ type Channel struct {
 	Slate    bool                        // as it opens, viewers get a slate in place of a gap; see SlateIn
 	Order    [outcome.Sites]outcome.Site // whose pictures to prefer, best first; zero leaves it to Preference
 	Distrust []Distrust
+	Priority int // under overload, channels with a higher one stay on time
 
 	Protect   Protection
 	Blackouts []Blackout
@@ -64,6 +65,9 @@ type Channel struct {
 	BlackoutStarts []BlackoutStart
 	Assigned       Assignments
 }
+
+// MaxPriority bounds a channel's priority, both above and below zero.
+const MaxPriority = 1_000_000
 
 // Track is one rendition.
 type Track struct {

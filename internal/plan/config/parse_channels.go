@@ -107,7 +107,7 @@ func readChannels(c *Cluster, v value, ladders map[string][]rung) {
 	ports := feedPorts{}
 	for _, entry := range v.list(0, MaxChannels) {
 		field := entry.fields("name", "ladder", "start", "end", "epoch", "segment", "part", "offset", "external", "feed", "slate", "order", "distrust", "changes", "group", "encoders", "pinned", "moves",
-			"archive_retention", "holds", "protect", "blackouts")
+			"archive_retention", "holds", "protect", "blackouts", "priority")
 		ch := &Channel{
 			Name: field("name").uniqueName("channel"), Epoch: field("epoch").time(defaultEpoch),
 			Segment: field("segment").ratio(defaultSegment), Offset: field("offset").ratio(zero),
@@ -125,6 +125,7 @@ func readChannels(c *Cluster, v value, ladders map[string][]rung) {
 		readChanges(ch, field("changes"), ladders)
 		readFeed(c, ch, field("feed"))
 		checkPIDs(ch, entry)
+		ch.Priority = int(field("priority").integer(0, -MaxPriority, MaxPriority))
 		ch.Group = field("group").group()
 		readPinning(ch, field("pinned"), field("group"))
 		if encoders := field("encoders"); encoders.present() {
