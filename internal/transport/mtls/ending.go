@@ -8,17 +8,26 @@ import (
 	"sync/atomic"
 	"syscall"
 	"time"
+
+	"lockstep/internal/base/socket"
 )
 
 // watching is a listener whose connections remember how they ended.
 type watching struct{ net.Listener }
 
+// Accept passes over callers that have given up. A node that was paused finds hundreds, and each would cost it half a handshake.
 func (l watching) Accept() (net.Conn, error) {
-	c, err := l.Listener.Accept()
-	if err != nil {
-		return nil, err
+	for {
+		c, err := l.Listener.Accept()
+		if err != nil {
+			return nil, err
+		}
+		tcp, isTCP := c.(*socket.Conn)
+		if !isTCP || !tcp.HungUp() {
+			return &watched{Conn: c}, nil
+		}
+		_ = c.Close()
 	}
-	return &watched{Conn: c}, nil
 }
 
 // watched lies beneath TLS, since net/http does not say why it closes a connection.
