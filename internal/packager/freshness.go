@@ -98,9 +98,6 @@ func (ch *channel) mayAsk() bool {
 	p, f := ch.p, &ch.freshness
 	doubted := ch.view.FreshUntil < f.doubtAt && ch.listedAt.Mono <= f.doubtAt && p.since(f.askedAt) < 2*maxQuestionGap
 	gap := minQuestionGap
-	if ch.storesWithBacklog() {
-		gap = maxQuestionGap / 2
-	}
 	if doubted {
 		gap = max(gap, (f.askedAt-f.doubtAt-relayAfter)/2)
 	}
@@ -110,6 +107,9 @@ func (ch *channel) mayAsk() bool {
 		gap = max(gap, ch.cfg.Segment.Times(trails)/4)
 	}
 	if p.since(f.askedAt) < min(gap, maxQuestionGap) {
+		return false
+	}
+	if p.since(f.askedAt) < maxQuestionGap/2 && ch.askedOfThisEdge() && ch.storesWithBacklog() {
 		return false
 	}
 	if !doubted {
