@@ -1,6 +1,7 @@
 package store
 
 import (
+	"slices"
 	"testing"
 
 	"lockstep/internal/media/timeline"
@@ -59,4 +60,33 @@ func (r *trio) uploadEverywhere(n timeline.Slot, differing bool) {
 			r.check(h.Complete(Ref{Channel: ch, Slot: n}, own, initSegment, r.now))
 		}
 	}
+}
+
+// BenchmarkOpen is a store's start, up to its first write, with ten minutes of 2,400 tracks on its disk.
+func BenchmarkOpen(b *testing.B) {
+	r := newTrio(b)
+	r.addChannels(2399)
+	h := r.hosts[0]
+	r.hosts = r.hosts[:1]
+	h.Reconfigure(r.cluster, r.now)
+	h.putInits()
+	for n := r.ch.First; n < r.ch.First+300; n++ {
+		c := Copy{Value: outcome.Of([]byte{byte(n)}), At: Location{First: uint32(n), File: uint32(n)}}
+		c.Init = outcome.DigestOf(initSegment)
+		h.eachTrack(func(t *track) {
+			t.KeepOpen(t.RangeOf(n), c, true)
+			t.Enter(n, n+1, outcome.Choice{Value: c.Value, Holders: 0b011}, false)
+		})
+		h.commits.CheckpointDue = n%30 == 0
+		r.run(TickEvery)
+	}
+	r.now.Wall = r.ch.Start(r.ch.First + 300)
+	saved := h.saved
+	b.ReportAllocs()
+	for b.Loop() {
+		h.saved = Saved{Batches: saved.Batches, Ledgers: slices.Clone(saved.Ledgers)}
+		h.mustOpen()
+		h.Tick(r.now)
+	}
+	h.expectMedia(r.ch.First, r.ch.First+300)
 }

@@ -57,6 +57,7 @@ func (t *track) learn(from, to timeline.Slot, choice outcome.Choice) {
 
 func (t *track) enter(from, to timeline.Slot, choice outcome.Choice) {
 	s := t.ch.s
+	t.ch.News++
 	open := t.Open().At(from)
 	voted := open != nil && open.Val.Mine().Voted
 	if voted && choice.IsLost() {

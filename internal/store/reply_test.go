@@ -67,10 +67,11 @@ func TestAStarvedStoreAsksFirstForWhatAShortWindowNeeds(t *testing.T) {
 	a.complete(r.ch, edge, 1)
 	r.run(300 * time.Millisecond)
 	reply, _ := a.Reply(r.ch)
-	if want := []wire.Pending{{From: 115, To: edge}}; !slices.Equal(reply.Urgent[0], want) || len(reply.Later[0]) > 0 {
+	if want := []wire.Pending{{From: 115, To: edge + 1}}; !slices.Equal(reply.Urgent[0], want) || len(reply.Later[0]) > 0 {
 		t.Errorf("the reply is %+v; want the lead's window %v to be urgent", reply, want)
 	}
-	if want := []wire.Pending{{From: 110, To: 118}}; !slices.Equal(reply.Later[1], want) || len(reply.Urgent[1]) > 0 {
-		t.Errorf("the reply is %+v; want the other track's %v put off", reply, want)
+	leftOut, listed := []wire.Pending{{From: 110, To: 118}}, []wire.Pending{{From: 118, To: edge + 1}}
+	if !slices.Equal(reply.Later[1], leftOut) || !slices.Equal(reply.Urgent[1], listed) {
+		t.Errorf("the reply is %+v; want the other track's %v put off, and %v urgent", reply, leftOut, listed)
 	}
 }

@@ -216,6 +216,12 @@ func (s *Store) forget(known witness.Stamp, why string) {
 	s.commits.CheckpointDue = true
 }
 
+// SetSaturated says, before a Tick, how long the host has had work waiting for its processors without a break.
+// A store that is just back has a backlog, and not the burst of one slot, so it is believed sooner.
+func (s *Store) SetSaturated(d time.Duration) {
+	s.clock.Saturated = d >= policy.Saturated || d >= policy.Suspect && s.clock.JustBack()
+}
+
 // Overworked reports whether work is queueing for the store just now. Its host says so to the encoder,
 // which then holds back all that is not live.
 func (s *Store) Overworked(now timeline.Instant) bool {

@@ -18,6 +18,7 @@ import (
 // step makes the site's moves in a range, and then records and tells them. The range may be gone after.
 func (t *track) step(sp *slots.Span) {
 	ch, s, r := t.ch, t.ch.s, &sp.Val
+	ch.News++
 	if !t.IsLead() {
 		defer ch.stepAwaitingCues(sp.From)
 	}
@@ -119,7 +120,8 @@ func (t *track) scene(sp *slots.Span) policy.Scene {
 		Slot: gaprule.Slot{Number: sp.From, Late: ch.Late(sp.From), Overdue: late >= ch.Deadline()}, Old: last < ch.LiveFrom(),
 		Paused: t.Awaits(last - ch.Cfg.Slots(outcome.PauseSlots)),
 	}
-	if late >= ch.Segment/2 && ch.AllOverloaded(sp.From) {
+	scene.Busy = s.clock.Saturated
+	if late >= ch.Segment/2 && ch.AllOverloaded(sp.From) || ch.catchup.LeavesToSender(t.Track) {
 		scene.OverloadedAfter()
 	}
 	if late >= ch.Segment {

@@ -52,7 +52,7 @@ func (e *encoderNode) die() {
 		s.later(e.net[e.place][e.place].delay+ms, func() { s.core.Dismiss(e.name) }) // its connection closes
 		for _, r := range slices.Clone(s.requests) {
 			if r.from == e {
-				s.later(ms, r.abort)
+				s.laterIn(e.lane(), ms, r.abort)
 			}
 		}
 	}
@@ -83,7 +83,15 @@ func (e *encoderNode) upload(p synthetic.Part) {
 		canonical, _ := cmaf.Canonical(body, p.Channel.Tracks[p.Track].Grid.Timescale, 0)
 		e.inits[made] = outcome.DigestOf(canonical)
 	}
-	r.to.later(e.net[e.place][e.place].delay, func() { r.take(p, body) })
+	r.to.laterIn(e.lane(), e.net[e.place][e.place].delay, func() { r.take(p, body) })
+}
+
+// lane returns where its uploads wait at a store. One that makes no progress reports stands for an outside encoder.
+func (e *encoderNode) lane() lane {
+	if e.site.habits.NoProgressReports {
+		return prompt
+	}
+	return uploading
 }
 
 // retune makes an init segment that means something else: pictures of a higher level, or sound in a language.

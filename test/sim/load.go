@@ -100,8 +100,8 @@ func (w *world) noteDelay(from, to int, arrives time.Duration) {
 // traceQueues shows the stores' processors and links that are far behind.
 func (w *world) traceQueues() {
 	for _, s := range w.stores {
-		if link := slices.Max(w.linkFree[s.place]) - w.now; len(s.queue) > 100 || link > 200*ms {
-			w.tracef("%s has %d calls waiting, and %v of bytes to send", s.name, len(s.queue), max(link, 0).Round(ms))
+		if link := slices.Max(w.linkFree[s.place]) - w.now; s.queued() > 100 || link > 200*ms {
+			w.tracef("%s has %d calls waiting, and %v of bytes to send", s.name, s.queued(), max(link, 0).Round(ms))
 		}
 	}
 }

@@ -17,6 +17,7 @@ type event struct {
 	at          time.Duration
 	owner       *process // nil for an event of the world itself
 	incarnation int
+	lane        lane
 	run         func()
 }
 

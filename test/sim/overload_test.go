@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"lockstep/internal/plan/config"
 	"lockstep/test/openbug"
 )
 
@@ -43,7 +44,7 @@ func TestStoresThatAreHalfBusyStayOnTimeThroughTheLossOfASite(t *testing.T) {
 }
 
 func TestStoresWithLittleToSpareStayOnTimeThroughTheLossOfASite(t *testing.T) {
-	onBusyStores(t, 0.8, loseASite(openbug.Expect(t, "busy-stores-late-after-site-loss", "live trailed by")))
+	onBusyStores(t, 0.8, loseASite(t))
 }
 
 func TestStoresWithLittleToSpareComeBackFromAPause(t *testing.T) {
@@ -56,6 +57,46 @@ func TestStoresWithLittleToSpareComeBackFromAPause(t *testing.T) {
 			inTime.Errorf("live came back after %v", took)
 		}
 	})
+}
+
+func TestStoresPastTheirLimitKeepDecidingAndTheHigherPriorityOnTime(t *testing.T) {
+	t.Parallel()
+	const overloadedFor = 24 * time.Second
+	favourAThird := func(_ *world, c *config.Cluster) {
+		for _, ch := range c.Channels[2*referenceChannels/3:] {
+			ch.Priority = 1
+		}
+	}
+	r := play(0, nil, func(w *world) {
+		buildChannels(w, referenceChannels, 0, 1, favourAThird)
+		w.weight = 20
+		w.fillProcessors(1.3)
+		w.catchUp = time.Hour // lag is judged here
+		decided := func() int64 { return w.stores[0].core.Status(w.stores[0].instant()).Counters.Media }
+		before, worst := decided(), map[*channel]time.Duration{}
+		for end := w.now + overloadedFor; w.now < end; w.runFor(20 * ms) {
+			for _, ch := range w.channels {
+				worst[ch] = max(worst[ch], w.lagOf(ch))
+			}
+		}
+		for _, ch := range w.channels {
+			t.Logf("%s of priority %d trailed by %v", ch.Name, ch.Priority, worst[ch])
+			if ch.Priority > 0 && worst[ch] > 3*w.segment() {
+				t.Fail()
+			}
+		}
+		atTheLimit := float64(referenceChannels*len(w.channels[0].Tracks)) * overloadedFor.Seconds() / w.segment().Seconds() / 1.3
+		share := float64(decided()-before) / atTheLimit
+		w.weight /= 2
+		took, _ := w.until(func() bool { return w.trailing() < 3*w.segment() })
+		t.Logf("they decided %.2f times as much as at their limit, and were on time %v after the load fell", share, took)
+		if share < 0.9 || took > 10*time.Second {
+			t.Fail()
+		}
+	})
+	if r.Violation != nil {
+		t.Error(r.Violation)
+	}
 }
 
 func TestStartOverComesBackInTimeAfterALongPause(t *testing.T) {

@@ -67,8 +67,11 @@ func (p *process) refreshFile() {
 }
 
 // later runs f in d, unless this life ends first.
-func (p *process) later(d time.Duration, f func()) {
-	p.push(event{at: p.now + d, owner: p, incarnation: p.incarnation, run: f})
+func (p *process) later(d time.Duration, f func()) { p.laterIn(prompt, d, f) }
+
+// laterIn is later for any lane of the processor.
+func (p *process) laterIn(l lane, d time.Duration, f func()) {
+	p.push(event{at: p.now + d, lane: l, owner: p, incarnation: p.incarnation, run: f})
 }
 
 // every runs f each period, for this life.
@@ -97,7 +100,7 @@ func (p *process) crash() {
 		return
 	}
 	p.tracef("%s dies", p.name)
-	p.up, p.queue, p.draining, p.busyUntil = false, nil, 0, 0
+	p.up, p.queues, p.draining, p.busyUntil = false, [lanes][]event{}, 0, 0
 	p.node.die()
 	p.observe()
 }

@@ -9,12 +9,30 @@ const (
 	copyCost    = 100 * time.Microsecond
 )
 
-// processor is a process's one core. Events that fall due while it is busy wait in order, as calls
-// wait for a node's lock. A timer's next turn is set only when this one runs, so timers never pile up.
+// lane is a kind of work. A store reads its upload streams and trunks a slice at a time, and lets its messages, syncs
+// and timers go between two slices. An outside encoder has a connection for each track, so its uploads queue with those.
+type lane uint8
+
+const (
+	prompt lane = iota
+	uploading
+	fetching
+	lanes
+)
+
+// slice is how long uploads or fetches keep the processor, as under Go's scheduler.
+const slice = 10 * ms
+
+// processor is a process's one core. Events that fall due while it is busy wait in order in their lanes,
+// which take turns. A timer's next turn is set only when this one runs, so timers never pile up.
 type processor struct {
 	busyUntil time.Duration
 	worked    time.Duration
-	queue     []event
+	queues    [lanes][]event
+	turn      lane
+	turnEnds  time.Duration // for uploads and fetches
+	turnLeft  int           // events, for the prompt lane
+	busySince time.Duration
 	waking    bool // an event of the world will look at the queue
 	starved   int  // how many times slower than usual faults make it, less one
 	draining  int  // faults that have ended, and whose backlog is still in the queue
@@ -24,6 +42,9 @@ type processor struct {
 func (p *process) spend(cost time.Duration) { p.occupy(cost * p.weight) }
 
 func (p *process) occupy(cost time.Duration) {
+	if p.busyUntil < p.now {
+		p.busySince = p.now
+	}
 	p.worked += cost
 	p.busyUntil = max(p.busyUntil, p.now) + cost*time.Duration(1+p.starved)
 }
@@ -34,31 +55,53 @@ func (p *process) free() bool { return p.pauses == 0 && p.busyUntil <= p.now+ms 
 func (p *process) handle(e event) {
 	switch {
 	case !p.up || e.incarnation != p.incarnation:
-	case len(p.queue) == 0 && p.free():
+	case p.queued() == 0 && p.free():
 		p.occupy(eventCost)
 		e.run()
 	default:
-		p.queue = append(p.queue, e)
+		p.queues[e.lane] = append(p.queues[e.lane], e)
 		p.wake()
 	}
 }
 
 // wake works through the queue as the processor allows.
 func (p *process) wake() {
-	if p.waking || p.pauses > 0 || len(p.queue) == 0 {
+	if p.waking || p.pauses > 0 || p.queued() == 0 {
 		return
 	}
 	p.waking = true
 	p.after(p.busyUntil-p.now, func() {
-		for len(p.queue) > 0 && p.free() {
-			e := p.queue[0]
-			p.queue = p.queue[1:]
+		for p.queued() > 0 && p.free() {
+			e := p.next()
 			p.occupy(eventCost)
 			e.run()
 		}
 		p.waking = false
 		p.wake()
 	})
+}
+
+func (p *process) queued() int {
+	return len(p.queues[prompt]) + len(p.queues[uploading]) + len(p.queues[fetching])
+}
+
+// next takes the event whose turn it is. There must be one.
+func (p *process) next() event {
+	for len(p.queues[p.turn]) == 0 || p.turn == prompt && p.turnLeft <= 0 || p.turn != prompt && p.busyUntil >= p.turnEnds {
+		p.turn = (p.turn + 1) % lanes
+		p.turnLeft, p.turnEnds = len(p.queues[prompt]), max(p.busyUntil, p.now)+slice
+	}
+	e := p.queues[p.turn][0]
+	p.queues[p.turn], p.turnLeft = p.queues[p.turn][1:], p.turnLeft-1
+	return e
+}
+
+// saturatedFor returns how long the processor has had work waiting, without a break.
+func (p *process) saturatedFor() time.Duration {
+	if p.queued() == 0 {
+		return 0
+	}
+	return p.now - p.busySince
 }
 
 // starve makes all work so many times slower.
@@ -73,9 +116,11 @@ func (p *process) starve(times int) (undo func()) {
 // awaitBacklog keeps a process from counting as healthy until it has done what a fault left in its
 // queue. Work that it makes for itself from then on is no excuse.
 func (p *process) awaitBacklog() {
-	if len(p.queue) > 0 {
-		p.draining++
-		p.queue = append(p.queue, event{run: func() { p.draining-- }})
-		p.wake()
+	for l, queue := range p.queues {
+		if len(queue) > 0 {
+			p.draining++
+			p.queues[l] = append(queue, event{run: func() { p.draining-- }})
+		}
 	}
+	p.wake()
 }

@@ -49,7 +49,7 @@ func (r *request) answer(status int) {
 		e.core.Answered(r.upload, status, "", e.instant())
 	})
 	if r.to.incarnation == r.storeIncarnation {
-		r.to.later(ms, r.abort)
+		r.to.laterIn(e.lane(), ms, r.abort)
 	}
 }
 

@@ -77,9 +77,13 @@ func (w *world) ownerOf(ch *channel) *packagerNode {
 // trailing returns how long the oldest slot that is not listed has been over.
 func (w *world) trailing() (worst time.Duration) {
 	for _, ch := range w.channels {
-		worst = max(worst, w.live(ch)-ch.Segment.Times(w.ownerOf(ch).views[ch].Edge+2))
+		worst = max(worst, w.lagOf(ch))
 	}
 	return worst
+}
+
+func (w *world) lagOf(ch *channel) time.Duration {
+	return w.live(ch) - ch.Segment.Times(w.ownerOf(ch).views[ch].Edge+2)
 }
 
 // until runs until something holds, and returns how long that took and the worst lag meanwhile.

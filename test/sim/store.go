@@ -96,6 +96,7 @@ func (s *storeNode) boot() {
 			room.Writing = s.now - s.media.writing[0]
 		}
 		s.core.SetRoom(room)
+		s.core.SetSaturated(s.saturatedFor())
 		s.core.SetCurrent(s.isCurrent())
 		if s.core.Tick(s.instant()); s.trace != nil {
 			s.traceClock()
@@ -206,7 +207,7 @@ func (s *storeNode) Fetch(f store.Fetch) {
 			fail(took/2, true)
 			return
 		}
-		s.later(took/2, func() {
+		s.laterIn(fetching, took/2, func() {
 			if s.overruns(f.Purpose(), f.Value.Size) {
 				fail(ms, false)
 				return

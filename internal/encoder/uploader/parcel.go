@@ -28,11 +28,12 @@ type Segment struct {
 // parcel is a segment that no store has taken.
 type parcel struct {
 	Segment
-	slot   timeline.Slot
-	upload *Upload // under way
-	broken bool    // an upload of it has ended, so the next goes whole
-	tried  bool    // an upload of all of it has failed
-	faults int     // tries in a row in which a store found fault with the request
+	slot     timeline.Slot
+	upload   *Upload // under way
+	broken   bool    // an upload of it has ended, so the next goes whole
+	tried    bool    // an upload of all of it has failed
+	deferred bool    // overload has kept it from its first try; see overload.go
+	faults   int     // tries in a row in which a store found fault with the request
 }
 
 // spurned reports whether a store will probably never take the parcel. One refusal may only mean
@@ -102,4 +103,4 @@ func (t *Track) nextRetry() *parcel {
 }
 
 // isRetry reports whether a parcel has missed its one chance to go at once.
-func (t *Track) isRetry(p *parcel) bool { return p.tried || t.channel.classOf(p.slot) != live }
+func (t *Track) isRetry(p *parcel) bool { return p.tried || t.classOf(p) != live }

@@ -58,7 +58,7 @@ func (c *Uploader) Replied(store string, all []wire.Reply) {
 		byID[reply.Channel] = reply
 	}
 	from := c.storeNamed(store)
-	from.untilSilent = silentAfter
+	from.untilSilent, from.replied = silentAfter, true
 	for _, ch := range c.channels {
 		reply := byID[ch.topic.ID]
 		ch.hearVoters(from, reply.Voters)
@@ -113,7 +113,7 @@ func (t *Track) classOn(r *route, p *parcel) class {
 	if within(r.advice.urgent, p.slot) {
 		return live
 	}
-	return t.channel.classOf(p.slot)
+	return t.classOf(p)
 }
 
 func within(ranges []wire.Pending, n timeline.Slot) bool {

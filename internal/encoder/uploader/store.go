@@ -34,6 +34,8 @@ type store struct {
 	waiting    [classes][]*route // each at most once
 	called     *route            // whose turn it is, during drain
 	away       bool              // the last upload got no answer
+	overload   overload
+	replied    bool // to any progress report
 	probeAt    time.Duration
 	stateUntil time.Duration
 	chains     chains
@@ -83,7 +85,7 @@ func (s *store) admit(r *route, c class) bool {
 		return true
 	}
 	if !r.queued[c] {
-		r.queued[c], s.waiting[c] = true, append(s.waiting[c], r)
+		r.queued[c], s.waiting[c] = true, inLine(s.waiting[c], r)
 	}
 	return false
 }
@@ -112,9 +114,10 @@ func (s *store) ended(u *Upload, status int, now time.Duration) {
 		s.probeAt = now
 	}
 	s.away = !answered
+	s.overload.ended(u, status, now)
 }
 
-// drain gives free places to the tracks that have waited longest, the most urgent class first.
+// drain gives free places to the tracks that are first in line, the most urgent class first.
 func (s *store) drain(now time.Duration) {
 	for c := range classes {
 		for len(s.waiting[c]) > 0 && s.room(c) {
@@ -124,4 +127,5 @@ func (s *store) drain(now time.Duration) {
 		}
 	}
 	s.called = nil
+	s.overload.drain(now)
 }

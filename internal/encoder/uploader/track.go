@@ -13,6 +13,9 @@ import (
 // firstRetry is the wait after a refusal. It doubles, up to a segment.
 const firstRetry = 50 * time.Millisecond
 
+// maxUrgent is how many urgent uploads of a track go at once. It is half of what a store admits.
+const maxUrgent = 8
+
 // Track delivers one rendition. A live segment's first try goes at once. Everything else goes one at a time.
 type Track struct {
 	channel    *Channel
@@ -38,6 +41,7 @@ type route struct {
 	sendingInit bool
 	spurnsInit  bool // the store found fault with it, so no segment can follow
 	queued      [classes]bool
+	yielded     bool // it is in its store's overload.waiting
 	advice      advice
 }
 
@@ -103,12 +107,33 @@ func (t *Track) pump(now time.Duration) {
 			t.proceed(p)
 		}
 	}
+	t.sendUrgent(now)
 	defer t.sendLate(now)
 	if t.retrying || now < t.retryAt {
 		return
 	}
 	if p := t.nextRetry(); p != nil && t.start(p, true) {
 		t.proceed(p)
+	}
+}
+
+// sendUrgent starts the parcels that a store has called urgent, several at a time unless it is refusing some.
+func (t *Track) sendUrgent(now time.Duration) {
+	if now < t.retryAt || t.backoff > 0 || !slices.ContainsFunc(t.routes, func(r *route) bool { return len(r.advice.urgent) > 0 }) {
+		return
+	}
+	room := maxUrgent
+	for _, p := range t.parcels {
+		if p.upload != nil {
+			room--
+		}
+	}
+	for _, p := range t.parcels {
+		r := t.routeOf(p)
+		if room > 0 && r != nil && p.State == Complete && p.faults == 0 && within(r.advice.urgent, p.slot) && t.start(p, false) {
+			room--
+			t.proceed(p)
+		}
 	}
 }
 
@@ -130,15 +155,22 @@ func (t *Track) start(p *parcel, again bool) bool {
 	if r == nil {
 		return false
 	}
+	if t.holdsBack(r, p) {
+		return false
+	}
 	class := t.classOn(r, p)
 	if p.State == Growing && (p.broken || !r.store.roomToStream()) || !r.store.admit(r, class) {
 		return false
 	}
-	chains := !again && !p.broken && t.beginChain(r.store)
+	chains := !again && !t.isRetry(p) && !t.yields(r.store) && !p.broken && t.beginChain(r.store)
 	u := t.begin(r, class)
 	if u.Slot, u.parcels, u.again, u.chains = p.slot, []*parcel{p}, again, chains; class != live {
 		u.size = p.Size
 		r.store.backlogBytes += u.size
+	}
+	u.yields = t.yields(r.store)
+	if u.yields {
+		r.store.overload.yielding++
 	}
 	p.upload, t.retrying = u, t.retrying || again
 	return true

@@ -54,6 +54,7 @@ type Upload struct {
 	sent    int       // pieces
 	size    int       // roughly, unless it is live
 	class   class
+	yields  bool  // it has one of the places of the lower priorities
 	again   bool  // it is the track's one retry
 	last    Part  // the newest that was sent
 	state   State // of the newest parcel, at that part

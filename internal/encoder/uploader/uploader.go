@@ -119,6 +119,7 @@ func (ch *Channel) Close() {
 
 // Tick gives up what is too old, and sends what is due.
 func (c *Uploader) Tick(now time.Duration) {
+	c.reviewOverload(now)
 	for _, ch := range c.channels {
 		keep := ch.keep()
 		for _, t := range ch.tracks {

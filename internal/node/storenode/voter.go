@@ -136,6 +136,7 @@ func (v *voter) hasCurrentPlan() bool {
 func (v *voter) keepTime(ctx context.Context) {
 	ticker := time.NewTicker(store.TickEvery)
 	defer ticker.Stop()
+	processors := newSaturation(timeline.Mono())
 	for {
 		select {
 		case <-ctx.Done():
@@ -143,11 +144,13 @@ func (v *voter) keepTime(ctx context.Context) {
 		case <-ticker.C:
 			// Ticks measure running time, so one waits its turn behind what has come from the network.
 			runtime.Gosched()
+			saturated := processors.look(timeline.Mono())
 			room := space.RoomOf(v.node.media.Space())
 			_ = v.current().do(func(core *store.Store, now timeline.Instant) error {
 				core.SetRoom(room)
 				core.SetCurrent(v.hasCurrentPlan())
 				v.node.tellArrivals(core, now)
+				core.SetSaturated(saturated)
 				core.Tick(now)
 				v.overworked.Store(core.Overworked(now))
 				return nil

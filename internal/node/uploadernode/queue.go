@@ -27,11 +27,15 @@ type turn struct {
 	*request
 	slotStart int64 // nanoseconds since 1970; 0 for an init segment
 	channel   uint64
+	priority  int
 	until     time.Time
 	carriage  // if it goes on a stream
 }
 
 func (t *turn) Before(other *turn) bool {
+	if t.priority != other.priority {
+		return t.priority > other.priority
+	}
 	if t.part.Backlog() != other.part.Backlog() {
 		return other.part.Backlog()
 	}
@@ -41,7 +45,7 @@ func (t *turn) Before(other *turn) bool {
 func (q *queue) add(r *request) { q.waiting.Push(newTurn(r)) }
 
 func newTurn(r *request) *turn {
-	t := &turn{request: r, channel: r.part.Channel.ID(), until: time.Now().Add(r.patience())}
+	t := &turn{request: r, channel: r.part.Channel.ID(), priority: r.part.Channel.Priority, until: time.Now().Add(r.patience())}
 	if !r.part.Init {
 		t.slotStart = r.part.Channel.Start(r.part.Slot).UnixNano()
 	}

@@ -1,11 +1,13 @@
 package catchup
 
 import (
+	"slices"
 	"time"
 
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/outcome"
 	"lockstep/internal/protocol/wire"
+	"lockstep/internal/store/health"
 	"lockstep/internal/store/policy"
 	"lockstep/internal/store/slots"
 	"lockstep/internal/store/supply"
@@ -18,20 +20,107 @@ import (
 //
 // Invariant: a slot that is put off stays pending, so it cannot become a gap for that.
 func (ch *Channel) SortBacklog(reply *wire.Reply) {
+	if ch.awaitsOffers() {
+		ch.putOffAll(reply)
+		return
+	}
+	last, now := &ch.sorted, ch.Clock.Now.Mono
+	pending, basis := ch.supply.Report().Pending, basis{ch.News, ch.Slot(), ch.Clock.Overloaded(), now < ch.shared.savesUntil}
+	if now < last.until && last.basis == basis && slices.EqualFunc(last.pending, pending, slices.Equal) && ch.takesUploads() {
+		reply.Done, reply.Later, reply.Urgent = last.done, last.later, last.urgent
+		return
+	}
+	ch.sortTracks(reply)
+	*last = sorted{}
+	if reply.Done != nil && ch.takesUploads() {
+		*last = sorted{basis, pending, now + policy.Recheck - policy.StateEvery, reply.Done, reply.Later, reply.Urgent}
+	}
+}
+
+// sorted is the last answer on a backlog. An encoder reports five times a second, and a backlog that only waits is not walked for each.
+type sorted struct {
+	basis               basis
+	pending             [][]supply.Slots
+	until               time.Duration // monotonic
+	done, later, urgent [][]wire.Pending
+}
+
+// basis is what an answer depends on, but for timers.
+type basis struct {
+	news               uint64
+	slot               timeline.Slot
+	overloaded, saving bool
+}
+
+// takesUploads reports whether the disk keeps what it is sent. Otherwise the store adds its loans to each answer.
+func (ch *Channel) takesUploads() bool {
+	return ch.Room.Fullness == wire.Roomy && !ch.supply.Refusing()
+}
+
+func (ch *Channel) sortTracks(reply *wire.Reply) {
 	var sends sending
 	var resume resumption
 	all, lateBelow := ch.supply.Report().Pending, ch.SlotAt(ch.Now()-ch.Segment)
+	ch.noteLateness(lateBelow - 1)
 	for i, pending := range all[:min(len(all), len(ch.Tracks))] {
-		if len(pending) == 0 || pending[0].From >= lateBelow {
+		if len(pending) == 0 || pending[0].From >= lateBelow && !ch.LeavesToSender(ch.Tracks[i]) {
 			continue
 		}
 		if reply.Done == nil {
-			sends, resume = ch.sending(), ch.resumption()
-			lists := func() [][]wire.Pending { return make([][]wire.Pending, len(ch.Tracks)) }
-			reply.Done, reply.Later, reply.Urgent = lists(), lists(), lists()
+			sends, resume = ch.sending(ch.LeavesToSender(ch.Tracks[i])), ch.resumption()
+			ch.makeLists(reply)
 		}
 		reply.Done[i], reply.Later[i], reply.Urgent[i] = ch.sortPending(ch.Tracks[i], pending, &sends, resume)
 	}
+}
+
+func (ch *Channel) makeLists(reply *wire.Reply) {
+	n := len(ch.Tracks)
+	lists := make([][]wire.Pending, 3*n)
+	reply.Done, reply.Later, reply.Urgent = lists[:n], lists[n:2*n], lists[2*n:]
+}
+
+// awaitsOffers reports whether the store has come out of a pause too lately to know what its peers have offered or decided meanwhile.
+func (ch *Channel) awaitsOffers() bool {
+	resumedAt := ch.Clock.ResumedAt()
+	if resumedAt == 0 || ch.Clock.RanSince(resumedAt) >= policy.HeardWithin || ch.Differing() == 0 {
+		return false
+	}
+	unheard := func(p *health.Peer) bool { return p != nil && (!p.Live() || p.HeardUs <= p.LiveSince) }
+	return slices.ContainsFunc(ch.MembershipAt(ch.Slot()).Peers[:], unheard)
+}
+
+// putOffAll holds back every track whose copies differ between sites.
+func (ch *Channel) putOffAll(reply *wire.Reply) {
+	ch.makeLists(reply)
+	for i, t := range ch.Tracks {
+		if t.Differs {
+			reply.Later[i] = []wire.Pending{{From: 0, To: max(ch.Horizon(), 1)}}
+			ch.supply.Of(t).NotePutOff(ch.Slot())
+		}
+	}
+}
+
+// noteLateness has the store save uploads for a while if its load has kept slot n, which ended a segment ago, from being decided.
+func (ch *Channel) noteLateness(n timeline.Slot) {
+	hasWaited := func(t *slots.Track) bool {
+		r := t.Open().At(n)
+		return r != nil && r.Val.HasMedia()
+	}
+	if ch.Clock.BacklogTime() > 0 && slices.ContainsFunc(ch.Tracks, hasWaited) {
+		ch.shared.savesUntil = ch.Clock.Now.Mono + policy.SaveUploads
+	}
+}
+
+// LeavesToSender reports whether even the track's slots that are on time are uploaded at one site only, which the plain order
+// names. Every site in reach must have input for that. Copies with evidence are never left out, since they must be compared.
+func (ch *Channel) LeavesToSender(t *slots.Track) bool {
+	if ch.Clock.Now.Mono >= ch.shared.savesUntil || !t.Differs || ch.Cfg.Feed != nil || ch.routes.Comparison.HasEvidence(t) {
+		return false
+	}
+	n := ch.Slot()
+	unfed := func(p *health.Peer) bool { return p.Live() && !ch.supply.StatedBy(p).HasInput }
+	return ch.AllOverloaded(n) && ch.supply.EncoderReports() && ch.supply.HasInput() && !slices.ContainsFunc(ch.MembershipAt(n).Peers[:], unfed)
 }
 
 // sortPending returns which of a backlog's slots are of no use, which of none just now, and which are at risk.
@@ -62,7 +151,7 @@ func (ch *Channel) sortPending(t *slots.Track, pending []supply.Slots, sends *se
 			} else if t.Differs && ch.comesFromPeer(t, r, sends) && !ch.routes.Comparison.HasSuspect(t, n) || !t.IsLead() && resume.leavesOut(n) {
 				later = AppendSlot(later, n)
 				ch.supply.Of(t).NotePutOff(min(n, current))
-			} else if t.IsLead() && resume.skips(n) {
+			} else if t.IsLead() && resume.skips(n) || resume.lists(n) {
 				urgent = AppendSlot(urgent, n)
 			}
 		}
@@ -89,17 +178,22 @@ func (ch *Channel) resumption() resumption {
 
 func (r resumption) leavesOut(n timeline.Slot) bool { return n < r.short }
 
+func (r resumption) lists(n timeline.Slot) bool { return r.short <= n && n <= r.edge && r.edge > 0 }
+
 func (r resumption) skips(n timeline.Slot) bool { return r.whole <= n && n < r.edge }
 
 // sending says whether this site is to send a slot, for each set of sites that lack it.
 type sending [1 << outcome.Sites]bool
 
 // sending goes by two routes. Sites may disagree about whom to eject, but the first in the plain order always sends, so one does.
-func (ch *Channel) sending() (sends sending) {
+func (ch *Channel) sending(plainOnly bool) (sends sending) {
 	ejecting := policy.Scene{Sites: ch.routes.Sites(ch.Slot())}
 	ch.routes.MarkFetchFailing(&ejecting.Sites, ch.Slot())
 	plain := ejecting
 	plain.OverloadedAfter()
+	if plainOnly {
+		ejecting = plain
+	}
 	for empty := range outcome.SiteSet(len(sends)) {
 		route, ok := ejecting.Route(empty)
 		plainRoute, _ := plain.Route(empty)
@@ -112,11 +206,14 @@ func (ch *Channel) sending() (sends sending) {
 func (ch *Channel) comesFromPeer(t *slots.Track, r *slots.Span, sends *sending) bool {
 	var empty outcome.SiteSet
 	var offeredFor time.Duration
+	if r != nil && r.Val.Turned {
+		return true
+	}
 	if r != nil {
 		empty, offeredFor = r.Val.Empty(), r.Val.OfferedFor(ch.Clock.Running())
 	}
 	// A store with time to spare does not wait for an offer from one that may have none.
-	return !sends[empty] && offeredFor < policy.PutOff && (offeredFor > 0 || ch.Clock.Overloaded())
+	return !sends[empty] && offeredFor < policy.PutOff && (offeredFor > 0 || ch.Clock.Overloaded() || ch.LeavesToSender(t))
 }
 
 // AppendSlot adds slot n to one of a reply's lists, unless that is full.

@@ -18,6 +18,7 @@ import (
 
 // Shared is what the channels of one store have in common. Its zero value is ready to use.
 type Shared struct {
+	savesUntil  time.Duration // monotonic; see LeavesToSender
 	offAirUntil time.Duration // monotonic; until then, some channel is taken to have no live window for want of a pending slot
 }
 
@@ -28,7 +29,8 @@ type Channel struct {
 	supply *supply.Channel
 	routes *routes.Channel
 
-	met timeline.Slot // the first edge of a short window that it last aimed for
+	sorted sorted
+	met    timeline.Slot // the first edge of a short window that it last aimed for
 }
 
 // New returns a channel that has had no pause.

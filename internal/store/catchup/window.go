@@ -60,7 +60,7 @@ func (ch *Channel) comesInTime(first timeline.Slot) bool {
 // mayBeGap reports whether slot n is undecided, and no copy of it is known or on its way in.
 func (ch *Channel) mayBeGap(t *slots.Track, n timeline.Slot) bool {
 	r := t.Open().At(n)
-	return t.Awaits(n) && (r == nil || !r.Val.HasMedia()) && !ch.supply.Of(t).Uploading(n, n+1)
+	return t.Awaits(n) && (r == nil || !r.Val.HasMedia()) && !ch.supply.Of(t).OnItsWay(n)
 }
 
 // ResumeMarks returns what this store proposes with a range, as to the short window.

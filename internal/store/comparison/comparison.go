@@ -169,3 +169,6 @@ func (ch *Channel) Accounts(n timeline.Slot) (accounts []evidence.Account) {
 func (ch *Channel) Spells() []evidence.Spell {
 	return ch.book.Spells(ch.Cfg.Segment.Into(policy.LongBlank))
 }
+
+// HasEvidence reports whether any site has lately stated evidence of the track.
+func (ch *Channel) HasEvidence(t *slots.Track) bool { return ch.book.Knows(int(t.Index)) }

@@ -184,3 +184,6 @@ func (b *Book) count(k Key, fate Fate, sc *Scene) (lost bool) {
 	}
 	return true
 }
+
+// Knows reports whether the book has evidence of any slot of a track.
+func (b *Book) Knows(track int) bool { return track < len(b.tracks) && len(b.tracks[track].slots) > 0 }

@@ -17,6 +17,8 @@ const Never = -1000 * time.Hour
 type Clock struct {
 	Now       timeline.Instant // as the host last gave it; see Advance
 	StartedAt time.Duration    // monotonic
+	// Saturated says that work has long been waiting for the host's processors. Ticks go ahead of uploads, and so need not come late.
+	Saturated bool
 
 	ran       time.Duration // running time at the last tick
 	tickedAt  time.Duration // monotonic
@@ -47,6 +49,9 @@ func (c *Clock) Advance(now timeline.Instant) {
 func (c *Clock) Tick() {
 	now := c.Now.Mono
 	lost := now - c.tickedAt - policy.MaxTickCredit
+	if c.Saturated {
+		lost = max(lost, now-c.tickedAt)
+	}
 	if lost > 0 {
 		c.lateAt, c.calmAt = now, min(max(c.calmAt, now)+3*lost, now+policy.CaughtUp+policy.MaxBacklogTime)
 	}

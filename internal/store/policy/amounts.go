@@ -27,6 +27,8 @@ const (
 	// Every class but the live one has only as many bytes under way as arrive within FlowTime. That
 	// starts at FirstFlow, and stays within these bounds.
 	MinFlow, FirstFlow, MaxFlow = 8 << 20, 32 << 20, 128 << 20
+	// A SmallSegment crosses in a round trip or two, and costs about the same whatever its size.
+	SmallSegment = 64 << 10
 	// MinCharge is what a smaller segment counts as, since it too takes a read and a sync.
 	MinCharge = 32 << 10
 	// MinOnLink is what it counts as against a link's capacity, with its request, its framing and the votes that follow.

@@ -20,7 +20,8 @@ type Contest struct {
 	Flaws [outcome.Sites]outcome.Flaws // of this site's own copy, and of each peer's that it has offered
 	Tardy outcome.SiteSet              // sites that were late in the last Step, and should be ejected
 
-	Why gaprule.Reason // for waiting or for a gap, at the last Step
+	Turned bool           // its route had turned to an offer from a pause, at the last Step; see missed.go
+	Why    gaprule.Reason // for waiting or for a gap, at the last Step
 
 	// Spared sites would have been written off, had two sites had room. This is stored: after a restart
 	// nothing else tells the slot from an outage's, whose long wait would keep a full disk from emptying.

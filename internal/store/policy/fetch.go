@@ -64,7 +64,7 @@ func (c *Contest) forgive(sc *Scene) {
 // That holds only while the third site is live: until then the fault may be here.
 func (c *Contest) failing(sc *Scene, site outcome.Site) bool {
 	d := c.deliveries[site]
-	usedUp := d.wasted >= sc.patience() || d.running && sc.over(d.wasted+sc.Now-d.at, sc.patience())
+	usedUp := d.wasted >= sc.patience() || d.running && !sc.Busy && sc.over(d.wasted+sc.Now-d.at, sc.patience())
 	// A turn behind fetches that all fail is as good as an attempt. Otherwise a crowd of slots would be given up a few at a time.
 	usedUp = usedUp || sc.inFetchFailingLine(site) && sc.over(sc.Now-max(c.inLine.at, sc.Peers[site].FetchFailingSince), sc.patience())
 	usedUp = usedUp || c.missedLastCall(sc, site)
@@ -147,7 +147,9 @@ func (c *Contest) nextFetch(sc *Scene) (Fetch, bool) {
 		return Fetch{}, false
 	}
 	// A leader cannot leave it to the best placed site, and nor can any once there is no time to lose.
-	urgent := c.Leading() || sc.Overdue && !sc.Old && !sc.Overloaded
+	// After a pause every slot is overdue, and one whose bytes are at two sites needs no third.
+	seconded := c.Turned && c.suppliers(sc, v) > 1
+	urgent := c.Leading() || sc.Overdue && !sc.Old && !sc.Overloaded && !seconded
 	if !c.quiet(sc, sc.stall()) && !urgent {
 		if c.suppliers(sc, v) > 1 && !c.quiet(sc, sc.RepairAfter) || !c.differingOffers(sc) && c.matchExpected(sc) {
 			return Fetch{}, false

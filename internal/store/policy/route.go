@@ -97,10 +97,18 @@ func (s *Sites) Rank() {
 // follow returns the slot's route while that is still the way to decide it, and notes in c.Tardy a
 // site that has let this one wait too long.
 func (c *Contest) follow(sc *Scene) (Route, bool) {
-	if c.Mine().Promised > 0 || !c.firstCopy.set || !sc.Unmatched && !c.differingOffers(sc) {
+	c.Turned = false
+	if !c.firstCopy.set || !sc.Unmatched && !c.differingOffers(sc) {
 		return Route{}, false
 	}
-	r, ok := sc.Route(c.Empty())
+	r, ok := c.aroundOffers(sc)
+	c.Turned = ok
+	if c.Mine().Promised > 0 {
+		return Route{}, false
+	}
+	if !ok {
+		r, ok = sc.Route(c.Empty())
+	}
 	// The third site's ballot is no reason to leave it. That site may be just back, and know no better.
 	if !ok || c.Records[r.Sender].Promised > 0 || c.Records[r.Receiver].Promised > 0 {
 		return Route{}, false
@@ -122,7 +130,7 @@ func (c *Contest) follow(sc *Scene) (Route, bool) {
 			c.blame(sc, r.Sender)
 			return Route{}, false
 		}
-	case sc.over(sc.Now-max(c.offered[r.Sender].at, c.routedAt), sc.routeWait()):
+	case sc.over(sc.Now-max(c.offered[r.Sender].at, c.routedAt), c.crossingWait(sc)):
 		if c.Me == r.Sender && !received.Offered() {
 			c.blame(sc, r.Receiver)
 		}

@@ -23,6 +23,7 @@ type Scene struct {
 
 	Old       bool // no live manifest can be waiting for the slot
 	Paused    bool // the slot outcome.PauseSlots earlier is undecided here
+	Busy      bool // work is queueing at this store, so a fetch may take long through no fault of the peer
 	Passed    bool // the slot has not begun by this site's clock, but a later one has media
 	Early     bool // the slot's end is over a segment off, by the source's time here and by the host's clock
 	Leased    bool // a lease forbids voting just now

@@ -19,12 +19,16 @@ const (
 	MaxTickCredit = 3 * Tick
 	// Pause is a time between two calls that only a store which was not running sees.
 	Pause = time.Second
+	// Saturated is how long work must wait for the processors without a break for a store to count as overworked.
+	Saturated = time.Second
 	// CaughtUp is how long its ticks must come on time before a store stops putting old slots off.
 	CaughtUp = 500 * time.Millisecond
 	// MaxBacklogTime bounds how much longer a store stays behind for the time that it has lost. It spans the lull between two slots' ends.
 	MaxBacklogTime = 2500 * time.Millisecond
 	// PutOff is how long after another site's offer a store still has its own encoder hold a slot back.
 	PutOff = 4 * time.Second
+	// SaveUploads is how long after load has made a slot late a store takes only the uploads that it is to send.
+	SaveUploads = 6 * time.Second
 	// Chores is how often a store looks after a channel on which something is changing. It leaves none for longer than IdleChores.
 	Chores, IdleChores = 100 * time.Millisecond, time.Second
 	// Recheck is the longest that an open slot goes without a step, in case nothing woke it.

@@ -29,6 +29,7 @@ type Channel struct {
 	Segment time.Duration  // how long a whole segment lasts
 	Source  timeline.Clock // the source's time, as this site sees it
 	Due     agenda.Entry
+	News    uint64 // counts steps, outcomes and calls of Reconsider; while it stands, so does all that follows from the slots alone
 
 	// RecordDigest names the presentation record in use, which is never pruned. It is zero from a change until the record is next needed.
 	RecordDigest outcome.Digest
@@ -65,7 +66,10 @@ func (ch *Channel) Tell(p *health.Peer, m wire.Message) {
 }
 
 // Reconsider has every range in play stepped, because something that they all depend on has changed.
-func (ch *Channel) Reconsider() { ch.Due.WakeAll(ch.Clock.Running()) }
+func (ch *Channel) Reconsider() {
+	ch.News++
+	ch.Due.WakeAll(ch.Clock.Running())
+}
 
 // WakeFor has the ranges of slot n's age looked at within so much time.
 func (ch *Channel) WakeFor(n timeline.Slot, within time.Duration) {

@@ -23,6 +23,13 @@ func (t *Track) Uploading(from, to timeline.Slot) bool {
 	})
 }
 
+// OnItsWay reports whether slot n, which has ended, is being uploaded, or an encoder that is speaking has it ready.
+func (t *Track) OnItsWay(n timeline.Slot) bool {
+	ch := t.ch
+	speaks := ch.EncoderReports() && !ch.progressSourceSilent(false) && !ch.Refusing()
+	return t.Uploading(n, n+1) || speaks && ch.spokeAfter(ch.Cfg.Segment.Times(n+1)) && ch.progressSource.owes(t.Index, n, n+1)
+}
+
 // NoteBegun says that an upload of slot n has begun. Even a copy that is ruled out shows that the encoder will deliver the next.
 func (t *Track) NoteBegun(n timeline.Slot) {
 	if n < t.ch.refusedBelow {
@@ -36,7 +43,13 @@ func (t *Track) NoteBegun(n timeline.Slot) {
 }
 
 // NotePutOff says that the store has told the encoder not to send slot n yet, so the encoder is not late with it.
-func (t *Track) NotePutOff(n timeline.Slot) { t.begun = max(t.begun, n) }
+// A live slot that the encoder has pending shows that it has input, as the upload would have.
+func (t *Track) NotePutOff(n timeline.Slot) {
+	t.begun = max(t.begun, n)
+	if !t.IsText() && n >= t.ch.Slot()-1 && t.ch.progressSource.owes(t.Index, n, n+1) {
+		t.ch.NoteInput()
+	}
+}
 
 // Begun returns the last slot whose upload began on time.
 func (t *Track) Begun() timeline.Slot { return t.begun }

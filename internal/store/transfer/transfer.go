@@ -32,7 +32,7 @@ type Host interface {
 }
 
 // A SmallSegment crosses in a round trip or two, and is not worth a connection, or in bulk a request, of its own.
-const SmallSegment = 64 << 10
+const SmallSegment = policy.SmallSegment
 
 // Fetch asks the host to get a segment from a peer, check it against Value, and make it durable.
 type Fetch struct {

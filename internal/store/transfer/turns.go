@@ -14,18 +14,19 @@ import (
 
 // turn is an open slot's place in a class's queue for one site's bytes.
 type turn struct {
-	t     *Track
-	slot  timeline.Slot
-	from  *health.Peer
-	place int64
-	rank  uint64 // among channels
+	t        *Track
+	slot     timeline.Slot
+	from     *health.Peer
+	place    int64
+	rank     uint64 // among channels
+	priority int
 }
 
 // turns has each open range in it at most once.
 type turns = minheap.Heap[turn]
 
 func (a turn) Before(b turn) bool {
-	return cmp.Or(cmp.Compare(a.place, b.place), cmp.Compare(a.rank, b.rank)) < 0
+	return cmp.Or(cmp.Compare(b.priority, a.priority), cmp.Compare(a.place, b.place), cmp.Compare(a.rank, b.rank)) < 0
 }
 
 // takeTurn reports whether a range may fetch in a class now. If not, it is stepped when it may.
@@ -40,7 +41,7 @@ func (t *Track) takeTurn(r *slots.Span, l policy.FetchClass, from *health.Peer) 
 	}
 	// The backlog goes oldest first, by this host's clock. The first window after a pause goes newest first,
 	// since its oldest slots may leave it before their turn, and then come the slots after it.
-	next := turn{t, r.From, from, ch.Cfg.Start(r.From).Add(-ch.Source.Offset.Round(ch.Segment)).UnixMilli(), ch.ID}
+	next := turn{t, r.From, from, ch.Cfg.Start(r.From).Add(-ch.Source.Offset.Round(ch.Segment)).UnixMilli(), ch.ID, ch.Cfg.Priority}
 	if l == policy.CatchUpFetch && ch.Late(r.From) > ch.Clock.RanSince(from.LiveSince) {
 		next.place = -next.place
 	}

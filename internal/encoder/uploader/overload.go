@@ -1,0 +1,142 @@
+package uploader
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"time"
+
+	"lockstep/internal/media/timeline"
+)
+
+// What a store has no time for waits here, and not in the store's sockets. Here it costs the store nothing, a higher
+// priority can pass it, and a reply may show that it is not needed. Two rules hold while a store says that it is overloaded:
+//
+//   - A track has one segment unanswered, and sends the rest in order. So tracks take turns, and are equally late.
+//   - Channels below the highest priority share a few places, and do not stream. So the highest never queue behind many of them.
+
+const (
+	// overloadLasts spans the lull between the ends of two slots.
+	overloadLasts = 3 * time.Second
+	// The places keep a store busy, and are an eighth of the work of one slot.
+	tracksPerPlace, minPlaces = 8, 4
+)
+
+// overload is how one store's time is shared out.
+type overload struct {
+	holds    bool
+	until    time.Duration
+	top      int      // the highest priority of its channels
+	yielding int      // uploads under way of lower ones
+	places   int      // the most of those
+	waiting  []*route // for a place among those
+	called   *route   // whose turn it is, during drain
+}
+
+func (o *overload) ended(u *Upload, status int, now time.Duration) {
+	if u.yields {
+		o.yielding--
+	}
+	if status == Overloaded {
+		o.until = now + overloadLasts
+	}
+}
+
+// reviewOverload brings each store's up to date.
+func (c *Uploader) reviewOverload(now time.Duration) {
+	for _, s := range c.stores {
+		s.overload.holds = now < s.overload.until
+		if s.overload.holds {
+			top, tracks := c.survey(s)
+			s.overload.top, s.overload.places = top, max(tracks/tracksPerPlace, minPlaces)
+		}
+	}
+}
+
+// survey returns the highest priority of the channels that are on air through a store, and how many tracks they all have.
+func (c *Uploader) survey(s *store) (top, tracks int) {
+	top = math.MinInt
+	for _, ch := range c.channels {
+		onAir := len(ch.voters.routed) > 0 && ch.cfg.First <= ch.current && ch.current < ch.cfg.End
+		if onAir && ch.voters.routed.At(ch.current).Store == s.name {
+			top, tracks = max(top, ch.cfg.Priority), tracks+len(ch.tracks)
+		}
+	}
+	return top, tracks
+}
+
+// yields reports whether the track's uploads to a store make way for those of a higher priority.
+func (t *Track) yields(s *store) bool {
+	return s.overload.holds && t.channel.cfg.Priority < s.overload.top
+}
+
+// holdsBack reports whether a parcel must wait for its store's sake. The track is pumped when it may go.
+func (t *Track) holdsBack(r *route, p *parcel) bool {
+	o := &r.store.overload
+	held := !within(r.advice.urgent, p.slot) && t.awaitsEarlier(r, p)
+	if !held && t.yields(r.store) {
+		held = p.State == Growing || !o.admit(r)
+	}
+	p.deferred = p.deferred || held && o.holds
+	return held
+}
+
+// awaitsEarlier reports whether an earlier segment of the track goes first. A store that has fallen silent gets no second one either:
+// it may be paused, and would have to read them all before it knew which are still needed.
+func (t *Track) awaitsEarlier(r *route, next *parcel) bool {
+	s := r.store
+	silent := s.replied && s.untilSilent == 0
+	if !s.overload.holds && !silent && !next.deferred {
+		return false
+	}
+	// A stream begins as the segment before it ends, and so is held up only by the one before that.
+	gap := timeline.Slot(1)
+	if next.State == Growing {
+		gap++
+	}
+	return slices.ContainsFunc(t.parcels, func(p *parcel) bool {
+		if p.slot > next.slot-t.channel.cfg.Slots(gap) {
+			return false
+		}
+		unanswered := p.upload != nil && p.upload.route == r && !p.upload.again && p.upload.last.Last
+		return unanswered || p.deferred && p.State != Growing && !t.isRetry(p) && t.routeOf(p) == r
+	})
+}
+
+// classOf is the class of the parcel's slot, but that one which was deferred stays live within the window: no later slot can be listed before it.
+func (t *Track) classOf(p *parcel) class {
+	c := t.channel.classOf(p.slot)
+	if c == recent && p.deferred && !p.tried {
+		return live
+	}
+	return c
+}
+
+// admit reports whether a route that yields may start an upload, and otherwise puts it in line.
+func (o *overload) admit(r *route) bool {
+	if o.yielding < o.places && (len(o.waiting) == 0 || o.called == r) {
+		return true
+	}
+	if !r.yielded {
+		r.yielded, o.waiting = true, inLine(o.waiting, r)
+	}
+	return false
+}
+
+// drain gives free places to the routes that are first in line.
+func (o *overload) drain(now time.Duration) {
+	for len(o.waiting) > 0 && o.yielding < o.places {
+		r := o.waiting[0]
+		r.yielded, o.waiting, o.called = false, o.waiting[1:], r
+		r.track.pump(now)
+	}
+	o.called = nil
+}
+
+// inLine puts a route behind all that have its channel's priority or a higher one.
+func inLine(line []*route, r *route) []*route {
+	at, _ := slices.BinarySearchFunc(line, r.track.channel.cfg.Priority, func(ahead *route, priority int) int {
+		return cmp.Or(cmp.Compare(priority, ahead.track.channel.cfg.Priority), -1)
+	})
+	return slices.Insert(line, at, r)
+}

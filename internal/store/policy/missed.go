@@ -1,0 +1,61 @@
+package policy
+
+import (
+	"time"
+
+	"lockstep/internal/outcome"
+	"lockstep/internal/protocol/paxos"
+)
+
+// A site that ran through a pause has offered its own copy of every slot, and an offer is final. On its usual route such a slot
+// would cost another site's upload, a fetch and often a ballot. So its route turns to the offer that is there, and it costs one fetch.
+// That holds for small segments, whose cost is the processor's. Large ones keep their routes, which spread them over six links.
+
+// aroundOffers returns the route of a slot that ended before this site met one that has offered it.
+func (c *Contest) aroundOffers(sc *Scene) (Route, bool) {
+	if sc.Evidence != nil { // the copies must be compared
+		return Route{}, false
+	}
+	var passedOver outcome.SiteSet
+	for site := range outcome.Site(outcome.Sites) {
+		if !c.offeredApart(sc, site) {
+			passedOver = passedOver.With(site)
+		}
+	}
+	r, ok := sc.Route(passedOver)
+	if !ok {
+		return Route{}, false
+	}
+	sent, third := c.Records[r.Sender].Offer.Value, 0+1+2-r.Sender-r.Receiver
+	taken := c.Records[r.Receiver].Offered() && c.Records[r.Receiver].Offer.Value != sent
+	free := !c.Records[third].Offered() && c.Records[third].Stage < paxos.GivenUp && sc.Peers[third].ready() && !sc.apart(r.Sender, third)
+	if taken && free {
+		r.Receiver = third
+	}
+	return r, true
+}
+
+// offeredApart reports whether a site has offered a small copy that can be had, of a slot that ended while it had no peer to second it.
+func (c *Contest) offeredApart(sc *Scene, site outcome.Site) bool {
+	offer := &c.Records[site].Offer
+	if offer.IsGap() || offer.Size >= SmallSegment || sc.Peers[site].Drained || c.Lost[site] {
+		return false
+	}
+	metSince := func(peer outcome.Site) bool { return !sc.Peers[peer].Live || sc.Late > sc.Now-sc.Peers[peer].Since }
+	if site == c.Me {
+		others := c.Others()
+		return metSince(others[0]) && metSince(others[1])
+	}
+	return metSince(site) && c.delivers(sc, site)
+}
+
+// crossingWait is how long a route's receiver has to second the sender's offer. A crowd of slots takes turns to fetch.
+func (c *Contest) crossingWait(sc *Scene) time.Duration {
+	if sc.Overloaded { // a second fetch would wait in the same queues
+		return max(sc.routeWait(), PresumedDown)
+	}
+	if c.Turned {
+		return max(sc.routeWait(), 2*sc.patience())
+	}
+	return sc.routeWait()
+}
