@@ -1,4 +1,4 @@
-# With encoders that differ, stores that have little to spare pass three segments when a site is lost (open)
+# With encoders that differ, stores that have little to spare pass three segments when a site is lost
 
 **Found by** model-run loads on separate machines: up to 57 s with 400 real-size channels, and 27 s with 4,000 small ones. Three later runs of 4,000 were late too.
 
@@ -9,8 +9,12 @@ And a slot's steps wait in one queue with a burst of uploads, for up to 2 s each
 A slot that both survivors lack also waits until the lost site is presumed down, 10 s, since stores that are behind do not let time win (seeds 3100025885 and 2000009104855). Giving it up sooner would lose what a starved site still has.
 
 **Tried.** A fresh wait for a late slot's new route, and a shorter silence before routes turn: neither cured it. [Earlier tries](../replies-and-arrears.md) include longer waits.
-A host that takes votes before uploads has not been tried.
+
+**Closed by** [sharing out overload](../backlogs-and-priorities.md). A store that is late takes only the uploads that it is to send, so two survivors save no more copies than each of three did.
+Votes no longer wait behind a burst of uploads, and a route whose sender has offered no longer runs out in a queue. At 80% the worst lag fell from 18 to 26 s to about 5 s.
+The simulator's processor changed with the host: it had one queue, and now takes uploads, fetches and messages in turns.
+Channels with evidence, and outside encoders, still upload at both survivors, so their stores need [room for that](../../docs/performance.md#sizing).
 
 **Not shown.** The runs on separate machines were not repeated, so it is not known how much of their lateness this explains. One machine has neither their links nor their slow neighbours.
 
-**Test.** `TestStoresWithLittleToSpareStayOnTimeThroughTheLossOfASite` is marked. `TestStoresThatAreHalfBusyStayOnTimeThroughTheLossOfASite` holds the load that works.
+**Test.** `TestStoresWithLittleToSpareStayOnTimeThroughTheLossOfASite`, and `TestStoresThatAreHalfBusyStayOnTimeThroughTheLossOfASite`.

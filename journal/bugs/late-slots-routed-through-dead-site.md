@@ -14,7 +14,7 @@ so a dead site stayed live for about 6 s. A slot that was a second late turned b
 | 70% | 9.7 to 13.9 s | 3.7 to 7.8 s |
 | 75% | 15.9 to 19.7 s | 3.4 to 12.0 s |
 
-All are simulated. [What is left](busy-stores-late-after-site-loss.md) is open.
+All are simulated. [What was left](busy-stores-late-after-site-loss.md) was closed later.
 
 **Wrong guesses.** Giving a late slot's new route a fresh wait gained nothing. Half a second of silence was better at 60 and 65%, and no better above.
 

@@ -28,17 +28,12 @@ func expectLate(t *testing.T, bug string, seed uint64) {
 }
 
 func TestTheSeedsThatASweepFoundLateAreOnTime(t *testing.T) {
-	for _, seed := range []uint64{3100012890, 4100003445} {
+	for _, seed := range []uint64{3100012890, 4100003445, 3100025885, 2000009104855} {
 		if v := Run(seed, nil).Violation; v != nil {
 			t.Errorf("seed %d: %v", seed, v)
 		}
 	}
 	expectLate(t, "busy-stores-come-back-late", 3100020882)
-	for _, seed := range []uint64{3100025885, 2000009104855} {
-		if v := Run(seed, nil).Violation; v != nil {
-			openbug.Expect(t, "busy-stores-late-after-site-loss", ": late").Errorf("seed %d: %v", seed, v)
-		}
-	}
 	for _, seed := range []uint64{
 		3200001502, 3400026994, 3400031102, 3500009276, 3500035935, 7200004966, 1003400102868, 1003400108955, 2003400206279,
 		8844643, 77301910, 4100024894, 4100037606, 4100045430, 4100069789, 1004100007836, 1007100002271,
