@@ -132,7 +132,7 @@ func (n *node) put(ctx context.Context, store, url string, header http.Header, b
 	}
 	defer response.Body.Close()
 	answer, _ := io.ReadAll(io.LimitReader(response.Body, maxAnswer))
-	if response.StatusCode != http.StatusOK {
+	if response.StatusCode != http.StatusOK && response.StatusCode != http.StatusAccepted {
 		return refuse(response.StatusCode, "it was refused there: %s", bytes.TrimSpace(answer))
 	}
 	return nil

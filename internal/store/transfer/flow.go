@@ -57,7 +57,7 @@ func (s *Scheduler) HasRoom(l policy.FetchClass, from *health.Peer) bool {
 	switch {
 	case l == policy.LiveFetch:
 		return flow.running < maxFetches[l]
-	case l == policy.CatchUpFetch && s.book.Clock.Overloaded() && flow.running >= maxFetches[l]:
+	case l == policy.CatchUpFetch && flow.running >= maxFetches[l] && s.book.Clock.Overloaded():
 		return false // more would only queue for the processor, ahead of the votes on these
 	case l == policy.CatchUpFetch:
 	case s.pace > 0 && flow.running >= s.pace:
