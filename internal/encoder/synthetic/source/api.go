@@ -73,6 +73,15 @@ type Range struct {
 	By      time.Duration `json:"by,omitempty"`
 }
 
+// Holdup says that the source itself ran late. Any channel's frames for the site that were due in [From, To) left up to By late.
+// Ranges would say the same in so many words that a large source, once late, could never catch up.
+type Holdup struct {
+	Site string        `json:"site"`
+	From time.Time     `json:"from"`
+	To   time.Time     `json:"to"`
+	By   time.Duration `json:"by"`
+}
+
 // ClockChange says that from host time At on, a channel's clock reads
 // t + Ahead + (t − At) × PPM / 1,000,000 at host time t. With no change it reads t.
 type ClockChange struct {
@@ -83,13 +92,14 @@ type ClockChange struct {
 }
 
 // Record is the account of one run of the source. A frame leaves when its channel's clock reads the
-// frame's own time. Every frame that was due in [Started, Through] and is in no Range was sent to
-// every site, to arrive within that site's delay and jitter. A Range may grow in a later Record.
+// frame's own time. Every frame that was due in [Started, Through] and is in no Range or Holdup was sent to
+// every site, to arrive within that site's delay and jitter. Either may grow in a later Record.
 type Record struct {
 	Now     time.Time     `json:"now"` // the host's clock as it answers, for observers on other hosts
 	Started time.Time     `json:"started"`
 	Through time.Time     `json:"through"`
 	Ranges  []Range       `json:"ranges"`
+	Holdups []Holdup      `json:"holdups,omitempty"`
 	Clocks  []ClockChange `json:"clocks"` // all of them, oldest first
 
 	// The record is bounded. Ranges that last changed before Forgotten may be missing.

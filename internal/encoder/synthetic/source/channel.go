@@ -29,6 +29,7 @@ type channel struct {
 type clock struct {
 	at, reading time.Duration
 	ppm         int64
+	changed     bool // by a fault
 }
 
 func (c clock) read(host time.Duration) time.Duration {

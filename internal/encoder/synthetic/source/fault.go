@@ -136,7 +136,7 @@ func (s *Source) check(f Fault, channels []*channel) error {
 func (f *Fault) covers(st *stream) bool { return f.Kind == "" || f.Kind == st.Kind }
 
 func (s *Source) changeClock(ch *channel, f Fault) {
-	ch.clock = clock{at: s.now, reading: ch.clock.read(s.now), ppm: ch.clock.ppm}
+	ch.clock = clock{at: s.now, reading: ch.clock.read(s.now), ppm: ch.clock.ppm, changed: true}
 	if f.Action == Drift {
 		ch.clock.ppm = f.PPM
 	} else {

@@ -12,9 +12,10 @@ const (
 	maxEntries = 1 << 18
 	// Frames that are late together leave out of order. Those within so many frames share an entry.
 	delayedReach = 4
+	holdupReach  = 50 * time.Millisecond
 )
 
-// entry is a Range of a stream's frames.
+// entry is a Range of a stream's frames. With no stream it is a Holdup, and from and to are host times.
 type entry struct {
 	stream   *stream
 	site     outcome.Site
@@ -28,6 +29,7 @@ type entry struct {
 // ledger is what a Record is made from.
 type ledger struct {
 	entries   []*entry
+	holdups   [outcome.Sites]*entry // the latest
 	clocks    []ClockChange
 	forgotten time.Duration // 0 if nothing is
 }
@@ -40,11 +42,25 @@ func (l *ledger) note(st *stream, site outcome.Site, from, to int64, fate Fate, 
 			return
 		}
 	}
+	st.latest[site] = l.add(entry{stream: st, site: site, from: from, to: to, fate: fate, by: by, changed: now})
+}
+
+// noteHoldup records that a frame which was due at a host time has left late.
+func (l *ledger) noteHoldup(site outcome.Site, due, by, now time.Duration) {
+	e := l.holdups[site]
+	if e == nil || e.gone || int64(due+holdupReach) < e.from || int64(due-holdupReach) > e.to {
+		e = l.add(entry{site: site, from: int64(due)})
+		l.holdups[site] = e
+	}
+	e.from, e.to, e.by, e.changed = min(e.from, int64(due)), max(e.to, int64(due+grain)), max(e.by, by), now
+}
+
+func (l *ledger) add(e entry) *entry {
 	if len(l.entries) == maxEntries {
 		l.forgetHalf()
 	}
-	st.latest[site] = &entry{stream: st, site: site, from: from, to: to, fate: fate, by: by, changed: now}
-	l.entries = append(l.entries, st.latest[site])
+	l.entries = append(l.entries, &e)
+	return &e
 }
 
 func (l *ledger) forgetHalf() {
@@ -70,6 +86,10 @@ func (s *Source) Record(since time.Time) Record {
 	earliest := since.Sub(s.started)
 	for _, e := range s.ledger.entries {
 		if e.changed < earliest {
+			continue
+		}
+		if e.stream == nil {
+			r.Holdups = append(r.Holdups, Holdup{s.cluster.Sites[e.site].Name, s.started.Add(time.Duration(e.from)), s.started.Add(time.Duration(e.to)), e.by})
 			continue
 		}
 		cfg := e.stream.channel.cfg

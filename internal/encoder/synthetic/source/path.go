@@ -48,7 +48,7 @@ func (s *Source) dispatch(st *stream, due time.Duration) {
 		in, e := &s.cluster.Source.Inputs[site], s.effects(st, site, due)
 		pathSeed := feed.Mix(ch.seed, uint64(site))
 		d := dice(feed.Mix(pathSeed, uint64(k)<<8|uint64(st.index)))
-		p := packet{frame: frame, outlet: ch.outlets[site], stream: st, k: k, extra: e.late}
+		p, extra := packet{frame: frame, outlet: ch.outlets[site], due: due}, e.late
 		if p.outlet == nil {
 			continue
 		}
@@ -61,15 +61,18 @@ func (s *Source) dispatch(st *stream, due time.Duration) {
 			s.ledger.note(st, site, k, k+1, Blackened, 0, s.now)
 		}
 		if d.hits(forReorder, in.Reorder) {
-			p.extra += (st.Grid.FrameTime(k+1) - t) * 3 / 2
+			extra += (st.Grid.FrameTime(k+1) - t) * 3 / 2
 		}
-		if p.extra > 0 {
-			s.ledger.note(st, site, k, k+1, Delayed, p.extra, s.now)
+		if extra > 0 {
+			s.ledger.note(st, site, k, k+1, Delayed, extra, s.now)
+		}
+		if extra > 0 || ch.clock.changed {
+			p.odd = &oddFrame{st, k, extra}
 		}
 		if e.shift != 0 {
 			p.frame.Timestamp = timeline.PTSOf(t - ch.offset + e.shift)
 		}
-		arrives := due + in.Delay + d.upTo(forJitter, in.Jitter) + p.extra
+		arrives := due + in.Delay + d.upTo(forJitter, in.Jitter) + extra
 		s.transit.add(arrives, p)
 		if d.hits(forDuplicate, in.Duplicate) {
 			s.transit.add(arrives+d.upTo(forDuplicateJitter, in.Jitter), p)

@@ -147,8 +147,12 @@ func (s *Source) Advance(now time.Time) {
 	s.endFaults()
 
 	s.transit.release(s.now, func(p *packet, late time.Duration) {
-		if late > Slack {
-			s.ledger.note(p.stream, p.outlet.site, p.k, p.k+1, Delayed, p.extra+late, s.now)
+		switch odd := p.odd; {
+		case late <= Slack:
+		case odd == nil:
+			s.ledger.noteHoldup(p.outlet.site, p.due, late, s.now)
+		default:
+			s.ledger.note(odd.stream, p.outlet.site, odd.k, odd.k+1, Delayed, odd.extra+late, s.now)
 		}
 		p.outlet.frames = append(p.outlet.frames, p.frame)
 	})

@@ -107,6 +107,11 @@ func (b *bench) audit() (fates [outcome.Sites]map[source.Fate]int) {
 		for k := ch.Tracks[0].Grid.FirstFrame(ch.First); b.due(k) < record.Through.Sub(start)-time.Second; k++ {
 			at, arrived := first[k]
 			r, took := said[k], at-b.due(k)
+			for _, h := range record.Holdups {
+				if r.Fate == "" && h.Site == local.SiteNames[site] && h.From.Sub(start) <= b.due(k) && b.due(k) < h.To.Sub(start) {
+					r = source.Range{Fate: source.Delayed, By: h.By}
+				}
+			}
 			lost := r.Fate == source.Withheld || r.Fate == source.Skipped
 			if arrived == lost || arrived && (took < in.Delay || took > in.Delay+in.Jitter+r.By+source.Slack) {
 				b.t.Fatalf("site %d, frame %d: arrived %v after %s, and the record says %+v", site, k, arrived, took, r)
@@ -192,6 +197,18 @@ func TestTheRecordOwnsUpToAStall(t *testing.T) {
 	b.run(10 * time.Second)
 	if fates := b.audit()[0]; fates[source.Skipped] < 100 || fates[source.Delayed] < 70 || fates[""] < 250 {
 		t.Errorf("fates %v", fates)
+	}
+}
+
+func TestAShortStallIsRecordedOnceForAllChannels(t *testing.T) {
+	b := newBench(t, local.ReferenceInputs(false), 0)
+	b.run(time.Second)
+	b.now += 300 * ms
+	b.run(3 * time.Second)
+	b.audit()
+	record := b.Record(time.Time{})
+	if len(record.Ranges) > 0 || len(record.Holdups) != outcome.Sites || record.Holdups[0].To.Sub(record.Holdups[0].From) > 300*ms {
+		t.Errorf("got %+v", record)
 	}
 }
 

@@ -20,9 +20,10 @@ const (
 
 // account is the source's record, pieced together over all the lives of its process.
 type account struct {
-	lives  []source.Record               // without their ranges
-	ranges map[source.Range]source.Range // each as it grows, by what does not change
-	holes  []judge.Window                // periods for which the source had forgotten its ranges
+	lives   []source.Record                 // without their ranges
+	ranges  map[source.Range]source.Range   // each as it grows, by what does not change
+	holdups map[source.Holdup]source.Holdup // likewise
+	holes   []judge.Window                  // periods for which the source had forgotten its ranges
 }
 
 // clockAhead returns how far this host's clock is ahead of the source's, from the quickest of several
@@ -66,7 +67,10 @@ func (w *Watcher) followSource(ctx context.Context) {
 
 func (a *account) add(record source.Record, since time.Time) {
 	if a.ranges == nil {
-		a.ranges = map[source.Range]source.Range{}
+		a.ranges, a.holdups = map[source.Range]source.Range{}, map[source.Holdup]source.Holdup{}
+	}
+	for _, h := range record.Holdups {
+		a.holdups[source.Holdup{Site: h.Site, From: h.From.UTC()}] = h
 	}
 	for _, r := range record.Ranges {
 		key := r
@@ -107,6 +111,13 @@ func (a *account) source(channels []*channel, sites []string) *judge.Source {
 	doubt("", known-widest, judge.Endless)
 	for _, hole := range a.holes {
 		doubt("", hole.From.UnixNano()-widest, hole.To.UnixNano()+widest)
+	}
+
+	for _, h := range a.holdups {
+		site := slices.Index(sites, h.Site)
+		if site >= 0 {
+			s.Losses = append(s.Losses, judge.Loss{Site: site, From: h.From.UnixNano(), To: h.To.UnixNano(), Late: h.By})
+		}
 	}
 
 	named := map[string]*channel{}
