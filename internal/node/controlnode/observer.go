@@ -1,6 +1,7 @@
 package controlnode
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"encoding/json"
@@ -44,7 +45,7 @@ func NewObserver(host *config.Cluster, creds *pki.Credentials) Observer {
 // from the shares of the nodes that answer. If none does, it returns the operator's own file.
 func (o Observer) Plan(ctx context.Context, archived ...string) *config.Cluster {
 	member, _ := o.newestMember(ctx)
-	cluster := o.fromMember(ctx, member, archived)
+	cluster := o.fromMember(ctx, member, archived, new(observed))
 	if cluster == nil {
 		cluster = o.fromShares(ctx, archived)
 	}
@@ -59,12 +60,13 @@ func (o Observer) Plan(ctx context.Context, archived ...string) *config.Cluster 
 func (o Observer) Follow(ctx context.Context) *config.Live {
 	live := config.Fixed(o.Plan(ctx))
 	var last chain.Position
+	var known observed
 	go timeline.Every(ctx, observeEvery, func() {
 		member, at := o.newestMember(ctx)
 		if !at.After(last) {
 			return
 		}
-		cluster := o.fromMember(ctx, member, nil)
+		cluster := o.fromMember(ctx, member, nil, &known)
 		if cluster != nil {
 			last = at
 			o.plan.Store(&plan{cluster: cluster})
@@ -107,7 +109,7 @@ func (o Observer) newestMember(ctx context.Context) (newest string, at chain.Pos
 	return newest, at
 }
 
-func (o Observer) fromMember(ctx context.Context, member string, archived []string) *config.Cluster {
+func (o Observer) fromMember(ctx context.Context, member string, archived []string, known *observed) *config.Cluster {
 	if member == "" {
 		return nil
 	}
@@ -116,7 +118,8 @@ func (o Observer) fromMember(ctx context.Context, member string, archived []stri
 	if err != nil || json.Unmarshal(body, &whole) != nil {
 		return nil
 	}
-	return o.clusterOf(whole.Items, whole.Position, func(*config.Channel) bool { return false })
+	known.update(whole.Items, whole.Position)
+	return o.clusterOf(&known.share, func(*config.Channel) bool { return false })
 }
 
 // fromShares has the operator's file stand in for what no share can show: archived channels, and those of groups that are silent.
@@ -126,21 +129,47 @@ func (o Observer) fromShares(ctx context.Context, archived []string) *config.Clu
 	for _, s := range host.Stores() {
 		heard[s.Group] = heard[s.Group] || shares.positions[s.Name].Revision > 0
 	}
-	return o.clusterOf(shares.items, shares.newest, func(ch *config.Channel) bool { return !heard[ch.LastGroup()] || isAmong(archived, ch.Name) })
+	var known observed
+	known.update(shares.items, shares.newest)
+	return o.clusterOf(&known.share, func(ch *config.Channel) bool { return !heard[ch.LastGroup()] || isAmong(archived, ch.Name) })
 }
 
 func isAmong(archived []string, name string) bool {
 	return slices.Contains(archived, name) || slices.Contains(archived, AllArchived)
 }
 
-// clusterOf lists the channels that the operator's file has first, in its order. standsIn says which of those to add if the items lack them.
-func (o Observer) clusterOf(items []follower.Item, at chain.Position, standsIn func(*config.Channel) bool) *config.Cluster {
-	slices.SortStableFunc(items, func(a, b follower.Item) int { return cmp.Compare(a.Revision, b.Revision) })
-	var share state.Share
-	err := share.Apply(follower.Changes{Revision: at.Revision, Whole: true, Items: items})
+// observed is the plan as it was last fetched. Parsing 10,000 channels takes seconds, so only what differs is parsed again.
+type observed struct {
+	share  state.Share
+	at     chain.Position
+	values map[string][]byte // by key
+}
+
+func (o *observed) update(all []follower.Item, at chain.Position) {
+	if at.Generation != o.at.Generation {
+		*o = observed{}
+	}
+	slices.SortStableFunc(all, func(a, b follower.Item) int { return cmp.Compare(a.Revision, b.Revision) })
+	changes, values := follower.Changes{Revision: at.Revision}, make(map[string][]byte, len(all))
+	for _, item := range all {
+		if o.values == nil || !bytes.Equal(o.values[item.Key], item.Value) {
+			changes.Items = append(changes.Items, item)
+		}
+		values[item.Key] = item.Value
+		delete(o.values, item.Key)
+	}
+	for gone := range o.values {
+		changes.Items = append(changes.Items, follower.Item{Key: gone})
+	}
+	o.at, o.values = at, values
+	err := o.share.Apply(changes)
 	if err != nil {
 		slog.Warn("this release cannot read all of the plan", "cause", err)
 	}
+}
+
+// clusterOf lists the channels that the operator's file has first, in its order. standsIn says which of those to add if the items lack them.
+func (o Observer) clusterOf(share *state.Share, standsIn func(*config.Channel) bool) *config.Cluster {
 	host, rest := o.host.Load(), map[string]*config.Channel{}
 	for _, ch := range share.Parsed() {
 		rest[ch.Name] = ch
