@@ -1,9 +1,10 @@
 package packagernode
 
 import (
+	"lockstep/internal/outcome"
 	"lockstep/internal/packager"
+	"lockstep/internal/packager/manifest"
 	"lockstep/internal/protect/wrapping"
-	"lockstep/internal/protocol/presentation"
 )
 
 // checkWrapping notes, for each protected channel of a status, why this host's wrapping key would not open its keys.
@@ -15,11 +16,11 @@ func (n *node) checkWrapping(status packager.Status) packager.Status {
 		if !ch.Protected {
 			continue
 		}
-		record, err := presentation.Decode(ch.Record)
+		record := manifest.DecodedRecord(outcome.DigestOf(ch.Record), ch.Record)
 		switch {
 		case missing != nil:
 			ch.Wrapping = missing.Error()
-		case err == nil && record.Keys != nil && record.Keys.WrappingID != key.ID():
+		case record.Keys != nil && record.Keys.WrappingID != key.ID():
 			ch.Wrapping = wrapping.ErrWrong.Error()
 		}
 	}
