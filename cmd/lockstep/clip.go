@@ -22,7 +22,8 @@ const clipTime = "2006-01-02T15:04:05.000Z07:00"
 
 type clipCmd struct {
 	clusterFlags
-	Origin  string  `placeholder:"URL" help:"A packager or a cache before one (default: the cluster's first packager)."`
+	Origin  string  `placeholder:"URL" help:"Read what viewers get from this packager or cache (default: the recording, from the cluster's first packager)."`
+	Secret  string  `env:"LOCKSTEP_CDN_SECRET" help:"For --origin: one of the secrets of the output live, if it has any."`
 	Channel string  `required:"" help:"The channel."`
 	Start   instant `required:"" placeholder:"TIME" help:"RFC 3339 or POSIX seconds. The clip holds the whole slots that overlap the range."`
 	End     instant `required:"" placeholder:"TIME" help:"RFC 3339 or POSIX seconds."`
@@ -59,9 +60,20 @@ func (c *clipCmd) Run(ctx context.Context) error {
 	}
 	defer func() { _ = file.Cleanup() }() // does nothing once the file has its name
 
-	result, err := clip.Export(ctx, clip.Request{
-		Origin: origin, Channel: c.Channel, Start: c.Start.at, End: c.End.at, Video: c.Video, Audio: c.Audio, Archives: archives, Progress: clipProgress(),
-	}, file)
+	request := clip.Request{
+		Origin: origin, Secret: c.Secret, Channel: c.Channel, Start: c.Start.at, End: c.End.at, Video: c.Video, Audio: c.Audio,
+		Archives: archives, Progress: clipProgress(),
+	}
+	if c.Origin == "" {
+		err = c.useRecordings(ctx, &request)
+		if err != nil {
+			fmt.Fprintf(os.Stderr, "Reading what viewers get, in which a blackout is a gap, since the recording cannot be read: %v\n", err)
+		}
+	}
+	result, err := clip.Export(ctx, request, file)
+	if errors.Is(err, clip.ErrEncrypted) {
+		return fmt.Errorf("%w; give --config and an operator's credential, and no --origin", err)
+	}
 	if errors.Is(err, clip.ErrOnlyGaps) && archives == nil {
 		return fmt.Errorf("%w; give --config to look for late copies", err)
 	}
@@ -95,15 +107,25 @@ func (c *clipCmd) archives() func() (clip.Archives, error) {
 	})
 }
 
+func (c *clipCmd) useRecordings(ctx context.Context, request *clip.Request) error {
+	cluster, creds, err := c.offline()
+	if err != nil {
+		return err
+	}
+	first := cluster.Packagers()[0]
+	return request.UseRecordings(ctx, first.Address, creds.Client(first.Name))
+}
+
 func (c *clipCmd) origin() (*url.URL, error) {
-	if c.Origin == "" {
+	text := c.Origin
+	if text == "" {
 		cluster, err := c.load()
 		if err != nil {
 			return nil, fmt.Errorf("%w, or --origin", err)
 		}
-		c.Origin = cluster.Packagers()[0].ViewerURL()
+		text = cluster.Packagers()[0].ViewerURL()
 	}
-	origin, err := url.Parse(c.Origin)
+	origin, err := url.Parse(text)
 	if err != nil || origin.Scheme != "http" && origin.Scheme != "https" || origin.Host == "" {
 		return nil, errors.New("--origin must be a URL such as http://127.0.0.1:8040")
 	}

@@ -1,5 +1,5 @@
-// Package clip exports a range of a channel as one MP4 file. It reads what a viewer would, so it
-// needs no credential and works on live and archived slots alike. Given the archives too, it fills gaps from their late copies.
+// Package clip exports a range of a channel as one MP4 file. It reads a packager's playlists, so it
+// works on live and archived slots alike. Given the archives too, it fills gaps from their late copies.
 // Nothing is re-encoded.
 package clip
 
@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"io"
 	"math"
+	"net/http"
 	"net/url"
 	"slices"
 	"time"
@@ -28,6 +29,7 @@ var ErrOnlyGaps = errors.New("the whole range is a gap")
 // Request is the range to export. The clip holds the whole slots that overlap [Start, End).
 type Request struct {
 	Origin       *url.URL // a packager, or a cache before one
+	Secret       string   // of the output live, if that has any
 	Channel      string
 	Start, End   time.Time
 	Video, Audio string // track names; empty for the best video and the first audio
@@ -35,6 +37,8 @@ type Request struct {
 	// Archives is called only if the range has a gap. If it is nil, late copies are not used.
 	Archives func() (Archives, error)
 	Progress func(done, slots int, bytes int64) // may be nil
+
+	operator *http.Client // see UseRecordings
 }
 
 // Result describes a finished clip.

@@ -150,6 +150,31 @@ func TestARangeOnAirIsRefused(t *testing.T) {
 	}
 }
 
+func TestAClosedOutputIsReadWithItsSecret(t *testing.T) {
+	r := newRecording("xx")
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, req *http.Request) {
+		if req.Header.Get("Lockstep-CDN-Secret") != "sesame" {
+			w.WriteHeader(http.StatusForbidden)
+			return
+		}
+		r.ServeHTTP(w, req)
+	}))
+	defer server.Close()
+	req := r.request(t)
+	req.Origin.Host, req.Secret = server.Listener.Addr().String(), "sesame"
+	_, err := Export(t.Context(), req, new(memoryFile))
+	if err != nil {
+		t.Error(err)
+	}
+}
+
+func TestEncryptedMediaIsRefused(t *testing.T) {
+	_, err := readPlaylist("#EXT-X-KEY:METHOD=SAMPLE-AES\n#EXTINF:2,\n0.m4s\n#EXT-X-ENDLIST\n")
+	if !errors.Is(err, ErrEncrypted) {
+		t.Errorf("got %v", err)
+	}
+}
+
 func TestAChangeOfCodecIsRefusedWithItsTime(t *testing.T) {
 	r := newRecording("xx-x")
 	other := bytes.Replace(picture.Init(r.Channel, 0), []byte("avc1"), []byte("avc3"), 1)

@@ -141,13 +141,13 @@ func (t *track) fill(ctx context.Context, e *entry) error {
 
 func (t *track) getPart(ctx context.Context, n timeline.Slot) ([]byte, error) {
 	name := t.late.Channel.Tracks[t.late.index].Grid.Name(n)
-	return get(ctx, t.folder.JoinPath(fmt.Sprintf("%s%d.m4s", manifest.PartFolder, name)))
+	return t.get(ctx, t.folder.JoinPath(fmt.Sprintf("%s%d.m4s", manifest.PartFolder, name)))
 }
 
 // getInit returns an entry's init segment.
 func (t *track) getInit(ctx context.Context, e entry) ([]byte, error) {
 	if e.late == nil {
-		return get(ctx, t.folder.JoinPath(e.init))
+		return t.get(ctx, t.folder.JoinPath(e.init))
 	}
 	c, err := late.ReadAny(ctx, t.late.Regions, t.late.Channel, *e.late)
 	return c.Init, err
@@ -156,7 +156,7 @@ func (t *track) getInit(ctx context.Context, e entry) ([]byte, error) {
 // getSegment returns an entry's media.
 func (t *track) getSegment(ctx context.Context, e entry) (segment []byte, err error) {
 	if e.late == nil {
-		return get(ctx, t.folder.JoinPath(e.file))
+		return t.get(ctx, t.folder.JoinPath(e.file))
 	}
 	from, to := t.late.slots(e)
 	for n := from; n < to; n++ {

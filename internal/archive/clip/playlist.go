@@ -33,6 +33,8 @@ func readPlaylist(text string) (entries []entry, err error) {
 		switch tag, value, _ := strings.Cut(line, ":"); {
 		case tag == "#EXT-X-ENDLIST" && len(entries) > 0:
 			return entries, nil
+		case tag == "#EXT-X-KEY":
+			return nil, ErrEncrypted
 		case tag == "#EXT-X-MAP":
 			next.init = strings.Trim(strings.TrimPrefix(value, "URI="), `"`)
 		case tag == "#EXT-X-PROGRAM-DATE-TIME":

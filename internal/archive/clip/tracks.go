@@ -16,6 +16,7 @@ import (
 	"github.com/bluenviron/gohlslib/v2/pkg/playlist"
 
 	"lockstep/internal/media/cmaf"
+	"lockstep/internal/packager/secrets"
 )
 
 const (
@@ -29,6 +30,7 @@ var errGone = errors.New("410 Gone")
 
 // track is one rendition's part of the range.
 type track struct {
+	source
 	name                  string
 	folder                *url.URL
 	entries               []entry     // one for each slot
@@ -58,13 +60,13 @@ func (t *track) frames(e entry) int64 {
 
 // openTracks reads the playlists and init segments of one video and one audio track.
 func openTracks(ctx context.Context, req Request) ([]*track, error) {
-	folder := req.Origin.JoinPath("live", url.PathEscape(req.Channel))
+	from, folder := req.source()
 	folder.RawQuery = url.Values{
 		"start": {req.Start.UTC().Format(time.RFC3339Nano)},
 		"end":   {req.End.UTC().Format(time.RFC3339Nano)},
 	}.Encode()
 	var master playlist.Multivariant
-	text, err := get(ctx, folder.JoinPath("master.m3u8"))
+	text, err := from.get(ctx, folder.JoinPath("master.m3u8"))
 	if err != nil {
 		return nil, err
 	}
@@ -99,7 +101,7 @@ func openTracks(ctx context.Context, req Request) ([]*track, error) {
 			pick.name = pick.among[0]
 		}
 		// The master may leave out a track that starts or ends within the range.
-		t, err := openTrack(ctx, folder.JoinPath(pick.name), pick.name, req.Archives, &used)
+		t, err := openTrack(ctx, from, folder.JoinPath(pick.name), pick.name, req.Archives, &used)
 		if err != nil && !slices.Contains(pick.among, pick.name) || err == nil && len(t.inits) > 0 && t.isSound() != pick.sound {
 			return nil, fmt.Errorf("%s has no such track %q; choose from %q", req.Channel, pick.name, pick.among)
 		} else if err != nil {
@@ -124,12 +126,12 @@ func appendName(names []string, uri string) []string {
 	return names
 }
 
-func openTrack(ctx context.Context, folder *url.URL, name string, archives func() (Archives, error), used *provenances) (*track, error) {
-	text, err := get(ctx, folder.JoinPath("media.m3u8"))
+func openTrack(ctx context.Context, from source, folder *url.URL, name string, archives func() (Archives, error), used *provenances) (*track, error) {
+	text, err := from.get(ctx, folder.JoinPath("media.m3u8"))
 	if err != nil {
 		return nil, err
 	}
-	t := &track{name: name, folder: folder}
+	t := &track{source: from, name: name, folder: folder}
 	folder.RawQuery = ""
 	if t.entries, err = readPlaylist(string(text)); err != nil {
 		return nil, err
@@ -187,9 +189,9 @@ func (t *track) readInit(ctx context.Context, e entry) (err error) {
 }
 
 // get downloads a URL, and tries again while the origin is busy or a download breaks off.
-func get(ctx context.Context, from *url.URL) ([]byte, error) {
+func (s source) get(ctx context.Context, from *url.URL) ([]byte, error) {
 	for attempt := 1; ; attempt++ {
-		body, passing, err := getOnce(ctx, from)
+		body, passing, err := s.getOnce(ctx, from)
 		if err == nil || !passing || attempt == attempts {
 			return body, err
 		}
@@ -201,14 +203,17 @@ func get(ctx context.Context, from *url.URL) ([]byte, error) {
 	}
 }
 
-func getOnce(ctx context.Context, from *url.URL) (body []byte, passing bool, err error) {
+func (s source) getOnce(ctx context.Context, from *url.URL) (body []byte, passing bool, err error) {
 	ctx, cancel := context.WithTimeout(ctx, attemptTimeout)
 	defer cancel()
 	req, err := http.NewRequestWithContext(ctx, http.MethodGet, from.String(), nil)
 	if err != nil {
 		return nil, false, err
 	}
-	resp, err := http.DefaultClient.Do(req)
+	if s.secret != "" {
+		req.Header.Set(secrets.Header, s.secret)
+	}
+	resp, err := s.client.Do(req)
 	if err != nil {
 		return nil, true, err
 	}

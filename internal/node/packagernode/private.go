@@ -13,6 +13,7 @@ import (
 	"lockstep/internal/base/monitor"
 	"lockstep/internal/node/controlnode"
 	"lockstep/internal/packager"
+	"lockstep/internal/packager/manifest"
 	"lockstep/internal/packager/origin"
 	"lockstep/internal/packager/segments"
 	"lockstep/internal/plan/config"
@@ -67,6 +68,7 @@ func (n *node) status() Status {
 func (n *node) servePrivate(ctx context.Context, listener net.Listener) error {
 	mux := http.NewServeMux()
 	mux.Handle("GET /archive/", n.forArchiveReaders(n.archive.Handler()))
+	mux.Handle("GET "+manifest.RecordingsPath, pki.Allow(n.origin.Recordings(), pki.Operator))
 	mux.Handle(link.Path, pki.Allow(n.proxies, pki.Packager))
 	channel := func(name string) *config.Channel { return n.config.Current().Channel(name) }
 	mux.Handle(segments.ProxyPattern, pki.Allow(n.unlessTakenDown(n.reader.Proxies(channel)), pki.Packager))

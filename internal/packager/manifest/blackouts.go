@@ -9,6 +9,13 @@ import (
 // A blackout is rendered as gaps that have the slate, whatever the channel's own setting. Rows are changed for the one
 // manifest, and Periods are cut before that, so that they start alike on every output.
 
+const (
+	// AsRecorded stands in place of an output's name for a listing that has no blackouts and no keys. No output can have this name.
+	AsRecorded = "as recorded"
+	// RecordingsPath is where a packager serves those listings and their media, to operators alone.
+	RecordingsPath = "/recordings/"
+)
+
 // Hide returns a row as an output that is blacked out has it. opening is the first part of its segment, or the row
 // itself. The slate is like that one's media, so that a segment has one init segment.
 func Hide(row, opening outcome.Row) outcome.Row {
@@ -32,7 +39,7 @@ func Hide(row, opening outcome.Row) outcome.Row {
 
 // shown returns one of the listing's rows as its output has it.
 func (l *Listing) shown(row outcome.Row) outcome.Row {
-	if !l.record(row).BlackedOut(l.Output) {
+	if l.Output == AsRecorded || !l.record(row).BlackedOut(l.Output) {
 		return row
 	}
 	return Hide(row, l.firstPart(row))

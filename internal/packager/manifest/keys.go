@@ -19,7 +19,7 @@ const initSuffix = ".mp4"
 
 // key returns a track's key in a row's segment, or nil if it has none.
 func (l *Listing) key(track int, row outcome.Row) *presentation.Key {
-	if !l.Channel.Encrypts(track) {
+	if !l.Channel.Encrypts(track) || l.Output == AsRecorded {
 		return nil
 	}
 	return l.record(row).Key(&l.Channel.Tracks[track])

@@ -39,7 +39,7 @@ func (c *channel) answer(s *state, q *request, later web.Replier) web.Response {
 		return takenDown
 	case q.kind == initSegment && !final && c.neverFed(s, q):
 		return noInit
-	case q.kind == initSegment && s.Channel.Encrypts(int(q.track)):
+	case q.kind == initSegment && s.Channel.Encrypts(int(q.track)) && !q.isAsRecorded():
 		return c.encryptedInit(s, q, later)
 	case q.kind == initSegment:
 		return c.initSegment(s, q, later)

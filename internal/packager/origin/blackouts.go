@@ -40,6 +40,8 @@ func visibilityUnder(record *presentation.Record, out *output) visibility {
 func (s *state) visibilityInWindow(q *request) visibility {
 	opening := s.Channel.SegmentStart(q.slot)
 	switch {
+	case q.isAsRecorded():
+		return shown
 	case !s.listed() || opening < first(s.Rows):
 		return unchecked
 	case !s.documentsOf(q.output).hidesAny:

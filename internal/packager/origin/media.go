@@ -102,7 +102,7 @@ func (c *channel) mediaSegment(s *state, q *request, later web.Replier) web.Resp
 	case q.visibility == hidden:
 		return c.standIn(s, recipe{kind: segment, track: q.track, from: q.slot, visibility: hidden}, later)
 	}
-	if ref.IsProtected() {
+	if ref.IsProtected() && !q.isAsRecorded() {
 		return c.encryptedSegment(s, q, live, later)
 	}
 	if !s.isStored(q, live) {

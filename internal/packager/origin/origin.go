@@ -153,13 +153,18 @@ func (o *Origin) serve(r *web.Request, later web.Replier) web.Response {
 	if refusal != nil {
 		return *refusal
 	}
-	name, rest, ok = bytes.Cut(rest, []byte{'/'})
+	return o.serveIn(out, rest, r, later)
+}
+
+// serveIn answers a request that an output has admitted. path is what follows the output's folder.
+func (o *Origin) serveIn(out *output, path []byte, r *web.Request, later web.Replier) web.Response {
+	name, rest, ok := bytes.Cut(path, []byte{'/'})
 	if !ok {
 		return noPath
 	}
 	c := o.channel(name)
 	if c == nil {
-		return o.seek(string(name), r, later)
+		return o.seek(string(name), out, path, r, later)
 	}
 	s := c.state.Load()
 	if isKeyFile(rest) {

@@ -82,6 +82,9 @@ func (o *Origin) admit(name []byte, r *web.Request) (*output, *web.Response) {
 
 // isFilteredOut reports whether q asks for a track that its output leaves out, or for a manifest that would have nothing to play.
 func (s *state) isFilteredOut(q *request) bool {
+	if q.isAsRecorded() {
+		return !q.isInRecordings()
+	}
 	if q.output.Filter.String() == "" {
 		return false
 	}

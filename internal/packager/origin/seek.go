@@ -10,16 +10,17 @@ import (
 )
 
 // seek answers a request for a channel that the packager does not know, once it has been looked up.
-func (o *Origin) seek(name string, r *web.Request, later web.Replier) web.Response {
+func (o *Origin) seek(name string, out *output, path []byte, r *web.Request, later web.Replier) web.Response {
 	if o.options.Seek == nil || config.CheckName(name) != nil {
 		return o.unknown(noChannel)
 	}
 	kept := *r // the server reuses its memory
 	kept.Path, kept.Query, kept.Secret = bytes.Clone(r.Path), bytes.Clone(r.Query), bytes.Clone(r.Secret)
+	keptPath := bytes.Clone(path)
 	o.options.Seek(name, func(err error) {
 		switch {
 		case o.channel([]byte(name)) != nil:
-			reply(later, o.serve(&kept, later))
+			reply(later, o.serveIn(out, keptPath, &kept, later))
 		case errors.Is(err, lookup.ErrNoChannel):
 			later.Reply(noChannel)
 		default:

@@ -146,6 +146,9 @@ func (c *channel) shifted(s *state, asked *request, later web.Replier) web.Respo
 		l := manifest.Listing{Channel: s.Channel, Firsts: s.FirstInits, Form: r.form, Query: r.query, Backups: s.backups, Ended: r.ended}
 		l.LicenceBase, l.Licensed = q.output.licenceBase, q.output.licensed
 		l.Output, l.Excluded = q.output.Name, s.documentsOf(q.output).excluded
+		if q.isAsRecorded() {
+			l.Backups = nil // they are viewers' addresses
+		}
 		if err := c.gather(ctx, s, r.from, r.to, &l); err != nil {
 			return b, err
 		}

@@ -14,6 +14,9 @@ import (
 	"time"
 )
 
+// Header is where a request shows its secret.
+const Header = "Lockstep-CDN-Secret"
+
 // RereadEvery is how often the host should call Read.
 const RereadEvery = time.Second
 
@@ -86,6 +89,15 @@ func readFile(path string) (secrets [][]byte, err error) {
 		}
 	}
 	return secrets, err
+}
+
+// First returns a file's first secret, or "" if this host has none there.
+func First(path string) string {
+	all, _ := readFile(path) // whoever is shown no secret says what is missing
+	if len(all) == 0 {
+		return ""
+	}
+	return string(all[0])
 }
 
 // Check returns nil if a file has the secret that was shown, and ErrWrong if not. Any other error says that it has never been read.
