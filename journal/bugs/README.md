@@ -72,6 +72,7 @@ Each entry argues that no design avoids it.
 | [clip-reads-only-what-viewers-get](clip-reads-only-what-viewers-get.md) | `clip` could not export a channel that was protected, closed by secrets or blacked out |
 | [clip-sound-runs-early](clip-sound-runs-early.md) | A clip's sound ran early after a gap, and `clip` failed on slot numbers over 31 bits |
 | [closed-cut-taken-for-death](closed-cut-taken-for-death.md) | Encoders that were cut off by closing their connections lost the outage, though they still had it |
+| [closed-output-shuts-out-the-console](closed-output-shuts-out-the-console.md) | With secrets on `live`, the console could not play |
 | [commands-keep-stale-copy](commands-keep-stale-copy.md) | Commands kept a stale cluster file if only packagers or archives' places had changed |
 | [confirm-deletes-a-lost-hold](confirm-deletes-a-lost-hold.md) | After a recovery to an older plan, `control confirm` deleted what the operator's own file held |
 | [confirm-ignores-channel](confirm-ignores-channel.md) | `archive confirm --retention --channel X` ended every channel's notice, and held recordings were deleted |

@@ -63,6 +63,7 @@ func New(options Options) *Console {
 	c.routes.HandleFunc("GET /api/channels/{channel}", c.serveHistory)
 	c.routes.HandleFunc("GET /api/incidents", c.serveIncidents)
 	c.routes.HandleFunc("GET /api/channels/{channel}/incidents", c.serveChannelIncidents)
+	c.routes.HandleFunc("GET /preview/{origin}/{file...}", c.servePreview)
 	if options.Sites != nil {
 		c.routes.HandleFunc("POST /api/sites/{site}/kill", c.onSite(options.Sites.Kill))
 		c.routes.HandleFunc("POST /api/sites/{site}/start", c.onSite(options.Sites.Start))

@@ -3,6 +3,7 @@ package console
 import (
 	"net/http"
 	"net/http/httptest"
+	"net/url"
 	"slices"
 	"strings"
 	"testing"
@@ -81,5 +82,22 @@ func TestBadOrdersAreRefusedWithTheirCause(t *testing.T) {
 	send(c, http.MethodPost, "/"+c.secret+"/api/sites/ashford/kill", "")
 	if !slices.Equal(control.killed, []string{"ashford"}) {
 		t.Errorf("killed %v, want ashford once", control.killed)
+	}
+}
+
+func TestThePreviewShowsTheCDNsSecretOnlyToThePlansPackagers(t *testing.T) {
+	t.Setenv("LOCKSTEP_CDN_SECRET", "sesame")
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		_, _ = w.Write([]byte(r.URL.RequestURI() + " " + r.Header.Get("Lockstep-CDN-Secret")))
+	}))
+	defer server.Close()
+	c := newConsole(nil)
+	path := "/preview/" + url.PathEscape(server.URL) + "/news/360p/media.m3u8?_HLS_msn=7"
+	if w := send(c, http.MethodGet, "/"+c.secret+path, ""); w.Code != http.StatusNotFound {
+		t.Errorf("for a stranger: %d %s", w.Code, w.Body)
+	}
+	c.Config = config.Fixed(&config.Cluster{Regions: []config.Region{{Packagers: []config.Packager{{Viewers: server.Listener.Addr().String()}}}}})
+	if w := send(c, http.MethodGet, "/"+c.secret+path, ""); w.Body.String() != "/live/news/360p/media.m3u8?_HLS_msn=7 sesame" {
+		t.Errorf("for a packager: %d %s", w.Code, w.Body)
 	}
 }

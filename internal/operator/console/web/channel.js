@@ -27,7 +27,17 @@ function watch(channel, origin) {
   );
   const caption = (/** @type {string} */ text) => void (byID("caption").textContent = text);
   caption("Connecting…");
-  void play(video, url("master.m3u8"), caption, watching.stop.signal);
+  const { signal } = watching.stop;
+  const throughConsole = new URL(`preview/${encodeURIComponent(origin)}/${channel}/master.m3u8`, document.baseURI);
+  void needsSecret(url("master.m3u8"), signal).then(async (needed) => {
+    if (!signal.aborted) await play(video, needed ? throughConsole : url("master.m3u8"), caption, signal);
+  });
+}
+
+/** The player reports any other failure. @param {URL} url @param {AbortSignal} signal */
+async function needsSecret(url, signal) {
+  const response = await fetch(url, { method: "HEAD", signal }).catch(() => undefined);
+  return response?.status === 403;
 }
 
 /** @param {import("./api.js").Report} report @param {import("./api.js").Channel | undefined} channel */
