@@ -20,7 +20,7 @@ So take two voters that know of a blackout, and a slot on which neither had boun
 Each voter waits until the slots on which it had bound itself are decided. It then reports the segment from which its ledger has the blackout without a break, and the control log records the later of two such reports.
 A voter reports only what it has synced, and only while it has promised nothing about the next voter set. Its later promises carry the blackouts, and so does the news of that set.
 
-This covers a start, and not a later `until`. Two stores that miss a prolongation, and do not hear the third, end the blackout as first planned.
+A report holds up to the end that the voter knew, so voters [report again for a later `until`](bugs/unheard-until-called-done.md).
 
 ## How it was checked
 

@@ -115,8 +115,14 @@ func (c *channelCmd) printBlackouts(listed api.Blackouts) error {
 			if !b.Until.IsZero() {
 				until = b.Until.Format(time.RFC3339Nano)
 			}
+			if !b.ConfirmedUntil.IsZero() {
+				until += ", confirmed only until " + b.ConfirmedUntil.Format(time.RFC3339Nano)
+			}
 			if b.FirstSegment != nil {
 				first = fmt.Sprintf("%d, at %s", *b.FirstSegment, b.Began.Format(time.RFC3339Nano))
+			}
+			if !b.LapsedAt.IsZero() {
+				first += ", after a lapse from " + b.LapsedAt.Format(time.RFC3339Nano)
 			}
 			fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\n", b.From.Format(time.RFC3339Nano), until, cmp.Or(strings.Join(b.Outputs, ","), "(all)"), b.State, first)
 		}

@@ -436,6 +436,7 @@ Each entry argues that no design avoids it.
 | [unfed-channel-never-starts](unfed-channel-never-starts.md) | A channel with no input yet could never start once its stores had moved or lost their disks |
 | [unfed-playlist-names-missing-init](unfed-playlist-names-missing-init.md) | The playlist of a track that was never fed can name an init segment that answers 404 |
 | [unfed-sites-keep-a-peers-mistake](unfed-sites-keep-a-peers-mistake.md) | Four seconds of one site's wrong time turned a channel into gaps for good, if the other two had no input |
+| [unheard-until-called-done](unheard-until-called-done.md) | The API answered "done" to a later `until` that no store had heard of |
 | [unknown-deletion-listed](unknown-deletion-listed.md) | An ended channel's playlists listed deleted recordings while an archive was slow or silent |
 | [unread-spans-misjudged](unread-spans-misjudged.md) | Spans that a region's archive had not answered for were doubted too long, or not at all |
 | [unread-terms-skip-notice](unread-terms-skip-notice.md) | A packager that could not read its archive's terms told the stores that a notice was over |

@@ -3,10 +3,14 @@ package api
 import (
 	"context"
 	"errors"
+	"fmt"
+	"net/http"
+	"slices"
 	"strings"
 	"time"
 
 	"lockstep/internal/control/draft"
+	"lockstep/internal/control/raftlog"
 	"lockstep/internal/control/state"
 	"lockstep/internal/plan/document"
 	"lockstep/internal/protocol/presentation"
@@ -51,6 +55,27 @@ func (c *call) endBlackouts() (reply, error) {
 		}
 		return d.EndBlackouts(c.name(), outputs, at)
 	})
+}
+
+// awaitProlongations returns nil once the log has the voters' word that some channels' blackouts hold until their later ends.
+func (c *call) awaitProlongations(channels []string) error {
+	if len(channels) == 0 {
+		return nil
+	}
+	ctx, cancel := context.WithDeadline(c.ctx, c.deadline)
+	defer cancel()
+	channels = slices.Clone(channels)
+	err := c.log.Barrier(ctx) // so that this member's state has the change
+	for ; err == nil; err = ctx.Err() {
+		plan := draft.New(c.state, Cluster, c.now())
+		channels = slices.DeleteFunc(channels, func(name string) bool { return !plan.AwaitsProlongation(name) })
+		if len(channels) == 0 {
+			return nil
+		}
+		raftlog.Pause(ctx, askEndsEvery)
+	}
+	return failure{http.StatusServiceUnavailable, fmt.Sprintf("the plan has the change, but the stores of two sites have yet to confirm the later `until` of a blackout of %.1000s; "+
+		"unless they hear of it in time, the programme is shown from the old one; the call is safe to repeat", fmt.Sprint(channels))}
 }
 
 // NoteBlackoutStarts records, in the cluster's own name, the starts on which voters agree. They go on reporting any that it misses.

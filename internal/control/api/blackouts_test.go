@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"lockstep/internal/control/draft"
@@ -32,14 +33,17 @@ func (c *cluster) expectBlackouts(states ...draft.BlackoutState) []draft.Blackou
 }
 
 // reportStart has stores say that the channel's last blackout began, each a segment later than the one before.
-func (c *cluster) reportStart(voterSets ...uint64) {
+func (c *cluster) reportStart(voterSets ...uint64) { c.reportStartAfter(0, voterSets...) }
+
+// reportStartAfter is reportStart for a blackout that some of its first slots lack.
+func (c *cluster) reportStartAfter(slots int64, voterSets ...uint64) {
 	nodes, err := c.plan().Topology().Parsed()
 	c.must(err)
 	ch, err := c.plan().Channel("news").Read(nodes)
 	c.must(err)
 	b, reports := ch.Blackouts[len(ch.Blackouts)-1], map[string][]presentation.BlackoutReport{}
 	for i, set := range voterSets {
-		reports[fmt.Sprint(i)] = []presentation.BlackoutReport{{Channel: "news", VoterSet: set, Starts: []config.BlackoutStart{{Blackout: b, First: b.From + int64(i)}}}}
+		reports[fmt.Sprint(i)] = []presentation.BlackoutReport{{Channel: "news", VoterSet: set, Starts: []config.BlackoutStart{{Blackout: b, First: b.From + slots + int64(i)}}}}
 	}
 	c.members[0].catchUp()
 	c.must(c.members[0].NoteBlackoutStarts(c.Context(), presentation.AgreedStarts(reports)))
@@ -69,6 +73,62 @@ func TestABlackoutIsPendingUntilTwoVotersHaveFixedItsFirstSegment(t *testing.T) 
 	if !ended.Began.Equal(begun.Began) {
 		t.Errorf("an end made it %+v", ended)
 	}
+}
+
+func TestALaterUntilIsDoneOnlyOnceTwoVotersHaveConfirmedIt(t *testing.T) {
+	for _, way := range []string{"patch", "patch with a key", "post", "apply"} {
+		t.Run(way, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				c := newCluster(t, planText(1, ""))
+				from := c.in(0)
+				blackout := func(d time.Duration) string { return `{"from": ` + from + `, "until": ` + c.in(d) + `}` }
+				file := func(d time.Duration) string {
+					return c.application(strings.Replace(planText(1, ""), "name: news,", "name: news, blackouts: ["+blackout(d)+"],", 1), "")
+				}
+				c.admin().expect(200, "POST /v1/apply", file(2*time.Hour))
+				c.reportStart(1, 1)
+				c.admin().expect(200, "POST /v1/apply", file(time.Minute)) // which undoes their word on the rest
+				request, body, headers := "PATCH /v1/channels/news", `{"blackouts": [`+blackout(time.Hour)+`]}`, []string(nil)
+				states := []draft.BlackoutState{draft.BlackoutBegun}
+				switch way {
+				case "patch with a key":
+					headers = []string{"Idempotency-Key", "extra-time"}
+				case "post":
+					request, body, states = "POST"+newsBlackouts, blackout(time.Hour), append(states, draft.BlackoutBegun)
+				case "apply":
+					request, body = "POST /v1/apply", file(time.Hour)
+				}
+				c.admin().expect(503, request, body, headers...)
+				c.reportStart(1)
+				c.admin().elsewhere().expect(503, request, body, headers...)
+				c.admin().expect(200, "PATCH /v1/channels/news", `{"holds": [{"from": `+from+`}]}`) // which needs no store
+				before := c.expectBlackouts(states...)[len(states)-1]
+				c.reportStartAfter(5, 1, 1) // as voters say that no longer have the first slots
+				c.admin().expect(200, request, body, headers...)
+				after := c.expectBlackouts(states...)[len(states)-1]
+				if before.ConfirmedUntil.Sub(before.From).Round(time.Minute) != time.Minute ||
+					!after.ConfirmedUntil.IsZero() || !after.LapsedAt.IsZero() || !after.Began.Equal(before.Began) {
+					t.Errorf("it went from %+v to %+v", before, after)
+				}
+			})
+		})
+	}
+}
+
+func TestALaterUntilThatTheVotersHeardTooLateIsListedAsALapse(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(t, planText(1, ""))
+		c.operator().expect(200, "POST"+newsBlackouts, `{"until": `+c.in(time.Minute)+`}`)
+		c.reportStart(1, 1)
+		planned := c.expectBlackouts(draft.BlackoutBegun)[0]
+		c.operator().expect(503, "PATCH /v1/channels/news", `{"blackouts": [{"until": `+c.in(time.Hour)+`}]}`)
+		c.wait(2 * time.Minute)
+		c.reportStartAfter(50, 1, 1)
+		got := c.expectBlackouts(draft.BlackoutBegun)[0]
+		if !got.LapsedAt.Equal(planned.Until) || *got.FirstSegment != *planned.FirstSegment+50 {
+			t.Errorf("it went from %+v to %+v", planned, got)
+		}
+	})
 }
 
 func TestEndingTheSlateLeavesATerritoryBlackedOut(t *testing.T) {

@@ -81,13 +81,15 @@ type attempt struct {
 	took   time.Duration
 	// extensions are the ends that stores must have taken before the reply is true.
 	extensions map[string]timeline.Slot
+	// prolonged are the channels whose voters must likewise confirm a blackout's later end.
+	prolonged []string
 	// release gives back the room that the change has reserved. It is set if there is a change.
 	release func()
 }
 
 // commit validates a step against this member's state, and proposes it. That state may be behind, but then the change is stale,
 // and is validated again. So a change takes one commit and no other round trip. An answer that commits nothing needs a barrier.
-// Only an extension then waits for stores.
+// Only a later end, of a channel or a blackout, then waits for stores.
 func (c *call) commit(s step) (reply, error) {
 	dryRun, err := c.flag("dry_run")
 	if err != nil {
@@ -113,7 +115,7 @@ func (c *call) commit(s step) (reply, error) {
 			}
 			done, err := c.proposeAttempt(&a)
 			if done {
-				err = c.awaitExtensions(a.extensions)
+				err = c.awaitStores(&a)
 			}
 			if done || err != nil {
 				return a.reply, err
@@ -123,7 +125,7 @@ func (c *call) commit(s step) (reply, error) {
 			continue
 		case a.draft.Current():
 			if a.err == nil && !dryRun {
-				a.err = c.awaitExtensions(a.extensions)
+				a.err = c.awaitStores(&a)
 			}
 			return a.reply, a.err // any pause runs out by itself
 		}
@@ -142,6 +144,15 @@ func (c *call) commit(s step) (reply, error) {
 		}
 	}
 	return reply{}, err
+}
+
+// awaitStores returns nil once the stores have taken the later ends that an attempt asks for.
+func (c *call) awaitStores(a *attempt) error {
+	err := c.awaitExtensions(a.extensions)
+	if err != nil {
+		return err
+	}
+	return c.awaitProlongations(a.prolonged)
 }
 
 // proposeAttempt reports whether the change was made. If not, and with no error, it was stale.
@@ -186,7 +197,7 @@ func (c *call) validate(s step) (a attempt) {
 	if receipt != nil {
 		if earlier := a.draft.Receipt(receipt.Key); earlier != nil {
 			a.reply, a.err = repeat(earlier, receipt)
-			a.extensions = earlier.Extensions
+			a.extensions, a.prolonged = earlier.Extensions, earlier.Prolonged
 			return a
 		}
 	}
@@ -206,10 +217,10 @@ func (c *call) validate(s step) (a attempt) {
 	if err != nil {
 		return attempt{draft: a.draft, err: err}
 	}
-	a.reply, a.extensions = s.answer(a.draft, a.change), a.draft.Extensions()
+	a.reply, a.extensions, a.prolonged = s.answer(a.draft, a.change), a.draft.Extensions(), a.draft.Prolonged()
 	if a.change != nil && receipt != nil {
 		receipt.Answer = document.Of(keptReply{document.Of(a.reply.body), a.reply.etag, a.reply.tagWithRevision})
-		a.change.Receipt, receipt.Extensions = receipt, a.extensions
+		a.change.Receipt, receipt.Extensions, receipt.Prolonged = receipt, a.extensions, a.prolonged
 	}
 	return a
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"lockstep/internal/control/state"
+	"lockstep/internal/media/timeline"
 	"lockstep/internal/plan/config"
 	"lockstep/internal/plan/document"
 )
@@ -54,6 +55,7 @@ func (d *Draft) AddBlackout(name string, blackout document.Keys) error {
 	if err != nil {
 		return err
 	}
+	d.askBlackouts(name)
 	document.WithoutNulls(blackout)
 	keys, now := record.Keys.Keys(), ch.SlotAt(d.now)
 	var kept []any
@@ -114,9 +116,12 @@ func (d *Draft) NoteBlackoutStart(name string, start config.BlackoutStart) {
 	if earlier != nil {
 		ch.BlackoutStarts = earlier.next.BlackoutStarts
 	}
-	_, recorded := ch.BlackoutStart(start.Blackout)
-	if recorded {
+	if ch.IsConfirmed(start.Blackout) {
 		return
+	}
+	before, prolonged := ch.BlackoutStart(start.Blackout)
+	if prolonged {
+		start = joinStarts(before, start)
 	}
 	e := d.edit(name)
 	others := slices.DeleteFunc(slices.Clone(e.next.BlackoutStarts), func(s config.BlackoutStart) bool { return s.SameStart(start.Blackout) })
@@ -125,11 +130,19 @@ func (d *Draft) NoteBlackoutStart(name string, start config.BlackoutStart) {
 	d.note("blackout", document.Channel, name, canonical(DescribeBlackout(ch, start.Blackout, d.now)))
 }
 
-// forgetBlackoutStarts drops those of the blackouts that the channel no longer has.
+// forgetBlackoutStarts drops those of the blackouts that the channel no longer has. Of one that now ends sooner, it forgets
+// the later end, since stores may hear of this change and miss the next.
 func (e *edit) forgetBlackoutStarts() {
 	var kept []config.BlackoutStart
 	for _, start := range e.next.BlackoutStarts {
-		if slices.ContainsFunc(e.is.Blackouts, start.SameStart) {
+		var ends []timeline.Slot
+		for _, b := range e.is.Blackouts {
+			if start.SameStart(b) {
+				ends = append(ends, b.To)
+			}
+		}
+		if len(ends) > 0 {
+			start.To = min(start.To, slices.Max(ends))
 			kept = append(kept, start)
 		}
 	}
@@ -157,6 +170,10 @@ type Blackout struct {
 	// Every segment from this one on has the slate. Its number is its HLS media sequence number.
 	FirstSegment *int64    `json:"first_segment,omitempty"`
 	Began        time.Time `json:"began,omitzero"`
+	// ConfirmedUntil is where that promise ends, while the voters have yet to confirm a later Until.
+	ConfirmedUntil time.Time `json:"confirmed_until,omitzero"`
+	// LapsedAt says that they confirmed it too late. The programme may have been shown from then until Began.
+	LapsedAt time.Time `json:"lapsed_at,omitzero"`
 }
 
 // DescribeBlackout returns one of a channel's blackouts as it stands at a time.
@@ -165,11 +182,18 @@ func DescribeBlackout(ch *config.Channel, b config.Blackout, now time.Time) Blac
 	if b.To != config.Forever {
 		described.Until = ch.Start(b.To).UTC()
 	}
-	first, recorded := ch.BlackoutStart(b)
-	switch {
-	case !recorded:
+	start, recorded := ch.BlackoutStart(b)
+	if !recorded {
 		return described
-	case first >= b.To:
+	}
+	if start.To < min(b.To, ch.End) {
+		described.ConfirmedUntil = ch.Start(start.To).UTC()
+	}
+	if start.LapsedAt != 0 {
+		described.LapsedAt = ch.Start(start.LapsedAt).UTC()
+	}
+	switch {
+	case start.First >= b.To:
 		described.State = BlackoutMissed
 		return described
 	case ch.SlotAt(now) >= min(b.To, ch.End):
@@ -177,6 +201,6 @@ func DescribeBlackout(ch *config.Channel, b config.Blackout, now time.Time) Blac
 	default:
 		described.State = BlackoutBegun
 	}
-	described.FirstSegment, described.Began = new(ch.SegmentOf(first)), ch.Start(first).UTC()
+	described.FirstSegment, described.Began = new(ch.SegmentOf(start.First)), ch.Start(start.First).UTC()
 	return described
 }

@@ -152,6 +152,9 @@ func (d *Draft) PatchChannel(name string, patch document.Keys) error {
 	if hasEnd {
 		d.AskEnd(name)
 	}
+	if patch["blackouts"] != nil {
+		d.askBlackouts(name)
+	}
 	return d.SetChannel(name, keys.Keys())
 }
 

@@ -42,8 +42,9 @@ type Draft struct {
 	publishedBelow int64 // the slot that a takedown needs a store to have reached, or 0
 
 	// What the request asks for, whether or not the plan has it already.
-	askedEnds map[string]bool // by channel
-	file      *document.File
+	askedEnds      map[string]bool // by channel
+	askedBlackouts []string        // channels
+	file           *document.File
 
 	mayArchive []string // see archivable
 }

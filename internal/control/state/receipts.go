@@ -17,6 +17,8 @@ type Receipt struct {
 	Revision uint64            `json:"revision,omitempty"`
 	// Extensions has, by channel, the end that its stores must have taken before Answer is true.
 	Extensions map[string]timeline.Slot `json:"extensions,omitempty"`
+	// Prolonged are the channels whose voters must likewise have confirmed a blackout's later end.
+	Prolonged []string `json:"prolonged,omitempty"`
 }
 
 type receipts struct {

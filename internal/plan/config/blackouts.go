@@ -76,22 +76,31 @@ func (b Blackout) SameStart(other Blackout) bool {
 	return b.From == other.From && slices.Equal(b.Outputs, other.Outputs)
 }
 
-// BlackoutStart is the voters' word that a blackout has begun.
+// BlackoutStart is the voters' word that a blackout has begun, and holds until To.
 type BlackoutStart struct {
 	Blackout
 	// First is the first slot of the segment from which every one has it. That is To if it came too late for all.
 	First timeline.Slot `json:"first"`
+	// LapsedAt, unless it is 0, is an earlier end that the voters may have gone by, until First.
+	LapsedAt timeline.Slot `json:"lapsed_at,omitempty"`
 }
 
-// BlackoutStart returns the first slot of one of the channel's blackouts, once the control log has recorded that.
-func (ch *Channel) BlackoutStart(b Blackout) (first timeline.Slot, recorded bool) {
+// BlackoutStart returns what the control log has recorded of one of the channel's blackouts. That ends sooner than the blackout
+// while the voters have yet to confirm a later end.
+func (ch *Channel) BlackoutStart(b Blackout) (_ BlackoutStart, recorded bool) {
 	for _, start := range ch.BlackoutStarts {
 		// One that came too late may yet begin if it is prolonged.
 		if start.SameStart(b) && (start.First < start.To || b.To <= start.To) {
-			return min(start.First, b.To), true
+			return start, true
 		}
 	}
-	return 0, false
+	return BlackoutStart{}, false
+}
+
+// IsConfirmed reports whether the control log has the voters' word on a blackout, right up to its end.
+func (ch *Channel) IsConfirmed(b Blackout) bool {
+	start, recorded := ch.BlackoutStart(b)
+	return recorded && start.To >= b.To
 }
 
 func checkBlackoutOutputs(c *Cluster, ch *Channel, where value) {

@@ -78,6 +78,24 @@ func TestAStoreDoesNotVouchForWhatItOrItsSuccessorsCouldLack(t *testing.T) {
 	}
 }
 
+func TestAStoreVouchesAgainForALaterEndAndOwnsUpToALapse(t *testing.T) {
+	for lapse := range timeline.Slot(2) {
+		r, short := newRig(t), config.Blackout{From: first, To: first + 1}
+		r.Cfg.BlackoutStarts = []config.BlackoutStart{{Blackout: short, First: first}}
+		r.plan(2, []config.Blackout{short})
+		r.decide(first, slate)
+		if lapse > 0 {
+			r.decide(first+1, nil)
+		}
+		r.plan(3, slate)
+		r.sync()
+		r.decide(first+1+lapse, slate)
+		if n := r.reported(true); n != first+2*lapse {
+			t.Errorf("after a lapse of %d slots it vouches from %d", lapse, n)
+		}
+	}
+}
+
 func TestAPartCountsOnlyOnceItsSendersPlanIsHere(t *testing.T) {
 	sender, r := newRig(t), newRig(t)
 	sender.plan(2, slate)

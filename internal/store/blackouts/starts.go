@@ -10,7 +10,7 @@ import (
 	"lockstep/internal/protocol/presentation"
 )
 
-// pending is a blackout whose start the control log has yet to record. It is not kept on disk: after a restart the store
+// pending is a blackout whose start, or later end, the control log has yet to record. It is not kept on disk: after a restart the store
 // counts as having only just heard of it.
 type pending struct {
 	config.Blackout
@@ -35,8 +35,7 @@ func (r *Reports) All(cluster *config.Cluster) (all []presentation.BlackoutRepor
 func (ch *Channel) findPending() {
 	var all []*pending
 	for _, b := range ch.Blackouts.All {
-		_, recorded := ch.Cfg.BlackoutStart(b)
-		if recorded {
+		if ch.Cfg.IsConfirmed(b) {
 			continue
 		}
 		i := slices.IndexFunc(ch.pending, func(p *pending) bool { return p.Equal(b) })
