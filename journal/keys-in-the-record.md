@@ -30,7 +30,7 @@ With the last, nothing about keys needs agreement to be safe. If two slots of a 
 With three DRMs, a set of four keys takes 23 KB, nearly all of it PlayReady's signalling. A record of the reference ladder took 21 KB, whatever the channel's age.
 A store holds three to ten sets, and the records that its ledger names: 2 at `rotate: 10m`, and about 100 at 6 s.
 
-An archive gets one record for each period, and retention does not delete them, since nothing shows that no kept span names one. At `rotate: 10m` that is 53,000 objects and 1.1 GB a year for each channel.
+An archive gets one record for each period. At `rotate: 10m` that is 53,000 objects and 1.1 GB a year for each channel, so [retention sweeps them](bugs/keys-outlast-the-retention.md).
 
 With 30 channels on three cores of a busy machine, `rotate: 6s` took the stores from 0.29 to 0.34 cores in one pair of drills, and from 0.39 to 0.47 in another.
 Median lag went from 139 to 157 ms, and from 154 to 186 ms. That was before records were sent ahead. Thousands of channels have not been tried.

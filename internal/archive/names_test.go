@@ -8,6 +8,8 @@ import (
 	"lockstep/internal/archive/object"
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/outcome"
+	"lockstep/internal/plan/config"
+	"lockstep/internal/protocol/presentation"
 )
 
 // Only spans with no media name them, and such a span has no track objects.
@@ -56,6 +58,36 @@ func TestARecoveryFindsTheLastRecordInAnyRegionThatHasIt(t *testing.T) {
 			if recorded.Presentation != step.want || recorded.Below != w.ch.End || len(silent) > 0 || err != nil {
 				w.t.Errorf("once %s has lost it, the archives say %+v, and %v are silent: %v", step.loses, recorded, silent, err)
 			}
+		}
+	})
+}
+
+func TestRetentionDeletesTheKeysThatNoKeptSpanNames(t *testing.T) {
+	const kept = 10 // spans, so that a sweep takes more than one step
+	inWorld(t, func(w *world) {
+		w.ch.Protect = config.Protection{Keys: config.BuiltInKeys, Rotate: spanTime}
+		w.record = func(n timeline.Slot) []byte {
+			if w.spanAt(3) <= n && n < w.spanAt(12) {
+				n = w.spanAt(3) // the key server is down, so the hold needs the keys of a period that has expired
+			}
+			from, _ := w.ch.KeyPeriod(n)
+			return (&presentation.KeySet{From: from, Keys: []presentation.Key{{}}}).Encode()
+		}
+		w.ch.Holds = []config.Hold{w.holdOver(w.spanAt(9), w.spanAt(10))}
+		w.region("a").Archive.Retention = kept * spanTime
+		w.start("a1", "b1", "c1")
+		w.run((4*kept + 20) * spanTime)
+		files := w.files("a")
+		for n := w.ch.First; n < w.below("a"); n++ {
+			_, has := files[object.InitKey(w.ch, w.ch.Lead(), outcome.DigestOf(w.record(n)))]
+			age := (w.now() - n) / testSpan
+			needed := age <= kept || w.spanAt(3) <= n && n < w.spanAt(12)
+			if needed && !has || has && age > 3*kept+5 && n >= w.spanAt(12) {
+				w.t.Fatalf("with %d spans kept, it is %v that the archive has the keys of %d spans ago", kept, has, age)
+			}
+		}
+		if r := w.verify("a", false); len(r.Findings) > 0 {
+			w.t.Errorf("%+v", r)
 		}
 	})
 }

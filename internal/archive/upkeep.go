@@ -142,6 +142,9 @@ func (d *channelWorker) keepUp(ctx context.Context, archive *spans.Archive) {
 		}
 
 		more, err := d.workerTurn(ctx, ch, end)
+		if len(archive.Inits) > 0 && ch.Protected() {
+			scrub.ForgetExpired(d.worker.Status().Whole)
+		}
 		for track, keys := range archive.Inits {
 			err = errors.Join(err, scrub.CheckInits(ctx, ch, track, keys))
 		}

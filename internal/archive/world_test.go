@@ -50,7 +50,8 @@ type world struct {
 	cluster *config.Cluster
 	ch      *config.Channel
 	gap     func(track int, n timeline.Slot) bool
-	named   [2][]byte // if set, the init segment and the record that gaps name
+	named   [2][]byte                  // if set, the init segment and the record that gaps name
+	record  func(timeline.Slot) []byte // if set, the one that the lead track names
 
 	mu             sync.Mutex
 	packagers      map[string]*packager
@@ -177,6 +178,9 @@ func (w *world) rows(from, to timeline.Slot, holders outcome.SiteSet) []outcome.
 				choice.Names = outcome.NamesOf(outcome.DigestOf(w.named[0]), outcome.DigestOf(w.named[1]))
 			}
 		}
+		if w.record != nil {
+			row.Tracks[w.ch.Lead()].Names = outcome.NamesOf(outcome.Digest{}, outcome.DigestOf(w.record(n)))
+		}
 		rows = append(rows, row)
 	}
 	return rows
@@ -288,6 +292,11 @@ func (s stores) Init(_ *config.Channel, name outcome.InitName) []byte {
 }
 
 func (w *world) initNamed(name outcome.InitName) []byte {
+	for n := w.ch.First; w.record != nil && n <= w.now(); n++ {
+		if outcome.DigestOf(w.record(n)) == name.Digest {
+			return w.record(n)
+		}
+	}
 	for _, named := range w.named {
 		if named != nil && outcome.DigestOf(named) == name.Digest {
 			return named

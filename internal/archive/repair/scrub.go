@@ -86,6 +86,16 @@ func (p *Scrub) Step(ctx context.Context, ch *config.Channel, whole span.Set[tim
 	return p.read(ctx, ch)
 }
 
+// ForgetExpired drops what only spans outside whole are known to name. Retention deletes their keys, which must not be taken for lost.
+func (p *Scrub) ForgetExpired(whole span.Set[timeline.Slot]) {
+	for name, needed := range p.inits {
+		if !name.Digest.IsZero() && !whole.Has(needed.by) {
+			delete(p.inits, name)
+			delete(p.lostInits, name)
+		}
+	}
+}
+
 // CheckInits takes a listing that reached the end of a track's folder, where its init segments lie. It reads those that are not listed.
 func (p *Scrub) CheckInits(ctx context.Context, ch *config.Channel, track int, keys []string) (err error) {
 	for name := range p.inits {

@@ -32,6 +32,7 @@ type Archive struct {
 	Inits map[int][]string
 
 	erasures map[config.Takedown]erasure
+	sweep    *sweep // nil between two
 }
 
 // erasure is when a takedown was first erased, and is next due, by timeline.Mono.
@@ -59,6 +60,9 @@ func (a *Archive) Ensure(ctx context.Context, g reconcile.Grid, from timeline.Sl
 	}
 	if err := a.Contradiction(ch, x); err != nil {
 		return x.To, err
+	}
+	if a.sweep != nil {
+		a.sweep.keep(x) // which it may have passed
 	}
 	var lacking, unavailable error
 	err = a.Objects(ctx, ch, x, prior, func(cause error) error {
@@ -199,6 +203,9 @@ func (a *Archive) Delete(ctx context.Context, g reconcile.Grid, from timeline.Sl
 	}
 	if err == nil && len(keys) == 0 {
 		err = worker.ErrStillNeeded
+	}
+	if err == nil {
+		_ = a.stepSweep(ctx, ch, first, end, newest, unwanted) // it goes on with the next span, and the scrub reports what cannot be read
 	}
 	return end, err
 }

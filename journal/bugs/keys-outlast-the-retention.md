@@ -1,0 +1,12 @@
+# Archives kept a record for each key period for ever
+
+**Found by** a model's reading of the code. A record takes 21 KB.
+
+**Cause.** Records lie among the init segments, which are few and are never deleted.
+
+**Fix.** Once in every one or two retentions, a channel's worker reads all its indexes, a few with each span that it deletes. It then deletes the records that none names, if their period has expired and the newest span has later keys.
+To delete by period alone would lose recordings: while a key server is down, a held span names the keys of a period that is long over.
+
+**What is left.** A sweep starts again after a restart, so a packager that restarts very often may finish none. An ended channel may keep the records of its last spans.
+
+**Test.** `TestRetentionDeletesTheKeysThatNoKeptSpanNames`.
