@@ -53,6 +53,19 @@ func (e entry) outranks(other entry) bool {
 	return cmp.Or(cmp.Compare(len(other.Keys), len(e.Keys)), bytes.Compare(e.digest[:], other.digest[:])) < 0
 }
 
+// bars reports whether another period's set must go, since the two clash. Different stores may have fetched them, so
+// every store must keep the same one: one that is published, or else the earlier.
+func (e entry) bars(other entry) bool {
+	return e.From != other.From && !other.published && (e.published || e.From < other.From) && e.clashes(other.KeySet)
+}
+
+// clashes reports whether a set has another key under one of e's ids. Players keep a key by its id.
+func (e entry) clashes(set *presentation.KeySet) bool {
+	return slices.ContainsFunc(e.Keys, func(held presentation.Key) bool {
+		return slices.ContainsFunc(set.Keys, func(k presentation.Key) bool { return k.ID == held.ID && !bytes.Equal(k.Wrapped, held.Wrapped) })
+	})
+}
+
 // New returns a channel that has no keys.
 func New(ch *slots.Channel, host *Host) *Channel { return &Channel{Channel: ch, host: host} }
 
@@ -95,8 +108,11 @@ func (ch *Channel) Take(set *presentation.KeySet, published bool) {
 }
 
 func (ch *Channel) add(e entry) (changed bool) {
+	barsIt := func(held entry) bool { return held.bars(e) }
 	i, found := ch.find(e.From)
 	switch {
+	case slices.ContainsFunc(ch.sets, barsIt):
+		return false
 	case !found:
 		ch.sets = slices.Insert(ch.sets, i, e)
 	case e.outranks(ch.sets[i]):
@@ -104,6 +120,7 @@ func (ch *Channel) add(e entry) (changed bool) {
 	default:
 		return false
 	}
+	ch.sets = slices.DeleteFunc(ch.sets, e.bars)
 	return true
 }
 

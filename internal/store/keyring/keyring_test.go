@@ -79,6 +79,18 @@ func TestANewKeyUnderAnIDInUseIsRefused(t *testing.T) {
 	}
 }
 
+func TestTwoStoresDoNotBringTwoKeysUnderOneIDTogether(t *testing.T) {
+	early, late := setOf(slotstest.First, 1), setOf(slotstest.First+3, 2)
+	for _, order := range [][]*presentation.KeySet{{early, late}, {late, early}} {
+		r := newRig(t)
+		r.ch.Fetched(order[0].From, order[0], nil)
+		r.ch.Hear(r.B, &wire.Keys{WrappingID: 1, Set: order[1].Encode()})
+		if r.ch.At(late.From).Digest() != early.Digest() {
+			t.Errorf("having fetched the set from %d, it changes the key under one id", order[0].From)
+		}
+	}
+}
+
 func TestAPublishedSetIsNeverReplacedByOneThatIsNot(t *testing.T) {
 	for key := range byte(2) {
 		r := newRig(t)

@@ -1,7 +1,6 @@
 package keyring
 
 import (
-	"bytes"
 	"errors"
 	"slices"
 	"time"
@@ -198,17 +197,14 @@ func (ch *Channel) Fetched(from timeline.Slot, set *presentation.KeySet, err err
 	}
 }
 
-// check refuses a set that would not play beside the others. Players keep a key by its id.
+// check refuses a set that would not play beside the others.
 func (ch *Channel) check(set *presentation.KeySet) error {
 	if set.WrappingID != ch.host.WrappingID || !ch.mayWrap() {
 		return errors.New("the wrapping key changed during the request")
 	}
 	for _, e := range ch.sets {
-		for _, held := range e.Keys {
-			clashes := func(k presentation.Key) bool { return k.ID == held.ID && !bytes.Equal(k.Wrapped, held.Wrapped) }
-			if slices.ContainsFunc(set.Keys, clashes) {
-				return errors.New("the answer has a new key under an id that another period uses")
-			}
+		if e.clashes(set) {
+			return errors.New("the answer has a new key under an id that another period uses")
 		}
 	}
 	return nil
