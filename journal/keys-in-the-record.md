@@ -18,7 +18,7 @@ With the last, nothing about keys needs agreement to be safe. If two slots of a 
 ## What follows from it
 
 - **Key ids are random.** The first plan was to hash the channel and period into them. But then two stores that both asked could publish two keys under one id, which players cannot play.
-  A server that itself gives two callers one id with two keys can still cause that, if both sets are published before the stores have heard each other.
+  A server that itself gives two callers one id with two keys can [still cause that](bugs/two-keys-under-one-id.md), if both sets are published before the stores have heard each other.
 - **Voters take turns to ask.** In the simulator a period then costs one request, and not three. When a server takes 9 to 18 s, several sites ask, and each period still had one set.
 - **An offer's record no longer always prevails.** That saved a ballot when only formats differed. It would have let a stale store's keys and blackouts win.
 - **A first key needs two sites with the same wrapping key.** Otherwise one host's mistake could wrap keys that no packager opens, and stop the channel.

@@ -13,6 +13,7 @@ import (
 	"lockstep/internal/protocol/wire"
 	"lockstep/internal/store/policy"
 	"lockstep/internal/store/slots/slotstest"
+	"lockstep/test/openbug"
 )
 
 type rig struct {
@@ -87,6 +88,19 @@ func TestTwoStoresDoNotBringTwoKeysUnderOneIDTogether(t *testing.T) {
 		r.ch.Hear(r.B, &wire.Keys{WrappingID: 1, Set: order[1].Encode()})
 		if r.ch.At(late.From).Digest() != early.Digest() {
 			t.Errorf("having fetched the set from %d, it changes the key under one id", order[0].From)
+		}
+	}
+}
+
+func TestAStoreProposesOneKeyUnderAnIDThroughoutAPeriod(t *testing.T) {
+	marked := openbug.Expect(t, "two-keys-under-one-id", "two keys")
+	for key := range byte(2) {
+		r := newRig(t)
+		r.ch.Fetched(slotstest.First, setOf(slotstest.First, key), nil)
+		proposed := r.ch.At(slotstest.First)
+		r.ch.Hear(r.B, &wire.Keys{WrappingID: 1, Set: setOf(slotstest.First, 1-key).Encode()})
+		if r.ch.At(slotstest.First+1).Digest() != proposed.Digest() {
+			marked.Errorf("it proposes two keys under one id")
 		}
 	}
 }
