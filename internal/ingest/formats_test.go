@@ -63,6 +63,23 @@ func TestALoneEncoderFollowsADeclaredChangeAgainstWhatIsOnAir(t *testing.T) {
 	}
 }
 
+func TestAStreamIsHeldToAFormatThatIsDeclaredAfterItBegan(t *testing.T) {
+	r := newRig(t, true)
+	u := r.begin(audio)
+	defer u.Abort()
+	err := u.Write(join(stereo, r.soundPart(16)))
+	if err != nil {
+		t.Fatal(err)
+	}
+	next := *r.ch
+	next.FormatChanges = []config.FormatChange{{From: 17, Track: audio, Format: config.Format{Layout: config.Mono}}}
+	r.ch = &next
+	err = u.Write(r.soundPart(17))
+	if !errors.Is(err, ErrInit) {
+		t.Errorf("the answer to stereo in a slot of mono is %v", err)
+	}
+}
+
 func (r *rig) lateSoundPart(n timeline.Slot, ticks int64) []byte {
 	g := &r.ch.Tracks[audio].Grid
 	return fragment(changed(sound(g.FirstFrame(n), g.FirstFrame(n+1)), func(_ int, s *cmaf.Sample) { s.Offset = ticks }))

@@ -56,6 +56,8 @@ type Host interface {
 	Now() timeline.Instant
 	Sleep(d time.Duration)
 	Incarnation() Incarnation
+	// Latest returns a channel as the plan now has it. A stream outlasts changes to the one that it began with.
+	Latest(ch *config.Channel) *config.Channel
 	// Open returns a place on this store's disk for a slot's copy.
 	Open(ref store.Ref) (Draft, error)
 	// PassOn returns a Draft that goes to the store of this site which takes the slot, or nil if there is none.

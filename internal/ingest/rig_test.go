@@ -245,6 +245,7 @@ func (r *rig) PlannedStore(ref store.Ref) string {
 	}
 	return ""
 }
+func (r *rig) Latest(*config.Channel) *config.Channel { return r.ch }
 func (r *rig) OtherStores(*config.Channel) []string {
 	if r.sibling != nil {
 		return []string{"sibling"}

@@ -88,7 +88,8 @@ func (u *Upload) enter(r *chunk) error {
 		if err != nil || !u.Channel.External {
 			return err
 		}
-		contested, err := u.encoding.checkFormat(u.Channel.FormatAt(u.Index, r.slot), s.RivalInits(u.Channel, u.Index))
+		declared := u.Host.Latest(u.Channel).FormatAt(u.Index, r.slot)
+		contested, err := u.encoding.checkFormat(declared, s.RivalInits(u.Channel, u.Index))
 		if contested {
 			s.AnnounceInit(u.Channel, u.Index, u.encoding.canonical, now)
 		}

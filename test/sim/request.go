@@ -161,6 +161,7 @@ func (storeHost) Open(store.Ref) (ingest.Draft, error)             { return nil,
 func (storeHost) Kept(store.Ref, ingest.Copy)                      {}
 func (storeHost) PlannedStore(store.Ref) string                    { return "" }
 func (storeHost) HandOver(string, store.Ref, string, []byte) error { return nil }
+func (storeHost) Latest(ch *config.Channel) *config.Channel        { return ch }
 func (storeHost) OtherStores(*config.Channel) []string             { return nil }
 func (storeHost) AskForRun(store.Ref, string) []byte               { return nil }
 func (storeHost) ShareRunNow(string, store.Ref, string, []byte)    {}

@@ -164,6 +164,20 @@ func (l *lineup) intakeOf(ref store.Ref) *intake {
 	return nil
 }
 
+// latest returns the lineup's own edition of a channel, if it has one. A request may have begun under an earlier lineup.
+func (l *lineup) latest(ch *config.Channel) *config.Channel {
+	own := l.channels[ch.Name].Channel
+	if own == nil || len(own.Tracks) < len(ch.Tracks) {
+		return ch
+	}
+	return own
+}
+
+// tenures returns a channel's stores at this site.
+func (l *lineup) tenures(ch *config.Channel) config.Tenures {
+	return l.cluster.Tenures(l.self.Site, l.latest(ch))
+}
+
 // segmentSize returns how many bytes a slot of the track takes at its configured bitrate.
 func segmentSize(ch *config.Channel, track int) int64 {
 	return ch.Tracks[track].Bitrate / 8 * ch.Duration().Milliseconds() / 1000

@@ -47,7 +47,7 @@ func (h ingestHost) Kept(ref store.Ref, c ingest.Copy) {
 // passingOf returns nil unless the cluster file gives the slot to another store.
 func (n *node) passingOf(ref store.Ref) *passing {
 	lineup := n.lineup.Load()
-	owner, known := lineup.stores[lineup.cluster.Tenures(lineup.self.Site, ref.Channel).At(ref.Slot).Store]
+	owner, known := lineup.stores[lineup.tenures(ref.Channel).At(ref.Slot).Store]
 	if !known || owner.Name == n.name {
 		return nil
 	}

@@ -65,6 +65,34 @@ func TestAStandInThatIsOutOfTouchGivesTheNewStoreItsCopy(t *testing.T) {
 	})
 }
 
+// The move is in the channel's own record, which the stream's request has from before.
+func TestAStreamFollowsAMoveThatIsMadeAfterItBegan(t *testing.T) {
+	c, _ := startMove(t, func(cfg *config.Cluster) {
+		cfg.Sites[0].Stores[0].Until, cfg.Sites[0].Stores[1].From = time.Time{}, time.Time{}
+	})
+	cfg, moved := *c.config.Current(), *c.ch
+	old, heir := c.sites[0], c.sites[1]
+	if cfg.HomeStore(0, c.ch, c.ch.First) == heir.Name {
+		old, heir = heir, old
+	}
+	time.Sleep(time.Until(c.ch.Start(c.ch.First)))
+	stream, _ := old.stream()
+	segment := sample.Segment{Track: c.track(), Slot: max(c.ch.First, old.now()), Size: 100 << 10}
+	must(stream.Write(append(sample.Init(c.track()), segment.Bytes()...)))
+	old.awaitCopy(segment)
+
+	moved.Assigned = cfg.WithStore(c.ch, config.Assignment{From: c.ch.Start(segment.Slot + 1), Store: heir.Name})
+	cfg.Channels = []*config.Channel{&moved}
+	cfg.Place()
+	c.config.Set(&cfg)
+	eventually(t, "the new store has a copy", func() bool {
+		segment.Slot++
+		must(stream.Write(segment.Bytes()))
+		time.Sleep(c.ch.Duration())
+		return heir.get(old.copyPath(segment.Slot)).status == http.StatusOK
+	})
+}
+
 // The new store is never sent the run's init segment, and the old one never sees the slot's end.
 func TestARunTurnsToItsNewStoreWithinASlot(t *testing.T) {
 	c, moved := startMove(t)

@@ -18,7 +18,7 @@ import (
 // OtherStores includes a store whose slots are long past or far ahead: an encoder may send to it while it is in the cluster file.
 func (h ingestHost) OtherStores(ch *config.Channel) (others []string) {
 	lineup := h.lineup.Load()
-	for _, t := range lineup.cluster.Tenures(lineup.self.Site, ch) {
+	for _, t := range lineup.tenures(ch) {
 		_, known := lineup.stores[t.Store]
 		if known && t.Store != h.name && !slices.Contains(others, t.Store) {
 			others = append(others, t.Store)
@@ -57,7 +57,7 @@ func briefly(ch *config.Channel) time.Duration { return ch.SegmentDuration() / 8
 
 // storeToAsk returns the site's store of a channel, unless this store is told of the channel's runs anyway.
 func (l *lineup) storeToAsk(ch *config.Channel, now time.Time) (config.Store, bool) {
-	tenures := l.cluster.Tenures(l.self.Site, ch)
+	tenures := l.tenures(ch)
 	for _, t := range tenures {
 		if t.Store == l.self.Name {
 			return config.Store{}, false

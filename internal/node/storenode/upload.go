@@ -6,6 +6,7 @@ import (
 	"lockstep/internal/ingest"
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/outcome"
+	"lockstep/internal/plan/config"
 	"lockstep/internal/store"
 	"lockstep/internal/store/medialog"
 	"time"
@@ -26,6 +27,8 @@ type ingestHost struct{ *node }
 func (ingestHost) Now() timeline.Instant             { return timeline.Now() }
 func (ingestHost) Sleep(d time.Duration)             { time.Sleep(d) }
 func (h ingestHost) Incarnation() ingest.Incarnation { return ingestIncarnation{h.voter.current()} }
+
+func (h ingestHost) Latest(ch *config.Channel) *config.Channel { return h.lineup.Load().latest(ch) }
 
 func (h ingestHost) Dropped(ref store.Ref, err error) {
 	h.refused(ref.Channel.Name, ref.Channel.Tracks[ref.Track].Name, err, "slot", ref.Slot)
