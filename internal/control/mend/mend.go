@@ -182,12 +182,13 @@ func (r *relief) otherNodes(isStore bool) (names []string) {
 }
 
 // takers returns those of some nodes that may take the failed one's channels, least busy first. One that was steady as the other
-// failed shows that the trouble is not the site's.
+// failed shows that the trouble is not the site's. Once the failed one has been away for settleTime, one on probation is better than none.
 func (r *relief) takers(nodes []string) (takers []string) {
 	away := min(max(r.nodes[r.failed].Silent-load.ReportEvery, witnessFor), settleTime)
 	shares := map[string]float64{}
 	for _, name := range nodes {
-		if r.Trusted(name) && r.nodes[name].Steady >= away && (r.nodes[r.failed].Heard || away == settleTime) {
+		isFit := r.Trusted(name) && r.nodes[r.failed].Heard || r.isWell(name) && away == settleTime
+		if isFit && r.nodes[name].Steady >= away {
 			takers, shares[name] = append(takers, name), r.room.Share(name, load.Onward(r.room.Now()), load.Demand{})
 		}
 	}
@@ -242,7 +243,10 @@ func (r *relief) pickEncoder(takers []string, ch *config.Channel) (string, error
 
 func (r *relief) pick(nodes []string, ch *config.Channel, need load.Demand) (node string, err error) {
 	err = errors.New("no other at its site has been well for long enough")
-	for few := range slices.Chunk(nodes, spreadOver) {
+	onProbation := slices.DeleteFunc(slices.Clone(nodes), r.Trusted)
+	trusted := slices.DeleteFunc(slices.Clone(nodes), func(name string) bool { return !r.Trusted(name) })
+	choices := slices.Collect(slices.Chunk(trusted, spreadOver))
+	for _, few := range slices.AppendSeq(choices, slices.Chunk(onProbation, spreadOver)) {
 		node, err = r.room.Pick(few, load.Rest(ch, r.room.Now()), need)
 		if err == nil {
 			break

@@ -273,3 +273,15 @@ func TestAControlMemberIsReplacedAMinuteAfterItsChannels(t *testing.T) {
 		}
 	}
 }
+
+// An overloaded site's stores drop out now and then, and each is left with a long probation.
+func TestProbationKeepsNoChannelOnADeadStore(t *testing.T) {
+	r := newRig(t, 2, 2)
+	for range maxLapses {
+		r.restart("a1", 4*time.Second)
+		r.run(5 * time.Second)
+	}
+	r.down["a0"] = true
+	r.run(settleTime + FailedAfter)
+	r.expect("a1:2")
+}

@@ -140,12 +140,17 @@ func (w *Watch) Failure(name string) string {
 	return ""
 }
 
+func (w *Watch) isWell(name string) bool {
+	n := w.nodes[name]
+	return n != nil && n.Well() && n.sickFor <= ailingAfter
+}
+
 // Trusted reports whether a store or encoder may be given channels: it is well, and has served any probation.
 func (w *Watch) Trusted(name string) bool {
-	n := w.nodes[name]
-	if n == nil || !n.Well() || n.sickFor > ailingAfter {
+	if !w.isWell(name) {
 		return false
 	}
+	n := w.nodes[name]
 	return len(n.lapses) == 0 || n.Steady >= min(firstProbation<<(len(n.lapses)-1), longestProbation)
 }
 
