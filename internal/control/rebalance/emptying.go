@@ -68,7 +68,13 @@ func (r *round) drain(p *pool) {
 			continue
 		}
 		for _, c := range r.channelsOf(p, n) {
-			if n.moves >= MovesPerNode || p.moves >= MovesPerPool || p.taken[c.Name] || r.readiness(p, c) != ready {
+			if n.moves >= MovesPerNode || p.moves >= MovesPerPool || p.taken[c.Name] {
+				continue
+			}
+			if r.readiness(p, c) != ready {
+				if c.waitsFor != "" {
+					r.stuck[n.name] = cmp.Or(r.stuck[n.name], c.Name+" waits for "+c.waitsFor)
+				}
 				continue
 			}
 			to, err := r.refuge(p, c, p.takers((*node).isSteady))

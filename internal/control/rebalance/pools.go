@@ -59,6 +59,7 @@ type candidate struct {
 	homeGroup string
 	pinned    bool
 	readiness readiness
+	waitsFor  string // why it is unable, unless that passes by itself
 }
 
 // pools returns those that have a choice of nodes. Stores come first, since the others follow them.

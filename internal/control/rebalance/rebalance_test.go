@@ -150,6 +150,25 @@ func TestADrainStopsWhereThereIsNoRoomAndSaysWhy(t *testing.T) {
 	}
 }
 
+func TestADrainThatWaitsSaysWhatFor(t *testing.T) {
+	for why, hinder := range map[string]func(*world){
+		"ch0 waits for b-encoder-0": func(w *world) { w.reports["b-encoder-0"] = nil },
+		"ch0 waits for c-store-0":   func(w *world) { w.reports["c-store-0"] = nil },
+		"another site to be fed":    func(w *world) { w.Hold("ch0", w.now) },
+	} {
+		w := newWorld(t, 2)
+		w.add(1, "small", 0, pin)
+		w.run(time.Minute)
+		hinder(w)
+		w.run(failedAfter)
+		w.Nodes.Sites[0].Stores[0].Drain = true
+		w.expectNoMove(time.Minute)
+		if !strings.Contains(w.Stuck()["a-store-0"], why) {
+			t.Errorf("it says %v, want %q", w.Stuck(), why)
+		}
+	}
+}
+
 func TestAStoreThatIsMeasuredToBeOverloadedShedsAndIsNotFilledAgain(t *testing.T) {
 	w := newWorld(t, 3)
 	for group := range 3 {

@@ -48,9 +48,9 @@ func (r *round) readiness(p *pool, c *candidate) readiness {
 	switch {
 	case c.readiness != unknown:
 	case p.role != packagers:
-		c.readiness = r.readinessAtSite(p, c.Channel)
+		c.readiness, c.waitsFor = r.readinessAtSite(p, c.Channel)
 	case !r.records[c.holders[0]].isSteady() && !r.records[c.holders[1]].isSteady():
-		c.readiness = unable
+		c.readiness, c.waitsFor = unable, "one of its owners to be well"
 	case r.movedWithin(c.Name, p.poolID, spacing):
 		c.readiness = soon
 	default:
@@ -60,25 +60,33 @@ func (r *round) readiness(p *pool, c *candidate) readiness {
 }
 
 // readinessAtSite demands that the other two sites are undisturbed, since they carry the channel alone for a slot or two.
-func (r *round) readinessAtSite(p *pool, ch *config.Channel) readiness {
+func (r *round) readinessAtSite(p *pool, ch *config.Channel) (result readiness, waitsFor string) {
 	_, isHeld := r.held[ch.Name]
 	isStarting := ch.Start(ch.First).Sub(r.now).Abs() < spacing
 	earlier := slices.DeleteFunc(slices.Clone(ch.Assigned.Stores), func(a config.Assignment) bool { return a.Site != p.site })
 	isSpent := p.role == stores && len(earlier) >= config.MaxAssignments/2 // the rest are kept for failures
-	if isHeld || isStarting || isSpent || ch.SlotFrom(r.now.Add(spacing)) >= ch.End {
-		return unable
+	switch {
+	case isStarting || ch.SlotFrom(r.now.Add(spacing)) >= ch.End:
+		return unable, ""
+	case isHeld:
+		return unable, "its three stores to vote, and another site to be fed"
+	case isSpent:
+		return unable, "the stores that it has left to free its slots"
 	}
 	s, result := r.storesOf(ch), ready
 	for site := range outcome.Site(outcome.Sites) {
-		if !r.records[s.names[site]].isSteady() || site != p.site && !r.hasSteadyEncoder(ch, site) {
-			return unable
+		if !r.records[s.names[site]].isSteady() {
+			return unable, s.names[site] + " to be well"
+		}
+		if site != p.site && !r.hasSteadyEncoder(ch, site) {
+			return unable, r.room.Nodes.EncoderOf(site, ch) + " to be well"
 		}
 		encoderIsNew := r.movedWithin(ch.Name, poolID{role: encoders, site: site}, spacing)
 		if s.changing[site] && (site != p.site || p.role == stores) || encoderIsNew && (site != p.site || p.role == encoders) {
 			result = soon
 		}
 	}
-	return result
+	return result, ""
 }
 
 // hasSteadyEncoder is true of a site where the cluster has no encoder to answer for.

@@ -38,7 +38,7 @@ func controlOf(c *config.Cluster, got answers) (control Control) {
 			forkedAt = fork.Node
 		}
 		for _, node := range slices.Sorted(maps.Keys(said.Unmoved)) {
-			unmended = fmt.Sprintf("the channels of %s have nowhere to go: %s", node, said.Unmoved[node])
+			unmended = fmt.Sprintf("some channels of %s cannot be moved: %s", node, said.Unmoved[node])
 		}
 		for _, lack := range said.Mending.Shortages {
 			unmended = fmt.Sprintf("%s has failed, and %d of its channels have nowhere to go: %s", lack.Node, lack.Channels, lack.Why)
