@@ -20,7 +20,10 @@ const (
 	// but for the history and the channels that have ended.
 	imageEvery = 10 * time.Minute
 	// imageRest is how many times as long as a copy took the next one waits, so that a small plan is copied within seconds.
+	// The quicker of the last two counts, since one may have waited for a member that was starting or hung.
 	imageRest = 100
+	// imageKeepers is how many of a region's packagers stand in line to make that copy.
+	imageKeepers = 4
 )
 
 // Log is the control log, as a packager's archive uses it. controlnode.Node describes the methods.
@@ -112,10 +115,11 @@ func (t *session) sumProgress() *catalog.Progress {
 // keepImage has one packager of the region keep a copy of the log's state in the archive, for a recovery.
 func (t *session) keepImage(ctx context.Context) {
 	var kept chain.Position
+	var tookBefore time.Duration
 	for pause := tickEvery; sleep(ctx, pause); {
 		pause = maxBackoff
 		region, _ := regionOf(t.config.Current(), t.packager)
-		if describer(region) != t.packager || t.trouble.Load() != nil {
+		if t.trouble.Load() != nil || !t.keepsImage(ctx, region) {
 			continue
 		}
 		began := timeline.Mono()
@@ -124,7 +128,9 @@ func (t *session) keepImage(ctx context.Context) {
 			pause = imageEvery / 10
 			t.complain("the plan cannot be copied to it", err)
 		} else if position != kept {
-			kept, pause = position, min(max(imageRest*(timeline.Mono()-began), pause), imageEvery)
+			took := timeline.Mono() - began
+			pause = min(max(imageRest*min(took, tookBefore), pause), imageEvery)
+			kept, tookBefore = position, took
 		}
 	}
 }

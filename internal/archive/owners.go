@@ -2,6 +2,7 @@ package archive
 
 import (
 	"context"
+	"maps"
 	"net/http"
 	"slices"
 	"sync"
@@ -167,11 +168,25 @@ func (t *session) keepChannelWorkers(ctx context.Context, running *sync.WaitGrou
 	t.channelWorkers.Store(&next)
 }
 
-// describer returns the one packager of a region that keeps the archive's description.
-func describer(region config.Region) string {
-	var names []string
+// keepsImage reports whether this packager is the one of its region that is to copy the log's state to the archive. That is
+// the first of imageKeepers, in an order that all know, which answers and can write.
+func (t *session) keepsImage(ctx context.Context, region config.Region) bool {
+	left := map[string]config.Packager{}
 	for _, p := range region.Packagers {
-		names = append(names, p.Name)
+		left[p.Name] = p
 	}
-	return config.Rendezvous(ownership.Dir, names)
+	isAble := func(p config.Packager) bool {
+		answer, err := t.askStuck(ctx, p, minAskEvery)
+		return err == nil && !answer.All
+	}
+	var before []config.Packager
+	for range imageKeepers {
+		next := config.Rendezvous(ownership.Dir, slices.Collect(maps.Keys(left)))
+		if next == t.packager {
+			return !slices.ContainsFunc(before, isAble)
+		}
+		before = append(before, left[next])
+		delete(left, next)
+	}
+	return false
 }

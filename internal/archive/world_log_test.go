@@ -23,6 +23,7 @@ type book struct {
 	down       atomic.Bool // it has no quorum
 	noBarriers atomic.Bool // it has lost that, and the packagers have yet to notice
 	notBegun   bool        // the cluster has been upgraded, and not imported
+	copyImage  func()      // if it is set, the state has changed at each KeepImage
 
 	mu       sync.Mutex
 	state    catalog.State
@@ -62,6 +63,10 @@ func (b *book) Sync(context.Context) error {
 }
 
 func (b *book) KeepImage(_ context.Context, _ blob.Store, last chain.Position) (chain.Position, error) {
+	if b.copyImage != nil {
+		b.copyImage()
+		last.Revision++
+	}
 	return last, nil
 }
 

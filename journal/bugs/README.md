@@ -393,6 +393,7 @@ Each entry argues that no design avoids it.
 | [second-loss-passes-for-expiry](second-loss-passes-for-expiry.md) | A held span that had once expired could be lost with no alarm |
 | [loans-dropped-in-a-pause](loans-dropped-in-a-pause.md) | While every disk was full, stores threw away an outside encoder's copies that they had in memory |
 | [late-loan-lost-uncounted](late-loan-lost-uncounted.md) | A late copy that was only in memory was lost uncounted at a restart |
+| [plan-not-copied-to-the-archives](plan-not-copied-to-the-archives.md) | The archives' copies of the plan were five minutes old, and one dead packager stopped a region's for good |
 | [probation-stops-mending](probation-stops-mending.md) | A dead store kept its channels for up to 16 minutes while its neighbours were on probation |
 | [rebuild-misses-the-archives-plan](rebuild-misses-the-archives-plan.md) | A rebuild from one archive lost all channels but one group's |
 | [slow-clock-fills-gaps-in-clips](slow-clock-fills-gaps-in-clips.md) | An outside encoder whose clock was behind filled gaps in clips with later pictures |
