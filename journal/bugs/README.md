@@ -388,6 +388,7 @@ Each entry argues that no design avoids it.
 | [slow-archive-doubted-for-anothers-expiry](slow-archive-doubted-for-anothers-expiry.md) | A region with a slow bucket refused an ended channel that it had whole, because another region keeps less |
 | [store-without-votes-lends-nothing](store-without-votes-lends-nothing.md) | A slot that only one encoder had became a gap while its store could not write its votes |
 | [archived-before-its-late-copies](archived-before-its-late-copies.md) | A channel was archived while its late copies were still in the stores |
+| [check-blames-an-archived-match](check-blames-an-archived-match.md) | `check` failed a match that was ended and archived while it watched |
 | [drain-waits-in-silence](drain-waits-in-silence.md) | A drain that waited for another node did not say so |
 | [import-without-a-node-misleads](import-without-a-node-misleads.md) | An upgrade that went on without a node reported a failure, and later an edit that nobody had made |
 | [second-loss-passes-for-expiry](second-loss-passes-for-expiry.md) | A held span that had once expired could be lost with no alarm |

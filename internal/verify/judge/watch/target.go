@@ -23,8 +23,9 @@ type Target struct {
 
 	toCome int // how many of the last channels do not exist yet; see Expect
 
-	votersMu sync.RWMutex
-	voters   map[[2]string]bool // each store, with each channel that it has voted on or is to
+	mu     sync.RWMutex
+	voters map[[2]string]bool         // each store, with each channel that it has voted on or is to
+	ending map[string]*config.Channel // those that had an end in the last plan to have them
 }
 
 // Origin is where viewers reach one packager.
@@ -45,7 +46,7 @@ type Store struct {
 
 // NewTarget describes the cluster of a cluster file, reached with the operator's credential.
 func NewTarget(c *config.Cluster, creds *pki.Credentials) *Target {
-	t := &Target{Cluster: judge.Cluster{Window: c.Window, Keeps: c.Retention}, voters: map[[2]string]bool{}}
+	t := &Target{Cluster: judge.Cluster{Window: c.Window, Keeps: c.Retention}, voters: map[[2]string]bool{}, ending: map[string]*config.Channel{}}
 	for _, site := range c.Sites {
 		t.Cluster.Sites = append(t.Cluster.Sites, site.Name)
 	}
@@ -88,11 +89,15 @@ func (t *Target) Expect(planned []*config.Channel) {
 	}
 }
 
-// Follow adds the stores that a later plan gives the channels.
+// Follow adds the stores that a later plan gives the channels, and notes their ends.
 func (t *Target) Follow(c *config.Cluster) {
-	t.votersMu.Lock()
-	defer t.votersMu.Unlock()
+	t.mu.Lock()
+	defer t.mu.Unlock()
 	for _, ch := range c.Channels {
+		delete(t.ending, ch.Name)
+		if ch.End != config.Forever {
+			t.ending[ch.Name] = ch
+		}
 		for _, site := range c.Sites {
 			for _, tenure := range c.Tenures(site.Stores[0].Site, ch) {
 				t.voters[[2]string{tenure.Store, ch.Name}] = true
@@ -101,9 +106,21 @@ func (t *Target) Follow(c *config.Cluster) {
 	}
 }
 
+// endedBy returns the channels whose ends, as Follow last saw them, have passed. The plan drops them once they are archived.
+func (t *Target) endedBy(now time.Time) (ended []judge.Channel) {
+	t.mu.RLock()
+	defer t.mu.RUnlock()
+	for _, ch := range t.ending {
+		if ch.End <= ch.SlotAt(now) {
+			ended = append(ended, describe(ch))
+		}
+	}
+	return ended
+}
+
 func (t *Target) votesOn(store, channel string) bool {
-	t.votersMu.RLock()
-	defer t.votersMu.RUnlock()
+	t.mu.RLock()
+	defer t.mu.RUnlock()
 	return t.voters[[2]string{store, channel}]
 }
 

@@ -210,7 +210,10 @@ func (w *Watcher) writeOut(ch *channel) {
 
 // Replan has the record judged by the starts and ends that the cluster has now, since an operator may have
 // changed them during the watch. Call it after Watch.
-func (w *Watcher) Replan(now *Target) { w.record.Cluster = w.record.Cluster.Replanned(&now.Cluster) }
+func (w *Watcher) Replan(now *Target) {
+	later := judge.Cluster{Channels: append(w.target.endedBy(time.Now()), now.Cluster.Channels...)} // of two with one name, the last counts
+	w.record.Cluster = w.record.Cluster.Replanned(&later)
+}
 
 // Finish ends the record, with the faults that the caller knows of. Call it after Watch and Reread.
 func (w *Watcher) Finish(known judge.Faults) error {
