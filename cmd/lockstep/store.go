@@ -6,6 +6,7 @@ import (
 	"os"
 	"runtime"
 
+	"lockstep/internal/base/garbage"
 	"lockstep/internal/node/controlnode"
 	"lockstep/internal/node/storenode"
 )
@@ -17,7 +18,7 @@ type storeCmd struct {
 }
 
 func (c *storeCmd) Run(ctx context.Context, log *slog.Logger) error {
-	options := storenode.Options{Restored: c.Restored, Locked: true}
+	options := storenode.Options{Restored: c.Restored, Locked: true, InLull: garbage.Postpone()}
 	if cores := runtime.GOMAXPROCS(0); os.Getenv("GOMAXPROCS") == "" {
 		options.UseCores = func(wanted int) { runtime.GOMAXPROCS(min(wanted, cores)) }
 	}

@@ -39,6 +39,8 @@ type Options struct {
 	Restored bool // the operator says that the disk may be old
 	// UseCores, if set, is told how many cores the store's channels can use, at the start and at each change.
 	UseCores func(wanted int)
+	// InLull, if set, is called now and then between the ends of segments.
+	InLull func()
 
 	// These replace the real disks when set.
 	state, media disk.Folder
@@ -55,6 +57,7 @@ type node struct {
 	log     *slog.Logger
 
 	useCores func(wanted int)
+	inLull   func()
 
 	listener       *socket.Listener
 	mesh           *link.Mesh
@@ -107,7 +110,7 @@ func (o Options) run(ctx context.Context, cfg *config.Live, name string, log *sl
 		return err
 	}
 	self := n.lineup.Load().self
-	n.useCores = o.UseCores
+	n.useCores, n.inLull = o.UseCores, o.InLull
 	n.fitCores()
 
 	if !o.Locked {
@@ -183,6 +186,7 @@ func (n *node) run(ctx context.Context, changed <-chan struct{}) error {
 	workers.Go(func() { n.keepTrunks(ctx) })
 	workers.Go(func() { n.keepForsaking(ctx) })
 	workers.Go(func() { n.keepReserves(ctx) })
+	workers.Go(func() { n.keepUsingLulls(ctx) })
 	workers.Go(func() { n.keepPartialUploads(ctx) })
 	workers.Go(func() { n.keepHandingOver(ctx) })
 	workers.Go(func() { n.keepFetchingKeys(ctx) })
