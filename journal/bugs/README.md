@@ -18,7 +18,6 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [short-window-agreed-slowly](short-window-agreed-slowly.md) | With parts, two sites that meet after a pause can take just over 5 s to publish |
 | [slow-start-in-quick-turns](slow-start-in-quick-turns.md) | When stores restart in quick turns on a busy machine, live manifests are late or answer 503 |
 | [start-over-waits-for-the-backlog](start-over-waits-for-the-backlog.md) | After two sites were down, `start=` playlists answer 503 until the whole backlog has crossed |
-| [two-keys-under-one-id](two-keys-under-one-id.md) | A key server that gives two sites one id with different keys can get both published |
 
 ## Limits
 
@@ -27,6 +26,7 @@ Each entry argues that no design avoids it.
 | Entry | What is seen |
 |---|---|
 | [map-inserted-before-a-gap-part](map-inserted-before-a-gap-part.md) | A playlist of parts gains an `EXT-X-MAP` in front of a gap part that it had listed |
+| [two-keys-under-one-id](two-keys-under-one-id.md) | A key server that gives two sites one id with different keys can get both published |
 
 ## Fixed
 

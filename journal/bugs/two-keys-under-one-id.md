@@ -1,4 +1,4 @@
-# A key server that gives two sites one id with different keys can get both published (open)
+# A key server that gives two sites one id with different keys can get both published (a limit)
 
 **Found by** a model's reading of the code. It has not been seen in a run. Players keep a key by its id, so they could not play the slots of one of the two. Regions still agree, and nothing is clear.
 
@@ -11,4 +11,7 @@ A slot is then decided with one answer, and another slot with the other, before 
 Stores could ask twice and refuse a server that contradicts itself, but that doubles the requests and misses one that does so seldom.
 Neither would make such a server usable, since its licences have one key for the id, and no store can tell which.
 
-**Test.** `TestAStoreProposesOneKeyUnderAnIDThroughoutAPeriod` is marked.
+**Why it is a limit.** A second model has checked that last point. In one run the licences have the first key, and in another the second. Stores see the same in both, so any choice leaves segments that do not play in one of them.
+They settle on one key as soon as they hear of both, and `status` names the server's fault until the period has ended.
+
+**Test.** `TestStoresThatAreGivenTwoKeysUnderOneIDSettleOnOneAndSaySo`

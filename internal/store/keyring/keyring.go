@@ -37,6 +37,8 @@ type Channel struct {
 
 	sets []entry // by first slot, one for each
 	requesting
+
+	doubtedBelow timeline.Slot // the end of the last period for which the server has given one id two keys
 }
 
 type entry struct {
@@ -98,6 +100,11 @@ func (ch *Channel) Take(set *presentation.KeySet, published bool) {
 		return
 	}
 	lacked, e := ch.Lacking(), entry{set, set.Digest(), published}
+	i, found := ch.find(e.From)
+	if found && ch.sets[i].WrappingID == e.WrappingID && ch.sets[i].clashes(set) {
+		_, end := presentation.KeyPeriod(ch.Cfg, e.From)
+		ch.doubtedBelow = max(ch.doubtedBelow, end)
+	}
 	if !ch.add(e) {
 		return
 	}

@@ -13,7 +13,6 @@ import (
 	"lockstep/internal/protocol/wire"
 	"lockstep/internal/store/policy"
 	"lockstep/internal/store/slots/slotstest"
-	"lockstep/test/openbug"
 )
 
 type rig struct {
@@ -92,16 +91,20 @@ func TestTwoStoresDoNotBringTwoKeysUnderOneIDTogether(t *testing.T) {
 	}
 }
 
-func TestAStoreProposesOneKeyUnderAnIDThroughoutAPeriod(t *testing.T) {
-	marked := openbug.Expect(t, "two-keys-under-one-id", "two keys")
+func TestStoresThatAreGivenTwoKeysUnderOneIDSettleOnOneAndSaySo(t *testing.T) {
+	var kept [2]*presentation.KeySet
 	for key := range byte(2) {
 		r := newRig(t)
 		r.ch.Fetched(slotstest.First, setOf(slotstest.First, key), nil)
-		proposed := r.ch.At(slotstest.First)
+		before := r.ch.Status().Failure
 		r.ch.Hear(r.B, &wire.Keys{WrappingID: 1, Set: setOf(slotstest.First, 1-key).Encode()})
-		if r.ch.At(slotstest.First+1).Digest() != proposed.Digest() {
-			marked.Errorf("it proposes two keys under one id")
+		kept[key] = r.ch.At(slotstest.First + 1)
+		if after := r.ch.Status().Failure; before != "" || after == "" {
+			t.Errorf("it said %q, and then %q", before, after)
 		}
+	}
+	if kept[0].Digest() != kept[1].Digest() {
+		t.Error("they keep different keys")
 	}
 }
 

@@ -1,6 +1,7 @@
 package keyring
 
 import (
+	"cmp"
 	"slices"
 
 	"lockstep/internal/protocol/presentation"
@@ -10,7 +11,7 @@ import (
 type Status struct {
 	Waiting  bool   `json:"waiting,omitempty"`  // the channel has started and has no key, so nothing is listed
 	Extended bool   `json:"extended,omitempty"` // the present period has no keys of its own, and the last go on
-	Failure  string `json:"failure,omitempty"`  // why the last request failed, while a set is still wanted
+	Failure  string `json:"failure,omitempty"`  // why the last request failed, while a set is still wanted, or how the server is wrong
 	Wrapping string `json:"wrapping,omitempty"` // why this host's wrapping key cannot be used
 }
 
@@ -24,8 +25,15 @@ func (ch *Channel) Status() Status {
 	started := ch.Slot() > ch.Cfg.First
 	return Status{
 		Waiting: started && ch.Lacking(), Extended: started && !ch.Lacking() && !current,
-		Failure: ch.failure, Wrapping: ch.wrappingTrouble(),
+		Failure: cmp.Or(ch.failure, ch.contradiction()), Wrapping: ch.wrappingTrouble(),
 	}
+}
+
+func (ch *Channel) contradiction() string {
+	if ch.present() >= ch.doubtedBelow {
+		return ""
+	}
+	return "the key server gave two sites different keys under one id, so its licences may not fit that period"
 }
 
 func (ch *Channel) wrappingTrouble() string {
