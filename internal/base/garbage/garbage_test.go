@@ -16,7 +16,7 @@ func collections() uint32 {
 func TestADoubledHeapIsCollectedInALullAndNotBefore(t *testing.T) {
 	t.Setenv("GOGC", "")
 	lull := Postpone()
-	kept = make([]byte, 64<<20)
+	kept, dropped = make([]byte, 64<<20), nil
 	runtime.GC()
 	before := collections()
 	dropped = make([]byte, len(kept)*6/10)
