@@ -1,0 +1,57 @@
+# Uploads in batches, and less work at a slot's end
+
+## The problem
+
+Every track ends its slot at the same instant, so with many channels the lag is the work left at that instant. Each track's segment was a request of its own. It woke a
+goroutine at both ends, waited for two syncs, and was answered alone. With 750 small channels on two cores, half a second was missed while the stores were under half busy.
+
+## The floor
+
+A small track's slot is 11 KB. Flat out, a store spends about 6 µs of it on TLS and the socket, 3 on the digest, 3 on copies and 6 on writing it to a file system in memory.
+That is 18 µs, or 0.16 core-ms for a channel-second at three stores. Parsing adds 15 µs and the core 40. Serving four regions is not counted.
+The floor at real size is in [store-cost](store-cost.md).
+
+## What was done
+
+| Change | What it gained by itself |
+|---|---|
+| **Upload streams.** An encoder multiplexes its uploads on a few connections. The store takes what one read brings through three stages: parse, save, answer | See the next table |
+| **Three quarters of a small segment go ahead.** An open upload no longer costs a connection. Only the synthetic encoder had held them back | Samples in the first 300 ms after a slot's end fell from 594 to 369, in one profile each. That includes the next two rows, and the first profile also sampled allocations. Reading uploads takes about a third longer in all, since each is touched twice |
+| **No digest of a copy that is not needed.** The stager hashes bytes as they leave for the log, and a reserve is known to have lost by its checksum | A third of the digests when encoders differ. Too small to measure apart |
+| **Fewer allocations.** Frames' lists are reused, progress reports are not copied, and a checkpoint's buffer is sized at once | These were about a third of all bytes allocated. Too small to measure apart |
+| **Garbage is collected between slots' ends** (`base/garbage`) | The collector went from 4.9% of samples to 2.0%, with the row above |
+
+Streams alone, in turn with the commit before, on a 32-core virtual machine that ran nothing else. Encoders differ, and each store has two cores. No slot was bad.
+One run of the older build timed out while its host was starved, and is left out.
+
+| | Before | With streams |
+|---|---|---|
+| 750 small channels: three stores' cores | 2.92, 2.92 | 2.27, 2.27, 2.41 |
+| Three encoders' cores | 1.68, 1.59 | 0.97, 1.01, 1.06 |
+| Lag with a site lost, ms: median; p99.9 | 830, 674; 1,736, 1,355 | 789, 699, 690; 1,600, 1,306, 1,301 |
+| 25 real-size channels: three stores' cores | 1.15, 1.05 | 1.15, 1.05, 1.03 |
+
+## What was not done, and why
+
+| Option | Why not |
+|---|---|
+| One request for each channel's slot | Its tracks would share an answer, so a late one would hold up the rest. A stream also batches across channels |
+| One record and one message for a channel's slot | Records already share a sync, and messages an envelope. Coding both is about 3% of a store. The rest of the core's time is each track's own step, which stays as long as tracks are decided one by one |
+| Not parsing an upload that is probably not needed | A feed's evidence and cues are in its body, so only the synthetic encoder would gain |
+| The receiver's own copy as a reserve, for two writes a byte in place of three | It is one condition in `MayReserve`. The simulator's seeds passed with it, and its lags hardly moved. But the simulator has no disk's bandwidth, and after a sender's death a slot of every such channel must be hashed and written at once. Writes are 2 to 6% of a store's time. It needs a drill on real disks first |
+| Small copies as reserves that wait | By arithmetic, asking about each every 20 ms costs a third of what it saves, all of it in the burst |
+| Huge pages for the heap | One store with them took 0.31 cores, beside 0.30 and 0.28 without |
+| Splitting the core by channel | See below |
+
+## The lock is now the limit
+
+Flat out, 40 of a segment's 103 µs are under the core's lock. So by arithmetic a store takes at most 25,000 small segments a second, which three cores reach.
+The channels share the clock, the peers' stamps and outboxes, the commit batch, the agenda, the fetch scheduler, the account of media files, loans and late copies.
+A split would give each part of the channels its own agenda, records and outboxes, and join those at each sync. That was not built. Until it is, a large host needs several stores.
+
+## Wrong guesses
+
+- **That requests were the lag.** Streams took a fifth off the cost, and almost nothing off the lag. Parsing, the core and the disk were still all in the burst.
+- **That one unit for a channel would halve the cost.** That came from a prototype with one track, which also had a sixth of the frames, steps and reads.
+- **That the byte path had much left at real size.** With 10 channels, ingest is 14% of a store's samples. Serving regions and waking threads are more.
+  The control log's leader also writes to its followers every 20 to 40 ms when idle, which is about 0.01 of a core at each member.
