@@ -59,3 +59,23 @@ func TestAStoreWithNoPeerLeavesItsOffersAlone(t *testing.T) {
 		t.Errorf("it stepped the slot %d times in %v", steps, policy.IdleRecheck)
 	}
 }
+
+func TestEncodersThatStallTogetherAreAllWaitedFor(t *testing.T) {
+	r := afterOneSlot(t)
+	for _, h := range r.hosts {
+		h.State(r.ch, ProgressReport{From: "encoder", Now: r.now.Wall.Sub(r.ch.Epoch), Pending: [][]Slots{{{From: 101, To: 102}}}}, r.now)
+	}
+	r.run(9 * time.Second)
+	ref := Ref{Channel: r.ch, Slot: 101}
+	for _, h := range r.hosts[:2] {
+		_, err := h.Begin(ref, r.now)
+		r.check(err)
+		h.Short(ref, r.now)
+	}
+	c := r.hosts[2]
+	c.State(r.ch, ProgressReport{From: "encoder", Now: r.now.Wall.Sub(r.ch.Epoch), Pending: [][]Slots{{{From: 101, To: 106}}}}, r.now)
+	r.run(time.Second / 2)
+	c.complete(r.ch, 101, 1)
+	r.run(time.Second)
+	c.expectMedia(101, 102)
+}

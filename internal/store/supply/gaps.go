@@ -6,6 +6,7 @@ import (
 	"lockstep/internal/protocol/wire"
 	"lockstep/internal/store/gaprule"
 	"lockstep/internal/store/health"
+	"lockstep/internal/store/policy"
 	"lockstep/internal/store/slots"
 )
 
@@ -84,7 +85,11 @@ func (ch *Channel) encodersCase(n timeline.Slot, r *slots.Range) gaprule.Case {
 
 // LiveIsLate reports whether live has broken promise 5 on a slot that this site has, on its disk or at an encoder
 // that says so. The pair is then not healthy, whatever slows it. Slots from before it met do not count: those are its backlog.
+// Nor is it healthy just after this site's encoder has stalled. The third site's may have too, and be a moment behind.
 func (ch *Channel) LiveIsLate() bool {
+	if ch.Clock.RanSince(ch.progressSource.backAt) < policy.Comeback {
+		return true
+	}
 	together, _ := ch.Together()
 	from := max(ch.WindowFrom(), ch.SlotAt(ch.Now()-together)+ch.Cfg.Slots(1)+1)
 	to := ch.SlotAt(ch.Now() - outcome.PauseSlots*ch.Segment)

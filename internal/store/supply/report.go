@@ -58,6 +58,7 @@ type progressSource struct {
 	refusedAt time.Duration // when the store last could not keep a copy
 	firstAt   time.Duration // running time of its first progress report
 	madeAt    time.Duration // monotonic; of its last progress report that cannot have waited through a pause
+	backAt    time.Duration // running time of its first upload or report after a stall
 	reliefFor time.Duration // running time for which some other site's encoder has been on time
 	reliefAt  time.Duration // when that was last looked at
 }
@@ -65,6 +66,9 @@ type progressSource struct {
 // Hear takes a progress report, but for its signals.
 func (ch *Channel) Hear(st ProgressReport) {
 	ch.shared.noteLine(st.From, ch.Clock.Running()+policy.Patience(ch.Segment, false))
+	if st.From != "" {
+		ch.noteSignOfLife()
+	}
 	if !ch.progressSource.heard {
 		ch.progressSource.firstAt = ch.Clock.Running()
 	}
@@ -86,6 +90,14 @@ func (ch *Channel) Hear(st ProgressReport) {
 		ch.Source.Anchor(ch.Clock.Now, st.Now)
 		ch.ExpectAgain(ch.SlotAt(st.Now) + 1)
 		ch.markIncomplete(st.Incomplete)
+	}
+}
+
+// noteSignOfLife notes the end of a stall, if the encoder has been silent for so long that slots are overdue.
+func (ch *Channel) noteSignOfLife() {
+	f := &ch.progressSource
+	if f.heard && f.backAt <= f.heardAt && ch.Clock.RanSince(f.heardAt) >= ch.Deadline() {
+		f.backAt = ch.Clock.Running()
 	}
 }
 

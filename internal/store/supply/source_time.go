@@ -33,6 +33,9 @@ func (ch *Channel) HasInput() bool {
 
 // NoteInput has the site go by its own encoder's time again.
 func (ch *Channel) NoteInput() {
+	if ch.EncoderReports() {
+		ch.noteSignOfLife()
+	}
 	ch.progressSource.begunAt, ch.peerClockOffsets.followed = ch.Clock.Running(), false
 }
 

@@ -60,7 +60,7 @@ type Track struct {
 
 // New returns a channel of which no encoder has spoken yet.
 func New(ch *slots.Channel, shared *Shared) *Channel {
-	source := progressSource{heardAt: ch.Clock.Running() + policy.RejoinSpread, begunAt: health.Never, refusedAt: health.Never, madeAt: health.Never}
+	source := progressSource{heardAt: ch.Clock.Running() + policy.RejoinSpread, begunAt: health.Never, refusedAt: health.Never, madeAt: health.Never, backAt: health.Never}
 	return &Channel{Channel: ch, shared: shared, progressSource: source}
 }
 
