@@ -40,10 +40,25 @@ Twelve channels with differing encoders. Cells are seconds until live is back, o
 The third row changes the simulator as well as the product. Its store had one queue, in which a vote waited behind 2 s of copies. A real store's does not:
 Lockstep's encoders keep few connections busy, and Go gives each goroutine 10 ms. Encoders that make no progress reports stand for outside ones, and keep the one queue.
 
+## Real processes
+
+[performance.md](../docs/performance.md#pauses-and-overload) has the quiet runs, which were made before upload streams. These are single runs on a busy machine.
+
+| Run | Result |
+|---|---|
+| 375 channels, one core a store, two stores paused for 20 s, with upload streams | Live again in 4.1 s, and no bad slot. The lead's window was decided from 1.5 to 3.3 s, and its edge 0.4 to 1 s after that. |
+| 300 channels; three stores that used 0.8 to 1.1 cores share one for 30 s | No bad slot. The third with a higher priority was always decided within 1.5 s, and the rest within 4.1. |
+| 500 channels that used 1.0 to 1.3 cores, likewise | They were late already when they began to share, with 5 bad slots and a lag of 7.8 s, and then caught up. Lag was 1.2 s when the sharing ended. The higher priority's worst was 5.2 s, against 7.4. |
+
+Neither run stayed overloaded, because leaving uploads to their senders saves about that much. So priority under lasting overload has been shown only in the simulator.
+
 ## What failed
 
 - **Turning routes made things worse by itself.** With votes stuck behind copies, the two returning stores lost sight of each other, and both fetched everything.
 - **Taking turns made things worse for some.** Late ticks had slowed the running time, and so stretched every wait. With ticks on time, routes and fetches ran out in the store's own queue.
+- **A quicker backlog uncovered a race,** in 2 of 300 seeds of the scene "encoders stall while they owe". All three encoders came back, and two sites' short copies made a gap 10 to 300 ms before the third's offer.
+  Only a fresh report, or a complete copy of a late slot, had shown that the pair was unhealthy. A store now notes when its encoder came back.
+  In 2 of 2,000 seeds that scene still has a gap, since all three synthetic encoders close a slot short as they come back. That is not traced.
 - A fixed 256 places for lower priorities did nothing for a store with few, heavy tracks.
 
 ## Not built

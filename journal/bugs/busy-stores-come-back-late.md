@@ -14,5 +14,8 @@ and the store first answered some 400 questions that packagers had sent during t
 
 **Tried.** [Pacing](../overload-feedback.md), and [replies, arrears and the short window](../replies-and-arrears.md). Dropping the old questions was not built: by the simulator's costs they are a small part of the time.
 
+**Narrowed by** [filling a pause from the offers that are there](../backlogs-and-priorities.md). Real stores with 750 small channels on two cores now take about 5 s, and took 12.
+Simulated ones that are 70% busy still take 18 s. The window's own copies need 4 s of such a store, so only a smaller first window could close this.
+
 **Test.** `TestStoresWithLittleToSpareComeBackFromAPause` is marked for the 5 s. It fails if they are not back in a minute.
 `TestScenarios/two-down-one-back` is marked for lateness and 503s alone, and only if live is back within about 10 s.
