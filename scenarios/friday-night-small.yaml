@@ -1,18 +1,18 @@
-about: The faults of friday-night.yaml on 3,000 of the smallest channels, for one machine with 32 cores.
+about: The faults of friday-night.yaml on 3,000 of its events, for one machine with 32 cores.
 duration: 200s
 channels: 3000
-bitrate_scale: 0.005
+bitrate_scale: 0.0156
 nodes: {groups: 4, stores: 4, encoders: 4, packagers: 8}
 differ: true
 dropouts: true
 protect: {rotate: 1m}
-links: [{between: sites, and: sites, capacity: 2.5}]
-cluster: {retention: 40s}
-archive_retention: 5m
+links: [{between: sites, and: sites, capacity: 3.25}]   # 2.5 times the 324 kbit/s that 250 comes to with headers
+cluster: {retention: 40s, archive_span: 10}
+archive_retention: 60s
 cache_mib: 64
 viewers: {count: 1000, zipf: 1.1, blocking: 0.5, hopping: 0.05, rewind: 0.02, match: {at: 10s, over: 60s}}
-# One track of every second channel, which takes 14,000 open files. With a limit of 22,000, set playlists to 0.17 for every channel.
-watch: {playlists: 0.085, bodies: 0.005, hops: 0.05, reread: 0.002}
+# One track of every channel, in every region. That takes 19,300 open files.
+watch: {playlists: 0.17, bodies: 0.005, hops: 0.05, reread: 0.002}
 faults:
   - {at: 0s, do: starve, to: [north-packager-1, east-packager-2, south-packager-3, west-packager-4], share: 0.5, enough: true, for: 200s}
   # Copies of the last channels, which are events. Each starts 10 s after its call.

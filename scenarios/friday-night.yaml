@@ -5,7 +5,7 @@ channels: 10000
 bitrate_scale: 1
 mix:
   - {share: 400}
-  - {share: 9600, size: 0.0156}   # 250 kbit/s, a twentieth of a real event's 5 Mbit/s
+  - {share: 9600, size: 0.0156}   # 250 kbit/s, a twentieth of a real event's 5 Mbit/s; 324 with headers
 differ: true
 dropouts: true
 protect: {rotate: 1m}

@@ -28,6 +28,7 @@ type director struct {
 	harm
 	control  *client.Client
 	start    time.Time
+	duration time.Duration
 	progress io.Writer
 	fail     func(error)
 
@@ -77,7 +78,9 @@ func (d *director) perform(ctx context.Context, step scenario.Step) {
 	} else {
 		fmt.Fprintf(d.progress, "%7.1f s  %v\n", step.At.Seconds(), step)
 	}
-	d.faults.Windows = append(d.faults.Windows, judge.Window{From: now(), To: now().Add(step.For + aftermath), Name: step.String()})
+	if step.For < d.duration { // or every other window would be lost in it
+		d.faults.Windows = append(d.faults.Windows, judge.Window{From: now(), To: now().Add(step.For + aftermath), Name: step.String()})
+	}
 	d.mu.Unlock()
 	switch {
 	case step.Mended:

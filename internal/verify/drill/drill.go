@@ -137,7 +137,7 @@ func (d *Drill) run(ctx context.Context, c *config.Cluster, steps []scenario.Ste
 	if err != nil {
 		return nil, err
 	}
-	direction := &director{stage: st, harm: harm{c, target, plan}, start: start, progress: d.Progress, fail: d.fail, faults: judge.Faults{Complete: st != nil}}
+	direction := &director{stage: st, harm: harm{c, target, plan}, start: start, duration: s.Duration, progress: d.Progress, fail: d.fail, faults: judge.Faults{Complete: st != nil}}
 	direction.control = client.Of(c, creds)
 	if d.Shard.Index != 0 {
 		steps = nil // the first does them

@@ -50,9 +50,6 @@ func (d *director) hitNode(ctx context.Context, step scenario.Step, a *actor) {
 	if step.Mended && a.Role != "packager" && excusedUntil.Sub(from) > mendedWithin {
 		excusedUntil = from.Add(mendedWithin)
 	}
-	if (step.Mended || step.Do == scenario.Lose) && a.Role == "store" {
-		outage.Resent = false // what an encoder keeps of the store's own slots goes to no other
-	}
 	d.noteBetween(from, excusedUntil, outage)
 }
 

@@ -49,6 +49,8 @@ func (h harm) toNode(step scenario.Step, n config.Node) judge.Outage {
 		return h.outageOf(n, judge.Disk)
 	case step.Do == scenario.CorruptMedia:
 		return h.outageOf(n, judge.Damage)
+	case step.Mended, step.Do == scenario.Lose:
+		return h.outageOf(n, judge.Store) // what an encoder keeps of a store's own slots goes to no other
 	}
 	return h.stopOf(n)
 }

@@ -26,7 +26,8 @@ import (
 const (
 	requestTimeout = 15 * time.Second
 	retryAfter     = 200 * time.Millisecond
-	poolSize       = 128 // connections to each origin, and to each site, besides the viewers' own
+	poolSize       = 128  // connections to each origin, and to each site, besides the viewers' own
+	allPools       = 3072 // and to all origins together, or a large cluster's would use up the open files
 	writeEvery     = 30 * time.Second
 	leastBodies    = 24   // read in each slot by all shards together, so that a small cluster gets a close look
 	spareFiles     = 1000 // descriptors left for the rest of the process
@@ -85,7 +86,7 @@ func New(target *Target, o Options, out io.Writer) (*Watcher, error) {
 	}
 	w := &Watcher{target: target, options: o, out: judge.NewWriter(out), record: judge.Record{Cluster: target.Cluster}}
 	for i := range target.Origins {
-		w.pools = append(w.pools, newPool(&target.Origins[i], poolSize))
+		w.pools = append(w.pools, newPool(&target.Origins[i], min(poolSize, allPools/len(target.Origins)+1)))
 	}
 	for i := range target.Cluster.Sites {
 		w.sites = append(w.sites, newSite(target, i))
@@ -145,7 +146,7 @@ func (w *Watcher) checkDescriptors(followers int) error {
 	if err := unix.Getrlimit(unix.RLIMIT_NOFILE, &limit); err != nil {
 		return err
 	}
-	need := followers + w.options.Shard.part(w.options.Audience.connections()) + poolSize*(len(w.pools)+len(w.sites)) + spareFiles
+	need := followers + w.options.Shard.part(w.options.Audience.connections()) + cap(w.pools[0])*len(w.pools) + poolSize*len(w.sites) + spareFiles
 	if uint64(need) > limit.Cur {
 		return fmt.Errorf("this watch needs %d open files and the limit is %d: watch a share of the playlists, or shard it", need, limit.Cur)
 	}
