@@ -27,3 +27,24 @@ These are single runs on a machine that was busy with other work.
 |---|---|---|---|
 | `BenchmarkJudge`: 4.5 million listings through a rolling restart | 165 s | 7 s | Each track searched every outage's list of channels (133 s), each channel all of the source's losses (11 s), and each answer was placed in its slot with big fractions (4 s). |
 | The source's `BenchmarkReconfigure`: one change of plan | 209 ms | 10 ms | It set every channel up again, and sent nothing meanwhile. The scenario makes 17 changes a second. |
+
+We first took the source's limit for its sending, and gave that four threads. **It still never caught up.** A late source noted each late frame in its record, which was a quarter of its time
+and more in the collector, and answered each observer with 450,000 ranges. So one moment's lateness made it late for good. It now notes its own lateness once for each site.
+With 10,000 channels, 60 sockets that stood for encoders, and 17 changes of plan a second, it took 1.2 cores. It made up a second that it had lost at its start, and then sent no frame over 50 ms late.
+That was 15 s over loopback, and no network has been tried.
+
+Three more costs came from profiles of 250 channels. Their gains were not measured alone.
+
+- An observer parsed the whole plan at each change, which was 15% of its time. It now parses what differs.
+- A packager decoded every protected channel's record whenever its metrics were read, which a drill does each second. That was 9% of its time.
+- Relays kept a buffer for each connection, copied every read, and wrote each by itself. What is left of them is system calls and waking.
+
+Mending is still timed by asking the stores, since only they know who votes and holds. Copies are now counted 16 channels at a time, and a round stops at the first batch that is not whole.
+
+## What the first runs showed
+
+**The smallest synthetic channel is 283 kbit/s,** whatever its ladder says, since each frame has headers and a mark. A link's `capacity` goes by the ladder. Our first small scenario had 80 kbit/s on paper, so its links
+carried 0.7 times what was published, and live stopped as mending began. It now allows for that.
+
+**An end that falls in a pause is decided after its last slot.** For a few tens of milliseconds the last playlist is then served without `EXT-X-ENDLIST`, and the judge called that two manifests for one edge.
+Packagers treat the end as one more step forward ([changes-of-plan.md](changes-of-plan.md#a-channels-end)), and the judge now does too. So it blames a playlist that lacks the tag after any region has shown it.

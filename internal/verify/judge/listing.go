@@ -77,7 +77,8 @@ func (t *track) judgeOrder() {
 		t.judgeForward(live, true)
 		for _, a := range live {
 			if old, ok := editions[edition{p.DASH, a.Edition}]; ok && old.Hash != a.Hash {
-				t.blame(Different, a.Last, "%s and %s gave different manifests for one edge", t.origin(old.Origin), t.origin(a.Origin))
+				t.blame(Different, a.Last, "%s at %.3f s and %s at %.3f s gave different manifests for one edge, from slots %d and %d (DASH: %v)",
+					t.origin(old.Origin), t.since(old.Got), t.origin(a.Origin), t.since(a.Got), old.First, a.First, p.DASH)
 			}
 			editions[edition{p.DASH, a.Edition}] = a
 			whole := max(a.Last-t.window()+1, t.channel.First)

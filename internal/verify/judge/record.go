@@ -100,7 +100,7 @@ type Playlist struct {
 type Answer struct {
 	Sent, Got   Time
 	First, Last int64  // the slots listed; Last < First if there are none
-	Edition     int64  // what two answers share if they must be the same bytes: the last slot or part in HLS, publishTime in DASH
+	Edition     int64  // what two answers share if they must be the same bytes: in HLS it rises with each slot or part and with the end; in DASH it is publishTime
 	Hash        uint64 // of the body
 	Origin      int16
 	Status      int16 // 0 if no whole answer came

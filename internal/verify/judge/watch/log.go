@@ -1,6 +1,7 @@
 package watch
 
 import (
+	"bytes"
 	"fmt"
 	"maps"
 	"net/http"
@@ -133,9 +134,14 @@ func (l *log) read(r reply, origin int, live bool) judge.Answer {
 		l.parsed[a.Hash] = listed
 		l.enter(entries)
 	}
-	a.First, a.Last, a.Edition = listed.first, listed.last, listed.edition
+	a.First, a.Last, a.Edition = listed.first, listed.last, 2*listed.edition
+	if hasEnded(r.body) {
+		a.Edition++ // an end that falls in a pause is decided after its last slot, and must not be taken back either
+	}
 	return a
 }
+
+func hasEnded(playlist []byte) bool { return bytes.HasSuffix(playlist, []byte("#EXT-X-ENDLIST\n")) }
 
 // parse reads a playlist's segments, or for a log of parts, its parts.
 func (l *log) parse(text []byte, live bool) (listing, []judge.Entry, error) {

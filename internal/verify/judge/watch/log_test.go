@@ -21,3 +21,13 @@ func TestAChannelThatHasNotStartedRefusesNobody(t *testing.T) {
 		}
 	}
 }
+
+func TestTheEndIsALaterEditionOfTheLastPlaylist(t *testing.T) {
+	const open = "#EXTM3U\n#EXT-X-TARGETDURATION:2\n#EXT-X-MEDIA-SEQUENCE:100\n#EXT-X-MAP:URI=\"init.mp4\"\n#EXTINF:2.000,\n5000.m4s\n"
+	l := newLog(&judge.Channel{Segment: "2", First: 100, End: 101, Tracks: []judge.Track{{Rate: "25", Phase: "0", Timescale: 25}}}, 0, false)
+	before, _ := l.live(reply{status: http.StatusOK, body: []byte(open)}, 0, true)
+	after, _ := l.live(reply{status: http.StatusOK, body: []byte(open + "#EXT-X-ENDLIST\n")}, 0, true)
+	if before.Last != 100 || after.Last != 100 || after.Edition <= before.Edition {
+		t.Errorf("got %+v, and then %+v", before, after)
+	}
+}

@@ -3,7 +3,6 @@
 package watch
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -246,7 +245,7 @@ func (w *Watcher) follow(ctx context.Context, ch *channel, l *log, origin int) {
 			next = 0
 			continue
 		}
-		if bytes.HasSuffix(r.body, []byte("#EXT-X-ENDLIST\n")) {
+		if hasEnded(r.body) {
 			return
 		}
 		if a.Last < next {
