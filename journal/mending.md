@@ -60,6 +60,10 @@ The 49 s shows a limit. A new voter takes no copy of the slots before its own. W
 We first ran the ten drills five at a time on those cores. Six had bad slots, and two of those never showed as mended. We take that for a lack of processors, since lag was seconds on
 channels that no fault had hit. The table's ten ran two at a time.
 
+A tester later held a whole cluster of 36 channels to one core beside 40 busy loops for about 100 s, and killed a store and its encoder meanwhile. Nothing moved during that.
+63 s after it, the dead nodes' 12 channels moved once each, and no other did. A node takes channels only once it has been steady for as long as the failed one has been away,
+up to a minute. That is longer than those drills, which may be why two never showed as mended.
+
 In the simulator, 1,200 seeds of eight stories passed (`go test ./test/sim -run MendingKeeps -mending-seeds 1200`). It has one encoder at each site, so encoders' moves are only in `control/mend`'s own tests and the drills.
 
 ## The pace of repairs, for a whole site

@@ -49,6 +49,18 @@ Two owners already hide a dead one, so handing over only restores the redundancy
 It hands over in about 10 s, but serving the same viewers as a proxy costs it nearly as much. So it then fails `/healthz` and leaves the caches' routes.
 Redirecting viewers was rejected, since they may be unable to reach a packager's own address.
 
+A tester then told two faults apart, with 24 small channels and 300 viewers on four cores of a busy machine.
+
+| The packager gets | Worst listing there | At the others |
+|---|---|---|
+| Half of the time that it has: it is paused for 95 ms of each 190 | 520 ms | 526 ms |
+| Half of the time that it needs: 0.028 cores | 32 and 39 s | 0.6 and 2.0 s |
+| The same, while a proxy that is itself stalled gives its owners 10 s before it turns to the stores | 0.9, 29, 32 and 35 s | 0.5 s at most |
+
+So the aim was met in the one run at half of its processors, and is missed when its work is twice what it can do. The logs then show a feedback: after some seconds its links
+all drop, and its new connections time out again and again. The drill sharpens that, since at 0.028 cores it answers 60 ms of work with a pause of 2 s, which is a link's limit.
+We guessed that needless links to the stores began it. The last row shows that it begins without them, so that change was not kept.
+
 ## One address for a site
 
 Passing on whole copies, as in a move, would need every store to have every channel, and would hold each segment until its end. A store streams the request
