@@ -52,12 +52,15 @@ func (v *voter) keepDisk(ctx context.Context) {
 
 // keepScrubbing reads a batch for each policy.ScrubEvery, but puts them off while live segments are being decided.
 func (v *voter) keepScrubbing(ctx context.Context) {
-	owed := 0
+	paidUntil := timeline.Mono()
 	timeline.Every(ctx, policy.ScrubEvery, func() {
-		owed++
+		now := timeline.Mono()
+		paidUntil = max(paidUntil, now-maxScrubsOwed*policy.ScrubEvery)
+		owed := int((now - paidUntil) / policy.ScrubEvery) // by the clock, since ticks are dropped while it reads
 		if owed < maxScrubsOwed && !v.node.lineup.Load().inLull(time.Now()) {
 			return
 		}
+		paidUntil += time.Duration(owed) * policy.ScrubEvery
 		for ; owed > 0; owed-- {
 			l, batch := v.background((*store.Store).ToScrub)
 			for _, held := range batch {
