@@ -58,7 +58,9 @@ Neither run stayed overloaded, because leaving uploads to their senders saves ab
 - **Taking turns made things worse for some.** Late ticks had slowed the running time, and so stretched every wait. With ticks on time, routes and fetches ran out in the store's own queue.
 - **A quicker backlog uncovered a race,** in 2 of 300 seeds of the scene "encoders stall while they owe". All three encoders came back, and two sites' short copies made a gap 10 to 300 ms before the third's offer.
   Only a fresh report, or a complete copy of a late slot, had shown that the pair was unhealthy. A store now notes when its encoder came back.
-  In 2 of 2,000 seeds that scene still has a gap, since all three synthetic encoders close a slot short as they come back. That is not traced.
+  In 2 of 2,000 seeds that scene still has a gap, since [all three synthetic encoders close a slot short](bugs/stalled-synthetic-encoders-cut-short.md).
+- Giving an overloaded receiver 4 s and not 10. Stores that were 70% busy then fetched much twice, and were not back from a pause of two in 30 s.
+  The price of 10 s is that a receiver with a sick link holds its slots that long, if no two stores are well.
 - A fixed 256 places for lower priorities did nothing for a store with few, heavy tracks.
 
 ## Not built

@@ -17,6 +17,7 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [shaka-skips-past-a-gap](shaka-skips-past-a-gap.md) | With its default settings, Shaka sometimes skips more than a gap in HLS |
 | [short-window-agreed-slowly](short-window-agreed-slowly.md) | With parts, two sites that meet after a pause can take just over 5 s to publish |
 | [slow-start-in-quick-turns](slow-start-in-quick-turns.md) | When stores restart in quick turns on a busy machine, live manifests are late or answer 503 |
+| [stalled-synthetic-encoders-cut-short](stalled-synthetic-encoders-cut-short.md) | Synthetic encoders that stall together can all close one slot short |
 | [start-over-waits-for-the-backlog](start-over-waits-for-the-backlog.md) | After two sites were down, `start=` playlists answer 503 until the whole backlog has crossed |
 
 ## Limits

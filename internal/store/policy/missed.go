@@ -50,8 +50,8 @@ func (c *Contest) offeredApart(sc *Scene, site outcome.Site) bool {
 }
 
 // crossingWait is how long a route's receiver has to second the sender's offer. A crowd of slots takes turns to fetch.
-func (c *Contest) crossingWait(sc *Scene) time.Duration {
-	if sc.Overloaded { // a second fetch would wait in the same queues
+func (c *Contest) crossingWait(sc *Scene, receiver outcome.Site) time.Duration {
+	if sc.Overloaded && !sc.Peers[receiver].Refuses { // a second fetch would wait in the same queues
 		return max(sc.routeWait(), PresumedDown)
 	}
 	if c.Turned {

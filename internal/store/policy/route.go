@@ -130,7 +130,7 @@ func (c *Contest) follow(sc *Scene) (Route, bool) {
 			c.blame(sc, r.Sender)
 			return Route{}, false
 		}
-	case sc.over(sc.Now-max(c.offered[r.Sender].at, c.routedAt), c.crossingWait(sc)):
+	case sc.over(sc.Now-max(c.offered[r.Sender].at, c.routedAt), c.crossingWait(sc, r.Receiver)):
 		if c.Me == r.Sender && !received.Offered() {
 			c.blame(sc, r.Receiver)
 		}

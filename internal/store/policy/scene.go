@@ -79,6 +79,7 @@ type Peer struct {
 	FetchFailing bool            // its bytes for other slots have not come, so it is passed over if another will do
 	RanksLast    bool            // its copy is worse than another site's is, or is expected to be; see rank.go
 	Outranked    bool            // its evidence is worse than another site's, so it sends on no route; see evidence.go
+	Refuses      bool            // it ejected every site, as one does that can keep no copy; set only if stores are overloaded
 	Drained      bool            // the plan makes its pictures the last choice
 	Incomplete   bool            // it has said that its copy of the slot lacks frames
 	HasInput     bool            // it has said that its encoder is delivering
@@ -100,6 +101,7 @@ func (sc *Scene) OverloadedAfter() {
 	sc.Overloaded = true
 	for site := range sc.Peers {
 		peer := &sc.Peers[site]
+		peer.Refuses = peer.Ejects == 1<<outcome.Sites-1
 		peer.Ejects, peer.Prompt = 0, peer.Live && !peer.Mute
 	}
 }
