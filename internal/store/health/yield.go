@@ -26,16 +26,19 @@ func (p *Peer) NoteFetch(failed bool, began time.Duration) {
 		y.since = p.clock.Running()
 	}
 	y.failed, y.began = failed, began
+	if failed && p.Live() && began >= p.LiveSince {
+		p.Ejection.Note(p.clock.Now.Mono, policy.FirstSuspicion, false)
+	}
 }
 
 // FetchesFailing reports whether the peer's bytes do not come, and since what running time.
-// A failure is forgotten in time, and at once if the peer's going explains it.
+// A failure is forgotten with the ejection that it brings, and at once if the peer's going explains it.
 func (p *Peer) FetchesFailing() (since time.Duration, failing bool) {
 	if !p.Live() {
 		return 0, false
 	}
 	y := &p.yield
-	return max(y.since, p.LiveSince), y.failed && y.began >= p.LiveSince && p.clock.RanSince(y.began) < policy.FirstEjection
+	return max(y.since, p.LiveSince), y.failed && y.began >= p.LiveSince && p.Ejection.Holds(p.clock.Now.Mono)
 }
 
 // NoteBytes says that so many more bytes of media have come from the peer.
