@@ -48,7 +48,7 @@ Worst lag in the 20 s after routes should have settled, over four to six seeds f
 | A site that both others eject ranks below a slow pair | 7,869, in one run |
 | Bytes that arrive show that a peer is alive, though its heartbeats queue behind them | 412 |
 
-Suspicion and ejection for a late slot are now one `Ejection`, with one rule for its back-off. A late slot still counts for its own channel alone, since one channel's encoder must not move the others' pictures.
+Suspicion, failing fetches and ejection for a late slot are now one `Ejection`, with one rule for its back-off. A late slot still counts for its own channel alone, since one channel's encoder must not move the others' pictures.
 
 ## The worst moment for a loss
 
@@ -64,7 +64,22 @@ Each site was killed at nine moments, from 300 ms before a slot's end to 240 aft
 | That, with suspicion after 80 ms | 383 | 417 | 315 | 3 |
 
 With one stream the floor is about 700 ms: a sender dies up to 160 ms after the slot's end, is missed 200 ms later, a third of the slot crosses each way in 267 ms, and the votes take three more trips.
-So **only `standby` keeps every moment under 600 ms**, and the default misses. Quicker suspicion was not taken: it misses too, and a store that is held up for 80 ms would change its channels' pictures.
+So **only `standby` keeps every simulated moment under 600 ms**, and the default misses. Quicker suspicion was not taken: it misses too, and a store that is held up for 80 ms would change its channels' pictures.
 `experiments/routes` has both losers.
 
 We also worked through an offer that counts as the sender's vote. It saves a trip in every slot, but only moves the worst moment to just before the offer, and a sender's damaged copy would then bind later ballots. It was not built.
+
+## On real processes
+
+`experiments/routes` has the two scenarios. Four drills ran side by side on 32 cores, with `01d3ce3` and `7824d94a` in turn, three times each.
+In the first two rounds the machine waited 1,000 to 2,000 s for its host's processors, and both builds were seconds late at real size. Only the third, which waited about 100 s, says anything. It had no bad slot.
+
+| Lag, ms | `01d3ce3` | `7824d94a` | The starved rounds: old; new |
+|---|---|---|---|
+| Median, one input 500 ms late | 422 | 147 | 5,880, 1,603; 796, 543 |
+| Median, that site dead | 166 | 133 | 746, 634; 711, 354 |
+| 60 real-size channels, each site cut at a bad moment: median, p99.9, worst | 240, 908, 910 | 298, 920, 948 | |
+| The same on `standby` | 232, 899, 911 | 227, 922, 924 | |
+
+**`standby` gained nothing in the worst slot**, which was the third cut's, 11 s after the second site's return. A smaller run had 564, 522 and 844 ms for the three cuts, and one of 12 channels had 317 for the third alone.
+Standby spares ejected links, and a store that had been cut off doubled its peers' next ejection. It now excuses them. Routes were also not compared during those ejections, which may explain the median of 298. They now are.

@@ -21,6 +21,7 @@ func (s *Store) watchStandings() {
 			changed = append(changed, p)
 		}
 	}
+	s.peers.ExcuseIfCutOff()
 	s.self.GaugeDisk(s.writing())
 	self := [...]bool{s.self.Started(), s.self.Starting()}
 	ownSuspicion := s.stalled() && s.self.Disk.Impose(s.clock.Now.Mono, policy.FirstSuspicion)

@@ -63,3 +63,18 @@ func TestASiteOnStandbyStepsInForASlowReceiver(t *testing.T) {
 		t.Fatalf("the slot is %q's after %v", chosen, took)
 	}
 }
+
+func TestBeingCutOffDoesNotLengthenAPeersNextEjection(t *testing.T) {
+	r := newTrio(t)
+	r.encode(100, 103, true)
+	all := r.hosts
+	for _, running := range [][]*host{all[:1], {all[0], all[2]}} {
+		r.hosts = running
+		r.run(900 * time.Millisecond)
+		r.hosts = all
+		r.run(policy.FirstSuspicion + time.Second)
+	}
+	if all[0].peers.Named("b").Ejection.Holds(r.now.Mono) {
+		t.Error("b is still ejected")
+	}
+}

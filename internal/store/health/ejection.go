@@ -1,6 +1,7 @@
 package health
 
 import (
+	"slices"
 	"time"
 
 	"lockstep/internal/store/policy"
@@ -15,12 +16,16 @@ type Ejection struct {
 	Penalty
 	Since, LastFault time.Duration // monotonic
 	graveUntil       time.Duration
+	blameless        bool // this store was cut off meanwhile, so the next ejection is no longer for this one
 }
 
 // Note takes a fault, and reports whether that is news. A grave one leaves the site of no use at all.
 func (e *Ejection) Note(now, first time.Duration, grave bool) (news bool) {
 	if !e.Holds(now) || now-e.LastFault > policy.FirstSuspicion {
 		e.Since = now
+	}
+	if e.blameless && !e.Holds(now) {
+		e.Penalty, e.blameless = Penalty{}, false
 	}
 	news, e.LastFault = e.Impose(now, first), now
 	if grave {
@@ -83,5 +88,16 @@ func (p *Peer) judge() (news bool) {
 func (p *Peer) ExpectQueue() {
 	if p != nil {
 		p.queueExpectedUntil = p.clock.Now.Mono + policy.TurnTime
+	}
+}
+
+// ExcuseIfCutOff is called at each tick. A store that hears no other is probably at fault itself, so its peers' back-off starts afresh.
+func (r *Roster) ExcuseIfCutOff() {
+	if slices.ContainsFunc(r.all, func(p *Peer) bool { return p.IsStore && p.Live() }) {
+		return
+	}
+	for _, p := range r.all {
+		e := &p.Ejection
+		e.length, e.blameless = min(e.length, policy.FirstSuspicion), true
 	}
 }

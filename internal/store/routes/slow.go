@@ -50,7 +50,7 @@ func (ch *Channel) CompareRoutes() {
 	inputs := ch.supply.ReadInputs()
 	ch.learnDiffering(inputs.Differ)
 	judges := ch.Cluster.Preference(ch.Cfg, ch.Slot())[0] == ch.Site
-	allPresent := inputs.Peers == outcome.Sites-1 && ch.supply.Fed() && ch.grave() == 0
+	allPresent := inputs.Peers == outcome.Sites-1 && ch.supply.Fed()
 	if !judges || !allPresent || ch.Differing()|inputs.Differ == 0 {
 		ch.slow.streak = 0
 		return
@@ -60,6 +60,10 @@ func (ch *Channel) CompareRoutes() {
 		m.delays[site] = ch.supply.StatedBy(p).Delays
 	}
 	m.delays[ch.Site] = ch.delays()
+	if ch.grave() != 0 && m.delays != [outcome.Sites]wire.Delays{} {
+		ch.slow.streak = 0 // they are a stall's or an outage's, which its ejection sees to
+		return
+	}
 	ch.judgeRoutes(&m)
 }
 
