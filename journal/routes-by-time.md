@@ -83,3 +83,4 @@ In the first two rounds the machine waited 1,000 to 2,000 s for its host's proce
 
 **`standby` gained nothing in the worst slot**, which was the third cut's, 11 s after the second site's return. A smaller run had 564, 522 and 844 ms for the three cuts, and one of 12 channels had 317 for the third alone.
 Standby spares ejected links, and a store that had been cut off doubled its peers' next ejection. It now excuses them. Routes were also not compared during those ejections, which may explain the median of 298. They now are.
+One more small run, on a crowded machine, then had 1,138, 564 and 387 ms, and 1,160 before any cut. The real-size run was not repeated.
