@@ -62,7 +62,8 @@ func (r rereader) playlist(ctx context.Context, ch *channel, l *log) {
 		} else if ch.Cut {
 			break // a recording lists segments
 		}
-		r.get(ctx, origin, l.path+"media.m3u8?start="+date(l.grid.Middle(from))+"&end="+date(l.grid.Middle(to)), func(got reply) {
+		end := l.grid.Middle(to) + judge.Time(time.Millisecond) // after the start, even if that is in the same slot
+		r.get(ctx, origin, l.path+"media.m3u8?start="+date(l.grid.Middle(from))+"&end="+date(end), func(got reply) {
 			l.rewind(got, origin, from, to, true)
 		})
 		for _, name := range l.initNames() {
