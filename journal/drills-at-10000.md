@@ -48,3 +48,22 @@ carried 0.7 times what was published, and live stopped as mending began. It now 
 
 **An end that falls in a pause is decided after its last slot.** For a few tens of milliseconds the last playlist is then served without `EXT-X-ENDLIST`, and the judge called that two manifests for one edge.
 Packagers treat the end as one more step forward ([changes-of-plan.md](changes-of-plan.md#a-channels-end)), and the judge now does too. So it blames a playlist that lacks the tag after any region has shown it.
+
+## The runs
+
+All are `friday-night-small.yaml` with fewer channels, in two groups, on cores that other work shared. Lags are in ms, as median / p99.9 / worst. **Neither 3,000 nor 10,000 channels have been run.**
+
+| Channels; cores | Bad slots | While the second site was silent | Whole run | Cores: stores and packagers; encoders; the rest |
+|---|---|---|---|---|
+| 250; 4 | 16,370 | Live had stopped | | 2.6; 0.5; 0.6 |
+| 150; 4 | 15,198 | Live had stopped | | 1.8; 0.3; 0.4 |
+| 200; 8 | 1 | 326 / 670 / 682 | 306 / 1,904 / 1,985 | 2.6; 0.5; 0.7 |
+| 450; 12 | 0 | 338 / 627 / 648 | 356 / 3,171 / 3,962 | 4.3; 0.8; 0.9 |
+
+The first had the narrow links, and no idle core. The second had none either. Its links timed out, the relays held 5,000 connections, and the control log had no leader, so nothing was mended before the cut.
+We did not trace that further. The third's bad slot was the observer's own request for a recording that ended as it started. In the last two, mending gave three voters in 11 s, and two copies in 16 and 18 s.
+
+Two moments are slow in both, and **are not traced**. One is 10 to 12 s in, when the starved packagers are due to hand over; with no other fault, one slot's median was 1,457 there, against 350 before it.
+The other is 13 s after the loss, when the new voters take their copies: 1,168 in the last run.
+
+The steps for separate machines were tried with 15 `host` processes and two shards on one machine, with 60 channels and a pause in place of the cut. There was no bad slot.

@@ -1,5 +1,5 @@
 about: The faults of friday-night.yaml on 3,000 of its events, for one machine with 32 cores.
-# Its stores and archives take about 20 MB for each channel, in --dir or $TMPDIR.
+# Its stores and archives take up to 25 MB for each channel, in --dir or $TMPDIR.
 duration: 200s
 channels: 3000
 bitrate_scale: 0.0156
