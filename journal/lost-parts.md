@@ -20,8 +20,9 @@ It also needs its encoder not to list the part as pending, no upload of it under
 
 ## What it gives up
 
-Promise 4 allowed a copy 1.5 segments. Suppose that all three encoders send a part's successor, and one sends the part itself a second later. That was published, and is now a gap and a late copy.
+Promise 4 allowed a copy 1.5 segments. Suppose that all three encoders send a part's successor, and one sends the part itself a second later. The first version made that a gap and a late copy.
 Until that second is over, no node can tell this run from one in which the part never comes, and by then players have stalled. So no rule serves both.
+A second reader chose the promise. The short deadline now goes only for encoders that report what they still owe, so a lost part of outside encoders still stalls players.
 
 Players still stall if the source stops for over two parts, or if a site that is up has no input, since that site has skipped nothing.
 

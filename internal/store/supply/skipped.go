@@ -10,7 +10,7 @@ import (
 
 // A low-latency player holds three parts, so it would stall for a lost part that had a segment's deadline. That deadline is for an encoder
 // that may only be late. One that has gone on to later parts, on time, has skipped the part, and its site says "no copy" half a part after its end.
-// If no site has it by then, it is a gap. journal/lost-parts.md has what that gives up.
+// If no site has it by then, it is a gap. That goes only for an encoder that reports what it still owes, since another may yet send the part.
 
 // partDeadline is how long after its end a skipped part may still come.
 func (ch *Channel) partDeadline() time.Duration { return ch.Cfg.Duration() / 2 }
@@ -35,7 +35,7 @@ func (t *Track) notePassed(n timeline.Slot) {
 // skips reports whether the encoder has gone past part n, and has had the time to send that too.
 func (t *Track) skips(n timeline.Slot) bool {
 	ch, passed := t.ch, t.passed[n&7]
-	if passed.next != n+1 || ch.Refusing() || ch.Clock.Overloaded() || !ch.RanThrough(n) {
+	if passed.next != n+1 || !ch.EncoderReports() || ch.Refusing() || ch.Clock.Overloaded() || !ch.RanThrough(n) {
 		return false
 	}
 	return ch.Late(n) >= ch.partDeadline() && ch.Clock.RanSince(passed.at) >= policy.Overtake
