@@ -113,11 +113,10 @@ func TestStartOverComesBackInTimeAfterALongPause(t *testing.T) {
 func TestSyntheticEncodersThatStallTogetherLoseNoSlot(t *testing.T) {
 	defer func(was string) { focus = was }(focus)
 	focus = "encoders stall while they owe"
-	judge := openbug.Expect(t, "stalled-synthetic-encoders-cut-short", "avoidable gap")
 	for _, seed := range []uint64{9400001034, 9400001806} {
 		v := Run(seed, nil).Violation
 		if v != nil {
-			judge.Errorf("seed %d: %v", seed, v)
+			t.Errorf("seed %d: %v", seed, v)
 		}
 	}
 }

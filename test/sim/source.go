@@ -77,7 +77,7 @@ func (w *world) send(f feed.Frame) {
 		}
 		deliver := func(d time.Duration) {
 			arrives := w.now + d
-			e.later(d, func() { e.core.Receive(frames, w.now-arrives, e.instant()) })
+			e.later(d, func() { e.core.Receive(frames, e.mono()-e.monoAt(arrives), e.instant()) }) // a host slews both its clocks
 		}
 		deliver(in.delay + in.late + w.dice.between(0, 20*ms+in.jitter))
 		if w.dice.chance(float64(in.double) / 100) {
