@@ -61,7 +61,7 @@ its figures are of that day too. The [manual](../README.md#manual) has today's p
 | [ingest-cost](ingest-cost.md) | The first release took small segments at about twice the rate of a receiver that never syncs. | Its figures, by ingest-adapter and store-cost |
 | [store-cost](store-cost.md) | Bytes cross on trunks, digests are BLAKE3, and the third site holds a reserve. A published byte costs three writes, not four. | Its figures for ingest, by store-bytes |
 | [store-bytes](store-bytes.md) | Archives read from a longer ring that is loose, and uploads have a lean loop. Half the release's time is still missed. | |
-| [upload-streams](upload-streams.md) | Lockstep's encoders multiplex their uploads, and stores save and answer them in batches. The core's lock is the next limit. | |
+| [upload-streams](upload-streams.md) | Lockstep's encoders multiplex their uploads, and stores save and answer them in batches. Small channels cost a fifth less, and the targets are missed. | |
 
 ## Sources and encoders
 

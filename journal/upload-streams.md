@@ -31,6 +31,10 @@ One run of the older build timed out while its host was starved, and is left out
 | Lag with a site lost, ms: median; p99.9 | 830, 674; 1,736, 1,355 | 789, 699, 690; 1,600, 1,306, 1,301 |
 | 25 real-size channels: three stores' cores | 1.15, 1.05 | 1.15, 1.05, 1.03 |
 
+Against `01d3ce3`, with all other changes since, [every target is missed](../docs/performance.md#stores). By the medians, small channels cost stores 0.78 times as much, and real-size ones the same.
+With a request for each track they cost 1.1 times as much, which is within the runs' spread: what the store has gained in features has used up what was saved elsewhere.
+The steady p99.9 nearly halved, but through a site's loss it is still about a second. We did not trace which slots those are.
+
 ## What was not done, and why
 
 | Option | Why not |
@@ -43,9 +47,10 @@ One run of the older build timed out while its host was starved, and is left out
 | Huge pages for the heap | One store with them took 0.31 cores, beside 0.30 and 0.28 without |
 | Splitting the core by channel | See below |
 
-## The lock is now the limit
+## More cores still add nothing
 
 Flat out, 40 of a segment's 103 µs are under the core's lock. So by arithmetic a store takes at most 25,000 small segments a second, which three cores reach.
+The benchmark does not get that far. It ends near 11,000 on two cores or eight, while the store uses 1.1 to 1.2. Whether its sender, its 1,024 uploads in flight or waits for the lock hold it there was not traced.
 The channels share the clock, the peers' stamps and outboxes, the commit batch, the agenda, the fetch scheduler, the account of media files, loans and late copies.
 A split would give each part of the channels its own agenda, records and outboxes, and join those at each sync. That was not built. Until it is, a large host needs several stores.
 
