@@ -59,6 +59,10 @@ At 6 ms that is worse, for no gain. The p99 of every Lockstep row was 21 to 34 m
 
 The other changes were not timed one by one.
 
+The gain is smaller where no processor is idle. With 100 small channels, and both whole clusters on five cores of a busy machine, three runs gave 0.67, 0.62 and 0.53 with no viewers,
+against `01d3ce3`'s 0.66, 0.61 and 0.55. Watched, they gave 1.08, 1.04 and 0.91 against 1.23, 1.19 and 1.04.
+**The first read's median was worse there**: 24, 26 and 28 ms against 14, 14 and 15. We did not find out whether the bytes come later or the listing sooner.
+
 ## A long window
 
 Each poll of an output's own window worked out the catalog's terms and took the lock of a shared cache. A delta update is now kept with the slot's other manifests.
