@@ -64,6 +64,7 @@ The first had the narrow links, and no idle core. The second had none either. It
 We did not trace that further. The third's bad slot was the observer's own request for a recording that ended as it started. In the last two, mending gave three voters in 11 s, and two copies in 16 and 18 s.
 
 Two moments are slow in both, and **are not traced**. One is 10 to 12 s in, when the starved packagers are due to hand over; with no other fault, one slot's median was 1,457 there, against 350 before it.
+In a profile of those seconds, packagers spent 16% on taking in changes of plan and 18% on the archive, and stores 19% on mapping their media logs ahead, in a memory file system.
 The other is 13 s after the loss, when the new voters take their copies: 1,168 in the last run.
 
 The steps for separate machines were tried with 15 `host` processes and two shards on one machine, with 60 channels and a pause in place of the cut. There was no bad slot.
