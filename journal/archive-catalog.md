@@ -81,7 +81,7 @@ And stores would have waited for a turn that was busy copying the past, so the r
 **Late copies** get an empty object each, in a folder of their own. Listing them in the catalog would have put media's bookkeeping into the log, and one index for a span would have to be rewritten by two owners at once.
 
 One of the first 25,000 fresh seeds after the switch failed: 6,011,561. The judge excuses a notice that counts from a clock which is behind, but did not look again after a region's removal. It now does.
-Seeds 8,000,001 to 8,100,000 then passed, none of which had been played before.
+Seeds 8,000,001 to 8,100,000 then passed, none of which had been played before. With `Regain` in the simulator, and the judge's excuses narrowed to a region and a span, seeds 200,001 to 300,000 passed too.
 
 ### Archived channels
 
