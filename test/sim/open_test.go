@@ -38,6 +38,7 @@ func TestTheSeedsThatASweepFoundLateAreOnTime(t *testing.T) {
 		3200001502, 3400026994, 3400031102, 3500009276, 3500035935, 7200004966, 1003400102868, 1003400108955, 2003400206279,
 		8844643, 77301910, 4100024894, 4100037606, 4100045430, 4100069789, 1004100007836, 1007100002271,
 		5100003327, 5100005579, 2005100001618, 2005100005778, 7100011253, 7100017332, 7100017760, 3400052992, 3500051142,
+		11000000903, 11000002443, 16000000671, 16000008001,
 	} {
 		expectLate(t, "rare-seeds-late", seed)
 	}
@@ -78,6 +79,18 @@ func TestAStandInDoesNotWaitForAnEncoderThatHasMoved(t *testing.T) {
 // A recovery of the control log loses a move that has been made, so no packager knows the store that voted meanwhile.
 func TestAStoreThatVotedUnderALostMoveFreesItsCopies(t *testing.T) {
 	if v := Run(8100005449, nil).Violation; v != nil {
+		t.Error(v)
+	}
+}
+
+func TestASlotThatWasGivenUpWhileLiveIsWaitedForOnceItIsOld(t *testing.T) {
+	if v := Run(13000008050, nil).Violation; v != nil {
+		t.Error(v)
+	}
+}
+
+func TestAnEncoderThatKeepsNothingHoldsNothingBack(t *testing.T) {
+	if v := Run(1016000013683, nil).Violation; v != nil {
 		t.Error(v)
 	}
 }

@@ -102,6 +102,9 @@ type advice struct{ later, urgent []wire.Pending }
 // advise ends the back-off if a full store asks for other slots than before. It refuses each one that it takes for lending,
 // so they would otherwise come only one to a segment, while live waits for them.
 func (r *route) advise(next advice) {
+	if r.track.channel.uploader.Terms.NoResends {
+		next.later = nil // a segment would be given up while it waited
+	}
 	if r.track.crowdedOut && len(next.urgent) > 0 && !slices.Equal(next.urgent, r.advice.urgent) {
 		r.track.retryAt = 0
 	}

@@ -43,7 +43,8 @@ func (j *judge) reasons() (a, b Reason) {
 
 // stage gives the slot up once neither peer is waited for. That lasts, so that a site which comes and goes cannot hold up
 // live. It is taken back for a site in reach that is the last hope of a slot which is old, or may be being sent again:
-// the other peer would otherwise take it for the end of a long wait.
+// the other peer would otherwise take it for the end of a long wait. It is also taken back if the slot has grown old before a second site
+// has given it up, since that one would take it for a drop-out that this site has seen.
 func (j *judge) stage() paxos.Stage {
 	a, b := j.reasons()
 	if !a.Waits() && !b.Waits() && (a.writtenOff() || b.writtenOff()) {
@@ -53,6 +54,9 @@ func (j *judge) stage() paxos.Stage {
 		why := j.Peers[site]
 		lastHope := why.Waits() && j.Sites[site].Live && j.partner(site).Empty()
 		if lastHope && (j.Aged || why == JustMet || why == NoRoom) {
+			return paxos.NoCopy
+		}
+		if why == MediaWins && j.Sites[site].Silent >= j.Rejoin && j.partner(site).Stage != paxos.GivenUp {
 			return paxos.NoCopy
 		}
 	}

@@ -254,3 +254,13 @@ func TestNoSiteMakesAGapAloneAndThePeersOrderIsOfNoAccount(t *testing.T) {
 		t.Errorf("only %d cases were gaps", gaps)
 	}
 }
+
+func TestALoneSiteTakesBackGivingUpOnceTheSlotIsOldUnlessItSawADropOut(t *testing.T) {
+	for witnessed, want := range map[bool]paxos.Stage{false: paxos.NoCopy, true: paxos.GivenUp} {
+		c := newCase(time.Minute, says(me, paxos.GivenUp), aged, away(30*s))
+		c.Witnessed = witnessed
+		if got := Decide(c).Stage; got != want {
+			t.Errorf("witnessed %t: the stage is %d", witnessed, got)
+		}
+	}
+}
