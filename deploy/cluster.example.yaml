@@ -85,7 +85,7 @@ ladders:
     - {name: 720p, kind: video, rate: 25, bitrate: 300k, width: 1280, height: 720}
     - {name: audio, kind: audio, bitrate: 32k}
 
-# Two more keys of a channel are not shown, since `part` cannot go with a slate and `moves` needs a second group.
+# docs/configuration.md has the rest of a channel's keys.
 channels:
   - name: match-1
     ladder: sport

@@ -58,6 +58,17 @@ The verdict then spreads. A ring of groups would take 800 steps, and random peer
 3i+1 to 3i+3, which is three lasting connections in and out, and seven steps. A new group's stores could declare their own
 first file shared, since they are at three sites. So with no history, only the first group's word counts.
 
+## 40,000 real-size channels, on paper
+
+This is arithmetic, and was never run. 800 groups of 50 channels at 16 Mbit/s publish 640 Gbit/s, with 2,400 stores and 6,400 packagers. The busiest link between sites
+carries 310 Gbit/s, or 500 with a site down, and each region's archive takes 6.9 PB a day in 4,700 writes a second. We expected these to break first:
+
+1. Some machine is always slow, or down. That is what broke at 160 machines, and led to [mending](mending.md).
+2. One bucket cannot take a region's writes, and when it falls behind every group's disks fill together. That led to [spread archives](spread-archives.md).
+3. A site's loss is still one event for all groups. The other two then copy the terabytes that are not yet archived, which may take minutes.
+4. Unless caches send a channel to its owners, a packager links to all 1,600 of its region, and every byte crosses the region twice.
+5. A change of nodes or settings goes to all 8,800 nodes, and `status` asks every node from one host.
+
 ## What the rest of the cluster costs
 
 The table is in [docs/scale.md](../docs/scale.md). We expected links to be the whole cost. With those gone, a packager at 40,000

@@ -1,6 +1,6 @@
 // Package object is the archive's format: what each object is called and what it holds. Both are
 // pure functions of a channel's configuration and outcomes, so every region writes the same bytes
-// with no coordination. docs/archive.md describes the format for readers of an archive.
+// with no coordination. docs/formats.md describes the format for readers of an archive.
 //
 // An index is an ISO BMFF "free" box, which players skip. All numbers are big-endian:
 //
