@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -22,15 +23,15 @@ const clipTime = "2006-01-02T15:04:05.000Z07:00"
 
 type clipCmd struct {
 	clusterFlags
-	Origin  string  `placeholder:"URL" help:"Read what viewers get from this packager or cache (default: the recording, from the cluster's first packager)."`
-	Secret  string  `env:"LOCKSTEP_CDN_SECRET" help:"For --origin: one of the secrets of the output live, if it has any."`
-	Channel string  `required:"" help:"The channel."`
-	Start   instant `required:"" placeholder:"TIME" help:"RFC 3339 or POSIX seconds. The clip holds the whole slots that overlap the range."`
-	End     instant `required:"" placeholder:"TIME" help:"RFC 3339 or POSIX seconds."`
-	Video   string  `placeholder:"TRACK" help:"The video track (default: the highest bitrate)."`
-	Audio   string  `placeholder:"TRACK" help:"The audio track (default: the first)."`
-	Output  string  `short:"o" required:"" type:"path" placeholder:"FILE" help:"The MP4 file to write. It appears only once it is whole."`
-	Force   bool    `help:"Replace the file if it exists."`
+	Origin  string   `placeholder:"URL" help:"Read what viewers get from this packager or cache (default: the recording, from any packager that answers)."`
+	Secret  string   `env:"LOCKSTEP_CDN_SECRET" help:"For --origin: one of the secrets of the output live, if it has any."`
+	Channel string   `required:"" help:"The channel."`
+	Start   instant  `required:"" placeholder:"TIME" help:"RFC 3339 or POSIX seconds. The clip holds the whole slots that overlap the range."`
+	End     instant  `required:"" placeholder:"TIME" help:"RFC 3339 or POSIX seconds. The command waits for an end that is up to 10 minutes ahead."`
+	Video   string   `placeholder:"TRACK" help:"The video track (default: the highest bitrate)."`
+	Audio   []string `placeholder:"TRACK" help:"The audio tracks (default: all). Players start with the first."`
+	Output  string   `short:"o" required:"" type:"path" placeholder:"FILE" help:"The MP4 file to write. It appears only once it is whole."`
+	Force   bool     `help:"Replace the file if it exists."`
 }
 
 // instant is a flag that takes a time in any spelling that start= does.
@@ -63,6 +64,7 @@ func (c *clipCmd) Run(ctx context.Context) error {
 	request := clip.Request{
 		Origin: origin, Secret: c.Secret, Channel: c.Channel, Start: c.Start.at, End: c.End.at, Video: c.Video, Audio: c.Audio,
 		Archives: archives, Progress: clipProgress(),
+		Waiting: func() { fmt.Fprintln(os.Stderr, "Waiting for the end of the range to be published.") },
 	}
 	if c.Origin == "" {
 		err = c.useRecordings(ctx, &request)
@@ -107,13 +109,21 @@ func (c *clipCmd) archives() func() (clip.Archives, error) {
 	})
 }
 
+// useRecordings makes the request read from the first packager that admits the user.
 func (c *clipCmd) useRecordings(ctx context.Context, request *clip.Request) error {
 	cluster, creds, err := c.offline()
 	if err != nil {
 		return err
 	}
-	first := cluster.Packagers()[0]
-	return request.UseRecordings(ctx, first.Address, creds.Client(first.Name))
+	var first error
+	for _, p := range cluster.PackagersFor(cluster.Channel(c.Channel)) {
+		err := request.UseRecordings(ctx, p.Address, creds.Client(p.Name))
+		if err == nil {
+			return nil
+		}
+		first = cmp.Or(first, err)
+	}
+	return first
 }
 
 func (c *clipCmd) origin() (*url.URL, error) {

@@ -10,7 +10,6 @@ import (
 	"fmt"
 	"io"
 	"math"
-	"net/http"
 	"net/url"
 	"slices"
 	"time"
@@ -26,19 +25,29 @@ const fetchAhead = 8
 // ErrOnlyGaps refuses a range with no media.
 var ErrOnlyGaps = errors.New("the whole range is a gap")
 
-// Request is the range to export. The clip holds the whole slots that overlap [Start, End).
+// Refusal is an error that lies in what was asked for, so no other origin would do better.
+type Refusal struct{ error }
+
+func (r Refusal) Unwrap() error { return r.error }
+
+func refuse(format string, args ...any) error { return Refusal{fmt.Errorf(format, args...)} }
+
+// Request is the range to export. The clip holds the whole slots that overlap [Start, End), and waits for those that are to come.
 type Request struct {
-	Origin       *url.URL // a packager, or a cache before one
-	Secret       string   // of the output live, if that has any
-	Channel      string
-	Start, End   time.Time
-	Video, Audio string // track names; empty for the best video and the first audio
+	Origin *url.URL // a packager, or a cache before one
+	Secret string   // of the output live, if that has any
+	// Recordings is the way to the origin's recordings, which are clear and have no blackouts. If it is nil, the clip has what viewers get.
+	Recordings Source
+
+	Channel    string
+	Start, End time.Time
+	Video      string   // a track's name; empty for the best
+	Audio      []string // empty for all. Players start with the first.
 
 	// Archives is called only if the range has a gap. If it is nil, late copies are not used.
 	Archives func() (Archives, error)
+	Waiting  func()                             // is called if the end is still to come; may be nil
 	Progress func(done, slots int, bytes int64) // may be nil
-
-	operator *http.Client // see UseRecordings
 }
 
 // Result describes a finished clip.
@@ -56,54 +65,79 @@ type Result struct {
 // Gap is a stretch of the range in which a track has no media. There the clip is silent, or holds
 // its last picture, so what follows stays in step and at its true distance.
 type Gap struct {
-	Track      string
-	Start, End time.Time
+	Track string    `json:"track"`
+	Start time.Time `json:"start"`
+	End   time.Time `json:"end"`
 }
 
 // Export writes the clip to w, holding only its index and a few slots in memory.
 func Export(ctx context.Context, req Request, w io.WriterAt) (Result, error) {
-	if !req.End.After(req.Start) {
-		return Result{}, errors.New("the end must be after the start")
-	}
-	tracks, err := openTracks(ctx, req)
+	tracks, result, err := open(ctx, req)
 	if err != nil {
 		return Result{}, err
 	}
-	result := describe(tracks)
-	if tracks = trim(tracks); len(tracks) == 0 {
-		return Result{}, errors.Join(ErrOnlyGaps, result.LateUnknown)
+	movie := newMovie(tracks)
+	head, err := movie.write(ctx, io.NewOffsetWriter(w, movie.end), req.Progress)
+	if err != nil {
+		return Result{}, err
 	}
-	movie := newMovie(w, tracks)
-	align(movie.tracks)
-	slots := len(tracks[0].entries)
+	result.Bytes = movie.end
+	_, err = w.WriteAt(head, 0)
+	return result, err
+}
+
+// open returns the tracks and slots that the clip will have.
+func open(ctx context.Context, req Request) ([]*track, Result, error) {
+	if !req.End.After(req.Start) {
+		return nil, Result{}, refuse("the end must be after the start")
+	}
+	tracks, err := awaitTracks(ctx, req)
+	if err != nil {
+		return nil, Result{}, err
+	}
+	result := describe(tracks)
+	tracks = trim(tracks)
+	if len(tracks) == 0 {
+		return nil, Result{}, Refusal{errors.Join(ErrOnlyGaps, result.LateUnknown)}
+	}
+	for _, t := range tracks {
+		result.Tracks = append(result.Tracks, t.name)
+	}
+	return tracks, result, nil
+}
+
+// write fetches every slot and writes its samples to w. It returns all that comes before them in the file.
+func (m *movie) write(ctx context.Context, w io.Writer, progress func(done, slots int, bytes int64)) (head []byte, err error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	align(m.tracks)
+	slots := len(m.tracks[0].entries)
 	var ahead []<-chan slotMedia
 	for n := range slots {
 		for len(ahead) < min(fetchAhead, slots-n) {
-			ahead = append(ahead, fetchSlot(ctx, tracks, n+len(ahead)))
+			ahead = append(ahead, fetchSlot(ctx, m.tracks, n+len(ahead)))
 		}
 		media := <-ahead[0]
-		if ahead = ahead[1:]; media.err != nil {
-			return Result{}, media.err
+		ahead = ahead[1:]
+		if media.err != nil {
+			return nil, media.err
 		}
-		for i, t := range movie.tracks {
-			if err := movie.add(t, t.entries[n], media.segments[i]); err != nil {
-				return Result{}, fmt.Errorf("%s at %s: %w", t.name, t.entries[n].start, err)
+		for i, t := range m.tracks {
+			err := m.add(w, t, t.entries[n], media.segments[i])
+			if err != nil {
+				return nil, fmt.Errorf("%s at %s: %w", t.name, t.entries[n].start, err)
 			}
 		}
-		if done := n + 1; req.Progress != nil && (done%fetchAhead == 0 || done == slots) {
-			req.Progress(done, slots, movie.end)
+		if done := n + 1; progress != nil && (done%fetchAhead == 0 || done == slots) {
+			progress(done, slots, m.end)
 		}
 	}
-	result.Bytes = movie.end
-	return result, movie.finish()
+	return m.head()
 }
 
 // describe finds the gaps, and the first and last media.
 func describe(tracks []*track) (result Result) {
 	for _, t := range tracks {
-		result.Tracks = append(result.Tracks, t.name)
 		result.LateUnknown = cmp.Or(result.LateUnknown, t.lateUnknown)
 		for i, e := range t.entries {
 			if e.late != nil && i > 0 && t.entries[i-1].late != nil {
@@ -166,7 +200,7 @@ type slotMedia struct {
 }
 
 // fetchSlot downloads a slot in the background, while earlier ones are written.
-func fetchSlot(ctx context.Context, tracks []*track, n int) <-chan slotMedia {
+func fetchSlot(ctx context.Context, tracks []*table, n int) <-chan slotMedia {
 	segments, done := make([][]byte, len(tracks)), make(chan slotMedia, 1)
 	fetches, ctx := errgroup.WithContext(ctx)
 	for i, t := range tracks {

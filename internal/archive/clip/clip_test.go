@@ -4,18 +4,18 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"net/http/httptest"
 	"net/url"
 	"slices"
-	"strconv"
 	"strings"
-	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/bluenviron/mediacommon/v2/pkg/formats/pmp4"
 
+	"lockstep/internal/archive/clip/cliptest"
 	"lockstep/internal/encoder/synthetic/picture"
 	"lockstep/internal/media/cmaf"
 	"lockstep/internal/operator/local"
@@ -25,52 +25,10 @@ import (
 	"lockstep/test/openbug"
 )
 
-// recording is an origin with one finished range.
-type recording struct {
-	manifest.Listing
-	busy atomic.Int32 // how many requests for segments are still to be shed
-}
+type recording struct{ *cliptest.Recording }
 
-// newRecording takes a letter for each slot: "-" is a gap on every track and "v" on the best video.
 func newRecording(slots string) *recording {
-	ch := local.ReferenceChannel(0, 0.01, time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC))
-	r := &recording{Listing: manifest.Listing{Channel: ch, Form: manifest.Recording, Backups: []string{"https://other.example"}}}
-	for track := range ch.Tracks {
-		r.Inits = r.Inits.With(outcome.InitName{Track: track}, picture.Init(ch, track))
-	}
-	for i, kind := range slots {
-		row := outcome.Row{From: ch.First + int64(i), To: ch.First + int64(i) + 1, Tracks: make([]outcome.Choice, len(ch.Tracks))}
-		for track := range row.Tracks {
-			if kind == 'x' || kind == 'v' && track > 0 {
-				row.Tracks[track].Size = 1
-			}
-		}
-		r.Rows = append(r.Rows, row)
-	}
-	return r
-}
-
-func (r *recording) ServeHTTP(w http.ResponseWriter, req *http.Request) {
-	ch := r.Channel
-	name, file, _ := strings.Cut(strings.TrimPrefix(req.URL.Path, "/live/"+ch.Name+"/"), "/")
-	track := ch.Track(name)
-	switch {
-	case name == "master.m3u8":
-		_, _ = w.Write(manifest.Master(r.Listing))
-	case track < 0:
-		http.Error(w, "no such channel", http.StatusNotFound)
-	case file == "media.m3u8":
-		_, _ = w.Write(manifest.Media(r.Listing, track, false))
-	case strings.HasPrefix(file, "init"):
-		digest, _ := outcome.ParseInitFile(file)
-		_, _ = w.Write(r.Inits[outcome.InitName{Track: track, Digest: digest}])
-	case r.busy.Add(-1) >= 0:
-		http.Error(w, "busy", http.StatusServiceUnavailable)
-	default:
-		tfdt, _ := strconv.ParseInt(strings.TrimSuffix(file, ".m4s"), 10, 64)
-		n, _ := ch.Tracks[track].Grid.SlotNamed(tfdt)
-		_, _ = w.Write(picture.Segment(ch, track, n, 1, 0))
-	}
+	return &recording{cliptest.NewRecording(local.ReferenceChannel(0, 0.01, time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC)), slots)}
 }
 
 func (r *recording) request(t *testing.T) Request {
@@ -85,7 +43,7 @@ func TestAClipHoldsEveryFrameAtItsTrueTimeAndNamesTheGaps(t *testing.T) {
 		r := newRecording("-xx--xvxxxxx")
 		ch := r.Channel
 		ch.Slate = slate
-		r.busy.Store(2)
+		r.Busy.Store(2)
 		var file memoryFile
 		var progress []int
 		req := r.request(t)
@@ -140,14 +98,6 @@ type memoryFile []byte
 func (f *memoryFile) WriteAt(b []byte, at int64) (int, error) {
 	*f = append(*f, make([]byte, max(0, int(at)+len(b)-len(*f)))...)
 	return copy((*f)[at:], b), nil
-}
-
-func TestARangeOnAirIsRefused(t *testing.T) {
-	r := newRecording("xx")
-	r.Form = manifest.Event
-	if _, err := Export(t.Context(), r.request(t), new(memoryFile)); !errors.Is(err, errOnAir) {
-		t.Errorf("got %v", err)
-	}
 }
 
 func TestAClosedOutputIsReadWithItsSecret(t *testing.T) {
@@ -247,10 +197,10 @@ func TestAClipLastsUntilItsLastPictureHasBeenShown(t *testing.T) {
 		t.Fatal(err)
 	}
 	e := entry{end: time.Time{}.Add(2 * time.Second)}
-	m := newMovie(new(memoryFile), []*track{{inits: []namedInit{{Init: init}}, timescale: grid.Timescale, frameTicks: late / 2, entries: []entry{e}}})
+	m := newMovie([]*track{{inits: []namedInit{{Init: init}}, timescale: grid.Timescale, frameTicks: late / 2, entries: []entry{e}}})
 	pictures := m.tracks[0]
 	pictures.inits[0].Edit = late // as another site's B-frames would, this shows each picture two frames late
-	if err := m.add(pictures, e, picture.Segment(ch, 0, ch.First, 1, 0)); err != nil {
+	if err := m.add(io.Discard, pictures, e, picture.Segment(ch, 0, ch.First, 1, 0)); err != nil {
 		t.Fatal(err)
 	}
 	if got, want := pictures.length()*grid.Timescale/movieTimescale, pictures.duration+late; got != want {
@@ -284,7 +234,7 @@ func TestAClipOfARadioChannelHasOneTrack(t *testing.T) {
 	}
 	for asked, want := range map[string]string{"": "audio", "audio": "audio", "low": "low"} {
 		req := r.request(t)
-		req.Audio = asked
+		req.Audio = strings.Fields(asked)
 		if result, err := Export(t.Context(), req, new(memoryFile)); err != nil || !slices.Equal(result.Tracks, []string{want}) {
 			t.Errorf("for %q: %q, %v", asked, result.Tracks, err)
 		}
@@ -293,7 +243,7 @@ func TestAClipOfARadioChannelHasOneTrack(t *testing.T) {
 
 func TestATrackOfTheOtherKindIsRefused(t *testing.T) {
 	req := newRecording("xx").request(t)
-	req.Audio = "1080p"
+	req.Audio = []string{"1080p"}
 	if _, err := Export(t.Context(), req, new(memoryFile)); !strings.Contains(fmt.Sprint(err), `no such track "1080p"; choose from ["audio"]`) {
 		t.Errorf("got %v", err)
 	}
@@ -336,12 +286,16 @@ func FuzzMovie(f *testing.F) {
 			return
 		}
 		e := entry{end: time.Time{}.Add(2 * time.Second)}
-		var file memoryFile
-		m := newMovie(&file, []*track{{inits: slices.Repeat([]namedInit{{Init: parsed, bytes: init}}, 2), timescale: 48000, frameTicks: 200, entries: []entry{e}}})
-		if m.add(m.tracks[0], e, segment) != nil || m.finish() != nil {
+		var samples bytes.Buffer
+		m := newMovie([]*track{{inits: slices.Repeat([]namedInit{{Init: parsed, bytes: init}}, 2), timescale: 48000, frameTicks: 200, entries: []entry{e}}})
+		if m.add(&samples, m.tracks[0], e, segment) != nil {
 			return
 		}
-		for _, err := range cmaf.Boxes(file) {
+		head, err := m.head()
+		if err != nil {
+			return
+		}
+		for _, err := range cmaf.Boxes(append(head, samples.Bytes()...)) {
 			if err != nil {
 				t.Error(err)
 			}

@@ -2,12 +2,15 @@ package clip
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"math"
 	"slices"
 	"strings"
+
+	"golang.org/x/text/language"
 
 	"lockstep/internal/media/cmaf"
 )
@@ -25,7 +28,7 @@ func (m *movie) index() ([]byte, error) {
 	var traks []byte
 	var length int64
 	for i, t := range m.tracks {
-		trak, err := t.trak(uint32(i + 1))
+		trak, err := t.trak(uint32(i+1), i == 0 || !m.tracks[i-1].isSound())
 		if err != nil {
 			return nil, fmt.Errorf("the init segment of %s: %w", t.name, err)
 		}
@@ -41,28 +44,44 @@ func (t *table) length() int64 {
 	return (max(t.duration, t.shown)*movieTimescale + t.timescale - 1) / t.timescale
 }
 
-func (t *table) trak(id uint32) ([]byte, error) {
-	trak, errTrak := find(t.inits[0].bytes, 0, "moov", "trak")
-	tkhd, errTkhd := find(trak.Body, 84, "tkhd")
-	mdhd, errMdhd := find(trak.Body, 24, "mdia", "mdhd")
-	hdlr, errHdlr := find(trak.Body, 0, "mdia", "hdlr")
+// trak describes a track. The sound tracks are alternatives to each other, and a player starts with the one that is enabled.
+func (t *table) trak(id uint32, enabled bool) ([]byte, error) {
+	const isEnabled, inMovie, inThisFile, soundGroup = 1, 2, 1, 1
+	tkhd, errTkhd := find(t.inits[0].bytes, 84, "moov", "trak", "tkhd")
 	stbl, errStbl := t.sampleTable()
-	if err := errors.Join(errTrak, errTkhd, errMdhd, errHdlr, errStbl); err != nil {
+	if err := errors.Join(errTkhd, errStbl); err != nil {
 		return nil, err
 	}
-	// In either version, what follows the duration ends the box.
-	placement, language := tkhd.Body[len(tkhd.Body)-60:], mdhd.Body[len(mdhd.Body)-4:]
-	kind := box("vmhd", words(1, 0, 0))
+	placement := slices.Clone(tkhd.Body[len(tkhd.Body)-60:]) // in either version, what follows the duration ends the box
+	flags, handler, kind := uint32(inMovie), "vide", box("vmhd", words(1, 0, 0))
 	if t.isSound() {
-		kind = box("smhd", words(0, 0))
+		handler, kind = "soun", box("smhd", words(0, 0))
+		be.PutUint16(placement[10:], soundGroup)
 	}
-	const enabled, inThisFile = 3, 1
+	if enabled {
+		flags |= isEnabled
+	}
+	code, elng := languageBoxes(cmp.Or(t.language, t.inits[0].Language))
 	return box("trak",
-		box("tkhd", words(versionOne|enabled, 0, 0, 0, 0, id, 0), long(t.start.Microseconds()+t.length()), placement),
+		box("tkhd", words(versionOne|flags, 0, 0, 0, 0, id, 0), long(t.start.Microseconds()+t.length()), placement),
 		t.edits(),
 		box("mdia",
-			box("mdhd", words(versionOne, 0, 0, 0, 0, uint32(t.timescale)), long(t.duration), language), hdlr.Bytes,
+			box("mdhd", words(versionOne, 0, 0, 0, 0, uint32(t.timescale)), long(t.duration), words(code<<16)),
+			box("hdlr", words(0, 0), []byte(handler), words(0, 0, 0), []byte(t.name+"\x00")), elng,
 			box("minf", kind, box("dinf", box("dref", words(0, 1), box("url ", words(inThisFile)))), stbl))), nil
+}
+
+// languageBoxes returns a language's three letters as mdhd packs them, and an elng box if its tag says more, as pt-BR does.
+func languageBoxes(tag string) (code uint32, elng []byte) {
+	primary, _, hasMore := strings.Cut(tag, "-")
+	base, _ := language.ParseBase(primary) // an unknown one is "und"
+	for _, letter := range []byte(base.ISO3()) {
+		code = code<<5 | uint32(letter-'`')
+	}
+	if hasMore {
+		elng = box("elng", words(0), []byte(tag+"\x00"))
+	}
+	return code, elng
 }
 
 // edits plays the whole track, after a wait if it does not start the clip.

@@ -3,7 +3,6 @@ package clip
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 
@@ -115,7 +114,7 @@ func (t *track) fill(ctx context.Context, e *entry) error {
 	}
 	for _, n := range published {
 		_, err := t.getPart(ctx, n)
-		if errors.Is(err, errGone) {
+		if isGone(err) {
 			return nil // that part is lost for good, so the segment stays a gap
 		} else if err != nil {
 			return err

@@ -17,10 +17,10 @@ const fileType = "\x00\x00\x00\x1cftypisom\x00\x00\x02\x00isomiso4mp41"
 // movie writes an ordinary MP4 whose index comes first, so that a player can start at once and seek
 // anywhere. Room is left for the index, the samples follow as they arrive, and the index is written last.
 type movie struct {
-	w        io.WriterAt
 	tracks   []*table
 	dataFrom int64 // where the mdat box starts
 	end      int64
+	buffer   []byte // for one chunk at a time
 }
 
 // table is what the index says of one track.
@@ -69,9 +69,9 @@ func (r *runs) lengthenLast(by int64) error {
 	return nil
 }
 
-func newMovie(w io.WriterAt, tracks []*track) *movie {
+func newMovie(tracks []*track) *movie {
 	const perTrack, perSlot, perSample = 2048, 64, 16
-	m := &movie{w: w, dataFrom: int64(len(fileType))}
+	m := &movie{dataFrom: int64(len(fileType))}
 	for _, t := range tracks {
 		m.tracks = append(m.tracks, &table{track: t})
 		m.dataFrom += perTrack
@@ -90,7 +90,7 @@ func newMovie(w io.WriterAt, tracks []*track) *movie {
 
 // add writes a track's next slot. Browsers play a file's sound without a break, whatever its timestamps
 // say, so a gap in the sound is filled with silence. Across a gap in the pictures the last one stays.
-func (m *movie) add(t *table, e entry, segment []byte) error {
+func (m *movie) add(w io.Writer, t *table, e entry, segment []byte) error {
 	var samples []cmaf.Sample
 	var err error
 	switch {
@@ -115,9 +115,9 @@ func (m *movie) add(t *table, e entry, segment []byte) error {
 		t.duration += skipped
 	}
 	t.next, t.chunks = e.decodeTime, append(t.chunks, chunk{m.end, len(samples), t.init})
-	var data []byte
+	m.buffer = m.buffer[:0]
 	for _, s := range samples {
-		data, t.sizes = append(data, s.Data...), append(t.sizes, uint32(len(s.Data)))
+		m.buffer, t.sizes = append(m.buffer, s.Data...), append(t.sizes, uint32(len(s.Data)))
 		if s.Sync {
 			t.keys = append(t.keys, uint32(len(t.sizes)))
 		}
@@ -127,7 +127,7 @@ func (m *movie) add(t *table, e entry, segment []byte) error {
 		t.shown = max(t.shown, t.duration+offset+s.Duration)
 		t.next, t.duration = t.next+s.Duration, t.duration+s.Duration
 	}
-	n, err := m.w.WriteAt(data, m.end)
+	n, err := w.Write(m.buffer)
 	m.end += int64(n)
 	return err
 }
@@ -141,17 +141,16 @@ func (t *table) silence(e entry) ([]cmaf.Sample, error) {
 	return slices.Repeat([]cmaf.Sample{{Duration: t.frameTicks, Offset: init.Delay - init.Edit, Sync: true, Data: frame}}, int(t.frames(e))), nil
 }
 
-// finish writes all that comes before the samples.
-func (m *movie) finish() error {
+// head returns all that comes before the samples, once they have been added.
+func (m *movie) head() ([]byte, error) {
 	moov, err := m.index()
 	if err != nil {
-		return err
+		return nil, err
 	}
 	spare := m.dataFrom - int64(len(fileType)+len(moov)) - cmaf.MinHeaderSize
 	if spare < 0 {
-		return errors.New("the segments hold more samples than their playlist allows")
+		return nil, errors.New("the segments hold more samples than their playlist allows")
 	}
 	mdat := be.AppendUint64([]byte("\x00\x00\x00\x01mdat"), uint64(m.end-m.dataFrom))
-	_, err = m.w.WriteAt(slices.Concat([]byte(fileType), moov, box("free", make([]byte, spare)), mdat), 0)
-	return err
+	return slices.Concat([]byte(fileType), moov, box("free", make([]byte, spare)), mdat), nil
 }

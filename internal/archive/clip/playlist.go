@@ -1,7 +1,6 @@
 package clip
 
 import (
-	"errors"
 	"fmt"
 	"path"
 	"strconv"
@@ -20,8 +19,6 @@ type entry struct {
 	gap        bool       // a slate counts as the gap that it covers
 	late       *late.Name // if it was a gap, and late copies have made it whole: the first of those
 }
-
-var errOnAir = errors.New("the end of the range has not been published yet")
 
 // readPlaylist reads a recording's media playlist. The usual libraries refuse a media sequence over
 // 31 bits, which short segments counted from 1970 have.
@@ -53,5 +50,5 @@ func readPlaylist(text string) (entries []entry, err error) {
 			return nil, fmt.Errorf("%.80q is not from a playlist of this origin: %w", line, err)
 		}
 	}
-	return nil, errOnAir
+	return nil, ErrUnpublished
 }

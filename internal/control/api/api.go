@@ -29,9 +29,10 @@ const Path = "/v1/"
 
 // Server answers the API at one member.
 type Server struct {
-	// AskStore and AskEnds may be set before the first call.
-	AskStore AskStore
-	AskEnds  AskEnds
+	// AskStore, AskEnds and AskHealth may be set before the first call.
+	AskStore  AskStore
+	AskEnds   AskEnds
+	AskHealth AskHealth
 	// Loads is to be given nodes' reports. Until it has any, channels are placed by their bookings alone, and none is refused for lack of room.
 	Loads *load.Tracker
 
@@ -81,6 +82,7 @@ type reply struct {
 	status   int // 0 for 200
 	body     any
 	etag     string
+	location string // of a redirect
 	stage    state.Stage
 	revision uint64 // of the change that the call made
 	// tagWithRevision says that the ETag is the revision at which the change commits.
@@ -155,6 +157,9 @@ func (r reply) write(w http.ResponseWriter, hideSecrets bool) {
 	}
 	if r.etag != "" {
 		w.Header().Set("ETag", `"`+r.etag+`"`)
+	}
+	if r.location != "" {
+		w.Header().Set("Location", r.location)
 	}
 	if r.stage != "" {
 		w.Header().Set(StageHeader, string(r.stage))

@@ -178,6 +178,31 @@ paths:
       parameters: [*dryRun, *key, {name: at, in: query, description: The default is now, schema: *time}]
       responses: *done
 
+  /v1/channels/{name}/clip:
+    parameters: [*name]
+    get:
+      summary: Export the whole segments that overlap a range as one MP4 file, clear and with no blackout.
+      description: >
+        A member redirects to a packager, which takes the same call and credential. Neither needs a quorum. The packager waits for an end
+        that is up to 10 minutes ahead. A clip is at most 15 minutes long, and a packager has at most 16 under way, of which 8 are one user's.
+      x-role: operator
+      parameters:
+        - {name: start, in: query, required: true, description: RFC 3339 or POSIX seconds, schema: {type: string}}
+        - {name: end, in: query, required: true, description: RFC 3339 or POSIX seconds, schema: {type: string}}
+        - {name: video, in: query, description: A track's name. The default has the highest bitrate., schema: {type: string}}
+        - {name: audio, in: query, explode: false, description: Tracks' names. The default is all of them., schema: {type: array, items: {type: string}}}
+      responses:
+        "200":
+          description: The file, from a packager
+          headers:
+            Lockstep-Clip: {description: "JSON with the file's tracks, start, end, bytes, gaps and late copies", schema: {type: string}}
+          content: {video/mp4: {}}
+        "307": {description: Ask the packager in Location.}
+        "410": {description: Part of the range has expired or has been taken down.}
+        "422": {description: "The range is too long, too far ahead or all gaps; or a track is unknown or changes its codec."}
+        "504": {description: The end was still not published 30 s after it was due.}
+        <<: *failures
+
   /v1/ladders:
     get:
       summary: Read every ladder.

@@ -23,7 +23,8 @@ func TestEachCallNeedsItsRole(t *testing.T) {
 	store := user{c.members[0], "a-store-0", "store"}
 	for _, r := range routes {
 		request := r.method + " " + strings.NewReplacer("{name}", "x", "{event}", "1").Replace(r.path)
-		if (r.method == http.MethodGet) != (r.role == pki.Reader) {
+		readsOnlyThePlan := r.method == http.MethodGet && r.path != "/v1/channels/{name}/clip" // a clip is clear media
+		if readsOnlyThePlan != (r.role == pki.Reader) {
 			t.Errorf("%s has the role %s", request, r.role)
 		}
 		for role, u := range map[pki.Role]user{pki.Store: store, pki.Reader: c.reader(), pki.Operator: c.operator()} {

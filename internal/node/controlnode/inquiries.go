@@ -42,6 +42,12 @@ func (n *Node) askStore(ctx context.Context, name string) map[string]draft.Store
 	return says
 }
 
+// askHealth is the API's AskHealth.
+func (n *Node) askHealth(ctx context.Context, name string) error {
+	_, err := raftlog.Call(ctx, n.client, http.MethodGet, name, "/healthz", nil)
+	return err
+}
+
 // EndsPath is where a store says where some channels end.
 const EndsPath = "/ends"
 

@@ -59,7 +59,7 @@ func newMember(n *Node) (m *member, err error) {
 	}
 	m.api = api.New(m.state, m.Member, time.Now)
 	m.loads = m.api.Loads
-	m.api.AskStore, m.api.AskEnds = n.askStore, n.askEnds
+	m.api.AskStore, m.api.AskEnds, m.api.AskHealth = n.askStore, n.askEnds, n.askHealth
 	m.followers = follower.Server{Member: m.Member, Source: m.state, Fork: m.saveFork}
 	return m, nil
 }

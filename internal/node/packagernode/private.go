@@ -10,6 +10,7 @@ import (
 	"golang.org/x/net/netutil"
 
 	"lockstep/internal/archive"
+	"lockstep/internal/archive/clipapi"
 	"lockstep/internal/base/monitor"
 	"lockstep/internal/node/controlnode"
 	"lockstep/internal/packager"
@@ -69,6 +70,7 @@ func (n *node) servePrivate(ctx context.Context, listener net.Listener) error {
 	mux := http.NewServeMux()
 	mux.Handle("GET /archive/", n.forArchiveReaders(n.archive.Handler()))
 	mux.Handle("GET "+manifest.RecordingsPath, pki.Allow(n.origin.Recordings(), pki.Operator))
+	mux.Handle(clipapi.Pattern, n.newClipServer())
 	mux.Handle(link.Path, pki.Allow(n.proxies, pki.Packager))
 	channel := func(name string) *config.Channel { return n.config.Current().Channel(name) }
 	mux.Handle(segments.ProxyPattern, pki.Allow(n.unlessTakenDown(n.reader.Proxies(channel)), pki.Packager))

@@ -2,6 +2,7 @@ package origin
 
 import (
 	"net/http"
+	"net/url"
 	"strconv"
 	"strings"
 
@@ -10,27 +11,47 @@ import (
 	"lockstep/internal/plan/config"
 )
 
-// Recordings returns the handler for manifest.RecordingsPath. It serves ranges as the archives have them: clear, and with
+// Recordings is the handler for manifest.RecordingsPath. It serves ranges as the archives have them: clear, and with
 // no blackout. So the caller must admit only those who may read the archives. No viewer's request reaches it.
-func (o *Origin) Recordings() http.Handler {
+type Recordings struct {
+	origin *Origin
+	output *output
+}
+
+// Recordings returns the origin's.
+func (o *Origin) Recordings() Recordings {
 	out := &output{Output: config.Output{Name: manifest.AsRecorded}, now: o.options.Now}
 	out.whenLicensed = out
-	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		rest := strings.TrimPrefix(r.URL.Path, manifest.RecordingsPath)
-		if rest == "" {
-			return // which tells a client that it is admitted
-		}
-		later := make(awaited, 1)
-		response := o.serveIn(out, []byte(rest), &web.Request{Query: []byte(r.URL.RawQuery), Arrived: o.options.Now().Mono}, later)
-		if response.Status == web.Later.Status {
-			response = <-later
-		}
-		w.Header().Set("Content-Type", response.Type)
-		w.Header().Set("Content-Length", strconv.Itoa(len(response.Body)))
-		w.Header().Set("Cache-Control", web.Unstorable)
-		w.WriteHeader(response.Status)
-		_, _ = w.Write(response.Body)
-	})
+	return Recordings{o, out}
+}
+
+// Get answers for a URL. The body is shared with other readers.
+func (rs Recordings) Get(u *url.URL) web.Response {
+	o, later := rs.origin, make(awaited, 1)
+	rest := strings.TrimPrefix(u.Path, manifest.RecordingsPath)
+	response := o.serveIn(rs.output, []byte(rest), &web.Request{Query: []byte(u.RawQuery), Arrived: o.options.Now().Mono}, later)
+	if response.IsLater() {
+		return <-later
+	}
+	return response
+}
+
+func (rs Recordings) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	if r.URL.Path == manifest.RecordingsPath {
+		return // which tells a client that it is admitted
+	}
+	response := rs.Get(r.URL)
+	w.Header().Set("Content-Type", response.Type)
+	w.Header().Set("Content-Length", strconv.Itoa(len(response.Body)))
+	w.Header().Set("Cache-Control", web.Unstorable)
+	w.WriteHeader(response.Status)
+	_, _ = w.Write(response.Body)
+}
+
+// IsNotYet reports whether an answer, by its status and text, refuses a range only because that has not begun.
+func IsNotYet(status int, cause string) bool {
+	is := func(r web.Response) bool { return status == r.Status && cause == strings.TrimSpace(string(r.Body)) }
+	return is(notYet) || is(offAir)
 }
 
 // isAsRecorded reports whether the request came through Recordings.
