@@ -94,7 +94,7 @@ its figures are of that day too. The [manual](../README.md#manual) has today's p
 | [truthful-manifests](truthful-manifests.md) | Manifests describe the real codecs, languages, peaks and init segments. HLS has no discontinuity at a change of init. | |
 | [order-of-adaptation-sets](order-of-adaptation-sets.md) | An MPD lists first the sets that every player keeps, since dash.js finds its own by place. | |
 | [parts](parts.md) | A part is a small slot, joined only in the origin. hls.js is 1.6 s behind the source. | Its costs, by cost-of-a-part |
-| [lost-parts](lost-parts.md) | A part that every encoder has gone past is a gap half a part after its end, so players do not stall. | |
+| [lost-parts](lost-parts.md) | A lost part keeps its segment's deadline. A shorter one spared players a stall, and made avoidable gaps. | |
 | [cost-of-a-part](cost-of-a-part.md) | A segment's parts share an upload, and small live fetches share a request. Parts cost about twice what none do. | |
 | [event-loop](event-loop.md) | Our own event loop serves viewers: three times `net/http`'s playlists, and under 1 KiB for a held reload. | Its leaving TLS to `net/http`, by viewers-tls |
 | [viewers-tls](viewers-tls.md) | TLS and HTTP/2 run in the loop too, at 2.7 times the playlists, and a door refuses handshakes that would make others late. | |

@@ -1,4 +1,4 @@
-# A lost part is given up before players run dry
+# A lost part keeps its segment's deadline
 
 ## The problem
 
@@ -13,20 +13,32 @@ Players hold 1.5 s. A drop of 200 ms at all sites stalled hls.js for 1.5 s, and 
 | A hold-back of 4 s | Not built. It gives up most of what parts are for. |
 | A short deadline for every part | Not built. An encoder or a source that pauses for a second would then make gaps. |
 | A short deadline once every encoder has gone on to a later part: one part | hls.js did not stall. Shaka waited for under 0.1 s. A playlist rested 1.13 s for a part that was never sent. |
-| **The same, with half a part** | Chosen, for the margin on a busy machine. |
+| The same, with half a part | Built, for the margin on a busy machine, and undone: it made avoidable gaps. Commit `0f6fca83` has its last form. |
+| **The segment's deadline** | Chosen. Players [stall](bugs/lost-part-stalls-players.md), and promise 4 holds. |
 
-The missing fact was that an encoder has *skipped* a part, and is not merely late with it. A store notes that when a later part begins on time, after a break of at most two.
-It also needs its encoder not to list the part as pending, no upload of it under way, no refusal, and to have run throughout. All three sites must say so, or two if the third has been down for 10 s.
+## Why the short deadline failed
 
-## What it gives up
+Promise 4 allows a copy 1.5 segments. We took a later part's upload for proof that an encoder had skipped the earlier one. A second reader saw that an outside encoder may still send it,
+so the rule was narrowed to Lockstep's own encoder, which reports what it owes. That was a wrong guess too: a part that is not owed may still come.
 
-Promise 4 allowed a copy 1.5 segments. Suppose that all three encoders send a part's successor, and one sends the part itself a second later. The first version made that a gap and a late copy.
-Until that second is over, no node can tell this run from one in which the part never comes, and by then players have stalled. So no rule serves both.
-A second reader chose the promise. The short deadline now goes only for encoders that report what they still owe, so a lost part of outside encoders still stalls players.
+- The synthetic encoder completes a part when its frames come late.
+- A feed's encoder fills parts in from its backup input, out of a delay line.
+- A peer's "no copy" before the deadline may only mean that its first copy was short.
+- A site that has been out of reach for 10 s may be back, with the part, before the deadline.
 
-Players still stall if the source stops for over two parts, or if a site that is up has no input, since that site has skipped nothing.
+One simulator test ran on three builds, with each fault at eight moments of a segment. The figures are the runs that had a gap.
 
-## Tests
+| What happens to 200 ms of frames | Short deadline | `01d3ce3` | Now |
+|---|---|---|---|
+| They are 900 ms late at every site | 8 | 0 | 0 |
+| Two sites lose them, and they are 900 ms late at the third | 7 | 0 | 0 |
+| Two lose them, and the third returns 1.2 s later from a partition of 15 s | 8 | 0 | 0 |
+| Two lose them, and the third's encoder is cut off for 700 ms | 0 | 0 | 0 |
 
-`TestAPartThatEverySiteLostIsListedBeforePlayersRunDry` in the simulator, and `TestPlayersCrossALostPartAndABlackoutOnTheSlate` in a browser.
-The simulator's judge of avoidable gaps is unchanged.
+No judge was given an excuse for the rule, but the simulator's did not object to these runs. It judges a gap when that is first voted for, by the copies and links of that moment.
+So `TestAPartThatASiteHasByTheDeadlineIsNoGapThoughLaterOnesCameFirst` plays the first three rows, and looks at what was published.
+
+## What could still be done
+
+An early gap is safe only if all three sites are in reach, and each passes on its encoder's word that it can never make the part. Only a feed's encoder with no backup input could give that word.
+It would need a field in progress reports and one between stores, and the simulator runs no such encoder. It has not been built.

@@ -70,7 +70,6 @@ func (s *Store) trackFor(of *slots.Track) *track {
 // decided, or leads to a gap.
 func (ch *channel) openExpired() {
 	ch.supply.OpenText()
-	ch.supply.OpenSkipped()
 	due := ch.OverdueBelow()
 	from := max(ch.opened, ch.LowWatermark.Below)
 	if due <= from {

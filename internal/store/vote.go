@@ -151,7 +151,6 @@ func (t *track) scene(sp *slots.Span) policy.Scene {
 		}
 	}
 	t.supply.HurryText(sp, &scene)
-	t.supply.HurryPart(sp, &scene)
 	if scene.Own == policy.Missing || scene.Subtitles || sp.Val.Mine().Stage >= paxos.NoCopy {
 		scene.Statuses = t.supply.Statuses(sp.From)
 		scene.LiveIsLate = scene.Overdue && !scene.Aged && !scene.Unpaired && ch.supply.LiveIsLate()

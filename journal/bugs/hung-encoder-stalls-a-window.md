@@ -1,4 +1,4 @@
-# With one encoder hung and another site down, a short restart of the third encoder stalls live for a window
+# With one encoder hung and another site down, a short restart of the third encoder stalls live for a window (open)
 
 **Found by** a model-run record of clients' requests, in 5 of 5 runs. The third encoder was away for 7 s, and lag reached 18.5 s. `start=` playlists waited until the hung encoder returned. Nothing was lost.
 
@@ -17,9 +17,20 @@ But a hung encoder looks like one that is cut off, and that one keeps everything
 
 Lost media is worse than lateness, so the change was taken out. It also widened [another hole](returning-store-passes-for-punctual.md).
 
-**Fix.** The same, with two limits. The store waits 4 s, which is all that promise 5 leaves. And it does so only for the one silent encoder among the sites in reach: in all three runs above, two were silent.
-What the encoder sends afterwards is now kept as [late copies](../late-copies.md), so no media is lost.
+**Tried again, and undone.** The store waited 4 s, and passed over only a lone silent encoder, whose media was then kept as [late copies](../late-copies.md). Commit `dcd68be3` has the code.
+That broke the promise that such slots are gaps only after the encoder's `keep`, or after `wait_for_site`. In the simulator, one site was down, the second's encoder was cut off,
+and the third's was away for 14 s. Four slots of five tracks were at stake. A paused encoder gave the same gaps.
 
-**Cost.** With a site down, an encoder that is cut off for over 4 s longer than the other has gaps in the live window, where live used to wait for it.
+| The silent encoder returns after the third by | With the change | On `01d3ce3` | Now |
+|---|---|---|---|
+| 3 s | No gap; live after 3.3 s | No gap; 3.2 s | No gap; 3.3 s |
+| 4.6 s | 20 gaps; 4.3 s | No gap; 4.8 s | No gap; 4.9 s |
+| 30 s | 20 gaps; 4.3 s | No gap; 13.1 s | No gap; 13.1 s |
 
-**Test.** `TestAHungEncoderHoldsUpNoLiveSlotOnceAPunctualOneIsBack` fails without the fix. `TestASilentEncoderKeepsLateSlotsWhileItMayFollowOrTheyHoldUpNoWindow` and `TestTwoSilentEncodersKeepTheirLateSlots` hold its limits.
+**It may be a limit.** Nobody else has checked this argument. Take two runs: in one the silent encoder returns after 30 s with every slot, and in the other it never does.
+Until then every node sees the same. Knowing that its host still answers would not help, since a paused encoder finds its frames in its socket.
+In the first run those slots must be filled in. In the second, promise 5 wants the slots after them listed while they are still in the window, which needs them to be gaps, and a gap is final.
+A [short window](../short-window.md) cannot pass them: after a pause that is shorter than the window, it would drop entries that viewers have seen.
+
+**Test.** `TestAHungEncoderHoldsUpNoLiveSlotOnceAPunctualOneIsBack` is marked. `TestALoneSilentEncoderFillsInTheSlotsForWhichNoneWasOnTime` fails with the second change,
+and `TestASilentEncoderKeepsLateSlotsWhileItMayFollowOrTheyHoldUpNoWindow` with the first.

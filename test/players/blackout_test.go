@@ -10,6 +10,7 @@ import (
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/operator/local"
 	"lockstep/internal/plan/config"
+	"lockstep/test/openbug"
 	"lockstep/test/players/audience"
 	"lockstep/test/rig"
 )
@@ -43,7 +44,7 @@ func TestPlayersCrossALostPartAndABlackoutOnTheSlate(t *testing.T) {
 	h.seat(h.Viewers(0), players...)
 	lost := h.drop(200*time.Millisecond, local.SiteNames[:]...)
 	h.watchThrough(lost + 1)
-	// Shaka may wait a moment at the lost part, whose preload hint fails. A segment's deadline would stall it for over 2 s.
+	stall := openbug.Expect(t, "lost-part-stalls-players", "at the lost part")
 	waits := map[string]int{}
 	for i, v := range h.viewers {
 		var record audience.Record
@@ -51,7 +52,7 @@ func TestPlayersCrossALostPartAndABlackoutOnTheSlate(t *testing.T) {
 		e := record.Judge(audience.Rate)
 		waits[players[i].Name] = e.Waits
 		if e.Stall > time.Second {
-			t.Errorf("%s stalled for %v at the lost part", players[i].Name, e.Stall)
+			stall.Errorf("%s stalled for %v at the lost part", players[i].Name, e.Stall)
 		}
 	}
 	h.watchThrough(max(h.now(), from+2))

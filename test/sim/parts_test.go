@@ -34,6 +34,7 @@ func TestAPartThatEverySiteLostIsListedBeforePlayersRunDry(t *testing.T) {
 	for _, dead := range []int{0, 1} {
 		t.Run(fmt.Sprint(dead, " sites down"), func(t *testing.T) {
 			t.Parallel()
+			stall := openbug.Expect(t, "lost-part-stalls-players", "players ran dry")
 			r := play(1, traceOf(1), func(w *world) {
 				buildChannels(w, 6, 4, 1)
 				if dead > 0 {
@@ -44,8 +45,12 @@ func TestAPartThatEverySiteLostIsListedBeforePlayersRunDry(t *testing.T) {
 				for range 8 { // at different moments of a part
 					w.after(200*ms, each(w.sites[:], func(s *site) func() { return add(&s.input.dropped[0], 1) }))
 					w.observe()
-					if lag := w.lagsIn(4070 * ms).worst(); lag > time.Second {
-						t.Errorf("a part was listed %v after its end", lag)
+					lag := w.lagsIn(4070 * ms).worst()
+					if lag > time.Second {
+						stall.Errorf("players ran dry: a part was listed %v after its end", lag)
+					}
+					if w.trailing() > time.Second {
+						t.Errorf("past the part's deadline, playlists still trail by %v", w.trailing())
 					}
 				}
 			})

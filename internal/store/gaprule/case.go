@@ -4,7 +4,7 @@
 // Verdict says "wait until" or "give up", and why. Routes play no part: a site that is slow, ejected or suspected
 // is waited for as any other. The rule has three parts:
 //
-//  1. If all three sites lack a slot, it is a gap at the deadline. A part that their encoders have skipped is one sooner.
+//  1. If all three sites lack a slot, it is a gap at the deadline.
 //  2. If a healthy pair lacks a live slot, the third site has one last deadline, whatever delays it.
 //  3. Otherwise media wins, for as long as a site is waited for.
 //
@@ -38,7 +38,6 @@ type Slot struct {
 	Late       time.Duration // the source's time since its end
 	Overdue    bool          // the deadline has passed
 	OverdueFor time.Duration
-	Skipped    bool // it is a part that this site's encoder has gone past, and that ended half a part ago at every site
 	Aged       bool // no live manifest waits for it: it has left the window, or had before this site and a peer met
 	Unpaired   bool // it began before this site was well in touch with any peer
 	Overloaded bool // every pair of sites has one that is short of processors

@@ -70,7 +70,7 @@ func (j *judge) gap() (Reason, bool) {
 	switch {
 	case j.MediaExpected:
 		return MediaExpected, false
-	case !j.Overdue && !j.Subtitles && !j.skippedEverywhere():
+	case !j.Overdue && !j.Subtitles:
 		return BeforeDeadline, false
 	case j.CuesDue:
 		return CuesDue, false
@@ -87,16 +87,6 @@ func (j *judge) gap() (Reason, bool) {
 		}
 	}
 	return NoSecondSite, false
-}
-
-// skippedEverywhere reports whether a part need not wait for the deadline: every site that is not presumed down has said "no copy".
-func (j *judge) skippedEverywhere() bool {
-	for _, site := range j.others() {
-		if !j.Sites[site].hasNoCopy() && j.Peers[site] != PresumedDown {
-			return false
-		}
-	}
-	return j.Skipped
 }
 
 // gapReason allows for a site that has come back since it was given up.

@@ -8,8 +8,6 @@ const (
 	LiveSteps, OldSteps = 4096, 512
 	// MaxDropOut is the most slots in a row that a site may miss without its counting as an outage.
 	MaxDropOut = 5
-	// HeldParts is how many parts a low-latency player stays behind the newest.
-	HeldParts = 3
 	// OldRanges is how many of a track's old ranges are in play at once. The rest cost nothing.
 	OldRanges = 16
 	// maxBackOff bounds how many times longer a site waits before it leads again. The wait grows so that

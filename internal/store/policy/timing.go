@@ -81,9 +81,6 @@ const (
 	// TextGrace is how long after its pictures and sound a slot waits for subtitles, if the last slot's came in time.
 	TextGrace = 100 * time.Millisecond
 
-	// Overtake is how long after a later part has begun an earlier one may still begin, on another connection.
-	Overtake = 100 * time.Millisecond
-
 	// StepIn is how long after a sender's offer the third site, if it is on standby, waits for the receiver's.
 	StepIn = 100 * time.Millisecond
 	// RetryFetch spaces the attempts to get one slot's bytes from one site.
@@ -138,8 +135,6 @@ const (
 	// Comeback is how long after a start, or after two sites meet, live slots wait for copies that encoders have kept.
 	// It leaves their gaps time to be listed within 5 s.
 	Comeback = 3500 * time.Millisecond
-	// FollowWithin is the same for a lone silent encoder, after another site's has come back. The stores are in touch already, so a gap needs less time.
-	FollowWithin = 4 * time.Second
 
 	// RecoverAfter is how long nobody must have had anything to add before a recovery ends.
 	RecoverAfter = 3 * time.Second

@@ -7,7 +7,6 @@ import (
 
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/outcome"
-	"lockstep/internal/protocol/wire"
 	"lockstep/internal/store/policy"
 	"lockstep/internal/store/slots"
 )
@@ -75,19 +74,4 @@ func (t *Track) relieved(sp *slots.Span) bool {
 	c := ch.encodersCase(ch.Slot(), &sp.Val)
 	_, pending := c.OnTimeSites()
 	return ch.progressSource.reliefFor >= ch.Cluster.WaitForSite && pending == 0
-}
-
-// leftBehind reports whether a late range holds up the live window for this site's silent encoder alone, though another has been back for
-// so long that this one would have followed. Two that are silent at once are probably cut off or starved, and keep everything.
-func (t *Track) leftBehind(sp *slots.Span) bool {
-	ch := t.ch
-	if ch.progressSource.reliefFor < policy.FollowWithin || sp.From < ch.LiveFrom() {
-		return false
-	}
-	for _, p := range ch.MembershipAt(sp.From).Peers {
-		if p.Live() && ch.StatedBy(p).Encoder != wire.EncoderOnTime {
-			return false
-		}
-	}
-	return true
 }

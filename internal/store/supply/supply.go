@@ -53,7 +53,6 @@ type Track struct {
 	begun       timeline.Slot // the last slot whose upload began on time
 	delivered   timeline.Slot
 	deliveredAt time.Duration // running time; when delivered last rose
-	passed      [8]passing    // by slot number, modulo their count
 	incompletes incompletes
 	subtitled   subtitled
 }
@@ -111,7 +110,7 @@ func (t *Track) Supply(sp *slots.Span) policy.Supply {
 		return policy.Withheld
 	case pending || t.Uploading(sp.From, sp.To):
 		return policy.Arriving
-	case late >= ch.Deadline() && (ch.spokeOf(sp) || gone), sp.From == last && t.skips(last):
+	case late >= ch.Deadline() && (ch.spokeOf(sp) || gone):
 		return policy.Missing
 	}
 	return policy.Expected
@@ -126,10 +125,7 @@ func (ch *Channel) ShortFrom() time.Duration { return -ch.Cfg.Duration() / 4 }
 // A store that is just back does not speak for its progress source: if two others are healthy, they do without its word.
 func (t *Track) passedOver(sp *slots.Span) bool {
 	ch := t.ch
-	if !ch.progressSourceSilent(false) || ch.Clock.JustBack() || ch.AllOverloaded(sp.From) {
-		return false
-	}
-	if ch.Late(sp.From) >= outcome.PauseSlots*ch.Segment && !t.leftBehind(sp) {
+	if !ch.progressSourceSilent(false) || ch.Clock.JustBack() || ch.Late(sp.From) >= outcome.PauseSlots*ch.Segment || ch.AllOverloaded(sp.From) {
 		return false
 	}
 	c := ch.encodersCase(sp.From, &sp.Val)

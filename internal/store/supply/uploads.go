@@ -36,7 +36,6 @@ func (t *Track) NoteBegun(n timeline.Slot) {
 		t.ch.resendingUntil = t.ch.Clock.Now.Mono + policy.Deadline(t.ch.Segment)
 	}
 	if n >= t.ch.Slot()-2 && t.inStep(n) {
-		t.notePassed(n)
 		t.begun = n
 		t.noteSubtitles(n)
 	}
