@@ -68,6 +68,8 @@ func (c *recoverCmd) printRebuilt(done controlnode.Recovered) {
 	switch {
 	case done.From != "":
 		fmt.Printf("control log: the newest whole state is at %s: revision %d or later, of generation %d\n", done.From, done.Base.Revision, done.Base.Generation.Number)
+	case done.Newest.Revision > 0 && done.OnlyEncoders:
+		fmt.Printf("control log: only encoders have the plan, so the channels that they lack are taken from %s, which must be the newest\n", c.path())
 	case done.Newest.Revision > 0:
 		fmt.Println("control log: no member or archive has the whole state, so its history is lost")
 	default:
@@ -85,7 +87,7 @@ func (c *recoverCmd) printRebuilt(done controlnode.Recovered) {
 			max(done.Base.Revision, done.Newest.Revision))
 	}
 	if len(done.Behind) > 0 {
-		fmt.Printf("control log: earlier changes may be lost too in these groups, of which no node has followed that far: %s\n", strings.Join(done.Behind, ", "))
+		fmt.Printf("control log: earlier changes may be lost too in these groups, of which no node has a whole share that new: %s\n", strings.Join(done.Behind, ", "))
 	}
 	if len(done.Silent) > 0 {
 		fmt.Printf("control log: these have not told their shares: %s\n", strings.Join(done.Silent, ", "))

@@ -12,19 +12,31 @@ import (
 	"lockstep/internal/plan/document"
 )
 
-// Shares are the whole shares of some stores and packagers.
+// Shares are what some nodes have of the plan.
 type Shares struct {
-	Items     []follower.Item
-	Revisions map[string]uint64 // how far each of those nodes had followed
-	Takedowns config.Takedowns  // known from elsewhere, as from the marks in archives
+	Items     []follower.Item          // the whole shares of some stores and packagers
+	Revisions map[string]uint64        // how far each of those nodes had followed
+	Partial   map[string]follower.Copy // by node; see partialShare
+	Takedowns config.Takedowns         // known from elsewhere, as from the marks in archives
 }
 
-// Recover is Adopt for whole shares, which also tell by what they lack.
+// Recover is Adopt for shares, which also tell by what they lack.
 func Recover(s *state.State, shares Shares, since uint64, who string, now time.Time) (*state.Change, error) {
+	partial, err := readPartial(shares, since)
+	if err != nil {
+		return nil, err
+	}
+	shares.Items = slices.Clone(shares.Items)
+	for _, p := range partial {
+		shares.Items = append(shares.Items, p.news()...)
+	}
 	d := New(s, who, now)
-	_, err := d.adopt(shares.Items, since, false)
+	_, err = d.adopt(shares.Items, since, false)
 	if err == nil {
 		err = d.adoptDeletions(shares, since)
+	}
+	if err == nil && len(partial) > 0 {
+		err = d.adoptAbsences(partial)
 	}
 	for _, t := range shares.Takedowns {
 		if !s.Takedowns(t.Channel).Value.Has(t) && !slices.Contains(d.change.Takedowns, t) {
@@ -68,18 +80,24 @@ func (d *Draft) adoptDeletions(shares Shares, since uint64) error {
 			return fmt.Errorf("channel %s: %w", record.Name, err)
 		}
 		recorded, ended := d.endedByNow(old, record)
-		switch {
-		case ended == nil && heard[ch.Group]:
-			d.putDeleted(old, ch, record.Removals)
-			d.note("delete", document.Channel, record.Name, "")
-		case ended != nil && allHeard:
-			e := &edit{record: record, next: *recorded, was: ch, is: ended}
-			d.complete(e, old, old)
-			d.change.Channels = append(d.change.Channels, &e.next)
-			d.note("archive", document.Channel, record.Name, recorded.Keys)
+		if ended == nil && heard[ch.Group] || ended != nil && allHeard {
+			d.putInactive(old, &edit{record: record, was: ch, is: ended}, recorded)
 		}
 	}
 	return nil
+}
+
+// putInactive archives a channel as recorded, or deletes it if that is nil.
+func (d *Draft) putInactive(nodes *config.Topology, e *edit, recorded *state.Channel) {
+	if recorded == nil {
+		d.putDeleted(nodes, e.was, e.record.Removals)
+		d.note("delete", document.Channel, e.record.Name, "")
+		return
+	}
+	e.next = *recorded
+	d.complete(e, nodes, nodes)
+	d.change.Channels = append(d.change.Channels, &e.next)
+	d.note("archive", document.Channel, e.record.Name, recorded.Keys)
 }
 
 // groupsHeard returns those of which a node had followed past since, and as far as the topology that puts it in the group.

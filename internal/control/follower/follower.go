@@ -40,7 +40,7 @@ type Copy struct {
 	Position chain.Position `json:"position"` // zero if it is borrowed
 	Items    []Item         `json:"items"`
 	// Lent has, by group, the positions of the shares that a borrowed one was made of.
-	Lent map[string]chain.Position `json:"-"`
+	Lent map[string]chain.Position `json:"lent,omitempty"`
 }
 
 // Options is what a Follower or a Witness needs of its node.
@@ -173,15 +173,22 @@ func (f *Follower) Run(ctx context.Context, lender Lender) {
 // stayWith returns why it has left a member.
 func (f *Follower) stayWith(ctx context.Context, member string) error {
 	for wait := false; ; wait = true {
-		at := f.Status().Position
-		a, err := f.ask(ctx, member, request{At: at, Wait: wait})
+		f.mu.Lock()
+		at, lent := f.position, Copy{Lent: f.lent}.Newest()
+		f.mu.Unlock()
+		a, err := f.ask(ctx, member, request{At: at, Lent: lent, Wait: wait})
+		if err == nil && a.Wanted {
+			a, err = f.ask(ctx, member, request{At: at, Lent: lent, Share: new(f.Copy())})
+		}
 		if err == nil && a.Forked {
-			f.Log.Error("this node has followed changes that the control log has lost; only their takedowns and holds will stay")
 			share := f.Copy()
-			a, err = f.ask(ctx, member, request{At: share.Position, Fork: &share.Items})
+			a, err = f.ask(ctx, member, request{At: share.Position, Lent: lent, Fork: &share.Items})
 		}
 		if err != nil {
 			return errors.New(member + ": " + err.Error())
+		}
+		if a.Lost {
+			f.Log.Error("this node had followed changes that the control log has lost, and gives them up")
 		}
 		taken := f.take(at, record{Position: a.Position, Changes: a.Changes})
 		if !taken {
@@ -203,7 +210,7 @@ func (f *Follower) stayWith(ctx context.Context, member string) error {
 func (f *Follower) ask(ctx context.Context, member string, q request) (answer, error) {
 	ctx, cancel := context.WithTimeout(ctx, wholeTimeout)
 	defer cancel()
-	if q.Fork == nil {
+	if q.Fork == nil && q.Share == nil {
 		silent := time.AfterFunc(answerTimeout, cancel)
 		defer silent.Stop()
 		ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotFirstResponseByte: func() { silent.Stop() }})

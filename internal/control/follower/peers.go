@@ -27,6 +27,17 @@ func (c Copy) PositionIn(group string) chain.Position {
 	return c.Position
 }
 
+// Newest returns the furthest that the share has followed the log, for any group.
+func (c Copy) Newest() chain.Position {
+	newest := c.Position
+	for _, lent := range c.Lent {
+		if lent.After(newest) {
+			newest = lent
+		}
+	}
+	return newest
+}
+
 // followPeers takes the changes that were committed while this node was away, for as long as no member can give them.
 // It runs beside the questions to the members, since each silent one holds those up for seconds.
 func (f *Follower) followPeers(ctx context.Context, lender Lender) {

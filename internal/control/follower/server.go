@@ -26,18 +26,24 @@ const (
 // request is what a follower asks a member.
 type request struct {
 	At chain.Position `json:"at"`
+	// Lent is how far a borrowed share, which is at no position, has followed the log. It may be a fork too.
+	Lent chain.Position `json:"lent,omitzero"`
 	// Wait lets the member hold the request until the share changes.
 	Wait bool `json:"wait,omitempty"`
 	// Fork is the follower's whole share, after a member has said that it is of a fork.
 	Fork *[]Item `json:"fork,omitempty"`
+	// Share is the same, after a member has said that it is wanted for a recovery.
+	Share *Copy `json:"share,omitempty"`
 }
 
-// answer brings a follower to a position, or asks for its fork.
+// answer brings a follower to a position, or asks for its share.
 type answer struct {
 	Position chain.Position `json:"position"`
 	Changes  Changes        `json:"changes"`
 	Current  bool           `json:"current,omitempty"` // the member is in touch with a quorum
 	Forked   bool           `json:"forked,omitempty"`
+	Wanted   bool           `json:"wanted,omitempty"`
+	Lost     bool           `json:"lost,omitempty"` // the fork had changes that no recovery has taken
 }
 
 // Member is what a Server needs of a raftlog.Member.
@@ -54,7 +60,8 @@ type Server struct {
 	Source Source
 	// Fork raises the alarm for a share that has changes which the log lacks, and saves its takedowns and holds. The
 	// node gives the share up only after it has succeeded.
-	Fork func(ctx context.Context, node string, items []Item) error
+	Fork   func(ctx context.Context, node string, items []Item) error
+	Shares *Collector // may be nil
 }
 
 // Serve answers the follower at the node with that name.
@@ -72,7 +79,15 @@ func (s Server) Serve(w http.ResponseWriter, r *http.Request, node string) {
 }
 
 func (s Server) answer(ctx context.Context, node string, q request) (answer, error) {
+	wanted := s.Shares != nil && s.Shares.offer(node, q.Share)
+	if wanted {
+		return answer{Wanted: true}, nil
+	}
 	relation := s.Member.Relate(ctx, q.At)
+	if q.At.Revision == 0 && s.Member.Relate(ctx, q.Lent) == chain.Forked {
+		relation, q.At = chain.Forked, q.Lent
+	}
+	var a answer
 	switch {
 	case relation == chain.Ahead:
 		return answer{}, fmt.Errorf("this member has yet to reach revision %d of generation %d", q.At.Revision, q.At.Generation.Number)
@@ -81,13 +96,14 @@ func (s Server) answer(ctx context.Context, node string, q request) (answer, err
 	case relation == chain.Forked && q.Fork == nil:
 		return answer{Forked: true}, nil
 	case relation == chain.Forked:
-		err := s.SaveFork(ctx, node, Copy{Position: q.At, Items: *q.Fork})
+		lost, err := s.SaveFork(ctx, node, Copy{Position: q.At, Items: *q.Fork})
 		if err != nil {
 			return answer{}, err
 		}
+		a.Lost = lost
 	}
 	// A member that has restarted alone has only its last snapshot, which may lack a takedown of long ago.
-	a := answer{Current: s.Member.Current()}
+	a.Current = s.Member.Current()
 	s.Member.View(func(h *chain.History) { a.Position, a.Changes = h.Now, s.Source.Changes(node, 0) })
 	if !a.Current || len(a.Changes.Items) == 0 {
 		return answer{}, errors.New("this member has no quorum, or the log has no plan yet")
@@ -95,15 +111,15 @@ func (s Server) answer(ctx context.Context, node string, q request) (answer, err
 	return a, nil
 }
 
-// SaveFork calls Fork with those of a forked share's items that no recovery has taken, if there are any.
-func (s Server) SaveFork(ctx context.Context, node string, share Copy) error {
+// SaveFork calls Fork with those of a forked share's items that no recovery has taken, and reports whether there are any.
+func (s Server) SaveFork(ctx context.Context, node string, share Copy) (bool, error) {
 	var kept uint64
 	s.Member.View(func(h *chain.History) { kept = h.Kept(node, share.Position) })
 	lost := slices.DeleteFunc(slices.Clone(share.Items), func(item Item) bool { return item.Revision <= kept })
 	if len(lost) == 0 {
-		return nil
+		return false, nil
 	}
-	return s.Fork(ctx, node, lost)
+	return true, s.Fork(ctx, node, lost)
 }
 
 func (s Server) changes(ctx context.Context, node string, q request) (answer, error) {

@@ -18,7 +18,7 @@ import (
 	"lockstep/internal/transport/pki"
 )
 
-// serveFollower takes a fork only from a store or packager. Other nodes' shares have nothing that those lack, and outside
+// serveFollower takes a fork only from a store or packager. Other nodes' shares have no takedowns, and outside
 // encoders hold credentials that must not be able to erase a recording or revoke a user.
 func (m *member) serveFollower(w http.ResponseWriter, r *http.Request) {
 	server, peer := m.followers, pki.Peer(r)
@@ -77,7 +77,7 @@ func (m *member) mergeForkImages(ctx context.Context) error {
 		case chain.Ahead:
 			continue
 		case chain.Forked:
-			err = m.followers.SaveFork(ctx, m.Store, follower.Copy{Position: position, Items: everyItem(fork)})
+			_, err = m.followers.SaveFork(ctx, m.Store, follower.Copy{Position: position, Items: everyItem(fork)})
 		}
 		if err == nil {
 			err = os.Remove(path)

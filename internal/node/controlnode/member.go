@@ -60,7 +60,7 @@ func newMember(n *Node) (m *member, err error) {
 	m.api = api.New(m.state, m.Member, time.Now)
 	m.loads = m.api.Loads
 	m.api.AskStore, m.api.AskEnds, m.api.AskHealth = n.askStore, n.askEnds, n.askHealth
-	m.followers = follower.Server{Member: m.Member, Source: m.state, Fork: m.saveFork}
+	m.followers = follower.Server{Member: m.Member, Source: m.state, Fork: m.saveFork, Shares: new(follower.Collector)}
 	return m, nil
 }
 

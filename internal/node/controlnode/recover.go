@@ -20,7 +20,7 @@ import (
 type Recovery struct {
 	Members []string          `json:"members"`
 	Images  map[string][]byte `json:"images,omitempty"` // by where each came from
-	// File is the operator's cluster file. Its plan is taken only if no member, node or archive has one.
+	// File is the operator's cluster file. Its plan is taken only if no member, store, packager or archive has one.
 	File      *document.File   `json:"file,omitempty"`
 	Removals  []config.Removal `json:"removals,omitempty"`  // taken with File
 	Takedowns config.Takedowns `json:"takedowns,omitempty"` // always taken
@@ -31,27 +31,20 @@ type Recovery struct {
 type Recovered struct {
 	raftlog.Recovered
 	Newest chain.Position `json:"newest"` // of any node's share
-	Silent []string       `json:"silent"` // stores and packagers that did not answer
-	// Behind names the groups for which neither the whole state nor a share reaches Newest.
+	Silent []string       `json:"silent"` // nodes that did not answer
+	// Behind names the groups for which neither the whole state nor a whole share reaches Newest.
 	Behind []string `json:"behind,omitempty"`
 	// Dropped is the revision up to which nodes no longer have every change to archived and deleted channels.
 	Dropped uint64 `json:"dropped,omitempty"`
+	// OnlyEncoders says that no store or packager has a share.
+	OnlyEncoders bool `json:"only_encoders,omitempty"`
 }
 
 func (m *member) recover(ctx context.Context, order Recovery, who string) (Recovered, error) {
-	shares := m.node.gatherShares(ctx)
+	inReach := m.gatherEveryShare(ctx)
 	adopt := func(base chain.Position) ([]byte, map[string]chain.Position, error) {
-		since := base.Revision
-		switch {
-		case base.Generation.Supersedes(shares.newest.Generation):
-			shares.items, shares.itemsFrom, shares.positions = nil, nil, nil // each of those is behind, or will turn up as a fork
-		case m.state.Topology() == nil:
-			since = 0
-		}
-		change, err := draft.Recover(m.state, draft.Shares{Items: shares.items, Revisions: shares.itemsFrom, Takedowns: order.Takedowns}, since, who, time.Now())
-		if errors.Is(err, draft.ErrNotSeeded) && order.File != nil {
-			change, err = draft.Restart(draft.Inheritance{File: order.File, Removals: order.Removals, Takedowns: order.Takedowns}, who, time.Now())
-		}
+		shares := inReach.over(base)
+		change, err := m.firstChange(order, shares, base.Revision, who)
 		if errors.Is(err, draft.ErrNotSeeded) {
 			return nil, nil, errors.New("no member, node or archive has a plan to recover")
 		}
@@ -61,13 +54,35 @@ func (m *member) recover(ctx context.Context, order Recovery, who string) (Recov
 		if change == nil {
 			change = &state.Change{Who: who}
 		}
-		return change.Encode(), shares.positions, nil
+		return change.Encode(), shares.taken(m.node.groupsByNode()), nil
 	}
 	done, err := m.Recover(ctx, raftlog.Recovery{Members: order.Members, Images: order.Images, DryRun: order.DryRun, Adopt: adopt})
 	if err == nil && !order.DryRun && state.Outcome(done.Adopted) != state.Done {
 		err = fmt.Errorf("the log runs again, but what the nodes had beyond it was %s", done.Adopted)
 	}
-	return Recovered{done, shares.newest, shares.silent, m.groupsBehind(shares, done.Base), state.DroppedUpTo(shares.items)}, err
+	shares := inReach.over(done.Base)
+	return Recovered{
+		Recovered: done, Newest: shares.newest, Silent: shares.silent, Behind: m.groupsBehind(shares.gathered, done.Base),
+		Dropped: state.DroppedUpTo(shares.items), OnlyEncoders: shares.onlyEncoders(),
+	}, err
+}
+
+// firstChange returns the new generation's first entry, for a state that has the revisions up to since. It may be nil.
+func (m *member) firstChange(order Recovery, all everyShare, since uint64, who string) (*state.Change, error) {
+	shares := draft.Shares{Items: all.items, Revisions: all.itemsFrom, Partial: all.partial(), Takedowns: order.Takedowns}
+	switch {
+	case m.state.Topology() != nil:
+		return draft.Recover(m.state, shares, since, who, time.Now())
+	case !all.onlyEncoders():
+		return draft.Recover(m.state, shares, 0, who, time.Now())
+	case order.File == nil:
+		return nil, draft.ErrNotSeeded
+	}
+	file, err := draft.OverlayFile(order.File, shares, time.Now())
+	if err != nil {
+		return nil, err
+	}
+	return draft.Restart(draft.Inheritance{File: file, Removals: order.Removals, Takedowns: order.Takedowns}, who, time.Now())
 }
 
 func (m *member) groupsBehind(shares gathered, base chain.Position) []string {

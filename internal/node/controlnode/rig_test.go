@@ -38,7 +38,10 @@ type cluster struct {
 	kept  sync.Map // the Predecessors of those that have one, by name
 }
 
-func start(t *testing.T) *cluster {
+func start(t *testing.T) *cluster { return startFrom(t, file) }
+
+// startFrom takes a text like file.
+func startFrom(t *testing.T, text string) *cluster {
 	t.Parallel()
 	port, reservation, err := local.ReservePorts()
 	must(t, err)
@@ -46,7 +49,7 @@ func start(t *testing.T) *cluster {
 	for i := range everyone {
 		addresses = append(addresses, fmt.Sprint("127.0.0.1:", port+1+i))
 	}
-	c := &cluster{t: t, dir: t.TempDir(), first: fmt.Sprintf(file, addresses...), stops: map[string]func(){}}
+	c := &cluster{t: t, dir: t.TempDir(), first: fmt.Sprintf(text, addresses...), stops: map[string]func(){}}
 	c.known, err = config.Parse([]byte(c.first), c.dir)
 	must(t, err)
 	must(t, pki.Issue(c.known.Credentials, c.known))
@@ -64,6 +67,15 @@ func start(t *testing.T) *cluster {
 }
 
 func (c *cluster) fileOf(name string) string { return filepath.Join(c.dir, name+".yaml") }
+
+func (c *cluster) logOf(name string) string { return filepath.Join(c.dir, name+".log") }
+
+// hasLogged covers the time since the node last started.
+func (c *cluster) hasLogged(name, text string) bool {
+	log, err := os.ReadFile(c.logOf(name))
+	must(c.t, err)
+	return strings.Contains(string(log), text)
+}
 
 func (c *cluster) copyTo(text string, names ...string) {
 	for _, name := range names {
@@ -96,7 +108,12 @@ func (c *cluster) start(names ...string) {
 }
 
 func (c *cluster) run(ctx context.Context, self config.Node, creds *pki.Credentials) error {
-	log := slog.New(slog.DiscardHandler)
+	logFile, err := os.Create(c.logOf(self.Name))
+	if err != nil {
+		return err
+	}
+	defer logFile.Close()
+	log := slog.New(slog.NewTextHandler(logFile, nil))
 	options := controlnode.Options{File: c.fileOf(self.Name), Role: self.Role, Name: self.Name, Log: log}
 	kept, upgraded := c.kept.Load(self.Name)
 	if upgraded {
@@ -107,6 +124,10 @@ func (c *cluster) run(ctx context.Context, self config.Node, creds *pki.Credenti
 		return err
 	}
 	defer n.Wait()
+	if self.Data == "" { // it serves nothing
+		c.nodes.Store(self.Name, n)
+		return nil
+	}
 	listener, err := net.Listen("tcp", self.Address)
 	if err != nil {
 		return err

@@ -39,6 +39,7 @@ type gathered struct {
 	groups    map[string]chain.Position // of items
 	newest    chain.Position
 	silent    []string
+	borrowed  map[string]follower.Copy // by node, of any generation; the fields above take no account of these
 }
 
 // gatherShares asks each store and packager that either the plan or the host's file names.
@@ -67,6 +68,7 @@ func (n *peers) groupsByNode() map[string]string {
 func (n *peers) gather(ctx context.Context, covered func()) gathered {
 	groups := n.groupsByNode()
 	g := gathered{positions: map[string]chain.Position{}, itemsFrom: map[string]uint64{}, groups: map[string]chain.Position{}}
+	g.borrowed = map[string]follower.Copy{}
 	newest, newestAt := map[string]follower.Copy{}, map[string]string{} // by group
 	groupCount := len(slices.Compact(slices.Sorted(maps.Values(groups))))
 	var outside follower.Copy // the newest of a node that is not in the plan
@@ -82,6 +84,9 @@ func (n *peers) gather(ctx context.Context, covered func()) gathered {
 				g.silent = append(g.silent, node)
 			}
 			g.positions[node] = share.Position
+			if len(share.Lent) > 0 {
+				g.borrowed[node] = share
+			}
 			inPlan := isOfPlannedNode(share)
 			if inPlan && share.Position.After(newest[group].Position) {
 				newest[group], newestAt[group] = share, node
