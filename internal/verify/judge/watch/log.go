@@ -75,7 +75,7 @@ func answerOf(r reply, origin int) judge.Answer {
 }
 
 // live records an answer to a request for the live playlist. It also returns the entries that nobody
-// had seen before, unless this is the first answer of all.
+// had seen before, unless they are in the first answer of all, or older. Nobody knows how long ago those were listed.
 func (l *log) live(r reply, origin int, follower bool) (a judge.Answer, fresh []judge.Entry) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -88,7 +88,7 @@ func (l *log) live(r reply, origin int, follower bool) (a judge.Answer, fresh []
 		l.first = a.First
 		return a, nil
 	}
-	return a, l.playlist.Entries[known:]
+	return a, slices.DeleteFunc(slices.Clone(l.playlist.Entries[known:]), func(e judge.Entry) bool { return e.Slot < l.first })
 }
 
 // rewind records an answer to a request with a start.

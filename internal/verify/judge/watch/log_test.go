@@ -1,6 +1,7 @@
 package watch
 
 import (
+	"fmt"
 	"net/http"
 	"testing"
 	"time"
@@ -29,5 +30,27 @@ func TestTheEndIsALaterEditionOfTheLastPlaylist(t *testing.T) {
 	after, _ := l.live(reply{status: http.StatusOK, body: []byte(open + "#EXT-X-ENDLIST\n")}, 0, true)
 	if before.Last != 100 || after.Last != 100 || after.Edition <= before.Edition {
 		t.Errorf("got %+v, and then %+v", before, after)
+	}
+}
+
+// Answers come on many connections, so an earlier window may be taken in after a later one.
+func TestASlotBeforeTheFirstWindowIsNotNewlyListed(t *testing.T) {
+	l := newLog(&judge.Channel{Segment: "2", First: 100, End: judge.Endless, Tracks: []judge.Track{{Rate: "25", Phase: "0", Timescale: 25}}}, 0, false)
+	hear := func(from, to int) []judge.Entry {
+		text := fmt.Appendf(nil, "#EXTM3U\n#EXT-X-TARGETDURATION:2\n#EXT-X-MEDIA-SEQUENCE:%d\n#EXT-X-MAP:URI=\"init.mp4\"\n", from)
+		for n := from; n <= to; n++ {
+			text = fmt.Appendf(text, "#EXTINF:2.000,\n%d.m4s\n", 50*n)
+		}
+		_, fresh := l.live(reply{status: http.StatusOK, body: text}, 0, true)
+		return fresh
+	}
+	hear(112, 121)
+	fresh := hear(111, 120)
+	if len(fresh) > 0 {
+		t.Errorf("these count as newly listed: %+v", fresh)
+	}
+	fresh = hear(114, 123)
+	if len(fresh) != 2 || fresh[0].Slot != 122 {
+		t.Errorf("slots 122 and 123 are new, not %+v", fresh)
 	}
 }
