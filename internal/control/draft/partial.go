@@ -55,7 +55,10 @@ func (p partialShare) knownTo(group string) uint64 {
 func (p partialShare) news() []follower.Item {
 	return slices.DeleteFunc(slices.Clone(p.Items), func(item follower.Item) bool {
 		record := p.decoded.Channels[item.Key]
-		return record != nil && item.Revision <= p.knownTo(record.Group)
+		if record == nil {
+			return state.IsOnlyForRecovery(item) && item.Revision <= p.since
+		}
+		return item.Revision <= p.knownTo(record.Group)
 	})
 }
 

@@ -15,23 +15,23 @@ import (
 // everyShare is what all the nodes in reach have of the plan.
 type everyShare struct {
 	gathered
-	handed map[string]follower.Copy // by encoders and the source
+	diskless []string                 // the encoders and the source
+	handed   map[string]follower.Copy // their shares
 }
 
 // gatherEveryShare hears only the encoders that are nodes of the cluster. An outside encoder's credential has no say in the plan.
 func (m *member) gatherEveryShare(ctx context.Context) (all everyShare) {
-	var diskless []string
 	for _, node := range slices.Concat(m.node.host.Load().Nodes(), m.node.known().Nodes()) {
-		if (node.Role == "encoder" || node.Role == "source") && !slices.Contains(diskless, node.Name) {
-			diskless = append(diskless, node.Name)
+		if (node.Role == "encoder" || node.Role == "source") && !slices.Contains(all.diskless, node.Name) {
+			all.diskless = append(all.diskless, node.Name)
 		}
 	}
 	var asking sync.WaitGroup
 	asking.Go(func() { all.gathered = m.node.gatherShares(ctx) })
-	all.handed = m.followers.Shares.Collect(ctx, diskless)
+	all.handed = m.followers.Shares.Collect(ctx, all.diskless)
 	asking.Wait()
 
-	for _, node := range diskless {
+	for _, node := range all.diskless {
 		share, answered := all.handed[node]
 		if !answered {
 			all.silent = append(all.silent, node)
@@ -83,8 +83,8 @@ func (all everyShare) partial() map[string]follower.Copy {
 	return shares
 }
 
-// taken returns how far a recovery has taken each node's share, so that only later changes are a fork. A silent store or packager has
-// the same share as the rest of its group, and a silent encoder may have channels of any group.
+// taken returns how far a recovery has taken each node's share, so that only later changes are a fork. A store or packager that was silent, or
+// catches up meanwhile, has the same share as the rest of its group. An encoder may have channels of any group.
 func (all everyShare) taken(groupsByNode map[string]string) map[string]chain.Position {
 	inEveryGroup := all.newest
 	for _, group := range groupsByNode {
@@ -93,13 +93,13 @@ func (all everyShare) taken(groupsByNode map[string]string) map[string]chain.Pos
 		}
 	}
 	positions := maps.Clone(all.positions)
-	for _, node := range all.silent {
+	for _, node := range append(slices.Collect(maps.Keys(groupsByNode)), all.diskless...) {
 		at := inEveryGroup
 		group, inGroup := groupsByNode[node]
 		if inGroup {
 			at = all.groups[group]
 		}
-		if at.Revision > 0 {
+		if at.After(positions[node]) {
 			positions[node] = at
 		}
 	}
