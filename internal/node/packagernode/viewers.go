@@ -5,11 +5,11 @@ import (
 	"crypto/tls"
 	"fmt"
 	"net"
-	"sync/atomic"
 	"time"
 
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/packager/secrets"
+	"lockstep/internal/transport/pki"
 )
 
 // rereadCertificateEvery is how soon a renewed certificate for viewers is in use.
@@ -30,30 +30,12 @@ func (n *node) serveViewers(ctx context.Context, listener *net.TCPListener) (err
 // viewerTLS follows the certificate's files until ctx ends. A pair that does not load, as in the
 // middle of a renewal, leaves the last one in use.
 func (n *node) viewerTLS(ctx context.Context) (*tls.Config, error) {
-	var current atomic.Pointer[tls.Certificate]
-	load := func() error {
-		pair, err := tls.LoadX509KeyPair(n.self.ViewerCert, n.self.ViewerKey)
-		if err != nil {
-			return fmt.Errorf("viewer_cert and viewer_key: %w", err)
-		}
-		current.Store(&pair)
-		return nil
+	warn := func(err error) { n.log.Warn("keeping the previous certificate for viewers", "error", err) }
+	settings, err := pki.PublicTLS(ctx, n.self.ViewerCert, n.self.ViewerKey, rereadCertificateEvery, warn)
+	if err != nil {
+		return nil, fmt.Errorf("viewer_cert and viewer_key: %w", err)
 	}
-	if err := load(); err != nil {
-		return nil, err
-	}
-	failing := false
-	go timeline.Every(ctx, rereadCertificateEvery, func() {
-		err := load()
-		if err != nil && !failing {
-			n.log.Warn("keeping the previous certificate for viewers", "error", err)
-		}
-		failing = err != nil
-	})
-	return &tls.Config{
-		MinVersion:     tls.VersionTLS12,
-		GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return current.Load(), nil },
-	}, nil
+	return settings, nil
 }
 
 // isLoopback reports whether only this machine can reach a listener.
