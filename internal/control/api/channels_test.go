@@ -93,6 +93,11 @@ func TestAMatchsLife(t *testing.T) {
 	if got := strings.Join(told, ", "); got != want {
 		t.Errorf("its history is %s", got)
 	}
+	whole := c.reader().expect(200, "GET /v1/history", "").keys["changes"].([]any)
+	last := c.reader().expect(200, "GET /v1/history?last=2", "").keys["changes"]
+	if document.Of(last) != document.Of(whole[len(whole)-2:]) {
+		t.Errorf("the last two changes are %v", last)
+	}
 	if !bytes.Equal(c.snapshot(c.members[0]), c.snapshot(c.members[1])) {
 		t.Error("the members' states differ")
 	}

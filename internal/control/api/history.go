@@ -22,6 +22,10 @@ func (c *call) history() (reply, error) {
 	if err != nil {
 		return reply{}, err
 	}
+	last, err := c.number("last", math.MaxInt32, 1, MaxPage)
+	if err != nil {
+		return reply{}, err
+	}
 	var subject document.Kind
 	for _, kind := range []document.Kind{document.Channel, document.Ladder, document.Node} {
 		if !c.request.URL.Query().Has(string(kind)) {
@@ -34,6 +38,7 @@ func (c *call) history() (reply, error) {
 	}
 	return c.read(func() (reply, error) {
 		events := c.state.History(subject, c.query(string(subject)), after)
+		events = events[max(0, len(events)-int(last)):]
 		// A page does not end inside a revision, since the next one starts after it.
 		end := min(limit, len(events))
 		for end < len(events) && events[end].Revision == events[end-1].Revision {

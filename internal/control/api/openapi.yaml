@@ -376,6 +376,7 @@ paths:
         - {name: ladder, in: query, schema: {type: string}}
         - {name: node, in: query, schema: {type: string}}
         - {name: after, in: query, description: A revision, schema: {type: integer}}
+        - {name: last, in: query, description: Leave out all but so many of the newest changes, schema: {type: integer}}
         - *limit
       responses:
         "200": {description: A page, content: {application/json: {schema: {$ref: "#/components/schemas/History"}}}}

@@ -64,7 +64,7 @@ var routes = []route{
 
 	{"POST", "/v1/apply", pki.Operator, "", (*call).apply},
 	{"GET", "/v1/export", pki.Reader, "archived", (*call).export},
-	{"GET", "/v1/history", pki.Reader, "channel ladder node after limit", (*call).history},
+	{"GET", "/v1/history", pki.Reader, "channel ladder node after last limit", (*call).history},
 	{"GET", "/v1/openapi.json", pki.Reader, "", (*call).openAPI},
 }
 

@@ -4,6 +4,7 @@ package client
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/rand"
 	"encoding/json"
@@ -138,6 +139,8 @@ type Request struct {
 	Body    any // as JSON, unless it is nil
 	IfMatch string
 	DryRun  bool
+	// Key is the Idempotency-Key, for a caller that may itself repeat the call. Without it, each call of Do has a new one.
+	Key string
 	// Whole says that the call carries or checks the whole plan, and so may take long.
 	Whole bool
 }
@@ -158,7 +161,7 @@ func (c *Client) Do(ctx context.Context, r Request, into any) (Answer, error) {
 			return Answer{}, err
 		}
 	}
-	key, first := rand.Text(), int(c.first.Load())
+	key, first := cmp.Or(r.Key, rand.Text()), int(c.first.Load())
 	var failures []error
 	var turns []int
 	members := slices.Clone(c.members)
