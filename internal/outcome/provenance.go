@@ -30,6 +30,14 @@ func (e Evidence) Provenance() (p Provenance) {
 // IsZero reports whether p says nothing.
 func (p Provenance) IsZero() bool { return p == Provenance{} }
 
+// Input returns "primary" or "backup", or "" for the zero Provenance.
+func (p Provenance) Input() string {
+	if p.IsZero() {
+		return ""
+	}
+	return [...]string{"primary", "backup"}[p[0]>>1&1]
+}
+
 // GoesWith reports whether copies of the two may be played together.
 func (p Provenance) GoesWith(other Provenance) bool {
 	return p == other || p.IsZero() || other.IsZero()

@@ -40,6 +40,7 @@ type channel struct {
 	archive       archive
 	freshness     freshness
 	trouble       trouble
+	blackouts     recordedBlackouts
 }
 
 func (p *Packager) newChannel(cfg *config.Channel) *channel {

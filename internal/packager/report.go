@@ -38,6 +38,7 @@ type ChannelStatus struct {
 	Blank      int64         `json:"blank,omitempty"` // how many slots at its end have a gap on every track
 	Halted     bool          `json:"halted,omitempty"`
 	Mismatched []string      `json:"mismatched,omitempty"` // stores that configure it differently
+	Content    Content       `json:"content,omitzero"`     // of the edge
 
 	Protected bool   `json:"protected,omitempty"`
 	Record    []byte `json:"-"`                  // the presentation record at a protected channel's edge

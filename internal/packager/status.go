@@ -36,6 +36,7 @@ func (ch *channel) status() ChannelStatus {
 	}
 	if status.Listed {
 		status.Lag = ch.listedAt.Wall.Sub(ch.cfg.Start(v.Edge + 1))
+		status.Content = ch.content(v.Rows[len(v.Rows)-1])
 	} else {
 		status.Still = max(0, min(status.Still, p.now.Wall.Sub(ch.cfg.Start(ch.cfg.First+1))))
 	}

@@ -7,6 +7,7 @@ import (
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/outcome"
 	"lockstep/internal/protocol/wire"
+	"lockstep/internal/store/gaprule"
 	"lockstep/internal/store/health"
 )
 
@@ -60,13 +61,18 @@ func (t *track) enter(from, to timeline.Slot, choice outcome.Choice) {
 	t.ch.News++
 	open := t.Open().At(from)
 	voted := open != nil && open.Val.Mine().Voted
+	var why gaprule.Reason
 	if voted && choice.IsLost() {
-		t.ch.report.NoteGivenUp(from, to, open.Val.Why)
+		why = open.Val.Why
+		t.ch.report.NoteGivenUp(from, to, why)
 	}
 	if choice.IsLost() {
 		t.lateCopies.KeepLosers(from, to)
 	}
 	e := t.Enter(from, to, choice, t.ch.mayHaveForgotten(from))
+	if choice.IsLost() {
+		t.ch.report.NoteGap(t.Track, from, to, e.Own(), why)
+	}
 	t.formats.WantInit(from, choice.Value)
 	t.formats.NoteMedia(from, choice.Value)
 	news := t.formats.LearnNames(from, choice.Names)

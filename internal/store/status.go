@@ -118,7 +118,9 @@ func (ch *channel) status() ChannelStatus {
 func (s *Store) TimedSlots(cfg *config.Channel, from, to timeline.Slot) (all []TimedSlot) {
 	ch := s.channels[cfg.ID()]
 	for _, slot := range s.Slots(cfg, from, to) {
-		all = append(all, TimedSlot{SlotReport: slot, Timing: ch.report.Timing(slot.Slot), Evidence: ch.comparison.Accounts(slot.Slot)})
+		all = append(all, TimedSlot{
+			SlotReport: slot, Timing: ch.report.Timing(slot.Slot), Evidence: ch.comparison.Accounts(slot.Slot), FreedGaps: ch.report.FreedGaps(slot.Slot),
+		})
 	}
 	return all
 }

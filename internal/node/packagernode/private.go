@@ -79,7 +79,9 @@ func (n *node) servePrivate(ctx context.Context, listener net.Listener) error {
 	mux.Handle("GET /metrics", pki.Allow(n.metrics.handler(), pki.Reader))
 	mux.Handle("GET /status", pki.Allow(mtls.Compressed(func(w http.ResponseWriter, _ *http.Request) { mtls.Reply(w, n.status()) }), pki.Reader))
 	mux.Handle("GET /incidents", pki.Allow(mtls.Compressed(n.serveIncidents), pki.Reader))
+	mux.Handle("GET /incidents/starts", pki.Allow(mtls.Compressed(n.serveIncidentStarts), pki.Reader))
 	mux.Handle("GET /slots/{channel}", pki.Allow(http.HandlerFunc(n.serveListings), pki.Reader))
+	mux.Handle("GET /slots/{channel}/contents", pki.Allow(http.HandlerFunc(n.serveContents), pki.Reader))
 	mux.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) {
 		health := n.origin.Health()
 		w.Header().Set("Content-Type", health.Type)

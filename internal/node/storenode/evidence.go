@@ -16,8 +16,21 @@ var incidentKinds = map[evidence.Kind]incident.Kind{evidence.Lost: incident.Inpu
 
 // serveIncidents answers GET /incidents, or with ?channel that channel's, with what the encoders' evidence has shown.
 func (n *node) serveIncidents(w http.ResponseWriter, r *http.Request) {
-	lineup, only := n.lineup.Load(), r.FormValue("channel")
-	var all []incident.Incident
+	mtls.Reply(w, incident.Account(n.name, n.lineup.Load().site(), n.incidents(r.FormValue("channel"))))
+}
+
+// serveIncidentStarts answers GET /incidents/starts, which takes an incident.Period.
+func (n *node) serveIncidentStarts(w http.ResponseWriter, r *http.Request) {
+	period, err := incident.ParsePeriod(r.URL.Query())
+	if err != nil {
+		http.Error(w, err.Error(), http.StatusBadRequest)
+		return
+	}
+	mtls.Reply(w, period.Starts(n.incidents("")))
+}
+
+func (n *node) incidents(only string) (all []incident.Incident) {
+	lineup := n.lineup.Load()
 	n.voter.current().read(func(core *store.Store, _ timeline.Instant) {
 		for _, ch := range lineup.channels {
 			if only != "" && only != ch.Name {
@@ -32,7 +45,7 @@ func (n *node) serveIncidents(w http.ResponseWriter, r *http.Request) {
 			}
 		}
 	})
-	mtls.Reply(w, incident.Account(n.name, lineup.site(), all))
+	return all
 }
 
 func sampleEvidence(m monitor.Samples, s *store.Status, troubles monitor.Troubles) {

@@ -46,6 +46,7 @@ func (n *node) routes() http.Handler {
 	allow("POST "+controlnode.EndsPath, n.serveEnds, pki.Store)
 	allow("GET /slots/{channel}", n.serveSlots, pki.Reader, pki.Packager)
 	allow("GET /incidents", n.serveIncidents, pki.Reader)
+	allow("GET /incidents/starts", n.serveIncidentStarts, pki.Reader)
 	allow("POST /recover", n.serveRecover, pki.Admin)
 	allow("POST "+recordsPath, n.serveRecords, pki.Admin)
 	allow("GET /metrics", n.metrics.handler.ServeHTTP, pki.Reader)

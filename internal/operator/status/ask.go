@@ -23,6 +23,8 @@ const patience = 2 * time.Second // for one node's answer
 type Client struct {
 	Cluster *config.Cluster
 	HTTP    func(node string) *http.Client // with an operator's credential
+	// Recent, if set, spares History asking three stores about all their channels.
+	Recent *Report
 }
 
 // answer is what a node said, or why it said nothing.

@@ -29,6 +29,8 @@ type Channel struct {
 	Unfed  []string       `json:"unfed,omitempty"`  // sites whose encoders deliver no complete copies of it
 	Inputs []Input        `json:"inputs,omitempty"` // of a channel with a feed
 	Feeds  *Feeds         `json:"feeds,omitempty"`
+	// Content is the edge's, until the channel has ended.
+	Content packager.Content `json:"content,omitzero"`
 
 	sites standings
 	ended bool // whatever the plan says
@@ -113,7 +115,7 @@ func judgeChannel(ch *config.Channel, votes []vote, listings []listing, at time.
 		c.worsen(Down, "no packager answers for it")
 	case c.State == Halted:
 	case !slices.ContainsFunc(listings, func(l listing) bool { return !l.Ended }):
-		c.Health, c.ended = c.endedHealth(ch, at), true
+		c.Health, c.ended, c.Content = c.endedHealth(ch, at), true, packager.Content{}
 	case c.Edge == nil && c.State != Late:
 		c.Health = Health{Starting, "its first slot starts at " + ch.Start(ch.First).UTC().Format(time.RFC3339)}
 	case len(c.Voting) < outcome.Sites:
@@ -159,7 +161,7 @@ func (c *Channel) addListing(ch *config.Channel, l listing, live timeline.Slot) 
 		c.worsen(Degraded, "%s has it configured unlike %s", l.node, list(l.Mismatched))
 	}
 	if l.Listed && (c.Edge == nil || l.Edge > *c.Edge) {
-		c.Edge = &l.Edge
+		c.Edge, c.Content = &l.Edge, l.Content
 	}
 	if l.Ended {
 		return

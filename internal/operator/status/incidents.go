@@ -38,16 +38,56 @@ func (c Client) Incidents(ctx context.Context, ch *config.Channel) Incidents {
 	if ch != nil {
 		path += "?channel=" + url.QueryEscape(ch.Name)
 	}
+	return sumUpIncidents(c.Cluster, askOwnersAndStores[[]incident.Incident](ctx, c, ch, path))
+}
+
+// PeriodOf returns when the runs began that make up an incident. That is the last of its kind to have begun by a time.
+func (all Incidents) PeriodOf(kind incident.Kind, began time.Time) (_ incident.Period, exists bool) {
+	var next time.Time
+	for _, i := range all.Incidents {
+		switch {
+		case i.Kind != kind:
+		case i.From.After(began):
+			next = beforeRounding(i.From)
+		case !next.IsZero() && next.Before(i.To):
+			return incident.Period{Kind: kind, From: beforeRounding(i.From), To: next}, true
+		default:
+			return incident.Period{Kind: kind, From: beforeRounding(i.From), To: i.To}, true
+		}
+	}
+	return incident.Period{}, false
+}
+
+// Starts asks every node which channels' trouble began in a period.
+func (c Client) Starts(ctx context.Context, period incident.Period) incident.Starts {
+	starts := incident.Starts{}
+	for _, a := range askOwnersAndStores[incident.Starts](ctx, c, nil, "/incidents/starts?"+period.Query()) {
+		for name, at := range a.said {
+			starts.Add(name, roundedUp(at))
+		}
+	}
+	return starts
+}
+
+// roundedUp returns a slot's start to the millisecond. It still lies in the slot, so it can be given to --slot.
+func roundedUp(start time.Time) time.Time {
+	return start.Add(time.Millisecond - 1).Truncate(time.Millisecond)
+}
+
+// beforeRounding returns the earliest time that is rounded up to one.
+func beforeRounding(rounded time.Time) time.Time { return rounded.Add(1 - time.Millisecond) }
+
+func askOwnersAndStores[T any](ctx context.Context, c Client, ch *config.Channel, path string) map[string]*answer[T] {
 	var all sync.WaitGroup
-	asked := askOwners[[]incident.Incident](ctx, c, &all, ch, path)
+	asked := askOwners[T](ctx, c, &all, ch, path)
 	for _, s := range c.Cluster.Stores() {
 		node, err := c.Cluster.Node("store", s.Name)
 		if err == nil {
-			asked[s.Name] = ask[[]incident.Incident](ctx, c, &all, node, path)
+			asked[s.Name] = ask[T](ctx, c, &all, node, path)
 		}
 	}
 	all.Wait()
-	return sumUpIncidents(c.Cluster, asked)
+	return asked
 }
 
 // askOwners asks a channel's owners in every region, or with no channel every packager. The answers are by node.
@@ -89,8 +129,7 @@ func sumUpIncidents(c *config.Cluster, asked map[string]*answer[[]incident.Incid
 			}
 			g.Count = max(g.Count, inRegion)
 		}
-		// Rounded up, the start still lies in the first slot, so it can be given to --slot.
-		g.From = g.From.Add(time.Millisecond - 1).Truncate(time.Millisecond)
+		g.From = roundedUp(g.From)
 		sum.Incidents = append(sum.Incidents, Incident{g.Kind, g.Run, g.Names, g.Count, g.Regions, describe(g, len(c.Regions))})
 	}
 	return sum

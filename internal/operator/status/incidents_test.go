@@ -3,8 +3,10 @@ package status
 import (
 	"encoding/json"
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"net/http"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -12,6 +14,8 @@ import (
 
 	"lockstep/internal/packager/incident"
 	"lockstep/internal/plan/config"
+	"lockstep/internal/store"
+	"lockstep/internal/store/report"
 )
 
 // troubled is what a packager says whose every channel had a gap at each of some times.
@@ -92,4 +96,37 @@ func FuzzIncidents(f *testing.F) {
 			t.Errorf("%d became %d", len(a.said), len(got.Incidents))
 		}
 	})
+}
+
+func TestAnIncidentsChannelsAreThoseThatBeganWithIt(t *testing.T) {
+	c, began := cluster(), now.Add(time.Microsecond)
+	var runs []incident.Incident
+	for i := range 20 {
+		runs = append(runs, incident.Of(incident.Gap, fmt.Sprint("ch", i), true, incident.Run{From: began.Add(time.Duration(i%5) * time.Second), To: now.Add(time.Hour)}))
+	}
+	runs = append(runs,
+		incident.Of(incident.Gap, "later", true, incident.Run{From: began.Add(time.Minute), To: now.Add(2 * time.Minute)}),
+		incident.Of(incident.Late, "otherwise", true, incident.Run{From: began, To: now.Add(time.Minute)}))
+	listed := sumUpIncidents(c, map[string]*answer[[]incident.Incident]{"north-1": {said: incident.Account("north-1", "north", runs)}})
+	var counts []int
+	for _, i := range listed.Incidents {
+		period, _ := listed.PeriodOf(i.Kind, i.From)
+		counts = append(counts, len(period.Starts(runs)))
+	}
+	if !slices.Equal(counts, []int{1, 1, 20}) {
+		t.Errorf("the incidents have %v channels:\n%s", counts, listed.Text())
+	}
+}
+
+func TestAFreedGapStillHasItsCause(t *testing.T) {
+	c := cluster()
+	freed := store.SlotReport{Tracks: slices.Repeat([]store.TrackReport{{Own: Absent, State: "archived"}}, 3)}
+	remembered := []store.TimedSlot{{SlotReport: freed, FreedGaps: []report.FreedGap{{Track: 2, Own: Short, Why: "no site had a copy"}, {Track: 7}}}}
+	history := merge(c, c.Channels[0], 0, 1, [3][]store.TimedSlot{remembered, remembered, {{SlotReport: freed}}})
+	history.explainAll()
+	for _, want := range []string{"audio: a gap", "(frames missing at a and b; no word from the store at c)", "The stores say: no site had a copy."} {
+		if !strings.Contains(history.Text(), want) {
+			t.Errorf("want %q in:\n%s", want, history.Text())
+		}
+	}
 }

@@ -2,7 +2,9 @@ package status
 
 import (
 	"errors"
+	"net/http"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -41,5 +43,16 @@ func TestAnUnheardEncoderIsDownBeforeItsChannelStarts(t *testing.T) {
 				t.Errorf("it is %s (%s), want %s", encoder.State, encoder.Reason, test.state)
 			}
 		})
+	}
+}
+
+func TestAChannelThatHasNotStartedShowsItsInputs(t *testing.T) {
+	c := cluster()
+	ch := c.Channels[0]
+	said := storenode.Status{Encoders: []storenode.EncoderStatus{{Inputs: []storenode.InputStatus{{Channel: ch.Name, Condition: "working"}}}}}
+	nodes := func(string) *http.Client { return &http.Client{Transport: simulated{said, new(atomic.Int64)}} }
+	history := Client{Cluster: c, HTTP: nodes}.History(t.Context(), ch, ch.First-115, ch.First-100)
+	if len(history.Slots) != 0 || strings.Count(history.Text(), "working") != 3 {
+		t.Error(history.Text())
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"lockstep/internal/node/storenode"
 	"lockstep/internal/outcome"
 	"lockstep/internal/plan/config"
 )
@@ -56,13 +57,15 @@ type Report struct {
 	Channels []Channel `json:"channels"`
 	// Repair says what would end a pause.
 	Repair string `json:"mend,omitempty"`
+
+	stores map[string]*answer[storenode.Status]
 }
 
 // Serving reports whether every channel that is due is published on time wherever a packager answers.
 func (r Report) Serving() bool { return r.State.rank() < Late.rank() }
 
 func sumUp(c *config.Cluster, got answers, at time.Time) Report {
-	r := Report{At: at.UTC(), Channels: channels(c, got, at), Control: controlOf(c, got)}
+	r := Report{At: at.UTC(), Channels: channels(c, got, at), Control: controlOf(c, got), stores: got.stores}
 	for i, site := range c.Sites {
 		place := sitePlace(site, got, r.Channels, r.Control, at)
 		place.Encoders = encodersOf(c, outcome.Site(i), got, r.Channels)

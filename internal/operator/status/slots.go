@@ -12,6 +12,7 @@ import (
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/node/storenode"
 	"lockstep/internal/outcome"
+	"lockstep/internal/packager"
 	"lockstep/internal/plan/config"
 	"lockstep/internal/store"
 )
@@ -62,6 +63,8 @@ type Slot struct {
 	When    []string `json:"when,omitempty"` // the timing in words
 	// Evidence is each site's, in words.
 	Evidence []string `json:"evidence,omitempty"`
+	// Content is known for as long as the stores keep the slot.
+	Content packager.Content `json:"content,omitzero"`
 }
 
 // Track is one track's slot.
@@ -83,7 +86,8 @@ type Copy struct {
 
 // History asks the stores that vote on the slots [from, to) of a channel, and its owners.
 func (c Client) History(ctx context.Context, ch *config.Channel, from, to timeline.Slot) History {
-	from, to = max(from, ch.First), min(to, ch.End)
+	from = max(from, ch.First)
+	to = max(from, min(to, ch.End))
 	var all sync.WaitGroup
 	var asked [outcome.Sites][]*answer[[]store.TimedSlot]
 	var statuses [outcome.Sites]*answer[storenode.Status]
@@ -93,11 +97,15 @@ func (c Client) History(ctx context.Context, ch *config.Channel, from, to timeli
 			if first, end := max(from, tenure.From), min(to, tenure.To); err == nil && first < end {
 				path := fmt.Sprintf("/slots/%s?from=%d&to=%d", ch.Name, first, end)
 				asked[site] = append(asked[site], ask[[]store.TimedSlot](ctx, c, &all, node, path))
-				statuses[site] = ask[storenode.Status](ctx, c, &all, node, "/status")
+			}
+			// Before the channel starts it has no slots, but its feed may already be coming.
+			if err == nil && max(from, tenure.From) < min(max(to, from+1), tenure.To) {
+				statuses[site] = c.statusOf(ctx, &all, node)
 			}
 		}
 	}
 	listings := askOwners[map[timeline.Slot]time.Duration](ctx, c, &all, ch, fmt.Sprintf("/slots/%s?from=%d&to=%d", ch.Name, from, to))
+	contents := askOwners[map[timeline.Slot]packager.Content](ctx, c, &all, ch, fmt.Sprintf("/slots/%s/contents?from=%d&to=%d", ch.Name, from, to))
 	all.Wait()
 	var reports [outcome.Sites][]store.TimedSlot
 	for site := range asked {
@@ -117,8 +125,30 @@ func (c Client) History(ctx context.Context, ch *config.Channel, from, to timeli
 	}
 	h.Inputs, h.Feeds = feeds[ch.Name], feedsOf(votes)
 	h.noteListings(c.Cluster, listings)
+	h.noteContents(contents)
 	h.explainAll()
 	return h
+}
+
+// statusOf asks for a store's status, unless the recent report has it.
+func (c Client) statusOf(ctx context.Context, all *sync.WaitGroup, store config.Node) *answer[storenode.Status] {
+	if c.Recent != nil && c.Recent.stores[store.Name] != nil {
+		return c.Recent.stores[store.Name]
+	}
+	return ask[storenode.Status](ctx, c, all, store, "/status")
+}
+
+// noteContents takes any owner's word, since they have the same outcomes. One may still lack the record with the blackouts.
+func (h *History) noteContents(asked map[string]*answer[map[timeline.Slot]packager.Content]) {
+	for _, a := range asked {
+		for i := range h.Slots {
+			known := &h.Slots[i].Content
+			said, has := a.said[h.Slots[i].Slot]
+			if has && !known.Slate && known.Blackout == nil {
+				*known = said
+			}
+		}
+	}
 }
 
 func merge(c *config.Cluster, ch *config.Channel, from, to timeline.Slot, reports [outcome.Sites][]store.TimedSlot) History {
@@ -143,9 +173,8 @@ func merge(c *config.Cluster, ch *config.Channel, from, to timeline.Slot, report
 				h.Slots[r.Slot-from].Tracks[i].add(site, said)
 			}
 			h.Slots[r.Slot-from].addEvidence(r.Evidence)
-			if reasons := &h.Slots[r.Slot-from].Reasons; r.Why != "" && !slices.Contains(*reasons, r.Why) {
-				*reasons = append(*reasons, r.Why)
-			}
+			h.Slots[r.Slot-from].addReason(r.Why)
+			h.Slots[r.Slot-from].addFreedGaps(site, r)
 			timing := &h.Slots[r.Slot-from].Timing
 			if !slices.ContainsFunc(r.Tracks, func(t store.TrackReport) bool { return t.State == "open" }) {
 				timing.Decided = noted(timing.Decided, h.Sites[site], r.Decided)
@@ -156,6 +185,22 @@ func merge(c *config.Cluster, ch *config.Channel, from, to timeline.Slot, report
 		}
 	}
 	return h
+}
+
+func (s *Slot) addReason(why string) {
+	if why != "" && !slices.Contains(s.Reasons, why) {
+		s.Reasons = append(s.Reasons, why)
+	}
+}
+
+// addFreedGaps takes what a store remembers of the gaps in a slot that it has left to the archives.
+func (s *Slot) addFreedGaps(site int, said store.TimedSlot) {
+	for _, gap := range said.FreedGaps {
+		if gap.Track >= 0 && gap.Track < len(s.Tracks) {
+			s.Tracks[gap.Track].add(site, store.TrackReport{State: "gap", Own: gap.Own})
+			s.addReason(gap.Why)
+		}
+	}
 }
 
 // noteRefusals tells an encoder that sent nothing from one that was turned away.

@@ -229,7 +229,7 @@ func TestHistoryAsksEachSlotsOwnStore(t *testing.T) {
 			{Slot: n + 2, Tracks: []store.TrackReport{other, other, other}},
 		},
 	}
-	client := Client{c, func(string) *http.Client { return &http.Client{Transport: site(pages)} }}
+	client := Client{Cluster: c, HTTP: func(string) *http.Client { return &http.Client{Transport: site(pages)} }}
 	history := client.History(t.Context(), ch, n, n+2)
 	got := fmt.Sprintf("%q", [][]string{history.Slots[0].Why, history.Slots[1].Why})
 	want := fmt.Sprintf("%q", [][]string{

@@ -8,6 +8,8 @@ import (
 
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/outcome"
+	"lockstep/internal/store/gaprule"
+	"lockstep/internal/store/slots"
 	"lockstep/internal/store/slots/slotstest"
 	"lockstep/internal/store/supply"
 )
@@ -58,5 +60,30 @@ func TestAChannelIsUnfedOnlyAfterMoreThanADropOut(t *testing.T) {
 		if unfed := ch.Status().Unfed; unfed != (missed == UnfedSegments) {
 			t.Errorf("with %d slots missed, unfed is %v", missed, unfed)
 		}
+	}
+}
+
+func TestTheGapThatStartsAnIncidentKeepsItsCauseHoweverManyFollow(t *testing.T) {
+	r, ch := newChannel(t)
+	const incidents, apart = 32, 1000
+	for i := range timeline.Slot(incidents) {
+		start := first + i*apart
+		ch.NoteGap(r.Track, start, start+1, slots.OwnShort, gaprule.DropOut)
+		for n := start + 1; n < start+apart-10; n += 1 + n%2 {
+			ch.NoteGap(r.Track, n, n+1, slots.OwnAbsent, gaprule.HasNoCopy)
+		}
+	}
+	if got := ch.FreedGaps(first); got != nil {
+		t.Errorf("a slot that the ledger has is reported as freed: %v", got)
+	}
+	r.LowWatermark.Below = first + incidents*apart
+	for i := range timeline.Slot(incidents) {
+		got := ch.FreedGaps(first + i*apart)
+		if !slices.Equal(got, []FreedGap{{Own: "short", Why: gaprule.DropOut.String()}}) || ch.FreedGaps(first+i*apart-1) != nil {
+			t.Errorf("incident %d starts with %v", i, got)
+		}
+	}
+	if len(ch.gaps[0]) > maxGapRuns {
+		t.Errorf("it keeps %d runs", len(ch.gaps[0]))
 	}
 }

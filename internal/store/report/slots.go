@@ -82,9 +82,13 @@ func (ch *Channel) report(t *slots.Track, n timeline.Slot) TrackReport {
 		report.Marks, report.Doubted = sp.Val.Marks, t.MayRecover(n)
 		report.GapInit, report.Record = sp.Val.Names.GapInit(), sp.Val.Names.Record()
 	}
-	report.Own, report.Chosen = [...]string{"absent", "short", "complete", "complete"}[delivered], delivered == slots.OwnChosen
-	if !ch.Cfg.Trusts(ch.Site, n) {
-		report.Own = "distrusted"
-	}
+	report.Own, report.Chosen = ch.ownWord(delivered, n), delivered == slots.OwnChosen
 	return report
+}
+
+func (ch *Channel) ownWord(delivered slots.Own, n timeline.Slot) string {
+	if !ch.Cfg.Trusts(ch.Site, n) {
+		return "distrusted"
+	}
+	return [...]string{"absent", "short", "complete", "complete"}[delivered]
 }

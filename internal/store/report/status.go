@@ -34,6 +34,7 @@ type Channel struct {
 	supply *supply.Channel
 
 	timings     span.Map[Timing]
+	gaps        []span.Map[gapRun] // by track
 	mismatched  wire.Mismatches
 	oldUploadAt time.Duration // 0 if there has been none
 }

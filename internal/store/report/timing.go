@@ -24,6 +24,8 @@ type TimedSlot struct {
 	SlotReport
 	Timing
 	Evidence []evidence.Account `json:"evidence,omitempty"` // which does not outlast one either
+
+	FreedGaps []FreedGap `json:"freed_gaps,omitempty"` // nor do these
 }
 
 // Timing returns slot n's.
