@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	plandraft "lockstep/internal/control/draft"
 	"lockstep/internal/plan/config"
 	"lockstep/internal/protocol/presentation"
 )
@@ -38,9 +39,7 @@ func (w *world) editBlackouts(edit func(*config.Channel)) bool {
 		ch := c.Channels[0]
 		ch.Blackouts = slices.Clone(ch.Blackouts)
 		inSegments(ch, edit)
-		ch.BlackoutStarts = slices.DeleteFunc(slices.Clone(ch.BlackoutStarts), func(start config.BlackoutStart) bool {
-			return !slices.ContainsFunc(ch.Blackouts, start.SameStart)
-		})
+		ch.BlackoutStarts = plandraft.KeptBlackoutStarts(ch)
 	}))
 }
 
@@ -55,20 +54,18 @@ func (w *world) keepNotingStarts() {
 	}
 	for _, agreed := range presentation.AgreedStarts(reports) {
 		for _, start := range agreed.Starts {
-			w.noteStart(w.cluster.Channel(agreed.Channel), start)
+			w.noteStart(w.cluster.Channel(agreed.Channel), agreed.Edition, start)
 		}
 	}
 }
 
-func (w *world) noteStart(ch *config.Channel, start config.BlackoutStart) {
-	_, recorded := ch.BlackoutStart(start.Blackout)
-	if recorded || !slices.ContainsFunc(ch.Blackouts, start.Equal) {
+func (w *world) noteStart(ch *config.Channel, edition uint64, start config.BlackoutStart) {
+	starts, taken := plandraft.WithBlackoutStart(ch, edition, start)
+	if !taken {
 		return
 	}
-	committed := w.publishFile(edited(w.cluster, func(c *config.Cluster) {
-		c.Channel(ch.Name).BlackoutStarts = append([]config.BlackoutStart{start}, ch.BlackoutStarts...)
-	}))
+	committed := w.publishFile(edited(w.cluster, func(c *config.Cluster) { c.Channel(ch.Name).BlackoutStarts = starts }))
 	if committed {
-		w.promiseBlackout(w.channel(ch.ID()), start)
+		w.promiseBlackout(w.channel(ch.ID()), starts[len(starts)-1])
 	}
 }

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"lockstep/internal/plan/config"
@@ -26,6 +27,9 @@ func (w *world) commit(c *config.Cluster) {
 		if !c.Inherited && (was == nil || was.Fingerprint() != ch.Fingerprint()) {
 			ch.Creation = config.Creation{Edition: c.Edition}
 			ch.Creation.Voters = c.FirstVoters(ch)
+		}
+		if was != nil && !slices.EqualFunc(was.Blackouts, ch.Blackouts, config.Blackout.Equal) {
+			ch.BlackoutsEdition = c.Edition
 		}
 	}
 	w.followBlackouts(c)

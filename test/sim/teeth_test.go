@@ -34,7 +34,7 @@ var bugs = []bug{
 	{"an offer's record prevails over a newer blackout", "store/policy/pause.go",
 		" && !sc.Outdated.Has(outcome.Site(i))", ""},
 	{"a store goes only by its own plan's blackouts", "store/blackouts/blackouts.go",
-		"own.Edition >= ch.Blackouts.Edition && !slices.EqualFunc(own.All, ch.Blackouts.All, config.Blackout.Equal) {\n", "!slices.EqualFunc(own.All, ch.Blackouts.All, config.Blackout.Equal) {\n\t\town.Edition = max(own.Edition, ch.Blackouts.Edition)\n"},
+		"own.Edition >= ch.Blackouts.Edition && isNews {\n", "isNews {\n\t\town.Edition = max(own.Edition, ch.Blackouts.Edition)\n"},
 	{"a run of gaps is not cut where a blackout starts", "store/track.go",
 		"limit = min(limit, ch.blackouts.NextChange(n))", "_ = limit"},
 	{"one voter's word begins a blackout", "protocol/presentation/blackout_tally.go",

@@ -86,7 +86,7 @@ func (s *Server) NoteBlackoutStarts(ctx context.Context, agreed []presentation.B
 	d := draft.New(s.state, Cluster, s.now())
 	for _, report := range agreed {
 		for _, start := range report.Starts {
-			d.NoteBlackoutStart(report.Channel, start)
+			d.NoteBlackoutStart(report.Channel, report.Edition, start)
 		}
 	}
 	err := s.commitOwn(ctx, d)

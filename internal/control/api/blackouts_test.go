@@ -37,14 +37,23 @@ func (c *cluster) reportStart(voterSets ...uint64) { c.reportStartAfter(0, voter
 
 // reportStartAfter is reportStart for a blackout that some of its first slots lack.
 func (c *cluster) reportStartAfter(slots int64, voterSets ...uint64) {
+	c.hearReports(c.reportsOfStart(slots, voterSets...))
+}
+
+func (c *cluster) reportsOfStart(slots int64, voterSets ...uint64) map[string][]presentation.BlackoutReport {
+	edition := c.plan().Topology().EditionAt(c.plan().Revision())
 	nodes, err := c.plan().Topology().Parsed()
 	c.must(err)
 	ch, err := c.plan().Channel("news").Read(nodes)
 	c.must(err)
 	b, reports := ch.Blackouts[len(ch.Blackouts)-1], map[string][]presentation.BlackoutReport{}
 	for i, set := range voterSets {
-		reports[fmt.Sprint(i)] = []presentation.BlackoutReport{{Channel: "news", VoterSet: set, Starts: []config.BlackoutStart{{Blackout: b, First: b.From + slots + int64(i)}}}}
+		reports[fmt.Sprint(i)] = []presentation.BlackoutReport{{Channel: "news", VoterSet: set, Edition: edition, Starts: []config.BlackoutStart{{Blackout: b, First: b.From + slots + int64(i)}}}}
 	}
+	return reports
+}
+
+func (c *cluster) hearReports(reports map[string][]presentation.BlackoutReport) {
 	c.members[0].catchUp()
 	c.must(c.members[0].NoteBlackoutStarts(c.Context(), presentation.AgreedStarts(reports)))
 }
@@ -129,6 +138,29 @@ func TestALaterUntilThatTheVotersHeardTooLateIsListedAsALapse(t *testing.T) {
 			t.Errorf("it went from %+v to %+v", planned, got)
 		}
 	})
+}
+
+func TestVotersWordFromBeforeABlackoutWasChangedAndChangedBackDoesNotCount(t *testing.T) {
+	c := newCluster(t, planText(1, ""))
+	from := c.in(0)
+	until := func(d time.Duration) string {
+		return `{"blackouts": [{"from": ` + from + `, "until": ` + c.in(d) + `}]}`
+	}
+	long := until(time.Hour)
+	c.operator().expect(200, "PATCH /v1/channels/news", long)
+	for _, between := range []string{until(time.Minute), `{"blackouts": null}`} {
+		old := c.reportsOfStart(0, 1, 1)
+		c.operator().expect(200, "PATCH /v1/channels/news", between)
+		c.operator().expect(200, "PATCH /v1/channels/news", long)
+		c.hearReports(old)
+		old["1"] = c.reportsOfStart(0, 1, 1)["1"]
+		c.hearReports(old)
+		c.expectBlackouts(draft.BlackoutPending)
+	}
+	current := c.reportsOfStart(0, 1, 1)
+	c.admin().expect(200, "PATCH /v1/channels/news", `{"holds": [{"from": `+from+`}]}`)
+	c.hearReports(current)
+	c.expectBlackouts(draft.BlackoutBegun)
 }
 
 func TestEndingTheSlateLeavesATerritoryBlackedOut(t *testing.T) {

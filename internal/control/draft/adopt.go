@@ -119,6 +119,6 @@ func (d *Draft) adoptNewest(newest state.Items) (*state.Change, error) {
 // saysTheSame compares two records of a channel, whichever entries wrote them.
 func saysTheSame(one, other *state.Channel) bool {
 	renumbered := *other
-	renumbered.Revision, renumbered.KeysRevision = one.Revision, one.KeysRevision
+	renumbered.Revision, renumbered.KeysRevision, renumbered.BlackoutsEdition = one.Revision, one.KeysRevision, one.BlackoutsEdition
 	return document.Of(one) == document.Of(&renumbered)
 }

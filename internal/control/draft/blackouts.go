@@ -106,37 +106,45 @@ func (d *Draft) EndBlackouts(name string, outputs []string, at time.Time) error 
 	return d.SetChannel(name, keys)
 }
 
-// NoteBlackoutStart records what the voters have fixed, unless that is no news.
-func (d *Draft) NoteBlackoutStart(name string, start config.BlackoutStart) {
+// NoteBlackoutStart records what voters have fixed by an edition of the plan, if WithBlackoutStart takes it.
+func (d *Draft) NoteBlackoutStart(name string, edition uint64, start config.BlackoutStart) {
 	record, ch, err := d.parsed(name)
-	if err != nil || record.Stage != state.Active || !slices.ContainsFunc(ch.Blackouts, start.Equal) {
+	if err != nil || record.Stage != state.Active {
 		return
 	}
 	earlier := d.edits[state.ChannelKey(name)]
 	if earlier != nil {
 		ch.BlackoutStarts = earlier.next.BlackoutStarts
 	}
-	if ch.IsConfirmed(start.Blackout) {
+	starts, taken := WithBlackoutStart(ch, edition, start)
+	if !taken {
 		return
+	}
+	e := d.edit(name)
+	ch.BlackoutStarts, e.next.BlackoutStarts, e.reports = starts, starts, true
+	d.note("blackout", document.Channel, name, canonical(DescribeBlackout(ch, start.Blackout, d.now)))
+}
+
+// WithBlackoutStart returns a channel's BlackoutStarts with the voters' word as the last, unless that is no news or out of date.
+// Voters that lack the last change to the blackouts do not count, even if they name the right end: they may yet hear of a plan between, with a sooner one.
+func WithBlackoutStart(ch *config.Channel, edition uint64, start config.BlackoutStart) (_ []config.BlackoutStart, taken bool) {
+	if edition < ch.BlackoutsEdition || !slices.ContainsFunc(ch.Blackouts, start.Equal) || ch.IsConfirmed(start.Blackout) {
+		return nil, false
 	}
 	before, prolonged := ch.BlackoutStart(start.Blackout)
 	if prolonged {
 		start = joinStarts(before, start)
 	}
-	e := d.edit(name)
-	others := slices.DeleteFunc(slices.Clone(e.next.BlackoutStarts), func(s config.BlackoutStart) bool { return s.SameStart(start.Blackout) })
-	e.next.BlackoutStarts, e.reports = append(others, start), true
-	ch.BlackoutStarts = e.next.BlackoutStarts
-	d.note("blackout", document.Channel, name, canonical(DescribeBlackout(ch, start.Blackout, d.now)))
+	others := slices.DeleteFunc(slices.Clone(ch.BlackoutStarts), func(s config.BlackoutStart) bool { return s.SameStart(start.Blackout) })
+	return append(others, start), true
 }
 
-// forgetBlackoutStarts drops those of the blackouts that the channel no longer has. Of one that now ends sooner, it forgets
-// the later end, since stores may hear of this change and miss the next.
-func (e *edit) forgetBlackoutStarts() {
-	var kept []config.BlackoutStart
-	for _, start := range e.next.BlackoutStarts {
+// KeptBlackoutStarts returns an edited channel's BlackoutStarts without those of the blackouts that it no longer has. Of one that
+// now ends sooner, it forgets the later end, since stores may hear of this change and miss the next.
+func KeptBlackoutStarts(ch *config.Channel) (kept []config.BlackoutStart) {
+	for _, start := range ch.BlackoutStarts {
 		var ends []timeline.Slot
-		for _, b := range e.is.Blackouts {
+		for _, b := range ch.Blackouts {
 			if start.SameStart(b) {
 				ends = append(ends, b.To)
 			}
@@ -146,7 +154,7 @@ func (e *edit) forgetBlackoutStarts() {
 			kept = append(kept, start)
 		}
 	}
-	e.next.BlackoutStarts = kept
+	return kept
 }
 
 // BlackoutState is how far a blackout has come.

@@ -198,7 +198,7 @@ func (d *Draft) complete(e *edit, old, next *config.Topology) {
 		d.completeRestored(e)
 	}
 	e.noteFormerEnd()
-	e.forgetBlackoutStarts()
+	r.BlackoutStarts = KeptBlackoutStarts(ch)
 	r.Group, r.Start, r.End = config.GroupLabel(ch.LastGroup()), ch.Start(ch.First).UTC(), time.Time{}
 	if ch.End != config.Forever {
 		r.End = ch.Start(ch.End).UTC()

@@ -48,6 +48,8 @@ type Channel struct {
 	Cues []Cue `json:"cues,omitempty"`
 	// BlackoutStarts are the first segments that the voters have fixed for the blackouts among its Keys.
 	BlackoutStarts []config.BlackoutStart `json:"blackout_starts,omitempty"`
+	// BlackoutsEdition is config.Channel's. Apply sets it.
+	BlackoutsEdition uint64 `json:"blackouts_edition,omitempty"`
 	// Assigned are the stores and encoders that the cluster has given it by itself.
 	Assigned config.Assignments `json:"assigned,omitzero"`
 	// Request is a digest of the body that created it through the API, by which a repeat is known.
@@ -92,7 +94,7 @@ func (ch *Channel) Read(t *config.Topology) (*config.Channel, error) {
 	}
 	read.Creation, read.Cues = config.Creation{Edition: ch.Created, Voters: ch.FirstVoters, Imported: ch.Imported, Settled: ch.Settled}, ch.Cues
 	read.Assigned = t.Nodes().Resolve(ch.Assigned)
-	read.BlackoutStarts = ch.BlackoutStarts
+	read.BlackoutStarts, read.BlackoutsEdition = ch.BlackoutStarts, ch.BlackoutsEdition
 	return read, nil
 }
 
@@ -105,9 +107,16 @@ func (s *contents) putChannel(ch *Channel, at time.Time) {
 	if ch.Stage == Active && ch.Created == 0 && !ch.Imported && s.topology != nil {
 		ch.Created = s.topology.EditionAt(s.revision)
 	}
+	if was.Exists() && s.topology != nil && !sameBlackouts(was, ch) {
+		ch.BlackoutsEdition = s.topology.EditionAt(s.revision)
+	}
 	s.indexChannel(ch)
 	s.shareInactive(was, ch, at)
 	s.channelLog.remember(ch.key, s.revision)
+}
+
+func sameBlackouts(a, b *Channel) bool {
+	return a.Keys == b.Keys || document.Of(a.Keys.Keys()["blackouts"]) == document.Of(b.Keys.Keys()["blackouts"])
 }
 
 func (s *contents) indexChannel(ch *Channel) {

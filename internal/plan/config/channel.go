@@ -63,7 +63,10 @@ type Channel struct {
 	Creation       Creation
 	Cues           []Cue
 	BlackoutStarts []BlackoutStart
-	Assigned       Assignments
+	// BlackoutsEdition is that of the plan which last changed Blackouts, or 0 if they are those that the channel was created with.
+	// Earlier plans may have had the same ones, with others between.
+	BlackoutsEdition uint64
+	Assigned         Assignments
 }
 
 // MaxPriority bounds a channel's priority, both above and below zero.

@@ -38,10 +38,12 @@ func New(ch *slots.Channel, reports *Reports) *Channel {
 	return &Channel{Channel: ch, reports: reports}
 }
 
-// FollowPlan takes the store's own plan, unless it has heard of a later one.
+// FollowPlan takes the store's own plan, unless it has heard of a later one. Blackouts that were changed and changed back are news too,
+// since a peer may have the plan between.
 func (ch *Channel) FollowPlan() {
 	own := wire.Blackouts{Edition: ch.Cluster.Edition, All: ch.Cfg.Blackouts}
-	if own.Edition >= ch.Blackouts.Edition && !slices.EqualFunc(own.All, ch.Blackouts.All, config.Blackout.Equal) {
+	isNews := ch.Blackouts.Edition < ch.Cfg.BlackoutsEdition || !slices.EqualFunc(own.All, ch.Blackouts.All, config.Blackout.Equal)
+	if own.Edition >= ch.Blackouts.Edition && isNews {
 		ch.adopt(own)
 		for _, p := range ch.MembershipAt(ch.Slot()).Peers {
 			ch.tellOnce(p)
@@ -62,7 +64,7 @@ func (ch *Channel) Hear(p *health.Peer, theirs *wire.Blackouts) {
 }
 
 func (ch *Channel) adopt(plan wire.Blackouts) {
-	ch.Blackouts = plan
+	ch.Blackouts, ch.pending = plan, nil // what it has promised so far, it has promised to peers with any plan since its last
 	ch.Commits.Records = ch.AppendSnapshot(ch.Commits.Records)
 }
 

@@ -120,3 +120,17 @@ func TestAPeersOlderPlanDoesNotBringBackABlackoutThatThisStoreSkipped(t *testing
 		t.Errorf("the store has %+v", r.Blackouts)
 	}
 }
+
+func TestAStoreThatSkippedAPlanVouchesAnewThoughItsBlackoutsAreTheSame(t *testing.T) {
+	r := newRig(t)
+	r.plan(2, slate)
+	r.sync()
+	r.decide(first, slate)
+	r.Track.RangeOf(first + 1).Val.Prepare()
+	r.Cfg.BlackoutsEdition = 4
+	r.plan(4, slate)
+	r.sync()
+	if n := r.reported(true); n != 0 || r.Blackouts.Edition != 4 {
+		t.Errorf("by edition %d it vouches from %d, though a peer with edition 3 may use its promise", r.Blackouts.Edition, n)
+	}
+}

@@ -35,7 +35,7 @@ func (r *Reports) All(cluster *config.Cluster) (all []presentation.BlackoutRepor
 func (ch *Channel) findPending() {
 	var all []*pending
 	for _, b := range ch.Blackouts.All {
-		if ch.Cfg.IsConfirmed(b) {
+		if ch.Cfg.IsConfirmed(b) && ch.Cluster.Edition >= ch.Blackouts.Edition { // a later plan may have undone that
 			continue
 		}
 		i := slices.IndexFunc(ch.pending, func(p *pending) bool { return p.Equal(b) })
@@ -53,7 +53,7 @@ func (ch *Channel) findPending() {
 // Report notes the pending blackouts that have begun as far as this store can vouch. The control log believes two voters of one voter set.
 // stays says that the store is on the last voter set and has promised nothing about the next, whose members will therefore hear of them.
 func (ch *Channel) Report(voterSet uint64, stays bool) {
-	report := presentation.BlackoutReport{Channel: ch.Cfg.Name, VoterSet: voterSet}
+	report := presentation.BlackoutReport{Channel: ch.Cfg.Name, VoterSet: voterSet, Edition: ch.Blackouts.Edition}
 	for _, p := range ch.pending {
 		if !stays || !p.saved {
 			continue
