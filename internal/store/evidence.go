@@ -36,6 +36,17 @@ func (t *track) weighEvidence(n timeline.Slot) {
 	if sp != nil {
 		t.step(sp)
 	}
+	t.stepAwaitingTracks(n)
+}
+
+// stepAwaitingTracks steps the other tracks of slot n that wait for news of this one.
+func (t *track) stepAwaitingTracks(n timeline.Slot) {
+	for _, other := range t.ch.tracks {
+		sp := other.Open().At(n)
+		if other != t && sp != nil && sp.Val.AwaitsTracks() && t.ch.Active() {
+			other.step(sp)
+		}
+	}
 }
 
 // Spells returns what has come of a channel's evidence since the store started.

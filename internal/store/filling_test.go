@@ -74,10 +74,8 @@ func TestTheInactiveInputFillsOnlyASlotThatTheActiveOneLacks(t *testing.T) {
 func TestASlotsTracksAreFromOneInput(t *testing.T) {
 	for track := range 2 {
 		got := publishedInputs(t, track)
-		if got[track] == "" {
-			t.Errorf("track %d is a gap, though both inputs have it", track)
-		} else if got[1-track] != "" && got[0] != got[1] {
-			t.Errorf("with only track %d of the primary, the slot mixes the inputs: %q", track, got)
+		if got != [2]string{"backup", "backup"} {
+			t.Errorf("with only track %d of the primary, and all of the backup, the tracks are from %q", track, got)
 		}
 	}
 }
@@ -101,4 +99,54 @@ func TestOnceOneTrackIsFilledTheOthersAreToo(t *testing.T) {
 			t.Errorf("track %d is %s; it is the primary's: %v", track, report.State, report.Chosen)
 		}
 	}
+}
+
+// fillAtTheOthers has the last two sites make slot n from the backup, and demands that it is published whole.
+func (r *trio) fillAtTheOthers(n int64) {
+	r.tb.Helper()
+	for _, h := range r.hosts[1:] {
+		for track := range 2 {
+			h.sendFrom(anchor.Backup, Ref{Channel: r.ch, Track: track, Slot: n})
+		}
+	}
+	r.feed(r.ch.Start(n + 4).Sub(r.now.Wall))
+	for track, report := range r.hosts[1].Slots(r.ch, n, n+1)[0].Tracks {
+		if report.State != "media" {
+			r.tb.Errorf("track %d of slot %d is %s, though two sites had every track", track, n, report.State)
+		}
+	}
+}
+
+// withBackup is withTwoTracks for stores that have seen a second input.
+func withBackup(t *testing.T, n int64) *trio {
+	r := withTwoTracks(t, n-1)
+	for _, h := range r.hosts {
+		for track := range 2 {
+			h.sendFrom(anchor.Backup, Ref{Channel: r.ch, Track: track, Slot: n - 1})
+		}
+	}
+	r.feed(r.ch.Start(n + 1).Sub(r.now.Wall))
+	return r
+}
+
+func TestOneTrackOfThePrimaryWaitsForAWholeSlotThatComesInTime(t *testing.T) {
+	const n = 106
+	r := withBackup(t, n)
+	r.hosts[0].sendFrom(anchor.Primary, Ref{Channel: r.ch, Slot: n})
+	r.feed(r.ch.Duration())
+	r.fillAtTheOthers(n)
+}
+
+func TestASiteThatIsCutOffBetweenTwoTracksCostsNeither(t *testing.T) {
+	const n = 106
+	r := withBackup(t, n)
+	a, b, c := r.hosts[0], r.hosts[1].name, r.hosts[2].name
+	for _, h := range r.hosts[1:] {
+		h.Short(Ref{Channel: r.ch, Slot: n}, r.now)
+	}
+	a.NoteEvidence(Ref{Channel: r.ch, Track: 1, Slot: n}, outcome.Evidence{Measured: true, Fingerprint: 1, Size: 1000}, r.now)
+	a.sendFrom(anchor.Primary, Ref{Channel: r.ch, Slot: n})
+	r.feed(r.ch.Duration() * 3 / 4)
+	r.cutLinks([2]string{a.name, b}, [2]string{a.name, c})
+	r.fillAtTheOthers(n)
 }

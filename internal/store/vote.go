@@ -196,4 +196,5 @@ func (t *track) keep(n timeline.Slot, c Copy, isOwn bool) {
 	}
 	t.KeepOpen(sp, c, isOwn)
 	t.step(sp)
+	t.stepAwaitingTracks(n)
 }

@@ -51,6 +51,37 @@ func (p *packagerNode) checkInStep(ch *channel, row outcome.Row) {
 			p.failf("avoidable gap", "%s %d/%d is withheld, though it goes with the rest", ch.Name, track, row.From)
 		}
 	}
+	if !published.IsZero() {
+		p.checkWhole(ch, row, published)
+	}
+}
+
+const splitSlot = "mixed slot split by a fault"
+
+// checkWhole judges a row that has media of one provenance and a gap. No site in reach may have had every track. That
+// is only counted if some site or link was neither well nor down throughout: see the open bug journal/bugs/fault-splits-a-mixed-slot.md.
+func (w *world) checkWhole(ch *channel, row outcome.Row, published outcome.Provenance) {
+	n := row.From
+	for track, c := range row.Tracks {
+		if !c.IsGap() || !ch.Carries(track, n) || ch.Tracks[track].Kind == config.Text || ch.fate(track, n).listed {
+			continue
+		}
+		since := max(w.live(ch)-ch.Segment.Times(n), 0) + grace
+		inReach, settled := w.sitesInReach(ch, n, since)
+		for _, site := range w.sites {
+			if !c.IsWithheld() && w.provenanceAt(site.index, store.Ref{Channel: ch.Channel, Track: track, Slot: n}) == published {
+				continue // checkGap judges its copies
+			}
+			w.mark("gap in a mixed slot")
+			if !w.gotEveryFrame(ch, site, n) || !ch.Trusts(site.index, n) || !inReach.Has(site.index) {
+				continue
+			}
+			if settled {
+				w.failf("avoidable gap", "%s %d/%d: site %d had every track from one input", ch.Name, track, n, site.index)
+			}
+			w.mark(splitSlot)
+		}
+	}
 }
 
 // checkWithheld judges a gap that stands for media. Every store must give the same.
@@ -66,6 +97,7 @@ func (s *storeNode) checkWithheld(ch *channel, track int, n timeline.Slot, gap o
 }
 
 // outOfStep reports whether a copy may be passed over, because its slot has media that it does not go with.
+// checkWhole judges whether that media should have been chosen.
 func (ch *channel) outOfStep(n timeline.Slot, p outcome.Provenance) bool {
 	for track := range ch.fates {
 		f := ch.fate(track, n)

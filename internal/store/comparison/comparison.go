@@ -99,6 +99,7 @@ func (ch *Channel) AddTo(scene *policy.Scene, t *slots.Track, sp *slots.Span) {
 	if scene.Evidence == nil {
 		return
 	}
+	scene.Evidence.Follow(ch.pick(scene, n))
 	scene.OwnCopy = sp.Val.OwnValue()
 	voters := ch.MembershipAt(n)
 	justMoved := n < voters.From+ch.Cfg.Slots(2) // a new voter has had no time to see that it is fed

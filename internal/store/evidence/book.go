@@ -16,6 +16,7 @@ type Book struct {
 	tracks   []track
 	spells   []Spell
 	pictures likeness
+	backup   bool
 }
 
 type track struct {
@@ -80,7 +81,7 @@ func (b *Book) Put(k Key, site outcome.Site, e outcome.Evidence) bool {
 		t.slots.Set(k.Slot, k.Slot+1, Set{})
 		set = b.At(k)
 	}
-	set[site] = e
+	set[site], b.backup = e, b.backup || e.Input != 0
 	if k.Slot >= t.heard[site] {
 		t.latest[site], t.heard[site] = e, k.Slot
 	}
@@ -187,3 +188,18 @@ func (b *Book) count(k Key, fate Fate, sc *Scene) (lost bool) {
 
 // Knows reports whether the book has evidence of any slot of a track.
 func (b *Book) Knows(track int) bool { return track < len(b.tracks) && len(b.tracks[track].slots) > 0 }
+
+// KnowsBackup reports whether any site has stated evidence of a second input.
+func (b *Book) KnowsBackup() bool { return b.backup }
+
+// Made returns each site's evidence of one track of slot n, if it has stated any.
+func (b *Book) Made(n timeline.Slot) (made Set) {
+	for track := range b.tracks {
+		for site := range outcome.Site(outcome.Sites) {
+			if !made[site].Stated() {
+				made[site] = b.Of(Key{track, n}, site)
+			}
+		}
+	}
+	return made
+}

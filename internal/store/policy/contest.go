@@ -147,7 +147,7 @@ func (c *Contest) propose(sc *Scene) {
 }
 
 func (c *Contest) voteIfAble(sc *Scene, b paxos.Ballot, v outcome.Decree) {
-	if !sc.Leased && (v.IsGap() || sc.holds(v.Value)) {
+	if !sc.Leased && (v.IsGap() || sc.holds(v.Value) && !c.gathering) {
 		c.Vote(b, v)
 	}
 }

@@ -1,6 +1,7 @@
 package policy
 
 import (
+	"slices"
 	"time"
 
 	"lockstep/internal/outcome"
@@ -18,12 +19,18 @@ import (
 
 // comparison is where a slot's evidence stood at the last Step.
 type comparison struct {
-	comparing bool            // more evidence is awaited
-	outranked outcome.SiteSet // a better copy than these sites' can be had
-	filled    moment          // when its own copy came, after it had said "no copy"
+	comparing  bool               // more evidence is awaited
+	outranked  outcome.SiteSet    // a better copy than these sites' can be had
+	filled     moment             // when its own copy came, after it had said "no copy"
+	provenance outcome.Provenance // that was picked for the whole slot
+	unsettled  bool               // the slot's other tracks may yet show that another provenance is the one to publish
+	gathering  bool               // this site is getting those tracks, and seconds none before it has them all
 
-	began, contested, doubted moment
+	began, contested, doubted, picked moment
 }
+
+// AwaitsTracks reports whether news of the slot's other tracks could end a wait of the last Step.
+func (c *Contest) AwaitsTracks() bool { return c.unsettled || c.gathering }
 
 // weigh brings the comparison up to date. Sites in unfit outrank nobody.
 func (c *Contest) weigh(sc *Scene, unfit outcome.SiteSet) {
@@ -37,7 +44,8 @@ func (c *Contest) weigh(sc *Scene, unfit outcome.SiteSet) {
 	others := c.Others()
 	inReach := sc.Peers[others[0]].Live || sc.Peers[others[1]].Live
 	c.began.note(inReach, sc.Now)
-	c.comparing, c.outranked = false, 0
+	c.awaitTracks(sc)
+	c.comparing, c.outranked = c.unsettled, 0
 	for site := range outcome.Site(outcome.Sites) {
 		c.comparing = c.comparing || c.awaitsEvidence(sc, site)
 	}
@@ -50,6 +58,17 @@ func (c *Contest) weigh(sc *Scene, unfit outcome.SiteSet) {
 		}
 	}
 	sc.Unmatched = sc.Unmatched || c.outranked != 0
+}
+
+// awaitTracks bounds the waits that the slot's evidence.Pick asks for. A site that has given the slot up does not wait, since a peer may count that towards a gap.
+func (c *Contest) awaitTracks(sc *Scene) {
+	pick, mayWait := sc.Evidence.Pick, c.Mine().Stage <= paxos.NoCopy
+	if pick.Provenance != c.provenance {
+		c.provenance, c.contested, c.picked = pick.Provenance, moment{at: sc.Now}, moment{} // its copies have their own time to come
+	}
+	c.unsettled = mayWait && pick.Unsettled && (!sc.Overdue || !sc.over(sc.Now-c.began.at, sc.RepairAfter))
+	c.picked.note(pick.Gathering && !c.unsettled, sc.Now)
+	c.gathering = mayWait && c.picked.set && (!sc.Overdue || !sc.outOfTime(sc.Now-c.picked.at))
 }
 
 // awaitsEvidence reports whether a site's evidence is still worth waiting for. One that has offered without any will send none.
@@ -84,7 +103,9 @@ func (c *Contest) maySupply(sc *Scene, site outcome.Site) bool {
 	if record.Offered() {
 		return reachable && !sc.over(waited, sc.Segment) // a worse copy would have as far to go
 	}
-	return reachable && record.Stage == paxos.Waiting && !sc.outOfTime(waited)
+	// A site that fills a slot from the other input has usually said "no copy" first.
+	fills := record.Stage == paxos.NoCopy && sc.Evidence.Set.Mixed()
+	return reachable && (record.Stage == paxos.Waiting || fills) && !sc.outOfTime(waited)
 }
 
 // outOfTime reports whether a wait for a better copy is over. It lasts a segment, but a live slot that is overdue has
@@ -136,7 +157,11 @@ func (c *Contest) mayOffer(sc *Scene, v outcome.Value) bool {
 	if sc.Evidence == nil || v == sc.OwnCopy && c.Mine().Stage != paxos.Waiting && !c.wouldDecideEarly(sc, v) {
 		return true
 	}
-	harmless := v == sc.OwnCopy && !sc.Evidence.Suspect(c.Me)
+	seconds := v != sc.OwnCopy || slices.ContainsFunc(c.Records[:], func(r paxos.Record) bool { return r.Offer.Value == v })
+	if c.gathering && seconds {
+		return false
+	}
+	harmless := v == sc.OwnCopy && !sc.Evidence.Suspect(c.Me) && !c.unsettled
 	return !c.isOutranked(sc, v) && (harmless || !c.comparing) && !c.doubtsPause(sc)
 }
 
