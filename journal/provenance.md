@@ -32,8 +32,6 @@ A healthy slot has no further message, sync or wait. A feed's value grows by 7 o
 
 ## What it costs
 
-- Two tracks can be decided differently at the same moment, and one is then withheld though some input had both. An agreement on the whole slot would save some of those slots.
-  It would not save one whose only site with the active input is cut off between two offers.
 - While the active input has pictures at some site and sound at none, the sound is a gap, though the other input has both.
 - Each part is a slot, so a segment can change input between two parts, on all tracks together. Forbidding that would turn the rest of the segment into a gap.
 
@@ -47,4 +45,44 @@ In the simulator's seeds with bad inputs, each site is on the backup for an eigh
 | Without step 3 | 0 | 21 |
 | As built | 0 | 11 |
 
-The simulator's judges no longer call a gap avoidable, or demand a late copy, for a copy that does not go with another track of its slot.
+## Picking a whole provenance
+
+As first built, the best copy of each track won by itself. That lost tracks with no fault of any store. One site has the primary's pictures and no sound, and two have both from the backup:
+the pictures were published, and the sound was a gap. The judges excused every copy that did not go with its slot, so they never said so.
+
+Now each store picks one provenance for the slot (`store/evidence/whole.go`), and its copies rank first in every track.
+
+1. The pick is the provenance of a decided track. Failing that, it is one of which every track is in reach: first one that has a vote, then the active input, then the later anchor.
+2. While none is whole, or a better one may yet be, the store waits until the slot's deadline. The gap of the missing track would have held the row as long.
+3. A store seconds no track before it holds them all, so a site that is cut off between two tracks costs neither. That wait ends at the deadline too.
+
+None of this applies once every site in reach has made some track with the same provenance, nor on a channel with one input while its copies agree. No message or stored byte is added.
+
+| Of 2,000 seeds with bad inputs | Lost a track that a site in reach had with all the others | The same, with every site well or down throughout |
+|---|---|---|
+| Without the pick | 7 | 0 |
+| With it | 4 | 0 |
+
+So random faults show no clear gain, since they seldom take one stream from a site. The gain is in the cases that `store/filling_test.go` and `TestTracksStayInStepWhenThePrimaryHasOnlySome` play, which fail without it.
+
+## What is left
+
+Call a provenance *whole* if each track of the slot has a copy of it in reach within 1.5 segments.
+
+**If no provenance is whole, a gap cannot be avoided.** A row with no gap has a copy of each track. If they are all of one provenance, that one is whole. Otherwise two of them are out of step, by a time that
+no store knows if the inputs differ, and that only a new encoding could take out if the anchors do. To wait for more copies is what promise 5 bounds. This is limit 14.
+
+**If one is whole, there should be no gap.** `checkWhole` demands that whenever a site in reach had every frame, and each site was well or down throughout the slot.
+Under other faults a track can still be lost. No proof excuses that, so it is [an open bug](bugs/fault-splits-a-mixed-slot.md), and the judge counts it.
+
+**A channel as `01d3ce3` ran it** meets neither case unless two copies of one slot differ in input or offset.
+
+| Channel | Can they differ? |
+|---|---|
+| Outside encoders, or the synthetic one | No. Their copies have no provenance, or all the same. |
+| One feed whose `offset` stays in force | No. Every copy has the primary and that offset. |
+| One feed, with an anchor that a site's encoder has missed | Yes, while that site goes on by the old offset. |
+
+The last row takes a site that is cut off while the offset changes, and that is back in time with a track which both others lack. After a jump of the timestamps such a site makes nothing.
+With `new_offsets`, `01d3ce3` would have published the tracks of a site that missed the change out of step. But it never corrected drift, and the voters now do, by 6 s at the latest if a site is away.
+There `01d3ce3` would have filled the track, and this release does so only if the site has the whole slot.

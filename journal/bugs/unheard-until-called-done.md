@@ -8,7 +8,6 @@
 Since it rests on their ledgers, it also shows a lapse, which the list then reports. To ask stores for their plan, as for [a channel's end](unheard-extension-called-done.md), would not have.
 A blackout that has yet to begin needs no wait, since it is listed as `pending`.
 
-**What is left.** A report names an end, and no edition of the plan. If an end is set, brought forward and set again, a store that has missed all since the first still counts for it.
-It would go wrong only if it then heard of the second change and not of the third.
+A report also [names its edition of the plan](blackout-changed-and-changed-back.md).
 
 **Tests.** `TestALaterUntilIsDoneOnlyOnceTwoVotersHaveConfirmedIt`, `TestALaterUntilThatTheVotersHeardTooLateIsListedAsALapse`, `TestAStoreVouchesAgainForALaterEndAndOwnsUpToALapse`.
