@@ -84,5 +84,5 @@ Under other faults a track can still be lost. No proof excuses that, so it is [a
 | One feed, with an anchor that a site's encoder has missed | Yes, while that site goes on by the old offset. |
 
 The last row takes a site that is cut off while the offset changes, and that is back in time with a track which both others lack. After a jump of the timestamps such a site makes nothing.
-With `new_offsets`, `01d3ce3` would have published the tracks of a site that missed the change out of step. But it never corrected drift, and the voters now do, by 6 s at the latest if a site is away.
+With `new_offsets`, `01d3ce3` would have published the tracks of a site that missed the change out of step. But it never corrected drift, and the voters now do, once it is 2 s, or 6 s while a site is away.
 There `01d3ce3` would have filled the track, and this release does so only if the site has the whole slot.

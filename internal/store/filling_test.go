@@ -7,6 +7,7 @@ import (
 
 	"lockstep/internal/outcome"
 	"lockstep/internal/protocol/anchor"
+	"lockstep/test/openbug"
 )
 
 // sendFrom uploads a copy that was made from an input, and returns its digest.
@@ -102,8 +103,8 @@ func TestOnceOneTrackIsFilledTheOthersAreToo(t *testing.T) {
 }
 
 // fillAtTheOthers has the last two sites make slot n from the backup, and demands that it is published whole.
-func (r *trio) fillAtTheOthers(n int64) {
-	r.tb.Helper()
+func (r *trio) fillAtTheOthers(tb testing.TB, n int64) {
+	tb.Helper()
 	for _, h := range r.hosts[1:] {
 		for track := range 2 {
 			h.sendFrom(anchor.Backup, Ref{Channel: r.ch, Track: track, Slot: n})
@@ -112,7 +113,7 @@ func (r *trio) fillAtTheOthers(n int64) {
 	r.feed(r.ch.Start(n + 4).Sub(r.now.Wall))
 	for track, report := range r.hosts[1].Slots(r.ch, n, n+1)[0].Tracks {
 		if report.State != "media" {
-			r.tb.Errorf("track %d of slot %d is %s, though two sites had every track", track, n, report.State)
+			tb.Errorf("track %d of slot %d is %s, though two sites had every track", track, n, report.State)
 		}
 	}
 }
@@ -134,7 +135,7 @@ func TestOneTrackOfThePrimaryWaitsForAWholeSlotThatComesInTime(t *testing.T) {
 	r := withBackup(t, n)
 	r.hosts[0].sendFrom(anchor.Primary, Ref{Channel: r.ch, Slot: n})
 	r.feed(r.ch.Duration())
-	r.fillAtTheOthers(n)
+	r.fillAtTheOthers(t, n)
 }
 
 func TestASiteThatIsCutOffBetweenTwoTracksCostsNeither(t *testing.T) {
@@ -148,5 +149,14 @@ func TestASiteThatIsCutOffBetweenTwoTracksCostsNeither(t *testing.T) {
 	a.sendFrom(anchor.Primary, Ref{Channel: r.ch, Slot: n})
 	r.feed(r.ch.Duration() * 3 / 4)
 	r.cutLinks([2]string{a.name, b}, [2]string{a.name, c})
-	r.fillAtTheOthers(n)
+	r.fillAtTheOthers(t, n)
+}
+
+// The first site has stated both tracks of the primary, and its disk never takes the second.
+func TestAFaultDoesNotSplitAMixedSlot(t *testing.T) {
+	const n = 106
+	r := withBackup(t, n)
+	r.hosts[0].NoteEvidence(Ref{Channel: r.ch, Track: 1, Slot: n}, outcome.Evidence{Measured: true, Fingerprint: 1, Size: 1000}, r.now)
+	r.hosts[0].sendFrom(anchor.Primary, Ref{Channel: r.ch, Slot: n})
+	r.fillAtTheOthers(openbug.Expect(t, "fault-splits-a-mixed-slot", "is gap"), n)
 }

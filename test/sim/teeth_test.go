@@ -38,7 +38,7 @@ var bugs = []bug{
 	{"a run of gaps is not cut where a blackout starts", "store/track.go",
 		"limit = min(limit, ch.blackouts.NextChange(n))", "_ = limit"},
 	{"one voter's word begins a blackout", "protocol/presentation/blackout_tally.go",
-		"seconded(starts, heard[of])", "seconded(starts, starts)"},
+		"range heard[of] {", "range append(heard[of], report) {"},
 
 	{"a leader ignores its peer's earlier vote", "protocol/paxos/slot.go",
 		"latest := s.Mine().Merge(s.Records[peer])", "latest := s.Mine()"},
