@@ -2,11 +2,14 @@ package packagernode
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"time"
 
+	"lockstep/internal/archive/reader"
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/outcome"
+	"lockstep/internal/packager/origin"
 )
 
 const recheckRowsEvery = 50 * time.Millisecond
@@ -24,7 +27,11 @@ func (s rowSources) read(ctx context.Context, to timeline.Slot) ([]outcome.Row, 
 	recent, lowWatermark, ok := s.recent()
 	if !ok {
 		all, err := s.archivedUnlessCaughtUp(ctx, to)
-		if recent, lowWatermark, ok = s.recent(); err == nil || !ok {
+		recent, lowWatermark, ok = s.recent()
+		if !ok && errors.Is(err, reader.ErrNotArchived) {
+			return nil, errors.Join(origin.ErrPending, err)
+		}
+		if err == nil || !ok {
 			return all, err
 		}
 	}

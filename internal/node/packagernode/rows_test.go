@@ -7,13 +7,15 @@ import (
 	"testing/synctest"
 	"time"
 
+	"lockstep/internal/archive/reader"
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/outcome"
+	"lockstep/internal/packager/origin"
 )
 
 func TestRowsComeFromWhicheverHasThemFirst(t *testing.T) {
 	const lowWatermark, to, never = 5, 10, time.Hour
-	lacking := errors.New("not archived")
+	lacking := reader.ErrNotArchived
 	for name, c := range map[string]struct {
 		core, archives time.Duration // until the core has caught up, and until the archives answer for all
 		archived       bool
@@ -46,6 +48,9 @@ func TestRowsComeFromWhicheverHasThemFirst(t *testing.T) {
 					return []outcome.Row{{To: below}}, nil
 				},
 			}.read(t.Context(), to)
+			if errors.Is(err, origin.ErrPending) != (c.rows == 0) {
+				t.Errorf("%s: viewers are told of %v", name, err)
+			}
 			if len(rows) != c.rows || errors.Is(err, lacking) != (c.rows == 0) || c.rows > 0 && rows[c.rows-1].To != to || time.Since(began) != c.took {
 				t.Errorf("%s: %v, %v after %v", name, rows, err, time.Since(began))
 			}

@@ -27,6 +27,9 @@ import (
 	"lockstep/internal/protect/wrapping"
 )
 
+// ErrPending says that some slot of a range is not known to be decided.
+var ErrPending = errors.New("some of that range has yet to be filled in, as after a pause; try again")
+
 // ErrExpired says that the archives no longer keep a slot.
 var ErrExpired = errors.New("the archive's retention has passed")
 

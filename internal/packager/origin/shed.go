@@ -47,6 +47,8 @@ func (o *Origin) fail(later web.Replier, err error) {
 		later.Reply(takenDown)
 	case errors.Is(err, ErrExpired):
 		later.Reply(expired)
+	case errors.Is(err, ErrPending):
+		later.Reply(web.Text(http.StatusServiceUnavailable, ErrPending.Error()))
 	case errors.Is(err, errUnwrapped):
 		later.Reply(noWrappingKey)
 	case errors.Is(err, errNoKey):
