@@ -6,7 +6,6 @@ import (
 
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/outcome"
-	"lockstep/test/openbug"
 )
 
 // feeding is how a site's encoder behaves in feedLive.
@@ -181,19 +180,24 @@ func TestASiteWhoseInputGoesBackToExpiredSlotsStillHasInput(t *testing.T) {
 	}
 }
 
-func TestLiveSlotsAreOnTimeAfterTheOnlyFedSitesSourceJumpsAhead(t *testing.T) {
-	const overloaded = -20 * time.Second
-	r := newTrio(t)
-	a, b, c := r.hosts[0], r.hosts[1], r.hosts[2]
-	fed, idle := feeding{off: overloaded}, feeding{off: overloaded, idle: true}
-	r.run(time.Minute)
-	r.feedLive(30*time.Second, map[*host]feeding{a: fed, b: fed, c: fed})
-	r.feedLive(20*time.Second, map[*host]feeding{a: fed, b: idle, c: idle})
-	n := r.ch.SlotAt(r.now.Wall)
-	r.feedLive((1+outcome.PauseSlots)*r.ch.Duration(), map[*host]feeding{a: {}, b: idle, c: idle})
-	if open := openbug.Expect(t, "lone-jump-holds-live", "three segments after its end"); r.stateOf(n) != "media" {
-		open.Errorf("three segments after its end, the first slot after the jump is %s", r.stateOf(n))
+func TestLiveWaitsNoLongerThanTheJumpOfTheOnlyFedSitesSource(t *testing.T) {
+	for _, jump := range []time.Duration{10 * time.Second, 20 * time.Second, 50 * time.Second} {
+		r := newTrio(t)
+		a, b, c := r.hosts[0], r.hosts[1], r.hosts[2]
+		fed, idle := feeding{off: -jump}, feeding{off: -jump, idle: true}
+		r.run(time.Minute)
+		r.feedLive(jump+10*time.Second, map[*host]feeding{a: fed, b: fed, c: fed})
+		r.feedLive(20*time.Second, map[*host]feeding{a: fed, b: idle, c: idle})
+		n, jumped := r.ch.SlotAt(r.now.Wall), map[*host]feeding{a: {}, b: idle, c: idle}
+		r.feedLive(outcome.PauseSlots*r.ch.Duration(), jumped)
+		said := b.Status(r.now).Channels[0].UnconfirmedJump
+		if said.Round(time.Second) != jump {
+			t.Errorf("b tells of a jump of %v, not %v", said, jump)
+		}
+		r.feedLive(jump, jumped)
+		a.expectMedia(n, r.ch.SlotAt(r.now.Wall)-1)
+		if r.stateOf(n-2) != "gap" || b.Status(r.now).Channels[0].UnconfirmedJump != 0 {
+			t.Errorf("after a jump of %v, b still waits for the skipped slots", jump)
+		}
 	}
-	r.feedLive(-overloaded, map[*host]feeding{a: {}, b: idle, c: idle})
-	a.expectMedia(n, n+10)
 }

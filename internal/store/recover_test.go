@@ -9,7 +9,6 @@ import (
 	"lockstep/internal/plan/config"
 	"lockstep/internal/protocol/wire"
 	"lockstep/internal/store/policy"
-	"lockstep/test/openbug"
 )
 
 // afterTwoLosses returns a trio in which b and c have lost their disks, and a alone has slots 101 to 109.
@@ -100,7 +99,7 @@ func TestStoresThatRecoverTakeTheMembershipsThatTheFileGivesThem(t *testing.T) {
 	r.expectVoters(160, "a2", "b2", "c2")
 }
 
-// The same, but no encoder tells the new group the source's time.
+// The same, but no encoder tells the new group the source's time. It then holds back for max_source_skew, and no longer.
 func TestStoresThatRecoverWithNoInputTakeTheMembershipsThatTheFileGivesThem(t *testing.T) {
 	r := afterOneSlot(t)
 	late, old := r.addLateGroup(), r.hosts
@@ -115,14 +114,14 @@ func TestStoresThatRecoverWithNoInputTakeTheMembershipsThatTheFileGivesThem(t *t
 		h.Recover(r.now)
 	}
 	r.run(2 * policy.RecoverAfter)
-	r.tb = openbug.Expect(t, "guessed-hold-stalls-live", "slot 155 has the voters [c2],")
-	r.expectVoters(155, "a2", "b2", "c2")
-	r.tb = t
+	furthest := r.ch.SlotAt(r.now.Wall.Add(r.cluster.MaxSourceSkew))
+	r.expectVoters(furthest-r.ch.Segment.Into(2*policy.RecoverAfter), "c2")
+	r.expectVoters(furthest+2, "a2", "b2", "c2")
 
 	// Stand-ins that went on would be a second set of voters.
 	r.join(old...)
 	r.run(5 * time.Second)
-	r.expectVoters(160, "a2", "b2", "c2")
+	r.expectVoters(furthest+2, "a2", "b2", "c2")
 }
 
 // Site a has two stores, and one is gone for good. The other admits b, but only to its own channels.

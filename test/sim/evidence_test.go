@@ -17,9 +17,7 @@ func TestSeedsWithEvidence(t *testing.T) {
 	for i := range uint64(48) {
 		seed := i%3*PartSeeds + i%2*FlawSeeds + EvidenceSeeds + i
 		r := Run(seed, nil)
-		if waitsForHeldSlots(r.Violation) {
-			expectHeldLate(t).Errorf("seed %d: %v", seed, r.Violation)
-		} else if r.Violation != nil {
+		if r.Violation != nil {
 			t.Errorf("seed %d: %v", seed, r.Violation)
 		}
 		judged += r.Marks["best copy judged"]

@@ -60,7 +60,7 @@ func TestLateCopiesThroughFaults(t *testing.T) {
 			w.heal(func(*activeFault) bool { return true })
 			w.runFor(80 * time.Second)
 		})
-		if r.Violation != nil && !waitsForHeldSlots(r.Violation) {
+		if r.Violation != nil {
 			t.Errorf("seed %d: %v", seed, r.Violation)
 		}
 	})

@@ -22,9 +22,7 @@ func TestMendingKeepsEveryPromise(t *testing.T) {
 					trace = os.Stdout
 				}
 				r := RunMending(seed, trace)
-				if waitsForHeldSlots(r.Violation) {
-					expectHeldLate(t).Error(r.Violation)
-				} else if r.Violation != nil {
+				if r.Violation != nil {
 					t.Errorf("seed %d, in which %s: %v", seed, mendingStories[seed%uint64(len(mendingStories))].name, r.Violation)
 				}
 				mended.Add(uint64(min(1, r.Marks["reassigned"])))

@@ -57,7 +57,7 @@ func (w *world) disaster(givesUp bool) {
 	for _, p := range lost {
 		p.node.(*storeNode).seated.on = true
 	}
-	w.runFor(3 * w.segment())
+	w.runFor(max(0, w.heldUntil-w.now) + 3*w.segment()) // so that lag is judged while the site is still down
 	back()
 	if !w.lostForGood() {
 		w.awaitRecovery()

@@ -3,8 +3,6 @@ package sim
 import (
 	"flag"
 	"testing"
-
-	"lockstep/test/openbug"
 )
 
 var witnessSeeds = flag.Uint64("witness-seeds", 20, "how many seeds play a recovery with an absent witness")
@@ -21,14 +19,6 @@ func TestARecoveryKeepsWhatAnAbsentWitnessKnows(t *testing.T) {
 	}
 }
 
-func waitsForHeldSlots(v *Violation) bool {
-	return v != nil && v.Held && (v.Kind == "late" || v.Kind == "late in DASH")
-}
-
-func expectHeldLate(t *testing.T) testing.TB {
-	return openbug.Expect(t, "hold-keeps-live-off-a-window", ": late")
-}
-
 var disasterSeeds = flag.Uint64("disaster-seeds", 40, "how many seeds play each kind of recovery from a disaster")
 
 func playDisaster(seed uint64, givesUp bool) *Violation {
@@ -38,12 +28,10 @@ func playDisaster(seed uint64, givesUp bool) *Violation {
 	}).Violation
 }
 
+// If a site is down, promise 5 is owed again holdTime after the disk was lost.
 func TestLiveIsBackSoonAfterARecovery(t *testing.T) {
-	late := expectHeldLate(t)
 	for seed := range *disasterSeeds {
-		if v := playDisaster(seed, false); waitsForHeldSlots(v) {
-			late.Errorf("seed %d: %v", seed, v)
-		} else if v != nil {
+		if v := playDisaster(seed, false); v != nil {
 			t.Errorf("seed %d: %v", seed, v)
 		}
 	}

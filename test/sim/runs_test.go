@@ -14,9 +14,7 @@ func TestFlawedCopiesMakeNoGapAndNothingLate(t *testing.T) {
 	for i := range uint64(24) {
 		seed := i%3*PartSeeds + FlawSeeds + i
 		r := Run(seed, nil)
-		if waitsForHeldSlots(r.Violation) {
-			expectHeldLate(t).Errorf("seed %d: %v", seed, r.Violation)
-		} else if r.Violation != nil {
+		if r.Violation != nil {
 			t.Errorf("seed %d: %v", seed, r.Violation)
 		}
 		flawed += r.Marks["flawed copy"]

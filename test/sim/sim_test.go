@@ -46,9 +46,7 @@ func TestSeeds(t *testing.T) {
 			for n := next.Add(1); n <= *seeds && found.Load() < uint64(*most); n = next.Add(1) {
 				seed := *first + n - 1
 				r := Run(seed, nil)
-				if waitsForHeldSlots(r.Violation) {
-					expectHeldLate(t).Errorf("seed %d: %v", seed, r.Violation)
-				} else if r.Violation != nil {
+				if r.Violation != nil {
 					found.Add(1)
 					t.Errorf("seed %d: %v", seed, r.Violation)
 				}

@@ -16,9 +16,7 @@ func TestARollingUpgradeKeepsEveryPromise(t *testing.T) {
 			t.Run(fmt.Sprint(seed), func(t *testing.T) {
 				t.Parallel()
 				r := RunUpgrade(seed, nil)
-				if waitsForHeldSlots(r.Violation) {
-					expectHeldLate(t).Error(r.Violation)
-				} else if r.Violation != nil {
+				if r.Violation != nil {
 					t.Error(r.Violation)
 				}
 				opened.Add(uint64(min(1, r.Marks["gate opened by an upgrade"])))

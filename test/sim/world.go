@@ -33,7 +33,6 @@ type Result struct {
 type Violation struct {
 	Kind, Detail string
 	At           time.Duration
-	Held         bool // the live window had yet to pass the slots that a recovery holds back from
 }
 
 func (v *Violation) String() string { return fmt.Sprintf("%s at %v: %s", v.Kind, v.At, v.Detail) }
@@ -45,7 +44,7 @@ type world struct {
 	trace io.Writer // nil for none
 	log   *slog.Logger
 
-	heldUntil time.Duration // see Violation.Held
+	heldUntil time.Duration // until when the live window may wait for slots that a recovery holds back from
 
 	began   time.Time       // true time at the start
 	cluster *config.Cluster // the newest plan
@@ -135,7 +134,7 @@ func play(seed uint64, trace io.Writer, script func(*world)) (result Result) {
 		case *Violation:
 			result.Violation = cause
 		default:
-			result.Violation = &Violation{"panic", fmt.Sprintf("%v\n%s", cause, debug.Stack()), w.now, false}
+			result.Violation = &Violation{"panic", fmt.Sprintf("%v\n%s", cause, debug.Stack()), w.now}
 		}
 	}()
 	script(w)
@@ -164,7 +163,7 @@ func (w *world) round(menu []fault) {
 func (w *world) anySite() outcome.Site { return outcome.Site(w.dice.IntN(outcome.Sites)) }
 
 func (w *world) failf(kind, format string, args ...any) {
-	panic(&Violation{kind, fmt.Sprintf(format, args...), w.now, w.now < w.heldUntil})
+	panic(&Violation{kind, fmt.Sprintf(format, args...), w.now})
 }
 
 // excused ends a run that has reached a case which the design does not cover.

@@ -148,6 +148,9 @@ func (c *Channel) addVote(v vote) {
 	if v.Halted != "" {
 		c.worsen(Halted, "%s: %s", v.site, v.Halted)
 	}
+	if v.UnconfirmedJump > 0 {
+		c.worsen(Late, "the only site with input has jumped %v ahead, and live waits that long for the skipped slots", v.UnconfirmedJump.Round(time.Second))
+	}
 	if len(v.Mismatched) > 0 {
 		c.worsen(Degraded, "%s has it configured unlike %s", v.site, list(v.Mismatched))
 	}

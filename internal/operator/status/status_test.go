@@ -121,6 +121,7 @@ func TestEachTroubleIsNamed(t *testing.T) {
 		{func(g answers) { g.stores["b-1"].said.CertificateExpires = now.Add(time.Hour) }, Degraded, "certificate ends on 2027-01-05"},
 		{func(g answers) { g.stores["b-1"].said.Peers[2].Live = false }, Degraded, "does not hear c-1"},
 		{func(g answers) { g.stores["b-1"].said.Channels[1].Mismatched = []string{"c-1"} }, Degraded, "b has it configured unlike c-1"},
+		{func(g answers) { g.stores["b-1"].said.Channels[1].UnconfirmedJump = time.Minute }, Late, "has jumped 1m0s ahead"},
 		{func(g answers) { g.stores["b-1"].said.Channels[1].Now += 50 }, OK, "on time"},
 		{func(g answers) {
 			g.packagers["south-1"].said.Archive = archive.Status{Failing: 1, Channels: []archive.ChannelStatus{{Error: "no bucket"}}}

@@ -71,6 +71,9 @@ type ChannelStatus struct {
 	Halted       string        `json:"halted,omitempty"`
 	Mismatched   []string      `json:"mismatched,omitempty"` // nodes that configure it differently
 
+	// UnconfirmedJump is how far the time of the only site with input has jumped ahead, while this one waits for the skipped slots.
+	UnconfirmedJump time.Duration `json:"unconfirmed_jump_ns,omitempty"`
+
 	Keys   keyring.Status   `json:"keys,omitzero"`
 	Feeds  *anchor.Status   `json:"feeds,omitempty"`
 	Spells []evidence.Spell `json:"spells,omitempty"` // those that are going on

@@ -54,7 +54,7 @@ func (ch *Channel) NoteOldUpload() { ch.oldUploadAt = ch.Clock.Running() }
 func (ch *Channel) Status() ChannelStatus {
 	status := ChannelStatus{
 		Name: ch.Cfg.Name, Now: ch.Slot(), Top: ch.Top(), LowWatermark: ch.LowWatermark.Below,
-		SourceOffset: ch.Source.Offset, Halted: ch.Halted,
+		SourceOffset: ch.Source.Offset, Halted: ch.Halted, UnconfirmedJump: ch.supply.UnconfirmedJump(),
 	}
 	status.Left = !ch.MembershipAt(status.Top).Mine && !ch.MembershipAt(status.Now).Mine
 	status.Outgoing = slices.ContainsFunc(ch.Memberships, func(s slots.Membership) bool {

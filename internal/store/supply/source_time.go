@@ -1,6 +1,7 @@
 package supply
 
 import (
+	"slices"
 	"time"
 
 	"lockstep/internal/outcome"
@@ -52,12 +53,12 @@ func (ch *Channel) takePeerClockOffset(p *health.Peer, sourceNow time.Duration) 
 	said, third := &b.peers[p.Site], b.peers[0+1+2-ch.Site-p.Site]
 	said.shift, said.until = sourceNow-mono, mono+3*max(ch.Segment, policy.CompareEvery)
 	shift := middle(b.own, said.shift, ch.HostNow()-mono)
-	switch ahead := said.shift - b.own; {
+	switch {
 	case mono < third.until:
 		b.own = middle(b.own, said.shift, third.shift)
 		shift = b.own
-	case said.agreedAt != 0 && mono-said.agreedAt < ahead+ch.Deadline():
-		shift = min(shift, b.own) // it has jumped ahead, and may yet come back for the slots that it skipped
+	case ch.mayComeBack(*said):
+		shift = min(shift, b.own)
 	}
 	if (said.shift - b.own).Abs() <= ch.Segment/2 {
 		said.agreedAt = mono
@@ -67,6 +68,26 @@ func (ch *Channel) takePeerClockOffset(p *health.Peer, sourceNow time.Duration) 
 		b.followed = true
 		ch.Reconsider()
 	}
+}
+
+// mayComeBack reports whether a peer that has jumped ahead may yet make, in time, the slots that it skipped.
+func (ch *Channel) mayComeBack(said peerClockOffset) bool {
+	ahead := said.shift - ch.peerClockOffsets.own
+	return said.agreedAt != 0 && ch.Clock.Since(said.agreedAt) < ahead+ch.Deadline()
+}
+
+// UnconfirmedJump returns how far the only site with input has jumped ahead, for as long as this one waits before it follows. Otherwise it is 0.
+func (ch *Channel) UnconfirmedJump() time.Duration {
+	mono, peers := ch.Clock.Now.Mono, ch.peerClockOffsets.peers
+	fed := slices.DeleteFunc(peers[:], func(said peerClockOffset) bool { return mono >= said.until })
+	if ch.HasInput() || len(fed) != 1 || !ch.mayComeBack(fed[0]) {
+		return 0
+	}
+	ahead := mono + fed[0].shift - ch.Now()
+	if ahead < ch.Segment {
+		return 0
+	}
+	return ahead
 }
 
 func middle(a, b, c time.Duration) time.Duration { return max(min(a, b), min(max(a, b), c)) }
