@@ -7,7 +7,6 @@ import (
 
 	"lockstep/internal/outcome"
 	"lockstep/internal/protocol/anchor"
-	"lockstep/test/openbug"
 )
 
 // sendFrom uploads a copy that was made from an input, and returns its digest.
@@ -153,10 +152,10 @@ func TestASiteThatIsCutOffBetweenTwoTracksCostsNeither(t *testing.T) {
 }
 
 // The first site has stated both tracks of the primary, and its disk never takes the second.
-func TestAFaultDoesNotSplitAMixedSlot(t *testing.T) {
+func TestATrackThatIsStatedAndNeverSavedDoesNotCount(t *testing.T) {
 	const n = 106
 	r := withBackup(t, n)
 	r.hosts[0].NoteEvidence(Ref{Channel: r.ch, Track: 1, Slot: n}, outcome.Evidence{Measured: true, Fingerprint: 1, Size: 1000}, r.now)
 	r.hosts[0].sendFrom(anchor.Primary, Ref{Channel: r.ch, Slot: n})
-	r.fillAtTheOthers(openbug.Expect(t, "fault-splits-a-mixed-slot", "is gap"), n)
+	r.fillAtTheOthers(t, n)
 }

@@ -6,6 +6,7 @@ import (
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/outcome"
 	"lockstep/internal/plan/config"
+	"lockstep/test/openbug"
 )
 
 // One site has one stream of the primary, and the others have all of the backup.
@@ -52,4 +53,15 @@ func playPartOfThePrimary(t *testing.T, backupIsWhole bool) (withheld int) {
 		withheld += r.Marks["media withheld"]
 	}
 	return withheld
+}
+
+func TestAFaultDoesNotSplitAMixedSlot(t *testing.T) {
+	t.Parallel()
+	r := Run(1250000100118, nil)
+	if r.Violation != nil {
+		t.Error(r.Violation)
+	}
+	if r.Marks[splitSlot] > 0 {
+		openbug.Expect(t, "fault-splits-a-mixed-slot", splitSlot).Error(splitSlot)
+	}
 }
