@@ -21,7 +21,7 @@ func (ch *channel) applyVoters(do membership.Actions) {
 		ch.save()
 	}
 	if do.EndedEarly {
-		ch.s.log.Warn("a channel has ended before the plan says, and stays ended: the change came too late", "channel", ch.Cfg.Name)
+		ch.s.log.Warn("a channel has ended before this store's plan says, and stays ended: the store is behind with the plan, or an extension came too late", "channel", ch.Cfg.Name)
 	}
 }
 

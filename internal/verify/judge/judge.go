@@ -37,6 +37,7 @@ type track struct {
 	whole     *Channel
 	channel   *Channel // with only the slots that have this track
 	timescale int64
+	bitrate   int64
 	name      string
 	grid      *Grid
 	health    *health
@@ -58,7 +59,7 @@ type trial struct {
 	grids   map[string]*Grid
 	outages map[string][]int // the positions of those that name a channel; under "", of those that hit all
 	healths map[string]*health
-	sizes   map[string]*sizes // by the track's name
+	sizes   map[rendition]*sizes
 }
 
 // Judge returns the verdict on the records of observers that watched one cluster at the same time.
@@ -68,7 +69,7 @@ func Judge(known Faults, files ...*File) (*Report, error) {
 	if err != nil {
 		return nil, err
 	}
-	tr := &trial{record: r, report: newReport(r), grids: map[string]*Grid{}, healths: map[string]*health{}, sizes: map[string]*sizes{}}
+	tr := &trial{record: r, report: newReport(r), grids: map[string]*Grid{}, healths: map[string]*health{}, sizes: map[rendition]*sizes{}}
 	for _, w := range r.Faults.Windows {
 		tr.windows = append(tr.windows, spanOf(w))
 	}
@@ -114,7 +115,7 @@ func (tr *trial) judgeChannel(ch *Channel, playlists []*Playlist, source *Source
 		grid := tr.gridOf(ch, &ch.Tracks[i])
 		tracks[i] = &track{
 			trial: tr, whole: ch, channel: ch.Carrying(i), name: ch.Tracks[i].Name, timescale: ch.Tracks[i].Timescale,
-			grid: grid, health: tr.healthOf(ch, grid.Segment()), source: source,
+			grid: grid, health: tr.healthOf(ch, grid.Segment()), source: source, bitrate: ch.Tracks[i].Bitrate,
 			entries: map[int64]Entry{}, reads: map[int64][]Read{}, listed: map[int64]Time{}, blamed: map[int64][]Kind{},
 		}
 	}

@@ -31,7 +31,7 @@ type scene struct {
 func healthy() *scene {
 	s := &scene{Record: Record{
 		Cluster: Cluster{
-			Channels: []Channel{{Name: "news", Segment: "2", End: Endless, Tracks: []Track{{"720p", "30000/1001", "0", 30000, 0, 0}}}},
+			Channels: []Channel{{Name: "news", Segment: "2", End: Endless, Tracks: []Track{{"720p", "30000/1001", "0", 30000, 0, 0, 0}}}},
 			Sites:    []string{"a", "b", "c"}, Origins: []Origin{{"north-1", "north"}, {"south-1", "south"}},
 			Window: window, Keeps: time.Hour,
 		},
@@ -276,7 +276,7 @@ func TestAGapOnOneTrackDoesNotExcuseHidingAnother(t *testing.T) {
 		lost.Source.Losses[i].Track = "720p"
 	}
 	ch := &lost.Cluster.Channels[0]
-	ch.Tracks = append(ch.Tracks, Track{"360p", "30000/1001", "0", 30000, 0, 0})
+	ch.Tracks = append(ch.Tracks, Track{"360p", "30000/1001", "0", 30000, 0, 0, 0})
 	hidden.Record, hidden.hls.Track, hidden.dash.Track = lost.Record, 1, 1
 	if report := verdictOn(t, lost, hidden); !report.Clean() {
 		t.Fatalf("with the other track listed:\n%v", report)

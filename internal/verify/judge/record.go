@@ -58,6 +58,7 @@ type Track struct {
 	Rate, Phase string
 	Timescale   int64
 	First, End  int64 // its slots, if it has fewer than its channel; 0 otherwise
+	Bitrate     int64 // as declared
 }
 
 // Carrying returns the channel with only the slots that it has the track in.

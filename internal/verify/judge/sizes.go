@@ -1,14 +1,21 @@
 package judge
 
-// sizes sums the segments that were read of the tracks with one name.
+// rendition stands for the tracks of all channels that should be of one size.
+type rendition struct {
+	name    string
+	bitrate int64
+}
+
+// sizes sums the segments that were read of one rendition.
 type sizes struct{ bytes, seconds float64 }
 
 func (t *track) weigh(size int32) {
-	if t.sizes[t.name] == nil {
-		t.sizes[t.name] = new(sizes)
+	r := rendition{t.name, t.bitrate}
+	if t.sizes[r] == nil {
+		t.sizes[r] = new(sizes)
 	}
-	t.sizes[t.name].bytes += float64(size)
-	t.sizes[t.name].seconds += t.grid.Segment().Seconds()
+	t.sizes[r].bytes += float64(size)
+	t.sizes[r].seconds += t.grid.Segment().Seconds()
 }
 
 // published estimates the bytes of one copy of every channel, from the start of the record to its end.
@@ -16,7 +23,7 @@ func (tr *trial) published() int64 {
 	var rate float64
 	for _, ch := range tr.record.Cluster.Channels {
 		for _, t := range ch.Tracks {
-			if s := tr.sizes[t.Name]; s != nil {
+			if s := tr.sizes[rendition{t.Name, t.Bitrate}]; s != nil {
 				rate += s.bytes / s.seconds
 			}
 		}

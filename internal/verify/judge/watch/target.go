@@ -137,6 +137,7 @@ func describe(slots *config.Channel) judge.Channel {
 		first, end := ch.Span(i)
 		d.Tracks = append(d.Tracks, judge.Track{
 			Name: t.Name, Rate: t.Grid.Rate.String(), Phase: t.Grid.Phase.String(), Timescale: t.Grid.Timescale, First: first, End: end,
+			Bitrate: t.Bitrate,
 		})
 	}
 	blackOut(&d, slots, config.LiveOutput)
