@@ -21,7 +21,7 @@ type initCmd struct {
 	Stores    []string `sep:"none" group:"Hosts" placeholder:"SITE=HOST,..." help:"A site's stores. Give it three times. A host named twice gets two nodes. With no hosts at all, everything is on this machine."`
 	Packagers []string `sep:"none" group:"Hosts" placeholder:"REGION=HOST,..." help:"A region's packagers. Give it once for each region."`
 	Source    string   `group:"Hosts" placeholder:"HOST" help:"The simulated source. Leave it out if real encoders feed every channel."`
-	Encoders  []string `sep:"none" group:"Hosts" placeholder:"SITE=HOST,..." help:"A site's stand-in encoders (default with a source: one beside each store)."`
+	Encoders  []string `sep:"none" group:"Hosts" placeholder:"SITE=HOST,..." help:"A site's encoders, for feeds and the source (default: none, or with a source one beside each store)."`
 	Groups    int      `group:"Hosts" placeholder:"N" help:"How many groups to deal each place's nodes out to (default: as many as get a store at each site and two packagers in each region)."`
 	Port      int      `group:"Hosts" default:"7100" help:"Each host's nodes take the ports after this one."`
 	Data      string   `group:"Hosts" placeholder:"DIR" help:"Where each host keeps data/ and archive/ (default: beside its copy of the file)."`

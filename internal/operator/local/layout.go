@@ -84,8 +84,6 @@ func ParseLayout(source string, stores, encoders, packagers []string) (Layout, e
 		return Layout{}, fmt.Errorf("a cluster needs the stores of exactly %d sites, and has those of %d", outcome.Sites, len(stores))
 	case len(packagers) == 0:
 		return Layout{}, errors.New("a cluster needs the packagers of at least one region")
-	case source == "" && len(encoders) > 0:
-		return Layout{}, errors.New("stand-in encoders need a source")
 	}
 	layout := Layout{Source: source}
 	for i, list := range stores {

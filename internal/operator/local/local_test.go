@@ -94,6 +94,15 @@ func TestLayoutFromListsOfHosts(t *testing.T) {
 	}
 }
 
+func TestEncodersOfFeedsNeedNoSource(t *testing.T) {
+	layout, err := ParseLayout("", []string{"a=a1", "b=b1", "c=c1"}, []string{"a=a2", "b=b2", "c=c2"}, []string{"north=n1"})
+	must(t, err)
+	c := saved(t, Plan{Layout: layout, Dir: t.TempDir(), Port: 7100})
+	if len(c.Nodes()) != 7 || c.NodeNamed("b-encoder-1").Role != "encoder" {
+		t.Errorf("%s", config.Marshal(c))
+	}
+}
+
 // An emptied store must stay unformatted, or it would vote again on slots that it has forgotten.
 func TestOnlyAWhollyNewClusterIsFormatted(t *testing.T) {
 	dir := t.TempDir()
