@@ -19,6 +19,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"lockstep/internal/archive/clipapi"
 	"lockstep/internal/archive/object"
 	"lockstep/internal/encoder/synthetic/picture"
 	"lockstep/internal/media/timeline"
@@ -203,6 +204,10 @@ func expectWholeClip(t *testing.T, c *rig.Cluster, ch *config.Channel, start, en
 		return nil
 	})
 	t.Log(output)
+	written, err := os.ReadFile(file)
+	if err != nil || !bytes.Equal(c.Clip(clipapi.Query{Channel: ch.Name, Start: start, End: end}), written) {
+		t.Errorf("%s: the API's file is not the command's: %v", ch.Name, err)
+	}
 	for stream, track := range map[string]int{"v": 0, "a": len(ch.Tracks) - 1} {
 		g := ch.Tracks[track].Grid
 		if got, want := len(decode(t, file, stream)), g.FirstFrame(ch.SlotAt(end))-g.FirstFrame(ch.SlotAt(start)); int64(got) != want {

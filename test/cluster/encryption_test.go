@@ -3,6 +3,7 @@
 package cluster
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"net/http"
@@ -13,6 +14,7 @@ import (
 	"testing"
 	"time"
 
+	"lockstep/internal/archive/clipapi"
 	control "lockstep/internal/control/client"
 	"lockstep/internal/control/state"
 	"lockstep/internal/encoder/synthetic/picture"
@@ -61,6 +63,7 @@ func TestFFmpegDecryptsAnArchivedRecordingToTheSamplesThatWereSent(t *testing.T)
 		return nil
 	})
 
+	clip := c.Clip(clipapi.Query{Channel: ch.Name, Start: ch.Start(ch.First), End: ch.Start(ch.End)})
 	keys, file := map[string]bool{}, filepath.Join(t.TempDir(), "segment.mp4")
 	for _, track := range tracks {
 		folderAt := func(packager int) string {
@@ -80,6 +83,9 @@ func TestFFmpegDecryptsAnArchivedRecordingToTheSamplesThatWereSent(t *testing.T)
 			got := quietly(t, "ffmpeg-newest", "-decryption_key", key, "-i", file, "-map", "0", "-c", "copy", "-f", "data", "-")
 			if !slices.Equal(got, want) || slices.Equal(samplesIn(t, segment), want) {
 				t.Errorf("slot %d of %s is clear, or decrypts to other samples", e.Slot, track.Name)
+			}
+			if !bytes.Contains(clip, want) {
+				t.Errorf("an admin's clip lacks slot %d of %s", e.Slot, track.Name)
 			}
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"sync"
 
 	"golang.org/x/sync/errgroup"
 
@@ -22,17 +23,24 @@ type Archives struct {
 	Regions reader.Set
 }
 
+// lateCopies is what a clip's tracks share. They have one listing, so that a silent region is waited for once.
+type lateCopies struct {
+	listing sync.Once
+	listed  late.Page
+	silent  error // why some region gave no listing
+	used    provenances
+}
+
 // lateTrack is one track's late copies.
 type lateTrack struct {
 	Archives
-	index  int
-	listed late.Page
-	used   *provenances
+	*lateCopies
+	index int
 }
 
 // fillGaps turns each gap that the archives can make whole into an entry with media. It does what it can, and
 // returns why some gap may have a late copy that it did not find.
-func (t *track) fillGaps(ctx context.Context, open func() (Archives, error), used *provenances) error {
+func (t *track) fillGaps(ctx context.Context, open func() (Archives, error), copies *lateCopies) error {
 	if open == nil || !slices.ContainsFunc(t.entries, func(e entry) bool { return e.gap }) {
 		return nil
 	}
@@ -40,17 +48,17 @@ func (t *track) fillGaps(ctx context.Context, open func() (Archives, error), use
 	if err != nil {
 		return err
 	}
-	t.late = lateTrack{Archives: archives, index: archives.Channel.Track(t.name), used: used}
+	t.late = lateTrack{Archives: archives, index: archives.Channel.Track(t.name), lateCopies: copies}
 	if t.late.index < 0 {
 		return fmt.Errorf("the cluster file gives %s no track %s", archives.Channel.Name, t.name)
 	}
-	silent := t.late.list(ctx, t.entries)
+	t.late.listing.Do(func() { t.late.silent = t.late.list(ctx, t.entries) })
 	var gaps errgroup.Group
 	gaps.SetLimit(fetchAhead)
 	for i := range t.entries {
 		gaps.Go(func() error { return t.fill(ctx, &t.entries[i]) })
 	}
-	err = cmp.Or(gaps.Wait(), silent)
+	err = cmp.Or(gaps.Wait(), t.late.silent)
 	if err != nil {
 		return err
 	}

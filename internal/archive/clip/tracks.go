@@ -59,10 +59,10 @@ func openTracks(ctx context.Context, req Request) (tracks []*track, err error) {
 	if err != nil {
 		return nil, err
 	}
-	var used provenances
+	var copies lateCopies
 	var unpublished error
 	for _, r := range ladder.choose(req.Video, req.Audio) {
-		t, err := openTrack(ctx, from, folder.JoinPath(url.PathEscape(r.name)), r, req.Archives, &used)
+		t, err := openTrack(ctx, from, folder.JoinPath(url.PathEscape(r.name)), r, req.Archives, &copies)
 		listed := namesOf(ladder.ofKind(r.sound))
 		answer, answered := errors.AsType[*OriginError](err)
 		unknown := answered && answer.Status == http.StatusNotFound && !slices.Contains(listed, r.name)
@@ -87,7 +87,7 @@ func openTracks(ctx context.Context, req Request) (tracks []*track, err error) {
 	return tracks, unpublished
 }
 
-func openTrack(ctx context.Context, from Source, folder *url.URL, r rendition, archives func() (Archives, error), used *provenances) (*track, error) {
+func openTrack(ctx context.Context, from Source, folder *url.URL, r rendition, archives func() (Archives, error), copies *lateCopies) (*track, error) {
 	text, err := from.get(ctx, folder.JoinPath("media.m3u8"))
 	if err != nil {
 		return nil, err
@@ -97,7 +97,7 @@ func openTrack(ctx context.Context, from Source, folder *url.URL, r rendition, a
 	if t.entries, err = readPlaylist(string(text)); err != nil {
 		return nil, err
 	}
-	t.lateUnknown = t.fillGaps(ctx, archives, used)
+	t.lateUnknown = t.fillGaps(ctx, archives, copies)
 	for _, e := range t.entries {
 		if !e.gap && t.initNamed(e.init) < 0 {
 			if err := t.readInit(ctx, e); err != nil {
