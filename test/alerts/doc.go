@@ -1,2 +1,2 @@
-// Package alerts tests deploy/prometheus with a real Prometheus and promtool, and that logs stay quiet.
+// Package alerts tests deploy/prometheus and deploy/grafana with a real Prometheus and promtool, and that logs stay quiet.
 package alerts

@@ -122,11 +122,17 @@ func TestRealFaultsRaiseTheirAlerts(t *testing.T) {
 	c := rig.Start(t, rig.Options{Channels: 2})
 	p := startPrometheus(t, c)
 	p.await()
+	d := p.dashboard(".*")
+	d.awaitNumbers("Channels whose viewers notice", "Channels with other trouble")
+	d.awaitShown("place", `{place="north"}`, 1)
 
 	encoders := c.Processes.At("coralline").Of("encoder")
 	encoders.Kill()
 	p.await("SiteUnfed")
 	p.awaitChannels("SiteUnfed", "ch001 ch002 ")
+	d.awaitShown("Unfed channels", "{}", 2)
+	d.awaitShown("Channels with other trouble", `{channel="ch002", place="coralline", trouble="unfed"}`, 1)
+	p.dashboard("(coralline|north)").awaitShown("Channels with bad input at a site", `{place="coralline"}`, 2)
 	rig.Must(t, encoders.Start())
 	p.await()
 
@@ -136,10 +142,14 @@ func TestRealFaultsRaiseTheirAlerts(t *testing.T) {
 	c.Run("drop", "--channel", "ch001", "--sites", "brennan-point,coralline")
 	p.await("Gaps", "NodeDown")
 	p.awaitChannels("Gaps", "ch001 ")
+	d.awaitShown("Nodes down", "{}", 1)
+	d.awaitShown("Gaps decided", `{place="coralline"}`, 1)
+	d.awaitShown("Channels whose viewers notice", `{channel="ch001", trouble="gaps"}`, 1)
 
 	c.Processes.At("brennan-point").Kill()
 	p.await("ControlNoQuorum", "EdgeStalled", "Gaps", "NodeDown")
 	p.awaitChannels("EdgeStalled", "ch001 ch002 ")
+	d.awaitShown("Stalled channels", "{}", 2)
 	// The alert needs only one channel. The other may have got a slot further, as it had no gap to decide.
 	rig.Eventually(t, 2*c.Config.Channels[0].Duration(), func() error {
 		if report, err := rig.Lockstep(t, "status", "--dir", c.Dir); err == nil || !strings.HasPrefix(report, "PAUSED: publishing is paused on 2 channels: ashford-store-1 does not answer; brennan-point-store-1 does not answer") {
