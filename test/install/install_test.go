@@ -66,7 +66,7 @@ func TestFromAReleaseArchive(t *testing.T) {
 	expectWorking(t, program)
 
 	units, err := filepath.Glob(filepath.Join(dir, "deploy", "systemd", "*.service"))
-	if len(units) != 2 {
+	if len(units) != 3 {
 		t.Fatal(units, err)
 	}
 	for _, unit := range units {
