@@ -22,7 +22,6 @@ import (
 	"lockstep/internal/outcome"
 	"lockstep/internal/packager/manifest"
 	"lockstep/internal/plan/config"
-	"lockstep/test/openbug"
 )
 
 type recording struct{ *cliptest.Recording }
@@ -218,7 +217,7 @@ func TestAClipsSoundDecodesByItsFirstDescription(t *testing.T) {
 		r.describeAs(slot, 0, a.Init())
 	}
 	if count := be.Uint32(r.exported(t, "mdia", "minf", "stbl", "stsd")[4:]); count != 1 {
-		openbug.Expect(t, "clip-across-layout-change", "layouts of sound").Errorf("one track has %d layouts of sound", count)
+		t.Errorf("one track has %d layouts of sound", count)
 	}
 }
 

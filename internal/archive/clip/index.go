@@ -100,8 +100,12 @@ var inBand = map[string]string{"avc1": "avc3", "hvc1": "hev1"}
 
 // descriptions returns each init segment's sample entry. Readers skip the samples of an entry whose code
 // is not the first's, so if some encoders say that parameter sets are in band, all entries do.
-func (t *table) descriptions() (all []byte, err error) {
-	for _, init := range t.inits {
+func (t *table) descriptions() (all [][]byte, err error) {
+	inits := t.inits
+	if t.widenings != nil {
+		inits = inits[t.widest : t.widest+1]
+	}
+	for _, init := range inits {
 		stsd, err := find(init.bytes, 8+cmaf.MinHeaderSize, "moov", "trak", "mdia", "minf", "stbl", "stsd")
 		if err != nil {
 			return nil, err
@@ -111,7 +115,7 @@ func (t *table) descriptions() (all []byte, err error) {
 		if isPictures && slices.ContainsFunc(t.inits, func(other namedInit) bool { return strings.HasPrefix(other.Codec, code) }) {
 			copy(entry[4:], code)
 		}
-		all = append(all, entry...)
+		all = append(all, entry)
 	}
 	return all, nil
 }
@@ -124,13 +128,13 @@ func (t *table) sampleTable() ([]byte, error) {
 	var shapes []uint32
 	for i, c := range t.chunks {
 		if i == 0 || c.samples != t.chunks[i-1].samples || c.init != t.chunks[i-1].init {
-			shapes = append(shapes, uint32(i+1), uint32(c.samples), uint32(c.init+1))
+			shapes = append(shapes, uint32(i+1), uint32(c.samples), uint32(min(c.init+1, len(descriptions))))
 		}
 	}
 	list := func(kind string, version uint32, width int, values []uint32) []byte {
 		return box(kind, words(version, uint32(len(values)/width)), words(values...))
 	}
-	boxes := [][]byte{box("stsd", words(0, uint32(len(t.inits))), descriptions), list("stts", 0, 2, t.lengths)}
+	boxes := [][]byte{box("stsd", words(0, uint32(len(descriptions))), slices.Concat(descriptions...)), list("stts", 0, 2, t.lengths)}
 	if len(t.offsets) > 2 || t.offsets[1] != 0 {
 		boxes = append(boxes, list("ctts", versionOne, 2, t.offsets))
 	}

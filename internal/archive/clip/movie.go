@@ -36,6 +36,10 @@ type table struct {
 	chunks   []chunk
 	duration int64
 	shown    int64 // when its last picture ends, which is past its duration if a later encoder shows pictures later
+
+	// Browsers read only a track's first description. So sound that changes its layout gets one that has all its channels, if it can.
+	widest    int
+	widenings []slate.Widening // for each init segment, or nil
 }
 
 // chunk is one slot of a track.
@@ -69,11 +73,20 @@ func (r *runs) lengthenLast(by int64) error {
 	return nil
 }
 
+func newTable(t *track) *table {
+	var inits []cmaf.Init
+	for _, init := range t.inits {
+		inits = append(inits, init.Init)
+	}
+	widest, widenings := slate.CommonLayout(inits)
+	return &table{track: t, widest: widest, widenings: widenings}
+}
+
 func newMovie(tracks []*track) *movie {
 	const perTrack, perSlot, perSample = 2048, 64, 16
 	m := &movie{dataFrom: int64(len(fileType))}
 	for _, t := range tracks {
-		m.tracks = append(m.tracks, &table{track: t})
+		m.tracks = append(m.tracks, newTable(t))
 		m.dataFrom += perTrack
 		for _, init := range t.inits {
 			m.dataFrom += int64(len(init.bytes))
@@ -117,6 +130,12 @@ func (m *movie) add(w io.Writer, t *table, e entry, segment []byte) error {
 	t.next, t.chunks = e.decodeTime, append(t.chunks, chunk{m.end, len(samples), t.init})
 	m.buffer = m.buffer[:0]
 	for _, s := range samples {
+		if t.widenings != nil {
+			s.Data, err = t.widenings[t.init].Of(s.Data)
+			if err != nil {
+				return err
+			}
+		}
 		m.buffer, t.sizes = append(m.buffer, s.Data...), append(t.sizes, uint32(len(s.Data)))
 		if s.Sync {
 			t.keys = append(t.keys, uint32(len(t.sizes)))

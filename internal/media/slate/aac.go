@@ -11,6 +11,9 @@ const (
 	single = 0 << 4
 	pair   = 1 << 4
 	low    = 3 << 4
+
+	emptyFill  = 6 << 4 // which has a length in place of a tag
+	endOfFrame = 7      // which has no tag
 )
 
 // Audio object types.
@@ -51,6 +54,7 @@ func aacLike(in cmaf.Init) (sound, error) {
 	if objectType != lowComplexity || len(elements) == 0 {
 		return sound{}, fmt.Errorf("there is no silence in %s with channel configuration %d", in.Codec, layout)
 	}
+	s.elements = elements
 	s.init, s.frame = cmaf.AAC{Timescale: in.Timescale, SampleRate: in.SampleRate, Channels: in.Channels, Config: kept}.Init(), aacSilence(elements)
 	return s, nil
 }
@@ -74,17 +78,21 @@ func programElements(config *bits) (elements []int) {
 
 // aacSilence returns a frame in which no channel has any band.
 func aacSilence(elements []int) []byte {
-	const gain, end = 100, 7
 	var frame bits
-	channel := func() { frame.put(gain<<14, 22) }
+	frame.putSilent(elements)
+	frame.put(endOfFrame, 3)
+	return frame.bytes
+}
+
+func (b *bits) putSilent(elements []int) {
+	const gain = 100
+	channel := func() { b.put(gain<<14, 22) }
 	for _, element := range elements {
-		frame.put(element, 7)
+		b.put(element, 7)
 		if element&^15 == pair {
-			frame.put(0, 1) // each channel has its own window
+			b.put(0, 1) // each channel has its own window
 			channel()
 		}
 		channel()
 	}
-	frame.put(end, 3)
-	return frame.bytes
 }

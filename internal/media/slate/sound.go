@@ -11,6 +11,7 @@ import (
 // sound is one silent frame and an init segment for it.
 type sound struct {
 	init, frame []byte
+	elements    []int // of a frame of AAC
 
 	// Of AAC that lists its own layout: the elements, and the fields before them.
 	program []int
