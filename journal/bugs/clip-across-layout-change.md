@@ -1,11 +1,15 @@
-# Chromium stops in a clip where AAC changes from stereo to 5.1 (open)
+# Chromium stopped in a clip where AAC changed from stereo to 5.1
 
-**Found by** a model-run test of encoders and players. Chromium stopped at the change with a decoding error. ffmpeg decoded all of the clip, and four players played the same range as a recording. A change to mono played.
+**Found by** a model-run test of encoders and players. Chromium stopped at the change with a decoding error, in either direction. ffmpeg decoded all of the clip. Changes between mono and stereo played.
 
-**Cause.** The clip describes both layouts, as MP4 allows, but Chromium reads only a track's first description. Pictures carry their parameter sets in band for that reason, and AAC in MP4 has no place for its own.
+**Cause.** The clip described both layouts, as MP4 allows, but Chromium reads only a track's first description.
 
-**Not fixed.** One description would take re-encoding, which `clip` never does, and a browser plays only one of two tracks. Refusing the range, as at a change of codec, would take a right file from those who read it with ffmpeg.
+**Fix.** The track gets one description, that of its widest layout. This was first thought to take re-encoding. But each element of an AAC frame is coded by itself, so silent ones can be put around those
+of a narrower frame (`slate.Widening`). Stereo becomes the front pair of 5.1, and mono its centre. They decode to the same samples as before.
 
-**What to do.** For a browser, cut the clip in two at the change, or re-encode its sound.
+**Left.** That is done only for AAC-LC of one sample rate, where the narrower layouts are standard ones and part of the widest. HE-AAC, Dolby and pairs such as 5.1 and 7.1 still get a description
+for each layout. Those were not tried in Chromium, which will probably stop at the change. For a browser, cut such a clip in two.
 
-**Test.** `TestAClipsSoundDecodesByItsFirstDescription` is marked.
+**Cost.** About 20 bytes for each stereo frame.
+
+**Test.** `TestAClipsSoundDecodesByItsFirstDescription`, and `TestAClipPlaysAcrossChangesOfItsSoundsLayout` in Chromium and ffmpeg.
