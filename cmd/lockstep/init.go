@@ -34,7 +34,7 @@ type initCmd struct {
 	Mix          []string      `sep:"none" group:"Channels" placeholder:"SHARE,SIZE,SEGMENT" help:"One sort of channel in a mix. 9,0.1,2s and 1,1,6s make nine in ten a tenth of the size, and give the tenth 6 s segments."`
 	Part         seconds       `group:"Channels" placeholder:"SECONDS" help:"Give the channels low-latency parts of this length, such as 1/2."`
 	Dropouts     bool          `group:"Channels" help:"Add the reference load's drop-outs to each site's input."`
-	Differ       bool          `group:"Channels" help:"Give each site's stand-in encoders different bytes."`
+	Differ       bool          `group:"Channels" help:"Give each site's synthetic encoders different bytes."`
 	Seed         uint64        `group:"Channels" placeholder:"N" help:"The source's seed (default: a fresh one)."`
 
 	Retention        time.Duration `group:"Storage" placeholder:"10m" help:"How long stores keep what two regions have archived."`

@@ -32,7 +32,7 @@ type commands struct {
 	Host     hostCmd     `cmd:"" group:"Set up" help:"Run all the nodes that a cluster file puts on this machine."`
 
 	Source   sourceCmd   `cmd:"" group:"Nodes" help:"Run the simulator of contribution feeds."`
-	Encoder  encoderCmd  `cmd:"" group:"Nodes" help:"Run an encoder: ffmpeg for channels with a feed, and the stand-in for the source's."`
+	Encoder  encoderCmd  `cmd:"" group:"Nodes" help:"Run an encoder: ffmpeg for channels with a feed, and a synthetic one for test channels."`
 	Store    storeCmd    `cmd:"" group:"Nodes" help:"Run a store: a site's copies and its vote."`
 	Packager packagerCmd `cmd:"" group:"Nodes" help:"Run a packager: the origin for a region's viewers."`
 
