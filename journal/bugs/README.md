@@ -295,6 +295,7 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [pictures-only-site-owes-too-little](pictures-only-site-owes-too-little.md) | A short restart lost a trailing break if the site with the pictures had no sound |
 | [place-moves-merged-channels](place-moves-merged-channels.md) | `place` moved every channel that merged an anchored one |
 | [recovery-ignores-encoders-shares](recovery-ignores-encoders-shares.md) | `recover` lost a confirmed change that only encoders, or a borrowed share, still had |
+| [queued-call-hides-no-quorum](queued-call-hides-no-quorum.md) | With no quorum, a call that carries a whole plan got 429, or its 503 after up to 9 s |
 | [stalled-synthetic-encoders-cut-short](stalled-synthetic-encoders-cut-short.md) | In the simulator, synthetic encoders that stalled together while their clocks were slewed closed one slot short |
 | [unheard-extension-called-done](unheard-extension-called-done.md) | The API answered "done" to an extension that no store had heard of, and the match ended at its old end |
 | [plan-ignores-the-decided-end](plan-ignores-the-decided-end.md) | What a channel aired after its planned end could not be taken down |

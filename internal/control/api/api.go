@@ -112,7 +112,6 @@ func (s *Server) handler(r route) http.HandlerFunc {
 			return
 		}
 		defer leave()
-		c.deadline = time.Now().Add(AnswerWithin)
 		answer, err := r.serve(c)
 		if err != nil {
 			fail(w, err)

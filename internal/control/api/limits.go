@@ -61,7 +61,7 @@ func (l *limits) of(user string) *allowance {
 	return l.users[user]
 }
 
-// admit holds a call to the limits, and reads its body. Unless it fails, the caller must call leave.
+// admit holds a call to the limits, reads its body and sets its deadline. Unless it fails, the caller must call leave.
 func (c *call) admit(w http.ResponseWriter, r route) (leave func(), err error) {
 	own := c.limits.of(c.user.Name)
 	if !own.rate.Allow() {
@@ -73,7 +73,7 @@ func (c *call) admit(w http.ResponseWriter, r route) (leave func(), err error) {
 	default:
 		return nil, failure{http.StatusTooManyRequests, fmt.Sprintf("a user may have %d calls under way at each member", MaxCalls)}
 	}
-	limit := int64(MaxBody)
+	limit, arrived := int64(MaxBody), time.Now()
 	if r.carriesPlan() {
 		turn := c.limits.whole.reading
 		if r.method != http.MethodGet {
@@ -84,13 +84,15 @@ func (c *call) admit(w http.ResponseWriter, r route) (leave func(), err error) {
 			leave = func() { <-turn; <-own.calls }
 		case <-time.After(AnswerWithin):
 			leave()
-			return nil, failure{http.StatusTooManyRequests, "this member is busy with another call that carries a whole plan"}
+			return nil, failure{http.StatusServiceUnavailable, "this member is busy with another call that carries a whole plan, or that one has no quorum; the call is safe to repeat"}
 		}
 	}
+	left := AnswerWithin - time.Since(arrived) // the call in front may have been waiting for a quorum too
 	_ = http.NewResponseController(w).SetReadDeadline(time.Now().Add(transferWithin))
 	c.body, err = io.ReadAll(http.MaxBytesReader(w, c.request.Body, limit))
 	if err == nil {
 		_ = http.NewResponseController(w).SetReadDeadline(time.Time{})
+		c.deadline = time.Now().Add(left)
 		return leave, nil
 	}
 	leave()
