@@ -46,7 +46,7 @@ func (n *Node) Later(ctx context.Context, own follower.Copy) follower.Copy {
 		return follower.Copy{}
 	}
 	groups := n.groupsByNode()
-	loans := n.askForLater(ctx, own, n.lenders(p, groups))
+	loans := n.askForLater(ctx, own, n.lenders(p, own, groups))
 	if len(loans) == 0 {
 		return follower.Copy{}
 	}
@@ -67,12 +67,16 @@ func isInGroup(share follower.Copy, node, group string) bool {
 	return topology != nil && slices.Contains(topology.TagsOf(node), state.GroupTag(group))
 }
 
-// lenders returns those of groups' nodes whose shares have any of this node's channels.
-func (n *Node) lenders(p *plan, groups map[string]string) map[string]string {
+// lenders returns those of groups' nodes whose shares may have any of this node's channels.
+func (n *Node) lenders(p *plan, own follower.Copy, groups map[string]string) map[string]string {
 	tags, carrying := p.topology.TagsOf(n.Name), map[string]bool{}
 	if n.Role == "encoder" {
 		for _, ch := range p.channels {
 			carrying[ch.Group] = true
+		}
+		// Mending gives an encoder any group's channels, so it must hear each group once.
+		for _, group := range groups {
+			carrying[group] = carrying[group] || own.PositionIn(group).Revision == 0
 		}
 	}
 	lenders := maps.Clone(groups)

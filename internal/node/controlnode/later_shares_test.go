@@ -46,3 +46,37 @@ func TestAShareThatWasBorrowedFromANodeThatIsBehindCatchesUpToo(t *testing.T) {
 	c.start("c")
 	c.follows(c.first+sport, "c")
 }
+
+// twoGroups has a second group, of which only s is ever started.
+const twoGroups = `credentials: credentials
+source: {name: source, address: '%s'}
+sites:
+  - name: a
+    stores: [{name: a, address: '%s', data: a}, {name: a2, group: two, address: '%s', data: a2}]
+    encoders: [{name: e, address: '%s'}, {name: e2, group: two, address: '%s'}]
+  - {name: b, stores: [{name: b, address: '%s', data: b}, {name: b2, group: two, address: '%s', data: b2}], encoders: [{name: be, address: '%s'}]}
+  - {name: c, stores: [{name: c, address: '%s', data: c}, {name: c2, group: two, address: '%s', data: c2}], encoders: [{name: ce, address: '%s'}]}
+regions:
+  - name: north
+    archive: {dir: north}
+    packagers: [{name: n, address: '%s', viewers: 'n.invalid:80', data: n}, {name: s, group: two, address: '%s', viewers: 's.invalid:80', data: s}]
+ladders:
+  radio: [{name: audio, kind: audio, bitrate: 96k}]
+`
+
+func TestAnEncoderThatStartsBeforeAnotherGroupGetsItsChannelsOfThatGroupWithNoQuorum(t *testing.T) {
+	c := startFrom(t, twoGroups)
+	// The first group's encoder cuts it, as it would after mending.
+	text := c.first + "channels: [{name: match, ladder: radio, group: two, encoders: default, start: 2100-01-01T00:00:00Z}]\n"
+	must(t, c.apply(text))
+	c.expect(text, "s")
+	c.copyTo(c.first, "e")
+	c.stop(everyone...)
+	c.start("n", "e")
+	t.Cleanup(func() { c.stop("e") })
+	if len(c.live("e").Current().Channels) != 0 {
+		t.Fatal("no node that runs should know the channel")
+	}
+	c.start("s")
+	c.follows(text, "e")
+}

@@ -46,7 +46,7 @@ func startFrom(t *testing.T, text string) *cluster {
 	port, reservation, err := local.ReservePorts()
 	must(t, err)
 	var addresses []any
-	for i := range everyone {
+	for i := range strings.Count(text, "%s") {
 		addresses = append(addresses, fmt.Sprint("127.0.0.1:", port+1+i))
 	}
 	c := &cluster{t: t, dir: t.TempDir(), first: fmt.Sprintf(text, addresses...), stops: map[string]func(){}}
