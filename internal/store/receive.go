@@ -132,6 +132,7 @@ func (ch *channel) hearPackager(p *health.Peer, message wire.Message) {
 	switch m := message.(type) {
 	case *wire.Subscribe:
 	case *wire.Question:
+		ch.NoteBoot(p, m.Boot)
 		q := *m
 		q.For = ""
 		ch.voters.Answer(p, q)

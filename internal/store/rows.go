@@ -29,7 +29,9 @@ func (ch *channel) announce(from, to timeline.Slot, voted bool) {
 
 func (ch *channel) hearWant(p *health.Peer, m *wire.Want) {
 	// Packagers ask often while a channel is paused, which must not keep a store that is behind from ending the pause.
-	if !p.IsStore && ch.Clock.Overloaded() && ch.Clock.RanSince(ch.wantedAt) < policy.RepeatWhenOverloaded {
+	// But one that has just started can serve nothing until it has a window.
+	first := !p.IsStore && (m.Newest || m.To > ch.LiveFrom()) && ch.NoteLiveWant(p)
+	if !p.IsStore && !first && ch.Clock.Overloaded() && ch.Clock.RanSince(ch.wantedAt) < policy.RepeatWhenOverloaded {
 		return
 	}
 	ch.wantedAt = ch.Clock.Running()

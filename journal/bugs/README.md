@@ -56,6 +56,7 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [blackout-changed-and-changed-back](blackout-changed-and-changed-back.md) | The programme could air in a blackout that was changed and changed back |
 | [bucket-answers-taken-on-trust](bucket-answers-taken-on-trust.md) | An object that a bucket could not give back counted as archived |
 | [bucket-settings-not-honoured](bucket-settings-not-honoured.md) | Buckets in other regions or with Object Lock were refused, and retention freed nothing in one with versions |
+| [busy-store-starves-new-packagers](busy-store-starves-new-packagers.md) | After a restart, overloaded stores let the regions back in one at a time |
 | [busy-stores-late-after-site-loss](busy-stores-late-after-site-loss.md) | With encoders that differ, stores that have little to spare pass three segments when a site is lost |
 | [caches-keep-stale-manifests](caches-keep-stale-manifests.md) | CDNs could keep a stale manifest, and the shipped nginx file lost to Debian's default site |
 | [can-stop-ignores-ended-channels](can-stop-ignores-ended-channels.md) | `status --can-stop` let a second site stop while it had an ended channel's only copies |

@@ -14,6 +14,9 @@ type subscriber struct {
 	*health.Peer
 	owner   bool // by the cluster file, so it need not ask
 	askedAt time.Duration
+
+	boot      uint64 // of its last question
+	hasWanted bool   // it has asked for live rows since it started
 }
 
 // MeetOwners makes the channel's owners its subscribers. Those of the last file stay for one more
@@ -35,6 +38,21 @@ func (ch *Channel) MeetOwners() {
 
 // Subscribe has the channel announced to a packager for a while.
 func (ch *Channel) Subscribe(p *health.Peer) { ch.subscriber(p) }
+
+// NoteBoot takes the number that a packager draws at each start.
+func (ch *Channel) NoteBoot(p *health.Peer, boot uint64) {
+	sub := ch.subscriber(p)
+	if sub.boot != boot {
+		sub.boot, sub.hasWanted = boot, false
+	}
+}
+
+// NoteLiveWant reports whether this is a packager's first request for live rows since it or this store started.
+func (ch *Channel) NoteLiveWant(p *health.Peer) (first bool) {
+	sub := ch.subscriber(p)
+	first, sub.hasWanted = !sub.hasWanted, true
+	return first
+}
 
 // subscriber starts or renews p's subscription.
 func (ch *Channel) subscriber(p *health.Peer) *subscriber {
