@@ -52,5 +52,7 @@ func (s *storeNode) checkGap(ch *channel, track int, from, to timeline.Slot, f *
 	if from < ch.sacred[1] && to > ch.sacred[0] && !ch.allOutOfStep(from, f.copies) {
 		avoidable(max(from, ch.sacred[0]), "the scene leaves a way to save it")
 	}
+	s.checkDeadline(ch, track, to-1)
+	s.checkCutOff(ch, track, from, to)
 	s.checkKept(ch, track, from, to)
 }

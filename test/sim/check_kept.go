@@ -45,12 +45,12 @@ func (w *world) gotFrames(ch *channel, fed spell, n timeline.Slot) bool {
 	return n >= ch.First && w.now-ch.added >= d && w.source.flawless.lasted(w.now, d) && fed.lasted(w.now, d) && start > ch.lead+w.source.highest
 }
 
-func (s *storeNode) noteAbsence() {
-	switch last := len(s.absences) - 1; {
-	case s.running() && last >= 0:
-		s.absences[last].to = min(s.absences[last].to, s.now)
-	case !s.running() && (last < 0 || s.absences[last].to <= s.now):
-		s.absences = append(s.absences, absence{s.now, 1 << 62})
+func (p *process) noteAbsence() {
+	switch last := len(p.absences) - 1; {
+	case p.running() && last >= 0:
+		p.absences[last].to = min(p.absences[last].to, p.now)
+	case !p.running() && (last < 0 || p.absences[last].to <= p.now):
+		p.absences = append(p.absences, absence{p.now, 1 << 62})
 	}
 }
 

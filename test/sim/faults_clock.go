@@ -11,6 +11,7 @@ func (p *process) setClock(by time.Duration) (undo func()) {
 	step := func(by time.Duration) {
 		p.tracef("%s's clock steps by %v", p.name, by)
 		p.wallError += by
+		p.hadClockFault = true
 		if s, ok := p.node.(*storeNode); ok {
 			s.misled = true
 		}
@@ -70,6 +71,7 @@ var clockFaults = []fault{
 		w.tracef("the source jumps by %v", by)
 		src.highest = max(src.highest, w.sourceTime())
 		src.shift += by
+		w.hadClockFault = true
 		src.steady.on, src.flawless.on = false, false
 		for _, s := range w.stores {
 			s.misled = true

@@ -60,7 +60,11 @@ func (w *world) observe() {
 	}
 	for _, s := range w.sites {
 		e := s.encoder
+		e.noteAbsence()
 		s.pendingSlots.set(owes(s.habits) && e.fit() && w.links[e.place][e.place].on, w.now)
+		if s.pendingSlots.on {
+			s.heardAt = w.now
+		}
 		s.fed.set(e.fit() && s.input.sound() && w.now >= s.lateUntil && w.links[e.place][e.place].on, w.now)
 	}
 	allWell := allLinked && !w.twoLostState

@@ -44,7 +44,7 @@ func (p *process) slew(ppm time.Duration) (undo func()) {
 		return nothing
 	}
 	p.tracef("%s slews by %d ppm", p.name, int(ppm))
-	p.slewing = true
+	p.slewing, p.hadClockFault = true, true
 	p.clock.speedUp(p.now, ppm)
 	return func() {
 		p.slewing = false

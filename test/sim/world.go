@@ -68,6 +68,7 @@ type world struct {
 	byID      map[uint64]*channel
 	prints    map[*config.Channel]uint64 // see fingerprint
 
+	hadClockFault bool   // a clock has been stepped or slewed, or the source has jumped
 	onTime        bool   // a scene demands promise 5, whatever the sites' health
 	promptViewers bool   // a scene demands that no viewer waits for a slot which is still undecided
 	afterScene    func() // ends what a scene has left in force
@@ -93,6 +94,7 @@ type site struct {
 	habits            config.Habits
 	input             input
 	lateUntil         time.Duration // when the last frame that was held up arrives
+	heardAt           time.Duration // when pendingSlots last held
 	pendingSlots      spell         // its encoder runs, resends, and tells the stores what it owes
 	fed               spell         // its encoder runs as configured, gets every frame, and reaches the stores
 	resends, hasInput spell         // like those two, whether or not it reaches them
