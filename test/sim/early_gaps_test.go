@@ -107,3 +107,28 @@ func TestAPartThatASiteHasByTheDeadlineIsNoGapThoughLaterOnesCameFirst(t *testin
 		})
 	}
 }
+
+// One site is down, the second's encoder hangs for good, and the third's restarts. The slots for which
+// none was on time hold live up only until they have left the window.
+func TestAHungEncoderHoldsLiveUpForNoLongerThanAWindow(t *testing.T) {
+	for _, away := range []time.Duration{7 * time.Second, 14 * time.Second, 40 * time.Second} {
+		t.Run(away.String(), func(t *testing.T) {
+			t.Parallel()
+			r := play(1, nil, func(w *world) {
+				buildChannels(w, 1, 0, 1)
+				each(w.processesAt(0), (*process).kill)
+				w.during(15*time.Second, nothing)
+				w.sites[1].encoder.pause()
+				w.during(away, w.sites[2].encoder.kill())
+				w.runFor(time.Duration(w.cluster.Window-2) * w.segment())
+				lag := w.worstLagIn(time.Minute)
+				if lag > w.segment() {
+					t.Errorf("live still trails by %v", lag)
+				}
+			})
+			if r.Violation != nil {
+				t.Error(r.Violation)
+			}
+		})
+	}
+}

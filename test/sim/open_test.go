@@ -13,40 +13,34 @@ func TestASlotThatTheSourceJumpsBackOverIsNoGap(t *testing.T) {
 	}
 }
 
-// expectLate plays a seed that an open bug may make late. Which of the three checks of promise 5 sees that first is chance.
-func expectLate(t *testing.T, bug string, seed uint64) {
-	t.Run(fmt.Sprint(seed), func(t *testing.T) {
-		t.Parallel()
-		switch v := Run(seed, nil).Violation; {
-		case v == nil:
-		case v.Kind == "late" || v.Kind == "late in DASH" || v.Kind == "late for a viewer":
-			openbug.Expect(t, bug, v.Kind).Error(v)
-		default:
-			t.Error(v)
-		}
-	})
+// playSeeds plays each seed as a test of its own, and gives its violation to the judge.
+func playSeeds(t *testing.T, judge func(*testing.T) testing.TB, seeds ...uint64) {
+	for _, seed := range seeds {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			v := Run(seed, nil).Violation
+			if v != nil {
+				judge(t).Error(v)
+			}
+		})
+	}
 }
 
+func unmarked(t *testing.T) testing.TB { return t }
+
 func TestTheSeedsThatASweepFoundLateAreOnTime(t *testing.T) {
-	for _, seed := range []uint64{3100012890, 4100003445, 3100025885, 2000009104855} {
-		if v := Run(seed, nil).Violation; v != nil {
-			t.Errorf("seed %d: %v", seed, v)
-		}
-	}
-	expectLate(t, "busy-stores-come-back-late", 3100020882)
-	for _, seed := range []uint64{
-		3200001502, 3400026994, 3400031102, 3500009276, 3500035935, 7200004966, 1003400102868, 1003400108955, 2003400206279,
-		8844643, 77301910, 4100024894, 4100037606, 4100045430, 4100069789, 1004100007836, 1007100002271,
-		5100003327, 5100005579, 2005100001618, 2005100005778, 7100011253, 7100017332, 7100017760, 3400052992, 3500051142,
-		11000000903, 11000002443, 16000000671, 16000008001,
-	} {
-		expectLate(t, "rare-seeds-late", seed)
-	}
-	for _, seed := range []uint64{3400046316, 7100021876} {
-		if v := Run(seed, nil).Violation; v != nil {
-			openbug.Expect(t, "rare-seeds-late", "no recovery").Errorf("seed %d: %v", seed, v)
-		}
-	}
+	playSeeds(t, unmarked,
+		3100012890, 4100003445, 3100025885, 2000009104855, 3200001502, 3400031102, 3500009276, 3500035935, 7200004966,
+		1003400102868, 1003400108955, 2003400206279, 8844643, 4100045430, 4100069789, 1004100007836, 1007100002271,
+		5100003327, 5100005579, 2005100001618, 2005100005778, 7100011253, 7100017332, 7100017760, 3400052992, 3400046316, 7100021876)
+
+	late := func(t *testing.T) testing.TB { return openbug.Expect(t, "rare-seeds-late", "late at") }
+	playSeeds(t, late, 11000000903, 11000002443, 16000000671, 16000008001)
+
+	// These have stores with little to spare, so a small change in any cost can make them late again.
+	playSeeds(t, late, 3400026994, 77301910, 4100024894, 4100037606)
+	playSeeds(t, func(t *testing.T) testing.TB { return openbug.Expect(t, "rare-seeds-late", "late for a viewer") }, 3500051142)
+	playSeeds(t, func(t *testing.T) testing.TB { return openbug.Expect(t, "busy-stores-come-back-late", "late at") }, 3100020882)
 }
 
 func TestASlotAtTheFarEndOfTheWindowWaitsForTheOnlySiteThatHasIt(t *testing.T) {

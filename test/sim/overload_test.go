@@ -43,6 +43,14 @@ func TestStoresThatAreHalfBusyStayOnTimeThroughTheLossOfASite(t *testing.T) {
 	onBusyStores(t, 0.5, loseASite(t))
 }
 
+// The promise must not rest on how Go's scheduler shares out a processor.
+func TestHalfBusyStoresStayOnTimeEvenIfVotesWaitBehindUploads(t *testing.T) {
+	onBusyStores(t, 0.5, func(w *world) {
+		w.oneLane = true
+		loseASite(t)(w)
+	})
+}
+
 func TestStoresWithLittleToSpareStayOnTimeThroughTheLossOfASite(t *testing.T) {
 	onBusyStores(t, 0.8, loseASite(t))
 }

@@ -49,6 +49,9 @@ func TestAPartThatEverySiteLostIsListedBeforePlayersRunDry(t *testing.T) {
 					if lag > time.Second {
 						stall.Errorf("players ran dry: a part was listed %v after its end", lag)
 					}
+					if lag > w.segment()*3/2+offerMargin {
+						t.Errorf("a part was listed %v after its end, which is well past its deadline", lag)
+					}
 					if w.trailing() > time.Second {
 						t.Errorf("past the part's deadline, playlists still trail by %v", w.trailing())
 					}

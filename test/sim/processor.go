@@ -59,6 +59,9 @@ func (p *process) handle(e event) {
 		p.occupy(eventCost)
 		e.run()
 	default:
+		if p.oneLane {
+			e.lane = prompt
+		}
 		p.queues[e.lane] = append(p.queues[e.lane], e)
 		p.wake()
 	}

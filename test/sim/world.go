@@ -68,6 +68,7 @@ type world struct {
 	byID      map[uint64]*channel
 	prints    map[*config.Channel]uint64 // see fingerprint
 
+	oneLane       bool   // a store does all its work in the order in which it came
 	hadClockFault bool   // a clock has been stepped or slewed, or the source has jumped
 	onTime        bool   // a scene demands promise 5, whatever the sites' health
 	promptViewers bool   // a scene demands that no viewer waits for a slot which is still undecided

@@ -15,10 +15,13 @@ func covered(all []Blackout, segment, overrun int64) bool {
 // judgeBlackout blames media that a blackout should have hidden, and reports whether one accounts for a slate.
 func (t *track) judgeBlackout(slot int64) (hidden bool) {
 	segment := slot / t.channel.Slots(1)
+	noticed := t.end(slot) > t.record.Start+(blackoutNotice+1)*Time(t.grid.Segment())
 	if t.entries[slot].Gap {
+		if noticed && slices.Equal(t.channel.Blackouts, t.channel.EarlyBlackouts) {
+			return covered(t.channel.Blackouts, segment, 0)
+		}
 		return covered(t.channel.Blackouts, segment, blackoutNotice)
 	}
-	noticed := t.end(slot) > t.record.Start+(blackoutNotice+1)*Time(t.grid.Segment())
 	if noticed && covered(t.channel.EarlyBlackouts, segment, 0) && covered(t.channel.Blackouts, segment, 0) {
 		t.blame(Invented, slot, "listed as media, though the output is blacked out")
 	}

@@ -27,7 +27,7 @@ func TestABlackoutAccountsForItsOwnSlatesAndMustHideItsMedia(t *testing.T) {
 		slate bool
 		from  int64
 		want  Kind
-	}{{true, victim, ""}, {true, victim + 1, AvoidableGap}, {false, victim, Invented}} {
+	}{{true, victim, ""}, {true, victim + 1, AvoidableGap}, {true, victim - 1, AvoidableGap}, {false, victim, Invented}} {
 		s, planned := healthy(), []Blackout{{c.from, c.from + 1}}
 		s.Cluster.Channels[0].Blackouts, s.Cluster.Channels[0].EarlyBlackouts = planned, planned
 		if c.slate {
