@@ -175,3 +175,4 @@ its figures are of that day too. The [manual](../README.md#manual) has today's p
 | [declared-events](declared-events.md) | The MPD declares in-band events from the plan, since a Period cannot gain them later. | |
 | [hlsjs-stall-after-a-switch](hlsjs-stall-after-a-switch.md) | A freeze of 3.7 s with parts is hls.js's own, and a setting avoids it. | |
 | [outside-parsers](outside-parsers.md) | The audit reads segments with mp4ff, and colours are read with mediacommon. | |
+| [promises-compared](promises-compared.md) | Each promise, judge and fault test that was loosened: what has been restored, and why the rest has not. | |

@@ -35,8 +35,8 @@ One simulator test ran on three builds, with each fault at eight moments of a se
 | Two lose them, and the third returns 1.2 s later from a partition of 15 s | 8 | 0 | 0 |
 | Two lose them, and the third's encoder is cut off for 700 ms | 0 | 0 | 0 |
 
-No judge was given an excuse for the rule, but the simulator's did not object to these runs. It judges a gap when that is first voted for, by the copies and links of that moment.
-So `TestAPartThatASiteHasByTheDeadlineIsNoGapThoughLaterOnesCameFirst` plays the first three rows, and looks at what was published.
+No judge was given an excuse for the rule, but the simulator's did not object to these runs. It judged a gap only by the copies and links at its first vote, and now demands the deadline too.
+`TestAPartThatASiteHasByTheDeadlineIsNoGapThoughLaterOnesCameFirst` plays the first three rows, and looks at what was published.
 
 ## What could still be done
 

@@ -27,10 +27,14 @@ and the third's was away for 14 s. Four slots of five tracks were at stake. A pa
 | 4.6 s | 20 gaps; 4.3 s | No gap; 4.8 s | No gap; 4.9 s |
 | 30 s | 20 gaps; 4.3 s | No gap; 13.1 s | No gap; 13.1 s |
 
-**It may be a limit.** Nobody else has checked this argument. Take two runs: in one the silent encoder returns after 30 s with every slot, and in the other it never does.
+**After a short absence it cannot be avoided.** Take two runs: in one the silent encoder returns after 30 s with every slot, and in the other it never does.
 Until then every node sees the same. Knowing that its host still answers would not help, since a paused encoder finds its frames in its socket.
 In the first run those slots must be filled in. In the second, promise 5 wants the slots after them listed while they are still in the window, which needs them to be gaps, and a gap is final.
 A [short window](../short-window.md) cannot pass them: after a pause that is shorter than the window, it would drop entries that viewers have seen.
 
-**Test.** `TestAHungEncoderHoldsUpNoLiveSlotOnceAPunctualOneIsBack` is marked. `TestALoneSilentEncoderFillsInTheSlotsForWhichNoneWasOnTime` fails with the second change,
+**Why it is still open.** A second model checked that argument. It holds while the third encoder is away for less than a window. Named runs do not tell the two runs apart, and a late copy reaches no playlist.
+But the stall is the same after an absence of 24, 40 or 90 s: 13 s in the simulator. No viewer has then seen any slot of the window, so a short window could pass the open slots and give none up. Nobody has shown that it cannot.
+Also, `status` calls the channel late, and `--channel` says that an encoder may yet bring the slot, but that sentence does not name the encoder's site.
+
+**Test.** `TestAHungEncoderHoldsLiveUpForNoLongerThanAWindow` demands that live is on time `window` - 2 segments after the third encoder's return. `TestAHungEncoderHoldsUpNoLiveSlotOnceAPunctualOneIsBack` is marked. `TestALoneSilentEncoderFillsInTheSlotsForWhichNoneWasOnTime` fails with the second change,
 and `TestASilentEncoderKeepsLateSlotsWhileItMayFollowOrTheyHoldUpNoWindow` with the first.

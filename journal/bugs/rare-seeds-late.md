@@ -32,11 +32,11 @@
 
 Of the seeds from 4100024894 to 4100045430, all but the last fail at the same moment on `794e05a`. There 4100045430 rolls other faults. It still fails with the newer waits for encoders and for room switched off.
 
-**Test.** `TestTheSeedsThatASweepFoundLateAreOnTime` is marked for those seeds.
+**Test.** `TestTheSeedsThatASweepFoundLateAreOnTime` plays those seeds. Only ten keep a mark: four that are late, and six that have stores with little to spare.
 
 Of 74,000 seeds on `d820a84`, these were late and are not traced: 9100002736, 9100005654, 9100029309, 9100030422, 9100038530, 9100038828 and 9100058926.
 
-Just before `7824d94a`, only 4100037606 and 3500051142 of the test's seeds were late, and both have stores with little to spare. The others may pass only by other dice, so they keep their marks.
+Just before `7824d94a`, only 4100037606 and 3500051142 of the test's seeds were late, and both have stores with little to spare. The others may pass only by other dice.
 6,200 fresh seeds had no late slot outside a recovery's hold, which is too few to show a change from one in 10,000.
 
 After the work on routes and overload, 14 of 91,000 seeds were late, which is one in 6,500. None is traced. The first four all have encoders that are dead or wrongly set up:
