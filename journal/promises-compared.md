@@ -6,7 +6,7 @@ Promises and tests were eased one commit at a time, each for a reason that looke
 the promises, the judges and the changed fault tests with `01d3ce3`, and went through what had been loosened between `87e0ef2` and that release.
 
 "Read" means that the verdict rests on reading the code and its history. Where a row gives seeds, the excuse was taken out and the simulator was run.
-Of the manual, it read the changelog and the pages on promises, rights, low latency, the best copy and maintaining a site. It did not compare the other pages line by line.
+It read the manual's pages on inputs, viewers, recordings, scaling, operations and recovery against a list of the earlier promises. It did not compare those on configuration, monitoring, access or performance.
 
 ## Findings
 
@@ -32,6 +32,8 @@ Of the manual, it read the changelog and the pages on promises, rights, low late
 | Since `01d3ce3` | A reload that names a part may be cached for a second | **Weaker**, by choice | Only a player that asks again for a part which it has seen can go back. Without it, every viewer's reload reaches a packager. It is now part of limit 8. |
 | | Tracks from different inputs or anchors are not mixed (limit 14). The simulator excuses such gaps | **Weaker** in one case | Voters now correct drift, and a site that missed that can no longer fill a single track. See [provenance](provenance.md#what-is-left). |
 | | Changes, takedowns and deletions go through the control log (limits 9, 12 and 13) | Different | They need its members, where they needed the channel's stores. With several groups, two lost members now stop changes to every channel. |
+| | The manual no longer said what holds for ad breaks through faults, or how soon a feed's encoder rejoins | Restored | The sentences were lost when the manual was shortened. |
+| | A change of picture size costs a segment in any open GOP | **Weaker** as written | `01d3ce3` named only MPEG-2, with any GOP. Whether it kept such a segment of H.264 or HEVC was not tried. |
 | | Limit 11, and the lone jump in limit 5 | No weaker | They were known bugs of `01d3ce3`. Limit 11's media is now kept. |
 | | A disk should hold six spans (limit 4) | New condition | See [the reserve](room-to-finish-a-span.md). |
 | | The simulator excuses a channel that has no first key, and the ladder after a recovery has lost a plan | New cases | The first was missing from the promises, and is now limit 15. The second follows limit 13. |
