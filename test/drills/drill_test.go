@@ -52,6 +52,7 @@ func TestScenarios(t *testing.T) {
 		"skewed-tracks":        func(r drill.Report) bool { return r.Seen.Gaps > 0 && r.Lag.Media.Median > 400 },
 		"changing-inits":       hit,
 		"parts":                func(r drill.Report) bool { return r.Seen.Gaps == 0 && hit(r) },
+		"protected":            func(r drill.Report) bool { return r.Seen.Gaps == 0 && hit(r) },
 		"black-input":          func(r drill.Report) bool { return r.Seen.Black > 0 },
 		"sick-sites":           hit,
 		"full-disk-then-cut":   hit,
