@@ -25,6 +25,18 @@ media, so that a key server's outage loses nothing. Packagers therefore encrypt,
 - The event loop parsed again only after a newline, so it would never have seen a licence request's body that came in its own packet.
 - Chromium does not let a page read decrypted pictures. The players' tests count frames against time there, and the judge and ffmpeg check the samples.
 
+## Does a change of keys stall low-latency HLS?
+
+Only if the key is slow to come. Shaka fetches a new key's first part by its preload hint, and hears of the key from the next playlist, about half a second later. By then it has under a second left to play.
+With keys that changed every 6 s, and a site killed, neither player waited on a protected channel or on a clear one beside it. Then the key requests were delayed, with one viewer for each cell:
+
+| Delay of each key | 0.3 s | 0.7 s | 1.2 s | 2 s |
+|---|---|---|---|---|
+| Shaka stalls for | 0 | 0 | 0.1 s, once | 0.4 s, once |
+| hls.js stalls for | 0 | 0 | 0 | 0 |
+
+A stall leaves Shaka further from live, so the next change costs nothing. hls.js had its defaults, with which it does not catch up after a slow start, so it had more in hand.
+
 ## Speed
 
 `go run ./bench/origin -cpus 4 -rounds 7 -shaka PATH encryptors protection` used x264's 1080p at 8 Mbit/s, of a test pattern with noise. The machine's load average

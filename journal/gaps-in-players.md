@@ -278,4 +278,4 @@ Each was run once, and the first column twice. With the slate it ends too. Leavi
 dash.js sometimes never started on a new channel that ran 7 s ahead of the clock. The clock was the first suspect. But that channel also opens with three gaps, and
 its lead keeps a DASH player's starting point inside them for longer. The MPDs were saved, and were right: a Period for each gap, and then an open one with media.
 dash.js seeks from each empty Period to the next, and in one run all five viewers stopped in the last. In a second run the same steps took all four dash.js viewers, one of them with the advised settings, and Shaka into the media.
-What decides it inside dash.js was not found.
+[The cause](bugs/dashjs-sticks-in-a-gap.md) was found later: it depends on the slot in which the media begins.

@@ -15,7 +15,6 @@ import (
 	"time"
 
 	"lockstep/internal/operator/local"
-	"lockstep/test/openbug"
 	"lockstep/test/players/audience"
 	"lockstep/test/rig"
 )
@@ -92,14 +91,11 @@ func TestPlayersCrossARealGap(t *testing.T) {
 	h.seat(h.Viewers(0), atGaps...)
 	lost := h.drop(300*time.Millisecond, local.SiteNames[:]...)
 	h.watchThrough(lost + 2)
-	skipping := openbug.Expect(t, "shaka-skips-after-a-late-gap", "it skipped more than the gap")
 	h.leave(func(p audience.Player, e audience.Experience) error {
-		err, slot := h.crossed(1)(p, e), h.channel.Duration()
-		if err != nil && p == mendedShaka && (allowance{skip: slot}).crosses(e, slot) == nil {
-			skipping.Errorf("%s: %v", p.Name, err)
-			return nil
+		if slot := h.channel.Duration(); p == mendedShaka && e.Jumped > slot {
+			return allowance{skip: earlyJump}.crosses(e, slot)
 		}
-		return err
+		return h.crossed(1)(p, e)
 	})
 }
 

@@ -13,7 +13,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"lockstep/internal/packager/manifest"
-	"lockstep/test/openbug"
 	"lockstep/test/players/audience"
 )
 
@@ -68,15 +67,21 @@ func TestGaps(t *testing.T) {
 		{"across more than the window", audience.Gap{Ahead: 2, Slots: 15, Tracks: all}, dash},
 	})
 	// In a recording Shaka jumps half a second before a gap.
-	play(joinAt, allowances{audience.ShakaDASH: {skip: 500 * time.Millisecond}}, []trial{
+	play(joinAt, allowances{audience.ShakaDASH: {skip: earlyJump}}, []trial{
 		{"a recording with no sound for a while", audience.Gap{Ahead: -12, Slots: 3, Lead: 6, Tracks: sound, Form: manifest.Recording}, dash},
 		{"a recording with no pictures for a while", audience.Gap{Ahead: -12, Slots: 3, Lead: 6, Tracks: pictures, Form: manifest.Recording}, dash},
 	})
 	// After a late join dash.js waits a second longer.
 	play(joinLate, allowances{audience.DashJS: second}, []trial{threeSlots, duringGap})
-	// Shaka as released is exact with the advised settings. Without them it gets across, but its races decide what it skips.
-	racing := allowance{skip: time.Minute, bug: openbug.Expect(t, "shaka-skips-past-a-gap", "it skipped more than the gap")}
+	// Shaka as released is exact with the advised settings. Without them it gets across, but its races may lose as much as docs/players.md states.
+	racing := allowance{skip: time.Minute, lose: 10 * time.Second}
 	play(joinAt, allowances{audience.ShakaHLS: racing}, []trial{{duringGap.name, duringGap.gap, []audience.Player{withAdvice[1], audience.ShakaHLS}}})
+	// At this slot a change of variant makes Shaka fetch the segment before the gap again, which its third race needs.
+	overdue := audience.Gap{At: 899721508, Ahead: 1, Slots: 1, Tracks: all, Overdue: 3 * time.Second}
+	racing.stall = slot // it hears of the gap over a slot late
+	play(joinAt, allowances{audience.ShakaHLS: racing, withAdvice[1]: {stall: slot, skip: earlyJump}}, []trial{
+		{"a gap that is listed at its deadline", overdue, []audience.Player{withAdvice[1], audience.ShakaHLS}},
+	})
 	_ = playing.Wait() // trials report to t
 }
 

@@ -24,6 +24,8 @@ const (
 	hiccup = 250 * time.Millisecond
 	// A decoder runs up to this many frames ahead of the screen.
 	decoderQueue = 5
+	// Once Shaka has what follows a gap, it jumps from up to this far before it.
+	earlyJump = 500 * time.Millisecond
 )
 
 func launch(t *testing.T) *audience.Browser {
@@ -179,7 +181,8 @@ func crosses(e audience.Experience, gap time.Duration) error {
 // allowance is how much more a player may stall and skip, for a known habit of its own.
 type allowance struct {
 	stall, skip time.Duration
-	bug         testing.TB // if set, a skip that needs the allowance is this open bug's
+	// lose, if set, bounds the pictures beyond the gap that it never shows. Leaps to and fro add up as skips, but lose nothing.
+	lose time.Duration
 }
 
 func (a allowance) crosses(e audience.Experience, gap time.Duration) error {
@@ -192,8 +195,8 @@ func (a allowance) crosses(e audience.Experience, gap time.Duration) error {
 		return fmt.Errorf("it slipped at the gap of %v", gap)
 	case e.Jumped > gap+2*hiccup+a.skip:
 		return fmt.Errorf("it skipped more than the gap of %v", gap)
-	case e.Jumped > gap+2*hiccup && a.bug != nil:
-		a.bug.Errorf("it skipped more than the gap of %v", gap)
+	case a.lose > 0 && float64(e.Missing-decoderQueue) > (gap+a.lose).Seconds()*audience.Rate:
+		return fmt.Errorf("it lost %d frames at a gap of %v", e.Missing, gap)
 	}
 	return nil
 }

@@ -11,7 +11,6 @@ import (
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
-	"os"
 	"os/exec"
 	"strconv"
 	"strings"
@@ -32,13 +31,6 @@ import (
 )
 
 const rotation = 6 * time.Second
-
-// onRequest skips a test that takes a minute, and whose players stall unless they have four cores to themselves.
-func onRequest(t *testing.T) {
-	if os.Getenv("LOCKSTEP_PROTECTED_PLAYERS") == "" {
-		t.Skip("set LOCKSTEP_PROTECTED_PLAYERS=1 to run it")
-	}
-}
 
 // licensed gives a player the settings of docs/protection.md, for a Clear Key licence server.
 func licensed(p audience.Player, server string) audience.Player {
@@ -83,7 +75,7 @@ func vendor(t *testing.T) (keys *httptest.Server, licences string) {
 }
 
 func TestProtectedChannelsPlayThroughRotationsAndFaults(t *testing.T) {
-	onRequest(t)
+	t.Parallel()
 	keyServer, vendorLicences := vendor(t)
 	c := rig.Start(t, rig.Options{Channels: 2, Differ: true, Edit: func(c *config.Cluster) {
 		whole := barCoded(c.Channels[0])
@@ -119,7 +111,7 @@ func TestProtectedChannelsPlayThroughRotationsAndFaults(t *testing.T) {
 	parts.watchFor(4 * rotation)
 	whole.leave(seamless)
 	parts.leave(func(p audience.Player, e audience.Experience) error {
-		if strings.Contains(p.Manifest, ".m3u8") { // with only three parts in hand, it may have to wait for a new key
+		if strings.Contains(p.Manifest, ".m3u8") { // with only three parts in hand, it has under a second to get a new key
 			return crosses(e, whole.channel.Duration())
 		}
 		return seamless(p, e)
@@ -130,7 +122,7 @@ func TestProtectedChannelsPlayThroughRotationsAndFaults(t *testing.T) {
 }
 
 func TestAProtectedSlateAndRecordingPlay(t *testing.T) {
-	onRequest(t)
+	t.Parallel()
 	c := rig.Start(t, rig.Options{Edit: func(c *config.Cluster) {
 		ch := barCoded(c.Channels[0])
 		ch.Tracks[0].Name, ch.Tracks[0].Width, ch.Tracks[0].Height = "592p", 1024, 592 // so that it has another key
@@ -155,23 +147,25 @@ func TestAProtectedSlateAndRecordingPlay(t *testing.T) {
 		file, query, _ := strings.Cut(players[i].Manifest, "?")
 		players[i].Name, players[i].Manifest = players[i].Name+" recording", file+"?"+slots+"&"+query
 	}
+	players[1] = advised(players[1]) // or it may never end
 	recording.seat(h.Viewers(1), players...)
 	recording.each(func(ctx context.Context, v *audience.Viewer) error {
-		return v.Until(ctx, `(v => v.ended || v.currentTime > v.duration - 0.2 && v.readyState < v.HAVE_FUTURE_DATA)(document.querySelector("video"))`)
+		return v.Until(ctx, `document.querySelector("video").ended`)
 	})
-	var shakaEnded bool
-	rig.Must(t, recording.viewers[1].Evaluate(`document.querySelector("video").ended`, &shakaEnded))
-	waitsAtTheEnd := openbug.Expect(t, "shaka-waits-at-a-recordings-end", "it waits at the end")
 	recording.leave(func(p audience.Player, e audience.Experience) error {
-		if p == players[1] && !shakaEnded {
-			waitsAtTheEnd.Errorf("%s: it waits at the end", p.Name)
-			e.Waits--
-		}
 		e.Missing -= decoderQueue // it was full at the first picture that counts, and is empty at the last
 		return seamless(p, e)
 	})
 	h.watchFor(rotation)
-	h.leave(seamless)
+	stumbling := openbug.Expect(t, "protected-slate-stalls-busy-players", "it stumbled")
+	h.leave(func(p audience.Player, e audience.Experience) error {
+		err := seamless(p, e)
+		if err != nil && e.Played && (p == audience.ShakaHLS || p == audience.DashJS) {
+			stumbling.Errorf("%s: it stumbled: %v", p.Name, err)
+			return nil
+		}
+		return err
+	})
 }
 
 func TestTheConsolePlaysAProtectedChannel(t *testing.T) {

@@ -25,6 +25,7 @@ type Script struct {
 
 	gap     Gap
 	from    timeline.Slot // the gap's first slot
+	shift   time.Duration // by which its clock is ahead of the machine's
 	backups []string
 }
 
@@ -40,9 +41,12 @@ const Rate = 30000.0 / 1001
 var AllTracks = []int{0, 1, 2}
 
 // NewChannel returns a channel with two small video tracks and one audio track.
-func NewChannel() *config.Channel {
+func NewChannel() *config.Channel { return NewChannelAt(timeline.NewRatio(30000, 1001)) }
+
+// NewChannelAt is NewChannel with another frame rate.
+func NewChannelAt(rate timeline.Ratio) *config.Channel {
 	segment := timeline.NewRatio(2, 1)
-	video, _ := timeline.NewGrid(segment, timeline.NewRatio(30000, 1001), timeline.Ratio{}, 0)
+	video, _ := timeline.NewGrid(segment, rate, timeline.Ratio{}, 0)
 	audio, _ := timeline.NewGrid(segment, timeline.NewRatio(375, 8), timeline.Ratio{}, 48000)
 	return &config.Channel{
 		Name: "news", Epoch: time.Unix(0, 0), Segment: segment, End: config.Forever,
@@ -55,7 +59,23 @@ func NewChannel() *config.Channel {
 }
 
 // edge returns the newest slot that is listed now.
-func (s *Script) edge() timeline.Slot { return s.Channel.SlotAt(time.Now().Add(-publishLag)) - 1 }
+func (s *Script) edge() timeline.Slot {
+	now := time.Now()
+	n := s.Channel.SlotAt(now.Add(s.shift))
+	for now.Before(s.listedAt(n)) {
+		n--
+	}
+	return n
+}
+
+// listedAt returns when slot n is first listed, by the machine's clock.
+func (s *Script) listedAt(n timeline.Slot) time.Time {
+	lag := publishLag
+	if n >= s.from {
+		lag = max(lag, s.gap.Overdue-s.Channel.Segment.Times(n-s.from))
+	}
+	return s.Channel.Start(n + 1).Add(lag - s.shift)
+}
 
 // coder returns what made a track's slot.
 func (s *Script) coder(track int, n timeline.Slot) *picture.Coder {
@@ -86,6 +106,9 @@ func (s *Script) listing() manifest.Listing {
 	switch l.Form {
 	case manifest.Live:
 		from = to - config.DefaultWindow
+		if s.gap.Opens {
+			from = max(from, s.from-s.gap.Lead)
+		}
 		if resumes := s.from + s.gap.Slots - 1; s.gap.Pause && s.gap.Slots >= config.DefaultWindow && to > resumes && !s.Whole {
 			from = max(from, s.Channel.ShortWindowFrom(resumes))
 		}
@@ -140,7 +163,7 @@ func (s *Script) answer(r *http.Request) []byte {
 	track := ch.Track(name)
 	switch {
 	case path == "/time":
-		return time.Now().UTC().AppendFormat(nil, "2006-01-02T15:04:05.000Z")
+		return time.Now().Add(s.shift).UTC().AppendFormat(nil, "2006-01-02T15:04:05.000Z")
 	case path == "master.m3u8":
 		return manifest.Master(s.listing())
 	case path == "manifest.mpd":
@@ -149,7 +172,7 @@ func (s *Script) answer(r *http.Request) []byte {
 		return nil
 	case file == "media.m3u8":
 		if wanted, err := strconv.ParseInt(r.FormValue("_HLS_msn"), 10, 64); err == nil {
-			time.Sleep(time.Until(ch.Start(min(wanted, s.edge()+2) + 1).Add(publishLag)))
+			time.Sleep(time.Until(s.listedAt(min(wanted, s.edge()+2))))
 		}
 		return manifest.Media(s.listing(), track, r.FormValue("_HLS_skip") != "")
 	case strings.HasSuffix(file, "/init.mp4"):

@@ -21,6 +21,11 @@ type Gap struct {
 	Pause   bool // the slots are not lost, but the origin answers 503 for manifests until the last is listed
 	Last    bool // a Recording or an Event ends with the gap
 	Retuned bool // the slots have other init segments, on the tracks that do not lose them
+	Opens   bool // the channel too begins Lead slots before the gap
+	// Overdue is how long after its end the gap's first slot is listed, if that is later than other slots are. Those after it wait for it.
+	Overdue time.Duration
+	// At, if set, is the gap's first slot, and the Script's clock is moved to suit. It fixes where frames lie against the slots.
+	At timeline.Slot
 	// Into is how far into a slot the viewer joins; 0 for whenever its page has loaded. Players poll
 	// in step with their first request, so this decides how soon they hear of each slot.
 	Into time.Duration
@@ -37,6 +42,10 @@ func (b *Browser) Across(ctx context.Context, p Player, s *Script, gap Gap) (r R
 			time.Sleep(time.Until(s.Channel.Start(s.Channel.SlotFrom(time.Now().Add(-gap.Into))).Add(gap.Into)))
 		}
 		edge = s.edge()
+		if gap.At != 0 {
+			s.shift = s.Channel.Start(gap.At - gap.Ahead).Sub(s.Channel.Start(edge))
+			edge = gap.At - gap.Ahead
+		}
 		s.gap, s.from = gap, edge+gap.Ahead
 	})
 	handler := http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {

@@ -89,6 +89,8 @@ export const advised = {
     // At a gap it tries every backup. Meanwhile it can take the window for empty, and a retry that
     // is still waiting when media returns makes it skip a segment.
     player.configure({ manifest: { availabilityWindowOverride: WINDOW_S }, streaming: { retryParameters: { baseDelay: 0 } } });
+    // It cuts a recording's tracks to one length before it aligns them by their dates, and then waits for the end that it cut off.
+    if (new URL(url).searchParams.has("start")) player.configure("manifest.hls.ignoreManifestProgramDateTimeForTypes", ["audio", "video"]);
     // In HLS it stops fetching at a gap that ends the playlist.
     whenStuck(video, 1000, () => player.retryStreaming());
     whenStuck(video, PATIENCE_MS, () => player.load(url).catch(() => {}));
