@@ -101,8 +101,9 @@ func (s *State) Lookup(name string) []follower.Item {
 }
 
 // Overview returns the items that an operator's command goes by: the topology, the revoked users, the active channels, and
-// those archived ones that it wants.
-func (s *State) Overview(wants func(archived string) bool) []follower.Item {
+// those archived ones that it wants. It leaves out the channels that have not changed after a revision. Unless that is 0,
+// those that have left the overview come with no value.
+func (s *State) Overview(after uint64, wants func(archived string) bool) []follower.Item {
 	view := s.View()
 	if view.Topology == nil {
 		return nil
@@ -112,8 +113,12 @@ func (s *State) Overview(wants func(archived string) bool) []follower.Item {
 		values[RevokedKey] = Revised[any]{view.Revoked, view.Revision}
 	}
 	for ch := range view.Channels {
-		if ch.Stage == Active || ch.Stage == Archived && wants(ch.Name) {
+		switch {
+		case after > 0 && ch.Revision <= after:
+		case ch.Stage == Active || ch.Stage == Archived && wants(ch.Name):
 			values[ChannelKey(ch.Name)] = Revised[any]{ch, ch.Revision}
+		case after > 0:
+			values[ChannelKey(ch.Name)] = Revised[any]{Revision: ch.Revision}
 		}
 	}
 	return encodeItems(values)

@@ -3,6 +3,7 @@ package state
 import (
 	"bytes"
 	"fmt"
+	"maps"
 	"testing"
 	"time"
 
@@ -140,4 +141,20 @@ func FuzzApply(f *testing.F) {
 			t.Errorf("it is restored differently: %v", err)
 		}
 	})
+}
+
+func TestAnOverviewAfterARevisionHasOnlyTheChannelsThatChanged(t *testing.T) {
+	s := seeded()
+	apply(s, inGroup("old", ""))
+	apply(s, inGroup("gone", ""))
+	after := s.Revision()
+	apply(s, inGroup("new", ""))
+	apply(s, &Change{Channels: []*Channel{{Name: "gone", Stage: Deleted}}})
+	has := map[string]bool{}
+	for _, item := range s.Overview(after, nil) {
+		has[item.Key] = len(item.Value) > 0
+	}
+	if !maps.Equal(has, map[string]bool{TopologyKey: true, ChannelKey("new"): true, ChannelKey("gone"): false}) {
+		t.Errorf("it has %v", has)
+	}
 }

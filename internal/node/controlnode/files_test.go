@@ -2,6 +2,7 @@ package controlnode_test
 
 import (
 	"fmt"
+	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
@@ -11,6 +12,7 @@ import (
 
 	"lockstep/internal/node/controlnode"
 	"lockstep/internal/operator/local"
+	"lockstep/internal/transport/mtls"
 	"lockstep/internal/transport/pki"
 )
 
@@ -171,6 +173,22 @@ func TestCommandsGoByThePlanWithOrWithoutAQuorum(t *testing.T) {
 		if summary(got) != c.summaryOf(step.want) {
 			t.Errorf("once %v had stopped, a command went by %s", step.stop, summary(got))
 		}
+	}
+}
+
+func TestAnObserverFollowsThePlanByItsChanges(t *testing.T) {
+	c := start(t)
+	c.expect(c.first, everyone...)
+	admin := c.credentials(pki.OperatorName)
+	live := controlnode.NewObserver(c.known, admin).Follow(t.Context())
+	for i, text := range []string{c.first + sport, keeping(c.first, "48h") + sport, keeping(c.first, "48h")} {
+		must(t, c.apply(text))
+		await(t, fmt.Sprint("the observer has plan ", i), func() bool { return summary(live.Current()) == c.summaryOf(text) })
+	}
+	var answer struct{ Partial bool }
+	must(t, mtls.Call(t.Context(), admin.Client("a"), http.MethodGet, "https://"+c.known.Store("a").Address+controlnode.Prefix+"plan?after=2&generation=lost", nil, &answer))
+	if answer.Partial {
+		t.Error("a revision from before a recovery was taken for one of this log")
 	}
 }
 

@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"net/url"
 	"slices"
+	"strconv"
 	"sync"
 	"time"
 
@@ -113,12 +114,16 @@ func (o Observer) fromMember(ctx context.Context, member string, archived []stri
 	if member == "" {
 		return nil
 	}
-	var whole follower.Copy
-	body, err := o.getFrom(ctx, []string{member}, planPath+"?"+url.Values{"archived": archived}.Encode(), planTimeout)
-	if err != nil || json.Unmarshal(body, &whole) != nil {
+	var answer overview
+	query := url.Values{"archived": archived, "generation": {known.at.Generation.ID}, "after": {strconv.FormatUint(known.at.Revision, 10)}}
+	body, err := o.getFrom(ctx, []string{member}, planPath+"?"+query.Encode(), planTimeout)
+	if err != nil || json.Unmarshal(body, &answer) != nil {
 		return nil
 	}
-	known.update(whole.Items, whole.Position)
+	if answer.Partial {
+		answer.Items = known.withUnchangedChannels(answer.Items)
+	}
+	known.update(answer.Items, answer.Position)
 	return o.clusterOf(&known.share, func(*config.Channel) bool { return false })
 }
 
@@ -143,6 +148,24 @@ type observed struct {
 	share  state.Share
 	at     chain.Position
 	values map[string][]byte // by key
+}
+
+// withUnchangedChannels returns all the items, given those of a partial overview.
+func (o *observed) withUnchangedChannels(partial []follower.Item) (all []follower.Item) {
+	mentioned := map[string]bool{}
+	for _, item := range partial {
+		mentioned[item.Key] = true
+		if len(item.Value) > 0 {
+			all = append(all, item)
+		}
+	}
+	for key, value := range o.values {
+		kind, _ := document.SplitKey(key)
+		if kind == document.Channel && !mentioned[key] {
+			all = append(all, follower.Item{Key: key, Value: value})
+		}
+	}
+	return all
 }
 
 func (o *observed) update(all []follower.Item, at chain.Position) {
@@ -187,14 +210,27 @@ func (o Observer) clusterOf(share *state.Share, standsIn func(*config.Channel) b
 	return share.ClusterWith(host, channels)
 }
 
+// overview is the plan as a member gives it to an Observer.
+type overview struct {
+	follower.Copy
+	// Partial says that it lacks the channels that are as the Observer last had them. Otherwise an open console would have
+	// a store encode every channel at each ad break.
+	Partial bool `json:"partial,omitempty"`
+}
+
 // servePlan answers an Observer, which has chosen this member by its status.
 func (m *member) servePlan(w http.ResponseWriter, r *http.Request) {
 	archived, at := r.URL.Query()["archived"], m.Status().Applied
-	replyWithPlan(w, r, follower.Copy{Position: at, Items: m.state.Overview(func(name string) bool { return isAmong(archived, name) })})
+	after, err := strconv.ParseUint(r.FormValue("after"), 10, 64)
+	if err != nil || r.FormValue("generation") != at.Generation.ID {
+		after = 0
+	}
+	items := m.state.Overview(after, func(name string) bool { return isAmong(archived, name) })
+	replyWithPlan(w, r, overview{follower.Copy{Position: at, Items: items}, after > 0})
 }
 
 // replyWithPlan keeps the secrets in feeds' addresses from a reader.
-func replyWithPlan(w http.ResponseWriter, r *http.Request, items follower.Copy) {
+func replyWithPlan(w http.ResponseWriter, r *http.Request, items any) {
 	if pki.Peer(r).Role == pki.Reader {
 		mtls.Reply(w, document.WithText(document.Of(items).Value(), config.WithoutSecrets))
 		return
