@@ -43,7 +43,7 @@ type commands struct {
 	Load    loadCmd    `cmd:"" group:"Operate" help:"Show how busy each node is, and what is booked on it."`
 	Where   whereCmd   `cmd:"" group:"Operate" help:"Say which store takes a channel at each site, or which packagers own it in a region."`
 	Status  statusCmd  `cmd:"" group:"Operate" help:"Show the state of nodes and channels, or why a slot was a gap."`
-	Console consoleCmd `cmd:"" group:"Operate" help:"Serve the web console, read-only, on this machine."`
+	Console consoleCmd `cmd:"" group:"Operate" help:"Serve the web console, on this machine or to a control room."`
 	Targets targetsCmd `cmd:"" group:"Operate" help:"Print the stores and packagers as Prometheus targets."`
 	Recover recoverCmd `cmd:"" group:"Operate" help:"Bring back the control log and the stores after two sites have lost their disks."`
 

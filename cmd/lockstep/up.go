@@ -112,7 +112,10 @@ func (u *upCmd) consolePort(folder *local.Folder, cfg *config.Cluster) int {
 
 // present serves the console and keeps cluster.json true, until ctx ends.
 func present(ctx context.Context, folder *local.Folder, cluster *local.Cluster, options console.Options, listener net.Listener, log *slog.Logger) error {
-	page := console.New(options)
+	page, err := console.New(options)
+	if err != nil {
+		return err
+	}
 	describe := func() error {
 		description := cluster.Describe()
 		description.Console = page.URL(listener)

@@ -91,9 +91,14 @@ try {
   for (const key of ["/", "0", "0", "7", "Enter"]) await page.keyboard.press(key);
   await see("#name", "ch007");
   await page.getByRole("searchbox").fill("ch01");
-  for (const key of ["ArrowDown", "ArrowRight", "Enter"]) await page.keyboard.press(key);
+  await page.keyboard.press("ArrowDown");
+  await see(".tile:focus", "ch01");
+  for (const key of ["ArrowRight", "Enter"]) await page.keyboard.press(key);
   await see("#name", "ch01");
+  await page.getByRole("searchbox").fill("<b>cricket");
+  await see("#matches", "No channel matches “<b>cricket”");
   await page.getByRole("searchbox").clear();
+  await see("#matches", `${channels} channels`);
   assert.equal(await page.locator('.tile[tabindex="0"]').count(), 1);
 
   // An incident leads back to its slot, and so does its time.
@@ -104,12 +109,16 @@ try {
   await see("#why", "a gap, because");
   await page.getByLabel("Go to a time").fill("yesterday");
   await page.keyboard.press("Enter");
-  await see("#why", '"yesterday" is neither');
-  await page.getByLabel("Go to a time").fill(new Date(Date.parse(`2027-01-01T${began.slice(-8)}Z`) - 4000).toISOString().slice(11, 19));
+  await see("#notice", '"yesterday" is not a time');
+  await page.getByLabel("Go to a time").fill("12");
+  await page.keyboard.press("Enter");
+  await see("#why", "ch002 has no slot 12");
+  const before = new Date(Date.parse(`2027-01-01T${began.slice(-8)}Z`) - 4000).toISOString().slice(11, 19);
+  await page.getByLabel("Go to a time").fill(`${before} UTC`); // as the placeholder has it
   await page.keyboard.press("Enter");
   await see("#why", "waiting for copies");
   await see("#strip .gap");
-  await page.getByRole("button", { name: "Live" }).click();
+  await page.getByRole("button", { name: "Live", exact: true }).click();
   await see("#slots-title", "Recent slots");
 
   // A narrow window shows the chosen channel, under the headline.

@@ -2,8 +2,9 @@ package console
 
 import (
 	"cmp"
+	"io"
+	"io/fs"
 	"net/http"
-	"net/http/httputil"
 	"net/url"
 	"os"
 
@@ -11,28 +12,44 @@ import (
 	"lockstep/internal/plan/config"
 )
 
-// servePreview passes the page's request on to one of the plan's packagers, with a secret of the output live. The page
-// comes here once it has been refused, so the browser never has the secret.
-func (c *Console) servePreview(w http.ResponseWriter, r *http.Request) {
+// previews follows no redirect, which would take the secret along.
+var previews = &http.Client{CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }}
+
+// servePreview fetches a file of the output live from one of the plan's packagers, for the page's player. So a browser needs no
+// way to the packagers, and never has the output's secret. No header passes in either direction.
+func (c *Console) servePreview(w http.ResponseWriter, r *http.Request, _ *user) {
 	cluster := c.Config.Current()
-	live, _ := cluster.Output(config.LiveOutput)
-	for _, p := range cluster.Packagers() {
-		target, err := url.Parse(p.ViewerURL())
-		if err != nil || p.ViewerURL() != r.PathValue("origin") {
-			continue
-		}
-		target.Path, target.RawQuery = config.OutputPath(config.LiveOutput)+r.PathValue("file"), r.URL.RawQuery
-		proxy := httputil.ReverseProxy{
-			Rewrite: func(request *httputil.ProxyRequest) {
-				request.Out.URL, request.Out.Host = target, ""
-				request.Out.Header.Set(secrets.Header, cmp.Or(os.Getenv("LOCKSTEP_CDN_SECRET"), secrets.First(live.SecretsFile)))
-			},
-			ErrorHandler: func(w http.ResponseWriter, _ *http.Request, err error) {
-				http.Error(w, err.Error(), http.StatusBadGateway)
-			},
-		}
-		proxy.ServeHTTP(w, r)
+	packager, file := cluster.Packager(r.PathValue("packager")), r.PathValue("file")
+	if packager == nil || !fs.ValidPath(file) {
+		http.Error(w, "there is no such packager or file", http.StatusNotFound)
 		return
 	}
-	http.Error(w, "the plan has no such packager", http.StatusNotFound)
+	target := url.URL{Path: config.OutputPath(config.LiveOutput) + file, RawQuery: r.URL.Query().Encode()}
+	request, err := http.NewRequestWithContext(r.Context(), http.MethodGet, packager.ViewerURL()+target.String(), nil)
+	if err != nil {
+		http.Error(w, err.Error(), http.StatusBadGateway)
+		return
+	}
+	live, _ := cluster.Output(config.LiveOutput)
+	request.Header.Set(secrets.Header, cmp.Or(os.Getenv("LOCKSTEP_CDN_SECRET"), secrets.First(live.SecretsFile)))
+	response, err := previews.Do(request)
+	if err != nil {
+		http.Error(w, packager.Name+" does not answer: "+err.Error(), http.StatusBadGateway)
+		return
+	}
+	defer response.Body.Close()
+	w.Header().Set("Content-Type", "application/octet-stream")
+	if response.StatusCode == http.StatusUnauthorized {
+		response.StatusCode = http.StatusForbidden // to the page, 401 says that its own session has ended
+	}
+	w.WriteHeader(response.StatusCode)
+	copyOrAbort(w, response.Body)
+}
+
+// copyOrAbort breaks the answer off if the body fails, so that the page does not take a part for the whole.
+func copyOrAbort(w http.ResponseWriter, body io.Reader) {
+	_, err := io.Copy(w, body)
+	if err != nil {
+		panic(http.ErrAbortHandler)
+	}
 }

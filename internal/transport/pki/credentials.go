@@ -32,6 +32,7 @@ const rereadEvery = time.Second
 // effect at the next handshake. It is safe for concurrent use.
 type Credentials struct {
 	dir, name string
+	handed    []byte                      // stands for the holder's file; see OfUser
 	plan      atomic.Pointer[config.Live] // see FollowRevocations
 
 	mu      sync.Mutex
@@ -62,11 +63,16 @@ func Load(dir, name string) (*Credentials, error) {
 
 // readMaterial returns previous if the files have not changed since.
 func readMaterial(dir, name string, previous *material) (*material, error) {
-	trustText, err := os.ReadFile(TrustFile(dir))
+	nodeText, err := os.ReadFile(NodeFile(dir, name))
 	if err != nil {
 		return nil, err
 	}
-	nodeText, err := os.ReadFile(NodeFile(dir, name))
+	return materialOf(dir, name, nodeText, previous)
+}
+
+// materialOf is readMaterial, given the text of the holder's file.
+func materialOf(dir, name string, nodeText []byte, previous *material) (*material, error) {
+	trustText, err := os.ReadFile(TrustFile(dir))
 	if err != nil {
 		return nil, err
 	}
@@ -126,7 +132,7 @@ func (c *Credentials) current() *material {
 		return c.loaded
 	}
 	c.readAt = time.Now()
-	switch m, err := readMaterial(c.dir, c.name, c.loaded); {
+	switch m, err := c.reread(); {
 	case err == nil:
 		c.loaded, c.refusal = m, ""
 	case err.Error() != c.refusal:
@@ -134,6 +140,13 @@ func (c *Credentials) current() *material {
 		slog.Warn("keeping the previous credentials", "cause", err)
 	}
 	return c.loaded
+}
+
+func (c *Credentials) reread() (*material, error) {
+	if c.handed != nil {
+		return materialOf(c.dir, c.name, c.handed, c.loaded)
+	}
+	return readMaterial(c.dir, c.name, c.loaded)
 }
 
 // Identity returns who this node is.

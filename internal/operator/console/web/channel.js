@@ -1,78 +1,72 @@
-// The panel of the selected channel: its player, its links and the form that drops its input.
+// The panel of the selected channel.
+import { showActions } from "./actions.js";
 import { dropInput } from "./api.js";
-import { byID, element, reconcile } from "./dom.js";
-import { notify } from "./notice.js";
-import { play } from "./player.js";
+import { checkField } from "./dialog.js";
+import { byID, element, reconcile, words } from "./dom.js";
+import { showMonitor, stopMonitor } from "./monitor.js";
+import { announce, notify } from "./notice.js";
+import { when } from "./time.js";
+
+/** @typedef {import("./api.js").Channel} Channel @typedef {import("./api.js").ClusterNode} ClusterNode */
 
 const form = /** @type {HTMLFormElement} */ (byID("drop"));
-const video = /** @type {HTMLVideoElement} */ (document.querySelector("video"));
 
-let watching = { channel: "", origin: "", stop: new AbortController() };
+let shown = { channel: "", packager: "" };
 
 form.addEventListener("submit", (event) => {
   event.preventDefault();
+  const { channel } = shown;
   const fields = new URLSearchParams([...new FormData(form)].map(([name, value]) => [name, String(value)]));
-  dropInput(watching.channel, fields).catch((error) => notify("Cannot drop input", error));
+  dropInput(channel, fields).then(() => announce(`Dropping the input of ${channel}.`), (error) => notify("Cannot drop input", error));
 });
 
-/** @param {string} channel @param {string} origin */
-function watch(channel, origin) {
-  watching.stop.abort();
-  watching = { channel, origin, stop: new AbortController() };
-  const url = (/** @type {string} */ file) => new URL(`/live/${channel}/${file}`, origin);
-  byID("links").replaceChildren(
-    element("a", { href: url("master.m3u8").href }, "HLS"),
-    element("a", { href: url("manifest.mpd").href }, "DASH"),
-    element("span", {}, url("").href),
-  );
-  const caption = (/** @type {string} */ text) => void (byID("caption").textContent = text);
-  caption("Connecting…");
-  const { signal } = watching.stop;
-  const throughConsole = new URL(`preview/${encodeURIComponent(origin)}/${channel}/master.m3u8`, document.baseURI);
-  void needsSecret(url("master.m3u8"), signal).then(async (needed) => {
-    if (!signal.aborted) await play(video, needed ? throughConsole : url("master.m3u8"), caption, signal);
-  });
+/** Says what viewers are getting now, wherever the player is. @param {Channel} channel */
+function showTally({ content = {}, pinned, has_backup: hasBackup }) {
+  const lamps = [
+    ["slate", content.slate && "Slate"],
+    ["blackout", content.blackout && `Blackout: ${content.blackout.join(", ")}`],
+    ["break", content.break && "Ad break"],
+    [content.input, hasBackup && content.input && `${content.input} input${pinned === content.input ? ", pinned" : ""}`],
+  ];
+  byID("tally").replaceChildren(...lamps.filter(([, text]) => text).map(([tone, text]) => element("li", { className: String(tone) }, String(text))));
 }
 
-/** The player reports any other failure. @param {URL} url @param {AbortSignal} signal */
-async function needsSecret(url, signal) {
-  const response = await fetch(url, { method: "HEAD", signal }).catch(() => undefined);
-  return response?.status === 403;
+/** @param {string} channel @param {ClusterNode} packager */
+function showLinks(channel, { viewers }) {
+  const link = (/** @type {string} */ text, /** @type {string} */ file) => element("a", { href: `${viewers}/live/${channel}/${file}` }, text);
+  byID("links").replaceChildren(link("HLS", "master.m3u8"), link("DASH", "manifest.mpd"));
 }
 
-/** @param {import("./api.js").Report} report @param {import("./api.js").Channel | undefined} channel */
-export function showChannel(report, channel) {
-  byID("channel").hidden = !channel;
-  if (!channel) {
-    watching.stop.abort();
-    watching = { ...watching, channel: "" };
-    return;
-  }
-  byID("name").textContent = channel.name;
-  Object.assign(byID("reason"), { className: channel.state, textContent: channel.reason ? `${channel.state.replace("-", " ")}: ${channel.reason}` : channel.state });
-
-  byID("inputs").hidden = !channel.inputs;
-  byID("inputs").replaceChildren(...(channel.inputs ?? []).map(({ site, condition, detail }) => element("li", {}, `${site}: ${condition} (${detail})`)));
-
-  // Stay with a packager for as long as it serves.
-  const origins = report.regions.flatMap((region) => region.nodes).toSorted((a, b) => rank(a) - rank(b));
-  const origin = origins[0].viewers ?? "";
-  if (channel.name !== watching.channel || origin !== watching.origin) watch(channel.name, origin);
-
-  form.hidden = !report.running;
-  const makeBox = (/** @type {{name: string}} */ { name }) =>
-    element("label", {}, checkbox(name, name === report.sites[0].name), name);
-  reconcile(byID("drop-sites"), report.sites, (site) => site.name, makeBox, () => {});
-}
-
-/** @param {import("./api.js").ClusterNode} node */
+/** Any packager that answers serves any channel, but one that is late may be cut off. The last one stays while it serves. @param {ClusterNode} node */
 function rank(node) {
-  // Any packager that answers serves any channel, but one that is late may be cut off.
   const unfitness = ["late", "down"].indexOf(node.state) + 1;
-  return 2 * unfitness + (node.viewers === watching.origin ? 0 : 1);
+  return 2 * unfitness + (node.name === shown.packager ? 0 : 1);
 }
 
-/** @param {string} site @param {boolean} checked @returns {Node} */
-function checkbox(site, checked) {
-  return Object.assign(document.createElement("input"), { type: "checkbox", name: "site", value: site, checked });
+export function hideChannel() {
+  byID("channel").hidden = true;
+  shown = { ...shown, channel: "" };
+  stopMonitor();
+}
+
+/** @param {import("./api.js").Report} report @param {Channel} channel */
+export function showChannel(report, channel) {
+  const { name, state, reason, start, end, inputs = [] } = channel;
+  byID("channel").hidden = false;
+  byID("name").textContent = name;
+  Object.assign(byID("reason"), { className: state, textContent: reason && state !== "booked" ? `${words(state)}: ${reason}` : words(state) });
+  byID("reason").title = reason ?? "";
+  byID("schedule").textContent = end ? `${when(start)} to ${when(end)}` : `from ${when(start)}`;
+  byID("inputs").replaceChildren(...inputs.map(({ site, condition, detail }) => element("li", {}, `${site}: ${condition} (${detail})`)));
+  showTally(channel);
+  showActions(channel, report.outputs);
+
+  const [packager] = report.regions.flatMap((region) => region.nodes).toSorted((a, b) => rank(a) - rank(b));
+  if (name !== shown.channel || packager.name !== shown.packager) showLinks(name, packager);
+  shown = { channel: name, packager: packager.name };
+  showMonitor(channel, packager.name);
+
+  form.hidden = !report.offers || !channel.simulated;
+  const makeBox = (/** @type {{name: string}} */ site) => checkField(site.name, { name: "site", value: site.name, checked: site === report.sites[0] });
+  reconcile(byID("drop-sites"), report.sites, (site) => site.name, makeBox, () => {});
 }

@@ -8,6 +8,7 @@ export const byID = (id) => /** @type {HTMLElement} */ (document.getElementById(
  * @param {Tag} tag
  * @param {Partial<HTMLElementTagNameMap[Tag]>} properties
  * @param {(Node | string)[]} children
+ * @returns {HTMLElementTagNameMap[Tag]}
  */
 export function element(tag, properties, ...children) {
   const made = Object.assign(document.createElement(tag), properties);
@@ -57,7 +58,10 @@ export function roam(parent) {
   function keepTabStop() {
     const all = buttons();
     const stop = all.find((b) => b === document.activeElement) ?? all.find((b) => b.ariaPressed === "true") ?? all[0];
-    for (const button of all) button.tabIndex = button === stop ? 0 : -1;
+    for (const button of all) {
+      const index = button === stop ? "0" : "-1";
+      if (button.getAttribute("tabindex") !== index) button.setAttribute("tabindex", index);
+    }
   }
   parent.onkeydown = (event) => {
     const all = buttons();
@@ -69,6 +73,35 @@ export function roam(parent) {
     keepTabStop();
   };
   return keepTabStop;
+}
+
+/** Sets an element's text if it differs, since setting it costs a layout. @param {Element} target @param {string} text */
+export function setText(target, text) {
+  if (target.textContent !== text) target.textContent = text;
+}
+
+/** Acts on a key, unless the user is typing or answering a question. @param {string} key @param {(event: KeyboardEvent) => void} act */
+export function onKey(key, act) {
+  document.addEventListener("keydown", (event) => {
+    const isBusy = document.querySelector("dialog[open], select:focus, input:focus:not([type=checkbox], [type=range])");
+    if (event.key?.toLowerCase() !== key || isBusy || event.ctrlKey || event.metaKey || event.altKey) return;
+    event.preventDefault();
+    act(event);
+  });
+}
+
+/** Words a state, such as off-air. @param {string} state */
+export const words = (state) => state.replace("-", " ");
+
+/**
+ * Offers the selected channel beside the whole cluster.
+ * @param {HTMLSelectElement} scope @param {string} channel @returns {string} the channel if that is chosen, and otherwise ""
+ */
+export function offerScope(scope, channel) {
+  setText(scope.options[1], channel);
+  scope.options[1].hidden = !channel;
+  if (!channel) scope.selectedIndex = 0;
+  return scope.selectedIndex > 0 ? channel : "";
 }
 
 /** @param {number} ms */

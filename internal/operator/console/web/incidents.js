@@ -1,7 +1,10 @@
 // The list of recent incidents, of the cluster or of the selected channel.
-import { go } from "./address.js";
+import { go, wanted } from "./address.js";
 import { getIncidents } from "./api.js";
-import { byID, element, reconcile, roam } from "./dom.js";
+import { byID, element, offerScope, reconcile, roam, setText } from "./dom.js";
+import { notify } from "./notice.js";
+import { length, when } from "./time.js";
+import { find } from "./wall.js";
 
 /** @typedef {import("./api.js").Incident} Incident */
 
@@ -12,44 +15,33 @@ const scope = /** @type {HTMLSelectElement} */ (byID("scope"));
 const keepTabStop = roam(list);
 
 let selected = "";
-let today = "";
-const subject = () => (scope.selectedIndex > 0 ? selected : "");
 
 scope.onchange = () => {
   list.replaceChildren();
-  refreshIncidents().catch(() => {}); // the next refresh reports it
+  refreshIncidents(selected).catch(() => {}); // the next refresh reports it
 };
 
-/** @param {string} channel @param {string} now */
-export function chooseIncidents(channel, now) {
-  today = now.slice(0, 10);
-  if (channel === selected) return;
+/** Opens an incident's channel where it began. If it has several, they all go on the wall. @param {Incident} incident */
+async function open({ kind, from, names, count }) {
+  // A store's silence names no channel, so it opens the selected one.
+  go(kind === "unheard" ? wanted().channel : names[0], from);
+  if (kind !== "unheard" && count > 1) await find(`${kind}@${from}`);
+}
+
+/** @param {string} channel is the selected one */
+export async function refreshIncidents(channel) {
   selected = channel;
-  Object.assign(scope.options[1], { textContent: channel, hidden: !channel });
-  if (!channel) scope.selectedIndex = 0;
-}
-
-/** @param {Incident} incident */
-function length({ from, to }) {
-  const seconds = Math.ceil((Date.parse(to) - Date.parse(from)) / 1000);
-  if (seconds < 120) return `${seconds} s`;
-  return seconds < 7200 ? `${Math.round(seconds / 60)} min` : `${Math.round(seconds / 3600)} h`;
-}
-
-export async function refreshIncidents() {
-  const asked = subject();
+  const asked = offerScope(scope, selected);
   const { incidents, silent } = await getIncidents(asked);
-  if (asked !== subject()) return;
-  const notes = [incidents.length ? "" : "None known.", silent ? `No answer from ${silent.join(", ")}: some may be missing.` : ""];
-  byID("incidents-note").textContent = notes.join(" ");
+  if (asked !== offerScope(scope, selected)) return;
+  const unheard = silent && (silent.length > 2 ? `${silent.length} packagers` : silent.join(", "));
+  byID("incidents-note").textContent = [incidents.length ? "" : "None known.", unheard ? `No answer from ${unheard}: some may be missing.` : ""].join(" ");
   const makeRow = () => element("button", {}, element("time", {}), element("span", {}), element("b", {}), element("span", {}));
   reconcile(list, incidents, ({ kind, from }) => `${kind} ${from}`, makeRow, (row, incident) => {
-    const { kind, from, names, what } = incident;
-    const start = from.slice(from.startsWith(today) ? 11 : 0, 19).replace("T", " ");
-    [start, length(incident), kind, what].forEach((text, i) => (row.children[i].textContent = text));
+    const { kind, from, to, what } = incident;
+    [when(from), length(Date.parse(to) - Date.parse(from)), kind, what].forEach((text, i) => setText(row.children[i], text));
     row.className = TONES[kind];
-    // A store's silence names no channel, so it opens the selected one.
-    row.onclick = () => go(kind === "unheard" ? selected : names[0], from);
+    row.onclick = () => open(incident).catch((error) => notify("Cannot open the incident", error));
   });
   keepTabStop();
 }

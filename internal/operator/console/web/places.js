@@ -1,23 +1,25 @@
 // The cards of the sites and regions.
 import { controlSite } from "./api.js";
+import { ask } from "./dialog.js";
 import { byID, element, reconcile } from "./dom.js";
-import { notify } from "./notice.js";
+import { announce, notify } from "./notice.js";
+import { mayAct } from "./session.js";
 
 /** @typedef {import("./api.js").Place} Place */
 
-const dialog = /** @type {HTMLDialogElement} */ (byID("confirm"));
-
-/** @param {string} site @param {"kill" | "start"} action */
-const control = (site, action) => controlSite(site, action).catch((error) => notify(site, error));
+/** @param {string} site */
+const start = (site) => controlSite(site, "start").then(() => announce(`${site} has started.`), (error) => notify(`${site} has not started`, error));
 
 /** @param {Place} site */
-function askToKill({ name, needed }) {
-  byID("question").textContent = `Kill ${name}?`;
-  byID("consequence").textContent = needed ? `Without it, ${needed}.` : "The other two sites can carry on without it.";
-  byID("consequence").className = needed ? "down" : "ok";
-  byID("kill").onclick = () => control(name, "kill");
-  dialog.showModal();
-}
+const askToKill = ({ name, needed }) => ask({
+  title: `Kill ${name}?`,
+  verb: "Kill",
+  grave: true,
+  order: () => ({
+    consequence: needed ? `Without it, ${needed}.` : "The other two sites can carry on without it.",
+    run: () => controlSite(name, "kill").then(() => `${name} is killed.`),
+  }),
+});
 
 /** @param {import("./api.js").ClusterNode} node */
 const describe = ({ name, version, state, reason }) => `${name}${version ? ` (${version})` : ""}: ${reason ?? state}`;
@@ -26,16 +28,18 @@ const describe = ({ name, version, state, reason }) => `${name}${version ? ` (${
 const makeCard = ({ name }) => element("li", {}, element("b", {}, name), element("small", {}), element("button", { hidden: true }));
 
 /** @param {import("./api.js").Report} report */
-export function showPlaces({ sites, regions, running }) {
+export function showPlaces({ sites, regions, offers }) {
   for (const [id, places, verb] of /** @type {const} */ ([["sites", sites, "voting"], ["regions", regions, "serving"]])) {
     reconcile(byID(id), places, (place) => place.name, makeCard, (card, place) => {
       const [, detail, button] = /** @type {HTMLButtonElement[]} */ ([...card.children]);
       card.className = `place ${place.state}`;
       card.title = [...place.nodes, ...(place.encoders ?? [])].map(describe).join("\n");
       detail.textContent = { ok: verb, down: `down: ${place.nodes[0]?.reason}`, paused: "paused: waiting for two sites" }[place.state] ?? place.reason ?? "";
-      button.hidden = id !== "sites" || !running;
-      button.onclick = () => (running?.[place.name] ? askToKill(place) : control(place.name, "start"));
-      button.textContent = running?.[place.name] ? "Kill" : "Start";
+      const offer = id === "sites" ? offers?.[place.name] : undefined;
+      if (offer === "none") detail.textContent += " (started from outside)";
+      button.hidden = !offer || offer === "none" || !mayAct();
+      button.onclick = () => (offer === "kill" ? askToKill(place) : start(place.name));
+      button.textContent = offer === "kill" ? "Kill" : "Start";
       button.ariaLabel = `${button.textContent} ${place.name}`;
     });
   }

@@ -1,9 +1,12 @@
 // The strip: for each recent slot of a channel, what each site delivered and what was published.
 import { go } from "./address.js";
-import { getHistory, Refusal } from "./api.js";
+import { getSlots, Refusal } from "./api.js";
 import { byID, element, reconcile, roam } from "./dom.js";
+import { moveMonitor } from "./monitor.js";
+import { notify } from "./notice.js";
+import { readTime, rfc3339 } from "./time.js";
 
-/** @typedef {import("./api.js").History} History @typedef {import("./api.js").Slot} Slot */
+/** @typedef {import("./api.js").Slots} Slots @typedef {import("./api.js").Slot} Slot */
 
 /** Over all tracks, a cell shows the first of these that any track has. */
 const WORST_FIRST = ["gap", "refused", "absent", "short", "outranked", "distrusted", "unknown", "open", "archived", "complete", "chosen", "media"];
@@ -11,44 +14,48 @@ const WORST_FIRST = ["gap", "refused", "absent", "short", "outranked", "distrust
 /** The outcomes of a track on which nothing was due. */
 const IDLE = ["not carried", "no subtitles"];
 
+/** These come under a row for each site, and one for the outcome. */
+const CONTENT_ROWS = ["ad break", "slate", "input"];
+
+/** The legend has those of these that are in the strip. */
+const LEGEND = {
+  chosen: "chosen", complete: "complete", outranked: "outranked", short: "short", absent: "absent", refused: "refused", distrusted: "distrusted",
+  unknown: "no answer", archived: "archived", gap: "gap", break: "ad break", slate: "slate", blackout: "blackout", primary: "primary", backup: "backup",
+};
+
 const strip = byID("strip");
 const trackChoice = /** @type {HTMLSelectElement} */ (byID("track"));
 const time = /** @type {HTMLInputElement} */ (byID("time"));
 const keepTabStop = roam(strip);
 
-const DAY_MS = 86_400_000;
-
-/** What the strip is of. With no `at` it follows the live edge. */
-let subject = { channel: "", at: "" };
-let now = "";
-/** @type {History | undefined} */
+/** What the strip is of. With no `at` it follows the live edge. `isReached` says that the player has been sent there. */
+let subject = { channel: "", at: "", isReached: false };
+/** @type {Slots | undefined} */
 let history;
 /** @type {Slot | undefined} the slot that the operator clicked or went to; it stays explained when it scrolls away */
 let pinned;
 
 trackChoice.onchange = draw;
-byID("live").onclick = () => go(subject.channel);
 byID("go").onsubmit = (event) => {
   event.preventDefault();
-  go(subject.channel, withDate(time.value.trim()));
+  const text = time.value.trim().replace(/^go to /i, "");
+  try {
+    const at = /^\d*$/.test(text) ? text : rfc3339(readTime(text, "last"));
+    if (at === subject.at) subject = { ...subject, isReached: false }; // the player may have moved on since
+    go(subject.channel, at);
+  } catch (error) {
+    notify("Cannot go there", error);
+  }
 };
 
-/** Takes a time of day as its last occurrence in UTC, and leaves anything else to the server. @param {string} text */
-function withDate(text) {
-  const at = Date.parse(`${now.slice(0, 10)}T${text.replace(/^\d:/, "0$&")}Z`);
-  if (!text.includes(":") || Number.isNaN(at)) return text;
-  return new Date(at > Date.parse(now) ? at - DAY_MS : at).toISOString().replace(".000", "");
-}
-
-/** Empties the strip as soon as another channel or time is chosen. @param {string} channel @param {string} at @param {string} clock */
-export function chooseStrip(channel, at, clock) {
-  now = clock;
+/** Empties the strip as soon as another channel or time is chosen. @param {string} channel @param {string} at */
+export function chooseStrip(channel, at) {
   if (channel === subject.channel && at === subject.at) return;
-  [subject, history, pinned] = [{ channel, at }, undefined, undefined];
-  for (const part of [strip, trackChoice, byID("why")]) part.replaceChildren();
+  [subject, history, pinned] = [{ channel, at, isReached: false }, undefined, undefined];
+  for (const part of [strip, trackChoice, byID("legend"), byID("why")]) part.replaceChildren();
   time.value = at;
-  byID("live").hidden = !at;
   byID("slots-title").textContent = at ? "Past slots" : "Recent slots";
+  if (!at) moveMonitor(undefined);
 }
 
 export async function refreshStrip() {
@@ -61,24 +68,45 @@ export async function refreshStrip() {
   }
 }
 
-/** @param {{channel: string, at: string}} asked */
+/** @param {{channel: string, at: string, isReached: boolean}} asked */
 async function load(asked) {
   const { channel, at } = asked;
   const wasPinned = pinned?.slot;
-  const slot = String(wasPinned ?? at);
-  const [next, apart] = await Promise.all([getHistory(channel, { around: at }), slot ? getHistory(channel, { slot }) : undefined]);
+  const slot = String((asked.isReached || !at ? wasPinned : undefined) ?? at);
+  const [next, apart] = await Promise.all([getSlots(channel, { around: at }), slot ? getSlots(channel, { slot }) : undefined]);
   if (asked !== subject) return;
   if (pinned?.slot === wasPinned) pinned = apart?.slots[0];
+  if (at && apart?.slots[0] && !asked.isReached) moveMonitor(Date.parse(/^\d+$/.test(at) ? apart.slots[0].start : at));
+  asked.isReached = true;
   if (next.tracks.length + 1 !== trackChoice.length) {
     trackChoice.replaceChildren(...["all tracks", ...next.tracks].map((name) => element("option", {}, name)));
-    strip.replaceChildren(element("div", {}, ...[...next.sites, "published"].map((name) => element("span", {}, name))));
+    strip.replaceChildren(element("div", {}, ...[...next.sites, "published", ...CONTENT_ROWS].map((name) => element("span", {}, name))));
   }
   history = next;
   draw();
 }
 
-/** Returns a class for each site's cell, and one for the outcome's. @param {Slot} slot */
+/** Returns a class for each row's cell. @param {Slot} slot */
 function cells(slot) {
+  if (slot.tracks.every(({ outcome }) => outcome === "archived")) return [...copyCells(slot), ...CONTENT_ROWS].fill("archived");
+  const { break: isBreak, slate, blackout, input = "none" } = slot.content ?? {};
+  const hidden = blackout ? "blackout" : "none";
+  return [...copyCells(slot), isBreak ? "break" : "none", slate ? "slate" : hidden, input];
+}
+
+/** Words what viewers got, if it was anything but the programme from its usual input. @param {Slot} slot */
+function describeContent({ content = {} }) {
+  const sentences = [
+    content.break && "It is in an ad break.",
+    content.slate && "Every output has the slate.",
+    content.blackout && `It is blacked out on ${content.blackout.join(", ")}.`,
+    content.input === "backup" && "It was made from the backup input.",
+  ];
+  return sentences.filter(Boolean).join(" ");
+}
+
+/** Returns a class for each site's cell, and one for the outcome's. @param {Slot} slot */
+function copyCells(slot) {
   const chosen = slot.tracks.filter((_, i) => [0, i + 1].includes(trackChoice.selectedIndex));
   const tracks = chosen.filter(({ outcome }) => !IDLE.includes(outcome));
   if (tracks.length === 0) return [...chosen[0].copies.map(() => "open"), "open"];
@@ -112,10 +140,15 @@ function draw() {
     };
   });
   keepTabStop();
+  const present = new Set(slots.flatMap(cells));
+  strip.classList.toggle("fed", present.has("primary") || present.has("backup"));
+  const entries = Object.entries(LEGEND).filter(([word]) => present.has(word));
+  byID("legend").replaceChildren(...entries.map(([word, text]) => element("li", {}, element("i", { className: `cell ${word}` }), text)));
   if (!explained) return;
   const title = `${subject.channel}, slot ${explained.slot}, ${explained.start.slice(11, 19)} UTC`;
   // Only a slot that was chosen gets the times of every place, and each site's evidence.
   const when = explained.when?.slice(0, pinned ? undefined : 1) ?? [];
   const evidence = (pinned && explained.evidence) ?? [];
-  byID("why").replaceChildren(element("b", {}, title), ["", ...explained.why, ...evidence, ...when].join("\n"));
+  const lines = [describeContent(explained), ...explained.why, ...evidence, ...when].filter(Boolean);
+  byID("why").replaceChildren(element("b", {}, title), ["", ...lines].join("\n"));
 }

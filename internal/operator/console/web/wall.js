@@ -1,87 +1,124 @@
-// The wall: one tile for each channel, worst first, and the reasons for those in trouble.
+// The wall: a tile for each channel, worst first, and the reasons for those in trouble. The server searches, sorts and pages.
 import { go } from "./address.js";
-import { byID, element, reconcile, roam } from "./dom.js";
+import { byID, element, onKey, reconcile, roam, setText, words } from "./dom.js";
 
-/** @typedef {import("./api.js").Channel} Channel */
+/** @typedef {import("./api.js").Tile} Tile @typedef {import("./api.js").Wall} Wall */
 
-const TROUBLES = ["down", "halted", "paused", "late", "off-air", "gap", "degraded"];
-const WORST_FIRST = [...TROUBLES, "starting", "ok", "ended"];
 /** Up to this many channels get large tiles. */
 const FEW = 48;
-const REASONS_SHOWN = 4;
-const NAMES_SHOWN = 3;
+/** @type {Record<string, string>} what a small tile has room for */
+const SHORT_MARKS = { slate: "SLATE", blackout: "B/OUT", break: "AD", backup: "BKUP", pinned: "PIN" };
 
 const wall = byID("wall");
 const filter = /** @type {HTMLInputElement} */ (byID("filter"));
 const keepTabStop = roam(wall);
+const keepCountsTabStop = roam(byID("counts"));
 
-/** @type {Channel[]} */
+/** @type {Tile[]} */
 let shown = [];
+let page = 0;
+/** @type {() => Promise<void>} */
+let reload = async () => {};
 
-const words = (/** @type {string} */ state) => state.replace("-", " ");
-const sought = () => filter.value.trim().toLowerCase();
+/** Which tiles to ask for. */
+export const wallQuery = () => ({ find: filter.value.trim(), page: String(page) });
 
-document.addEventListener("keydown", (event) => {
-  const typing = event.target instanceof HTMLInputElement && event.target.type !== "checkbox";
-  if (event.key !== "/" || typing || event.ctrlKey || event.metaKey) return;
-  event.preventDefault();
+/** @param {() => Promise<void>} act fetches and shows the wall */
+export const onWallQuery = (act) => void (reload = act);
+
+/** Searches for a text, and returns the first page of matches. @param {string} text */
+export async function find(text) {
+  [filter.value, page] = [text, 0];
+  await reload();
+  return shown;
+}
+
+/** @param {number} step */
+function turn(step) {
+  page = Math.max(0, page + step);
+  wall.scrollTop = 0;
+  void reload();
+}
+
+byID("previous").onclick = () => turn(-1);
+byID("next").onclick = () => turn(1);
+onKey("/", () => {
   filter.focus();
   filter.select();
 });
-
-filter.onkeydown = (/** @type {KeyboardEvent} */ event) => {
-  if (event.key === "Enter" && shown.length > 0) go((shown.find((ch) => ch.name.toLowerCase() === sought()) ?? shown[0]).name);
-  if (event.key === "ArrowDown") {
-    event.preventDefault();
-    wall.querySelector("button")?.focus();
-  }
+filter.oninput = () => turn(-page);
+filter.onkeydown = async (/** @type {KeyboardEvent} */ event) => {
+  if (!["Enter", "ArrowDown"].includes(event.key)) return;
+  event.preventDefault();
+  const sought = filter.value.trim().toLowerCase();
+  await reload(); // the wall may still be that of the last letter
+  const match = Math.max(0, shown.findIndex(({ name }) => name.toLowerCase() === sought));
+  const tile = wall.querySelectorAll("button")[match];
+  tile?.focus();
+  if (event.key === "Enter") tile?.click();
 };
 
-/** @param {Channel} channel */
+/** @param {Tile} channel */
 function label({ state, lag_ms: lag }) {
   if (!["ok", "degraded", "late"].includes(state)) return words(state);
   return lag < 1000 ? `${lag} ms` : `${(lag / 1000).toFixed(lag < 100_000 ? 1 : 0)} s`;
 }
 
-/** Gives a line to each of the worst reasons, with the channels that share it. @param {Channel[]} sorted */
-function showReasons(sorted) {
-  /** @type {Map<string, Channel[]>} */
-  const groups = new Map();
-  for (const ch of sorted.filter(({ state }) => TROUBLES.includes(state))) {
-    const reason = `${words(ch.state)}: ${ch.reason}`;
-    if (!groups.get(reason)?.push(ch)) groups.set(reason, [ch]);
-  }
-  const lines = [...groups].slice(0, REASONS_SHOWN).map(([reason, all]) => {
-    const names = all.slice(0, NAMES_SHOWN).map((ch) => ch.name).join(", ");
-    const more = all.length > NAMES_SHOWN ? ` and ${all.length - NAMES_SHOWN} more` : "";
-    return element("li", { className: all[0].state }, element("b", {}, names + more), ` ${reason}`);
+/** @param {Wall} answer */
+function showReasons({ reasons, more_reasons: moreReasons }) {
+  const lines = reasons.map(({ state, reason, names, channels }) => {
+    const more = channels > names.length ? ` and ${channels - names.length} more` : "";
+    return element("li", { className: state }, element("b", {}, names.join(", ") + more), ` ${words(state)}: ${reason}`);
   });
-  if (groups.size > lines.length) lines.push(element("li", {}, `and ${groups.size - lines.length} more reasons, none worse`));
+  if (moreReasons) lines.push(element("li", {}, `and ${moreReasons} more reasons, none worse`));
   byID("reasons").replaceChildren(...lines);
 }
 
-/** @param {Channel[]} channels @param {string} selected */
-export function showWall(channels, selected) {
-  const counts = WORST_FIRST.map((state) => ({ state, n: channels.filter((ch) => ch.state === state).length }));
-  byID("counts").replaceChildren(
-    ...counts.filter(({ n }) => n > 0).map(({ state, n }) => element("li", { className: state }, `${n} ${words(state)}`)),
-  );
+/** @param {Wall} answer */
+function showCounts({ counts }) {
+  const makeCount = (/** @type {{word: string}} */ { word }) =>
+    element("button", { className: word, onclick: () => find(filter.value === words(word) ? "" : words(word)) });
+  reconcile(byID("counts"), counts, ({ word }) => word, makeCount, (button, { word, channels }) => {
+    setText(button, `${channels.toLocaleString("en")} ${words(word)}`);
+    button.ariaPressed = String(filter.value === words(word));
+  });
+  keepCountsTabStop();
+}
 
-  const text = sought();
-  shown = channels
-    .filter((ch) => ch.name.toLowerCase().includes(text) || words(ch.state) === words(text))
-    .sort((a, b) => WORST_FIRST.indexOf(a.state) - WORST_FIRST.indexOf(b.state));
-  showReasons(shown);
-  wall.classList.toggle("few", shown.length <= FEW);
+/** @param {Wall} answer */
+function describeMatches({ matches, pages }) {
+  const sought = filter.value.trim();
+  if (matches === 0) return sought ? `No channel matches “${sought}”.` : "There are no channels.";
+  const number = matches === 1 ? "1 channel" : `${matches.toLocaleString("en")} channels`;
+  return `${pages > 1 ? `Page ${page + 1} of ${pages}. ` : ""}${number}${sought ? " found" : ""}, worst first, with the publish lag in the slowest region.`;
+}
+
+/** @param {Wall} answer @param {string} selected */
+export function showWall(answer, selected) {
+  [shown, page] = [answer.tiles, answer.page];
+  showCounts(answer);
+  showReasons(answer);
+  setText(byID("matches"), describeMatches(answer));
+  byID("channels").classList.toggle("empty", answer.matches === 0);
+  byID("pager").hidden = answer.pages === 1;
+  byID("previous").ariaDisabled = String(page === 0);
+  byID("next").ariaDisabled = String(page === answer.pages - 1);
+
+  const isFew = shown.length <= FEW;
+  wall.classList.toggle("few", isFew);
   const longest = Math.max(0, ...shown.map((ch) => ch.name.length));
   wall.style.setProperty("--name", String(Math.min(longest, 20)));
-  const makeTile = (/** @type {Channel} */ { name }) =>
-    element("button", { onclick: () => go(name) }, element("span", {}, name), element("small", {}));
+  const makeTile = (/** @type {Tile} */ { name }) =>
+    element("button", {}, element("span", {}, name), element("small", {}), element("em", {}));
   reconcile(wall, shown, (ch) => ch.name, makeTile, (tile, ch) => {
-    tile.className = `tile ${ch.state}`;
-    tile.title = `${ch.name}: ${ch.reason ?? ch.state}`;
-    tile.ariaPressed = String(ch.name === selected);
-    tile.children[1].textContent = label(ch);
+    const { name, state, reason, marks = [] } = ch;
+    tile.className = `tile ${state}`;
+    tile.title = `${name}: ${[reason ?? state, ...marks].join("; ")}`;
+    tile.onclick = () => go(name, ch.at);
+    tile.ariaPressed = String(name === selected);
+    setText(tile.children[1], label(ch));
+    setText(tile.children[2], isFew ? marks.join(" · ") : (SHORT_MARKS[marks[0]] ?? ""));
+    tile.children[2].className = marks[0] ?? "";
   });
   keepTabStop();
 }

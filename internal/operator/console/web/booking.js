@@ -1,0 +1,131 @@
+// The questions about a channel's life: booking it, moving its end, and ending it.
+import { go } from "./address.js";
+import { control, getReport } from "./api.js";
+import { answer, checkField, choiceField, textField } from "./dialog.js";
+import { sleep } from "./dom.js";
+import { length, now, readSpan, readTime, rfc3339, spell, when } from "./time.js";
+
+/** @typedef {import("./api.js").Channel} Channel @typedef {import("./dialog.js").Question} Question */
+
+const USUAL_EXTENSION_MS = 15 * 60_000;
+
+/** Reads one address for all sites, or one for each. @param {string} text @param {string[]} sites */
+function readAddresses(text, sites) {
+  const addresses = text.split(/\s+/);
+  if (addresses.length === 1) return text || undefined;
+  if (addresses.length !== sites.length) throw new Error(`Give one address, or one each for ${sites.join(", ")}, with spaces between.`);
+  return Object.fromEntries(sites.map((site, i) => [site, addresses[i]]));
+}
+
+/** The console hears of a change a moment after it is made. @param {string} channel */
+async function untilKnown(channel) {
+  const deadline = now() + 10_000;
+  while (now() < deadline && !(await getReport({ channel }).catch(() => undefined))?.selected) await sleep(250);
+}
+
+/** @param {import("./api.js").Report} report @returns {Promise<Question>} */
+export async function book({ sites, has_source: hasSource, key_servers: keyServers = [] }) {
+  /** @type {[string, {name: string}[]][]} */
+  const ladders = Object.entries((await control("GET", ["ladders"])).body.ladders);
+  const siteNames = sites.map((site) => site.name);
+  const sources = [["feed", "a feed"], ["external", "outside encoders"], ...(hasSource ? [["source", "the simulated source"]] : [])];
+  const protections = [["", "none"], ...keyServers.map((name) => [name]), ["built-in", "Clear Key, for trials"]];
+  const feedFields = [
+    textField("Input", { name: "input", placeholder: "udp://239.1.1.7:5000" }),
+    textField("Backup", { name: "backup", placeholder: "none" }),
+  ];
+  return {
+    title: "Book a channel",
+    verb: "Book",
+    fields: [
+      textField("Name", { name: "channel" }),
+      choiceField("Ladder", "ladder", ladders.map(([name, tracks]) => [name, `${name}: ${tracks.map((track) => track.name).join(", ")}`])),
+      choiceField("Made from", "source", sources),
+      ...feedFields,
+      textField("Start (UTC)", { name: "start", placeholder: "now, or 19:45, or 2027-05-29 19:45" }),
+      textField("End (UTC)", { name: "end", placeholder: "none, or 21:45, or +2h" }),
+      choiceField("Protection", "keys", protections),
+      checkField("Show the slate in place of a gap", { name: "slate" }),
+    ],
+    order(answers) {
+      const [name, source, keys] = ["channel", "source", "keys"].map((field) => answer(answers, field));
+      for (const field of feedFields) field.hidden = source !== "feed";
+      if (!/^\w/.test(name)) throw new Error("Give it a name that starts with a letter or digit.");
+      const [input, backup] = source === "feed" ? ["input", "backup"].map((field) => readAddresses(answer(answers, field), siteNames)) : [];
+      if (source === "feed" && !input) throw new Error(`Give the feed's address, or one each for ${siteNames.join(", ")}, with spaces between.`);
+      const { from, until, words } = readSpan(answer(answers, "start"), answer(answers, "end"));
+      const body = {
+        ladder: answer(answers, "ladder"),
+        start: from,
+        end: until,
+        ...(source === "feed" && { feed: { input, backup } }),
+        ...(source === "external" && { external: true }),
+        ...(keys && { protect: { keys } }),
+        ...(answers.has("slate") && { slate: true }),
+      };
+      return {
+        consequence: `${name} runs ${words}. Its name and protection cannot be changed afterwards.`,
+        async run(key) {
+          await control("PUT", ["channels", name], { body, key });
+          await untilKnown(name);
+          go(name);
+          return `${name} is booked.`;
+        },
+      };
+    },
+  };
+}
+
+/** @param {Channel} channel @returns {Promise<Question>} */
+export async function moveEnd({ name, start }) {
+  // Read afresh, and held to its tag, so that this cannot undo a colleague's longer extension.
+  const { body: keys, etag } = await control("GET", ["channels", name]);
+  const was = keys.end ? Date.parse(keys.end) : undefined;
+  const earliest = Math.max(now(), Date.parse(start));
+  const proposed = (was ?? earliest) + USUAL_EXTENSION_MS;
+  return {
+    title: was ? `Extend ${name}` : `Set the end of ${name}`,
+    verb: "Set the end",
+    fields: [textField("End (UTC)", { name: "end", value: rfc3339(proposed).slice(0, 19).replace("T", " ") })],
+    order(answers) {
+      const end = readTime(answer(answers, "end"), "next", earliest, was);
+      const change = was ? ` That is ${length(Math.abs(end - was))} ${end < was ? "EARLIER" : "later"} than it is now booked to.` : "";
+      return {
+        consequence: `${name} ends at ${spell(end)}.${change} Once it has ended, it cannot be opened again.`,
+        async run(key) {
+          await control("PATCH", ["channels", name], { body: { end: rfc3339(end) }, key, etag });
+          return `${name} now ends at ${when(end)} UTC.`;
+        },
+      };
+    },
+  };
+}
+
+/** @param {Channel} channel @returns {Question} */
+export const end = ({ name }) => ({
+  title: `End ${name}?`,
+  verb: `End ${name}`,
+  grave: true,
+  order: () => ({
+    consequence: "It goes off air for every viewer in about 5 s, and cannot be opened again. Its recording stays. To pause it, put up the slate.",
+    async run(key) {
+      const { body } = await control("POST", ["channels", name, "end"], { key });
+      return `${name} ends at ${when(body.end)} UTC.`;
+    },
+  }),
+});
+
+/** @param {Channel} channel @returns {Question} */
+export const unbook = ({ name, start }) => ({
+  title: `Delete the booking of ${name}?`,
+  verb: "Delete the booking",
+  grave: true,
+  order: () => ({
+    consequence: `It will not start at ${spell(Date.parse(start))}.`,
+    async run(key) {
+      await control("DELETE", ["channels", name], { key });
+      go("");
+      return `The booking of ${name} is deleted.`;
+    },
+  }),
+});

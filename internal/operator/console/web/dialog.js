@@ -1,0 +1,100 @@
+// The question that comes before every change. It says what will happen, and then shows the result or the error.
+import { isRefusal, Refusal } from "./api.js";
+import { element } from "./dom.js";
+import { announce, causeOf, notify } from "./notice.js";
+
+/**
+ * @typedef {object} Order
+ * @property {string} consequence
+ * @property {(key: string) => Promise<string>} run makes the change under an idempotency key, and words its result
+ *
+ * @typedef {object} Question
+ * @property {string} title
+ * @property {string} verb is on the button that says yes
+ * @property {HTMLElement[]} [fields]
+ * @property {boolean} [grave] says that viewers lose the programme, so Enter alone says no
+ * @property {(answers: FormData) => Order} order throws if the answers will not do
+ */
+
+/** @param {string} label @param {Partial<HTMLInputElement>} properties */
+export const textField = (label, properties) =>
+  element("label", {}, label, element("input", { autocomplete: "off", spellcheck: false, ...properties }));
+
+/** @param {string} label @param {string} name @param {string[][]} options each a value and its text @param {string} [chosen] */
+export function choiceField(label, name, options, chosen) {
+  const choices = options.map(([value, text = value]) => element("option", { value, selected: value === chosen }, text));
+  return element("label", {}, label, element("select", { name, ariaLabel: label }, ...choices));
+}
+
+/** @param {string} label @param {Partial<HTMLInputElement>} properties */
+export const checkField = (label, properties) => element("label", { className: "check" }, element("input", { type: "checkbox", ...properties }), label);
+
+/** @param {FormData} answers @param {string} name */
+export const answer = (answers, name) => String(answers.get(name) ?? "").trim();
+
+/** @param {unknown} error */
+function explain(error) {
+  if (isRefusal(error, 412)) return "Not done: the channel has been changed since this opened. Cancel, and look at it again.";
+  if (error instanceof Refusal && error.status < 500) return `Refused: ${error.message}`;
+  return `It is not known whether this was done. It is safe to try again.\n${causeOf(error)}`;
+}
+
+/** @param {Question} question */
+export function ask({ title, verb, fields = [], grave = false, order }) {
+  const consequence = element("p", { id: "consequence" });
+  const failure = element("p", { className: "failure", role: "alert", hidden: true });
+  const no = element("button", { type: "button", autofocus: grave || fields.length === 0, onclick: () => dialog.close() }, "Cancel");
+  const yes = element("button", { className: grave ? "yes down" : "yes ok" }, verb);
+  const form = element("form", {}, element("h2", {}, title), ...fields, consequence, failure, element("footer", {}, no, yes));
+  const dialog = element("dialog", { ariaLabel: title }, form);
+  dialog.setAttribute("aria-describedby", consequence.id);
+  dialog.onkeydown = (event) => !(event.repeat && event.key === "Enter"); // the key that opened it must not answer it too
+  dialog.onclose = () => dialog.remove();
+
+  // The order is fixed when the answers change. So what is sent is what was shown, and a second try is the same change.
+  /** @type {(() => Promise<string>) | undefined} */
+  let send;
+  function review() {
+    failure.hidden = true;
+    try {
+      const [made, key] = [order(new FormData(form)), crypto.randomUUID()];
+      send = () => made.run(key);
+      Object.assign(consequence, { className: "", textContent: made.consequence });
+    } catch (error) {
+      send = undefined;
+      Object.assign(consequence, { className: "degraded", textContent: causeOf(error) });
+    }
+    yes.ariaDisabled = String(!send);
+  }
+  form.oninput = review;
+  form.onsubmit = async (event) => {
+    event.preventDefault();
+    if (!send || form.ariaBusy === "true") return;
+    [form.ariaBusy, failure.hidden, no.textContent] = ["true", true, "Close"];
+    try {
+      announce(await send());
+      dialog.close();
+    } catch (error) {
+      Object.assign(failure, { hidden: false, textContent: explain(error) });
+      if (!dialog.open) notify(title, explain(error));
+    }
+    [form.ariaBusy, no.textContent] = ["false", "Cancel"];
+  };
+  review();
+  document.body.append(dialog);
+  dialog.showModal();
+  return dialog;
+}
+
+/**
+ * Returns a button's handler for a question that has to look something up first.
+ * @param {() => Question | Promise<Question>} prepare
+ */
+export const asking = (prepare) => async () => {
+  try {
+    const question = await prepare();
+    if (!document.querySelector("dialog[open]")) ask(question);
+  } catch (error) {
+    notify("Cannot do that now", error);
+  }
+};
