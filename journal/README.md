@@ -144,6 +144,7 @@ its figures are of that day too. The [manual](../README.md#manual) has today's p
 | [old-bugs-under-the-log](old-bugs-under-the-log.md) | Where the fault behind each bug of the cluster file is tried now. | |
 | [tests-replaced-at-the-switch](tests-replaced-at-the-switch.md) | A second reading of the tests that went or changed with the log and the catalog. Two lost safeguards came back. | |
 | [looking-channels-up](looking-channels-up.md) | How a packager serves the channels that are not in its share |
+| [console](console.md) | The console makes each change with its user's own credential, and its server searches and pages the wall. | |
 | [monitoring](monitoring.md) | Whoever asks gathers the status from every node, and one pure function judges it. | |
 | [running-locally](running-locally.md) | Local clusters are real processes, and `up` formats only when everything is empty. | |
 | [naming-channels](naming-channels.md) | A series names a channel only while it is in trouble, ten at most. The entry also has `check`'s unfed channels and the access log. | |

@@ -52,6 +52,8 @@ the channel in the headline, so a channel that is off air now counts against no 
 
 ## The console's credential
 
+This is about a console on loopback. [console.md](console.md) covers a control room's.
+
 | Option | Why not, or why |
 |---|---|
 | The operator's certificate | It must be imported into the browser before the first look |
@@ -61,7 +63,7 @@ the channel in the headline, so a channel that is off air now counts against no 
 ## The console's player
 
 Embedding hls.js would put fetched code in the repository, or npm in the build; a CDN would not work offline. The
-console needs one rendition of our own playlists, which is 120 lines on Media Source Extensions. It has no sound and no
+console needs one rendition of our own playlists, which is 250 lines on Media Source Extensions. It has no sound and no
 adaptation, and is no evidence about real players: `test/players` is.
 
 ## Alerts
