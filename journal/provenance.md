@@ -50,13 +50,10 @@ In the simulator's seeds with bad inputs, each site is on the backup for an eigh
 As first built, the best copy of each track won by itself. That lost tracks with no fault of any store. One site has the primary's pictures and no sound, and two have both from the backup:
 the pictures were published, and the sound was a gap. The judges excused every copy that did not go with its slot, so they never said so.
 
-Now each store picks one provenance for the slot (`store/evidence/whole.go`), and its copies rank first in every track.
+So each store picks one provenance for the slot (`store/evidence/whole.go`), and its copies rank first in every track.
 
-1. The pick is the provenance of a decided track. Failing that, it is one of which every track is in reach: first one that has a vote, then the active input, then the later anchor.
+1. The pick is the provenance of a decided track. Failing that, it is one of which every track is in reach: first one that has a vote on the lead, then the active input, then the later anchor.
 2. While none is whole, or a better one may yet be, the store waits until the slot's deadline. The gap of the missing track would have held the row as long.
-3. A store seconds no track before it holds them all, so a site that is cut off between two tracks costs neither. That wait ends at the deadline too.
-
-None of this applies once every site in reach has made some track with the same provenance, nor on a channel with one input while its copies agree. No message or stored byte is added.
 
 | Of 2,000 seeds with bad inputs | Lost a track that a site in reach had with all the others | The same, with every site well or down throughout |
 |---|---|---|
@@ -65,6 +62,37 @@ None of this applies once every site in reach has made some track with the same 
 
 So random faults show no clear gain, since they seldom take one stream from a site. The gain is in the cases that `store/filling_test.go` and `TestTracksStayInStepWhenThePrimaryHasOnlySome` play, which fail without it.
 
+## Agreeing on it in the lead track
+
+Stores that pick alone can pick differently, and [a fault then split the slot](bugs/fault-splits-a-mixed-slot.md). Only the last of these cures was built.
+
+| Option | Verdict |
+|---|---|
+| One agreement on the whole row | It needs new records, and replaces the agreement of every channel. |
+| Cast first votes on all tracks together, and let a later ballot discard one that does not go with the lead | It saves a message while a site is away. But safety would rest on every store always obeying the rule, in healthy slots too. |
+| **Hold votes back until they cannot split the slot** | Chosen. Paxos is unchanged, so lost disks, moves and parts need no new argument. |
+
+The rules are in `store/policy/whole.go`. They apply to a feed's slot unless all three sites have made it alike.
+
+1. A site votes for a copy of the lead only if it holds every track of that provenance. It fetches those that it lacks. So once the lead is decided, two sites have the whole slot.
+2. It votes for a copy of another track only once the lead is decided, and only if the copy goes with it. If the lead is a gap, no provenance is whole, and the pick alone guides the rest.
+3. Offers are not held back, since two that match only open ballot 0. A site that has spent its offer on another provenance lends its copy of the pick, and may propose that in a ballot.
+   The model therefore lets a free ballot propose any copy, offered or not.
+4. A pick whose tracks do not come in time is passed over, if another is whole.
+
+After the deadline, the first two rules give way in three cases, since a slot must end. No other provenance is whole, or no copy of the lead's is in reach.
+Or every ballot that the site could hold is bound to the copy. Or a further segment has brought nothing, and no fetch is under way.
+
+| Runs in which one site fails as it offers, votes or decides, in mixed slots | Runs | Lost a track | Late, or the worse input |
+|---|---|---|---|
+| With the pick alone | 1,500 | 59 | 0 |
+| Rule 4's time ran during the wait for evidence, so two sites passed over each other's pick | 1,500 | 0 | 10 |
+| The further segment was counted from before the deadline | 1,500 | 2 | 0 |
+| As built | 2,000 | 0 | 0 |
+
+**Cost.** A slot that all three sites have made alike goes as before. While one site's evidence is missing, the other tracks' first votes follow the lead's second.
+A feed's row then takes one more message and one more sync, which was not timed. Channels without feeds are untouched.
+
 ## What is left
 
 Call a provenance *whole* if each track of the slot has a copy of it in reach within 1.5 segments.
@@ -72,8 +100,14 @@ Call a provenance *whole* if each track of the slot has a copy of it in reach wi
 **If no provenance is whole, a gap cannot be avoided.** A row with no gap has a copy of each track. If they are all of one provenance, that one is whole. Otherwise two of them are out of step, by a time that
 no store knows if the inputs differ, and that only a new encoding could take out if the anchors do. To wait for more copies is what promise 5 bounds. This is limit 14.
 
-**If one is whole, there should be no gap.** `checkWhole` demands that whenever a site in reach had every frame, and each site was well or down throughout the slot.
-Under other faults a track can still be lost. No proof excuses that, so it is [an open bug](bugs/fault-splits-a-mixed-slot.md), and the judge counts it.
+A second reader, also a model, checked that. It holds for the copies that encoders have made, with these notes.
+
+- The 1.5 segments are promise 4's term. Promise 5 shows only that some such term is needed.
+- For two inputs, these runs look the same to every node. One site has only the primary's pictures, and the others only the backup's sound. In one run the two are in step, and in the other the backup is a second behind.
+  A full row is right in the first and wrong in the second.
+- For two anchors there are no such runs, because the difference is known. That half is a limit of this design, in which no store asks an encoder to make a slot again.
+
+**If one is whole, there is no gap.** `checkWhole` demands that whenever a site had every frame, and it and one peer were well and linked, whatever became of the third. Any other gap is judged by the same test of reach.
 
 **A channel as `01d3ce3` ran it** meets neither case unless two copies of one slot differ in input or offset.
 

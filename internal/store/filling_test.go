@@ -159,3 +159,12 @@ func TestATrackThatIsStatedAndNeverSavedDoesNotCount(t *testing.T) {
 	r.hosts[0].sendFrom(anchor.Primary, Ref{Channel: r.ch, Slot: n})
 	r.fillAtTheOthers(t, n)
 }
+
+// The first site's encoder restarts between two tracks, and makes the second from the other input.
+func TestOneSitesTracksOfTwoInputsDoNotSplitASlot(t *testing.T) {
+	const n = 106
+	r := withBackup(t, n)
+	r.hosts[0].sendFrom(anchor.Backup, Ref{Channel: r.ch, Slot: n})
+	r.hosts[0].sendFrom(anchor.Primary, Ref{Channel: r.ch, Track: 1, Slot: n})
+	r.fillAtTheOthers(t, n)
+}

@@ -24,6 +24,9 @@ func (t *track) decide(from, to timeline.Slot, choice outcome.Choice) {
 	}
 	t.learn(from, to, choice)
 	t.TellOutcome(from, to, choice)
+	if t.IsLead() {
+		t.stepAwaitingTracks(from) // so that their votes share this sync
+	}
 }
 
 // learn enters an outcome for those slots of [from, to) that this store follows.

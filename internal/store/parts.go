@@ -88,7 +88,7 @@ func (t *track) tellPart(p *health.Peer, sp *slots.Span) {
 		if role != slots.Voter || r.Lending {
 			part.Lent = r.Copies()[0].Value
 		}
-		part.Lent = cmp.Or(part.Lent, r.Lent[r.Me])
+		part.Lent = cmp.Or(r.LentSpare, part.Lent, r.Lent[r.Me])
 		t.TellTrust(r, p.Site, &part)
 		t.ch.comparison.TellFlaws(t.Track, p, r, &part)
 		t.TellPlan(&part)

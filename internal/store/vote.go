@@ -24,7 +24,7 @@ func (t *track) step(sp *slots.Span) {
 	}
 	membership := ch.MembershipAt(sp.From)
 	r.DropForgotten(membership)
-	before, spared, scene := r.Mine(), r.Spared, t.scene(sp)
+	before, spared, picked, scene := r.Mine(), r.Spared, r.Picked, t.scene(sp)
 	role, _ := ch.voters.RoleAt(sp.From)
 	var wanted policy.Fetch
 	var fetches bool
@@ -61,6 +61,9 @@ func (t *track) step(sp *slots.Span) {
 			scene.Due = min(scene.Due, scene.Now+2*scene.RepairAfter) // to judge the attempt
 		}
 	}
+	if t.IsLead() && r.Picked != picked && scene.Pick.Mixed {
+		t.WakeOtherTracks(sp.From)
+	}
 	mine := r.Mine()
 	if mine.Promised > 0 && before.Promised == 0 {
 		s.counters.Ballots += sp.To - sp.From
@@ -78,7 +81,8 @@ func (t *track) step(sp *slots.Span) {
 	}
 	outOfStep := t.OutOfStep(sp)
 	lends := (role != slots.Voter || (r.KeptBack() || lacksKeys) && r.AtRisk(&scene) || r.LacksOffered()) && r.HasCopy() && !outOfStep
-	news := mine != before || lends != r.Lending || role != r.Role && mine != paxos.Record{}
+	spare := r.Spare(&scene)
+	news := mine != before || lends != r.Lending || spare != r.LentSpare || role != r.Role && mine != paxos.Record{}
 	news = news || membership.LacksForOutgoing(r, scene.Own) && r.Supply != scene.Own
 	if s.loans.Tell(t.Track, sp, &scene, ch.retention.PairHasRoom()) {
 		news = true
@@ -92,7 +96,7 @@ func (t *track) step(sp *slots.Span) {
 	if !onlyNewsMoves {
 		scene.Due = min(scene.Due, scene.Now+policy.Recheck)
 	}
-	r.Role, r.Lending, r.Supply, r.DueAt = role, lends, scene.Own, scene.Due
+	r.Role, r.Lending, r.LentSpare, r.Supply, r.DueAt = role, lends, spare, scene.Own, scene.Due
 	for _, p := range membership.Peers {
 		switch {
 		case p == nil:

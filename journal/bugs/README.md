@@ -7,7 +7,6 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | Entry | What is seen |
 |---|---|
 | [busy-stores-come-back-late](busy-stores-come-back-late.md) | Stores that have little to spare take over 5 s to publish again after a pause |
-| [fault-splits-a-mixed-slot](fault-splits-a-mixed-slot.md) | A fault can cost a track of a slot that sites made from different inputs |
 | [hung-encoder-stalls-a-window](hung-encoder-stalls-a-window.md) | With one encoder hung and another site down, a short restart of the third encoder stalls live for a window |
 | [lost-part-stalls-players](lost-part-stalls-players.md) | A part that every site loses stalls low-latency players |
 | [protected-slate-stalls-busy-players](protected-slate-stalls-busy-players.md) | On a busy machine, Shaka and dash.js can stall on a protected channel with a slate |
@@ -136,6 +135,7 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [failing-disk-floods-log](failing-disk-floods-log.md) | A media disk that refused writes logged the same error every second |
 | [far-playlists-crowd-out-archive](far-playlists-crowd-out-archive.md) | While a region was paused, playlists that only it could serve made those of the own archive answer 503 |
 | [far-rewinds-crowd-out-archive](far-rewinds-crowd-out-archive.md) | Rewinds that only another region could serve made those of the region's own archive answer 503 |
+| [fault-splits-a-mixed-slot](fault-splits-a-mixed-slot.md) | A fault could cost a track of a slot that sites made from different inputs |
 | [feed-burst-inside-a-picture](feed-burst-inside-a-picture.md) | In a feed of varying rate, a burst of loss inside one picture could go unseen, and the ruined pictures were published |
 | [feed-captions-halved](feed-captions-halved.md) | A track at half a feed's rate lost half of its closed captions |
 | [feed-change-of-look-costs-a-slot](feed-change-of-look-costs-a-slot.md) | A feed's change of aspect ratio, gamut or transfer function cost a slot of pictures |

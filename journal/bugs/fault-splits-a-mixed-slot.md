@@ -1,4 +1,4 @@
-# A fault can cost a track of a slot that sites made from different inputs (open)
+# A fault can cost a track of a slot that sites made from different inputs
 
 **Found by** the simulator's seeds with bad inputs, once a judge asked whether any site had the whole slot.
 
@@ -6,12 +6,12 @@
 Sites made it from different inputs or anchors. And a site or link failed, came back or was slow while it was being decided.
 Nothing is published out of step, and no saved slot changes.
 
-**Cause.** Each store [picks the slot's provenance](../provenance.md#picking-a-whole-provenance) from what it can see, and each track is still agreed by itself.
-Stores that see different sites, or whose waits run out, pick differently. Once two tracks have votes for different provenances, a later ballot may have to keep both.
+**Cause.** Each store [picked the slot's provenance](../provenance.md#picking-a-whole-provenance) from what it could see, and each track was still agreed by itself.
+Stores that saw different sites, or whose waits ran out, picked differently. Once two tracks had votes for different provenances, a later ballot could have to keep both.
 
-**Why it is not a limit.** One agreement on the whole slot, in which a site votes only for a set that it holds whole, would never split a slot.
-That needs new stored records, and was not built.
+**How often.** In 4 of 2,000 seeds with bad inputs, and in 59 of 1,500 runs that aim faults at mixed slots.
 
-**How often.** In 4 of 2,000 seeds with bad inputs, in which about a third of all slots are mixed and faults never stop.
+**Fix.** [The lead track's agreement settles the provenance](../provenance.md#agreeing-on-it-in-the-lead-track). A site votes on the lead only for a provenance of which it holds every track,
+and on the other tracks only once the lead is decided. It needed no new record.
 
-**Test.** `TestAFaultDoesNotSplitAMixedSlot`. A sweep counts these as "mixed slot split by a fault".
+**Tests.** `TestAFaultDoesNotSplitAMixedSlot` and `TestMixedSlotsStayWholeWhileOneSiteKeepsFailing`. `checkWhole` fails any seed that shows it.

@@ -68,7 +68,7 @@ func (m *search) agree(s state, me outcome.Site) {
 				if v, bound, ok := slot.Proposal(peer); ok && bound {
 					vote(mine.Promised, v)
 				} else if ok {
-					for _, v := range [...]outcome.Decree{{}, mine.Offer, first.Offer, second.Offer} {
+					for _, v := range values[:1+m.Digests] { // a gap or any copy, offered or not
 						vote(mine.Promised, v)
 					}
 				}

@@ -17,15 +17,6 @@ func (s *storeNode) checkGap(ch *channel, track int, from, to timeline.Slot, f *
 		return // some encoders' files may not ask for the slot
 	}
 	w, segment := s.world, ch.SegmentDuration()
-	// reachable reports whether a site and one peer have been healthy and linked for d.
-	reachable := func(site outcome.Site, n timeline.Slot, d time.Duration) bool {
-		for peer := range outcome.Site(outcome.Sites) {
-			if peer != site && w.wellFor(ch, peer, n, n, d) && w.linkedFor(int(site), int(peer), d) {
-				return w.wellFor(ch, site, n, n, d)
-			}
-		}
-		return false
-	}
 	avoidable := func(n timeline.Slot, format string, args ...any) {
 		w.failf("avoidable gap", "%s votes for one in %s %d/%d: %s", s.name, ch.Name, track, n, fmt.Sprintf(format, args...))
 	}
@@ -35,7 +26,7 @@ func (s *storeNode) checkGap(ch *channel, track int, from, to timeline.Slot, f *
 		if c.savedAt == 0 || !c.intact() || !ch.Trusts(site, from) || age < offerMargin || ch.outOfStep(from, c.Provenance) {
 			continue
 		}
-		if c.lateBy < segment*3/2-offerMargin && reachable(site, from, age+segment) && w.source.steady.lasted(w.now, age+2*segment) {
+		if c.lateBy < segment*3/2-offerMargin && w.reachable(ch, site, from, age+segment) && w.source.steady.lasted(w.now, age+2*segment) {
 			avoidable(from, "%s had a copy in time", c.at.name)
 		}
 		if d := segment + 2500*ms; age > d && w.wellFor(ch, site, from, from, d) && s.healthy.lasted(w.now, d) && w.linkedFor(int(site), s.place, d) {
@@ -45,7 +36,7 @@ func (s *storeNode) checkGap(ch *channel, track int, from, to timeline.Slot, f *
 	for _, site := range w.sites {
 		n := to - 1
 		d := max(w.live(ch)-ch.Segment.Times(n), 0) + segment + offerMargin
-		if w.gotEveryFrame(ch, site, n) && ch.Trusts(site.index, n) && reachable(site.index, n, d) && w.makesInStep(ch, track, site.index, n) {
+		if w.gotEveryFrame(ch, site, n) && ch.Trusts(site.index, n) && w.reachable(ch, site.index, n, d) && w.makesInStep(ch, track, site.index, n) {
 			avoidable(n, "site %d got every frame", site.index)
 		}
 	}
@@ -55,4 +46,14 @@ func (s *storeNode) checkGap(ch *channel, track int, from, to timeline.Slot, f *
 	s.checkDeadline(ch, track, to-1)
 	s.checkCutOff(ch, track, from, to)
 	s.checkKept(ch, track, from, to)
+}
+
+// reachable reports whether a site and one peer have been healthy and linked for d.
+func (w *world) reachable(ch *channel, site outcome.Site, n timeline.Slot, d time.Duration) bool {
+	for peer := range outcome.Site(outcome.Sites) {
+		if peer != site && w.wellFor(ch, peer, n, n, d) && w.linkedFor(int(site), int(peer), d) {
+			return w.wellFor(ch, site, n, n, d)
+		}
+	}
+	return false
 }

@@ -56,30 +56,23 @@ func (p *packagerNode) checkInStep(ch *channel, row outcome.Row) {
 	}
 }
 
-const splitSlot = "mixed slot split by a fault"
-
-// checkWhole judges a row that has media of one provenance and a gap. No site in reach may have had every track. That
-// is only counted if some site or link was neither well nor down throughout: see the open bug journal/bugs/fault-splits-a-mixed-slot.md.
+// checkWhole judges a row that has media of one provenance and a gap. No site in reach may have had every track.
+// As for any gap, a site is in reach if it and one peer have been well and linked, whatever became of the third.
 func (w *world) checkWhole(ch *channel, row outcome.Row, published outcome.Provenance) {
 	n := row.From
 	for track, c := range row.Tracks {
 		if !c.IsGap() || !ch.Carries(track, n) || ch.Tracks[track].Kind == config.Text || ch.fate(track, n).listed {
 			continue
 		}
-		since := max(w.live(ch)-ch.Segment.Times(n), 0) + grace
-		inReach, settled := w.sitesInReach(ch, n, since)
+		since := max(w.live(ch)-ch.Segment.Times(n), 0) + ch.SegmentDuration() + offerMargin
 		for _, site := range w.sites {
 			if !c.IsWithheld() && w.provenanceAt(site.index, store.Ref{Channel: ch.Channel, Track: track, Slot: n}) == published {
 				continue // checkGap judges its copies
 			}
 			w.mark("gap in a mixed slot")
-			if !w.gotEveryFrame(ch, site, n) || !ch.Trusts(site.index, n) || !inReach.Has(site.index) {
-				continue
-			}
-			if settled {
+			if w.gotEveryFrame(ch, site, n) && ch.Trusts(site.index, n) && w.reachable(ch, site.index, n, since) {
 				w.failf("avoidable gap", "%s %d/%d: site %d had every track from one input", ch.Name, track, n, site.index)
 			}
-			w.mark(splitSlot)
 		}
 	}
 }

@@ -1,12 +1,15 @@
 package sim
 
 import (
+	"flag"
+	"io"
+	"os"
+	"strconv"
 	"testing"
 
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/outcome"
 	"lockstep/internal/plan/config"
-	"lockstep/test/openbug"
 )
 
 // One site has one stream of the primary, and the others have all of the backup.
@@ -55,13 +58,59 @@ func playPartOfThePrimary(t *testing.T, backupIsWhole bool) (withheld int) {
 	return withheld
 }
 
+var mixedSeeds = flag.Uint64("mixed-seeds", 24, "how many seeds play faults in mixed slots, from -first on; 1 prints every event")
+
 func TestAFaultDoesNotSplitAMixedSlot(t *testing.T) {
 	t.Parallel()
 	r := Run(1250000100118, nil)
 	if r.Violation != nil {
 		t.Error(r.Violation)
 	}
-	if r.Marks[splitSlot] > 0 {
-		openbug.Expect(t, "fault-splits-a-mixed-slot", splitSlot).Error(splitSlot)
+}
+
+// Nearly every slot is mixed, and one site fails again and again, just as it has offered, voted or decided.
+func TestMixedSlotsStayWholeWhileOneSiteKeepsFailing(t *testing.T) {
+	t.Parallel()
+	var trace io.Writer
+	if *mixedSeeds == 1 {
+		trace = os.Stdout
 	}
+	for i := *first; i < *first+*mixedSeeds; i++ {
+		t.Run(strconv.FormatUint(i, 10), func(t *testing.T) {
+			t.Parallel()
+			r := play(i%2*PartSeeds+EvidenceSeeds+i, trace, (*world).failInMixedSlots)
+			if r.Violation != nil {
+				t.Error(r.Violation)
+			}
+		})
+	}
+}
+
+func (w *world) failInMixedSlots() {
+	failing := w.anySite()
+	w.inputQuality = func(site outcome.Site, n timeline.Slot) quality {
+		asUsual := w.lot("input", site, n)%6 != 0
+		if (site == failing) == asUsual {
+			return programme
+		}
+		return inactive
+	}
+	c := w.drawCluster()
+	c.Channels = c.Channels[:1]
+	w.build(c)
+	w.runFor(grace + 3*w.segment())
+	for range 6 {
+		restoreInput := nothing
+		if w.dice.chance(0.3) {
+			restoreInput = add(&w.sites[failing].input.dropped[w.dice.IntN(2)], 1)
+		}
+		w.awaitMoment(failing, pick(w.dice, moments[:3]...))
+		f := faultNamed(pick(w.dice, "cut off a site", "partial partition", "one-way partition", "flapping links", "slow and lossy links",
+			"kill a store", "restart a store", "pause a store", "power cut at a site", "slow disk"))
+		undo := f.begin(w, failing)
+		w.tracef("FAULT %s, site %d", f.name, failing)
+		w.during(w.dice.between(0, 3*w.segment()), together(undo, restoreInput))
+		w.runFor(w.dice.between(0, 4*w.segment()))
+	}
+	w.runFor(4 * w.segment())
 }

@@ -47,7 +47,7 @@ var bugs = []bug{
 	{"tracks of different inputs are published together", "outcome/provenance.go",
 		"kept := r.Provenance()", "kept := Provenance{}"},
 	{"a site votes without the bytes", "store/policy/contest.go",
-		"!sc.Leased && (v.IsGap() || sc.holds(v.Value) && !c.gathering)", "!sc.Leased"},
+		"!sc.Leased && (v.IsGap() || sc.holds(v.Value) && c.keepsSlotWhole(sc, v.Value))", "!sc.Leased"},
 	{"two short copies make a gap", "store/gaprule/rule.go",
 		"case a == HasNoCopy && b == HasNoCopy:", "case a == HasNoCopy || b == HasNoCopy:"},
 	{"a site that cannot deliver is waited for", "store/policy/fetch.go",

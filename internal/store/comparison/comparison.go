@@ -95,11 +95,14 @@ func (ch *Channel) AddTo(scene *policy.Scene, t *slots.Track, sp *slots.Span) {
 	if sp.Val.Evidence.Stated() {
 		ch.note(t, n, ch.Site, sp.Val.Evidence)
 	}
+	if !t.IsText() {
+		scene.IsLead, scene.Pick = t.IsLead(), ch.pick(scene, n)
+	}
 	scene.Evidence = ch.caseOf(t, n)
 	if scene.Evidence == nil {
 		return
 	}
-	scene.Evidence.Follow(ch.pick(scene, n))
+	scene.Evidence.Follow(scene.Pick)
 	scene.OwnCopy = sp.Val.OwnValue()
 	voters := ch.MembershipAt(n)
 	justMoved := n < voters.From+ch.Cfg.Slots(2) // a new voter has had no time to see that it is fed

@@ -1,6 +1,8 @@
 package comparison
 
 import (
+	"cmp"
+
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/outcome"
 	"lockstep/internal/protocol/paxos"
@@ -11,37 +13,64 @@ import (
 
 // pick says which provenance all tracks of slot n should have. A slot that cannot mix gets the zero Pick.
 func (ch *Channel) pick(scene *policy.Scene, n timeline.Slot) evidence.Pick {
-	row := evidence.Row{Me: ch.Site, Active: ch.activeInput(n), Made: ch.book.Made(n)}
-	row.MayFill = ch.Cfg.Feed != nil && ch.Cfg.Feed.HasBackup() || ch.book.KnowsBackup() // the store may have missed the plan that adds one
+	made, mixed := ch.book.Made(n)
+	if !mixed && !made.MayMix() {
+		return evidence.Pick{}
+	}
+	var live outcome.SiteSet
 	for site := range outcome.Site(outcome.Sites) {
 		peer := &scene.Peers[site]
 		inReach := peer.Prompt || peer.Live && !scene.Overdue // there is then no time to see whether it has died
 		if inReach && ch.Cfg.Trusts(site, n) {
-			row.Live = row.Live.With(site)
+			live = live.With(site)
 		}
 	}
-	if !row.MayMix() {
-		return evidence.Pick{}
-	}
+	row := evidence.Row{Active: ch.activeInput(n), Made: made}
+	var leadIsOpen, fetching, comparing bool
 	for _, t := range ch.Tracks {
 		decided := t.Ledger().At(n)
 		switch {
 		case t.IsText() || !ch.Cfg.Carries(int(t.Index), n):
 		case decided == nil:
-			row.Open = append(row.Open, ch.openTrack(t, n, row.Live))
-		case !decided.Val.IsGap() && row.Decided.IsZero():
-			row.Decided = decided.Val.Provenance
+			r := rangeOrBlank(t, n)
+			row.Open = append(row.Open, ch.openTrack(t, r, n, live))
+			fetching = fetching || r.Fetching() || r.InLine()
+			comparing = comparing || r.Comparing()
+			if t.IsLead() {
+				leadIsOpen, row.Voted, row.PassedOver = true, votedFor(r, live), r.PassedOver[:]
+			}
+		case !decided.Val.IsGap() && (t.IsLead() || row.Decided.IsZero()):
+			row.Decided = cmp.Or(decided.Val.Provenance, row.Decided)
 		}
 	}
-	return row.Pick()
+	pick := row.Pick()
+	pick.Mixed, pick.LeadIsOpen = mixed, leadIsOpen && row.Decided.IsZero()
+	pick.Fetching, pick.Comparing = fetching, comparing
+	return pick
 }
 
-func (ch *Channel) openTrack(t *slots.Track, n timeline.Slot, live outcome.SiteSet) (open evidence.OpenTrack) {
-	r := new(slots.Range)
+// blankRange stands for a slot that nothing has opened yet. It is only read.
+var blankRange slots.Range
+
+func rangeOrBlank(t *slots.Track, n timeline.Slot) *slots.Range {
 	sp := t.Open().At(n)
-	if sp != nil {
-		r = &sp.Val
+	if sp == nil {
+		return &blankRange
 	}
+	return &sp.Val
+}
+
+func votedFor(r *slots.Range, sites outcome.SiteSet) (voted []outcome.Provenance) {
+	for site := range outcome.Site(outcome.Sites) {
+		vote := &r.Records[site].Vote
+		if sites.Has(site) && !vote.IsGap() {
+			voted = append(voted, vote.Provenance)
+		}
+	}
+	return voted
+}
+
+func (ch *Channel) openTrack(t *slots.Track, r *slots.Range, n timeline.Slot, live outcome.SiteSet) (open evidence.OpenTrack) {
 	for _, held := range r.Copies() {
 		if !held.IsGap() {
 			open.Held, open.InReach = append(open.Held, held.Provenance), append(open.InReach, held.Provenance)
@@ -51,18 +80,15 @@ func (ch *Channel) openTrack(t *slots.Track, n timeline.Slot, live outcome.SiteS
 		if !live.Has(site) {
 			continue
 		}
-		record, stated, next := &r.Records[site], ch.book.Of(key(t, n), site), (site+1)%outcome.Sites
+		record, stated := &r.Records[site], ch.book.Of(key(t, n), site)
 		if stated.Stated() && !r.Lost[site] {
 			open.InReach = append(open.InReach, stated.Provenance())
 		}
 		if record.Offered() && !r.Lost[site] {
 			open.InReach = append(open.InReach, record.Offer.Provenance)
 		}
-		if record.Offered() && live.Has(next) && record.Offer.Value == r.Records[next].Offer.Value {
-			open.Backed = append(open.Backed, record.Offer.Provenance)
-		}
-		if !record.Vote.IsGap() {
-			open.Backed = append(open.Backed, record.Vote.Provenance)
+		if !r.Lent[site].IsGap() {
+			open.InReach = append(open.InReach, r.Lent[site].Provenance)
 		}
 		if !stated.Stated() && !record.Offered() && record.Stage == paxos.Waiting && !ch.supply.Of(t).IsIncomplete(site, n) {
 			open.Awaited = open.Awaited.With(site)

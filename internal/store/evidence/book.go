@@ -1,6 +1,7 @@
 package evidence
 
 import (
+	"cmp"
 	"math"
 
 	"lockstep/internal/base/span"
@@ -16,7 +17,6 @@ type Book struct {
 	tracks   []track
 	spells   []Spell
 	pictures likeness
-	backup   bool
 }
 
 type track struct {
@@ -81,7 +81,7 @@ func (b *Book) Put(k Key, site outcome.Site, e outcome.Evidence) bool {
 		t.slots.Set(k.Slot, k.Slot+1, Set{})
 		set = b.At(k)
 	}
-	set[site], b.backup = e, b.backup || e.Input != 0
+	set[site] = e
 	if k.Slot >= t.heard[site] {
 		t.latest[site], t.heard[site] = e, k.Slot
 	}
@@ -189,17 +189,22 @@ func (b *Book) count(k Key, fate Fate, sc *Scene) (lost bool) {
 // Knows reports whether the book has evidence of any slot of a track.
 func (b *Book) Knows(track int) bool { return track < len(b.tracks) && len(b.tracks[track].slots) > 0 }
 
-// KnowsBackup reports whether any site has stated evidence of a second input.
-func (b *Book) KnowsBackup() bool { return b.backup }
-
-// Made returns each site's evidence of one track of slot n, if it has stated any.
-func (b *Book) Made(n timeline.Slot) (made Set) {
+// Made returns each site's evidence of the first track of slot n of which it has stated any, and whether any two copies
+// differ in provenance. One site's may, if its encoder has restarted between them.
+func (b *Book) Made(n timeline.Slot) (made Set, mixed bool) {
+	var first outcome.Provenance
 	for track := range b.tracks {
-		for site := range outcome.Site(outcome.Sites) {
+		set := b.At(Key{track, n})
+		if set == nil {
+			continue
+		}
+		for site, e := range set {
+			first = cmp.Or(first, e.Provenance())
+			mixed = mixed || !first.GoesWith(e.Provenance())
 			if !made[site].Stated() {
-				made[site] = b.Of(Key{track, n}, site)
+				made[site] = e
 			}
 		}
 	}
-	return made
+	return made, mixed
 }

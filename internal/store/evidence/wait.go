@@ -15,7 +15,6 @@ type Case struct {
 	Ranking Ranking
 	Active  uint8            // the slot's active input
 	Anchor  outcome.AnchorID // that input's, as far as this store knows
-	Pick    Pick             // of the whole slot; see Follow
 
 	Expected outcome.SiteSet // sites that have lately stated evidence, or have not yet had the time to
 	Latest   Set             // what each of those said last

@@ -13,28 +13,38 @@ import (
 
 // Row is what a store knows of a slot's pictures and sound.
 type Row struct {
-	Me      outcome.Site
-	Live    outcome.SiteSet
-	Active  uint8
-	Made    Set                // each site's evidence of any one track; a site's copies of a slot never mix
-	MayFill bool               // a site that has made nothing may yet make the slot from another input
-	Decided outcome.Provenance // of the tracks that are decided
-	Open    []OpenTrack
+	Active     uint8
+	Made       Set                  // see Book.Made
+	Decided    outcome.Provenance   // the lead's, or another decided track's if the lead is a gap
+	Voted      []outcome.Provenance // of live sites' votes on the lead
+	PassedOver []outcome.Provenance // those whose tracks this site could not gather in time
+	Open       []OpenTrack
 }
 
 // OpenTrack is a track that has no outcome yet.
 type OpenTrack struct {
-	InReach []outcome.Provenance // of the copies that live sites have
-	Held    []outcome.Provenance // of those on this site's disk
-	Backed  []outcome.Provenance // of those that a live site has voted for, or that two have offered
+	Held    []outcome.Provenance // of the copies on this site's disk
+	InReach []outcome.Provenance // of those, and the ones that live sites have
 	Awaited outcome.SiteSet      // live sites that have neither a copy nor said that they will have none
 }
 
 // Pick is what follows from a Row for each of its tracks. The zero value leaves each to itself.
 type Pick struct {
-	Provenance outcome.Provenance // ranks above every other
+	Provenance outcome.Provenance // ranks above every other; zero if none is whole
 	Unsettled  bool               // copies that may yet come could change that
-	Gathering  bool               // this site lacks some of its tracks, and the site that has them could be lost
+	Rivalled   bool               // another is whole too
+	Mixed      bool               // sites are known to have made the slot differently
+
+	// LeadIsOpen says that the provenance is still to be agreed. The rest matters only then.
+	LeadIsOpen bool
+	Gathered   [outcome.Sites]outcome.Provenance // those of which this site holds every open track
+	Fetching   bool                              // some track is on its way here
+	Comparing  bool                              // some track is held up by a wait for evidence
+}
+
+// HasGathered reports whether this site holds every open track of p.
+func (pick *Pick) HasGathered(p outcome.Provenance) bool {
+	return !p.IsZero() && slices.Contains(pick.Gathered[:], p)
 }
 
 // Mixed reports whether the copies are of more than one provenance.
@@ -43,37 +53,40 @@ func (set *Set) Mixed() bool {
 	return !a.GoesWith(b) || !b.GoesWith(c) || !a.GoesWith(c)
 }
 
-// MayMix reports whether the slot has copies of two provenances, or may come to. It needs neither Decided nor Open.
-func (r *Row) MayMix() bool {
-	for site, e := range r.Made {
-		if r.MayFill && r.Live.Has(outcome.Site(site)) && !e.Stated() {
-			return true
-		}
-	}
-	return r.Made.Mixed()
+// MayMix reports whether the copies are of a feed, and some site has yet to say how it has made its own.
+func (set *Set) MayMix() bool {
+	ofFeed := set[0].Measured || set[1].Measured || set[2].Measured
+	return ofFeed && (!set[0].Stated() || !set[1].Stated() || !set[2].Stated())
 }
 
 // Pick prefers what is decided, then what may be, and then the best provenance that is whole.
 func (r *Row) Pick() Pick {
+	pick := Pick{Provenance: r.Decided}
 	if !r.Decided.IsZero() {
-		return Pick{Provenance: r.Decided}
+		return pick
 	}
 	var best outcome.Evidence
-	for _, e := range r.Made {
-		if e.Measured && r.isWhole(e.Provenance(), 0) && (!best.Measured || r.prefers(e, best)) {
+	for site, e := range r.Made {
+		if !e.Measured || !r.isWhole(e.Provenance(), 0) {
+			continue
+		}
+		if r.isHeld(e.Provenance()) {
+			pick.Gathered[site] = e.Provenance()
+		}
+		pick.Rivalled = pick.Rivalled || !best.Provenance().GoesWith(e.Provenance())
+		if !best.Measured || r.prefers(e, best) {
 			best = e
 		}
 	}
-	if !best.Measured {
-		return Pick{Unsettled: slices.ContainsFunc(r.Made[:], func(e outcome.Evidence) bool { return e.Measured })}
-	}
-	pick := Pick{Provenance: best.Provenance()}
-	pick.Unsettled = slices.ContainsFunc(r.Made[:], func(e outcome.Evidence) bool {
+	pick.Provenance = best.Provenance()
+	pick.Unsettled = !best.Measured || slices.ContainsFunc(r.Made[:], func(e outcome.Evidence) bool {
 		return e.Measured && r.prefers(e, best) && r.isWhole(e.Provenance(), r.mayMake(e.Provenance()))
 	})
-	lacks := func(t OpenTrack) bool { return !slices.ContainsFunc(t.Held, pick.Provenance.GoesWith) }
-	pick.Gathering = (r.Made.Mixed() || !r.Made[r.Me].Stated()) && slices.ContainsFunc(r.Open, lacks)
 	return pick
+}
+
+func (r *Row) isHeld(p outcome.Provenance) bool {
+	return !slices.ContainsFunc(r.Open, func(t OpenTrack) bool { return !slices.ContainsFunc(t.Held, p.GoesWith) })
 }
 
 // isWhole reports whether every open track has a copy of p in reach, or is awaited from one of some sites.
@@ -90,8 +103,8 @@ func (r *Row) mayMake(p outcome.Provenance) (sites outcome.SiteSet) {
 	return sites
 }
 
-func (r *Row) isBacked(p outcome.Provenance) bool {
-	return slices.ContainsFunc(r.Open, func(t OpenTrack) bool { return slices.Contains(t.Backed, p) })
+func (r *Row) isLate(p outcome.Provenance) bool {
+	return slices.Contains(r.PassedOver, p) && !r.isHeld(p)
 }
 
 // prefers reports whether a's provenance ranks above b's. No two are level, so stores that know the same pick the same.
@@ -100,8 +113,10 @@ func (r *Row) prefers(a, b outcome.Evidence) bool {
 	switch {
 	case p == q:
 		return false
-	case r.isBacked(p) != r.isBacked(q):
-		return r.isBacked(p)
+	case r.isLate(p) != r.isLate(q):
+		return r.isLate(q)
+	case slices.Contains(r.Voted, p) != slices.Contains(r.Voted, q):
+		return slices.Contains(r.Voted, p)
 	case a.Input != b.Input:
 		return a.Input == r.Active
 	case a.Anchor.Precedes(b.Anchor) != b.Anchor.Precedes(a.Anchor):
@@ -112,7 +127,6 @@ func (r *Row) prefers(a, b outcome.Evidence) bool {
 
 // Follow ranks the copies that go with the pick above the others. Within each of the two groups the order stays.
 func (c *Case) Follow(pick Pick) {
-	c.Pick = pick
 	before := c.Ranking
 	isOdd := func(site int) bool { return !c.Set[site].Provenance().GoesWith(pick.Provenance) }
 	for site, e := range c.Set {

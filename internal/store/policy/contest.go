@@ -1,6 +1,7 @@
 package policy
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -42,6 +43,7 @@ type Contest struct {
 	followed   paxos.Ballot // the last that it promised while in touch with the leader
 	deliveries [outcome.Sites]delivery
 	comparison
+	gathering
 }
 
 // moment is since when something has been true.
@@ -86,7 +88,8 @@ func (c *Contest) Step(sc *Scene) (Fetch, bool) {
 	c.join(sc)
 	if route, routed = c.follow(sc); routed {
 		c.watch(sc)
-		return c.fetchAlong(sc, route)
+		wanted, fetches := c.fetchAlong(sc, route)
+		return c.orGather(sc, wanted, fetches)
 	}
 	for _, peer := range c.Others() {
 		if c.takesPart(sc, peer) && !c.overlooks(sc, c.Records[peer].Promised.Leader()) {
@@ -102,7 +105,8 @@ func (c *Contest) Step(sc *Scene) (Fetch, bool) {
 	}
 	c.propose(sc)
 	c.watch(sc)
-	return c.nextFetch(sc)
+	wanted, fetches := c.nextFetch(sc)
+	return c.orGather(sc, wanted, fetches)
 }
 
 func (c *Contest) watch(sc *Scene) {
@@ -147,7 +151,7 @@ func (c *Contest) propose(sc *Scene) {
 }
 
 func (c *Contest) voteIfAble(sc *Scene, b paxos.Ballot, v outcome.Decree) {
-	if !sc.Leased && (v.IsGap() || sc.holds(v.Value) && !c.gathering) {
+	if !sc.Leased && (v.IsGap() || sc.holds(v.Value) && c.keepsSlotWhole(sc, v.Value)) {
 		c.Vote(b, v)
 	}
 }
@@ -173,7 +177,7 @@ func (c *Contest) plan(sc *Scene, promised bool) (outcome.Decree, bool) {
 			if ok || sc.Peers[peer].Live && c.gapAgreed(sc) {
 				return v, true
 			}
-		} else if v.IsGap() || c.obtainable(sc, v.Value) {
+		} else if v.IsGap() || c.obtainable(sc, v.Value) && !c.shuns(sc, v.Value) {
 			return v, true
 		}
 	}
@@ -182,14 +186,25 @@ func (c *Contest) plan(sc *Scene, promised bool) (outcome.Decree, bool) {
 
 // preferred returns the obtainable offer that is first in the order of sites. A drained site may be early
 // in that order as a route's receiver, which says nothing for its pictures.
+// Copies that go with the slot's provenance come before all others, even one that this site holds and could not offer.
 func (c *Contest) preferred(sc *Scene) (outcome.Decree, bool) {
+	var odd outcome.Value
 	for _, site := range sc.Order {
 		if sc.Peers[site].Drained && c.hasUndrainedOffer(sc) {
 			continue
 		}
-		if v := c.Records[site].Offer.Value; c.obtainable(sc, v) {
+		v := c.Records[site].Offer.Value
+		switch {
+		case !c.obtainable(sc, v):
+		case sc.isOdd(v):
+			odd = cmp.Or(odd, v)
+		default:
 			return c.decree(sc, v, sc.Paused), true
 		}
+	}
+	v := cmp.Or(c.Spare(sc), odd)
+	if !v.IsGap() {
+		return c.decree(sc, v, sc.Paused), true
 	}
 	return outcome.Decree{Marks: sc.Marks, Cues: sc.Cues, Names: outcome.NamesOf(sc.GapInit, sc.Record)}, false
 }
@@ -198,7 +213,8 @@ func (c *Contest) preferred(sc *Scene) (outcome.Decree, bool) {
 func (c *Contest) hasUndrainedOffer(sc *Scene) bool {
 	for _, site := range sc.Order {
 		peer := &sc.Peers[site]
-		if !peer.Drained && c.obtainable(sc, c.Records[site].Offer.Value) {
+		v := c.Records[site].Offer.Value
+		if !peer.Drained && c.obtainable(sc, v) && !sc.isOdd(v) {
 			return !peer.RanksLast && !peer.Outranked && !peer.FetchFailing
 		}
 	}
@@ -209,7 +225,7 @@ func (c *Contest) hasUndrainedOffer(sc *Scene) bool {
 // waits until the slot has stood still: later for each place in line and each ballot already tried.
 func (c *Contest) shouldPrepare(sc *Scene) bool {
 	mine := c.Mine()
-	if c.Leading() || c.awaitsSecondVote() || mine.Promised == 0 && !c.differingOffers(sc) && !c.gapAgreed(sc) {
+	if c.Leading() || c.awaitsSecondVote() || mine.Promised == 0 && !c.differingOffers(sc) && c.Spare(sc).IsGap() && !c.gapAgreed(sc) {
 		return false
 	}
 	v, ok := c.plan(sc, false)
@@ -217,7 +233,7 @@ func (c *Contest) shouldPrepare(sc *Scene) bool {
 		return false
 	}
 	_, joinable, open := c.Joinable()
-	open = open && (joinable.IsGap() || c.atHand(sc, joinable.Value))
+	open = open && (joinable.IsGap() || c.atHand(sc, joinable.Value) && !c.shuns(sc, joinable.Value))
 	if open && sc.Leased {
 		return false // its own vote is all that is missing
 	}
@@ -230,6 +246,12 @@ func (c *Contest) shouldPrepare(sc *Scene) bool {
 	}
 	if first && c.firstInLine(sc, line, couldLead) {
 		return true
+	}
+	if !c.keepsSlotWhole(sc, v.Value) {
+		return false // it could not vote, and nor can the leader whose place it would take
+	}
+	if first && v.Value == c.Spare(sc) && !v.IsGap() && c.suppliers(sc, v.Value) == 0 {
+		return true // no record names that copy, so nobody is in line
 	}
 	wait := sc.stall()
 	for _, site := range sc.Order[:slices.Index(sc.Order[:], c.Me)] {

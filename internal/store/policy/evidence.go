@@ -1,7 +1,6 @@
 package policy
 
 import (
-	"slices"
 	"time"
 
 	"lockstep/internal/outcome"
@@ -19,18 +18,15 @@ import (
 
 // comparison is where a slot's evidence stood at the last Step.
 type comparison struct {
-	comparing  bool               // more evidence is awaited
-	outranked  outcome.SiteSet    // a better copy than these sites' can be had
-	filled     moment             // when its own copy came, after it had said "no copy"
-	provenance outcome.Provenance // that was picked for the whole slot
-	unsettled  bool               // the slot's other tracks may yet show that another provenance is the one to publish
-	gathering  bool               // this site is getting those tracks, and seconds none before it has them all
+	comparing bool            // more evidence is awaited
+	outranked outcome.SiteSet // a better copy than these sites' can be had
+	filled    moment          // when its own copy came, after it had said "no copy"
 
-	began, contested, doubted, picked moment
+	began, contested, doubted moment
 }
 
-// AwaitsTracks reports whether news of the slot's other tracks could end a wait of the last Step.
-func (c *Contest) AwaitsTracks() bool { return c.unsettled || c.gathering }
+// Comparing reports whether the last Step waited for more evidence.
+func (c *Contest) Comparing() bool { return c.comparing }
 
 // weigh brings the comparison up to date. Sites in unfit outrank nobody.
 func (c *Contest) weigh(sc *Scene, unfit outcome.SiteSet) {
@@ -44,7 +40,6 @@ func (c *Contest) weigh(sc *Scene, unfit outcome.SiteSet) {
 	others := c.Others()
 	inReach := sc.Peers[others[0]].Live || sc.Peers[others[1]].Live
 	c.began.note(inReach, sc.Now)
-	c.awaitTracks(sc)
 	c.comparing, c.outranked = c.unsettled, 0
 	for site := range outcome.Site(outcome.Sites) {
 		c.comparing = c.comparing || c.awaitsEvidence(sc, site)
@@ -58,17 +53,6 @@ func (c *Contest) weigh(sc *Scene, unfit outcome.SiteSet) {
 		}
 	}
 	sc.Unmatched = sc.Unmatched || c.outranked != 0
-}
-
-// awaitTracks bounds the waits that the slot's evidence.Pick asks for. A site that has given the slot up does not wait, since a peer may count that towards a gap.
-func (c *Contest) awaitTracks(sc *Scene) {
-	pick, mayWait := sc.Evidence.Pick, c.Mine().Stage <= paxos.NoCopy
-	if pick.Provenance != c.provenance {
-		c.provenance, c.contested, c.picked = pick.Provenance, moment{at: sc.Now}, moment{} // its copies have their own time to come
-	}
-	c.unsettled = mayWait && pick.Unsettled && (!sc.Overdue || !sc.over(sc.Now-c.began.at, sc.RepairAfter))
-	c.picked.note(pick.Gathering && !c.unsettled, sc.Now)
-	c.gathering = mayWait && c.picked.set && (!sc.Overdue || !sc.outOfTime(sc.Now-c.picked.at))
 }
 
 // awaitsEvidence reports whether a site's evidence is still worth waiting for. One that has offered without any will send none.
@@ -156,10 +140,6 @@ func (c *Contest) isOutranked(sc *Scene, v outcome.Value) bool {
 func (c *Contest) mayOffer(sc *Scene, v outcome.Value) bool {
 	if sc.Evidence == nil || v == sc.OwnCopy && c.Mine().Stage != paxos.Waiting && !c.wouldDecideEarly(sc, v) {
 		return true
-	}
-	seconds := v != sc.OwnCopy || slices.ContainsFunc(c.Records[:], func(r paxos.Record) bool { return r.Offer.Value == v })
-	if c.gathering && seconds {
-		return false
 	}
 	harmless := v == sc.OwnCopy && !sc.Evidence.Suspect(c.Me) && !c.unsettled
 	return !c.isOutranked(sc, v) && (harmless || !c.comparing) && !c.doubtsPause(sc)

@@ -180,7 +180,7 @@ func (c *Contest) nextFetch(sc *Scene) (Fetch, bool) {
 // obtainable it returns something still worth trying, since a site that failed may recover.
 func (c *Contest) heading(sc *Scene) outcome.Value {
 	_, joinable, open := c.Joinable()
-	if open && (joinable.IsGap() || c.atHand(sc, joinable.Value)) {
+	if open && (joinable.IsGap() || c.atHand(sc, joinable.Value) && !c.shuns(sc, joinable.Value)) {
 		return joinable.Value
 	}
 	// A promise in hand goes before one that a live peer might give.

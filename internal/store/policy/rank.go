@@ -20,6 +20,7 @@ import (
 // rank puts last the sites whose copies are worse than another's: the flawed, after them the outranked, and last of all the premature.
 func (c *Contest) rank(sc *Scene) {
 	premature := c.prematureSite(sc)
+	c.followPick(sc)
 	c.weigh(sc, premature)
 	sc.rankLast(c.flawedSites(sc, premature|c.outranked))
 	c.rankByEvidence(sc)
@@ -86,7 +87,7 @@ func (c *Contest) heldBack(sc *Scene, v outcome.Value) bool {
 			return true
 		}
 	}
-	return c.comparing || c.isOutranked(sc, v)
+	return c.comparing || c.isOutranked(sc, v) && v != c.Spare(sc)
 }
 
 // seconded reports whether a site's offer has a vote, or is another site's too.

@@ -46,6 +46,9 @@ type Scene struct {
 	Evidence *evidence.Case
 	OwnCopy  outcome.Value // the one that this site's encoder made, once it is on disk
 
+	IsLead bool
+	Pick   evidence.Pick // of the whole slot; zero unless its tracks could differ in provenance
+
 	// Due is when a step could next come out differently with no news. Each step lowers it.
 	Due time.Duration
 }

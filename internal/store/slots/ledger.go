@@ -64,8 +64,8 @@ func (t *Track) Enter(from, to timeline.Slot, choice outcome.Choice, mayHaveHeld
 	}
 	t.put(from, to, e)
 	t.clear = max(t.clear, to)
-	if !choice.Provenance.IsZero() {
-		t.Channel.wakeOutOfStep(from)
+	if choice.IsGap() || !choice.Provenance.IsZero() {
+		t.WakeOtherTracks(from)
 	}
 	return e
 }

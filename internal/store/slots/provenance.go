@@ -49,11 +49,12 @@ func (ch *Channel) goesWithDecided(n timeline.Slot, p outcome.Provenance) bool {
 	return !others
 }
 
-// wakeOutOfStep makes due the tracks of slot n whose own copies a new outcome has set aside.
-func (ch *Channel) wakeOutOfStep(n timeline.Slot) {
-	for _, t := range ch.Tracks {
-		sp := t.open.At(n)
-		if sp != nil && t.OutOfStep(sp) {
+// WakeOtherTracks makes due the tracks of slot n that wait for news of this one, or whose own copies its outcome has set aside.
+func (t *Track) WakeOtherTracks(n timeline.Slot) {
+	ch := t.Channel
+	for _, other := range ch.Tracks {
+		sp := other.open.At(n)
+		if other != t && sp != nil && (sp.Val.AwaitsTracks() || other.OutOfStep(sp)) {
 			sp.Val.DueAt = 0
 			ch.Due.Wake(agenda.Live, ch.Clock.Running())
 			ch.Due.Wake(agenda.Old, ch.Clock.Running())

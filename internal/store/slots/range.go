@@ -36,12 +36,13 @@ type Range struct {
 	Queued   [policy.FetchClasses]outcome.SiteSet // whose bytes it waits its turn for
 
 	// As of the last step. Times are running time.
-	Role    Role
-	Lending bool
-	CuesDue bool // more cues may be on their way
-	Supply  policy.Supply
-	DueAt   time.Duration
-	ToldAt  [outcome.Sites]time.Duration
+	Role      Role
+	Lending   bool
+	LentSpare outcome.Value // see Contest.Spare
+	CuesDue   bool          // more cues may be on their way
+	Supply    policy.Supply
+	DueAt     time.Duration
+	ToldAt    [outcome.Sites]time.Duration
 }
 
 // Span is a Range with its slots.
