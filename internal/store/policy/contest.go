@@ -81,6 +81,8 @@ func (c *Contest) Step(sc *Scene) (Fetch, bool) {
 	if routed && route.Sender != c.Me && c.Mine().Stage == paxos.Waiting {
 		// The third site too keeps its one offer, since it is the next receiver if either end dies.
 		c.offer(sc, c.Records[route.Sender].Offer.Value)
+	} else if routed && c.winsWithOwnCopy(sc) {
+		c.offer(sc, sc.OwnCopy)
 	} else {
 		c.offer(sc, c.bestHeld(sc))
 	}

@@ -145,6 +145,13 @@ func (c *Contest) mayOffer(sc *Scene, v outcome.Value) bool {
 	return !c.isOutranked(sc, v) && (harmless || !c.comparing) && !c.doubtsPause(sc)
 }
 
+// winsWithOwnCopy reports whether this site's copy is among the best of a contested slot, and is on its disk or about to be. A sender offers
+// that, though it may have fetched another winner's before its own evidence came. Otherwise the pictures would change site for one slot.
+func (c *Contest) winsWithOwnCopy(sc *Scene) bool {
+	wins := c.outranked != 0 && !c.outranked.Has(c.Me) && sc.Evidence.Set[c.Me].Measured
+	return wins && c.Mine().Stage == paxos.Waiting && (sc.holds(sc.OwnCopy) || sc.OwnCopy.IsGap() && sc.Own == Arriving)
+}
+
 // doubtsPause reports whether this site may only have missed the outcome whose lack makes a slot paused, as one that has just started has.
 // A peer's unmarked offer would tell it so, but losers make none. So the winner gives their outcomes time to come.
 func (c *Contest) doubtsPause(sc *Scene) bool {
