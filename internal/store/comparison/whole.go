@@ -60,14 +60,15 @@ func rangeOrBlank(t *slots.Track, n timeline.Slot) *slots.Range {
 	return &sp.Val
 }
 
-func votedFor(r *slots.Range, sites outcome.SiteSet) (voted []outcome.Provenance) {
+// votedFor returns the provenance of the latest vote of some sites.
+func votedFor(r *slots.Range, sites outcome.SiteSet) outcome.Provenance {
+	var latest paxos.Record
 	for site := range outcome.Site(outcome.Sites) {
-		vote := &r.Records[site].Vote
-		if sites.Has(site) && !vote.IsGap() {
-			voted = append(voted, vote.Provenance)
+		if sites.Has(site) {
+			latest = latest.Merge(r.Records[site])
 		}
 	}
-	return voted
+	return latest.Vote.Provenance
 }
 
 func (ch *Channel) openTrack(t *slots.Track, r *slots.Range, n timeline.Slot, live outcome.SiteSet) (open evidence.OpenTrack) {

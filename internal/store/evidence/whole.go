@@ -16,7 +16,7 @@ type Row struct {
 	Active     uint8
 	Made       Set                  // see Book.Made
 	Decided    outcome.Provenance   // the lead's, or another decided track's if the lead is a gap
-	Voted      []outcome.Provenance // of live sites' votes on the lead
+	Voted      outcome.Provenance   // of the latest vote on the lead, among live sites
 	PassedOver []outcome.Provenance // those whose tracks this site could not gather in time
 	Open       []OpenTrack
 }
@@ -115,8 +115,8 @@ func (r *Row) prefers(a, b outcome.Evidence) bool {
 		return false
 	case r.isLate(p) != r.isLate(q):
 		return r.isLate(q)
-	case slices.Contains(r.Voted, p) != slices.Contains(r.Voted, q):
-		return slices.Contains(r.Voted, p)
+	case p == r.Voted || q == r.Voted:
+		return p == r.Voted
 	case a.Input != b.Input:
 		return a.Input == r.Active
 	case a.Anchor.Precedes(b.Anchor) != b.Anchor.Precedes(a.Anchor):

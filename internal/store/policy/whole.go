@@ -96,7 +96,7 @@ func (c *Contest) keepsSlotWhole(sc *Scene, v outcome.Value) bool {
 	case v.Provenance.IsZero():
 		return true
 	case !pick.LeadIsOpen:
-		return !sc.isOdd(v) || c.pastDeadline(sc) && (c.isBoundTo(sc, v) || !c.pickIsInReach(sc) || c.waitedInVain(sc))
+		return !sc.isOdd(v) || c.pastDeadline(sc) && (c.isBoundTo(sc, v) || !c.pickIsInReach(sc) || sc.pickedCopy().IsGap() && c.waitedInVain(sc))
 	case !sc.IsLead:
 		return false
 	case pick.HasGathered(v.Provenance):
@@ -104,7 +104,7 @@ func (c *Contest) keepsSlotWhole(sc *Scene, v outcome.Value) bool {
 	case !c.pastDeadline(sc):
 		return false
 	case sc.isOdd(v):
-		return c.isBoundTo(sc, v) || c.waitedInVain(sc)
+		return c.isBoundTo(sc, v) || !pick.HasGathered(pick.Provenance) && c.waitedInVain(sc)
 	}
 	return !pick.Rivalled || c.waitedInVain(sc)
 }
