@@ -52,7 +52,7 @@ the pictures were published, and the sound was a gap. The judges excused every c
 
 So each store picks one provenance for the slot (`store/evidence/whole.go`), and its copies rank first in every track.
 
-1. The pick is the provenance of a decided track. Failing that, it is one of which every track is in reach: first one that has a vote on the lead, then the active input, then the later anchor.
+1. The pick is the provenance of a decided track. Failing that, it is one of which every track is in reach: first that of the latest vote on the lead, then the active input, then the later anchor.
 2. While none is whole, or a better one may yet be, the store waits until the slot's deadline. The gap of the missing track would have held the row as long.
 
 | Of 2,000 seeds with bad inputs | Lost a track that a site in reach had with all the others | The same, with every site well or down throughout |
@@ -81,14 +81,21 @@ The rules are in `store/policy/whole.go`. They apply to a feed's slot unless all
 4. A pick whose tracks do not come in time is passed over, if another is whole.
 
 After the deadline, the first two rules give way in three cases, since a slot must end. No other provenance is whole, or no copy of the lead's is in reach.
-Or every ballot that the site could hold is bound to the copy. Or a further segment has brought nothing, and no fetch is under way.
+Or every ballot that the site could hold is bound to the copy. Or the site still lacks the pick a segment later, and no fetch is under way.
 
 | Runs in which one site fails as it offers, votes or decides, in mixed slots | Runs | Lost a track | Late, or the worse input |
 |---|---|---|---|
 | With the pick alone | 1,500 | 59 | 0 |
 | Rule 4's time ran during the wait for evidence, so two sites passed over each other's pick | 1,500 | 0 | 10 |
 | The further segment was counted from before the deadline | 1,500 | 2 | 0 |
+| Any vote on the lead counted, so two sites that had voted differently each kept to its own | 3,500 | 0 | 1 |
 | As built | 2,000 | 0 | 0 |
+
+Sweeps with bad inputs and parts showed two other things, and neither is a gap.
+
+- In seeds 1270000000260, 1270000000505 and 1270000000621, a damaged copy beats a sound one. The site with the sound one has an encoder that makes no progress reports, and its store had just said that it had no input.
+  The first and the last fail likewise without this change.
+- Seed 1270000000374 is late, as stores with little to spare come back. The lead's only offer came 1.8 s after its copy, for a reason that was not traced.
 
 **Cost.** A slot that all three sites have made alike goes as before. While one site's evidence is missing, the other tracks' first votes follow the lead's second.
 A feed's row then takes one more message and one more sync, which was not timed. Channels without feeds are untouched.
