@@ -9,9 +9,7 @@ require (
 	github.com/zeebo/xxh3 v1.1.0
 	go.yaml.in/yaml/v3 v3.0.5
 	golang.org/x/sync v0.25.0
+	golang.org/x/sys v0.50.0
 )
 
-require (
-	github.com/klauspost/cpuid/v2 v2.4.0 // indirect
-	golang.org/x/sys v0.50.0 // indirect
-)
+require github.com/klauspost/cpuid/v2 v2.4.0 // indirect

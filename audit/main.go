@@ -15,6 +15,7 @@ import (
 
 	"github.com/alecthomas/kong"
 	"go.yaml.in/yaml/v3"
+	"golang.org/x/sync/errgroup"
 
 	"lockstep/audit/havoc"
 	"lockstep/audit/layout"
@@ -36,11 +37,12 @@ func (s sampling) options(config, out string) watch.Options {
 
 type localCommand struct {
 	sampling
+	havoc.Features
 	Lockstep     string        `required:"" type:"existingfile" help:"The product's binary."`
 	UpgradeTo    string        `type:"existingfile" help:"The binary that the episode upgrade installs."`
 	Part         string        `help:"Give the channels low-latency parts of this length, such as 1/2."`
 	Dir          string        `required:"" type:"path" help:"A new folder for the cluster and the record."`
-	Port         int           `default:"9000" help:"The first of 200 free ports."`
+	Port         int           `default:"9000" help:"The first of 100 free ports."`
 	Channels     int           `default:"400"`
 	BitrateScale float64       `default:"0.005"`
 	Retention    time.Duration `default:"40s" help:"How long stores keep what is archived."`
@@ -56,7 +58,7 @@ type localCommand struct {
 func (c *localCommand) Run(ctx context.Context) error {
 	cluster, err := havoc.Up(ctx, havoc.Plan{
 		Binary: c.Lockstep, Next: c.UpgradeTo, Part: c.Part, MaxDisk: c.MaxDisk, Groups: c.Groups, Stores: c.Stores, Direct: c.Direct, Dir: c.Dir, Port: c.Port, Channels: c.Channels,
-		Large: c.Large, Scale: c.BitrateScale, Retention: c.Retention, Differ: c.Differ, Cues: c.Cues, Seed: c.Seed,
+		Large: c.Large, Scale: c.BitrateScale, Retention: c.Retention, Differ: c.Differ, Cues: c.Cues, Seed: c.Seed, Features: c.Features,
 	})
 	if err != nil {
 		return err
@@ -64,6 +66,7 @@ func (c *localCommand) Run(ctx context.Context) error {
 	out := filepath.Join(c.Dir, "audit.rec")
 	options := c.options(cluster.Config, out)
 	options.Whole, options.Archives = c.Large, filepath.Join(c.Dir, "archive")
+	options.Operators = c.Operators
 	err = watch.Run(ctx, options, func(ctx context.Context, l *layout.Cluster, note func(record.Fault)) error {
 		return cluster.Play(ctx, c.Episodes, l, note)
 	})
@@ -129,12 +132,35 @@ func (c *judgeCommand) Run() error {
 	return nil
 }
 
+type verdictCommand struct {
+	Records []string `arg:"" type:"existingfile"`
+}
+
+func (c *verdictCommand) Run() error {
+	var total verdict.Total
+	var judges errgroup.Group
+	for _, path := range c.Records {
+		judges.Go(func() error {
+			r, err := record.Read(path)
+			if err != nil {
+				return err
+			}
+			return total.Add(r)
+		})
+	}
+	if err := judges.Wait(); err != nil {
+		return err
+	}
+	return total.Print(os.Stdout)
+}
+
 func main() {
 	havoc.ServeRelays()
 	var commands struct {
-		Local  localCommand  `cmd:"" help:"Start a cluster on this machine, make faults, record and judge."`
-		Record recordCommand `cmd:"" help:"Record a running cluster."`
-		Judge  judgeCommand  `cmd:"" help:"Judge a record."`
+		Local   localCommand   `cmd:"" help:"Start a cluster on this machine, make faults, record and judge."`
+		Record  recordCommand  `cmd:"" help:"Record a running cluster."`
+		Judge   judgeCommand   `cmd:"" help:"Judge a record."`
+		Verdict verdictCommand `cmd:"" help:"Give each promise's verdict on several records, and put lies into them to see that each check can fail."`
 	}
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()

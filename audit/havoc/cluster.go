@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 )
@@ -31,6 +32,7 @@ type Plan struct {
 	Groups         int  // each has stores at every site, and two packagers in every region
 	Direct         bool // no relays, so that all nodes share one file and no link can be cut
 	Seed           uint64
+	Features
 }
 
 // process is a node, as cluster.json gives it. A fault holds its lock.
@@ -39,6 +41,7 @@ type process struct {
 	Name, Role, Place, Data, Log string
 	PID                          int
 	Argv                         []string
+	lost                         atomic.Bool // for good
 }
 
 // Cluster is a running `lockstep up`.
@@ -47,6 +50,8 @@ type Cluster struct {
 	Config    string
 	up        *exec.Cmd
 	relays    network
+	disks     map[string][]disk // by node
+	feed      *feed
 	Processes []*process
 }
 
@@ -55,14 +60,17 @@ func Up(ctx context.Context, p Plan) (*Cluster, error) {
 	if err := os.Mkdir(p.Dir, 0o750); err != nil {
 		return nil, err
 	}
-	c := &Cluster{Plan: p, Config: filepath.Join(p.Dir, "plan.yaml")}
+	c := &Cluster{Plan: p, Config: filepath.Join(p.Dir, "plan.yaml"), disks: map[string][]disk{}}
 	err := p.write(ctx, c.Config)
 	if err != nil {
 		return nil, err
 	}
+	if err := c.addFeatures(); err != nil {
+		return nil, errors.Join(err, c.Stop())
+	}
 	c.up, err = start(filepath.Join(p.Dir, "up.log"), p.Binary, "up", "--config", c.Config, "--dir", p.Dir, "--port", strconv.Itoa(p.Port))
 	if err != nil {
-		return nil, err
+		return nil, errors.Join(err, c.Stop())
 	}
 	starting, cancel := context.WithTimeout(ctx, time.Minute)
 	defer cancel()
@@ -87,13 +95,23 @@ func Up(ctx context.Context, p Plan) (*Cluster, error) {
 // Stop ends every node. It reports those that had ended by themselves.
 func (c *Cluster) Stop() (err error) {
 	for _, p := range c.Processes {
-		if !running(p.PID) {
+		if !running(p.PID) && !p.lost.Load() {
 			err = errors.Join(err, fmt.Errorf("%s ended unasked; see %s", p.Name, p.Log))
 		}
 		p.kill()
 	}
-	_ = c.up.Process.Signal(syscall.SIGTERM) // it may have ended with its last node
-	_ = c.up.Wait()
+	if c.up != nil && c.up.Process != nil {
+		_ = c.up.Process.Signal(syscall.SIGTERM) // it may have ended with its last node
+		_ = c.up.Wait()
+	}
+	if c.feed != nil {
+		c.feed.close()
+	}
+	for _, disks := range c.disks {
+		for _, d := range disks {
+			err = errors.Join(err, d.remove())
+		}
+	}
 	return errors.Join(err, c.relays.close())
 }
 
@@ -106,6 +124,15 @@ func start(log string, argv ...string) (*exec.Cmd, error) {
 	command := exec.Command(argv[0], argv[1:]...)
 	command.Stdout, command.Stderr = output, output
 	return command, command.Start()
+}
+
+// run waits for a command, and puts its output in any error.
+func run(argv ...string) error {
+	output, err := exec.Command(argv[0], argv[1:]...).CombinedOutput()
+	if err != nil {
+		return fmt.Errorf("%v: %w: %s", argv, err, output)
+	}
+	return nil
 }
 
 // running reports whether a process has a thread left, and so may still hold its files and ports.

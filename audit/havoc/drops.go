@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"os/exec"
 	"regexp"
+	"slices"
 	"strings"
 	"time"
 
@@ -54,10 +55,16 @@ func (d Dropper) drop(sites, channels []string, only string, length time.Duratio
 }
 
 func (d Dropper) someChannels(random *rand.Rand, count int) (names []string) {
-	for _, i := range random.Perm(len(d.Cluster.Channels))[:min(count, len(d.Cluster.Channels))] {
-		names = append(names, d.Cluster.Channels[i].Name)
+	channels := d.ofSource()
+	for _, ch := range shuffled(random, channels)[:min(count, len(channels))] {
+		names = append(names, ch.Name)
 	}
 	return names
+}
+
+// ofSource lists the channels whose frames come from the simulated source.
+func (d Dropper) ofSource() []*layout.Channel {
+	return slices.DeleteFunc(slices.Clone(d.Cluster.Channels), func(ch *layout.Channel) bool { return ch.Feed })
 }
 
 func shuffled[T any](random *rand.Rand, items []T) (result []T) {

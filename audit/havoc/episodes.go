@@ -21,28 +21,49 @@ const calm = 10 * time.Second
 
 // episodes take the three sites in a drawn order.
 var episodes = map[string]func(s *stage, a, b, c string){
-	"calm":              func(*stage, string, string, string) {},
-	"two-left":          twoLeft,
-	"supplier-killed":   supplierFails((*stage).kill),
-	"supplier-paused":   supplierFails((*stage).pause),
-	"supplier-emptied":  supplierEmptied,
-	"dead-encoder":      deadEncoder,
-	"rot-then-loss":     rotThenLoss,
-	"one-kind":          oneKind,
-	"long-pause":        longPause(16),
-	"thin-link":         longPause(6),
-	"quick-turns":       quickTurns,
-	"upgrade":           upgrade,
-	"sick-link":         sickLink,
-	"starved":           starved,
-	"reserve":           reserve,
-	"last-copy":         lastCopy,
-	"starved-encoders":  starvedEncoders,
-	"moves":             handOver(changeGroups, restarts),
-	"moves-lost-disks":  handOver(changeGroups, lostDisks),
-	"retire":            handOver(retireStores, restarts),
-	"retire-lost-disks": handOver(retireStores, lostDisks),
-	"homes":             homes,
+	"calm":               func(*stage, string, string, string) {},
+	"two-left":           twoLeft,
+	"supplier-killed":    supplierFails((*stage).kill),
+	"supplier-paused":    supplierFails((*stage).pause),
+	"supplier-emptied":   supplierEmptied,
+	"dead-encoder":       deadEncoder,
+	"rot-then-loss":      rotThenLoss,
+	"one-kind":           oneKind,
+	"long-pause":         longPause(16),
+	"thin-link":          longPause(6),
+	"quick-turns":        quickTurns,
+	"upgrade":            upgrade,
+	"sick-link":          sickLink,
+	"starved":            starved,
+	"reserve":            reserve,
+	"last-copy":          lastCopy,
+	"starved-encoders":   starvedEncoders,
+	"moves":              handOver(changeGroups, restarts),
+	"moves-lost-disks":   handOver(changeGroups, lostDisks),
+	"retire":             handOver(retireStores, restarts),
+	"retire-lost-disks":  handOver(retireStores, lostDisks),
+	"homes":              homes,
+	"lose-store":         loseStore,
+	"lose-encoder":       loseEncoder,
+	"lose-packager":      losePackager,
+	"long-absence":       longAbsence,
+	"drain":              drain,
+	"uploads-reset":      uploadsReset,
+	"uploads-held":       uploadsHeld,
+	"uploads-unanswered": uploadsUnanswered,
+	"uploads-cut":        uploadsCut,
+	"power-site":         powerSite,
+	"power-all":          powerAll,
+	"disk-full":          oneBadDisk((*stage).fullDisk),
+	"disk-dead":          oneBadDisk((*stage).deadDisk),
+	"disk-slow":          oneBadDisk(slowSyncs),
+	"disk-syncs":         oneBadDisk(failingSyncs),
+	"disk-reads":         oneBadDisk(failingReads),
+	"disks-full":         twoFullDisks,
+	"feed-loss":          feedLoss,
+	"feed-black":         feedBlack,
+	"failover":           failover,
+	"failover-two-sites": failoverTwoSites,
 	"kill-site": func(s *stage, a, b, _ string) {
 		s.after(0, s.kill(s.between(9, 16)), s.at(a)...)
 		s.dropAfter(s.between(0, 6), time.Second, b)
@@ -183,7 +204,24 @@ var episodes = map[string]func(s *stage, a, b, c string){
 // the backlog within three segments, so start= manifests are late.
 func Episodes() []string {
 	onRequest := []string{"two-disks", "all-disks", "thin-link", "upgrade", "moves", "moves-lost-disks", "retire", "retire-lost-disks", "homes", "one-archive"}
+	onRequest = slices.Concat(onRequest, mendingEpisodes, uploadEpisodes, diskEpisodes, feedEpisodes)
 	return slices.DeleteFunc(slices.Sorted(maps.Keys(episodes)), func(name string) bool { return slices.Contains(onRequest, name) })
+}
+
+// allows fails if an episode needs something that the plan lacks.
+func (p Plan) allows(names []string) error {
+	for _, need := range []struct {
+		episodes []string
+		met      bool
+		flag     string
+	}{{mendingEpisodes, p.Groups > 1, "--groups"}, {uploadEpisodes, p.RelayUploads && !p.Direct, "--relay-uploads"}, {diskEpisodes, p.Disks, "--disks"}, {feedEpisodes, p.Feed, "--feed"}} {
+		for _, name := range names {
+			if !need.met && slices.Contains(need.episodes, name) {
+				return fmt.Errorf("the episode %s needs %s", name, need.flag)
+			}
+		}
+	}
+	return nil
 }
 
 func (s *stage) between(low, high float64) time.Duration {
@@ -193,13 +231,16 @@ func (s *stage) between(low, high float64) time.Duration {
 // at lists a place's processes, of any role or of those given.
 func (s *stage) at(place string, roles ...string) []*process {
 	return slices.DeleteFunc(slices.Clone(s.processes), func(p *process) bool {
-		return p.Place != place || len(roles) > 0 && !slices.Contains(roles, p.Role)
+		return p.lost.Load() || p.Place != place || len(roles) > 0 && !slices.Contains(roles, p.Role)
 	})
 }
 
 // Play runs the named episodes in an order that the seed draws. Drop-outs go on throughout, and in each episode a
 // region is also killed or paused.
 func (c *Cluster) Play(ctx context.Context, names []string, cluster *layout.Cluster, note func(record.Fault)) (err error) {
+	if err := c.allows(names); err != nil {
+		return err
+	}
 	dropper := Dropper{Binary: c.Binary, Config: c.Config, Cluster: cluster, Note: note, Cues: c.Cues}
 	ctx, stop := context.WithCancel(ctx)
 	var background errgroup.Group
@@ -215,7 +256,7 @@ func (c *Cluster) Play(ctx context.Context, names []string, cluster *layout.Clus
 		if !ok {
 			return fmt.Errorf("no episode %q among %v", name, Episodes())
 		}
-		s := &stage{Dropper: dropper, ctx: ctx, processes: c.Processes, relays: c.relays, next: c.Next, random: random, large: c.Large, byteRate: c.byteRate(), began: time.Now()}
+		s := &stage{Dropper: dropper, ctx: ctx, processes: c.Processes, relays: c.relays, disks: c.disks, feed: c.feed, next: c.Next, random: random, large: c.Large, byteRate: c.byteRate(), began: time.Now()}
 		sites, region := shuffled(random, cluster.Sites), shuffled(random, cluster.Regions)[0]
 		slog.Info("episode", "name", name, "sites", sites, "region", region)
 		episode(s, sites[0], sites[1], sites[2])

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"syscall"
 	"time"
@@ -22,6 +21,8 @@ type stage struct {
 	ctx       context.Context
 	processes []*process
 	relays    network
+	disks     map[string][]disk
+	feed      *feed
 	next      string  // the binary to upgrade to
 	large     int     // how many of the first channels
 	byteRate  float64 // of all channels
@@ -41,6 +42,9 @@ func (s *stage) after(delay time.Duration, do fault, processes ...*process) {
 			}
 			p.Lock()
 			defer p.Unlock()
+			if p.lost.Load() {
+				return nil
+			}
 			if !running(p.PID) {
 				return fmt.Errorf("%s ended unasked; see %s", p.Name, p.Log)
 			}
@@ -159,9 +163,14 @@ func (s *stage) dropOn(channels []string, only string, delay, length time.Durati
 
 // cutAfter holds the bytes between two groups of places, or only those from the first, once a delay has passed.
 func (s *stage) cutAfter(delay, length time.Duration, oneWay bool, these, those []string) {
+	s.hold(delay, length, oneWay, these, those, record.Fault{Kind: record.Partition, Sides: [][]string{these, those}})
+}
+
+// hold is cutAfter for a cut that is noted as some other fault.
+func (s *stage) hold(delay, length time.Duration, oneWay bool, these, those []string, noted record.Fault) {
 	s.group.Go(func() error {
 		wait(s.ctx, delay)
-		from := time.Now()
+		noted.From = time.Now()
 		change := func(by int) error {
 			err := s.relays.cut(Cut{these, those, by})
 			if !oneWay {
@@ -172,7 +181,8 @@ func (s *stage) cutAfter(delay, length time.Duration, oneWay bool, these, those 
 		err := change(1)
 		wait(s.ctx, length)
 		err = errors.Join(err, change(-1))
-		s.Note(record.Fault{Kind: record.Partition, Sides: [][]string{these, those}, From: from, To: time.Now()})
+		noted.To = time.Now()
+		s.Note(noted)
 		return err
 	})
 }
@@ -209,9 +219,6 @@ func (s *stage) loseAndRecover(stores []*process) {
 	s.after(0, s.emptyDisk(time.Second), stores...)
 	s.group.Go(func() error {
 		wait(s.ctx, 3*time.Second)
-		if output, err := exec.Command(s.Binary, "recover", "--config", s.Config, "--yes").CombinedOutput(); err != nil {
-			return fmt.Errorf("lockstep recover: %w: %s", err, output)
-		}
-		return nil
+		return run(s.Binary, "recover", "--config", s.Config, "--yes")
 	})
 }

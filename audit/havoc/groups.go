@@ -1,9 +1,7 @@
 package havoc
 
 import (
-	"fmt"
 	"os"
-	"os/exec"
 	"slices"
 	"time"
 
@@ -117,8 +115,5 @@ func (s *stage) apply(change func(*clusterFile, time.Time) error, from time.Time
 	if err := os.WriteFile(s.Config+".new", text, 0o640); err != nil {
 		return err
 	}
-	if output, err := exec.Command(s.Binary, "apply", s.Config+".new", "--config", s.Config).CombinedOutput(); err != nil {
-		return fmt.Errorf("lockstep apply: %w: %s", err, output)
-	}
-	return nil
+	return run(s.Binary, "apply", s.Config+".new", "--config", s.Config)
 }

@@ -1,8 +1,10 @@
 package havoc
 
 import (
+	"cmp"
 	"errors"
 	"log/slog"
+	"maps"
 	"net/rpc"
 	"os"
 	"path/filepath"
@@ -44,6 +46,16 @@ func (n network) cut(c Cut) (err error) {
 func (n network) limit(l Limit) (err error) {
 	for _, r := range n {
 		err = errors.Join(err, r.Call("Relay.Limit", l, new(bool)))
+	}
+	return err
+}
+
+// reset breaks the connections that come from a place or an encoder.
+func (n network) reset(from string) (err error) {
+	for _, r := range n {
+		if r.From == from {
+			err = errors.Join(err, r.Call("Relay.Reset", true, new(bool)))
+		}
 	}
 	return err
 }
@@ -91,30 +103,17 @@ func (c *Cluster) rewire() error {
 	for _, place := range slices.Concat(cluster.Sites, cluster.Regions) {
 		relays := map[string]string{}
 		for _, n := range cluster.Nodes {
-			if n.Place == place || n.Role != layout.Store && (n.Role != layout.Packager || slices.Contains(cluster.Sites, place)) {
+			if n.Place == place || n.Role != layout.Store && n.Role != layout.Packager {
 				continue
 			}
-			address, err := c.relays.open(Link{place, n, roundTrip(cluster, place, n.Place) / 2})
+			relays[n.Address], err = c.relays.open(Link{place, n, roundTrip(cluster, place, n.Place) / 2})
 			if err != nil {
 				return err
 			}
-			relays[n.Address] = address
-		}
-		own := regexp.MustCompile(`127\.0\.0\.1:\d+`).ReplaceAllFunc(text, func(address []byte) []byte {
-			if relay, ok := relays[string(address)]; ok {
-				return []byte(relay)
-			}
-			return address
-		})
-		file := filepath.Join(c.Dir, place+".yaml")
-		if err := os.WriteFile(file, own, 0o640); err != nil {
-			return err
 		}
 		for _, p := range c.Processes {
-			if p.Place == place && p.Role != layout.Encoder {
-				p.kill()
-				p.Argv[slices.Index(p.Argv, "--config")+1] = file
-				err = errors.Join(err, p.restart())
+			if p.Place == place && (p.Role != layout.Encoder || c.RelayUploads) {
+				err = errors.Join(err, c.redirect(p, cluster, text, maps.Clone(relays)))
 			}
 		}
 		if err != nil {
@@ -122,4 +121,25 @@ func (c *Cluster) rewire() error {
 		}
 	}
 	return nil
+}
+
+// redirect restarts a node on a file in which relays stand for some addresses. An encoder also gets relays to its own site's stores.
+func (c *Cluster) redirect(p *process, cluster *layout.Cluster, text []byte, relays map[string]string) (err error) {
+	if p.Role == layout.Encoder {
+		for _, i := range cluster.At(p.Place, layout.Store) {
+			store := cluster.Nodes[i]
+			relays[store.Address], err = c.relays.open(Link{From: p.Name, To: store})
+			if err != nil {
+				return err
+			}
+		}
+	}
+	own := regexp.MustCompile(`127\.0\.0\.1:\d+`).ReplaceAllStringFunc(string(text), func(address string) string { return cmp.Or(relays[address], address) })
+	file := filepath.Join(c.Dir, p.Name+".yaml")
+	if err := os.WriteFile(file, []byte(own), 0o640); err != nil {
+		return err
+	}
+	p.kill()
+	p.Argv[slices.Index(p.Argv, "--config")+1] = file
+	return p.restart()
 }

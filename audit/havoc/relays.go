@@ -26,9 +26,10 @@ type Relay struct {
 	limit      Limit
 	busy       map[[2]string]time.Time // when each direction will have sent what it has taken
 	open, peak int                     // connections
+	sockets    sync.Map                // those that are open, as keys
 }
 
-// Link is the way from a place to a node.
+// Link is the way from a place, or from an encoder, to a node.
 type Link struct {
 	From  string
 	To    layout.Node
@@ -67,7 +68,7 @@ func ServeRelays() {
 // startRelay starts a process that ends when the client is closed.
 func startRelay() (*rpc.Client, error) {
 	command := exec.Command("/proc/self/exe")
-	command.Env, command.Stderr = append(os.Environ(), relaysVariable+"=1"), os.Stderr
+	command.Env, command.Stderr = append(os.Environ(), relaysVariable+"=1", "GOMAXPROCS=1"), os.Stderr
 	requests, err := command.StdinPipe()
 	if err != nil {
 		return nil, err
@@ -116,6 +117,8 @@ func (r *Relay) carry(from, to net.Conn, path [2]string, delay time.Duration) {
 		due  time.Time
 		data []byte
 	}
+	r.sockets.Store(to, true)
+	defer r.sockets.Delete(to)
 	packets := make(chan packet, 256)
 	go func() {
 		defer close(packets)
@@ -158,6 +161,15 @@ func (r *Relay) queue(path [2]string, size int) time.Duration {
 		return 0
 	}
 	return time.Until(r.busy[path])
+}
+
+// Reset breaks every connection, and loses the bytes that are on their way.
+func (r *Relay) Reset(bool, *bool) error {
+	for socket := range r.sockets.Range {
+		_ = socket.(*net.TCPConn).SetLinger(0) // it may have just closed
+		socket.(net.Conn).Close()
+	}
+	return nil
 }
 
 // Limit sets or lifts the limit.

@@ -7,19 +7,22 @@ import (
 
 // Channel is a timeline of slots.
 type Channel struct {
-	Name     string
-	Epoch    time.Time
-	First    int64
-	External bool // real encoders feed it
-	Tracks   []*Track
-	Parts    int64 // in a segment; 0 if it has none
-	segment  *big.Rat
+	Name, Ladder string
+	Epoch        time.Time
+	First        int64
+	External     bool // real encoders feed it
+	Feed         bool // it is made from MPEG-TS
+	Protected    bool
+	Tracks       []*Track
+	Parts        int64 // in a segment; 0 if it has none
+	segment      *big.Rat
 }
 
 // Track is a grid of frames: frame k lies at epoch + phase + k/rate.
 type Track struct {
 	Name, Kind  string
 	Timescale   int64
+	Height      int
 	Parted      *Track // the same frames, on a timeline whose slots are the parts
 	channel     *Channel
 	rate, phase *big.Rat

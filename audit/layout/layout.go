@@ -34,6 +34,21 @@ type Cluster struct {
 	Sites, Regions []string
 	Nodes          []Node
 	Channels       []*Channel
+	Outputs        map[string]Output
+}
+
+// Output is a named view of every channel.
+type Output struct {
+	Filter        string
+	Window, Delay time.Duration
+	SecretsFile   string `yaml:"secrets_file"`
+}
+
+// Has reports whether a track passes the output's filter. The audit sets only filters of height.
+func (o Output) Has(t *Track) bool {
+	var low, high int
+	_, err := fmt.Sscanf(o.Filter, "video_height:%d-%d", &low, &high)
+	return err != nil || t.Kind != "video" || low <= t.Height && t.Height <= high
 }
 
 type place struct {
@@ -44,11 +59,13 @@ type place struct {
 type trackFile struct {
 	Name, Kind, Rate, Phase string
 	Timescale               int64
+	Height                  int
 }
 
 type channelFile struct {
 	Name, Ladder, Start, Epoch, Segment, Part string
 	External                                  bool
+	Feed, Protect                             map[string]any
 }
 
 // Parse reads the text of a cluster file.
@@ -61,6 +78,7 @@ func Parse(text []byte) (*Cluster, error) {
 		Sites, Regions []place
 		Ladders        map[string][]trackFile
 		Channels       []channelFile
+		Outputs        map[string]Output
 	}
 	if err := yaml.Unmarshal(text, &file); err != nil {
 		return nil, err
@@ -69,6 +87,7 @@ func Parse(text []byte) (*Cluster, error) {
 		Credentials: cmp.Or(file.Credentials, "certs"),
 		Window:      cmp.Or(file.Window, 10),
 		Retention:   cmp.Or(file.Retention, 10*time.Minute),
+		Outputs:     file.Outputs,
 	}
 	for _, site := range file.Sites {
 		c.Sites = append(c.Sites, site.Name)
@@ -140,7 +159,7 @@ func newChannel(f channelFile, ladder []trackFile) (*Channel, error) {
 	if !ok || segment.Sign() <= 0 || len(ladder) == 0 {
 		return nil, fmt.Errorf("bad segment %q or ladder %q", f.Segment, f.Ladder)
 	}
-	ch := &Channel{Name: f.Name, External: f.External, Epoch: epoch, segment: segment}
+	ch := &Channel{Name: f.Name, Ladder: f.Ladder, External: f.External, Feed: f.Feed != nil, Protected: f.Protect != nil, Epoch: epoch, segment: segment}
 	ch.First = ch.SlotAt(start.Add(-1)) + 1
 	for _, t := range ladder {
 		rate, rateOK := new(big.Rat).SetString(cmp.Or(t.Rate, "375/8"))
@@ -148,7 +167,7 @@ func newChannel(f channelFile, ladder []trackFile) (*Channel, error) {
 		if !rateOK || !phaseOK || rate.Sign() <= 0 || t.Timescale <= 0 {
 			return nil, fmt.Errorf("track %s needs a rate and a timescale, as `lockstep validate --print` gives them", t.Name)
 		}
-		ch.Tracks = append(ch.Tracks, &Track{Name: t.Name, Kind: t.Kind, Timescale: t.Timescale, channel: ch, rate: rate, phase: phase})
+		ch.Tracks = append(ch.Tracks, &Track{Name: t.Name, Kind: t.Kind, Timescale: t.Timescale, Height: t.Height, channel: ch, rate: rate, phase: phase})
 	}
 	if f.Part != "" {
 		part, ok := new(big.Rat).SetString(f.Part)

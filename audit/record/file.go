@@ -13,7 +13,7 @@ import (
 	"github.com/klauspost/compress/zstd"
 )
 
-const version = "lockstep audit record 5"
+const version = "lockstep audit record 6"
 
 // Writer appends blocks to a record's file. It is safe for concurrent use.
 type Writer struct {
@@ -102,5 +102,11 @@ func Read(path string) (*Record, error) {
 		all.Returns = append(all.Returns, block.Returns...)
 		all.Loads = append(all.Loads, block.Loads...)
 		all.Faults = append(all.Faults, block.Faults...)
+		all.Calls = append(all.Calls, block.Calls...)
+		all.Changes = append(all.Changes, block.Changes...)
+		all.Matches = append(all.Matches, block.Matches...)
+		all.Blackouts = append(all.Blackouts, block.Blackouts...)
+		all.Views = append(all.Views, block.Views...)
+		all.Pictures = append(all.Pictures, block.Pictures...)
 	}
 }

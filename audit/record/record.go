@@ -1,7 +1,10 @@
 // Package record is what an audit's clients sent and got, and the file that keeps it. It judges nothing.
 package record
 
-import "time"
+import (
+	"net/http"
+	"time"
+)
 
 // Millis counts milliseconds from a record's start, on the observer's monotonic clock.
 type Millis int32
@@ -18,6 +21,12 @@ type Exchange struct {
 
 // Got is when the answer had arrived.
 func (e Exchange) Got() Millis { return e.Sent + e.Took }
+
+// Done reports whether the answer was a success.
+func (e Exchange) Done() bool { return e.Status/100 == 2 }
+
+// Unknown reports whether there was no answer, or one that says to try again.
+func (e Exchange) Unknown() bool { return e.Status == 0 || e.Status == http.StatusServiceUnavailable }
 
 // Form is how a manifest was asked for.
 type Form uint8
@@ -40,7 +49,8 @@ type Manifest struct {
 	Parts          int64  // how many parts of slot To a blocking reload awaits; 0 for the whole segment
 	Open           int64  // how many parts it lists after its last segment
 	First, Last    int64  // the slots that it lists
-	Type           string // "", "EVENT" or "VOD"
+	Type           string // "", "EVENT", "VOD", or "ENDED" for an event that is over
+	Keyed          bool   // it signals encryption
 	Breaks         []Break
 }
 
@@ -61,6 +71,7 @@ type Entry struct {
 	Channel, Track int32
 	Slot           int64
 	DASH, Gap      bool
+	Slate          bool   // on an output that is blacked out
 	Part           bool   // Slot counts parts from the epoch
 	Absent         bool   // an MPD that spans the slot offers players nothing for it
 	Period         Period // in a live MPD
@@ -99,6 +110,8 @@ type Body struct {
 	Marker  bool   // of the URL under gap/
 	Size    int32
 	Shape   Shape
+	Media   uint64 // a hash of its samples, once decrypted
+	Sealed  bool   // decrypting changed its samples
 }
 
 // Shape is what a segment's boxes say.
@@ -112,7 +125,7 @@ type Filed struct {
 	Region, Channel, Track int32
 	Slot                   int64
 	Gap                    bool
-	Hash                   uint64
+	Hash, Media            uint64
 	Shape                  Shape
 	Problem                string
 }
@@ -134,7 +147,9 @@ type Load struct {
 const (
 	Kill       = "kill"
 	Pause      = "pause"
-	Starve     = "starve" // of an encoder: it is late, but keeps its connections and its frames
+	Starve     = "starve"   // of an encoder: it is late, but keeps its connections and its frames
+	Lose       = "lose"     // it is killed at From, and neither it nor its data comes back
+	BadDisk    = "bad-disk" // it runs, but its disk is full, slow or failing
 	PowerLoss  = "power-loss"
 	EmptyDisk  = "empty-disk"
 	OldDisk    = "old-disk"
@@ -142,6 +157,7 @@ const (
 	Partition  = "partition"
 	Drop       = "drop"
 	FailedDrop = "failed-drop" // it may have withheld frames, or none
+	NoPrimary  = "no-primary"  // a feed's primary head end is stopped, and comes back with other timestamps
 	Cue        = "cue"         // no fault: the source was told to signal a break that lasts From to To
 	FailedCue  = "failed-cue"  // it may have signalled one that starts between From and To
 )
@@ -174,6 +190,12 @@ type Record struct {
 	Returns      []Return
 	Loads        []Load
 	Faults       []Fault
+	Calls        []Call
+	Changes      []Change
+	Matches      []Match
+	Blackouts    []Blackout
+	Views        []View
+	Pictures     []Pictures
 }
 
 // At converts a time to the record's clock.

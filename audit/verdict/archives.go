@@ -27,7 +27,7 @@ func (j *judge) archives(published map[key]record.Body) {
 			j.report.Counts["archived segments held against a published body"]++
 		}
 		right := f.Problem == "" && f.Hash == first[k].Hash && (f.Gap || f.Shape == j.shape(k)) &&
-			(!listed || f.Gap == entry.Gap) && (!read || f.Hash == body.Hash)
+			(!listed || f.Gap == entry.Gap) && (!read || f.Hash == body.Hash || j.cluster.Channels[f.Channel].Protected && f.Media == body.Media)
 		j.require(right, WrongArchive, k, j.End, func() string {
 			return fmt.Sprintf("%s has %+v; the first archive has %x, viewers got %x, and gap is %t", j.cluster.Regions[f.Region], f, first[k].Hash, body.Hash, entry.Gap)
 		})

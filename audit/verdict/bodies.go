@@ -61,8 +61,8 @@ func (j *judge) bodies() map[key]record.Body {
 	for _, round := range copies {
 		k := key{round[0].Channel, round[0].Track, round[0].Slot, round[0].Part}
 		if body, ok := published[k]; ok && len(round) == 3 {
-			j.saved(k, body.Hash, round)
-			j.sameCopies(k, body.Hash, round)
+			j.saved(k, j.content(body), round)
+			j.sameCopies(k, j.content(body), round)
 		}
 	}
 	j.require(j.report.Tried[Unsaved] > 0, Unobserved, key{}, j.End, func() string { return "no segment was read from all three sites" })
@@ -101,7 +101,7 @@ func (j *judge) marker(k key, b record.Body) {
 
 // differ reports whether a channel's encoders make different bytes.
 func (j *judge) differ(channel int32) bool {
-	return j.cluster.Channels[channel].External || slices.ContainsFunc(j.cluster.Nodes, func(n layout.Node) bool { return n.Differ })
+	return j.cluster.Channels[channel].External || j.cluster.Channels[channel].Feed || slices.ContainsFunc(j.cluster.Nodes, func(n layout.Node) bool { return n.Differ })
 }
 
 // sameCopies checks that no site shows other bytes than were published. Where encoders differ, a site may show its own
@@ -113,9 +113,9 @@ func (j *judge) sameCopies(k key, hash uint64, round []record.Body) {
 			continue
 		}
 		if !differ || b.Sent > j.listed[k].At+repair && j.allInTouch(k.channel, b.Sent-repair, b.Got()) {
-			j.require(b.Hash == hash, WrongCopy, k, b.Got(), func() string { return fmt.Sprintf("%s with %x, not %x", j.answer(b.Exchange), b.Hash, hash) })
+			j.require(j.content(b) == hash, WrongCopy, k, b.Got(), func() string { return fmt.Sprintf("%s with %x, not %x", j.answer(b.Exchange), j.content(b), hash) })
 		}
-		if b.Fresh && b.Hash == hash && b.Size > streamed && j.dropped(k, j.site(b.Node), -dropMargin, record.Drop) {
+		if b.Fresh && j.content(b) == hash && b.Size > streamed && j.dropped(k, j.site(b.Node), -dropMargin, record.Drop) {
 			name := "streamed segments shown by a site that missed frames"
 			if start, end := j.span(k); !j.allInTouch(k.channel, start, end) {
 				name += ", with a site out"
@@ -198,7 +198,7 @@ func (j *judge) saved(k key, hash uint64, round []record.Body) {
 	for _, b := range round {
 		at = max(at, b.Got())
 		switch {
-		case b.Status == http.StatusOK && b.Hash == hash:
+		case b.Status == http.StatusOK && j.content(b) == hash:
 			shown++
 		case b.Status != http.StatusOK && b.Status != http.StatusNotFound,
 			b.Fresh && j.harmed(k.channel, j.site(b.Node), start, b.Got()),

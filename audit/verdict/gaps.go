@@ -93,6 +93,9 @@ func (j *judge) dropped(k key, site int, margin time.Duration, kinds ...string) 
 func (j *judge) kept(k key, site int, until record.Millis) bool {
 	start, end := j.span(k)
 	from, to := start-j.segment(k.channel), end+delivery
+	if j.cluster.Channels[k.channel].Feed {
+		from -= j.segment(k.channel) // it also waits for its store's answer and the feed's next keyframe
+	}
 	encoders := j.cluster.At(j.cluster.Sites[site], layout.Encoder)
 	return !j.dropped(k, site, dropMargin, record.Drop, record.FailedDrop) &&
 		j.linked(j.cluster.At("", layout.Source), encoders, from, to) &&

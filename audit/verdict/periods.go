@@ -62,6 +62,8 @@ func (j *judge) neededPeriods(channel int32, starts map[int64]record.Millis) {
 			cause = "at a gap"
 		case j.newInit(channel, slot):
 			cause = "at a change of init segment"
+		case j.blackoutEdge(channel, slot):
+			cause = "at a blackout's edge"
 		case ch.Parts > 0 && j.differ(channel): // a change of init segment between two parts is in no playlist
 			cause = "for a reason that cannot be seen"
 		case all.touch(start-around, end+around):
@@ -76,6 +78,10 @@ func (j *judge) neededPeriods(channel int32, starts map[int64]record.Millis) {
 			j.report.Counts["live Periods started "+cause]++
 		}
 	}
+}
+
+func (j *judge) blackoutEdge(channel int32, slot int64) bool {
+	return slices.ContainsFunc(j.Blackouts, func(b record.Blackout) bool { return b.Channel == channel && (slot == b.First || slot == b.Last+1) })
 }
 
 func (j *judge) newInit(channel int32, slot int64) bool {

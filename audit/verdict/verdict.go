@@ -10,7 +10,7 @@ import (
 	"lockstep/audit/record"
 )
 
-// Check names a way of breaking a promise. The audit's README defines each.
+// Check names a way of breaking a promise. Promises says which.
 type Check string
 
 // The checks.
@@ -48,6 +48,29 @@ const (
 	CueChanged     Check = "cue-changed"
 	CueLost        Check = "cue-lost"
 	CueInvented    Check = "cue-invented"
+
+	Clear            Check = "clear"
+	ChangeLost       Check = "change-lost"
+	ChangeTwice      Check = "change-twice"
+	ChangeInvented   Check = "change-invented"
+	ChangeReordered  Check = "change-reordered"
+	StaleRead        Check = "stale-read"
+	WrongCondition   Check = "wrong-condition"
+	WrongRepeat      Check = "wrong-repeat"
+	WrongHistory     Check = "wrong-history"
+	RoleIgnored      Check = "role-ignored"
+	APIRefused       Check = "api-refused"
+	WrongEnd         Check = "wrong-end"
+	WrongPicture     Check = "wrong-picture"
+	Seam             Check = "seam"
+	NeedlessBackup   Check = "needless-backup"
+	WrongOutput      Check = "wrong-output"
+	OutputBackwards  Check = "output-backwards"
+	OutputLate       Check = "output-late"
+	TooEarly         Check = "too-early"
+	IntruderServed   Check = "intruder-served"
+	BlackoutLeak     Check = "blackout-leak"
+	BlackoutInvented Check = "blackout-invented"
 )
 
 // key names a slot of a track.
@@ -128,6 +151,11 @@ func Judge(r *record.Record) (*Report, error) {
 	j.gaps()
 	j.archives(j.bodies())
 	j.caching()
+	j.protection()
+	j.control()
+	j.matches()
+	j.pictures()
+	j.outputs()
 	return j.report, nil
 }
 

@@ -2,6 +2,7 @@ package verdict
 
 import (
 	"fmt"
+	"math"
 	"net/http"
 	"slices"
 
@@ -15,6 +16,8 @@ const (
 	longestStart = 10_000
 	// admission is how long a store that forgot may take to be admitted, once it and both peers are in touch.
 	admission = 2000
+	// mending is how long after a store or an encoder is lost others of its site must have taken over.
+	mending = 15_000
 )
 
 type span struct{ from, to record.Millis }
@@ -108,7 +111,16 @@ func (w *world) add(f record.Fault) error {
 		for _, name := range f.Channels {
 			w.drops[name] = append(w.drops[name], f)
 		}
-	case record.Cue, record.FailedCue: // they excuse nothing
+	case record.Cue, record.FailedCue, record.NoPrimary: // they excuse nothing
+	case record.Lose:
+		for _, node := range nodes {
+			away := span{during.from, during.from + mending}
+			if w.cluster.Nodes[node].Role == layout.Packager {
+				away.to = math.MaxInt32
+			}
+			w.down[node] = append(w.down[node], away)
+			w.forgot[node] = append(w.forgot[node], away)
+		}
 	case record.Partition:
 		p := partition{during, map[int]int{}}
 		for side, names := range f.Sides {
@@ -128,10 +140,10 @@ func (w *world) add(f record.Fault) error {
 		for _, node := range nodes {
 			w.starved[node] = append(w.starved[node], during)
 		}
-	case record.Kill, record.Pause, record.PowerLoss, record.EmptyDisk, record.OldDisk:
+	case record.Kill, record.Pause, record.BadDisk, record.PowerLoss, record.EmptyDisk, record.OldDisk:
 		for _, node := range nodes {
 			away := during
-			if f.Kind != record.Pause {
+			if f.Kind != record.Pause && f.Kind != record.BadDisk {
 				away.to = w.answered(node, during.to)
 			}
 			w.down[node] = append(w.down[node], away)

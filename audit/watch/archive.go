@@ -75,7 +75,7 @@ func parseObject(data []byte, blank record.Filed) (filed []record.Filed, err err
 		f := blank
 		if f.Gap = length == 0; !f.Gap {
 			body := segments[:length]
-			segments, f.Hash = segments[length:], xxh3.Hash(body)
+			segments, f.Hash, f.Media = segments[length:], xxh3.Hash(body), hashSamples(body)
 			if f.Shape, err = parseSegment(body); err != nil {
 				f.Problem = err.Error()
 			} else if xxh3.Hash128(body).Bytes() != [16]byte(row[12:28]) {

@@ -11,7 +11,6 @@ import (
 
 	"github.com/zeebo/xxh3"
 
-	"lockstep/audit/layout"
 	"lockstep/audit/record"
 )
 
@@ -34,7 +33,7 @@ func (w *watcher) consider(ctx context.Context, s record.Sighting, m record.Mani
 		share *= 5
 	}
 	fragile := w.touched(s)
-	if rand.Float64() >= share && !fragile && int(s.Channel) >= w.Whole {
+	if rand.Float64() >= share && !fragile && int(s.Channel) >= w.Whole && !w.cluster.Channels[s.Channel].Feed {
 		return
 	}
 	chosen := sample{s, slices.Index(w.cluster.Regions, w.cluster.Nodes[m.Node].Place)}
@@ -47,6 +46,7 @@ func (w *watcher) consider(ctx context.Context, s record.Sighting, m record.Mani
 		}
 		if !s.Part && !s.Gap {
 			w.joinParts(ctx, chosen)
+			w.lookAt(ctx, chosen)
 		}
 		if !s.Part && (s.Gap || rand.N(10) == 0) {
 			w.readMarker(ctx, chosen)
@@ -111,6 +111,7 @@ func (w *watcher) joinParts(ctx context.Context, s sample) {
 	if joined != nil {
 		b.Hash = xxh3.Hash(joined)
 		describe(&b, joined)
+		w.unseal(ctx, &b, s.Init, joined)
 		w.keepBody(ctx, b)
 	}
 }
@@ -186,7 +187,8 @@ func (w *watcher) read(ctx context.Context, s sample, fresh bool, tries int, reg
 	sites.Wait()
 	for _, region := range regions {
 		for try := 1; ; try++ {
-			b := w.readBody(ctx, blank, w.packager(s.region+region, s.Channel), "/live"+name)
+			b, body := w.readBody(ctx, blank, w.packager(s.region+region, s.Channel), "/live"+name)
+			w.unseal(ctx, &b, s.Init, body)
 			b.Retried = b.Status == http.StatusServiceUnavailable && try < tries
 			w.keepBody(ctx, b)
 			if !b.Retried || !sleep(ctx, time.Second) {
@@ -201,8 +203,8 @@ func (w *watcher) readCopy(ctx context.Context, blank record.Body, site int, pat
 	brief, cancel := context.WithTimeout(ctx, 2*time.Second)
 	defer cancel()
 	var best record.Body
-	for i, store := range w.cluster.At(w.cluster.Sites[site], layout.Store) {
-		b := w.readBody(brief, blank, int32(store), path)
+	for i, store := range w.storesAt(w.cluster.Sites[site]) {
+		b, _ := w.readBody(brief, blank, int32(store), path)
 		if i == 0 || b.Status != http.StatusNotFound {
 			best = b
 		}
@@ -213,16 +215,18 @@ func (w *watcher) readCopy(ctx context.Context, blank record.Body, site int, pat
 	w.keepBody(ctx, best)
 }
 
-func (w *watcher) readBody(ctx context.Context, b record.Body, node int32, path string) record.Body {
+func (w *watcher) readBody(ctx context.Context, b record.Body, node int32, path string) (record.Body, []byte) {
 	b.Node = node
-	describe(&b, w.get(ctx, w.others, &b.Exchange, path))
-	return b
+	body := w.get(ctx, w.others, &b.Exchange, path)
+	describe(&b, body)
+	return b, body
 }
 
 // describe fills in what a body's boxes say.
 func describe(b *record.Body, body []byte) {
 	b.Size = int32(len(body))
 	if b.Status == http.StatusOK && b.Slot != record.Init {
+		b.Media = hashSamples(body)
 		var err error
 		if b.Shape, err = parseSegment(body); err != nil {
 			b.Problem = err.Error()

@@ -24,12 +24,12 @@ import (
 const (
 	patience     = 12 * time.Second // longer than any wait that the manual allows a packager
 	largestBody  = 64 << 20
-	longestCause = 120
+	longestCause = 200
 )
 
-// operator loads the operator's credential.
-func operator(dir string) (*tls.Config, error) {
-	file := filepath.Join(dir, "operator.pem")
+// credentialOf loads a user's credential.
+func credentialOf(dir, user string) (*tls.Config, error) {
+	file := filepath.Join(dir, user+".pem")
 	own, err := tls.LoadX509KeyPair(file, file)
 	if err != nil {
 		return nil, err
@@ -65,44 +65,66 @@ func (w *watcher) now() record.Millis { return w.head.At(time.Now()) }
 
 // get asks e.Node for a path, and fills in the rest of e. It returns the body of a 200.
 func (w *watcher) get(ctx context.Context, client *http.Client, e *record.Exchange, path string) []byte {
+	body := w.send(ctx, client, e, request{method: http.MethodGet, path: path}).body
+	if e.Status != http.StatusOK {
+		return nil
+	}
+	return body
+}
+
+type request struct {
+	method, path, body string
+	header             map[string]string
+}
+
+type reply struct {
+	status int
+	header http.Header
+	body   []byte
+}
+
+// send is get for any request.
+func (w *watcher) send(ctx context.Context, client *http.Client, e *record.Exchange, r request) reply {
 	node := w.cluster.Nodes[e.Node]
-	url := "http://" + node.Viewers + path
+	origin := "http://" + node.Viewers
 	if node.Role == layout.Store {
-		url = "https://" + node.Address + path
+		origin = "https://" + node.Address
 	}
 	e.Sent = w.now()
-	status, body, err := fetch(ctx, client, url, &e.MaxAge)
-	e.Took, e.Status = w.now()+1-e.Sent, int32(status)
+	got, err := fetch(ctx, client, origin, r)
+	e.Took, e.Status, e.MaxAge = w.now()+1-e.Sent, int32(got.status), maxAge(got.header.Get("Cache-Control"))
 	switch {
 	case err != nil:
 		e.Problem = err.Error()[strings.LastIndex(err.Error(), ":")+1:]
-	case status == http.StatusOK:
-		e.Hash = xxh3.Hash(body)
-		return body
-	case status != http.StatusGone && node.Role != layout.Store:
-		e.Problem = strings.Join(strings.Fields(string(body[:min(len(body), longestCause)])), " ")
+	case e.Done():
+		e.Hash = xxh3.Hash(got.body)
+	case got.status != http.StatusGone && !strings.HasPrefix(r.path, "/copies/"):
+		e.Problem = strings.Join(strings.Fields(string(got.body[:min(len(got.body), longestCause)])), " ")
 	}
-	return nil
+	return got
 }
 
-func fetch(ctx context.Context, client *http.Client, url string, age *int32) (int, []byte, error) {
+func fetch(ctx context.Context, client *http.Client, origin string, r request) (reply, error) {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
+	out, err := http.NewRequestWithContext(ctx, r.method, origin+r.path, strings.NewReader(r.body))
 	if err != nil {
-		return 0, nil, err
+		return reply{}, err
 	}
-	response, err := client.Do(request)
+	out.GetBody = nil // or net/http would repeat a change that has an Idempotency-Key, unrecorded
+	for name, value := range r.header {
+		out.Header.Set(name, value)
+	}
+	response, err := client.Do(out)
 	if err != nil {
-		return 0, nil, err
+		return reply{}, err
 	}
 	defer response.Body.Close()
-	*age = maxAge(response.Header.Get("Cache-Control"))
 	body, err := io.ReadAll(io.LimitReader(response.Body, largestBody))
 	if err != nil {
-		return 0, nil, fmt.Errorf("reading the body: %w", err)
+		return reply{}, fmt.Errorf("reading the body: %w", err)
 	}
-	return response.StatusCode, body, nil
+	return reply{response.StatusCode, response.Header, body}, nil
 }
 
 // maxAge reads Cache-Control. Where that sets no limit, a cache may choose any.

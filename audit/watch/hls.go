@@ -32,6 +32,10 @@ func parseHLS(body []byte, track int32, parts int64) (listing, error) {
 	next := record.Entry{Track: track}
 	for line := range strings.Lines(text) {
 		line = strings.TrimSpace(line)
+		slate := strings.Contains(line, "slate/") && !strings.HasPrefix(line, "#EXT-X-MAP")
+		if slate {
+			line = strings.Replace(line, "slate/", "", 1)
+		}
 		tag, value, _ := strings.Cut(line, ":")
 		var err error
 		switch {
@@ -44,7 +48,7 @@ func parseHLS(body []byte, track int32, parts int64) (listing, error) {
 		case tag == "#EXT-X-MAP":
 			init = strings.Trim(strings.TrimPrefix(value, "URI="), `"`)
 		case tag == "#EXT-X-PART":
-			part := record.Entry{Track: track, Part: true, Slot: (l.first+segments)*parts + l.open, Gap: strings.Contains(value, "GAP=YES")}
+			part := record.Entry{Track: track, Part: true, Slate: slate, Slot: (l.first+segments)*parts + l.open, Gap: strings.Contains(value, "GAP=YES")}
 			var seconds float64
 			_, err = fmt.Sscanf(value, `DURATION=%f,URI="part/%d.m4s"`, &seconds, &part.Name)
 			part.Length = int64(math.Round(seconds * 1e6))
@@ -73,7 +77,7 @@ func parseHLS(body []byte, track int32, parts int64) (listing, error) {
 			next.Length = int64(math.Round(seconds * 1e6))
 		case line != "" && line[0] != '#':
 			next.Name, err = strconv.ParseInt(strings.TrimSuffix(line, ".m4s"), 10, 64)
-			next.Slot = l.first + segments
+			next.Slot, next.Slate = l.first+segments, slate
 			segments, l.open = segments+1, 0
 			if !next.Gap {
 				next.Init = init
@@ -85,7 +89,9 @@ func parseHLS(body []byte, track int32, parts int64) (listing, error) {
 			return listing{}, fmt.Errorf("line %q: %w", line, err)
 		}
 	}
-	if ended != (l.kind == "VOD") {
+	if ended && l.kind == "EVENT" {
+		l.kind = "ENDED"
+	} else if ended != (l.kind == "VOD") {
 		return listing{}, fmt.Errorf("type %q, but EXT-X-ENDLIST is %t", l.kind, ended)
 	}
 	l.last = l.first + segments - 1

@@ -1,6 +1,7 @@
 package watch
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"fmt"
@@ -219,6 +220,7 @@ func (w *watcher) ask(ctx context.Context, client *http.Client, m *record.Manife
 		return
 	}
 	m.First, m.Last, m.Open, m.Type, m.Breaks = l.first, l.last, l.open, l.kind, l.breaks
+	m.Keyed = bytes.Contains(body, []byte("#EXT-X-KEY:METHOD=SAMPLE-AES")) || bytes.Contains(body, []byte("<ContentProtection"))
 	w.notice(ctx, *m, l.entries)
 }
 

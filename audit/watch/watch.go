@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -35,13 +36,14 @@ const lastPhase = 30 * time.Second
 
 // Options say what to watch.
 type Options struct {
-	Config   string // the cluster file
-	Out      string // the record's file
-	Archives string // the folder of the regions' archives, if this machine has them
-	Seed     uint64
-	Bodies   float64 // the share of segments to read
-	Whole    int     // how many of the first channels have every segment read
-	Viewers  int     // viewers that change region on every request
+	Config    string // the cluster file
+	Out       string // the record's file
+	Archives  string // the folder of the regions' archives, if this machine has them
+	Seed      uint64
+	Bodies    float64 // the share of segments to read
+	Whole     int     // how many of the first channels have every segment read
+	Viewers   int     // viewers that change region on every request
+	Operators bool    // change the plan throughout, as record.Users, whose credentials must exist
 }
 
 // Activity is the part of a run during which the cluster is watched. It notes the faults that it makes.
@@ -59,11 +61,13 @@ type watcher struct {
 	hops, reads       errgroup.Group
 	rounds            atomic.Int32
 	fragile           chan sample // segments that some site had to do without
+	inits             sync.Map    // init segments and keys, by path
 
 	mu         sync.Mutex
 	sampled    []sample
 	drops      map[string][]record.Fault // by channel
 	quietUntil time.Time
+	lost       map[string]bool // the nodes that are gone for good
 }
 
 // Run records while the activity lasts, and then reads the whole of the run again as recordings and segments.
@@ -87,6 +91,13 @@ func Run(ctx context.Context, o Options, activity Activity) error {
 			w.tasks.Go(func() { w.probe(live, int32(i)) })
 		}
 	}
+	if err := w.startOutputs(live); err != nil {
+		return errors.Join(err, w.out.Close())
+	}
+	desk, err := w.startOperators(live)
+	if err != nil {
+		return errors.Join(err, w.out.Close())
+	}
 	var writeErr error
 	w.tasks.Go(func() {
 		for writeErr == nil && sleep(live, 10*time.Second) {
@@ -102,6 +113,7 @@ func Run(ctx context.Context, o Options, activity Activity) error {
 		w.atEnd(ctx, w.recordings(ctx))
 		err = w.reads.Wait()
 		w.atEnd(ctx, w.rereads(ctx))
+		w.atEnd(ctx, desk.lastLook(ctx))
 	}
 	if err == nil && o.Archives != "" {
 		err = w.readArchives()
@@ -116,6 +128,9 @@ func (w *watcher) note(f record.Fault) {
 	defer w.mu.Unlock()
 	for _, name := range f.Channels {
 		w.drops[name] = append(w.drops[name], f)
+	}
+	if f.Kind == record.Lose {
+		w.lost[f.Nodes[0]] = true
 	}
 	if f.Quiet > 0 {
 		w.quietUntil = f.To.Add(f.Quiet)
@@ -144,11 +159,10 @@ func newWatcher(o Options) (*watcher, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", o.Config, err)
 	}
-	certs := cluster.Credentials
-	if !filepath.IsAbs(certs) {
-		certs = filepath.Join(filepath.Dir(o.Config), certs)
+	if !filepath.IsAbs(cluster.Credentials) {
+		cluster.Credentials = filepath.Join(filepath.Dir(o.Config), cluster.Credentials)
 	}
-	credential, err := operator(certs)
+	credential, err := credentialOf(cluster.Credentials, "operator")
 	if err != nil {
 		return nil, err
 	}
@@ -159,6 +173,7 @@ func newWatcher(o Options) (*watcher, error) {
 		followers: newClient(nil, mostFollowers, false),
 		others:    newClient(credential, idlePerNode, true),
 		drops:     map[string][]record.Fault{},
+		lost:      map[string]bool{},
 		fragile:   make(chan sample, mostFragile),
 		channels:  make([]channelState, len(cluster.Channels)),
 	}
@@ -182,3 +197,15 @@ func (w *watcher) anyPackager() int32 {
 	nodes := w.packagers[rand.N(len(w.packagers))]
 	return int32(nodes[rand.N(len(nodes))])
 }
+
+// storesAt lists the stores of some sites, but for those that are gone for good.
+func (w *watcher) storesAt(sites ...string) (stores []int) {
+	for _, site := range sites {
+		stores = append(stores, w.cluster.At(site, layout.Store)...)
+	}
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return slices.DeleteFunc(stores, func(node int) bool { return w.lost[w.cluster.Nodes[node].Name] })
+}
+
+func anyOf[T any](items []T) T { return items[rand.N(len(items))] }
