@@ -84,7 +84,7 @@ func (f *feed) start(h *headEnd) error {
 	bars := fmt.Sprintf("color=s=%dx2:r=25,format=gray,geq=lum='255*mod(floor((N+%d)/pow(2,X)),2)',scale=320:180:flags=neighbor,setsar=1,format=yuv420p,realtime",
 		record.Bars, f.starts<<record.FrameBits)
 	h.ffmpeg = exec.Command("ffmpeg", "-v", "error", "-nostdin", "-filter_complex_threads", "1", "-filter_complex",
-		bars+",split[v0][dark];[dark]drawbox=c=black:t=fill[v1];sine=r=48000[a0];sine=r=48000[a1]")
+		bars+",split[v0][dark];[dark]drawbox=c=black:t=fill[v1];sine=r=48000:samples_per_frame=1152,asplit[a0][a1]")
 	h.ffmpeg.Stderr = os.Stderr
 	for _, s := range []signal{programme, black} {
 		h.ffmpeg.Args = append(h.ffmpeg.Args, strings.Fields(fmt.Sprintf(
