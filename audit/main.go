@@ -4,6 +4,7 @@ package main
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"os"
@@ -154,6 +155,18 @@ func (c *verdictCommand) Run() error {
 	return total.Print(os.Stdout)
 }
 
+type dumpCommand struct {
+	Record string `arg:"" type:"existingfile"`
+}
+
+func (c *dumpCommand) Run() error {
+	r, err := record.Read(c.Record)
+	if err != nil {
+		return err
+	}
+	return json.NewEncoder(os.Stdout).Encode(r)
+}
+
 func main() {
 	havoc.ServeRelays()
 	var commands struct {
@@ -161,6 +174,7 @@ func main() {
 		Record  recordCommand  `cmd:"" help:"Record a running cluster."`
 		Judge   judgeCommand   `cmd:"" help:"Judge a record."`
 		Verdict verdictCommand `cmd:"" help:"Give each promise's verdict on several records, and put lies into them to see that each check can fail."`
+		Dump    dumpCommand    `cmd:"" help:"Print a record as JSON."`
 	}
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()

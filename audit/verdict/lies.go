@@ -107,9 +107,12 @@ var lies = map[Check]lie{
 	Unarchived:   func(r *record.Record) { r.Filed = r.Filed[:len(r.Filed)/4] },
 	Unobserved:   func(r *record.Record) { r.Bodies = nil },
 
-	ChangeLost:      func(r *record.Record) { everyThird(&r.Changes, func(c *record.Change) { c.Value = 0 }) },
-	WrongHistory:    func(r *record.Record) { everyThird(&r.Changes, func(c *record.Change) { c.Who = record.Reader }) },
-	ChangeTwice:     func(r *record.Record) { r.Changes = slices.Repeat(r.Changes, 2) },
+	ChangeLost:   func(r *record.Record) { everyThird(&r.Changes, func(c *record.Change) { c.Value = 0 }) },
+	WrongHistory: func(r *record.Record) { everyThird(&r.Changes, func(c *record.Change) { c.Who = record.Reader }) },
+	ChangeTwice:  func(r *record.Record) { r.Changes = slices.Repeat(r.Changes, 2) },
+	WrongEnd: func(r *record.Record) {
+		everyThird(&r.Matches, func(m *record.Match) { everyThird(&m.Recordings, func(r *record.Manifest) { r.Last-- }) })
+	},
 	ChangeInvented:  answering(http.StatusOK, http.StatusPreconditionFailed),
 	RoleIgnored:     answering(http.StatusForbidden, http.StatusOK),
 	APIRefused:      answering(http.StatusOK, http.StatusServiceUnavailable),

@@ -147,7 +147,7 @@ func (w *watcher) rereadAsItAges(ctx context.Context) {
 	for reader := range 8 {
 		readers.Go(func() { w.rereadFragile(ctx) })
 		readers.Go(func() {
-			for sleep(ctx, rand.N(500*time.Millisecond)) {
+			for sleep(ctx, rand.N(2*time.Second)) {
 				if s, ok := w.pick(500 << reader); ok && w.quiet() <= 0 {
 					w.read(ctx, s, false, 1, 2)
 				}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"log/slog"
 	"math/rand/v2"
 	"net/http"
 	"time"
@@ -21,6 +22,7 @@ func (d *desk) bookMatches(ctx context.Context) {
 		got, _ := d.settle(ctx, user, d.change(http.MethodPut, path, map[string]any{"ladder": like.Ladder, "end": time.Now().Add(length).Truncate(like.Segment())}))
 		var keys struct{ Start, End time.Time }
 		if got.status/100 != 2 || json.Unmarshal(got.body, &keys) != nil {
+			slog.Info("a match was not booked", "status", got.status, "answer", string(got.body))
 			continue
 		}
 		m.Start, m.End = keys.Start, keys.End
