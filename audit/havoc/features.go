@@ -4,6 +4,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"go.yaml.in/yaml/v3"
 
@@ -18,6 +19,7 @@ type Features struct {
 	Feed         bool `help:"Add a channel from two MPEG-TS head ends. It needs ffmpeg."`
 	Disks        bool `help:"Put each node's data on an ext4 image of its own. It needs root, and its episodes strace."`
 	RelayUploads bool `help:"Put relays between encoders and their stores too."`
+	ShortLadders bool `help:"Keep only each ladder's first track and its last two, which halves the load."`
 }
 
 type object = map[string]any
@@ -40,6 +42,13 @@ func (c *Cluster) addFeatures() error {
 	var file object
 	if err := yaml.Unmarshal(text, &file); err != nil {
 		return err
+	}
+	ladders := file["ladders"].(object)
+	for name := range ladders {
+		tracks := objects(ladders, name)
+		if c.ShortLadders {
+			ladders[name] = slices.Delete(tracks, 1, len(tracks)-2)
+		}
 	}
 	if c.Feed {
 		err = errors.Join(err, c.addFeed(file))

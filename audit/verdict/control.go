@@ -159,6 +159,8 @@ func (h history) order() {
 			check, sent := ChangeReordered, s.call.Tries[0].Sent
 			if s.call.Kind == record.Get {
 				check, sent = StaleRead, s.call.Last().Sent
+			} else if s.revision < 0 {
+				continue // it has been reported as lost
 			}
 			var known int64
 			for _, earlier := range all {

@@ -92,7 +92,7 @@ func TestChecksOfOperatorsOutputsFeedsAndKeys(t *testing.T) {
 		{"a repeat is made again", ChangeTwice, func(s story) { s.commit(1, 30000) }},
 		{"a repeat is refused", WrongRepeat, func(s story) { s.Calls[0].Repeats = []record.Exchange{{Status: 409}} }},
 		{"a dry run is made", ChangeInvented, func(s story) { s.call(record.DryRun, 3, 22000, 200); s.commit(3, 22050) }},
-		{"a refused change is made", ChangeInvented, func(s story) { s.swap(1, 412); s.commit(3, 22050) }},
+		{"a refused change is made", ChangeInvented, func(s story) { s.swap(2, 409); s.commit(3, 22050) }},
 		{"a fresh ETag is taken", none, func(s story) { s.swap(2, 200); s.commit(3, 22050) }},
 		{"a stale ETag is refused", none, func(s story) { s.swap(1, 412) }},
 		{"a stale ETag is taken", WrongCondition, func(s story) { s.swap(1, 200); s.commit(3, 22050) }},
@@ -110,12 +110,12 @@ func TestChecksOfOperatorsOutputsFeedsAndKeys(t *testing.T) {
 		}},
 		{"a lost store is not replaced", Late, func(s story) {
 			s.fault(record.Lose, 1, 1, "a-store")
-			s.fault(record.Kill, 17000, 29000, "b")
+			s.fault(record.Kill, 18000, 29000, "b")
 			s.stall(31000)
 		}},
 		{"there was no time to replace it", none, func(s story) {
 			s.fault(record.Lose, 14000, 14000, "a-store")
-			s.fault(record.Kill, 17000, 29000, "b")
+			s.fault(record.Kill, 18000, 29000, "b")
 			s.stall(31000)
 		}},
 		{"protected", none, story.protect},

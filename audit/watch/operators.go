@@ -48,7 +48,7 @@ func (w *watcher) startOperators(ctx context.Context) (*desk, error) {
 	}
 	for _, user := range slices.Repeat(record.Users, 2) {
 		w.tasks.Go(func() {
-			for sleep(ctx, rand.N(600*time.Millisecond)) {
+			for sleep(ctx, rand.N(time.Second)) {
 				d.act(ctx, user)
 			}
 		})

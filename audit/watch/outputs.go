@@ -12,7 +12,7 @@ import (
 	"lockstep/audit/record"
 )
 
-const viewersOfAnOutput = 6
+const viewersOfAnOutput = 3
 
 // startOutputs gives each output some viewers, who change channel, track and region on every request.
 func (w *watcher) startOutputs(ctx context.Context) error {

@@ -198,7 +198,7 @@ func object() []byte {
 }
 
 func TestArchiveObject(t *testing.T) {
-	whole := record.Filed{Slot: 7, Hash: xxh3.Hash(fragment(0, 0)), Shape: record.Shape{Start: 1 << 32, Samples: 2, Shortest: 1000, Longest: 1000}}
+	whole := record.Filed{Slot: 7, Hash: xxh3.Hash(fragment(0, 0)), Media: hashSamples(fragment(0, 0)), Shape: record.Shape{Start: 1 << 32, Samples: 2, Shortest: 1000, Longest: 1000}}
 	want := []record.Filed{whole, {Slot: 8, Gap: true}, {Slot: 9, Gap: true}}
 	if got, err := parseObject(object(), record.Filed{}); err != nil || !slices.Equal(got, want) {
 		t.Errorf("got %+v, %v", got, err)
