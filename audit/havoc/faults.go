@@ -187,12 +187,13 @@ func (s *stage) hold(delay, length time.Duration, oneWay bool, these, those []st
 	})
 }
 
-// throttle limits the link between two sites to a multiple of the channels' bitrate, for a time. It is not noted, since it
-// excuses nothing.
+// throttle limits the link between two sites to a multiple of the channels' bitrate, for a time.
 func (s *stage) throttle(length time.Duration, times float64, a, b string) {
 	s.group.Go(func() error {
+		from := time.Now()
 		err := s.relays.limit(Limit{[2]string{a, b}, times * s.byteRate})
 		wait(s.ctx, length)
+		s.Note(record.Fault{Kind: record.SlowLink, Nodes: []string{a, b}, From: from, To: time.Now()})
 		return errors.Join(err, s.relays.limit(Limit{}))
 	})
 }

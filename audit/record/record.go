@@ -155,6 +155,7 @@ const (
 	OldDisk    = "old-disk"
 	Corrupt    = "corrupt"
 	Partition  = "partition"
+	SlowLink   = "slow-link" // it excuses only a control member, whose leader may be at the other end
 	Drop       = "drop"
 	FailedDrop = "failed-drop" // it may have withheld frames, or none
 	NoPrimary  = "no-primary"  // a feed's primary head end is stopped, and comes back with other timestamps

@@ -195,16 +195,40 @@ func (j *judge) served(c record.Call) {
 	}
 }
 
-// quorum reports whether all stores of a site were in touch with all of another's, all through [from, to]. A member
-// that has lost its disk or its machine is not back until a time after all three sites have been in touch.
+// quorum reports whether a site's member must have reached a leader all through [from, to]: it was in touch with both other
+// sites, or with one while the third was in touch with neither. The leader may be at the far end of any link that is cut or slow.
 func (j *judge) quorum(site int, from, to record.Millis) bool {
-	stores := func(site int) []int { return j.cluster.At(j.cluster.Sites[site%3], layout.Store) }
-	mine, a, b := stores(site), stores(site+1), stores(site+2)
-	const replacement = 75_000
-	sound := func(others []int) bool {
-		return j.linked(mine, others, from, to) && !touchAny(j.forgot, slices.Concat(mine, others), from-replacement, to)
+	const replacement = 75_000 // of a member that has lost its disk or its machine
+	mine, a, b := j.storesAt(site), j.storesAt(site+1), j.storesAt(site+2)
+	pair := func(partner, third []int) bool {
+		for t := from; t <= to; t += tick {
+			if j.cutOff(mine, third, t, t) && !j.cutOff(partner, third, t, t) {
+				return false
+			}
+		}
+		return j.linked(mine, partner, from, to) && !touchAny(j.forgot, slices.Concat(mine, partner), from-replacement, to)
 	}
-	return sound(a) || sound(b) || j.linked(mine, a, from, to) && j.linked(mine, b, from, to) && j.linked(a, b, from, to)
+	all := j.linked(mine, a, from, to) && j.linked(mine, b, from, to) && j.linked(a, b, from, to)
+	return !touchAny(j.slowed, mine, from, to) && (all || pair(a, b) || pair(b, a))
+}
+
+func (j *judge) storesAt(site int) []int { return j.cluster.At(j.cluster.Sites[site%3], layout.Store) }
+
+// needsRecovery reports whether two sites have lost a disk since it was too late to mend a match, which was not yet archived.
+func (j *judge) needsRecovery(m record.Match) bool {
+	until := j.last
+	for _, c := range j.Changes {
+		if c.Name == m.Name && c.Action == "archive" {
+			until = c.At
+		}
+	}
+	sites := 0
+	for site := range j.cluster.Sites {
+		if touchAny(j.forgot, j.storesAt(site), j.At(m.End)-mending, until) {
+			sites++
+		}
+	}
+	return sites >= 2
 }
 
 // matches checks that a channel was recorded in every region from its start to the last end that was confirmed.
@@ -213,6 +237,10 @@ func (j *judge) matches() {
 	for _, m := range j.Matches {
 		for _, r := range m.Recordings {
 			if r.Unknown() && !j.inService(r.Exchange) {
+				continue
+			}
+			if r.Unknown() && j.needsRecovery(m) {
+				j.report.Counts["matches' recordings refused after two sites lost a disk"]++
 				continue
 			}
 			whole := r.First == grid.SlotAt(m.Start.Add(-1))+1 && !m.Planned.Before(m.End)

@@ -50,6 +50,7 @@ type world struct {
 	forgot     []spans // by node: back with an empty or old disk
 	corrupted  []spans
 	starved    []spans // by node: an encoder that is late, but loses nothing
+	slowed     []spans // by node: its site has a slow link
 	partitions []partition
 	drops      map[string][]record.Fault // by channel
 	stores     [][3][]int                // by channel and site: those that showed a copy, or else all
@@ -59,7 +60,7 @@ func newWorld(r *record.Record, c *layout.Cluster) (*world, error) {
 	w := &world{
 		Record: r, cluster: c, drops: map[string][]record.Fault{}, stores: make([][3][]int, len(c.Channels)),
 		down: make([]spans, len(c.Nodes)), forgot: make([]spans, len(c.Nodes)), corrupted: make([]spans, len(c.Nodes)),
-		starved: make([]spans, len(c.Nodes)),
+		starved: make([]spans, len(c.Nodes)), slowed: make([]spans, len(c.Nodes)),
 	}
 	for _, f := range r.Faults {
 		if err := w.add(f); err != nil {
@@ -136,6 +137,10 @@ func (w *world) add(f record.Fault) error {
 		for _, node := range nodes {
 			w.corrupted[node] = append(w.corrupted[node], during)
 		}
+	case record.SlowLink:
+		for _, node := range nodes {
+			w.slowed[node] = append(w.slowed[node], during)
+		}
 	case record.Starve:
 		for _, node := range nodes {
 			w.starved[node] = append(w.starved[node], during)
@@ -173,9 +178,11 @@ func touchAny(byNode []spans, nodes []int, from, to record.Millis) bool {
 
 // linked reports whether two groups of nodes ran, with no partition between them, all through [from, to].
 func (w *world) linked(these, those []int, from, to record.Millis) bool {
-	if touchAny(w.down, these, from, to) || touchAny(w.down, those, from, to) {
-		return false
-	}
+	return !touchAny(w.down, these, from, to) && !touchAny(w.down, those, from, to) && !w.cutOff(these, those, from, to)
+}
+
+// cutOff reports whether a partition lay between two groups of nodes at some time in [from, to].
+func (w *world) cutOff(these, those []int, from, to record.Millis) bool {
 	for _, p := range w.partitions {
 		if p.from > to || p.to < from {
 			continue
@@ -183,12 +190,12 @@ func (w *world) linked(these, those []int, from, to record.Millis) bool {
 		for _, a := range these {
 			for _, b := range those {
 				if p.side[a] != 0 && p.side[b] != 0 && p.side[a] != p.side[b] {
-					return false
+					return true
 				}
 			}
 		}
 	}
-	return true
+	return false
 }
 
 // harmed reports whether a site's disk lost or spoilt anything of a channel in [from, to].
