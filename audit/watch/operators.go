@@ -79,7 +79,7 @@ func (d *desk) settle(ctx context.Context, user string, r request) (got reply, t
 		}
 		brief, cancel := context.WithTimeout(ctx, limit)
 		got = d.send(brief, d.clients[user], &e, r)
-		if e.Status == 0 && (limit < record.APIPatience || ctx.Err() != nil) {
+		if e.Unknown() && brief.Err() != nil && (limit < record.APIPatience || ctx.Err() != nil) {
 			e.Problem = record.HungUp
 		}
 		cancel()
