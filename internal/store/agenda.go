@@ -17,7 +17,7 @@ func (s *Store) visit(id uint64, a agenda.Age) int { return s.channels[id].visit
 func (ch *channel) visit(a agenda.Age) (steps int) {
 	now := ch.Clock.Running()
 	if ch.Clock.BacklogTime() > 0 {
-		ch.Due.Rest(a, now)
+		ch.Due.RestUntil(a, now+ch.Rest(a))
 	}
 	if a == agenda.Live {
 		if ch.Due.Stale(a) {

@@ -166,7 +166,9 @@ func (s *Store) Tick(now timeline.Instant) {
 	s.peers.DropVisitors()
 	s.watchStandings()
 	s.supply.WatchLines(&s.commits, s.clock.Running())
-	s.book.Agenda.VisitDue(s.clock.Running(), s.visit)
+	if !s.book.Agenda.Overdrawn(s.clock.Now.Mono) {
+		s.book.Agenda.VisitDue(s.clock.Running(), s.visit)
+	}
 	for _, p := range s.peers.All() {
 		s.serveUnsent(p)
 	}
@@ -185,6 +187,13 @@ func (s *Store) Tick(now timeline.Instant) {
 		} else {
 			s.beat(p, policy.PackagerHeartbeat)
 		}
+	}
+}
+
+// Ticked says that the last Tick has ended now, and so how long it took.
+func (s *Store) Ticked(now timeline.Instant) {
+	if s.clock.BacklogTime() > 0 {
+		s.book.Agenda.Spend(now.Mono-s.clock.Now.Mono, now.Mono)
 	}
 }
 

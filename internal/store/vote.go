@@ -93,7 +93,8 @@ func (t *track) step(sp *slots.Span) {
 	}
 	alone := !slices.ContainsFunc(membership.Peers[:], (*health.Peer).Live)
 	onlyNewsMoves := alone && r.HasCopy() && mine.Offered() || fetches && scene.Old && r.Queued[policy.BacklogFetch].Has(wanted.From)
-	if !onlyNewsMoves {
+	queuedAtEncoder := scene.Overdue && scene.Own == policy.Arriving && r.Records == [outcome.Sites]paxos.Record{} && s.clock.BacklogTime() > 0
+	if !onlyNewsMoves && !queuedAtEncoder {
 		scene.Due = min(scene.Due, scene.Now+policy.Recheck)
 	}
 	r.Role, r.Lending, r.LentSpare, r.Supply, r.DueAt = role, lends, spare, scene.Own, scene.Due

@@ -152,6 +152,7 @@ func (v *voter) keepTime(ctx context.Context) {
 				v.node.tellArrivals(core, now)
 				core.SetSaturated(saturated)
 				core.Tick(now)
+				core.Ticked(timeline.Now())
 				v.overworked.Store(core.Overworked(now))
 				return nil
 			})

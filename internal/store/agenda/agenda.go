@@ -41,16 +41,14 @@ const NotDue = time.Duration(math.MaxInt64)
 
 var tickSteps = [Ages]int{Live: policy.LiveSteps, Old: policy.OldSteps}
 
-// rest is the least time between two visits by a store with a backlog. A visit walks every range in play,
-// and would otherwise take the more of its time the later it is. News still gets its step at once.
-var rest = [Ages]time.Duration{Live: 2 * policy.Chores, Old: policy.Recheck}
-
 // Queue is the times at which a store's channels are due. Its zero value is empty.
 //
 // Invariant: an Entry's dueAt is in the queue, and is no later than the due time of any of its channel's
 // ranges in play, or the end of its rest. So a tick costs what is due in it, however many slots are waiting.
 type Queue struct {
-	due [Ages]minheap.Heap[appointment]
+	due    [Ages]minheap.Heap[appointment]
+	paidAt time.Duration // monotonic; when ticks will have had no more than their share; see allowance.go
+	visits int           // in the last call of VisitDue
 }
 
 type appointment struct {
@@ -79,12 +77,14 @@ func (q *Queue) NewEntry(channel uint64) Entry {
 // VisitDue visits the channels that are due, longest overdue first, until each age has had its share of the tick.
 // visit returns how many steps it took.
 func (q *Queue) VisitDue(now time.Duration, visit func(channel uint64, a Age) int) {
+	q.visits = 0
 	for a := range Ages {
 		due := &q.due[a]
 		for steps := 0; steps < tickSteps[a] && len(*due) > 0 && (*due)[0].at <= now; {
 			next := due.Pop()
 			if next.at == next.entry.DueAt[a] {
 				next.entry.DueAt[a] = NotDue
+				q.visits++
 				steps += visit(next.entry.channel, a)
 			}
 		}
@@ -117,8 +117,8 @@ func (e *Entry) Hurry(now time.Duration) {
 // Asleep reports whether no visit is planned.
 func (e *Entry) Asleep(a Age) bool { return e.DueAt[a] == NotDue }
 
-// Rest keeps the next visit away for a while.
-func (e *Entry) Rest(a Age, now time.Duration) { e.restsUntil[a] = now + rest[a] }
+// RestUntil keeps the next visit away until then.
+func (e *Entry) RestUntil(a Age, at time.Duration) { e.restsUntil[a] = at }
 
 // Stale reports whether every range in play needs a step, due or not.
 func (e *Entry) Stale(a Age) bool { return e.stale[a] }

@@ -45,9 +45,10 @@ func TestEachAgeHasItsOwnShareOfATick(t *testing.T) {
 func TestARestPutsAVisitOff(t *testing.T) {
 	var q Queue
 	e := q.NewEntry(1)
-	e.Rest(Live, 0)
+	rest := q.Rest(Live, false, 0)
+	e.RestUntil(Live, rest)
 	e.Wake(Live, 0)
-	during, after := visits(&q, rest[Live]-1, 1), visits(&q, rest[Live], 1)
+	during, after := visits(&q, rest-1, 1), visits(&q, rest, 1)
 	if len(during[Live]) != 0 || len(after[Live]) != 1 {
 		t.Errorf("visits: %v during the rest, and %v after", during, after)
 	}

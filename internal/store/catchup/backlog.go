@@ -7,6 +7,7 @@ import (
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/outcome"
 	"lockstep/internal/protocol/wire"
+	"lockstep/internal/store/agenda"
 	"lockstep/internal/store/health"
 	"lockstep/internal/store/policy"
 	"lockstep/internal/store/slots"
@@ -33,7 +34,7 @@ func (ch *Channel) SortBacklog(reply *wire.Reply) {
 	ch.sortTracks(reply)
 	*last = sorted{}
 	if reply.Done != nil && ch.takesUploads() {
-		*last = sorted{basis, pending, now + policy.Recheck - policy.StateEvery, reply.Done, reply.Later, reply.Urgent}
+		*last = sorted{basis, pending, now + max(policy.Recheck, ch.Rest(agenda.Live)) - policy.StateEvery, reply.Done, reply.Later, reply.Urgent}
 	}
 }
 
@@ -62,7 +63,13 @@ func (ch *Channel) sortTracks(reply *wire.Reply) {
 	var resume resumption
 	all, lateBelow := ch.supply.Report().Pending, ch.SlotAt(ch.Now()-ch.Segment)
 	ch.noteLateness(lateBelow - 1)
+	// The encoder is holding its segments back for this store's sake. If the site took that for a lack of input it would
+	// eject itself, as would the next sender, and each slot would be uploaded at all three.
+	heldBack := ch.Clock.BacklogTime() > 0 && ch.AllOverloaded(ch.Slot())
 	for i, pending := range all[:min(len(all), len(ch.Tracks))] {
+		if heldBack && len(pending) > 0 {
+			ch.supply.Of(ch.Tracks[i]).NotePutOff(min(pending[len(pending)-1].To-1, ch.Slot()))
+		}
 		if len(pending) == 0 || pending[0].From >= lateBelow && !ch.LeavesToSender(ch.Tracks[i]) {
 			continue
 		}

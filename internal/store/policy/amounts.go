@@ -6,6 +6,10 @@ package policy
 const (
 	// LiveSteps and OldSteps are how many steps a tick takes for each age of slot: a few milliseconds in all.
 	LiveSteps, OldSteps = 4096, 512
+	// A store with a backlog gives its timers one part in TimersShare of its time.
+	TimersShare = 8
+	// StalledRest is how many times less often they then look at a channel that has stalled.
+	StalledRest = 10
 	// MaxDropOut is the most slots in a row that a site may miss without its counting as an outage.
 	MaxDropOut = 5
 	// OldRanges is how many of a track's old ranges are in play at once. The rest cost nothing.

@@ -61,6 +61,9 @@ func (s *Scrubber) Next(liveRate int64) (batch []slots.Held) {
 	for _, h := range batch {
 		s.credit -= int64(h.Size)
 	}
+	if speed == 1 && s.book.Clock.BacklogTime() > 0 {
+		return batch // live slots need the time
+	}
 	// Scarce copies are read as fast as they are made, or most would be archived or lost before their turn.
 	s.extra = min(s.extra, 0) + max(int64(float64(liveRate)*policy.ScrubEvery.Seconds())-policy.ScrubBytes, 0)
 	batch = s.walk(&s.scarce, policy.ScarcePassEvery, speed, &s.extra, batch)

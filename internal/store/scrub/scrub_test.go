@@ -3,6 +3,7 @@ package scrub
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/store/retention"
@@ -58,5 +59,18 @@ func TestOnlyCopiesInTheFilesFromBeforeTheDamageAreSalvaged(t *testing.T) {
 	s.Salvage(old.Book)
 	if found := r.Suspects.All(); len(found) != 1 || found[0].Slot != first || len(r.Track.Ledger()) > 0 {
 		t.Errorf("it suspects %+v, and believes %d outcomes", found, len(r.Track.Ledger()))
+	}
+}
+
+func TestAStoreWithABacklogReadsOnlySuspectsUnlessItIsAlarmed(t *testing.T) {
+	r, s := newScrubber(t)
+	r.Decide(first, slotstest.Copy("scarce", 1), 0b011)
+	r.Track.Suspect(first+1, slotstest.Copy("bad", 1))
+	r.Clock.Saturated = true
+	r.Run(time.Second)
+	busy := nextSlots(s)
+	s.Alarm()
+	if alarmed := nextSlots(s); !slices.Equal(busy, []timeline.Slot{first + 1}) || !slices.Contains(alarmed, first) {
+		t.Errorf("it reads %v, and after the alarm %v", busy, alarmed)
 	}
 }

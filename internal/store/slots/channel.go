@@ -1,6 +1,7 @@
 package slots
 
 import (
+	"slices"
 	"time"
 
 	"lockstep/internal/media/timeline"
@@ -69,6 +70,15 @@ func (ch *Channel) Tell(p *health.Peer, m wire.Message) {
 func (ch *Channel) Reconsider() {
 	ch.News++
 	ch.Due.WakeAll(ch.Clock.Running())
+}
+
+// Rest returns how long a store with a backlog leaves the ranges of one age alone between two visits.
+func (ch *Channel) Rest(a agenda.Age) time.Duration {
+	hasStalled := func(t *Track) bool {
+		return len(t.open.Within(ch.LiveFrom(), ch.Slot()-ch.Cfg.Slots(outcome.PauseSlots))) > 0
+	}
+	stalled := a == agenda.Old || ch.Active() && slices.ContainsFunc(ch.Tracks, hasStalled)
+	return ch.Agenda.Rest(a, stalled, ch.Clock.Now.Mono)
 }
 
 // WakeFor has the ranges of slot n's age looked at within so much time.
