@@ -4,22 +4,29 @@ import (
 	"cmp"
 	"math"
 	"slices"
+	"sort"
 	"time"
 
 	"lockstep/internal/media/timeline"
+	"lockstep/internal/outcome"
 )
 
 // What a store has no time for waits here, and not in the store's sockets. Here it costs the store nothing, a higher
-// priority can pass it, and a reply may show that it is not needed. Two rules hold while a store says that it is overloaded:
+// priority can pass it, and a reply may show that it is not needed. Three rules hold while a store says that it is overloaded:
 //
 //   - A track has one segment unanswered, and sends the rest in order. So tracks take turns, and are equally late.
 //   - Channels below the highest priority share a few places, and do not stream. So the highest never queue behind many of them.
+//   - So do segments that are already too late for viewers, who have stalled. These go last, one channel after another,
+//     starting with the least late. A manifest needs a whole window of every track, so if all channels went on taking
+//     turns, none would have one. With time for 600 of 900 channels, about 500 stay on air.
 
 const (
 	// overloadLasts spans the lull between the ends of two slots.
 	overloadLasts = 3 * time.Second
-	// The places keep a store busy, and are an eighth of the work of one slot.
-	tracksPerPlace, minPlaces = 8, 4
+	// backlogRest is how long ticks leave a backlog alone, unless the store's advice on it changes.
+	backlogRest = 500 * time.Millisecond
+	// The places keep a store busy. They are a tenth of the work of one slot, since it is the sender of a third of the tracks.
+	tracksPerPlace, minPlaces = 32, 9
 )
 
 // overload is how one store's time is shared out.
@@ -65,17 +72,35 @@ func (c *Uploader) survey(s *store) (top, tracks int) {
 	return top, tracks
 }
 
-// yields reports whether the track's uploads to a store make way for those of a higher priority.
-func (t *Track) yields(s *store) bool {
-	return s.overload.holds && t.channel.cfg.Priority < s.overload.top
+// yields reports whether a parcel makes way for those that have a higher priority, or can still be on time.
+func (t *Track) yields(r *route, p *parcel) bool {
+	o := &r.store.overload
+	return o.holds && (t.channel.cfg.Priority < o.top || t.isStalled(r, p))
+}
+
+// isStalled reports whether a parcel of the live window is too late to keep its channel on air, and the store has not asked for it.
+// It may wait here for half of the time in which it must be listed. The stores' own queues take the rest.
+func (t *Track) isStalled(r *route, p *parcel) bool {
+	ch := t.channel
+	late := ch.sourceNow - ch.cfg.Segment.Times(p.slot+1)
+	return late > outcome.PauseSlots*ch.cfg.SegmentDuration()/2 && ch.classOf(p.slot) == recent && !within(r.advice.urgent, p.slot)
+}
+
+// rest keeps ticks away from a track whose backlog waits for an overloaded store, or each would take the longer the later the
+// store was. Its turn, an answer and a new segment still pump it at once.
+func (t *Track) rest(now time.Duration) {
+	hasBacklog := timeline.Slot(len(t.parcels)) > t.channel.cfg.Slots(outcome.PauseSlots)
+	if hasBacklog && slices.ContainsFunc(t.routes, func(r *route) bool { return r.store.overload.holds }) {
+		t.restsUntil = now + backlogRest
+	}
 }
 
 // holdsBack reports whether a parcel must wait for its store's sake. The track is pumped when it may go.
 func (t *Track) holdsBack(r *route, p *parcel) bool {
 	o := &r.store.overload
 	held := !within(r.advice.urgent, p.slot) && t.awaitsEarlier(r, p)
-	if !held && t.yields(r.store) {
-		held = p.State == Growing || !o.admit(r)
+	if !held && t.yields(r, p) {
+		held = p.State == Growing || !o.admit(r, p)
 	}
 	p.deferred = p.deferred || held && o.holds
 	return held
@@ -113,14 +138,30 @@ func (t *Track) classOf(p *parcel) class {
 }
 
 // admit reports whether a route that yields may start an upload, and otherwise puts it in line.
-func (o *overload) admit(r *route) bool {
-	if o.yielding < o.places && (len(o.waiting) == 0 || o.called == r) {
+func (o *overload) admit(r *route, p *parcel) bool {
+	stalled := r.track.isStalled(r, p)
+	hasTurn := o.called == r && (r.stalled || !stalled) // one that has stalled in line loses its place
+	if o.yielding < o.places && (len(o.waiting) == 0 || hasTurn) {
 		return true
 	}
 	if !r.yielded {
-		r.yielded, o.waiting = true, inLine(o.waiting, r)
+		r.yielded, r.stalled, r.waitsWith = true, stalled, r.track.channel.cfg.Start(p.slot)
+		at := sort.Search(len(o.waiting), func(i int) bool { return r.passes(o.waiting[i]) })
+		o.waiting = slices.Insert(o.waiting, at, r)
 	}
 	return false
+}
+
+// passes reports whether a route goes ahead of one that has yielded before it.
+func (r *route) passes(other *route) bool {
+	mine, theirs := r.track.channel, other.track.channel
+	if mine.cfg.Priority != theirs.cfg.Priority {
+		return mine.cfg.Priority > theirs.cfg.Priority
+	}
+	if !r.stalled || !other.stalled {
+		return other.stalled
+	}
+	return cmp.Or(other.waitsWith.Compare(r.waitsWith), cmp.Compare(mine.topic.ID, theirs.topic.ID)) < 0
 }
 
 // drain gives free places to the routes that are first in line.

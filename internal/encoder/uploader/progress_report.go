@@ -108,6 +108,9 @@ func (r *route) advise(next advice) {
 	if r.track.crowdedOut && len(next.urgent) > 0 && !slices.Equal(next.urgent, r.advice.urgent) {
 		r.track.retryAt = 0
 	}
+	if !slices.Equal(next.later, r.advice.later) || !slices.Equal(next.urgent, r.advice.urgent) {
+		r.track.restsUntil = 0
+	}
 	r.advice = next
 }
 

@@ -70,6 +70,10 @@ func (s *store) room(c class) bool {
 		return s.roomForLate()
 	case len(s.waiting[live]) > 0, c > recent && len(s.waiting[recent]) > 0:
 		return false
+	case c == old && len(s.overload.waiting) > 0:
+		return false
+	case c == recent && s.overload.holds && s.replied:
+		// Replies weed out those that the window does not need, and the places in overload.go pace the rest.
 	case c != expiring && s.busy[c] > s.pace:
 		return false
 	}
@@ -119,6 +123,14 @@ func (s *store) ended(u *Upload, status int, now time.Duration) {
 
 // drain gives free places to the tracks that are first in line, the most urgent class first.
 func (s *store) drain(now time.Duration) {
+	s.drainClasses(now)
+	if len(s.overload.waiting) > 0 {
+		s.overload.drain(now)
+		s.drainClasses(now) // old segments wait for that line to empty
+	}
+}
+
+func (s *store) drainClasses(now time.Duration) {
 	for c := range classes {
 		for len(s.waiting[c]) > 0 && s.room(c) {
 			r := s.waiting[c][0]
@@ -127,5 +139,4 @@ func (s *store) drain(now time.Duration) {
 		}
 	}
 	s.called = nil
-	s.overload.drain(now)
 }

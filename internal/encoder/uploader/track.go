@@ -30,6 +30,7 @@ type Track struct {
 	crowdedOut bool // the store had no room, and has taken no live segment since
 	retryAt    time.Duration
 	backoff    time.Duration
+	restsUntil time.Duration // see rest
 }
 
 // route is the store that takes a range of a track's slots.
@@ -41,7 +42,9 @@ type route struct {
 	sendingInit bool
 	spurnsInit  bool // the store found fault with it, so no segment can follow
 	queued      [classes]bool
-	yielded     bool // it is in its store's overload.waiting
+	yielded     bool      // it is in its store's overload.waiting
+	waitsWith   time.Time // the start of the slot for which it joined that line
+	stalled     bool      // that slot was too late for viewers by then
 	advice      advice
 }
 
@@ -162,13 +165,13 @@ func (t *Track) start(p *parcel, again bool) bool {
 	if p.State == Growing && (p.broken || !r.store.roomToStream()) || !r.store.admit(r, class) {
 		return false
 	}
-	chains := !again && !t.isRetry(p) && !t.yields(r.store) && !p.broken && t.beginChain(r.store)
+	chains := !again && !t.isRetry(p) && !t.yields(r, p) && !p.broken && t.beginChain(r.store)
 	u := t.begin(r, class)
 	if u.Slot, u.parcels, u.again, u.chains = p.slot, []*parcel{p}, again, chains; class != live {
 		u.size = p.Size
 		r.store.backlogBytes += u.size
 	}
-	u.yields = t.yields(r.store)
+	u.yields = t.yields(r, p)
 	if u.yields {
 		r.store.overload.yielding++
 	}

@@ -123,6 +123,10 @@ func (c *Uploader) Tick(now time.Duration) {
 	for _, ch := range c.channels {
 		keep := ch.keep()
 		for _, t := range ch.tracks {
+			if now < t.restsUntil {
+				continue
+			}
+			t.rest(now)
 			t.abandon(func(p *parcel) bool { return max(ch.current-p.slot, p.slot-ch.current) > keep })
 			t.pump(now)
 		}

@@ -19,6 +19,9 @@ import (
 const (
 	// sweepEvery is how often a stream looks for uploads that have waited too long.
 	sweepEvery = 250 * time.Millisecond
+	// maxQueued is how much longer an upload waits on a stream on which others are being answered. It is in a queue,
+	// and to send it again would throw away what the store has read of it, and put it at the end of the same queue.
+	maxQueued = 30 * time.Second
 	// maxIdle is how long a stream with no uploads stays open.
 	maxIdle = time.Minute
 )
@@ -191,7 +194,7 @@ func (s *stream) sweep() {
 		case now.Sub(s.heardAt) > t.patience():
 			s.fail(errUnanswered)
 			return
-		default:
+		case now.Sub(t.until) > maxQueued:
 			s.remove(number)
 			s.cancelled = append(s.cancelled, number)
 			s.wake()
