@@ -73,6 +73,8 @@ type Archive struct {
 
 	// CatalogOf may be set before Run. It returns a catalog with the rules of a channel outside the packager's share, or nil.
 	CatalogOf func(channel string) *catalog.State
+	// MustYield may be too. It reports whether a channel's stores need their time for live slots.
+	MustYield func(*config.Channel) bool
 
 	config     *config.Live
 	control    Log // nil if the plan is fixed; there is then no catalog

@@ -131,6 +131,11 @@ func (d *channelWorker) record(ctx context.Context) {
 			more, ended bool
 			err         error
 		)
+		release, mayGo := d.yield.try(d.channel.Load(), d.MustYield)
+		if !mayGo {
+			pause = d.untilNextLook()
+			continue
+		}
 		began := timeline.Mono()
 		wasWell := d.stalledSince.CompareAndSwap(0, int64(began))
 		d.turn(ctx, d.recording, func(ch *config.Channel) {
@@ -140,6 +145,7 @@ func (d *channelWorker) record(ctx context.Context) {
 				d.Witness(ch.Start(head.To))
 			}
 		})
+		release()
 		if ctx.Err() != nil {
 			return
 		}

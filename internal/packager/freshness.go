@@ -22,6 +22,8 @@ const (
 	renewWithin = 300 * time.Millisecond
 	// relayAfter is longer than any usual round trip.
 	relayAfter = 250 * time.Millisecond
+	// manyQuestions is how many may wait before it pays not to look at them all.
+	manyQuestions = 32
 	// maxPending bounds a store's answers that wait for the edge to move.
 	maxPending = 16
 )
@@ -118,8 +120,13 @@ func (ch *channel) mayAsk() bool {
 	return true
 }
 
+// askQuestions sends those that are due. When stores are late, most channels have one that must wait. It looks
+// at those only once in minQuestionGap, or every request and message would cost as much as there are channels.
 func (p *Packager) askQuestions() {
-	p.asking = slices.DeleteFunc(p.asking, func(ch *channel) bool {
+	if p.putOff < manyQuestions || p.putOff > len(p.asking) || p.since(p.reviewedAt) >= minQuestionGap {
+		p.putOff, p.reviewedAt = 0, p.now.Mono
+	}
+	waiting := slices.DeleteFunc(p.asking[p.putOff:], func(ch *channel) bool {
 		if !ch.mayAsk() {
 			return false
 		}
@@ -147,6 +154,8 @@ func (p *Packager) askQuestions() {
 		p.questions++
 		return true
 	})
+	p.putOff += len(waiting)
+	p.asking = p.asking[:p.putOff]
 }
 
 // soleDeponent returns the site that has answered the questions asked from a time on, if just one has, and the others

@@ -71,14 +71,16 @@ type Packager struct {
 	channels    map[uint64]*channel
 	channelList []*channel
 
-	linked    []*peer    // those that the followed channels need
-	relink    bool       // linked is out of date
-	owed      []*peer    // something has gathered for them
-	changed   []*channel // their Views are to be published
-	asking    []*channel // a question is due
-	choresAt  time.Duration
-	questions int64
-	gapSlots  int64
+	linked     []*peer       // those that the followed channels need
+	relink     bool          // linked is out of date
+	owed       []*peer       // something has gathered for them
+	changed    []*channel    // their Views are to be published
+	asking     []*channel    // a question is due
+	putOff     int           // so many of those had to wait, when they were last looked at
+	reviewedAt time.Duration // when all were
+	choresAt   time.Duration
+	questions  int64
+	gapSlots   int64
 }
 
 // New returns a Packager that knows no outcome yet.

@@ -28,10 +28,11 @@ type peer struct {
 	isStore       bool
 	linked        bool // this packager makes the link, and sends the heartbeats
 
-	site       outcome.Site // these four are a store's
+	site       outcome.Site // these five are a store's
 	stamp      witness.Stamp
 	starting   bool
 	hasBacklog bool
+	fullness   wire.Fullness
 
 	unheard incident.Runs
 
@@ -139,11 +140,48 @@ func (ch *channel) storesWithBacklog() bool {
 	}
 	var sites outcome.SiteSet
 	for _, s := range ch.voters(ch.view.Edge + 1) {
-		if s.hasBacklog && ch.p.since(s.echoed) < watchedFor {
+		if ch.p.hasBacklog(s) {
 			sites = sites.With(s.site)
 		}
 	}
 	return sites&(sites-1) != 0
+}
+
+func (p *Packager) hasBacklog(s *peer) bool { return s.hasBacklog && p.since(s.echoed) < watchedFor }
+
+// HoldersOverloaded reports whether the named stores that voted for a segment are all short of time, if they are in reach.
+func (p *Packager) HoldersOverloaded(stores []string, choice outcome.Choice) (overloaded bool) {
+	for _, name := range stores {
+		switch s := p.stores[name]; {
+		case s == nil || !choice.Holders.Has(s.site):
+		case p.hasBacklog(s):
+			overloaded = true
+		case p.live(s):
+			return false
+		}
+	}
+	return overloaded
+}
+
+// ArchiveMustYield reports whether a channel's voters need all their time for live slots: no two have any to spare.
+// They keep whatever is not archived, so that loses nothing. But one that is short of room needs the archive too.
+func (p *Packager) ArchiveMustYield(cfg *config.Channel) bool {
+	ch := p.channels[cfg.ID()]
+	if ch == nil {
+		return false
+	}
+	var overloaded, well outcome.SiteSet
+	for _, s := range ch.voters(ch.view.Edge) {
+		switch {
+		case p.live(s) && s.fullness != wire.Roomy:
+			return false
+		case p.hasBacklog(s):
+			overloaded = overloaded.With(s.site)
+		case p.live(s):
+			well = well.With(s.site)
+		}
+	}
+	return overloaded != 0 && well&(well-1) == 0
 }
 
 // hearHeader reports whether the rest of the envelope may be believed.
@@ -157,7 +195,7 @@ func (p *Packager) hearHeader(s *peer, h wire.Header) bool {
 			p.send(s, nil)
 		}
 	}
-	s.starting, s.hasBacklog = h.Starting, h.BacklogTime > 0
+	s.starting, s.hasBacklog, s.fullness = h.Starting, h.BacklogTime > 0, h.Fullness
 	// An echo from the future is one of an earlier run's times.
 	if sample := p.since(h.Echo); h.Echo > s.echoed && sample >= 0 {
 		s.echoed = h.Echo

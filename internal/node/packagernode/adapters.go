@@ -144,13 +144,16 @@ func (n forReader) Choice(ref segments.Ref) (choice outcome.Choice, ok bool) {
 
 func (n forReader) Holders(ref segments.Ref, choice outcome.Choice) []segments.Holder {
 	var names, unheard []string
+	var overloaded bool
 	n.follower.do(func(core *packager.Packager, now timeline.Instant) {
 		names = core.Holders(ref.Channel, ref.Slot, choice, now)
 		unheard = slices.DeleteFunc(slices.Clone(names), core.Hears)
+		overloaded = core.HoldersOverloaded(names, choice)
 	})
 	stores := n.holders.named(names)
 	for i := range stores {
 		stores[i].Unheard = slices.Contains(unheard, stores[i].Name)
+		stores[i].Overloaded = overloaded
 	}
 	return stores
 }
@@ -204,6 +207,11 @@ func (n forArchive) Init(ch *config.Channel, name outcome.InitName) (init []byte
 
 func (n forArchive) Segments(ctx context.Context, run []segments.Decided, scratch *segments.Scratch) ([][]byte, error) {
 	return n.reader.Record(ctx, run, scratch)
+}
+
+func (n forArchive) mustYield(ch *config.Channel) (yields bool) {
+	n.follower.do(func(core *packager.Packager, _ timeline.Instant) { yields = core.ArchiveMustYield(ch) })
+	return yields
 }
 
 func (n forArchive) Stored(ch *config.Channel) (slots span.Set[timeline.Slot]) {

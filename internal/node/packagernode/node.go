@@ -184,6 +184,7 @@ func (n *node) assemble(ctx context.Context, witnesses []byte, publicMetrics boo
 	if n.archive, err = archive.New(n.config, control, n.self.Name, forArchive{n}, n.creds, n.log); err != nil {
 		return err
 	}
+	n.archive.MustYield = forArchive{n}.mustYield
 	n.metrics = newMetrics(n)
 	options := origin.Options{Cluster: cluster, Core: forOrigin{n}, Reader: n.reader, Confirmed: n.config.Confirmed, Now: timeline.Now}
 	options.Takedowns, options.Held, options.Deleted = n.config.Takedowns, n.archive.Held, n.archive.Deleted

@@ -65,7 +65,7 @@ func (s *Cache) fetchBundled(ctx context.Context, wanted []Decided, holders []Ho
 			continue
 		}
 		key := bundleKey{store.Name, wanted[0].Choice.Holders.Has(store.Site)}
-		b, place := s.bundles.join(key, wanted)
+		b, place := s.bundles.join(key, wanted, store.bundleSpacing())
 		failed.goOn()
 		before := failed
 		failed = nil
@@ -93,14 +93,21 @@ func (s *Cache) fetchBundled(ctx context.Context, wanted []Decided, holders []Ho
 	return nil, holders
 }
 
+func (h Holder) bundleSpacing() time.Duration {
+	if h.Overloaded {
+		return overloadedSpacing
+	}
+	return bundleSpacing
+}
+
 // join returns some segments' bundle and their place in that. The first is to send it.
-func (all *bundles) join(key bundleKey, wanted []Decided) (b *bundle, place int) {
+func (all *bundles) join(key bundleKey, wanted []Decided, spacing time.Duration) (b *bundle, place int) {
 	all.mu.Lock()
 	defer all.mu.Unlock()
 	if b = all.newest[key]; b == nil || b.left || len(b.wanted)+len(wanted) > wire.MaxRun {
 		leaves := time.Now()
-		if b != nil && b.left && leaves.Sub(b.leaves) < bundleSpacing {
-			leaves = b.leaves.Add(bundleSpacing)
+		if b != nil && b.left && leaves.Sub(b.leaves) < spacing {
+			leaves = b.leaves.Add(spacing)
 		} else if b != nil && !b.left {
 			leaves = b.leaves // with the one that is full
 		}

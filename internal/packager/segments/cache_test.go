@@ -40,6 +40,7 @@ type store struct {
 	peers      map[string]*store // those that it can relay
 	runs       *store            // answers for it at /runs; nil if it has no such route
 	reads, low atomic.Int64
+	cancelled  atomic.Int64
 	path       atomic.Pointer[string] // of the last read
 }
 
@@ -66,6 +67,7 @@ func (s *store) RoundTrip(r *http.Request) (*http.Response, error) {
 		}
 		return &http.Response{StatusCode: s.status, Body: io.NopCloser(bytes.NewReader(s.body))}, nil
 	case <-r.Context().Done():
+		s.cancelled.Add(1)
 		return nil, r.Context().Err()
 	}
 }
@@ -78,6 +80,7 @@ type rig struct {
 	owners                 []*store
 	kept                   map[outcome.Value][]byte // nil keeps nothing
 	isArchived, overloaded bool
+	storesOverloaded       bool
 	archived               []byte        // nil if the archive has nothing
 	hung                   bool          // the archive answers nothing
 	elsewhere              timeline.Slot // if set, from here on the archive must ask regions that answer nothing
@@ -92,6 +95,7 @@ func simulate(t *testing.T, stores []*store, test func(*rig)) {
 		r := &rig{T: t, stores: stores, ch: &config.Channel{Name: "news", Tracks: []config.Track{{Name: "360p", Grid: grid}}}}
 		r.Cache = segments.NewCache(t.Context(), r, r, cacheBytes)
 		test(r)
+		time.Sleep(time.Minute) // for reads that have lost their races to end
 	})
 }
 
@@ -104,7 +108,7 @@ func (r *rig) Choice(ref segments.Ref) (outcome.Choice, bool) {
 func (r *rig) Holders(segments.Ref, outcome.Choice) (holders []segments.Holder) {
 	for i, s := range r.stores {
 		client := &http.Client{Transport: s}
-		holders = append(holders, segments.Holder{Name: strings.Repeat("s", i+1), URL: "https://store", Live: client, Low: client})
+		holders = append(holders, segments.Holder{Name: strings.Repeat("s", i+1), URL: "https://store", Live: client, Low: client, Overloaded: r.storesOverloaded})
 	}
 	return holders
 }

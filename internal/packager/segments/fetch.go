@@ -105,11 +105,15 @@ func (r *race) run(ctx context.Context, owners, holders []Holder) ([][]byte, err
 	if r.low() {
 		patience = lowPatience
 	}
+	silent, slow := hedgeAfter, slowAfter
+	if areOverloaded(holders) {
+		silent, slow = overloadedHedgeAfter, overloadedHedgeAfter
+	}
 	for _, h := range slices.Concat(owners, holders) {
 		r.routes = append(r.routes, route{h, h.Name})
 	}
 	bodies, ok := hedge.Race[route, [][]byte]{
-		Silent: patience * hedgeAfter, Slow: patience * slowAfter, Try: r.get,
+		Silent: patience * silent, Slow: patience * slow, Try: r.get,
 		Next: func() (next route, ok bool) {
 			// An old slot is probably archived, so one letdown is reason enough. A live one seldom is.
 			if r.doubt != nil && (r.low() && asked > 0 || len(r.routes) == 0) {
@@ -170,7 +174,13 @@ func (r *race) get(ctx context.Context, a route) ([][]byte, error) {
 		hedge.Answering(ctx) // it may have to fetch the segment first, so its silence says nothing
 	}
 	var conn net.Conn
-	traced := httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(got httptrace.GotConnInfo) { conn = got.Conn }})
+	reading := ctx
+	if !a.via.IsOwner && r.size() <= maxLingering {
+		var stop func()
+		reading, stop = outlast(ctx)
+		defer stop()
+	}
+	traced := httptrace.WithClientTrace(reading, &httptrace.ClientTrace{GotConn: func(got httptrace.GotConnInfo) { conn = got.Conn }})
 	method := http.MethodGet
 	request, err := http.NewRequestWithContext(traced, method, a.url(path), nil)
 	if err != nil {

@@ -1,6 +1,34 @@
 package segments
 
-import "context"
+import (
+	"context"
+	"slices"
+	"time"
+)
+
+// Stores that are overloaded answer slowly. To take that for a fault, and ask the next as well, would double their work just
+// when they have too much. So while no store that voted for a segment has time to spare, a read waits its turn at the first.
+const (
+	// overloadedHedgeAfter then takes the place of hedgeAfter and slowAfter, and overloadedSpacing that of bundleSpacing.
+	overloadedHedgeAfter, overloadedSpacing = 2 * time.Second, 100 * time.Millisecond
+	// To give a read up closes its connection, and the next one's handshake costs a store as much as maxLingering bytes.
+	// So a smaller read that has lost its race is still waited for, for lingerFor.
+	maxLingering, lingerFor = 512 << 10, 3 * time.Second
+)
+
+func areOverloaded(holders []Holder) bool {
+	return slices.ContainsFunc(holders, func(h Holder) bool { return h.Overloaded })
+}
+
+// outlast returns a context that ends lingerFor after ctx, or at stop.
+func outlast(ctx context.Context) (_ context.Context, stop func()) {
+	longer, cancel := context.WithCancel(context.WithoutCancel(ctx))
+	unwatch := context.AfterFunc(ctx, func() { time.AfterFunc(lingerFor, cancel) })
+	return longer, func() {
+		unwatch()
+		cancel()
+	}
+}
 
 // overloadedReads is how many rewinds, and how many of the archive's reads, go on at once while the
 // packager is short of processors. Live reads have the rest.

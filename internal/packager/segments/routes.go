@@ -16,6 +16,8 @@ type Holder struct {
 	IsOwner   bool
 	Site      outcome.Site // of a store
 	Unheard   bool         // it is a store that is out of reach
+
+	Overloaded bool // the stores that voted for the segment are all short of time; see overload.go
 }
 
 // route is a way to one store's copy. A region may list a slot while it reaches only a site that
