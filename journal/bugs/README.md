@@ -70,6 +70,7 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [channel-confirmation-ends-other-notices](channel-confirmation-ends-other-notices.md) | Confirming one channel of a restored archive ended another channel's notice |
 | [channel-founded-twice](channel-founded-twice.md) | A channel that was removed before its start and added again could get two sets of voters |
 | [check-misleads-operator](check-misleads-operator.md) | `lockstep check` failed sound clusters, and passed one whose packagers had all died |
+| [check-rereads-from-the-dead](check-rereads-from-the-dead.md) | `check --reread` blamed a packager that was still dead at the end |
 | [check-takes-an-old-slot-for-new](check-takes-an-old-slot-for-new.md) | Just after `recover`, `check` called a slot unsaved that had been at three sites when it was listed |
 | [chunks-of-either-encoder](chunks-of-either-encoder.md) | A chunk that may be a dead encoder's or its replacement's can cost the slot, or be joined to the wrong copy |
 | [clip-across-codec-change](clip-across-codec-change.md) | A clip across a change of codec reported no gaps, and had no pictures after the change |

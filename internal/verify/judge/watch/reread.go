@@ -3,6 +3,7 @@ package watch
 import (
 	"context"
 	"net/http"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -54,9 +55,29 @@ func (r rereader) again(ctx context.Context) bool {
 	return time.Now().Before(r.deadline) && pause(ctx, retryAfter)
 }
 
+// living returns the packagers to ask at the end. One that is dead already has its outage in the record, so its
+// share of the reading goes to another of its region, or else to the other regions. If all are dead, all are asked.
+func (w *Watcher) living(ch *channel) []int {
+	var origins []int
+	for i, region := range w.target.regions() {
+		up := slices.DeleteFunc(region, func(origin int) bool { return w.dead[origin] })
+		switch {
+		case !w.dead[ch.origins[i]]:
+			origins = append(origins, ch.origins[i])
+		case len(up) > 0:
+			origins = append(origins, up[ch.position%len(up)])
+		}
+	}
+	if len(origins) == 0 {
+		return ch.origins
+	}
+	return origins
+}
+
 func (r rereader) playlist(ctx context.Context, ch *channel, l *log) {
 	from, to := l.first, l.edge().Last
-	for _, origin := range ch.origins {
+	origins := r.living(ch)
+	for _, origin := range origins {
 		if from = max(from, r.oldest(ch, l)); from > to {
 			return
 		} else if ch.Cut {
@@ -75,7 +96,7 @@ func (r rereader) playlist(ctx context.Context, ch *channel, l *log) {
 		if !ok || e.Gap || slot < r.oldest(ch, l) || !r.sampled(l.path, slot, r.options.Sampling.Reread) {
 			continue
 		}
-		origin := ch.origins[int(slot)%len(ch.origins)]
+		origin := origins[int(slot)%len(origins)]
 		if !l.hasInit(e.Init, origin) {
 			r.get(ctx, origin, l.path+e.Init, func(got reply) { l.init(e.Init, got, origin, judge.AtEnd) })
 		}

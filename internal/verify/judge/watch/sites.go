@@ -119,13 +119,13 @@ func (w *Watcher) probeAll(ctx context.Context) {
 		c := &client{origin: &w.target.Origins[i]}
 		w.tasks.Go(func() {
 			outage := func() judge.Outage { return judge.Outage{Part: judge.Packager, Place: origin.Name} }
-			w.probe(ctx, origin.Name, outage, func() bool { return c.get(ctx, "/healthz", probeTimeout).status != 0 })
+			w.dead[i] = w.probe(ctx, origin.Name, outage, func() bool { return c.get(ctx, "/healthz", probeTimeout).status != 0 })
 		})
 	}
 }
 
-// probe describes each outage as it begins, since the node's channels change.
-func (w *Watcher) probe(ctx context.Context, node string, describe func() judge.Outage, answers func() bool) {
+// probe describes each outage as it begins, since the node's channels change. It reports whether one lasted to the end.
+func (w *Watcher) probe(ctx context.Context, node string, describe func() judge.Outage, answers func() bool) bool {
 	var outage judge.Outage
 	lastUp := time.Unix(0, w.record.Start)
 	for down := false; ; pause(ctx, probeEvery) {
@@ -140,7 +140,7 @@ func (w *Watcher) probe(ctx context.Context, node string, describe func() judge.
 		}
 		switch {
 		case over:
-			return
+			return down && !up
 		case up:
 			lastUp = asked
 		case !down:

@@ -59,6 +59,7 @@ type Watcher struct {
 	tasks    sync.WaitGroup
 	record   judge.Record
 	probed   sync.Mutex // guards record.Faults
+	dead     []bool     // by origin: it was not answering probes when the watch ended
 	account  account
 	writing  sync.Mutex // guards out
 	out      *judge.Writer
@@ -84,6 +85,7 @@ func New(target *Target, o Options, out io.Writer) (*Watcher, error) {
 		}
 	}
 	w := &Watcher{target: target, options: o, out: judge.NewWriter(out), record: judge.Record{Cluster: target.Cluster}}
+	w.dead = make([]bool, len(target.Origins))
 	for i := range target.Origins {
 		w.pools = append(w.pools, newPool(&target.Origins[i], min(poolSize, allPools/len(target.Origins)+1)))
 	}
