@@ -163,6 +163,33 @@ func TestAnArchiveFromBeforeClaimsWaitsOnlyForARetentionThatWouldDeleteSomething
 	}
 }
 
+// 01d3ce3 marked a claim as blind if no other region answered, as at a cluster's first start.
+func TestAnImportSparesABlindClaimOnlyIfTheReleaseBeforeStillDid(t *testing.T) {
+	for name, c := range map[string]struct {
+		claimedAfter, importedAfter time.Duration // the channel's start
+		spared                      bool
+	}{
+		"claimed at the start":         {0, 40 * spanTime, false},
+		"claimed with an expired past": {2 * testRetention, 40 * spanTime, true},
+		"and that was over a day ago":  {2 * testRetention, 2 * catalog.Notice, false},
+	} {
+		inWorld(t, func(w *world) {
+			w.asUpgraded()
+			claim, start := w.claimOf("a"), w.ch.Start(w.ch.First)
+			claim.Used, claim.Staked = true, start.Add(c.claimedAfter).Unix()
+			text, err := json.Marshal(claim)
+			w.must(err)
+			w.must(os.WriteFile(w.path("a", "_archive/claim.json"), text, 0o600))
+			time.Sleep(time.Until(start.Add(c.importedAfter)))
+			w.importCatalog()
+			spared := w.log.Catalog().SparedUntil("a") != 0
+			if spared != c.spared {
+				w.t.Errorf("%s: spared is %v", name, spared)
+			}
+		})
+	}
+}
+
 // The channel's own retention is shorter than either region's. It is in force in a, and still pending in b.
 func TestAnImportGivesNoNoticeToAChannelsRetentionThatIsInForce(t *testing.T) {
 	const own = testRetention / 2
