@@ -33,7 +33,7 @@ func periods(l *Listing) []period {
 			}
 			continue
 		}
-		if last := len(all) - 1; last >= 0 && (!live || !row.Paused()) && sharePeriod(l.Channel, all[last].row, row) && row.From != settled(l.Channel, all[last]) {
+		if last := len(all) - 1; last >= 0 && (!live || !row.Paused()) && l.sharePeriod(all[last].row, row) && row.From != settled(l.Channel, all[last]) {
 			all[last].listedTo = row.To
 			continue
 		}
@@ -82,9 +82,24 @@ func settled(ch *config.Channel, p period) timeline.Slot {
 	return ch.Slots(ch.SegmentFrom(p.start))
 }
 
-func sharePeriod(ch *config.Channel, a, b outcome.Row) bool {
-	sameSlate := !a.HasGap() || ch.SlateIn(a) == ch.SlateIn(b)
-	return sameSlate && a.Record() == b.Record() && slices.EqualFunc(a.Tracks, b.Tracks, func(x, y outcome.Choice) bool {
+// presentAlike reports whether two rows' presentation records allow one Period. A record also changes when stores note a format,
+// as they do after a channel's first segment, and no viewer needs a Period for that. But the live form has only the digests
+// of the records that have left its window, and so must go by those.
+func (l *Listing) presentAlike(a, b outcome.Row) bool {
+	x, y := a.RecordName(), b.RecordName()
+	if x.Digest == y.Digest {
+		return true
+	}
+	if l.Form == Live {
+		return false
+	}
+	first, second := DecodedRecord(x.Digest, l.Inits[x]), DecodedRecord(y.Digest, l.Inits[y])
+	return first.Keys.Equal(second.Keys) && slices.EqualFunc(first.Blackouts, second.Blackouts, config.Blackout.Equal)
+}
+
+func (l *Listing) sharePeriod(a, b outcome.Row) bool {
+	sameSlate := !a.HasGap() || l.Channel.SlateIn(a) == l.Channel.SlateIn(b)
+	return sameSlate && l.presentAlike(a, b) && slices.EqualFunc(a.Tracks, b.Tracks, func(x, y outcome.Choice) bool {
 		if x.Marks.Has(outcome.Text) && y.Marks.Has(outcome.Text) {
 			return true
 		}

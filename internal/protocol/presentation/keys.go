@@ -101,6 +101,11 @@ func (s *KeySet) Encode() []byte { return (&Record{Keys: s}).Encode() }
 // Digest names those bytes.
 func (s *KeySet) Digest() outcome.Digest { return outcome.DigestOf(s.Encode()) }
 
+// Equal reports whether two sets are the same. Either may be nil.
+func (s *KeySet) Equal(other *KeySet) bool {
+	return s == other || s != nil && other != nil && s.From == other.From && s.Digest() == other.Digest()
+}
+
 // Key returns a track's key in the slots that name the record. It is nil for subtitles, and if the record has no keys.
 func (r *Record) Key(t *config.Track) *Key {
 	if r.Keys == nil || t.Kind == config.Text {

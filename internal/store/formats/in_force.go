@@ -22,8 +22,7 @@ func (ch *Channel) inForceIn(from, to timeline.Slot) inForce {
 }
 
 func (f inForce) equal(other inForce) bool {
-	sameKeys := f.keys == other.keys || f.keys != nil && other.keys != nil && f.keys.From == other.keys.From && f.keys.Digest() == other.keys.Digest()
-	return sameKeys && slices.EqualFunc(f.blackouts, other.blackouts, config.Blackout.Equal)
+	return f.keys.Equal(other.keys) && slices.EqualFunc(f.blackouts, other.blackouts, config.Blackout.Equal)
 }
 
 // outdatedOffers returns the sites whose offers in a range have other keys or blackouts than the record that was saved last.
