@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"maps"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -147,6 +148,28 @@ func TestAbandonStopsAtTheStoresLowWatermark(t *testing.T) {
 			w.t.Errorf("abandoned below %d, with %v; it counts below %d", below, err, w.below("a"))
 		}
 		w.expectKept("a", w.lost, w.ch.End, true)
+	})
+}
+
+// On a host without the folder, everything would seem to be missing, and a later loss of any of it would be excused.
+func TestAbandonRefusesAHostThatLacksTheArchive(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.addStores(1)
+		w.run(5 * spanTime)
+		w.lost = w.span(3)
+		w.start("a1")
+		w.run(4 * spanTime)
+		mountPoint, region := w.t.TempDir(), *w.region("a")
+		for _, dir := range []string{mountPoint, filepath.Join(mountPoint, "absent")} {
+			region.Archive.Dir = dir
+			command, err := audit.Abandon(w.t.Context(), w.cluster, region, w, w.ch, w.ch.Start(w.lost))
+			written, _ := os.ReadDir(mountPoint)
+			if err == nil || len(written) > 0 {
+				w.t.Errorf("in %s it gives %+v, and writes %v", dir, command, written)
+			}
+		}
+		_, err := w.abandon("a", w.lost)
+		w.must(err)
 	})
 }
 

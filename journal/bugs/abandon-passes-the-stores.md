@@ -11,4 +11,4 @@ machine. The mark no longer hides what is there.
 
 **Cost.** A store must answer.
 
-**Test.** `TestAbandonRefusesWhatTheStoresStillHave`, `TestAbandonStopsAtTheStoresLowWatermark`, `TestAnObjectThatNoRegionHasCanBeAbandoned`.
+**Test.** `TestAbandonRefusesWhatTheStoresStillHave`, `TestAbandonStopsAtTheStoresLowWatermark`, `TestAbandonRefusesAHostThatLacksTheArchive`, `TestAnObjectThatNoRegionHasCanBeAbandoned`.
