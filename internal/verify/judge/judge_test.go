@@ -315,6 +315,11 @@ func TestWhatThePromisesAllowIsClean(t *testing.T) {
 		},
 		"a pause":               func(s *scene) { s.stall(11000 * ms); s.outage(8000*ms, Quorum, "", "") },
 		"a region that is down": func(s *scene) { s.stall(11000 * ms); s.served(1).Status = 0; s.outage(8000*ms, Packager, "south", "") },
+		"a region that is down from before the watch until after it": func(s *scene) {
+			isSouths := func(a Answer) bool { return a.Origin == 1 }
+			s.hls.Answers, s.dash.Answers = slices.DeleteFunc(s.hls.Answers, isSouths), slices.DeleteFunc(s.dash.Answers, isSouths)
+			s.Faults.Outages = []Outage{{Window: between(s.Start, s.End), Part: Packager, Place: "south"}}
+		},
 		"a lost disk beside an outage": func(s *scene) {
 			s.stall(11000 * ms)
 			s.outage(100*ms, Disk, "b", "")

@@ -71,7 +71,7 @@ func (t *track) judgeFollower(p *Playlist, origin int) {
 		}
 		updated = a.Got
 	}
-	for ; next < t.channel.End && t.due(next, origin) < p.end; next++ {
+	for ; next < t.channel.End && max(t.due(next, origin), excused.after(p.start)) < p.end; next++ {
 		t.report.Unserved++
 		t.blame(Late, next, "%s had not listed it when the watch ended at %.3f s", t.origin(int16(origin)), t.since(p.end))
 	}

@@ -43,6 +43,9 @@ func (w *Watcher) Reread(ctx context.Context) {
 		})
 	}
 	_ = group.Wait()
+	for _, i := range w.lasting { // a store that is still dead cannot show its copies
+		w.record.Faults.Outages[i].To = time.Unix(0, Now())
+	}
 }
 
 type rereader struct {

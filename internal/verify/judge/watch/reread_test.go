@@ -75,3 +75,13 @@ func TestTheLivingPackagersAreAskedForEverythingAtTheEnd(t *testing.T) {
 		})
 	}
 }
+
+func TestAnOutageThatOutlastsTheWatchCoversTheReading(t *testing.T) {
+	w := probed(t, []int{2})
+	watched := Now()
+	w.Reread(t.Context())
+	outages := w.record.Faults.Outages
+	if len(outages) != 1 || outages[0].To.UnixNano() < watched {
+		t.Errorf("the watch ended at %d, and the outages are %+v", watched, outages)
+	}
+}

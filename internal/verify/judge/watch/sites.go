@@ -135,6 +135,9 @@ func (w *Watcher) probe(ctx context.Context, node string, describe func() judge.
 			lasted := time.Unix(0, Now()).Sub(lastUp)
 			outage.From, outage.To = lastUp, lastUp.Add(min(lasted, cmp.Or(w.options.Excuses[node], lasted)))
 			w.probed.Lock()
+			if !up && w.options.Excuses[node] == 0 {
+				w.lasting = append(w.lasting, len(w.record.Faults.Outages))
+			}
 			w.record.Faults.Outages = append(w.record.Faults.Outages, outage)
 			w.probed.Unlock()
 		}

@@ -58,7 +58,8 @@ type Watcher struct {
 	sites    []*site
 	tasks    sync.WaitGroup
 	record   judge.Record
-	probed   sync.Mutex // guards record.Faults
+	probed   sync.Mutex // guards record.Faults and lasting
+	lasting  []int      // the outages in it that had not ended when the watch did
 	dead     []bool     // by origin: it was not answering probes when the watch ended
 	account  account
 	writing  sync.Mutex // guards out
