@@ -94,7 +94,7 @@ Or every ballot that the site could hold is bound to the copy. Or the site still
 Sweeps with bad inputs and parts showed two other things, and neither is a gap.
 
 - In seeds 1270000000260, 1270000000505 and 1270000000621, a damaged copy beats a sound one. The site with the sound one has an encoder that makes no progress reports, and its store had just said that it had no input.
-  The first and the last fail likewise without this change.
+  That was [an older bug](bugs/trailing-parts-not-awaited.md).
 - Seed 1270000000374 is late, as stores with little to spare come back. The lead's only offer came 1.8 s after its copy, for a reason that was not traced.
 
 **Cost.** A slot that all three sites have made alike goes as before. While one site's evidence is missing, the other tracks' first votes follow the lead's second.

@@ -209,3 +209,8 @@ func TestAStoreThatHasJustTakenAChannelAwaitsItsOwnEvidence(t *testing.T) {
 		t.Errorf("violation: %v", r.Violation)
 	}
 }
+
+// In each, the site with the only sound copy has an encoder that trails by a part or two.
+func TestAnEncoderThatTrailsByPartsIsStillAwaited(t *testing.T) {
+	playSeeds(t, unmarked, 1270000000260, 1270000000505, 1270000000621)
+}

@@ -110,7 +110,7 @@ func (ch *Channel) AddTo(scene *policy.Scene, t *slots.Track, sp *slots.Span) {
 		scene.Peers[site].Incomplete = ch.supply.Of(t).IsIncomplete(outcome.Site(site), n)
 		scene.Peers[site].HasInput = justMoved || p != nil && ch.supply.StatedBy(p).HasInput
 	}
-	scene.Peers[ch.Site].HasInput = justMoved || ch.supply.HasInput() && ch.supply.Fed()
+	scene.Peers[ch.Site].HasInput = justMoved || ch.supply.Delivering()
 }
 
 // Losers returns the sites whose copies of slot n rank below another's.

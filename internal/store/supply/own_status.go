@@ -14,7 +14,7 @@ func (ch *Channel) restate(hints wire.Hints) {
 	for _, t := range ch.tracks {
 		t.restate()
 	}
-	hasInput := ch.HasInput() && ch.Fed()
+	hasInput := ch.Delivering()
 	if own.Serial == 0 || hints != own.Hints || hasInput != own.HasInput || ch.timeHasMoved() {
 		own.Hints, own.HasInput = hints, hasInput
 		ch.restateTime()

@@ -51,6 +51,7 @@ type Track struct {
 
 	uploads     [4]upload     // by slot number, modulo their count
 	begun       timeline.Slot // the last slot whose upload began on time
+	begunLate   timeline.Slot // the same, within two segments; it differs only with parts
 	delivered   timeline.Slot
 	deliveredAt time.Duration // running time; when delivered last rose
 	incompletes incompletes

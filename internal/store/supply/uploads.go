@@ -35,6 +35,9 @@ func (t *Track) NoteBegun(n timeline.Slot) {
 	if n < t.ch.refusedBelow {
 		t.ch.resendingUntil = t.ch.Clock.Now.Mono + policy.Deadline(t.ch.Segment)
 	}
+	if n >= t.ch.twoSegmentsAgo() && t.inStep(n) {
+		t.begunLate = n
+	}
 	if n >= t.ch.Slot()-2 && t.inStep(n) {
 		t.begun = n
 		t.noteSubtitles(n)
@@ -91,9 +94,22 @@ func (ch *Channel) Refusing() bool {
 
 // Fed reports whether this site's encoder can be expected to deliver the slot that is being made.
 func (ch *Channel) Fed() bool {
+	due := ch.Slot() - 2 // the slot after it may have only just ended
+	return ch.hasReached(due, (*Track).Begun)
+}
+
+// Delivering reports whether this site's next copy is worth waiting for when another's is in doubt. That wait
+// counts in segments, so an encoder that trails by a few parts is delivering, though it is too late to be Fed.
+func (ch *Channel) Delivering() bool {
+	return ch.HasInput() && ch.hasReached(ch.twoSegmentsAgo(), func(t *Track) timeline.Slot { return max(t.begun, t.begunLate) })
+}
+
+func (ch *Channel) twoSegmentsAgo() timeline.Slot { return ch.Slot() - ch.Cfg.Slots(2) }
+
+// hasReached reports whether this site's encoder is at work, and has begun a slot on every track.
+func (ch *Channel) hasReached(due timeline.Slot, begun func(*Track) timeline.Slot) bool {
 	n := ch.Slot()
-	due := n - 2 // the slot after it may have only just ended
-	missed := func(t *Track) bool { return t.begun < due && ch.Cfg.Carries(int(t.Index), due) }
+	missed := func(t *Track) bool { return begun(t) < due && ch.Cfg.Carries(int(t.Index), due) }
 	// An ejection is not for one slot, and the slot that has just ended may still be undecided.
 	trusted := ch.Cfg.Trusts(ch.Site, n) || ch.Cfg.Trusts(ch.Site, n-1)
 	return trusted && !ch.progressSourceSilent(false) && (due < ch.Cfg.First || !slices.ContainsFunc(ch.tracks, missed))
