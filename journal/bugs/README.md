@@ -462,6 +462,7 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [unknown-deletion-listed](unknown-deletion-listed.md) | An ended channel's playlists listed deleted recordings while an archive was slow or silent |
 | [upgrade-stops-expiry-for-a-day](upgrade-stops-expiry-for-a-day.md) | After an upgrade, a region deleted nothing for a day |
 | [recording-splits-after-its-first-segment](recording-splits-after-its-first-segment.md) | A DASH recording had a needless Period, so ffmpeg played only part of it |
+| [drained-site-beats-a-slow-one](drained-site-beats-a-slow-one.md) | A drained site's pictures went on air when the only other input was slow |
 | [unread-spans-misjudged](unread-spans-misjudged.md) | Spans that a region's archive had not answered for were doubted too long, or not at all |
 | [unread-terms-skip-notice](unread-terms-skip-notice.md) | A packager that could not read its archive's terms told the stores that a notice was over |
 | [unreadable-file-not-read-again](unreadable-file-not-read-again.md) | A cluster file that was unreadable for a moment was never read again |

@@ -124,7 +124,7 @@ func (ch *Channel) order(n timeline.Slot, passedOver outcome.SiteSet) [outcome.S
 }
 
 // ejectSlowPairs has two sites eject each other if they are slow both ways, so that one site's passing complaint does not bring
-// the route back to them. But a site that both others eject is worse than slow.
+// the route back to them. But a site that both others eject is worse than slow, and so is a drained sender.
 func ejectSlowPairs(sites *policy.Sites, slow wire.Routes) {
 	if slow == (wire.Routes{}) {
 		return
@@ -135,7 +135,12 @@ func ejectSlowPairs(sites *policy.Sites, slow wire.Routes) {
 			return
 		}
 	}
+	ejected := *sites
 	for site := range outcome.Site(outcome.Sites) {
-		sites.Peers[site].Ejects |= slow.BothWays(site)
+		ejected.Peers[site].Ejects |= slow.BothWays(site)
+	}
+	route, found := ejected.Route(0)
+	if !found || !sites.Peers[route.Sender].Drained {
+		*sites = ejected
 	}
 }
