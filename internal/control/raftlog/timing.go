@@ -7,6 +7,8 @@ const (
 	electionTimeout = 500 * time.Millisecond
 	// commitEvery is how soon an idle leader tells followers that an entry is committed, within a factor of two.
 	commitEvery = 20 * time.Millisecond
+	// repeatEvery is how often it says so again. That stands in for heartbeats whose connection has lost a packet.
+	repeatEvery = electionTimeout / 4
 	// rpcTimeout bounds one Raft message. It leaves room for the largest proposal.
 	rpcTimeout = 10 * time.Second
 	// snapshotEvery is how often Raft checks whether the log has grown enough for a snapshot.

@@ -3,6 +3,7 @@ package raftlog
 import (
 	"context"
 	"errors"
+	"time"
 
 	"github.com/hashicorp/raft"
 
@@ -94,17 +95,30 @@ func (t *transport) AppendEntries(id raft.ServerID, to raft.ServerAddress, r *ra
 // AppendEntriesPipeline is silent while the disk is stalled, as heartbeats are, so that the followers elect another.
 func (t *transport) AppendEntriesPipeline(id raft.ServerID, to raft.ServerAddress) (raft.AppendPipeline, error) {
 	opened, err := t.NetworkTransport.AppendEntriesPipeline(id, to)
-	return pipeline{opened, t.stalled}, err
+	return &pipeline{AppendPipeline: opened, stalled: t.stalled}, err
 }
 
 type pipeline struct {
 	raft.AppendPipeline
 	stalled func() bool
+
+	told   logPosition // by the last request that was sent
+	toldAt time.Time
 }
 
-func (p pipeline) AppendEntries(r *raft.AppendEntriesRequest, answer *raft.AppendEntriesResponse) (raft.AppendFuture, error) {
+// logPosition is all that a request with no entries says.
+type logPosition struct{ term, previous, committed uint64 }
+
+// AppendEntries drops most requests that repeat the last. Raft makes one every commitEvery, even when it has no news.
+// It has no use for the future, and takes a request with no answer for one that was lost.
+func (p *pipeline) AppendEntries(r *raft.AppendEntriesRequest, answer *raft.AppendEntriesResponse) (raft.AppendFuture, error) {
 	if p.stalled() {
 		return nil, errStalled
 	}
+	position := logPosition{r.Term, r.PrevLogEntry, r.LeaderCommitIndex}
+	if len(r.Entries) == 0 && position == p.told && time.Since(p.toldAt) < repeatEvery {
+		return nil, nil //nolint:nilnil // as above
+	}
+	p.told, p.toldAt = position, time.Now()
 	return p.AppendPipeline.AppendEntries(r, answer)
 }
