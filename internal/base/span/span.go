@@ -18,10 +18,18 @@ type Map[T any] []Span[T]
 
 // Search returns the index of the first span that ends after n.
 func (m Map[T]) Search(n int64) int {
-	if last := len(m) - 1; last < 0 || m[last].To <= n {
+	last := len(m) - 1
+	if last < 0 || m[last].To <= n {
 		return len(m)
-	} else if m[last].From <= n {
+	}
+	if m[last].From <= n {
 		return last
+	}
+	// With media each slot has a span of its own. Trying that first saves a search, whose every step would miss the cache.
+	back := uint64(m[last].From - n)
+	guess := last - int(min(back, uint64(last)))
+	if m[guess].From <= n && n < m[guess].To {
+		return guess
 	}
 	return sort.Search(len(m), func(i int) bool { return m[i].To > n })
 }
