@@ -38,6 +38,9 @@ func (ch *Channel) Testify(a wire.Answer, heldUntil timeline.Slot) *wire.Answer 
 
 // leftOut reports whether the store has neither voted on slot n nor learned its outcome.
 func leftOut(t *slots.Track, n timeline.Slot) bool {
+	if n >= t.Clear() {
+		return true
+	}
 	r := t.Open().At(n)
 	return t.Ledger().At(n) == nil && (r == nil || !r.Val.Mine().Voted)
 }

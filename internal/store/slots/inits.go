@@ -22,6 +22,7 @@ type inits struct {
 	runs   runInits
 	own    outcome.Digest // what this site's encoder sent last, if it names no run; zero until it has sent one
 	fresh  bool           // it has sent own since this store started
+	hashed outcome.Digest // what DigestOfInit returned last
 	needed int            // how many were known after the last pruning
 }
 
@@ -83,13 +84,14 @@ func (t *Track) OwnInit() (segment []byte, fresh bool) {
 	return in.find(in.own), in.fresh
 }
 
-// DigestOfInit returns an init segment's digest. That takes no hashing for the encoder's own.
+// DigestOfInit returns an init segment's digest. That takes no hashing if it is the same as the last time, and was kept.
 func (t *Track) DigestOfInit(segment []byte) outcome.Digest {
 	in := &t.inits
-	if !in.own.IsZero() && bytes.Equal(in.find(in.own), segment) {
-		return in.own
+	kept := in.find(in.hashed)
+	if in.hashed.IsZero() || kept == nil || !bytes.Equal(kept, segment) {
+		in.hashed = outcome.DigestOf(segment)
 	}
-	return outcome.DigestOf(segment)
+	return in.hashed
 }
 
 // SalvageInits keeps all that another track has.
