@@ -48,14 +48,14 @@ type ProgressSource struct {
 
 // debtor is what is known of one track's encoder.
 type debtor struct {
-	head      timeline.Slot // the first slot that it has not finished
-	mediaTime time.Duration // of its newest frame
-	dueBy     time.Duration // when head is overdue
-	resendsBy time.Duration // when it has stopped sending older slots
-	backlogBy time.Duration // when it is not following a short copy with more of a backlog
-	lag       time.Duration // monotonic time less media time, at its newest frame
-	usualLag  time.Duration // the same, at the end of its newest complete copy; 0 before one
-	saving    []timeline.Slot
+	head      timeline.Slot   // the first slot that it has not finished
+	mediaTime time.Duration   // of its newest frame
+	dueBy     time.Duration   // when head is overdue
+	resendsBy time.Duration   // when it has stopped sending older slots
+	backlogBy time.Duration   // when it is not following a short copy with more of a backlog
+	lag       time.Duration   // monotonic time less media time, at its newest frame
+	usualLag  time.Duration   // the same, at the end of its newest complete copy; 0 before one
+	saving    []timeline.Slot // in order
 	text      textPace
 }
 
@@ -164,7 +164,9 @@ func (f *ProgressSource) closed(ref store.Ref) {
 // saving notes a complete copy, which is pending until it is settled.
 func (f *ProgressSource) saving(ref store.Ref) {
 	f.change(ref, func(d *debtor) {
-		if d.saving = append(d.saving, ref.Slot); d.head == ref.Slot+1 {
+		d.saving = append(d.saving, ref.Slot)
+		slices.Sort(d.saving)
+		if d.head == ref.Slot+1 {
 			d.usualLag = d.lag
 		}
 	})
@@ -209,6 +211,7 @@ func (f *ProgressSource) state(s Store, ch *config.Channel, now timeline.Instant
 		st.Now = f.clock.Now(now)
 	}
 	current := ch.Segment.Into(f.clock.Now(now))
+	pending := make([]store.Slots, 0, len(ch.Tracks)) // of all tracks, in turn
 	for i, d := range f.tracks[:min(len(f.tracks), len(ch.Tracks))] {
 		recent := store.Slots{From: current - ch.Slots(maxPending), To: current + ch.Slots(2)}
 		if !f.clock.Anchored() && d.mediaTime != 0 {
@@ -223,13 +226,17 @@ func (f *ProgressSource) state(s Store, ch *config.Channel, now timeline.Instant
 		default:
 			recent.From = recent.To
 		}
-		for _, slot := range slices.Compact(slices.Sorted(slices.Values(d.saving))) {
-			if slot < recent.From {
-				st.Pending[i] = append(st.Pending[i], store.Slots{From: slot, To: slot + 1})
+		start := len(pending)
+		for k, slot := range d.saving {
+			if slot < recent.From && (k == 0 || slot != d.saving[k-1]) {
+				pending = append(pending, store.Slots{From: slot, To: slot + 1})
 			}
 		}
 		if recent.From < recent.To {
-			st.Pending[i] = append(st.Pending[i], recent)
+			pending = append(pending, recent)
+		}
+		if len(pending) > start {
+			st.Pending[i] = slices.Clip(pending[start:])
 		}
 	}
 	s.State(ch, st, now)

@@ -323,6 +323,9 @@ func (t *Track) Tick(host Host, ch *config.Channel) {
 	}
 	defer t.mu.Unlock()
 	t.retry(host)
+	if len(t.parked)+len(t.unfinished) == 0 {
+		return
+	}
 	stale := host.Now().Mono - waitSlots*ch.SegmentDuration()
 	for len(t.parked) > 0 && t.parked[0].at < stale {
 		t.unpark(0)

@@ -226,7 +226,9 @@ func (u *Upload) writeChunk(p []byte) error {
 		u.detach()
 		v.over = true
 	default:
-		v.cursor.touchedAt = u.Host.Now().Mono
+		if v.cursor.shared { // no other is given up for its age
+			v.cursor.touchedAt = u.Host.Now().Mono
+		}
 		same, err := v.cursor.write(p, u.events, &u.scratch)
 		if err != nil {
 			return u.markIncomplete(err)
