@@ -76,6 +76,13 @@ func (d disk) unplug() error {
 	return unix.IoctlSetPointerInt(int(dir.Fd()), shutdown, withoutFlush)
 }
 
+// renew copies the image to a new file. Another mount namespace may still hold the old one, and mounting that again
+// would then give the same dead file system.
+func (d disk) renew() error {
+	next := d.image() + ".next"
+	return errors.Join(run("cp", "--sparse=always", d.image(), next), os.Rename(next, d.image()))
+}
+
 func (s *stage) eachDisk(p *process, steps ...func(disk) error) error {
 	for _, step := range steps {
 		for _, d := range s.disks[p.Name] {
@@ -89,7 +96,7 @@ func (s *stage) eachDisk(p *process, steps ...func(disk) error) error {
 
 func (s *stage) powerLoss(length time.Duration) fault {
 	return func(p *process) error {
-		return s.down(record.PowerLoss, p, length, func() error { return s.eachDisk(p, disk.unplug, disk.unmount, disk.mount) })
+		return s.down(record.PowerLoss, p, length, func() error { return s.eachDisk(p, disk.unplug, disk.unmount, disk.renew, disk.mount) })
 	}
 }
 

@@ -3,6 +3,9 @@ package verdict
 import (
 	"net/http"
 	"slices"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
 
 	"lockstep/audit/record"
 )
@@ -161,14 +164,23 @@ func skipAhead(r *record.Record) {
 // catchLies reports which checks find more in a record once their lie is in it.
 func catchLies(r *record.Record, honest *Report) (map[Check]bool, error) {
 	caught := map[Check]bool{}
+	var mu sync.Mutex
+	var judges errgroup.Group
+	judges.SetLimit(4) // each has a copy of one of the record's lists
 	for check, tell := range lies {
-		changed := *r
-		tell(&changed)
-		report, err := Judge(&changed)
-		if err != nil {
-			return nil, err
-		}
-		caught[check] = len(report.Findings[check]) > len(honest.Findings[check])
+		judges.Go(func() error {
+			changed := *r
+			tell(&changed)
+			report, err := Judge(&changed)
+			if err != nil {
+				return err
+			}
+			mu.Lock()
+			defer mu.Unlock()
+			caught[check] = len(report.Findings[check]) > len(honest.Findings[check])
+			return nil
+		})
 	}
-	return caught, nil
+	err := judges.Wait()
+	return caught, err
 }
