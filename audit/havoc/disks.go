@@ -26,6 +26,7 @@ type disk string
 func (d disk) image() string  { return string(d) + ".img" }
 func (d disk) mount() error   { return run("mount", "-o", "loop", d.image(), string(d)) }
 func (d disk) unmount() error { return run("umount", string(d)) }
+func (d disk) sync() error    { return run("sync", "--file-system", string(d)) }
 func (d disk) remove() error  { return errors.Join(d.unmount(), os.Remove(d.image())) }
 
 // addDisks gives a disk to each store and packager, and to each archive that has only one packager.

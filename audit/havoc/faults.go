@@ -102,7 +102,9 @@ func (s *stage) emptyDisk(length time.Duration) fault {
 func (s *stage) oldDisk(age time.Duration) fault {
 	return func(p *process) error {
 		backup := p.Data + ".backup"
-		if err := s.down(record.Kill, p, 0, func() error { return os.CopyFS(backup, os.DirFS(p.Data)) }); err != nil {
+		// The copy is synced, or a later power cut would empty its files.
+		save := func() error { return errors.Join(os.CopyFS(backup, os.DirFS(p.Data)), s.eachDisk(p, disk.sync)) }
+		if err := s.down(record.Kill, p, 0, save); err != nil {
 			return err
 		}
 		wait(s.ctx, age)

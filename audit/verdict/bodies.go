@@ -189,6 +189,13 @@ func (j *judge) mayRefuse(b record.Body) bool {
 	return lost || away > 0 && away+harmed >= 2
 }
 
+// unreadable reports whether a store was asked while its disk was failing. It answers 404 for a copy that it cannot read.
+func (j *judge) unreadable(b record.Body) bool {
+	return slices.ContainsFunc(j.Faults, func(f record.Fault) bool {
+		return f.Kind == record.BadDisk && f.Nodes[0] == j.cluster.Nodes[b.Node].Name && j.At(f.From) <= b.Got() && b.Sent <= j.At(f.To)
+	})
+}
+
 // saved counts the sites that showed the published bytes, and those that may have had them: one that did not answer,
 // or whose disk was harmed since the slot began.
 func (j *judge) saved(k key, hash uint64, round []record.Body) {
@@ -201,6 +208,7 @@ func (j *judge) saved(k key, hash uint64, round []record.Body) {
 		case b.Status == http.StatusOK && j.content(b) == hash:
 			shown++
 		case b.Status != http.StatusOK && b.Status != http.StatusNotFound,
+			j.unreadable(b),
 			b.Fresh && j.harmed(k.channel, j.site(b.Node), start, b.Got()),
 			touchAny(j.corrupted, j.stores[k.channel][j.site(b.Node)], start, b.Got()):
 			possible++
