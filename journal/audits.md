@@ -209,3 +209,23 @@ The figures are failures in checks made.
 | 5. Back within 5 s | **Missed** | 6 in 27,686, at 400 channels | 1 in 26,824, at 400 channels |
 
 Both sets had 400 small channels, ffmpeg, disk faults, nginx and TLS viewers. In each, one of the recorder's checks was never seen to fail. It excuses the time around faults, by the manual's definitions.
+
+## The API, mending, feeds, encryption, outputs, disks and upload streams
+
+A model that had written none of the product extended the checker to these, from the manual. It read the product's source only afterwards, to trace and fix what the checks had found.
+
+| Choice | Why |
+|---|---|
+| Every change through the API sets a value of its own | The history then names one order, which is held against what callers were told. No search for a linearization is needed. |
+| Head ends draw each picture's number as stripes | Decoding a published segment shows a seam, a black copy or the wrong input, whichever site made it. |
+| A power cut shuts down an ext4 image without flushing it | Killing a process loses no unsynced write. |
+| Lies are put into the run's own records | A check can pass its unit test and still be excused all through a real run. |
+
+It found [an API's wrong refusal](bugs/queued-call-hides-no-quorum.md), [an avoidable gap after mending](bugs/encoder-starts-without-mended-channels.md) and [regions that were let back in one at a time](bugs/busy-store-starves-new-packagers.md).
+
+**The first runs had up to three clusters on four cores, which were over 90% busy.** Eight of those nine had late slots, by up to 20 s, and four had avoidable gaps.
+One of the four was the bug above. We put the other three down to the load, which in one made the audit's own head end lag, but did not trace them. None had a wrong byte, lost a saved segment or a confirmed change, or sent a viewer back.
+The verdict in the audit's README is of later runs, with two lighter clusters at a time.
+
+Three excuses were added after runs, each for something that the manual states: a member that is cut off from its leader, an ended channel that loses disks at two sites, and a copy that a failing disk cannot read.
+Two runs of `disks` stopped for faults of the audit itself: it mounted a dead file system again, and it cut the power on a backup that it had not synced.
