@@ -27,8 +27,9 @@ type Share struct {
 
 // hosted is a topology's nodes with one host's settings.
 type hosted struct {
-	topology    *Topology
-	host, nodes *config.Cluster
+	topology *Topology
+	host     *config.Cluster
+	builder  *config.Builder
 }
 
 // Items are the decoded items of a share.
@@ -152,11 +153,12 @@ func (s *Share) ClusterWith(host *config.Cluster, channels []*config.Channel) *c
 		if s.OwnAddresses {
 			former = nil
 		}
-		s.hosted = hosted{s.Topology, host, s.nodes.Unplaced(nil)}
-		document.SetHostSettings(s.hosted.nodes, host, former)
-		s.hosted.nodes.Place()
+		nodes := s.nodes.Unplaced(nil)
+		document.SetHostSettings(nodes, host, former)
+		nodes.Place()
+		s.hosted = hosted{s.Topology, host, config.NewBuilder(nodes)}
 	}
-	c := s.hosted.nodes.WithChannels(channels)
+	c := s.hosted.builder.WithChannels(channels)
 	c.Edition, c.Revoked = s.Topology.EditionAt(s.revision), s.Revoked
 	return c
 }

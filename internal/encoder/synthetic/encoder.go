@@ -100,7 +100,7 @@ func (e *Encoder) Reconfigure(c *config.Cluster) {
 			continue
 		}
 		ch := known[cfg.ID()]
-		if ch == nil || ch.cfg.Fingerprint() != cfg.Fingerprint() {
+		if ch == nil || ch.cfg != cfg && ch.cfg.Fingerprint() != cfg.Fingerprint() {
 			ch = newChannel(e, cfg)
 		}
 		ch.configure(cfg, c.MaxSourceSkew, c.Tenures(site, cfg))

@@ -55,6 +55,10 @@ func newLineup(cluster *config.Cluster, name string, previous *lineup) *lineup {
 	}
 	for _, ch := range share.Channels {
 		old := previous.channels[ch.Name]
+		if old.Channel == ch {
+			l.channels[ch.Name], l.byID[ch.ID()] = old, old
+			continue
+		}
 		intakes := slices.Clip(old.intakes[:min(len(old.intakes), len(ch.Tracks))])
 		for len(intakes) < len(ch.Tracks) {
 			intakes = append(intakes, new(intake))

@@ -27,7 +27,7 @@ func (c *Cluster) DiskNeeded(now time.Time) map[string]int64 {
 	steps, kept := map[string][]step{}, c.Retention
 	for _, ch := range c.Channels {
 		kept = max(kept, c.untilFreed(ch))
-		for _, tenures := range (placement{c.Tenures(0, ch), c.Tenures(1, ch), c.Tenures(2, ch)}) {
+		for _, tenures := range []Tenures{c.Tenures(0, ch), c.Tenures(1, ch), c.Tenures(2, ch)} {
 			for _, tenure := range tenures {
 				end := min(tenure.To, ch.End)
 				for n := max(tenure.From, ch.First, ch.SlotAt(now)); n < end; n = ch.NextChange(n) {

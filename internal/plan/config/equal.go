@@ -14,4 +14,4 @@ func (c *Cluster) EqualButForChannels(other *Cluster) bool {
 }
 
 // Equal reports whether two channels are alike in every field.
-func (ch *Channel) Equal(other *Channel) bool { return reflect.DeepEqual(ch, other) }
+func (ch *Channel) Equal(other *Channel) bool { return ch == other || reflect.DeepEqual(ch, other) }

@@ -2,7 +2,6 @@ package config
 
 import (
 	"slices"
-	"sync"
 	"time"
 
 	"lockstep/internal/outcome"
@@ -16,9 +15,6 @@ type Group struct {
 	Encoders  [outcome.Sites][]Encoder
 	Packagers []*Packager // of every region
 	Channels  []*Channel  // those that start in it, move into it, or are assigned to one of its stores or packagers
-
-	once   sync.Once
-	placed map[*Channel]placement
 }
 
 // Move takes a channel to another group, one site at a time; see At.

@@ -1,7 +1,6 @@
 package config
 
 import (
-	"maps"
 	"slices"
 
 	"lockstep/internal/outcome"
@@ -9,59 +8,44 @@ import (
 
 // index finds things in a cluster at a cost that does not grow with it.
 type index struct {
-	groups    []*Group
-	named     map[string]*Group
-	channels  map[uint64]*Channel
-	stores    map[string]*Store
-	packagers map[string]*Packager
-	shares    shares
+	groups     []*Group
+	named      map[string]*Group
+	channels   map[uint64]*Channel
+	stores     map[string]*Store
+	packagers  map[string]*Packager
+	shares     shares
+	placements map[uint64]*placement
 }
 
 // Place indexes the cluster. Without it every look-up walks the whole file, which suits a program that
 // is still putting one together. The cluster must not be changed afterwards, nor a copy of it.
 func (c *Cluster) Place() {
-	shareLadders(c.Channels)
+	ladders := newLadders()
+	for _, ch := range c.Channels {
+		ladders.share(ch)
+	}
 	c.index = c.newIndex(c.Channels)
 }
 
-// WithChannels returns a placed cluster with copies of some channels. c must be placed, and have no channels. The two share
-// their nodes, so a change of channels costs a node little however many other nodes there are.
-func (c *Cluster) WithChannels(channels []*Channel) *Cluster {
-	next, nodes := *c, c.index
-	x := &index{named: maps.Clone(nodes.named), channels: make(map[uint64]*Channel, len(channels)), stores: nodes.stores, packagers: nodes.packagers}
-	for _, given := range channels {
-		ch := new(*given)
-		next.Channels, x.channels[ch.ID()] = append(next.Channels, ch), ch
-		for _, name := range ch.Groups() {
-			g := x.group(name)
-			if len(g.Channels) == 0 {
-				g = &Group{Name: name, Stores: g.Stores, Encoders: g.Encoders, Packagers: g.Packagers}
-			}
-			g.Channels, x.named[name] = append(g.Channels, ch), g
-		}
-	}
-	for _, g := range nodes.groups {
-		x.groups = append(x.groups, x.named[g.Name])
-	}
-	shareLadders(next.Channels)
-	next.index, next.Retention = x, max(next.Retention, next.twoWindows())
-	return &next
+// ladders saves most of what channels take in memory, since most have the same tracks.
+type ladders struct {
+	known    map[[MaxTracks]Track][]Track
+	previous []Track // hashing a ladder costs far more than comparing it
 }
 
-// shareLadders saves most of what channels take in memory, since most have the same tracks.
-func shareLadders(channels []*Channel) {
-	ladders := map[[MaxTracks]Track][]Track{}
-	var previous []Track // hashing a ladder costs far more than comparing it
-	for _, ch := range channels {
-		if !slices.Equal(ch.Tracks, previous) {
-			var key [MaxTracks]Track
-			if copy(key[:], ch.Tracks); ladders[key] == nil {
-				ladders[key] = ch.Tracks
-			}
-			previous = ladders[key]
+func newLadders() *ladders { return &ladders{known: map[[MaxTracks]Track][]Track{}} }
+
+// share gives a channel the tracks of an earlier one that has the same.
+func (l *ladders) share(ch *Channel) {
+	if !slices.Equal(ch.Tracks, l.previous) {
+		var key [MaxTracks]Track
+		copy(key[:], ch.Tracks)
+		if l.known[key] == nil {
+			l.known[key] = ch.Tracks
 		}
-		ch.Tracks = previous
+		l.previous = l.known[key]
 	}
+	ch.Tracks = l.previous
 }
 
 func (c *Cluster) lookup() *index {
@@ -99,7 +83,7 @@ func (x *index) group(name string) *Group {
 func (c *Cluster) newIndex(channels []*Channel) *index {
 	x := &index{
 		named: map[string]*Group{}, channels: make(map[uint64]*Channel, len(channels)),
-		stores: map[string]*Store{}, packagers: map[string]*Packager{},
+		stores: map[string]*Store{}, packagers: map[string]*Packager{}, placements: make(map[uint64]*placement, len(channels)),
 	}
 	join := func(name string) *Group {
 		if x.named[name] == nil {
@@ -131,7 +115,7 @@ func (c *Cluster) newIndex(channels []*Channel) *index {
 		}
 	}
 	for _, ch := range channels {
-		x.channels[ch.ID()] = ch
+		x.channels[ch.ID()], x.placements[ch.ID()] = ch, &placement{channel: ch}
 		for _, name := range ch.Groups() {
 			g := join(name)
 			g.Channels = append(g.Channels, ch)

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"math"
 	"slices"
+	"sync"
 	"time"
 
 	"lockstep/internal/media/timeline"
@@ -32,25 +33,52 @@ func (ts Tenures) At(n timeline.Slot) Tenure {
 	return ts[len(ts)-1]
 }
 
-// placement is a channel's voters at every site.
-type placement [outcome.Sites]Tenures
+// placement is a channel's voters at every site. They are worked out when they are first needed.
+type placement struct {
+	channel *Channel
+
+	once             sync.Once
+	tenures, lineage [outcome.Sites]Tenures
+}
+
+// placementOf returns nil unless the cluster is placed, and has that very channel.
+func (c *Cluster) placementOf(ch *Channel) *placement {
+	if c.index == nil {
+		return nil
+	}
+	p := c.index.placements[ch.ID()]
+	if p == nil || p.channel != ch {
+		return nil
+	}
+	p.once.Do(func() {
+		for site := range outcome.Site(outcome.Sites) {
+			p.tenures[site], p.lineage[site] = slices.Clip(c.tenures(site, ch)), slices.Clip(c.lineage(site, ch))
+		}
+	})
+	return p
+}
 
 // Tenures spreads a channel over its group's configured stores at a site, never the live ones, by
 // rendezvous hashing, unless it has an Assignment there. Every node learns from it who votes on what. The result must not be changed.
 func (c *Cluster) Tenures(site outcome.Site, ch *Channel) Tenures {
-	if c.index != nil {
-		g := c.index.group(ch.Group)
-		g.once.Do(func() { g.placed = c.place(g.Channels) })
-		if p, ok := g.placed[ch]; ok {
-			return p[site]
-		}
+	p := c.placementOf(ch)
+	if p != nil {
+		return p.tenures[site]
 	}
 	return c.tenures(site, ch)
 }
 
 // Lineage is Tenures, and before them the stores that may vote until the first of those replaces them: the one that the
-// channel's creation named, and those that would have had the channel had it always run.
+// channel's creation named, and those that would have had the channel had it always run. The result must not be changed.
 func (c *Cluster) Lineage(site outcome.Site, ch *Channel) Tenures {
+	p := c.placementOf(ch)
+	if p != nil {
+		return p.lineage[site]
+	}
+	return c.lineage(site, ch)
+}
+
+func (c *Cluster) lineage(site outcome.Site, ch *Channel) Tenures {
 	always := *ch
 	always.First = Always
 	line, first := c.tenures(site, &always), ch.Creation.Voters[site]
@@ -59,14 +87,6 @@ func (c *Cluster) Lineage(site outcome.Site, ch *Channel) Tenures {
 		return line
 	}
 	return slices.Insert(line, 0, Tenure{Always, Always, first})
-}
-
-func (c *Cluster) place(channels []*Channel) map[*Channel]placement {
-	placed := make(map[*Channel]placement, len(channels))
-	for _, ch := range channels {
-		placed[ch] = placement{c.tenures(0, ch), c.tenures(1, ch), c.tenures(2, ch)}
-	}
-	return placed
 }
 
 func (c *Cluster) tenures(site outcome.Site, ch *Channel) Tenures {
