@@ -51,10 +51,10 @@ func (d *channelWorker) readOldMark(ctx context.Context, ch *config.Channel) err
 	return err
 }
 
-// interimTerms has no duty until both have been read.
+// interimTerms has no duty until both have been read, and a recorded slot has shown the time. Before that, all that has expired would seem owed.
 func (d *channelWorker) interimTerms() catalog.Terms {
 	record, mark := d.oldRecord.Load(), d.oldMark.Load()
-	if record == nil || mark == nil {
+	if record == nil || mark == nil || d.newest.Load() == 0 {
 		return catalog.Terms{}
 	}
 	region, _ := regionOf(d.config.Current(), d.packager)

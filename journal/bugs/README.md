@@ -476,6 +476,7 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [upgrade-leaves-first-voters-unsettled](upgrade-leaves-first-voters-unsettled.md) | A channel whose first voters were still being settled at an upgrade needed `recover` |
 | [upgrade-reports-shorter-retention](upgrade-reports-shorter-retention.md) | After an upgrade, a young archive reported a shortened retention though nothing had changed |
 | [upgrade-strands-unseated-channel](upgrade-strands-unseated-channel.md) | A channel whose stores were being replaced before its start stayed off air after an upgrade |
+| [upgraded-packager-copies-expired-spans](upgraded-packager-copies-expired-spans.md) | Just after an upgrade, a packager could copy spans that had expired in its region |
 | [upload-outlives-its-authority](upload-outlives-its-authority.md) | An endless upload went on after its authority was retired |
 | [vanished-encoders-hold-the-archive](vanished-encoders-hold-the-archive.md) | Encoders that vanished held up the archives for their whole `keep`, though another was back |
 | [verify-calls-a-hold-nothing](verify-calls-a-hold-nothing.md) | `archive verify` said "nothing is recorded" of an ended channel that a hold kept |
