@@ -1,7 +1,6 @@
 package blob
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"crypto/md5"
@@ -26,6 +25,9 @@ import (
 // attempts is how often a request is made while S3 answers 500 or SlowDown, as it expects of clients.
 // Readers do not wait for that: they ask another region meanwhile.
 const attempts = 4
+
+// Objects of up to md5Bytes have the oldest kind of checksum, MD5. It is too slow for media, which has CRC-32C.
+const md5Bytes = 16 << 10
 
 // ErrKeepsVersions says that deleting from a bucket frees nothing.
 var ErrKeepsVersions = errors.New("the bucket keeps versions, so retention frees nothing; give it a lifecycle rule that expires noncurrent versions")
@@ -57,6 +59,7 @@ func NewS3(where config.S3) (*S3, error) {
 		return nil, err
 	}
 	transport.MaxIdleConnsPerHost = 128
+	transport.DialContext = inBulk(transport.DialContext)
 	client, err := minio.NewCore(endpoint.Host, &minio.Options{
 		Creds:           keys,
 		Secure:          secure,
@@ -147,26 +150,39 @@ func (s *S3) Replace(ctx context.Context, key string, size int64, body io.Reader
 	return s.put(ctx, key, size, body, minio.PutObjectOptions{})
 }
 
-// put sends a checksum with every object, which buckets with Object Lock insist on. A small object is
-// read first, so it has the oldest kind, goes as a plain body with a length, and can be retried. A large
-// one streams, with a trailer.
+// put sends a checksum with every object, which buckets with Object Lock insist on. A large one streams, with a trailer.
 func (s *S3) put(ctx context.Context, key string, size int64, body io.Reader, options minio.PutObjectOptions) error {
 	if err := checkKey(key); err != nil {
 		return err
 	}
-	var contentMD5, contentSHA256 string
-	if size > chunkBytes {
-		options.Checksum = minio.ChecksumCRC32C
-	} else {
-		whole := make([]byte, size)
-		if _, err := io.ReadFull(body, whole); err != nil {
-			return fmt.Errorf("reading an object of %d bytes: %w", size, err)
-		}
-		sum, signed := md5.Sum(whole), sha256.Sum256(whole)
-		body, contentMD5, contentSHA256 = bytes.NewReader(whole), base64.StdEncoding.EncodeToString(sum[:]), hex.EncodeToString(signed[:])
-		options.DisableContentSha256 = true // which only turns off signing in chunks
+	if size <= chunkBytes {
+		return s.putWhole(ctx, key, size, body, options)
 	}
-	_, err := s.client.PutObject(ctx, s.bucket, s.prefix+key, body, size, contentMD5, contentSHA256, options)
+	options.Checksum = minio.ChecksumCRC32C
+	_, err := s.client.PutObject(ctx, s.bucket, s.prefix+key, body, size, "", "", options)
+	return err
+}
+
+// putWhole reads an object first, so that it goes as a plain body with a length, and can be retried.
+func (s *S3) putWhole(ctx context.Context, key string, size int64, body io.Reader, options minio.PutObjectOptions) error {
+	whole, err := hold(body, size)
+	if err != nil {
+		return err
+	}
+	defer whole.release()
+	var contentMD5, contentSHA256 string
+	if size <= md5Bytes {
+		sum := md5.Sum(whole.bytes)
+		contentMD5 = base64.StdEncoding.EncodeToString(sum[:])
+	} else {
+		options.UserMetadata = map[string]string{minio.ChecksumCRC32C.Key(): minio.ChecksumCRC32C.EncodeToString(whole.bytes)}
+	}
+	if contentMD5 != "" || s.client.EndpointURL().Scheme != "https" { // TLS vouches for media, as it does for a stream
+		sum := sha256.Sum256(whole.bytes)
+		contentSHA256 = hex.EncodeToString(sum[:])
+	}
+	options.DisableContentSha256 = true // which only turns off signing in chunks
+	_, err = s.client.PutObject(ctx, s.bucket, s.prefix+key, whole, size, contentMD5, contentSHA256, options)
 	return err
 }
 
