@@ -45,6 +45,7 @@ type channelWorker struct {
 	worker *worker.Worker
 
 	terms        atomic.Pointer[termsIn]       // the last that were worked out
+	key          atomic.Pointer[keyOf]         // see reachKey
 	oldMark      atomic.Pointer[timeline.Slot] // see readOldMark
 	stalledSince atomic.Int64                  // timeline.Mono since which it has tried to write and not succeeded; else 0
 	unreadable   atomic.Bool                   // see watchReadable

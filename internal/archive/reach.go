@@ -14,6 +14,7 @@ import (
 	"lockstep/internal/archive/ownership"
 	"lockstep/internal/base/disk"
 	"lockstep/internal/media/timeline"
+	"lockstep/internal/plan/config"
 	"lockstep/internal/transport/mtls"
 )
 
@@ -69,7 +70,7 @@ func (a *Archive) raisedReach() ownership.Reach {
 		for _, d := range *t.channelWorkers.Load() {
 			ch := d.channel.Load()
 			if end, ok := d.recorder.End(); ok && end > ch.First {
-				key := ownership.ReachKey(ch)
+				key := d.reachKey(ch)
 				reach[key] = max(reach[key], end)
 			}
 		}
@@ -83,6 +84,22 @@ func (a *Archive) raisedReach() ownership.Reach {
 	}
 	was.Below = reach
 	return was
+}
+
+// keyOf is the ReachKey of one plan's channel.
+type keyOf struct {
+	channel *config.Channel
+	key     string
+}
+
+// reachKey is ownership.ReachKey, worked out once for each plan.
+func (d *channelWorker) reachKey(ch *config.Channel) string {
+	last := d.key.Load()
+	if last == nil || last.channel != ch {
+		last = &keyOf{ch, ownership.ReachKey(ch)}
+		d.key.Store(last)
+	}
+	return last.key
 }
 
 func (a *Archive) answerReach(w http.ResponseWriter, _ *http.Request) {

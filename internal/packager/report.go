@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"lockstep/internal/media/timeline"
+	"lockstep/internal/outcome"
 )
 
 // Status is a packager's account of itself.
@@ -40,7 +41,8 @@ type ChannelStatus struct {
 	Mismatched []string      `json:"mismatched,omitempty"` // stores that configure it differently
 	Content    Content       `json:"content,omitzero"`     // of the edge
 
-	Protected bool   `json:"protected,omitempty"`
-	Record    []byte `json:"-"`                  // the presentation record at a protected channel's edge
-	Wrapping  string `json:"wrapping,omitempty"` // why the host's wrapping key does not open that; the host fills this in
+	Protected    bool           `json:"protected,omitempty"`
+	Record       []byte         `json:"-"` // the presentation record at a protected channel's edge
+	RecordDigest outcome.Digest `json:"-"`
+	Wrapping     string         `json:"wrapping,omitempty"` // why the host's wrapping key does not open that; the host fills this in
 }

@@ -50,7 +50,8 @@ func (ch *channel) status() ChannelStatus {
 	}
 	status.Protected = ch.cfg.Protected()
 	if status.Protected && status.Listed {
-		status.Record = v.Inits[outcome.InitName{Track: ch.cfg.Lead(), Digest: v.Rows[len(v.Rows)-1].Record()}]
+		status.RecordDigest = v.Rows[len(v.Rows)-1].Record()
+		status.Record = v.Inits[outcome.InitName{Track: ch.cfg.Lead(), Digest: status.RecordDigest}]
 	}
 	status.Mismatched = ch.mismatched.Recent(p.now.Mono)
 	return status

@@ -1,7 +1,6 @@
 package packagernode
 
 import (
-	"lockstep/internal/outcome"
 	"lockstep/internal/packager"
 	"lockstep/internal/packager/manifest"
 	"lockstep/internal/protect/wrapping"
@@ -16,7 +15,7 @@ func (n *node) checkWrapping(status packager.Status) packager.Status {
 		if !ch.Protected {
 			continue
 		}
-		record := manifest.DecodedRecord(outcome.DigestOf(ch.Record), ch.Record)
+		record := manifest.DecodedRecord(ch.RecordDigest, ch.Record)
 		switch {
 		case missing != nil:
 			ch.Wrapping = missing.Error()

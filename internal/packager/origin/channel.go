@@ -243,7 +243,7 @@ func (c *channel) hold(s *state, q *request, later web.Replier) web.Response {
 	o.Stats.Held.Add(1)
 	c.waiters = append(c.waiters, waiter{*q, later, s.Channel.Tracks[q.track].Name})
 	first := len(c.waiters) == 1
-	c.due.Store(sooner(c.due.Load(), c.nextReview(s, q, why, o.options.Now().Mono)))
+	c.setDue(sooner(c.due.Load(), c.nextReview(s, q, why, o.options.Now().Mono)))
 	c.mu.Unlock()
 
 	// publish stores the state and then reads due, so one of the two sees the other.
@@ -331,7 +331,7 @@ func (c *channel) review() {
 	} else if !timedOut {
 		due = min(due, c.due.Load()) // a question that was due to be asked still is
 	}
-	c.due.Store(due)
+	c.setDue(due)
 	c.mu.Unlock()
 
 	if ask && timedOut {

@@ -12,7 +12,6 @@ import (
 	"net/http"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"lockstep/internal/base/flight"
 	"lockstep/internal/base/span"
@@ -91,7 +90,8 @@ type Origin struct {
 
 	options  Options
 	roster   roster
-	followed sync.Map // of the channels, as keys, those that the packager follows
+	followed sync.Map     // of the channels, as keys, those that the packager follows
+	firstDue atomic.Int64 // by timeline.Mono; none of those is due before it
 	backups  []string
 	outputs  atomic.Pointer[outputs]
 	past     past
@@ -119,19 +119,6 @@ func (o *Origin) Reconfigure(cluster *config.Cluster) {
 func (o *Origin) Publish(view packager.View) {
 	if c := o.channel([]byte(view.Channel.Name)); c != nil {
 		c.publish(view)
-	}
-}
-
-// Sweep times out held requests, and repeats the question for those that need it.
-func (o *Origin) Sweep() {
-	if o.Stats.Held.Load() == 0 {
-		return
-	}
-	now := o.options.Now().Mono
-	for c := range o.eachFollowed {
-		if due := c.due.Load(); due != 0 && now >= time.Duration(due) {
-			c.review()
-		}
 	}
 }
 
