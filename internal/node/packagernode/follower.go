@@ -33,8 +33,10 @@ type follower struct {
 	mu   sync.Mutex
 	core *packager.Packager
 
-	inbox  chan delivery
-	closed chan struct{} // once nothing takes from the inbox
+	inbox       chan delivery
+	closed      chan struct{} // once nothing takes from the inbox
+	listening   atomic.Bool
+	undelivered atomic.Int64 // envelopes on their way through the inbox, which no later one may pass
 
 	// Viewers' goroutines leave their questions here, so that they never wait for the core.
 	askMu sync.Mutex

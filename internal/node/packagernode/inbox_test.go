@@ -3,6 +3,7 @@ package packagernode
 import (
 	"context"
 	"log/slog"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -87,4 +88,22 @@ func TestAFullInboxHoldsALinkOnlyUntilThePackagerStops(t *testing.T) {
 		stop()
 		f.listen(ctx) // synctest fails the test if the link is left waiting
 	})
+}
+
+func TestALinkDeliversForItselfOnlyIfNothingIsWaiting(t *testing.T) {
+	var views edgeLog
+	f, announce := followOne(&views)
+	f.listening.Store(true)
+	f.do(func(*packager.Packager, timeline.Instant) { f.receive("a", announce(0)) })
+	taken := <-f.inbox // as listen does, before it has the lock
+	f.receive("a", announce(1))
+	if len(views.edges) > 0 {
+		t.Fatal("an envelope passed the one before it")
+	}
+	f.deliverFrom(taken)
+	f.receive("a", announce(2))
+	f.receive("a", []byte("no envelope"))
+	if !slices.Equal(views.edges, []timeline.Slot{0, 1, 2}) || f.refused.Load() != 1 {
+		t.Fatalf("the edges were %v, and %d envelopes refused", views.edges, f.refused.Load())
+	}
 }
