@@ -16,6 +16,8 @@ import (
 const (
 	// helpAfter is how long a loop waits for a worker before another processor is woken for it.
 	helpAfter = 2 * time.Millisecond
+	// fullAfter is how long the workers go on, with none running out of work, before another joins them.
+	fullAfter = 2 * time.Millisecond
 	// helperSpacing lets each new worker make a difference before the next is started.
 	helperSpacing = 250 * time.Microsecond
 	// lookEvery is how often, within a long turn, a worker looks for other loops that are ready.
@@ -25,7 +27,7 @@ const (
 )
 
 // workers runs the loops on as few processors as keep them on time. Waking a processor costs several times what
-// a playlist does, so one worker takes the ready loops in order, and another joins only while they queue.
+// a playlist does, so one worker takes the ready loops in order, and another joins only while they queue, or it never rests.
 // At most there is a worker for each loop. The figures are in journal/serving-cost.md.
 type workers struct {
 	loops []*loop
@@ -42,6 +44,7 @@ type workers struct {
 	queue    []*loop // oldest first
 	awake    int
 	helpedAt time.Duration
+	spareAt  time.Duration // when there was last a worker with nothing to do
 	stopped  bool
 }
 
@@ -96,7 +99,7 @@ func (all *workers) run(ctx context.Context) error {
 	return raw.Read(func(uintptr) bool {
 		poll(all.idleFD, event) // taking the event ends the watch
 		all.mu.Lock()
-		all.awake++
+		all.awake, all.spareAt = all.awake+1, timeline.Mono()
 		all.mu.Unlock()
 		all.work()
 		return false
@@ -168,6 +171,7 @@ func (w *worker) next(last *loop, hasMore bool) *loop {
 		}
 	}
 	if len(w.queue) == 0 || w.stopped {
+		w.spareAt = now
 		w.leave()
 		return nil
 	}
@@ -226,10 +230,12 @@ func (all *workers) enqueue(l *loop, now time.Duration) {
 	all.queue = append(all.queue, l)
 }
 
-// helpIfLate starts another worker if a loop has waited too long. It needs the lock.
+// helpIfLate starts another worker if a loop has waited too long, or the workers are full: a few clients that ask
+// again at once, as caches do, never make a long queue. It needs the lock.
 func (all *workers) helpIfLate(now time.Duration) {
 	isLate := len(all.queue) > 0 && now-all.queue[0].queuedAt >= helpAfter
-	if isLate && all.awake < len(all.loops) && now-all.helpedAt >= helperSpacing && !all.stopped {
+	isFull := len(all.queue) > 0 && now-max(all.spareAt, all.helpedAt) >= fullAfter
+	if (isLate || isFull) && all.awake < len(all.loops) && now-all.helpedAt >= helperSpacing && !all.stopped {
 		all.awake, all.helpedAt = all.awake+1, now
 		all.helpers.Go(all.work)
 	}
