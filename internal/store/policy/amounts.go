@@ -41,6 +41,8 @@ const (
 	Trickle = 2
 	// TrickleShare is how many bytes the live window then fetches for each of theirs.
 	TrickleShare = 32
+	// RepairsBesideLive is how many repairs from a site go on while live slots need the processors.
+	RepairsBesideLive = 8
 	// SetAside is how many repairs may wait for one site's link while later ones are tried on the other's.
 	SetAside = 8192
 	// FetchSpan is how many times its allowed silence a fetch may take in all.

@@ -60,7 +60,7 @@ func (s *Scheduler) HasRoom(l policy.FetchClass, from *health.Peer) bool {
 	case l == policy.CatchUpFetch && flow.running >= maxFetches[l] && s.book.Clock.Overloaded():
 		return false // more would only queue for the processor, ahead of the votes on these
 	case l == policy.CatchUpFetch:
-	case s.pace > 0 && flow.running >= s.pace:
+	case s.pace > 0 && flow.running >= s.pace, l == policy.RepairFetch && s.yieldsToLive(from):
 		return false
 	case s.catchingUp(from.Site) && (flow.running >= policy.Trickle || s.pending[from.Site] > 0):
 		return false

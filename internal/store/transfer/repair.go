@@ -117,6 +117,8 @@ func (s *Scheduler) TickRepairs() {
 		s.repairs, s.retries = append(s.retries, s.repairs...), nil
 		s.retriedAt = s.book.Clock.Now.Mono
 	}
+	repairing := slices.ContainsFunc(s.flows[policy.RepairFetch][:], func(f flow) bool { return f.running > 0 })
+	s.deciding = repairing && s.isDeciding()
 	s.StartRepairs()
 }
 

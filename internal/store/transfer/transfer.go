@@ -74,6 +74,8 @@ type Scheduler struct {
 	// pace is how many fetches a background class may have under way; 0 for any number. It falls to a trickle
 	// when the store is overworked, and doubles with each round. So they get only the time that is left over.
 	pace int
+	// deciding is what isDeciding said at the last tick.
+	deciding bool
 
 	pending     [outcome.Sites]int64 // bytes that the live window may fetch before the next background fetch
 	hushedUntil time.Duration
