@@ -127,12 +127,14 @@ func withinBudget(ctx context.Context, budget *semaphore.Weighted, ch *config.Ch
 
 func (d *channelWorker) record(ctx context.Context) {
 	defer d.recorder.Close()
+	yield := yielding{turns: &d.yieldingTurns}
 	for pause, failures := time.Duration(0), 0; sleep(ctx, pause); {
 		var (
 			more, ended bool
 			err         error
 		)
-		release, mayGo := d.yield.try(d.channel.Load(), d.MustYield)
+		overloaded := d.MustYield != nil && d.MustYield(d.channel.Load())
+		release, mayGo := yield.try(overloaded, timeline.Mono())
 		if !mayGo {
 			pause = d.untilNextLook()
 			continue

@@ -60,7 +60,7 @@ type session struct {
 
 	canaryAt time.Duration // when the canary was last renewed; it is vouch's own
 
-	yield yield
+	yieldingTurns atomic.Int32 // see yield.go
 
 	freesNothing atomic.Bool  // there is a retention, and the bucket keeps what it deletes
 	troubledAt   atomic.Int64 // timeline.Mono when a turn on a channel of its own last failed or was slow

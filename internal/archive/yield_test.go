@@ -1,23 +1,31 @@
 package archive
 
 import (
+	"sync/atomic"
 	"testing"
-
-	"lockstep/internal/plan/config"
+	"time"
 )
 
-func TestChannelsOfOverloadedStoresAreRecordedOneAtATime(t *testing.T) {
-	var y yield
-	busy, calm := new(config.Channel), new(config.Channel)
-	mustYield := func(ch *config.Channel) bool { return ch != calm }
-	release, first := y.try(busy, mustYield)
-	_, second := y.try(new(config.Channel), mustYield)
-	_, other := y.try(calm, mustYield)
-	if !first || second || !other {
-		t.Fatalf("the first may go: %t; the second: %t; one of other stores: %t", first, second, other)
+func TestChannelsOfOverloadedStoresAreRecordedOneAtATimeAndThenMoreAndMore(t *testing.T) {
+	channels, turns := make([]yielding, 1000), new(atomic.Int32)
+	for i := range channels {
+		channels[i].turns = turns
 	}
-	release()
-	if _, next := y.try(busy, mustYield); !next {
-		t.Error("the turn was not passed on")
+	for step, want := range []int{1, 1, 2, 4, 8, 16, 32, 64, 128, len(channels)} {
+		now := time.Duration(step) * doublesEvery
+		var releases []func()
+		for i := range channels {
+			release, ok := channels[i].try(step < 2, now)
+			if ok {
+				releases = append(releases, release)
+			}
+		}
+		_, other := (&yielding{turns: turns}).try(false, now)
+		if len(releases) != want || !other {
+			t.Errorf("after %v, %d may go and not %d; one of other stores may: %t", now, len(releases), want, other)
+		}
+		for _, release := range releases {
+			release()
+		}
 	}
 }

@@ -38,6 +38,21 @@ func TestReadsMakeWayOnlyIfNoOtherStoreHasTime(t *testing.T) {
 	}
 }
 
+func TestTheArchiveMakesWayUntilWellAfterABacklog(t *testing.T) {
+	r, now := newRig(nil), start
+	yieldsAfter := func(d, backlog time.Duration) bool {
+		now.Mono += d
+		for _, store := range []string{"a", "b", "c"} {
+			_ = r.Receive(store, wire.Seal(wire.Header{Mine: witness.Stamp{Boot: 1, Position: 9}, Echo: now.Mono, BacklogTime: backlog}, nil), now)
+		}
+		return r.ArchiveMustYield(r.cfg)
+	}
+	during, inALull, after := yieldsAfter(0, time.Second), yieldsAfter(time.Second, 0), yieldsAfter(yieldsFor, 0)
+	if !during || !inALull || after {
+		t.Errorf("it yields during the backlog: %t; a second later: %t; long after: %t", during, inALull, after)
+	}
+}
+
 func TestANewQuestionGoesAtOnceWhileManyWait(t *testing.T) {
 	r, now := newRig(nil), start
 	cluster := *r.cluster

@@ -18,6 +18,8 @@ const (
 	heartbeatEvery = 200 * time.Millisecond
 	// liveFor is how recent a heartbeat a peer must have echoed to count as in reach.
 	liveFor = 1200 * time.Millisecond
+	// yieldsFor is how long after a store's backlog the archive still makes way. One below longBacklog is a hiccup, and does not count.
+	yieldsFor, longBacklog = 3 * time.Second, time.Second
 	// witnessesVersion is the first byte of what Witnesses returns.
 	witnessesVersion = 1
 )
@@ -28,10 +30,11 @@ type peer struct {
 	isStore       bool
 	linked        bool // this packager makes the link, and sends the heartbeats
 
-	site       outcome.Site // these five are a store's
+	site       outcome.Site // these six are a store's
 	stamp      witness.Stamp
 	starting   bool
 	hasBacklog bool
+	backlogAt  time.Duration // when it last said that it had a long one
 	fullness   wire.Fullness
 
 	unheard incident.Runs
@@ -44,7 +47,7 @@ type peer struct {
 }
 
 func newPeer(name string) *peer {
-	return &peer{name: name, sentAt: never, warnedAt: never, echoed: never, roundTrip: liveFor}
+	return &peer{name: name, sentAt: never, warnedAt: never, echoed: never, backlogAt: never, roundTrip: liveFor}
 }
 
 // meetPeers brings the peers that it has had to do with into line with the cluster file. It makes no
@@ -175,7 +178,7 @@ func (p *Packager) ArchiveMustYield(cfg *config.Channel) bool {
 		switch {
 		case p.live(s) && s.fullness != wire.Roomy:
 			return false
-		case p.hasBacklog(s):
+		case p.since(s.backlogAt) < yieldsFor:
 			overloaded = overloaded.With(s.site)
 		case p.live(s):
 			well = well.With(s.site)
@@ -196,6 +199,9 @@ func (p *Packager) hearHeader(s *peer, h wire.Header) bool {
 		}
 	}
 	s.starting, s.hasBacklog, s.fullness = h.Starting, h.BacklogTime > 0, h.Fullness
+	if h.BacklogTime >= longBacklog {
+		s.backlogAt = p.now.Mono
+	}
 	// An echo from the future is one of an earlier run's times.
 	if sample := p.since(h.Echo); h.Echo > s.echoed && sample >= 0 {
 		s.echoed = h.Echo
