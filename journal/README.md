@@ -45,6 +45,7 @@ its figures are of that day too. The [manual](../README.md#manual) has today's p
 | [overload](overload.md) | Slots wait while uploads are queueing, and small fetches share a connection. | Its waits, by told-not-guessing; its connection, by store-cost |
 | [overload-feedback](overload-feedback.md) | A store that is behind says so, and late work gets only spare time. At 60% of a processor, 22 of 100 simulated stalls still end late; it was 98. | Its figures, by replies-and-arrears |
 | [backlogs-and-priorities](backlogs-and-priorities.md) | A waiting backlog is not polled, a pause is filled from the offers that are there, and overload waits at the encoder in order of priority. | |
+| [congestion-collapse](congestion-collapse.md) | Past its limit a store gives its timers a fixed share, some channels stall so that the rest stay on air, and archives and repairs make way. | |
 | [replies-and-arrears](replies-and-arrears.md) | A store tells its encoder which of a backlog it needs, and tells others how far behind it is. Simulated stalls that end late fell from 12 of 100 to 2 of 1,000. | |
 | [starved-encoders](starved-encoders.md) | An encoder whose connection is open is slow and not dead, and is waited for. Starving the encoders had made 3,335 gaps in one drill. | |
 | [late-slots](late-slots.md) | Late slots pass over a site whose last fetch failed, and take over a ballot whose leader has gone. A lender is asked for its init segment. Five rare kinds of lateness are understood and remain. | |

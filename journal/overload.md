@@ -63,3 +63,5 @@ Two reviews, by models that had not written the change, found the first three.
 One run of three on the quiet machine still fell behind as the archives began, with 17% of the media crossing between sites and one avoidable gap. It was the first on its
 machine, and the host kept its processors waiting for 325 s, against 20 and 61 in the others. A store still fetches a queued copy one segment after a peer's
 offer, and archives do not yield to a live edge that is behind. Neither was tried otherwise.
+
+[congestion-collapse.md](congestion-collapse.md) has what was done about overload that lasts.
