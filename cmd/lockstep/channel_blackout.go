@@ -22,7 +22,7 @@ import (
 
 type channelBlackoutCmd struct {
 	Start blackoutStartCmd `cmd:"" help:"Show the slate on some outputs or on all, at once or from a time."`
-	End   blackoutEndCmd   `cmd:"" help:"End the blackout that is running on exactly those outputs."`
+	End   blackoutEndCmd   `cmd:"" help:"End the blackouts that are running on exactly those outputs."`
 	List  blackoutListCmd  `cmd:"" help:"List a channel's blackouts, each with its first segment once that is fixed."`
 }
 
@@ -69,11 +69,13 @@ func (c *blackoutStartCmd) Run(ctx context.Context, of *channelCmd) error {
 
 type blackoutEndCmd struct {
 	blackoutOutputs
-	At string `placeholder:"TIME" help:"When it ends, in RFC 3339 (default: with the present segment)."`
+	At    string `placeholder:"TIME" help:"When it ends, in RFC 3339 (default: with the present segment)."`
+	From  string `placeholder:"TIME" help:"End only the blackout that is listed with this FROM."`
+	Until string `placeholder:"TIME" help:"With --from: that blackout's UNTIL, unless it is open."`
 }
 
 func (c *blackoutEndCmd) Run(ctx context.Context, of *channelCmd) error {
-	query := url.Values{"outputs": {strings.Join(c.Outputs, ",")}, "at": {c.At}}
+	query := url.Values{"outputs": {strings.Join(c.Outputs, ",")}, "at": {c.At}, "from": {c.From}, "until": {c.Until}}
 	err := of.callBlackouts(ctx, c.Name, client.Request{Method: http.MethodDelete, Query: query}, new(any))
 	if err != nil {
 		return err

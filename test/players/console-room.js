@@ -148,6 +148,19 @@ async function breaksAndBlackoutsShow() {
   await confirm("ends at");
 }
 
+async function endingOneBlackoutLeavesAnother() {
+  await open("ch002");
+  const until = new Date(Date.now() + 3_600_000).toISOString().replace(/:\d\d\.\d+Z/, ":00Z");
+  lockstep("channel", "blackout", "start", "ch002", "--wait", "0s");
+  lockstep("channel", "blackout", "start", "ch002", "--wait", "0s", "--until", until);
+  await see("#rundown li:nth-child(2)");
+  await press("Slate off");
+  await confirm("ch002: the slate is ending");
+  const listed = lockstep("channel", "blackout", "list", "ch002");
+  assert.ok(listed.includes(until) && !listed.includes("open"), listed);
+  lockstep("channel", "blackout", "end", "ch002");
+}
+
 async function aHighlightIsSaved() {
   await seePictureBetween(began + 9, Infinity); // so that there are ten seconds to go back
   await page.keyboard.press("k");
@@ -206,6 +219,7 @@ try {
   await aBookingIsPinnedAndDeleted();
   await anIncidentOpensAllItsChannels();
   await theMatchIsEnded();
+  await endingOneBlackoutLeavesAnother();
   await breaksAndBlackoutsShow();
   await aHighlightIsSaved();
   await see("#strip button:has(.slate) ~ button:has(.blackout):not(:has(.break))");

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -44,17 +45,33 @@ func (c *call) addBlackout() (reply, error) {
 }
 
 func (c *call) endBlackouts() (reply, error) {
-	at, err := time.Parse(time.RFC3339, c.query("at"))
-	if c.query("at") != "" && (err != nil || !isUsual(at)) {
-		return reply{}, malformed("at: expected a time such as 2030-06-01T18:00:00Z")
+	at, badAt := c.queryTime("at")
+	from, badFrom := c.queryTime("from")
+	until, badUntil := c.queryTime("until")
+	err := cmp.Or(badAt, badFrom, badUntil)
+	if err != nil {
+		return reply{}, err
+	}
+	if from.IsZero() && !until.IsZero() {
+		return reply{}, malformed("until: it picks a blackout together with `from`; to say when one ends, give `at`")
 	}
 	outputs := strings.FieldsFunc(c.query("outputs"), func(r rune) bool { return r == ',' })
+	which := draft.Blackout{From: from, Until: until, Outputs: outputs}
 	return c.changeChannel(new(int), func(d *draft.Draft) error {
 		if at.IsZero() {
-			return d.EndBlackouts(c.name(), outputs, d.Now())
+			return d.EndBlackouts(c.name(), which, d.Now())
 		}
-		return d.EndBlackouts(c.name(), outputs, at)
+		return d.EndBlackouts(c.name(), which, at)
 	})
+}
+
+// queryTime returns the zero time for a parameter that is left out.
+func (c *call) queryTime(name string) (time.Time, error) {
+	t, err := time.Parse(time.RFC3339, c.query(name))
+	if c.query(name) != "" && (err != nil || !isUsual(t)) {
+		return t, malformed("%s: expected a time such as 2030-06-01T18:00:00Z", name)
+	}
+	return t, nil
 }
 
 // awaitProlongations returns nil once the log has the voters' word that some channels' blackouts hold until their later ends.

@@ -230,3 +230,30 @@ func TestProtectionIsFixedAtCreation(t *testing.T) {
 	c.admin().refused(422, "is fixed", "PATCH /v1/channels/news", `{"protect": {"keys": "drm"}}`)
 	c.admin().refused(422, "no key server", "PATCH /v1/settings", `{"key_servers": null}`)
 }
+
+func TestOneOfSeveralBlackoutsOnTheSameOutputsIsEndedByItsTimes(t *testing.T) {
+	c := newCluster(t, planText(1, withAbroad))
+	c.operator().expect(200, "POST"+newsBlackouts, `{"outputs": ["abroad"], "until": `+c.in(time.Hour)+`}`)
+	c.wait(10 * time.Second)
+	c.operator().expect(200, "POST"+newsBlackouts, `{"outputs": ["abroad"]}`)
+	c.wait(10 * time.Second)
+	before := c.expectBlackouts(draft.BlackoutPending, draft.BlackoutPending)
+	rights, open := before[0], before[1]
+
+	const end = "DELETE" + newsBlackouts + "?outputs=abroad"
+	from, until := "&from="+rights.From.Format(time.RFC3339), "&until="+rights.Until.Format(time.RFC3339)
+	c.operator().refused(400, "give `at`", end+until, "")
+	c.operator().refused(400, "from: expected a time", end+"&from=noon", "")
+	c.operator().refused(404, "ended or changed", end+from, "")
+
+	c.operator().expect(200, end+"&from="+open.From.Format(time.RFC3339), "")
+	after := c.expectBlackouts(draft.BlackoutPending, draft.BlackoutPending)
+	if !after[0].Until.Equal(rights.Until) || after[1].Until.IsZero() {
+		t.Fatalf("ending the second left %+v", after)
+	}
+	c.operator().expect(200, end+from+until, "")
+	after = c.expectBlackouts(draft.BlackoutPending, draft.BlackoutPending)
+	if !after[0].Until.Before(rights.Until) {
+		t.Errorf("ending the first left %+v", after)
+	}
+}

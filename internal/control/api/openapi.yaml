@@ -150,6 +150,8 @@ paths:
         - *dryRun
         - *key
         - {name: outputs, in: query, description: Names with commas between them. The default is the blackouts that name no output., schema: {type: string}}
+        - {name: from, in: query, description: Ends only the blackout that is listed with this from and until., schema: *time}
+        - {name: until, in: query, description: Goes with from. Leave it out if the blackout has none., schema: *time}
         - {name: at, in: query, description: The default is now, schema: *time}
       responses: *done
 

@@ -32,7 +32,7 @@ var routes = []route{
 	{"POST", "/v1/channels/{name}/takedowns", pki.Admin, "", (*call).takeDown},
 	{"GET", "/v1/channels/{name}/blackouts", pki.Reader, "", (*call).listBlackouts},
 	{"POST", "/v1/channels/{name}/blackouts", pki.Operator, "", (*call).addBlackout},
-	{"DELETE", "/v1/channels/{name}/blackouts", pki.Operator, "outputs at", (*call).endBlackouts},
+	{"DELETE", "/v1/channels/{name}/blackouts", pki.Operator, "outputs at from until", (*call).endBlackouts},
 	{"GET", "/v1/channels/{name}/cues", pki.Reader, "", (*call).listCues},
 	{"POST", "/v1/channels/{name}/cues", pki.Operator, "", (*call).fireCue},
 	{"DELETE", "/v1/channels/{name}/cues/{event}", pki.Operator, "at", (*call).recallCue},

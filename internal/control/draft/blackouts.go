@@ -82,23 +82,31 @@ func (d *Draft) AddBlackout(name string, blackout document.Keys) error {
 	return d.SetChannel(name, keys)
 }
 
-// EndBlackouts ends, at a time, the blackouts that are running then on exactly those outputs. So ending an operator's slate,
-// which names none, leaves a territory's blackout as it is.
-func (d *Draft) EndBlackouts(name string, outputs []string, at time.Time) error {
+// EndBlackouts ends, at a time, the blackouts that are running then on exactly the outputs of which. So ending an operator's slate,
+// which names none, leaves a territory's blackout as it is. If which has a From, only the one that is listed with its From and Until ends.
+func (d *Draft) EndBlackouts(name string, which Blackout, at time.Time) error {
 	record, ch, err := d.parsed(name)
 	if err != nil {
 		return err
 	}
-	outputs = slices.Compact(slices.Sorted(slices.Values(outputs)))
+	outputs := slices.Compact(slices.Sorted(slices.Values(which.Outputs)))
+	isOne := !which.From.IsZero()
 	keys, found := record.Keys.Keys(), false
 	for i, b := range ch.Blackouts {
 		if !slices.Equal(b.Outputs, outputs) || b.From > ch.SlotAt(at) {
+			continue
+		}
+		listed := DescribeBlackout(ch, b, at)
+		if isOne && (!listed.From.Equal(which.From) || !listed.Until.Equal(which.Until)) {
 			continue
 		}
 		found = true
 		if ch.SegmentFrom(ch.SlotFrom(at)) < ch.SegmentFrom(b.To) {
 			blackoutsOf(keys)[i].(document.Keys)["until"] = timeText(at)
 		}
+	}
+	if !found && isOne {
+		return refuse(NotFound, "channel %s has no running blackout with those times and outputs; someone may have ended or changed it", name)
 	}
 	if !found {
 		return refuse(NotFound, "channel %s has no blackout that has started by then, and whose outputs are exactly %.200q", name, outputs)

@@ -21,7 +21,8 @@ const isPast = (time) => Date.parse(time) <= now();
 export function showActions(channel, outputs) {
   const over = (channel.state === "ended" || (!!channel.end && isPast(channel.end))) && "It has ended.";
   const early = !isPast(channel.start) && "It has not started.";
-  const slate = channel.blackouts?.find((b) => !b.outputs && isPast(b.from));
+  const slates = channel.blackouts?.filter((b) => !b.outputs && isPast(b.from)) ?? [];
+  const slate = slates.find((b) => !b.until) ?? slates.at(0); // what this button puts up has no end
   offer("break", "Ad break", () => fireBreak(channel), over || early);
   offer("slate", slate ? "Slate off" : "Slate", () => (slate ? endBlackout(channel.name, slate) : putUpSlate(channel)), over);
   offer("blackout", "Blackout", () => blackOut(channel, outputs), over);

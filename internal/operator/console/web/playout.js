@@ -84,7 +84,8 @@ export const endBlackout = (name, blackout) => ({
   order: () => ({
     consequence: "Viewers get the programme again from the next segment, unless another blackout covers them.",
     async run(key) {
-      await control("DELETE", ["channels", name, "blackouts"], { query: { outputs: blackout.outputs?.join() ?? "" }, key });
+      const { outputs = [], from, until = "" } = blackout;
+      await control("DELETE", ["channels", name, "blackouts"], { query: { outputs: outputs.join(), from, until }, key });
       return `${name}: ${called(blackout)} is ending.`;
     },
   }),
