@@ -151,6 +151,8 @@ try {
   assert.equal(await page.locator("#regions .ok").count(), 0, "a region is green");
   await page.route("**/api/**", (route) => route.abort());
   await see("#summary.down", "may have stopped");
+  await page.route("**/api/**", () => {}); // it hangs
+  await see("#summary.down", "no answer in 4 s");
   assert.deepEqual(complaints, []);
 } finally {
   await browser.close();

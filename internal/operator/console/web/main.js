@@ -15,6 +15,8 @@ import { now, setClock, timeOfDay } from "./time.js";
 import { onWallQuery, showWall, wallQuery } from "./wall.js";
 
 const REFRESH_MS = 1000;
+/** How long the last report may stand while the next is awaited. The request itself goes on. */
+const OVERDUE_MS = 4000;
 
 const main = /** @type {HTMLElement} */ (document.querySelector("main"));
 const query = () => ({ channel: wanted().channel, ...wallQuery() });
@@ -65,7 +67,8 @@ function showFailure(error) {
 /** An answer to a question that has been overtaken is dropped. */
 async function refreshReport() {
   const asked = JSON.stringify(query());
-  const report = await getReport(query());
+  const overdue = setTimeout(() => showFailure(`no answer in ${OVERDUE_MS / 1000} s`), OVERDUE_MS);
+  const report = await getReport(query()).finally(() => clearTimeout(overdue));
   if (asked === JSON.stringify(query())) draw(report);
 }
 
