@@ -88,6 +88,7 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [confirmed-start-of-slot-lost](confirmed-start-of-slot-lost.md) | Frames that had been confirmed were lost in a restart if their request ended within a slot |
 | [confirmed-subtitles-and-passed-slots-lost](confirmed-subtitles-and-passed-slots-lost.md) | Confirmed subtitles, and frames of a slot that was being passed on, were lost in a restart |
 | [console-ends-two-blackouts](console-ends-two-blackouts.md) | Ending one blackout in the console also lifted another on the same outputs |
+| [console-waits-for-a-hung-node](console-waits-for-a-hung-node.md) | The console's actions waited for nodes that it already showed as down |
 | [control-commands-mislead](control-commands-mislead.md) | A new channel made a store degraded, and some commands misled or stalled on the control log |
 | [copies-below-two-floors-unread](copies-below-two-floors-unread.md) | Copies below two sites' low watermarks were not read, and could be freed unarchived |
 | [cue-across-offset-step](cue-across-offset-step.md) | A cue that came before a new offset, and was due after it, missed its picture by the size of the step |

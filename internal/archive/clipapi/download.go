@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"slices"
 
 	"lockstep/internal/plan/config"
 )
@@ -35,9 +36,17 @@ type File struct {
 }
 
 // Download asks the channel's owners in turn, and returns when one has the clip ready. Its error is an *Error.
-// The caller must close the file.
-func Download(ctx context.Context, cluster *config.Cluster, creds Credentials, q Query) (*File, error) {
-	f := &File{ctx: ctx, creds: creds, query: q, untried: cluster.PackagersFor(cluster.Channel(q.Channel))}
+// Packagers that are named as down are asked last. The caller must close the file.
+func Download(ctx context.Context, cluster *config.Cluster, creds Credentials, q Query, down ...string) (*File, error) {
+	var first, last []config.Packager
+	for _, p := range cluster.PackagersFor(cluster.Channel(q.Channel)) {
+		if slices.Contains(down, p.Name) {
+			last = append(last, p)
+		} else {
+			first = append(first, p)
+		}
+	}
+	f := &File{ctx: ctx, creds: creds, query: q, untried: append(first, last...)}
 	err := f.askNext()
 	if err != nil {
 		return nil, err

@@ -143,6 +143,8 @@ type Request struct {
 	Key string
 	// Whole says that the call carries or checks the whole plan, and so may take long.
 	Whole bool
+	// Down names nodes that the caller has found not to answer. They are tried last.
+	Down []string
 }
 
 // Answer is what comes with a 2xx answer's body.
@@ -163,11 +165,17 @@ func (c *Client) Do(ctx context.Context, r Request, into any) (Answer, error) {
 	}
 	key, first := cmp.Or(r.Key, rand.Text()), int(c.first.Load())
 	var failures []error
-	var turns []int
+	var turns, last []int
 	members := slices.Clone(c.members)
 	for i := range c.members {
-		turns = append(turns, (first+i)%len(c.members))
+		n := (first + i) % len(c.members)
+		if slices.Contains(r.Down, members[n].Name) {
+			last = append(last, n)
+		} else {
+			turns = append(turns, n)
+		}
 	}
+	turns = append(turns, last...)
 	for i := 0; i < len(turns); i++ {
 		n := turns[i]
 		answer, err := members[n].doUnlessSilent(ctx, !slices.Contains(turns[:i], n), r, body, key, into)

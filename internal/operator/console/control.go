@@ -75,6 +75,7 @@ func (c *Console) serveControl(w http.ResponseWriter, r *http.Request, u *user) 
 		http.Error(w, err.Error(), http.StatusBadRequest)
 		return
 	}
+	request.Down = c.down()
 	ctx, cancel := context.WithTimeout(r.Context(), controlTimeout)
 	defer cancel()
 	var body json.RawMessage

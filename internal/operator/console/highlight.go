@@ -39,5 +39,5 @@ func (c *Console) download(ctx context.Context, r *http.Request, u *user) (*clip
 	if err != nil {
 		return nil, err
 	}
-	return clipapi.Download(ctx, c.Config.Current(), u.creds, query)
+	return clipapi.Download(ctx, c.Config.Current(), u.creds, query, c.down()...)
 }

@@ -39,6 +39,22 @@ func (c *Console) snapshot() *snapshot {
 	})
 }
 
+// down names the stores and packagers that did not answer for the last report, so that a user's call need not wait for them.
+func (c *Console) down() (names []string) {
+	s := c.latest.last()
+	if s == nil {
+		return nil
+	}
+	for _, place := range slices.Concat(s.Sites, s.Regions) {
+		for _, node := range place.Nodes {
+			if node.State == status.Down {
+				names = append(names, node.Name)
+			}
+		}
+	}
+	return names
+}
+
 // view is what a page draws each second. Its size does not grow with the number of channels.
 type view struct {
 	status.Health
@@ -64,7 +80,7 @@ func (c *Console) serveReport(w http.ResponseWriter, r *http.Request, u *user) {
 	page, _ := strconv.Atoi(r.FormValue("page")) // anything else is the first
 	v := view{
 		Health: s.Health, At: s.At, Now: time.Now().UTC(), Repair: s.Repair, Revision: s.Control.Revision, Sites: s.Sites, Regions: s.Regions,
-		Wall: wallOf(s.tiles, c.search(s.tiles, r.FormValue("find")), page), Selected: s.selected(r.FormValue("channel")),
+		Wall: wallOf(s.tiles, c.search(s.tiles, r.FormValue("find")), page), Selected: s.selected(r.FormValue("channel"), c.Config.Current()),
 		User: u, Outputs: []string{config.LiveOutput}, KeyServers: slices.Sorted(maps.Keys(s.plan.KeyServers)), HasSource: s.plan.Source != nil,
 	}
 	for _, output := range s.plan.Outputs {

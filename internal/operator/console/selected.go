@@ -1,6 +1,7 @@
 package console
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -30,7 +31,8 @@ type selected struct {
 }
 
 // selected returns the named channel, or with no name the worst. It returns nil if there is none.
-func (s *snapshot) selected(name string) *selected {
+// Its schedule comes from the newest plan, since a silent node makes a snapshot seconds old, and the buttons must follow each change.
+func (s *snapshot) selected(name string, newest *config.Cluster) *selected {
 	if name == "" && len(s.tiles) > 0 {
 		name = s.tiles[0].Name
 	}
@@ -38,7 +40,7 @@ func (s *snapshot) selected(name string) *selected {
 	if i < 0 {
 		return nil
 	}
-	ch := s.plan.Channels[i]
+	ch := cmp.Or(newest.Channel(name), s.plan.Channels[i])
 	segments := ch.Joined()
 	answer := &selected{
 		Channel: s.Channels[i], Marks: marksOf(s.Channels[i]), Simulated: ch.FromSource(),

@@ -38,6 +38,11 @@ func (s *shared[T]) get(life time.Duration, ask func() T) T {
 		case <-time.After(brief):
 		}
 	}
+	return s.last()
+}
+
+// last returns the newest answer without asking for another. Before the first, that is the zero value.
+func (s *shared[T]) last() T {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return s.answer
