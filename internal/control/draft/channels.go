@@ -110,7 +110,7 @@ func (d *Draft) CreateChannel(name string, keys document.Keys) (created bool, er
 	request := Digest(document.Of(keys))
 	if record, err := d.Channel(name); err == nil {
 		if record.Request != request && record.Keys != document.Of(keys) {
-			return false, refuse(Conflict, "channel %s exists, with other keys; change it with PATCH, or replace it by giving its ETag in If-Match", name)
+			return false, refuse(Conflict, "channel %s exists, with other keys; choose another name, change it with PATCH, or replace it by giving its ETag in If-Match", name)
 		}
 		return false, nil
 	}
