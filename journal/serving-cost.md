@@ -35,7 +35,7 @@ There was a goroutine for each of 32 event loops. Each slept after a request or 
 | One nginx worker, `open_file_cache` | 51, 54, 66 (55) | 49, 57, 58 (55) |
 | The same without that, as is its default | 41, 44, 45 (47) | 43, 39, 44 (42) |
 
-The price: 64 clients that ask again at once get half the answers a second that they did, since they never queue for long enough to wake more processors.
+The price: 64 clients that ask again at once get half the answers a second that they did, since they never queue for long enough to wake more processors. That has since been [mended](serving-encrypted-channels.md).
 At 6 ms that is worse, for no gain. The p99 of every Lockstep row was 21 to 34 ms. A request that is stuck now holds up other loops too, until the next sweep but one starts a worker.
 
 ## Fetching and recording
