@@ -12,7 +12,7 @@ import (
 	"lockstep/internal/store/slots"
 )
 
-// Fetch gets bytes for an open slot. If the live class is full, a later step asks again.
+// Fetch gets bytes for an open slot. If its class is full, the slot is stepped again as soon as there is room.
 func (t *Track) Fetch(r *slots.Span, wanted policy.Fetch, scene *policy.Scene) {
 	ch, s := t.ch, t.ch.scheduler
 	from, class := ch.MembershipAt(r.From).Peers[wanted.From], policy.LiveFetch
@@ -25,7 +25,7 @@ func (t *Track) Fetch(r *slots.Span, wanted policy.Fetch, scene *policy.Scene) {
 	} else if scene.Overdue || ch.BeganApart(from, scene.Late) {
 		class = policy.CatchUpFetch
 	}
-	if class == policy.LiveFetch && s.HasRoom(class, from) || class != policy.LiveFetch && t.takeTurn(r, class, from) {
+	if class == policy.LiveFetch && s.HasRoom(class, from) || t.takeTurn(r, class, from) {
 		r.Val.FetchBegan(wanted.From, ch.Clock.Running())
 		t.startFetch(r.From, wanted.Value, from, class, 0)
 	}
