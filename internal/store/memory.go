@@ -3,6 +3,7 @@ package store
 import (
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/outcome"
+	"lockstep/internal/plan/config"
 	"lockstep/internal/protocol/wire"
 	"lockstep/internal/store/catchup"
 	"lockstep/internal/store/late"
@@ -50,6 +51,14 @@ func (s *Store) NeedOf(ref Ref, own outcome.Checksum, now timeline.Instant) Need
 		return NotYet
 	}
 	return Needed
+}
+
+// HasOnlySpares reports whether the host may leave the channel's uploads unread for the moment, in favour of work that a slot
+// waits for. It must ask again within policy.RecheckSpares.
+func (s *Store) HasOnlySpares(cfg *config.Channel, now timeline.Instant) bool {
+	s.clock.Advance(now)
+	t, err := s.trackOf(cfg, 0)
+	return err == nil && t.ch.routes.HasOnlySpares()
 }
 
 // Loan is a complete copy that is in memory alone.

@@ -65,6 +65,7 @@ type node struct {
 	voter          *voter
 	reads          *reads
 	reserves       reserves
+	rush           rush
 	partialUploads partialUploads
 	outbox         outbox
 	trunks         *trunk.Pool

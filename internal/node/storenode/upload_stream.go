@@ -32,7 +32,9 @@ type uploadStream struct {
 	run  string
 	from ingest.Sender
 
-	// These are the first stage's.
+	// These are the first stage's, which keepReadingSpares shares with the stream's reader.
+	mu       sync.Mutex
+	spares   spares
 	open     map[uint32]*streamed
 	gathered uploadBatch
 	sweptAt  time.Duration
@@ -52,6 +54,7 @@ type streamed struct {
 	turn     int // of its Patience
 	deadline time.Duration
 
+	unread unread
 	answer ingest.Answer
 }
 
@@ -77,8 +80,10 @@ func (n *node) serveUploads(w http.ResponseWriter, r *http.Request) {
 		ingestHost: ingestHost{n}, run: run, from: senderOf(r), open: map[uint32]*streamed{},
 		toSave: make(chan uploadBatch, maxBatches), toAnswer: make(chan []*streamed, maxBatches),
 	}
+	s.spares.news = make(chan struct{}, 1)
 	conn := mtls.Accepted(r)
 	var stages sync.WaitGroup
+	stages.Go(s.keepReadingSpares)
 	stages.Go(s.keepSaving)
 	stages.Go(func() {
 		s.keepAnswering(func(answers []byte) {
@@ -93,6 +98,8 @@ func (n *node) serveUploads(w http.ResponseWriter, r *http.Request) {
 	defer func() { s.close(err) }()
 	defer conn.Close()
 	err = uploads.Read(r.Body, s.take, func() {
+		s.mu.Lock()
+		defer s.mu.Unlock()
 		s.endBatch()
 		_ = control.SetReadDeadline(time.Now().Add(policy.ReplyTimeout))
 	})
@@ -100,6 +107,10 @@ func (n *node) serveUploads(w http.ResponseWriter, r *http.Request) {
 
 // close ends the uploads that are still open, and then the later stages.
 func (s *uploadStream) close(cause error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.readSpares(len(s.spares.waiting))
+	close(s.spares.news)
 	for _, u := range s.open {
 		s.end(u, brokeOff(cause))
 	}
@@ -109,6 +120,13 @@ func (s *uploadStream) close(cause error) {
 
 // take acts on a frame. An error ends the whole stream, so an upload's own fault is none.
 func (s *uploadStream) take(f uploads.Frame) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	putOff := s.putOff(f)
+	if putOff {
+		return nil
+	}
+	s.readSpare(f.Number)
 	switch u := s.open[f.Number]; {
 	case f.Kind < uploads.Begin || f.Kind > uploads.Heartbeat || f.Kind == uploads.Begin && u != nil:
 		return fmt.Errorf("upload %d has an unexpected frame of kind %d", f.Number, f.Kind)
@@ -118,6 +136,7 @@ func (s *uploadStream) take(f uploads.Frame) error {
 	case f.Kind == uploads.Piece:
 		s.write(u, f.Body)
 	case f.Kind == uploads.End:
+		s.rush.note()
 		s.end(u, u.Close())
 	case f.Kind == uploads.Cancel:
 		s.end(u, brokeOff(errors.New("the encoder gave it up")))
@@ -176,7 +195,7 @@ func (s *uploadStream) endBatch() {
 	if now-s.sweptAt >= uploads.HeartbeatEvery {
 		s.sweptAt = now
 		for _, u := range s.open {
-			if now > u.deadline {
+			if now > u.deadline && !u.unread.waits {
 				patience, _ := u.Patience()
 				s.end(u, tookTooLong(patience))
 			}
