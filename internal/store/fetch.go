@@ -1,8 +1,11 @@
 package store
 
 import (
+	"slices"
+
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/store/agenda"
+	"lockstep/internal/store/health"
 	"lockstep/internal/store/slots"
 )
 
@@ -79,6 +82,44 @@ func (ch *channel) subscribe() {
 			if t.Awaits(n) && (n == next || t.transfer.Subscribed(n)) {
 				t.transfer.Subscribe(n)
 			}
+		}
+	}
+}
+
+// watchQuiet has the slots that are ending hedge against the death of a peer that has just become quiet, and stop once it is heard.
+func (s *Store) watchQuiet() {
+	var changed []*health.Peer
+	for _, p := range s.peers.All() {
+		if p.ReviewQuiet() {
+			changed = append(changed, p)
+		}
+	}
+	for _, p := range changed {
+		before := s.fetches.Orders()
+		for _, ch := range s.channelList {
+			if ch.Active() && ch.Differing() != 0 {
+				ch.reviewHedge(p)
+			}
+		}
+		if s.fetches.Orders() > before {
+			p.NoteHedge()
+		}
+	}
+}
+
+// reviewHedge looks again at the slot that is ending, if it is undecided and p votes on it.
+func (ch *channel) reviewHedge(p *health.Peer) {
+	n := ch.SlotAt(ch.Now()+agenda.StreamLead(ch.Cfg.Duration())) - 1
+	undecided := func(t *track) bool { return t.Awaits(n) }
+	if n < ch.Cfg.First || !slices.ContainsFunc(ch.tracks, undecided) || ch.MembershipAt(n).Peers[p.Site] != p {
+		return
+	}
+	ch.subscribe()
+	for _, t := range ch.tracks {
+		sp := t.Open().At(n)
+		if sp != nil {
+			sp.Val.DueAt = ch.Clock.Running()
+			ch.WakeFor(n, 0)
 		}
 	}
 }

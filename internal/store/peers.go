@@ -21,6 +21,7 @@ func (s *Store) watchStandings() {
 			changed = append(changed, p)
 		}
 	}
+	s.watchQuiet()
 	s.peers.ExcuseIfCutOff()
 	s.self.GaugeDisk(s.writing())
 	self := [...]bool{s.self.Started(), s.self.Starting()}

@@ -52,6 +52,7 @@ type Peer struct {
 	link       gauge
 	inbound    Inbound
 	yield      yield
+	quiet      quiet
 	savedStamp witness.Stamp
 
 	soundAt, queueExpectedUntil time.Duration // monotonic
@@ -91,7 +92,7 @@ func (p *Peer) Standing() Standing {
 	switch {
 	case !p.Live():
 		return Unreachable
-	case p.clock.RanSince(max(p.PromptAt, p.yield.bytesAt)) > policy.Suspect: // its heartbeats may be queueing behind its bytes
+	case p.silence() > policy.Suspect:
 		return Suspected
 	case p.Starting:
 		return Starting

@@ -77,6 +77,7 @@ type Sites struct {
 type Peer struct {
 	Live         bool            // it talks, and hears us
 	Prompt       bool            // it is live, and not suspected of having just died
+	Quiet        bool            // it is prompt, but has missed a heartbeat; see hedge.go
 	Mute         bool            // the other peer has been heard for a while since it was, so this store's own queue does not explain its silence
 	Starting     bool            // it is live, but may not vote yet
 	FetchFailing bool            // its bytes for other slots have not come, so it is passed over if another will do

@@ -60,6 +60,8 @@ const (
 	Heartbeat = 60 * time.Millisecond
 	// PackagerHeartbeat may be longer, since a packager's own heartbeats are answered at once.
 	PackagerHeartbeat = 300 * time.Millisecond
+	// Quiet is one missed heartbeat. It moves no route, but has the third site get the bytes that it would need if the peer had died.
+	Quiet = 100 * time.Millisecond
 	// Suspect is three missed heartbeats. It only moves routes, so a mistake costs some bytes.
 	Suspect = 200 * time.Millisecond
 	// MuteAfter takes its place when stores are overloaded. It is ordinary time, and counts only while the other peer is heard.

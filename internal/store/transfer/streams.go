@@ -32,8 +32,14 @@ func (t *Track) Subscribe(n timeline.Slot) {
 	empty := contest.Empty()
 	route, ok := sites.Route(empty)
 	t.ch.routes.Follow(t.Track, n, route)
+	survivor, hedges := sites.Hedge(route, t.ch.Site)
+	hedges = hedges && !t.ch.Cluster.Standby && t.ch.Late(n) > -policy.StreamLead // an earlier death leaves time enough
 	switch {
+	case ok && hedges && !contest.Records[survivor].Offered():
+		t.Stream(n, outcome.SiteSet(0).With(survivor)&^empty, true)
 	case !ok, contest.Records[route.Sender].Offered(): // a fetch takes over from here
+	case route.Receiver == t.ch.Site && t.yieldsToLastSlot(n, route.Sender):
+		t.Stream(n, 0, false)
 	case route.Receiver == t.ch.Site:
 		t.Stream(n, outcome.SiteSet(0).With(route.Sender), false)
 	case route.Sender != t.ch.Site && t.ch.Cluster.Standby:
@@ -41,6 +47,13 @@ func (t *Track) Subscribe(n timeline.Slot) {
 	default:
 		t.Stream(n, 0, false)
 	}
+}
+
+// yieldsToLastSlot reports whether slot n's route has turned to a sender while the slot before is still undecided. That one's
+// bytes probably have to cross the same link, and viewers are waiting for them.
+func (t *Track) yieldsToLastSlot(n timeline.Slot, sender outcome.Site) bool {
+	turned := t.Subscribed(n) && t.subscribed[n&1].from[sender] == ""
+	return turned && t.Awaits(n-1) && t.ch.Late(n-1) < t.ch.Cfg.Duration()/3
 }
 
 // Stream has slot n come from just those sites. A stream that is no longer wanted is ended, since
@@ -63,6 +76,7 @@ func (t *Track) Stream(n timeline.Slot, from outcome.SiteSet, standby bool) {
 			t.ch.scheduler.host.Stream(Stream{Ref: ref, From: old, Standby: standby, Cancel: true})
 		}
 		if had.from[site] != wanted && wanted != "" {
+			t.ch.scheduler.streamed++
 			t.ch.scheduler.host.Stream(Stream{Ref: ref, From: wanted, Standby: standby})
 		}
 		had.from[site] = wanted

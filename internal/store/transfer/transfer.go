@@ -63,10 +63,11 @@ type Stream struct {
 
 // Scheduler is a store's fetches under way, and the slots whose bytes are still to be fetched.
 type Scheduler struct {
-	book  *slots.Book
-	disk  *retention.Disk
-	host  Host
-	begun int64
+	book *slots.Book
+	disk *retention.Disk
+	host Host
+
+	begun, streamed int64
 
 	flows   [policy.FetchClasses][outcome.Sites]flow
 	waiting [policy.FetchClasses][outcome.Sites]turns
@@ -98,6 +99,9 @@ func NewScheduler(book *slots.Book, disk *retention.Disk, host Host) *Scheduler 
 
 // Begun returns how many fetches it has asked for.
 func (s *Scheduler) Begun() int64 { return s.begun }
+
+// Orders returns how many fetches and streams it has asked for.
+func (s *Scheduler) Orders() int64 { return s.begun + s.streamed }
 
 // LiveRate returns how many bytes a second the store's channels put on a link.
 func (s *Scheduler) LiveRate() int64 { return s.liveRate }
