@@ -161,8 +161,20 @@ func TestStandbyKeepsTheWorstMomentOfALossShort(t *testing.T) {
 			story := loseSite(outcome.Site(site), after)
 			plain, standby := lagsOf(t, 1, story), lagsOf(t, 1, story, func(_ *world, c *config.Cluster) { c.Standby = true })
 			t.Logf("%v; on standby: %v", plain, standby)
-			if plain.worst() > 1100*ms || standby.worst() > 600*ms {
+			if plain.worst() > 850*ms || standby.worst() > 600*ms {
 				t.Error("a slot was too late")
+			}
+		})
+	}
+}
+
+func TestASiteThatDiesJustBeforeASlotEndsDelaysItByUnder600ms(t *testing.T) {
+	for site := range outcome.Site(outcome.Sites) {
+		t.Run(fmt.Sprint("site ", site), func(t *testing.T) {
+			t.Parallel()
+			all := lagsOf(t, 1, loseSite(site, -200*ms))
+			if all.worst() > 600*ms {
+				t.Error(all)
 			}
 		})
 	}

@@ -1,0 +1,80 @@
+package store
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"lockstep/internal/store/policy"
+)
+
+func TestALiveFetchBeginsAsSoonAsThereIsRoom(t *testing.T) {
+	r := newTrio(t)
+	r.addChannels(policy.LiveFetches)
+	r.restartAllAfter(time.Second)
+	a, b := r.hosts[0], r.hosts[1]
+	b.putInits()
+	r.run(3 * time.Second)
+	r.hosts, b.stalled = r.hosts[:2], true
+	r.deliver(100)
+	for _, ch := range r.cluster.Channels {
+		a.complete(ch, 100, 1)
+	}
+	r.run(2 * TickEvery)
+	if len(b.fetched) != policy.LiveFetches || !b.fetched[0].IsLive() {
+		t.Fatalf("b began %d fetches; want %d live ones", len(b.fetched), policy.LiveFetches)
+	}
+	b.finishFetch(b.fetched[0])
+	r.run(TickEvery)
+	if len(b.fetched) != len(r.cluster.Channels) {
+		t.Errorf("b had begun %d fetches once one had ended; want one more", len(b.fetched))
+	}
+}
+
+func TestCopiesAreSpareOnlyWhileAnotherSiteIsSendingTheSlot(t *testing.T) {
+	ref := func(r *trio) Ref { return Ref{Channel: r.ch, Track: 0, Slot: 104} }
+	for name, test := range map[string]struct {
+		then  func(*trio)
+		spare []string
+	}{
+		"long before the slot's end": {func(*trio) {}, nil},
+		"as it ends":                 {func(r *trio) { r.deliver(104) }, []string{"b", "c"}},
+		"the sender's input drops out": {func(r *trio) {
+			r.hosts[0].MarkIncomplete(ref(r), r.now)
+			r.deliver(104)
+		}, nil},
+		"the sender dies": {func(r *trio) {
+			r.hosts = r.hosts[1:]
+			r.deliver(104)
+		}, []string{"c"}},
+		"the sender is late": {func(r *trio) {
+			r.deliver(104)
+			r.run(2 * r.cluster.RepairAfter)
+		}, nil},
+		"it is decided": {func(r *trio) {
+			r.deliver(104, "a's")
+			r.run(2 * r.cluster.RepairAfter)
+		}, []string{"a", "b", "c"}},
+		"and long over": {func(r *trio) {
+			r.deliver(104, "a's")
+			r.run(3 * r.cluster.RepairAfter)
+		}, nil},
+	} {
+		r := beforeEndOf104(t, 400*time.Millisecond)
+		for _, h := range r.hosts {
+			h.State(r.ch, ProgressReport{From: "encoder", Now: r.now.Wall.Sub(r.ch.Epoch)}, r.now)
+			_, err := h.Begin(ref(r), r.now)
+			r.check(err)
+		}
+		test.then(r)
+		var spare []string
+		for _, h := range r.hosts {
+			if h.HasOnlySpares(r.ch, r.now) {
+				spare = append(spare, h.name)
+			}
+		}
+		if !slices.Equal(spare, test.spare) {
+			t.Errorf("%s: the copies of %q are spare; want %q", name, spare, test.spare)
+		}
+	}
+}
