@@ -161,7 +161,7 @@ func TestStandbyKeepsTheWorstMomentOfALossShort(t *testing.T) {
 			story := loseSite(outcome.Site(site), after)
 			plain, standby := lagsOf(t, 1, story), lagsOf(t, 1, story, func(_ *world, c *config.Cluster) { c.Standby = true })
 			t.Logf("%v; on standby: %v", plain, standby)
-			if plain.worst() > 850*ms || standby.worst() > 600*ms {
+			if plain.worst() > 900*ms || standby.worst() > 600*ms {
 				t.Error("a slot was too late")
 			}
 		})

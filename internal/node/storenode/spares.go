@@ -31,8 +31,9 @@ type rush struct {
 
 func (r *rush) note() { r.lastAt.Store(int64(timeline.Mono())) }
 
-func (r *rush) goesOn() bool {
-	return timeline.Mono()-time.Duration(r.lastAt.Load()) < policy.SpareLull
+// takeLull locks lull, unless the rush goes on or another stream has it.
+func (r *rush) takeLull() bool {
+	return timeline.Mono()-time.Duration(r.lastAt.Load()) >= policy.SpareLull && r.lull.TryLock()
 }
 
 // spares is a stream's uploads with unread frames.
@@ -90,18 +91,19 @@ func (s *uploadStream) keepReadingSpares() {
 		checkedAt := timeline.Mono()
 		time.Sleep(policy.SpareLull) // the rush may be just beginning
 		for more := true; more; {
-			switch {
-			case timeline.Mono()-checkedAt >= policy.RecheckSpares:
+			if timeline.Mono()-checkedAt >= policy.RecheckSpares {
 				more = s.inFirstStage(s.readNeeded)
 				checkedAt = timeline.Mono()
-			case s.rush.goesOn():
-				time.Sleep(policy.SpareLull)
-			default:
-				s.rush.lull.Lock()
-				more = s.inFirstStage(func() { s.readSpares(spareHelping) })
-				runtime.Gosched()
-				s.rush.lull.Unlock()
+				continue
 			}
+			hasLull := s.rush.takeLull()
+			if !hasLull {
+				time.Sleep(policy.SpareLull)
+				continue
+			}
+			more = s.inFirstStage(func() { s.readSpares(spareHelping) })
+			runtime.Gosched()
+			s.rush.lull.Unlock()
 		}
 	}
 }
