@@ -91,4 +91,4 @@ Lag is from sending a segment's last frame to its listing. Cost has no viewers.
 
 The inputs differ. The others got MPEG-TS over UDP, which costs about two frames of waiting. Lockstep got CMAF over TLS at three sites, with a chunk for each frame, and synced it.
 One of its stores costs about 1.4 times MediaMTX, where the aim was half. A fifth of Lockstep's time was the stores' first touch of their rings, which ends after a lap.
-**It costs 1.3 times what `01d3ce3` did here.** A build from before these changes did too, and the cause was not found.
+**It costs 1.3 times what `01d3ce3` did here.** A build from before these changes did too. The cause is [the control log's fixed cost](store-ceiling.md).

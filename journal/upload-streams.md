@@ -50,7 +50,7 @@ The steady p99.9 nearly halved, but through a site's loss it is still about a se
 ## More cores still add nothing
 
 Flat out, 40 of a segment's 103 µs are under the core's lock. So by arithmetic a store takes at most 25,000 small segments a second, which three cores reach.
-The benchmark does not get that far. It ends near 11,000 on two cores or eight, while the store uses 1.1 to 1.2. Whether its sender, its 1,024 uploads in flight or waits for the lock hold it there was not traced.
+The benchmark does not get that far. It ends near 11,000 on two cores or eight, while the store uses 1.1 to 1.2. [Waits for the lock](store-ceiling.md) hold it there.
 The channels share the clock, the peers' stamps and outboxes, the commit batch, the agenda, the fetch scheduler, the account of media files, loans and late copies.
 A split would give each part of the channels its own agenda, records and outboxes, and join those at each sync. That was not built. Until it is, a large host needs several stores.
 
