@@ -40,6 +40,15 @@ On real processes, in one run of each build on a quiet box of 32 cores, with no 
 | 750: steady | 499; 780 | 428; 676 |
 | The same, Ashford cut off | 544; 890 | 569; 908 |
 
+Three shorter runs of each build in turn followed, with only that scenario's first two cuts, of 2 s each, beside the small channels.
+
+| p99.9, ms | `d3f2ee30` | After |
+|---|---|---|
+| 60 real-size channels | 12,631, 865, 828 | 688, 683, 712 |
+| 417 small channels, Ashford cut off | 1,565, 876, 1,057 | 542, 641, 530 |
+
+The first old run waited 93 s for its host's processors, and had 594 bad slots at real size. No other had any. The second new run of small channels had one gap, which the judge accepted, and a worst lag of 1,360 ms.
+
 **Every target through a loss is still missed.** The third change does nothing for channels with a feed or with evidence, whose copies are compared, nor for outside encoders, which use no streams.
 
 We did not have encoders hold spare copies back. They learn of a death up to 200 ms after their store does, which would fall on the worst slot.
