@@ -181,3 +181,4 @@ its figures are of that day too. The [manual](../README.md#manual) has today's p
 | [hlsjs-stall-after-a-switch](hlsjs-stall-after-a-switch.md) | A freeze of 3.7 s with parts is hls.js's own, and a setting avoids it. | |
 | [outside-parsers](outside-parsers.md) | The audit reads segments with mp4ff, and colours are read with mediacommon. | |
 | [promises-compared](promises-compared.md) | Each promise, judge and fault test that was loosened: what has been restored, and why the rest has not. | |
+| [seen-and-not-traced](seen-and-not-traced.md) | One drill fails because its judge counts no archive. A lasting pause, some gaps and a refused `recover` were each seen once. | |

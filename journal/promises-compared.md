@@ -49,3 +49,20 @@ It read the manual's pages on inputs, viewers, recordings, scaling, operations a
 | | An observer does not inspect slots before its first window | As strict (read) | Had the two answers come in order, those slots would have been in the first window, which was never inspected. |
 | | Four waits became limits | Stricter (read) | Each mark accepted any delay, and each test now has a bound. |
 | | The simulator's judge passed [two](lost-parts.md) [rules](bugs/hung-encoder-stalls-a-window.md) that gave slots up early | Tightened | It now fails a gap before the deadline, and one that a cut-off encoder could fill when no other ran. With those rules put back, it objects to both. It still misses an encoder that is paused, which only a scripted test covers. |
+
+## Later changes
+
+Another model, which wrote none of these, checked them by reading alone. It tightened none, since it could not run them.
+
+| What changed | Verdict | Why |
+|---|---|---|
+| Equal channels are equally late only in a brief overload. In [a lasting one](congestion-collapse.md), some stall | That assertion is looser; no promise is weaker | `01d3ce3` had neither the test nor a promise of fairness, and promise 5 needs stores that keep up. The new tests demand that most channels that fit stay on air, and that everything is sent afterwards. Limit 6 now says that channels stall, and when they lose media. |
+| The judge excuses a node that is dead just before or after a watch | Slightly looser; sound | A slot that was due before the watch is excused only if its region is excused for the whole watch. A store's outage is lengthened only if probes found it dead at the end, and its excuse has no time limit. It is not probed again, but its 404 or wrong bytes still count. |
+| The audit excuses a control member whose link to one other is cut or slow | A new check; sound, but wide | A member that cannot reach its leader cannot commit. The audit does not know who leads, so it also excuses a member that can. Only refusals and silence are excused. |
+| The audit takes a 404 from a failing disk as a possible copy | **Looser than `01d3ce3`, and than its reason** | It is right for a dead disk or failing reads. But `unreadable` covers every `BadDisk` fault, so also a full disk, and slow or failing syncs. Those disks can be read, and are where a store might vouch for a copy that it has not saved. During those faults the audit cannot show that, though the drills' judge still counts a 404. |
+| The audit lets an ended, unarchived channel be refused after two sites lose a disk | A new check; follows limits 2 and 3, but wide | It counts any store of a site, and not only the channel's. Only a refusal or silence is excused, and the report counts each. |
+| Shaka's two skips past a gap became limits | Stricter | The marks accepted a minute's skip, or a whole slot. The tests now allow 10 s of lost pictures, or 0.5 s. The second uses a copy of Shaka with a third race mended, but a new trial runs the released one. That the first two failures were that race is only inferred. |
+| Shaka's wait at a recording's end became a limit | As strict | It must still come within 0.2 s of the end, and must now end with the advised settings. |
+| dash.js may never start in a gap | A new limit, partly by choice | No test was loosened. A false `presentationTimeOffset` avoids the commoner form, and was rejected. Only the advised settings are tested. |
+
+The players' limits rest on faults that were traced in the players' code, and not on proofs that no manifest could avoid them. Two of 45 Shaka viewers also stood still for 36 s at a gap, which is not traced.

@@ -7,6 +7,6 @@ This one started before any node of the group whose lost encoder it had replaced
 
 **Fix.** An encoder also asks each group that it has not yet heard.
 
-**Left.** If the first node to answer for a group has itself missed the mending, the encoder still waits for the log. Asking every group all the time would have each encoder poll every store and packager of the cluster.
+**Left.** If the first node to answer for a group has itself missed the mending, the encoder still waits for the log. That is [an open bug](stale-lender-hides-mended-channels.md).
 
 **Test.** `TestAnEncoderThatStartsBeforeAnotherGroupGetsItsChannelsOfThatGroupWithNoQuorum`.

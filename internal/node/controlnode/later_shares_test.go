@@ -1,6 +1,12 @@
 package controlnode_test
 
-import "testing"
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"lockstep/test/openbug"
+)
 
 // follows waits until some nodes follow a file's plan, which no member has confirmed.
 func (c *cluster) follows(text string, names ...string) {
@@ -79,4 +85,31 @@ func TestAnEncoderThatStartsBeforeAnotherGroupGetsItsChannelsOfThatGroupWithNoQu
 	}
 	c.start("s")
 	c.follows(text, "e")
+}
+
+func TestAnEncoderThatFirstHearsANodeThatIsBehindGetsItsChannelsOfThatGroupWithNoQuorum(t *testing.T) {
+	const patience = 5 * time.Second // a node asks its peers at least once a second
+	c := startFrom(t, strings.Replace(twoGroups, "data: s}", "data: s}, {name: s2, group: two, address: '%s', viewers: 's2.invalid:80', data: s2}", 1))
+	c.copyTo(c.first, "e", "s2")
+	c.start("s2")
+	t.Cleanup(func() { c.stop("s2") })
+	c.stop("s")
+	text := c.first + "channels: [{name: match, ladder: radio, group: two, encoders: default, start: 2100-01-01T00:00:00Z}]\n"
+	must(t, c.apply(text))
+	c.expect(text, "s2")
+	c.stop(everyone...)
+	c.stop("s2")
+
+	c.start("n", "s")
+	c.follows(c.first, "s")
+	c.start("e")
+	t.Cleanup(func() { c.stop("e") })
+	c.follows(c.first, "e")
+	c.start("s2")
+	c.follows(text, "s2")
+	for deadline := time.Now().Add(patience); len(c.live("e").Current().Channels) == 0; time.Sleep(50 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			openbug.Expect(t, "stale-lender-hides-mended-channels", "lacks the channel").Fatal("the encoder lacks the channel, though s2 has it")
+		}
+	}
 }

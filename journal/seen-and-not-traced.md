@@ -1,0 +1,22 @@
+# Failures that were seen and not traced
+
+A model that wrote none of the product read what these runs left, and ran none of them again. The nodes' own logs had not been kept. None has a marked test, and a later pass does not explain a failure.
+
+## A drill that fails: `region-down-small-disks`
+
+With seed 130781924 it reports three "unsaved" segments. Each was at one site in the final reading, 39 s after its end, with a `retention` of 40 s. None was unsaved when it was listed, and no read failed.
+
+The judge asks for more than is promised. It wants two sites until `retention` has passed, but [a full store](../docs/disks.md#a-disk-under-pressure) may leave a segment in any two places, archives included, and this scenario forces that.
+`01d3ce3` has the same scenario, the same rule in `judgeSaved` and the same rule for full stores, so it could fail alike. We found no record of the scenario passing.
+
+The judge does not ask the archives, so the run does not prove that one had those three segments. It is unchanged, and the drill can still fail. It should count an archive's copy that it has read, and not merely excuse small disks.
+
+## Seen once, on saturated processors
+
+| What was seen | What is known | What is not |
+|---|---|---|
+| With one site down, the other two had full disks, and publishing stayed paused for all the 80 s that were watched. Ninety segments of the outage stayed undecided. Five later runs passed. | A ballast file left 264 MiB of each disk, which is less than the 350 MiB that stores kept in reserve, and under the six spans of limit 4. `status` said to make room. | Why that reserve went unused. Each store had 146 MiB free throughout, while over 40,000 of its fetches failed. So the limit covers the run, but does not explain it, and **a deadlock on larger disks is not ruled out**. |
+| With links of 40 Mbit/s under 64 Mbit/s of channels, 3 of 48 segments that one site had whole became gaps. A quieter run passed. | A store logged that its peer had sent no bytes for 1 s. The test's own proxy carried that link. | Whether the proxy or the store stood still. |
+| `overlapping`, with seed 876389078, had 18 avoidable gaps, 187 slots that could not be fetched and 669 late ones. The same seed passed on a later build, with cores of its own. | Three or four drills shared three cores. The printed examples are from the first 25 s, in which several faults overlapped. No body was wrong or unsaved. | Whether the site with the copy kept up. The judge knows only of the faults that the drill makes. |
+| Three [audit runs](audits.md#the-api-mending-feeds-encryption-outputs-disks-and-upload-streams) had avoidable gaps. | In one, the audit's own head end lagged. | Anything more, since their records were not found. A fourth such run was a real bug. |
+| After all three stores were restored from snapshots, `recover` found no quorum, and then stopped with 409 because there was one. The next run passed. | The log regained its quorum between the question and the order. The member was right to refuse, since rebuilding a working log can lose changes. | Why the quorum came late. `recover` stops where it could go on to the channels, so run it again. |
