@@ -42,7 +42,7 @@ Lockstep's encoders keep few connections busy, and Go gives each goroutine 10 ms
 
 ## Real processes
 
-[performance.md](../docs/performance.md#pauses-and-overload) has the quiet runs, which were made before upload streams. These are single runs on a busy machine.
+[The last section](#the-quiet-runs) has the quiet runs, which were made before upload streams. These are single runs on a busy machine.
 
 | Run | Result |
 |---|---|
@@ -69,3 +69,17 @@ Neither run stayed overloaded, because leaving uploads to their senders saves ab
 - Turning the routes of large segments. By arithmetic a whole window would cross two links in 4.3 s, where six take 1.4.
 - Priority for outside encoders. They take no replies, so a store could only refuse them, and many do not resend.
 - Fewer chores for channels with feeds, subtitles, parts or outside encoders. Their statuses change with no event to wake them.
+
+## The quiet runs
+
+These drills have differing encoders, `bitrate_scale: 0.005`, one store at each site and data in memory. The two builds took turns on a quiet 32-core box.
+
+| | The last release | Now | Target |
+|---|---|---|---|
+| 750 channels, two cores a store, two stores paused for 20 s: live again, s | 11.2, 12.3, 12.5 | 5.3, 5.0, 4.5 | 3: **missed** |
+| Its bad slots, all late or refused, of 7,000 to 8,700 watched | 2,854, 850, 1,757 | 680, 80, 0 | None: **missed** |
+| 400 channels with 25 s of history, every node killed: the slot that was being made is listed, s after the kill | 4.4, 4.4, 4.4 | 4.6, 4.6, 4.5 | 4: **missed**, with no bad slot |
+
+That slot is a gap, and waits for its deadline. Replaying ten minutes of history adds under a second to a store's start (`go test ./internal/store -bench Open`).
+In the simulator, stores at 1.3 times their limit decide 1.19 times as much as at it. Over 24 s the higher `priority` trails by under 4 s, and the rest by up to 5.5
+(`go test ./test/sim -run PastTheirLimit -v`). [The journal](congestion-collapse.md) has the runs of real processes.

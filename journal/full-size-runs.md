@@ -1,7 +1,7 @@
 # Six runs at full size
 
 One eighth of each load had run without a bad slot, and groups share nothing, so we expected the whole to do the same. **That guess was wrong.** Among 160 machines
-some are always slow, and the tail belongs to them. [docs/performance.md](../docs/performance.md) has the figures, all of `c005940`. Lags are in ms, as median / p99.9 / worst.
+some are always slow, and the tail belongs to them. [The last sections](#real-size-through-a-site-loss) have the figures, all of `c005940`. Lags are in ms, as median / p99.9 / worst.
 
 ## How they were run
 
@@ -69,3 +69,66 @@ One run, at `2fb02d5`, gave each group of 100 channels its own settings, silence
 | Differing, with parts of half a second | 227 / 3,795 / 5,684 | 308 / 1,701 / 2,541 | 6.4, 17.4 s |
 
 The one run of 4,000 channels, at `f5e3f49` with 250 on each store, had a steady median of 654, a worst lag of 34 s, and 11,225 bad slots, nine of them avoidable gaps. [many-small-channels.md](many-small-channels.md) has its causes.
+
+## Real size, through a site loss
+
+All runs here and in the next section are of `c005940`, with fresh seeds, and count as the judge first gave them. [drills.md](../docs/drills.md#separate-machines) has the commands.
+
+Stores and packagers had 160 separate machines of 4 cores, in eight groups. Each site had 32, with a store and its synthetic encoder on each, and each region 16.
+**Two machines carry only 0.5 to 1.1 Gbit/s between them**, and at any time several lost 20 to 60% of their processor time to other tenants.
+All four regions archived, with `archive_span: 10`, to a mock S3 server on the packagers' own machines. Sixteen more machines watched and played the viewers.
+
+The 400 channels ran for 128 s, and stores kept 40 s. Each pair of sites was capped at 16 Gbit/s each way, which is 2.5 times the bitrate.
+Every playlist was watched in every region, and viewers got 110,000 to 111,000 manifests a second. A site was silent for 60 s, and one was then sick for 30 s.
+
+| Run | Lag, ms | Median | Its floor | p99 | p99.9 | Worst | Bad slots |
+|---|---|---|---|---|---|---|---|
+| 1 | Steady | 185 | 128 | 316 | 407 | 474 | 0 |
+| | Ashford silent, from 0.0 s into a slot | 235 | 203 | 459 | 870 | 1,193 | 0 |
+| | Brennan Point's disks at 10 operations a second | 242 | 156 | 504 | 712 | 881 | 0 |
+| 2 | Steady | 205 | 128 | 435 | 520 | 642 | 0 |
+| | Brennan Point silent, from 1.1 s | 220 | 156 | 416 | 672 | 1,099 | 0 |
+| | Ashford's links to the sites at a third of the bitrate | 203 | | 344 | 463 | 615 | 0 |
+| 3 | Steady | 191 | 128 | 437 | 536 | 584 | 0 |
+| | Coralline silent, from 1.4 s | 182 | 110 | 364 | 888 | 5,830 | 0 |
+| | Ashford's disks full | 247 | 203 | 2,741 | 12,329 | 16,902 | **290** |
+
+**The third run broke promise 5.** Its bad slots were late or refused; none was wrong or lost. With Ashford out, every channel needed Brennan Point, and those that were over 6 s late were
+on two of its stores, whose machines were losing a fifth to a third of their time. In the first run 2,301 live requests got no answer or a 400, which broke no promise; their times were not recorded. In the second none failed.
+
+A cut took 2 to 5 s to reach every machine, so stores fell silent at different moments of a slot. The steady rows rest on only 12 to 23 s each, and the first run ended as its slow disks did.
+The floors are arithmetic, with no processor time. That of p99.9 is 265 to 297 ms, and about 400 in the slot of a death. Matching encoders and parts were not run at real size on this build.
+`go run ./bench/plot < report.json` plots a run.
+
+## 4,000 channels
+
+**All three runs failed.** They used the same machines and delays, with no cap on the links, and `--bitrate-scale 0.02 --mix 8,1,2s --mix 1,10,6s --mix 1,1,1s`, which is 125 channels on each store.
+In about 125 s every store and packager was restarted in turn, one site's disks were slow for 30 s, and another site was cut off and without power for 25 to 30 s.
+17% of playlists were watched, and in the first two runs viewers got 107,000 manifests a second.
+
+| Run | Lag, ms | Median | p99 | p99.9 | Worst | Bad slots |
+|---|---|---|---|---|---|---|
+| 1 | Restarts | 352 | 864 | 31,614 | 97,536 | **2,985** in all |
+| | Brennan Point's disks slow | 351 | 731 | 39,536 | 97,536 | |
+| | Ashford without power | 357 | 788 | 35,420 | 97,536 | |
+| 2 | Restarts | 342 | 855 | 1,287 | 22,301 | **1,427** in all |
+| | Coralline's disks slow | 302 | 709 | 10,478 | 39,892 | |
+| | Brennan Point without power | 324 | 779 | 24,945 | 39,892 | |
+
+The bad slots of those two runs were late or refused; none was wrong, lost or an avoidable gap. Each time, over 90% of the listings that were over 6 s late came from one packager of the 64, whose machine was nearly full.
+**On such a packager the owner channels stood still,** for up to 98 s, because its links from the stores fell behind. It now takes their messages in batches, but these runs have not been repeated. Without the two or three worst packagers, p99.9 was still 1.2 to 1.4 s.
+
+In the third run, with Ashford's disks slow and Coralline without power, the simulated source fell behind in the first seconds and stayed so. Of its slots 72% were gaps, and **9,731** were bad, all late or refused. Its p99.9 in the fault windows was 21 s.
+
+## What the runs took
+
+| | 400 real-size channels | 4,000 mixed, first two runs |
+|---|---|---|
+| Cores of the 96 stores | 31 to 32 | 45 to 51 while all ran |
+| Cores of the 64 packagers | 35 to 36 | 53 to 55 |
+| A store's peak memory, MiB: median; largest | 1,150; 1,850 | 1,330; 1,750 |
+| A packager's | 930; 1,020 | 490; 760 |
+| Between sites, Gbit/s: all up; a site out | 6.5; 6.5 to 8.6 | 4.3 during restarts; 2.8 to 4.8 |
+| Manifests served in a run | 14.1 million | 13.2 million |
+
+The mock S3 servers took another 13 to 15 cores of the packagers' machines at real size, and 18 to 29 with 4,000 channels.

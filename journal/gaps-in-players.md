@@ -279,3 +279,24 @@ dash.js sometimes never started on a new channel that ran 7 s ahead of the clock
 its lead keeps a DASH player's starting point inside them for longer. The MPDs were saved, and were right: a Period for each gap, and then an open one with media.
 dash.js seeks from each empty Period to the next, and in one run all five viewers stopped in the last. In a second run the same steps took all four dash.js viewers, one of them with the advised settings, and Shaka into the media.
 [The cause](bugs/dashjs-sticks-in-a-gap.md) was found later: it depends on the slot in which the media begins.
+
+## Stalls on the first release
+
+Seconds with the playhead stopped, in Chromium on the busy box, with 2 s slots: `go run ./experiments/gapsignals`. Brackets
+are with the [advised settings](../docs/players.md). Four backup regions were listed; with none, the HLS players wait up to 2 s longer, and Shaka once waited 14 s at a 2 s gap.
+A site loss, a short copy or a change of region costs no stall at all.
+
+| Gap | hls.js 1.7 | Shaka 5.3, HLS | dash.js 5.3 | Shaka, DASH |
+|---|---|---|---|---|
+| 2 s | 0 | 0.1–2.1, median 0.2 | 1.9 (1.1–1.9) | 2.0 (1.2–1.6) |
+| 6 s | 0 | 12.1–12.2 (4.2–4.3) | 5.9 (1.0–1.6) | 6.0 (1.0–1.9) |
+| 16 s | 9.6 | 14.1–14.2 | 8.6–8.7 (8.4–8.6) | 15.9 (11.9–13.6) |
+| 30 s, longer than the window | 23.5–23.6 | 28.1–29.2 (36.6–36.7) | 22.3–22.4 (22.1) | 29.7–31.7 (23.8–27.6) |
+| 16 or 30 s, with the slate | 0 | 0 | 0 | 0 |
+| 8 s, in the sound only | not measured | not measured | 9.4 (0.9–1.4) | 8.0–8.1 (1.3–1.8) |
+| 8 s, in the pictures only | not measured | not measured | 15.8 (1.1–1.2) | 5.0 (1.5–1.6) |
+| Start-up, 12 s into a 16 s gap | 0.3–0.4 | 0.4–0.5 | 4.5–6.3 (5.2–5.5) | 13.7–14.0 (5.3–6.3) |
+| Start-up, the whole window a gap | never (8.4) | never (8.4) | 7.9–8.1 (6.9–7.6) | 14.7–15.8 (8.3–9.3) |
+| A recording with 2 minutes of one kind lost | stops | stops | stops (0.9–2.9) | stops (1.2–1.8) |
+
+Viewers joined 0.8 s into a slot. At 1.9 s, dash.js stalls up to 1.6 s longer. Joining during a gap in HLS, Shaka skips up to one more slot about one time in six.

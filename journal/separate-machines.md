@@ -2,7 +2,7 @@
 
 One machine hides the network, real power loss, and anything that depends on having many nodes. These are the runs on
 virtual machines, the failed ones included. Their traffic goes through tunnels that use the machines' own cores.
-The figures that stand are in [docs/performance.md](../docs/performance.md).
+Later figures are in [full-size-runs](full-size-runs.md).
 
 ## Power loss and partitions
 
@@ -105,3 +105,16 @@ machines carry only 0.5 Gbit/s on a connection.
 A fourth run killed two sites and brought one back. Playlists moved again after 5.8 s in the median and 10.0 at worst, so promise 5 was missed.
 The old code had taken 11 and 21 s with 100 channels. What is left is moving a whole window. A window that starts short after a pause would avoid that, but
 every region must start it at the same slot, so the restart would have to be part of an outcome. That changes every format, and was not built.
+
+## The soak's figures
+
+`lockstep drill scenarios/soak.yaml`, one run on one virtual machine of 8 cores, commit `b18ea12`: 400 channels at bitrate
+scale 0.005, with damaged input, 200 stalled readers, and one site dead from minute 5 to 55. No slot was bad.
+
+| Highest peak of any one, in each third of the hour | Memory, MiB | Goroutines | Open files | Disk, MiB |
+|---|---|---|---|---|
+| Stores that ran throughout | 467, 441, 415 | 2,750, 2,574, 2,715 | 1,815, 1,605, 1,840 | 895, 913, 932 |
+| Packagers | 404, 423, 571 | 1,421, 1,349, 1,906 | 1,348, 1,334, 1,626 | |
+
+The last third has the dead site's return. The stores' peak disk rose about 2% in each third. In an earlier hour, whose
+series was kept, peaks rose alike, while the five-minute mean crept up 2 to 4% and then ended about 10% below where it had settled.

@@ -31,7 +31,7 @@ One run of the older build timed out while its host was starved, and is left out
 | Lag with a site lost, ms: median; p99.9 | 830, 674; 1,736, 1,355 | 789, 699, 690; 1,600, 1,306, 1,301 |
 | 25 real-size channels: three stores' cores | 1.15, 1.05 | 1.15, 1.05, 1.03 |
 
-Against `01d3ce3`, with all other changes since, [every target is missed](../docs/performance.md#stores). By the medians, small channels cost stores 0.78 times as much, and real-size ones the same.
+Against `01d3ce3`, with all other changes since, [every target is missed](#the-runs-beside-the-last-release). By the medians, small channels cost stores 0.78 times as much, and real-size ones the same.
 With a request for each track they cost 1.1 times as much, which is within the runs' spread: what the store has gained in features has used up what was saved elsewhere.
 The steady p99.9 nearly halved, but through a site's loss it is still about a second. We did not trace which slots those are.
 
@@ -60,3 +60,24 @@ A split would give each part of the channels its own agenda, records and outboxe
 - **That one unit for a channel would halve the cost.** That came from a prototype with one track, which also had a sixth of the frames, steps and reads.
 - **That the byte path had much left at real size.** With 10 channels, ingest is 14% of a store's samples. Serving regions and waking threads are more.
   The control log's leader also writes to its followers every 20 to 40 ms when idle, which is about 0.01 of a core at each member.
+
+## The runs beside the last release
+
+These are drills with differing encoders, `archive_span: 5`, data in memory, and one store on two cores at each site. Small channels have `bitrate_scale: 0.005`. Each phase lasts 14 s, and one site is cut off 100 ms
+before a slot ends. The two commits took turns on the quiet box, built without cgo, with two clusters at a time. No slot was bad. Every run is given, and a dash is one that did not finish.
+
+| | `01d3ce3` | Now | Target |
+|---|---|---|---|
+| 750 small channels from Lockstep's encoders: the three stores' cores | 2.80, 2.26, 2.16 | 1.77, 1.75, 1.99 | 0.45 times: **missed** |
+| Their lag at p99.9, ms | 1,277, 1,198, 930 | 660, 658, 694 | |
+| The same through the site's loss | 1,289, 1,078, 1,261 | 915, 997, 1,050 | 500: **missed** |
+| Sent as outside encoders do (`whole`, `no_statements`): cores | 2.82, 2.33, 2.29 | 2.57, 2.48, 2.83 | |
+| Their p99.9 through the loss | 1,221, 1,023, 1,143 | 1,115, 1,265, 1,443 | |
+| 25 real-size channels: cores | 0.88, 0.87, 0.91 | 0.84, 0.92, – | 0.6 times: **missed** |
+| Flat out: segments in a core-second | 5,935, 5,769, 5,376 | 10,471, 10,545, 9,677 | |
+| Thousands a second: on 2 cores; on 8 | 9.8, 10.0, 9.0; 10.5, 10.0, – | 11.5, 11.3, 10.9; 10.5, 10.5, – | 3 times as many on 8: **missed** |
+
+Flat out is `go run ./bench/ingest -size 11200 -channels 500 -clients 1024 -sites 2`, now with `-streams`. In earlier runs at real size, stores wrote 2.9 bytes for each one published.
+
+livesim2's `cmaf-ingest-receiver` never syncs. In turn with it on the busy box, an earlier build ingested 0.9, 1.3 and 0.9 times as much for each core at
+4 KiB, and 2.1, 1.7, 2.6 and 1.4 times at 700 KiB. That was not run again. [Another entry](packager-wakings.md) has the packagers' runs.

@@ -91,3 +91,33 @@ nginx's, with TLS or without; we did not look for the cause.
   socket. It now closes the socket. Even then one body sometimes stayed reachable in a test, and we did not find why. The event
   loop resets the one stream, and the same test shows that its body is collected.
 - The loop's tests under the race detector time out on a busy machine when many copy 24 MiB at once, so the HTTP/2 ones run one at a time.
+
+## The packager beside nginx, and under rewinds
+
+These figures are from before a few workers took turns on the event loops.
+
+`go run ./bench/origin -length 2s`, with `-protocol tls` or `h2`, on a quiet 32-core box with the server on 4 cores, beside nginx 1.22.
+Medians (ranges) of three rounds. Every answer is checked, and the forward-only rule is on. The floor is the least Go server, `experiments/viewerfloor`.
+
+| For each core | Lockstep | nginx | Floor |
+|---|---|---|---|
+| Playlists, thousands a second | 69 (66–72) | 53 (49–65) static, 35 (28–37) as a cache | 84 (81–85) |
+| The same with TLS | 46 (36–49) | 34 (32–36) static | 58 (56–60) |
+| Their p99 at saturation, ms: plain; TLS | 17; 21 | 5.4; 7.5 | 6.3; 8.2 |
+| Cached segments with TLS, Gbit/s | 7.9 (7.8–8.5) | 5.4 (5.1–5.4) | 8.4 (8.0–8.9) |
+| The same without, in an earlier run | 15.6 (14.7–17.2) | 14.6 (12.4–15.1) | |
+
+With HTTP/2, one round on a busy box gave 1.2 times nginx's playlists and 1.7 times its segments. A held reload with its connection takes
+0.8 KiB without TLS, 11.1 with it and 11.9 with HTTP/2 (the last two from one round each). Systems other than Linux use `net/http`, which
+serves about a third as many playlists and takes 36 KiB or more.
+
+In `bench/origin rush`, 15,000 TLS viewers arrive at once at a 2-core packager and fetch every segment at real size. In one run it let in 5,132,
+none of whom failed. They saw each slot within 1.1 s of its end and had its segment within 1.9 s, and no link to a store dropped.
+
+A recording of 6 hours whose indexes are not in memory takes 35 ms (33–36) to list. The first release took 23 (23–26).
+
+| Also | |
+|---|---|
+| Live lag with 8,000 viewers rewinding, 40 channels | Median 114 ms against 110, worst 177 against 187. No live request failed. |
+| Start to all channels live, with 1 hour and 14 days of history | 340 ms (193–361) and 149 (86–386) |
+| A live manifest; a 10-minute recording | 0.18 and 0.18 ms; 0.69 and 1.14 ms. The history was synthetic. |
