@@ -66,3 +66,5 @@ Another model, which wrote none of these, checked them by reading alone. It tigh
 | dash.js may never start in a gap | A new limit, partly by choice | No test was loosened. A false `presentationTimeOffset` avoids the commoner form, and was rejected. Only the advised settings are tested. |
 
 The players' limits rest on faults that were traced in the players' code, and not on proofs that no manifest could avoid them. Two of 45 Shaka viewers also stood still for 36 s at a gap, which is not traced.
+
+The audit's excuse for an unreadable copy has since been narrowed to dead disks and failing reads, as that reading asked.

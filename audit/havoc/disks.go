@@ -107,7 +107,7 @@ func (s *stage) deadDisk(length time.Duration) fault {
 		from := time.Now()
 		err := s.eachDisk(p, disk.unplug)
 		wait(s.ctx, length)
-		s.note(record.BadDisk, p, from)
+		s.note(record.Unreadable, p, from)
 		return errors.Join(err, s.powerLoss(0)(p))
 	}
 }
@@ -141,16 +141,16 @@ func (s *stage) revive(p *process) error {
 }
 
 var (
-	slowSyncs    = inject("fsync,fdatasync", "delay_exit=1500ms")
-	failingSyncs = inject("fsync,fdatasync", "error=EIO:when=3+3")
-	failingReads = inject("pread64", "error=EIO")
+	slowSyncs    = inject(record.BadDisk, "fsync,fdatasync", "delay_exit=1500ms")
+	failingSyncs = inject(record.BadDisk, "fsync,fdatasync", "error=EIO:when=3+3")
+	failingReads = inject(record.Unreadable, "pread64", "error=EIO")
 )
 
 // inject has strace change what some system calls do.
-func inject(calls, effect string) func(*stage, time.Duration) fault {
+func inject(kind, calls, effect string) func(*stage, time.Duration) fault {
 	return func(s *stage, length time.Duration) fault {
 		return func(p *process) error {
-			defer s.note(record.BadDisk, p, time.Now())
+			defer s.note(kind, p, time.Now())
 			var said strings.Builder
 			strace := exec.Command("strace", "-f", "-o", os.DevNull, "-e", "trace="+calls, "-e", "inject="+calls+":"+effect, "-p", strconv.Itoa(p.PID))
 			strace.Stderr = &said

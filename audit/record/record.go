@@ -147,9 +147,10 @@ type Load struct {
 const (
 	Kill       = "kill"
 	Pause      = "pause"
-	Starve     = "starve"   // of an encoder: it is late, but keeps its connections and its frames
-	Lose       = "lose"     // it is killed at From, and neither it nor its data comes back
-	BadDisk    = "bad-disk" // it runs, but its disk is full, slow or failing
+	Starve     = "starve"     // of an encoder: it is late, but keeps its connections and its frames
+	Lose       = "lose"       // it is killed at From, and neither it nor its data comes back
+	BadDisk    = "bad-disk"   // it runs, but its disk is full, or its syncs are slow or fail
+	Unreadable = "unreadable" // it runs, but cannot read its disk
 	PowerLoss  = "power-loss"
 	EmptyDisk  = "empty-disk"
 	OldDisk    = "old-disk"

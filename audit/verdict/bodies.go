@@ -189,10 +189,10 @@ func (j *judge) mayRefuse(b record.Body) bool {
 	return lost || away > 0 && away+harmed >= 2
 }
 
-// unreadable reports whether a store was asked while its disk was failing. It answers 404 for a copy that it cannot read.
+// unreadable reports whether a store was asked while its reads were failing. It answers 404 for a copy that it cannot read.
 func (j *judge) unreadable(b record.Body) bool {
 	return slices.ContainsFunc(j.Faults, func(f record.Fault) bool {
-		return f.Kind == record.BadDisk && f.Nodes[0] == j.cluster.Nodes[b.Node].Name && j.At(f.From) <= b.Got() && b.Sent <= j.At(f.To)
+		return f.Kind == record.Unreadable && f.Nodes[0] == j.cluster.Nodes[b.Node].Name && j.At(f.From) <= b.Got() && b.Sent <= j.At(f.To)
 	})
 }
 

@@ -145,10 +145,10 @@ func (w *world) add(f record.Fault) error {
 		for _, node := range nodes {
 			w.starved[node] = append(w.starved[node], during)
 		}
-	case record.Kill, record.Pause, record.BadDisk, record.PowerLoss, record.EmptyDisk, record.OldDisk:
+	case record.Kill, record.Pause, record.BadDisk, record.Unreadable, record.PowerLoss, record.EmptyDisk, record.OldDisk:
 		for _, node := range nodes {
 			away := during
-			if f.Kind != record.Pause && f.Kind != record.BadDisk {
+			if f.Kind != record.Pause && f.Kind != record.BadDisk && f.Kind != record.Unreadable {
 				away.to = w.answered(node, during.to)
 			}
 			w.down[node] = append(w.down[node], away)
