@@ -229,3 +229,16 @@ The verdict in the audit's README is of later runs, with two lighter clusters at
 
 Three excuses were added after runs, each for something that the manual states: a member that is cut off from its leader, an ended channel that loses disks at two sites, and a copy that a failing disk cannot read.
 Two runs of `disks` stopped for faults of the audit itself: it mounted a dead file system again, and it cut the power on a backup that it had not synced.
+
+## The verdict before the last fixes
+
+Each of the eight suites ran to its end once, on `61c73abb` or `13cf8a58`, with 606 faults in all. They ran two at a time on four cores, with five small channels at most.
+
+| Promise | Verdict | Findings, in checks made |
+|---|---|---|
+| 1. Exact boundaries | Held | 0 in 50,904 entries |
+| 2. Listed means saved | Held | 0 in 9,326 segments, and 0 in 46,119 bodies |
+| 3. Only forward | Held | 0 in 155,642 |
+| 4. No avoidable gap | Held as worded, but **its check failed** | 3 in 3,490 gaps, all of one part whose only copy was cut off for 6 s. The other two sites had been in touch for 0.9 s, and the check wants 1 s. |
+| 5. Three segments at most | **Broken** | No slot was late in 114,816. But 6 of 154,972 manifests, and 2 on outputs, got 503 as [stores restarted in quick turns](bugs/slow-start-in-quick-turns.md). |
+| The others below | Held | None but those 2 |
