@@ -25,7 +25,7 @@ type applyCmd struct {
 }
 
 func (applyCmd) Help() string {
-	return "It leaves alone what the API has made. It also replaces the file that --config or --dir names, from which FILE is taken to be made. " + exitCodesHelp
+	return "It leaves alone what the API has made. It also replaces the file that --config or --dir names, from which FILE is taken to be made unless it is an export. " + exitCodesHelp
 }
 
 func (c *applyCmd) Run(ctx context.Context) error {
@@ -44,7 +44,7 @@ func (c *applyCmd) Run(ctx context.Context) error {
 	}
 	next.Place()
 	warnOfDisks(next)
-	application := draft.Application{File: file, Force: c.Force}
+	application := draft.Application{File: file, Force: c.Force, Origin: api.OriginOf(content)}
 	if c.path() != c.File {
 		text, base, hostsBefore, err := c.splitOwnFile()
 		if err != nil {
@@ -54,6 +54,11 @@ func (c *applyCmd) Run(ctx context.Context) error {
 			fmt.Fprintln(os.Stderr, "Folders, `listen`, `max_disk`, `cache` and certificates' files are no part of the plan. Copy the file to the hosts whose settings it changes.")
 		}
 		application.Base, application.BaseIsExport = base, api.IsExport(text, base)
+		// 1de96a6f left an export's first line in the operator's file, however often that was edited and applied.
+		own, origin := api.OriginOf(text), application.Origin
+		if own != nil && origin != nil && *own == *origin && origin.Covers == "" && !origin.Matches(file) {
+			application.Origin = nil
+		}
 	}
 	applied, err := client.Of(known, creds).Apply(ctx, application, c.DryRun)
 	if err != nil {
@@ -63,7 +68,11 @@ func (c *applyCmd) Run(ctx context.Context) error {
 	if err != nil || c.DryRun {
 		return err
 	}
-	return c.replaceOwnFile(content)
+	kept := api.OnceApplied(content, file)
+	if c.path() != c.File || len(kept) != len(content) {
+		c.replaceOwnFile(kept)
+	}
+	return nil
 }
 
 func printSteps(applied api.Applied, dryRun bool) error {
@@ -112,10 +121,7 @@ func (c *applyCmd) findCluster() {
 	}
 }
 
-func (c *applyCmd) replaceOwnFile(content []byte) error {
-	if c.path() == c.File {
-		return nil
-	}
+func (c *applyCmd) replaceOwnFile(content []byte) {
 	path, err := filepath.EvalSymlinks(c.path())
 	if err == nil {
 		err = disk.WriteFile(path, content, 0o644)
@@ -123,5 +129,4 @@ func (c *applyCmd) replaceOwnFile(content []byte) error {
 	if err != nil {
 		fmt.Printf("%s is now out of date, and could not be replaced: %v\n", c.path(), err)
 	}
-	return nil
 }

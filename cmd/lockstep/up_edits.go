@@ -42,7 +42,10 @@ func applyEdits(ctx context.Context, cluster *local.Cluster, observer controlnod
 	}
 	isNew := !applied && !api.IsExport(text, file)
 	if err == nil && (isNew || editedSinceStart(folder, file)) {
-		_, err = control.Apply(ctx, draft.Application{File: file}, false)
+		_, err = control.Apply(ctx, draft.Application{File: file, Origin: api.OriginOf(text)}, false)
+		if kept := api.OnceApplied(text, file); err == nil && len(kept) != len(text) {
+			err = disk.WriteFile(local.FileIn(folder.Dir), kept, 0o644)
+		}
 	}
 	if err != nil {
 		return err

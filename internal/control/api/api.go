@@ -6,11 +6,14 @@
 package api
 
 import (
+	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"net/http"
+	"net/url"
 	"slices"
 	"strconv"
 	"time"
@@ -18,6 +21,7 @@ import (
 	"lockstep/internal/control/draft"
 	"lockstep/internal/control/load"
 	"lockstep/internal/control/raftlog"
+	"lockstep/internal/control/raftlog/chain"
 	"lockstep/internal/control/state"
 	"lockstep/internal/plan/config"
 	"lockstep/internal/plan/document"
@@ -35,6 +39,9 @@ type Server struct {
 	AskHealth AskHealth
 	// Loads is to be given nodes' reports. Until it has any, channels are placed by their bookings alone, and none is refused for lack of room.
 	Loads *load.Tracker
+	// ClusterID and History, which is raftlog.Member.View, may be set too. Without them, exports are known by their revisions alone.
+	ClusterID string
+	History   func(read func(*chain.History))
 
 	state  *state.State
 	log    raftlog.Log
@@ -46,6 +53,7 @@ type Server struct {
 // New returns the API of a member whose log feeds s. Changes are judged at the time that now gives.
 func New(s *state.State, log raftlog.Log, now func() time.Time) *Server {
 	server := &Server{Loads: load.NewTracker(s), state: s, log: log, now: now, limits: newLimits(), mux: http.NewServeMux()}
+	server.History = func(read func(*chain.History)) { read(&chain.History{Now: chain.Position{Revision: s.Revision()}}) }
 	allowed := map[string][]string{}
 	for _, r := range routes {
 		server.mux.Handle(r.method+" "+r.path, server.handler(r))
@@ -75,6 +83,8 @@ type call struct {
 	body    []byte
 	// deadline is when the call gives up waiting for the log. Time spent on validation puts it off.
 	deadline time.Time
+	// conditional says that the present validation has checked the preconditions.
+	conditional bool
 }
 
 // reply is an answer that is no error.
@@ -112,13 +122,25 @@ func (s *Server) handler(r route) http.HandlerFunc {
 			return
 		}
 		defer leave()
-		answer, err := r.serve(c)
+		answer, err := c.serve()
 		if err != nil {
 			fail(w, err)
 			return
 		}
 		answer.write(w, c.user.Role == pki.Reader)
 	}
+}
+
+func (c *call) serve() (reply, error) {
+	takesBody := c.route.method != http.MethodDelete && c.route.path != "/v1/revocations/{name}"
+	if body := string(bytes.TrimSpace(c.body)); !takesBody && !slices.Contains([]string{"", "{}", "null"}, body) {
+		return reply{}, malformed("this call takes no body; its parameters are %v", c.route.parameters())
+	}
+	answer, err := c.route.serve(c)
+	if err == nil && c.route.method == http.MethodGet {
+		err = c.checkMatch(cmp.Or(answer.etag, untagged))
+	}
+	return answer, err
 }
 
 func (c *call) authorize(least pki.Role) error {
@@ -141,9 +163,16 @@ func (c *call) checkNotAmong(revoked []string) error {
 // checkQuery refuses a parameter that the call would ignore. A misspelt dry_run must not make a change.
 func (c *call) checkQuery(r route) error {
 	known := r.parameters()
-	for name := range c.request.URL.Query() {
+	query, err := url.ParseQuery(c.request.URL.RawQuery)
+	if err != nil {
+		return malformed("the query cannot be read: %.200s", err)
+	}
+	for name, values := range query {
 		if !slices.Contains(known, name) {
 			return malformed("unknown parameter %.80q; this call takes %v", name, known)
+		}
+		if len(values) > 1 {
+			return malformed("the parameter %s comes more than once", name)
 		}
 	}
 	return nil

@@ -61,7 +61,9 @@ func (c *call) readChannel(answer func(*state.Channel) (reply, error)) (reply, e
 		if !ch.Exists() || ch.Name != c.name() {
 			return reply{}, notFound(document.Channel, c.name())
 		}
-		return answer(ch)
+		said, err := answer(ch)
+		said.etag = tagOf(ch.KeysRevision)
+		return said, err
 	})
 }
 
@@ -143,7 +145,10 @@ func (c *call) patchChannels() (reply, error) {
 			if !isObject {
 				return malformed("channel %.80s: expected a JSON object", name)
 			}
-			err := d.PatchChannel(name, patch)
+			err := c.checkChannelsPreconditions(d, name)
+			if err == nil {
+				err = d.PatchChannel(name, patch)
+			}
 			if err != nil {
 				return err
 			}

@@ -201,7 +201,11 @@ func (c *call) validate(s step) (a attempt) {
 			return a
 		}
 	}
+	c.conditional = false
 	err = s.edit(a.draft)
+	if err == nil {
+		err = c.checkDefaultPreconditions(a.draft)
+	}
 	if err == nil {
 		a.change, err = a.draft.Finish()
 	}

@@ -1,8 +1,6 @@
 package api
 
 import (
-	"bytes"
-	"fmt"
 	"net/http"
 
 	"lockstep/internal/control/draft"
@@ -41,7 +39,12 @@ func (c *call) apply() (reply, error) {
 		return reply{}, failure{http.StatusUnprocessableEntity, "the file's topology: " + err.Error()}
 	}
 	return c.commit(step{
-		edit:   func(d *draft.Draft) error { return d.Apply(asked) },
+		edit: func(d *draft.Draft) error {
+			if asked.Origin != nil {
+				asked.Relation = c.compare(asked.Origin.Header)
+			}
+			return d.Apply(asked)
+		},
 		answer: listSteps,
 	})
 }
@@ -55,33 +58,4 @@ func listSteps(_ *draft.Draft, change *state.Change) reply {
 		}
 	}
 	return reply{body: applied}
-}
-
-// Exported is the whole plan at one revision.
-type Exported struct {
-	Revision uint64         `json:"revision"`
-	File     *document.File `json:"file"`
-}
-
-// Text returns the plan as a cluster file with a host's settings. Its first line lets IsExport know it again.
-func (e Exported) Text(host document.Host) []byte {
-	return fmt.Appendf(nil, "# The plan at revision %d, with the digest %s.\n%s", e.Revision, draft.Digest(document.Of(e.File)), e.File.Join(host))
-}
-
-// IsExport reports whether a cluster file came from Exported.Text, and its plan has not been edited since.
-func IsExport(text []byte, file *document.File) bool {
-	line, _, _ := bytes.Cut(text, []byte("\n"))
-	return bytes.Contains(line, []byte(draft.Digest(document.Of(file))))
-}
-
-func (c *call) export() (reply, error) {
-	archived, err := c.flag("archived")
-	if err != nil {
-		return reply{}, err
-	}
-	return c.read(func() (reply, error) {
-		view := c.state.View()
-		file, err := draft.Export(view, archived)
-		return reply{body: Exported{view.Revision, file}}, err
-	})
 }

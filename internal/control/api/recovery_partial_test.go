@@ -2,6 +2,7 @@ package api
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -13,7 +14,10 @@ import (
 
 func (c *cluster) copyOf(node string) follower.Copy {
 	share := c.plan().Changes(node, 0)
-	return follower.Copy{Position: chain.Position{Revision: share.Revision}, Items: slices.DeleteFunc(share.Items, state.IsOnlyForRecovery)}
+	if !strings.Contains(node, "encoder") { // the others also tell by what they lack
+		share.Items = slices.DeleteFunc(share.Items, state.IsOnlyForRecovery)
+	}
+	return follower.Copy{Position: chain.Position{Revision: share.Revision}, Items: share.Items}
 }
 
 func (c *cluster) book(name, keys string) {

@@ -3,8 +3,6 @@ package api
 import (
 	"bytes"
 	"encoding/json"
-	"fmt"
-	"net/http"
 	"strconv"
 	"strings"
 	"time"
@@ -89,31 +87,6 @@ func (d *Duration) UnmarshalText(text []byte) error {
 	parsed, err := time.ParseDuration(string(text))
 	*d = Duration(parsed)
 	return err
-}
-
-// checkPreconditions holds If-Match and If-None-Match against a thing's ETag, which is empty if it does not exist.
-func (c *call) checkPreconditions(etag string) error {
-	match, listed := c.lists("If-Match", etag)
-	if listed && !match {
-		if etag == "" {
-			return failure{http.StatusPreconditionFailed, "it does not exist, and If-Match says that it should"}
-		}
-		return failure{http.StatusPreconditionFailed, fmt.Sprintf("it has changed, and its ETag is now %q; read it again", etag)}
-	}
-	match, _ = c.lists("If-None-Match", etag)
-	if match {
-		return failure{http.StatusPreconditionFailed, "it exists, and If-None-Match says that it should not"}
-	}
-	return nil
-}
-
-func (c *call) lists(header, etag string) (match, present bool) {
-	values := c.request.Header.Values(header)
-	for tag := range strings.SplitSeq(strings.Join(values, ","), ",") {
-		tag = strings.Trim(strings.TrimSpace(tag), `"`)
-		match = match || etag != "" && (tag == etag || tag == "*")
-	}
-	return match, len(values) > 0
 }
 
 func tagOf(revision uint64) string {

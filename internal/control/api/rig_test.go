@@ -242,7 +242,7 @@ func (u user) refused(status int, cause, request, body string, headers ...string
 // application returns the body that applies a file. base may be empty.
 func (c *cluster) application(text, base string) string {
 	c.Helper()
-	a := draft.Application{File: c.split(text)}
+	a := draft.Application{File: c.split(text), Origin: OriginOf([]byte(text))}
 	if base != "" {
 		a.Base = c.split(base)
 		a.BaseIsExport = IsExport([]byte(base), a.Base)

@@ -109,6 +109,9 @@ func (d *Draft) adoptNewest(newest state.Items) (*state.Change, error) {
 		edits, d.change.Channels = append(edits, &edit{is: ch}), append(d.change.Channels, record)
 		d.note("adopt", document.Channel, record.Name, record.Keys)
 	}
+	for _, name := range keysOfAny(d.change.Ladders) {
+		d.note("adopt", document.Ladder, name, d.change.Ladders[name])
+	}
 	if len(d.change.Events) == 0 {
 		return nil, nil
 	}

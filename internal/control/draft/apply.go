@@ -3,9 +3,10 @@ package draft
 import (
 	"maps"
 	"slices"
-	"strings"
 
+	"lockstep/internal/control/raftlog/chain"
 	"lockstep/internal/control/state"
+	"lockstep/internal/plan/config"
 	"lockstep/internal/plan/document"
 )
 
@@ -20,57 +21,151 @@ type Application struct {
 	BaseIsExport bool `json:"base_is_export,omitempty"`
 	// Force has the file win every conflict.
 	Force bool `json:"force,omitempty"`
+	// Origin, which may be nil, is the export that File was made from. It then takes the place of Base.
+	Origin *Origin `json:"origin,omitempty"`
+	// Relation is how Origin stands to the log. The member works it out.
+	Relation chain.Relation `json:"-"`
 }
 
-// Apply changes what differs between a cluster file and the one that was last applied, key by key. All else stays as it is, so a
-// file leaves alone what the API has made.
+// Apply changes what differs between a cluster file and what it was made from, key by key. That is the plan as it was exported, or
+// else the file that was last applied. All else stays as it is, so a file leaves alone what the API has made.
 func (d *Draft) Apply(a Application) error {
-	file, base := a.File, a.Base
-	d.file = file
 	nodes, err := d.nodes()
 	if err != nil {
 		return err
 	}
-	applied := d.state.Applied()
-	d.read(state.AppliedKey, applied.Revision)
-	m := merger{force: a.Force}
-	wanted, based := partsOfFile(file), map[string]document.Document{}
-	if base != nil {
-		m.hasBase, m.baseIsKnown = true, a.BaseIsExport || slices.Contains(applied.Digests, PlanDigest(base))
-		based = partsOfFile(base)
+	if a.Origin != nil && a.Origin.At.Revision == 0 { // at which there was no plan
+		a.Origin = nil
 	}
-	topology, recorded := partsByKey(d.topology.Document), map[string]document.Document{}
-	for _, key := range keysOfAny(wanted, applied.Parts, based) {
-		v := versions{last: applied.Parts[key], base: based[key], wanted: wanted[key]}
-		if v.wanted == v.last && (!m.hasBase || v.base == v.wanted) {
-			continue // and the change does not depend on it
-		}
-		v.current = d.part(key, topology)
-		v, err = d.undoExport(key, v, nodes)
+	if a.Origin.Matches(a.File) && a.Relation.IsPast() {
+		return nil
+	}
+	d.file = a.File
+	ap := applying{Draft: d, Application: a, nodes: nodes, applied: d.state.Applied(), topology: partsByKey(d.topology.Document)}
+	ap.recorded.Parts = map[string]document.Document{}
+	d.read(state.AppliedKey, ap.applied.Revision)
+	based, err := ap.chooseBase()
+	if err != nil {
+		return err
+	}
+	wanted := partsOfFile(a.File)
+	d.dropRecordedLadders(wanted)
+	for _, key := range keysOfAny(wanted, ap.applied.Things(), based) {
+		err = ap.mergePart(key, versions{last: ap.applied.Parts[key], said: ap.applied.Said(key), base: based[key], wanted: wanted[key]})
 		if err != nil {
 			return err
 		}
-		value, last, err := m.merge(key, v)
-		if err == nil && value != v.current {
-			err = d.setPart(key, value, topology)
-		}
-		if err != nil {
-			return err
-		}
-		if last != v.last {
-			recorded[key] = last
-		}
 	}
-	for _, name := range file.Revoked {
+	for _, name := range a.File.Revoked {
 		err = d.Revoke(name)
 		if err != nil {
 			return err
 		}
 	}
-	if digest := PlanDigest(file); len(recorded) > 0 || !slices.Contains(applied.Digests, digest) {
-		d.change.Applied = &state.Applied{Parts: recorded, Digests: []string{digest}}
+	if digest := PlanDigest(a.File); len(ap.recorded.Parts) > 0 || !slices.Contains(ap.applied.Digests, digest) {
+		ap.recorded.Digests = append(ap.recorded.Digests, digest)
+		d.change.Applied = &ap.recorded
 	}
-	return d.SetParts(inOrder(topology, file.Topology, d.topology.Document))
+	return d.SetParts(inOrder(ap.topology, ap.order()...))
+}
+
+// applying is one Apply.
+type applying struct {
+	*Draft
+	Application
+	merger
+	nodes    *config.Topology
+	applied  state.Applied
+	recorded state.Applied                // what the file adds to that
+	topology map[string]document.Document // by key, as merged so far
+}
+
+// chooseBase sets the merger, and returns the parts of what the operator started from.
+func (ap *applying) chooseBase() (map[string]document.Document, error) {
+	ap.merger = merger{force: ap.Force}
+	switch origin := ap.Origin; {
+	case origin == nil:
+	case ap.Relation == chain.Foreign:
+		return nil, refuse(Mistake, "this file was exported from another cluster, whose id is %.80s", origin.Cluster)
+	case ap.Relation.IsPast() && ap.state.RemembersAllAfter(origin.At.Revision):
+		ap.fromExport, ap.hasSibling = true, slices.Contains(ap.applied.Digests, origin.mark())
+		if !ap.hasSibling {
+			ap.recorded.Digests = []string{origin.mark()}
+		}
+		// 1de96a6f did not note which exports it applied.
+		ap.hasSibling = ap.hasSibling || origin.Covers == "" && ap.applied.Revision > origin.At.Revision
+		return ap.exportedAt(origin.Header), nil
+	case !ap.Force && (!origin.Matches(ap.Base) || origin.Matches(ap.File)):
+		return nil, conflict("this file", "the control log no longer has the revision at which it was exported, so cannot tell what was edited")
+	}
+	if ap.Base == nil {
+		return map[string]document.Document{}, nil
+	}
+	ap.hasBase, ap.baseIsKnown = true, ap.BaseIsExport || slices.Contains(ap.applied.Digests, PlanDigest(ap.Base))
+	return partsOfFile(ap.Base), nil
+}
+
+// order returns the topologies whose order the parts take. That of stores decides which are members, so an export does not
+// bring back an earlier one.
+func (ap *applying) order() []document.Document {
+	planned := ap.Draft.topology
+	if ap.fromExport && planned.Revision > ap.Origin.At.Revision {
+		return []document.Document{planned.Document, ap.File.Topology}
+	}
+	return []document.Document{ap.File.Topology, planned.Document}
+}
+
+func (ap *applying) mergePart(key string, v versions) (err error) {
+	last, untouched := v.last, v.wanted == v.last && (!ap.hasBase || v.base == v.wanted)
+	if ap.fromExport {
+		v.wanted = withPassphrasesOf(v.wanted, v.base)
+		untouched = v.wanted == v.base && (!ap.hasSibling || v.said == v.base)
+	}
+	if !untouched { // otherwise the change does not depend on it
+		v.wanted, last, err = ap.mergeTouched(key, v)
+	}
+	ap.recorded.Set(ap.applied, key, last, v.wanted)
+	return err
+}
+
+// mergeTouched returns what the file says of a thing in the plan's own terms, and what is to count as set by files.
+func (ap *applying) mergeTouched(key string, v versions) (said, last document.Document, err error) {
+	v.current = ap.part(key, ap.topology)
+	v.base, v.wanted = withPassphrasesOf(v.base, v.current), withPassphrasesOf(v.wanted, v.current)
+	v, err = ap.undoExport(key, v, ap.nodes)
+	if err != nil {
+		return "", "", err
+	}
+	if !ap.fromExport {
+		v.replaced = ap.replacedAfter(key, ap.applied.Revision)
+	}
+	value, last, err := ap.merge(key, v)
+	if err != nil || value == v.current {
+		return v.wanted, last, err
+	}
+	if kind, name := document.SplitKey(key); kind == document.Channel && value == "" {
+		meant, err := ap.meansToDelete(ap.record(name), v)
+		if !meant {
+			return v.wanted, last, err
+		}
+	}
+	return v.wanted, last, ap.setPart(key, value, ap.topology)
+}
+
+// meansToDelete reports whether a channel's absence from the file is an order to delete it.
+func (ap *applying) meansToDelete(record *state.Channel, v versions) (bool, error) {
+	isArchiving := func(e *state.Event) bool { return e.Action == "archive" }
+	madeByFile := v.last.Keys()["name"] != nil
+	switch {
+	case !madeByFile && v.base == "":
+		return false, nil
+	case ap.force:
+	case ap.fromExport && slices.ContainsFunc(ap.state.History(document.Channel, record.Name, ap.Origin.At.Revision), isArchiving):
+		return false, conflict("channel "+record.Name, "it has been archived since this file was exported, and leaving it out deletes its recording")
+	case !ap.fromExport && !madeByFile && !record.End.IsZero() && record.End.Before(ap.now):
+		return false, conflict("channel "+record.Name, "the API made it, and leaving it out deletes its recording")
+	}
+	return true, nil
 }
 
 // PlanDigest stands for a file without its nodes' addresses, so that hosts' own versions of one file have the same.
@@ -138,59 +233,4 @@ func inOrder(parts map[string]document.Document, orders ...document.Document) (l
 		}
 	}
 	return listed
-}
-
-// versions are those of one thing, or of one of its keys. Each is empty where the thing or key is absent.
-type versions struct {
-	last    document.Document // in the file that was last applied
-	current document.Document // in the plan
-	base    document.Document // in the file that the operator started from
-	wanted  document.Document // in the new file
-}
-
-type merger struct {
-	hasBase, baseIsKnown, force bool
-}
-
-// merge returns what a thing is to be, and what is to count as last applied.
-func (m merger) merge(key string, v versions) (value, last document.Document, err error) {
-	kind, name := document.SplitKey(key)
-	subject := strings.TrimSpace(string(kind) + " " + name)
-	if v.current == "" || v.wanted == "" || kind == document.Ladder {
-		return m.pick(subject, v, v.wanted == "")
-	}
-	values, lasts := document.Keys{}, document.Keys{}
-	lastKeys, current, base, wanted := v.last.Keys(), v.current.Keys(), v.base.Keys(), v.wanted.Keys()
-	for _, field := range keysOfAny(lastKeys, current, base, wanted) {
-		of := func(keys document.Keys) document.Document { return document.Of(keys[field]) }
-		value, last, err = m.pick(subject+": "+field, versions{of(lastKeys), of(current), of(base), of(wanted)}, false)
-		if err != nil {
-			return "", "", err
-		}
-		values[field], lasts[field] = value.Value(), last.Value()
-	}
-	value, last = document.Of(document.WithoutNulls(values)), document.Of(document.WithoutNulls(lasts))
-	if len(lasts) == 0 {
-		last = "" // no file has said anything of it
-	}
-	return value, last, nil
-}
-
-// pick merges one value. Taking a whole thing out of the file is meant whatever the API has done to it since.
-func (m merger) pick(subject string, v versions, removes bool) (value, last document.Document, err error) {
-	edited := m.hasBase && v.wanted != v.base
-	switch {
-	case m.hasBase && !edited && m.baseIsKnown:
-		return v.current, v.last, nil // the operator has not touched it, though another file may have since
-	case v.wanted == v.current, edited && v.base == v.current:
-		return v.wanted, v.wanted, nil
-	case v.wanted == v.last:
-		return v.current, v.last, nil
-	case m.force:
-	case m.hasBase && v.base != v.last:
-		return "", "", refuse(Conflict, "%s: another file has changed it since this one was copied; start again from `lockstep export`, or force it", subject)
-	case v.current != v.last && !removes:
-		return "", "", refuse(Conflict, "%s: the API has changed it since the last apply; start again from `lockstep export`, or force it", subject)
-	}
-	return v.wanted, v.wanted, nil
 }

@@ -85,19 +85,24 @@ func (d *Draft) SetChannel(name string, keys document.Keys) error {
 		return refuse(Mistake, "name: must be left out, or be %q", name)
 	}
 	keys["name"] = name
+	archived := keys[archivedKey] != nil && keys[archivedKey] != false
+	delete(keys, archivedKey)
 	e := d.edit(name)
 	switch {
 	case e.next.Stage == state.Deleted:
 		e.next = state.Channel{Name: name, Stage: state.Active, Removals: e.next.Removals}
-		if slices.ContainsFunc(e.next.Removals, func(r config.Removal) bool { return r.End != 0 }) {
+		if archived && d.topology == nil || slices.ContainsFunc(e.next.Removals, func(r config.Removal) bool { return r.End != 0 }) {
 			e.next.Stage = state.Archived // it can only come back as it was, and the stores have let it go
 		}
 	case e.next.Name != name:
 		return refuse(Conflict, "channel %s exists, and letter case does not tell names apart", e.next.Name)
 	}
+	if archived && e.next.Stage != state.Archived {
+		return refuse(Mistake, "channel %s: %s: is only for a channel that the cluster has archived", name, archivedKey)
+	}
 	d.fillInBlackouts(name, keys)
 	e.next.Keys = document.Of(document.WithoutNulls(keys))
-	return nil
+	return e.keepPassphrases()
 }
 
 // CreateChannel adds a channel, and reports whether it is new. With no `start` it starts as soon as it can, and with no `group`
@@ -109,7 +114,7 @@ func (d *Draft) CreateChannel(name string, keys document.Keys) (created bool, er
 	}
 	request := Digest(document.Of(keys))
 	if record, err := d.Channel(name); err == nil {
-		if record.Request != request && record.Keys != document.Of(keys) {
+		if record.Request != request && record.Keys != withPassphrasesOf(document.Of(keys), record.Keys) {
 			return false, refuse(Conflict, "channel %s exists, with other keys; choose another name, change it with PATCH, or replace it by giving its ETag in If-Match", name)
 		}
 		return false, nil

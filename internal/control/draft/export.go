@@ -40,8 +40,36 @@ func Export(v *state.View, archived bool) (*document.File, error) {
 	return file, nil
 }
 
+// archivedKey marks a channel of a file as one that no node is to run. The plan has the channel's stage instead.
+const archivedKey = "archived"
+
+func recordedLadder(name string, tracks document.Document) string {
+	return name + "-" + Digest(tracks)[:8]
+}
+
+// dropRecordedLadders takes out of a file's parts the ladders that only exportArchived has put there.
+func (d *Draft) dropRecordedLadders(parts map[string]document.Document) {
+	var used, recorded []string
+	for name, keys := range d.file.Channels {
+		record := d.state.Channel(name)
+		if record == nil || record.Stage != state.Archived {
+			used = append(used, document.LaddersOf(keys.Keys())...)
+			continue
+		}
+		for ladder, tracks := range record.Ladders.Keys() {
+			recorded = append(recorded, recordedLadder(ladder, document.Of(tracks)))
+		}
+	}
+	for _, name := range slices.Compact(slices.Sorted(slices.Values(recorded))) {
+		if !slices.Contains(used, name) && d.state.Ladder(name).Value == "" {
+			delete(parts, state.LadderKey(name))
+		}
+	}
+}
+
 // exportArchived returns a channel's keys as a file can have them today. A ladder that has changed or gone since is added to
-// the file under a name of its own, and a group that has gone is replaced.
+// the file under a name of its own, and a group that has gone is replaced. A channel that breaks any other of today's rules, as
+// when its key server or an output has gone, is marked as archived.
 func exportArchived(file *document.File, record *state.Channel, nodes *config.Topology) (document.Document, error) {
 	keys, ladders := record.Keys.Keys(), record.Ladders.Keys()
 	groups := []any{keys["group"], keys["encoders"]}
@@ -57,10 +85,14 @@ func exportArchived(file *document.File, record *state.Channel, nodes *config.To
 		}
 		keys["group"], keys["moves"], keys["encoders"] = config.GroupLabel(ch.Group), nil, nil
 	}
+	_, err := document.ReadChannel(nodes, document.Of(document.WithoutNulls(keys)).Keys(), ladders)
+	if err != nil {
+		keys[archivedKey] = true
+	}
 	for _, user := range document.LadderUsers(keys) {
 		name := document.Text(user["ladder"])
 		if tracks := document.Of(ladders[name]); tracks != file.Ladders[name] {
-			name += "-" + Digest(tracks)[:8]
+			name = recordedLadder(name, tracks)
 			user["ladder"], file.Ladders[name] = name, tracks
 		}
 	}
@@ -77,23 +109,28 @@ func (d *Draft) undoExport(key string, v versions, nodes *config.Topology) (vers
 	for _, ladder := range document.LaddersOf(own) {
 		today.Ladders[ladder] = d.Ladder(ladder)
 	}
-	exported, err := exportArchived(today, d.record(name), nodes)
-	if err != nil || exported == v.current {
-		return v, err
-	}
-	replaced := exported.Keys()
-	undo := func(inFile document.Document) document.Document {
-		if inFile == "" {
-			return ""
+	// A ladder may have differed when the file was exported, though it does not today.
+	for _, file := range []*document.File{today, {Ladders: map[string]document.Document{}}} {
+		exported, err := exportArchived(file, d.record(name), nodes)
+		if err != nil {
+			return v, err
 		}
-		keys := inFile.Keys()
-		for _, field := range keysOfAny(own, replaced) {
-			if document.Of(keys[field]) == document.Of(replaced[field]) {
-				keys[field] = own[field]
-			}
-		}
-		return document.Of(document.WithoutNulls(keys))
+		v.base, v.wanted = withOwnKeys(v.base, exported.Keys(), own), withOwnKeys(v.wanted, exported.Keys(), own)
 	}
-	v.base, v.wanted = undo(v.base), undo(v.wanted)
 	return v, nil
+}
+
+// withOwnKeys gives a channel of a file its own value of each key that it has as exported.
+func withOwnKeys(inFile document.Document, exported, own document.Keys) document.Document {
+	if inFile == "" {
+		return ""
+	}
+	keys := inFile.Keys()
+	for _, field := range keysOfAny(own, exported) {
+		if document.Of(keys[field]) == document.Of(exported[field]) {
+			keys[field] = own[field]
+		}
+	}
+	delete(keys, archivedKey)
+	return document.Of(document.WithoutNulls(keys))
 }

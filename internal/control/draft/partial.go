@@ -85,8 +85,8 @@ func hasLostTag(partial []partialShare, record *state.Channel, tag string) bool 
 	return lackedAt > hadAt && slices.Contains(record.Tags, tag)
 }
 
-// adoptAbsences is adoptDeletions for partial shares. An encoder's word never ends a channel that has started, since that may only
-// have gone to an outside encoder.
+// adoptAbsences is adoptDeletions for partial shares. What an encoder lacks says nothing, since the channel may only
+// have gone to another encoder.
 func (d *Draft) adoptAbsences(partial []partialShare) error {
 	topology := d.topology
 	if d.change.Topology != nil {
@@ -98,12 +98,11 @@ func (d *Draft) adoptAbsences(partial []partialShare) error {
 	}
 	allHeard := everyGroupIsHeard(partial, nodes)
 	for _, record := range d.activeOnceAdopted() {
-		leftGroup := hasLostTag(partial, record, state.GroupTag(record.Group))
-		if !leftGroup && !hasLostTag(partial, record, state.EncodersTag(record.Group)) {
+		if !hasLostTag(partial, record, state.GroupTag(record.Group)) {
 			continue
 		}
 		recorded, ended := d.endedByNow(nodes, record)
-		if ended != nil && (!leftGroup || !allHeard) {
+		if ended != nil && !allHeard {
 			continue
 		}
 		archived := *record

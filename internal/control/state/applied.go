@@ -1,8 +1,10 @@
 package state
 
 import (
+	"cmp"
 	"maps"
 	"slices"
+	"strings"
 
 	"lockstep/internal/plan/document"
 )
@@ -13,10 +15,49 @@ const maxDigests = 1000
 // Applied is the cluster file that was last applied. The next is compared with it, so that it leaves alone what the API made.
 type Applied struct {
 	// Parts has what the file said of each thing, by document.Key. In a Change, an empty one has left the file.
+	// It also has what Said returns, under keys of their own.
 	Parts map[string]document.Document `json:"parts"`
 	// Digests are those of the latest files, oldest first.
 	Digests  []string `json:"digests,omitempty"`
 	Revision uint64   `json:"revision,omitempty"`
+}
+
+// saidKind is that of a part which the last file had without setting it, as an export has the API's channels.
+const saidKind document.Kind = "said"
+
+// leftOut is the value of such a part if the file lacked the thing.
+const leftOut document.Document = "false"
+
+// Said returns a thing as the last file had it.
+func (a Applied) Said(key string) document.Document {
+	said := cmp.Or(a.Parts[document.Key(saidKind, key)], a.Parts[key])
+	if said == leftOut {
+		return ""
+	}
+	return said
+}
+
+// Things returns what files have set of each thing that they have had.
+func (a Applied) Things() map[string]document.Document {
+	things := make(map[string]document.Document, len(a.Parts))
+	for key := range a.Parts {
+		key = strings.TrimPrefix(key, document.Key(saidKind, ""))
+		things[key] = a.Parts[key]
+	}
+	return things
+}
+
+// Set notes, in a Change's record, how a thing differs from the state's.
+func (a *Applied) Set(before Applied, key string, set, said document.Document) {
+	said = cmp.Or(said, leftOut)
+	if said == cmp.Or(set, leftOut) {
+		said = ""
+	}
+	for key, part := range map[string]document.Document{key: set, document.Key(saidKind, key): said} {
+		if part != before.Parts[key] {
+			a.Parts[key] = part
+		}
+	}
 }
 
 func (a *Applied) add(next *Applied, revision uint64) {

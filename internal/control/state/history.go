@@ -57,3 +57,9 @@ func (s *State) History(kind document.Kind, name string, after uint64) []*Event 
 	}
 	return slices.Clip(events[sort.Search(len(events), func(i int) bool { return events[i].Revision > after }):])
 }
+
+// RemembersAllAfter reports whether History has every event after a revision.
+func (s *State) RemembersAllAfter(revision uint64) bool {
+	events := s.History("", "", 0)
+	return len(events) < MaxHistory || events[0].Revision <= revision
+}

@@ -36,6 +36,21 @@ func AsChannel(item follower.Item) follower.Item {
 	return item
 }
 
+// keepOnlyDeletions takes the other inactive records out of an encoder's changes. A channel also leaves that share when it goes
+// to another encoder, so a recovery needs those to tell that a booking was cancelled.
+func keepOnlyDeletions(values map[string]Revised[any], whole bool) {
+	for key, v := range values {
+		record, _ := v.Value.(*Channel)
+		switch {
+		case !IsOnlyForRecovery(follower.Item{Key: key}), record != nil && record.Stage == Deleted && record.Lost == nil:
+		case whole:
+			delete(values, key)
+		default:
+			values[key] = Revised[any]{Revision: v.Revision}
+		}
+	}
+}
+
 // inactiveChange says when the record of an archived or deleted channel last changed.
 type inactiveChange struct {
 	Key  string    `json:"key"`

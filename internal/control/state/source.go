@@ -13,7 +13,7 @@ var _ follower.Source = (*State)(nil)
 
 // Changes implements follower.Source. Every node has the topology and the revoked users. A store or packager also has its
 // group's active channels, their catalog, all takedowns, and what inactive.go describes.
-// An encoder or the source has the active channels that it may have to feed.
+// An encoder or the source has the active channels that it may have to feed. An encoder also has their deletions.
 func (s *State) Changes(node string, after uint64) follower.Changes {
 	changes, values := s.changed(node, after)
 	changes.Items = encodeItems(values)
@@ -60,6 +60,8 @@ func (s *State) changed(node string, after uint64) (follower.Changes, map[string
 	}
 	if keepsMedia {
 		s.addCatalog(values, whole || s.archives.Revision > after)
+	} else {
+		keepOnlyDeletions(values, whole)
 	}
 	return follower.Changes{Revision: s.revision, Whole: whole}, values
 }

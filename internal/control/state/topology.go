@@ -112,7 +112,7 @@ func (t *Topology) list() {
 			// A group that has no encoder at a site is cut by any of that site's; see config.Cluster.EncoderOf.
 			for _, group := range groups {
 				if group == n.group || !hasEncoders[[2]string{n.site, group}] {
-					t.follows[n.name] = append(t.follows[n.name], EncodersTag(group))
+					t.follows[n.name] = append(t.follows[n.name], EncodersTag(group), inactiveTag(group))
 				}
 			}
 		default:

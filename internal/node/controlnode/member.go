@@ -58,7 +58,7 @@ func newMember(n *Node) (m *member, err error) {
 		return nil, err
 	}
 	m.api = api.New(m.state, m.Member, time.Now)
-	m.loads = m.api.Loads
+	m.loads, m.api.ClusterID, m.api.History = m.api.Loads, n.creds.ClusterID(), m.View
 	m.api.AskStore, m.api.AskEnds, m.api.AskHealth = n.askStore, n.askEnds, n.askHealth
 	m.followers = follower.Server{Member: m.Member, Source: m.state, Fork: m.saveFork, Shares: new(follower.Collector)}
 	return m, nil

@@ -44,7 +44,7 @@ func (m *member) gatherEveryShare(ctx context.Context) (all everyShare) {
 }
 
 func isForEncoders(item follower.Item) bool {
-	kind, _ := document.SplitKey(item.Key)
+	kind, _ := document.SplitKey(state.AsChannel(item).Key)
 	return kind == document.Channel || item.Key == state.TopologyKey || item.Key == state.RevokedKey
 }
 

@@ -128,7 +128,8 @@ func readCluster(root value) *Cluster {
 		checkGroups(c, root.r)
 	}
 
-	twoWindows := c.twoWindows()
+	inStores := Cluster{Window: c.Window, Channels: slices.DeleteFunc(slices.Clone(c.Channels), func(ch *Channel) bool { return ch.Archived })}
+	twoWindows := inStores.twoWindows()
 	c.Retention = field("retention").duration(max(DefaultRetention, twoWindows), 0, longest)
 	if c.Retention < twoWindows {
 		field("retention").failf("must cover two live windows, which is %s", twoWindows)

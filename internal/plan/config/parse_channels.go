@@ -103,11 +103,15 @@ func checkNotRounded(v value, rate timeline.Ratio) {
 	}
 }
 
-func readChannels(c *Cluster, v value, ladders map[string][]rung) {
-	ports := feedPorts{}
+func readChannels(whole *Cluster, v value, ladders map[string][]rung) {
+	ports, recorded := feedPorts{}, v.r.recorded
 	for _, entry := range v.list(0, MaxChannels) {
 		field := entry.fields("name", "ladder", "start", "end", "epoch", "segment", "part", "offset", "external", "feed", "slate", "order", "distrust", "changes", "group", "encoders", "pinned", "moves",
-			"archive_retention", "holds", "protect", "blackouts", "priority")
+			"archive_retention", "holds", "protect", "blackouts", "priority", "archived")
+		c, archived := whole, field("archived").flag()
+		if v.r.recorded = recorded || archived; archived {
+			c = whole.forRecordings()
+		}
 		ch := &Channel{
 			Name: field("name").uniqueName("channel"), Epoch: field("epoch").time(defaultEpoch),
 			Segment: field("segment").ratio(defaultSegment), Offset: field("offset").ratio(zero),
@@ -154,8 +158,10 @@ func readChannels(c *Cluster, v value, ladders map[string][]rung) {
 		}
 		ch = readParts(ch, field("part"))
 		checkFormats(ch, field("ladder"))
-		ports.add(c, ch, field("feed"))
-		c.Channels = append(c.Channels, ch)
+		if ch.Archived = archived; !archived {
+			ports.add(c, ch, field("feed"))
+		}
+		whole.Channels = append(whole.Channels, ch)
 	}
 }
 

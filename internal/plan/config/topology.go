@@ -62,13 +62,10 @@ func (t *Topology) ReadChannels(channels, ladders *yaml.Node) ([]*Channel, error
 // ReadRecorded reads a channel that has ended and left the stores, so that its recording can be served. The nodes that made
 // it may have gone since, so it is held to no rule about them. If its group has gone, it falls to another.
 func (t *Topology) ReadRecorded(keys, ladders *yaml.Node) (*Channel, error) {
-	r, c := newReader("/"), Cluster{Source: &Source{}, Window: t.cluster.Window}
-	for i, site := range t.cluster.Sites {
-		c.Sites[i] = Site{Name: site.Name, Encoders: []Encoder{{}}}
-	}
+	r, c := newReader("/"), t.cluster.forRecordings()
 	r.recorded = true
 	list := &yaml.Node{Kind: yaml.SequenceNode, Content: []*yaml.Node{keys}}
-	readChannels(&c, r.value("channels", list), readLadders(r.value("ladders", ladders)))
+	readChannels(c, r.value("channels", list), readLadders(r.value("ladders", ladders)))
 	if r.failed() {
 		return nil, r.err()
 	}
@@ -84,6 +81,15 @@ func (t *Topology) ReadRecorded(keys, ladders *yaml.Node) (*Channel, error) {
 		ch.Group = Rendezvous(ch.Name, names)
 	}
 	return ch, nil
+}
+
+// forRecordings returns a stand-in for the cluster that has every kind of node which a channel may have needed.
+func (c *Cluster) forRecordings() *Cluster {
+	other := &Cluster{Source: &Source{}, Window: c.Window}
+	for i, site := range c.Sites {
+		other.Sites[i] = Site{Name: site.Name, Encoders: []Encoder{{}}}
+	}
+	return other
 }
 
 // With returns a cluster that has only the given channels. It shares the topology's nodes, and is for checks: its groups

@@ -124,6 +124,8 @@ const (
 	Ahead
 	// Forked is one with revisions that the history will never have.
 	Forked
+	// Foreign is that of another cluster's copy.
+	Foreign
 )
 
 // Relate says how a position stands to the history.

@@ -1,0 +1,121 @@
+package draft
+
+import (
+	"slices"
+	"strings"
+
+	"lockstep/internal/plan/document"
+)
+
+// versions are those of one thing, or of one of its keys. Each is empty where the thing or key is absent.
+type versions struct {
+	last    document.Document // as files have set it
+	said    document.Document // in the file that was last applied, which may have had it without setting it
+	current document.Document // in the plan
+	base    document.Document // in what the operator started from
+	wanted  document.Document // in the new file
+	// replaced are those that the API has replaced since the last apply.
+	replaced []document.Document
+}
+
+// byKey takes the versions of an object apart.
+func (v versions) byKey() map[string]versions {
+	last, said, current, base, wanted := v.last.Keys(), v.said.Keys(), v.current.Keys(), v.base.Keys(), v.wanted.Keys()
+	var replaced []document.Keys
+	for _, value := range v.replaced {
+		replaced = append(replaced, value.Keys())
+	}
+	all := map[string]versions{}
+	for _, key := range keysOfAny(last, current, base, wanted) {
+		of := func(keys document.Keys) document.Document { return document.Of(keys[key]) }
+		one := versions{last: of(last), said: of(said), current: of(current), base: of(base), wanted: of(wanted)}
+		for _, keys := range replaced {
+			one.replaced = append(one.replaced, of(keys))
+		}
+		all[key] = one
+	}
+	return all
+}
+
+// merger decides what a file does to each thing.
+type merger struct {
+	hasBase, baseIsKnown, force bool
+	// fromExport says that the base is the plan as it was when the file was exported.
+	fromExport bool
+	// hasSibling says that another edit of that export has been applied.
+	hasSibling bool
+}
+
+// merge returns what a thing is to be, and what is to count as set by files.
+func (m merger) merge(key string, v versions) (value, last document.Document, err error) {
+	kind, name := document.SplitKey(key)
+	subject := strings.TrimSpace(string(kind) + " " + name)
+	if v.base == document.Of(unknown) && v.wanted == "" {
+		return v.current, v.last, nil
+	}
+	if v.base == document.Of(unknown) || v.current == "" || v.wanted == "" || kind == document.Ladder {
+		return m.pick(subject, v, v.wanted == "")
+	}
+	values, lasts, byKey := document.Keys{}, document.Keys{}, v.byKey()
+	for _, field := range keysOfAny(byKey) {
+		value, last, err = m.pick(subject+": "+field, byKey[field], false)
+		if err != nil {
+			return "", "", err
+		}
+		values[field], lasts[field] = value.Value(), last.Value()
+	}
+	value, last = document.Of(document.WithoutNulls(values)), document.Of(document.WithoutNulls(lasts))
+	if len(lasts) == 0 {
+		last = "" // no file has said anything of it
+	}
+	return value, last, nil
+}
+
+func conflict(subject, cause string) error {
+	return refuse(Conflict, "%s: %s; start again from `lockstep export`, or force it", subject, cause)
+}
+
+// pick merges one value. Taking a whole thing out of the file is meant whatever the API has done to it since.
+func (m merger) pick(subject string, v versions, removes bool) (value, last document.Document, err error) {
+	if m.fromExport {
+		return m.pickFromExport(subject, v)
+	}
+	const changedByAPI = "the API has changed it since the last apply"
+	edited := m.hasBase && v.wanted != v.base
+	// An export that has lost its first line would bring back all that it has, since every key of it looks like an edit.
+	undoes := v.wanted != "" && slices.Contains(v.replaced, v.wanted)
+	switch {
+	case m.hasBase && !edited && m.baseIsKnown, !m.hasBase && v.wanted == v.said:
+		return v.current, v.last, nil // the operator has not touched it, though another file may have since
+	case v.wanted == v.current, edited && v.base == v.current && !undoes:
+		return v.wanted, v.wanted, nil
+	case v.wanted == v.last:
+		return v.current, v.last, nil
+	case m.force:
+	case undoes:
+		return "", "", conflict(subject, changedByAPI)
+	case m.hasBase && v.base != v.last:
+		return "", "", conflict(subject, "another file has changed it since this one was copied")
+	case v.current != v.last && v.current != v.said && !removes:
+		return "", "", conflict(subject, changedByAPI)
+	case v.current == "" && v.said != "":
+		return "", "", conflict(subject, changedByAPI)
+	}
+	return v.wanted, v.wanted, nil
+}
+
+// pickFromExport is a plain merge of three versions.
+func (m merger) pickFromExport(subject string, v versions) (value, last document.Document, err error) {
+	// The file may be the sibling with an edit taken back, or somebody else's that never had the edit.
+	mayUndo := m.hasSibling && v.said != v.base && v.said == v.current
+	switch {
+	case v.wanted == v.base && !mayUndo, m.hasSibling && v.wanted == v.said && v.wanted != "":
+		return v.current, v.last, nil
+	case v.wanted == v.current, m.force:
+	case v.wanted == v.base:
+		return "", "", conflict(subject, "another edit of the same export has changed it")
+	case v.base != v.current:
+		return "", "", conflict(subject, "it has changed since this file was exported")
+	}
+	return v.wanted, v.wanted, nil
+}
