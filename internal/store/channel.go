@@ -86,7 +86,7 @@ func (ch *channel) joinParts() {
 	ch.voters = membership.New(ch.supply, ch.leases, &s.member)
 	ch.routes = routes.New(ch.supply, ch.comparison)
 	ch.catchup = catchup.New(ch.supply, ch.routes, &s.catchup)
-	ch.transfer, ch.cues = transfer.New(s.fetches, ch.retention, ch.routes), cues.New(ch.supply, &s.gate)
+	ch.transfer, ch.cues = transfer.New(s.fetches, ch.retention, ch.routes), cues.New(ch.supply, &s.gate, &ch.anchors)
 	ch.recall, ch.report = recall.New(ch.Channel), report.New(ch.supply)
 	ch.lateCopies = s.lateCopies.Add(ch.supply, ch.voters, ch.retention)
 }

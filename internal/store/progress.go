@@ -3,6 +3,7 @@ package store
 import (
 	"cmp"
 	"fmt"
+	"slices"
 
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/plan/config"
@@ -28,7 +29,10 @@ type ProgressReport = supply.ProgressReport
 type Slots = supply.Slots
 
 // Stated returns the progress report that the named encoder sent.
-func Stated(from string, sent wire.ProgressReport) ProgressReport { return supply.Stated(from, sent) }
+func Stated(from string, sent wire.ProgressReport) ProgressReport {
+	sent.Signals = slices.Concat(sent.Signals, sent.Standby) // each names its input
+	return supply.Stated(from, sent)
+}
 
 // State takes a progress source's progress report. The store keeps st.Pending, so the caller must not change it.
 func (s *Store) State(cfg *config.Channel, st ProgressReport, now timeline.Instant) {

@@ -27,6 +27,7 @@ const (
 	frameTicks = 3600
 	keyEvery   = 20
 	soundTicks = 1920
+	adtsHeader = 7
 	// firstPTS makes the timestamps wrap in the third slot.
 	firstPTS = timeline.PTSWrap - 130*frameTicks
 )
@@ -162,7 +163,7 @@ func (c *concealer) work(now timeline.Instant) {
 		if u.Stream.Kind == mpegts.Sound {
 			c.run.Init(0, []byte("init"), cmaf.Init{Timescale: 48000})
 			for zero := c.zero("asetpts"); zero+(c.sounded-1)*soundTicks <= u.PTS; c.sounded++ {
-				c.run.Samples(0, []cmaf.Sample{{Data: u.Data[len(u.Data)-1:]}}, now)
+				c.run.Samples(0, []cmaf.Sample{{Data: u.Data[adtsHeader:]}}, now)
 			}
 			return
 		}

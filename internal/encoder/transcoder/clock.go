@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"lockstep/internal/media/mpegts"
-	"lockstep/internal/media/scte35"
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/protocol/anchor"
 )
@@ -60,23 +59,6 @@ func (f *feed) anchorsFor(t timeline.PTS) (usable []anchor.Anchor) {
 	return usable
 }
 
-// cueAnchor returns the one that places the picture which an SCTE-35 section is for, and that picture's slot. It may be one still to come.
-// Of a picture that a step repeats it is the later, so that the answer does not depend on when the section is heard.
-func (f *feed) cueAnchor(section []byte) (anchor.Anchor, timeline.Slot) {
-	chosen := f.clock.anchor
-	parsed, _ := scte35.Parse(section)
-	if !parsed.Timed {
-		return chosen, f.cfg.Segment.Into(f.place(f.pace.last, chosen))
-	}
-	for _, next := range f.anchorsFor(f.clock.lastDTS) {
-		latest := max(f.place(parsed.Time, chosen), f.place(parsed.Time, next))
-		if f.cfg.Segment.Into(latest+rounding) >= next.From {
-			chosen = next
-		}
-	}
-	return chosen, f.cfg.Segment.Into(f.place(parsed.Time, chosen) + rounding)
-}
-
 // observe takes each timed picture as it comes. At a jump of the timestamps the runs end, and the feed waits for an anchor.
 func (f *feed) observe(u mpegts.Unit) {
 	c := &f.clock
@@ -86,6 +68,7 @@ func (f *feed) observe(u mpegts.Unit) {
 			jump := mpegts.Between(c.lastDTS, u.DTS) - (f.now.Mono - c.at)
 			f.say("the feed's timestamps jumped, or its delay did; its frames are kept until the stores give it an anchor", "by", jump.Round(time.Millisecond))
 		}
+		f.carryCues(u.DTS)
 		f.discardEarly(func(anchor.Anchor) bool { return true })
 		f.cutRuns()
 		for range len(f.kept.events) {
@@ -93,6 +76,9 @@ func (f *feed) observe(u mpegts.Unit) {
 		}
 		f.anchors, c.reached = nil, 0
 		f.out.ReportSoon()
+	}
+	if f.isObserved() {
+		f.follower.Mark(f.which, u.Data)
 	}
 	c.begun, c.lastDTS, c.at = true, u.DTS, f.now.Mono
 	f.setClock()
@@ -111,6 +97,7 @@ func (f *feed) setClock() {
 		c.reached = n
 		f.release()
 	}
+	f.stateCues()
 }
 
 func (f *feed) grid() timeline.Grid { return f.cfg.FinestGrid() }

@@ -60,6 +60,9 @@ type feed struct {
 	reorder    reorder
 	thinning   thinning
 	clock      clock
+	seams      seams
+	cues       []heardCue
+	cuedAt     time.Duration // when the newest that is stated was sent
 	credit     credit
 
 	runs       []*Run
@@ -75,10 +78,11 @@ type feed struct {
 func newFeed(c *common, which anchor.Input, log *slog.Logger) *feed {
 	f := &feed{common: c, which: which, log: log.With("input", which), until: config.Forever, encodingAt: c.now.Mono, saidAt: map[string]time.Duration{}}
 	f.heardOf, f.played, f.failures = map[*mpegts.Stream]*sound{}, map[*mpegts.Stream]bool{}, map[lane]string{}
+	f.seams.sounds = map[*mpegts.Stream]*seam{}
 	f.demuxer = mpegts.Demuxer{
 		Provisional: true, OnProgramme: f.programme, OnUnit: f.arrive,
 		OnLoss: func(s *mpegts.Stream) { f.admit(event{unit: mpegts.Unit{Stream: s}, lost: true}) },
-		OnCue:  func(section []byte) { f.admit(event{cue: slices.Clone(section)}) },
+		OnCue:  f.hearCue,
 	}
 	return f
 }
@@ -138,6 +142,7 @@ func (f *feed) programme(streams []*mpegts.Stream) {
 		if !slices.Contains(streams, s) {
 			delete(f.heardOf, s)
 			delete(f.played, s)
+			delete(f.seams.sounds, s)
 		}
 	}
 	f.choosePictures()
@@ -166,12 +171,23 @@ func (f *feed) loss(s *mpegts.Stream) {
 
 // arrive takes each unit as it comes.
 func (f *feed) arrive(u mpegts.Unit) {
-	if u.Stream.Kind == mpegts.Sound && u.Timed && f.clock.begun && mpegts.Between(f.clock.lastDTS, u.DTS).Abs() > soundSkew {
-		f.admit(event{unit: mpegts.Unit{Stream: u.Stream}, lost: true})
-		return
+	if u.Stream.Kind == mpegts.Sound {
+		trails, leads := f.seams.sound(u, f.now.Mono)
+		if trails {
+			f.heardAt[u.Stream] = f.now.Mono
+			return
+		}
+		isFar := u.Timed && f.clock.begun && mpegts.Between(f.clock.lastDTS, u.DTS).Abs() > soundSkew
+		if isFar || leads {
+			f.admit(event{unit: mpegts.Unit{Stream: u.Stream}, lost: true})
+		}
+		if isFar {
+			return
+		}
 	}
 	f.heardAt[u.Stream], f.played[u.Stream] = f.now.Mono, true
 	if u.Stream == f.video && u.Timed {
+		f.seams.picture(u.DTS, f.now.Mono)
 		f.observe(u)
 	}
 	f.admit(event{unit: u})
@@ -181,8 +197,6 @@ func (f *feed) arrive(u mpegts.Unit) {
 func (f *feed) handle(e event, mayStartRuns bool) {
 	f.eventAt = e.at
 	switch {
-	case e.unit.Stream == nil:
-		f.cue(e.cue)
 	case !slices.Contains(f.streams, e.unit.Stream): // it has left the programme since
 	case e.lost:
 		f.loss(e.unit.Stream)
@@ -238,20 +252,6 @@ func (f *feed) keyframe(u mpegts.Unit) {
 	f.followFormat(u)
 	if f.replacedBy == nil {
 		f.cover(u)
-	}
-}
-
-// cue passes on an SCTE-35 section, if its picture is one that airs.
-func (f *feed) cue(section []byte) {
-	placing, n := f.cueAnchor(section)
-	if !f.clock.timed || !f.isActiveIn(n) {
-		return
-	}
-	f.out.SetTime(f.sourceNow(), true)
-	// The cue's own time is rounded down, so this is rounded up. A splice on a slot's boundary then stays there.
-	offset := -(-placing.Offset).Unwrap(0)
-	if err := f.out.Cue(section, offset); err != nil {
-		f.say("an SCTE-35 section of the feed cannot be read, and is passed over", "cause", err)
 	}
 }
 

@@ -19,15 +19,14 @@ const (
 	mostKept, eventBytes = 120 << 20, 128
 )
 
-// event is a unit, a loss in that unit's stream, or an SCTE-35 section.
+// event is a unit, or a loss in that unit's stream.
 type event struct {
 	at   time.Duration // when it came
 	unit mpegts.Unit
 	lost bool
-	cue  []byte
 }
 
-func (e event) size() int { return eventBytes + len(e.unit.Data) + len(e.cue) }
+func (e event) size() int { return eventBytes + len(e.unit.Data) }
 
 // kept is the delay line.
 type kept struct {

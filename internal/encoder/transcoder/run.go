@@ -131,7 +131,12 @@ func (r *Run) takeSound(in *input, u mpegts.Unit) {
 	if !in.begun {
 		u, in.begun, in.from = u.FromFrameStart(), true, soundFrom(r.keyAt, r.timeOf(u.PTS))
 	} else if u.Timed {
-		in.to = r.timeOf(u.DTS)
+		at := r.timeOf(u.DTS)
+		if at < in.to-mostJitter && at < in.from {
+			// It steps back to before the run's start, so what came so far went with the pictures before the same step.
+			r.markIncomplete(hole{at, in.to + soundPrimes})
+		}
+		in.to = at
 	}
 	r.write(u)
 }

@@ -28,6 +28,9 @@ func (t *Transcoder) followSources() {
 			t.feeds = append(t.feeds, before[i])
 		} else {
 			t.feeds = append(t.feeds, newFeed(&t.common, anchor.Input(i), t.log))
+			if was := slices.IndexFunc(before, func(f *feed) bool { return f.reads(source) }); was >= 0 {
+				t.feeds[i].cues = slices.Clone(before[was].cues) // the same feed is now the other input
+			}
 		}
 		t.feeds[i].source = source
 	}

@@ -60,7 +60,7 @@ type common struct {
 // New returns a Transcoder. Call Configure next.
 func New(o Options, now timeline.Instant) *Transcoder {
 	t := &Transcoder{common: common{out: o.Out, launch: o.Launch, now: now, follower: anchor.NewFollower(o.Seed)}, site: o.Site, log: o.Log, isOld: o.IsOld}
-	o.Out.Observe, o.Out.Hear = t.follower.Report, t.hear
+	o.Out.Observe, o.Out.Hear, o.Out.OnAir = t.follower.Report, t.hear, t.isOnAir
 	return t
 }
 

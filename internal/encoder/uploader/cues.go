@@ -14,14 +14,21 @@ const signalLingers = 10 * time.Second
 // channel's time. Every progress report then repeats it until it is past.
 func (ch *Channel) Cue(section []byte, offset time.Duration) error {
 	s, err := cue.FromSection(section, offset, ch.sourceNow)
-	if !s.IsZero() && ch.timed && !slices.ContainsFunc(ch.signals, s.Repeats) {
-		ch.signals = cue.Newest(append(ch.signals, s), cue.MaxSignals)
+	if !s.IsZero() && ch.timed {
+		ch.Signal(s)
 	}
 	return err
 }
 
+// Signal does the same for one that the caller has placed.
+func (ch *Channel) Signal(s cue.Signal) {
+	if !slices.ContainsFunc(ch.signals, s.Is) {
+		ch.signals = cue.Trimmed(append(ch.signals, s))
+	}
+}
+
 // dueSignals returns the signals for a progress report. One is kept for as long as its slot's media may be.
-func (ch *Channel) dueSignals() []cue.Signal {
+func (ch *Channel) dueSignals() (onAir, standby []cue.Signal) {
 	if slices.ContainsFunc(ch.tracks, func(t *Track) bool { return len(t.parcels) > 0 && ch.classOf(t.parcels[0].slot) != live }) {
 		ch.backlogAt = ch.sourceNow
 	}
@@ -29,5 +36,12 @@ func (ch *Channel) dueSignals() []cue.Signal {
 		due := max(s.At, s.Sent)
 		return ch.sourceNow > min(max(due, ch.backlogAt), due+ch.cfg.Segment.Times(ch.keep()))+signalLingers
 	})
-	return append([]cue.Signal(nil), ch.signals...)
+	for _, s := range ch.signals {
+		if ch.OnAir == nil || ch.OnAir(s) {
+			onAir = append(onAir, s)
+		} else {
+			standby = append(standby, s)
+		}
+	}
+	return onAir, standby
 }

@@ -28,7 +28,8 @@ func (c *Uploader) Report(now time.Duration) {
 	progressReports := map[*store][]wire.ProgressReport{}
 	for _, ch := range c.channels {
 		s := wire.ProgressReport{Channel: ch.topic.ID, Fingerprint: ch.topic.Fingerprint, Timed: ch.timed, Now: ch.sourceNow, Input: ch.input}
-		s.Pending, s.Incomplete, s.Signals = make([][]wire.Pending, len(ch.tracks)), ch.incomplete(), ch.dueSignals()
+		s.Pending, s.Incomplete = make([][]wire.Pending, len(ch.tracks)), ch.incomplete()
+		s.Signals, s.Standby = ch.dueSignals()
 		for i, t := range ch.tracks {
 			s.Pending[i] = t.pending()
 		}

@@ -61,6 +61,8 @@ type Channel struct {
 	// For a channel with a feed, Observe gives each progress report what is seen of the inputs, and Hear takes each reply.
 	Observe func(now time.Duration) *anchor.Report
 	Hear    func(store string, reply wire.Reply)
+	// OnAir, unless nil, reports whether a signal is from the input that is active when it is due.
+	OnAir func(cue.Signal) bool
 
 	uploader  *Uploader
 	cfg       *config.Channel

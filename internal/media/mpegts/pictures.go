@@ -82,7 +82,9 @@ func isSlice(u Unit) bool {
 // held, the pictures 0 3 1 2 6 4 5 are decoded at -1 0 1 2 3 4 5. A picture that is missing leaves a hole in those times.
 type decodeOrder struct {
 	held    []timeline.PTS
-	last    timeline.PTS // the newest decode time
+	recent  []timeline.PTS // when the latest pictures are shown, in order
+	key     timeline.PTS   // and when the latest keyframe is
+	last    timeline.PTS   // the newest decode time
 	begun   bool
 	unknown bool // nothing since the last keyframe has had a decode time of its own
 	sparse  bool // a frame since the last keyframe has had no timestamp, so the pictures cannot be counted
@@ -97,21 +99,48 @@ func (o *decodeOrder) decodeTime(u Unit, form Form) timeline.PTS {
 	ahead := Between(o.last, u.PTS)
 	if o.begun && (ahead.Abs() > jumped+mostReordered*frame || u.Key && ahead <= 0) {
 		*o = decodeOrder{}
+	} else if o.unknown && ahead < 0 && !o.hasRoomFor(u.PTS, form) {
+		*o = decodeOrder{} // a step back; were it taken for reordering, every later loss would show too late
 	}
+	o.recent = append(o.recent[max(len(o.recent)+1-mostReordered, 0):], u.PTS)
+	slices.SortFunc(o.recent, inOrder)
 	if u.Key {
+		o.key = u.PTS
 		o.unknown, o.sparse = !o.sparse, false
 		if o.unknown {
 			o.hold(form.reordered, u.PTS, frame)
 		}
 	}
 	o.held = append(o.held, u.PTS)
-	slices.SortFunc(o.held, func(a, b timeline.PTS) int { return cmp.Compare(Between(b, a), 0) })
+	slices.SortFunc(o.held, inOrder)
 	// A picture that comes too late shows that the headers did not say how many to hold. Its time stands still, as at a loss.
 	if tooLate := o.unknown && !u.Key && ahead < 0; !tooLate || len(o.held) > mostReordered {
 		o.last, o.held = o.held[0], o.held[1:]
 	}
 	o.begun = true
 	return o.last
+}
+
+func inOrder(a, b timeline.PTS) int { return cmp.Compare(Between(b, a), 0) }
+
+// hasRoomFor reports whether the latest pictures have left a place for one that is shown among them, as they do for a B-frame.
+func (o *decodeOrder) hasRoomFor(shown timeline.PTS, form Form) bool {
+	at, taken := slices.BinarySearchFunc(o.recent, shown, inOrder)
+	isYoung := len(o.recent) < mostReordered
+	if taken || at == 0 || at == len(o.recent) {
+		return !taken && isYoung && o.recent[len(o.recent)-1] == o.key // an open group starts with pictures from before its keyframe
+	}
+	picture := form.Frame
+	if form.Fields {
+		picture /= 2
+	}
+	if !isYoung {
+		picture = jumped
+		for i, next := range o.recent[1:] {
+			picture = min(picture, Between(o.recent[i], next))
+		}
+	}
+	return Between(o.recent[at-1], o.recent[at]) >= picture*7/4
 }
 
 // hold makes up as many times before a keyframe as it takes to hold so many pictures. They divide the time since the last evenly.

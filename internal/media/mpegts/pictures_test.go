@@ -93,6 +93,23 @@ func TestDecodeTimesAreSuppliedWhereOnlyPresentationTimesAre(t *testing.T) {
 	}
 }
 
+func TestAStepBackIsNotTakenForReordering(t *testing.T) {
+	for _, at := range []int{5, 37} {
+		for _, back := range []timeline.PTS{3 * frameTicks, 15 * frameTicks, 15 * frameTicks / 2} {
+			var order decodeOrder
+			for i := range 100 {
+				u := stamped(100+i, "")
+				if u.Key = i%25 == 0; i >= at {
+					u.PTS, u.DTS = u.PTS-back, u.DTS-back
+				}
+				if dts := order.decodeTime(u, Form{Frame: Between(0, frameTicks)}); dts != u.PTS {
+					t.Fatalf("after a step of %d at picture %d, picture %d is decoded %v early", back, at, i, Between(dts, u.PTS))
+				}
+			}
+		}
+	}
+}
+
 func TestAKeyframeWithNoParameterSetsGainsThoseInForce(t *testing.T) {
 	const profile, rest = "\x00\x00\x01\x67\x42\xc0", "\xd9\x1e\xc0\x44\x00\x00\x03\x00\x04\x00\x00\x03\x00\xc8\x3c\x48\x99\x20"
 	const sps, newSPS = profile + "\x0a" + rest, profile + "\x0b" + rest // their levels differ

@@ -34,6 +34,7 @@ type Observation struct {
 
 	// Selection is what the encoder takes, once that has made a slot. It includes streams that are away just now.
 	Selection Selection
+	Marks     Marks // the newest
 }
 
 // Answer is what a voter tells its site's encoder in reply to a Report.
@@ -73,6 +74,7 @@ func (o *Observation) code(c *codec.Coder) {
 	codec.Int(c, &o.Silent)
 	c.Check(o.Silent >= 0, "an input's silence is negative")
 	o.Selection.code(c)
+	o.Marks.code(c)
 }
 
 // Code writes or reads the answer.

@@ -59,7 +59,7 @@ func (f *Follower) Report(now time.Duration) *Report {
 		if b.id == 0 {
 			continue
 		}
-		r[i] = Observation{TimeBase: b.id, Jumped: in.jumped, First: b.first, Now: b.due(now), Shown: b.shown, Silent: max(now-b.lastAt, 0), Selection: in.taken}
+		r[i] = Observation{TimeBase: b.id, Jumped: in.jumped, First: b.first, Now: b.due(now), Shown: b.shown, Silent: max(now-b.lastAt, 0), Selection: in.taken, Marks: b.marks}
 		if len(in.anchors) > 0 {
 			last := in.anchors[len(in.anchors)-1]
 			r[i].Series, r[i].Offset = last.Series, last.Offset
@@ -106,6 +106,14 @@ func (f *Follower) Now(now time.Duration) time.Duration {
 		return 0
 	}
 	return f.answer.Now + now - f.answeredAt
+}
+
+// Decided returns the number of the decision that the anchors are from.
+func (f *Follower) Decided() uint64 {
+	if f.answer == nil {
+		return 0
+	}
+	return f.answer.Number
 }
 
 // Switches says which input is active in each slot.

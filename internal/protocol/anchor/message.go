@@ -72,6 +72,7 @@ type Sighting struct {
 	Shown timeline.PTS
 
 	Selection Selection // what the encoder takes, if that is not what is recorded
+	Marks     Marks     // the newest
 }
 
 // Code writes or reads the message.
@@ -110,4 +111,5 @@ func (s *Sighting) code(c *codec.Coder) {
 	codeTimestamp(c, &s.First)
 	codeTimestamp(c, &s.Shown)
 	s.Selection.code(c)
+	s.Marks.code(c)
 }

@@ -12,6 +12,7 @@ type ownInput struct {
 	Observation               // the encoder's last
 	reading     reading       // its Now, less any time that reports spent on their way
 	beganAt     time.Duration // when the time base was first reported with no hold-up
+	marks       Marks         // of its reports so far
 
 	series   uint64 // that places the time base, or 0
 	standing Standing
@@ -49,7 +50,7 @@ func (v *Voter) Observe(r *Report, s *Scene) {
 				in.beganAt = s.Now // the reports before this one were held up
 			}
 		}
-		in.Observation, in.reading = o, reading{timestamp, s.Now}
+		in.Observation, in.reading, in.marks = o, reading{timestamp, s.Now}, in.marks.extended(o.Marks)
 		if o.Series != 0 && !v.clock.remembered { // every store may have lost its disk
 			v.clock = ownClock{Anchor{Offset: o.Offset}.Place(o.Now, s.Host) + v.delays[i] - s.Now, true}
 		}
@@ -60,12 +61,13 @@ func (v *Voter) Observe(r *Report, s *Scene) {
 func (v *Voter) judge(i Input, s *Scene) {
 	in := &v.inputs[i]
 	fed := in.TimeBase != 0 && in.Silent < silence && s.Now-in.reading.at < silence
-	if fed && v.isFarFromPeers(i, s) {
+	stamps, differing := v.compareStamps(i, s)
+	if fed && (v.isFarFromPeers(i, s) || differing == outcome.Sites-1) {
 		in.series, in.placedSeries, v.delays[i] = 0, 0, 0
 	}
 	confirmed, unsure := in.reading.at-in.beganAt >= confirmAfter, false
 	if fed && confirmed && !v.isPlaced(i, s) && !v.mayBeBehind(s) {
-		unsure = v.seekSeries(i, s)
+		unsure = v.seekSeries(i, stamps, s)
 	}
 	switch {
 	case !fed:
@@ -121,7 +123,7 @@ func (v *Voter) hasUnknownSeries(i Input) bool {
 
 // seekSeries gives the time base the input's newest series, if it is the source's time base that the series was decided for.
 // A near miss may be a small jump that is measured badly. The site is then unsure for a while, and goes by its peers.
-func (v *Voter) seekSeries(i Input, s *Scene) (unsure bool) {
+func (v *Voter) seekSeries(i Input, stamps stamping, s *Scene) (unsure bool) {
 	in, last := &v.inputs[i], v.decision.lastAnchor(i)
 	if last.Series == 0 {
 		in.series = 0
@@ -141,6 +143,8 @@ func (v *Voter) seekSeries(i Input, s *Scene) (unsure bool) {
 	// While a series is new, a site that is slower than it knows may still be getting the time base before.
 	established := v.channelTime(s)-s.Channel.Segment.Times(series[0].From) > maxDelay || len(series) == len(v.decision.Anchors[i])
 	switch {
+	case stamps == differs:
+		in.contradicted, in.contradictedAt = true, s.Now
 	case resumes, isNear && beganAlike, miss <= leastJump/2 && !justJumped:
 		in.series = last.Series
 	case miss <= leastJump/8: // as at the site whose offset was chosen, so no decision is in vain
@@ -150,12 +154,21 @@ func (v *Voter) seekSeries(i Input, s *Scene) (unsure bool) {
 	case isNear:
 		return age < unsureFor
 	case !v.isContradicted(i, s):
-	case miss <= maxDelay && established:
+	case miss <= maxDelay && established && (stamps == stampedAlike || stamps == notCompared && !v.wouldLead(i, anchor, s)):
 		in.series = last.Series // the source has not jumped, so it is this site's delay that has changed
 	default:
 		in.contradicted, in.contradictedAt = true, s.Now
 	}
 	return false
+}
+
+// wouldLead reports whether an anchor would put a time base ahead of the other sites, on no word but its timing. Its copies
+// would then be decided before theirs could outvote them. A feed that has not jumped may just have the quicker path. It is
+// believed once the others have had its pictures too, which shows that the marks will never tell.
+func (v *Voter) wouldLead(i Input, by Anchor, s *Scene) bool {
+	in, now := &v.inputs[i], v.channelTime(s)
+	lead := by.Place(in.reading.by(s.Now), now) - now
+	return lead > leastJump/2 && (in.Jumped || s.Now-in.beganAt < lead+comparedWithin)
 }
 
 // isContradicted reports whether a peer is still placed, though it has had time to see any jump that this site has seen.
@@ -214,7 +227,7 @@ func (v *Voter) sighting(i Input, s *Scene) Sighting {
 	if in.standing == Unfed {
 		return word
 	}
-	word.Fit, word.First, word.Shown = v.fit(i, s), in.First, in.Shown
+	word.Fit, word.First, word.Shown, word.Marks = v.fit(i, s), in.First, in.Shown, in.Marks
 	if in.isOld(s) {
 		word.First = advanced(in.reading.timestamp, -maxDelay)
 	}

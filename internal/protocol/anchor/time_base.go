@@ -14,6 +14,7 @@ type timeBase struct {
 	first, last, shown timeline.PTS
 	beganAt, lastAt    time.Duration
 	step, lead         time.Duration // of the last picture
+	marks              Marks
 
 	windowAt time.Duration
 	best     [2]time.Duration // the greatest lead in this window, and in the one before

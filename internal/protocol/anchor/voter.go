@@ -81,6 +81,7 @@ type peer struct {
 	Message
 	heard   bool
 	heardAt time.Duration
+	marks   [Inputs]Marks // of its messages so far
 }
 
 // news is the part of a message that is sent as soon as it changes.
@@ -127,7 +128,11 @@ func (v *Voter) Decision() *Decision { return &v.decision }
 
 // Hear takes a message from another site's member of the newest voter set. Call Step next.
 func (v *Voter) Hear(from outcome.Site, m *Message, s *Scene) {
-	v.peers[from] = peer{*m, true, s.Now}
+	p := &v.peers[from]
+	p.Message, p.heard, p.heardAt = *m, true, s.Now
+	for i := range Inputs {
+		p.marks[i] = p.marks[i].extended(m.Inputs[i].Marks)
+	}
 	if m.Decision != nil && m.Decision.Version().Compare(v.version) > 0 {
 		v.learn(*m.Decision)
 	}

@@ -21,6 +21,8 @@ type Board struct {
 	breaks  []Break // what follows from both, by their starts
 	quiet   time.Duration
 	missed  []time.Duration // see Missed
+	turns   []Turn
+	settled time.Duration // see Settle
 }
 
 type heard struct {
@@ -35,7 +37,7 @@ func (h heard) starts() bool {
 
 // Hear takes a signal, and reports whether it is news. One that cannot be read is not.
 func (b *Board) Hear(s Signal) bool {
-	i := slices.IndexFunc(b.signals, func(h heard) bool { return h.Repeats(s) })
+	i := slices.IndexFunc(b.signals, func(h heard) bool { return h.Is(s) })
 	switch {
 	case i >= 0 && b.signals[i].recalled:
 		b.signals[i].Signal, b.signals[i].recalled = slices.MinFunc([]Signal{b.signals[i].Signal, s}, bySending), false
@@ -51,8 +53,11 @@ func (b *Board) Hear(s Signal) bool {
 		b.signals = append(b.signals, heard{Signal: s, parsed: parsed})
 	}
 	slices.SortFunc(b.signals, func(x, y heard) int { return bySending(x.Signal, y.Signal) })
-	b.signals = Newest(b.signals, MaxSignals)
-	if !slices.ContainsFunc(b.signals, func(h heard) bool { return h.Repeats(s) }) {
+	for i := range b.signals {
+		b.signals[i].recalled = b.signals[i].recalled && !b.signals[i].repeats(s)
+	}
+	b.makeRoom()
+	if !slices.ContainsFunc(b.signals, func(h heard) bool { return h.Is(s) }) {
 		return false
 	}
 	b.resolve()
@@ -60,14 +65,15 @@ func (b *Board) Hear(s Signal) bool {
 }
 
 func bySending(x, y Signal) int {
-	return cmp.Or(cmp.Compare(x.Sent, y.Sent), cmp.Compare(x.At, y.At), cmp.Compare(x.Section, y.Section), cmp.Compare(x.Lasts, y.Lasts))
+	return cmp.Or(cmp.Compare(x.Sent, y.Sent), cmp.Compare(x.At, y.At), cmp.Compare(x.Section, y.Section), cmp.Compare(x.Lasts, y.Lasts),
+		cmp.Compare(x.Source, y.Source), cmp.Compare(x.Decision, y.Decision))
 }
 
 // Learn takes a slot's decided breaks. No signal changes or cancels them afterwards; it can only end them.
 func (b *Board) Learn(cues outcome.Cues) {
 	all := merged(slices.Clone(b.decided), Unpack(cues))
 	slices.SortFunc(all, byStart)
-	if all = Newest(all, MaxSignals); !slices.Equal(all, b.decided) {
+	if all = fewestBreaks(all); !slices.Equal(all, b.decided) {
 		b.decided = all
 		b.resolve()
 	}
@@ -94,7 +100,7 @@ func (b *Board) Sequel(others []Signal) []Signal {
 		return nil
 	}
 	first := slices.MinFunc(others, bySending)
-	return slices.DeleteFunc(b.Signals(), func(s Signal) bool { return bySending(s, first) <= 0 || slices.ContainsFunc(others, s.Repeats) })
+	return slices.DeleteFunc(b.Signals(), func(s Signal) bool { return bySending(s, first) <= 0 || slices.ContainsFunc(others, s.Is) })
 }
 
 // Code saves the signals, or recalls them in place of all that the board has. A recalled signal withdraws and ends as it
@@ -175,7 +181,7 @@ type step struct {
 func (b *Board) resolve() {
 	var steps []step
 	b.quiet = 0
-	for _, h := range b.signals {
+	for _, h := range b.words() {
 		b.quiet = max(b.quiet, h.At, h.Sent)
 		for _, a := range h.parsed.Actions {
 			next := step{h.Signal, a, h.parsed.Timed}
@@ -189,13 +195,14 @@ func (b *Board) resolve() {
 	})
 	b.breaks = slices.Clone(b.decided)
 	for _, s := range steps {
-		switch s.Verb {
-		case scte35.Out:
-			b.start(s)
-		case scte35.Pass:
-			b.pass(s)
-		default:
+		switch {
+		case s.Verb == scte35.In:
 			b.finish(s)
+		case !b.airs(s):
+		case s.Verb == scte35.Out:
+			b.start(s)
+		default:
+			b.pass(s)
 		}
 	}
 	b.breaks = slices.DeleteFunc(b.breaks, b.onlyRecalled)
@@ -212,7 +219,7 @@ func (b *Board) onlyRecalled(one Break) bool {
 
 // withdraws reports whether s cancels or replaces an earlier step, which it can until that is due.
 func (s step) withdraws(earlier step) bool {
-	if s.Event != earlier.Event || s.Sent >= earlier.At {
+	if s.Event != earlier.Event || s.Sent >= earlier.At || !s.Source.bearsOn(earlier.Source) {
 		return false
 	}
 	if s.Verb == scte35.Cancel {
@@ -261,7 +268,7 @@ func (b *Board) finish(s step) {
 		one := &b.breaks[i]
 		own := one.Event == s.Event
 		inTime := s.At <= one.end() || own && one.In == "" && s.Sent <= one.end()
-		if one.Type != s.Type || one.Start >= s.At || !inTime {
+		if one.Type != s.Type || one.Start >= s.At || !inTime || !b.mayEnd(s, *one) {
 			continue
 		}
 		if found == nil || own || found.Event != s.Event && one.Start > found.Start {

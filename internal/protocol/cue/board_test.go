@@ -12,9 +12,10 @@ import (
 	"lockstep/internal/media/scte35"
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/outcome"
+	"lockstep/internal/protocol/anchor"
 )
 
-const slot = 2 * time.Second
+const slot, backupFrom = 2 * time.Second, 20 * time.Second
 
 func seconds(s float64) time.Duration { return time.Duration(s * float64(time.Second)) }
 
@@ -40,6 +41,8 @@ func play(t *testing.T, restarts bool, signals ...Signal) string {
 			}
 		}
 		board.Learn(before)
+		board.Settle(from)
+		board.Follow([]Turn{{backupFrom, SourceOf(anchor.Backup)}})
 		cues := board.Propose(from, from+slot, before, from)
 		for _, b := range Unpack(cues) {
 			if b.Opens >= from {
@@ -68,7 +71,12 @@ func TestSignalsBecomeBreaks(t *testing.T) {
 		"repeats":                           {[]Signal{first, sent(6, out, 1, 11, 6), sent(13, out, 1, 11, 6)}, plain},
 		"an update":                         {[]Signal{sent(3, out, 1, 30, 2), first}, plain},
 		"a late update":                     {[]Signal{first, sent(13, out, 1, 11, 20)}, plain},
-		"a cancel":                          {[]Signal{first, sent(7, cancel, 1, 0, 0), sent(8, out, 1, 11, 6)}, ""},
+		"a cancel":                          {[]Signal{first, sent(6, out, 1, 11, 6), sent(7, cancel, 1, 0, 0), first}, ""},
+		"repeated beside its cancel":        {[]Signal{first, sent(7, cancel, 1, 0, 0), sent(7, out, 1, 11, 6), sent(9, out, 1, 11, 6)}, ""},
+		"cancelled, and restored":           {[]Signal{first, sent(7, cancel, 1, 0, 0), sent(8, out, 1, 11, 6)}, plain},
+		"cancelled twice":                   {[]Signal{first, sent(6, cancel, 1, 0, 0), sent(7, out, 1, 20, 6), sent(8, cancel, 1, 0, 0)}, ""},
+		"moved, and moved back":             {[]Signal{first, sent(6, out, 1, 20, 6), sent(8, out, 1, 11, 6)}, plain},
+		"placed anew":                       {[]Signal{sent(6, out, 1, 8, 6), {Section: sent(5, out, 1, 8, 6).Section, At: first.At, Sent: first.Sent, Decision: 1}}, plain},
 		"a late cancel":                     {[]Signal{first, sent(12, cancel, 1, 0, 0)}, plain},
 		"another's cancel":                  {[]Signal{first, sent(7, cancel, 2, 0, 0)}, plain},
 		"cancelled, and anew":               {[]Signal{sent(3, out, 1, 9, 6), sent(4, cancel, 1, 0, 0), first}, plain},
@@ -91,6 +99,26 @@ func TestSignalsBecomeBreaks(t *testing.T) {
 			if got := play(t, restarts, c.signals...); got != c.want {
 				t.Errorf("%s, restarting %t: %q; want %q", name, restarts, got, c.want)
 			}
+		}
+	}
+}
+
+func TestTheBreaksAreThoseOfTheInputOnAir(t *testing.T) {
+	const out, in, cancel = scte35.Out, scte35.In, scte35.Cancel
+	primary := func(s Signal) Signal { s.Source = SourceOf(anchor.Primary); return s }
+	backup := func(s Signal) Signal { s.Source = SourceOf(anchor.Backup); return s }
+	for name, c := range map[string]struct {
+		signals []Signal
+		want    string
+	}{
+		"each is off air":             {[]Signal{backup(sent(5, out, 1, 11, 2)), primary(sent(5, out, 2, 25, 2))}, ""},
+		"the other cancels":           {[]Signal{backup(sent(5, out, 1, 25, 2)), primary(sent(7, cancel, 1, 0, 0))}, "1 out 25s in slot 12, 1 ends 27s in slot 13"},
+		"the other returns":           {[]Signal{primary(sent(5, out, 1, 9, 6)), backup(sent(10, in, 1, 11, 0))}, "1 out 9s in slot 4, 1 ends 15s in slot 7"},
+		"it returns from off air":     {[]Signal{primary(sent(5, out, 1, 11, 0)), primary(sent(22, in, 1, 25, 0))}, "1 out 11s in slot 5, 1 in 25s in slot 12"},
+		"the switch skips the splice": {[]Signal{primary(sent(5, out, 1, 20.5, 2)), backup(sent(5, out, 1, 19.5, 2))}, "1 out 19.5s in slot 9, 1 ends 21.5s in slot 10"},
+	} {
+		if got := play(t, false, c.signals...); got != c.want {
+			t.Errorf("%s: %q; want %q", name, got, c.want)
 		}
 	}
 }

@@ -94,7 +94,8 @@ func Pack(all []Break) outcome.Cues {
 	}
 	var c codec.Coder
 	for len(all) > MaxBreaks && slices.ContainsFunc(all, Break.IsMessage) {
-		all = Newest(all, len(all)-1)
+		i := slices.IndexFunc(all, Break.IsMessage)
+		all = slices.Concat(all[:i], all[i+1:])
 	}
 	all = all[:min(len(all), MaxBreaks)]
 	codeBreaks(&c, &all)

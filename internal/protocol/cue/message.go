@@ -19,16 +19,11 @@ func (b Break) IsMessage() bool { return b.Type == scte35.Message }
 // IsMessage reports whether s is a message and no more.
 func (s Signal) IsMessage() bool {
 	parsed, _ := scte35.Parse([]byte(s.Section))
-	return len(parsed.Actions) == 1 && parsed.Actions[0].Verb == scte35.Pass
+	return heard{parsed: parsed}.isMessage()
 }
 
-// Newest returns at most so many of some signals or breaks, which are oldest first. It drops messages before any other.
-func Newest[T interface{ IsMessage() bool }](all []T, most int) []T {
-	for len(all) > most {
-		i := max(0, slices.IndexFunc(all, T.IsMessage))
-		all = slices.Concat(all[:i], all[i+1:])
-	}
-	return all
+func (h heard) isMessage() bool {
+	return len(h.parsed.Actions) == 1 && h.parsed.Actions[0].Verb == scte35.Pass
 }
 
 // pass adds a message, unless an earlier hearing of it is there.

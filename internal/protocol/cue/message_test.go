@@ -46,3 +46,15 @@ func TestAFloodOfMessagesDisplacesNoBreak(t *testing.T) {
 		t.Errorf("%d of %d were listed", listed, len(signals))
 	}
 }
+
+func TestAMessageIsListedOnceAfterAnyNumberOfBreaks(t *testing.T) {
+	var signals []Signal
+	for i := range MaxSignals + 6 {
+		at := 3 + float64(i)/2
+		signals = append(signals, sent(at-0.2, scte35.Out, uint32(100+i), at, 0), sent(at, scte35.In, uint32(100+i), at+0.2, 0))
+	}
+	story := play(t, false, append(signals, message(42, programmeStart, 7, 47))...)
+	if !strings.HasSuffix(story, "in slot 18, 7 out 47s in slot 23, 7 ends 53s in slot 26") || strings.Count(story, " out ") != MaxSignals+7 {
+		t.Error(story)
+	}
+}

@@ -11,6 +11,7 @@ import (
 	"lockstep/internal/base/codec"
 	"lockstep/internal/media/scte35"
 	"lockstep/internal/media/timeline"
+	"lockstep/internal/protocol/anchor"
 )
 
 // MaxSignals is how many signals of a channel are kept or sent at once.
@@ -31,9 +32,21 @@ const sameSpliceWithin = time.Second
 type Signal struct {
 	Section string
 	At      time.Duration // the splice
-	Sent    time.Duration // when it was first heard, by the source's clock
+	Sent    time.Duration // when it was heard, by the source's clock
 	Lasts   time.Duration // what its carrier gave as a duration, for a section that gives none; or 0
+	Source  Source
+	// Decision is the number of the voters' decision by whose anchors it was placed. A later one may move its picture.
+	Decision uint64
 }
+
+// Source is the input of a feed that a signal came in. It is 0 for any other, such as an outside encoder's or an operator's.
+type Source uint8
+
+// SourceOf returns an input's.
+func SourceOf(input anchor.Input) Source { return Source(input) + 1 }
+
+// bearsOn reports whether signals from the two are about the same events. Each input has events of its own.
+func (s Source) bearsOn(other Source) bool { return s == other || s == 0 || other == 0 }
 
 // FromSection reads a section that arrives now, in a stream whose timestamps are offset behind the channel's time.
 // The Signal is zero if the section only keeps its stream alive.
@@ -52,9 +65,15 @@ func FromSection(section []byte, offset, now time.Duration) (Signal, error) {
 // IsZero reports whether s says nothing.
 func (s Signal) IsZero() bool { return s.Section == "" }
 
-// Repeats reports whether two signals are hearings of the same one.
-func (s Signal) Repeats(other Signal) bool {
-	return s.Section == other.Section && (s.At-other.At).Abs() < repeatsWithin
+// repeats reports whether two signals say the same.
+func (s Signal) repeats(other Signal) bool {
+	return s.Section == other.Section && s.Source == other.Source && (s.At-other.At).Abs() < repeatsWithin
+}
+
+// Is reports whether one of two signals can stand for both. When a cue was repeated matters, since it may have been
+// cancelled in between. Nothing undoes a message.
+func (s Signal) Is(other Signal) bool {
+	return s == other || s.repeats(other) && s.Decision == other.Decision && s.IsMessage()
 }
 
 // CodeSignals codes a list of signals.
@@ -65,6 +84,10 @@ func CodeSignals(c *codec.Coder, all *[]Signal) {
 		codec.Int(c, &s.At)
 		codec.Int(c, &s.Sent)
 		codec.Int(c, &s.Lasts)
+		if c.Later() && (c.Reading() || s.Source != 0) {
+			codec.Uint(c, &s.Source)
+			codec.Uint(c, &s.Decision)
+		}
 	})
 	if c.Reading() && len(*all) == 0 {
 		*all = nil

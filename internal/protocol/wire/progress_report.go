@@ -38,6 +38,8 @@ type ProgressReport struct {
 	Input        InputState
 	// Feeds is what the encoder observes of the channel's inputs. It is nil if the channel has no feed.
 	Feeds *anchor.Report
+	// Standby is as Signals, for the input that is not on air. A store that cannot tell the inputs apart does not read it.
+	Standby []cue.Signal
 }
 
 // Pending is the slots [From, To).
@@ -75,6 +77,9 @@ func codeProgressReport(c *codec.Coder, s *ProgressReport) {
 		s.Input.code(c)
 	}
 	codec.Optional(c, &s.Feeds, (*anchor.Report).Code)
+	if c.Later() {
+		cue.CodeSignals(c, &s.Standby)
+	}
 	c.EndFrame(frame)
 }
 

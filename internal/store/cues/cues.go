@@ -16,6 +16,7 @@ import (
 	"lockstep/internal/base/codec"
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/outcome"
+	"lockstep/internal/protocol/anchor"
 	"lockstep/internal/protocol/cue"
 	"lockstep/internal/protocol/wire"
 	"lockstep/internal/store/gate"
@@ -27,16 +28,17 @@ import (
 // Channel is what a store knows of one channel's ad breaks.
 type Channel struct {
 	*slots.Channel
-	supply *supply.Channel
-	gate   *gate.Gate
+	supply  *supply.Channel
+	gate    *gate.Gate
+	anchors *anchor.Voter
 
 	cues     *cue.Board      // nil while it knows of none
 	lateCues []time.Duration // when they are due; see late.go
 }
 
 // New returns a channel that has heard no signal.
-func New(encoders *supply.Channel, gate *gate.Gate) *Channel {
-	return &Channel{Channel: encoders.Channel, supply: encoders, gate: gate}
+func New(encoders *supply.Channel, gate *gate.Gate, anchors *anchor.Voter) *Channel {
+	return &Channel{Channel: encoders.Channel, supply: encoders, gate: gate, anchors: anchors}
 }
 
 // SignalsRecord is the kind of record that has a channel's signals. The number is a released format.
@@ -140,6 +142,7 @@ func (ch *Channel) CuesOf(t *slots.Track, sp *slots.Span) outcome.Cues {
 		return outcome.Cues{}
 	}
 	at := ch.Cfg.Segment.Times
+	ch.cues.Follow(cue.TurnsOf(ch.Cfg, ch.anchors.Decision().Switches))
 	cues := ch.cues.Propose(at(sp.From), at(sp.To), before, at(settled))
 	if !ch.gate.Writes(outcome.Presented) { // an older packager would list a message as a break
 		return cue.Pack(slices.DeleteFunc(cue.Unpack(cues), cue.Break.IsMessage))
@@ -155,5 +158,6 @@ func (ch *Channel) TendCues() {
 		ch.cues = nil
 	default:
 		ch.cues.Renew(ch.Now())
+		ch.cues.Settle(ch.Cfg.Segment.Times(min(ch.FirstUnknown(), ch.Slot())))
 	}
 }

@@ -7,6 +7,7 @@ import (
 
 	"lockstep/internal/media/scte35"
 	"lockstep/internal/media/timeline"
+	"lockstep/internal/protocol/anchor"
 	"lockstep/internal/protocol/cue"
 	"lockstep/internal/protocol/wire"
 	"lockstep/internal/store/gate"
@@ -18,7 +19,7 @@ const first = slotstest.First
 
 func newChannel(t *testing.T) (*slotstest.Rig, *Channel) {
 	r := slotstest.New(t)
-	return r, New(supply.New(r.Channel, new(supply.Shared)), new(gate.Gate))
+	return r, New(supply.New(r.Channel, new(supply.Shared)), new(gate.Gate), new(anchor.Voter))
 }
 
 // signal returns one about a break of a second, in the middle of the third slot.

@@ -1,0 +1,193 @@
+package transcoder_test
+
+import (
+	"flag"
+	"fmt"
+	"lockstep/internal/media/scte35"
+	"lockstep/internal/media/timeline"
+	"lockstep/internal/outcome"
+	"lockstep/internal/plan/config"
+	"lockstep/internal/protocol/anchor"
+	"lockstep/internal/protocol/cue"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+)
+
+var modelSeeds = flag.Uint64("model-seeds", 8, "how many stories are compared with the naive model")
+
+// story plays two inputs through random faults and cues. It lists breaks as a store would, and keeps what playout meant.
+type story struct {
+	*sites
+	random *rand.Rand
+	inputs []*playout
+	meant  []*meantBreak // by event
+
+	board  cue.Board
+	before outcome.Cues
+	listed map[uint32][]time.Duration // the starts of each event's breaks, since the first slot
+}
+
+// meantBreak is the naive model of an event: playout's last word on it.
+type meantBreak struct {
+	by        *playout
+	pictures  [2]int // the one at which it starts, and the other that playout has in mind
+	cancelled bool
+	jumps     int // of the timestamps, when that was said
+}
+
+// say sends the event's present state.
+func (s *story) say(event int) {
+	m, action := s.meant[event], scte35.Action{Verb: scte35.Out, Event: uint32(event), Duration: frameTicks}
+	if m.cancelled {
+		action.Verb = scte35.Cancel
+	}
+	m.jumps = len(m.by.jumps)
+	m.by.sections = append(m.by.sections, scte35.Insert(action, m.by.stamp(timeline.PTS(m.pictures[0]*frameTicks))))
+}
+
+// cue has playout announce a break, and repeat, move, cancel or restore those that are some seconds off.
+func (s *story) cue(p *playout) {
+	const notice = 3 * perSlot
+	if p.jumps[len(p.jumps)-1].from >= timeline.PTS(p.picture*frameTicks) || p.loses > 0 {
+		return
+	}
+	if s.random.IntN(4) == 0 {
+		due := func() int { return p.picture + notice + s.random.IntN(8*perSlot) }
+		s.meant = append(s.meant, &meantBreak{by: p, pictures: [2]int{due(), due()}})
+		s.say(len(s.meant) - 1)
+	}
+	for event, m := range s.meant {
+		if m.by != p || min(m.pictures[0], m.pictures[1]) < p.picture+notice {
+			continue
+		}
+		switch s.random.IntN(3) {
+		case 0:
+			m.cancelled = !m.cancelled
+		case 1:
+			m.pictures = [2]int{m.pictures[1], m.pictures[0]}
+		}
+		s.say(event)
+	}
+}
+
+func (s *story) fault(p *playout) {
+	const ms = time.Millisecond
+	kind := s.random.IntN(6)
+	s.t.Logf("frame %d: fault %d of the %s", s.frame, kind, p.input)
+	switch kind {
+	case 0:
+		sizes := []time.Duration{-8400 * ms, -3000 * ms, -600 * ms, 5000 * ms, time.Hour}
+		p.jumpIn(keyEvery, sizes[s.random.IntN(len(sizes))])
+	case 1:
+		p.stalls = 70 + s.random.IntN(30)
+	case 2:
+		p.loses = 1 + s.random.IntN(2*perSlot)
+	case 3:
+		p.soundPIDs = []byte{p.soundPIDs[0] + 1}
+	case 4:
+		use := []config.FeedUse{"", config.UsePrimary, config.UseBackup}[s.random.IntN(3)]
+		s.change(func(f *config.Feed) { f.Use = use })
+	case 5:
+		p.lone[s.random.IntN(outcome.Sites)] = timeline.PTSOf(5000 * ms)
+		s.play(4 * perSlot)
+		clear(p.lone[:])
+	}
+}
+
+// play decides each slot's breaks half a slot after its end.
+func (s *story) play(frames int) {
+	at := func(slot int) time.Duration { return s.cfg.Segment.Times(first + int64(slot)) }
+	for range frames {
+		s.sites.play(1, s.inputs...)
+		if s.frame%perSlot != perSlot/2 {
+			continue
+		}
+		for _, p := range s.at {
+			for _, signal := range slices.Concat(p.report.Signals, p.report.Standby) {
+				s.board.Hear(signal)
+			}
+		}
+		slot := s.frame/perSlot - 1
+		s.board.Follow(cue.TurnsOf(s.cfg, s.at[0].voter.Decision().Switches))
+		s.before = s.board.Propose(at(slot), at(slot+1), s.before, at(slot))
+		s.board.Learn(s.before)
+		s.board.Settle(at(slot + 1))
+		for _, b := range cue.Unpack(s.before) {
+			if b.Opens >= at(slot) {
+				s.listed[b.Event] = append(s.listed[b.Event], b.Start-at(0))
+			}
+		}
+	}
+}
+
+// showings returns when each picture of an input has been on air, in the slots that are that input's.
+func (s *story) showings(input anchor.Input) map[int][]time.Duration {
+	shown := map[int][]time.Duration{}
+	for slot := range s.frame / perSlot {
+		m, complete := s.at[0].media(s.t, 0, slot)
+		for i := 0; complete && m.input == input && s.activeAt(time.Duration(slot)*perSlot*frameTime) == input && i < perSlot; i++ {
+			picture := int(m.from/frameTime) + i
+			shown[picture] = append(shown[picture], time.Duration(slot*perSlot+i)*frameTime)
+		}
+	}
+	return shown
+}
+
+func (s *story) activeAt(since time.Duration) anchor.Input {
+	return s.at[0].voter.Decision().Switches.At(first + s.cfg.Segment.Into(since))
+}
+
+// expectBreaks returns how many it could compare with their pictures.
+func (s *story) expectBreaks() (compared int) {
+	shown := []map[int][]time.Duration{s.showings(anchor.Primary), s.showings(anchor.Backup)}
+	for event, m := range s.meant {
+		listed, due := s.listed[uint32(event)], shown[m.by.input][m.pictures[0]]
+		// A cue that a jump overtakes keeps its time, which is only as exact as the new anchor.
+		overtaken := m.jumps < len(m.by.jumps) && m.by.jumps[m.jumps].from <= timeline.PTS(m.pictures[0]*frameTicks)
+		atItsPicture := func(at time.Duration) bool { return len(listed) == 1 && (listed[0]-at).Abs() < frameTime }
+		switch {
+		case len(listed) > 1, len(listed) == 1 && m.cancelled:
+			s.t.Errorf("event %d, %+v, is listed at %v", event, m, listed)
+		case len(listed) == 1 && s.activeAt(listed[0]) != m.by.input && s.activeAt(listed[0]+time.Second) != m.by.input:
+			s.t.Errorf("event %d is listed at %v, when the %s is off air", event, listed, m.by.input)
+		case m.cancelled || len(due) == 0 || overtaken:
+		case !slices.ContainsFunc(due, atItsPicture):
+			s.t.Errorf("event %d of the %s is listed at %v, and its picture airs at %v", event, m.by.input, listed, due)
+		default:
+			compared++
+		}
+	}
+	return compared
+}
+
+func TestSlotsAndBreaksAreThoseOfANaiveModel(t *testing.T) {
+	t.Parallel()
+	compared := 0
+	for seed := range *modelSeeds {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			s := &story{sites: newSites(t, withBackup), random: rand.New(rand.NewPCG(seed, 1)), listed: map[uint32][]time.Duration{}}
+			for input := range anchor.Inputs {
+				s.inputs = append(s.inputs, newPlayout(input))
+				s.inputs[input].trail = timeline.PTS(s.random.IntN(28)-10) * frameTicks
+			}
+			s.play(4 * perSlot)
+			for range 6 {
+				s.fault(s.inputs[s.random.IntN(3)/2])
+				for range 12 {
+					s.cue(s.inputs[s.random.IntN(2)])
+					s.play(1 + s.random.IntN(40))
+				}
+			}
+			s.play(12 * perSlot)
+			if whole := s.expectInStep(); slices.Min(whole[len(whole)-6:len(whole)-2]) != outcome.Sites {
+				t.Errorf("so many sites made each slot: %v", whole)
+			}
+			compared += s.expectBreaks()
+		})
+	}
+	if compared < int(*modelSeeds) {
+		t.Errorf("only %d breaks were compared with their pictures", compared)
+	}
+}

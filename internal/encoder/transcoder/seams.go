@@ -1,0 +1,83 @@
+package transcoder
+
+import (
+	"lockstep/internal/media/mpegts"
+	"lockstep/internal/media/timeline"
+	"time"
+)
+
+// A multiplex carries sound some time before or after its pictures. So when the timestamps jump, each stream
+// does so at its own moment, and sound from before the jump may still come after the first new picture:
+//
+//	pictures  ... 98 99 | 20 21 22 23 24 ...
+//	sound     ... 95 96   97 98 99 | 20 21 ...
+//
+// Nothing but its own timestamps shows that such sound belongs with the old pictures.
+
+const (
+	// leastStepBack is more than jitter, or a change in the reordering of pictures, takes decode times back by.
+	leastStepBack = 200 * time.Millisecond
+	// soundOverhangs is how far the last sound before a jump may be past the last picture's decode time.
+	soundOverhangs = 500 * time.Millisecond
+)
+
+// stamp is a stream's newest timestamp, and when it came.
+type stamp struct {
+	last timeline.PTS
+	at   time.Duration
+}
+
+// jumpsTo takes the next, and reports whether neither its order nor a silence explains it.
+func (s *stamp) jumpsTo(next timeline.PTS, now time.Duration) bool {
+	was, step := *s, mpegts.Between(s.last, next)
+	*s = stamp{next, now}
+	return was.at != 0 && (step < -leastStepBack || step > now-was.at+leap)
+}
+
+// seams pairs the jumps of a feed's pictures with those of its sounds.
+type seams struct {
+	pictures stamp
+	sounds   map[*mpegts.Stream]*seam
+}
+
+type seam struct {
+	stamp
+	ledAt    time.Duration // when it jumped, if the pictures have not yet
+	trailing bool          // the pictures have jumped, and it has not yet
+	oldEnd   timeline.PTS  // of the pictures before that jump
+}
+
+// picture takes the decode time of each as it arrives.
+func (all *seams) picture(dts timeline.PTS, now time.Duration) {
+	end := all.pictures.last
+	if !all.pictures.jumpsTo(dts, now) {
+		return
+	}
+	for _, s := range all.sounds {
+		if hasLed := s.ledAt != 0 && now-s.ledAt < silence; !hasLed && !s.trailing {
+			s.trailing, s.oldEnd = true, end
+		}
+		s.ledAt = 0
+	}
+}
+
+// sound takes each unit as it arrives. It reports whether that is from before a jump that the pictures have made,
+// or the first after one that they have not.
+func (all *seams) sound(u mpegts.Unit, now time.Duration) (trails, leads bool) {
+	s := all.sounds[u.Stream]
+	if s == nil {
+		s = &seam{}
+		all.sounds[u.Stream] = s
+	}
+	if !u.Timed {
+		return s.trailing, false
+	}
+	step := mpegts.Between(s.last, u.PTS)
+	jumps := s.jumpsTo(u.PTS, now)
+	if jumps && !s.trailing {
+		s.ledAt = now
+		return false, step.Abs() > leap // a lesser step keeps its anchor, and ffmpeg trims what it repeats
+	}
+	s.trailing = s.trailing && !jumps && mpegts.Between(s.oldEnd, u.PTS) <= soundOverhangs
+	return s.trailing, false
+}

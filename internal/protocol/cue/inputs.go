@@ -1,0 +1,54 @@
+package cue
+
+import (
+	"lockstep/internal/plan/config"
+	"lockstep/internal/protocol/anchor"
+	"slices"
+	"time"
+)
+
+// Turn puts one of a channel's inputs on air from a time.
+type Turn struct {
+	From   time.Duration
+	Source Source
+}
+
+// TurnsOf returns those of a channel's switches.
+func TurnsOf(ch *config.Channel, switches anchor.Switches) (turns []Turn) {
+	for _, s := range switches {
+		turns = append(turns, Turn{ch.Segment.Times(s.From), SourceOf(s.Input)})
+	}
+	return turns
+}
+
+// Follow takes the turns, in order. Before the first, the primary is on air.
+func (b *Board) Follow(turns []Turn) {
+	if !slices.Equal(turns, b.turns) {
+		b.turns = turns
+		b.resolve()
+	}
+}
+
+func (b *Board) isOnAir(source Source, at time.Duration) bool {
+	active := SourceOf(anchor.Primary)
+	for _, turn := range b.turns {
+		if turn.From <= at {
+			active = turn.Source
+		}
+	}
+	return source.bearsOn(active)
+}
+
+// airs reports whether a step may start a break, or pass a message on. Its input must be on air when it is due.
+//
+// A switch skips the difference between the inputs' delays, and a break that both announce may start in what is skipped.
+// So that of the input which is just about to come on air counts too, unless the other's has begun.
+func (b *Board) airs(s step) bool {
+	isRunning := func(one Break) bool { return one.Type == s.Type && one.Start <= s.At && s.At < one.end() }
+	return b.isOnAir(s.Source, s.At) || b.isOnAir(s.Source, s.At+sameSpliceWithin) && !slices.ContainsFunc(b.breaks, isRunning)
+}
+
+// mayEnd reports whether a return bears on a break. An input that has left the air still ends those that it began.
+func (b *Board) mayEnd(s step, one Break) bool {
+	return b.isOnAir(s.Source, s.At) || b.isOnAir(s.Source, s.At+sameSpliceWithin) || b.isOnAir(s.Source, one.Start)
+}

@@ -1,0 +1,73 @@
+package cue
+
+import (
+	"lockstep/internal/media/scte35"
+	"slices"
+	"time"
+)
+
+// Trimmed returns at most MaxSignals of some signals, which are oldest first. It drops those that matter least.
+func Trimmed(all []Signal) []Signal {
+	if len(all) <= MaxSignals {
+		return all
+	}
+	var b Board
+	for _, s := range all {
+		parsed, _ := scte35.Parse([]byte(s.Section))
+		b.signals = append(b.signals, heard{Signal: s, parsed: parsed})
+	}
+	b.makeRoom()
+	return b.Signals()
+}
+
+// Settle says that every slot before a time is decided.
+func (b *Board) Settle(before time.Duration) { b.settled = before }
+
+// makeRoom drops what is over MaxSignals: first those that are spent, then repeats, then messages, and then the oldest.
+func (b *Board) makeRoom() {
+	for len(b.signals) > MaxSignals {
+		i := b.leastNeeded()
+		b.signals = slices.Delete(b.signals, i, i+1)
+	}
+}
+
+func (b *Board) leastNeeded() int {
+	for _, isNeedless := range []func(i int) bool{
+		b.isSpent,
+		func(i int) bool { return isRepeat(b.signals[:i+1]) && !b.moves(i) },
+		func(i int) bool { return b.signals[i].isMessage() },
+	} {
+		for i := range b.signals {
+			if isNeedless(i) {
+				return i
+			}
+		}
+	}
+	return 0
+}
+
+// isSpent reports whether outcomes have all that a signal did. One that undoes another stays for as long as that does.
+func (b *Board) isSpent(i int) bool {
+	h := b.signals[i]
+	return max(h.At, h.Sent)+messageLasts < b.settled && !slices.ContainsFunc(b.signals[:i], h.rivals)
+}
+
+// moves reports whether a signal is the first to put its cue where a new anchor does.
+func (b *Board) moves(i int) bool {
+	h := b.signals[i]
+	return !slices.ContainsFunc(b.signals[:i], func(earlier heard) bool { return h.repeats(earlier.Signal) && earlier.Decision >= h.Decision })
+}
+
+// fewestBreaks returns at most MaxSignals of some decided breaks. It drops the one that ended first, or else a message.
+func fewestBreaks(all []Break) []Break {
+	for len(all) > MaxSignals {
+		least := max(0, slices.IndexFunc(all, Break.IsMessage))
+		for i, one := range all {
+			if one.Closed() && (!all[least].Closed() || one.Closes < all[least].Closes) {
+				least = i
+			}
+		}
+		all = slices.Delete(all, least, least+1)
+	}
+	return all
+}
