@@ -24,6 +24,9 @@ func (d *Draft) finishChannels(old, next *config.Topology) error {
 	for _, key := range slices.Sorted(maps.Keys(d.edits)) {
 		e := d.edits[key]
 		err := d.readEdit(e, old, next)
+		if err == nil && old != nil {
+			err = d.avoidUnfitNodes(e, next)
+		}
 		if err != nil {
 			return err
 		}
@@ -37,7 +40,7 @@ func (d *Draft) finishChannels(old, next *config.Topology) error {
 	}
 	for _, e := range edits {
 		d.complete(e, old, next)
-		if old != nil && e.is != nil && e.next.Start.After(d.now) && !keepsFirstVoters(e, next) {
+		if old != nil && e.is != nil && e.next.Start.After(d.now) && losesFirstVoters(e, old, next) {
 			return refuse(Mistake, "channel %s has yet to start, and needs two of the stores %v; delete it first", e.next.Name, e.next.FirstVoters)
 		}
 		if e.record != nil && reflect.DeepEqual(*e.record, e.next) {
@@ -242,12 +245,19 @@ func tagsOf(r *state.Channel, ch *config.Channel, nodes *config.Topology) []stri
 	return slices.Compact(tags)
 }
 
+// losesFirstVoters reports whether an edit takes a channel away from the stores that would have to decide that.
+// A reassignment does not: it is made only while two voters can decide it, and is tidied away long after.
+func losesFirstVoters(e *edit, old, next *config.Topology) bool {
+	hadThem := e.was == nil || e.record.FirstVoters != e.next.FirstVoters || keepsFirstVoters(e.next.FirstVoters, e.was, old)
+	return hadThem && !e.onlyAssigns() && !keepsFirstVoters(e.next.FirstVoters, e.is, next)
+}
+
 // keepsFirstVoters reports whether two of the stores that a channel names still have it in their shares. They can replace the third.
 // A channel that a recovery took from a file names none.
-func keepsFirstVoters(e *edit, nodes *config.Topology) bool {
-	gone := slices.DeleteFunc(slices.Clone(e.next.FirstVoters[:]), func(name string) bool {
+func keepsFirstVoters(voters config.VoterSet, ch *config.Channel, nodes *config.Topology) bool {
+	gone := slices.DeleteFunc(voters[:], func(name string) bool {
 		store := nodes.Nodes().Store(name)
-		return name == "" || store != nil && slices.Contains(e.is.Groups(), store.Group)
+		return name == "" || store != nil && slices.Contains(ch.Groups(), store.Group)
 	})
 	return len(gone) < outcome.Sites-1
 }

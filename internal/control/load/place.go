@@ -4,7 +4,9 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"time"
 
+	"lockstep/internal/outcome"
 	"lockstep/internal/plan/config"
 )
 
@@ -32,6 +34,16 @@ func (r *Room) Place(ch *config.Channel, groups []*config.Group, suits func(plac
 	return append(misses, ranks[0].group)[0]
 }
 
+// Takers returns the stores of a site that the plan lets take channels: those that carry them by now, and are not drained or to leave.
+func Takers(c *config.Cluster, site outcome.Site, now time.Time) (names []string) {
+	for _, s := range c.Sites[site].Stores {
+		if !s.Drain && !s.From.After(now) && s.Until.IsZero() && len(c.Group(s.Group).Packagers) > 0 {
+			names = append(names, s.Name)
+		}
+	}
+	return names
+}
+
 // rank is how well a group would do for a channel.
 type rank struct {
 	group    string
@@ -42,8 +54,7 @@ type rank struct {
 func (r *Room) rank(g *config.Group, ch *config.Channel, ofStore, ofEncoder Demand) rank {
 	result, during := rank{group: g.Name}, Rest(ch, r.now)
 	shareOf := func(node string, drained bool, need Demand) float64 {
-		h := r.Health(node)
-		if drained || h.Silent >= SilentAfter || h.Trouble != "" {
+		if drained || r.Health(node).Unfit() {
 			result.unusable++
 		}
 		return r.Share(node, during, need)

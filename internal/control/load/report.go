@@ -17,6 +17,8 @@ const (
 	ReportEvery = time.Second
 	// SilentAfter is how long a node may go unheard and still be given work.
 	SilentAfter = 3 * ReportEvery
+	// FailedAfter is how long a node is dead or sick before it loses its channels. That is longer than a restart.
+	FailedAfter = 10 * time.Second
 	// longestTick is the most that one Tick adds to a Table's time. A member that was paused has heard nobody, through no fault of theirs.
 	longestTick = ReportEvery / 2
 	// Smoothing is about how many reports make up a node's Busy.
@@ -36,6 +38,10 @@ type Report struct {
 	Boot uint64 `json:"boot"`
 	// Trouble is why it cannot do its work just now, such as a disk that has failed or is full.
 	Trouble string `json:"trouble,omitempty"`
+	// WellFor is how long this run has had no Trouble, and Known says that the member's store has taken one of its earlier reports.
+	// They give a member that starts what it would have seen for itself.
+	WellFor time.Duration `json:"well_ns,omitempty"`
+	Known   bool          `json:"known,omitempty"`
 
 	// Cores is how many it may use, and Busy how many it and its children did use since the last report. Other programs on its host count in neither.
 	Cores float64 `json:"cores"`
@@ -56,7 +62,7 @@ type Report struct {
 
 // Check returns why a report cannot be true.
 func (r *Report) Check() error {
-	if r.Cores < 1 || r.Cores > maxCores || r.Busy < 0 || r.Busy > maxCores || r.Disk < 0 || r.Used < 0 || r.WriteTime < 0 {
+	if r.Cores < 1 || r.Cores > maxCores || r.Busy < 0 || r.Busy > maxCores || r.Disk < 0 || r.Used < 0 || r.WriteTime < 0 || r.WellFor < 0 {
 		return errors.New("a figure of the report is out of range")
 	}
 	return nil
@@ -68,16 +74,21 @@ type Health struct {
 	Report
 	// Heard is false for a node that has not reported since the member started. It may be down, or run an earlier release.
 	Heard bool
+	// Outlasted says that it went on running while the member restarted. The two did not start together, as after a power cut.
+	Outlasted bool
 	// Silent is the time since its last report, or else since the member first saw it in the plan.
 	Silent time.Duration
 	// Troubled is for how long every report has had a Trouble.
 	Troubled time.Duration
-	// Steady is for how long it has reported with no trouble, silence or restart.
+	// Steady is for how long it has reported with no trouble, silence or restart. The node vouches for the time before the member started.
 	Steady time.Duration
 }
 
 // Well reports whether the node is in touch and able to work.
 func (h Health) Well() bool { return h.Heard && h.Silent < SilentAfter && h.Trouble == "" }
+
+// Unfit reports whether the node is known not to be. One that the member has had no time to hear is neither.
+func (h Health) Unfit() bool { return h.Silent >= SilentAfter || h.Trouble != "" }
 
 // Table has the last report of each node of the plan. The zero Table has no nodes.
 type Table struct {
@@ -88,10 +99,11 @@ type Table struct {
 
 // row has its times by Table.running.
 type row struct {
-	report  Report
-	heard   bool
-	heardAt time.Duration
-	since   time.Duration // when its present trouble or steadiness began
+	report    Report
+	heard     bool
+	outlasted bool
+	heardAt   time.Duration
+	since     time.Duration // when its present trouble or steadiness began
 }
 
 // Tick advances the table's time. Call it several times in each ReportEvery.
@@ -125,6 +137,10 @@ func (t *Table) Hear(node string, report Report) {
 	if troubled != wasTroubled || !troubled && !unbroken {
 		r.since = t.running
 	}
+	if !r.heard && !troubled && t.running-r.heardAt < FailedAfter { // any later, it may have been cut off
+		r.since -= report.WellFor
+	}
+	r.outlasted = !r.heard && report.Known || r.outlasted && unbroken
 	report.Busy = r.report.Busy + (report.Busy-r.report.Busy)/Smoothing
 	r.report, r.heard, r.heardAt = report, true, t.running
 }
@@ -135,7 +151,7 @@ func (t *Table) Health(node string) Health {
 	if r == nil {
 		return Health{}
 	}
-	h := Health{Report: r.report, Heard: r.heard, Silent: t.running - r.heardAt}
+	h := Health{Report: r.report, Heard: r.heard, Outlasted: r.outlasted, Silent: t.running - r.heardAt}
 	switch {
 	case h.Well():
 		h.Steady = t.running - r.since

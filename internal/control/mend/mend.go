@@ -30,7 +30,8 @@ const (
 	siteBurst, sitePace = 1000, 100
 	// spreadOver is how many nodes share a failed one's channels, while they have room. Each store that takes one links to its other stores and its packagers.
 	spreadOver = 4
-	// lookAhead is how long before its start a channel is mended. A later one's store may well be back by then.
+	// lookAhead is how long before its start a channel gets another encoder, since its own may well be back by then. A store
+	// is replaced however far off the start is: that takes the other two, and one of them may fail next.
 	lookAhead = 2 * time.Minute
 	// settleTime is how long a node that came up after another went away waits for that one. The hosts of a site do not all start at once.
 	settleTime = time.Minute
@@ -128,15 +129,14 @@ type relief struct {
 
 func (r *relief) run() {
 	c, now := r.room.Nodes, r.room.Now()
-	channels := r.room.Channels(r.failed, load.Period{From: now.Unix(), To: now.Add(lookAhead).Unix()})
 	isStore := c.Store(r.failed) != nil
 	others := r.otherNodes(isStore)
-	if len(channels) == 0 || len(others) == 0 {
+	if r.room.IsEmpty(r.failed) || len(others) == 0 {
 		return // with no other node there is nothing to mend with, and nothing that more room would help
 	}
 	takers := r.takers(others)
 	r.disk = map[string]int64{}
-	for _, name := range channels {
+	for _, name := range r.channels(isStore) {
 		ch := r.room.Active[name]
 		if r.paces[r.site].TokensAt(now) < 1 {
 			return
@@ -164,21 +164,29 @@ func (r *relief) run() {
 	}
 }
 
+// channels returns those that the failed node should lose. Those that are on air or about to be come first.
+func (r *relief) channels(isStore bool) []string {
+	now := r.room.Now()
+	soon := r.room.Channels(r.failed, load.Period{From: now.Unix(), To: now.Add(lookAhead).Unix()})
+	if !isStore {
+		return soon
+	}
+	isSoon := func(name string) bool {
+		_, found := slices.BinarySearch(soon, name)
+		return found
+	}
+	return append(soon, slices.DeleteFunc(r.room.Channels(r.failed, load.Onward(now)), isSoon)...)
+}
+
 // otherNodes returns the site's other nodes of the same role, but for stores that carry no channels now or are to leave.
 func (r *relief) otherNodes(isStore bool) (names []string) {
 	c := r.room.Nodes
-	if !isStore {
-		names = encodersOf(c.Sites[r.site])
+	if isStore {
+		names = load.Takers(c, r.site, r.room.Now())
+	} else {
+		names = slices.DeleteFunc(encodersOf(c.Sites[r.site]), func(name string) bool { return c.Encoder(r.site, name).Drain })
 	}
-	for _, s := range c.Sites[r.site].Stores {
-		if isStore && !s.From.After(r.room.Now()) && s.Until.IsZero() && len(c.Group(s.Group).Packagers) > 0 {
-			names = append(names, s.Name)
-		}
-	}
-	isDrained := func(name string) bool {
-		return isStore && c.Store(name).Drain || !isStore && c.Encoder(r.site, name).Drain
-	}
-	return slices.DeleteFunc(names, func(name string) bool { return name == r.failed || isDrained(name) })
+	return slices.DeleteFunc(names, func(name string) bool { return name == r.failed })
 }
 
 // takers returns those of some nodes that may take the failed one's channels, least busy first. One that was steady as the other
@@ -187,7 +195,8 @@ func (r *relief) takers(nodes []string) (takers []string) {
 	away := min(max(r.nodes[r.failed].Silent-load.ReportEvery, witnessFor), settleTime)
 	shares := map[string]float64{}
 	for _, name := range nodes {
-		isFit := r.Trusted(name) && r.nodes[r.failed].Heard || r.isWell(name) && away == settleTime
+		mayBeStarting := !r.nodes[r.failed].Heard && !r.nodes[name].Outlasted && r.nodes[name].Steady < settleTime
+		isFit := r.Trusted(name) && !mayBeStarting || r.isWell(name) && away == settleTime
 		if isFit && r.nodes[name].Steady >= away {
 			takers, shares[name] = append(takers, name), r.room.Share(name, load.Onward(r.room.Now()), load.Demand{})
 		}

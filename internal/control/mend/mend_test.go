@@ -243,15 +243,55 @@ func TestTwoStoresThatFailInTurnSoonStopTradingAChannel(t *testing.T) {
 	}
 }
 
-func TestAChannelIsMendedOnlyAsItsStartNears(t *testing.T) {
+func TestABookedMatchGetsAnotherStoreAtOnceAndAnotherEncoderAsItsStartNears(t *testing.T) {
 	r := newRig(t, 2, 1)
 	ch := r.plan.Channels[0]
-	ch.First, r.down["a0"] = ch.SlotFrom(r.now.Add(2*lookAhead)), true
+	ch.First, r.down["a0"], r.down["a0-enc"] = ch.SlotFrom(r.now.Add(2*lookAhead)), true, true
 	r.book()
-	r.run(lookAhead - time.Second)
-	r.expect("")
-	r.run(5 * time.Second)
+	r.run(FailedAfter)
 	r.expect("a1:1")
+	r.down["b0"] = true
+	r.run(lookAhead - FailedAfter - time.Second)
+	r.expect("b1:1")
+	r.run(5 * time.Second)
+	r.expect("a1-enc:1")
+}
+
+func TestChannelsOnAirAreMendedBeforeBookings(t *testing.T) {
+	r := newRig(t, 2, siteBurst+1)
+	for _, ch := range r.plan.Channels {
+		if ch.Name != "ch0-999" {
+			ch.First = ch.SlotFrom(r.now.Add(time.Hour))
+		}
+	}
+	r.book()
+	r.down["a0"] = true
+	if r.run(FailedAfter); len(r.made) != siteBurst || r.made[0].Channel != "ch0-999" {
+		t.Errorf("it has moved %d, beginning with %v", len(r.made), r.made[:1])
+	}
+}
+
+func TestAMemberThatStartsWaitsOnlyForHostsThatMayBeStartingToo(t *testing.T) {
+	for name, c := range map[string]struct {
+		says load.Report
+		want string
+	}{
+		"it has restarted":       {load.Report{Cores: 64, Known: true, WellFor: 20 * time.Second}, "a1:2"},
+		"it is a new member":     {load.Report{Cores: 64, WellFor: time.Hour}, "a1:2"},
+		"the power has returned": {load.Report{Cores: 64, WellFor: 20 * time.Second}, ""},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t, 2, 2)
+			r.down["a0"], r.Mender, r.survey = true, Mender{}, load.Survey{}
+			r.survey.SetPlan(r.plan)
+			r.book()
+			for _, report := range r.reports {
+				*report = c.says
+			}
+			r.run(FailedAfter + time.Second)
+			r.expect(c.want)
+		})
+	}
 }
 
 func TestAFeedKeepsItsEncoderUnlessAnotherWouldGetIt(t *testing.T) {

@@ -12,8 +12,8 @@ import (
 )
 
 const (
-	// FailedAfter is how long a node is dead or sick before it loses its channels. That is longer than a restart.
-	FailedAfter = 10 * time.Second
+	// FailedAfter is how long a node is dead or sick before it loses its channels.
+	FailedAfter = load.FailedAfter
 	// sickAfter is FailedAfter, less the time that a sickness takes to show in a report. A node is ailing well before.
 	sickAfter, ailingAfter = FailedAfter - 2*load.ReportEvery, 2 * load.ReportEvery
 	// witnessFor is how long the stores around a silent node must have been in touch, and not have heard it.

@@ -25,6 +25,8 @@ func (n *Node) KeepReporting(ctx context.Context, describe func(*load.Report)) {
 	var calls sync.WaitGroup
 	defer calls.Wait()
 	boot, used, at := rand.Uint64(), n.processorTime(), time.Now()
+	troubledAt := at
+	var takenBy sync.Map // by member
 	report := func() {
 		r := load.Report{Boot: boot, Cores: float64(usage.Cores)}
 		usedBefore, before := used, at
@@ -33,11 +35,19 @@ func (n *Node) KeepReporting(ctx context.Context, describe func(*load.Report)) {
 		if describe != nil {
 			describe(&r)
 		}
+		if r.Trouble != "" || at.Sub(before) >= load.SilentAfter {
+			troubledAt = at
+		}
+		r.WellFor = at.Sub(troubledAt)
 		for _, member := range MembersOf(n.known()) {
 			calls.Go(func() {
 				ctx, cancel := context.WithTimeout(ctx, load.SilentAfter)
 				defer cancel()
-				_ = raftlog.CallJSON(ctx, n.client, member, reportPath, r, &struct{}{}) // the next may get through
+				r := r
+				_, r.Known = takenBy.Load(member)
+				if raftlog.CallJSON(ctx, n.client, member, reportPath, r, &struct{}{}) == nil { // or else the next may get through
+					takenBy.Store(member, true)
+				}
 			})
 		}
 	}

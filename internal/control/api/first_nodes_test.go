@@ -1,0 +1,69 @@
+package api
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"lockstep/internal/control/load"
+	"lockstep/internal/plan/config"
+)
+
+// outlive has every other node report until these count as dead.
+func (c *cluster) outlive(dead ...string) {
+	for range 2 * (load.FailedAfter/load.ReportEvery + 1) {
+		c.wait(load.ReportEvery / 2)
+		for _, m := range c.members {
+			m.catchUp()
+			m.Loads.Look(c.time(), func(r *load.Room) {
+				r.Tick(c.time())
+				for _, node := range r.Nodes.Nodes() {
+					if !slices.Contains(dead, node.Name) {
+						r.Hear(node.Name, load.Report{Cores: 4})
+					}
+				}
+			})
+		}
+	}
+}
+
+func TestAMatchIsNotBookedOnStoresThatAreDeadOrDrained(t *testing.T) {
+	drained := strings.NewReplacer("name: a-store-1,", "name: a-store-1, drain: true,", "name: b-store-1,", "name: b-store-1, drain: true,")
+	for _, isDrained := range []bool{false, true} {
+		text, dead := planText(2, ""), []string{"a-store-1", "b-store-1"}
+		if isDrained {
+			text, dead = drained.Replace(text), nil
+		}
+		c := newCluster(t, text)
+		c.outlive(dead...)
+		start := c.in(time.Hour)
+		for range 2 { // it can be booked again as it was
+			c.operator().create("match", `, "group": "g1", "start": `+start)
+			got, want := c.plan().Channel("match").FirstVoters, config.VoterSet{"a-store-0", "b-store-0", "c-store-1"}
+			if got != want {
+				t.Errorf("drained: %t; its first voters are %v, want %v", isDrained, got, want)
+			}
+			c.admin().expect(200, "DELETE /v1/channels/match", "")
+		}
+	}
+}
+
+func TestAnotherStartTakesAMatchOffTwoStoresThatDiedTogether(t *testing.T) {
+	c := newCluster(t, planText(2, ""))
+	c.operator().create("match", `, "group": "g1", "start": `+c.in(time.Hour))
+	c.outlive("a-store-1", "b-store-1")
+	c.operator().expect(200, "PATCH /v1/channels/match", `{"start": `+c.in(time.Hour)+`}`)
+	got, want := c.plan().Channel("match").FirstVoters, config.VoterSet{"a-store-0", "b-store-0", "c-store-1"}
+	if got != want {
+		t.Errorf("its first voters are %v, want %v", got, want)
+	}
+}
+
+func TestAMatchThatWouldHaveTwoDeadStoresIsRefused(t *testing.T) {
+	c := newCluster(t, "manual_placement: true\n"+planText(2, ""))
+	c.outlive("a-store-1")
+	c.operator().create("early", `, "group": "g1"`)
+	c.outlive("a-store-1", "b-store-1")
+	c.operator().refused(409, "[a-store-1 b-store-1] are down", "PUT /v1/channels/match", `{"ladder": "hd", "group": "g1"}`)
+}

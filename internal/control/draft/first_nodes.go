@@ -1,0 +1,86 @@
+package draft
+
+import (
+	"slices"
+
+	"lockstep/internal/control/load"
+	"lockstep/internal/control/state"
+	"lockstep/internal/outcome"
+	"lockstep/internal/plan/config"
+)
+
+// Only two of a channel's voters can replace the third. So a channel that is created on two dead stores can never be moved off
+// them, and its first voters must be chosen with the stores' health in mind.
+
+// choosesVoters reports whether the edit names first voters afresh: stores take a channel with another fingerprint for a new one.
+func (d *Draft) choosesVoters(e *edit) bool {
+	if e.is == nil || e.next.Stage != state.Active || e.restores() || e.is.Start(e.is.First).Before(d.now) {
+		return false
+	}
+	return e.was == nil || e.was.Fingerprint() != e.is.Fingerprint()
+}
+
+// avoidUnfitNodes assigns a new channel other nodes where its group would give it a store that is drained or unwell, or an
+// encoder that is drained. It refuses the channel if two dead stores remain.
+func (d *Draft) avoidUnfitNodes(e *edit, nodes *config.Topology) (err error) {
+	if !d.choosesVoters(e) {
+		return nil
+	}
+	c, ch := nodes.Nodes(), *e.is
+	var dead []string
+	d.Loads.Look(d.now, func(r *load.Room) {
+		for site := range outcome.Site(outcome.Sites) {
+			store := c.Tenures(site, &ch).At(ch.First).Store
+			if other := storeInstead(r, c, e, c.Store(store)); other != "" && other != store {
+				store, ch.Assigned = other, c.WithStore(&ch, config.Assignment{Site: site, From: d.now.UTC(), Store: other})
+			}
+			if other := encoderInstead(r, c, &ch, site); other != "" {
+				ch.Assigned = c.WithEncoder(&ch, site, other)
+			}
+			if r.Health(store).Silent >= load.FailedAfter {
+				dead = append(dead, store)
+			}
+		}
+	})
+	if len(dead) >= outcome.Sites-1 {
+		return refuse(Conflict, "channel %s could not go on air: its stores %v are down, and no others can take it; start one of them", ch.Name, dead)
+	}
+	if !ch.Assigned.Equal(e.is.Assigned) {
+		e.next.Assigned = ch.Assigned
+		e.is, err = e.next.Read(nodes)
+	}
+	return err
+}
+
+// storeInstead returns the store that should take a new channel in place of the planned one, or "".
+func storeInstead(r *load.Room, c *config.Cluster, e *edit, planned *config.Store) string {
+	if planned == nil || !planned.Drain && (c.ManualPlacement || !r.Health(planned.Name).Unfit()) {
+		return ""
+	}
+	takers := load.Takers(c, planned.Site, r.Now())
+	for _, removal := range e.before().Removals {
+		if removal.Fingerprint == e.is.Fingerprint() { // it may come back only to the voters that it had
+			takers = slices.DeleteFunc(takers, func(name string) bool { return name != removal.Stores[planned.Site] })
+		}
+	}
+	store, _ := r.Pick(takers, load.Rest(e.is, r.Now()), load.StoreDemand(c, e.is, e.is.First))
+	return store
+}
+
+// encoderInstead leaves a dead encoder to package mend, since an encoder can be replaced at any time.
+func encoderInstead(r *load.Room, c *config.Cluster, ch *config.Channel, site outcome.Site) string {
+	if !ch.IsCutByCluster() {
+		return ""
+	}
+	if planned := c.Encoder(site, c.EncoderOf(site, ch)); planned == nil || !planned.Drain {
+		return ""
+	}
+	var takers []string
+	for _, e := range c.Sites[site].Encoders {
+		if !e.Drain && c.CanCut(site, ch, e.Name) {
+			takers = append(takers, e.Name)
+		}
+	}
+	encoder, _ := r.Pick(takers, load.Rest(ch, r.Now()), load.EncoderDemand(ch, ch.First))
+	return encoder
+}
