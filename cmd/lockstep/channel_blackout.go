@@ -49,12 +49,14 @@ func (c *blackoutStartCmd) Run(ctx context.Context, of *channelCmd) error {
 		return err
 	}
 	outputs := slices.Compact(slices.Sorted(slices.Values(c.Outputs)))
+	var listed api.Blackouts
 	awaited := func(b draft.Blackout) bool {
-		due := time.Until(b.From) < config.MinNotice && (b.Until.IsZero() || !b.Until.Before(cmp.Or(c.Until, time.Now())))
+		now := cmp.Or(listed.Now, time.Now()) // an earlier release gives none
+		due := b.From.Sub(now) < config.MinNotice && (b.Until.IsZero() || !b.Until.Before(cmp.Or(c.Until, now)))
 		return c.From.IsZero() && c.Wait > 0 && due && b.State == draft.BlackoutPending && slices.Equal(b.Outputs, outputs)
 	}
 	for deadline := time.Now().Add(c.Wait); ; raftlog.Pause(ctx, time.Second/4) {
-		var listed api.Blackouts
+		listed = api.Blackouts{}
 		err = of.callBlackouts(ctx, c.Name, client.Request{Method: http.MethodGet}, &listed)
 		switch {
 		case err != nil:
@@ -122,6 +124,9 @@ func (c *channelCmd) printBlackouts(listed api.Blackouts) error {
 			}
 			if b.FirstSegment != nil {
 				first = fmt.Sprintf("%d, at %s", *b.FirstSegment, b.Began.Format(time.RFC3339Nano))
+			}
+			if b.Late && b.FirstSegment != nil && b.LapsedAt.IsZero() {
+				first += fmt.Sprintf(", %s late", b.Began.Sub(b.From))
 			}
 			if !b.LapsedAt.IsZero() {
 				first += ", after a lapse from " + b.LapsedAt.Format(time.RFC3339Nano)

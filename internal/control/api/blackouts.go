@@ -20,6 +20,7 @@ import (
 // Blackouts is a channel's, in the order of its key `blackouts`.
 type Blackouts struct {
 	Blackouts []draft.Blackout `json:"blackouts"`
+	Now       time.Time        `json:"now,omitzero"` // the channel's own time
 }
 
 func (c *call) listBlackouts() (reply, error) {
@@ -36,7 +37,7 @@ func (c *call) listBlackouts() (reply, error) {
 		for _, b := range ch.Blackouts {
 			all = append(all, draft.DescribeBlackout(ch, b, c.now()))
 		}
-		return reply{body: Blackouts{all}}, nil
+		return reply{body: Blackouts{all, ch.TimeAt(c.now()).UTC()}}, nil
 	})
 }
 
@@ -59,7 +60,7 @@ func (c *call) endBlackouts() (reply, error) {
 	which := draft.Blackout{From: from, Until: until, Outputs: outputs}
 	return c.changeChannel(new(int), func(d *draft.Draft) error {
 		if at.IsZero() {
-			return d.EndBlackouts(c.name(), which, d.Now())
+			return d.EndBlackouts(c.name(), which, d.TimeOf(c.name()))
 		}
 		return d.EndBlackouts(c.name(), which, at)
 	})

@@ -257,3 +257,32 @@ func TestOneOfSeveralBlackoutsOnTheSameOutputsIsEndedByItsTimes(t *testing.T) {
 		t.Errorf("ending the first left %+v", after)
 	}
 }
+
+func TestABlackoutThatCanHideNothingIsRefusedOrCancelled(t *testing.T) {
+	c, day := newCluster(t, planText(1, "")), 24*time.Hour
+	during := func(from time.Duration) string {
+		return `{"from": ` + c.in(from) + `, "until": ` + c.in(from+time.Hour) + `}`
+	}
+	match := `{"ladder": "hd", "start": ` + c.in(day) + `, "end": ` + c.in(day+time.Hour)
+	c.operator().refused(422, "hide nothing", "PUT /v1/channels/match", match+`, "blackouts": [`+during(time.Hour)+`]}`)
+	c.operator().expect(201, "PUT /v1/channels/match", match+`, "blackouts": [`+during(day)+`]}`)
+	c.operator().refused(422, "hide nothing", "POST /v1/channels/match/blackouts", during(time.Hour))
+	c.operator().refused(422, "hide nothing", "POST /v1/channels/match/blackouts", during(2*day))
+	c.operator().refused(422, "hide nothing", "PATCH /v1/channels/match", `{"start": `+c.in(2*day)+`, "end": `+c.in(3*day)+`}`)
+
+	c.operator().expect(200, "POST"+newsBlackouts, during(day))
+	c.operator().expect(200, "PATCH /v1/channels/news", `{"end": `+c.in(time.Hour)+`}`)
+	c.operator().refused(422, "hide nothing", "POST"+newsBlackouts, during(2*day))
+	c.expectBlackouts(draft.BlackoutCancelled)
+}
+
+func TestABlackoutThatBeganLateSaysSo(t *testing.T) {
+	for slots, late := range map[int64]bool{1: false, 2: true} {
+		c := newCluster(t, planText(1, ""))
+		c.operator().expect(200, "POST"+newsBlackouts, `{}`)
+		c.reportStartAfter(slots, 1, 1)
+		if got := c.expectBlackouts(draft.BlackoutBegun)[0]; got.Late != late {
+			t.Errorf("it is listed as %+v", got)
+		}
+	}
+}

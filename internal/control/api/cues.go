@@ -41,7 +41,7 @@ func (c *call) fireCue() (reply, error) {
 	return create(c, func(d *draft.Draft) (state.Cue, error) {
 		start := asked.Start
 		if start.IsZero() {
-			start = d.Now().Add(in)
+			start = d.TimeOf(c.name()).Add(in)
 		}
 		return d.FireCue(c.name(), start, time.Duration(asked.Duration))
 	})
@@ -58,7 +58,7 @@ func (c *call) recallCue() (reply, error) {
 	}
 	return create(c, func(d *draft.Draft) (state.Cue, error) {
 		if at.IsZero() {
-			return d.RecallCue(c.name(), uint32(event), d.Now())
+			return d.RecallCue(c.name(), uint32(event), d.TimeOf(c.name()))
 		}
 		return d.RecallCue(c.name(), uint32(event), at)
 	})

@@ -132,7 +132,7 @@ func (c *call) commandCatalog() (reply, error) {
 // noteEnd has the plan know all that the call's channel has aired, if its planned end has passed.
 func (c *call) noteEnd() error {
 	record := c.state.Channel(c.name())
-	if !record.Exists() || record.Stage != state.Active || record.End.IsZero() || record.End.After(c.now()) {
+	if !record.Exists() || record.Stage != state.Active || record.End.IsZero() || record.End.After(c.now().Add(record.Ahead)) {
 		return nil
 	}
 	ctx, cancel := context.WithDeadline(c.ctx, c.deadline)

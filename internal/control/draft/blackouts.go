@@ -27,13 +27,13 @@ func (d *Draft) fillInBlackouts(name string, keys document.Keys) {
 		if !isObject || b["from"] != nil {
 			continue
 		}
-		b["from"] = timeText(d.now)
+		b["from"] = timeText(d.TimeOf(name))
 		record, ch, err := d.parsed(name)
 		if err != nil {
 			continue // it is new
 		}
 		for i, was := range ch.Blackouts {
-			if was.Covers(ch.SlotAt(d.now)) && slices.Equal(was.Outputs, outputsOf(b)) {
+			if was.Covers(ch.Present(d.now)) && slices.Equal(was.Outputs, outputsOf(b)) {
 				b["from"] = blackoutsOf(record.Keys.Keys())[i].(document.Keys)["from"]
 			}
 		}
@@ -57,7 +57,7 @@ func (d *Draft) AddBlackout(name string, blackout document.Keys) error {
 	}
 	d.askBlackouts(name)
 	document.WithoutNulls(blackout)
-	keys, now := record.Keys.Keys(), ch.SlotAt(d.now)
+	keys, now := record.Keys.Keys(), ch.Present(d.now)
 	var kept []any
 	ended := 0
 	for i, item := range slices.Backward(blackoutsOf(keys)) {
@@ -76,7 +76,7 @@ func (d *Draft) AddBlackout(name string, blackout document.Keys) error {
 		}
 	}
 	if blackout["from"] == nil {
-		blackout["from"] = timeText(d.now)
+		blackout["from"] = timeText(ch.TimeAt(d.now))
 	}
 	keys["blackouts"] = append(kept, blackout)
 	return d.SetChannel(name, keys)
@@ -96,13 +96,17 @@ func (d *Draft) EndBlackouts(name string, which Blackout, at time.Time) error {
 		if !slices.Equal(b.Outputs, outputs) || b.From > ch.SlotAt(at) {
 			continue
 		}
-		listed := DescribeBlackout(ch, b, at)
+		listed := DescribeBlackout(ch, b, d.now)
 		if isOne && (!listed.From.Equal(which.From) || !listed.Until.Equal(which.Until)) {
 			continue
 		}
 		found = true
 		if ch.SegmentFrom(ch.SlotFrom(at)) < ch.SegmentFrom(b.To) {
-			blackoutsOf(keys)[i].(document.Keys)["until"] = timeText(at)
+			written := blackoutsOf(keys)[i].(document.Keys)
+			written["until"] = timeText(at)
+			if written["from"] == timeText(at) { // the channel's time has stood still
+				written["until"] = timeText(at.Add(time.Millisecond))
+			}
 		}
 	}
 	if !found && isOne {
@@ -174,7 +178,12 @@ const (
 	BlackoutBegun   BlackoutState = "begun"
 	BlackoutEnded   BlackoutState = "ended"
 	BlackoutMissed  BlackoutState = "missed" // its last segment was decided without it
+	// BlackoutCancelled was ended before its channel's start, or would have begun after its end.
+	BlackoutCancelled BlackoutState = "cancelled"
 )
+
+// timelySegments is how many segments a blackout that starts at once may take to begin: the one that is being made, and the next.
+const timelySegments = 2
 
 // Blackout is one as the API reports it. Its times are those of whole segments.
 type Blackout struct {
@@ -190,18 +199,25 @@ type Blackout struct {
 	ConfirmedUntil time.Time `json:"confirmed_until,omitzero"`
 	// LapsedAt says that they confirmed it too late. The programme may have been shown from then until Began.
 	LapsedAt time.Time `json:"lapsed_at,omitzero"`
+	// Late says that programme was shown which it should have hidden: it was missed, it lapsed, or it began late.
+	Late bool `json:"late,omitempty"`
 }
 
-// DescribeBlackout returns one of a channel's blackouts as it stands at a time.
+// DescribeBlackout returns one of a channel's blackouts as it stands when the hosts' clocks say now.
 func DescribeBlackout(ch *config.Channel, b config.Blackout, now time.Time) Blackout {
 	described := Blackout{From: ch.Start(b.From).UTC(), Outputs: b.Outputs, State: BlackoutPending}
 	if b.To != config.Forever {
 		described.Until = ch.Start(b.To).UTC()
 	}
 	start, recorded := ch.BlackoutStart(b)
+	if !ch.Overlaps(b) {
+		described.State = BlackoutCancelled
+		return described
+	}
 	if !recorded {
 		return described
 	}
+	described.Late = start.First >= b.To || start.LapsedAt != 0 || ch.SegmentOf(start.First)-ch.SegmentOf(max(b.From, ch.First)) > timelySegments
 	if start.To < min(b.To, ch.End) {
 		described.ConfirmedUntil = ch.Start(start.To).UTC()
 	}
@@ -212,7 +228,7 @@ func DescribeBlackout(ch *config.Channel, b config.Blackout, now time.Time) Blac
 	case start.First >= b.To:
 		described.State = BlackoutMissed
 		return described
-	case ch.SlotAt(now) >= min(b.To, ch.End):
+	case ch.Present(now) >= min(b.To, ch.End):
 		described.State = BlackoutEnded
 	default:
 		described.State = BlackoutBegun

@@ -170,7 +170,7 @@ func (d *Draft) EndChannel(name string) error {
 		return err
 	}
 	joined := ch.Joined()
-	end := joined.SlotFrom(d.now.Add(config.MinNotice))
+	end := joined.SlotFrom(ch.TimeAt(d.now).Add(config.MinNotice))
 	switch {
 	case end <= joined.First:
 		return refuse(Mistake, "channel %s has not started; delete it, or give it an `end`", name)

@@ -23,9 +23,10 @@ func (d *Draft) FireCue(name string, start time.Time, duration time.Duration) (s
 	if err != nil {
 		return state.Cue{}, err
 	}
+	now := ch.TimeAt(d.now)
 	switch slot := ch.SlotAt(start); {
-	case start.Before(d.now) || start.After(d.now.Add(MaxCueNotice)):
-		return state.Cue{}, refuse(Mistake, "a break must start in 0s to %s", MaxCueNotice)
+	case start.Before(now) || start.After(now.Add(MaxCueNotice)):
+		return state.Cue{}, refuse(Mistake, "a break must start in 0s to %s; the channel's time is %s", MaxCueNotice, timeText(now.Round(time.Millisecond)))
 	case duration <= 0 || duration > cue.Longest:
 		return state.Cue{}, refuse(Mistake, "a break's duration must be above 0s, and at most %s", cue.Longest)
 	case slot < ch.First || slot >= ch.End:
@@ -33,7 +34,7 @@ func (d *Draft) FireCue(name string, start time.Time, duration time.Duration) (s
 	}
 	start = nearestPicture(ch, start)
 	// Events count up from the time, as the source's do, with the top bit set to keep clear of those.
-	fired := state.Cue{Event: 1<<31 | uint32(d.now.Unix()), Fired: d.now.UTC(), Start: start, End: start.Add(duration)}
+	fired := state.Cue{Event: 1<<31 | uint32(d.now.Unix()), Fired: now.UTC(), Start: start, End: start.Add(duration)}
 	var cues []state.Cue
 	pending := 0
 	for _, c := range record.Cues {
@@ -41,10 +42,10 @@ func (d *Draft) FireCue(name string, start time.Time, duration time.Duration) (s
 			return c, nil
 		}
 		fired.Event = max(fired.Event, c.Event+1)
-		if c.End.After(d.now) && (c.Return.IsZero() || c.Return.After(d.now)) {
+		if c.End.After(now) && (c.Return.IsZero() || c.Return.After(now)) {
 			pending++
 		}
-		if c.End.After(d.now.Add(-cue.Reach)) {
+		if c.End.After(now.Add(-cue.Reach)) {
 			cues = append(cues, c)
 		}
 	}
@@ -67,12 +68,12 @@ func (d *Draft) RecallCue(name string, event uint32, at time.Time) (state.Cue, e
 	switch {
 	case i < 0:
 		return state.Cue{}, refuse(NotFound, "channel %s has no break with event %d", name, event)
-	case at.Before(d.now):
+	case at.Before(ch.TimeAt(d.now)):
 		return state.Cue{}, refuse(Mistake, "a break cannot end in the past")
 	case !cues[i].Return.IsZero() || at.After(cues[i].End):
 		return cues[i], nil
 	}
-	cues[i].Return, cues[i].Recalled = nearestPicture(ch, at), d.now.UTC()
+	cues[i].Return, cues[i].Recalled = nearestPicture(ch, at), ch.TimeAt(d.now).UTC()
 	d.edit(name).next.Cues = cues
 	d.note("recall", document.Channel, name, canonical(cues[i]))
 	return cues[i], nil

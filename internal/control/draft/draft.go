@@ -37,6 +37,7 @@ type Draft struct {
 	finished     *config.Topology // as Finish has found it to be
 
 	adminOnly string
+	measures  bool // it records a measurement, which is no event of the history
 
 	inquiries      []Inquiry
 	publishedBelow int64 // the slot that a takedown needs a store to have reached, or 0
@@ -126,7 +127,7 @@ func (d *Draft) Finish() (*state.Change, error) {
 		return nil, err
 	}
 	err = d.finishChannels(old, next)
-	if err != nil || len(d.change.Events) == 0 && d.change.Applied == nil {
+	if err != nil || len(d.change.Events) == 0 && !d.measures && d.change.Applied == nil {
 		return nil, err
 	}
 	return &d.change, nil

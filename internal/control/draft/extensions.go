@@ -62,7 +62,7 @@ func (e *edit) noteFormerEnd() {
 func PastFormerEnd(s *state.State, now time.Time) (names []string) {
 	active, _ := s.Tagged(state.ActiveTag)
 	for _, ch := range active {
-		if !ch.FormerEnd.IsZero() && !ch.FormerEnd.After(now) && !ch.EndedEarly {
+		if !ch.FormerEnd.IsZero() && !ch.FormerEnd.After(now.Add(ch.Ahead)) && !ch.EndedEarly {
 			names = append(names, ch.Name)
 		}
 	}
@@ -110,7 +110,7 @@ func (d *Draft) Extension(name string, end timeline.Slot) *Extension {
 		return &Extension{Verdict: Taken}
 	}
 	x := &Extension{Channel: ch, end: min(end, ch.End), edition: d.topology.EditionAt(record.KeysRevision), has: map[string]bool{}}
-	x.now = min(max(ch.SlotAt(d.now), ch.First), x.end-1)
+	x.now = min(max(ch.Present(d.now), ch.First), x.end-1)
 	nodes, _ := d.nodes() // parsed has checked it
 	for site := range outcome.Site(outcome.Sites) {
 		x.sites[site] = nodes.Nodes().Lineage(site, ch)

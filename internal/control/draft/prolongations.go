@@ -49,7 +49,7 @@ func (d *Draft) AwaitsProlongation(name string) bool {
 func (d *Draft) unconfirmed(ch *config.Channel) (all []config.Blackout) {
 	for _, b := range ch.Blackouts {
 		start, recorded := ch.BlackoutStart(b)
-		if recorded && max(start.To, ch.SlotAt(d.now)) < min(b.To, ch.End) {
+		if recorded && max(start.To, ch.Present(d.now)) < min(b.To, ch.End) {
 			all = append(all, b)
 		}
 	}

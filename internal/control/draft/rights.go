@@ -47,7 +47,7 @@ func (d *Draft) TakeDown(name string, start, end time.Time) (Withdrawn, error) {
 		return Describe(ch, t), nil
 	}
 	nodes, _ := d.nodes() // parsed has checked it
-	err = takedown.Check(ch, t, nodes.Nodes().WindowFrom(ch, ch.SlotAt(d.now)-ch.Slots(liveMargin)))
+	err = takedown.Check(ch, t, nodes.Nodes().WindowFrom(ch, ch.Present(d.now)-ch.Slots(liveMargin)))
 	if err != nil {
 		return Withdrawn{}, mistake("", err)
 	}

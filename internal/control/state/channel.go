@@ -62,6 +62,8 @@ type Channel struct {
 	FormerEnd time.Time `json:"former_end,omitzero"`
 	// EndedEarly says that its stores missed an extension, and that its end is now the one which they decided.
 	EndedEarly bool `json:"ended_early,omitempty"`
+	// Ahead is config.Channel's. It stays as it was at the channel's end.
+	Ahead time.Duration `json:"ahead_ns,omitempty"`
 
 	// The rest of the record is worked out from Keys when a change is validated, so that Apply need not parse them.
 	Tags  []string  `json:"tags,omitempty"`
@@ -84,7 +86,7 @@ func (ch *Channel) Read(t *config.Topology) (*config.Channel, error) {
 	if ch.Stage == Archived {
 		read, err := t.ReadRecorded(document.Tree(ch.Keys.Value()), document.Tree(ch.Ladders.Value()))
 		if err == nil {
-			read.BlackoutStarts = ch.BlackoutStarts
+			read.BlackoutStarts, read.Ahead = ch.BlackoutStarts, ch.Ahead
 		}
 		return read, err
 	}
@@ -93,7 +95,7 @@ func (ch *Channel) Read(t *config.Topology) (*config.Channel, error) {
 		return nil, err
 	}
 	read.Creation, read.Cues = config.Creation{Edition: ch.Created, Voters: ch.FirstVoters, Imported: ch.Imported, Settled: ch.Settled}, ch.Cues
-	read.Assigned = t.Nodes().Resolve(ch.Assigned)
+	read.Assigned, read.Ahead = t.Nodes().Resolve(ch.Assigned), ch.Ahead
 	read.BlackoutStarts, read.BlackoutsEdition = ch.BlackoutStarts, ch.BlackoutsEdition
 	return read, nil
 }

@@ -12,7 +12,7 @@ const clockSkew = 250 * time.Millisecond
 // delayed returns the state as an output with a delay sees it. Its edge is so many whole segments behind the agreed one, and so
 // as fresh as that. Its rows are still the live window's, and are of use only where they reach.
 //
-// Once the channel has ended, the agreed edge stands still, and the clock lets out the remaining segments. The state then stops being fresh
+// Once the channel has ended, the agreed edge stands still, and the channel's own time lets out the remaining segments. The state then stops being fresh
 // clockSkew before the next is due, since another region may list it from that moment.
 func (s *state) delayed(out *output) *state {
 	ch, d := s.Channel, *s
@@ -24,6 +24,7 @@ func (s *state) delayed(out *output) *state {
 	segments := ch.SegmentOf(s.Edge+1) - behind // it lists those below
 	if s.ended() {
 		now := out.now()
+		now.Wall = ch.TimeAt(now.Wall)
 		segments = max(segments, ch.SegmentOf(ch.SlotAt(now.Wall))-behind)
 		if ch.Slots(segments) < ch.End {
 			d.nextDue = now.Mono + ch.Start(ch.Slots(segments+1+behind)).Sub(now.Wall)
@@ -37,5 +38,7 @@ func (s *state) delayed(out *output) *state {
 	return &d
 }
 
-// clock returns the time that the state's viewers have reached, by this host's clock.
-func (s *state) clock(now func() timeline.Instant) time.Time { return now().Wall.Add(-s.delay) }
+// clock returns the time that the state's viewers have reached.
+func (s *state) clock(now func() timeline.Instant) time.Time {
+	return s.Channel.TimeAt(now().Wall).Add(-s.delay)
+}

@@ -53,7 +53,7 @@ func (c change) checkChannels() error {
 		if was := c.old.Channel(is.Name); was != nil && was.Fingerprint() == is.Fingerprint() {
 			continue
 		}
-		if err := c.checkAdded(is); err != nil {
+		if err := cmp.Or(c.checkAdded(is), c.checkBookedBlackouts(is)); err != nil {
 			return fmt.Errorf("channel %s: %w", is.Name, err)
 		}
 	}
@@ -66,6 +66,13 @@ type change struct {
 	old, next          *Cluster
 	kept, now, horizon time.Time
 	removed            map[string][]Removal
+}
+
+// inTimeOf returns the change as it is judged for one channel. An early source frees nothing sooner.
+func (c change) inTimeOf(ch *Channel) change {
+	ahead := ch.TimeAt(c.now).Sub(c.now)
+	c.kept, c.now, c.horizon = c.kept.Add(min(ahead, 0)), c.now.Add(ahead), c.horizon.Add(ahead)
+	return c
 }
 
 func (c change) tooSoon(what string) error {
@@ -118,6 +125,7 @@ func (c change) service(stores []Store, name string) (span [2]int64) {
 
 // checkChannel takes a nil is for a channel that was removed.
 func (c change) checkChannel(was, is *Channel) error {
+	c = c.inTimeOf(was)
 	kept, horizon := was.SlotFrom(c.kept), was.SlotFrom(c.horizon)
 	switch {
 	case is == nil && was.First < horizon && was.End > kept:
@@ -133,7 +141,7 @@ func (c change) checkChannel(was, is *Channel) error {
 	case was.First >= horizon && !c.sameStartingStores(was, is):
 		return errors.New("its stores have taken it on already, so its group cannot change; give it `moves`")
 	case was.First >= horizon:
-		return nil // nothing of it has happened yet
+		return checkBlackoutsOverlap(was, is) // nothing of it has happened yet
 	case is.Fingerprint() != was.Fingerprint():
 		return errors.New("it has started, so its timeline (epoch, segment, offset, start) and its opening ladder cannot change; to add or end a track, give it `changes`")
 	case was.External != is.External:
@@ -157,7 +165,7 @@ func (c change) checkChannel(was, is *Channel) error {
 			}
 		}
 	}
-	return cmp.Or(c.checkVoters(was, is, max(kept, was.First), min(horizon, was.End)), c.checkHeirs(was, is, horizon), c.checkEncoders(was, is), c.checkBlackouts(was, is))
+	return cmp.Or(c.checkVoters(was, is, max(kept, was.First), min(horizon, was.End)), c.checkHeirs(was, is, horizon), c.checkEncoders(was, is), c.checkBlackouts(was, is), checkBlackoutsOverlap(was, is))
 }
 
 // checkHeirs demands that an ended channel falls only to stores that have had it in their share, and so know

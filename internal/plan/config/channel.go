@@ -67,6 +67,8 @@ type Channel struct {
 	// Earlier plans may have had the same ones, with others between.
 	BlackoutsEdition uint64
 	Assigned         Assignments
+	// Ahead is how far the voters have found its source to be ahead of the hosts' clocks, and is negative for a late one; see TimeAt.
+	Ahead time.Duration
 }
 
 // MaxPriority bounds a channel's priority, both above and below zero.

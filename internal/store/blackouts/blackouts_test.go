@@ -134,3 +134,15 @@ func TestAStoreThatSkippedAPlanVouchesAnewThoughItsBlackoutsAreTheSame(t *testin
 		t.Errorf("by edition %d it vouches from %d, though a peer with edition 3 may use its promise", r.Blackouts.Edition, n)
 	}
 }
+
+func TestAStoreStillVouchesOnceTheFirstSlotsAreArchived(t *testing.T) {
+	r := newRig(t)
+	r.plan(2, []config.Blackout{{From: first, To: first + 1}})
+	r.sync()
+	r.decide(first, slate)
+	r.reported(true) // while the control log is down
+	r.LowWatermark.Below = first + 5
+	if n := r.reported(true); n != first {
+		t.Errorf("it vouches from %d", n)
+	}
+}

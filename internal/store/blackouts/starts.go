@@ -16,6 +16,10 @@ type pending struct {
 	config.Blackout
 	boundBelow timeline.Slot // below this, the store may have bound itself without knowing of the blackout
 	saved      bool          // it will know of it after a crash
+
+	// What firstOf has found. It is kept, since the outcomes may be archived and gone before the control log can be reached.
+	first timeline.Slot
+	known bool
 }
 
 // Reports is what a store's channels have to tell the control log.
@@ -51,16 +55,19 @@ func (ch *Channel) findPending() {
 }
 
 // Report notes the pending blackouts that have begun as far as this store can vouch. The control log believes two voters of one voter set.
-// stays says that the store is on the last voter set and has promised nothing about the next, whose members will therefore hear of them.
+// stays says that the store is on the last voter set and has promised nothing about the next, whose members will therefore hear of them;
+// or that there is to be no next, since the channel has ended.
 func (ch *Channel) Report(voterSet uint64, stays bool) {
 	report := presentation.BlackoutReport{Channel: ch.Cfg.Name, VoterSet: voterSet, Edition: ch.Blackouts.Edition}
 	for _, p := range ch.pending {
 		if !stays || !p.saved {
 			continue
 		}
-		first, known := ch.firstOf(p)
-		if known {
-			report.Starts = append(report.Starts, config.BlackoutStart{Blackout: p.Blackout, First: first})
+		if !p.known {
+			p.first, p.known = ch.firstOf(p)
+		}
+		if p.known {
+			report.Starts = append(report.Starts, config.BlackoutStart{Blackout: p.Blackout, First: p.first})
 		}
 	}
 	if len(report.Starts) == 0 {

@@ -231,5 +231,7 @@ func (ch *Channel) choose(peer voterset.Record, wished voterset.Set, changes boo
 	return next, mine.Promised.Round() > 1
 }
 
-// Stays reports whether the store is on the last voter set, and has promised nothing about its successor.
-func (ch *Channel) Stays() bool { return ch.OnLastSet() && !ch.reconfiguration.Sealed() }
+// Stays reports whether the store is on the last voter set, and has promised nothing about its successor, or knows that there is none.
+func (ch *Channel) Stays() bool {
+	return ch.OnLastSet() && !ch.reconfiguration.Sealed() || ch.ending.decided != 0
+}

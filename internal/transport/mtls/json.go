@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -34,7 +35,7 @@ func Call(ctx context.Context, client *http.Client, method, url string, body []b
 	defer response.Body.Close()
 	if response.StatusCode != http.StatusOK {
 		reason, _ := io.ReadAll(io.LimitReader(response.Body, maxReason)) // the status says enough without it
-		return fmt.Errorf("it answered %s: %s", response.Status, bytes.TrimSpace(reason))
+		return refusal{fmt.Errorf("it answered %s: %s", response.Status, bytes.TrimSpace(reason)), response.StatusCode}
 	}
 	var text io.Reader = response.Body
 	if response.Header.Get("Content-Encoding") == "gzip" {
@@ -43,6 +44,18 @@ func Call(ctx context.Context, client *http.Client, method, url string, body []b
 		}
 	}
 	return json.NewDecoder(io.LimitReader(text, maxAnswer)).Decode(answer)
+}
+
+// refusal is an answer other than 200.
+type refusal struct {
+	error
+	status int
+}
+
+// StatusOf returns the status with which a Call was refused, or 0.
+func StatusOf(err error) int {
+	r, _ := errors.AsType[refusal](err)
+	return r.status
 }
 
 // Compressed has a handler's long answers gzipped for callers that accept it, as Call does.

@@ -1,0 +1,63 @@
+package api
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"time"
+
+	"lockstep/internal/control/draft"
+)
+
+const (
+	// SourceTimesEvery is how often the log's leader should call NoteSourceTimes.
+	SourceTimesEvery = time.Second
+	// The plan's figure for a channel may be off by steadyTolerance, or by movingTolerance while each reading differs
+	// from the last by over readingJitter. So a source that keeps time costs the log nothing, and one that wanders little.
+	steadyTolerance, movingTolerance, readingJitter = time.Second, 3 * time.Second, 250 * time.Millisecond
+	// sourceTimesBatch bounds the channels of one entry.
+	sourceTimesBatch = 500
+)
+
+// SourceTimes says, by channel, how far its source is ahead of this member's clock.
+type SourceTimes map[string]time.Duration
+
+// AgreedSourceTimes joins the voters' answers. Publishing takes two sites, so it goes by the second furthest, and no one site moves it ahead.
+func AgreedSourceTimes(answers []SourceTimes) SourceTimes {
+	said, agreed := map[string][]time.Duration{}, SourceTimes{}
+	for _, answer := range answers {
+		for name, ahead := range answer {
+			said[name] = append(said[name], ahead)
+		}
+	}
+	for name, all := range said {
+		if len(all) >= 2 {
+			slices.Sort(all)
+			agreed[name] = all[len(all)-2]
+		}
+	}
+	return agreed
+}
+
+// NoteSourceTimes gives the plan the times that it has wrong, given this reading and the last. The next makes up for a stale change.
+func (s *Server) NoteSourceTimes(ctx context.Context, times, last SourceTimes) error {
+	d, noted := draft.New(s.state, Cluster, s.now()), 0
+	for _, name := range slices.Sorted(maps.Keys(times)) {
+		record, ahead, tolerance := s.state.Channel(name), times[name], steadyTolerance
+		if (ahead - last[name]).Abs() > readingJitter {
+			tolerance = movingTolerance
+		}
+		if noted < sourceTimesBatch && record.Exists() && (ahead-record.Ahead).Abs() > tolerance && d.NoteAhead(name, ahead.Round(10*time.Millisecond)) {
+			noted++
+		}
+	}
+	if noted == 0 {
+		return nil
+	}
+	err := s.commitOwn(ctx, d)
+	if errors.Is(err, errStale) {
+		return nil
+	}
+	return err
+}

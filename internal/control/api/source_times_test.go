@@ -1,0 +1,83 @@
+package api
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"lockstep/internal/control/draft"
+)
+
+// withSources runs a test with the source of "news" on time, late and early.
+func withSources(t *testing.T, test func(c *cluster, ahead time.Duration)) {
+	for _, ahead := range []time.Duration{0, -40 * time.Second, 40 * time.Second} {
+		t.Run(fmt.Sprint(ahead), func(t *testing.T) {
+			c := newCluster(t, planText(2, ""))
+			c.measure(ahead, ahead)
+			test(c, ahead)
+		})
+	}
+}
+
+func (c *cluster) measure(ahead, last time.Duration) {
+	c.members[0].catchUp()
+	c.must(c.members[0].NoteSourceTimes(c.Context(), SourceTimes{"news": ahead}, SourceTimes{"news": last}))
+}
+
+func TestABlackoutStartsAndEndsByTheChannelsTime(t *testing.T) {
+	withSources(t, func(c *cluster, ahead time.Duration) {
+		c.operator().refused(422, "already over", "POST"+newsBlackouts, `{"from": `+c.in(ahead-20*time.Second)+`, "until": `+c.in(ahead-10*time.Second)+`}`)
+		from := c.in(ahead)
+		c.operator().expect(200, "POST"+newsBlackouts, `{}`)
+		c.reportStart(1, 1)
+		c.wait(12 * time.Second)
+		c.operator().expect(200, "POST"+newsBlackouts, `{}`)
+		c.expectBlackouts(draft.BlackoutBegun)
+		c.operator().expect(200, "DELETE"+newsBlackouts, "")
+		c.expectKeys("news", `{"blackouts": [{"from": `+from+`, "until": `+c.in(ahead)+`}]}`)
+		c.expectBlackouts(draft.BlackoutEnded)
+	})
+}
+
+func TestABreakIsFiredAndRecalledByTheChannelsTime(t *testing.T) {
+	withSources(t, func(c *cluster, ahead time.Duration) {
+		c.operator().expect(201, "POST /v1/channels/news/cues", `{"duration": "30s"}`)
+		c.wait(10 * time.Second)
+		c.operator().expect(200, fmt.Sprint("DELETE /v1/channels/news/cues/", c.plan().Channel("news").Cues[0].Event), "")
+		cue, now := c.plan().Channel("news").Cues[0], c.time().Add(ahead)
+		if !cue.Start.Equal(now.Add(DefaultCueNotice-10*time.Second)) || !cue.Return.Equal(now) {
+			c.Errorf("at %s the break is %+v", now, cue)
+		}
+	})
+}
+
+func TestAChannelIsMovedAndEndedByItsOwnTime(t *testing.T) {
+	withSources(t, func(c *cluster, ahead time.Duration) {
+		move := func(in time.Duration) string { return `{"moves": [{"from": ` + c.in(ahead+in) + `, "to": "g1"}]}` }
+		c.operator().refused(422, "must take effect", "PATCH /v1/channels/news", move(2*time.Second))
+		c.operator().expect(200, "PATCH /v1/channels/news?dry_run=true", move(10*time.Second))
+		c.operator().expect(200, "POST /v1/channels/news/end", "")
+		c.expectKeys("news", `{"end": `+c.in(ahead+6*time.Second)+`}`)
+		c.wait(time.Minute)
+		c.measure(ahead+10*time.Second, ahead+10*time.Second)
+		if got := c.plan().Channel("news").Ahead; got != ahead {
+			c.Errorf("after its end its source came to be %s ahead", got)
+		}
+	})
+}
+
+func TestOnlyASourceThatHasMovedChangesThePlan(t *testing.T) {
+	c := newCluster(t, planText(1, ""))
+	etag := c.reader().expect(200, "GET /v1/channels/news", "").etag()
+	c.measure(900*time.Millisecond, 900*time.Millisecond)
+	c.measure(-2*time.Second, 0)
+	c.measure(AgreedSourceTimes([]SourceTimes{{"news": time.Minute}, {"news": 0}, {"news": -time.Minute}})["news"], 0)
+	if c.plan().Revision() != 1 {
+		t.Errorf("the plan has it %s ahead", c.plan().Channel("news").Ahead)
+	}
+	c.measure(-2*time.Second, -2*time.Second)
+	c.operator().expect(200, "PATCH /v1/channels/news", `{"priority": 1}`, "If-Match", etag)
+	if got := c.plan().Channel("news").Ahead; got != -2*time.Second {
+		t.Errorf("the plan has it %s ahead", got)
+	}
+}

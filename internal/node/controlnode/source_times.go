@@ -1,0 +1,80 @@
+package controlnode
+
+// This file keeps each channel's own time in the plan.
+
+import (
+	"context"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+
+	"lockstep/internal/base/flight"
+	"lockstep/internal/control/api"
+	"lockstep/internal/media/timeline"
+	"lockstep/internal/transport/mtls"
+)
+
+// SourceTimesPath is where a store gives its SourceTimes.
+const SourceTimesPath = "/source-times"
+
+// SourceTimes is a store's word on its channels' times.
+type SourceTimes struct {
+	Host  time.Time                `json:"host"`
+	Ahead map[string]time.Duration `json:"ahead_ns"` // of Host, by channel
+}
+
+// noteSourceTimes runs beside the chores, since a silent store holds each round up.
+func (m *member) noteSourceTimes(ctx context.Context) {
+	var last api.SourceTimes
+	var reported string
+	outdated := map[string]bool{}
+	timeline.Every(ctx, api.SourceTimesEvery, func() {
+		if !m.Status().Leads() {
+			return
+		}
+		times := m.node.askSourceTimes(ctx, outdated)
+		// A member of an earlier release would drop the figure from its copy of the plan.
+		if slices.ContainsFunc(m.wanted(), func(name string) bool { return outdated[name] }) {
+			return
+		}
+		committing, cancel := context.WithTimeout(ctx, callTimeout)
+		defer cancel()
+		err := flight.Contain(func() error { return m.api.NoteSourceTimes(committing, times, last) })
+		if err != nil && ctx.Err() == nil && err.Error() != reported {
+			reported = err.Error()
+			m.Log.Warn("a source is early or late, and the plan does not show that yet", "cause", err)
+		}
+		last = times
+	})
+}
+
+// askSourceTimes asks every store, and notes which of them run an earlier release. An answer is taken to be from the middle of its call,
+// so no store's clock counts.
+func (n *Node) askSourceTimes(ctx context.Context, outdated map[string]bool) api.SourceTimes {
+	ctx, cancel := context.WithTimeout(ctx, api.SourceTimesEvery)
+	defer cancel()
+	var asking sync.WaitGroup
+	var mu sync.Mutex
+	var answers []api.SourceTimes
+	for _, store := range n.known().Stores() {
+		asking.Go(func() {
+			var said SourceTimes
+			asked := time.Now()
+			err := mtls.Call(ctx, n.client, http.MethodGet, "http://"+store.Name+SourceTimesPath, nil, &said)
+			hostAhead := said.Host.Sub(asked.Add(time.Since(asked) / 2))
+			for name := range said.Ahead {
+				said.Ahead[name] += hostAhead
+			}
+			mu.Lock()
+			defer mu.Unlock()
+			if err == nil {
+				answers, outdated[store.Name] = append(answers, said.Ahead), false
+			} else if mtls.StatusOf(err) == http.StatusNotFound {
+				outdated[store.Name] = true
+			}
+		})
+	}
+	asking.Wait()
+	return api.AgreedSourceTimes(answers)
+}

@@ -1,0 +1,16 @@
+package config
+
+import (
+	"time"
+
+	"lockstep/internal/media/timeline"
+)
+
+// TimeAt returns the channel's own time when the hosts' clocks say now. Whatever dates a change to a channel, or asks how far
+// it has come, goes by this. A late source does not take back a start that has passed, since stores go by their hosts until they hear it.
+func (ch *Channel) TimeAt(now time.Time) time.Time {
+	return now.Add(max(ch.Ahead, min(ch.Start(ch.First).Sub(now), 0)))
+}
+
+// Present returns the slot that the channel is making when the hosts' clocks say now.
+func (ch *Channel) Present(now time.Time) timeline.Slot { return ch.SlotAt(ch.TimeAt(now)) }

@@ -1,0 +1,28 @@
+package store
+
+import (
+	"time"
+
+	"lockstep/internal/media/timeline"
+)
+
+// SourceTimes returns, for each channel that the store votes on, how far its time is ahead of this host's clock. A source that has
+// gone back is at the last decided slot until it passes that. A channel is left out while its encoder is catching up.
+func (s *Store) SourceTimes(now timeline.Instant) map[string]time.Duration {
+	all := map[string]time.Duration{}
+	for _, ch := range s.channelList {
+		if !ch.Active() || !ch.IsMember() || !ch.voters.OnLastSet() {
+			continue
+		}
+		_, settled := ch.supply.LatestNow()
+		if ch.Source.Anchored() && !settled {
+			continue
+		}
+		at := ch.Source.Now(now)
+		if top := ch.DecidedBelow(); top > ch.Cfg.First {
+			at = max(at, ch.Cfg.Segment.Times(top))
+		}
+		all[ch.Cfg.Name] = at - now.Wall.Sub(ch.Cfg.Epoch)
+	}
+	return all
+}
