@@ -53,7 +53,7 @@ func (c *controlStatusCmd) Run(ctx context.Context) error {
 		}
 		m := status.Member
 		fmt.Printf("%s: %s\n", store.Name, describeMember(*m))
-		sound = sound && m.Votes() && m.Trouble == ""
+		sound = sound && m.Votes() && !m.Behind && m.Trouble == ""
 		if m.Applied.Revision >= newest {
 			forks, newest = m.Forks, m.Applied.Revision
 		}
@@ -79,7 +79,7 @@ func describeMember(m raftlog.Status) string {
 		return "has no control log"
 	case m.Leads():
 		role = "leads"
-	case m.Votes():
+	case m.Votes() && !m.Behind:
 		role = "follows " + m.Leader.Store()
 	}
 	return fmt.Sprintf("%s (revision %d, generation %d)", role, m.Applied.Revision, m.Generation.Number)

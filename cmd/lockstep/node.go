@@ -25,6 +25,8 @@ type nodeFlags struct {
 
 	// `up` sets this. Its nodes share one file, which --port may take back to addresses that the plan has since replaced.
 	OwnAddresses bool `hidden:"" env:"LOCKSTEP_OWN_ADDRESSES"`
+
+	restored bool // see storeCmd
 }
 
 // controlStopsWithin bounds the wait for Control at a node's end, since a disk may hang. All that it acknowledged is synced.
@@ -48,6 +50,9 @@ func (f *nodeFlags) run(ctx context.Context, log *slog.Logger, role string, run 
 		kept, err := importer.Open(ctx, importer.Survey{Known: host, File: f.Config, Client: creds.Client}, self, creds.ClusterID(), log)
 		if err == nil && role == "store" {
 			err = storenode.ClaimFolder(self.Data, creds.ClusterID())
+		}
+		if err == nil && f.restored {
+			err = controlnode.MarkRestored(self.Data)
 		}
 		return kept, err
 	}

@@ -23,6 +23,7 @@ type recoverCmd struct {
 	Image       []string `type:"existingfile" placeholder:"FILE" help:"A copy of the control log's state to consider too, from an archive's _control folder or a store's control/forks."`
 
 	generation uint64 // of the control log, once it is rebuilt
+	unfinished error  // why the control log is not as it should be, though the stores can be recovered
 }
 
 const recoveryRisk = `a store that forgot normally waits for both other sites. Recovery lets it vote on the word of
@@ -65,6 +66,7 @@ func (c *recoverCmd) Run(ctx context.Context) error {
 	if !c.OnlyControl {
 		err = c.recoverStores(ctx, cluster, creds)
 	}
+	err = errors.Join(c.unfinished, err)
 	if rebuilt && !c.Yes {
 		return errors.Join(errors.New(controlRecoveryRisk), err)
 	}

@@ -2,11 +2,15 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 
+	"lockstep/internal/control/raftlog"
+	"lockstep/internal/control/raftlog/chain"
 	"lockstep/internal/node/controlnode"
 	"lockstep/internal/operator/recovery"
 	"lockstep/internal/plan/config"
@@ -21,9 +25,9 @@ func (c *recoverCmd) recoverControl(ctx context.Context, cluster *config.Cluster
 	control := recovery.AskControl(ctx, cluster, creds)
 	switch {
 	case control.HasQuorum:
-		return false, nil
+		return false, c.compareImages(ctx, control)
 	case !control.CanRebuild():
-		fmt.Println("control log: fewer than two of its members answer; start their stores, on empty folders if their disks are lost")
+		c.unfinished = errors.New("control log: fewer than two of its members answer; start their stores, on empty folders if their disks are lost")
 		return false, nil
 	}
 	fmt.Println("control log: it has no quorum, and is to be rebuilt")
@@ -56,12 +60,42 @@ func (c *recoverCmd) recoverControl(ctx context.Context, cluster *config.Cluster
 			c.path(), strings.Join(slices.Concat(c.Without, awaited), ","))
 	}
 	done, err := control.Rebuild(ctx, order)
+	if errors.Is(err, raftlog.ErrHasQuorum) {
+		fmt.Println("control log: it has regained its quorum meanwhile, and is left as it is")
+		return false, c.compareImages(ctx, control)
+	}
 	if err != nil {
 		return true, err
 	}
 	c.generation = done.Now.Generation.Number
 	c.printRebuilt(done)
+	if c.Yes && !recovery.AwaitQuorum(ctx, cluster, creds) {
+		c.unfinished = errors.New("control log: it is rebuilt, but has no quorum yet; see `lockstep control status`, and run this again")
+	}
 	return true, nil
+}
+
+// compareImages is for a log that works, which no copy replaces.
+func (c *recoverCmd) compareImages(ctx context.Context, control recovery.Control) error {
+	for _, path := range c.Image {
+		image, err := os.ReadFile(path)
+		if err != nil {
+			return err
+		}
+		relation, err := control.HandIn(ctx, controlnode.OtherImage{From: filepath.Base(path), Image: image, DryRun: !c.Yes})
+		switch {
+		case err != nil:
+			return fmt.Errorf("%s: %w", path, err)
+		case relation == chain.Foreign:
+			return fmt.Errorf("%s is a copy of another cluster's plan", path)
+		case relation.IsPast():
+			fmt.Printf("control log: it has a quorum, and all that is in %s\n", path)
+		default:
+			c.unfinished = errors.Join(c.unfinished, fmt.Errorf("control log: it has gone on without changes that %s has; with --yes their takedowns, "+
+				"holds and revocations are taken over, and `lockstep history` lists those to channels, which you must make again", path))
+		}
+	}
+	return nil
 }
 
 func (c *recoverCmd) printRebuilt(done controlnode.Recovered) {
@@ -77,6 +111,10 @@ func (c *recoverCmd) printRebuilt(done controlnode.Recovered) {
 	}
 	if done.Newest.Revision > 0 {
 		fmt.Printf("control log: nodes have followed to revision %d of generation %d\n", done.Newest.Revision, done.Newest.Generation.Number)
+	}
+	if done.Newest.Revision > done.Base.Revision {
+		fmt.Printf("control log: revisions %d to %d are known only from nodes, which lack unused ladders, the history and idempotency keys; "+
+			"define such ladders again, and look at the plan before you repeat a call, or it may be made twice\n", done.Base.Revision+1, done.Newest.Revision)
 	}
 	if done.Dropped > done.Base.Revision {
 		fmt.Printf("control log: nobody has all that revisions %d to %d did to archived channels; make those changes again, above all holds and retentions\n",

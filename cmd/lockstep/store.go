@@ -22,6 +22,7 @@ func (c *storeCmd) Run(ctx context.Context, log *slog.Logger) error {
 	if cores := runtime.GOMAXPROCS(0); os.Getenv("GOMAXPROCS") == "" {
 		options.UseCores = func(wanted int) { runtime.GOMAXPROCS(min(wanted, cores)) }
 	}
+	c.restored = c.Restored
 	return c.run(ctx, log, "store", func(ctx context.Context, n *controlnode.Node) error {
 		options.Control = n
 		return options.Run(ctx, n.Live(), n.Name, n.Log)

@@ -89,7 +89,7 @@ type attempt struct {
 
 // commit validates a step against this member's state, and proposes it. That state may be behind, but then the change is stale,
 // and is validated again. So a change takes one commit and no other round trip. An answer that commits nothing needs a barrier.
-// Only a later end, of a channel or a blackout, then waits for stores.
+// Only a later end, of a channel or a blackout, or a change of the members then waits for stores.
 func (c *call) commit(s step) (reply, error) {
 	dryRun, err := c.flag("dry_run")
 	if err != nil {
@@ -146,9 +146,12 @@ func (c *call) commit(s step) (reply, error) {
 	return reply{}, err
 }
 
-// awaitStores returns nil once the stores have taken the later ends that an attempt asks for.
+// awaitStores returns nil once the stores have taken the later ends that an attempt asks for, and any new members the log.
 func (c *call) awaitStores(a *attempt) error {
 	err := c.awaitExtensions(a.extensions)
+	if err == nil {
+		err = c.awaitHandover()
+	}
 	if err != nil {
 		return err
 	}
@@ -214,6 +217,9 @@ func (c *call) validate(s step) (a attempt) {
 	}
 	if err == nil {
 		err = c.inquire(a.draft)
+	}
+	if err == nil && a.change != nil {
+		err = c.checkMembers(a.change)
 	}
 	if err == nil && a.change != nil {
 		a.release, err = a.draft.Reserve()

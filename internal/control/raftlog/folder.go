@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -148,6 +149,7 @@ type folder struct {
 	db        *checked
 	snapshots raft.SnapshotStore
 	servers   raft.Configuration // as they were when it was opened
+	restored  atomic.Bool        // see restoredFile
 }
 
 var errNoFolder = errors.New("this store has no control log")
@@ -170,7 +172,10 @@ func openFolder(dir string, wrap func(Database) Database, into *replica) (*folde
 	if f.Version != folderVersion {
 		return nil, fmt.Errorf("%s has version %d, and this release reads version %d", path, f.Version, folderVersion)
 	}
-	err = f.openSnapshots(path, into)
+	err = f.readRestored(path)
+	if err == nil {
+		err = f.openSnapshots(path, into)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -195,17 +200,20 @@ func openFolder(dir string, wrap func(Database) Database, into *replica) (*folde
 // damageUnlessPassing takes an error for damage unless it is one that a sound folder can give: a device's, or a lock's.
 func damageUnlessPassing(err error) error {
 	_, fromKernel := errors.AsType[syscall.Errno](err)
+	// Bolt keeps only the text of the errors that it meets as it grows its file.
+	fromKernel = fromKernel || slices.ContainsFunc([]string{"file resize error", "file sync error", "mmap allocate error"}, func(text string) bool { return strings.Contains(err.Error(), text) })
 	if fromKernel && !errors.Is(err, fs.ErrNotExist) || errors.Is(err, bolterrors.ErrTimeout) || errors.Is(err, errDamaged) {
 		return err
 	}
 	return fmt.Errorf("%w: %w", errDamaged, err)
 }
 
-func (f *folder) openSnapshots(path string, into *replica) (err error) {
-	f.snapshots, err = raft.NewFileSnapshotStoreWithLogger(path, keptSnapshots, hclog.NewNullLogger())
+func (f *folder) openSnapshots(path string, into *replica) error {
+	store, err := raft.NewFileSnapshotStoreWithLogger(path, keptSnapshots, hclog.NewNullLogger())
 	if err != nil {
 		return err
 	}
+	f.snapshots = wholeListing{store, filepath.Join(path, "snapshots")}
 	unfinished, _ := fs.Glob(os.DirFS(path), "snapshots/*.tmp") // the pattern is sound
 	for _, name := range unfinished {
 		_ = os.RemoveAll(filepath.Join(path, name)) // a crash left it, and it only takes room

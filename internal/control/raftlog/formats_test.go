@@ -21,12 +21,17 @@ func FuzzDecodeCommand(f *testing.F) {
 	})
 }
 
-func FuzzCheckImage(f *testing.F) {
+func FuzzSummarize(f *testing.F) {
 	var whole bytes.Buffer
 	err := image{head: imageHead{Version: imageVersion, Blank: true}}.write(&whole)
-	if err != nil || CheckImage(whole.Bytes()) != nil || CheckImage(whole.Bytes()[:whole.Len()-1]) == nil {
+	if err != nil || checkImage(whole.Bytes()) != nil || checkImage(whole.Bytes()[:whole.Len()-1]) == nil {
 		f.Fatalf("a whole image and a cut one are not told apart: %v", err)
 	}
 	f.Add(whole.Bytes())
-	f.Fuzz(func(_ *testing.T, content []byte) { _ = CheckImage(content) }) // it must not panic
+	f.Fuzz(func(_ *testing.T, content []byte) { _ = checkImage(content) }) // it must not panic
+}
+
+func checkImage(image []byte) error {
+	_, err := Summarize(image)
+	return err
 }

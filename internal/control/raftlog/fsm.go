@@ -51,6 +51,15 @@ type snapshots struct {
 	guard guard
 }
 
+// List stops the member if it fails, so that it opens its folder again.
+func (s snapshots) List() ([]*raft.SnapshotMeta, error) {
+	all, err := s.SnapshotStore.List()
+	if err != nil {
+		s.guard.stop(err)
+	}
+	return all, err
+}
+
 // Open stops the member if it fails, since Raft would try to send a damaged snapshot for ever. One that has just given
 // way to a newer one is no trouble.
 func (s snapshots) Open(id string) (*raft.SnapshotMeta, io.ReadCloser, error) {

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"time"
 
 	"github.com/klauspost/compress/zstd"
 
@@ -32,6 +33,8 @@ type imageHead struct {
 	// member that is now lost, so a recovery applies them all. Snapshots have none.
 	Tail []tailEntry `json:"tail,omitempty"`
 	Last chain.LogID `json:"last"` // of the member's log
+	// Cluster is set in the copies that leave the member.
+	Cluster string `json:"cluster,omitempty"`
 }
 
 type tailEntry struct {
@@ -160,7 +163,22 @@ func (r *replica) load(from []byte) error {
 	}
 }
 
-// CheckImage returns an error unless an image is whole.
-func CheckImage(image []byte) error {
-	return readImage(bytes.NewReader(image), func(imageHead, io.Reader) error { return nil })
+// Summary is what an image says of itself.
+type Summary struct {
+	chain.Header
+	History chain.History
+	Time    time.Time // of its last entry
+}
+
+// Summarize returns an error unless an image is whole.
+func Summarize(image []byte) (s Summary, err error) {
+	err = readImage(bytes.NewReader(image), func(head imageHead, _ io.Reader) error {
+		s = Summary{head.header(), head.Ledger.History, head.Ledger.Time}
+		return nil
+	})
+	return s, err
+}
+
+func (h imageHead) header() chain.Header {
+	return chain.Header{Cluster: h.Cluster, At: h.Ledger.History.Now, Covers: chain.WholeState}
 }

@@ -18,6 +18,7 @@ import (
 type Options struct {
 	Store   string // this store's name
 	Dir     string // for the member alone; it is made when there is something to keep
+	Cluster string // the cluster's identity, which images carry
 	Machine StateMachine
 	Log     *slog.Logger
 
@@ -51,6 +52,7 @@ type Member struct {
 	folder    *folder    // nil unless one is open
 	consensus *consensus // nil unless it has been admitted
 	answers   map[string]answer
+	lag       membership.Lag
 	trouble   error // why it takes no part
 }
 

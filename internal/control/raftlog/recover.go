@@ -52,6 +52,10 @@ func (m *Member) Recover(ctx context.Context, r Recovery) (Recovered, error) {
 	if m.running() != nil && m.Barrier(ctx) == nil {
 		return Recovered{}, ErrHasQuorum
 	}
+	err := m.awaitOpen(ctx)
+	if err != nil {
+		return Recovered{}, err
+	}
 	reports := m.survey(ctx, r.Members)
 	voters, absent, err := m.founders(r.Members, reports)
 	if err != nil {
@@ -73,6 +77,18 @@ func (m *Member) Recover(ctx context.Context, r Recovery) (Recovered, error) {
 		return err
 	})
 	return done, err
+}
+
+// awaitOpen keeps a folder that is closed just now from passing for a lost one.
+func (m *Member) awaitOpen(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, lastRestart)
+	defer cancel()
+	for m.Status().Closed {
+		if !Pause(ctx, retryAfter) {
+			return fmt.Errorf("this store's control log may have the newest state, and cannot be opened: %s", m.Status().Trouble)
+		}
+	}
+	return nil
 }
 
 // survey returns the reports of the stores that answer, this one's among them.
@@ -131,6 +147,9 @@ func (m *Member) fetchNewest(ctx context.Context, reports map[string]membership.
 		}
 		err := readImage(bytes.NewReader(content), func(head imageHead, _ io.Reader) error {
 			states[name] = head.report()
+			if !head.header().IsOf(m.Cluster) {
+				return fmt.Errorf("it is a copy of another cluster's plan, whose id is %.80s", head.Cluster)
+			}
 			return nil
 		})
 		if err != nil {

@@ -114,6 +114,7 @@ func (m *Member) ServeImage(w http.ResponseWriter, _ *http.Request) {
 		http.Error(w, err.Error(), http.StatusServiceUnavailable)
 		return
 	}
+	captured.head.Cluster = m.Cluster
 	w.Header().Set("Content-Type", "application/zstd")
 	if captured.write(w) != nil {
 		panic(http.ErrAbortHandler) // so that half of it does not pass for the whole

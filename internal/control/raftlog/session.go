@@ -34,7 +34,7 @@ func (m *Member) useFolder(ctx context.Context) error {
 		return err
 	}
 	m.witnesses.forget()
-	m.update(func() { m.empty, m.folder, m.answers = false, f, map[string]answer{} })
+	m.update(func() { m.empty, m.folder, m.answers, m.lag = false, f, map[string]answer{}, membership.Lag{} })
 	s := &session{Member: m, folder: f, opened: time.Now(), answered: make(chan struct{}, 1), callers: map[string]time.Time{}}
 	s.ctx, s.stop = context.WithCancelCause(ctx)
 	if f.ID == m.fresh {
@@ -130,7 +130,11 @@ func (s *session) ask(store string, self membership.Report) {
 	if err != nil {
 		return
 	}
-	s.update(func() { s.answers[store] = answer{reply, time.Now()} })
+	now, _ := s.report()
+	s.update(func() {
+		s.answers[store] = answer{reply, time.Now()}
+		s.lag.Hear(now, reply.Report, time.Now())
+	})
 	if reply.Forked && s.outvoted(self) {
 		s.stop(errForked)
 	}
@@ -187,6 +191,7 @@ func (s *session) maintain() {
 	if c == nil {
 		return
 	}
+	s.clearRestored()
 	if s.replica.takeUnsaved(snapshotBytes) {
 		s.tasks.Go(func() { c.Snapshot() })
 	}

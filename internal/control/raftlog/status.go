@@ -25,6 +25,7 @@ func (m *Member) report() (self membership.Report, known bool) {
 	}
 	self.ID, self.Generation, self.Applied, self.Servers = f.ID, f.Generation, m.replica.position(), serversOf(f.servers)
 	self.Term, self.Last = f.db.state()
+	self.Restored = f.restored.Load()
 	if c == nil {
 		return self, known
 	}
@@ -72,12 +73,16 @@ type Status struct {
 	membership.Report
 	Trouble string `json:"trouble,omitempty"`
 	Forks   []Fork `json:"forks,omitempty"`
+	// Closed says that it may have a folder, which it has yet to open or has closed after an error.
+	Closed bool `json:"closed,omitempty"`
+	// Behind says that it has a leader, but cannot yet stand in for another member.
+	Behind bool `json:"behind,omitempty"`
 }
 
 // Status describes the member. Its ID is empty, with no trouble, at a store that is not a member.
 func (m *Member) Status() Status {
-	self, _ := m.report()
-	status := Status{Report: self}
+	self, known := m.report()
+	status := Status{Report: self, Closed: !known, Behind: self.Leader != "" && m.behind()}
 	m.View(func(*chain.History) { status.Forks = m.replica.Forks })
 	trouble := m.obsolete()
 	m.update(func() {
@@ -100,11 +105,22 @@ func (m *Member) Status() Status {
 // NoLeader is the Trouble of a member that is sound, and waits for the others.
 const NoLeader = "no leader"
 
-// Current reports whether the member is in touch with a leader, and has applied an entry of that leader's. Its state is
+// Current reports whether the member is in touch with a leader, has applied an entry of that leader's, and keeps up. Its state is
 // then at most a moment old. Only Barrier promises more.
 func (m *Member) Current() bool {
 	c := m.running()
-	return c != nil && c.leader() != "" && m.replica.applied().Term == c.CurrentTerm() && m.obsolete() == nil
+	return c != nil && c.leader() != "" && m.replica.applied().Term == c.CurrentTerm() && !m.behind() && m.obsolete() == nil
+}
+
+func (m *Member) behind() bool {
+	var f *folder
+	var lag membership.Lag
+	m.update(func() { f, lag = m.folder, m.lag })
+	if f == nil {
+		return false
+	}
+	_, last := f.db.state()
+	return lag.Behind(last.Index, time.Now().Add(-behindAfter))
 }
 
 // View calls read while no entry is applied, so that the history and the state machine agree. read must be quick, and

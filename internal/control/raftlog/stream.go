@@ -7,6 +7,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"slices"
 	"time"
 
 	"github.com/hashicorp/raft"
@@ -64,7 +65,7 @@ func (s *stream) Dial(address raft.ServerAddress, _ time.Duration) (net.Conn, er
 		_ = c.Close()
 		return nil, err
 	}
-	return c, c.SetDeadline(time.Time{})
+	return &patient{Conn: c}, c.SetDeadline(time.Time{})
 }
 
 func upgrade(c net.Conn, to string) error {
@@ -121,4 +122,38 @@ type owned struct {
 func (c owned) Close() error {
 	c.release()
 	return c.Conn.Close()
+}
+
+// patient puts a message's deadline off for as long as its bytes are taken, so that an entry of any size crosses a slow link.
+// Raft sets a deadline before each message, on the goroutine that writes it.
+type patient struct {
+	net.Conn
+	deadline time.Time // zero in a pipeline, which Raft leaves when it times out
+	written  int       // since that was set
+}
+
+func (c *patient) SetDeadline(t time.Time) error {
+	c.deadline, c.written = t, 0
+	return c.Conn.SetDeadline(t)
+}
+
+func (c *patient) SetWriteDeadline(t time.Time) error {
+	c.deadline = time.Time{}
+	return c.Conn.SetWriteDeadline(t)
+}
+
+func (c *patient) Write(b []byte) (written int, _ error) {
+	for piece := range slices.Chunk(b, messageBytes) {
+		n, err := c.Conn.Write(piece)
+		written, c.written = written+n, c.written+n
+		// The answer must also wait for what the buffers on the way still hold.
+		due := time.Now().Add(rpcTimeout * time.Duration(1+min(c.written, bufferedBytes)>>20))
+		if err == nil && c.written >= messageBytes && !c.deadline.IsZero() && due.After(c.deadline) {
+			err = c.Conn.SetDeadline(due)
+		}
+		if err != nil {
+			return written, err
+		}
+	}
+	return written, nil
 }

@@ -9,7 +9,7 @@ const (
 	commitEvery = 20 * time.Millisecond
 	// repeatEvery is how often it says so again. That stands in for heartbeats whose connection has lost a packet.
 	repeatEvery = electionTimeout / 4
-	// rpcTimeout bounds one Raft message. It leaves room for the largest proposal.
+	// rpcTimeout bounds one Raft message, or the time in which a long one makes no progress.
 	rpcTimeout = 10 * time.Second
 	// snapshotEvery is how often Raft checks whether the log has grown enough for a snapshot.
 	snapshotEvery = 10 * time.Second
@@ -27,6 +27,8 @@ const (
 	askEvery = 250 * time.Millisecond
 	// askTimeout bounds an exchange or a dial. A report that is older no longer shows that its member is alive.
 	askTimeout = 1500 * time.Millisecond
+	// behindAfter is how long a member may lack a committed entry, and still count as in touch with the quorum.
+	behindAfter = 3 * time.Second
 	// admissionWait is how long a starting member gives all members and witnesses to speak before it settles for less.
 	admissionWait = 2 * time.Second
 	// witnessWait is the longest that a confirmation waits for witnesses, while a member is absent.

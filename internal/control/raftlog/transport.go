@@ -16,6 +16,13 @@ var (
 	errStalled    = errors.New("this leader's disk has stalled")
 )
 
+const (
+	// messageBytes is the most of several entries that one message carries. Raft itself only counts them.
+	messageBytes = 256 << 10
+	// bufferedBytes is about the most that a connection holds which has been written and has not arrived.
+	bufferedBytes = 8 << 20
+)
+
 // transport is Raft's own, with the member's floor applied to every vote.
 type transport struct {
 	*raft.NetworkTransport
@@ -77,9 +84,40 @@ func (t *transport) RequestPreVote(id raft.ServerID, to raft.ServerAddress, r *r
 	return t.NetworkTransport.RequestPreVote(id, to, r, answer)
 }
 
-// AppendEntries tries again by itself until the follower answers. After failures that Raft sees, it waits up to 10 s
-// between tries, and a member that has come back would be of no use to the quorum for that long.
+// AppendEntries sends a request in parts that each cross a slow link in time. The follower keeps each part.
 func (t *transport) AppendEntries(id raft.ServerID, to raft.ServerAddress, r *raft.AppendEntriesRequest, answer *raft.AppendEntriesResponse) error {
+	rest := *r
+	for {
+		part := rest
+		part.Entries = firstMessage(rest.Entries)
+		if len(part.Entries) == len(rest.Entries) {
+			return t.appendUntilAnswered(id, to, &part, answer)
+		}
+		last := part.Entries[len(part.Entries)-1]
+		part.LeaderCommitIndex = min(r.LeaderCommitIndex, last.Index) // the follower's later entries are yet to be compared
+		err := t.appendUntilAnswered(id, to, &part, answer)
+		if err != nil || !answer.Success {
+			return err
+		}
+		rest.Entries, rest.PrevLogEntry, rest.PrevLogTerm = rest.Entries[len(part.Entries):], last.Index, last.Term
+	}
+}
+
+// firstMessage returns as many entries as fit in messageBytes, and at least one.
+func firstMessage(entries []*raft.Log) []*raft.Log {
+	size := 0
+	for i, entry := range entries {
+		size += len(entry.Data)
+		if i > 0 && size > messageBytes {
+			return entries[:i]
+		}
+	}
+	return entries
+}
+
+// appendUntilAnswered tries again by itself until the follower answers. After failures that Raft sees, it waits up to 10 s
+// between tries, and a member that has come back would be of no use to the quorum for that long.
+func (t *transport) appendUntilAnswered(id raft.ServerID, to raft.ServerAddress, r *raft.AppendEntriesRequest, answer *raft.AppendEntriesResponse) error {
 	heartbeat := r.PrevLogEntry == 0 && len(r.Entries) == 0
 	for {
 		if t.stalled() {

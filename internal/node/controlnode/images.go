@@ -36,12 +36,27 @@ func (n *Node) KeepImage(ctx context.Context, archive blob.Store, last chain.Pos
 	if !share.Current || share.Position == last {
 		return last, nil
 	}
+	generation := share.Position.Generation
+	key := fmt.Sprintf("%s/%06d-%s.image", ImagesDir, generation.Number, generation.ID)
+	// These are read first, so the log has had all that is in them unless it has gone back.
+	stored, err := storedImages(ctx, archive, func(other string) bool { return other == key || last.Generation != generation })
+	if err != nil {
+		return last, err
+	}
 	image, err := n.getFromAny(ctx, ImagePath, imageTimeout)
 	if err != nil {
 		return last, err
 	}
-	generation := share.Position.Generation
-	err = blob.Write(ctx, archive.Replace, fmt.Sprintf("%s/%06d-%s.image", ImagesDir, generation.Number, generation.ID), image)
+	own, err := raftlog.Summarize(image)
+	if err != nil || own.At.Generation != generation {
+		return last, err
+	}
+	for other, content := range stored {
+		err = errors.Join(err, n.setAsideUnlessPast(ctx, archive, other, content, own))
+	}
+	if err == nil {
+		err = blob.Write(ctx, archive.Replace, key, image)
+	}
 	if err == nil {
 		err = n.keepClusterFile(ctx, archive, image)
 	}
@@ -63,7 +78,8 @@ func (n *Node) keepClusterFile(ctx context.Context, archive blob.Store, image []
 		return fmt.Errorf("%s: %w", n.File, err)
 	}
 	plan := state.New()
-	_, err = raftlog.Load(image, plan)
+	header := chain.Header{Cluster: n.creds.ClusterID(), Covers: chain.ActiveChannels}
+	header.At, err = raftlog.Load(image, plan)
 	if err != nil {
 		return err
 	}
@@ -71,7 +87,7 @@ func (n *Node) keepClusterFile(ctx context.Context, archive blob.Store, image []
 	if err != nil {
 		return err
 	}
-	return blob.Write(ctx, archive.Replace, ownership.ClusterFileKey, api.Exported{Revision: plan.Revision(), File: file}.Text(host))
+	return blob.Write(ctx, archive.Replace, ownership.ClusterFileKey, api.Exported{Revision: header.At.Revision, File: file, Header: header}.Text(host))
 }
 
 // OpenArchive opens an archive on this host. It fails if that has neither an image nor a claim, since a folder that is unmounted, or is
@@ -103,16 +119,16 @@ func (n *Node) serveArchive(w http.ResponseWriter, r *http.Request) {
 	blob.Handler(archive).ServeHTTP(w, r)
 }
 
-// ArchivedImages returns the latest generation's copy from each region's archive that has one, by the archive's name.
+// ArchivedImages returns a cluster's latest copy from each region's archive that has one, by the archive's name.
 // unread names the regions whose archive could not be read, and the error says why.
-func ArchivedImages(ctx context.Context, regions []config.Region, open func(config.Region) (blob.Reader, error)) (images map[string][]byte, unread []string, err error) {
+func ArchivedImages(ctx context.Context, cluster string, regions []config.Region, open func(config.Region) (blob.Reader, error)) (images map[string][]byte, unread []string, err error) {
 	images = map[string][]byte{}
 	var problems []error
 	for _, region := range regions {
 		archive, err := open(region)
 		var image []byte
 		if err == nil {
-			image, err = newestImage(ctx, archive)
+			image, err = newestImage(ctx, cluster, archive)
 		}
 		if err != nil {
 			unread = append(unread, region.Name)
@@ -124,20 +140,38 @@ func ArchivedImages(ctx context.Context, regions []config.Region, open func(conf
 	return images, unread, errors.Join(problems...)
 }
 
-// newestImage returns nil if the archive has none.
-func newestImage(ctx context.Context, archive blob.Reader) ([]byte, error) {
-	keys, err := archive.List(ctx, ImagesDir, "", blob.MaxList)
-	if err != nil || len(keys) == 0 {
+// newestImage returns nil if the archive has none of the cluster's.
+func newestImage(ctx context.Context, cluster string, archive blob.Reader) ([]byte, error) {
+	keys, err := imageKeys(ctx, archive)
+	if err != nil {
 		return nil, err
 	}
-	body, err := archive.Get(ctx, slices.Max(keys), 0, raftlog.MaxImage)
+	var unnamed []byte // the latest that names no cluster, and so may be a former owner's
+	var unnamedAt time.Time
+	for _, key := range slices.Backward(keys) {
+		image, err := readImage(ctx, archive, key)
+		var summary raftlog.Summary
+		if err == nil {
+			summary, err = raftlog.Summarize(image)
+		}
+		switch {
+		case err != nil && unnamed == nil:
+			return nil, err
+		case err != nil || !summary.IsOf(cluster):
+		case summary.Cluster != "" && !summary.Time.Before(unnamedAt):
+			return image, nil
+		case unnamed == nil:
+			unnamed, unnamedAt = image, summary.Time
+		}
+	}
+	return unnamed, nil
+}
+
+func readImage(ctx context.Context, archive blob.Reader, key string) ([]byte, error) {
+	body, err := archive.Get(ctx, key, 0, raftlog.MaxImage)
 	if err != nil {
 		return nil, err
 	}
 	defer body.Close()
-	image, err := io.ReadAll(body)
-	if err != nil {
-		return nil, err
-	}
-	return image, raftlog.CheckImage(image)
+	return io.ReadAll(body)
 }

@@ -51,14 +51,14 @@ type member struct {
 func newMember(n *Node) (m *member, err error) {
 	m = &member{node: n, state: state.New(), unreadable: map[string]bool{}}
 	m.Member, err = raftlog.New(raftlog.Options{
-		Store: n.Name, Dir: filepath.Join(n.self.Data, Folder), Machine: m.state, Log: n.Log,
+		Store: n.Name, Dir: filepath.Join(n.self.Data, Folder), Cluster: n.creds.ClusterID(), Machine: m.state, Log: n.Log,
 		Dial: n.dial, Members: m.wanted, Witnesses: n.witnesses, SnapshotAfter: n.SnapshotAfter,
 	})
 	if err != nil {
 		return nil, err
 	}
 	m.api = api.New(m.state, m.Member, time.Now)
-	m.loads, m.api.ClusterID, m.api.History = m.api.Loads, n.creds.ClusterID(), m.View
+	m.loads, m.api.ClusterID, m.api.History, m.api.Members = m.api.Loads, m.Cluster, m.View, m
 	m.api.AskStore, m.api.AskEnds, m.api.AskHealth = n.askStore, n.askEnds, n.askHealth
 	m.followers = follower.Server{Member: m.Member, Source: m.state, Fork: m.saveFork, Shares: new(follower.Collector)}
 	return m, nil

@@ -23,10 +23,10 @@ func (s Status) Collect(m monitor.Samples) {
 	var troubled bool
 	var forks int
 	if s.IsMember() {
-		troubled, forks = s.MemberTrouble() != "" || !s.Member.Votes(), len(s.Member.Forks)
+		troubled, forks = s.MemberTrouble() != "" || !s.Member.Votes() || s.Member.Behind, len(s.Member.Forks)
 	}
 	m.Gauge("quorum", "1 while this store is a control member that is in touch with a quorum.", monitor.One(s.Quorum))
-	m.Gauge("member_troubled", "1 while this store's control member does not vote, or has trouble with its disk.", monitor.One(troubled))
+	m.Gauge("member_troubled", "1 while this store's control member does not vote, is behind, or has trouble with its disk.", monitor.One(troubled))
 	m.Gauge("forks", "Nodes that were found to have changes which the control log has lost.", float64(forks))
 	unmended := 0
 	for _, shortage := range s.Mending.Shortages {

@@ -9,9 +9,11 @@ import (
 	"net"
 	"net/http"
 	"slices"
+	"sync"
 	"sync/atomic"
 
 	"lockstep/internal/control/raftlog"
+	"lockstep/internal/control/state"
 	"lockstep/internal/plan/config"
 	"lockstep/internal/transport/pki"
 )
@@ -25,6 +27,8 @@ type peers struct {
 	plan   atomic.Pointer[plan]
 	creds  *pki.Credentials
 	client *http.Client
+	// dialled has the last address of each node, since a member takes part in the log for a while after it has left the plan.
+	dialled sync.Map
 }
 
 func newPeers(host *config.Cluster, creds *pki.Credentials) *peers {
@@ -44,7 +48,13 @@ func (n *peers) known() *config.Cluster {
 }
 
 func (n *peers) address(name string) string {
-	return cmp.Or(n.known().NodeNamed(name).Address, n.host.Load().NodeNamed(name).Address)
+	address := cmp.Or(n.known().NodeNamed(name).Address, n.host.Load().NodeNamed(name).Address)
+	if address != "" {
+		n.dialled.Store(name, address)
+	} else if last, known := n.dialled.Load(name); known {
+		address, _ = last.(string)
+	}
+	return address
 }
 
 func (n *peers) dial(ctx context.Context, name string) (net.Conn, error) {
@@ -52,7 +62,28 @@ func (n *peers) dial(ctx context.Context, name string) (net.Conn, error) {
 	if address == "" {
 		return nil, fmt.Errorf("neither the plan nor this host's file has a node named %q", name)
 	}
+	return n.dialAt(ctx, name, address)
+}
+
+func (n *peers) dialAt(ctx context.Context, name, address string) (net.Conn, error) {
 	return (&tls.Dialer{Config: n.creds.ClientTLS(name)}).DialContext(ctx, "tcp", address)
+}
+
+// Reach implements api.Members. This host's own way to a store counts unless the store is to move.
+func (m *member) Reach(ctx context.Context, store state.Member) error {
+	address := cmp.Or(m.node.known().NodeNamed(store.Name).Address, m.node.host.Load().NodeNamed(store.Name).Address, store.Address)
+	nodes, err := m.state.Topology().Parsed()
+	if err != nil {
+		return err
+	}
+	if planned := nodes.Nodes().Store(store.Name); planned != nil && planned.Address != store.Address {
+		address = store.Address
+	}
+	c, err := m.node.dialAt(ctx, store.Name, address)
+	if err == nil {
+		_ = c.Close() // the handshake has shown who is there
+	}
+	return err
 }
 
 // MembersOf returns the store that is each site's member.

@@ -102,6 +102,7 @@ func (n *Node) routes() http.Handler {
 	allow("GET "+planPath, m.servePlan, pki.Reader)
 	allow("GET "+appliedPath, m.serveApplied, append(anyNode, pki.Reader)...)
 	allow("POST "+RecoverPath, m.serveRecover, pki.Admin)
+	allow("POST "+ForksPath, m.serveOtherImage, pki.Packager, pki.Admin)
 	allow("DELETE "+ForksPath, func(w http.ResponseWriter, r *http.Request) { reply(w, struct{}{}, m.ClearForks(r.Context())) }, pki.Admin)
 	return mux
 }

@@ -106,6 +106,8 @@ func (n *Node) importIfUpgraded(ctx context.Context) error {
 	switch {
 	case shares.newest.Revision > 0:
 		return nil
+	case n.member.wasRestored():
+		return errors.New("this store is restored, and an archive may have a later plan; run `lockstep recover`, and if that rebuilds no log, `lockstep control import`")
 	case len(silent) > 0:
 		return fmt.Errorf("not upgraded, or out of reach: %.300s; if those are gone for good, run `lockstep control import`", strings.Join(silent, ", "))
 	}

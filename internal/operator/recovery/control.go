@@ -6,12 +6,16 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"lockstep/internal/archive/blob"
 	"lockstep/internal/archive/ownership"
 	"lockstep/internal/control/api"
+	"lockstep/internal/control/raftlog"
+	"lockstep/internal/control/raftlog/chain"
 	"lockstep/internal/control/takedown"
 	"lockstep/internal/node/controlnode"
 	"lockstep/internal/plan/config"
@@ -23,6 +27,7 @@ const (
 	// electionWithin is how long members that have just been started get to choose a leader.
 	electionWithin = 6 * time.Second
 	statusWithin   = 2 * time.Second
+	quorumWithin   = 30 * time.Second
 	imageWithin    = time.Minute
 	rebuildWithin  = 5 * time.Minute
 )
@@ -41,6 +46,7 @@ func AskControl(ctx context.Context, cluster *config.Cluster, creds *pki.Credent
 	for began := time.Now(); ; time.Sleep(electionWithin / 20) {
 		c := Control{cluster: cluster, creds: creds}
 		withLog, upgrading := 0, 0
+		var closed []config.Store  // which can rebuild nothing
 		var inTouch []config.Store // with a quorum, by their own word
 		for _, site := range cluster.Sites {
 			var status controlnode.Status
@@ -54,17 +60,73 @@ func AskControl(ctx context.Context, cluster *config.Cluster, creds *pki.Credent
 			if status.Quorum {
 				inTouch = append(inTouch, site.Member())
 			}
-			c.InReach = append(c.InReach, site.Member())
-			if status.Member.ID != "" {
+			if status.Member.Closed {
+				closed = append(closed, site.Member())
+			} else {
+				c.InReach = append(c.InReach, site.Member())
+			}
+			if status.Member.ID != "" || status.Member.Closed {
 				withLog++
 			}
 		}
+		c.InReach = append(c.InReach, closed...)
 		// A cluster that is being upgraded has had no log to lose, and two sites can still import its plan.
-		c.HasQuorum = upgrading >= 2 || len(inTouch) >= 2 || len(inTouch) == 1 && c.canCommit(ctx, inTouch[0])
+		c.HasQuorum = upgrading >= 2 && !c.hasHadLog(ctx) || len(inTouch) >= 2 || len(inTouch) == 1 && c.canCommit(ctx, inTouch[0])
 		if c.HasQuorum || withLog < 2 || ctx.Err() != nil || time.Since(began) > electionWithin {
 			return c
 		}
 	}
+}
+
+// AwaitQuorum reports whether a log that has been rebuilt comes to work.
+func AwaitQuorum(ctx context.Context, cluster *config.Cluster, creds *pki.Credentials) bool {
+	ctx, cancel := context.WithTimeout(ctx, quorumWithin)
+	defer cancel()
+	for !AskControl(ctx, cluster, creds).HasQuorum {
+		if !raftlog.Pause(ctx, electionWithin/20) {
+			return false
+		}
+	}
+	return true
+}
+
+// hasHadLog tells stores that were restored from before an upgrade from those that are being upgraded.
+func (c Control) hasHadLog(ctx context.Context) bool {
+	var followed atomic.Bool
+	var asking sync.WaitGroup
+	for _, node := range c.cluster.Nodes() {
+		if node.Role != "store" && node.Role != "packager" {
+			continue
+		}
+		asking.Go(func() {
+			var status controlnode.Status
+			err := c.call(ctx, config.Store{Name: node.Name, Address: node.Address}, statusWithin, http.MethodGet, controlnode.StatusPath, nil, &status)
+			if err == nil && status.Share.Position.Revision > 0 {
+				followed.Store(true)
+			}
+		})
+	}
+	asking.Wait()
+	if followed.Load() {
+		return true
+	}
+	images, _, _ := c.Images(ctx) // an archive that cannot be read shows nothing
+	return len(images) > 0
+}
+
+// HandIn has a log that works compare an image with its own history; see controlnode.OtherImage.
+func (c Control) HandIn(ctx context.Context, other controlnode.OtherImage) (relation chain.Relation, err error) {
+	body, err := json.Marshal(other)
+	if err != nil {
+		return relation, err
+	}
+	for _, member := range c.InReach {
+		err = c.call(ctx, member, imageWithin, http.MethodPost, controlnode.ForksPath, body, &relation)
+		if err == nil {
+			break
+		}
+	}
+	return relation, err
 }
 
 // canCommit has a member pass a barrier, as any read of the API does. One that has just lost both others takes a moment to notice.
@@ -79,7 +141,7 @@ func (c Control) CanRebuild() bool { return len(c.InReach) >= 2 }
 func (c Control) Images(ctx context.Context) (images map[string][]byte, unread []string, err error) {
 	ctx, cancel := context.WithTimeout(ctx, imageWithin)
 	defer cancel()
-	return controlnode.ArchivedImages(ctx, c.cluster.Regions, func(region config.Region) (blob.Reader, error) { return c.reach(ctx, region) })
+	return controlnode.ArchivedImages(ctx, c.creds.ClusterID(), c.cluster.Regions, func(region config.Region) (blob.Reader, error) { return c.reach(ctx, region) })
 }
 
 // Marks returns the takedowns that the archives have marked, which an image may be too old for, and the removed channels that
@@ -152,6 +214,7 @@ func (c Control) Takedowns(ctx context.Context) (all config.Takedowns) {
 }
 
 // Rebuild gives the order to one member only, since two would each begin a generation.
+// It returns raftlog.ErrHasQuorum if the log has regained its quorum meanwhile.
 func (c Control) Rebuild(ctx context.Context, order controlnode.Recovery) (done controlnode.Recovered, err error) {
 	order.Members = controlnode.MembersOf(c.cluster)
 	body, err := json.Marshal(order)
@@ -159,6 +222,9 @@ func (c Control) Rebuild(ctx context.Context, order controlnode.Recovery) (done 
 		return done, err
 	}
 	err = c.call(ctx, c.InReach[0], rebuildWithin, http.MethodPost, controlnode.RecoverPath, body, &done)
+	if err != nil && strings.Contains(err.Error(), raftlog.ErrHasQuorum.Error()) {
+		return done, raftlog.ErrHasQuorum
+	}
 	if err != nil {
 		return done, fmt.Errorf("%s: %w", c.InReach[0].Name, err)
 	}

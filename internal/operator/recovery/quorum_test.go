@@ -23,10 +23,13 @@ func must[T any](v T, err error) T {
 }
 
 // member stands in for one of the control log's. The zero member has an empty disk.
-type member struct{ saysQuorum, commits bool }
+type member struct{ saysQuorum, commits, awaitsImport, hasShare bool }
 
 func (m member) ServeHTTP(w http.ResponseWriter, r *http.Request) {
-	status := controlnode.Status{Quorum: m.saysQuorum, Member: new(raftlog.Status)}
+	status := controlnode.Status{Quorum: m.saysQuorum, Member: new(raftlog.Status), AwaitsImport: m.awaitsImport}
+	if m.hasShare {
+		status.Share.Position.Revision = 7
+	}
 	if m.saysQuorum {
 		status.Member.ID = "a member"
 	}
@@ -47,6 +50,7 @@ func TestALoneMemberHasAQuorumOnlyIfItCanCommit(t *testing.T) {
 	}{
 		"it has yet to notice that both others lost their disks": {[3]member{1: {saysQuorum: true}}, false},
 		"the others have joined it since they were asked":        {[3]member{2: {saysQuorum: true, commits: true}}, true},
+		"two are restored from before the log began":             {[3]member{{awaitsImport: true}, {awaitsImport: true}, {hasShare: true}}, false},
 	} {
 		t.Run(name, func(t *testing.T) {
 			dir := t.TempDir()
@@ -59,6 +63,7 @@ func TestALoneMemberHasAQuorumOnlyIfItCanCommit(t *testing.T) {
 				server := mtls.Server{Credentials: must(pki.Load(cluster.Credentials, store.Name)), Handler: m, Log: slog.New(slog.DiscardHandler)}
 				go func() { _ = server.Serve(t.Context(), listener) }()
 			}
+			cluster.Regions = nil // their addresses are not this test's
 			said := AskControl(t.Context(), cluster, must(pki.Load(cluster.Credentials, pki.OperatorName)))
 			if said.HasQuorum != c.quorum || !said.CanRebuild() {
 				t.Errorf("%d members are in reach, and they have a quorum: %t", len(said.InReach), said.HasQuorum)

@@ -79,6 +79,9 @@ func Admit(e Evidence) (Floor, error) {
 		return Floor{}, errors.New("waiting to hear who the members are")
 	case !roll.majority:
 		return Floor{}, fmt.Errorf("waiting for a majority of the members; no word from %s", strings.Join(roll.absent, " or "))
+	case e.Self.Restored && !led && roll.mostForgot:
+		// Witnesses may be restored too, and only a recovery reads the archives.
+		return Floor{}, errors.New("most members have restored or empty disks, and may lack confirmed changes; use `recover`")
 	case len(roll.absent) == 0 && (led && !roll.emptied || spoken || e.Waited):
 		return floor, nil
 	case len(roll.absent) == 0: // another disk may be lost too, which only witnesses could show
@@ -117,14 +120,15 @@ func Witnessed(witnesses int, claims []chain.Position, p chain.Position) bool {
 }
 
 type roll struct {
-	absent   []string // stores that have not answered
-	emptied  bool     // some store has answered without the folder that the configuration names
-	majority bool     // of the voters' stores have answered
+	absent     []string // stores that have not answered
+	emptied    bool     // some store has answered without the folder that the configuration names
+	majority   bool     // of the voters' stores have answered
+	mostForgot bool     // a majority of the voters' folders are known to be restored or lost
 }
 
 func (e Evidence) callRoll(servers []Server) roll {
 	var r roll
-	voters, present := 0, 0
+	voters, present, forgot := 0, 0, 0
 	for _, s := range servers {
 		answer, answered := e.Answers[s.ID.Store()]
 		if s.ID.Store() == e.Self.Store {
@@ -141,7 +145,10 @@ func (e Evidence) callRoll(servers []Server) roll {
 		if s.Voter && answered {
 			present++
 		}
+		if s.Voter && answered && (answer.Restored || answer.ID != s.ID) {
+			forgot++
+		}
 	}
-	r.majority = 2*present > voters
+	r.majority, r.mostForgot = 2*present > voters, 2*forgot > voters
 	return r
 }

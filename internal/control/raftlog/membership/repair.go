@@ -82,3 +82,23 @@ func Repair(leader Report, answers map[string]Report) Step {
 	}
 	return Step{}
 }
+
+// HandedOver reports whether the wanted stores are a quorum by themselves, by the configuration that each of them has.
+func HandedOver(wanted []string, reports map[string]Report) bool {
+	agreeing := 0
+	for _, store := range wanted {
+		voters, staying := 0, 0
+		for _, s := range reports[store].Servers {
+			if s.Voter {
+				voters++
+			}
+			if r := reports[s.ID.Store()]; s.Voter && slices.Contains(wanted, r.Store) && r.ID == s.ID && r.Leader != "" && r.Votes() {
+				staying++
+			}
+		}
+		if 2*staying > voters {
+			agreeing++
+		}
+	}
+	return 2*agreeing > len(wanted)
+}

@@ -39,6 +39,8 @@ type Report struct {
 	Admitted bool     `json:"admitted"`
 	Leader   ID       `json:"leader,omitempty"`
 	Wanted   []string `json:"wanted,omitempty"` // from a leader: the stores that should be members
+
+	Restored bool `json:"restored,omitempty"` // the operator has said that its folder may be old
 }
 
 // Leads reports whether the member is a leader. One that loses its quorum soon stops saying so.
