@@ -9,6 +9,7 @@ import (
 	"io"
 	"log/slog"
 	"net"
+	"os/exec"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -236,4 +237,15 @@ func TestAPortThatIsTakenIsNamedAndIsUsedOnceItIsFree(t *testing.T) {
 		first.Close()
 		eventually(t, "the other gets the port", func() bool { return second.Err() == nil })
 	}
+}
+
+func TestAnSRTListenerOnAHostNameSaysWhyItRefusesACaller(t *testing.T) {
+	var inputs Inputs
+	port := freePort(t)
+	in := subscribe(t, &inputs, fmt.Sprintf("srt://localhost:%d?mode=listener", port))
+	eventually(t, "the cause is given", func() bool {
+		to := fmt.Sprintf("srt://127.0.0.1:%d?tlpktdrop=0", port)
+		_ = exec.CommandContext(t.Context(), "ffmpeg", "-nostdin", "-f", "lavfi", "-i", "sine=d=0.1", "-f", "mpegts", to).Run()
+		return strings.Contains(fmt.Sprint(in.Err()), "tlpktdrop")
+	})
 }

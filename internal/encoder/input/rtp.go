@@ -14,20 +14,32 @@ const (
 	// maxMisorder is how far behind a number may be and still be a repeat, and not a sender's new count. It is RFC 3550's.
 	maxMisorder = 100
 
+	// latestRepeat is how far, in RTP's 90 kHz ticks, a second path may trail the first.
+	latestRepeat = 2 * 90_000
+	// mostRepeats is how many of that path's datagrams may come in a row, as when the first path fails.
+	mostRepeats = 4096
+	// bareAfter is how many datagrams in a row show that a sender has stopped using RTP.
+	bareAfter = 8
+
 	syncByte = 0x47
 )
 
 // rtpDatagrams takes the RTP headers off a stream that has them (RFC 2250, SMPTE 2022-2), puts its datagrams in order,
-// drops repeats, and knows of losses by their numbers. Any other stream passes as it is.
+// drops repeats and whatever else shares its port, and knows of losses by their numbers. Any other stream passes as it is.
 type rtpDatagrams struct {
 	datagrams
-
 	packet rtp.Packet
-	bare   bool // the last datagram had no header
+	last   rtp.Header // of the newest that has looked like RTP
+	bare   bool       // the stream has no headers
+	others int        // datagrams in a row that were no kind of RTP
+
 	synced bool // sender and due are known
+	counts bool // its numbers change; some senders leave them at 0
 	sender uint32
 	due    uint16
-	early  []numbered // after due, in order
+	stamp  uint32     // the newest timestamp
+	early  []numbered // from due on, in order
+	anew   []numbered // in a row, and of another count than that
 }
 
 type numbered struct {
@@ -42,31 +54,77 @@ func (d *rtpDatagrams) next() (p []byte, missing uint32, err error) {
 			missing, d.due, d.early = uint32(first.number-d.due), first.number+1, d.early[1:]
 			return first.payload, missing, nil
 		}
-		p, missing, err = d.datagrams.next()
-		if err != nil || !d.unwrap(p) {
-			return p, missing, err
+		if p, missing, err = d.datagrams.next(); err != nil {
+			return nil, 0, err
 		}
-		number, payload := d.packet.SequenceNumber, d.packet.Payload
-		ahead := int16(number - d.due)
-		if !d.synced || d.packet.SSRC != d.sender || ahead < -maxMisorder {
-			d.synced, d.sender, d.due, d.early, ahead = true, d.packet.SSRC, number, nil, 0
+		carries := d.unwrap(p)
+		if d.bare {
+			return p, missing, nil
 		}
-		switch {
-		case ahead == 0:
-			d.due++
-			return payload, 0, nil
-		case ahead > 0:
-			d.hold(number, payload)
+		if carries && d.isNext() {
+			return d.packet.Payload, 0, nil
 		}
 	}
 }
 
-// unwrap reads a datagram into packet, and reports whether it is RTP. A bare stream that is cut anywhere has a datagram
-// that looks like it now and then, so after one with no header it takes two in a row.
+// unwrap reads a datagram into packet, and reports whether it is RTP that carries a transport stream. It also settles
+// whether the stream is bare. A bare one that is cut anywhere has a datagram that looks like RTP now and then.
 func (d *rtpDatagrams) unwrap(p []byte) bool {
-	wasBare := d.bare
-	d.bare = d.packet.Unmarshal(p) != nil || d.packet.Version != 2 || !isWholePackets(d.packet.Payload)
-	return !d.bare && !wasBare
+	if d.packet.Unmarshal(p) == nil && d.packet.Version == 2 && isWholePackets(d.packet.Payload) {
+		follows := d.packet.SSRC == d.last.SSRC && d.packet.SequenceNumber == d.last.SequenceNumber+1
+		d.last, d.bare, d.others = d.packet.Header, d.bare && !follows, 0
+		return true
+	}
+	if !mayBeRTP(p) {
+		d.others++
+	}
+	if !d.synced || d.others >= bareAfter {
+		d.bare, d.synced = true, false
+	}
+	return false
+}
+
+// mayBeRTP is also true of RTCP, of error correction, and of the empty datagrams that keep a path open.
+func mayBeRTP(p []byte) bool { return len(p) == 0 || p[0]>>6 == 2 }
+
+// isNext reports whether packet is the one that is due. Any other is held or dropped.
+func (d *rtpDatagrams) isNext() bool {
+	number := d.packet.SequenceNumber
+	if !d.synced {
+		d.synced, d.counts, d.sender, d.due, d.early = true, false, d.packet.SSRC, number, nil
+	} else if d.counts = d.counts || number != d.due-1; !d.counts {
+		return true
+	}
+	ahead := int16(number - d.due)
+	if d.packet.SSRC != d.sender || ahead < -maxMisorder {
+		d.countAnew()
+		return false
+	}
+	d.anew, d.stamp = nil, d.packet.Timestamp
+	if ahead > 0 {
+		d.hold(number, d.packet.Payload)
+	} else if ahead == 0 {
+		d.due++
+		d.early = slices.DeleteFunc(d.early, func(stray numbered) bool { return stray.number-d.due > maxMisorder })
+	}
+	return ahead == 0
+}
+
+// countAnew takes a packet that is far from the count. As in RFC 3550, A.1, it takes two in a row to start a new one.
+// A second path brings repeats in bursts, so those whose timestamps have only just passed need many more.
+func (d *rtpDatagrams) countAnew() {
+	number := d.packet.SequenceNumber
+	if n := len(d.anew); n > 0 && d.anew[n-1].number+1 != number {
+		d.anew = nil
+	}
+	d.anew = append(d.anew, numbered{number, slices.Clone(d.packet.Payload)})
+	needed := 2
+	if behind := d.stamp - d.packet.Timestamp; d.packet.SSRC == d.sender && 0 < behind && behind <= latestRepeat {
+		needed = mostRepeats
+	}
+	if len(d.anew) >= needed {
+		d.sender, d.due, d.early, d.anew = d.packet.SSRC, d.anew[0].number, d.anew, nil
+	}
 }
 
 func isWholePackets(p []byte) bool {

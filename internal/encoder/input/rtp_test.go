@@ -2,6 +2,7 @@ package input
 
 import (
 	"bytes"
+	"encoding/binary"
 	"fmt"
 	"io"
 	"math/rand/v2"
@@ -50,6 +51,9 @@ func TestRTPIsPutInOrderAndItsLossesAreKnown(t *testing.T) {
 		{"lost, and then too late", slices.Concat([]int{0, 1}, overtaking, []int{2, 21}), "0 1 (2 lost) 4 5 6 7 8 9 10 11 12 13 14 15 16 17 18 19 20 21"},
 		{"a new sender", []int{7, 8, 1024, 1025}, "7 8 0 1"},
 		{"a sender that counts anew", []int{200, 201, 5, 6}, "200 201 5 6"},
+		{"one from far behind", []int{200, 201, 5, 202, 6, 203}, "200 201 202 203"},
+		{"one of another sender's", []int{7, 9, 1024, 8}, "7 8 9"},
+		{"a sender that does not count", []int{7, 7, 7}, "7 7 7"},
 	} {
 		var sent recorded
 		for _, n := range c.sent {
@@ -65,6 +69,33 @@ func TestRTPIsPutInOrderAndItsLossesAreKnown(t *testing.T) {
 		}
 		if strings.Join(got, " ") != c.want {
 			t.Errorf("%s: got %v, want %s", c.name, got, c.want)
+		}
+	}
+}
+
+func TestWhatSharesAnRTPPortCostsNothing(t *testing.T) {
+	stamped := func(n int) []byte {
+		p := wrapped(1, n)
+		binary.BigEndian.PutUint32(p[4:], uint32(240*n))
+		return p
+	}
+	for name, beside := range map[string]func(n int) [][]byte{
+		"error correction":         func(n int) [][]byte { return [][]byte{append(wrapped(0, n), make([]byte, 16)...)} },
+		"an empty datagram":        func(int) [][]byte { return [][]byte{{}} },
+		"a probe":                  func(int) [][]byte { return [][]byte{[]byte("hello")} },
+		"a second path, in bursts": func(n int) [][]byte { return [][]byte{stamped(n - 152), stamped(n - 151), stamped(n - 150)} },
+		"one from far ahead":       func(n int) [][]byte { return [][]byte{stamped(n + 5000)} },
+	} {
+		var sent recorded
+		var want, got []byte
+		for n := 200; n < 400; n++ {
+			if sent, want = append(sent, stamped(n)), append(want, byte(n)); n%3 == 0 {
+				sent = append(sent, beside(n)...)
+			}
+		}
+		_ = drain(t.Context(), &rtpDatagrams{datagrams: &sent}, func(p []byte) { got = append(got, p[max(len(p)-1, 0):]...) })
+		if !bytes.Equal(got, want) {
+			t.Errorf("beside %s, %v arrive", name, got)
 		}
 	}
 }

@@ -49,6 +49,12 @@ func (s sender) is(other sender) bool {
 // offer takes a datagram, and appends those that are now to be passed on. It also returns the address of a rival, if this has shown one.
 func (o *oneSender) offer(ready [][]byte, p []byte, address netip.AddrPort, now time.Time) (_ [][]byte, rival netip.AddrPort) {
 	from := senderOf(p, address)
+	if o.holder.isRTP && !from.isRTP && mayBeRTP(p) { // reports and error correction go with a feed, and are not another
+		if address == o.holder.address {
+			ready = append(ready, p)
+		}
+		return ready, rival
+	}
 	if !from.is(o.holder) && now.Sub(o.heardAt) < yieldAfter && len(o.held) < mostHeld {
 		o.held = append(o.held, datagram{from, slices.Clone(p)})
 		return ready, rival

@@ -29,6 +29,7 @@ type socket struct {
 	stop    context.CancelFunc
 	feeds   list[*feed]
 	rival   atomic.Pointer[rival]
+	failed  func(error) // takes each failure after which the socket is kept; nil if the first ends it
 }
 
 // feed is what arrives at one address.
@@ -115,13 +116,16 @@ func (s *socket) setFailure(err error) {
 // keep reads again after each failure, until the socket is stopped.
 func (s *socket) keep(log *slog.Logger) {
 	warn := rate.Sometimes{Interval: sayEvery}
+	s.failed = func(err error) {
+		s.setFailure(err)
+		warn.Do(func() { log.Warn("cannot receive the feed, and will go on trying", "cause", err) })
+	}
 	for {
 		err := s.read()
 		if s.ctx.Err() != nil {
 			return
 		}
-		s.setFailure(err)
-		warn.Do(func() { log.Warn("cannot receive the feed, and will go on trying", "cause", err) })
+		s.failed(err)
 		select {
 		case <-s.ctx.Done():
 			return

@@ -5,7 +5,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net"
 	"slices"
+	"strings"
 	"sync"
 	"syscall"
 	"time"
@@ -31,7 +33,9 @@ func srtOptions(a config.FeedAddress) srt.Config {
 
 // call returns when the connection to the sender ends.
 func (s *socket) call() error {
-	conn, err := dial(s.ctx, s.address)
+	conn, err := s.dial(func(ctx context.Context) (srt.Conn, error) {
+		return srt.DialWithContext(ctx, "srt", s.address.HostPort(), srtOptions(s.address))
+	})
 	if err != nil {
 		return err
 	}
@@ -39,32 +43,41 @@ func (s *socket) call() error {
 	return drain(s.ctx, &srtDatagrams{Conn: conn}, s.deliver)
 }
 
-// dial returns the first outcome of overlapping calls. Each has the whole timeout, which a satellite's round trips need.
-func dial(ctx context.Context, a config.FeedAddress) (srt.Conn, error) {
+// dial returns the first of overlapping calls that is answered. Each has the whole timeout, which a satellite's round trips need.
+// One that fails ends no other, since the sender may just have accepted that one, and may take no second.
+func (s *socket) dial(call func(context.Context) (srt.Conn, error)) (srt.Conn, error) {
 	type outcome struct {
 		conn srt.Conn
 		err  error
 	}
-	ctx, cancel := context.WithCancel(ctx)
+	ctx, cancel := context.WithCancel(s.ctx)
 	defer cancel()
 	first := make(chan outcome)
-	for {
-		go func() {
-			conn, err := srt.DialWithContext(ctx, "srt", a.HostPort(), srtOptions(a))
-			select {
-			case first <- outcome{conn, err}:
-			case <-ctx.Done():
-				if err == nil {
-					_ = conn.Close()
-				}
+	start := func() {
+
+		conn, err := call(ctx)
+		select {
+		case first <- outcome{conn, err}:
+		case <-ctx.Done():
+			if err == nil {
+				_ = conn.Close()
 			}
-		}()
+		}
+	}
+	again := time.NewTicker(callEvery)
+	defer again.Stop()
+	go start()
+	for {
 		select {
 		case o := <-first:
-			return o.conn, o.err
+			if o.err == nil || s.failed == nil {
+				return o.conn, o.err
+			}
+			s.failed(fmt.Errorf("%s: %w", s.address, o.err))
 		case <-ctx.Done():
 			return nil, ctx.Err()
-		case <-time.After(callEvery):
+		case <-again.C:
+			go start()
 		}
 	}
 }
@@ -72,8 +85,12 @@ func dial(ctx context.Context, a config.FeedAddress) (srt.Conn, error) {
 // listen gives each caller to the feed that it names.
 func (s *socket) listen() error {
 	options := srtOptions(s.address)
-	options.ListenerControl = prepareListener
-	listener, err := srt.Listen("srt", s.address.HostPort(), options)
+	options.ListenerControl, options.Logger = prepareListener, refusals{srt.NewLogger(nil), s}
+	address, err := net.ResolveUDPAddr("udp", s.address.HostPort()) // gosrt takes no host name
+	if err != nil {
+		return err
+	}
+	listener, err := srt.Listen("srt", address.String(), options)
 	if err != nil {
 		return err
 	}
@@ -91,6 +108,23 @@ func (s *socket) listen() error {
 			callers.Go(func() { f.receive(caller, conn) })
 		}
 	}
+}
+
+// refusals learns of the callers that gosrt turns away by itself, which it tells only to its log.
+type refusals struct {
+	srt.Logger
+	socket *socket
+}
+
+func (r refusals) Print(topic string, _ uint32, _ int, message func() string) {
+	if topic != "handshake:recv:error" || r.socket.failed == nil {
+		return
+	}
+	cause := message()
+	if strings.Contains(cause, "required flags") {
+		cause = "it must use SRT's live mode, with tlpktdrop, nakreport and tsbpd on"
+	}
+	r.socket.failed(fmt.Errorf("%s: a caller was refused: %s", r.socket.address, cause))
 }
 
 // prepareListener undoes gosrt's SO_REUSEADDR, with which a second listener would bind silently and take the first one's senders.
@@ -126,6 +160,7 @@ func (s *socket) admit(request srt.ConnRequest) (*feed, srt.Conn) {
 	}
 	f := named[i]
 	if !f.callers.TryAcquire(1) {
+		f.failure.Store(new(fmt.Errorf("%s: a caller from %s was refused, since %d others are connected", s.address, request.RemoteAddr(), maxCallers)))
 		request.Reject(srt.REJ_BACKLOG)
 		return nil, nil
 	}

@@ -1,9 +1,15 @@
 package input
 
 import (
+	"context"
+	"lockstep/internal/plan/config"
+	"os"
 	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
+
+	srt "github.com/datarhei/gosrt"
 )
 
 func TestASecondCallerTakesOverOnlyFromOneThatIsSilent(t *testing.T) {
@@ -53,4 +59,26 @@ func TestARivalStaysUntilTheOlderCallerHasSpokenForFiveSecondsInAll(t *testing.T
 			t.Errorf("with a stall every %d ms, the rival is turned away at %d ms, want %d", stallEvery, left, want)
 		}
 	}
+}
+
+func TestACallThatTimesOutEndsNoOther(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, start := newSocket(t.Context(), config.FeedAddress{}), time.Now()
+		s.failed = func(error) {}
+		_, err := s.dial(func(ctx context.Context) (srt.Conn, error) {
+			takes, err := 3*time.Second, os.ErrDeadlineExceeded
+			if time.Since(start) == 5*callEvery { // the only one that the sender takes
+				takes, err = 720*time.Millisecond, nil
+			}
+			select {
+			case <-time.After(takes):
+				return &lossySRT{}, err
+			case <-ctx.Done():
+				return nil, ctx.Err()
+			}
+		})
+		if err != nil {
+			t.Error(err)
+		}
+	})
 }
