@@ -19,6 +19,13 @@ type choice struct {
 	hasPlayed bool           // since this encoder started
 	// others were listed beside that stream while it played, so none of them is that stream, though it may be labelled alike.
 	others map[*mpegts.Stream]label
+	elders []*mpegts.Stream // those that were listed when it was chosen
+}
+
+// mayMoveTo reports whether a stream may be the track's own on a new PID. A head end that moves one may send both for a while.
+func (c *choice) mayMoveTo(s *mpegts.Stream) bool {
+	_, isOther := c.others[s]
+	return c.stream != nil && s != c.stream && !isOther && s.Kind == c.stream.Kind && labelOf(s) == labelOf(c.stream) && !slices.Contains(c.elders, s)
 }
 
 type label struct {
@@ -50,6 +57,9 @@ var (
 func (f *feed) choosePictures() {
 	var candidates []candidate
 	pid := f.cfg.PicturesPID()
+	if f.replacedBy != nil {
+		pid = f.pictures.pid // it goes on as it was, until the other takes over
+	}
 	for _, s := range f.streams {
 		if s.Kind == mpegts.Pictures && (pid == 0 || s.PID == pid) {
 			candidates = append(candidates, candidate{stream: s})
@@ -179,12 +189,15 @@ func (f *feed) settle(c *choice, track int, pid uint16, candidates []candidate) 
 			c.stream = o.stream
 		}
 	}
+	if c.stream != was {
+		c.elders = f.streams
+	}
 	if !f.played[c.stream] {
 		return
 	}
 	c.taken, c.hasPlayed = c.stream.PID, true
 	for _, s := range f.streams {
-		if s != c.stream {
+		if s != c.stream && !c.mayMoveTo(s) {
 			c.others[s] = labelOf(s)
 		}
 	}

@@ -74,7 +74,7 @@ func (f *feed) observe(u mpegts.Unit) {
 		for range len(f.kept.events) {
 			f.handle(f.kept.pop(), false)
 		}
-		f.anchors, c.reached = nil, 0
+		f.anchors, f.past, c.reached = nil, kept{}, 0
 		f.out.ReportSoon()
 	}
 	if f.isObserved() {

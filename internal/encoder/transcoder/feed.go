@@ -37,6 +37,8 @@ type feed struct {
 	recorded anchor.Selection
 	anchors  []anchor.Anchor // of the present time base
 	kept     kept
+	past     kept // unbroken, and of one format; see refill.go
+	faults   faults
 
 	// Where the plan has changed the input's source, each feed has the slots [from, until).
 	from, until          timeline.Slot
@@ -156,6 +158,7 @@ func (f *feed) programme(streams []*mpegts.Stream) {
 }
 
 func (f *feed) loss(s *mpegts.Stream) {
+	f.noteLoss(s)
 	for stream, sound := range f.heardOf {
 		if s == stream || s == f.video { // then the timestamps may have jumped
 			sound.lose()
@@ -189,6 +192,9 @@ func (f *feed) arrive(u mpegts.Unit) {
 	if u.Stream == f.video && u.Timed {
 		f.seams.picture(u.DTS, f.now.Mono)
 		f.observe(u)
+		if u.Key && !f.demuxer.Provisional && !f.isEncoding() {
+			f.followStandby()
+		}
 	}
 	f.admit(event{unit: u})
 }
@@ -221,6 +227,7 @@ func (f *feed) unit(u mpegts.Unit, mayStartRuns bool) {
 	for _, r := range f.runs {
 		r.take(u)
 	}
+	f.notePast(u)
 }
 
 func (f *feed) picture(u mpegts.Unit) {
@@ -229,6 +236,7 @@ func (f *feed) picture(u mpegts.Unit) {
 	if f.thinning.lacks(f.form.Order(u), u.PTS, &f.pace, f.grid().Rate) || !follows {
 		f.loss(u.Stream)
 	}
+	was := f.form.VideoFormat
 	if form, ok := u.Form(); ok {
 		if form.Fields && f.form.Width == 0 {
 			f.pace.steps = nil // a field may have been counted as a frame
@@ -243,6 +251,9 @@ func (f *feed) picture(u mpegts.Unit) {
 		}
 		f.form.Transfer = cmp.Or(f.preferred, f.form.Transfer)
 	}
+	if f.form.VideoFormat != was {
+		f.past = kept{}
+	}
 	f.pace.fields = f.form.CountFields(u)
 }
 
@@ -250,8 +261,10 @@ func (f *feed) picture(u mpegts.Unit) {
 func (f *feed) keyframe(u mpegts.Unit) {
 	f.opening.note(f.form.VideoFormat, f.current() >= f.cfg.First)
 	f.followFormat(u)
-	if f.replacedBy == nil {
-		f.cover(u)
+	if f.replacedBy == nil && f.eventAt >= f.launchAt {
+		for _, r := range f.cover(u) {
+			f.prime(r)
+		}
 	}
 }
 
@@ -264,6 +277,7 @@ func (f *feed) tick() {
 		}
 	}
 	f.tickedAt = now.Mono
+	f.reportFaults()
 	if !f.hasTurn(f.current()) {
 		f.encodingAt = now.Mono
 	}

@@ -21,10 +21,12 @@ const deadAfter = 700 * time.Millisecond
 type fill struct {
 	by          anchor.Input
 	from, until timeline.Slot
+	// The same input may still be finishing the fill before.
+	lastFrom, lastUntil timeline.Slot
 }
 
 func (f fill) gives(input anchor.Input, n timeline.Slot) bool {
-	return f.by == input && f.from <= n && n < f.until
+	return f.by == input && (f.from <= n && n < f.until || f.lastFrom <= n && n < f.lastUntil)
 }
 
 // cutDeadFeeds is called at a switch. The backup must learn of a slot to fill before it empties its delay line.
@@ -51,9 +53,17 @@ func (t *Transcoder) openFill(broken *feed) {
 			}
 		}
 	}
-	if broken.isActiveIn(from) {
-		t.fill = fill{broken.which.Other(), from, config.Forever}
+	if !broken.isActiveIn(from) {
+		return
 	}
+	last := t.fill
+	if t.fill = (fill{by: broken.which.Other(), from: from, until: config.Forever}); last.by == t.fill.by {
+		t.fill.lastFrom, t.fill.lastUntil = last.from, last.until
+		if last.lastUntil >= last.from {
+			t.fill.lastFrom = min(last.lastFrom, last.from)
+		}
+	}
+	t.feeds[t.fill.by].refill(max(from, t.fill.lastUntil))
 }
 
 // closeFill ends an open one at the first slot that the active input can make again, or that is no longer that input's.

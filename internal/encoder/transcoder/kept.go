@@ -41,10 +41,16 @@ func (f *feed) admit(e event) {
 		f.handle(e, true)
 		return
 	}
-	f.kept.events, f.kept.bytes = append(f.kept.events, e), f.kept.bytes+e.size()
-	for f.kept.bytes > mostKept || e.at-f.kept.events[0].at > keepFor {
+	f.kept.push(e)
+	for f.kept.overflows() {
 		f.handle(f.kept.pop(), false)
 	}
+}
+
+func (k *kept) push(e event) { k.events, k.bytes = append(k.events, e), k.bytes+e.size() }
+
+func (k *kept) overflows() bool {
+	return len(k.events) > 0 && (k.bytes > mostKept || k.events[len(k.events)-1].at-k.events[0].at > keepFor)
 }
 
 func (k *kept) pop() event {

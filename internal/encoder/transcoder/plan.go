@@ -55,11 +55,9 @@ func (f *feed) sourceOf(l lane) *mpegts.Stream {
 	return nil
 }
 
-// cover starts, at a keyframe, the runs that the slots up to the lead lack.
-func (f *feed) cover(key mpegts.Unit) {
-	if f.eventAt < f.launchAt {
-		return
-	}
+// cover starts, at a keyframe, the runs that the slots up to the lead lack, and returns them.
+func (f *feed) cover(key mpegts.Unit) []*Run {
+	running := len(f.runs)
 	f.choosePictures()
 	f.chooseSounds()
 	for _, a := range f.anchorsFor(key.PTS) {
@@ -71,6 +69,7 @@ func (f *feed) cover(key mpegts.Unit) {
 			}
 		}
 	}
+	return f.runs[running:]
 }
 
 // coverSlot sees that a run makes a lane's slot n, if one can. It returns the next slot to see to.
@@ -97,7 +96,6 @@ func (f *feed) coverSlot(l lane, n timeline.Slot, key mpegts.Unit, at time.Durat
 	}
 	r := newRun(f, source, tracks, key, at, n, min(f.planEnd(n), n+f.cfg.Segment.Into(longestRun)))
 	r.process = f.launch(r)
-	f.prime(r)
 	f.runs, f.launchAt = append(f.runs, r), f.eventAt+launchEvery
 	return r.until
 }

@@ -25,8 +25,10 @@ type playout struct {
 	lone      [outcome.Sites]timeline.PTS // is added at one site
 	stalls    int                         // frames for which it stands still
 	loses     int                         // pictures that reach no site
-	soundPIDs []byte                      // their low bytes
-	sections  [][]byte                    // of SCTE-35, to be sent next
+	programme byte
+	angles    []byte   // the low bytes of the PIDs of its pictures
+	soundPIDs []byte   // their low bytes
+	sections  [][]byte // of SCTE-35, to be sent next
 	cuesSent  int
 	muxers    [outcome.Sites]mpegts.Muxer
 }
@@ -35,7 +37,7 @@ type playout struct {
 type jump struct{ from, by timeline.PTS }
 
 func newPlayout(input anchor.Input) *playout {
-	p := &playout{input: input, soundPIDs: []byte{1}, jumps: []jump{{0, firstPTS + timeline.PTS(input)*987_654_321}}}
+	p := &playout{input: input, programme: 1, angles: []byte{0}, soundPIDs: []byte{1}, jumps: []jump{{0, firstPTS + timeline.PTS(input)*987_654_321}}}
 	for i := range p.muxers {
 		p.muxers[i].AppendTables(nil, nil)
 	}
@@ -58,11 +60,14 @@ func (p *playout) stamp(at timeline.PTS) timeline.PTS {
 }
 
 func (p *playout) tables(count int) (packets []byte) {
-	table := []byte{2, 0xb0, 0, 0, 1, 0xc1, 0, 0, 0xff, 0xff, 0xf0, 0, 0x1b, 0xe2, 0, 0xf0, 0, 0x86, 0xe3, 0, 0xf0, 0}
+	table := []byte{2, 0xb0, 0, 0, p.programme, 0xc1, 0, 0, 0xff, 0xff, 0xf0, 0, 0x86, 0xe3, 0, 0xf0, 0}
+	for _, pid := range p.angles {
+		table = append(table, 0x1b, 0xe2, pid, 0xf0, 0)
+	}
 	for _, pid := range p.soundPIDs {
 		table = append(table, 0x0f, 0xe1, pid, 0xf0, 0)
 	}
-	for i, section := range [][]byte{{0, 0xb0, 0, 0, 1, 0xc1, 0, 0, 0, 1, 0xe0, 0x21}, table} {
+	for i, section := range [][]byte{{0, 0xb0, 0, 0, 1, 0xc1, 0, 0, 0, p.programme, 0xe0, 0x21}, table} {
 		section[2] = byte(len(section) + 1)
 		packets = append(packets, packetOf(i*0x21, count, binary.BigEndian.AppendUint32(section, mpegts.CRC(section)))...)
 	}
@@ -88,8 +93,10 @@ func (p *playout) send(all *sites) {
 	if p.picture%keyEvery == 0 {
 		head[3] = 5
 	}
-	if p.loses == 0 {
-		add(0x200, p.picture*frameTicks, head, p.picture)
+	for _, pid := range p.angles {
+		if p.loses == 0 {
+			add(0x200+uint16(pid), p.picture*frameTicks, head, p.picture)
+		}
 	}
 	for ; p.sound*soundTicks <= p.picture*frameTicks-int(p.trail); p.sound++ {
 		for _, pid := range p.soundPIDs {

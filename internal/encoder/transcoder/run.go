@@ -309,6 +309,7 @@ func (r *Run) Ended(cause error, now timeline.Instant) {
 	if !r.ending {
 		r.feed.say("ffmpeg ended, as it does at a damaged frame, and starts again at the next keyframe", "cause", cause)
 		r.feed.failures[r.lane] = fmt.Sprint(cause)
+		r.feed.noteLoss(r.input.stream)
 		r.cut()
 	}
 	// The slots are over once every ffmpeg that makes them has ended.

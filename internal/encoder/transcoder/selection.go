@@ -87,6 +87,13 @@ func (f *feed) recall(c *choice, track int) (own *mpegts.Stream) {
 	return own
 }
 
+// followStandby keeps the record of an input that has been on air, and makes no slots now.
+func (f *feed) followStandby() {
+	f.choosePictures()
+	f.chooseSounds()
+	f.reportSelection()
+}
+
 // reportSelection tells the store what the tracks are made from.
 func (f *feed) reportSelection() {
 	if f.replacedBy != nil || len(f.streams) == 0 {
@@ -101,7 +108,10 @@ func (f *feed) reportSelection() {
 		}
 	}
 	for _, s := range f.streams {
-		taken.Listed = append(taken.Listed, listingOf(s))
+		mayTake := func(c choice) bool { return c.mayMoveTo(s) }
+		if !mayTake(f.pictures) && !slices.ContainsFunc(f.sounds, mayTake) {
+			taken.Listed = append(taken.Listed, listingOf(s))
+		}
 	}
 	slices.SortFunc(taken.Listed, func(a, b anchor.Stream) int { return cmp.Compare(a.PID, b.PID) })
 	f.follower.Select(f.which, taken)

@@ -40,6 +40,7 @@ func (f *feed) hearSound(u mpegts.Unit) mpegts.Unit {
 		for _, r := range f.runs {
 			r.missSound(u)
 		}
+		f.noteLoss(u.Stream)
 		s.recent = nil
 		s.steadier.restart()
 	}

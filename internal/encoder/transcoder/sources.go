@@ -9,7 +9,7 @@ import (
 	"lockstep/internal/protocol/anchor"
 )
 
-// When the plan gives an input another address or programme, both are read for a while. The old feed goes on until the
+// When the plan gives an input another address, programme or stream of pictures, both are read for a while. The old feed goes on until the
 // new one has an anchor and a keyframe, and the two then meet at the start of a segment:
 //
 //	old feed   ... slot 7 | slot 8 |
@@ -24,12 +24,12 @@ func (t *Transcoder) followSources() {
 	t.takeSwitches()
 	t.feeds = nil
 	for i, source := range t.cfg.Feed.Sources(t.site) {
-		if i < len(before) && before[i].reads(source) {
+		if i < len(before) && before[i].reads(source) && !before[i].showsOtherPictures() {
 			t.feeds = append(t.feeds, before[i])
 		} else {
 			t.feeds = append(t.feeds, newFeed(&t.common, anchor.Input(i), t.log))
 			if was := slices.IndexFunc(before, func(f *feed) bool { return f.reads(source) }); was >= 0 {
-				t.feeds[i].cues = slices.Clone(before[was].cues) // the same feed is now the other input
+				t.feeds[i].cues = slices.Clone(before[was].cues) // they are of the same programme
 			}
 		}
 		t.feeds[i].source = source
@@ -47,6 +47,12 @@ func (t *Transcoder) followSources() {
 func (f *feed) reads(source config.FeedSource) bool {
 	chosen := f.demuxer.Programmes().Chosen
 	return source.Address == f.source.Address && (source.Program == 0 || chosen == 0 || source.Program == chosen)
+}
+
+// showsOtherPictures reports whether the feed is encoding another stream than the plan names.
+func (f *feed) showsOtherPictures() bool {
+	pid := f.cfg.PicturesPID()
+	return f.isEncoding() && f.video != nil && pid != 0 && pid != f.video.PID
 }
 
 func (t *Transcoder) replace(old, next *feed, onAir anchor.Input) {

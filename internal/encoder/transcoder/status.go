@@ -76,7 +76,7 @@ func (f *feed) status() Status {
 		return Status{Condition: NoAnchor, Detail: "the stores have no anchor for these timestamps; see whether the other sites get the same feed", Tracks: all}
 	}
 	failing := f.tracksWhere(func(i int) bool { return f.failures[f.laneOf(i)] != "" && f.sourceOf(f.laneOf(i)) != nil })
-	unfed := f.tracksWhere(func(i int) bool { return f.sourceOf(f.laneOf(i)) == nil })
+	unfed := f.unfedTracks()
 	switch {
 	case len(unfed) > 0:
 		t := &f.cfg.Tracks[unfed[0]]

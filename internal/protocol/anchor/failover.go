@@ -25,6 +25,8 @@ func (v *Voter) proposeSwitch(next *Decision, words [Inputs]sightings, s *Scene)
 		failOver(coming)
 	case hasFailed(present, words) && before.At(s.segmentFrom(now)) == present:
 		failOver(present)
+	case isWorse(coming, words):
+		next.addSwitch(Switch{soon, coming.Other()})
 	case coming == Backup && hasRecovered(words, hold(before, now, s)):
 		next.addSwitch(Switch{soon, Primary})
 	}
@@ -44,10 +46,26 @@ func hasFailed(i Input, words [Inputs]sightings) bool {
 	return len(words[i].that(Arriving, Unplaced, Placed)) == 0 && words[i.Other()].steadyFor(silence) > 0
 }
 
+// isWorse reports whether an input is faulty at every site that has it, while some site has the other whole.
+func isWorse(i Input, words [Inputs]sightings) bool {
+	isWhole := func(word Sighting) bool { return !word.Faulty }
+	return !slices.ContainsFunc(words[i].that(Arriving, Unplaced, Placed), isWhole) && words[i.Other()].whole().steadyFor(silence) > 0
+}
+
+// whole returns those that are not faulty, each as steady for as long as it has not been.
+func (all sightings) whole() (some sightings) {
+	for _, word := range all {
+		if word.Steady -= word.Spoilt; !word.Faulty {
+			some = append(some, word)
+		}
+	}
+	return some
+}
+
 // hasRecovered reports whether the primary has worked for a time at two sites, or at as many as have the backup.
 func hasRecovered(words [Inputs]sightings, hold time.Duration) bool {
 	withBackup := len(words[Backup].that(Arriving, Unplaced, Placed))
-	return words[Primary].steadyFor(hold) >= min(max(withBackup, 1), 2)
+	return words[Primary].whole().steadyFor(hold) >= min(max(withBackup, 1), 2)
 }
 
 // steadyFor counts the sites that have been placed for so long.

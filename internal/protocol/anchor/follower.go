@@ -18,6 +18,7 @@ type Follower struct {
 type followed struct {
 	base    timeBase
 	jumped  bool
+	faulty  bool
 	anchors []Anchor
 	taken   Selection
 }
@@ -41,6 +42,9 @@ func (f *Follower) Picture(input Input, dts, pts timeline.PTS, now time.Duration
 	return begins
 }
 
+// SetFaulty says whether an input keeps failing to make whole segments, though its pictures arrive.
+func (f *Follower) SetFaulty(input Input, faulty bool) { f.inputs[input].faulty = faulty }
+
 // Select notes what the encoder takes from an input. What is over the limits is left out.
 func (f *Follower) Select(input Input, taken Selection) {
 	listed := taken.Listed[:min(len(taken.Listed), MaxListed)]
@@ -59,7 +63,7 @@ func (f *Follower) Report(now time.Duration) *Report {
 		if b.id == 0 {
 			continue
 		}
-		r[i] = Observation{TimeBase: b.id, Jumped: in.jumped, First: b.first, Now: b.due(now), Shown: b.shown, Silent: max(now-b.lastAt, 0), Selection: in.taken, Marks: b.marks}
+		r[i] = Observation{TimeBase: b.id, Jumped: in.jumped, First: b.first, Now: b.due(now), Shown: b.shown, Silent: max(now-b.lastAt, 0), Selection: in.taken, Marks: b.marks, Faulty: in.faulty}
 		if len(in.anchors) > 0 {
 			last := in.anchors[len(in.anchors)-1]
 			r[i].Series, r[i].Offset = last.Series, last.Offset

@@ -108,10 +108,8 @@ func (v *Voter) compareStamps(i Input, s *Scene) (verdict stamping, differing in
 }
 
 func (all *Marks) code(c *codec.Coder) {
-	if c.Later() && (c.Reading() || len(*all) > 0) {
-		codeList(c, all, MaxMarks, func(c *codec.Coder, m *Mark) {
-			codec.Uint(c, &m.Digest)
-			codeTimestamp(c, &m.Shown)
-		})
-	}
+	codeList(c, all, MaxMarks, func(c *codec.Coder, m *Mark) {
+		codec.Uint(c, &m.Digest)
+		codeTimestamp(c, &m.Shown)
+	})
 }

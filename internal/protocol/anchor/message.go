@@ -73,6 +73,9 @@ type Sighting struct {
 
 	Selection Selection // what the encoder takes, if that is not what is recorded
 	Marks     Marks     // the newest
+
+	Faulty bool          // as in Observation
+	Spoilt time.Duration // how much of Steady had passed when it last was
 }
 
 // Code writes or reads the message.
@@ -111,5 +114,9 @@ func (s *Sighting) code(c *codec.Coder) {
 	codeTimestamp(c, &s.First)
 	codeTimestamp(c, &s.Shown)
 	s.Selection.code(c)
-	s.Marks.code(c)
+	if c.Later() && (c.Reading() || len(s.Marks) > 0 || s.Faulty || s.Spoilt > 0) {
+		s.Marks.code(c)
+		codec.Bool(c, &s.Faulty)
+		codec.Int(c, &s.Spoilt)
+	}
 }

@@ -17,6 +17,7 @@ type ownInput struct {
 	series   uint64 // that places the time base, or 0
 	standing Standing
 	steady   stopwatch
+	faultyAt time.Duration // when it was last said to be
 
 	contradicted   bool
 	contradictedAt time.Duration
@@ -51,6 +52,9 @@ func (v *Voter) Observe(r *Report, s *Scene) {
 			}
 		}
 		in.Observation, in.reading, in.marks = o, reading{timestamp, s.Now}, in.marks.extended(o.Marks)
+		if o.Faulty {
+			in.faultyAt = s.Now
+		}
 		if o.Series != 0 && !v.clock.remembered { // every store may have lost its disk
 			v.clock = ownClock{Anchor{Offset: o.Offset}.Place(o.Now, s.Host) + v.delays[i] - s.Now, true}
 		}
@@ -228,6 +232,10 @@ func (v *Voter) sighting(i Input, s *Scene) Sighting {
 		return word
 	}
 	word.Fit, word.First, word.Shown, word.Marks = v.fit(i, s), in.First, in.Shown, in.Marks
+	word.Faulty = in.Faulty
+	if in.faultyAt != 0 {
+		word.Spoilt = max(word.Steady-(s.Now-in.faultyAt), 0)
+	}
 	if in.isOld(s) {
 		word.First = advanced(in.reading.timestamp, -maxDelay)
 	}

@@ -1,0 +1,100 @@
+package transcoder_test
+
+import (
+	"lockstep/internal/outcome"
+	"lockstep/internal/plan/config"
+	"lockstep/internal/protocol/anchor"
+	"regexp"
+	"slices"
+	"testing"
+)
+
+// aired returns a letter for each slot from the second on: its input, or a dot unless every site has both tracks from that.
+func (all *sites) aired() (letters string) {
+	whole := all.expectInStep()
+	for slot := 1; slot < len(whole)-1; slot++ {
+		pictures, _ := all.at[0].media(all.t, 0, slot)
+		if sound, _ := all.at[0].media(all.t, 1, slot); whole[slot] == outcome.Sites && sound.input == pictures.input {
+			letters += "AB"[pictures.input:][:1]
+		} else {
+			letters += "."
+		}
+	}
+	return letters
+}
+
+func (all *sites) expectAired(pattern string) {
+	all.t.Helper()
+	if got := all.aired(); !regexp.MustCompile("^" + pattern + "$").MatchString(got) {
+		all.t.Errorf("the slots are %s, want %s", got, pattern)
+	}
+}
+
+func TestTheBackupCoversAPrimaryThatKeepsLosingPictures(t *testing.T) {
+	for every, want := range map[int]string{25: "A+B{12,}A+", 65: "A+[AB]+B{8,}A+", 115: "(A+B+)+A+"} {
+		all, a, b := newSites(t, withBackup), newPlayout(anchor.Primary), newPlayout(anchor.Backup)
+		for all.play(4*perSlot+12, a, b); all.frame < 16*perSlot; all.play(every, a, b) {
+			a.loses = 2
+		}
+		all.play(22*perSlot, a, b)
+		all.expectAired(want)
+	}
+}
+
+func TestTheBackupTakesOverFromAPrimaryThatLacksATrack(t *testing.T) {
+	all, a, b := newSites(t, withBackup), newPlayout(anchor.Primary), newPlayout(anchor.Backup)
+	all.play(4*perSlot+12, a, b)
+	a.soundPIDs = nil
+	all.play(20*perSlot, a, b)
+	all.expectAired(`A+\.{1,5}B+`)
+}
+
+func TestAStreamMayMoveToANewPIDWithAnOverlap(t *testing.T) {
+	for _, restarts := range []bool{false, true} {
+		for track := range 2 {
+			all, a := newSites(t, asItIs), newPlayout(anchor.Primary)
+			pids := []*[]byte{&a.angles, &a.soundPIDs}[track]
+			all.play(3*perSlot, a)
+			*pids = append(*pids, 7)
+			if all.play(2*perSlot, a); restarts {
+				all.restart(0)
+			}
+			all.play(perSlot+12, a)
+			*pids = []byte{7}
+			all.play(5*perSlot, a)
+			all.expectAired(`A+\.{1,3}AAA+`)
+		}
+	}
+}
+
+func TestABackupThatIsRenumberedOnStandbyOutlastsRestarts(t *testing.T) {
+	all := newSites(t, func(f *config.Feed) { withBackup(f); f.Use = config.UseBackup })
+	a, b := newPlayout(anchor.Primary), newPlayout(anchor.Backup)
+	all.play(6*perSlot, a, b)
+	all.change(func(f *config.Feed) { f.Use = "" })
+	all.play(8*perSlot, a, b)
+	b.programme = 2
+	for site := range all.at {
+		all.play(perSlot, a, b)
+		all.restart(site)
+	}
+	all.play(3*perSlot, a, b)
+	all.play(5*perSlot, b)
+	all.expectAired(".*BBB")
+}
+
+func TestANewPIDForThePicturesTakesOverWithNoGap(t *testing.T) {
+	all, a := newSites(t, asItIs), newPlayout(anchor.Primary)
+	a.angles = []byte{0, 7}
+	for _, pid := range []uint16{0x207, 0x200} {
+		all.play(4*perSlot+7, a)
+		next := *all.cfg
+		next.Tracks, all.cfg = slices.Clone(next.Tracks), &next
+		next.Tracks[0].PID = pid
+		all.change(asItIs)
+	}
+	all.play(4*perSlot, a)
+	a.angles = []byte{0}
+	all.play(3*perSlot, a)
+	all.expectAired("A+")
+}
