@@ -23,7 +23,7 @@ const (
 	firstProgressReport = store.FirstProgressReport
 )
 
-// Progress source states the source's time and the slots that are still pending, for a channel whose encoders
+// ProgressSource states the source's time and the slots that are still pending, for a channel whose encoders
 // say neither. It has only their uploads to go by:
 //
 //   - The time is that of the leading track. A jump is believed once later uploads bear it out.
@@ -31,8 +31,9 @@ const (
 //     So tracks may trail each other, and an encoder that works off a backlog in order loses nothing.
 //   - While a track's encoder is sending older slots, it owes all recent ones, since any may be next.
 //   - Just after a short copy it owes those that follow and are late already, since a backlog may go on with whole ones.
+//   - No track falls overdue while the store keeps it waiting, or while the encoder is stalled (stalls.go).
 //
-// The zero Progress source is ready.
+// The zero ProgressSource is ready.
 type ProgressSource struct {
 	mu                  sync.Mutex
 	clock               timeline.Clock
@@ -44,6 +45,12 @@ type ProgressSource struct {
 	quietTo             time.Duration // while the encoder states these things itself; 0 once the Progress source has taken over
 	ignoredAt           time.Duration // of the last frame in that time
 	tracks              []debtor
+
+	holds       [][]time.Duration // by track: since when each request has waited for the store, oldest first
+	connections int
+	attended    bool          // one of those has been open ever since the last frame
+	saidStalled bool          // in the last progress report
+	resumedAt   time.Duration // when the last stall ended; 0 before one has
 }
 
 // debtor is what is known of one track's encoder.
@@ -52,10 +59,12 @@ type debtor struct {
 	mediaTime time.Duration   // of its newest frame
 	dueBy     time.Duration   // when head is overdue
 	resendsBy time.Duration   // when it has stopped sending older slots
+	retriesBy time.Duration   // when it is not following a long wait for the store with what it kept meanwhile
 	backlogBy time.Duration   // when it is not following a short copy with more of a backlog
 	lag       time.Duration   // monotonic time less media time, at its newest frame
 	usualLag  time.Duration   // the same, at the end of its newest complete copy; 0 before one
 	saving    []timeline.Slot // in order
+	resuming  bool            // it has sent nothing since the encoder's stall
 	text      textPace
 }
 
@@ -72,6 +81,7 @@ func (f *ProgressSource) Yield(ch *config.Channel, now timeline.Instant) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	f.quietTo, f.heardAt, f.unseen = now.Mono+max(maxPending*ch.SegmentDuration(), store.StalledProgressSource), 0, false
+	f.attended, f.saidStalled = false, false
 }
 
 // reached notes that an upload has got to the frame at mediaTime. needed is whether the store lacks its slot.
@@ -87,6 +97,10 @@ func (f *ProgressSource) reached(ref store.Ref, mediaTime time.Duration, needed 
 		return
 	}
 	f.quietTo = 0
+	if f.isStalled(ch, now.Mono) {
+		f.resume(ch, now.Mono)
+	}
+	f.attended = f.connections > 0
 	// A track that is not yet heard may trail this one. If the store has just started, it may have kept older slots too.
 	wait := ch.SegmentDuration() + patience(ch)
 	for len(f.tracks) < len(ch.Tracks) {
@@ -103,9 +117,9 @@ func (f *ProgressSource) reached(ref store.Ref, mediaTime time.Duration, needed 
 		f.newest, f.newestAt, f.unseen = mediaTime, now, true
 	}
 	switch d := &f.tracks[ref.Track]; {
-	case mediaTime > d.mediaTime || now.Mono > d.dueBy:
-		if d.mediaTime == 0 {
-			d.resendsBy = min(d.resendsBy, now.Mono+firstResend)
+	case mediaTime > d.mediaTime || now.Mono > d.dueBy || d.resuming:
+		if d.mediaTime == 0 || d.resuming {
+			d.resendsBy, d.resuming = min(d.resendsBy, now.Mono+firstResend), false
 		}
 		d.head, d.mediaTime, d.lag = ref.Slot, mediaTime, now.Mono-mediaTime
 		if g := &ch.Tracks[ref.Track].Grid; mediaTime >= g.FrameTime(g.FirstFrame(ref.Slot+1)-1) {
@@ -192,7 +206,7 @@ func (f *ProgressSource) Tick(host Host, ch *config.Channel, maxSkew time.Durati
 		}
 	}
 	f.startedAt, f.tickedAt, f.clock.MaxSkew = cmp.Or(f.startedAt, now), now, maxSkew
-	heard := f.heardAt != 0 && now-f.heardAt < maxPending*ch.SegmentDuration()
+	heard := f.heardAt != 0 && now-f.heardAt < maxPending*ch.SegmentDuration() || f.attended || f.saidStalled
 	f.mu.Unlock()
 	if heard {
 		_ = host.Incarnation().Do(func(s Store, now timeline.Instant) error { f.state(s, ch, now); return nil })
@@ -206,20 +220,32 @@ func (f *ProgressSource) state(s Store, ch *config.Channel, now timeline.Instant
 		return
 	}
 	f.follow(ch)
-	st := store.ProgressReport{Pending: make([][]store.Slots, len(ch.Tracks))}
+	st := store.ProgressReport{Pending: make([][]store.Slots, len(ch.Tracks)), Stalled: f.isStalled(ch, now.Mono)}
+	f.saidStalled = st.Stalled
 	if f.clock.Anchored() {
 		st.Now = f.clock.Now(now)
 	}
 	current := ch.Segment.Into(f.clock.Now(now))
+	asOf := now.Mono
+	if st.Stalled {
+		asOf = f.heardAt
+	}
+	kept := ch.Slots(maxPending)
+	if st.Stalled || f.resumedAt != 0 && now.Mono-f.resumedAt < store.StalledProgressSource {
+		kept = max(kept, ch.Segment.Into(store.StalledProgressSource)+ch.Slots(2))
+	}
 	pending := make([]store.Slots, 0, len(ch.Tracks)) // of all tracks, in turn
 	for i, d := range f.tracks[:min(len(f.tracks), len(ch.Tracks))] {
-		recent := store.Slots{From: current - ch.Slots(maxPending), To: current + ch.Slots(2)}
+		recent := store.Slots{From: current - kept, To: current + ch.Slots(2)}
 		if !f.clock.Anchored() && d.mediaTime != 0 {
-			recent.From = min(current, d.head) - ch.Slots(maxPending)
+			recent.From = min(current, d.head) - kept
+		}
+		if i < len(f.holds) && len(f.holds[i]) > 0 {
+			d.excuse(ch, f.holds[i][0], now.Mono) // d is a copy
 		}
 		switch {
-		case now.Mono < d.resendsBy:
-		case now.Mono < d.dueBy:
+		case asOf < max(d.resendsBy, d.retriesBy):
+		case asOf < d.dueBy:
 			recent.From = min(max(recent.From, d.head), recent.To)
 		case now.Mono < d.backlogBy:
 			recent.From, recent.To = max(recent.From, d.head), current-ch.Slots(outcome.PauseSlots)

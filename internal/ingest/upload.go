@@ -46,6 +46,8 @@ type Upload struct {
 	run         *run
 	placer      *placer
 	handed      bool // the body is a handover
+	holding     bool // see hold
+	heldSince   time.Duration
 	hadMedia    bool
 	lastSlot    timeline.Slot // of that media
 	incarnation Incarnation   // the last one that was told something; nil if none was
@@ -104,10 +106,27 @@ func (u *Upload) mayResume() bool { return u.Channel.External && u.Channel.Feed 
 
 // Write takes the next bytes of the body, cut anywhere. After an error only Abort may be called.
 func (u *Upload) Write(p []byte) error {
+	u.hold()
+	defer u.release()
 	if u.run == nil {
 		u.askForRun()
 	}
 	return u.save(u.take(p))
+}
+
+// hold notes that the encoder waits for the store from now until release.
+func (u *Upload) hold() {
+	if !u.Passed && !u.holding {
+		u.holding, u.heldSince = true, u.Host.Now().Mono
+		u.ProgressSource.hold(u.Index, u.heldSince)
+	}
+}
+
+func (u *Upload) release() {
+	if u.holding {
+		u.holding = false
+		u.ProgressSource.release(u.Channel, u.Index, u.heldSince, u.Host.Now().Mono)
+	}
 }
 
 // save writes what the request's last bytes have finished, and then returns the error that came of them.
@@ -149,8 +168,9 @@ func (u *Upload) take(p []byte) error {
 	return err
 }
 
-// Close says that the body ended as the encoder meant it to.
+// Close says that the body ended as the encoder meant it to. The encoder then counts as waiting for its answer until Abort.
 func (u *Upload) Close() error {
+	u.hold()
 	if err := u.end(); err != nil {
 		return err
 	}
@@ -181,6 +201,7 @@ func (u *Upload) end() error {
 
 // Abort lets go of what the request holds. It closes no slot: another request may bring the rest.
 func (u *Upload) Abort() {
+	u.release()
 	u.Track.mu.Lock()
 	defer u.Track.mu.Unlock()
 	if u.closedAt == 0 {

@@ -82,6 +82,8 @@ type world struct {
 	recovered     bool         // an operator has run recover after a loss during a move
 	amnesia       bool         // a vote that nobody heard of may have been lost unnoticed
 
+	keepsConnections bool // stores know which encoders are connected, though those make no progress reports
+
 	inputQuality func(outcome.Site, timeline.Slot) quality // a test's, in place of the seed's
 
 	digest uint64

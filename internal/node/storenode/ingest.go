@@ -99,6 +99,7 @@ func (n *node) judgeUpload(to address, path, from, note string, err error) (stat
 func (n *node) admit(to address) (*intake, error) {
 	trouble := n.voter.trouble()
 	if errors.Is(trouble, errSlowVotes) { // after a write that has failed, the upload is read so that it can be lent
+		to.progressSource.TurnedAway(to.Channel, to.track, timeline.Mono())
 		return nil, trouble
 	}
 	intake := to.intakes[to.track]
@@ -116,6 +117,7 @@ func (n *node) ingest(r *http.Request, to address, passed bool, read func(*reade
 	if err != nil {
 		return "", err
 	}
+	watchConnection(r, to)
 	intake, err := n.admit(to)
 	if err != nil {
 		return "", err

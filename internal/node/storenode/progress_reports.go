@@ -83,7 +83,7 @@ func (n *node) watchLine(r *http.Request, encoder string) {
 	all := &n.lines
 	all.mu.Lock()
 	defer all.mu.Unlock()
-	isNew := mtls.WhenClosed(r, func(byPeer bool) {
+	isNew := mtls.WhenClosed(r, all, func(byPeer bool) {
 		all.mu.Lock()
 		defer all.mu.Unlock()
 		if all.open[encoder]--; all.open[encoder] == 0 {
@@ -96,6 +96,18 @@ func (n *node) watchLine(r *http.Request, encoder string) {
 	})
 	if isNew {
 		all.open[encoder]++
+	}
+}
+
+// watchConnection is watchLine for an outside encoder, whose uploads are all that it says.
+// Another store's connection does not count, since it outlives the encoder whose uploads it forwards.
+func watchConnection(r *http.Request, to address) {
+	if to.IsCutByCluster() || pki.Peer(r).Role == pki.Store {
+		return
+	}
+	source, ch := to.progressSource, to.Channel
+	if mtls.WhenClosed(r, source, func(byPeer bool) { source.Disconnected(ch, byPeer, timeline.Mono()) }) {
+		source.Connected()
 	}
 }
 

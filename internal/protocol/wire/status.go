@@ -36,12 +36,14 @@ const (
 	EncoderUnknown EncoderState = iota
 	// EncoderOnTime speaks on time, and the store takes its copies. If a slot does not come, that is for want of input.
 	EncoderOnTime
-	// EncoderSilent is dead, hung, starved or cut off.
+	// EncoderSilent has hung up, or was never heard. Earlier releases say so of a stalled one too.
 	EncoderSilent
 	// EncoderBehind makes no progress reports, and its uploads are late or have stopped.
 	EncoderBehind
 	// EncoderRefused has lately had a copy refused by the store, or is still sending such copies again.
 	EncoderRefused
+	// EncoderStalled is silent with its connection open, or is just back from that and has yet to send what it kept.
+	EncoderStalled
 )
 
 // TrackStatus says what is pending of a track that other tracks' slots may wait for: one of subtitles, or one whose

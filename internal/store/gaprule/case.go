@@ -5,7 +5,7 @@
 // is waited for as any other. The rule has three parts:
 //
 //  1. If all three sites lack a slot, it is a gap at the deadline.
-//  2. If a healthy pair lacks a live slot, the third site has one last deadline, whatever delays it.
+//  2. If a healthy pair lacks a live slot, and some encoder is on time, the third site has one last deadline.
 //  3. Otherwise media wins, for as long as a site is waited for.
 //
 // It has three exceptions. Subtitles do not hold up their pictures. A drop-out that a site witnessed does not hold

@@ -32,6 +32,18 @@ func (c *Case) OnTimeSites() (lacking, pending outcome.SiteSet) {
 	return lacking, pending
 }
 
+// HasOnlyEncoder reports whether a peer in reach still waits for an encoder that has stalled, while the other two sites have
+// none on time either. Giving its slots up would then put nothing but gaps on air.
+func (c *Case) HasOnlyEncoder(site outcome.Site) bool {
+	peer := &c.Sites[site]
+	waits := peer.Live && peer.Stage == paxos.Waiting && !peer.Offered
+	return waits && peer.Encoder == wire.EncoderStalled && c.Sites[c.Me].isLate() && c.partner(site).isLate()
+}
+
+func (s *Site) isLate() bool {
+	return s.Encoder == wire.EncoderSilent || s.Encoder == wire.EncoderBehind || s.Encoder == wire.EncoderStalled
+}
+
 // MayBring reports whether a peer's encoder may yet upload the slot, and with it a cue. Its word outlasts its silence:
 // it may only be restarting.
 func (c *Case) MayBring() bool {

@@ -172,6 +172,8 @@ func (j *judge) awaitForLive(site outcome.Site) Reason {
 		return Overloaded // the stores would only be blaming each other for a queue that is everywhere
 	case j.LiveIsLate && !j.underPressure():
 		return LiveIsLate
+	case j.HasOnlyEncoder(site):
+		return NoEncoderOnTime
 	case peer.Spared && !peer.Offered && !peer.Lent && j.mayYetLend(peer) && !j.hasRoomyPair():
 		return NoRoom // the pause is not over for this slot
 	case peer.Live && peer.Offered && j.over(peer.MetFor, j.Rejoin):

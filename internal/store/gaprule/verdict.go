@@ -41,6 +41,7 @@ const (
 	JustMet
 	Overloaded
 	LiveIsLate
+	NoEncoderOnTime
 	NoRoom
 	MediaWins
 )
@@ -68,6 +69,7 @@ var reasonTexts = [reasons]string{
 	JustMet:            "two sites have only just met, and encoders may be sending what they kept",
 	Overloaded:         "no two stores keep up, so a gap would gain no time",
 	LiveIsLate:         "live is waiting for other slots to be saved, so a gap would gain no time",
+	NoEncoderOnTime:    "no encoder is on time, and the third site's may yet bring it",
 	NoRoom:             "no two stores have room, so a gap would gain no time",
 	MediaWins:          "live does not need the slot, and the third site may have it",
 	HasNoCopy:          "no site had a copy",

@@ -79,7 +79,11 @@ func (c *Contest) dispensable(sc *Scene, site outcome.Site) bool {
 func (c *Contest) pairCanGoOn(sc *Scene) bool {
 	others := c.Others()
 	healthy := !sc.Unpaired && !sc.Overloaded && !sc.LiveIsLate && sc.Room.Wait <= 0
-	return sc.Overdue && !sc.Aged && healthy && c.empty(others[0]) != c.empty(others[1])
+	if !sc.Overdue || sc.Aged || !healthy || c.empty(others[0]) == c.empty(others[1]) {
+		return false
+	}
+	gc := c.gapCase(sc)
+	return !gc.HasOnlyEncoder(others[0]) && !gc.HasOnlyEncoder(others[1])
 }
 
 // missedLastCall reports whether a site that kept such a pair waiting for over a Patience has failed to deliver in the time

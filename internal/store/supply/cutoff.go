@@ -31,10 +31,9 @@ func (ch *Channel) unheardEncoder() string {
 // ResentFrom returns the first slot that an encoder which is gone but has not hung up may still have, if there is such an encoder.
 func (ch *Channel) ResentFrom() (from timeline.Slot, cutOff bool) {
 	encoder := ch.unheardEncoder()
-	if ch.progressSource.From != "" && ch.progressSourceGone(true) {
+	if ch.progressSource.isConnected() && ch.progressSourceGone(true) {
 		encoder = ch.progressSource.From
-	}
-	if encoder == "" {
+	} else if encoder == "" {
 		return 0, false
 	}
 	keep := policy.StalledProgressSource

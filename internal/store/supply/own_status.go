@@ -1,6 +1,7 @@
 package supply
 
 import (
+	"slices"
 	"time"
 
 	"lockstep/internal/protocol/wire"
@@ -53,6 +54,8 @@ func (ch *Channel) encoderState() wire.EncoderState {
 	switch {
 	case ch.Refusing(), ch.isResending():
 		return wire.EncoderRefused
+	case ch.isStalled():
+		return wire.EncoderStalled
 	case ch.progressSourceSilent(false):
 		return wire.EncoderSilent
 	case !ch.progressSource.heard:
@@ -61,6 +64,21 @@ func (ch *Channel) encoderState() wire.EncoderState {
 		return wire.EncoderBehind
 	}
 	return wire.EncoderOnTime
+}
+
+// isStalled reports whether the encoder is silent and may still have its slots, or is back from that and has yet to catch up.
+func (ch *Channel) isStalled() bool {
+	f := &ch.progressSource
+	if ch.progressSourceSilent(false) {
+		return f.isConnected() || ch.unheardEncoder() != ""
+	}
+	return ch.statuses.own.Encoder == wire.EncoderStalled && (ch.Clock.RanSince(f.backAt) < policy.Comeback || ch.owesOverdue())
+}
+
+// owesOverdue leaves out the slots before the live window, for which media wins anyway.
+func (ch *Channel) owesOverdue() bool {
+	overdue := ch.SlotAt(ch.Now() - ch.Deadline())
+	return slices.ContainsFunc(ch.tracks, func(t *Track) bool { return ch.progressSource.owes(t.Index, ch.WindowFrom(), overdue) })
 }
 
 // restate brings a track's part of the status up to date.

@@ -30,6 +30,9 @@ type ProgressReport struct {
 	OnlyHereFrom timeline.Slot
 	// From names the encoder, if it keeps a connection whose end the host reports with Dismiss.
 	From string
+	// Stalled is the adapter's word that the encoder has fallen silent without hanging up. Of several such reports only the
+	// first counts, so the encoder is waited for as one that makes its own.
+	Stalled bool
 	// Feeds is what the encoder observes of the channel's feeds, if it has any.
 	Feeds *anchor.Report
 }
@@ -65,8 +68,11 @@ type progressSource struct {
 
 // Hear takes a progress report, but for its signals.
 func (ch *Channel) Hear(st ProgressReport) {
+	if st.Stalled && ch.progressSource.Stalled {
+		return
+	}
 	ch.shared.noteLine(st.From, ch.Clock.Running()+policy.Patience(ch.Segment, false))
-	if st.From != "" {
+	if st.From != "" || ch.progressSource.Stalled {
 		ch.noteSignOfLife()
 	}
 	if !ch.progressSource.heard {
@@ -96,7 +102,7 @@ func (ch *Channel) Hear(st ProgressReport) {
 // noteSignOfLife notes the end of a stall, if the encoder has been silent for so long that slots are overdue.
 func (ch *Channel) noteSignOfLife() {
 	f := &ch.progressSource
-	if f.heard && f.backAt <= f.heardAt && ch.Clock.RanSince(f.heardAt) >= ch.Deadline() {
+	if f.heard && f.backAt <= f.heardAt && (f.Stalled || ch.Clock.RanSince(f.heardAt) >= ch.Deadline()) {
 		f.backAt = ch.Clock.Running()
 	}
 }
@@ -113,6 +119,9 @@ func (ch *Channel) Report() *ProgressReport { return &ch.progressSource.Progress
 
 // EncoderReports reports whether the encoder itself makes the progress reports, and not the ingest adapter for it.
 func (ch *Channel) EncoderReports() bool { return ch.progressSource.From != "" }
+
+// isConnected reports whether the store would hear of it if the encoder hung up, and has not.
+func (f *progressSource) isConnected() bool { return f.From != "" || f.Stalled }
 
 // owes reports whether the last progress report has any of a track's slots [from, to).
 func (f *progressSource) owes(track uint8, from, to timeline.Slot) bool {
@@ -136,7 +145,7 @@ func (ch *Channel) spokeOf(sp *slots.Span) bool {
 }
 
 func (ch *Channel) progressSourceSilent(old bool) bool {
-	return ch.Clock.RanSince(ch.progressSource.heardAt) >= policy.Patience(ch.Segment, old)
+	return ch.progressSource.Stalled || ch.Clock.RanSince(ch.progressSource.heardAt) >= policy.Patience(ch.Segment, old)
 }
 
 // progressSourceGone reports whether nothing more can be expected of the progress source. One that is silent with its
@@ -146,7 +155,7 @@ func (ch *Channel) progressSourceGone(old bool) bool {
 	if !ch.progressSource.heard && ch.Clock.Running() < policy.Comeback {
 		return false
 	}
-	if ch.progressSource.From != "" {
+	if ch.progressSource.isConnected() {
 		return ch.Clock.RanSince(ch.progressSource.heardAt) >= policy.StalledProgressSource
 	}
 	return ch.progressSourceSilent(old)

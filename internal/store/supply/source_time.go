@@ -34,7 +34,7 @@ func (ch *Channel) HasInput() bool {
 
 // NoteInput has the site go by its own encoder's time again.
 func (ch *Channel) NoteInput() {
-	if ch.EncoderReports() {
+	if ch.progressSource.isConnected() {
 		ch.noteSignOfLife()
 	}
 	ch.progressSource.begunAt, ch.peerClockOffsets.followed = ch.Clock.Running(), false

@@ -19,7 +19,7 @@ type connection struct {
 	accepted *watched
 	lean     atomic.Bool                  // AnswerAndStay has taken it from net/http
 	trusted  atomic.Pointer[func() error] // nil before its first request
-	closed   atomic.Pointer[func(byPeer bool)]
+	closed   sync.Map                     // func(byPeer bool) by WhenClosed's key
 }
 
 type connectionKey struct{}
@@ -35,9 +35,10 @@ func Accepted(r *http.Request) net.Conn { return connectionOf(r).accepted.Conn }
 func TrustWhile(r *http.Request, check func() error) { connectionOf(r).trusted.Store(&check) }
 
 // WhenClosed has do called once a request's connection has ended, and says whether the peer ended it.
-// Only the first call for a connection counts, and it reports whether this was that one.
-func WhenClosed(r *http.Request, do func(byPeer bool)) bool {
-	return connectionOf(r).closed.CompareAndSwap(nil, &do)
+// Only a connection's first call with each key counts, and it reports whether this was that one.
+func WhenClosed(r *http.Request, key any, do func(byPeer bool)) bool {
+	_, known := connectionOf(r).closed.LoadOrStore(key, do)
+	return !known
 }
 
 // connections is those that a Server has open.
@@ -67,8 +68,8 @@ func (all *connections) changed(c net.Conn, state http.ConnState) {
 
 func (all *connections) end(c net.Conn) {
 	ended, _ := all.open.LoadAndDelete(c)
-	if do := ended.(*connection).closed.Load(); do != nil {
-		(*do)(ended.(*connection).accepted.endedByPeer())
+	for _, do := range ended.(*connection).closed.Range {
+		do.(func(bool))(ended.(*connection).accepted.endedByPeer())
 	}
 	err := c.(*tls.Conn).Handshake() // it is over, so this only repeats how it went
 	hungUp := errors.Is(err, io.EOF) || errors.Is(err, net.ErrClosed) || errors.Is(err, syscall.ECONNRESET)

@@ -61,7 +61,7 @@ func TestOnlyAPeerThatHangsUpHasEndedItsConnection(t *testing.T) {
 				must(t, err)
 				listener, ended := pipes{conns: make(chan net.Conn), ctx: t.Context()}, make(chan bool, 1)
 				server := Server{Credentials: own, Log: slog.New(slog.DiscardHandler), Handler: http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
-					WhenClosed(r, func(byPeer bool) { ended <- byPeer })
+					WhenClosed(r, t, func(byPeer bool) { ended <- byPeer })
 					_, _ = io.Copy(io.Discard, r.Body)
 				})}
 				go func() { must(t, server.Serve(t.Context(), listener)) }()

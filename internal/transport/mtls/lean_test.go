@@ -63,7 +63,7 @@ func withLean(t *testing.T, dir, pipelined string, test func(leanRig)) {
 		rig := leanRig{T: t, closed: make(chan struct{}), stop: stop}
 		listener := pipes{conns: make(chan net.Conn), ctx: ctx}
 		server := Server{Credentials: own, Log: slog.New(slog.DiscardHandler), Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-			WhenClosed(r, func(bool) { close(rig.closed) })
+			WhenClosed(r, t, func(bool) { close(rig.closed) })
 			leanHandler(w, r)
 		})}
 		go func() { _ = server.Serve(ctx, listener) }()

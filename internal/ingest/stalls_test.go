@@ -1,0 +1,83 @@
+package ingest
+
+import (
+	"testing"
+	"time"
+
+	"lockstep/internal/media/timeline"
+	"lockstep/internal/store"
+)
+
+// onTime sends both tracks of the slots below 20, each as it ends.
+func (r *rig) onTime() {
+	for n := timeline.Slot(16); n < 20; n++ {
+		r.pass(2 * time.Second)
+		r.putSlot(audio, n)
+		r.putSlot(video, n)
+	}
+}
+
+func TestATrackIsNotOverdueWhileItWaitsForItsAnswer(t *testing.T) {
+	r := newRig(t, true)
+	r.onTime()
+	r.pass(2 * time.Second)
+	g, u := r.ch.Tracks[video].Grid, r.begin(video)
+	if u.Write(fragment(pictures(g.FirstFrame(20), g.FirstFrame(21)))) != nil || u.Close() != nil {
+		t.Fatal("the upload is refused")
+	}
+	if r.pass(9 * time.Second); !r.owes(video, 21) || r.owes(audio, 21) {
+		t.Errorf("while it waits, %v is pending", r.stated.Pending)
+	}
+	u.Abort()
+	if r.pass(time.Second); !r.owes(video, 21) {
+		t.Errorf("just after its answer, %v is pending", r.stated.Pending)
+	}
+	if r.pass(3 * time.Second); r.owes(video, 21) {
+		t.Errorf("a track that sends no more owes %v", r.stated.Pending)
+	}
+}
+
+func TestATrackThatIsTurnedAwayIsNotOverdue(t *testing.T) {
+	r := newRig(t, true)
+	r.onTime()
+	for range 10 {
+		r.progressSource.TurnedAway(r.ch, video, r.Now().Mono)
+		if r.pass(time.Second); !r.owes(video, 20) {
+			t.Fatal(r.stated.Pending)
+		}
+	}
+}
+
+func TestAStalledEncoderIsWaitedForUntilItHangsUp(t *testing.T) {
+	for name, c := range map[string]struct {
+		closedAfter time.Duration
+		byEncoder   bool
+		isAwaited   bool
+	}{
+		"it is killed":                        {80 * time.Second, true, false},
+		"the store gives its connection up":   {80 * time.Second, false, true},
+		"it uses a connection for one upload": {0, false, false},
+	} {
+		r := newRig(t, true)
+		r.progressSource.Connected()
+		r.onTime()
+		if r.pass(c.closedAfter + store.StateEvery); !r.owes(video, 20) {
+			t.Errorf("%s: before that, %v is pending", name, r.stated.Pending)
+		}
+		r.progressSource.Disconnected(r.ch, c.byEncoder, r.Now().Mono)
+		if r.pass(6 * time.Second); r.stated.Stalled != c.isAwaited || r.owes(video, 20) != c.isAwaited {
+			t.Errorf("%s: the adapter states %+v", name, r.stated)
+		}
+	}
+}
+
+func TestEveryTrackHasTimeToResumeAfterAStall(t *testing.T) {
+	r := newRig(t, true)
+	r.progressSource.Connected()
+	r.onTime()
+	r.pass(100 * time.Second)
+	r.putSlot(audio, 20)
+	if r.pass(2 * time.Second); r.stated.Stalled || !r.owes(audio, 21) || !r.owes(video, 20) {
+		t.Errorf("the adapter states %+v", r.stated)
+	}
+}

@@ -1,0 +1,82 @@
+package sim
+
+import (
+	"flag"
+	"fmt"
+	"io"
+	"testing"
+	"time"
+
+	"lockstep/internal/plan/config"
+)
+
+var delaySeeds = flag.Uint64("delay-seeds", 72, "how many seeds TestDelayAloneMakesNoGap runs")
+
+// delays hold up every site's copies at once, and lose none.
+var delays = []struct {
+	name  string
+	begin func(*world) (end func())
+}{
+	{"encoders are paused", func(w *world) func() {
+		return each(w.sites[:], func(s *site) func() { return w.endingUnevenly(s.encoder.pause()) })
+	}},
+	{"encoders are cut off", func(w *world) func() {
+		return each(w.sites[:], func(s *site) func() { return w.endingUnevenly(cut(&w.net[s.index][s.index])) })
+	}},
+	{"stores are paused", func(w *world) func() { return each(w.stores, (*storeNode).pause) }},
+	{"syncs are slow", func(w *world) func() {
+		slower := w.dice.between(time.Second, 9*time.Second)
+		return each(w.stores, func(s *storeNode) func() {
+			return together(add(&s.disk.slowVotes, slower), add(&s.disk.slowMedia, slower))
+		})
+	}},
+}
+
+func (w *world) endingUnevenly(end func()) func() {
+	return func() { w.after(w.dice.between(0, time.Second), end) }
+}
+
+// One, two or three sites are fed, by encoders that keep what they could not send. Some make no progress reports,
+// so that their stores know only that their connections are open.
+func TestDelayAloneMakesNoGap(t *testing.T) {
+	for seed := *first; seed < *first+*delaySeeds; seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			r := play(seed, traceIf(t, seed == *replay), func(w *world) {
+				habits := config.Habits{NoProgressReports: w.dice.chance(0.7), Whole: w.dice.chance(0.5)}
+				fed, parts := 1+w.dice.IntN(3), pick[int64](w.dice, 0, 0, 2)
+				delay, length := delays[w.dice.IntN(len(delays))], w.dice.skewed(3*time.Second, 100*time.Second)
+				if delay.name == "syncs are slow" {
+					fed = max(fed, 2) // a store whose write hangs falls silent, and idle peers cannot tell the only fed site from a dead one
+				}
+				defer t.Logf("%s for %v; %d sites are fed; %d parts; %+v", delay.name, length, fed, parts, habits)
+				w.keepsConnections = true
+				buildChannels(w, 1, parts, 1, func(_ *world, c *config.Cluster) {
+					for i := range c.Sites {
+						c.Sites[i].Encoders[0].Habits = habits
+					}
+				})
+				each(w.sites[fed:], func(s *site) func() { return s.encoder.kill() })
+				w.during(w.dice.between(15*time.Second, 17*time.Second), nothing)
+				ch := w.channels[0]
+				from := w.liveSlot(ch) - ch.Slots(2)
+				w.during(length, delay.begin(w))
+				to := w.liveSlot(ch) + ch.Slots(8)
+				w.during(40*time.Second, nothing)
+				if count := ch.unpublished(from, to); count > 0 && !w.hadClockFault { // a few seeds also slew every clock
+					t.Errorf("%d of %d slots were not published", count, int(to-from)*len(ch.Tracks))
+				}
+			})
+			if r.Violation != nil {
+				t.Error(r.Violation)
+			}
+		})
+	}
+}
+
+func traceIf(t *testing.T, wanted bool) io.Writer {
+	if !wanted {
+		return nil
+	}
+	return t.Output()
+}
