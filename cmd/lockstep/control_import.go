@@ -12,7 +12,8 @@ import (
 
 type controlImportCmd struct {
 	clusterFlags
-	Yes bool `help:"Begin the control log with it. Without this it only says what it has found."`
+	Yes     bool     `help:"Begin the control log with it. Without this it only says what it has found."`
+	Without []string `placeholder:"REGION" help:"Regions that are gone for good. Takedowns and notices that only their archives know are lost."`
 }
 
 func (c *controlImportCmd) Run(ctx context.Context) error {
@@ -23,7 +24,7 @@ func (c *controlImportCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	in, err := importer.Survey{Known: known, File: c.path(), Client: creds.Client}.Run(ctx, time.Now())
+	in, err := importer.Survey{Known: known, File: c.path(), Client: creds.Client, Without: c.Without}.Run(ctx, time.Now())
 	if err != nil {
 		return err
 	}

@@ -95,6 +95,10 @@ func (c *recoverCmd) recoverStores(ctx context.Context, cluster *config.Cluster,
 	for _, region := range survey.Replaced {
 		fmt.Printf("archives: %s may have recorded more than its archive holds now; is that unmounted, an older one, or a backup?\n", region)
 	}
+	if len(survey.Unwitnessed) > 0 {
+		fmt.Printf("archives: no packager remembers how far %s had recorded; make sure that the newest archives are mounted, since what they lack becomes gaps\n",
+			strings.Join(survey.Unwitnessed, " or "))
+	}
 	if len(survey.Silent) > 0 {
 		fmt.Printf(silentAdvice, strings.Join(survey.Silent, ", "), cluster.Window+2+outcome.PauseSlots, cluster.MaxSourceSkew,
 			strings.Join(slices.Concat(c.Without, survey.Silent), ","))

@@ -124,6 +124,7 @@ func (c *recoverCmd) printRebuilt(done controlnode.Recovered) {
 		fmt.Printf("control log: any change after revision %d is lost, even if it was confirmed; check the latest holds and cancellations in `lockstep export --archived`\n",
 			max(done.Base.Revision, done.Newest.Revision))
 	}
+	fmt.Println("control log: if a match that was recorded is lost, book it again as an admin, with the keys that it had and an `end` that has passed")
 	if len(done.Behind) > 0 {
 		fmt.Printf("control log: earlier changes may be lost too in these groups, of which no node has a whole share that new: %s\n", strings.Join(done.Behind, ", "))
 	}

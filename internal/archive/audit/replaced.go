@@ -130,13 +130,28 @@ func (r Replaced) Beyond(ch *config.Channel, all Recording) []string {
 	})
 }
 
+// Unwitnessed returns the regions of which only their own archive says how far they had recorded a channel. An old backup of
+// such an archive cannot be told from the newest.
+func (r Replaced) Unwitnessed(ch *config.Channel, all Recording, now time.Time) []string {
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(r.regions)), func(region string) bool {
+		p := r.regions[region]
+		_, seen := p.reach.Below[ownership.ReachKey(ch)]
+		seen = seen && time.Unix(p.reach.Since, 0).Before(ch.Start(all.Below))
+		return all.Below >= min(ch.End, all.End, ch.SlotAt(now)) || seen || r.remembers(p, ch, all)
+	})
+}
+
+// remembers reports whether a region's packagers have been there since before the end of the recordings. Their notes may be behind,
+// so they never speak for an archive that is younger than that.
+func (r Replaced) remembers(p *past, ch *config.Channel, all Recording) bool {
+	return p.claimed && time.Unix(max(p.reach.Since, p.staked.Unix()), 0).Add(r.skew).Before(ch.Start(all.Below))
+}
+
 // mayReach returns the slot below which a region may have recorded a channel.
 func (r Replaced) mayReach(p *past, ch *config.Channel, all Recording) timeline.Slot {
 	reach := max(ch.First, p.reach.Below[ownership.ReachKey(ch)])
 	// What any archive can add was recorded after all.Below began. If the packagers remember that far, no bound by time is needed.
-	// Their notes may be behind, though, so they never speak for an archive that is younger than that.
-	remembered := p.claimed && time.Unix(max(p.reach.Since, p.staked.Unix()), 0).Add(r.skew).Before(ch.Start(all.Below))
-	if !remembered && p.until.After(ch.Start(ch.First)) {
+	if !r.remembers(p, ch, all) && p.until.After(ch.Start(ch.First)) {
 		reach = max(reach, ch.SlotAt(p.until))
 	}
 	// If every archive is unmounted, none remembers another. They are then all empty, and younger than the channel's first span.

@@ -9,6 +9,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"crypto/rand"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -48,12 +49,14 @@ type Server struct {
 	log    raftlog.Log
 	now    func() time.Time
 	limits *limits
+	turns  turns
+	sweeps sweeps
 	mux    *http.ServeMux
 }
 
 // New returns the API of a member whose log feeds s. Changes are judged at the time that now gives.
 func New(s *state.State, log raftlog.Log, now func() time.Time) *Server {
-	server := &Server{Loads: load.NewTracker(s), state: s, log: log, now: now, limits: newLimits(), mux: http.NewServeMux()}
+	server := &Server{Loads: load.NewTracker(s), state: s, log: log, now: now, limits: newLimits(), turns: newTurns(rand.Text()), mux: http.NewServeMux()}
 	server.History = func(read func(*chain.History)) { read(&chain.History{Now: chain.Position{Revision: s.Revision()}}) }
 	allowed := map[string][]string{}
 	for _, r := range routes {
@@ -86,6 +89,8 @@ type call struct {
 	deadline time.Time
 	// conditional says that the present validation has checked the preconditions.
 	conditional bool
+	// hasBooked says that an earlier validation got as far as reserving room.
+	hasBooked bool
 }
 
 // reply is an answer that is no error.
@@ -98,6 +103,8 @@ type reply struct {
 	revision uint64 // of the change that the call made
 	// tagWithRevision says that the ETag is the revision at which the change commits.
 	tagWithRevision bool
+	// unchanged says that the revision has only the call's receipt.
+	unchanged bool
 }
 
 // Headers of answers.
@@ -193,7 +200,7 @@ func (r reply) write(w http.ResponseWriter, hideSecrets bool) {
 	if r.stage != "" {
 		w.Header().Set(StageHeader, string(r.stage))
 	}
-	if r.revision != 0 {
+	if r.revision != 0 && !r.unchanged {
 		w.Header().Set(RevisionHeader, strconv.FormatUint(r.revision, 10))
 	}
 	writeJSON(w, max(r.status, http.StatusOK), value)

@@ -103,12 +103,15 @@ func (c *call) commit(s step) (reply, error) {
 		if !pausing {
 			c.awaitPause()
 		}
-		a := c.validate(s)
+		a := c.validate(s, dryRun)
 		c.deadline = c.deadline.Add(a.took)
 		if a.change != nil && dryRun {
 			a.release()
 		}
+		needed, needsTurn := errors.AsType[draft.TurnNeeded](a.err)
 		switch {
+		case needsTurn:
+			err = c.takeTurn(needed)
 		case a.change != nil && !dryRun:
 			if pausing {
 				a.change.Pause = new(time.Duration(0))
@@ -131,9 +134,10 @@ func (c *call) commit(s step) (reply, error) {
 		}
 		fresh = true
 		switch {
+		case err != nil:
 		case time.Now().After(c.deadline):
 			err = failure{http.StatusServiceUnavailable, "other changes to the same thing kept coming first; nothing was changed"}
-		case a.draft.Wide():
+		case a.draft.Wide() && !needsTurn:
 			pausing = true
 			_, err = c.propose(&state.Change{Who: c.user.Name, Pause: new(min(2*a.took+pauseMargin, maxPause))})
 			if err == nil {
@@ -185,7 +189,7 @@ func (c *call) awaitPause() {
 	}
 }
 
-func (c *call) validate(s step) (a attempt) {
+func (c *call) validate(s step, dryRun bool) (a attempt) {
 	started := time.Now()
 	defer func() { a.took = time.Since(started) }()
 	a.draft = draft.New(c.state, c.user.Name, c.now())
@@ -221,15 +225,24 @@ func (c *call) validate(s step) (a attempt) {
 	if err == nil && a.change != nil {
 		err = c.checkMembers(a.change)
 	}
-	if err == nil && a.change != nil {
+	switch {
+	case err != nil || a.change == nil:
+	case dryRun:
 		a.release, err = a.draft.Reserve()
+	default:
+		a.release, err = a.draft.Book(c.turns.member, !c.hasBooked)
+		c.hasBooked = true
 	}
 	if err != nil {
 		return attempt{draft: a.draft, err: err}
 	}
 	a.reply, a.extensions, a.prolonged = s.answer(a.draft, a.change), a.draft.Extensions(), a.draft.Prolonged()
-	if a.change != nil && receipt != nil {
-		receipt.Answer = document.Of(keptReply{document.Of(a.reply.body), a.reply.etag, a.reply.tagWithRevision})
+	if receipt != nil {
+		// A call that finds nothing to change needs a receipt too, or its repeat would undo what others do meanwhile.
+		if a.reply.unchanged = a.change == nil; a.reply.unchanged {
+			a.change, a.release = a.draft.Unchanged(), func() {}
+		}
+		receipt.Answer = document.Of(keptReply{document.Of(a.reply.body), a.reply.etag, a.reply.tagWithRevision, a.reply.unchanged})
 		a.change.Receipt, receipt.Extensions, receipt.Prolonged = receipt, a.extensions, a.prolonged
 	}
 	return a
@@ -253,6 +266,7 @@ type keptReply struct {
 	Body            document.Document `json:"body"`
 	ETag            string            `json:"etag,omitempty"`
 	TagWithRevision bool              `json:"tag_with_revision,omitempty"`
+	Unchanged       bool              `json:"unchanged,omitempty"`
 }
 
 func repeat(earlier, receipt *state.Receipt) (reply, error) {
@@ -264,5 +278,5 @@ func repeat(earlier, receipt *state.Receipt) (reply, error) {
 	if kept.TagWithRevision {
 		kept.ETag = tagOf(earlier.Revision)
 	}
-	return reply{body: kept.Body, etag: kept.ETag, revision: earlier.Revision}, err
+	return reply{body: kept.Body, etag: kept.ETag, revision: earlier.Revision, unchanged: kept.Unchanged}, err
 }

@@ -109,13 +109,38 @@ func (c *call) awaitExtensions(ends map[string]timeline.Slot) error {
 		"add a channel with a new name; the call's other changes stand", fmt.Sprint(missed), missed[0], first.Channel.Start(first.EndedAt).UTC().Format(time.RFC3339))}
 }
 
-// NoteEarlyEnds gives the plan the true ends of the channels whose stores have missed an extension. Any member may call it at any time.
+// sweeps says when to ask for the end of every channel: soon after a recovery, and then ever more seldom, since stores may return late.
+type sweeps struct {
+	mu          sync.Mutex
+	recoveries  uint64
+	first, next time.Time
+}
+
+func (s *sweeps) due(recoveries uint64, now time.Time) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if recoveries != s.recoveries {
+		s.recoveries, s.first, s.next = recoveries, now, now
+	}
+	if recoveries == 0 || now.Before(s.next) {
+		return false
+	}
+	s.next = now.Add(min(EarlyEndsEvery+now.Sub(s.first)/2, time.Hour))
+	return true
+}
+
+// NoteEarlyEnds gives the plan the true ends of the channels whose stores have missed an extension, or whose end a recovery has lost.
+// Any member may call it at any time.
 func (s *Server) NoteEarlyEnds(ctx context.Context) error {
 	if s.AskEnds == nil {
 		return nil
 	}
 	ends := map[string]timeline.Slot{}
-	for _, name := range draft.PastFormerEnd(s.state, s.now()) {
+	doubted := draft.PastFormerEnd
+	if t := s.state.Topology(); t != nil && s.sweeps.due(t.Recoveries, s.now()) {
+		doubted = draft.Started
+	}
+	for _, name := range doubted(s.state, s.now()) {
 		ends[name] = config.Forever
 	}
 	all := s.extensionsTo(ends)

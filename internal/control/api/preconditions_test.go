@@ -37,3 +37,12 @@ func TestACallWithAParameterThatWouldBeDroppedIsRefused(t *testing.T) {
 	}
 	c.admin().refused(400, "takes no body", "DELETE /v1/channels/news/blackouts", `{"outputs": ["uk"]}`)
 }
+
+func TestARepeatOfACallThatChangedNothingUndoesNothing(t *testing.T) {
+	c := newCluster(t, planText(1, ""))
+	c.admin().expect(200, "PATCH /v1/channels/news", `{"priority": 1}`)
+	c.operator().expect(200, "PATCH /v1/channels/news", `{"priority": 1}`, "Idempotency-Key", "once")
+	c.admin().expect(200, "PATCH /v1/channels/news", `{"priority": 2}`)
+	c.operator().elsewhere().expect(200, "PATCH /v1/channels/news", `{"priority": 1}`, "Idempotency-Key", "once")
+	c.expectKeys("news", `{"priority": 2}`)
+}

@@ -2,6 +2,7 @@ package api
 
 import (
 	"fmt"
+	"sync"
 	"testing"
 	"time"
 
@@ -113,5 +114,42 @@ func TestOnlyAGroupThatAnOperatorGivesPinsAChannel(t *testing.T) {
 				t.Errorf("with %q, pinned is not %v", keys, want)
 			}
 		})
+	}
+}
+
+func TestBookingsAtTwoMembersAtOnceDoNotShareTheLastRoom(t *testing.T) {
+	c := newCluster(t, planText(1, ""))
+	c.report("a-store-0", load.Report{Cores: 4, Disk: c.diskFor(3)})
+	c.operator().create("earlier", "")
+	c.beforeCommit = func() { c.operator().elsewhere().create("theirs", "") }
+	c.operator().expect(422, "PUT /v1/channels/ours", `{"ladder": "hd"}`)
+}
+
+func TestACancelledBookingIsMadeAgainWhereItWas(t *testing.T) {
+	c := newCluster(t, planText(2, ""))
+	start := `, "start": ` + c.in(time.Hour)
+	group := c.operator().create("final", start)
+	c.operator().expect(200, "DELETE /v1/channels/final", "")
+	for _, other := range []string{"one", "two"} {
+		c.operator().create(other, start+`, "group": "`+group+`"`)
+	}
+	c.operator().create("final", start)
+}
+
+func TestManyBookingsAtTwoMembersTakeNoMoreRoomThanThereIs(t *testing.T) {
+	c := newCluster(t, planText(1, ""))
+	c.report("a-store-0", load.Report{Cores: 64, Disk: c.diskFor(40)})
+	var booking sync.WaitGroup
+	for i := range 80 {
+		booking.Go(func() {
+			got := []user{c.operator(), c.operator().elsewhere()}[i%2].call(fmt.Sprint("PUT /v1/channels/match", i), `{"ladder": "hd"}`)
+			if got.Code != 201 && got.Code != 422 {
+				t.Errorf("got %d %s", got.Code, got.Body)
+			}
+		})
+	}
+	booking.Wait()
+	if active, _ := c.plan().ChannelCount(); active > 40 {
+		t.Errorf("%d channels are booked", active)
 	}
 }

@@ -88,7 +88,7 @@ func (d *Draft) adoptNewest(newest state.Items) (*state.Change, error) {
 	records := slices.SortedFunc(maps.Values(newest.Channels), func(a, b *state.Channel) int { return cmp.Compare(a.Revision, b.Revision) })
 	for _, record := range records {
 		ours := d.record(record.Name)
-		if ours != nil && saysTheSame(ours, record) {
+		if record.Name == turnName || ours != nil && saysTheSame(ours, record) {
 			continue
 		}
 		if !record.Exists() {

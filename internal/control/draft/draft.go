@@ -133,6 +133,11 @@ func (d *Draft) Finish() (*state.Change, error) {
 	return &d.change, nil
 }
 
+// Unchanged returns a change that does nothing, and commits only if all that the draft has read still holds.
+func (d *Draft) Unchanged() *state.Change {
+	return &state.Change{Who: d.change.Who, Conditions: d.change.Conditions}
+}
+
 // ErrNotSeeded says that the log has no plan yet.
 var ErrNotSeeded = errors.New("the control log has no plan yet")
 

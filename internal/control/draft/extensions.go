@@ -69,6 +69,17 @@ func PastFormerEnd(s *state.State, now time.Time) (names []string) {
 	return names
 }
 
+// Started returns the active channels that are past their start.
+func Started(s *state.State, now time.Time) (names []string) {
+	active, _ := s.Tagged(state.ActiveTag)
+	for _, ch := range active {
+		if ch.Start.Before(now) && !ch.EndedEarly {
+			names = append(names, ch.Name)
+		}
+	}
+	return names
+}
+
 // NoteEarlyEnd gives a channel the end that its stores have decided, if that is before the plan's.
 func (d *Draft) NoteEarlyEnd(name string, end timeline.Slot) {
 	record, ch, err := d.parsed(name)

@@ -24,6 +24,9 @@ func (d *Draft) finishChannels(old, next *config.Topology) error {
 	for _, key := range slices.Sorted(maps.Keys(d.edits)) {
 		e := d.edits[key]
 		err := d.readEdit(e, old, next)
+		if err == nil {
+			err = d.putBackIfLost(e, next)
+		}
 		if err == nil && old != nil {
 			err = d.avoidUnfitNodes(e, next)
 		}
@@ -187,7 +190,7 @@ func (d *Draft) hasStarted(ch *config.Channel) bool {
 // complete fills in the parts of a record that follow from its keys.
 func (d *Draft) complete(e *edit, old, next *config.Topology) {
 	r, ch := &e.next, e.is
-	if old != nil && (ch == nil || e.was == nil || e.was.Fingerprint() != ch.Fingerprint()) {
+	if old != nil && !wasPutBack(e.before()) && (ch == nil || e.was == nil || e.was.Fingerprint() != ch.Fingerprint()) {
 		r.Removals = config.Removals(old.With(appendSome(nil, e.was)...), next.With(appendSome(nil, ch)...), d.now, r.Removals)
 	}
 	if ch == nil {

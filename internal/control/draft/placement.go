@@ -33,10 +33,25 @@ func (d *Draft) fillIn(nodes *config.Topology, keys document.Keys) {
 	if keys["pinned"] == nil {
 		keys["pinned"] = false
 	}
+	if former := d.formerGroup(nodes.Nodes(), ch); former != nil {
+		groups = []*config.Group{former}
+	}
 	d.Loads.Look(d.now, func(r *load.Room) {
 		suits := func(placed *config.Channel) bool { return receivesItsFeed(nodes.Nodes(), placed) }
 		keys["group"] = config.GroupLabel(r.Place(ch, groups, suits))
 	})
+}
+
+// formerGroup returns the group in which the same booking was cancelled, or nil. Its stores may still have it, so no others may take it.
+func (d *Draft) formerGroup(nodes *config.Cluster, ch *config.Channel) *config.Group {
+	record := d.record(ch.Name)
+	for i := 0; record != nil && i < len(record.Removals); i++ {
+		r := record.Removals[i]
+		if store := nodes.Store(r.Stores[0]); store != nil && r.Fingerprint == ch.Fingerprint() {
+			return nodes.Group(store.Group)
+		}
+	}
+	return nil
 }
 
 // Reserve refuses a finished draft if it would put a channel on a node that has no room for it. Otherwise that room counts as

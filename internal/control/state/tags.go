@@ -98,3 +98,10 @@ func (s *State) Tagged(name string) (channels []*Channel, revision uint64) {
 	slices.SortFunc(channels, func(a, b *Channel) int { return strings.Compare(a.key, b.key) })
 	return channels, revision
 }
+
+// TagRevision returns that of a tag's TagKey.
+func (s *State) TagRevision(name string) uint64 {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return s.revisionOf(TagKey(name))
+}

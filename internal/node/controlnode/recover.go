@@ -54,6 +54,7 @@ func (m *member) recover(ctx context.Context, order Recovery, who string) (Recov
 		if change == nil {
 			change = &state.Change{Who: who}
 		}
+		draft.NoteRecovery(m.state, change)
 		return change.Encode(), shares.taken(m.node.groupsByNode()), nil
 	}
 	done, err := m.Recover(ctx, raftlog.Recovery{Members: order.Members, Images: order.Images, DryRun: order.DryRun, Adopt: adopt})

@@ -27,14 +27,20 @@ func (s Survey) addArchives(ctx context.Context, c *config.Cluster, now time.Tim
 		if err == nil {
 			removed, err = ownership.ReadRemoved(ctx, archive)
 		}
+		if err != nil && slices.Contains(s.Without, region.Name) {
+			continue
+		}
 		if err != nil {
-			return fmt.Errorf("the archive of %s may keep more than the plan says, and cannot be read: %w", region.Name, err)
+			return fmt.Errorf("the archive of %s may keep more than the plan says, and cannot be read: %w; if it is gone for good, run `lockstep control import --without %[1]s`", region.Name, err)
 		}
 		regions[region.Name] = upgrade.Region{Archive: archive, Remembered: s.remembered(ctx, region)}
 		in.Takedowns, in.Removals = in.Takedowns.With(takedowns...), config.JoinRemovals(c, now, removed, in.Removals)
 	}
+	// The first entry gives the catalog the plan's rules for the other regions.
+	read := *c
+	read.Regions = slices.DeleteFunc(slices.Clone(c.Regions), func(r config.Region) bool { return regions[r.Name].Archive == nil })
 	var err error
-	in.Catalog, err = upgrade.Import(ctx, c, regions, now)
+	in.Catalog, err = upgrade.Import(ctx, &read, regions, now)
 	return err
 }
 

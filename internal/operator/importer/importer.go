@@ -38,6 +38,8 @@ type Survey struct {
 	File  string
 	// Client returns the client for a node. Its credential must be let in to the archives, as a packager's or an operator's is.
 	Client func(node string) *http.Client
+	// Without names the regions that are gone for good.
+	Without []string
 }
 
 // dir is where relative paths start.

@@ -171,3 +171,19 @@ func TestAnImportInDoubtFails(t *testing.T) {
 		}
 	}
 }
+
+func TestAnImportGoesOnWithoutARegionThatIsGivenUp(t *testing.T) {
+	s := survey(t, func(a answers) { a["south-1"] = nil })
+	s.Without = []string{"south"}
+	in, err := s.Run(t.Context(), imported)
+	must(t, err)
+	change, err := draft.Import(in, "root", imported)
+	must(t, err)
+	plan := state.New()
+	outcome := plan.Apply(raftlog.Entry{Revision: 1, Generation: 1, Time: imported, Data: change.Encode()})
+	plan.ReadCatalog(func(c *catalog.State) {
+		if _, known := c.Regions["south"]; state.Outcome(outcome) != state.Done || !known || !c.Suspended {
+			t.Errorf("the import is %s, with the catalog %+v", outcome, c)
+		}
+	})
+}

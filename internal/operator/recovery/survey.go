@@ -48,6 +48,8 @@ type Survey struct {
 	ArchiveErr error
 	// Replaced are the regions that may have recorded more than the archive that they answer from. They count as silent.
 	Replaced []string
+	// Unwitnessed are the regions whose packagers cannot say how far they had recorded.
+	Unwitnessed []string
 	// Silent are the stores, packagers and regions that could not be asked, and are not given up.
 	Silent []string
 }
@@ -94,6 +96,7 @@ func (s *Survey) askArchives(ctx context.Context, cluster *config.Cluster, creds
 					regions, s.Replaced = append(regions, region), append(s.Replaced, region)
 				}
 			}
+			s.Unwitnessed = append(s.Unwitnessed, replaced.Unwitnessed(ch, r, time.Now())...)
 			s.Recorded[i], silent[ch.Name] = store.Recorded{Channel: ch.Name, Below: r.Below, End: r.End}, regions
 			if (ch.External || ch.Protected()) && r.Presentation != "" {
 				s.Records = append(s.Records, store.ArchivedRecord{Channel: ch.Name, Record: []byte(r.Presentation)})
@@ -104,6 +107,7 @@ func (s *Survey) askArchives(ctx context.Context, cluster *config.Cluster, creds
 	s.ArchiveErr = group.Wait()
 	slices.Sort(s.Replaced)
 	s.Replaced = slices.Compact(s.Replaced)
+	s.Unwitnessed = slices.Compact(slices.Sorted(slices.Values(s.Unwitnessed)))
 	return silent
 }
 

@@ -1,0 +1,46 @@
+package draft
+
+import (
+	"slices"
+	"time"
+
+	"lockstep/internal/control/state"
+	"lockstep/internal/plan/config"
+	"lockstep/internal/plan/document"
+)
+
+// A recovery from an old copy of the plan can lose every record of a match that the archives have. An admin who books it again
+// gets its recording back. Nothing shows whether its keys are the right ones, so it can be deleted and put back with others.
+
+const recoverAction = "recover"
+
+// NoteRecovery adds to a recovery's first change the time after which it may have lost others.
+func NoteRecovery(s *state.State, change *state.Change) {
+	var since time.Time
+	if events := s.History("", "", 0); len(events) > 0 {
+		since = events[len(events)-1].Time
+	}
+	change.Events = append(change.Events, &state.Event{Action: recoverAction, Kind: document.Settings, Change: document.Of(document.Keys{"whole_until": timeText(since)})})
+}
+
+// putBackIfLost archives a new channel that has ended, if a recovery may have lost its booking.
+func (d *Draft) putBackIfLost(e *edit, nodes *config.Topology) (err error) {
+	if e.was != nil || e.is == nil || e.restores() || e.next.Stage != state.Active || e.is.End > e.is.SlotAt(d.now) {
+		return nil
+	}
+	start, skew := e.is.Start(e.is.First), nodes.Nodes().MaxSourceSkew
+	mayHaveLostIt := func(event *state.Event) bool {
+		since, err := time.Parse(time.RFC3339, document.Text(event.Change.Keys()["whole_until"]))
+		return event.Action == recoverAction && err == nil && start.After(since.Add(-skew)) && start.Before(event.Time)
+	}
+	if slices.ContainsFunc(d.state.History(document.Settings, "", 0), mayHaveLostIt) {
+		e.next.Stage, e.next.Imported, e.next.Restored, e.reports = state.Archived, true, d.now.UTC(), true
+		e.is, err = e.next.Read(nodes)
+	}
+	return err
+}
+
+// wasPutBack reports whether a record is of putBackIfLost's making.
+func wasPutBack(record *state.Channel) bool {
+	return record.Stage == state.Archived && record.Imported && !record.Restored.IsZero() && record.FirstVoters == config.VoterSet{}
+}
