@@ -76,6 +76,14 @@ func (a *Archive) acquire(ctx context.Context, lost *session) (*session, error) 
 	owner := ownership.Owner{Cluster: a.creds.ClusterID(), Region: region.Name}
 	c, err := ownership.Read(ctx, store)
 	if errors.Is(err, blob.ErrNotFound) {
+		unmounted := cmp.Or(a.checkMounts(region), a.checkNeighbours(ctx, 0))
+		if unmounted != nil {
+			if c, err = ownership.Read(ctx, store); err != nil { // a neighbour may have just claimed this very place
+				return nil, unmounted
+			}
+		}
+	}
+	if errors.Is(err, blob.ErrNotFound) {
 		c, err = a.stake(ctx, store, ownership.New(owner), region.Archive.Retention, lost != nil && lost.isAt(region))
 	}
 	if err != nil {
@@ -89,6 +97,7 @@ func (a *Archive) acquire(ctx context.Context, lost *session) (*session, error) 
 		return nil, err
 	}
 	a.config.TakeDown(marked...)
+	a.noteMounts(region.Archive)
 	return a.newSession(region, store, c), nil
 }
 

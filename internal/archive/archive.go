@@ -85,6 +85,7 @@ type Archive struct {
 	log        *slog.Logger
 	complaints *monitor.Complaints
 	open       func(config.Archive) (blob.Store, error)
+	mounts     func() []string
 	confirmed  func() bool // the share of the plan is up to date
 
 	others  atomic.Pointer[reader.Set]
@@ -124,7 +125,7 @@ func newOn(open func(config.Archive) (blob.Store, error), cfg *config.Live, cont
 	}
 	a := &Archive{
 		config: cfg, control: control, packager: packager, span: cluster.ArchiveSpan, live: live, creds: creds, log: log,
-		complaints: monitor.NewComplaints(log), open: open, confirmed: cfg.Confirmed, canary: ownership.Canary{Packager: packager},
+		complaints: monitor.NewComplaints(log), open: open, mounts: hostMounts, confirmed: cfg.Confirmed, canary: ownership.Canary{Packager: packager},
 		changed: make(chan struct{}, 1), harms: make(chan repair.Harm, harmQueue),
 		recording: semaphore.NewWeighted(turnBudget), repairing: semaphore.NewWeighted(repairBudget), pace: record.NewPace(),
 		listing: rate.NewLimiter(pagesPerSecond, pagesPerSecond*int(maxLookEvery/time.Second)),

@@ -121,7 +121,13 @@ func (t *session) visit(ctx context.Context, ch *config.Channel, rules *catalog.
 	duty, _ := status.Report.Terms.Of(t.region.Name)
 	owed := grid.Touching(duty.Owed)
 	findings, scrubErr := scrubOnce(ctx, archive, grid, status.Whole, owed)
-	lostLate, lateErr := t.reconcileLate(ctx, ch, log)
+	lostLate, silent, lateErr := t.reconcileLate(ctx, ch, log)
+	if duty.Widened > log.rules.Regions[t.region.Name].CaughtUp {
+		lateErr = cmp.Or(lateErr, silent) // that region may be about to delete what this one now wants
+	}
+	if lateErr != nil {
+		status.CaughtUp = 0
+	}
 	regainErr := t.regain(ctx, grid, log.rules, status.Whole)
 	return schedule.Visit{
 		Serial: status.Report.Terms.Serial, CaughtUp: status.CaughtUp, Present: grid.Times(status.Present),

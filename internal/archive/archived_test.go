@@ -105,3 +105,20 @@ func TestATakedownOfAnArchivedChannelIsErasedByWhicheverOwnerRuns(t *testing.T) 
 		})
 	}
 }
+
+func TestAChannelHasNoRecordedEndUntilAnArchiveHasNotedIt(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.endAfter(2)
+		w.inject(func(_, op, key string) error {
+			return map[bool]error{true: errInjected}[op == "put" && strings.HasPrefix(key, w.ch.Name)]
+		})
+		p := w.start("a1")
+		for _, want := range []bool{false, true} {
+			w.run(6 * spanTime)
+			if end, noted := p.DecidedEnd(w.t.Context(), w.ch); noted != want || end != w.ch.End {
+				t.Errorf("the end is %d, and noted is %t; want %d and %t", end, noted, w.ch.End, want)
+			}
+			w.inject(nil)
+		}
+	})
+}

@@ -48,6 +48,7 @@ type channelWorker struct {
 	key          atomic.Pointer[keyOf]         // see reachKey
 	oldMark      atomic.Pointer[timeline.Slot] // see readOldMark
 	stalledSince atomic.Int64                  // timeline.Mono since which it has tried to write and not succeeded; else 0
+	lateCaughtUp atomic.Uint64                 // the last Serial under which it had every late copy that the other regions could give
 	unreadable   atomic.Bool                   // see watchReadable
 
 	mu                 sync.Mutex

@@ -190,3 +190,72 @@ func TestAnObjectThatNoRegionHasCanBeAbandoned(t *testing.T) {
 		}
 	})
 }
+
+func (w *world) listedStates(region string) (states []audit.State) {
+	list, err := audit.List(w.t.Context(), w.cluster, region, w, w.ch, w.ch.First, w.ch.End)
+	w.must(err)
+	for _, s := range list.Stretches {
+		states = append(states, s.State)
+	}
+	return states
+}
+
+func TestSalvageFindsALossThatItsRegionNoLongerKeepsAndNamesOneThatDoes(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.cluster.Regions, w.keep = w.cluster.Regions[:2], true
+		w.region("a").Archive.Retention = 3 * spanTime
+		w.lose(w.span(2))
+		w.start("a1", "b1")
+		w.run(12 * spanTime)
+		if losses, err := w.salvage("a"); len(losses) == 0 || err == nil || !strings.Contains(err.Error(), "--region b") {
+			t.Errorf("it finds %v, with %v", losses, err)
+		}
+	})
+}
+
+func TestTheListShowsASegmentThatWasGivenUpUntilItTurnsUp(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.cluster.Regions, w.keep = w.cluster.Regions[:2], true
+		w.endAfter(6)
+		w.lose(w.span(2) + 1)
+		w.start("a1", "b1")
+		w.run(9 * spanTime)
+		_, err := w.salvage("a")
+		w.must(err)
+		w.locked(func() { w.lost = w.span(3) }) // the world takes a report of a filler for a fault
+		w.run(12 * spanTime)
+		for _, region := range []string{"a", "b"} {
+			if states := w.listedStates(region); !slices.Equal(states, []audit.State{audit.Whole, audit.Lost, audit.Whole}) {
+				t.Errorf("%s lists %v", region, states)
+			}
+		}
+		w.locked(func() { w.lost, w.freed, w.says = 0, 0, nil })
+		w.verify("a", true)
+		if states := w.listedStates("a"); !slices.Equal(states, []audit.State{audit.Whole}) {
+			t.Errorf("once it is repaired, the list has %v", states)
+		}
+	})
+}
+
+func TestVerifyAndTheListMissTheLostEndOfARecording(t *testing.T) {
+	for name, lose := range map[string]func(*world){
+		"its last span": func(w *world) { w.removeSpan("a", 4) },
+		"all of it":     func(w *world) { w.must(os.RemoveAll(w.path("a", w.ch.Name))) },
+	} {
+		inWorld(t, func(w *world) {
+			w.cluster.Regions, w.ch.End = w.cluster.Regions[:1], w.spanAt(4)+2
+			w.gap = func(int, timeline.Slot) bool { return false }
+			w.start("a1")
+			w.run(10 * spanTime)
+			w.inject(func(_, op, _ string) error { return map[string]error{"put": errInjected}[op] })
+			lose(w)
+			if states := w.listedStates("a"); !slices.Contains(states, audit.Missing) {
+				t.Errorf("without %s, the list has %v", name, states)
+			}
+			w.stop("a1")
+			if r := w.verify("a", false); r.Broken() == 0 {
+				t.Errorf("without %s, and with no node running, verify says %+v", name, r)
+			}
+		})
+	}
+}

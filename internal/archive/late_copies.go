@@ -25,7 +25,8 @@ import (
 const (
 	// lateChannelsAtOnce is how many channels take late copies from the stores at a time.
 	lateChannelsAtOnce = 8
-	// A channel's late copies are compared with the other regions' when this packager takes it on, and then after so many spans.
+	// A channel's late copies are compared with the other regions' when this packager takes it on, whenever the region comes
+	// to want more of it, and otherwise after so many spans.
 	spansPerLateComparison = 30
 )
 
@@ -95,37 +96,52 @@ func (d *channelWorker) noteLate(err error) {
 
 // compareLate reconciles the late copies, one channel at a time.
 func (t *session) compareLate(ctx context.Context) {
-	next := map[*channelWorker]time.Duration{}
+	type comparison struct {
+		serial uint64        // of its terms
+		until  time.Duration // when the next is due
+	}
+	last := map[*channelWorker]comparison{}
 	for sleep(ctx, late.AskEvery) {
 		workers := *t.channelWorkers.Load()
-		maps.DeleteFunc(next, func(d *channelWorker, _ time.Duration) bool { return workers[d.channel.Load().Name] != d })
+		maps.DeleteFunc(last, func(d *channelWorker, _ comparison) bool { return workers[d.channel.Load().Name] != d })
 		for _, name := range slices.Sorted(maps.Keys(workers)) {
 			d := workers[name]
-			if timeline.Mono() < next[d] || len(d.Terms(name).Duties) == 0 {
+			terms := d.Terms(name)
+			duty, known := terms.Of(t.region.Name)
+			if !known || timeline.Mono() < last[d].until && duty.Widened <= last[d].serial {
 				continue
 			}
-			lost, err := t.reconcileLate(ctx, d.asDecided(d.channel.Load()), d)
+			lost, silent, err := t.reconcileLate(ctx, d.asDecided(d.channel.Load()), d)
 			d.mu.Lock()
 			d.lostLate = lost
 			d.mu.Unlock()
-			next[d] = timeline.Mono() + spansPerLateComparison*d.spanTime()
-			if err != nil && ctx.Err() == nil {
-				next[d] = timeline.Mono() + d.spanTime()
+			last[d] = comparison{terms.Serial, timeline.Mono() + d.spanTime()}
+			if err == nil && silent == nil {
+				last[d] = comparison{terms.Serial, timeline.Mono() + spansPerLateComparison*d.spanTime()}
+				d.lateCaughtUp.Store(terms.Serial)
+			} else if err != nil && ctx.Err() == nil {
 				t.complain("a late copy was not copied from another region, and is retried", err)
 			}
 		}
 	}
 }
 
+// lacksLate reports whether the region has come to want more of the channel, and may yet lack late copies of that.
+// It also returns the Serial of the change.
+func (d *channelWorker) lacksLate() (widened uint64, lacks bool) {
+	duty, _ := d.Terms(d.channel.Load().Name).Of(d.region.Name)
+	return duty.Widened, duty.Widened > max(d.lateCaughtUp.Load(), d.catalog().Regions[d.region.Name].CaughtUp)
+}
+
 // reconcileLate does what the catalog says about each late copy that any region has or indexes. It returns the slots of those that
-// are wanted and nowhere. One that fails does not stop the rest.
-func (t *session) reconcileLate(ctx context.Context, ch *config.Channel, log worker.Log) (nowhere reconcile.Slots, failed error) {
+// are wanted and nowhere, and which region did not answer. One that fails does not stop the rest.
+func (t *session) reconcileLate(ctx context.Context, ch *config.Channel, log worker.Log) (nowhere reconcile.Slots, silent, failed error) {
 	compare := func(e late.Entry) (reconcile.LateWork, late.Recorder) {
 		s := reconcile.Situation{Grid: t.grid(ch), Terms: log.Terms(ch.Name), Region: t.region.Name, Archive: uint64(t.writer.Claim.ID), Takedowns: t.config.Takedowns()}
 		duty, _ := s.Terms.Of(s.Region)
 		return reconcile.CompareLate(s, e.Slot, e.Present, e.Indexed), t.lateRecorder(ch, duty)
 	}
-	err := late.Survey(ctx, t.writer.Store, t.otherRegions(), ch, func(e late.Entry) (err error) {
+	silent, err := late.Survey(ctx, t.writer.Store, t.otherRegions(), ch, func(e late.Entry) (err error) {
 		work, recorder := compare(e)
 		if work == reconcile.DeleteLate {
 			if t.trouble.Load() != nil || log.Sync(ctx) != nil {
@@ -148,7 +164,7 @@ func (t *session) reconcileLate(ctx context.Context, ch *config.Channel, log wor
 		}
 		return ctx.Err()
 	})
-	return nowhere, cmp.Or(err, failed)
+	return nowhere, silent, cmp.Or(err, failed)
 }
 
 func describeLateLoss(lost reconcile.Slots) error {

@@ -299,3 +299,28 @@ func TestALateCopyThatCannotBeWrittenShowsInStatus(t *testing.T) {
 		}
 	})
 }
+
+func TestALongerRetentionCopiesLateCopiesBeforeTheRegionHasCaughtUp(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.cluster.Regions = w.cluster.Regions[:2]
+		w.region("a").Archive.Retention = 3 * spanTime
+		n := w.withLateCopies("a1", "b1")[0]
+		w.chooseLate(n)
+		w.run(spanTime)
+		w.expectLate("a")
+		w.inject(func(_, op, key string) error {
+			return map[bool]error{true: errInjected}[op == "put" && strings.Contains(key, "/late/")]
+		})
+		w.change(func() { w.region("a").Archive.Retention = 0 })
+		w.run(5 * spanTime)
+		if a := w.log.Catalog().Regions["a"]; a.CaughtUp >= a.Behind || w.packagers["a1"].Status().Filling == 0 {
+			t.Errorf("it passes for having caught up without the late copy: %+v", a)
+		}
+		w.inject(nil)
+		w.run(4 * spanTime)
+		w.expectLate("a", n)
+		if a := w.log.Catalog().Regions["a"]; a.CaughtUp < a.Behind {
+			t.Errorf("it has not caught up: %+v", a)
+		}
+	})
+}

@@ -102,6 +102,9 @@ func (t *session) sumProgress() *catalog.Progress {
 	unfinished := catalog.Never
 	for _, d := range *t.channelWorkers.Load() {
 		workers = append(workers, d.worker)
+		if widened, lacks := d.lacksLate(); lacks {
+			serial = min(serial, widened-1)
+		}
 		// A channel is archived once the reach has passed its planned end, and the stores may end it later than that.
 		if planned := d.channel.Load(); d.worker.Status().Reached != catalog.Never {
 			unfinished = min(unfinished, catalog.StartOf(planned, planned.End)-1)

@@ -27,8 +27,9 @@ const (
 
 // stuck is a first owner's answer to a second, which so needs no look at the archive.
 type stuck struct {
-	All      bool     `json:"all"` // it has long been without an ownership record
-	Channels []string `json:"channels"`
+	All      bool         `json:"all"` // it has long been without an ownership record
+	Channels []string     `json:"channels"`
+	Archive  ownership.ID `json:"archive,omitzero"` // that it has claimed, if any
 }
 
 func (a *Archive) answerStuck(w http.ResponseWriter, _ *http.Request) {
@@ -38,6 +39,7 @@ func (a *Archive) answerStuck(w http.ResponseWriter, _ *http.Request) {
 		answer.All = timeline.Mono()-trouble.since > limit
 	}
 	if t := a.session.Load(); t != nil {
+		answer.Archive = t.writer.Claim.ID
 		for name, d := range *t.channelWorkers.Load() {
 			if d.stalledFor() > stuckSpans*d.spanTime() {
 				answer.Channels = append(answer.Channels, name)
@@ -67,10 +69,10 @@ func (t *session) ask(ctx context.Context, c *colleague, every time.Duration) {
 	}
 }
 
-func (t *session) askStuck(ctx context.Context, p config.Packager, within time.Duration) (answer stuck, err error) {
+func (a *Archive) askStuck(ctx context.Context, p config.Packager, within time.Duration) (answer stuck, err error) {
 	ctx, cancel := context.WithTimeout(ctx, within)
 	defer cancel()
-	err = mtls.Call(ctx, t.creds.Client(p.Name), http.MethodGet, "https://"+p.Address+stuckPath, nil, &answer)
+	err = mtls.Call(ctx, a.creds.Client(p.Name), http.MethodGet, "https://"+p.Address+stuckPath, nil, &answer)
 	return answer, err
 }
 

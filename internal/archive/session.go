@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -56,6 +57,7 @@ type session struct {
 	regained       sync.Map                         // a *catalog.Regain by channel, until it is told
 	progress       atomic.Pointer[catalog.Progress] // as of the last check of the ownership record
 	erased         atomic.Pointer[config.Takedowns] // those that are done; workers look for bytes that a backup brings back
+	split          atomic.Pointer[error]            // what checkNeighbours last returned
 	oldRecord      atomic.Pointer[upgrade.Record]   // see readOldRecord
 
 	canaryAt time.Duration // when the canary was last renewed; it is vouch's own
@@ -79,6 +81,7 @@ func (a *Archive) newSession(region config.Region, store blob.Store, c ownership
 	t.used = c.Used || time.Since(time.Unix(c.Staked, 0)) > claimedWithin
 	a.canary.Restart()
 	t.progress.Store(new(catalog.Progress))
+	t.split.Store(new(error))
 	t.erased.Store(new(config.Takedowns))
 	t.channelWorkers.Store(&map[string]*channelWorker{})
 	return t
@@ -101,6 +104,7 @@ func (t *session) run(ctx context.Context) error {
 	ctx, end := context.WithCancelCause(ctx)
 	var running sync.WaitGroup
 	running.Go(func() { end(t.vouch(ctx)) })
+	running.Go(func() { t.watchNeighbours(ctx) })
 	running.Go(func() { t.heal(ctx) })
 	running.Go(func() { t.sweep(ctx) })
 	running.Go(func() { t.erase(ctx) })
@@ -163,7 +167,7 @@ func (t *session) vouch(ctx context.Context) error {
 			return lost
 		}
 		if err == nil {
-			err = t.readOldRecord(ctx)
+			err = cmp.Or(*t.split.Load(), t.readOldRecord(ctx))
 		}
 		t.noteTrouble(err)
 		id := uint64(t.writer.Claim.ID)

@@ -147,7 +147,8 @@ func (d *channelWorker) status() (status ChannelStatus, overdue time.Duration) {
 		Hole: text(d.hole), Disagreement: text(d.disagreement),
 	}
 	if end, ok := d.recorder.End(); ok {
-		status.Resumed, status.Below, status.Filling = true, end, len(d.worker.Status().Missing) > 0
+		_, lacksLate := d.lacksLate()
+		status.Resumed, status.Below, status.Filling = true, end, lacksLate || len(d.worker.Status().Missing) > 0
 		if end > ch.First {
 			status.Until = ch.Start(end).UTC()
 		}

@@ -7,10 +7,12 @@ import (
 	"strconv"
 	"strings"
 
+	"lockstep/internal/archive/reconcile"
 	"lockstep/internal/control/takedown"
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/outcome"
 	"lockstep/internal/plan/config"
+	rule "lockstep/internal/protocol/holdings"
 	"lockstep/internal/store"
 	"lockstep/internal/transport/mtls"
 )
@@ -26,7 +28,10 @@ func (w *world) addStores(count int) {
 func (w *world) serveStore(answer http.ResponseWriter, req *http.Request) {
 	switch url := req.URL.Path; {
 	case url == "/status":
-		mtls.Reply(answer, store.Status{Channels: []store.ChannelStatus{{Name: w.ch.Name, LowWatermark: max(w.lowWatermark(), w.ahead[req.URL.Host])}}})
+		mtls.Reply(answer, store.Status{
+			Channels: []store.ChannelStatus{{Name: w.ch.Name, LowWatermark: max(w.lowWatermark(), w.ahead[req.URL.Host])}},
+			Holdings: map[string]rule.Statement{w.ch.Name: {Owed: reconcile.Range(w.lowWatermark(), w.now())}},
+		})
 	case url == takedown.Path:
 		mtls.Reply(answer, w.decided)
 	case strings.HasPrefix(url, "/slots/"):

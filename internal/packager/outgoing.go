@@ -26,7 +26,15 @@ func (ch *channel) withPredecessors(voters []*peer) []*peer {
 // storesFor returns the stores in reach to ask about a tenure's slots in a round of the sites: the newest that may have
 // them, and in every third round the one before it too, which has the slots on which it voted as an outgoing voter.
 // A store that has long left the channel has nothing, so it is never asked in place of one that votes.
+// The site's later stores may have the slots too, as in Holders. They are asked in those rounds, and whenever the tenure's own is out of reach.
 func (ch *channel) storesFor(site outcome.Site, tenure config.Tenure, round int) (stores []*peer) {
+	if round%3 == 2 || !ch.p.Hears(tenure.Store) {
+		for _, t := range ch.tenures[site] {
+			if t.From > tenure.From && t.Store != tenure.Store && ch.p.Hears(t.Store) {
+				stores = append(stores, ch.p.stores[t.Store])
+			}
+		}
+	}
 	for _, t := range slices.Backward(ch.tenures[site]) {
 		s := ch.p.stores[t.Store]
 		if t.From > tenure.From || !ch.p.live(s) {

@@ -42,3 +42,25 @@ func TestAStoreThatHasLeftAChannelIsAskedBesideItsSuccessorAndNeverInItsPlace(t 
 		t.Error("it never asks a store that may still be voting")
 	}
 }
+
+// With a source that runs late, a store that replaces a failed one votes on slots that the plan gives to that one.
+func TestAStoreIsAskedForSlotsFromBeforeItsTenure(t *testing.T) {
+	r := newRig(nil)
+	r.cfg.Moves = []config.Move{{From: time.Unix(240, 0), To: "next"}}
+	cluster := &config.Cluster{Channels: r.cluster.Channels, Window: r.cluster.Window, Regions: r.cluster.Regions}
+	for i, name := range []string{"a", "b", "c"} {
+		cluster.Sites[i].Stores = []config.Store{{Name: name, Site: outcome.Site(i)}, {Name: name + "-next", Site: outcome.Site(i), Group: "next"}}
+	}
+	r.Reconfigure(cluster, start)
+	now := start
+	for ; now.Mono < 10*time.Second; now.Mono += TickEvery {
+		_ = r.Receive("b-next", wire.Seal(wire.Header{Mine: witness.Stamp{Boot: 1, Position: 9}, Echo: now.Mono}, r.body(gaps(103, 104))), now)
+		r.Tick(now)
+	}
+	if !slices.Contains(r.wanted, "b-next") {
+		t.Errorf("it asks only %v for the rows that it lacks", r.wanted)
+	}
+	if holders := r.Holders(r.cfg, 103, outcome.Choice{}, now); !slices.Contains(holders, "b-next") || slices.Contains(holders, "a-next") {
+		t.Errorf("it asks %v for the segment, and b-next is the only later store that runs", holders)
+	}
+}

@@ -246,10 +246,12 @@ func (p *Packager) Holders(cfg *config.Channel, n timeline.Slot, choice outcome.
 		}
 	}
 	slices.SortStableFunc(names, func(a, b string) int { return cmp.Compare(cost(a), cost(b)) })
-	// A store that heard of a move too late may have voted past the end of its tenure.
+	// The plan does not say who has a segment. A store that heard of a move too late votes past the end of its tenure, one that
+	// replaces a failed store votes before the start of its own if the source runs late, and each takes over what is not archived yet.
 	for _, tenures := range ch.tenures {
 		for _, t := range slices.Backward(tenures) {
-			if t.To <= n && t.Store != "" && !slices.Contains(names, t.Store) {
+			mayHave := t.From <= max(n, cfg.SlotAt(now.Wall)) || p.Hears(t.Store)
+			if mayHave && t.Store != "" && !slices.Contains(names, t.Store) {
 				names = append(names, t.Store)
 			}
 		}

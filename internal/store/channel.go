@@ -198,6 +198,7 @@ func (ch *channel) chores() {
 		t.formats.ShareInit()
 	}
 	ch.transfer.WatchHolders()
+	ch.voters.AskForEarlier(ch.retention.ArchivedBelow())
 	if ch.Clock.Since(ch.askedAt) >= policy.Repeat {
 		ch.askedAt = ch.Clock.Now.Mono
 		ch.voters.Greet()

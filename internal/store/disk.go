@@ -6,6 +6,7 @@ import (
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/outcome"
 	"lockstep/internal/plan/config"
+	"lockstep/internal/protocol/holdings"
 	"lockstep/internal/protocol/wire"
 	"lockstep/internal/store/health"
 	"lockstep/internal/store/medialog"
@@ -140,6 +141,16 @@ func (ch *channel) hearOfDisk(p *health.Peer, message wire.Message) {
 	case *wire.Archived:
 		ch.retention.HearPeer(m)
 	}
+}
+
+// Holdings returns what the store may not free of a channel, whether or not it still votes on that.
+func (s *Store) Holdings(channel string, now timeline.Instant) holdings.Statement {
+	s.clock.Advance(now)
+	ch := s.channels[config.NameID(channel)]
+	if ch == nil || ch.Cfg == nil {
+		return holdings.Statement{}
+	}
+	return ch.retention.Statement()
 }
 
 // Forsake gives up the copies of a takedown that have expired, and returns how many it still has. Most go with the

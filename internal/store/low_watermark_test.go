@@ -153,7 +153,7 @@ func TestAStoreThatDiesJustAfterHandingOnIsMadeUpFor(t *testing.T) {
 	}
 	r.hosts = r.hosts[1:]
 	r.run(policy.PresumedDown + 2*time.Second)
-	if r.expectCopies(101, 106, 2); !slices.Equal(b.DiskStatus().Missing, []string{"a"}) {
+	if r.expectCopies(101, 106, 3); !slices.Equal(b.DiskStatus().Missing, []string{"a"}) {
 		t.Fatalf("it misses %v", b.DiskStatus().Missing)
 	}
 	if r.archive("north", 106, 1); len(b.DiskStatus().Missing) > 0 {

@@ -100,12 +100,24 @@ func (t *track) enter(from, to timeline.Slot, choice outcome.Choice) {
 	t.ch.announce(from, to, voted)
 }
 
-// hearRow learns the row's slots that are this store's and, if the channel has ended, the others too.
+// hearRow learns the row's slots that are this store's or that it has inherited and, if the channel has ended, the others too.
 func (ch *channel) hearRow(row outcome.Row) {
 	for i, choice := range row.Tracks[:min(len(row.Tracks), len(ch.tracks))] {
 		t := ch.tracks[i]
 		if t.learn(row.From, row.To, choice); ch.Active() {
-			t.Inherit(max(row.From, ch.LowWatermark.Below), min(row.To, ch.voters.End()), choice)
+			t.inherit(max(row.From, ch.LowWatermark.Below), row.To, choice)
+		}
+	}
+}
+
+func (t *track) inherit(from, to timeline.Slot, choice outcome.Choice) {
+	for _, m := range t.ch.Memberships {
+		first, end := max(from, m.From), min(to, m.To)
+		if !m.Inherited {
+			end = min(end, t.ch.voters.End())
+		}
+		if t.Inherit(first, end, choice) && t.Needs(first, &t.Ledger().At(first).Val) {
+			t.transfer.QueueRepair(first)
 		}
 	}
 }

@@ -4,14 +4,14 @@ import (
 	"slices"
 
 	"lockstep/internal/archive/reconcile"
-	"lockstep/internal/store/retention"
+	"lockstep/internal/protocol/holdings"
 )
 
 // store is a site's copies, and the reports by which it frees them.
 type store struct {
 	copies  [maxChannels]spans
 	saved   [maxChannels]spans // all that has been decided
-	reports [maxChannels][]retention.Report
+	reports [maxChannels][]holdings.Report
 	down    int
 	deaf    [maxRegions]int // to a region's reports
 }
@@ -31,13 +31,13 @@ func (w *world) saveNewSpans(c *channel) {
 
 func (p *packager) report(c *channel, report reconcile.Report) {
 	p.judge.checkReport(p.region, c, report)
-	told := retention.Report{Region: report.Region, Archive: report.Archive, Verified: report.Held, Terms: c.ForStores(report.Terms)}
+	told := holdings.Report{Region: report.Region, Archive: report.Archive, Verified: report.Held, Terms: c.ForStores(report.Terms)}
 	for i := range p.stores {
 		s := &p.stores[i]
 		if s.down > 0 || s.deaf[p.region.n] > 0 || p.cutOff > 0 {
 			continue
 		}
-		others := slices.DeleteFunc(s.reports[c.n], func(r retention.Report) bool { return r.Region == report.Region })
+		others := slices.DeleteFunc(s.reports[c.n], func(r holdings.Report) bool { return r.Region == report.Region })
 		s.reports[c.n] = append(others, told)
 	}
 }
@@ -47,7 +47,7 @@ func (w *world) free(s *store) {
 		if s.down > 0 || s.copies[c.n] == 0 {
 			continue
 		}
-		proof := retention.Freeable(retention.NewestTerms(s.reports[c.n]), s.reports[c.n])
+		proof := holdings.Freeable(holdings.NewestTerms(s.reports[c.n]), s.reports[c.n])
 		freed := s.copies[c.n] & c.spans(proof.Twice.Intersect(reconcile.Range(c.Channel.First, c.Channel.End)))
 		for n := range freed.all {
 			w.judge.checkFreeing(s, c, n)

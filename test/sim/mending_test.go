@@ -34,3 +34,14 @@ func TestMendingKeepsEveryPromise(t *testing.T) {
 		t.Errorf("that is too few of %d", *mendingSeeds)
 	}
 }
+
+func TestUnarchivedSegmentsStayAtTwoSitesAsEveryStoreIsReplaced(t *testing.T) {
+	for seed := *first; seed < *first+max(*mendingSeeds/8, 1); seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			if r := RunReplacements(seed, nil); r.Violation != nil {
+				t.Error(r.Violation)
+			}
+		})
+	}
+}

@@ -127,6 +127,31 @@ var mendingStories = []struct {
 	}},
 }
 
+// RunReplacements plays one seed in which a channel's stores fail for good, one site after another, while no archive records.
+func RunReplacements(seed uint64, trace io.Writer) Result {
+	return play(seed, trace, func(w *world) {
+		w.perform(scene{"every store is replaced in turn", []setting{dutiful, spareGroups}, func(w *world) {
+			m := w.startMending()
+			defer each(m.regions, func(r *region) func() { return add(&r.outages, 1) })()
+			m.runFor(mend.FailedAfter + 3*m.segment())
+			first := w.anySite()
+			var failed []*storeNode
+			for i := range outcome.Site(outcome.Sites) {
+				m.unlucky = (first + i) % outcome.Sites
+				s := m.storeAt(m.unlucky)
+				m.members[m.unlucky].host = m.storesOf(m.unlucky)[slices.IndexFunc(m.storesOf(m.unlucky), func(other *storeNode) bool { return other != s })]
+				m.runFor(time.Minute) // for the member to know the stores
+				failed = append(failed, s)
+				defer s.kill()()
+				m.runFor(2 * votersWithin)
+				m.demandVotersWithout(s)
+				m.runFor(2 * votersWithin)
+				m.demandCopiesWithout(failed...)
+			}
+		}}, w.drawCluster())
+	})
+}
+
 func (m *menders) failAmongFaults() {
 	m.faults = append(m.faults, &activeFault{fault{name: "a store fails"}, m.unlucky, m.fail(m.storeAt(m.unlucky))})
 	m.during(m.dice.between(5*time.Second, 12*time.Second), nothing)
@@ -165,14 +190,14 @@ func (m *menders) demandVotersWithout(failed *storeNode) {
 	}
 }
 
-func (m *menders) demandCopiesWithout(failed *storeNode) {
+func (m *menders) demandCopiesWithout(failed ...*storeNode) {
 	for _, ch := range m.channels {
 		for track, fates := range ch.fates {
 			for _, s := range fates.Within(m.archivedBelow(ch), m.liveSlot(ch)) {
 				spared := s.Val
-				spared.copies = slices.DeleteFunc(slices.Clone(spared.copies), func(c *heldCopy) bool { return c.at == failed })
+				spared.copies = slices.DeleteFunc(slices.Clone(spared.copies), func(c *heldCopy) bool { return slices.Contains(failed, c.at) })
 				if spared.announced && !spared.value.IsGap() && !several(spared.intactAt(false)) {
-					m.failf("not mended", "%s %d/%d is at one site without %s", ch.Name, track, s.From, failed.name)
+					m.failf("not mended", "%s %d/%d is at one site without %s", ch.Name, track, s.From, failed[len(failed)-1].name)
 				}
 			}
 		}

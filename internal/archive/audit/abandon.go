@@ -37,7 +37,7 @@ func Missed(ctx context.Context, cluster *config.Cluster, region config.Region, 
 	if err != nil {
 		return nil, 0, err
 	}
-	err = late.Survey(ctx, store, reader.Others(cluster, region.Name, "", creds), ch, func(e late.Entry) error {
+	_, err = late.Survey(ctx, store, reader.Others(cluster, region.Name, "", creds), ch, func(e late.Entry) error {
 		if !e.Present {
 			missed = missed.Union(grid.Over(e.Slot, e.Slot+1).Intersect(owed))
 		}

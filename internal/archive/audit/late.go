@@ -23,7 +23,7 @@ func (a *audit) verifyLate(ctx context.Context) error {
 		return err
 	}
 	waited := false
-	return late.Survey(ctx, a.store, a.peers, a.ch, func(e late.Entry) error {
+	_, err = late.Survey(ctx, a.store, a.peers, a.ch, func(e late.Entry) error {
 		name := e.Name
 		if e.Present || !a.owesLate(ctx, name) {
 			return nil
@@ -42,6 +42,7 @@ func (a *audit) verifyLate(ctx context.Context) error {
 		}
 		return a.judge(name.Key(a.ch), problem, func() error { return a.repairLate(ctx, name) })
 	})
+	return err
 }
 
 func (a *audit) owesLate(ctx context.Context, name late.Name) bool {

@@ -30,6 +30,7 @@ const (
 	Whole     State = "recorded"
 	Gap       State = "gap"        // on the tracks that the stretch names
 	Missing   State = "missing"    // the archive lacks their index or an object, and retention is not why
+	Lost      State = "lost"       // before it was archived, and given up; on the tracks that the stretch names
 	Expired   State = "expired"    // by retention, or given up
 	Erasing   State = "taken down" // and not yet found to be erased
 	TakenDown State = "taken down and erased"
@@ -40,7 +41,7 @@ type Stretch struct {
 	From   time.Time `json:"from"`
 	To     time.Time `json:"to"`
 	State  State     `json:"state"`
-	Tracks []string  `json:"tracks,omitempty"` // of a Gap, unless it is on all
+	Tracks []string  `json:"tracks,omitempty"` // of a Gap, unless it is on all, or of what is Lost
 }
 
 // Catalogue is what one region has of one channel, in order.
@@ -66,7 +67,7 @@ type kind struct {
 }
 
 // List describes a region's recordings of the slots [from, to), through its packagers. It reads indexes,
-// notes and listings, and no track object.
+// notes and listings, and only the track objects that are marked as lacking a segment.
 func List(ctx context.Context, cluster *config.Cluster, region string, creds reader.Credentials, ch *config.Channel, from, to timeline.Slot) (Catalogue, error) {
 	l := &lister{ch: ch, readers: reader.Others(cluster, "", "", creds).Only(func(name string) bool { return name == region })}
 	notes, err := reader.First(ctx, l.readers, l.readNotes)
@@ -79,7 +80,8 @@ func List(ctx context.Context, cluster *config.Cluster, region string, creds rea
 	}
 
 	from, to = max(from, ch.First), min(to, ch.End)
-	recorded := min(to, max(notes.end, rules.from))
+	recorded := min(to, max(notes.end, rules.from, rules.due))
+	l.markedLost = notes.markedLost
 	l.set(from, recorded, kind{state: Expired})
 	for first, end := range rules.owed.Ranges() {
 		l.set(max(from, first), min(recorded, end), kind{state: Missing})
@@ -123,6 +125,8 @@ type lister struct {
 	ch      *config.Channel
 	readers reader.Set
 	slots   span.Map[kind]
+
+	markedLost map[string]bool
 }
 
 func (l *lister) set(from, to timeline.Slot, k kind) {
@@ -133,12 +137,17 @@ func (l *lister) set(from, to timeline.Slot, k kind) {
 
 // notes is what an archive says of a channel, besides its indexes.
 type notes struct {
-	end       timeline.Slot
-	takedowns map[State][]config.Takedown
+	end        timeline.Slot
+	takedowns  map[State][]config.Takedown
+	markedLost map[string]bool
 }
 
 func (l *lister) readNotes(ctx context.Context, s *reader.Reader) (n notes, err error) {
 	c, err := ownership.Read(ctx, s)
+	if err != nil {
+		return n, err
+	}
+	n.markedLost, err = ownership.MarkedLost(ctx, s, l.ch.Name)
 	if err != nil {
 		return n, err
 	}
@@ -256,6 +265,31 @@ func (l *lister) readBatch(ctx context.Context, starts []timeline.Slot, objects 
 		for _, row := range x.Rows {
 			l.add(max(from, row.From), min(to, row.To), kindOf(row))
 		}
+		if err := l.readLost(ctx, x, from, to); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// readLost finds the segments of [from, to) that a span has fillers for.
+func (l *lister) readLost(ctx context.Context, x *object.Index, from, to timeline.Slot) error {
+	lost := map[timeline.Slot]outcome.TrackSet{}
+	for track := range x.Tracks() {
+		if !l.markedLost[object.TrackKey(l.ch, track, x.From, x.To)] {
+			continue
+		}
+		for _, seg := range x.Track(track).Segments {
+			_, err := l.readers.Segment(ctx, l.ch, x, track, seg)
+			if errors.Is(err, object.ErrLost) {
+				lost[seg.Slot] |= 1 << track
+			} else if err != nil && !reader.Lacking(err) {
+				return err
+			}
+		}
+	}
+	for n, tracks := range lost {
+		l.set(max(from, n), min(to, n+1), kind{Lost, tracks})
 	}
 	return nil
 }

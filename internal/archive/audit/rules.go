@@ -32,6 +32,7 @@ type rules struct {
 	planned time.Duration // the plan's retention, if there is no catalog
 	owed    reconcile.Slots
 	from    timeline.Slot // where that part of owed starts which the retention keeps; the rest is held
+	due     timeline.Slot // what it owes below this should be recorded by now, whatever the stores and other regions say
 }
 
 // readRules asks any packager for the catalog. An archive can be verified while the cluster is down, so failing that it takes the plan's
@@ -67,7 +68,19 @@ func readRules(ctx context.Context, cluster *config.Cluster, creds reader.Creden
 	if len(retained) > 0 {
 		r.from = retained[0]
 	}
+	r.due = dueBelow(ctx, grid, r.catalog.Terms(ch.Name), region, own)
 	return r, nil
+}
+
+// dueBelow returns how far a region once came, or the channel's end once that is well past.
+func dueBelow(ctx context.Context, g reconcile.Grid, terms catalog.Terms, region string, own reader.Set) timeline.Slot {
+	ch := g.Channel
+	end, _ := own.DecidedEnd(ctx, ch)
+	if ch.Archived || end <= ch.SlotAt(time.Now())-ch.Slots(lagSpans*g.Span) {
+		return end
+	}
+	terms.Duties = slices.DeleteFunc(terms.Duties, func(d catalog.Duty) bool { return d.Region != region })
+	return min(reconcile.Recorded(g, terms), end)
 }
 
 func (v *Verifier) rulesOf(ctx context.Context, ch *config.Channel) (rules, error) {

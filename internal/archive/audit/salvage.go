@@ -36,40 +36,43 @@ func (v *Verifier) Salvage(ctx context.Context, ch *config.Channel) ([]SegmentID
 	if err != nil {
 		return nil, err
 	}
-	from, err := v.end(ctx, ch, lowWatermark)
-	if from = max(from, lowWatermark); from < ch.End {
-		from = object.SpanStart(ch, v.cluster.ArchiveSpan, from)
+	rules, err := v.rulesOf(ctx, ch)
+	if err != nil {
+		return nil, err
 	}
+	grid := reconcile.Grid{Channel: ch, Span: v.cluster.ArchiveSpan}
+	lacking, err := spans.Lacking(ctx, v.own, grid, rules.owed.Intersect(grid.Over(lowWatermark, ch.End)).Union(v.lowWatermarks.owed(ctx, grid)))
 	var losses []SegmentID
-	a := &audit{Verifier: v, ch: ch}
-	for spans := 0; err == nil && spans < salvageSpans && from < ch.End; spans++ {
+	a := &audit{Verifier: v, ch: ch, rules: rules}
+	for spans := 0; err == nil && spans < salvageSpans && len(lacking) > 0; spans++ {
 		var (
-			to    = object.SpanEnd(ch, v.cluster.ArchiveSpan, from, 1)
-			rows  []outcome.Row
-			found []SegmentID
+			from, to = grid.SpanAt(lacking[0])
+			rows     []outcome.Row
+			found    []SegmentID
 		)
 		if rows, _, err = a.askStores(ctx, from, to); rows != nil {
 			found, err = a.salvage(ctx, from, to, rows, lowWatermark)
 		} else if to > ch.SlotAt(time.Now()) {
 			break
 		}
-		losses, from = append(losses, found...), to
+		losses, lacking = append(losses, found...), lacking.Minus(reconcile.Range(from, to))
 	}
 	return losses, err
 }
 
-// end returns the first slot, from the low watermark on, that the region owes and has not recorded whole.
-func (v *Verifier) end(ctx context.Context, ch *config.Channel, lowWatermark timeline.Slot) (timeline.Slot, error) {
-	rules, err := v.rulesOf(ctx, ch)
-	if err != nil {
-		return 0, err
+// checkWanted fails if the region would delete a span's fillers before another has copied them.
+func (a *audit) checkWanted(x *object.Index) error {
+	grid := reconcile.Grid{Channel: a.ch, Span: a.cluster.ArchiveSpan}
+	var keepers []string
+	for _, duty := range a.rules.catalog.Terms(a.ch.Name).Duties {
+		if !duty.Left && grid.Touching(duty.Wanted).Overlaps(x.From, x.To) {
+			keepers = append(keepers, duty.Region)
+		}
 	}
-	grid := reconcile.Grid{Channel: ch, Span: v.cluster.ArchiveSpan}
-	lacking, err := spans.Lacking(ctx, v.own, grid, rules.owed.Intersect(grid.Over(lowWatermark, ch.End)))
-	if len(lacking) == 0 {
-		return ch.End, err
+	if len(keepers) > 0 && !slices.Contains(keepers, a.own.Region) {
+		return fmt.Errorf("this region no longer keeps that time, so nothing of it was given up; run this with --region %s", keepers[0])
 	}
-	return lacking[0], nil
+	return nil
 }
 
 // salvage sees to a span whose rows are decided.
@@ -95,7 +98,7 @@ func (a *audit) salvage(ctx context.Context, from, to timeline.Slot, rows []outc
 		}
 		if len(lost) > 0 && a.repair {
 			if err := a.giveUp(ctx, x, track, lost); err != nil {
-				return losses, err
+				return append(losses, lost...), err
 			}
 		}
 		losses = append(losses, lost...)
@@ -158,6 +161,9 @@ func (a *audit) requirePasts(ctx context.Context, lowWatermark timeline.Slot) er
 
 // giveUp writes a track object with fillers. It replaces only a damaged one, since a packager may have been quicker.
 func (a *audit) giveUp(ctx context.Context, x *object.Index, track int, lost []SegmentID) error {
+	if err := a.checkWanted(x); err != nil {
+		return err
+	}
 	t, key, put := x.Track(track), object.TrackKey(a.ch, track, x.From, x.To), a.store.Put
 	switch _, err := a.readTrack(ctx, key, t); {
 	case err == nil:

@@ -11,6 +11,7 @@ import (
 
 	"lockstep/internal/archive/object"
 	"lockstep/internal/archive/reader"
+	"lockstep/internal/archive/reconcile"
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/outcome"
 	"lockstep/internal/plan/config"
@@ -61,10 +62,7 @@ func (f *lowWatermarks) ranked(ctx context.Context, ch *config.Channel) (sites [
 	sites = slices.Repeat([]timeline.Slot{ch.First}, outcome.Sites)
 	for _, node := range storesOf(f.cluster, ch) {
 		asking.Go(func() {
-			ask, _ := f.statuses.LoadOrStore(node.Name, sync.OnceValues(func() (status store.Status, err error) {
-				return status, askStore(ctx, f.creds, node, "/status", &status)
-			}))
-			status, err := ask.(func() (store.Status, error))()
+			status, err := f.statusOf(ctx, node)
 			mu.Lock()
 			defer mu.Unlock()
 			silent = errors.Join(silent, err)
@@ -79,6 +77,27 @@ func (f *lowWatermarks) ranked(ctx context.Context, ch *config.Channel) (sites [
 	slices.Sort(sites)
 	slices.Reverse(sites)
 	return sites, silent
+}
+
+func (f *lowWatermarks) statusOf(ctx context.Context, node config.Store) (store.Status, error) {
+	ask, _ := f.statuses.LoadOrStore(node.Name, sync.OnceValues(func() (status store.Status, err error) {
+		return status, askStore(ctx, f.creds, node, "/status", &status)
+	}))
+	return ask.(func() (store.Status, error))()
+}
+
+// owed returns the spans that the stores which answer cannot free yet, whichever region they wait for.
+func (f *lowWatermarks) owed(ctx context.Context, g reconcile.Grid) (owed reconcile.Slots) {
+	if g.Channel.Archived {
+		return nil
+	}
+	for _, node := range storesOf(f.cluster, g.Channel) {
+		status, _ := f.statusOf(ctx, node)
+		for from, to := range status.Holdings[g.Channel.Name].Owed.Ranges() {
+			owed = owed.Union(g.Over(from, to))
+		}
+	}
+	return owed
 }
 
 func askStore(ctx context.Context, creds reader.Credentials, node config.Store, path string, answer any) error {

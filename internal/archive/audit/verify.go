@@ -148,7 +148,7 @@ func (v *Verifier) Verify(ctx context.Context, ch *config.Channel) (Report, erro
 	if rules.guessed != nil {
 		a.NoCatalog = rules.guessed.Error()
 	}
-	due := a.dueEnd(ctx) // first, so that recording has all the time that verifying takes
+	due := max(a.dueEnd(ctx), rules.due) // first, so that recording has all the time that verifying takes
 	newest, found, err := v.own.Last(ctx, object.Indexes(ch), object.MaxSlot)
 	for a.To = rules.from; found && err == nil && a.To <= newest; {
 		a.To, err = a.next(ctx, a.To, newest)
@@ -167,10 +167,10 @@ func (v *Verifier) Verify(ctx context.Context, ch *config.Channel) (Report, erro
 	if err == nil {
 		err = a.verifyEnd(ctx)
 	}
-	if err == nil && a.To < due {
+	if err == nil && a.To < due && a.rules.owed.Overlaps(a.To, due) {
 		a.Findings = append(a.Findings, Finding{
-			Key: object.Indexes(ch).Key(a.To), Problem: fmt.Sprintf("slots %d to %d are in another region or freed by the stores, and not here", a.To, due),
-			Obstacle: "the region's packagers copy them; see lockstep status",
+			Key: object.Indexes(ch).Key(a.To), Problem: fmt.Sprintf("slots %d to %d should be recorded by now, and are not here", a.To, due),
+			Obstacle: "the region's packagers copy them if a store or region has them; see lockstep status",
 		})
 	}
 	return a.Report, err
@@ -263,6 +263,11 @@ func (a *audit) track(ctx context.Context, x *object.Index, track int) error {
 		return nil // it has no track objects
 	}
 	fillers, problem := a.readTrack(ctx, key, t)
+	if len(fillers) > 0 && a.repair { // a backup, or an earlier release, may have left the mark out
+		if err := ownership.MarkLost(ctx, a.store.Put, key); err != nil {
+			return err
+		}
+	}
 	for _, seg := range fillers {
 		if problem != nil {
 			break

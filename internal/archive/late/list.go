@@ -109,32 +109,34 @@ type Entry struct {
 	Present, Indexed bool
 }
 
-// Survey visits every late copy that any region has or indexes, until visit fails. It passes over a region that gives no answer.
-func Survey(ctx context.Context, archive blob.Reader, others reader.Set, ch *config.Channel, visit func(Entry) error) error {
+// Survey visits every late copy that any region has or indexes, until visit fails. It passes over a region that gives no answer,
+// and names it in silent.
+func Survey(ctx context.Context, archive blob.Reader, others reader.Set, ch *config.Channel, visit func(Entry) error) (silent, err error) {
 	for from := ch.First; from < ch.End; {
 		// Each listing goes no further than the one before, so the last ends the page.
 		present, err := List(ctx, archive, ch, from, ch.End)
 		if err != nil {
-			return err
+			return silent, err
 		}
 		indexed, err := list(ctx, archive, object.LateIndex, ch, from, present.To)
 		if err != nil {
-			return err
+			return silent, err
 		}
-		theirs, _ := ListAny(ctx, others, ch, from, indexed.To)
-		all, _ := ListIndexed(ctx, others, ch, from, theirs.To)
+		theirs, unlisted := ListAny(ctx, others, ch, from, indexed.To)
+		all, unindexed := ListIndexed(ctx, others, ch, from, theirs.To)
+		silent = cmp.Or(silent, unlisted, unindexed)
 		all.Names = slices.Concat(all.Names, theirs.Names, indexed.Names, present.Names)
 		slices.SortFunc(all.Names, compare)
 
 		for _, name := range slices.Compact(all.before(all.To).Names) {
 			err := visit(Entry{name, present.Has(name), indexed.Has(name)})
 			if err != nil {
-				return err
+				return silent, err
 			}
 		}
 		from = all.To
 	}
-	return ctx.Err()
+	return silent, ctx.Err()
 }
 
 // Delete removes an archive's late copies of [from, to), and returns how many.

@@ -13,6 +13,5 @@ func (r *Reader) Own() blob.Reader { return r.own }
 
 // DecidedEnd returns the slot at which the stores ended a channel, if any archive has a note of that.
 func (r *Reader) DecidedEnd(ctx context.Context, ch *config.Channel) (timeline.Slot, bool) {
-	end, _ := r.others().After(r.own).DecidedEnd(ctx, ch)
-	return end, true
+	return r.others().After(r.own).DecidedEnd(ctx, ch)
 }

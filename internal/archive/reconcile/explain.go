@@ -36,6 +36,11 @@ func Explain(g Grid, terms catalog.Terms, slot timeline.Slot) Absence {
 	return Unrecorded
 }
 
+// Recorded returns the slot below which some archive is known to have come.
+func Recorded(g Grid, terms catalog.Terms) timeline.Slot {
+	return g.Below(g.slotFrom(reached(terms.Duties...))).FirstMissing(g.Channel.First)
+}
+
 // Offered returns the spans that a playlist may list: those that some region wants. One of them that has Expired
 // may be there, after a late hold or a longer retention, and is listed only if an archive shows it whole.
 func Offered(g Grid, terms catalog.Terms) Slots {

@@ -7,6 +7,7 @@
 package record
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -107,6 +108,9 @@ func WriteTrack(ctx context.Context, put blob.PutFunc, key string, t object.Trac
 	err := put(ctx, key, t.Size, t.Body(func(seg object.Segment) ([]byte, error) {
 		watchdog.Reset(StallTimeout)
 		b, err := get(ctx, seg)
+		if errors.Is(err, object.ErrLost) && !errors.Is(err, object.ErrTakenDown) {
+			return nil, cmp.Or(ownership.MarkLost(ctx, put, key), err)
+		}
 		if err != nil && !errors.Is(err, object.ErrLost) {
 			lacked.Store(&err)
 		}

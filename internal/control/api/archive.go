@@ -31,7 +31,7 @@ func (s *Server) ArchiveEnded(ctx context.Context) error {
 		return err
 	}
 	var problems []error
-	ended := s.withoutLateCopies(ctx, draft.Archivable(s.state, s.now()))
+	ended := s.withoutUnarchived(ctx, draft.Archivable(s.state, s.now()))
 	for names := range slices.Chunk(ended, archiveBatch) {
 		d := draft.New(s.state, Cluster, s.now())
 		for _, name := range names {
@@ -79,9 +79,9 @@ func (s *Server) commitEnds(ctx context.Context, d *draft.Draft) error {
 	return err
 }
 
-// withoutLateCopies leaves out the channels of which a store has, or may have, late copies that the archives lack. Packagers
-// collect those only from their shares. No new one can follow a store's answer, since the retention has passed.
-func (s *Server) withoutLateCopies(ctx context.Context, names []string) []string {
+// withoutUnarchived leaves out the channels of which a store has, or may have, segments or late copies that the archives lack.
+// Packagers collect those only from their shares. No new one can follow a store's answer, since the retention has passed.
+func (s *Server) withoutUnarchived(ctx context.Context, names []string) []string {
 	if s.AskStore == nil || len(names) == 0 {
 		return names
 	}
@@ -95,8 +95,10 @@ func (s *Server) withoutLateCopies(ctx context.Context, names []string) []string
 	answers := s.askStores(ctx, all)
 	waitedFor := draft.Archivable(s.state, s.now().Add(-silentStoreWait))
 	return slices.DeleteFunc(names, func(name string) bool {
+		held := plan.Holdings(answers, name, storesOf[name])
 		return slices.ContainsFunc(storesOf[name], func(store string) bool {
-			return answers[store][name].LateCopies > 0 || answers[store] == nil && !slices.Contains(waitedFor, name)
+			mayHaveLate := answers[store][name].LateCopies > 0 || answers[store] == nil && !slices.Contains(waitedFor, name)
+			return mayHaveLate || held.Release(store, plan.Given(name, store)) != nil
 		})
 	})
 }

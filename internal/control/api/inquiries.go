@@ -17,12 +17,12 @@ const storesAnswerWithin = 1500 * time.Millisecond
 type AskStore func(ctx context.Context, store string) map[string]draft.StoreSays
 
 // askStores asks each of some stores once, all at the same time.
-func (s *Server) askStores(ctx context.Context, stores []string) map[string]map[string]draft.StoreSays {
+func (s *Server) askStores(ctx context.Context, stores []string) draft.Answers {
 	ctx, cancel := context.WithTimeout(ctx, storesAnswerWithin)
 	defer cancel()
 	var asking sync.WaitGroup
 	var mu sync.Mutex
-	answers := map[string]map[string]draft.StoreSays{}
+	answers := draft.Answers{}
 	slices.Sort(stores)
 	for _, store := range slices.Compact(stores) {
 		asking.Go(func() {
@@ -43,14 +43,13 @@ func (c *call) inquire(d *draft.Draft) error {
 	}
 	var stores []string
 	for _, inquiry := range d.Inquiries() {
-		stores = append(stores, inquiry.Store)
+		stores = append(append(stores, inquiry.Store), inquiry.Others...)
 	}
 	answers := c.askStores(c.ctx, stores)
 	var top timeline.Slot
 	for _, inquiry := range d.Inquiries() {
-		says := answers[inquiry.Store][inquiry.Channel.Name]
-		top = max(top, says.Top)
-		err := inquiry.Check(says)
+		top = max(top, answers[inquiry.Store][inquiry.Channel.Name].Top)
+		err := inquiry.Check(answers)
 		if err != nil {
 			return err
 		}

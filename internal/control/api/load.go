@@ -1,6 +1,9 @@
 package api
 
-import "lockstep/internal/control/load"
+import (
+	"lockstep/internal/control/draft"
+	"lockstep/internal/control/load"
+)
 
 // Load is the answer to GET /v1/load.
 type Load struct {
@@ -13,7 +16,7 @@ type NodeLoad struct {
 	Role     string `json:"role"`
 	Place    string `json:"place"`
 	OnAir    int    `json:"on_air"`
-	Channels int    `json:"channels"` // with those that are to come
+	Channels int    `json:"channels"` // with those that are to come, or else those whose unarchived segments still need a store
 
 	Cores       float64 `json:"cores"`
 	BusyCores   float64 `json:"busy_cores"`
@@ -46,5 +49,38 @@ func (c *call) load() (reply, error) {
 			}
 		}
 	})
+	c.countHeld(answer.Nodes)
 	return reply{body: answer}, nil
+}
+
+// countHeld keeps a store from showing no channels while some segment would be in fewer than two places without it.
+// No channels is the operator's sign to stop it.
+func (c *call) countHeld(nodes []NodeLoad) {
+	var idle []string
+	for _, n := range nodes {
+		if n.Role == "store" && n.Channels == 0 {
+			idle = append(idle, n.Name)
+		}
+	}
+	if c.AskStore == nil || len(idle) == 0 {
+		return
+	}
+	plan := draft.New(c.state, c.user.Name, c.now())
+	channelsOf, storesOf := map[string][]string{}, map[string][]string{}
+	var all []string
+	for _, store := range idle {
+		channelsOf[store] = plan.EarlierChannelsOf(store)
+		for _, name := range channelsOf[store] {
+			storesOf[name] = plan.StoresOf(name)
+			all = append(all, storesOf[name]...)
+		}
+	}
+	answers := c.askStores(c.ctx, all)
+	for i, n := range nodes {
+		for _, name := range channelsOf[n.Name] {
+			if plan.Holdings(answers, name, storesOf[name]).NeedsStore(n.Name, plan.Given(name, n.Name)) {
+				nodes[i].Channels++
+			}
+		}
+	}
 }

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
 
 	"lockstep/internal/control/draft"
@@ -86,32 +85,52 @@ func (s *Server) commitOwn(ctx context.Context, d *draft.Draft) error {
 // of their slots. Any member may call it at any time.
 func (s *Server) TidyAssignments(ctx context.Context) error {
 	assigned, _ := s.state.Tagged(state.AssignedTag)
-	trial := draft.New(s.state, Cluster, s.now())
+	now := s.now() // so that no more is tidied than the stores were asked about
+	trial := draft.New(s.state, Cluster, now)
 	var names, stores []string
 	for _, ch := range assigned {
-		if len(names) < archiveBatch && trial.TidyAssignments(ch.Name) {
+		if trial.TidyAssignments(ch.Name) {
 			names, stores = append(names, ch.Name), append(stores, trial.StoresOf(ch.Name)...)
 		}
 	}
-	var answers []map[string]draft.StoreSays
+	if len(names) == 0 {
+		return nil
+	}
+	_, err := trial.Finish()
+	if err != nil {
+		return err
+	}
 	if s.AskStore != nil {
-		answers = slices.Collect(maps.Values(s.askStores(ctx, stores)))
+		names = withoutNeeded(names, trial.Inquiries(), s.askStores(ctx, stores))
 	}
-	d := draft.New(s.state, Cluster, s.now())
-	for _, name := range names {
-		isNeeded := func(says map[string]draft.StoreSays) bool {
-			passesOn := says[name].Uploading && !says[name].Voting // an encoder's stream would break
-			return says[name].Outgoing || says[name].LateCopies > 0 || passesOn
-		}
-		if !slices.ContainsFunc(answers, isNeeded) {
-			d.TidyAssignments(name)
-		}
+	d := draft.New(s.state, Cluster, now)
+	for _, name := range names[:min(len(names), archiveBatch)] {
+		d.TidyAssignments(name)
 	}
-	err := s.commitOwn(ctx, d)
+	err = s.commitOwn(ctx, d)
 	if errors.Is(err, errStale) {
 		return nil
 	}
 	return err
+}
+
+// withoutNeeded leaves out the channels that need one of their earlier stores yet.
+func withoutNeeded(names []string, inquiries []draft.Inquiry, answers draft.Answers) []string {
+	needed := map[string]bool{}
+	for _, inquiry := range inquiries {
+		if inquiry.Check(answers) != nil {
+			needed[inquiry.Channel.Name] = true
+		}
+	}
+	for _, channels := range answers {
+		for name, says := range channels {
+			passesOn := says.Uploading && !says.Voting // an encoder's stream would break
+			if says.Outgoing || says.LateCopies > 0 || passesOn {
+				needed[name] = true
+			}
+		}
+	}
+	return slices.DeleteFunc(names, func(name string) bool { return needed[name] })
 }
 
 // ReplaceMember makes a store its site's control member, in the cluster's own name.

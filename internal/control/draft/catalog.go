@@ -55,23 +55,8 @@ func reached(s *state.State, nodes *config.Cluster) (times []time.Time) {
 	return times
 }
 
-// checkHoldings keeps a store or a move in the plan until two archives have its slots, or one where there is one region.
-func (d *Draft) checkHoldings(old, next *config.Cluster) error {
-	times := reached(d.state, old)
-	safe := times[max(0, len(times)-2)]
-	var holdings []config.Holding
-	for _, ch := range old.Channels {
-		archived := ch.SlotAt(safe)
-		if d.record(ch.Name).Restored.After(safe) {
-			archived = ch.First
-		}
-		holdings = append(holdings, config.Holding{Channel: ch.Name, Archived: archived, Decided: min(ch.End, ch.SlotAt(d.now))})
-	}
-	return config.CheckHoldings(old, next, d.now, holdings)
-}
-
-// Archivable returns the active channels that stores may let go: retention has passed since their ends, and every region has
-// recorded them whole.
+// Archivable returns the active channels that the stores may be asked to let go: retention has passed since their ends, and every
+// region has come so far.
 func Archivable(s *state.State, now time.Time) (names []string) {
 	topology := s.Topology()
 	if topology == nil {

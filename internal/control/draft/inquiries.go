@@ -8,14 +8,19 @@ import (
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/outcome"
 	"lockstep/internal/plan/config"
+	"lockstep/internal/protocol/holdings"
 )
 
 // Inquiry is a question that the plan cannot answer, and on which a change depends. The API puts it to a store before
-// the change is proposed. A store that does not answer has no say, since a dead one must be removable.
+// the change is proposed. A dead store must be removable, so the channel's other stores speak for one that does not answer.
 type Inquiry struct {
 	Store   string
 	Channel *config.Channel // as it is before the change
 	about   question
+
+	// If the change takes the channel from the store, Others are all that may know of the slots that it was given.
+	Others []string
+	given  holdings.Slots
 }
 
 // question is what a change would do to the channel.
@@ -37,10 +42,12 @@ type StoreSays struct {
 	Voting     bool          // it does so now
 	Fed        bool          // its own encoder delivers
 	Uploading  bool          // an outside encoder has a request under way there
+	Holdings   *holdings.Statement
 }
 
-// Check returns why a store's word rules the change out, or nil.
-func (i Inquiry) Check(says StoreSays) error {
+// Check returns why the stores' word rules the change out, or nil.
+func (i Inquiry) Check(answers Answers) error {
+	says := answers[i.Store][i.Channel.Name]
 	switch {
 	case i.about == leaves && says.Outgoing:
 		return refuse(Mistake, "store %s has been voting on channel %s in place of its successor; start that one, and leave the move in the plan for the retention after it takes over", i.Store, i.Channel.Name)
@@ -50,6 +57,11 @@ func (i Inquiry) Check(says StoreSays) error {
 		return refuse(Mistake, "store %s has late copies of channel %s that the archives lack; delete it once its stage is %s", i.Store, i.Channel.Name, state.Archived)
 	case i.about == replaces && says.Top > i.Channel.First:
 		return refuse(Mistake, "channel %s has started by its source's clock, so it stays as it is; give it an `end`", i.Channel.Name)
+	case i.about == leaves, i.about == drops:
+		err := answers.holdings(i.Channel.Name, i.Others).Release(i.Store, i.given)
+		if err != nil {
+			return refuse(Mistake, "channel %s must keep its stores for now: %v; see `lockstep status`", i.Channel.Name, err)
+		}
 	}
 	return nil
 }
@@ -63,7 +75,7 @@ func (d *Draft) inquire(e *edit, old, next *config.Cluster) {
 	}
 	if e.is == nil && d.hasStarted(e.was) {
 		for _, name := range storesOf(old, e.was) {
-			d.inquiries = append(d.inquiries, Inquiry{Store: name, Channel: e.was, about: drops})
+			d.inquiries = append(d.inquiries, Inquiry{Store: name, Channel: e.was, about: drops, Others: storesOf(old, e.was), given: d.given(old, e.was, name)})
 		}
 	}
 	if e.is == nil || e.is.Fingerprint() != e.was.Fingerprint() {
@@ -78,7 +90,8 @@ func (d *Draft) inquire(e *edit, old, next *config.Cluster) {
 		staying := next.Lineage(site, e.is)
 		for _, t := range old.Lineage(site, e.was) {
 			if !slices.ContainsFunc(staying, func(stays config.Tenure) bool { return stays.Store == t.Store }) {
-				d.inquiries = append(d.inquiries, Inquiry{Store: t.Store, Channel: e.was, about: leaves})
+				others := append(storesOf(old, e.was), storesOf(next, e.is)...)
+				d.inquiries = append(d.inquiries, Inquiry{Store: t.Store, Channel: e.was, about: leaves, Others: others, given: d.given(old, e.was, t.Store)})
 			}
 		}
 	}

@@ -50,7 +50,7 @@ func (d *Draft) Reassign(r Reassignment) error {
 	if earlier != nil {
 		ch.Assigned = c.Resolve(earlier.next.Assigned)
 	}
-	ch.Assigned = ch.Assigned.EndedBy(ch.Moves, d.now).Since(d.freedBefore(c))
+	ch.Assigned = ch.Assigned.EndedBy(ch.Moves, d.now)
 	made := reassigned{Site: c.Sites[r.Site].Name, Reason: r.Reason}
 	store, encoder := c.Tenures(r.Site, ch).At(ch.SlotFrom(from)).Store, c.EncoderOf(r.Site, ch)
 	if r.Store != "" && r.Store != store {
@@ -88,7 +88,7 @@ func checkAssignedStore(nodes *config.Topology, ch *config.Channel, r Reassignme
 }
 
 // TidyAssignments forgets those of a channel's assignments whose slots have been freed, so that it leaves those stores' shares.
-// The caller must know that they have no late copies of it, and are not its outgoing voters. It reports whether there were any.
+// The caller must put the finished draft's Inquiries to them. It reports whether there were any.
 func (d *Draft) TidyAssignments(name string) bool {
 	record, ch, err := d.parsed(name)
 	if err != nil {
@@ -96,19 +96,13 @@ func (d *Draft) TidyAssignments(name string) bool {
 	}
 	nodes, _ := d.nodes() // parsed has checked it
 	all := ch.Assigned.EndedBy(ch.Moves, d.now)
-	needed := all.Since(d.freedBefore(nodes.With(ch)))
+	needed := all.Since(slices.MinFunc([]time.Time{d.recordedBefore(name), d.now.Add(-nodes.With(ch).Retention)}, time.Time.Compare))
 	if record.Stage != state.Active || needed.Equal(all) {
 		return false
 	}
 	d.assign(name, needed)
 	d.note("tidy", document.Channel, name, "")
 	return true
-}
-
-// freedBefore returns the time before which stores need hold no slot: enough archives have it, and retention has passed.
-func (d *Draft) freedBefore(c *config.Cluster) time.Time {
-	times := reached(d.state, c)
-	return slices.MinFunc([]time.Time{times[max(0, len(times)-2)], d.now.Add(-c.Retention)}, time.Time.Compare)
 }
 
 func (d *Draft) assign(name string, all config.Assignments) {

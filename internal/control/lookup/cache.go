@@ -32,8 +32,8 @@ var (
 // Options is what a Cache needs.
 type Options struct {
 	Ask func(context.Context, Question) (Answer, error)
-	// Read turns a record into a channel. It may block.
-	Read func(context.Context, *state.Channel) (*config.Channel, error)
+	// Read turns a record into a channel. It may block. Unless current is set, the record may be out of date.
+	Read func(ctx context.Context, record *state.Channel, current bool) (*config.Channel, error)
 	// InUse reports whether viewers have lately asked for a channel.
 	InUse func(name string) bool
 	// Changed is called when a channel that was held has changed or gone.
@@ -59,6 +59,7 @@ type entry struct {
 	items   []follower.Item
 	dueAt   time.Time // when to drop it or ask again
 	stale   bool      // ask again at once
+	current bool      // the channel was read from an answer that was
 }
 
 // New returns an empty Cache. It answers nothing until Run is called.
@@ -238,7 +239,7 @@ func (c *Cache) settle(ctx context.Context, name string, a Answer) (changed bool
 		delete(c.held, name)
 		return was.channel != nil, ErrNoChannel
 	}
-	next, err := c.read(ctx, name, items, was)
+	next, err := c.read(ctx, name, items, was, a.Current)
 	if err != nil {
 		return false, err
 	}
@@ -250,7 +251,7 @@ func (c *Cache) settle(ctx context.Context, name string, a Answer) (changed bool
 }
 
 // read keeps the channel that it had, if only the catalog's head has changed.
-func (c *Cache) read(ctx context.Context, name string, items []follower.Item, was entry) (next *entry, err error) {
+func (c *Cache) read(ctx context.Context, name string, items []follower.Item, was entry, current bool) (next *entry, err error) {
 	var decoded state.Items
 	for _, item := range items {
 		err = errors.Join(err, decoded.Put(item))
@@ -260,9 +261,9 @@ func (c *Cache) read(ctx context.Context, name string, items []follower.Item, wa
 		return nil, errors.Join(ErrUnknown, err)
 	}
 	own := slices.DeleteFunc(items, func(item follower.Item) bool { return item.Key == state.CatalogKey })
-	next = &entry{channel: was.channel, catalog: decoded.Catalog(), items: own, dueAt: time.Now().Add(keepFor)}
-	if !slices.EqualFunc(own, was.items, func(a, b follower.Item) bool { return bytes.Equal(a.Value, b.Value) }) {
-		next.channel, err = c.Read(ctx, record)
+	next = &entry{channel: was.channel, catalog: decoded.Catalog(), items: own, dueAt: time.Now().Add(keepFor), current: current}
+	if current != was.current || !slices.EqualFunc(own, was.items, func(a, b follower.Item) bool { return bytes.Equal(a.Value, b.Value) }) {
+		next.channel, err = c.Read(ctx, record, current)
 	}
 	return next, err
 }

@@ -46,7 +46,7 @@ func newRig(t *testing.T) *rig {
 			}
 			return a, err
 		},
-		Read: func(_ context.Context, record *state.Channel) (*config.Channel, error) {
+		Read: func(_ context.Context, record *state.Channel, _ bool) (*config.Channel, error) {
 			return &config.Channel{Name: record.Name, Archived: record.Stage == state.Archived}, nil
 		},
 		InUse:   func(string) (inUse bool) { r.with(func() { inUse = r.inUse }); return inUse },

@@ -34,6 +34,11 @@ func (n *Node) askStore(ctx context.Context, name string) map[string]draft.Store
 		word.LateCopies = count
 		says[channel] = word
 	}
+	for channel, statement := range status.Holdings {
+		word := says[channel]
+		word.Holdings = &statement
+		says[channel] = word
+	}
 	for _, channel := range status.Uploading {
 		word := says[channel]
 		word.Uploading = true

@@ -19,12 +19,14 @@ func (n *node) newLookups() *lookup.Cache {
 	directory := n.options.Control.Directory(n.archive.Own())
 	return lookup.New(lookup.Options{
 		Ask: directory.Ask, Changed: n.reconfigure,
-		Read: func(ctx context.Context, record *state.Channel) (*config.Channel, error) {
+		Read: func(ctx context.Context, record *state.Channel, current bool) (*config.Channel, error) {
 			ch, err := directory.Read(record)
 			if err != nil {
 				return nil, err
 			}
-			n.takeRecordedEnd(ctx, ch)
+			if mayBeArchived(ch, current, time.Now().Add(-n.config.Current().Retention)) {
+				n.takeRecordedEnd(ctx, ch)
+			}
 			return ch, nil
 		},
 		InUse: func(name string) (inUse bool) {
@@ -34,12 +36,15 @@ func (n *node) newLookups() *lookup.Cache {
 	})
 }
 
-// takeRecordedEnd gives a channel that is long over the end that its stores decided. That differs from the plan's only if they
-// had missed a change. The record may be from before the channel was archived, which the archives' note then shows.
+// mayBeArchived reports whether a channel is archived, or may have been since an old record of it was made. A current record
+// is believed, since the stores keep a channel for as long as the archives lack any of it, though those may have its end.
+func mayBeArchived(ch *config.Channel, current bool, freedBefore time.Time) bool {
+	return ch.Archived || !current && ch.End <= ch.SlotAt(freedBefore)
+}
+
+// takeRecordedEnd gives such a channel the end that its stores decided, if an archive has a note of that. It differs from
+// the plan's only if they had missed a change.
 func (n *node) takeRecordedEnd(ctx context.Context, ch *config.Channel) {
-	if !ch.Archived && ch.End > ch.SlotAt(time.Now().Add(-n.config.Current().Retention)) {
-		return
-	}
 	ctx, cancel := context.WithTimeout(ctx, readEndWithin)
 	defer cancel()
 	end, noted := n.archive.DecidedEnd(ctx, ch)

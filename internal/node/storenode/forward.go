@@ -47,8 +47,10 @@ type otherChannels struct {
 func newOtherChannels(control *controlnode.Node) *otherChannels {
 	o, directory := new(otherChannels), control.Directory(nil)
 	o.Cache = lookup.New(lookup.Options{
-		Ask:     directory.Ask,
-		Read:    func(_ context.Context, record *state.Channel) (*config.Channel, error) { return directory.Read(record) },
+		Ask: directory.Ask,
+		Read: func(_ context.Context, record *state.Channel, _ bool) (*config.Channel, error) {
+			return directory.Read(record)
+		},
 		Changed: func() {},
 		InUse: func(name string) bool {
 			_, used := o.used.LoadAndDelete(name)

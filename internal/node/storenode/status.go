@@ -16,6 +16,7 @@ import (
 	"lockstep/internal/node/controlnode"
 	"lockstep/internal/outcome"
 	"lockstep/internal/plan/config"
+	"lockstep/internal/protocol/holdings"
 	"lockstep/internal/store"
 	"lockstep/internal/store/medialog"
 	"lockstep/internal/transport/mtls"
@@ -136,7 +137,12 @@ func message(err error) string {
 }
 
 func (n *node) serveStatus(w http.ResponseWriter, r *http.Request) {
-	mtls.Compressed(func(w http.ResponseWriter, _ *http.Request) { mtls.Reply(w, n.status()) })(w, r)
+	status := n.status()
+	status.Holdings = map[string]holdings.Statement{}
+	for name := range n.lineup.Load().channels { // one at a time, since votes wait meanwhile
+		n.voter.current().read(func(core *store.Store, now timeline.Instant) { status.Holdings[name] = core.Holdings(name, now) })
+	}
+	mtls.Compressed(func(w http.ResponseWriter, _ *http.Request) { mtls.Reply(w, status) })(w, r)
 }
 
 func (n *node) serveSlots(w http.ResponseWriter, r *http.Request) {

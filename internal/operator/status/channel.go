@@ -32,8 +32,9 @@ type Channel struct {
 	// Content is the edge's, until the channel has ended.
 	Content packager.Content `json:"content,omitzero"`
 
-	sites standings
-	ended bool // whatever the plan says
+	sites       standings
+	lastHolders outcome.SiteSet // each has a segment that is nowhere else
+	ended       bool            // whatever the plan says
 }
 
 // vote and listing are what one store and one packager say of a channel.
@@ -64,7 +65,7 @@ func channels(c *config.Cluster, got answers, at time.Time) []Channel {
 		}
 	}
 	links, inputs := linksOf(got), inputsOf(c, got)
-	all := make([]Channel, len(c.Channels))
+	all, held := make([]Channel, len(c.Channels)), holdingsOf(c, got)
 	for i, ch := range c.Channels {
 		all[i] = judgeChannel(ch, votes[ch.Name], listings[ch.Name], at)
 		all[i].weighSites(c, ch, got, links, votes[ch.Name], listings[ch.Name])
@@ -75,6 +76,7 @@ func channels(c *config.Cluster, got answers, at time.Time) []Channel {
 		all[i].explainFeeds()
 		all[i].explainEvidence(ch, votes[ch.Name])
 		all[i].explainKeys(votes[ch.Name], listings[ch.Name])
+		all[i].checkHoldings(c, ch, held[ch.Name])
 	}
 	return all
 }

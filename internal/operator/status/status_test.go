@@ -18,6 +18,7 @@ import (
 	"lockstep/internal/outcome"
 	"lockstep/internal/packager"
 	"lockstep/internal/plan/config"
+	"lockstep/internal/protocol/holdings"
 	"lockstep/internal/store"
 )
 
@@ -296,4 +297,29 @@ func FuzzAnswers(f *testing.F) {
 			t.Errorf("lost channels or slots: %+v %+v", report, history)
 		}
 	})
+}
+
+func TestASiteIsNeededWhileAnEarlierStoreThereHasTheLastCopyOfASegment(t *testing.T) {
+	c := cluster()
+	c.Sites[0].Stores = append(c.Sites[0].Stores, config.Store{Name: "a-0", Until: now.Add(-time.Minute)})
+	ch := c.Channels[0]
+	old := holdings.Slots{ch.First, ch.First + 5}
+	for name, test := range map[string]struct {
+		other  holdings.Statement
+		needed bool
+	}{
+		"no other copy":        {holdings.Statement{}, true},
+		"another track's copy": {holdings.Statement{Copies: []holdings.Slots{nil, old}}, true},
+		"a copy at a site":     {holdings.Statement{Copies: []holdings.Slots{old}}, false},
+		"a copy in an archive": {holdings.Statement{Archived: holdings.Proof{Once: old}}, false},
+	} {
+		got := healthy(c)
+		got.stores["a-0"].said.Channels = nil
+		got.stores["a-0"].said.Holdings = map[string]holdings.Statement{ch.Name: {Copies: []holdings.Slots{old}}}
+		got.stores["b-1"].said.Holdings = map[string]holdings.Statement{ch.Name: test.other}
+		r := sumUp(c, got, now)
+		if (r.Sites[0].Needed != "") != test.needed || (r.Channels[0].State == Degraded) != test.needed || r.Sites[2].Needed != "" {
+			t.Errorf("with %s, the channel is %+v, and the sites are %+v", name, r.Channels[0].Health, r.Sites)
+		}
+	}
 }

@@ -14,6 +14,7 @@
 //	memberships      the store's role in each slot
 //	answers          what encoders and packagers are told
 //	standoff         when only an operator's recovery can help; holdback is what follows one
+//	earlier          what a new voter takes over
 //	legacy, leaving  a channel that has ended, and one that has left the store's share
 //	record, upgrade  the disk
 package membership
@@ -90,6 +91,7 @@ type Channel struct {
 	ending        ending
 	ladder        ladderTurns
 	legacy        legacy
+	earlier       earlier
 	reminded      reminder
 	promisedAt    time.Duration // running time
 	joiners       [outcome.Sites]joiner

@@ -35,12 +35,21 @@ func (ch *Channel) AskForLegacy() {
 		from := ch.FirstUnknown()
 		wants = append(wants, &wire.Want{From: from, To: max(ch.Cfg.End, from+1)})
 	}
+	wants = append(wants, ch.lackedInits()...)
+	l.whole = len(wants) == 0
+	ch.askConcerned(wants)
+}
+
+func (ch *Channel) lackedInits() (wants []wire.Message) {
 	for _, t := range ch.Tracks {
 		for _, d := range t.LackedInits() {
 			wants = append(wants, &wire.WantInit{Track: t.Index, Digest: d})
 		}
 	}
-	l.whole = len(wants) == 0
+	return wants
+}
+
+func (ch *Channel) askConcerned(wants []wire.Message) {
 	for _, p := range ch.concerned() {
 		for _, m := range wants {
 			ch.Tell(p, m)

@@ -22,10 +22,12 @@ func (ch *Channel) drawMemberships() {
 			tenure := ch.Tenures[ch.Site].At(from)
 			next := slots.Membership{From: from, To: min(to, tenure.To), VoterSet: b.Number, Turned: b.Ladder.Marks(), Member: ch.sitsOn(b), Named: ch.namedOn(b), Peers: ch.peersOn(b)}
 			next.Mine = next.Named || tenure.Store == ch.Store
+			next.Inherited = !next.Named && ch.namedOn(ch.newestVoters())
 			ch.Memberships, from = append(ch.Memberships, next), next.To
 		}
 	}
 	ch.pending.Reopen, ch.ladder.planned = true, ch.plannedTurn()
+	ch.earlier.known = nil
 	ch.Reconsider()
 }
 

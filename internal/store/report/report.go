@@ -10,6 +10,7 @@ import (
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/outcome"
 	"lockstep/internal/protocol/anchor"
+	"lockstep/internal/protocol/holdings"
 	"lockstep/internal/protocol/voterset"
 	"lockstep/internal/store/evidence"
 	"lockstep/internal/store/keyring"
@@ -30,6 +31,8 @@ type Status struct {
 
 	// LateCopies counts, by channel, those that the archives do not have yet.
 	LateCopies map[string]int `json:"late_copies,omitempty"`
+	// Holdings has, by channel, what the store may not free yet. Only GET /status has it.
+	Holdings map[string]holdings.Statement `json:"holdings,omitempty"`
 	// Uploading names the channels to which an outside encoder has a request under way.
 	Uploading []string `json:"uploading,omitempty"`
 

@@ -6,8 +6,8 @@
 //
 // Only the first drops the slot's outcome too. A low watermark says where voting has ended, and is proof of none of them.
 //
-//	freeable.go   which slots some reports show to be in enough archives; a pure function
-//	reports.go    which of a channel's reports count
+//	reports.go    which of a channel's reports count; package holdings says what they prove
+//	statement.go  what the store tells the control log and the operator's tools that it still keeps
 //	no_catalog.go what stands in for the catalog's terms during an upgrade
 //	kept.go       where the low watermark may rest, and what is kept below it
 //	records.go    what the votes log holds of all that

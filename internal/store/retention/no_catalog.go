@@ -6,6 +6,7 @@ import (
 
 	"lockstep/internal/base/span"
 	"lockstep/internal/plan/config"
+	"lockstep/internal/protocol/holdings"
 	"lockstep/internal/protocol/wire"
 )
 
@@ -70,7 +71,7 @@ func (b *basis) follow(plan Plan, region string) {
 
 // under returns the report as Freeable is to count it. One with no terms passes over what its region has deleted, so it is
 // valid only while nobody wants more of that region than when it was made.
-func (r *report) under(terms wire.Terms, plan Plan) (counted Report, valid bool) {
+func (r *report) under(terms wire.Terms, plan Plan) (counted holdings.Report, valid bool) {
 	if r.Terms.Serial != 0 {
 		return r.Report, true
 	}
@@ -80,7 +81,7 @@ func (r *report) under(terms wire.Terms, plan Plan) (counted Report, valid bool)
 		return counted, plan.Removed
 	}
 	wanted := plan.keeps(r.Region)
-	outlastsTerms := terms.Serial == 0 || r.basis.keeps >= dutyOf(terms, r.Region).Keeps
+	outlastsTerms := terms.Serial == 0 || r.basis.keeps >= holdings.DutyOf(terms, r.Region).Keeps
 	return counted, outlastsTerms && min(r.basis.keeps, r.basis.planned) >= wanted && r.basis.holds == plan.Channel.HoldsID()
 }
 

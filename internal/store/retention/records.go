@@ -7,6 +7,7 @@ import (
 	"lockstep/internal/base/span"
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/protocol/fields"
+	"lockstep/internal/protocol/holdings"
 	"lockstep/internal/protocol/wire"
 )
 
@@ -89,7 +90,7 @@ func (ch *Recordings) write(c *codec.Coder, lowWatermark timeline.Slot) {
 		}
 		counted := *r
 		if r.Terms.Serial != 0 {
-			counted.Verified = heldBy(dutyOf(saved.terms, r.Region), []Report{r.Report})
+			counted.Verified = holdings.HeldBy(holdings.DutyOf(saved.terms, r.Region), []holdings.Report{r.Report})
 		}
 		if r.Archive != 0 {
 			saved.reports = append(saved.reports, counted)

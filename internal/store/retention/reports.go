@@ -9,6 +9,7 @@ import (
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/outcome"
 	"lockstep/internal/plan/config"
+	"lockstep/internal/protocol/holdings"
 	"lockstep/internal/protocol/wire"
 	"lockstep/internal/store/policy"
 )
@@ -33,7 +34,7 @@ type Recordings struct {
 	reports []*report     // at most one for a region
 	relayed timeline.Slot // a peer's word, for a store that no packager reports to
 
-	proof    Proof
+	proof    holdings.Proof
 	recorded counts
 
 	marks []outcome.Bookmark // every point above the low watermark that was reported, in order: where the low watermark may rest
@@ -56,7 +57,7 @@ type Plan struct {
 
 // report is a Report, and how far it is believed.
 type report struct {
-	Report
+	holdings.Report
 	below timeline.Slot // the archive has every earlier slot that can still be had
 	heard bool          // since this store started, and since it was last put in doubt; meanwhile the archive may have been replaced
 	basis basis
@@ -209,7 +210,7 @@ func (all *archives) meet(region string, id uint64) (voided int) {
 	for _, ch := range all.channels {
 		r := ch.find(region)
 		if r != nil && r.Archive != id && r.Archive != 0 {
-			*r = report{Report: Report{Region: region, Terms: r.Terms}, basis: r.basis}
+			*r = report{Report: holdings.Report{Region: region, Terms: r.Terms}, basis: r.basis}
 			ch.save()
 			ch.count()
 			voided++
@@ -243,7 +244,7 @@ func (ch *Recordings) find(region string) *report {
 func (ch *Recordings) reportOf(region string) *report {
 	r := ch.find(region)
 	if r == nil {
-		r = &report{Report: Report{Region: region}}
+		r = &report{Report: holdings.Report{Region: region}}
 		ch.reports = append(ch.reports, r)
 	}
 	return r
@@ -271,29 +272,29 @@ func (ch *Recordings) terms() wire.Terms {
 }
 
 func (ch *Recordings) reportedTerms() wire.Terms {
-	var reports []Report
+	var reports []holdings.Report
 	for _, r := range ch.reports {
 		if ch.plan.keeps(r.Region) > 0 {
 			reports = append(reports, r.Report)
 		}
 	}
-	return NewestTerms(reports)
+	return holdings.NewestTerms(reports)
 }
 
 // count follows every change of what the proof rests on.
 func (ch *Recordings) count() {
 	ch.proof, ch.recorded = ch.weigh(ch.believes)
 	if ch.relayed > 0 {
-		ch.proof = Proof{Once: ch.proof.Once.Union(below(ch.relayed)), Twice: ch.proof.Twice.Union(below(ch.relayed))}
+		ch.proof = holdings.Proof{Once: ch.proof.Once.Union(below(ch.relayed)), Twice: ch.proof.Twice.Union(below(ch.relayed))}
 		ch.recorded.twice = max(ch.recorded.twice, ch.relayed)
 	}
 }
 
 // weigh returns what some of the reports prove, and how far they have come if their holes are passed over.
-func (ch *Recordings) weigh(believes func(*report) bool) (Proof, counts) {
+func (ch *Recordings) weigh(believes func(*report) bool) (holdings.Proof, counts) {
 	var (
 		terms            = ch.terms()
-		verified, passed []Report
+		verified, passed []holdings.Report
 		furthest         timeline.Slot
 	)
 	for _, r := range ch.reports {
@@ -309,17 +310,17 @@ func (ch *Recordings) weigh(believes func(*report) bool) (Proof, counts) {
 	return ch.prove(terms, verified), counts{min(reached.Once.FirstMissing(0), furthest), min(reached.Twice.FirstMissing(0), furthest)}
 }
 
-func (ch *Recordings) prove(terms wire.Terms, reports []Report) Proof {
-	proof := Freeable(terms, reports)
+func (ch *Recordings) prove(terms wire.Terms, reports []holdings.Report) holdings.Proof {
+	proof := holdings.Freeable(terms, reports)
 	if terms.Serial != 0 {
 		return proof
 	}
-	underNotice := Freeable(ch.underNotice(terms), reports)
-	return Proof{Once: proof.Once.Intersect(underNotice.Once), Twice: proof.Twice.Intersect(underNotice.Twice)}
+	underNotice := holdings.Freeable(ch.underNotice(terms), reports)
+	return holdings.Proof{Once: proof.Once.Intersect(underNotice.Once), Twice: proof.Twice.Intersect(underNotice.Twice)}
 }
 
 // Proof returns what the reports that count show.
-func (ch *Recordings) Proof() Proof { return ch.proof }
+func (ch *Recordings) Proof() holdings.Proof { return ch.proof }
 
 // RecordedBelow returns the slot below which enough archives have all that can still be had. It is no ground for freeing a copy.
 func (ch *Recordings) RecordedBelow() timeline.Slot { return ch.recorded.twice }
@@ -372,5 +373,5 @@ func (ch *Recordings) LongestRetentions() []time.Duration {
 
 // KeepsLate returns how long a region can be relied on for a late copy that it has reported under a retention.
 func (ch *Recordings) KeepsLate(region string, reported time.Duration) time.Duration {
-	return min(upToLasting(reported), dutyOf(ch.terms(), region).Keeps)
+	return min(upToLasting(reported), holdings.DutyOf(ch.terms(), region).Keeps)
 }

@@ -70,21 +70,23 @@ func (t *Track) Enter(from, to timeline.Slot, choice outcome.Choice, mayHaveHeld
 	return e
 }
 
-// Inherit enters an outcome for the undecided slots of [from, to), and takes on no duty for its bytes.
-func (t *Track) Inherit(from, to timeline.Slot, choice outcome.Choice) {
+// Inherit enters an outcome for the undecided slots of [from, to), and reports whether there were any.
+// The site no longer counts as a holder, since that was another of its stores.
+func (t *Track) Inherit(from, to timeline.Slot, choice outcome.Choice) (entered bool) {
 	choice.Holders &^= outcome.SiteSet(0).With(t.Channel.Site)
 	for from < to {
 		start, end := t.ledger.Hole(from, to)
 		if start >= end {
-			return
+			break
 		}
 		e := Entry{Choice: choice}
 		if kept, _ := t.closeRanges(start, end, choice.Value); !kept.IsGap() {
 			t.hold(start, &e, kept.At)
 		}
 		t.put(start, end, e)
-		from = end
+		from, entered = end, true
 	}
+	return entered
 }
 
 // NoteShown takes an outcome of slot n that a peer has sent. The peer names itself in it if it has the bytes.
@@ -157,9 +159,13 @@ func (t *Track) set(from, to timeline.Slot, e Entry) {
 }
 
 // Needs reports whether a segment would be at fewer than two sites without this store: its site was
-// counted as a holder, or another holder is presumed down.
+// counted as a holder, or another holder is presumed down. It may come to that if the store has inherited the slot.
 func (t *Track) Needs(n timeline.Slot, e *Entry) bool {
-	return !e.IsGap() && !e.Held() && e.Holders&t.Channel.missed(n).With(t.Channel.Site) != 0
+	return !e.IsGap() && !e.Held() && (e.Holders&t.Channel.missed(n).With(t.Channel.Site) != 0 || t.Channel.inherited(n))
+}
+
+func (ch *Channel) inherited(n timeline.Slot) bool {
+	return len(ch.Memberships) > 0 && ch.MembershipAt(n).Inherited
 }
 
 // SafeElsewhere reports whether both other sites are known to hold a segment, and neither is presumed down.

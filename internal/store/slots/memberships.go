@@ -30,6 +30,10 @@ type Membership struct {
 	Mine     bool                        // it is named, or the cluster file gives it the slots
 	Peers    [outcome.Sites]*health.Peer // nil for this site, and for a store that the cluster file lacks
 	Missed   outcome.SiteSet             // peers presumed down, whose copies are being made up for
+
+	// Inherited says that the store has since taken the site's place, and so takes a copy of whatever is not archived yet.
+	Inherited bool
+	TakenOver bool // the copies that it lacked when it was first found to be are queued
 }
 
 // Follows reports whether the store works on an open range of the membership.

@@ -64,13 +64,17 @@ func (t *Track) AnswerForAll() {
 }
 
 // WatchHolders makes up for a store once it is presumed down, also for one that has handed its membership on.
+// It begins to take over the slots that this store has inherited.
 func (ch *Channel) WatchHolders() {
 	for i := range ch.Memberships {
 		membership := &ch.Memberships[i]
-		if !membership.Mine || membership.To <= ch.retention.ArchivedBelow() {
+		if !membership.Mine && !membership.Inherited || membership.To <= ch.retention.ArchivedBelow() {
 			continue
 		}
 		newlyMissed := membership.NoteMissed(ch.Looks(membership.From), ch.failedPeers(membership))
+		if membership.Inherited {
+			newlyMissed, membership.TakenOver = !membership.TakenOver, true // it needs them all, whoever is down
+		}
 		if newlyMissed {
 			ch.makeUpFor(max(membership.From, ch.retention.ArchivedBelow()), membership.To)
 		}
@@ -224,6 +228,13 @@ func (r repair) supplier(e *slots.Entry) *health.Peer {
 	for _, p := range [...]*health.Peer{voters[a], voters[b], named(a), named(b)} {
 		if p.Live() && !slices.Contains(live, p) {
 			live = append(live, p)
+		}
+	}
+	for _, later := range ch.Memberships {
+		for _, p := range later.Peers {
+			if later.From > r.slot && p.Live() && !slices.Contains(live, p) {
+				live = append(live, p) // it may have inherited the slot
+			}
 		}
 	}
 	switch either := len(live) > 1 && r.failures == 0 && r.t.SafeElsewhere(r.slot, e); {

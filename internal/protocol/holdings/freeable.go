@@ -1,9 +1,10 @@
-package retention
+package holdings
 
 import (
 	"cmp"
 	"slices"
 
+	"lockstep/internal/base/span"
 	"lockstep/internal/plan/config"
 	"lockstep/internal/protocol/wire"
 )
@@ -18,8 +19,8 @@ type Report struct {
 
 // Proof is what some reports show. Once has all of Twice.
 type Proof struct {
-	Once  Slots // one archive stands in for a store, so a disk under pressure may leave the copy to one other store
-	Twice Slots // no store needs a copy
+	Once  Slots `json:"once,omitempty"`  // one archive stands in for a store, so a disk under pressure may leave the copy to one other store
+	Twice Slots `json:"twice,omitempty"` // no store needs a copy
 }
 
 // NewestTerms returns the latest terms among some reports.
@@ -41,14 +42,14 @@ func Freeable(terms wire.Terms, reports []Report) Proof {
 	if len(terms.Duties) == 0 {
 		return Proof{}
 	}
-	reports = slices.DeleteFunc(slices.Clone(reports), func(r Report) bool { return dutyOf(terms, r.Region).Region == "" })
+	reports = slices.DeleteFunc(slices.Clone(reports), func(r Report) bool { return DutyOf(terms, r.Region).Region == "" })
 	duties := slices.Clone(terms.Duties)
 	slices.SortStableFunc(duties, func(a, b wire.Duty) int { return cmp.Compare(b.Keeps, a.Keeps) })
 	wanted := unmet(duties, reports, func(d wire.Duty) Slots { return d.Wanted })
 	// What a region wants and does not owe was once free to delete, and a paused packager may yet do so.
 	// That copy cannot stand in for one that is owed.
 	owed := unmet(duties, reports, func(d wire.Duty) Slots { return d.Owed })
-	once := below(config.Forever).Minus(wanted.once).Minus(owed.once)
+	once := span.Range(0, config.Forever).Minus(wanted.once).Minus(owed.once)
 	return Proof{Once: once, Twice: once.Minus(wanted.twice).Minus(owed.twice)}
 }
 
@@ -58,7 +59,7 @@ func unmet(duties []wire.Duty, reports []Report, asks func(wire.Duty) Slots) (la
 	var asked, held counted
 	for i, duty := range duties {
 		asked.add(asks(duty))
-		held.add(heldBy(duty, reports).Intersect(asks(duty)))
+		held.add(HeldBy(duty, reports).Intersect(asks(duty)))
 		if i+1 == len(duties) || duties[i+1].Keeps < duty.Keeps {
 			lacking.once = lacking.once.Union(asked.once.Minus(held.once))
 			lacking.twice = lacking.twice.Union(asked.twice.Minus(held.twice))
@@ -74,8 +75,8 @@ func (c *counted) add(slots Slots) {
 	c.once, c.twice = c.once.Union(slots), c.twice.Union(c.once.Intersect(slots))
 }
 
-// heldBy returns what a region has reported. An archive that two regions report counts for the first by name alone.
-func heldBy(duty wire.Duty, reports []Report) Slots {
+// HeldBy returns what a region has reported. An archive that two regions report counts for the first by name alone.
+func HeldBy(duty wire.Duty, reports []Report) Slots {
 	region := duty.Region
 	i := slices.IndexFunc(reports, func(r Report) bool { return r.Region == region })
 	if i < 0 || reports[i].Archive == 0 {
@@ -85,15 +86,15 @@ func heldBy(duty wire.Duty, reports []Report) Slots {
 	if slices.ContainsFunc(reports, isShared) {
 		return nil
 	}
-	then := dutyOf(reports[i].Terms, region)
+	then := DutyOf(reports[i].Terms, region)
 	if then.Widened != duty.Widened { // it may have deleted, since that report, what it now wants again
 		return reports[i].Verified.Intersect(then.Owed).Intersect(duty.Owed)
 	}
 	return reports[i].Verified
 }
 
-// dutyOf returns the zero Duty for a region that the terms do not have.
-func dutyOf(terms wire.Terms, region string) wire.Duty {
+// DutyOf returns the zero Duty for a region that the terms do not have.
+func DutyOf(terms wire.Terms, region string) wire.Duty {
 	for _, duty := range terms.Duties {
 		if duty.Region == region {
 			return duty

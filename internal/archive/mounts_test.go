@@ -1,0 +1,74 @@
+package archive
+
+import (
+	"os"
+	"slices"
+	"strings"
+	"testing"
+
+	"lockstep/internal/plan/config"
+)
+
+// startOn starts a packager whose host has another folder in the place of its region's archive.
+func (w *world) startOn(name, dir string) *packager {
+	shared := w.cluster
+	defer func() { w.cluster = shared }()
+	w.cluster = &config.Cluster{ArchiveSpan: testSpan, Channels: shared.Channels, Regions: slices.Clone(shared.Regions)}
+	w.region(name).Archive.Dir = dir
+	return w.start(name)
+}
+
+func TestAPackagerDoesNotRecordInABareFolderWhileAnotherFindsTheArchive(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.start("a1")
+		w.run(spanTime)
+		bare := w.t.TempDir()
+		p := w.startOn("a2", bare)
+		w.run(3 * spanTime)
+		if written, _ := os.ReadDir(bare); len(written) > 0 || !strings.Contains(p.Status().Problem, "a1 finds another archive") || w.packagers["a1"].Status().Problem != "" {
+			t.Errorf("it has written %v, and says %+v", written, p.Status())
+		}
+	})
+}
+
+func TestNeitherOfARegionsTwoArchivesCountsUntilItsPackagersAgree(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.ch.First += 100 * testSpan // the world would look for its recordings in the wrong folder
+		w.start("a1")
+		w.run(spanTime)
+		w.stop("a1")
+		w.startOn("a2", w.t.TempDir())
+		w.run(spanTime)
+		w.start("a1")
+		for _, counts := range []bool{false, true} {
+			w.run(2 * spanTime)
+			for name, p := range w.packagers {
+				if (*p.finds.Load() != 0) != counts || (p.Status().Problem == "") != counts {
+					t.Errorf("%s tells the stores of archive %x, and says %q", name, *p.finds.Load(), p.Status().Problem)
+				}
+			}
+			w.stop("a2")
+			w.start("a2")
+		}
+	})
+}
+
+func TestAFolderThatHasLostItsMountIsNotRefilled(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.endAfter(4)
+		w.region("a").Packagers[0].Data = w.t.TempDir()
+		dir := w.region("a").Archive.Dir
+		w.mounted = []string{"/", dir}
+		p := w.start("b1", "a1")
+		w.run(7 * spanTime)
+		w.must(os.RemoveAll(dir))
+		w.locked(func() { w.mounted = []string{"/"} })
+		w.run(7 * spanTime)
+		if written, _ := os.ReadDir(dir); len(written) > 0 || !strings.Contains(p.Status().Problem, "nothing is mounted on "+dir) {
+			t.Errorf("it has written %v, and says %+v", written, p.Status())
+		}
+		w.locked(func() { w.mounted = []string{"/", dir} }) // a new disk
+		w.run(7 * spanTime)
+		w.expectWhole("a", "b")
+	})
+}

@@ -1,0 +1,118 @@
+package api
+
+import (
+	"context"
+	"encoding/json"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"lockstep/internal/base/span"
+	"lockstep/internal/control/catalog"
+	"lockstep/internal/control/draft"
+	"lockstep/internal/control/state"
+	"lockstep/internal/plan/config"
+	"lockstep/internal/protocol/holdings"
+)
+
+// storesKeep has every store but the silent ones answer, and some say that they may not free a channel's slots.
+func (c *cluster) storesKeep(channel string, kept map[string]holdings.Slots, silent ...string) {
+	c.members[0].AskStore = func(_ context.Context, store string) map[string]draft.StoreSays {
+		if slices.Contains(silent, store) {
+			return nil
+		}
+		slots := kept[store]
+		return map[string]draft.StoreSays{channel: {Holdings: &holdings.Statement{Copies: []holdings.Slots{slots}, Kept: slots, Owed: slots}}}
+	}
+}
+
+// nextSlot returns one of the channel news, or of any with its timeline, that starts after some time.
+func (c *cluster) nextSlot(after time.Duration) holdings.Slots {
+	n := c.shareOf("b-store-0").Cluster(new(config.Cluster)).Channel("news").SlotFrom(c.time().Add(after))
+	return span.Range(n, n+1)
+}
+
+func TestAMoveStaysUntilTheArchiveThatKeepsLongestHasItsSlots(t *testing.T) {
+	east := "  - {name: east, archive: {dir: archive}, packagers: [{name: east-0, address: 'e0:1', viewers: ':80', data: d}, {name: east-1, group: g1, address: 'e1:1', viewers: ':80', data: d}]}\n"
+	c := newCluster(t, strings.NewReplacer("retention: 24h", "retention: 2h", "ladders:", east+"ladders:").Replace(planText(2, "")))
+	c.admin().expect(200, "PATCH /v1/channels/news", `{"moves": [{"to": "g1", "from": `+c.in(time.Minute)+`}]}`)
+	c.wait(time.Hour)
+	c.recordedToNow()
+	const tidy = `{"moves": null, "group": "g1", "encoders": "default"}`
+	c.admin().refused(422, "too few archives", "PATCH /v1/channels/news", tidy)
+	c.commit(&state.Change{Catalog: []catalog.Command{
+		{Claim: &catalog.Claim{Region: "east", Archive: 9}}, {Reach: &catalog.Reach{Region: "east", Archive: 9, Reached: catalog.At(c.time())}},
+	}})
+	c.admin().expect(200, "PATCH /v1/channels/news", tidy)
+}
+
+// In each case the catalog has every archive up to date, as when one has passed over a hole, or has only just come to want the slot.
+func TestNothingTakesAChannelFromAStoreThatMayNotFreeIt(t *testing.T) {
+	end := func(c *cluster) { c.admin().expect(200, "PATCH /v1/channels/news", `{"end": `+c.in(time.Minute)+`}`) }
+	for name, way := range map[string]struct {
+		store   string
+		prepare func(*cluster)
+		takes   func(*cluster) bool
+	}{
+		"archiving": {"a-store-0", end, func(c *cluster) bool {
+			c.must(c.members[0].ArchiveEnded(c.Context()))
+			return c.plan().Channel("news").Stage == state.Archived
+		}},
+		"deleting": {"a-store-0", end, func(c *cluster) bool { return c.admin().call("DELETE /v1/channels/news", "").Code == 200 }},
+		"tidying a move": {"a-store-0", func(c *cluster) {
+			c.admin().expect(200, "PATCH /v1/channels/news", `{"moves": [{"to": "g1", "from": `+c.in(time.Minute)+`}]}`)
+		}, func(c *cluster) bool {
+			return c.admin().call("PATCH /v1/channels/news", `{"moves": null, "group": "g1", "encoders": "default"}`).Code == 200
+		}},
+		"mending again, and tidying after that": {"a-store-1", func(c *cluster) {
+			c.reassign(draft.Reassignment{Channel: "news", Store: "a-store-1"})
+			c.wait(time.Minute)
+			c.reassign(draft.Reassignment{Channel: "news", Store: "a-store-0"})
+		}, func(c *cluster) bool {
+			c.reassign(draft.Reassignment{Channel: "news", Site: 1, Store: "b-store-2"})
+			c.must(c.members[0].TidyAssignments(c.Context()))
+			return len(c.shareOf("a-store-1").Channels) == 0
+		}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t, planText(3, ""))
+			slot, later := c.nextSlot(20*time.Second), c.nextSlot(time.Hour)
+			way.prepare(c)
+			c.wait(2 * silentStoreWait)
+			c.recordedToNow()
+			if c.storesKeep("news", map[string]holdings.Slots{way.store: slot}); way.takes(c) {
+				t.Fatal("it is taken from a store that keeps a segment")
+			}
+			if c.storesKeep("news", map[string]holdings.Slots{"c-store-0": slot}, way.store); way.takes(c) {
+				t.Fatal("it is taken from a silent store, though another keeps a segment of its time")
+			}
+			if c.storeSays("", nil); way.takes(c) {
+				t.Fatal("it is taken with no store's word")
+			}
+			if c.storesKeep("news", map[string]holdings.Slots{"c-store-1": later, "b-store-2": later}, way.store); !way.takes(c) {
+				t.Fatal("a silent store holds it up, though all of its time is archived")
+			}
+		})
+	}
+}
+
+func TestADrainedStoreShowsAChannelUntilItsSegmentsAreAtTwoOtherPlaces(t *testing.T) {
+	c := newCluster(t, planText(2, ""))
+	slot := c.nextSlot(0)
+	c.wait(time.Minute)
+	c.reassign(draft.Reassignment{Channel: "news", Store: "a-store-1"})
+	c.wait(time.Hour)
+	for others, want := range map[string]int{"b-store-0": 1, "b-store-0 a-store-1": 0, "b-store-0 c-store-0": 0} {
+		kept := map[string]holdings.Slots{"a-store-0": slot}
+		for store := range strings.FieldsSeq(others) {
+			kept[store] = slot
+		}
+		c.storesKeep("news", kept)
+		var answer Load
+		c.must(json.Unmarshal(c.reader().expect(200, "GET /v1/load", "").Body.Bytes(), &answer))
+		if drained := answer.Nodes[slices.IndexFunc(answer.Nodes, func(n NodeLoad) bool { return n.Name == "a-store-0" })]; drained.Channels != want {
+			t.Errorf("with copies at %s it shows %d channels, want %d", others, drained.Channels, want)
+		}
+	}
+}

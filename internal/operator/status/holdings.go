@@ -1,0 +1,42 @@
+package status
+
+import (
+	"fmt"
+	"time"
+
+	"lockstep/internal/outcome"
+	"lockstep/internal/plan/config"
+	"lockstep/internal/protocol/holdings"
+)
+
+// holdingsOf returns, by channel, what the stores that answer have yet to free.
+func holdingsOf(c *config.Cluster, got answers) map[string]holdings.Channel {
+	all := map[string]holdings.Channel{}
+	for _, s := range c.Stores() {
+		for name, statement := range got.stores[s.Name].said.Holdings {
+			all[name] = append(all[name], holdings.Store{Name: s.Name, Site: s.Site, Statement: &statement})
+		}
+	}
+	return all
+}
+
+// checkHoldings finds the published segments that depend on one site, whichever of its stores has them.
+func (c *Channel) checkHoldings(cluster *config.Cluster, ch *config.Channel, held holdings.Channel) {
+	for site := range outcome.Site(outcome.Sites) {
+		alone := held.OnlyAt(site)
+		if len(alone) > 0 {
+			c.lastHolders = c.lastHolders.With(site)
+			c.worsen(Degraded, "some segments from %s on are only at %s, and in no archive", ch.Start(alone[0]).UTC().Format(time.RFC3339), cluster.Sites[site].Name)
+		}
+	}
+}
+
+// neededToHold says which segments only a site has, or "" if there are none.
+func neededToHold(site outcome.Site, channels []Channel) string {
+	for _, ch := range channels {
+		if ch.lastHolders.Has(site) {
+			return fmt.Sprintf("segments of %s would be out of reach: no other site or archive has them", ch.Name)
+		}
+	}
+	return ""
+}

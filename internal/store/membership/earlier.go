@@ -1,0 +1,75 @@
+package membership
+
+import (
+	"slices"
+	"time"
+
+	"lockstep/internal/base/span"
+	"lockstep/internal/media/timeline"
+	"lockstep/internal/plan/config"
+	"lockstep/internal/protocol/voterset"
+	"lockstep/internal/protocol/wire"
+	"lockstep/internal/store/policy"
+	"lockstep/internal/store/slots"
+)
+
+// A store that joins a channel's voters takes over the earlier slots that the archives still need. The stores that decided those
+// may be stopped or fail one after another, and the segments would otherwise have nowhere to go. It learns their outcomes here,
+// and package transfer fetches the bytes.
+
+// earlier is how far a store has come with that.
+type earlier struct {
+	known   span.Set[timeline.Slot] // it lacks nothing of these
+	next    timeline.Slot           // where to look for the next hole, so that a slot which stays undecided holds up no other
+	askedAt time.Duration
+}
+
+// newestVoters returns the last voter set that has members.
+func (ch *Channel) newestVoters() voterset.Set {
+	last := len(ch.voterSets) - 1
+	if last > 0 && ch.voterSets[last].IsEnd() {
+		last--
+	}
+	return ch.voterSets[last]
+}
+
+// AskForEarlier asks for what the store lacks of the slots that it has inherited, from archivedBelow on.
+func (ch *Channel) AskForEarlier(archivedBelow timeline.Slot) {
+	e := &ch.earlier
+	if e.known.Has(archivedBelow) || !ch.Self.Started() || ch.Clock.Since(e.askedAt) < policy.Repeat || ch.Clock.Overloaded() {
+		return
+	}
+	e.askedAt = ch.Clock.Now.Mono
+	if !slices.ContainsFunc(ch.Memberships, func(m slots.Membership) bool { return m.Inherited && m.To > archivedBelow }) {
+		e.known = span.Range(archivedBelow, config.Forever)
+		return
+	}
+	wants := ch.lackedInits()
+	from, to := ch.inheritedHole(max(e.next, archivedBelow))
+	if from >= to || from > ch.Slot() {
+		from, to = ch.inheritedHole(archivedBelow)
+	}
+	if from < to {
+		wants = append(wants, &wire.Want{From: from, To: to})
+	}
+	if len(wants) == 0 {
+		e.known = span.Range(archivedBelow, config.Forever) // archivedBelow falls if an archive is lost
+	}
+	e.next = to
+	ch.askConcerned(wants)
+}
+
+// inheritedHole returns the first inherited slots, from one on, that begin with an unknown outcome and fit in one answer.
+func (ch *Channel) inheritedHole(from timeline.Slot) (first, end timeline.Slot) {
+	for _, m := range ch.Memberships {
+		first = m.To
+		for _, t := range ch.Tracks {
+			hole, _ := t.Ledger().Hole(max(from, m.From), config.Forever)
+			first = min(first, hole)
+		}
+		if m.Inherited && first < m.To {
+			return first, min(m.To, first+wire.MaxRows)
+		}
+	}
+	return 0, 0
+}
