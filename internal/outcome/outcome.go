@@ -70,8 +70,11 @@ func (m Marks) Slate() uint8 { return uint8(m >> slateFormatAt) }
 // Text is set on every outcome of a text track. Its gaps are served as empty segments, so they are not the row's.
 const Text Marks = 1 << 11
 
-// LiveOnly is the marks that only live manifests read. Archives do not keep them.
+// LiveOnly is the marks that only live manifests read.
 const LiveOnly = Paused | Skipped | Resumes
+
+// Unarchived is those that archives do not keep. They keep Resumes, which may settle where an ended channel's last window starts.
+const Unarchived = LiveOnly &^ Resumes
 
 const (
 	// Hidden stands, in the rows of one output's manifest, for a slot that is blacked out there. It is never decided.

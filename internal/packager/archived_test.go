@@ -4,6 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"lockstep/internal/archive/object"
+	"lockstep/internal/media/timeline"
 	"lockstep/internal/outcome"
 	"lockstep/internal/plan/config"
 )
@@ -35,5 +37,27 @@ func TestAnArchivedChannelIsListedWithNoStoreAndCostsNothingWhenIdle(t *testing.
 	r.Tick(now)
 	if r.Follows("news") {
 		t.Error("it is followed with no viewer")
+	}
+}
+
+func TestALastWindowThatStartedShortIsAsShortOnceArchived(t *testing.T) {
+	r := newRig(nil)
+	archived, share := *r.cfg, *r.cluster
+	archived.Archived, archived.End, share.Channels = true, 120, nil
+	archived.Tracks[0].Grid, _ = timeline.NewGrid(archived.Segment, timeline.NewRatio(25, 1), timeline.Ratio{}, 0)
+	r.Reconfigure(share.Also(func(string) *config.Channel { return &archived }), start)
+	r.Ask("news", start)
+	decided := []outcome.Row{
+		{From: 100, To: 119, Tracks: []outcome.Choice{{Marks: outcome.Skipped}}},
+		{From: 119, To: 120, Tracks: []outcome.Choice{{Marks: outcome.Resumes}}},
+	}
+	index, _, err := object.Decode(object.NewIndex(&archived, 20, 100, 120, decided).Encode())
+	if err != nil {
+		t.Fatal(err)
+	}
+	r.Restore(&archived, index.Rows, nil)
+	r.Flush(start)
+	if from, want := r.view.Rows[0].From, archived.ShortWindowFrom(119); from != want {
+		t.Errorf("it starts at %d, and on air it started at %d", from, want)
 	}
 }

@@ -55,7 +55,7 @@ func (p *Packager) Restore(cfg *config.Channel, rows []outcome.Row, inits outcom
 	for _, row := range rows {
 		past.rows.Set(row.From, row.To, row.Trimmed().Padded(len(ch.cfg.Tracks)).Tracks)
 	}
-	window := past.window(ch.windowFrom(ch.cfg.End), ch.cfg.End)
+	window := past.window(past.windowFrom(ch.cfg.End), ch.cfg.End)
 	if window == nil {
 		return
 	}

@@ -1,7 +1,10 @@
 package clip
 
 import (
+	"context"
 	"fmt"
+	"math"
+	"net/url"
 	"path"
 	"slices"
 	"strings"
@@ -109,4 +112,38 @@ func (l ladder) named(name string, sound bool) rendition {
 		return rendition{name: name, sound: sound}
 	}
 	return l.ofKind(sound)[at]
+}
+
+// preferLongest keeps the best video first, unless a change of ladder leaves none that lasts from the range's first
+// pictures to its last. Then the one that lasts longest comes first.
+func (l *ladder) preferLongest(ctx context.Context, from Source, folder *url.URL) error {
+	first, last, longest, length := math.MaxInt, 0, 0, 0
+	for i, r := range l.video {
+		text, err := from.get(ctx, folder.JoinPath(url.PathEscape(r.name), "media.m3u8"))
+		if err != nil {
+			return err
+		}
+		entries, err := readPlaylist(string(text))
+		if err != nil {
+			return err
+		}
+		start, end := slices.IndexFunc(entries, func(e entry) bool { return !e.gap }), len(entries)
+		if start < 0 {
+			continue
+		}
+		for entries[end-1].gap {
+			end--
+		}
+		if end-start == len(entries) {
+			return nil
+		}
+		first, last = min(first, start), max(last, end)
+		if end-start > length {
+			longest, length = i, end-start
+		}
+	}
+	if length < last-first {
+		l.video[0], l.video[longest] = l.video[longest], l.video[0]
+	}
+	return nil
 }

@@ -59,6 +59,12 @@ func openTracks(ctx context.Context, req Request) (tracks []*track, err error) {
 	if err != nil {
 		return nil, err
 	}
+	if req.Video == "" {
+		err = ladder.preferLongest(ctx, from, folder)
+		if err != nil && !isUnpublished(err) { // that shows again below
+			return nil, err
+		}
+	}
 	var copies lateCopies
 	var unpublished error
 	for _, r := range ladder.choose(req.Video, req.Audio) {

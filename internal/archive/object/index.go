@@ -76,7 +76,7 @@ func Append(dst, rows []outcome.Row, from, to timeline.Slot) []outcome.Row {
 			dst[last].To = row.To
 			continue
 		}
-		if slices.ContainsFunc(row.Tracks, func(c outcome.Choice) bool { return c.Holders != 0 || c.Marks&outcome.LiveOnly != 0 }) {
+		if slices.ContainsFunc(row.Tracks, func(c outcome.Choice) bool { return c.Holders != 0 || c.Marks&outcome.Unarchived != 0 }) {
 			row.Tracks = slices.Clone(row.Tracks)
 			for i := range row.Tracks {
 				row.Tracks[i] = archived(row.Tracks[i])
@@ -180,7 +180,7 @@ func (x *Index) version() uint16 {
 
 // archived returns the part of a choice that an archive keeps.
 func archived(c outcome.Choice) outcome.Choice {
-	return outcome.Choice{Value: c.Value, Marks: c.Marks &^ outcome.LiveOnly, Cues: c.Cues, Names: c.Names}
+	return outcome.Choice{Value: c.Value, Marks: c.Marks &^ outcome.Unarchived, Cues: c.Cues, Names: c.Names}
 }
 
 // Encode returns the index's bytes.

@@ -9,13 +9,67 @@ import (
 // withHeadroom allows for segments that are larger than a track's average.
 func withHeadroom(bitrate int64) int64 { return bitrate + (bitrate+4)/5 }
 
-// StatedPeak returns the bitrate that the cluster file lets a track's segments reach in the slots [from, to).
+// A track's bitrate is that of its samples. These allow for the boxes around them, which do not shrink with it.
+const (
+	soundBoxesRate  = 16_000 // bits a second, in fragments of a tenth of a second
+	pictureBoxBytes = 112    // of a fragment with one picture
+
+	// What encryption adds to a fragment. One may hold a single frame.
+	encryptedSoundBytes   = 89
+	encryptedPictureBytes = 144 + 6*8 // with eight slices
+)
+
+// perFrame returns the bitrate of so many bytes in each of a track's frames.
+func perFrame(t *config.Track, bytes int64) int64 {
+	return (8*bytes*t.Grid.Rate.Num/t.Grid.Rate.Den + 999) / 1000 * 1000
+}
+
+// StatedPeak returns the bitrate that the cluster file lets a track's clear segments reach in the slots [from, to).
 func StatedPeak(ch *config.Channel, track int, from, to timeline.Slot) int64 {
-	t, average := &ch.Tracks[track], ch.HighestBitrate(track, from, to)
-	if t.PeakBitrate == 0 {
-		return withHeadroom(average)
+	return peakOver(ch, track, ch.HighestBitrate(track, from, to))
+}
+
+func peakOver(ch *config.Channel, track int, average int64) int64 {
+	switch t := &ch.Tracks[track]; {
+	case t.PeakBitrate > 0:
+		return average * t.PeakBitrate / t.Bitrate
+	case ch.External && t.Kind == config.Audio:
+		return max(withHeadroom(average), average+soundBoxesRate)
+	case ch.External && t.Kind == config.Video:
+		return max(withHeadroom(average), average+perFrame(t, pictureBoxBytes))
 	}
-	return average * t.PeakBitrate / t.Bitrate
+	return withHeadroom(average)
+}
+
+// encryptionRate returns the most that encryption adds to a track's bitrate.
+func (l *Listing) encryptionRate(track int) int64 {
+	switch t := &l.Channel.Tracks[track]; {
+	case !l.Channel.Encrypts(track) || l.Output == AsRecorded:
+		return 0
+	case t.Kind == config.Audio:
+		return perFrame(t, encryptedSoundBytes)
+	default:
+		return perFrame(t, encryptedPictureBytes)
+	}
+}
+
+// decidedBitrate returns a track's bitrate by a row's presentation record.
+func decidedBitrate(ch *config.Channel, inits outcome.Inits, track int, row outcome.Row) int64 {
+	name := row.RecordName()
+	if changed := DecodedRecord(name.Digest, inits[name]).Bitrates; track < len(changed) && changed[track] > 0 {
+		return changed[track]
+	}
+	return ch.Tracks[track].Bitrate
+}
+
+// bandwidth returns a Representation's, which must not change while its Period grows. A recording may be from a release
+// whose records have no bitrates, and so it goes by the plan too.
+func (w periodWriter) bandwidth(track int) int64 {
+	average := decidedBitrate(w.Channel, w.Inits, track, w.row)
+	if w.Form == Recording {
+		average = max(average, w.Channel.HighestBitrate(track, w.listedFrom, w.listedTo))
+	}
+	return peakOver(w.Channel, track, average) + w.encryptionRate(track)
 }
 
 // Bitrate returns the rate of a track's segment in a row of one slot.
@@ -34,5 +88,5 @@ func (l *Listing) peak(track int) int64 {
 			peak = withHeadroom(max(peak, 1))
 		}
 	}
-	return peak
+	return peak + l.encryptionRate(track)
 }

@@ -24,10 +24,9 @@ func Hide(row, opening outcome.Row) outcome.Row {
 		if choice.IsAbsent() {
 			continue
 		}
-		first := opening.Tracks[i]
-		like := first.Names.GapInit()
-		if first.NamesInit() {
-			like = first.Init
+		var like outcome.Digest
+		if !choice.Marks.Has(outcome.Text) { // which has one init segment for life
+			like = formatOf(opening.Tracks[i])
 		}
 		row.Tracks[i] = outcome.Choice{
 			Marks: choice.Marks&^outcome.SlateFormat | outcome.Hidden,
@@ -40,19 +39,19 @@ func Hide(row, opening outcome.Row) outcome.Row {
 // shown returns one of the listing's rows as its output has it.
 func (l *Listing) shown(row outcome.Row) outcome.Row {
 	if l.Output == AsRecorded || !l.record(row).BlackedOut(l.Output) {
-		return row
+		return l.filtered(row)
 	}
-	return Hide(row, l.firstPart(row))
+	return Hide(l.filtered(row), l.firstPart(row))
 }
 
-// blackOut replaces the rows that the listing's output hides.
+// blackOut replaces the rows that the listing's output hides, wholly or in some tracks.
 func (l *Listing) blackOut() {
 	if l.Parts != nil {
-		parts := Listing{Channel: l.Parts.Channel, Rows: l.Parts.Rows, Inits: l.Inits, Output: l.Output}
+		parts := Listing{Channel: l.Parts.Channel, Rows: l.Parts.Rows, Inits: l.Inits, Output: l.Output, Filter: l.Filter, Excluded: l.Excluded}
 		parts.blackOut()
 		l.Parts = &Parts{parts.Channel, parts.Rows}
 	}
-	if !HidesAny(l.Rows, l.Inits, l.Output) {
+	if !HidesAny(l.Rows, l.Inits, l.Output) && !l.filterVaries() {
 		return
 	}
 	rows := make([]outcome.Row, 0, len(l.Rows))

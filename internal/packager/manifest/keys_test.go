@@ -96,7 +96,7 @@ func TestEveryManifestGivesAPartTheKeyOfItsSegmentsFirst(t *testing.T) {
 			segments, _ := parse.HLS(Media(joined, 0, false))
 			parts, _ := parse.Parts(Media(joined, 0, false), 4)
 			_, dash, _ := parse.DASH(MPD(joined), slotAt(whole))
-			_, dashParts, _ := parse.DASHIn(PartFolder, MPD(inParts), slotAt(ch))
+			_, dashParts, _ := parse.DASHIn(PartFolder, 0, MPD(inParts), slotAt(ch))
 			for form, entries := range map[string][]judge.Entry{"HLS": segments, "DASH": dash["720p"], "HLS parts": parts, "DASH parts": dashParts["720p"]} {
 				if len(entries) == 0 {
 					t.Fatalf("seed %d: %s does not parse", seed, form)

@@ -6,6 +6,7 @@ package manifest
 
 import (
 	"slices"
+	"time"
 
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/outcome"
@@ -35,8 +36,10 @@ type Listing struct {
 	// segment or the ladder, was made during a pause, or is the channel's first. Only the live MPD reads it.
 	PeriodStart timeline.Slot
 
-	Output    string           // whose manifest it is; "" stands for config.LiveOutput
-	Excluded  outcome.TrackSet // by its filter
+	Output    string // whose manifest it is; "" stands for config.LiveOutput
+	Filter    config.Filter
+	Excluded  outcome.TrackSet // by the filter, in every slot
+	Delay     time.Duration    // by which it is behind live, in whole segments
 	OwnWindow bool             // the form is Live, but the slots are the output's own, and Rows are folded
 
 	LicenceBase string // the base URL at which an MPD's players ask for Clear Key licences
@@ -46,6 +49,7 @@ type Listing struct {
 	Query   string   // "start=…&end=…", URL-encoded, passed on to the URLs of other manifests
 	Backups []string // every region's base URL, in the cluster file's order; see BackupsOf
 	Ended   bool     // the last row is the channel's last slot
+	Final   bool     // it was asked for under FinalPrefix
 }
 
 // BackupsOf returns the base URLs of the regions that have one.
@@ -67,7 +71,7 @@ func (l *Listing) finished() bool { return l.Ended || l.Form == Recording }
 
 // Lists reports whether the output offers the track, and any listed slot has it.
 func (l *Listing) Lists(track int) bool {
-	return !l.Excluded.Has(track) && slices.ContainsFunc(l.Rows, func(row outcome.Row) bool { return !row.Tracks[track].IsAbsent() })
+	return !l.Excluded.Has(track) && slices.ContainsFunc(l.Rows, func(row outcome.Row) bool { return !row.Tracks[track].IsAbsent() && !l.filtersOut(track, row) })
 }
 
 // tracksOf returns the ladder positions of the listed tracks of one kind.

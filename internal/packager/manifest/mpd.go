@@ -43,11 +43,12 @@ func MPD(l Listing) []byte {
 
 	t := newText(1024 + 512*int64(len(l.Backups)+len(all)*len(ch.Tracks)) + 24*min(l.to()-l.from(), 1<<16))
 	length := ch.Segment.Times(l.to() - zero)
-	if l.Form == Recording {
+	if l.Form == Recording { // a live MPD keeps the length that it has stated, and Shaka ends only if every track reaches that
 		length = formats.pastLastFrame(zero)
 	}
 	t.mpdHeader(&l, zero, length)
 	t.backups(&l)
+	t.locations(&l)
 	if ch.HasParts() {
 		t.serviceDescription(ch)
 	}
@@ -65,7 +66,7 @@ func MPD(l Listing) []byte {
 		periodWriter{t, formats, p}.sets()
 		t.raw("</Period>\n")
 	}
-	if l.Form != Recording {
+	if !l.static() {
 		// The first clock is that of the region that was asked, under whatever prefix it has.
 		root := strings.Repeat("../", strings.Count(config.OutputPath(l.Output), "/"))
 		for _, base := range append([]string{root}, l.Backups...) {
@@ -106,19 +107,20 @@ func (t *text) mpdHeader(l *Listing, zero timeline.Slot, length time.Duration) {
 		t.raw(protectionNamespaces)
 	}
 	t.raw(`" minBufferTime="`).period(ch.Duration())
-	if l.Form == Recording {
+	if l.static() {
 		t.raw(`" type="static`)
 	} else {
-		t.raw(`" type="dynamic" availabilityStartTime="`).raw(ch.Start(zero).UTC().Format(time.RFC3339Nano))
-		t.raw(`" publishTime="`).date(ch.Start(l.to()))
+		t.raw(`" type="dynamic" availabilityStartTime="`).raw(ch.Start(zero).Add(l.Delay).UTC().Format(time.RFC3339Nano))
+		t.raw(`" publishTime="`).date(ch.Start(l.to()).Add(l.Delay))
 		t.raw(`" suggestedPresentationDelay="`).period(suggestedDelay(ch))
 	}
-	if l.Form == Live {
+	if l.Form == Live && !l.static() {
 		t.raw(`" timeShiftBufferDepth="`).period(Depth(ch, l.to()-l.from()))
 	}
 	if l.finished() {
 		t.raw(`" mediaPresentationDuration="`).period(length)
-	} else {
+	}
+	if !l.static() {
 		t.raw(`" minimumUpdatePeriod="`).period(ch.Duration())
 	}
 	t.raw("\">\n")
@@ -130,7 +132,7 @@ func (t *text) serviceDescription(ch *config.Channel) {
 	t.raw(`"/><PlaybackRate min="0.9" max="1.1"/></ServiceDescription>` + "\n")
 }
 
-// backups lists the region that the viewer asked and then all regions, for segments and for updates.
+// backups lists the region that the viewer asked and then all regions, for segments.
 func (t *text) backups(l *Listing) {
 	if len(l.Backups) == 0 {
 		return
@@ -139,15 +141,31 @@ func (t *text) backups(l *Listing) {
 	for i, base := range l.Backups {
 		t.raw(`<BaseURL serviceLocation="backup-`).number(int64(i+1)).raw(`">`).folder(base, l).raw("</BaseURL>\n")
 	}
-	if l.finished() {
+}
+
+// FinalPrefix makes the name of a live MPD that of its final form.
+//
+// Players take only an MPD's change to static for the end, and those who are watching need their timeline and Periods kept.
+// But a player that starts on such an MPD looks for the start of a Period that may be days old. So the MPD of an ended
+// channel stays dynamic, and sends its players to this name for their last update.
+const FinalPrefix = "final-"
+
+func (l *Listing) static() bool { return l.Form == Recording || l.Ended && l.Final }
+
+// locations is backups for updates.
+func (t *text) locations(l *Listing) {
+	if l.static() || len(l.Backups) == 0 && !l.Ended {
 		return
 	}
 	name := "manifest.mpd"
 	if l.Channel.HasParts() {
 		name = PartsMPD
 	}
+	if l.Ended {
+		name = FinalPrefix + name
+	}
 	// dash.js reads only the first Location, and older ExoPlayers only the last.
-	for _, base := range slices.Concat([]string{""}, l.Backups, []string{""}) {
+	for _, base := range slices.Compact(slices.Concat([]string{""}, l.Backups, []string{""})) {
 		t.raw("<Location>").folder(base, l).raw(name).query(l.Query, "&amp;").raw("</Location>\n")
 	}
 }

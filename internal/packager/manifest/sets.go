@@ -226,7 +226,7 @@ func (w periodWriter) representation(i int) {
 	} else if choice.IsGap() {
 		init = w.standIn(i, w.row)
 	}
-	w.raw(`<Representation id="`).name(track.Name).raw(`" bandwidth="`).number(StatedPeak(ch, i, w.listedFrom, w.listedTo))
+	w.raw(`<Representation id="`).name(track.Name).raw(`" bandwidth="`).number(w.bandwidth(i))
 	if init.Codec != "" {
 		w.raw(`" codecs="`).name(init.Codec)
 	}

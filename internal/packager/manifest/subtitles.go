@@ -6,6 +6,7 @@ import (
 
 	"lockstep/internal/media/cmaf"
 	"lockstep/internal/media/subtitle"
+	"lockstep/internal/media/timeline"
 	"lockstep/internal/outcome"
 	"lockstep/internal/plan/config"
 )
@@ -34,11 +35,15 @@ func suffixOf(track *config.Track) string {
 	return ".m4s"
 }
 
-// captions returns the services inside the pictures. The first video track that names any speaks for all.
-func (l *Listing) captions() []config.Service {
+// captions returns the services inside the newest listed pictures.
+func (l *Listing) captions() []config.Service { return l.captionsIn(l.to() - 1) }
+
+// captionsIn returns those of slot n. The first video track that names any speaks for all from its start,
+// even where it has ended or is filtered out.
+func (l *Listing) captionsIn(n timeline.Slot) []config.Service {
 	for i := range l.Channel.Tracks {
-		if captions := l.Channel.Tracks[i].Captions; captions != "" && l.Lists(i) {
-			return captions.Services()
+		if t := &l.Channel.Tracks[i]; t.Captions != "" && t.From <= n {
+			return t.Captions.Services()
 		}
 	}
 	return nil
@@ -97,7 +102,7 @@ func (m *master) withText(peak int64, codecs []string) (int64, []string) {
 // accessibility declares the captions in a set of pictures, as SCTE 214-1 has it.
 func (w periodWriter) accessibility() {
 	var cea608, cea708 []string
-	for _, service := range w.captions() {
+	for _, service := range w.captionsIn(w.start) {
 		if number, is708 := strings.CutPrefix(service.ID, "SERVICE"); is708 {
 			cea708 = append(cea708, number+"=lang:"+threeLetters(service.Language))
 		} else {
@@ -126,7 +131,7 @@ func (w periodWriter) textSets() {
 		w.raw(`<AdaptationSet id="`).number(int64(firstID + i)).raw(`" contentType="text" mimeType="application/mp4" lang="`)
 		w.name(shortLanguage(track.Language)).raw("\" segmentAlignment=\"true\" startWithSAP=\"1\">\n")
 		w.descriptor("Role", roleScheme, role)
-		w.raw(`<Representation id="`).name(track.Name).raw(`" bandwidth="`).number(StatedPeak(w.Channel, i, w.listedFrom, w.listedTo))
+		w.raw(`<Representation id="`).name(track.Name).raw(`" bandwidth="`).number(w.bandwidth(i))
 		w.raw(`" codecs="`).raw(Subtitles(track).Codec()).raw("\">\n")
 		w.segmentTemplate(&track.Grid, hiddenFolder(w.row.Tracks[i]), outcome.FirstInitFile)
 		w.segmentTimeline(&track.Grid, w.listedFrom, w.listedTo, 0)

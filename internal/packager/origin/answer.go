@@ -93,14 +93,14 @@ func (c *channel) neverFed(s *state, q *request) bool {
 // no-cache; a cache that wants better sends Lockstep-Period. A blocking reload gets max-age=1 if the
 // lease has room for it. An overrun then matters only to a viewer who asks for a slot that it has passed.
 // A lease is never that long on a channel with parts, and a CDN that may not keep an answer will not share it among
-// those who wait. So such a reload always gets max-age=1: whoever asks for a part that it lacks still moves forward.
+// those who wait. So a reload that names the newest part gets max-age=1 too: whoever lacks that part still moves forward.
 func (c *channel) life(s *state, q *request) string {
 	switch {
 	case s.ended(), q.kind == master && q.shift != nil:
 		return briefly
 	case q.kind == master:
 		return oneSecond // it lists no slot, and its start offset allows for being one behind
-	case q.blocking && q.inParts:
+	case q.namesPart && q.slot == s.Edge:
 		return oneSecond
 	case q.blocking && q.sharedFor == 0 && s.FreshUntil-c.origin.options.Now().Mono > time.Second+cacheTransit:
 		return oneSecond

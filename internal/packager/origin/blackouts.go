@@ -21,6 +21,7 @@ const (
 	unchecked visibility = iota
 	shown
 	hidden
+	filtered // the output lacks the track there
 )
 
 var blackedOut = func() web.Response {
@@ -44,6 +45,8 @@ func (s *state) visibilityInWindow(q *request) visibility {
 		return shown
 	case !s.listed() || opening < first(s.Rows):
 		return unchecked
+	case q.filterVaries(s) && manifest.FiltersOut(q.output.Filter, s.Channel, s.Inits, int(q.track), s.Rows[search(s.Rows, opening)]):
+		return filtered
 	case !s.documentsOf(q.output).hidesAny:
 		return shown
 	}
@@ -54,7 +57,13 @@ func (s *state) visibilityInWindow(q *request) visibility {
 // onceChecked reads the record of an older slot, and then goes on with mediaSegment.
 func (c *channel) onceChecked(s *state, q request, later web.Replier) web.Response {
 	r := recipe{channel: s.Channel, kind: segment, checksFor: q.output, from: s.Channel.SegmentStart(q.slot)}
+	if q.filterVaries(s) {
+		r.track = 1 + q.track // the other tracks share one answer
+	}
 	return c.made(r, later, func(ctx context.Context) (body, error) {
+		if out, err := c.filtersOut(ctx, s, &q); out || err != nil {
+			return body{bytes: []byte{byte(filtered)}}, err
+		}
 		name, err := c.origin.past.history.recordAt(ctx, c, s, q.slot)
 		if err != nil || name.Digest.IsZero() {
 			return body{bytes: []byte{byte(shown)}}, err

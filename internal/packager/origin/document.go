@@ -40,7 +40,7 @@ const trackDocuments = 4
 // documents is the live manifests for one slot, of each output that has been asked for any.
 type documents struct{ byOutput sync.Map }
 
-// outputDocuments is those of one output: the master, the MPD, each track's, and last the MPD of a window that has closed.
+// outputDocuments is those of one output: the master, the MPD, each track's, the final MPD, and last the MPD of a window that has closed.
 type outputDocuments struct {
 	all      []document
 	excluded outcome.TrackSet // by its filter
@@ -50,7 +50,7 @@ type outputDocuments struct {
 func (s *state) documentsOf(out *output) *outputDocuments {
 	found, ok := s.documents.byOutput.Load(out)
 	if !ok {
-		all := make([]document, int(media)+trackDocuments*len(s.Channel.Tracks)+1)
+		all := make([]document, int(media)+trackDocuments*len(s.Channel.Tracks)+2)
 		found, _ = s.documents.byOutput.LoadOrStore(out, &outputDocuments{all, out.Filter.Excluded(s.Channel), manifest.HidesAny(s.Rows, s.Inits, out.Name)})
 	}
 	return found.(*outputDocuments)
@@ -74,7 +74,9 @@ func (c *channel) live(s *state, q *request) web.Response {
 	if q.kind.isPlaylist() && !l.Lists(int(q.track)) {
 		return notCarried
 	}
-	if q.kind == mpd && s.closed(c.origin.options.Now) {
+	if q.finalMPD {
+		i = len(all) - 2
+	} else if q.kind == mpd && s.closed(c.origin.options.Now) {
 		i, l.Form = len(all)-1, manifest.Recording
 	}
 	d := &all[i]
@@ -94,7 +96,7 @@ func (c *channel) live(s *state, q *request) web.Response {
 // closed reports whether an ended channel's last window has expired by a DASH player's clock. A dynamic
 // MPD would then offer nothing, so latecomers get the window as a recording, which is what HLS gives them.
 func (s *state) closed(now func() timeline.Instant) bool {
-	return s.ended() && now().Wall.Sub(s.Channel.Start(s.Edge+1)) > manifest.Depth(s.Channel, int64(len(s.Rows)))
+	return s.ended() && s.clock(now).Sub(s.Channel.Start(s.Edge+1)) > manifest.Depth(s.Channel, int64(len(s.Rows)))
 }
 
 func (c *channel) render(q *request, l manifest.Listing) body {

@@ -89,6 +89,8 @@ func (c *channel) mediaSegment(s *state, q *request, later web.Replier) web.Resp
 	switch {
 	case q.visibility == unchecked:
 		return c.onceChecked(s, *q, later)
+	case q.visibility == filtered:
+		return filteredOut
 	case q.visibility == hidden && q.standIn != slate:
 		return blackedOut
 	case q.visibility == shown && q.standIn == slate && (isText || !s.Channel.EverSlate()):

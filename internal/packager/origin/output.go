@@ -2,11 +2,13 @@ package origin
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"net/http"
 	"reflect"
 
 	"lockstep/internal/media/timeline"
+	"lockstep/internal/packager/manifest"
 	"lockstep/internal/packager/secrets"
 	"lockstep/internal/packager/web"
 	"lockstep/internal/plan/config"
@@ -98,4 +100,20 @@ func (s *state) isFilteredOut(q *request) bool {
 		}
 	}
 	return true
+}
+
+func (q *request) filterVaries(s *state) bool { return q.output.Filter.Varies(s.Channel, int(q.track)) }
+
+// filtersOut reports whether q's output leaves its track out of the segment that it asks for.
+func (c *channel) filtersOut(ctx context.Context, s *state, q *request) (bool, error) {
+	if !q.filterVaries(s) {
+		return false, nil
+	}
+	opening := s.Channel.SegmentStart(q.slot)
+	rows, err := c.rowsAt(ctx, s, opening, opening+1)
+	if err != nil {
+		return false, err
+	}
+	inits, err := c.initsOf(ctx, s, rows)
+	return err == nil && manifest.FiltersOut(q.output.Filter, s.Channel, inits, int(q.track), rows[0]), err
 }

@@ -15,6 +15,7 @@ import (
 	"lockstep/internal/packager"
 	"lockstep/internal/packager/web"
 	"lockstep/internal/plan/config"
+	"lockstep/test/openbug"
 )
 
 // addOutput gives the cluster one output, named uk, and a backup region.
@@ -233,6 +234,66 @@ func TestPeriodsOfAnOwnWindowKeepTheirStartAtAnyPackager(t *testing.T) {
 				fresh.addOutput(output)
 				equal(r, "a new packager's MPD", string(fresh.get(uk(mpd)).is(200).Body), string(body))
 			}
+		}
+	})
+}
+
+func TestADelayedOutputsMPDRunsOnAClockThatIsAsLate(t *testing.T) {
+	simulate(t, func(r *rig) {
+		r.addOutput(config.Output{Delay: 39 * time.Second})
+		r.get(uk(mpd)).has(`availabilityStartTime="1970-01-01T00:00:40Z"`)
+		r.get(uk(mpd) + "?start=" + r.timeOf(r.edge-50)).has(`availabilityStartTime="` + r.timeOf(r.edge-30))
+	})
+}
+
+func TestAShortWindowsMPDListsThePlaceToPlay(t *testing.T) {
+	simulate(t, func(r *rig) {
+		r.addOutput(config.Output{Window: 6 * time.Second})
+		r.get(uk(playlist)).lists(r.edge-2, r.edge+1)
+		r.get(uk(mpd)).has(`suggestedPresentationDelay="PT10S"`, fmt.Sprintf(`<S t="%d"`, r.ch.Tracks[0].Grid.Name(r.edge-5)))
+	})
+}
+
+func TestATakedownAtAMatchsEndLeavesALongWindowPlaying(t *testing.T) {
+	simulate(t, func(r *rig) {
+		r.ch = r.ch.EndingAt(r.edge + 1)
+		r.addOutput(config.Output{Window: 10 * time.Minute})
+		r.takedowns = config.Takedowns{{Channel: "news", From: r.edge - 2, To: r.edge - 1}}
+		for _, path := range []string{master, playlist, mpd} {
+			r.get(path).is(410)
+			r.get(uk(path)).is(200)
+		}
+		r.get(uk(r.segmentPath(r.edge - 2))).is(410)
+	})
+}
+
+func TestTheLastUpdateOfALiveMPDIsStaticAndKeepsItsPeriods(t *testing.T) {
+	simulate(t, func(r *rig) {
+		r.ch = r.ch.EndingAt(r.edge + 1)
+		r.addOutput(config.Output{Window: time.Minute})
+		periods := map[string]string{}
+		for _, folder := range []string{"/live/news/", "/out/uk/news/"} {
+			last := r.get(folder + "manifest.mpd")
+			last.has(`type="dynamic"`, "minimumUpdatePeriod", "<Location>final-manifest.mpd<")
+			periods[folder] = string(wholePeriod.Find(last.is(200).Body))
+		}
+		for range 2 {
+			for folder, period := range periods {
+				r.get(folder+"final-manifest.mpd").has(`type="static"`, period)
+				r.get(folder+"final-manifest.mpd").lacks("minimumUpdatePeriod", "<Location")
+			}
+			r.pass(2 * time.Minute)
+		}
+	})
+}
+
+func TestAClearKeyMPDNamesNoPackagersOwnAddress(t *testing.T) {
+	simulateProtected(t, nil, func(r *protectedRig) {
+		packagers := []config.Packager{{Name: "north-packager", Viewers: "packager.internal:8040"}}
+		r.origin.Reconfigure(&config.Cluster{Channels: []*config.Channel{r.ch}, Window: window, Regions: []config.Region{{Packagers: packagers}}})
+		r.list()
+		if body := string(r.get(mpd).is(200).Body); strings.Contains(body, "packager.internal") {
+			openbug.Expect(r, "clear-key-names-a-packager", "packager.internal").Error("the licence is at packager.internal")
 		}
 	})
 }

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"lockstep/internal/media/timeline"
+	"lockstep/test/openbug"
 )
 
 const lease = time.Hour
@@ -104,5 +105,17 @@ func TestACacheMayShareAReloadThatNamesAPart(t *testing.T) {
 		r.publish(1, 300*time.Millisecond)
 		equal(t, "a reload", waiting.is(http.StatusOK).CacheControl, "public, max-age=1, must-revalidate, stale-if-error=0")
 		equal(t, "a plain poll", r.get(playlist).is(http.StatusOK).CacheControl, "no-cache, max-age=0, must-revalidate, stale-if-error=0")
+	})
+}
+
+func TestNoCacheKeepsAReloadOfPartsPastItsLease(t *testing.T) {
+	newest := openbug.Expect(t, "cached-reload-of-the-newest-part", "max-age=1,")
+	simulateParts(t, func(r *rig) {
+		r.publish(3, 300*time.Millisecond)
+		for path, t := range map[string]testing.TB{reload(r.edge / 4): r, reloadPart(r.edge - 1): r, reloadPart(r.edge): newest} {
+			if life := r.get(path).is(http.StatusOK).CacheControl; !strings.HasPrefix(life, "no-cache") {
+				t.Errorf("%s has %s", path, life)
+			}
+		}
 	})
 }

@@ -65,6 +65,7 @@ type request struct {
 	form
 	visibility visibility
 	firstFrame bool // of the segment, and no more of it
+	finalMPD   bool // see manifest.FinalPrefix
 
 	blocking, skip bool
 	gzip, busy     bool
@@ -110,13 +111,14 @@ func unescape(b []byte) []byte {
 func (q *request) parse(s *state, path []byte, r *web.Request) *web.Response {
 	ch, listsParts := s.Channel, s.parts != nil && q.output.Delay == 0
 	track, file, nested := bytes.Cut(path, []byte{'/'})
+	mpdName, final := bytes.CutPrefix(path, []byte(manifest.FinalPrefix))
 	switch {
 	case string(path) == "master.m3u8":
 		q.kind = master
-	case string(path) == "manifest.mpd":
-		q.kind = mpd
-	case string(path) == manifest.PartsMPD && listsParts:
-		q.kind, q.inParts = mpd, true
+	case string(mpdName) == "manifest.mpd":
+		q.kind, q.finalMPD = mpd, final
+	case string(mpdName) == manifest.PartsMPD && listsParts:
+		q.kind, q.finalMPD, q.inParts = mpd, final, true
 	case !nested:
 		return &noPath
 	default:

@@ -58,7 +58,9 @@ type rig struct {
 	alike    bool // every slot has the same outcome, which spares hashing a long history
 
 	bytesOf   func(track int, n timeline.Slot) []byte
-	leadNames func(timeline.Slot) outcome.Names // if set, of the first track's outcomes
+	leadNames func(timeline.Slot) outcome.Names    // if set, of the first track's outcomes
+	tracksAt  func(timeline.Slot) []outcome.Choice // if set, in place of all other settings of outcomes
+	takedowns config.Takedowns
 
 	named        outcome.Inits // in the archive, beside each track's first
 	unfedArchive bool
@@ -99,7 +101,7 @@ func newRig(t *testing.T, ch *config.Channel) *rig {
 	r.inits = [][]byte{picture.Init(ch, 0), picture.Init(ch, 1)}
 	r.origin = origin.New(t.Context(), origin.Options{
 		Cluster: &config.Cluster{Channels: []*config.Channel{ch}}, Core: r, Reader: segments.NewCache(t.Context(), r, segments.NoKeeper{}, 1<<20), Now: r.now,
-		Secrets:   &r.secrets,
+		Secrets: &r.secrets, Takedowns: func() config.Takedowns { return r.takedowns },
 		Confirmed: func() bool { return !r.cutOff.Load() }, ArchiveEra: func(string) uint64 { return r.era.Load() },
 		Deleted: func(ctx context.Context, _ *config.Channel, from, to timeline.Slot) (deleted, doubted span.Set[timeline.Slot]) {
 			if r.probing > 0 {
@@ -153,6 +155,9 @@ func segmentBytes(track int, n timeline.Slot) []byte {
 }
 
 func (r *rig) choice(track int, n timeline.Slot) outcome.Choice {
+	if r.tracksAt != nil {
+		return r.tracksAt(n)[track]
+	}
 	choice := r.unnamedChoice(track, n)
 	if track == 0 && r.leadNames != nil {
 		choice.Names = r.leadNames(n)
@@ -171,6 +176,10 @@ func (r *rig) unnamedChoice(track int, n timeline.Slot) outcome.Choice {
 
 func (r *rig) rows(from, to timeline.Slot) (rows []outcome.Row) {
 	for n := from; n < to; n++ {
+		if r.tracksAt != nil {
+			rows = append(rows, outcome.Row{From: n, To: n + 1, Tracks: slices.Clone(r.tracksAt(n))})
+			continue
+		}
 		if r.alike && n > from {
 			rows = append(rows, outcome.Row{From: n, To: n + 1, Tracks: slices.Clone(rows[0].Tracks)})
 			continue

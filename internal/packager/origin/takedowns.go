@@ -26,6 +26,8 @@ func (c *channel) isTakenDown(s *state, q *request) bool {
 		return takedowns.Touch(s.Channel, q.slot, q.slot+1)
 	case q.shift != nil:
 		return takedowns.Touch(s.Channel, q.shift.from, q.shift.to)
+	case q.hasOwnWindow():
+		return false // the rest of a long window plays on
 	}
 	// The last window of a channel that has ended stays in its live manifests.
 	return s.ended() && takedowns.Touch(s.Channel, first(s.Rows), end(s.Rows))

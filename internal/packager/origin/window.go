@@ -8,6 +8,7 @@ import (
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/packager/manifest"
 	"lockstep/internal/packager/web"
+	"lockstep/internal/plan/config"
 )
 
 // hasOwnWindow reports whether q, if it asks for a live manifest, is answered by ownWindow. An MPD of parts is only for those who
@@ -30,9 +31,9 @@ type windowBody struct {
 // history, so a delta update costs by the gaps and cues in the window and not by its length.
 func (c *channel) ownWindow(s *state, q *request, later web.Replier) web.Response {
 	whole := cmp.Or(s.joined, s) // the state in segments
-	from, readFrom := c.windowStart(whole, q.output, whole.Edge+1)
+	from, readFrom := c.windowStart(whole, q, whole.Edge+1)
 	r := c.recipeFor(whole, q)
-	r.form, r.from, r.to, r.ended, r.skip = manifest.Live, from, s.Edge+1, s.ended(), q.skip
+	r.form, r.from, r.to, r.ended, r.skip, r.finalMPD = manifest.Live, from, s.Edge+1, s.ended(), q.skip, q.finalMPD
 	d := &s.documentsOf(q.output).all[q.document()]
 	place := &d.ownPlain
 	if q.gzip {
@@ -50,7 +51,7 @@ func (c *channel) makeWindow(s *state, q request, r recipe, readFrom timeline.Sl
 	whole := cmp.Or(s.joined, s)
 	from, to := r.from, whole.Edge+1
 	closed := s.ended() && s.clock(q.output.now).Sub(whole.Channel.Start(to)) > manifest.Depth(whole.Channel, to-from)
-	if closed && q.kind == mpd {
+	if closed && q.kind == mpd && !q.finalMPD {
 		r.form = manifest.Recording
 	}
 	life := c.life(s, &q)
@@ -82,10 +83,14 @@ func (c *channel) makeWindow(s *state, q request, r recipe, readFrom timeline.Sl
 
 // windowStart returns the first segment of an output's window that ends before to, and the first whose row tells where its DASH
 // Period starts. The window gives up what retention has taken, but is never shorter than the cluster's on that account.
-func (c *channel) windowStart(s *state, out *output, to timeline.Slot) (from, readFrom timeline.Slot) {
+func (c *channel) windowStart(s *state, q *request, to timeline.Slot) (from, readFrom timeline.Slot) {
 	ch, usual := s.Channel, c.origin.roster.cluster.Load().Window
 	every := manifest.PeriodSlots(ch)
-	from = max(ch.First, to-min(out.WindowIn(ch, usual), MaxSpan-every))
+	length := q.output.WindowIn(ch, usual)
+	if q.kind == mpd {
+		length = max(length, config.MinWindow) // or it would not list the place to play
+	}
+	from = max(ch.First, to-min(length, MaxSpan-every))
 	readFrom = max(ch.First, from-from%every)
 	stored, _, _ := s.asArchived(from, to)
 	oldest := stored.Channel.SegmentFrom(c.origin.options.Core.Oldest(stored.Channel))

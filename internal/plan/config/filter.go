@@ -1,6 +1,7 @@
 package config
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -33,14 +34,14 @@ var filterKeys = map[string]struct {
 	measure func(*Track) float64
 }{
 	"video_height":      {Video, func(t *Track) float64 { return float64(t.Height) }},
-	"video_bitrate":     {Video, firstBitrate},
+	"video_bitrate":     {Video, bitrateOf},
 	"video_framerate":   {Video, func(t *Track) float64 { return float64(1000*t.Grid.Rate.Num/t.Grid.Rate.Den) / 1000 }}, // as in 29.97 and 23.976
-	"audio_bitrate":     {Audio, firstBitrate},
+	"audio_bitrate":     {Audio, bitrateOf},
 	"audio_language":    {kind: Audio},
 	"subtitle_language": {kind: Text},
 }
 
-func firstBitrate(t *Track) float64 { return float64(t.Bitrate) }
+func bitrateOf(t *Track) float64 { return float64(t.Bitrate) }
 
 // ParseFilter reads a filter. Case is ignored.
 func ParseFilter(text string) (Filter, error) {
@@ -100,17 +101,41 @@ func parseRange(text string) (_ [2]float64, ok bool) {
 // String returns the filter as it was written.
 func (f Filter) String() string { return f.text }
 
-// Excluded returns the tracks of a channel that the filter leaves out.
+// Excluded returns the tracks of a channel that the filter leaves out in every slot, by what the plan says of them.
 func (f Filter) Excluded(ch *Channel) (excluded outcome.TrackSet) {
-	for _, c := range f.clauses {
-		for i := range ch.Tracks {
-			if !c.passes(&ch.Tracks[i]) {
-				excluded |= 1 << i
-			}
+	for i, t := range ch.Tracks {
+		known := f
+		if ch.LeavesLanguageToEncoders(i) {
+			known.clauses = slices.DeleteFunc(slices.Clone(f.clauses), clause.takesLanguages)
+		}
+		passesAfter := func(change Change) bool { return change.Bitrates[i] > 0 && known.Passes(t, change.Bitrates[i], "") }
+		if !known.Passes(t, t.Bitrate, "") && !slices.ContainsFunc(ch.Changes, passesAfter) {
+			excluded |= 1 << i
 		}
 	}
 	return excluded
 }
+
+// Varies reports whether the filter may pass a track of a channel in some slots and not in others.
+func (f Filter) Varies(ch *Channel, track int) bool {
+	return slices.ContainsFunc(f.clauses, func(c clause) bool {
+		mayVary := strings.HasSuffix(c.key, "_bitrate") || c.takesLanguages() && ch.LeavesLanguageToEncoders(track)
+		return mayVary && filterKeys[c.key].kind == ch.Tracks[track].Kind
+	})
+}
+
+// Passes reports whether the filter passes a track where it has that bitrate, and its init segment that language.
+func (f Filter) Passes(t Track, bitrate int64, initLanguage string) bool {
+	t.Bitrate, t.Language = bitrate, cmp.Or(t.Language, initLanguage)
+	return !slices.ContainsFunc(f.clauses, func(c clause) bool { return !c.passes(&t) })
+}
+
+// LeavesLanguageToEncoders reports whether only a track's init segments can tell its language.
+func (ch *Channel) LeavesLanguageToEncoders(track int) bool {
+	return ch.External && ch.Tracks[track].Kind == Audio && ch.Tracks[track].Language == ""
+}
+
+func (c clause) takesLanguages() bool { return c.languages != nil }
 
 func (c clause) passes(t *Track) bool {
 	meaning := filterKeys[c.key]

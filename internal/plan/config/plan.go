@@ -79,6 +79,25 @@ func (ch *Channel) BitrateAt(track int, n timeline.Slot) int64 {
 	return ch.Tracks[track].Bitrate
 }
 
+// ChangedBitrates returns the bitrate in slot n of each track that has started by then, or nil if each has its first.
+func (ch *Channel) ChangedBitrates(n timeline.Slot) (bitrates []int64) {
+	if ch.changesBy(n) == 0 {
+		return nil
+	}
+	changed := false
+	for i := range ch.Tracks {
+		if t := &ch.Tracks[i]; t.From <= n {
+			bitrates = append(bitrates, make([]int64, i+1-len(bitrates))...)
+			bitrates[i] = ch.BitrateAt(i, n)
+			changed = changed || bitrates[i] != t.Bitrate
+		}
+	}
+	if !changed {
+		return nil
+	}
+	return bitrates
+}
+
 // HighestBitrate returns a track's highest bitrate in the slots [from, to).
 func (ch *Channel) HighestBitrate(track int, from, to timeline.Slot) int64 {
 	peak := ch.BitrateAt(track, from)

@@ -31,6 +31,7 @@ type Record struct {
 	// These are what is in force in the slots that name the record. A segment goes by its first part's record.
 	Keys      *KeySet // nil for a clear channel
 	Blackouts []config.Blackout
+	Bitrates  []int64 // by track; nil while each has its first
 }
 
 // At returns a track's format in slot n, if the record reaches so far back.
@@ -120,7 +121,7 @@ func Decode(coded []byte) (*Record, error) {
 		return nil, c.Err()
 	}
 	r.Merge(&read) // which puts the formats in order
-	r.Keys, r.Blackouts = read.Keys, read.Blackouts
+	r.Keys, r.Blackouts, r.Bitrates = read.Keys, read.Blackouts, read.Bitrates
 	return &r, nil
 }
 
@@ -132,6 +133,10 @@ func (r *Record) code(c *codec.Coder) {
 	}
 	codec.Optional(c, &r.Keys, (*KeySet).code)
 	codec.Slice(c, &r.Blackouts, config.MaxBlackouts, CodeBlackout)
+	// A release that skips these still starts a Period where they change, so they need no gate.
+	if r.Bitrates != nil || c.Reading() && c.More() {
+		codec.Slice(c, &r.Bitrates, config.MaxTracks, codec.Int[int64])
+	}
 }
 
 func codeFormat(c *codec.Coder, f *Format) {

@@ -15,14 +15,15 @@ import (
 type inForce struct {
 	keys      *presentation.KeySet
 	blackouts []config.Blackout
+	bitrates  []int64
 }
 
 func (ch *Channel) inForceIn(from, to timeline.Slot) inForce {
-	return inForce{ch.keys.At(from), ch.blackouts.In(from, to)}
+	return inForce{ch.keys.At(from), ch.blackouts.In(from, to), ch.Cfg.ChangedBitrates(from)}
 }
 
 func (f inForce) equal(other inForce) bool {
-	return f.keys.Equal(other.keys) && slices.EqualFunc(f.blackouts, other.blackouts, config.Blackout.Equal)
+	return f.keys.Equal(other.keys) && slices.EqualFunc(f.blackouts, other.blackouts, config.Blackout.Equal) && slices.Equal(f.bitrates, other.bitrates)
 }
 
 // outdatedOffers returns the sites whose offers in a range have other keys or blackouts than the record that was saved last.
@@ -38,7 +39,8 @@ func (t *Track) outdatedOffers(sp *slots.Span) (outdated outcome.SiteSet) {
 			continue
 		}
 		r, err := presentation.Decode(t.Init(theirs.Offer.Names.Record()))
-		if err != nil || !ch.presenting.inForce.equal(inForce{r.Keys, r.Blackouts}) {
+		// Bitrates come from the plan alone, so the store cannot tell whose are the newer, and either will do.
+		if own := ch.presenting.inForce; err != nil || !own.equal(inForce{r.Keys, r.Blackouts, own.bitrates}) {
 			outdated = outdated.With(site)
 		}
 	}

@@ -27,6 +27,7 @@ type presenting struct {
 	declared struct{ from, to timeline.Slot } // the slots whose declarations have been noted
 	ahead    sentAhead
 	recalled bool // from the disk
+	merged   bool // it has taken in another record
 	given    [outcome.Sites]givenRecord
 }
 
@@ -42,6 +43,12 @@ func (ch *Channel) addFormat(f presentation.Format) {
 	}
 }
 
+// awaitsRecord reports whether the store has taken over from earlier voters, and is yet to hear their record.
+// A format that it noted now would pass for one that began in slot n, and would start a DASH Period.
+func (ch *Channel) awaitsRecord(n timeline.Slot) bool {
+	return !ch.presenting.merged && ch.gate.Writes(outcome.Presented) && ch.MembershipAt(n).VoterSet > 0
+}
+
 // MergeRecord takes bytes that have come among a track's init segments.
 func (ch *Channel) MergeRecord(coded []byte) {
 	if !presentation.Is(coded) {
@@ -51,6 +58,7 @@ func (ch *Channel) MergeRecord(coded []byte) {
 	if err != nil {
 		return
 	}
+	ch.presenting.merged = true
 	if ch.presenting.record.Merge(heard) {
 		ch.RecordDigest = outcome.Digest{}
 	}
@@ -94,7 +102,7 @@ func (ch *Channel) saveRecord(from, to timeline.Slot) outcome.Digest {
 
 func (ch *Channel) keepRecord(with inForce) outcome.Digest {
 	record := ch.presenting.record
-	record.Keys, record.Blackouts = with.keys, with.blackouts
+	record.Keys, record.Blackouts, record.Bitrates = with.keys, with.blackouts, with.bitrates
 	coded := record.Encode()
 	digest := outcome.DigestOf(coded)
 	ch.lead().KeepNamed(digest, coded)

@@ -81,7 +81,7 @@ func (t *Track) noteAgreement() {
 
 // NoteMedia records the format of slot n's media. If its init segment is not here yet, a peer's record has it.
 func (t *Track) NoteMedia(n timeline.Slot, v outcome.Value) {
-	if v.IsGap() || t.IsText() {
+	if v.IsGap() || t.IsText() || t.ch.awaitsRecord(n) {
 		return
 	}
 	f := &t.formats.noted

@@ -105,6 +105,9 @@ func (s *Script) listing() manifest.Listing {
 	from, to := s.from-s.gap.Lead, s.edge()+1
 	switch l.Form {
 	case manifest.Live:
+		if end := s.from + s.gap.Slots; s.gap.Last && to >= end {
+			l.Ended, to = true, end
+		}
 		from = to - config.DefaultWindow
 		if s.gap.Opens {
 			from = max(from, s.from-s.gap.Lead)
@@ -168,6 +171,10 @@ func (s *Script) answer(r *http.Request) []byte {
 		return manifest.Master(s.listing())
 	case path == "manifest.mpd":
 		return manifest.MPD(s.listing())
+	case path == manifest.FinalPrefix+"manifest.mpd":
+		l := s.listing()
+		l.Final = true
+		return manifest.MPD(l)
 	case track < 0:
 		return nil
 	case file == "media.m3u8":

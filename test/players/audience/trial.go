@@ -19,7 +19,7 @@ type Gap struct {
 	Form    manifest.Form // Event and Recording start Lead slots before the gap
 	Lead    int64
 	Pause   bool // the slots are not lost, but the origin answers 503 for manifests until the last is listed
-	Last    bool // a Recording or an Event ends with the gap
+	Last    bool // the channel, or the range, ends with the gap
 	Retuned bool // the slots have other init segments, on the tracks that do not lose them
 	Opens   bool // the channel too begins Lead slots before the gap
 	// Overdue is how long after its end the gap's first slot is listed, if that is later than other slots are. Those after it wait for it.

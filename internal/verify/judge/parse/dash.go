@@ -63,11 +63,11 @@ type failover struct {
 // DASH returns a live MPD's publish time and each track's entries. A slot that a track skips between
 // two that it has gets an entry of no length. slotAt gives the slot of a track's decode time, if there is such a track.
 func DASH(text []byte, slotAt func(track string, tick int64) (int64, bool)) (judge.Time, map[string][]judge.Entry, error) {
-	return DASHIn("", text, slotAt)
+	return DASHIn("", 0, text, slotAt)
 }
 
-// DASHIn is DASH for an MPD whose media is in that folder of each track.
-func DASHIn(folder string, text []byte, slotAt func(track string, tick int64) (int64, bool)) (judge.Time, map[string][]judge.Entry, error) {
+// DASHIn is DASH for an MPD whose media is in that folder of each track, and whose clock is behind by a delay. It returns undelayed times.
+func DASHIn(folder string, delay time.Duration, text []byte, slotAt func(track string, tick int64) (int64, bool)) (judge.Time, map[string][]judge.Entry, error) {
 	var doc mpd
 	if err := xml.Unmarshal(text, &doc); err != nil {
 		return 0, nil, err
@@ -92,13 +92,13 @@ func DASHIn(folder string, text []byte, slotAt func(track string, tick int64) (i
 				if len(set.Essential) > 0 && len(r.Template.Failovers) == 0 {
 					continue // players skip such a set, so media in it is not on offer
 				}
-				if tracks[r.ID], err = r.extend(tracks[r.ID], trackFolder+folder, doc.Available.Add(start).UnixNano(), slotAt); err != nil {
+				if tracks[r.ID], err = r.extend(tracks[r.ID], trackFolder+folder, doc.Available.Add(start-delay).UnixNano(), slotAt); err != nil {
 					return 0, nil, fmt.Errorf("representation %.40q: %w", r.ID, err)
 				}
 			}
 		}
 	}
-	return doc.Published.UnixNano(), tracks, nil
+	return doc.Published.Add(-delay).UnixNano(), tracks, nil
 }
 
 // extend appends the segments of a Period that starts at the given time.

@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"slices"
+	"time"
 
 	"lockstep/internal/verify/judge"
 	"lockstep/internal/verify/judge/parse"
@@ -109,7 +110,7 @@ type parsedMPD struct {
 
 func (ch *channel) parseMPD(hash uint64, text []byte) parsedMPD {
 	mpd := parsedMPD{hash: hash}
-	mpd.published, mpd.tracks, mpd.err = parse.DASHIn(ch.dash[0].folder, text, func(name string, tick int64) (int64, bool) {
+	mpd.published, mpd.tracks, mpd.err = parse.DASHIn(ch.dash[0].folder, time.Duration(ch.Delay)*ch.segment, text, func(name string, tick int64) (int64, bool) {
 		track := ch.track(name)
 		if track < 0 {
 			return 0, false

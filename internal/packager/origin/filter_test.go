@@ -1,0 +1,43 @@
+package origin_test
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+	"net/http"
+	"testing"
+
+	"lockstep/internal/plan/config"
+)
+
+func TestABitrateFilterGoesByEachSegmentsOwnBitrate(t *testing.T) {
+	simulate(t, func(r *rig) {
+		s := newStory(r.T, 0)
+		const folder = "/out/cheap/news/"
+		raised := s.ch.Changes[0].From
+		for s.edge < s.ch.End-1 {
+			if s.step(); s.edge < raised {
+				s.get(folder + "master.m3u8").has("low/")
+				continue
+			}
+			s.get(folder + "master.m3u8").lacks("low/")
+			s.get(fmt.Sprint(folder, "low/", s.ch.Tracks[2].Grid.Name(raised), ".m4s")).is(http.StatusNotFound)
+		}
+	})
+}
+
+func TestALanguageFilterGoesByTheInitSegmentIfTheLadderNamesNone(t *testing.T) {
+	simulate(t, func(r *rig) {
+		r.ch.External = true
+		const english, languageAt = 5<<10 | 14<<5 | 7, 24
+		binary.BigEndian.PutUint16(r.inits[1][bytes.Index(r.inits[1], []byte("mdhd"))+languageAt:], english)
+		for filter, status := range map[string]int{"en": http.StatusOK, "de,und": http.StatusNotFound} {
+			r.addOutput(config.Output{Filter: must(config.ParseFilter("audio_language:" + filter))})
+			equal(r, filter+" offers it", bytes.Contains(r.get(uk(master)).is(http.StatusOK).Body, []byte("audio/")), status == http.StatusOK)
+			r.get("/out/uk/news/audio/media.m3u8").is(status)
+			for _, n := range []int64{r.edge, r.edge - 100} {
+				r.get(fmt.Sprintf("/out/uk/news/audio/%d.m4s", r.ch.Tracks[1].Grid.Name(n))).is(status)
+			}
+		}
+	})
+}

@@ -1,0 +1,259 @@
+package origin_test
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"net/http"
+	"regexp"
+	"strconv"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"lockstep/internal/encoder/synthetic/feed"
+	"lockstep/internal/encoder/synthetic/picture"
+	"lockstep/internal/media/timeline"
+	"lockstep/internal/outcome"
+	"lockstep/internal/packager/manifest"
+	"lockstep/internal/plan/config"
+	"lockstep/internal/protocol/presentation"
+	"lockstep/test/openbug"
+)
+
+// story is a random life of a match: two encoders, losses, pauses, blackouts, a change of bitrate and a track that ends.
+type story struct {
+	*rig
+	decided  map[timeline.Slot][]outcome.Choice
+	said     map[string]string // what any manifest has said of an entry or a Period
+	reached  map[string][2]int64
+	served   map[string]bool
+	needless testing.TB
+}
+
+const storySegments, storyLead = 28, 1
+
+func newStory(t *testing.T, seed uint64) *story {
+	random, ch := rand.New(rand.NewPCG(seed, 0)), newChannel()
+	ch.First, ch.External, ch.Slate = ch.First+age, true, seed&1 != 0
+	ch.End = ch.First + storySegments
+	low := ch.Tracks[0]
+	low.Name, low.Captions, low.Until = "low", "CC1=en", ch.First+15+random.Int64N(8)
+	codec := [...]string{config.WebVTT, config.IMSC}[seed>>1&1]
+	ch.Tracks = append(ch.Tracks, low, config.Track{Name: "en", Kind: config.Text, Codec: codec, Bitrate: 1000, Grid: must(config.TextGrid(ch.Segment))})
+	ch.Changes = []config.Change{
+		{From: ch.First + 2 + random.Int64N(12), Slate: ch.Slate, Bitrates: [config.MaxTracks]int64{100_000, 32_000, 400_000, 1000}},
+		{From: low.Until, Slate: ch.Slate, Bitrates: [config.MaxTracks]int64{100_000, 32_000, 0, 1000}},
+	}
+	if seed&4 != 0 {
+		ch = must(ch.InParts(timeline.NewRatio(1, 1)))
+	}
+	s := &story{newRig(t, ch), map[timeline.Slot][]outcome.Choice{}, map[string]string{}, map[string][2]int64{}, map[string]bool{}, t}
+	s.edge, s.named = ch.First-1, outcome.Inits{}
+	s.inits = append(s.inits, picture.Init(ch, 2), manifest.Subtitles(&ch.Tracks[3]).Init())
+	s.tracksAt = func(n timeline.Slot) []outcome.Choice { return s.decided[n] }
+	s.decide(random)
+	s.origin.Reconfigure(&config.Cluster{Channels: []*config.Channel{ch}, Window: window, Outputs: []config.Output{
+		{Name: "live"}, {Name: "uk"}, {Name: "cheap", Filter: must(config.ParseFilter("video_bitrate:0-200000"))},
+		{Name: "late", Delay: 6 * time.Second}, {Name: "long", Window: 30 * time.Second},
+	}})
+	return s
+}
+
+func (s *story) decide(random *rand.Rand) {
+	ch, media := s.ch, map[[2]int64][]byte{}
+	s.bytesOf = func(track int, n timeline.Slot) []byte { return media[[2]int64{int64(track), n}] }
+	keep := func(track int, init []byte) outcome.Digest {
+		s.named[outcome.InitName{Track: track, Digest: outcome.DigestOf(init)}] = init
+		return outcome.DigestOf(init)
+	}
+	var setup picture.Setup
+	var hidden bool
+	for n := ch.First; n < ch.End; n++ {
+		if n == ch.SegmentStart(n) {
+			hidden = hidden != (random.IntN(7) == 0)
+		}
+		lost, paused := 0, random.IntN(25) == 0
+		if random.IntN(12) == 0 {
+			lost = random.IntN(16)
+		} else if random.IntN(12) == 0 && n == ch.SegmentStart(n) { // see TestOnlyAMapIsInsertedBeforeAListedPartAndOnlyIfThatIsAGap
+			setup.Tuning ^= 1
+		}
+		record := presentation.Record{Bitrates: ch.ChangedBitrates(n)}
+		if hidden {
+			record.Blackouts = []config.Blackout{{To: config.Forever, Outputs: []string{"cheap", "late", "long", "uk"}}}
+		}
+		row := make([]outcome.Choice, len(ch.Tracks))
+		for i := range row {
+			track, at := &ch.Tracks[i], [2]int64{int64(i), n}
+			var init outcome.Digest
+			if track.Kind == config.Text {
+				init, media[at] = keep(i, s.inits[i]), manifest.Subtitles(track).Saying(n, track.Grid.Name(n), track.Grid.Name(n+1), "goal")
+				row[i].Marks = outcome.Text
+			} else {
+				coder := picture.NewCoder(ch, i, 0).With(setup)
+				init, media[at] = keep(i, coder.Init()), coder.AppendFrames(nil, n, 0, feed.SlotTokens(1, ch, i, n))
+			}
+			switch {
+			case !ch.Carries(i, n):
+				row[i].Marks = outcome.Absent
+			case lost>>i&1 == 0:
+				row[i].Value = outcome.Of(media[at])
+				row[i].Init, row[i].Marks = init, row[i].Marks|outcome.Paused.If(paused && track.Kind != config.Text)
+			case track.Kind != config.Text:
+				row[i].Names, row[i].Marks = outcome.NamesOf(init, outcome.Digest{}), outcome.Dated.If(ch.HasParts())
+			}
+		}
+		row[storyLead].Names = outcome.NamesOf(row[storyLead].Names.GapInit(), keep(storyLead, record.Encode()))
+		s.decided[n] = row
+	}
+}
+
+// step publishes the next slot, if there is one, and lets the stores free all but the live window.
+func (s *story) step() {
+	s.edge = min(s.edge+1, s.ch.End-1)
+	s.pass(time.Until(s.ch.Start(s.edge + 1)))
+	view := s.view(lease)
+	view.Inits, s.lowWatermark = s.named, view.Rows[0].From
+	past := s.rows(s.ch.First, view.Rows[0].To)
+	for i, row := range past[1:] {
+		if past[i].HasGap() || past[i].Setup() != row.Setup() || row.Paused() {
+			view.PeriodStart = row.From
+		}
+	}
+	s.origin.Publish(view)
+}
+
+func (s *story) stays(what, is string) {
+	s.Helper()
+	if was, said := s.said[what]; said && was != is {
+		s.Fatalf("at slot %d, %s changed from\n%s\nto\n%s", s.edge, what, was, is)
+	}
+	s.said[what] = is
+}
+
+func (s *story) serves(path string) {
+	s.Helper()
+	if !s.served[path] {
+		s.served[path] = true
+		c := s.send(path)
+		for synctest.Wait(); c.response.Load() == nil; {
+			s.pass(20 * time.Millisecond)
+		}
+		c.is(http.StatusOK)
+	}
+}
+
+// readPlaylist checks a media playlist. As in the live form a gap has the map of whatever is listed beside it, only media's is compared.
+func (s *story) readPlaylist(folder, file string) {
+	c := s.get(folder + file)
+	if status := c.response.Load(); status == nil || status.Status == http.StatusNotFound {
+		return // it is waiting for a delayed segment, or has no slot of the track
+	}
+	n, to := c.listed()
+	if last := s.reached[folder+file]; n < last[0] || to < last[1] {
+		s.Fatalf("%s went back from %d to [%d %d]", folder+file, last, n, to)
+	}
+	s.reached[folder+file] = [2]int64{n, to}
+	var entry, init string
+	for line := range strings.Lines(string(c.is(http.StatusOK).Body)) {
+		switch tag, value, _ := strings.Cut(strings.TrimSpace(line), ":"); tag {
+		case "#EXT-X-MAP":
+			init = strings.Trim(strings.TrimPrefix(value, "URI="), `"`)
+		case "#EXT-X-GAP", "#EXTINF", "#EXT-X-PROGRAM-DATE-TIME":
+			entry += line
+		default:
+			if tag[0] == '#' {
+				continue
+			}
+			if !strings.Contains(entry, "GAP") {
+				s.serves(folder + tag)
+				if entry += init; init != "" {
+					s.serves(folder + init)
+				}
+			}
+			s.stays(fmt.Sprint("segment ", n, " of ", folder), entry+" "+tag)
+			entry, n = "", n+1
+		}
+	}
+}
+
+var (
+	wholePeriod    = regexp.MustCompile(`(?s)<Period id="(\d+)" (start="[^"]*")[^>]*>(.*?)</Period>`)
+	growsInPeriod  = regexp.MustCompile(`<SegmentTimeline>.*</SegmentTimeline>|<FCS[^>]*>`)
+	periodsOffsets = regexp.MustCompile(`presentationTimeOffset="\d+"`)
+	firstSegment   = regexp.MustCompile(`(?s)<Representation id="(\w+)".*?initialization="[^/]*([^"]*)" media="[^/]*([^"]*)".*?<S t="(\d+)"`)
+)
+
+func (s *story) readMPD(folder, file string) {
+	c := s.get(folder + file)
+	if status := c.response.Load(); status == nil || status.Status == http.StatusNotFound {
+		return
+	}
+	var before string
+	for _, period := range wholePeriod.FindAllStringSubmatch(string(c.is(http.StatusOK).Body), -1) {
+		fixed := growsInPeriod.ReplaceAllString(period[3], "")
+		what := "Period " + period[1] + " of " + folder + strings.TrimPrefix(file, manifest.FinalPrefix)
+		isNew := s.said[what] == ""
+		s.stays(what, period[2]+fixed)
+		if !strings.Contains(fixed, "cea-608") {
+			s.Fatalf("Period %s of %s has no captions", period[1], folder+file)
+		}
+		for _, r := range firstSegment.FindAllStringSubmatch(period[3], -1) {
+			s.serves(folder + r[1] + r[2])
+			s.serves(folder + r[1] + strings.Replace(r[3], "$Time$", r[4], 1))
+		}
+		offers := periodsOffsets.ReplaceAllString(fixed, "")
+		if isNew && offers == before && file == "manifest.mpd" && !s.ch.HasParts() {
+			s.explain(folder, must(strconv.ParseInt(period[1], 10, 64)))
+		}
+		before = offers
+	}
+}
+
+// explain wants a cause for a Period that offers just what the one before it does.
+func (s *story) explain(folder string, n timeline.Slot) {
+	rows := s.rows(n-1, n+1)
+	hides := func(row outcome.Row) bool { return manifest.HidesAny([]outcome.Row{row}, s.named, "uk") }
+	switch {
+	case rows[0].HasGap(), rows[1].HasGap(), rows[1].Paused(), n%manifest.PeriodSlots(s.ch) == 0:
+	case rows[0].Tracks[0].Init != rows[1].Tracks[0].Init, s.ch.NextChange(n-1) == n:
+	case hides(rows[0]) != hides(rows[1]):
+		s.needless.Errorf("%s starts Period %d for another output's blackout", folder, n)
+	default:
+		s.Errorf("%s starts Period %d for no cause", folder, n)
+	}
+}
+
+func TestNoHistoryRewritesAManifestOrListsWhatIsNotServed(t *testing.T) {
+	needless := openbug.Expect(t, "blackout-splits-other-outputs", "for another output's blackout")
+	for seed := range uint64(8) {
+		synctest.Test(t, func(t *testing.T) {
+			t.Log("seed", seed)
+			s := newStory(t, seed)
+			s.needless = needless
+			for range s.ch.Slots(storySegments + 4) {
+				if s.step(); s.edge == s.ch.End-1 {
+					s.pass(s.ch.Duration() / 2)
+				}
+				for _, output := range []string{"live", "uk", "cheap", "late", "long"} {
+					folder, fromStart := config.OutputPath(output)+"news/", "?start="+s.timeOf(s.ch.First)
+					for _, track := range s.ch.Tracks {
+						s.readPlaylist(folder+track.Name+"/", "media.m3u8")
+						s.readPlaylist(folder+track.Name+"/", "media.m3u8"+fromStart)
+					}
+					s.readMPD(folder, "manifest.mpd"+fromStart)
+					for _, file := range []string{"manifest.mpd", manifest.PartsMPD} {
+						if s.edge == s.ch.End-1 {
+							file = manifest.FinalPrefix + file
+						}
+						s.readMPD(folder, file)
+					}
+				}
+			}
+			if len(s.served) < 5*3*storySegments {
+				t.Errorf("only %d URLs were listed", len(s.served))
+			}
+		})
+	}
+}

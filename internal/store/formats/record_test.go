@@ -1,0 +1,51 @@
+package formats
+
+import (
+	"slices"
+	"testing"
+
+	"lockstep/internal/media/slate"
+	"lockstep/internal/media/timeline"
+	"lockstep/internal/outcome"
+	"lockstep/internal/plan/config"
+	"lockstep/internal/protocol/presentation"
+	"lockstep/internal/store/policy"
+	"lockstep/internal/store/slots/slotstest"
+)
+
+func (t *Track) proposedRecord(n timeline.Slot) []byte {
+	var scene policy.Scene
+	t.Present(t.RangeOf(n), &scene)
+	return t.Init(scene.Record)
+}
+
+func TestANewVoterThatSeesMediaBeforeTheRecordProposesTheSameRecord(t *testing.T) {
+	voter := func(set uint64, firstMedia timeline.Slot) *Track {
+		r, track := newTrack(t)
+		track.ch.gate.OpenTo(outcome.Presented)
+		r.Memberships[0].VoterSet, r.Cfg.Tracks[0].Width, r.Cfg.Tracks[0].Height = set, 640, 360
+		init := slate.Track{Grid: r.Cfg.Tracks[0].Grid, Width: 640, Height: 360}.Init()
+		track.KeepNamed(outcome.DigestOf(init), init)
+		track.NoteMedia(firstMedia, outcome.Value{Size: 1, Init: outcome.DigestOf(init)})
+		return track
+	}
+	const move = slotstest.First + 5
+	inForce, successor := voter(0, slotstest.First).proposedRecord(move), voter(1, move)
+	successor.ch.MergeRecord(inForce)
+	if !slices.Equal(successor.proposedRecord(move+1), inForce) {
+		t.Error("it proposes another, which starts a Period")
+	}
+}
+
+func TestARecordHasBitratesOnlyFromTheirChange(t *testing.T) {
+	r, track := newTrack(t)
+	track.ch.gate.OpenTo(outcome.Presented)
+	const change = slotstest.First + 5
+	r.Cfg.Tracks[0].Bitrate, r.Cfg.Changes = 100, []config.Change{{From: change, Bitrates: [config.MaxTracks]int64{400}}}
+	for _, n := range []timeline.Slot{change, change - 1, change + 1} {
+		record, err := presentation.Decode(track.proposedRecord(n))
+		if err != nil || slices.Equal(record.Bitrates, []int64{400}) != (n >= change) || (record.Bitrates == nil) != (n < change) {
+			t.Errorf("slot %d has %+v: %v", n, record, err)
+		}
+	}
+}
