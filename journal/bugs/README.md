@@ -6,7 +6,10 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 
 | Entry | What is seen |
 |---|---|
+| [blackout-splits-other-outputs](blackout-splits-other-outputs.md) | One output's blackout starts DASH Periods on the others |
 | [busy-stores-come-back-late](busy-stores-come-back-late.md) | Stores that have little to spare take over 5 s to publish again after a pause |
+| [cached-reload-of-the-newest-part](cached-reload-of-the-newest-part.md) | A cache may answer a reload of a part with a playlist that is a second old |
+| [clear-key-names-a-packager](clear-key-names-a-packager.md) | With no region `url`, a Clear Key MPD names a packager's own address |
 | [hung-encoder-stalls-a-window](hung-encoder-stalls-a-window.md) | With one encoder hung and another site down, a short restart of the third encoder stalls live for a window |
 | [lost-part-stalls-players](lost-part-stalls-players.md) | A part that every site loses stalls low-latency players |
 | [protected-slate-stalls-busy-players](protected-slate-stalls-busy-players.md) | On a busy machine, Shaka and dash.js can stall on a protected channel with a slate |
@@ -51,8 +54,11 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [apply-undoes-anothers-change](apply-undoes-anothers-change.md) | `apply` from a stale copy silently undid another operator's change |
 | [archive-known-only-by-name](archive-known-only-by-name.md) | One archive under two names counted twice, and two clusters could share one |
 | [archive-rolled-back-under-packager](archive-rolled-back-under-packager.md) | An archive that was rolled back under a running packager kept taken-down bytes, and counted for what it had lost |
+| [archived-playlist-goes-back](archived-playlist-goes-back.md) | A match that ended just after a long pause got a longer last playlist once archived |
 | [bad-index-stops-a-channel](bad-index-stops-a-channel.md) | One bad byte in a channel's newest index stopped its recording, and filled the stores |
 | [bad-only-copy-never-decided](bad-only-copy-never-decided.md) | With a site down, a bad block in an undecided only copy held its slot open, and stopped the archives |
+| [bitrate-change-rewrites-period](bitrate-change-rewrites-period.md) | A change of bitrate rewrote a published Period, and filters ignored it |
+| [blackout-changes-subtitle-map](blackout-changes-subtitle-map.md) | A blackout changed the init segment of listed IMSC segments |
 | [broken-restore-counts-as-archived](broken-restore-counts-as-archived.md) | What an interrupted restore left behind counted as archived, and the stores freed it |
 | [browser-tests-fail-after-a-slow-start](browser-tests-fail-after-a-slow-start.md) | Four browser tests failed whenever their cluster was slow to start |
 | [blackout-changed-and-changed-back](blackout-changed-and-changed-back.md) | The programme could air in a blackout that was changed and changed back |
@@ -81,6 +87,7 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [clip-hides-a-lost-late-copy](clip-hides-a-lost-late-copy.md) | `clip` showed a late copy that every region had lost as a plain gap |
 | [clip-reads-only-what-viewers-get](clip-reads-only-what-viewers-get.md) | `clip` could not export a channel that was protected, closed by secrets or blacked out |
 | [clip-sound-runs-early](clip-sound-runs-early.md) | A clip's sound ran early after a gap, and `clip` failed on slot numbers over 31 bits |
+| [clip-takes-the-shorter-video](clip-takes-the-shorter-video.md) | A clip across a replaced ladder lost most of its pictures |
 | [closed-cut-taken-for-death](closed-cut-taken-for-death.md) | Encoders that were cut off by closing their connections lost the outage, though they still had it |
 | [closed-output-shuts-out-the-console](closed-output-shuts-out-the-console.md) | With secrets on `live`, the console could not play |
 | [commands-keep-stale-copy](commands-keep-stale-copy.md) | Commands kept a stale cluster file if only packagers or archives' places had changed |
@@ -104,7 +111,10 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [cut-off-region-falls-behind](cut-off-region-falls-behind.md) | A region that was cut off from the stores recorded at half of real time |
 | [damage-airs-from-a-site-ahead](damage-airs-from-a-site-ahead.md) | Damage that a site could not see aired if no second good site spoke within `repair_after` |
 | [damage-of-the-same-size-airs](damage-of-the-same-size-airs.md) | Damage that kept a payload's size aired if the third site's encoder was starved, or the stores were overloaded |
+| [dash-viewers-never-end](dash-viewers-never-end.md) | Live DASH viewers never saw a match end |
 | [encoder-starts-without-mended-channels](encoder-starts-without-mended-channels.md) | An encoder that started with no quorum could lack the channels that mending had given it |
+| [filter-drops-captions](filter-drops-captions.md) | Captions vanished with the one track that declared them |
+| [filter-misses-encoders-language](filter-misses-encoders-language.md) | Language filters ignored the language of an init segment |
 | [first-frame-of-a-still-airs](first-frame-of-a-still-airs.md) | If two sites cut to the same still picture at a slot's last frame, that frame aired |
 | [held-back-uploads-given-up](held-back-uploads-given-up.md) | An encoder with the habit of not resending dropped segments that it held back for a busy store |
 | [hung-console-looks-well](hung-console-looks-well.md) | A page went on showing the last report for 20 s after the console hung |
@@ -256,6 +266,7 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [mixed-copy-with-far-counts](mixed-copy-with-far-counts.md) | A copy with two encoders' frames was published, though its sequence numbers showed it |
 | [moved-channel-loses-encoders](moved-channel-loses-encoders.md) | After a move by the manual, a channel with real encoders was all gaps |
 | [moved-track-marked-unfed](moved-track-marked-unfed.md) | After a move, gaps of a track that had had media were listed as H.264 and stereo |
+| [mpd-without-a-place-to-play](mpd-without-a-place-to-play.md) | The MPDs of delayed outputs and of short windows did not list the place to play |
 | [nearly-full-pair-stalls-at-a-gap](nearly-full-pair-stalls-at-a-gap.md) | Two sites that were publishing on time stalled at their first gap, if one disk was nearly full |
 | [new-archive-lists-deleted](new-archive-lists-deleted.md) | A region with a new archive listed an ended channel's deleted recordings |
 | [new-archive-misses-what-had-expired](new-archive-misses-what-had-expired.md) | After a longer retention, a new archive reported as missing what every region had expired |
@@ -267,6 +278,7 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [new-store-degraded-at-its-start](new-store-degraded-at-its-start.md) | A store that was started together with the file that adds it showed as degraded for a minute |
 | [new-store-forgets-removed-channels](new-store-forgets-removed-channels.md) | A store that started empty on the newest file never learned which channels had been removed |
 | [new-store-skips-notice](new-store-skips-notice.md) | A store that had not seen the earlier cluster files did not wait for a region's notice |
+| [new-store-starts-a-period](new-store-starts-a-period.md) | A channel's change of store started a needless Period |
 | [new-track-cannot-trail](new-track-cannot-trail.md) | A track that a change of ladder started lost its first slot if it trailed |
 | [node-gives-way-too-readily](node-gives-way-too-readily.md) | A node gave way to a recovered cluster file too readily |
 | [node-starts-on-stale-file](node-starts-on-stale-file.md) | Once every store had been replaced, a restarted encoder never found the cluster |
@@ -305,7 +317,10 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [place-moves-merged-channels](place-moves-merged-channels.md) | `place` moved every channel that merged an anchored one |
 | [recovery-ignores-encoders-shares](recovery-ignores-encoders-shares.md) | `recover` lost a confirmed change that only encoders, or a borrowed share, still had |
 | [queued-call-hides-no-quorum](queued-call-hides-no-quorum.md) | With no quorum, a call that carries a whole plan got 429, or its 503 after up to 9 s |
+| [reloads-with-parts-cached](reloads-with-parts-cached.md) | On a channel with parts, caches kept every blocking reload for a second |
 | [stalled-synthetic-encoders-cut-short](stalled-synthetic-encoders-cut-short.md) | In the simulator, synthetic encoders that stalled together while their clocks were slewed closed one slot short |
+| [stated-bandwidth-too-low](stated-bandwidth-too-low.md) | Stated bandwidths left out boxes and encryption |
+| [takedown-ends-a-long-window](takedown-ends-a-long-window.md) | Taking down a match's last seconds ended an output's whole window |
 | [trailing-parts-not-awaited](trailing-parts-not-awaited.md) | With parts, a damaged copy aired because the sound one's encoder trailed by a part |
 | [unheard-extension-called-done](unheard-extension-called-done.md) | The API answered "done" to an extension that no store had heard of, and the match ended at its old end |
 | [plan-ignores-the-decided-end](plan-ignores-the-decided-end.md) | What a channel aired after its planned end could not be taken down |

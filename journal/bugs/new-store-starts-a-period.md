@@ -1,0 +1,13 @@
+# A channel's change of store started a needless Period
+
+**Found by** a model-run recording of a cluster under faults. It hit 16 of 16 channels.
+
+**Cause.** The new store saw a slot's media before its peers' presentation record, and noted the format as beginning there. Records merge, so every store's then changed.
+
+**Fix.** A store that succeeds others notes no format until it has heard a record.
+
+**Not chosen.** Dropping a repeated format in `Merge` would make the result depend on the order of merging.
+
+**Cost.** None that was seen.
+
+**Test.** `TestANewVoterThatSeesMediaBeforeTheRecordProposesTheSameRecord`
