@@ -1,6 +1,7 @@
 package transcoder_test
 
 import (
+	"fmt"
 	"lockstep/internal/outcome"
 	"lockstep/internal/plan/config"
 	"lockstep/internal/protocol/anchor"
@@ -97,4 +98,18 @@ func TestANewPIDForThePicturesTakesOverWithNoGap(t *testing.T) {
 	a.angles = []byte{0}
 	all.play(3*perSlot, a)
 	all.expectAired("A+")
+}
+
+func TestAChangeOfInputThatIsTakenBackCostsNoSlot(t *testing.T) {
+	for _, after := range []int{2, 6, 12, 25, 50, 100} {
+		t.Run(fmt.Sprint(after), func(t *testing.T) {
+			all, a, b := newSites(t, asItIs), newPlayout(anchor.Primary), newPlayout(anchor.Backup)
+			all.play(4*perSlot+7, a, b)
+			all.change(func(f *config.Feed) { f.Inputs = [3]string{second, second, second} })
+			all.play(after, a, b)
+			all.change(func(f *config.Feed) { f.Inputs = [3]string{primary, primary, primary} })
+			all.play(9*perSlot, a, b)
+			all.expectAired("A+B*A+")
+		})
+	}
 }

@@ -44,6 +44,7 @@ type feed struct {
 	from, until          timeline.Slot
 	replaces, replacedBy *feed
 	replacedAt           time.Duration
+	yielded              bool // another has spoken for the input since
 
 	demuxer    mpegts.Demuxer
 	streams    []*mpegts.Stream // of the programme

@@ -153,6 +153,7 @@ func (s *story) expectBreaks() (compared int) {
 		case len(listed) == 1 && s.activeAt(listed[0]) != m.by.input && s.activeAt(listed[0]+time.Second) != m.by.input:
 			s.t.Errorf("event %d is listed at %v, when the %s is off air", event, listed, m.by.input)
 		case m.cancelled || len(due) == 0 || overtaken:
+		case len(listed) == 1 && slices.Contains(m.by.stalledAt, int(listed[0]/frameTime)): // it fell due before anyone could tell the stall from a loss
 		case !slices.ContainsFunc(due, atItsPicture):
 			s.t.Errorf("event %d of the %s is listed at %v, and its picture airs at %v", event, m.by.input, listed, due)
 		default:

@@ -47,7 +47,9 @@ func (p *pace) follows(dts timeline.PTS, rate timeline.Ratio) bool {
 	}
 	before := p.steps
 	p.steps = slices.Concat(before[max(len(before)+1-remembered, 0):], []time.Duration{2 * step / time.Duration(fields)})
-	return !lacksPicture(step, fields, p.frame(rate), before)
+	// The first step may have passed for film's long one, after which comes one of two frames.
+	wasHole := len(before) == 1 && before[0] > filmStep && before[0] <= longFilmStep && p.steps[1] < before[0]*2/5
+	return !wasHole && !lacksPicture(step, fields, p.frame(rate), before)
 }
 
 // lacksPicture reports whether a step is too long for so many fields, by a frame's length and the steps before it.

@@ -48,6 +48,14 @@ func TestHolesDoNotExcuseHolesAndWholeFeedsHaveNone(t *testing.T) {
 	}
 }
 
+func TestTwoPicturesLostAfterTheFirstAreNotTakenForFilm(t *testing.T) {
+	p, rate := pace{stated: time.Second / 60}, timeline.NewRatio(60, 1)
+	p.follows(0, rate)
+	if p.follows(3*1500, rate) && p.follows(4*1500, rate) {
+		t.Error("no hole is found")
+	}
+}
+
 func TestAFeedMayStateAnotherRate(t *testing.T) {
 	p, at := pace{}, time.Duration(0)
 	for i, frame := range slices.Concat(slices.Repeat([]time.Duration{20}, 30), slices.Repeat([]time.Duration{40}, 30), slices.Repeat([]time.Duration{20}, 30)) {

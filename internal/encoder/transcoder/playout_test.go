@@ -29,6 +29,7 @@ type playout struct {
 	angles    []byte   // the low bytes of the PIDs of its pictures
 	soundPIDs []byte   // their low bytes
 	sections  [][]byte // of SCTE-35, to be sent next
+	stalledAt []int
 	cuesSent  int
 	muxers    [outcome.Sites]mpegts.Muxer
 }
@@ -81,7 +82,7 @@ func (p *playout) tables(count int) (packets []byte) {
 // send gives each site one frame's worth.
 func (p *playout) send(all *sites) {
 	if p.stalls > 0 {
-		p.stalls--
+		p.stalls, p.stalledAt = p.stalls-1, append(p.stalledAt, all.frame)
 		return
 	}
 	var units []mpegts.Unit

@@ -57,6 +57,7 @@ func (f *feed) showsOtherPictures() bool {
 
 func (t *Transcoder) replace(old, next *feed, onAir anchor.Input) {
 	if old.replaces != nil {
+		old.replaces.yielded = !old.replaces.isObserved()
 		old = old.replaces // the plan has changed again, and that one is still on air
 	}
 	was, is := old.source.Address, next.source.Address
@@ -118,5 +119,5 @@ func (r *Run) firstUnbegun() (n timeline.Slot) {
 
 // isObserved reports whether the store is told of this feed's pictures. Of two for one input, the old one speaks until the new one can.
 func (f *feed) isObserved() bool {
-	return f.replacedBy == nil || f.replacedBy.replaces == f && !f.replacedBy.clock.begun
+	return f.replacedBy == nil || !f.yielded && f.replacedBy.replaces == f && !f.replacedBy.clock.begun
 }

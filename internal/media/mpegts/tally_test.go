@@ -35,3 +35,10 @@ func TestAStreamThatKeepsFallingShortWithNoCounterSkippingIsNotCounted(t *testin
 		}
 	}
 }
+
+func TestALoweredRateIsNoLoss(t *testing.T) {
+	for _, first := range []int{17, 20} { // it may change within an interval
+		d := Demuxer{OnLoss: func(*Stream) { t.Error("a loss is reported") }}
+		_, _ = d.Write(stuffed(func(interval int) int { return min(max(interval-999, 0)*first, 20) }))
+	}
+}
