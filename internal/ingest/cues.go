@@ -59,9 +59,16 @@ func (u *Upload) signalEvents(slot timeline.Slot, ticks int64) {
 		return
 	}
 	// The boxes have the channel's offset already, where they give a time of their own. The others count from the segment's start.
-	start := max(u.began, g.Name(u.Channel.SegmentStart(slot)))
+	published := g.Name(u.Channel.SegmentStart(slot))
+	start := max(u.began, published)
+	if t := &u.run.typing; t.all && len(t.segments) > 1 && u.began > g.Name(max(slot-u.Channel.Slots(longestSegment), 0))+1 {
+		start = u.began // it marks its segments, and did not just open its stream with a styp
+	}
 	if err := signal(u.Host.Incarnation(), u.Channel, u.events, start, g.Timescale, 0); err != nil {
 		u.Host.Dropped(u.ref(slot), fmt.Errorf("a cue is ignored, and its segment kept: %w", err))
+	}
+	if start != published {
+		u.events = cmaf.AbsoluteEvents(u.events, start, g.Timescale)
 	}
 }
 
@@ -159,6 +166,7 @@ func (u *EventUpload) data(p []byte) error {
 
 func (u *EventUpload) signal(boxes []byte, ticks, timescale int64) {
 	var offset time.Duration
+	u.channel = u.host.Latest(u.channel)
 	if u.channel.Offset.Num != 0 {
 		offset = u.channel.Offset.Times(1)
 	}

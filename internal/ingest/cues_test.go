@@ -2,6 +2,7 @@ package ingest
 
 import (
 	"bytes"
+	"encoding/binary"
 	"errors"
 	"slices"
 	"testing"
@@ -125,4 +126,29 @@ func TestARelativeCueInALaterChunksOwnRequestCountsFromItsSegment(t *testing.T) 
 			r.expectSplice(c.start+4*time.Second, c.start)
 		})
 	}
+}
+
+func TestARelativeEventKeepsItsTimeWhereverItsSegmentStarts(t *testing.T) {
+	g := newChannel(true).Tracks[audio].Grid
+	for _, start := range []int64{1495, 1530} { // slot 16 starts with frame 1500
+		r := newRig(t, true)
+		r.put(audio, join(styp, fragment(sound(1450, start))), join(styp, fragment(sound(start, 1540)), relativeEvent(4000), fragment(sound(1540, 1594))))
+		due := g.FrameTime(start) + 4*time.Second
+		r.expectSplice(due, g.FrameTime(start))
+		segment := r.saved[len(r.saved)-1].segment
+		box := segment[bytes.Index(segment, []byte("emsg"))-4:]
+		events, _ := cmaf.Events(box[:binary.BigEndian.Uint32(box)], g.FrameTime(1500), g.Timescale)
+		if len(events) != 1 || (events[0].Time-due).Abs() > time.Millisecond || !bytes.Equal(events[0].Data, splice) {
+			t.Errorf("viewers get %+v, want one at %v", events, due)
+		}
+	}
+}
+
+func FuzzAbsoluteEvents(f *testing.F) {
+	f.Add(join(relativeEvent(1), absoluteEvent(2, splice)))
+	f.Fuzz(func(t *testing.T, boxes []byte) {
+		if once := cmaf.AbsoluteEvents(boxes, 96000, 48000); !bytes.Equal(cmaf.AbsoluteEvents(once, 1, 1), once) {
+			t.Errorf("%x still counts from its segment", once)
+		}
+	})
 }

@@ -23,6 +23,7 @@ import (
 const (
 	anonymousPartialUpload, unnumberedPartialUpload, runlessPartialUpload, partialUploadVersion = 1, 2, 6, 7
 	textPartialUpload, typingPartialUpload                                                      = 4, 5
+	earlyTextPartialUpload                                                                      = 9
 )
 
 type partialUpload struct {

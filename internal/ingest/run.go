@@ -49,6 +49,7 @@ type run struct {
 	typing   typing
 	began    int64 // the decode time of the last fragment that followed a styp
 	steady   steady
+	given    givenInit
 }
 
 // hearRun returns the run of that name, and makes it the newest.

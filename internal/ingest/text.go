@@ -171,7 +171,7 @@ func (u *Upload) keepText(t *textSlot) error {
 			steps := u.config.Grid.Frames(n)
 			c := Copy{Slot: n, Verdict: Complete, Frames: steps, Wanted: steps, Value: outcome.Of(segment), Init: u.encoding.canonical, Flaws: t.flaws}
 			c.Value.Init, u.note = u.encoding.digest, c.rankNote()
-			u.unsaved = append(u.unsaved, &delivery{assembly: a, copy: c, progressSource: u.ProgressSource})
+			u.unsaved = append(u.unsaved, &delivery{assembly: a, copy: c, progressSource: u.ProgressSource, text: u.earlyTextOf(t)})
 			return nil
 		}
 		a.closeDraft()

@@ -3,11 +3,13 @@ package ingest
 import (
 	"bytes"
 	"errors"
+	"reflect"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"lockstep/internal/base/codec"
 	"lockstep/internal/media/cmaf"
 	"lockstep/internal/media/subtitle"
 	"lockstep/internal/outcome"
@@ -276,4 +278,46 @@ func TestSubtitlesThatAreHandedOverKeepTheirFlaw(t *testing.T) {
 	if owner.flaws[16] != outcome.MissingStyp {
 		t.Errorf("the new store heard %v, with the flaws %v", owner.events, owner.flaws)
 	}
+}
+
+func TestSubtitlesBesideAFeedMayComeInPieces(t *testing.T) {
+	r, _ := textRig(t, config.WebVTT)
+	r.ch.Feed = &config.Feed{}
+	r.put(text, textFragment(said(30000, 31000, "One")), join(textFragment(said(31000, 33000, "Two")), textFragment(said(33000, 34000, ""))))
+	r.expect("complete 15, complete 16")
+}
+
+func TestSubtitlesThatAreHeldOutlastARestart(t *testing.T) {
+	r, track := textRig(t, config.WebVTT)
+	r.horizon = 18
+	if _, err := r.upload(text, 99, textFragment(said(50000, 52000, "Later"))); !errors.Is(err, ErrEarly) {
+		t.Fatal(err)
+	}
+	r.restart()
+	if err := r.begin(text).ResumeText(25); err != nil {
+		t.Fatal(err)
+	}
+	r.horizon = 26
+	r.pass(time.Second)
+	if r.expect("complete 25"); !bytes.Equal(r.saved[len(r.saved)-1].segment, track.Saying(25, 50000*90, 52000*90, "Later")) {
+		t.Error("they say something else")
+	}
+}
+
+func FuzzHeldSubtitles(f *testing.F) {
+	var c codec.Coder
+	(&earlyText{init: cmaf.TextInit(cmaf.WebVTT, 1000), samples: []cmaf.Sample{said(32000*90, 34000*90, "")}}).code(&c)
+	f.Add(c.Buf)
+	f.Fuzz(func(t *testing.T, b []byte) {
+		var first, second earlyText
+		var again codec.Coder
+		c := codec.Reader(b)
+		if first.code(c); c.Err() != nil {
+			return
+		}
+		first.code(&again)
+		if second.code(codec.Reader(again.Buf)); !reflect.DeepEqual(first, second) {
+			t.Errorf("%+v comes back as %+v", first, second)
+		}
+	})
 }

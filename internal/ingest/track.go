@@ -58,7 +58,8 @@ type delivery struct {
 	at             store.Location
 	savedAt        time.Duration
 	progressSource *ProgressSource
-	outside        bool // from an outside encoder itself
+	text           []byte // if it is subtitles, what to keep on disk should it have to wait; see text_early.go
+	outside        bool   // from an outside encoder itself
 
 	saved, settled bool
 	err            error
@@ -89,10 +90,7 @@ func (t *Track) putInit(incarnation Incarnation, ref store.Ref, r *run, from Sen
 				s.AnnounceInit(ref.Channel, ref.Track, e.canonical, now)
 			}
 		}
-		if r.name != "" {
-			return s.PutRunInit(ref, r.name, segment, now)
-		}
-		return s.PutInit(ref.Channel, ref.Track, segment, now)
+		return r.storeInit(s, ref, segment, now)
 	})
 	r.steady.hearInit(from, err != nil || contest != nil)
 	return e, errors.Join(err, failed, contest)
@@ -104,7 +102,11 @@ func (t *Track) putInit(incarnation Incarnation, ref store.Ref, r *run, from Sen
 func (r *run) ownInit(incarnation Incarnation, ref store.Ref) (e *encoding, doubted bool, err error) {
 	var segment []byte
 	var sure bool
-	err = incarnation.Do(func(s Store, _ timeline.Instant) error { segment, sure = storedInit(s, ref, r.name); return nil })
+	err = incarnation.Do(func(s Store, now timeline.Instant) error {
+		err := r.carryInit(s, ref, now)
+		segment, sure = storedInit(s, ref, r.name)
+		return err
+	})
 	switch {
 	case err != nil:
 		return nil, false, err

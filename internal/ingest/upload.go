@@ -101,13 +101,18 @@ func (u *Upload) Reset(r Request) {
 	}
 }
 
-// mayResume reports whether a slot may come in several requests. Our own encoder sends each in one.
-func (u *Upload) mayResume() bool { return u.Channel.External && u.Channel.Feed == nil && !u.Passed }
+// mayResume reports whether a slot may come in several requests. Our own encoder sends each in one, and makes no subtitles of a feed.
+func (u *Upload) mayResume() bool {
+	return u.Channel.External && (u.Channel.Feed == nil || u.config.Kind == config.Text) && !u.Passed
+}
 
 // Write takes the next bytes of the body, cut anywhere. After an error only Abort may be called.
 func (u *Upload) Write(p []byte) error {
 	u.hold()
 	defer u.release()
+	if err := u.followPlan(); err != nil {
+		return err
+	}
 	if u.run == nil {
 		u.askForRun()
 	}
@@ -152,6 +157,7 @@ func (u *Upload) save(err error) error {
 		})
 	}
 	u.deliveries, u.unsaved = append(u.deliveries, u.unsaved...), nil
+	u.keepEarlyText()
 	return err
 }
 
@@ -210,6 +216,9 @@ func (u *Upload) Abort() {
 	u.detach()
 }
 
+// HadMedia reports whether the body has had any since its last init segment.
+func (u *Upload) HadMedia() bool { return u.hadMedia }
+
 // Answer is what to tell the encoder.
 type Answer struct {
 	Note        string // on the last of its slots that is not complete, if there is one
@@ -220,12 +229,13 @@ type Answer struct {
 // Answer follows Close. It is not ready until the request's copies are saved, and the store is sure of
 // their init segment. For one that is ahead of the site's time it waits up to half a segment.
 func (u *Upload) Answer() (a Answer, ready bool) {
+	u.keepEarlyText()
 	u.Track.mu.Lock()
 	defer u.Track.mu.Unlock()
 	u.Track.retry(u.Host)
 	u.collect()
 	for _, d := range u.deliveries {
-		if !d.saved || d.doubted || u.Host.Now().Mono-u.closedAt < u.Channel.Duration()/2 {
+		if !d.saved || d.doubted || d.text != nil || u.Host.Now().Mono-u.closedAt < u.Channel.Duration()/2 {
 			return Answer{}, false
 		}
 		u.withhold(ErrEarly)

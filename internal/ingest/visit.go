@@ -88,7 +88,7 @@ func (u *Upload) enter(r *chunk) error {
 		if err != nil || !u.Channel.External {
 			return err
 		}
-		declared := u.Host.Latest(u.Channel).FormatAt(u.Index, r.slot)
+		declared := u.Channel.FormatAt(u.Index, r.slot)
 		contested, err := u.encoding.checkFormat(declared, s.RivalInits(u.Channel, u.Index))
 		if contested {
 			s.AnnounceInit(u.Channel, u.Index, u.encoding.canonical, now)

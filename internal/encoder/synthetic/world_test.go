@@ -179,6 +179,7 @@ func (s *sink) Do(call func(ingest.Store, timeline.Instant) error) error    { re
 func (s *sink) OwnInit(*config.Channel, int) ([]byte, bool)                 { return s.w.inits[s.at], true }
 func (s *sink) AnnounceInit(*config.Channel, int, []byte, timeline.Instant) {}
 func (s *sink) AnnounceDelay(store.Ref, int64, timeline.Instant)            {}
+func (s *sink) Latest(ch *config.Channel) *config.Channel                   { return ch }
 func (s *sink) Signal(*config.Channel, cue.Signal, timeline.Instant) error  { return nil }
 func (s *sink) SegmentInits(store.Ref) ([][]byte, bool)                     { return nil, false }
 func (s *sink) RivalInits(*config.Channel, int) (none store.RivalInits)     { return none }

@@ -78,7 +78,7 @@ func (l *lineup) addressOf(path string) (address, error) {
 	return a, nil
 }
 
-// indexOfWord returns where word first is an outgoing voter s with no letter or digit beside it, or -1.
+// indexOfWord returns where word first stands in s with no letter or digit beside it, or -1.
 func indexOfWord(s, word string) int {
 	joined := func(i int) bool {
 		return i >= 0 && i < len(s) && (unicode.IsLetter(rune(s[i])) || unicode.IsDigit(rune(s[i])))

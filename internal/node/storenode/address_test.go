@@ -10,7 +10,9 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
+	"lockstep/internal/media/timeline"
 	"lockstep/internal/plan/config"
 	"lockstep/internal/transport/pki"
 )
@@ -26,6 +28,29 @@ func TestEveryFormOfAddressNamesItsTrack(t *testing.T) {
 		to, err := l.addressOf("/ingest/one/" + rest)
 		if _, track := to.names(); track != want || (err == nil) != (want != "") {
 			t.Errorf("%s names %q: %v", rest, track, err)
+		}
+	}
+}
+
+func TestATrackIsFedUnderOneNameAtATime(t *testing.T) {
+	ch := &config.Channel{Name: "one", Segment: timeline.NewRatio(2, 1), Tracks: []config.Track{{Name: "audio"}}}
+	l := &lineup{channels: map[string]channel{"one": {Channel: ch}}}
+	for paths, want := range map[[2]string]bool{
+		{"audio/1.m4s", "audio-es/1.m4s"}:                           false,
+		{"Streams(audio_en.cmfa)", "Streams(audio_es.cmfa)"}:        false,
+		{"audio-es/1.m4s", "audio/1.m4s"}:                           true,
+		{"live_audio-20270109T101010-7.m4s", "live_audio-init.mp4"}: true,
+	} {
+		var n naming
+		first, _ := l.addressOf("/ingest/one/" + paths[0])
+		second, _ := l.addressOf("/ingest/one/" + paths[1])
+		must(0, n.begin(first, time.Second))
+		n.end(first, true, time.Second)
+		if err := n.begin(second, 3*time.Second); (err == nil) != want {
+			t.Errorf("%v: %v", paths, err)
+		}
+		if err := n.begin(second, time.Minute); err != nil {
+			t.Errorf("%v, once the first has stopped: %v", paths, err)
 		}
 	}
 }

@@ -17,6 +17,7 @@ import (
 
 	"lockstep/internal/ingest"
 	"lockstep/internal/media/timeline"
+	"lockstep/internal/plan/config"
 	"lockstep/internal/protocol/cmsd"
 	"lockstep/internal/protocol/wire"
 	"lockstep/internal/store"
@@ -130,6 +131,12 @@ func (n *node) ingest(r *http.Request, to address, passed bool, read func(*reade
 		From: senderOf(r), Run: run, Passed: passed, Flaws: flawsOf(r, passed), CMSD: strings.Join(r.Header.Values(cmsd.Header), ","),
 	})
 	defer u.Abort()
+	if isOutside := !to.IsCutByCluster() || to.Tracks[to.track].Kind == config.Text; isOutside && !passed && to.rest != "" {
+		if err := intake.naming.begin(to, timeline.Now().Mono); err != nil {
+			return "", err
+		}
+		defer func() { intake.naming.end(to, u.HadMedia(), timeline.Now().Mono) }()
+	}
 	if err := read(u); err != nil {
 		return "", err
 	}

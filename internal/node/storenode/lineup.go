@@ -42,6 +42,7 @@ type intake struct {
 	shared    sharedRuns
 	track     ingest.Track
 	drafts    drafts
+	naming    naming
 }
 
 // newLineup keeps the previous self if the store has left the cluster file.
@@ -59,9 +60,11 @@ func newLineup(cluster *config.Cluster, name string, previous *lineup) *lineup {
 			l.channels[ch.Name], l.byID[ch.ID()] = old, old
 			continue
 		}
-		intakes := slices.Clip(old.intakes[:min(len(old.intakes), len(ch.Tracks))])
-		for len(intakes) < len(ch.Tracks) {
-			intakes = append(intakes, new(intake))
+		intakes := make([]*intake, len(ch.Tracks))
+		for i := range intakes {
+			if intakes[i] = new(intake); ingest.ReadsAlike(old.Channel, ch, i) {
+				intakes[i] = old.intakes[i]
+			}
 		}
 		l.channels[ch.Name] = channel{ch, ch.Fingerprint(), intakes, cmp.Or(old.progressSource, new(ingest.ProgressSource)), cmp.Or(old.events, new(eventIntake))}
 		l.byID[ch.ID()] = l.channels[ch.Name]

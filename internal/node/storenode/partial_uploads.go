@@ -1,6 +1,7 @@
 package storenode
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -13,6 +14,7 @@ import (
 	"lockstep/internal/base/disk"
 	"lockstep/internal/ingest"
 	"lockstep/internal/media/timeline"
+	"lockstep/internal/plan/config"
 	"lockstep/internal/store"
 	"lockstep/internal/store/policy"
 )
@@ -108,12 +110,21 @@ func (h ingestHost) PartialUploads(ref store.Ref) (found [][]byte) {
 	return found
 }
 
-// keepPartialUploads deletes those that are spent.
+// keepPartialUploads deletes those that are spent, and has each incarnation go on with the subtitles that were held before it.
 func (n *node) keepPartialUploads(ctx context.Context) {
 	all := &n.partialUploads
+	var resumed *incarnation
+	var held []partialUploadKey
 	timeline.Every(ctx, policy.ReleaseEvery, func() {
 		var spent map[partialUploadKey][]int64
 		lineup, l := n.lineup.Load(), n.voter.current()
+		if l != resumed {
+			all.mu.Lock()
+			resumed, held = l, slices.Collect(maps.Keys(all.files))
+			all.mu.Unlock()
+			slices.SortFunc(held, func(a, b partialUploadKey) int { return cmp.Compare(a.slot, b.slot) })
+		}
+		held = slices.DeleteFunc(held, func(key partialUploadKey) bool { return n.resumeText(lineup, key) == nil })
 		l.read(func(core *store.Store, _ timeline.Instant) { spent = all.spent(lineup, core) })
 		if len(spent) == 0 || l.awaitSync() != nil { // the copy that replaces them must be on record first
 			return
@@ -122,6 +133,16 @@ func (n *node) keepPartialUploads(ctx context.Context) {
 			all.remove(key, numbers)
 		}
 	})
+}
+
+func (n *node) resumeText(lineup *lineup, key partialUploadKey) error {
+	ch, known := lineup.byID[key.channel]
+	if !known || key.track >= len(ch.Tracks) || ch.Tracks[key.track].Kind != config.Text {
+		return nil
+	}
+	var u ingest.Upload
+	u.Reset(ingest.Request{Host: ingestHost{n}, Channel: ch.Channel, Index: key.track, Track: &ch.intakes[key.track].track, ProgressSource: ch.progressSource})
+	return u.ResumeText(key.slot)
 }
 
 // slotKeeper is the part of store.Store that says which partial uploads are needed.

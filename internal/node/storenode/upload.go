@@ -28,7 +28,9 @@ func (ingestHost) Now() timeline.Instant             { return timeline.Now() }
 func (ingestHost) Sleep(d time.Duration)             { time.Sleep(d) }
 func (h ingestHost) Incarnation() ingest.Incarnation { return ingestIncarnation{h.voter.current()} }
 
-func (h ingestHost) Latest(ch *config.Channel) *config.Channel { return h.lineup.Load().latest(ch) }
+func (h ingestHost) Latest(ch *config.Channel) *config.Channel {
+	return cmp.Or(h.lineup.Load().channels[ch.Name].Channel, ch)
+}
 
 func (h ingestHost) Dropped(ref store.Ref, err error) {
 	h.refused(ref.Channel.Name, ref.Channel.Tracks[ref.Track].Name, err, "slot", ref.Slot)

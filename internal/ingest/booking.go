@@ -1,0 +1,58 @@
+package ingest
+
+import (
+	"lockstep/internal/media/timeline"
+	"lockstep/internal/plan/config"
+	"lockstep/internal/store"
+	"slices"
+)
+
+// Until a channel starts, anything in its booking may change, and its encoders may be lined up by then.
+
+// ReadsAlike reports whether two editions of a channel have the same track at a position, so that
+// what an encoder has sent under the one means the same under the other.
+func ReadsAlike(a, b *config.Channel, track int) bool {
+	if a == nil || b == nil || track >= min(len(a.Tracks), len(b.Tracks)) {
+		return false
+	}
+	x, y := &a.Tracks[track], &b.Tracks[track]
+	sameTime := a.Epoch.Equal(b.Epoch) && a.Offset == b.Offset && a.Parts == b.Parts && x.Grid == y.Grid
+	sameSender := a.External == b.External && (a.Feed == nil) == (b.Feed == nil)
+	return sameTime && sameSender && x.Name == y.Name && x.Kind == y.Kind && x.Width == y.Width && x.Height == y.Height && x.Codec == y.Codec
+}
+
+// followPlan has a request go on under the channel's newest edition, or ends it if its track is no longer the same there.
+func (u *Upload) followPlan() error {
+	latest := u.Host.Latest(u.Channel)
+	if latest == u.Channel {
+		return nil
+	}
+	if !ReadsAlike(u.Channel, latest, u.Index) {
+		return refuse(ErrInit, "channel %s has been given other tracks or timing since this upload began; start again", latest.Name)
+	}
+	u.Channel, u.config = latest, &latest.Tracks[u.Index]
+	return nil
+}
+
+// givenInit is the init segment that a run last gave the store, and the fingerprint that its channel had then.
+type givenInit struct {
+	segment     []byte
+	fingerprint uint64
+}
+
+func (r *run) storeInit(s Store, ref store.Ref, segment []byte, now timeline.Instant) error {
+	r.given = givenInit{slices.Clone(segment), ref.Channel.Fingerprint()}
+	if r.name != "" {
+		return s.PutRunInit(ref, r.name, segment, now)
+	}
+	return s.PutInit(ref.Channel, ref.Track, segment, now)
+}
+
+// carryInit gives the store the run's init segment again, if it has begun the channel afresh since. It does so
+// when a start is moved, and many encoders send theirs only once.
+func (r *run) carryInit(s Store, ref store.Ref, now timeline.Instant) error {
+	if stored, _ := storedInit(s, ref, r.name); stored != nil || r.given.segment == nil || r.given.fingerprint == ref.Channel.Fingerprint() {
+		return nil
+	}
+	return r.storeInit(s, ref, r.given.segment, now)
+}
