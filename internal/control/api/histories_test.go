@@ -143,7 +143,9 @@ func (s *story) recover() {
 	s.recoverFrom(shares)
 	after := s.things()
 	for key := range before {
-		if confirmed[key] != "" && after[key] == "" {
+		kind, name := document.SplitKey(key)
+		named := slices.ContainsFunc(s.plan().History(kind, name, 0), func(e *state.Event) bool { return e.Action == "lose" })
+		if confirmed[key] != "" && after[key] == "" && !named {
 			s.Fatalf("a recovery from %v and %d encoders has deleted %s", survivors, len(encoders), key)
 		}
 	}
@@ -156,8 +158,13 @@ func (s *story) recover() {
 }
 
 func TestConfirmedChangesSurviveAppliesAndRecoveries(t *testing.T) {
-	for seed := range uint64(*seeds * 4) {
+	all := []uint64{30, 50, 271} // each of which once failed
+	for seed := range uint64(*seeds * 3) {
+		all = append(all, seed)
+	}
+	for _, seed := range all {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
 			own := "outputs: {abroad: {}, home: {}}\n" + planText(2, "")
 			s := &story{cluster: newCluster(t, own), Rand: rand.New(rand.NewPCG(seed, 1)), own: own}
 			for range 150 {

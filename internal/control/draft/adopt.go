@@ -108,6 +108,9 @@ func (d *Draft) adoptNewest(newest state.Items) (*state.Change, error) {
 		}
 		edits, d.change.Channels = append(edits, &edit{is: ch}), append(d.change.Channels, record)
 		d.note("adopt", document.Channel, record.Name, record.Keys)
+		if ours != nil && ours.Stage == state.Active && record.Stage == state.Archived {
+			d.note("archive", document.Channel, record.Name, "")
+		}
 	}
 	for _, name := range keysOfAny(d.change.Ladders) {
 		d.note("adopt", document.Ladder, name, d.change.Ladders[name])

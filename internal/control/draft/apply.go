@@ -49,7 +49,7 @@ func (d *Draft) Apply(a Application) error {
 		return err
 	}
 	wanted := partsOfFile(a.File)
-	d.dropRecordedLadders(wanted)
+	ap.dropRecordedLadders(wanted, based)
 	for _, key := range keysOfAny(wanted, ap.applied.Things(), based) {
 		err = ap.mergePart(key, versions{last: ap.applied.Parts[key], said: ap.applied.Said(key), base: based[key], wanted: wanted[key]})
 		if err != nil {
@@ -64,6 +64,7 @@ func (d *Draft) Apply(a Application) error {
 	}
 	if digest := PlanDigest(a.File); len(ap.recorded.Parts) > 0 || !slices.Contains(ap.applied.Digests, digest) {
 		ap.recorded.Digests = append(ap.recorded.Digests, digest)
+		ap.recorded.NoteRelease(ap.applied)
 		d.change.Applied = &ap.recorded
 	}
 	return d.SetParts(inOrder(ap.topology, ap.order()...))
@@ -140,10 +141,14 @@ func (ap *applying) mergeTouched(key string, v versions) (said, last document.Do
 		v.replaced = ap.replacedAfter(key, ap.applied.Revision)
 	}
 	value, last, err := ap.merge(key, v)
+	kind, name := document.SplitKey(key)
+	if kind == document.Channel && v.last == "" && v.current != "" && ap.record(name).Stage == state.Archived {
+		last = "" // see state.Applied.HadArchivedSince
+	}
 	if err != nil || value == v.current {
 		return v.wanted, last, err
 	}
-	if kind, name := document.SplitKey(key); kind == document.Channel && value == "" {
+	if kind == document.Channel && value == "" {
 		meant, err := ap.meansToDelete(ap.record(name), v)
 		if !meant {
 			return v.wanted, last, err

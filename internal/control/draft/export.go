@@ -3,6 +3,7 @@ package draft
 import (
 	"fmt"
 	"slices"
+	"strings"
 
 	"lockstep/internal/control/state"
 	"lockstep/internal/plan/config"
@@ -48,20 +49,18 @@ func recordedLadder(name string, tracks document.Document) string {
 }
 
 // dropRecordedLadders takes out of a file's parts the ladders that only exportArchived has put there.
-func (d *Draft) dropRecordedLadders(parts map[string]document.Document) {
-	var used, recorded []string
-	for name, keys := range d.file.Channels {
-		record := d.state.Channel(name)
-		if record == nil || record.Stage != state.Archived {
-			used = append(used, document.LaddersOf(keys.Keys())...)
-			continue
-		}
-		for ladder, tracks := range record.Ladders.Keys() {
-			recorded = append(recorded, recordedLadder(ladder, document.Of(tracks)))
+func (ap *applying) dropRecordedLadders(parts, based map[string]document.Document) {
+	used := map[string]bool{}
+	for name, keys := range ap.File.Channels {
+		record := ap.state.Channel(name)
+		isNew := !record.Exists() && based[document.Key(document.Channel, name)] == ""
+		for _, ladder := range document.LaddersOf(keys.Keys()) {
+			used[ladder] = used[ladder] || isNew || record != nil && record.Stage == state.Active
 		}
 	}
-	for _, name := range slices.Compact(slices.Sorted(slices.Values(recorded))) {
-		if !slices.Contains(used, name) && d.state.Ladder(name).Value == "" {
+	for name, tracks := range ap.File.Ladders {
+		own := name[:max(0, strings.LastIndexByte(name, '-'))]
+		if name == recordedLadder(own, tracks) && !used[name] && ap.state.Ladder(name).Value == "" {
 			delete(parts, state.LadderKey(name))
 		}
 	}

@@ -30,10 +30,11 @@ const unknown = "\x00unknown"
 func (d *Draft) exportedAt(origin chain.Header) map[string]document.Document {
 	view, revision := d.state.View(), origin.At.Revision
 	parts := partsByKey(view.Topology.Document)
-	changed, archivedSince := map[string]bool{}, map[string]bool{}
+	changed, archivedSince, createdSince := map[string]bool{}, map[string]bool{}, map[string]bool{}
 	for _, e := range d.state.History("", "", revision) {
 		key := document.Key(e.Kind, e.Name)
 		changed[key], archivedSince[key] = true, archivedSince[key] || e.Action == "archive"
+		createdSince[key] = createdSince[key] || e.Action == "create"
 		if replacesTopology(e) {
 			for key := range parts {
 				changed[key] = true
@@ -45,8 +46,7 @@ func (d *Draft) exportedAt(origin chain.Header) map[string]document.Document {
 	}
 	for record := range view.Channels {
 		key := document.Key(document.Channel, record.Name)
-		// A later apply may have made the channel a file's only since.
-		wasInFile := view.Applied.Parts[key] != "" && view.Applied.Revision <= revision
+		wasInFile := view.Applied.Parts[key] != "" && view.Applied.HadArchivedSince() <= revision && !createdSince[key]
 		covered := origin.Covers == chain.AllChannels || wasInFile || archivedSince[key] || d.file.Channels[record.Name] != ""
 		switch {
 		case record.Stage == state.Archived && !covered:

@@ -38,6 +38,9 @@ func Recover(s *state.State, shares Shares, since uint64, who string, now time.T
 	if err == nil && len(partial) > 0 {
 		err = d.adoptAbsences(partial)
 	}
+	if err == nil && d.change.Topology != nil {
+		err = d.retireUnreadable()
+	}
 	for _, t := range shares.Takedowns {
 		if !s.Takedowns(t.Channel).Value.Has(t) && !slices.Contains(d.change.Takedowns, t) {
 			d.addTakedown(t)
@@ -83,6 +86,31 @@ func (d *Draft) adoptDeletions(shares Shares, since uint64) error {
 		if ended == nil && heard[ch.Group] || ended != nil && allHeard {
 			d.putInactive(old, &edit{record: record, was: ch, is: ended}, recorded)
 		}
+	}
+	return nil
+}
+
+// retireUnreadable deals with the active channels that the adopted topology does not allow, as when they name an output that
+// has gone. Their own later change is lost, and no node could run them. One that has ended is archived. Any other is named in
+// the history, and leaves its name free, so that it can be booked again or come back from a fork.
+func (d *Draft) retireUnreadable() error {
+	nodes, err := d.change.Topology.Parsed()
+	if err != nil {
+		return err
+	}
+	for _, record := range d.activeOnceAdopted() {
+		_, err = record.Read(nodes)
+		if err == nil {
+			continue
+		}
+		d.change.Channels = slices.DeleteFunc(d.change.Channels, func(adopted *state.Channel) bool { return adopted == record })
+		if recorded, ended := d.endedByNow(nodes, record); ended != nil && recorded.Keys == record.Keys {
+			d.putInactive(nodes, &edit{record: record, was: ended, is: ended}, recorded)
+			continue
+		}
+		d.change.Channels = append(d.change.Channels, &state.Channel{Name: record.Name, Stage: state.Deleted, Removals: record.Removals})
+		d.note(lose, document.Channel, record.Name, record.Keys)
+		d.note("delete", document.Channel, record.Name, "")
 	}
 	return nil
 }

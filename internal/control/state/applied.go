@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"maps"
 	"slices"
+	"strconv"
 	"strings"
 
 	"lockstep/internal/plan/document"
@@ -44,7 +45,26 @@ func (a Applied) Things() map[string]document.Document {
 		key = strings.TrimPrefix(key, document.Key(saidKind, ""))
 		things[key] = a.Parts[key]
 	}
+	delete(things, earlierReleaseKey)
 	return things
+}
+
+// earlierReleaseKey is that of a part with the last revision at which 1de96a6f may have applied a file. That release takes it out.
+const earlierReleaseKey = "earlier-release/"
+
+// HadArchivedSince returns the revision after which no channel has entered Parts that was archived already. An export since then
+// had all the archived channels that Parts has now.
+func (a Applied) HadArchivedSince() uint64 {
+	revision, err := strconv.ParseUint(string(a.Parts[earlierReleaseKey]), 10, 64)
+	if err != nil {
+		return a.Revision
+	}
+	return revision
+}
+
+// NoteRelease keeps, in a Change's record, the state's HadArchivedSince as it is.
+func (a *Applied) NoteRelease(before Applied) {
+	a.Parts[earlierReleaseKey] = document.Of(before.HadArchivedSince())
 }
 
 // Set notes, in a Change's record, how a thing differs from the state's.
