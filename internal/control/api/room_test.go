@@ -153,3 +153,20 @@ func TestManyBookingsAtTwoMembersTakeNoMoreRoomThanThereIs(t *testing.T) {
 		t.Errorf("%d channels are booked", active)
 	}
 }
+
+func TestAStoreIsBookedForAThirdOfItsCores(t *testing.T) {
+	c := newCluster(t, planText(1, ""))
+	c.report("b-store-0", load.Report{Cores: 12, Busy: 4})
+	c.operator().create("early", "")
+	c.report("b-store-0", load.Report{Cores: 12, Busy: 5})
+	c.operator().refused(422, "of its 12 cores, and may be booked for 4.00", "PUT /v1/channels/match", `{"ladder": "hd"}`)
+}
+
+func TestADiskMustHoldSixSpansHoweverShortTheRetention(t *testing.T) {
+	const spanOfBoth = 2 * 60 * 3_096_000 / 8 // news and the match
+	c := newCluster(t, "retention: 3m\n"+planText(1, ""))
+	c.report("b-store-0", load.Report{Cores: 4, Disk: 5 * spanOfBoth})
+	c.operator().refused(422, "of disk", "PUT /v1/channels/match", `{"ladder": "hd"}`)
+	c.report("b-store-0", load.Report{Cores: 4, Disk: 7 * spanOfBoth})
+	c.operator().create("match", "")
+}

@@ -25,7 +25,7 @@ func (r *Room) Place(ch *config.Channel, groups []*config.Group, suits func(plac
 		if !suits(&placed) {
 			continue
 		}
-		isTooMuch := func(b Booking) bool { return b.Demand != Demand{} && r.Fits(b.Node, b.Period, b.Demand) != nil }
+		isTooMuch := func(b Booking) bool { return b.Demand != Demand{} && r.Admits(b.Node, b.Period, b.Demand) != nil }
 		if !slices.ContainsFunc(Bookings(r.Nodes, &placed, r.now), isTooMuch) {
 			return placed.Group
 		}
@@ -109,7 +109,7 @@ func (r *Room) checkClaim(claim Claim, before []Booking) error {
 		if hadIt || b.Demand == (Demand{}) {
 			continue
 		}
-		err := r.Fits(b.Node, b.Period, Demand{})
+		err := r.Admits(b.Node, b.Period, Demand{})
 		if err != nil {
 			return fmt.Errorf("there is no room for channel %s: %w; add machines, or end other channels", claim.Channel, err)
 		}

@@ -5,15 +5,23 @@ import (
 	"errors"
 	"fmt"
 	"runtime"
+	"slices"
 	"sync"
 	"time"
 
 	"github.com/dustin/go-humanize"
+
+	"lockstep/internal/plan/config"
 )
 
 const (
 	// MostBusy is the share of its cores that a node may be booked for. All channels end their slots together, and another site's loss adds work.
 	MostBusy = 0.75
+	// MostBooked is the share of its cores up to which a store is given new channels. One that uses over half is late after a pause
+	// or with a site down, and it may have to take on part of a failed neighbour's channels.
+	MostBooked = 1.0 / 3
+	// memberCores is what a control member's store needs for the log, for each thousand channels of the cluster.
+	memberCores = 0.08
 	// A node's processor time goes up and down with what else its host does. So it counts only where it passes
 	// tolerance times the estimate for its channels, and idleCores more.
 	tolerance, idleCores = 2, 0.5
@@ -52,7 +60,15 @@ func (r *Room) Yield() bool {
 func (r *Room) Give(node string, d Demand) { r.given[node] = r.given[node].Plus(d) }
 
 func (r *Room) onAir(node string) float64 {
-	return r.Peak(node, Moment(r.now)).Cores
+	return r.Peak(node, Moment(r.now)).Cores + r.Duties(node)
+}
+
+// Duties returns the cores that a node needs for work other than its channels'.
+func (r *Room) Duties(node string) float64 {
+	if len(r.Active) < 1000 || !slices.ContainsFunc(r.Nodes.Sites[:], func(s config.Site) bool { return s.Member().Name == node }) {
+		return 0
+	}
+	return float64(len(r.Active)/1000) * memberCores
 }
 
 // Share returns the part of its cores that a node would use at the busiest moment of a period, with one more demand. It is for
@@ -60,25 +76,37 @@ func (r *Room) onAir(node string) float64 {
 func (r *Room) Share(node string, during Period, more Demand) float64 {
 	h := r.Health(node)
 	unexplained := max(0, (h.Busy-idleCores)/tolerance-r.onAir(node))
-	return (r.Peak(node, during).Cores + r.given[node].Cores + more.Cores + unexplained) / cmp.Or(h.Cores, assumedCores)
+	return (r.Peak(node, during).Cores + r.Duties(node) + r.given[node].Cores + more.Cores + unexplained) / cmp.Or(h.Cores, assumedCores)
 }
 
 // Expected returns what a node will use at the busiest moment of a period: all that is booked, and what it now uses beyond the estimate for the channels on air.
 func (r *Room) Expected(node string, during Period) Demand {
-	beyond := Demand{Cores: max(0, r.Health(node).Busy-r.onAir(node)-idleCores)}
+	beyond := Demand{Cores: r.Duties(node) + max(0, r.Health(node).Busy-r.onAir(node)-idleCores)}
 	return r.Peak(node, during).Plus(r.given[node]).Plus(beyond)
+}
+
+// Admits is Fits for a new booking, which must leave a store enough to spare for faults.
+func (r *Room) Admits(node string, during Period, more Demand) error {
+	if r.Nodes != nil && r.Nodes.Store(node) != nil {
+		return r.fitsWithin(MostBooked, node, during, more)
+	}
+	return r.Fits(node, during, more)
 }
 
 // Fits returns why a node has no room for one more demand during a period, or nil. One that has not reported is taken to have room.
 func (r *Room) Fits(node string, during Period, more Demand) error {
+	return r.fitsWithin(MostBusy, node, during, more)
+}
+
+func (r *Room) fitsWithin(share float64, node string, during Period, more Demand) error {
 	h := r.Health(node)
 	if !h.Heard {
 		return nil
 	}
 	need := r.Expected(node, during).Plus(more)
 	switch {
-	case need.Cores > MostBusy*h.Cores:
-		return fmt.Errorf("%s would need %.2f of its %.3g cores, and may be booked for %.2f", node, need.Cores, h.Cores, MostBusy*h.Cores)
+	case need.Cores > share*h.Cores:
+		return fmt.Errorf("%s would need %.2f of its %.3g cores, and may be booked for %.2f", node, need.Cores, h.Cores, share*h.Cores)
 	case h.Disk > 0 && need.Disk > h.Disk:
 		return fmt.Errorf("%s would need %s of disk, and has %s", node, humanize.Bytes(uint64(need.Disk)), humanize.Bytes(uint64(h.Disk)))
 	}

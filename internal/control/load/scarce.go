@@ -11,7 +11,7 @@ func (t *Tracker) Scarce(now time.Time, bookings []Booking) (scarce bool) {
 	t.Look(now, func(r *Room) {
 		scarce = slices.ContainsFunc(bookings, func(b Booking) bool {
 			taken := r.Expected(b.Node, b.Period)
-			return r.Fits(b.Node, b.Period, taken.Plus(taken)) != nil
+			return r.Admits(b.Node, b.Period, taken.Plus(taken)) != nil
 		})
 	})
 	return scarce

@@ -325,3 +325,10 @@ func TestProbationKeepsNoChannelOnADeadStore(t *testing.T) {
 	r.run(settleTime + FailedAfter)
 	r.expect("a1:2")
 }
+
+func TestAControlMembersStoreTakesFewerChannelsInALargeCluster(t *testing.T) {
+	r := newRig(t, 4, 0, 0, 100, 900)
+	r.down["a2"] = true
+	r.run(FailedAfter)
+	r.expect("a0:30 a1:70")
+}

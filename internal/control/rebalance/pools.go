@@ -41,12 +41,13 @@ type node struct {
 	leaving     bool // a store that has an `until`, or whose `from` is yet to come
 
 	cores, booked float64 // it has; its channels on air are estimated to use
+	duties        float64 // see load.Room.Duties
 	moves         int
 	channels      []*candidate // nil until they are needed
 }
 
 // share goes by bookings and not by processor time, which would have every busy moment of a host move channels.
-func (n *node) share(more float64) float64 { return (n.booked + more) / n.cores }
+func (n *node) share(more float64) float64 { return (n.booked + n.duties + more) / n.cores }
 
 func byShare(a, b *node) int { return cmp.Compare(a.share(0), b.share(0)) }
 
@@ -91,6 +92,7 @@ func (r *round) pools() []*pool {
 func (r *round) join(p *pool, n *node) {
 	settled := load.Moment(r.moveTime().Add(config.MaxSegment)) // earlier rounds' moves have taken effect by then
 	n.record, n.cores, n.booked = r.records[n.name], max(r.room.Health(n.name).Cores, 1), r.room.Peak(n.name, settled).Cores
+	n.duties = r.room.Duties(n.name)
 	p.nodes = append(p.nodes, n)
 }
 

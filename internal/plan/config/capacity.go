@@ -7,13 +7,16 @@ import (
 	"lockstep/internal/media/timeline"
 )
 
-// untilFreed returns how long a store must keep a segment whatever the retention: its span has to end
+// leastSpans is how many archive spans a disk must hold to be sure to empty again once it has filled. See journal/room-to-finish-a-span.md.
+const leastSpans = 6
+
+// untilFreed returns how much of a channel a store needs room for whatever the retention. A span has to end
 // and be archived, which may take another span, and two live windows always stay.
 func (c *Cluster) untilFreed(ch *Channel) time.Duration {
-	return ch.SegmentDuration() * time.Duration(2*c.ArchiveSpan+2*c.Window)
+	return ch.SegmentDuration() * time.Duration(max(2*c.ArchiveSpan+2*c.Window, leastSpans*c.ArchiveSpan))
 }
 
-// KeptFor returns how long a store holds each of a channel's segments while the archives keep up.
+// KeptFor returns how much of a channel a store needs room for.
 func (c *Cluster) KeptFor(ch *Channel) time.Duration { return max(c.Retention, c.untilFreed(ch)) }
 
 // DiskNeeded returns the bytes that each store needs to hold its channels for the retention, or until
