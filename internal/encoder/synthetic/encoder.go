@@ -103,7 +103,7 @@ func (e *Encoder) Reconfigure(c *config.Cluster) {
 		if ch == nil || ch.cfg != cfg && ch.cfg.Fingerprint() != cfg.Fingerprint() {
 			ch = newChannel(e, cfg)
 		}
-		ch.configure(cfg, c.MaxSourceSkew, c.Tenures(site, cfg))
+		ch.configure(cfg.Finishing(ch.cfg, ch.current), c.MaxSourceSkew, c.Tenures(site, cfg))
 		e.channels, e.byID[cfg.ID()] = append(e.channels, ch), ch
 	}
 	for _, ch := range before {

@@ -67,6 +67,9 @@ func New(o Options, now timeline.Instant) *Transcoder {
 // Configure follows a change of the plan that leaves the channel's fingerprint as it was.
 func (t *Transcoder) Configure(cfg *config.Channel, maxSkew time.Duration, tenures config.Tenures) {
 	t.maxSkew = maxSkew
+	if t.cfg != nil {
+		cfg = cfg.Finishing(t.cfg, t.timeTeller().current())
+	}
 	t.out.Route(cfg, tenures)
 	if reflect.DeepEqual(cfg, t.cfg) {
 		return

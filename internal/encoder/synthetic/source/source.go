@@ -78,6 +78,9 @@ func (s *Source) Reconfigure(c *config.Cluster, now time.Time) {
 			continue
 		}
 		ch := known[cfg.Name]
+		if ch != nil && cfg.End < ch.cfg.End && cfg.Fingerprint() == ch.cfg.Fingerprint() {
+			cfg = cfg.Finishing(ch.cfg, cfg.Segment.Into(ch.clock.read(now.Sub(s.started))))
+		}
 		if ch == nil || !sameNodes || !isFedAlike(ch.cfg, cfg) {
 			ch = s.configure(ch, cfg)
 		}
