@@ -38,6 +38,19 @@ type loan struct {
 	lender string
 }
 
+// asked is which nodes have said that they have nothing later, since the node's own share was last at another position.
+type asked struct {
+	at       chain.Position
+	answered sync.Map // by node
+}
+
+func (a *asked) follow(own chain.Position) {
+	if a.at != own {
+		a.at = own
+		a.answered.Clear()
+	}
+}
+
 // Later implements follower.Lender. A group's stores and packagers all have the same share, so one of those takes another's
 // as it is, with its position. Any other node, and one whose share is borrowed, lays the later shares over its own.
 func (n *Node) Later(ctx context.Context, own follower.Copy) follower.Copy {
@@ -70,11 +83,11 @@ func isInGroup(share follower.Copy, node, group string) bool {
 // lenders returns those of groups' nodes whose shares may have any of this node's channels.
 func (n *Node) lenders(p *plan, own follower.Copy, groups map[string]string) map[string]string {
 	tags, carrying := p.topology.TagsOf(n.Name), map[string]bool{}
+	n.asked.follow(own.Position)
 	if n.Role == "encoder" {
 		for _, ch := range p.channels {
 			carrying[ch.Group] = true
 		}
-		// Mending gives an encoder any group's channels, so it must hear each group once.
 		for _, group := range groups {
 			carrying[group] = carrying[group] || own.PositionIn(group).Revision == 0
 		}
@@ -84,7 +97,9 @@ func (n *Node) lenders(p *plan, own follower.Copy, groups map[string]string) map
 		followed := slices.ContainsFunc(tags, func(tag string) bool {
 			return tag == state.GroupTag(group) || tag == state.EncodersTag(group) || tag == state.SourceTag
 		})
-		return node == n.Name || !followed && !carrying[group]
+		// Mending gives an encoder any group's channels, and any one node may be alone in having heard of it.
+		_, answered := n.asked.answered.Load(node)
+		return node == n.Name || !followed && !carrying[group] && (n.Role != "encoder" || answered)
 	})
 	return lenders
 }
@@ -101,6 +116,9 @@ func (n *Node) askForLater(ctx context.Context, own follower.Copy, lenders map[s
 		asking.Go(func() error {
 			at := own.PositionIn(group)
 			share, err := n.shareOf(ctx, node, fmt.Sprintf("?generation=%s&after=%d", url.QueryEscape(at.Generation.ID), at.Revision))
+			if err == nil && len(share.Items) == 0 {
+				n.asked.answered.Store(node, true)
+			}
 			if err != nil || !isInGroup(share, node, group) {
 				return nil //nolint:nilerr // another node may answer
 			}

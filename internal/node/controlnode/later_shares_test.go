@@ -4,8 +4,6 @@ import (
 	"strings"
 	"testing"
 	"time"
-
-	"lockstep/test/openbug"
 )
 
 // follows waits until some nodes follow a file's plan, which no member has confirmed.
@@ -109,7 +107,7 @@ func TestAnEncoderThatFirstHearsANodeThatIsBehindGetsItsChannelsOfThatGroupWithN
 	c.follows(text, "s2")
 	for deadline := time.Now().Add(patience); len(c.live("e").Current().Channels) == 0; time.Sleep(50 * time.Millisecond) {
 		if time.Now().After(deadline) {
-			openbug.Expect(t, "stale-lender-hides-mended-channels", "lacks the channel").Fatal("the encoder lacks the channel, though s2 has it")
+			t.Fatal("the encoder lacks the channel, though s2 has it")
 		}
 	}
 }

@@ -67,6 +67,7 @@ type Node struct {
 	before      Predecessor // may be nil
 	importWaits atomic.Pointer[error]
 	follower    *follower.Follower
+	asked       asked   // only by Later
 	member      *member // nil unless it is a store
 	handler     http.Handler
 	running     sync.WaitGroup
