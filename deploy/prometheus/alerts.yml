@@ -88,6 +88,27 @@ groups:
         annotations:
           summary: 'The encoders at {{ $labels.place }} cannot make all of {{ $value }} channels: {{ $labels.condition }}.'
           channels: '{{ range printf "group by (channel) (lockstep_troubled_channel{trouble=%q,place=%q})" "input" $labels.place | query | sortByLabel "channel" }}{{ .Labels.channel }} {{ end }}'
+      - alert: LockstepEncoderDown
+        expr: sum by (job, place) (lockstep_store_channels_without_encoder) > 0
+        for: 30s
+        labels: {severity: page}
+        annotations:
+          summary: '{{ $value }} channels, on air or booked, have no encoder at {{ $labels.place }}.'
+          channels: '{{ range printf "group by (channel) (lockstep_troubled_channel{trouble=%q,place=%q})" "no_encoder" $labels.place | query | sortByLabel "channel" }}{{ .Labels.channel }} {{ end }}'
+      - alert: LockstepFeedNotReady
+        expr: sum by (job, place) (lockstep_store_feeds_unready) > 0
+        for: 30s
+        labels: {severity: page}
+        annotations:
+          summary: '{{ $value }} channels are about to start, and {{ $labels.place }} cannot use their feeds.'
+          channels: '{{ range printf "group by (channel) (lockstep_troubled_channel{trouble=%q,place=%q})" "unready" $labels.place | query | sortByLabel "channel" }}{{ .Labels.channel }} {{ end }}'
+      - alert: LockstepNoBackup
+        expr: sum by (job, place) (lockstep_store_channels_without_backup) > 0
+        for: 30s
+        labels: {severity: page}
+        annotations:
+          summary: 'The backup input of {{ $value }} channels does not reach {{ $labels.place }}.'
+          channels: '{{ range printf "group by (channel) (lockstep_troubled_channel{trouble=%q,place=%q})" "no_backup" $labels.place | query | sortByLabel "channel" }}{{ .Labels.channel }} {{ end }}'
       - alert: LockstepFeedDiffers
         expr: sum by (job, place) (lockstep_store_channels_feed_differs) > 0
         for: 30s

@@ -28,13 +28,20 @@ type EncoderStatus struct {
 // InputStatus is what an encoder is getting of a channel's feed.
 type InputStatus struct {
 	Channel   string `json:"channel"`
-	Condition string `json:"condition"` // the name of a transcoder.Condition
-	Detail    string `json:"detail"`    // it may quote the feed or ffmpeg
-	OnAir     bool   `json:"on_air"`    // by the encoder's time; before that, a silent input is no trouble
+	Condition string `json:"condition"`          // the name of a transcoder.Condition
+	Detail    string `json:"detail"`             // it may quote the feed or ffmpeg
+	OnAir     bool   `json:"on_air"`             // by the encoder's time; before that, a silent input is no trouble
+	Starting  bool   `json:"starting,omitempty"` // the input is open, and the channel is yet to start
 }
 
 // Troubled reports whether the encoder should be making something that it is not.
-func (s InputStatus) Troubled() bool { return s.OnAir && s.Condition != transcoder.Working.String() }
+func (s InputStatus) Troubled() bool { return s.OnAir && !s.Works() }
+
+// Unready reports whether the encoder could not make a channel that is about to start.
+func (s InputStatus) Unready() bool { return s.Starting && !s.Works() }
+
+// Works reports whether the encoder gets all that it needs of the feed.
+func (s InputStatus) Works() bool { return s.Condition == transcoder.Working.String() }
 
 // encoders is bounded by the site's certificates for encoders, and their inputs by the store's channels.
 type encoders struct {
@@ -53,7 +60,7 @@ func (all *encoders) hear(name, version string, lineup *lineup, reports []wire.P
 		slot := ch.Segment.Into(r.Now)
 		said.Inputs = append(said.Inputs, InputStatus{
 			Channel: ch.Name, Condition: transcoder.Condition(r.Input.Condition).String(),
-			Detail: clipped(r.Input.Detail, transcoder.MaxDetail), OnAir: ch.First <= slot && slot < ch.End,
+			Detail: clipped(r.Input.Detail, transcoder.MaxDetail), OnAir: ch.First <= slot && slot < ch.End, Starting: slot < ch.First,
 		})
 	}
 	all.mu.Lock()
@@ -85,10 +92,25 @@ func sampleEncoders(m monitor.Samples, all []EncoderStatus, troubles monitor.Tro
 				feeds[in.Condition]++
 			}
 			troubles.Note("input", in.Channel, in.Troubled() && !slices.Contains(troubles["input"], in.Channel))
+			troubles.Note("unready", in.Channel, in.Unready() && !slices.Contains(troubles["unready"], in.Channel))
 		}
 	}
+	m.Gauge("feeds_unready", "Feeds of channels that are about to start, which this site's encoder could not use.", troubles.Count("unready"))
 	for condition := range transcoder.Conditions {
 		name := condition.String()
 		m.Gauge("feeds", "Feeds of channels on air, by what this site's encoder is getting.", feeds[name], "condition", name)
 	}
+}
+
+// sampleMissingEncoders counts the store's channels with a feed, on air or booked, whose encoder it does not hear.
+func sampleMissingEncoders(m monitor.Samples, l *lineup, heard []EncoderStatus, now time.Time, troubles monitor.Troubles) {
+	for name, ch := range l.channels {
+		slot := ch.SlotAt(now)
+		if ch.Feed == nil || slot >= ch.End || l.cluster.Tenures(l.self.Site, ch.Channel).At(slot).Store != l.self.Name {
+			continue
+		}
+		encoder := l.cluster.EncoderOf(l.self.Site, ch.Channel)
+		troubles.Note("no_encoder", name, encoder != "" && !slices.ContainsFunc(heard, func(e EncoderStatus) bool { return e.Name == encoder }))
+	}
+	m.Gauge("channels_without_encoder", "Channels with a feed, on air or booked, whose encoder does not report to this store.", troubles.Count("no_encoder"))
 }

@@ -100,6 +100,7 @@ func (c statusCollector) Collect(out chan<- prometheus.Metric) {
 		offset = max(offset, ch.SourceOffset.Abs())
 	}
 	sampleEncoders(m, s.Encoders, troubles)
+	sampleMissingEncoders(m, c.lineup.Load(), s.Encoders, time.Now(), troubles)
 	sampleAnchors(m, s.Channels, troubles)
 	sampleKeys(m, s.Channels, troubles)
 	sampleEvidence(m, &s.Status, troubles)

@@ -55,6 +55,9 @@ func (f *Feeds) troubles() (all []string) {
 	if f.HasFailedOver() {
 		all = append(all, "the backup input is on air")
 	}
+	if sites := f.lackingBackup(); len(sites) > 0 {
+		all = append(all, "the backup input does not reach "+list(sites))
+	}
 	for _, s := range f.Sites {
 		for _, in := range s.Standings {
 			if in.Differs {
@@ -69,6 +72,24 @@ func (f *Feeds) troubles() (all []string) {
 		}
 	}
 	return all
+}
+
+func (f *Feeds) lackingBackup() (sites []string) {
+	for _, s := range f.Sites {
+		if s.LacksBackup(f.Decided) && !slices.Contains(sites, s.Site) {
+			sites = append(sites, s.Site)
+		}
+	}
+	return sites
+}
+
+// hasOnlyBackup reports whether a site gets the backup input, and no other does.
+func (f *Feeds) hasOnlyBackup(site string) bool {
+	if f == nil || f.Pinned != "" {
+		return false
+	}
+	getting := slices.DeleteFunc(slices.Clone(f.Sites), func(s FeedSite) bool { return !s.Gets(anchor.Backup) })
+	return len(getting) > 0 && !slices.ContainsFunc(getting, func(s FeedSite) bool { return s.Site != site })
 }
 
 func (c *Channel) explainFeeds() {

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 
+	"lockstep/internal/encoder/transcoder"
 	"lockstep/internal/node/storenode"
 	"lockstep/internal/outcome"
 	"lockstep/internal/plan/config"
@@ -45,7 +46,7 @@ func inputTroubles(all []Input) string {
 	var firsts []Input
 	sites := map[string][]string{}
 	for _, in := range all {
-		if !in.Troubled() {
+		if !in.Troubled() && !willFail(in, all) {
 			continue
 		}
 		if sites[in.Condition] == nil {
@@ -58,6 +59,28 @@ func inputTroubles(all []Input) string {
 		words = append(words, fmt.Sprintf("%s at %s (%s)", in.Condition, list(sites[in.Condition]), in.Detail))
 	}
 	return strings.Join(words, "; ")
+}
+
+// willFail reports whether a site is not ready for a channel's start. A feed that no site has yet may only be sent later.
+func willFail(in Input, all []Input) bool {
+	awaited := []string{transcoder.NoPackets.String(), transcoder.NoAnchor.String(), transcoder.NoKeyframe.String()}
+	return in.Unready() && (!slices.Contains(awaited, in.Condition) || slices.ContainsFunc(all, Input.Works))
+}
+
+// neededForFeeds covers the inputs of which no store lacks a copy so far: a backup, and the feed of a channel that is about to start.
+func neededForFeeds(site string, channels []Channel) string {
+	for _, ch := range channels {
+		isFed := slices.ContainsFunc(ch.Inputs, func(in Input) bool { return in.Site == site && in.Works() })
+		for _, in := range ch.Inputs {
+			if in.Site != site && (willFail(in, ch.Inputs) || isFed && in.Troubled() && !ch.sites.anyFed()) {
+				return fmt.Sprintf("%s would lack an input: %s at %s", ch.Name, in.Condition, in.Site)
+			}
+		}
+		if !ch.ended && ch.Feeds.hasOnlyBackup(site) {
+			return ch.Name + " would lose its backup input, which no other site gets"
+		}
+	}
+	return ""
 }
 
 // explainInputs gives the encoders' own word for why a channel lacks media.
