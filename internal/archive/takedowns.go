@@ -24,6 +24,15 @@ type erasure struct {
 	done        bool
 }
 
+// Erased returns the takedowns of this packager's channels of which its region's archive has nothing left.
+func (a *Archive) Erased() config.Takedowns {
+	t := a.session.Load()
+	if t == nil {
+		return nil
+	}
+	return *t.erased.Load()
+}
+
 // erase carries out the takedowns of the channels that this packager looks after. Each is marked, erased at once, and
 // gone over again after settleTime. Only a pass that then finds nothing is noted in the archive as the last.
 func (t *session) erase(ctx context.Context) {

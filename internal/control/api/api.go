@@ -38,6 +38,7 @@ type Server struct {
 	AskStore  AskStore
 	AskEnds   AskEnds
 	AskHealth AskHealth
+	AskErased AskErased
 	Members   Members
 	// Loads is to be given nodes' reports. Until it has any, channels are placed by their bookings alone, and none is refused for lack of room.
 	Loads *load.Tracker
@@ -161,8 +162,7 @@ func (c *call) authorize(least pki.Role) error {
 
 // checkNotAmong refuses a revoked user. A member may be behind, so it is asked again with each reading and change.
 func (c *call) checkNotAmong(revoked []string) error {
-	_, found := slices.BinarySearch(revoked, c.user.Name)
-	if found {
+	if config.IsRevoked(revoked, c.user.Name) {
 		return failure{http.StatusForbidden, fmt.Sprintf("user %s has been revoked", c.user.Name)}
 	}
 	return nil

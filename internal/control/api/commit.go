@@ -225,6 +225,9 @@ func (c *call) validate(s step, dryRun bool) (a attempt) {
 	if err == nil && a.change != nil {
 		err = c.checkMembers(a.change)
 	}
+	if err == nil {
+		err = c.checkErased(a.draft)
+	}
 	switch {
 	case err != nil || a.change == nil:
 	case dryRun:

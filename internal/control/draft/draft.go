@@ -36,6 +36,7 @@ type Draft struct {
 	edits        map[string]*edit // by state.ChannelKey
 	finished     *config.Topology // as Finish has found it to be
 
+	toErase   []config.Takedown // see CheckErased
 	adminOnly string
 	measures  bool // it records a measurement, which is no event of the history
 
@@ -127,6 +128,9 @@ func (d *Draft) Finish() (*state.Change, error) {
 		return nil, err
 	}
 	err = d.finishChannels(old, next)
+	if err == nil {
+		err = d.checkRights(next.Nodes())
+	}
 	if err != nil || len(d.change.Events) == 0 && !d.measures && d.change.Applied == nil {
 		return nil, err
 	}

@@ -184,7 +184,7 @@ func (d *Draft) archivable() []string {
 }
 
 func (d *Draft) hasStarted(ch *config.Channel) bool {
-	return ch.First < ch.SlotFrom(d.now.Add(config.MinNotice))
+	return ch.First < ch.SlotFrom(ch.TimeAt(d.now).Add(config.MinNotice))
 }
 
 // complete fills in the parts of a record that follow from its keys.

@@ -2,6 +2,7 @@ package draft
 
 import (
 	"slices"
+	"strings"
 	"time"
 
 	"lockstep/internal/control/state"
@@ -123,13 +124,15 @@ func (d *Draft) Revoke(name string) error {
 	if err != nil {
 		return err
 	}
-	isNodes := slices.ContainsFunc(nodes.Nodes().Nodes(), func(n config.Node) bool { return name == n.Name || name == config.IngestName(n.Place) })
+	isNodes := slices.ContainsFunc(nodes.Nodes().Nodes(), func(n config.Node) bool {
+		return strings.EqualFold(name, n.Name) || strings.EqualFold(name, config.IngestName(n.Place))
+	})
 	switch revoked := d.Revoked(); {
-	case slices.Contains(revoked, name) || slices.Contains(d.change.Revoked, name):
+	case config.IsRevoked(revoked, name) || config.IsRevoked(d.change.Revoked, name):
 		return nil
 	case isNodes:
 		return refuse(Mistake, "%s is a node's or an encoder's name, and only users can be revoked; to shut its certificate out, replace the authority", name)
-	case name == d.change.Who:
+	case strings.EqualFold(name, d.change.Who):
 		return refuse(Mistake, "user %s cannot revoke itself, since that could leave no admin; use another admin's credential", name)
 	case len(revoked)+len(d.change.Revoked) >= config.MaxRevoked:
 		return refuse(Mistake, "a cluster can revoke at most %d users", config.MaxRevoked)

@@ -3,6 +3,7 @@ package controlnode_test
 import (
 	"encoding/json"
 	"net/http"
+	"os"
 	"testing"
 
 	"lockstep/internal/control/follower"
@@ -11,6 +12,7 @@ import (
 	"lockstep/internal/plan/config"
 	"lockstep/internal/plan/document"
 	"lockstep/internal/transport/mtls"
+	"lockstep/internal/transport/pki"
 )
 
 // A node that hands in a fork has its takedowns adopted, which must not let an encoder's credential erase anything.
@@ -32,4 +34,19 @@ func TestOnlyStoresAndPackagersBringTakedownsFromAFork(t *testing.T) {
 	if all := c.live("n").Takedowns(); len(all) != 1 {
 		t.Errorf("the takedowns are %v", all)
 	}
+}
+
+func TestAnObserverWhoseOwnUserIsRevokedAdmitsNobody(t *testing.T) {
+	c := start(t)
+	for _, name := range []string{"console", "ruth"} {
+		must(t, pki.IssueUser(c.known.Credentials, c.known, name, pki.Reader))
+	}
+	own := c.credentials("console")
+	own.FollowRevocations(controlnode.NewObserver(c.known, own).Follow(t.Context()))
+	text, err := os.ReadFile(pki.NodeFile(c.known.Credentials, "ruth"))
+	must(t, err)
+	ruth, err := own.OfUser(text)
+	must(t, err)
+	must(t, c.apply(file+"\nrevoked: [Console]\n"))
+	await(t, "ruth's session ends", func() bool { return own.CheckUser(ruth) != nil })
 }

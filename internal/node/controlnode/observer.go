@@ -5,8 +5,10 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"log/slog"
 	"maps"
+	"net"
 	"net/http"
 	"net/url"
 	"slices"
@@ -45,7 +47,7 @@ func NewObserver(host *config.Cluster, creds *pki.Credentials) Observer {
 // Plan returns the nodes, the active channels and the named archived ones. It has them from a member with a quorum, or else
 // from the shares of the nodes that answer. If none does, it returns the operator's own file.
 func (o Observer) Plan(ctx context.Context, archived ...string) *config.Cluster {
-	member, _ := o.newestMember(ctx)
+	member, _, _ := o.newestMember(ctx)
 	cluster := o.fromMember(ctx, member, archived, new(observed))
 	if cluster == nil {
 		cluster = o.fromShares(ctx, archived)
@@ -57,13 +59,19 @@ func (o Observer) Plan(ctx context.Context, archived ...string) *config.Cluster 
 	return cluster
 }
 
-// Follow returns the Plan, and keeps it up to date until ctx ends.
+// Follow returns the Plan, and keeps it up to date until ctx ends. While the members refuse the Observer's own user,
+// the plan has that one as revoked, which it cannot hear in any other way.
 func (o Observer) Follow(ctx context.Context) *config.Live {
 	live := config.Fixed(o.Plan(ctx))
 	var last chain.Position
 	var known observed
 	go timeline.Every(ctx, observeEvery, func() {
-		member, at := o.newestMember(ctx)
+		member, at, refused := o.newestMember(ctx)
+		if own := o.creds.Identity().Name; refused && !config.IsRevoked(live.Current().Revoked, own) {
+			shutOut := *live.Current()
+			shutOut.Revoked, last = append(slices.Clone(shutOut.Revoked), own), chain.Position{}
+			live.Set(&shutOut)
+		}
 		if !at.After(last) {
 			return
 		}
@@ -83,7 +91,8 @@ func (o Observer) WasApplied(ctx context.Context, file *document.File) (bool, er
 }
 
 // newestMember returns the member with a quorum that has applied most, or "". The leader's answer ends the wait for the others.
-func (o Observer) newestMember(ctx context.Context) (newest string, at chain.Position) {
+// refused says that there is none, and that a member has refused the credentials.
+func (o Observer) newestMember(ctx context.Context) (newest string, at chain.Position, refused bool) {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	var mu sync.Mutex
@@ -92,12 +101,13 @@ func (o Observer) newestMember(ctx context.Context) (newest string, at chain.Pos
 		asking.Go(func() {
 			var status Status
 			err := mtls.Call(ctx, o.client, http.MethodGet, "http://"+name+StatusPath, nil, &status)
+			mu.Lock()
+			defer mu.Unlock()
 			m := status.Member
+			refused = refused || refusesCredentials(err)
 			if err != nil || m == nil || !status.Quorum {
 				return
 			}
-			mu.Lock()
-			defer mu.Unlock()
 			if m.Applied.After(at) {
 				newest, at = name, m.Applied
 			}
@@ -107,7 +117,13 @@ func (o Observer) newestMember(ctx context.Context) (newest string, at chain.Pos
 		})
 	}
 	asking.Wait()
-	return newest, at
+	return newest, at, refused && newest == ""
+}
+
+// refusesCredentials reports whether a call failed with 403, or with a TLS alert from the node.
+func refusesCredentials(err error) bool {
+	alert, _ := errors.AsType[*net.OpError](err)
+	return mtls.StatusOf(err) == http.StatusForbidden || alert != nil && alert.Op == "remote error"
 }
 
 func (o Observer) fromMember(ctx context.Context, member string, archived []string, known *observed) *config.Cluster {

@@ -12,6 +12,7 @@ import (
 	"lockstep/internal/control/raftlog"
 	"lockstep/internal/control/state"
 	"lockstep/internal/control/takedown"
+	"lockstep/internal/plan/config"
 	"lockstep/internal/transport/mtls"
 	"lockstep/internal/transport/pki"
 )
@@ -110,7 +111,7 @@ func (n *Node) routes() http.Handler {
 func (n *Node) unlessRevoked(handler http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		peer := pki.Peer(r)
-		if !slices.Contains(anyNode, peer.Role) && slices.Contains(n.known().Revoked, peer.Name) {
+		if !slices.Contains(anyNode, peer.Role) && config.IsRevoked(n.known().Revoked, peer.Name) {
 			http.Error(w, fmt.Sprintf("user %s has been revoked", peer.Name), http.StatusForbidden)
 			return
 		}

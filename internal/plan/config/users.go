@@ -24,6 +24,11 @@ func readRevoked(v value) (names []string) {
 	return slices.Compact(names)
 }
 
+// IsRevoked reports whether a user is among those that are revoked. Letter case does not tell names apart.
+func IsRevoked(revoked []string, user string) bool {
+	return slices.ContainsFunc(revoked, func(name string) bool { return strings.EqualFold(name, user) })
+}
+
 func marshalRevoked(names []string) (items []mapping) {
 	for _, name := range names {
 		items = append(items, mapping{word(name)})
@@ -34,7 +39,7 @@ func marshalRevoked(names []string) (items []mapping) {
 // checkRevoked keeps an old file from letting a leaked credential back in.
 func checkRevoked(old, next *Cluster) error {
 	for _, name := range old.Revoked {
-		if !slices.Contains(next.Revoked, name) {
+		if !IsRevoked(next.Revoked, name) {
 			return fmt.Errorf("user %s has been revoked, and must stay in `revoked`; issue a credential with a new name", name)
 		}
 	}
@@ -111,11 +116,11 @@ func PutBack(channel string) string { return "put back channel " + channel + ", 
 func (c *Cluster) AdminOnlyFor(was, is *Channel, now time.Time) string {
 	only := func(ch *Channel) *Cluster { return &Cluster{Regions: c.Regions, Channels: []*Channel{ch}} }
 	switch {
-	case was.First >= was.SlotFrom(now.Add(MinNotice)):
-		return "" // nothing of it has been recorded
-	case is == nil:
+	case is == nil && was.First < was.SlotFrom(was.TimeAt(now).Add(MinNotice)):
 		return "remove channel " + was.Name + ", which has started"
-	case !KeepsAll(only(is), only(was)):
+	case is == nil && len(was.Holds) > 0:
+		return "remove channel " + was.Name + ", which has a hold"
+	case is != nil && !KeepsAll(only(is), only(was)):
 		return "shorten the retention or a hold of channel " + was.Name
 	}
 	return ""

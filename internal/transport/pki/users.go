@@ -62,7 +62,7 @@ func IssueUser(dir string, cluster *config.Cluster, name string, role Role) erro
 		return fmt.Errorf("a user's role is one of %v", userRoles)
 	case taken || isName("ca") || isName("authority") || strings.HasSuffix(strings.ToLower(name), config.IngestName("")):
 		return fmt.Errorf("the name %s is a node's, or is kept for another file in the credentials folder", name)
-	case slices.ContainsFunc(cluster.Revoked, isName):
+	case config.IsRevoked(cluster.Revoked, name):
 		return fmt.Errorf("user %s has been revoked; choose a new name", name)
 	}
 	for _, user := range usersIn(dir) {
@@ -104,7 +104,7 @@ func holdersIn(dir string, cluster *config.Cluster) []holder {
 			all = append(all, user)
 		}
 	}
-	return slices.DeleteFunc(all, func(h holder) bool { return h.Role.IsUser() && slices.Contains(cluster.Revoked, h.Name) })
+	return slices.DeleteFunc(all, func(h holder) bool { return h.Role.IsUser() && config.IsRevoked(cluster.Revoked, h.Name) })
 }
 
 // FollowRevocations has the credentials distrust the users that a node's plan revokes, now and later.
@@ -115,8 +115,7 @@ func (c *Credentials) checkNotRevoked(peer Identity) error {
 	if plan == nil || !peer.Role.IsUser() {
 		return nil
 	}
-	_, revoked := slices.BinarySearch(plan.Current().Revoked, peer.Name)
-	if revoked {
+	if config.IsRevoked(plan.Current().Revoked, peer.Name) {
 		return fmt.Errorf("user %s has been revoked", peer.Name)
 	}
 	return nil
