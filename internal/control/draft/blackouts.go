@@ -236,3 +236,18 @@ func DescribeBlackout(ch *config.Channel, b config.Blackout, now time.Time) Blac
 	described.FirstSegment, described.Began = new(ch.SegmentOf(start.First)), ch.Start(start.First).UTC()
 	return described
 }
+
+// lateAlarmLasts is for how long a late blackout is an alarm, from the last programme that it let through.
+const lateAlarmLasts = 15 * time.Minute
+
+// LateBlackouts returns those of a channel's that are an alarm now.
+func LateBlackouts(ch *config.Channel, now time.Time) (late []Blackout) {
+	for _, b := range ch.Blackouts {
+		start, _ := ch.BlackoutStart(b)
+		described := DescribeBlackout(ch, b, now)
+		if described.Late && min(start.First, ch.End) > ch.Present(now.Add(-lateAlarmLasts)) {
+			late = append(late, described)
+		}
+	}
+	return late
+}

@@ -47,6 +47,6 @@ func TestAnObserverWhoseOwnUserIsRevokedAdmitsNobody(t *testing.T) {
 	must(t, err)
 	ruth, err := own.OfUser(text)
 	must(t, err)
-	must(t, c.apply(file+"\nrevoked: [Console]\n"))
+	must(t, c.apply(c.first+"\nrevoked: [Console]\n"))
 	await(t, "ruth's session ends", func() bool { return own.CheckUser(ruth) != nil })
 }

@@ -18,6 +18,7 @@ import (
 	"lockstep/internal/packager/origin"
 	"lockstep/internal/packager/segments"
 	"lockstep/internal/plan/config"
+	"lockstep/internal/protect/wrapping"
 	"lockstep/internal/transport/link"
 	"lockstep/internal/transport/mtls"
 	"lockstep/internal/transport/pki"
@@ -38,6 +39,7 @@ type Status struct {
 	Viewers            ViewerStatus        `json:"viewers"`
 	Archive            archive.Status      `json:"archive"`
 	CertificateExpires time.Time           `json:"certificate_expires"`
+	WrappingID         uint64              `json:"wrapping_id,omitempty,string"`
 	Control            *controlnode.Status `json:"control,omitempty"`
 	File               config.Standing     `json:"file"`
 	ConfigRefused      string              `json:"config_refused,omitempty"` // why the file on disk is not in use
@@ -55,6 +57,7 @@ func (n *node) status() Status {
 		Status: n.checkWrapping(n.follower.status()), Version: monitor.Version(), Started: n.started, Stalled: n.origin.Stalled(), SecretsUnread: n.secrets.Troubles(),
 		Viewers: ViewerStatus{n.viewers.Stats.Connections.Load(), n.origin.Stats.Held.Load(), n.reader.Used()},
 		Archive: n.archive.Status(), CertificateExpires: n.creds.Expires(), File: n.config.Standing(),
+		WrappingID: wrapping.IDIn(n.config.Current().Credentials),
 	}
 	if err := n.config.Refusal(); err != nil {
 		status.ConfigRefused = err.Error()

@@ -48,12 +48,12 @@ func (n *node) keepFetchingKeys(ctx context.Context) {
 
 func sampleKeys(m monitor.Samples, channels []store.ChannelStatus, troubles monitor.Troubles) {
 	for _, ch := range channels {
-		troubles.Note("without_key", ch.Name, ch.Keys.Waiting)
+		troubles.Note("without_key", ch.Name, ch.Keys.Waiting || ch.Keys.Withheld)
 		troubles.Note("key_extended", ch.Name, ch.Keys.Extended)
 		troubles.Note("key_server_failing", ch.Name, ch.Keys.Failure != "")
 		troubles.Note("wrapping_key", ch.Name, ch.Keys.Wrapping != "")
 	}
-	m.Gauge("channels_without_key", "Protected channels that have started, and list nothing since they have no key.", troubles.Count("without_key"))
+	m.Gauge("channels_without_key", "Protected channels that have started, and withhold some tracks or all for want of a key.", troubles.Count("without_key"))
 	m.Gauge("channels_key_extended", "Protected channels that go on with an earlier period's keys.", troubles.Count("key_extended"))
 	m.Gauge("channels_key_server_failing", "Protected channels whose last request for keys failed.", troubles.Count("key_server_failing"))
 	m.Gauge("channels_wrapping_key_wrong", "Protected channels for which this host's wrapping key is missing or wrong.", troubles.Count("wrapping_key"))

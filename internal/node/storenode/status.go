@@ -16,6 +16,7 @@ import (
 	"lockstep/internal/node/controlnode"
 	"lockstep/internal/outcome"
 	"lockstep/internal/plan/config"
+	"lockstep/internal/protect/wrapping"
 	"lockstep/internal/protocol/holdings"
 	"lockstep/internal/store"
 	"lockstep/internal/store/medialog"
@@ -36,6 +37,7 @@ type Status struct {
 	Refusals           []Refusal           `json:"refusals,omitempty"`       // of uploads, in the last minute
 	ConfigRefusal      string              `json:"config_refusal,omitempty"` // why the file on disk is not in use
 	CertificateExpires time.Time           `json:"certificate_expires"`
+	WrappingID         uint64              `json:"wrapping_id,omitempty,string"`
 
 	// EncoderEnded is how long ago one of the encoders that report to the store last ended, if any has.
 	EncoderEnded time.Duration `json:"encoder_ended_ns,omitempty"`
@@ -86,6 +88,7 @@ func (n *node) status() Status {
 			Refusal: message(n.media.Refusal(medialog.Ingest)), VotesFailure: message(n.voter.trouble()),
 		},
 		ConfigRefusal: message(n.config.Refusal()), CertificateExpires: n.creds.Expires(), File: n.config.Standing(),
+		WrappingID: wrapping.IDIn(n.config.Current().Credentials),
 	}
 	n.voter.current().read(func(core *store.Store, now timeline.Instant) {
 		s.Status, s.Disk.DiskStatus = core.Status(now), core.DiskStatus()

@@ -75,6 +75,7 @@ func channels(c *config.Cluster, got answers, at time.Time) []Channel {
 		all[i].Feeds = feedsOf(votes[ch.Name])
 		all[i].explainFeeds()
 		all[i].explainEvidence(ch, votes[ch.Name])
+		all[i].checkBlackouts(ch, at)
 		all[i].explainKeys(votes[ch.Name], listings[ch.Name])
 		all[i].checkHoldings(c, ch, held[ch.Name])
 	}

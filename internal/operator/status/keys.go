@@ -28,6 +28,7 @@ func keyFindings(votes []vote, listings []listing) (findings []string) {
 	}
 	for _, v := range votes {
 		add(v.Keys.Waiting, "it has no key yet, so nothing is listed")
+		add(v.Keys.Withheld, "a new track has no key of its class yet, so it is a gap for viewers")
 		add(v.Keys.Extended, "its keys are overdue for rotation, and the last ones go on")
 	}
 	for _, v := range votes {
@@ -38,4 +39,18 @@ func keyFindings(votes []vote, listings []listing) (findings []string) {
 		add(l.Wrapping != "", l.node+" serves no media: "+l.Wrapping)
 	}
 	return findings
+}
+
+// checkWrapping compares a node's wrapping key with the stores'. So a wrong one shows with nothing on air.
+func (n *Node) checkWrapping(id uint64, got answers) {
+	stores := map[uint64]int{}
+	for _, a := range got.stores {
+		stores[a.said.WrappingID]++
+	}
+	for other, count := range stores {
+		if id != 0 && other != 0 && count > stores[id] {
+			n.worsen(Degraded, "its wrapping key differs from the stores'")
+			return
+		}
+	}
 }

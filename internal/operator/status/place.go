@@ -59,6 +59,7 @@ func sitePlace(site config.Site, got answers, channels []Channel, control Contro
 		for _, r := range a.said.Refusals {
 			node.worsen(Degraded, "refused uploads in the last minute: %s", refusal(r))
 		}
+		node.checkWrapping(a.said.WrappingID, got)
 		node.checkUpkeep(a.said.ConfigRefusal, a.said.CertificateExpires, at)
 		// A peer that is down for everyone is reported once, as itself.
 		for _, peer := range a.said.Peers {
@@ -99,6 +100,7 @@ func regionPlace(region config.Region, got answers, channels []Channel, control 
 		if a.err != nil {
 			node.worsen(Down, "%v", a.err)
 		}
+		node.checkWrapping(a.said.WrappingID, got)
 		node.checkUpkeep(a.said.ConfigRefused, a.said.CertificateExpires, at)
 		for _, why := range a.said.SecretsUnread {
 			node.worsen(Degraded, "cannot read an output's secrets_file: %s", why)

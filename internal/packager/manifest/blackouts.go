@@ -39,7 +39,7 @@ func Hide(row, opening outcome.Row) outcome.Row {
 // shown returns one of the listing's rows as its output has it.
 func (l *Listing) shown(row outcome.Row) outcome.Row {
 	if l.Output == AsRecorded || !l.record(row).BlackedOut(l.Output) {
-		return l.filtered(row)
+		return l.withoutKeyless(l.filtered(row))
 	}
 	return Hide(l.filtered(row), l.firstPart(row))
 }
@@ -61,12 +61,15 @@ func (l *Listing) blackOut() {
 	l.Rows = rows
 }
 
-// HidesAny reports whether any of some rows names a presentation record with a blackout of an output.
+// HidesAny reports whether any of some rows names a presentation record with a blackout of an output, or one that withholds a track.
 func HidesAny(rows []outcome.Row, inits outcome.Inits, output string) bool {
 	var last outcome.InitName
 	for _, row := range rows {
 		name := row.RecordName()
-		if name != last && DecodedRecord(name.Digest, inits[name]).BlackedOut(output) {
+		if name == last {
+			continue
+		}
+		if record := DecodedRecord(name.Digest, inits[name]); record.BlackedOut(output) || record.WithholdsAny() {
 			return true
 		}
 		last = name

@@ -25,6 +25,22 @@ func (l *Listing) key(track int, row outcome.Row) *presentation.Key {
 	return l.record(row).Key(&l.Channel.Tracks[track])
 }
 
+// withoutKeyless returns a row with gaps in place of the tracks that have no key of their class.
+func (l *Listing) withoutKeyless(row outcome.Row) outcome.Row {
+	record := l.record(row)
+	if !record.WithholdsAny() || l.Output == AsRecorded {
+		return row
+	}
+	shown := Hide(row, l.firstPart(row))
+	for i := range shown.Tracks {
+		shown.Tracks[i].Marks &^= outcome.Hidden
+		if !record.Withholds(&l.Channel.Tracks[i]) {
+			shown.Tracks[i] = row.Tracks[i]
+		}
+	}
+	return shown
+}
+
 // labelled returns the name of an init segment under a key, which may be nil.
 func labelled(file string, key *presentation.Key) string {
 	if key == nil || file == "" {

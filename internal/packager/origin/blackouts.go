@@ -21,18 +21,22 @@ const (
 	unchecked visibility = iota
 	shown
 	hidden
+	keyless  // the track is a gap for viewers, since its class has no key
 	filtered // the output lacks the track there
 )
 
 var blackedOut = func() web.Response {
-	r := web.Text(http.StatusGone, "this output is blacked out in that segment")
+	r := web.Text(http.StatusGone, "this output is blacked out in that segment, or the track had no key then")
 	r.CacheControl = forever
 	return r
 }()
 
-func visibilityUnder(record *presentation.Record, out *output) visibility {
-	if record.BlackedOut(out.Name) {
+func visibilityUnder(record *presentation.Record, s *state, q *request) visibility {
+	if record.BlackedOut(q.output.Name) {
 		return hidden
+	}
+	if record.Withholds(&s.Channel.Tracks[q.track]) {
+		return keyless
 	}
 	return shown
 }
@@ -51,12 +55,12 @@ func (s *state) visibilityInWindow(q *request) visibility {
 		return shown
 	}
 	name := s.Rows[search(s.Rows, opening)].RecordName()
-	return visibilityUnder(manifest.DecodedRecord(name.Digest, s.Inits[name]), q.output)
+	return visibilityUnder(manifest.DecodedRecord(name.Digest, s.Inits[name]), s, q)
 }
 
 // onceChecked reads the record of an older slot, and then goes on with mediaSegment.
 func (c *channel) onceChecked(s *state, q request, later web.Replier) web.Response {
-	r := recipe{channel: s.Channel, kind: segment, checksFor: q.output, from: s.Channel.SegmentStart(q.slot)}
+	r := recipe{channel: s.Channel, kind: segment, track: q.track, checksFor: q.output, from: s.Channel.SegmentStart(q.slot)}
 	if q.filterVaries(s) {
 		r.track = 1 + q.track // the other tracks share one answer
 	}
@@ -76,7 +80,7 @@ func (c *channel) onceChecked(s *state, q request, later web.Replier) web.Respon
 		if err != nil {
 			return body{}, err
 		}
-		return body{bytes: []byte{byte(visibilityUnder(record, q.output))}}, nil
+		return body{bytes: []byte{byte(visibilityUnder(record, s, &q))}}, nil
 	}, func(b *body) web.Response {
 		checked := q
 		checked.visibility = visibility(b.bytes[0])

@@ -24,7 +24,7 @@ var (
 	errNoKey     = errors.New("no key that this packager can use is recorded for the slot")
 	errUnwrapped = errors.New("this packager lacks the wrapping key of the channel's keys; try another")
 
-	noFirstKey = web.Text(http.StatusNotFound, "the channel's first slot has no key; take an init segment's name from a manifest")
+	noFirstKey = web.Text(http.StatusNotFound, "the track's first slot has no key; take an init segment's name from a manifest")
 )
 
 // recordedKey returns a track's key in a presentation record.
@@ -151,7 +151,7 @@ func (c *channel) slateBody(ctx context.Context, s *state, track int, slate slat
 }
 
 // encryptedInit is initSegment for a track that is encrypted. It asks for the clear init segment, and puts the answer under
-// the key that the request names. A name with no key, such as init.mp4, has that of the channel's first slot.
+// the key that the request names. A name with no key, such as init.mp4, has that of the track's first slot.
 func (c *channel) encryptedInit(s *state, q *request, later web.Replier) web.Response {
 	l := &labeller{c, s, int(q.track), q.label, later}
 	return l.from(c.initSegment(s, q, l))
@@ -192,9 +192,26 @@ func (l *labeller) from(clear web.Response) web.Response {
 	return respond(new(newBody(init)))
 }
 
+// firstRecord names a record with the track's first key. The newest will do if keys never change, and that one does not expire.
+func (l *labeller) firstRecord(ctx context.Context) (outcome.InitName, error) {
+	s := l.state
+	from, _ := s.Channel.Span(l.track)
+	if s.listed() && s.Channel.Protect.Rotate == 0 && from == s.Channel.First {
+		name := s.Rows[len(s.Rows)-1].RecordName()
+		keys := manifest.DecodedRecord(name.Digest, s.Inits[name]).Keys
+		if keys != nil && keys.Until == 0 && (keys.From == from || l.channel.isPastRetention(s, from, from+1)) {
+			return name, nil
+		}
+	}
+	if from > max(s.Edge, s.Channel.First) {
+		return outcome.InitName{}, nil
+	}
+	return l.channel.recordAt(ctx, s, from)
+}
+
 func (l *labeller) underFirstKey(ctx context.Context, clear []byte) (body, error) {
 	c, s := l.channel, l.state
-	record, err := c.recordAt(ctx, s, s.Channel.First)
+	record, err := l.firstRecord(ctx)
 	if err != nil || record.Digest.IsZero() {
 		return body{}, err
 	}

@@ -40,6 +40,7 @@ type protectedRig struct {
 	credentials string
 	source      *wrapping.Key
 	rotation    timeline.Slot
+	withheld    timeline.Slot // its record has no key for the pictures
 	keyless     timeline.Slot // it names a record that has no keys
 }
 
@@ -54,11 +55,16 @@ func simulateProtected(t *testing.T, edit func(*config.Channel) *config.Channel,
 		must(0, wrapping.Create(r.credentials))
 		r.source, r.rotation, r.named = must(wrapping.Load(r.credentials)), r.edge-6, outcome.Inits{}
 		old, rotated, empty := r.name(r.record(ch.First)), r.name(r.record(r.rotation)), r.name(&presentation.Record{})
+		soundOnly := r.record(r.rotation).Keys
+		soundOnly.Keys = soundOnly.Keys[:1]
+		withholding := r.name(&presentation.Record{Keys: soundOnly.Withholding(presentation.ClassesIn(ch, r.edge))})
 		r.bytesOf = func(track int, n timeline.Slot) []byte { return picture.Segment(ch, track, n, 1, 0) }
 		r.leadNames = func(n timeline.Slot) outcome.Names {
 			switch {
 			case n == r.keyless:
 				return empty
+			case n == r.withheld:
+				return withholding
 			case n < r.rotation:
 				return old
 			}
@@ -276,5 +282,32 @@ func TestSlatesOfPartsAndOfBlackoutsAreEncrypted(t *testing.T) {
 			body := segment.is(http.StatusOK).Body
 			equal(t, "fragments that name the key", bytes.Count(body, id[:]), bytes.Count(body, []byte("moof")))
 		}
+	})
+}
+
+func TestATrackWithNoKeyOfItsClassIsAGapAndTheOthersGoOn(t *testing.T) {
+	for _, age := range []timeline.Slot{1, 200} {
+		simulateProtected(t, nil, func(r *protectedRig) {
+			r.withheld, r.lowWatermark = r.edge-age, r.edge-100
+			r.list()
+			query, sound := "?start="+r.timeOf(r.edge-210), fmt.Sprintf("/live/news/audio/%d.m4s", r.ch.Tracks[1].Grid.Name(r.withheld))
+			r.get(sound).is(http.StatusOK)
+			r.get(r.pathIn("", r.withheld)).is(http.StatusGone)
+			r.get(r.pathIn("iframe/", r.withheld)).is(http.StatusGone)
+			r.get(r.pathIn("gap/", r.withheld)).is(http.StatusOK)
+			r.get(playlist + query).has("#EXT-X-GAP")
+			r.get(mpd + query).has("gap/")
+			r.get("/live/news/audio/media.m3u8" + query).lacks("#EXT-X-GAP")
+		})
+	}
+}
+
+func TestTheFirstInitSegmentOutlastsTheFirstSlotIfKeysNeverChange(t *testing.T) {
+	simulateProtected(t, nil, func(r *protectedRig) {
+		fixed := r.name(r.record(r.ch.First))
+		r.leadNames = func(timeline.Slot) outcome.Names { return fixed }
+		r.expired, r.lowWatermark = r.edge-200, r.edge-100
+		r.list()
+		r.serves("/live/news/360p/init.mp4", must(cenc.Init(r.inits[0], r.key(0, r.ch.First).Label)))
 	})
 }

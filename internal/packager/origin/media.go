@@ -91,6 +91,11 @@ func (c *channel) mediaSegment(s *state, q *request, later web.Replier) web.Resp
 		return c.onceChecked(s, *q, later)
 	case q.visibility == filtered:
 		return filteredOut
+	case q.visibility == keyless && q.standIn == missingContent:
+		return mediaResponse(&s.Channel.Tracks[q.track], missing)
+	case q.visibility == keyless:
+		q.visibility = hidden
+		return c.mediaSegment(s, q, later)
 	case q.visibility == hidden && q.standIn != slate:
 		return blackedOut
 	case q.visibility == shown && q.standIn == slate && (isText || !s.Channel.EverSlate()):

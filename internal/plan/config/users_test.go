@@ -23,7 +23,7 @@ func TestWhatOnlyAnAdminMayDo(t *testing.T) {
 		"keep a channel longer":     {func(c *Cluster) { c.Channels[1].ArchiveRetention = 2 * time.Hour }, ""},
 		"lengthen a hold":           {func(c *Cluster) { c.Channels[1].Holds[0].Until = time.Time{} }, ""},
 		"remove a channel to come":  {func(c *Cluster) { c.Channels = c.Channels[1:] }, ""},
-		"keep one to come for less": {func(c *Cluster) { c.Channels[0].ArchiveRetention = time.Minute }, ""},
+		"keep one to come for less": {func(c *Cluster) { c.Channels[0].ArchiveRetention = time.Minute }, "shorten"},
 		"keep a channel for less":   {func(c *Cluster) { c.Channels[1].ArchiveRetention = time.Minute }, "shorten"},
 		"shorten a hold":            {func(c *Cluster) { c.Channels[1].Holds[0].From = now.Add(-time.Minute) }, "shorten"},
 		"remove a channel that ran": {func(c *Cluster) { c.Channels = c.Channels[:1] }, "remove channel news"},

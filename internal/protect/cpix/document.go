@@ -4,11 +4,17 @@
 package cpix
 
 import (
+	"bytes"
 	"encoding/base64"
 	"encoding/xml"
 	"errors"
 	"fmt"
+	"io"
 	"strings"
+
+	"golang.org/x/net/html/charset"
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
 )
 
 // MaxBytes bounds a document.
@@ -39,6 +45,7 @@ type DRMSystem struct {
 	SystemID          string    `xml:"systemId,attr"`
 	PSSH              []string  `xml:"PSSH"` // some servers repeat an element, and leave one empty
 	ContentProtection []string  `xml:"ContentProtectionData"`
+	KeyURI            string    `xml:"URIExtXKey"`
 	HLS               []HLSTags `xml:"HLSSignalingData"`
 }
 
@@ -62,7 +69,7 @@ type UsageRule struct {
 	TrackType string         `xml:"intendedTrackType,attr"`
 	Periods   []PeriodFilter `xml:"KeyPeriodFilter"`
 	Video     []VideoFilter  `xml:"VideoFilter"`
-	Audio     []struct{}     `xml:"AudioFilter"`
+	Audio     []AudioFilter  `xml:"AudioFilter"`
 	Labels    []struct{}     `xml:"LabelFilter"`
 	Bitrates  []struct{}     `xml:"BitrateFilter"`
 }
@@ -72,10 +79,20 @@ type PeriodFilter struct {
 	ID string `xml:"periodId,attr"`
 }
 
-// VideoFilter passes pictures of some sizes. A limit of 0 is none.
+// VideoFilter passes pictures of some sizes, rates and colours. A limit of 0 is none.
 type VideoFilter struct {
-	MinPixels int `xml:"minPixels,attr"`
-	MaxPixels int `xml:"maxPixels,attr"`
+	MinPixels int     `xml:"minPixels,attr"`
+	MaxPixels int     `xml:"maxPixels,attr"`
+	MinFPS    float64 `xml:"minFps,attr"` // which itself does not pass
+	MaxFPS    float64 `xml:"maxFps,attr"`
+	HDR       *bool   `xml:"hdr,attr"`
+	WideGamut *bool   `xml:"wcg,attr"`
+}
+
+// AudioFilter likewise passes sound.
+type AudioFilter struct {
+	MinChannels int `xml:"minChannels,attr"`
+	MaxChannels int `xml:"maxChannels,attr"`
 }
 
 // Parse reads a document.
@@ -84,7 +101,14 @@ func Parse(text []byte) (*Document, error) {
 		return nil, fmt.Errorf("it is over the limit of %d MiB", MaxBytes>>20)
 	}
 	var d Document
-	err := xml.Unmarshal(text, &d)
+	decoder := xml.NewDecoder(transform.NewReader(bytes.NewReader(text), unicode.BOMOverride(transform.Nop)))
+	decoder.CharsetReader = func(label string, r io.Reader) (io.Reader, error) {
+		if strings.HasPrefix(strings.ToLower(label), "utf-16") {
+			return r, nil // it is UTF-8 by now, or its declaration could not have been read
+		}
+		return charset.NewReaderLabel(label, r)
+	}
+	err := decoder.Decode(&d)
 	syntax, isSyntax := errors.AsType[*xml.SyntaxError](err)
 	switch {
 	case isSyntax:

@@ -4,10 +4,8 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
-	"math"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/google/uuid"
 
@@ -43,13 +41,14 @@ func (d *Document) Answered(request *Document, proposed []presentation.Key, drms
 
 // Listed returns the keys that a file's usage rules give a period, checked and wrapped.
 func (d *Document) Listed(r presentation.KeyRequest, drms []config.DRM, w *wrapping.Key) (keys []presentation.Key, err error) {
-	periods := d.periodsAt(r.Channel.KeyPeriodIndex(r.From), r.Channel.Start(r.From))
-	for _, class := range presentation.ClassesIn(r.Channel, r.From) {
+	periods, err := d.periodsAt(r.Channel.KeyPeriodIndex(r.From), r.Channel.Start(r.From))
+	if err != nil {
+		return nil, err
+	}
+	for _, class := range r.Classes() {
 		k := presentation.Key{Class: class}
-		id, err := d.keyFor(class, mostPixels(r.Channel, class), periods)
+		id, err := d.keyOfClass(r, class, periods)
 		if err == nil {
-			hash := sha256.Sum256([]byte(id))
-			k.IV = [16]byte(hash[:]) // unless the file has one
 			err = d.fill(&k, id, drms, w)
 		}
 		if err != nil {
@@ -58,72 +57,6 @@ func (d *Document) Listed(r presentation.KeyRequest, drms []config.DRM, w *wrapp
 		keys = append(keys, k)
 	}
 	return keys, nil
-}
-
-func mostPixels(ch *config.Channel, class presentation.Class) (most int) {
-	for i := range ch.Tracks {
-		if presentation.ClassOf(&ch.Tracks[i]) == class {
-			most = max(most, ch.Tracks[i].Width*ch.Tracks[i].Height)
-		}
-	}
-	return most
-}
-
-// periodsAt returns the ids of the periods that have a time, or whose index is so much above the file's lowest.
-func (d *Document) periodsAt(index int64, at time.Time) (ids []string) {
-	lowest := int64(math.MaxInt64)
-	for _, p := range d.Periods {
-		if p.Index != nil {
-			lowest = min(lowest, *p.Index)
-		}
-	}
-	for _, p := range d.Periods {
-		start, noStart := time.Parse(time.RFC3339, p.Start)
-		end, noEnd := time.Parse(time.RFC3339, p.End)
-		byTime := noStart == nil && !at.Before(start) && (noEnd != nil || at.Before(end))
-		if byTime || noStart != nil && p.Index != nil && *p.Index-lowest == index {
-			ids = append(ids, p.ID)
-		}
-	}
-	return ids
-}
-
-func (d *Document) keyFor(class presentation.Class, pixels int, periods []string) (id string, err error) {
-	if len(d.Rules) == 0 && len(d.Keys) == 1 {
-		return d.Keys[0].ID, nil
-	}
-	for _, rule := range d.Rules {
-		if !rule.applies(class, pixels, periods) {
-			continue
-		}
-		if id != "" && !strings.EqualFold(id, rule.KeyID) {
-			return "", errors.New("the usage rules give it two keys")
-		}
-		id = rule.KeyID
-	}
-	if id == "" {
-		return "", errors.New("no usage rule applies to it in this period")
-	}
-	return id, nil
-}
-
-// applies goes by the track type where a rule has filters that mean nothing to a class.
-func (r *UsageRule) applies(class presentation.Class, pixels int, periods []string) bool {
-	inPeriod := func(f PeriodFilter) bool { return slices.Contains(periods, f.ID) }
-	fits := func(f VideoFilter) bool { return f.MinPixels <= pixels && (f.MaxPixels == 0 || pixels <= f.MaxPixels) }
-	trackType := strings.ToUpper(r.TrackType)
-	named := trackType == class.String() || trackType == "ALL" || trackType == "VIDEO" && class != presentation.Audio
-	switch {
-	case len(r.Periods) > 0 && !slices.ContainsFunc(r.Periods, inPeriod):
-		return false
-	case len(r.Labels)+len(r.Bitrates) > 0:
-		return named
-	case len(r.Audio)+len(r.Video) == 0:
-		return named || trackType == ""
-	case class == presentation.Audio:
-		return len(r.Audio) > 0
-	}
-	return slices.ContainsFunc(r.Video, fits)
 }
 
 // fill gives k all that the document has under a key id.
@@ -152,12 +85,6 @@ func (d *Document) fill(k *presentation.Key, id string, drms []config.DRM, w *wr
 		return errors.New("its scheme is not " + scheme)
 	}
 	k.Wrapped = w.Wrap(k.ID, wrapping.ContentKey(value))
-	if given.IV != "" {
-		k.IV, err = parseIV(given.IV)
-		if err != nil {
-			return err
-		}
-	}
 	for _, drm := range drms {
 		signalling, err := d.signalling(drm, k.ID)
 		if err != nil {
@@ -165,7 +92,34 @@ func (d *Document) fill(k *presentation.Key, id string, drms []config.DRM, w *wr
 		}
 		k.Systems = append(k.Systems, signalling)
 	}
-	return nil
+	k.IV, err = ivOf(k, given.IV, id)
+	return err
+}
+
+// ivOf returns the IV that the document states, or else the one that was proposed. FairPlay takes it from the licence, so
+// only without FairPlay can one be made up.
+func ivOf(k *presentation.Key, explicit, id string) ([16]byte, error) {
+	i := slices.IndexFunc(k.Systems, func(s presentation.Signalling) bool { return s.System == config.FairPlay })
+	var tagged []byte
+	if i >= 0 {
+		tagged = taggedIV(k.Systems[i].MediaTags)
+	}
+	switch {
+	case explicit != "":
+		iv, err := parseIV(explicit)
+		if err == nil && tagged != nil && iv != [16]byte(tagged) {
+			err = errors.New("its explicitIV is not the IV in its FairPlay key tag")
+		}
+		return iv, err
+	case tagged != nil:
+		return [16]byte(tagged), nil
+	case k.IV != [16]byte{}:
+		return k.IV, nil
+	case i >= 0:
+		return k.IV, errors.New("it has no IV, which FairPlay's licence server must know; give it an explicitIV")
+	}
+	hash := sha256.Sum256([]byte(id))
+	return [16]byte(hash[:]), nil
 }
 
 // parseIV pads an IV of 8 bytes with zeros, as common encryption does. Some documents write one as a UUID.

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"encoding/base64"
 	"encoding/binary"
+	"encoding/hex"
 	"encoding/xml"
 	"errors"
 	"fmt"
@@ -70,7 +71,7 @@ func (given *DRMSystem) decoded(drm config.DRM) (s presentation.Signalling, err 
 	s.System = drm
 	if drm != config.FairPlay {
 		s.PSSH = []byte(read("PSSH", given.PSSH...))
-		s.ContentProtection = strings.TrimSpace(read("ContentProtectionData", given.ContentProtection...))
+		s.ContentProtection = children(strings.TrimSpace(read("ContentProtectionData", given.ContentProtection...)))
 	}
 	for _, tags := range given.HLS {
 		lines := strings.ReplaceAll(strings.TrimSpace(read("HLSSignalingData", tags.Value)), "\r\n", "\n")
@@ -80,8 +81,43 @@ func (given *DRMSystem) decoded(drm config.DRM) (s presentation.Signalling, err 
 			s.MediaTags = lines
 		}
 	}
+	if drm == config.FairPlay && s.MediaTags == "" && given.KeyURI != "" {
+		uri := read("URIExtXKey", given.KeyURI)
+		s.MediaTags = fmt.Sprintf(`%sMETHOD=SAMPLE-AES,URI=%q,KEYFORMAT="com.apple.streamingkeydelivery",KEYFORMATVERSIONS="1"`, mediaTag, uri)
+	}
 	return s, err
 }
+
+// children returns what is inside a whole ContentProtection element, as CPIX had it before 2.2. Anything else stays as it is.
+func children(text string) string {
+	var whole struct {
+		XMLName xml.Name `xml:"ContentProtection"`
+		Inner   string   `xml:",innerxml"`
+	}
+	if xml.Unmarshal([]byte(text), &whole) != nil {
+		return text
+	}
+	return strings.TrimSpace(whole.Inner)
+}
+
+var ivAttribute = regexp.MustCompile(`[:,]IV=0[xX]([0-9a-fA-F]{32})\b`)
+
+// taggedIV returns the IV of some key tags, or nil.
+func taggedIV(tags string) []byte {
+	match := ivAttribute.FindStringSubmatch(tags)
+	if match == nil {
+		return nil
+	}
+	iv, _ := hex.DecodeString(match[1]) // the pattern has checked it
+	return iv
+}
+
+// namesCounterMode reports whether a PlayReady object, whose header is in UTF-16, is for the scheme cenc.
+func namesCounterMode(object []byte) bool {
+	return bytes.Contains(bytes.ReplaceAll(object, []byte{0}, nil), []byte("AESCTR"))
+}
+
+var errCounterMode = errors.New("its header says AESCTR, and cbcs needs one of version 4.3 that says AESCBC")
 
 // Complete adds the fields that follow from the others. A file that was made for DASH has no tags, for one.
 func Complete(s presentation.Signalling, keyID [16]byte) (presentation.Signalling, error) {
@@ -96,6 +132,8 @@ func Complete(s presentation.Signalling, keyID [16]byte) (presentation.Signallin
 		element = ""
 	case !isBox:
 		return s, errors.New("its PSSH is not a whole box of that system")
+	case s.System == config.PlayReady && namesCounterMode(data):
+		return s, errCounterMode
 	case s.System == config.PlayReady:
 		element += `<pro xmlns="urn:microsoft:playready">` + encode(data) + `</pro>`
 		attributes = `URI="data:text/plain;charset=UTF-16;base64,` + encode(data) + `",KEYFORMAT="com.microsoft.playready"`
@@ -160,7 +198,7 @@ func checkXML(inner string, pssh []byte) error {
 		token, _ := decoder.Token() // a failure gives no token
 		switch token := token.(type) {
 		case xml.StartElement:
-			if !isSound(token) {
+			if !isSound(token) || token.Name.Local == "ContentProtection" {
 				return broken
 			}
 			open = append(open, token.Name.Local)
@@ -170,6 +208,9 @@ func checkXML(inner string, pssh []byte) error {
 			copied, _ := decode(string(token))
 			if open[len(open)-1] == "pssh" && !bytes.Equal(copied, pssh) {
 				return errors.New("its PSSH and its ContentProtectionData have different boxes")
+			}
+			if open[len(open)-1] == "pro" && namesCounterMode(copied) {
+				return errCounterMode
 			}
 		default:
 			return broken

@@ -75,7 +75,7 @@ func Request(r presentation.KeyRequest, proposed []presentation.Key, drms []conf
 		}
 		rule := UsageRule{KeyID: id, TrackType: k.Class.String(), Periods: periods, Video: []VideoFilter{sizes[k.Class]}}
 		if k.Class == presentation.Audio {
-			rule.Video, rule.Audio = nil, []struct{}{{}}
+			rule.Video, rule.Audio = nil, []AudioFilter{{}}
 		}
 		d.Rules = append(d.Rules, rule)
 	}

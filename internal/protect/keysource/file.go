@@ -5,6 +5,7 @@ import (
 	"io/fs"
 	"os"
 
+	"lockstep/internal/media/timeline"
 	"lockstep/internal/plan/config"
 	"lockstep/internal/protect/cpix"
 	"lockstep/internal/protect/wrapping"
@@ -18,21 +19,21 @@ type file struct {
 	err      error
 }
 
-func (s *Sources) read(c *config.Cluster, r presentation.KeyRequest, w *wrapping.Key) ([]presentation.Key, error) {
+func (s *Sources) read(c *config.Cluster, r presentation.KeyRequest, w *wrapping.Key) (keys []presentation.Key, until timeline.Slot, err error) {
 	name := r.Channel.Protect.Keys
 	path := c.SecretPath(c.KeyServers[name].CPIX)
 	f, err := s.file(name, path)
 	if err != nil {
-		return nil, err
+		return nil, 0, err
 	}
 	if f.err != nil {
-		return nil, fmt.Errorf("%s: %w", path, f.err)
+		return nil, 0, fmt.Errorf("%s: %w", path, f.err)
 	}
-	keys, err := f.document.Listed(r, c.KeyServers[name].Systems, w)
+	keys, err = f.document.Listed(r, c.KeyServers[name].Systems, w)
 	if err != nil {
-		return nil, fmt.Errorf("%s: %w", path, err)
+		return nil, 0, fmt.Errorf("%s: %w", path, err)
 	}
-	return keys, nil
+	return keys, f.document.Until(r), nil
 }
 
 func (s *Sources) file(name, path string) (*file, error) {

@@ -10,6 +10,7 @@ import (
 
 	"github.com/google/uuid"
 
+	"lockstep/internal/media/timeline"
 	"lockstep/internal/plan/config"
 	"lockstep/internal/protect/wrapping"
 	"lockstep/internal/protocol/presentation"
@@ -26,6 +27,7 @@ type Sources struct {
 func (s *Sources) Fetch(ctx context.Context, c *config.Cluster, r presentation.KeyRequest, w *wrapping.Key) (*presentation.KeySet, error) {
 	name := r.Channel.Protect.Keys
 	var keys []presentation.Key
+	var until timeline.Slot
 	var err error
 	switch source := c.KeyServers[name]; {
 	case name == config.BuiltInKeys:
@@ -33,18 +35,18 @@ func (s *Sources) Fetch(ctx context.Context, c *config.Cluster, r presentation.K
 	case source.SPEKE != "":
 		keys, err = s.ask(ctx, c, r, w)
 	default:
-		keys, err = s.read(c, r, w)
+		keys, until, err = s.read(c, r, w)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("key server %s: %w", name, err)
 	}
-	return &presentation.KeySet{From: r.From, Layout: presentation.CBCS, WrappingID: w.ID(), Keys: keys}, nil
+	return &presentation.KeySet{From: r.From, Layout: presentation.CBCS, WrappingID: w.ID(), Keys: keys, Until: until}, nil
 }
 
 // propose returns a new id and IV for each class. The ids are random, since a server may give two requests different keys, and
 // players keep a key by its id. With derived ids, two stores that both asked could publish two keys under one.
 func propose(r presentation.KeyRequest) (keys []presentation.Key) {
-	for _, class := range presentation.ClassesIn(r.Channel, r.From) {
+	for _, class := range r.Classes() {
 		k := presentation.Key{Class: class, ID: uuid.New()}
 		_, _ = rand.Read(k.IV[:]) // it never fails
 		keys = append(keys, k)

@@ -12,6 +12,7 @@ import (
 	"net/http"
 	"os"
 	"regexp"
+	"slices"
 	"strings"
 	"time"
 
@@ -86,16 +87,28 @@ func (s *Sources) ask(ctx context.Context, c *config.Cluster, r presentation.Key
 	}
 	defer leave()
 	proposed := propose(r)
-	request := cpix.Request(r, proposed, source.Systems)
-	answer, err := to.post(ctx, source.SPEKE, authorization, request)
-	if err != nil {
-		return nil, err
+	askFor := func(proposed []presentation.Key) ([]presentation.Key, error) {
+		request := cpix.Request(r, proposed, source.Systems)
+		answer, err := to.post(ctx, source.SPEKE, authorization, request)
+		if err != nil {
+			return nil, err
+		}
+		keys, err := answer.Answered(request, proposed, source.Systems, w)
+		if err != nil {
+			return nil, fmt.Errorf("its answer is refused: %w", err)
+		}
+		return keys, nil
 	}
-	keys, err := answer.Answered(request, proposed, source.Systems, w)
-	if err != nil {
-		return nil, fmt.Errorf("its answer is refused: %w", err)
+	keys, err := askFor(proposed)
+	if err != nil || slices.EqualFunc(keys, proposed, func(a, b presentation.Key) bool { return a.ID == b.ID }) {
+		return keys, err
 	}
-	return keys, nil
+	// Ids of the server's own may be given to another site too, so it must show that they keep their keys.
+	again, err := askFor(propose(r))
+	if err == nil && presentation.Clash(keys, again) {
+		err = errors.New("its answer is refused: it gives one id a different key each time")
+	}
+	return keys, err
 }
 
 // readSecret reads a file for each request, so that it can be replaced at any time. name may be empty.

@@ -42,3 +42,12 @@ func (f *File) Unwrap(k *presentation.Key) (ContentKey, error) {
 	}
 	return w.Unwrap(k)
 }
+
+// IDIn names the wrapping key in a credentials folder, or is 0 if there is none.
+func IDIn(dir string) uint64 {
+	key, err := Load(dir)
+	if err != nil {
+		return 0
+	}
+	return key.ID()
+}

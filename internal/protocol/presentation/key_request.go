@@ -12,6 +12,13 @@ type KeyRequest struct {
 	Channel  *config.Channel
 	From, To timeline.Slot
 	First    bool // the channel has no key yet, so it waits for this one
+	// Kept are the keys that the channel goes on with, where the period only adds a class.
+	Kept []Key
+}
+
+// Classes returns those that need a key.
+func (r KeyRequest) Classes() []Class {
+	return slices.DeleteFunc(ClassesIn(r.Channel, r.From), (&KeySet{Keys: r.Kept}).Has)
 }
 
 // KeyPeriod is the channel's KeyPeriod, cut in two where a change of ladder brings a class that needs a key.
@@ -31,11 +38,15 @@ func KeyPeriod(ch *config.Channel, n timeline.Slot) (from, to timeline.Slot) {
 }
 
 // ClassesIn returns, in order, the classes of the tracks that are planned for slot n. It has at least one.
-func ClassesIn(ch *config.Channel, n timeline.Slot) []Class {
+func ClassesIn(ch *config.Channel, n timeline.Slot) []Class { return ClassesWithin(ch, n, n+1) }
+
+// ClassesWithin is ClassesIn for any of the slots [from, to).
+func ClassesWithin(ch *config.Channel, from, to timeline.Slot) []Class {
 	classes := make([]Class, 0, Classes)
 	for i := range ch.Tracks {
 		t := &ch.Tracks[i]
-		if ch.Carries(i, n) && t.Kind != config.Text && !slices.Contains(classes, ClassOf(t)) {
+		begins, ends := ch.Span(i)
+		if max(begins, from) < min(ends, to) && t.Kind != config.Text && !slices.Contains(classes, ClassOf(t)) {
 			classes = append(classes, ClassOf(t))
 		}
 	}

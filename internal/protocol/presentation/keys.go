@@ -1,6 +1,8 @@
 package presentation
 
 import (
+	"bytes"
+	"cmp"
 	"slices"
 
 	"lockstep/internal/base/codec"
@@ -56,6 +58,8 @@ type KeySet struct {
 	Layout     Layout
 	WrappingID uint64 // names the wrapping key
 	Keys       []Key  // by class, and never empty
+	// Until is 0 unless the source gives its keys times of their own. It is then the slot at which they change, or config.Forever.
+	Until timeline.Slot
 }
 
 // Key is one class's content key. Nothing in it is secret; package wrapping gives the key itself.
@@ -76,23 +80,75 @@ type Signalling struct {
 	MasterTags        string // EXT-X-SESSION-KEY lines, likewise
 }
 
-// Of returns a class's key. A track may be added to a ladder after its period's keys were fetched. Until there is a set
-// with its class, it has the key of the nearest class below, or else the first.
-func (s *KeySet) Of(class Class) *Key {
-	for i := len(s.Keys) - 1; i > 0; i-- {
-		if s.Keys[i].Class <= class && s.Keys[i].Class != Audio {
-			return &s.Keys[i]
+// isIssued is false for the entry that a record has for a class with no key; see Withholding.
+func (k Key) isIssued() bool { return k.ID != [16]byte{} || len(k.Wrapped) > 0 }
+
+// Withholding returns the set as the record of slots with some classes has it. A class that has no key gets an empty entry, and its
+// tracks are gaps for viewers. A packager of an earlier release cannot unwrap that entry, and so serves nothing of them either.
+func (s *KeySet) Withholding(classes []Class) *KeySet {
+	for _, class := range classes {
+		if !s.Has(class) {
+			with := *s
+			with.Keys = inOrder(append(slices.Clone(s.Keys), Key{Class: class}))
+			s = &with
 		}
 	}
-	if class != Audio && s.Keys[0].Class == Audio && len(s.Keys) > 1 {
-		return &s.Keys[1] // devices guard the sound's key least
+	return s
+}
+
+// Issued undoes Withholding.
+func (s *KeySet) Issued() *KeySet {
+	issued := *s
+	issued.Keys = slices.DeleteFunc(slices.Clone(s.Keys), func(k Key) bool { return !k.isIssued() })
+	return &issued
+}
+
+// Keeping returns the set with earlier keys added, in place of its own for those classes.
+func (s *KeySet) Keeping(kept []Key) *KeySet {
+	all := *s
+	all.Keys = slices.CompactFunc(inOrder(slices.Concat(kept, s.Keys)), func(a, b Key) bool { return a.Class == b.Class })
+	return &all
+}
+
+// Clash reports whether one id has different keys in a and b. Players keep a key by its id.
+func Clash(a, b []Key) bool {
+	return slices.ContainsFunc(a, func(one Key) bool {
+		return slices.ContainsFunc(b, func(other Key) bool { return one.ID == other.ID && !bytes.Equal(one.Wrapped, other.Wrapped) })
+	})
+}
+
+func inOrder(keys []Key) []Key {
+	slices.SortStableFunc(keys, func(a, b Key) int { return cmp.Compare(a.Class, b.Class) })
+	return keys
+}
+
+// Of returns a class's key, or for want of one that of the nearest class below, or else the first. That serves for the slate and
+// the init segment of a track that is withheld, and for what earlier releases published, whose records withhold nothing.
+func (s *KeySet) Of(class Class) *Key {
+	best := &s.Keys[0]
+	for i := range s.Keys {
+		k := &s.Keys[i]
+		nearer := k.Class <= class || class != Audio && best.Class == Audio // devices guard the sound's key least
+		if k.isIssued() == best.isIssued() && nearer || k.isIssued() && !best.isIssued() {
+			best = k
+		}
 	}
-	return &s.Keys[0]
+	return best
 }
 
 // Has reports whether a class has a key of its own.
 func (s *KeySet) Has(class Class) bool {
-	return slices.ContainsFunc(s.Keys, func(k Key) bool { return k.Class == class })
+	return slices.ContainsFunc(s.Keys, func(k Key) bool { return k.Class == class && k.isIssued() })
+}
+
+// Withholds reports whether viewers get none of a track's media in the slots that name the record, since its class has no key.
+func (r *Record) Withholds(t *config.Track) bool {
+	return t.Kind != config.Text && r.WithholdsAny() && !r.Keys.Has(ClassOf(t))
+}
+
+// WithholdsAny reports whether that is so of some class.
+func (r *Record) WithholdsAny() bool {
+	return r.Keys != nil && slices.ContainsFunc(r.Keys.Keys, func(k Key) bool { return !k.isIssued() })
 }
 
 // Encode returns a record that has only these keys, which is how stores save and exchange them ahead of their period.
@@ -121,6 +177,9 @@ func (s *KeySet) code(c *codec.Coder) {
 	codec.Fixed(c, &s.WrappingID)
 	codec.Slice(c, &s.Keys, Classes, codeKey)
 	c.Check(len(s.Keys) > 0, "a key set is empty")
+	if c.Reading() && c.Later() || s.Until != 0 { // so the others keep their digests
+		codec.Int(c, &s.Until)
+	}
 }
 
 func codeKey(c *codec.Coder, k *Key) {

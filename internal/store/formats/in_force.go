@@ -19,7 +19,7 @@ type inForce struct {
 }
 
 func (ch *Channel) inForceIn(from, to timeline.Slot) inForce {
-	return inForce{ch.keys.At(from), ch.blackouts.In(from, to), ch.Cfg.ChangedBitrates(from)}
+	return inForce{ch.keys.In(from, to), ch.blackouts.In(from, to), ch.Cfg.ChangedBitrates(from)}
 }
 
 func (f inForce) equal(other inForce) bool {

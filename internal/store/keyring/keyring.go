@@ -6,6 +6,7 @@
 //   - The voters take turns, so that one asks the key server and the others hear the answer from it (requests.go).
 //   - If two have asked, and were given different keys, every store keeps the same one; see entry.outranks.
 //   - A slot whose period has no set takes the one before, so a dead key server stops no channel that has a key.
+//     A class that this set lacks is withheld, and never takes another's key.
 //
 // A store never sees a key in the clear. Its host fetches and wraps them.
 package keyring
@@ -47,12 +48,23 @@ type entry struct {
 	published bool // an outcome names it
 }
 
-// outranks orders the sets of one period. One that viewers may have stays, and otherwise one that covers more classes.
+// outranks orders the sets of one period. One that viewers may have gives way only to one that adds to it. Otherwise, more classes win.
 func (e entry) outranks(other entry) bool {
+	if e.addsTo(other) || other.addsTo(e) {
+		return e.addsTo(other)
+	}
 	if e.published != other.published {
 		return e.published
 	}
 	return cmp.Or(cmp.Compare(len(other.Keys), len(e.Keys)), bytes.Compare(e.digest[:], other.digest[:])) < 0
+}
+
+// addsTo reports whether e has all of another set's keys, and more. It may also have the Until that an earlier release has dropped.
+func (e entry) addsTo(other entry) bool {
+	lacks := func(k presentation.Key) bool {
+		return !e.Has(k.Class) || !bytes.Equal(e.Of(k.Class).Wrapped, k.Wrapped)
+	}
+	return cmp.Or(cmp.Compare(len(e.Keys), len(other.Keys)), cmp.Compare(e.Until, other.Until)) > 0 && !slices.ContainsFunc(other.Keys, lacks)
 }
 
 // bars reports whether another period's set must go, since the two clash. Different stores may have fetched them, so
@@ -61,12 +73,7 @@ func (e entry) bars(other entry) bool {
 	return e.From != other.From && !other.published && (e.published || e.From < other.From) && e.clashes(other.KeySet)
 }
 
-// clashes reports whether a set has another key under one of e's ids. Players keep a key by its id.
-func (e entry) clashes(set *presentation.KeySet) bool {
-	return slices.ContainsFunc(e.Keys, func(held presentation.Key) bool {
-		return slices.ContainsFunc(set.Keys, func(k presentation.Key) bool { return k.ID == held.ID && !bytes.Equal(k.Wrapped, held.Wrapped) })
-	})
-}
+func (e entry) clashes(set *presentation.KeySet) bool { return presentation.Clash(e.Keys, set.Keys) }
 
 // New returns a channel that has no keys.
 func New(ch *slots.Channel, host *Host) *Channel { return &Channel{Channel: ch, host: host} }
@@ -77,6 +84,40 @@ func (ch *Channel) At(n timeline.Slot) *presentation.KeySet {
 		return nil
 	}
 	return ch.sets[ch.inForce(n)].KeySet
+}
+
+// In is At as the record of the slots [from, to) has it.
+func (ch *Channel) In(from, to timeline.Slot) *presentation.KeySet {
+	if len(ch.sets) == 0 {
+		return nil
+	}
+	from = max(from, ch.Cfg.First)
+	return ch.At(from).Withholding(presentation.ClassesWithin(ch.Cfg, from, max(to, from+1)))
+}
+
+// period returns the slots that are to have the same set as slot n: a presentation.KeyPeriod, cut where the source's own times say.
+func (ch *Channel) period(n timeline.Slot) (from, to timeline.Slot) {
+	from, to = presentation.KeyPeriod(ch.Cfg, n)
+	set := ch.At(n)
+	switch {
+	case set == nil || set.From > n || set.From < from:
+		return from, to
+	case set.Until == 0:
+		return set.From, to
+	case set.Until <= n:
+		return set.Until, to
+	}
+	return set.From, min(to, set.Until)
+}
+
+// kept returns the keys that go on in the period from a slot. Only a rotation changes a class's key.
+func (ch *Channel) kept(from timeline.Slot) []presentation.Key {
+	rotated, _ := ch.Cfg.KeyPeriod(from)
+	set := ch.At(from)
+	if set == nil || set.From < rotated || set.From > from || set.Until != 0 && set.Until <= from {
+		return nil
+	}
+	return set.Keys
 }
 
 // Lacking reports whether the channel is protected and this store has no key. It then proposes nothing on the lead track.
@@ -96,9 +137,10 @@ func (ch *Channel) inForce(n timeline.Slot) int {
 
 // Take adds a set, which may be nil, unless the store has a better one for its period.
 func (ch *Channel) Take(set *presentation.KeySet, published bool) {
-	if set == nil || !ch.Cfg.Protected() {
+	if set == nil || !ch.Cfg.Protected() || len(set.Issued().Keys) == 0 {
 		return
 	}
+	set = set.Issued()
 	lacked, e := ch.Lacking(), entry{set, set.Digest(), published}
 	i, found := ch.find(e.From)
 	if found && ch.sets[i].WrappingID == e.WrappingID && ch.sets[i].clashes(set) {
@@ -123,6 +165,7 @@ func (ch *Channel) add(e entry) (changed bool) {
 	case !found:
 		ch.sets = slices.Insert(ch.sets, i, e)
 	case e.outranks(ch.sets[i]):
+		e.published = e.published || ch.sets[i].published // viewers may have some of its keys
 		ch.sets[i] = e
 	default:
 		return false
@@ -133,6 +176,13 @@ func (ch *Channel) add(e entry) (changed bool) {
 
 // prune drops the sets that no undecided slot needs. It keeps the one that is in force.
 func (ch *Channel) prune() {
+	for i := len(ch.sets) - 1; i > ch.inForce(ch.Slot()); i-- {
+		e := ch.sets[i]
+		from, _ := presentation.KeyPeriod(ch.Cfg, e.From)
+		if !e.published && from != e.From && ch.sets[i-1].Until != e.From { // it was fetched for a change that has been planned anew
+			ch.sets = slices.Delete(ch.sets, i, i+1)
+		}
+	}
 	now := ch.inForce(ch.Slot())
 	if now > 0 {
 		ch.sets = slices.Delete(ch.sets, 0, min(now, max(ch.inForce(ch.FirstUnknown()), len(ch.sets)-maxSets)))
@@ -154,7 +204,7 @@ func (ch *Channel) Hear(p *health.Peer, m *wire.Keys) {
 	}
 	ch.Take(record.Keys, m.Published)
 	i, found := ch.find(record.Keys.From)
-	if found && ch.sets[i].digest != record.Keys.Digest() {
+	if found && ch.sets[i].digest != record.Keys.Issued().Digest() {
 		ch.tell(p, ch.sets[i])
 	}
 }

@@ -73,7 +73,7 @@ func (ch *Channel) findWanted() {
 	n, horizon := ch.present(), ch.SlotAt(ch.Now()+policy.KeysAhead)
 	for count := 0; n < ch.Cfg.End && count < maxPeriods && (count < minPeriods || n <= horizon); count++ {
 		w := wanted{since: ch.Clock.Running()}
-		w.from, w.to = presentation.KeyPeriod(ch.Cfg, n)
+		w.from, w.to = ch.period(n)
 		votes := ch.MembershipAt(n).Mine || ch.MembershipAt(min(w.to, ch.Cfg.End)-1).Mine
 		if !ch.has(w.from) && (votes || ch.Lacking() && count == 0) {
 			all = append(all, ch.known(w))
@@ -98,10 +98,10 @@ func (ch *Channel) has(from timeline.Slot) bool {
 	return found && ch.suffices(ch.sets[i])
 }
 
-// suffices is false for a set that was fetched before a track of a new class was planned, and can still be replaced.
+// suffices is false for a set that was fetched before a track of a new class was planned.
 func (ch *Channel) suffices(e entry) bool {
 	lacks := func(class presentation.Class) bool { return !e.Has(class) }
-	return e.published || !slices.ContainsFunc(presentation.ClassesIn(ch.Cfg, e.From), lacks)
+	return !slices.ContainsFunc(presentation.ClassesIn(ch.Cfg, e.From), lacks)
 }
 
 // askPeers makes up for a set that was sent while this store was away, or before it became a voter.
@@ -148,10 +148,20 @@ func (ch *Channel) request() {
 		if ch.failures > 0 && (i > 0 || now < ch.retryAt) {
 			return
 		}
-		if !w.requested && now-w.since >= ch.turn(w) {
-			w.requested = true
-			ch.host.requests = append(ch.host.requests, presentation.KeyRequest{Channel: ch.Cfg, From: w.from, To: w.to, First: ch.Lacking() && i == 0})
+		rotated, _ := ch.Cfg.KeyPeriod(w.from)
+		addsToWanted := i > 0 && ch.wanted[i-1].from >= rotated
+		if w.requested || addsToWanted || now-w.since < ch.turn(w) {
+			continue
 		}
+		r := presentation.KeyRequest{Channel: ch.Cfg, From: w.from, To: w.to, First: ch.Lacking() && i == 0, Kept: ch.kept(w.from)}
+		if len(r.Classes()) == 0 { // a class comes back
+			same := *ch.At(w.from)
+			same.From = w.from
+			ch.Fetched(w.from, &same, nil)
+			continue
+		}
+		w.requested = true
+		ch.host.requests = append(ch.host.requests, r)
 	}
 }
 
@@ -179,6 +189,7 @@ func (ch *Channel) Fetched(from timeline.Slot, set *presentation.KeySet, err err
 		return // a peer was quicker
 	}
 	if err == nil {
+		set = set.Keeping(ch.kept(from))
 		err = ch.check(set)
 	}
 	if err != nil {

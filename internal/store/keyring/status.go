@@ -3,14 +3,13 @@ package keyring
 import (
 	"cmp"
 	"slices"
-
-	"lockstep/internal/protocol/presentation"
 )
 
 // Status is what is wrong with a protected channel's keys at one store. It is zero if nothing is.
 type Status struct {
 	Waiting  bool   `json:"waiting,omitempty"`  // the channel has started and has no key, so nothing is listed
 	Extended bool   `json:"extended,omitempty"` // the present period has no keys of its own, and the last go on
+	Withheld bool   `json:"withheld,omitempty"` // a class of tracks has no key, so viewers get none of those
 	Failure  string `json:"failure,omitempty"`  // why the last request failed, while a set is still wanted, or how the server is wrong
 	Wrapping string `json:"wrapping,omitempty"` // why this host's wrapping key cannot be used
 }
@@ -20,12 +19,13 @@ func (ch *Channel) Status() Status {
 	if !ch.Cfg.Protected() || !ch.MembershipAt(ch.present()).Mine {
 		return Status{}
 	}
-	from, _ := presentation.KeyPeriod(ch.Cfg, ch.present())
+	from, _ := ch.period(ch.present())
 	_, current := ch.find(from)
 	started := ch.Slot() > ch.Cfg.First
 	return Status{
 		Waiting: started && ch.Lacking(), Extended: started && !ch.Lacking() && !current,
-		Failure: cmp.Or(ch.failure, ch.contradiction()), Wrapping: ch.wrappingTrouble(),
+		Withheld: started && !ch.Lacking() && !ch.suffices(ch.sets[ch.inForce(ch.present())]),
+		Failure:  cmp.Or(ch.failure, ch.contradiction()), Wrapping: ch.wrappingTrouble(),
 	}
 }
 
