@@ -2,6 +2,7 @@ package transcoder_test
 
 import (
 	"fmt"
+	"lockstep/internal/media/timeline"
 	"lockstep/internal/outcome"
 	"lockstep/internal/plan/config"
 	"lockstep/internal/protocol/anchor"
@@ -111,5 +112,20 @@ func TestAChangeOfInputThatIsTakenBackCostsNoSlot(t *testing.T) {
 			all.play(9*perSlot, a, b)
 			all.expectAired("A+B*A+")
 		})
+	}
+}
+
+func TestAFailoverLosesNothingThoughSoundAndPicturesStopInDifferentSlots(t *testing.T) {
+	for trail, dies := range map[timeline.PTS]int{15: 8, -10: 46} {
+		for _, loses := range []int{3, 9 * perSlot} {
+			all, a, b := newSites(t, withBackup), newPlayout(anchor.Primary), newPlayout(anchor.Backup)
+			a.trail = trail * frameTicks
+			all.play(4*perSlot+dies, a, b)
+			if a.loses = loses; loses > perSlot {
+				a.stalls = loses
+			}
+			all.play(6*perSlot, a, b)
+			all.expectAired("A+B+A*")
+		}
 	}
 }

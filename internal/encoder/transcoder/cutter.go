@@ -64,7 +64,7 @@ func newCutter(r *Run, index int) (c *cutter, anchor int64) {
 func (c *cutter) whole(n timeline.Slot) bool {
 	g, in := &c.track.Grid, c.input
 	start, end := g.FrameTime(g.FirstFrame(n))+rounding, g.FrameTime(g.FirstFrame(n+1))-rounding
-	inside := start >= in.from && (!c.run.ending || end <= in.to)
+	inside := start >= in.from && (!c.run.ending || c.hasRead(n))
 	return inside && n < c.run.until && !slices.ContainsFunc(in.holes, func(h hole) bool { return h.from < end && start < h.to })
 }
 
@@ -97,7 +97,7 @@ func (c *cutter) take(samples []cmaf.Sample) {
 		k, n := c.next, g.SlotOf(c.next)
 		frames := c.held[:min(int64(len(c.held)), g.FirstFrame(n+1)-k)]
 		if k+int64(len(frames)) == g.FirstFrame(n+1) {
-			if reached < c.restsOn[n] || c.awaitsReadings(n) {
+			if reached < c.restsOn[n] || c.awaitsReadings(n) || c.awaitsOtherLanes(n) {
 				return
 			}
 			delete(c.restsOn, n)

@@ -32,13 +32,14 @@ type feed struct {
 	source config.FeedSource
 	log    *slog.Logger
 
-	reading  bool // a store has answered
-	unread   []arrival
-	recorded anchor.Selection
-	anchors  []anchor.Anchor // of the present time base
-	kept     kept
-	past     kept // unbroken, and of one format; see refill.go
-	faults   faults
+	reading   bool // a store has answered
+	unread    []arrival
+	recorded  anchor.Selection
+	anchors   []anchor.Anchor // of the present time base
+	kept      kept
+	past      kept // unbroken, and of one format; see refill.go
+	isCovered bool // see together.go
+	faults    faults
 
 	// Where the plan has changed the input's source, each feed has the slots [from, until).
 	from, until          timeline.Slot
@@ -105,12 +106,6 @@ func (f *feed) followPlan() {
 	}
 }
 
-func (f *feed) cutRuns() {
-	for _, r := range f.runs {
-		r.cut()
-	}
-}
-
 func (f *feed) abortRuns() {
 	for _, r := range f.runs {
 		r.abort()
@@ -168,6 +163,9 @@ func (f *feed) loss(s *mpegts.Stream) {
 	for _, r := range f.runs {
 		if r.reads(s) || s == f.video && !r.ending {
 			f.say("some of the feed was lost or damaged, so its slots are short at this site until the next keyframe", "slot", f.current())
+			if s == f.video {
+				f.cutRuns()
+			}
 			r.cut()
 		}
 	}
@@ -229,6 +227,7 @@ func (f *feed) unit(u mpegts.Unit, mayStartRuns bool) {
 		r.take(u)
 	}
 	f.notePast(u)
+	f.releaseHeld()
 }
 
 func (f *feed) picture(u mpegts.Unit) {
@@ -289,6 +288,7 @@ func (f *feed) tick() {
 		}
 		r.tick()
 	}
+	f.releaseHeld()
 	if f.video != nil && f.isEmpty(f.video) {
 		f.choosePictures()
 	}

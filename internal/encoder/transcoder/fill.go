@@ -41,6 +41,7 @@ func (t *Transcoder) cutDeadFeeds() {
 
 // openFill has the other input go on from where a feed has broken off, if it has.
 func (t *Transcoder) openFill(broken *feed) {
+	t.noteReadiness()
 	mayFill := t.cfg.Feed.HasBackup() && t.cfg.Feed.Use == "" && t.fill.until != config.Forever
 	if !mayFill || broken.madeTo == 0 || broken.isEncoding() {
 		return

@@ -66,7 +66,7 @@ func (t *Transcoder) replace(old, next *feed, onAir anchor.Input) {
 		t.replaced = append(t.replaced, old)
 	}
 	isOnAir := old.which == onAir || old.replacedBy != nil
-	old.replacedBy, old.replacedAt = next, t.now.Mono
+	old.replacedBy, old.replacedAt, old.isCovered = next, t.now.Mono, false
 	if needsItsPort || !isOnAir {
 		old.cutRuns()
 		old.source = config.FeedSource{}

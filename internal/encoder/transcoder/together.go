@@ -1,0 +1,63 @@
+package transcoder
+
+import (
+	"lockstep/internal/media/timeline"
+	"lockstep/internal/plan/config"
+	"slices"
+)
+
+// A multiplex carries sound some time before or after its pictures, so an input that breaks off leaves a slot with only one
+// of the two. The other input could not fill that slot. So while it stands ready, the active one makes all of a slot's tracks or none.
+
+// noteReadiness tells each feed whether the other could take its place now.
+func (t *Transcoder) noteReadiness() {
+	for i, f := range t.feeds {
+		other := t.feeds[len(t.feeds)-1-i]
+		f.isCovered = other != f && t.cfg.Feed.Use == "" && other.clock.timed && t.now.Mono-other.clock.at < deadAfter
+	}
+}
+
+// hasRead reports whether all of slot n has come to the run.
+func (c *cutter) hasRead(n timeline.Slot) bool {
+	g := &c.track.Grid
+	return g.FrameTime(g.FirstFrame(n+1))-rounding <= c.input.to
+}
+
+// awaitsOtherLanes reports whether slot n's last frames are held, since some of the slot has yet to come in another stream.
+// No viewer waits for that: a slot is published with all its tracks.
+func (c *cutter) awaitsOtherLanes(n timeline.Slot) bool {
+	f := c.run.feed
+	return f.isCovered && !c.run.ending && f.isActiveIn(n) && slices.ContainsFunc(f.runs, func(r *Run) bool {
+		return r.lane != c.run.lane && !r.ending && r.from <= n && r.cutters[0].whole(n) && !r.cutters[0].hasRead(n)
+	})
+}
+
+// releaseHeld goes on with the frames that may have been waiting for another lane.
+func (f *feed) releaseHeld() {
+	for _, r := range f.runs {
+		for _, c := range r.cutters {
+			if len(c.held) > 0 && !r.over {
+				c.take(nil)
+			}
+		}
+	}
+}
+
+// cutRuns ends the input of them all.
+func (f *feed) cutRuns() {
+	broken := config.Forever
+	for _, r := range f.runs {
+		for n := r.firstUnmade(); !r.ending && n < r.until; n++ {
+			if !r.cutters[0].hasRead(n) {
+				broken = min(broken, n)
+				break
+			}
+		}
+	}
+	for _, r := range f.runs {
+		if !r.ending && f.isCovered && f.isActiveIn(broken) {
+			r.endBefore(broken)
+		}
+		r.cut()
+	}
+}
