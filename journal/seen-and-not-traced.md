@@ -19,4 +19,3 @@ The judge does not ask the archives, so the run does not prove that one had thos
 | With links of 40 Mbit/s under 64 Mbit/s of channels, 3 of 48 segments that one site had whole became gaps. A quieter run passed. | A store logged that its peer had sent no bytes for 1 s. The test's own proxy carried that link. | Whether the proxy or the store stood still. |
 | `overlapping`, with seed 876389078, had 18 avoidable gaps, 187 slots that could not be fetched and 669 late ones. The same seed passed on a later build, with cores of its own. | Three or four drills shared three cores. The printed examples are from the first 25 s, in which several faults overlapped. No body was wrong or unsaved. | Whether the site with the copy kept up. The judge knows only of the faults that the drill makes. |
 | Three [audit runs](audits.md#the-api-mending-feeds-encryption-outputs-disks-and-upload-streams) had avoidable gaps. | In one, the audit's own head end lagged. | Anything more, since their records were not found. A fourth such run was a real bug. |
-| After all three stores were restored from snapshots, `recover` found no quorum, and then stopped with 409 because there was one. The next run passed. | The log regained its quorum between the question and the order. The member was right to refuse, since rebuilding a working log can lose changes. | Why the quorum came late. `recover` stops where it could go on to the channels, so run it again. |

@@ -44,8 +44,9 @@ func (c *applyCmd) Run(ctx context.Context) error {
 	}
 	next.Place()
 	warnOfDisks(next)
+	inPlace := isSameFile(c.path(), c.File)
 	application := draft.Application{File: file, Force: c.Force, Origin: api.OriginOf(content)}
-	if c.path() != c.File {
+	if !inPlace {
 		text, base, hostsBefore, err := c.splitOwnFile()
 		if err != nil {
 			return err
@@ -69,10 +70,17 @@ func (c *applyCmd) Run(ctx context.Context) error {
 		return err
 	}
 	kept := api.OnceApplied(content, file)
-	if c.path() != c.File || len(kept) != len(content) {
+	if !inPlace || len(kept) != len(content) {
 		c.replaceOwnFile(kept)
 	}
 	return nil
+}
+
+// isSameFile sees through links. A file that was taken for its own base would seem to have no edit.
+func isSameFile(path, other string) bool {
+	a, errA := os.Stat(path)
+	b, errB := os.Stat(other)
+	return errA == nil && errB == nil && os.SameFile(a, b)
 }
 
 func printSteps(applied api.Applied, dryRun bool) error {

@@ -47,7 +47,11 @@ func (s *Store) hearHeader(p *health.Peer, h wire.Header) bool {
 	// counts only at a start, when this may be a replacement that was wrongly formatted. Later, peers have vouched for it.
 	leftOver := !p.IsStore && s.self.Started() && !h.Yours.SameDisk(s.history.Now)
 	if !s.history.Contains(h.Yours) && !leftOver {
-		s.forget(h.Yours, fmt.Sprintf("%s has heard more from it than its disk holds", p.Name))
+		why := fmt.Sprintf("%s has heard more from it than its disk holds", p.Name)
+		if !p.IsStore && !h.Yours.SameDisk(s.history.Now) {
+			why += "; either this store was formatted again, or that packager's folder is left from an earlier cluster with the same credentials"
+		}
+		s.forget(h.Yours, why)
 	}
 	p.Checked = h.Yours
 	if p.IsStore && !p.Stamp.Follow(h.Mine, h.Checked) {

@@ -20,7 +20,7 @@ A restored backup has the same id, and if every archive is unmounted there are n
 **Wrong guesses.** To go by the other regions' notes always. On real processes a region then stayed in doubt with the right archive mounted, since no recording passes a held slot.
 To doubt every archive that is younger than the end of the recordings. `archive confirm --owner` makes such a claim on a whole archive.
 
-**What has no fix.** If the region's packagers have lost their folders too, a backup, or a second archive that no other region saw, leaves no trace.
+**What has no fix.** If the region's packagers have lost their folders too, a backup, or a second archive that no other region saw, leaves no trace. `recover` names such regions before it acts.
 A packager that crashes may not have noted the span of its last second, nor one whose folder is restored what came after the backup. That misleads only if an older archive answers too.
 
 **Cost.** A packager rewrites one small file, at most once a second. One more note in an archive for each other region.

@@ -5,6 +5,7 @@ import (
 	"net"
 	"net/http"
 	"path/filepath"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -53,21 +54,40 @@ func TestALoneMemberHasAQuorumOnlyIfItCanCommit(t *testing.T) {
 		"two are restored from before the log began":             {[3]member{{awaitsImport: true}, {awaitsImport: true}, {hasShare: true}}, false},
 	} {
 		t.Run(name, func(t *testing.T) {
-			dir := t.TempDir()
-			plan := local.Plan{Layout: local.Loopback(local.Size{}.For(1)), Dir: dir, Port: 8000, Channels: 1, BitrateScale: 0.05, Start: time.Now()}
-			cluster := must(local.Save(filepath.Join(dir, "cluster.yaml"), must(local.Generate(plan))))
-			must(0, pki.Issue(cluster.Credentials, cluster))
-			for site, m := range c.members {
-				listener, store := must(net.Listen("tcp", "127.0.0.1:0")), &cluster.Sites[site].Stores[0]
-				store.Address = listener.Addr().String()
-				server := mtls.Server{Credentials: must(pki.Load(cluster.Credentials, store.Name)), Handler: m, Log: slog.New(slog.DiscardHandler)}
-				go func() { _ = server.Serve(t.Context(), listener) }()
-			}
-			cluster.Regions = nil // their addresses are not this test's
-			said := AskControl(t.Context(), cluster, must(pki.Load(cluster.Credentials, pki.OperatorName)))
+			said := askOf(t, c.members[0], c.members[1], c.members[2])
 			if said.HasQuorum != c.quorum || !said.CanRebuild() {
 				t.Errorf("%d members are in reach, and they have a quorum: %t", len(said.InReach), said.HasQuorum)
 			}
 		})
+	}
+}
+
+// askOf is AskControl for a cluster with those members.
+func askOf(t *testing.T, members ...http.Handler) Control {
+	dir := t.TempDir()
+	plan := local.Plan{Layout: local.Loopback(local.Size{}.For(1)), Dir: dir, Port: 8000, Channels: 1, BitrateScale: 0.05, Start: time.Now()}
+	cluster := must(local.Save(filepath.Join(dir, "cluster.yaml"), must(local.Generate(plan))))
+	must(0, pki.Issue(cluster.Credentials, cluster))
+	for site, m := range members {
+		listener, store := must(net.Listen("tcp", "127.0.0.1:0")), &cluster.Sites[site].Stores[0]
+		store.Address = listener.Addr().String()
+		server := mtls.Server{Credentials: must(pki.Load(cluster.Credentials, store.Name)), Handler: m, Log: slog.New(slog.DiscardHandler)}
+		go func() { _ = server.Serve(t.Context(), listener) }()
+	}
+	cluster.Regions = nil // their addresses are not this test's
+	return AskControl(t.Context(), cluster, must(pki.Load(cluster.Credentials, pki.OperatorName)))
+}
+
+func TestMembersThatHaveYetToOpenTheirFoldersAreWaitedFor(t *testing.T) {
+	var asked atomic.Int64
+	opening := http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if asked.Add(1) > 3 {
+			member{saysQuorum: true}.ServeHTTP(w, r)
+			return
+		}
+		mtls.Reply(w, controlnode.Status{Member: &raftlog.Status{Closed: true}})
+	})
+	if !askOf(t, opening, opening, opening).HasQuorum {
+		t.Error("they were taken for members with lost disks")
 	}
 }
