@@ -139,6 +139,7 @@ its figures are of that day too. The [manual](../README.md#manual) has today's p
 |---|---|---|
 | [configuration](configuration.md) | One file, in which every change names a future time. | That each node believes its own, by changes-of-plan |
 | [control-log](control-log.md) | Members on hashicorp/raft, with a floor on votes and packagers as witnesses, so that an old disk loses no change. | |
+| [copies-of-the-plan](copies-of-the-plan.md) | Exports and images name their cluster, position and cover, and one function compares them. An export is merged against its own revision. | |
 | [changes-of-plan](changes-of-plan.md) | Outcomes decide ends and ladders, every voter applies a distrust, editions spread the file, and a living store hands its channels over. | When a file is in force, by groups; ends, moves and ladders, by benches |
 | [links-and-credentials](links-and-credentials.md) | Links are frames on mutual TLS that never block a sender. Certificates are checked again while a connection lasts. | |
 | [users](users.md) | A certificate has one of three roles, and the plan revokes a name for good. | |
@@ -181,4 +182,4 @@ its figures are of that day too. The [manual](../README.md#manual) has today's p
 | [hlsjs-stall-after-a-switch](hlsjs-stall-after-a-switch.md) | A freeze of 3.7 s with parts is hls.js's own, and a setting avoids it. | |
 | [outside-parsers](outside-parsers.md) | The audit reads segments with mp4ff, and colours are read with mediacommon. | |
 | [promises-compared](promises-compared.md) | Each promise, judge and fault test that was loosened: what has been restored, and why the rest has not. | |
-| [seen-and-not-traced](seen-and-not-traced.md) | One drill fails because its judge counts no archive. A lasting pause, some gaps and a refused `recover` were each seen once. | |
+| [seen-and-not-traced](seen-and-not-traced.md) | One drill fails because its judge counts no archive. A lasting pause and some gaps were each seen once. | |

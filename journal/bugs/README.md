@@ -514,3 +514,21 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [winner-marks-a-needless-pause](winner-marks-a-needless-pause.md) | A store that had just started, and had the best copy, began a needless DASH Period |
 | [wiped-archive-does-not-refill](wiped-archive-does-not-refill.md) | A wiped archive did not refill, or stopped at one missing object, and `verify` passed |
 | [worse-copy-after-a-move](worse-copy-after-a-move.md) | A store seconded a damaged copy in its first slot after a move, just before its own whole one came |
+| [applied-export-undoes-changes](applied-export-undoes-changes.md) | Applying an export deleted archived matches, and undid a scheduler's changes |
+| [apply-through-a-link-ignores-edits](apply-through-a-link-ignores-edits.md) | `apply` ignored an edit if the file's path was spelt differently from `--config` |
+| [hidden-passphrase-becomes-real](hidden-passphrase-becomes-real.md) | A reader's export, once applied, set a feed's passphrase to `hidden-from-readers` |
+| [export-unreadable-after-a-removal](export-unreadable-after-a-removal.md) | Exports and the archives' cluster file were refused once an output or a key server had been removed |
+| [restored-stores-take-the-log-back](restored-stores-take-the-log-back.md) | Stores that were restored from snapshots took the control log back |
+| [recover-takes-another-clusters-plan](recover-takes-another-clusters-plan.md) | `recover` installed the plan of a cluster that had owned the archives before |
+| [recover-vouches-for-too-much](recover-vouches-for-too-much.md) | `recover` claimed changes that it lacked, and deleted bookings for want of evidence |
+| [recover-blind-after-old-snapshots](recover-blind-after-old-snapshots.md) | `recover` rebuilt no log, and exited 0, after stores were restored from before the upgrade |
+| [recover-stops-at-a-regained-quorum](recover-stops-at-a-regained-quorum.md) | `recover` found no quorum, and then stopped with 409 because there was one |
+| [rebuilt-plan-cannot-regain-a-match](rebuilt-plan-cannot-regain-a-match.md) | After a rebuild from an old copy of the plan, a recorded match or a decided end could not be put back |
+| [removed-members-take-the-quorum](removed-members-take-the-quorum.md) | Removing the members' stores as the manual says left the control log with no quorum |
+| [read-error-discards-the-control-log](read-error-discards-the-control-log.md) | A passing read error made members give up sound folders |
+| [member-never-catches-up](member-never-catches-up.md) | A member that was far behind never caught up over a slow link, and counted as a spare |
+| [api-drops-conditions](api-drops-conditions.md) | Some calls ignored `If-Match`, or a parameter that could not be read |
+| [repeat-of-an-idle-call-undoes-a-change](repeat-of-an-idle-call-undoes-a-change.md) | The repeat of a call that had changed nothing undid a later extension |
+| [members-overbook-together](members-overbook-together.md) | Bookings that were sent to different members at once could overbook a node |
+| [cancelled-match-cannot-be-rebooked](cancelled-match-cannot-be-rebooked.md) | A cancelled match could not be booked again if placement chose another group |
+| [import-needs-a-dead-region](import-needs-a-dead-region.md) | An upgrade from `01d3ce3` could not finish once a region was gone for good |

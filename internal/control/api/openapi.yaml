@@ -123,7 +123,7 @@ paths:
     post:
       summary: Erase for good the whole segments that overlap a range. It must be older than the live window, and not held.
       x-role: admin
-      parameters: &plain [*dryRun, *key]
+      parameters: *conditional
       requestBody:
         required: true
         content: {application/json: {schema: {type: object, required: [start, end], properties: {start: *time, end: *time}}}}
@@ -164,7 +164,7 @@ paths:
     post:
       summary: Fire an ad break, up to 30 minutes ahead. It starts at start, or after in, or else in 4 s.
       x-role: operator
-      parameters: *plain
+      parameters: *conditional
       requestBody:
         required: true
         content:
@@ -325,7 +325,7 @@ paths:
         abandon {region, channel, before} gives up what is missing before a time in POSIX milliseconds, or with {missing: [from, until, ...]} only those ranges.
         suspend {on} stops or resumes all deleting, which stops by itself after an import or a recovery.
       x-role: admin
-      parameters: *plain
+      parameters: *conditional
       requestBody: *object
       responses: *done
 
@@ -340,16 +340,17 @@ paths:
     put:
       summary: Revoke a user for good.
       x-role: admin
-      parameters: *plain
+      parameters: *conditional
       responses: *made
 
   /v1/apply:
     post:
       summary: >
         Change what differs between a file and the one that was last applied. base is the file from which it was made.
+        For a file that was made from an export, give the export's header as origin. Only what differs from that export is then changed.
         A key that the API or another file has changed too is 409, unless force is set.
       x-role: operator
-      parameters: *plain
+      parameters: *conditional
       requestBody:
         required: true
         content:
@@ -357,7 +358,7 @@ paths:
             schema:
               type: object
               required: [file]
-              properties: {file: &file {$ref: "#/components/schemas/File"}, base: *file, base_is_export: {type: boolean}, force: {type: boolean}}
+              properties: {file: &file {$ref: "#/components/schemas/File"}, base: *file, base_is_export: {type: boolean}, force: {type: boolean}, origin: {type: object}}
       responses: *steps
 
   /v1/export:
@@ -366,7 +367,7 @@ paths:
       x-role: reader
       parameters: [{name: archived, in: query, schema: {type: boolean}}]
       responses:
-        "200": {description: The plan, content: {application/json: {schema: {type: object, properties: {revision: {type: integer}, file: *file}}}}}
+        "200": {description: The plan, content: {application/json: {schema: {type: object, properties: {revision: {type: integer}, file: *file, header: {type: object}}}}}}
         <<: *failures
 
   /v1/history:
