@@ -80,6 +80,8 @@ its figures are of that day too. The [manual](../README.md#manual) has today's p
 | [choosing-streams](choosing-streams.md) | A channel takes the programme and sounds that its file names or that alone fit, and otherwise none. Each stream has its own ffmpeg. | |
 | [deciding-anchors](deciding-anchors.md) | The voters replace one bounded record of anchors and switches by Paxos. Encoders only describe their time bases, and stores judge them. | |
 | [following-anchors](following-anchors.md) | A feed with nothing to make runs through a delay line, so the encoder can obey a decision about slots that are already past. | Encoding both inputs all the time |
+| [marking-pictures](marking-pictures.md) | Sites compare the timestamps of the same pictures, since timing cannot tell a restamped feed from a delayed one. | |
+| [cues-by-input](cues-by-input.md) | Encoders state every hearing of both inputs' cues, and stores choose by the input that has the slot. | |
 | [provenance](provenance.md) | A copy's input and offset are decided with its bytes, and a row is published with the tracks of only one. | Binding each store to one input in a slot |
 | [outputs](outputs.md) | A long window is made from the folded history, a delay counts back from the agreed edge, and a blackout is read from the record. | A row for each slot; trusting the plan |
 | [best-copy](best-copy.md) | Encoders state evidence of their input. Stores send it ahead of their offers, and a site that loses keeps its offer for the winner's bytes. | |

@@ -75,6 +75,7 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [cancelled-break-listed-late](cancelled-break-listed-late.md) | A cancelled ad break was listed after its end |
 | [changed-file-deletes-recordings](changed-file-deletes-recordings.md) | A mistyped retention, a changed folder or a packager under another region deleted recordings at once |
 | [changed-file-stays-pending](changed-file-stays-pending.md) | A change that two stores had accepted could stay pending for good |
+| [changed-source-leaves-a-gap](changed-source-leaves-a-gap.md) | A new `pid` for the pictures, or a change of `input` that was taken back, cost a segment |
 | [channel-confirmation-ends-other-notices](channel-confirmation-ends-other-notices.md) | Confirming one channel of a restored archive ended another channel's notice |
 | [channel-founded-twice](channel-founded-twice.md) | A channel that was removed before its start and added again could get two sets of voters |
 | [check-misleads-operator](check-misleads-operator.md) | `lockstep check` failed sound clusters, and passed one whose packagers had all died |
@@ -103,9 +104,11 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [cue-across-offset-step](cue-across-offset-step.md) | A cue that came before a new offset, and was due after it, missed its picture by the size of the step |
 | [cue-in-later-chunk-misplaced](cue-in-later-chunk-misplaced.md) | An ad break was listed late if its `emsg` of version 0 came in a later chunk's own request |
 | [cue-in-trailing-pictures](cue-in-trailing-pictures.md) | A short ad break was not listed if its cue came only with pictures that trailed the sound |
+| [cue-keeps-its-old-anchor](cue-keeps-its-old-anchor.md) | After a stall of 3 s, a break started 3 s before its picture |
 | [cue-out-of-the-inner-break](cue-out-of-the-inner-break.md) | `CUE-OUT` could state the length of a break's first advertisement |
 | [cues-in-subtitles-ignored](cues-in-subtitles-ignored.md) | An `emsg` box in a text track's upload brought no ad break |
 | [cues-lost-while-stores-are-down](cues-lost-while-stores-are-down.md) | Cues that fell in an outage of all stores were lost, though every picture was filled in |
+| [cues-wrong-at-a-switch](cues-wrong-at-a-switch.md) | At a switch of input, cancelled breaks aired and announced ones were lost |
 | [cut-link-stalls-through-far-site](cut-link-stalls-through-far-site.md) | With one link cut and the third site far away, channels stood still for seconds |
 | [cut-off-encoders-given-up](cut-off-encoders-given-up.md) | Encoders that were all cut off from their stores for over a minute lost the whole outage, though they still had it |
 | [cut-off-packager-hides-archive](cut-off-packager-hides-archive.md) | A packager that lost the stores refused old recordings that its own archive had |
@@ -115,10 +118,12 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [dash-viewers-never-end](dash-viewers-never-end.md) | Live DASH viewers never saw a match end |
 | [delay-makes-gaps](delay-makes-gaps.md) | Slow syncs, or outside encoders that stalled, made gaps of segments that every site sent whole |
 | [encoder-starts-without-mended-channels](encoder-starts-without-mended-channels.md) | An encoder that started with no quorum could lack the channels that mending had given it |
+| [failover-splits-a-slot](failover-splits-a-slot.md) | A failover left a gap if sound and pictures stopped in different slots |
 | [filter-drops-captions](filter-drops-captions.md) | Captions vanished with the one track that declared them |
 | [filter-misses-encoders-language](filter-misses-encoders-language.md) | Language filters ignored the language of an init segment |
 | [first-frame-of-a-still-airs](first-frame-of-a-still-airs.md) | If two sites cut to the same still picture at a slot's last frame, that frame aired |
 | [held-back-uploads-given-up](held-back-uploads-given-up.md) | An encoder with the habit of not resending dropped segments that it held back for a busy store |
+| [held-subtitles-lost-in-a-restart](held-subtitles-lost-in-a-restart.md) | Early subtitles that a store said it held were lost when it restarted |
 | [hung-console-looks-well](hung-console-looks-well.md) | A page went on showing the last report for 20 s after the console hung |
 | [keys-outlast-the-retention](keys-outlast-the-retention.md) | Archives kept a record for each key period for ever |
 | [late-end-leaves-a-gap](late-end-leaves-a-gap.md) | An end that was committed late made a low-latency match's last segment a gap |
@@ -254,12 +259,14 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [longer-retention-lists-expired](longer-retention-lists-expired.md) | After a longer retention or a late hold, `start=` playlists listed segments that were gone |
 | [longer-retention-revives-ended-channel](longer-retention-revives-ended-channel.md) | A longer retention turned an ended, expired channel into a hole that never mended |
 | [longest-region-down-stops-live](longest-region-down-stops-live.md) | Losing the one region with the longest retention stopped live, though two others archived |
+| [lossy-primary-shuts-out-the-backup](lossy-primary-shuts-out-the-backup.md) | A primary that kept losing packets made gaps beside a whole backup |
 | [lost-archive-still-counted](lost-archive-still-counted.md) | Stores went on freeing on the word of an archive that was lost |
 | [lost-end-stops-a-recording](lost-end-stops-a-recording.md) | An archived channel whose last window was in no archive played none of its recording |
 | [lost-channel-cannot-come-back](lost-channel-cannot-come-back.md) | A channel on air that a recovery of the log had lost could not be created again |
 | [lost-long-archive-passes-as-expired](lost-long-archive-passes-as-expired.md) | What only an unmounted or lost archive had kept answered 410, and nothing reported it |
 | [lost-records-delete-media](lost-records-delete-media.md) | A store whose `state` folder was missing or old deleted its intact media within seconds |
 | [lost-redundancy-unseen](lost-redundancy-unseen.md) | A dead backup, dead encoders before a start, and a feed that reached one site raised nothing |
+| [lowered-bitrate-taken-for-loss](lowered-bitrate-taken-for-loss.md) | Lowering a constant bitrate cost a slot at every site |
 | [manifests-misdescribe-media](manifests-misdescribe-media.md) | Manifests misdescribed codecs, languages and bitrates, and an ended channel's MPD never ended |
 | [media-outlives-its-retention](media-outlives-its-retention.md) | Media outlived its retention, in three ways |
 | [media-under-refused-init](media-under-refused-init.md) | Media that followed a refused init segment was published under the old one, and did not decode |
@@ -269,6 +276,7 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [missing-slot-answers-gone](missing-slot-answers-gone.md) | A slot that one region had expired and another only lacked answered 410 |
 | [mixed-copy-with-far-counts](mixed-copy-with-far-counts.md) | A copy with two encoders' frames was published, though its sequence numbers showed it |
 | [moved-channel-loses-encoders](moved-channel-loses-encoders.md) | After a move by the manual, a channel with real encoders was all gaps |
+| [moved-start-forgets-init-segments](moved-start-forgets-init-segments.md) | Moving a start made every store forget the init segments that it had confirmed |
 | [moved-track-marked-unfed](moved-track-marked-unfed.md) | After a move, gaps of a track that had had media were listed as H.264 and stereo |
 | [mpd-without-a-place-to-play](mpd-without-a-place-to-play.md) | The MPDs of delayed outputs and of short windows did not list the place to play |
 | [nearly-full-pair-stalls-at-a-gap](nearly-full-pair-stalls-at-a-gap.md) | Two sites that were publishing on time stalled at their first gap, if one disk was nearly full |
@@ -279,6 +287,7 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [new-channel-skips-notice](new-channel-skips-notice.md) | A channel that started while a region was away did not get the region's notice |
 | [new-claim-cuts-notice](new-claim-cuts-notice.md) | A restore into a place that had been claimed anew cut a notice short |
 | [new-hold-lost](new-hold-lost.md) | Stores freed a newly held recording that no archive had |
+| [new-pid-with-an-overlap](new-pid-with-an-overlap.md) | A stream that moved to a new PID with an overlap was never taken |
 | [new-store-degraded-at-its-start](new-store-degraded-at-its-start.md) | A store that was started together with the file that adds it showed as degraded for a minute |
 | [new-store-forgets-removed-channels](new-store-forgets-removed-channels.md) | A store that started empty on the newest file never learned which channels had been removed |
 | [new-store-skips-notice](new-store-skips-notice.md) | A store that had not seen the earlier cluster files did not wait for a region's notice |
@@ -294,6 +303,7 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [old-data-folder-cuts-notice](old-data-folder-cuts-notice.md) | A packager that came back with an old data folder cut a notice short |
 | [old-file-outranks-recovery](old-file-outranks-recovery.md) | An old file with a higher number outranked the one that stores were recovered on, and recordings were deleted |
 | [old-share-kept-without-a-quorum](old-share-kept-without-a-quorum.md) | With no member running, a node kept its old share though its peers had a later one |
+| [old-sound-after-a-jump](old-sound-after-a-jump.md) | Sound from before a jump back aired under later pictures |
 | [old-store-drops-confirmed-slot](old-store-drops-confirmed-slot.md) | An old store that missed its move confirms a slot and then drops it |
 | [old-store-not-made-up-for](old-store-not-made-up-for.md) | A store that died just after handing on its seat was not made up for, and `status` called it retired |
 | [one-apply-undoes-the-next](one-apply-undoes-the-next.md) | One `apply` undid the next, and a file that was "taken back" came into force |
@@ -321,11 +331,21 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [place-moves-merged-channels](place-moves-merged-channels.md) | `place` moved every channel that merged an anchored one |
 | [recovery-ignores-encoders-shares](recovery-ignores-encoders-shares.md) | `recover` lost a confirmed change that only encoders, or a borrowed share, still had |
 | [queued-call-hides-no-quorum](queued-call-hides-no-quorum.md) | With no quorum, a call that carries a whole plan got 429, or its 503 after up to 9 s |
+| [relative-event-moves](relative-event-moves.md) | An `emsg` of version 0 moved if its encoder's segments were not the channel's |
 | [reloads-with-parts-cached](reloads-with-parts-cached.md) | On a channel with parts, caches kept every blocking reload for a second |
+| [renumbered-backup-lost](renumbered-backup-lost.md) | A backup that was renumbered on standby was lost when the encoders restarted |
+| [repeated-cue-ignored](repeated-cue-ignored.md) | A break that was restored was lost, and one that was cancelled twice aired |
+| [restamped-site-takes-the-air](restamped-site-takes-the-air.md) | A site whose timestamps alone had jumped put its pictures on air 5 s out of place |
 | [restarted-member-does-not-mend](restarted-member-does-not-mend.md) | Control members that had restarted mended nothing for a minute |
+| [rtp-port-shared](rtp-port-shared.md) | Error correction, reports, late repeats or a stray packet on an RTP port made gaps |
+| [spent-cues-displace-messages](spent-cues-displace-messages.md) | After 32 breaks, programme starts were no longer listed |
+| [srt-call-abandoned](srt-call-abandoned.md) | An SRT caller dropped a call that the head end had accepted |
+| [srt-listener-fails-in-silence](srt-listener-fails-in-silence.md) | An SRT listener refused some senders in silence, and never listened on a host name |
 | [stale-lender-hides-mended-channels](stale-lender-hides-mended-channels.md) | With no quorum, a restarted encoder could lack the channels that mending gave it |
 | [stalled-synthetic-encoders-cut-short](stalled-synthetic-encoders-cut-short.md) | In the simulator, synthetic encoders that stalled together while their clocks were slewed closed one slot short |
 | [stated-bandwidth-too-low](stated-bandwidth-too-low.md) | Stated bandwidths left out boxes and encryption |
+| [step-back-taken-for-reordering](step-back-taken-for-reordering.md) | After a small step back, later losses aired as frozen pictures |
+| [subtitles-in-pieces-beside-a-feed](subtitles-in-pieces-beside-a-feed.md) | On a channel with a feed, subtitles were lost unless one fragment covered the slot |
 | [takedown-ends-a-long-window](takedown-ends-a-long-window.md) | Taking down a match's last seconds ended an output's whole window |
 | [trailing-parts-not-awaited](trailing-parts-not-awaited.md) | With parts, a damaged copy aired because the sound one's encoder trailed by a part |
 | [unheard-extension-called-done](unheard-extension-called-done.md) | The API answered "done" to an extension that no store had heard of, and the match ended at its old end |
@@ -485,6 +505,7 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [unfed-sites-keep-a-peers-mistake](unfed-sites-keep-a-peers-mistake.md) | Four seconds of one site's wrong time turned a channel into gaps for good, if the other two had no input |
 | [unheard-until-called-done](unheard-until-called-done.md) | The API answered "done" to a later `until` that no store had heard of |
 | [unknown-deletion-listed](unknown-deletion-listed.md) | An ended channel's playlists listed deleted recordings while an archive was slow or silent |
+| [unknown-track-airs-as-another](unknown-track-airs-as-another.md) | Uploads to `audio-es` aired on the track `audio` |
 | [upgrade-stops-expiry-for-a-day](upgrade-stops-expiry-for-a-day.md) | After an upgrade, a region deleted nothing for a day |
 | [recording-splits-after-its-first-segment](recording-splits-after-its-first-segment.md) | A DASH recording had a needless Period, so ffmpeg played only part of it |
 | [drained-site-beats-a-slow-one](drained-site-beats-a-slow-one.md) | A drained site's pictures went on air when the only other input was slow |
@@ -502,6 +523,7 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [upgrade-reports-shorter-retention](upgrade-reports-shorter-retention.md) | After an upgrade, a young archive reported a shortened retention though nothing had changed |
 | [upgrade-strands-unseated-channel](upgrade-strands-unseated-channel.md) | A channel whose stores were being replaced before its start stayed off air after an upgrade |
 | [upgraded-packager-copies-expired-spans](upgraded-packager-copies-expired-spans.md) | Just after an upgrade, a packager could copy spans that had expired in its region |
+| [upload-keeps-an-old-booking](upload-keeps-an-old-booking.md) | After a booking changed, open streams and known init segments went by the old one |
 | [upload-outlives-its-authority](upload-outlives-its-authority.md) | An endless upload went on after its authority was retired |
 | [vanished-encoders-hold-the-archive](vanished-encoders-hold-the-archive.md) | Encoders that vanished held up the archives for their whole `keep`, though another was back |
 | [verify-calls-a-hold-nothing](verify-calls-a-hold-nothing.md) | `archive verify` said "nothing is recorded" of an ended channel that a hold kept |

@@ -7,7 +7,7 @@
 **Fix.** The track remembers where the last `styp` was. A request that has none, from an encoder that sends them, goes by that. So does one whose pictures start with no keyframe.
 If the start is not known, it is that of the channel's segment.
 
-**What stays.** A box in a later slot of a segment that spans several counts from that slot. A stream with one `styp` at its start looks the same, and would be hours out otherwise.
+A box in a later slot of a segment that spans several was [mended later](relative-event-moves.md).
 
 **Cost.** None.
 

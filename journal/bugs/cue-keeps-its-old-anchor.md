@@ -1,0 +1,13 @@
+# After a stall of 3 s, a break started 3 s before its picture
+
+**Found by** a model-run test of feeds on real processes. The head end had repeated the cue after the stall.
+
+**Cause.** A cue was placed once, and its repeats were dropped.
+
+**Fix.** The encoder keeps a cue until its picture has come, and states it again if another anchor places that picture. Stores go by the later decision. That covers corrections of drift too.
+
+**What it cannot do.** A break that falls due during the stall itself may be listed on that gap. Until the feed returns, a stall looks like a loss, after which that is the right time. The model showed this in 1 story of 150.
+
+**Cost.** None.
+
+**Tests.** `TestSlotsAndBreaksAreThoseOfANaiveModel`, and "placed anew" in `TestSignalsBecomeBreaks`.
