@@ -66,6 +66,9 @@ func newLineup(cluster *config.Cluster, name string, previous *lineup) *lineup {
 				intakes[i] = old.intakes[i]
 			}
 		}
+		if old.Channel != nil && (!old.Epoch.Equal(ch.Epoch) || old.Segment != ch.Segment || old.IsCutByCluster() != ch.IsCutByCluster()) {
+			old.progressSource = nil // what it knows is of another timeline, or another encoder
+		}
 		l.channels[ch.Name] = channel{ch, ch.Fingerprint(), intakes, cmp.Or(old.progressSource, new(ingest.ProgressSource)), cmp.Or(old.events, new(eventIntake))}
 		l.byID[ch.ID()] = l.channels[ch.Name]
 	}

@@ -16,11 +16,7 @@ func (n *node) describe(r *load.Report) {
 	space := n.media.Space()
 	r.Disk, r.Used = space.Used+max(space.Free, 0), space.Used
 	r.Trouble = message(cmp.Or(n.voter.trouble(), n.media.Refusal(medialog.Ingest)))
-	r.WriteTime = max(space.Writing, time.Duration(n.voter.lastWrite.Load()))
-	since := n.voter.writingSince.Load()
-	if since != 0 {
-		r.WriteTime = max(r.WriteTime, timeline.Mono()-time.Duration(since))
-	}
+	r.WriteTime = max(space.Writing, n.voter.writeTime(timeline.Mono()))
 	n.voter.current().read(func(core *store.Store, _ timeline.Instant) {
 		r.Hears = core.HeardEncoders()
 		for _, peer := range core.Peers() {
@@ -29,6 +25,18 @@ func (n *node) describe(r *load.Report) {
 			}
 		}
 	})
+}
+
+// writeTime returns how long the write under way has taken, or the last if that is recent and was longer.
+// An idle store writes nothing, so one slow write would otherwise keep it sick for ever.
+func (v *voter) writeTime(now time.Duration) (took time.Duration) {
+	if now-time.Duration(v.lastWriteAt.Load()) < load.FailedAfter/2 {
+		took = time.Duration(v.lastWrite.Load())
+	}
+	if since := v.writingSince.Load(); since != 0 {
+		took = max(took, now-time.Duration(since))
+	}
+	return took
 }
 
 func (n *node) blackoutReports() (all []presentation.BlackoutReport) {

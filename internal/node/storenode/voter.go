@@ -37,6 +37,7 @@ type voter struct {
 
 	writingSince atomic.Int64          // by timeline.Mono; 0 between writes
 	lastWrite    atomic.Int64          // how long it took
+	lastWriteAt  atomic.Int64          // when it ended
 	overworked   atomic.Bool           // at the last tick
 	failure      atomic.Pointer[error] // of the last write
 }
@@ -224,6 +225,7 @@ func (v *voter) write(log *statelog.Log, w store.Write) error {
 	defer v.writingSince.Store(0)
 	err := log.Write(w)
 	v.restored = v.restored && err != nil
+	v.lastWriteAt.Store(int64(timeline.Mono()))
 	v.lastWrite.Store(int64(timeline.Mono() - began))
 	v.node.metrics.votesSync.Observe((timeline.Mono() - began).Seconds())
 	v.node.metrics.votesWritten.Add(float64(log.Written() - before))
