@@ -163,6 +163,9 @@ func (f *ProgressSource) closed(ref store.Ref) {
 		}
 		if d.head == ref.Slot+1 {
 			d.backlogBy = f.heardAt + firstResend
+			if f.attended { // it is there to send more, and has as long as after a whole copy
+				d.backlogBy = f.heardAt + patience(ref.Channel)
+			}
 		}
 		if d.dueBy = min(d.dueBy, d.due(ref.Channel, d.usualLag)); d.usualLag == 0 {
 			d.dueBy = 0 // it has yet to show any pace
@@ -247,7 +250,7 @@ func (f *ProgressSource) state(s Store, ch *config.Channel, now timeline.Instant
 		case asOf < max(d.resendsBy, d.retriesBy):
 		case asOf < d.dueBy:
 			recent.From = min(max(recent.From, d.head), recent.To)
-		case now.Mono < d.backlogBy:
+		case asOf < d.backlogBy:
 			recent.From, recent.To = max(recent.From, d.head), current-ch.Slots(outcome.PauseSlots)
 		default:
 			recent.From = recent.To

@@ -79,7 +79,7 @@ func (f *ProgressSource) isStalled(ch *config.Channel, now time.Duration) bool {
 func (f *ProgressSource) resume(ch *config.Channel, now time.Duration) {
 	f.resumedAt = now
 	for i := range f.tracks {
-		if d := &f.tracks[i]; max(d.dueBy, d.retriesBy) > f.heardAt {
+		if d := &f.tracks[i]; max(d.dueBy, d.retriesBy, d.backlogBy) > f.heardAt {
 			d.dueBy, d.resendsBy, d.resuming = max(d.dueBy, now+patience(ch)), now+patience(ch), true
 		}
 	}

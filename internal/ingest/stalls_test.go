@@ -81,3 +81,17 @@ func TestEveryTrackHasTimeToResumeAfterAStall(t *testing.T) {
 		t.Errorf("the adapter states %+v", r.stated)
 	}
 }
+
+func TestAConnectedEncoderMayRestAfterAShortCopyInItsBacklog(t *testing.T) {
+	r := newRig(t, true)
+	r.progressSource.Connected()
+	r.now += 40 * time.Second
+	g := r.ch.Tracks[video].Grid
+	first := g.FirstFrame(17)
+	r.put(video, join(frames(first, first+10), frames(first+20, g.FirstFrame(18))))
+	for rest := range 30 {
+		if r.pass(time.Second); !r.owes(video, 30) {
+			t.Fatalf("after %d s, %v is pending", rest+1, r.stated.Pending)
+		}
+	}
+}

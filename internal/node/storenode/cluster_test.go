@@ -48,6 +48,7 @@ type site struct {
 	encoder, operator      *http.Client
 	votesFault, mediaFault fault
 	stop                   func()
+	node                   atomic.Pointer[node]
 }
 
 // fault is what a disk's syncs do.
@@ -178,6 +179,7 @@ func (c *cluster) publish(sites ...*site) sample.Segment {
 
 func (s *site) start(o Options) {
 	t := s.c.t
+	o.made = s.node.Store
 	o.state, o.media = s.votesFault.in(disk.Dir(stateDir(s.Data))), s.mediaFault.in(medialog.Folder(s.Data))
 	ctx, cancel := context.WithCancel(t.Context())
 	ended := make(chan struct{})

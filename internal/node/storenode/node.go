@@ -44,13 +44,16 @@ type Options struct {
 
 	// These replace the real disks when set.
 	state, media disk.Folder
+	// made, if set, is given the node before it runs.
+	made func(*node)
 }
 
 type node struct {
 	name    string
 	config  *config.Live
 	control *controlnode.Node // may be nil
-	others  *otherChannels    // nil if control is
+	mirrors mirrors
+	others  *otherChannels // nil if control is
 	lineup  atomic.Pointer[lineup]
 	creds   *pki.Credentials
 	secrets pki.Secrets
@@ -105,6 +108,9 @@ func untilStopped(ctx context.Context, run func() error) error {
 
 func (o Options) run(ctx context.Context, cfg *config.Live, name string, log *slog.Logger) error {
 	n := &node{name: name, config: cfg, control: o.Control, log: log, reads: newReads(), lines: lines{open: map[string]int{}}, complaints: monitor.NewComplaints(log)}
+	if o.made != nil {
+		o.made(n)
+	}
 	changed := make(chan struct{}, 1)
 	cfg.OnChange(func(*config.Cluster) { wake(changed) })
 	if err := n.identify(cfg.Current()); err != nil {

@@ -99,18 +99,6 @@ func (n *node) watchLine(r *http.Request, encoder string) {
 	}
 }
 
-// watchConnection is watchLine for an outside encoder, whose uploads are all that it says.
-// Another store's connection does not count, since it outlives the encoder whose uploads it forwards.
-func watchConnection(r *http.Request, to address) {
-	if to.IsCutByCluster() || pki.Peer(r).Role == pki.Store {
-		return
-	}
-	source, ch := to.progressSource, to.Channel
-	if mtls.WhenClosed(r, source, func(byPeer bool) { source.Disconnected(ch, byPeer, timeline.Mono()) }) {
-		source.Connected()
-	}
-}
-
 func readProgressReports(w http.ResponseWriter, r *http.Request) ([]wire.ProgressReport, error) {
 	body, err := io.ReadAll(http.MaxBytesReader(w, r.Body, wire.MaxProgressReportsSize))
 	if err != nil {
