@@ -67,3 +67,19 @@ func TestAMatchThatWouldHaveTwoDeadStoresIsRefused(t *testing.T) {
 	c.outlive("a-store-1", "b-store-1")
 	c.operator().refused(409, "[a-store-1 b-store-1] are down", "PUT /v1/channels/match", `{"ladder": "hd", "group": "g1"}`)
 }
+
+func TestNewStoresThatVoteOnABookingAreCalledOffOneSiteAtATime(t *testing.T) {
+	c := newCluster(t, planText(1, "  - {name: match, ladder: hd, start: 2031-01-01T00:00:00Z}\n"))
+	replacing := func(sites ...string) string {
+		text := planText(1, "  - {name: match, ladder: hd, start: 2031-01-01T00:00:00Z}\n")
+		for i, site := range sites {
+			at, old := c.in(time.Duration(i+1)*time.Hour), "address: '"+site+"0:1', data: d"
+			text = strings.Replace(text, old, old+", until: "+at+"}, {name: "+site+"-new, address: '"+site+"9:1', data: d, from: "+at, 1)
+		}
+		return c.application(text, "")
+	}
+	c.admin().expect(200, "POST /v1/apply", replacing("a", "b"))
+	c.admin().refused(422, "change one site at a time", "POST /v1/apply", replacing())
+	c.admin().expect(200, "POST /v1/apply", replacing("a"))
+	c.admin().expect(200, "POST /v1/apply", replacing())
+}

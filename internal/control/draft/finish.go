@@ -46,6 +46,9 @@ func (d *Draft) finishChannels(old, next *config.Topology) error {
 		if old != nil && e.is != nil && e.next.Start.After(d.now) && losesFirstVoters(e, old, next) {
 			return refuse(Mistake, "channel %s has yet to start, and needs two of the stores %v; delete it first", e.next.Name, e.next.FirstVoters)
 		}
+		if voters, loses := losesPresentVoters(e, old, next); loses && e.next.Start.After(d.now) {
+			return refuse(Mistake, "channel %s has yet to start, and needs two of the stores %v; change one site at a time, or delete it first", e.next.Name, voters)
+		}
 		if e.record != nil && reflect.DeepEqual(*e.record, e.next) {
 			continue
 		}
@@ -253,6 +256,15 @@ func tagsOf(r *state.Channel, ch *config.Channel, nodes *config.Topology) []stri
 func losesFirstVoters(e *edit, old, next *config.Topology) bool {
 	hadThem := e.was == nil || e.record.FirstVoters != e.next.FirstVoters || keepsFirstVoters(e.next.FirstVoters, e.was, old)
 	return hadThem && !e.onlyAssigns() && !keepsFirstVoters(e.next.FirstVoters, e.is, next)
+}
+
+// losesPresentVoters is losesFirstVoters for the stores that the plan has since given the first slot. They take over at once, however far off that is.
+func losesPresentVoters(e *edit, old, next *config.Topology) (voters config.VoterSet, loses bool) {
+	if e.was == nil || e.is == nil || e.onlyAssigns() || e.was.Fingerprint() != e.is.Fingerprint() {
+		return voters, false
+	}
+	voters = old.FirstVoters(e.was)
+	return voters, !keepsFirstVoters(voters, e.is, next)
 }
 
 // keepsFirstVoters reports whether two of the stores that a channel names still have it in their shares. They can replace the third.
