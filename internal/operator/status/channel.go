@@ -179,8 +179,8 @@ func (c *Channel) addListing(ch *config.Channel, l listing, live timeline.Slot) 
 	switch behind := live - 1 - l.Edge; {
 	case l.stalled:
 		c.worsen(Late, "%s has listed nothing for %v", l.node, l.Still.Round(time.Second))
-	case l.Listed && behind > maxTrail:
-		c.worsen(Late, "%s is %s behind", l.node, count(behind, "segment"))
+	case l.Listed && behind > ch.Slots(maxTrail):
+		c.worsen(Late, "%s is %s behind", l.node, count(behind/ch.Slots(1), "segment"))
 	}
 }
 
