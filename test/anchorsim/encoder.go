@@ -3,6 +3,7 @@ package anchorsim
 import (
 	"cmp"
 	"slices"
+	"strconv"
 
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/protocol/anchor"
@@ -46,6 +47,7 @@ func (e *encoder) receive(input anchor.Input, p picture) {
 	}
 	r := &e.inputs[input]
 	begins := e.follower.Picture(input, p.timestamp, p.timestamp, e.now)
+	e.follower.Mark(input, strconv.AppendBool(strconv.AppendInt(nil, p.number, 10), p.foreign))
 	if begins {
 		e.tracef("encoder %d has a new time base on the %s", e.site.index, input)
 	}

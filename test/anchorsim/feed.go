@@ -29,6 +29,7 @@ type path struct {
 	delay, jitter time.Duration
 	cut           bool
 	foreign       timeline.PTS // unless 0, the site gets another programme, whose timestamps are so far ahead
+	restamped     timeline.PTS // is added to the timestamps of the same programme
 	freeAt        time.Duration
 }
 
@@ -57,7 +58,7 @@ func (w *world) timestampOf(h *headEnd) timeline.PTS {
 
 func (w *world) carry(p picture, input anchor.Input, to *site) {
 	way := &to.paths[input]
-	p.foreign, p.timestamp = way.foreign != 0, (p.timestamp+way.foreign)&(timeline.PTSWrap-1)
+	p.foreign, p.timestamp = way.foreign != 0, (p.timestamp+way.foreign+way.restamped)&(timeline.PTSWrap-1)
 	way.freeAt = max(way.freeAt, w.now+way.delay+w.between(0, way.jitter))
 	w.after(way.freeAt-w.now, func() { to.encoder.receive(input, p) })
 }

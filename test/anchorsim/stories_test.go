@@ -168,6 +168,21 @@ func TestAnotherProgrammeThatThePlansOffsetFitsIsDropped(t *testing.T) {
 	})
 }
 
+func TestARestampedFeedIsToldFromADelayedOne(t *testing.T) {
+	tell(t, func(w *world) {
+		w.open()
+		way := &pick(w, w.sites[:]...).paths[anchor.Primary]
+		w.expectAfter("one site's feed is restamped", 0, func() {
+			way.restamped = timeline.PTSOf(pick(w, 5*second, -3*second))
+			w.run(30 * second)
+			way.restamped = 0
+		})
+		for _, change := range []time.Duration{3 * second, -3 * second} {
+			w.expectAfter("its delay changes", 0, func() { way.delay += change })
+		}
+	})
+}
+
 func TestASiteIsNotAloneBecauseALinkIsCut(t *testing.T) {
 	tell(t, func(w *world) {
 		w.open()

@@ -78,6 +78,6 @@ func (all *seams) sound(u mpegts.Unit, now time.Duration) (trails, leads bool) {
 		s.ledAt = now
 		return false, step.Abs() > leap // a lesser step keeps its anchor, and ffmpeg trims what it repeats
 	}
-	s.trailing = s.trailing && !jumps && mpegts.Between(s.oldEnd, u.PTS) <= soundOverhangs
+	s.trailing = s.trailing && !jumps && step <= leap && mpegts.Between(s.oldEnd, u.PTS) <= soundOverhangs
 	return s.trailing, false
 }

@@ -18,7 +18,7 @@ const nameLasts = 3
 var (
 	wordOfPath = regexp.MustCompile(`[\pL\d]+`)
 	// templateWord matches what tells one track's files apart, and not one track from another.
-	templateWord = regexp.MustCompile(`(?i)^(streams?|init\w*|header|media|(seg|chunk|frag|part)\w*|cmf.|dash|ism.)$`)
+	templateWord = regexp.MustCompile(`(?i)^(streams?|init\w*|header|media|(seg|chunk|frag|part)\w*|[a-f]{4,}|cmf.|dash|ism.)$`)
 )
 
 // qualifier returns the words that stand beside the track's name, in the part of the path that has it.

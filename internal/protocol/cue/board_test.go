@@ -123,6 +123,16 @@ func TestTheBreaksAreThoseOfTheInputOnAir(t *testing.T) {
 	}
 }
 
+func TestACarriersRepeatsNeverRestoreABreakHoweverMany(t *testing.T) {
+	signals := []Signal{sent(3, scte35.Cancel, 1, 0, 0)}
+	for i := range 2 * MaxSignals {
+		signals = append(signals, sent(2+float64(i)/4, scte35.Out, 1, 50, 6))
+	}
+	if story := play(t, false, signals...); story != "" {
+		t.Error(story)
+	}
+}
+
 func TestBoardsAgreeWhateverOrderTheyHearIn(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		var signals []Signal

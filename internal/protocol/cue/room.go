@@ -34,7 +34,7 @@ func (b *Board) makeRoom() {
 func (b *Board) leastNeeded() int {
 	for _, isNeedless := range []func(i int) bool{
 		b.isSpent,
-		func(i int) bool { return isRepeat(b.signals[:i+1]) && !b.moves(i) },
+		func(i int) bool { return isRepeat(b.signals[:i+1]) && !b.moves(i) && !b.cameWithRival(i) },
 		func(i int) bool { return b.signals[i].isMessage() },
 	} {
 		for i := range b.signals {
@@ -56,6 +56,15 @@ func (b *Board) isSpent(i int) bool {
 func (b *Board) moves(i int) bool {
 	h := b.signals[i]
 	return !slices.ContainsFunc(b.signals[:i], func(earlier heard) bool { return h.repeats(earlier.Signal) && earlier.Decision >= h.Decision })
+}
+
+// cameWithRival reports whether a signal was sent along with a rival's first hearing. Without it, its next repeat would pass for a new word.
+func (b *Board) cameWithRival(i int) bool {
+	h := b.signals[i]
+	return slices.ContainsFunc(b.signals, func(other heard) bool {
+		precedes := func(earlier heard) bool { return earlier.Sent < other.Sent && other.repeats(earlier.Signal) }
+		return other.Sent == h.Sent && h.rivals(other) && !slices.ContainsFunc(b.signals, precedes)
+	})
 }
 
 // fewestBreaks returns at most MaxSignals of some decided breaks. It drops the one that ended first, or else a message.
