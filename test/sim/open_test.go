@@ -88,3 +88,12 @@ func TestAnEncoderThatKeepsNothingHoldsNothingBack(t *testing.T) {
 		t.Error(v)
 	}
 }
+
+func TestAStoreStartsWithOutcomesWhoseRecordItLacks(t *testing.T) {
+	playSeeds(t, unmarked, 6660005, 6660017, 6660137)
+}
+
+// The restart was taken for the end of a stall, after which stores wait 3.5 s for the third site.
+func TestAnEncodersRestartPutsNoGapOff(t *testing.T) {
+	playSeeds(t, unmarked, 770019444)
+}

@@ -72,13 +72,13 @@ func (ch *Channel) isStalled() bool {
 	if ch.progressSourceSilent(false) {
 		return f.isConnected() || ch.unheardEncoder() != ""
 	}
-	return ch.statuses.own.Encoder == wire.EncoderStalled && (ch.Clock.RanSince(f.backAt) < policy.Comeback || ch.owesOverdue())
+	return ch.statuses.own.Encoder == wire.EncoderStalled && (ch.Clock.RanSince(f.backAt) < policy.Comeback || ch.hasOverdue(&f.ProgressReport))
 }
 
-// owesOverdue leaves out the slots before the live window, for which media wins anyway.
-func (ch *Channel) owesOverdue() bool {
+// hasOverdue reports whether a report owes an overdue slot of the live window. For older ones, media wins anyway.
+func (ch *Channel) hasOverdue(st *ProgressReport) bool {
 	overdue := ch.SlotAt(ch.Now() - ch.Deadline())
-	return slices.ContainsFunc(ch.tracks, func(t *Track) bool { return ch.progressSource.owes(t.Index, ch.WindowFrom(), overdue) })
+	return slices.ContainsFunc(ch.tracks, func(t *Track) bool { return st.owes(t.Index, ch.WindowFrom(), overdue) })
 }
 
 // restate brings a track's part of the status up to date.

@@ -72,7 +72,8 @@ func (ch *Channel) Hear(st ProgressReport) {
 		return
 	}
 	ch.shared.noteLine(st.From, ch.Clock.Running()+policy.Patience(ch.Segment, false))
-	if st.From != "" || ch.progressSource.Stalled {
+	// An encoder that has only restarted has nothing to catch up on.
+	if ch.progressSource.Stalled || st.From != "" && (ch.statuses.own.Encoder == wire.EncoderStalled || ch.hasOverdue(&st)) {
 		ch.noteSignOfLife()
 	}
 	if !ch.progressSource.heard {
@@ -123,8 +124,8 @@ func (ch *Channel) EncoderReports() bool { return ch.progressSource.From != "" }
 // isConnected reports whether the store would hear of it if the encoder hung up, and has not.
 func (f *progressSource) isConnected() bool { return f.From != "" || f.Stalled }
 
-// owes reports whether the last progress report has any of a track's slots [from, to).
-func (f *progressSource) owes(track uint8, from, to timeline.Slot) bool {
+// owes reports whether the report has any of a track's slots [from, to).
+func (f *ProgressReport) owes(track uint8, from, to timeline.Slot) bool {
 	return int(track) < len(f.Pending) && slices.ContainsFunc(f.Pending[track], func(pending Slots) bool { return pending.From < to && from < pending.To })
 }
 
