@@ -58,6 +58,11 @@ func (c *archiveCmd) pick() (archiveScope, error) {
 	if err != nil {
 		return archiveScope{}, err
 	}
+	for _, name := range c.Channels {
+		if cluster.Channel(name) == nil {
+			return archiveScope{}, c.errNoChannel(name)
+		}
+	}
 	regions, badRegion := named("region", c.Region, cluster.Regions, func(r config.Region) string { return r.Name })
 	channels, badChannel := named("channel", c.Channels, cluster.Channels, func(ch *config.Channel) string { return ch.Name })
 	return archiveScope{cluster, creds, client.Of(cluster, creds), regions, channels}, errors.Join(badRegion, badChannel)
@@ -70,9 +75,6 @@ func named[T any](kind string, names []string, all []T, nameOf func(T) string) (
 	var picked []T
 	for _, name := range names {
 		i := slices.IndexFunc(all, func(t T) bool { return nameOf(t) == name })
-		if i < 0 && kind == "channel" {
-			return nil, errNoChannel(name)
-		}
 		if i < 0 {
 			return nil, fmt.Errorf("the plan has no %s named %q", kind, name)
 		}

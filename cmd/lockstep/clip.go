@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/http"
 	"net/url"
 	"os"
 	"strings"
@@ -17,6 +18,7 @@ import (
 	"lockstep/internal/archive/clip"
 	"lockstep/internal/archive/reader"
 	"lockstep/internal/base/when"
+	"lockstep/internal/control/client"
 )
 
 const clipTime = "2006-01-02T15:04:05.000Z07:00"
@@ -73,6 +75,9 @@ func (c *clipCmd) Run(ctx context.Context) error {
 		}
 	}
 	result, err := clip.Export(ctx, request, file)
+	if answer, ok := errors.AsType[*clip.OriginError](err); ok && answer.Status == http.StatusNotFound {
+		return client.NotFound(err)
+	}
 	if errors.Is(err, clip.ErrEncrypted) {
 		return fmt.Errorf("%w; give --config and an operator's credential, and no --origin", err)
 	}
@@ -103,7 +108,7 @@ func (c *clipCmd) archives() func() (clip.Archives, error) {
 		}
 		ch := cluster.Channel(c.Channel)
 		if ch == nil {
-			return clip.Archives{}, errNoChannel(c.Channel)
+			return clip.Archives{}, c.errNoChannel(c.Channel)
 		}
 		return clip.Archives{Channel: ch, Regions: reader.Others(cluster, "", "", creds)}, nil
 	})

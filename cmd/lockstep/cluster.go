@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"path/filepath"
 
+	"lockstep/internal/control/client"
 	"lockstep/internal/node/controlnode"
 	"lockstep/internal/operator/local"
 	"lockstep/internal/plan/config"
@@ -54,8 +55,13 @@ func (f *clusterFlags) operator(archived ...string) (*config.Cluster, *pki.Crede
 	return controlnode.NewObserver(known, creds).Plan(context.Background(), archived...), creds, nil
 }
 
-func errNoChannel(name string) error {
-	return fmt.Errorf("the plan has no channel %q, or it is archived and the control log has no quorum", name)
+// errNoChannel explains why the plan that operator returned lacks a channel. Only the control log knows the archived ones.
+func (f *clusterFlags) errNoChannel(name string) error {
+	known, creds, err := f.offline()
+	if err != nil || !controlnode.NewObserver(known, creds).HasQuorum(context.Background()) {
+		return fmt.Errorf("the plan has no channel %q, or it is archived and the control log has no quorum", name)
+	}
+	return client.NotFound(fmt.Errorf("the plan has no channel %q", name))
 }
 
 func errArchived(name string) error {

@@ -9,7 +9,7 @@ import (
 )
 
 type formatCmd struct {
-	Config string `required:"" type:"path" placeholder:"FILE" help:"The cluster file."`
+	Config string `required:"" type:"path" placeholder:"FILE" env:"LOCKSTEP_CONFIG" help:"The cluster file."`
 	Name   string `required:"" help:"The store's name in the cluster file."`
 }
 

@@ -69,6 +69,7 @@ func main() {
 		kong.Description("A live video origin: three sites encode, and every region serves the same manifest."),
 		kong.ConfigureHelp(kong.HelpOptions{Compact: true, NoExpandSubcommands: true}),
 		kong.ShortUsageOnError(),
+		kong.Exit(func(code int) { os.Exit(min(code, 1) * client.ExitMistake) }), // it fails only for a mistake in the arguments
 		kong.Vars{"version": "lockstep " + monitor.Version()})
 	relaxTimers(parsed.Command() == "store" || parsed.Command() == "packager")
 

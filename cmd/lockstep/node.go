@@ -20,7 +20,7 @@ import (
 
 // nodeFlags are the flags of the commands that run one node.
 type nodeFlags struct {
-	Config string `required:"" type:"path" placeholder:"FILE" help:"The cluster file. It gives this host's settings and the way to the other nodes; 'lockstep apply' changes the plan."`
+	Config string `required:"" type:"path" placeholder:"FILE" env:"LOCKSTEP_CONFIG" help:"The cluster file. It gives this host's settings and the way to the other nodes; 'lockstep apply' changes the plan."`
 	Name   string `required:"" help:"This node's name in the cluster file."`
 
 	// `up` sets this. Its nodes share one file, which --port may take back to addresses that the plan has since replaced.

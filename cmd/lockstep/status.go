@@ -49,7 +49,7 @@ func (c *statusCmd) Run(ctx context.Context) error {
 	ch := cluster.Channel(c.Channel)
 	switch {
 	case ch == nil && c.Channel != "":
-		return errNoChannel(c.Channel)
+		return c.errNoChannel(c.Channel)
 	case ch != nil && ch.Archived:
 		return errArchived(ch.Name)
 	case c.Incidents:

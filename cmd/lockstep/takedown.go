@@ -64,7 +64,7 @@ func (c *takedownCmd) unaware(ctx context.Context) ([]string, error) {
 	}
 	ch := cluster.Channel(c.Channel)
 	if ch == nil {
-		return nil, errNoChannel(c.Channel)
+		return nil, c.errNoChannel(c.Channel)
 	}
 	made, err := takedown.Over(ch, c.Start.at, c.End.at)
 	if err != nil {

@@ -37,7 +37,7 @@ func (c *whereCmd) Run() error {
 	for _, name := range c.Channels {
 		ch := cluster.Channel(name)
 		if ch == nil {
-			return errNoChannel(name)
+			return c.errNoChannel(name)
 		}
 		if ch.Archived {
 			return errArchived(name)

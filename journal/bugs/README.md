@@ -92,12 +92,15 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [clip-takes-the-shorter-video](clip-takes-the-shorter-video.md) | A clip across a replaced ladder lost most of its pictures |
 | [closed-cut-taken-for-death](closed-cut-taken-for-death.md) | Encoders that were cut off by closing their connections lost the outage, though they still had it |
 | [closed-output-shuts-out-the-console](closed-output-shuts-out-the-console.md) | With secrets on `live`, the console could not play |
+| [commands-exit-otherwise-than-documented](commands-exit-otherwise-than-documented.md) | Commands gave wrong exit codes and causes, and some ignored `LOCKSTEP_CONFIG` |
 | [commands-keep-stale-copy](commands-keep-stale-copy.md) | Commands kept a stale cluster file if only packagers or archives' places had changed |
 | [confirm-deletes-a-lost-hold](confirm-deletes-a-lost-hold.md) | After a recovery to an older plan, `control confirm` deleted what the operator's own file held |
 | [confirm-ignores-channel](confirm-ignores-channel.md) | `archive confirm --retention --channel X` ended every channel's notice, and held recordings were deleted |
 | [confirmed-start-of-slot-lost](confirmed-start-of-slot-lost.md) | Frames that had been confirmed were lost in a restart if their request ended within a slot |
 | [confirmed-subtitles-and-passed-slots-lost](confirmed-subtitles-and-passed-slots-lost.md) | Confirmed subtitles, and frames of a slot that was being passed on, were lost in a restart |
 | [console-ends-two-blackouts](console-ends-two-blackouts.md) | Ending one blackout in the console also lifted another on the same outputs |
+| [console-overwrites-a-colleague](console-overwrites-a-colleague.md) | The console's actions overwrote a colleague's change |
+| [console-reports-what-was-asked](console-reports-what-was-asked.md) | The console reported what was asked for, and not what happened |
 | [console-waits-for-a-hung-node](console-waits-for-a-hung-node.md) | The console's actions waited for nodes that it already showed as down |
 | [control-commands-mislead](control-commands-mislead.md) | A new channel made a store degraded, and some commands misled or stalled on the control log |
 | [copies-below-two-floors-unread](copies-below-two-floors-unread.md) | Copies below two sites' low watermarks were not read, and could be freed unarchived |
@@ -117,6 +120,7 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [damage-of-the-same-size-airs](damage-of-the-same-size-airs.md) | Damage that kept a payload's size aired if the third site's encoder was starved, or the stores were overloaded |
 | [dash-viewers-never-end](dash-viewers-never-end.md) | Live DASH viewers never saw a match end |
 | [delay-makes-gaps](delay-makes-gaps.md) | Slow syncs, or outside encoders that stalled, made gaps of segments that every site sent whole |
+| [double-click-confirms](double-click-confirms.md) | A double click put a slate or a break on air unconfirmed |
 | [encoder-starts-without-mended-channels](encoder-starts-without-mended-channels.md) | An encoder that started with no quorum could lack the channels that mending had given it |
 | [failover-splits-a-slot](failover-splits-a-slot.md) | A failover left a gap if sound and pictures stopped in different slots |
 | [filter-drops-captions](filter-drops-captions.md) | Captions vanished with the one track that declared them |
@@ -316,6 +320,7 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [ordinary-encoders-refused](ordinary-encoders-refused.md) | Ordinary encoders' output was refused or called short |
 | [other-codecs-pass-for-aac](other-codecs-pass-for-aac.md) | MP2, MP3, Vorbis and DTS were taken for AAC |
 | [outage-of-stores-becomes-gaps](outage-of-stores-becomes-gaps.md) | Slots that encoders still had became gaps while stores were down, starved or restarting |
+| [output-comes-back-as-another](output-comes-back-as-another.md) | An output that was removed and added with a longer delay sent viewers back |
 | [outside-channel-waits-for-own-encoder](outside-channel-waits-for-own-encoder.md) | An outside encoder's channel with no input stalled when the site's own, unrelated encoder hung |
 | [oversized-channel-accepted](oversized-channel-accepted.md) | A channel whose every segment would pass 64 MiB was accepted |
 | [own-earlier-file-taken-for-stale](own-earlier-file-taken-for-stale.md) | A host that was put back on its own earlier cluster file lost its folder with its disk |
@@ -347,6 +352,7 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [step-back-taken-for-reordering](step-back-taken-for-reordering.md) | After a small step back, later losses aired as frozen pictures |
 | [subtitles-in-pieces-beside-a-feed](subtitles-in-pieces-beside-a-feed.md) | On a channel with a feed, subtitles were lost unless one fragment covered the slot |
 | [takedown-ends-a-long-window](takedown-ends-a-long-window.md) | Taking down a match's last seconds ended an output's whole window |
+| [times-come-back-as-typed](times-come-back-as-typed.md) | The API gave times back as they were typed |
 | [trailing-parts-not-awaited](trailing-parts-not-awaited.md) | With parts, a damaged copy aired because the sound one's encoder trailed by a part |
 | [unheard-extension-called-done](unheard-extension-called-done.md) | The API answered "done" to an extension that no store had heard of, and the match ended at its old end |
 | [plan-ignores-the-decided-end](plan-ignores-the-decided-end.md) | What a channel aired after its planned end could not be taken down |

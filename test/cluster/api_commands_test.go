@@ -75,6 +75,8 @@ func TestTheAPIsCommandsTellAConflictFromAMistake(t *testing.T) {
 	}
 	at := func(d time.Duration) string { return time.Now().Add(d).UTC().Format(time.RFC3339) }
 
+	run(2, "channel set ch001 --ned", "unknown flag")
+	run(2, "cue --channel ch001 --duration 30", "duration")
 	create := "channel create final ladder=ladder-1 feed.input=srt://:9000?mode=listener&streamid=#!::r=a,m=b feed.offset=0 segment=1.920 --user maria --json"
 	run(0, create, `"created":true`, `streamid=#!::r=a,m=b"`, `"segment":1.920`)
 	run(0, create, `"created":false`)

@@ -78,4 +78,7 @@ func TestOnlyAnAdminKeepsLessAndARevokedUserIsShutOut(t *testing.T) {
 	if err != nil || !strings.Contains(c.Run("export"), "maria") {
 		t.Errorf("a file without `revoked` should leave the user out, and gave %v: %s", err, output)
 	}
+	if said, _ := rig.Lockstep(t, "status", "--dir", c.Dir); strings.Contains(said, "revoked") {
+		t.Errorf("refusing a revoked user counts against a site:\n%s", said)
+	}
 }

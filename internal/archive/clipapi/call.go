@@ -53,11 +53,18 @@ type Query struct {
 }
 
 // ParseQuery reads a call's parameters. Its error is an *Error.
-func ParseQuery(channel string, values url.Values) (Query, error) {
+func ParseQuery(channel, rawQuery string) (Query, error) {
+	values, err := url.ParseQuery(rawQuery)
+	if err != nil {
+		return Query{}, errorf(http.StatusBadRequest, "the query cannot be read: %v", err)
+	}
 	known := []string{"start", "end", "video", "audio"}
 	for name := range values {
 		if !slices.Contains(known, name) {
 			return Query{}, errorf(http.StatusBadRequest, "unknown parameter %.80q; this call takes %v", name, known)
+		}
+		if name != "audio" && len(values[name]) > 1 {
+			return Query{}, errorf(http.StatusBadRequest, "the parameter %s comes more than once", name)
 		}
 	}
 	start, err := parseTime(values, "start")

@@ -227,9 +227,17 @@ func FuzzParseQuery(f *testing.F) {
 	f.Add("start=2030-01-01T00:00:00Z&end=1893456020.5&audio=en,es&audio=fr&video=720p")
 	f.Fuzz(func(t *testing.T, text string) {
 		values, _ := url.ParseQuery(text)
-		q, err := ParseQuery("news", values)
+		q, err := ParseQuery("news", values.Encode())
 		if length := q.End.Sub(q.Start); err == nil && (length <= 0 || length > MaxLength) {
 			t.Errorf("it takes a range of %v", length)
 		}
 	})
+}
+
+func TestAParameterThatCannotBeReadIsNotDropped(t *testing.T) {
+	for more, valid := range map[string]bool{"audio=en&audio=de": true, "video=%zz": false, "video=hd;x": false, "end=1700000020": false} {
+		if _, err := ParseQuery("news", "start=1700000000&end=1700000010&"+more); (err == nil) != valid {
+			t.Errorf("%s: %v", more, err)
+		}
+	}
 }

@@ -64,7 +64,7 @@ func (s *Server) serve(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return errorf(http.StatusForbidden, "%v", err)
 	}
-	q, err := ParseQuery(r.PathValue("name"), r.URL.Query())
+	q, err := ParseQuery(r.PathValue("name"), r.URL.RawQuery)
 	if err != nil {
 		return err
 	}

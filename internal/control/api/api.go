@@ -136,7 +136,7 @@ func (s *Server) handler(r route) http.HandlerFunc {
 			fail(w, err)
 			return
 		}
-		answer.write(w, c.user.Role == pki.Reader)
+		answer.write(w, c.user.Role == pki.Reader, r.path == "/v1/export")
 	}
 }
 
@@ -186,8 +186,11 @@ func (c *call) checkQuery(r route) error {
 	return nil
 }
 
-func (r reply) write(w http.ResponseWriter, hideSecrets bool) {
+func (r reply) write(w http.ResponseWriter, hideSecrets, asTyped bool) {
 	value := document.Of(r.body).Value()
+	if !asTyped {
+		respellTimes(value)
+	}
 	if hideSecrets {
 		value = document.WithText(value, config.WithoutSecrets)
 	}

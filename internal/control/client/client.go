@@ -11,6 +11,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"net/http/httptrace"
 	"net/url"
@@ -20,6 +21,7 @@ import (
 
 	"lockstep/internal/control/api"
 	"lockstep/internal/plan/config"
+	"lockstep/internal/transport/mtls"
 )
 
 const (
@@ -131,14 +133,17 @@ func (e *Error) ExitCode() int {
 // Mistake returns an Error for a mistake that is found before any call.
 func Mistake(err error) error { return &Error{Status: http.StatusBadRequest, Cause: err.Error()} }
 
+// NotFound is Mistake for a thing that does not exist.
+func NotFound(err error) error { return &Error{Status: http.StatusNotFound, Cause: err.Error()} }
+
 // Request is one call.
 type Request struct {
-	Method  string
-	Path    string // below /v1/, and escaped
-	Query   url.Values
-	Body    any // as JSON, unless it is nil
-	IfMatch string
-	DryRun  bool
+	Method               string
+	Path                 string // below /v1/, and escaped
+	Query                url.Values
+	Body                 any // as JSON, unless it is nil
+	IfMatch, IfNoneMatch string
+	DryRun               bool
 	// Key is the Idempotency-Key, for a caller that may itself repeat the call. Without it, each call of Do has a new one.
 	Key string
 	// Whole says that the call carries or checks the whole plan, and so may take long.
@@ -198,11 +203,19 @@ func (c *Client) Do(ctx context.Context, r Request, into any) (Answer, error) {
 			break
 		}
 	}
+	if slices.ContainsFunc(failures, mtls.IsRefusedHandshake) && !slices.ContainsFunc(failures, mayHaveActed) {
+		return Answer{}, &Error{Status: http.StatusForbidden, Cause: "the members refuse this credential: its user is revoked, or it has expired or is another cluster's"}
+	}
 	summary := "no member could answer"
 	if r.Method != http.MethodGet && !r.DryRun {
 		summary += ", so the change may or may not be made"
 	}
 	return Answer{}, &Error{Status: http.StatusServiceUnavailable, Cause: fmt.Sprintf("%s:\n%v", summary, errors.Join(failures...))}
+}
+
+func mayHaveActed(err error) bool {
+	failure, ok := errors.AsType[*net.OpError](err)
+	return !ok || failure.Op != "dial" && !mtls.IsRefusedHandshake(err)
 }
 
 var errSilent = errors.New("it is slow to accept a connection")
@@ -242,6 +255,9 @@ func (m Member) do(ctx context.Context, r Request, body []byte, key string, into
 	}
 	if r.IfMatch != "" {
 		request.Header.Set("If-Match", r.IfMatch)
+	}
+	if r.IfNoneMatch != "" {
+		request.Header.Set("If-None-Match", r.IfNoneMatch)
 	}
 	response, err := m.HTTP.Do(request)
 	if err != nil {

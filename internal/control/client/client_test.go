@@ -1,9 +1,11 @@
 package client
 
 import (
+	"crypto/tls"
 	"errors"
 	"io"
 	"net/http"
+	"net/http/httptest"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -107,5 +109,20 @@ func TestAFileWhoseMembersHaveAllBeenReplacedStillLeadsToTheAPI(t *testing.T) {
 	_, err := c.Do(t.Context(), Request{Method: http.MethodGet, Path: "channels"}, new(any))
 	if err != nil {
 		t.Error(err)
+	}
+}
+
+func TestACredentialThatMembersRefuseIsNoLostQuorum(t *testing.T) {
+	member := httptest.NewUnstartedServer(nil)
+	member.TLS = &tls.Config{ClientAuth: tls.RequireAnyClientCert}
+	member.StartTLS()
+	defer member.Close()
+	refusing := Member{URL: member.URL, HTTP: member.Client()}
+	unsure := Member{URL: "https://member", HTTP: &http.Client{Transport: scripted{keys: new([]string)}}}
+	for exit, c := range map[int]*Client{ExitForbidden: New(refusing), ExitUnknown: New(refusing, unsure)} {
+		_, err := c.Do(t.Context(), Request{Method: http.MethodPatch, Path: "channels/x"}, new(any))
+		if refusal, ok := errors.AsType[*Error](err); !ok || refusal.ExitCode() != exit {
+			t.Errorf("got %v, and want the exit code %d", err, exit)
+		}
 	}
 }

@@ -57,6 +57,10 @@ func (d *Draft) finishTopology(old *config.Topology) (*config.Topology, error) {
 	}
 	before, after := partsByKey(d.topology.Document), partsByKey(d.nextTopology)
 	d.change.Topology = &state.Topology{Document: d.nextTopology, Former: formerAddresses(d.topology.Former, before, after), LastEdition: d.topology.LastEdition}
+	d.change.Topology.RemovedOutputs, err = config.RemovedOutputs(d.topology.RemovedOutputs, old.Nodes(), next.Nodes())
+	if err != nil {
+		return nil, mistake("", err)
+	}
 	noted := len(d.change.Events)
 	for _, key := range keysOfAny(before, after) {
 		kind, name := document.SplitKey(key)

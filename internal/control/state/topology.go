@@ -15,6 +15,8 @@ type Topology struct {
 	Document document.Document `json:"document"`
 	// Former has, by node, the addresses that the plan has replaced. See document.SetHostSettings.
 	Former map[string][]string `json:"former,omitempty"`
+	// RemovedOutputs has, by name, the config.Output.View of each output that the plan once had.
+	RemovedOutputs map[string]string `json:"removed_outputs,omitempty"`
 	// LastEdition is the number of the cluster file that the log took over, or 0. Stores rank plans by such numbers, and
 	// have earlier ones on disk, so a share counts on from it.
 	LastEdition uint64 `json:"last_edition,omitempty"`
@@ -140,6 +142,6 @@ func (t *Topology) EditionAt(revision uint64) uint64 {
 func (s *contents) countRecoveries(generation uint64) {
 	if s.topology != nil && s.topology.Recoveries+1 < generation {
 		t := s.topology
-		s.putTopology(&Topology{Document: t.Document, Former: t.Former, LastEdition: t.LastEdition, Recoveries: generation - 1})
+		s.putTopology(&Topology{Document: t.Document, Former: t.Former, RemovedOutputs: t.RemovedOutputs, LastEdition: t.LastEdition, Recoveries: generation - 1})
 	}
 }

@@ -5,10 +5,8 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
-	"errors"
 	"log/slog"
 	"maps"
-	"net"
 	"net/http"
 	"net/url"
 	"slices"
@@ -90,6 +88,12 @@ func (o Observer) WasApplied(ctx context.Context, file *document.File) (bool, er
 	return o.wasApplied(ctx, MembersOf(o.known()), draft.PlanDigest(file))
 }
 
+// HasQuorum reports whether any member in reach has one.
+func (o Observer) HasQuorum(ctx context.Context) bool {
+	member, _, _ := o.newestMember(ctx)
+	return member != ""
+}
+
 // newestMember returns the member with a quorum that has applied most, or "". The leader's answer ends the wait for the others.
 // refused says that there is none, and that a member has refused the credentials.
 func (o Observer) newestMember(ctx context.Context) (newest string, at chain.Position, refused bool) {
@@ -122,8 +126,7 @@ func (o Observer) newestMember(ctx context.Context) (newest string, at chain.Pos
 
 // refusesCredentials reports whether a call failed with 403, or with a TLS alert from the node.
 func refusesCredentials(err error) bool {
-	alert, _ := errors.AsType[*net.OpError](err)
-	return mtls.StatusOf(err) == http.StatusForbidden || alert != nil && alert.Op == "remote error"
+	return mtls.StatusOf(err) == http.StatusForbidden || mtls.IsRefusedHandshake(err)
 }
 
 func (o Observer) fromMember(ctx context.Context, member string, archived []string, known *observed) *config.Cluster {

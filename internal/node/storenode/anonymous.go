@@ -48,5 +48,9 @@ func (n *node) serveAnonymous(w http.ResponseWriter, r *http.Request) {
 
 // refusedConnection notes a failure of TLS, which may be an encoder's.
 func (n *node) refusedConnection(from net.Addr, err error) {
+	if errors.Is(err, pki.ErrRevoked) { // a user uploads nothing, so no site is the worse for it
+		n.complaints.Add("refused a revoked user", "from", from, "error", err)
+		return
+	}
 	n.refused("", "", refuse(http.StatusForbidden, "%v: %w", from, err))
 }

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"net/url"
 	"reflect"
 	"strings"
 	"sync"
@@ -39,6 +40,7 @@ var controlCalls = []controlCall{
 	{http.MethodGet, "channels/{channel}/blackouts"},
 	{http.MethodPost, "channels/{channel}/blackouts"},
 	{http.MethodDelete, "channels/{channel}/blackouts"},
+	{http.MethodGet, "channels/{channel}/cues"},
 	{http.MethodPost, "channels/{channel}/cues"},
 	{http.MethodDelete, "channels/{channel}/cues/{event}"},
 }
@@ -95,9 +97,13 @@ func (c *Console) serveControl(w http.ResponseWriter, r *http.Request, u *user) 
 }
 
 func controlRequest(r *http.Request) (client.Request, error) {
+	query, err := url.ParseQuery(r.URL.RawQuery)
+	if err != nil {
+		return client.Request{}, fmt.Errorf("the query cannot be read: %w", err)
+	}
 	request := client.Request{
-		Method: r.Method, Path: strings.TrimPrefix(r.URL.EscapedPath(), controlPath), Query: r.URL.Query(),
-		IfMatch: r.Header.Get("If-Match"), Key: r.Header.Get("Idempotency-Key"),
+		Method: r.Method, Path: strings.TrimPrefix(r.URL.EscapedPath(), controlPath), Query: query,
+		IfMatch: r.Header.Get("If-Match"), IfNoneMatch: r.Header.Get("If-None-Match"), Key: r.Header.Get("Idempotency-Key"),
 	}
 	body, err := io.ReadAll(r.Body)
 	switch {

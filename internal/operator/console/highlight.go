@@ -35,7 +35,7 @@ func (c *Console) serveHighlight(w http.ResponseWriter, r *http.Request, u *user
 }
 
 func (c *Console) download(ctx context.Context, r *http.Request, u *user) (*clipapi.File, error) {
-	query, err := clipapi.ParseQuery(r.PathValue("channel"), r.URL.Query())
+	query, err := clipapi.ParseQuery(r.PathValue("channel"), r.URL.RawQuery)
 	if err != nil {
 		return nil, err
 	}

@@ -2,6 +2,7 @@ package config
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -99,9 +100,31 @@ func checkOutputs(old, next *Cluster) error {
 	for _, named := range append([]Output{{Name: LiveOutput}}, old.Outputs...) {
 		was, _ := old.Output(named.Name)
 		is, stays := next.Output(named.Name)
-		if stays && (is.Filter.String() != was.Filter.String() || is.Window != was.Window || is.Delay != was.Delay) {
+		if stays && is.View() != was.View() {
 			return fmt.Errorf("output %s: only its secrets_file can change, since viewers hold its manifests; add an output with another name", was.Name)
 		}
 	}
 	return nil
+}
+
+// View words the settings that shape the output's manifests. The plan stores this text.
+func (o *Output) View() string {
+	return fmt.Sprintf("filter: %q, window: %s, delay: %s", o.Filter, o.Window, o.Delay)
+}
+
+// RemovedOutputs adds to the Views of the outputs that are gone those that a change removes. It refuses one that comes back
+// as another, since its viewers may still hold its manifests.
+func RemovedOutputs(gone map[string]string, old, next *Cluster) (map[string]string, error) {
+	removed := map[string]string{}
+	maps.Copy(removed, gone)
+	for _, was := range old.Outputs {
+		removed[was.Name] = was.View()
+	}
+	for _, is := range next.Outputs {
+		if view, existed := gone[is.Name]; existed && view != is.View() {
+			return nil, fmt.Errorf("output %s was removed, and can come back only as it was (%s); add an output with another name", is.Name, view)
+		}
+		delete(removed, is.Name)
+	}
+	return removed, nil
 }

@@ -85,15 +85,21 @@ func (v value) duration(unset, least, most time.Duration) time.Duration {
 	})
 }
 
+// ParseTime reads a time as the plan may spell it.
+func ParseTime(s string) (time.Time, error) {
+	s = strings.Replace(s, " ", "T", 1) // as `date --rfc-3339` writes it
+	t, err := time.Parse(time.RFC3339, s)
+	if err != nil {
+		t, err = time.Parse("2006-01-02T15:04:05Z0700", s) // as `date +%FT%T%z` does
+	}
+	return t, err
+}
+
 // time keeps to years between which a time.Duration does not overflow.
 func (v value) time(unset time.Time) time.Time {
 	const expected = "a time with its zone, such as 2030-06-01T18:00:00Z, in the years 1950 to 2200"
 	return scalar(v, unset, expected, func(s string) (time.Time, bool) {
-		s = strings.Replace(s, " ", "T", 1) // as `date --rfc-3339` writes it
-		t, err := time.Parse(time.RFC3339, s)
-		if err != nil {
-			t, err = time.Parse("2006-01-02T15:04:05Z0700", s) // as `date +%FT%T%z` does
-		}
+		t, err := ParseTime(s)
 		return t.UTC(), err == nil && 1950 <= t.UTC().Year() && t.UTC().Year() <= 2200
 	})
 }

@@ -2,6 +2,7 @@ package pki
 
 import (
 	"crypto/x509"
+	"errors"
 	"fmt"
 	"os"
 	"slices"
@@ -107,6 +108,9 @@ func holdersIn(dir string, cluster *config.Cluster) []holder {
 	return slices.DeleteFunc(all, func(h holder) bool { return h.Role.IsUser() && config.IsRevoked(cluster.Revoked, h.Name) })
 }
 
+// ErrRevoked ends the error for a revoked user's credential.
+var ErrRevoked = errors.New("has been revoked")
+
 // FollowRevocations has the credentials distrust the users that a node's plan revokes, now and later.
 func (c *Credentials) FollowRevocations(plan *config.Live) { c.plan.Store(plan) }
 
@@ -116,7 +120,7 @@ func (c *Credentials) checkNotRevoked(peer Identity) error {
 		return nil
 	}
 	if config.IsRevoked(plan.Current().Revoked, peer.Name) {
-		return fmt.Errorf("user %s has been revoked", peer.Name)
+		return fmt.Errorf("user %s %w", peer.Name, ErrRevoked)
 	}
 	return nil
 }

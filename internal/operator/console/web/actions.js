@@ -49,7 +49,7 @@ function showRundown({ name, cues = [], blackouts = [] }) {
     what: b.outputs ? `Blackout on ${b.outputs.join(", ")}` : "Slate",
     from: b.from,
     until: b.until,
-    state: isPast(b.from) && b.state !== "begun" ? b.state : "",
+    state: isPast(b.from) && b.state !== "begun" ? b.state : b.late && b.began ? `began late, at ${when(b.began)}` : "",
     prepare: () => (isPast(b.from) ? endBlackout(name, b) : callOffBlackout(name, b)),
   }));
   const keyOf = (/** @type {{what: string, from: string, until?: string}} */ item) => `${item.from} ${item.until} ${item.what}`;

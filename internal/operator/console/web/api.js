@@ -11,7 +11,7 @@
  *   reasons: Reason[], more_reasons?: number}} Wall
  * @typedef {{site: string, condition: string, detail: string}} Input
  * @typedef {{break?: boolean, slate?: boolean, blackout?: string[], input?: string}} Content
- * @typedef {{from: string, until?: string, outputs?: string[], state: string, first_segment?: number}} Blackout
+ * @typedef {{from: string, until?: string, outputs?: string[], state: string, first_segment?: number, began?: string, late?: boolean}} Blackout
  * @typedef {{event: number, start: string, end: string, return?: string}} Cue
  * @typedef {Tile & {inputs?: Input[], content?: Content, epoch: string, segment_ms: number, start: string, end?: string, listed?: string,
  *   simulated?: boolean, has_backup?: boolean, pinned?: string, blackouts?: Blackout[], cues?: Cue[]}} Channel
@@ -87,14 +87,21 @@ export const getClip = (channel, query) => call(["channels", channel, "clip"], {
 
 /**
  * Calls the control API. A change that is repeated with the same key is made once. With an etag, it is made only if nobody else has made one.
- * @param {string} method @param {string[]} path @param {{query?: Record<string, string>, body?: object, key?: string, etag?: string}} [options]
+ * With isNew, it is made only if the thing does not exist.
+ * @param {string} method @param {string[]} path @param {{query?: Record<string, string>, body?: object, key?: string, etag?: string, isNew?: boolean}} [options]
  * @returns {Promise<{body: any, etag: string}>}
  */
-export async function control(method, path, { query, body, key, etag } = {}) {
-  const headers = { ...(key && { "Idempotency-Key": key }), ...(etag && { "If-Match": etag }) };
+export async function control(method, path, { query, body, key, etag, isNew } = {}) {
+  const headers = { ...(key && { "Idempotency-Key": key }), ...(etag && { "If-Match": etag }), ...(isNew && { "If-None-Match": "*" }) };
   const response = await call(["v1", ...path], { method, query, headers, body: JSON.stringify(body) });
   return { body: await response.json(), etag: response.headers.get("ETag") ?? "" };
 }
+
+/** Returns the tag that holds a change to the channel as it is now. @param {string} channel */
+export const tagOf = async (channel) => (await control("GET", ["channels", channel])).etag;
+
+/** Returns a channel's blackouts, and its own time. @param {string} channel @returns {Promise<{blackouts: Blackout[], now: string}>} */
+export const getBlackouts = async (channel) => (await control("GET", ["channels", channel, "blackouts"])).body;
 
 /** @param {string} site @param {"kill" | "start"} action */
 export const controlSite = (site, action) => call(["sites", site, action], { method: "POST" });

@@ -1,9 +1,9 @@
 // The questions about a channel's life: booking it, moving its end, and ending it.
 import { go } from "./address.js";
-import { control, getReport } from "./api.js";
-import { answer, checkField, choiceField, textField } from "./dialog.js";
+import { control, getBlackouts, getReport, isRefusal, Refusal, tagOf } from "./api.js";
+import { answer, checkField, choiceField, Shortfall, textField } from "./dialog.js";
 import { sleep } from "./dom.js";
-import { length, now, readSpan, readTime, rfc3339, spell, when } from "./time.js";
+import { exactLength, now, readSpan, readTime, rfc3339, spell, when } from "./time.js";
 
 /** @typedef {import("./api.js").Channel} Channel @typedef {import("./dialog.js").Question} Question */
 
@@ -66,7 +66,9 @@ export async function book({ sites, has_source: hasSource, key_servers: keyServe
       return {
         consequence: `${name} runs ${words}. Its name and protection cannot be changed afterwards.`,
         async run(key) {
-          await control("PUT", ["channels", name], { body, key });
+          await control("PUT", ["channels", name], { body, key, isNew: true }).catch((error) => {
+            throw isRefusal(error, 412) ? new Refusal(409, `there is already a channel ${name}`) : error;
+          });
           await untilKnown(name);
           go(name);
           return `${name} is booked.`;
@@ -89,7 +91,7 @@ export async function moveEnd({ name, start }) {
     fields: [textField("End (UTC)", { name: "end", value: rfc3339(proposed).slice(0, 19).replace("T", " ") })],
     order(answers) {
       const end = readTime(answer(answers, "end"), "next", earliest, was);
-      const change = was ? ` That is ${length(Math.abs(end - was))} ${end < was ? "EARLIER" : "later"} than it is now booked to.` : "";
+      const change = was ? ` That is ${exactLength(Math.abs(end - was))} ${end < was ? "EARLIER" : "later"} than it is now booked to.` : "";
       return {
         consequence: `${name} ends at ${spell(end)}.${change} Once it has ended, it cannot be opened again.`,
         async run(key) {
@@ -101,31 +103,40 @@ export async function moveEnd({ name, start }) {
   };
 }
 
-/** @param {Channel} channel @returns {Question} */
-export const end = ({ name }) => ({
-  title: `End ${name}?`,
-  verb: `End ${name}`,
-  grave: true,
-  order: () => ({
-    consequence: "It goes off air for every viewer in about 5 s, and cannot be opened again. Its recording stays. To pause it, put up the slate.",
-    async run(key) {
-      const { body } = await control("POST", ["channels", name, "end"], { key });
-      return `${name} ends at ${when(body.end)} UTC.`;
-    },
-  }),
-});
+/** @param {Channel} channel @returns {Promise<Question>} */
+export async function end({ name }) {
+  const etag = await tagOf(name);
+  return {
+    title: `End ${name}?`,
+    verb: `End ${name}`,
+    grave: true,
+    order: () => ({
+      consequence: "It goes off air for every viewer in about 5 s, and cannot be opened again. Its recording stays. To pause it, put up the slate.",
+      async run(key) {
+        const { body } = await control("POST", ["channels", name, "end"], { key, etag });
+        if (Date.parse(body.end) < Date.parse((await getBlackouts(name)).now)) {
+          throw new Shortfall(`${name} is set to end at ${when(body.end)} UTC, which has passed. If the sites heard of that late, it ran on until they did.`);
+        }
+        return `${name} ends at ${when(body.end)} UTC.`;
+      },
+    }),
+  };
+}
 
-/** @param {Channel} channel @returns {Question} */
-export const unbook = ({ name, start }) => ({
-  title: `Delete the booking of ${name}?`,
-  verb: "Delete the booking",
-  grave: true,
-  order: () => ({
-    consequence: `It will not start at ${spell(Date.parse(start))}.`,
-    async run(key) {
-      await control("DELETE", ["channels", name], { key });
-      go("");
-      return `The booking of ${name} is deleted.`;
-    },
-  }),
-});
+/** @param {Channel} channel @returns {Promise<Question>} */
+export async function unbook({ name, start }) {
+  const etag = await tagOf(name);
+  return {
+    title: `Delete the booking of ${name}?`,
+    verb: "Delete the booking",
+    grave: true,
+    order: () => ({
+      consequence: `It will not start at ${spell(Date.parse(start))}.`,
+      async run(key) {
+        await control("DELETE", ["channels", name], { key, etag });
+        go("");
+        return `The booking of ${name} is deleted.`;
+      },
+    }),
+  };
+}

@@ -1,7 +1,7 @@
 // The question that comes before every change. It says what will happen, and then shows the result or the error.
 import { isRefusal, Refusal } from "./api.js";
 import { element } from "./dom.js";
-import { announce, causeOf, notify } from "./notice.js";
+import { announce, causeOf, notify, whileWaiting } from "./notice.js";
 
 /**
  * @typedef {object} Order
@@ -15,6 +15,12 @@ import { announce, causeOf, notify } from "./notice.js";
  * @property {boolean} [grave] says that viewers lose the programme, so Enter alone says no
  * @property {(answers: FormData) => Order} order throws if the answers will not do
  */
+
+/** The longest that desktops allow by default between the clicks of a double click. */
+const DOUBLE_CLICK_MS = 500;
+
+/** The change is in the plan, but viewers do not get what was asked for. */
+export class Shortfall extends Error {}
 
 /** @param {string} label @param {Partial<HTMLInputElement>} properties */
 export const textField = (label, properties) =>
@@ -34,6 +40,7 @@ export const answer = (answers, name) => String(answers.get(name) ?? "").trim();
 
 /** @param {unknown} error */
 function explain(error) {
+  if (error instanceof Shortfall) return error.message;
   if (isRefusal(error, 412)) return "Not done: the channel has been changed since this opened. Cancel, and look at it again.";
   if (error instanceof Refusal && error.status < 500) return `Refused: ${error.message}`;
   return `It is not known whether this was done. It is safe to try again.\n${causeOf(error)}`;
@@ -49,6 +56,10 @@ export function ask({ title, verb, fields = [], grave = false, order }) {
   const dialog = element("dialog", { ariaLabel: title }, form);
   dialog.setAttribute("aria-describedby", consequence.id);
   dialog.onkeydown = (event) => !(event.repeat && event.key === "Enter"); // the key that opened it must not answer it too
+  // Nor must the second click of a double click, however slow.
+  form.style.pointerEvents = "none";
+  setTimeout(() => (form.style.pointerEvents = ""), DOUBLE_CLICK_MS);
+  yes.onclick = (event) => event.detail < 2;
   dialog.onclose = () => dialog.remove();
 
   // The order is fixed when the answers change. So what is sent is what was shown, and a second try is the same change.
@@ -92,8 +103,9 @@ export function ask({ title, verb, fields = [], grave = false, order }) {
  */
 export const asking = (prepare) => async () => {
   try {
-    const question = await prepare();
-    if (!document.querySelector("dialog[open]")) ask(question);
+    const askedAt = location.hash;
+    const question = await whileWaiting("Asking the control log…", prepare());
+    if (location.hash === askedAt && !document.querySelector("dialog[open]")) ask(question);
   } catch (error) {
     notify("Cannot do that now", error);
   }

@@ -2,7 +2,7 @@
 import { control } from "./api.js";
 import { byID, element, offerScope } from "./dom.js";
 import { causeOf } from "./notice.js";
-import { length, when } from "./time.js";
+import { exactLength, when } from "./time.js";
 
 /** @typedef {import("./api.js").Change} Change @typedef {import("./api.js").Blackout} Blackout */
 
@@ -22,6 +22,9 @@ scope.onchange = () => refreshHistory(latest.channel, latest.revision);
 /** @param {Blackout} blackout */
 const describeBlackout = ({ outputs, from, until }) =>
   `${outputs ? `blackout on ${outputs.join(", ")}` : "slate"} from ${when(from)}${until ? ` to ${when(until)}` : ""}`;
+
+/** Words what the voters reported. @param {Blackout} blackout */
+const describeStart = ({ state, began, late }) => (began ? `began ${late ? "LATE, " : ""}at ${when(began)}` : state);
 
 /**
  * A change has all of a channel's blackouts. Only those that differ from the list before are this user's doing.
@@ -46,11 +49,11 @@ function describeKey(key, value) {
 function describe({ action, change = {} }, blackouts) {
   switch (action) {
     case "cue":
-      return `ad break of ${length(Date.parse(change.end) - Date.parse(change.start))} at ${when(change.start)}`;
+      return `ad break of ${exactLength(Date.parse(change.end) - Date.parse(change.start))} at ${when(change.start)}`;
     case "recall":
       return `ad break of ${when(change.start)} ${Date.parse(change.return) > Date.parse(change.start) ? "ended early" : "called off"}`;
     case "blackout":
-      return `${describeBlackout(/** @type {Blackout} */ (change))} ${change.state === "missed" ? "missed" : "confirmed"}`;
+      return `${describeBlackout(/** @type {Blackout} */ (change))} ${describeStart(/** @type {Blackout} */ (change))}`;
     case "create":
       return ["booked", ...["ladder", "start", "end"].filter((key) => change[key]).map((key) => describeKey(key, change[key]))].join(", ");
     case "change":

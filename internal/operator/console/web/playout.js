@@ -1,101 +1,148 @@
 // The questions about what a channel shows: ad breaks, the slate, blackouts and the input.
-import { control, Refusal } from "./api.js";
-import { answer, checkField, choiceField, textField } from "./dialog.js";
+// Each is held to the channel as it was when the question opened. A second try may be answered with a result that is long past,
+// so what is said of it goes by the channel as it is afterwards.
+import { control, getBlackouts, Refusal, tagOf } from "./api.js";
+import { answer, checkField, choiceField, Shortfall, textField } from "./dialog.js";
 import { element } from "./dom.js";
-import { readLength, readSpan, spell, when } from "./time.js";
+import { now, readLength, readSpan, spell, when } from "./time.js";
 
-/** @typedef {import("./api.js").Channel} Channel @typedef {import("./api.js").Blackout} Blackout @typedef {import("./dialog.js").Question} Question */
+/** @typedef {import("./api.js").Channel} Channel @typedef {import("./api.js").Blackout} Blackout @typedef {import("./api.js").Cue} Cue */
+/** @typedef {import("./dialog.js").Question} Question */
 
-/** @param {Channel} channel @returns {Question} */
-export const fireBreak = ({ name }) => ({
-  title: `Ad break on ${name}`,
-  verb: "Fire",
-  fields: [textField("Length", { name: "duration", value: "30s" }), textField("Starts in", { name: "notice", value: "4s" })],
-  order(answers) {
-    const [duration, notice] = ["duration", "notice"].map((field) => readLength(answer(answers, field)) / 1000);
-    return {
-      consequence: `Every manifest of ${name} marks a break of ${duration} s, which starts ${notice} s after you fire it.`,
+const HALF_A_DAY_MS = 12 * 3_600_000;
+
+/** @param {string} name @returns {Promise<Cue[]>} */
+const getCues = async (name) => (await control("GET", ["channels", name, "cues"])).body.cues;
+
+/** @param {Cue} cue */
+const timesOf = (cue) => `from ${when(cue.start)} to ${when(cue.return ?? cue.end)} UTC`;
+
+/** @param {Channel} channel @returns {Promise<Question>} */
+export async function fireBreak({ name }) {
+  const [etag, known, opened] = await Promise.all([tagOf(name), getCues(name), getBlackouts(name)]);
+  const due = known.find((cue) => Date.parse(cue.return ?? cue.end) > Date.parse(opened.now));
+  let sentUnder = "";
+  return {
+    title: `Ad break on ${name}`,
+    verb: "Fire",
+    fields: [textField("Length", { name: "duration", value: "30s" }), textField("Starts in", { name: "notice", value: "4s" })],
+    order(answers) {
+      const [duration, notice] = ["duration", "notice"].map((field) => readLength(answer(answers, field)) / 1000);
+      return {
+        consequence: `${due ? `It ALREADY has a break ${timesOf(due)}. ` : ""}Every manifest of ${name} marks a break of ${duration} s, which starts ${notice} s after you fire it.`,
+        async run(key) {
+          // A channel's tag does not change with its breaks. At a second try, the new one may be this one.
+          const colleagues = key !== sentUnder && (await getCues(name)).find((cue) => !known.some(({ event }) => event === cue.event));
+          if (colleagues) throw new Refusal(409, `a break ${timesOf(colleagues)} has been fired since this opened`);
+          sentUnder = key;
+          const { body } = await control("POST", ["channels", name, "cues"], { body: { in: `${notice}s`, duration: `${duration}s` }, key, etag });
+          const time = Date.parse((await getBlackouts(name)).now);
+          if (Date.parse(body.end) < time) throw new Shortfall(`The break ${timesOf(body)} was confirmed only after its end, and may not have aired.`);
+          return `${name} has an ad break ${timesOf(body)}.${Date.parse(body.start) < time ? " It was confirmed after its start, so its marker may be late." : ""}`;
+        },
+      };
+    },
+  };
+}
+
+/** @param {string} name @param {Cue} cue @returns {Promise<Question>} */
+export async function endBreak(name, { event, start }) {
+  const etag = await tagOf(name);
+  return {
+    title: `End the ad break on ${name}?`,
+    verb: "End the break",
+    order: () => ({
+      consequence: `The break of ${when(start)} UTC ends now. If it has not started, it is called off.`,
       async run(key) {
-        const { body } = await control("POST", ["channels", name, "cues"], { body: { in: `${notice}s`, duration: `${duration}s` }, key });
-        return `${name} has an ad break from ${when(body.start)} to ${when(body.end)} UTC.`;
+        const { body } = await control("DELETE", ["channels", name, "cues", String(event)], { key, etag });
+        const ends = body.return ?? body.end;
+        return `The ad break on ${name} ${Date.parse(ends) > Date.parse(start) ? `ends at ${when(ends)} UTC` : "is called off"}.`;
       },
-    };
-  },
-});
+    }),
+  };
+}
 
-/** @param {string} name @param {import("./api.js").Cue} cue @returns {Question} */
-export const endBreak = (name, { event, start }) => ({
-  title: `End the ad break on ${name}?`,
-  verb: "End the break",
-  order: () => ({
-    consequence: `The break of ${when(start)} UTC ends now. If it has not started, it is called off.`,
-    async run(key) {
-      const { body } = await control("DELETE", ["channels", name, "cues", String(event)], { key });
-      const ends = body.return ?? body.end;
-      return `The ad break on ${name} ${Date.parse(ends) > Date.parse(start) ? `ends at ${when(ends)} UTC` : "is called off"}.`;
-    },
-  }),
-});
+/** @param {Pick<Blackout, "outputs">} blackout */
+const called = ({ outputs }) => (outputs ? `the blackout on ${outputs.toSorted().join(", ")}` : "the slate");
 
-/** @param {Channel} channel @returns {Question} */
-export const putUpSlate = ({ name }) => ({
-  title: `Put the slate on ${name}?`,
-  verb: "Put up the slate",
-  grave: true,
-  order: () => ({
-    consequence: "Every viewer gets the slate until you take it down, and rewinds keep it. Highlights still have the programme.",
-    async run(key) {
-      await control("POST", ["channels", name, "blackouts"], { body: {}, key });
-      return `The slate is going up on ${name}.`;
-    },
-  }),
-});
+/**
+ * Adds a blackout, and throws unless it is on its way, or on air in time.
+ * @param {string} name @param {Partial<Blackout>} body @param {string} key @param {string} etag
+ */
+async function addBlackout(name, body, key, etag) {
+  const { body: keys } = await control("POST", ["channels", name, "blackouts"], { body, key, etag });
+  /** @type {Blackout} */
+  const added = keys.blackouts.findLast((/** @type {Blackout} */ b) => called(b) === called(body));
+  const listed = (await getBlackouts(name)).blackouts.findLast((b) => called(b) === called(body) && Date.parse(b.from) <= Date.parse(added.from));
+  if (!listed || !["pending", "begun"].includes(listed.state)) throw new Shortfall(`${name}: ${called(body)} is NOT on air. It is ${listed?.state ?? "called off"}.`);
+  if (listed.late && listed.began) throw new Shortfall(`${name}: ${called(body)} is on air, but began LATE, at ${when(listed.began)} UTC.`);
+}
 
-/** @param {Channel} channel @param {string[]} allOutputs @returns {Question} */
-export const blackOut = ({ name }, allOutputs) => ({
-  title: `Black out ${name}`,
-  verb: "Black out",
-  fields: [
-    element("fieldset", {}, element("legend", {}, "Outputs"), ...allOutputs.map((output) => checkField(output, { name: "outputs", value: output }))),
-    textField("From (UTC)", { name: "from", placeholder: "now, or 19:45" }),
-    textField("Until (UTC)", { name: "until", placeholder: "none, or 21:45, or +2h" }),
-  ],
-  order(answers) {
-    const outputs = answers.getAll("outputs");
-    if (outputs.length === 0) throw new Error("Choose one or more outputs.");
-    const { from, until, words } = readSpan(answer(answers, "from"), answer(answers, "until"));
-    return {
-      consequence: `Viewers of ${outputs.join(", ")} get the slate in place of ${name} ${words}. Their rewinds keep it.`,
+/** @param {Channel} channel @returns {Promise<Question>} */
+export async function putUpSlate({ name }) {
+  const etag = await tagOf(name);
+  return {
+    title: `Put the slate on ${name}?`,
+    verb: "Put up the slate",
+    grave: true,
+    order: () => ({
+      consequence: "Every viewer gets the slate until you take it down, and rewinds keep it. Highlights still have the programme.",
       async run(key) {
-        await control("POST", ["channels", name, "blackouts"], { body: { outputs, from, until }, key });
-        return `The blackout of ${name} on ${outputs.join(", ")} is ${from ? "planned" : "starting"}.`;
+        await addBlackout(name, {}, key, etag);
+        return `The slate is going up on ${name}.`;
       },
-    };
-  },
-});
+    }),
+  };
+}
 
-/** @param {Blackout} blackout */
-const called = ({ outputs }) => (outputs ? `the blackout on ${outputs.join(", ")}` : "the slate");
-
-/** @param {string} name @param {Blackout} blackout @returns {Question} */
-export const endBlackout = (name, blackout) => ({
-  title: `${name}: end ${called(blackout)}?`,
-  verb: blackout.outputs ? "End the blackout" : "Take down the slate",
-  order: () => ({
-    consequence: "Viewers get the programme again from the next segment, unless another blackout covers them.",
-    async run(key) {
-      const { outputs = [], from, until = "" } = blackout;
-      await control("DELETE", ["channels", name, "blackouts"], { query: { outputs: outputs.join(), from, until }, key });
-      return `${name}: ${called(blackout)} is ending.`;
+/** @param {Channel} channel @param {string[]} allOutputs @returns {Promise<Question>} */
+export async function blackOut({ name, start }, allOutputs) {
+  const etag = await tagOf(name);
+  return {
+    title: `Black out ${name}`,
+    verb: "Black out",
+    fields: [
+      element("fieldset", {}, element("legend", {}, "Outputs"), ...allOutputs.map((output) => checkField(output, { name: "outputs", value: output }))),
+      textField("From (UTC)", { name: "from", placeholder: "now, or 19:45" }),
+      textField("Until (UTC)", { name: "until", placeholder: "none, or 21:45, or +2h" }),
+    ],
+    order(answers) {
+      const outputs = answers.getAll("outputs").map(String);
+      if (outputs.length === 0) throw new Error("Choose one or more outputs.");
+      const matchDay = Math.max(now(), Date.parse(start) - HALF_A_DAY_MS);
+      const { from, until, words } = readSpan(answer(answers, "from"), answer(answers, "until"), matchDay);
+      return {
+        consequence: `Viewers of ${outputs.join(", ")} get the slate in place of ${name} ${words}. Their rewinds keep it.`,
+        async run(key) {
+          await addBlackout(name, { outputs, from, until }, key, etag);
+          return `The blackout of ${name} on ${outputs.join(", ")} is ${from ? "planned" : "starting"}.`;
+        },
+      };
     },
-  }),
-});
+  };
+}
+
+/** @param {string} name @param {Blackout} blackout @returns {Promise<Question>} */
+export async function endBlackout(name, blackout) {
+  const etag = await tagOf(name);
+  return {
+    title: `${name}: end ${called(blackout)}?`,
+    verb: blackout.outputs ? "End the blackout" : "Take down the slate",
+    order: () => ({
+      consequence: "Viewers get the programme again from the next segment, unless another blackout covers them.",
+      async run(key) {
+        const { outputs = [], from, until = "" } = blackout;
+        await control("DELETE", ["channels", name, "blackouts"], { query: { outputs: outputs.join(), from, until }, key, etag });
+        return `${name}: ${called(blackout)} is ending.`;
+      },
+    }),
+  };
+}
 
 /** Takes a planned blackout out of the channel's list. @param {string} name @param {Blackout} blackout @returns {Promise<Question>} */
 export async function callOffBlackout(name, blackout) {
   const { body: keys, etag } = await control("GET", ["channels", name]);
-  /** @type {Blackout[]} in the order of the key, or else the tag no longer holds */
-  const listed = (await control("GET", ["channels", name, "blackouts"])).body.blackouts;
+  const listed = (await getBlackouts(name)).blackouts; // in the order of the key, or else the tag no longer holds
   const index = listed.findIndex((b) => b.from === blackout.from && b.until === blackout.until && called(b) === called(blackout));
   if (index < 0) throw new Refusal(404, `${name} no longer has that blackout`);
   return {
@@ -111,19 +158,22 @@ export async function callOffBlackout(name, blackout) {
   };
 }
 
-/** @param {Channel} channel @returns {Question} */
-export const pinInput = ({ name, pinned }) => ({
-  title: `Pin an input of ${name}`,
-  verb: "Apply",
-  fields: [choiceField("On air", "use", [["", "automatic"], ["primary"], ["backup"]], pinned)],
-  order(answers) {
-    const use = answer(answers, "use");
-    return {
-      consequence: use ? `The ${use} input stays active even if it dies, and the other fills none of its gaps.` : "The sites choose the input, and fail over by themselves.",
-      async run(key) {
-        await control("PATCH", ["channels", name], { body: { feed: { use: use || null } }, key });
-        return use ? `${name} is pinned to its ${use} input.` : `The sites now choose the input of ${name}.`;
-      },
-    };
-  },
-});
+/** @param {Channel} channel @returns {Promise<Question>} */
+export async function pinInput({ name }) {
+  const { body: keys, etag } = await control("GET", ["channels", name]);
+  return {
+    title: `Pin an input of ${name}`,
+    verb: "Apply",
+    fields: [choiceField("On air", "use", [["", "automatic"], ["primary"], ["backup"]], keys.feed?.use)],
+    order(answers) {
+      const use = answer(answers, "use");
+      return {
+        consequence: use ? `The ${use} input stays active even if it dies, and the other fills none of its gaps.` : "The sites choose the input, and fail over by themselves.",
+        async run(key) {
+          await control("PATCH", ["channels", name], { body: { feed: { use: use || null } }, key, etag });
+          return use ? `${name} is pinned to its ${use} input.` : `The sites now choose the input of ${name}.`;
+        },
+      };
+    },
+  };
+}

@@ -21,7 +21,13 @@ export function when(time) {
   return rfc3339(now()).startsWith(date) ? timeOfDay(time) : `${date} ${timeOfDay(time)}`;
 }
 
-/** @param {number} ms */
+/** Words a length that someone chose, as in "2 min 30 s". @param {number} ms */
+export function exactLength(ms) {
+  const parts = [[Math.floor(ms / UNIT_MS.h), "h"], [Math.floor(ms / UNIT_MS.m) % 60, "min"], [(ms % UNIT_MS.m) / 1000, "s"]];
+  return parts.filter(([count]) => count).flat().join(" ") || "0 s";
+}
+
+/** Words a length roughly, as for a countdown. @param {number} ms */
 export function length(ms) {
   const seconds = Math.ceil(ms / 1000);
   if (seconds < 120) return `${seconds} s`;
@@ -61,10 +67,13 @@ export function readTime(text, occurrence, seenFrom = now(), countFrom = seenFro
   return time + UNIT_MS.d * (occurrence === "next" ? Math.ceil(days) : Math.floor(days));
 }
 
-/** Reads a start and an end, which may each be left out. The end counts from the start. @param {string} fromText @param {string} untilText */
-export function readSpan(fromText, untilText) {
-  const from = ["", "now"].includes(fromText) ? undefined : readTime(fromText, "next");
-  const until = ["", "none"].includes(untilText) ? undefined : readTime(untilText, "next", from);
+/**
+ * Reads a start and an end, which may each be left out. The end counts from the start.
+ * @param {string} fromText @param {string} untilText @param {number} [seenFrom] is what a time of day is the next after
+ */
+export function readSpan(fromText, untilText, seenFrom = now()) {
+  const from = ["", "now"].includes(fromText) ? undefined : readTime(fromText, "next", seenFrom, now());
+  const until = ["", "none"].includes(untilText) ? undefined : readTime(untilText, "next", from ?? seenFrom, from ?? now());
   return {
     from: from === undefined ? undefined : rfc3339(from),
     until: until === undefined ? undefined : rfc3339(until),
