@@ -98,7 +98,10 @@ func (a *Archive) acquire(ctx context.Context, lost *session) (*session, error) 
 	}
 	a.config.TakeDown(marked...)
 	a.noteMounts(region.Archive)
-	return a.newSession(region, store, c), nil
+	t := a.newSession(region, store, c)
+	t.formerPlaces = a.notePlace(region.Archive)
+	t.lookAtFormer(ctx)
+	return t, nil
 }
 
 // stake claims a place that has no ownership record, and returns the ownership record that won.

@@ -89,9 +89,11 @@ type Archive struct {
 	confirmed  func() bool // the share of the plan is up to date
 
 	others  atomic.Pointer[reader.Set]
-	session atomic.Pointer[session] // nil while the archive is not claimed
-	trouble atomic.Pointer[trouble] // with the ownership record; nil if there is none
-	newest  atomic.Int64            // the catalog.Time at the end of the newest slot decided on any channel
+	former  atomic.Pointer[[]*reader.Reader] // see former.go
+	places  []config.Archive                 // likewise; only Run touches it
+	session atomic.Pointer[session]          // nil while the archive is not claimed
+	trouble atomic.Pointer[trouble]          // with the ownership record; nil if there is none
+	newest  atomic.Int64                     // the catalog.Time at the end of the newest slot decided on any channel
 	changed chan struct{}
 	harms   chan repair.Harm
 
@@ -136,6 +138,7 @@ func newOn(open func(config.Archive) (blob.Store, error), cfg *config.Live, cont
 		default:
 		}
 	})
+	a.former.Store(new([]*reader.Reader))
 	a.loadReach(cluster.Packager(packager).Data)
 	cfg.OnChange(a.reconfigure)
 	a.reconfigure(cfg.Current())
@@ -166,7 +169,14 @@ func (a *Archive) beginEra() {
 	a.era.Add(1)
 }
 
-func (a *Archive) otherRegions() reader.Set { return *a.others.Load() }
+// otherRegions returns their archives, and those that this region has moved from.
+func (a *Archive) otherRegions() reader.Set {
+	set := *a.others.Load()
+	for _, r := range *a.former.Load() {
+		set = set.After(r)
+	}
+	return set
+}
 
 func regionOf(cluster *config.Cluster, packager string) (config.Region, bool) {
 	for _, region := range cluster.Regions {

@@ -30,17 +30,30 @@ func hostMounts() (points []string) {
 	return points
 }
 
-// mountsPath is empty for a packager with no data folder.
-func (a *Archive) mountsPath() string {
-	if a.reachPath == "" {
-		return ""
+// readNote reads a file of the packager's data folder. A packager that has lost it starts as a new one does.
+func (a *Archive) readNote(name string, note any) {
+	if a.reachPath != "" {
+		text, _ := os.ReadFile(filepath.Join(filepath.Dir(a.reachPath), name))
+		_ = json.Unmarshal(text, note)
 	}
-	return filepath.Join(filepath.Dir(a.reachPath), mountsFile)
+}
+
+func (a *Archive) writeNote(name string, note any) {
+	if a.reachPath == "" {
+		return
+	}
+	text, err := json.Marshal(note)
+	if err == nil {
+		err = disk.WriteFile(filepath.Join(filepath.Dir(a.reachPath), name), text, 0o640)
+	}
+	if err != nil {
+		a.complain("where it lies cannot be noted", err)
+	}
 }
 
 // noteMounts is called when the archive has been found in its place.
 func (a *Archive) noteMounts(archive config.Archive) {
-	if archive.S3 != nil || a.mountsPath() == "" {
+	if archive.S3 != nil {
 		return
 	}
 	noted, points := map[string]string{}, a.mounts()
@@ -53,17 +66,13 @@ func (a *Archive) noteMounts(archive config.Archive) {
 			}
 		}
 	}
-	text, _ := json.Marshal(noted) // a map of strings always can be
-	if err := disk.WriteFile(a.mountsPath(), text, 0o640); err != nil {
-		a.complain("its mount points cannot be noted", err)
-	}
+	a.writeNote(mountsFile, noted)
 }
 
 // checkMounts returns an error if one of the archive's folders has lost the mount that it had.
 func (a *Archive) checkMounts(region config.Region) error {
 	var noted map[string]string
-	text, _ := os.ReadFile(a.mountsPath())
-	_ = json.Unmarshal(text, &noted) // a packager that has lost the note goes by its neighbours alone
+	a.readNote(mountsFile, &noted)
 	for _, place := range region.Archive.Places() {
 		if point := noted[place.Dir]; point != "" && !slices.Contains(a.mounts(), point) {
 			return fmt.Errorf("nothing is mounted on %s; mount the archive, or to begin a new one in %s, run lockstep archive confirm --owner --region %s", point, place.Dir, region.Name)

@@ -59,10 +59,12 @@ func TestAFolderThatHasLostItsMountIsNotRefilled(t *testing.T) {
 		w.region("a").Packagers[0].Data = w.t.TempDir()
 		dir := w.region("a").Archive.Dir
 		w.mounted = []string{"/", dir}
-		p := w.start("b1", "a1")
+		w.start("b1", "a1")
 		w.run(7 * spanTime)
+		w.stop("a1")
 		w.must(os.RemoveAll(dir))
 		w.locked(func() { w.mounted = []string{"/"} })
+		p := w.start("a1")
 		w.run(7 * spanTime)
 		if written, _ := os.ReadDir(dir); len(written) > 0 || !strings.Contains(p.Status().Problem, "nothing is mounted on "+dir) {
 			t.Errorf("it has written %v, and says %+v", written, p.Status())
@@ -71,4 +73,27 @@ func TestAFolderThatHasLostItsMountIsNotRefilled(t *testing.T) {
 		w.run(7 * spanTime)
 		w.expectWhole("a", "b")
 	})
+}
+
+func TestAMovedArchiveGetsWhatOnlyItsOldPlaceHas(t *testing.T) {
+	for _, restarts := range []bool{false, true} {
+		inWorld(t, func(w *world) {
+			w.cluster.Regions = w.cluster.Regions[:1]
+			w.region("a").Packagers[0].Data = w.t.TempDir()
+			n := w.withLateCopies("a1")[0]
+			w.chooseLate(n)
+			w.run(spanTime)
+			w.locked(func() { w.lost, w.late.copies = w.ch.End, nil })
+			if restarts {
+				w.stop("a1")
+			}
+			w.change(func() { w.region("a").Archive.Dir += "-new" })
+			if restarts {
+				w.start("a1")
+			}
+			w.run(10 * spanTime)
+			w.expectWhole("a")
+			w.expectLate("a", n)
+		})
+	}
 }

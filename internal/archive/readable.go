@@ -27,7 +27,7 @@ func (d *channelWorker) watchReadable(ctx context.Context) {
 	}
 }
 
-// readNewest reads the channel's newest index, if it has one. Harm to that one object is a repairer's matter.
+// readNewest reads the channel's newest index, if it has one, and one of its segments. Harm to those objects is a repairer's matter.
 func (d *channelWorker) readNewest(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, record.StallTimeout)
 	defer cancel()
@@ -36,7 +36,11 @@ func (d *channelWorker) readNewest(ctx context.Context) error {
 	if !found {
 		return err
 	}
-	if _, err = d.writer.Own.IndexAt(ctx, ch, from); reader.NeedsRewrite(err) {
+	x, err := d.writer.Own.IndexAt(ctx, ch, from)
+	if err == nil {
+		_, err = d.writer.Own.Sample(ctx, ch, x)
+	}
+	if reader.NeedsRewrite(err) {
 		return nil
 	}
 	return err

@@ -3,6 +3,7 @@ package archive
 import (
 	"context"
 
+	"lockstep/internal/archive/late"
 	"lockstep/internal/archive/reader"
 	"lockstep/internal/archive/reconcile"
 	"lockstep/internal/archive/spans"
@@ -13,7 +14,16 @@ import (
 // regain has the log told of what worker.Regained finds.
 func (t *session) regain(ctx context.Context, g reconcile.Grid, rules *catalog.State, whole reconcile.Slots) error {
 	report, err := worker.Regained(g, rules, t.region.Name, whole, func(found reconcile.Slots) (reconcile.Slots, error) {
-		return spans.Lacking(ctx, &reader.Reader{Reader: t.writer.Store}, g, found)
+		lacking, err := spans.Lacking(ctx, &reader.Reader{Reader: t.writer.Store}, g, found)
+		givenUp := found.Intersect(g.Touching(rules.GivenUp(t.region.Name, g.Channel.Name)))
+		if err != nil || len(givenUp) == 0 {
+			return lacking, err
+		}
+		lackingLate, silent, err := late.Lacking(ctx, t.writer.Store, t.otherRegions(), g)
+		if silent != nil {
+			lackingLate = givenUp
+		}
+		return lacking.Union(lackingLate.Intersect(givenUp)), err // a span may have been given up for a late copy alone
 	})
 	if report != nil {
 		t.regained.Store(report.Channel, report)

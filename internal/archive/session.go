@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"reflect"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -45,6 +44,8 @@ type session struct {
 	region   config.Region // as it was at the start
 	writer   *record.Writer
 	repairer repair.Repairer
+
+	formerPlaces []config.Archive
 
 	began time.Duration // by timeline.Mono
 	// used says that the archive may have a past of which the catalog knows nothing.
@@ -89,8 +90,7 @@ func (a *Archive) newSession(region config.Region, store blob.Store, c ownership
 
 // isAt reports whether a region's archive is in the session's place.
 func (t *session) isAt(region config.Region) bool {
-	here, there := t.region.Archive, region.Archive
-	return here.Dir == there.Dir && here.Spread == there.Spread && reflect.DeepEqual(here.S3, there.S3)
+	return samePlace(t.region.Archive, region.Archive)
 }
 
 // hasMoved reports whether a plan puts the archive elsewhere, or names its region otherwise.
@@ -105,6 +105,11 @@ func (t *session) run(ctx context.Context) error {
 	var running sync.WaitGroup
 	running.Go(func() { end(t.vouch(ctx)) })
 	running.Go(func() { t.watchNeighbours(ctx) })
+	running.Go(func() {
+		for sleep(ctx, lookAtFormerEvery) {
+			t.lookAtFormer(ctx)
+		}
+	})
 	running.Go(func() { t.heal(ctx) })
 	running.Go(func() { t.sweep(ctx) })
 	running.Go(func() { t.erase(ctx) })

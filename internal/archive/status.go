@@ -146,6 +146,9 @@ func (d *channelWorker) status() (status ChannelStatus, overdue time.Duration) {
 		Channel: ch.Name, Owner: d.first, Error: text(cmp.Or(d.failure, d.obstacle, d.setback, d.lateFailure)),
 		Hole: text(d.hole), Disagreement: text(d.disagreement),
 	}
+	if d.unreadable.Load() {
+		status.Error = cmp.Or(status.Error, "its recordings cannot be read")
+	}
 	if end, ok := d.recorder.End(); ok {
 		_, lacksLate := d.lacksLate()
 		status.Resumed, status.Below, status.Filling = true, end, lacksLate || len(d.worker.Status().Missing) > 0

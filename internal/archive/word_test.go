@@ -109,3 +109,21 @@ func TestAChannelWhoseRecordingsCannotBeReadDoesNotCount(t *testing.T) {
 		})
 	}
 }
+
+func TestAnArchiveThatGivesIndexesAndRefusesMediaDoesNotCount(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.endAfter(2)
+		p := w.start(w.owner("a"))
+		w.run(5 * spanTime)
+		w.inject(func(_, op, key string) error {
+			return map[bool]error{true: errInjected}[op == "get" && strings.HasSuffix(key, ".m4s")]
+		})
+		if w.run(14 * spanTime); !p.cannotRead.Load() || p.Status().Failing != 1 {
+			t.Errorf("it still counts, or its status is silent: %+v", p.Status())
+		}
+		w.inject(nil)
+		if w.run(2 * spanTime); p.reportsOn.Load() == 0 {
+			t.Error("the recordings are back, and are not reported")
+		}
+	})
+}

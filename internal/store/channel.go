@@ -179,6 +179,7 @@ func (ch *channel) chores() {
 	ch.applyVoters(ch.voters.ReviewHold())
 	ch.voters.AskForLegacy()
 	ch.retention.AskPeers()
+	ch.transfer.WatchHolders()
 	if !ch.IsMember() {
 		return
 	}
@@ -197,7 +198,6 @@ func (ch *channel) chores() {
 	for _, t := range ch.tracks {
 		t.formats.ShareInit()
 	}
-	ch.transfer.WatchHolders()
 	ch.voters.AskForEarlier(ch.retention.ArchivedBelow())
 	if ch.Clock.Since(ch.askedAt) >= policy.Repeat {
 		ch.askedAt = ch.Clock.Now.Mono

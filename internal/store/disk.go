@@ -150,7 +150,7 @@ func (s *Store) Holdings(channel string, now timeline.Instant) holdings.Statemen
 	if ch == nil || ch.Cfg == nil {
 		return holdings.Statement{}
 	}
-	return ch.retention.Statement()
+	return ch.retention.Statement(ch.voters.End())
 }
 
 // Forsake gives up the copies of a takedown that have expired, and returns how many it still has. Most go with the

@@ -82,8 +82,10 @@ func TestAnEndedChannelKeepsNoCopyPastTheRetention(t *testing.T) {
 	r := filled(t, 3)
 	r.replan(func(c *config.Cluster) { r.ch.End, c.Retention = filledTo+5, time.Minute })
 	r.play(filledTo, r.ch.End)
-	r.archive("north", r.ch.End, 1)
-	r.run(2 * time.Minute)
+	for range 2 * time.Minute / wire.ReportEvery {
+		r.archive("north", r.ch.End, 1)
+		r.run(wire.ReportEvery)
+	}
 	r.expectCopies(100, r.ch.End, 3)
 	r.archive("south", r.ch.End, 2)
 	r.run(5 * time.Second)
@@ -198,4 +200,42 @@ func TestAStoreAboutToRefuseGivesUpArchivedCopiesOfTheLastWindows(t *testing.T) 
 		t.Fatalf("it holds 147: %v, and 148: %v", a.holds(147), a.holds(148))
 	}
 	r.expectCopies(146, 148, 1)
+}
+
+func TestAnEndedChannelsSegmentsStayAtTwoSitesAsEveryStoreIsReplaced(t *testing.T) {
+	r := afterOneSlot(t)
+	heirs := r.replan(func(c *config.Cluster) {
+		r.ch.End = 106
+		for site := range c.Sites {
+			c.Sites[site].Stores[1].Group = "spare"
+		}
+	}, "a2", "b2", "c2")
+	r.supply(101, 106, copySize, r.hosts[:2]...)
+	r.run(10 * time.Second)
+	for site, heir := range heirs {
+		r.hosts = r.hosts[1:]
+		r.replan(func(c *config.Cluster) {
+			r.ch.Assigned = c.WithStore(r.ch, config.Assignment{Site: outcome.Site(site), From: r.now.Wall, Store: heir.name})
+		})
+		r.join(heir)
+		r.run(policy.PresumedDown + 5*time.Second)
+		r.expectCopies(101, 106, 3)
+	}
+}
+
+func TestNothingIsFreedOnTheReportOfARegionThatHasFallenSilent(t *testing.T) {
+	r := filled(t, 3)
+	r.replan(func(c *config.Cluster) { c.Retention = r.now.Wall.Sub(r.ch.Start(100)) + 30*time.Second })
+	r.archive("north", 110, 1)
+	for range 15 {
+		r.archive("south", 110, 2)
+		r.run(wire.ReportEvery)
+	}
+	r.expectCopies(101, 110, 3)
+	if kept := r.hosts[0].Holdings(r.ch.Name, r.now).Kept; !kept.Has(101) {
+		t.Errorf("it says that it keeps only %v", kept)
+	}
+	r.archive("north", 110, 1)
+	r.run(2 * time.Second)
+	r.expectCopies(101, 110, 0)
 }

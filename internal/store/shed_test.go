@@ -30,6 +30,7 @@ func TestFullStoresCountARefillingArchiveForWhatItHasAndNoMore(t *testing.T) {
 	r.pressAll()
 	r.expectCopies(100, 110, 2)
 	r.expectCopies(110, 125, 1)
+	r.refilling("north", 1, 110, 125)
 	r.archive("south", 130, 2)
 	r.pressAll()
 	r.expectCopies(100, 110, 1)

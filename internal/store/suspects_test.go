@@ -7,6 +7,7 @@ import (
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/outcome"
 	"lockstep/internal/plan/config"
+	"lockstep/internal/protocol/wire"
 	"lockstep/internal/store/policy"
 )
 
@@ -107,9 +108,11 @@ func TestAnUnreadableCopyOfAnEndedChannelExpiresToo(t *testing.T) {
 	a.stalled = true
 	c, _ := a.Lookup(ref, outcome.Digest{})
 	a.Corrupt(ref, c, r.now)
-	r.archive("north", r.ch.End, 1)
-	r.archive("south", r.ch.End, 2)
-	r.run(2 * time.Minute)
+	for range 2 * time.Minute / wire.ReportEvery {
+		r.archive("north", r.ch.End, 1)
+		r.archive("south", r.ch.End, 2)
+		r.run(wire.ReportEvery)
+	}
 	if a.ToScrub(r.now); a.DiskStatus().Suspects > 0 {
 		t.Fatal("it waits for a replacement that no store has")
 	}

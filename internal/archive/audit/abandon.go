@@ -37,13 +37,8 @@ func Missed(ctx context.Context, cluster *config.Cluster, region config.Region, 
 	if err != nil {
 		return nil, 0, err
 	}
-	_, err = late.Survey(ctx, store, reader.Others(cluster, region.Name, "", creds), ch, func(e late.Entry) error {
-		if !e.Present {
-			missed = missed.Union(grid.Over(e.Slot, e.Slot+1).Intersect(owed))
-		}
-		return nil
-	})
-	return missed, lowWatermark, err
+	lackingLate, _, err := late.Lacking(ctx, store, reader.Others(cluster, region.Name, "", creds), grid)
+	return missed.Union(lackingLate.Intersect(owed)), lowWatermark, err
 }
 
 // Abandon returns the command that gives up what a region lacks of a channel before a time. That becomes the start of a span, and

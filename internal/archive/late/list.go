@@ -8,6 +8,7 @@ import (
 	"lockstep/internal/archive/blob"
 	"lockstep/internal/archive/object"
 	"lockstep/internal/archive/reader"
+	"lockstep/internal/archive/reconcile"
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/plan/config"
 )
@@ -137,6 +138,17 @@ func Survey(ctx context.Context, archive blob.Reader, others reader.Set, ch *con
 		from = all.To
 	}
 	return silent, ctx.Err()
+}
+
+// Lacking returns the spans in which an archive lacks a late copy that any region has or indexes. silent is as in Survey.
+func Lacking(ctx context.Context, archive blob.Reader, others reader.Set, g reconcile.Grid) (spans reconcile.Slots, silent, err error) {
+	silent, err = Survey(ctx, archive, others, g.Channel, func(e Entry) error {
+		if !e.Present {
+			spans = spans.Union(g.Over(e.Slot, e.Slot+1))
+		}
+		return nil
+	})
+	return spans, silent, err
 }
 
 // Delete removes an archive's late copies of [from, to), and returns how many.

@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 
 	"lockstep/internal/archive/blob"
@@ -177,6 +178,18 @@ func (s *Reader) Segment(ctx context.Context, ch *config.Channel, x *object.Inde
 		return nil, fmt.Errorf("%s: %w", key, err)
 	}
 	return b, nil
+}
+
+// Sample reads and checks one of an index's segments, at random, and returns its track. A filler passes.
+func (s *Reader) Sample(ctx context.Context, ch *config.Channel, x *object.Index) (int, error) {
+	for _, track := range rand.Perm(x.Tracks()) {
+		if all := x.Track(track).Segments; len(all) > 0 {
+			if _, err := s.Segment(ctx, ch, x, track, all[rand.N(len(all))]); !errors.Is(err, object.ErrLost) {
+				return track, err
+			}
+		}
+	}
+	return 0, nil
 }
 
 // Newest reads the index that ends a channel's chain. It is nil if there is none.

@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"slices"
 
+	"lockstep/internal/archive/blob"
 	"lockstep/internal/archive/object"
 	"lockstep/internal/archive/reader"
 	"lockstep/internal/archive/record"
@@ -21,17 +22,20 @@ const (
 	// ownership record that stays under one GET a step.
 	readEvery    = 2
 	compareEvery = 6
+	// So many steps apart it reads a segment of the last index, in place of the next.
+	sampleEvery = 12
 
 	maxRemembered = 4096 // init segments
 )
 
 // Scrub keeps reading one channel's indexes, one by one, and starts again when it reaches the end. A step costs the same whatever
-// the channel's age. The bytes of segments are read only by viewers and lockstep archive verify.
+// the channel's age. Of the segments it reads only a sample, so that an archive which refuses media is noticed.
 type Scrub struct {
 	Repairer
 
 	steps int
 	reads timeline.Slot // where the next index to read lies
+	last  *object.Index // that it read
 
 	inits     map[outcome.InitName]neededInit
 	lostInits map[outcome.InitName]error
@@ -77,6 +81,9 @@ func (p *Scrub) Step(ctx context.Context, ch *config.Channel, whole span.Set[tim
 	defer func() { p.steps++ }()
 	if p.steps%readEvery != 0 {
 		return nil, nil
+	}
+	if p.steps%sampleEvery == sampleEvery-readEvery && p.last != nil && whole.Has(p.last.From) {
+		return nil, p.sample(ctx, ch, p.last)
 	}
 	ahead := whole.Minus(span.Range(0, p.reads))
 	if len(ahead) == 0 {
@@ -145,7 +152,22 @@ func (p *Scrub) read(ctx context.Context, ch *config.Channel) (harmed span.Set[t
 	}
 	p.noteInits(ch, x)
 	p.compare(ctx, ch, x, compares)
+	p.last = x
 	return nil, nil
+}
+
+// sample reads one of a span's segments, and rewrites its object if it is damaged. A missing object is the listing's to find.
+func (p *Scrub) sample(ctx context.Context, ch *config.Channel, x *object.Index) error {
+	reading, cancel := context.WithTimeout(ctx, record.StallTimeout)
+	defer cancel()
+	track, err := p.Own.Sample(reading, ch, x)
+	switch {
+	case errors.Is(err, blob.ErrNotFound):
+		return nil
+	case reader.NeedsRewrite(err):
+		return p.rewrite(ctx, ch, x, track)
+	}
+	return err
 }
 
 func (p *Scrub) noteInits(ch *config.Channel, x *object.Index) {

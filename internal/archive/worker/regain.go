@@ -10,12 +10,14 @@ import (
 // regainedRanges is how many one report names. The rest follow.
 const regainedRanges = 16
 
-// Regained returns a report of whole spans that a region wants and does not owe, or nil. They had expired everywhere, so without
+// Regained returns a report of whole spans that a region wants and does not owe, or nil. They had expired everywhere or been given up, so without
 // that their loss would pass for expiry. whole may be from before the channel's other owner stopped deleting, so lacking lists them again.
 func Regained(g reconcile.Grid, rules *catalog.State, region string, whole reconcile.Slots, lacking func(reconcile.Slots) (reconcile.Slots, error)) (*catalog.Regain, error) {
 	duty, _ := rules.Terms(g.Channel.Name).Of(region)
 	found := whole.Intersect(g.Touching(duty.Wanted)).Minus(g.Touching(duty.Owed))
 	report := &catalog.Regain{Region: region, Channel: g.Channel.Name, Whole: g.Times(found), CaughtUp: rules.Regions[region].CaughtUp}
+	givenUp := rules.GivenUp(region, g.Channel.Name)
+	report.Restored = report.Whole.Intersect(givenUp)
 	if len(found) == 0 || rules.Check(catalog.Command{Regain: report}, time.Time{}) != nil { // its check needs no time
 		return nil, nil
 	}
@@ -24,6 +26,10 @@ func Regained(g reconcile.Grid, rules *catalog.State, region string, whole recon
 		return nil, err
 	}
 	found = found.Minus(gone)
+	if len(found) == 0 {
+		return nil, nil
+	}
 	report.Whole = g.Times(found[max(len(found)-2*regainedRanges, 0):])
+	report.Restored = report.Whole.Intersect(givenUp)
 	return report, nil
 }

@@ -26,12 +26,12 @@ const silentStoreWait = 24 * time.Hour
 
 // ArchiveEnded takes the channels that stores no longer need out of their nodes' shares. Any member may call it at any time.
 func (s *Server) ArchiveEnded(ctx context.Context) error {
-	err := s.noteLaterEnds(ctx, draft.Archivable(s.state, s.now())...)
+	err := s.noteLaterEnds(ctx, draft.LongEnded(s.state, s.now())...)
 	if err != nil {
 		return err
 	}
 	var problems []error
-	ended := s.withoutUnarchived(ctx, draft.Archivable(s.state, s.now()))
+	ended := s.withoutUnarchived(ctx, draft.LongEnded(s.state, s.now()))
 	for names := range slices.Chunk(ended, archiveBatch) {
 		d := draft.New(s.state, Cluster, s.now())
 		for _, name := range names {
@@ -83,7 +83,7 @@ func (s *Server) commitEnds(ctx context.Context, d *draft.Draft) error {
 // Packagers collect those only from their shares. No new one can follow a store's answer, since the retention has passed.
 func (s *Server) withoutUnarchived(ctx context.Context, names []string) []string {
 	if s.AskStore == nil || len(names) == 0 {
-		return names
+		return draft.Archivable(s.state, s.now())
 	}
 	plan := draft.New(s.state, Cluster, s.now())
 	storesOf := map[string][]string{}
@@ -93,9 +93,14 @@ func (s *Server) withoutUnarchived(ctx context.Context, names []string) []string
 		all = append(all, storesOf[name]...)
 	}
 	answers := s.askStores(ctx, all)
-	waitedFor := draft.Archivable(s.state, s.now().Add(-silentStoreWait))
+	// The catalog has one reach for all channels, which any one of them can hold back.
+	reached := draft.Archivable(s.state, s.now())
+	waitedFor := draft.LongEnded(s.state, s.now().Add(-silentStoreWait))
 	return slices.DeleteFunc(names, func(name string) bool {
 		held := plan.Holdings(answers, name, storesOf[name])
+		if !held.Recorded() && !slices.Contains(reached, name) {
+			return true
+		}
 		return slices.ContainsFunc(storesOf[name], func(store string) bool {
 			mayHaveLate := answers[store][name].LateCopies > 0 || answers[store] == nil && !slices.Contains(waitedFor, name)
 			return mayHaveLate || held.Release(store, plan.Given(name, store)) != nil

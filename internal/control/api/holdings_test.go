@@ -116,3 +116,44 @@ func TestADrainedStoreShowsAChannelUntilItsSegmentsAreAtTwoOtherPlaces(t *testin
 		}
 	}
 }
+
+func TestAnEndedChannelGetsAnotherStoreOnlyWhileTheArchivesLackSomeOfIt(t *testing.T) {
+	c := newCluster(t, planText(2, ""))
+	slot := c.nextSlot(0)
+	c.admin().expect(200, "PATCH /v1/channels/news", `{"end": `+c.in(time.Minute)+`}`)
+	c.wait(2 * time.Minute)
+	for want, kept := range []holdings.Slots{nil, slot} {
+		c.storesKeep("news", map[string]holdings.Slots{"b-store-0": kept})
+		_, err := c.members[0].ReassignEnded(t.Context(), []draft.Reassignment{{Channel: "news", Store: "a-store-1", Ended: true}}, func(string) bool { return true })
+		c.must(err)
+		if got := len(c.shareOf("a-store-1").Channels); got != want {
+			t.Errorf("while a store keeps %v, the new one has %d channels", kept, got)
+		}
+	}
+	plan := c.shareOf("north-0").Cluster(new(config.Cluster))
+	if news := plan.Channel("news"); plan.Keeper(0, news) != "a-store-1" || len(plan.Tenures(0, news)) != 1 {
+		t.Errorf("its stores at that site are %v", plan.Lineage(0, news))
+	}
+}
+
+func TestAMatchThatEveryRegionHasIsArchivedThoughAnotherChannelHoldsTheCatalogBack(t *testing.T) {
+	c := newCluster(t, planText(1, ""))
+	c.operator().expect(201, "PUT /v1/channels/final", `{"ladder": "hd", "end": `+c.in(time.Minute)+`}`)
+	c.wait(time.Hour)
+	for _, recorded := range []bool{false, true} {
+		c.members[0].AskStore = func(context.Context, string) map[string]draft.StoreSays {
+			return map[string]draft.StoreSays{"final": {Holdings: &holdings.Statement{Recorded: recorded}}}
+		}
+		c.must(c.members[0].ArchiveEnded(t.Context()))
+		if stage := c.plan().Channel("final").Stage; (stage == state.Archived) != recorded {
+			t.Errorf("it is %s, and whether every region has it is %t", stage, recorded)
+		}
+	}
+}
+
+func TestAMoveIsNotCalledOffOnceItsStoreVotes(t *testing.T) {
+	c := newCluster(t, planText(2, ""))
+	c.admin().expect(200, "PATCH /v1/channels/news", `{"moves": [{"to": "g1", "from": `+c.in(time.Minute)+`}]}`)
+	c.storeSays("a-store-1", map[string]draft.StoreSays{"news": {Voting: true, Top: c.nextSlot(time.Minute)[0]}})
+	c.admin().refused(422, "voting on channel news already", "PATCH /v1/channels/news", `{"moves": null}`)
+}

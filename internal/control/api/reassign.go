@@ -34,6 +34,23 @@ func (s *Server) Reassign(ctx context.Context, all []draft.Reassignment) (made [
 	return nil, err
 }
 
+// ReassignEnded is Reassign for those of some ended channels whose stores still owe the archives anything. It asks only the stores that run.
+func (s *Server) ReassignEnded(ctx context.Context, all []draft.Reassignment, runs func(store string) bool) (made []draft.Reassignment, err error) {
+	plan := draft.New(s.state, Cluster, s.now())
+	var stores []string
+	for _, r := range all {
+		stores = append(stores, plan.StoresOf(r.Channel)...)
+	}
+	answers := s.askStores(ctx, slices.DeleteFunc(stores, func(store string) bool { return !runs(store) }))
+	all = slices.DeleteFunc(all, func(r draft.Reassignment) bool {
+		return !plan.Holdings(answers, r.Channel, plan.StoresOf(r.Channel)).KeepsAny()
+	})
+	if len(all) == 0 {
+		return nil, nil
+	}
+	return s.Reassign(ctx, all)
+}
+
 // Refused is the error for one reassignment that the plan does not take.
 type Refused struct {
 	draft.Reassignment

@@ -107,12 +107,14 @@ type CatchUp struct {
 	Serial uint64 `json:"serial"`
 }
 
-// Regain says that a region has whole spans which had expired and are wanted again, as from a backup under a late hold. It then
+// Regain says that a region has whole spans which had expired and are wanted again, as from a backup under a late hold, or which had been given up. It then
 // owes them, so that a second loss is reported. It counts only if the region had caught up, and so stopped deleting, before they were seen.
 type Regain struct {
 	Region  string `json:"region"`
 	Channel string `json:"channel"`
 	Whole   Set    `json:"whole"`
+	// Restored is the part of Whole that an operator had given up. 1de96a6f would pass over it; see Tally.TakesRestored.
+	Restored Set `json:"restored,omitempty"`
 	// CaughtUp is the region's, from before it listed them.
 	CaughtUp uint64 `json:"caught_up"`
 }

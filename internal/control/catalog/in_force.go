@@ -46,6 +46,9 @@ func (s *State) Releasing(region, channel string) bool {
 	return p.due() != 0
 }
 
+// GivenUp returns the times of a channel that an operator has given up in a region.
+func (s *State) GivenUp(region, channel string) Set { return s.Channels[channel].In[region].GivenUp }
+
 // SparedUntil returns when a region will begin to delete from an archive that it found with recordings. It is 0 unless it is waiting for that.
 func (s *State) SparedUntil(region string) Time {
 	r := s.Regions[region]

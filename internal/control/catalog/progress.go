@@ -115,7 +115,7 @@ func (c CatchUp) apply(s *State, _ Time) {
 }
 
 func (c Regain) check(s *State, _ Time) error {
-	if !c.Whole.IsValid() {
+	if !c.Whole.IsValid() || !c.Restored.IsValid() {
 		return errBadRanges
 	}
 	before := s.pair(c.Region, s.channel(c.Channel))
@@ -131,6 +131,7 @@ func (c Regain) check(s *State, _ Time) error {
 // standing returns the channel's after the command.
 func (c Regain) standing(s *State) Standing {
 	p := s.pair(c.Region, s.channel(c.Channel))
+	p.standing.GivenUp = p.standing.GivenUp.Minus(c.Restored)
 	return p.excusing(p.excused().Minus(c.Whole.Intersect(p.wanted())))
 }
 

@@ -55,6 +55,8 @@ type Tally struct {
 	Editions map[string]uint64
 	// Excused are the packagers that are silent and own no active channel. They hold back no Reach.
 	Excused map[string]bool
+	// TakesRestored says that every member of the log knows Regain.Restored, so that all would apply it alike.
+	TakesRestored bool
 
 	heard map[string]Progress // by packager
 
@@ -125,7 +127,11 @@ func (t *Tally) dueIn(s *State, region string, words []Progress, newest Time) (c
 			commands = append(commands, Command{Claim: &Claim{region, word.Archive, word.Used}})
 		}
 		if word.Regained != nil && word.Regained.Region == region {
-			commands = append(commands, Command{Regain: word.Regained})
+			regain := *word.Regained
+			if !t.TakesRestored {
+				regain.Restored = nil
+			}
+			commands = append(commands, Command{Regain: &regain})
 		}
 		if word.Archive != all.Archive {
 			all.Archive = 0

@@ -55,9 +55,13 @@ func reached(s *state.State, nodes *config.Cluster) (times []time.Time) {
 	return times
 }
 
-// Archivable returns the active channels that the stores may be asked to let go: retention has passed since their ends, and every
-// region has come so far.
-func Archivable(s *state.State, now time.Time) (names []string) {
+// Archivable returns those of LongEnded that the catalog shows every region to have come to the end of.
+func Archivable(s *state.State, now time.Time) []string { return ended(s, now, true) }
+
+// LongEnded returns the active channels that the stores may be asked to let go, since retention has passed since their ends.
+func LongEnded(s *state.State, now time.Time) []string { return ended(s, now, false) }
+
+func ended(s *state.State, now time.Time, onlyReached bool) (names []string) {
 	topology := s.Topology()
 	if topology == nil {
 		return nil
@@ -67,7 +71,9 @@ func Archivable(s *state.State, now time.Time) (names []string) {
 		return nil
 	}
 	recorded, freed := reached(s, nodes.Nodes())[0], now.Add(-nodes.Nodes().Retention)
-	hasPassed := func(t time.Time) bool { return !t.After(recorded) && !t.After(freed) }
+	hasPassed := func(t time.Time) bool {
+		return (!onlyReached || !t.Truncate(time.Millisecond).After(recorded)) && !t.After(freed)
+	}
 	active, _ := s.Tagged(state.ActiveTag)
 	for _, ch := range active {
 		if !ch.End.IsZero() && hasPassed(ch.End) && hasPassed(ch.Restored) {

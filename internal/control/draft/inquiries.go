@@ -51,6 +51,8 @@ func (i Inquiry) Check(answers Answers) error {
 	switch {
 	case i.about == leaves && says.Outgoing:
 		return refuse(Mistake, "store %s has been voting on channel %s in place of its successor; start that one, and leave the move in the plan for the retention after it takes over", i.Store, i.Channel.Name)
+	case i.about == leaves && says.Voting && says.Top > i.Channel.First && says.Top < i.Channel.End && !says.Ended:
+		return refuse(Mistake, "store %s is voting on channel %s already; move the channel back instead", i.Store, i.Channel.Name)
 	case i.about == leaves && says.LateCopies > 0:
 		return refuse(Mistake, "store %s has late copies of channel %s that the archives lack, so it must stay in the plan; see `lockstep status`", i.Store, i.Channel.Name)
 	case i.about == drops && says.LateCopies > 0:

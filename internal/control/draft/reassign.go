@@ -18,6 +18,7 @@ type Reassignment struct {
 	Encoder string    // likewise. It takes over as soon as it hears of the change
 	From    time.Time // when the store takes over; zero for at once, which is only for replacing one that has failed
 	Reason  string    // for the history
+	Ended   bool      // the channel has, so the store only keeps what the archives lack of it
 }
 
 // reassigned is a Reassignment as the history has it.
@@ -43,7 +44,13 @@ func (d *Draft) Reassign(r Reassignment) error {
 	if r.From.After(from) {
 		from = r.From.UTC()
 	}
-	if record.Stage != state.Active || ch.SlotFrom(from) >= ch.End {
+	if r.Ended && ch.Present(d.now) < ch.End {
+		return refuse(Mistake, "channel %s has not ended", r.Channel)
+	}
+	if r.Ended && ch.SlotFrom(from) < ch.End { // its source is ahead
+		from = ch.Start(ch.End).UTC()
+	}
+	if record.Stage != state.Active || ch.SlotFrom(from) >= ch.End && !r.Ended {
 		return refuse(Mistake, "channel %s has ended", r.Channel)
 	}
 	earlier := d.edits[state.ChannelKey(r.Channel)]
@@ -52,9 +59,9 @@ func (d *Draft) Reassign(r Reassignment) error {
 	}
 	ch.Assigned = ch.Assigned.EndedBy(ch.Moves, d.now)
 	made := reassigned{Site: c.Sites[r.Site].Name, Reason: r.Reason}
-	store, encoder := c.Tenures(r.Site, ch).At(ch.SlotFrom(from)).Store, c.EncoderOf(r.Site, ch)
+	store, encoder := r.storeAt(c, ch, from), c.EncoderOf(r.Site, ch)
 	if r.Store != "" && r.Store != store {
-		ch.Assigned = c.WithStore(ch, config.Assignment{Site: r.Site, From: from, Store: r.Store, AtOnce: r.From.IsZero()})
+		ch.Assigned = c.WithStore(ch, config.Assignment{Site: r.Site, From: from, Store: r.Store, AtOnce: r.From.IsZero() && !r.Ended})
 		made.Store, made.WasStore, made.From = r.Store, store, from
 		err = checkAssignedStore(nodes, ch, r, from)
 		if err != nil {
@@ -75,9 +82,17 @@ func (d *Draft) Reassign(r Reassignment) error {
 	return nil
 }
 
+// storeAt returns the one whose place the reassignment is about.
+func (r Reassignment) storeAt(c *config.Cluster, ch *config.Channel, from time.Time) string {
+	if r.Ended {
+		return c.Keeper(r.Site, ch)
+	}
+	return c.Tenures(r.Site, ch).At(ch.SlotFrom(from)).Store
+}
+
 func checkAssignedStore(nodes *config.Topology, ch *config.Channel, r Reassignment, from time.Time) error {
 	c := nodes.Nodes()
-	if c.Tenures(r.Site, ch).At(ch.SlotFrom(from)).Store != r.Store || !nodes.HasGroup(c.Store(r.Store).Group) {
+	if r.storeAt(c, ch, from) != r.Store || !nodes.HasGroup(c.Store(r.Store).Group) {
 		return refuse(Mistake, "channel %s: %s has no store %s that carries channels at %s", r.Channel, c.Sites[r.Site].Name, r.Store, timeText(from))
 	}
 	atSite := slices.DeleteFunc(slices.Clone(ch.Assigned.Stores), func(a config.Assignment) bool { return a.Site != r.Site })

@@ -70,3 +70,19 @@ func TestARecoveryOnAnotherHostGetsTheImageThroughAPackagerWithNoPlan(t *testing
 	must(t, err)
 	await(t, "south obeys the takedown that only north had marked", func() bool { return c.live("s").Takedowns().Has(later) })
 }
+
+func TestAnArchivesImageNamesItsChannelsUnlessItIsCutShort(t *testing.T) {
+	c := start(t)
+	c.keepImage()
+	dir, id := c.known.Regions[0].Archive.Dir, c.credentials("n").ClusterID()
+	channels, err := controlnode.ChannelsInImage(t.Context(), id, blob.NewFolder(dir))
+	if err != nil || len(channels) != len(c.known.Channels) {
+		t.Errorf("it has %d channels, with %v", len(channels), err)
+	}
+	images, err := filepath.Glob(filepath.Join(dir, controlnode.ImagesDir, "*.image"))
+	must(t, err)
+	must(t, os.Truncate(images[0], 100))
+	if _, err = controlnode.ChannelsInImage(t.Context(), id, blob.NewFolder(dir)); err == nil {
+		t.Error("an image that is cut short passes")
+	}
+}

@@ -70,6 +70,35 @@ func (m *member) mend(ctx context.Context) error {
 	return nil
 }
 
+// mendEndedEvery is longer than other mending takes, since each round asks the stores.
+const mendEndedEvery = 5 * time.Second
+
+// mendEnded gives the channels that have ended on a dead or drained store another.
+func (m *member) mendEnded(ctx context.Context) {
+	if !m.Current() || !m.Status().Leads() {
+		return
+	}
+	err := flight.Contain(func() error {
+		var due []draft.Reassignment
+		running := map[string]bool{}
+		m.loads.Look(time.Now(), func(room *load.Room) {
+			if room.Nodes == nil {
+				return
+			}
+			due = m.mending.mender.DecideEnded(room)
+			for _, store := range room.Nodes.Stores() {
+				running[store.Name] = room.Health(store.Name).Silent < load.SilentAfter
+			}
+		})
+		made, err := m.api.ReassignEnded(ctx, due, func(store string) bool { return running[store] })
+		m.mending.made.Add(int64(len(made)))
+		return err
+	})
+	if err != nil && !errors.Is(err, raftlog.ErrNoQuorum) && ctx.Err() == nil {
+		m.Log.Warn("an ended channel could not be given another store; that will be tried again", "cause", err)
+	}
+}
+
 func (m *member) reassign(ctx context.Context, due []draft.Reassignment) error {
 	made, err := m.api.Reassign(ctx, due)
 	m.mending.made.Add(int64(len(made)))

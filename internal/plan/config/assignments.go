@@ -1,6 +1,7 @@
 package config
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -92,6 +93,23 @@ func (ch *Channel) AssignedAtOnce(site outcome.Site) timeline.Slot {
 		}
 	}
 	return Always
+}
+
+// Heirs returns, in order, the stores that have been assigned a site's place since a channel's end. They vote on nothing,
+// and only keep what the archives still lack.
+func (c *Cluster) Heirs(site outcome.Site, ch *Channel) (names []string) {
+	for _, a := range ch.Assigned.Stores {
+		if a.Site == site && ch.SlotFrom(a.From) >= ch.End {
+			names = append(names, cmp.Or(a.Store, c.HomeStore(site, ch, ch.End)))
+		}
+	}
+	return names
+}
+
+// Keeper returns the store that answers for a site's copies of a channel once that has ended.
+func (c *Cluster) Keeper(site outcome.Site, ch *Channel) string {
+	line := c.Lineage(site, ch)
+	return line[len(line)-1].Store
 }
 
 // HomeStore returns the store that a channel's group gives it at a site in slot n, whatever is assigned.

@@ -69,7 +69,8 @@ func (c *Cluster) Tenures(site outcome.Site, ch *Channel) Tenures {
 }
 
 // Lineage is Tenures, and before them the stores that may vote until the first of those replaces them: the one that the
-// channel's creation named, and those that would have had the channel had it always run. The result must not be changed.
+// channel's creation named, and those that would have had the channel had it always run. After them come its Heirs, with no slots.
+// The result must not be changed.
 func (c *Cluster) Lineage(site outcome.Site, ch *Channel) Tenures {
 	p := c.placementOf(ch)
 	if p != nil {
@@ -82,6 +83,9 @@ func (c *Cluster) lineage(site outcome.Site, ch *Channel) Tenures {
 	always := *ch
 	always.First = Always
 	line, first := c.tenures(site, &always), ch.Creation.Voters[site]
+	for _, heir := range c.Heirs(site, ch) {
+		line = append(line, Tenure{Forever, Forever, heir})
+	}
 	inLine := slices.ContainsFunc(line, func(t Tenure) bool { return t.Store == first && t.From <= ch.First })
 	if first == "" || inLine || c.Store(first) == nil || !slices.Contains(ch.Groups(), c.Store(first).Group) {
 		return line

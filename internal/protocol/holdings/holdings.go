@@ -29,6 +29,8 @@ type Statement struct {
 	Owed Slots `json:"owed,omitempty"`
 	// Deciding is the slots that have only just ended, or are yet to, and whose outcomes it has still to learn as a voter.
 	Deciding Slots `json:"deciding,omitempty"`
+	// Recorded says that the channel has ended, and that every region has reported coming to its end.
+	Recorded bool `json:"recorded,omitempty"`
 }
 
 // Store is one that may have some of a channel. Its Statement is nil if it does not answer.
@@ -63,6 +65,16 @@ func (c Channel) Release(name string, given Slots) error {
 		}
 	}
 	return nil
+}
+
+// Recorded reports whether any store has heard from every region that it has come to the channel's end.
+func (c Channel) Recorded() bool {
+	return slices.ContainsFunc(c, func(s Store) bool { return s.Statement != nil && s.Recorded })
+}
+
+// KeepsAny reports whether any store that answers has a copy which it may not free.
+func (c Channel) KeepsAny() bool {
+	return slices.ContainsFunc(c, func(s Store) bool { return s.Statement != nil && len(s.Kept) > 0 })
 }
 
 // NeedsStore reports whether a store has a segment that would be in fewer than two places without it. If it does not answer, that is

@@ -7,7 +7,6 @@ import (
 	"lockstep/internal/base/span"
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/plan/config"
-	"lockstep/internal/protocol/voterset"
 	"lockstep/internal/protocol/wire"
 	"lockstep/internal/store/policy"
 	"lockstep/internal/store/slots"
@@ -24,13 +23,16 @@ type earlier struct {
 	askedAt time.Duration
 }
 
-// newestVoters returns the last voter set that has members.
-func (ch *Channel) newestVoters() voterset.Set {
+// inherits reports whether the store is on the last voter set that has members, or has been given the channel since its end.
+func (ch *Channel) inherits() bool {
+	if heirs := ch.Cluster.Heirs(ch.Site, ch.Cfg); len(heirs) > 0 && heirs[len(heirs)-1] == ch.Store {
+		return true
+	}
 	last := len(ch.voterSets) - 1
 	if last > 0 && ch.voterSets[last].IsEnd() {
 		last--
 	}
-	return ch.voterSets[last]
+	return last >= 0 && ch.namedOn(ch.voterSets[last])
 }
 
 // AskForEarlier asks for what the store lacks of the slots that it has inherited, from archivedBelow on.
@@ -67,7 +69,7 @@ func (ch *Channel) inheritedHole(from timeline.Slot) (first, end timeline.Slot) 
 			hole, _ := t.Ledger().Hole(max(from, m.From), config.Forever)
 			first = min(first, hole)
 		}
-		if m.Inherited && first < m.To {
+		if m.Inherited && first < min(m.To, ch.Cfg.End) {
 			return first, min(m.To, first+wire.MaxRows)
 		}
 	}

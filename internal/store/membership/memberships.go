@@ -12,7 +12,7 @@ import (
 // drawMemberships brings the memberships into line with the voter sets and the plan.
 func (ch *Channel) drawMemberships() {
 	ch.voterSets, ch.Memberships = ch.voterSets.Above(ch.LowWatermark.Below), nil
-	from := slots.BeforeAll
+	from, inherits := slots.BeforeAll, ch.inherits()
 	for i, b := range ch.voterSets {
 		to := config.Forever
 		if i+1 < len(ch.voterSets) && !ch.voterSets[i+1].IsEnd() {
@@ -22,7 +22,7 @@ func (ch *Channel) drawMemberships() {
 			tenure := ch.Tenures[ch.Site].At(from)
 			next := slots.Membership{From: from, To: min(to, tenure.To), VoterSet: b.Number, Turned: b.Ladder.Marks(), Member: ch.sitsOn(b), Named: ch.namedOn(b), Peers: ch.peersOn(b)}
 			next.Mine = next.Named || tenure.Store == ch.Store
-			next.Inherited = !next.Named && ch.namedOn(ch.newestVoters())
+			next.Inherited = !next.Named && inherits
 			ch.Memberships, from = append(ch.Memberships, next), next.To
 		}
 	}

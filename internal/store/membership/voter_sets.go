@@ -36,6 +36,7 @@ func (ch *Channel) concerned() (peers []*health.Peer) {
 			continue
 		}
 		planned := slices.ContainsFunc(ch.Tenures[p.Site], func(t config.Tenure) bool { return t.Store == p.Name })
+		planned = planned || slices.Contains(ch.Cluster.Heirs(p.Site, ch.Cfg), p.Name)
 		if planned || slices.ContainsFunc(ch.voterSets, func(b voterset.Set) bool { return b.Members[p.Site].Store == p.ID }) {
 			peers = append(peers, p)
 		}

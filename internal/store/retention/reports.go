@@ -60,6 +60,7 @@ type report struct {
 	holdings.Report
 	below timeline.Slot // the archive has every earlier slot that can still be had
 	heard bool          // since this store started, and since it was last put in doubt; meanwhile the archive may have been replaced
+	stale bool          // nobody has repeated it lately, so nothing is freed on it
 	basis basis
 
 	speakers map[string]word // the packagers that have reported since then, by name
@@ -132,7 +133,7 @@ func (r *report) take(packager string, m *wire.Archived, now time.Duration) {
 	} else {
 		r.below = m.Below
 	}
-	r.Archive, r.Verified, r.Terms, r.heard = m.Archive, verified, m.Terms, true
+	r.Archive, r.Verified, r.Terms, r.heard, r.stale = m.Archive, verified, m.Terms, true, false
 	if r.speakers == nil {
 		r.speakers = map[string]word{}
 	}
@@ -140,7 +141,7 @@ func (r *report) take(packager string, m *wire.Archived, now time.Duration) {
 }
 
 // hearClaimed stops counting a region's report, until the next, if an owner does not find that archive and no other
-// speaks for it. One that does shows the fault to be the sender's own. Silence alone puts nothing in doubt.
+// speaks for it. One that does shows the fault to be the sender's own.
 func (ch *Recordings) hearClaimed(from Packager, m *wire.Claimed, now time.Duration) {
 	r := ch.find(from.Region)
 	if r == nil || r.Archive == 0 {
@@ -161,6 +162,17 @@ func (ch *Recordings) hearClaimed(from Packager, m *wire.Claimed, now time.Durat
 	}
 	if !ch.all.doubted[from.Region] && !slices.ContainsFunc(ch.all.channels, isReported) {
 		ch.all.doubt(from.Region, true)
+	}
+}
+
+// noteSilence takes out of the proof the reports that their regions have stopped repeating. An archive may be lost together with
+// its packagers, or while they are cut off.
+func (ch *Recordings) noteSilence(now time.Duration) {
+	for _, r := range ch.reports {
+		if r.heard && !r.stale && !r.isSpokenFor(now) {
+			r.stale = true
+			ch.count()
+		}
 	}
 }
 
@@ -284,6 +296,9 @@ func (ch *Recordings) reportedTerms() wire.Terms {
 // count follows every change of what the proof rests on.
 func (ch *Recordings) count() {
 	ch.proof, ch.recorded = ch.weigh(ch.believes)
+	if !ch.plan.Removed && slices.ContainsFunc(ch.reports, func(r *report) bool { return r.stale }) {
+		ch.proof, _ = ch.weigh(func(r *report) bool { return r.heard && !r.stale })
+	}
 	if ch.relayed > 0 {
 		ch.proof = holdings.Proof{Once: ch.proof.Once.Union(below(ch.relayed)), Twice: ch.proof.Twice.Union(below(ch.relayed))}
 		ch.recorded.twice = max(ch.recorded.twice, ch.relayed)

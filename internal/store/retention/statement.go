@@ -2,6 +2,7 @@ package retention
 
 import (
 	"lockstep/internal/base/span"
+	"lockstep/internal/media/timeline"
 	"lockstep/internal/plan/config"
 	"lockstep/internal/protocol/holdings"
 	"lockstep/internal/store/slots"
@@ -10,8 +11,8 @@ import (
 // decidingSegments is how far behind live a voter may be, within the promise on lag.
 const decidingSegments = 3
 
-// Statement says what the store has of the channel that it may not free. The channel must have a Cfg.
-func (ch *Channel) Statement() holdings.Statement {
+// Statement says what the store has of the channel that it may not free. The channel must have a Cfg. end is its decided end, or 0.
+func (ch *Channel) Statement(end timeline.Slot) holdings.Statement {
 	s := holdings.Statement{Archived: ch.Archives.Proof(), Copies: make([]Slots, len(ch.Tracks))}
 	unproved := span.Range(ch.Cfg.First, ch.Cfg.End).Minus(s.Archived.Twice)
 	for i, t := range ch.Tracks {
@@ -24,7 +25,7 @@ func (ch *Channel) Statement() holdings.Statement {
 		}
 	}
 	s.Owed = span.Range(ch.ArchivedBelow(), ch.Top()).Intersect(unproved).Union(s.Kept)
-	s.Deciding = ch.deciding()
+	s.Deciding, s.Recorded = ch.deciding(), end != 0 && len(ch.Archives.regionsBehind(end)) == 0
 	return s
 }
 

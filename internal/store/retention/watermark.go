@@ -22,6 +22,7 @@ func (ch *Channel) Tend(end timeline.Slot) (save bool) {
 	if ch.hearsReports() {
 		ch.Archives.dropRelayed()
 	}
+	ch.Archives.noteSilence(ch.Clock.Now.Mono)
 	ch.expire(ch.Archives.expire())
 	if ch.Active() && ch.EmptyBelow() < end {
 		ch.FreeExpired(ch.EmptyBelow(), end) // the low watermark never passes an ended channel's last windows

@@ -230,9 +230,9 @@ func (r repair) supplier(e *slots.Entry) *health.Peer {
 			live = append(live, p)
 		}
 	}
-	for _, later := range ch.Memberships {
-		for _, p := range later.Peers {
-			if later.From > r.slot && p.Live() && !slices.Contains(live, p) {
+	for _, site := range [...]outcome.Site{a, b} {
+		for _, later := range ch.Cluster.Lineage(site, ch.Cfg) {
+			if p := ch.Peers.Named(later.Store); later.From > r.slot && p.Live() && !slices.Contains(live, p) {
 				live = append(live, p) // it may have inherited the slot
 			}
 		}

@@ -1,0 +1,59 @@
+package archive
+
+import (
+	"context"
+	"fmt"
+	"reflect"
+	"slices"
+	"time"
+
+	"lockstep/internal/archive/ownership"
+	"lockstep/internal/archive/reader"
+	"lockstep/internal/plan/config"
+)
+
+// When an archive is moved, the old place may have recordings that no other region has. So a packager remembers where it has
+// found its region's archive, and for as long as that is still there, reads and copies from it as from another region's.
+
+const (
+	placesFile = "places.json"
+	// maxPlaces is how many are remembered, with the one in use.
+	maxPlaces = 8
+	// lookAtFormerEvery is how often the earlier ones are looked for.
+	lookAtFormerEvery = time.Minute
+)
+
+// notePlace is called when the archive has been found in a place. It returns the earlier ones.
+func (a *Archive) notePlace(place config.Archive) (former []config.Archive) {
+	if a.places == nil {
+		a.readNote(placesFile, &a.places)
+	}
+	former = slices.DeleteFunc(slices.Clone(a.places), func(other config.Archive) bool { return samePlace(place, other) })
+	former = former[max(0, len(former)+1-maxPlaces):]
+	a.places = append(slices.Clone(former), place)
+	a.writeNote(placesFile, a.places)
+	return former
+}
+
+func samePlace(a, b config.Archive) bool {
+	return a.Dir == b.Dir && a.Spread == b.Spread && reflect.DeepEqual(a.S3, b.S3)
+}
+
+// lookAtFormer finds which of the earlier places still have an archive of this region. One that does not answer is left
+// out until it does, since it may have been done away with, and would keep every loss from being reported as one.
+func (t *session) lookAtFormer(ctx context.Context) {
+	var readers []*reader.Reader
+	for _, place := range t.formerPlaces {
+		store, err := t.open(place)
+		if err != nil {
+			continue
+		}
+		reading, cancel := context.WithTimeout(ctx, reader.ReadTimeout)
+		c, err := ownership.Read(reading, store)
+		cancel()
+		if err == nil && c.ID != t.writer.Claim.ID && c.Check(t.writer.Claim.Owner, t.config.Current()) == nil {
+			readers = append(readers, &reader.Reader{Reader: store, Region: fmt.Sprintf("%s's former archive %s", t.region.Name, c.ID)})
+		}
+	}
+	t.former.Store(&readers)
+}
