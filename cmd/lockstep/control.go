@@ -69,6 +69,6 @@ func (c *controlConfirmCmd) checkAgainstFile(ctx context.Context, control *clien
 		return nil
 	}
 	return &client.Error{Status: http.StatusConflict, Cause: fmt.Sprintf(
-		"%s has a hold or a longer retention for channel %s (%d in all) that the plan lacks, so recordings that it keeps would be deleted; make that change again, or give --force",
+		"%s has a hold or a longer retention for %s (%d in all) that the plan lacks, so recordings that it keeps would be deleted; make that change again, or give --force",
 		c.path(), less[0], len(less))}
 }

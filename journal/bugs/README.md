@@ -560,3 +560,4 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [members-overbook-together](members-overbook-together.md) | Bookings that were sent to different members at once could overbook a node |
 | [cancelled-match-cannot-be-rebooked](cancelled-match-cannot-be-rebooked.md) | A cancelled match could not be booked again if placement chose another group |
 | [import-needs-a-dead-region](import-needs-a-dead-region.md) | An upgrade from `01d3ce3` could not finish once a region was gone for good |
+| [confirm-misses-a-regions-retention](confirm-misses-a-regions-retention.md) | `control confirm` missed a region's lost retention if the cluster file had no channels |

@@ -133,3 +133,13 @@ func TestAnExportIsReadBackWhateverItsArchivedChannelsHaveOutlived(t *testing.T)
 		})
 	}
 }
+
+func TestOnlyWhoeverEditedAKeyOfAnExportCanEditItAgain(t *testing.T) {
+	c := newCluster(t, planText(1, ""))
+	exported := c.admin().exportText("")
+	c.admin().expect(200, "POST /v1/apply", c.application(with(exported, "news", "priority: 1"), ""))
+	again := c.application(with(exported, "news", "priority: 2"), "")
+	c.operator().refused(409, "changed since", "POST /v1/apply", again)
+	c.admin().expect(200, "POST /v1/apply", again)
+	c.expectKeys("news", `{"priority": 2}`)
+}

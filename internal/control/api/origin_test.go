@@ -3,6 +3,7 @@ package api
 import (
 	"strings"
 	"testing"
+	"time"
 
 	"lockstep/internal/control/raftlog/chain"
 	"lockstep/internal/plan/document"
@@ -16,6 +17,16 @@ func TestAnExportOfAnotherClusterOrHistoryIsRefused(t *testing.T) {
 	edited := with(admin.exportText(""), "news", "priority: 3")
 	admin.refused(422, "another cluster", "POST /v1/apply", c.application(strings.Replace(edited, "Cluster ours", "Cluster theirs", 1), ""))
 	admin.refused(409, "no longer has the revision", "POST /v1/apply", c.application(strings.Replace(edited, "revision 2", "revision 9", 1), ""))
+}
+
+func TestAForcedExportOfALostRevisionDeletesNoRecordingThatItLeftOut(t *testing.T) {
+	c := newCluster(t, planText(1, ""))
+	c.book("final", `"end": `+c.in(2*time.Hour))
+	own := c.admin().exportText("")
+	c.archiveAfter(3 * time.Hour)
+	lost := strings.Replace(c.admin().exportText(""), "revision ", "revision 9", 1)
+	c.admin().expect(200, "POST /v1/apply", strings.Replace(c.application(lost, own), "{", `{"force": true, `, 1))
+	c.admin().expect(200, "GET /v1/channels/final", "")
 }
 
 func FuzzOriginOf(f *testing.F) {

@@ -89,9 +89,10 @@ func (ap *applying) chooseBase() (map[string]document.Document, error) {
 	case ap.Relation == chain.Foreign:
 		return nil, refuse(Mistake, "this file was exported from another cluster, whose id is %.80s", origin.Cluster)
 	case ap.Relation.IsPast() && ap.state.RemembersAllAfter(origin.At.Revision):
-		ap.fromExport, ap.hasSibling = true, slices.Contains(ap.applied.Digests, origin.mark())
+		ap.fromExport, ap.hasSibling = true, slices.Contains(ap.applied.Digests, origin.mark(""))
+		ap.ownsSibling = slices.Contains(ap.applied.Digests, origin.mark(ap.change.Who))
 		if !ap.hasSibling {
-			ap.recorded.Digests = []string{origin.mark()}
+			ap.recorded.Digests = []string{origin.mark(""), origin.mark(ap.change.Who)}
 		}
 		// 1de96a6f did not note which exports it applied.
 		ap.hasSibling = ap.hasSibling || origin.Covers == "" && ap.applied.Revision > origin.At.Revision
@@ -164,6 +165,8 @@ func (ap *applying) meansToDelete(record *state.Channel, v versions) (bool, erro
 	switch {
 	case !madeByFile && v.base == "":
 		return false, nil
+	case !madeByFile && !ap.fromExport && ap.Origin != nil && ap.Origin.Covers != chain.AllChannels && record.Stage == state.Archived:
+		return false, nil // the export may never have had it
 	case ap.force:
 	case ap.fromExport && slices.ContainsFunc(ap.state.History(document.Channel, record.Name, ap.Origin.At.Revision), isArchiving):
 		return false, conflict("channel "+record.Name, "it has been archived since this file was exported, and leaving it out deletes its recording")

@@ -42,8 +42,8 @@ type merger struct {
 	hasBase, baseIsKnown, force bool
 	// fromExport says that the base is the plan as it was when the file was exported.
 	fromExport bool
-	// hasSibling says that another edit of that export has been applied.
-	hasSibling bool
+	// hasSibling says that another edit of that export has been applied, and ownsSibling that this user applied the first.
+	hasSibling, ownsSibling bool
 }
 
 // merge returns what a thing is to be, and what is to count as set by files.
@@ -114,6 +114,7 @@ func (m merger) pickFromExport(subject string, v versions) (value, last document
 	case v.wanted == v.current, m.force:
 	case v.wanted == v.base:
 		return "", "", conflict(subject, "another edit of the same export has changed it")
+	case m.ownsSibling && v.current != "" && v.current == v.said:
 	case v.base != v.current:
 		return "", "", conflict(subject, "it has changed since this file was exported")
 	}

@@ -20,8 +20,8 @@ func (o *Origin) Matches(file *document.File) bool {
 	return o != nil && file != nil && o.Digest == Digest(document.Of(file))
 }
 
-// mark stands for the export among the digests of applied files.
-func (o *Origin) mark() string { return Digest(document.Of(o)) }
+// mark stands for the export among the digests of applied files: as one user has applied it, or with no name as anybody has.
+func (o *Origin) mark(user string) string { return Digest(document.Of([]any{o, user})) }
 
 // unknown stands for an earlier value that the history cannot give. It equals none that a file has, so it can only conflict.
 const unknown = "\x00unknown"

@@ -33,3 +33,12 @@ func TestAHoldOrRetentionThatOnlyTheFileHasIsFound(t *testing.T) {
 		}
 	}
 }
+
+func TestARegionsLongerRetentionIsFoundInAFileWithNoChannels(t *testing.T) {
+	keeping := func(retention time.Duration) *config.Cluster {
+		return &config.Cluster{Regions: []config.Region{{Name: "north", Archive: config.Archive{Retention: retention}}}}
+	}
+	if len(KeptLess(keeping(time.Hour), keeping(2*time.Hour))) == 0 {
+		t.Error("the plan is taken to keep as much")
+	}
+}
