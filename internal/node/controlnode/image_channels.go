@@ -36,9 +36,3 @@ func ChannelsInImage(ctx context.Context, cluster string, archive blob.Reader) (
 	}
 	return channels, nil
 }
-
-// HasQuorum reports whether Plan can list the archived channels now.
-func (o Observer) HasQuorum(ctx context.Context) bool {
-	member, _, _ := o.newestMember(ctx)
-	return member != ""
-}
