@@ -8,6 +8,7 @@ import (
 	"lockstep/internal/outcome"
 	"lockstep/internal/plan/config"
 	"lockstep/internal/protocol/anchor"
+	"lockstep/internal/protocol/voterset"
 	"lockstep/internal/store/blackouts"
 	"lockstep/internal/store/catchup"
 	"lockstep/internal/store/comparison"
@@ -127,7 +128,7 @@ func (ch *channel) configure(cfg *config.Channel) {
 		cfg = withTracks(cfg, len(ch.tracks))
 	}
 	differs := ch.Fingerprint != fingerprint
-	if !isNew && differs && !ch.wipe() {
+	if !isNew && differs && !ch.wipe(cfg) {
 		ch.misfit = true
 		s.log.Error("a channel is halted: "+misfitReason, "channel", cfg.Name)
 		return
@@ -137,6 +138,9 @@ func (ch *channel) configure(cfg *config.Channel) {
 	ch.voters.Agreed = ch.voters.Agreed || ch.voters.IsBound()
 	c := &ch.Source
 	c.Epoch, c.Segment, c.MaxSkew = cfg.Epoch, ch.Segment, s.cluster.MaxSourceSkew
+	if !c.Anchored() {
+		c.Offset = min(cfg.Ahead, 0) // so a store that has yet to hear a late source gives up none of its slots early
+	}
 	if ch.LowWatermark.Below <= cfg.First {
 		ch.LowWatermark = outcome.Outset(cfg.First)
 	}
@@ -151,14 +155,17 @@ func (ch *channel) configure(cfg *config.Channel) {
 	ch.cues.HearFiredCues()
 }
 
-// wipe drops what was done under a mistaken configuration. It never drops an offer, promise or vote,
-// since the store could come back to that configuration and make another. So that a mistake can still
-// be repaired, a store binds itself to nothing until a peer has agreed on the channel.
-func (ch *channel) wipe() bool {
-	if ch.voters.IsBound() {
+// wipe drops what was done under a mistaken configuration. It never drops an outcome. Nor does it simply drop an offer,
+// promise or vote, since the store could come back to that configuration and make another. It does so only if the control log has
+// created the channel anew, as when a start was put off while the store was cut off, and it then needs its peers to admit it.
+func (ch *channel) wipe(next *config.Channel) bool {
+	isBound, sets := ch.voters.IsBound(), ch.voters.VoterSets()
+	if isBound && (ch.voters.HasOutcome() || len(sets) == 0 || next.Creation.Edition <= sets.Last().Edition()) {
 		return false
 	}
-	ch.voters.Forget()
+	if ch.voters.Forget(); isBound {
+		ch.s.member.Memory = voterset.Lost
+	}
 	ch.Wipe()
 	ch.supply.Reset()
 	ch.retention.Reset()

@@ -75,11 +75,36 @@ func TestASiteWithNoInputTakesTheTimeFromThoseThatHaveSome(t *testing.T) {
 	}
 }
 
+func TestALateSourceThatOneSiteHasMakesNoGaps(t *testing.T) {
+	for _, late := range []time.Duration{8 * time.Second, 40 * time.Second} {
+		r := newTrio(t)
+		r.run(time.Minute)
+		from := r.ch.SlotAt(r.now.Wall) + 3
+		r.feedLive(late+40*time.Second, map[*host]feeding{r.hosts[0]: {off: -late}})
+		r.hosts[0].expectMedia(from, from+10)
+	}
+}
+
+func TestNewVotersGoByThePlansWordOnALateSource(t *testing.T) {
+	r := afterOneSlot(t)
+	r.ch = r.create("match", 120)
+	r.ch.Ahead = -20 * time.Second
+	r.follow(r.hosts...)
+	r.run(r.ch.Start(120).Add(20 * time.Second).Sub(r.now.Wall))
+	if r.stateOf(120) == "gap" {
+		t.Error("the first slot is a gap before the source has reached it")
+	}
+}
+
 func TestOneWrongSiteDoesNotSetTheTimeOfOneWithNoInput(t *testing.T) {
 	for _, wrong := range []time.Duration{-40 * time.Second, 40 * time.Second} {
 		r := newTrio(t)
 		r.run(time.Minute)
-		r.feedLive(20*time.Second, map[*host]feeding{r.hosts[0]: {off: wrong}})
+		encoders := map[*host]feeding{r.hosts[0]: {off: wrong}}
+		if wrong < 0 {
+			encoders[r.hosts[1]] = feeding{} // alone, it would only be a late source
+		}
+		r.feedLive(20*time.Second, encoders)
 		if off := r.hosts[2].sourceOffset(); off != 0 {
 			t.Errorf("it takes the source to be %v ahead", off)
 		}

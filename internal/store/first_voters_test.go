@@ -255,3 +255,27 @@ func TestAChannelWhoseFirstVotersWereUnsettledAtTwoSitesStartsAfterTheImport(t *
 		}
 	}
 }
+
+func TestAStoreThatWasCutOffWhileAStartWasPutOffJoinsTheNewBooking(t *testing.T) {
+	r := afterOneSlot(t)
+	a, b, c := r.hosts[0], r.hosts[1], r.hosts[2]
+	r.ch = r.create("match", 110)
+	r.follow(a, b, c)
+	r.run(5 * time.Second)
+	later := r.create("match", 130)
+	r.follow(a, b)
+
+	r.hosts = []*host{c}
+	c.putInits()
+	r.feedLive(r.ch.Start(113).Sub(r.now.Wall), map[*host]feeding{c: {}})
+	if !c.channels[r.ch.ID()].voters.IsBound() {
+		t.Fatal("the store that is cut off has offered nothing")
+	}
+	r.hosts, r.ch = []*host{a, b, c}, later
+	if r.follow(c); c.votesOn(r.ch) {
+		t.Error("it votes before its peers have admitted it")
+	}
+	if r.run(10 * time.Second); !c.votesOn(r.ch) {
+		t.Error("it does not vote")
+	}
+}

@@ -50,12 +50,7 @@ func TestDelayAloneMakesNoGap(t *testing.T) {
 					fed = max(fed, 2) // a store whose write hangs falls silent, and idle peers cannot tell the only fed site from a dead one
 				}
 				defer t.Logf("%s for %v; %d sites are fed; %d parts; %+v", delay.name, length, fed, parts, habits)
-				w.keepsConnections = true
-				buildChannels(w, 1, parts, 1, func(_ *world, c *config.Cluster) {
-					for i := range c.Sites {
-						c.Sites[i].Encoders[0].Habits = habits
-					}
-				})
+				buildConnected(w, parts, habits)
 				each(w.sites[fed:], func(s *site) func() { return s.encoder.kill() })
 				w.during(w.dice.between(15*time.Second, 17*time.Second), nothing)
 				ch := w.channels[0]
@@ -72,6 +67,53 @@ func TestDelayAloneMakesNoGap(t *testing.T) {
 			}
 		})
 	}
+}
+
+// Waiting for connected encoders must cost no more than the time in which none is on time.
+func TestConnectedEncodersHoldLiveUpOnlyWhileNoneIsOnTime(t *testing.T) {
+	loseInput := func(s *site) func() { return together(add(&s.input.dropped[0], 1), add(&s.input.dropped[1], 1)) }
+	for name, fault := range map[string]func(*world){
+		"the source comes back": func(w *world) {
+			w.during(40*time.Second, each(w.sites[:], loseInput))
+			w.during(grace+w.segment(), nothing)
+		},
+		"they are killed": func(w *world) {
+			each(w.sites[:], loseInput)
+			w.during(40*time.Second, nothing)
+			each(w.sites[:], func(s *site) func() { return s.encoder.kill() })
+			w.during(grace, nothing)
+		},
+		"one hangs, and the others have a drop-out": func(w *world) {
+			w.sites[2].encoder.pause()
+			w.losePictures(w.sites[:2])
+			w.observe()
+		},
+	} {
+		for _, whole := range []bool{false, true} {
+			t.Run(fmt.Sprint(name, "; whole segments: ", whole), func(t *testing.T) {
+				t.Parallel()
+				r := play(1, nil, func(w *world) {
+					buildConnected(w, 0, config.Habits{NoProgressReports: true, Whole: whole})
+					fault(w)
+					if lag := w.worstLagIn(20 * time.Second); lag > 3*w.segment() {
+						t.Errorf("live trails by %v", lag)
+					}
+				})
+				if r.Violation != nil {
+					t.Error(r.Violation)
+				}
+			})
+		}
+	}
+}
+
+func buildConnected(w *world, parts int64, habits config.Habits) {
+	w.keepsConnections = true
+	buildChannels(w, 1, parts, 1, func(_ *world, c *config.Cluster) {
+		for i := range c.Sites {
+			c.Sites[i].Encoders[0].Habits = habits
+		}
+	})
 }
 
 func traceIf(t *testing.T, wanted bool) io.Writer {

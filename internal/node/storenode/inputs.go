@@ -105,7 +105,7 @@ func sampleEncoders(m monitor.Samples, all []EncoderStatus, troubles monitor.Tro
 // sampleMissingEncoders counts the store's channels with a feed, on air or booked, whose encoder it does not hear.
 func sampleMissingEncoders(m monitor.Samples, l *lineup, heard []EncoderStatus, now time.Time, troubles monitor.Troubles) {
 	for name, ch := range l.channels {
-		slot := ch.SlotAt(now)
+		slot := ch.Present(now)
 		if ch.Feed == nil || slot >= ch.End || l.cluster.Tenures(l.self.Site, ch.Channel).At(slot).Store != l.self.Name {
 			continue
 		}

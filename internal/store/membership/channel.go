@@ -188,8 +188,13 @@ func (ch *Channel) Greet() {
 
 // IsBound reports whether the store has an outcome of the channel, or has said anything that binds it.
 func (ch *Channel) IsBound() bool {
-	lowWatermarkHasRisen := ch.LowWatermark != outcome.Bookmark{} && ch.LowWatermark != outcome.Outset(ch.LowWatermark.Below)
-	return lowWatermarkHasRisen || ch.LateCopies.KnowsChannel(ch.ID) || ch.votedToEnd() || ch.End() != 0 || slices.ContainsFunc(ch.Tracks, func(t *slots.Track) bool {
-		return len(t.Ledger()) > 0 || t.Reach(func(r *slots.Range) bool { return r.Mine().Binding() }) > slots.BeforeAll
+	return ch.HasOutcome() || ch.votedToEnd() || slices.ContainsFunc(ch.Tracks, func(t *slots.Track) bool {
+		return t.Reach(func(r *slots.Range) bool { return r.Mine().Binding() }) > slots.BeforeAll
 	})
+}
+
+// HasOutcome reports whether the store knows that anything of the channel has been decided, other than its voters.
+func (ch *Channel) HasOutcome() bool {
+	lowWatermarkHasRisen := ch.LowWatermark != outcome.Bookmark{} && ch.LowWatermark != outcome.Outset(ch.LowWatermark.Below)
+	return lowWatermarkHasRisen || ch.LateCopies.KnowsChannel(ch.ID) || ch.End() != 0 || slices.ContainsFunc(ch.Tracks, func(t *slots.Track) bool { return len(t.Ledger()) > 0 })
 }

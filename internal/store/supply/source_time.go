@@ -13,6 +13,7 @@ import (
 // the source may have jumped since. Every status has its site's time, so from the sites that have input it takes the middle of
 // three: its own and both peers', or its own, one peer's and the host's. No single wrong site can then move it far.
 // What one peer alone has said never becomes its own time, so it comes back when that peer does.
+// If its own encoder states no time, it is never ahead of the only site with input, whose every slot it would otherwise give up.
 
 // peerClockOffsets is what the peers have said of the source's time.
 type peerClockOffsets struct {
@@ -57,6 +58,8 @@ func (ch *Channel) takePeerClockOffset(p *health.Peer, sourceNow time.Duration) 
 	case mono < third.until:
 		b.own = middle(b.own, said.shift, third.shift)
 		shift = b.own
+	case said.shift < shift && !ch.isToldTheTime():
+		shift = max(said.shift, ch.HostNow()-mono-ch.Cluster.MaxSourceSkew)
 	case ch.mayComeBack(*said):
 		shift = min(shift, b.own)
 	}
@@ -68,6 +71,11 @@ func (ch *Channel) takePeerClockOffset(p *health.Peer, sourceNow time.Duration) 
 		b.followed = true
 		ch.Reconsider()
 	}
+}
+
+// isToldTheTime reports whether the site's own encoder states the source's time, though it may have no input.
+func (ch *Channel) isToldTheTime() bool {
+	return ch.EncoderReports() && ch.progressSource.Now != 0 && !ch.progressSourceSilent(false)
 }
 
 // mayComeBack reports whether a peer that has jumped ahead may yet make, in time, the slots that it skipped.
