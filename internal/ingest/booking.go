@@ -9,17 +9,29 @@ import (
 
 // Until a channel starts, anything in its booking may change, and its encoders may be lined up by then.
 
-// ReadsAlike reports whether two editions of a channel have the same track at a position, so that
+// SameTrack returns the position in one edition of a channel of a track of another. It is -1 unless
 // what an encoder has sent under the one means the same under the other.
-func ReadsAlike(a, b *config.Channel, track int) bool {
-	if a == nil || b == nil || track >= min(len(a.Tracks), len(b.Tracks)) {
-		return false
+func SameTrack(a *config.Channel, track int, b *config.Channel) int {
+	if a == b {
+		return track
 	}
-	x, y := &a.Tracks[track], &b.Tracks[track]
+	if b == nil {
+		return -1
+	}
+	at := b.Track(a.Tracks[track].Name)
+	if at < 0 {
+		return -1
+	}
+	x, y := &a.Tracks[track], &b.Tracks[at]
 	sameTime := a.Epoch.Equal(b.Epoch) && a.Offset == b.Offset && a.Parts == b.Parts && x.Grid == y.Grid
 	sameSender := a.External == b.External && (a.Feed == nil) == (b.Feed == nil)
-	return sameTime && sameSender && x.Name == y.Name && x.Kind == y.Kind && x.Width == y.Width && x.Height == y.Height && x.Codec == y.Codec
+	if sameTime && sameSender && x.Kind == y.Kind && x.Width == y.Width && x.Height == y.Height && x.Codec == y.Codec {
+		return at
+	}
+	return -1
 }
+
+var errRebooked = refuse(ErrInit, "the channel has been given other tracks or timing since this upload began; start again")
 
 // followPlan has a request go on under the channel's newest edition, or ends it if its track is no longer the same there.
 func (u *Upload) followPlan() error {
@@ -27,10 +39,11 @@ func (u *Upload) followPlan() error {
 	if latest == u.Channel {
 		return nil
 	}
-	if !ReadsAlike(u.Channel, latest, u.Index) {
-		return refuse(ErrInit, "channel %s has been given other tracks or timing since this upload began; start again", latest.Name)
+	at := SameTrack(u.Channel, u.Index, latest)
+	if at < 0 {
+		return errRebooked
 	}
-	u.Channel, u.config = latest, &latest.Tracks[u.Index]
+	u.Channel, u.Index, u.config = latest, at, &latest.Tracks[at]
 	return nil
 }
 

@@ -255,6 +255,9 @@ func (t *Track) catchUp(a *assembly, s *scratch) error {
 // deliver offers the store a copy whose Draft has been saved. One that is ahead of the site's time, or
 // whose init segment is in doubt, is held: not every encoder sends a segment again.
 func (t *Track) deliver(host Host, d *delivery) {
+	if d.err == nil && SameTrack(d.ref.Channel, d.ref.Track, host.Latest(d.ref.Channel)) != d.ref.Track {
+		d.err = errRebooked // the store goes by positions
+	}
 	if d.err == nil && d.doubted {
 		d.err = d.incarnation.Do(func(s Store, _ timeline.Instant) (err error) {
 			d.doubted, err = d.encoding.inDoubt(s, d.ref, d.run)

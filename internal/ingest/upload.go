@@ -108,11 +108,11 @@ func (u *Upload) mayResume() bool {
 
 // Write takes the next bytes of the body, cut anywhere. After an error only Abort may be called.
 func (u *Upload) Write(p []byte) error {
-	u.hold()
-	defer u.release()
 	if err := u.followPlan(); err != nil {
 		return err
 	}
+	u.hold()
+	defer u.release()
 	if u.run == nil {
 		u.askForRun()
 	}

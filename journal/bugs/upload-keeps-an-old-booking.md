@@ -8,4 +8,4 @@
 
 **Cost.** None.
 
-**Tests.** `TestAStreamEndsIfItsTrackIsRebooked`.
+**Tests.** `TestAStreamFollowsItsTrackOrEndsIfThatIsRebooked`.

@@ -29,6 +29,7 @@ func (n *node) ingestEvents(w http.ResponseWriter, r *http.Request, to address) 
 		return refuse(http.StatusServiceUnavailable, "the event track has %d uploads in progress, which is the limit", maxUploadsPerTrack)
 	}
 	var last error
+	incarnation := n.voter.current() // if it ends meanwhile, what it had not synced is lost
 	u := ingest.NewEventUpload(ingestHost{n}, to.Channel, &to.events.track, func(err error) {
 		last = err
 		n.refused(to.Name, "", err, "path", r.URL.Path)
@@ -36,5 +37,8 @@ func (n *node) ingestEvents(w http.ResponseWriter, r *http.Request, to address) 
 	if err := readBody(u, make([]byte, 4<<10), http.NewResponseController(w), r); err != nil {
 		return err
 	}
-	return last
+	if last != nil {
+		return last
+	}
+	return incarnation.awaitSync()
 }

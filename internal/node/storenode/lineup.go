@@ -62,8 +62,9 @@ func newLineup(cluster *config.Cluster, name string, previous *lineup) *lineup {
 		}
 		intakes := make([]*intake, len(ch.Tracks))
 		for i := range intakes {
-			if intakes[i] = new(intake); ingest.ReadsAlike(old.Channel, ch, i) {
-				intakes[i] = old.intakes[i]
+			intakes[i] = new(intake)
+			if was := ingest.SameTrack(ch, i, old.Channel); was >= 0 {
+				intakes[i] = old.intakes[was]
 			}
 		}
 		if old.Channel != nil && (!old.Epoch.Equal(ch.Epoch) || old.Segment != ch.Segment || old.IsCutByCluster() != ch.IsCutByCluster()) {
