@@ -11,7 +11,7 @@
 **Fix.**
 
 1. Time in which a request waits for the store is taken off its track's clock. After a long wait, or a refusal for slow syncs, the track owes every recent slot, since retries come in any order.
-2. An encoder that has sent no frame for 1.25 segments, and has not hung up, is stalled. It then has the waits of Lockstep's own.
+2. An encoder that has sent no frame for 1.25 segments, and has not hung up, is stalled. It then has the waits of Lockstep's own. A store that forwards uploads keeps a connection for each of the encoder's, and closes it with that one.
 3. A site's status tells a stalled encoder from a dead one. While neither of the others is on time, they wait for it, and for 3.5 s after it is back.
 
 **What failed.**
@@ -25,4 +25,6 @@
 
 **Cost.** An outside encoder that loses its input and keeps its connections open looks stalled. If that happens at every site, playlists pause for up to three minutes, where they listed gaps or the slate within three segments.
 
-**Tests.** `TestDelayAloneMakesNoGap` in the simulator, `TestATrackIsNotOverdueWhileItWaitsForItsAnswer`, `TestATrackThatIsTurnedAwayIsNotOverdue`, `TestAStalledEncoderIsWaitedForUntilItHangsUp` and `TestEveryTrackHasTimeToResumeAfterAStall`.
+Forwarding takes a TLS handshake for each of an encoder's connections.
+
+**Tests.** `TestAStoreKnowsWhetherAnOutsideEncoderIsStillConnected`, `TestConnectedEncodersHoldLiveUpOnlyWhileNoneIsOnTime`, `TestDelayAloneMakesNoGap` in the simulator, `TestATrackIsNotOverdueWhileItWaitsForItsAnswer`, `TestATrackThatIsTurnedAwayIsNotOverdue`, `TestAStalledEncoderIsWaitedForUntilItHangsUp` and `TestEveryTrackHasTimeToResumeAfterAStall`.

@@ -44,3 +44,7 @@ After the work on routes and overload, 14 of 91,000 seeds were late, which is on
 In 261000011895, a gap that was slow to be decided began a needless DASH Period.
 
 Seed 273000000532 was late among 3,000 fresh ones, both just before and after the third site began to hedge. It is not traced.
+
+Seed 770019444 was [a restart that was taken for a stall](restart-taken-for-a-stall.md), which is fixed.
+In 516000007845, all stores return from an outage with a window of 3, and the third is paused 2.8 s later, before it has said what it has. The window for which time wins counts from that loss, so
+[its oldest slots wait for that site](windows-far-end-given-up.md). The first edge then needs a newer gap, whose deadline comes just after the 5 s. That is not fixed.

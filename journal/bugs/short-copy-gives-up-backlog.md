@@ -8,8 +8,8 @@ Until the next upload began, the site owed nothing, and said "no copy" of all of
 
 **Fix.** For 1 s after a short copy, a track owes the slots that follow it and are already three segments late. Newer slots are left out, so that their gaps are listed as soon as before.
 
-**What stays.** An encoder that rests for over 1 s after a short copy is taken to have no more.
+An encoder that keeps its connection open has 1.5 segments, as after a whole copy, and is [waited for](delay-makes-gaps.md) if it stalls. One that has hung up may be dead, and has only that second.
 
 **Cost.** A real gap that is older than the live window waits for the backlog to reach it. After such an outage the first edge came at 2.7 s, where it had come at 2.0 to 2.9 s; later ones were unchanged.
 
-**Test.** `TestShortCopiesInABacklogDoNotGiveUpTheRestOfIt`.
+**Test.** `TestShortCopiesInABacklogDoNotGiveUpTheRestOfIt` and `TestAConnectedEncoderMayRestAfterAShortCopyInItsBacklog`.
