@@ -52,16 +52,14 @@ func (c *clipCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if info, err := os.Stat(c.Output); err == nil && !info.Mode().IsRegular() {
-		return fmt.Errorf("%s is not an ordinary file", c.Output)
-	} else if err == nil && !c.Force {
-		return fmt.Errorf("%s exists; give --force to replace it", c.Output)
+	if err := c.checkOutput(); err != nil {
+		return err
 	}
 	file, err := renameio.NewPendingFile(c.Output, renameio.WithPermissions(0o666))
 	if err != nil {
 		return err
 	}
-	defer func() { _ = file.Cleanup() }() // does nothing once the file has its name
+	defer func() { _ = file.Cleanup() }() // of its temporary name
 
 	request := clip.Request{
 		Origin: origin, Secret: c.Secret, Channel: c.Channel, Start: c.Start.at, End: c.End.at, Video: c.Video, Audio: c.Audio,
@@ -87,13 +85,37 @@ func (c *clipCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if err := file.CloseAtomicallyReplace(); err != nil {
+	if err := c.publish(file); err != nil {
 		return err
 	}
 	fmt.Printf("%s: %s from %s to %s, %s\n", c.Output, strings.Join(result.Tracks, " and "),
 		result.Start.UTC().Format(clipTime), result.End.UTC().Format(clipTime), humanize.IBytes(uint64(result.Bytes)))
 	printGaps(result, archives != nil)
 	return nil
+}
+
+func (c *clipCmd) checkOutput() error {
+	if info, err := os.Stat(c.Output); err == nil && !info.Mode().IsRegular() {
+		return fmt.Errorf("%s is not an ordinary file", c.Output)
+	} else if err == nil && !c.Force {
+		return fmt.Errorf("%s exists; give --force to replace it", c.Output)
+	}
+	return nil
+}
+
+// publish gives the finished clip its name, which another file may have taken meanwhile. A link replaces nothing, but not every
+// file system has links.
+func (c *clipCmd) publish(file *renameio.PendingFile) error {
+	if err := file.Sync(); err != nil {
+		return err
+	}
+	if os.Link(file.Name(), c.Output) == nil {
+		return nil
+	}
+	if err := c.checkOutput(); err != nil {
+		return err
+	}
+	return file.CloseAtomicallyReplace()
 }
 
 // archives returns the way to the channel's late copies, or nil if the command was given --origin without --config.

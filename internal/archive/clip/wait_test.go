@@ -77,3 +77,33 @@ func TestAWaitEndsWithItsContext(t *testing.T) {
 		}
 	})
 }
+
+func TestAClipWaitsForALateSourceWhileThatGoesOn(t *testing.T) {
+	const slots, late = 60, 100 * time.Second
+	for stopsAt, want := range map[int64]string{slots: "<nil>", slots - 5: "has not been published"} {
+		synctest.Test(t, func(t *testing.T) {
+			whole := newRecording(strings.Repeat("x", slots))
+			ch, rows, form := whole.Channel, whole.Rows, whole.Form
+			req := Request{Origin: &url.URL{Path: "/"}, Channel: ch.Name, Start: ch.Start(ch.First + slots - 2), End: ch.Start(ch.First + slots)}
+			req.Recordings = func(ctx context.Context, from *url.URL) (int, []byte, error) {
+				if !from.Query().Has("start") {
+					return whole.Get(ctx, from)
+				}
+				listed := min(ch.SlotAt(time.Now().Add(-late))-ch.First, stopsAt)
+				if start, _ := time.Parse(time.RFC3339Nano, from.Query().Get("start")); ch.SlotAt(start) >= ch.First+listed {
+					return http.StatusNotFound, []byte("no region has published that yet\n"), nil
+				}
+				if whole.Rows, whole.Form = rows[:listed], form; listed < slots {
+					whole.Form = manifest.Event
+				}
+				return whole.Get(ctx, from)
+			}
+			time.Sleep(time.Until(req.End))
+			_, err := Export(t.Context(), req, new(memoryFile))
+			stood := time.Since(ch.Start(ch.First + stopsAt).Add(late))
+			if !strings.Contains(fmt.Sprint(err), want) || stood < 0 || stood > 40*time.Second {
+				t.Errorf("%v after the last of %d slots was listed: %v", stood, stopsAt, err)
+			}
+		})
+	}
+}

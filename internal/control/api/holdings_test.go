@@ -87,6 +87,12 @@ func TestNothingTakesAChannelFromAStoreThatMayNotFreeIt(t *testing.T) {
 			if c.storesKeep("news", map[string]holdings.Slots{"c-store-0": slot}, way.store); way.takes(c) {
 				t.Fatal("it is taken from a silent store, though another keeps a segment of its time")
 			}
+			c.members[0].AskStore = func(context.Context, string) map[string]draft.StoreSays {
+				return map[string]draft.StoreSays{"news": {Unstated: true}}
+			}
+			if way.takes(c) {
+				t.Fatal("it is taken from stores that cannot say what they keep")
+			}
 			if c.storeSays("", nil); way.takes(c) {
 				t.Fatal("it is taken with no store's word")
 			}

@@ -16,6 +16,7 @@ import (
 	"net/http/httptrace"
 	"net/url"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -104,6 +105,11 @@ type Error struct {
 
 func (e *Error) Error() string { return e.Cause }
 
+// isOfUnknownField reports whether a member of a later release might take the call.
+func (e *Error) isOfUnknownField() bool {
+	return e.Status == http.StatusBadRequest && strings.HasPrefix(e.Cause, "unknown field ")
+}
+
 // Exit codes of the commands that call the API. Any other failure is 1.
 const (
 	ExitMistake   = 2
@@ -170,6 +176,7 @@ func (c *Client) Do(ctx context.Context, r Request, into any) (Answer, error) {
 	}
 	key, first := cmp.Or(r.Key, rand.Text()), int(c.first.Load())
 	var failures []error
+	var outdated error
 	var turns, last []int
 	members := slices.Clone(c.members)
 	for i := range c.members {
@@ -189,6 +196,10 @@ func (c *Client) Do(ctx context.Context, r Request, into any) (Answer, error) {
 			continue
 		}
 		refusal, answered := errors.AsType[*Error](err)
+		if answered && refusal.isOfUnknownField() {
+			outdated = Mistake(fmt.Errorf("%s: %w; if it runs an earlier release, upgrade the stores first", members[n].Name, err))
+			continue
+		}
 		if err == nil || answered && refusal.Status != http.StatusServiceUnavailable && refusal.Status != http.StatusTooManyRequests {
 			c.first.Store(int64(n % len(c.members)))
 			return answer, err
@@ -202,6 +213,9 @@ func (c *Client) Do(ctx context.Context, r Request, into any) (Answer, error) {
 		if ctx.Err() != nil {
 			break
 		}
+	}
+	if outdated != nil && !slices.ContainsFunc(failures, mayHaveActed) {
+		return Answer{}, outdated
 	}
 	if slices.ContainsFunc(failures, mtls.IsRefusedHandshake) && !slices.ContainsFunc(failures, mayHaveActed) {
 		return Answer{}, &Error{Status: http.StatusForbidden, Cause: "the members refuse this credential: its user is revoked, or it has expired or is another cluster's"}

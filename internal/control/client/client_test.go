@@ -31,12 +31,17 @@ func (s scripted) RoundTrip(r *http.Request) (*http.Response, error) {
 
 func TestAChangeGoesOnToTheNextMemberUnderOneKey(t *testing.T) {
 	const failure = `{"error": "why"}`
+	outdated := scripted{status: 400, body: `{"error": "unknown field \"origin\""}`}
 	for _, test := range []struct {
 		members     []scripted
 		asked, exit int
 	}{
 		{[]scripted{{}, {status: 503, body: failure}, {status: 404, body: "404 page not found"}, {status: 200, body: "{}"}, {}}, 4, 0},
 		{[]scripted{{}, {status: 412, body: failure}, {}}, 2, ExitConflict},
+		{[]scripted{outdated, {status: 200, body: "{}"}, {}}, 2, 0},
+		{[]scripted{outdated, outdated}, 2, ExitMistake},
+		{[]scripted{{}, outdated}, 2, ExitUnknown},
+		{[]scripted{{status: 400, body: failure}, {}}, 1, ExitMistake},
 		{[]scripted{{status: 409, body: failure}, {}}, 1, ExitConflict},
 		{[]scripted{{status: 422, body: failure}, {}}, 1, ExitMistake},
 		{[]scripted{{status: 403, body: failure}, {}}, 1, ExitForbidden},

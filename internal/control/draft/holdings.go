@@ -37,7 +37,7 @@ func (d *Draft) Holdings(a Answers, channel string, stores []string) holdings.Ch
 func (a Answers) holdings(channel string, stores []string) (all holdings.Channel) {
 	for _, name := range stores {
 		store := holdings.Store{Name: name}
-		if a[name] != nil {
+		if a[name] != nil && !a[name][channel].Unstated {
 			store.Statement = cmp.Or(a[name][channel].Holdings, new(holdings.Statement))
 		}
 		all = append(all, store)

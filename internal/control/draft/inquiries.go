@@ -43,6 +43,7 @@ type StoreSays struct {
 	Fed        bool          // its own encoder delivers
 	Uploading  bool          // an outside encoder has a request under way there
 	Holdings   *holdings.Statement
+	Unstated   bool // it has the channel, but runs a release that gives no Holdings
 }
 
 // Check returns why the stores' word rules the change out, or nil.

@@ -10,11 +10,19 @@ import (
 )
 
 // holdingsOf returns, by channel, what the stores that answer have yet to free.
+// It leaves out the channels of a store whose release does not say, or the others would seem to have the only copies.
 func holdingsOf(c *config.Cluster, got answers) map[string]holdings.Channel {
 	all := map[string]holdings.Channel{}
 	for _, s := range c.Stores() {
 		for name, statement := range got.stores[s.Name].said.Holdings {
 			all[name] = append(all[name], holdings.Store{Name: s.Name, Site: s.Site, Statement: &statement})
+		}
+	}
+	for _, a := range got.stores {
+		for _, ch := range a.said.Channels {
+			if a.said.Holdings == nil {
+				delete(all, ch.Name)
+			}
 		}
 	}
 	return all

@@ -317,9 +317,21 @@ func TestASiteIsNeededWhileAnEarlierStoreThereHasTheLastCopyOfASegment(t *testin
 		got.stores["a-0"].said.Channels = nil
 		got.stores["a-0"].said.Holdings = map[string]holdings.Statement{ch.Name: {Copies: []holdings.Slots{old}}}
 		got.stores["b-1"].said.Holdings = map[string]holdings.Statement{ch.Name: test.other}
+		got.stores["a-1"].said.Holdings = map[string]holdings.Statement{ch.Name: {}}
+		got.stores["c-1"].said.Holdings = map[string]holdings.Statement{ch.Name: {}}
 		r := sumUp(c, got, now)
 		if (r.Sites[0].Needed != "") != test.needed || (r.Channels[0].State == Degraded) != test.needed || r.Sites[2].Needed != "" {
 			t.Errorf("with %s, the channel is %+v, and the sites are %+v", name, r.Channels[0].Health, r.Sites)
 		}
+	}
+}
+
+func TestTheFirstUpgradedSiteIsNotTakenForTheLastHolder(t *testing.T) {
+	c := cluster()
+	ch, got := c.Channels[0], healthy(c)
+	got.stores["b-1"].said.Holdings, got.stores["c-1"].said.Holdings = nil, nil
+	got.stores["a-1"].said.Holdings = map[string]holdings.Statement{ch.Name: {Copies: []holdings.Slots{{ch.First, ch.First + 5}}}}
+	if r := sumUp(c, got, now); r.Sites[0].Needed != "" || r.Channels[0].State == Degraded {
+		t.Errorf("the channel is %+v, and the sites are %+v", r.Channels[0].Health, r.Sites)
 	}
 }
