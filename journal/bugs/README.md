@@ -88,8 +88,10 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [clip-across-layout-change](clip-across-layout-change.md) | Chromium stopped in a clip where AAC changed from stereo to 5.1 |
 | [clip-across-sample-codes](clip-across-sample-codes.md) | A clip across a change from `avc1` to `avc3`, or `hvc1` to `hev1`, had no pictures after it |
 | [clip-cuts-late-pictures](clip-cuts-late-pictures.md) | A clip lacked its last pictures if a later encoder showed pictures later than the first |
+| [clip-gives-up-on-late-source](clip-gives-up-on-late-source.md) | A clip could not wait for a healthy channel whose source was over 30 s late |
 | [clip-hides-a-lost-late-copy](clip-hides-a-lost-late-copy.md) | `clip` showed a late copy that every region had lost as a plain gap |
 | [clip-reads-only-what-viewers-get](clip-reads-only-what-viewers-get.md) | `clip` could not export a channel that was protected, closed by secrets or blacked out |
+| [clip-replaces-a-new-file](clip-replaces-a-new-file.md) | A waiting clip replaced a file that had appeared meanwhile, with no `--force` |
 | [clip-sound-runs-early](clip-sound-runs-early.md) | A clip's sound ran early after a gap, and `clip` failed on slot numbers over 31 bits |
 | [clip-takes-the-shorter-video](clip-takes-the-shorter-video.md) | A clip across a replaced ladder lost most of its pictures |
 | [closed-cut-taken-for-death](closed-cut-taken-for-death.md) | Encoders that were cut off by closing their connections lost the outage, though they still had it |
@@ -313,6 +315,7 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [old-sound-after-a-jump](old-sound-after-a-jump.md) | Sound from before a jump back aired under later pictures |
 | [old-store-drops-confirmed-slot](old-store-drops-confirmed-slot.md) | An old store that missed its move confirms a slot and then drops it |
 | [old-store-not-made-up-for](old-store-not-made-up-for.md) | A store that died just after handing on its seat was not made up for, and `status` called it retired |
+| [old-stores-seem-empty](old-stores-seem-empty.md) | During an upgrade, stores of `1de96a6f` seemed to hold nothing, and their members refused `apply` |
 | [one-apply-undoes-the-next](one-apply-undoes-the-next.md) | One `apply` undid the next, and a file that was "taken back" came into force |
 | [one-hole-ends-a-repair](one-hole-ends-a-repair.md) | After one hole or read error, `repair` and the refill skipped what another region had whole |
 | [one-init-segment-for-ever](one-init-segment-for-ever.md) | A track's first init segment was final, so a restarted encoder or a wrong first one made gaps for good |

@@ -202,7 +202,7 @@ paths:
         "307": {description: Ask the packager in Location.}
         "410": {description: Part of the range has expired or has been taken down.}
         "422": {description: "The range is too long, too far ahead or all gaps; or a track is unknown or changes its codec."}
-        "504": {description: The end was still not published 30 s after it was due.}
+        "504": {description: The end is overdue and the channel has listed nothing for 30 s.}
         <<: *failures
 
   /v1/ladders:
