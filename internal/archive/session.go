@@ -65,8 +65,8 @@ type session struct {
 
 	yieldingTurns atomic.Int32 // see yield.go
 
-	freesNothing atomic.Bool  // there is a retention, and the bucket keeps what it deletes
-	troubledAt   atomic.Int64 // timeline.Mono when a turn on a channel of its own last failed or was slow
+	keepsVersions atomic.Bool  // the bucket keeps what is deleted
+	troubledAt    atomic.Int64 // timeline.Mono when a turn on a channel of its own last failed or was slow
 }
 
 func (a *Archive) newWriter(store blob.Store, c ownership.Claim, live record.Live) *record.Writer {
@@ -292,10 +292,9 @@ func (t *session) sweep(ctx context.Context) {
 		sweeping, cancel := context.WithTimeout(ctx, record.StallTimeout)
 		err := t.writer.Store.Sweep(sweeping)
 		cancel()
-		region, _ := regionOf(t.config.Current(), t.packager)
 		keepsVersions := errors.Is(err, blob.ErrKeepsVersions)
-		t.freesNothing.Store(keepsVersions && region.Archive.Retention != 0)
-		if t.freesNothing.Load() || err != nil && !keepsVersions && ctx.Err() == nil {
+		t.keepsVersions.Store(keepsVersions)
+		if t.freesNothing() || err != nil && !keepsVersions && ctx.Err() == nil {
 			t.complain("space is not being freed", err)
 		}
 	}

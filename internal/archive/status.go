@@ -83,7 +83,7 @@ func (a *Archive) Status() Status {
 	}
 	status.ID = t.writer.Claim.ID
 	t.describeRules(&status)
-	if t.freesNothing.Load() {
+	if t.freesNothing() {
 		status.Unfreed = blob.ErrKeepsVersions.Error()
 	}
 	for _, d := range *t.channelWorkers.Load() {
@@ -105,6 +105,20 @@ func (a *Archive) Status() Status {
 	}
 	slices.SortFunc(status.Channels, func(x, y ChannelStatus) int { return cmp.Compare(x.Channel, y.Channel) })
 	return status
+}
+
+// freesNothing reports whether the bucket keeps what a retention deletes, be that the region's or a channel's own.
+func (t *session) freesNothing() bool {
+	if !t.keepsVersions.Load() {
+		return false
+	}
+	for _, ch := range t.catalog().Channels {
+		if ch.Retention.Planned != 0 {
+			return true
+		}
+	}
+	region, _ := regionOf(t.config.Current(), t.packager)
+	return region.Archive.Retention != 0
 }
 
 // describeRules adds what the catalog says of the region.

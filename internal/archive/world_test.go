@@ -53,6 +53,8 @@ type world struct {
 	named   [2][]byte                  // if set, the init segment and the record that gaps name
 	record  func(timeline.Slot) []byte // if set, the one that the lead track names
 
+	keepsVersions bool // every archive is a bucket that does
+
 	mu             sync.Mutex
 	packagers      map[string]*packager
 	archived       map[string]report // by region
