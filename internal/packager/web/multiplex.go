@@ -15,6 +15,8 @@ import (
 
 const (
 	maxStreams = 250 // of one connection, at once
+	// maxKept also counts those that were reset while held, as when viewers behind a cache change rendition.
+	maxKept = 4 * maxStreams
 
 	// The protocol's defaults, which every viewer must take and which this server keeps for itself.
 	frameHeader   = 9
@@ -235,7 +237,7 @@ func (m *multiplex) takeBlock(block *headerBlock) error {
 	switch {
 	case fields.isMalformed():
 		m.reset(block.id, http2.ErrCodeProtocol)
-	case len(m.streams) >= maxStreams, m.kept > maxBlock:
+	case m.isFull(), m.kept > maxBlock:
 		m.reset(block.id, http2.ErrCodeRefusedStream)
 	default:
 		s := &stream{multiplex: m, id: block.id, window: m.streamWindow, uploading: block.hasBody, conditions: r.Conditions}

@@ -120,12 +120,26 @@ func (m *multiplex) reset(id uint32, code http2.ErrCode) {
 	m.control = appendReset(m.control, id, code)
 }
 
-// abandon ends a stream. One that is held still counts against maxStreams, or else a viewer who
+// abandon ends a stream. One that is held still counts against maxKept, or else a viewer who
 // resets its requests as fast as it makes them could have any number of them held.
 func (m *multiplex) abandon(s *stream, now time.Duration) {
 	if s.abandoned = true; s.answered || s.unasked != nil {
 		m.remove(s, now)
 	}
+}
+
+// isFull reports whether the connection may take no further stream.
+func (m *multiplex) isFull() bool {
+	if len(m.streams) < maxStreams {
+		return false
+	}
+	open := 0
+	for _, s := range m.streams {
+		if !s.abandoned {
+			open++
+		}
+	}
+	return open >= maxStreams || len(m.streams) >= maxKept
 }
 
 func (m *multiplex) remove(s *stream, now time.Duration) {

@@ -197,16 +197,31 @@ func TestWindowsAreKeptAndAStalledStreamIsCut(t *testing.T) {
 	f.expectNext("%d status 200", f.open("/small"))
 }
 
-func TestResetStreamsCountUntilTheyAreAnswered(t *testing.T) {
+func TestResetStreamsTakeNoPlaceOfOpenOnes(t *testing.T) {
 	f := startLoop(t, nil).frame(1 << 20)
-	for range 250 {
+	for range 249 {
 		must(t, f.WriteRSTStream(f.open("/hold"), http2.ErrCodeCancel))
+		f.open("/hold")
+	}
+	id := f.open("/small")
+	f.expectNext("%d status 200", id)
+	f.expectNext("%d data %s", id, small)
+	f.open("/hold")
+	f.expectNext("%d reset REFUSED_STREAM", f.open("/hold"))
+}
+
+func TestResetStreamsAreBoundedUntilTheyAreAnswered(t *testing.T) {
+	f := startLoop(t, nil).frame(1 << 20)
+	var held []web.Replier
+	for range 1000 {
+		must(t, f.WriteRSTStream(f.open("/hold"), http2.ErrCodeCancel))
+		held = append(held, <-f.held)
 	}
 	f.expectNext("%d reset REFUSED_STREAM", f.open("/hold"))
-	for range 250 {
-		(<-f.held).Reply(ok(small))
+	for _, request := range held {
+		request.Reply(ok(small))
 	}
-	f.eventually("all are let go", func() bool { return f.server.Stats.Responses[2].Load() == 250 })
+	f.eventually("all are let go", func() bool { return f.server.Stats.Responses[2].Load() == 1000 })
 	f.expectNext("%d status 404", f.open("/nothing"))
 }
 
