@@ -105,6 +105,7 @@ func (o *output) pictureOptions() string {
 	}
 	encoder := fmt.Sprintf("libx264 -preset veryfast -threads %d -sc_threshold 0 -x264-params repeat-headers=%d", threads, repeatHeaders)
 	if c.declared().Codec == config.HEVC {
+		// A newer ffmpeg drops repeated parameter sets from hvc1, so it is asked for hev1, which Run.Init renames.
 		encoder = fmt.Sprintf("libx265 -preset superfast -tag:v %s -x265-params pools=%d:scenecut=0:open-gop=0:info=0:log-level=error:repeat-headers=%d",
 			[]string{"hvc1", "hev1"}[repeatHeaders], threads, repeatHeaders)
 	}

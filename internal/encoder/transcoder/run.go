@@ -290,7 +290,7 @@ func (r *Run) Outputs() int { return len(r.outputs) }
 // Init takes an output's init segment.
 func (r *Run) Init(output int, segment []byte, parsed cmaf.Init) {
 	o := r.outputs[output]
-	o.init, o.scale = segment, timeline.NewRatio(parsed.Timescale, o.cutter.track.Grid.Timescale)
+	o.init, o.scale = cmaf.AsHVC1(segment), timeline.NewRatio(parsed.Timescale, o.cutter.track.Grid.Timescale)
 }
 
 // Samples takes an output's next frames.
