@@ -89,6 +89,54 @@ async function anotherSiteGetsNothing() {
   await other.close();
 }
 
+let priority = 0;
+
+/** @param {string} channel @param {string} action */
+async function aColleagueIsQuicker(channel, action) {
+  await press(action);
+  await dialog.waitFor();
+  lockstep("channel", "set", channel, `priority=${++priority}`);
+  await confirmInVain("has been changed since");
+  await page.keyboard.press("Escape");
+}
+
+async function nothingGoesOnAirUnconfirmedOrTwice() {
+  await open("ch003");
+  await button("Slate").click();
+  const yes = await dialog.locator(".yes").boundingBox();
+  assert.ok(yes);
+  await page.mouse.move(yes.x + 5, yes.y + 5);
+  await page.mouse.down({ clickCount: 2 });
+  await page.mouse.up({ clickCount: 2 });
+  assert.equal(await dialog.locator("form:not([aria-busy])").count(), 1, "a double click confirmed the slate");
+  await button("Cancel").click();
+  for (const action of ["Slate", "End now"]) await aColleagueIsQuicker("ch003", action);
+
+  await press("Ad break");
+  await dialog.waitFor();
+  const other = await context.newPage();
+  await other.goto(`${url}#ch003`);
+  await other.getByRole("button", { name: "Ad break", exact: true }).click();
+  await other.getByLabel("Length", { exact: true }).fill("1s");
+  await other.getByLabel("Starts in").fill("20m");
+  await other.locator("dialog .yes").click();
+  await other.locator("#notice.ok").waitFor();
+  await other.close();
+  await confirmInVain("has been fired since");
+  await page.keyboard.press("Escape");
+
+  // The answer is lost, and the slate is taken down before the second try.
+  await press("Slate");
+  await dialog.waitFor();
+  await page.route("**/blackouts?", (route) => route.fetch().then(() => route.abort()), { times: 1 });
+  await confirmInVain("not known whether");
+  lockstep("channel", "blackout", "end", "ch003");
+  await page.locator("#rundown .slate").waitFor({ state: "detached" });
+  while (/pending|begun/.test(lockstep("channel", "blackout", "list", "ch003"))) await page.waitForTimeout(250);
+  await confirmInVain("NOT on air");
+  await page.keyboard.press("Escape");
+}
+
 async function aBookingIsPinnedAndDeleted() {
   await press("Book…");
   const port = Number(new URL(url).port) + 198; // the test's own, and never opened
@@ -100,6 +148,13 @@ async function aBookingIsPinnedAndDeleted() {
   await confirm("replay is booked");
   await see("#caption", /Starts at .* \(in 48 h\)/);
   await see(".tile.booked", "replay");
+  await press("Blackout");
+  await dialog.getByLabel("abroad").check();
+  const kickOff = String(/\d{4}-\d\d-\d\dT\S+/.exec(lockstep("channel", "get", "replay").split("start")[1]));
+  await fill({ "From (UTC)": kickOff.slice(11, 19) });
+  await see("#consequence", kickOff.slice(0, 19).replace("T", " "));
+  await page.keyboard.press("Escape");
+  for (const action of ["Pin input", "Delete"]) await aColleagueIsQuicker("replay", action);
   await press("Pin input");
   await dialog.getByLabel("On air").selectOption("backup");
   await confirm("pinned to its backup");
@@ -128,7 +183,7 @@ async function aMatchIsBookedAndExtended() {
 async function breaksAndBlackoutsShow() {
   await open("ch001");
   await press("Ad break");
-  await fill({ Length: "5m" });
+  await fill({ Length: "5m30s" });
   await confirm("has an ad break");
   for (const from of ["now", "+1h"]) {
     await press("Blackout");
@@ -204,7 +259,7 @@ async function theMatchIsEnded() {
 
 async function theHistoryNamesEachUser() {
   await see("#history p:has(b:text-is('operator'))", "final: ends at");
-  for (const row of ["replay: pinned to the backup", "final: ends at", "ch001: ad break of 5 min", "ch001: slate from", "ch001: removed blackout"]) {
+  for (const row of ["replay: pinned to the backup", "final: ends at", "ch001: ad break of 5 min 30 s", "ch001: slate from", "ch001: removed blackout"]) {
     await see("#history p:has(b:text-is('maria'))", row);
   }
   await page.getByLabel("Whose history").selectOption({ index: 1 });
@@ -219,6 +274,7 @@ try {
   await aBookingIsPinnedAndDeleted();
   await anIncidentOpensAllItsChannels();
   await theMatchIsEnded();
+  await nothingGoesOnAirUnconfirmedOrTwice();
   await endingOneBlackoutLeavesAnother();
   await breaksAndBlackoutsShow();
   await aHighlightIsSaved();
