@@ -8,6 +8,8 @@
 
 **Not chosen.** Dropping a repeated format in `Merge` would make the result depend on the order of merging.
 
+**What failed.** The first form of the fix asked for a membership while a starting store had none, and panicked. The simulator and the test of the first format both showed it.
+
 **Cost.** None that was seen.
 
 **Test.** `TestANewVoterThatSeesMediaBeforeTheRecordProposesTheSameRecord`
