@@ -13,7 +13,6 @@ import (
 	"io"
 	"net"
 	"net/http"
-	"net/http/httptrace"
 	"net/url"
 	"slices"
 	"strings"
@@ -195,6 +194,9 @@ func (c *Client) Do(ctx context.Context, r Request, into any) (Answer, error) {
 			turns = append(turns, n)
 			continue
 		}
+		if errors.Is(err, errHung) { // it has the call, so this is a failure too
+			turns = append(turns, n)
+		}
 		refusal, answered := errors.AsType[*Error](err)
 		if answered && refusal.isOfUnknownField() {
 			outdated = Mistake(fmt.Errorf("%s: %w; if it runs an earlier release, upgrade the stores first", members[n].Name, err))
@@ -230,26 +232,6 @@ func (c *Client) Do(ctx context.Context, r Request, into any) (Answer, error) {
 func mayHaveActed(err error) bool {
 	failure, ok := errors.AsType[*net.OpError](err)
 	return !ok || failure.Op != "dial" && !mtls.IsRefusedHandshake(err)
-}
-
-var errSilent = errors.New("it is slow to accept a connection")
-
-// doUnlessSilent is do, but in a member's first turn it returns errSilent if there is no connection soon. A site that is cut
-// off would otherwise delay every command, and so every cue, by the time limit of a handshake.
-func (m Member) doUnlessSilent(ctx context.Context, firstTurn bool, r Request, body []byte, key string, into any) (Answer, error) {
-	if !firstTurn {
-		return m.do(ctx, r, body, key, into)
-	}
-	ctx, cancel := context.WithCancelCause(ctx)
-	defer cancel(nil)
-	silence := time.AfterFunc(connectWithin, func() { cancel(errSilent) })
-	defer silence.Stop()
-	trace := &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { silence.Stop() }}
-	answer, err := m.do(httptrace.WithClientTrace(ctx, trace), r, body, key, into)
-	if err != nil && errors.Is(context.Cause(ctx), errSilent) {
-		return Answer{}, errSilent
-	}
-	return answer, err
 }
 
 func (m Member) do(ctx context.Context, r Request, body []byte, key string, into any) (Answer, error) {
