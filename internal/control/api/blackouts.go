@@ -13,6 +13,7 @@ import (
 	"lockstep/internal/control/draft"
 	"lockstep/internal/control/raftlog"
 	"lockstep/internal/control/state"
+	"lockstep/internal/plan/config"
 	"lockstep/internal/plan/document"
 	"lockstep/internal/protocol/presentation"
 )
@@ -68,7 +69,7 @@ func (c *call) endBlackouts() (reply, error) {
 
 // queryTime returns the zero time for a parameter that is left out.
 func (c *call) queryTime(name string) (time.Time, error) {
-	t, err := time.Parse(time.RFC3339, c.query(name))
+	t, err := config.ParseTime(c.query(name))
 	if c.query(name) != "" && (err != nil || !isUsual(t)) {
 		return t, malformed("%s: expected a time such as 2030-06-01T18:00:00Z", name)
 	}

@@ -6,6 +6,7 @@ import (
 
 	"lockstep/internal/control/draft"
 	"lockstep/internal/control/state"
+	"lockstep/internal/plan/config"
 	"lockstep/internal/plan/document"
 )
 
@@ -52,7 +53,7 @@ func (c *call) recallCue() (reply, error) {
 	if err != nil {
 		return reply{}, malformed("expected the number of a break's event")
 	}
-	at, err := time.Parse(time.RFC3339, c.query("at"))
+	at, err := config.ParseTime(c.query("at"))
 	if err != nil && c.query("at") != "" {
 		return reply{}, malformed("at: expected a time such as 2030-06-01T18:00:00Z")
 	}

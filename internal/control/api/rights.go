@@ -24,7 +24,7 @@ func (c *call) addHold() (reply, error) {
 }
 
 func (c *call) removeHolds() (reply, error) {
-	from, err := time.Parse(time.RFC3339, c.query("from"))
+	from, err := config.ParseTime(c.query("from"))
 	if err != nil {
 		return reply{}, malformed("from: expected the time at which the hold starts, such as 2030-06-01T18:00:00Z")
 	}

@@ -150,7 +150,13 @@ func TestAFiredCueIsABreakOnAStoresBoard(t *testing.T) {
 	}
 	c.wait(time.Second)
 	maria.expect(200, "DELETE /v1/channels/news/cues/"+second, "")
+	maria.refused(409, "cannot be made longer", "DELETE "+path+"?at=2030-06-01T18:00:50Z", "")
 	maria.expect(200, "DELETE "+path+"?at=2030-06-01T18:00:14Z", "")
+	maria.expect(200, "DELETE "+path+"?at=2030-06-01T19:00:14%2B0100", "")
+	maria.expect(200, "DELETE /v1/channels/news/cues/"+second+"?at=2030-06-01T18:00:20Z", "")
+	for _, other := range []string{"", "?at=2030-06-01T18:00:10Z", "?at=2030-06-01T18:00:20Z"} {
+		maria.refused(409, "cannot be moved", "DELETE "+path+other, "")
+	}
 	if got := breaks(); len(got) != 1 || got[0].End-got[0].Start != 10*time.Second {
 		t.Errorf("after a cancel and a return the board has %+v", got)
 	}
@@ -169,4 +175,13 @@ func TestOneUsersFloodShutsOutNoOther(t *testing.T) {
 	own.rate = rate.NewLimiter(0, 0)
 	c.operator().refused(429, "calls a second", "GET /v1/channels", "")
 	c.admin().expect(200, "GET /v1/channels", "")
+}
+
+func TestABlackoutIsEndedByTheTimesThatMadeIt(t *testing.T) {
+	c := newCluster(t, planText(1, ""))
+	c.operator().expect(200, "POST /v1/channels/news/blackouts", `{"from": "2030-06-01T18:00:11+0000", "until": "2030-06-01T18:10:01Z"}`)
+	c.wait(20 * time.Second)
+	const end = "DELETE /v1/channels/news/blackouts?until=2030-06-01T18:10:01Z&from="
+	c.operator().refused(404, "no running blackout", end+"2030-06-01T18:00:13Z", "")
+	c.operator().expect(200, end+"2030-06-01T18:00:11%2B0000", "")
 }

@@ -97,7 +97,9 @@ func (d *Draft) EndBlackouts(name string, which Blackout, at time.Time) error {
 			continue
 		}
 		listed := DescribeBlackout(ch, b, d.now)
-		if isOne && (!listed.From.Equal(which.From) || !listed.Until.Equal(which.Until)) {
+		sameStart := listed.From.Equal(which.From) || isOne && ch.SlotAt(which.From) == b.From
+		sameEnd := listed.Until.Equal(which.Until) || !which.Until.IsZero() && ch.SlotFrom(which.Until) == b.To
+		if isOne && (!sameStart || !sameEnd) {
 			continue
 		}
 		found = true

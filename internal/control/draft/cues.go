@@ -70,13 +70,26 @@ func (d *Draft) RecallCue(name string, event uint32, at time.Time) (state.Cue, e
 		return state.Cue{}, refuse(NotFound, "channel %s has no break with event %d", name, event)
 	case at.Before(ch.TimeAt(d.now)):
 		return state.Cue{}, refuse(Mistake, "a break cannot end in the past")
-	case !cues[i].Return.IsZero() || at.After(cues[i].End):
+	case endsAsAsked(ch, cues[i], at, ch.TimeAt(d.now)):
 		return cues[i], nil
+	case !cues[i].Return.IsZero():
+		return state.Cue{}, refuse(Conflict, "the break's end has been signalled for %s, and cannot be moved", timeText(cues[i].Return))
+	case at.After(cues[i].End):
+		return state.Cue{}, refuse(Conflict, "the break ends at %s, and cannot be made longer; fire another", timeText(cues[i].End))
 	}
 	cues[i].Return, cues[i].Recalled = nearestPicture(ch, at), ch.TimeAt(d.now).UTC()
 	d.edit(name).next.Cues = cues
 	d.note("recall", document.Channel, name, canonical(cues[i]))
 	return cues[i], nil
+}
+
+// endsAsAsked reports whether a break is already as ending it at a time would leave it.
+func endsAsAsked(ch *config.Channel, c state.Cue, at, now time.Time) bool {
+	if c.Return.IsZero() {
+		return !at.After(now) && now.After(c.End)
+	}
+	isOver, isCalledOff := !now.Before(c.Return), !c.Return.After(c.Start)
+	return c.Return.Equal(nearestPicture(ch, at)) || isOver && !at.After(now) || isCalledOff && !at.After(c.Start)
 }
 
 func nearestPicture(ch *config.Channel, t time.Time) time.Time {

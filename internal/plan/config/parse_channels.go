@@ -154,7 +154,7 @@ func readChannels(whole *Cluster, v value, ladders map[string][]rung) {
 			}
 		}
 		if !ch.External && c.Source == nil {
-			entry.failf("%s has nothing to feed it: add `external: true`, or a source", ch.Name)
+			entry.failf("%s has nothing to feed it: give it a `feed` or `external: true`, or add a source", ch.Name)
 		}
 		ch = readParts(ch, field("part"))
 		checkFormats(ch, field("ladder"))
