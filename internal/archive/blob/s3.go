@@ -63,7 +63,7 @@ func NewS3(where config.S3) (*S3, error) {
 	client, err := minio.NewCore(endpoint.Host, &minio.Options{
 		Creds:           keys,
 		Secure:          secure,
-		Transport:       strictGets{transport},
+		Transport:       strictAnswers{transport},
 		Region:          where.Region, // if empty, the endpoint's or the bucket's own
 		MaxRetries:      attempts,
 		TrailingHeaders: true,
@@ -194,7 +194,11 @@ func (s *S3) Delete(ctx context.Context, key string) error {
 	if err := checkKey(key); err != nil {
 		return err
 	}
-	return s.client.RemoveObject(ctx, s.bucket, s.prefix+key, minio.RemoveObjectOptions{})
+	err := s.client.RemoveObject(ctx, s.bucket, s.prefix+key, minio.RemoveObjectOptions{})
+	if minio.ToErrorResponse(err).Code == minio.NoSuchKey { // Amazon answers 204 for a missing object, and some others 404
+		return nil
+	}
+	return err
 }
 
 // Sweep implements Store. A broken PUT leaves nothing. In a bucket with versions a DELETE only hides

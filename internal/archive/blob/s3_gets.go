@@ -11,12 +11,17 @@ import (
 
 const maxErrorBytes = 64 << 10
 
-// strictGets repairs two answers to a ranged GET that the S3 library misreads. It takes any 404 for a missing
+// strictAnswers repairs two answers to a ranged GET that the S3 library misreads. It takes any 404 for a missing
 // object, also a proxy's whose server is down. And it takes a whole object for the range that was asked for.
-type strictGets struct{ inner http.RoundTripper }
+type strictAnswers struct{ inner http.RoundTripper }
 
-func (s strictGets) RoundTrip(req *http.Request) (*http.Response, error) {
+func (s strictAnswers) RoundTrip(req *http.Request) (*http.Response, error) {
 	resp, err := s.inner.RoundTrip(req)
+	if err == nil && req.Method == http.MethodDelete && resp.StatusCode == http.StatusNotFound {
+		if err := requireS3Error(resp); err != nil {
+			return nil, errors.Join(err, resp.Body.Close())
+		}
+	}
 	var first, last int64
 	if _, noRange := fmt.Sscanf(req.Header.Get("Range"), "bytes=%d-%d", &first, &last); err != nil || noRange != nil {
 		return resp, err

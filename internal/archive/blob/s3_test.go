@@ -124,3 +124,15 @@ func TestABucketWithVersionsNeedsALifecycleRule(t *testing.T) {
 		}
 	}
 }
+
+func TestDeletingAMissingObjectIsDone(t *testing.T) {
+	for code, done := range map[string]bool{"NoSuchKey": true, "NoSuchBucket": false} {
+		store := mockBucket(t, config.S3{Region: "here"}, func(w http.ResponseWriter, _ *http.Request) { refuse(w, http.StatusNotFound, code) })
+		if err := store.Delete(t.Context(), "a"); done != (err == nil) {
+			t.Errorf("%s gives %v", code, err)
+		}
+	}
+	if err := mockBucket(t, config.S3{Region: "here"}, http.NotFound).Delete(t.Context(), "a"); err == nil {
+		t.Error("a proxy's 404 passes for a deletion")
+	}
+}
