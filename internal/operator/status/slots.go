@@ -15,6 +15,7 @@ import (
 	"lockstep/internal/packager"
 	"lockstep/internal/plan/config"
 	"lockstep/internal/store"
+	"lockstep/internal/store/gaprule"
 )
 
 // What a site's encoder delivered for a track's slot. All but the last two are a store's own words.
@@ -173,7 +174,7 @@ func merge(c *config.Cluster, ch *config.Channel, from, to timeline.Slot, report
 				h.Slots[r.Slot-from].Tracks[i].add(site, said)
 			}
 			h.Slots[r.Slot-from].addEvidence(r.Evidence)
-			h.Slots[r.Slot-from].addReason(r.Why)
+			h.Slots[r.Slot-from].addReason(saidBy(h.Sites[site], r.Why))
 			h.Slots[r.Slot-from].addFreedGaps(site, r)
 			timing := &h.Slots[r.Slot-from].Timing
 			if !slices.ContainsFunc(r.Tracks, func(t store.TrackReport) bool { return t.State == "open" }) {
@@ -185,6 +186,14 @@ func merge(c *config.Cluster, ch *config.Channel, from, to timeline.Slot, report
 		}
 	}
 	return h
+}
+
+// saidBy puts a site's name into the one reason in which a store speaks of its own site.
+func saidBy(site, why string) string {
+	if why == gaprule.OwnEncoder.String() {
+		return site + "'s encoder may yet bring it"
+	}
+	return why
 }
 
 func (s *Slot) addReason(why string) {
