@@ -12,9 +12,9 @@ import (
 	"lockstep/test/rig"
 )
 
-// The encoder comes back in mid-segment with another init segment, so the playlist gains an EXT-X-MAP in front of the
-// lost part that it has listed. That must cost no more than the segment, which is a gap anyway.
-func TestPlayersCrossAMapThatIsInsertedBeforeALostPart(t *testing.T) {
+// The encoder comes back in mid-segment with another init segment, so the rest of that segment is listed as gaps.
+// That must cost no more than the segment, which is a gap anyway.
+func TestPlayersCrossAChangeOfEncoderAfterALostPart(t *testing.T) {
 	t.Parallel()
 	browser := launch(t)
 	for _, p := range []audience.Player{audience.QuickHLSJS, audience.QuickShaka} {

@@ -1,6 +1,8 @@
 package manifest
 
 import (
+	"cmp"
+	"sort"
 	"time"
 
 	"lockstep/internal/media/timeline"
@@ -47,6 +49,9 @@ func (p *Parts) of(n int64) []outcome.Row {
 // mapOf returns the init segment that a row's segment is listed under, or none if it has no media. With parts
 // it is that of the first saved one, even if another makes the segment a gap, so that no saved part changes its init.
 func (l *Listing) mapOf(track int, row outcome.Row) mapping {
+	if expected := l.expectedInit(track, row); !expected.IsZero() {
+		return mapping{outcome.InitFile(expected), l.key(track, row)}
+	}
 	rows := l.Parts.of(row.From)
 	if len(rows) == 0 {
 		rows = []outcome.Row{row}
@@ -57,6 +62,26 @@ func (l *Listing) mapOf(track int, row outcome.Row) mapping {
 		}
 	}
 	return mapping{}
+}
+
+// expectedInit returns the init segment of a segment whose first part is listed as a gap, and otherwise the zero Digest.
+//
+// HLS puts the map before the first part, so it must be chosen before any later part is known. It is that of the segment before,
+// or else the one that the gap names. Looking further back would give another answer as the window moves.
+func (l *Listing) expectedInit(track int, row outcome.Row) (init outcome.Digest) {
+	if l.Parts == nil {
+		return init
+	}
+	opening := l.opening(row)
+	gap := opening.Tracks[track]
+	if !gap.IsLost() || gap.NamesInit() || gap.Marks.Has(outcome.Unfed|outcome.Text) || l.Channel.SlateIn(opening) ||
+		l.Channel.Encrypts(track) && l.key(track, row) == nil {
+		return init
+	}
+	if i := sort.Search(len(l.Rows), func(i int) bool { return l.Rows[i].From >= row.From }); i > 0 {
+		init = l.Rows[i-1].Tracks[track].Init
+	}
+	return cmp.Or(init, gap.Names.GapInit())
 }
 
 // opening returns the row that settles a segment's date, which is listed with its first part.
@@ -75,7 +100,8 @@ func (t *text) partControl(p *Parts) {
 }
 
 // parts lists those of segment n, if it is near enough to the playlist's end. A break's date range comes with its part.
-func (t *text) parts(p *Parts, breaks *breakTags, track int, n, target int64) {
+// If the segment is listed under an expected init segment, a part that has another is listed as a gap.
+func (t *text) parts(p *Parts, breaks *breakTags, track int, n, target int64, expected outcome.Digest) {
 	ch, rows := p.Channel, p.of(n)
 	far := ch.Segment.Times(p.to()-rows[len(rows)-1].To) >= time.Duration(partTargets*target)*time.Second
 	g := &ch.Tracks[track].Grid
@@ -85,7 +111,8 @@ func (t *text) parts(p *Parts, breaks *breakTags, track int, n, target int64) {
 		}
 		folder, _ := initOf(ch, track, row)
 		t.raw("#EXT-X-PART:DURATION=").decimal(g.Frames(row.From)*g.FrameTicks, g.Timescale, 1e6).raw(",").partURI(&ch.Tracks[track], row.From, folder)
-		if choice := row.Tracks[track]; choice.IsAbsent() || choice.IsLost() && folder == "" {
+		choice := row.Tracks[track]
+		if choice.IsAbsent() || choice.IsLost() && folder == "" || !expected.IsZero() && choice.Init != expected {
 			t.raw(",GAP=YES\n")
 		} else {
 			t.raw(",INDEPENDENT=YES\n")

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"fmt"
 	"regexp"
-	"slices"
 	"testing"
 	"time"
 
@@ -16,9 +15,8 @@ import (
 	"lockstep/internal/packager/manifest"
 )
 
-// An encoder comes back, with another init segment, for the second part of a segment whose first is listed as a gap.
-// The playlist then gains a line, which is a limit: see journal/bugs/map-inserted-before-a-gap-part.md.
-func TestOnlyAMapIsInsertedBeforeAListedPartAndOnlyIfThatIsAGap(t *testing.T) {
+// Encoders with two init segments come and go, in mid-segment too. Whatever the parts are, a playlist only grows.
+func TestNoLineIsInsertedBeforeAListedPart(t *testing.T) {
 	whole := local.ReferenceChannel(1, 0.01, time.Unix(1e9, 0))
 	whole.Tracks = whole.Tracks[4:5]
 	ch, err := whole.InParts(timeline.NewRatio(1, 2))
@@ -26,30 +24,42 @@ func TestOnlyAMapIsInsertedBeforeAListedPartAndOnlyIfThatIsAGap(t *testing.T) {
 		t.Fatal(err)
 	}
 	var inits outcome.Inits
-	media := func(tuning uint8) outcome.Value {
+	media := func(tuning uint8) outcome.Choice {
 		init := picture.NewCoder(ch, 0, 0).With(picture.Setup{Tuning: tuning}).Init()
 		inits = inits.With(outcome.InitName{Digest: outcome.DigestOf(init)}, init)
-		return outcome.Value{Size: 1000, Init: outcome.DigestOf(init)}
+		return outcome.Choice{Value: outcome.Value{Size: 1000, Init: outcome.DigestOf(init)}}
 	}
-	var rows []outcome.Row
-	listed := func(parts ...outcome.Value) []byte {
-		for _, part := range parts {
-			n := ch.First + int64(len(rows))
-			rows = append(rows, outcome.Row{From: n, To: n + 1, Tracks: []outcome.Choice{{Value: part}}})
+	choices := map[rune]outcome.Choice{'a': media(0), 'b': media(1), '.': {Marks: outcome.Dated, Names: outcome.NamesOf(media(0).Init, outcome.Digest{})}}
+	for decided, want := range map[string]string{
+		"aaaa.bbbbbbb":    "####....####",
+		"aaaa.aaaaaaa":    "####.#######",
+		"bbbb..bbbbbb":    "####..######",
+		"bbbb.....aaabbb": "####.....######",
+		"aaaa.....bbbbbb": "####........###",
+		".....bbbbbbb":    "........####",
+		"aaaab....bbb":    "#####....###",
+	} {
+		var rows []outcome.Row
+		var playlist []byte
+		for i, part := range decided {
+			n := ch.First + int64(i)
+			if rows = append(rows, outcome.Row{From: n, To: n + 1, Tracks: []outcome.Choice{choices[part]}}); i < 3 {
+				continue
+			}
+			l := manifest.Listing{Channel: whole, Inits: inits, Rows: manifest.Join(ch, rows), Parts: &manifest.Parts{Channel: ch, Rows: rows}}
+			next, _, _ := bytes.Cut(manifest.Media(l, 0, false), []byte("#EXT-X-PRELOAD-HINT"))
+			if !bytes.HasPrefix(next, playlist) {
+				t.Fatalf("after %s, the playlist\n%s\nbecomes\n%s", decided[:i+1], playlist, next)
+			}
+			playlist = next
 		}
-		l := manifest.Listing{Channel: whole, Inits: inits, Rows: manifest.Join(ch, rows), Parts: &manifest.Parts{Channel: ch, Rows: rows}}
-		playlist, _, _ := bytes.Cut(manifest.Media(l, 0, false), []byte("#EXT-X-PRELOAD-HINT"))
-		return playlist
-	}
-	before := listed(media(0), media(0), media(0), media(0), outcome.Value{})
-	after := listed(media(1))
-	tag := []byte(`#EXT-X-MAP:URI="` + outcome.InitFile(media(1).Init) + "\"\n")
-	ahead, behind, found := bytes.Cut(after, tag)
-	if !found || !bytes.HasPrefix(slices.Concat(ahead, behind), before) {
-		t.Fatalf("more than the map changes in\n%s\nwhich becomes\n%s", before, after)
-	}
-	if passed := before[len(ahead):]; bytes.Contains(passed, []byte("INDEPENDENT")) || bytes.Contains(passed, []byte("#EXTINF")) {
-		t.Errorf("listed media has changed its map:\n%s", passed)
+		var listed []byte
+		for _, attribute := range regexp.MustCompile(`(GAP|INDEPENDENT)=YES`).FindAll(playlist, -1) {
+			listed = append(listed, map[byte]byte{'G': '.', 'I': '#'}[attribute[0]])
+		}
+		if string(listed) != want {
+			t.Errorf("%s is listed as %s; expected %s", decided, listed, want)
+		}
 	}
 }
 

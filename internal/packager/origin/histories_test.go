@@ -76,7 +76,7 @@ func (s *story) decide(random *rand.Rand) {
 		lost, paused := 0, random.IntN(25) == 0
 		if random.IntN(12) == 0 {
 			lost = random.IntN(16)
-		} else if random.IntN(12) == 0 && n == ch.SegmentStart(n) { // see TestOnlyAMapIsInsertedBeforeAListedPartAndOnlyIfThatIsAGap
+		} else if random.IntN(12) == 0 {
 			setup.Tuning ^= 1
 		}
 		record := presentation.Record{Bitrates: ch.ChangedBitrates(n)}
