@@ -22,6 +22,9 @@ func suggestedDelay(ch *config.Channel) time.Duration {
 	return ch.Segment.Times(delaySlots)
 }
 
+// ClockQuery, with a channel's name after it, asks /time for that channel's own time.
+const ClockQuery = "channel="
+
 // MPD renders the DASH manifest. Like HLS it lists every slot of every track, and marks the gaps.
 func MPD(l Listing) []byte {
 	ch := l.Channel
@@ -70,7 +73,7 @@ func MPD(l Listing) []byte {
 		// The first clock is that of the region that was asked, under whatever prefix it has.
 		root := strings.Repeat("../", strings.Count(config.OutputPath(l.Output), "/"))
 		for _, base := range append([]string{root}, l.Backups...) {
-			t.raw(`<UTCTiming schemeIdUri="urn:mpeg:dash:utc:http-xsdate:2014" value="`).region(base).raw("/time\"/>\n")
+			t.raw(`<UTCTiming schemeIdUri="urn:mpeg:dash:utc:http-xsdate:2014" value="`).region(base).raw("/time?" + ClockQuery).name(ch.Name).raw("\"/>\n")
 		}
 	}
 	return t.raw("</MPD>\n").b

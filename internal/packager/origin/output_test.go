@@ -37,7 +37,7 @@ func TestAnOutputsManifestsKeepViewersInIt(t *testing.T) {
 				r.get(uk(path)).lacks("/live/")
 			}
 		}
-		r.get(uk(mpd)).has(`"../../../time"`)
+		r.get(uk(mpd)).has(`"../../../time?channel=news"`)
 		r.get("/out/fr/news/master.m3u8").is(404)
 		r.cutOff.Store(true)
 		r.get("/out/fr/news/master.m3u8").is(503)

@@ -1,6 +1,7 @@
 package origin
 
 import (
+	"bytes"
 	"context"
 	"net/http"
 	"slices"
@@ -8,6 +9,7 @@ import (
 
 	"lockstep/internal/base/flight"
 	"lockstep/internal/packager"
+	"lockstep/internal/packager/manifest"
 	"lockstep/internal/packager/web"
 )
 
@@ -31,7 +33,7 @@ func (o *Origin) page(r *web.Request, later web.Replier) web.Response {
 	switch string(r.Path) {
 	case "/time":
 		response := web.Text(http.StatusOK, "")
-		response.Body = o.options.Now().Wall.UTC().AppendFormat(nil, "2006-01-02T15:04:05.000Z")
+		response.Body = o.playersTime(r.Query).UTC().AppendFormat(nil, "2006-01-02T15:04:05.000Z")
 		return response
 	case "/healthz":
 		build = o.Health
@@ -53,6 +55,26 @@ func (o *Origin) page(r *web.Request, later web.Replier) web.Response {
 		}
 	})
 	return web.Later
+}
+
+// usualOffset is how far a source may seem to be from the hosts' clocks just by the time that encoding takes.
+// An MPD's suggested delay allows for that already.
+const usualOffset = 5 * time.Second
+
+// playersTime returns the time by which DASH players find a channel's live edge. An MPD's times are the source's, so
+// by the hosts' clocks a late source's segments would have expired, and an early one's would not be there yet.
+func (o *Origin) playersTime(query []byte) time.Time {
+	now := o.options.Now().Wall
+	for pair := range bytes.SplitSeq(query, []byte("&")) {
+		name, named := bytes.CutPrefix(pair, []byte(manifest.ClockQuery))
+		if !named {
+			continue
+		}
+		if ch := o.roster.cluster.Load().Channel(string(unescape(name))); ch != nil && ch.Ahead.Abs() > usualOffset {
+			return ch.TimeAt(now)
+		}
+	}
+	return now
 }
 
 // Health is the answer to /healthz: whether this packager is as good as any other. A channel that has
