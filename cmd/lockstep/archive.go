@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"lockstep/internal/archive/audit"
+	"lockstep/internal/archive/spread"
 	"lockstep/internal/control/api"
 	"lockstep/internal/control/client"
 	"lockstep/internal/node/controlnode"
@@ -39,10 +40,28 @@ type archiveCmd struct {
 // archiveScope is what a subcommand works on.
 type archiveScope struct {
 	cluster  *config.Cluster
-	creds    audit.Credentials
+	creds    *pki.Credentials
 	api      *client.Client
 	regions  []config.Region
 	channels []*config.Channel
+}
+
+// channelsIn returns all those to verify in a region, and checks the archive's copy of the plan. With no quorum, only that
+// names the archived channels.
+func (on archiveScope) channelsIn(ctx context.Context, region config.Region) ([]*config.Channel, error) {
+	archive, err := spread.Open(region.Archive)
+	if err != nil {
+		return on.channels, err
+	}
+	known, err := controlnode.ChannelsInImage(ctx, on.creds.ClusterID(), archive)
+	if err != nil {
+		return on.channels, fmt.Errorf("%s: its copy of the plan, in %s, is of no use to `recover` until a packager has written it again: %w", region.Name, controlnode.ImagesDir, err)
+	}
+	known = slices.DeleteFunc(known, func(ch *config.Channel) bool { return on.cluster.Channel(ch.Name) != nil })
+	if len(known) == 0 || controlnode.NewObserver(on.cluster, on.creds).HasQuorum(ctx) {
+		return on.channels, nil
+	}
+	return slices.Concat(on.channels, known), nil
 }
 
 // pick returns the running cluster, and those of its regions and channels that the flags name.
@@ -130,7 +149,13 @@ func (f *auditFlags) audit(ctx context.Context, of *archiveCmd, repair bool) err
 			note(nil, audit.Report{}, fmt.Errorf("%s: %w", region.Name, err))
 			continue
 		}
-		for _, ch := range on.channels {
+		channels := on.channels
+		if len(of.Channels) == 0 {
+			if channels, err = on.channelsIn(ctx, region); err != nil {
+				note(nil, audit.Report{}, err)
+			}
+		}
+		for _, ch := range channels {
 			audits.Go(func() error {
 				report, err := verifier.Verify(ctx, ch)
 				if err != nil {

@@ -28,6 +28,8 @@ const (
 	// A channel's late copies are compared with the other regions' when this packager takes it on, whenever the region comes
 	// to want more of it, and otherwise after so many spans.
 	spansPerLateComparison = 30
+	// maxAgreedLate is how many late copies a packager remembers to be the same in every region.
+	maxAgreedLate = 1 << 16
 )
 
 // collectLate asks each store which channels have late copies for this archive, and records those. When there are none,
@@ -156,6 +158,8 @@ func (t *session) reconcileLate(ctx context.Context, ch *config.Channel, log wor
 			err = recorder.Index(ctx, e.Name)
 		case reconcile.EraseLate, reconcile.DeleteLate:
 			err = late.Remove(ctx, t.writer.Store, ch, e.Name)
+		default:
+			err = t.alignLate(ctx, recorder, e)
 		}
 		if reader.Lacking(err) {
 			nowhere = nowhere.Union(reconcile.Range(e.Slot, e.Slot+1))
@@ -165,6 +169,19 @@ func (t *session) reconcileLate(ctx context.Context, ch *config.Channel, log wor
 		return ctx.Err()
 	})
 	return nowhere, silent, cmp.Or(err, failed)
+}
+
+// alignLate compares a late copy with the other regions' until they have been seen to agree.
+func (t *session) alignLate(ctx context.Context, recorder late.Recorder, e late.Entry) error {
+	key := e.Key(recorder.Channel)
+	if !e.Present || t.agreedLate.Contains(key) {
+		return nil
+	}
+	agreed, err := recorder.Align(ctx, e.Name)
+	if agreed {
+		t.agreedLate.Add(key, struct{}{})
+	}
+	return err
 }
 
 func describeLateLoss(lost reconcile.Slots) error {

@@ -324,3 +324,16 @@ func TestALongerRetentionCopiesLateCopiesBeforeTheRegionHasCaughtUp(t *testing.T
 		}
 	})
 }
+
+func TestRegionsThatHaveArchivedDifferentLateCopiesComeToHaveTheSame(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.cluster.Regions = w.cluster.Regions[:2]
+		n := w.withLateCopies("a1", "b1")[0]
+		for i, region := range []string{"a", "b"} {
+			unvoted := late.Copy{Name: late.Name{Slot: n}, Value: w.value(i, n), Init: w.initBytes(i, n), Segment: segmentBytes(i, n)}
+			w.must(blob.Write(w.t.Context(), blob.NewFolder(w.region(region).Archive.Dir).Put, unvoted.Key(w.ch), unvoted.Encode(w.ch)))
+		}
+		w.run((2*spansPerLateComparison + 2) * spanTime)
+		w.expectWhole("a", "b")
+	})
+}

@@ -1,15 +1,19 @@
 package late
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
 
 	"lockstep/internal/archive/blob"
 	"lockstep/internal/archive/object"
 	"lockstep/internal/archive/reader"
 	"lockstep/internal/media/timeline"
+	"lockstep/internal/outcome"
 	"lockstep/internal/plan/config"
 	"lockstep/internal/protocol/wire"
 )
@@ -134,6 +138,39 @@ func (r Recorder) write(ctx context.Context, put blob.PutFunc, c Copy) error {
 // Index notes that the archive has had a late copy.
 func (r Recorder) Index(ctx context.Context, name Name) error {
 	return blob.Write(ctx, r.Archive.Replace, object.LateIndex.Key(r.Channel, name.Track, name.Slot), nil)
+}
+
+// Align makes the archive's late copy the one that most regions have, or of equals the one with the lowest digest. They can differ
+// if two stores have each chosen alone. It reports whether two or more have one, and all those already agreed.
+func (r Recorder) Align(ctx context.Context, name Name) (agreed bool, err error) {
+	own := &reader.Reader{Reader: r.Archive}
+	values, silent := reader.Each(ctx, r.Others.After(own), func(ctx context.Context, s *reader.Reader) (outcome.Value, error) {
+		v, err := ReadValue(ctx, s, r.Channel, name)
+		if reader.NeedsRewrite(err) {
+			return outcome.Value{}, nil
+		}
+		return v, err
+	})
+	ours, counts := values[own.Region], map[outcome.Value]int{}
+	if silent != nil || ours.IsGap() {
+		return false, nil //nolint:nilerr // regions that went by different answers would choose differently
+	}
+	for _, v := range values {
+		if !v.IsGap() {
+			counts[v]++
+		}
+	}
+	best := slices.MaxFunc(slices.Collect(maps.Keys(counts)), func(a, b outcome.Value) int {
+		return cmp.Or(cmp.Compare(counts[a], counts[b]), bytes.Compare(b.Digest[:], a.Digest[:]), bytes.Compare(b.Init[:], a.Init[:]))
+	})
+	if best == ours {
+		return len(counts) == 1 && counts[best] > 1, nil
+	}
+	c, err := ReadAny(ctx, r.Others.Only(func(region string) bool { return values[region] == best }), r.Channel, name)
+	if err != nil {
+		return false, nil //nolint:nilerr // this archive's copy is whole, so it stays until the next comparison
+	}
+	return false, r.write(ctx, r.Archive.Replace, c)
 }
 
 // Copy gets a late copy from another region. Its error is reader.Lacking if none has it.

@@ -78,6 +78,15 @@ func (s *scene) served(origin int16) *Read {
 	return find(s.hls.Reads, func(r Read) bool { return r.Slot == victim && r.Place == origin && !r.Copy })
 }
 
+// leaveToAnArchive has one site and one archive hold the victim, and returns the read of the archive.
+func (s *scene) leaveToAnArchive(when Purpose) *Read {
+	s.copyAt(0).Purpose, s.copyAt(1).Purpose, s.copyAt(2).Purpose, s.copyAt(1).Status = when, when, when, 404
+	archived := *s.copyAt(0)
+	archived.Archived = true
+	s.hls.Reads = append(s.hls.Reads, archived)
+	return &s.hls.Reads[len(s.hls.Reads)-1]
+}
+
 func (s *scene) copyAt(site int16) *Read {
 	return find(s.hls.Reads, func(r Read) bool { return r.Slot == victim && r.Place == site && r.Copy })
 }
@@ -191,6 +200,8 @@ func TestEachViolationIsCaught(t *testing.T) {
 			s.outage(3000*ms, Disk, "b", "")
 			s.copyAt(0).Purpose, s.copyAt(1).Purpose, s.copyAt(2).Purpose, s.copyAt(1).Status = AtEnd, AtEnd, AtEnd, 404
 		}},
+		{"other bytes in the archive that would stand in for a site", Unsaved, func(s *scene) { s.leaveToAnArchive(AtEnd).Hash++ }},
+		{"an archive in place of a site when it is listed", Unsaved, func(s *scene) { s.leaveToAnArchive(AtListing) }},
 		{"a protected channel that is served clear", Clear, func(s *scene) { s.Cluster.Channels[0].Protected = true }},
 		{"two bodies", Different, func(s *scene) { s.served(1).Hash++ }},
 		{"a segment whose init segment changes", Different, func(s *scene) {
@@ -405,5 +416,13 @@ func TestASegmentThatIsNotServedIsCountedApartFromDelays(t *testing.T) {
 	s.served(1).Status = 503
 	if got := verdictOn(t, s).Unserved; got != 1 {
 		t.Errorf("a refused segment counts as %d", got)
+	}
+}
+
+func TestAnArchiveThatWasReadStandsInForASiteAtTheEnd(t *testing.T) {
+	s := healthy()
+	s.leaveToAnArchive(AtEnd)
+	if report := verdictOn(t, s); !report.Clean() {
+		t.Error(report)
 	}
 }

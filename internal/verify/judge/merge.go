@@ -115,7 +115,8 @@ func (c *Cluster) fits(channel int, p *Playlist) bool {
 		!slices.ContainsFunc(p.Answers, func(a Answer) bool { return outside(int(a.Origin), origins) }) &&
 		!slices.ContainsFunc(p.Rewinds, func(a Rewind) bool { return outside(int(a.Origin), origins) }) &&
 		!slices.ContainsFunc(p.Reads, func(a Read) bool {
-			return a.Copy && outside(int(a.Place), sites) || !a.Copy && outside(int(a.Place), origins)
+			atSite := a.Copy && !a.Archived
+			return atSite && outside(int(a.Place), sites) || !atSite && outside(int(a.Place), origins)
 		})
 }
 

@@ -161,8 +161,9 @@ type Read struct {
 	Size      int32
 	Status    int16  // 0 if no whole answer came
 	Cause     string // why not
-	Place     int16  // an index into Sites if Copy is set, else into Origins
+	Place     int16  // an index into Sites for a site's copy, else into Origins
 	Copy      bool
+	Archived  bool // the copy is an archive's, and not a site's
 	Purpose   Purpose
 	Shape     Shape
 }

@@ -135,17 +135,24 @@ func (r rereader) get(ctx context.Context, origin int, path string, use func(rep
 
 func (r rereader) copies(ctx context.Context, ch *channel, l *log, e judge.Entry, hash uint64) {
 	for {
-		reads, holders := r.readCopies(ctx, ch, l, e, judge.AtEnd), 0
-		for _, read := range reads {
-			if read.Status == http.StatusOK && read.Content() == hash {
-				holders++
-			}
+		reads := r.readCopies(ctx, ch, l, e, judge.AtEnd)
+		if holders(reads, hash) < 2 {
+			reads = append(reads, r.readArchived(ctx, ch, l, e)...)
 		}
-		if holders >= 2 || Now()-l.grid.Middle(e.Slot) > judge.Time(r.target.Cluster.Keeps) || !r.again(ctx) {
+		if holders(reads, hash) >= 2 || Now()-l.grid.Middle(e.Slot) > judge.Time(r.target.Cluster.Keeps) || !r.again(ctx) {
 			l.copies(reads)
 			return
 		}
 	}
+}
+
+func holders(reads []judge.Read, hash uint64) (count int) {
+	for _, read := range reads {
+		if read.Status == http.StatusOK && read.Content() == hash {
+			count++
+		}
+	}
+	return count
 }
 
 // oldest returns the first slot that every region must still serve.

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"lockstep/internal/archive/reader"
 	"lockstep/internal/encoder/synthetic/source"
 	"lockstep/internal/plan/config"
 	"lockstep/internal/transport/pki"
@@ -23,9 +24,13 @@ type Target struct {
 
 	toCome int // how many of the last channels do not exist yet; see Expect
 
-	mu     sync.RWMutex
-	voters map[[2]string]bool         // each store, with each channel that it has voted on or is to
-	ending map[string]*config.Channel // those that had an end in the last plan to have them
+	archives map[string]*reader.Reader // by packager
+	span     int64                     // the cluster's archive_span
+
+	mu      sync.RWMutex
+	planned map[string]*config.Channel // as the last plan to have each had it
+	voters  map[[2]string]bool         // each store, with each channel that it has voted on or is to
+	ending  map[string]*config.Channel // those that had an end in the last plan to have them
 }
 
 // Origin is where viewers reach one packager.
@@ -47,6 +52,7 @@ type Store struct {
 // NewTarget describes the cluster of a cluster file, reached with the operator's credential.
 func NewTarget(c *config.Cluster, creds *pki.Credentials) *Target {
 	t := &Target{Cluster: judge.Cluster{Window: c.Window, Keeps: c.Retention}, voters: map[[2]string]bool{}, ending: map[string]*config.Channel{}}
+	t.archives, t.span, t.planned = map[string]*reader.Reader{}, c.ArchiveSpan, map[string]*config.Channel{}
 	for _, site := range c.Sites {
 		t.Cluster.Sites = append(t.Cluster.Sites, site.Name)
 	}
@@ -63,7 +69,7 @@ func NewTarget(c *config.Cluster, creds *pki.Credentials) *Target {
 		}
 		for _, p := range region.Packagers {
 			t.Cluster.Origins = append(t.Cluster.Origins, judge.Origin{Name: p.Name, Region: region.Name})
-			t.Origins = append(t.Origins, originOf(p))
+			t.Origins, t.archives[p.Name] = append(t.Origins, originOf(p)), archiveOf(p, creds)
 		}
 	}
 	if c.Source != nil {
@@ -94,6 +100,7 @@ func (t *Target) Follow(c *config.Cluster) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	for _, ch := range c.Channels {
+		t.planned[ch.Name] = ch
 		delete(t.ending, ch.Name)
 		if ch.End != config.Forever {
 			t.ending[ch.Name] = ch
@@ -101,6 +108,9 @@ func (t *Target) Follow(c *config.Cluster) {
 		for _, site := range c.Sites {
 			for _, tenure := range c.Tenures(site.Stores[0].Site, ch) {
 				t.voters[[2]string{tenure.Store, ch.Name}] = true
+			}
+			for _, heir := range c.Heirs(site.Stores[0].Site, ch) {
+				t.voters[[2]string{heir, ch.Name}] = true
 			}
 		}
 	}
