@@ -112,6 +112,7 @@ its figures are of that day too. The [manual](../README.md#manual) has today's p
 
 | Entry | Decision and result | Replaced |
 |---|---|---|
+| [holdings](holdings.md) | Every guard and tool asks the stores what they may not free, and a new voter copies what is not archived. | |
 | [archive-format](archive-format.md) | One object for each track and span, and a chain of indexes that any packager may extend. | That the newest index proves all, by archive-proof |
 | [archive-load](archive-load.md) | Channels write at different moments, within a budget of bytes and a pace. | |
 | [archive-proof](archive-proof.md) | An archive has a claim with an id, mends itself, and waits a day before a shorter retention. | |
@@ -184,4 +185,4 @@ its figures are of that day too. The [manual](../README.md#manual) has today's p
 | [hlsjs-stall-after-a-switch](hlsjs-stall-after-a-switch.md) | A freeze of 3.7 s with parts is hls.js's own, and a setting avoids it. | |
 | [outside-parsers](outside-parsers.md) | The audit reads segments with mp4ff, and colours are read with mediacommon. | |
 | [promises-compared](promises-compared.md) | Each promise, judge and fault test that was loosened: what has been restored, and why the rest has not. | |
-| [seen-and-not-traced](seen-and-not-traced.md) | One drill fails because its judge counts no archive. A lasting pause and some gaps were each seen once. | |
+| [seen-and-not-traced](seen-and-not-traced.md) | A lasting pause and some gaps were each seen once. | |

@@ -55,7 +55,7 @@ These are drills on four cores of a machine that was busy with other work. Encod
 | 22 s later a second site's disk crawls | 1 | 4 | 13.1 | 12.7 | 49.3 | 0 |
 | Then the third site's encoder dies | 1 | 4 | | 10.1 | | 0 |
 
-The 49 s shows a limit. A new voter takes no copy of the slots before its own. When a second of their stores fails, they have no third site to go to, and wait for the archives.
+The 49 s was because a new voter took no copy of the slots before its own, so they waited for the archives when a second of their stores failed. [It now does.](holdings.md#back-to-two-sites)
 
 We first ran the ten drills five at a time on those cores. Six had bad slots, and two of those never showed as mended. We take that for a lack of processors, since lag was seconds on
 channels that no fault had hit. The table's ten ran two at a time.

@@ -2,14 +2,7 @@
 
 A model that wrote none of the product read what these runs left, and ran none of them again. The nodes' own logs had not been kept. None has a marked test, and a later pass does not explain a failure.
 
-## A drill that fails: `region-down-small-disks`
-
-With seed 130781924 it reports three "unsaved" segments. Each was at one site in the final reading, 39 s after its end, with a `retention` of 40 s. None was unsaved when it was listed, and no read failed.
-
-The judge asks for more than is promised. It wants two sites until `retention` has passed, but [a full store](../docs/disks.md#a-disk-under-pressure) may leave a segment in any two places, archives included, and this scenario forces that.
-`01d3ce3` has the same scenario, the same rule in `judgeSaved` and the same rule for full stores, so it could fail alike. We found no record of the scenario passing.
-
-The judge does not ask the archives, so the run does not prove that one had those three segments. It is unchanged, and the drill can still fail. It should count an archive's copy that it has read, and not merely excuse small disks.
+The drill `region-down-small-disks` [has since been traced](bugs/judge-counts-no-archive.md).
 
 ## Seen once, on saturated processors
 
