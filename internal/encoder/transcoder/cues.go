@@ -6,6 +6,7 @@ import (
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/protocol/anchor"
 	"lockstep/internal/protocol/cue"
+	"time"
 )
 
 // Each input's cues are stated as they arrive, whether or not it is on air: the stores know which input has each slot, and
@@ -14,10 +15,11 @@ import (
 // heardCue is an SCTE-35 section whose picture has yet to come, or that has yet to be placed.
 type heardCue struct {
 	section string
-	timed   bool         // it names its picture; any other is due as it arrives
-	due     timeline.PTS // that picture's
-	heard   timeline.PTS // the feed's time as it arrived
-	stated  cue.Signal   // zero until an anchor has placed it
+	timed   bool          // it names its picture; any other is due as it arrives
+	due     timeline.PTS  // that picture's
+	heard   timeline.PTS  // the decode time of the picture before it
+	waited  time.Duration // since that came
+	stated  cue.Signal    // zero until an anchor has placed it
 }
 
 // hearCue takes each section as it arrives.
@@ -29,7 +31,7 @@ func (f *feed) hearCue(section []byte) {
 	if len(parsed.Actions) == 0 {
 		return
 	}
-	c := heardCue{section: string(section), timed: parsed.Timed, due: parsed.Time, heard: f.clock.lastDTS + timeline.PTSOf(f.now.Mono-f.clock.at)}
+	c := heardCue{section: string(section), timed: parsed.Timed, due: parsed.Time, heard: f.clock.lastDTS, waited: f.now.Mono - f.clock.at}
 	f.cues = append(f.cues[max(len(f.cues)+1-mostHeardCues, 0):], c)
 	f.stateCues()
 }
@@ -56,7 +58,7 @@ func (f *feed) stateCue(c *heardCue) {
 	s := c.stated
 	if s.IsZero() {
 		heard := f.place(c.heard, f.clock.anchor)
-		s = cue.Signal{Section: c.section, At: heard, Sent: heard, Source: cue.SourceOf(f.which)}
+		s = cue.Signal{Section: c.section, At: heard + c.waited, Sent: heard, Source: cue.SourceOf(f.which)}
 		// Their order is what counts, and must outlast a step back, or a burst that brings several at once.
 		if s.Sent <= f.cuedAt && f.cuedAt-s.Sent < keepFor {
 			s.Sent = f.cuedAt + 1
@@ -95,7 +97,7 @@ func (f *feed) carryCues(first timeline.PTS) {
 	switch {
 	case !f.clock.begun:
 		for i := range f.cues {
-			f.cues[i].heard, f.cues[i].stated = first, cue.Signal{}
+			f.cues[i].heard, f.cues[i].waited, f.cues[i].stated = first, 0, cue.Signal{}
 		}
 	case step <= 0 || step > f.now.Mono-f.clock.at+leap:
 		f.cues = nil

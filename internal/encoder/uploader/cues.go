@@ -14,6 +14,9 @@ const signalLingers = 10 * time.Second
 // channel's time. Every progress report then repeats it until it is past.
 func (ch *Channel) Cue(section []byte, offset time.Duration) error {
 	s, err := cue.FromSection(section, offset, ch.sourceNow)
+	if n := len(ch.signals); n > 0 && (s.Sent-ch.signals[n-1].Sent).Abs() < signalLingers {
+		s.Sent = max(s.Sent, ch.signals[n-1].Sent+1) // their order is what counts, though the clock may stand still or step back
+	}
 	if !s.IsZero() && ch.timed {
 		ch.Signal(s)
 	}
@@ -22,9 +25,20 @@ func (ch *Channel) Cue(section []byte, offset time.Duration) error {
 
 // Signal does the same for one that the caller has placed.
 func (ch *Channel) Signal(s cue.Signal) {
-	if !slices.ContainsFunc(ch.signals, s.Is) {
+	if !slices.ContainsFunc(ch.signals, s.Is) && !ch.hasJustStated(s) {
 		ch.signals = cue.Trimmed(append(ch.signals, s))
 	}
+}
+
+// hasJustStated reports whether a signal is its source's last again, and soon after. Stores save each repeat that they are told of.
+func (ch *Channel) hasJustStated(s cue.Signal) bool {
+	const soon = 2 * time.Second
+	for _, last := range slices.Backward(ch.signals) {
+		if last.Source == s.Source {
+			return last.Section == s.Section && last.Decision == s.Decision && s.Sent > last.Sent && s.Sent-last.Sent < soon
+		}
+	}
+	return false
 }
 
 // dueSignals returns the signals for a progress report. One is kept for as long as its slot's media may be.

@@ -74,6 +74,7 @@ func TestSignalsBecomeBreaks(t *testing.T) {
 		"a cancel":                          {[]Signal{first, sent(6, out, 1, 11, 6), sent(7, cancel, 1, 0, 0), first}, ""},
 		"repeated beside its cancel":        {[]Signal{first, sent(7, cancel, 1, 0, 0), sent(7, out, 1, 11, 6), sent(9, out, 1, 11, 6)}, ""},
 		"cancelled, and restored":           {[]Signal{first, sent(7, cancel, 1, 0, 0), sent(8, out, 1, 11, 6)}, plain},
+		"heard again only when due":         {[]Signal{first, sent(7, cancel, 1, 0, 0), sent(11.5, out, 1, 11, 6)}, ""},
 		"cancelled twice":                   {[]Signal{first, sent(6, cancel, 1, 0, 0), sent(7, out, 1, 20, 6), sent(8, cancel, 1, 0, 0)}, ""},
 		"moved, and moved back":             {[]Signal{first, sent(6, out, 1, 20, 6), sent(8, out, 1, 11, 6)}, plain},
 		"placed anew":                       {[]Signal{sent(6, out, 1, 8, 6), {Section: sent(5, out, 1, 8, 6).Section, At: first.At, Sent: first.Sent, Decision: 1}}, plain},

@@ -20,13 +20,18 @@ func (h heard) rivals(other heard) bool {
 	})
 }
 
+// isLate reports whether a splice was due by the time that it was sent. An encoder that was paused may date an old cue so.
+func (h heard) isLate() bool {
+	return h.Sent >= h.At && !slices.ContainsFunc(h.parsed.Actions, func(a scte35.Action) bool { return a.Verb == scte35.Cancel })
+}
+
 // isRepeat reports whether the last of some signals, which are in order, says again what nothing has contradicted since.
 // A rival that was sent along with it does not count: a carrier may repeat a cue beside its cancel, and after.
 func isRepeat(all []heard) bool {
 	h, before := all[len(all)-1], all[:len(all)-1]
 	for i, earlier := range slices.Backward(before) {
 		if h.repeats(earlier.Signal) {
-			return !slices.ContainsFunc(before[i+1:], func(between heard) bool {
+			return h.isLate() || !slices.ContainsFunc(before[i+1:], func(between heard) bool {
 				return earlier.Sent < between.Sent && between.Sent < h.Sent && h.rivals(between)
 			})
 		}
