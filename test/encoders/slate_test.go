@@ -62,3 +62,26 @@ func TestASlateDecodesInEveryCodec(t *testing.T) {
 		})
 	}
 }
+
+func TestTheSlateOfMain10IsMain10(t *testing.T) {
+	t.Parallel()
+	made, err := exec.CommandContext(t.Context(), "ffmpeg", strings.Fields(`-v error -f lavfi -i color=black:size=640x360:rate=25 -pix_fmt yuv420p10le
+		-c:v libx265 -x265-params log-level=none:pools=1 -tag:v hvc1 -t 0.2 -f mp4 -movflags empty_moov+default_base_moof -`)...).Output()
+	rig.Must(t, err)
+	theirs, err := cmaf.Canonical(made[:bytes.Index(made, []byte("moof"))-4], 25, 0)
+	rig.Must(t, err)
+	like, err := cmaf.ParseInit(theirs)
+	rig.Must(t, err)
+	grid, err := timeline.NewGrid(timeline.NewRatio(2, 1), timeline.NewRatio(25, 1), timeline.Ratio{}, 25)
+	rig.Must(t, err)
+	track := slate.Track{Grid: grid, Width: like.Width, Height: like.Height}.Following(like)
+	if own, err := cmaf.ParseInit(track.Init()); err != nil || !strings.HasPrefix(own.Codec, "hvc1.2.4.") {
+		t.Fatalf("the slate is %s: %v", own.Codec, err)
+	}
+	grey := bytes.Repeat([]byte{0, 2}, 50*640*360*3/2)
+	for _, init := range [][]byte{track.Init(), theirs} {
+		if !bytes.Equal(decode(t, slices.Concat(init, track.Segment(1)), "-fps_mode", "passthrough", "-f", "rawvideo"), grey) {
+			t.Error("it does not decode to grey pictures of 10 bits")
+		}
+	}
+}

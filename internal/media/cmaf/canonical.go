@@ -11,6 +11,8 @@ import (
 const (
 	// delayBox is our own box, in a track's udta, for Init.Delay.
 	delayBox = "late"
+	// tenBitSlateBox is another, which is empty, for Init.TenBitSlate.
+	tenBitSlateBox = "sl10"
 
 	maxAudioConfig = 100 // bytes of an AudioSpecificConfig
 
@@ -61,6 +63,7 @@ func rewritten(segment []byte, in Init, timescale, delay int64) ([]byte, error) 
 
 	boxes := entry.Body[videoEntryFields:]
 	code, config, err := canonicalVideoConfig(in)
+	header.tenBitSlate = code == "hvcC" && err == nil && 8+config[hevcLumaDepthAt]&7 == 10
 	across, down := pixelShape(boxes)
 	header.handler, header.width, header.height = "vide", min(in.Width*int(across)/int(down), math.MaxUint16), in.Height
 	w.init(header, func() {
@@ -165,6 +168,7 @@ func canonicalAVC(avcC []byte) ([]byte, error) {
 // The fields of an hvcC before its arrays of NAL units, and the types of unit that matter here.
 const (
 	hevcFields                = 22
+	hevcLumaDepthAt           = 17
 	hevcSPSType, hevcSEIType  = 33, 39
 	hevcFrameRateAt, unitType = 19, 0x3f
 )

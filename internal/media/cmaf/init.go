@@ -36,6 +36,9 @@ type Init struct {
 	// Delay is how many ticks after its decode time every segment's presentation starts. Only a canonical
 	// init segment states it.
 	Delay int64
+	// TenBitSlate says that its slates are Main 10. A canonical init segment of 10-bit HEVC states it. It does not follow
+	// from the depth, since earlier releases have published 8-bit slates for such init segments, and those must keep their bytes.
+	TenBitSlate bool
 
 	Defaults SampleDefaults // from trex
 }
@@ -111,7 +114,7 @@ func ParseInit(b []byte) (Init, error) {
 		in.Language = readLanguage(trak)
 	}
 	delay := open(trak, "udta", delayBox)
-	in.Delay = int64(delay.u32())
+	in.Delay, in.TenBitSlate = int64(delay.u32()), open(trak, "udta", tenBitSlateBox).err == nil
 	return in, nil
 }
 

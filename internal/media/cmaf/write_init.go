@@ -105,9 +105,19 @@ type trackHeader struct {
 	width, height int // as shown
 	language      string
 	delay         int64
+	tenBitSlate   bool
 }
 
 var identityMatrix = []uint32{1 << 16, 0, 0, 0, 1 << 16, 0, 0, 0, 1 << 30}
+
+func (w *writer) ownBoxes(t trackHeader) {
+	if t.delay != 0 {
+		w.words(delayBox, uint32(t.delay))
+	}
+	if t.tenBitSlate {
+		w.words(tenBitSlateBox)
+	}
+}
 
 // init writes ftyp and a moov with empty sample tables, no dates and no edit list.
 func (w *writer) init(t trackHeader, sampleEntry func()) {
@@ -131,8 +141,8 @@ func (w *writer) init(t trackHeader, sampleEntry func()) {
 				w.u32(uint32(t.width)<<16, uint32(t.height)<<16)
 			})
 			w.box("mdia", func() { w.media(t, sampleEntry) })
-			if t.delay != 0 {
-				w.box("udta", func() { w.words(delayBox, uint32(t.delay)) })
+			if t.delay != 0 || t.tenBitSlate {
+				w.box("udta", func() { w.ownBoxes(t) })
 			}
 		})
 		w.box("mvex", func() { w.words("trex", 0, trackID, 1, 0, 0, 0) })

@@ -33,7 +33,8 @@ const (
 // Format returns the one that gives just the slate that t.Like does, or 0 if none does. For AAC that lists its own layout,
 // it returns one with the same elements. For pictures, the format's slate is also as late as t.Like.
 func (t Track) Format() Format {
-	init := t.Init() // the frames follow from it
+	t.Like.TenBitSlate = false // the numbers are older than that
+	init := t.Init()           // the frames follow from it
 	own, _ := cmaf.ParseInit(init)
 	for f := Format(1); f != 0; f++ {
 		other, ok := t.In(f)

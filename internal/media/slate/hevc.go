@@ -23,11 +23,20 @@ var hevcLevels = []struct{ level, sampleRate, samples int64 }{
 	{153, 534773760, 8912896}, {156, 1069547520, 8912896}, {186, 4278190080, 35651584},
 }
 
-// hevc makes Main profile pictures. Each is an IDR frame in which every block is predicted from
+// hevc makes Main or Main 10 pictures. Each is an IDR frame in which every block is predicted from
 // nothing, which gives grey, at about a bit a block.
 type hevc struct {
 	width, height int
 	rate          timeline.Ratio
+	tenBits       bool
+}
+
+// extraBits returns how many a sample has beyond 8.
+func (h hevc) extraBits() byte {
+	if h.tenBits {
+		return 2
+	}
+	return 0
 }
 
 func blocksIn(samples int) int { return (samples + hevcBlock - 1) / hevcBlock }
@@ -40,7 +49,11 @@ func (h hevc) profile() []byte {
 			level = l.level
 		}
 	}
-	return []byte{1, 0x60, 0, 0, 0, 0x90, 0, 0, 0, 0, 0, byte(level)} // Main, progressive frames
+	profile := []byte{1, 0x60} // Main, and the profiles that decode it
+	if h.tenBits {
+		profile = []byte{2, 0x20}
+	}
+	return append(profile, 0, 0, 0, 0x90, 0, 0, 0, 0, 0, byte(level)) // progressive frames
 }
 
 func beginHEVC(kind byte) nal.Writer {
@@ -58,13 +71,13 @@ func (h hevc) parameterSets() [][]byte {
 	vps.Bits(0b000000100, 9) // one layer set; no timing or extension
 
 	width, height := hevcBlock*blocksIn(h.width), hevcBlock*blocksIn(h.height)
-	sps := beginHEVC(hevcSPS)
+	sps, extra := beginHEVC(hevcSPS), int(h.extraBits())
 	sps.Bits(lastSPS<<4|1, 8)
 	sps.Bytes(h.profile())
 	sps.Golomb(lastSPS, 1, width, height) // 4:2:0
 	sps.Bits(1, 1)                        // cropped
 	sps.Golomb(0, (width-h.width)/2, 0, (height-h.height)/2)
-	sps.Golomb(0, 0, 0)          // 8 bits; 4 bits of picture order
+	sps.Golomb(extra, extra, 0)  // 4 bits of picture order
 	sps.Bits(0b1111, 4)          // as in the VPS
 	sps.Golomb(2, 0, 0, 3, 0, 0) // coding blocks of 32; transforms of 4 to 32, not split
 	sps.Bits(0b0000100000, 10)   // no optional tool, reference picture set, VUI or extension
@@ -78,8 +91,8 @@ func (h hevc) parameterSets() [][]byte {
 }
 
 func (h hevc) init(timescale int64) []byte {
-	// 4:2:0, 8 bits, one sub-layer, 4-byte lengths, and three arrays (ISO/IEC 14496-15, 8.3.3.1).
-	config := slices.Concat([]byte{1}, h.profile(), []byte{0xf0, 0, 0xfc, 0xfd, 0xf8, 0xf8, 0, 0, 0x0f, 3})
+	// 4:2:0, the depths, one sub-layer, 4-byte lengths, and three arrays (ISO/IEC 14496-15, 8.3.3.1).
+	config := slices.Concat([]byte{1}, h.profile(), []byte{0xf0, 0, 0xfc, 0xfd, 0xf8 | h.extraBits(), 0xf8 | h.extraBits(), 0, 0, 0x0f, 3})
 	for _, unit := range h.parameterSets() {
 		config = append(binary.BigEndian.AppendUint16(append(config, 0x80|unit[0]>>1, 0, 1), uint16(len(unit))), unit...)
 	}

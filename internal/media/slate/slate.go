@@ -84,7 +84,7 @@ func (t Track) frames(n timeline.Slot, count int) [][]byte {
 
 func (t Track) isHEVC() bool { return !t.Plain && t.Like.Codec != "" && t.Like.Family() == "HEVC" }
 
-func (t Track) hevc() hevc { return hevc{t.Width, t.Height, t.Grid.Rate} }
+func (t Track) hevc() hevc { return hevc{t.Width, t.Height, t.Grid.Rate, t.Like.TenBitSlate} }
 
 func (t Track) h264() h264.Format {
 	f := h264.Format{Width: t.Width, Height: t.Height, Rate: t.Grid.Rate}

@@ -85,6 +85,9 @@ func (f *formats) nextSlate(track int, row outcome.Row) *cmaf.Init {
 	if choice.IsGap() || !f.Channel.External {
 		return f.slate(track, choice.Marks.Slate())
 	}
+	if f.named(track, choice.Init).TenBitSlate { // which no numbered format is
+		return f.standIn(track, Hide(row, row))
+	}
 	name := outcome.InitName{Track: track, Digest: choice.Init}
 	if _, known := f.follow[name]; !known {
 		f.follow[name] = uint8(slate.Track{Grid: t.Grid, Width: t.Width, Height: t.Height, Like: *f.named(track, choice.Init)}.Format())

@@ -80,7 +80,8 @@ func Slate(t *config.Track, like cmaf.Init) slate.Track {
 // of two sites' encoders usually differ, and are alike.
 func (f Format) Alike(other Format) bool {
 	a, b := &f.Parsed, &other.Parsed
-	return f.Digest == other.Digest || Barrier(a, b) == "" && a.Delay == b.Delay && bytes.Equal(f.silence, other.silence)
+	sameDepth := a.TenBitSlate == b.TenBitSlate || f.Source == Agreed // either site's is better than no format
+	return f.Digest == other.Digest || Barrier(a, b) == "" && a.Delay == b.Delay && sameDepth && bytes.Equal(f.silence, other.silence)
 }
 
 // Under returns the format as a declaration has it: f itself if it meets that, and otherwise one that differs from it only
@@ -93,8 +94,10 @@ func (f Format) Under(t *config.Track, declared config.Format) (_ Format, err er
 	}
 	if init == nil || Misfit(&was, declared) != "" {
 		blank := slate.Track{Grid: t.Grid, Width: t.Width, Height: t.Height}
-		init = blank.Coded(string(cmp.Or(declared.Codec, codecOf(&was))), cmp.Or(declared.Layout.Channels(), was.Channels)).Init()
+		coded := blank.Coded(string(cmp.Or(declared.Codec, codecOf(&was))), cmp.Or(declared.Layout.Channels(), was.Channels))
 		colour = cmp.Or(declared.Colour.CodePoints(), colour)
+		coded.Like.TenBitSlate = dynamicRange(colour) != "SDR"
+		init = coded.Init()
 	} else if delay == was.Delay {
 		return f, nil
 	}
