@@ -17,7 +17,7 @@ type takedownCmd struct {
 	apiFlags
 	Channel string  `required:"" help:"The channel."`
 	Start   instant `required:"" placeholder:"TIME" help:"RFC 3339 or POSIX seconds. It takes the whole segments that overlap the range."`
-	End     instant `required:"" placeholder:"TIME" help:"RFC 3339 or POSIX seconds. It must be older than the live window."`
+	End     instant `required:"" placeholder:"TIME" help:"RFC 3339 or POSIX seconds. It must be three segments older than the live window."`
 	Yes     bool    `help:"Take it down, for good. Without this it only says what would go."`
 }
 

@@ -27,7 +27,6 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [guessed-hold-stalls-live](guessed-hold-stalls-live.md) | A recovery that does not know the source's time keeps live off for `max_source_skew` |
 | [hold-keeps-live-off-a-window](hold-keeps-live-off-a-window.md) | After a `recover` that has not heard every node, live stays off for up to a window |
 | [lone-jump-holds-live](lone-jump-holds-live.md) | With one fed site, a forward jump of the source holds live media for the length of the jump |
-| [map-inserted-before-a-gap-part](map-inserted-before-a-gap-part.md) | A playlist of parts gains an `EXT-X-MAP` in front of a gap part that it had listed |
 | [shaka-skips-after-a-late-gap](shaka-skips-after-a-late-gap.md) | In HLS, Shaka sometimes skips one slot more than a gap that is listed at its deadline |
 | [shaka-skips-past-a-gap](shaka-skips-past-a-gap.md) | With its default settings, Shaka sometimes skips more than a gap in HLS |
 | [shaka-waits-at-a-recordings-end](shaka-waits-at-a-recordings-end.md) | In HLS, Shaka often waits at a recording's end, and never ends |
@@ -60,6 +59,7 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [bare-mount-point-counts](bare-mount-point-counts.md) | A packager without its mount recorded into the bare folder, and stores freed media on its word |
 | [bitrate-change-rewrites-period](bitrate-change-rewrites-period.md) | A change of bitrate rewrote a published Period, and filters ignored it |
 | [blackout-changes-subtitle-map](blackout-changes-subtitle-map.md) | A blackout changed the init segment of listed IMSC segments |
+| [blackout-not-found-by-its-times](blackout-not-found-by-its-times.md) | A blackout could not be ended by the times that had made it |
 | [booked-match-keeps-dead-stores](booked-match-keeps-dead-stores.md) | Booked matches kept dead or drained stores, and never went on air |
 | [bookings-past-the-promises](bookings-past-the-promises.md) | Stores were booked far past the load at which they keep the promises |
 | [broken-restore-counts-as-archived](broken-restore-counts-as-archived.md) | What an interrupted restore left behind counted as archived, and the stores freed it |
@@ -76,6 +76,7 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [cancel-forgotten](cancel-forgotten.md) | A long ad break was listed after its cancel, by stores that had forgotten or missed that |
 | [cancel-in-trailing-pictures](cancel-in-trailing-pictures.md) | An ad break was listed if its cancel came only with pictures that trailed the sound |
 | [cancelled-break-listed-late](cancelled-break-listed-late.md) | A cancelled ad break was listed after its end |
+| [cancelled-holds-refuse-streams](cancelled-holds-refuse-streams.md) | Cancelled blocking reloads took the places of new HTTP/2 requests |
 | [changed-booking-keeps-old-time](changed-booking-keeps-old-time.md) | A booking kept the source's time through a change of epoch or of encoder |
 | [changed-file-deletes-recordings](changed-file-deletes-recordings.md) | A mistyped retention, a changed folder or a packager under another region deleted recordings at once |
 | [changed-file-stays-pending](changed-file-stays-pending.md) | A change that two stores had accepted could stay pending for good |
@@ -126,6 +127,7 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [damage-of-the-same-size-airs](damage-of-the-same-size-airs.md) | Damage that kept a payload's size aired if the third site's encoder was starved, or the stores were overloaded |
 | [dash-viewers-never-end](dash-viewers-never-end.md) | Live DASH viewers never saw a match end |
 | [delay-makes-gaps](delay-makes-gaps.md) | Slow syncs, or outside encoders that stalled, made gaps of segments that every site sent whole |
+| [deleting-a-missing-object-fails](deleting-a-missing-object-fails.md) | Deleting a missing object failed on an S3 server that answers 404 |
 | [double-click-confirms](double-click-confirms.md) | A double click put a slate or a break on air unconfirmed |
 | [drain-strands-segments](drain-strands-segments.md) | Draining stores by the manual put listed segments out of reach |
 | [encoder-starts-without-mended-channels](encoder-starts-without-mended-channels.md) | An encoder that started with no quorum could lack the channels that mending had given it |
@@ -137,12 +139,14 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [freed-on-a-stale-report](freed-on-a-stale-report.md) | Stores freed media on the last report of a region that had fallen silent, or that refused its media |
 | [held-back-uploads-given-up](held-back-uploads-given-up.md) | An encoder with the habit of not resending dropped segments that it held back for a busy store |
 | [held-subtitles-lost-in-a-restart](held-subtitles-lost-in-a-restart.md) | Early subtitles that a store said it held were lost when it restarted |
+| [hevc-parts-tagged-hev1](hevc-parts-tagged-hev1.md) | HEVC with parts was tagged `hev1`, which Apple's players are reported to refuse |
 | [hung-console-looks-well](hung-console-looks-well.md) | A page went on showing the last report for 20 s after the console hung |
 | [judge-counts-no-archive](judge-counts-no-archive.md) | The drill `region-down-small-disks` failed, because its judge read no archive |
 | [keys-outlast-the-retention](keys-outlast-the-retention.md) | Archives kept a record for each key period for ever |
 | [late-copies-expire-before-they-are-copied](late-copies-expire-before-they-are-copied.md) | A longer retention copied spans, and left their late copies to expire |
 | [late-end-leaves-a-gap](late-end-leaves-a-gap.md) | An end that was committed late made a low-latency match's last segment a gap |
 | [late-source-at-one-site](late-source-at-one-site.md) | A late source was all gaps if one site had it, or if its stores were replaced before the start |
+| [late-source-mpd-expired](late-source-mpd-expired.md) | With a source 30 s late, the live MPD listed only expired segments |
 | [likeness-goes-by-brightness](likeness-goes-by-brightness.md) | A site with other sound, or with other pictures that were as bright, aired while the programme was blank |
 | [dead-encoders-chunk-joined](dead-encoders-chunk-joined.md) | A dead encoder's late chunk could end its replacement's copy of a slot |
 | [deleting-outlasts-longer-retention](deleting-outlasts-longer-retention.md) | A packager deleted by the old retention for 5 s after a longer one was in force |
@@ -285,6 +289,7 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [lost-redundancy-unseen](lost-redundancy-unseen.md) | A dead backup, dead encoders before a start, and a feed that reached one site raised nothing |
 | [lowered-bitrate-taken-for-loss](lowered-bitrate-taken-for-loss.md) | Lowering a constant bitrate cost a slot at every site |
 | [manifests-misdescribe-media](manifests-misdescribe-media.md) | Manifests misdescribed codecs, languages and bitrates, and an ended channel's MPD never ended |
+| [map-inserted-before-a-gap-part](map-inserted-before-a-gap-part.md) | A playlist of parts gained an `EXT-X-MAP` in front of a gap part that it had listed |
 | [media-outlives-its-retention](media-outlives-its-retention.md) | Media outlived its retention, in three ways |
 | [media-under-refused-init](media-under-refused-init.md) | Media that followed a refused init segment was published under the old one, and did not decode |
 | [mended-stores-not-asked](mended-stores-not-asked.md) | With a late source, packagers never asked a mended channel's new stores |
@@ -296,6 +301,7 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [move-called-off-after-it-was-made](move-called-off-after-it-was-made.md) | Calling off a move took a channel from stores that were already voting on it |
 | [moved-archive-leaves-recordings-behind](moved-archive-leaves-recordings-behind.md) | Moving an archive lost what no other region had |
 | [moved-channel-loses-encoders](moved-channel-loses-encoders.md) | After a move by the manual, a channel with real encoders was all gaps |
+| [moved-return-changes-nothing](moved-return-changes-nothing.md) | Moving a break's early end got 200 and changed nothing |
 | [moved-start-forgets-init-segments](moved-start-forgets-init-segments.md) | Moving a start made every store forget the init segments that it had confirmed |
 | [moved-track-marked-unfed](moved-track-marked-unfed.md) | After a move, gaps of a track that had had media were listed as H.264 and stereo |
 | [mpd-without-a-place-to-play](mpd-without-a-place-to-play.md) | The MPDs of delayed outputs and of short windows did not list the place to play |
@@ -368,6 +374,7 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [restored-recording-stays-given-up](restored-recording-stays-given-up.md) | A recording that was restored after `abandon` could be lost again with no alarm |
 | [rtp-port-shared](rtp-port-shared.md) | Error correction, reports, late repeats or a stray packet on an RTP port made gaps |
 | [salvage-blind-in-a-short-region](salvage-blind-in-a-short-region.md) | `archive salvage` said that nothing was lost, in a region with a short retention |
+| [slate-drops-to-8-bits](slate-drops-to-8-bits.md) | The slate of a Main 10 track was 8-bit Main |
 | [spent-cues-displace-messages](spent-cues-displace-messages.md) | After 32 breaks, programme starts were no longer listed |
 | [srt-call-abandoned](srt-call-abandoned.md) | An SRT caller dropped a call that the head end had accepted |
 | [srt-listener-fails-in-silence](srt-listener-fails-in-silence.md) | An SRT listener refused some senders in silence, and never listened on a host name |
@@ -563,6 +570,7 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [verify-calls-a-hold-nothing](verify-calls-a-hold-nothing.md) | `archive verify` said "nothing is recorded" of an ended channel that a hold kept |
 | [verify-misses-a-takedown](verify-misses-a-takedown.md) | `archive verify` passed an archive that had missed a takedown |
 | [verify-skips-the-plans-copy](verify-skips-the-plans-copy.md) | `archive verify` passed a damaged copy of the plan, and left archived channels out with no quorum |
+| [versions-unseen-with-channel-retention](versions-unseen-with-channel-retention.md) | A bucket that keeps versions got no warning if only channels had a retention |
 | [viewers-exhaust-packager](viewers-exhaust-packager.md) | Slow readers took a packager past its stated memory, and start-over on every channel got reloads refused |
 | [wait-for-room-stalls-live](wait-for-room-stalls-live.md) | The wait for room stalled pairs that would have gone on publishing |
 | [waiting-chunks-mixed-or-lost](waiting-chunks-mixed-or-lost.md) | Waiting for a second version of a chunk mixed two encoders' frames, and lost slots that had been whole |

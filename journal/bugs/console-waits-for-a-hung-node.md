@@ -7,6 +7,9 @@ and the page took about 5 s more to offer "Slate off".
 
 **Fix.** Nodes that the last report has as down are tried last. The schedule comes from the newest plan.
 
-**Left.** A call in the few seconds before the console notices a hung node still waits for it, for up to 6.5 s.
+A call in the few seconds before the console noticed still waited 6 s, on its open connection. Now a call that takes half a second is joined by an `OPTIONS *`,
+and if that gets no answer in a second, the next member is asked under the same idempotency key. A shorter timeout would have cut off calls that rightly wait for the stores.
 
-**Test.** `TestAChangeGoesFirstToAMemberThatAnswers`, `TestAHighlightIsAskedFirstOfAPackagerThatAnswers` and `TestTheSelectedChannelsScheduleDoesNotWaitForTheNextReport`.
+**Cost.** One more request for each slow call. A highlight still takes 5 s if its packager has only just hung.
+
+**Test.** `TestAHungMemberIsPassedOverAndABusyOneIsNot`, `TestAChangeGoesFirstToAMemberThatAnswers`, `TestAHighlightIsAskedFirstOfAPackagerThatAnswers` and `TestTheSelectedChannelsScheduleDoesNotWaitForTheNextReport`.

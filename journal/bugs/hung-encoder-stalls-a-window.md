@@ -34,7 +34,7 @@ A [short window](../short-window.md) cannot pass them: after a pause that is sho
 
 **Why it is still open.** A second model checked that argument. It holds while the third encoder is away for less than a window. Named runs do not tell the two runs apart, and a late copy reaches no playlist.
 But the stall is the same after an absence of 24, 40 or 90 s: 13 s in the simulator. No viewer has then seen any slot of the window, so a short window could pass the open slots and give none up. Nobody has shown that it cannot.
-Also, `status` calls the channel late, and `--channel` says that an encoder may yet bring the slot, but that sentence does not name the encoder's site.
+`status` calls the channel late, and `--channel` names the site whose encoder may yet bring the slot.
 
 **Test.** `TestAHungEncoderHoldsLiveUpForNoLongerThanAWindow` demands that live is on time `window` - 2 segments after the third encoder's return. `TestAHungEncoderHoldsUpNoLiveSlotOnceAPunctualOneIsBack` is marked. `TestALoneSilentEncoderFillsInTheSlotsForWhichNoneWasOnTime` fails with the second change,
 and `TestASilentEncoderKeepsLateSlotsWhileItMayFollowOrTheyHoldUpNoWindow` with the first.

@@ -6,7 +6,7 @@ info:
     Changes a running cluster's plan. Every member of the control log answers every call, over mutual TLS.
 
 
-    A 2xx answer means done. A 4xx answer means refused, and nothing has changed. A 503 answer, or none, means unknown:
+    A 2xx answer means done. A 4xx answer means refused, and nothing has changed, but for a late extension as below. A 503 answer, or none, means unknown:
     repeat the call at any member, with the same Idempotency-Key. A change commits whole or not at all, and conflicts only with
     a change to the same thing.
 
@@ -121,7 +121,7 @@ paths:
       x-role: reader
       responses: *done
     post:
-      summary: Erase for good the whole segments that overlap a range. It must be older than the live window, and not held.
+      summary: Erase for good the whole segments that overlap a range. It must be three segments older than the live window, and not held.
       x-role: admin
       parameters: *conditional
       requestBody:
@@ -424,7 +424,7 @@ components:
         ladder: {type: string}
         start: {<<: *time, description: Without it a new channel starts with the first segment that is 1 s or more ahead.}
         end: {<<: *time, description: Without it the end is open.}
-        group: {type: string, description: Without it a new channel goes to the group with the least bitrate for each store that can receive its feed.}
+        group: {type: string, description: Without it a new channel goes to the least busy group that has room and can receive its feed.}
         segment: &exact {type: [number, string], examples: [2, 1/2]}
         part: *exact
         external: {type: boolean}
