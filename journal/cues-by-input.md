@@ -26,4 +26,4 @@ Only the chosen ones were built.
 ## Measured
 
 `TestSlotsAndBreaksAreThoseOfANaiveModel` plays two inputs through jumps, stalls, losses, new PIDs and switches, while playout repeats, moves, cancels and restores its breaks.
-In 150 stories, one break missed its picture. It had fallen due during a stall.
+In 200 stories, one break missed its picture, having fallen due during a stall. Another was lost, which showed that an encoder with a full list judged repeats by the order of stating, and not of sending.

@@ -134,6 +134,17 @@ func TestACarriersRepeatsNeverRestoreABreakHoweverMany(t *testing.T) {
 	}
 }
 
+func TestTrimmingKeepsARestoredCueWhateverTheOrder(t *testing.T) {
+	restored := sent(9, scte35.Out, 1, 50, 6)
+	signals := []Signal{sent(7, scte35.Cancel, 1, 0, 0), sent(5, scte35.Out, 1, 50, 6), restored}
+	for i := range MaxSignals - 2 {
+		signals = append(signals, sent(1, scte35.Out, uint32(100+i), 30, 1))
+	}
+	if !slices.Contains(Trimmed(signals), restored) {
+		t.Error("it is dropped as a repeat")
+	}
+}
+
 func TestBoardsAgreeWhateverOrderTheyHearIn(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		var signals []Signal

@@ -6,8 +6,9 @@ import (
 	"time"
 )
 
-// Trimmed returns at most MaxSignals of some signals, which are oldest first. It drops those that matter least.
+// Trimmed returns at most MaxSignals of some signals, in the order that they were sent. It drops those that matter least.
 func Trimmed(all []Signal) []Signal {
+	slices.SortFunc(all, bySending) // one that is placed anew comes after later words on its event
 	if len(all) <= MaxSignals {
 		return all
 	}
