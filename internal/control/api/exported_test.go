@@ -143,3 +143,14 @@ func TestOnlyWhoeverEditedAKeyOfAnExportCanEditItAgain(t *testing.T) {
 	c.admin().expect(200, "POST /v1/apply", again)
 	c.expectKeys("news", `{"priority": 2}`)
 }
+
+func TestTakingAnExportsOnlyEditBackIsNotPassedOver(t *testing.T) {
+	c := newCluster(t, planText(1, ""))
+	exported := c.admin().exportText("")
+	c.admin().expect(200, "POST /v1/apply", c.application(with(exported, "news", "end: "+c.in(time.Hour)), ""))
+	c.book("final", `"priority": 1`)
+	c.admin().refused(409, "another edit of the same export", "POST /v1/apply", c.application(exported, ""))
+	c.admin().expect(200, "POST /v1/apply", strings.Replace(c.application(exported, ""), "{", `{"force": true, `, 1))
+	c.expectKeys("news", `{"end": null}`)
+	c.admin().expect(200, "GET /v1/channels/final", "")
+}

@@ -37,7 +37,8 @@ func (d *Draft) Apply(a Application) error {
 	if a.Origin != nil && a.Origin.At.Revision == 0 { // at which there was no plan
 		a.Origin = nil
 	}
-	if a.Origin.Matches(a.File) && a.Relation.IsPast() {
+	// Once an edit of an export has been applied, the unedited export may be meant to take that back.
+	if a.Origin.Matches(a.File) && a.Relation.IsPast() && !d.state.WasApplied(a.Origin.mark("")) {
 		return nil
 	}
 	d.file = a.File
