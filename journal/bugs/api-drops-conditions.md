@@ -8,4 +8,6 @@
 
 **Fix.** The code that commits checks the preconditions of any call that has not. A malformed or repeated parameter is refused, and so is a body on a call that would ignore it.
 
-**Tests.** `TestEveryCallHonoursAStaleIfMatch` and `TestACallWithAParameterThatWouldBeDroppedIsRefused`.
+**Wrong guess.** That a change of several channels may take any listed ETag for any of them. Channels that changed together share one, so each needs its own entry.
+
+**Tests.** `TestOneChannelsETagDoesNotVouchForAnother`, `TestEveryCallHonoursAStaleIfMatch` and `TestACallWithAParameterThatWouldBeDroppedIsRefused`.

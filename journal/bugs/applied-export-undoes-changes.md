@@ -10,6 +10,7 @@
 A file that has lost its first line is refused if it would bring back what the API has replaced since the last apply, or delete a recording that the API made.
 
 **Wrong guesses.** That the history had every change. Random histories showed that a recovery changed ladders and archived channels with no event, so that a replay gave a wrong base.
+That an unedited export never means anything. It may take back an edit of itself that was applied, and is then refused unless forced.
 
 **Cost.** An old export no longer rolls the plan back. The state keeps a second copy of those parts of the last file that it did not set.
 

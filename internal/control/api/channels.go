@@ -153,7 +153,7 @@ func (c *call) patchChannels() (reply, error) {
 				return err
 			}
 		}
-		return nil
+		return c.checkOneETagEach(d, slices.Collect(maps.Keys(patches)))
 	}
 	return c.commit(step{edit, listSteps})
 }

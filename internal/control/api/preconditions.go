@@ -3,6 +3,7 @@ package api
 import (
 	"fmt"
 	"net/http"
+	"slices"
 	"strings"
 
 	"lockstep/internal/control/draft"
@@ -53,6 +54,29 @@ func (c *call) checkChannelsPreconditions(d *draft.Draft, name string) error {
 	err = c.checkPreconditions(tagOf(ch.KeysRevision))
 	if err != nil {
 		return fmt.Errorf("channel %s: %w", name, err)
+	}
+	return nil
+}
+
+// checkOneETagEach is for a change of several channels. Those that changed together have the same ETag, so one's could otherwise
+// vouch for another whose own is stale.
+func (c *call) checkOneETagEach(d *draft.Draft, names []string) error {
+	listed := strings.FieldsFunc(strings.Join(c.request.Header.Values("If-Match"), ","), func(r rune) bool { return strings.ContainsRune("\", \t", r) })
+	if len(listed) < 2 {
+		return nil
+	}
+	var own []string
+	for _, name := range names {
+		ch, err := d.Channel(name)
+		if err != nil {
+			return err
+		}
+		own = append(own, tagOf(ch.KeysRevision))
+	}
+	slices.Sort(own)
+	slices.Sort(listed)
+	if !slices.Equal(own, listed) {
+		return failure{http.StatusPreconditionFailed, "If-Match must list the present ETag of each channel, once for each; read them again"}
 	}
 	return nil
 }

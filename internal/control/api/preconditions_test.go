@@ -46,3 +46,14 @@ func TestARepeatOfACallThatChangedNothingUndoesNothing(t *testing.T) {
 	c.operator().elsewhere().expect(200, "PATCH /v1/channels/news", `{"priority": 1}`, "Idempotency-Key", "once")
 	c.expectKeys("news", `{"priority": 2}`)
 }
+
+func TestOneChannelsETagDoesNotVouchForAnother(t *testing.T) {
+	c := newCluster(t, planText(1, ""))
+	c.book("final", `"priority": 1`)
+	etag := func(name string) string { return c.admin().expect(200, "GET /v1/channels/"+name, "").etag() }
+	stale := etag("news")
+	c.admin().expect(200, "PATCH /v1/channels", `{"news": {"priority": 2}, "final": {"priority": 2}}`)
+	both := `{"news": {"priority": 3}, "final": {"priority": 3}}`
+	c.admin().refused(412, "read them again", "PATCH /v1/channels", both, "If-Match", stale+", "+etag("final"))
+	c.admin().expect(200, "PATCH /v1/channels", both, "If-Match", etag("news")+", "+etag("final"))
+}
