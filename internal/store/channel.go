@@ -138,7 +138,7 @@ func (ch *channel) configure(cfg *config.Channel) {
 	ch.voters.Agreed = ch.voters.Agreed || ch.voters.IsBound()
 	c := &ch.Source
 	c.Epoch, c.Segment, c.MaxSkew = cfg.Epoch, ch.Segment, s.cluster.MaxSourceSkew
-	if !c.Anchored() {
+	if !c.Anchored() && c.Offset == 0 {
 		c.Offset = min(cfg.Ahead, 0) // so a store that has yet to hear a late source gives up none of its slots early
 	}
 	if ch.LowWatermark.Below <= cfg.First {
