@@ -12,7 +12,7 @@ import (
 	"lockstep/test/rig"
 )
 
-// The encoder comes back in mid-segment with another init segment, so the rest of that segment is listed as gaps.
+// The encoder comes back in mid-segment with another init segment, and the rest of that segment is listed under the old one.
 // That must cost no more than the segment, which is a gap anyway.
 func TestPlayersCrossAChangeOfEncoderAfterALostPart(t *testing.T) {
 	t.Parallel()

@@ -49,7 +49,7 @@ func Media(l Listing, track int, skip bool) []byte {
 		}
 		t.segmentDate(ch, g, n, formats.dateDelay(track, l.opening(row)))
 		if len(l.Parts.of(n)) > 0 {
-			t.parts(l.Parts, &breaks, track, n, target, l.expectedInit(track, row))
+			t.parts(formats, &breaks, track, n, target, l.expectedInit(track, row))
 		} else {
 			breaks.ranges(ch, row, n, n+1)
 		}

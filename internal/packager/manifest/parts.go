@@ -8,6 +8,7 @@ import (
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/outcome"
 	"lockstep/internal/plan/config"
+	"lockstep/internal/protocol/presentation"
 )
 
 const (
@@ -84,6 +85,13 @@ func (l *Listing) expectedInit(track int, row outcome.Row) (init outcome.Digest)
 	return cmp.Or(init, gap.Names.GapInit())
 }
 
+// playsUnder reports whether a part plays under an init segment that may be another encoder's. Parts carry their own
+// parameter sets, so only another format prevents it.
+func (f *formats) playsUnder(track int, own, other outcome.Digest) bool {
+	a, b := f.named(track, own), f.named(track, other)
+	return presentation.Barrier(a, b) == "" && a.Delay == b.Delay
+}
+
 // opening returns the row that settles a segment's date, which is listed with its first part.
 func (l *Listing) opening(row outcome.Row) outcome.Row {
 	if parts := l.Parts.of(row.From); len(parts) > 0 {
@@ -100,8 +108,9 @@ func (t *text) partControl(p *Parts) {
 }
 
 // parts lists those of segment n, if it is near enough to the playlist's end. A break's date range comes with its part.
-// If the segment is listed under an expected init segment, a part that has another is listed as a gap.
-func (t *text) parts(p *Parts, breaks *breakTags, track int, n, target int64, expected outcome.Digest) {
+// If the segment is listed under an expected init segment, a part that cannot play under that is listed as a gap.
+func (t *text) parts(f *formats, breaks *breakTags, track int, n, target int64, expected outcome.Digest) {
+	p := f.Parts
 	ch, rows := p.Channel, p.of(n)
 	far := ch.Segment.Times(p.to()-rows[len(rows)-1].To) >= time.Duration(partTargets*target)*time.Second
 	g := &ch.Tracks[track].Grid
@@ -112,7 +121,7 @@ func (t *text) parts(p *Parts, breaks *breakTags, track int, n, target int64, ex
 		folder, _ := initOf(ch, track, row)
 		t.raw("#EXT-X-PART:DURATION=").decimal(g.Frames(row.From)*g.FrameTicks, g.Timescale, 1e6).raw(",").partURI(&ch.Tracks[track], row.From, folder)
 		choice := row.Tracks[track]
-		if choice.IsAbsent() || choice.IsLost() && folder == "" || !expected.IsZero() && choice.Init != expected {
+		if choice.IsAbsent() || choice.IsLost() && folder == "" || !expected.IsZero() && !f.playsUnder(track, choice.Init, expected) {
 			t.raw(",GAP=YES\n")
 		} else {
 			t.raw(",INDEPENDENT=YES\n")

@@ -15,7 +15,8 @@ import (
 	"lockstep/internal/packager/manifest"
 )
 
-// Encoders with two init segments come and go, in mid-segment too. Whatever the parts are, a playlist only grows.
+// Encoders come and go, in mid-segment too: c is tuned otherwise than a, and b has another format.
+// Whatever the parts are, a playlist only grows.
 func TestNoLineIsInsertedBeforeAListedPart(t *testing.T) {
 	whole := local.ReferenceChannel(1, 0.01, time.Unix(1e9, 0))
 	whole.Tracks = whole.Tracks[4:5]
@@ -24,14 +25,20 @@ func TestNoLineIsInsertedBeforeAListedPart(t *testing.T) {
 		t.Fatal(err)
 	}
 	var inits outcome.Inits
-	media := func(tuning uint8) outcome.Choice {
-		init := picture.NewCoder(ch, 0, 0).With(picture.Setup{Tuning: tuning}).Init()
+	media := func(tuning uint8, framesLate int64) outcome.Choice {
+		g := &ch.Tracks[0].Grid
+		init, _ := cmaf.Canonical(picture.NewCoder(ch, 0, 0).With(picture.Setup{Tuning: tuning}).Init(), g.Timescale, framesLate*g.FrameTicks)
 		inits = inits.With(outcome.InitName{Digest: outcome.DigestOf(init)}, init)
 		return outcome.Choice{Value: outcome.Value{Size: 1000, Init: outcome.DigestOf(init)}}
 	}
-	choices := map[rune]outcome.Choice{'a': media(0), 'b': media(1), '.': {Marks: outcome.Dated, Names: outcome.NamesOf(media(0).Init, outcome.Digest{})}}
+	choices := map[rune]outcome.Choice{
+		'a': media(0, 0), 'b': media(1, 2), 'c': media(1, 0),
+		'.': {Marks: outcome.Dated, Names: outcome.NamesOf(media(0, 0).Init, outcome.Digest{})},
+	}
 	for decided, want := range map[string]string{
 		"aaaa.bbbbbbb":    "####....####",
+		"aaaa.ccccccc":    "####.#######",
+		"aaaa.....cccccc": "####.....######",
 		"aaaa.aaaaaaa":    "####.#######",
 		"bbbb..bbbbbb":    "####..######",
 		"bbbb.....aaabbb": "####.....######",
