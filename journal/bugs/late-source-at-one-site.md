@@ -8,6 +8,8 @@ New voters get no uploads before the start, and went by their hosts too.
 
 **Fix.** A store whose encoder states no time is never ahead of the only site with input, within `max_source_skew`. Until it has heard anybody, it goes by how late the plan says the source is.
 
+**What failed.** At first the plan's word also replaced the time that a restarted store remembered.
+
 **Cost.** If the only encoder's time is wrongly behind, gaps are listed that much later.
 
 **Tests.** `TestALateSourceThatOneSiteHasMakesNoGaps` and `TestNewVotersGoByThePlansWordOnALateSource`.

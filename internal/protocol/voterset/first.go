@@ -28,6 +28,9 @@ func First(edition uint64, stores [outcome.Sites]uint64) Set {
 // Edition returns that of the First from which the voter set descends.
 func (b Set) Edition() uint64 { return b.Number / numbersPerEdition }
 
+// IsSuccessor reports whether the voter set with that number was decided by an earlier one, and is no First.
+func IsSuccessor(number uint64) bool { return number%numbersPerEdition != 0 }
+
 // With returns the chain with a newer voter set at its end.
 func (c Chain) With(b Set) Chain {
 	if b.Number%numbersPerEdition == 0 && b.From == BeforeAll {
