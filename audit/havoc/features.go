@@ -67,6 +67,7 @@ func (c *Cluster) addFeatures() error {
 		file["outputs"] = object{
 			record.BlackedOut: object{"secrets_file": secrets},
 			"small":           object{"filter": "video_height:0-540", "window": "60s"},
+			"live":            object{},
 			"later":           object{"delay": "6s"},
 		}
 	}

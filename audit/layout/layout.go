@@ -83,6 +83,7 @@ func Parse(text []byte) (*Cluster, error) {
 	if err := yaml.Unmarshal(text, &file); err != nil {
 		return nil, err
 	}
+	delete(file.Outputs, "live") // which every other viewer watches
 	c := &Cluster{
 		Credentials: cmp.Or(file.Credentials, "certs"),
 		Window:      cmp.Or(file.Window, 10),

@@ -123,12 +123,18 @@ groups:
         annotations:
           summary: '{{ $value }} channels are on their backup input.'
           channels: '{{ range printf "group by (channel) (lockstep_troubled_channel{trouble=%q})" "on_backup" | query | sortByLabel "channel" }}{{ .Labels.channel }} {{ end }}'
+      - alert: LockstepBlackoutLate
+        expr: max by (job) (sum by (job, place) (lockstep_store_channels_blackout_late)) > 0
+        labels: {severity: page}
+        annotations:
+          summary: '{{ $value }} channels have shown the programme in a blackout.'
+          channels: '{{ range printf "group by (channel) (lockstep_troubled_channel{trouble=%q})" "blackout_late" | query | sortByLabel "channel" }}{{ .Labels.channel }} {{ end }}'
       - alert: LockstepNoKey
         expr: max by (job) (sum by (job, place) (lockstep_store_channels_without_key)) > 0
         for: 10s
         labels: {severity: page}
         annotations:
-          summary: '{{ $value }} protected channels list nothing, since they have no key.'
+          summary: '{{ $value }} protected channels withhold some tracks or all, for want of a key.'
           channels: '{{ range printf "group by (channel) (lockstep_troubled_channel{trouble=%q})" "without_key" | query | sortByLabel "channel" }}{{ .Labels.channel }} {{ end }}'
       - alert: LockstepKeysNotRotated
         expr: max by (job) (sum by (job, place) (lockstep_store_channels_key_extended)) > 0

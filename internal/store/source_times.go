@@ -22,7 +22,9 @@ func (s *Store) SourceTimes(now timeline.Instant) map[string]time.Duration {
 		if top := ch.DecidedBelow(); top > ch.Cfg.First {
 			at = max(at, ch.Cfg.Segment.Times(top))
 		}
-		all[ch.Cfg.Name] = at - now.Wall.Sub(ch.Cfg.Epoch)
+		if ahead := at - now.Wall.Sub(ch.Cfg.Epoch); ahead.Abs() <= s.cluster.MaxSourceSkew { // or else this host's clock is wrong
+			all[ch.Cfg.Name] = ahead
+		}
 	}
 	return all
 }

@@ -59,6 +59,7 @@ var faults = []fault{
 	{"NoBackup", set("lockstep_store_channels_without_backup", store, one)},
 	{"FeedDiffers", set("lockstep_store_channels_feed_differs", store, one)},
 	{"OnBackup", set("lockstep_store_channels_on_backup", store, one)},
+	{"BlackoutLate", set("lockstep_store_channels_blackout_late", store, one)},
 	{"NoKey", set("lockstep_store_channels_without_key", store, one)},
 	{"KeysNotRotated", set("lockstep_store_channels_key_extended", store, one)},
 	{"KeyServerFailing", set("lockstep_store_channels_key_server_failing", store, one)},

@@ -39,7 +39,9 @@ func TestACDNsSecretRotatesBehindTheCacheWithNoFailedRequest(t *testing.T) {
 		rig.Must(t, os.WriteFile(filepath.Join(s.cluster.Dir, "uk.secrets"), []byte(text), 0o600))
 	}
 	write("old\n")
-	s.cluster.Change(func(c *config.Cluster) { c.Outputs = []config.Output{{Name: "uk", SecretsFile: "uk.secrets"}} })
+	s.cluster.Change(func(c *config.Cluster) {
+		c.Outputs = []config.Output{{Name: config.LiveOutput}, {Name: "uk", SecretsFile: "uk.secrets"}}
+	})
 	c := s.shipped(1, 2)
 	uk := func(path string) string { return c.url + strings.Replace(path, "/live/", "/out/uk/", 1) }
 	rig.Eventually(t, 10*time.Second, func() error { return s.expect(200, uk(s.playlist), "old") })
@@ -62,6 +64,7 @@ func TestACDNsSecretRotatesBehindTheCacheWithNoFailedRequest(t *testing.T) {
 	write("new\n")
 	s.crowd(2, 5*time.Second, func(viewer int) error { return s.expect(200, uk(paths[viewer]), "new") })
 	rig.Must(t, s.expect(403, uk(s.playlist), "old"))
+	rig.Must(t, s.expect(403, uk(paths[1]), "old"))
 }
 
 func TestOutputsKeepThePromisesThroughAStoresDeath(t *testing.T) {
@@ -70,7 +73,7 @@ func TestOutputsKeepThePromisesThroughAStoresDeath(t *testing.T) {
 	rig.Must(t, err)
 	c := rig.Start(t, rig.Options{Channels: 2, Differ: true, Edit: func(c *config.Cluster) {
 		c.Window, c.ArchiveSpan = config.MinWindow, 2
-		c.Outputs = []config.Output{{Name: "late", Filter: small, Delay: 4 * time.Second}, {Name: "long", Filter: small, Window: 14 * time.Second}}
+		c.Outputs = []config.Output{{Name: "late", Filter: small, Delay: 4 * time.Second}, {Name: config.LiveOutput}, {Name: "long", Filter: small, Window: 14 * time.Second}}
 		c.Channels[1], err = c.Channels[1].InParts(timeline.NewRatio(1, 2))
 		rig.Must(t, err)
 	}})

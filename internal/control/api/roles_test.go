@@ -124,6 +124,11 @@ func TestARevocationHoldsInAnyLetterCase(t *testing.T) {
 	c.operator().refused(403, "revoked", "GET /v1/channels", "")
 }
 
+func (c *cluster) confirmNotices(region string) {
+	serial := c.reader().expect(200, "GET /v1/catalog", "").keys["serial"]
+	c.admin().expect(200, "POST /v1/catalog", fmt.Sprintf(`{"confirm": {"region": %q, "serial": %v}}`, region, serial))
+}
+
 func TestADeletionWaitsForAHoldsNoticeAndForEveryRegionsErasure(t *testing.T) {
 	c, erasing := withHeldMatch(t, "archived"), []string{"north-0"}
 	c.members[0].AskErased = func(_ context.Context, packager string) config.Takedowns {
@@ -136,10 +141,22 @@ func TestADeletionWaitsForAHoldsNoticeAndForEveryRegionsErasure(t *testing.T) {
 	c.admin().expect(200, "PATCH"+matchPath, `{"holds": null}`)
 	for _, region := range []string{"north", "south"} {
 		c.admin().refused(422, "notice", "DELETE"+matchPath, "")
-		serial := c.reader().expect(200, "GET /v1/catalog", "").keys["serial"]
-		c.admin().expect(200, "POST /v1/catalog", fmt.Sprintf(`{"confirm": {"region": %q, "serial": %v}}`, region, serial))
+		c.confirmNotices(region)
 	}
 	c.admin().refused(422, "region south is not known to have erased", "DELETE"+matchPath, "")
 	erasing = append(erasing, "south-0")
 	c.admin().expect(200, "DELETE"+matchPath, "")
+}
+
+func TestAReaderSeesNoStreamIDAndNoKeyServersToken(t *testing.T) {
+	c := newCluster(t, planText(1, `  - {name: match, ladder: hd, start: 2030-01-01T00:00:00Z, feed: {input: "srt://192.0.2.1:9000?streamid=sesame"}}
+key_servers: {vendor: {speke: "https://drm.example.net/v2?token=sesame", systems: [widevine]}}
+`))
+	for _, path := range []string{matchPath, " /v1/settings"} {
+		shown := c.reader().expect(200, "GET"+path, "").Body.String()
+		c.admin().expect(200, "PATCH"+path, shown)
+		if kept := c.operator().expect(200, "GET"+path, "").Body.String(); strings.Contains(shown, "sesame") || !strings.Contains(kept, "sesame") {
+			t.Errorf("a reader sees %s, and that changes it to %s", shown, kept)
+		}
+	}
 }

@@ -20,10 +20,11 @@ const (
 	sourceTimesBatch = 500
 )
 
-// SourceTimes says, by channel, how far its source is ahead of this member's clock.
+// SourceTimes says, by channel, how far its source is ahead of the hosts' clocks.
 type SourceTimes map[string]time.Duration
 
-// AgreedSourceTimes joins the voters' answers. Publishing takes two sites, so it goes by the second furthest, and no one site moves it ahead.
+// AgreedSourceTimes joins the voters' answers. Publishing takes two sites, so it goes by the second furthest.
+// No one site's input or clock then moves it ahead.
 func AgreedSourceTimes(answers []SourceTimes) SourceTimes {
 	said, agreed := map[string][]time.Duration{}, SourceTimes{}
 	for _, answer := range answers {

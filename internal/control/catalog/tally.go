@@ -35,6 +35,8 @@ type Progress struct {
 	Used     bool   `json:"used,omitzero"`  // as in Claim
 	// Newest is the end of the newest slot that it has seen decided, on any channel.
 	Newest Time `json:"newest,omitzero"`
+	// Clock is its host's.
+	Clock Time `json:"clock,omitzero"`
 	// Reached is as in Reach, and CaughtUp as CatchUp's Serial, each for all the channels that it owns. With none, Reached is Never.
 	Reached  Time   `json:"reached,omitzero"`
 	CaughtUp uint64 `json:"caught_up,omitzero"`
@@ -57,6 +59,8 @@ type Tally struct {
 	Excused map[string]bool
 	// TakesRestored says that every member of the log knows Regain.Restored, so that all would apply it alike.
 	TakesRestored bool
+	// Idle says that every channel which has started is archived, so no slot will show the time.
+	Idle bool
 
 	heard map[string]Progress // by packager
 
@@ -86,6 +90,9 @@ func (t *Tally) Due(s *State, packagers map[string][]string, at time.Time) (comm
 	if t.every == 0 || t.everySerial != s.Serial {
 		t.every, t.everySerial = s.AdvanceEvery(), s.Serial
 	}
+	if t.Idle {
+		newest = max(newest, t.agreedClock())
+	}
 	// The Mark is the earlier of the two, so that neither a clock nor a source that jumps ahead deletes anything early.
 	advance := Advance{Mark: min(At(at), newest), Latest: max(At(at), newest)}
 	if s.Suspended {
@@ -96,6 +103,16 @@ func (t *Tally) Due(s *State, packagers map[string][]string, at time.Time) (comm
 		commands = append(commands, Command{Advance: &advance})
 	}
 	return slices.DeleteFunc(commands, func(c Command) bool { return s.Check(c, at) != nil })
+}
+
+// agreedClock returns the time that two packagers' clocks have reached, or that of the only one.
+func (t *Tally) agreedClock() Time {
+	clocks := []Time{0}
+	for _, word := range t.heard {
+		clocks = append(clocks, word.Clock)
+	}
+	slices.Sort(clocks)
+	return clocks[max(len(clocks)-2, min(len(clocks)-1, 1))]
 }
 
 // wordsOf returns what counts of some packagers' progress.

@@ -22,7 +22,7 @@ func Export(v *state.View, archived bool) (*document.File, error) {
 	if err != nil {
 		return nil, err
 	}
-	file := &document.File{Topology: v.Topology.Document, Revoked: v.Revoked, Ladders: map[string]document.Document{}, Channels: map[string]document.Document{}}
+	file := &document.File{Topology: v.Topology.NamingLive(), Revoked: v.Revoked, Ladders: map[string]document.Document{}, Channels: map[string]document.Document{}}
 	for name, ladder := range v.Ladders {
 		file.Ladders[name] = ladder.Value
 	}

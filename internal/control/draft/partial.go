@@ -157,7 +157,7 @@ func OverlayFile(file *document.File, shares Shares, now time.Time) (*document.F
 		return nil, err
 	}
 	merged := &document.File{
-		Topology: theirs.Topology.Document, Ladders: map[string]document.Document{}, Channels: map[string]document.Document{},
+		Topology: theirs.Topology.NamingLive(), Ladders: map[string]document.Document{}, Channels: map[string]document.Document{},
 		Revoked: slices.Compact(slices.Sorted(slices.Values(slices.Concat(file.Revoked, theirs.Revoked)))),
 	}
 	maps.Copy(merged.Ladders, file.Ladders)

@@ -8,7 +8,7 @@ import (
 )
 
 func hidesPassphrase(value document.Document) bool {
-	return strings.Contains(string(value), "passphrase="+config.HiddenPassphrase)
+	return strings.Contains(string(value), config.HiddenPassphrase)
 }
 
 // withPassphrasesOf gives a value that a reader was shown the passphrases of the one that it was made from. An address that

@@ -54,7 +54,7 @@ func first(in Inheritance, who string, now time.Time) (*state.Change, error) {
 	if err != nil {
 		return nil, mistake("", err)
 	}
-	d.change.Topology = &state.Topology{Document: in.File.Topology, LastEdition: in.Edition}
+	d.change.Topology = &state.Topology{Document: in.File.Topology, LastEdition: in.Edition, ClosesLive: true}
 	d.change.Catalog = in.Catalog
 	d.change.Applied = &state.Applied{Parts: partsOfFile(in.File), Digests: []string{PlanDigest(in.File)}}
 	for _, p := range document.Parts(in.File.Topology) {

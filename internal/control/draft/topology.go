@@ -37,8 +37,23 @@ func (d *Draft) SetParts(parts []document.Part) error {
 	if err != nil {
 		return mistake("", err)
 	}
+	if d.topology != nil {
+		topology = withPassphrasesOf(topology, d.topology.Document)
+	}
+	if hidesPassphrase(topology) {
+		return refuse(Mistake, "%q is what a reader sees in place of a URL's query; give the real one", config.HiddenPassphrase)
+	}
 	d.nextTopology = topology
 	return nil
+}
+
+// NameLive writes down that /live/ is served, if an upgrade has left that unsaid, and reports whether it did.
+func (d *Draft) NameLive() bool {
+	if d.topology == nil {
+		return false
+	}
+	d.nextTopology = d.topology.NamingLive()
+	return d.nextTopology != d.topology.Document
 }
 
 // Wide reports whether the change depends on many channels, which other changes may keep from holding still.
@@ -57,6 +72,7 @@ func (d *Draft) finishTopology(old *config.Topology) (*config.Topology, error) {
 	}
 	before, after := partsByKey(d.topology.Document), partsByKey(d.nextTopology)
 	d.change.Topology = &state.Topology{Document: d.nextTopology, Former: formerAddresses(d.topology.Former, before, after), LastEdition: d.topology.LastEdition}
+	d.change.Topology.ClosesLive = d.topology.NamingLive() == d.topology.Document
 	d.change.Topology.RemovedOutputs, err = config.RemovedOutputs(d.topology.RemovedOutputs, old.Nodes(), next.Nodes())
 	if err != nil {
 		return nil, mistake("", err)

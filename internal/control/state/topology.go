@@ -20,6 +20,8 @@ type Topology struct {
 	// LastEdition is the number of the cluster file that the log took over, or 0. Stores rank plans by such numbers, and
 	// have earlier ones on disk, so a share counts on from it.
 	LastEdition uint64 `json:"last_edition,omitempty"`
+	// ClosesLive is false in the record of a release that served /live/ beside any output; see NamingLive.
+	ClosesLive bool `json:"closes_live,omitempty"`
 	// Recoveries counts the generations of the log before this one. Apply sets it.
 	Recoveries uint64 `json:"recoveries,omitempty"`
 	Revision   uint64 `json:"revision,omitempty"`
@@ -41,7 +43,7 @@ type Member struct {
 
 // Parsed returns the topology as package config reads it.
 func (t *Topology) Parsed() (*config.Topology, error) {
-	t.parsing.Do(func() { t.parsed, t.err = document.ParseTopology(t.Document) })
+	t.parsing.Do(func() { t.parsed, t.err = document.ParseTopology(t.NamingLive()) })
 	return t.parsed, t.err
 }
 

@@ -2,6 +2,7 @@ package cenc
 
 import (
 	"bytes"
+	"encoding/binary"
 	"flag"
 	"fmt"
 	"os"
@@ -190,4 +191,19 @@ func FuzzPictures(f *testing.F) {
 			t.Error("it decrypts to another sample")
 		}
 	})
+}
+
+func TestEntriesComeBeforeSizesThatFFmpegCannotRead(t *testing.T) {
+	init, segment := recorded("h264")
+	for slicesInPicture, first := range map[int]bool{42: false, 43: true} {
+		layout := slices.Repeat([]subsamples{make(subsamples, slicesInPicture)}, len(samplesOf(segment, init)))
+		whole := must(Order{EntriesFirst: true}.described(segment, keyGroup(key.defaults(cmaf.Video)), layout))
+		for _, out := range [][]byte{whole, must(FirstFrame(whole, 1000))} {
+			at := func(box string) int { return bytes.Index(out, []byte(box)) }
+			offset := int(binary.BigEndian.Uint32(out[at("saio")+12:]))
+			if at("senc") < at("saiz") != first || offset != at("senc")-at("moof")+16 {
+				t.Errorf("with %d slices, senc is at %d and saiz at %d, and saio says %d", slicesInPicture, at("senc"), at("saiz"), offset)
+			}
+		}
+	}
 }

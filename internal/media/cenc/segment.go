@@ -3,6 +3,7 @@ package cenc
 import (
 	"bytes"
 	"errors"
+	"slices"
 
 	"github.com/Eyevinn/mp4ff/bits"
 	"github.com/Eyevinn/mp4ff/mp4"
@@ -14,7 +15,17 @@ import (
 type subsamples = []mp4.SubSamplePattern
 
 // Segment returns a media segment or part encrypted. init is its clear init segment. Neither is changed.
-func Segment(clear, init []byte, key Key) ([]byte, error) {
+func Segment(clear, init []byte, key Key) ([]byte, error) { return Order{}.Segment(clear, init, key) }
+
+// Order says how a fragment's boxes are arranged.
+type Order struct {
+	// EntriesFirst puts senc before a saiz of version 1, which a picture of over 42 slices needs. ffmpeg cannot read that
+	// version, and skips it after senc.
+	EntriesFirst bool
+}
+
+// Segment is the package's, in that order.
+func (o Order) Segment(clear, init []byte, key Key) ([]byte, error) {
 	track, err := parseInit(init)
 	if err != nil {
 		return nil, err
@@ -30,7 +41,7 @@ func Segment(clear, init []byte, key Key) ([]byte, error) {
 			layout[i] = pictures.divide(sample.Data)
 		}
 	}
-	out, err := described(clear, keyGroup(key.defaults(track.Kind)), layout)
+	out, err := o.described(clear, keyGroup(key.defaults(track.Kind)), layout)
 	if err != nil {
 		return nil, err
 	}
@@ -66,7 +77,8 @@ func FirstFrame(encrypted []byte, duration int64) ([]byte, error) {
 		if traf.Senc == nil || traf.Sgpd == nil || traf.Senc.ParseReadBox(0, traf.Saiz) != nil || len(traf.Senc.SubSamples) == 0 {
 			break
 		}
-		return described(frame, traf.Sgpd, traf.Senc.SubSamples[:1])
+		o := Order{EntriesFirst: slices.Index(traf.Children, mp4.Box(traf.Senc)) < slices.Index(traf.Children, mp4.Box(traf.Saiz))}
+		return o.described(frame, traf.Sgpd, traf.Senc.SubSamples[:1])
 	}
 	return nil, errors.New("the segment's pictures are not encrypted")
 }
@@ -82,11 +94,11 @@ func keyGroup(tenc *mp4.TencBox) *mp4.SgpdBox {
 }
 
 // described returns a copy of a segment in which each moof says how its samples are encrypted. layout has an entry for each sample.
-func described(segment []byte, group *mp4.SgpdBox, layout []subsamples) ([]byte, error) {
+func (o Order) described(segment []byte, group *mp4.SgpdBox, layout []subsamples) ([]byte, error) {
 	var boxes [][]byte
 	for box, err := range cmaf.Boxes(segment) {
 		if err == nil && box.Type == cmaf.Moof {
-			box.Bytes, layout, err = describedMoof(box, group, layout)
+			box.Bytes, layout, err = o.describedMoof(box, group, layout)
 		}
 		if err != nil {
 			return nil, err
@@ -97,7 +109,7 @@ func described(segment []byte, group *mp4.SgpdBox, layout []subsamples) ([]byte,
 }
 
 // describedMoof does that for one moof, and returns the layout of the samples after its own.
-func describedMoof(box cmaf.Box, group *mp4.SgpdBox, layout []subsamples) (coded []byte, rest []subsamples, err error) {
+func (o Order) describedMoof(box cmaf.Box, group *mp4.SgpdBox, layout []subsamples) (coded []byte, rest []subsamples, err error) {
 	const firstGroupOfFragment = 0x10001
 	moof, err := decodeMoof(box)
 	if err != nil {
@@ -110,7 +122,7 @@ func describedMoof(box cmaf.Box, group *mp4.SgpdBox, layout []subsamples) (coded
 	members := &mp4.SbgpBox{GroupingType: "seig", SampleCounts: []uint32{count}, GroupDescriptionIndices: []uint32{firstGroupOfFragment}}
 	traf.Children = append(traf.Children, members, group)
 	if layout[0] != nil {
-		err = listSubsamples(moof, layout[:count])
+		err = o.listSubsamples(moof, layout[:count])
 		if err != nil {
 			return nil, nil, err
 		}
@@ -124,7 +136,7 @@ func describedMoof(box cmaf.Box, group *mp4.SgpdBox, layout []subsamples) (coded
 }
 
 // listSubsamples adds a senc box, and the saiz and saio boxes that point into it.
-func listSubsamples(moof *mp4.MoofBox, layout []subsamples) error {
+func (o Order) listSubsamples(moof *mp4.MoofBox, layout []subsamples) error {
 	const entriesAt = 16 // in senc: after the header, the version, the flags and the count
 	sizes, offsets, entries := mp4.NewSaizBox(len(layout)), mp4.NewSaioBox(), mp4.NewSencBox(0, len(layout))
 	for _, sample := range layout {
@@ -133,7 +145,11 @@ func listSubsamples(moof *mp4.MoofBox, layout []subsamples) error {
 			return err
 		}
 	}
-	moof.Traf.Children = append(moof.Traf.Children, sizes, offsets, entries)
+	boxes, fromEnd := []mp4.Box{sizes, offsets, entries}, entries.Size()
+	if o.EntriesFirst && sizes.Version > 0 {
+		boxes, fromEnd = []mp4.Box{entries, sizes, offsets}, fromEnd+sizes.Size()+offsets.Size()
+	}
+	moof.Traf.Children = append(moof.Traf.Children, boxes...)
 	trafEnd := uint64(cmaf.MinHeaderSize)
 	for _, child := range moof.Children {
 		trafEnd += child.Size()
@@ -141,7 +157,7 @@ func listSubsamples(moof *mp4.MoofBox, layout []subsamples) error {
 			break
 		}
 	}
-	offsets.SetOffset(int64(trafEnd - entries.Size() + entriesAt))
+	offsets.SetOffset(int64(trafEnd - fromEnd + entriesAt))
 	return nil
 }
 

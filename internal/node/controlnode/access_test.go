@@ -4,6 +4,8 @@ import (
 	"encoding/json"
 	"net/http"
 	"os"
+	"regexp"
+	"strings"
 	"testing"
 
 	"lockstep/internal/control/follower"
@@ -49,4 +51,42 @@ func TestAnObserverWhoseOwnUserIsRevokedAdmitsNobody(t *testing.T) {
 	must(t, err)
 	must(t, c.apply(c.first+"\nrevoked: [Console]\n"))
 	await(t, "ruth's session ends", func() bool { return own.CheckUser(ruth) != nil })
+}
+
+func TestATakedownAndARevocationGetThroughAnotherGroupsPackager(t *testing.T) {
+	c := startFrom(t, twoGroups)
+	c.stop("s")
+	must(t, c.apply(c.first+"revoked: [maria]\n"))
+	await(t, "n has heard", func() bool { return len(c.live("n").Current().Revoked) > 0 })
+	c.live("n").TakeDown(config.Takedown{Channel: "news", From: 1, To: 9})
+	c.stop(stores...)
+	c.start("s")
+	await(t, "s has heard", func() bool { return len(c.live("s").Current().Revoked) > 0 && len(c.live("s").Takedowns()) > 0 })
+}
+
+func TestAnEncoderGetsOnlyItsSitesPassphrasesAndNoneOnceItHasLeft(t *testing.T) {
+	const feed = `  tv: [{name: v, kind: video, rate: 25, bitrate: 1M, width: 640, height: 360}]
+channels:
+  - name: match
+    ladder: tv
+    group: default
+    start: 2100-01-01T00:00:00Z
+    feed: {input: {a: "srt://:9000?mode=listener&passphrase=secret-of-a", b: "srt://:9001?mode=listener&passphrase=secret-of-b", c: "srt://:9002?mode=listener&passphrase=secret-of-c"}}
+`
+	c := startFrom(t, twoGroups)
+	must(t, c.apply(c.first+feed))
+	shown := func(holder string) (all string) {
+		for path, method := range map[string]string{follower.Path: http.MethodPost, controlnode.Prefix + "share": http.MethodGet} {
+			var answer json.RawMessage
+			_ = mtls.Call(t.Context(), c.credentials(holder).Client("a"), method, "https://"+c.known.Store("a").Address+path, []byte("{}"), &answer) // a refusal shows nothing
+			all += string(answer)
+		}
+		return all
+	}
+	await(t, "e gets its own both ways", func() bool { return strings.Count(shown("e"), "secret-of-a") == 2 })
+	if strings.Contains(shown("e"), "secret-of-b") || strings.Contains(shown(config.IngestName("a")), "secret-of") {
+		t.Error("an encoder gets a passphrase that it does not need")
+	}
+	must(t, c.apply(regexp.MustCompile(`, \{name: e2[^}]*\}`).ReplaceAllString(c.first+feed, "")))
+	await(t, "e2 gets none", func() bool { return !strings.Contains(shown("e2"), "secret-of") })
 }

@@ -25,6 +25,9 @@ func (m *member) serveFollower(w http.ResponseWriter, r *http.Request) {
 	if peer.Role != pki.Store && peer.Role != pki.Packager {
 		server.Fork = func(context.Context, string, []follower.Item) error { return nil }
 	}
+	if peer.Role == pki.Encoder {
+		server.Source = encodersSource{server.Source, peer.Place}
+	}
 	server.Serve(w, r, peer.Name)
 }
 

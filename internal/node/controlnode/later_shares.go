@@ -16,6 +16,7 @@ import (
 	"lockstep/internal/control/follower"
 	"lockstep/internal/control/raftlog/chain"
 	"lockstep/internal/control/state"
+	"lockstep/internal/transport/pki"
 )
 
 // A share holds only what was committed, so within one generation the share with the higher revision is the truer, whoever has it.
@@ -29,7 +30,11 @@ func (n *Node) serveShare(w http.ResponseWriter, r *http.Request) {
 		replyWithPlan(w, r, follower.Copy{})
 		return
 	}
-	replyWithPlan(w, r, n.follower.Copy())
+	share := n.follower.Copy()
+	if peer := pki.Peer(r); peer.Role == pki.Encoder {
+		share.Items = forEncodersAt(peer.Place, share.Items)
+	}
+	replyWithPlan(w, r, share)
 }
 
 // loan is a share, and the node that has lent it.

@@ -165,7 +165,7 @@ func (m *member) lead(ctx context.Context) error {
 	}
 	if leads && time.Since(m.archived) > api.ArchiveEvery {
 		m.archived = time.Now()
-		problems = append(problems, m.api.ArchiveEnded(ctx), m.api.TidyAssignments(ctx))
+		problems = append(problems, m.api.NameLive(ctx, m.Log), m.api.ArchiveEnded(ctx), m.api.TidyAssignments(ctx))
 	}
 	return errors.Join(problems...)
 }
@@ -184,6 +184,8 @@ func (m *member) due(leads bool) (commands []catalog.Command) {
 		return nil
 	}
 	m.tally.Retention, m.tally.Editions, m.tally.Excused = m.node.known().Retention, editions, excused
+	active, _ := m.state.Tagged(state.ActiveTag)
+	m.tally.Idle = !slices.ContainsFunc(active, func(ch *state.Channel) bool { return ch.Start.Before(time.Now()) })
 	packagers := map[string][]string{}
 	for _, p := range m.node.known().Packagers() {
 		packagers[p.Region] = append(packagers[p.Region], p.Name)

@@ -133,6 +133,7 @@ func Start(ctx context.Context, o Options) (*Node, error) {
 	}
 	n.noteStanding()
 	n.running.Go(func() { timeline.Every(ctx, choresEvery, n.noteStanding) })
+	n.running.Go(func() { timeline.Every(ctx, withdrawalsEvery, func() { n.askForWithdrawals(ctx) }) })
 	return n, nil
 }
 

@@ -18,7 +18,7 @@ import (
 )
 
 // Prefix begins the paths of a Node's service, apart from the API's.
-const Prefix = "/control/"
+const Prefix = mtls.ControlPrefix
 
 // The paths for admins and readers.
 const (
@@ -80,9 +80,10 @@ func (n *Node) routes() http.Handler {
 		mux.Handle(pattern, pki.Allow(n.unlessRevoked(handler), roles...))
 	}
 	allow("GET "+StatusPath, func(w http.ResponseWriter, _ *http.Request) { mtls.Reply(w, n.Status()) }, pki.Reader)
-	allow("GET "+sharePath, n.serveShare, append(anyNode, pki.Reader)...)
+	allow("GET "+sharePath, n.forPlanned(n.serveShare), append(anyNode, pki.Reader)...)
 	allow("GET "+PredecessorPrefix, n.servePredecessor, append(anyNode, pki.Operator)...)
 	allow("GET "+takedown.Path, n.serveTakedowns, pki.Reader)
+	allow("GET "+withdrawalsPath, n.serveWithdrawals, anyNode...)
 	m := n.member
 	if m == nil {
 		return mux
@@ -94,11 +95,11 @@ func (n *Node) routes() http.Handler {
 	allow("POST "+reportPath, m.serveReport, anyNode...)
 	allow("POST "+blackoutsPath, m.blackouts.serve, pki.Store)
 	allow("POST "+progressPath, m.serveProgress, pki.Packager)
-	allow("POST "+lookupPath, m.serveQuestion, pki.Packager, pki.Store)
-	allow("GET "+lookupPath, m.serveLookup, pki.Packager)
+	allow("POST "+lookupPath, n.forPlanned(m.serveQuestion), pki.Packager, pki.Store)
+	allow("GET "+lookupPath, n.forPlanned(m.serveLookup), pki.Packager)
 	allow("GET "+barrierPath, m.serveBarrier, pki.Packager)
-	allow("GET "+archivedPath, m.serveArchived, pki.Packager)
-	allow("GET "+ImagePath, m.serveImage, pki.Packager, pki.Admin)
+	allow("GET "+archivedPath, n.forPlanned(m.serveArchived), pki.Packager)
+	allow("GET "+ImagePath, n.forPlanned(m.serveImage), pki.Packager, pki.Admin)
 	allow("POST "+BootstrapPath, m.serveBootstrap, pki.Admin, pki.Store)
 	allow("GET "+planPath, m.servePlan, pki.Reader)
 	allow("GET "+appliedPath, m.serveApplied, append(anyNode, pki.Reader)...)

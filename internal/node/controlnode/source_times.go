@@ -7,7 +7,6 @@ import (
 	"net/http"
 	"slices"
 	"sync"
-	"time"
 
 	"lockstep/internal/base/flight"
 	"lockstep/internal/control/api"
@@ -15,14 +14,8 @@ import (
 	"lockstep/internal/transport/mtls"
 )
 
-// SourceTimesPath is where a store gives its SourceTimes.
+// SourceTimesPath is where a store gives its api.SourceTimes.
 const SourceTimesPath = "/source-times"
-
-// SourceTimes is a store's word on its channels' times.
-type SourceTimes struct {
-	Host  time.Time                `json:"host"`
-	Ahead map[string]time.Duration `json:"ahead_ns"` // of Host, by channel
-}
 
 // noteSourceTimes runs beside the chores, since a silent store holds each round up.
 func (m *member) noteSourceTimes(ctx context.Context) {
@@ -49,8 +42,7 @@ func (m *member) noteSourceTimes(ctx context.Context) {
 	})
 }
 
-// askSourceTimes asks every store, and notes which of them run an earlier release. An answer is taken to be from the middle of its call,
-// so no store's clock counts.
+// askSourceTimes asks every store, and notes which of them run an earlier release.
 func (n *Node) askSourceTimes(ctx context.Context, outdated map[string]bool) api.SourceTimes {
 	ctx, cancel := context.WithTimeout(ctx, api.SourceTimesEvery)
 	defer cancel()
@@ -59,17 +51,12 @@ func (n *Node) askSourceTimes(ctx context.Context, outdated map[string]bool) api
 	var answers []api.SourceTimes
 	for _, store := range n.known().Stores() {
 		asking.Go(func() {
-			var said SourceTimes
-			asked := time.Now()
+			var said api.SourceTimes
 			err := mtls.Call(ctx, n.client, http.MethodGet, "http://"+store.Name+SourceTimesPath, nil, &said)
-			hostAhead := said.Host.Sub(asked.Add(time.Since(asked) / 2))
-			for name := range said.Ahead {
-				said.Ahead[name] += hostAhead
-			}
 			mu.Lock()
 			defer mu.Unlock()
 			if err == nil {
-				answers, outdated[store.Name] = append(answers, said.Ahead), false
+				answers, outdated[store.Name] = append(answers, said), false
 			} else if mtls.StatusOf(err) == http.StatusNotFound {
 				outdated[store.Name] = true
 			}

@@ -103,6 +103,7 @@ func (c statusCollector) Collect(out chan<- prometheus.Metric) {
 	sampleMissingEncoders(m, c.lineup.Load(), s.Encoders, time.Now(), troubles)
 	sampleAnchors(m, s.Channels, troubles)
 	sampleKeys(m, s.Channels, troubles)
+	c.sampleBlackouts(m, troubles)
 	sampleEvidence(m, &s.Status, troubles)
 	m.Troubles(troubles)
 	m.Gauge("healthy", "1 if /healthz succeeds.", monitor.One(len(s.Problems) == 0))

@@ -82,8 +82,8 @@ func (c *Cluster) AwaitLive(ctx context.Context) error {
 
 // showsEverything reports whether anyone may ask /live/ for any track's newest segment.
 func showsEverything(c *config.Cluster) bool {
-	live, _ := c.Output(config.LiveOutput)
-	return reflect.DeepEqual(live, config.Output{Name: live.Name, Window: live.Window})
+	live, served := c.Output(config.LiveOutput)
+	return served && reflect.DeepEqual(live, config.Output{Name: live.Name, Window: live.Window})
 }
 
 func (c *Cluster) awaitPlaylists(ctx context.Context, client *http.Client, p *Process, channels []*config.Channel, since time.Time) error {

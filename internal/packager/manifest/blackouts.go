@@ -69,7 +69,7 @@ func HidesAny(rows []outcome.Row, inits outcome.Inits, output string) bool {
 		if name == last {
 			continue
 		}
-		if record := DecodedRecord(name.Digest, inits[name]); record.BlackedOut(output) || record.WithholdsAny() {
+		if record := DecodedRecord(name.Digest, inits[name]); record.BlackedOut(output) || record.MayWithhold() {
 			return true
 		}
 		last = name

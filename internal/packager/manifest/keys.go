@@ -28,13 +28,13 @@ func (l *Listing) key(track int, row outcome.Row) *presentation.Key {
 // withoutKeyless returns a row with gaps in place of the tracks that have no key of their class.
 func (l *Listing) withoutKeyless(row outcome.Row) outcome.Row {
 	record := l.record(row)
-	if !record.WithholdsAny() || l.Output == AsRecorded {
+	if !record.MayWithhold() || l.Output == AsRecorded {
 		return row
 	}
 	shown := Hide(row, l.firstPart(row))
 	for i := range shown.Tracks {
 		shown.Tracks[i].Marks &^= outcome.Hidden
-		if !record.Withholds(&l.Channel.Tracks[i]) {
+		if !record.Withholds(l.Channel, i) {
 			shown.Tracks[i] = row.Tracks[i]
 		}
 	}

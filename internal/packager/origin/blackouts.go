@@ -35,7 +35,7 @@ func visibilityUnder(record *presentation.Record, s *state, q *request) visibili
 	if record.BlackedOut(q.output.Name) {
 		return hidden
 	}
-	if record.Withholds(&s.Channel.Tracks[q.track]) {
+	if record.Withholds(s.Channel, int(q.track)) {
 		return keyless
 	}
 	return shown

@@ -99,7 +99,11 @@ func (o *Origin) Encrypt(ctx context.Context, p segments.Protected, decided []by
 			return nil, err
 		}
 	}
-	return cenc.Segment(decided, init, key)
+	record, err := c.namedInit(ctx, s, p.Record)
+	if err != nil {
+		return nil, err
+	}
+	return cenc.Order{EntriesFirst: manifest.DecodedRecord(p.Record.Digest, record).EntriesFirst}.Segment(decided, init, key)
 }
 
 // encryptedSegment is mediaSegment for a track that is encrypted.

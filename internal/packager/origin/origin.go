@@ -143,6 +143,9 @@ func (o *Origin) serve(r *web.Request, later web.Replier) web.Response {
 	if refusal != nil {
 		return *refusal
 	}
+	if string(rest) == admissionFile {
+		return admitted
+	}
 	return o.serveIn(out, rest, r, later)
 }
 

@@ -30,8 +30,11 @@ type outputs map[string]*output
 func (o *Origin) configureOutputs(cluster *config.Cluster) {
 	before, after := *o.outputs.Load(), outputs{}
 	base := licenceBase(cluster)
-	live, _ := cluster.Output(config.LiveOutput)
-	for _, planned := range append([]config.Output{live}, cluster.Outputs...) {
+	all := cluster.Outputs
+	if live, served := cluster.Output(config.LiveOutput); served {
+		all = append([]config.Output{live}, all...)
+	}
+	for _, planned := range all {
 		kept := before[planned.Name]
 		if kept == nil || !reflect.DeepEqual(kept.Output, planned) || kept.licenceBase != base {
 			kept = &output{Output: planned, now: o.options.Now, licenceBase: base}
@@ -56,11 +59,16 @@ func cutOutput(path []byte) (name, rest []byte, ok bool) {
 }
 
 var (
-	noOutput    = web.Text(http.StatusNotFound, "no such output")
+	noOutput    = web.Text(http.StatusNotFound, "no such output; /live/ too must be named in `outputs` once another has secrets, a delay or a filter")
 	filteredOut = web.Text(http.StatusNotFound, "this output's filter leaves that out")
 	wrongSecret = web.Text(http.StatusForbidden, secrets.ErrWrong.Error())
 	noSecrets   = web.Text(http.StatusServiceUnavailable, "this packager cannot read the output's secrets; try another")
 )
+
+// admissionFile, in an output's folder, tells a cache whether a request's secret is still good.
+const admissionFile = "admission"
+
+var admitted = web.Response{Status: http.StatusOK, Type: "text/plain", CacheControl: web.Unstorable, Body: []byte("admitted\n")}
 
 // admit returns the output that a request names, or else a refusal. It comes before all else, so that a stranger
 // learns nothing of the channels and starts no work.

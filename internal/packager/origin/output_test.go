@@ -21,7 +21,7 @@ import (
 // addOutput gives the cluster one output, named uk, and a backup region.
 func (r *rig) addOutput(o config.Output) {
 	o.Name = "uk"
-	r.origin.Reconfigure(&config.Cluster{Channels: []*config.Channel{r.ch}, Window: window, Outputs: []config.Output{o}, Regions: []config.Region{{URL: "https://west"}}})
+	r.origin.Reconfigure(&config.Cluster{Channels: []*config.Channel{r.ch}, Window: window, Outputs: []config.Output{{Name: config.LiveOutput}, o}, Regions: []config.Region{{URL: "https://west"}}})
 	r.publish(0, lease)
 }
 

@@ -107,7 +107,7 @@ func checkBlackoutOutputs(c *Cluster, ch *Channel, where value) {
 	for _, b := range ch.Blackouts {
 		for _, name := range b.Outputs {
 			_, exists := c.Output(name)
-			if !exists && name != "" && !where.r.recorded {
+			if !exists && name != "" && name != LiveOutput && !where.r.recorded {
 				where.failf("there is no output %q", name)
 			}
 		}

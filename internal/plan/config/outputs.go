@@ -8,7 +8,7 @@ import (
 	"time"
 )
 
-// LiveOutput is the output that is served under /live/. Every cluster has it, whether or not its file says so.
+// LiveOutput is the output that is served under /live/. A cluster has it without naming it, unless it would bypass another.
 const LiveOutput = "live"
 
 // Limits on outputs.
@@ -31,9 +31,14 @@ type Output struct {
 func (c *Cluster) Output(name string) (_ Output, exists bool) {
 	i := slices.IndexFunc(c.Outputs, func(o Output) bool { return o.Name == name })
 	if i < 0 {
-		return Output{Name: name}, name == LiveOutput
+		return Output{Name: name}, name == LiveOutput && !slices.ContainsFunc(c.Outputs, Output.withholds)
 	}
 	return c.Outputs[i], true
+}
+
+// withholds reports whether the output keeps anything from anyone.
+func (o Output) withholds() bool {
+	return o.SecretsFile != "" || o.Delay > 0 || o.Filter.String() != ""
 }
 
 // OutputPath returns the path under which the named output has its channels' folders. "" stands for LiveOutput.

@@ -49,13 +49,32 @@ func checkRevoked(old, next *Cluster) error {
 // HiddenPassphrase stands for a feed's passphrase in all that a reader is shown.
 const HiddenPassphrase = "hidden-from-readers"
 
-var passphrasePattern = regexp.MustCompile(`([?&]passphrase=)[^&]*`)
+var (
+	passphrasePattern = regexp.MustCompile(`([?&]passphrase=)[^&]*`)
+	streamIDPattern   = regexp.MustCompile(`[?&]streamid=[^&]*`)
+	webQueryPattern   = regexp.MustCompile(`^(https?://[^?\s]*\?).*`) // a key server's may have a token
+)
+
+// HasSecrets reports whether a text may have a feed's address that WithoutSecrets changes.
+func HasSecrets(text string) bool {
+	return strings.Contains(text, "passphrase=") || strings.Contains(text, "streamid=")
+}
 
 // WithoutSecrets returns a value of a cluster file as a reader may see it.
 func WithoutSecrets(text string) string {
-	if !strings.Contains(text, "passphrase=") {
+	if strings.HasPrefix(text, "http") {
+		return webQueryPattern.ReplaceAllString(text, "${1}"+HiddenPassphrase)
+	}
+	if !HasSecrets(text) {
 		return text
 	}
+	// Some senders take a stream id for a password. Feeds that share a port must still differ, so a few bits of a hash stay.
+	text = streamIDPattern.ReplaceAllStringFunc(text, func(pair string) string {
+		if strings.Contains(pair, HiddenPassphrase) {
+			return pair
+		}
+		return fmt.Sprintf("%cstreamid=%s-%08x", pair[0], HiddenPassphrase, uint32(NameID(pair[1:])))
+	})
 	return passphrasePattern.ReplaceAllString(text, "${1}"+HiddenPassphrase)
 }
 

@@ -45,6 +45,15 @@ func (d *Document) Listed(r presentation.KeyRequest, drms []config.DRM, w *wrapp
 	if err != nil {
 		return nil, err
 	}
+	for _, k := range r.Kept { // a track may have joined its class
+		id, err := d.keyOfClass(r, k.Class, periods)
+		if parsed, _ := uuid.Parse(id); id != "" && parsed != k.ID {
+			err = errors.New("the usage rules no longer give the one that is on air")
+		}
+		if err != nil {
+			return nil, fmt.Errorf("its %s key: %w", k.Class, err)
+		}
+	}
 	for _, class := range r.Classes() {
 		k := presentation.Key{Class: class}
 		id, err := d.keyOfClass(r, class, periods)

@@ -10,6 +10,14 @@ import (
 	"lockstep/internal/protocol/presentation"
 )
 
+// TellsTracksApart reports whether a rule may apply to only some tracks of a class.
+func (d *Document) TellsTracksApart() bool {
+	return slices.ContainsFunc(d.Rules, func(r UsageRule) bool {
+		return slices.ContainsFunc(r.Video, func(f VideoFilter) bool { return !slices.Contains(sizes[:], f) }) ||
+			slices.ContainsFunc(r.Audio, func(f AudioFilter) bool { return f != AudioFilter{} })
+	})
+}
+
 // keyOfClass returns the id that the usage rules give every track of a class, from the request's first slot on.
 func (d *Document) keyOfClass(r presentation.KeyRequest, class presentation.Class, periods []string) (id string, err error) {
 	if len(d.Rules) == 0 && len(d.Keys) == 1 {

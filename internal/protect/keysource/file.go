@@ -5,7 +5,6 @@ import (
 	"io/fs"
 	"os"
 
-	"lockstep/internal/media/timeline"
 	"lockstep/internal/plan/config"
 	"lockstep/internal/protect/cpix"
 	"lockstep/internal/protect/wrapping"
@@ -19,21 +18,25 @@ type file struct {
 	err      error
 }
 
-func (s *Sources) read(c *config.Cluster, r presentation.KeyRequest, w *wrapping.Key) (keys []presentation.Key, until timeline.Slot, err error) {
+func (s *Sources) read(c *config.Cluster, r presentation.KeyRequest, w *wrapping.Key) (set presentation.KeySet, err error) {
 	name := r.Channel.Protect.Keys
 	path := c.SecretPath(c.KeyServers[name].CPIX)
 	f, err := s.file(name, path)
 	if err != nil {
-		return nil, 0, err
+		return set, err
 	}
 	if f.err != nil {
-		return nil, 0, fmt.Errorf("%s: %w", path, f.err)
+		return set, fmt.Errorf("%s: %w", path, f.err)
 	}
-	keys, err = f.document.Listed(r, c.KeyServers[name].Systems, w)
+	set.Keys, err = f.document.Listed(r, c.KeyServers[name].Systems, w)
 	if err != nil {
-		return nil, 0, fmt.Errorf("%s: %w", path, err)
+		return set, fmt.Errorf("%s: %w", path, err)
 	}
-	return keys, f.document.Until(r), nil
+	set.Until = f.document.Until(r)
+	if f.document.TellsTracksApart() {
+		set.Tracks = int64(len(r.Channel.Tracks))
+	}
+	return set, nil
 }
 
 func (s *Sources) file(name, path string) (*file, error) {

@@ -54,7 +54,7 @@ func TestAFilesRulesAndTimesAreFollowed(t *testing.T) {
 	for text, want := range map[string]string{
 		rules(`<VideoFilter maxPixels="921600"/>`, `<VideoFilter minPixels="921601"/>`): "tracks 720p and 1080p different keys",
 		rules(`<VideoFilter minPixels="921601"/>`):                                      "track 720p: no usage rule",
-		rules(`<VideoFilter minFps="50"/>`, `<VideoFilter maxFps="50"/>`):               "key 2 until 0",
+		rules(`<VideoFilter minFps="50"/>`, `<VideoFilter maxFps="50"/>`):               "key 2 until 0 for 2",
 		periods(`start="1970-01-01T00:00:00Z"`, `start="1970-01-01T00:01:00Z"`):         fmt.Sprint("key 2 until ", config.Forever),
 		periods(`start="1970-01-01T00:00:00"`, `start="1970-01-01T00:03:31"`):           "key 1 until 106",
 		periods(`end="1970-01-01T00:01:00Z"`, `end="1970-01-01T01:03:30+01:00"`):        "key 2 until 105",
@@ -64,7 +64,7 @@ func TestAFilesRulesAndTimesAreFollowed(t *testing.T) {
 			set, err := fromFile(t, config.ClearKey, text, recode)
 			got := fmt.Sprint(err)
 			if err == nil {
-				got = fmt.Sprint("key ", set.Keys[0].ID[0], " until ", set.Until)
+				got = fmt.Sprint("key ", set.Keys[0].ID[0], " until ", set.Until, " for ", set.Tracks)
 			}
 			if !strings.Contains(got, want) {
 				t.Errorf("%s gives %s, want %s", text, got, want)

@@ -10,7 +10,6 @@ import (
 
 	"github.com/google/uuid"
 
-	"lockstep/internal/media/timeline"
 	"lockstep/internal/plan/config"
 	"lockstep/internal/protect/wrapping"
 	"lockstep/internal/protocol/presentation"
@@ -26,21 +25,21 @@ type Sources struct {
 // Fetch returns the set for a request.
 func (s *Sources) Fetch(ctx context.Context, c *config.Cluster, r presentation.KeyRequest, w *wrapping.Key) (*presentation.KeySet, error) {
 	name := r.Channel.Protect.Keys
-	var keys []presentation.Key
-	var until timeline.Slot
+	var set presentation.KeySet
 	var err error
 	switch source := c.KeyServers[name]; {
 	case name == config.BuiltInKeys:
-		keys = builtIn(r, w)
+		set.Keys = builtIn(r, w)
 	case source.SPEKE != "":
-		keys, err = s.ask(ctx, c, r, w)
+		set.Keys, err = s.ask(ctx, c, r, w)
 	default:
-		keys, until, err = s.read(c, r, w)
+		set, err = s.read(c, r, w)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("key server %s: %w", name, err)
 	}
-	return &presentation.KeySet{From: r.From, Layout: presentation.CBCS, WrappingID: w.ID(), Keys: keys, Until: until}, nil
+	set.From, set.Layout, set.WrappingID = r.From, presentation.CBCS, w.ID()
+	return &set, nil
 }
 
 // propose returns a new id and IV for each class. The ids are random, since a server may give two requests different keys, and

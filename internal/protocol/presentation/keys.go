@@ -60,6 +60,8 @@ type KeySet struct {
 	Keys       []Key  // by class, and never empty
 	// Until is 0 unless the source gives its keys times of their own. It is then the slot at which they change, or config.Forever.
 	Until timeline.Slot
+	// Tracks is 0 unless the source has rules that tell a class's tracks apart. It is then how many of the channel's they were checked for.
+	Tracks int64
 }
 
 // Key is one class's content key. Nothing in it is secret; package wrapping gives the key itself.
@@ -141,14 +143,19 @@ func (s *KeySet) Has(class Class) bool {
 	return slices.ContainsFunc(s.Keys, func(k Key) bool { return k.Class == class && k.isIssued() })
 }
 
-// Withholds reports whether viewers get none of a track's media in the slots that name the record, since its class has no key.
-func (r *Record) Withholds(t *config.Track) bool {
-	return t.Kind != config.Text && r.WithholdsAny() && !r.Keys.Has(ClassOf(t))
+// Withholds reports whether viewers get none of a track's media in the slots that name the record, since no key was issued for it.
+func (r *Record) Withholds(ch *config.Channel, track int) bool {
+	return ch.Tracks[track].Kind != config.Text && r.MayWithhold() && !r.Keys.Covers(ch, track)
 }
 
-// WithholdsAny reports whether that is so of some class.
-func (r *Record) WithholdsAny() bool {
-	return r.Keys != nil && slices.ContainsFunc(r.Keys.Keys, func(k Key) bool { return !k.isIssued() })
+// MayWithhold is false if that is so of no track.
+func (r *Record) MayWithhold() bool {
+	return r.Keys != nil && (r.Keys.Tracks != 0 || slices.ContainsFunc(r.Keys.Keys, func(k Key) bool { return !k.isIssued() }))
+}
+
+// Covers reports whether the set has a key that was issued for a track of sound or pictures.
+func (s *KeySet) Covers(ch *config.Channel, track int) bool {
+	return s.Has(ClassOf(&ch.Tracks[track])) && (s.Tracks == 0 || int64(track) < s.Tracks)
 }
 
 // Encode returns a record that has only these keys, which is how stores save and exchange them ahead of their period.
@@ -177,8 +184,9 @@ func (s *KeySet) code(c *codec.Coder) {
 	codec.Fixed(c, &s.WrappingID)
 	codec.Slice(c, &s.Keys, Classes, codeKey)
 	c.Check(len(s.Keys) > 0, "a key set is empty")
-	if c.Reading() && c.Later() || s.Until != 0 { // so the others keep their digests
+	if c.Reading() && c.Later() || s.Until != 0 || s.Tracks != 0 { // so the others keep their digests
 		codec.Int(c, &s.Until)
+		codec.Int(c, &s.Tracks)
 	}
 }
 

@@ -32,6 +32,8 @@ type Record struct {
 	Keys      *KeySet // nil for a clear channel
 	Blackouts []config.Blackout
 	Bitrates  []int64 // by track; nil while each has its first
+	// EntriesFirst is cenc.Order's. What earlier releases published lacks it, and keeps its bytes.
+	EntriesFirst bool
 }
 
 // At returns a track's format in slot n, if the record reaches so far back.
@@ -121,7 +123,7 @@ func Decode(coded []byte) (*Record, error) {
 		return nil, c.Err()
 	}
 	r.Merge(&read) // which puts the formats in order
-	r.Keys, r.Blackouts, r.Bitrates = read.Keys, read.Blackouts, read.Bitrates
+	r.Keys, r.Blackouts, r.Bitrates, r.EntriesFirst = read.Keys, read.Blackouts, read.Bitrates, read.EntriesFirst
 	return &r, nil
 }
 
@@ -134,8 +136,14 @@ func (r *Record) code(c *codec.Coder) {
 	codec.Optional(c, &r.Keys, (*KeySet).code)
 	codec.Slice(c, &r.Blackouts, config.MaxBlackouts, CodeBlackout)
 	// A release that skips these still starts a Period where they change, so they need no gate.
-	if r.Bitrates != nil || c.Reading() && c.More() {
+	if r.Bitrates != nil || r.EntriesFirst || c.Reading() && c.More() {
 		codec.Slice(c, &r.Bitrates, config.MaxTracks, codec.Int[int64])
+	}
+	if c.Reading() && len(r.Bitrates) == 0 {
+		r.Bitrates = nil
+	}
+	if r.EntriesFirst || c.Reading() && c.More() {
+		codec.Bool(c, &r.EntriesFirst)
 	}
 }
 

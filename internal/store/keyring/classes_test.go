@@ -59,7 +59,7 @@ func TestAClassIsWithheldUntilItHasAKeyOfItsOwn(t *testing.T) {
 	r.run(10*time.Second, func(from timeline.Slot) { r.ch.Fetched(from, nil, errors.New("down")) })
 	for _, down := range []bool{true, false} {
 		record := presentation.Record{Keys: r.ch.In(r.Slot(), r.Slot()+1)}
-		if record.Withholds(&r.Cfg.Tracks[1]) || record.Withholds(&r.Cfg.Tracks[2]) != down || r.ch.Status().Withheld != down {
+		if record.Withholds(r.Cfg, 1) || record.Withholds(r.Cfg, 2) != down || r.ch.Status().Withheld != down {
 			t.Errorf("down: %v; the record has %+v, and the store says %+v", down, record.Keys, r.ch.Status())
 		}
 		r.ch.Take(record.Keys, true)
@@ -86,5 +86,25 @@ func TestKeysChangeAtTheirSourcesOwnTimes(t *testing.T) {
 				t.Errorf("with rotate %s, slot %d has the key of period %d", rotate, n, ids[n])
 			}
 		}
+	}
+}
+
+func TestATrackThatJoinsAClassWaitsUntilAFilesRulesAreCheckedForIt(t *testing.T) {
+	r, _ := withFixedKeys(t)
+	file := func(from timeline.Slot) {
+		set := setOf(from, 1)
+		set.Tracks = int64(len(r.Cfg.Tracks))
+		r.ch.Fetched(from, set, nil)
+	}
+	r.run(10*time.Second, file)
+	r.planTracks(first+8, 360)
+	r.run(10*time.Second, func(from timeline.Slot) { r.ch.Fetched(from, nil, errors.New("different keys")) })
+	for _, refused := range []bool{true, false} {
+		record, err := presentation.Decode(r.ch.In(r.Slot(), r.Slot()+1).Encode())
+		if err != nil || record.Withholds(r.Cfg, 0) || record.Withholds(r.Cfg, 1) != refused || r.ch.Status().Withheld != refused {
+			t.Fatalf("refused: %v; the record is %+v, %v", refused, record, err)
+		}
+		r.ch.Take(record.Keys, true)
+		r.run(30*time.Second, file)
 	}
 }

@@ -59,12 +59,13 @@ func (e entry) outranks(other entry) bool {
 	return cmp.Or(cmp.Compare(len(other.Keys), len(e.Keys)), bytes.Compare(e.digest[:], other.digest[:])) < 0
 }
 
-// addsTo reports whether e has all of another set's keys, and more. It may also have the Until that an earlier release has dropped.
+// addsTo reports whether e has all of another set's keys, and more keys or tracks. It may also have the Until that an earlier release has dropped.
 func (e entry) addsTo(other entry) bool {
 	lacks := func(k presentation.Key) bool {
 		return !e.Has(k.Class) || !bytes.Equal(e.Of(k.Class).Wrapped, k.Wrapped)
 	}
-	return cmp.Or(cmp.Compare(len(e.Keys), len(other.Keys)), cmp.Compare(e.Until, other.Until)) > 0 && !slices.ContainsFunc(other.Keys, lacks)
+	more := cmp.Or(cmp.Compare(len(e.Keys), len(other.Keys)), cmp.Compare(e.Tracks, other.Tracks), cmp.Compare(e.Until, other.Until))
+	return more > 0 && !slices.ContainsFunc(other.Keys, lacks)
 }
 
 // bars reports whether another period's set must go, since the two clash. Different stores may have fetched them, so

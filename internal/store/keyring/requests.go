@@ -98,8 +98,14 @@ func (ch *Channel) has(from timeline.Slot) bool {
 	return found && ch.suffices(ch.sets[i])
 }
 
-// suffices is false for a set that was fetched before a track of a new class was planned.
+// suffices is false for a set that was fetched before a track that it does not cover was planned.
 func (ch *Channel) suffices(e entry) bool {
+	_, to := presentation.KeyPeriod(ch.Cfg, e.From)
+	for i := int(e.Tracks); e.Tracks != 0 && i < len(ch.Cfg.Tracks); i++ {
+		if ch.Cfg.Encrypts(i) && ch.Cfg.Tracks[i].From < to {
+			return false
+		}
+	}
 	lacks := func(class presentation.Class) bool { return !e.Has(class) }
 	return !slices.ContainsFunc(presentation.ClassesIn(ch.Cfg, e.From), lacks)
 }
@@ -154,7 +160,7 @@ func (ch *Channel) request() {
 			continue
 		}
 		r := presentation.KeyRequest{Channel: ch.Cfg, From: w.from, To: w.to, First: ch.Lacking() && i == 0, Kept: ch.kept(w.from)}
-		if len(r.Classes()) == 0 { // a class comes back
+		if len(r.Classes()) == 0 && ch.At(w.from).Tracks == 0 { // a class comes back
 			same := *ch.At(w.from)
 			same.From = w.from
 			ch.Fetched(w.from, &same, nil)

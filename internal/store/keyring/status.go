@@ -3,6 +3,8 @@ package keyring
 import (
 	"cmp"
 	"slices"
+
+	"lockstep/internal/media/timeline"
 )
 
 // Status is what is wrong with a protected channel's keys at one store. It is zero if nothing is.
@@ -24,9 +26,18 @@ func (ch *Channel) Status() Status {
 	started := ch.Slot() > ch.Cfg.First
 	return Status{
 		Waiting: started && ch.Lacking(), Extended: started && !ch.Lacking() && !current,
-		Withheld: started && !ch.Lacking() && !ch.suffices(ch.sets[ch.inForce(ch.present())]),
+		Withheld: started && !ch.Lacking() && ch.withholds(ch.present()),
 		Failure:  cmp.Or(ch.failure, ch.contradiction()), Wrapping: ch.wrappingTrouble(),
 	}
+}
+
+func (ch *Channel) withholds(n timeline.Slot) bool {
+	for i := range ch.Cfg.Tracks {
+		if ch.Cfg.Encrypts(i) && ch.Cfg.Carries(i, n) && !ch.At(n).Covers(ch.Cfg, i) {
+			return true
+		}
+	}
+	return false
 }
 
 func (ch *Channel) contradiction() string {

@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"strings"
 	"time"
 
 	"lockstep/internal/media/timeline"
@@ -81,5 +82,13 @@ func (s Server) serve(w http.ResponseWriter, r *http.Request) {
 	if state := r.TLS; connectionOf(r).trusted.Load() == nil {
 		TrustWhile(r, func() error { return s.Credentials.Verify(*state) })
 	}
+	// Any node may follow the plan. The refusal is one to repeat, since it may be this node that has missed a change.
+	if err := s.Credentials.CheckPlanned(pki.Peer(r)); err != nil && !strings.HasPrefix(r.URL.Path, ControlPrefix) {
+		http.Error(w, err.Error(), http.StatusServiceUnavailable)
+		return
+	}
 	s.Handler.ServeHTTP(w, r)
 }
+
+// ControlPrefix begins the paths by which nodes follow the plan.
+const ControlPrefix = "/control/"

@@ -1,0 +1,80 @@
+package controlnode
+
+// Takedowns and revocations are never undone, so a node that reaches no member can take them from any store or packager.
+
+import (
+	"context"
+	"maps"
+	"math/rand/v2"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+
+	"lockstep/internal/plan/config"
+	"lockstep/internal/transport/mtls"
+)
+
+const (
+	withdrawalsPath = Prefix + "withdrawals"
+	// Such a node asks so many others, so often.
+	withdrawalsAskedOf, withdrawalsEvery = 8, 2 * time.Second
+)
+
+type withdrawals struct {
+	Generation string           `json:"generation"`
+	Takedowns  config.Takedowns `json:"takedowns"`
+	Revoked    []string         `json:"revoked"`
+}
+
+func (n *Node) serveWithdrawals(w http.ResponseWriter, _ *http.Request) {
+	var all withdrawals
+	if n.started() {
+		all = withdrawals{n.follower.Status().Position.Generation.ID, n.live.Takedowns(), n.known().Revoked}
+	}
+	mtls.Reply(w, all)
+}
+
+func (n *Node) askForWithdrawals(ctx context.Context) {
+	if n.follower.Status().Current || n.AwaitsImport() {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, withdrawalsEvery)
+	defer cancel()
+	others := slices.DeleteFunc(slices.Collect(maps.Keys(n.groupsByNode())), func(name string) bool {
+		return name == n.Name || n.known().NodeNamed(name).Name == ""
+	})
+	var asking sync.WaitGroup
+	for _, i := range rand.Perm(len(others))[:min(len(others), withdrawalsAskedOf)] {
+		asking.Go(func() {
+			var theirs withdrawals
+			if mtls.Call(ctx, n.client, http.MethodGet, "http://"+others[i]+withdrawalsPath, nil, &theirs) == nil {
+				n.obey(theirs)
+			}
+		})
+	}
+	asking.Wait()
+}
+
+// obey takes nothing from another generation of the log, which only a member can judge.
+func (n *Node) obey(theirs withdrawals) {
+	own := n.follower.Status().Position.Generation.ID
+	if own != "" && own != theirs.Generation {
+		return
+	}
+	n.changing.Lock()
+	defer n.changing.Unlock()
+	known := n.live.Takedowns()
+	if news := slices.DeleteFunc(theirs.Takedowns, known.Has); len(news) > 0 {
+		n.live.TakeDown(news...)
+	}
+	next := *n.plan.Load()
+	revoked := slices.Compact(slices.Sorted(slices.Values(slices.Concat(next.cluster.Revoked, theirs.Revoked))))
+	if len(revoked) > len(next.cluster.Revoked) {
+		n.share.Revoked = revoked
+		next.cluster = n.share.Cluster(n.host.Load())
+		if next.cluster != nil {
+			n.follow(&next, nil)
+		}
+	}
+}
