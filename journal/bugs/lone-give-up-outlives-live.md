@@ -7,4 +7,6 @@ But the other still said that it had given up, and of an old slot that is taken 
 
 **Fix.** A store takes its word back when its own reason has lapsed, unless the other has given up too.
 
+**What failed.** It first did so after the same 2 s that the other store waits before it follows, which was a race. The same seed showed that once its timing had shifted. It now takes 1.5 s.
+
 **Tests.** `TestASlotThatWasGivenUpWhileLiveIsWaitedForOnceItIsOld`, `TestALoneSiteTakesBackGivingUpOnceTheSlotIsOldUnlessItSawADropOut`

@@ -56,7 +56,9 @@ func (j *judge) stage() paxos.Stage {
 		if lastHope && (j.Aged || why == JustMet || why == NoRoom) {
 			return paxos.NoCopy
 		}
-		if why == MediaWins && j.Sites[site].Silent >= j.Rejoin && j.partner(site).Stage != paxos.GivenUp {
+		// The partner would follow after a whole Rejoin, and must hear of this first.
+		gaveUpAlone := j.Sites[j.Me].Stage == paxos.GivenUp && j.partner(site).Stage != paxos.GivenUp
+		if why == MediaWins && gaveUpAlone && j.over(j.Sites[site].Silent, j.Rejoin*3/4) {
 			return paxos.NoCopy
 		}
 	}
