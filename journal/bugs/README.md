@@ -60,6 +60,7 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [bitrate-change-rewrites-period](bitrate-change-rewrites-period.md) | A change of bitrate rewrote a published Period, and filters ignored it |
 | [blackout-changes-subtitle-map](blackout-changes-subtitle-map.md) | A blackout changed the init segment of listed IMSC segments |
 | [blackout-not-found-by-its-times](blackout-not-found-by-its-times.md) | A blackout could not be ended by the times that had made it |
+| [blackout-stays-pending](blackout-stays-pending.md) | Blackouts stayed pending, and a late one raised no alarm |
 | [booked-match-keeps-dead-stores](booked-match-keeps-dead-stores.md) | Booked matches kept dead or drained stores, and never went on air |
 | [bookings-past-the-promises](bookings-past-the-promises.md) | Stores were booked far past the load at which they keep the promises |
 | [broken-restore-counts-as-archived](broken-restore-counts-as-archived.md) | What an interrupted restore left behind counted as archived, and the stores freed it |
@@ -81,6 +82,7 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [changed-file-deletes-recordings](changed-file-deletes-recordings.md) | A mistyped retention, a changed folder or a packager under another region deleted recordings at once |
 | [changed-file-stays-pending](changed-file-stays-pending.md) | A change that two stores had accepted could stay pending for good |
 | [changed-source-leaves-a-gap](changed-source-leaves-a-gap.md) | A new `pid` for the pictures, or a change of `input` that was taken back, cost a segment |
+| [changes-dated-by-the-clock](changes-dated-by-the-clock.md) | With a late or early source, blackouts, ends, moves and delays went by the wrong time |
 | [channel-confirmation-ends-other-notices](channel-confirmation-ends-other-notices.md) | Confirming one channel of a restored archive ended another channel's notice |
 | [channel-founded-twice](channel-founded-twice.md) | A channel that was removed before its start and added again could get two sets of voters |
 | [check-misleads-operator](check-misleads-operator.md) | `lockstep check` failed sound clusters, and passed one whose packagers had all died |
@@ -111,6 +113,7 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [console-waits-for-a-hung-node](console-waits-for-a-hung-node.md) | The console's actions waited for nodes that it already showed as down |
 | [control-commands-mislead](control-commands-mislead.md) | A new channel made a store degraded, and some commands misled or stalled on the control log |
 | [copies-below-two-floors-unread](copies-below-two-floors-unread.md) | Copies below two sites' low watermarks were not read, and could be freed unarchived |
+| [cpix-rules-and-times-misread](cpix-rules-and-times-misread.md) | A CPIX file's rules and times were misread |
 | [cue-across-offset-step](cue-across-offset-step.md) | A cue that came before a new offset, and was due after it, missed its picture by the size of the step |
 | [cue-in-later-chunk-misplaced](cue-in-later-chunk-misplaced.md) | An ad break was listed late if its `emsg` of version 0 came in a later chunk's own request |
 | [cue-in-trailing-pictures](cue-in-trailing-pictures.md) | A short ad break was not listed if its cue came only with pictures that trailed the sound |
@@ -126,10 +129,13 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [damage-airs-from-a-site-ahead](damage-airs-from-a-site-ahead.md) | Damage that a site could not see aired if no second good site spoke within `repair_after` |
 | [damage-of-the-same-size-airs](damage-of-the-same-size-airs.md) | Damage that kept a payload's size aired if the third site's encoder was starved, or the stores were overloaded |
 | [dash-viewers-never-end](dash-viewers-never-end.md) | Live DASH viewers never saw a match end |
+| [defaults-were-open](defaults-were-open.md) | `/live/`, removed secrets and departed nodes got round the guards |
 | [delay-makes-gaps](delay-makes-gaps.md) | Slow syncs, or outside encoders that stalled, made gaps of segments that every site sent whole |
 | [deleting-a-missing-object-fails](deleting-a-missing-object-fails.md) | Deleting a missing object failed on an S3 server that answers 404 |
+| [deletion-cancels-erasure](deletion-cancels-erasure.md) | Deleting a channel cancelled its takedown's erasure, or its hold's notice |
 | [double-click-confirms](double-click-confirms.md) | A double click put a slate or a break on air unconfirmed |
 | [drain-strands-segments](drain-strands-segments.md) | Draining stores by the manual put listed segments out of reach |
+| [drm-signalling-cannot-work](drm-signalling-cannot-work.md) | A made-up FairPlay IV, a nested element and a header for the wrong cipher were published |
 | [encoder-starts-without-mended-channels](encoder-starts-without-mended-channels.md) | An encoder that started with no quorum could lack the channels that mending had given it |
 | [ended-channel-never-mended](ended-channel-never-mended.md) | An ended channel's unarchived segments were not copied when its stores died |
 | [failover-splits-a-slot](failover-splits-a-slot.md) | A failover left a gap if sound and pictures stopped in different slots |
@@ -289,6 +295,7 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [lost-redundancy-unseen](lost-redundancy-unseen.md) | A dead backup, dead encoders before a start, and a feed that reached one site raised nothing |
 | [lowered-bitrate-taken-for-loss](lowered-bitrate-taken-for-loss.md) | Lowering a constant bitrate cost a slot at every site |
 | [manifests-misdescribe-media](manifests-misdescribe-media.md) | Manifests misdescribed codecs, languages and bitrates, and an ended channel's MPD never ended |
+| [many-slices-do-not-decrypt](many-slices-do-not-decrypt.md) | ffmpeg could not open encrypted pictures of over 42 slices |
 | [map-inserted-before-a-gap-part](map-inserted-before-a-gap-part.md) | A playlist of parts gained an `EXT-X-MAP` in front of a gap part that it had listed |
 | [media-outlives-its-retention](media-outlives-its-retention.md) | Media outlived its retention, in three ways |
 | [media-under-refused-init](media-under-refused-init.md) | Media that followed a refused init segment was published under the old one, and did not decode |
@@ -321,6 +328,7 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [new-track-cannot-trail](new-track-cannot-trail.md) | A track that a change of ladder started lost its first slot if it trailed |
 | [node-gives-way-too-readily](node-gives-way-too-readily.md) | A node gave way to a recovered cluster file too readily |
 | [node-starts-on-stale-file](node-starts-on-stale-file.md) | Once every store had been replaced, a restarted encoder never found the cluster |
+| [nothing-expires-off-air](nothing-expires-off-air.md) | Nothing expired while no channel was on air |
 | [notice-hides-a-hole](notice-hides-a-hole.md) | While a shorter retention waited, `status` showed no hole or failure of the archive |
 | [notice-lost-with-archive](notice-lost-with-archive.md) | A notice did not outlast a move of the archive, or the loss of a packager's data folder with it |
 | [notice-lost-with-every-record](notice-lost-with-every-record.md) | A notice is lost with the last record of it, and a restored backup is then deleted early |
@@ -342,6 +350,7 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [one-slow-write-bars-a-spare](one-slow-write-bars-a-spare.md) | One slow write kept an idle store from ever taking channels |
 | [one-stores-floor-taken-for-all](one-stores-floor-taken-for-all.md) | Copies that two stores kept could not be read, and were freed unarchived |
 | [only-copy-fetched-late](only-copy-fetched-late.md) | Live was late if a slot's only copy was at a slow site that was cut off from one other |
+| [operator-removes-a-bookings-hold](operator-removes-a-bookings-hold.md) | An operator could remove an admin's hold from a booking |
 | [ordinary-encoders-refused](ordinary-encoders-refused.md) | Ordinary encoders' output was refused or called short |
 | [other-codecs-pass-for-aac](other-codecs-pass-for-aac.md) | MP2, MP3, Vorbis and DTS were taken for AAC |
 | [outage-of-stores-becomes-gaps](outage-of-stores-becomes-gaps.md) | Slots that encoders still had became gaps while stores were down, starved or restarting |
@@ -360,6 +369,7 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [pictures-only-site-owes-too-little](pictures-only-site-owes-too-little.md) | A short restart lost a trailing break if the site with the pictures had no sound |
 | [place-moves-merged-channels](place-moves-merged-channels.md) | `place` moved every channel that merged an anchored one |
 | [postponed-match-halts-a-site](postponed-match-halts-a-site.md) | Putting a match off while one site was cut off halted it at that site for good |
+| [protected-first-init-expires](protected-first-init-expires.md) | A protected channel's `init.mp4` answered 410 on air |
 | [proxy-refuses-unarchived-match](proxy-refuses-unarchived-match.md) | A proxy refused an ended match that the archives had not finished |
 | [recovery-ignores-encoders-shares](recovery-ignores-encoders-shares.md) | `recover` lost a confirmed change that only encoders, or a borrowed share, still had |
 | [queued-call-hides-no-quorum](queued-call-hides-no-quorum.md) | With no quorum, a call that carries a whole plan got 429, or its 503 after up to 9 s |
@@ -372,6 +382,7 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [restart-taken-for-a-stall](restart-taken-for-a-stall.md) | An encoder's restart put a gap off for 3.5 s |
 | [restarted-member-does-not-mend](restarted-member-does-not-mend.md) | Control members that had restarted mended nothing for a minute |
 | [restored-recording-stays-given-up](restored-recording-stays-given-up.md) | A recording that was restored after `abandon` could be lost again with no alarm |
+| [revocation-does-nothing](revocation-does-nothing.md) | A revocation missed another letter case, a revoked console and a cut-off node |
 | [rtp-port-shared](rtp-port-shared.md) | Error correction, reports, late repeats or a stray packet on an RTP port made gaps |
 | [salvage-blind-in-a-short-region](salvage-blind-in-a-short-region.md) | `archive salvage` said that nothing was lost, in a region with a short retention |
 | [slate-drops-to-8-bits](slate-drops-to-8-bits.md) | The slate of a Main 10 track was 8-bit Main |
@@ -387,6 +398,7 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [takedown-ends-a-long-window](takedown-ends-a-long-window.md) | Taking down a match's last seconds ended an output's whole window |
 | [tidy-drops-what-the-long-archive-lacks](tidy-drops-what-the-long-archive-lacks.md) | Tidying a move deleted segments that the only lasting archive lacked |
 | [times-come-back-as-typed](times-come-back-as-typed.md) | The API gave times back as they were typed |
+| [track-under-a-lesser-key](track-under-a-lesser-key.md) | 4K or HD went out under a lesser track's key, and fixed keys changed |
 | [trailing-parts-not-awaited](trailing-parts-not-awaited.md) | With parts, a damaged copy aired because the sound one's encoder trailed by a part |
 | [unheard-extension-called-done](unheard-extension-called-done.md) | The API answered "done" to an extension that no store had heard of, and the match ended at its old end |
 | [plan-ignores-the-decided-end](plan-ignores-the-decided-end.md) | What a channel aired after its planned end could not be taken down |
@@ -598,3 +610,4 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [cancelled-match-cannot-be-rebooked](cancelled-match-cannot-be-rebooked.md) | A cancelled match could not be booked again if placement chose another group |
 | [import-needs-a-dead-region](import-needs-a-dead-region.md) | An upgrade from `01d3ce3` could not finish once a region was gone for good |
 | [confirm-misses-a-regions-retention](confirm-misses-a-regions-retention.md) | `control confirm` missed a region's lost retention if the cluster file had no channels |
+| [wrong-wrapping-key-unseen](wrong-wrapping-key-unseen.md) | Status missed a packager's wrong wrapping key until the match started |

@@ -8,7 +8,7 @@ A slot is then decided with one answer, and another slot with the other, before 
 **Fixed in part.** Two sites' answers for different periods were not compared at all. Now every store drops the later set, unless an outcome names it, and asks again. `TestTwoStoresDoNotBringTwoKeysUnderOneIDTogether` shows that.
 
 **Not fixed** within a period. A voter could refuse a key once it has voted for another under that id, but two that differ would then stop the channel while the third is away.
-Stores could ask twice and refuse a server that contradicts itself, but that doubles the requests and misses one that does so seldom.
+Stores ask a server that replaces ids twice, and refuse it if it contradicts itself (`TestAServerWhoseOwnIDsChangeTheirKeysIsRefused`). That misses one that does so seldom.
 Neither would make such a server usable, since its licences have one key for the id, and no store can tell which.
 
 **Why it is a limit.** A second model has checked that last point. In one run the licences have the first key, and in another the second. Stores see the same in both, so any choice leaves segments that do not play in one of them.

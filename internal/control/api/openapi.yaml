@@ -132,7 +132,7 @@ paths:
   /v1/channels/{name}/blackouts:
     parameters: [*name]
     get:
-      summary: List a channel's blackouts. Each has a state (pending, begun, ended or missed), and once the voters have fixed it, a first_segment. One that was prolonged has confirmed_until while they have yet to confirm that, and lapsed_at if they did so too late.
+      summary: List a channel's blackouts, and its own time as now. Each has a state (pending, begun, ended, missed or cancelled), late if it let programme through, and once the voters have fixed it, a first_segment. One that was prolonged has confirmed_until while they have yet to confirm that, and lapsed_at if they did so too late.
       x-role: reader
       responses: *done
     post:

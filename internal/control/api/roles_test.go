@@ -109,11 +109,11 @@ func TestEveryChangingCallChecksItsRoleInEveryStage(t *testing.T) {
 }
 
 func TestAnOperatorCannotShortenARetentionByBookingAgain(t *testing.T) {
-	c := newCluster(t, planText(1, ""))
+	c := newCluster(t, strings.ReplaceAll(planText(1, ""), ", retention: 24h", ""))
 	booking := `{"ladder": "hd", "start": "` + heldFrom + `"`
 	c.admin().expect(201, "PUT"+matchPath, booking+`, "archive_retention": "168h"}`)
 	c.operator().expect(200, "DELETE"+matchPath, "")
-	c.operator().refused(403, "shorten", "PUT"+matchPath, booking+`}`)
+	c.operator().refused(403, "shorten", "PUT"+matchPath, booking+`, "archive_retention": "20s"}`)
 	c.operator().expect(201, "PUT"+matchPath, booking+`, "archive_retention": "168h"}`)
 }
 

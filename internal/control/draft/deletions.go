@@ -1,8 +1,6 @@
 package draft
 
 import (
-	"slices"
-
 	"lockstep/internal/control/catalog"
 	"lockstep/internal/control/state"
 	"lockstep/internal/plan/config"
@@ -47,10 +45,7 @@ func (d *Draft) CheckErased(erased map[string]config.Takedowns) error {
 func (d *Draft) checkRebooking(nodes *config.Cluster, is *config.Channel) {
 	was := *is
 	d.state.ReadCatalog(func(c *catalog.State) { was.ArchiveRetention = c.Channels[is.Name].Retention.Planned })
-	keptLonger := func(r config.Region) bool {
-		return r.Archive.Retention != 0 && was.ArchiveRetention > r.Archive.Retention
-	}
-	if slices.ContainsFunc(nodes.Regions, keptLonger) {
+	if was.ArchiveRetention != 0 {
 		d.needAdmin(nodes.AdminOnlyFor(&was, is, d.now))
 	}
 }

@@ -66,7 +66,22 @@ func (d *Document) periodsAt(index int64, at time.Time) (ids []string, err error
 }
 
 // Until returns presentation.KeySet's for the keys that Listed gives. A segment has the keys of the time at which it starts.
-func (d *Document) Until(r presentation.KeyRequest) (until timeline.Slot) {
+// They go on through a hole between two periods, as they would through any failure.
+func (d *Document) Until(r presentation.KeyRequest) timeline.Slot {
+	until := d.nextBoundary(r)
+	if until == 0 || until == config.Forever {
+		return until
+	}
+	periods, _ := d.periodsAt(r.Channel.KeyPeriodIndex(until), r.Channel.Start(until)) // Listed has checked them
+	r.From = until
+	if next := d.nextBoundary(r); len(periods) == 0 && next != config.Forever {
+		return next
+	}
+	return until
+}
+
+// nextBoundary returns the first slot after the request's at which a period starts or ends. It is 0 if none has times.
+func (d *Document) nextBoundary(r presentation.KeyRequest) (until timeline.Slot) {
 	const farthest = 100 * 365 * 24 * time.Hour // a time.Duration from the epoch overflows not long after
 	ch := r.Channel
 	for _, p := range d.Periods {

@@ -58,6 +58,7 @@ func TestAFilesRulesAndTimesAreFollowed(t *testing.T) {
 		periods(`start="1970-01-01T00:00:00Z"`, `start="1970-01-01T00:01:00Z"`):         fmt.Sprint("key 2 until ", config.Forever),
 		periods(`start="1970-01-01T00:00:00"`, `start="1970-01-01T00:03:31"`):           "key 1 until 106",
 		periods(`end="1970-01-01T00:01:00Z"`, `end="1970-01-01T01:03:30+01:00"`):        "key 2 until 105",
+		periods(`end="1970-01-01T00:03:30Z"`, `start="1970-01-01T00:03:34Z"`):           "key 1 until 107",
 		periods(`start="noon"`, ""):                                                     "is not a time",
 	} {
 		for _, recode := range []func(string) string{strings.Clone, inUTF16, inLatin} {

@@ -81,7 +81,7 @@ func TestKeysChangeAtTheirSourcesOwnTimes(t *testing.T) {
 				ids[r.Slot()] = set.Keys[0].Wrapped
 			}
 		}
-		for n := timeline.Slot(first + 5); n < first+39; n++ {
+		for n := first + 5; n < first+39; n++ {
 			if !slices.Equal(ids[n], []byte{byte(n / 5)}) {
 				t.Errorf("with rotate %s, slot %d has the key of period %d", rotate, n, ids[n])
 			}
