@@ -9,6 +9,9 @@ and a filter judges each segment by its own record. Where a track fails, the out
 
 **Not chosen.** Cutting Periods by the plan would move a published Period at a packager that hears late. Filtering by the highest planned bitrate would withdraw listed segments as soon as a change was booked.
 
+**What failed.** Merged with the withholding of keyless tracks, the fix let two tracks share a cached verdict behind the live window.
+A model-run test of the fix found that, and `TestATrackDoesNotShareItsNeighboursVerdictBehindTheWindow` shows it.
+
 **Cost.** A field at the end of the record, which older releases skip. A record without a changed bitrate keeps its bytes.
 
 **Tests.** `TestNoHistoryRewritesAManifestOrListsWhatIsNotServed`, `TestABitrateFilterGoesByEachSegmentsOwnBitrate`, `TestARecordHasBitratesOnlyFromTheirChange`.

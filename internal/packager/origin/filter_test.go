@@ -41,3 +41,16 @@ func TestALanguageFilterGoesByTheInitSegmentIfTheLadderNamesNone(t *testing.T) {
 		}
 	})
 }
+
+func TestATrackDoesNotShareItsNeighboursVerdictBehindTheWindow(t *testing.T) {
+	simulate(t, func(r *rig) {
+		r.ch.Changes = []config.Change{{From: r.edge + 50, Bitrates: [config.MaxTracks]int64{50_000, 32_000}}}
+		r.addOutput(config.Output{Filter: must(config.ParseFilter("video_bitrate:0-60000"))})
+		for first, n := range []int64{r.edge - 100, r.edge - 101} {
+			for _, i := range []int{first, 1 - first} {
+				track := &r.ch.Tracks[i]
+				r.get(fmt.Sprintf("/out/uk/news/%s/%d.m4s", track.Name, track.Grid.Name(n))).is([]int{http.StatusNotFound, http.StatusOK}[i])
+			}
+		}
+	})
+}
