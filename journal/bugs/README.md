@@ -326,6 +326,7 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [new-store-skips-notice](new-store-skips-notice.md) | A store that had not seen the earlier cluster files did not wait for a region's notice |
 | [new-store-starts-a-period](new-store-starts-a-period.md) | A channel's change of store started a needless Period |
 | [new-track-cannot-trail](new-track-cannot-trail.md) | A track that a change of ladder started lost its first slot if it trailed |
+| [nginx-queues-refusals](nginx-queues-refusals.md) | The nginx file queued viewers for a refusal, and turned 503 into 502 |
 | [node-gives-way-too-readily](node-gives-way-too-readily.md) | A node gave way to a recovered cluster file too readily |
 | [node-starts-on-stale-file](node-starts-on-stale-file.md) | Once every store had been replaced, a restarted encoder never found the cluster |
 | [nothing-expires-off-air](nothing-expires-off-air.md) | Nothing expired while no channel was on air |
