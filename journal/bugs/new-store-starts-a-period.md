@@ -9,6 +9,7 @@
 **Not chosen.** Dropping a repeated format in `Merge` would make the result depend on the order of merging.
 
 **What failed.** The first form of the fix asked for a membership while a starting store had none, and panicked. The simulator and the test of the first format both showed it.
+It also took any voter set with a number above 0 for a successor, but first voters have such numbers too. They then noted formats late, which `TestNoRecordIsSentOnceItsSlotHasEnded` showed.
 
 **Cost.** None that was seen.
 

@@ -72,7 +72,7 @@ func (t *Track) KeepInit(segment []byte) outcome.Digest {
 
 // HearInit keeps an init segment or a presentation record that another node has sent.
 func (t *Track) HearInit(m *wire.Init) {
-	if t.KeepNamed(m.Digest, m.Bytes) {
+	if t.KeepNamed(m.Digest, m.Bytes) || !t.ch.presenting.merged { // the first record may be just like its own
 		t.ch.MergeRecord(m.Bytes)
 	}
 }

@@ -47,7 +47,7 @@ func (ch *Channel) addFormat(f presentation.Format) {
 // A format that it noted now would pass for one that began in slot n, and would start a DASH Period.
 // A store that is reading its own ledger at a start has no memberships yet, and awaits nothing.
 func (ch *Channel) awaitsRecord(n timeline.Slot) bool {
-	return !ch.presenting.merged && ch.gate.Writes(outcome.Presented) && len(ch.Memberships) > 0 && ch.MembershipAt(n).VoterSet > 0
+	return !ch.presenting.merged && ch.gate.Writes(outcome.Presented) && len(ch.Memberships) > 0 && voterset.IsSuccessor(ch.MembershipAt(n).VoterSet)
 }
 
 // MergeRecord takes bytes that have come among a track's init segments.

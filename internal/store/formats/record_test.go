@@ -9,6 +9,7 @@ import (
 	"lockstep/internal/outcome"
 	"lockstep/internal/plan/config"
 	"lockstep/internal/protocol/presentation"
+	"lockstep/internal/protocol/voterset"
 	"lockstep/internal/store/policy"
 	"lockstep/internal/store/slots/slotstest"
 )
@@ -20,17 +21,22 @@ func (t *Track) proposedRecord(n timeline.Slot) []byte {
 }
 
 func TestANewVoterThatSeesMediaBeforeTheRecordProposesTheSameRecord(t *testing.T) {
-	voter := func(set uint64, firstMedia timeline.Slot) *Track {
+	voter := func(successions uint64, firstMedia timeline.Slot) *Track {
 		r, track := newTrack(t)
 		track.ch.gate.OpenTo(outcome.Presented)
-		r.Memberships[0].VoterSet, r.Cfg.Tracks[0].Width, r.Cfg.Tracks[0].Height = set, 640, 360
+		r.Memberships[0].VoterSet = voterset.First(1, [outcome.Sites]uint64{}).Number + successions
+		r.Cfg.Tracks[0].Width, r.Cfg.Tracks[0].Height = 640, 360
 		init := slate.Track{Grid: r.Cfg.Tracks[0].Grid, Width: 640, Height: 360}.Init()
 		track.KeepNamed(outcome.DigestOf(init), init)
 		track.NoteMedia(firstMedia, outcome.Value{Size: 1, Init: outcome.DigestOf(init)})
 		return track
 	}
 	const move = slotstest.First + 5
-	inForce, successor := voter(0, slotstest.First).proposedRecord(move), voter(1, move)
+	first, successor := voter(0, slotstest.First), voter(1, move)
+	if !first.ch.presenting.record.FedBy(0, move) {
+		t.Error("a first voter waits for a record")
+	}
+	inForce := first.proposedRecord(move)
 	successor.ch.MergeRecord(inForce)
 	if !slices.Equal(successor.proposedRecord(move+1), inForce) {
 		t.Error("it proposes another, which starts a Period")
