@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"lockstep/internal/plan/config"
+	"lockstep/internal/store/policy"
+	"lockstep/test/openbug"
 )
 
 var delaySeeds = flag.Uint64("delay-seeds", 72, "how many seeds TestDelayAloneMakesNoGap runs")
@@ -104,6 +106,24 @@ func TestConnectedEncodersHoldLiveUpOnlyWhileNoneIsOnTime(t *testing.T) {
 				}
 			})
 		}
+	}
+}
+
+func TestASilentSourceBehindConnectedEncodersIsListedAsGapsOnTime(t *testing.T) {
+	r := play(1, nil, func(w *world) {
+		buildConnected(w, 0, config.Habits{NoProgressReports: true, Whole: true})
+		w.catchUp = time.Hour // lag is judged here
+		each(w.sites[:], func(s *site) func() { return together(add(&s.input.dropped[0], 1), add(&s.input.dropped[1], 1)) })
+		w.observe()
+		lag := w.worstLagIn(policy.StalledProgressSource + 40*time.Second)
+		if lag > policy.StalledProgressSource+5*w.segment() {
+			t.Errorf("live trails by %v, which is longer than any encoder is waited for", lag)
+		} else if lag > 3*w.segment() {
+			openbug.Expect(t, "silent-source-pauses-live", "live trails").Errorf("live trails by %v", lag)
+		}
+	})
+	if r.Violation != nil {
+		t.Error(r.Violation)
 	}
 }
 
