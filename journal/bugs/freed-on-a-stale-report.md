@@ -8,9 +8,10 @@
 
 **Fix.** Packagers repeat their reports every 5 s, and one that is 12 s old frees nothing. The scrub reads one segment of each channel every 12 spans, and rewrites its object if it is damaged. A channel whose media cannot be read does not count.
 
-**What failed.** A sample every six spans, on top of the indexes, made 1.09 to 1.14 reads for each channel and span, against a limit of one. It now takes the place of an index.
+**What failed.** A sample every six spans, on top of the indexes, made 1.09 to 1.14 reads for each channel and span, against a limit of one. In place of an index, it slowed the repair of damaged ones past what their test allows.
+It now takes the place of every second comparison with another region.
 
-**Cost.** When too few regions are in touch, stores also keep what those had reported, which is up to `retention` more. A pass over the indexes takes a fifth longer.
+**Cost.** When too few regions are in touch, stores also keep what those had reported, which is up to `retention` more. Indexes are compared with another region's half as often.
 
 **Test.** `TestNothingIsFreedOnTheReportOfARegionThatHasFallenSilent` and `TestAnArchiveThatGivesIndexesAndRefusesMediaDoesNotCount`.
 Three tests of the store had their regions report once and then wait. They now repeat the report, as packagers do.

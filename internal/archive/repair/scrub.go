@@ -22,7 +22,7 @@ const (
 	// ownership record that stays under one GET a step.
 	readEvery    = 2
 	compareEvery = 6
-	// So many steps apart it reads a segment of the last index, in place of the next.
+	// So many steps apart it reads one of the segments, in place of that comparison.
 	sampleEvery = 12
 
 	maxRemembered = 4096 // init segments
@@ -35,7 +35,6 @@ type Scrub struct {
 
 	steps int
 	reads timeline.Slot // where the next index to read lies
-	last  *object.Index // that it read
 
 	inits     map[outcome.InitName]neededInit
 	lostInits map[outcome.InitName]error
@@ -81,9 +80,6 @@ func (p *Scrub) Step(ctx context.Context, ch *config.Channel, whole span.Set[tim
 	defer func() { p.steps++ }()
 	if p.steps%readEvery != 0 {
 		return nil, nil
-	}
-	if p.steps%sampleEvery == sampleEvery-readEvery && p.last != nil && whole.Has(p.last.From) {
-		return nil, p.sample(ctx, ch, p.last)
 	}
 	ahead := whole.Minus(span.Range(0, p.reads))
 	if len(ahead) == 0 {
@@ -151,8 +147,11 @@ func (p *Scrub) read(ctx context.Context, ch *config.Channel) (harmed span.Set[t
 		p.reads = x.To
 	}
 	p.noteInits(ch, x)
-	p.compare(ctx, ch, x, compares)
-	p.last = x
+	samples := p.steps%sampleEvery == compareEvery && p.disagreement == nil
+	p.compare(ctx, ch, x, compares && !samples)
+	if samples {
+		return nil, p.sample(ctx, ch, x)
+	}
 	return nil, nil
 }
 

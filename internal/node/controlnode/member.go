@@ -177,6 +177,7 @@ func (m *member) due(leads bool) (commands []catalog.Command) {
 	if leads {
 		editions, excused = m.owing()
 	}
+	takesRestored := leads && m.allTakeRestored()
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if !leads {
@@ -186,6 +187,7 @@ func (m *member) due(leads bool) (commands []catalog.Command) {
 	m.tally.Retention, m.tally.Editions, m.tally.Excused = m.node.known().Retention, editions, excused
 	active, _ := m.state.Tagged(state.ActiveTag)
 	m.tally.Idle = !slices.ContainsFunc(active, func(ch *state.Channel) bool { return ch.Start.Before(time.Now()) })
+	m.tally.TakesRestored = takesRestored
 	packagers := map[string][]string{}
 	for _, p := range m.node.known().Packagers() {
 		packagers[p.Region] = append(packagers[p.Region], p.Name)
