@@ -43,7 +43,7 @@ func samePlace(a, b config.Archive) bool {
 // out until it does, since it may have been done away with, and would keep every loss from being reported as one.
 func (t *session) lookAtFormer(ctx context.Context) {
 	var readers []*reader.Reader
-	for _, place := range t.formerPlaces {
+	for i, place := range t.formerPlaces {
 		store, err := t.open(place)
 		if err != nil {
 			continue
@@ -51,8 +51,8 @@ func (t *session) lookAtFormer(ctx context.Context) {
 		reading, cancel := context.WithTimeout(ctx, reader.ReadTimeout)
 		c, err := ownership.Read(reading, store)
 		cancel()
-		if err == nil && c.ID != t.writer.Claim.ID && c.Check(t.writer.Claim.Owner, t.config.Current()) == nil {
-			readers = append(readers, &reader.Reader{Reader: store, Region: fmt.Sprintf("%s's former archive %s", t.region.Name, c.ID)})
+		if err == nil && c.Check(t.writer.Claim.Owner, t.config.Current()) == nil {
+			readers = append(readers, &reader.Reader{Reader: store, Region: fmt.Sprintf("%s's former archive %d", t.region.Name, i+1)})
 		}
 	}
 	t.former.Store(&readers)

@@ -87,6 +87,9 @@ func TestAMovedArchiveGetsWhatOnlyItsOldPlaceHas(t *testing.T) {
 			if restarts {
 				w.stop("a1")
 			}
+			if old := w.region("a").Archive.Dir; restarts { // a copy that was made beforehand brings the archive's id
+				w.must(os.CopyFS(old+"-new/_archive", os.DirFS(old+"/_archive")))
+			}
 			w.change(func() { w.region("a").Archive.Dir += "-new" })
 			if restarts {
 				w.start("a1")

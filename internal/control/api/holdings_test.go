@@ -163,3 +163,16 @@ func TestAMoveIsNotCalledOffOnceItsStoreVotes(t *testing.T) {
 	c.storeSays("a-store-1", map[string]draft.StoreSays{"news": {Voting: true, Top: c.nextSlot(time.Minute)[0]}})
 	c.admin().refused(422, "voting on channel news already", "PATCH /v1/channels/news", `{"moves": null}`)
 }
+
+func TestLoadDoesNotFreeAllTheHoldersOfAnEndedMatchAtOnce(t *testing.T) {
+	c := newCluster(t, planText(1, ""))
+	slot := c.nextSlot(0)
+	c.admin().expect(200, "PATCH /v1/channels/news", `{"end": `+c.in(time.Minute)+`}`)
+	c.wait(time.Hour)
+	c.storesKeep("news", map[string]holdings.Slots{"a-store-0": slot, "b-store-0": slot, "c-store-0": slot})
+	var answer Load
+	c.must(json.Unmarshal(c.reader().expect(200, "GET /v1/load", "").Body.Bytes(), &answer))
+	if needed := slices.DeleteFunc(answer.Nodes, func(n NodeLoad) bool { return n.Role != "store" || n.Channels == 0 }); len(needed) != 2 {
+		t.Errorf("the stores that show a channel are %+v; want two", needed)
+	}
+}

@@ -1,6 +1,8 @@
 package api
 
 import (
+	"slices"
+
 	"lockstep/internal/control/draft"
 	"lockstep/internal/control/load"
 )
@@ -75,12 +77,15 @@ func (c *call) countHeld(nodes []NodeLoad) {
 			all = append(all, storesOf[name]...)
 		}
 	}
-	answers := c.askStores(c.ctx, all)
+	answers, freed := c.askStores(c.ctx, all), map[string]bool{}
 	for i, n := range nodes {
 		for _, name := range channelsOf[n.Name] {
-			if plan.Holdings(answers, name, storesOf[name]).NeedsStore(n.Name, plan.Given(name, n.Name)) {
+			// An operator may stop every store that shows no channels, so those that already do are no place for a segment.
+			staying := slices.DeleteFunc(slices.Clone(storesOf[name]), func(store string) bool { return freed[store] })
+			if plan.Holdings(answers, name, staying).NeedsStore(n.Name, plan.Given(name, n.Name)) {
 				nodes[i].Channels++
 			}
 		}
+		freed[n.Name] = nodes[i].Channels == 0 && answers[n.Name] != nil
 	}
 }
