@@ -158,7 +158,7 @@ func (v *Voter) seekSeries(i Input, stamps stamping, s *Scene) (unsure bool) {
 	case isNear:
 		return age < unsureFor
 	case !v.isContradicted(i, s):
-	case miss <= maxDelay && established && (stamps == stampedAlike || stamps == notCompared && !v.wouldLead(i, anchor, s)):
+	case miss <= maxDelay && established && (stamps == stampedAlike || stamps == notCompared && v.passesForDelay(i, anchor, s)):
 		in.series = last.Series // the source has not jumped, so it is this site's delay that has changed
 	default:
 		in.contradicted, in.contradictedAt = true, s.Now
@@ -166,13 +166,13 @@ func (v *Voter) seekSeries(i Input, stamps stamping, s *Scene) (unsure bool) {
 	return false
 }
 
-// wouldLead reports whether an anchor would put a time base ahead of the other sites, on no word but its timing. Its copies
-// would then be decided before theirs could outvote them. A feed that has not jumped may just have the quicker path. It is
-// believed once the others have had its pictures too, which shows that the marks will never tell.
-func (v *Voter) wouldLead(i Input, by Anchor, s *Scene) bool {
+// passesForDelay reports whether an anchor may place a time base on no word but its timing. First the sites must have had the same pictures
+// for long enough to show that the marks will never tell. A feed that has jumped ahead of the others never passes,
+// since its copies would be decided before theirs could outvote them.
+func (v *Voter) passesForDelay(i Input, by Anchor, s *Scene) bool {
 	in, now := &v.inputs[i], v.channelTime(s)
 	lead := by.Place(in.reading.by(s.Now), now) - now
-	return lead > leastJump/2 && (in.Jumped || s.Now-in.beganAt < lead+comparedWithin)
+	return s.Now-in.beganAt >= max(lead, 0)+comparedWithin && (lead <= leastJump/2 || !in.Jumped)
 }
 
 // isContradicted reports whether a peer is still placed, though it has had time to see any jump that this site has seen.

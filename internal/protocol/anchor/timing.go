@@ -26,8 +26,8 @@ const (
 	aloneAfter = 700 * time.Millisecond
 	// contradictedAfter is how long a peer must stay on the anchor, beyond its delay, to show that it has seen no jump.
 	contradictedAfter = 2500 * time.Millisecond
-	// comparedWithin is how long two sites take to compare the marks of pictures that both have had.
-	comparedWithin = 3 * time.Second
+	// comparedWithin is how long two sites take to compare the marks of pictures that both have had. Marks come by chance, so it is generous.
+	comparedWithin = 8 * time.Second
 	// unsureFor is how long a site waits for the others' word before it goes by a near miss, or by the plan's offset.
 	unsureFor = 1500 * time.Millisecond
 	// ownTimeLasts is how long a site goes by where its own feed stopped. Peers' clocks are less exact, by a message's way.
