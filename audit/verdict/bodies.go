@@ -65,7 +65,8 @@ func (j *judge) bodies() map[key]record.Body {
 			j.sameCopies(k, j.content(body), round)
 		}
 	}
-	j.require(j.report.Tried[Unsaved] > 0, Unobserved, key{}, j.End, func() string { return "no segment was read from all three sites" })
+	onlyLater := j.report.Counts[inconclusive(Unsaved)] > 0 && j.report.Tried[Unrepaired] > 0
+	j.require(j.report.Tried[Unsaved] > 0 || onlyLater, Unobserved, key{}, j.End, func() string { return "no segment was shown by two sites" })
 	return published
 }
 
@@ -196,8 +197,26 @@ func (j *judge) unreadable(b record.Body) bool {
 	})
 }
 
-// saved counts the sites that showed the published bytes, and those that may have had them: one that did not answer,
-// or whose disk was harmed since the slot began.
+func inconclusive(check Check) string {
+	return "reads too few sites answered to check " + string(check)
+}
+
+// stopped reports whether no store of a site ran at any time in [from, to].
+func (j *judge) stopped(site int, from, to record.Millis) bool {
+	const signalling = 1000 // a fault is noted from before its signal until after the next
+	stores := j.storesAt(site)
+	var halted []int
+	for _, f := range j.Faults {
+		if (f.Kind == record.Kill || f.Kind == record.Pause) && j.At(f.From)+signalling <= from && to <= j.At(f.To)-signalling {
+			nodes, _ := j.named(f.Nodes) // newWorld has checked them
+			halted = append(halted, nodes...)
+		}
+	}
+	return !slices.ContainsFunc(stores, func(store int) bool { return !slices.Contains(halted, store) })
+}
+
+// saved counts the sites that showed the published bytes, and those that may have had them: one that ran since the slot began,
+// and then did not answer or had its disk harmed. A segment that rests on those counts as not checked.
 func (j *judge) saved(k key, hash uint64, round []record.Body) {
 	start, _ := j.span(k)
 	var shown, possible int
@@ -207,6 +226,7 @@ func (j *judge) saved(k key, hash uint64, round []record.Body) {
 		switch {
 		case b.Status == http.StatusOK && j.content(b) == hash:
 			shown++
+		case j.stopped(j.site(b.Node), start, b.Got()):
 		case b.Status != http.StatusOK && b.Status != http.StatusNotFound,
 			j.unreadable(b),
 			b.Fresh && j.harmed(k.channel, j.site(b.Node), start, b.Got()),
@@ -223,7 +243,11 @@ func (j *judge) saved(k key, hash uint64, round []record.Body) {
 	} else if shown >= 2 {
 		j.report.Counts["segments shown by two sites as soon as listed"]++
 	}
-	j.require(shown+possible >= 2, check, k, at, func() string {
+	if shown < 2 && shown+possible >= 2 {
+		j.report.Counts[inconclusive(check)]++
+		return
+	}
+	j.require(shown >= 2, check, k, at, func() string {
 		text := fmt.Sprintf("%d ms after its start, %d sites have it", at-start, shown)
 		for _, b := range round {
 			text += "; " + j.answer(b.Exchange)

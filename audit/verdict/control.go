@@ -214,7 +214,7 @@ func (j *judge) quorum(site int, from, to record.Millis) bool {
 
 func (j *judge) storesAt(site int) []int { return j.cluster.At(j.cluster.Sites[site%3], layout.Store) }
 
-// needsRecovery reports whether two sites have lost a disk since it was too late to mend a match, which was not yet archived.
+// needsRecovery reports whether two sites have lost a disk with no time to mend a match in between, which was not yet archived.
 func (j *judge) needsRecovery(m record.Match) bool {
 	until := j.last
 	for _, c := range j.Changes {
@@ -222,13 +222,14 @@ func (j *judge) needsRecovery(m record.Match) bool {
 			until = c.At
 		}
 	}
-	sites := 0
-	for site := range j.cluster.Sites {
-		if touchAny(j.forgot, j.storesAt(site), j.At(m.End)-mending, until) {
-			sites++
+	for t := j.At(m.End); t <= until; t += tick {
+		for site := range j.cluster.Sites {
+			if touchAny(j.forgot, j.storesAt(site), t-mending, t) && touchAny(j.forgot, j.storesAt(site+1), t-mending, t) {
+				return true
+			}
 		}
 	}
-	return sites >= 2
+	return false
 }
 
 // matches checks that a channel was recorded in every region from its start to the last end that was confirmed.

@@ -65,6 +65,14 @@ func (s story) protect() {
 	}
 }
 
+// refuseMatchAfterLosses empties a's disk as a match ends and b's at a later moment. North then refuses its recording.
+func (s story) refuseMatchAfterLosses(second int64) {
+	s.fault(record.EmptyDisk, 2000, 2100, "a-store")
+	s.fault(record.EmptyDisk, second, second+100, "b-store")
+	refused := record.Manifest{Exchange: record.Exchange{Node: north, Sent: 40000, Took: 1, Status: 503}}
+	s.Matches = []record.Match{{Start: s.Start, End: time.Unix(2, 0), Planned: time.Unix(2, 0), Recordings: []record.Manifest{refused}}}
+}
+
 // operated is flawless, with the values 1 and 2 set at 20 s and 21 s, two outputs, and slots 4 and 5 blacked out on one.
 func operated() story {
 	s := flawless()
@@ -108,6 +116,8 @@ func TestChecksOfOperatorsOutputsFeedsAndKeys(t *testing.T) {
 			ended := record.Manifest{Exchange: record.Exchange{Node: north, Status: 200}, Last: 4, Type: "ENDED"}
 			s.Matches = []record.Match{{Start: s.Start, End: time.Unix(12, 0), Planned: time.Unix(10, 0), Recordings: []record.Manifest{ended}}}
 		}},
+		{"an ended match is refused after two disks were lost together", none, func(s story) { s.refuseMatchAfterLosses(3000) }},
+		{"it is refused though there was time to mend it", WrongEnd, func(s story) { s.refuseMatchAfterLosses(25000) }},
 		{"a lost store is not replaced", Late, func(s story) {
 			s.fault(record.Lose, 1, 1, "a-store")
 			s.fault(record.Kill, 18000, 29000, "b")

@@ -214,6 +214,23 @@ func TestEachCheckCanFailAndOnlyItsExcusesHold(t *testing.T) {
 		{"at two sites", none, func(s story) { s.Bodies[0].Status = 404 }},
 		{"at one site", Unsaved, func(s story) { s.Bodies[0].Status, s.Bodies[1].Status = 404, 404 }},
 		{"other bytes at two sites", Unsaved, func(s story) { s.Bodies[0].Hash, s.Bodies[1].Hash = 1, 1 }},
+		{"at one site, and another died once the slot had ended", none, func(s story) {
+			s.Bodies[0].Status, s.Bodies[1].Status = 0, 404
+			s.fault(record.Kill, 12200, 14000, "a-store")
+		}},
+		{"at one site, and another was dead all through the slot", Unsaved, func(s story) {
+			s.Bodies[0].Status, s.Bodies[1].Status = 0, 404
+			s.fault(record.Kill, 8000, 14000, "a-store")
+		}},
+		{"at one site, and another was paused all through the slot", Unsaved, func(s story) {
+			s.Bodies[0].Status, s.Bodies[1].Status = 0, 404
+			s.fault(record.Pause, 8000, 14000, "a")
+		}},
+		{"no site ever answers", Unobserved, func(s story) {
+			for _, read := range []int{0, 1, 2, 5, 6, 7} {
+				s.Bodies[read].Status = 0
+			}
+		}},
 		{"at one site, and a disk was lost", none, func(s story) {
 			s.Bodies[0].Status, s.Bodies[1].Status = 404, 404
 			s.fault(record.EmptyDisk, 12200, 12250, "a-store")
