@@ -18,6 +18,7 @@ import (
 	"lockstep/internal/control/catalog"
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/outcome"
+	"lockstep/test/needs"
 )
 
 // removeSpan takes a span's index and objects out of a region.
@@ -301,9 +302,8 @@ func TestVerifyDoesNotPassAnEmptyPlaceOrALostEnd(t *testing.T) {
 }
 
 func TestRepairGoesOnPastAFileThatTheDiskCannotRead(t *testing.T) {
-	if _, err := os.Stat("/proc/self/mem"); err != nil {
-		t.Skip("it needs a file whose first byte gives EIO")
-	}
+	_, err := os.Stat("/proc/self/mem")
+	needs.Require(t, "a file whose first byte gives EIO", err)
 	inWorld(t, func(w *world) {
 		w.endAfter(4)
 		w.start("a1", "b1")

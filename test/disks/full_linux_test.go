@@ -19,6 +19,7 @@ import (
 	"lockstep/internal/node/storenode"
 	"lockstep/internal/plan/config"
 	"lockstep/internal/transport/pki"
+	"lockstep/test/needs"
 	"lockstep/test/rig"
 	"lockstep/test/sample"
 )
@@ -229,9 +230,7 @@ func TestFullStoresKeepWhatOnlyOneOfTwoRegionsHolds(t *testing.T) {
 // Another program takes every byte of one store's file system, and later gives it back.
 func TestFileSystemIsFilledBySomethingElse(t *testing.T) {
 	small := t.TempDir()
-	if err := syscall.Mount("tmpfs", small, "tmpfs", 0, "size=256m"); err != nil {
-		t.Skip("this needs the right to mount a file system:", err)
-	}
+	needs.Require(t, "the right to mount a file system", syscall.Mount("tmpfs", small, "tmpfs", 0, "size=256m"))
 	t.Cleanup(func() { rig.Must(t, syscall.Unmount(small, 0)) })
 	c := newCluster(t, rig.Options{BitrateScale: 0.75, Edit: func(c *config.Cluster) {
 		c.Sites[0].Stores[0].Data = filepath.Join(small, "store")

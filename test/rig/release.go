@@ -8,9 +8,11 @@ import (
 	"testing"
 
 	"golang.org/x/sys/unix"
+
+	"lockstep/test/needs"
 )
 
-// Release returns the path of the lockstep program as an earlier commit built it. It skips the test in a clone that lacks that commit.
+// Release returns the path of the lockstep program as an earlier commit built it.
 func Release(t testing.TB, commit string) string {
 	t.Helper()
 	path := filepath.Join(Root(t), "bin", "test", "lockstep-"+commit)
@@ -24,9 +26,7 @@ func Release(t testing.TB, commit string) string {
 		return path
 	}
 	sources, err := exec.CommandContext(t.Context(), "git", "-C", Root(t), "archive", commit).Output()
-	if err != nil {
-		t.Skipf("this clone lacks the commit %s: %v", commit, err)
-	}
+	needs.Require(t, "a clone with the commit "+commit, err)
 	dir := t.TempDir()
 	for _, argv := range [][]string{{"tar", "-x"}, {"go", "build", "-trimpath", "-o", path, "./cmd/lockstep"}} {
 		step := exec.CommandContext(t.Context(), argv[0], argv[1:]...)

@@ -9,6 +9,8 @@ import (
 	"syscall"
 	"testing"
 	"time"
+
+	"lockstep/test/needs"
 )
 
 func must(t *testing.T, err error) {
@@ -82,9 +84,9 @@ func TestWhatIsBehindALinkThatLeadsNowhereIsNotMissing(t *testing.T) {
 
 func TestAFileThatFailsIsUnreadableAndNotMissing(t *testing.T) {
 	root := t.TempDir()
-	if os.Symlink("/proc/self/mem", filepath.Join(root, "x")) != nil || !isThere("/proc/self/mem") {
-		t.Skip("it needs a file whose first byte gives EIO")
-	}
+	_, err := os.Stat("/proc/self/mem")
+	needs.Require(t, "a file whose first byte gives EIO", err)
+	must(t, os.Symlink("/proc/self/mem", filepath.Join(root, "x")))
 	body, err := NewFolder(root).Get(t.Context(), "x", 0, 1)
 	must(t, err)
 	defer body.Close()
@@ -101,9 +103,7 @@ func isThere(name string) bool {
 func TestWhatRootWritesBelongsToTheArchivesOwner(t *testing.T) {
 	const service = 65534
 	root := t.TempDir()
-	if os.Chown(root, service, service) != nil {
-		t.Skip("it needs root")
-	}
+	needs.Require(t, "root", os.Chown(root, service, service))
 	f, err := NewFolderLike(root, "notes")
 	must(t, err)
 	must(t, Write(t.Context(), f.Replace, "a/1/x", []byte("x")))
