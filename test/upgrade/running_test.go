@@ -27,8 +27,8 @@ import (
 	"lockstep/test/rig"
 )
 
-// The releases from which a cluster can be upgraded.
-const firstRelease, lastRelease = "87e0ef2", "01d3ce3"
+// The releases from which a cluster can be upgraded. The last is the first with a control log.
+const firstRelease, secondRelease, logRelease = "87e0ef2", "01d3ce3", "1de96a6f"
 
 // running is a cluster whose nodes can each be of any release.
 type running struct {
@@ -98,14 +98,20 @@ func (c running) upgrade(program string, halfWay func()) (outages []judge.Outage
 	}
 	for _, role := range []judge.Part{judge.Store, judge.Encoder} {
 		for i, site := range c.Config.Sites {
-			c.succeeds(program, "status", "--can-stop", site.Name)
-			outages = append(outages, judge.Outage{Window: c.restart(program, c.Processes.At(site.Name).Of(string(role))), Part: role, Place: site.Name})
+			outages = append(outages, c.upgradeAt(program, site.Name, role))
 			if role == judge.Store && i == 1 {
 				halfWay()
 			}
 		}
 	}
 	return outages
+}
+
+// upgradeAt restarts a site's stores or its encoders, once the cluster can spare the site.
+func (c running) upgradeAt(program, site string, role judge.Part) judge.Outage {
+	c.t.Helper()
+	c.succeeds(program, "status", "--can-stop", site)
+	return judge.Outage{Window: c.restart(program, c.Processes.At(site).Of(string(role))), Part: role, Place: site}
 }
 
 // answers returns what every region says at some paths, once each has the given status.
@@ -145,7 +151,7 @@ func recording(ch *config.Channel, from, to int64) string {
 
 func TestARunningClusterIsUpgradedNodeByNode(t *testing.T) {
 	t.Parallel()
-	old := rig.Release(t, lastRelease)
+	old := rig.Release(t, secondRelease)
 	c := layOut(t, old, rig.Options{Channels: 4, Differ: true, Edit: func(c *config.Cluster) {
 		c.Window, c.ArchiveSpan, c.Regions = config.MinWindow, 2, c.Regions[:2]
 	}})
@@ -188,7 +194,7 @@ func TestARunningClusterIsUpgradedNodeByNode(t *testing.T) {
 		}
 	}
 
-	verdict := c.Watch(&onAir)
+	verdict := c.WatchUpgrade(&onAir, clockQuery)
 	outages := c.upgrade(rig.Binary(t), unchanged)
 	c.succeeds(rig.Binary(t), "control", "status")
 	exported, history := c.Run("export"), c.Run("history", "--channel", ended.Name)
@@ -261,9 +267,9 @@ func filesIn(t *testing.T, dir string) map[string]time.Time {
 	return files
 }
 
-func TestUpResumesTheFolderOfEitherRelease(t *testing.T) {
+func TestUpResumesTheFolderOfEachRelease(t *testing.T) {
 	t.Parallel()
-	for _, releases := range [][]string{{firstRelease}, {lastRelease}, {firstRelease, lastRelease}} {
+	for _, releases := range [][]string{{firstRelease}, {secondRelease}, {logRelease}, {firstRelease, secondRelease}} {
 		t.Run(strings.Join(releases, " then "), func(t *testing.T) {
 			t.Parallel()
 			dir := t.TempDir()
