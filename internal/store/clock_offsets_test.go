@@ -96,6 +96,17 @@ func TestNewVotersGoByThePlansWordOnALateSource(t *testing.T) {
 	}
 }
 
+func TestALoneSiteThatIsBehindHoldsTheOthersBackNoFurtherThanItIsOrMayBe(t *testing.T) {
+	for _, behind := range []time.Duration{40 * time.Second, 150 * time.Second} {
+		r := newTrio(t)
+		r.run(time.Minute)
+		r.feedLive(20*time.Second, map[*host]feeding{r.hosts[0]: {off: -behind}})
+		if off := r.hosts[2].sourceOffset(); off > 0 || off < -min(behind, r.cluster.MaxSourceSkew)-StateEvery {
+			t.Errorf("with one site %v behind, another takes the source to be %v ahead", behind, off)
+		}
+	}
+}
+
 func TestOneWrongSiteDoesNotSetTheTimeOfOneWithNoInput(t *testing.T) {
 	for _, wrong := range []time.Duration{-40 * time.Second, 40 * time.Second} {
 		r := newTrio(t)

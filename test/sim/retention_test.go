@@ -53,18 +53,11 @@ func TestLateCopiesOutlastFullDisksAndTheirEncoders(t *testing.T) {
 	})
 }
 
-// afterEncoders starts the channels once every encoder runs, so that each site has a copy of the first slot too.
-func afterEncoders(_ *world, c *config.Cluster) {
-	for _, ch := range c.Channels {
-		ch.First += ch.Slots(1)
-	}
-}
-
 // The end of the scene demands that both archives have every slot again, and that the store has then freed them.
 func TestNewArchivesAreFilledFromWhatOneStoreKeeps(t *testing.T) {
 	eachSeed(t, func(t *testing.T, seed uint64) {
 		r := play(seed, traceOf(seed), func(w *world) {
-			w.perform(scene{"both archives are lost, and one store has heard neither", []setting{twoRegions, startNow, afterEncoders, shortRetention, matching, sameSettings, dutiful}, func(w *world) {
+			w.perform(scene{"both archives are lost, and one store has heard neither", []setting{twoRegions, startNow, shortRetention, matching, sameSettings, dutiful}, func(w *world) {
 				keeper := w.storeAt(w.anySite())
 				w.during(2*time.Second, w.wipeArchives()) // so that it has no report at all
 				hear := each(w.regions, func(r *region) func() { return cut(&w.net[r.place][keeper.place]) })

@@ -227,9 +227,11 @@ func FuzzParseQuery(f *testing.F) {
 	f.Add("start=2030-01-01T00:00:00Z&end=1893456020.5&audio=en,es&audio=fr&video=720p")
 	f.Fuzz(func(t *testing.T, text string) {
 		values, _ := url.ParseQuery(text)
-		q, err := ParseQuery("news", values.Encode())
-		if length := q.End.Sub(q.Start); err == nil && (length <= 0 || length > MaxLength) {
-			t.Errorf("it takes a range of %v", length)
+		for _, query := range []string{text, values.Encode()} {
+			q, err := ParseQuery("news", query)
+			if length := q.End.Sub(q.Start); err == nil && (length <= 0 || length > MaxLength) {
+				t.Errorf("it takes a range of %v", length)
+			}
 		}
 	})
 }
