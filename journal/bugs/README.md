@@ -7,16 +7,28 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | Entry | What is seen |
 |---|---|
 | [blackout-splits-other-outputs](blackout-splits-other-outputs.md) | One output's blackout starts DASH Periods on the others |
+| [break-due-in-a-stall](break-due-in-a-stall.md) | A break that falls due while its feed stalls starts before its picture |
 | [busy-stores-come-back-late](busy-stores-come-back-late.md) | Stores that have little to spare take over 5 s to publish again after a pause |
 | [cached-reload-of-the-newest-part](cached-reload-of-the-newest-part.md) | A cache may answer a reload of a part with a playlist that is a second old |
 | [clear-key-names-a-packager](clear-key-names-a-packager.md) | With no region `url`, a Clear Key MPD names a packager's own address |
+| [clip-misses-a-late-start](clip-misses-a-late-start.md) | A clip of a match's opening gives up if the source is over 30 s late |
+| [drain-stops-a-recorded-match](drain-stops-a-recorded-match.md) | Draining a group's stores just after a match takes its recording off every packager |
 | [hung-encoder-stalls-a-window](hung-encoder-stalls-a-window.md) | With one encoder hung and another site down, a short restart of the third encoder stalls live for a window |
 | [lost-part-stalls-players](lost-part-stalls-players.md) | A part that every site loses stalls low-latency players |
+| [new-format-hides-saved-parts](new-format-hides-saved-parts.md) | After a lost part, HLS hides the rest of a segment if its format has changed |
+| [older-member-reopens-live](older-member-reopens-live.md) | `/live/` can open again if it was closed during an upgrade |
+| [older-packager-serves-other-bytes](older-packager-serves-other-bytes.md) | A packager of `1de96a6f` behind upgraded stores serves other bytes at some URLs |
 | [protected-slate-stalls-busy-players](protected-slate-stalls-busy-players.md) | On a busy machine, Shaka and dash.js can stall on a protected channel with a slate |
 | [rare-seeds-late](rare-seeds-late.md) | A simulated run now and then passes three segments, for a reason that is not known |
+| [recoded-site-out-of-place](recoded-site-out-of-place.md) | A feed that is encoded again and restamped at one site can air out of place |
+| [restart-after-a-moved-start](restart-after-a-moved-start.md) | A store that restarts after a start was moved forgets the init segments that it had confirmed |
+| [restart-forgets-gaps-causes](restart-forgets-gaps-causes.md) | A store forgets why its gaps were gaps when it restarts |
 | [short-window-agreed-slowly](short-window-agreed-slowly.md) | With parts, two sites that meet after a pause can take just over 5 s to publish |
 | [silent-source-pauses-live](silent-source-pauses-live.md) | A silent source pauses live, if its outside encoders keep their connections open |
+| [slewing-clocks-make-gaps](slewing-clocks-make-gaps.md) | Paused stores make gaps if only one site is fed and clocks are slewing |
 | [slow-start-in-quick-turns](slow-start-in-quick-turns.md) | When stores restart in quick turns on a busy machine, live manifests are late or answer 503 |
+| [slow-syncs-at-the-only-fed-site](slow-syncs-at-the-only-fed-site.md) | Slow syncs make gaps if only one site is fed |
+| [wrong-clock-misdates-calls](wrong-clock-misdates-calls.md) | A control member whose clock is wrong misdates the calls that it takes |
 
 ## Limits
 

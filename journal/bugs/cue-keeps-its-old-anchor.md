@@ -6,7 +6,7 @@
 
 **Fix.** The encoder keeps a cue until its picture has come, and states it again if another anchor places that picture. Stores go by the later decision. That covers corrections of drift too.
 
-**What it cannot do.** A break that falls due during the stall itself may be listed on that gap. Until the feed returns, a stall looks like a loss, after which that is the right time. The model showed this in 1 story of 150.
+**Left.** A break that [falls due during the stall itself](break-due-in-a-stall.md) still starts early.
 
 **Cost.** None.
 

@@ -8,6 +8,6 @@
 
 **Fix.** If two sites do not have a segment at the end, the judge reads it from each region's archive itself, and counts one only if the bytes are those that viewers got. When a segment is listed, it still demands two sites.
 
-**Cost.** None that we know of.
+**Cost.** The judge does not know whether a disk was full. So at the end it also passes a store that had room, and freed an archived copy early or never repaired it. Two regions that share an archive count twice.
 
 **Test.** `TestAnArchiveThatWasReadStandsInForASiteAtTheEnd`

@@ -32,7 +32,7 @@
 
 Of the seeds from 4100024894 to 4100045430, all but the last fail at the same moment on `794e05a`. There 4100045430 rolls other faults. It still fails with the newer waits for encoders and for room switched off.
 
-**Test.** `TestTheSeedsThatASweepFoundLateAreOnTime` plays those seeds. Only ten keep a mark: four that are late, and six that have stores with little to spare.
+**Test.** `TestTheSeedsThatASweepFoundLateAreOnTime` plays those seeds. Only 13 keep a mark: seven that have been late, and six that have stores with little to spare.
 
 Of 74,000 seeds on `d820a84`, these were late and are not traced: 9100002736, 9100005654, 9100029309, 9100030422, 9100038530, 9100038828 and 9100058926.
 
@@ -48,3 +48,5 @@ Seed 273000000532 was late among 3,000 fresh ones, both just before and after th
 Seed 770019444 was [a restart that was taken for a stall](restart-taken-for-a-stall.md), which is fixed.
 In 516000007845, all stores return from an outage with a window of 3, and the third is paused 2.8 s later, before it has said what it has. The window for which time wins counts from that loss, so
 [its oldest slots wait for that site](windows-far-end-given-up.md). The first edge then needs a newer gap, whose deadline comes just after the 5 s. That is not fixed.
+
+Seeds 7773262 and 10799303634 were late in a later sweep, and are not traced. The first now passes, which may only be other dice. In the second, all sites are healthy and nothing is undecided, yet a packager is five slots behind.

@@ -44,31 +44,48 @@ func TestDelayAloneMakesNoGap(t *testing.T) {
 	for seed := *first; seed < *first+*delaySeeds; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			r := play(seed, traceIf(t, seed == *replay), func(w *world) {
-				habits := config.Habits{NoProgressReports: w.dice.chance(0.7), Whole: w.dice.chance(0.5)}
-				fed, parts := 1+w.dice.IntN(3), pick[int64](w.dice, 0, 0, 2)
-				delay, length := delays[w.dice.IntN(len(delays))], w.dice.skewed(3*time.Second, 100*time.Second)
-				if delay.name == "syncs are slow" {
-					fed = max(fed, 2) // a store whose write hangs falls silent, and idle peers cannot tell the only fed site from a dead one
-				}
-				defer t.Logf("%s for %v; %d sites are fed; %d parts; %+v", delay.name, length, fed, parts, habits)
-				buildConnected(w, parts, habits)
-				each(w.sites[fed:], func(s *site) func() { return s.encoder.kill() })
-				w.during(w.dice.between(15*time.Second, 17*time.Second), nothing)
-				ch := w.channels[0]
-				from := w.liveSlot(ch) - ch.Slots(2)
-				w.during(length, delay.begin(w))
-				to := w.liveSlot(ch) + ch.Slots(8)
-				w.during(40*time.Second, nothing)
-				if count := ch.unpublished(from, to); count > 0 && !w.hadClockFault { // a few seeds also slew every clock
-					t.Errorf("%d of %d slots were not published", count, int(to-from)*len(ch.Tracks))
-				}
-			})
-			if r.Violation != nil {
-				t.Error(r.Violation)
+			if marked := playDelay(t, seed, 1); marked {
+				playDelay(t, seed, 2)
 			}
 		})
 	}
+}
+
+// playDelay feeds at least so many sites. It reports whether the seed's case is that of an open bug.
+func playDelay(t *testing.T, seed uint64, leastFed int) (marked bool) {
+	r := play(seed, traceIf(t, seed == *replay), func(w *world) {
+		habits := config.Habits{NoProgressReports: w.dice.chance(0.7), Whole: w.dice.chance(0.5)}
+		fed, parts := max(leastFed, 1+w.dice.IntN(3)), pick[int64](w.dice, 0, 0, 2)
+		delay, length := delays[w.dice.IntN(len(delays))], w.dice.skewed(3*time.Second, 100*time.Second)
+		defer t.Logf("%s for %v; %d sites are fed; %d parts; %+v", delay.name, length, fed, parts, habits)
+		buildConnected(w, parts, habits)
+		each(w.sites[fed:], func(s *site) func() { return s.encoder.kill() })
+		w.during(w.dice.between(15*time.Second, 17*time.Second), nothing)
+		ch := w.channels[0]
+		from := w.liveSlot(ch) - ch.Slots(2)
+		w.during(length, delay.begin(w))
+		over, to := w.liveSlot(ch)+ch.Slots(5), w.liveSlot(ch)+ch.Slots(8) // the last slow sync may take 9 s more
+		w.during(40*time.Second, nothing)
+
+		slowSyncs := delay.name == "syncs are slow"
+		marked = fed == 1 && (slowSyncs || w.hadClockFault) // a few seeds slew every clock
+		if count := ch.unpublished(from, over); count > 0 {
+			judge := unmarked(t)
+			if marked && slowSyncs {
+				judge = openbug.Expect(t, "slow-syncs-at-the-only-fed-site", "not published")
+			} else if marked {
+				judge = openbug.Expect(t, "slewing-clocks-make-gaps", "not published")
+			}
+			judge.Errorf("%d of %d slots were not published", count, int(over-from)*len(ch.Tracks))
+		}
+		if count := ch.unpublished(over, to); count > 0 {
+			t.Errorf("%d slots were lost after the delay was over", count)
+		}
+	})
+	if r.Violation != nil {
+		t.Error(r.Violation)
+	}
+	return marked
 }
 
 // Waiting for connected encoders must cost no more than the time in which none is on time.

@@ -23,6 +23,7 @@ type playout struct {
 	jumps   []jump
 
 	lone      [outcome.Sites]timeline.PTS // is added at one site
+	recoded   [outcome.Sites]bool         // a site's pictures have other bytes
 	stalls    int                         // frames for which it stands still
 	loses     int                         // pictures that reach no site
 	programme byte
@@ -110,6 +111,10 @@ func (p *playout) send(all *sites) {
 	for i, site := range all.at {
 		packets := slices.Clone(tables)
 		for _, u := range units {
+			if p.recoded[i] && u.Stream.PID >= 0x200 {
+				u.Data = slices.Clone(u.Data)
+				u.Data[len(head)-1]--
+			}
 			packets = p.muxers[i].AppendUnit(packets, u, p.lone[i])
 		}
 		site.Transcoder.Receive(address, packets, all.now(i))

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"regexp"
+	"strings"
 	"testing"
 	"time"
 
@@ -13,6 +14,7 @@ import (
 	"lockstep/internal/operator/local"
 	"lockstep/internal/outcome"
 	"lockstep/internal/packager/manifest"
+	"lockstep/test/openbug"
 )
 
 // Encoders come and go, in mid-segment too: c is tuned otherwise than a, and b has another format.
@@ -35,6 +37,7 @@ func TestNoLineIsInsertedBeforeAListedPart(t *testing.T) {
 		'a': media(0, 0), 'b': media(1, 2), 'c': media(1, 0),
 		'.': {Marks: outcome.Dated, Names: outcome.NamesOf(media(0, 0).Init, outcome.Digest{})},
 	}
+	hides := openbug.Expect(t, "new-format-hides-saved-parts", "saved parts listed as gaps")
 	for decided, want := range map[string]string{
 		"aaaa.bbbbbbb":    "####....####",
 		"aaaa.ccccccc":    "####.#######",
@@ -60,12 +63,18 @@ func TestNoLineIsInsertedBeforeAListedPart(t *testing.T) {
 			}
 			playlist = next
 		}
+		newest := playlist[bytes.LastIndex(playlist, []byte("#EXT-X-MAP")):]
+		if init := outcome.InitFile(choices[rune(decided[len(decided)-1])].Init); !bytes.Contains(newest, []byte(init)) {
+			t.Errorf("%s does not end under the map of its last segment, %s:\n%s", decided, init, playlist)
+		}
 		var listed []byte
 		for _, attribute := range regexp.MustCompile(`(GAP|INDEPENDENT)=YES`).FindAll(playlist, -1) {
 			listed = append(listed, map[byte]byte{'G': '.', 'I': '#'}[attribute[0]])
 		}
 		if string(listed) != want {
 			t.Errorf("%s is listed as %s; expected %s", decided, listed, want)
+		} else if hidden := bytes.Count(listed, []byte(".")) - strings.Count(decided, "."); hidden > 0 {
+			hides.Errorf("%s has %d saved parts listed as gaps", decided, hidden)
 		}
 	}
 }
