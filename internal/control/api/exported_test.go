@@ -154,3 +154,59 @@ func TestTakingAnExportsOnlyEditBackIsNotPassedOver(t *testing.T) {
 	c.expectKeys("news", `{"end": null}`)
 	c.admin().expect(200, "GET /v1/channels/final", "")
 }
+
+func TestTakingOutWhatAnExportBroughtIsNotPassedOver(t *testing.T) {
+	c := newCluster(t, planText(1, ""))
+	admin := c.admin()
+	c.book("semi", `"end": `+c.in(2*time.Hour))
+	edited := with(admin.exportText(""), "news", "priority: 3")
+	admin.expect(200, "POST /v1/apply", c.application(edited, ""))
+	own := withoutFirstLine(edited)
+	endless := regexp.MustCompile(`, end: [^,}]*`).ReplaceAllString(own, "")
+	admin.expect(200, "PATCH /v1/channels/semi", `{"end": `+c.in(3*time.Hour)+`}`)
+	for _, base := range []string{own, ""} {
+		admin.refused(409, "semi: end: the API has changed it", "POST /v1/apply", c.application(endless, base))
+		admin.refused(409, "channel semi", "POST /v1/apply", c.application(without(own, "semi"), base))
+	}
+	admin.expect(200, "POST /v1/apply", forced(c.application(without(own, "semi"), "")))
+	admin.expect(200, "POST /v1/apply", forced(c.application(endless, own)))
+	c.expectKeys("semi", `{"end": null}`)
+	admin.expect(200, "POST /v1/apply", forced(c.application(without(endless, "semi"), endless)))
+	admin.expect(404, "GET /v1/channels/semi", "")
+}
+
+func forced(application string) string {
+	return strings.Replace(application, "{", `{"force": true, `, 1)
+}
+
+func TestAnEditOfAnExportIsNotTakenForAnotherFiles(t *testing.T) {
+	c := newCluster(t, planText(1, ""))
+	admin := c.admin()
+	exported := admin.exportText("")
+	first := with(exported, "news", "priority: 1")
+	admin.expect(200, "POST /v1/apply", c.application(first, ""))
+	second := with(exported, "news", "priority: 2")
+	admin.expect(200, "POST /v1/apply", c.application(withoutFirstLine(second), withoutFirstLine(first)))
+	admin.expect(200, "PATCH /v1/channels/news", `{"priority": 3}`)
+	admin.refused(409, "changed since", "POST /v1/apply", c.application(second, ""))
+}
+
+func TestAnExportThatIsEditedInPlaceBringsBackNoLadderOfADeletedRecording(t *testing.T) {
+	c := newCluster(t, planText(1, ""))
+	admin := c.admin()
+	admin.expect(201, "PUT /v1/ladders/radio", `[{"name": "audio", "kind": "audio", "bitrate": "32k"}]`)
+	admin.expect(201, "PUT /v1/channels/final", `{"ladder": "radio", "end": `+c.in(time.Minute)+`}`)
+	c.archiveAfter(time.Hour)
+	admin.expect(200, "DELETE /v1/ladders/radio", "")
+	edited := with(admin.exportText("?archived"), "news", "priority: 3")
+	admin.expect(200, "POST /v1/apply", c.application(edited, ""))
+	admin.expect(200, "DELETE /v1/channels/final", "")
+	ladders := len(c.plan().View().Ladders)
+	own := withoutFirstLine(edited)
+	for _, base := range []string{own, ""} {
+		admin.expect(200, "POST /v1/apply", c.application(own, base))
+	}
+	if got := c.plan().View().Ladders; len(got) != ladders {
+		t.Errorf("the plan has the ladders %v", got)
+	}
+}

@@ -17,7 +17,7 @@ import (
 
 // story is a random history of a scheduler's calls and an admin's applies.
 type story struct {
-	*cluster
+	*generations
 	*rand.Rand
 	own     string   // the admin's cluster file
 	exports []string // all that anybody has made
@@ -128,19 +128,20 @@ func (s *story) recover() {
 	}
 	before, encoders := s.things(), map[string]follower.Copy{}
 	var confirmed map[string]document.Document
+	var exported string
 	shares := s.loseLog(func() {
 		for range 4 {
 			s.callAPI()
 		}
 		s.admin().call("PATCH /v1/channels/"+s.anyMatch(), `{"external": true}`)
-		confirmed = s.things()
+		confirmed, exported = s.things(), s.admin().exportText("")
 		for _, node := range []string{"a-encoder-0", "b-encoder-1"}[:s.IntN(3)] {
 			share := s.plan().Changes(node, 0)
 			encoders[node] = follower.Copy{Position: chain.Position{Revision: share.Revision}, Items: share.Items}
 		}
 	}, survivors...)
 	shares.Partial = encoders
-	s.recoverFrom(shares)
+	s.beginGeneration(shares)
 	after := s.things()
 	for key := range before {
 		kind, name := document.SplitKey(key)
@@ -151,6 +152,9 @@ func (s *story) recover() {
 	}
 	if len(survivors) < 2 {
 		return // `recover` names the group that it has not heard
+	}
+	if maps.Equal(confirmed, after) {
+		s.admin().expect(200, "POST /v1/apply", s.application(exported, ""))
 	}
 	// It also says that shares lack the ladders which no active channel uses.
 	confirmed[state.LadderKey("radio")] = after[state.LadderKey("radio")]
@@ -166,7 +170,7 @@ func TestConfirmedChangesSurviveAppliesAndRecoveries(t *testing.T) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			own := "outputs: {abroad: {}, home: {}}\n" + planText(2, "")
-			s := &story{cluster: newCluster(t, own), Rand: rand.New(rand.NewPCG(seed, 1)), own: own}
+			s := &story{generations: withGenerations(newCluster(t, own)), Rand: rand.New(rand.NewPCG(seed, 1)), own: own}
 			for range 150 {
 				switch step := s.IntN(20); {
 				case step < 3 || len(s.exports) == 0:

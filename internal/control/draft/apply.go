@@ -37,14 +37,19 @@ func (d *Draft) Apply(a Application) error {
 	if a.Origin != nil && a.Origin.At.Revision == 0 { // at which there was no plan
 		a.Origin = nil
 	}
+	d.file = a.File
+	if a.Origin != nil && a.Relation == chain.Forked {
+		a.Origin, a.Relation = d.findAgain(*a.Origin)
+	}
 	// Once an edit of an export has been applied, the unedited export may be meant to take that back.
 	if a.Origin.Matches(a.File) && a.Relation.IsPast() && !d.state.WasApplied(a.Origin.mark("")) {
 		return nil
 	}
-	d.file = a.File
 	ap := applying{Draft: d, Application: a, nodes: nodes, applied: d.state.Applied(), topology: partsByKey(d.topology.Document)}
 	ap.recorded.Parts = map[string]document.Document{}
 	d.read(state.AppliedKey, ap.applied.Revision)
+	digest := PlanDigest(a.File)
+	ap.merger = merger{force: a.Force, isOld: slices.Contains(ap.applied.Digests, digest)}
 	based, err := ap.chooseBase()
 	if err != nil {
 		return err
@@ -63,8 +68,11 @@ func (d *Draft) Apply(a Application) error {
 			return err
 		}
 	}
-	if digest := PlanDigest(a.File); len(ap.recorded.Parts) > 0 || !slices.Contains(ap.applied.Digests, digest) {
+	if len(ap.recorded.Parts) > 0 || !ap.isOld {
 		ap.recorded.Digests = append(ap.recorded.Digests, digest)
+		if ap.fromExport {
+			ap.recorded.Digests = append(ap.recorded.Digests, a.Origin.mark(d.change.Who))
+		}
 		ap.recorded.NoteRelease(ap.applied)
 		d.change.Applied = &ap.recorded
 	}
@@ -82,18 +90,18 @@ type applying struct {
 	topology map[string]document.Document // by key, as merged so far
 }
 
-// chooseBase sets the merger, and returns the parts of what the operator started from.
+// chooseBase completes the merger, and returns the parts of what the operator started from.
 func (ap *applying) chooseBase() (map[string]document.Document, error) {
-	ap.merger = merger{force: ap.Force}
 	switch origin := ap.Origin; {
 	case origin == nil:
 	case ap.Relation == chain.Foreign:
 		return nil, refuse(Mistake, "this file was exported from another cluster, whose id is %.80s", origin.Cluster)
 	case ap.Relation.IsPast() && ap.state.RemembersAllAfter(origin.At.Revision):
 		ap.fromExport, ap.hasSibling = true, slices.Contains(ap.applied.Digests, origin.mark(""))
-		ap.ownsSibling = slices.Contains(ap.applied.Digests, origin.mark(ap.change.Who))
+		digests := ap.applied.Digests
+		ap.followsSibling = len(digests) > 0 && digests[len(digests)-1] == origin.mark(ap.change.Who)
 		if !ap.hasSibling {
-			ap.recorded.Digests = []string{origin.mark(""), origin.mark(ap.change.Who)}
+			ap.recorded.Digests = []string{origin.mark("")}
 		}
 		// 1de96a6f did not note which exports it applied.
 		ap.hasSibling = ap.hasSibling || origin.Covers == "" && ap.applied.Revision > origin.At.Revision
@@ -119,7 +127,7 @@ func (ap *applying) order() []document.Document {
 }
 
 func (ap *applying) mergePart(key string, v versions) (err error) {
-	last, untouched := v.last, v.wanted == v.last && (!ap.hasBase || v.base == v.wanted)
+	last, untouched := v.last, v.wanted == v.last && (!ap.hasBase || v.base == v.wanted) && (ap.baseIsKnown || v.wanted == v.said)
 	if ap.fromExport {
 		v.wanted = withPassphrasesOf(v.wanted, v.base)
 		untouched = v.wanted == v.base && (!ap.hasSibling || v.said == v.base)
@@ -162,7 +170,7 @@ func (ap *applying) mergeTouched(key string, v versions) (said, last document.Do
 // meansToDelete reports whether a channel's absence from the file is an order to delete it.
 func (ap *applying) meansToDelete(record *state.Channel, v versions) (bool, error) {
 	isArchiving := func(e *state.Event) bool { return e.Action == "archive" }
-	madeByFile := v.last.Keys()["name"] != nil
+	madeByFile := v.madeByFile()
 	switch {
 	case !madeByFile && v.base == "":
 		return false, nil

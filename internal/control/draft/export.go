@@ -52,8 +52,8 @@ func recordedLadder(name string, tracks document.Document) string {
 func (ap *applying) dropRecordedLadders(parts, based map[string]document.Document) {
 	used := map[string]bool{}
 	for name, keys := range ap.File.Channels {
-		record := ap.state.Channel(name)
-		isNew := !record.Exists() && based[document.Key(document.Channel, name)] == ""
+		record, key := ap.state.Channel(name), document.Key(document.Channel, name)
+		isNew := !record.Exists() && based[key] == "" && (ap.hasBase || ap.fromExport || ap.applied.Said(key) == "")
 		for _, ladder := range document.LaddersOf(keys.Keys()) {
 			used[ladder] = used[ladder] || isNew || record != nil && record.Stage == state.Active
 		}

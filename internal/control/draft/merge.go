@@ -18,6 +18,9 @@ type versions struct {
 	replaced []document.Document
 }
 
+// madeByFile reports whether a file has created a channel, and not only set some of its keys.
+func (v versions) madeByFile() bool { return v.last.Keys()["name"] != nil }
+
 // byKey takes the versions of an object apart.
 func (v versions) byKey() map[string]versions {
 	last, said, current, base, wanted := v.last.Keys(), v.said.Keys(), v.current.Keys(), v.base.Keys(), v.wanted.Keys()
@@ -40,10 +43,14 @@ func (v versions) byKey() map[string]versions {
 // merger decides what a file does to each thing.
 type merger struct {
 	hasBase, baseIsKnown, force bool
+	// isOld says that this very file has been applied before.
+	isOld bool
 	// fromExport says that the base is the plan as it was when the file was exported.
 	fromExport bool
-	// hasSibling says that another edit of that export has been applied, and ownsSibling that this user applied the first.
-	hasSibling, ownsSibling bool
+	// hasSibling says that another edit of that export has been applied.
+	hasSibling bool
+	// followsSibling says that the file which was last applied is this user's edit of that export.
+	followsSibling bool
 }
 
 // merge returns what a thing is to be, and what is to count as set by files.
@@ -52,6 +59,10 @@ func (m merger) merge(key string, v versions) (value, last document.Document, er
 	subject := strings.TrimSpace(string(kind) + " " + name)
 	if v.base == document.Of(unknown) && v.wanted == "" {
 		return v.current, v.last, nil
+	}
+	madeByAPI := v.current != "" && (v.last == "" || kind == document.Channel && !v.madeByFile())
+	if madeByAPI && !m.fromExport && !m.baseIsKnown && v.said != "" && v.base == "" && v.wanted == "" {
+		return v.current, v.last, m.checkLeftOut(subject)
 	}
 	if v.base == document.Of(unknown) || v.current == "" || v.wanted == "" || kind == document.Ladder {
 		return m.pick(subject, v, v.wanted == "")
@@ -69,6 +80,16 @@ func (m merger) merge(key string, v versions) (value, last document.Document, er
 		last = "" // no file has said anything of it
 	}
 	return value, last, nil
+}
+
+// checkLeftOut judges a file that lacks what an export brought into the last one, when no base shows whether it ever had that.
+// It may be older than the export, so not even force deletes the thing.
+func (m merger) checkLeftOut(subject string) error {
+	if m.force || m.isOld {
+		return nil
+	}
+	return refuse(Conflict, "%s: the API made it, and this file lacks it though the last one had it; "+
+		"delete it through the API, or force this file, which keeps it", subject)
 }
 
 func conflict(subject, cause string) error {
@@ -89,14 +110,14 @@ func (m merger) pick(subject string, v versions, removes bool) (value, last docu
 		return v.current, v.last, nil // the operator has not touched it, though another file may have since
 	case v.wanted == v.current, edited && v.base == v.current && !undoes:
 		return v.wanted, v.wanted, nil
-	case v.wanted == v.last:
+	case !edited && v.wanted == v.last && v.wanted == v.said:
 		return v.current, v.last, nil
 	case m.force:
-	case undoes:
+	case undoes, edited && v.base == v.said && v.wanted == v.last:
 		return "", "", conflict(subject, changedByAPI)
 	case m.hasBase && v.base != v.last:
 		return "", "", conflict(subject, "another file has changed it since this one was copied")
-	case v.current != v.last && v.current != v.said && !removes:
+	case !removes && (m.baseIsKnown || v.current != v.last && v.current != v.said):
 		return "", "", conflict(subject, changedByAPI)
 	case v.current == "" && v.said != "":
 		return "", "", conflict(subject, changedByAPI)
@@ -108,14 +129,16 @@ func (m merger) pick(subject string, v versions, removes bool) (value, last docu
 func (m merger) pickFromExport(subject string, v versions) (value, last document.Document, err error) {
 	// The file may be the sibling with an edit taken back, or somebody else's that never had the edit.
 	mayUndo := m.hasSibling && v.said != v.base && v.said == v.current
+	// An edit that the last file had too is not made twice. Unless that file was this one's forerunner, it may be meant anew.
+	repeats := m.hasSibling && v.wanted == v.said && v.wanted != ""
 	switch {
-	case v.wanted == v.base && !mayUndo, m.hasSibling && v.wanted == v.said && v.wanted != "":
+	case v.wanted == v.base && !mayUndo, repeats && m.followsSibling:
 		return v.current, v.last, nil
 	case v.wanted == v.current, m.force:
 	case v.wanted == v.base:
 		return "", "", conflict(subject, "another edit of the same export has changed it")
-	case m.ownsSibling && v.current != "" && v.current == v.said:
-	case v.base != v.current:
+	case m.followsSibling && v.current != "" && v.current == v.said:
+	case v.base != v.current, repeats:
 		return "", "", conflict(subject, "it has changed since this file was exported")
 	}
 	return v.wanted, v.wanted, nil
