@@ -7,13 +7,17 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | Entry | What is seen |
 |---|---|
 | [blackout-splits-other-outputs](blackout-splits-other-outputs.md) | One output's blackout starts DASH Periods on the others |
+| [booking-keeps-a-planned-track](booking-keeps-a-planned-track.md) | A booking cannot drop a change that adds a track |
 | [break-due-in-a-stall](break-due-in-a-stall.md) | A break that falls due while its feed stalls starts before its picture |
 | [busy-stores-come-back-late](busy-stores-come-back-late.md) | Stores that have little to spare take over 5 s to publish again after a pause |
 | [cached-reload-of-the-newest-part](cached-reload-of-the-newest-part.md) | A cache may answer a reload of a part with a playlist that is a second old |
 | [clear-key-names-a-packager](clear-key-names-a-packager.md) | With no region `url`, a Clear Key MPD names a packager's own address |
 | [clip-misses-a-late-start](clip-misses-a-late-start.md) | A clip of a match's opening gives up if the source is over 30 s late |
 | [drain-stops-a-recorded-match](drain-stops-a-recorded-match.md) | Draining a group's stores just after a match takes its recording off every packager |
+| [export-of-a-lost-revision-refused](export-of-a-lost-revision-refused.md) | An export from shortly before a recovery can be refused |
 | [hung-encoder-stalls-a-window](hung-encoder-stalls-a-window.md) | With one encoder hung and another site down, a short restart of the third encoder stalls live for a window |
+| [import-leaves-one-voter](import-leaves-one-voter.md) | An upgrade from `01d3ce3` can leave a channel with one voter |
+| [left-over-folder-stops-starting-stores](left-over-folder-stops-starting-stores.md) | A packager's folder from an earlier cluster with the same credentials stops stores that are starting |
 | [lost-part-stalls-players](lost-part-stalls-players.md) | A part that every site loses stalls low-latency players |
 | [new-format-hides-saved-parts](new-format-hides-saved-parts.md) | After a lost part, HLS hides the rest of a segment if its format has changed |
 | [older-member-reopens-live](older-member-reopens-live.md) | `/live/` can open again if it was closed during an upgrade |
@@ -21,6 +25,7 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [protected-slate-stalls-busy-players](protected-slate-stalls-busy-players.md) | On a busy machine, Shaka and dash.js can stall on a protected channel with a slate |
 | [rare-seeds-late](rare-seeds-late.md) | A simulated run now and then passes three segments, for a reason that is not known |
 | [recoded-site-out-of-place](recoded-site-out-of-place.md) | A feed that is encoded again and restamped at one site can air out of place |
+| [recover-loses-keys-and-ladders](recover-loses-keys-and-ladders.md) | `recover` loses the idempotency keys and unused ladders that are newer than its image |
 | [restart-after-a-moved-start](restart-after-a-moved-start.md) | A store that restarts after a start was moved forgets the init segments that it had confirmed |
 | [restart-forgets-gaps-causes](restart-forgets-gaps-causes.md) | A store forgets why its gaps were gaps when it restarts |
 | [short-window-agreed-slowly](short-window-agreed-slowly.md) | With parts, two sites that meet after a pause can take just over 5 s to publish |
@@ -28,6 +33,7 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [slewing-clocks-make-gaps](slewing-clocks-make-gaps.md) | Paused stores make gaps if only one site is fed and clocks are slewing |
 | [slow-start-in-quick-turns](slow-start-in-quick-turns.md) | When stores restart in quick turns on a busy machine, live manifests are late or answer 503 |
 | [slow-syncs-at-the-only-fed-site](slow-syncs-at-the-only-fed-site.md) | Slow syncs make gaps if only one site is fed |
+| [unmarked-restore-runs-the-old-plan](unmarked-restore-runs-the-old-plan.md) | Stores that are restored without `--restored` can run the old plan |
 | [wrong-clock-misdates-calls](wrong-clock-misdates-calls.md) | A control member whose clock is wrong misdates the calls that it takes |
 
 ## Limits
@@ -606,8 +612,10 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [wiped-archive-does-not-refill](wiped-archive-does-not-refill.md) | A wiped archive did not refill, or stopped at one missing object, and `verify` passed |
 | [worse-copy-after-a-move](worse-copy-after-a-move.md) | A store seconded a damaged copy in its first slot after a move, just before its own whole one came |
 | [applied-export-undoes-changes](applied-export-undoes-changes.md) | Applying an export deleted archived matches, and undid a scheduler's changes |
+| [apply-passes-over-edits](apply-passes-over-edits.md) | `apply` passed over some edits once an export had been applied |
 | [apply-through-a-link-ignores-edits](apply-through-a-link-ignores-edits.md) | `apply` ignored an edit if the file's path was spelt differently from `--config` |
 | [hidden-passphrase-becomes-real](hidden-passphrase-becomes-real.md) | A reader's export, once applied, set a feed's passphrase to `hidden-from-readers` |
+| [export-refused-after-a-recovery](export-refused-after-a-recovery.md) | An export was refused after a recovery that had kept all of it |
 | [export-unreadable-after-a-removal](export-unreadable-after-a-removal.md) | Exports and the archives' cluster file were refused once an output or a key server had been removed |
 | [restored-stores-take-the-log-back](restored-stores-take-the-log-back.md) | Stores that were restored from snapshots took the control log back |
 | [recover-takes-another-clusters-plan](recover-takes-another-clusters-plan.md) | `recover` installed the plan of a cluster that had owned the archives before |
