@@ -24,6 +24,7 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [older-packager-serves-other-bytes](older-packager-serves-other-bytes.md) | A packager of `1de96a6f` behind upgraded stores serves other bytes at some URLs |
 | [protected-slate-stalls-busy-players](protected-slate-stalls-busy-players.md) | On a busy machine, Shaka and dash.js can stall on a protected channel with a slate |
 | [rare-seeds-late](rare-seeds-late.md) | A simulated run now and then passes three segments, for a reason that is not known |
+| [rebooking-after-a-drain](rebooking-after-a-drain.md) | A cancelled match cannot be booked again once its first stores have been drained |
 | [recoded-site-out-of-place](recoded-site-out-of-place.md) | A feed that is encoded again and restamped at one site can air out of place |
 | [recover-loses-keys-and-ladders](recover-loses-keys-and-ladders.md) | `recover` loses the idempotency keys and unused ladders that are newer than its image |
 | [restart-after-a-moved-start](restart-after-a-moved-start.md) | A store that restarts after a start was moved forgets the init segments that it had confirmed |
@@ -34,6 +35,7 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [slow-start-in-quick-turns](slow-start-in-quick-turns.md) | When stores restart in quick turns on a busy machine, live manifests are late or answer 503 |
 | [slow-syncs-at-the-only-fed-site](slow-syncs-at-the-only-fed-site.md) | Slow syncs make gaps if only one site is fed |
 | [unmarked-restore-runs-the-old-plan](unmarked-restore-runs-the-old-plan.md) | Stores that are restored without `--restored` can run the old plan |
+| [upgrade-rewrites-manifests](upgrade-rewrites-manifests.md) | An upgrade from `1de96a6f` changes manifests that viewers are playing |
 | [wrong-clock-misdates-calls](wrong-clock-misdates-calls.md) | A control member whose clock is wrong misdates the calls that it takes |
 
 ## Limits
