@@ -37,6 +37,7 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [unmarked-restore-runs-the-old-plan](unmarked-restore-runs-the-old-plan.md) | Stores that are restored without `--restored` can run the old plan |
 | [upgrade-rewrites-manifests](upgrade-rewrites-manifests.md) | An upgrade from `1de96a6f` changes manifests that viewers are playing |
 | [wrong-clock-misdates-calls](wrong-clock-misdates-calls.md) | A control member whose clock is wrong misdates the calls that it takes |
+| [srt-senders-refused](srt-senders-refused.md) | An SRT sender with `tlpktdrop` or `nakreport` off, or with SRT before 1.4.1, is refused |
 
 ## Limits
 
@@ -135,6 +136,7 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [control-commands-mislead](control-commands-mislead.md) | A new channel made a store degraded, and some commands misled or stalled on the control log |
 | [copies-below-two-floors-unread](copies-below-two-floors-unread.md) | Copies below two sites' low watermarks were not read, and could be freed unarchived |
 | [cpix-rules-and-times-misread](cpix-rules-and-times-misread.md) | A CPIX file's rules and times were misread |
+| [cue-acknowledged-before-the-sync](cue-acknowledged-before-the-sync.md) | An upload to an event track got 200 before its cue was on disk |
 | [cue-across-offset-step](cue-across-offset-step.md) | A cue that came before a new offset, and was due after it, missed its picture by the size of the step |
 | [cue-in-later-chunk-misplaced](cue-in-later-chunk-misplaced.md) | An ad break was listed late if its `emsg` of version 0 came in a later chunk's own request |
 | [cue-in-trailing-pictures](cue-in-trailing-pictures.md) | A short ad break was not listed if its cue came only with pictures that trailed the sound |

@@ -20,6 +20,7 @@ import (
 	"golang.org/x/net/ipv4"
 
 	"lockstep/internal/plan/config"
+	"lockstep/test/openbug"
 )
 
 func must(t *testing.T, err error) {
@@ -248,4 +249,21 @@ func TestAnSRTListenerOnAHostNameSaysWhyItRefusesACaller(t *testing.T) {
 		_ = exec.CommandContext(t.Context(), "ffmpeg", "-nostdin", "-f", "lavfi", "-i", "sine=d=0.1", "-f", "mpegts", to).Run()
 		return strings.Contains(fmt.Sprint(in.Err()), "tlpktdrop")
 	})
+}
+
+func TestAnSRTSenderIsHeardWhateverItDoesAboutLosses(t *testing.T) {
+	for _, option := range []string{"tlpktdrop", "nakreport"} {
+		t.Run(option, func(t *testing.T) {
+			var inputs Inputs
+			address := fmt.Sprintf("srt://127.0.0.1:%d?", freePort(t))
+			in := subscribe(t, &inputs, address+"mode=listener")
+			eventually(t, "the sender is heard, or the cause is given", func() bool {
+				_ = exec.CommandContext(t.Context(), "ffmpeg", "-nostdin", "-re", "-f", "lavfi", "-i", "sine=d=1", "-f", "mpegts", address+option+"=0").Run()
+				return in.last.Load() != nil || strings.Contains(fmt.Sprint(in.Err()), option)
+			})
+			if marked := openbug.Expect(t, "srt-senders-refused", "is refused"); in.last.Load() == nil {
+				marked.Errorf("the sender is refused: %v", in.Err())
+			}
+		})
+	}
 }

@@ -55,3 +55,17 @@ func TestACueSentToOneStoreIsDecidedAtAll(t *testing.T) {
 		}
 	}
 }
+
+func TestACueIsAcknowledgedOnlyOnceItIsOnDisk(t *testing.T) {
+	c := startCluster(t)
+	s, at := c.sites[0], c.ch.Segment.Times(c.next)+time.Minute
+	sendCue := func() answer {
+		return s.send(s.encoder, http.MethodPost, "/ingest/ch001/scte35", emsgOf(at, scte35.Insert(scte35.Action{Event: 7}, 0)))
+	}
+	s.awaitVoting()
+	release := s.votesFault.hang(t)
+	s.expect(http.StatusServiceUnavailable, "a sync has taken more than", sendCue())
+	release()
+	s.awaitVoting()
+	s.expect(http.StatusOK, "", sendCue())
+}
