@@ -3,6 +3,7 @@ package main
 import (
 	"fmt"
 	"os"
+	"slices"
 	"time"
 
 	"github.com/dustin/go-humanize"
@@ -26,7 +27,7 @@ func (c *validateCmd) Run() error {
 		if err != nil {
 			return err
 		}
-		if err := config.CheckChange(running, next, time.Now()); err != nil {
+		if err := checkRunning(running, next, c.plan(running), time.Now()); err != nil {
 			return fmt.Errorf("running nodes would refuse %s: %w", c.File, err)
 		}
 	} else if err := config.CheckSizes(nil, next, time.Now()); err != nil {
@@ -39,6 +40,25 @@ func (c *validateCmd) Run() error {
 		fmt.Printf("%s is valid: %d nodes, %d channels.\n", c.File, len(next.Nodes()), len(next.Channels))
 	}
 	return nil
+}
+
+// plan returns the plan that the nodes run on. With no credential, or no node that answers, that is the running file.
+func (c *validateCmd) plan(running *config.Cluster) *config.Cluster {
+	plan, _, err := (&clusterFlags{Config: c.Running, User: os.Getenv("LOCKSTEP_USER")}).operator()
+	if err != nil {
+		return running
+	}
+	return plan
+}
+
+// checkRunning judges a change as nodes do, by each channel's own time. The plan has that, and no file does.
+func checkRunning(running, next, plan *config.Cluster, now time.Time) error {
+	for _, ch := range slices.Concat(running.Channels, next.Channels) {
+		if planned := plan.Channel(ch.Name); planned != nil {
+			ch.Ahead = planned.Ahead
+		}
+	}
+	return config.CheckChange(running, next, now)
 }
 
 // warnOfDisks names the stores whose `max_disk` cannot hold their channels for the retention, and says

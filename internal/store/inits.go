@@ -139,7 +139,11 @@ func (s *Store) KeyRequests(wrappingID uint64, trouble string) []presentation.Ke
 func (s *Store) PutKeys(r presentation.KeyRequest, set *presentation.KeySet, err error, now timeline.Instant) {
 	s.clock.Advance(now)
 	ch := s.channels[r.Channel.ID()]
-	if ch != nil && ch.Active() && ch.Fingerprint == r.Channel.Fingerprint() {
+	switch {
+	case ch == nil || !ch.Active() || ch.Fingerprint != r.Channel.Fingerprint():
+	case r.TimesOnly:
+		ch.keys.Timed(r.From, set)
+	default:
 		ch.keys.Fetched(r.From, set, err)
 	}
 }

@@ -38,6 +38,8 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [upgrade-rewrites-manifests](upgrade-rewrites-manifests.md) | An upgrade from `1de96a6f` changes manifests that viewers are playing |
 | [wrong-clock-misdates-calls](wrong-clock-misdates-calls.md) | A control member whose clock is wrong misdates the calls that it takes |
 | [srt-senders-refused](srt-senders-refused.md) | An SRT sender with `tlpktdrop` or `nakreport` off, or with SRT before 1.4.1, is refused |
+| [members-clock-dates-its-calls](members-clock-dates-its-calls.md) | A control member whose clock is wrong misdates the calls that it takes |
+| [stores-keep-a-takedowns-bytes](stores-keep-a-takedowns-bytes.md) | Stores keep a takedown's bytes until they expire |
 
 ## Limits
 
@@ -637,3 +639,7 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [import-needs-a-dead-region](import-needs-a-dead-region.md) | An upgrade from `01d3ce3` could not finish once a region was gone for good |
 | [confirm-misses-a-regions-retention](confirm-misses-a-regions-retention.md) | `control confirm` missed a region's lost retention if the cluster file had no channels |
 | [wrong-wrapping-key-unseen](wrong-wrapping-key-unseen.md) | Status missed a packager's wrong wrapping key until the match started |
+| [added-cpix-periods-ignored](added-cpix-periods-ignored.md) | Periods that were added to a CPIX file were never followed |
+| [missing-class-stops-the-others](missing-class-stops-the-others.md) | A class that a CPIX file lacked stopped the others' rotation, or their start |
+| [validate-goes-by-the-clock](validate-goes-by-the-clock.md) | With an early source, `validate --running` passed a change that `apply` refused |
+| [withheld-entries-rewritten](withheld-entries-rewritten.md) | A withheld track's listed gaps got another key and init segment when its key came |

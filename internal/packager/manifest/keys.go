@@ -41,6 +41,17 @@ func (l *Listing) withoutKeyless(row outcome.Row) outcome.Row {
 	return shown
 }
 
+// withheldMap returns a map for a segment that is a gap for want of a key, and otherwise none. With no map of its own,
+// one that opens a window would take that of the media after it, and so be rewritten when the track's key came.
+func (l *Listing) withheldMap(track int, row outcome.Row) mapping {
+	opening := l.opening(row)
+	gap := opening.Tracks[track]
+	if !gap.IsLost() || gap.Marks.Has(outcome.Unfed) || !l.record(row).Withholds(l.Channel, track) {
+		return mapping{}
+	}
+	return mapping{outcome.InitFile(gap.Names.GapInit()), l.key(track, row)}
+}
+
 // labelled returns the name of an init segment under a key, which may be nil.
 func labelled(file string, key *presentation.Key) string {
 	if key == nil || file == "" {

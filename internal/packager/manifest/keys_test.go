@@ -126,3 +126,25 @@ func FuzzCutLabel(f *testing.F) {
 		}
 	})
 }
+
+func TestWithheldEntriesStayAsListedWhenTheirTracksKeyComes(t *testing.T) {
+	const withheld = 3
+	ch := news()
+	ch.First, ch.Slate = today, false
+	for _, form := range []Form{Live, Event} {
+		l := keyed(history{ch, make([]int, withheld+2)}.whole(form), config.BuiltInKeys, func(timeline.Slot) byte { return 1 }, config.ClearKey)
+		sound := *l.record(l.Rows[0]).Keys
+		sound.Keys = sound.Keys[:1]
+		lacking := sound.Withholding([]presentation.Class{presentation.ClassOf(&ch.Tracks[0])})
+		for _, row := range l.Rows[:withheld] {
+			row.Tracks[0].Names = outcome.NamesOf(outcome.Digest{}, lacking.Digest())
+			l.Inits[row.RecordName()] = lacking.Encode()
+		}
+		after := string(Media(l, 0, false))
+		l.Rows = l.Rows[:withheld]
+		before := string(Media(l, 0, false))
+		if !strings.HasPrefix(after, before) || strings.Count(after, "#EXT-X-GAP") != withheld || strings.Count(after, "#EXT-X-KEY") != 2 {
+			t.Errorf("the playlist\n%s\nbecame\n%s", before, after)
+		}
+	}
+}

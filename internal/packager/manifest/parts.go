@@ -47,7 +47,7 @@ func (p *Parts) of(n int64) []outcome.Row {
 	return rows[:min(p.Channel.Parts, int64(len(rows)))]
 }
 
-// mapOf returns the init segment that a row's segment is listed under, or none if it has no media. With parts
+// mapOf returns the init segment that a row's segment is listed under, or none for a plain gap. With parts
 // it is that of the first saved one, even if another makes the segment a gap, so that no saved part changes its init.
 func (l *Listing) mapOf(track int, row outcome.Row) mapping {
 	if expected := l.expectedInit(track, row); !expected.IsZero() {
@@ -62,7 +62,7 @@ func (l *Listing) mapOf(track int, row outcome.Row) mapping {
 			return mapping{init, l.key(track, row)}
 		}
 	}
-	return mapping{}
+	return l.withheldMap(track, row)
 }
 
 // expectedInit returns the init segment of a segment whose first part is listed as a gap, and otherwise the zero Digest.

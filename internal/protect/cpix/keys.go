@@ -40,6 +40,7 @@ func (d *Document) Answered(request *Document, proposed []presentation.Key, drms
 }
 
 // Listed returns the keys that a file's usage rules give a period, checked and wrapped.
+// If all that is wrong is that some classes have no rule, it returns the others' keys with a presentation.LackingClassError.
 func (d *Document) Listed(r presentation.KeyRequest, drms []config.DRM, w *wrapping.Key) (keys []presentation.Key, err error) {
 	periods, err := d.periodsAt(r.Channel.KeyPeriodIndex(r.From), r.Channel.Start(r.From))
 	if err != nil {
@@ -54,16 +55,24 @@ func (d *Document) Listed(r presentation.KeyRequest, drms []config.DRM, w *wrapp
 			return nil, fmt.Errorf("its %s key: %w", k.Class, err)
 		}
 	}
+	var lacking error
 	for _, class := range r.Classes() {
 		k := presentation.Key{Class: class}
 		id, err := d.keyOfClass(r, class, periods)
 		if err == nil {
 			err = d.fill(&k, id, drms, w)
 		}
-		if err != nil {
-			return nil, fmt.Errorf("its %s key: %w", class, err)
+		if err == nil {
+			keys = append(keys, k)
+			continue
 		}
-		keys = append(keys, k)
+		lacking = fmt.Errorf("its %s key: %w", class, err)
+		if !errors.Is(err, errNoRule) {
+			return nil, lacking
+		}
+	}
+	if lacking != nil {
+		return keys, presentation.LackingClassError{Cause: lacking}
 	}
 	return keys, nil
 }

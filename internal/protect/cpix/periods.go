@@ -72,7 +72,7 @@ func (d *Document) Until(r presentation.KeyRequest) timeline.Slot {
 	if until == 0 || until == config.Forever {
 		return until
 	}
-	periods, _ := d.periodsAt(r.Channel.KeyPeriodIndex(until), r.Channel.Start(until)) // Listed has checked them
+	periods, _ := d.periodsAt(r.Channel.KeyPeriodIndex(until), r.Channel.Start(until)) // see CheckTimes
 	r.From = until
 	if next := d.nextBoundary(r); len(periods) == 0 && next != config.Forever {
 		return next
@@ -80,12 +80,18 @@ func (d *Document) Until(r presentation.KeyRequest) timeline.Slot {
 	return until
 }
 
+// CheckTimes returns an error if a period's start or end cannot be read.
+func (d *Document) CheckTimes() error {
+	_, err := d.periodsAt(0, time.Time{})
+	return err
+}
+
 // nextBoundary returns the first slot after the request's at which a period starts or ends. It is 0 if none has times.
 func (d *Document) nextBoundary(r presentation.KeyRequest) (until timeline.Slot) {
 	const farthest = 100 * 365 * 24 * time.Hour // a time.Duration from the epoch overflows not long after
 	ch := r.Channel
 	for _, p := range d.Periods {
-		start, end, _ := p.times() // Listed has checked them
+		start, end, _ := p.times() // see CheckTimes
 		for _, t := range []time.Time{start, end} {
 			if !t.IsZero() {
 				until = cmp.Or(until, config.Forever)

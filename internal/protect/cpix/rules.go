@@ -10,6 +10,8 @@ import (
 	"lockstep/internal/protocol/presentation"
 )
 
+var errNoRule = errors.New("no usage rule applies to it in this period")
+
 // TellsTracksApart reports whether a rule may apply to only some tracks of a class.
 func (d *Document) TellsTracksApart() bool {
 	return slices.ContainsFunc(d.Rules, func(r UsageRule) bool {
@@ -52,7 +54,7 @@ func (d *Document) keyOfTrack(t *config.Track, periods []string) (id string, err
 		id = rule.KeyID
 	}
 	if id == "" {
-		return "", errors.New("no usage rule applies to it in this period")
+		return "", errNoRule
 	}
 	return id, nil
 }

@@ -28,15 +28,19 @@ func (s *Sources) read(c *config.Cluster, r presentation.KeyRequest, w *wrapping
 	if f.err != nil {
 		return set, fmt.Errorf("%s: %w", path, f.err)
 	}
-	set.Keys, err = f.document.Listed(r, c.KeyServers[name].Systems, w)
+	if r.TimesOnly {
+		err = f.document.CheckTimes()
+	} else {
+		set.Keys, err = f.document.Listed(r, c.KeyServers[name].Systems, w)
+	}
 	if err != nil {
-		return set, fmt.Errorf("%s: %w", path, err)
+		err = fmt.Errorf("%s: %w", path, err)
 	}
 	set.Until = f.document.Until(r)
 	if f.document.TellsTracksApart() {
 		set.Tracks = int64(len(r.Channel.Tracks))
 	}
-	return set, nil
+	return set, err
 }
 
 func (s *Sources) file(name, path string) (*file, error) {

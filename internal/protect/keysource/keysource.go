@@ -5,6 +5,7 @@ package keysource
 import (
 	"context"
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"sync"
 
@@ -22,12 +23,13 @@ type Sources struct {
 	files   map[string]*file   // likewise
 }
 
-// Fetch returns the set for a request.
+// Fetch returns the set for a request. The only error that comes with a set is a presentation.LackingClassError.
 func (s *Sources) Fetch(ctx context.Context, c *config.Cluster, r presentation.KeyRequest, w *wrapping.Key) (*presentation.KeySet, error) {
 	name := r.Channel.Protect.Keys
 	var set presentation.KeySet
 	var err error
 	switch source := c.KeyServers[name]; {
+	case r.TimesOnly && source.CPIX == "": // it was a file when it gave the set
 	case name == config.BuiltInKeys:
 		set.Keys = builtIn(r, w)
 	case source.SPEKE != "":
@@ -36,10 +38,13 @@ func (s *Sources) Fetch(ctx context.Context, c *config.Cluster, r presentation.K
 		set, err = s.read(c, r, w)
 	}
 	if err != nil {
-		return nil, fmt.Errorf("key server %s: %w", name, err)
+		err = fmt.Errorf("key server %s: %w", name, err)
+		if !errors.As(err, new(presentation.LackingClassError)) {
+			return nil, err
+		}
 	}
 	set.From, set.Layout, set.WrappingID = r.From, presentation.CBCS, w.ID()
-	return &set, nil
+	return &set, err
 }
 
 // propose returns a new id and IV for each class. The ids are random, since a server may give two requests different keys, and

@@ -14,7 +14,14 @@ type KeyRequest struct {
 	First    bool // the channel has no key yet, so it waits for this one
 	// Kept are the keys that the channel goes on with, where the period only adds a class.
 	Kept []Key
+	// TimesOnly asks for no key, but for the Until that the source now gives the set of From.
+	TimesOnly bool
 }
+
+// LackingClassError comes with an answer that is sound, but has no key for some of the classes.
+type LackingClassError struct{ Cause error }
+
+func (e LackingClassError) Error() string { return e.Cause.Error() }
 
 // Classes returns those that need a key.
 func (r KeyRequest) Classes() []Class {

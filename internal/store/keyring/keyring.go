@@ -15,6 +15,7 @@ import (
 	"bytes"
 	"cmp"
 	"slices"
+	"time"
 
 	"lockstep/internal/base/codec"
 	"lockstep/internal/media/timeline"
@@ -39,6 +40,7 @@ type Channel struct {
 	sets []entry // by first slot, one for each
 	requesting
 
+	timesAt      time.Duration // when askForTimes may ask again, in running time
 	doubtedBelow timeline.Slot // the end of the last period for which the server has given one id two keys
 }
 
@@ -59,12 +61,12 @@ func (e entry) outranks(other entry) bool {
 	return cmp.Or(cmp.Compare(len(other.Keys), len(e.Keys)), bytes.Compare(e.digest[:], other.digest[:])) < 0
 }
 
-// addsTo reports whether e has all of another set's keys, and more keys or tracks. It may also have the Until that an earlier release has dropped.
+// addsTo reports whether e has all of another set's keys, and more keys or tracks. It may also know more of when they end.
 func (e entry) addsTo(other entry) bool {
 	lacks := func(k presentation.Key) bool {
 		return !e.Has(k.Class) || !bytes.Equal(e.Of(k.Class).Wrapped, k.Wrapped)
 	}
-	more := cmp.Or(cmp.Compare(len(e.Keys), len(other.Keys)), cmp.Compare(e.Tracks, other.Tracks), cmp.Compare(e.Until, other.Until))
+	more := cmp.Or(cmp.Compare(len(e.Keys), len(other.Keys)), cmp.Compare(e.Tracks, other.Tracks), cmp.Compare(e.timing(), other.timing()))
 	return more > 0 && !slices.ContainsFunc(other.Keys, lacks)
 }
 

@@ -22,7 +22,7 @@ type Host struct {
 	requests        []presentation.KeyRequest
 }
 
-// TakeRequests returns those that have come up since the last call. The host must answer each with Channel.Fetched.
+// TakeRequests returns those that have come up since the last call. The host must answer each with Channel.Fetched, or Channel.Timed.
 func (h *Host) TakeRequests() (requests []presentation.KeyRequest) {
 	requests, h.requests = h.requests, nil
 	return requests
@@ -45,6 +45,9 @@ type wanted struct {
 	from, to  timeline.Slot
 	since     time.Duration
 	requested bool // and not yet answered
+
+	lacks   string // why the last answer left a class out; the period then holds up no other
+	retryAt time.Duration
 }
 
 // Tend asks the peers, and in its turn the key server, for the sets that are due.
@@ -53,6 +56,7 @@ func (ch *Channel) Tend() {
 		return
 	}
 	ch.prune()
+	ch.askForTimes()
 	ch.findWanted()
 	if len(ch.wanted) == 0 {
 		ch.requesting = requesting{wrappingIDs: ch.wrappingIDs}
@@ -149,14 +153,18 @@ func (ch *Channel) mayWrap() bool {
 // request asks for all sets at once, so that a slow server keeps up. After a failure it asks only for the most urgent.
 func (ch *Channel) request() {
 	now := ch.Clock.Running()
+	var unanswered *wanted // the last so far
 	for i := range ch.wanted {
 		w := &ch.wanted[i]
-		if ch.failures > 0 && (i > 0 || now < ch.retryAt) {
+		if ch.failures > 0 && (unanswered != nil || now < ch.retryAt) {
 			return
 		}
 		rotated, _ := ch.Cfg.KeyPeriod(w.from)
-		addsToWanted := i > 0 && ch.wanted[i-1].from >= rotated
-		if w.requested || addsToWanted || now-w.since < ch.turn(w) {
+		addsToWanted := unanswered != nil && unanswered.from >= rotated
+		if w.lacks == "" {
+			unanswered = w
+		}
+		if w.requested || addsToWanted || now < w.retryAt || now-w.since < ch.turn(w) {
 			continue
 		}
 		r := presentation.KeyRequest{Channel: ch.Cfg, From: w.from, To: w.to, First: ch.Lacking() && i == 0, Kept: ch.kept(w.from)}
@@ -186,13 +194,19 @@ func (ch *Channel) turn(w *wanted) (wait time.Duration) {
 
 // Fetched takes the host's answer to a request: a set, or why there is none.
 func (ch *Channel) Fetched(from timeline.Slot, set *presentation.KeySet, err error) {
+	w := new(wanted)
 	for i := range ch.wanted {
 		if ch.wanted[i].from == from {
-			ch.wanted[i].requested = false
+			w = &ch.wanted[i]
 		}
 	}
+	w.requested, w.lacks = false, ""
 	if ch.has(from) {
 		return // a peer was quicker
+	}
+	var lacks string
+	if errors.As(err, new(presentation.LackingClassError)) && ch.stopsNoTrack(set.Keeping(ch.kept(from))) {
+		lacks, err = err.Error(), nil
 	}
 	if err == nil {
 		set = set.Keeping(ch.kept(from))
@@ -208,8 +222,24 @@ func (ch *Channel) Fetched(from timeline.Slot, set *presentation.KeySet, err err
 		return
 	}
 	ch.failures, ch.failure = 0, ""
+	if lacks != "" {
+		w.lacks, w.retryAt = lacks, ch.Clock.Running()+policy.KeyReread
+	}
+	ch.share(set)
+}
+
+// stopsNoTrack reports whether a set has some key, and lacks only classes that have none before it either.
+// For any other, it is better that the last keys go on.
+func (ch *Channel) stopsNoTrack(set *presentation.KeySet) bool {
+	before := ch.At(set.From)
+	loses := func(class presentation.Class) bool { return before != nil && before.Has(class) && !set.Has(class) }
+	return len(set.Keys) > 0 && !slices.ContainsFunc(presentation.ClassesIn(ch.Cfg, set.From), loses)
+}
+
+// share takes a set from the host, and gives it to the peers.
+func (ch *Channel) share(set *presentation.KeySet) {
 	ch.Take(set, false)
-	for _, p := range ch.MembershipAt(max(from, ch.present())).Peers {
+	for _, p := range ch.MembershipAt(max(set.From, ch.present())).Peers {
 		ch.tell(p, entry{KeySet: set})
 	}
 }

@@ -27,7 +27,7 @@ func (ch *Channel) Status() Status {
 	return Status{
 		Waiting: started && ch.Lacking(), Extended: started && !ch.Lacking() && !current,
 		Withheld: started && !ch.Lacking() && ch.withholds(ch.present()),
-		Failure:  cmp.Or(ch.failure, ch.contradiction()), Wrapping: ch.wrappingTrouble(),
+		Failure:  cmp.Or(ch.failure, ch.lack(), ch.contradiction()), Wrapping: ch.wrappingTrouble(),
 	}
 }
 
@@ -38,6 +38,13 @@ func (ch *Channel) withholds(n timeline.Slot) bool {
 		}
 	}
 	return false
+}
+
+func (ch *Channel) lack() (why string) {
+	for _, w := range ch.wanted {
+		why = cmp.Or(why, w.lacks)
+	}
+	return why
 }
 
 func (ch *Channel) contradiction() string {

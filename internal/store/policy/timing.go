@@ -108,6 +108,8 @@ const (
 	KeyTurn, MaxKeyTurn = time.Second, 30 * time.Second
 	// KeyRetry is the wait after a key server's first failure. It doubles up to MaxKeyRetry, if the channel has a key.
 	KeyRetry, MaxKeyRetry = time.Second, 8 * time.Second
+	// KeyReread is how often a CPIX file is asked again for a class that it lacks, or for the end of its last period.
+	KeyReread = 4 * time.Second
 	// CompareEvery is how often at most a store compares the source's time at the three sites.
 	CompareEvery = time.Second
 	// InputJitter is the largest step in the source's time that is smoothed away. A drift of a quarter of it is told to peers.
