@@ -15,6 +15,7 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [clip-misses-a-late-start](clip-misses-a-late-start.md) | A clip of a match's opening gives up if the source is over 30 s late |
 | [drain-stops-a-recorded-match](drain-stops-a-recorded-match.md) | Draining a group's stores just after a match takes its recording off every packager |
 | [export-of-a-lost-revision-refused](export-of-a-lost-revision-refused.md) | An export from shortly before a recovery can be refused |
+| [faulty-inputs-are-not-compared](faulty-inputs-are-not-compared.md) | If both inputs are faulty, the primary airs even when it lacks more tracks |
 | [hung-encoder-stalls-a-window](hung-encoder-stalls-a-window.md) | With one encoder hung and another site down, a short restart of the third encoder stalls live for a window |
 | [import-leaves-one-voter](import-leaves-one-voter.md) | An upgrade from `01d3ce3` can leave a channel with one voter |
 | [left-over-folder-stops-starting-stores](left-over-folder-stops-starting-stores.md) | A packager's folder from an earlier cluster with the same credentials stops stores that are starting |
@@ -164,6 +165,7 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [encoder-starts-without-mended-channels](encoder-starts-without-mended-channels.md) | An encoder that started with no quorum could lack the channels that mending had given it |
 | [ended-channel-never-mended](ended-channel-never-mended.md) | An ended channel's unarchived segments were not copied when its stores died |
 | [failover-splits-a-slot](failover-splits-a-slot.md) | A failover left a gap if sound and pictures stopped in different slots |
+| [faulty-primary-never-returns](faulty-primary-never-returns.md) | A primary that lacked one track never returned, though the backup lacked more |
 | [filter-drops-captions](filter-drops-captions.md) | Captions vanished with the one track that declared them |
 | [filter-misses-encoders-language](filter-misses-encoders-language.md) | Language filters ignored the language of an init segment |
 | [first-frame-of-a-still-airs](first-frame-of-a-still-airs.md) | If two sites cut to the same still picture at a slot's last frame, that frame aired |
@@ -412,6 +414,7 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [rtp-port-shared](rtp-port-shared.md) | Error correction, reports, late repeats or a stray packet on an RTP port made gaps |
 | [salvage-blind-in-a-short-region](salvage-blind-in-a-short-region.md) | `archive salvage` said that nothing was lost, in a region with a short retention |
 | [slate-drops-to-8-bits](slate-drops-to-8-bits.md) | The slate of a Main 10 track was 8-bit Main |
+| [sound-first-restart-mutes](sound-first-restart-mutes.md) | After a head end restarted, a channel had no sound until its timestamps caught up |
 | [spent-cues-displace-messages](spent-cues-displace-messages.md) | After 32 breaks, programme starts were no longer listed |
 | [srt-call-abandoned](srt-call-abandoned.md) | An SRT caller dropped a call that the head end had accepted |
 | [srt-listener-fails-in-silence](srt-listener-fails-in-silence.md) | An SRT listener refused some senders in silence, and never listened on a host name |

@@ -51,6 +51,19 @@ func TestTheBackupTakesOverFromAPrimaryThatLacksATrack(t *testing.T) {
 	all.expectAired(`A+\.{1,5}B+`)
 }
 
+func TestAFaultyPrimaryReturnsIfTheBackupIsFaultyToo(t *testing.T) {
+	all, a, b := newSites(t, withBackup), newPlayout(anchor.Primary), newPlayout(anchor.Backup)
+	a.soundPIDs, b.soundPIDs = nil, nil
+	all.play(4*perSlot, a, b)
+	a.loses = 2 * perSlot
+	all.play(18*perSlot, a, b)
+	for slot, want := range map[int]anchor.Input{2: anchor.Primary, 5: anchor.Backup, 12: anchor.Backup, 20: anchor.Primary} {
+		if got, complete := all.at[0].media(t, 0, slot); !complete || got.input != want {
+			t.Errorf("slot %d is the %s's (complete: %v), want the %s's", slot, got.input, complete, want)
+		}
+	}
+}
+
 func TestAStreamMayMoveToANewPIDWithAnOverlap(t *testing.T) {
 	for _, restarts := range []bool{false, true} {
 		for track := range 2 {

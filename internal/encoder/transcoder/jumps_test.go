@@ -68,3 +68,21 @@ func TestSoundFromBeforeAJumpNeverAirsAfterIt(t *testing.T) {
 		}
 	}
 }
+
+// A head end that restarts within a group of pictures sends sound at once, and pictures from the next keyframe.
+func TestSoundThatJumpsLongBeforeItsPicturesComesBackWithThem(t *testing.T) {
+	for _, by := range []time.Duration{-time.Hour, -12 * time.Second, -9 * time.Second, time.Hour} {
+		for _, pid := range []byte{1, 2} {
+			t.Run(fmt.Sprint(by, pid), func(t *testing.T) {
+				all, a := newSites(t, asItIs), newPlayout(anchor.Primary)
+				all.play(8*perSlot, a)
+				a.jumpIn(0, by)
+				a.loses, a.soundPIDs = 2*perSlot, []byte{pid}
+				all.play(10*perSlot, a)
+				if whole := all.expectInStep(); slices.Min(whole[12:17]) != 3 {
+					t.Errorf("so many sites made each slot: %v", whole)
+				}
+			})
+		}
+	}
+}

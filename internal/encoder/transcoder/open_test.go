@@ -1,6 +1,7 @@
 package transcoder_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -54,5 +55,28 @@ func TestABreakThatFallsDueInAStallStartsAtItsPicture(t *testing.T) {
 		t.Errorf("the break is off by %v, which is more than the stall", early)
 	} else if early.Abs() >= frameTime {
 		openbug.Expect(t, "break-due-in-a-stall", "before its picture").Errorf("the break starts %v before its picture", early)
+	}
+}
+
+func TestTheInputThatLacksFewerTracksAirs(t *testing.T) {
+	all, a, b := newSites(t, withBackup), newPlayout(anchor.Primary), newPlayout(anchor.Backup)
+	next, unfed := *all.cfg, all.cfg.Tracks[1]
+	unfed.Name, unfed.PID = "commentary", 0x109
+	next.Tracks, all.cfg = append(slices.Clone(next.Tracks), unfed), &next
+	all.change(asItIs)
+	all.play(4*perSlot, a, b)
+	a.soundPIDs = nil
+	all.play(16*perSlot, a, b)
+
+	if _, complete := all.at[0].media(t, 1, 2); !complete {
+		t.Fatal("there was no sound to begin with")
+	}
+	for slot := 2; slot <= 18; slot++ {
+		if _, complete := all.at[0].media(t, 0, slot); !complete {
+			t.Errorf("slot %d has no pictures", slot)
+		}
+	}
+	if _, complete := all.at[0].media(t, 1, 18); !complete {
+		openbug.Expect(t, "faulty-inputs-are-not-compared", "the backup has it").Errorf("the sound is a gap, though the backup has it")
 	}
 }

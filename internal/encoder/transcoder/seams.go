@@ -42,6 +42,7 @@ type seams struct {
 
 type seam struct {
 	stamp
+	beganAt  time.Duration // when its first unit came
 	ledAt    time.Duration // when it jumped, if the pictures have not yet
 	trailing bool          // the pictures have jumped, and it has not yet
 	oldEnd   timeline.PTS  // of the pictures before that jump
@@ -49,13 +50,15 @@ type seam struct {
 
 // picture takes the decode time of each as it arrives.
 func (all *seams) picture(dts timeline.PTS, now time.Duration) {
-	end := all.pictures.last
+	end := all.pictures
 	if !all.pictures.jumpsTo(dts, now) {
 		return
 	}
 	for _, s := range all.sounds {
-		if hasLed := s.ledAt != 0 && now-s.ledAt < silence; !hasLed && !s.trailing {
-			s.trailing, s.oldEnd = true, end
+		// The pictures may have been away for long, so the sound's jump is dated against their last before it.
+		hasLed := s.ledAt != 0 && end.at-s.ledAt < silence || s.beganAt > end.at
+		if !hasLed && !s.trailing {
+			s.trailing, s.oldEnd = true, end.last
 		}
 		s.ledAt = 0
 	}
@@ -66,7 +69,7 @@ func (all *seams) picture(dts timeline.PTS, now time.Duration) {
 func (all *seams) sound(u mpegts.Unit, now time.Duration) (trails, leads bool) {
 	s := all.sounds[u.Stream]
 	if s == nil {
-		s = &seam{}
+		s = &seam{beganAt: now}
 		all.sounds[u.Stream] = s
 	}
 	if !u.Timed {
@@ -78,6 +81,7 @@ func (all *seams) sound(u mpegts.Unit, now time.Duration) (trails, leads bool) {
 		s.ledAt = now
 		return false, step.Abs() > leap // a lesser step keeps its anchor, and ffmpeg trims what it repeats
 	}
-	s.trailing = s.trailing && !jumps && step <= leap && mpegts.Between(s.oldEnd, u.PTS) <= soundOverhangs
+	past := mpegts.Between(s.oldEnd, u.PTS)
+	s.trailing = s.trailing && !jumps && step <= leap && -soundSkew <= past && past <= soundOverhangs
 	return s.trailing, false
 }

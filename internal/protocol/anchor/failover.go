@@ -63,9 +63,13 @@ func (all sightings) whole() (some sightings) {
 }
 
 // hasRecovered reports whether the primary has worked for a time at two sites, or at as many as have the backup.
+// Its faults count against it only while some site has the backup whole.
 func hasRecovered(words [Inputs]sightings, hold time.Duration) bool {
-	withBackup := len(words[Backup].that(Arriving, Unplaced, Placed))
-	return words[Primary].whole().steadyFor(hold) >= min(max(withBackup, 1), 2)
+	primary, backup := words[Primary], words[Backup].that(Arriving, Unplaced, Placed)
+	if len(backup.whole()) > 0 {
+		primary = primary.whole()
+	}
+	return primary.steadyFor(hold) >= min(max(len(backup), 1), 2)
 }
 
 // steadyFor counts the sites that have been placed for so long.
