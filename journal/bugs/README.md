@@ -39,7 +39,6 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [upgrade-rewrites-manifests](upgrade-rewrites-manifests.md) | An upgrade from `1de96a6f` changes manifests that viewers are playing |
 | [wrong-clock-misdates-calls](wrong-clock-misdates-calls.md) | A control member whose clock is wrong misdates the calls that it takes |
 | [srt-senders-refused](srt-senders-refused.md) | An SRT sender with `tlpktdrop` or `nakreport` off, or with SRT before 1.4.1, is refused |
-| [members-clock-dates-its-calls](members-clock-dates-its-calls.md) | A control member whose clock is wrong misdates the calls that it takes |
 | [stores-keep-a-takedowns-bytes](stores-keep-a-takedowns-bytes.md) | Stores keep a takedown's bytes until they expire |
 
 ## Limits

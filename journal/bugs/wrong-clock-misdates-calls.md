@@ -6,4 +6,4 @@
 
 **Not fixed.** Each member would have to measure itself against the others. That was not tried.
 
-**Test.** `TestAMemberWhoseClockIsWrongDatesACallByTheChannelsTime` is marked. It fails if the break is further off than the clock.
+**Test.** `TestAMemberWhoseClockIsWrongDatesACallByTheChannelsTime` and `TestAMembersWrongClockDoesNotMoveABlackout` are marked. Each fails if its change is further off than the clock.

@@ -95,6 +95,6 @@ func TestAMembersWrongClockDoesNotMoveABlackout(t *testing.T) {
 	case late < 0 || late > fast:
 		t.Errorf("the blackout is off by %s, and the clock by only %s", late, fast)
 	case late > 0:
-		openbug.Expect(t, "members-clock-dates-its-calls", "starts late").Errorf("the blackout starts late by %s", late)
+		openbug.Expect(t, "wrong-clock-misdates-calls", "starts late").Errorf("the blackout starts late by %s", late)
 	}
 }
