@@ -1,6 +1,7 @@
 package input
 
 import (
+	"hash/crc32"
 	"slices"
 
 	"github.com/pion/rtp"
@@ -40,6 +41,7 @@ type rtpDatagrams struct {
 	stamp  uint32     // the newest timestamp
 	early  []numbered // from due on, in order
 	anew   []numbered // in a row, and of another count than that
+	sums   []uint32   // of the last datagram that was taken under each number
 }
 
 type numbered struct {
@@ -100,7 +102,10 @@ func (d *rtpDatagrams) isNext() bool {
 		d.countAnew()
 		return false
 	}
-	d.anew, d.stamp = nil, d.packet.Timestamp
+	if d.sums == nil {
+		d.sums = make([]uint32, 1<<16)
+	}
+	d.anew, d.stamp, d.sums[number] = nil, d.packet.Timestamp, d.sum()
 	if ahead > 0 {
 		d.hold(number, d.packet.Payload)
 	} else if ahead == 0 {
@@ -111,7 +116,7 @@ func (d *rtpDatagrams) isNext() bool {
 }
 
 // countAnew takes a packet that is far from the count. As in RFC 3550, A.1, it takes two in a row to start a new one.
-// A second path brings repeats in bursts, so those whose timestamps have only just passed need many more.
+// A second path brings repeats in bursts, so those need many more.
 func (d *rtpDatagrams) countAnew() {
 	number := d.packet.SequenceNumber
 	if n := len(d.anew); n > 0 && d.anew[n-1].number+1 != number {
@@ -119,12 +124,27 @@ func (d *rtpDatagrams) countAnew() {
 	}
 	d.anew = append(d.anew, numbered{number, slices.Clone(d.packet.Payload)})
 	needed := 2
-	if behind := d.stamp - d.packet.Timestamp; d.packet.SSRC == d.sender && 0 < behind && behind <= latestRepeat {
+	if d.packet.SSRC == d.sender && d.mayBeRepeat() {
 		needed = mostRepeats
 	}
 	if len(d.anew) >= needed {
 		d.sender, d.due, d.early, d.anew = d.packet.SSRC, d.anew[0].number, d.anew, nil
 	}
+}
+
+// mayBeRepeat reports whether packet's timestamp has only just passed. Some senders' timestamps are out of order,
+// so it need only be near if the same packet has been taken before.
+func (d *rtpDatagrams) mayBeRepeat() bool {
+	behind := int32(d.stamp - d.packet.Timestamp)
+	if d.sums[d.packet.SequenceNumber] == d.sum() {
+		return -latestRepeat <= behind && behind <= 2*latestRepeat
+	}
+	return 0 < behind && behind <= latestRepeat
+}
+
+// sum tells packet from others that have had its number.
+func (d *rtpDatagrams) sum() uint32 {
+	return crc32.Update(d.packet.Timestamp, crc32.IEEETable, d.packet.Payload)
 }
 
 func isWholePackets(p []byte) bool {

@@ -100,6 +100,42 @@ func TestWhatSharesAnRTPPortCostsNothing(t *testing.T) {
 	}
 }
 
+// ffmpeg stamps each datagram with the time at which its picture is shown. So many share a stamp, and B-frames take it back.
+func TestASecondPathCostsNothingWhereTimestampsAreOutOfOrder(t *testing.T) {
+	stamped := func(n int) []byte {
+		p, picture := wrapped(1, n), n/160
+		binary.BigEndian.PutUint32(p[4:], uint32(3600*(picture+[]int{3, -1, -1, -1}[picture%4])))
+		return p
+	}
+	var sent recorded
+	var want, got []byte
+	for n := range 2000 {
+		if sent, want = append(sent, stamped(n)), append(want, byte(n)); n > 152 && n%3 == 0 {
+			sent = append(sent, stamped(n-152), stamped(n-151), stamped(n-150))
+		}
+	}
+	_ = drain(t.Context(), &rtpDatagrams{datagrams: &sent}, func(p []byte) { got = append(got, p[max(len(p)-1, 0):]...) })
+	if !bytes.Equal(got, want) {
+		t.Errorf("%d datagrams arrive, want the %d in order", len(got), len(want))
+	}
+}
+
+func TestACaptureThatIsPlayedAgainIsNotTakenForASecondPath(t *testing.T) {
+	const datagrams, ticksApart = 1000, 900
+	var sent recorded
+	var want, got []byte
+	for n := range 2 * datagrams {
+		n %= datagrams
+		p := wrapped(1, n)
+		binary.BigEndian.PutUint32(p[4:], uint32(n*ticksApart))
+		sent, want = append(sent, p), append(want, byte(n))
+	}
+	_ = drain(t.Context(), &rtpDatagrams{datagrams: &sent}, func(p []byte) { got = append(got, p[max(len(p)-1, 0):]...) })
+	if !bytes.Equal(got, want) {
+		t.Errorf("%d datagrams arrive, want the %d in order", len(got), len(want))
+	}
+}
+
 func TestABareStreamIsNotTakenForRTPWhereverItIsCut(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 1))
 	stream := bytes.Repeat(append([]byte{syncByte}, bytes.Repeat([]byte{0x80}, mpegts.PacketSize-1)...), 20_000)
