@@ -12,3 +12,14 @@ The drill `region-down-small-disks` [has since been traced](bugs/judge-counts-no
 | With links of 40 Mbit/s under 64 Mbit/s of channels, 3 of 48 segments that one site had whole became gaps. A quieter run passed. | A store logged that its peer had sent no bytes for 1 s. The test's own proxy carried that link. | Whether the proxy or the store stood still. |
 | `overlapping`, with seed 876389078, had 18 avoidable gaps, 187 slots that could not be fetched and 669 late ones. The same seed passed on a later build, with cores of its own. | Three or four drills shared three cores. The printed examples are from the first 25 s, in which several faults overlapped. No body was wrong or unsaved. | Whether the site with the copy kept up. The judge knows only of the faults that the drill makes. |
 | Three [audit runs](audits.md#the-api-mending-feeds-encryption-outputs-disks-and-upload-streams) had avoidable gaps. | In one, the audit's own head end lagged. | Anything more, since their records were not found. A fourth such run was a real bug. |
+
+## Two system tests that need processors to spare
+
+A model ran these two again, on this build and on `1de96a6f`. Neither test was changed. The first failures' logs hold no measure of ffmpeg's lag, so their causes are inferred from these runs.
+
+**`test/inputs` loses slots of sound, and keeps their pictures.** Its two head-end tests, run together on four shared cores, left those 2 to 3% idle, and both failed on both builds. One after the other, they left 18% idle and passed.
+The tests' pictures are tiny, so a sound encoder takes 5.8% of a core and a picture encoder 3.9%. With equal shares, sound falls behind first. That is a gap where a test leaves one site alone with the feed.
+In the same runs, `primary-at-one-site` aired the backup on both builds.
+
+**`TestThreeFFmpegsSurviveARestart` has a gap in slot 5.** The test kills the only two encoders of that slot 0.7 s after it ends. The recipe's test picture stays late by as long as ffmpeg took to start.
+On busy cores, an ffmpeg that was made to start 0.3 s later gave that same gap on both builds. With no added delay, this build passed.
