@@ -13,6 +13,7 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [cached-reload-of-the-newest-part](cached-reload-of-the-newest-part.md) | A cache may answer a reload of a part with a playlist that is a second old |
 | [clear-key-names-a-packager](clear-key-names-a-packager.md) | With no region `url`, a Clear Key MPD names a packager's own address |
 | [clip-misses-a-late-start](clip-misses-a-late-start.md) | A clip of a match's opening gives up if the source is over 30 s late |
+| [dashjs-misses-some-ends](dashjs-misses-some-ends.md) | dash.js sometimes misses a match's end if the last sound outlasts the pictures |
 | [drain-stops-a-recorded-match](drain-stops-a-recorded-match.md) | Draining a group's stores just after a match takes its recording off every packager |
 | [export-of-a-lost-revision-refused](export-of-a-lost-revision-refused.md) | An export from shortly before a recovery can be refused |
 | [faulty-inputs-are-not-compared](faulty-inputs-are-not-compared.md) | If both inputs are faulty, the primary airs even when it lacks more tracks |
@@ -353,6 +354,7 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [new-store-starts-a-period](new-store-starts-a-period.md) | A channel's change of store started a needless Period |
 | [new-track-cannot-trail](new-track-cannot-trail.md) | A track that a change of ladder started lost its first slot if it trailed |
 | [nginx-queues-refusals](nginx-queues-refusals.md) | The nginx file queued viewers for a refusal, and turned 503 into 502 |
+| [nginx-serves-a-removed-output](nginx-serves-a-removed-output.md) | nginx served the cached media of an output that was removed |
 | [node-gives-way-too-readily](node-gives-way-too-readily.md) | A node gave way to a recovered cluster file too readily |
 | [node-starts-on-stale-file](node-starts-on-stale-file.md) | Once every store had been replaced, a restarted encoder never found the cluster |
 | [nothing-expires-off-air](nothing-expires-off-air.md) | Nothing expired while no channel was on air |

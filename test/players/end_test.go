@@ -9,6 +9,8 @@ import (
 	"testing"
 	"time"
 
+	"lockstep/internal/media/timeline"
+	"lockstep/test/openbug"
 	"lockstep/test/players/audience"
 )
 
@@ -20,15 +22,23 @@ func TestDASHViewersOfLiveSeeTheEnd(t *testing.T) {
 	var viewers sync.WaitGroup
 	dashJS := audience.DashJS // which may report the end by its own event alone
 	dashJS.Setup = `player.on("playbackEnded", (e) => e.isLast && Object.defineProperty(video, "ended", { value: true }))`
-	for _, p := range []audience.Player{dashJS, audience.ShakaDASH} {
-		for joins, ahead := range map[string]int64{"before": 3, "after": 0} {
-			viewers.Go(func() {
-				record, ended, err := browser.Across(ctx, p, &audience.Script{Channel: audience.NewChannel()}, audience.Gap{Ahead: ahead, Last: true})
-				if err != nil || !ended {
-					t.Errorf("%s, which joined just %s the end, did not end: %v\n%s", p.Name, joins, err, strings.Join(record.Log, "\n"))
-				}
-			})
-		}
+	// Sound and pictures end together before every fourth slot. Three slots later, the sound is 16 ms longer.
+	const together, overhanging = 899000000, 899000003
+	watch := func(judge testing.TB, p audience.Player, end timeline.Slot, slotsLeft int64) {
+		viewers.Go(func() {
+			ch := audience.NewChannelAt(timeline.NewRatio(25, 1))
+			record, ended, err := browser.Across(ctx, p, &audience.Script{Channel: ch}, audience.Gap{At: end, Ahead: slotsLeft, Last: true})
+			if err != nil || record.Playhead[len(record.Playhead)-1].Time < ch.Segment.Times(end).Seconds()-1 {
+				t.Errorf("%s, with %d slots left, stopped short: %v\n%s", p.Name, slotsLeft, err, strings.Join(record.Log, "\n"))
+			} else if !ended {
+				judge.Errorf("%s, with %d slots left, did not end\n%s", p.Name, slotsLeft, strings.Join(record.Log, "\n"))
+			}
+		})
 	}
+	for _, slotsLeft := range []int64{3, 0} {
+		watch(t, dashJS, together, slotsLeft)
+		watch(t, audience.ShakaDASH, overhanging, slotsLeft)
+	}
+	watch(openbug.Expect(t, "dashjs-misses-some-ends", "did not end"), dashJS, overhanging, 3)
 	viewers.Wait()
 }

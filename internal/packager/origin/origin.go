@@ -140,6 +140,9 @@ func (o *Origin) serve(r *web.Request, later web.Replier) web.Response {
 		return o.page(r, later)
 	}
 	out, refusal := o.admit(name, r)
+	if refusal != nil && refusal.Status == http.StatusNotFound && string(rest) == admissionFile {
+		return nobodyAdmitted
+	}
 	if refusal != nil {
 		return *refusal
 	}

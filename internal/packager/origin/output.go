@@ -70,6 +70,9 @@ const admissionFile = "admission"
 
 var admitted = web.Response{Status: http.StatusOK, Type: "text/plain", CacheControl: web.Unstorable, Body: []byte("admitted\n")}
 
+// nobodyAdmitted is not 404, which a cache takes for an earlier release's word that the secret is good.
+var nobodyAdmitted = web.Text(http.StatusForbidden, "no such output")
+
 // admit returns the output that a request names, or else a refusal. It comes before all else, so that a stranger
 // learns nothing of the channels and starts no work.
 func (o *Origin) admit(name []byte, r *web.Request) (*output, *web.Response) {

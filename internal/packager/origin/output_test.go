@@ -297,3 +297,13 @@ func TestAClearKeyMPDNamesNoPackagersOwnAddress(t *testing.T) {
 		}
 	})
 }
+
+func TestACacheIsToldToAdmitNobodyToAnOutputThatIsGone(t *testing.T) {
+	simulate(t, func(r *rig) {
+		r.origin.Reconfigure(&config.Cluster{Channels: []*config.Channel{r.ch}, Outputs: []config.Output{{Name: "uk"}}})
+		r.get("/out/uk/admission").is(200)
+		r.get("/out/removed/admission").is(403)
+		r.cutOff.Store(true) // it may have missed that output
+		r.get("/out/removed/admission").is(503)
+	})
+}
