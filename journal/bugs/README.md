@@ -14,7 +14,7 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [clear-key-names-a-packager](clear-key-names-a-packager.md) | With no region `url`, a Clear Key MPD names a packager's own address |
 | [clip-misses-a-late-start](clip-misses-a-late-start.md) | A clip of a match's opening gives up if the source is over 30 s late |
 | [dashjs-misses-some-ends](dashjs-misses-some-ends.md) | dash.js sometimes misses a match's end if the last sound outlasts the pictures |
-| [drain-stops-a-recorded-match](drain-stops-a-recorded-match.md) | Draining a group's stores just after a match takes its recording off every packager |
+| [deleted-channel-never-expires](deleted-channel-never-expires.md) | A deleted channel's recording never expires |
 | [export-of-a-lost-revision-refused](export-of-a-lost-revision-refused.md) | An export from shortly before a recovery can be refused |
 | [faulty-inputs-are-not-compared](faulty-inputs-are-not-compared.md) | If both inputs are faulty, the primary airs even when it lacks more tracks |
 | [hung-encoder-stalls-a-window](hung-encoder-stalls-a-window.md) | With one encoder hung and another site down, a short restart of the third encoder stalls live for a window |
@@ -36,6 +36,7 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [slewing-clocks-make-gaps](slewing-clocks-make-gaps.md) | Paused stores make gaps if only one site is fed and clocks are slewing |
 | [slow-start-in-quick-turns](slow-start-in-quick-turns.md) | When stores restart in quick turns on a busy machine, live manifests are late or answer 503 |
 | [slow-syncs-at-the-only-fed-site](slow-syncs-at-the-only-fed-site.md) | Slow syncs make gaps if only one site is fed |
+| [stuck-reach-blocks-tidying](stuck-reach-blocks-tidying.md) | A dark channel or a dead packager keeps another channel's move from being tidied away |
 | [unmarked-restore-runs-the-old-plan](unmarked-restore-runs-the-old-plan.md) | Stores that are restored without `--restored` can run the old plan |
 | [upgrade-rewrites-manifests](upgrade-rewrites-manifests.md) | An upgrade from `1de96a6f` changes manifests that viewers are playing |
 | [wrong-clock-misdates-calls](wrong-clock-misdates-calls.md) | A control member whose clock is wrong misdates the calls that it takes |
@@ -137,6 +138,7 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [console-reports-what-was-asked](console-reports-what-was-asked.md) | The console reported what was asked for, and not what happened |
 | [console-waits-for-a-hung-node](console-waits-for-a-hung-node.md) | The console's actions waited for nodes that it already showed as down |
 | [control-commands-mislead](control-commands-mislead.md) | A new channel made a store degraded, and some commands misled or stalled on the control log |
+| [copied-archive-skips-old-place](copied-archive-skips-old-place.md) | An archive that was copied before its move never got what was recorded in between |
 | [copies-below-two-floors-unread](copies-below-two-floors-unread.md) | Copies below two sites' low watermarks were not read, and could be freed unarchived |
 | [cpix-rules-and-times-misread](cpix-rules-and-times-misread.md) | A CPIX file's rules and times were misread |
 | [cue-acknowledged-before-the-sync](cue-acknowledged-before-the-sync.md) | An upload to an event track got 200 before its cue was on disk |
@@ -160,6 +162,7 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [deleting-a-missing-object-fails](deleting-a-missing-object-fails.md) | Deleting a missing object failed on an S3 server that answers 404 |
 | [deletion-cancels-erasure](deletion-cancels-erasure.md) | Deleting a channel cancelled its takedown's erasure, or its hold's notice |
 | [double-click-confirms](double-click-confirms.md) | A double click put a slate or a break on air unconfirmed |
+| [drain-stops-a-recorded-match](drain-stops-a-recorded-match.md) | Draining a group's stores just after a match took its recording off every packager |
 | [drain-strands-segments](drain-strands-segments.md) | Draining stores by the manual put listed segments out of reach |
 | [drm-signalling-cannot-work](drm-signalling-cannot-work.md) | A made-up FairPlay IV, a nested element and a header for the wrong cipher were published |
 | [encoder-starts-without-mended-channels](encoder-starts-without-mended-channels.md) | An encoder that started with no quorum could lack the channels that mending had given it |
@@ -301,6 +304,7 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [list-calls-salvaged-recorded](list-calls-salvaged-recorded.md) | `archive list` called a salvaged segment recorded |
 | [live-mpd-waits-for-history](live-mpd-waits-for-history.md) | After a packager's restart, live DASH answered 503 for a time that grew with the history |
 | [live-reads-crowd-out-archive](live-reads-crowd-out-archive.md) | In a region that was cut off or far away, live viewers made rewinds of its own archive answer 503 |
+| [load-frees-every-holder](load-frees-every-holder.md) | One reading of `load` cleared all three holders of an unarchived match |
 | [log-pipe-ends-or-stops-node](log-pipe-ends-or-stops-node.md) | A closed log pipe ended every node, and a full one took a packager off air |
 | [log-test-starved-at-its-start](log-test-starved-at-its-start.md) | The test of quiet logs failed on a machine that was starved |
 | [lone-give-up-outlives-live](lone-give-up-outlives-live.md) | One store's giving up on a live slot made it a gap once it was old, while the only site that had it was down |

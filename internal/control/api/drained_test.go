@@ -8,7 +8,6 @@ import (
 
 	"lockstep/internal/control/draft"
 	"lockstep/internal/control/state"
-	"lockstep/test/openbug"
 )
 
 // Packagers need two of a channel's stores until it is archived, even if the archives have all of it.
@@ -18,6 +17,7 @@ func TestADrainedStoreShowsARecordedMatchUntilThatIsArchivedOrHasAnother(t *test
 	c.wait(3 * time.Minute)
 	c.recordedToNow()
 	c.storesKeep("news", nil)
+	c.admin().expect(200, "PATCH /v1/nodes/a-store-0", `{"drain": true}`)
 	_, err := c.members[0].ReassignEnded(t.Context(), []draft.Reassignment{{Channel: "news", Store: "a-store-1", Ended: true}}, func(string) bool { return true })
 	c.must(err)
 	c.must(c.members[0].ArchiveEnded(t.Context()))
@@ -26,7 +26,7 @@ func TestADrainedStoreShowsARecordedMatchUntilThatIsArchivedOrHasAnother(t *test
 	c.must(json.Unmarshal(c.reader().expect(200, "GET /v1/load", "").Body.Bytes(), &answer))
 	drained := answer.Nodes[slices.IndexFunc(answer.Nodes, func(n NodeLoad) bool { return n.Name == "a-store-0" })]
 	if drained.Channels == 0 && len(c.shareOf("a-store-1").Channels) == 0 && c.plan().Channel("news").Stage != state.Archived {
-		openbug.Expect(t, "drain-stops-a-recorded-match", "shows no channel").Error("it shows no channel, though the match still needs it")
+		t.Error("it shows no channel, though the match still needs it")
 	}
 	c.wait(time.Hour)
 	c.recordedToNow()

@@ -14,6 +14,7 @@ import (
 	"lockstep/internal/control/state"
 	"lockstep/internal/plan/config"
 	"lockstep/internal/protocol/holdings"
+	"lockstep/test/openbug"
 )
 
 // storesKeep has every store but the silent ones answer, and some say that they may not free a channel's slots.
@@ -174,5 +175,41 @@ func TestLoadDoesNotFreeAllTheHoldersOfAnEndedMatchAtOnce(t *testing.T) {
 	c.must(json.Unmarshal(c.reader().expect(200, "GET /v1/load", "").Body.Bytes(), &answer))
 	if needed := slices.DeleteFunc(answer.Nodes, func(n NodeLoad) bool { return n.Role != "store" || n.Channels == 0 }); len(needed) != 2 {
 		t.Errorf("the stores that show a channel are %+v; want two", needed)
+	}
+}
+
+func TestDrainedStoresShowARecordedMatchUntilItIsArchived(t *testing.T) {
+	c := newCluster(t, planText(2, ""))
+	c.admin().expect(200, "PATCH /v1/channels/news", `{"end": `+c.in(time.Minute)+`}`)
+	c.wait(time.Hour)
+	c.recordedToNow()
+	c.storesKeep("news", nil)
+	for _, site := range []string{"a", "b", "c"} {
+		c.admin().expect(200, "PATCH /v1/nodes/"+site+"-store-0", `{"drain": true}`)
+	}
+	for _, want := range []int{3, 0} {
+		var answer Load
+		c.must(json.Unmarshal(c.reader().expect(200, "GET /v1/load", "").Body.Bytes(), &answer))
+		if needed := slices.DeleteFunc(answer.Nodes, func(n NodeLoad) bool { return n.Role != "store" || n.Channels == 0 }); len(needed) != want {
+			t.Errorf("while it is %s, %d stores show a channel; want %d", c.plan().Channel("news").Stage, len(needed), want)
+		}
+		c.must(c.members[0].ArchiveEnded(t.Context()))
+	}
+}
+
+// A dark channel or a dead packager keeps the catalog's reach where it is.
+func TestAMoveThatEveryRegionHasIsTidiedThoughAnotherChannelHoldsTheCatalogBack(t *testing.T) {
+	c := newCluster(t, planText(2, ""))
+	c.admin().expect(200, "PATCH /v1/channels/news", `{"moves": [{"to": "g1", "from": `+c.in(time.Minute)+`}]}`)
+	c.wait(time.Hour)
+	all := span.Range(0, c.nextSlot(0)[0])
+	c.members[0].AskStore = func(context.Context, string) map[string]draft.StoreSays {
+		return map[string]draft.StoreSays{"news": {Holdings: &holdings.Statement{Archived: holdings.Proof{Once: all, Twice: all}}}}
+	}
+	const tidy = `{"moves": null, "group": "g1", "encoders": "default"}`
+	if got := c.admin().call("PATCH /v1/channels/news", tidy); got.Code != 200 {
+		openbug.Expect(t, "stuck-reach-blocks-tidying", "too few archives have the slots of its earlier stores").Errorf("it gets %d: %s", got.Code, got.Body)
+		c.recordedToNow()
+		c.admin().expect(200, "PATCH /v1/channels/news", tidy)
 	}
 }

@@ -18,7 +18,7 @@ type NodeLoad struct {
 	Role     string `json:"role"`
 	Place    string `json:"place"`
 	OnAir    int    `json:"on_air"`
-	Channels int    `json:"channels"` // with those that are to come, or else those whose unarchived segments still need a store
+	Channels int    `json:"channels"` // with those that are to come, or else the earlier ones that still need a store
 
 	Cores       float64 `json:"cores"`
 	BusyCores   float64 `json:"busy_cores"`
@@ -55,8 +55,8 @@ func (c *call) load() (reply, error) {
 	return reply{body: answer}, nil
 }
 
-// countHeld keeps a store from showing no channels while some segment would be in fewer than two places without it.
-// No channels is the operator's sign to stop it.
+// countHeld keeps a store from showing no channels while some segment would be in fewer than two places without it,
+// or while packagers need it for a channel that has ended. No channels is the operator's sign to stop it.
 func (c *call) countHeld(nodes []NodeLoad) {
 	var idle []string
 	for _, n := range nodes {
@@ -82,7 +82,9 @@ func (c *call) countHeld(nodes []NodeLoad) {
 		for _, name := range channelsOf[n.Name] {
 			// An operator may stop every store that shows no channels, so those that already do are no place for a segment.
 			staying := slices.DeleteFunc(slices.Clone(storesOf[name]), func(store string) bool { return freed[store] })
-			if plan.Holdings(answers, name, staying).NeedsStore(n.Name, plan.Given(name, n.Name)) {
+			// Until a channel is archived, packagers start it from its stores, even if every region has recorded it.
+			serves := answers[n.Name] != nil && plan.AwaitsHeir(name, n.Name)
+			if serves || plan.Holdings(answers, name, staying).NeedsStore(n.Name, plan.Given(name, n.Name)) {
 				nodes[i].Channels++
 			}
 		}

@@ -124,3 +124,14 @@ func (d *Draft) given(c *config.Cluster, ch *config.Channel, store string) (slot
 	}
 	return slots
 }
+
+// AwaitsHeir reports whether a channel has ended, and its site's part in it is still with a drained store.
+func (d *Draft) AwaitsHeir(channel, store string) bool {
+	_, ch, err := d.parsed(channel)
+	if err != nil {
+		return false
+	}
+	nodes, _ := d.nodes() // parsed has checked it
+	s := nodes.Nodes().Store(store)
+	return s != nil && s.Drain && ch.Present(d.now) >= ch.End && nodes.Nodes().Keeper(s.Site, ch) == store
+}
