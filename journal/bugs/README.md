@@ -652,3 +652,4 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [missing-class-stops-the-others](missing-class-stops-the-others.md) | A class that a CPIX file lacked stopped the others' rotation, or their start |
 | [validate-goes-by-the-clock](validate-goes-by-the-clock.md) | With an early source, `validate --running` passed a change that `apply` refused |
 | [withheld-entries-rewritten](withheld-entries-rewritten.md) | A withheld track's listed gaps got another key and init segment when its key came |
+| [repeated-pictures-unplace-a-site](repeated-pictures-unplace-a-site.md) | The only site with a good feed lost its anchor while the other two were black or frozen |

@@ -68,12 +68,13 @@ func (all Marks) compare(theirs Marks) (verdict stamping) {
 			continue // they may have had this very picture at this time too
 		}
 		alike, elsewhere := theirs.find(own)
+		_, repeats := all.find(own) // then they may have had another showing of it, and something else since
 		switch {
 		case alike && moved > 0:
 			return verdict
 		case alike && !elsewhere:
 			return stampedAlike
-		case elsewhere && !alike:
+		case elsewhere && !alike && !repeats:
 			if moved, verdict = moved+1, mayDiffer; moved == provingMarks {
 				return differs
 			}

@@ -1,0 +1,26 @@
+package anchor
+
+import (
+	"slices"
+	"testing"
+
+	"lockstep/internal/media/timeline"
+)
+
+func TestPicturesThatRepeatAreNoProofOfOtherTimestamps(t *testing.T) {
+	marks := func(from, to int, digest func(n int) int) (all Marks) {
+		for n := from; n < to; n++ {
+			all = append(all, Mark{uint32(digest(n)), timeline.PTS(n * 30_000)})
+		}
+		return all
+	}
+	loop, black := func(n int) int { return n % 5 }, func(int) int { return 99 }
+	wentBlack := slices.Concat(marks(0, 20, loop), marks(20, 40, black))
+	if got := marks(0, 40, loop).compare(wentBlack); got != notCompared {
+		t.Errorf("a loop beside a site that has gone black has the verdict %d", got)
+	}
+	programme, restamped := func(n int) int { return n }, func(n int) int { return n + 10 }
+	if got := marks(0, 40, programme).compare(marks(0, 40, restamped)); got != differs {
+		t.Errorf("a restamped programme has the verdict %d", got)
+	}
+}
