@@ -14,6 +14,7 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [clear-key-names-a-packager](clear-key-names-a-packager.md) | With no region `url`, a Clear Key MPD names a packager's own address |
 | [clip-misses-a-late-start](clip-misses-a-late-start.md) | A clip of a match's opening gives up if the source is over 30 s late |
 | [dashjs-misses-some-ends](dashjs-misses-some-ends.md) | dash.js sometimes misses a match's end if the last sound outlasts the pictures |
+| [dead-stores-keep-a-match-unarchived](dead-stores-keep-a-match-unarchived.md) | A recorded match whose stores have all died is never archived |
 | [deleted-channel-never-expires](deleted-channel-never-expires.md) | A deleted channel's recording never expires |
 | [export-of-a-lost-revision-refused](export-of-a-lost-revision-refused.md) | An export from shortly before a recovery can be refused |
 | [faulty-inputs-are-not-compared](faulty-inputs-are-not-compared.md) | If both inputs are faulty, the primary airs even when it lacks more tracks |

@@ -8,7 +8,7 @@ By reading, it is then never archived, since that now takes the word of one of i
 
 **Fix.** A drained store that answers shows an ended channel in `load` until that is archived or has another store at its site. Giving a recorded match new stores was not tried.
 
-**Cost.** Such a drain lasts until `retention` and up to 30 s more have passed since the end, or a day longer if another of the match's stores is silent. Stores that are stopped against `load` still do the same harm.
+**Cost.** Such a drain lasts until `retention` and up to 30 s more have passed since the end, or a day longer if another of the match's stores is silent. Stores that die are [a bug of their own](dead-stores-keep-a-match-unarchived.md).
 
 **Test.** `TestDrainedStoresShowARecordedMatchUntilItIsArchived` fails without the fix. `TestADrainedStoreShowsARecordedMatchUntilThatIsArchivedOrHasAnother` covers the time within `retention`.
 The first case passes on real processes, both with packagers restarted and with them drained.

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"context"
 	"encoding/json"
 	"slices"
 	"testing"
@@ -8,6 +9,7 @@ import (
 
 	"lockstep/internal/control/draft"
 	"lockstep/internal/control/state"
+	"lockstep/test/openbug"
 )
 
 // Packagers need two of a channel's stores until it is archived, even if the archives have all of it.
@@ -32,5 +34,23 @@ func TestADrainedStoreShowsARecordedMatchUntilThatIsArchivedOrHasAnother(t *test
 	c.recordedToNow()
 	if c.must(c.members[0].ArchiveEnded(t.Context())); c.plan().Channel("news").Stage != state.Archived {
 		t.Error("it is not archived, though its stores were left running")
+	}
+}
+
+func TestARecordedMatchIsArchivedThoughAllItsStoresAreGone(t *testing.T) {
+	c := newCluster(t, planText(2, ""))
+	c.admin().expect(200, "PATCH /v1/channels/news", `{"end": `+c.in(time.Minute)+`}`)
+	c.members[0].AskStore = func(context.Context, string) map[string]draft.StoreSays { return nil }
+	archived := func() bool {
+		c.wait(48 * time.Hour)
+		c.recordedToNow()
+		c.must(c.members[0].ArchiveEnded(t.Context()))
+		return c.plan().Channel("news").Stage == state.Archived
+	}
+	if !archived() {
+		openbug.Expect(t, "dead-stores-keep-a-match-unarchived", "after two days").Error("it is not archived after two days")
+	}
+	if c.storesKeep("news", nil); !archived() {
+		t.Error("it is not archived once its stores are back")
 	}
 }
