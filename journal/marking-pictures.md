@@ -22,7 +22,7 @@ An encoder hashes each picture's coded bytes, and marks one in eight by that has
 
 - A site is given no anchor if its last six marks have other timestamps at a site that is placed, and no placed site agrees with it.
 - A site that is placed loses its anchor if both others differ from it. That finds a lone step of under a second too, which is no jump.
-- A picture that is found at several times, as in a still or a loop, bears no site out. One that a site has itself had twice does not count against it. Only marks within the span of the peer's are compared.
+- A picture that is found at several times, as in a still or a loop, bears no site out. One that two sites have once had at the same time counts against neither. Only marks within the span of the peer's are compared.
 
 ## Where marks say nothing
 

@@ -4,8 +4,8 @@
 
 **Cause.** [Sites compare marked pictures](../marking-pictures.md). In a repetitive programme, the good site's pictures had the bytes of earlier ones, which the other two had also had. That passed for the same pictures under other timestamps.
 
-**Fix.** A picture that a site has itself had twice is no proof that its timestamps have moved.
+**Fix.** A picture that two sites have once had at the same time is no proof that either's timestamps have moved.
 
-**Cost.** A site whose feed is restamped during a loop is judged by timing alone.
+**Cost.** During a loop, marks do not show a step of one site's timestamps that is too small to count as a jump.
 
 **Tests.** `TestPicturesThatRepeatAreNoProofOfOtherTimestamps`.

@@ -68,19 +68,28 @@ func (all Marks) compare(theirs Marks) (verdict stamping) {
 			continue // they may have had this very picture at this time too
 		}
 		alike, elsewhere := theirs.find(own)
-		_, repeats := all.find(own) // then they may have had another showing of it, and something else since
 		switch {
 		case alike && moved > 0:
 			return verdict
 		case alike && !elsewhere:
 			return stampedAlike
-		case elsewhere && !alike && !repeats:
+		case elsewhere && !alike && !all.sharedBefore(theirs, own):
 			if moved, verdict = moved+1, mayDiffer; moved == provingMarks {
 				return differs
 			}
 		}
 	}
 	return verdict
+}
+
+// sharedBefore reports whether both sites have had a picture's bytes at one time. It then merely repeats, and they may have had something else since.
+func (all Marks) sharedBefore(theirs Marks, picture Mark) bool {
+	return slices.ContainsFunc(all, func(m Mark) (alike bool) {
+		if m.Digest == picture.Digest {
+			alike, _ = theirs.find(m)
+		}
+		return alike
+	})
 }
 
 // find reports whether a picture is among the marks at its own time, and at any other.

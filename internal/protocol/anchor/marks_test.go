@@ -19,6 +19,9 @@ func TestPicturesThatRepeatAreNoProofOfOtherTimestamps(t *testing.T) {
 	if got := marks(0, 40, loop).compare(wentBlack); got != notCompared {
 		t.Errorf("a loop beside a site that has gone black has the verdict %d", got)
 	}
+	if got := marks(25, 40, func(n int) int { return loop(n + 3) }).compare(marks(0, 40, loop)); got != differs {
+		t.Errorf("a restamped loop has the verdict %d", got)
+	}
 	programme, restamped := func(n int) int { return n }, func(n int) int { return n + 10 }
 	if got := marks(0, 40, programme).compare(marks(0, 40, restamped)); got != differs {
 		t.Errorf("a restamped programme has the verdict %d", got)
