@@ -405,6 +405,7 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [postponed-match-halts-a-site](postponed-match-halts-a-site.md) | Putting a match off while one site was cut off halted it at that site for good |
 | [protected-first-init-expires](protected-first-init-expires.md) | A protected channel's `init.mp4` answered 410 on air |
 | [proxy-refuses-unarchived-match](proxy-refuses-unarchived-match.md) | A proxy refused an ended match that the archives had not finished |
+| [quorum-check-dials-an-old-address](quorum-check-dials-an-old-address.md) | A change of address was refused for a quorum that it would not have cost |
 | [recovery-ignores-encoders-shares](recovery-ignores-encoders-shares.md) | `recover` lost a confirmed change that only encoders, or a borrowed share, still had |
 | [queued-call-hides-no-quorum](queued-call-hides-no-quorum.md) | With no quorum, a call that carries a whole plan got 429, or its 503 after up to 9 s |
 | [regions-keep-different-late-copies](regions-keep-different-late-copies.md) | Two regions could keep different late copies for ever |

@@ -72,11 +72,14 @@ func (n *peers) dialAt(ctx context.Context, name, address string) (net.Conn, err
 // Reach implements api.Members. This host's own way to a store counts unless the store is to move.
 func (m *member) Reach(ctx context.Context, store state.Member) error {
 	address := cmp.Or(m.node.known().NodeNamed(store.Name).Address, m.node.host.Load().NodeNamed(store.Name).Address, store.Address)
-	nodes, err := m.state.Topology().Parsed()
+	topology := m.state.Topology()
+	nodes, err := topology.Parsed()
 	if err != nil {
 		return err
 	}
-	if planned := nodes.Nodes().Store(store.Name); planned != nil && planned.Address != store.Address {
+	// The node's own copy of the plan trails the log, and may have an address that the last change replaced.
+	replaced := !m.node.OwnAddresses && slices.Contains(topology.Former[store.Name], address)
+	if planned := nodes.Nodes().Store(store.Name); replaced || planned != nil && planned.Address != store.Address {
 		address = store.Address
 	}
 	c, err := m.node.dialAt(ctx, store.Name, address)
