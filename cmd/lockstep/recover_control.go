@@ -11,6 +11,7 @@ import (
 
 	"lockstep/internal/control/raftlog"
 	"lockstep/internal/control/raftlog/chain"
+	"lockstep/internal/control/state"
 	"lockstep/internal/node/controlnode"
 	"lockstep/internal/operator/recovery"
 	"lockstep/internal/plan/config"
@@ -113,8 +114,8 @@ func (c *recoverCmd) printRebuilt(done controlnode.Recovered) {
 		fmt.Printf("control log: nodes have followed to revision %d of generation %d\n", done.Newest.Revision, done.Newest.Generation.Number)
 	}
 	if done.Newest.Revision > done.Base.Revision {
-		fmt.Printf("control log: revisions %d to %d are known only from nodes, which lack unused ladders, the history, idempotency keys and the last applied file; "+
-			"define such ladders again, apply your cluster file once more before you edit it, and look at the plan before you repeat a call, or it may be made twice\n", done.Base.Revision+1, done.Newest.Revision)
+		fmt.Printf("control log: revisions %d to %d are known only from nodes, which lack the history, the last applied file, and the idempotency keys "+
+			"of all but the latest %d MiB of answers; apply your cluster file once more before you edit it\n", done.Base.Revision+1, done.Newest.Revision, state.SharedReceiptBytes>>20)
 	}
 	if done.Dropped > done.Base.Revision {
 		fmt.Printf("control log: nobody has all that revisions %d to %d did to archived channels; make those changes again, above all holds and retentions\n",

@@ -1,14 +1,17 @@
-# `recover` loses the idempotency keys and unused ladders that are newer than its image (open)
+# `recover` lost the idempotency keys and unused ladders that were newer than its image
 
 **Found by** a model-run test of restores and rebuilds.
 
-**How it shows.** No member with the latest changes survives, so `recover` takes them from the nodes' shares. A call that is then repeated under its key is made again, which can fire an ad break twice or undo a later change.
-A ladder that no active channel uses is gone. `recover` [names the revisions](recover-vouches-for-too-much.md).
+**How it showed.** No member with the latest changes survived, so `recover` took them from the nodes' shares. A call that was then repeated under its key was made again, which could fire an ad break twice.
+A ladder that no active channel used was gone, and a deleted one came back.
 
-**Cause.** Shares have neither receipts nor such ladders.
+**Cause.** Shares had neither receipts nor ladders.
 
-**Meanwhile.** Put those ladders again, and have the scheduler read a channel before it repeats a call from that time.
+**Fix.** A receipt goes to the groups whose shares have its change, so whoever can bring the change back has its key. Encoders get it without secrets. Stores and packagers have every ladder, and the list of their names.
+Both are worked out from the state when a share is served, so members of `1de96a6f` apply every entry alike.
 
-**A fix** needs both in some nodes' shares, which changes their format and makes those nodes write for every call. It has not been tried.
+**Not chosen.** Giving every receipt to every node would make each write for every call in the cluster.
 
-**Tests.** `TestARecoveryFromSharesKeepsIdempotencyKeys` and `TestARecoveryFromSharesKeepsUnusedLadders`
+**Cost.** Shares together grow by the ladders, and by the latest 4 MiB of receipts. That is some thousands of calls, and `recover` states the bound. A call that changes nothing now costs two groups a write.
+
+**Tests.** `TestARecoveryFromSharesKeepsIdempotencyKeys`, `TestARecoveryFromSharesKeepsUnusedLadders`, `TestAReceiptGoesOnlyToTheGroupThatHasItsChange` and `TestASharesReceiptsStayWithinTheirBound`

@@ -9,6 +9,6 @@
 **Fix.** `recover` names the revisions that it has only from shares, and what those lack. It also names the regions whose packagers cannot say how far they had recorded.
 Encoders now keep the records of deleted channels, so a cancellation is a fact in their share, and what they lack says nothing. A channel that the newest topology no longer allows is archived, or named in the history.
 
-**Not chosen.** Putting receipts and ladders in shares, which would make every node write for every call. Their loss is [an open bug](recover-loses-keys-and-ladders.md).
+Receipts and ladders were [put in shares later](recover-loses-keys-and-ladders.md).
 
 **Tests.** `TestConfirmedChangesSurviveAppliesAndRecoveries`, `TestARecoveryTakesWhatOnlyEncodersHave` and `TestARegionWhosePackagersHaveNewFoldersIsNamed`.

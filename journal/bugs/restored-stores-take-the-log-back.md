@@ -7,7 +7,7 @@
 **Cause.** `--restored` never reached the member, so three old members elected a leader. Nothing compared an archive's image with the log that replaced it.
 
 **Fix.** A restored member's folder is marked until it has caught up with a leader. If most members are marked or empty, they wait for `recover`, which reads the archives.
-For an operator who forgets the flag, a packager compares each stored image with the log before it writes. One that has more is set aside and handed in as a fork: its holds, takedowns and revocations are kept, the alarm is raised, and deleting stops. `recover --image` does the same on a log that works. That the rest of the plan stays old is [an open bug](unmarked-restore-runs-the-old-plan.md).
+For an operator who forgets the flag, a packager compares each stored image with the log before it writes. One that has more is set aside and handed in as a fork: its holds, takedowns and revocations are kept, the alarm is raised, and deleting stops. `recover --image` does the same on a log that works. Members also [ask the archives before they start](unmarked-restore-runs-the-old-plan.md).
 
 **Not chosen.** Trusting the witnesses here. Packagers may be restored from the same snapshots, and have no flag to say so.
 

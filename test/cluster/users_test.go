@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"lockstep/internal/plan/config"
+	"lockstep/internal/transport/mtls"
 	"lockstep/test/rig"
 )
 
@@ -66,8 +67,9 @@ func TestOnlyAnAdminKeepsLessAndARevokedUserIsShutOut(t *testing.T) {
 		}
 		url := "https://" + node.Address + "/status"
 		rig.Eventually(t, 10*time.Second, func() error {
-			if _, _, err := rig.Get(t, c.Credentials("maria").Client(node.Name), url); err == nil {
-				return errors.New(node.Name + " still admits a revoked user")
+			err := mtls.Call(t.Context(), c.Credentials("maria").Client(node.Name), http.MethodGet, url, nil, &struct{}{})
+			if mtls.StatusOf(err) != http.StatusForbidden || !strings.Contains(err.Error(), "maria has been revoked") {
+				return errors.Join(errors.New(node.Name+" does not tell a revoked user so"), err)
 			}
 			return nil
 		})

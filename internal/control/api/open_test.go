@@ -7,44 +7,6 @@ import (
 	"lockstep/test/openbug"
 )
 
-func TestARecoveryFromSharesKeepsIdempotencyKeys(t *testing.T) {
-	c := newCluster(t, planText(1, ""))
-	set := func(priority, key string) {
-		c.admin().expect(200, "PATCH /v1/channels/news", `{"priority": `+priority+`}`, "Idempotency-Key", key)
-	}
-	set("1", "in-the-image")
-	c.recoverFrom(c.loseLog(func() {
-		set("2", "after-it")
-		set("3", "last")
-	}, "north-0"))
-	set("1", "in-the-image")
-	c.expectKeys("news", `{"priority": 3}`)
-
-	confirmed := c.plan().Channel("news").Keys
-	set("2", "after-it")
-	if got := c.plan().Channel("news").Keys; got != confirmed {
-		openbug.Expect(t, "recover-loses-keys-and-ladders", "was made again").Errorf("a repeated call was made again, and has left %s", got)
-	}
-}
-
-func TestARecoveryFromSharesKeepsUnusedLadders(t *testing.T) {
-	c := newCluster(t, planText(1, ""))
-	add := func(name string) {
-		c.admin().expect(201, "PUT /v1/ladders/"+name, `[{"name": "audio", "kind": "audio", "bitrate": "32k"}]`)
-	}
-	add("earlier")
-	c.recoverFrom(c.loseLog(func() {
-		add("unused")
-		add("used")
-		c.admin().expect(201, "PUT /v1/channels/radio", `{"ladder": "used"}`)
-	}, "north-0"))
-	c.admin().expect(200, "GET /v1/ladders/earlier", "")
-	c.admin().expect(200, "GET /v1/ladders/used", "")
-	if c.plan().Ladder("unused").Value == "" {
-		openbug.Expect(t, "recover-loses-keys-and-ladders", "is lost").Error("the unused ladder is lost")
-	}
-}
-
 func TestABookingCanDropAChangeThatAddsATrack(t *testing.T) {
 	c := newCluster(t, planText(1, ""))
 	admin, audio := c.admin(), `{"name": "audio", "kind": "audio", "bitrate": "32k"}`

@@ -3,11 +3,14 @@ package api
 import (
 	"bytes"
 	"fmt"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"lockstep/internal/control/catalog"
 	"lockstep/internal/control/draft"
+	"lockstep/internal/control/follower"
 	"lockstep/internal/control/state"
 	"lockstep/internal/plan/document"
 )
@@ -127,6 +130,7 @@ func TestARecoveryFromAnOldStateKnowsWhatNodesHaveDropped(t *testing.T) {
 			}
 			c.archiveAfter(age)
 		}, "north-0", "north-1")
+		shares.Items = slices.DeleteFunc(shares.Items, func(item follower.Item) bool { return strings.HasPrefix(item.Key, "ladder") })
 		isOld := age > state.InactiveKeptFor
 		hasDropped := state.DroppedUpTo(shares.Items) > c.plan().Revision()
 		if hasDropped != isOld || isOld && len(shares.Items) > 2*state.MinInactive+10 {

@@ -6,8 +6,6 @@ import (
 	"time"
 
 	"lockstep/internal/control/draft"
-	"lockstep/internal/plan/config"
-	"lockstep/test/openbug"
 )
 
 // withSources runs a test with the source of "news" on time, late and early.
@@ -81,20 +79,5 @@ func TestOnlyASourceThatHasMovedChangesThePlan(t *testing.T) {
 	c.operator().expect(200, "PATCH /v1/channels/news", `{"priority": 1}`, "If-Match", etag)
 	if got := c.plan().Channel("news").Ahead; got != -2*time.Second {
 		t.Errorf("the plan has it %s ahead", got)
-	}
-}
-
-func TestAMembersWrongClockDoesNotMoveABlackout(t *testing.T) {
-	const fast = 20 * time.Second
-	c := newCluster(t, planText(1, ""))
-	c.members[0].now = func() time.Time { return c.time().Add(fast) }
-	c.measure(0, 0)
-	c.operator().expect(200, "POST"+newsBlackouts, `{}`)
-	ch := c.shareOf("a-store-0").Cluster(&config.Cluster{}).Channel("news")
-	switch late := ch.Start(ch.Blackouts[0].From).Sub(c.time()); {
-	case late < 0 || late > fast:
-		t.Errorf("the blackout is off by %s, and the clock by only %s", late, fast)
-	case late > 0:
-		openbug.Expect(t, "wrong-clock-misdates-calls", "starts late").Errorf("the blackout starts late by %s", late)
 	}
 }

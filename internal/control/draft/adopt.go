@@ -54,7 +54,11 @@ func (d *Draft) adopt(items []follower.Item, since uint64, fork bool) (*state.Ch
 		}
 	}
 	if !fork {
-		return d.adoptNewest(newest)
+		kept, err := state.ReadKept(items, since)
+		if err != nil {
+			return nil, err
+		}
+		return d.adoptNewest(newest, kept)
 	}
 	for _, theirs := range holders {
 		holds, _ := theirs.Keys.Keys()["holds"].([]any)
@@ -71,7 +75,7 @@ func (d *Draft) adopt(items []follower.Item, since uint64, fork bool) (*state.Ch
 	return d.Finish()
 }
 
-func (d *Draft) adoptNewest(newest state.Items) (*state.Change, error) {
+func (d *Draft) adoptNewest(newest state.Items, kept state.Kept) (*state.Change, error) {
 	topology := d.topology
 	if newest.Topology != nil && (topology == nil || topology.Document != newest.Topology.Document) {
 		topology, d.change.Topology = newest.Topology, newest.Topology
@@ -100,10 +104,10 @@ func (d *Draft) adoptNewest(newest state.Items) (*state.Change, error) {
 		if err != nil {
 			return nil, fmt.Errorf("channel %s: %w", record.Name, err)
 		}
-		// Ladders are in no share, but an active channel's are the plan's.
+		// An encoder's share has no ladders, but an active channel's are the plan's.
 		for name, tracks := range record.Ladders.Keys() {
-			if record.Stage == state.Active {
-				d.SetLadder(name, document.Of(tracks))
+			if record.Stage == state.Active && (kept.Ladders[name] == "" || record.Revision > kept.LadderNames.Revision) {
+				kept.Ladders[name] = document.Of(tracks)
 			}
 		}
 		edits, d.change.Channels = append(edits, &edit{is: ch}), append(d.change.Channels, record)
@@ -112,14 +116,34 @@ func (d *Draft) adoptNewest(newest state.Items) (*state.Change, error) {
 			d.note("archive", document.Channel, record.Name, "")
 		}
 	}
-	for _, name := range keysOfAny(d.change.Ladders) {
-		d.note("adopt", document.Ladder, name, d.change.Ladders[name])
-	}
+	d.adoptLadders(kept)
+	d.change.Receipts = kept.Receipts
 	if len(d.change.Events) == 0 {
 		return nil, nil
 	}
 	d.followPlan(edits, nodes.Nodes())
 	return &d.change, nil
+}
+
+// adoptLadders deletes none that a channel still names, as one may whose own later change is lost.
+func (d *Draft) adoptLadders(kept state.Kept) {
+	for _, name := range keysOfAny(kept.Ladders) {
+		if tracks := kept.Ladders[name]; tracks != d.Ladder(name) {
+			d.SetLadder(name, tracks)
+			d.note("adopt", document.Ladder, name, tracks)
+		}
+	}
+	if kept.LadderNames.Revision == 0 {
+		return
+	}
+	active := d.activeOnceAdopted()
+	for _, name := range slices.Sorted(maps.Keys(d.state.Ladders())) {
+		names := func(record *state.Channel) bool { return slices.Contains(record.Tags, state.LadderTag(name)) }
+		if !slices.Contains(kept.LadderNames.Value, name) && !slices.ContainsFunc(active, names) {
+			d.SetLadder(name, "")
+			d.note("delete", document.Ladder, name, "")
+		}
+	}
 }
 
 // saysTheSame compares two records of a channel, whichever entries wrote them.

@@ -46,7 +46,7 @@ func Recover(s *state.State, shares Shares, since uint64, who string, now time.T
 			d.addTakedown(t)
 		}
 	}
-	if err != nil || len(d.change.Events) == 0 {
+	if err != nil || len(d.change.Events)+len(d.change.Receipts) == 0 {
 		return nil, err
 	}
 	return &d.change, nil

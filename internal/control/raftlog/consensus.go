@@ -32,11 +32,12 @@ type consensus struct {
 	floor  membership.Floor
 	stream *stream
 	inbox  chan raft.RPC
+	now    func() time.Time
 }
 
 // startRaft returns once Raft runs. Any failure, now or later, goes to stop.
 func (m *Member) startRaft(ctx context.Context, stop context.CancelCauseFunc, f *folder, floor membership.Floor) *consensus {
-	c := &consensus{ctx: ctx, id: f.ID, floor: floor, inbox: make(chan raft.RPC)}
+	c := &consensus{ctx: ctx, id: f.ID, floor: floor, inbox: make(chan raft.RPC), now: m.Now}
 	c.stream = &stream{ctx: ctx, id: f.ID, generation: f.Generation.ID, dial: m.Dial, accepted: make(chan net.Conn), closed: make(chan struct{})}
 	logger := hclog.FromStandardLogger(slog.NewLogLogger(m.Log.Handler(), slog.LevelDebug), &hclog.LoggerOptions{Level: hclog.Info})
 	network := raft.NewNetworkTransportWithConfig(&raft.NetworkTransportConfig{
@@ -130,7 +131,7 @@ func (c *consensus) take(step membership.Step) {
 
 // append starts to replicate an encoded command. Whoever proposed it sees it arrive, or sends it again.
 func (c *consensus) append(encoded []byte) {
-	c.Apply(stamped(encoded, time.Now()), askTimeout)
+	c.Apply(stamped(encoded, c.now()), askTimeout)
 }
 
 func serversOf(configuration raft.Configuration) []membership.Server {

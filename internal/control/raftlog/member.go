@@ -1,6 +1,7 @@
 package raftlog
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -11,6 +12,7 @@ import (
 	"sync"
 	"time"
 
+	"lockstep/internal/control/raftlog/chain"
 	"lockstep/internal/control/raftlog/membership"
 )
 
@@ -21,6 +23,7 @@ type Options struct {
 	Cluster string // the cluster's identity, which images carry
 	Machine StateMachine
 	Log     *slog.Logger
+	Now     func() time.Time // dates the entries; nil for the host's clock
 
 	// Dial returns an authenticated connection to the port where another store serves Handler.
 	Dial func(ctx context.Context, store string) (net.Conn, error)
@@ -28,9 +31,12 @@ type Options struct {
 	Members func() []string
 	// Witnesses returns the nodes that call ServeWitness.
 	Witnesses func() []string
+	// AskArchive, which may be nil, returns the position of the newest image in a witness's archive, or zero if that has none.
+	AskArchive func(ctx context.Context, witness string) (chain.Position, error)
 
-	// For tests: how many entries call for a snapshot, and a place to put disk faults.
+	// For tests: how many entries call for a snapshot, how many bytes stay below one, and a place to put disk faults.
 	SnapshotAfter uint64
+	TrailingBytes int
 	WrapDatabase  func(Database) Database
 }
 
@@ -61,6 +67,10 @@ func New(o Options) (*Member, error) {
 	r, err := newReplica(o.Machine)
 	if err != nil {
 		return nil, err
+	}
+	r.trail.limit = cmp.Or(o.TrailingBytes, trailingBytes)
+	if o.Now == nil {
+		o.Now = time.Now
 	}
 	m := &Member{Options: o, replica: r, orders: make(chan func()), heard: make(chan membership.Report, 8)}
 	m.nextID, m.client = newID(o.Store), NewClient(o.Dial)

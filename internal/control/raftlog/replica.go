@@ -51,7 +51,8 @@ type replica struct {
 	ledger
 	receipts     map[string]receipt
 	receiptBytes int
-	unsaved      int                      // bytes of entries, for takeUnsaved
+	unsaved      int // bytes of entries, for takeUnsaved
+	trail        trail
 	poisoned     map[generationEntry]bool // entries at which the machine panicked
 
 	waiters map[string][]chan receipt
@@ -114,6 +115,7 @@ func (r *replica) apply(id chain.LogID, encoded []byte) error {
 		return nil
 	}
 	r.Applied, r.unsaved = id, r.unsaved+len(encoded)
+	r.trail.add(len(encoded))
 	outcome, repeated := r.receipts[c.id]
 	if !repeated && c.kind != barrierCommand {
 		outcome, err = r.change(id, c, encoded)

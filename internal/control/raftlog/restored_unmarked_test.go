@@ -1,12 +1,15 @@
 package raftlog_test
 
 import (
+	"context"
+	"errors"
 	"slices"
 	"testing"
 	"time"
 
+	"lockstep/internal/control/raftlog"
+	"lockstep/internal/control/raftlog/chain"
 	"lockstep/internal/control/raftlog/logtest"
-	"lockstep/test/openbug"
 )
 
 func TestMembersThatAreRestoredUnmarkedServeNoOldState(t *testing.T) {
@@ -24,20 +27,52 @@ func TestMembersThatAreRestoredUnmarkedServeNoOldState(t *testing.T) {
 				c.Change("a", "k=2")
 				c.Settle(all...)
 				time.Sleep(5 * time.Second) // for the witnesses to hear of it
+				archived := c.Node("a").Status().Applied
+				c.Tune = func(o *raftlog.Options) {
+					o.AskArchive = func(_ context.Context, witness string) (chain.Position, error) {
+						if c.Node(witness) == nil {
+							return chain.Position{}, errors.New("it is down")
+						}
+						return archived, nil
+					}
+				}
+				if len(restored) == len(all) {
+					c.Tune = nil // the witnesses' own word is enough
+				}
 				for _, restore := range restores {
 					restore()
 				}
-				c.Start(restored...)
-				time.Sleep(time.Minute)
-
-				var judge testing.TB = c.T
-				if len(restored) > len(all) {
-					judge = openbug.Expect(c.T, "unmarked-restore-runs-the-old-plan", `k is "1"`)
+				for _, node := range slices.Backward(restored) { // the stores first
+					c.Start(node)
+					time.Sleep(20 * time.Second)
 				}
 				if a := c.Node("a"); a.Barrier(ctx) == nil && a.Table.Get("k") != "2" {
-					judge.Errorf("the log works, and k is %q", a.Table.Get("k"))
+					c.T.Errorf("the log works, and k is %q", a.Table.Get("k"))
 				}
 			})
 		})
 	}
+}
+
+func TestMembersThatWereOnlyStoppedNeedOneArchiveAndOneThatRestartsNeedsNone(t *testing.T) {
+	logtest.Run(t, witnesses, func(c *logtest.Cluster) {
+		c.Change("a", "k=1")
+		c.Settle(all...)
+		archived := c.Node("a").Status().Applied
+		c.Tune = func(o *raftlog.Options) {
+			o.AskArchive = func(ctx context.Context, witness string) (chain.Position, error) {
+				if witness != witnesses[0] || c.Node(witness) == nil {
+					<-ctx.Done()
+				}
+				return archived, ctx.Err()
+			}
+		}
+		c.Stop(all...)
+		c.Start(all...)
+		c.Expect("a", "k", "1")
+		c.Settle(all...)
+		c.Stop(witnesses[0], "b")
+		c.Start("b")
+		c.Expect("b", "k", "1")
+	})
 }

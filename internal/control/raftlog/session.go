@@ -24,6 +24,7 @@ type session struct {
 	asking   sync.Map // by store
 	answered chan struct{}
 	callers  map[string]time.Time // when each store last asked
+	archives archives
 }
 
 // useFolder returns why it has stopped.
@@ -164,11 +165,15 @@ func (s *session) admit() {
 	}
 	self, _ := s.report()
 	waited := time.Since(s.opened) >= admissionWait
-	floor, err := membership.Admit(membership.Evidence{
+	evidence := membership.Evidence{
 		Self: self, Answers: s.answersSince(time.Time{}),
 		Witnesses: len(s.Witnesses()), Claims: s.witnesses.claims(time.Time{}),
 		Waited: waited, Now: time.Now(),
-	})
+	}
+	if s.AskArchive != nil && evidence.NeedsArchives() {
+		evidence.Archives = s.askArchives()
+	}
+	floor, err := membership.Admit(evidence)
 	switch {
 	case err == nil:
 		s.start(floor)
@@ -192,6 +197,7 @@ func (s *session) maintain() {
 		return
 	}
 	s.clearRestored()
+	s.limitTrail(c)
 	if s.replica.takeUnsaved(snapshotBytes) {
 		s.tasks.Go(func() { c.Snapshot() })
 	}

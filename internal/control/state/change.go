@@ -25,6 +25,7 @@ type Change struct {
 	Revoked   []string                     `json:"revoked,omitempty"`   // likewise
 	Applied   *Applied                     `json:"applied,omitempty"`   // what differs from the last
 	Receipt   *Receipt                     `json:"receipt,omitempty"`
+	Receipts  []*Receipt                   `json:"receipts,omitempty"` // of earlier revisions, from a recovery
 	Catalog   []catalog.Command            `json:"catalog,omitempty"`
 	Events    []*Event                     `json:"events,omitempty"`
 
@@ -73,7 +74,7 @@ func DecodeChange(entry []byte) (*Change, error) {
 	if err != nil {
 		return nil, err
 	}
-	if hasNil(c.Channels) || hasNil(c.Events) {
+	if hasNil(c.Channels) || hasNil(c.Events) || hasNil(c.Receipts) {
 		return nil, errors.New("the change lists an empty item")
 	}
 	return c, nil

@@ -145,12 +145,6 @@ func DroppedUpTo(items []follower.Item) (revision uint64) {
 	return revision
 }
 
-// IsOnlyForRecovery reports whether an item means nothing to a running node.
-func IsOnlyForRecovery(item follower.Item) bool {
-	kind, _ := document.SplitKey(item.Key)
-	return kind == inactiveKind || kind == droppedKind
-}
-
 // restoreInactive takes a snapshot's lists, once its channels have been read.
 func (s *contents) restoreInactive(all inactiveChanges, dropped map[string]Revised[uint64]) {
 	for group, changes := range all {

@@ -1,6 +1,8 @@
 package state
 
 import (
+	"sort"
+
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/plan/document"
 )
@@ -19,19 +21,45 @@ type Receipt struct {
 	Extensions map[string]timeline.Slot `json:"extensions,omitempty"`
 	// Prolonged are the channels whose voters must likewise have confirmed a blackout's later end.
 	Prolonged []string `json:"prolonged,omitempty"`
+	// Groups are those whose nodes keep it for a recovery, or nil for all. Apply sets them.
+	Groups []string `json:"groups,omitempty"`
 }
+
+// receiptOverhead is about the size of a receipt in a share, apart from its key and answer.
+const receiptOverhead = 200
 
 type receipts struct {
 	inOrder []*Receipt
+	ends    []int // the running total of their sizes
 	byKey   map[string]*Receipt
 }
 
 func (r *receipts) add(receipt *Receipt) {
+	end := len(receipt.Key) + len(receipt.Answer) + receiptOverhead
+	if len(r.ends) > 0 {
+		end += r.ends[len(r.ends)-1]
+	}
+	r.ends = append(r.ends, end)
 	r.inOrder, r.byKey[receipt.Key] = append(r.inOrder, receipt), receipt
 	if len(r.inOrder) > MaxReceipts {
 		delete(r.byKey, r.inOrder[0].Key)
-		r.inOrder = r.inOrder[1:]
+		r.inOrder, r.ends = r.inOrder[1:], r.ends[1:]
 	}
+}
+
+// countAt returns how many there were at a revision.
+func (r *receipts) countAt(revision uint64) int {
+	return sort.Search(len(r.inOrder), func(i int) bool { return r.inOrder[i].Revision > revision })
+}
+
+// firstShared returns the index of the oldest that was in shares when there were so many.
+func (r *receipts) firstShared(count int) int {
+	return sort.Search(count, func(i int) bool { return r.ends[count-1]-r.ends[i] < SharedReceiptBytes })
+}
+
+// forgotShared reports whether some of those that shares had at a revision may no longer be kept.
+func (r *receipts) forgotShared(revision uint64) bool {
+	return len(r.inOrder) == MaxReceipts && r.firstShared(r.countAt(revision)) == 0
 }
 
 // Receipt returns the one with that key, or nil.

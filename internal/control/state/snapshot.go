@@ -35,6 +35,8 @@ type snapshotHead struct {
 	Channels int `json:"channels"`
 	Receipts int `json:"receipts"`
 	Events   int `json:"events"`
+
+	LaddersRevision uint64 `json:"ladders_revision,omitempty"`
 }
 
 // Snapshot implements raftlog.StateMachine.
@@ -48,7 +50,7 @@ func (s *State) Snapshot() func(io.Writer) error {
 		Channels: channels.Len(), Receipts: len(receipts), Events: len(events),
 	}
 	head.Inactive, head.Dropped = s.inactive.clone(), maps.Clone(s.dropped)
-	head.Archives = s.archives
+	head.Archives, head.LaddersRevision = s.archives, s.laddersRevision
 	head.Archives.Catalog = s.archives.Catalog.Clone()
 	for name, t := range s.tags {
 		head.Tags[name] = t.revision
@@ -106,7 +108,7 @@ func readSnapshot(decoder *json.Decoder) (*contents, error) {
 		return nil, err
 	}
 	s := emptyContents()
-	s.archives = head.Archives
+	s.archives, s.laddersRevision = head.Archives, head.LaddersRevision
 	s.revision, s.topology, s.revoked, s.pausedUntil = head.Revision, head.Topology, head.Revoked, head.PausedUntil
 	s.applied.add(&head.Applied, head.Applied.Revision)
 	maps.Copy(s.ladders, head.Ladders)

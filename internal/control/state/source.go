@@ -12,8 +12,8 @@ import (
 var _ follower.Source = (*State)(nil)
 
 // Changes implements follower.Source. Every node has the topology and the revoked users. A store or packager also has its
-// group's active channels, their catalog, all takedowns, and what inactive.go describes.
-// An encoder or the source has the active channels that it may have to feed. An encoder also has their deletions.
+// group's active channels, their catalog, all takedowns, and what inactive.go and for_recovery.go describe.
+// An encoder or the source has the active channels that it may have to feed. An encoder also has their deletions and receipts.
 func (s *State) Changes(node string, after uint64) follower.Changes {
 	changes, values := s.changed(node, after)
 	changes.Items = encodeItems(values)
@@ -29,7 +29,7 @@ func (s *State) changed(node string, after uint64) (follower.Changes, map[string
 	}
 	var tags []*tag
 	keepsMedia := slices.Contains(s.topology.TagsOf(node), everyone)
-	whole := after < s.tagsSince(node) || keepsMedia && after < s.archives.Rewritten
+	whole := after < s.tagsSince(node) || keepsMedia && after < s.archives.Rewritten || s.receipts.forgotShared(after)
 	for _, name := range s.topology.TagsOf(node) {
 		if t := s.tags[name]; t != nil {
 			tags, whole = append(tags, t), whole || after < t.since
@@ -58,11 +58,16 @@ func (s *State) changed(node string, after uint64) (follower.Changes, map[string
 			}
 		}
 	}
+	if whole {
+		after = 0
+	}
 	if keepsMedia {
 		s.addCatalog(values, whole || s.archives.Revision > after)
+		s.addLadders(values, after)
 	} else {
 		keepOnlyDeletions(values, whole)
 	}
+	s.addReceipts(values, s.topology.TagsOf(node), after)
 	return follower.Changes{Revision: s.revision, Whole: whole}, values
 }
 

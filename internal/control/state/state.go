@@ -43,6 +43,8 @@ type contents struct {
 	archives    archives
 	inactive    inactiveChanges
 	dropped     map[string]Revised[uint64] // by group; see droppedKind
+	// laddersRevision is that of the last change to any ladder, or 0 if a release that did not record it made that.
+	laddersRevision uint64
 
 	// The rest follows from the above, apart from the tags' revisions.
 	tags          map[string]*tag
@@ -107,7 +109,7 @@ func (s *contents) write(c *Change, entry raftlog.Entry) {
 	}
 	s.countRecoveries(entry.Generation)
 	for name, tracks := range c.Ladders {
-		s.ladders[name] = Revised[document.Document]{tracks, s.revision}
+		s.ladders[name], s.laddersRevision = Revised[document.Document]{tracks, s.revision}, s.revision
 		if tracks == "" {
 			delete(s.ladders, name)
 		}
@@ -125,8 +127,11 @@ func (s *contents) write(c *Change, entry raftlog.Entry) {
 	if c.Applied != nil {
 		s.applied.add(c.Applied, s.revision)
 	}
+	for _, receipt := range c.Receipts {
+		s.receipts.add(receipt)
+	}
 	if c.Receipt != nil {
-		c.Receipt.Revision = s.revision
+		c.Receipt.Revision, c.Receipt.Groups = s.revision, s.keepersOfReceipt(c)
 		s.receipts.add(c.Receipt)
 	}
 	for _, event := range c.Events {

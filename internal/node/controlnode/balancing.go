@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"sync/atomic"
-	"time"
 
 	"lockstep/internal/base/flight"
 	"lockstep/internal/control/load"
@@ -39,7 +38,7 @@ func (m *member) balance(ctx context.Context) (err error) {
 	balancer, leads := &m.balancing.balancer, m.Current() && m.Status().Leads()
 	var moves rebalance.Moves
 	var stuck map[string]string
-	m.loads.Look(time.Now(), func(room *load.Room) {
+	m.loads.Look(m.Now(), func(room *load.Room) {
 		if room.Nodes == nil {
 			return
 		}
@@ -52,7 +51,7 @@ func (m *member) balance(ctx context.Context) (err error) {
 	if len(moves.Reassignments) > 0 {
 		safe, unsafe := m.api.Vet(ctx, moves.Reassignments)
 		for _, move := range unsafe {
-			balancer.Hold(move.Channel, time.Now())
+			balancer.Hold(move.Channel, m.Now())
 		}
 		_, err = m.api.Reassign(ctx, safe)
 	}
@@ -66,7 +65,7 @@ func (m *member) balance(ctx context.Context) (err error) {
 // packagers that own nothing. Only the leader calls it.
 func (m *member) owing() (editions map[string]uint64, excused map[string]bool) {
 	excused = map[string]bool{}
-	m.loads.Look(time.Now(), func(room *load.Room) {
+	m.loads.Look(m.Now(), func(room *load.Room) {
 		for _, p := range m.node.known().Packagers() {
 			if room.Health(p.Name).Silent >= load.SilentAfter && room.IsEmpty(p.Name) {
 				excused[p.Name] = true

@@ -6,7 +6,6 @@ import (
 	"net/http"
 	"os"
 	"slices"
-	"time"
 
 	"lockstep/internal/control/api"
 	"lockstep/internal/control/draft"
@@ -33,14 +32,14 @@ func (m *member) serveFollower(w http.ResponseWriter, r *http.Request) {
 
 // saveFork raises the alarm, and takes a fork's takedowns, revocations and holds into the plan.
 func (m *member) saveFork(ctx context.Context, node string, items []follower.Item) error {
-	change, err := draft.Adopt(m.state, items, 0, true, api.Cluster, time.Now())
+	change, err := draft.Adopt(m.state, items, 0, true, api.Cluster, m.Now())
 	if err != nil { // the node follows nothing until its fork is saved, so a hold that the plan refuses must not stop that
 		m.Log.Error("a fork's holds cannot be kept", "fork_at", node, "cause", err)
 		items = slices.DeleteFunc(items, func(item follower.Item) bool {
 			kind, _ := document.SplitKey(state.AsChannel(item).Key)
 			return kind == document.Channel
 		})
-		change, err = draft.Adopt(m.state, items, 0, true, api.Cluster, time.Now())
+		change, err = draft.Adopt(m.state, items, 0, true, api.Cluster, m.Now())
 	}
 	if err != nil {
 		return fmt.Errorf("the fork at %s: %w", node, err)

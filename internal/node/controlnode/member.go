@@ -19,6 +19,7 @@ import (
 	"lockstep/internal/control/load"
 	"lockstep/internal/control/raftlog"
 	"lockstep/internal/control/state"
+	"lockstep/internal/media/timeline"
 	"lockstep/internal/plan/config"
 	"lockstep/internal/plan/document"
 )
@@ -32,6 +33,7 @@ type member struct {
 	node      *Node
 	state     *state.State
 	api       *api.Server
+	clock     *api.Clock
 	loads     *load.Tracker
 	mending   mending
 	followers follower.Server
@@ -49,15 +51,15 @@ type member struct {
 }
 
 func newMember(n *Node) (m *member, err error) {
-	m = &member{node: n, state: state.New(), unreadable: map[string]bool{}}
+	m = &member{node: n, state: state.New(), clock: api.NewClock(n.Now, timeline.Mono), unreadable: map[string]bool{}}
 	m.Member, err = raftlog.New(raftlog.Options{
-		Store: n.Name, Dir: filepath.Join(n.self.Data, Folder), Cluster: n.creds.ClusterID(), Machine: m.state, Log: n.Log,
-		Dial: n.dial, Members: m.wanted, Witnesses: n.witnesses, SnapshotAfter: n.SnapshotAfter,
+		Store: n.Name, Dir: filepath.Join(n.self.Data, Folder), Cluster: n.creds.ClusterID(), Machine: m.state, Log: n.Log, Now: m.clock.Now,
+		Dial: n.dial, Members: m.wanted, Witnesses: n.witnesses, AskArchive: n.askArchivedPosition, SnapshotAfter: n.SnapshotAfter,
 	})
 	if err != nil {
 		return nil, err
 	}
-	m.api = api.New(m.state, m.Member, time.Now)
+	m.api = api.New(m.state, m.Member, m.Now)
 	m.loads, m.api.ClusterID, m.api.History, m.api.Members = m.api.Loads, m.Cluster, m.View, m
 	m.api.AskStore, m.api.AskEnds, m.api.AskHealth = n.askStore, n.askEnds, n.askHealth
 	m.api.AskErased = n.askErased
@@ -186,13 +188,14 @@ func (m *member) due(leads bool) (commands []catalog.Command) {
 	}
 	m.tally.Retention, m.tally.Editions, m.tally.Excused = m.node.known().Retention, editions, excused
 	active, _ := m.state.Tagged(state.ActiveTag)
-	m.tally.Idle = !slices.ContainsFunc(active, func(ch *state.Channel) bool { return ch.Start.Before(time.Now()) })
+	now := m.Now()
+	m.tally.Idle = !slices.ContainsFunc(active, func(ch *state.Channel) bool { return ch.Start.Before(now) })
 	m.tally.TakesRestored = takesRestored
 	packagers := map[string][]string{}
 	for _, p := range m.node.known().Packagers() {
 		packagers[p.Region] = append(packagers[p.Region], p.Name)
 	}
-	m.state.ReadCatalog(func(c *catalog.State) { commands = m.tally.Due(c, packagers, time.Now()) })
+	m.state.ReadCatalog(func(c *catalog.State) { commands = m.tally.Due(c, packagers, now) })
 	return commands
 }
 

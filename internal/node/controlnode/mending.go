@@ -50,7 +50,7 @@ func (m *member) mend(ctx context.Context) error {
 	var due []draft.Reassignment
 	var shortages []mend.Shortage
 	var nextMember, why string
-	m.loads.Look(time.Now(), func(room *load.Room) {
+	m.loads.Look(m.Now(), func(room *load.Room) {
 		if room.Nodes == nil {
 			return
 		}
@@ -81,7 +81,7 @@ func (m *member) mendEnded(ctx context.Context) {
 	err := flight.Contain(func() error {
 		var due []draft.Reassignment
 		running := map[string]bool{}
-		m.loads.Look(time.Now(), func(room *load.Room) {
+		m.loads.Look(m.Now(), func(room *load.Room) {
 			if room.Nodes == nil {
 				return
 			}
@@ -102,7 +102,7 @@ func (m *member) mendEnded(ctx context.Context) {
 func (m *member) reassign(ctx context.Context, due []draft.Reassignment) error {
 	made, err := m.api.Reassign(ctx, due)
 	m.mending.made.Add(int64(len(made)))
-	m.loads.Look(time.Now(), func(*load.Room) {
+	m.loads.Look(m.Now(), func(*load.Room) {
 		for _, refused := range api.Refusals(err) {
 			m.mending.mender.NoteRefusal(refused.Reassignment, refused)
 		}

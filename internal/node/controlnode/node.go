@@ -57,6 +57,7 @@ type Options struct {
 
 	// For tests.
 	SnapshotAfter uint64
+	Now           func() time.Time // the host's clock
 }
 
 // Node is one node's part in Control. It is safe for concurrent use.
@@ -110,12 +111,13 @@ func Start(ctx context.Context, o Options) (*Node, error) {
 	}
 	if n.member != nil {
 		n.running.Go(func() { n.member.run(ctx) })
+		n.running.Go(func() { n.member.readClocks(ctx) })
 		n.running.Go(func() { n.member.noteEarlyEnds(ctx) })
 		n.running.Go(func() { timeline.Every(ctx, mendEndedEvery, func() { n.member.mendEnded(ctx) }) })
 		n.running.Go(func() { n.member.noteSourceTimes(ctx) })
 		n.running.Go(func() { timeline.Every(ctx, choresEvery, func() { n.member.chores(ctx) }) })
 		n.running.Go(func() { timeline.Every(ctx, choresEvery, func() { n.member.mendOnce(ctx) }) })
-		n.running.Go(func() { timeline.Every(ctx, choresEvery, func() { n.member.loads.Tick(time.Now()) }) })
+		n.running.Go(func() { timeline.Every(ctx, choresEvery, func() { n.member.loads.Tick(n.member.Now()) }) })
 		n.running.Go(func() { timeline.Every(ctx, rebalance.DecideEvery, func() { n.member.balanceOnce(ctx) }) })
 	}
 	if o.Role == "packager" {
@@ -138,6 +140,9 @@ func Start(ctx context.Context, o Options) (*Node, error) {
 }
 
 func open(o Options) (n *Node, err error) {
+	if o.Now == nil {
+		o.Now = time.Now
+	}
 	n = &Node{Options: o, planned: make(chan struct{})}
 	n.share.OwnAddresses = o.OwnAddresses
 	host, err := n.readFile()
@@ -190,6 +195,7 @@ func (n *Node) waitingService() (listen string, handler http.Handler) {
 		mux.Handle(api.Path, n.handler)
 	case "packager":
 		listen, refusal = n.host.Load().Packager(n.Name).Listen, "this packager is waiting for the plan"
+		mux.Handle(archivedPositionPath, n.handler)
 		notes := pki.Allow(n.unlessRevoked(http.HandlerFunc(n.serveArchive)), pki.Admin)
 		for _, path := range []string{"keys/" + ImagesDir, "objects/" + ImagesDir + "/", "keys/" + ownership.TakedownsDir, "objects/" + ownership.RemovedKey} {
 			mux.Handle("/archive/v1/"+path, notes)

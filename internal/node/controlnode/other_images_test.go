@@ -28,8 +28,9 @@ func (c *cluster) read(path string) []byte {
 	return content
 }
 
-func TestAnArchivesNewerImageOutlivesALogThatHasGoneBack(t *testing.T) {
-	c, backup := start(t), t.TempDir()
+// restoreUnmarked leaves every node stopped, and a change in no place but north's archive.
+func (c *cluster) restoreUnmarked() {
+	t, backup := c.t, c.t.TempDir()
 	c.stop(stores...)
 	for _, store := range stores {
 		must(t, os.CopyFS(filepath.Join(backup, store), os.DirFS(filepath.Join(c.dir, store))))
@@ -37,15 +38,37 @@ func TestAnArchivesNewerImageOutlivesALogThatHasGoneBack(t *testing.T) {
 	c.start(stores...)
 	must(t, c.apply("revoked: [maria]\n"+c.first+sport))
 	c.keepImage()
-	newer := c.read(c.imagesInNorth()[0])
-
 	c.stop(everyone...)
 	for _, node := range everyone {
 		must(t, os.RemoveAll(filepath.Join(c.dir, node)))
 	}
 	must(t, os.CopyFS(c.dir, os.DirFS(backup)))
+}
+
+func TestStoresThatAreRestoredUnmarkedWaitForARecoveryFromTheArchive(t *testing.T) {
+	c := start(t)
+	c.restoreUnmarked()
+	c.start("a", "b", "c", "n")
+	for _, store := range stores {
+		await(t, store+" says why it waits", func() bool {
+			c.live(store)
+			return c.hasLogged(store, "the archive of n has revision")
+		})
+	}
+	c.start("s")
+	c.recoverWith(map[string][]byte{"north": c.read(c.imagesInNorth()[0])})
+	c.expect(c.first+sport, everyone...)
+}
+
+func TestAnArchivesNewerImageOutlivesALogThatHasGoneBack(t *testing.T) {
+	c := start(t)
+	c.restoreUnmarked()
+	newer := c.read(c.imagesInNorth()[0])
+	mount := c.known.Regions[0].Archive.Dir
+	must(t, os.Rename(mount, mount+"-unmounted"))
 	c.start(everyone...)
 	c.expect(c.first, everyone...)
+	must(t, os.Rename(mount+"-unmounted", mount))
 	c.keepImage()
 
 	if !bytes.Equal(c.read(c.imagesInNorth()[0]), newer) {

@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"lockstep/internal/control/follower"
+	"lockstep/internal/control/state"
 	"lockstep/internal/plan/config"
 	"lockstep/internal/plan/document"
 	"lockstep/internal/transport/pki"
@@ -42,7 +43,13 @@ func forEncodersAt(site string, items []follower.Item) []follower.Item {
 	items = slices.Clone(items)
 	for i, item := range items {
 		kind, _ := document.SplitKey(item.Key)
-		if kind != document.Channel || !config.HasSecrets(string(item.Value)) {
+		if !config.HasSecrets(string(item.Value)) {
+			continue
+		}
+		if state.IsOnlyForRecovery(item) {
+			items[i].Value = json.RawMessage(document.Of(document.WithText(document.Document(item.Value).Value(), config.WithoutSecrets)))
+		}
+		if kind != document.Channel {
 			continue
 		}
 		record := document.Document(item.Value).Keys()

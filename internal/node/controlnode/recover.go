@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"time"
 
 	"lockstep/internal/control/draft"
 	"lockstep/internal/control/raftlog"
@@ -73,17 +72,17 @@ func (m *member) firstChange(order Recovery, all everyShare, since uint64, who s
 	shares := draft.Shares{Items: all.items, Revisions: all.itemsFrom, Partial: all.partial(), Takedowns: order.Takedowns}
 	switch {
 	case m.state.Topology() != nil:
-		return draft.Recover(m.state, shares, since, who, time.Now())
+		return draft.Recover(m.state, shares, since, who, m.Now())
 	case !all.onlyEncoders():
-		return draft.Recover(m.state, shares, 0, who, time.Now())
+		return draft.Recover(m.state, shares, 0, who, m.Now())
 	case order.File == nil:
 		return nil, draft.ErrNotSeeded
 	}
-	file, err := draft.OverlayFile(order.File, shares, time.Now())
+	file, err := draft.OverlayFile(order.File, shares, m.Now())
 	if err != nil {
 		return nil, err
 	}
-	return draft.Restart(draft.Inheritance{File: file, Removals: order.Removals, Takedowns: order.Takedowns}, who, time.Now())
+	return draft.Restart(draft.Inheritance{File: file, Removals: order.Removals, Takedowns: order.Takedowns}, who, m.Now())
 }
 
 func (m *member) groupsBehind(shares gathered, base chain.Position) []string {

@@ -14,6 +14,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"lockstep/internal/control/client"
 	"lockstep/internal/control/draft"
@@ -29,13 +30,14 @@ var stores, everyone = []string{"a", "b", "c"}, []string{"a", "b", "c", "n", "s"
 
 // cluster is the nodes of file in one process, with nothing but Control in them. Each has a file of its own.
 type cluster struct {
-	t     *testing.T
-	dir   string
-	first string          // the text with which every host was installed
-	known *config.Cluster // that text
-	nodes sync.Map        // those that have a plan, by name
-	stops map[string]func()
-	kept  sync.Map // the Predecessors of those that have one, by name
+	t      *testing.T
+	dir    string
+	first  string          // the text with which every host was installed
+	known  *config.Cluster // that text
+	nodes  sync.Map        // those that have a plan, by name
+	stops  map[string]func()
+	kept   sync.Map // the Predecessors of those that have one, by name
+	clocks sync.Map // likewise, of those whose clock is wrong
 }
 
 func start(t *testing.T) *cluster { return startFrom(t, file) }
@@ -115,6 +117,9 @@ func (c *cluster) run(ctx context.Context, self config.Node, creds *pki.Credenti
 	defer logFile.Close()
 	log := slog.New(slog.NewTextHandler(logFile, nil))
 	options := controlnode.Options{File: c.fileOf(self.Name), Role: self.Role, Name: self.Name, Log: log}
+	if clock, wrong := c.clocks.Load(self.Name); wrong {
+		options.Now = clock.(func() time.Time)
+	}
 	kept, upgraded := c.kept.Load(self.Name)
 	if upgraded {
 		options.Open = func(*config.Cluster, *pki.Credentials) (controlnode.Predecessor, error) { return kept.(before), nil }
@@ -179,8 +184,10 @@ func (c *cluster) apply(text string) (err error) {
 }
 
 // recover rebuilds the log as an operator would whose file is the first.
-func (c *cluster) recover() {
-	order, err := json.Marshal(controlnode.Recovery{Members: stores, File: c.split(c.first), Takedowns: config.Takedowns{{Channel: "news", From: 1, To: 2}}})
+func (c *cluster) recover() { c.recoverWith(nil) }
+
+func (c *cluster) recoverWith(images map[string][]byte) {
+	order, err := json.Marshal(controlnode.Recovery{Members: stores, Images: images, File: c.split(c.first), Takedowns: config.Takedowns{{Channel: "news", From: 1, To: 2}}})
 	must(c.t, err)
 	admin := c.credentials(pki.OperatorName).Client("a")
 	await(c.t, "the log is rebuilt", func() bool {

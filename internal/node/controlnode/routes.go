@@ -84,6 +84,10 @@ func (n *Node) routes() http.Handler {
 	allow("GET "+PredecessorPrefix, n.servePredecessor, append(anyNode, pki.Operator)...)
 	allow("GET "+takedown.Path, n.serveTakedowns, pki.Reader)
 	allow("GET "+withdrawalsPath, n.serveWithdrawals, anyNode...)
+	allow("GET "+clockPath, n.serveClock, pki.Store)
+	if n.Role == "packager" {
+		allow("GET "+archivedPositionPath, n.serveArchivedPosition, pki.Store)
+	}
 	m := n.member
 	if m == nil {
 		return mux

@@ -64,12 +64,13 @@ func (s Server) tlsConfig() *tls.Config {
 	config := s.Credentials.ServerTLS()
 	if s.Anonymous != nil {
 		config.ClientAuth = tls.RequestClientCert
-		config.VerifyConnection = func(state tls.ConnectionState) error {
-			if len(state.PeerCertificates) == 0 {
-				return nil
-			}
-			return s.Credentials.Verify(state)
+	}
+	config.VerifyConnection = func(state tls.ConnectionState) error {
+		err := s.Credentials.Verify(state)
+		if s.Anonymous != nil && len(state.PeerCertificates) == 0 || errors.Is(err, pki.ErrRevoked) {
+			return nil // serve tells a revoked user so, which no alert of TLS could
 		}
+		return err
 	}
 	return config
 }
@@ -77,6 +78,13 @@ func (s Server) tlsConfig() *tls.Config {
 func (s Server) serve(w http.ResponseWriter, r *http.Request) {
 	if len(r.TLS.PeerCertificates) == 0 {
 		s.Anonymous.ServeHTTP(w, r)
+		return
+	}
+	if err := s.Credentials.CheckNotRevoked(pki.Peer(r)); err != nil {
+		w.Header().Set("Connection", "close")
+		w.Header().Set("Content-Type", "application/json")
+		w.WriteHeader(http.StatusForbidden)
+		Reply(w, map[string]string{"error": err.Error()}) // as the API's other refusals are
 		return
 	}
 	if state := r.TLS; connectionOf(r).trusted.Load() == nil {

@@ -165,7 +165,7 @@ func (c *Credentials) Verify(state tls.ConnectionState) error {
 	if len(state.PeerCertificates) == 0 {
 		return errors.New("the peer sent no certificate")
 	}
-	return cmp.Or(c.current().verify(state.PeerCertificates[0]), c.checkNotRevoked(PeerOf(&state)))
+	return cmp.Or(c.current().verify(state.PeerCertificates[0]), c.CheckNotRevoked(PeerOf(&state)))
 }
 
 // ServerTLS returns a configuration that admits only holders of this cluster's certificates.

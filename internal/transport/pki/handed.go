@@ -40,8 +40,8 @@ func (c *Credentials) admit(cert *x509.Certificate) error {
 	if !holder.Role.IsUser() {
 		return fmt.Errorf("the credential is that of the node %s, and not a user's", holder.Name)
 	}
-	if own := c.Identity(); holder.Name != own.Name && c.checkNotRevoked(own) != nil {
+	if own := c.Identity(); holder.Name != own.Name && c.CheckNotRevoked(own) != nil {
 		return fmt.Errorf("the cluster refuses this program's own user, %s, so it cannot tell who else has been revoked; run it as another user", own.Name)
 	}
-	return c.checkNotRevoked(holder)
+	return c.CheckNotRevoked(holder)
 }

@@ -114,7 +114,8 @@ var ErrRevoked = errors.New("has been revoked")
 // FollowRevocations has the credentials distrust the users that a node's plan revokes, now and later.
 func (c *Credentials) FollowRevocations(plan *config.Live) { c.plan.Store(plan) }
 
-func (c *Credentials) checkNotRevoked(peer Identity) error {
+// CheckNotRevoked refuses a user whom the plan that the credentials follow has revoked.
+func (c *Credentials) CheckNotRevoked(peer Identity) error {
 	plan := c.plan.Load()
 	if plan == nil || !peer.Role.IsUser() {
 		return nil

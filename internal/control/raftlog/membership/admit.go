@@ -41,6 +41,8 @@ type Evidence struct {
 
 	Witnesses int              // how many there are
 	Claims    []chain.Position // of those that have spoken
+	// Archives is nil if there are none to ask, or no need to; see NeedsArchives.
+	Archives *Archives
 
 	Waited bool // long enough for every member and witness that can be reached to have spoken
 	Now    time.Time
@@ -74,6 +76,7 @@ func Admit(e Evidence) (Floor, error) {
 	roll := e.callRoll(newest.Servers)
 	witnessed := Witnessed(e.Witnesses, e.Claims, chain.Position{Generation: e.Self.Generation})
 	spoken := e.Witnesses == 0 || witnessed || pristine && 2*len(e.Claims) > e.Witnesses
+	doubt := e.Archives.check(newest)
 	switch {
 	case len(newest.Servers) == 0:
 		return Floor{}, errors.New("waiting to hear who the members are")
@@ -82,6 +85,8 @@ func Admit(e Evidence) (Floor, error) {
 	case e.Self.Restored && !led && roll.mostForgot:
 		// Witnesses may be restored too, and only a recovery reads the archives.
 		return Floor{}, errors.New("most members have restored or empty disks, and may lack confirmed changes; use `recover`")
+	case doubt != nil:
+		return Floor{}, doubt
 	case len(roll.absent) == 0 && (led && !roll.emptied || spoken || e.Waited):
 		return floor, nil
 	case len(roll.absent) == 0: // another disk may be lost too, which only witnesses could show

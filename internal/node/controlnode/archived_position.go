@@ -1,0 +1,50 @@
+package controlnode
+
+// When all members start at once, every disk may be from a snapshot. Only an archive's image can then show that the log had gone further.
+
+import (
+	"context"
+	"net/http"
+	"slices"
+
+	"lockstep/internal/archive/spread"
+	"lockstep/internal/control/raftlog"
+	"lockstep/internal/control/raftlog/chain"
+	"lockstep/internal/plan/config"
+	"lockstep/internal/transport/mtls"
+)
+
+const archivedPositionPath = Prefix + "archived-position"
+
+// serveArchivedPosition answers with that of the newest image in a packager's archive, which is zero if there is none.
+func (n *Node) serveArchivedPosition(w http.ResponseWriter, r *http.Request) {
+	known := n.known()
+	if known.Packager(n.Name) == nil {
+		known = n.host.Load()
+	}
+	own := slices.IndexFunc(known.Regions, func(region config.Region) bool { return region.Name == known.Packager(n.Name).Region })
+	var image []byte
+	var summary raftlog.Summary
+	archive, err := spread.Open(known.Regions[own].Archive)
+	if err == nil {
+		image, err = newestImage(r.Context(), n.creds.ClusterID(), archive)
+	}
+	if image != nil {
+		summary, err = raftlog.Summarize(image)
+	}
+	if summary.Cluster == "" && summary.At.Generation != n.follower.Status().Position.Generation {
+		summary.At = chain.Position{} // it may be a former owner's
+	}
+	reply(w, summary.At, err)
+}
+
+// askArchivedPosition implements raftlog.Options.AskArchive.
+func (n *Node) askArchivedPosition(ctx context.Context, packager string) (at chain.Position, err error) {
+	ctx, cancel := context.WithTimeout(ctx, imageTimeout)
+	defer cancel()
+	err = mtls.Call(ctx, n.client, http.MethodGet, "http://"+packager+archivedPositionPath, nil, &at)
+	if mtls.StatusOf(err) == http.StatusNotFound {
+		return at, nil // it runs an earlier release, and can say no more than it does as a witness
+	}
+	return at, err
+}
