@@ -29,7 +29,6 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [rare-seeds-late](rare-seeds-late.md) | A simulated run now and then passes three segments, for a reason that is not known |
 | [rebooking-after-a-drain](rebooking-after-a-drain.md) | A cancelled match cannot be booked again once its first stores have been drained |
 | [recoded-site-out-of-place](recoded-site-out-of-place.md) | A feed that is encoded again and restamped at one site can air out of place |
-| [recover-loses-keys-and-ladders](recover-loses-keys-and-ladders.md) | `recover` loses the idempotency keys and unused ladders that are newer than its image |
 | [restart-after-a-moved-start](restart-after-a-moved-start.md) | A store that restarts after a start was moved forgets the init segments that it had confirmed |
 | [restart-forgets-gaps-causes](restart-forgets-gaps-causes.md) | A store forgets why its gaps were gaps when it restarts |
 | [short-window-agreed-slowly](short-window-agreed-slowly.md) | With parts, two sites that meet after a pause can take just over 5 s to publish |
@@ -38,9 +37,7 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [slow-start-in-quick-turns](slow-start-in-quick-turns.md) | When stores restart in quick turns on a busy machine, live manifests are late or answer 503 |
 | [slow-syncs-at-the-only-fed-site](slow-syncs-at-the-only-fed-site.md) | Slow syncs make gaps if only one site is fed |
 | [stuck-reach-blocks-tidying](stuck-reach-blocks-tidying.md) | A dark channel or a dead packager keeps another channel's move from being tidied away |
-| [unmarked-restore-runs-the-old-plan](unmarked-restore-runs-the-old-plan.md) | Stores that are restored without `--restored` can run the old plan |
 | [upgrade-rewrites-manifests](upgrade-rewrites-manifests.md) | An upgrade from `1de96a6f` changes manifests that viewers are playing |
-| [wrong-clock-misdates-calls](wrong-clock-misdates-calls.md) | A control member whose clock is wrong misdates the calls that it takes |
 | [srt-senders-refused](srt-senders-refused.md) | An SRT sender with `tlpktdrop` or `nakreport` off, or with SRT before 1.4.1, is refused |
 | [stores-keep-a-takedowns-bytes](stores-keep-a-takedowns-bytes.md) | Stores keep a takedown's bytes until they expire |
 
@@ -51,6 +48,7 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | Entry | What is seen |
 |---|---|
 | [dashjs-sticks-in-a-gap](dashjs-sticks-in-a-gap.md) | dash.js may never start if it joins in a gap |
+| [forgotten-change-leaves-no-trace](forgotten-change-leaves-no-trace.md) | A confirmed change is lost if every node and archive that can be heard has forgotten it |
 | [guessed-hold-stalls-live](guessed-hold-stalls-live.md) | A recovery that does not know the source's time keeps live off for `max_source_skew` |
 | [hold-keeps-live-off-a-window](hold-keeps-live-off-a-window.md) | After a `recover` that has not heard every node, live stays off for up to a window |
 | [lone-jump-holds-live](lone-jump-holds-live.md) | With one fed site, a forward jump of the source holds live media for the length of the jump |
@@ -406,6 +404,7 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [protected-first-init-expires](protected-first-init-expires.md) | A protected channel's `init.mp4` answered 410 on air |
 | [proxy-refuses-unarchived-match](proxy-refuses-unarchived-match.md) | A proxy refused an ended match that the archives had not finished |
 | [quorum-check-dials-an-old-address](quorum-check-dials-an-old-address.md) | A change of address was refused for a quorum that it would not have cost |
+| [recover-loses-keys-and-ladders](recover-loses-keys-and-ladders.md) | `recover` lost the idempotency keys and unused ladders that were newer than its image |
 | [recovery-ignores-encoders-shares](recovery-ignores-encoders-shares.md) | `recover` lost a confirmed change that only encoders, or a borrowed share, still had |
 | [queued-call-hides-no-quorum](queued-call-hides-no-quorum.md) | With no quorum, a call that carries a whole plan got 429, or its 503 after up to 9 s |
 | [regions-keep-different-late-copies](regions-keep-different-late-copies.md) | Two regions could keep different late copies for ever |
@@ -418,6 +417,7 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [restarted-member-does-not-mend](restarted-member-does-not-mend.md) | Control members that had restarted mended nothing for a minute |
 | [restored-recording-stays-given-up](restored-recording-stays-given-up.md) | A recording that was restored after `abandon` could be lost again with no alarm |
 | [revocation-does-nothing](revocation-does-nothing.md) | A revocation missed another letter case, a revoked console and a cut-off node |
+| [revoked-user-is-not-told](revoked-user-is-not-told.md) | A revoked user got a TLS error, where the manual promised 403 |
 | [rtp-port-shared](rtp-port-shared.md) | Error correction, reports, late repeats or a stray packet on an RTP port made gaps |
 | [rtp-second-path-from-ffmpeg](rtp-second-path-from-ffmpeg.md) | A second RTP path made gaps of every segment if the sender was ffmpeg |
 | [salvage-blind-in-a-short-region](salvage-blind-in-a-short-region.md) | `archive salvage` said that nothing was lost, in a region with a short retention |
@@ -436,6 +436,7 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [tidy-drops-what-the-long-archive-lacks](tidy-drops-what-the-long-archive-lacks.md) | Tidying a move deleted segments that the only lasting archive lacked |
 | [times-come-back-as-typed](times-come-back-as-typed.md) | The API gave times back as they were typed |
 | [track-under-a-lesser-key](track-under-a-lesser-key.md) | 4K or HD went out under a lesser track's key, and fixed keys changed |
+| [trailing-log-unbounded](trailing-log-unbounded.md) | The control log kept 8,192 entries below each snapshot, however large they were |
 | [trailing-parts-not-awaited](trailing-parts-not-awaited.md) | With parts, a damaged copy aired because the sound one's encoder trailed by a part |
 | [unheard-extension-called-done](unheard-extension-called-done.md) | The API answered "done" to an extension that no store had heard of, and the match ended at its old end |
 | [plan-ignores-the-decided-end](plan-ignores-the-decided-end.md) | What a channel aired after its planned end could not be taken down |
@@ -595,6 +596,7 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [unheard-until-called-done](unheard-until-called-done.md) | The API answered "done" to a later `until` that no store had heard of |
 | [unknown-deletion-listed](unknown-deletion-listed.md) | An ended channel's playlists listed deleted recordings while an archive was slow or silent |
 | [unknown-track-airs-as-another](unknown-track-airs-as-another.md) | Uploads to `audio-es` aired on the track `audio` |
+| [unmarked-restore-runs-the-old-plan](unmarked-restore-runs-the-old-plan.md) | Stores that were restored without `--restored` ran the old plan |
 | [upgrade-stops-expiry-for-a-day](upgrade-stops-expiry-for-a-day.md) | After an upgrade, a region deleted nothing for a day |
 | [recording-splits-after-its-first-segment](recording-splits-after-its-first-segment.md) | A DASH recording had a needless Period, so ffmpeg played only part of it |
 | [drained-site-beats-a-slow-one](drained-site-beats-a-slow-one.md) | A drained site's pictures went on air when the only other input was slow |
@@ -649,6 +651,7 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [cancelled-match-cannot-be-rebooked](cancelled-match-cannot-be-rebooked.md) | A cancelled match could not be booked again if placement chose another group |
 | [import-needs-a-dead-region](import-needs-a-dead-region.md) | An upgrade from `01d3ce3` could not finish once a region was gone for good |
 | [confirm-misses-a-regions-retention](confirm-misses-a-regions-retention.md) | `control confirm` missed a region's lost retention if the cluster file had no channels |
+| [wrong-clock-misdates-calls](wrong-clock-misdates-calls.md) | A control member whose clock was wrong misdated the calls that it took |
 | [wrong-wrapping-key-unseen](wrong-wrapping-key-unseen.md) | Status missed a packager's wrong wrapping key until the match started |
 | [added-cpix-periods-ignored](added-cpix-periods-ignored.md) | Periods that were added to a CPIX file were never followed |
 | [missing-class-stops-the-others](missing-class-stops-the-others.md) | A class that a CPIX file lacked stopped the others' rotation, or their start |
