@@ -56,6 +56,7 @@ type Channel struct {
 	Blackouts []Blackout
 
 	Archived         bool          // it has ended and left the stores, and End is the slot that was decided
+	Deleted          bool          // it has also left the plan, so its recording only expires
 	ArchiveRetention time.Duration // in place of every region's; 0 leaves it to them
 	Holds            []Hold
 
