@@ -138,6 +138,11 @@ func newOn(open func(config.Archive) (blob.Store, error), cfg *config.Live, cont
 		default:
 		}
 	})
+	a.Unowed = func(channel string) {
+		if t := a.session.Load(); t != nil {
+			t.playedUnowed.Store(channel, true)
+		}
+	}
 	a.former.Store(new([]*reader.Reader))
 	a.loadReach(cluster.Packager(packager).Data)
 	cfg.OnChange(a.reconfigure)

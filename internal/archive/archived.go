@@ -118,6 +118,9 @@ func (t *session) visit(ctx context.Context, ch *config.Channel, rules *catalog.
 	}
 
 	status := w.Status()
+	if ch.Deleted {
+		return schedule.Visit{Serial: status.Report.Terms.Serial, Present: grid.Times(status.Present), Filling: more, ExpiryWaits: status.ExpiryWaits, Obstacle: err}
+	}
 	duty, _ := status.Report.Terms.Of(t.region.Name)
 	owed := grid.Touching(duty.Owed)
 	findings, scrubErr := scrubOnce(ctx, archive, grid, status.Whole, owed)
@@ -131,6 +134,7 @@ func (t *session) visit(ctx context.Context, ch *config.Channel, rules *catalog.
 	regainErr := t.regain(ctx, grid, log.rules, status.Whole)
 	return schedule.Visit{
 		Serial: status.Report.Terms.Serial, CaughtUp: status.CaughtUp, Present: grid.Times(status.Present),
+		Unowed: len(worker.Unowed(grid, duty, status.Whole)) > 0, RegionCaughtUp: log.rules.Regions[t.region.Name].CaughtUp,
 		Filling: more || len(status.Missing) > 0, ExpiryWaits: status.ExpiryWaits,
 		Obstacle: cmp.Or(err, status.Obstacle, scrubErr, lateErr, regainErr, findings.Disagreement),
 		Hole:     cmp.Or(t.describeLoss(ch, status), findings.LostInit, describeLateLoss(lostLate.Intersect(owed))),

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"lockstep/internal/plan/config"
+	"lockstep/internal/protocol/holdings"
 )
 
 // recordAndArchive runs a channel of six spans in regions a and b, and takes it out of the packagers' shares.
@@ -119,6 +120,21 @@ func TestAChannelHasNoRecordedEndUntilAnArchiveHasNotedIt(t *testing.T) {
 				t.Errorf("the end is %d, and noted is %t; want %d and %t", end, noted, w.ch.End, want)
 			}
 			w.inject(nil)
+		}
+	})
+}
+
+func TestArchivesVouchForAMatchOnlyOnceEachHasRecordedItsEnd(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.cluster.Regions = w.cluster.Regions[:2]
+		w.endAfter(6)
+		w.start("a1", "b1")
+		for _, want := range []bool{false, true} {
+			w.run(5 * spanTime)
+			reports := []holdings.Report{w.packagers["a1"].Recorded()[w.ch.Name], w.packagers["b1"].Recorded()[w.ch.Name]}
+			if holdings.Recorded(reports) != want {
+				w.t.Errorf("it should be recorded: %t; they report %+v", want, reports)
+			}
 		}
 	})
 }

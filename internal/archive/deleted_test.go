@@ -2,23 +2,38 @@ package archive
 
 import (
 	"testing"
-
-	"lockstep/test/openbug"
 )
+
+func (w *world) deleteChannel() {
+	deleted := *w.ch
+	deleted.Deleted = true
+	w.archive(&deleted)
+}
 
 func TestADeletedChannelsRecordingExpires(t *testing.T) {
 	inWorld(t, func(w *world) {
 		w.region("a").Archive.Retention = 20 * spanTime
 		w.recordAndArchive("a1", "b1")
-		w.log.mu.Lock()
-		w.log.archived = nil
-		w.log.mu.Unlock()
-		w.runBesideAnotherChannel(30)
-		if _, kept := w.files("a")[w.trackKey(0, 2)]; kept {
-			openbug.Expect(w.t, "deleted-channel-never-expires", "outlasts the retention").Error("its recording outlasts the retention")
-			w.archive(w.ch) // once it is put back, it must expire
-			w.runBesideAnotherChannel(12)
-		}
+		w.deleteChannel()
+		w.runBesideAnotherChannel(9)
+		w.expectKept("a", w.ch.First, w.ch.End, true)
+		w.runBesideAnotherChannel(21)
 		w.expectKept("a", w.ch.First, w.ch.End, false)
+		w.expectKept("b", w.ch.First, w.ch.End, true)
+	})
+}
+
+func TestADeletedChannelsFilesMayBeRemovedByHand(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.recordAndArchive("a1", "b1")
+		w.deleteChannel()
+		w.stop("a1")
+		w.removeSpan("a", 2)
+		p := w.start("a1")
+		w.runBesideAnotherChannel(20)
+		w.expectKept("a", w.spanAt(2), w.spanAt(3), false)
+		if status := p.Status(); status.Holed+status.Filling > 0 {
+			w.t.Errorf("its status is %+v", status)
+		}
 	})
 }

@@ -4,11 +4,13 @@ import (
 	"lockstep/internal/archive/object"
 	"lockstep/internal/archive/reconcile"
 	"lockstep/internal/control/catalog"
+	"lockstep/internal/plan/config"
+	"lockstep/internal/protocol/holdings"
 	"lockstep/internal/protocol/wire"
 )
 
-// holdings is what a packager can tell the stores of one channel, provided that its archive is then found to be the same.
-type holdings struct {
+// channelReport is what a packager can tell the stores of one channel, provided that its archive is then found to be the same.
+type channelReport struct {
 	wire.Archived
 
 	upToDate bool // all that is recorded has been checked
@@ -29,17 +31,17 @@ func (d *channelWorker) newlyWritten() reconcile.Slots {
 
 // holdings returns false until the worker has had a turn. It adds what has been recorded since the last, so that the stores do
 // not wait for a turn that is busy with the past.
-func (d *channelWorker) holdings() (holdings, bool) {
+func (d *channelWorker) holdings() (channelReport, bool) {
 	ch, written := d.asDecided(d.channel.Load()), d.newlyWritten() // before the status, into which a turn moves it
 	status := d.worker.Status()
 	duty, known := status.Report.Terms.Of(d.region.Name)
 	now, _ := d.Terms(ch.Name).Of(d.region.Name)
 	if !known || now.Keeps > duty.Keeps || now.Widened != duty.Widened { // the last turn passed over what is wanted now
-		return holdings{}, false
+		return channelReport{}, false
 	}
 	written = written.Intersect(d.grid(ch).Touching(duty.Owed))
 
-	var h holdings
+	var h channelReport
 	h.Below, h.Terms = ch.End, d.grid(ch).ForStores(status.Report.Terms)
 	h.Verifies, h.Verified = true, status.Report.Held.Union(written)
 	if duty.Keeps != catalog.Forever {
@@ -55,4 +57,25 @@ func (d *channelWorker) holdings() (holdings, bool) {
 	}
 	h.upToDate = h.Below >= end
 	return h, true
+}
+
+// Recorded returns the archive's report on each of this packager's channels that it has recorded to the end. The control log
+// goes by that if no store is left to hear reports.
+func (a *Archive) Recorded() map[string]holdings.Report {
+	t, reports := a.session.Load(), map[string]holdings.Report{}
+	if t == nil || a.trouble.Load() != nil {
+		return reports
+	}
+	for name, d := range *t.channelWorkers.Load() {
+		ch, status := d.asDecided(d.channel.Load()), d.worker.Status()
+		if status.Reached != catalog.Never || d.unreadable.Load() {
+			continue
+		}
+		lacking := reconcile.Range(ch.First, ch.End).Minus(status.Whole)
+		reports[name] = holdings.Report{
+			Region: t.region.Name, Archive: status.Report.Archive, Terms: d.grid(ch).ForStores(status.Report.Terms),
+			Verified: reconcile.Range(0, config.Forever).Minus(lacking),
+		}
+	}
+	return reports
 }

@@ -58,7 +58,8 @@ type session struct {
 	assignedUnder  atomic.Uint64 // the catalog's Serial when those were chosen
 	assignedBy     atomic.Uint64 // the edition of the plan that they were chosen by
 	archived       schedule.Schedule
-	regained       sync.Map                         // a *catalog.Regain by channel, until it is told
+	regained       sync.Map                         // each *catalog.Regain that the catalog has yet to take, by its text
+	playedUnowed   sync.Map                         // the names that playback.Reader.Unowed has been told
 	progress       atomic.Pointer[catalog.Progress] // as of the last check of the ownership record
 	erased         atomic.Pointer[config.Takedowns] // those that are done; workers look for bytes that a backup brings back
 	split          atomic.Pointer[error]            // what checkNeighbours last returned
@@ -123,6 +124,7 @@ func (t *session) run(ctx context.Context) error {
 		running.Go(func() { t.keepImage(ctx) })
 		running.Go(func() { t.followArchived(ctx) })
 		running.Go(func() { t.visitArchived(ctx) })
+		running.Go(func() { t.followRegained(ctx) })
 	}
 	end(t.assign(ctx, &running))
 	running.Wait()
@@ -140,7 +142,7 @@ func (t *session) vouch(ctx context.Context) error {
 		told       = map[*channelWorker]bool{} // and whether all of its chain had been checked by then
 		unreadable = map[*channelWorker]bool{} // those of which that was told instead
 	)
-	withdrawAllBut := func(held map[*channelWorker]holdings) {
+	withdrawAllBut := func(held map[*channelWorker]channelReport) {
 		for d := range told {
 			if _, still := held[d]; !still {
 				t.live.Archived(d.channel.Load(), wire.Archived{})
@@ -151,7 +153,7 @@ func (t *session) vouch(ctx context.Context) error {
 	defer withdrawAllBut(nil)
 	defer t.tellUnreadable(unreadable, nil)
 	for sleep(ctx, tickEvery) {
-		cluster, held, untold := t.config.Current(), map[*channelWorker]holdings{}, false
+		cluster, held, untold := t.config.Current(), map[*channelWorker]channelReport{}, false
 		var lacking []*channelWorker
 		for _, d := range *t.channelWorkers.Load() {
 			if d.unreadable.Load() {

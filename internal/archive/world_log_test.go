@@ -23,8 +23,9 @@ type book struct {
 	down         atomic.Bool // it has no quorum
 	noBarriers   atomic.Bool // it has lost that, and the packagers have yet to notice
 	hasOldMember atomic.Bool
-	notBegun     bool   // the cluster has been upgraded, and not imported
-	copyImage    func() // if it is set, the state has changed at each KeepImage
+	notBegun     bool        // the cluster has been upgraded, and not imported
+	deaf         atomic.Bool // packagers' progress does not reach it
+	copyImage    func()      // if it is set, the state has changed at each KeepImage
 
 	mu       sync.Mutex
 	state    catalog.State
@@ -95,7 +96,7 @@ func (s share) CatalogOf(channel string) *catalog.State {
 
 // Tell counts only the packagers that run, since most tests start one of a region's two.
 func (s share) Tell(_ context.Context, p catalog.Progress) {
-	if s.down.Load() || !s.Catalog().Known() {
+	if s.down.Load() || s.deaf.Load() || !s.Catalog().Known() {
 		return
 	}
 	running := map[string][]string{}
@@ -124,12 +125,16 @@ func (s share) ArchivedChannels(context.Context, catalog.Cursor) (catalog.Archiv
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	all := catalog.ArchivedChannels{Whole: true, Serial: s.state.Serial}
-	for name := range s.archived {
+	for name, ch := range s.archived {
 		listed := catalog.ArchivedChannel{Name: name, FirstOwner: s.p.region + "1"}
 		if record, exists := s.state.Channels[name]; exists {
 			listed.Record = &record
 		}
-		all.Channels = append(all.Channels, listed)
+		if ch.Deleted {
+			all.Deleted, all.Expiring = append(all.Deleted, name), append(all.Expiring, listed)
+		} else {
+			all.Channels = append(all.Channels, listed)
+		}
 	}
 	return all, nil
 }

@@ -5,6 +5,7 @@ import (
 	"log/slog"
 
 	"lockstep/internal/plan/config"
+	"lockstep/internal/store/latecopy"
 	"lockstep/internal/store/medialog"
 	"lockstep/internal/store/policy"
 	"lockstep/internal/store/slots"
@@ -22,7 +23,7 @@ const SmallSegment = transfer.SmallSegment
 var (
 	ErrNotMine   = errors.New("another store of this site takes the slot")
 	ErrOutOfTime = errors.New("the slot is too far from this site's time")
-	ErrTooLate   = errors.New("the slot has long been listed as a gap")
+	ErrTooLate   = latecopy.ErrTooLate
 	ErrMayGoOn   = errors.New("the channel is over by this store's cluster file, but the sites have yet to agree on that")
 	ErrHalted    = errors.New("the channel is halted")
 )

@@ -153,26 +153,16 @@ func (s *Store) Holdings(channel string, now timeline.Instant) holdings.Statemen
 	return ch.retention.Statement(ch.voters.End())
 }
 
-// Forsake gives up the copies of a takedown that have expired, and returns how many it still has. Most go with the
-// low watermark, but that never passes the last windows of a channel, however long it is paused. Outcomes stay, and no rule on
-// voting or repair changes: a copy that is archived and past the retention is one that nobody asks for again.
+// Forsake gives up the copies of a takedown, and keeps their outcomes. It returns how many media files may still have any takedown's bytes.
 func (s *Store) Forsake(takedown config.Takedown, now timeline.Instant) (left int, known bool) {
 	s.clock.Advance(now)
 	ch := s.channels[config.NameID(takedown.Channel)]
-	if ch == nil || !ch.Active() || !s.self.Started() {
+	if ch == nil || ch.Cfg == nil || !s.self.Started() {
 		return 0, false
 	}
 	from, to := takedown.Slots(ch.Cfg)
 	ch.lateCopies.TakeDown(from, to)
-	ch.retention.FreeExpired(from, to)
-	for _, t := range ch.tracks {
-		for _, e := range t.Ledger().Within(from, to) {
-			if e.Val.Held() {
-				left++
-			}
-		}
-	}
-	return left, true
+	return ch.retention.TakeDown(from, to), true
 }
 
 // Damaged reports whether the store still keeps the media files that its lost records may have named, and any damaged files of its votes log.

@@ -207,7 +207,7 @@ func (h *host) sendToFullStore(n timeline.Slot, bytes string) bool {
 	ref := Ref{Channel: h.ch, Slot: n}
 	wanted := h.MayLend(ref)
 	if wanted {
-		h.Lend(ref, Loan{Value: outcome.Of([]byte(bytes)), Body: []byte(bytes)}, initSegment, h.now)
+		_ = h.Lend(ref, Loan{Value: outcome.Of([]byte(bytes)), Body: []byte(bytes)}, initSegment, h.now)
 	}
 	return wanted
 }
@@ -253,7 +253,7 @@ func TestTheLastOfTheMemoryGoesToSlotsThatTheOthersLack(t *testing.T) {
 		ref := Ref{Channel: r.ch, Slot: n}
 		wanted, v := c.MayLend(ref), outcome.Of([]byte{byte(n)})
 		v.Size = size
-		c.Lend(ref, Loan{Value: v}, initSegment, r.now)
+		_ = c.Lend(ref, Loan{Value: v}, initSegment, r.now)
 		return wanted
 	}
 	got := []bool{lend(104, loans.MaxBytes*3/4), lend(103, 1), lend(101, loans.MaxBytes/4), lend(102, 1)}

@@ -11,6 +11,9 @@ import (
 // ErrNoRoomForLate refuses a late copy, which may be sent again.
 var ErrNoRoomForLate = latecopy.ErrNoRoom
 
+// ErrNotKept is an ErrTooLate that says nothing of a request's later slots.
+var ErrNotKept = latecopy.ErrNotKept
+
 // LateCounts is how many late copies a store is working on.
 type LateCounts = late.Counts
 

@@ -9,6 +9,7 @@ import (
 	"lockstep/internal/outcome"
 	"lockstep/internal/plan/config"
 	"lockstep/internal/protocol/wire"
+	"lockstep/internal/store/loans"
 	"lockstep/internal/store/report"
 )
 
@@ -263,12 +264,9 @@ func TestAStoreOnTheLastOfItsRoomLendsItsLateCopy(t *testing.T) {
 		if !keep || err != nil || !errors.Is(a.LateRefusal(ref), ErrNoRoomForLate) {
 			t.Fatalf("the host is told %t, %v, %v", keep, err, a.LateRefusal(ref))
 		}
-		refused := a.Lend(ref, Loan{Value: lateValue("late")}, initSegment, r.now)
-		if refused == outside {
-			t.Fatalf("the encoder is refused: %t", refused)
-		}
-		if !refused {
-			r.check(a.Complete(ref, Copy{Value: lateValue("late")}, initSegment, r.now))
+		err = a.Lend(ref, Loan{Value: lateValue("late")}, initSegment, r.now)
+		if errors.Is(err, ErrNotKept) != outside {
+			t.Fatalf("in place of the disk's refusal, the encoder gets %v", err)
 		}
 		r.feed(20 * time.Second)
 		if a.holdsLate(105, "late") {
@@ -279,18 +277,46 @@ func TestAStoreOnTheLastOfItsRoomLendsItsLateCopy(t *testing.T) {
 	}
 }
 
-func TestALateCopyThatNoDiskTakesIsReportedLost(t *testing.T) {
+func TestALateCopyThatNoDiskTakesWaitsForRoomBeyondTheRetention(t *testing.T) {
 	r := withGaps(t)
-	a := r.hosts[0]
 	r.cluster.Retention, r.cluster.WaitForSite = time.Minute, time.Minute
 	for _, h := range r.hosts {
 		h.SetRoom(Room{Spare: -1, Urgent: true})
 	}
-	a.sendToFullStore(105, "late")
-	for lost := range int64(2) {
-		r.feed(40 * time.Second)
-		if counts := a.DiskStatus().Late; counts.GivenUp != lost {
-			t.Errorf("its status says %+v", counts)
+	r.hosts[0].sendToFullStore(105, "late")
+	r.feed(5 * time.Minute)
+	for _, h := range r.hosts {
+		h.SetRoom(Room{Spare: 1 << 40})
+	}
+	r.feed(2 * time.Minute)
+	if due := r.hosts[0].reportLate("north", 1); len(due) != 1 || !r.hosts[0].holdsLate(105, "late") {
+		t.Errorf("the archives are offered %+v", due)
+	}
+}
+
+func TestNoLateCopyIsConfirmedThatIsOnNoDisk(t *testing.T) {
+	for name, spoil := range map[string]func(*trio){
+		"it is lent from memory": func(r *trio) {
+			r.hosts[0].SetRoom(Room{Spare: -1, Urgent: true})
+			r.hosts[0].sendToFullStore(105, "late")
+		},
+		"memory is full too": func(r *trio) {
+			r.hosts[0].SetRoom(Room{Spare: -1, Urgent: true})
+			huge := lateValue("late")
+			huge.Size = loans.MaxBytes / 2
+			_ = r.hosts[0].Lend(Ref{Channel: r.ch, Slot: 104}, Loan{Value: huge}, initSegment, r.now)
+		},
+		"it is past the retention": func(r *trio) { r.cluster.Retention = 10 * time.Second },
+	} {
+		r := withGaps(t)
+		r.ch.External = true
+		spoil(r)
+		keep, err := r.hosts[0].Begin(Ref{Channel: r.ch, Slot: 105}, r.now)
+		if keep || !errors.Is(err, ErrTooLate) {
+			t.Errorf("if %s, the host is told %t, %v", name, keep, err)
+		}
+		if lost := r.hosts[0].DiskStatus().Late.GivenUp; lost > 0 != (name == "memory is full too") {
+			t.Errorf("if %s, %d are counted as lost", name, lost)
 		}
 	}
 }

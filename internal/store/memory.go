@@ -7,6 +7,7 @@ import (
 	"lockstep/internal/protocol/wire"
 	"lockstep/internal/store/catchup"
 	"lockstep/internal/store/late"
+	"lockstep/internal/store/latecopy"
 	"lockstep/internal/store/loans"
 	"lockstep/internal/store/slots"
 )
@@ -70,12 +71,12 @@ func (s *Store) MayLend(ref Ref) bool {
 	return err == nil && s.loans.Wants(t.Track, ref.Slot)
 }
 
-// Lend takes such an upload, and reports whether its encoder should be told of the refusal. If not, call Complete with no Location.
-func (s *Store) Lend(ref Ref, loan Loan, init []byte, now timeline.Instant) (refuse bool) {
+// Lend takes such an upload, which its encoder must be refused all the same. It may return a refusal to take the place of the disk's.
+func (s *Store) Lend(ref Ref, loan Loan, init []byte, now timeline.Instant) (refusal error) {
 	s.clock.Advance(now)
 	t, err := s.trackOf(ref.Channel, ref.Track)
 	if err != nil {
-		return true
+		return nil
 	}
 	loan.Place, loan.Value.Init = slots.Place{Track: t.Track, Slot: ref.Slot}, t.formats.KeepInit(init)
 	loan.Value.Provenance = s.gate.Provenance(loan.Value.Provenance)
@@ -86,14 +87,17 @@ func (s *Store) Lend(ref Ref, loan Loan, init []byte, now timeline.Instant) (ref
 		if s.loans.Take(loan) {
 			t.lateCopies.Lend(ref.Slot)
 		}
-		return t.ch.EncoderResends()
+		if t.ch.EncoderResends() {
+			return nil
+		}
+		return latecopy.ErrNotKept
 	}
 	sp := t.Undecided(ref.Slot, t.ch.Horizon())
 	if sp != nil && s.loans.Take(loan) {
 		sp.Val.InMemory = true
 		t.step(sp)
 	}
-	return true
+	return nil
 }
 
 // InheritLoans takes over from a store whose write has failed. An outside encoder would not send those copies again.
@@ -110,7 +114,7 @@ func (s *Store) InheritLoans(failed *Store, now timeline.Instant) {
 		if !t.Channel.Active() || init == nil {
 			continue
 		}
-		s.Lend(t.Ref(n), *loan, init, now)
+		_ = s.Lend(t.Ref(n), *loan, init, now) // its encoder has had its answer
 		_, kept := s.Lent(t.Ref(n), loan.Value.Digest)
 		if !kept && t.IsGap(n) && failed.book.LateCopies.IsNowhere(t.LateKey(n)) {
 			s.book.LateCopies.NoteLost(s.clock.Running())

@@ -105,7 +105,7 @@ func (h *smallDisk) trySaving(n timeline.Slot) bool {
 		h.check(h.Complete(ref, Copy{Value: v, At: fileFor(n)}, initSegment, h.now))
 		return true
 	case h.MayLend(ref):
-		h.Lend(ref, Loan{Value: v}, initSegment, h.now)
+		_ = h.Lend(ref, Loan{Value: v}, initSegment, h.now)
 	}
 	h.Refused(ref, h.now)
 	return false

@@ -55,6 +55,9 @@ func (s *Store) Begin(ref Ref, now timeline.Instant) (keep bool, err error) {
 			return false, fmt.Errorf("%w: it is slot %d, and this site is at slot %d; timestamps may be at most %v behind the host's clock",
 				ErrTooLate, n, ch.Slot(), s.cluster.MaxSourceSkew)
 		}
+		if e.Val.IsLost() && n < ch.ExpiredBelow() && !ch.EncoderResends() {
+			return false, ErrNotKept
+		}
 		// The bytes are of use only to a store that lacks the chosen ones and may have made the same, or
 		// while they are on time, to tell what its own encoder makes.
 		mayMatch, tells := !e.Val.Held() && (!t.Differs || t.supply.Begun() == n), e.Val.Own() == slots.OwnAbsent && t.supply.Begun() == n

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"errors"
 	"net/http"
 	"slices"
@@ -289,9 +290,7 @@ func (d *draft) settle(c ingest.Copy, done func(store.Location)) {
 		c.Value.Provenance = s.provenanceAt(s.site, d.ref)
 		loan.Provenance = s.recorded(c.Value.Provenance)
 		s.channel(d.ref.Channel.ID()).update(d.ref.Track, c.Slot, c.Slot+1, func(f *fate, _, _ timeline.Slot) { f.loans = append(slices.Clip(f.loans), loan) })
-		if !s.core.Lend(d.ref, store.Loan{Value: s.weighed(c.Value)}, c.Init, s.instant()) {
-			d.refusal = nil
-		}
+		d.refusal = cmp.Or(s.core.Lend(d.ref, store.Loan{Value: s.weighed(c.Value)}, c.Init, s.instant()), d.refusal)
 		s.later(0, func() { done(store.Location{}) })
 		return
 	}

@@ -55,6 +55,9 @@ type cachedIndex struct {
 type Reader struct {
 	Stats struct{ Remote, Damaged atomic.Uint64 } // reads
 
+	// Unowed may be set before the first read. It is told of a channel with a span that is found though no region owes it, and must not wait.
+	Unowed func(channel string)
+
 	own       *reader.Reader
 	others    func() reader.Set
 	catalogOf func(channel string) *catalog.State
@@ -190,6 +193,9 @@ func (r *Reader) index(ctx context.Context, ch *config.Channel, o offer, slot ti
 	})
 	if err != nil {
 		return nil, r.explain(ctx, ch, o, slot, err)
+	}
+	if r.Unowed != nil && !o.unexpired.Has(slot) {
+		r.Unowed(ch.Name)
 	}
 	r.indexes.Add(key, cachedIndex{x, timeline.Mono() + cachedFor, o.widened, whole})
 	return x, nil

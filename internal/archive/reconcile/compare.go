@@ -67,6 +67,9 @@ func Compare(s Situation) Plan {
 	decided := s.Below(max(s.Decided, s.slotFrom(reached(s.Terms.Duties...))))
 	wanted, owed := s.Touching(duty.Wanted), s.Touching(duty.Owed)
 	due := wanted.Intersect(decided)
+	if s.Channel.Deleted {
+		due, owed = nil, nil
+	}
 	var stored Slots
 	for from, to := range s.Stored.Ranges() {
 		stored = stored.Union(s.Over(from, to))

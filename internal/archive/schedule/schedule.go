@@ -4,7 +4,6 @@
 package schedule
 
 import (
-	"cmp"
 	"maps"
 	"slices"
 	"sync"
@@ -28,6 +27,10 @@ type Visit struct {
 	CaughtUp uint64      // as in worker.Status
 	Present  catalog.Set // the times of which it has anything
 
+	// Unowed says that it has whole spans whose loss would pass for expiry. RegionCaughtUp is the catalog's word at that time.
+	Unowed         bool
+	RegionCaughtUp uint64
+
 	Filling, ExpiryWaits bool
 	Obstacle, Hole       error
 }
@@ -45,6 +48,7 @@ type Schedule struct {
 
 type channel struct {
 	catalog.ArchivedChannel
+	deleted bool // its recording only expires
 
 	last      Visit
 	visited   bool
@@ -73,13 +77,16 @@ func (s *Schedule) Follow(changes catalog.ArchivedChannels) {
 	if changes.Whole || before == nil {
 		s.channels = make(map[string]*channel, len(changes.Channels))
 	}
-	for _, listed := range changes.Channels {
-		c := cmp.Or(before[listed.Name], new(channel))
-		c.ArchivedChannel, c.judged = listed, judgement{}
-		s.channels[listed.Name] = c
-	}
 	for _, name := range changes.Deleted {
 		delete(s.channels, name)
+	}
+	for i, listed := range slices.Concat(changes.Channels, changes.Expiring) {
+		c, deleted := before[listed.Name], i >= len(changes.Channels)
+		if c == nil || c.deleted != deleted {
+			c = &channel{deleted: deleted}
+		}
+		c.ArchivedChannel, c.judged = listed, judgement{}
+		s.channels[listed.Name] = c
 	}
 	s.serial = changes.Serial
 }
@@ -129,7 +136,7 @@ func (s *Schedule) Due(head *catalog.State, region string, now time.Duration) []
 	s.caughtUp = min(s.serial, head.Serial)
 	for c := range s.inCare {
 		c.judge(head, region)
-		if c.widened > max(c.last.CaughtUp, head.Regions[region].CaughtUp) {
+		if !c.deleted && c.widened > max(c.last.CaughtUp, head.Regions[region].CaughtUp) {
 			s.caughtUp = min(s.caughtUp, c.widened-1)
 		}
 		switch age := now - c.visitedAt; {
@@ -140,6 +147,9 @@ func (s *Schedule) Due(head *catalog.State, region string, now time.Duration) []
 			toRetry = append(toRetry, c.Name)
 		case c.expires && (head.Serial != c.last.Serial || age >= min(c.keeps/visitsPerRetention, maxExpiryDelay)):
 			toDelete = append(toDelete, c.Name)
+		case c.deleted:
+		case c.last.Unowed && head.Regions[region].CaughtUp > c.last.RegionCaughtUp: // only now does the log take its word
+			toCopy = append(toCopy, c.Name)
 		case c.widened > c.last.Serial, c.last.Hole != nil && head.Serial > c.last.Serial: // it may have been given up
 			toCopy = append(toCopy, c.Name)
 		case age >= rescanAfter && (oldest == nil || c.visitedAt < oldest.visitedAt):
@@ -211,7 +221,9 @@ func (s *Schedule) Status() (count int, troubled map[string]Visit) {
 	defer s.mu.Unlock()
 	troubled = map[string]Visit{}
 	for c := range s.inCare {
-		count++
+		if !c.deleted {
+			count++
+		}
 		if (c.last.isUnfinished() || c.last.Hole != nil) && len(troubled) < maxTroubled {
 			troubled[c.Name] = c.last
 		}

@@ -70,3 +70,16 @@ func TestOnlyChannelsWithSomethingToDoAreVisitedAndOneMore(t *testing.T) {
 		t.Error("it has not caught up")
 	}
 }
+
+func TestASpanThatALateHoldSavesIsVisitedOnceTheLogWouldTakeItsReport(t *testing.T) {
+	r := &rig{t: t}
+	r.Follow(catalog.ArchivedChannels{Channels: []catalog.ArchivedChannel{{Name: "final", FirstOwner: "this"}}})
+	r.ActFor(map[string]bool{"this": true})
+	r.commit(catalog.Command{SetRegion: &catalog.SetRegion{Region: "north"}})
+	r.Visited("final", Visit{Serial: r.head.Serial, Unowed: true}, 0)
+	before := r.Due(&r.head, "north", time.Second)
+	r.commit(catalog.Command{CatchUp: &catalog.CatchUp{Region: "north", Serial: r.head.Serial}})
+	if after := r.Due(&r.head, "north", time.Second); len(before) != 0 || len(after) != 1 {
+		t.Errorf("%v are due before the region has caught up, and %v after", before, after)
+	}
+}

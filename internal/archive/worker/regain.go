@@ -10,11 +10,16 @@ import (
 // regainedRanges is how many one report names. The rest follow.
 const regainedRanges = 16
 
+// Unowed returns those of some spans that a region wants, and whose loss would pass for expiry.
+func Unowed(g reconcile.Grid, duty catalog.Duty, spans reconcile.Slots) reconcile.Slots {
+	return spans.Intersect(g.Touching(duty.Wanted)).Minus(g.Touching(duty.Owed))
+}
+
 // Regained returns a report of whole spans that a region wants and does not owe, or nil. They had expired everywhere or been given up, so without
 // that their loss would pass for expiry. whole may be from before the channel's other owner stopped deleting, so lacking lists them again.
 func Regained(g reconcile.Grid, rules *catalog.State, region string, whole reconcile.Slots, lacking func(reconcile.Slots) (reconcile.Slots, error)) (*catalog.Regain, error) {
 	duty, _ := rules.Terms(g.Channel.Name).Of(region)
-	found := whole.Intersect(g.Touching(duty.Wanted)).Minus(g.Touching(duty.Owed))
+	found := Unowed(g, duty, whole)
 	report := &catalog.Regain{Region: region, Channel: g.Channel.Name, Whole: g.Times(found), CaughtUp: rules.Regions[region].CaughtUp}
 	givenUp := rules.GivenUp(region, g.Channel.Name)
 	report.Restored = report.Whole.Intersect(givenUp)

@@ -35,11 +35,12 @@ const Path = "/v1/"
 // Server answers the API at one member.
 type Server struct {
 	// AskStore, AskEnds, AskHealth and Members may be set before the first call.
-	AskStore  AskStore
-	AskEnds   AskEnds
-	AskHealth AskHealth
-	AskErased AskErased
-	Members   Members
+	AskStore    AskStore
+	AskEnds     AskEnds
+	AskHealth   AskHealth
+	AskErased   AskErased
+	AskRecorded AskRecorded
+	Members     Members
 	// Loads is to be given nodes' reports. Until it has any, channels are placed by their bookings alone, and none is refused for lack of room.
 	Loads *load.Tracker
 	// ClusterID and History, which is raftlog.Member.View, may be set too. Without them, exports are known by their revisions alone.

@@ -96,7 +96,14 @@ func (s *Server) withoutUnarchived(ctx context.Context, names []string) []string
 	// The catalog has one reach for all channels, which any one of them can hold back.
 	reached := draft.Archivable(s.state, s.now())
 	waitedFor := draft.LongEnded(s.state, s.now().Add(-silentStoreWait))
+	anyAnswers := func(name string) bool {
+		return slices.ContainsFunc(storesOf[name], func(store string) bool { return answers[store] != nil })
+	}
+	recorded := s.recordedByArchives(ctx, slices.DeleteFunc(slices.Clone(waitedFor), anyAnswers))
 	return slices.DeleteFunc(names, func(name string) bool {
+		if slices.Contains(recorded, name) {
+			return false
+		}
 		held := plan.Holdings(answers, name, storesOf[name])
 		if !held.Recorded() && !slices.Contains(reached, name) {
 			return true

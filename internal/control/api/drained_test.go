@@ -7,9 +7,13 @@ import (
 	"testing"
 	"time"
 
+	"lockstep/internal/base/span"
 	"lockstep/internal/control/draft"
 	"lockstep/internal/control/state"
-	"lockstep/test/openbug"
+	"lockstep/internal/media/timeline"
+	"lockstep/internal/plan/config"
+	"lockstep/internal/protocol/holdings"
+	"lockstep/internal/protocol/wire"
 )
 
 // Packagers need two of a channel's stores until it is archived, even if the archives have all of it.
@@ -38,19 +42,31 @@ func TestADrainedStoreShowsARecordedMatchUntilThatIsArchivedOrHasAnother(t *test
 }
 
 func TestARecordedMatchIsArchivedThoughAllItsStoresAreGone(t *testing.T) {
-	c := newCluster(t, planText(2, ""))
-	c.admin().expect(200, "PATCH /v1/channels/news", `{"end": `+c.in(time.Minute)+`}`)
-	c.members[0].AskStore = func(context.Context, string) map[string]draft.StoreSays { return nil }
-	archived := func() bool {
-		c.wait(48 * time.Hour)
+	all := span.Range(0, config.Forever)
+	terms := wire.Terms{Serial: 1, Duties: []wire.Duty{{Region: "north", Wanted: all, Owed: all}, {Region: "south", Wanted: all, Owed: all}}}
+	for name, tc := range map[string]struct {
+		after    time.Duration
+		southHas holdings.Slots
+		want     state.Stage
+	}{
+		"both regions have it":              {48 * time.Hour, all, state.Archived},
+		"a store may yet bring a late copy": {time.Hour, all, state.Active},
+		"one region has a hole":             {48 * time.Hour, all.Minus(span.Range[timeline.Slot](5, 6)), state.Active},
+		"one region is silent":              {48 * time.Hour, nil, state.Active},
+	} {
+		c := newCluster(t, planText(2, ""))
+		c.admin().expect(200, "PATCH /v1/channels/news", `{"end": `+c.in(time.Minute)+`}`)
+		c.members[0].AskStore = func(context.Context, string) map[string]draft.StoreSays { return nil }
+		reports := map[string]map[string]holdings.Report{"north-0": {"news": {Region: "north", Archive: 1, Verified: all, Terms: terms}}}
+		if tc.southHas != nil {
+			reports["south-0"] = map[string]holdings.Report{"news": {Region: "south", Archive: 2, Verified: tc.southHas, Terms: terms}}
+		}
+		c.members[0].AskRecorded = func(_ context.Context, packager string) map[string]holdings.Report { return reports[packager] }
+		c.wait(tc.after)
 		c.recordedToNow()
 		c.must(c.members[0].ArchiveEnded(t.Context()))
-		return c.plan().Channel("news").Stage == state.Archived
-	}
-	if !archived() {
-		openbug.Expect(t, "dead-stores-keep-a-match-unarchived", "after two days").Error("it is not archived after two days")
-	}
-	if c.storesKeep("news", nil); !archived() {
-		t.Error("it is not archived once its stores are back")
+		if stage := c.plan().Channel("news").Stage; stage != tc.want {
+			t.Errorf("if %s, it is %s", name, stage)
+		}
 	}
 }

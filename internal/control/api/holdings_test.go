@@ -14,7 +14,6 @@ import (
 	"lockstep/internal/control/state"
 	"lockstep/internal/plan/config"
 	"lockstep/internal/protocol/holdings"
-	"lockstep/test/openbug"
 )
 
 // storesKeep has every store but the silent ones answer, and some say that they may not free a channel's slots.
@@ -197,19 +196,42 @@ func TestDrainedStoresShowARecordedMatchUntilItIsArchived(t *testing.T) {
 	}
 }
 
+// storesSay has every store say the same of a channel.
+func (c *cluster) storesSay(channel string, says draft.StoreSays) {
+	c.members[0].AskStore = func(context.Context, string) map[string]draft.StoreSays {
+		return map[string]draft.StoreSays{channel: says}
+	}
+}
+
 // A dark channel or a dead packager keeps the catalog's reach where it is.
 func TestAMoveThatEveryRegionHasIsTidiedThoughAnotherChannelHoldsTheCatalogBack(t *testing.T) {
 	c := newCluster(t, planText(2, ""))
 	c.admin().expect(200, "PATCH /v1/channels/news", `{"moves": [{"to": "g1", "from": `+c.in(time.Minute)+`}]}`)
+	some := span.Range(0, c.nextSlot(0)[0])
 	c.wait(time.Hour)
 	all := span.Range(0, c.nextSlot(0)[0])
-	c.members[0].AskStore = func(context.Context, string) map[string]draft.StoreSays {
-		return map[string]draft.StoreSays{"news": {Holdings: &holdings.Statement{Archived: holdings.Proof{Once: all, Twice: all}}}}
-	}
 	const tidy = `{"moves": null, "group": "g1", "encoders": "default"}`
-	if got := c.admin().call("PATCH /v1/channels/news", tidy); got.Code != 200 {
-		openbug.Expect(t, "stuck-reach-blocks-tidying", "too few archives have the slots of its earlier stores").Errorf("it gets %d: %s", got.Code, got.Body)
-		c.recordedToNow()
-		c.admin().expect(200, "PATCH /v1/channels/news", tidy)
+	for _, says := range []draft.StoreSays{{}, {Unstated: true}, {Holdings: &holdings.Statement{Passed: some}}, {Holdings: &holdings.Statement{Passed: all, Owed: all}}} {
+		c.storesSay("news", says)
+		c.admin().refused(422, "too few archives", "PATCH /v1/channels/news", tidy)
+	}
+	c.storesSay("news", draft.StoreSays{Holdings: &holdings.Statement{Archived: holdings.Proof{Once: all, Twice: all}}})
+	c.admin().expect(200, "PATCH /v1/channels/news", tidy)
+}
+
+func TestAssignmentsAreTidiedThoughAnotherChannelHoldsTheCatalogBack(t *testing.T) {
+	c := newCluster(t, planText(3, ""))
+	for _, store := range []string{"a-store-1", "a-store-2"} {
+		c.wait(time.Minute)
+		_, err := c.members[0].Reassign(t.Context(), []draft.Reassignment{{Channel: "news", Store: store}})
+		c.must(err)
+	}
+	c.wait(time.Hour)
+	for tidied, passed := range []holdings.Slots{nil, span.Range(0, c.nextSlot(0)[0])} {
+		c.storesSay("news", draft.StoreSays{Holdings: &holdings.Statement{Passed: passed}})
+		c.must(c.members[0].TidyAssignments(t.Context()))
+		if left := c.plan().Channel("news").Assigned.Stores; len(left) != 2-tidied {
+			t.Errorf("once the archives have passed %v, it has %+v", passed, left)
+		}
 	}
 }

@@ -38,6 +38,9 @@ func (s *Server) askStores(ctx context.Context, stores []string) draft.Answers {
 
 // inquire returns the first objection of the stores that a draft depends on.
 func (c *call) inquire(d *draft.Draft) error {
+	if i := slices.IndexFunc(d.Inquiries(), draft.Inquiry.NeedsAnswer); i >= 0 && c.AskStore == nil {
+		return d.Inquiries()[i].Check(nil)
+	}
 	if c.AskStore == nil || len(d.Inquiries()) == 0 {
 		return nil
 	}

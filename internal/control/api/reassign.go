@@ -101,12 +101,20 @@ func (s *Server) commitOwn(ctx context.Context, d *draft.Draft) error {
 // TidyAssignments takes channels out of the shares of the stores that they were once assigned to, and that no longer hold any
 // of their slots. Any member may call it at any time.
 func (s *Server) TidyAssignments(ctx context.Context) error {
+	err := s.tidyAssignments(ctx, false)
+	if err != nil || s.AskStore == nil {
+		return err
+	}
+	return s.tidyAssignments(ctx, true)
+}
+
+func (s *Server) tidyAssignments(ctx context.Context, pastCatalog bool) error {
 	assigned, _ := s.state.Tagged(state.AssignedTag)
 	now := s.now() // so that no more is tidied than the stores were asked about
 	trial := draft.New(s.state, Cluster, now)
 	var names, stores []string
 	for _, ch := range assigned {
-		if trial.TidyAssignments(ch.Name) {
+		if trial.TidyAssignments(ch.Name, pastCatalog) {
 			names, stores = append(names, ch.Name), append(stores, trial.StoresOf(ch.Name)...)
 		}
 	}
@@ -122,7 +130,7 @@ func (s *Server) TidyAssignments(ctx context.Context) error {
 	}
 	d := draft.New(s.state, Cluster, now)
 	for _, name := range names[:min(len(names), archiveBatch)] {
-		d.TidyAssignments(name)
+		d.TidyAssignments(name, pastCatalog)
 	}
 	err = s.commitOwn(ctx, d)
 	if errors.Is(err, errStale) {

@@ -15,6 +15,8 @@ type ArchivedChannels struct {
 	Whole    bool              `json:"whole,omitzero"`
 	Channels []ArchivedChannel `json:"channels,omitempty"`
 	Deleted  []string          `json:"deleted,omitempty"`
+	// Expiring are those of the Deleted that have left a recording.
+	Expiring []ArchivedChannel `json:"expiring,omitempty"`
 }
 
 // ArchivedChannel is one that has ended, and that only the archives have.

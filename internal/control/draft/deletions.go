@@ -6,7 +6,14 @@ import (
 	"lockstep/internal/plan/config"
 )
 
-// Archives look after only the channels that the plan has. So a deletion waits for what they still owe: holds and erasures.
+// Archives only let a deleted channel's recording expire, and no tool shows it. So a deletion waits for holds and erasures.
+
+// keepRecording leaves in a deleted channel's record what describes its recording, if it has one.
+func (d *Draft) keepRecording(e *edit) {
+	if e.was != nil && d.hasStarted(e.was) && !wasPutBack(e.record) { // the keys of one that was put back may be wrong
+		e.next.Recorded = &state.Channel{Name: e.record.Name, Stage: state.Archived, Keys: e.record.Keys, Ladders: e.record.Ladders}
+	}
+}
 
 // checkRightsOutlast refuses a deletion that would cut a hold's notice short, and notes the takedowns that must be erased first.
 func (d *Draft) checkRightsOutlast(ch *config.Channel) error {

@@ -197,6 +197,7 @@ func (d *Draft) complete(e *edit, old, next *config.Topology) {
 		r.Removals = config.Removals(old.With(appendSome(nil, e.was)...), next.With(appendSome(nil, ch)...), d.now, r.Removals)
 	}
 	if ch == nil {
+		d.keepRecording(e)
 		return
 	}
 	// Stores take a channel with another fingerprint for a new one.

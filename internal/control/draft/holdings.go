@@ -2,6 +2,7 @@ package draft
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"lockstep/internal/base/span"
@@ -15,7 +16,7 @@ import (
 )
 
 // The stores say what they still hold; see Draft.Holdings. The catalog knows only how far each archive once came with what it then
-// owed, which passes over holes and over what it has come to want since. So it can rule a change out, and never shows one safe.
+// owed, which passes over holes and over what it has come to want since. So it can put a change in doubt, and never shows one safe.
 
 // Answers is each store's word on each of its channels. A store that did not answer has nil.
 type Answers map[string]map[string]StoreSays
@@ -43,6 +44,11 @@ func (a Answers) holdings(channel string, stores []string) (all holdings.Channel
 		all = append(all, store)
 	}
 	return all
+}
+
+// showArchived reports whether some stores' word proves that the archives have a channel's slots. Only the catalog guards one that makes no statement.
+func (a Answers) showArchived(channel string, stores []string, slots holdings.Slots) bool {
+	return !slices.ContainsFunc(stores, func(store string) bool { return a[store][channel].Unstated }) && a.holdings(channel, stores).Archived(slots)
 }
 
 // recordedBefore returns the first time whose slots of a channel the stores must keep, even if each archive has all up to its reach.
@@ -76,7 +82,8 @@ func asSlots(times catalog.Set) (slots holdings.Slots) {
 	return slots
 }
 
-// checkHoldings keeps a store or a move in the plan while the catalog shows that the archives lack its slots.
+// checkHoldings keeps a channel in the plan while the catalog shows that the archives lack its slots. Of a store or a move
+// it leaves the last word to the stores, since any other channel can hold the catalog back.
 func (d *Draft) checkHoldings(old, next *config.Cluster) error {
 	var all []config.Holding
 	for _, ch := range old.Channels {
@@ -87,7 +94,11 @@ func (d *Draft) checkHoldings(old, next *config.Cluster) error {
 		}
 		all = append(all, config.Holding{Channel: ch.Name, Archived: archived, Decided: min(ch.End, ch.SlotAt(d.now))})
 	}
-	return config.CheckHoldings(old, next, d.now, all)
+	unproved, err := config.CheckHoldings(old, next, d.now, all)
+	for _, h := range unproved {
+		d.inquireOfArchives(old, old.Channel(h.Channel), h.Archived)
+	}
+	return err
 }
 
 // EarlierChannelsOf returns the active channels of which the plan has given a store any slot so far.

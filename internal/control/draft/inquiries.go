@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"lockstep/internal/base/span"
 	"lockstep/internal/control/state"
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/outcome"
@@ -31,6 +32,7 @@ const (
 	leaves                    // takes it from the store
 	drops                     // deletes it once it has ended
 	takesDown                 // see CheckPublished
+	tidies                    // forgets which stores had slots that the catalog does not show to be archived
 )
 
 // StoreSays is a store's word on a channel.
@@ -60,6 +62,8 @@ func (i Inquiry) Check(answers Answers) error {
 		return refuse(Mistake, "store %s has late copies of channel %s that the archives lack; delete it once its stage is %s", i.Store, i.Channel.Name, state.Archived)
 	case i.about == replaces && says.Top > i.Channel.First:
 		return refuse(Mistake, "channel %s has started by its source's clock, so it stays as it is; give it an `end`", i.Channel.Name)
+	case i.about == tidies && !answers.showArchived(i.Channel.Name, i.Others, i.given):
+		return refuse(Mistake, "channel %s: too few archives have the slots of its earlier stores yet, so those must stay in the file; see `lockstep status`", i.Channel.Name)
 	case i.about == leaves, i.about == drops:
 		err := answers.holdings(i.Channel.Name, i.Others).Release(i.Store, i.given)
 		if err != nil {
@@ -99,6 +103,15 @@ func (d *Draft) inquire(e *edit, old, next *config.Cluster) {
 		}
 	}
 }
+
+// inquireOfArchives makes the change depend on the stores' word that the archives have a channel's slots below one.
+func (d *Draft) inquireOfArchives(c *config.Cluster, ch *config.Channel, below timeline.Slot) {
+	stores := storesOf(c, ch)
+	d.inquiries = append(d.inquiries, Inquiry{Store: stores[0], Channel: ch, about: tidies, Others: stores, given: span.Range(ch.First, min(below, ch.End))})
+}
+
+// NeedsAnswer reports whether the change is refused if no store can be asked.
+func (i Inquiry) NeedsAnswer() bool { return i.about == tidies }
 
 // StoresOf returns every store that the plan gives any of a channel's slots.
 func (d *Draft) StoresOf(name string) []string {

@@ -104,16 +104,24 @@ func checkAssignedStore(nodes *config.Topology, ch *config.Channel, r Reassignme
 
 // TidyAssignments forgets those of a channel's assignments whose slots have been freed, so that it leaves those stores' shares.
 // The caller must put the finished draft's Inquiries to them. It reports whether there were any.
-func (d *Draft) TidyAssignments(name string) bool {
+// With pastCatalog it leaves to the stores alone whether the archives have those slots.
+func (d *Draft) TidyAssignments(name string, pastCatalog bool) bool {
 	record, ch, err := d.parsed(name)
 	if err != nil {
 		return false
 	}
 	nodes, _ := d.nodes() // parsed has checked it
 	all := ch.Assigned.EndedBy(ch.Moves, d.now)
-	needed := all.Since(slices.MinFunc([]time.Time{d.recordedBefore(name), d.now.Add(-nodes.With(ch).Retention)}, time.Time.Compare))
+	freed := d.now.Add(-nodes.With(ch).Retention)
+	if recorded := d.recordedBefore(name); recorded.Before(freed) && !pastCatalog {
+		freed = recorded
+	}
+	needed := all.Since(freed)
 	if record.Stage != state.Active || needed.Equal(all) {
 		return false
+	}
+	if pastCatalog {
+		d.inquireOfArchives(nodes.With(ch), ch, ch.SlotFrom(freed))
 	}
 	d.assign(name, needed)
 	d.note("tidy", document.Channel, name, "")

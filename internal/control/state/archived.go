@@ -5,6 +5,7 @@ import (
 	"strconv"
 
 	"lockstep/internal/control/catalog"
+	"lockstep/internal/control/follower"
 	"lockstep/internal/plan/config"
 )
 
@@ -43,6 +44,8 @@ func (s *State) ArchivedChannels(packager string, since catalog.Cursor) catalog.
 		case !slices.Contains(owners[bucket], packager):
 		case ch.Stage == Archived:
 			changes.Channels = append(changes.Channels, s.archivedChannel(ch.Name, owners[bucket][0]))
+		case ch.Recorded != nil:
+			changes.Deleted, changes.Expiring = append(changes.Deleted, ch.Name), append(changes.Expiring, s.archivedChannel(ch.Name, owners[bucket][0]))
 		case !changes.Whole:
 			changes.Deleted = append(changes.Deleted, ch.Name)
 		}
@@ -57,6 +60,19 @@ func (s *contents) archivedChannel(name, firstOwner string) catalog.ArchivedChan
 		archived.Record = &record
 	}
 	return archived
+}
+
+// LookupDeleted is Lookup for a channel that has been deleted and has left a recording.
+func (s *State) LookupDeleted(name string) []follower.Item {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	ch := s.channel(name)
+	if ch == nil || ch.Recorded == nil || ch.Name != name {
+		return nil
+	}
+	values := map[string]Revised[any]{ChannelKey(name): {ch, ch.Revision}}
+	s.addCatalog(values, true)
+	return encodeItems(values)
 }
 
 func twoOwners(key string, packagers []string) []string {

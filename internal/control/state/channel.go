@@ -56,6 +56,8 @@ type Channel struct {
 	Request string `json:"request,omitempty"`
 	// Lost is, for a deleted channel, the record that a fork had of it.
 	Lost *Channel `json:"lost,omitempty"`
+	// Recorded is, for a channel that was deleted after it had started, what the archives need to let its recording expire.
+	Recorded *Channel `json:"recorded,omitempty"`
 	// Restored is when nodes had a lost channel again. Until an archive has reached that time, its reach says nothing of the channel.
 	Restored time.Time `json:"restored,omitzero"`
 	// FormerEnd is the earliest end that an extension has put off.

@@ -42,6 +42,10 @@ func keepOnlyDeletions(values map[string]Revised[any], whole bool) {
 	for key, v := range values {
 		record, _ := v.Value.(*Channel)
 		switch {
+		case record != nil && record.Recorded != nil && record.Lost == nil:
+			bare := *record
+			bare.Recorded = nil // its keys may have other sites' passphrases
+			values[key] = Revised[any]{&bare, v.Revision}
 		case !IsOnlyForRecovery(follower.Item{Key: key}), record != nil && record.Stage == Deleted && record.Lost == nil:
 		case whole:
 			delete(values, key)

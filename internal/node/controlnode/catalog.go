@@ -3,6 +3,7 @@ package controlnode
 // This file has what a packager's archive asks of the log, and the members' answers.
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -116,6 +117,9 @@ func (n *Node) Find(ctx context.Context, name string) (*config.Channel, *catalog
 	if err != nil {
 		return nil, nil, err
 	}
-	ch, err := record.Read(nodes)
+	ch, err := cmp.Or(record.Recorded, record).Read(nodes)
+	if err == nil {
+		ch.Deleted = !record.Exists()
+	}
 	return ch, found.Catalog(), err
 }

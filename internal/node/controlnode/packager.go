@@ -30,9 +30,9 @@ func (n *Node) Tell(ctx context.Context, p catalog.Progress) {
 	telling.Wait()
 }
 
-// Lookup asks a member for a channel outside the node's share. The items are empty if there is no such channel.
+// Lookup asks a member for a channel outside the node's share, or a deleted one that has left a recording. The items are empty if there is no such channel.
 func (n *Node) Lookup(ctx context.Context, channel string) (*state.Items, error) {
-	body, err := n.getFromAny(ctx, lookupPath+"?channel="+url.QueryEscape(channel), callTimeout)
+	body, err := n.getFromAny(ctx, lookupPath+"?deleted&channel="+url.QueryEscape(channel), callTimeout)
 	if err != nil {
 		return nil, err
 	}

@@ -173,7 +173,11 @@ func (m *member) serveLookup(w http.ResponseWriter, r *http.Request) {
 		reply(w, nil, raftlog.ErrNoQuorum)
 		return
 	}
-	mtls.Reply(w, m.state.Lookup(r.URL.Query().Get("channel")))
+	items := m.state.Lookup(r.FormValue("channel"))
+	if len(items) == 0 && r.Form.Has("deleted") {
+		items = m.state.LookupDeleted(r.FormValue("channel"))
+	}
+	mtls.Reply(w, items)
 }
 
 // serveImage gives only a state that is up to date, since it replaces the last copy.

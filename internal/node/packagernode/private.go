@@ -80,6 +80,7 @@ func (n *node) servePrivate(ctx context.Context, listener net.Listener) error {
 	mux.Handle(segments.EncryptedPattern, pki.Allow(n.unlessTakenDown(n.reader.EncryptedProxies(channel, n.origin)), pki.Packager))
 	mux.Handle(controlnode.Prefix, n.config.Service)
 	mux.Handle("GET "+controlnode.ErasedPath, pki.Allow(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { mtls.Reply(w, n.archive.Erased()) }), pki.Store))
+	mux.Handle("GET "+controlnode.RecordedPath, pki.Allow(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { mtls.Reply(w, n.archive.Recorded()) }), pki.Store))
 	mux.Handle("GET /metrics", pki.Allow(n.metrics.handler(), pki.Reader))
 	mux.Handle("GET /status", pki.Allow(mtls.Compressed(func(w http.ResponseWriter, _ *http.Request) { mtls.Reply(w, n.status()) }), pki.Reader))
 	mux.Handle("GET /incidents", pki.Allow(mtls.Compressed(n.serveIncidents), pki.Reader))

@@ -1,6 +1,8 @@
 package storenode
 
 import (
+	"cmp"
+
 	"lockstep/internal/ingest"
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/store"
@@ -60,9 +62,7 @@ func (d *loanDraft) Write(p []byte) error {
 func (d *loanDraft) Save(c ingest.Copy, done func(store.Location, error)) {
 	answer := d.refusal
 	d.voter.current().tell(func(core *store.Store, now timeline.Instant) {
-		if !core.Lend(d.ref, store.Loan{Value: c.Value, Flawed: c.Flaws != 0, Body: d.body}, c.Init, now) {
-			answer = nil
-		}
+		answer = cmp.Or(core.Lend(d.ref, store.Loan{Value: c.Value, Flawed: c.Flaws != 0, Body: d.body}, c.Init, now), answer)
 	})
 	done(store.Location{}, answer)
 }

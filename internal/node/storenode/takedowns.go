@@ -11,8 +11,8 @@ import (
 	"lockstep/internal/transport/pki"
 )
 
-// withheld refuses a copy that has been taken down. Other stores still get it, so that voting and repair
-// know nothing of takedowns: they withhold it too, and free it when this store does.
+// withheld refuses a copy that has been taken down. Other stores still get it, so that voting
+// knows nothing of takedowns: they withhold it too, and free it once it is decided.
 func (n *node) withheld(r *http.Request, ref store.Ref) error {
 	if n.config.Takedowns().Touch(ref.Channel, ref.Slot, ref.Slot+1) && pki.Peer(r).Role != pki.Store {
 		return refuse(http.StatusGone, "slot %d has been taken down", ref.Slot)
@@ -20,9 +20,9 @@ func (n *node) withheld(r *http.Request, ref store.Ref) error {
 	return nil
 }
 
-// keepForsaking frees what has been taken down as it expires, and logs when the last of each takedown has gone.
+// keepForsaking frees what has been taken down, and logs when the last of each takedown has gone.
 func (n *node) keepForsaking(ctx context.Context) {
-	had := map[config.Takedown]bool{}
+	erased := map[config.Takedown]bool{}
 	timeline.Every(ctx, policy.ReleaseEvery, func() {
 		channels := n.lineup.Load().channels
 		for _, t := range n.config.Takedowns() {
@@ -32,10 +32,12 @@ func (n *node) keepForsaking(ctx context.Context) {
 			}
 			left := 0
 			n.voter.current().tell(func(core *store.Store, now timeline.Instant) { left, ok = core.Forsake(t, now) })
-			if from, to := t.Slots(ch.Channel); left > 0 {
-				had[t] = true
-			} else if ok && had[t] {
-				delete(had, t)
+			done, begun := erased[t]
+			if from, to := t.Slots(ch.Channel); ok && !begun {
+				erased[t] = false
+				n.media.EndFile()
+			} else if ok && left == 0 && !done {
+				erased[t] = true
 				n.log.Info("freed the last copies of a takedown", "channel", ch.Name, "from", ch.Start(from).UTC(), "to", ch.Start(to).UTC())
 			}
 		}

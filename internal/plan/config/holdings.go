@@ -3,6 +3,7 @@ package config
 import (
 	"errors"
 	"fmt"
+	"sort"
 	"time"
 
 	"lockstep/internal/media/timeline"
@@ -17,27 +18,35 @@ type Holding struct {
 }
 
 // CheckHoldings returns why a store may not go from old to next, though CheckChange allows it, or nil.
-func CheckHoldings(old, next *Cluster, now time.Time, all []Holding) error {
+// unproved has the channels whose unarchived slots would change stores, each with the Archived that it needs.
+func CheckHoldings(old, next *Cluster, now time.Time, all []Holding) (unproved []Holding, err error) {
 	c := change{old: old.placedCopy(), next: next.placedCopy(), kept: now.Add(-old.Retention)}
 	for _, h := range all {
-		if was := c.old.Channel(h.Channel); was != nil && h.Decided > was.First {
-			if err := c.checkHolding(was, c.next.Channel(h.Channel), h); err != nil {
-				return fmt.Errorf("channel %s: %w", h.Channel, err)
-			}
+		was, is := c.old.Channel(h.Channel), c.next.Channel(h.Channel)
+		if was == nil || h.Decided <= was.First {
+			continue
+		}
+		err = checkHolding(was, is, h)
+		if err != nil {
+			return nil, fmt.Errorf("channel %s: %w", h.Channel, err)
+		}
+		from, to := max(h.Archived, was.First), min(h.Decided, was.SlotFrom(c.kept))
+		if is != nil && c.checkVoters(was, is, from, to) != nil {
+			staysFrom := func(i int) bool { return c.checkVoters(was, is, from+timeline.Slot(i), to) == nil }
+			h.Archived = from + timeline.Slot(sort.Search(int(to-from), staysFrom))
+			unproved = append(unproved, h)
 		}
 	}
-	return nil
+	return unproved, nil
 }
 
-func (c change) checkHolding(was, is *Channel, h Holding) error {
+func checkHolding(was, is *Channel, h Holding) error {
 	from := max(h.Archived, was.First)
 	switch {
 	case is == nil && was.End == Forever, is != nil && is.Fingerprint() != was.Fingerprint():
 		return errors.New("it has started by its source's clock, so it stays as it is; give it an `end`")
 	case is == nil && from < h.Decided:
 		return errors.New("too few archives have all of it yet, so it cannot be removed; see `lockstep status`")
-	case is != nil && c.checkVoters(was, is, from, min(h.Decided, was.SlotFrom(c.kept))) != nil:
-		return errors.New("too few archives have the slots of its earlier stores yet, so those must stay in the file; see `lockstep status`")
 	}
 	return nil
 }

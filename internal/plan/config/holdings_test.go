@@ -1,6 +1,7 @@
 package config
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -25,9 +26,12 @@ func TestAStoreKeepsInTheFileWhatItHasDecidedAndNoArchiveHas(t *testing.T) {
 		"an ended one is removed":        {withGoes(t, ended), without, end, end, ""},
 		"before it is archived":          {withGoes(t, ended), without, end - 1, end, "too few archives have all of it"},
 		"a move is folded":               {withGoes(t, moveAtNoon), withGoes(t, "group: new"), moved, moved + 1000, ""},
-		"before its old slots are":       {withGoes(t, moveAtNoon), withGoes(t, "group: new"), moved - 1, moved + 1000, "its earlier stores"},
+		"before its old slots are":       {withGoes(t, moveAtNoon), withGoes(t, "group: new"), moved - 1, moved + 1000, "needs 1 more slots of its earlier stores"},
 	} {
-		err := CheckHoldings(c.old, c.next, noon.Add(time.Hour), []Holding{{"goes", c.archived, c.decided}})
+		unproved, err := CheckHoldings(c.old, c.next, noon.Add(time.Hour), []Holding{{"goes", c.archived, c.decided}})
+		if len(unproved) > 0 {
+			err = fmt.Errorf("it needs %d more slots of its earlier stores", unproved[0].Archived-c.archived)
+		}
 		if (err == nil) != (c.refusal == "") || err != nil && !strings.Contains(err.Error(), c.refusal) {
 			t.Errorf("%s: got %v, want the refusal %q", name, err, c.refusal)
 		}

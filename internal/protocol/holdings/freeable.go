@@ -53,6 +53,15 @@ func Freeable(terms wire.Terms, reports []Report) Proof {
 	return Proof{Once: once, Twice: once.Minus(wanted.twice).Minus(owed.twice)}
 }
 
+// Recorded reports whether every region has reported, and no store needs any slot.
+func Recorded(reports []Report) bool {
+	terms := NewestTerms(reports)
+	isSilent := func(d wire.Duty) bool {
+		return !slices.ContainsFunc(reports, func(r Report) bool { return r.Region == d.Region })
+	}
+	return len(terms.Duties) > 0 && !slices.ContainsFunc(terms.Duties, isSilent) && span.Range(0, config.Forever).Within(Freeable(terms, reports).Twice)
+}
+
 // unmet returns the slots that lack their first archive, and their second. It adds the regions from the longest
 // retention to the shortest, and after each length compares how many ask for a slot with how many of those have it.
 func unmet(duties []wire.Duty, reports []Report, asks func(wire.Duty) Slots) (lacking counted) {

@@ -27,6 +27,8 @@ type Statement struct {
 	Kept Slots `json:"kept,omitempty"`
 	// Owed is the decided slots that the archives still await, from whichever store. It has all of Kept.
 	Owed Slots `json:"owed,omitempty"`
+	// Passed is the slots that enough archives have come past, and of which the store keeps nothing back for them.
+	Passed Slots `json:"passed,omitempty"`
 	// Deciding is the slots that have only just ended, or are yet to, and whose outcomes it has still to learn as a voter.
 	Deciding Slots `json:"deciding,omitempty"`
 	// Recorded says that the channel has ended, and that every region has reported coming to its end.
@@ -70,6 +72,13 @@ func (c Channel) Release(name string, given Slots) error {
 // Recorded reports whether any store has heard from every region that it has come to the channel's end.
 func (c Channel) Recorded() bool {
 	return slices.ContainsFunc(c, func(s Store) bool { return s.Statement != nil && s.Recorded })
+}
+
+// Archived reports whether a store has seen enough archives pass some slots, and none that answers still owes them any.
+func (c Channel) Archived(slots Slots) bool {
+	hasSeen := func(s Store) bool { return s.Statement != nil && slots.Within(s.Passed.Union(s.Archived.Twice)) }
+	owes := func(s Store) bool { return s.Statement != nil && len(s.Owed.Intersect(slots)) > 0 }
+	return slices.ContainsFunc(c, hasSeen) && !slices.ContainsFunc(c, owes)
 }
 
 // KeepsAny reports whether any store that answers has a copy which it may not free.

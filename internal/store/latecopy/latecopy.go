@@ -9,6 +9,7 @@ package latecopy
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 
 	"lockstep/internal/media/timeline"
@@ -27,6 +28,12 @@ import (
 
 // ErrNoRoom refuses a late copy, which may be sent again.
 var ErrNoRoom = errors.New("the slot is a gap, and the store has no room for its late copy just now")
+
+// ErrTooLate refuses for good an upload of a gap.
+var ErrTooLate = errors.New("the slot is already listed as a gap")
+
+// ErrNotKept refuses an outside encoder's late copy. One that was told to try again might do so, and send nothing live meanwhile.
+var ErrNotKept = fmt.Errorf("%w, and its late copy is past the retention or finds no room on the disk", ErrTooLate)
 
 // LateRecord holds a late.Record. The number is a released format.
 const LateRecord uint8 = 52

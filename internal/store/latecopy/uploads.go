@@ -25,10 +25,13 @@ func (t *Track) Begin(n timeline.Slot) (keep bool, err error) {
 	case t.ch.EncoderResends():
 		return false, ErrNoRoom
 	}
-	if k.loans.Of(t.Track, n) == nil && book.IsNowhere(key) {
+	if !book.IsNowhere(key) {
+		return false, nil
+	}
+	if k.loans.Of(t.Track, n) == nil {
 		book.NoteLost(t.ch.Clock.Running())
 	}
-	return false, nil
+	return false, ErrNotKept
 }
 
 // HasRoom reports whether late copies may go to the disk. Its last room is for slots that can still be published.

@@ -142,7 +142,7 @@ func (l *Loan) isOfUse() bool {
 	}
 	recent := ch.Clock.RanSince(l.takenAt) < ch.Cluster.WaitForSite
 	if t.IsGap(l.Slot) {
-		return ch.LateCopies.Awaits(t.LateKey(l.Slot)) && (recent || l.Slot >= ch.ExpiredBelow())
+		return ch.LateCopies.Awaits(t.LateKey(l.Slot)) && (recent || l.Slot >= ch.ExpiredBelow() || l.Verdict == late.Genuine && ch.Cfg.Trusts(ch.Site, l.Slot))
 	}
 	sp := t.Open().At(l.Slot)
 	if sp == nil || sp.Val.HasCopy() {

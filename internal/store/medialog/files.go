@@ -60,6 +60,16 @@ func (l *Log) Release(inUse map[uint32]bool) {
 	wake(l.wakeKeeper)
 }
 
+// EndFile has the log go on in a new file, so that the one being written can be released even if nothing more arrives.
+func (l *Log) EndFile() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.head%l.fileSize != 0 {
+		l.skipTo = l.head + l.leftInFile(l.head)
+		wake(l.wakeWriter)
+	}
+}
+
 // firstOpen returns the first file that is being written, or is part of an open Copy.
 func (l *Log) firstOpen() uint32 {
 	number, _ := l.place(l.written)

@@ -82,6 +82,7 @@ type Log struct {
 	closed  bool
 	head    int64         // the next byte goes here
 	written int64         // the ring may be overwritten below this; a multiple of disk.Block
+	skipTo  int64         // where head goes once all is written, unless it has come there by itself
 	waiting *batch        // copies whose trailers no sync has taken up yet; nil if none
 	moved   chan struct{} // closed and replaced when written moves
 

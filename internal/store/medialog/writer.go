@@ -42,6 +42,9 @@ func (w *writer) run() {
 		if err == nil && (b != nil || w.unsynced >= maxUnsynced) {
 			err = w.sync()
 		}
+		if err == nil {
+			err = w.skip()
+		}
 		if err != nil {
 			w.complaints.Add("the media log cannot be written; copies in progress are refused", "error", err)
 			if errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) {
@@ -66,7 +69,7 @@ func (w *writer) take() (b *batch, from, to int64) {
 		time.Sleep(early)
 		w.mu.Lock()
 	}
-	if b, w.waiting = w.waiting, nil; b != nil {
+	if b, w.waiting = w.waiting, nil; b != nil || w.head < w.skipTo {
 		w.lastSync = time.Now()
 		padding := disk.RoundUp(w.head) - w.head
 		clear(w.ringFrom(w.head)[:padding])
@@ -108,6 +111,32 @@ func (w *writer) write(from, to int64) (err error) {
 		w.mu.Unlock()
 	}
 	return nil
+}
+
+// skip carries out EndFile, if nothing has been appended since the last write.
+func (w *writer) skip() error {
+	isDue := func() bool { return w.head < w.skipTo && w.head == w.written }
+	w.mu.Lock()
+	due := isDue()
+	w.mu.Unlock()
+	if !due {
+		return nil
+	}
+	err := w.sync()
+	if err != nil {
+		return err
+	}
+
+	w.mu.Lock()
+	if due = isDue(); due {
+		w.head = w.skipTo
+		w.advance(w.head)
+	}
+	w.mu.Unlock()
+	if !due {
+		return nil
+	}
+	return w.closeFile()
 }
 
 func (w *writer) sync() error {

@@ -82,7 +82,7 @@ func (ch *Channel) DispensableBelow() timeline.Slot {
 
 // Expired reports whether slot n needs no copy at any store. The low watermark of a channel that has ended may never pass it.
 func (ch *Channel) Expired(n timeline.Slot) bool {
-	return ch.Cfg != nil && n < ch.ExpiredBelow() && ch.inTwoArchives(n)
+	return ch.TakenDown.Has(n) || ch.Cfg != nil && n < ch.ExpiredBelow() && ch.inTwoArchives(n)
 }
 
 // FreeExpired frees the copies of [from, to) that have Expired, and keeps their outcomes.

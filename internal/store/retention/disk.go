@@ -21,6 +21,7 @@ type Disk struct {
 	channels map[uint64]*Channel
 
 	shedding   shedding
+	erasure    erasure
 	releasedAt time.Duration // when the host was last told which media files are needed
 	refusedAt  time.Duration // when the disk last refused uploads; 0 if it has not
 	refillDue  bool          // some copies that it should hold are neither held nor queued for repair

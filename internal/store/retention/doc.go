@@ -1,8 +1,9 @@
-// Package retention decides when a copy may leave a store's disk. A decided copy does so in only three ways:
+// Package retention decides when a copy may leave a store's disk. A decided copy does so in only four ways:
 //
 //   - it expires, once enough archives have verified it and the store's retention is over;
 //   - the disk is under pressure, and the copy is proved to be held elsewhere;
-//   - it is replaced by another copy of the same bytes, which is already durable.
+//   - it is replaced by another copy of the same bytes, which is already durable;
+//   - it has been taken down.
 //
 // Only the first drops the slot's outcome too. A low watermark says where voting has ended, and is proof of none of them.
 //
@@ -14,6 +15,7 @@
 //	watermark.go  expiry
 //	shed.go       what a disk under pressure gives up, and departure.go how it asks its peers first
 //	emptying.go   which copies are moved, so that whole files come free
+//	erasure.go    how a takedown's bytes leave the disk
 //	closing.go    who gets the last of the room, and reserve.go why that is enough
 //	fullness.go   whether any two sites have room to save a slot
 //

@@ -24,6 +24,9 @@ func (d *Disk) ToMove() (batch []Placed) {
 	}
 	number, found := d.book.Media.ToEmpty(d.book.Room, d.book.Clock.Now.Mono-policy.Outstay(d.book.Cluster.Retention))
 	if !found {
+		number, found = d.toErase()
+	}
+	if !found {
 		return nil
 	}
 	bytes := 0

@@ -25,6 +25,7 @@ func (ch *Channel) Statement(end timeline.Slot) holdings.Statement {
 		}
 	}
 	s.Owed = span.Range(ch.ArchivedBelow(), ch.Top()).Intersect(unproved).Union(s.Kept)
+	s.Passed = below(ch.DispensableBelow())
 	s.Deciding, s.Recorded = ch.deciding(), end != 0 && len(ch.Archives.regionsBehind(end)) == 0
 	return s
 }

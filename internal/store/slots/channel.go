@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"lockstep/internal/base/span"
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/outcome"
 	"lockstep/internal/plan/config"
@@ -21,8 +22,9 @@ type Channel struct {
 	Cfg             *config.Channel // nil while the cluster file lacks it, or has it differently
 	Halted          string          // why, if it is
 	Tracks          []*Track
-	LowWatermark    outcome.Bookmark // nobody votes below it
-	FirstLedger     uint32           // the number of the ledger file that was next when the channel was added
+	LowWatermark    outcome.Bookmark        // nobody votes below it
+	TakenDown       span.Set[timeline.Slot] // no decided copy of these is kept
+	FirstLedger     uint32                  // the number of the ledger file that was next when the channel was added
 
 	Tenures     [outcome.Sites]config.Tenures // whose the slots are by the cluster file
 	Memberships []Membership                  // and who votes on them; none while Cfg is nil

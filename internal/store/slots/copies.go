@@ -169,7 +169,7 @@ func (t *Track) DropBytes(n timeline.Slot, keepers outcome.SiteSet, forGood bool
 	t.put(n, n+1, e)
 }
 
-// LetExpire frees the copies of some slots, which are archived and past the retention, and keeps their outcomes.
+// LetExpire frees the copies of some slots, which nobody will ask for again, and keeps their outcomes.
 func (ch *Channel) LetExpire(expired span.Set[timeline.Slot]) {
 	for from, to := range expired.Ranges() {
 		for _, t := range ch.Tracks {

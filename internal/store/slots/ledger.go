@@ -161,7 +161,7 @@ func (t *Track) set(from, to timeline.Slot, e Entry) {
 // Needs reports whether a segment would be at fewer than two sites without this store: its site was
 // counted as a holder, or another holder is presumed down. It may come to that if the store has inherited the slot.
 func (t *Track) Needs(n timeline.Slot, e *Entry) bool {
-	return !e.IsGap() && !e.Held() && (e.Holders&t.Channel.missed(n).With(t.Channel.Site) != 0 || t.Channel.inherited(n))
+	return !e.IsGap() && !e.Held() && !t.Channel.TakenDown.Has(n) && (e.Holders&t.Channel.missed(n).With(t.Channel.Site) != 0 || t.Channel.inherited(n))
 }
 
 func (ch *Channel) inherited(n timeline.Slot) bool {

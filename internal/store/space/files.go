@@ -141,6 +141,13 @@ func (fs *Files[Slot]) ToEmpty(room Room, outstayed time.Duration) (best uint32,
 	return best, found
 }
 
+// CanEmpty reports whether a file's copies could be moved out now, however many they are.
+func (fs *Files[Slot]) CanEmpty(room Room, number uint32) bool {
+	_, closed := room.Files[number]
+	f := fs.inUse[number]
+	return closed && !room.Stuck && f != nil && f.bytes > 0 && !f.fixed
+}
+
 // Fix says that what is still needed of a file cannot be moved. It is tried again once more of it is freed.
 func (fs *Files[Slot]) Fix(number uint32) { fs.inUse[number].fixed = true }
 

@@ -1,0 +1,37 @@
+package medialog
+
+import (
+	"errors"
+	"slices"
+	"testing"
+)
+
+func TestAnEndedFileCanBeReleasedThoughNothingMoreArrives(t *testing.T) {
+	l := open(t, Options{})
+	at := mustSave(t, l, noise(1, 5000))
+	l.EndFile()
+	eventually(t, "the file is deleted", func() bool {
+		l.Release(nil)
+		return !exists(l.path(at.File))
+	})
+}
+
+func TestEndingFilesHarmsNoCopyThatIsArriving(t *testing.T) {
+	l := open(t, Options{MaxDisk: 512 * mib})
+	segment := noise(1, 8000)
+	c, err := l.Begin(Ingest)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer c.Close()
+	for piece := range slices.Chunk(segment, 1000) {
+		err = errors.Join(err, c.Append(piece))
+		l.EndFile()
+		err = errors.Join(err, read(l, mustSave(t, l, piece), piece))
+	}
+	at, commitErr := c.Commit()
+	err = errors.Join(err, commitErr, read(l, at, segment))
+	if err != nil {
+		t.Error(err)
+	}
+}
