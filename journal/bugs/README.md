@@ -14,8 +14,6 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [clear-key-names-a-packager](clear-key-names-a-packager.md) | With no region `url`, a Clear Key MPD names a packager's own address |
 | [clip-misses-a-late-start](clip-misses-a-late-start.md) | A clip of a match's opening gives up if the source is over 30 s late |
 | [dashjs-misses-some-ends](dashjs-misses-some-ends.md) | dash.js sometimes misses a match's end if the last sound outlasts the pictures |
-| [dead-stores-keep-a-match-unarchived](dead-stores-keep-a-match-unarchived.md) | A recorded match whose stores have all died is never archived |
-| [deleted-channel-never-expires](deleted-channel-never-expires.md) | A deleted channel's recording never expires |
 | [export-of-a-lost-revision-refused](export-of-a-lost-revision-refused.md) | An export from shortly before a recovery can be refused |
 | [faulty-inputs-are-not-compared](faulty-inputs-are-not-compared.md) | If both inputs are faulty, the primary airs even when it lacks more tracks |
 | [hung-encoder-stalls-a-window](hung-encoder-stalls-a-window.md) | With one encoder hung and another site down, a short restart of the third encoder stalls live for a window |
@@ -36,10 +34,8 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [slewing-clocks-make-gaps](slewing-clocks-make-gaps.md) | Paused stores make gaps if only one site is fed and clocks are slewing |
 | [slow-start-in-quick-turns](slow-start-in-quick-turns.md) | When stores restart in quick turns on a busy machine, live manifests are late or answer 503 |
 | [slow-syncs-at-the-only-fed-site](slow-syncs-at-the-only-fed-site.md) | Slow syncs make gaps if only one site is fed |
-| [stuck-reach-blocks-tidying](stuck-reach-blocks-tidying.md) | A dark channel or a dead packager keeps another channel's move from being tidied away |
 | [upgrade-rewrites-manifests](upgrade-rewrites-manifests.md) | An upgrade from `1de96a6f` changes manifests that viewers are playing |
 | [srt-senders-refused](srt-senders-refused.md) | An SRT sender with `tlpktdrop` or `nakreport` off, or with SRT before 1.4.1, is refused |
-| [stores-keep-a-takedowns-bytes](stores-keep-a-takedowns-bytes.md) | Stores keep a takedown's bytes until they expire |
 
 ## Limits
 
@@ -156,8 +152,10 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [damage-airs-from-a-site-ahead](damage-airs-from-a-site-ahead.md) | Damage that a site could not see aired if no second good site spoke within `repair_after` |
 | [damage-of-the-same-size-airs](damage-of-the-same-size-airs.md) | Damage that kept a payload's size aired if the third site's encoder was starved, or the stores were overloaded |
 | [dash-viewers-never-end](dash-viewers-never-end.md) | Live DASH viewers never saw a match end |
+| [dead-stores-keep-a-match-unarchived](dead-stores-keep-a-match-unarchived.md) | A recorded match whose stores had all died was never archived |
 | [defaults-were-open](defaults-were-open.md) | `/live/`, removed secrets and departed nodes got round the guards |
 | [delay-makes-gaps](delay-makes-gaps.md) | Slow syncs, or outside encoders that stalled, made gaps of segments that every site sent whole |
+| [deleted-channel-never-expires](deleted-channel-never-expires.md) | A deleted channel's recording never expired |
 | [deleting-a-missing-object-fails](deleting-a-missing-object-fails.md) | Deleting a missing object failed on an S3 server that answers 404 |
 | [deletion-cancels-erasure](deletion-cancels-erasure.md) | Deleting a channel cancelled its takedown's erasure, or its hold's notice |
 | [double-click-confirms](double-click-confirms.md) | A double click put a slate or a break on air unconfirmed |
@@ -179,6 +177,7 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [judge-counts-no-archive](judge-counts-no-archive.md) | The drill `region-down-small-disks` failed, because its judge read no archive |
 | [keys-outlast-the-retention](keys-outlast-the-retention.md) | Archives kept a record for each key period for ever |
 | [late-copies-expire-before-they-are-copied](late-copies-expire-before-they-are-copied.md) | A longer retention copied spans, and left their late copies to expire |
+| [late-copy-confirmed-from-memory](late-copy-confirmed-from-memory.md) | An outside encoder got 200 for a late copy that was on no disk |
 | [late-end-leaves-a-gap](late-end-leaves-a-gap.md) | An end that was committed late made a low-latency match's last segment a gap |
 | [late-source-at-one-site](late-source-at-one-site.md) | A late source was all gaps if one site had it, or if its stores were replaced before the start |
 | [late-source-mpd-expired](late-source-mpd-expired.md) | With a source 30 s late, the live MPD listed only expired segments |
@@ -407,6 +406,7 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [recover-loses-keys-and-ladders](recover-loses-keys-and-ladders.md) | `recover` lost the idempotency keys and unused ladders that were newer than its image |
 | [recovery-ignores-encoders-shares](recovery-ignores-encoders-shares.md) | `recover` lost a confirmed change that only encoders, or a borrowed share, still had |
 | [queued-call-hides-no-quorum](queued-call-hides-no-quorum.md) | With no quorum, a call that carries a whole plan got 429, or its 503 after up to 9 s |
+| [regained-span-reported-late](regained-span-reported-late.md) | A span that had come back could be lost unnoticed for a day |
 | [regions-keep-different-late-copies](regions-keep-different-late-copies.md) | Two regions could keep different late copies for ever |
 | [relative-event-moves](relative-event-moves.md) | An `emsg` of version 0 moved if its encoder's segments were not the channel's |
 | [reloads-with-parts-cached](reloads-with-parts-cached.md) | On a channel with parts, caches kept every blocking reload for a second |
@@ -431,6 +431,8 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [stated-bandwidth-too-low](stated-bandwidth-too-low.md) | Stated bandwidths left out boxes and encryption |
 | [status-counts-parts-as-segments](status-counts-parts-as-segments.md) | `status` called a low-latency channel late at three parts |
 | [step-back-taken-for-reordering](step-back-taken-for-reordering.md) | After a small step back, later losses aired as frozen pictures |
+| [stores-keep-a-takedowns-bytes](stores-keep-a-takedowns-bytes.md) | Stores kept a takedown's bytes until they expired |
+| [stuck-reach-blocks-tidying](stuck-reach-blocks-tidying.md) | A dark channel or a dead packager kept another channel's move from being tidied away |
 | [subtitles-in-pieces-beside-a-feed](subtitles-in-pieces-beside-a-feed.md) | On a channel with a feed, subtitles were lost unless one fragment covered the slot |
 | [takedown-ends-a-long-window](takedown-ends-a-long-window.md) | Taking down a match's last seconds ended an output's whole window |
 | [tidy-drops-what-the-long-archive-lacks](tidy-drops-what-the-long-archive-lacks.md) | Tidying a move deleted segments that the only lasting archive lacked |

@@ -1,9 +1,13 @@
-# A deleted channel's recording never expires (open)
+# A deleted channel's recording never expired
 
-**Found by** a model's reading of the manual, which called it a limit. The recording stops playing, but its files outlast the retention until someone deletes them.
+**Found by** a model's reading of the manual, which called it a limit. The recording stopped playing, but its files outlasted the retention until someone deleted them.
 
-**Cause.** Archives look after only the channels that the plan has as active or archived.
+**Cause.** A deleted channel's record kept only its name, so no packager knew its tracks or its times.
 
-**Not fixed.** Packagers would have to go on expiring deleted channels, with their holds. That has not been tried.
+**Fix.** The record keeps the keys of a channel that had started. Its owners visit it whenever the retention passes over some of it. They only delete, so files that are removed by hand neither come back nor raise an alarm.
 
-**Test.** `TestADeletedChannelsRecordingExpires` is marked. It fails all the same if the recording does not expire once the channel is put back.
+**Not chosen.** Erasing the recording with the channel. A channel that is deleted by mistake can be put back, and must then still play.
+
+**Cost.** A deleted channel's record is as large as an archived one's. Earlier releases kept no keys, so what they deleted must be put back or removed by hand, as the changelog says.
+
+**Tests.** `TestADeletedChannelsRecordingExpires`, `TestADeletedChannelsFilesMayBeRemovedByHand` and `TestPackagersAreToldOfADeletedChannelsRecording`

@@ -6,6 +6,6 @@
 
 **Fix.** The votes log records that the copy is in memory. The next run counts it as lost if neither the encoder nor a peer has come up with one within `wait_for_site`.
 
-**Left.** A store that cannot write its votes cannot record that either.
+A store that cannot write its votes cannot record that either, but [its encoder has been refused](late-copy-confirmed-from-memory.md).
 
 **Test.** `TestACopyThatWasOnlyInMemoryIsCountedOnceIfARestartLosesIt`

@@ -9,6 +9,6 @@
 **Fix.** An outside encoder's loan is kept until some site has the slot on its disk, for `wait_for_site` at most. The same test then had no gap in one run, and in another lost one part just as room returned.
 An upload that was under way when the votes log was reopened had been lent to the old core. It now goes to the new one.
 
-**Left.** A store keeps 384 MiB of such copies, and loses them if it restarts.
+**Cost.** Up to 384 MiB of memory. Each such upload is refused, since [a loan cannot outlast a restart](late-copy-confirmed-from-memory.md).
 
 **Tests.** `TestAnOutsideEncodersCopiesOutlastALongShortageOfRoom` and `TestAnUploadThatSpansTheReopeningOfTheVotesLogIsLent`.

@@ -10,6 +10,6 @@
 
 This is the one exception to the rule that nothing which has expired is owed again. A node with older terms answers 410 for a second loss until it hears the log, as all did before.
 
-**Left.** A loss before the report is still taken for expiry. That takes a span or two for an active channel, and until the next visit for an archived one.
+That report [could come a day late](regained-span-reported-late.md), which is fixed too.
 
 **Test.** `TestALateHoldKeepsASpanThatComesBackWholeAndReportsItsSecondLoss`

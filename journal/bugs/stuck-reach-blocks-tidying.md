@@ -1,9 +1,12 @@
-# A dark channel or a dead packager keeps another channel's move from being tidied away (open)
+# A dark channel or a dead packager kept another channel's move from being tidied away
 
-**Found by** a model's reading of [the guards](../holdings.md). The change gets 422, "too few archives have the slots of its earlier stores yet", though the archives have them all. Nothing is lost.
+**Found by** a model's reading of [the guards](../holdings.md). The change got 422, "too few archives have the slots of its earlier stores yet", though the archives had them all.
+The cluster's own assignments piled up likewise, and a channel with too many is not mended again.
 
-**Cause.** `checkHoldings` goes by the catalog's reach before any store is asked. That is one time for all of a region's channels, so any that is not being recorded holds it back.
+**Cause.** `checkHoldings` went by the catalog's reach before any store was asked. That is one time for all of a region's channels, so any that is not being recorded holds it back.
 
-**Not fixed.** The stores' statements could overrule the reach, as they do for archiving. That has not been tried.
+**Fix.** Where the reach falls short, the stores decide. One must state that enough archives have passed those slots, and none may still owe any. Silence, an empty store or one of `1de96a6f` proves nothing.
 
-**Test.** `TestAMoveThatEveryRegionHasIsTidiedThoughAnotherChannelHoldsTheCatalogBack` is marked. It fails all the same if the change is refused once the reach has caught up.
+**Cost.** While assignments wait, the leader asks their stores twice in each round.
+
+**Tests.** `TestAMoveThatEveryRegionHasIsTidiedThoughAnotherChannelHoldsTheCatalogBack` and `TestAssignmentsAreTidiedThoughAnotherChannelHoldsTheCatalogBack`
