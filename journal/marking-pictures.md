@@ -20,7 +20,7 @@ Only the last was built. The others were reasoned through.
 
 An encoder hashes each picture's coded bytes, and marks one in eight by that hash, so all sites mark the same ones. Its newest 16 marks go in each report, and from its store to the other two.
 
-- A site is given no anchor if its last six marks have other timestamps at a site that is placed, and no placed site agrees with it.
+- A site is given no anchor if its last six marks have other timestamps at a site that is placed, that site's have the same fault here, and no placed site agrees with it.
 - A site that is placed loses its anchor if both others differ from it. That finds a lone step of under a second too, which is no jump.
 - A picture that is found at several times, as in a still or a loop, bears no site out. One that two sites have once had at the same time counts against neither. Only marks within the span of the peer's are compared.
 
@@ -28,4 +28,4 @@ An encoder hashes each picture's coded bytes, and marks one in eight by that has
 
 Sites that are fed different encodings share no bytes, and an older encoder sends no marks. Timing then decides, after 8 s with nothing to compare. With 2.5 s, the simulator placed a restamped feed in 2 stories of 30. A site that has jumped ahead of the others is refused.
 One that is behind is placed, since its copies come too late to beat theirs. One that is ahead with no jump seen is placed once the others have had its pictures too.
-So a feed that is both encoded again and restamped at one site [can still air out of place](bugs/recoded-site-out-of-place.md), after that site's encoder restarts.
+That trust is given [once for each address](bugs/recoded-site-out-of-place.md). So a site's own encoding [can still air out of place](bugs/own-encoding-stamped-wrong-from-the-start.md) if its timestamps are wrong from the start.

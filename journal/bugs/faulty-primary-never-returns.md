@@ -6,6 +6,6 @@
 
 **Fix.** The primary's faults count against it only while some site has the backup whole.
 
-**Cost.** [Two faulty inputs are not compared](faulty-inputs-are-not-compared.md).
+**Cost.** Two faulty inputs were not compared, until [a later fix](faulty-inputs-are-not-compared.md).
 
 **Test.** `TestAFaultyPrimaryReturnsIfTheBackupIsFaultyToo`.

@@ -1,9 +1,11 @@
-# A feed that is encoded again and restamped at one site can air out of place (open)
+# A feed that was encoded again and restamped at one site could air out of place
 
-**Found by** the model that fixed [restamped feeds](restamped-site-takes-the-air.md). In the test, that site's copies are 5 s from the others', and are offered as whole.
+**Found by** the model that fixed [restamped feeds](restamped-site-takes-the-air.md). That site's copies were 5 s from the others', and were offered as whole.
 
-**Cause.** Sites [compare pictures by their bytes](../marking-pictures.md#where-marks-say-nothing), and different encodings share none. Only the jump then shows the fault, and an encoder that has restarted has seen none.
+**Cause.** Sites [compare pictures by their bytes](../marking-pictures.md#where-marks-say-nothing), and different encodings share none. Only a jump ahead was refused, and an encoder that had restarted had seen none. A jump back always passed for a delay.
 
-**Not fixed.** Sites would have to compare decoded pictures, or stores remember the jump. Neither was tried.
+**Fix.** A store saves that its site has been placed from its present address. It then takes no other timing on trust, unless the encoder saw the timestamps run on unbroken.
 
-**Test.** `TestASiteWithItsOwnEncodingAndTimestampsStaysInStepThroughARestart` is marked. It fails if a copy is out of place before the restart, or by more than the jump.
+**Cost.** If such a site's delay changes by over a second during an outage, it stays off air until its address is changed. `status` names it. [Its first timing](own-encoding-stamped-wrong-from-the-start.md) is still trusted.
+
+**Test.** `TestASiteWithItsOwnEncodingAndTimestampsStaysInStepThroughARestart`, in which its store restarts too.

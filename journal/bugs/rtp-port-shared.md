@@ -6,6 +6,6 @@
 
 **Fix.** An RTP stream drops all else, until eight datagrams show that it has become bare. A new count takes two packets in a row, as in RFC 3550. Those whose timestamps are up to 2 s behind are repeats, since a second path brings them in bursts.
 
-**Cost.** A sender that restarts with the same source, lower numbers and timestamps that are only just behind may be ignored for up to 4,096 packets.
+**Cost.** A sender that [restarts](restarted-rtp-sender-held.md) with packets that a second path could have brought is held until they differ, or for 4,096 packets. None is lost.
 
 **Tests.** `TestWhatSharesAnRTPPortCostsNothing` and `TestRTPIsPutInOrderAndItsLossesAreKnown`.

@@ -183,6 +183,22 @@ func TestARestampedFeedIsToldFromADelayedOne(t *testing.T) {
 	})
 }
 
+func TestSitesAgreeOnOneAnchorThoughTheirDelaysChangeAtAJump(t *testing.T) {
+	tell(t, func(w *world) {
+		w.open()
+		w.headEnds[anchor.Backup].on = false
+		w.expectAfter("the head end returns by other ways", 8, func() {
+			w.headEnds[anchor.Primary].on = false
+			w.run(4 * second)
+			for i, s := range w.sites {
+				s.paths[anchor.Primary].delay += time.Duration(i) * 1200 * ms
+			}
+			w.jump(anchor.Primary)
+			w.headEnds[anchor.Primary].on = true
+		})
+	})
+}
+
 func TestASiteIsNotAloneBecauseALinkIsCut(t *testing.T) {
 	tell(t, func(w *world) {
 		w.open()
@@ -200,29 +216,37 @@ func TestASiteIsNotAloneBecauseALinkIsCut(t *testing.T) {
 }
 
 // Nothing need be on air during the storm, but no decision may be made twice, and where a slot gets two pictures the later anchor's must win.
-func TestBallotsHoldInAStorm(t *testing.T) {
-	tell(t, func(w *world) {
-		w.open()
-		const length = 2 * time.Minute
-		w.expectAfter("all goes wrong at once", int(length/second), func() {
-			loss, latency, sync := w.loss, w.latency, w.sync
-			w.loss, w.latency, w.sync, w.mayOverlap = 0.3, 400*ms, 200*ms, true
-			for end := w.now + length; w.now < end && w.violation == nil; {
-				s := pick(w, w.sites[:]...)
-				mend := w.sever(s, (s.index+1)%outcome.Sites)
-				if w.dice.IntN(2) == 0 {
-					victim := pick(w, w.sites[:]...).voter()
-					w.restart(victim.stop, victim.start)
-				}
-				w.jump(pick(w, anchor.Primary, anchor.Backup))
-				w.run(w.between(500*ms, 3*second))
-				w.jump(anchor.Primary)
-				w.run(4500 * ms)
-				mend()
+func TestBallotsHoldInAStorm(t *testing.T) { tell(t, storm) }
+
+// In this storm a store restarts just after a jump, and misjudges its site's delay by the size of that jump.
+func TestAnAnchorFromBeforeAJumpDoesNotFitByChance(t *testing.T) {
+	w := newWorld(27, nil)
+	if storm(w); w.violation != nil {
+		t.Error(w.violation)
+	}
+}
+
+func storm(w *world) {
+	w.open()
+	const length = 2 * time.Minute
+	w.expectAfter("all goes wrong at once", int(length/second), func() {
+		loss, latency, sync := w.loss, w.latency, w.sync
+		w.loss, w.latency, w.sync, w.mayOverlap = 0.3, 400*ms, 200*ms, true
+		for end := w.now + length; w.now < end && w.violation == nil; {
+			s := pick(w, w.sites[:]...)
+			mend := w.sever(s, (s.index+1)%outcome.Sites)
+			if w.dice.IntN(2) == 0 {
+				victim := pick(w, w.sites[:]...).voter()
+				w.restart(victim.stop, victim.start)
 			}
-			w.loss, w.latency, w.sync = loss, latency, sync
-			w.run(5 * second)
-			w.mayOverlap = false
-		})
+			w.jump(pick(w, anchor.Primary, anchor.Backup))
+			w.run(w.between(500*ms, 3*second))
+			w.jump(anchor.Primary)
+			w.run(4500 * ms)
+			mend()
+		}
+		w.loss, w.latency, w.sync = loss, latency, sync
+		w.run(5 * second)
+		w.mayOverlap = false
 	})
 }

@@ -41,7 +41,7 @@ type rtpDatagrams struct {
 	stamp  uint32     // the newest timestamp
 	early  []numbered // from due on, in order
 	anew   []numbered // in a row, and of another count than that
-	sums   []uint32   // of the last datagram that was taken under each number
+	sums   []uint32   // of the last datagram that was taken under each number; 0 if it was lost, or none has come
 }
 
 type numbered struct {
@@ -53,6 +53,9 @@ func (d *rtpDatagrams) next() (p []byte, missing uint32, err error) {
 	for {
 		if len(d.early) > reorderWindow || len(d.early) > 0 && d.early[0].number == d.due {
 			first := d.early[0]
+			for lost := d.due; lost != first.number; lost++ {
+				d.sums[lost] = 0
+			}
 			missing, d.due, d.early = uint32(first.number-d.due), first.number+1, d.early[1:]
 			return first.payload, missing, nil
 		}
@@ -94,6 +97,7 @@ func (d *rtpDatagrams) isNext() bool {
 	number := d.packet.SequenceNumber
 	if !d.synced {
 		d.synced, d.counts, d.sender, d.due, d.early = true, false, d.packet.SSRC, number, nil
+		d.sums = append(d.sums[:0], make([]uint32, 1<<16)...)
 	} else if d.counts = d.counts || number != d.due-1; !d.counts {
 		return true
 	}
@@ -101,9 +105,6 @@ func (d *rtpDatagrams) isNext() bool {
 	if d.packet.SSRC != d.sender || ahead < -maxMisorder {
 		d.countAnew()
 		return false
-	}
-	if d.sums == nil {
-		d.sums = make([]uint32, 1<<16)
 	}
 	d.anew, d.stamp, d.sums[number] = nil, d.packet.Timestamp, d.sum()
 	if ahead > 0 {
@@ -133,13 +134,14 @@ func (d *rtpDatagrams) countAnew() {
 }
 
 // mayBeRepeat reports whether packet's timestamp has only just passed. Some senders' timestamps are out of order,
-// so it need only be near if the same packet has been taken before.
+// so it need only be near if the same packet has been taken before. It is no repeat if another has had its number.
 func (d *rtpDatagrams) mayBeRepeat() bool {
 	behind := int32(d.stamp - d.packet.Timestamp)
-	if d.sums[d.packet.SequenceNumber] == d.sum() {
+	taken := d.sums[d.packet.SequenceNumber]
+	if taken == d.sum() {
 		return -latestRepeat <= behind && behind <= 2*latestRepeat
 	}
-	return 0 < behind && behind <= latestRepeat
+	return taken == 0 && 0 < behind && behind <= latestRepeat
 }
 
 // sum tells packet from others that have had its number.

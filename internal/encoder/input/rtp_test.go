@@ -136,6 +136,48 @@ func TestACaptureThatIsPlayedAgainIsNotTakenForASecondPath(t *testing.T) {
 	}
 }
 
+func TestARestartedSenderIsNotTakenForASecondPath(t *testing.T) {
+	var sent recorded
+	for run := range 2 {
+		for n := range 1000 - 990*run {
+			p := wrapped(1, n)
+			binary.BigEndian.PutUint32(p[4:], uint32(n*90))
+			p[len(p)-1] = byte(run)
+			sent = append(sent, p)
+		}
+	}
+	restarted := 0
+	_ = drain(t.Context(), &rtpDatagrams{datagrams: &sent}, func(p []byte) { restarted += bytes.Count(p[max(len(p)-1, 0):], []byte{1}) })
+	if restarted != 10 {
+		t.Errorf("%d of the 10 datagrams since the restart have arrived", restarted)
+	}
+}
+
+func TestASecondPathMayRepeatWhatTheFirstLostAfterTheNumbersHaveWrapped(t *testing.T) {
+	const datagrams, lostFrom, lost, trail = 70_000, 69_000, 5, 300
+	stamped := func(n int) []byte {
+		p := wrapped(1, n)
+		binary.BigEndian.PutUint32(p[4:], uint32(n*90))
+		return p
+	}
+	var sent recorded
+	for n := range datagrams {
+		if n < lostFrom || n >= lostFrom+lost {
+			sent = append(sent, stamped(n))
+		}
+		for i := 0; n == lostFrom+trail && i < lost; i++ {
+			sent = append(sent, stamped(lostFrom+i))
+		}
+	}
+	got, from := 0, &rtpDatagrams{datagrams: &sent}
+	for _, _, err := from.next(); err == nil; _, _, err = from.next() {
+		got++
+	}
+	if got != datagrams-lost {
+		t.Errorf("%d datagrams arrive, want %d", got, datagrams-lost)
+	}
+}
+
 func TestABareStreamIsNotTakenForRTPWhereverItIsCut(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 1))
 	stream := bytes.Repeat(append([]byte{syncByte}, bytes.Repeat([]byte{0x80}, mpegts.PacketSize-1)...), 20_000)

@@ -64,6 +64,45 @@ func TestAFaultyPrimaryReturnsIfTheBackupIsFaultyToo(t *testing.T) {
 	}
 }
 
+// withUnfedTrack returns sites whose ladder has a sound that neither input carries.
+func withUnfedTrack(t *testing.T) *sites {
+	all := newSites(t, withBackup)
+	next, unfed := *all.cfg, all.cfg.Tracks[1]
+	unfed.Name, unfed.PID = "commentary", 0x109
+	next.Tracks, all.cfg = append(slices.Clone(next.Tracks), unfed), &next
+	all.change(asItIs)
+	return all
+}
+
+func TestTheInputThatLacksFewerTracksAirs(t *testing.T) {
+	all, a, b := withUnfedTrack(t), newPlayout(anchor.Primary), newPlayout(anchor.Backup)
+	all.play(4*perSlot, a, b)
+	a.soundPIDs = nil
+	all.play(20*perSlot, a, b)
+	a.soundPIDs = []byte{1}
+	all.play(16*perSlot, a, b)
+	all.expectAired(`A+\.{1,6}B{22,}A+`)
+}
+
+func TestInputsThatLackAlikeStayAsTheyAreWhicheverStartsFirst(t *testing.T) {
+	all, a, b := withUnfedTrack(t), newPlayout(anchor.Primary), newPlayout(anchor.Backup)
+	all.play(6*perSlot, a)
+	all.play(8*perSlot, a, b)
+	all.play(4*perSlot, a)
+	all.play(8*perSlot, a, b)
+	all.expectAired("A+")
+}
+
+func TestABackupThatLacksNoMoreCoversAPrimaryThatKeepsLosingPictures(t *testing.T) {
+	all, a, b := withUnfedTrack(t), newPlayout(anchor.Primary), newPlayout(anchor.Backup)
+	for all.play(4*perSlot+12, a, b); all.frame < 16*perSlot; all.play(25, a, b) {
+		a.loses = 2
+	}
+	if got := all.at[0].voter.Decision().Switches; len(got) != 1 {
+		t.Errorf("the switches are %v", got)
+	}
+}
+
 func TestAStreamMayMoveToANewPIDWithAnOverlap(t *testing.T) {
 	for _, restarts := range []bool{false, true} {
 		for track := range 2 {

@@ -2,6 +2,8 @@ package transcoder
 
 import (
 	"lockstep/internal/media/mpegts"
+	"lockstep/internal/plan/config"
+	"lockstep/internal/protocol/anchor"
 	"slices"
 	"time"
 )
@@ -13,7 +15,10 @@ import (
 type spell struct{ from, to time.Duration }
 
 // faults has the latest spell of each kind. Losses are dated by when they came, which may be a delay line's length ago.
-type faults struct{ losses, lacks spell }
+type faults struct {
+	losses spell
+	lacks  [config.MaxTracks]spell
+}
 
 // spellSegments is how many whole ones end a spell, and how many a spell must last to count.
 const spellSegments = 2
@@ -41,11 +46,19 @@ func (f *feed) keepsLosing() bool { return f.faults.losses.lasts(f.eventAt, f.cf
 
 func (f *feed) reportFaults() {
 	segment := f.cfg.SegmentDuration()
-	if f.video != nil && f.heard(f.video) && len(f.unfedTracks()) > 0 {
-		f.faults.lacks.note(f.now.Mono, segment)
+	if f.video != nil && f.heard(f.video) {
+		for _, track := range f.unfedTracks() {
+			f.faults.lacks[track].note(f.now.Mono, segment)
+		}
+	}
+	found := anchor.Faults{Loses: f.keepsLosing()}
+	for _, lack := range f.faults.lacks {
+		if lack.lasts(f.now.Mono, segment) {
+			found.Lacks++
+		}
 	}
 	if f.isObserved() {
-		f.follower.SetFaulty(f.which, f.keepsLosing() || f.faults.lacks.lasts(f.now.Mono, segment))
+		f.follower.SetFaults(f.which, found)
 	}
 }
 

@@ -36,6 +36,31 @@ func TestASiteWhoseTimestampsAloneJumpMakesNothingUntilTheyAreRightAgain(t *test
 	}
 }
 
+func TestASiteWithItsOwnEncodingAndTimestampsStaysInStepThroughARestart(t *testing.T) {
+	for _, by := range []time.Duration{5 * time.Second, -3 * time.Second} {
+		for _, restartAfter := range []int{-1, 0, 5 * perSlot} {
+			t.Run(fmt.Sprint(by, restartAfter), func(t *testing.T) {
+				all, a := newSites(t, asItIs), newPlayout(anchor.Primary)
+				a.recoded[2] = true
+				all.play(8*perSlot+10, a)
+				a.lone[2] = timeline.PTSOf(by)
+				for frame := range 18 * perSlot {
+					if frame == restartAfter {
+						all.restart(2)
+						all.restartStore(2)
+					}
+					all.play(1, a)
+				}
+				a.lone[2] = 0
+				all.play(8*perSlot, a)
+				if whole := all.expectInStep(); slices.Min(whole[1:]) != 2 || whole[33] != 3 {
+					t.Errorf("so many sites made each slot: %v", whole)
+				}
+			})
+		}
+	}
+}
+
 func TestASiteWhoseTimestampsAloneStepIsFoundOut(t *testing.T) {
 	all, a := newSites(t, asItIs), newPlayout(anchor.Primary)
 	all.play(8*perSlot, a)

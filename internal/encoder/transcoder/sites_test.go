@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"lockstep/internal/base/codec"
 	"lockstep/internal/encoder/transcoder"
 	"lockstep/internal/media/cmaf"
 	"lockstep/internal/media/mpegts"
@@ -36,6 +37,7 @@ type sites struct {
 type place struct {
 	*site
 	voter   anchor.Voter
+	saved   []byte // its record
 	ffmpegs []*concealer
 	skew    time.Duration // of its hosts' clocks
 	report  wire.ProgressReport
@@ -92,6 +94,13 @@ func (all *sites) restart(i int) {
 	p.Configure(all.cfg, time.Minute, tenures)
 }
 
+// restartStore leaves a site's voter with what it has saved.
+func (all *sites) restartStore(i int) {
+	p := all.at[i]
+	p.voter = anchor.Voter{}
+	p.voter.Code(codec.Reader(p.saved))
+}
+
 func (all *sites) change(edit func(*config.Feed)) {
 	next, feed := *all.cfg, *all.cfg.Feed
 	edit(&feed)
@@ -144,7 +153,13 @@ func (all *sites) step(i int) {
 	if p.report.Feeds != nil {
 		p.voter.Observe(p.report.Feeds, scene)
 	}
-	for to, message := range p.voter.Step(scene).Tell {
+	do := p.voter.Step(scene)
+	if do.Save {
+		var c codec.Coder
+		p.voter.Code(&c)
+		p.saved = c.Buf
+	}
+	for to, message := range do.Tell {
 		if message != nil && !all.cutOff {
 			all.at[to].voter.Hear(scene.Me, message, all.scene(to))
 		}

@@ -35,7 +35,7 @@ type Observation struct {
 	// Selection is what the encoder takes, once that has made a slot. It includes streams that are away just now.
 	Selection Selection
 	Marks     Marks // the newest
-	Faulty    bool  // it keeps losing packets, or lacks a track
+	Faults    Faults
 }
 
 // Answer is what a voter tells its site's encoder in reply to a Report.
@@ -75,9 +75,9 @@ func (o *Observation) code(c *codec.Coder) {
 	codec.Int(c, &o.Silent)
 	c.Check(o.Silent >= 0, "an input's silence is negative")
 	o.Selection.code(c)
-	if c.Later() && (c.Reading() || len(o.Marks) > 0 || o.Faulty) {
+	if c.Later() && (c.Reading() || len(o.Marks) > 0 || o.Faults != Faults{}) {
 		o.Marks.code(c)
-		codec.Bool(c, &o.Faulty)
+		o.Faults.code(c)
 	}
 }
 

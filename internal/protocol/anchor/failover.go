@@ -25,7 +25,7 @@ func (v *Voter) proposeSwitch(next *Decision, words [Inputs]sightings, s *Scene)
 		failOver(coming)
 	case hasFailed(present, words) && before.At(s.segmentFrom(now)) == present:
 		failOver(present)
-	case isWorse(coming, words):
+	case isWorse(coming, words, s):
 		next.addSwitch(Switch{soon, coming.Other()})
 	case coming == Backup && hasRecovered(words, hold(before, now, s)):
 		next.addSwitch(Switch{soon, Primary})
@@ -46,28 +46,28 @@ func hasFailed(i Input, words [Inputs]sightings) bool {
 	return len(words[i].that(Arriving, Unplaced, Placed)) == 0 && words[i.Other()].steadyFor(silence) > 0
 }
 
-// isWorse reports whether an input is faulty at every site that has it, while some site has the other whole.
-func isWorse(i Input, words [Inputs]sightings) bool {
-	isWhole := func(word Sighting) bool { return !word.Faulty }
-	return !slices.ContainsFunc(words[i].that(Arriving, Unplaced, Placed), isWhole) && words[i.Other()].whole().steadyFor(silence) > 0
+// isWorse reports whether some site has the other input with fewer faults than every site has this one.
+// The other must have been there for long enough to show its own.
+func isWorse(i Input, words [Inputs]sightings, s *Scene) bool {
+	fed := words[i].that(Arriving, Unplaced, Placed)
+	return slices.ContainsFunc(words[i.Other()].that(Placed), func(other Sighting) bool {
+		isKnown := other.Steady >= faultsShowIn*s.Channel.SegmentDuration()+leastSlip && other.Steady-other.Spoilt >= silence
+		return isKnown && !slices.ContainsFunc(fed, func(word Sighting) bool { return !other.Faults.fewerThan(word.Faults) })
+	})
 }
 
-// whole returns those that are not faulty, each as steady for as long as it has not been.
-func (all sightings) whole() (some sightings) {
-	for _, word := range all {
-		if word.Steady -= word.Spoilt; !word.Faulty {
-			some = append(some, word)
-		}
-	}
-	return some
-}
-
-// hasRecovered reports whether the primary has worked for a time at two sites, or at as many as have the backup.
-// Its faults count against it only while some site has the backup whole.
+// hasRecovered reports whether the primary has for a time been no worse than the backup, at two sites or at as many as have that.
+// Its past faults do not count while the backup keeps losing packets at every site.
 func hasRecovered(words [Inputs]sightings, hold time.Duration) bool {
-	primary, backup := words[Primary], words[Backup].that(Arriving, Unplaced, Placed)
-	if len(backup.whole()) > 0 {
-		primary = primary.whole()
+	backup := words[Backup].that(Arriving, Unplaced, Placed)
+	var primary sightings
+	for _, word := range words[Primary] {
+		if slices.ContainsFunc(backup, func(other Sighting) bool { return !other.Faults.Loses }) {
+			word.Steady -= word.Spoilt
+		}
+		if !slices.ContainsFunc(backup, func(other Sighting) bool { return other.Faults.fewerThan(word.Faults) }) {
+			primary = append(primary, word)
+		}
 	}
 	return primary.steadyFor(hold) >= min(max(len(backup), 1), 2)
 }

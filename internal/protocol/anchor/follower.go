@@ -18,7 +18,7 @@ type Follower struct {
 type followed struct {
 	base    timeBase
 	jumped  bool
-	faulty  bool
+	faults  Faults
 	anchors []Anchor
 	taken   Selection
 }
@@ -42,8 +42,8 @@ func (f *Follower) Picture(input Input, dts, pts timeline.PTS, now time.Duration
 	return begins
 }
 
-// SetFaulty says whether an input keeps failing to make whole segments, though its pictures arrive.
-func (f *Follower) SetFaulty(input Input, faulty bool) { f.inputs[input].faulty = faulty }
+// SetFaults notes an input's.
+func (f *Follower) SetFaults(input Input, faults Faults) { f.inputs[input].faults = faults }
 
 // Select notes what the encoder takes from an input. What is over the limits is left out.
 func (f *Follower) Select(input Input, taken Selection) {
@@ -63,7 +63,7 @@ func (f *Follower) Report(now time.Duration) *Report {
 		if b.id == 0 {
 			continue
 		}
-		r[i] = Observation{TimeBase: b.id, Jumped: in.jumped, First: b.first, Now: b.due(now), Shown: b.shown, Silent: max(now-b.lastAt, 0), Selection: in.taken, Marks: b.marks, Faulty: in.faulty}
+		r[i] = Observation{TimeBase: b.id, Jumped: in.jumped, First: b.first, Now: b.due(now), Shown: b.shown, Silent: max(now-b.lastAt, 0), Selection: in.taken, Marks: b.marks, Faults: in.faults}
 		if len(in.anchors) > 0 {
 			last := in.anchors[len(in.anchors)-1]
 			r[i].Series, r[i].Offset = last.Series, last.Offset

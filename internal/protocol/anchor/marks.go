@@ -60,8 +60,18 @@ const (
 	stampedAlike
 )
 
-// compare goes by the newest pictures that both sites have had.
-func (all Marks) compare(theirs Marks) (verdict stamping) {
+// compare finds other timestamps only if each site's newest pictures are the other's. One way round is no proof:
+// a site whose programme repeats has the old pictures of one that has since gone black.
+func (all Marks) compare(theirs Marks) stamping {
+	verdict := all.seekIn(theirs)
+	if verdict == differs && theirs.seekIn(all) != differs {
+		return mayDiffer
+	}
+	return verdict
+}
+
+// seekIn goes by the newest of these pictures that the other site has had too.
+func (all Marks) seekIn(theirs Marks) (verdict stamping) {
 	moved := 0
 	for _, own := range slices.Backward(all) {
 		if len(theirs) == 0 || between(theirs[0].Shown, own.Shown) < 0 || between(own.Shown, theirs[len(theirs)-1].Shown) < 0 {
@@ -115,6 +125,13 @@ func (v *Voter) compareStamps(i Input, s *Scene) (verdict stamping, differing in
 		}
 	}
 	return verdict, differing
+}
+
+// sharesPicturesWith reports whether a site that a series places has had this time base's pictures, with the same timestamps.
+func (v *Voter) sharesPicturesWith(i Input, series uint64, s *Scene) bool {
+	return slices.ContainsFunc(v.current(s), func(p *peer) bool {
+		return p.Inputs[i].Standing == Placed && p.Inputs[i].Series == series && v.inputs[i].marks.compare(p.marks[i]) == stampedAlike
+	})
 }
 
 func (all *Marks) code(c *codec.Coder) {

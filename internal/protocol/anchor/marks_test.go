@@ -27,3 +27,27 @@ func TestPicturesThatRepeatAreNoProofOfOtherTimestamps(t *testing.T) {
 		t.Errorf("a restamped programme has the verdict %d", got)
 	}
 }
+
+// The site with the good feed has forgotten the loop's last turn, since the loop is long or its encoder has restarted.
+func TestALoopOfAnyLengthIsNoProofBesideSitesThatHaveGoneBlack(t *testing.T) {
+	for _, length := range []int{8, 40, keptMarks - 8, keptMarks + 20} {
+		for _, ownFrom := range []int{0, 2 * keptMarks} {
+			var own, theirs Marks
+			for n := range 3 * keptMarks {
+				picture := Mark{uint32(n % length), timeline.PTS(n * 30_000)}
+				if n >= ownFrom {
+					own = newest(append(own, picture), keptMarks)
+				}
+				if n < 2*keptMarks {
+					theirs = newest(append(theirs, picture), keptMarks)
+				} else if n%6 == 0 {
+					theirs = newest(append(theirs, Mark{999, picture.Shown}), keptMarks)
+				}
+				if own.compare(theirs) == differs {
+					t.Errorf("a loop of %d marks, had from mark %d on, is taken for restamped at mark %d", length, ownFrom, n)
+					break
+				}
+			}
+		}
+	}
+}

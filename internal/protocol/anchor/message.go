@@ -74,8 +74,10 @@ type Sighting struct {
 	Selection Selection // what the encoder takes, if that is not what is recorded
 	Marks     Marks     // the newest
 
-	Faulty bool          // as in Observation
-	Spoilt time.Duration // how much of Steady had passed when it last was
+	Series uint64 // that places it
+
+	Faults Faults
+	Spoilt time.Duration // how much of Steady had passed when those last changed
 }
 
 // Code writes or reads the message.
@@ -114,9 +116,10 @@ func (s *Sighting) code(c *codec.Coder) {
 	codeTimestamp(c, &s.First)
 	codeTimestamp(c, &s.Shown)
 	s.Selection.code(c)
-	if c.Later() && (c.Reading() || len(s.Marks) > 0 || s.Faulty || s.Spoilt > 0) {
+	if c.Later() && (c.Reading() || len(s.Marks) > 0 || s.Faults != Faults{} || s.Spoilt > 0 || s.Series != 0) {
 		s.Marks.code(c)
-		codec.Bool(c, &s.Faulty)
+		s.Faults.code(c)
 		codec.Int(c, &s.Spoilt)
+		codec.Uint(c, &s.Series)
 	}
 }

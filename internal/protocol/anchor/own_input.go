@@ -17,7 +17,10 @@ type ownInput struct {
 	series   uint64 // that places the time base, or 0
 	standing Standing
 	steady   stopwatch
-	faultyAt time.Duration // when it was last said to be
+	faultsAt time.Duration // when its faults last changed
+
+	runsOn     bool   // see runsOnInto
+	remembered uint64 // the last time base of which rememberSource has taken note
 
 	contradicted   bool
 	contradictedAt time.Duration
@@ -41,6 +44,7 @@ func (v *Voter) Observe(r *Report, s *Scene) {
 	for i, o := range r {
 		in, timestamp := &v.inputs[i], o.Now
 		if o.TimeBase != in.TimeBase {
+			in.runsOn = in.runsOnInto(o)
 			in.beganAt, in.series, in.steady, in.contradicted = s.Now, o.Series, stopwatch{}, false
 		} else {
 			// No report comes early, so one that is behind was held up, unless drift can account for it.
@@ -51,10 +55,10 @@ func (v *Voter) Observe(r *Report, s *Scene) {
 				in.beganAt = s.Now // the reports before this one were held up
 			}
 		}
-		in.Observation, in.reading, in.marks = o, reading{timestamp, s.Now}, in.marks.extended(o.Marks)
-		if o.Faulty {
-			in.faultyAt = s.Now
+		if o.Faults != in.Faults {
+			in.faultsAt = s.Now
 		}
+		in.Observation, in.reading, in.marks = o, reading{timestamp, s.Now}, in.marks.extended(o.Marks)
 		if o.Series != 0 && !v.clock.remembered { // every store may have lost its disk
 			v.clock = ownClock{Anchor{Offset: o.Offset}.Place(o.Now, s.Host) + v.delays[i] - s.Now, true}
 		}
@@ -143,6 +147,8 @@ func (v *Voter) seekSeries(i Input, stamps stamping, s *Scene) (unsure bool) {
 	// After a jump, a series that seems to fit may still be that of another time base. Where they began tells.
 	justJumped := in.Jumped && !in.isOld(s)
 	beganAlike := between(v.decision.Firsts[i], in.First).Abs() <= window
+	jumpedSince := justJumped && last.Series != plannedSeries && anchor.Place(in.First, s.Host)+min(v.delays[i], 0) > decidedAt(last.Series)
+	isNew := in.placedSeries != last.Series && !jumpedSince // after a stall, a peer stays on the old series for a moment
 	isNear, age := miss <= leastJump, s.Now-in.beganAt
 	// While a series is new, a site that is slower than it knows may still be getting the time base before.
 	established := v.channelTime(s)-s.Channel.Segment.Times(series[0].From) > maxDelay || len(series) == len(v.decision.Anchors[i])
@@ -151,9 +157,11 @@ func (v *Voter) seekSeries(i Input, stamps stamping, s *Scene) (unsure bool) {
 		in.contradicted, in.contradictedAt = true, s.Now
 	case resumes, isNear && beganAlike, miss <= leastJump/2 && !justJumped:
 		in.series = last.Series
-	case miss <= leastJump/8: // as at the site whose offset was chosen, so no decision is in vain
+	case (isNear || isNew && miss <= maxDelay) && v.sharesPicturesWith(i, last.Series, s):
 		in.series = last.Series
-	case isNear && v.peerStaysPlaced(i, aloneAfter, s), isNear && len(v.current(s)) == 0 && age > maxDelay/2:
+	case miss <= leastJump/8 && !jumpedSince: // as at the site whose offset was chosen, so no decision is in vain
+		in.series = last.Series
+	case isNear && v.peerStaysPlaced(i, aloneAfter, s) && (!jumpedSince || v.isContradicted(i, s)), isNear && len(v.current(s)) == 0 && age > maxDelay/2:
 		in.series = last.Series
 	case isNear:
 		return age < unsureFor
@@ -164,15 +172,6 @@ func (v *Voter) seekSeries(i Input, stamps stamping, s *Scene) (unsure bool) {
 		in.contradicted, in.contradictedAt = true, s.Now
 	}
 	return false
-}
-
-// passesForDelay reports whether an anchor may place a time base on no word but its timing. First the sites must have had the same pictures
-// for long enough to show that the marks will never tell. A feed that has jumped ahead of the others never passes,
-// since its copies would be decided before theirs could outvote them.
-func (v *Voter) passesForDelay(i Input, by Anchor, s *Scene) bool {
-	in, now := &v.inputs[i], v.channelTime(s)
-	lead := by.Place(in.reading.by(s.Now), now) - now
-	return s.Now-in.beganAt >= max(lead, 0)+comparedWithin && (lead <= leastJump/2 || !in.Jumped)
 }
 
 // isContradicted reports whether a peer is still placed, though it has had time to see any jump that this site has seen.
@@ -198,6 +197,7 @@ func (v *Voter) notePlaced(i Input, s *Scene) {
 	in.placed, in.placedSeries = in.reading, in.series
 	now, _ := v.feedTime(i, s)
 	in.reached = now - (s.Now - in.reading.at) - in.Silent
+	v.rememberSource(i, s)
 	delay := clamped(v.channelTime(s)-now, maxDelay)
 	if v.clock.remembered && (delay-v.delays[i]).Abs() > leastJump/8 {
 		v.delays[i], v.dirty = delay, true
@@ -232,9 +232,9 @@ func (v *Voter) sighting(i Input, s *Scene) Sighting {
 		return word
 	}
 	word.Fit, word.First, word.Shown, word.Marks = v.fit(i, s), in.First, in.Shown, in.Marks
-	word.Faulty = in.Faulty
-	if in.faultyAt != 0 {
-		word.Spoilt = max(word.Steady-(s.Now-in.faultyAt), 0)
+	word.Faults, word.Series = in.Faults, in.series
+	if in.faultsAt != 0 {
+		word.Spoilt = max(word.Steady-(s.Now-in.faultsAt), 0)
 	}
 	if in.isOld(s) {
 		word.First = advanced(in.reading.timestamp, -maxDelay)

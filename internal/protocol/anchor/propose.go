@@ -107,6 +107,9 @@ func (v *Voter) proposeSeries(next *Decision, i Input, words sightings, s *Scene
 	return true
 }
 
+// decidedAt returns the channel's time at which proposeSeries made a series.
+func decidedAt(series uint64) time.Duration { return time.Duration(series) * time.Millisecond }
+
 // alike returns the most sightings that may be of one time base, in the order of their Fit.
 func alike(all sightings) (most sightings) {
 	for _, one := range all {

@@ -47,6 +47,8 @@ const (
 	// clockDiffers is how far a host's clock must be from the others' for status to name it.
 	clockDiffers = 5 * time.Second
 
+	// faultsShowIn is how many segments an encoder takes to report Faults, beyond the time that shows a stream to be silent.
+	faultsShowIn = 3
 	// firstHold is how long the primary must work before it returns. It doubles with each failure within flapsCount.
 	firstHold, longestHold = 15 * time.Second, 8 * time.Minute
 	flapsCount             = time.Hour

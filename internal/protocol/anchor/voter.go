@@ -74,6 +74,8 @@ type durable struct {
 	timed  bool                  // it has known the channel's time, and then
 	ahead  time.Duration         // that was so far ahead of the host's clock
 	delays [Inputs]time.Duration // see Sighting.Delay
+
+	placedFrom [Inputs]uint64 // the Scene.source by which each was last placed
 }
 
 // peer is the last word of another site's voter.
@@ -107,6 +109,9 @@ func (v *Voter) Code(c *codec.Coder) {
 	codec.Int(c, &v.ahead)
 	for i := range v.delays {
 		codec.Int(c, &v.delays[i])
+	}
+	for i := 0; i < len(v.placedFrom) && c.Later(); i++ {
+		codec.Fixed(c, &v.placedFrom[i])
 	}
 	v.version = v.decision.Version()
 }

@@ -1,0 +1,42 @@
+package anchor
+
+import (
+	"fmt"
+
+	"github.com/zeebo/xxh3"
+
+	"lockstep/internal/plan/config"
+)
+
+// A site that gets its own encoding shares no marks with the others, so nothing shows whether a difference in timing is a delay
+// or other timestamps. The first timing that it has from an address is taken on trust. A later change is not.
+
+// passesForDelay reports whether an anchor may place a time base on no word but its timing. First the sites must have had the same pictures
+// for long enough to show that the marks will never tell. A feed that has jumped ahead of the others never passes,
+// since its copies would be decided before theirs could outvote them.
+func (v *Voter) passesForDelay(i Input, by Anchor, s *Scene) bool {
+	in, now := &v.inputs[i], v.channelTime(s)
+	if v.placedFrom[i] == s.source(i) && !in.runsOn {
+		return false
+	}
+	lead := by.Place(in.reading.by(s.Now), now) - now
+	return s.Now-in.beganAt >= max(lead, 0)+comparedWithin && (lead <= leastJump/2 || !in.Jumped || in.runsOn)
+}
+
+// runsOnInto reports whether a new time base carries on the timestamps that were last placed, so that only their delay has changed.
+func (in *ownInput) runsOnInto(next Observation) bool {
+	return next.Jumped && (in.series != 0 || in.runsOn) && between(in.lastPicture(), next.First).Abs() <= leastJump/2
+}
+
+// source is a digest of where the site gets an input, in this booking of the channel.
+func (s *Scene) source(i Input) uint64 {
+	address := [Inputs]string{s.Channel.Feed.Inputs[s.Me], s.Channel.Feed.Backups[s.Me]}[i]
+	return xxh3.HashString(fmt.Sprint(config.WithoutSecrets(address), " ", s.Channel.First))
+}
+
+// rememberSource is called while the input is placed. Before the channel's start, the feed may still be being set up.
+func (v *Voter) rememberSource(i Input, s *Scene) {
+	if in := &v.inputs[i]; in.remembered != in.TimeBase && s.slotAt(in.reached) >= s.Channel.First {
+		in.remembered, v.placedFrom[i], v.dirty = in.TimeBase, s.source(i), true
+	}
+}
