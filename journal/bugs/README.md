@@ -15,7 +15,6 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [clip-misses-a-late-start](clip-misses-a-late-start.md) | A clip of a match's opening gives up if the source is over 30 s late |
 | [dashjs-misses-some-ends](dashjs-misses-some-ends.md) | dash.js sometimes misses a match's end if the last sound outlasts the pictures |
 | [export-of-a-lost-revision-refused](export-of-a-lost-revision-refused.md) | An export from shortly before a recovery can be refused |
-| [faulty-inputs-are-not-compared](faulty-inputs-are-not-compared.md) | If both inputs are faulty, the primary airs even when it lacks more tracks |
 | [hung-encoder-stalls-a-window](hung-encoder-stalls-a-window.md) | With one encoder hung and another site down, a short restart of the third encoder stalls live for a window |
 | [import-leaves-one-voter](import-leaves-one-voter.md) | An upgrade from `01d3ce3` can leave a channel with one voter |
 | [left-over-folder-stops-starting-stores](left-over-folder-stops-starting-stores.md) | A packager's folder from an earlier cluster with the same credentials stops stores that are starting |
@@ -23,10 +22,10 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [new-format-hides-saved-parts](new-format-hides-saved-parts.md) | After a lost part, HLS hides the rest of a segment if its format has changed |
 | [older-member-reopens-live](older-member-reopens-live.md) | `/live/` can open again if it was closed during an upgrade |
 | [older-packager-serves-other-bytes](older-packager-serves-other-bytes.md) | A packager of `1de96a6f` behind upgraded stores serves other bytes at some URLs |
+| [own-encoding-stamped-wrong-from-the-start](own-encoding-stamped-wrong-from-the-start.md) | A site's own encoding can air out of place if its timestamps are wrong from the start |
 | [protected-slate-stalls-busy-players](protected-slate-stalls-busy-players.md) | On a busy machine, Shaka and dash.js can stall on a protected channel with a slate |
 | [rare-seeds-late](rare-seeds-late.md) | A simulated run now and then passes three segments, for a reason that is not known |
 | [rebooking-after-a-drain](rebooking-after-a-drain.md) | A cancelled match cannot be booked again once its first stores have been drained |
-| [recoded-site-out-of-place](recoded-site-out-of-place.md) | A feed that is encoded again and restamped at one site can air out of place |
 | [restart-after-a-moved-start](restart-after-a-moved-start.md) | A store that restarts after a start was moved forgets the init segments that it had confirmed |
 | [restart-forgets-gaps-causes](restart-forgets-gaps-causes.md) | A store forgets why its gaps were gaps when it restarts |
 | [short-window-agreed-slowly](short-window-agreed-slowly.md) | With parts, two sites that meet after a pause can take just over 5 s to publish |
@@ -165,6 +164,7 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [encoder-starts-without-mended-channels](encoder-starts-without-mended-channels.md) | An encoder that started with no quorum could lack the channels that mending had given it |
 | [ended-channel-never-mended](ended-channel-never-mended.md) | An ended channel's unarchived segments were not copied when its stores died |
 | [failover-splits-a-slot](failover-splits-a-slot.md) | A failover left a gap if sound and pictures stopped in different slots |
+| [faulty-inputs-are-not-compared](faulty-inputs-are-not-compared.md) | If both inputs were faulty, the primary aired even when it lacked more tracks |
 | [faulty-primary-never-returns](faulty-primary-never-returns.md) | A primary that lacked one track never returned, though the backup lacked more |
 | [filter-drops-captions](filter-drops-captions.md) | Captions vanished with the one track that declared them |
 | [filter-misses-encoders-language](filter-misses-encoders-language.md) | Language filters ignored the language of an init segment |
@@ -310,6 +310,7 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [lone-subtitles-given-up](lone-subtitles-given-up.md) | A slot of subtitles that one site alone had was lost if that site was slow to offer it, or died first |
 | [long-cut-loses-all](long-cut-loses-all.md) | Encoders that were cut off for over three minutes lost the whole outage, and not only what they had dropped |
 | [long-filler-published](long-filler-published.md) | The second slot of a long filler segment was published in place of two good copies |
+| [long-loop-unplaces-a-site](long-loop-unplaces-a-site.md) | A programme that loops could still cost the only good site its anchor |
 | [longer-hold-taken-for-dropped](longer-hold-taken-for-dropped.md) | Making a hold longer raised the alarm for a dropped hold |
 | [longer-retention-frees-expired-slots](longer-retention-frees-expired-slots.md) | After a longer retention, stores freed slots that the archives had already deleted |
 | [longer-retention-lists-expired](longer-retention-lists-expired.md) | After a longer retention or a late hold, `start=` playlists listed segments that were gone |
@@ -365,6 +366,7 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [notice-lost-with-every-record](notice-lost-with-every-record.md) | A notice is lost with the last record of it, and a restored backup is then deleted early |
 | [offset-before-its-jump](offset-before-its-jump.md) | A new offset that was entered before the jump it was meant for published earlier programme in later slots |
 | [offset-step-drops-slots-before](offset-step-drops-slots-before.md) | A new offset that put a feed forward by over 2 s turned the slots before it into gaps |
+| [old-anchor-fits-by-chance](old-anchor-fits-by-chance.md) | After jumps in quick succession, a site could place new timestamps by the anchor before |
 | [old-data-folder-cuts-notice](old-data-folder-cuts-notice.md) | A packager that came back with an old data folder cut a notice short |
 | [old-file-outranks-recovery](old-file-outranks-recovery.md) | An old file with a higher number outranked the one that stores were recovered on, and recordings were deleted |
 | [old-share-kept-without-a-quorum](old-share-kept-without-a-quorum.md) | With no member running, a node kept its old share though its peers had a later one |
@@ -403,6 +405,7 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [protected-first-init-expires](protected-first-init-expires.md) | A protected channel's `init.mp4` answered 410 on air |
 | [proxy-refuses-unarchived-match](proxy-refuses-unarchived-match.md) | A proxy refused an ended match that the archives had not finished |
 | [quorum-check-dials-an-old-address](quorum-check-dials-an-old-address.md) | A change of address was refused for a quorum that it would not have cost |
+| [recoded-site-out-of-place](recoded-site-out-of-place.md) | A feed that was encoded again and restamped at one site could air out of place |
 | [recover-loses-keys-and-ladders](recover-loses-keys-and-ladders.md) | `recover` lost the idempotency keys and unused ladders that were newer than its image |
 | [recovery-ignores-encoders-shares](recovery-ignores-encoders-shares.md) | `recover` lost a confirmed change that only encoders, or a borrowed share, still had |
 | [queued-call-hides-no-quorum](queued-call-hides-no-quorum.md) | With no quorum, a call that carries a whole plan got 429, or its 503 after up to 9 s |
@@ -415,12 +418,14 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [restamped-site-takes-the-air](restamped-site-takes-the-air.md) | A site whose timestamps alone had jumped put its pictures on air 5 s out of place |
 | [restart-taken-for-a-stall](restart-taken-for-a-stall.md) | An encoder's restart put a gap off for 3.5 s |
 | [restarted-member-does-not-mend](restarted-member-does-not-mend.md) | Control members that had restarted mended nothing for a minute |
+| [restarted-rtp-sender-held](restarted-rtp-sender-held.md) | A restarted RTP sender could be held up for 4,096 packets |
 | [restored-recording-stays-given-up](restored-recording-stays-given-up.md) | A recording that was restored after `abandon` could be lost again with no alarm |
 | [revocation-does-nothing](revocation-does-nothing.md) | A revocation missed another letter case, a revoked console and a cut-off node |
 | [revoked-user-is-not-told](revoked-user-is-not-told.md) | A revoked user got a TLS error, where the manual promised 403 |
 | [rtp-port-shared](rtp-port-shared.md) | Error correction, reports, late repeats or a stray packet on an RTP port made gaps |
 | [rtp-second-path-from-ffmpeg](rtp-second-path-from-ffmpeg.md) | A second RTP path made gaps of every segment if the sender was ffmpeg |
 | [salvage-blind-in-a-short-region](salvage-blind-in-a-short-region.md) | `archive salvage` said that nothing was lost, in a region with a short retention |
+| [sites-duel-over-anchors](sites-duel-over-anchors.md) | Sites replaced each other's anchors without end if their delays changed at a jump |
 | [slate-drops-to-8-bits](slate-drops-to-8-bits.md) | The slate of a Main 10 track was 8-bit Main |
 | [sound-first-restart-mutes](sound-first-restart-mutes.md) | After a head end restarted, a channel had no sound until its timestamps caught up |
 | [spent-cues-displace-messages](spent-cues-displace-messages.md) | After 32 breaks, programme starts were no longer listed |
