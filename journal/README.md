@@ -151,6 +151,7 @@ its figures are of that day too. The [manual](../README.md#manual) has today's p
 | [plan-in-the-log](plan-in-the-log.md) | A change is validated once, on the channels that it touches, and commits if all that it read still holds. | |
 | [switching-to-the-log](switching-to-the-log.md) | An upgraded cluster imports its plan by itself, a host's file gives only its settings, and commands that read need no quorum. | |
 | [first-voters](first-voters.md) | The entry that creates a channel names its first voters. A store drops a channel that leaves its share, and the log opens the version gate. | |
+| [version-four](version-four.md) | The log opens the version gate, and each slot's record says how it is rendered, so an upgrade is safe in any order. | |
 | [old-bugs-under-the-log](old-bugs-under-the-log.md) | Where the fault behind each bug of the cluster file is tried now. | |
 | [tests-replaced-at-the-switch](tests-replaced-at-the-switch.md) | A second reading of the tests that went or changed with the log and the catalog. Two lost safeguards came back. | |
 | [looking-channels-up](looking-channels-up.md) | How a packager serves the channels that are not in its share |

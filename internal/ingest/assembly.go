@@ -214,7 +214,7 @@ func (a *assembly) judge() Copy {
 	g := &a.track.Grid
 	c.Verdict, c.Value, c.Flaws = Complete, a.value(), a.flaws|a.joinFlaws()
 	c.Evidence, c.Value.Provenance = a.evidence, a.evidence.Provenance()
-	c.Init, c.Value.Init = a.encoding.published(g.Timescale, (shown[0]-a.first)*g.FrameTicks+int64(a.frames[0].lag))
+	c.Init, c.Value.Init = a.encoding.published(a.ref.Channel.Gate, g.Timescale, (shown[0]-a.first)*g.FrameTicks+int64(a.frames[0].lag))
 	return c
 }
 

@@ -64,12 +64,23 @@ func newEncoding(ch *config.Channel, track *config.Track, segment []byte) (*enco
 }
 
 // published returns the canonical init segment for copies that are presented delay ticks late, and its digest.
-func (e *encoding) published(timescale, delay int64) ([]byte, outcome.Digest) {
-	if delay == 0 {
+func (e *encoding) published(gate config.Gate, timescale, delay int64) ([]byte, outcome.Digest) {
+	if delay == 0 && gate.Writes(outcome.Corrected) {
 		return e.canonical, e.digest
 	}
 	segment, _ := cmaf.Canonical(e.canonical, timescale, delay) // it has been through once
+	if !gate.Writes(outcome.Corrected) {
+		segment = cmaf.WithEightBitSlate(segment)
+	}
 	return segment, outcome.DigestOf(segment)
+}
+
+// announced returns the init segment that the other sites are told of.
+func (e *encoding) announced(gate config.Gate) []byte {
+	if gate.Writes(outcome.Corrected) {
+		return e.canonical
+	}
+	return cmaf.WithEightBitSlate(e.canonical)
 }
 
 // barrier is presentation.Barrier to another init segment, if there is one.

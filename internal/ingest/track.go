@@ -87,7 +87,7 @@ func (t *Track) putInit(incarnation Incarnation, ref store.Ref, r *run, from Sen
 				contest = err // otherwise its media is refused, from the next segment on
 			}
 			if !contested || !t.anotherRuns(r, from, now.Mono, patience(ref.Channel)) {
-				s.AnnounceInit(ref.Channel, ref.Track, e.canonical, now)
+				s.AnnounceInit(ref.Channel, ref.Track, e.announced(ref.Channel.Gate), now)
 			}
 		}
 		return r.storeInit(s, ref, segment, now)

@@ -91,7 +91,7 @@ func (u *Upload) enter(r *chunk) error {
 		declared := u.Channel.FormatAt(u.Index, r.slot)
 		contested, err := u.encoding.checkFormat(declared, s.RivalInits(u.Channel, u.Index))
 		if contested {
-			s.AnnounceInit(u.Channel, u.Index, u.encoding.canonical, now)
+			s.AnnounceInit(u.Channel, u.Index, u.encoding.announced(u.Channel.Gate), now)
 		}
 		if err != nil && u.Track.finishesSegment(s, v.Ref, u.encoding) {
 			return nil

@@ -11,7 +11,10 @@ const (
 	Ungated Version = 2
 	// Presented adds the presentation record, gaps that name an init segment, and provenance.
 	Presented Version = 3
+	// Corrected adds all that 1de96a6f would drop, misread or render in another way, in outcomes, messages and the plan.
+	// A presentation record states it, and its slots are then rendered in the new way.
+	Corrected Version = 4
 
 	// Newest is the highest that this build reads.
-	Newest = Presented
+	Newest = Corrected
 )

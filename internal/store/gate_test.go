@@ -134,5 +134,21 @@ func TestARecoveryOpensTheGateThatItsOutcomesWereDecidedBehind(t *testing.T) {
 		h.Recover(r.now)
 		r.check(h.Receive("p", wire.Seal(wire.Header{Versions: upToDate}, row), r.now))
 	}
-	r.expectGate(outcome.Newest, "with an outcome of that version")
+	r.expectGate(outcome.Presented, "with an outcome of that version")
+}
+
+func TestAStoreWritesOnlyTheVersionThatThePlanLetsThrough(t *testing.T) {
+	r := newTrio(t)
+	r.outdate()
+	plan := func(v outcome.Version) {
+		next := *r.cluster
+		next.Inherited, next.Gate = false, config.GateAt(v)
+		for _, h := range r.hosts {
+			h.Reconfigure(&next, r.now)
+		}
+	}
+	plan(outcome.Presented)
+	r.expectGate(outcome.Presented, "while a node may run 1de96a6f")
+	plan(outcome.Corrected)
+	r.expectGate(outcome.Corrected, "once none does")
 }

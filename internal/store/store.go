@@ -128,7 +128,7 @@ func (s *Store) Reconfigure(cluster *config.Cluster, now timeline.Instant) {
 	sameNodes := cluster != s.cluster && cluster.EqualButForChannels(s.cluster) // the same plan is taken anew
 	s.cluster, s.book.Cluster = cluster, cluster
 	if !cluster.Inherited {
-		s.OpenGate(outcome.Presented) // a later version needs an entry in the log of its own
+		s.OpenGate(cluster.Gate.Version())
 	}
 	share := cluster.ShareOf(s.name)
 	s.peers.Meet(cluster, share, s.site)

@@ -6,6 +6,6 @@
 
 **Fix.** `senc` then comes first. A flag in the record keeps published bytes as they were.
 
-**Cost.** Packagers of the two releases [differ in such segments](older-packager-serves-other-bytes.md), so they are upgraded before the stores.
+**Cost.** Packagers of the two releases [would differ in such segments](older-packager-serves-other-bytes.md), so the fix waits for the version gate.
 
 **Test.** `TestEntriesComeBeforeSizesThatFFmpegCannotRead`.

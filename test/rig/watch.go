@@ -5,7 +5,6 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
-	"regexp"
 
 	"lockstep/internal/plan/config"
 	"lockstep/internal/transport/pki"
@@ -23,17 +22,6 @@ func (c *Cluster) Watch(cfg *config.Cluster) (verdict func(...judge.Outage) *jud
 
 // WatchOutput is Watch through the named output.
 func (c *Cluster) WatchOutput(cfg *config.Cluster, output string) (verdict func(...judge.Outage) *judge.Report) {
-	c.t.Helper()
-	return c.watch(cfg, output, nil)
-}
-
-// WatchUpgrade is Watch for packagers of two releases, whose MPDs may differ only in the text that matches.
-func (c *Cluster) WatchUpgrade(cfg *config.Cluster, changed *regexp.Regexp) (verdict func(...judge.Outage) *judge.Report) {
-	c.t.Helper()
-	return c.watch(cfg, config.LiveOutput, changed)
-}
-
-func (c *Cluster) watch(cfg *config.Cluster, output string, changed *regexp.Regexp) (verdict func(...judge.Outage) *judge.Report) {
 	t := c.t
 	t.Helper()
 	target := watch.NewTarget(cfg, c.Credentials(pki.OperatorName))
@@ -42,7 +30,6 @@ func (c *Cluster) watch(cfg *config.Cluster, output string, changed *regexp.Rege
 	Must(t, err)
 	watcher, err := watch.New(target, watch.Options{
 		Sampling: judge.Sampling{Playlists: 1, Bodies: 1, Hops: 1, Reread: 1}, Seed: rand.Uint64(), Patience: watch.DefaultPatience,
-		MPDsDifferIn: changed,
 	}, record)
 	Must(t, err)
 	watching, stop := context.WithCancel(t.Context())

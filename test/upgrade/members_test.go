@@ -130,7 +130,7 @@ func TestAClusterWithAControlLogIsUpgradedNodeByNode(t *testing.T) {
 	seen.add(c.Config.Channels...)
 	onAir := *c.Config
 	onAir.Channels = []*config.Channel{plain, protected}
-	verdict := c.WatchUpgrade(&onAir, clockOrBandwidths)
+	verdict := c.Watch(&onAir)
 
 	hours := 100
 	change := func() {

@@ -24,13 +24,6 @@ type published struct {
 
 var links = regexp.MustCompile(`(?m)^([^#\n].*)$|^#EXT-X-(?:MAP|MEDIA|KEY):.*URI="([^":]+)"`)
 
-// The changelog lets the releases' manifests differ in a live MPD's clock, and in the bandwidths of encrypted tracks.
-var (
-	clockQuery        = regexp.MustCompile(`\?channel=[^"]+`)
-	bandwidths        = regexp.MustCompile(`(?i)bandwidth="?\d+"?`)
-	clockOrBandwidths = regexp.MustCompile(clockQuery.String() + "|" + bandwidths.String())
-)
-
 // add reads the channels' recordings up to now. Their slots must be numbered alike.
 func (p *published) add(channels ...*config.Channel) {
 	p.t.Helper()
@@ -78,7 +71,7 @@ func (p *published) read(region int, path string) (text string) {
 		return err
 	})
 	if strings.Contains(path, ".m3u8") || strings.Contains(path, ".mpd") {
-		return bandwidths.ReplaceAllString(text, "")
+		return text
 	}
 	return fmt.Sprintf("#%x", sha256.Sum256([]byte(text)))
 }

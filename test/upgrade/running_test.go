@@ -194,7 +194,7 @@ func TestARunningClusterIsUpgradedNodeByNode(t *testing.T) {
 		}
 	}
 
-	verdict := c.WatchUpgrade(&onAir, clockQuery)
+	verdict := c.Watch(&onAir)
 	outages := c.upgrade(rig.Binary(t), unchanged)
 	c.succeeds(rig.Binary(t), "control", "status")
 	exported, history := c.Run("export"), c.Run("history", "--channel", ended.Name)

@@ -33,6 +33,7 @@ type Draft struct {
 
 	// What is to be. Finish validates it.
 	nextTopology document.Document
+	opensGate    bool
 	edits        map[string]*edit // by state.ChannelKey
 	finished     *config.Topology // as Finish has found it to be
 

@@ -7,6 +7,7 @@ import (
 
 	"lockstep/internal/control/catalog"
 	"lockstep/internal/control/state"
+	"lockstep/internal/outcome"
 	"lockstep/internal/plan/config"
 	"lockstep/internal/plan/document"
 )
@@ -31,7 +32,11 @@ type Inheritance struct {
 // Import is Seed for a cluster that is already running. Archives then delete nothing until an admin has confirmed it.
 func Import(in Inheritance, who string, now time.Time) (*state.Change, error) {
 	in.Catalog = append(slices.Clip(in.Catalog), catalog.Command{Suspend: &catalog.Suspend{On: true}})
-	return first(in, who, now)
+	change, err := first(in, who, now)
+	if err == nil {
+		change.Topology.Version = 0 // a node may have been upgraded only as far as 1de96a6f
+	}
+	return change, err
 }
 
 // Restart is Import for a cluster that has lost every copy of its plan, and has only an operator's file.
@@ -41,6 +46,7 @@ func Restart(in Inheritance, who string, now time.Time) (*state.Change, error) {
 	if err != nil {
 		return nil, err
 	}
+	change.Topology.Version = outcome.Newest
 	for _, record := range change.Channels {
 		record.Imported = record.Start.Before(now)
 	}
@@ -54,7 +60,7 @@ func first(in Inheritance, who string, now time.Time) (*state.Change, error) {
 	if err != nil {
 		return nil, mistake("", err)
 	}
-	d.change.Topology = &state.Topology{Document: in.File.Topology, LastEdition: in.Edition, ClosesLive: true}
+	d.change.Topology = &state.Topology{Document: in.File.Topology, LastEdition: in.Edition, Version: outcome.Newest}
 	d.change.Catalog = in.Catalog
 	d.change.Applied = &state.Applied{Parts: partsOfFile(in.File), Digests: []string{PlanDigest(in.File)}}
 	for _, p := range document.Parts(in.File.Topology) {

@@ -47,15 +47,6 @@ func (d *Draft) SetParts(parts []document.Part) error {
 	return nil
 }
 
-// NameLive writes down that /live/ is served, if an upgrade has left that unsaid, and reports whether it did.
-func (d *Draft) NameLive() bool {
-	if d.topology == nil {
-		return false
-	}
-	d.nextTopology = d.topology.NamingLive()
-	return d.nextTopology != d.topology.Document
-}
-
 // Wide reports whether the change depends on many channels, which other changes may keep from holding still.
 func (d *Draft) Wide() bool {
 	return d.change.Topology != nil || len(d.change.Ladders) > 0 || len(d.edits) > 1
@@ -63,7 +54,7 @@ func (d *Draft) Wide() bool {
 
 // finishTopology returns the topology that the change leaves, which is old itself if that stays as it is.
 func (d *Draft) finishTopology(old *config.Topology) (*config.Topology, error) {
-	if d.nextTopology == "" || d.nextTopology == d.topology.Document {
+	if d.nextTopology == "" || d.nextTopology == d.topology.Document && !d.opensGate {
 		return old, nil
 	}
 	next, err := document.ParseTopology(d.nextTopology)
@@ -72,12 +63,15 @@ func (d *Draft) finishTopology(old *config.Topology) (*config.Topology, error) {
 	}
 	before, after := partsByKey(d.topology.Document), partsByKey(d.nextTopology)
 	d.change.Topology = &state.Topology{Document: d.nextTopology, Former: formerAddresses(d.topology.Former, before, after), LastEdition: d.topology.LastEdition}
-	d.change.Topology.ClosesLive = d.topology.NamingLive() == d.topology.Document
 	d.change.Topology.RemovedOutputs, err = config.RemovedOutputs(d.topology.RemovedOutputs, old.Nodes(), next.Nodes())
 	if err != nil {
 		return nil, mistake("", err)
 	}
 	noted := len(d.change.Events)
+	err = d.finishGate(next)
+	if err != nil {
+		return nil, err
+	}
 	for _, key := range keysOfAny(before, after) {
 		kind, name := document.SplitKey(key)
 		d.noteChange(kind, name, before[key], after[key])

@@ -8,6 +8,7 @@ import (
 	"hash/crc32"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"lockstep/internal/base/disk"
 	"lockstep/internal/control/raftlog/chain"
@@ -18,6 +19,8 @@ import (
 
 const (
 	fileVersion = 1
+	// gatedVersion is that of a line with a Gated item. Only the number differs.
+	gatedVersion = 2
 	// slack is how far a file may outgrow twice its first line before it is written anew.
 	slack = 64 << 10
 )
@@ -33,8 +36,15 @@ type record struct {
 
 func checksum(text []byte) string { return fmt.Sprintf("%08x", crc32.ChecksumIEEE(text)) }
 
+func (r record) gated() bool {
+	return slices.ContainsFunc(r.Changes.Items, func(item Item) bool { return item.Gated })
+}
+
 func (r record) line() ([]byte, error) {
 	r.Version = fileVersion
+	if r.gated() {
+		r.Version = gatedVersion
+	}
 	text, err := json.Marshal(r)
 	return fmt.Appendf(nil, "%s %s\n", checksum(text), text), err
 }
@@ -48,8 +58,8 @@ func parse(content []byte, cluster string) ([]record, error) {
 		switch {
 		case string(sum) != checksum(text) || json.Unmarshal(text, &r) != nil:
 			return records, fmt.Errorf("line %d is torn or damaged", len(records)+1)
-		case r.Version != fileVersion:
-			return records, fmt.Errorf("it has version %d, and this release reads version %d", r.Version, fileVersion)
+		case r.Version != fileVersion && r.Version != gatedVersion:
+			return records, fmt.Errorf("it has version %d, and this release reads version %d", r.Version, gatedVersion)
 		case r.Cluster != cluster:
 			return records, errors.New("it is another cluster's")
 		case len(records) == 0 && !r.Changes.Whole:

@@ -7,7 +7,7 @@ import (
 )
 
 func FuzzParse(f *testing.F) {
-	line, _ := record{Cluster: "c", Position: chain.Position{Revision: 1}, Changes: Changes{Whole: true, Items: []Item{{"k", 1, []byte("1")}}}}.line()
+	line, _ := record{Cluster: "c", Position: chain.Position{Revision: 1}, Changes: Changes{Whole: true, Items: []Item{{Key: "k", Revision: 1, Value: []byte("1")}}}}.line()
 	f.Add(line)
 	f.Add(append(line, line[:20]...))
 	f.Fuzz(func(t *testing.T, content []byte) {

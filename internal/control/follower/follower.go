@@ -246,7 +246,7 @@ func (f *Follower) save(r record) {
 	if f.file.path == "" {
 		return
 	}
-	if !f.file.appendable() {
+	if !f.file.appendable() || r.gated() { // an earlier release would start on the lines before that one
 		r = f.Copy().record()
 	}
 	err := f.file.write(r)

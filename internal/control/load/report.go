@@ -10,6 +10,8 @@ package load
 import (
 	"errors"
 	"time"
+
+	"lockstep/internal/outcome"
 )
 
 const (
@@ -56,8 +58,8 @@ type Report struct {
 	Used int64 `json:"used,omitempty"`
 	// WriteTime is how long a store's last write took, or the one under way if that is longer.
 	WriteTime time.Duration `json:"write_ns,omitempty"`
-	// TakesRestored is set by every release that knows catalog.Regain.Restored.
-	TakesRestored bool `json:"takes_restored,omitempty"`
+	// Reads is the newest version that the node's release reads. 1de96a6f does not say.
+	Reads outcome.Version `json:"reads,omitempty"`
 	// Hears names the other stores and the encoders that a store has heard lately. It is a second opinion on a node that a member does not hear.
 	Hears []string `json:"hears,omitempty"`
 }

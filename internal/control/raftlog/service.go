@@ -123,7 +123,7 @@ func (m *Member) ServeImage(w http.ResponseWriter, _ *http.Request) {
 
 // NewClient returns an HTTP client for Call, which reaches nodes by their names.
 func NewClient(dial func(ctx context.Context, node string) (net.Conn, error)) *http.Client {
-	return &http.Client{Transport: &http.Transport{
+	return &http.Client{Transport: stating{&http.Transport{
 		DialContext: func(ctx context.Context, _, address string) (net.Conn, error) {
 			node, _, _ := net.SplitHostPort(address) // the transport has joined them
 			ctx, cancel := context.WithTimeout(ctx, askTimeout)
@@ -131,7 +131,7 @@ func NewClient(dial func(ctx context.Context, node string) (net.Conn, error)) *h
 			return dial(ctx, node)
 		},
 		MaxIdleConnsPerHost: batchEntries, MaxConnsPerHost: batchEntries, IdleConnTimeout: 30 * time.Second,
-	}}
+	}}}
 }
 
 // Call sends a request to a node, and returns the body of its answer. Any status but 200 is an error.

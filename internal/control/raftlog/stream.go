@@ -13,6 +13,7 @@ import (
 	"github.com/hashicorp/raft"
 
 	"lockstep/internal/control/raftlog/membership"
+	"lockstep/internal/outcome"
 )
 
 const (
@@ -69,7 +70,8 @@ func (s *stream) Dial(address raft.ServerAddress, _ time.Duration) (net.Conn, er
 }
 
 func upgrade(c net.Conn, to string) error {
-	_, err := fmt.Fprintf(c, "GET %s HTTP/1.1\r\nHost: member\r\nConnection: Upgrade\r\nUpgrade: %s\r\n%s: %s\r\n\r\n", raftPath, protocol, addressee, to)
+	_, err := fmt.Fprintf(c, "GET %s HTTP/1.1\r\nHost: member\r\nConnection: Upgrade\r\nUpgrade: %s\r\n%s: %s\r\n%s: %d\r\n\r\n",
+		raftPath, protocol, addressee, to, readsHeader, outcome.Newest)
 	if err != nil {
 		return err
 	}

@@ -1,13 +1,14 @@
 package state
 
 import (
+	"lockstep/internal/outcome"
 	"lockstep/internal/plan/config"
 	"lockstep/internal/plan/document"
 )
 
-// NamingLive returns the topology's document. If an earlier release wrote that, and served /live/ where this one would not, it names the output.
+// NamingLive returns the topology's document. Until the gate opens, /live/ is served beside any output, and the document then names it.
 func (t *Topology) NamingLive() document.Document {
-	if t.ClosesLive {
+	if t.Gate().Writes(outcome.Corrected) {
 		return t.Document
 	}
 	parsed, err := document.ParseTopology(t.Document)

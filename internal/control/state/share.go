@@ -126,6 +126,7 @@ func (s *Share) Apply(changes follower.Changes) error {
 			problems = append(problems, fmt.Errorf("channel %s: %w", record.Name, err))
 			continue
 		}
+		ch.Gate = s.Topology.Gate()
 		s.parsed[key] = ch
 	}
 	return errors.Join(problems...)
@@ -159,6 +160,6 @@ func (s *Share) ClusterWith(host *config.Cluster, channels []*config.Channel) *c
 		s.hosted = hosted{s.Topology, host, config.NewBuilder(nodes)}
 	}
 	c := s.hosted.builder.WithChannels(channels)
-	c.Edition, c.Revoked = s.Topology.EditionAt(s.revision), s.Revoked
+	c.Edition, c.Revoked, c.Gate = s.Topology.EditionAt(s.revision), s.Revoked, s.Topology.Gate()
 	return c
 }

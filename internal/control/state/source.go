@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"lockstep/internal/control/follower"
+	"lockstep/internal/outcome"
 	"lockstep/internal/plan/document"
 )
 
@@ -134,7 +135,9 @@ func (s *State) Overview(after uint64, wants func(archived string) bool) []follo
 func encodeItems(values map[string]Revised[any]) (items []follower.Item) {
 	for _, key := range slices.Sorted(maps.Keys(values)) {
 		v := values[key]
-		items = append(items, follower.Item{Key: key, Revision: v.Revision, Value: json.RawMessage(document.Of(v.Value))})
+		topology, _ := v.Value.(*Topology)
+		gated := topology != nil && topology.Gate().Writes(outcome.Corrected)
+		items = append(items, follower.Item{Key: key, Revision: v.Revision, Value: json.RawMessage(document.Of(v.Value)), Gated: gated})
 	}
 	return items
 }

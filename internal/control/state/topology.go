@@ -6,6 +6,7 @@ import (
 	"strings"
 	"sync"
 
+	"lockstep/internal/outcome"
 	"lockstep/internal/plan/config"
 	"lockstep/internal/plan/document"
 )
@@ -20,8 +21,8 @@ type Topology struct {
 	// LastEdition is the number of the cluster file that the log took over, or 0. Stores rank plans by such numbers, and
 	// have earlier ones on disk, so a share counts on from it.
 	LastEdition uint64 `json:"last_edition,omitempty"`
-	// ClosesLive is false in the record of a release that served /live/ beside any output; see NamingLive.
-	ClosesLive bool `json:"closes_live,omitempty"`
+	// Version is the one that the gate has been opened to, or 0 in a record of 1de96a6f. It never falls.
+	Version outcome.Version `json:"version,omitempty"`
 	// Recoveries counts the generations of the log before this one. Apply sets it.
 	Recoveries uint64 `json:"recoveries,omitempty"`
 	Revision   uint64 `json:"revision,omitempty"`
@@ -46,6 +47,9 @@ func (t *Topology) Parsed() (*config.Topology, error) {
 	t.parsing.Do(func() { t.parsed, t.err = document.ParseTopology(t.NamingLive()) })
 	return t.parsed, t.err
 }
+
+// Gate returns the version gate.
+func (t *Topology) Gate() config.Gate { return config.GateAt(t.Version) }
 
 // Members returns each site's member, in the sites' order, or nothing until the plan is seeded.
 func (s *State) Members() []Member {
@@ -144,6 +148,6 @@ func (t *Topology) EditionAt(revision uint64) uint64 {
 func (s *contents) countRecoveries(generation uint64) {
 	if s.topology != nil && s.topology.Recoveries+1 < generation {
 		t := s.topology
-		s.putTopology(&Topology{Document: t.Document, Former: t.Former, RemovedOutputs: t.RemovedOutputs, LastEdition: t.LastEdition, Recoveries: generation - 1})
+		s.putTopology(&Topology{Document: t.Document, Former: t.Former, RemovedOutputs: t.RemovedOutputs, LastEdition: t.LastEdition, Version: t.Version, Recoveries: generation - 1})
 	}
 }

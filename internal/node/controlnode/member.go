@@ -20,6 +20,7 @@ import (
 	"lockstep/internal/control/raftlog"
 	"lockstep/internal/control/state"
 	"lockstep/internal/media/timeline"
+	"lockstep/internal/outcome"
 	"lockstep/internal/plan/config"
 	"lockstep/internal/plan/document"
 )
@@ -163,11 +164,11 @@ func (m *member) lead(ctx context.Context) error {
 	}
 	agreed := m.blackouts.agreed()
 	if leads {
-		problems = append(problems, m.api.NoteBlackoutStarts(ctx, agreed))
+		problems = append(problems, m.api.NoteBlackoutStarts(ctx, agreed), m.api.OpenGate(ctx, m.Log))
 	}
 	if leads && time.Since(m.archived) > api.ArchiveEvery {
 		m.archived = time.Now()
-		problems = append(problems, m.api.NameLive(ctx, m.Log), m.api.ArchiveEnded(ctx), m.api.TidyAssignments(ctx))
+		problems = append(problems, m.api.ArchiveEnded(ctx), m.api.TidyAssignments(ctx))
 	}
 	return errors.Join(problems...)
 }
@@ -179,7 +180,7 @@ func (m *member) due(leads bool) (commands []catalog.Command) {
 	if leads {
 		editions, excused = m.owing()
 	}
-	takesRestored := leads && m.allTakeRestored()
+	takesRestored := m.writes(outcome.Corrected)
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if !leads {

@@ -6,7 +6,6 @@ import (
 	"context"
 	"math/rand/v2"
 	"net/http"
-	"slices"
 	"sync"
 	"time"
 
@@ -14,7 +13,7 @@ import (
 	"lockstep/internal/control/load"
 	"lockstep/internal/control/raftlog"
 	"lockstep/internal/media/timeline"
-	"lockstep/internal/plan/config"
+	"lockstep/internal/outcome"
 	"lockstep/internal/transport/mtls"
 	"lockstep/internal/transport/pki"
 )
@@ -30,7 +29,7 @@ func (n *Node) KeepReporting(ctx context.Context, describe func(*load.Report)) {
 	troubledAt := at
 	var takenBy sync.Map // by member
 	report := func() {
-		r := load.Report{Boot: boot, Cores: float64(usage.Cores), TakesRestored: true}
+		r := load.Report{Boot: boot, Cores: float64(usage.Cores), Reads: outcome.Newest}
 		usedBefore, before := used, at
 		used, at = n.processorTime(), time.Now()
 		r.Busy = max(0, used-usedBefore).Seconds() / max(at.Sub(before), load.ReportEvery).Seconds()
@@ -63,18 +62,6 @@ func (n *Node) processorTime() time.Duration {
 		return usage.Own() + usage.Children()
 	}
 	return usage.Own()
-}
-
-// allTakeRestored reports whether each member has said so, and no store that might become one has not.
-func (m *member) allTakeRestored() (all bool) {
-	known := m.node.known()
-	m.loads.Look(time.Now(), func(room *load.Room) {
-		all = !slices.ContainsFunc(known.Stores(), func(store config.Store) bool {
-			h := room.Health(store.Name)
-			return !h.TakesRestored && (h.Well() || slices.Contains(MembersOf(known), store.Name))
-		})
-	})
-	return all
 }
 
 func (m *member) serveReport(w http.ResponseWriter, r *http.Request) {

@@ -5,12 +5,12 @@ package controlnode
 import (
 	"context"
 	"net/http"
-	"slices"
 	"sync"
 
 	"lockstep/internal/base/flight"
 	"lockstep/internal/control/api"
 	"lockstep/internal/media/timeline"
+	"lockstep/internal/outcome"
 	"lockstep/internal/transport/mtls"
 )
 
@@ -21,16 +21,11 @@ const SourceTimesPath = "/source-times"
 func (m *member) noteSourceTimes(ctx context.Context) {
 	var last api.SourceTimes
 	var reported string
-	outdated := map[string]bool{}
 	timeline.Every(ctx, api.SourceTimesEvery, func() {
-		if !m.Status().Leads() {
+		if !m.Status().Leads() || !m.writes(outcome.Corrected) { // an earlier release would drop the figure
 			return
 		}
-		times := m.node.askSourceTimes(ctx, outdated)
-		// A member of an earlier release would drop the figure from its copy of the plan.
-		if slices.ContainsFunc(m.wanted(), func(name string) bool { return outdated[name] }) {
-			return
-		}
+		times := m.node.askSourceTimes(ctx)
 		committing, cancel := context.WithTimeout(ctx, callTimeout)
 		defer cancel()
 		err := flight.Contain(func() error { return m.api.NoteSourceTimes(committing, times, last) })
@@ -42,8 +37,8 @@ func (m *member) noteSourceTimes(ctx context.Context) {
 	})
 }
 
-// askSourceTimes asks every store, and notes which of them run an earlier release.
-func (n *Node) askSourceTimes(ctx context.Context, outdated map[string]bool) api.SourceTimes {
+// askSourceTimes asks every store.
+func (n *Node) askSourceTimes(ctx context.Context) api.SourceTimes {
 	ctx, cancel := context.WithTimeout(ctx, api.SourceTimesEvery)
 	defer cancel()
 	var asking sync.WaitGroup
@@ -56,9 +51,7 @@ func (n *Node) askSourceTimes(ctx context.Context, outdated map[string]bool) api
 			mu.Lock()
 			defer mu.Unlock()
 			if err == nil {
-				answers, outdated[store.Name] = append(answers, said), false
-			} else if mtls.StatusOf(err) == http.StatusNotFound {
-				outdated[store.Name] = true
+				answers = append(answers, said)
 			}
 		})
 	}

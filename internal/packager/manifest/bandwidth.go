@@ -29,10 +29,18 @@ func StatedPeak(ch *config.Channel, track int, from, to timeline.Slot) int64 {
 	return peakOver(ch, track, ch.HighestBitrate(track, from, to))
 }
 
+// samplesPeak allows for no boxes, and is all that 1de96a6f stated.
+func samplesPeak(t *config.Track, average int64) int64 {
+	if t.PeakBitrate > 0 {
+		return average * t.PeakBitrate / t.Bitrate
+	}
+	return withHeadroom(average)
+}
+
 func peakOver(ch *config.Channel, track int, average int64) int64 {
 	switch t := &ch.Tracks[track]; {
 	case t.PeakBitrate > 0:
-		return average * t.PeakBitrate / t.Bitrate
+		return samplesPeak(t, average)
 	case ch.External && t.Kind == config.Audio:
 		return max(withHeadroom(average), average+soundBoxesRate)
 	case ch.External && t.Kind == config.Video:
@@ -62,14 +70,12 @@ func decidedBitrate(ch *config.Channel, inits outcome.Inits, track int, row outc
 	return ch.Tracks[track].Bitrate
 }
 
-// bandwidth returns a Representation's, which must not change while its Period grows. A recording may be from a release
-// whose records have no bitrates, and so it goes by the plan too.
+// bandwidth returns a Representation's, which must not change while its Period grows.
 func (w periodWriter) bandwidth(track int) int64 {
-	average := decidedBitrate(w.Channel, w.Inits, track, w.row)
-	if w.Form == Recording {
-		average = max(average, w.Channel.HighestBitrate(track, w.listedFrom, w.listedTo))
+	if !Corrected([]outcome.Row{w.row}, w.Inits) {
+		return samplesPeak(&w.Channel.Tracks[track], w.Channel.HighestBitrate(track, w.listedFrom, w.listedTo))
 	}
-	return peakOver(w.Channel, track, average) + w.encryptionRate(track)
+	return peakOver(w.Channel, track, decidedBitrate(w.Channel, w.Inits, track, w.row)) + w.encryptionRate(track)
 }
 
 // Bitrate returns the rate of a track's segment in a row of one slot.
@@ -82,11 +88,14 @@ func Bitrate(ch *config.Channel, track int, row outcome.Row) int64 {
 // peak returns a rate that no listed segment of a track exceeds. Above the stated peak it rises in
 // steps, so that it seldom changes. Folded rows have no sizes, and get the stated peak.
 func (l *Listing) peak(track int) int64 {
-	peak := StatedPeak(l.Channel, track, l.from(), l.to())
+	peak, added := StatedPeak(l.Channel, track, l.from(), l.to()), l.encryptionRate(track)
+	if !l.corrected() {
+		peak, added = samplesPeak(&l.Channel.Tracks[track], l.Channel.HighestBitrate(track, l.from(), l.to())), 0
+	}
 	for _, row := range l.Rows {
 		for rate := Bitrate(l.Channel, track, row); peak < rate; {
 			peak = withHeadroom(max(peak, 1))
 		}
 	}
-	return peak + l.encryptionRate(track)
+	return peak + added
 }

@@ -16,6 +16,9 @@ func FiltersOut(f config.Filter, ch *config.Channel, inits outcome.Inits, track 
 	if choice.IsAbsent() || !f.Varies(ch, track) {
 		return false
 	}
+	if !Corrected([]outcome.Row{opening}, inits) {
+		return !f.Passes(ch.Tracks[track], ch.Tracks[track].Bitrate, "")
+	}
 	var language string
 	if ch.LeavesLanguageToEncoders(track) {
 		language = shortLanguage(parseInit(inits[outcome.InitName{Track: track, Digest: formatOf(choice)}]).Language)

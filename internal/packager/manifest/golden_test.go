@@ -8,6 +8,8 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+
+	"lockstep/internal/outcome"
 )
 
 var update = flag.Bool("update", false, "rewrite the files in testdata")
@@ -34,6 +36,11 @@ func TestGolden(t *testing.T) {
 	slate := h.listing(Live, today+3, today+10, false)
 	slate.Channel = &slated
 
+	silent := h.listing(Live, today+4, today+6, false)
+	for _, l := range []Listing{live, event, recording, ended, slate, silent} {
+		inVersion(l, outcome.Newest, today)
+	}
+
 	all := map[string][]byte{
 		"master.m3u8":         Master(live),
 		"master-backups.m3u8": Master(event),
@@ -48,7 +55,7 @@ func TestGolden(t *testing.T) {
 		"slate.m3u8":          Media(slate, 1, false),
 		"slate.mpd":           MPD(slate),
 		"one-kind.mpd":        MPD(history{ch, []int{0, 4, 4, 3, 5}}.whole(Recording)),
-		"silent.mpd":          MPD(h.listing(Live, today+4, today+6, false)),
+		"silent.mpd":          MPD(silent),
 	}
 	maps.Copy(all, protectedManifests())
 	for name, got := range all {

@@ -42,8 +42,7 @@ func keyed(l Listing, source string, setOf func(timeline.Slot) byte, systems ...
 			}
 			set.Keys = append(set.Keys, key)
 		}
-		row.Tracks[0].Names = outcome.NamesOf(outcome.Digest{}, set.Digest())
-		l.Inits[row.RecordName()] = set.Encode()
+		nameRecord(l.Inits, row, presentation.Record{Keys: set, Version: outcome.Newest})
 	}
 	return l
 }

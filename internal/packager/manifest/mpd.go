@@ -27,7 +27,10 @@ const ClockQuery = "channel="
 
 // MPD renders the DASH manifest. Like HLS it lists every slot of every track, and marks the gaps.
 func MPD(l Listing) []byte {
-	ch := l.Channel
+	ch, corrected := l.Channel, l.corrected()
+	if !corrected {
+		l.Delay = 0
+	}
 	all, formats := periods(&l), l.formats()
 	for i := range all {
 		all[i].row = l.shown(all[i].row)
@@ -73,7 +76,11 @@ func MPD(l Listing) []byte {
 		// The first clock is that of the region that was asked, under whatever prefix it has.
 		root := strings.Repeat("../", strings.Count(config.OutputPath(l.Output), "/"))
 		for _, base := range append([]string{root}, l.Backups...) {
-			t.raw(`<UTCTiming schemeIdUri="urn:mpeg:dash:utc:http-xsdate:2014" value="`).region(base).raw("/time?" + ClockQuery).name(ch.Name).raw("\"/>\n")
+			t.raw(`<UTCTiming schemeIdUri="urn:mpeg:dash:utc:http-xsdate:2014" value="`).region(base).raw("/time")
+			if corrected {
+				t.raw("?" + ClockQuery).name(ch.Name)
+			}
+			t.raw("\"/>\n")
 		}
 	}
 	return t.raw("</MPD>\n").b
@@ -123,7 +130,7 @@ func (t *text) mpdHeader(l *Listing, zero timeline.Slot, length time.Duration) {
 	if l.finished() {
 		t.raw(`" mediaPresentationDuration="`).period(length)
 	}
-	if !l.static() {
+	if l.updated() {
 		t.raw(`" minimumUpdatePeriod="`).period(ch.Duration())
 	}
 	t.raw("\">\n")
@@ -155,9 +162,12 @@ const FinalPrefix = "final-"
 
 func (l *Listing) static() bool { return l.Form == Recording || l.Ended && l.Final }
 
+// updated reports whether players are to ask for the MPD again.
+func (l *Listing) updated() bool { return !l.static() && (!l.Ended || l.corrected()) }
+
 // locations is backups for updates.
 func (t *text) locations(l *Listing) {
-	if l.static() || len(l.Backups) == 0 && !l.Ended {
+	if !l.updated() || len(l.Backups) == 0 && !l.Ended {
 		return
 	}
 	name := "manifest.mpd"

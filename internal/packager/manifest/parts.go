@@ -70,7 +70,7 @@ func (l *Listing) mapOf(track int, row outcome.Row) mapping {
 // HLS puts the map before the first part, so it must be chosen before any later part is known. It is that of the segment before,
 // or else the one that the gap names. Looking further back would give another answer as the window moves.
 func (l *Listing) expectedInit(track int, row outcome.Row) (init outcome.Digest) {
-	if l.Parts == nil {
+	if l.Parts == nil || !l.record(row).Corrected() {
 		return init
 	}
 	opening := l.opening(row)

@@ -14,6 +14,7 @@ import (
 	"lockstep/internal/operator/local"
 	"lockstep/internal/outcome"
 	"lockstep/internal/packager/manifest"
+	"lockstep/internal/protocol/presentation"
 	"lockstep/test/openbug"
 )
 
@@ -36,6 +37,12 @@ func TestNoLineIsInsertedBeforeAListedPart(t *testing.T) {
 	choices := map[rune]outcome.Choice{
 		'a': media(0, 0), 'b': media(1, 2), 'c': media(1, 0),
 		'.': {Marks: outcome.Dated, Names: outcome.NamesOf(media(0, 0).Init, outcome.Digest{})},
+	}
+	record := (&presentation.Record{Version: outcome.Newest}).Encode()
+	inits = inits.With(outcome.InitName{Digest: outcome.DigestOf(record)}, record)
+	for part, choice := range choices {
+		choice.Names = outcome.NamesOf(choice.Names.GapInit(), outcome.DigestOf(record))
+		choices[part] = choice
 	}
 	hides := openbug.Expect(t, "new-format-hides-saved-parts", "saved parts listed as gaps")
 	for decided, want := range map[string]string{

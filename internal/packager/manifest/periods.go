@@ -94,7 +94,7 @@ func (l *Listing) presentAlike(a, b outcome.Row) bool {
 		return false
 	}
 	first, second := DecodedRecord(x.Digest, l.Inits[x]), DecodedRecord(y.Digest, l.Inits[y])
-	return first.Keys.Equal(second.Keys) && slices.EqualFunc(first.Blackouts, second.Blackouts, config.Blackout.Equal) && slices.Equal(first.Bitrates, second.Bitrates)
+	return first.Version == second.Version && first.Keys.Equal(second.Keys) && slices.EqualFunc(first.Blackouts, second.Blackouts, config.Blackout.Equal) && slices.Equal(first.Bitrates, second.Bitrates)
 }
 
 func (l *Listing) sharePeriod(a, b outcome.Row) bool {

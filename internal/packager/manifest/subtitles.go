@@ -36,13 +36,13 @@ func suffixOf(track *config.Track) string {
 }
 
 // captions returns the services inside the newest listed pictures.
-func (l *Listing) captions() []config.Service { return l.captionsIn(l.to() - 1) }
+func (l *Listing) captions() []config.Service { return l.captionsIn(l.to()-1, l.corrected()) }
 
 // captionsIn returns those of slot n. The first video track that names any speaks for all from its start,
 // even where it has ended or is filtered out.
-func (l *Listing) captionsIn(n timeline.Slot) []config.Service {
+func (l *Listing) captionsIn(n timeline.Slot, corrected bool) []config.Service {
 	for i := range l.Channel.Tracks {
-		if t := &l.Channel.Tracks[i]; t.Captions != "" && t.From <= n {
+		if t := &l.Channel.Tracks[i]; t.Captions != "" && (corrected && t.From <= n || !corrected && l.Lists(i)) {
 			return t.Captions.Services()
 		}
 	}
@@ -102,7 +102,7 @@ func (m *master) withText(peak int64, codecs []string) (int64, []string) {
 // accessibility declares the captions in a set of pictures, as SCTE 214-1 has it.
 func (w periodWriter) accessibility() {
 	var cea608, cea708 []string
-	for _, service := range w.captionsIn(w.start) {
+	for _, service := range w.captionsIn(w.start, w.record(w.row).Corrected()) {
 		if number, is708 := strings.CutPrefix(service.ID, "SERVICE"); is708 {
 			cea708 = append(cea708, number+"=lang:"+threeLetters(service.Language))
 		} else {

@@ -22,6 +22,7 @@ func TestAStatedBandwidthCoversBoxesAndEncryption(t *testing.T) {
 	}
 	var inClear int
 	simulate(t, func(r *rig) {
+		r.openGate()
 		edit(r.ch)
 		r.publish(0, lease)
 		if inClear = stated(r); inClear < bitrate+8*fragmentsPerSecond*fragmentBytes {

@@ -103,7 +103,7 @@ func (o *Origin) Encrypt(ctx context.Context, p segments.Protected, decided []by
 	if err != nil {
 		return nil, err
 	}
-	return cenc.Order{EntriesFirst: manifest.DecodedRecord(p.Record.Digest, record).EntriesFirst}.Segment(decided, init, key)
+	return cenc.Order{EntriesFirst: manifest.DecodedRecord(p.Record.Digest, record).Corrected()}.Segment(decided, init, key)
 }
 
 // encryptedSegment is mediaSegment for a track that is encrypted.

@@ -95,7 +95,7 @@ func (r *protectedRig) record(n timeline.Slot) *presentation.Record {
 			Systems: []presentation.Signalling{{System: config.ClearKey}},
 		})
 	}
-	return &presentation.Record{Keys: set}
+	return &presentation.Record{Keys: set, Version: outcome.Newest}
 }
 
 func (r *protectedRig) name(record *presentation.Record) outcome.Names {

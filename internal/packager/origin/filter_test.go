@@ -28,6 +28,7 @@ func TestABitrateFilterGoesByEachSegmentsOwnBitrate(t *testing.T) {
 
 func TestALanguageFilterGoesByTheInitSegmentIfTheLadderNamesNone(t *testing.T) {
 	simulate(t, func(r *rig) {
+		r.openGate()
 		r.ch.External = true
 		const english, languageAt = 5<<10 | 14<<5 | 7, 24
 		binary.BigEndian.PutUint16(r.inits[1][bytes.Index(r.inits[1], []byte("mdhd"))+languageAt:], english)

@@ -79,7 +79,7 @@ func (s *story) decide(random *rand.Rand) {
 		} else if random.IntN(12) == 0 {
 			setup.Tuning ^= 1
 		}
-		record := presentation.Record{Bitrates: ch.ChangedBitrates(n)}
+		record := presentation.Record{Bitrates: ch.ChangedBitrates(n), Version: outcome.Newest}
 		if hidden {
 			record.Blackouts = []config.Blackout{{To: config.Forever, Outputs: []string{"cheap", "late", "long", "uk"}}}
 		}

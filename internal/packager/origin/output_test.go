@@ -29,6 +29,7 @@ func uk(path string) string { return strings.Replace(path, "/live/", "/out/uk/",
 
 func TestAnOutputsManifestsKeepViewersInIt(t *testing.T) {
 	simulate(t, func(r *rig) {
+		r.openGate()
 		r.addOutput(config.Output{})
 		for _, query := range []string{"", "?start=" + r.timeOf(r.edge-50)} {
 			for _, path := range []string{master + query, mpd + query} {
@@ -240,6 +241,7 @@ func TestPeriodsOfAnOwnWindowKeepTheirStartAtAnyPackager(t *testing.T) {
 
 func TestADelayedOutputsMPDRunsOnAClockThatIsAsLate(t *testing.T) {
 	simulate(t, func(r *rig) {
+		r.openGate()
 		r.addOutput(config.Output{Delay: 39 * time.Second})
 		r.get(uk(mpd)).has(`availabilityStartTime="1970-01-01T00:00:40Z"`)
 		r.get(uk(mpd) + "?start=" + r.timeOf(r.edge-50)).has(`availabilityStartTime="` + r.timeOf(r.edge-30))
@@ -248,6 +250,7 @@ func TestADelayedOutputsMPDRunsOnAClockThatIsAsLate(t *testing.T) {
 
 func TestAShortWindowsMPDListsThePlaceToPlay(t *testing.T) {
 	simulate(t, func(r *rig) {
+		r.openGate()
 		r.addOutput(config.Output{Window: 6 * time.Second})
 		r.get(uk(playlist)).lists(r.edge-2, r.edge+1)
 		r.get(uk(mpd)).has(`suggestedPresentationDelay="PT10S"`, fmt.Sprintf(`<S t="%d"`, r.ch.Tracks[0].Grid.Name(r.edge-5)))
@@ -269,6 +272,7 @@ func TestATakedownAtAMatchsEndLeavesALongWindowPlaying(t *testing.T) {
 
 func TestTheLastUpdateOfALiveMPDIsStaticAndKeepsItsPeriods(t *testing.T) {
 	simulate(t, func(r *rig) {
+		r.openGate()
 		r.ch = r.ch.EndingAt(r.edge + 1)
 		r.addOutput(config.Output{Window: time.Minute})
 		periods := map[string]string{}

@@ -14,6 +14,7 @@ func TestTheClockThatAnMPDNamesIsTheSources(t *testing.T) {
 			ch := newChannel()
 			ch.Ahead = ahead * time.Second
 			r := newRig(t, ch)
+			r.openGate()
 			r.publish(0, time.Second)
 			text := string(r.get(mpd).is(200).Body)
 			mpds[text] = true

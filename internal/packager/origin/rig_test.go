@@ -29,6 +29,7 @@ import (
 	"lockstep/internal/packager/segments"
 	"lockstep/internal/packager/web"
 	"lockstep/internal/plan/config"
+	"lockstep/internal/protocol/presentation"
 )
 
 const (
@@ -121,6 +122,17 @@ func newRig(t *testing.T, ch *config.Channel) *rig {
 	return r
 }
 
+var (
+	newestRecord     = (&presentation.Record{Version: outcome.Newest}).Encode()
+	newestRecordName = outcome.InitName{Digest: outcome.DigestOf(newestRecord)}
+)
+
+// openGate has every slot name a record of this release. Otherwise they are as an earlier one decided them.
+func (r *rig) openGate() {
+	r.named = r.named.With(newestRecordName, newestRecord)
+	r.leadNames = func(timeline.Slot) outcome.Names { return outcome.NamesOf(outcome.Digest{}, newestRecordName.Digest) }
+}
+
 func (r *rig) now() timeline.Instant {
 	return timeline.Instant{Mono: time.Second + time.Since(r.started), Wall: time.Now()}
 }
@@ -138,7 +150,8 @@ func (r *rig) pass(d time.Duration) {
 func (r *rig) view(lease time.Duration) packager.View {
 	from := max(r.ch.First, r.ch.SegmentStart(r.edge+1)-r.ch.Slots(window))
 	return packager.View{
-		Channel: r.ch, Edge: r.edge, Rows: r.rows(from, r.edge+1), Inits: outcome.Inits{{Track: 0}: r.inits[0], {Track: 1}: r.inits[1]},
+		Channel: r.ch, Edge: r.edge, Rows: r.rows(from, r.edge+1),
+		Inits:       outcome.Inits{{Track: 0}: r.inits[0], {Track: 1}: r.inits[1], newestRecordName: newestRecord},
 		PeriodStart: r.ch.First, PeriodKnown: true, FreshUntil: r.now().Mono + lease,
 	}
 }

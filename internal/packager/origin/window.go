@@ -87,7 +87,7 @@ func (c *channel) windowStart(s *state, q *request, to timeline.Slot) (from, rea
 	ch, usual := s.Channel, c.origin.roster.cluster.Load().Window
 	every := manifest.PeriodSlots(ch)
 	length := q.output.WindowIn(ch, usual)
-	if q.kind == mpd {
+	if q.kind == mpd && manifest.Corrected(s.Rows, s.Inits) {
 		length = max(length, config.MinWindow) // or it would not list the place to play
 	}
 	from = max(ch.First, to-min(length, MaxSpan-every))

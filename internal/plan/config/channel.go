@@ -70,6 +70,8 @@ type Channel struct {
 	Assigned         Assignments
 	// Ahead is how far the voters have found its source to be ahead of the hosts' clocks, and is negative for a late one; see TimeAt.
 	Ahead time.Duration
+	// Gate is the cluster's, in a node's share.
+	Gate Gate
 }
 
 // MaxPriority bounds a channel's priority, both above and below zero.

@@ -37,6 +37,8 @@ type Cluster struct {
 	// Inherited says that the plan is the file that was in force before an upgrade, and that the control log has yet to begin.
 	// Nodes of the release before may then still be running.
 	Inherited bool
+	// Gate is no part of the file either.
+	Gate Gate
 
 	index  *index                     // see Place
 	others func(name string) *Channel // see Also

@@ -98,6 +98,16 @@ func (s *KeySet) Withholding(classes []Class) *KeySet {
 	return s
 }
 
+// AsPresented returns the set, which may be nil, with only the fields of outcome.Presented.
+func (s *KeySet) AsPresented() *KeySet {
+	if s == nil || s.Until == 0 && s.Tracks == 0 {
+		return s
+	}
+	older := *s
+	older.Until, older.Tracks = 0, 0
+	return &older
+}
+
 // Issued undoes Withholding.
 func (s *KeySet) Issued() *KeySet {
 	issued := *s

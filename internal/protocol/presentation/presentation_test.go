@@ -8,6 +8,7 @@ import (
 	"lockstep/internal/base/codec"
 	"lockstep/internal/media/cmaf"
 	"lockstep/internal/media/timeline"
+	"lockstep/internal/outcome"
 	"lockstep/internal/plan/config"
 )
 
@@ -117,7 +118,7 @@ func TestARecordWithFieldsOfALaterReleaseIsRead(t *testing.T) {
 		codec.Bytes(c, &f.Init)
 		codec.Bytes(c, &extra)
 	})
-	c.Buf = append(c.Buf, 0, 0) // no keys, and no blackouts
+	c.Buf = append(c.Buf, 0, 0, byte(outcome.Newest), 0) // no keys, blackouts or bitrates
 	codec.Bytes(&c, &extra)
 	c.EndFrame(whole)
 	r, err := Decode(c.Buf)

@@ -32,9 +32,12 @@ type Record struct {
 	Keys      *KeySet // nil for a clear channel
 	Blackouts []config.Blackout
 	Bitrates  []int64 // by track; nil while each has its first
-	// EntriesFirst is cenc.Order's. What earlier releases published lacks it, and keeps its bytes.
-	EntriesFirst bool
+	// Version is 0 before outcome.Corrected, and the record then has no Bitrates.
+	Version outcome.Version
 }
+
+// Corrected is false for slots that 1de96a6f may have published. They keep the bytes and the manifests that it gave them.
+func (r *Record) Corrected() bool { return r.Version >= outcome.Corrected }
 
 // At returns a track's format in slot n, if the record reaches so far back.
 func (r *Record) At(track int, n timeline.Slot) (Format, bool) {
@@ -123,7 +126,7 @@ func Decode(coded []byte) (*Record, error) {
 		return nil, c.Err()
 	}
 	r.Merge(&read) // which puts the formats in order
-	r.Keys, r.Blackouts, r.Bitrates, r.EntriesFirst = read.Keys, read.Blackouts, read.Bitrates, read.EntriesFirst
+	r.Keys, r.Blackouts, r.Bitrates, r.Version = read.Keys, read.Blackouts, read.Bitrates, read.Version
 	return &r, nil
 }
 
@@ -135,15 +138,14 @@ func (r *Record) code(c *codec.Coder) {
 	}
 	codec.Optional(c, &r.Keys, (*KeySet).code)
 	codec.Slice(c, &r.Blackouts, config.MaxBlackouts, CodeBlackout)
-	// A release that skips these still starts a Period where they change, so they need no gate.
-	if r.Bitrates != nil || r.EntriesFirst || c.Reading() && c.More() {
-		codec.Slice(c, &r.Bitrates, config.MaxTracks, codec.Int[int64])
+	if !r.Corrected() && (!c.Reading() || !c.More()) {
+		return
 	}
+	codec.Uint(c, &r.Version)
+	c.Check(r.Corrected(), "a record states a version that had no such field")
+	codec.Slice(c, &r.Bitrates, config.MaxTracks, codec.Int[int64])
 	if c.Reading() && len(r.Bitrates) == 0 {
 		r.Bitrates = nil
-	}
-	if r.EntriesFirst || c.Reading() && c.More() {
-		codec.Bool(c, &r.EntriesFirst)
 	}
 }
 

@@ -16,14 +16,18 @@ type inForce struct {
 	keys      *presentation.KeySet
 	blackouts []config.Blackout
 	bitrates  []int64
+	version   outcome.Version
 }
 
 func (ch *Channel) inForceIn(from, to timeline.Slot) inForce {
-	return inForce{ch.keys.In(from, to), ch.blackouts.In(from, to), ch.Cfg.ChangedBitrates(from)}
+	if !ch.gate.Writes(outcome.Corrected) {
+		return inForce{keys: ch.keys.At(max(from, ch.Cfg.First)).AsPresented(), blackouts: ch.blackouts.In(from, to)}
+	}
+	return inForce{ch.keys.In(from, to), ch.blackouts.In(from, to), ch.Cfg.ChangedBitrates(from), ch.gate.Version()}
 }
 
 func (f inForce) equal(other inForce) bool {
-	return f.keys.Equal(other.keys) && slices.EqualFunc(f.blackouts, other.blackouts, config.Blackout.Equal) && slices.Equal(f.bitrates, other.bitrates)
+	return f.version == other.version && f.keys.Equal(other.keys) && slices.EqualFunc(f.blackouts, other.blackouts, config.Blackout.Equal) && slices.Equal(f.bitrates, other.bitrates)
 }
 
 // outdatedOffers returns the sites whose offers in a range have other keys or blackouts than the record that was saved last.
@@ -39,8 +43,8 @@ func (t *Track) outdatedOffers(sp *slots.Span) (outdated outcome.SiteSet) {
 			continue
 		}
 		r, err := presentation.Decode(t.Init(theirs.Offer.Names.Record()))
-		// Bitrates come from the plan alone, so the store cannot tell whose are the newer, and either will do.
-		if own := ch.presenting.inForce; err != nil || !own.equal(inForce{r.Keys, r.Blackouts, own.bitrates}) {
+		// Bitrates come from the plan alone, so the store cannot tell whose are the newer, and either will do. So will either version.
+		if own := ch.presenting.inForce; err != nil || !own.equal(inForce{r.Keys, r.Blackouts, own.bitrates, own.version}) {
 			outdated = outdated.With(site)
 		}
 	}

@@ -103,8 +103,7 @@ func (ch *Channel) saveRecord(from, to timeline.Slot) outcome.Digest {
 
 func (ch *Channel) keepRecord(with inForce) outcome.Digest {
 	record := ch.presenting.record
-	record.Keys, record.Blackouts, record.Bitrates = with.keys, with.blackouts, with.bitrates
-	record.EntriesFirst = with.keys != nil && ch.Cfg.External && ch.Cfg.Feed == nil // only an outside encoder makes so many slices
+	record.Keys, record.Blackouts, record.Bitrates, record.Version = with.keys, with.blackouts, with.bitrates, with.version
 	coded := record.Encode()
 	digest := outcome.DigestOf(coded)
 	ch.lead().KeepNamed(digest, coded)

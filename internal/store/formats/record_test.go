@@ -48,6 +48,10 @@ func TestARecordHasBitratesOnlyFromTheirChange(t *testing.T) {
 	track.ch.gate.OpenTo(outcome.Presented)
 	const change = slotstest.First + 5
 	r.Cfg.Tracks[0].Bitrate, r.Cfg.Changes = 100, []config.Change{{From: change, Bitrates: [config.MaxTracks]int64{400}}}
+	if held, _ := presentation.Decode(track.proposedRecord(change)); held.Corrected() || held.Bitrates != nil {
+		t.Errorf("before the gate opens, it has version %d and the bitrates %d", held.Version, held.Bitrates)
+	}
+	track.ch.gate.OpenTo(outcome.Corrected)
 	for _, n := range []timeline.Slot{change, change - 1, change + 1} {
 		record, err := presentation.Decode(track.proposedRecord(n))
 		if err != nil || slices.Equal(record.Bitrates, []int64{400}) != (n >= change) || (record.Bitrates == nil) != (n < change) {

@@ -38,7 +38,7 @@ func (ch *Channel) noteDeclared(n timeline.Slot) {
 		}
 		declared, from := cfg.FormatAt(i, n), cfg.FormatSince(i, n)
 		was, _ := ch.presenting.record.At(i, from)
-		f, err := was.Under(&cfg.Tracks[i], declared)
+		f, err := ch.under(was, i, declared)
 		if err != nil || f.Digest == was.Digest {
 			continue
 		}
@@ -48,6 +48,15 @@ func (ch *Channel) noteDeclared(n timeline.Slot) {
 		}
 		ch.addFormat(f)
 	}
+}
+
+// under is Format.Under, as far as the version gate allows.
+func (ch *Channel) under(f presentation.Format, track int, declared config.Format) (presentation.Format, error) {
+	f, err := f.Under(&ch.Cfg.Tracks[track], declared)
+	if err != nil || !f.Parsed.TenBitSlate || ch.gate.Writes(outcome.Corrected) {
+		return f, err
+	}
+	return presentation.NewFormat(ch.Cfg, track, f.From, f.Source, cmaf.WithEightBitSlate(f.Init))
 }
 
 // noteAgreement records a format that two sites' encoders announce, for a track that is yet to have media. One site's word
@@ -70,7 +79,7 @@ func (t *Track) noteAgreement() {
 			continue
 		}
 		for _, other := range heard {
-			agreed, err := other.Under(&ch.Cfg.Tracks[index], declared) // an announcement does not say how late it will be
+			agreed, err := ch.under(other, index, declared) // an announcement does not say how late it will be
 			if err == nil && f.Alike(other) {
 				ch.addFormat(agreed)
 			}

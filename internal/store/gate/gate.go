@@ -1,7 +1,7 @@
 // Package gate holds back new fields of outcomes during a rolling upgrade.
 //
-// The control log opens it: that begins only once every store and packager of the cluster is upgraded, or the operator has given
-// up the rest. A store that has yet to get its share follows its peers. The gate never closes. From then on the store's
+// The control log opens it, once every store and packager of the plan is upgraded.
+// A store that has yet to get its share follows its peers. The gate never closes. From then on the store's
 // envelopes and its votes log carry the new version, so an older release refuses both instead of misreading them.
 package gate
 

@@ -26,14 +26,17 @@ func (ch *Channel) Status() Status {
 	started := ch.Slot() > ch.Cfg.First
 	return Status{
 		Waiting: started && ch.Lacking(), Extended: started && !ch.Lacking() && !current,
-		Withheld: started && !ch.Lacking() && ch.withholds(ch.present()),
+		Withheld: started && !ch.Lacking() && ch.Withholds(ch.present(), ch.present()+1),
 		Failure:  cmp.Or(ch.failure, ch.lack(), ch.contradiction()), Wrapping: ch.wrappingTrouble(),
 	}
 }
 
-func (ch *Channel) withholds(n timeline.Slot) bool {
+// Withholds reports whether the set that the slots [from, to) would name has no key for one of their tracks.
+func (ch *Channel) Withholds(from, to timeline.Slot) bool {
+	set := ch.At(from)
 	for i := range ch.Cfg.Tracks {
-		if ch.Cfg.Encrypts(i) && ch.Cfg.Carries(i, n) && !ch.At(n).Covers(ch.Cfg, i) {
+		begins, ends := ch.Cfg.Span(i)
+		if set != nil && ch.Cfg.Encrypts(i) && max(begins, from) < min(ends, to) && !set.Covers(ch.Cfg, i) {
 			return true
 		}
 	}

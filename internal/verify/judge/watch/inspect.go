@@ -8,8 +8,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/zeebo/xxh3"
-
 	"lockstep/internal/verify/judge"
 	"lockstep/internal/verify/judge/parse"
 )
@@ -95,9 +93,6 @@ func (ch *channel) heardMPD(r reply, origin int) {
 		first.flaw(mpd.err)
 	}
 	first.mu.Unlock()
-	if ch.varying != nil {
-		a.Hash = xxh3.Hash(ch.varying.ReplaceAll(r.body, nil))
-	}
 	if a.Edition = mpd.published; mpd.err == nil {
 		for i, l := range ch.dash {
 			l.dash(a, mpd.tracks[ch.Tracks[i].Name])

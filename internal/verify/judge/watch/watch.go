@@ -11,7 +11,6 @@ import (
 	"math"
 	"math/rand/v2"
 	"net/http"
-	"regexp"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -43,8 +42,6 @@ type Options struct {
 	// Excuses has, for some stores, the longest that one such outage excuses anything.
 	Excuses  map[string]time.Duration
 	Patience time.Duration // how long the reading at the end waits for repairs
-	// MPDsDifferIn matches the text that is left out when MPDs are compared. It is nil unless packagers are of several releases.
-	MPDsDifferIn *regexp.Regexp
 }
 
 // DefaultPatience is enough for a store to fetch again what it lost of a short run.
@@ -75,11 +72,10 @@ type channel struct {
 	position  int // in the cluster
 	segment   time.Duration
 	hls, dash []*log
-	origins   []int          // the packager that stands for each region
-	hopped    atomic.Int64   // the newest slot seen on any track
-	mpd       parsedMPD      // the last one seen; guarded by dash[0].mu
-	varying   *regexp.Regexp // Options.MPDsDifferIn
-	parts     *channel       // the same, with its parts for slots; nil if it has none
+	origins   []int        // the packager that stands for each region
+	hopped    atomic.Int64 // the newest slot seen on any track
+	mpd       parsedMPD    // the last one seen; guarded by dash[0].mu
+	parts     *channel     // the same, with its parts for slots; nil if it has none
 }
 
 // New checks the options and prepares a watch that writes its record to out.
@@ -116,7 +112,7 @@ func New(target *Target, o Options, out io.Writer) (*Watcher, error) {
 }
 
 func (w *Watcher) newChannel(described *judge.Channel, position int) *channel {
-	ch := &channel{Channel: described, position: position, own: w.options.Shard.has(position), varying: w.options.MPDsDifferIn}
+	ch := &channel{Channel: described, position: position, own: w.options.Shard.has(position)}
 	for track := range ch.Tracks {
 		ch.hls, ch.dash = append(ch.hls, newLog(described, track, false)), append(ch.dash, newLog(described, track, true))
 	}

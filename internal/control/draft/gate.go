@@ -1,0 +1,36 @@
+package draft
+
+import (
+	"reflect"
+
+	"lockstep/internal/outcome"
+	"lockstep/internal/plan/config"
+	"lockstep/internal/plan/document"
+)
+
+// OpenGate lets the newest version through. It also writes down that /live/ is served, if the earlier release left that unsaid.
+func (d *Draft) OpenGate() { d.opensGate, d.nextTopology = true, d.topology.NamingLive() }
+
+// finishGate gives a new topology its version. Until the gate opens, it refuses what an earlier release would not carry out.
+func (d *Draft) finishGate(next *config.Topology) error {
+	d.change.Topology.Version = d.topology.Version
+	if d.opensGate {
+		d.change.Topology.Version = outcome.Newest
+		d.note("upgrade", document.Settings, "", "")
+	}
+	if d.change.Topology.Gate().Writes(outcome.Corrected) {
+		return nil
+	}
+	written, err := document.ParseTopology(d.topology.Document)
+	if err != nil {
+		return err
+	}
+	_, servesLive := next.Nodes().Output(config.LiveOutput)
+	_, removesLive := d.change.Topology.RemovedOutputs[config.LiveOutput]
+	removesOther := len(d.change.Topology.RemovedOutputs) > 1 || len(d.change.Topology.RemovedOutputs) == 1 && !removesLive
+	d.change.Topology.RemovedOutputs = nil
+	if removesOther || !servesLive && !reflect.DeepEqual(written.Nodes().Outputs, next.Nodes().Outputs) {
+		return refuse(Conflict, "until every store and packager is upgraded, no output can be removed, and /live/ stays open; wait, or name `live` in `outputs`")
+	}
+	return nil
+}

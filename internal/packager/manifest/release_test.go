@@ -1,0 +1,53 @@
+package manifest
+
+import (
+	"bytes"
+	"regexp"
+	"slices"
+	"testing"
+	"time"
+
+	"lockstep/internal/media/timeline"
+	"lockstep/internal/outcome"
+	"lockstep/internal/plan/config"
+	"lockstep/internal/protocol/presentation"
+)
+
+func nameRecord(inits outcome.Inits, row outcome.Row, record presentation.Record) {
+	row.Tracks[0].Names = outcome.NamesOf(row.Tracks[0].Names.GapInit(), outcome.DigestOf(record.Encode()))
+	inits[row.RecordName()] = record.Encode()
+}
+
+// inVersion gives a version to the records of a listing's rows from a slot on.
+func inVersion(l Listing, v outcome.Version, from timeline.Slot) Listing {
+	for _, row := range l.Rows {
+		if record := *l.record(row); row.From >= from {
+			record.Version = v
+			nameRecord(l.Inits, row, record)
+		}
+	}
+	return l
+}
+
+func TestAPeriodKeepsTheBandwidthThatAnEarlierReleaseStated(t *testing.T) {
+	ch := news()
+	ch.First, ch.External = today, true
+	h := history{ch, make([]int, 8)}
+	firstBandwidths := regexp.MustCompile(`(?s)<Period .*?bandwidth="(\d+)`)
+	for _, form := range []Form{Live, Event, Recording} {
+		l := inVersion(keyed(h.whole(form), "vendor", func(timeline.Slot) byte { return 1 }, config.Widevine), 0, today)
+		l.Delay = time.Minute
+		undelayed := l
+		undelayed.Delay = 0
+		if older := MPD(l); !bytes.Equal(older, MPD(undelayed)) || bytes.Contains(older, []byte(ClockQuery)) {
+			t.Errorf("in form %d, the earlier release's slots have another clock:\n%s", form, older)
+		}
+		var stated []string
+		for _, match := range firstBandwidths.FindAllSubmatch(MPD(inVersion(l, outcome.Corrected, today+4)), -1) {
+			stated = append(stated, string(match[1]))
+		}
+		if !slices.Equal(stated, []string{"5400000", "5493000"}) {
+			t.Errorf("in form %d, the Periods state %s", form, stated)
+		}
+	}
+}
