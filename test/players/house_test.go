@@ -133,7 +133,7 @@ func (h *house) leave(judge func(audience.Player, audience.Experience) error) {
 	for i, v := range h.viewers {
 		record, err := v.Stop()
 		rig.Must(h.t, err)
-		p, e := h.players[i], record.Judge(audience.Rate)
+		p, e := h.players[i], joined(h.t, record).Judge(audience.Rate)
 		h.t.Logf("%-18s %v", p.Name, e)
 		if err := judge(p, e); err != nil {
 			h.t.Errorf("%s: %v\n%s", p.Name, err, strings.Join(record.Log, "\n"))

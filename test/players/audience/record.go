@@ -19,6 +19,7 @@ type Record struct {
 	Pictures []Picture
 	Playhead []Playhead
 	Waits    []int64 // when the video element ran out of media
+	Periods  []int64 // when dash.js entered one
 	Log      []string
 }
 
@@ -110,6 +111,20 @@ func (r Record) Judge(rate float64) Experience {
 		}
 	}
 	return e
+}
+
+// WithoutJoiningWait takes out a wait for a Period that dash.js met within half a second of its first picture, and reports whether
+// there was one. It pauses for that long before it asks for such a Period's first segment.
+func (r Record) WithoutJoiningWait() (Record, bool) {
+	const pause, entered = 500, 1000 // milliseconds from the first picture, at most
+	if len(r.Pictures) == 0 {
+		return r, false
+	}
+	first, all := r.Pictures[0].At, len(r.Waits)
+	r.Waits = slices.DeleteFunc(slices.Clone(r.Waits), func(wait int64) bool {
+		return first < wait && wait <= first+pause && slices.ContainsFunc(r.Periods, func(at int64) bool { return wait < at && at <= first+entered })
+	})
+	return r, len(r.Waits) < all
 }
 
 // endsWithSound reports whether audio was decoded in the Record's last second.

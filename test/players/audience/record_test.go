@@ -64,3 +64,12 @@ func TestSoundMustLastToTheEnd(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyAShortWaitForAPeriodIsAJoiningWait(t *testing.T) {
+	for times, want := range map[[2]int64]bool{{1400, 1600}: true, {1600, 1800}: false, {1400, 2100}: false, {1400, 900}: false} {
+		r, got := Record{Pictures: []Picture{{At: 1000}}, Waits: times[:1], Periods: times[1:]}.WithoutJoiningWait()
+		if got != want || (len(r.Waits) == 0) != want {
+			t.Errorf("a wait at %d ms and a Period at %d: got %v, and the waits %v", times[0], times[1], got, r.Waits)
+		}
+	}
+}

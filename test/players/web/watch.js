@@ -11,7 +11,7 @@ import { players } from "./players.js";
  * @property {number} height
  * @property {number} decoded frames that have left the decoder, whether shown or dropped
  * @typedef {{at: number, time: number, sound: number}} Playhead
- * @typedef {{started: number, pictures: Picture[], playhead: Playhead[], waits: number[], log: string[]}} Record
+ * @typedef {{started: number, pictures: Picture[], playhead: Playhead[], waits: number[], periods: number[], log: string[]}} Record
  */
 
 const BLOCK = 16;
@@ -19,6 +19,8 @@ const BITS = 24;
 const RATE = 30000 / 1001;
 const FOREIGN = -1;
 const SLATE = -2;
+/** Longer than a part, which may be asked for before it is made. */
+const SLOW_MS = 700;
 
 const video = /** @type {HTMLVideoElement} */ (document.querySelector("video"));
 const strip = /** @type {OffscreenCanvasRenderingContext2D} */ (
@@ -26,7 +28,7 @@ const strip = /** @type {OffscreenCanvasRenderingContext2D} */ (
 );
 
 /** @type {Record} */
-const record = { started: Date.now(), pictures: [], playhead: [], waits: [], log: [] };
+const record = { started: Date.now(), pictures: [], playhead: [], waits: [], periods: [], log: [] };
 Object.assign(globalThis, { record });
 
 /** @param {string} line */
@@ -68,6 +70,12 @@ for (const name of ["waiting", "seeking", "playing", "ended", "error"]) {
   video.addEventListener(name, () => log(`${name} at ${video.currentTime.toFixed(3)} ${video.error?.message ?? ""}`));
 }
 video.addEventListener("waiting", () => record.waits.push(Date.now()));
+// A failure's log then says whether the player or the origin was slow.
+new PerformanceObserver((fetches) => {
+  for (const { name, duration } of fetches.getEntries()) {
+    if (duration > SLOW_MS && /\.(m4s|mp4|mpd)\b/.test(name)) log(`${duration.toFixed(0)} ms for ${name}`);
+  }
+}).observe({ type: "resource" });
 const sound = () => Reflect.get(video, "webkitAudioDecodedByteCount");
 setInterval(() => record.playhead.push({ at: Date.now(), time: video.currentTime, sound: sound() }), 50);
 
@@ -77,6 +85,7 @@ const [library, url] = [query.get("player") ?? "", query.get("url") ?? ""];
 /** @param {object} player */
 function setup(player) {
   Object.assign(globalThis, { player });
+  if (library === "dashjs") Reflect.get(player, "on")("periodSwitchCompleted", () => record.periods.push(Date.now()));
   if (query.get("advised") === "true") advised[library](player, video, url);
   const licences = query.get("licences");
   if (licences) clearKey[library](player, licences);
