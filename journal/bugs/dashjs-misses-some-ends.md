@@ -1,9 +1,15 @@
-# dash.js sometimes misses a match's end if the last sound outlasts the pictures (open)
+# dash.js missed a match's end if the last window had two Periods
 
-**Found by** a model-run test of [the fix for DASH's ends](dash-viewers-never-end.md). With the last sound 11 or 16 ms past the end, dash.js replayed the last half second and reported no end. Shaka ends.
+**Found by** a model-run test of [the fix for DASH's ends](dash-viewers-never-end.md). dash.js replayed the last half second for ever, and reported no end.
 
-**Cause.** Not traced. The player's buffer ends with the pictures, so it seems never to have closed the stream. The tester saw it repeatedly. It showed in one of three later runs, and never with a scripted origin at that phase.
+**Cause.** If several Periods all state a duration, and the sum is less than `mediaPresentationDuration`, dash.js takes the sum for the presentation's length. On the epoch's timeline it is always less.
+No Period then ends with the presentation, so none is the last, and the stream is never closed.
 
-**Tried.** Making the last Period as long as its last frame did not help: that too failed one run in three.
+**Fix.** A live MPD's last Period states no duration. The presentation's length ends it.
 
-**Test.** `TestDASHViewersOfLiveSeeTheEnd` has a marked viewer at that phase, which must still play to the last second.
+**Wrong guess.** That the last sound's outlasting the pictures was the cause. Making the last Period that much longer did not help, and a scripted origin, which had one Period, never failed.
+The player's own debug log named the cause at once.
+
+**Cost.** None.
+
+**Test.** `TestDASHViewersOfLiveSeeTheEnd`

@@ -61,10 +61,11 @@ func MPD(l Listing) []byte {
 	for i, p := range all {
 		start := ch.Segment.Times(p.start - zero)
 		t.raw(`<Period id="`).number(p.start).raw(`" start="`).period(start)
-		// The last Period stays open: it may grow, and dash.js ends for good at the end of a sole Period.
+		// The last Period stays open: it may grow, and dash.js ends for good at the end of a sole Period. On the epoch's timeline
+		// only the presentation's length ever closes it. If all Periods state theirs, dash.js takes the sum for the end, and none for the last.
 		if i < len(all)-1 {
 			t.raw(`" duration="`).period(ch.Segment.Times(p.listedTo-zero) - start)
-		} else if l.finished() {
+		} else if l.finished() && l.Form != Live {
 			t.raw(`" duration="`).period(length - start)
 		}
 		t.raw("\">\n")

@@ -22,6 +22,8 @@ type Script struct {
 	Unmarked bool                         // a pause starts no Periods: for experiments
 	Whole    bool                         // the window after a long pause does not start short: for experiments
 	Rewrite  func(manifest []byte) []byte // if set, changes each manifest: for experiments
+	// PeriodStart is where the live MPD's Period before the gap starts.
+	PeriodStart timeline.Slot
 
 	gap     Gap
 	from    timeline.Slot // the gap's first slot
@@ -101,7 +103,7 @@ func (s *Script) row(n timeline.Slot) outcome.Row {
 }
 
 func (s *Script) listing() manifest.Listing {
-	l := manifest.Listing{Channel: s.Channel, Backups: s.backups, Form: s.gap.Form}
+	l := manifest.Listing{Channel: s.Channel, Backups: s.backups, Form: s.gap.Form, PeriodStart: s.PeriodStart}
 	from, to := s.from-s.gap.Lead, s.edge()+1
 	switch l.Form {
 	case manifest.Live:
