@@ -4,8 +4,9 @@
 
 **Cause.** A cancelled request stayed among the 250 streams until its hold ended, so that resets could not pile up without bound.
 
-**Fix.** Only open streams count towards the 250. With the cancelled ones, a connection may have 1,000.
+**Fix.** The packager lets go of a cancelled request within 50 ms. Until then it counts towards a limit of its own, which is 250 too.
+A first fix only raised the limit to 1,000, and loosened the test of the bound. That test is back as it was.
 
-**Cost.** One connection can have four times as many requests held.
+**Cost.** Such requests are counted and logged with the status 499.
 
-**Tests.** `TestResetStreamsTakeNoPlaceOfOpenOnes`, `TestResetStreamsAreBoundedUntilTheyAreAnswered`
+**Tests.** `TestResetStreamsTakeNoPlaceOfOpenOnes`, `TestResetStreamsCountUntilTheyAreAnswered`, `TestWhoeverHoldsAStreamHearsThatItIsReset` and `TestACancelledReloadIsNotHeldForItsSlot`

@@ -7,6 +7,8 @@ And nginx says 502 when it runs out of servers, as it does once it has marked on
 
 **Fix.** A refusal is kept for its period, as a manifest is. A 503 is kept only after the second try, or it would stop the failover. When no packager is left, nginx answers 503. The slowest 404 now took 1.5 s.
 
-**Cost.** A viewer may be refused for up to 2 s after a packager has recovered. Refusals of media have no period and are not shared, so requests for a segment that does not come can still queue.
+**Cost.** A viewer may be refused for up to 2 s after a packager has recovered.
 
-**Test.** `TestARefusalIsSharedForItsPeriodAndKeepsItsStatus`
+A refusal of media cannot be kept, since the segment may be listed a moment later. So a request for media waits behind another for only 2 s, and then asks for itself. A packager that is slower than that gets more requests.
+
+**Tests.** `TestARefusalIsSharedForItsPeriodAndKeepsItsStatus` and `TestViewersDoNotQueueForASegmentsRefusal`

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"net/http"
 	"strconv"
 	"time"
 
@@ -40,12 +41,40 @@ func (c *call) fireCue() (reply, error) {
 		return reply{}, malformed("give start or in, and not both")
 	}
 	return create(c, func(d *draft.Draft) (state.Cue, error) {
+		err := c.checkLastBreak(d)
+		if err != nil {
+			return state.Cue{}, err
+		}
 		start := asked.Start
 		if start.IsZero() {
 			start = d.TimeOf(c.name()).Add(in)
 		}
 		return d.FireCue(c.name(), start, time.Duration(asked.Duration))
 	})
+}
+
+// LastBreakHeader has the event of the newest break that the caller knows of, or 0. A channel's ETag does not change with its breaks.
+const LastBreakHeader = "Lockstep-Last-Break"
+
+func (c *call) checkLastBreak(d *draft.Draft) error {
+	said := c.request.Header.Get(LastBreakHeader)
+	if said == "" {
+		return nil
+	}
+	last, err := strconv.ParseUint(said, 10, 32)
+	if err != nil {
+		return malformed(LastBreakHeader + ": expected the number of a break's event, or 0")
+	}
+	ch, err := d.Channel(c.name())
+	if err != nil {
+		return err
+	}
+	for _, fired := range ch.Cues {
+		if uint64(fired.Event) > last {
+			return failure{http.StatusConflict, "another break has been fired meanwhile, for " + fired.Start.UTC().Format(time.RFC3339)}
+		}
+	}
+	return nil
 }
 
 func (c *call) recallCue() (reply, error) {

@@ -163,6 +163,7 @@ paths:
       responses: *done
     post:
       summary: Fire an ad break, up to 30 minutes ahead. It starts at start, or after in, or else in 4 s.
+      description: With the header Lockstep-Last-Break, it is 409 if the channel has a break with a higher event than that.
       x-role: operator
       parameters: *conditional
       requestBody:

@@ -148,6 +148,7 @@ type Request struct {
 	Query                url.Values
 	Body                 any // as JSON, unless it is nil
 	IfMatch, IfNoneMatch string
+	LastBreak            string // see api.LastBreakHeader
 	DryRun               bool
 	// Key is the Idempotency-Key, for a caller that may itself repeat the call. Without it, each call of Do has a new one.
 	Key string
@@ -248,6 +249,9 @@ func (m Member) do(ctx context.Context, r Request, body []byte, key string, into
 	request.Header.Set("Content-Type", "application/json")
 	if r.Method != http.MethodGet {
 		request.Header.Set("Idempotency-Key", key)
+	}
+	if r.LastBreak != "" {
+		request.Header.Set(api.LastBreakHeader, r.LastBreak)
 	}
 	if r.IfMatch != "" {
 		request.Header.Set("If-Match", r.IfMatch)

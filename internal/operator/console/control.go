@@ -13,6 +13,7 @@ import (
 	"sync"
 	"time"
 
+	"lockstep/internal/control/api"
 	"lockstep/internal/control/client"
 	"lockstep/internal/plan/config"
 	"lockstep/internal/plan/document"
@@ -104,6 +105,7 @@ func controlRequest(r *http.Request) (client.Request, error) {
 	request := client.Request{
 		Method: r.Method, Path: strings.TrimPrefix(r.URL.EscapedPath(), controlPath), Query: query,
 		IfMatch: r.Header.Get("If-Match"), IfNoneMatch: r.Header.Get("If-None-Match"), Key: r.Header.Get("Idempotency-Key"),
+		LastBreak: r.Header.Get(api.LastBreakHeader),
 	}
 	body, err := io.ReadAll(r.Body)
 	switch {

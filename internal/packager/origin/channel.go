@@ -235,6 +235,7 @@ func (c *channel) hold(s *state, q *request, later web.Replier) web.Response {
 		return o.shed(later)
 	}
 	why := c.standing(s, q)
+	web.HeldBy(later, c)
 	c.mu.Lock()
 	if c.removed {
 		c.mu.Unlock()
@@ -293,6 +294,16 @@ func sooner(due int64, at time.Duration) int64 {
 	return min(due, max(int64(at), 1))
 }
 
+// DropCancelled implements web.Holder. It waits a little, so that many cancellations cost one review.
+func (c *channel) DropCancelled() {
+	const within = 50 * time.Millisecond
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if len(c.waiters) > 0 {
+		c.setDue(sooner(c.due.Load(), c.origin.options.Now().Mono+within))
+	}
+}
+
 // review answers the waiters that are ready or out of time.
 func (c *channel) review() {
 	o := c.origin
@@ -308,7 +319,7 @@ func (c *channel) review() {
 	for i := range c.waiters {
 		w := &c.waiters[i]
 		why := ready
-		if !w.lostItsTrack(s) {
+		if !w.lostItsTrack(s) && !web.IsCancelled(w.later) {
 			why = c.standing(s, &w.request)
 		}
 		if why == ready || now >= c.deadline(s, &w.request, why) {
@@ -340,6 +351,10 @@ func (c *channel) review() {
 	o.Stats.Held.Add(-int64(len(done)))
 	for i := range done {
 		w := &done[i]
+		if web.IsCancelled(w.later) {
+			w.later.Reply(web.Cancelled)
+			continue
+		}
 		reply(w.later, contained(func() web.Response { return c.conclude(s, w) }))
 	}
 }

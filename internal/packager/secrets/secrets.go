@@ -11,6 +11,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 )
 
@@ -19,6 +20,9 @@ const Header = "Lockstep-CDN-Secret"
 
 // RereadEvery is how often the host should call Read.
 const RereadEvery = time.Second
+
+// keptFor is through how many failed reads in a row a file's secrets last. That covers a file that is being replaced.
+const keptFor = 10
 
 const maxFileBytes = 16 << 10
 
@@ -36,6 +40,7 @@ type file struct {
 	valid, latest [][]byte
 	wasRead       bool
 	trouble       error // with the last attempt
+	failures      int   // in a row
 }
 
 func (f *Files) known() map[string]file {
@@ -45,7 +50,7 @@ func (f *Files) known() map[string]file {
 	return nil
 }
 
-// Read reads some files, and forgets any other. One that cannot be read keeps the secrets that it had.
+// Read reads some files, and forgets any other. One that cannot be read soon loses its secrets, since they may have been taken out of it.
 func (f *Files) Read(paths []string) {
 	f.reading.Lock()
 	defer f.reading.Unlock()
@@ -56,10 +61,21 @@ func (f *Files) Read(paths []string) {
 		if err == nil {
 			state = file{valid: slices.Concat(secrets, state.latest), latest: secrets, wasRead: true}
 		}
+		if err != nil && !isOutOfResources(err) {
+			state.failures++
+		}
+		if state.failures > keptFor {
+			state = file{}
+		}
 		state.trouble = err
 		next[path] = state
 	}
 	f.byPath.Store(&next)
+}
+
+// isOutOfResources is true of an error that says nothing of the file, and that a crowd of viewers can cause.
+func isOutOfResources(err error) bool {
+	return errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE) || errors.Is(err, syscall.ENOMEM)
 }
 
 // ReadNew is Read if any of the files is new. Reads in quick succession could both catch a file half written.
@@ -100,7 +116,7 @@ func First(path string) string {
 	return string(all[0])
 }
 
-// Check returns nil if a file has the secret that was shown, and ErrWrong if not. Any other error says that it has never been read.
+// Check returns nil if a file has the secret that was shown, and ErrWrong if not. Any other error says that it cannot be read.
 func (f *Files) Check(path string, shown []byte) error {
 	state := f.known()[path]
 	if !state.wasRead {

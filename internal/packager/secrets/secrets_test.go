@@ -61,3 +61,20 @@ func FuzzRead(f *testing.F) {
 		}
 	})
 }
+
+func TestAFileThatStaysUnreadableAdmitsNobody(t *testing.T) {
+	var files Files
+	path := filepath.Join(t.TempDir(), "secrets")
+	for range 2 {
+		if err := os.WriteFile(path, []byte("old"), 0o600); err != nil {
+			t.Fatal(err)
+		}
+		for failures := range keptFor + 3 {
+			files.Read([]string{path})
+			if err := files.Check(path, []byte("old")); errors.Is(err, ErrWrong) || (err != nil) != (failures > keptFor) {
+				t.Fatalf("after %d failed reads, the answer is %v", failures, err)
+			}
+			_ = os.Remove(path)
+		}
+	}
+}

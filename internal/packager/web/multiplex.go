@@ -14,9 +14,7 @@ import (
 )
 
 const (
-	maxStreams = 250 // of one connection, at once
-	// maxKept also counts those that were reset while held, as when viewers behind a cache change rendition.
-	maxKept = 4 * maxStreams
+	maxStreams = 250 // of one connection that are open, and as many that were reset while held
 
 	// The protocol's defaults, which every viewer must take and which this server keeps for itself.
 	frameHeader   = 9

@@ -3,6 +3,7 @@ package web
 import (
 	"encoding/binary"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/net/http2"
@@ -24,6 +25,10 @@ type stream struct {
 	conditions Conditions
 	head, body []byte        // what is left to send
 	since      time.Duration // when it last moved
+
+	// Only these are for the Handler's goroutines.
+	holder    atomic.Value
+	cancelled atomic.Bool
 }
 
 // streamWeight is about what an answered stream keeps besides its body.
@@ -120,11 +125,16 @@ func (m *multiplex) reset(id uint32, code http2.ErrCode) {
 	m.control = appendReset(m.control, id, code)
 }
 
-// abandon ends a stream. One that is held still counts against maxKept, or else a viewer who
+// abandon ends a stream. One that is held counts until the Handler lets go of it, or else a viewer who
 // resets its requests as fast as it makes them could have any number of them held.
 func (m *multiplex) abandon(s *stream, now time.Duration) {
 	if s.abandoned = true; s.answered || s.unasked != nil {
 		m.remove(s, now)
+		return
+	}
+	s.cancelled.Store(true)
+	if holder, held := s.holder.Load().(Holder); held {
+		holder.DropCancelled()
 	}
 }
 
@@ -139,7 +149,7 @@ func (m *multiplex) isFull() bool {
 			open++
 		}
 	}
-	return open >= maxStreams || len(m.streams) >= maxKept
+	return max(open, len(m.streams)-open) >= maxStreams
 }
 
 func (m *multiplex) remove(s *stream, now time.Duration) {

@@ -210,18 +210,34 @@ func TestResetStreamsTakeNoPlaceOfOpenOnes(t *testing.T) {
 	f.expectNext("%d reset REFUSED_STREAM", f.open("/hold"))
 }
 
-func TestResetStreamsAreBoundedUntilTheyAreAnswered(t *testing.T) {
+type dropper chan struct{}
+
+func (d dropper) DropCancelled() { close(d) }
+
+func TestWhoeverHoldsAStreamHearsThatItIsReset(t *testing.T) {
 	f := startLoop(t, nil).frame(1 << 20)
-	var held []web.Replier
-	for range 1000 {
+	id, told := f.open("/hold"), make(dropper)
+	request := <-f.held
+	web.HeldBy(request, told)
+	before := web.IsCancelled(request)
+	must(t, f.WriteRSTStream(id, http2.ErrCodeCancel))
+	<-told
+	if before || !web.IsCancelled(request) {
+		t.Errorf("it was cancelled before the reset: %v, and after it: %v", before, web.IsCancelled(request))
+	}
+	request.Reply(web.Cancelled)
+}
+
+func TestResetStreamsCountUntilTheyAreAnswered(t *testing.T) {
+	f := startLoop(t, nil).frame(1 << 20)
+	for range 250 {
 		must(t, f.WriteRSTStream(f.open("/hold"), http2.ErrCodeCancel))
-		held = append(held, <-f.held)
 	}
 	f.expectNext("%d reset REFUSED_STREAM", f.open("/hold"))
-	for _, request := range held {
-		request.Reply(ok(small))
+	for range 250 {
+		(<-f.held).Reply(ok(small))
 	}
-	f.eventually("all are let go", func() bool { return f.server.Stats.Responses[2].Load() == 1000 })
+	f.eventually("all are let go", func() bool { return f.server.Stats.Responses[2].Load() == 250 })
 	f.expectNext("%d status 404", f.open("/nothing"))
 }
 

@@ -87,12 +87,13 @@ export const getClip = (channel, query) => call(["channels", channel, "clip"], {
 
 /**
  * Calls the control API. A change that is repeated with the same key is made once. With an etag, it is made only if nobody else has made one.
- * With isNew, it is made only if the thing does not exist.
- * @param {string} method @param {string[]} path @param {{query?: Record<string, string>, body?: object, key?: string, etag?: string, isNew?: boolean}} [options]
+ * With isNew, it is made only if the thing does not exist. With lastBreak, a break is fired only if none has been since that one.
+ * @param {string} method @param {string[]} path @param {{query?: Record<string, string>, body?: object, key?: string, etag?: string, isNew?: boolean, lastBreak?: string}} [options]
  * @returns {Promise<{body: any, etag: string}>}
  */
-export async function control(method, path, { query, body, key, etag, isNew } = {}) {
-  const headers = { ...(key && { "Idempotency-Key": key }), ...(etag && { "If-Match": etag }), ...(isNew && { "If-None-Match": "*" }) };
+export async function control(method, path, { query, body, key, etag, isNew, lastBreak } = {}) {
+  const conditions = { ...(etag && { "If-Match": etag }), ...(isNew && { "If-None-Match": "*" }), ...(lastBreak && { "Lockstep-Last-Break": lastBreak }) };
+  const headers = { ...(key && { "Idempotency-Key": key }), ...conditions };
   const response = await call(["v1", ...path], { method, query, headers, body: JSON.stringify(body) });
   return { body: await response.json(), etag: response.headers.get("ETag") ?? "" };
 }

@@ -10,6 +10,7 @@ import { now, readLength, readSpan, spell, when } from "./time.js";
 /** @typedef {import("./dialog.js").Question} Question */
 
 const HALF_A_DAY_MS = 12 * 3_600_000;
+const USUAL_CALL_MS = 4000;
 
 /** @param {string} name @returns {Promise<Cue[]>} */
 const getCues = async (name) => (await control("GET", ["channels", name, "cues"])).body.cues;
@@ -35,7 +36,8 @@ export async function fireBreak({ name }) {
           const colleagues = key !== sentUnder && (await getCues(name)).find((cue) => !known.some(({ event }) => event === cue.event));
           if (colleagues) throw new Refusal(409, `a break ${timesOf(colleagues)} has been fired since this opened`);
           sentUnder = key;
-          const { body } = await control("POST", ["channels", name, "cues"], { body: { in: `${notice}s`, duration: `${duration}s` }, key, etag });
+          const lastBreak = String(Math.max(0, ...known.map(({ event }) => event)));
+          const { body } = await control("POST", ["channels", name, "cues"], { body: { in: `${notice}s`, duration: `${duration}s` }, key, etag, lastBreak });
           const time = Date.parse((await getBlackouts(name)).now);
           if (Date.parse(body.end) < time) throw new Shortfall(`The break ${timesOf(body)} was confirmed only after its end, and may not have aired.`);
           return `${name} has an ad break ${timesOf(body)}.${Date.parse(body.start) < time ? " It was confirmed after its start, so its marker may be late." : ""}`;
@@ -56,7 +58,11 @@ export async function endBreak(name, { event, start }) {
       async run(key) {
         const { body } = await control("DELETE", ["channels", name, "cues", String(event)], { key, etag });
         const ends = body.return ?? body.end;
-        return `The ad break on ${name} ${Date.parse(ends) > Date.parse(start) ? `ends at ${when(ends)} UTC` : "is called off"}.`;
+        const [time, isCalledOff] = [Date.parse((await getBlackouts(name)).now), Date.parse(ends) <= Date.parse(start)];
+        if (isCalledOff && time > Date.parse(start)) throw new Shortfall(`Calling off the break on ${name} was confirmed only after its start, so it may have AIRED.`);
+        if (isCalledOff) return `The ad break on ${name} is called off.`;
+        const isLate = body.return && time - Date.parse(ends) > USUAL_CALL_MS;
+        return `The ad break on ${name} ends at ${when(ends)} UTC.${isLate ? " That was confirmed late, so it may have run on." : ""}`;
       },
     }),
   };
