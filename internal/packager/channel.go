@@ -30,6 +30,8 @@ type channel struct {
 	unfed    outcome.Bookmark // how far findFirstInits has come
 	listedAt timeline.Instant
 
+	endIsRecorded bool // an archive has told its end, since no store gave its last window
+
 	owners  []*peer // those to ask before the stores: none for the first owner, and both for a proxy
 	visit   *visit  // nil at an owner
 	proxies []*proxy

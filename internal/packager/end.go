@@ -1,6 +1,8 @@
 package packager
 
 import (
+	"time"
+
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/outcome"
 	"lockstep/internal/plan/config"
@@ -14,6 +16,38 @@ func (p *Packager) End(cfg *config.Channel) timeline.Slot {
 		return ch.cfg.End
 	}
 	return config.Forever
+}
+
+// EndOverdueAfter is how long a channel may stand still past its planned end before the archives are asked whether it has ended.
+// One that is listed gets a segment more.
+const EndOverdueAfter = 500 * time.Millisecond
+
+// EndsOverdue returns such channels, as the plan has them. Their stores may be gone.
+func (p *Packager) EndsOverdue(now timeline.Instant) (channels []*config.Channel) {
+	p.advance(now)
+	for _, ch := range p.channelList {
+		isOver := ch.planned.End != config.Forever && ch.planned.End <= ch.planned.SlotAt(ch.planned.TimeAt(now.Wall))
+		if !isOver || !ch.lacksItsEnd() || ch.unlisted() || ch.view.Halted {
+			continue
+		}
+		patience := EndOverdueAfter
+		if len(ch.view.Rows) > 0 {
+			patience += ch.cfg.SegmentDuration()
+		}
+		if p.since(ch.listedAt.Mono) >= patience {
+			channels = append(channels, ch.planned)
+		}
+	}
+	return channels
+}
+
+// RecordedEnd takes an archive's note of the end that the stores decided.
+func (p *Packager) RecordedEnd(cfg *config.Channel, end timeline.Slot) {
+	ch := p.channels[cfg.ID()]
+	if ch != nil && ch.continuesAs(cfg) && (ch.cfg.End == config.Forever || ch.cfg.End == end) && ch.top() <= end {
+		ch.endIsRecorded = true
+		ch.hearEnd(&wire.End{Slot: end, Stage: wire.EndDecided})
+	}
 }
 
 // adopt takes a channel from the cluster file, but for its end. Rows grow with any track that it adds.

@@ -140,6 +140,12 @@ func (p *Packager) Choice(cfg *config.Channel, track int, n timeline.Slot) (outc
 	return outcome.Choice{}, false
 }
 
+// IsPending reports whether the packager is still asking for the outcome of slot n, and hears anyone to ask.
+func (p *Packager) IsPending(cfg *config.Channel, n timeline.Slot, now timeline.Instant) bool {
+	ch := p.channels[cfg.ID()]
+	return ch != nil && !ch.view.Halted && ch.whole <= n && n < ch.top() && ch.rows.At(n) == nil && p.InTouch(now)
+}
+
 // KnownFrom returns the first slot from which Rows can give all up to slot n; n if it lacks the one before.
 func (p *Packager) KnownFrom(cfg *config.Channel, n timeline.Slot) timeline.Slot {
 	if ch := p.channels[cfg.ID()]; ch != nil && !ch.view.Halted {

@@ -124,9 +124,13 @@ func (ch *channel) findFirstInits() {
 func (p *Packager) ArchivedFirstInits() map[*config.Channel][]outcome.InitName {
 	lacking := map[*config.Channel][]outcome.InitName{}
 	for _, ch := range p.channelList {
+		unfed := ch.lowWatermark.Unfed
+		if ch.endIsRecorded {
+			unfed = ch.unfed.Unfed
+		}
 		for track := range ch.cfg.Tracks {
 			name := outcome.InitName{Track: track}
-			if ch.cfg.External && ch.cfg.Tracks[track].Kind != config.Text && !ch.lowWatermark.Unfed.Has(track) && ch.view.FirstInits[name] == nil {
+			if ch.cfg.External && ch.cfg.Tracks[track].Kind != config.Text && !unfed.Has(track) && ch.view.FirstInits[name] == nil {
 				lacking[ch.cfg] = append(lacking[ch.cfg], name)
 			}
 		}

@@ -11,7 +11,7 @@ import (
 // Stores keep a channel's last windows for good, unless they have all lost their disks. An ended
 // channel then has no later slot to list, and its last manifests must come from an archive.
 
-// Unlisted returns the ended channels whose last window reaches below the stores' low watermark.
+// Unlisted returns the ended channels whose last window reaches below the stores' low watermark, or whose end an archive has told.
 func (p *Packager) Unlisted() (channels []*config.Channel) {
 	for _, ch := range p.channelList {
 		if ch.unlisted() {
@@ -23,8 +23,10 @@ func (p *Packager) Unlisted() (channels []*config.Channel) {
 
 func (ch *channel) unlisted() bool {
 	end := ch.cfg.End
-	return end != config.Forever && ch.view.Edge+1 < end && ch.lowWatermark.Below > ch.windowFrom(end) && !ch.view.Expired
+	return end != config.Forever && ch.lacksItsEnd() && (ch.endIsRecorded || ch.lowWatermark.Below > ch.windowFrom(end))
 }
+
+func (ch *channel) lacksItsEnd() bool { return ch.view.Edge+1 < ch.cfg.End && !ch.view.Expired }
 
 // Expire gives up listing an Unlisted channel, whose last window has passed the archives' retention.
 func (p *Packager) Expire(cfg *config.Channel) {
@@ -65,14 +67,16 @@ func (p *Packager) Restore(cfg *config.Channel, rows []outcome.Row, inits outcom
 	}
 	period, _ := past.markAt(past.lowWatermark, window[0].To)
 	v.Edge, v.Rows, v.PeriodStart, v.PeriodKnown = ch.cfg.End-1, window, period.PeriodStart, true
-	if ch.cfg.Archived {
-		v.FreshUntil, v.EndMissing = math.MaxInt64, false
+	if ch.cfg.Archived || ch.endIsRecorded {
+		v.FreshUntil, v.EndMissing, ch.unfed = math.MaxInt64, false, outcome.Bookmark{Below: ch.cfg.End}
 		for track, last := range window[len(window)-1].Tracks {
 			if last.Marks.Has(outcome.Unfed) {
-				ch.lowWatermark.Unfed |= 1 << track
+				ch.unfed.Unfed |= 1 << track
 			}
 		}
-		ch.unfed = ch.lowWatermark
+	}
+	if ch.cfg.Archived {
+		ch.lowWatermark = ch.unfed
 	}
 	ch.touch()
 }

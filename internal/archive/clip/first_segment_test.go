@@ -7,8 +7,6 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
-
-	"lockstep/test/openbug"
 )
 
 func TestAClipWaitsForALateSourcesFirstSegment(t *testing.T) {
@@ -19,16 +17,12 @@ func TestAClipWaitsForALateSourcesFirstSegment(t *testing.T) {
 		req := Request{Origin: &url.URL{Path: "/"}, Channel: ch.Name, Start: ch.Start(ch.First), End: ch.Start(ch.First + 2)}
 		req.Recordings = func(ctx context.Context, from *url.URL) (int, []byte, error) {
 			if time.Since(req.End) < late {
-				return http.StatusNotFound, []byte("no region has published that yet\n"), nil
+				return http.StatusNotFound, []byte("the channel is not on air yet, since its source is late\n"), nil
 			}
 			return whole.Get(ctx, from)
 		}
 		time.Sleep(time.Until(req.End))
 		_, err := Export(t.Context(), req, new(memoryFile))
-		if err != nil && time.Since(req.End) >= publishedWithin {
-			openbug.Expect(t, "clip-misses-a-late-start", "has not been published").Error(err)
-			_, err = Export(t.Context(), req, new(memoryFile))
-		}
 		if err != nil {
 			t.Error(err)
 		}

@@ -58,6 +58,9 @@ func awaitTracks(ctx context.Context, req Request) ([]*track, error) {
 		}
 		// Only the last slot is asked for, since a long range's playlists cost the origin far more.
 		_, lastSlot := from.getOnce(ctx, folder.JoinPath("master.m3u8"))
+		if isLateStart(lastSlot) && time.Until(deadline) < publishedWithin {
+			deadline = time.Now().Add(publishedWithin)
+		}
 		if !isUnpublished(lastSlot) {
 			tracks, err = openTracks(ctx, req)
 		}
@@ -93,6 +96,11 @@ func newestSegment(ctx context.Context, req Request) (name string) {
 		}
 	}
 	return name
+}
+
+func isLateStart(err error) bool {
+	answer, answered := errors.AsType[*OriginError](err)
+	return answered && origin.IsLateStart(answer.Status, answer.Cause)
 }
 
 func isUnpublished(err error) bool {

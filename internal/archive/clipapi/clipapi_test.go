@@ -38,6 +38,7 @@ type packagers struct {
 	servers map[string]*Server
 	// diesAfter is how many bytes of an answer a packager delivers. With 0 it is down.
 	diesAfter map[string]int64
+	hung      string
 }
 
 func newPackagers(slots string) *packagers {
@@ -73,6 +74,10 @@ func (p *packagers) call(ctx context.Context, packager, user, unit, uri string) 
 func (p *packagers) Multiplexed(string) *http.Client { return &http.Client{Transport: p} }
 
 func (p *packagers) RoundTrip(r *http.Request) (*http.Response, error) {
+	if r.URL.Host == p.hung {
+		<-r.Context().Done()
+		return nil, r.Context().Err()
+	}
 	most, dies := p.diesAfter[r.URL.Host]
 	if dies && most == 0 {
 		return nil, errors.New("connection refused")
@@ -115,6 +120,20 @@ func TestADownloadIsTheCommandsFileWhicheverPackagersDie(t *testing.T) {
 			t.Errorf("with %v: %d of %d bytes, %+v: %v", p.diesAfter, len(got), size, head, err)
 		}
 	}
+}
+
+func TestADownloadPassesOverAPackagerThatHasJustHung(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p := newPackagers("xx")
+		p.hung = "north"
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		file, err := Download(ctx, &p.cluster, p, p.query())
+		if err != nil {
+			t.Fatal(err)
+		}
+		_ = file.Close()
+	})
 }
 
 func TestTwoPackagersFilesAreJoinedOnlyIfTheyAreTheSame(t *testing.T) {

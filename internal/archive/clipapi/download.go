@@ -8,11 +8,17 @@ import (
 	"io"
 	"net/http"
 	"slices"
+	"time"
 
+	"lockstep/internal/base/hedge"
 	"lockstep/internal/plan/config"
 )
 
-const maxErrorBody = 64 << 10
+const (
+	maxErrorBody = 64 << 10
+	// silentAfter is how long a packager has to answer before the next is asked too.
+	silentAfter = 500 * time.Millisecond
+)
 
 // Credentials is how a user proves who it is. Its clients must notice a peer that falls silent, since a call may rightly wait for minutes.
 type Credentials interface {
@@ -46,12 +52,38 @@ func Download(ctx context.Context, cluster *config.Cluster, creds Credentials, q
 			first = append(first, p)
 		}
 	}
-	f := &File{ctx: ctx, creds: creds, query: q, untried: append(first, last...)}
+	f := &File{ctx: ctx, creds: creds, query: q, untried: append(awakeFirst(ctx, creds, first), last...)}
 	err := f.askNext()
 	if err != nil {
 		return nil, err
 	}
 	return f, nil
+}
+
+// awakeFirst puts ahead the first packager that gives any answer. A call for a clip may rightly wait, so it shows only after
+// seconds that a packager hangs.
+func awakeFirst(ctx context.Context, creds Credentials, packagers []config.Packager) []config.Packager {
+	if len(packagers) < 2 {
+		return packagers
+	}
+	awake, err := hedge.FirstWell(ctx, packagers, silentAfter, func(ctx context.Context, p config.Packager) error {
+		client := creds.Multiplexed(p.Name)
+		defer client.CloseIdleConnections()
+		request, err := http.NewRequestWithContext(ctx, http.MethodHead, "https://"+p.Address+"/healthz", nil)
+		if err != nil {
+			return err
+		}
+		response, err := client.Do(request)
+		if err != nil {
+			return err
+		}
+		return response.Body.Close()
+	})
+	if err != nil {
+		return packagers
+	}
+	i := slices.IndexFunc(packagers, func(p config.Packager) bool { return p.Name == awake.Name })
+	return slices.Concat(packagers[i:], packagers[:i])
 }
 
 func (f *File) Read(p []byte) (int, error) {

@@ -3,7 +3,9 @@
 package hedge
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -95,4 +97,26 @@ func (r Race[S, T]) Run(ctx context.Context) (answer T, ok bool) {
 		}
 	}
 	return answer, false
+}
+
+// FirstWell returns the first of some sources to pass a check, or why none has. Each gets a head start on the next.
+func FirstWell[S any](ctx context.Context, sources []S, headStart time.Duration, check func(context.Context, S) error) (S, error) {
+	causes := []error{}
+	well, found := Race[S, S]{
+		Silent: headStart, Slow: headStart,
+		Next: func() (next S, more bool) {
+			if len(sources) == 0 {
+				return next, false
+			}
+			next, sources = sources[0], sources[1:]
+			return next, true
+		},
+		Try:       func(ctx context.Context, s S) (S, error) { return s, check(ctx, s) },
+		Failed:    func(_ S, err error) { causes = append(causes, err) },
+		Overtaken: func(S) {},
+	}.Run(ctx)
+	if !found {
+		return well, cmp.Or(errors.Join(append(causes, ctx.Err())...), errors.New("there is none to ask"))
+	}
+	return well, nil
 }

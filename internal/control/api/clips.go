@@ -2,7 +2,6 @@ package api
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"net/http"
 	"time"
@@ -45,27 +44,14 @@ func (c *call) redirectClip() (reply, error) {
 func (c *call) firstWell(packagers []config.Packager) (config.Packager, error) {
 	ctx, cancel := context.WithDeadline(c.ctx, c.deadline)
 	defer cancel()
-	var causes []error
-	well, found := hedge.Race[config.Packager, config.Packager]{
-		Silent: packagerSilentAfter, Slow: packagerSilentAfter,
-		Next: func() (next config.Packager, more bool) {
-			if len(packagers) == 0 {
-				return next, false
-			}
-			next, packagers = packagers[0], packagers[1:]
-			return next, true
-		},
-		Try: func(ctx context.Context, p config.Packager) (config.Packager, error) {
-			if c.AskHealth == nil {
-				return p, nil
-			}
-			return p, c.AskHealth(ctx, p.Name)
-		},
-		Failed:    func(_ config.Packager, err error) { causes = append(causes, err) },
-		Overtaken: func(config.Packager) {},
-	}.Run(ctx)
-	if !found {
-		return well, failure{http.StatusServiceUnavailable, fmt.Sprintf("no packager can make the clip: %v", errors.Join(append(causes, ctx.Err())...))}
+	well, err := hedge.FirstWell(ctx, packagers, packagerSilentAfter, func(ctx context.Context, p config.Packager) error {
+		if c.AskHealth == nil {
+			return nil
+		}
+		return c.AskHealth(ctx, p.Name)
+	})
+	if err != nil {
+		return well, failure{http.StatusServiceUnavailable, fmt.Sprintf("no packager can make the clip: %v", err)}
 	}
 	return well, nil
 }

@@ -29,6 +29,7 @@ type mediaWorld struct {
 	channels map[string]*mediaChannel
 	down     map[string]bool   // stores and regions
 	archives map[string]uint64 // by region
+	regions  []string          // those of the plan
 	history  []string
 }
 
@@ -40,8 +41,6 @@ type mediaChannel struct {
 	moveTo  string                    // a group, until the move is tidied away
 }
 
-var mediaRegions = []string{"north", "south", "east"}
-
 func newMediaWorld(t *testing.T, seed uint64) *mediaWorld {
 	var packagers []string
 	for i, group := range []string{"default", "g1", "g2"} {
@@ -51,9 +50,9 @@ func newMediaWorld(t *testing.T, seed uint64) *mediaWorld {
 	text, _, _ := strings.Cut(strings.Replace(planText(3, ""), "ladders:", east+"ladders:", 1), "channels:")
 	w := &mediaWorld{
 		cluster: newCluster(t, strings.ReplaceAll(text, "24h", "20m")+"channels: []\n"), dice: rand.New(rand.NewPCG(seed, 0)),
-		channels: map[string]*mediaChannel{}, down: map[string]bool{}, archives: map[string]uint64{},
+		channels: map[string]*mediaChannel{}, down: map[string]bool{}, archives: map[string]uint64{}, regions: []string{"north", "south", "east"},
 	}
-	for _, region := range mediaRegions {
+	for _, region := range w.regions {
 		w.claim(region)
 	}
 	for _, name := range []string{"news", "match"} {
@@ -110,7 +109,7 @@ func (w *mediaWorld) running(places []string) []string {
 func (w *mediaWorld) proof(name string) holdings.Proof {
 	g, _, terms := w.planned(name)
 	var reports []holdings.Report
-	for _, region := range w.running(mediaRegions) {
+	for _, region := range w.running(w.regions) {
 		reports = append(reports, holdings.Report{Region: region, Archive: w.archives[region], Verified: w.channels[name].copies[region], Terms: g.ForStores(terms)})
 	}
 	return holdings.Freeable(g.ForStores(terms), reports)
@@ -140,7 +139,7 @@ func (w *mediaWorld) pass() {
 	for _, name := range names {
 		w.tendStores(name)
 	}
-	for _, region := range w.running(mediaRegions) {
+	for _, region := range w.running(w.regions) {
 		reached := now
 		for _, name := range names {
 			reached = min(reached, w.tendArchive(name, region))
@@ -180,7 +179,7 @@ func (w *mediaWorld) tendArchive(name, region string) catalog.Time {
 	if g.Channel == nil {
 		return catalog.Never
 	}
-	everywhere := slices.Concat(stores, mediaRegions)
+	everywhere := slices.Concat(stores, w.regions)
 	compare := func() reconcile.Plan {
 		has := ch.copies[region]
 		return reconcile.Compare(reconcile.Situation{
@@ -204,7 +203,7 @@ func (w *mediaWorld) tendArchive(name, region string) catalog.Time {
 
 // harm is a fault, which may destroy a span's last copies.
 func (w *mediaWorld) harm() {
-	name, region := oneOf(w.dice, "news", "match"), oneOf(w.dice, mediaRegions...)
+	name, region := oneOf(w.dice, "news", "match"), oneOf(w.dice, w.regions...)
 	ch, store := w.channels[name], oneOf(w.dice, w.nodes().Nodes().Stores()...).Name
 	switch w.dice.IntN(8) {
 	case 0:
@@ -245,7 +244,7 @@ func (w *mediaWorld) try(request, format string, args ...any) bool {
 func (w *mediaWorld) operate() {
 	name, store := oneOf(w.dice, "news", "match"), oneOf(w.dice, w.nodes().Nodes().Stores()...)
 	ch, patch, leader := w.channels[name], "PATCH /v1/channels/"+name, w.members[0]
-	switch w.dice.IntN(10) {
+	switch w.dice.IntN(11) {
 	case 0:
 		group := oneOf(w.dice, "default", "g1", "g2")
 		if ch.moveTo == "" && w.try(patch, `{"moves": [{"to": %q, "from": %s}]}`, group, w.in(time.Minute)) {
@@ -260,13 +259,31 @@ func (w *mediaWorld) operate() {
 	case 4:
 		_ = w.try("PATCH /v1/channels/match", `{"end": %s}`, w.in(2*time.Minute)) || w.dice.IntN(4) == 0 && w.try("DELETE /v1/channels/match", "")
 	case 5:
-		w.try("PATCH /v1/regions/"+oneOf(w.dice, mediaRegions...), `{"archive": {"retention": %q}}`, oneOf(w.dice, "20m", "2h", "720h"))
+		w.try("PATCH /v1/regions/"+oneOf(w.dice, w.regions...), `{"archive": {"retention": %q}}`, oneOf(w.dice, "20m", "2h", "720h"))
 	case 6:
 		w.try(patch, `{"holds": [{"from": %s, "until": %s}]}`, w.in(-15*time.Minute), w.in(0))
 	case 7:
 		w.retireIdle(store.Name)
+	case 10:
+		if w.dice.IntN(3) == 0 {
+			w.replaceRegion(w.dice.IntN(len(w.regions)))
+		} else {
+			w.try("PATCH /v1/nodes/"+store.Name, `{"drain": %t}`, !store.Drain)
+		}
 	default:
 		w.must(errors.Join(leader.ArchiveEnded(w.Context()), leader.TidyAssignments(w.Context())))
+	}
+}
+
+// replaceRegion puts an empty region in another's place, whose archive is thrown away.
+func (w *mediaWorld) replaceRegion(i int) {
+	old, next := w.regions[i], fmt.Sprintf("region%dx", len(w.history))
+	text := strings.ReplaceAll(w.admin().exportText(""), old, next)
+	if w.admin().call("POST /v1/apply", w.application(text, "")).Code == 200 {
+		w.history = append(w.history, "replace "+old+" by "+next)
+		w.wipe(old)
+		w.regions[i] = next
+		w.claim(next)
 	}
 }
 
@@ -290,6 +307,9 @@ func (w *mediaWorld) demandNoLoss(step func()) {
 	for name, ch := range w.channels {
 		_, stores, terms := w.planned(name)
 		for _, wants := range terms.Duties {
+			if wants.Left { // its archive has been thrown away
+				continue
+			}
 			gone := before[name].Minus(ch.at(stores))
 			for _, other := range terms.Duties {
 				if len(gone) > 0 && other.Keeps >= min(wants.Keeps, 24*time.Hour) {
@@ -304,7 +324,7 @@ func (w *mediaWorld) demandNoLoss(step func()) {
 }
 
 func TestNothingThatTheGuardsPermitLosesASegment(t *testing.T) {
-	var archived, tidied int
+	var archived, tidied, replaced int
 	for seed := range uint64(30) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			w := newMediaWorld(t, seed)
@@ -323,10 +343,13 @@ func TestNothingThatTheGuardsPermitLosesASegment(t *testing.T) {
 			if strings.Contains(fmt.Sprint(w.history), `"moves": null`) {
 				tidied++
 			}
+			if strings.Contains(fmt.Sprint(w.history), "replace ") {
+				replaced++
+			}
 		})
 	}
-	t.Logf("%d matches were archived or deleted, and %d histories tidied a move away", archived, tidied)
-	if min(archived, tidied) < 10 {
+	t.Logf("%d matches were archived or deleted, %d histories tidied a move away, and %d replaced a region", archived, tidied, replaced)
+	if min(archived, tidied, replaced) < 10 {
 		t.Error("the guards permit too little")
 	}
 }

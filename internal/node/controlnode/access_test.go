@@ -62,6 +62,12 @@ func TestATakedownAndARevocationGetThroughAnotherGroupsPackager(t *testing.T) {
 	c.stop(stores...)
 	c.start("s")
 	await(t, "s has heard", func() bool { return len(c.live("s").Current().Revoked) > 0 && len(c.live("s").Takedowns()) > 0 })
+
+	c.stop("n", "s")
+	c.start("s")
+	if alone := c.live("s"); len(alone.Current().Revoked) == 0 || len(alone.Takedowns()) == 0 {
+		t.Error("a restart has made it forget them")
+	}
 }
 
 func TestAnEncoderGetsOnlyItsSitesPassphrasesAndNoneOnceItHasLeft(t *testing.T) {

@@ -133,6 +133,7 @@ func Start(ctx context.Context, o Options) (*Node, error) {
 	for deadline := time.Now().Add(catchUpWithin); o.Role == "packager" && !n.follower.Status().Current && time.Now().Before(deadline); {
 		time.Sleep(catchUpWithin / 50)
 	}
+	n.recallWithdrawals(ctx)
 	n.noteStanding()
 	n.running.Go(func() { timeline.Every(ctx, choresEvery, n.noteStanding) })
 	n.running.Go(func() { timeline.Every(ctx, withdrawalsEvery, func() { n.askForWithdrawals(ctx) }) })

@@ -4,19 +4,24 @@ package controlnode
 
 import (
 	"context"
+	"encoding/json"
 	"maps"
 	"math/rand/v2"
 	"net/http"
+	"os"
+	"path/filepath"
 	"slices"
 	"sync"
 	"time"
 
+	"lockstep/internal/base/disk"
 	"lockstep/internal/plan/config"
 	"lockstep/internal/transport/mtls"
 )
 
 const (
 	withdrawalsPath = Prefix + "withdrawals"
+	withdrawalsFile = "withdrawals.json"
 	// Such a node asks so many others, so often.
 	withdrawalsAskedOf, withdrawalsEvery = 8, 2 * time.Second
 )
@@ -27,10 +32,14 @@ type withdrawals struct {
 	Revoked    []string         `json:"revoked"`
 }
 
+func (n *Node) withdrawals() withdrawals {
+	return withdrawals{n.follower.Status().Position.Generation.ID, n.live.Takedowns(), n.known().Revoked}
+}
+
 func (n *Node) serveWithdrawals(w http.ResponseWriter, _ *http.Request) {
 	var all withdrawals
 	if n.started() {
-		all = withdrawals{n.follower.Status().Position.Generation.ID, n.live.Takedowns(), n.known().Revoked}
+		all = n.withdrawals()
 	}
 	mtls.Reply(w, all)
 }
@@ -45,6 +54,7 @@ func (n *Node) askForWithdrawals(ctx context.Context) {
 		return name == n.Name || n.known().NodeNamed(name).Name == ""
 	})
 	var asking sync.WaitGroup
+	before := n.withdrawals()
 	for _, i := range rand.Perm(len(others))[:min(len(others), withdrawalsAskedOf)] {
 		asking.Go(func() {
 			var theirs withdrawals
@@ -54,6 +64,36 @@ func (n *Node) askForWithdrawals(ctx context.Context) {
 		})
 	}
 	asking.Wait()
+	if now := n.withdrawals(); len(now.Takedowns)+len(now.Revoked) > len(before.Takedowns)+len(before.Revoked) {
+		n.saveWithdrawals(now)
+	}
+}
+
+func (n *Node) saveWithdrawals(all withdrawals) {
+	if n.self.Data == "" {
+		return
+	}
+	text, err := json.Marshal(all)
+	if err == nil {
+		err = disk.WriteFile(filepath.Join(n.self.Data, withdrawalsFile), text, 0o640)
+	}
+	if err != nil {
+		n.Log.Warn("the takedowns and revocations that other nodes have told cannot be saved", "cause", err)
+	}
+}
+
+// recallWithdrawals comes before the node serves anything. A packager also asks the others, in case it was away.
+func (n *Node) recallWithdrawals(ctx context.Context) {
+	var saved withdrawals
+	text, err := os.ReadFile(filepath.Join(n.self.Data, withdrawalsFile))
+	if err == nil && json.Unmarshal(text, &saved) == nil && saved.Generation == n.withdrawals().Generation {
+		n.obey(saved)
+	}
+	if n.Role == "packager" {
+		ctx, cancel := context.WithTimeout(ctx, catchUpWithin)
+		defer cancel()
+		n.askForWithdrawals(ctx)
+	}
 }
 
 // obey takes nothing from another generation of the log, which only a member can judge.

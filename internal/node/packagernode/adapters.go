@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"time"
 
 	"lockstep/internal/archive/object"
 	"lockstep/internal/archive/playback"
@@ -38,6 +39,8 @@ func (n forCore) Publish(view packager.View) {
 	n.origin.Publish(view)
 	if view.Channel.Archived && view.Arriving() {
 		n.restoreSoon()
+	} else if view.Channel.End != config.Forever && view.Arriving() {
+		time.AfterFunc(packager.EndOverdueAfter, n.restoreSoon) // its owner may have nothing but the end
 	}
 	for _, row := range n.newRows(view) {
 		n.metrics.published(view.Channel, row)
@@ -140,6 +143,13 @@ func (n forReader) Choice(ref segments.Ref) (choice outcome.Choice, ok bool) {
 		choice, ok = core.Choice(ref.Channel, ref.Track, ref.Slot)
 	})
 	return choice, ok
+}
+
+func (n forReader) IsPending(ref segments.Ref) (pending bool) {
+	n.follower.do(func(core *packager.Packager, now timeline.Instant) {
+		pending = core.IsPending(ref.Channel, ref.Slot, now)
+	})
+	return pending
 }
 
 func (n forReader) Holders(ref segments.Ref, choice outcome.Choice) []segments.Holder {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"maps"
+	"slices"
 	"sync"
 	"time"
 
@@ -33,15 +34,21 @@ func (n *node) keepRestoring(ctx context.Context) {
 	ticker := time.NewTicker(restoreEvery)
 	defer ticker.Stop()
 	for ctx.Err() == nil {
-		var unlisted []*config.Channel
-		n.follower.do(func(core *packager.Packager, _ timeline.Instant) { unlisted = core.Unlisted() })
-		for _, ch := range unlisted {
+		var unlisted, overdue []*config.Channel
+		n.follower.do(func(core *packager.Packager, now timeline.Instant) {
+			unlisted, overdue = core.Unlisted(), core.EndsOverdue(now)
+		})
+		for i, ch := range slices.Concat(unlisted, overdue) {
 			_, begun := underWay.LoadOrStore(ch.Name, nil)
 			if begun {
 				continue
 			}
 			restoring.Go(func() error {
 				defer underWay.Delete(ch.Name)
+				if i >= len(unlisted) {
+					n.askArchivesForEnd(ctx, ch)
+					return nil
+				}
 				err := n.restore(ctx, ch)
 				if err != nil {
 					n.follower.complaints.Add("an ended channel cannot be listed from the archives", "channel", ch.Name, "error", err)
@@ -56,6 +63,15 @@ func (n *node) keepRestoring(ctx context.Context) {
 		}
 	}
 	_ = restoring.Wait() // none returns an error
+}
+
+func (n *node) askArchivesForEnd(ctx context.Context, ch *config.Channel) {
+	ctx, cancel := context.WithTimeout(ctx, readEndWithin)
+	defer cancel()
+	end, noted := n.archive.DecidedEnd(ctx, ch)
+	if noted {
+		n.follower.do(func(core *packager.Packager, _ timeline.Instant) { core.RecordedEnd(ch, end) })
+	}
 }
 
 // restoreSoon is for a channel that a viewer is waiting for.
@@ -97,7 +113,7 @@ func (n *node) restore(ctx context.Context, ch *config.Channel) error {
 		inits = inits.With(name, segment)
 	}
 	for track := range ch.Tracks {
-		if ch.Archived && ch.External && ch.Tracks[track].Kind != config.Text && len(rows) > 0 && !rows[len(rows)-1].Tracks[track].Marks.Has(outcome.Unfed) {
+		if ch.External && ch.Tracks[track].Kind != config.Text && len(rows) > 0 && !rows[len(rows)-1].Tracks[track].Marks.Has(outcome.Unfed) {
 			_ = n.restoreFirstInit(ctx, ch, outcome.InitName{Track: track}) // keepFirstInits tries again
 		}
 	}

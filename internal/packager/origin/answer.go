@@ -21,11 +21,12 @@ const (
 const cacheTransit = 250 * time.Millisecond
 
 var (
-	halted = web.Text(http.StatusServiceUnavailable, "the channel is halted: two different outcomes were seen for one slot")
-	offAir = web.Text(http.StatusNotFound, "the channel is not on air")
-	noInit = web.Text(http.StatusNotFound, "the track has had no media yet, and so has no init segment")
-	notYet = web.Text(http.StatusNotFound, "no region has published that yet")
-	tooFar = web.Text(http.StatusBadRequest, "_HLS_msn is more than two segments past the live edge, or _HLS_part more than three seconds")
+	halted    = web.Text(http.StatusServiceUnavailable, "the channel is halted: two different outcomes were seen for one slot")
+	offAir    = web.Text(http.StatusNotFound, "the channel is not on air")
+	lateStart = web.Text(http.StatusNotFound, "the channel is not on air yet, since its source is late")
+	noInit    = web.Text(http.StatusNotFound, "the track has had no media yet, and so has no init segment")
+	notYet    = web.Text(http.StatusNotFound, "no region has published that yet")
+	tooFar    = web.Text(http.StatusBadRequest, "_HLS_msn is more than two segments past the live edge, or _HLS_part more than three seconds")
 )
 
 // answer responds to a request that is ready in state s: s is fresh for it, or it is final.
@@ -53,6 +54,8 @@ func (c *channel) answer(s *state, q *request, later web.Replier) web.Response {
 		return endMissing
 	case !s.listed() && c.onAir(s):
 		return paused
+	case !s.listed() && q.shift != nil && c.startsLate(s):
+		return lateStart
 	case !s.listed():
 		return offAir
 	case q.kind == segment, q.shift != nil && q.shift.from > s.Edge:
@@ -67,6 +70,12 @@ func (c *channel) answer(s *state, q *request, later web.Replier) web.Response {
 		return c.lastWindow(s, *q, later)
 	}
 	return c.live(s, q)
+}
+
+// startsLate reports whether a channel's first slot has ended by this host's clock, and not by its source's.
+func (c *channel) startsLate(s *state) bool {
+	ch, now := s.Channel, c.origin.options.Now().Wall
+	return ch.SlotAt(ch.TimeAt(now)) <= ch.First && ch.First < ch.SlotAt(now)
 }
 
 // lastWindow answers with a live manifest of a channel whose viewers have had time to reach its end. Its slots grow old,

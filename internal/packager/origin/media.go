@@ -82,7 +82,7 @@ func (c *channel) mediaSegment(s *state, q *request, later web.Replier) web.Resp
 		return expired
 	}
 	if !live && q.busy {
-		return c.origin.shed(later)
+		return c.inTurn(s, *q, later)
 	}
 	q.visibility = cmp.Or(q.visibility, s.visibilityInWindow(q))
 	isText := s.Channel.Tracks[q.track].Kind == config.Text

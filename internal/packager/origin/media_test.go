@@ -136,6 +136,22 @@ func TestOnlyRewindsHaveLowPriority(t *testing.T) {
 	})
 }
 
+func TestABusyServerTakesABurstOfRewindsInTurn(t *testing.T) {
+	simulate(t, func(r *rig) {
+		r.publish(0, time.Hour)
+		var burst []*call
+		for n := range int64(400) {
+			burst = append(burst, r.send(r.segmentPath(r.edge-50-n), busy))
+		}
+		r.pass(time.Second)
+		burst[150].held()
+		r.pass(3100 * ms)
+		for n, c := range burst {
+			c.isSegment(r.edge - 50 - int64(n))
+		}
+	})
+}
+
 func TestAStormOfRewindsIsShedAndLiveIsNot(t *testing.T) {
 	simulate(t, func(r *rig) {
 		r.lowWatermark, r.stuck = r.edge-100, make(chan struct{})
@@ -146,6 +162,9 @@ func TestAStormOfRewindsIsShedAndLiveIsNot(t *testing.T) {
 		}
 		r.get(r.segmentPath(r.edge), busy).isSegment(r.edge)
 		r.send(playlist, busy).endsAt(r.edge)
+		for range 600 { // more than may wait for their turns
+			r.send(r.segmentPath(r.edge-50), busy)
+		}
 		storm = append(storm, r.send(r.segmentPath(r.edge-50), busy).held()) // a refusal takes its time
 		r.pass(2600 * ms)
 		storm[len(storm)-1].is(503)

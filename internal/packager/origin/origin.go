@@ -13,6 +13,8 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"golang.org/x/time/rate"
+
 	"lockstep/internal/base/flight"
 	"lockstep/internal/base/span"
 	"lockstep/internal/media/timeline"
@@ -98,11 +100,12 @@ type Origin struct {
 	pages    pages
 
 	reviewers *reviewers
+	busyTurns *rate.Limiter // see inTurn
 }
 
 // New returns an Origin whose background work ends with ctx. Call Sweep regularly.
 func New(ctx context.Context, options Options) *Origin {
-	o := &Origin{options: options, past: newPast(ctx), pages: newPages(ctx), reviewers: newReviewers()}
+	o := &Origin{options: options, past: newPast(ctx), pages: newPages(ctx), reviewers: newReviewers(), busyTurns: rate.NewLimiter(rate.Every(busySpacing), 1)}
 	o.outputs.Store(&outputs{})
 	o.Reconfigure(options.Cluster)
 	return o

@@ -50,8 +50,14 @@ func (rs Recordings) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 
 // IsNotYet reports whether an answer, by its status and text, refuses a range only because that has not begun.
 func IsNotYet(status int, cause string) bool {
-	is := func(r web.Response) bool { return status == r.Status && cause == strings.TrimSpace(string(r.Body)) }
-	return is(notYet) || is(offAir)
+	return isAnswer(notYet, status, cause) || isAnswer(offAir, status, cause) || IsLateStart(status, cause)
+}
+
+// IsLateStart reports whether it says that the channel is on its way.
+func IsLateStart(status int, cause string) bool { return isAnswer(lateStart, status, cause) }
+
+func isAnswer(r web.Response, status int, cause string) bool {
+	return status == r.Status && cause == strings.TrimSpace(string(r.Body))
 }
 
 // isAsRecorded reports whether the request came through Recordings.

@@ -36,6 +36,22 @@ func (o *Origin) shed(later web.Replier) web.Response {
 	return web.Later
 }
 
+// While the server is behind, rewinds of segments are let in so far apart, and none waits longer than busyWait.
+const busySpacing, busyWait = 10 * time.Millisecond, 5 * time.Second
+
+// inTurn answers such a rewind. It always returns web.Later.
+func (c *channel) inTurn(s *state, q request, later web.Replier) web.Response {
+	turns := c.origin.busyTurns
+	if turns.Tokens() < -float64(busyWait/busySpacing) {
+		return c.origin.shed(later)
+	}
+	q.busy = false
+	time.AfterFunc(turns.Reserve().Delay(), func() {
+		reply(later, contained(func() web.Response { return c.mediaSegment(s, &q, later) }))
+	})
+	return web.Later
+}
+
 // fail explains why something decided could not be read. It names no store or site.
 func (o *Origin) fail(later web.Replier, err error) {
 	switch {

@@ -52,6 +52,8 @@ func (r Ref) key() key { return key{channel: r.Channel.Name, track: r.Track, slo
 type Sources interface {
 	// Choice returns what the stores decided, if they still know.
 	Choice(Ref) (outcome.Choice, bool)
+	// IsPending reports whether the stores are expected to tell the packager that yet.
+	IsPending(Ref) bool
 	// Holders returns the stores to ask, best first.
 	Holders(Ref, outcome.Choice) []Holder
 	// Owners returns the packagers to ask before any store, best first.
@@ -107,7 +109,8 @@ type Cache struct {
 	misses                   misses
 	live, rewind             class
 	mirrors                  *weighted.LRU[*Segment, *Segment]
-	archiveReads             *flight.Pool[key, *Segment] // apart from both, so that a slow archive holds up neither
+	archiveReads             *flight.Pool[key, *Segment]       // apart from both, so that a slow archive holds up neither
+	awaited                  *flight.Pool[key, outcome.Choice] // outcomes that are pending
 	rewindTurns, recordTurns overloadedTurns
 	suspects                 hedge.Suspects[suspicion]
 }
@@ -150,6 +153,7 @@ func NewCache(ctx context.Context, sources Sources, keeper Keeper, cacheBytes in
 		rewindTurns:  make(overloadedTurns, overloadedReads),
 		recordTurns:  make(overloadedTurns, overloadedReads),
 		archiveReads: flight.NewPool[key, *Segment](ctx, archiveLimits),
+		awaited:      flight.NewPool[key, outcome.Choice](ctx, pendingLimits),
 		mirrors:      weighted.New[*Segment](0, (*Segment).dropMirror),
 	}
 	s.rewind.flightRoom, s.rewind.joinRoom = newRoom(), newRoom()

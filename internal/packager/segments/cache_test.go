@@ -86,7 +86,8 @@ type rig struct {
 	elsewhere              timeline.Slot // if set, from here on the archive must ask regions that answer nothing
 	lowWatermark           timeline.Slot // the stores know nothing below it
 	size                   uint32        // if set, what outcomes give as the size
-	unheard                bool          // the outcome comes only while the archive is asked
+	heardAt                time.Time     // no outcome is known before this
+	unheard                atomic.Bool   // the outcome comes only while the archive is asked
 }
 
 func simulate(t *testing.T, stores []*store, test func(*rig)) {
@@ -102,7 +103,7 @@ func simulate(t *testing.T, stores []*store, test func(*rig)) {
 func (r *rig) Choice(ref segments.Ref) (outcome.Choice, bool) {
 	chosen := choice
 	chosen.Size = cmp.Or(r.size, chosen.Size)
-	return chosen, !r.unheard && ref.Slot >= r.lowWatermark
+	return chosen, !r.IsPending(ref) && !r.unheard.Load() && ref.Slot >= r.lowWatermark
 }
 
 func (r *rig) Holders(segments.Ref, outcome.Choice) (holders []segments.Holder) {
@@ -121,6 +122,7 @@ func (r *rig) Owners(segments.Ref) (owners []segments.Holder) {
 	return owners
 }
 
+func (r *rig) IsPending(segments.Ref) bool      { return time.Now().Before(r.heardAt) }
 func (r *rig) Overloaded() bool                 { return r.overloaded }
 func (r *rig) IsArchived(ref segments.Ref) bool { return r.isArchived && !r.isElsewhere(ref) }
 
@@ -146,9 +148,7 @@ func (r *rig) Archived(ctx context.Context, ref segments.Ref, nearby bool) ([]by
 	if r.hung || r.isElsewhere(ref) {
 		<-ctx.Done()
 	}
-	if r.unheard {
-		r.unheard = false
-	}
+	r.unheard.Store(false)
 	if r.archived == nil {
 		return nil, errors.New("not archived")
 	}
@@ -247,9 +247,31 @@ func TestTheArchiveIsTheLastResortAndIsCheckedToo(t *testing.T) {
 
 func TestARewindUsesAnOutcomeThatCameWhileItAskedTheArchive(t *testing.T) {
 	simulate(t, []*store{good(ms)}, func(r *rig) {
-		r.unheard = true
+		r.unheard.Store(true)
 		if _, err := r.await(func(done func(*segments.Segment, error)) { r.Rewind(r.ref(1), done) }); err != nil {
 			t.Fatal(err)
+		}
+	})
+}
+
+func TestARewindWaitsForAnOutcomeThatIsPending(t *testing.T) {
+	for _, regionIsSilent := range []bool{false, true} {
+		simulate(t, []*store{good(ms)}, func(r *rig) {
+			r.hung, r.heardAt = regionIsSilent, time.Now().Add(600*ms)
+			took, err := r.await(func(done func(*segments.Segment, error)) { r.Rewind(r.ref(1), done) })
+			if err != nil || took > 700*ms {
+				r.Errorf("with a silent region %t, it takes %v and gets %v", regionIsSilent, took, err)
+			}
+		})
+	}
+}
+
+func TestAPendingOutcomeHoldsUpNothingThatIsArchived(t *testing.T) {
+	simulate(t, nil, func(r *rig) {
+		r.archived, r.heardAt = media, time.Now().Add(never)
+		took, err := r.await(func(done func(*segments.Segment, error)) { r.Rewind(r.ref(1), done) })
+		if err != nil || took > 0 {
+			r.Errorf("it takes %v and gets %v", took, err)
 		}
 	})
 }

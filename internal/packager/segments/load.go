@@ -68,7 +68,9 @@ func (s *Cache) flightOf(r read) func(context.Context) (*Segment, error) {
 			return segment, nil // another flight landed after the caller looked
 		}
 		if r.priority != wire.Live && s.sources.Overloaded() {
-			if !s.rewindTurns.try() {
+			waiting, cancel := context.WithTimeout(ctx, overloadedWait)
+			defer cancel()
+			if !s.rewindTurns.await(waiting) {
 				return nil, flight.ErrShed
 			}
 			defer s.rewindTurns.release()
@@ -81,7 +83,7 @@ func (s *Cache) load(r read, done func(*Segment, error)) {
 	r.flights.Do(r.key(), s.flightOf(r), func(segment *Segment, err error) {
 		switch {
 		case errors.Is(err, errForgotten):
-			s.fromArchive(r, true, done)
+			s.withoutOutcome(r, done)
 		case errors.Is(err, errArchiveOnly):
 			s.fromArchive(r, s.sources.IsArchived(r.Ref), done)
 		default:

@@ -34,22 +34,15 @@ func outlast(ctx context.Context) (_ context.Context, stop func()) {
 // packager is short of processors. Live reads have the rest.
 const overloadedReads = 2
 
+// overloadedWait is how long a rewind may wait for one of those turns.
+const overloadedWait = 2 * time.Second
+
 // overloadedTurns is one class's small share.
 type overloadedTurns chan struct{}
 
 func (t overloadedTurns) release() { <-t }
 
-// try takes a turn if there is one. A rewind that finds none is refused, which costs less than waiting.
-func (t overloadedTurns) try() bool {
-	select {
-	case t <- struct{}{}:
-		return true
-	default:
-		return false
-	}
-}
-
-// await takes a turn, unless ctx ends first. The archive cannot go elsewhere, so it waits.
+// await takes a turn, unless ctx ends first.
 func (t overloadedTurns) await(ctx context.Context) bool {
 	select {
 	case t <- struct{}{}:

@@ -2,7 +2,6 @@ package segments_test
 
 import (
 	"bytes"
-	"errors"
 	"net/http"
 	"net/http/httptest"
 	"strings"
@@ -10,7 +9,6 @@ import (
 	"testing/synctest"
 	"time"
 
-	"lockstep/internal/base/flight"
 	"lockstep/internal/outcome"
 	"lockstep/internal/packager/segments"
 	"lockstep/internal/plan/config"
@@ -98,16 +96,16 @@ func TestUnderOverloadRewindsKeepASmallShareAndLiveReadsAll(t *testing.T) {
 		}
 		synctest.Wait()
 		r.liveTakes(99, 100*ms)
-		served := 0
+		for due := 2; due <= cap(ends); due += 2 {
+			if synctest.Wait(); len(ends) != due {
+				r.Fatalf("%d rewinds have ended, and not %d", len(ends), due)
+			}
+			time.Sleep(100 * ms)
+		}
 		for range cap(ends) {
-			if err := <-ends; err == nil {
-				served++
-			} else if !errors.Is(err, flight.ErrShed) {
+			if err := <-ends; err != nil {
 				r.Error(err)
 			}
-		}
-		if served != 2 {
-			r.Errorf("%d rewinds were served", served)
 		}
 	})
 }

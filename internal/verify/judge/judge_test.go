@@ -82,7 +82,7 @@ func (s *scene) served(origin int16) *Read {
 func (s *scene) leaveToAnArchive(when Purpose) *Read {
 	s.copyAt(0).Purpose, s.copyAt(1).Purpose, s.copyAt(2).Purpose, s.copyAt(1).Status = when, when, when, 404
 	archived := *s.copyAt(0)
-	archived.Archived = true
+	archived.Archive, s.copyAt(1).Full = 1, true
 	s.hls.Reads = append(s.hls.Reads, archived)
 	return &s.hls.Reads[len(s.hls.Reads)-1]
 }
@@ -416,6 +416,21 @@ func TestASegmentThatIsNotServedIsCountedApartFromDelays(t *testing.T) {
 	s.served(1).Status = 503
 	if got := verdictOn(t, s).Unserved; got != 1 {
 		t.Errorf("a refused segment counts as %d", got)
+	}
+}
+
+func TestAnArchiveStandsInOnlyForAFullSiteAndOnlyOnce(t *testing.T) {
+	roomy, shared := healthy(), healthy()
+	roomy.leaveToAnArchive(AtEnd)
+	roomy.copyAt(1).Full = false
+
+	again := *shared.leaveToAnArchive(AtEnd)
+	again.Place, shared.copyAt(0).Status, shared.copyAt(0).Full = 1, 404, true
+	shared.hls.Reads = append(shared.hls.Reads, again)
+	for name, s := range map[string]*scene{"a site with room has dropped its copy": roomy, "two regions read one archive": shared} {
+		if verdictOn(t, s).Clean() {
+			t.Errorf("it passes though %s", name)
+		}
 	}
 }
 

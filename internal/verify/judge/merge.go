@@ -115,7 +115,7 @@ func (c *Cluster) fits(channel int, p *Playlist) bool {
 		!slices.ContainsFunc(p.Answers, func(a Answer) bool { return outside(int(a.Origin), origins) }) &&
 		!slices.ContainsFunc(p.Rewinds, func(a Rewind) bool { return outside(int(a.Origin), origins) }) &&
 		!slices.ContainsFunc(p.Reads, func(a Read) bool {
-			atSite := a.Copy && !a.Archived
+			atSite := a.Copy && a.Archive == 0
 			return atSite && outside(int(a.Place), sites) || !atSite && outside(int(a.Place), origins)
 		})
 }

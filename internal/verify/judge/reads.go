@@ -102,22 +102,25 @@ func (t *track) judgeShape(r Read) {
 
 // judgeSaved checks that two sites held the body. A site that did not answer gets the benefit of the
 // doubt only if it was out of order when asked, and could have saved the segment before that.
-// At the end, an archive from which the body was read stands in for a site, as it may for a full store.
+// At the end, an archive from which the body was read stands in for a site that has been short of room.
 func (t *track) judgeSaved(slot int64, body *Read, when Purpose) {
 	var asked Time
 	holders := map[uint64][]int16{}
 	var doubtful []int16
-	statuses, archives := map[string]int16{}, map[string]bool{}
+	statuses, archives, full := map[string]int16{}, map[uint64]bool{}, map[int16]bool{}
 	end := t.end(slot)
 	for _, r := range t.reads[slot] {
 		if !r.Copy || r.Purpose != when {
 			continue
 		}
-		if r.Archived {
+		if r.Archive != 0 {
 			if when == AtEnd && r.Status == http.StatusOK && body != nil && r.Content() == body.Content() {
-				archives[t.record.Cluster.Origins[r.Place].Region] = true
+				archives[r.Archive] = true
 			}
 			continue
+		}
+		if r.Full && r.Status == http.StatusNotFound {
+			full[r.Place] = true
 		}
 		asked = max(asked, r.Got)
 		statuses[t.record.Cluster.Sites[r.Place]] = r.Status
@@ -142,7 +145,7 @@ func (t *track) judgeSaved(slot int64, body *Read, when Purpose) {
 		}
 	}
 	switch {
-	case len(sure)+len(archives) >= 2:
+	case len(sure)+min(len(archives), len(full)) >= 2:
 		t.report.Seen.Saved++
 	case len(distinct(append(doubtful, sure...))) >= 2:
 		t.report.Seen.SavedUnknown++

@@ -163,7 +163,8 @@ type Read struct {
 	Cause     string // why not
 	Place     int16  // an index into Sites for a site's copy, else into Origins
 	Copy      bool
-	Archived  bool // the copy is an archive's, and not a site's
+	Archive   uint64 // if the copy is an archive's and not a site's, its id
+	Full      bool   // the site lacks the copy, and says that it has been short of room
 	Purpose   Purpose
 	Shape     Shape
 }

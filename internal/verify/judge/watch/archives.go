@@ -4,11 +4,14 @@ import (
 	"cmp"
 	"context"
 	"net/http"
+	"slices"
 
 	"lockstep/internal/archive/blob"
 	"lockstep/internal/archive/object"
+	"lockstep/internal/archive/ownership"
 	"lockstep/internal/archive/reader"
 	"lockstep/internal/plan/config"
+	"lockstep/internal/transport/mtls"
 	"lockstep/internal/transport/pki"
 	"lockstep/internal/verify/judge"
 )
@@ -18,7 +21,7 @@ func archiveOf(p config.Packager, creds *pki.Credentials) *reader.Reader {
 	return &reader.Reader{Reader: blob.Remote{Client: creds.Client(p.Name), URL: "https://" + p.Address}}
 }
 
-// readArchived returns a read for each region whose archive gives a segment. A store that is short of room may leave a copy to those.
+// readArchived returns a read for each archive that gives a segment. A store that is short of room may leave a copy to those.
 func (w *Watcher) readArchived(ctx context.Context, ch *channel, l *log, e judge.Entry) (reads []judge.Read) {
 	w.target.mu.RLock()
 	planned := w.target.planned[ch.Name]
@@ -29,13 +32,49 @@ func (w *Watcher) readArchived(ctx context.Context, ch *channel, l *log, e judge
 	for _, origin := range w.living(ch) {
 		sent := Now()
 		body, err := w.target.archivedSegment(ctx, origin, planned, planned.Track(ch.Tracks[l.track].Name), e.Slot)
+		var claim ownership.Claim
 		if err == nil {
+			claim, err = w.target.claimOf(ctx, origin)
+		}
+		if err == nil && !slices.ContainsFunc(reads, func(r judge.Read) bool { return r.Archive == uint64(claim.ID) }) {
 			read := readOf(reply{sent: sent, got: Now(), status: http.StatusOK, body: body}, e.Slot, origin, judge.AtEnd)
-			read.Copy, read.Archived, read.Essence = true, true, l.essence(e, body)
+			read.Copy, read.Archive, read.Essence = true, uint64(claim.ID), l.essence(e, body)
 			reads = append(reads, read)
 		}
 	}
 	return reads
+}
+
+func (t *Target) claimOf(ctx context.Context, origin int) (ownership.Claim, error) {
+	ctx, cancel := context.WithTimeout(ctx, copyTimeout)
+	defer cancel()
+	return ownership.Read(ctx, t.archives[t.Cluster.Origins[origin].Name])
+}
+
+// markFull sets Full in the sites' reads, and returns in how many.
+func (w *Watcher) markFull(ctx context.Context, channel string, reads []judge.Read) (full int) {
+	for i, s := range w.sites {
+		hasBeenFull := func(store *Store) bool { return w.target.votesOn(store.Name, channel) && store.hasBeenFull(ctx) }
+		if reads[i].Status == http.StatusNotFound && slices.ContainsFunc(s.stores, hasBeenFull) {
+			reads[i].Full = true
+			full++
+		}
+	}
+	return full
+}
+
+// hasBeenFull reports whether a store is making room, or has left any copy to an archive for that.
+func (s *Store) hasBeenFull(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(ctx, copyTimeout)
+	defer cancel()
+	var status struct {
+		Disk struct {
+			Filling bool             `json:"filling"`
+			GivenUp map[string]int64 `json:"given_up"`
+		} `json:"disk"`
+	}
+	_ = mtls.Call(ctx, s.Client, http.MethodGet, s.URL+"/status", nil, &status) // silence excuses nothing
+	return status.Disk.Filling || status.Disk.GivenUp["two_archives"]+status.Disk.GivenUp["archive_and_store"] > 0
 }
 
 func (t *Target) archivedSegment(ctx context.Context, origin int, ch *config.Channel, track int, slot int64) ([]byte, error) {

@@ -137,7 +137,8 @@ func (r rereader) copies(ctx context.Context, ch *channel, l *log, e judge.Entry
 	for {
 		reads := r.readCopies(ctx, ch, l, e, judge.AtEnd)
 		if holders(reads, hash) < 2 {
-			reads = append(reads, r.readArchived(ctx, ch, l, e)...)
+			full, archived := r.markFull(ctx, ch.Name, reads), r.readArchived(ctx, ch, l, e)
+			reads = append(reads, archived[:min(full, len(archived))]...)
 		}
 		if holders(reads, hash) >= 2 || Now()-l.grid.Middle(e.Slot) > judge.Time(r.target.Cluster.Keeps) || !r.again(ctx) {
 			l.copies(reads)
