@@ -107,7 +107,7 @@ func (u *Upload) enter(r *chunk) error {
 		}
 	}
 	passOn := u.divertVisit()
-	switch catchingUp := u.stream && errors.Is(v.refused, store.ErrTooLate); {
+	switch catchingUp := u.stream && errors.Is(v.refused, store.ErrTooLate) || errors.Is(v.refused, store.ErrNotKept); {
 	case v.refused != nil && !mayPass(v.refused) && !catchingUp:
 		return v.refused
 	case r.opens:

@@ -12,7 +12,6 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [busy-stores-come-back-late](busy-stores-come-back-late.md) | Stores that have little to spare take over 5 s to publish again after a pause |
 | [cached-reload-of-the-newest-part](cached-reload-of-the-newest-part.md) | A cache may answer a reload of a part with a playlist that is a second old |
 | [clear-key-names-a-packager](clear-key-names-a-packager.md) | With no region `url`, a Clear Key MPD names a packager's own address |
-| [clip-misses-a-late-start](clip-misses-a-late-start.md) | A clip of a match's opening gives up if the source is over 30 s late |
 | [dashjs-waits-after-joining](dashjs-waits-after-joining.md) | dash.js waits for a moment if it joins just before a Period |
 | [export-of-a-lost-revision-refused](export-of-a-lost-revision-refused.md) | An export from shortly before a recovery can be refused |
 | [hung-encoder-stalls-a-window](hung-encoder-stalls-a-window.md) | With one encoder hung and another site down, a short restart of the third encoder stalls live for a window |
@@ -85,6 +84,7 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [blackout-changed-and-changed-back](blackout-changed-and-changed-back.md) | The programme could air in a blackout that was changed and changed back |
 | [bucket-answers-taken-on-trust](bucket-answers-taken-on-trust.md) | An object that a bucket could not give back counted as archived |
 | [bucket-settings-not-honoured](bucket-settings-not-honoured.md) | Buckets in other regions or with Object Lock were refused, and retention freed nothing in one with versions |
+| [busy-packager-refuses-every-rewind](busy-packager-refuses-every-rewind.md) | A packager that was short of processors refused even a few rewinds |
 | [busy-store-starves-new-packagers](busy-store-starves-new-packagers.md) | After a restart, overloaded stores let the regions back in one at a time |
 | [busy-stores-late-after-site-loss](busy-stores-late-after-site-loss.md) | With encoders that differ, stores that have little to spare pass three segments when a site is lost |
 | [caches-keep-stale-manifests](caches-keep-stale-manifests.md) | CDNs could keep a stale manifest, and the shipped nginx file lost to Debian's default site |
@@ -112,6 +112,7 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [clip-cuts-late-pictures](clip-cuts-late-pictures.md) | A clip lacked its last pictures if a later encoder showed pictures later than the first |
 | [clip-gives-up-on-late-source](clip-gives-up-on-late-source.md) | A clip could not wait for a healthy channel whose source was over 30 s late |
 | [clip-hides-a-lost-late-copy](clip-hides-a-lost-late-copy.md) | `clip` showed a late copy that every region had lost as a plain gap |
+| [clip-misses-a-late-start](clip-misses-a-late-start.md) | A clip of a match's opening gave up if the source was over 30 s late |
 | [clip-reads-only-what-viewers-get](clip-reads-only-what-viewers-get.md) | `clip` could not export a channel that was protected, closed by secrets or blacked out |
 | [clip-replaces-a-new-file](clip-replaces-a-new-file.md) | A waiting clip replaced a file that had appeared meanwhile, with no `--force` |
 | [clip-sound-runs-early](clip-sound-runs-early.md) | A clip's sound ran early after a gap, and `clip` failed on slot numbers over 31 bits |
@@ -171,6 +172,7 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [held-back-uploads-given-up](held-back-uploads-given-up.md) | An encoder with the habit of not resending dropped segments that it held back for a busy store |
 | [held-subtitles-lost-in-a-restart](held-subtitles-lost-in-a-restart.md) | Early subtitles that a store said it held were lost when it restarted |
 | [hevc-parts-tagged-hev1](hevc-parts-tagged-hev1.md) | HEVC with parts was tagged `hev1`, which Apple's players are reported to refuse |
+| [highlight-waits-for-a-hung-packager](highlight-waits-for-a-hung-packager.md) | A highlight took 5 s if its packager had only just hung |
 | [hung-console-looks-well](hung-console-looks-well.md) | A page went on showing the last report for 20 s after the console hung |
 | [judge-counts-no-archive](judge-counts-no-archive.md) | The drill `region-down-small-disks` failed, because its judge read no archive |
 | [keys-outlast-the-retention](keys-outlast-the-retention.md) | Archives kept a record for each key period for ever |
@@ -406,6 +408,7 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [proxy-refuses-unarchived-match](proxy-refuses-unarchived-match.md) | A proxy refused an ended match that the archives had not finished |
 | [quorum-check-dials-an-old-address](quorum-check-dials-an-old-address.md) | A change of address was refused for a quorum that it would not have cost |
 | [recoded-site-out-of-place](recoded-site-out-of-place.md) | A feed that was encoded again and restamped at one site could air out of place |
+| [recorded-match-needs-its-stores](recorded-match-needs-its-stores.md) | A recorded match answered 503 once its stores were gone |
 | [recover-loses-keys-and-ladders](recover-loses-keys-and-ladders.md) | `recover` lost the idempotency keys and unused ladders that were newer than its image |
 | [recovery-ignores-encoders-shares](recovery-ignores-encoders-shares.md) | `recover` lost a confirmed change that only encoders, or a borrowed share, still had |
 | [queued-call-hides-no-quorum](queued-call-hides-no-quorum.md) | With no quorum, a call that carries a whole plan got 429, or its 503 after up to 9 s |
@@ -416,6 +419,7 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [renumbered-backup-lost](renumbered-backup-lost.md) | A backup that was renumbered on standby was lost when the encoders restarted |
 | [repeated-cue-ignored](repeated-cue-ignored.md) | A break that was restored was lost, and one that was cancelled twice aired |
 | [restamped-site-takes-the-air](restamped-site-takes-the-air.md) | A site whose timestamps alone had jumped put its pictures on air 5 s out of place |
+| [restart-forgets-a-relayed-takedown](restart-forgets-a-relayed-takedown.md) | A node that was cut off from the control log forgot its peers' takedowns and revocations at a restart |
 | [restart-taken-for-a-stall](restart-taken-for-a-stall.md) | An encoder's restart put a gap off for 3.5 s |
 | [restarted-member-does-not-mend](restarted-member-does-not-mend.md) | Control members that had restarted mended nothing for a minute |
 | [restarted-rtp-sender-held](restarted-rtp-sender-held.md) | A restarted RTP sender could be held up for 4,096 packets |
@@ -433,6 +437,7 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [srt-listener-fails-in-silence](srt-listener-fails-in-silence.md) | An SRT listener refused some senders in silence, and never listened on a host name |
 | [stale-lender-hides-mended-channels](stale-lender-hides-mended-channels.md) | With no quorum, a restarted encoder could lack the channels that mending gave it |
 | [stalled-synthetic-encoders-cut-short](stalled-synthetic-encoders-cut-short.md) | In the simulator, synthetic encoders that stalled together while their clocks were slewed closed one slot short |
+| [starting-packager-refuses-saved-segments](starting-packager-refuses-saved-segments.md) | A packager that had just started refused segments that two sites held |
 | [stated-bandwidth-too-low](stated-bandwidth-too-low.md) | Stated bandwidths left out boxes and encryption |
 | [status-counts-parts-as-segments](status-counts-parts-as-segments.md) | `status` called a low-latency channel late at three parts |
 | [step-back-taken-for-reordering](step-back-taken-for-reordering.md) | After a small step back, later losses aired as frozen pictures |

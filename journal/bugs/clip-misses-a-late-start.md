@@ -1,9 +1,11 @@
-# A clip of a match's opening gives up if the source is over 30 s late (open)
+# A clip of a match's opening gave up if the source was over 30 s late
 
 **Found by** the model that fixed [clips of late sources](clip-gives-up-on-late-source.md).
 
-**Cause.** A clip waits for as long as new segments are listed. A channel that has yet to list its first shows no progress.
+**Cause.** A clip waits for as long as new segments are listed. A channel that had yet to list its first showed no progress.
 
-**Not fixed.** The clip could ask the origin for the channel's time. That was not tried.
+**Fix.** The origin's 404 for a range says when only the source's lateness keeps the channel off air. The clip waits for as long as it gets that answer.
 
-**Test.** `TestAClipWaitsForALateSourcesFirstSegment` is marked. It fails if the clip waits under 30 s, or a second export fails.
+**Cost.** The `clip` command of `1de96a6f` does not know that answer, and gives up on it at once.
+
+**Tests.** `TestAClipWaitsForALateSourcesFirstSegment` and `TestARangeIsToldThatItsChannelStartsLate`

@@ -10,6 +10,6 @@ and the page took about 5 s more to offer "Slate off".
 A call in the few seconds before the console noticed still waited 6 s, on its open connection. Now a call that takes half a second is joined by an `OPTIONS *`,
 and if that gets no answer in a second, the next member is asked under the same idempotency key. A shorter timeout would have cut off calls that rightly wait for the stores.
 
-**Cost.** One more request for each slow call. A highlight still takes 5 s if its packager has only just hung.
+**Cost.** One more request for each slow call.
 
 **Test.** `TestAHungMemberIsPassedOverAndABusyOneIsNot`, `TestAChangeGoesFirstToAMemberThatAnswers`, `TestAHighlightIsAskedFirstOfAPackagerThatAnswers` and `TestTheSelectedChannelsScheduleDoesNotWaitForTheNextReport`.

@@ -8,6 +8,8 @@
 
 **Fix.** If two sites do not have a segment at the end, the judge reads it from each region's archive itself, and counts one only if the bytes are those that viewers got. When a segment is listed, it still demands two sites.
 
-**Cost.** The judge does not know whether a disk was full. So at the end it also passes a store that had room, and freed an archived copy early or never repaired it. Two regions that share an archive count twice.
+**What failed.** A model's review found that the first form also passed a store that had room, and counted a shared archive twice. An archive now counts once by its id, and only in place of a site whose store says that it has been short of room.
 
-**Test.** `TestAnArchiveThatWasReadStandsInForASiteAtTheEnd`
+**Cost.** A store forgets that at a restart, so the judge then blames it wrongly if its disk has emptied meanwhile.
+
+**Tests.** `TestAnArchiveThatWasReadStandsInForASiteAtTheEnd` and `TestAnArchiveStandsInOnlyForAFullSiteAndOnlyOnce`

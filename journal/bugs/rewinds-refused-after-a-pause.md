@@ -11,7 +11,7 @@ Segments that are joined from parts have such a bound too. Reads of the archive 
 On real processes, after a pause of 44 s, 864 small segments were asked for at once. Three runs of the old build refused 313 to 352, and five of the new 0, 0, 0, 119 and 155.
 All ran on two cores of an overloaded machine.
 
-**Left.** A packager that is short of processors still refuses rewinds, so that live viewers come first. With three clusters on those two cores, two packagers refused 189 and 305 of the 864,
+A packager that was short of processors [still refused every rewind](busy-packager-refuses-every-rewind.md), which has since been fixed. With three clusters on those two cores, two packagers refused 189 and 305 of the 864,
 all because their event loops were behind. Their neighbours refused 13 and 100 of a burst of 480 that had waited too long.
 
 **Tried before.** [A faster backlog](small-backlog-crosses-slowly.md) hid it in one run.
