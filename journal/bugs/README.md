@@ -450,6 +450,7 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [track-under-a-lesser-key](track-under-a-lesser-key.md) | 4K or HD went out under a lesser track's key, and fixed keys changed |
 | [trailing-log-unbounded](trailing-log-unbounded.md) | The control log kept 8,192 entries below each snapshot, however large they were |
 | [trailing-parts-not-awaited](trailing-parts-not-awaited.md) | With parts, a damaged copy aired because the sound one's encoder trailed by a part |
+| [two-desks-fire-two-breaks](two-desks-fire-two-breaks.md) | Two desks could both fire a break, and the console called a break off that had aired |
 | [unheard-extension-called-done](unheard-extension-called-done.md) | The API answered "done" to an extension that no store had heard of, and the match ended at its old end |
 | [plan-ignores-the-decided-end](plan-ignores-the-decided-end.md) | What a channel aired after its planned end could not be taken down |
 | [planned-stores-stop-channels](planned-stores-stop-channels.md) | Planning stores an hour ahead, or calling that off, stopped channels at once |
@@ -609,6 +610,7 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [unknown-deletion-listed](unknown-deletion-listed.md) | An ended channel's playlists listed deleted recordings while an archive was slow or silent |
 | [unknown-track-airs-as-another](unknown-track-airs-as-another.md) | Uploads to `audio-es` aired on the track `audio` |
 | [unmarked-restore-runs-the-old-plan](unmarked-restore-runs-the-old-plan.md) | Stores that were restored without `--restored` ran the old plan |
+| [unreadable-file-keeps-secrets](unreadable-file-keeps-secrets.md) | A secrets file that could not be read kept its old secrets for good |
 | [upgrade-rewrites-manifests](upgrade-rewrites-manifests.md) | An upgrade from `1de96a6f` changes manifests that viewers are playing |
 | [upgrade-stops-expiry-for-a-day](upgrade-stops-expiry-for-a-day.md) | After an upgrade, a region deleted nothing for a day |
 | [recording-splits-after-its-first-segment](recording-splits-after-its-first-segment.md) | A DASH recording had a needless Period, so ffmpeg played only part of it |
