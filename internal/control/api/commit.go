@@ -223,6 +223,7 @@ func (c *call) validate(s step, dryRun bool) (a attempt) {
 		err = c.inquire(a.draft)
 	}
 	if err == nil && a.change != nil {
+		c.noteLastVoters(a.draft)
 		err = c.checkMembers(a.change)
 	}
 	if err == nil {

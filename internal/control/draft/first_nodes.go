@@ -1,6 +1,7 @@
 package draft
 
 import (
+	"cmp"
 	"slices"
 
 	"lockstep/internal/control/load"
@@ -31,7 +32,7 @@ func (d *Draft) avoidUnfitNodes(e *edit, nodes *config.Topology) (err error) {
 	d.Loads.Look(d.now, func(r *load.Room) {
 		for site := range outcome.Site(outcome.Sites) {
 			store := c.Tenures(site, &ch).At(ch.First).Store
-			if other := storeInstead(r, c, e, c.Store(store)); other != "" && other != store {
+			if other := cmp.Or(storeInstead(r, c, e, c.Store(store)), lastVoters(c, e)[site]); other != "" && other != store {
 				store, ch.Assigned = other, c.WithStore(&ch, config.Assignment{Site: site, From: d.now.UTC(), Store: other})
 			}
 			if other := encoderInstead(r, c, &ch, site); other != "" {
@@ -50,6 +51,21 @@ func (d *Draft) avoidUnfitNodes(e *edit, nodes *config.Topology) (err error) {
 		e.is, err = e.next.Read(nodes)
 	}
 	return err
+}
+
+// lastVoters returns the stores that had the same booking when it was cancelled, if its group still gives it any of them.
+func lastVoters(c *config.Cluster, e *edit) (voters config.VoterSet) {
+	planned := c.FirstVoters(e.is)
+	isPlanned := func(store string) bool { return slices.Contains(planned[:], store) }
+	isGone := func(store string) bool {
+		return c.Store(store) == nil || c.Store(store).Drain || !c.Store(store).Until.IsZero()
+	}
+	for _, r := range e.before().Removals {
+		if r.Fingerprint == e.is.Fingerprint() && slices.ContainsFunc(r.Stores[:], isPlanned) && !slices.ContainsFunc(r.Stores[:], isGone) {
+			voters = r.Stores
+		}
+	}
+	return voters
 }
 
 // storeInstead returns the store that should take a new channel in place of the planned one, or "".

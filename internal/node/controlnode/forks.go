@@ -21,13 +21,17 @@ import (
 // encoders hold credentials that must not be able to erase a recording or revoke a user.
 func (m *member) serveFollower(w http.ResponseWriter, r *http.Request) {
 	server, peer := m.followers, pki.Peer(r)
-	if peer.Role != pki.Store && peer.Role != pki.Packager {
+	if !keepsPlan(peer) || m.hasRemoved(peer.Name) {
 		server.Fork = func(context.Context, string, []follower.Item) error { return nil }
 	}
-	if peer.Role == pki.Encoder {
-		server.Source = encodersSource{server.Source, peer.Place}
-	}
+	server.Source = screenedSource{m.state, peer}
 	server.Serve(w, r, peer.Name)
+}
+
+// hasRemoved tells a node that was taken out of the plan from one that only a fork has added.
+func (m *member) hasRemoved(node string) bool {
+	events := m.state.History(document.Node, node, 0)
+	return len(events) > 0 && events[len(events)-1].Action == "delete" && len(m.state.Topology().TagsOf(node)) == 0
 }
 
 // saveFork raises the alarm, and takes a fork's takedowns, revocations and holds into the plan.

@@ -31,8 +31,12 @@ func (n *Node) serveShare(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	share := n.follower.Copy()
-	if peer := pki.Peer(r); peer.Role == pki.Encoder {
-		share.Items = forEncodersAt(peer.Place, share.Items)
+	if peer := pki.Peer(r); !peer.Role.IsUser() && !keepsPlan(peer) {
+		var tags []string
+		if p := n.plan.Load(); p != nil && p.topology != nil {
+			tags = p.topology.TagsOf(peer.Name)
+		}
+		share.Items = screen(slices.DeleteFunc(share.Items, state.IsReceipt), peer, tags)
 	}
 	replyWithPlan(w, r, share)
 }

@@ -53,7 +53,13 @@ func (o Observer) Plan(ctx context.Context, archived ...string) *config.Cluster 
 	if cluster == nil {
 		return o.host.Load()
 	}
+	asked := MembersOf(o.known())
 	o.plan.Store(&plan{cluster: cluster})
+	if member == "" && !slices.Equal(asked, MembersOf(cluster)) { // the cluster has replaced the members that the file names
+		member, _, _ = o.newestMember(ctx)
+		cluster = cmp.Or(o.fromMember(ctx, member, archived, new(observed)), cluster)
+		o.plan.Store(&plan{cluster: cluster})
+	}
 	return cluster
 }
 

@@ -15,6 +15,7 @@ import (
 	"lockstep/internal/control/raftlog"
 	"lockstep/internal/control/raftlog/chain"
 	"lockstep/internal/control/state"
+	"lockstep/internal/transport/pki"
 )
 
 // An image may have what the running log lacks: the stores were restored and nobody said so, or a recovery could not read its
@@ -91,6 +92,10 @@ func (n *Node) handIn(ctx context.Context, other OtherImage) (relation chain.Rel
 
 func (m *member) serveOtherImage(w http.ResponseWriter, r *http.Request) {
 	var other OtherImage
+	if peer := pki.Peer(r); peer.Role == pki.Packager && m.hasRemoved(peer.Name) {
+		http.Error(w, peer.Name+" has left the plan", http.StatusForbidden)
+		return
+	}
 	if raftlog.Decode(w, r, maxOrder, &other) {
 		relation, err := m.takeOtherImage(r.Context(), other)
 		reply(w, relation, err)

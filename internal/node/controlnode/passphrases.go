@@ -1,8 +1,9 @@
 package controlnode
 
-// This file keeps feeds' passphrases from the nodes that do not need them. Stores and packagers keep the plan, and so need all.
+// This file keeps feeds' and key servers' secrets from the nodes that do not need them. Stores and packagers keep the plan, and so need all.
 
 import (
+	"bytes"
 	"encoding/json"
 	"net/http"
 	"slices"
@@ -26,48 +27,62 @@ func (n *Node) forPlanned(handler http.HandlerFunc) http.HandlerFunc {
 	}
 }
 
-// encodersSource gives an encoder of a site its share.
-type encodersSource struct {
-	follower.Source
-	site string
+// screenedSource gives a node its share, with only the secrets that it needs.
+type screenedSource struct {
+	plan *state.State
+	peer pki.Identity
 }
 
-func (s encodersSource) Changes(node string, after uint64) follower.Changes {
-	changes := s.Source.Changes(node, after)
-	changes.Items = forEncodersAt(s.site, changes.Items)
+func (s screenedSource) Changes(node string, after uint64) follower.Changes {
+	changes := s.plan.Changes(node, after)
+	if topology := s.plan.Topology(); topology != nil {
+		changes.Items = screen(changes.Items, s.peer, topology.TagsOf(node))
+	}
 	return changes
 }
 
-// forEncodersAt returns items with no secret of a relay, or of another site's input.
-func forEncodersAt(site string, items []follower.Item) []follower.Item {
+func keepsPlan(peer pki.Identity) bool { return peer.Role == pki.Store || peer.Role == pki.Packager }
+
+func hidesSecrets(item follower.Item) bool {
+	return bytes.Contains(item.Value, []byte(config.HiddenPassphrase))
+}
+
+// screen returns items as a node that follows some tags may have them. One that the plan lacks follows none, and gets no secret.
+func screen(items []follower.Item, peer pki.Identity, tags []string) []follower.Item {
+	if keepsPlan(peer) && len(tags) > 0 {
+		return items
+	}
 	items = slices.Clone(items)
 	for i, item := range items {
-		kind, _ := document.SplitKey(item.Key)
-		if !config.HasSecrets(string(item.Value)) {
+		if item.Key != state.TopologyKey && !config.HasSecrets(string(item.Value)) {
 			continue
 		}
-		if state.IsOnlyForRecovery(item) {
-			items[i].Value = json.RawMessage(document.Of(document.WithText(document.Document(item.Value).Value(), config.WithoutSecrets)))
+		shown := document.WithText(document.Document(item.Value).Value(), config.WithoutSecrets)
+		record := decode(items[i:i+1], func(string) bool { return true }).Channels[item.Key]
+		if record != nil && slices.ContainsFunc(record.Tags, func(tag string) bool { return slices.Contains(tags, tag) }) {
+			shown.(document.Keys)["keys"] = keysFor(peer, record.Keys.Keys())
 		}
-		if kind != document.Channel {
-			continue
-		}
-		record := document.Document(item.Value).Keys()
-		keys, _ := record["keys"].(document.Keys)
-		feed, _ := keys["feed"].(document.Keys)
-		for key, value := range feed {
-			bySite, _ := value.(document.Keys)
-			for name, address := range bySite {
-				if name != site {
-					bySite[name] = document.WithText(address, config.WithoutSecrets)
-				}
-			}
-			if key == "relay" {
-				feed[key] = document.WithText(value, config.WithoutSecrets)
-			}
-		}
-		delete(record, "lost")
-		items[i].Value = json.RawMessage(document.Of(record))
+		items[i].Value = json.RawMessage(document.Of(shown))
 	}
 	return items
+}
+
+// keysFor keeps the secrets of a relay, and of other sites' inputs, from an encoder. The source needs both.
+func keysFor(peer pki.Identity, keys document.Keys) document.Keys {
+	feed, _ := keys["feed"].(document.Keys)
+	if peer.Role != pki.Encoder {
+		return keys
+	}
+	for key, value := range feed {
+		bySite, _ := value.(document.Keys)
+		for site, address := range bySite {
+			if site != peer.Place {
+				bySite[site] = document.WithText(address, config.WithoutSecrets)
+			}
+		}
+		if key == "relay" {
+			feed[key] = document.WithText(value, config.WithoutSecrets)
+		}
+	}
+	return keys
 }

@@ -37,13 +37,18 @@ type Recovered struct {
 	Dropped uint64 `json:"dropped,omitempty"`
 	// OnlyEncoders says that no store or packager has a share.
 	OnlyEncoders bool `json:"only_encoders,omitempty"`
+	// DoubtfulSecrets are the keys of the items whose secrets no node in reach had at their last change.
+	DoubtfulSecrets []string `json:"doubtful_secrets,omitempty"`
 }
 
 func (m *member) recover(ctx context.Context, order Recovery, who string) (Recovered, error) {
 	inReach := m.gatherEveryShare(ctx)
+	var doubtful []string
 	adopt := func(base chain.Position) ([]byte, map[string]chain.Position, error) {
 		shares := inReach.over(base)
-		change, err := m.firstChange(order, shares, base.Revision, who)
+		joined := draft.Shares{Items: shares.items, Revisions: shares.itemsFrom, Partial: shares.partial(), Takedowns: order.Takedowns}
+		doubtful = joined.JoinSecrets(m.state, order.File)
+		change, err := m.firstChange(order, joined, shares.onlyEncoders(), base.Revision, who)
 		if errors.Is(err, draft.ErrNotSeeded) {
 			return nil, nil, errors.New("no member, node or archive has a plan to recover")
 		}
@@ -63,17 +68,16 @@ func (m *member) recover(ctx context.Context, order Recovery, who string) (Recov
 	shares := inReach.over(done.Base)
 	return Recovered{
 		Recovered: done, Newest: shares.newest, Silent: shares.silent, Behind: m.groupsBehind(shares.gathered, done.Base),
-		Dropped: state.DroppedUpTo(shares.items), OnlyEncoders: shares.onlyEncoders(),
+		Dropped: state.DroppedUpTo(shares.items), OnlyEncoders: shares.onlyEncoders(), DoubtfulSecrets: doubtful,
 	}, err
 }
 
 // firstChange returns the new generation's first entry, for a state that has the revisions up to since. It may be nil.
-func (m *member) firstChange(order Recovery, all everyShare, since uint64, who string) (*state.Change, error) {
-	shares := draft.Shares{Items: all.items, Revisions: all.itemsFrom, Partial: all.partial(), Takedowns: order.Takedowns}
+func (m *member) firstChange(order Recovery, shares draft.Shares, onlyEncoders bool, since uint64, who string) (*state.Change, error) {
 	switch {
 	case m.state.Topology() != nil:
 		return draft.Recover(m.state, shares, since, who, m.Now())
-	case !all.onlyEncoders():
+	case !onlyEncoders:
 		return draft.Recover(m.state, shares, 0, who, m.Now())
 	case order.File == nil:
 		return nil, draft.ErrNotSeeded

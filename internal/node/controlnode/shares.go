@@ -113,7 +113,7 @@ func (n *peers) gather(ctx context.Context, covered func()) gathered {
 		}
 	}
 	if len(g.items) > 0 && outside.Position.Generation == g.newest.Generation {
-		g.items = append(g.items, outside.Items...)
+		g.items = append(g.items, slices.DeleteFunc(outside.Items, hidesSecrets)...)
 	}
 	return g
 }
