@@ -9,28 +9,6 @@ import (
 
 // Until a channel starts, anything in its booking may change, and its encoders may be lined up by then.
 
-// SameTrack returns the position in one edition of a channel of a track of another. It is -1 unless
-// what an encoder has sent under the one means the same under the other.
-func SameTrack(a *config.Channel, track int, b *config.Channel) int {
-	if a == b {
-		return track
-	}
-	if b == nil {
-		return -1
-	}
-	at := b.Track(a.Tracks[track].Name)
-	if at < 0 {
-		return -1
-	}
-	x, y := &a.Tracks[track], &b.Tracks[at]
-	sameTime := a.Epoch.Equal(b.Epoch) && a.Offset == b.Offset && a.Parts == b.Parts && x.Grid == y.Grid
-	sameSender := a.External == b.External && (a.Feed == nil) == (b.Feed == nil)
-	if sameTime && sameSender && x.Kind == y.Kind && x.Width == y.Width && x.Height == y.Height && x.Codec == y.Codec {
-		return at
-	}
-	return -1
-}
-
 var errRebooked = refuse(ErrInit, "the channel has been given other tracks or timing since this upload began; start again")
 
 // followPlan has a request go on under the channel's newest edition, or ends it if its track is no longer the same there.
@@ -39,7 +17,7 @@ func (u *Upload) followPlan() error {
 	if latest == u.Channel {
 		return nil
 	}
-	at := SameTrack(u.Channel, u.Index, latest)
+	at := config.SameTrack(u.Channel, u.Index, latest)
 	if at < 0 {
 		return errRebooked
 	}
@@ -69,3 +47,6 @@ func (r *run) carryInit(s Store, ref store.Ref, now timeline.Instant) error {
 	}
 	return r.storeInit(s, ref, r.given.segment, now)
 }
+
+// SameTrack is config.SameTrack.
+var SameTrack = config.SameTrack

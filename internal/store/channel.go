@@ -56,6 +56,8 @@ type channel struct {
 
 	misfit bool // the cluster file has it differently from the disk
 	tracks []*track
+	// booked is the last plan that fitted. Unlike Cfg, it outlasts a change of plan.
+	booked *config.Channel
 
 	savedOffset time.Duration
 	opened      timeline.Slot // every slot of its memberships below this is open or decided
@@ -128,13 +130,20 @@ func (ch *channel) configure(cfg *config.Channel) {
 		cfg = withTracks(cfg, len(ch.tracks))
 	}
 	differs := ch.Fingerprint != fingerprint
+	was, tracks := ch.booked, ch.tracks
 	if !isNew && differs && !ch.wipe(cfg) {
 		ch.misfit = true
 		s.log.Error("a channel is halted: "+misfitReason, "channel", cfg.Name)
 		return
 	}
 	ch.Cfg, ch.Fingerprint, ch.Segment = cfg, fingerprint, cfg.SegmentDuration()
+	ch.booked = cfg
 	ch.grow(len(cfg.Tracks))
+	for i := 0; differs && i < len(cfg.Tracks); i++ {
+		if at := config.SameTrack(cfg, i, was); at >= 0 {
+			ch.tracks[i].CarryOwnInits(tracks[at].Track)
+		}
+	}
 	ch.voters.Agreed = ch.voters.Agreed || ch.voters.IsBound()
 	c := &ch.Source
 	c.Epoch, c.Segment, c.MaxSkew = cfg.Epoch, ch.Segment, s.cluster.MaxSourceSkew

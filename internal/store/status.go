@@ -74,16 +74,20 @@ func (s *Store) Status(now timeline.Instant) Status {
 // Peers is that part of Status.
 func (s *Store) Peers() []PeerStatus { return report.Peers(&s.book) }
 
-// Endings returns the store's word on where those of some channels end that it has.
+// Endings returns the store's word on where some channels end.
 func (s *Store) Endings(names []string) map[string]voterset.Ending {
 	endings := map[string]voterset.Ending{}
 	for _, name := range names {
 		ch := s.channels[config.NameID(name)]
+		var ending voterset.Ending
 		if ch != nil && ch.Cfg != nil && !ch.misfit {
-			ending := ch.voters.Ending()
-			ending.Edition = s.cluster.Edition
-			endings[name] = ending
+			ending = ch.voters.Ending()
 		}
+		if ch != nil && ch.voters.HasOutcome() {
+			ending.Aired = ch.Fingerprint
+		}
+		ending.Edition = s.cluster.Edition
+		endings[name] = ending
 	}
 	return endings
 }

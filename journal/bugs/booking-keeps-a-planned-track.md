@@ -1,14 +1,11 @@
-# A booking cannot drop a change that adds a track (open)
+# A booking could not drop a change that adds a track
 
 **Found by** a model-run test of the control API.
 
-**How it shows.** `{"changes": null}` on tomorrow's match answers 422 if one of those changes adds a track.
+**How it showed.** `{"changes": null}` on tomorrow's match answered 422 if one of those changes added a track.
 
-**Cause.** Nodes take a booking on at once, and name its tracks by position. They start afresh only if its fingerprint changes, and that leaves out added tracks.
-Without the check, a later track could take the position, along with the init segments that stores keep under it.
+**Cause.** Nodes take a booking on at once, and name its tracks by position. The check that keeps a position from another track also forbade dropping it.
 
-**Meanwhile.** Move `start` by a segment or more in the same call.
-
-**A fix** needs the channel's record to keep the positions that it has given up, in a way that nodes of `1de96a6f` read alike. It has not been tried.
+**Fix.** Before its start, a booking may drop its last added tracks, and add them again. Its record remembers what it had, so that [no other track takes their places](dropped-track-keeps-its-place.md).
 
 **Test.** `TestABookingCanDropAChangeThatAddsATrack`

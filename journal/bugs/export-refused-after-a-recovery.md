@@ -6,7 +6,7 @@
 
 **Cause.** A recovery starts from an image and lays the nodes' shares over it. Any position after the image counted as a fork, whatever the shares had brought back.
 
-**Fix.** `apply` rebuilds the export as it would have been on either side of each recovery. If one has the file's digest, that is its base. [Other exports](export-of-a-lost-revision-refused.md) are still refused.
+**Fix.** `apply` rebuilds the export as it would have been on either side of each recovery. If one has the file's digest, that is its base. [Other exports](export-of-a-lost-revision-refused.md) needed more.
 
 **Not chosen.** Counting every revision up to the shares' as past. The history has no events for those, so the API's changes would look like edits.
 

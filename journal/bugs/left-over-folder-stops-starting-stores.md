@@ -1,13 +1,13 @@
-# A packager's folder from an earlier cluster with the same credentials stops stores that are starting (open)
+# A packager's folder from an earlier cluster with the same credentials stops stores that are starting (a limit)
 
 **Found by** model-run tests of the core and of the operator's tools. [Stores that are running](packagers-file-stops-stores.md) ignore such a folder.
 
-**How it shows.** After a trial, the stores are emptied and formatted, and a packager keeps its folder. Each store that hears it while starting disowns its votes, and logs both possible causes. If all three do, nothing is published until `recover`.
+**How it shows.** After a trial, the stores are emptied and formatted, and a packager keeps its folder. Each store that hears it while starting disowns its votes. If all three do, nothing is published until `recover`.
 
-**Cause.** The disks and messages are the same as after three replacement disks were wrongly formatted, when going on could give a published URL other bytes.
+**Why it cannot be avoided.** Take a second run in which the first cluster was in service, all three disks died, and their replacements were wrongly formatted. The commands, disks and messages are the same in both.
+In the first, the stores should go by the file and forget the rest. In the second, that would drop confirmed bookings, holds and takedowns, and could give a published URL other bytes.
+Only the operator knows which it is, and says so by emptying that folder or by running `recover`. An option of `format` would take the same word at the moment when it is most likely to be a mistake.
 
-**Meanwhile.** Empty the packagers' folders along with the stores', or make new credentials.
+**What the product says.** Each store logs the packager's name and both possible causes, and `status` shows that it does not vote. Empty the packagers' folders along with the stores', or make new credentials.
 
-**A fix** needs the operator's word, at `format`, that the earlier cluster had no viewers. It has not been tried.
-
-**Test.** `TestAPackagersLeftOverFolderStopsNoStoresThatAreStarting`
+**Test.** `TestAPackagersLeftOverFolderStopsOnlyStoresThatAllStart`

@@ -6,6 +6,6 @@
 
 **Fix.** Ingest gives the store a run's init segment again, if the store lacks it and the fingerprint has changed.
 
-**Left.** A store that restarts between the change and the run's next upload [still answers 412](restart-after-a-moved-start.md).
+A restart before the run's next upload needed [a fix in the store](restart-after-a-moved-start.md).
 
 **Tests.** `TestAnInitSegmentOutlastsAMovedStart`.

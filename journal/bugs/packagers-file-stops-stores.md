@@ -10,6 +10,6 @@ so every start on one disk also shares 24 bits of its boot id, and a store that 
 
 **Wrong guesses.** Believing a packager only if a peer agrees. A store can decide a slot and tell only a packager before its disk is rolled back.
 
-**Cost.** The first release's file is ignored, so a packager is no witness until it has heard the stores again. Stores that are just starting are [an open bug](left-over-folder-stops-starting-stores.md).
+**Cost.** The first release's file is ignored, so a packager is no witness until it has heard the stores again. Stores that are just starting are [a limit](left-over-folder-stops-starting-stores.md).
 
 **Test.** `TestStampsCountOnlyIfIntactAndThisClusters`, `TestARunningStoreForgetsOnlyOnAPackagersWordAboutItsOwnDisk`

@@ -10,6 +10,6 @@ The import records each site's member. Where there is none, and no store of that
 
 Creating every booking anew would have been simpler. It does nothing for a channel whose start has passed, and takes the membership from a store that was admitted after losing its disk.
 
-Sites whose stores may have voted are [an open bug](import-leaves-one-voter.md).
+Sites whose stores may have voted are [a limit](import-leaves-one-voter.md).
 
 **Tests.** `TestAnImportSettlesTheFirstVotersWhereNobodyElseCanHaveVoted`, `TestAChannelWhoseFirstVotersWereUnsettledAtTwoSitesStartsAfterTheImport`

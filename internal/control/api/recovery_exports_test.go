@@ -53,3 +53,26 @@ func TestAnExportOutlivesARecoveryThatHasRebuiltItsPlan(t *testing.T) {
 	c.expectKeys("semi", `{"priority": 2}`)
 	c.admin().expect(404, "GET /v1/channels/friendly", "")
 }
+
+func TestAnExportFromAmidTheChangesThatARecoveryAdoptsCanBeApplied(t *testing.T) {
+	for _, byReader := range []bool{false, true} {
+		c := withGenerations(newCluster(t, planText(1, "")))
+		c.book("fed", `"feed": {"input": "srt://:9000?mode=listener&passphrase=a-long-secret"}`)
+		exporter, fed := map[bool]user{false: c.admin(), true: c.reader()}[byReader], c.plan().Channel("fed").Keys
+		var exported string
+		c.beginGeneration(c.loseLog(func() {
+			c.book("semi", `"priority": 1`)
+			exported = exporter.exportText("")
+			c.admin().expect(200, "PATCH /v1/channels/semi", `{"priority": 2}`)
+			c.book("final", `"priority": 1`)
+		}, "north-0"))
+		c.admin().expect(409, "POST /v1/apply", c.application(with(exported, "semi", "archive_retention: 48h"), ""))
+		c.admin().expect(200, "POST /v1/apply", c.application(with(exported, "news", "priority: 3"), ""))
+		c.expectKeys("news", `{"priority": 3}`)
+		c.expectKeys("semi", `{"priority": 2}`)
+		c.expectKeys("final", `{"priority": 1}`)
+		if got := c.plan().Channel("fed").Keys; got != fed {
+			t.Errorf("the feed has become %s", got)
+		}
+	}
+}

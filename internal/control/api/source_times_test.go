@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"lockstep/internal/control/draft"
+	"lockstep/internal/plan/config"
 )
 
 // withSources runs a test with the source of "news" on time, late and early.
@@ -80,4 +81,16 @@ func TestOnlyASourceThatHasMovedChangesThePlan(t *testing.T) {
 	if got := c.plan().Channel("news").Ahead; got != -2*time.Second {
 		t.Errorf("the plan has it %s ahead", got)
 	}
+}
+
+func TestAStoreIsReplacedUntilTheChannelsOwnEnd(t *testing.T) {
+	withSources(t, func(c *cluster, ahead time.Duration) {
+		c.operator().expect(200, "PATCH /v1/channels/news", `{"end": `+c.in(ahead+30*time.Second)+`}`)
+		c.reassign(draft.Reassignment{Channel: "news", Store: "a-store-1", Encoder: "a-encoder-1"})
+		plan := c.shareOf("a-store-1").Cluster(&config.Cluster{})
+		ch := plan.Channel("news")
+		if ch == nil || plan.Tenures(0, ch).At(min(ch.AssignedAtOnce(0), ch.End-1)).Store != "a-store-1" || plan.EncoderOf(0, ch) != "a-encoder-1" {
+			c.Errorf("the channel is %+v", ch)
+		}
+	})
 }

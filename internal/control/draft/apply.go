@@ -41,6 +41,11 @@ func (d *Draft) Apply(a Application) error {
 	if a.Origin != nil && a.Relation == chain.Forked {
 		a.Origin, a.Relation = d.findAgain(*a.Origin)
 	}
+	if a.Origin != nil && a.Relation == chain.Forked && !a.Origin.Matches(a.Base) {
+		if unedited := d.undoEdits(a.Origin); unedited != nil {
+			a.Base, a.BaseIsExport = unedited, true
+		}
+	}
 	// Once an edit of an export has been applied, the unedited export may be meant to take that back.
 	if a.Origin.Matches(a.File) && a.Relation.IsPast() && !d.state.WasApplied(a.Origin.mark("")) {
 		return nil

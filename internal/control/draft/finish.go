@@ -1,6 +1,7 @@
 package draft
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"encoding/hex"
 	"fmt"
@@ -43,6 +44,7 @@ func (d *Draft) finishChannels(old, next *config.Topology) error {
 	}
 	for _, e := range edits {
 		d.complete(e, old, next)
+		d.keepEarlier(e)
 		if old != nil && e.is != nil && e.next.Start.After(d.now) && losesFirstVoters(e, old, next) {
 			return refuse(Mistake, "channel %s has yet to start, and needs two of the stores %v; delete it first", e.next.Name, e.next.FirstVoters)
 		}
@@ -113,7 +115,7 @@ func (d *Draft) checkEdits(edits []*edit, old, next *config.Topology) error {
 	active, all := d.state.ChannelCount()
 	for _, e := range edits {
 		before := e.before()
-		err := d.checkDeletion(e)
+		err := cmp.Or(d.checkDeletion(e), d.checkDroppedTracks(e))
 		if err != nil {
 			return err
 		}

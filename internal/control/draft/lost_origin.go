@@ -1,10 +1,12 @@
 package draft
 
 import (
+	"encoding/json"
 	"slices"
 
 	"lockstep/internal/control/raftlog/chain"
 	"lockstep/internal/control/state"
+	"lockstep/internal/plan/config"
 	"lockstep/internal/plan/document"
 )
 
@@ -25,6 +27,51 @@ func (d *Draft) findAgain(origin Origin) (*Origin, chain.Relation) {
 		}
 	}
 	return &origin, chain.Forked
+}
+
+// undoEdits returns the export that the file was made from, if that is from amid the changes which a recovery took from shares.
+// The things that the recovery left alone were as the history has them, and the digest shows whether the others are unedited.
+func (d *Draft) undoEdits(origin *Origin) *document.File {
+	for _, recovery := range d.state.History(document.Settings, "", 0) {
+		if recovery.Action != recoverAction {
+			continue
+		}
+		at := origin.Header
+		at.At.Revision = recovery.Revision
+		file, _ := d.exportAgain(at) // the digest tells
+		for _, e := range d.state.History("", "", recovery.Revision-1) {
+			switch {
+			case e.Revision != recovery.Revision:
+			case e.Kind == document.Channel:
+				copyPart(file.Channels, d.file.Channels, e.Name)
+			case e.Kind == document.Ladder:
+				copyPart(file.Ladders, d.file.Ladders, e.Name)
+			case e.Kind == User:
+				file.Revoked = d.file.Revoked
+			}
+		}
+		for _, file.Topology = range []document.Document{file.Topology, d.file.Topology} {
+			for _, shown := range []*document.File{file, asReadersSee(file)} {
+				if origin.Matches(shown) {
+					return shown
+				}
+			}
+		}
+	}
+	return nil
+}
+
+func copyPart(to, from map[string]document.Document, name string) {
+	to[name] = from[name]
+	if to[name] == "" {
+		delete(to, name)
+	}
+}
+
+func asReadersSee(file *document.File) *document.File {
+	shown := new(document.File)
+	_ = json.Unmarshal([]byte(document.Of(document.WithText(document.Of(file).Value(), config.WithoutSecrets))), shown) // it has just been encoded
+	return shown
 }
 
 // exportAgain puts the parts of exportedAt together. What the history lacks comes out wrong, so the caller must check the digest.

@@ -40,7 +40,7 @@ func (d *Draft) Reassign(r Reassignment) error {
 		return err
 	}
 	nodes, _ := d.nodes() // parsed has checked it
-	c, from := nodes.With(ch), d.now.UTC()
+	c, from := nodes.With(ch), ch.AssignsAt(d.now).UTC()
 	if r.From.After(from) {
 		from = r.From.UTC()
 	}

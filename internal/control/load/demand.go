@@ -72,13 +72,16 @@ func Moment(at time.Time) Period { return Period{at.Unix(), at.Unix() + 1} }
 
 // Rest returns what is left of a channel's life. It is empty if the channel has ended.
 func Rest(ch *config.Channel, now time.Time) Period {
-	return periodOf(ch, max(ch.First, ch.SlotAt(now)), ch.End)
+	return periodOf(ch, max(ch.First, ch.SlotAt(ch.AssignsAt(now))), ch.End)
 }
 
 func periodOf(ch *config.Channel, from, to timeline.Slot) Period {
 	p := Onward(ch.Start(from))
 	if to != config.Forever {
 		p.To = ch.Start(to).Unix()
+	}
+	if to != config.Forever && to == ch.End {
+		p.To = ch.Start(to).Add(-min(ch.Ahead, 0)).Unix() // a late source needs its nodes for that much longer
 	}
 	return p
 }
@@ -111,7 +114,7 @@ func Bookings(c *config.Cluster, ch *config.Channel, now time.Time) (all []Booki
 			all = append(all, Booking{node, periodOf(ch, from, to), d})
 		}
 	}
-	for n := max(ch.First, ch.SlotAt(now)); n < ch.End; n = ch.NextChange(n) {
+	for n := max(ch.First, ch.SlotAt(ch.AssignsAt(now))); n < ch.End; n = ch.NextChange(n) {
 		until := min(ch.NextChange(n), ch.End)
 		for _, t := range stores {
 			book(t.Store, max(n, t.From), min(until, t.To), StoreDemand(c, ch, n))

@@ -141,7 +141,7 @@ func (r *relief) run() {
 		if r.paces[r.site].TokensAt(now) < 1 {
 			return
 		}
-		if ch == nil || ch.SlotFrom(now.Add(config.MinNotice)) >= ch.End {
+		if ch == nil || ch.SlotFrom(ch.TimeAt(now).Add(config.MinNotice)) >= ch.End {
 			continue
 		}
 		next := draft.Reassignment{Channel: name, Site: r.site, Reason: r.reason}
@@ -208,7 +208,7 @@ func (r *relief) takers(nodes []string) (takers []string) {
 // voters returns the stores that the plan has for a channel's next slot.
 func (r *relief) voters(ch *config.Channel) (names config.VoterSet) {
 	for site := range outcome.Site(outcome.Sites) {
-		names[site] = r.room.Nodes.Tenures(site, ch).At(ch.SlotFrom(r.room.Now())).Store
+		names[site] = r.room.Nodes.Tenures(site, ch).At(ch.SlotFrom(ch.AssignsAt(r.room.Now()))).Store
 	}
 	return names
 }
@@ -232,7 +232,7 @@ func (r *relief) mayReplaceEncoder(ch *config.Channel, others []string) bool {
 }
 
 func (r *relief) pickStore(takers []string, ch *config.Channel) (string, error) {
-	need := load.StoreDemand(r.room.Nodes, ch, ch.SlotAt(r.room.Now()))
+	need := load.StoreDemand(r.room.Nodes, ch, ch.Present(r.room.Now()))
 	roomy := slices.DeleteFunc(slices.Clone(takers), func(store string) bool {
 		n := r.nodes[store]
 		return n.Disk > 0 && float64(n.Used+r.disk[store]+need.Disk) > (1-diskReserve)*float64(n.Disk)
@@ -247,7 +247,7 @@ func (r *relief) pickStore(takers []string, ch *config.Channel) (string, error) 
 
 func (r *relief) pickEncoder(takers []string, ch *config.Channel) (string, error) {
 	able := slices.DeleteFunc(slices.Clone(takers), func(encoder string) bool { return !r.room.Nodes.CanCut(r.site, ch, encoder) })
-	return r.pick(able, ch, load.EncoderDemand(ch, ch.SlotAt(r.room.Now())))
+	return r.pick(able, ch, load.EncoderDemand(ch, ch.Present(r.room.Now())))
 }
 
 func (r *relief) pick(nodes []string, ch *config.Channel, need load.Demand) (node string, err error) {

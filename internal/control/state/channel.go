@@ -58,6 +58,8 @@ type Channel struct {
 	Lost *Channel `json:"lost,omitempty"`
 	// Recorded is, for a channel that was deleted after it had started, what the archives need to let its recording expire.
 	Recorded *Channel `json:"recorded,omitempty"`
+	// Earlier are its last few bookings that had another fingerprint or were cancelled. Stores may air one if they hear of that late.
+	Earlier []*Channel `json:"earlier,omitempty"`
 	// Restored is when nodes had a lost channel again. Until an archive has reached that time, its reach says nothing of the channel.
 	Restored time.Time `json:"restored,omitzero"`
 	// FormerEnd is the earliest end that an extension has put off.

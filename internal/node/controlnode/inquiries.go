@@ -3,6 +3,7 @@ package controlnode
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"net/http"
 
 	"lockstep/internal/base/flight"
@@ -78,14 +79,22 @@ func (n *Node) askEnds(ctx context.Context, name string, channels []string) map[
 // noteEarlyEnds runs beside the chores, since a silent store holds each round up.
 func (m *member) noteEarlyEnds(ctx context.Context) {
 	var reported string
+	var heard api.Heard
 	timeline.Every(ctx, api.EarlyEndsEvery, func() {
 		if !m.Status().Leads() {
 			return
 		}
-		err := flight.Contain(func() error { return m.api.NoteEarlyEnds(ctx) })
+		err := flight.Contain(func() (err error) {
+			var aired []string
+			aired, heard, err = m.api.NoteAired(ctx, heard)
+			if len(aired) > 0 {
+				m.Log.Error("stores heard too late that a booking had changed, and aired it as it was; the plan has gone back to that", "channels", aired)
+			}
+			return errors.Join(err, m.api.NoteEarlyEnds(ctx))
+		})
 		if err != nil && ctx.Err() == nil && err.Error() != reported {
 			reported = err.Error()
-			m.Log.Error("stores have missed an extension, and the plan does not show that yet", "cause", err)
+			m.Log.Error("stores have missed a change, and the plan does not show that yet", "cause", err)
 		}
 	})
 }

@@ -58,9 +58,13 @@ func screen(items []follower.Item, peer pki.Identity, tags []string) []follower.
 			continue
 		}
 		shown := document.WithText(document.Document(item.Value).Value(), config.WithoutSecrets)
+		fields, _ := shown.(document.Keys)
+		delete(fields, "lost")
+		delete(fields, "earlier")
+		delete(fields, "recorded")
 		record := decode(items[i:i+1], func(string) bool { return true }).Channels[item.Key]
 		if record != nil && slices.ContainsFunc(record.Tags, func(tag string) bool { return slices.Contains(tags, tag) }) {
-			shown.(document.Keys)["keys"] = keysFor(peer, record.Keys.Keys())
+			fields["keys"] = keysFor(peer, record.Keys.Keys())
 		}
 		items[i].Value = json.RawMessage(document.Of(shown))
 	}

@@ -63,7 +63,7 @@ func newLineup(cluster *config.Cluster, name string, previous *lineup) *lineup {
 		intakes := make([]*intake, len(ch.Tracks))
 		for i := range intakes {
 			intakes[i] = new(intake)
-			if was := ingest.SameTrack(ch, i, old.Channel); was >= 0 {
+			if was := config.SameTrack(ch, i, old.Channel); was >= 0 {
 				intakes[i] = old.intakes[was]
 			}
 		}

@@ -136,7 +136,7 @@ func (c change) checkChannel(was, is *Channel) error {
 		return errors.New("`protect` is fixed when a channel is created; add a channel with a new name")
 	case was.First >= horizon && is.First < is.SlotFrom(c.horizon):
 		return c.tooSoon("start")
-	case is.Fingerprint() == was.Fingerprint() && !keepsTracks(was, is):
+	case is.Fingerprint() == was.Fingerprint() && !keepsTracks(was, is) && (was.First < horizon || !keepsTracks(is, was)):
 		return errors.New("a track that `changes` has added keeps its form and its place among those added; put it off, or end it with a later change")
 	case was.First >= horizon && !c.sameStartingStores(was, is):
 		return errors.New("its stores have taken it on already, so its group cannot change; give it `moves`")
@@ -209,6 +209,9 @@ func keepsTracks(was, is *Channel) bool {
 		return a.Name == b.Name && a.Kind == b.Kind && a.Codec == b.Codec && a.Grid == b.Grid && a.Width == b.Width && a.Height == b.Height
 	})
 }
+
+// PositionsAgree reports whether two plans for a channel have the same track in each position that both have.
+func PositionsAgree(a, b *Channel) bool { return keepsTracks(a, b) || keepsTracks(b, a) }
 
 // samePlanBelow reports whether two plans for a channel agree on every slot below the horizon.
 func samePlanBelow(was, is *Channel, horizon timeline.Slot) bool {

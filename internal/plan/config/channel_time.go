@@ -14,3 +14,12 @@ func (ch *Channel) TimeAt(now time.Time) time.Time {
 
 // Present returns the slot that the channel is making when the hosts' clocks say now.
 func (ch *Channel) Present(now time.Time) timeline.Slot { return ch.SlotAt(ch.TimeAt(now)) }
+
+// AssignsAt returns the time of the slot from which a store takes over "at once". That is now, unless a late source has yet to reach
+// an end which the hosts' clocks have passed.
+func (ch *Channel) AssignsAt(now time.Time) time.Time {
+	if ch.SlotFrom(now) >= ch.End && ch.SlotFrom(ch.TimeAt(now)) < ch.End {
+		return ch.Start(ch.End - 1)
+	}
+	return now
+}

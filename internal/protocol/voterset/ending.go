@@ -9,4 +9,6 @@ type Ending struct {
 	NotBefore timeline.Slot `json:"not_before,omitempty"`
 	// Edition is that of the plan. A store that is several changes behind may have an earlier end yet to come.
 	Edition uint64 `json:"edition,omitempty"`
+	// Aired is the fingerprint under which the store has an outcome of the channel, whatever its plan says now.
+	Aired uint64 `json:"aired,omitempty"`
 }

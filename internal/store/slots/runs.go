@@ -82,3 +82,15 @@ func (t *Track) HasInitOf(run string) bool {
 	}
 	return slices.ContainsFunc(t.inits.runs, func(known runInit) bool { return known.run == run })
 }
+
+// CarryOwnInits takes what this site's encoders sent to the same track of an earlier booking. Many send that only once.
+func (t *Track) CarryOwnInits(from *Track) {
+	for _, sent := range from.inits.runs {
+		t.PutRunInit(sent.run, from.inits.find(sent.digest))
+		t.inits.runs.hear(sent.run).fresh = sent.fresh
+	}
+	if own := from.inits.find(from.inits.own); own != nil {
+		t.PutOwnInit(own)
+		t.inits.fresh = from.inits.fresh
+	}
+}

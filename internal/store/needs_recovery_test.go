@@ -7,7 +7,6 @@ import (
 	"lockstep/internal/plan/config"
 	"lockstep/internal/protocol/wire"
 	"lockstep/internal/protocol/witness"
-	"lockstep/test/openbug"
 )
 
 // countVoters returns how many stores vote on the channel's first slot.
@@ -20,7 +19,7 @@ func (r *trio) countVoters() (n int) {
 	return n
 }
 
-func TestAChannelStartsThoughAnImportCouldNotSettleTwoSites(t *testing.T) {
+func TestAChannelNeedsARecoveryOnlyIfAnImportCouldNotSettleTwoSites(t *testing.T) {
 	for _, settled := range []config.VoterSet{{"", "b", "c"}, {"", "", "c"}} {
 		r := newTrio(t)
 		r.commit(func(c *config.Cluster) { c.Inherited = true })
@@ -33,18 +32,19 @@ func TestAChannelStartsThoughAnImportCouldNotSettleTwoSites(t *testing.T) {
 		r.commit(func(c *config.Cluster) { c.Inherited, c.Channels[0] = false, &imported })
 		r.follow(r.hosts...)
 		r.run(time.Minute)
-
-		var judge testing.TB = t
 		if settled[1] == "" {
-			judge = openbug.Expect(t, "import-leaves-one-voter", "has 1 voters")
+			if n := r.countVoters(); n != 1 {
+				t.Errorf("%d stores vote, though the missing ones may have", n)
+			}
+			r.recoverLost()
 		}
 		if n := r.countVoters(); n < 2 {
-			judge.Errorf("with %q settled, the channel has %d voters", settled, n)
+			t.Errorf("with %q settled, the channel has %d voters", settled, n)
 		}
 	}
 }
 
-func TestAPackagersLeftOverFolderStopsNoStoresThatAreStarting(t *testing.T) {
+func TestAPackagersLeftOverFolderStopsOnlyStoresThatAllStart(t *testing.T) {
 	for _, starting := range []int{1, 3} {
 		r := afterOneSlot(t)
 		for _, h := range r.hosts[:starting] {
@@ -55,13 +55,23 @@ func TestAPackagersLeftOverFolderStopsNoStoresThatAreStarting(t *testing.T) {
 			r.check(h.Receive("p", wire.Seal(wire.Header{Yours: ofATrial}, nil), r.now))
 		}
 		r.run(time.Minute)
-
-		var judge testing.TB = t
 		if starting == 3 {
-			judge = openbug.Expect(t, "left-over-folder-stops-starting-stores", "has 0 voters")
+			if n := r.countVoters(); n > 0 {
+				t.Errorf("%d stores vote, though all may have been formatted again", n)
+			}
+			r.recoverLost()
 		}
 		if n := r.countVoters(); n < 2 {
-			judge.Errorf("after %d stores have started, the channel has %d voters", starting, n)
+			t.Errorf("after %d stores have started, the channel has %d voters", starting, n)
 		}
 	}
+}
+
+func (r *trio) recoverLost() {
+	for _, h := range r.hosts {
+		if h.Status(r.now).LostState {
+			h.Recover(r.now, "p")
+		}
+	}
+	r.run(time.Minute)
 }

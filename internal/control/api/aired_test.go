@@ -1,0 +1,81 @@
+package api
+
+import (
+	"context"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"lockstep/internal/plan/config"
+	"lockstep/internal/protocol/voterset"
+	"lockstep/test/openbug"
+)
+
+func TestThePlanGoesBackToABookingThatStoresAiredBeforeTheyHeardOfItsChange(t *testing.T) {
+	for name, change := range map[string]func(c *cluster){
+		"put off twice": func(c *cluster) {
+			c.admin().expect(200, "PATCH /v1/channels/match", `{"start": `+c.in(70*time.Minute)+`}`)
+			c.admin().expect(200, "PATCH /v1/channels/match", `{"start": `+c.in(80*time.Minute)+`, "end": `+c.in(3*time.Hour)+`, "holds": [{"from": `+c.in(0)+`}]}`)
+		},
+		"given another ladder": func(c *cluster) {
+			c.admin().expect(201, "PUT /v1/ladders/radio", `[{"name": "audio", "kind": "audio", "bitrate": "32k"}]`)
+			c.admin().expect(200, "PATCH /v1/channels/match", `{"ladder": "radio"}`)
+		},
+		"cancelled and booked again": func(c *cluster) {
+			c.admin().expect(200, "DELETE /v1/channels/match", "")
+			c.admin().create("match", `, "start": `+c.in(90*time.Minute)+`, "end": `+c.in(2*time.Hour))
+		},
+	} {
+		for _, late := range []bool{true, false} {
+			c := newCluster(t, planText(1, ""))
+			match := func() *config.Channel { return c.shareOf("a-store-0").Cluster(&config.Cluster{}).Channel("match") }
+			c.book("match", `"end": `+c.in(2*time.Hour))
+			booked := match()
+			change(c)
+			changed, revision := match(), c.plan().Revision()
+			var questions atomic.Int64
+			c.members[0].AskEnds = func(context.Context, string, []string) map[string]voterset.Ending {
+				questions.Add(1)
+				return map[string]voterset.Ending{"match": {Edition: revision, Aired: map[bool]uint64{true: booked.Fingerprint()}[late]}}
+			}
+			var heard Heard
+			for _, wait := range []time.Duration{0, 61 * time.Minute, 0} {
+				c.wait(wait)
+				var err error
+				_, heard, err = c.members[0].NoteAired(c.Context(), heard)
+				c.must(err)
+			}
+			if questions.Load() != 3 || !late && c.plan().Revision() != revision {
+				t.Errorf("%s: there were %d questions and %d changes", name, questions.Load(), c.plan().Revision()-revision)
+			}
+			if !late {
+				continue
+			}
+			got := match()
+			if got == nil || got.Fingerprint() != booked.Fingerprint() || got.Creation != booked.Creation || got.End != changed.End || len(got.Holds) != len(changed.Holds) {
+				t.Errorf("%s: the channel is %+v", name, got)
+			}
+		}
+	}
+}
+
+func TestABookingCanDropAChangeThatAddsATrack(t *testing.T) {
+	c := newCluster(t, planText(1, ""))
+	admin, audio := c.admin(), `{"name": "audio", "kind": "audio", "bitrate": "32k"}`
+	admin.expect(201, "PUT /v1/ladders/one", `[`+audio+`]`)
+	adds := map[string]string{}
+	for _, language := range []string{"es", "fr"} {
+		admin.expect(201, "PUT /v1/ladders/"+language, `[`+audio+`, {"name": "`+language+`", "kind": "audio", "bitrate": "32k", "language": "`+language+`"}]`)
+		adds[language] = `"changes": [{"from": ` + c.in(2*time.Hour) + `, "ladder": "` + language + `"}]`
+	}
+	admin.expect(201, "PUT /v1/channels/final", `{"ladder": "one", "start": `+c.in(time.Hour)+`, `+adds["es"]+`}`)
+	for _, patch := range []string{`"changes": null`, adds["es"], `"changes": null`} {
+		admin.expect(200, "PATCH /v1/channels/final", "{"+patch+"}")
+	}
+	if got := admin.call("PATCH /v1/channels/final", "{"+adds["fr"]+"}"); got.Code != 200 {
+		openbug.Expect(t, "dropped-track-keeps-its-place", "move `start`").Errorf("it is refused: %s", got.Body)
+	}
+	admin.expect(200, "PATCH /v1/channels/final", `{"start": `+c.in(59*time.Minute)+`, `+adds["fr"]+`}`)
+	c.wait(time.Hour)
+	admin.expect(422, "PATCH /v1/channels/final", `{"changes": null}`)
+}

@@ -1,0 +1,120 @@
+package draft
+
+import (
+	"slices"
+	"time"
+
+	"lockstep/internal/control/state"
+	"lockstep/internal/outcome"
+	"lockstep/internal/plan/config"
+	"lockstep/internal/plan/document"
+)
+
+// Stores never wait for the log, so those that have not heard that a booking was changed or cancelled put it on air as it was. What
+// they have published is final. So a record keeps its earlier bookings, and the plan goes back to the one that has aired.
+
+const (
+	maxEarlier = 4
+	// airedAction is that of the event which says so.
+	airedAction = "aired-as-booked"
+)
+
+// keepEarlier adds the booking that an edit replaces, if it does.
+func (d *Draft) keepEarlier(e *edit) {
+	e.next.Earlier = e.before().Earlier
+	switch {
+	case e.next.Stage == state.Archived || e.is == nil && e.was != nil && d.hasStarted(e.was):
+		e.next.Earlier = nil
+	case e.was != nil && (e.is == nil || e.is.Fingerprint() != e.was.Fingerprint() || len(e.is.Tracks) < len(e.was.Tracks)):
+		replaced := *e.record
+		replaced.Earlier, replaced.Removals = nil, nil
+		all := append(slices.Clone(e.next.Earlier), &replaced)
+		e.next.Earlier = all[max(0, len(all)-maxEarlier):]
+	}
+}
+
+// checkDroppedTracks keeps another track out of the position of one that a booking has dropped. A node that has missed both
+// changes would publish the one as the other.
+func (d *Draft) checkDroppedTracks(e *edit) error {
+	if e.is == nil || e.was == nil {
+		return nil
+	}
+	for record, earlier := range d.earlierBookings(e.record) {
+		if record.Created == e.record.Created && earlier.Fingerprint() == e.is.Fingerprint() && !config.PositionsAgree(earlier, e.is) {
+			return refuse(Mistake, "channel %s: its nodes know another track in the place of one that `changes` adds; move `start` by a segment too", e.is.Name)
+		}
+	}
+	return nil
+}
+
+// MayHaveAired returns the stores that could have put one of a record's earlier bookings on air by now.
+func (d *Draft) MayHaveAired(record *state.Channel) (stores []string) {
+	for _, ch := range d.earlierBookings(record) {
+		for site := range outcome.Site(outcome.Sites) {
+			nodes, _ := d.nodes() // earlierBookings has checked it
+			for _, t := range nodes.Nodes().Lineage(site, ch) {
+				if t.Store != "" && !slices.Contains(stores, t.Store) && ch.Start(ch.First).Before(d.now.Add(nodes.Nodes().MaxSourceSkew)) {
+					stores = append(stores, t.Store)
+				}
+			}
+		}
+	}
+	return stores
+}
+
+// earlierBookings leaves out those whose group has gone.
+func (d *Draft) earlierBookings(record *state.Channel) map[*state.Channel]*config.Channel {
+	all := map[*state.Channel]*config.Channel{}
+	nodes, err := d.nodes()
+	for i := 0; err == nil && i < len(record.Earlier); i++ {
+		if ch, err := record.Earlier[i].Read(nodes); err == nil {
+			all[record.Earlier[i]] = ch
+		}
+	}
+	return all
+}
+
+// BackToAired returns the change that gives a channel the earlier booking with a fingerprint, or nil if it has none or is on that one.
+func (d *Draft) BackToAired(name string, fingerprint uint64) *state.Change {
+	record, present, err := d.parsed(name)
+	if err != nil || present.Fingerprint() == fingerprint {
+		return nil
+	}
+	bookings := d.earlierBookings(record)
+	for _, aired := range slices.Backward(record.Earlier) {
+		if ch := bookings[aired]; ch != nil && ch.Fingerprint() == fingerprint {
+			d.goBack(record, &edit{record: aired, next: *aired, was: ch, is: ch})
+			return &d.change
+		}
+	}
+	return nil
+}
+
+// goBack takes an edit of the booking that aired. It keeps the record's end, holds, blackouts and retention, where they fit.
+func (d *Draft) goBack(record *state.Channel, e *edit) {
+	nodes, _ := d.nodes() // earlierBookings has checked it
+	try := func(key string, value any) {
+		next, keys := e.next, e.next.Keys.Keys()
+		keys[key] = value
+		next.Keys = document.Of(document.WithoutNulls(keys))
+		if ch, err := next.Read(nodes); err == nil {
+			e.next, e.is = next, ch
+		}
+	}
+	later := record.Keys.Keys()
+	isAhead := func(end time.Time) bool { return end.IsZero() || end.After(d.now.Add(config.MinNotice)) }
+	if isAhead(e.record.End) && isAhead(record.End) {
+		try("end", later["end"])
+	}
+	for _, key := range []string{"holds", "blackouts", "archive_retention"} {
+		if later[key] != nil {
+			try(key, later[key])
+		}
+	}
+	d.complete(e, nodes, nodes)
+	d.change.Channels = append(d.change.Channels, &e.next)
+	d.note(airedAction, document.Channel, e.next.Name, "")
+	d.noteChange(document.Channel, e.next.Name, record.Keys, e.next.Keys)
+	d.followPlan([]*edit{e}, nodes.Nodes())
+	e.next.Restored = d.now.Add(config.MinNotice).UTC()
+}
