@@ -47,6 +47,3 @@ func (r *run) carryInit(s Store, ref store.Ref, now timeline.Instant) error {
 	}
 	return r.storeInit(s, ref, r.given.segment, now)
 }
-
-// SameTrack is config.SameTrack.
-var SameTrack = config.SameTrack

@@ -255,7 +255,7 @@ func (t *Track) catchUp(a *assembly, s *scratch) error {
 // deliver offers the store a copy whose Draft has been saved. One that is ahead of the site's time, or
 // whose init segment is in doubt, is held: not every encoder sends a segment again.
 func (t *Track) deliver(host Host, d *delivery) {
-	if d.err == nil && SameTrack(d.ref.Channel, d.ref.Track, host.Latest(d.ref.Channel)) != d.ref.Track {
+	if d.err == nil && config.SameTrack(d.ref.Channel, d.ref.Track, host.Latest(d.ref.Channel)) != d.ref.Track {
 		d.err = errRebooked // the store goes by positions
 	}
 	if d.err == nil && d.doubted {
