@@ -171,9 +171,13 @@ func (r Row) Has(some Marks) bool {
 type Bookmark struct {
 	Below       timeline.Slot
 	PeriodStart timeline.Slot // where the live MPD's Period would start if slot Below had no gap, no pause and the same Setup
-	Setup       uint64        // of the row before Below
+	Setup       uint64        // of the row before Below, xor that of its presentation record
 	Unfed       TrackSet      // tracks that are known to have had no media below
+	Blackouts   BlackoutEdges
 }
+
+// BlackoutEdges says where each output's blackouts last began or ended, since a Bookmark's PeriodStart. Package presentation codes it.
+type BlackoutEdges string
 
 // Outset returns the Bookmark before a channel's first slot.
 func Outset(first timeline.Slot) Bookmark {

@@ -42,7 +42,7 @@ type channel struct {
 	archive       archive
 	freshness     freshness
 	trouble       trouble
-	blackouts     recordedBlackouts
+	record        lastRecord
 }
 
 func (p *Packager) newChannel(cfg *config.Channel) *channel {

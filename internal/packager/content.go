@@ -8,7 +8,6 @@ import (
 	"lockstep/internal/outcome"
 	"lockstep/internal/plan/config"
 	"lockstep/internal/protocol/cue"
-	"lockstep/internal/protocol/presentation"
 )
 
 // Content tells operators what viewers get in a slot. It goes by what was decided, and not by what the plan intends.
@@ -41,29 +40,14 @@ func (ch *channel) content(row outcome.Row) Content {
 		return b.Opens < to && !isOver && !b.IsMessage() && !scte35.IsOverlay(b.Type)
 	}
 	content := Content{Break: slices.ContainsFunc(cue.Unpack(row.Cues()), interrupts), Input: row.Provenance().Input()}
-	for _, b := range ch.blackouts.in(row, ch.view.Inits) {
+	if !ch.record.read(row, ch.view.Inits) {
+		return content
+	}
+	for _, b := range ch.record.Blackouts {
 		content.Slate = content.Slate || len(b.Outputs) == 0
 		content.Blackout = append(content.Blackout, b.Outputs...)
 	}
 	slices.Sort(content.Blackout)
 	content.Blackout = slices.Compact(content.Blackout)
 	return content
-}
-
-// recordedBlackouts are those of the presentation record that was last read, so that a status decodes none as a rule.
-type recordedBlackouts struct {
-	record outcome.Digest
-	all    []config.Blackout
-}
-
-// in returns a row's blackouts, or none while its record has yet to come.
-func (last *recordedBlackouts) in(row outcome.Row, inits outcome.Inits) []config.Blackout {
-	if row.Record() != last.record {
-		record, err := presentation.Decode(inits[row.RecordName()])
-		if err != nil {
-			return nil
-		}
-		*last = recordedBlackouts{row.Record(), record.Blackouts}
-	}
-	return last.all
 }

@@ -46,7 +46,7 @@ func (p *Packager) MissEnd(cfg *config.Channel) {
 }
 
 // Restore lists an Unlisted channel from its last rows, and the init segments that its last window
-// names. The rows should reach back to the start of that window's DASH Period, which otherwise starts
+// names. The rows and their records should reach back to the start of that window's DASH Period, which otherwise starts
 // with them.
 func (p *Packager) Restore(cfg *config.Channel, rows []outcome.Row, inits outcome.Inits) {
 	ch := p.channels[cfg.ID()]
@@ -65,7 +65,13 @@ func (p *Packager) Restore(cfg *config.Channel, rows []outcome.Row, inits outcom
 	for name, segment := range inits {
 		v.Inits = v.Inits.With(name, segment)
 	}
+	for _, row := range rows {
+		if !past.record.read(row, inits) {
+			past.lowWatermark = outcome.Outset(row.To)
+		}
+	}
 	period, _ := past.markAt(past.lowWatermark, window[0].To)
+	v.Blackouts = period.Blackouts
 	v.Edge, v.Rows, v.PeriodStart, v.PeriodKnown = ch.cfg.End-1, window, period.PeriodStart, true
 	if ch.cfg.Archived || ch.endIsRecorded {
 		v.FreshUntil, v.EndMissing, ch.unfed = math.MaxInt64, false, outcome.Bookmark{Below: ch.cfg.End}

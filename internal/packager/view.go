@@ -51,8 +51,9 @@ type View struct {
 	FirstInits outcome.Inits
 	Unfed      outcome.TrackSet // tracks that are known to have had no media up to Edge
 
-	// PeriodStart is the start of the DASH Period that Rows[0] is in, unless that has a gap.
+	// PeriodStart is the start of the DASH Period that Rows[0] is in, unless that has a gap, or an output has a later edge in Blackouts.
 	PeriodStart timeline.Slot
+	Blackouts   outcome.BlackoutEdges
 	PeriodKnown bool
 
 	// FreshUntil is a reading of timeline.Mono. A request that arrived at or before it may be

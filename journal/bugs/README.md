@@ -6,7 +6,6 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 
 | Entry | What is seen |
 |---|---|
-| [blackout-splits-other-outputs](blackout-splits-other-outputs.md) | One output's blackout starts DASH Periods on the others |
 | [booking-keeps-a-planned-track](booking-keeps-a-planned-track.md) | A booking cannot drop a change that adds a track |
 | [break-due-in-a-stall](break-due-in-a-stall.md) | A break that falls due while its feed stalls starts before its picture |
 | [busy-stores-come-back-late](busy-stores-come-back-late.md) | Stores that have little to spare take over 5 s to publish again after a pause |
@@ -18,7 +17,6 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [import-leaves-one-voter](import-leaves-one-voter.md) | An upgrade from `01d3ce3` can leave a channel with one voter |
 | [left-over-folder-stops-starting-stores](left-over-folder-stops-starting-stores.md) | A packager's folder from an earlier cluster with the same credentials stops stores that are starting |
 | [lost-part-stalls-players](lost-part-stalls-players.md) | A part that every site loses stalls low-latency players |
-| [new-format-hides-saved-parts](new-format-hides-saved-parts.md) | After a lost part, HLS hides the rest of a segment if its format has changed |
 | [own-encoding-stamped-wrong-from-the-start](own-encoding-stamped-wrong-from-the-start.md) | A site's own encoding can air out of place if its timestamps are wrong from the start |
 | [protected-slate-stalls-busy-players](protected-slate-stalls-busy-players.md) | On a busy machine, Shaka and dash.js can stall on a protected channel with a slate |
 | [rare-seeds-late](rare-seeds-late.md) | A simulated run now and then passes three segments, for a reason that is not known |
@@ -43,6 +41,8 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [guessed-hold-stalls-live](guessed-hold-stalls-live.md) | A recovery that does not know the source's time keeps live off for `max_source_skew` |
 | [hold-keeps-live-off-a-window](hold-keeps-live-off-a-window.md) | After a `recover` that has not heard every node, live stays off for up to a window |
 | [lone-jump-holds-live](lone-jump-holds-live.md) | With one fed site, a forward jump of the source holds live media for the length of the jump |
+| [new-format-hides-saved-parts](new-format-hides-saved-parts.md) | After a lost part, HLS hides the rest of a segment if its format has changed (a limit) |
+| [no-first-key-no-channel](no-first-key-no-channel.md) | A protected channel publishes nothing without its first key, and a lost wrapping key ends its viewing (a limit) |
 | [shaka-skips-after-a-late-gap](shaka-skips-after-a-late-gap.md) | In HLS, Shaka sometimes skips one slot more than a gap that is listed at its deadline |
 | [shaka-skips-past-a-gap](shaka-skips-past-a-gap.md) | With its default settings, Shaka sometimes skips more than a gap in HLS |
 | [shaka-waits-at-a-recordings-end](shaka-waits-at-a-recordings-end.md) | In HLS, Shaka often waits at a recording's end, and never ends |
@@ -76,6 +76,7 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [bitrate-change-rewrites-period](bitrate-change-rewrites-period.md) | A change of bitrate rewrote a published Period, and filters ignored it |
 | [blackout-changes-subtitle-map](blackout-changes-subtitle-map.md) | A blackout changed the init segment of listed IMSC segments |
 | [blackout-not-found-by-its-times](blackout-not-found-by-its-times.md) | A blackout could not be ended by the times that had made it |
+| [blackout-splits-other-outputs](blackout-splits-other-outputs.md) | One output's blackout starts DASH Periods on the others |
 | [blackout-stays-pending](blackout-stays-pending.md) | Blackouts stayed pending, and a late one raised no alarm |
 | [booked-match-keeps-dead-stores](booked-match-keeps-dead-stores.md) | Booked matches kept dead or drained stores, and never went on air |
 | [bookings-past-the-promises](bookings-past-the-promises.md) | Stores were booked far past the load at which they keep the promises |

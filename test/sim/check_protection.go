@@ -46,6 +46,15 @@ func (w *world) checkProtection(ch *channel, from, to timeline.Slot, v outcome.D
 	}
 }
 
+// startsPeriod reports whether a change from one record to another starts a Period on every output.
+func (w *world) startsPeriod(from, to outcome.Digest) bool {
+	a, b := w.records[from], w.records[to]
+	if from == to || a == nil || b == nil || !a.Corrected() || !b.Corrected() {
+		return from != to
+	}
+	return !a.Keys.Equal(b.Keys) || !slices.Equal(a.Bitrates, b.Bitrates)
+}
+
 func (w *world) wasPlanned(ch *channel, b config.Blackout, from, to timeline.Slot) bool {
 	covers := func(planned config.Blackout) bool {
 		return planned.SameStart(b) && planned.From <= from && to <= planned.To

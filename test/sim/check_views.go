@@ -133,7 +133,7 @@ func (p *packagerNode) checkRun(ch *channel, v *packager.View) {
 	changesSetup := func(n timeline.Slot) (changes bool) {
 		for track := range ch.fates {
 			this, last := ch.fate(track, n), ch.fate(track, n-1)
-			changes = changes || this.value.Names.Record() != last.value.Names.Record()
+			changes = changes || p.startsPeriod(last.value.Names.Record(), this.value.Names.Record())
 			if ch.Tracks[track].Kind == config.Text {
 				changes = changes || this.absent() != last.absent()
 			} else {

@@ -83,7 +83,7 @@ var bugs = []bug{
 	{"a site that is cut off makes the others mark their slots", "store/policy/pause.go",
 		"late && sc.Peers[peer].Live && theirs", "(late || true) && theirs"},
 	{"a Period's start is found across a hole", "packager/period.go",
-		"case sp.To < known:", "case false:"},
+		"case sp.To < known,", "case false,"},
 	{"one archive is enough to free a segment", "protocol/holdings/freeable.go",
 		".Union(asked.twice.Minus(held.twice))", ""},
 	{"a store votes below its floor", "store/parts.go",

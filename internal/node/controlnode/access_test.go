@@ -1,7 +1,10 @@
 package controlnode_test
 
 import (
+	"context"
+	"crypto/tls"
 	"encoding/json"
+	"net"
 	"net/http"
 	"os"
 	"regexp"
@@ -9,6 +12,7 @@ import (
 	"testing"
 
 	"lockstep/internal/control/follower"
+	"lockstep/internal/control/raftlog"
 	"lockstep/internal/control/state"
 	"lockstep/internal/node/controlnode"
 	"lockstep/internal/plan/config"
@@ -30,7 +34,10 @@ func TestOnlyStoresAndPackagersBringTakedownsFromAFork(t *testing.T) {
 	for i, holder := range []string{config.IngestName("a"), "s"} {
 		item := follower.Item{Key: state.TakedownsKey("news"), Revision: 1000, Value: json.RawMessage(document.Of(config.Takedowns{{Channel: "news", From: int64(i), To: 9}}))}
 		fork := document.Of(map[string]any{"at": at, "fork": []follower.Item{item}})
-		must(t, mtls.Call(t.Context(), c.credentials(holder).Client("a"), http.MethodPost, "https://"+c.known.Store("a").Address+follower.Path, []byte(fork), &struct{}{}))
+		client := raftlog.NewClient(func(ctx context.Context, node string) (net.Conn, error) {
+			return (&tls.Dialer{Config: c.credentials(holder).ClientTLS(node)}).DialContext(ctx, "tcp", c.known.Store(node).Address)
+		})
+		must(t, mtls.Call(t.Context(), client, http.MethodPost, "http://a"+follower.Path, []byte(fork), &struct{}{}))
 	}
 	await(t, "the packager's takedown is obeyed", func() bool { return c.live("n").Takedowns().Has(config.Takedown{Channel: "news", From: 1, To: 9}) })
 	if all := c.live("n").Takedowns(); len(all) != 1 {
@@ -95,4 +102,16 @@ channels:
 	}
 	must(t, c.apply(regexp.MustCompile(`, \{name: e2[^}]*\}`).ReplaceAllString(c.first+feed, "")))
 	await(t, "e2 gets none", func() bool { return !strings.Contains(shown("e2"), "secret-of") })
+}
+
+func TestAnEarlierReleasesPackagerGetsNoPlanOnceTheGateIsOpen(t *testing.T) {
+	c := start(t)
+	member, _ := c.nodes.Load("a")
+	await(t, "a's own member has a quorum", func() bool { return member.(*controlnode.Node).Status().Quorum })
+	for holder, refused := range map[string]bool{config.IngestName("a"): false, "s": true} {
+		err := mtls.Call(t.Context(), c.credentials(holder).Client("a"), http.MethodPost, "https://"+c.known.Store("a").Address+follower.Path, []byte("{}"), &struct{}{})
+		if refused != (mtls.StatusOf(err) == http.StatusUpgradeRequired) {
+			t.Errorf("%s, which states no version, got %v", holder, err)
+		}
+	}
 }

@@ -77,7 +77,7 @@ type Bootstrap struct {
 func (n *Node) routes() http.Handler {
 	mux := http.NewServeMux()
 	allow := func(pattern string, handler http.HandlerFunc, roles ...pki.Role) {
-		mux.Handle(pattern, pki.Allow(n.unlessRevoked(handler), roles...))
+		mux.Handle(pattern, pki.Allow(n.unlessRevoked(n.unlessOutdated(handler)), roles...))
 	}
 	allow("GET "+StatusPath, func(w http.ResponseWriter, _ *http.Request) { mtls.Reply(w, n.Status()) }, pki.Reader)
 	allow("GET "+sharePath, n.forPlanned(n.serveShare), append(anyNode, pki.Reader)...)

@@ -14,6 +14,7 @@ import (
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/outcome"
 	"lockstep/internal/packager"
+	"lockstep/internal/packager/manifest"
 	"lockstep/internal/packager/origin"
 	"lockstep/internal/plan/config"
 )
@@ -112,6 +113,12 @@ func (n *node) restore(ctx context.Context, ch *config.Channel) error {
 		}
 		inits = inits.With(name, segment)
 	}
+	inits, err = withRecordsOfPeriod(inits, rows[:min(len(rows)-len(last)+1, len(rows))], func(name outcome.InitName) ([]byte, error) {
+		return history.ArchivedInit(ctx, ch, name)
+	})
+	if err != nil {
+		return err
+	}
 	for track := range ch.Tracks {
 		if ch.External && ch.Tracks[track].Kind != config.Text && len(rows) > 0 && !rows[len(rows)-1].Tracks[track].Marks.Has(outcome.Unfed) {
 			_ = n.restoreFirstInit(ctx, ch, outcome.InitName{Track: track}) // keepFirstInits tries again
@@ -122,6 +129,27 @@ func (n *node) restore(ctx context.Context, ch *config.Channel) error {
 		core.Flush(now)
 	})
 	return nil
+}
+
+// withRecordsOfPeriod adds the presentation records that tell where the last row's DASH Period starts.
+func withRecordsOfPeriod(inits outcome.Inits, rows []outcome.Row, read func(outcome.InitName) ([]byte, error)) (outcome.Inits, error) {
+	for i := len(rows) - 2; i >= 0 && !rows[i].HasGap(); i-- {
+		name := rows[i].RecordName()
+		if !name.Digest.IsZero() && inits[name] == nil {
+			coded, err := read(name)
+			if errors.Is(err, origin.ErrNoInit) || errors.Is(err, origin.ErrExpired) {
+				break
+			}
+			if err != nil {
+				return nil, err
+			}
+			inits = inits.With(name, coded)
+		}
+		if !manifest.SameSetup(rows[i], rows[i+1], inits, manifest.AsRecorded) {
+			break
+		}
+	}
+	return inits, nil
 }
 
 // keepFirstInits reads from the archives the init segments that slates and gaps are modelled on, so that

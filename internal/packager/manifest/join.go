@@ -16,13 +16,16 @@ import (
 //
 // A DASH Period that would start at a part starts with the first segment that opens at or after that part,
 // which Join marks as Paused. So the Period of a window's first segment follows from that of its first part.
-func Join(ch *config.Channel, parts []outcome.Row) (segments []outcome.Row) {
+func Join(ch *config.Channel, parts []outcome.Row) []outcome.Row { return JoinFor(ch, parts, nil, "") }
+
+// JoinFor is Join for an output's live MPD, which alone reads that mark. Join sets it at any change of record.
+func JoinFor(ch *config.Channel, parts []outcome.Row, inits outcome.Inits, output string) (segments []outcome.Row) {
 	var (
 		open   []outcome.Choice // the segment so far
 		breaks bool             // a Period would have started since the last segment's first part
 	)
 	for i, part := range parts {
-		breaks = breaks || part.Paused() || i > 0 && part.Setup() != parts[i-1].Setup()
+		breaks = breaks || part.Paused() || i > 0 && !SameSetup(parts[i-1], part, inits, output)
 		for n := part.From; n < part.To; {
 			if n == ch.SegmentStart(n) {
 				open, breaks = opened(part.Tracks, breaks), false

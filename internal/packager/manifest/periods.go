@@ -82,19 +82,23 @@ func settled(ch *config.Channel, p period) timeline.Slot {
 	return ch.Slots(ch.SegmentFrom(p.start))
 }
 
+// SameSetup reports whether two rows have the same init segments, and records that one live Period of an output can span.
+func SameSetup(a, b outcome.Row, inits outcome.Inits, output string) bool {
+	return a.Setup() == b.Setup() && (&Listing{Inits: inits, Output: output}).presentAlike(a, b)
+}
+
 // presentAlike reports whether two rows' presentation records allow one Period. A record also changes when stores note a format,
-// as they do after a channel's first segment, and no viewer needs a Period for that. But the live form has only the digests
-// of the records that have left its window, and so must go by those.
+// and for another output's blackout, and no viewer needs a Period for those.
 func (l *Listing) presentAlike(a, b outcome.Row) bool {
 	x, y := a.RecordName(), b.RecordName()
 	if x.Digest == y.Digest {
 		return true
 	}
-	if l.Form == Live {
-		return false
-	}
 	first, second := DecodedRecord(x.Digest, l.Inits[x]), DecodedRecord(y.Digest, l.Inits[y])
-	return first.Version == second.Version && first.Keys.Equal(second.Keys) && slices.EqualFunc(first.Blackouts, second.Blackouts, config.Blackout.Equal) && slices.Equal(first.Bitrates, second.Bitrates)
+	if !first.Corrected() && !second.Corrected() {
+		return l.Form != Live && first.Keys.Equal(second.Keys) && slices.EqualFunc(first.Blackouts, second.Blackouts, config.Blackout.Equal)
+	}
+	return first.Setup(x.Digest) == second.Setup(y.Digest) && (l.Output == AsRecorded || first.BlackedOut(l.Output) == second.BlackedOut(l.Output))
 }
 
 func (l *Listing) sharePeriod(a, b outcome.Row) bool {

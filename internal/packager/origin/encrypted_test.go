@@ -37,11 +37,10 @@ func must[T any](value T, err error) T {
 // protectedRig is a rig whose channel has real segments, and two sets of keys: an old one, and a new one from the slot rotation.
 type protectedRig struct {
 	*rig
-	credentials string
-	source      *wrapping.Key
-	rotation    timeline.Slot
-	withheld    timeline.Slot // its record has no key for the pictures
-	keyless     timeline.Slot // it names a record that has no keys
+	source   *wrapping.Key
+	rotation timeline.Slot
+	withheld timeline.Slot // its record has no key for the pictures
+	keyless  timeline.Slot // it names a record that has no keys
 }
 
 func simulateProtected(t *testing.T, edit func(*config.Channel) *config.Channel, test func(*protectedRig)) {
@@ -51,7 +50,8 @@ func simulateProtected(t *testing.T, edit func(*config.Channel) *config.Channel,
 		if edit != nil {
 			ch = edit(ch)
 		}
-		r := &protectedRig{rig: newRig(t, ch), credentials: t.TempDir()}
+		r := &protectedRig{rig: newRig(t, ch)}
+		r.credentials = t.TempDir()
 		must(0, wrapping.Create(r.credentials))
 		r.source, r.rotation, r.named = must(wrapping.Load(r.credentials)), r.edge-6, outcome.Inits{}
 		old, rotated, empty := r.name(r.record(ch.First)), r.name(r.record(r.rotation)), r.name(&presentation.Record{})

@@ -17,21 +17,21 @@ import (
 	"lockstep/internal/outcome"
 	"lockstep/internal/packager/manifest"
 	"lockstep/internal/plan/config"
+	"lockstep/internal/protect/wrapping"
 	"lockstep/internal/protocol/presentation"
-	"lockstep/test/openbug"
 )
 
 // story is a random life of a match: two encoders, losses, pauses, blackouts, a change of bitrate and a track that ends.
+// From the seed protectedSeeds on, it also has keys, of which some are late, and it begins under the release before.
 type story struct {
 	*rig
-	decided  map[timeline.Slot][]outcome.Choice
-	said     map[string]string // what any manifest has said of an entry or a Period
-	reached  map[string][2]int64
-	served   map[string]bool
-	needless testing.TB
+	decided map[timeline.Slot][]outcome.Choice
+	said    map[string]string // what any manifest has said of an entry or a Period
+	reached map[string][2]int64
+	served  map[string]bool
 }
 
-const storySegments, storyLead = 28, 1
+const storySegments, storyLead, protectedSeeds = 28, 1, 8
 
 func newStory(t *testing.T, seed uint64) *story {
 	random, ch := rand.New(rand.NewPCG(seed, 0)), newChannel()
@@ -45,20 +45,62 @@ func newStory(t *testing.T, seed uint64) *story {
 		{From: ch.First + 2 + random.Int64N(12), Slate: ch.Slate, Bitrates: [config.MaxTracks]int64{100_000, 32_000, 400_000, 1000}},
 		{From: low.Until, Slate: ch.Slate, Bitrates: [config.MaxTracks]int64{100_000, 32_000, 0, 1000}},
 	}
+	if seed >= protectedSeeds {
+		ch.Protect = config.Protection{Keys: config.BuiltInKeys, Rotate: 10 * time.Second}
+	}
 	if seed&4 != 0 {
 		ch = must(ch.InParts(timeline.NewRatio(1, 1)))
 	}
-	s := &story{newRig(t, ch), map[timeline.Slot][]outcome.Choice{}, map[string]string{}, map[string][2]int64{}, map[string]bool{}, t}
+	s := &story{newRig(t, ch), map[timeline.Slot][]outcome.Choice{}, map[string]string{}, map[string][2]int64{}, map[string]bool{}}
 	s.edge, s.named = ch.First-1, outcome.Inits{}
 	s.inits = append(s.inits, picture.Init(ch, 2), manifest.Subtitles(&ch.Tracks[3]).Init())
 	s.tracksAt = func(n timeline.Slot) []outcome.Choice { return s.decided[n] }
+	s.credentials = t.TempDir()
+	must(0, wrapping.Create(s.credentials))
 	s.decide(random)
-	s.origin.Reconfigure(&config.Cluster{Channels: []*config.Channel{ch}, Window: window, Outputs: []config.Output{
+	s.move()
+	return s
+}
+
+// move sends the viewers to a packager that has seen none of the match.
+func (s *story) move() {
+	s.start()
+	s.origin.Reconfigure(&config.Cluster{Channels: []*config.Channel{s.ch}, Window: window, Outputs: []config.Output{
 		{Name: "live"}, {Name: "uk"}, {Name: "cheap", Filter: must(config.ParseFilter("video_bitrate:0-200000"))},
 		{Name: "late", Delay: 6 * time.Second}, {Name: "long", Window: 30 * time.Second},
 	}})
-	return s
 }
+
+// keysAt returns the set of slot n, given the one before. A period's may come late, and at first without a key for the pictures.
+func (s *story) keysAt(n timeline.Slot, last *presentation.KeySet, random *rand.Rand) *presentation.KeySet {
+	from, _ := s.ch.KeyPeriod(n)
+	if !s.ch.Protected() || last != nil && (last.From == from && last.Has(presentation.ClassOf(&s.ch.Tracks[0])) || random.IntN(3) == 0) {
+		return last
+	}
+	source, classes := must(wrapping.Load(s.credentials)), presentation.ClassesIn(s.ch, n)
+	set := &presentation.KeySet{From: from, Layout: presentation.CBCS, WrappingID: source.ID()}
+	for i, class := range classes {
+		if i == 0 || last == nil || random.IntN(4) > 0 {
+			id := [16]byte{1, byte(class), byte(from)}
+			set.Keys = append(set.Keys, presentation.Key{
+				Class: class, ID: id, IV: id, Wrapped: source.Wrap(id, source.BuiltIn(s.ch.Name, id)), Systems: []presentation.Signalling{{System: config.ClearKey}},
+			})
+		}
+	}
+	return set.Withholding(classes)
+}
+
+// takeDown removes the first segment, and checks that no output serves it.
+func (s *story) takeDown() {
+	s.takedowns = config.Takedowns{{Channel: s.ch.Name, From: s.ch.SegmentOf(s.ch.First), To: s.ch.SegmentOf(s.ch.First) + 1}}
+	for _, output := range storyOutputs {
+		folder := config.OutputPath(output) + "news/"
+		s.get(fmt.Sprint(folder, "audio/", s.ch.Tracks[1].Grid.Name(s.ch.First), ".m4s")).is(http.StatusGone)
+		s.get(folder + "manifest.mpd?start=" + s.timeOf(s.ch.First)).is(http.StatusGone)
+	}
+}
+
+var storyOutputs = []string{"live", "uk", "cheap", "late", "long"}
 
 func (s *story) decide(random *rand.Rand) {
 	ch, media := s.ch, map[[2]int64][]byte{}
@@ -69,6 +111,7 @@ func (s *story) decide(random *rand.Rand) {
 	}
 	var setup picture.Setup
 	var hidden bool
+	var keys *presentation.KeySet
 	for n := ch.First; n < ch.End; n++ {
 		if n == ch.SegmentStart(n) {
 			hidden = hidden != (random.IntN(7) == 0)
@@ -79,7 +122,14 @@ func (s *story) decide(random *rand.Rand) {
 		} else if random.IntN(12) == 0 {
 			setup.Tuning ^= 1
 		}
-		record := presentation.Record{Bitrates: ch.ChangedBitrates(n), Version: outcome.Newest}
+		keys = s.keysAt(n, keys, random)
+		record := presentation.Record{Keys: keys, Bitrates: ch.ChangedBitrates(n), Version: outcome.Newest}
+		if ch.Protected() && n < ch.First+ch.Slots(1) {
+			record.Version, lost = 0, 0
+		}
+		if n > ch.First { // stores have noted the first slot's format
+			record.Add(must(presentation.NewFormat(ch, 0, ch.First, presentation.Published, s.inits[0])))
+		}
 		if hidden {
 			record.Blackouts = []config.Blackout{{To: config.Forever, Outputs: []string{"cheap", "late", "long", "uk"}}}
 		}
@@ -116,10 +166,11 @@ func (s *story) step() {
 	view := s.view(lease)
 	view.Inits, s.lowWatermark = s.named, view.Rows[0].From
 	past := s.rows(s.ch.First, view.Rows[0].To)
-	for i, row := range past[1:] {
-		if past[i].HasGap() || past[i].Setup() != row.Setup() || row.Paused() {
-			view.PeriodStart = row.From
+	for i, row := range past {
+		if i > 0 && (past[i-1].HasGap() || row.Paused() || !manifest.SameSetup(past[i-1], row, s.named, manifest.AsRecorded)) {
+			view.PeriodStart, view.Blackouts = row.From, ""
 		}
+		view.Blackouts = manifest.DecodedRecord(row.Record(), s.named[row.RecordName()]).EdgesAt(row.From, view.Blackouts)
 	}
 	s.origin.Publish(view)
 }
@@ -155,11 +206,13 @@ func (s *story) readPlaylist(folder, file string) {
 		s.Fatalf("%s went back from %d to [%d %d]", folder+file, last, n, to)
 	}
 	s.reached[folder+file] = [2]int64{n, to}
-	var entry, init string
+	var entry, init, key string
 	for line := range strings.Lines(string(c.is(http.StatusOK).Body)) {
 		switch tag, value, _ := strings.Cut(strings.TrimSpace(line), ":"); tag {
 		case "#EXT-X-MAP":
 			init = strings.Trim(strings.TrimPrefix(value, "URI="), `"`)
+		case "#EXT-X-KEY":
+			key = value
 		case "#EXT-X-GAP", "#EXTINF", "#EXT-X-PROGRAM-DATE-TIME":
 			entry += line
 		default:
@@ -168,7 +221,7 @@ func (s *story) readPlaylist(folder, file string) {
 			}
 			if !strings.Contains(entry, "GAP") {
 				s.serves(folder + tag)
-				if entry += init; init != "" {
+				if entry += init + key; init != "" {
 					s.serves(folder + init)
 				}
 			}
@@ -214,30 +267,37 @@ func (s *story) readMPD(folder, file string) {
 // explain wants a cause for a Period that offers just what the one before it does.
 func (s *story) explain(folder string, n timeline.Slot) {
 	rows := s.rows(n-1, n+1)
-	hides := func(row outcome.Row) bool { return manifest.HidesAny([]outcome.Row{row}, s.named, "uk") }
+	keysOf := func(row outcome.Row) *presentation.KeySet {
+		return must(presentation.Decode(s.named[row.RecordName()])).Keys
+	}
 	switch {
 	case rows[0].HasGap(), rows[1].HasGap(), rows[1].Paused(), n%manifest.PeriodSlots(s.ch) == 0:
 	case rows[0].Tracks[0].Init != rows[1].Tracks[0].Init, s.ch.NextChange(n-1) == n:
-	case hides(rows[0]) != hides(rows[1]):
-		s.needless.Errorf("%s starts Period %d for another output's blackout", folder, n)
+	case !manifest.Corrected(rows[:1], s.named), !keysOf(rows[0]).Equal(keysOf(rows[1])):
 	default:
 		s.Errorf("%s starts Period %d for no cause", folder, n)
 	}
 }
 
 func TestNoHistoryRewritesAManifestOrListsWhatIsNotServed(t *testing.T) {
-	needless := openbug.Expect(t, "blackout-splits-other-outputs", "for another output's blackout")
-	for seed := range uint64(8) {
+	for seed := range uint64(2 * protectedSeeds) {
 		synctest.Test(t, func(t *testing.T) {
 			t.Log("seed", seed)
 			s := newStory(t, seed)
-			s.needless = needless
-			for range s.ch.Slots(storySegments + 4) {
+			start := s.ch.First
+			for step := range s.ch.Slots(storySegments + 4) {
+				switch step {
+				case s.ch.Slots(window + 4):
+					s.takeDown()
+					start += s.ch.Slots(1)
+				case int64(3 + seed), s.ch.Slots(storySegments + 2):
+					s.move()
+				}
 				if s.step(); s.edge == s.ch.End-1 {
 					s.pass(s.ch.Duration() / 2)
 				}
-				for _, output := range []string{"live", "uk", "cheap", "late", "long"} {
-					folder, fromStart := config.OutputPath(output)+"news/", "?start="+s.timeOf(s.ch.First)
+				for _, output := range storyOutputs {
+					folder, fromStart := config.OutputPath(output)+"news/", "?start="+s.timeOf(start)
 					for _, track := range s.ch.Tracks {
 						s.readPlaylist(folder+track.Name+"/", "media.m3u8")
 						s.readPlaylist(folder+track.Name+"/", "media.m3u8"+fromStart)

@@ -11,6 +11,7 @@ import (
 	"lockstep/internal/packager/segments"
 	"lockstep/internal/packager/web"
 	"lockstep/internal/plan/config"
+	"lockstep/internal/protocol/presentation"
 )
 
 // A channel that has parts has two states, made from one View and so equally fresh. In one the slots are
@@ -85,6 +86,14 @@ func (s *state) listing(q *request) manifest.Listing {
 	if s.parts != nil {
 		l.Parts = &s.parts.window
 	}
+	if q.kind != mpd {
+		return l
+	}
+	edge := presentation.LastEdge(s.Blackouts, l.Output)
+	if s.parts != nil {
+		l.Rows, edge = manifest.JoinFor(s.parts.Channel, s.parts.Rows, s.Inits, l.Output), s.parts.Channel.SegmentFrom(edge)
+	}
+	l.PeriodStart = max(l.PeriodStart, edge)
 	return l
 }
 

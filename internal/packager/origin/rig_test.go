@@ -29,6 +29,7 @@ import (
 	"lockstep/internal/packager/segments"
 	"lockstep/internal/packager/web"
 	"lockstep/internal/plan/config"
+	"lockstep/internal/protect/wrapping"
 	"lockstep/internal/protocol/presentation"
 )
 
@@ -44,12 +45,13 @@ const (
 // the archive.
 type rig struct {
 	*testing.T
-	origin  *origin.Origin
-	secrets secrets.Files
-	ch      *config.Channel
-	inits   [][]byte
-	started time.Time
-	edge    timeline.Slot // of the last View; the first test slot is ch.First+age
+	origin      *origin.Origin
+	secrets     secrets.Files
+	credentials string // the folder with the wrapping key
+	ch          *config.Channel
+	inits       [][]byte
+	started     time.Time
+	edge        timeline.Slot // of the last View; the first test slot is ch.First+age
 
 	asks, storeReads, archiveReads, rowsRead, initsRead atomic.Int64
 
@@ -100,8 +102,16 @@ func newRig(t *testing.T, ch *config.Channel) *rig {
 	r := &rig{T: t, ch: ch, started: time.Now(), edge: ch.First + age, gaps: map[timeline.Slot]bool{}}
 	r.bytesOf = segmentBytes
 	r.inits = [][]byte{picture.Init(ch, 0), picture.Init(ch, 1)}
+	r.start()
+	return r
+}
+
+// start gives the rig a new Origin, which knows nothing yet.
+func (r *rig) start() {
+	t, ch := r.T, r.ch
 	r.origin = origin.New(t.Context(), origin.Options{
-		Cluster: &config.Cluster{Channels: []*config.Channel{ch}}, Core: r, Reader: segments.NewCache(t.Context(), r, segments.NoKeeper{}, 1<<20), Now: r.now,
+		Wrapping: wrapping.In(r.credentials),
+		Cluster:  &config.Cluster{Channels: []*config.Channel{ch}}, Core: r, Reader: segments.NewCache(t.Context(), r, segments.NoKeeper{}, 1<<20), Now: r.now,
 		Secrets: &r.secrets, Takedowns: func() config.Takedowns { return r.takedowns },
 		Confirmed: func() bool { return !r.cutOff.Load() }, ArchiveEra: func(string) uint64 { return r.era.Load() },
 		Deleted: func(ctx context.Context, _ *config.Channel, from, to timeline.Slot) (deleted, doubted span.Set[timeline.Slot]) {
@@ -119,7 +129,6 @@ func newRig(t *testing.T, ch *config.Channel) *rig {
 		},
 	})
 	r.origin.Publish(packager.View{Channel: ch, FreshUntil: -1}) // as an owner does when it starts
-	return r
 }
 
 var (

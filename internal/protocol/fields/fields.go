@@ -145,6 +145,14 @@ func Bookmark(c *codec.Coder, b *outcome.Bookmark) {
 		codec.Uint(c, &b.Unfed)
 		codec.Uint(c, &b.Setup)
 	}
+	if c.Version != 1 && (b.Blackouts != "" || c.Reading()) {
+		if c.Reading() {
+			b.Blackouts = ""
+		}
+		if c.Later() {
+			codec.Bytes(c, &b.Blackouts)
+		}
+	}
 }
 
 // Record codes a site's part in a slot.
