@@ -24,6 +24,7 @@ func (s *Store) watchStandings() {
 	s.watchQuiet()
 	s.peers.ExcuseIfCutOff()
 	s.self.GaugeDisk(s.writing())
+	s.probeDisk()
 	self := [...]bool{s.self.Started(), s.self.Starting()}
 	ownSuspicion := s.stalled() && s.self.Disk.Impose(s.clock.Now.Mono, policy.FirstSuspicion)
 	selfChanged := self != s.wasStarted || ownSuspicion
@@ -39,6 +40,14 @@ func (s *Store) watchStandings() {
 		}
 	}
 	s.wasStarted = self
+}
+
+// probeDisk keeps a slow disk writing while a peer's is slow too. Gaps wait for as long as both are, and a store
+// that has nothing to write would not know whether its own still is.
+func (s *Store) probeDisk() {
+	if s.self.SlowDisk() && s.commits.IdleFor(s.clock.Now.Mono) >= policy.SlowWrite && slices.ContainsFunc(s.peers.All(), (*health.Peer).SlowDisk) {
+		s.saveSelf()
+	}
 }
 
 // hearHeader reports whether the rest of the envelope may be believed.
@@ -89,7 +98,7 @@ func (s *Store) send(p *health.Peer, body []byte) {
 		Mine: synced, Yours: p.Stamp, Checked: p.Checked,
 		Sent: s.clock.Running(), Echo: p.Echo, Held: min(s.clock.Since(p.HeardAt), policy.EchoWithin), Edition: s.cluster.Edition, GivenUp: p.GivingUp.Ours,
 		Starting: s.self.Starting() || s.lostState, LostState: s.lostState, Behind: s.clock.Overloaded(), Stalled: s.stalled(), BacklogTime: s.clock.BacklogTime(),
-		Fullness: s.book.Room.Fullness, Versions: s.gate.Versions(), Paused: s.clock.Uptime() - s.clock.Running(),
+		Fullness: s.book.Room.Fullness, Versions: s.gate.Versions(), Paused: s.clock.Uptime() - s.clock.Running(), SlowDisk: s.self.SlowDisk(),
 	}, body))
 }
 

@@ -21,7 +21,7 @@
 - Waiting for any third site whose uploads were late, stalled or not, kept open slots that two tests want given up.
 - Counting only the time of the wait left gaps in 3 of 300 seeds, whose encoders timed out and retried newest first.
 
-**Left.** With one fed site, [slow syncs](slow-syncs-at-the-only-fed-site.md) and [a pause under slewing clocks](slewing-clocks-make-gaps.md) still make gaps.
+With one fed site, [slow syncs](slow-syncs-at-the-only-fed-site.md) and [a pause under slewing clocks](slewing-clocks-make-gaps.md) needed fixes of their own.
 
 **Cost.** An outside encoder that loses its input and keeps its connections open looks stalled. If that happens at every site, playlists pause for up to three minutes, where they listed gaps or the slate within three segments.
 

@@ -1,9 +1,16 @@
-# Paused stores make gaps if only one site is fed and clocks are slewing (open)
+# A pause made gaps if only one site was fed and clocks were slewing
 
-**Found by** the simulator, during [the fix for delays](delay-makes-gaps.md). Seeds 64 and 341, of 400, pause every store for 33 s and 67 s while clocks run up to 8% fast or slow. They lose 5 and 15 slots, counting each track's.
+**Found by** the simulator, during [the fix for delays](delay-makes-gaps.md). Every store, or the only encoder, was paused for 33 to 82 s while clocks ran 8% fast. The first slots after the pause became gaps.
 
-**Cause.** It is not traced. In both, the only encoder makes no progress reports. No seed with steady clocks, or with two fed sites, has a gap after a pause.
+**Cause.** With no input, each store's view of the source's time had run 4 to 6 s ahead. The fed store put its own right at the next upload. The other two gave it up before they had followed, for two reasons:
 
-**Not fixed.** No fix has been tried.
+- They read its time only when they compared routes: once a second at most, and never just after a pause.
+- It said that it had no input, because its uploads had looked old by the wrong clock.
 
-**Test.** `TestDelayAloneMakesNoGap` marks the seeds that have slewing clocks and one fed site. It fails if gaps go on for over five segments after the delay, or if the same seed has one with two fed sites.
+**Fix.** A store with no input reads its peers' time at every chore, also under load if the round trip is short. An upload counts as a delivery by the time as it now stands.
+
+**What failed.** Reading the time only just after a store's own pause. A paused encoder does the same harm.
+
+**Cost.** None measured.
+
+**Test.** `TestClocksThatDriftThroughAPauseMakeNoGap`.

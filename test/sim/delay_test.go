@@ -44,15 +44,22 @@ func TestDelayAloneMakesNoGap(t *testing.T) {
 	for seed := *first; seed < *first+*delaySeeds; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			if marked := playDelay(t, seed, 1); marked {
+			if slowAlone := playDelay(t, seed, 1); slowAlone {
 				playDelay(t, seed, 2)
 			}
 		})
 	}
 }
 
-// playDelay feeds at least so many sites. It reports whether the seed's case is that of an open bug.
-func playDelay(t *testing.T, seed uint64, leastFed int) (marked bool) {
+// Every clock slews, one site is fed, and all stores are paused.
+func TestClocksThatDriftThroughAPauseMakeNoGap(t *testing.T) {
+	for _, seed := range []uint64{64, 341, 456, 560} {
+		playDelay(t, seed, 1)
+	}
+}
+
+// playDelay feeds at least so many sites. It reports whether the only fed site ended up as the only slow one.
+func playDelay(t *testing.T, seed uint64, leastFed int) (slowAlone bool) {
 	r := play(seed, traceIf(t, seed == *replay), func(w *world) {
 		habits := config.Habits{NoProgressReports: w.dice.chance(0.7), Whole: w.dice.chance(0.5)}
 		fed, parts := max(leastFed, 1+w.dice.IntN(3)), pick[int64](w.dice, 0, 0, 2)
@@ -67,16 +74,10 @@ func playDelay(t *testing.T, seed uint64, leastFed int) (marked bool) {
 		over, to := w.liveSlot(ch)+ch.Slots(5), w.liveSlot(ch)+ch.Slots(8) // the last slow sync may take 9 s more
 		w.during(40*time.Second, nothing)
 
-		slowSyncs := delay.name == "syncs are slow"
-		marked = fed == 1 && (slowSyncs || w.hadClockFault) // a few seeds slew every clock
-		if count := ch.unpublished(from, over); count > 0 {
-			judge := unmarked(t)
-			if marked && slowSyncs {
-				judge = openbug.Expect(t, "slow-syncs-at-the-only-fed-site", "not published")
-			} else if marked {
-				judge = openbug.Expect(t, "slewing-clocks-make-gaps", "not published")
-			}
-			judge.Errorf("%d of %d slots were not published", count, int(over-from)*len(ch.Tracks))
+		// If the other two had no slow sync for that long, they were a healthy pair, and promise 5 demands the gap.
+		slowAlone = fed == 1 && w.storeAt(0).slowUntil > max(w.storeAt(1).slowUntil, w.storeAt(2).slowUntil)+policy.Comeback
+		if count := ch.unpublished(from, over); count > 0 && !slowAlone {
+			t.Errorf("%d of %d slots were not published", count, int(over-from)*len(ch.Tracks))
 		}
 		if count := ch.unpublished(over, to); count > 0 {
 			t.Errorf("%d slots were lost after the delay was over", count)
@@ -85,7 +86,7 @@ func playDelay(t *testing.T, seed uint64, leastFed int) (marked bool) {
 	if r.Violation != nil {
 		t.Error(r.Violation)
 	}
-	return marked
+	return slowAlone
 }
 
 // Waiting for connected encoders must cost no more than the time in which none is on time.

@@ -44,6 +44,8 @@ type Header struct {
 	Paused time.Duration
 	// Held is how long ago a store read the envelope that Echo names. The rest of a round trip is the link's.
 	Held time.Duration
+	// SlowDisk says that a write has lately taken so long that the store could not decide slots in time.
+	SlowDisk bool
 }
 
 // Uptime returns how long ago the sending store started, by its monotonic clock.
@@ -79,7 +81,8 @@ func (h *Header) code(c *codec.Coder) {
 		codec.Uint(c, &h.Edition)
 	}
 	// An older release may stop before any of the rest.
-	versioned := h.Versions != Versions{} || h.Paused != 0 || h.Held != 0
+	timed := h.Paused != 0 || h.Held != 0 || h.SlowDisk
+	versioned := h.Versions != Versions{} || timed
 	if h.GivenUp != 0 || h.Fullness != Roomy || versioned || c.Reading() && c.More() {
 		codec.Int(c, new(int64)) // three fields that only the second release uses
 		codec.Int(c, new(int64))
@@ -94,9 +97,12 @@ func (h *Header) code(c *codec.Coder) {
 	if versioned || c.Reading() && c.More() {
 		h.Versions.code(c)
 	}
-	if h.Paused != 0 || h.Held != 0 || c.Reading() && c.More() {
+	if timed || c.Reading() && c.More() {
 		codec.Int(c, &h.Paused)
 		codec.Int(c, &h.Held)
+	}
+	if h.SlowDisk || c.Reading() && c.More() {
+		codec.Bool(c, &h.SlowDisk)
 	}
 }
 

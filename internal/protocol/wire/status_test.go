@@ -43,3 +43,11 @@ func TestAHeaderSaysHowLongItsSenderHasBeenPaused(t *testing.T) {
 		t.Errorf("%+v is read as %+v, %v", want, got, err)
 	}
 }
+
+func TestAHeaderSaysThatItsSendersDiskIsSlow(t *testing.T) {
+	want := header
+	want.SlowDisk = true
+	if got, _, err := Open(Seal(want, nil)); err != nil || got != want {
+		t.Errorf("%+v is read as %+v, %v", want, got, err)
+	}
+}

@@ -70,6 +70,14 @@ func (g *Group) BusyFor(now time.Duration) time.Duration {
 	return now - g.beganAt
 }
 
+// IdleFor returns how long ago the last write began, or 0 if one is under way or due.
+func (g *Group) IdleFor(now time.Duration) time.Duration {
+	if g.Busy() || g.NeedsWrite() {
+		return 0
+	}
+	return now - g.beganAt
+}
+
 // Durable returns the stamp of the last write that has ended.
 func (g *Group) Durable() witness.Stamp { return g.synced }
 

@@ -64,9 +64,10 @@ type Site struct {
 
 // Status is what a site has stated of the channel. The zero Status is unknown.
 type Status struct {
-	Encoder wire.EncoderState
-	Disk    wire.Fullness
-	Track   Progress // of the slot's track
+	Encoder  wire.EncoderState
+	Disk     wire.Fullness
+	SlowDisk bool     // its writes take too long for slots to be decided in time
+	Track    Progress // of the slot's track
 }
 
 // Progress is how far a site's encoder has got with one track.

@@ -44,7 +44,8 @@ func (j *judge) reasons() (a, b Reason) {
 // stage gives the slot up once neither peer is waited for. That lasts, so that a site which comes and goes cannot hold up
 // live. It is taken back for a site in reach that is the last hope of a slot which is old, or may be being sent again:
 // the other peer would otherwise take it for the end of a long wait. It is also taken back if the slot has grown old before a second site
-// has given it up, since that one would take it for a drop-out that this site has seen.
+// has given it up, since that one would take it for a drop-out that this site has seen. And it is taken back if the pair's
+// own disks turn out to be slow, which may show only in the gap's ballot.
 func (j *judge) stage() paxos.Stage {
 	a, b := j.reasons()
 	if !a.Waits() && !b.Waits() && (a.writtenOff() || b.writtenOff()) {
@@ -53,7 +54,7 @@ func (j *judge) stage() paxos.Stage {
 	for _, site := range j.others() {
 		why := j.Peers[site]
 		lastHope := why.Waits() && j.Sites[site].Live && j.partner(site).Empty()
-		if lastHope && (j.Aged || why == JustMet || why == NoRoom) {
+		if lastHope && (j.Aged || why == JustMet || why == NoRoom) || why == SlowDisks {
 			return paxos.NoCopy
 		}
 		// The partner would follow after a whole Rejoin, and must hear of this first.
@@ -142,6 +143,9 @@ func (j *judge) waited(peer *Site) time.Duration {
 
 // awaitWithRoom is await for a pair that can save slots.
 func (j *judge) awaitWithRoom(site outcome.Site) Reason {
+	if j.Sites[site].SlowDisk && (j.Sites[j.Me].SlowDisk || j.partner(site).SlowDisk) {
+		return SlowDisks
+	}
 	if !j.Aged {
 		return j.awaitForLive(site)
 	}

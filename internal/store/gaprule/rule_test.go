@@ -77,6 +77,10 @@ func disks(mine, partners, thirds wire.Fullness) edit {
 	return func(c *Case) { c.Sites[me].Disk, c.Sites[partner].Disk, c.Sites[third].Disk = mine, partners, thirds }
 }
 
+func slow(site outcome.Site) edit {
+	return func(c *Case) { c.Sites[site].SlowDisk = true }
+}
+
 func outOfRoom(since time.Duration) edit {
 	return func(c *Case) { c.Room.ShortFor, c.Room.Wait = since, 3500*ms }
 }
@@ -126,6 +130,9 @@ var table = []struct {
 	{"saturated-stores-give-up-slow-site", "but the third is presumed down", newCase(15*s, overloaded, away(10*s), agreed), PresumedDown, 0, true},
 	{"slow-disks-give-up-third-site", "live is late already", newCase(15*s, liveIsLate, agreed), LiveIsLate, 0, false},
 	{"slow-disks-give-up-third-site", "but for want of room", newCase(15*s, liveIsLate, disks(wire.Roomy, wire.FetchesOnly, wire.Shut), agreed), TimeWins, 0, true},
+	{"slow-syncs-at-the-only-fed-site", "its write hangs, and the partner's are slow", newCase(15*s, away(12*s), slow(third), slow(partner), agreed), SlowDisks, 0, false},
+	{"slow-syncs-at-the-only-fed-site", "it alone is slow", newCase(5*s, slow(third), agreed), TimeWins, 0, true},
+	{"slow-syncs-at-the-only-fed-site", "the pair alone is", newCase(5*s, slow(me), slow(partner), agreed), TimeWins, 0, true},
 	{"slow-fetch-becomes-gap", "its copy is crossing", newCase(20*s, failing, crossing, agreed), MediaExpected, 0, false},
 	{"slow-fetch-becomes-gap", "a fetch fails in the rush after a meeting", newCase(10*s, failing, met(s)), MediaExpected, s, false},
 	{"returning-slow-site-stalls-healthy-pair", "its copy has not crossed in time", newCase(5*s, failing, agreed), NotDelivered, 0, true},
@@ -225,7 +232,7 @@ func drawCase(r *rand.Rand) *Case {
 	c.Room = Room{span(), span() * time.Duration(r.IntN(2)), flip()}
 	for i := range c.Sites {
 		c.Sites[i] = Site{
-			Status{wire.EncoderState(r.IntN(5)), wire.Fullness(r.IntN(4)), Progress{Until: slot + r.Int64N(2)}},
+			Status{wire.EncoderState(r.IntN(5)), wire.Fullness(r.IntN(4)), flip(), Progress{Until: slot + r.Int64N(2)}},
 			Contact{flip(), flip(), span(), span(), span(), span()},
 			Word{Stage: paxos.Stage(r.IntN(4)), Offered: flip(), Delivers: flip(), Crossing: flip(), Spared: flip()},
 		}

@@ -43,6 +43,7 @@ const (
 	LiveIsLate
 	NoEncoderOnTime
 	NoRoom
+	SlowDisks
 	MediaWins
 )
 
@@ -71,6 +72,7 @@ var reasonTexts = [reasons]string{
 	LiveIsLate:         "live is waiting for other slots to be saved, so a gap would gain no time",
 	NoEncoderOnTime:    "no encoder is on time, and the third site's may yet bring it",
 	NoRoom:             "no two stores have room, so a gap would gain no time",
+	SlowDisks:          "no two disks keep up, so a gap would gain no time",
 	MediaWins:          "live does not need the slot, and the third site may have it",
 	HasNoCopy:          "no site had a copy",
 	NoSubtitles:        "no site was bringing subtitles, and the pictures were waiting",

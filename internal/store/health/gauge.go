@@ -64,6 +64,9 @@ func (p *Peer) SlowRoundTrips() time.Duration { return p.link.value }
 
 // GaugeDisk is called at each tick, with how long the oldest write under way has taken.
 func (s *Self) GaugeDisk(writing time.Duration) {
+	if writing > policy.SlowWrite && !s.clock.Overloaded() {
+		s.slowAt = s.clock.Now.Mono
+	}
 	ended, ok := s.writes.add(s.clock, writing)
 	if ok {
 		s.disk.take(ended.peak, policy.UsualWrite)

@@ -32,6 +32,7 @@ type Peer struct {
 	Echo        time.Duration // its wire.Header.Sent
 	Uptime      time.Duration
 	stalled     bool
+	slowDisk    bool
 
 	// In running time.
 	HeardUs   time.Duration // when the newest envelope that it has read was sent
@@ -87,6 +88,12 @@ func (p *Peer) Live() bool {
 	return p != nil && p.HeardUs >= p.clock.resumedAt && p.clock.RanSince(p.PromptAt) <= policy.HeardWithin+p.BacklogTime
 }
 
+// SlowDisk reports whether p has said that its disk does not keep up. A store falls silent while a write hangs,
+// so its word stands for as long as that may last. p may be nil.
+func (p *Peer) SlowDisk() bool {
+	return p != nil && p.slowDisk && p.clock.Since(p.HeardAt) < policy.HungDisk
+}
+
 // Standing returns how p stands now. It may be nil.
 func (p *Peer) Standing() Standing {
 	switch {
@@ -105,7 +112,7 @@ func (p *Peer) Hear(h *wire.Header, knowsUs bool) {
 	c, wasLive := p.clock, p.Live()
 	p.HeardAt, p.Echo, p.Uptime = c.Now.Mono, h.Sent, h.Uptime()
 	p.Starting, p.stalled, p.Overloaded, p.BacklogTime = h.Starting, h.Stalled, h.Behind, min(h.BacklogTime, policy.MaxBacklogTime)
-	p.Edition, p.Fullness, p.Versions = h.Edition, h.Fullness, h.Versions.Stated()
+	p.Edition, p.Fullness, p.Versions, p.slowDisk = h.Edition, h.Fullness, h.Versions.Stated(), h.SlowDisk
 	if !knowsUs || h.Echo < c.resumedAt || c.RanSince(h.Echo) > policy.EchoWithin+p.BacklogTime {
 		return
 	}

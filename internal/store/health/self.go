@@ -1,6 +1,10 @@
 package health
 
-import "lockstep/internal/store/policy"
+import (
+	"time"
+
+	"lockstep/internal/store/policy"
+)
 
 // Self is how far a store may trust itself.
 type Self struct {
@@ -14,10 +18,11 @@ type Self struct {
 	clock  *Clock
 	writes period
 	disk   gauge
+	slowAt time.Duration // monotonic; when a write last stood at over policy.SlowWrite
 }
 
 // NewSelf returns that of a store which nobody has vouched for.
-func NewSelf(clock *Clock) Self { return Self{clock: clock} }
+func NewSelf(clock *Clock) Self { return Self{clock: clock, slowAt: Never} }
 
 // Started reports whether the store may trust its disk and act on it.
 // That takes one peer's word, and time for every other witness in reach to speak against it.
@@ -30,3 +35,6 @@ func (s *Self) Starting() bool { return !s.Started() || s.clock.Uptime() < polic
 
 // WitnessesHeard reports whether they have had their say on the disk, or time for it.
 func (s *Self) WitnessesHeard() bool { return s.Started() || s.clock.Uptime() >= policy.WitnessWait }
+
+// SlowDisk reports whether a write has lately taken too long for slots to be decided in time.
+func (s *Self) SlowDisk() bool { return s.clock.Since(s.slowAt) < policy.Comeback }

@@ -39,7 +39,7 @@ func (c *Contest) verdict(sc *Scene) gaprule.Verdict {
 	if v.Wait != gaprule.Indefinitely {
 		sc.Due = min(sc.Due, sc.Now+v.Wait)
 	}
-	if (sc.Overloaded || sc.LiveIsLate) && sc.Overdue {
+	if (sc.Overloaded || sc.LiveIsLate || v.Why == gaprule.SlowDisks) && sc.Overdue {
 		sc.Due = min(sc.Due, sc.Now+Chores) // nothing else says when the stores have caught up
 	}
 	return v

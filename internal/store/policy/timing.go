@@ -68,6 +68,8 @@ const (
 	MuteAfter = time.Second
 	// A store is live if it was heard within HeardWithin, and had heard this one within EchoWithin.
 	HeardWithin, EchoWithin = 500 * time.Millisecond, 2 * time.Second
+	// SlowWrite is a write after which a store does not count as keeping up, for a Comeback. A gap must fit four into GapTime.
+	SlowWrite = 300 * time.Millisecond
 	// StuckWrite is how long a write may take before the store falls silent, so that peers do without it.
 	StuckWrite = 2 * time.Second
 	// RejoinSpread is how far apart links may come back after a partition.

@@ -43,6 +43,9 @@ func (s *slowRoutes) adopt(next wire.SlowRoutes) {
 // CompareRoutes reads the source's time at the sites that have input, away from a slot's end, when queues are shortest.
 // Nothing changes while a site is away.
 func (ch *Channel) CompareRoutes() {
+	if !ch.supply.HasInput() {
+		ch.supply.ReadInputs() // its clock may have drifted while no site had any, and must be set before it gives a slot up
+	}
 	if ch.Clock.Since(ch.slow.comparedAt) < policy.CompareEvery || !ch.mayPardon() || ch.Clock.Overloaded() {
 		return
 	}

@@ -19,11 +19,11 @@ func (t *Track) Statuses(n timeline.Slot) (all [outcome.Sites]gaprule.Status) {
 	ch := t.ch
 	for site, p := range ch.MembershipAt(n).Peers {
 		if p != nil {
-			all[site] = gaprule.Status{Encoder: ch.StatedBy(p).Encoder, Disk: p.Fullness, Track: t.progressOf(p)}
+			all[site] = gaprule.Status{Encoder: ch.StatedBy(p).Encoder, Disk: p.Fullness, SlowDisk: p.SlowDisk(), Track: t.progressOf(p)}
 			all[site].Track.Incomplete = t.incompletes.has(p.Site, n)
 		}
 	}
-	all[ch.Site] = gaprule.Status{Encoder: ch.encoderState(), Disk: ch.Room.Fullness}
+	all[ch.Site] = gaprule.Status{Encoder: ch.encoderState(), Disk: ch.Room.Fullness, SlowDisk: ch.Self.SlowDisk()}
 	if t.IsText() {
 		all[ch.Site].Track = t.subtitlesProgress(t.subtitlesToState(), ch.Now(), ch.Now())
 	}

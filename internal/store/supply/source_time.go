@@ -41,10 +41,11 @@ func (ch *Channel) NoteInput() {
 	ch.progressSource.begunAt, ch.peerClockOffsets.followed = ch.Clock.Running(), false
 }
 
-// takePeerClockOffset hears that the source's time is now sourceNow at a peer. A store that is behind may be reading an old message.
+// takePeerClockOffset hears that the source's time is now sourceNow at a peer.
+// A store that is behind may be reading an old message, unless the round trip shows otherwise.
 func (ch *Channel) takePeerClockOffset(p *health.Peer, sourceNow time.Duration) {
 	b := &ch.peerClockOffsets
-	if ch.HasInput() || !p.Live() || ch.Clock.Overloaded() {
+	if ch.HasInput() || !p.Live() || ch.Clock.Overworked() || ch.Clock.Overloaded() && p.RoundTrip > ch.Segment/4 {
 		return
 	}
 	mono := ch.Clock.Now.Mono
