@@ -67,6 +67,8 @@ encode() {
     # A packet that lost some of its bytes is dropped, and so is a picture that does not decode. Without
     # igndts, a few losses make ffmpeg place pictures by their DTS, which moves a keyframe across the hole.
     input=(-fflags +discardcorrupt+igndts -err_detect explode -analyzeduration 1000000 -rw_timeout 5000000 -f mpegts -i "$feed")
+    # Stores wait for an encoder that is silent and connected, so it must hang up when its feed stops. UDP ignores rw_timeout.
+    [[ $feed != udp://* ]] || input=(-timeout 3000000 "${input[@]}")
   else
     # It starts a few frames before the next slot, which is then whole.
     frame=$(($(first_frame $((slot + 1)) "$num" "$den") - 4))
@@ -141,8 +143,12 @@ encode() {
     )
 }
 
-while :; do
-  encode &
+# await_feed returns at the feed's next packet.
+await_feed() { exec ffprobe -v error -nofind_stream_info -read_intervals %+#1 -show_packets -f data "$feed" >/dev/null; }
+
+# run calls a function in a process of its own, and sets status.
+run() {
+  "$1" &
   encoder=$!
   # If this script is ended, even by SIGKILL, the pipe closes with nothing said and ffmpeg ends too.
   exec {guard}> >(trap '' INT TERM; read -r || kill -KILL "$encoder" 2>/dev/null)
@@ -150,6 +156,16 @@ while :; do
   wait "$encoder" 2>/dev/null || status=$?
   echo >&"$guard"
   exec {guard}>&-
+}
+
+awaited=
+while :; do
+  run encode
   # A file would only come to the same change again.
-  [[ $status == $((128 + $(kill -l USR1))) && $feed == *://* ]] || exit "$status"
+  [[ $status == $((128 + $(kill -l USR1))) && $feed == *://* ]] && continue
+  # ffmpeg ends well when a UDP feed stops, and fails if that has yet to start.
+  [[ $feed == udp://* && ($status == 0 || ! $awaited) ]] || exit "$status"
+  echo "waiting for the feed" >&2
+  run await_feed
+  awaited=1
 done

@@ -2,13 +2,12 @@
 
 A model that wrote none of the product read what these runs left, and ran none of them again. The nodes' own logs had not been kept. None has a marked test, and a later pass does not explain a failure.
 
-The drill `region-down-small-disks` [has since been traced](bugs/judge-counts-no-archive.md).
+The drill `region-down-small-disks` [has since been traced](bugs/judge-counts-no-archive.md), and so has [a lasting pause on full disks](bugs/absent-site-holds-the-reserve.md).
 
 ## Seen once, on saturated processors
 
 | What was seen | What is known | What is not |
 |---|---|---|
-| With one site down, the other two had full disks, and publishing stayed paused for all the 80 s that were watched. Ninety segments of the outage stayed undecided. Five later runs passed. | A ballast file left 264 MiB of each disk, which is less than the 350 MiB that stores kept in reserve, and under the six spans of limit 4. `status` said to make room. | Why that reserve went unused. Each store had 146 MiB free throughout, while over 40,000 of its fetches failed. So the limit covers the run, but does not explain it, and **a deadlock on larger disks is not ruled out**. |
 | With links of 40 Mbit/s under 64 Mbit/s of channels, 3 of 48 segments that one site had whole became gaps. A quieter run passed. | A store logged that its peer had sent no bytes for 1 s. The test's own proxy carried that link. | Whether the proxy or the store stood still. |
 | `overlapping`, with seed 876389078, had 18 avoidable gaps, 187 slots that could not be fetched and 669 late ones. The same seed passed on a later build, with cores of its own. | Three or four drills shared three cores. The printed examples are from the first 25 s, in which several faults overlapped. No body was wrong or unsaved. | Whether the site with the copy kept up. The judge knows only of the faults that the drill makes. |
 | Three [audit runs](audits.md#the-api-mending-feeds-encryption-outputs-disks-and-upload-streams) had avoidable gaps. | In one, the audit's own head end lagged. | Anything more, since their records were not found. A fourth such run was a real bug. |

@@ -1,11 +1,11 @@
 package store
 
 import (
+	"strings"
 	"testing"
 	"time"
 
 	"lockstep/internal/protocol/wire"
-	"lockstep/test/openbug"
 )
 
 func TestAGapsCauseOutlastsARestart(t *testing.T) {
@@ -13,12 +13,22 @@ func TestAGapsCauseOutlastsARestart(t *testing.T) {
 	a := r.hosts[0]
 	r.keepAtThirdEncoder(8*time.Second, wire.Roomy, wire.Roomy, wire.Roomy)
 	before := a.TimedSlots(r.ch, 101, 102)[0].Why
-	a.mustOpen()
-	r.run(5 * time.Second)
-	switch after := a.TimedSlots(r.ch, 101, 102)[0].Why; {
-	case r.stateOf(101) != "gap" || before == "" || after != "" && after != before:
-		t.Errorf("the slot is %s because %q, and then because %q", r.stateOf(101), before, after)
-	case after == "":
-		openbug.Expect(t, "restart-forgets-gaps-causes", "has forgotten").Errorf("it has forgotten the cause %q", before)
+	for _, from := range []string{"its log", "a snapshot"} {
+		a.mustOpen()
+		r.run(5 * time.Second)
+		if after := a.TimedSlots(r.ch, 101, 102)[0].Why; r.stateOf(101) != "gap" || before == "" || after != before {
+			t.Errorf("the slot is %s because %q, and after a start from %s because %q", r.stateOf(101), before, from, after)
+		}
+	}
+}
+
+func TestASlotSaysThatItWaitsForAnEncoderWhichHasNotHungUp(t *testing.T) {
+	r := afterOneSlot(t)
+	for _, h := range r.hosts {
+		h.State(r.ch, ProgressReport{Now: r.now.Wall.Sub(r.ch.Epoch), Stalled: true, Pending: [][]Slots{{{From: 101, To: 103}}}}, r.now)
+	}
+	r.run(8 * time.Second)
+	if why := r.hosts[0].TimedSlots(r.ch, 101, 102)[0].Why; !strings.Contains(why, "has not hung up") {
+		t.Errorf("the slot is %s because %q", r.stateOf(101), why)
 	}
 }

@@ -14,6 +14,7 @@ import (
 	"lockstep/internal/store/keyring"
 	"lockstep/internal/store/late"
 	"lockstep/internal/store/latecopy"
+	"lockstep/internal/store/report"
 	"lockstep/internal/store/retention"
 	"lockstep/internal/store/scrub"
 	"lockstep/internal/store/slots"
@@ -88,6 +89,9 @@ func (s *Store) replay(records []byte, file uint32) error {
 		case slots.OnlyInitRecord, slots.InitRecord, slots.RunInitsRecord, slots.RangeRecord, slots.EntryRecord, slots.SuspectRecord:
 			t := s.readTrack(c)
 			t.Replay(kind%commit.Framed, c, file, t.ch.retention.Archives.LedgerFrom(t.ch.LowWatermark.Below))
+		case report.GapsRecord:
+			t := s.readTrack(c)
+			t.ch.report.Replay(t.Track, c)
 		case retention.Record:
 			s.readChannel(c).retention.Archives.Read(c)
 		case cues.SignalsRecord:

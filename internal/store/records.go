@@ -42,6 +42,7 @@ func (s *Store) snapshot() []byte {
 		for _, t := range ch.tracks {
 			b = t.AppendSnapshot(b)
 		}
+		b = ch.report.AppendSnapshot(b)
 	}
 	b = s.supply.AppendSnapshot(b)
 	return s.appendKeeping(b)

@@ -1,9 +1,11 @@
-# A store forgets why its gaps were gaps when it restarts (open)
+# A store forgot why its gaps were gaps when it restarted
 
-**Found by** a model that read the manual's limits. The gaps themselves stay as they were.
+**Found by** a model that read the manual's limits. The gaps themselves stayed as they were.
 
-**Cause.** The gap rule's reason is only in memory.
+**Cause.** The gap rule's reason was only in memory.
 
-**Not fixed.** It needs a record in the state log that outlasts the slot's own. That was not tried.
+**Fix.** It is a record of its own in the votes log, written with the outcome. Snapshots keep each track's last 64 runs of gaps, as memory does. An older release skips the record.
 
-**Test.** `TestAGapsCauseOutlastsARestart` is marked. It fails if the store gives another cause.
+**Cost.** About 30 bytes for each gap, and no further sync.
+
+**Test.** `TestAGapsCauseOutlastsARestart`.

@@ -16,7 +16,7 @@ const (
 // space measures the disk.
 func (s *storeNode) space() medialog.Space {
 	used, closed := s.media.usage()
-	used += s.media.unsynced
+	used += s.media.unsynced + s.disk.ballast
 	free := s.disk.capacity - used
 	return medialog.Space{Used: used, Free: free, Writable: free, FileSize: s.disk.capacity / 32, Closed: closed, Reserve: s.reserve()}
 }

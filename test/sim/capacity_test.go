@@ -8,6 +8,7 @@ import (
 	"lockstep/internal/outcome"
 	"lockstep/internal/plan/config"
 	"lockstep/internal/store/medialog"
+	"lockstep/internal/store/policy"
 )
 
 // playOnSmallDisks plays a scene on disks that are just large enough for their reserve, and of which only archiving frees any.
@@ -80,4 +81,29 @@ func TestDisksThatFillWithUndecidedSpansEmptyAgain(t *testing.T) {
 		w.awaitRefusing(medialog.HeldUp, 1, 3)
 		w.during(w.dice.between(10*time.Second, 80*time.Second), heal)
 	})
+}
+
+// Two sites come back from a power cut of all three, so its slots wait for the third. Other files have left them less than their reserve.
+func TestAnAbsentSiteDoesNotKeepLiveOffNearlyFullDisks(t *testing.T) {
+	t.Parallel()
+	r := play(1, traceOf(1), func(w *world) {
+		buildChannels(w, 1, 0, 1, func(_ *world, c *config.Cluster) { c.ArchiveSpan = 30 })
+		w.catchUp = time.Hour // lag is judged here
+		for _, s := range w.stores {
+			s.disk.capacity = 3 * s.reserve()
+			s.disk.ballast = s.disk.capacity * 5 / 8
+		}
+		killSite(w, 2)
+		const outage = 40 * time.Second
+		w.during(outage, each(slices.Concat(w.processesAt(0), w.processesAt(1)), (*process).kill))
+		ch := w.channels[0]
+		from := w.liveSlot(ch) + 2
+		lag := max(w.worstLagIn(2*time.Minute), w.worstLagIn(2*time.Minute), w.worstLagIn(2*time.Minute))
+		if lost := ch.unpublished(from, w.liveSlot(ch)-3); lost > 0 || lag > outage+policy.LongestHoldUp+grace {
+			t.Errorf("live trailed by %v, and %d slots that both sites made were lost", lag, lost)
+		}
+	})
+	if r.Violation != nil || r.Marks[markHeldUp] == 0 {
+		t.Errorf("%d copies were held up; violation: %v", r.Marks[markHeldUp], r.Violation)
+	}
 }

@@ -54,6 +54,7 @@ type diskFaults struct {
 	readsFail             int   // of media that is intact
 	size                  int64 // in bytes; 0 for no limit
 	capacity              int64 // the same, but for a disk that refuses copies as package medialog does
+	ballast               int64 // how much of that other files take
 }
 
 func (w *world) newStore(c config.Store) *storeNode {

@@ -109,13 +109,14 @@ func (w *Word) Empty() bool {
 
 // Limits are the waits. Package policy has their values and reasons.
 type Limits struct {
-	Patience     time.Duration // for a silent site, once the slot is overdue
-	LastDeadline time.Duration // how late a live slot may be when a healthy pair gives it up
-	Comeback     time.Duration // after two sites meet, for copies that encoders have kept
-	Rejoin       time.Duration // after two sites meet, for the other links
-	PresumedDown time.Duration
-	WaitForSite  time.Duration
-	Suspect      time.Duration // how long before its death a site may last have been heard
+	Patience      time.Duration // for a silent site, once the slot is overdue
+	LastDeadline  time.Duration // how late a live slot may be when a healthy pair gives it up
+	Comeback      time.Duration // after two sites meet, for copies that encoders have kept
+	Rejoin        time.Duration // after two sites meet, for the other links
+	PresumedDown  time.Duration
+	WaitForSite   time.Duration
+	LongestHoldUp time.Duration // takes its place while full disks refuse live until the slot is decided
+	Suspect       time.Duration // how long before its death a site may last have been heard
 }
 
 // others returns the two sites that are not this one.

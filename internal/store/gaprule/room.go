@@ -14,6 +14,8 @@ type Room struct {
 	ShortFor, Wait time.Duration
 	// SpanOver says that the slot's archive span has ended, and is the next to be archived. Full disks give their last room to the first undecided span alone.
 	SpanOver bool
+	// HoldsUpFor is how long such a span has kept live slots off the disks, whose last room is reserved for it.
+	HoldsUpFor time.Duration
 }
 
 // OutOfRoom reports whether no two of the disks in reach could save a slot. That takes one with room for its encoder's
@@ -31,6 +33,11 @@ func (j *judge) lacksRoom(peer *Site) bool {
 	}
 	wentEarlier := !peer.Live && peer.Disk < wire.FetchesOnly && peer.Unheard-j.Room.ShortFor >= j.PresumedDown
 	return !wentEarlier && !j.over(0, j.Room.Wait)
+}
+
+// outlastsEncoders reports whether an absent site has kept live off the disks for so long that encoders would come to drop it.
+func (j *judge) outlastsEncoders(peer *Site) bool {
+	return j.absent(peer) && j.Room.HoldsUpFor > 0 && j.over(min(j.Room.HoldsUpFor, peer.Silent), j.LongestHoldUp)
 }
 
 // holdsUpRoom reports whether waiting for a site would cost later slots. It does not while two stores take every

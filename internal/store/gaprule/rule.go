@@ -117,6 +117,8 @@ func (j *judge) await(site outcome.Site) Reason {
 	}
 	why := j.awaitWithRoom(site)
 	switch {
+	case j.Aged && j.outlastsEncoders(peer):
+		return HoldsUpRoom
 	case j.lacksRoom(peer):
 		if !why.Waits() {
 			j.Spared = j.Spared.With(site)

@@ -33,7 +33,7 @@ func newCase(late time.Duration, edits ...edit) *Case {
 	c := &Case{
 		Slot: Slot{Number: slot, Late: late, Overdue: late >= deadline, OverdueFor: max(late-deadline, 0)},
 		Limits: Limits{
-			Patience: s, LastDeadline: 4750 * ms, Comeback: 3500 * ms, Rejoin: 2 * s, PresumedDown: 10 * s, WaitForSite: 5 * time.Minute, Suspect: 200 * ms,
+			Patience: s, LastDeadline: 4750 * ms, Comeback: 3500 * ms, Rejoin: 2 * s, PresumedDown: 10 * s, WaitForSite: 5 * time.Minute, LongestHoldUp: 45 * s, Suspect: 200 * ms,
 		},
 	}
 	for i := range c.Sites {
@@ -79,6 +79,10 @@ func disks(mine, partners, thirds wire.Fullness) edit {
 
 func slow(site outcome.Site) edit {
 	return func(c *Case) { c.Sites[site].SlowDisk = true }
+}
+
+func holdsUpLive(d time.Duration) edit {
+	return func(c *Case) { c.Room.HoldsUpFor = d }
 }
 
 func outOfRoom(since time.Duration) edit {
@@ -160,6 +164,9 @@ var table = []struct {
 	{"exhausted-disks-give-up-a-loan", "there is no room for its loan", newCase(8*s, agreed, disks(wire.Shut, wire.Shut, wire.Pressed), func(c *Case) {
 		c.Sites[third].Lent, c.Sites[third].Delivers = true, true
 	}), NoRoom, Indefinitely, false},
+	{"absent-site-holds-the-reserve", "full disks have just begun to refuse live", newCase(long, aged, away(time.Minute), holdsUpLive(5*s)), MediaWins, 40 * s, false},
+	{"absent-site-holds-the-reserve", "they have for long", newCase(long, aged, away(time.Minute), holdsUpLive(45*s), agreed), HoldsUpRoom, 0, true},
+	{"absent-site-holds-the-reserve", "but the site has only just gone", newCase(long, aged, away(5*s), holdsUpLive(long)), MediaWins, 40 * s, false},
 	{"nearly-full-pair-stalls-at-a-gap", "the pair still saves slots", newCase(5*s, disks(wire.Roomy, wire.FetchesOnly, wire.Shut), agreed), TimeWins, 0, true},
 	{"spared-slot-of-a-hung-encoder", "only the third has room", newCase(40*s, spared, disks(wire.Pressed, wire.Pressed, wire.Roomy), agreed), HoldsUpRoom, 0, true},
 
@@ -229,7 +236,7 @@ func drawCase(r *rand.Rand) *Case {
 	span := func() time.Duration { return []time.Duration{0, 500 * ms, 2 * s, 4 * s, 12 * s, long}[r.IntN(6)] }
 	c := newCase(span())
 	c.Aged, c.Unpaired, c.Overloaded, c.Witnessed, c.Subtitles, c.PicturesDecided = flip(), flip(), flip(), flip(), flip(), flip()
-	c.Room = Room{span(), span() * time.Duration(r.IntN(2)), flip()}
+	c.Room = Room{span(), span() * time.Duration(r.IntN(2)), flip(), span()}
 	for i := range c.Sites {
 		c.Sites[i] = Site{
 			Status{wire.EncoderState(r.IntN(5)), wire.Fullness(r.IntN(4)), flip(), Progress{Until: slot + r.Int64N(2)}},

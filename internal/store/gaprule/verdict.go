@@ -4,6 +4,7 @@ import (
 	"math"
 	"time"
 
+	"lockstep/internal/base/codec"
 	"lockstep/internal/outcome"
 	"lockstep/internal/protocol/paxos"
 )
@@ -47,7 +48,7 @@ const (
 	MediaWins
 )
 
-// Reasons to wait no longer.
+// Reasons to wait no longer. Their order is a released format.
 const (
 	HasNoCopy Reason = iota + MediaWins + 1
 	NoSubtitles
@@ -92,3 +93,11 @@ func (r Reason) Waits() bool { return r < HasNoCopy }
 
 // writtenOff reports whether a site is given up without having said that it has no copy.
 func (r Reason) writtenOff() bool { return r > HasNoCopy }
+
+// Code covers the reason for a gap. Any reason to wait, and one that only a later release knows, is read as Undecided.
+func (r *Reason) Code(c *codec.Coder) {
+	number := max(*r, MediaWins) - MediaWins
+	if codec.Uint(c, &number); c.Reading() && number > 0 && number < reasons-MediaWins {
+		*r = MediaWins + number
+	}
+}

@@ -15,6 +15,8 @@ type yield struct {
 	failed bool // through the peer's fault
 	began  time.Duration
 	since  time.Duration // when the first of an unbroken run of failures ended
+	took   time.Duration
+	slow   int // how many in a row have taken over policy.SlowFetch
 
 	bytesAt, flowsUntil time.Duration
 }
@@ -25,7 +27,10 @@ func (p *Peer) NoteFetch(failed bool, began time.Duration) {
 	if !y.failed {
 		y.since = p.clock.Running()
 	}
-	y.failed, y.began = failed, began
+	y.failed, y.began, y.took = failed, began, p.clock.RanSince(began)
+	if y.slow++; y.took <= policy.SlowFetch {
+		y.slow = 0
+	}
 	if failed && p.Live() && began >= p.LiveSince {
 		p.Ejection.Note(p.clock.Now.Mono, policy.FirstSuspicion, false)
 	}
@@ -39,6 +44,14 @@ func (p *Peer) FetchesFailing() (since time.Duration, failing bool) {
 	}
 	y := &p.yield
 	return max(y.since, p.LiveSince), y.failed && y.began >= p.LiveSince && p.Ejection.Holds(p.clock.Now.Mono)
+}
+
+// FetchesTrail reports whether the peer's bytes have just been coming slowly, and several times more so than another's.
+func (p *Peer) FetchesTrail(other *Peer) bool {
+	const several = 3
+	y := &p.yield
+	recent := y.began >= p.LiveSince && p.clock.RanSince(y.began+y.took) < policy.FirstSuspicion
+	return recent && y.slow >= several && y.took > several*other.yield.took
 }
 
 // NoteBytes says that so many more bytes of media have come from the peer.

@@ -91,6 +91,8 @@ const (
 	StepIn = 100 * time.Millisecond
 	// RetryFetch spaces the attempts to get one slot's bytes from one site.
 	RetryFetch = 100 * time.Millisecond
+	// SlowFetch is a fetch that has nearly failed. Late slots pass over a peer whose fetches all take so long, if the other's do not.
+	SlowFetch = 600 * time.Millisecond
 	// A site that was late is ejected for FirstEjection. That doubles while it stays late, since each
 	// new try costs one slow slot.
 	FirstEjection, LongestEjection = 20 * time.Second, 320 * time.Second
@@ -143,6 +145,9 @@ const (
 	// Comeback is how long after a start, or after two sites meet, live slots wait for copies that encoders have kept.
 	// It leaves their gaps time to be listed within 5 s.
 	Comeback = 3500 * time.Millisecond
+	// LongestHoldUp is how long an old slot waits for an absent site while full disks refuse live until it is decided.
+	// It leaves encoders most of their keep in which to send what was refused.
+	LongestHoldUp = 45 * time.Second
 
 	// RecoverAfter is how long nobody must have had anything to add before a recovery ends.
 	RecoverAfter = 3 * time.Second
@@ -273,7 +278,7 @@ func Patience(segment time.Duration, old bool) time.Duration {
 func gapLimits(segment, waitForSite time.Duration) gaprule.Limits {
 	return gaprule.Limits{
 		Patience: Patience(segment, false), LastDeadline: min(outcome.PauseSlots*segment-GapTime, Deadline(segment)+LongestGrace),
-		Comeback: Comeback, Rejoin: 2 * RejoinSpread, PresumedDown: PresumedDown, WaitForSite: waitForSite, Suspect: Suspect,
+		Comeback: Comeback, Rejoin: 2 * RejoinSpread, PresumedDown: PresumedDown, WaitForSite: waitForSite, LongestHoldUp: LongestHoldUp, Suspect: Suspect,
 	}
 }
 

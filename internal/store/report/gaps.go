@@ -34,10 +34,19 @@ type FreedGap struct {
 
 // NoteGap remembers the cause of the gap that a track's ledger has just got for [from, to).
 func (ch *Channel) NoteGap(t *slots.Track, from, to timeline.Slot, own slots.Own, why gaprule.Reason) {
+	if why.Waits() {
+		why = gaprule.Undecided // this store only joined its peers
+	}
+	cause := gapCause{own, why}
+	ch.remember(t, from, to, cause)
+	ch.Commits.Records = appendGaps(ch.Commits.Records, t, span.Map[gapRun]{{From: from, To: to, Val: gapRun{gapCause: cause}}})
+}
+
+func (ch *Channel) remember(t *slots.Track, from, to timeline.Slot, cause gapCause) {
 	for len(ch.gaps) <= int(t.Index) {
 		ch.gaps = append(ch.gaps, nil)
 	}
-	runs, run := &ch.gaps[t.Index], gapRun{gapCause{own, why}, math.MaxInt64}
+	runs, run := &ch.gaps[t.Index], gapRun{cause, math.MaxInt64}
 	earlier := (*runs)[:runs.Search(from)]
 	if len(earlier) > 0 {
 		before := earlier[len(earlier)-1]
@@ -61,6 +70,16 @@ func leastApart(runs span.Map[gapRun]) (least int) {
 		}
 	}
 	return least
+}
+
+// whyGap returns why this store gave up slot n on some track, or "".
+func (ch *Channel) whyGap(n timeline.Slot) string {
+	for _, runs := range ch.gaps {
+		if run := runs.At(n); run != nil && !run.Val.why.Waits() {
+			return run.Val.why.String()
+		}
+	}
+	return ""
 }
 
 // FreedGaps returns what is remembered of slot n's gaps, once the ledger no longer has them.

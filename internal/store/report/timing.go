@@ -25,7 +25,7 @@ type TimedSlot struct {
 	Timing
 	Evidence []evidence.Account `json:"evidence,omitempty"` // which does not outlast one either
 
-	FreedGaps []FreedGap `json:"freed_gaps,omitempty"` // nor do these
+	FreedGaps []FreedGap `json:"freed_gaps,omitempty"`
 }
 
 // Timing returns slot n's.
@@ -35,13 +35,23 @@ func (ch *Channel) Timing(n timeline.Slot) (timing Timing) {
 	}
 	for _, t := range ch.Tracks {
 		if r := t.Open().At(n); r != nil && timing.Why == "" {
-			timing.Why = r.Val.Why.String()
+			timing.Why = ch.whyOpen(r.Val.Why)
 		}
+	}
+	if timing.Why == "" && n >= ch.LowWatermark.Below {
+		timing.Why = ch.whyGap(n)
 	}
 	if slices.ContainsFunc(ch.PublishedAt(n), outcome.Choice.IsWithheld) {
 		timing.Why = "a track's copy was from another input or anchor than the rest of the slot"
 	}
 	return timing
+}
+
+func (ch *Channel) whyOpen(why gaprule.Reason) string {
+	if why == gaprule.OwnEncoder && ch.supply.IsSilentAndConnected() {
+		return "this site's encoder is silent but has not hung up, so it may only have stalled; if it has no input, stop it or have it send filler"
+	}
+	return why.String()
 }
 
 // NoteCopied says that this site's copy of slot n is complete on some track.

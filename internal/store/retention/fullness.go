@@ -66,10 +66,14 @@ func (ch *Channel) NoteRoom(sp *slots.Span, opened timeline.Slot, scene *policy.
 		room = &ch.heldUpRoom
 	}
 	scene.Room = gaprule.Room{ShortFor: scene.Now - room.since, Wait: max(room.until-scene.Now, 0)}
-	if sp.Val.Spared == 0 {
+	holdsUpLive := ch.heldUpRoom.out && ch.Room.AtReserve
+	if sp.Val.Spared == 0 && !holdsUpLive {
 		return
 	}
 	scene.Room.SpanOver = ch.SpanOf(sp.From) < ch.SpanOf(ch.Slot()) && ch.isNextToArchive(sp.From)
+	if holdsUpLive && scene.Room.SpanOver {
+		scene.Room.HoldsUpFor = scene.Now - ch.heldUpRoom.since
+	}
 	if room.out && ch.isNextToArchive(sp.From) && ch.lacksOnlySpared(sp.From, opened) {
 		scene.Room.Wait = 0 // the room may come only from archiving this span
 	}

@@ -2,6 +2,7 @@ package routes
 
 import (
 	"lockstep/internal/media/timeline"
+	"lockstep/internal/outcome"
 	"lockstep/internal/store/policy"
 )
 
@@ -34,5 +35,18 @@ func (ch *Channel) MarkFetchFailing(sites *policy.Sites, n timeline.Slot) {
 	}
 	if fetchFailing != nil && sound > 0 {
 		fetchFailing.FetchFailing = true
+	}
+	if sound == outcome.Sites-1 {
+		ch.markTrailing(sites, n)
+	}
+}
+
+// markTrailing passes over a peer whose fetches only just succeed. It has been failing for no time, so no slot gives it up for that.
+func (ch *Channel) markTrailing(sites *policy.Sites, n timeline.Slot) {
+	peers := ch.MembershipAt(n).Peers
+	for site, p := range peers {
+		if p != nil && p.FetchesTrail(peers[0+1+2-ch.Site-p.Site]) {
+			sites.Peers[site].FetchFailing, sites.Peers[site].FetchFailingSince = true, ch.Clock.Running()
+		}
 	}
 }

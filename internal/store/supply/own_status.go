@@ -70,9 +70,14 @@ func (ch *Channel) encoderState() wire.EncoderState {
 func (ch *Channel) isStalled() bool {
 	f := &ch.progressSource
 	if ch.progressSourceSilent(false) {
-		return f.isConnected() || ch.unheardEncoder() != ""
+		return ch.IsSilentAndConnected()
 	}
 	return ch.statuses.own.Encoder == wire.EncoderStalled && (ch.Clock.RanSince(f.backAt) < policy.Comeback || ch.hasOverdue(&f.ProgressReport))
+}
+
+// IsSilentAndConnected reports whether the encoder has fallen silent without hanging up.
+func (ch *Channel) IsSilentAndConnected() bool {
+	return ch.progressSourceSilent(false) && (ch.progressSource.isConnected() || ch.unheardEncoder() != "")
 }
 
 // hasOverdue reports whether a report owes an overdue slot of the live window. For older ones, media wins anyway.

@@ -1,0 +1,65 @@
+//go:build system
+
+package encoders
+
+import (
+	"crypto/x509"
+	"encoding/pem"
+	"fmt"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"lockstep/test/rig"
+)
+
+// Stores wait for an encoder that stays connected, and list gaps on time only once it has hung up.
+func TestTheScriptHangsUpWhileItsFeedIsSilent(t *testing.T) {
+	t.Parallel()
+	var uploads atomic.Int32
+	store := httptest.NewTLSServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+		uploads.Add(1)
+		defer uploads.Add(-1)
+		_, _ = io.Copy(io.Discard, r.Body)
+	}))
+	t.Cleanup(store.Close)
+	key, err := x509.MarshalPKCS8PrivateKey(store.TLS.Certificates[0].PrivateKey)
+	rig.Must(t, err)
+	credential := filepath.Join(t.TempDir(), "credential.pem")
+	rig.Must(t, os.WriteFile(credential, slices.Concat(
+		pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: store.Certificate().Raw}), pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: key}),
+	), 0o600))
+
+	start := func(argv ...string) *os.Process {
+		cmd := exec.CommandContext(t.Context(), argv[0], argv[1:]...)
+		cmd.Stderr = t.Output()
+		rig.Must(t, cmd.Start())
+		t.Cleanup(func() { _ = cmd.Wait() })
+		return cmd.Process
+	}
+	awaitUploads := func(want int32) {
+		t.Helper()
+		rig.Eventually(t, time.Minute, func() error {
+			if open := uploads.Load(); open != want {
+				return fmt.Errorf("%d uploads are open, want %d", open, want)
+			}
+			return nil
+		})
+	}
+	address := fmt.Sprint("udp://127.0.0.1:", rig.Ports(t)+1)
+	start(filepath.Join(rig.Root(t), "deploy", "ffmpeg-ingest.sh"), store.URL+"/ingest/studio", "25", credential, credential, address, fmt.Sprint(time.Now().Unix()*90000))
+	for range 2 {
+		sender := start("ffmpeg", "-nostdin", "-v", "error", "-re", "-f", "lavfi", "-i", "smptebars=size=160x90:rate=25[out0];sine[out1]",
+			"-c:v", "libx264", "-preset", "ultrafast", "-tune", "zerolatency", "-g", "5", "-output_ts_offset", "600", "-f", "mpegts", address)
+		awaitUploads(2)
+		rig.Must(t, sender.Kill())
+		awaitUploads(0)
+	}
+}
