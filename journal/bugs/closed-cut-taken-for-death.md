@@ -19,7 +19,10 @@ The same holds for a store that starts and hears nothing: its disk and its messa
 
 **Not built.** A farewell from an encoder that stops, which a killed one cannot send. A record on disk of every open connection, and not only the silent ones: after a power cut that the encoders do not survive, it would hold every gap back for their `keep`.
 
-**How it was closed.** The media is no longer lost: the encoders' resends become [late copies](../late-copies.md), which the archives keep and `clip` uses.
+**Fix.** When Lockstep's encoder hangs up, its store sends the name of its run to the encoder's UDP `address` every 100 ms. While that run answers, it is waited for as one that is cut off.
+It is taken for dead when its host refuses a probe, or after 500 ms with no first answer. That is within the second of silence that any encoder has, so a dead one's gaps come no later.
+
+**If probes are cut too,** or the encoder is not Lockstep's, or the store restarts during the cut, the store still sees a death. The media is not lost: the encoders' resends become [late copies](../late-copies.md), which the archives keep and `clip` uses.
 The gap for viewers is a [limit](../../docs/promises.md#limits).
 
 **Why the gap stays.** Take two runs with three healthy sites. At one instant all three encoders' connections are closed, in the first run because the encoders are killed, and in the second by proxies.
@@ -30,9 +33,9 @@ The gap for viewers is a [limit](../../docs/promises.md#limits).
 
 **A second reading,** by a model that did not write the proof, finds that it holds, with two conditions.
 
-- The cut must close every path to and from the encoders, their own `address` included. If only uploads are cut, a node that asked there could tell the runs apart. None asks, so that narrower case is a choice of design, and is not proved.
+- The cut must close every path to and from the encoders, their own `address` included.
 - Step 2 needs a site with a dead encoder to count as healthy, as [the promises](../../docs/promises.md#what-healthy-means) say that it does.
 
 A cut that begins while the store is down follows by the same steps. The media is saved only if an encoder resends it within its `keep`.
 
-**Tests.** `TestEncodersThatAreCutOffWithoutTheirConnectionsLeaveLateCopies`; `TestACutByClosedConnectionsIsKeptAsLateCopies` in the simulator; `TestGapsThatTimeWonAreWholeInClips` on real processes.
+**Tests.** `TestARunIsAwaitedForAsLongAsItAnswers`; `TestEncodersWhoseConnectionsAreClosedLeaveNoGapWhileTheyAnswerProbes` on real processes; `TestEncodersThatAreCutOffWithoutTheirConnectionsLeaveLateCopies`; `TestACutByClosedConnectionsIsKeptAsLateCopies` in the simulator; `TestGapsThatTimeWonAreWholeInClips` on real processes.

@@ -79,8 +79,28 @@ func (p *proxies) carry(encoder net.Conn, target string) {
 	<-ctx.Done()
 }
 
-// behindProxies gives the encoders a cluster file whose stores are at proxies.
-func behindProxies(t *testing.T, c *rig.Cluster) *proxies {
+// relayOneWay passes the datagrams for an address on to the same port of another loopback address, which it returns.
+func relayOneWay(t *testing.T, address string) string {
+	socket, err := net.ListenPacket("udp", address)
+	rig.Must(t, err)
+	t.Cleanup(func() { socket.Close() })
+	to := &net.UDPAddr{IP: net.IPv4(127, 0, 0, 2), Port: socket.LocalAddr().(*net.UDPAddr).Port}
+	go func() {
+		for datagram := make([]byte, 1<<16); ; {
+			size, from, err := socket.ReadFrom(datagram)
+			if err != nil {
+				return
+			}
+			if from.String() != to.String() {
+				_, _ = socket.WriteTo(datagram[:size], to)
+			}
+		}
+	}()
+	return to.String()
+}
+
+// behindProxies gives the encoders a cluster file whose stores are at proxies. Nothing else that they send reaches a store either, unless answerProbes.
+func behindProxies(t *testing.T, c *rig.Cluster, answerProbes bool) *proxies {
 	p, theirs, file := new(proxies), *c.Config, filepath.Join(c.Dir, "encoders.yaml")
 	p.open(t)
 	for i := range theirs.Sites {
@@ -88,6 +108,10 @@ func behindProxies(t *testing.T, c *rig.Cluster) *proxies {
 		store.Address = p.listen(t, store.Address)
 		store.Listen = store.Address
 		theirs.Sites[i].Stores = []config.Store{store}
+		if encoder := theirs.Sites[i].Encoders[0]; !answerProbes {
+			encoder.Listen = relayOneWay(t, encoder.Address)
+			theirs.Sites[i].Encoders = []config.Encoder{encoder}
+		}
 	}
 	_, err := local.Save(file, &theirs)
 	rig.Must(t, err)
@@ -134,7 +158,7 @@ func TestGapsThatTimeWonAreWholeInClips(t *testing.T) {
 		c.Channels[2].First += 5
 	}})
 	plain, inParts, outside := c.Config.Channels[0], c.Config.Channels[1], c.Config.Channels[2]
-	encoders := behindProxies(t, c)
+	encoders := behindProxies(t, c, false)
 	rig.Must(t, c.Processes.Start())
 	var trailing errgroup.Group
 	trailing.Go(func() error { return sendTrailing(t.Context(), c, outside, 6) })
@@ -173,6 +197,31 @@ func TestGapsThatTimeWonAreWholeInClips(t *testing.T) {
 	}
 	if output := c.Run("archive", "verify", "--region", c.Config.Regions[0].Name); !strings.Contains(output, "late copies") {
 		t.Errorf("verify says: %s", output)
+	}
+}
+
+func TestEncodersWhoseConnectionsAreClosedLeaveNoGapWhileTheyAnswerProbes(t *testing.T) {
+	t.Parallel()
+	c := rig.New(t, rig.Options{Channels: 1, Differ: true})
+	ch, encoders := c.Config.Channels[0], behindProxies(t, c, true)
+	rig.Must(t, c.Processes.Start())
+	awaitMedia(t, c, ch)
+
+	encoders.cut()
+	start := ch.Start(ch.SlotAt(time.Now()))
+	time.Sleep(10 * time.Second)
+	encoders.open(t)
+
+	url := fmt.Sprintf("%s/live/%s/%s/media.m3u8?start=%d&end=%d", c.Viewers(0), ch.Name, ch.Tracks[0].Name, start.Unix(), start.Unix()+10)
+	var text []byte
+	rig.Eventually(t, time.Minute, func() (err error) {
+		if _, text, err = rig.Get(t, http.DefaultClient, url); err == nil && !bytes.Contains(text, []byte("#EXT-X-ENDLIST")) {
+			err = fmt.Errorf("the cut is not listed: %s", text)
+		}
+		return err
+	})
+	if bytes.Contains(text, []byte("#EXT-X-GAP")) {
+		t.Errorf("the cut left gaps:\n%s", text)
 	}
 }
 

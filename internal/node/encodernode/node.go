@@ -23,6 +23,7 @@ import (
 	"lockstep/internal/plan/config"
 	"lockstep/internal/protocol/wire"
 	"lockstep/internal/transport/pki"
+	"lockstep/internal/transport/probe"
 )
 
 // receiveBuffer holds the frames that arrive while a burst of uploads has the processors.
@@ -145,12 +146,16 @@ func (n *node) receive(ctx context.Context, socket *net.UDPConn) error {
 	datagram, stamp := make([]byte, feed.MaxDatagram+1), make([]byte, maxStamp)
 	var frames []feed.Frame
 	for {
-		size, stampSize, _, _, err := socket.ReadMsgUDPAddrPort(datagram, stamp)
+		size, stampSize, _, from, err := socket.ReadMsgUDPAddrPort(datagram, stamp)
 		if ctx.Err() != nil {
 			return nil
 		}
 		if err != nil {
 			return fmt.Errorf("receiving frames: %w", err)
+		}
+		if probe.IsFor(datagram[:size], n.stores.Run()) {
+			_, _ = socket.WriteToUDPAddrPort(datagram[:size], from) // the store asks again
+			continue
 		}
 		if feed.IsCue(datagram[:size]) {
 			n.cue(codec.ParseCue(datagram[:size]))

@@ -107,7 +107,7 @@ func untilStopped(ctx context.Context, run func() error) error {
 }
 
 func (o Options) run(ctx context.Context, cfg *config.Live, name string, log *slog.Logger) error {
-	n := &node{name: name, config: cfg, control: o.Control, log: log, reads: newReads(), lines: lines{open: map[string]int{}}, complaints: monitor.NewComplaints(log)}
+	n := &node{name: name, config: cfg, control: o.Control, log: log, reads: newReads(), lines: lines{of: map[string]*line{}}, complaints: monitor.NewComplaints(log)}
 	if o.made != nil {
 		o.made(n)
 	}

@@ -3,8 +3,6 @@ package storenode
 import (
 	"io"
 	"net/http"
-	"sync"
-	"sync/atomic"
 	"time"
 
 	"lockstep/internal/base/monitor"
@@ -13,7 +11,6 @@ import (
 	"lockstep/internal/protocol/wire"
 	"lockstep/internal/store"
 	"lockstep/internal/store/policy"
-	"lockstep/internal/transport/mtls"
 	"lockstep/internal/transport/pki"
 	"lockstep/internal/transport/uploads"
 )
@@ -42,7 +39,7 @@ func (n *node) serveProgressReports(w http.ResponseWriter, r *http.Request) {
 	}
 	n.encoders.hear(from.Name, r.Header.Get(wire.VersionHeader), lineup, all)
 	replies := make([]wire.Reply, 0, len(all))
-	n.watchLine(r, from.Name)
+	n.watchLine(r, from.Name, len(all) > 0)
 	n.voter.current().tell(func(core *store.Store, now timeline.Instant) {
 		core.Dismiss(from.Name)
 		for i, ch := range channels {
@@ -59,44 +56,6 @@ func (n *node) serveProgressReports(w http.ResponseWriter, r *http.Request) {
 	w.Header().Set(wire.VersionHeader, monitor.Version())
 	w.Header().Set(uploads.Header, "1")
 	_, _ = w.Write(wire.AppendReplies(nil, replies))
-}
-
-// lines counts each encoder's open connections that have carried progress reports.
-type lines struct {
-	mu     sync.Mutex
-	open   map[string]int
-	hungUp atomic.Pointer[time.Time] // when an encoder last closed all of its own
-}
-
-// sinceHangUp returns how long ago that was, or 0 if none has.
-func (all *lines) sinceHangUp() time.Duration {
-	at := all.hungUp.Load()
-	if at == nil {
-		return 0
-	}
-	return time.Since(*at)
-}
-
-// watchLine has the core told when an encoder closes the last of its lines, which is how it knows dead from slow.
-// A line that the store or its kernel gives up says nothing: the encoder may be cut off, and still keep its segments.
-func (n *node) watchLine(r *http.Request, encoder string) {
-	all := &n.lines
-	all.mu.Lock()
-	defer all.mu.Unlock()
-	isNew := mtls.WhenClosed(r, all, func(byPeer bool) {
-		all.mu.Lock()
-		defer all.mu.Unlock()
-		if all.open[encoder]--; all.open[encoder] == 0 {
-			delete(all.open, encoder)
-			if byPeer {
-				all.hungUp.Store(new(time.Now()))
-				n.voter.current().tell(func(core *store.Store, _ timeline.Instant) { core.Dismiss(encoder) })
-			}
-		}
-	})
-	if isNew {
-		all.open[encoder]++
-	}
 }
 
 func readProgressReports(w http.ResponseWriter, r *http.Request) ([]wire.ProgressReport, error) {

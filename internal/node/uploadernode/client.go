@@ -38,11 +38,14 @@ func NewClient(ctx context.Context, lock sync.Locker, live *config.Live, creds *
 	}
 }
 
+// Run returns the name that stores know this start of the encoder by.
+func (c *Client) Run() string { return c.run }
+
 func (c *Client) poolOf(store string) *pool {
 	if c.pools[store] == nil {
 		p := newPool(store, c.live, c.creds)
 		c.pools[store] = p
-		go p.keepStating(c.ctx, func(a answer, all []wire.Reply) {
+		go p.keepStating(c.ctx, c.run, func(a answer, all []wire.Reply) {
 			c.lock.Lock()
 			defer c.lock.Unlock()
 			p.isOld, p.streams.accepted = a.version == "", a.streams
