@@ -46,6 +46,8 @@ In 261000011895, a gap that was slow to be decided began a needless DASH Period.
 Seed 273000000532 was late among 3,000 fresh ones, both just before and after the third site began to hedge. It is not traced.
 
 Seed 770019444 was [a restart that was taken for a stall](restart-taken-for-a-stall.md), which is fixed.
-So is 516000007845, [a third site that looked in](window-moves-with-a-short-visit.md).
+In 516000007845, all stores return from an outage with a window of 3, and the third is paused 2.8 s later, before it has said what it has. The window for which time wins counts from that loss, so
+[its oldest slots wait for that site](windows-far-end-given-up.md). The first edge then needs a newer gap, whose deadline comes just after the 5 s.
+Counting the window from the meeting put that seed on time, and was undone: it gave up a slot that only the third site had, which `TestASlotThatLeftTheWindowBeforeItsOnlyHolderWentWaitsForIt` forbids.
 
 Seeds 7773262 and 10799303634 were late in a later sweep, and are not traced. The first now passes, which may only be other dice. In the second, busy stores are working off a backlog, and a vote leaves 0.9 s after its fetch began. The slot is decided 5 ms before it is due, and reaches the packager too late.

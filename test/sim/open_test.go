@@ -35,7 +35,7 @@ func TestTheSeedsThatASweepFoundLateAreOnTime(t *testing.T) {
 		5100003327, 5100005579, 2005100001618, 2005100005778, 7100011253, 7100017332, 7100017760, 3400052992, 3400046316, 7100021876)
 
 	late := func(t *testing.T) testing.TB { return openbug.Expect(t, "rare-seeds-late", "late at") }
-	playSeeds(t, late, 11000000903, 11000002443, 16000000671, 16000008001, 7773262, 10799303634)
+	playSeeds(t, late, 11000000903, 11000002443, 16000000671, 16000008001, 516000007845, 7773262, 10799303634)
 
 	// These have stores with little to spare, so a small change in any cost can make them late again.
 	playSeeds(t, late, 3400026994, 77301910, 4100024894, 4100037606)
@@ -96,8 +96,4 @@ func TestAStoreStartsWithOutcomesWhoseRecordItLacks(t *testing.T) {
 // The restart was taken for the end of a stall, after which stores wait 3.5 s for the third site.
 func TestAnEncodersRestartPutsNoGapOff(t *testing.T) {
 	playSeeds(t, unmarked, 770019444)
-}
-
-func TestASiteThatLooksInPutsTheFirstEdgeOffNoLonger(t *testing.T) {
-	playSeeds(t, unmarked, 516000007845)
 }

@@ -58,7 +58,7 @@ func (ch *Channel) LiveFrom() timeline.Slot {
 
 // WindowFrom returns the first slot for which time may win over media. That is the start of the window
 // as it was when this store and one peer were left to themselves: when they met after a pause, or when
-// they lost the third site, if that was over a Comeback later. The first edge that they make needs no older slot.
+// they lost the third site, if that was later. The first edge that they make needs no older slot.
 func (ch *Channel) WindowFrom() timeline.Slot {
 	together, _ := ch.Together()
 	alone := agenda.NotDue
@@ -66,9 +66,6 @@ func (ch *Channel) WindowFrom() timeline.Slot {
 		if p != nil && !p.Live() {
 			alone = min(alone, ch.Clock.RanSince(p.ReadyAt)) // one that only looked in as it started was never there
 		}
-	}
-	if together-alone < policy.Comeback {
-		alone = together
 	}
 	left := min(ch.SlotAt(ch.Now()-min(together, alone)), ch.Cfg.End)
 	return max(ch.LiveFrom(), ch.Cfg.SegmentStart(left)-ch.Window(), ch.ResumedFrom())
