@@ -18,12 +18,9 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [own-encoding-stamped-wrong-from-the-start](own-encoding-stamped-wrong-from-the-start.md) | A site's own encoding can air out of place if its timestamps are wrong from the start |
 | [protected-slate-stalls-busy-players](protected-slate-stalls-busy-players.md) | On a busy machine, Shaka and dash.js can stall on a protected channel with a slate |
 | [rare-seeds-late](rare-seeds-late.md) | A simulated run now and then passes three segments, for a reason that is not known |
-| [restart-forgets-gaps-causes](restart-forgets-gaps-causes.md) | A store forgets why its gaps were gaps when it restarts |
 | [short-window-agreed-slowly](short-window-agreed-slowly.md) | With parts, two sites that meet after a pause can take just over 5 s to publish |
 | [silent-source-pauses-live](silent-source-pauses-live.md) | A silent source pauses live, if its outside encoders keep their connections open |
-| [slewing-clocks-make-gaps](slewing-clocks-make-gaps.md) | Paused stores make gaps if only one site is fed and clocks are slewing |
 | [slow-start-in-quick-turns](slow-start-in-quick-turns.md) | When stores restart in quick turns on a busy machine, live manifests are late or answer 503 |
-| [slow-syncs-at-the-only-fed-site](slow-syncs-at-the-only-fed-site.md) | Slow syncs make gaps if only one site is fed |
 | [srt-senders-refused](srt-senders-refused.md) | An SRT sender with `tlpktdrop` or `nakreport` off, or with SRT before 1.4.1, is refused |
 
 ## Limits
@@ -684,3 +681,9 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [validate-goes-by-the-clock](validate-goes-by-the-clock.md) | With an early source, `validate --running` passed a change that `apply` refused |
 | [withheld-entries-rewritten](withheld-entries-rewritten.md) | A withheld track's listed gaps got another key and init segment when its key came |
 | [repeated-pictures-unplace-a-site](repeated-pictures-unplace-a-site.md) | The only site with a good feed lost its anchor while the other two were black or frozen |
+| [slow-syncs-at-the-only-fed-site](slow-syncs-at-the-only-fed-site.md) | Slow syncs made gaps if only one site was fed |
+| [slewing-clocks-make-gaps](slewing-clocks-make-gaps.md) | A pause made gaps if only one site was fed and clocks were slewing |
+| [restart-forgets-gaps-causes](restart-forgets-gaps-causes.md) | A store forgot why its gaps were gaps when it restarted |
+| [absent-site-holds-the-reserve](absent-site-holds-the-reserve.md) | A few old slots that waited for a dead site kept live off nearly full disks |
+| [script-stays-connected-in-silence](script-stays-connected-in-silence.md) | The ffmpeg script stayed connected while its feed was silent, so live paused |
+| [slow-reads-hold-the-window](slow-reads-hold-the-window.md) | A site whose reads were slow, but did not fail, kept a healthy pair late after an outage |
