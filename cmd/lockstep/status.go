@@ -9,14 +9,13 @@ import (
 	"time"
 
 	"lockstep/internal/media/timeline"
+	"lockstep/internal/node/controlnode"
 	"lockstep/internal/operator/status"
 	"lockstep/internal/plan/config"
+	"lockstep/internal/transport/pki"
 )
 
-const (
-	recentSlots = 15
-	askAgain    = 500 * time.Millisecond
-)
+const recentSlots = 15
 
 type statusCmd struct {
 	clusterFlags
@@ -58,7 +57,7 @@ func (c *statusCmd) Run(ctx context.Context) error {
 	case ch != nil:
 		return c.history(ctx, client, ch)
 	case c.CanStop != "":
-		return c.awaitStoppable(ctx, client)
+		return c.awaitStoppable(ctx, client, creds)
 	}
 	report := client.Report(ctx)
 	if err := c.print(report, report.Text(c.All)); err != nil || report.Serving() {
@@ -67,21 +66,13 @@ func (c *statusCmd) Run(ctx context.Context) error {
 	return errors.New("not every channel is being published on time")
 }
 
-func (c *statusCmd) awaitStoppable(ctx context.Context, client status.Client) error {
-	site, known := client.Cluster.SiteNamed(c.CanStop)
-	if !known {
-		return fmt.Errorf("the cluster file has no site %q", c.CanStop)
+func (c *statusCmd) awaitStoppable(ctx context.Context, client status.Client, creds *pki.Credentials) error {
+	observer := controlnode.NewObserver(client.Cluster, creds)
+	err := client.AwaitStoppable(ctx, c.CanStop, c.Wait, func() *config.Cluster { return observer.Plan(ctx) })
+	if err == nil {
+		_, err = fmt.Println(c.CanStop, "can be stopped")
 	}
-	for deadline := time.Now().Add(c.Wait); ; time.Sleep(askAgain) {
-		needed := client.Report(ctx).Sites[site].Needed
-		if needed == "" {
-			_, err := fmt.Println(c.CanStop, "can be stopped")
-			return err
-		}
-		if ctx.Err() != nil || !time.Now().Before(deadline) {
-			return fmt.Errorf("%s cannot be stopped now: without it, %s", c.CanStop, needed)
-		}
-	}
+	return err
 }
 
 func (c *statusCmd) history(ctx context.Context, client status.Client, ch *config.Channel) error {

@@ -63,6 +63,17 @@ func TestARecoveryFindsTheLastRecordInAnyRegionThatHasIt(t *testing.T) {
 }
 
 func TestRetentionDeletesTheKeysThatNoKeptSpanNames(t *testing.T) {
+	expectKeysSwept(t, func(*world) {})
+}
+
+func TestKeysAreSweptThoughThePackagerRestartsEverySpan(t *testing.T) {
+	expectKeysSwept(t, func(w *world) {
+		w.stop("a1")
+		w.start("a1")
+	})
+}
+
+func expectKeysSwept(t *testing.T, eachSpan func(*world)) {
 	const kept = 10 // spans, so that a sweep takes more than one step
 	inWorld(t, func(w *world) {
 		w.ch.Protect = config.Protection{Keys: config.BuiltInKeys, Rotate: spanTime}
@@ -76,7 +87,10 @@ func TestRetentionDeletesTheKeysThatNoKeptSpanNames(t *testing.T) {
 		w.ch.Holds = []config.Hold{w.holdOver(w.spanAt(9), w.spanAt(10))}
 		w.region("a").Archive.Retention = kept * spanTime
 		w.start("a1", "b1", "c1")
-		w.run((4*kept + 20) * spanTime)
+		for range 4*kept + 20 {
+			eachSpan(w)
+			w.run(spanTime)
+		}
 		files := w.files("a")
 		for n := w.ch.First; n < w.below("a"); n++ {
 			_, has := files[object.InitKey(w.ch, w.ch.Lead(), outcome.DigestOf(w.record(n)))]

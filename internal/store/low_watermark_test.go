@@ -223,6 +223,17 @@ func TestAnEndedChannelsSegmentsStayAtTwoSitesAsEveryStoreIsReplaced(t *testing.
 	}
 }
 
+func TestAnEndedChannelsSegmentsComeBackToTwoSitesThatLoseTheirDisks(t *testing.T) {
+	r := afterOneSlot(t)
+	r.replan(func(*config.Cluster) { r.ch.End = 106 })
+	r.supply(101, 106, copySize, r.hosts...)
+	r.run(10 * time.Second)
+	r.hosts[0].loseDisk()
+	r.hosts[1].loseDisk()
+	r.run(time.Minute)
+	r.expectCopies(101, 106, 3)
+}
+
 func TestNothingIsFreedOnTheReportOfARegionThatHasFallenSilent(t *testing.T) {
 	r := filled(t, 3)
 	r.replan(func(c *config.Cluster) { c.Retention = r.now.Wall.Sub(r.ch.Start(100)) + 30*time.Second })

@@ -4,6 +4,7 @@ import (
 	"context"
 	"math/bits"
 	"path"
+	"time"
 
 	"lockstep/internal/archive/object"
 	"lockstep/internal/archive/reader"
@@ -21,8 +22,12 @@ import (
 //   - Its key period has expired, so a span that has yet to be copied here should not name it.
 //   - The newest index has only later keys, so a span that has yet to be recorded will not.
 
-// For each span that is deleted, a sweep reads so many indexes, or goes through so many records.
-const sweepIndexes, sweepRecords = 8, 256
+const (
+	// A step of a sweep reads so many indexes, or goes through so many records.
+	sweepIndexes, sweepRecords = 8, 256
+	// It takes steps for so long after each span that is deleted, so that few restarts find one under way.
+	sweepFor = 2 * time.Second
+)
 
 // sweep is one that is under way. A restart forgets it, and the next does its work.
 type sweep struct {
@@ -51,16 +56,15 @@ func (a *Archive) stepSweep(ctx context.Context, ch *config.Channel, from, to, n
 	if a.sweep == nil && sweepIsDue(ch, from, to, newest) {
 		a.sweep = &sweep{named: map[outcome.Digest]bool{}, unread: object.MaxSlot, after: object.TracksFrom(ch, ch.Lead(), object.MaxSlot)}
 	}
-	if a.sweep == nil {
-		return nil
-	}
-	if a.sweep.unread >= 0 {
-		err := a.readNames(ctx, ch)
-		if err != nil || a.sweep.unread >= 0 {
-			return err
+	var err error
+	for began := timeline.Mono(); a.sweep != nil && err == nil && timeline.Mono()-began < sweepFor; {
+		if a.sweep.unread >= 0 {
+			err = a.readNames(ctx, ch)
+		} else {
+			err = a.deleteRecords(ctx, ch, unwanted)
 		}
 	}
-	return a.deleteRecords(ctx, ch, unwanted)
+	return err
 }
 
 // readNames reads the next indexes, newest first.

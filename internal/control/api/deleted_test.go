@@ -37,3 +37,16 @@ func TestPackagersAreToldOfADeletedChannelsRecording(t *testing.T) {
 		}
 	}
 }
+
+func TestADeletedChannelStaysDeletedAndExpiringThroughTheLossOfEveryDisk(t *testing.T) {
+	c, _ := withPastMatches(t)
+	c.admin().expect(200, "DELETE /v1/channels/friendly", "")
+	noShares := c.loseLog(func() { c.admin().expect(200, "DELETE /v1/channels/replay", "") }) // only the archives' image is left
+	c.recoverFrom(noShares)
+
+	c.admin().expect(404, "GET /v1/channels/friendly", "")
+	c.admin().refused(422, "choose a new name", "PUT /v1/channels/friendly", `{"ladder": "hd"}`)
+	if expiring := c.plan().ArchivedChannels("north-0", catalog.Cursor{}).Expiring; len(expiring) != 1 {
+		t.Errorf("packagers are to let %+v expire", expiring)
+	}
+}

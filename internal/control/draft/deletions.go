@@ -3,6 +3,7 @@ package draft
 import (
 	"lockstep/internal/control/catalog"
 	"lockstep/internal/control/state"
+	"lockstep/internal/outcome"
 	"lockstep/internal/plan/config"
 )
 
@@ -10,7 +11,10 @@ import (
 
 // keepRecording leaves in a deleted channel's record what describes its recording, if it has one.
 func (d *Draft) keepRecording(e *edit) {
-	if e.was != nil && d.hasStarted(e.was) && !wasPutBack(e.record) { // the keys of one that was put back may be wrong
+	if e.was == nil || !d.hasStarted(e.was) || wasPutBack(e.record) { // the keys of one that was put back may be wrong
+		return
+	}
+	if d.topology.Gate().Writes(outcome.Corrected) { // an older member would drop it
 		e.next.Recorded = &state.Channel{Name: e.record.Name, Stage: state.Archived, Keys: e.record.Keys, Ladders: e.record.Ladders}
 	}
 }

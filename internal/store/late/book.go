@@ -417,7 +417,7 @@ func (b *Book) NextDue(now time.Duration) (Key, bool) {
 // Visit runs the timers of a slot from NextDue.
 func (b *Book) Visit(key Key, scene Scene) (do Actions) {
 	e := b.find(key)
-	if e.isOver(scene) {
+	if e.isOver(scene) || b.makesWay(e, scene) {
 		b.forget(key)
 		e.release(&do)
 		if len(do.Free) > 0 || e.loanIsGone {
@@ -451,6 +451,17 @@ func (e *entry) isOver(scene Scene) bool {
 	}
 	e.stuckAt = cmp.Or(e.stuckAt, scene.Now)
 	return scene.Now-e.stuckAt >= scene.Patience
+}
+
+// makesWay reports whether an entry that is done is forgotten before its time, since the Book is filling. That ends the
+// store's voting on all earlier slots, so those must be done too.
+func (b *Book) makesWay(e *entry, scene Scene) bool {
+	if b.count <= MaxSlots/2 || !e.done || scene.Now-e.changedAt < policy.LateLinger {
+		return false
+	}
+	ch := b.channels[e.Channel]
+	end, _ := ch.search(Key{Slot: e.Slot + 1})
+	return !slices.ContainsFunc(ch.entries[:end], func(earlier *entry) bool { return !earlier.done })
 }
 
 func (s *state) isOpen() bool { return s.chosen.IsGap() && !s.done }

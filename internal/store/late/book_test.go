@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"lockstep/internal/base/codec"
+	"lockstep/internal/media/timeline"
 	"lockstep/internal/outcome"
 	"lockstep/internal/store/medialog"
 	"lockstep/internal/store/policy"
@@ -343,5 +344,24 @@ func TestACopyThatWasOnlyInMemoryIsCountedOnceIfARestartLosesIt(t *testing.T) {
 		if lost != want {
 			t.Errorf("sent again: %v; %d are counted as lost", isSentAgain, lost)
 		}
+	}
+}
+
+func TestArchivedSlotsMakeWayForMoreWhileEncodersStillKeepThose(t *testing.T) {
+	book, c := new(Book), Copy{Value: outcome.Of([]byte("late"))}
+	awaited, behindIt := Key{Channel: 0, Slot: 0}, Key{Channel: 0, Slot: 1}
+	for i := range MaxSlots {
+		key := Key{Channel: uint64(i % 400), Slot: timeline.Slot(i / 400)}
+		book.Take(key, c, Origin{Own: true}, Scene{})
+		if key != awaited {
+			book.Finish(key, Scene{})
+		}
+	}
+	later := Scene{Now: policy.LateLinger}
+	for key, due := book.NextDue(later.Now); due; key, due = book.NextDue(later.Now) {
+		book.Visit(key, later)
+	}
+	if !book.HasRoom(Key{Slot: 999}) || !book.Knows(awaited) || !book.Knows(behindIt) {
+		t.Errorf("it has %d slots; of the channel that waits: %t, %t", book.count, book.Knows(awaited), book.Knows(behindIt))
 	}
 }

@@ -36,8 +36,8 @@ func fillByPurpose(t *testing.T, withLoans bool) {
 				}
 			}
 			share := mib
-			if purpose >= Lent && withLoans {
-				share /= 2 // these two share the last file
+			if purpose == Lent {
+				share /= 2
 			}
 			if stuck := l.Space().Stuck(); saved < share*3/4 || stuck != (purpose == Move) {
 				t.Fatalf("purpose %d had room for %d bytes; stuck: %v", purpose, saved, stuck)

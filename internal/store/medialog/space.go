@@ -27,7 +27,8 @@ const (
 
 // keptFiles is how many files' worth of writable bytes a copy must leave to the purposes after its own.
 // Each of those frees room, or lets the core free some, so a disk that has filled can always empty again.
-var keptFiles = [...]float64{Backlog: 2, HeldUp: 2, Ingest: 2, Repair: 3, Closing: 2, Deciding: 1, Lent: 0.5, Move: 0}
+// A file that is worth emptying may be 15/16 full, so moves have that much.
+var keptFiles = [...]float64{Backlog: 2.18, HeldUp: 2.18, Ingest: 2.18, Repair: 3, Closing: 2.18, Deciding: 1.37, Lent: 0.94, Move: 0}
 
 // Space is how full the disk is, in bytes.
 type Space struct {
