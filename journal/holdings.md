@@ -38,5 +38,5 @@ Guards alone would make a drain wait for the archives, and do nothing for stores
 
 ## Tests
 
-`TestNothingThatTheGuardsPermitLosesASegment` plays 30 random histories against the real API and catalog, with modelled stores and archives. With the stores' word ignored, 5 of the 30 lose a segment.
+`TestNothingThatTheGuardsPermitLosesASegment` plays 30 random histories against the real API and catalog, with modelled stores and archives. They move, drain and mend stores, lose disks, and replace regions. With the rules of `1de96a6f` put back, which ignore the stores and count any two regions' reach, 4 of the 30 lose a segment.
 `TestUnarchivedSegmentsStayAtTwoSitesAsEveryStoreIsReplaced` runs the real stores in the simulator. Without the copying, all four of its seeds fail.

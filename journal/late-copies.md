@@ -39,7 +39,9 @@ It changes its copy only in the same step in which it votes for the new one, so 
 | A disk is full | The store [lends its copy from memory](bugs/full-stores-agree-on-gaps.md), which outlasts the encoder's `keep` | |
 
 A copy that was voted for replaces an unvoted one in an archive. Refusing it left the regions different, and kept it in the stores for ever.
-Two regions can still differ if two stores each chose alone, while both the stores and the regions were cut off from each other. Each copy is whole, trusted and of the right time, and no viewer's URL names it. `archive verify` reports that.
+If two stores each chose alone, the regions [settle on one copy](bugs/regions-keep-different-late-copies.md) once they reach each other.
+
+A copy that comes after `retention` is refused, since the stores may by then have forgotten that its slot was a gap. Subtitles have none, since only clips read late copies, and those carry no subtitles.
 
 ## Wrong guesses
 

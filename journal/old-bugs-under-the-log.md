@@ -21,4 +21,4 @@ from their titles and some of their causes, and looked for a test that brings ea
 | A removed channel is put back differently | [put-back-with-another-slate](bugs/put-back-with-another-slate.md), [removed-name-in-other-letters](bugs/removed-name-in-other-letters.md) | `TestARemovedChannelComesBackOnlyAsItsStoresKnowIt` |
 | A node or an archive misses a takedown | [verify-misses-a-takedown](bugs/verify-misses-a-takedown.md), [archive-rolled-back-under-packager](bugs/archive-rolled-back-under-packager.md) | `TestVerifyKnowsATakedownThatItsArchiveHasMissed`, `TestATakedownIsErasedAgainAfterARestoreUnderARunningPackager`, `TestAForkIsAnAlarmAndOnlyItsTakedownsAndHoldsAreKept` |
 
-No single test takes a deleted channel through the loss of every disk and a recovery. The steps are tested apart: a snapshot keeps the name, and a recovery takes the archives' snapshot.
+`TestADeletedChannelStaysDeletedAndExpiringThroughTheLossOfEveryDisk` takes a deleted channel through a recovery from a snapshot alone.

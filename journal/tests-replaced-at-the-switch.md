@@ -21,7 +21,7 @@ and about half of the archive's successors were judged by name alone. Changes to
 | The drill's `misconfigure` excused the node throughout and let it exit, so one that obeyed its wrong file would have passed | Only the two restarts are excused. A timetable for other machines still excuses the whole time |
 | The model of founders went with no successor | `SearchFirstVoters` has the same two promises, and three flaws |
 | After a recovery of the log, the simulator took any end of a channel | It must be one that some plan had. Ladders still go unjudged after a recovery |
-| `TestEachPurposeLeavesRoomForTheNext` halved the room for moves | Without loans they must still have a whole file. After loans they have half, though a file that is worth emptying may be fuller. No test shows that such a disk empties |
+| `TestEachPurposeLeavesRoomForTheNext` halved the room for moves | Without loans they must still have a whole file. After loans they had half, which [was a bug](bugs/loans-take-the-room-for-moves.md) |
 | The test of refilling archives lost its second archive | `TestFullStoresLeaveToRefillingArchivesOnlyWhatBothHave` |
 | The test of a first voter's membership played another pair of stores | It plays both |
 | Pinned seeds were not edited, but at least five of eleven for closed bugs now draw other faults. Seeds 3400023870 and 1007100002664 pass without their fixes | Those two have direct tests, which fail without them. The other bugs' entries name such tests, and their seeds were not tried without the fixes |

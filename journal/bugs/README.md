@@ -29,6 +29,7 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 
 | Entry | What is seen |
 |---|---|
+| [both-copies-lost-before-archiving](both-copies-lost-before-archiving.md) | A segment whose two copies are lost before it is archived stays listed, and answers 503 (a limit) |
 | [dashjs-sticks-in-a-gap](dashjs-sticks-in-a-gap.md) | dash.js may never start if it joins in a gap |
 | [forgotten-change-leaves-no-trace](forgotten-change-leaves-no-trace.md) | A confirmed change is lost if every node and archive that can be heard has forgotten it |
 | [guessed-hold-stalls-live](guessed-hold-stalls-live.md) | A recovery that does not know the source's time keeps live off for `max_source_skew` |
@@ -67,6 +68,7 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [archive-known-only-by-name](archive-known-only-by-name.md) | One archive under two names counted twice, and two clusters could share one |
 | [archive-rolled-back-under-packager](archive-rolled-back-under-packager.md) | An archive that was rolled back under a running packager kept taken-down bytes, and counted for what it had lost |
 | [archived-before-it-is-recorded](archived-before-it-is-recorded.md) | A match was called archived, and stores dropped it, while no lasting archive had it |
+| [archived-late-copies-crowd-out-others](archived-late-copies-crowd-out-others.md) | Late copies that were archived already kept a store from taking more |
 | [archived-playlist-goes-back](archived-playlist-goes-back.md) | A match that ended just after a long pause got a longer last playlist once archived |
 | [bad-index-stops-a-channel](bad-index-stops-a-channel.md) | One bad byte in a channel's newest index stopped its recording, and filled the stores |
 | [bad-only-copy-never-decided](bad-only-copy-never-decided.md) | With a site down, a bad block in an undecided only copy held its slot open, and stopped the archives |
@@ -91,6 +93,7 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [called-off-stores-strand-a-booking](called-off-stores-strand-a-booking.md) | Calling off new stores at two sites stranded the matches that were booked on them |
 | [can-stop-ignores-ended-channels](can-stop-ignores-ended-channels.md) | `status --can-stop` let a second site stop while it had an ended channel's only copies |
 | [can-stop-misses-an-encoders-restart](can-stop-misses-an-encoders-restart.md) | `status --can-stop` passed just after another site's encoder had restarted |
+| [can-stop-waits-on-an-old-plan](can-stop-waits-on-an-old-plan.md) | `status --can-stop --wait` went by the plan that it had started with |
 | [cancel-forgotten](cancel-forgotten.md) | A long ad break was listed after its cancel, by stores that had forgotten or missed that |
 | [cancel-in-trailing-pictures](cancel-in-trailing-pictures.md) | An ad break was listed if its cancel came only with pictures that trailed the sound |
 | [cancelled-break-listed-late](cancelled-break-listed-late.md) | A cancelled ad break was listed after its end |
@@ -307,6 +310,7 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [live-mpd-waits-for-history](live-mpd-waits-for-history.md) | After a packager's restart, live DASH answered 503 for a time that grew with the history |
 | [live-reads-crowd-out-archive](live-reads-crowd-out-archive.md) | In a region that was cut off or far away, live viewers made rewinds of its own archive answer 503 |
 | [load-frees-every-holder](load-frees-every-holder.md) | One reading of `load` cleared all three holders of an unarchived match |
+| [loans-take-the-room-for-moves](loans-take-the-room-for-moves.md) | A disk that loans had filled could stay full for good |
 | [log-pipe-ends-or-stops-node](log-pipe-ends-or-stops-node.md) | A closed log pipe ended every node, and a full one took a packager off air |
 | [log-test-starved-at-its-start](log-test-starved-at-its-start.md) | The test of quiet logs failed on a machine that was starved |
 | [lone-give-up-outlives-live](lone-give-up-outlives-live.md) | One store's giving up on a live slot made it a gap once it was old, while the only site that had it was down |
@@ -431,6 +435,7 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [restart-taken-for-a-stall](restart-taken-for-a-stall.md) | An encoder's restart put a gap off for 3.5 s |
 | [restarted-member-does-not-mend](restarted-member-does-not-mend.md) | Control members that had restarted mended nothing for a minute |
 | [restarted-rtp-sender-held](restarted-rtp-sender-held.md) | A restarted RTP sender could be held up for 4,096 packets |
+| [restarts-starve-the-sweep-of-keys](restarts-starve-the-sweep-of-keys.md) | A packager that restarted now and then never swept expired keys |
 | [restored-recording-stays-given-up](restored-recording-stays-given-up.md) | A recording that was restored after `abandon` could be lost again with no alarm |
 | [revocation-does-nothing](revocation-does-nothing.md) | A revocation missed another letter case, a revoked console and a cut-off node |
 | [revoked-user-is-not-told](revoked-user-is-not-told.md) | A revoked user got a TLS error, where the manual promised 403 |

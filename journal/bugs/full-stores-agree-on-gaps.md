@@ -35,7 +35,7 @@ The upload is still refused, so nothing is acknowledged that is not saved.
 | The pair still saves slots | It saves this one too. |
 | The encoder never sends a slot again | Every refused live upload is kept for three segments, until it is known whether the others have it. |
 | The holder has restarted, or the slot is older | Its reply tells the encoder which slot to send first. The pair waits for as long as that encoder goes on sending. |
-| The first undecided span lacks nothing else | A lent copy may use half of the last media file, which no other fetch may. |
+| The first undecided span lacks nothing else | A lent copy may use nearly half a media file, which no other fetch may. |
 | Both of the pair have used even that, or the holder's encoder hangs before it has sent the slot | No two sites can save it, and only the gap lets the disks empty. The loan becomes a [late copy](../late-copies.md). |
 
 **What is left.** A model that had no part in the loans checked the last row's two cases. Two disks with no room at all were [a bug, since fixed](exhausted-disks-give-up-a-loan.md).

@@ -7,6 +7,6 @@
 **Fix.** Once in every one or two retentions, a channel's worker reads all its indexes, a few with each span that it deletes. It then deletes the records that none names, if their period has expired and the newest span has later keys.
 To delete by period alone would lose recordings: while a key server is down, a held span names the keys of a period that is long over.
 
-**What is left.** A sweep starts again after a restart, so a packager that restarts very often may finish none. An ended channel may keep the records of its last spans.
+An ended channel's last index is never deleted, and keeps the records that it names. [Restarts starved the sweep](restarts-starve-the-sweep-of-keys.md), which is fixed too.
 
 **Test.** `TestRetentionDeletesTheKeysThatNoKeptSpanNames`.
