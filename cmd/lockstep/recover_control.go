@@ -125,7 +125,7 @@ func (c *recoverCmd) printRebuilt(done controlnode.Recovered) {
 		fmt.Printf("control log: any change after revision %d is lost, even if it was confirmed; check the latest holds and cancellations in `lockstep export --archived`\n",
 			max(done.Base.Revision, done.Newest.Revision))
 	}
-	fmt.Println("control log: if a match that was recorded is lost, book it again as an admin, with the keys that it had and an `end` that has passed")
+	fmt.Println("control log: if a match that was recorded is lost or has its old start or tracks, book or change it again as an admin, with the keys that it had and an `end` that has passed")
 	if len(done.DoubtfulSecrets) > 0 {
 		fmt.Printf("control log: no node in reach has all the passphrases, stream ids and key servers' queries of these, so set them again: %s\n", strings.Join(done.DoubtfulSecrets, ", "))
 	}

@@ -4,7 +4,7 @@
 
 **Cause.** `/live/` was always served, nginx only keyed its cache by the secret, and any node's certificate got every passphrase.
 
-**Fix.** `/live/` must be named, nginx asks a packager, nodes outside the plan are refused, and an encoder gets only its site's secrets. A store that has left is still let in, since it may have to hand over the log.
+**Fix.** `/live/` must be named, nginx asks a packager, nodes outside the plan are refused, and an encoder gets only its site's secrets. Stores that have left [came later](removed-node-gets-secrets.md).
 
 **Cost.** One more cache lookup for each request for media, which was not measured.
 

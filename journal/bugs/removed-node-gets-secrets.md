@@ -7,7 +7,8 @@
 **Cause.** Every node follows the topology, so that it learns whether it is in the plan. Only other sites' inputs were hidden, and only from encoders. Stores were never refused, since one that is new cannot be told from one that has left.
 
 **Fix.** One function screens every share. A node outside the plan gets no secret, and an encoder or the source only those of its own channels. No fork is taken from a node that was removed.
+The topology records the stores that have left. Nodes refuse those, but for following the topology, exchanging members' reports and, while the log still lists one, handing it over.
 
 **Cost.** If only encoders have a key server's latest token, `recover` cannot bring it back, and says so.
 
-**Tests.** `TestANodeGetsOnlyTheSecretsThatItNeeds`
+**Tests.** `TestANodeGetsOnlyTheSecretsThatItNeeds` and `TestAStoreThatHasLeftThePlanIsRefused`

@@ -1,11 +1,14 @@
 package api
 
 import (
+	"context"
 	"testing"
 	"time"
 
+	"lockstep/internal/base/span"
 	"lockstep/internal/control/draft"
 	"lockstep/internal/control/state"
+	"lockstep/internal/protocol/holdings"
 	"lockstep/internal/protocol/voterset"
 )
 
@@ -41,4 +44,23 @@ func TestThePlanGetsAnEndThatARecoveryLost(t *testing.T) {
 	c.endsAre(voterset.Ending{Decided: c.slotIn(-time.Minute)}, "a-store-0", "b-store-0")
 	c.must(c.members[0].NoteEarlyEnds(t.Context()))
 	c.expectKeys("news", `{"end": `+c.in(-time.Minute)+`}`)
+}
+
+func TestAMatchWhoseNewStartARecoveryLostIsPutBackByMakingTheChangeAgain(t *testing.T) {
+	c := newCluster(t, planText(1, ""))
+	c.book("final", `"end": `+c.in(2*time.Hour))
+	putOff, kept := `{"start": `+c.in(90*time.Minute)+`}`, span.Range[int64](1, 2)
+	c.members[0].AskStore = func(context.Context, string) map[string]draft.StoreSays {
+		return map[string]draft.StoreSays{"final": {Holdings: &holdings.Statement{Kept: kept}}}
+	}
+	c.wait(3 * time.Hour)
+	c.admin().refused(422, "it has started", "PATCH /v1/channels/final", putOff)
+	c.beginGeneration()
+	c.admin().refused(422, "may have media", "PATCH /v1/channels/final", putOff)
+	kept = nil
+	c.operator().refused(403, "put back", "PATCH /v1/channels/final", putOff)
+	c.admin().expect(200, "PATCH /v1/channels/final", putOff)
+	if stage := c.plan().Channel("final").Stage; stage != state.Archived {
+		t.Errorf("it is %s", stage)
+	}
 }

@@ -203,7 +203,7 @@ func (d *Draft) complete(e *edit, old, next *config.Topology) {
 		return
 	}
 	// Stores take a channel with another fingerprint for a new one.
-	if !r.Imported && e.was == nil || e.was != nil && e.was.Fingerprint() != ch.Fingerprint() {
+	if !r.Imported && e.was == nil || e.was != nil && e.was.Fingerprint() != ch.Fingerprint() && !wasPutBack(r) {
 		r.FirstVoters, r.Created, r.Imported, r.Settled = next.FirstVoters(ch), 0, false, config.VoterSet{}
 	}
 	if e.restores() {

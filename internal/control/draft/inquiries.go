@@ -33,6 +33,7 @@ const (
 	drops                     // deletes it once it has ended
 	takesDown                 // see CheckPublished
 	tidies                    // forgets which stores had slots that the catalog does not show to be archived
+	putsBack                  // takes it for a recording with other keys
 )
 
 // StoreSays is a store's word on a channel.
@@ -62,6 +63,8 @@ func (i Inquiry) Check(answers Answers) error {
 		return refuse(Mistake, "store %s has late copies of channel %s that the archives lack; delete it once its stage is %s", i.Store, i.Channel.Name, state.Archived)
 	case i.about == replaces && says.Top > i.Channel.First:
 		return refuse(Mistake, "channel %s has started by its source's clock, so it stays as it is; give it an `end`", i.Channel.Name)
+	case i.about == putsBack && (answers[i.Store] == nil || says.Unstated || says.LateCopies > 0 || says.Holdings != nil && len(says.Holdings.Kept) > 0):
+		return refuse(Mistake, "store %s may have media of channel %s as the plan has it now, so its keys cannot be replaced; see `lockstep status`", i.Store, i.Channel.Name)
 	case i.about == tidies && !answers.showArchived(i.Channel.Name, i.Others, i.given):
 		return refuse(Mistake, "channel %s: too few archives have the slots of its earlier stores yet, so those must stay in the file; see `lockstep status`", i.Channel.Name)
 	case i.about == leaves, i.about == drops:

@@ -23,19 +23,34 @@ func NoteRecovery(s *state.State, change *state.Change) {
 	change.Events = append(change.Events, &state.Event{Action: recoverAction, Kind: document.Settings, Change: document.Of(document.Keys{"whole_until": timeText(since)})})
 }
 
-// putBackIfLost archives a new channel that has ended, if a recovery may have lost its booking.
+// putBackIfLost archives a channel that has ended, if a recovery may have lost its booking, or a change of its timeline or tracks.
 func (d *Draft) putBackIfLost(e *edit, nodes *config.Topology) (err error) {
-	if e.was != nil || e.is == nil || e.restores() || e.next.Stage != state.Active || e.is.End > e.is.SlotAt(d.now) {
+	if e.is == nil || e.restores() || e.next.Stage != state.Active || e.is.End > e.is.SlotAt(d.now) {
 		return nil
 	}
 	start, skew := e.is.Start(e.is.First), nodes.Nodes().MaxSourceSkew
+	changedBy := start
+	if e.was != nil {
+		sameTracks := len(e.was.Tracks) == len(e.is.Tracks) && config.PositionsAgree(e.was, e.is)
+		if !d.hasStarted(e.was) || e.was.Fingerprint() == e.is.Fingerprint() && sameTracks {
+			return nil
+		}
+		changedBy = e.is.Start(e.is.End)
+	}
 	mayHaveLostIt := func(event *state.Event) bool {
 		since, err := time.Parse(time.RFC3339, document.Text(event.Change.Keys()["whole_until"]))
-		return event.Action == recoverAction && err == nil && start.After(since.Add(-skew)) && start.Before(event.Time)
+		return event.Action == recoverAction && err == nil && changedBy.After(since.Add(-skew)) && start.Before(event.Time)
 	}
 	if slices.ContainsFunc(d.state.History(document.Settings, "", 0), mayHaveLostIt) {
 		e.next.Stage, e.next.Imported, e.next.Restored, e.reports = state.Archived, true, d.now.UTC(), true
+		e.next.FirstVoters = config.VoterSet{}
 		e.is, err = e.next.Read(nodes)
+		d.needAdmin(config.PutBack(e.next.Name))
+		if e.was != nil {
+			for _, store := range storesOf(nodes.Nodes(), e.was) {
+				d.inquiries = append(d.inquiries, Inquiry{Store: store, Channel: e.was, about: putsBack})
+			}
+		}
 	}
 	return err
 }

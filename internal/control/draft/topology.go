@@ -63,6 +63,7 @@ func (d *Draft) finishTopology(old *config.Topology) (*config.Topology, error) {
 	}
 	before, after := partsByKey(d.topology.Document), partsByKey(d.nextTopology)
 	d.change.Topology = &state.Topology{Document: d.nextTopology, Former: formerAddresses(d.topology.Former, before, after), LastEdition: d.topology.LastEdition}
+	d.change.Topology.Departed = departedStores(d.topology.Departed, old.Nodes(), next.Nodes())
 	d.change.Topology.RemovedOutputs, err = config.RemovedOutputs(d.topology.RemovedOutputs, old.Nodes(), next.Nodes())
 	if err != nil {
 		return nil, mistake("", err)
@@ -164,4 +165,13 @@ func formerAddresses(former map[string][]string, before, after map[string]docume
 		}
 	}
 	return next
+}
+
+// departedStores adds those that a change removes, and forgets those that it brings back.
+func departedStores(earlier []string, old, next *config.Cluster) []string {
+	names := slices.Clone(earlier)
+	for _, store := range old.Stores() {
+		names = append(names, store.Name)
+	}
+	return slices.DeleteFunc(names, func(name string) bool { return next.NodeNamed(name).Name != "" })
 }

@@ -17,9 +17,10 @@ import (
 
 const (
 	// Prefix begins the paths of Handler, which only stores may use.
-	Prefix       = "/control/member/"
-	raftPath     = Prefix + "raft"
-	exchangePath = Prefix + "exchange"
+	Prefix   = "/control/member/"
+	raftPath = Prefix + "raft"
+	// ExchangePath is where members exchange their reports.
+	ExchangePath = Prefix + "exchange"
 	entriesPath  = Prefix + "entries"
 	imagePath    = Prefix + "image"
 
@@ -33,7 +34,7 @@ const (
 func (m *Member) Handler() http.Handler {
 	mux := http.NewServeMux()
 	mux.HandleFunc("GET "+raftPath, m.serveRaft)
-	mux.HandleFunc("POST "+exchangePath, m.serveExchange)
+	mux.HandleFunc("POST "+ExchangePath, m.serveExchange)
 	mux.HandleFunc("POST "+entriesPath, m.serveEntry)
 	mux.HandleFunc("GET "+imagePath, m.ServeImage)
 	return mux
@@ -77,7 +78,7 @@ func (m *Member) exchange(ctx context.Context, store string, self membership.Rep
 	ctx, cancel := context.WithTimeout(ctx, askTimeout)
 	defer cancel()
 	var answer reply
-	err := CallJSON(ctx, m.client, store, exchangePath, self, &answer)
+	err := CallJSON(ctx, m.client, store, ExchangePath, self, &answer)
 	return answer, err
 }
 

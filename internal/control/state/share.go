@@ -160,6 +160,7 @@ func (s *Share) ClusterWith(host *config.Cluster, channels []*config.Channel) *c
 		s.hosted = hosted{s.Topology, host, config.NewBuilder(nodes)}
 	}
 	c := s.hosted.builder.WithChannels(channels)
+	c.Departed = s.Topology.Departed
 	c.Edition, c.Revoked, c.Gate = s.Topology.EditionAt(s.revision), s.Revoked, s.Topology.Gate()
 	return c
 }

@@ -16,6 +16,8 @@ type Topology struct {
 	Document document.Document `json:"document"`
 	// Former has, by node, the addresses that the plan has replaced. See document.SetHostSettings.
 	Former map[string][]string `json:"former,omitempty"`
+	// Departed names the stores that have been taken out of the plan.
+	Departed []string `json:"departed,omitempty"`
 	// RemovedOutputs has, by name, the config.Output.View of each output that the plan once had.
 	RemovedOutputs map[string]string `json:"removed_outputs,omitempty"`
 	// LastEdition is the number of the cluster file that the log took over, or 0. Stores rank plans by such numbers, and
@@ -148,6 +150,6 @@ func (t *Topology) EditionAt(revision uint64) uint64 {
 func (s *contents) countRecoveries(generation uint64) {
 	if s.topology != nil && s.topology.Recoveries+1 < generation {
 		t := s.topology
-		s.putTopology(&Topology{Document: t.Document, Former: t.Former, RemovedOutputs: t.RemovedOutputs, LastEdition: t.LastEdition, Version: t.Version, Recoveries: generation - 1})
+		s.putTopology(&Topology{Document: t.Document, Former: t.Former, Departed: t.Departed, RemovedOutputs: t.RemovedOutputs, LastEdition: t.LastEdition, Version: t.Version, Recoveries: generation - 1})
 	}
 }

@@ -39,6 +39,8 @@ type Cluster struct {
 	Inherited bool
 	// Gate is no part of the file either.
 	Gate Gate
+	// Nor are the names of the stores that have left the plan.
+	Departed []string
 
 	index  *index                     // see Place
 	others func(name string) *Channel // see Also

@@ -1,0 +1,34 @@
+package controlnode_test
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"net"
+	"net/http"
+	"strings"
+	"testing"
+
+	"lockstep/internal/control/raftlog"
+	"lockstep/internal/node/controlnode"
+)
+
+func TestAStoreThatHasLeftThePlanIsRefused(t *testing.T) {
+	// It never runs.
+	const retired = "{name: old, address: '%s', data: old, until: 2020-01-01T00:00:00Z}, "
+	c := startFrom(t, strings.Replace(strings.Replace(file, "stores: [", "stores: ["+retired, 1), "data: a}", "data: a, member: true}", 1))
+	creds := c.credentials("old")
+	client := raftlog.NewClient(func(ctx context.Context, node string) (net.Conn, error) {
+		return (&tls.Dialer{Config: creds.ClientTLS(node)}).DialContext(ctx, "tcp", c.known.Store(node).Address)
+	})
+	defer client.CloseIdleConnections()
+	calls := func() error {
+		_, share := raftlog.Call(t.Context(), client, http.MethodGet, "a", controlnode.Prefix+"share", nil)
+		_, image := raftlog.Call(t.Context(), client, http.MethodGet, "a", raftlog.Prefix+"image", nil)
+		return errors.Join(share, image)
+	}
+	await(t, "it is let in", func() bool { return calls() == nil })
+	must(t, c.apply(strings.Replace(c.first, strings.Replace(retired, "%s", c.known.Store("old").Address, 1), "", 1)))
+	await(t, "it is refused", func() bool { return strings.Count(fmt.Sprint(calls()), "403 Forbidden") == 2 })
+}
