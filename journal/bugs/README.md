@@ -14,6 +14,7 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [dashjs-waits-after-joining](dashjs-waits-after-joining.md) | dash.js waits for a moment if it joins just before a Period |
 | [dropped-track-keeps-its-place](dropped-track-keeps-its-place.md) | A booking cannot add another track in place of one that `changes` added |
 | [hung-encoder-stalls-a-window](hung-encoder-stalls-a-window.md) | With one encoder hung and another site down, a short restart of the third encoder stalls live for a window |
+| [late-cancellation-drops-a-match](late-cancellation-drops-a-match.md) | A cancellation that stores hear of after a match's start drops what has aired |
 | [lost-part-stalls-players](lost-part-stalls-players.md) | A part that every site loses stalls low-latency players |
 | [own-encoding-stamped-wrong-from-the-start](own-encoding-stamped-wrong-from-the-start.md) | A site's own encoding can air out of place if its timestamps are wrong from the start |
 | [protected-slate-stalls-busy-players](protected-slate-stalls-busy-players.md) | On a busy machine, Shaka and dash.js can stall on a protected channel with a slate |
@@ -29,12 +30,13 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 
 | Entry | What is seen |
 |---|---|
-| [both-copies-lost-before-archiving](both-copies-lost-before-archiving.md) | A segment whose two copies are lost before it is archived stays listed, and answers 503 (a limit) |
+| [both-copies-lost-before-archiving](both-copies-lost-before-archiving.md) | A segment whose two copies are lost before it is archived stays listed, and answers 503 |
 | [dashjs-sticks-in-a-gap](dashjs-sticks-in-a-gap.md) | dash.js may never start if it joins in a gap |
 | [forgotten-change-leaves-no-trace](forgotten-change-leaves-no-trace.md) | A confirmed change is lost if every node and archive that can be heard has forgotten it |
 | [guessed-hold-stalls-live](guessed-hold-stalls-live.md) | A recovery that does not know the source's time keeps live off for `max_source_skew` |
 | [hold-keeps-live-off-a-window](hold-keeps-live-off-a-window.md) | After a `recover` that has not heard every node, live stays off for up to a window |
 | [import-leaves-one-voter](import-leaves-one-voter.md) | An upgrade from `01d3ce3` with stores lost at two sites leaves a channel with one voter |
+| [isolated-node-misses-withdrawals](isolated-node-misses-withdrawals.md) | A node that reaches no node which has heard of a takedown or a revocation does not obey it |
 | [left-over-folder-stops-starting-stores](left-over-folder-stops-starting-stores.md) | A packager's folder from an earlier cluster with the same credentials stops stores that are starting |
 | [lone-jump-holds-live](lone-jump-holds-live.md) | With one fed site, a forward jump of the source holds live media for the length of the jump |
 | [new-format-hides-saved-parts](new-format-hides-saved-parts.md) | After a lost part, HLS hides the rest of a segment if its format has changed |
@@ -416,6 +418,7 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [proxy-refuses-unarchived-match](proxy-refuses-unarchived-match.md) | A proxy refused an ended match that the archives had not finished |
 | [quorum-check-dials-an-old-address](quorum-check-dials-an-old-address.md) | A change of address was refused for a quorum that it would not have cost |
 | [rebooking-after-a-drain](rebooking-after-a-drain.md) | A cancelled match could not be booked again once its first stores had been drained |
+| [rebuild-strands-a-postponed-match](rebuild-strands-a-postponed-match.md) | After a rebuild, a match that had been put off could not get its recording back |
 | [recoded-site-out-of-place](recoded-site-out-of-place.md) | A feed that was encoded again and restamped at one site could air out of place |
 | [recorded-match-needs-its-stores](recorded-match-needs-its-stores.md) | A recorded match answered 503 once its stores were gone |
 | [recover-loses-keys-and-ladders](recover-loses-keys-and-ladders.md) | `recover` lost the idempotency keys and unused ladders that were newer than its image |
