@@ -4,7 +4,7 @@
 
 **Cause.** A Period starts on a slot's boundary, and its first frame up to a frame later. dash.js 5.3.0 looks for a segment at the boundary, finds none, corrects the time, and then sleeps for its `scheduling.defaultTimeout` of 500 ms
 before it asks. A viewer with seconds in hand never notices. One who joined less than half a second before the Period runs dry. Its log shows the sleep, and the packager answering in 13 ms.
-In CI the Period was the one that followed a channel's first segment.
+In CI the Period was a [needless one](blackout-splits-other-outputs.md), after a channel's first segment.
 
 **Wrong guess.** That the sound's buffer was measured before the first seek. 117 joins at random times did not repeat it, since only the first few were near a Period.
 

@@ -94,7 +94,7 @@ func (s *LostPart) listing(edge timeline.Slot) manifest.Listing {
 				row.Tracks[i].Value = outcome.Value{Size: 1, Init: name.Digest}
 			}
 		}
-		l.Parts.Rows = append(l.Parts.Rows, row)
+		l.Parts.Rows = append(l.Parts.Rows, inNewestVersion(&l, row))
 	}
 	l.Rows = manifest.Join(s.ch, l.Parts.Rows)
 	return l

@@ -12,6 +12,7 @@ import (
 	"lockstep/internal/outcome"
 	"lockstep/internal/packager/manifest"
 	"lockstep/internal/plan/config"
+	"lockstep/internal/protocol/presentation"
 )
 
 // Script is an origin whose gaps are fixed beforehand. It serves the product's manifests and
@@ -127,7 +128,7 @@ func (s *Script) listing() manifest.Listing {
 		}
 	}
 	for n := from; n < to; n++ {
-		l.Rows = append(l.Rows, s.row(n))
+		l.Rows = append(l.Rows, inNewestVersion(&l, s.row(n)))
 	}
 	for n := s.from; n <= min(from, s.from+s.gap.Slots); n++ {
 		if s.row(n-1).HasGap() || s.row(n).Paused() || s.row(n).Setup() != s.row(n-1).Setup() {
@@ -141,6 +142,16 @@ func (s *Script) listing() manifest.Listing {
 		}
 	}
 	return l
+}
+
+// newestRecord has rows presented as they are once the version gate is open.
+var newestRecord = (&presentation.Record{Version: outcome.Newest}).Encode()
+
+// inNewestVersion returns a row that names newestRecord, and adds that to a listing.
+func inNewestVersion(l *manifest.Listing, row outcome.Row) outcome.Row {
+	row.Tracks[0].Names = outcome.NamesOf(outcome.Digest{}, outcome.DigestOf(newestRecord))
+	l.Inits = l.Inits.With(row.RecordName(), newestRecord)
+	return row
 }
 
 func (s *Script) serve(w http.ResponseWriter, r *http.Request) {
