@@ -213,14 +213,25 @@ func (l *labeller) firstRecord(ctx context.Context) (outcome.InitName, error) {
 	return l.channel.recordAt(ctx, s, from)
 }
 
-func (l *labeller) underFirstKey(ctx context.Context, clear []byte) (body, error) {
-	c, s := l.channel, l.state
+// firstKey returns nil if the track has none yet. The newest record has it, unless the track began under an earlier release.
+func (l *labeller) firstKey(ctx context.Context) (*presentation.Key, error) {
+	s := l.state
+	if s.listed() {
+		name := s.Rows[len(s.Rows)-1].RecordName()
+		if key := manifest.DecodedRecord(name.Digest, s.Inits[name]).FirstKey(l.track); key != nil {
+			return key, nil
+		}
+	}
 	record, err := l.firstRecord(ctx)
 	if err != nil || record.Digest.IsZero() {
-		return body{}, err
+		return nil, err
 	}
-	key, err := c.recordedKey(ctx, s, l.track, record)
-	if err != nil {
+	return l.channel.recordedKey(ctx, s, l.track, record)
+}
+
+func (l *labeller) underFirstKey(ctx context.Context, clear []byte) (body, error) {
+	key, err := l.firstKey(ctx)
+	if err != nil || key == nil {
 		return body{}, err
 	}
 	init, err := cenc.Init(clear, cenc.Label{ID: key.ID, IV: key.IV})

@@ -311,3 +311,19 @@ func TestTheFirstInitSegmentOutlastsTheFirstSlotIfKeysNeverChange(t *testing.T) 
 		r.serves("/live/news/360p/init.mp4", must(cenc.Init(r.inits[0], r.key(0, r.ch.First).Label)))
 	})
 }
+
+func TestTheFirstInitSegmentOutlastsItsKeysPeriod(t *testing.T) {
+	rotating := func(ch *config.Channel) *config.Channel {
+		ch.Protect.Rotate = time.Minute
+		return ch
+	}
+	simulateProtected(t, rotating, func(r *protectedRig) {
+		newest := r.record(r.rotation)
+		newest.AddFirstKey(0, r.record(r.ch.First).Key(&r.ch.Tracks[0]))
+		names := r.name(newest)
+		r.leadNames = func(timeline.Slot) outcome.Names { return names }
+		r.expired, r.lowWatermark = r.edge-200, r.edge-100
+		r.list()
+		r.serves("/live/news/360p/init.mp4", must(cenc.Init(r.inits[0], r.key(0, r.ch.First).Label)))
+	})
+}

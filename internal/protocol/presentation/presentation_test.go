@@ -118,7 +118,7 @@ func TestARecordWithFieldsOfALaterReleaseIsRead(t *testing.T) {
 		codec.Bytes(c, &f.Init)
 		codec.Bytes(c, &extra)
 	})
-	c.Buf = append(c.Buf, 0, 0, byte(outcome.Newest), 0) // no keys, blackouts or bitrates
+	c.Buf = append(c.Buf, 0, 0, byte(outcome.Newest), 0, 0) // no keys, blackouts, bitrates or first keys
 	codec.Bytes(&c, &extra)
 	c.EndFrame(whole)
 	r, err := Decode(c.Buf)

@@ -26,7 +26,8 @@ const formatsKept = 4
 
 // Record is a channel's presentation record. The zero Record is empty.
 type Record struct {
-	formats []Format // by track, and then by first slot
+	formats   []Format   // by track, and then by first slot
+	firstKeys []firstKey // by track
 
 	// These are what is in force in the slots that name the record. A segment goes by its first part's record.
 	Keys      *KeySet // nil for a clear channel
@@ -78,7 +79,7 @@ func (r *Record) Add(f Format) bool {
 	return r.Merge(&Record{formats: []Format{f}})
 }
 
-// Merge adds another record's formats, and reports whether that changed anything. Of two with the same first slot,
+// Merge adds another record's formats and first keys, and reports whether that changed anything. Of two with the same first slot,
 // the better Source stays. Order and repetition do not matter, so stores that exchange their records come to agree.
 func (r *Record) Merge(other *Record) bool {
 	all := slices.Concat(r.formats, other.formats)
@@ -96,7 +97,7 @@ func (r *Record) Merge(other *Record) bool {
 		return a.Track == b.Track && a.From == b.From && a.Source == b.Source && a.Digest == b.Digest
 	})
 	r.formats = kept
-	return !same
+	return r.mergeFirstKeys(other.firstKeys) || !same
 }
 
 // A record lies among init segments, so it is coded as an ISO BMFF "free" box: a size, the magic, and a frame of fields.
@@ -147,6 +148,7 @@ func (r *Record) code(c *codec.Coder) {
 	if c.Reading() && len(r.Bitrates) == 0 {
 		r.Bitrates = nil
 	}
+	codec.Slice(c, &r.firstKeys, config.MaxTracks, codeFirstKey)
 }
 
 func codeFormat(c *codec.Coder, f *Format) {

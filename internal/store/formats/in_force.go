@@ -61,3 +61,20 @@ func (t *Track) notePublishedKeys(record outcome.Digest) {
 		t.ch.keys.Take(r.Keys, true)
 	}
 }
+
+// noteFirstKeys records the keys of the tracks that begin with slot n. If its record is not here yet, its voters' next one has them.
+func (t *Track) noteFirstKeys(n timeline.Slot, record outcome.Digest) {
+	cfg := t.ch.Cfg
+	if !cfg.Protected() || record.IsZero() {
+		return
+	}
+	for i := range cfg.Tracks {
+		if first, _ := cfg.Span(i); first != n || !cfg.Encrypts(i) {
+			continue
+		}
+		r, err := presentation.Decode(t.Init(record))
+		if err == nil && r.Keys != nil && t.ch.presenting.record.AddFirstKey(i, r.Key(&cfg.Tracks[i])) {
+			t.ch.RecordDigest = outcome.Digest{}
+		}
+	}
+}

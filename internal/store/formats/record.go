@@ -186,6 +186,7 @@ func (t *Track) TellRecord(p *health.Peer, part *wire.Part) {
 // LearnNames follows a new outcome. It asks for what that names, or sends it ahead to the packagers, who would have to ask.
 // It reports whether the names are news.
 func (t *Track) LearnNames(n timeline.Slot, names outcome.Names) bool {
+	t.noteFirstKeys(n, names.Record())
 	if names.IsZero() || names == t.inits.lastNames {
 		return false
 	}

@@ -59,3 +59,19 @@ func TestARecordHasBitratesOnlyFromTheirChange(t *testing.T) {
 		}
 	}
 }
+
+func TestLaterVotersRecordsKeepTheKeyOfATracksFirstSlot(t *testing.T) {
+	r, track := newTrack(t)
+	r.Cfg.Protect.Keys = config.BuiltInKeys
+	track.ch.gate.OpenTo(outcome.Corrected)
+	for _, slots := range []byte{1, 0, 2} {
+		set := &presentation.KeySet{From: r.Cfg.First + int64(slots), Keys: []presentation.Key{{ID: [16]byte{1, slots}}}}
+		track.KeepNamed(set.Digest(), set.Encode())
+		track.LearnNames(set.From, outcome.NamesOf(outcome.Digest{}, set.Digest()))
+	}
+	_, successor := newTrack(t)
+	successor.ch.MergeRecord(track.proposedRecord(r.Cfg.First + 3))
+	if first := successor.ch.presenting.record.FirstKey(0); first == nil || first.ID != [16]byte{1, 0} {
+		t.Errorf("its first key is %v", first)
+	}
+}
