@@ -57,6 +57,14 @@ func (c running) leaderAmong(stores local.Processes) (leader *local.Process) {
 	return leader
 }
 
+func (c running) gateIsOpen() error {
+	c.t.Helper()
+	if !strings.Contains(string(c.ask(c.Processes.Of("store")[0], "/v1/history")), `"action":"upgrade"`) {
+		return errors.New("the version gate is shut")
+	}
+	return nil
+}
+
 func (c running) awaitArchived(ch *config.Channel) {
 	c.t.Helper()
 	rig.Eventually(c.t, 2*time.Minute, func() error {
@@ -149,10 +157,11 @@ func TestAClusterWithAControlLogIsUpgradedNodeByNode(t *testing.T) {
 	}
 
 	var outages []judge.Outage
-	for _, region := range c.Config.Regions {
+	upgradeRegion := func(region config.Region) {
 		outages = append(outages, judge.Outage{Window: c.restart(current, c.Processes.At(region.Name)), Part: judge.Packager, Place: region.Name})
 		time.Sleep(3 * plain.Duration()) // so that the watch compares the releases
 	}
+	upgradeRegion(c.Config.Regions[0])
 	stores := c.Processes.Of("store")
 	last := c.leaderAmong(stores)
 	others := stores.Where(func(n config.Node) bool { return n.Name != last.Name })
@@ -173,6 +182,11 @@ func TestAClusterWithAControlLogIsUpgradedNodeByNode(t *testing.T) {
 	for _, site := range c.Config.Sites {
 		outages = append(outages, c.upgradeAt(current, site.Name, judge.Encoder))
 	}
+	if c.gateIsOpen() == nil {
+		t.Error("the gate has opened while a packager runs the earlier release")
+	}
+	upgradeRegion(c.Config.Regions[1])
+	rig.Eventually(t, 30*time.Second, c.gateIsOpen)
 	change()
 	if report := verdict(outages...); report.Seen.Gaps > 0 || report.Seen.Slots == 0 {
 		t.Errorf("%d gaps in %d slots", report.Seen.Gaps, report.Seen.Slots)
