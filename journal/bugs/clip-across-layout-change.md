@@ -7,8 +7,7 @@
 **Fix.** The track gets one description, that of its widest layout. This was first thought to take re-encoding. But each element of an AAC frame is coded by itself, so silent ones can be put around those
 of a narrower frame (`slate.Widening`). Stereo becomes the front pair of 5.1, and mono its centre. They decode to the same samples as before.
 
-**Left.** That is done only for AAC-LC of one sample rate, where the narrower layouts are standard ones and part of the widest. HE-AAC, Dolby and pairs such as 5.1 and 7.1 still get a description
-for each layout. Those were not tried in Chromium, which will probably stop at the change. For a browser, cut such a clip in two.
+Other codecs and layouts are [a bug of their own](clip-keeps-two-layouts.md).
 
 **Cost.** About 20 bytes for each stereo frame.
 

@@ -4,8 +4,8 @@
 
 **Cause.** Its key was read from the channel's first slot.
 
-**Fix.** The newest record serves if keys never change, and otherwise the track's own first slot.
+**Fix.** Stores note the id and IV of each track's first key in every later presentation record. At first we used the newest record's key, which is right only if keys never change.
 
-**Cost.** With rotation it expires with its key.
+**Cost.** 33 bytes of the record for each track. Nobody noted the first key of a track that began under `1de96a6f`, so with rotation its `init.mp4` still expires with its first slot. No manifest names that file.
 
-**Test.** `TestTheFirstInitSegmentOutlastsTheFirstSlotIfKeysNeverChange`.
+**Tests.** `TestLaterVotersRecordsKeepTheKeyOfATracksFirstSlot`, `TestTheFirstInitSegmentOutlastsItsKeysPeriod` and `TestTheFirstInitSegmentOutlastsTheFirstSlotIfKeysNeverChange`

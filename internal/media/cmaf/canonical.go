@@ -51,7 +51,7 @@ func WithEightBitSlate(canonical []byte) []byte {
 	if err != nil || !in.TenBitSlate {
 		return canonical
 	}
-	older, _ := rewritten(canonical, in, int64(in.Timescale), in.Delay, false) // it has been through once
+	older, _ := rewritten(canonical, in, in.Timescale, in.Delay, false) // it has been through once
 	return older
 }
 

@@ -1,0 +1,9 @@
+# A clip across some changes of audio layout has two descriptions (open)
+
+**Found by** the model that fixed [the same for stereo and 5.1](clip-across-layout-change.md). Chromium reads only the first description, so it will probably stop at the change. That was not tried.
+
+**Cause.** Narrower frames can be padded with silent channels only in AAC-LC, and only if their layout is part of the widest. That leaves HE-AAC, Dolby and pairs such as 5.1 and 7.1.
+
+**Not fixed.** Dolby codes a frame's channels together, so it would need re-encoding, which packagers do not do. For a browser, cut such a clip in two.
+
+**Test.** `TestAClipsSoundHasOneDescriptionWhateverItsLayouts` is marked.
