@@ -5,7 +5,9 @@ import (
 	"testing"
 	"time"
 
+	"lockstep/internal/outcome"
 	"lockstep/internal/plan/config"
+	"lockstep/test/openbug"
 )
 
 // The stores have measured c's routes as slow while all three were fed, and measure nothing once b is not.
@@ -23,6 +25,37 @@ func TestASiteThatIsKnownToBeSlowStillComesBeforeADrainedOne(t *testing.T) {
 		chosen := r.lagged(115, 130, delays)
 		if len(chosen) < 13 || strings.Trim(chosen, "c") != "" {
 			t.Errorf("with spread %v, slots are %q's", spread, chosen)
+		}
+	}
+}
+
+// c's encoder keeps the source's time, and its uploads queue. So c ejects itself as a sender.
+func TestASiteWhoseUploadsQueueStillComesBeforeADrainedOne(t *testing.T) {
+	for _, late := range []time.Duration{700 * time.Millisecond, 1500 * time.Millisecond, 2600 * time.Millisecond} {
+		r := newTrio(t)
+		r.lagged(100, 104, nil)
+		r.replan(func(c *config.Cluster) { c.Sites[0].DrainFrom = r.ch.Start(112) })
+		a, c := r.hosts[0], r.hosts[2]
+		for ; r.now.Wall.Before(r.ch.Start(127)); r.run(TickEvery) {
+			now := r.now.Wall.Sub(r.ch.Epoch)
+			for i, h := range []*host{a, c} {
+				at := now - time.Duration(i)*late
+				h.State(r.ch, ProgressReport{Now: now}, r.now)
+				if n := r.ch.Segment.Into(at - TickEvery); n >= 104 && n < r.ch.Segment.Into(at) {
+					_, err := h.Begin(Ref{Channel: r.ch, Slot: n}, r.now)
+					r.check(err)
+					r.check(h.Complete(Ref{Channel: r.ch, Slot: n}, Copy{Value: outcome.Of([]byte(h.name)), At: Location{First: 1, File: 2, Offset: uint32(n)}}, initSegment, r.now))
+				}
+			}
+		}
+		for _, slot := range a.Slots(r.ch, 112, 125) {
+			switch digest := slot.Tracks[0].Digest; {
+			case digest == outcome.Of([]byte(c.name)).Digest:
+			case digest == outcome.Of([]byte(a.name)).Digest && late > r.ch.Duration():
+				openbug.Expect(t, "drained-site-beats-a-late-one", "drained site's").Errorf("slot %d is the drained site's", slot.Slot)
+			default:
+				t.Errorf("with c %v late, slot %d is not c's", late, slot.Slot)
+			}
 		}
 	}
 }

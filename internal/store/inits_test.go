@@ -7,8 +7,10 @@ import (
 	"testing"
 	"time"
 
+	"lockstep/internal/media/slate"
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/outcome"
+	"lockstep/internal/plan/config"
 	"lockstep/internal/store/slots"
 )
 
@@ -81,4 +83,48 @@ func TestASegmentsInitsAreThoseOfItsDecidedPartsOrElseOfItsCopies(t *testing.T) 
 	expect(105, 1, false)
 	r.feedIn(1, 105, 106)
 	expect(106, 2, false)
+}
+
+// Ingest judges a part by what its site has heard, so each of these copies has passed there.
+func TestASegmentHasOneFormatWhicheverSitesBringItsParts(t *testing.T) {
+	for name, test := range map[string]struct {
+		cutOff bool
+		parts  [4]string // each site's format, or a dot for no copy
+		want   string
+	}{
+		"the first part's only site is cut off": {true, [4]string{"2..", ".11", ".11", ".11"}, "2..."},
+		"two sites change in mid-segment":       {false, [4]string{"111", "221", "221", "221"}, "1111"},
+		"the first part is lost":                {false, [4]string{"...", "22.", "..1", "221"}, ".2.2"},
+	} {
+		r := newSlateTrio(t, noSlate, func(ch *config.Channel) { ch.Parts = 4 })
+		r.feedIn(1, 100, 104)
+		for i, formats := range test.parts {
+			n := 104 + timeline.Slot(i)
+			r.deliver(n)
+			cut := test.cutOff && i < 2
+			r.cut = map[[2]string]bool{{"a", "b"}: cut, {"a", "c"}: cut, {"b", "a"}: cut, {"c", "a"}: cut}
+			for site, format := range formats {
+				h, ref := r.hosts[site], Ref{Channel: r.ch, Slot: n}
+				if format == '.' {
+					h.Short(ref, r.now)
+					continue
+				}
+				init, v := r.initIn(slate.Format(format-'0')), outcome.Of([]byte{byte(n), byte(format)})
+				v.Init = outcome.DigestOf(init)
+				r.check(h.Complete(ref, Copy{Value: v, At: Location{First: 1, File: 2, Offset: uint32(n)}}, init, r.now))
+			}
+		}
+		r.feedIn(2, 108, 120)
+		for _, h := range r.hosts {
+			got := ""
+			for n := timeline.Slot(104); n < 112; n++ {
+				if e := h.channels[r.ch.ID()].tracks[0].Ledger().At(n); e != nil {
+					got += map[outcome.Digest]string{{}: ".", outcome.DigestOf(r.initIn(1)): "1", outcome.DigestOf(r.initIn(2)): "2"}[e.Val.Init]
+				}
+			}
+			if got != test.want+"2222" {
+				t.Errorf("if %s, %s has the formats %s, want %s2222", name, h.name, got, test.want)
+			}
+		}
+	}
 }

@@ -76,6 +76,7 @@ func (t *track) enter(from, to timeline.Slot, choice outcome.Choice) {
 	if choice.IsLost() {
 		t.ch.report.NoteGap(t.Track, from, to, e.Own(), why)
 	}
+	t.WakeLaterParts(to - 1)
 	t.formats.WantInit(from, choice.Value)
 	t.formats.NoteMedia(from, choice.Value)
 	news := t.formats.LearnNames(from, choice.Names)

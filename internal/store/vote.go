@@ -29,6 +29,7 @@ func (t *track) step(sp *slots.Span) {
 	var wanted policy.Fetch
 	var fetches bool
 	r.CuesDue = role == slots.Voter && t.awaitsCues(sp)
+	r.FormatDue = role == slots.Voter && t.formats.AwaitsFormat(sp)
 	lacksKeys := t.IsLead() && ch.keys.Lacking()
 	switch role {
 	case slots.Voter:
@@ -36,8 +37,8 @@ func (t *track) step(sp *slots.Span) {
 			scene.Due = scene.Now + policy.Tick
 			break
 		}
-		if scene.CuesDue = r.CuesDue; r.CuesDue {
-			scene.Due = min(scene.Due, scene.Now+policy.Chores) // nothing says when a track is no longer pending
+		if scene.CuesDue = r.CuesDue; r.CuesDue || r.FormatDue {
+			scene.Due = min(scene.Due, scene.Now+policy.Chores) // nothing says when a track is no longer pending, or an init segment has come
 		}
 		// A packager of an earlier release would list a track that has no key, or give it another's.
 		if t.IsLead() && !lacksKeys && !s.Writes(outcome.Corrected) && ch.keys.Withholds(sp.From, sp.To) {

@@ -9,6 +9,7 @@ import (
 	"lockstep/internal/plan/config"
 	"lockstep/internal/protocol/wire"
 	"lockstep/internal/store/health"
+	"lockstep/internal/store/slots"
 )
 
 // RivalInits is the init segments that players would have to cross to reach this site's.
@@ -64,6 +65,16 @@ func (t *Track) SegmentInits(n timeline.Slot) (inits [][]byte, decided bool) {
 		}
 	}
 	return inits, false
+}
+
+// AwaitsFormat is slots.Track.AwaitsFormat, and asks for the init segment if that is what the range waits for.
+func (t *Track) AwaitsFormat(sp *slots.Span) bool {
+	awaits := t.Track.AwaitsFormat(sp)
+	if awaits {
+		first, _ := t.FirstPart(sp.From)
+		t.WantInit(sp.From, first)
+	}
+	return awaits
 }
 
 // An init segment does not say how late its encoder presents the media. So where that matters and is not declared, sites

@@ -22,11 +22,12 @@ func (r Route) Order() [outcome.Sites]outcome.Site {
 // each other. If all such pairs do, the first is as good as any. No site in empty is the sender.
 func (s *Sites) Route(empty outcome.SiteSet) (best Route, found bool) {
 	const (
-		apart = 4 // a pair with no link decides nothing
-		unfed = 2 // a sender with nothing to send is worse than a slow pair
-		slow  = 1
+		apart   = 8 // a pair with no link decides nothing
+		unfed   = 4 // a sender with nothing to send is worse than a drained one
+		drained = 2
+		slow    = 1
 	)
-	least := apart + unfed + slow + 1
+	least := apart + unfed + drained + slow + 1
 	for _, sender := range s.Order {
 		for _, receiver := range s.Order {
 			from, to := &s.Peers[sender], &s.Peers[receiver]
@@ -39,6 +40,9 @@ func (s *Sites) Route(empty outcome.SiteSet) (best Route, found bool) {
 			}
 			if from.Ejects.Has(sender) {
 				flaws += unfed
+			}
+			if from.Drained {
+				flaws += drained
 			}
 			if from.Ejects.Has(receiver) || to.Ejects.Has(sender) {
 				flaws += slow
@@ -140,7 +144,7 @@ func (c *Contest) follow(sc *Scene) (Route, bool) {
 }
 
 // sparesDrained reports whether a late sender is still worth waiting for, because only drained sites could take its place.
-// It has until a segment after the slot's end, unless it has said that its encoder is not delivering.
+// It has until the slot's deadline, unless it has said that its encoder is not delivering.
 func (c *Contest) sparesDrained(sc *Scene, sender outcome.Site) bool {
 	from := &sc.Peers[sender]
 	if from.Drained || from.Ejects.Has(sender) {
@@ -152,7 +156,7 @@ func (c *Contest) sparesDrained(sc *Scene, sender outcome.Site) bool {
 			return false
 		}
 	}
-	return !sc.over(max(sc.Late, sc.Now-c.firstCopy.at), sc.Segment)
+	return !sc.over(max(sc.Late, sc.Now-c.firstCopy.at), Deadline(sc.Segment))
 }
 
 // onTime reports whether the slot is at the live edge. Later ones come in crowds, and say nothing of a site.

@@ -65,6 +65,9 @@ func (ch *Channel) sites(n timeline.Slot, unfit outcome.SiteSet) policy.Sites {
 		}
 		sites.Peers[site].Drained = ch.Cluster.Drained(outcome.Site(site), ch.Cfg, n)
 		look, site := &sites.Peers[site], outcome.Site(site)
+		if ch.sendsThoughSlow(site, look.Ejects, n) {
+			look.Ejects &^= outcome.SiteSet(0).With(site)
+		}
 		if unfit.Has(site) || !ch.Cfg.Trusts(site, n) { // it has nothing to send, whether or not it knows
 			look.Ejects = look.Ejects.With(site)
 		}
@@ -76,6 +79,36 @@ func (ch *Channel) sites(n timeline.Slot, unfit outcome.SiteSet) policy.Sites {
 	sites.Order = ch.order(n, passedOver)
 	ejectSlowPairs(&sites, ch.slow.at(n))
 	return sites
+}
+
+// sendsThoughSlow reports whether a site that has ejected itself is still to send slot n, since a drained one might otherwise.
+// That goes for one whose encoder is delivering, and whose store takes its copies.
+func (ch *Channel) sendsThoughSlow(site outcome.Site, ejects outcome.SiteSet, n timeline.Slot) bool {
+	const refusing = 1<<outcome.Sites - 1
+	if !ejects.Has(site) || ejects == refusing || ch.Cluster.Drained(site, ch.Cfg, n) || !ch.delivers(site, n) {
+		return false
+	}
+	anyDrained := false
+	for other, p := range ch.MembershipAt(n).Peers {
+		other, theirs := outcome.Site(other), ch.supply.StatedBy(p).Ejects
+		if other == ch.Site {
+			theirs = ch.supply.OwnHints().Ejects
+		}
+		if ch.Cluster.Drained(other, ch.Cfg, n) {
+			anyDrained = true
+		} else if !theirs.Has(other) && ch.delivers(other, n) {
+			return false
+		}
+	}
+	return anyDrained
+}
+
+func (ch *Channel) delivers(site outcome.Site, n timeline.Slot) bool {
+	if site == ch.Site {
+		return ch.supply.Delivering()
+	}
+	p := ch.MembershipAt(n).Peers[site]
+	return p.Live() && ch.supply.StatedBy(p).HasInput
 }
 
 // SitesOf is Sites for one track, but that a site whose copy of the slot is incomplete, or whose last was outranked, ejects itself as a sender.

@@ -59,6 +59,7 @@ func (t *Track) Usable(sp *Span) (held [outcome.Sites]outcome.Value) {
 	if own := r.ownValue; !own.IsGap() && t.Distrusted(r, sp.From) && !r.backed(own, r.Me) || t.OutOfStep(sp) {
 		_ = slices.DeleteFunc(held[:], func(v outcome.Value) bool { return v == own }) // which zeroes the rest
 	}
+	_ = slices.DeleteFunc(held[:], func(v outcome.Value) bool { return t.misfits(sp, v) })
 	return held
 }
 

@@ -18,6 +18,9 @@ import (
 // OutOfStep reports whether this site's own copy in a range is set aside.
 func (t *Track) OutOfStep(sp *Span) bool {
 	r := &sp.Val
+	if t.misfits(sp, r.ownValue) {
+		return true
+	}
 	if r.ownValue.Provenance.IsZero() || t.Channel.goesWithDecided(sp.From, r.ownValue.Provenance) {
 		return false
 	}

@@ -40,6 +40,7 @@ type Range struct {
 	Lending   bool
 	LentSpare outcome.Value // see Contest.Spare
 	CuesDue   bool          // more cues may be on their way
+	FormatDue bool          // see Track.AwaitsFormat
 	Supply    policy.Supply
 	DueAt     time.Duration
 	ToldAt    [outcome.Sites]time.Duration
@@ -118,8 +119,8 @@ func (r *Range) DropForgotten(membership *Membership) {
 	}
 }
 
-// KeptBack reports whether this site has a copy that it does not offer, since it waits for cues.
-func (r *Range) KeptBack() bool { return r.CuesDue && r.HasCopy() }
+// KeptBack reports whether this site has a copy that it does not offer, since it waits for cues or for its segment's format.
+func (r *Range) KeptBack() bool { return (r.CuesDue || r.FormatDue) && r.HasCopy() }
 
 // AtRisk reports whether peers may take this site's silence for the lack of a copy. One that is kept back is then lent.
 func (r *Range) AtRisk(scene *policy.Scene) bool {
