@@ -46,10 +46,10 @@ func TestNoWayOfCountingCostsAReplacementItsSlot(t *testing.T) {
 			for _, dead := range []int64{0, 9, 19, 29, 49, 70000} {
 				for _, replacement := range []int64{0, 70000} {
 					for _, k := range []takeover{
-						{script: "D0-20 R0-10 R10-20 R20-30 R30-50 R50-59"},
+						{script: "D0-20 R0-10 R10-20 R20-30 R30-50 R50-59", kept: true},
 						{script: "D0-50 R0-30 R50-59 R30-50", kept: true},
 						{script: "D0-10 R0-50 R30-59"},
-						{script: "D0-10 R0-50 R30-50 R50-59"},
+						{script: "D0-10 R0-50 R30-50 R50-59", kept: true},
 					} {
 						k.count = func(who rune, from int64) int64 { return count(map[rune]int64{'D': dead, 'R': replacement}[who], from) }
 						k.expect(t, "R")

@@ -22,6 +22,7 @@ type rivalry struct {
 	writer string // the connection that brought its last frames
 	// Another request, or another connection, has carried it on elsewhere than at a sync sample.
 	crossesRequests, crossesConnections bool
+	unproven                            bool // such a connection repeated none of its frames
 }
 
 // noteJoin hears of a chunk with which another request carries the copy on, and whose first frame has that index.
@@ -31,6 +32,7 @@ func (a *assembly) noteJoin(r *chunk, index int, from Sender) {
 		return
 	}
 	if !r.frames[firstNew].sync {
+		a.unproven = a.unproven || firstNew == 0 && from.Connection != a.writer
 		a.crossesRequests = true
 		a.crossesConnections = a.crossesConnections || from.Connection != a.writer
 	}
@@ -40,12 +42,17 @@ func (a *assembly) noteJoin(r *chunk, index int, from Sender) {
 // joinFlaws returns the flaw of a copy that was joined on trust. A run's name shows that its requests are one encoder's,
 // and so does a connection. Neither does once the slot has been sent two versions of a frame, as through a proxy.
 func (a *assembly) joinFlaws() outcome.Flaws {
-	twoEncoders := a.contradicted || a.replaced != nil
-	if a.crossesConnections && a.run == "" || a.crossesRequests && twoEncoders {
+	if a.crossesConnections && a.run == "" || a.crossesRequests && a.hasRival() {
 		return outcome.UnprovenJoin
 	}
 	return 0
 }
+
+func (r *rivalry) hasRival() bool { return r.contradicted || r.replaced != nil }
+
+// mayBeMixed reports whether two encoders have sent the slot, and nothing shows that all of the copy is from one.
+// It may then not decode, and a gap is better.
+func (r *rivalry) mayBeMixed() bool { return r.unproven && r.hasRival() }
 
 // trusts reports whether a request that repeats none of the copy's frames may carry it on.
 func (r *rivalry) trusts(from Sender) bool {

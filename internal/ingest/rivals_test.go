@@ -94,11 +94,12 @@ func TestADeadEncodersLastChunkDoesNotEndItsReplacementsCopy(t *testing.T) {
 		runs          [][]cmaf.Sample
 		chunk, copies int
 	}{
-		"it comes early":         {[][]cmaf.Sample{theirs[:50], ours[:10], theirs[50:], ours[10:50], ours[50:]}, 50, 1},
-		"it comes in its turn":   {[][]cmaf.Sample{theirs[:50], ours[:10], ours[10:50], theirs[50:], ours[50:]}, 50, 0},
-		"it is in two fragments": {[][]cmaf.Sample{theirs[:50], ours[:10], ours[10:50], theirs[50:], ours[50:]}, 5, 0},
-		"it comes last":          {[][]cmaf.Sample{theirs[:50], ours[:10], ours[10:50], ours[50:], theirs[50:]}, 50, 0},
-		"it died before others":  {[][]cmaf.Sample{theirs[:20], ours[:10], ours[10:20], ours[20:50], ours[50:]}, 50, 1},
+		"it comes early":             {[][]cmaf.Sample{theirs[:50], ours[:10], theirs[50:], ours[10:50], ours[50:]}, 50, 0},
+		"it comes in its turn":       {[][]cmaf.Sample{theirs[:50], ours[:10], ours[10:50], theirs[50:], ours[50:]}, 50, 0},
+		"it is in two fragments":     {[][]cmaf.Sample{theirs[:50], ours[:10], ours[10:50], theirs[50:], ours[50:]}, 5, 0},
+		"it comes last":              {[][]cmaf.Sample{theirs[:50], ours[:10], ours[10:50], ours[50:], theirs[50:]}, 50, 0},
+		"it died before others":      {[][]cmaf.Sample{theirs[:20], ours[:10], ours[10:20], ours[20:50], ours[50:]}, 50, 0},
+		"each request proves itself": {[][]cmaf.Sample{theirs[:20], ours[:10], ours[5:25], ours[22:50], ours[45:]}, 50, 1},
 	} {
 		for restartAt := range c.runs {
 			r := newRig(t, true)

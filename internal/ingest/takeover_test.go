@@ -95,7 +95,8 @@ func TestAStalledEncoderDoesNotVouchForItsOwnLateChunk(t *testing.T) {
 func TestAReplacementsSlotIsWholeWithItsLastRequest(t *testing.T) {
 	ours := pictures(960, 1019)
 	r := newRig(t, true)
-	r.put(video, fragment(changed(ours[:12], func(_ int, s *cmaf.Sample) { s.Data = append([]byte("D"), s.Data...) })))
+	r.as("dead", video).put(video, fragment(changed(ours[:12], func(_ int, s *cmaf.Sample) { s.Data = append([]byte("D"), s.Data...) })))
+	r.as("replacement", video)
 	for from := 0; from < len(ours); from += 12 {
 		r.from.Connection = strconv.Itoa(from)
 		r.put(video, fragment(ours[from:min(from+12, len(ours))]))
@@ -120,7 +121,9 @@ func TestAReplacementThatSendsAllOfItsSlotCompletesIt(t *testing.T) {
 		"D0-20 R0-10 R10-20 R20-30 R30-59 R59-69",
 		"D0-20 D50-59 R0-20 R20-50 R50-59 R59-69",
 	} {
-		takeover{script: script}.expect(t, "R")
+		takeover{script: script, named: true}.expect(t, "R")
+		takeover{script: script, kept: true}.expect(t, "R")
+		takeover{script: script}.expect(t, "lost") // any of its later requests may be the dead encoder's
 	}
 	for _, script := range []string{
 		"D0-50 R0-50 R50-59",
@@ -161,9 +164,13 @@ func TestChunksThatMayBeEitherEncodersAreToldApart(t *testing.T) {
 			} else {
 				named.expect(t, "R", "D")
 			}
-			k.expect(t, "R", "lost", "mixed, and last")
+			allowed := []string{"R", "lost"}
+			if k.proxied {
+				allowed = append(allowed, "mixed, and last")
+			}
+			k.expect(t, allowed...)
 			k.oneName = true
-			k.expect(t, "R", "lost", "mixed, and last")
+			k.expect(t, allowed...)
 		}
 	}
 }

@@ -88,7 +88,7 @@ func (u *Upload) advance(a *assembly) error {
 		return err
 	}
 	c := a.judge()
-	if u.Track.isMixed(a) {
+	if a.mayBeMixed() || u.Track.isMixed(a) {
 		u.Track.abandon(a)
 		c.Verdict = Short
 	}
