@@ -19,11 +19,12 @@ func binarySCTE35(scheme string) bool {
 	return strings.HasPrefix(scheme, "urn:scte:scte35:") && strings.HasSuffix(scheme, ":bin")
 }
 
-// signal hands a store the SCTE-35 among the boxes of a sample or segment that starts at so many ticks.
+// signal hands a store the SCTE-35 among the boxes of a sample or segment that starts at so many ticks. They came with the media at sent.
 // The splice is at the event's time: the one in its section is on the clock of whatever fed the encoder.
-func signal(incarnation Incarnation, ch *config.Channel, boxes []byte, ticks, timescale int64, offset time.Duration) error {
+func signal(incarnation Incarnation, ch *config.Channel, boxes []byte, ticks, sent, timescale int64, offset time.Duration) error {
 	start, err := cmaf.TimeOf(ticks, timescale)
-	if err != nil {
+	sentAt, sentErr := cmaf.TimeOf(sent, timescale)
+	if err = cmp.Or(err, sentErr); err != nil {
 		return refuse(ErrBroken, "%w", err)
 	}
 	events, err := cmaf.Events(boxes, start, timescale)
@@ -31,14 +32,16 @@ func signal(incarnation Incarnation, ch *config.Channel, boxes []byte, ticks, ti
 		return refuse(ErrBroken, "%w", err)
 	}
 	var failed error
+	var order uint32
 	for _, e := range events {
 		if !binarySCTE35(e.Scheme) {
 			continue
 		}
-		s, err := cue.FromSection(e.Data, offset, start+offset)
+		s, err := cue.FromSection(e.Data, offset, sentAt+offset)
 		if err != nil {
 			failed = errors.Join(failed, refuse(ErrBroken, "%w", err))
 		} else if s.At, s.Lasts = e.Time+offset, e.Lasts; !s.IsZero() {
+			s.Order, order = order, order+1
 			if start == 0 {
 				s.Sent = 0 // nothing carries it, so the store's clock must say
 			}
@@ -64,7 +67,7 @@ func (u *Upload) signalEvents(slot timeline.Slot, ticks int64) {
 	if t := &u.run.typing; t.all && len(t.segments) > 1 && u.began > g.Name(max(slot-u.Channel.Slots(longestSegment), 0))+1 {
 		start = u.began // it marks its segments, and did not just open its stream with a styp
 	}
-	if err := signal(u.Host.Incarnation(), u.Channel, u.events, start, g.Timescale, 0); err != nil {
+	if err := signal(u.Host.Incarnation(), u.Channel, u.events, start, max(start, ticks), g.Timescale, 0); err != nil {
 		u.Host.Dropped(u.ref(slot), fmt.Errorf("a cue is ignored, and its segment kept: %w", err))
 	}
 	if start != published {
@@ -170,7 +173,7 @@ func (u *EventUpload) signal(boxes []byte, ticks, timescale int64) {
 	if u.channel.Offset.Num != 0 {
 		offset = u.channel.Offset.Times(1)
 	}
-	if err := signal(u.host.Incarnation(), u.channel, boxes, ticks, timescale, offset); err != nil {
+	if err := signal(u.host.Incarnation(), u.channel, boxes, ticks, ticks, timescale, offset); err != nil {
 		u.failed(err)
 	}
 }

@@ -11,6 +11,7 @@ import (
 	"lockstep/internal/media/cmaf"
 	"lockstep/internal/media/scte35"
 	"lockstep/internal/media/timeline"
+	"lockstep/internal/outcome"
 	"lockstep/internal/protocol/cue"
 )
 
@@ -123,7 +124,8 @@ func TestARelativeCueInALaterChunksOwnRequestCountsFromItsSegment(t *testing.T) 
 		t.Run(name, func(t *testing.T) {
 			r := newRig(t, true)
 			r.put(c.track, c.first, join(relativeEvent(4000), c.rest))
-			r.expectSplice(c.start+4*time.Second, c.start)
+			sent := r.ch.Tracks[c.track].Grid.FrameTime(map[int]int64{video: 990, audio: 1560}[c.track])
+			r.expectSplice(c.start+4*time.Second, sent)
 		})
 	}
 }
@@ -134,7 +136,7 @@ func TestARelativeEventKeepsItsTimeWhereverItsSegmentStarts(t *testing.T) {
 		r := newRig(t, true)
 		r.put(audio, join(styp, fragment(sound(1450, start))), join(styp, fragment(sound(start, 1540)), relativeEvent(4000), fragment(sound(1540, 1594))))
 		due := g.FrameTime(start) + 4*time.Second
-		r.expectSplice(due, g.FrameTime(start))
+		r.expectSplice(due, g.FrameTime(1540))
 		segment := r.saved[len(r.saved)-1].segment
 		box := segment[bytes.Index(segment, []byte("emsg"))-4:]
 		events, _ := cmaf.Events(box[:binary.BigEndian.Uint32(box)], g.FrameTime(1500), g.Timescale)
@@ -151,4 +153,33 @@ func FuzzAbsoluteEvents(f *testing.F) {
 			t.Errorf("%x still counts from its segment", once)
 		}
 	})
+}
+
+func TestALaterEventInOneSegmentIsTheNewerWord(t *testing.T) {
+	out := absoluteEvent(44_000, splice)
+	cancel := absoluteEvent(40_000, scte35.Insert(scte35.Action{Verb: scte35.Cancel, Event: 7}, 0))
+	earlier := absoluteEvent(40_000, scte35.Insert(scte35.Action{Event: 7}, 999))
+	for name, c := range map[string]struct {
+		body [][]byte
+		want []time.Duration
+	}{
+		"a cancel in a later chunk": {[][]byte{out, frames(960, 990), cancel, frames(990, 1019)}, nil},
+		"a move in a later chunk":   {[][]byte{out, frames(960, 990), earlier, frames(990, 1019)}, []time.Duration{40 * time.Second}},
+		"a cancel in the next box":  {[][]byte{out, cancel, frames(960, 1019)}, nil},
+		"both in every chunk":       {[][]byte{out, cancel, frames(960, 990), out, cancel, frames(990, 1019)}, nil},
+	} {
+		r := newRig(t, true)
+		r.put(video, join(c.body...))
+		var board cue.Board
+		for _, s := range r.signals {
+			board.Hear(s)
+		}
+		var starts []time.Duration
+		for _, b := range cue.Unpack(board.Propose(0, time.Minute, outcome.Cues{}, 0)) {
+			starts = append(starts, b.Start)
+		}
+		if len(r.signals) < 2 || !slices.Equal(starts, c.want) {
+			t.Errorf("%s: of %d signals come breaks at %v, want %v", name, len(r.signals), starts, c.want)
+		}
+	}
 }

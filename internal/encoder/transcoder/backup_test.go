@@ -51,6 +51,24 @@ func TestTheBackupTakesOverFromAPrimaryThatLacksATrack(t *testing.T) {
 	all.expectAired(`A+\.{1,5}B+`)
 }
 
+func TestTheBackupTakesOverFromAPrimaryThatLosesSoundNowAndThen(t *testing.T) {
+	all, a, b := newSites(t, withBackup), newPlayout(anchor.Primary), newPlayout(anchor.Backup)
+	for all.play(4*perSlot+12, a, b); all.frame < 28*perSlot; all.play(3*perSlot, a, b) {
+		a.sound += 4
+	}
+	all.expectAired(`[A.]+B{14,}`)
+}
+
+func TestAPrimaryThatComesBackLosingPacketsStaysOffAir(t *testing.T) {
+	all, a, b := newSites(t, withBackup), newPlayout(anchor.Primary), newPlayout(anchor.Backup)
+	all.play(4*perSlot, a, b)
+	a.loses = 2 * perSlot
+	for all.play(3*perSlot, a, b); all.frame < 20*perSlot; all.play(perSlot, a, b) {
+		a.losesSound = true
+	}
+	all.expectAired("A+B+")
+}
+
 func TestAFaultyPrimaryReturnsIfTheBackupIsFaultyToo(t *testing.T) {
 	all, a, b := newSites(t, withBackup), newPlayout(anchor.Primary), newPlayout(anchor.Backup)
 	a.soundPIDs, b.soundPIDs = nil, nil

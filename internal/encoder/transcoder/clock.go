@@ -80,6 +80,7 @@ func (f *feed) observe(u mpegts.Unit) {
 	if f.isObserved() {
 		f.follower.Mark(f.which, u.Data)
 	}
+	f.countPicture()
 	c.begun, c.lastDTS, c.at = true, u.DTS, f.now.Mono
 	f.setClock()
 }

@@ -1,11 +1,13 @@
 package transcoder
 
 import (
+	"cmp"
 	"lockstep/internal/media/mpegts"
 	"lockstep/internal/media/scte35"
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/protocol/anchor"
 	"lockstep/internal/protocol/cue"
+	"slices"
 	"time"
 )
 
@@ -19,6 +21,8 @@ type heardCue struct {
 	due     timeline.PTS  // that picture's
 	heard   timeline.PTS  // the decode time of the picture before it
 	waited  time.Duration // since that came
+	doubted int           // so many more pictures must show that it is of this time base
+	sent    time.Duration // zero until an anchor has dated it
 	stated  cue.Signal    // zero until an anchor has placed it
 }
 
@@ -32,8 +36,20 @@ func (f *feed) hearCue(section []byte) {
 		return
 	}
 	c := heardCue{section: string(section), timed: parsed.Timed, due: parsed.Time, heard: f.clock.lastDTS, waited: f.now.Mono - f.clock.at}
+	if c.timed && f.clock.begun && (c.waited > picturesPause || !c.suits(c.heard)) {
+		c.doubted = 2 // the first may be an old one, which only the start of the next has ended
+	}
 	f.cues = append(f.cues[max(len(f.cues)+1-mostHeardCues, 0):], c)
 	f.stateCues()
+}
+
+// picturesPause is a time with no picture after which the head end may have restarted. It sends cues at once, and pictures from its next keyframe.
+const picturesPause = 200 * time.Millisecond
+
+// suits reports whether the cue gives the usual notice, if it came with the picture that has this decode time.
+func (c *heardCue) suits(dts timeline.PTS) bool {
+	notice := mpegts.Between(dts, c.due)
+	return -soundSkew < notice && notice < time.Minute
 }
 
 // mostHeardCues leaves room for each of the signals that a store keeps to be repeated.
@@ -44,10 +60,11 @@ func (f *feed) stateCues() {
 	if !f.clock.timed {
 		return
 	}
+	f.withdrawCues()
 	pending := f.cues[:0]
 	for _, c := range f.cues {
 		f.stateCue(&c)
-		if c.timed && mpegts.Between(f.clock.lastDTS, c.due) > 0 {
+		if c.doubted > 0 || c.timed && mpegts.Between(f.clock.lastDTS, c.due) > 0 {
 			pending = append(pending, c)
 		}
 	}
@@ -55,15 +72,18 @@ func (f *feed) stateCues() {
 }
 
 func (f *feed) stateCue(c *heardCue) {
-	s := c.stated
-	if s.IsZero() {
-		heard := f.place(c.heard, f.clock.anchor)
-		s = cue.Signal{Section: c.section, At: heard + c.waited, Sent: heard, Source: cue.SourceOf(f.which)}
+	heard := f.place(c.heard, f.clock.anchor)
+	if c.sent == 0 {
 		// Their order is what counts, and must outlast a step back, or a burst that brings several at once.
-		if s.Sent <= f.cuedAt && f.cuedAt-s.Sent < keepFor {
-			s.Sent = f.cuedAt + 1
+		if c.sent = heard; c.sent <= f.cuedAt && f.cuedAt-c.sent < keepFor {
+			c.sent = f.cuedAt + 1
 		}
+		f.cuedAt = max(f.cuedAt, c.sent)
 	}
+	if c.doubted > 0 {
+		return
+	}
+	s := cmp.Or(c.stated, cue.Signal{Section: c.section, At: heard + c.waited, Sent: c.sent, Source: cue.SourceOf(f.which)})
 	if c.timed {
 		// The cue's own time is rounded down, so this is rounded up. A splice on a slot's boundary then stays there.
 		offset := -(-f.cueAnchor(c.due).Offset).Unwrap(0)
@@ -73,7 +93,7 @@ func (f *feed) stateCue(c *heardCue) {
 		return
 	}
 	s.Decision = f.follower.Decided()
-	c.stated, f.cuedAt = s, max(f.cuedAt, s.Sent)
+	c.stated = s
 	f.out.Signal(s)
 }
 
@@ -92,15 +112,50 @@ func (f *feed) cueAnchor(due timeline.PTS) anchor.Anchor {
 
 // carryCues is called with the first picture of a time base. After a stall the timestamps go on, so the pictures that cues name
 // are still to come. After a jump they never will be, and what was stated keeps its time.
+// Those in doubt are the new time base's, unless they suit only the old one.
 func (f *feed) carryCues(first timeline.PTS) {
 	step := mpegts.Between(f.clock.lastDTS, first)
 	switch {
 	case !f.clock.begun:
-		for i := range f.cues {
-			f.cues[i].heard, f.cues[i].waited, f.cues[i].stated = first, 0, cue.Signal{}
+		for i, c := range f.cues {
+			f.cues[i] = heardCue{section: c.section, timed: c.timed, due: c.due, heard: first}
 		}
 	case step <= 0 || step > f.now.Mono-f.clock.at+leap:
-		f.cues = nil
+		f.cues = slices.DeleteFunc(f.cues, func(c heardCue) bool {
+			isOld := c.doubted == 0 || c.suits(c.heard) && !c.suits(first)
+			if c.doubted = 0; isOld && f.clock.timed {
+				f.stateCue(&c)
+			}
+			return isOld
+		})
+		for i := range f.cues {
+			f.cues[i].heard = first
+		}
+	}
+}
+
+// countPicture follows carryCues.
+func (f *feed) countPicture() {
+	for i := range f.cues {
+		f.cues[i].doubted = max(f.cues[i].doubted-1, 0)
+	}
+}
+
+// withdrawCues voids what the feed before had announced for this one's slots. Those stand if the programme has only come another way.
+func (f *feed) withdrawCues() {
+	old := f.forerunner
+	if old == nil || f.replaces != nil {
+		return
+	}
+	f.forerunner = nil
+	if old.which == f.which && old.clock.anchor.Series == f.clock.anchor.Series && old.demuxer.Programmes().Chosen == f.demuxer.Programmes().Chosen {
+		return
+	}
+	for _, c := range old.cues {
+		if s := c.stated; !s.IsZero() && f.cfg.Segment.Into(s.At+rounding) >= f.from {
+			s.Withdrawn = max(f.cfg.Segment.Times(f.from), s.Sent)
+			f.out.Signal(s)
+		}
 	}
 }
 

@@ -14,10 +14,31 @@ import (
 // spell is a time in which an input had a fault in every segment or two.
 type spell struct{ from, to time.Duration }
 
-// faults has the latest spell of each kind. Losses are dated by when they came, which may be a delay line's length ago.
+// faults has the latest of each kind.
 type faults struct {
-	losses spell
-	lacks  [config.MaxTracks]spell
+	arriving losses // those that show as the bytes come
+	handled  losses // those and the rest, which may be a delay line's length behind
+	lacks    [config.MaxTracks]spell
+}
+
+// losses is when an input has lost packets. The other input fills no sound, so that counts though it is lost more rarely.
+type losses struct {
+	spell spell
+	sound [3]time.Duration // the latest in different segments, oldest first
+}
+
+// soundSegments is within how many those must lie to count.
+const soundSegments = 10
+
+func (l *losses) note(at, segment time.Duration, isSound bool) {
+	l.spell.note(at, segment)
+	if isSound && at-l.sound[2] >= segment {
+		l.sound = [...]time.Duration{l.sound[1], l.sound[2], at}
+	}
+}
+
+func (l *losses) goOn(now, segment time.Duration) bool {
+	return l.spell.lasts(now, segment) || l.sound[0] != 0 && now-l.sound[0] <= soundSegments*segment
 }
 
 // spellSegments is how many whole ones end a spell, and how many a spell must last to count.
@@ -36,13 +57,28 @@ func (s *spell) lasts(now, segment time.Duration) bool {
 
 // noteLoss takes each loss or damage, and passes over those in a stream that no track takes.
 func (f *feed) noteLoss(s *mpegts.Stream) {
-	if s == f.video || slices.ContainsFunc(f.sounds, func(c choice) bool { return c.stream == s }) {
+	if f.takes(s) {
 		f.past = kept{}
-		f.faults.losses.note(f.eventAt, f.cfg.SegmentDuration())
+		f.faults.handled.note(f.eventAt, f.cfg.SegmentDuration(), s != f.video)
 	}
 }
 
-func (f *feed) keepsLosing() bool { return f.faults.losses.lasts(f.eventAt, f.cfg.SegmentDuration()) }
+// lose takes each loss as it comes.
+func (f *feed) lose(s *mpegts.Stream) {
+	if f.takes(s) {
+		f.faults.arriving.note(f.now.Mono, f.cfg.SegmentDuration(), s != f.video)
+	}
+	f.admit(event{unit: mpegts.Unit{Stream: s}, lost: true})
+}
+
+func (f *feed) takes(s *mpegts.Stream) bool {
+	return s == f.video || slices.ContainsFunc(f.sounds, func(c choice) bool { return c.stream == s })
+}
+
+func (f *feed) keepsLosing() bool {
+	segment := f.cfg.SegmentDuration()
+	return f.faults.arriving.goOn(f.now.Mono, segment) || f.faults.handled.goOn(f.eventAt, segment)
+}
 
 func (f *feed) reportFaults() {
 	segment := f.cfg.SegmentDuration()

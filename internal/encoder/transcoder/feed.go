@@ -66,6 +66,7 @@ type feed struct {
 	clock      clock
 	seams      seams
 	cues       []heardCue
+	forerunner *feed         // one that it has replaced, until the cues of that are dealt with
 	cuedAt     time.Duration // when the newest that is stated was sent
 	credit     credit
 
@@ -85,8 +86,7 @@ func newFeed(c *common, which anchor.Input, log *slog.Logger) *feed {
 	f.seams.sounds = map[*mpegts.Stream]*seam{}
 	f.demuxer = mpegts.Demuxer{
 		Provisional: true, OnProgramme: f.programme, OnUnit: f.arrive,
-		OnLoss: func(s *mpegts.Stream) { f.admit(event{unit: mpegts.Unit{Stream: s}, lost: true}) },
-		OnCue:  f.hearCue,
+		OnLoss: f.lose, OnCue: f.hearCue,
 	}
 	return f
 }

@@ -110,7 +110,7 @@ func (s *story) play(frames int) {
 			}
 		}
 		slot := s.frame/perSlot - 1
-		s.board.Follow(cue.TurnsOf(s.cfg, s.at[0].voter.Decision().Switches))
+		s.board.Follow(cue.TurnsOf(s.cfg, &s.at[0].voter))
 		s.before = s.board.Propose(at(slot), at(slot+1), s.before, at(slot))
 		s.board.Learn(s.before)
 		s.board.Settle(at(slot + 1))

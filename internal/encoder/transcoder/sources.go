@@ -1,6 +1,7 @@
 package transcoder
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -67,6 +68,7 @@ func (t *Transcoder) replace(old, next *feed, onAir anchor.Input) {
 	}
 	isOnAir := old.which == onAir || old.replacedBy != nil
 	old.replacedBy, old.replacedAt, old.isCovered = next, t.now.Mono, false
+	next.forerunner, old.forerunner = cmp.Or(old.forerunner, old), nil
 	if needsItsPort || !isOnAir {
 		old.cutRuns()
 		old.source = config.FeedSource{}

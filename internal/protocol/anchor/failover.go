@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"lockstep/internal/media/timeline"
 	"lockstep/internal/plan/config"
 )
 
@@ -31,6 +32,35 @@ func (v *Voter) proposeSwitch(next *Decision, words [Inputs]sightings, s *Scene)
 		next.addSwitch(Switch{soon, Primary})
 	}
 	return !slices.Equal(before, next.Switches)
+}
+
+// takeover is the newest switch, and the slot from which its input has the air.
+type takeover struct {
+	Switch
+	airsFrom timeline.Slot
+}
+
+// noteTakeover looks at a switch when it is new. If the input before has died, the other fills the slots from there to the switch.
+func (v *Voter) noteTakeover(s *Scene) {
+	all := v.decision.Switches
+	if len(all) == 0 || all[len(all)-1] == v.takeover.Switch {
+		return
+	}
+	last := all[len(all)-1]
+	v.takeover = takeover{last, last.From}
+	before := v.sightings(last.Input.Other(), s)
+	diedAt := before.reached()
+	if _, pinned := pin(s.Channel); !pinned && before[0].Standing == Unfed && s.slotAt(diedAt) >= last.From-s.Channel.Slots(1) {
+		v.takeover.airsFrom = min(s.slotAt(diedAt), last.From)
+	}
+}
+
+// AirsFrom returns the first slot that viewers get from a switch's input.
+func (v *Voter) AirsFrom(s Switch) timeline.Slot {
+	if s == v.takeover.Switch {
+		return v.takeover.airsFrom
+	}
+	return s.From
 }
 
 // pin returns the input that the operator has chosen, if any.

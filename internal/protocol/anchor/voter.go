@@ -57,6 +57,7 @@ type Voter struct {
 	peers     [outcome.Sites]peer
 	ballot    ballot
 	drifting  [Inputs]stopwatch
+	takeover  takeover
 
 	told           news
 	toldAt, newsAt time.Duration
@@ -160,6 +161,7 @@ func (v *Voter) Step(s *Scene) (do Actions) {
 		v.judge(i, s)
 	}
 	v.takePart(s)
+	v.noteTakeover(s)
 	do.Save, v.dirty = v.dirty, false
 	do.Changes, v.changes = v.changes, nil
 	if v.isTimeToTell(s) {

@@ -65,8 +65,8 @@ func (b *Board) Hear(s Signal) bool {
 }
 
 func bySending(x, y Signal) int {
-	return cmp.Or(cmp.Compare(x.Sent, y.Sent), cmp.Compare(x.At, y.At), cmp.Compare(x.Section, y.Section), cmp.Compare(x.Lasts, y.Lasts),
-		cmp.Compare(x.Source, y.Source), cmp.Compare(x.Decision, y.Decision))
+	return cmp.Or(cmp.Compare(x.Sent, y.Sent), cmp.Compare(x.Order, y.Order), cmp.Compare(x.At, y.At), cmp.Compare(x.Section, y.Section), cmp.Compare(x.Lasts, y.Lasts),
+		cmp.Compare(x.Source, y.Source), cmp.Compare(x.Decision, y.Decision), cmp.Compare(x.Withdrawn, y.Withdrawn))
 }
 
 // Learn takes a slot's decided breaks. No signal changes or cancels them afterwards; it can only end them.
@@ -238,6 +238,16 @@ func (s step) follows(running Break) bool {
 	return s.At >= running.Start+sameSpliceWithin && s.Section != running.Out && (s.timed || s.Duration > 0)
 }
 
+// outlasts reports whether an Out is for the next break under a running one's id, and comes a little early.
+// A source that repeats its cue with the time that is left keeps the same end.
+func (s step) outlasts(running Break, planned time.Duration) bool {
+	if s.Event != running.Event || running.endless() || !s.follows(running) {
+		return false
+	}
+	atItsEnd := running.end()-s.At < sameSpliceWithin
+	return (s.timed || atItsEnd) && s.At+planned > running.end()+sameSpliceWithin || atItsEnd && planned == 0
+}
+
 // start adds a break, unless the event has one at that time already. It ends any other that has no end.
 func (b *Board) start(s step) {
 	planned := cmp.Or(timeline.NewRatio(1, timeline.PTSRate).Times(s.Duration), max(s.Lasts, 0))
@@ -247,11 +257,12 @@ func (b *Board) start(s step) {
 			return false
 		}
 		// A decided break may have started on a later hearing of the same signal.
-		return known.Start <= s.At && s.At < known.end() || (known.Start-s.At).Abs() < repeatsWithin && known.Out == s.Section
+		return known.Start <= s.At && s.At < known.end() && !s.outlasts(known, planned) || (known.Start-s.At).Abs() < repeatsWithin && known.Out == s.Section
 	}
 	for i := range b.breaks {
-		// Its return was lost, and it would hide every break for hours.
-		if one := &b.breaks[i]; one.Type == s.Type && one.endless() && s.follows(*one) {
+		one := &b.breaks[i]
+		lostItsReturn := one.endless() && s.follows(*one) // it would hide every break for hours
+		if one.Type == s.Type && (lostItsReturn || !one.Closed() && s.At < one.end() && s.outlasts(*one, planned)) {
 			one.End = min(s.At, one.end())
 		}
 	}
@@ -268,7 +279,7 @@ func (b *Board) finish(s step) {
 		one := &b.breaks[i]
 		own := one.Event == s.Event
 		inTime := s.At <= one.end() || own && one.In == "" && s.Sent <= one.end()
-		if one.Type != s.Type || one.Start >= s.At || !inTime || !b.mayEnd(s, *one) {
+		if one.Type != s.Type || one.Start >= s.At || !inTime || !b.mayEnd(s, *one) || b.isForOneBefore(s, *one) {
 			continue
 		}
 		if found == nil || own || found.Event != s.Event && one.Start > found.Start {
@@ -278,4 +289,20 @@ func (b *Board) finish(s step) {
 	if found != nil && !found.Closed() && found.In == "" {
 		found.End, found.In = min(s.At, found.Start+Longest), s.Section
 	}
+}
+
+// isForOneBefore reports whether a return belongs to a break that ran out just before the next began.
+func (b *Board) isForOneBefore(s step, next Break) bool {
+	return slices.ContainsFunc(b.breaks, func(before Break) bool {
+		within := sameSpliceWithin
+		switch {
+		case before.Type != s.Type || before.Start >= next.Start || before.In != "" && before.In != s.Section:
+			return false
+		case before.Event != s.Event && next.Event == s.Event:
+			return false
+		case before.Event == s.Event && next.Event != s.Event:
+			within = repeatsWithin
+		}
+		return before.end() < s.At && s.At < before.end()+within
+	})
 }

@@ -94,6 +94,10 @@ func TestSignalsBecomeBreaks(t *testing.T) {
 		"repeated while it runs":            {[]Signal{endless, heardAgain, sent(40, in, 1, 44, 0)}, "1 out 11s in slot 5, 1 in 44s in slot 22"},
 		"heard late":                        {[]Signal{sent(13, out, 1, 11, 8), sent(17, in, 1, 15, 0)}, "1 out 11s in slot 6, 1 in 15s in slot 8"},
 		"heard when over":                   {[]Signal{sent(20, out, 1, 11, 6)}, ""},
+		"the id again, a frame early":       {[]Signal{first, sent(13, out, 1, 16.96, 4)}, "1 out 11s in slot 5, 1 ends 16.96s in slot 8, 1 out 16.96s in slot 8, 1 ends 20.96s in slot 10"},
+		"repeated with what is left":        {[]Signal{first, sent(13, out, 1, 14, 3)}, plain},
+		"a return just into the next":       {[]Signal{first, sent(13, out, 2, 17, 4), sent(17.04, in, 1, 17.04, 0)}, plain + ", 2 out 17s in slot 8, 2 ends 21s in slot 10"},
+		"the same, with one id for all":     {[]Signal{first, sent(13, out, 1, 17, 4), sent(17.04, in, 1, 17.04, 0)}, plain + ", 1 out 17s in slot 8, 1 ends 21s in slot 10"},
 		"the id again":                      {[]Signal{first, sent(13, out, 1, 17, 4)}, plain + ", 1 out 17s in slot 8, 1 ends 21s in slot 10"},
 	} {
 		for _, restarts := range []bool{false, true} {

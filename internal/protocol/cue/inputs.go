@@ -13,10 +13,10 @@ type Turn struct {
 	Source Source
 }
 
-// TurnsOf returns those of a channel's switches.
-func TurnsOf(ch *config.Channel, switches anchor.Switches) (turns []Turn) {
-	for _, s := range switches {
-		turns = append(turns, Turn{ch.Segment.Times(s.From), SourceOf(s.Input)})
+// TurnsOf returns those of a channel's switches, as a voter knows them.
+func TurnsOf(ch *config.Channel, voter *anchor.Voter) (turns []Turn) {
+	for _, s := range voter.Decision().Switches {
+		turns = append(turns, Turn{ch.Segment.Times(voter.AirsFrom(s)), SourceOf(s.Input)})
 	}
 	return turns
 }

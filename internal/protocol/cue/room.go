@@ -35,7 +35,9 @@ func (b *Board) makeRoom() {
 func (b *Board) leastNeeded() int {
 	for _, isNeedless := range []func(i int) bool{
 		b.isSpent,
-		func(i int) bool { return isRepeat(b.signals[:i+1]) && !b.moves(i) && !b.cameWithRival(i) },
+		func(i int) bool {
+			return b.signals[i].Withdrawn == 0 && isRepeat(b.signals[:i+1]) && !b.moves(i) && !b.cameWithRival(i)
+		},
 		func(i int) bool { return b.signals[i].isMessage() },
 	} {
 		for i := range b.signals {

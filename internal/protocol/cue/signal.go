@@ -37,6 +37,9 @@ type Signal struct {
 	Source  Source
 	// Decision is the number of the voters' decision by whose anchors it was placed. A later one may move its picture.
 	Decision uint64
+	Order    uint32 // among those that one fragment carries
+	// Withdrawn is 0, or when its input was given another programme. The splice that it announced is then void.
+	Withdrawn time.Duration
 }
 
 // Source is the input of a feed that a signal came in. It is 0 for any other, such as an outside encoder's or an operator's.
@@ -73,7 +76,7 @@ func (s Signal) repeats(other Signal) bool {
 // Is reports whether one of two signals can stand for both. When a cue was repeated matters, since it may have been
 // cancelled in between. Nothing undoes a message.
 func (s Signal) Is(other Signal) bool {
-	return s == other || s.repeats(other) && s.Decision == other.Decision && s.IsMessage()
+	return s == other || s.repeats(other) && s.Decision == other.Decision && s.Withdrawn == other.Withdrawn && s.IsMessage()
 }
 
 // CodeSignals codes a list of signals.
@@ -84,9 +87,11 @@ func CodeSignals(c *codec.Coder, all *[]Signal) {
 		codec.Int(c, &s.At)
 		codec.Int(c, &s.Sent)
 		codec.Int(c, &s.Lasts)
-		if c.Later() && (c.Reading() || s.Source != 0) {
+		if c.Later() && (c.Reading() || s.Source != 0 || s.Order != 0) {
 			codec.Uint(c, &s.Source)
 			codec.Uint(c, &s.Decision)
+			codec.Uint(c, &s.Order)
+			codec.Int(c, &s.Withdrawn)
 		}
 	})
 	if c.Reading() && len(*all) == 0 {

@@ -39,9 +39,13 @@ func isRepeat(all []heard) bool {
 	return false
 }
 
+func (b *Board) isWithdrawn(h heard) bool {
+	return h.Withdrawn != 0 || h.starts() && slices.ContainsFunc(b.signals, func(other heard) bool { return other.Withdrawn != 0 && h.repeats(other.Signal) })
+}
+
 // words returns the signals that are no repeats, each due where the newest anchor puts its picture.
 func (b *Board) words() (words []heard) {
-	placed := slices.Clone(b.signals)
+	placed := slices.DeleteFunc(slices.Clone(b.signals), b.isWithdrawn)
 	for i := range placed {
 		h := &placed[i]
 		for _, other := range b.signals {

@@ -142,7 +142,7 @@ func (ch *Channel) CuesOf(t *slots.Track, sp *slots.Span) outcome.Cues {
 		return outcome.Cues{}
 	}
 	at := ch.Cfg.Segment.Times
-	ch.cues.Follow(cue.TurnsOf(ch.Cfg, ch.anchors.Decision().Switches))
+	ch.cues.Follow(cue.TurnsOf(ch.Cfg, ch.anchors))
 	cues := ch.cues.Propose(at(sp.From), at(sp.To), before, at(settled))
 	if !ch.gate.Writes(outcome.Presented) { // an older packager would list a message as a break
 		return cue.Pack(slices.DeleteFunc(cue.Unpack(cues), cue.Break.IsMessage))

@@ -1,0 +1,88 @@
+package transcoder_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"lockstep/internal/plan/config"
+	"lockstep/internal/protocol/anchor"
+)
+
+func newStory(t *testing.T, edit func(*config.Feed), inputs ...*playout) *story {
+	s := &story{sites: newSites(t, edit), inputs: inputs, listed: map[uint32][]time.Duration{}}
+	s.play(6 * perSlot)
+	return s
+}
+
+// announce has an input cue a break that starts so many pictures on, and returns its event.
+func (s *story) announce(p *playout, pictures int) uint32 {
+	s.meant = append(s.meant, &meantBreak{by: p, pictures: [2]int{p.picture + pictures}})
+	s.say(len(s.meant) - 1)
+	return uint32(len(s.meant) - 1)
+}
+
+// expectListed demands that an event's break starts once, at about that frame of the story.
+func (s *story) expectListed(event uint32, frame int) {
+	s.t.Helper()
+	if got, want := s.listed[event], time.Duration(frame)*frameTime; len(got) != 1 || (got[0]-want).Abs() > 2*frameTime {
+		s.t.Errorf("event %d is listed at %v, want %v", event, got, want)
+	}
+}
+
+func TestACueBeforeARestartedHeadEndsFirstPictureGoesByItsNewTimestamps(t *testing.T) {
+	for _, by := range []time.Duration{-12 * time.Second, 6 * time.Second, -5000 * time.Second} {
+		t.Run(fmt.Sprint(by), func(t *testing.T) {
+			p := newPlayout(anchor.Primary)
+			s := newStory(t, asItIs, p)
+			p.jumpIn(0, by)
+			p.loses = perSlot
+			s.play(perSlot - 12)
+			event, due := s.announce(p, 4*perSlot), s.frame+4*perSlot
+			s.play(9 * perSlot)
+			s.expectListed(event, due)
+		})
+	}
+}
+
+func TestTheBackupsCuesCountInTheSegmentThatItFillsAtAFailover(t *testing.T) {
+	a, b := newPlayout(anchor.Primary), newPlayout(anchor.Backup)
+	s := newStory(t, withBackup, a, b)
+	s.play(5)
+	s.inputs = []*playout{b}
+	s.play(5)
+	event, due := s.announce(b, 5), s.frame+5
+	s.play(4 * perSlot)
+	s.expectListed(event, due)
+}
+
+func TestABreakDoesNotOutliveItsProgrammeWhenTheInputIsChanged(t *testing.T) {
+	for _, swaps := range []bool{false, true} {
+		a, b := newPlayout(anchor.Primary), newPlayout(anchor.Backup)
+		s := newStory(t, map[bool]func(*config.Feed){false: asItIs, true: withBackup}[swaps], a, b)
+		old, next, due := s.announce(a, 6*perSlot), s.announce(b, 7*perSlot), s.frame+7*perSlot
+		s.play(10)
+		s.change(func(f *config.Feed) {
+			if swaps {
+				f.Backups = f.Inputs
+			}
+			f.Inputs = [3]string{second, second, second}
+		})
+		if s.play(9 * perSlot); len(s.listed[old]) > 0 {
+			t.Errorf("with a swap %v, the old programme's break is listed at %v", swaps, s.listed[old])
+		}
+		if swaps {
+			s.expectListed(next, due)
+		}
+	}
+}
+
+func TestOneSitesChangeOfInputWithdrawsNoBreak(t *testing.T) {
+	a, b := newPlayout(anchor.Primary), newPlayout(anchor.Backup)
+	s := newStory(t, asItIs, a, b)
+	event, due := s.announce(a, 8*perSlot), s.frame+8*perSlot
+	s.play(10)
+	s.change(func(f *config.Feed) { f.Inputs[2] = second })
+	s.play(10 * perSlot)
+	s.expectListed(event, due)
+}
