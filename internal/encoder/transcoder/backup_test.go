@@ -63,7 +63,7 @@ func TestAPrimaryThatComesBackLosingPacketsStaysOffAir(t *testing.T) {
 	all, a, b := newSites(t, withBackup), newPlayout(anchor.Primary), newPlayout(anchor.Backup)
 	all.play(4*perSlot, a, b)
 	a.loses = 2 * perSlot
-	for all.play(3*perSlot, a, b); all.frame < 20*perSlot; all.play(perSlot, a, b) {
+	for all.play(5*perSlot, a, b); all.frame < 20*perSlot; all.play(perSlot, a, b) {
 		a.losesSound = true
 	}
 	all.expectAired("A+B+")
