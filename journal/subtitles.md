@@ -47,7 +47,7 @@ their end with subtitles on time. With subtitles 700 ms late, the first took 166
 
 ## Smaller choices
 
-- A text track's init segment is made from the cluster file, and its outcomes have a mark. So manifests are the same bytes whether or not subtitles came, and an archive reads rightly
+- A text track's init segment is made from the cluster file, and its outcomes have a mark. So manifests differ only in [a flag](bugs/late-subtitles-not-flagged.md) when no subtitles came, and an archive reads rightly
   without the file. The cost is that a `codec` must be given, and that WebVTT's `STYLE` and `REGION` blocks are dropped.
 - A WebVTT file keeps times since the epoch, with six digits of hours, and maps its own start to 33 bits. Both HLS players place it to the frame.
 - The grid has 30 steps a slot, at 90 kHz. Slots then start exactly on time at any length in milliseconds, and the stand-in needs no new path.

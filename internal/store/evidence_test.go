@@ -97,3 +97,39 @@ func TestTwoPayloadsOfOneSizeAwaitASiteWhoseEncoderHasFallenSilent(t *testing.T)
 		t.Errorf("once it has, the slot is %s", state)
 	}
 }
+
+func TestAGoodCopyThatComesByTheDeadlineBeatsTwoBlackOnes(t *testing.T) {
+	for _, late := range []time.Duration{1500 * time.Millisecond, 2600 * time.Millisecond} {
+		r := afterOneSlot(t)
+		runTo := func(end time.Time) {
+			for ; r.now.Wall.Before(end); r.run(StateEvery) {
+				for _, h := range r.hosts {
+					h.State(r.ch, ProgressReport{From: "encoder", Now: r.now.Wall.Sub(r.ch.Epoch)}, r.now)
+				}
+			}
+		}
+		deliver := func(n int64, e outcome.Evidence, hosts ...*host) outcome.Value {
+			ref, v := Ref{Channel: r.ch, Slot: n}, outcome.Of([]byte{byte(n), byte(e.Fingerprint)})
+			for _, h := range hosts {
+				_, err := h.Begin(ref, r.now)
+				r.check(err)
+				h.NoteEvidence(ref, e, r.now)
+				r.check(h.Complete(ref, Copy{Value: v, At: Location{First: 1, File: 3, Offset: uint32(n)}}, initSegment, r.now))
+			}
+			return v
+		}
+		programme := outcome.Evidence{Measured: true, Fingerprint: 1, Size: 1000}
+		for n := int64(101); n < 106; n++ {
+			runTo(r.ch.Start(n + 1))
+			deliver(n, programme, r.hosts...)
+		}
+		runTo(r.ch.Start(107))
+		deliver(106, outcome.Evidence{Measured: true, Fingerprint: 2, Size: 9, Black: 2000}, r.hosts[:2]...)
+		runTo(r.ch.Start(107).Add(late))
+		good := deliver(106, programme, r.hosts[2])
+		r.run(time.Second)
+		if r.hosts[0].Slots(r.ch, 106, 107)[0].Tracks[0].Digest != good.Digest {
+			t.Errorf("a good copy that is %v late is not published", late)
+		}
+	}
+}

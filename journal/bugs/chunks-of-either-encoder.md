@@ -27,7 +27,7 @@ A rule that refuses the chunk in one loses a whole, confirmed slot in the other.
 
 **Closed by** [runs](../runs.md). Two named runs' frames join only at a sync sample, and the slot is whole if either run sent all of it.
 
-**The limit that stays.** Uploads that name no run, or give two runs one name, still have the twins above. Every mixed copy in the table now has a flaw, so it is published only if no other site has a better,
+**The limit that stays.** Uploads that name no run, or give two runs one name, still have the twins above. A copy that crosses connections is [now short](mixed-copy-airs-if-alone.md). The one behind a proxy has a flaw, so it is published only if no other site has a better,
 and the answer says so. A mix has no flaw if it all comes over one connection and no frame comes in two versions: that is byte for byte what one encoder may send.
 
 **A second reading,** made by a model that did not write the proof. The limit holds: each row has its twin, and a name that two runs share adds no fact.

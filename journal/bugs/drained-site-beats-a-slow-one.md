@@ -1,11 +1,11 @@
-# A drained site's pictures went on air when the only other input was slow
+# A drained site's pictures aired if the only other fed site was slow
 
-A model-run test found it on real processes. One site was drained, the second's encoder was down, and the third's input was 600 ms late. All ten segments were the drained site's, and `01d3ce3` chose none of them.
+**Found by** a model's [comparison of two releases' promises](../promises-compared.md). In a test of three stores, uploads that were 0.7 s late were enough.
 
-**Cause.** Sites that [are slow both ways](../routes-by-time.md) eject each other. The drained site then had the only route with no flaw. The older tests made the third site late only once an encoder was down, when nothing is measured.
+**Cause.** A site whose uploads queue ejects itself as a sender, as one with no input does. Routes took a drained sender before an ejected one.
 
-**Fix.** Slow pairs are not ejected if that would make a drained site the sender.
+**Fix.** A route takes a slow sender before a drained one. A site that is delivering stays the sender if only a drained one could replace it, and is waited for until the slot's deadline.
 
-**Cost.** Such a channel has the slow site's lag.
+**Cost.** During a drain, live is as late as the slow site. One that is [over a segment late](drained-site-beats-a-late-one.md) still loses.
 
-**Test.** `TestASiteThatIsKnownToBeSlowStillComesBeforeADrainedOne`
+**Test.** `TestASiteWhoseUploadsQueueStillComesBeforeADrainedOne`.

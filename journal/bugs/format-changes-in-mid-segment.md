@@ -11,8 +11,7 @@ On real processes, nine rolling changes of two tracks each then had no gap, and 
 
 **Not built.** Listing such a segment as a gap would rewrite those already published, lose the segment, and leave its parts listed under the wrong init segment.
 
-**Left.** A site judges by what it has heard. One that is cut off in the segment of the change, or whose parts come within a link's delay of a rival's, can still offer a part of the other format.
-To rule that out, each part would have to wait for the outcome of the one before.
+A site judges by what it has heard, so [the stores check it again](two-formats-in-one-segment.md).
 
 **Cost.** The rest of that segment rests on the old format's last encoder, and is a gap if there is none. It is one too if a part ends while both formats are on offer in its segment and neither is decided.
 On a channel with parts, an outvoted encoder is refused with its media, and no longer with its init segment.

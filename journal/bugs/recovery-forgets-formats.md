@@ -12,6 +12,6 @@ A declared format was kept. So was an undeclared one when the packagers kept run
 **Closed.** `recover` reads the record that the last archived slot names, and gives it to each store before the order to recover. The records go in calls of their own, a hundred at a time,
 so that thousands of channels cannot make the order too large or too slow. A record that no region can read holds nothing up.
 
-**Left.** A slot names the record from before its own outcome. So a format that began in the last archived slot or two, and was not declared, can be missed.
+A format that began in the last archived slots [can be missed](recovery-misses-the-newest-format.md).
 
 **Tests.** `TestAGapNamesItsFormatAfterEveryStoreHasLostItsDisk`, `TestARecoveryFindsTheLastRecordInAnyRegionThatHasIt`, `TestRestoredStoreWaitsForBothPeersOrAnOperator`. The fix was not run on real processes.

@@ -4,6 +4,6 @@
 
 **Cause.** The library refuses the handshake before Lockstep sees the call.
 
-**Not fixed.** The library has no setting that admits a sender with either option off. A fix needs a change to it, or another library. Neither was tried. Both options are on by default.
+**Not fixed.** The library has no setting that admits a sender with either option off. A fix needs a change to it, or another library. Neither was tried. Its newest release, 0.19.0, has the same checks. Both options are on by default.
 
 **Test.** `TestAnSRTSenderIsHeardWhateverItDoesAboutLosses` is marked. It fails all the same if a refusal does not name its option.

@@ -34,6 +34,10 @@ func (r *Run) Arguments() []string {
 	args := strings.Fields(`-nostdin -loglevel error -xerror -copyts -err_detect:a crccheck+explode -err_detect:v ` + checks + `
 		-reinit_filter:v 0 -filter_threads 1 -threads 1 -fpsprobesize 0 -analyzeduration 3000000 -probesize 50000000 -f mpegts -i pipe:0`)
 	if r.lane != picturesLane {
+		const private = 0x06
+		if r.listed.Type == private { // ffmpeg would probe PCM for 2,500 packets, though its descriptor names it
+			args = append([]string{"-max_probe_packets", "4"}, args...)
+		}
 		return append(args, strings.Fields(fmt.Sprintf("-map 0:0 %s -c:a pcm_f32le -f nut -flush_packets 1 pipe:%d", r.outputs[0].cutter.mix(), FirstOutput))...)
 	}
 	graph, threads := r.pictureGraph()

@@ -59,16 +59,6 @@ func TestTheBackupTakesOverFromAPrimaryThatLosesSoundNowAndThen(t *testing.T) {
 	all.expectAired(`[A.]+B{14,}`)
 }
 
-func TestAPrimaryThatComesBackLosingPacketsStaysOffAir(t *testing.T) {
-	all, a, b := newSites(t, withBackup), newPlayout(anchor.Primary), newPlayout(anchor.Backup)
-	all.play(4*perSlot, a, b)
-	a.loses = 2 * perSlot
-	for all.play(5*perSlot, a, b); all.frame < 20*perSlot; all.play(perSlot, a, b) {
-		a.losesSound = true
-	}
-	all.expectAired("A+B+")
-}
-
 func TestAFaultyPrimaryReturnsIfTheBackupIsFaultyToo(t *testing.T) {
 	all, a, b := newSites(t, withBackup), newPlayout(anchor.Primary), newPlayout(anchor.Backup)
 	a.soundPIDs, b.soundPIDs = nil, nil

@@ -14,11 +14,10 @@ import (
 // spell is a time in which an input had a fault in every segment or two.
 type spell struct{ from, to time.Duration }
 
-// faults has the latest of each kind.
+// faults has the latest of each kind. Losses are dated by when they came, which may be a delay line's length ago.
 type faults struct {
-	arriving losses // those that show as the bytes come
-	handled  losses // those and the rest, which may be a delay line's length behind
-	lacks    [config.MaxTracks]spell
+	losses losses
+	lacks  [config.MaxTracks]spell
 }
 
 // losses is when an input has lost packets. The other input fills no sound, so that counts though it is lost more rarely.
@@ -57,28 +56,13 @@ func (s *spell) lasts(now, segment time.Duration) bool {
 
 // noteLoss takes each loss or damage, and passes over those in a stream that no track takes.
 func (f *feed) noteLoss(s *mpegts.Stream) {
-	if f.takes(s) {
+	if s == f.video || slices.ContainsFunc(f.sounds, func(c choice) bool { return c.stream == s }) {
 		f.past = kept{}
-		f.faults.handled.note(f.eventAt, f.cfg.SegmentDuration(), s != f.video)
+		f.faults.losses.note(f.eventAt, f.cfg.SegmentDuration(), s != f.video)
 	}
 }
 
-// lose takes each loss as it comes.
-func (f *feed) lose(s *mpegts.Stream) {
-	if f.takes(s) {
-		f.faults.arriving.note(f.now.Mono, f.cfg.SegmentDuration(), s != f.video)
-	}
-	f.admit(event{unit: mpegts.Unit{Stream: s}, lost: true})
-}
-
-func (f *feed) takes(s *mpegts.Stream) bool {
-	return s == f.video || slices.ContainsFunc(f.sounds, func(c choice) bool { return c.stream == s })
-}
-
-func (f *feed) keepsLosing() bool {
-	segment := f.cfg.SegmentDuration()
-	return f.faults.arriving.goOn(f.now.Mono, segment) || f.faults.handled.goOn(f.eventAt, segment)
-}
+func (f *feed) keepsLosing() bool { return f.faults.losses.goOn(f.eventAt, f.cfg.SegmentDuration()) }
 
 func (f *feed) reportFaults() {
 	segment := f.cfg.SegmentDuration()

@@ -86,7 +86,8 @@ func newFeed(c *common, which anchor.Input, log *slog.Logger) *feed {
 	f.seams.sounds = map[*mpegts.Stream]*seam{}
 	f.demuxer = mpegts.Demuxer{
 		Provisional: true, OnProgramme: f.programme, OnUnit: f.arrive,
-		OnLoss: f.lose, OnCue: f.hearCue,
+		OnLoss: func(s *mpegts.Stream) { f.admit(event{unit: mpegts.Unit{Stream: s}, lost: true}) },
+		OnCue:  f.hearCue,
 	}
 	return f
 }

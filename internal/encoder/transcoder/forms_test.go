@@ -86,6 +86,7 @@ func TestUsualFeedsGiveCompleteSlots(t *testing.T) {
 		{"open groups and AAC at 44.1 kHz", "24000/1001", "-c:v libx264 -preset veryfast -x264-params open-gop=1:keyint=15:b-adapt=0 -c:a aac -ar 44100", timeline.NewRatio(24000, 1001)},
 		{"open groups that release pictures from before them", "25", "-c:v libx264 -preset medium -x264-params open-gop=1:keyint=25:b-adapt=0:scenecut=0 -c:a mp2", timeline.NewRatio(25, 1)},
 		{"half the rate, and DVB's E-AC-3", "60000/1001", "-c:v libx264 -preset veryfast -g 30 -c:a eac3 -mpegts_flags system_b", timeline.NewRatio(30000, 1001)},
+		{"PCM by SMPTE 302M", "25", "-c:v libx264 -preset veryfast -g 15 -c:a s302m -ac 2 -strict -2", timeline.NewRatio(25, 1)},
 		{"HEVC and no sound", "30", "-c:v libx265 -preset ultrafast -x265-params keyint=15:log-level=error:pools=none -an", timeline.NewRatio(30, 1)},
 	} {
 		t.Run(form.name, func(t *testing.T) {

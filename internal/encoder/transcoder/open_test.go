@@ -53,3 +53,20 @@ func TestABreakThatFallsDueInAStallStartsAtItsPicture(t *testing.T) {
 		openbug.Expect(t, "break-due-in-a-stall", "before its picture").Errorf("the break starts %v before its picture", early)
 	}
 }
+
+func TestAJumpWhileTheVotersAreApartLosesNoSlot(t *testing.T) {
+	all, a := newSites(t, asItIs), newPlayout(anchor.Primary)
+	all.play(4*perSlot, a)
+	all.cutOff = true
+	a.jumpIn(0, time.Hour)
+	all.play(12*perSlot, a)
+	all.cutOff = false
+	all.play(5*perSlot, a)
+	for slot, sites := range all.expectInStep()[:19] {
+		if sites == 0 && 4 < slot && slot < 12 {
+			openbug.Expect(t, "unanchored-input-is-dropped", "no site made").Errorf("no site made slot %d", slot)
+		} else if sites == 0 && slot >= 12 {
+			t.Errorf("slot %d is lost, though it is in the last 12 s", slot)
+		}
+	}
+}

@@ -22,18 +22,17 @@ type playout struct {
 	trail   timeline.PTS // by which sound follows its pictures in the multiplex; it leads if this is negative
 	jumps   []jump
 
-	lone       [outcome.Sites]timeline.PTS // is added at one site
-	recoded    [outcome.Sites]bool         // a site's pictures have other bytes
-	stalls     int                         // frames for which it stands still
-	loses      int                         // pictures that reach no site
-	losesSound bool                        // its next packet of sound reaches no site
-	programme  byte
-	angles     []byte   // the low bytes of the PIDs of its pictures
-	soundPIDs  []byte   // their low bytes
-	sections   [][]byte // of SCTE-35, to be sent next
-	stalledAt  []int
-	cuesSent   int
-	muxers     [outcome.Sites]mpegts.Muxer
+	lone      [outcome.Sites]timeline.PTS // is added at one site
+	recoded   [outcome.Sites]bool         // a site's pictures have other bytes
+	stalls    int                         // frames for which it stands still
+	loses     int                         // pictures that reach no site
+	programme byte
+	angles    []byte   // the low bytes of the PIDs of its pictures
+	soundPIDs []byte   // their low bytes
+	sections  [][]byte // of SCTE-35, to be sent next
+	stalledAt []int
+	cuesSent  int
+	muxers    [outcome.Sites]mpegts.Muxer
 }
 
 // jump moves the timestamps from some time of the programme on.
@@ -116,13 +115,10 @@ func (p *playout) send(all *sites) {
 				u.Data = slices.Clone(u.Data)
 				u.Data[len(head)-1]--
 			}
-			if unit := p.muxers[i].AppendUnit(nil, u, p.lone[i]); !p.losesSound || u.Stream.PID >= 0x200 {
-				packets = append(packets, unit...)
-			}
+			packets = p.muxers[i].AppendUnit(packets, u, p.lone[i])
 		}
 		site.Transcoder.Receive(address, packets, all.now(i))
 	}
-	p.losesSound = false
 }
 
 // play goes on for so many frames.

@@ -32,7 +32,7 @@ func fold(c outcome.Choice) outcome.Choice {
 
 func foldsAlike(a, b outcome.Choice) bool {
 	if a.Marks.Has(outcome.Text) && b.Marks.Has(outcome.Text) {
-		return true
+		return a.IsGap() == b.IsGap()
 	}
 	return a.Init == b.Init && (a.Size == 0) == (b.Size == 0) && (a.Marks^b.Marks)&foldedMarks == 0 && a.Cues == b.Cues && a.Names == b.Names
 }

@@ -60,6 +60,7 @@ func Media(l Listing, track int, skip bool) []byte {
 		for n := row.From; flagged && n < min(row.To, listFrom); n++ {
 			t.slateRange(ch, row, n) // a delta update keeps date ranges
 		}
+		t.noSubtitlesRanges(&l, track, row, row.From, min(row.To, listFrom))
 		breaks.skipped(&l, row, listFrom)
 		folder, own := initOf(ch, track, row)
 		for n := from; n < row.To; n++ {
@@ -73,6 +74,7 @@ func Media(l Listing, track int, skip bool) []byte {
 			if flagged && ch.OfParts { // its first parts were listed before any was known to be lost
 				t.slateRange(ch, row, n)
 			}
+			t.noSubtitlesRanges(&l, track, row, n, n+1)
 			breaks.markers(ch, row, n)
 			if ch.Tracks[track].Kind == config.Text {
 				t.textSegment(&ch.Tracks[track], n, row.Tracks[track])

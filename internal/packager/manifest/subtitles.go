@@ -12,7 +12,7 @@ import (
 )
 
 // A text track has a segment in every slot, since a gap is served as an empty one, and it has one init
-// segment for life. So what a manifest says of it does not depend on whether any subtitles came.
+// segment for life. So only the flags of subtitle_gaps.go depend on whether any subtitles came.
 
 // WebVTTSuffix ends the name of a WebVTT segment as a text file, which is how HLS lists it.
 const WebVTTSuffix = ".vtt"
@@ -134,6 +134,7 @@ func (w periodWriter) textSets() {
 		w.raw(`<Representation id="`).name(track.Name).raw(`" bandwidth="`).number(w.bandwidth(i))
 		w.raw(`" codecs="`).raw(Subtitles(track).Codec()).raw("\">\n")
 		w.segmentTemplate(&track.Grid, hiddenFolder(w.row.Tracks[i]), outcome.FirstInitFile)
+		w.noSubtitlesContent(i)
 		w.segmentTimeline(&track.Grid, w.listedFrom, w.listedTo, 0)
 		w.raw("</SegmentTemplate>\n</Representation>\n</AdaptationSet>\n")
 	}

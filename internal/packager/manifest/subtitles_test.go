@@ -2,6 +2,7 @@ package manifest
 
 import (
 	"bytes"
+	"regexp"
 	"strings"
 	"testing"
 	"time"
@@ -16,7 +17,7 @@ func subtitled(form Form, withGaps bool) Listing {
 	two := timeline.NewRatio(2, 1)
 	pictures, _ := timeline.NewGrid(two, timeline.NewRatio(25, 1), timeline.Ratio{}, 0)
 	words, _ := config.TextGrid(two)
-	l := Listing{Form: form, PeriodStart: 100, Channel: &config.Channel{
+	l := Listing{Form: form, PeriodStart: 100, Inits: outcome.Inits{}, Channel: &config.Channel{
 		Name: "news", Epoch: time.Unix(0, 0), Segment: two, End: config.Forever, Slate: true,
 		Tracks: []config.Track{
 			{Name: "v", Kind: config.Video, Grid: pictures, Bitrate: 8000, Width: 64, Height: 64, Description: config.Description{Captions: "CC1=en CC3=es SERVICE2=es"}},
@@ -43,7 +44,26 @@ func allManifests(l Listing) []byte {
 	return bytes.Join([][]byte{Master(l), MPD(l), Media(l, 0, false), Media(l, 1, false), Media(l, 2, false)}, nil)
 }
 
-func TestMissingSubtitlesChangeNoManifest(t *testing.T) {
+func TestMissingSubtitlesAreFlaggedAndChangeNothingElse(t *testing.T) {
+	flags := regexp.MustCompile(`(?m)^(#EXT-X-DATERANGE:ID="no-|<FailoverContent).*\n`)
+	for _, form := range []Form{Live, Event, Recording} {
+		with := allManifests(inVersion(subtitled(form, true), outcome.Corrected, 100))
+		without := allManifests(inVersion(subtitled(form, false), outcome.Corrected, 100))
+		for flag, want := range map[string]int{
+			noSubtitlesClass: 6, "<FCS ": 6, `<FCS t="18360000" d="180000"/>`: 2,
+			`ID="no-nl-102",CLASS="urn:lockstep:no-subtitles:1",START-DATE="1970-01-01T00:03:24.000Z",DURATION=2.000000`: 1,
+		} {
+			if got := bytes.Count(with, []byte(flag)); got != want {
+				t.Errorf("form %d has %s %d times, want %d", form, flag, got, want)
+			}
+		}
+		if !bytes.Equal(flags.ReplaceAll(with, nil), without) {
+			t.Errorf("with gaps:\n%s\nwithout:\n%s", with, without)
+		}
+	}
+}
+
+func TestMissingSubtitlesChangeNoManifestOfAnEarlierRelease(t *testing.T) {
 	for _, form := range []Form{Live, Event, Recording} {
 		if with, without := allManifests(subtitled(form, true)), allManifests(subtitled(form, false)); !bytes.Equal(with, without) {
 			t.Errorf("with gaps:\n%s\nwithout:\n%s", with, without)

@@ -66,7 +66,7 @@ func (c *Contest) awaitsEvidence(sc *Scene, site outcome.Site) bool {
 	case evidence.GapWait:
 		return !sc.Overdue || !sc.over(waited, sc.RepairAfter)
 	case evidence.LongWait:
-		return !sc.outOfTime(waited)
+		return !sc.outOfTime(waited) || !sc.Overdue
 	case evidence.CheckWait:
 		if sc.Overloaded {
 			return !sc.over(waited, sc.RepairAfter) // queues then use up the time that promise 5 leaves

@@ -1,0 +1,10 @@
+# A slate has another format than its track if no deciding site knows that yet (a limit)
+
+**Found by** model-run tests of [early gaps](early-gap-has-two-bodies.md) and [moves](slate-format-lost-at-a-move.md). No second reader has checked this argument yet.
+
+**How it shows.** The track declares no format. Either no encoder has sent an init segment, or the only site that saw a change is away. Players cross the change, and ffmpeg may need `lockstep clip`.
+
+**Why no fix can exist.** Take two runs that differ only in what that encoder sends later, or sent to the absent site: H.264 in one, and HEVC in the other. The deciding sites have the same input in both.
+Promise 5 makes them list the slate, and promise 2 fixes its bytes. It has the wrong format in one run.
+
+The manifest lists the slate under its own init segment, so it says what is there. A declared format is always kept. Requiring one with `slate` would refuse cluster files that work today.
