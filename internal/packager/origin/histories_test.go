@@ -233,7 +233,7 @@ func (s *story) readPlaylist(folder, file string) {
 
 var (
 	wholePeriod    = regexp.MustCompile(`(?s)<Period id="(\d+)" (start="[^"]*")[^>]*>(.*?)</Period>`)
-	growsInPeriod  = regexp.MustCompile(`<SegmentTimeline>.*</SegmentTimeline>|<FCS[^>]*>`)
+	growsInPeriod  = regexp.MustCompile(`<SegmentTimeline>.*</SegmentTimeline>|<FCS[^>]*>|<FailoverContent valid="true">(<FCS t="\d+" d="\d+"/>)+</FailoverContent>\n`) // the last flags subtitles
 	periodsOffsets = regexp.MustCompile(`presentationTimeOffset="\d+"`)
 	firstSegment   = regexp.MustCompile(`(?s)<Representation id="(\w+)".*?initialization="[^/]*([^"]*)" media="[^/]*([^"]*)".*?<S t="(\d+)"`)
 )
