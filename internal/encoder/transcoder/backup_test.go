@@ -1,6 +1,7 @@
 package transcoder_test
 
 import (
+	"errors"
 	"fmt"
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/outcome"
@@ -57,6 +58,33 @@ func TestTheBackupTakesOverFromAPrimaryThatLosesSoundNowAndThen(t *testing.T) {
 		a.sound += 4
 	}
 	all.expectAired(`[A.]+B{14,}`)
+}
+
+func TestTheBackupFillsASlotWhoseDamageOnlyTheDecoderFinds(t *testing.T) {
+	for _, frame := range []int{10, 45} { // it is found ten pictures later
+		all, a, b := newSites(t, withBackup), newPlayout(anchor.Primary), newPlayout(anchor.Backup)
+		all.play(4*perSlot+frame, a, b)
+		for _, p := range all.at {
+			p.ffmpegs[0].paused = true
+		}
+		all.play(10, a, b)
+		for i, p := range all.at {
+			p.ffmpegs[0].run.Ended(errors.New("a damaged picture"), all.now(i))
+		}
+		all.play(5*perSlot, a, b)
+		all.expectAired("A+B+A+")
+	}
+}
+
+func TestAFilledSlotKeepsItsSoundWhereverThePrimaryReturns(t *testing.T) {
+	for phase := range 3 { // the keyframe after the loss is so many pictures into slot 4
+		all, a, b := newSites(t, withBackup), newPlayout(anchor.Primary), newPlayout(anchor.Backup)
+		all.play(phase)
+		all.play(4*perSlot-18, a, b)
+		a.loses, b.stalls = 2, 8 // the backup's path is slower
+		all.play(5*perSlot, a, b)
+		all.expectAired("A+B+A+")
+	}
 }
 
 func TestAFaultyPrimaryReturnsIfTheBackupIsFaultyToo(t *testing.T) {

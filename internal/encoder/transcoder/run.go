@@ -300,6 +300,9 @@ func (r *Run) Samples(output int, samples []cmaf.Sample, now timeline.Instant) {
 		r.feed.now = now
 		o.waiting = append(o.waiting, samples...)
 		o.cutter.drain()
+		if r.lane == picturesLane && r.feed.isCovered {
+			r.feed.releaseHeld()
+		}
 	}
 }
 
@@ -310,6 +313,10 @@ func (r *Run) Ended(cause error, now timeline.Instant) {
 		r.feed.say("ffmpeg ended, as it does at a damaged frame, and starts again at the next keyframe", "cause", cause)
 		r.feed.failures[r.lane] = fmt.Sprint(cause)
 		r.feed.noteLoss(r.input.stream)
+		if r.lane == picturesLane && r.feed.isCovered && r.feed.isActiveIn(r.firstUnmade()) {
+			r.feed.cutRunsBefore(r.firstUnmade())
+			r.feed.launchAt = now.Mono + launchEvery // the fill opens at a tick that finds no run
+		}
 		r.cut()
 	}
 	// The slots are over once every ffmpeg that makes them has ended.

@@ -23,12 +23,15 @@ func (c *cutter) hasRead(n timeline.Slot) bool {
 	return g.FrameTime(g.FirstFrame(n+1))-rounding <= c.input.to
 }
 
-// awaitsOtherLanes reports whether slot n's last frames are held, since some of the slot has yet to come in another stream.
+// awaitsOtherLanes reports whether slot n's last frames are held, since some of the slot has yet to come in another stream, or to be decoded.
 // No viewer waits for that: a slot is published with all its tracks.
 func (c *cutter) awaitsOtherLanes(n timeline.Slot) bool {
 	f := c.run.feed
 	return f.isCovered && !c.run.ending && f.isActiveIn(n) && slices.ContainsFunc(f.runs, func(r *Run) bool {
-		return r.lane != c.run.lane && !r.ending && r.from <= n && r.cutters[0].whole(n) && !r.cutters[0].hasRead(n)
+		if r.lane == c.run.lane || r.ending || r.from > n || !r.cutters[0].whole(n) {
+			return false
+		}
+		return !r.cutters[0].hasRead(n) || r.lane == picturesLane && r.firstUnmade() <= n
 	})
 }
 
@@ -54,10 +57,24 @@ func (f *feed) cutRuns() {
 			}
 		}
 	}
+	f.cutRunsBefore(broken)
+}
+
+// cutRunsBefore also leaves the slots from the broken one on to the other input, if that stands ready.
+func (f *feed) cutRunsBefore(broken timeline.Slot) {
 	for _, r := range f.runs {
 		if !r.ending && f.isCovered && f.isActiveIn(broken) {
 			r.endBefore(broken)
 		}
 		r.cut()
+	}
+}
+
+// startWithPictures keeps a new run of sound out of the slots that the other input is filling. Sound is whole from just before its keyframe.
+func (f *feed) startWithPictures(sound *Run) {
+	for _, r := range f.runs {
+		if c := sound.cutters[0]; r.lane == picturesLane && !r.ending && r.from <= sound.from && f.fill.gives(f.which.Other(), c.unowed) {
+			c.unowed = max(c.unowed, min(r.firstUnmade(), f.fill.until))
+		}
 	}
 }
