@@ -22,7 +22,7 @@ func (n *node) withheld(r *http.Request, ref store.Ref) error {
 
 // keepForsaking frees what has been taken down, and logs when the last of each takedown has gone.
 func (n *node) keepForsaking(ctx context.Context) {
-	erased := map[config.Takedown]bool{}
+	erased, mustEndFile := map[config.Takedown]bool{}, false
 	timeline.Every(ctx, policy.ReleaseEvery, func() {
 		channels := n.lineup.Load().channels
 		for _, t := range n.config.Takedowns() {
@@ -34,12 +34,15 @@ func (n *node) keepForsaking(ctx context.Context) {
 			n.voter.current().tell(func(core *store.Store, now timeline.Instant) { left, ok = core.Forsake(t, now) })
 			done, begun := erased[t]
 			if from, to := t.Slots(ch.Channel); ok && !begun {
-				erased[t] = false
-				n.media.EndFile()
-			} else if ok && left == 0 && !done {
+				erased[t], mustEndFile = false, true
+			} else if ok && left == 0 && !done && !mustEndFile {
 				erased[t] = true
 				n.log.Info("freed the last copies of a takedown", "channel", ch.Name, "from", ch.Start(from).UTC(), "to", ch.Start(to).UTC())
 			}
+		}
+		if mustEndFile && !n.media.Space().Urgent() { // it wastes the rest of that file
+			mustEndFile = false
+			n.media.EndFile()
 		}
 	})
 }

@@ -4,6 +4,8 @@ import (
 	"errors"
 	"slices"
 	"testing"
+	"testing/synctest"
+	"time"
 )
 
 func TestAnEndedFileCanBeReleasedThoughNothingMoreArrives(t *testing.T) {
@@ -34,4 +36,21 @@ func TestEndingFilesHarmsNoCopyThatIsArriving(t *testing.T) {
 	if err != nil {
 		t.Error(err)
 	}
+}
+
+func TestAnIdleLogKeepsItsLastFileOnlyWhileThatIsInUse(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l := open(t, Options{})
+		at := mustSave(t, l, noise(1, 5000))
+		for _, inUse := range []bool{true, false} {
+			for range 4 {
+				l.Release(map[uint32]bool{at.File: inUse})
+				time.Sleep(maxIdle)
+			}
+			if exists(l.path(at.File)) != inUse {
+				t.Errorf("the file should be there: %t", inUse)
+			}
+		}
+		mustSave(t, l, noise(2, 5000))
+	})
 }

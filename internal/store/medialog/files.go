@@ -14,7 +14,12 @@ import (
 	"lockstep/internal/store/policy"
 )
 
-const markerPrefix = "media-last-"
+const (
+	markerPrefix = "media-last-"
+	// maxIdle is how long a file stays open with nothing in use and nothing arriving. Its bytes may yet be taken down, and
+	// a store hears nothing of an archived channel.
+	maxIdle = time.Minute
+)
 
 func fileName(number uint32) string { return fmt.Sprintf("%010d", number) }
 
@@ -58,12 +63,22 @@ func (l *Log) Release(inUse map[uint32]bool) {
 		}
 	}
 	wake(l.wakeKeeper)
+
+	if l.head != l.idleAt {
+		l.idleAt, l.idleSince = l.head, time.Now()
+	} else if len(l.pins) == 0 && !inUse[limit] && time.Since(l.idleSince) >= maxIdle {
+		l.endFile()
+	}
 }
 
 // EndFile has the log go on in a new file, so that the one being written can be released even if nothing more arrives.
 func (l *Log) EndFile() {
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	l.endFile()
+}
+
+func (l *Log) endFile() {
 	if l.head%l.fileSize != 0 {
 		l.skipTo = l.head + l.leftInFile(l.head)
 		wake(l.wakeWriter)

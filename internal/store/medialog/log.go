@@ -86,6 +86,9 @@ type Log struct {
 	waiting *batch        // copies whose trailers no sync has taken up yet; nil if none
 	moved   chan struct{} // closed and replaced when written moves
 
+	idleAt    int64     // where Release has found the head,
+	idleSince time.Time // and since when
+
 	failures int // a copy begun before the latest failure may have lost a piece
 	failure  error
 	failedAt time.Time
