@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"lockstep/internal/plan/config"
-	"lockstep/test/openbug"
 )
 
 func TestAnInitSegmentOutlastsAMovedStartAndThenARestart(t *testing.T) {
@@ -38,46 +37,33 @@ func TestAnInitSegmentOutlastsAMovedStartAndThenARestart(t *testing.T) {
 }
 
 func TestStoresSayWhichBookingTheyAiredAndGoOnWhenThePlanTakesItBack(t *testing.T) {
-	r := afterOneSlot(t)
-	r.ch = r.create("match", 110)
-	r.follow(r.hosts...)
-	feeds := map[*host]feeding{}
-	for _, h := range r.hosts {
-		h.putInits()
-		feeds[h] = feeding{}
-	}
-	r.feedLive(r.ch.Start(113).Sub(r.now.Wall), feeds)
-	r.create("match", 200)
-	r.follow(r.hosts...)
-	r.run(4 * time.Second)
-	if got := r.hosts[0].Endings([]string{"match"})["match"]; got.Aired != r.ch.Fingerprint() {
-		t.Errorf("a store says %+v", got)
-	}
-	r.commit(func(c *config.Cluster) { c.Channels = append(without(c.Channels, "match"), r.ch) })
-	r.follow(r.hosts...)
-	r.feedLive(20*time.Second, feeds)
-	if before, after := r.stateOf(111), r.stateOf(120); before != "media" || after != "media" {
-		t.Errorf("a slot from before is %s, and one from after is %s", before, after)
-	}
-}
-
-func TestStoresKeepWhatTheyAiredBeforeTheyHeardOfItsCancellation(t *testing.T) {
-	r := afterOneSlot(t)
-	r.ch = r.create("match", 110)
-	r.follow(r.hosts...)
-	feeds := map[*host]feeding{}
-	for _, h := range r.hosts {
-		h.putInits()
-		feeds[h] = feeding{}
-	}
-	r.feedLive(r.ch.Start(113).Sub(r.now.Wall), feeds)
-	if state := r.stateOf(111); state != "media" {
-		t.Fatalf("a slot is %s", state)
-	}
-	r.commit(func(c *config.Cluster) { c.Channels = without(c.Channels, "match") })
-	r.follow(r.hosts...)
-	r.run(4 * time.Second)
-	if r.hosts[0].Endings([]string{"match"})["match"].Aired == 0 {
-		openbug.Expect(t, "late-cancellation-drops-a-match", "has dropped").Error("the store has dropped the match")
+	for _, cancelled := range []bool{false, true} {
+		r := afterOneSlot(t)
+		r.ch = r.create("match", 110)
+		r.follow(r.hosts...)
+		feeds := map[*host]feeding{}
+		for _, h := range r.hosts {
+			h.putInits()
+			feeds[h] = feeding{}
+		}
+		r.feedLive(r.ch.Start(113).Sub(r.now.Wall), feeds)
+		if cancelled {
+			r.commit(func(c *config.Cluster) {
+				c.Channels, c.Cancelled = without(c.Channels, "match"), []uint64{r.ch.Fingerprint()}
+			})
+		} else {
+			r.create("match", 200)
+		}
+		r.follow(r.hosts...)
+		r.run(4 * time.Second)
+		if got := r.hosts[0].Endings([]string{"match"})["match"]; got.Aired != r.ch.Fingerprint() {
+			t.Errorf("a store says %+v", got)
+		}
+		r.commit(func(c *config.Cluster) { c.Channels = append(without(c.Channels, "match"), r.ch) })
+		r.follow(r.hosts...)
+		r.feedLive(20*time.Second, feeds)
+		if before, after := r.stateOf(111), r.stateOf(120); before != "media" || after != "media" {
+			t.Errorf("a slot from before is %s, and one from after is %s", before, after)
+		}
 	}
 }

@@ -154,6 +154,8 @@ func (s *Store) Reconfigure(cluster *config.Cluster, now timeline.Instant) {
 	}
 	for _, ch := range s.channelList {
 		if !unchanged[ch.ID] {
+			// A booking that aired before the store heard of its cancellation is kept, since the plan will take it back.
+			ch.misfit = ch.misfit || ch.Cfg == nil && slices.Contains(cluster.Cancelled, ch.Fingerprint) && ch.voters.HasOutcome()
 			ch.retention.Follow(ch.misfit)
 		}
 	}

@@ -10,7 +10,7 @@ Every store halted the channel, what had been published answered 404, and the op
 **Fix.** A channel's record keeps its last four bookings. Once one of those could have started, the leader asks its stores under which fingerprint they have outcomes, and takes the plan back to that booking.
 The later end, holds, blackouts and retention stay where they fit. The history says `aired-as-booked`, and the leader logs an error.
 
-A late cancellation is [an open bug](late-cancellation-drops-a-match.md).
+A late cancellation [needed more](late-cancellation-drops-a-match.md).
 
 **Not chosen.** A deadline on the entry, since members do not agree on when an entry was committed. Nor would that help stores that are cut off from a change that was confirmed in time.
 

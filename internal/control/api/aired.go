@@ -19,9 +19,8 @@ type Heard map[*state.Channel]bool
 func (s *Server) NoteAired(ctx context.Context, before Heard) (aired []string, heard Heard, err error) {
 	plan, heard := draft.New(s.state, Cluster, s.now()), Heard{}
 	asked, channels := map[*state.Channel][]string{}, map[string][]string{}
-	active, _ := s.state.Tagged(state.ActiveTag)
-	for _, record := range active {
-		if heard[record] = before[record] || record.Earlier == nil; heard[record] {
+	for _, record := range s.state.Rebooked() {
+		if heard[record] = before[record]; heard[record] {
 			continue
 		}
 		asked[record] = plan.MayHaveAired(record)

@@ -2,6 +2,7 @@ package api
 
 import (
 	"context"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -21,6 +22,7 @@ func TestThePlanGoesBackToABookingThatStoresAiredBeforeTheyHeardOfItsChange(t *t
 			c.admin().expect(201, "PUT /v1/ladders/radio", `[{"name": "audio", "kind": "audio", "bitrate": "32k"}]`)
 			c.admin().expect(200, "PATCH /v1/channels/match", `{"ladder": "radio"}`)
 		},
+		"cancelled": func(c *cluster) { c.admin().expect(200, "DELETE /v1/channels/match", "") },
 		"cancelled and booked again": func(c *cluster) {
 			c.admin().expect(200, "DELETE /v1/channels/match", "")
 			c.admin().create("match", `, "start": `+c.in(90*time.Minute)+`, "end": `+c.in(2*time.Hour))
@@ -33,6 +35,9 @@ func TestThePlanGoesBackToABookingThatStoresAiredBeforeTheyHeardOfItsChange(t *t
 			booked := match()
 			change(c)
 			changed, revision := match(), c.plan().Revision()
+			if changed == nil && !slices.Contains(c.shareOf("a-store-0").Cluster(&config.Cluster{}).Cancelled, booked.Fingerprint()) {
+				t.Error("its stores are not told that it was cancelled")
+			}
 			var questions atomic.Int64
 			c.members[0].AskEnds = func(context.Context, string, []string) map[string]voterset.Ending {
 				questions.Add(1)
@@ -50,6 +55,9 @@ func TestThePlanGoesBackToABookingThatStoresAiredBeforeTheyHeardOfItsChange(t *t
 			}
 			if !late {
 				continue
+			}
+			if changed == nil {
+				changed = &config.Channel{End: booked.SlotFrom(c.time().Add(config.MinNotice))}
 			}
 			got := match()
 			if got == nil || got.Fingerprint() != booked.Fingerprint() || got.Creation != booked.Creation || got.End != changed.End || len(got.Holds) != len(changed.Holds) {

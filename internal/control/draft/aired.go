@@ -75,9 +75,10 @@ func (d *Draft) earlierBookings(record *state.Channel) map[*state.Channel]*confi
 }
 
 // BackToAired returns the change that gives a channel the earlier booking with a fingerprint, or nil if it has none or is on that one.
+// A channel that was cancelled ends at once.
 func (d *Draft) BackToAired(name string, fingerprint uint64) *state.Change {
-	record, present, err := d.parsed(name)
-	if err != nil || present.Fingerprint() == fingerprint {
+	record := d.record(name)
+	if _, present, err := d.parsed(name); record == nil || err == nil && present.Fingerprint() == fingerprint {
 		return nil
 	}
 	bookings := d.earlierBookings(record)
@@ -103,6 +104,10 @@ func (d *Draft) goBack(record *state.Channel, e *edit) {
 	}
 	later := record.Keys.Keys()
 	isAhead := func(end time.Time) bool { return end.IsZero() || end.After(d.now.Add(config.MinNotice)) }
+	if !record.Exists() {
+		joined := e.was.Joined()
+		later["end"] = timeText(joined.Start(max(joined.SlotFrom(d.now.Add(config.MinNotice)), joined.First+1)))
+	}
 	if isAhead(e.record.End) && isAhead(record.End) {
 		try("end", later["end"])
 	}

@@ -13,7 +13,7 @@ import (
 
 // Nodes do not run a channel that is archived or deleted, so only the members would know of a change to one until an archive
 // has copied the state. A recovery would then lose a late hold, or bring back a cancelled booking. So the stores and packagers
-// of two groups keep each such record for a while. It has a key of its own kind, which a running node never decodes.
+// of two groups keep each such record for a while. It has a key of its own kind.
 const (
 	inactiveKind document.Kind = "inactive"
 

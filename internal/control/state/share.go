@@ -19,10 +19,11 @@ type Share struct {
 	OwnAddresses bool
 
 	Items
-	revision uint64
-	nodes    *config.Topology
-	parsed   map[string]*config.Channel // by key
-	hosted   hosted
+	revision  uint64
+	nodes     *config.Topology
+	parsed    map[string]*config.Channel // by key
+	hosted    hosted
+	cancelled map[string][]uint64 // by the key of a deleted record
 }
 
 // hosted is a topology's nodes with one host's settings.
@@ -98,16 +99,18 @@ func (s *Items) Catalog() *catalog.State {
 // names it, the share keeps what it last read of it, and all else is still applied.
 func (s *Share) Apply(changes follower.Changes) error {
 	if s.parsed == nil {
-		s.parsed = map[string]*config.Channel{}
+		s.parsed, s.cancelled = map[string]*config.Channel{}, map[string][]uint64{}
 	}
 	if changes.Whole {
 		s.Channels, s.Revoked = nil, nil
+		clear(s.cancelled)
 	}
 	s.revision = changes.Revision
 	var problems []error
 	changed := map[string]bool{}
 	for _, item := range changes.Items {
 		problems, changed[item.Key] = append(problems, s.Put(item)), true
+		s.noteCancelled(item)
 	}
 	if changed[TopologyKey] && s.Topology != nil {
 		nodes, err := s.Topology.Parsed()
@@ -160,7 +163,8 @@ func (s *Share) ClusterWith(host *config.Cluster, channels []*config.Channel) *c
 		s.hosted = hosted{s.Topology, host, config.NewBuilder(nodes)}
 	}
 	c := s.hosted.builder.WithChannels(channels)
-	c.Departed = s.Topology.Departed
+	c.Departed, c.Cancelled = s.Topology.Departed, slices.Concat(slices.Collect(maps.Values(s.cancelled))...)
+	slices.Sort(c.Cancelled)
 	c.Edition, c.Revoked, c.Gate = s.Topology.EditionAt(s.revision), s.Revoked, s.Topology.Gate()
 	return c
 }

@@ -41,6 +41,8 @@ type Cluster struct {
 	Gate Gate
 	// Nor are the names of the stores that have left the plan.
 	Departed []string
+	// Cancelled has the fingerprints of the bookings that were lately deleted before their starts.
+	Cancelled []uint64
 
 	index  *index                     // see Place
 	others func(name string) *Channel // see Also

@@ -7,7 +7,7 @@ import "reflect"
 // EqualButForChannels reports whether two plans have the same nodes and settings.
 func (c *Cluster) EqualButForChannels(other *Cluster) bool {
 	bare := func(c Cluster) Cluster {
-		c.Channels, c.Edition, c.index, c.others = nil, 0, nil, nil
+		c.Channels, c.Edition, c.index, c.others, c.Cancelled = nil, 0, nil, nil, nil
 		return c
 	}
 	return other != nil && reflect.DeepEqual(bare(*c), bare(*other))
