@@ -1,11 +1,8 @@
 package controlnode_test
 
 import (
-	"context"
-	"crypto/tls"
 	"errors"
 	"fmt"
-	"net"
 	"net/http"
 	"strings"
 	"testing"
@@ -18,11 +15,7 @@ func TestAStoreThatHasLeftThePlanIsRefused(t *testing.T) {
 	// It never runs.
 	const retired = "{name: old, address: '%s', data: old, until: 2020-01-01T00:00:00Z}, "
 	c := startFrom(t, strings.Replace(strings.Replace(file, "stores: [", "stores: ["+retired, 1), "data: a}", "data: a, member: true}", 1))
-	creds := c.credentials("old")
-	client := raftlog.NewClient(func(ctx context.Context, node string) (net.Conn, error) {
-		return (&tls.Dialer{Config: creds.ClientTLS(node)}).DialContext(ctx, "tcp", c.known.Store(node).Address)
-	})
-	defer client.CloseIdleConnections()
+	client := c.clientOf("old")
 	calls := func() error {
 		_, share := raftlog.Call(t.Context(), client, http.MethodGet, "a", controlnode.Prefix+"share", nil)
 		_, image := raftlog.Call(t.Context(), client, http.MethodGet, "a", raftlog.Prefix+"image", nil)

@@ -64,6 +64,7 @@ func startFrom(t *testing.T, text string) *cluster {
 		must(t, reservation.Close())
 	})
 	c.start(everyone...)
+	c.keepReporting()
 	c.expect(c.first, everyone...)
 	return c
 }
