@@ -63,7 +63,7 @@ func TestScenarios(t *testing.T) {
 			output, err := rig.Lockstep(t, "drill", scenario(t, name), "--set", "channels=4", "--report", file)
 			t.Log(output)
 			var report drill.Report
-			if readJSON(t, file, &report); err != nil && name == "quick-turns" && isOnlyHeldUp(report) {
+			if readJSON(t, file, &report); err != nil && name == "quick-turns" && isOnlyHeldUp(report) && isWithinTheTurns(report) {
 				openbug.Expect(t, "slow-start-in-quick-turns", "live was held up").Errorf("live was held up: %v", report.ByKind)
 			} else if err != nil && name == "two-down-one-back" && isOnlyHeldUp(report) && report.Lag.Excused.Worst < backByMs && !slices.ContainsFunc(report.Examples, isApartFromThePause) {
 				openbug.Expect(t, "busy-stores-come-back-late", "live came back late").Errorf("live came back late: %v", report.ByKind)
@@ -97,6 +97,20 @@ func TestALostStoreIsReplacedBeforeAnotherSiteFallsSilent(t *testing.T) {
 func isOnlyHeldUp(r drill.Report) bool {
 	isOther := func(v judge.Violation) bool { return v.Kind != judge.Late && v.Kind != judge.Unfetchable }
 	return len(r.Failures) == 0 && r.Unserved == 0 && len(r.Examples) > 0 && !slices.ContainsFunc(r.Examples, isOther)
+}
+
+// isWithinTheTurns bounds how badly live may be held up in quick-turns, and demands that it ends with the turns.
+func isWithinTheTurns(r drill.Report) bool {
+	const (
+		worstLagMs, promisedLagMs = 15_000, 6000
+		settled                   = 21.5 + 5 // the last store's start, and the time in which publishing should resume
+	)
+	isTooLate := func(p judge.Point) bool {
+		lag := max(p.Media.Worst, p.Gaps.Worst)
+		return lag > worstLagMs || lag > promisedLagMs+1000*max(0, settled-p.At)
+	}
+	isAfterwards := func(v judge.Violation) bool { return v.At > settled }
+	return r.ByKind[judge.Unfetchable] <= r.Seen.Slots/4 && !slices.ContainsFunc(r.Series, isTooLate) && !slices.ContainsFunc(r.Examples, isAfterwards)
 }
 
 func TestObserversShareAClusterThatIsBrokenFromOutside(t *testing.T) {

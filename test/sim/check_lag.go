@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"time"
 
 	"lockstep/internal/media/timeline"
@@ -15,6 +16,13 @@ func (w *world) comeback(a, b outcome.Site) time.Duration {
 		return grace + w.catchUp + w.segment()*3/2
 	}
 	return grace + w.catchUp
+}
+
+func (w *world) latef(kind, format string, args ...any) {
+	if w.onLate == nil {
+		w.failf(kind, format, args...)
+	}
+	w.onLate(&Violation{kind, fmt.Sprintf(format, args...), w.now})
 }
 
 // checkLag demands promise 5 of each packager that reaches one of two healthy sites.
@@ -53,7 +61,7 @@ func (w *world) checkLag(ch *channel) {
 				w.mark("lag judged with a site down")
 			}
 			if at := edgeOf(p.views[ch]); at < due {
-				w.failf("late", "%s lists %s up to %d while the source is in %d; sites %03b are healthy; %s",
+				w.latef("late", "%s lists %s up to %d while the source is in %d; sites %03b are healthy; %s",
 					p.name, ch.Name, at, n, paired, ch.undecided(max(ch.First, due-ch.Slots(w.cluster.Window+1)+2), due+1))
 			}
 			if v := p.views[ch]; !v.PeriodKnown {
@@ -65,7 +73,7 @@ func (w *world) checkLag(ch *channel) {
 			// A request waits for slots that have been voted on, and a source that went back holds those up.
 			visit.pending = visit.pending && pending && w.sourceTime() > w.source.highest
 			if visit.pending && (visit.edge < due || w.promptViewers) && due >= ch.First && p.mono()-visit.arrived > patience {
-				w.failf("late for a viewer", "%s holds a request for %s from edge %d, and the source is in %d; %s",
+				w.latef("late for a viewer", "%s holds a request for %s from edge %d, and the source is in %d; %s",
 					p.name, ch.Name, visit.edge, n, ch.undecided(max(ch.First, visit.edge+1), n))
 			}
 			if p.mono()-visit.arrived <= 2*ch.SegmentDuration() {

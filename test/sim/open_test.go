@@ -1,8 +1,10 @@
 package sim
 
 import (
+	"cmp"
 	"fmt"
 	"testing"
+	"time"
 
 	"lockstep/test/openbug"
 )
@@ -26,6 +28,29 @@ func playSeeds(t *testing.T, judge func(*testing.T) testing.TB, seeds ...uint64)
 	}
 }
 
+// playLateSeeds gives the judge each seed's lateness, if that is over within a bound. The rest of the run must keep every promise.
+func playLateSeeds(t *testing.T, judge func(*testing.T) testing.TB, bound time.Duration, seeds ...uint64) {
+	for _, seed := range seeds {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			var first *Violation
+			marked, r := judge(t), play(seed, nil, func(w *world) {
+				w.onLate = func(v *Violation) {
+					if first = cmp.Or(first, v); v.At > first.At+bound {
+						w.failf("late for too long", "it began at %v, and is %v", first.At, v)
+					}
+				}
+				w.playSeed()
+			})
+			if r.Violation != nil {
+				t.Error(r.Violation)
+			} else if first != nil {
+				marked.Error(first)
+			}
+		})
+	}
+}
+
 func unmarked(t *testing.T) testing.TB { return t }
 
 func TestTheSeedsThatASweepFoundLateAreOnTime(t *testing.T) {
@@ -34,13 +59,14 @@ func TestTheSeedsThatASweepFoundLateAreOnTime(t *testing.T) {
 		1003400102868, 1003400108955, 2003400206279, 8844643, 4100045430, 4100069789, 1004100007836, 1007100002271,
 		5100003327, 5100005579, 2005100001618, 2005100005778, 7100011253, 7100017332, 7100017760, 3400052992, 3400046316, 7100021876)
 
+	const bound = 8 * time.Second
 	late := func(t *testing.T) testing.TB { return openbug.Expect(t, "rare-seeds-late", "late at") }
-	playSeeds(t, late, 11000000903, 11000002443, 16000000671, 16000008001, 516000007845, 7773262, 10799303634)
+	playLateSeeds(t, late, bound, 11000000903, 11000002443, 16000000671, 16000008001, 516000007845, 7773262, 10799303634)
 
 	// These have stores with little to spare, so a small change in any cost can make them late again.
-	playSeeds(t, late, 3400026994, 77301910, 4100024894, 4100037606)
-	playSeeds(t, func(t *testing.T) testing.TB { return openbug.Expect(t, "rare-seeds-late", "late for a viewer") }, 3500051142)
-	playSeeds(t, func(t *testing.T) testing.TB { return openbug.Expect(t, "busy-stores-come-back-late", "late at") }, 3100020882)
+	playLateSeeds(t, late, bound, 3400026994, 77301910, 4100024894, 4100037606)
+	playLateSeeds(t, func(t *testing.T) testing.TB { return openbug.Expect(t, "rare-seeds-late", "late for a viewer") }, bound, 3500051142)
+	playLateSeeds(t, func(t *testing.T) testing.TB { return openbug.Expect(t, "busy-stores-come-back-late", "late at") }, bound, 3100020882)
 }
 
 func TestASlotAtTheFarEndOfTheWindowWaitsForTheOnlySiteThatHasIt(t *testing.T) {

@@ -21,12 +21,8 @@ func TestSeedsWithParts(t *testing.T) {
 }
 
 func TestAShortWindowOfPartsIsAgreedInTime(t *testing.T) {
-	judge := openbug.Expect(t, "short-window-agreed-slowly", "late at")
-	for _, seed := range []uint64{1001700107055, 1002100013551} {
-		if v := Run(seed, nil).Violation; v != nil {
-			judge.Errorf("seed %d: %v", seed, v)
-		}
-	}
+	late := func(t *testing.T) testing.TB { return openbug.Expect(t, "short-window-agreed-slowly", "late at") }
+	playLateSeeds(t, late, 2*time.Second, 1001700107055, 1002100013551)
 }
 
 // A player holds three parts, so a part that is listed within two of its end comes in time.

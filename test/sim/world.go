@@ -44,6 +44,9 @@ type world struct {
 	trace io.Writer // nil for none
 	log   *slog.Logger
 
+	// onLate, if set, is told of each look that finds promise 5 broken, and the run goes on. It lets a test bound an open bug.
+	onLate func(*Violation)
+
 	heldUntil time.Duration // until when the live window may wait for slots that a recovery holds back from
 
 	began   time.Time       // true time at the start
@@ -104,26 +107,27 @@ type site struct {
 }
 
 // Run plays one seed. With a trace, it writes every event there.
-func Run(seed uint64, trace io.Writer) Result {
-	return play(seed, trace, func(w *world) {
-		c := w.drawCluster()
-		if seed%EvidenceSeeds >= ProtectSeeds || focus == protected {
-			w.protect(c)
-			w.keepBlackingOut(newDice(seed, 48))
-			w.keepNotingStarts()
-		} else if s, ok := w.drawScene(); ok {
-			w.perform(s, c)
-			return
-		}
-		w.build(c)
-		if w.dice.chance(0.02) || strings.HasPrefix(focus, "recover") {
-			w.disaster(false)
-			return
-		}
-		if w.round(w.drawMenu()); w.dice.chance(0.125) && !w.crowded() {
-			w.round(w.drawMenu())
-		}
-	})
+func Run(seed uint64, trace io.Writer) Result { return play(seed, trace, (*world).playSeed) }
+
+// playSeed draws a cluster and its faults, and plays them.
+func (w *world) playSeed() {
+	c := w.drawCluster()
+	if w.seed%EvidenceSeeds >= ProtectSeeds || focus == protected {
+		w.protect(c)
+		w.keepBlackingOut(newDice(w.seed, 48))
+		w.keepNotingStarts()
+	} else if s, ok := w.drawScene(); ok {
+		w.perform(s, c)
+		return
+	}
+	w.build(c)
+	if w.dice.chance(0.02) || strings.HasPrefix(focus, "recover") {
+		w.disaster(false)
+		return
+	}
+	if w.round(w.drawMenu()); w.dice.chance(0.125) && !w.crowded() {
+		w.round(w.drawMenu())
+	}
 }
 
 func play(seed uint64, trace io.Writer, script func(*world)) (result Result) {
