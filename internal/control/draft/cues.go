@@ -35,6 +35,7 @@ func (d *Draft) FireCue(name string, start time.Time, duration time.Duration) (s
 	start = nearestPicture(ch, start)
 	// Events count up from the time, as the source's do, with the top bit set to keep clear of those.
 	fired := state.Cue{Event: 1<<31 | uint32(d.now.Unix()), Fired: now.UTC(), Start: start, End: start.Add(duration)}
+	fired.Fired = slices.MinFunc([]time.Time{fired.Fired, start.Add(-2 * time.Nanosecond)}, time.Time.Compare) // leaves room for a cancel; see recalledAt
 	var cues []state.Cue
 	pending := 0
 	for _, c := range record.Cues {
@@ -77,10 +78,20 @@ func (d *Draft) RecallCue(name string, event uint32, at time.Time) (state.Cue, e
 	case at.After(cues[i].End):
 		return state.Cue{}, refuse(Conflict, "the break ends at %s, and cannot be made longer; fire another", timeText(cues[i].End))
 	}
-	cues[i].Return, cues[i].Recalled = nearestPicture(ch, at), ch.TimeAt(d.now).UTC()
+	cues[i].Return = nearestPicture(ch, at)
+	cues[i].Recalled = recalledAt(cues[i], ch.TimeAt(d.now).UTC())
 	d.edit(name).next.Cues = cues
 	d.note("recall", document.Channel, name, canonical(cues[i]))
 	return cues[i], nil
+}
+
+// recalledAt dates a break's recall. Stores take signals in the order of those times, and a cancel only if it comes before
+// the start, while a channel's time may stand still or go back.
+func recalledAt(c state.Cue, now time.Time) time.Time {
+	if !c.Return.After(c.Start) && !now.Before(c.Start) {
+		now = c.Start.Add(-time.Nanosecond)
+	}
+	return slices.MaxFunc([]time.Time{now, c.Fired.Add(time.Nanosecond)}, time.Time.Compare)
 }
 
 // endsAsAsked reports whether a break is already as ending it at a time would leave it.
