@@ -14,6 +14,7 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [clip-keeps-two-layouts](clip-keeps-two-layouts.md) | A clip across some changes of audio layout has two descriptions |
 | [cpix-signatures-unchecked](cpix-signatures-unchecked.md) | A CPIX document's signatures are not checked |
 | [dashjs-waits-after-joining](dashjs-waits-after-joining.md) | dash.js waits for a moment if it joins just before a Period |
+| [delay-lost-without-a-quorum](delay-lost-without-a-quorum.md) | With a late source and no control quorum, a delayed output loses part of its delay at the end |
 | [drained-site-beats-a-late-one](drained-site-beats-a-late-one.md) | A drained site's pictures air if the others' uploads begin over a segment late |
 | [dropped-track-keeps-its-place](dropped-track-keeps-its-place.md) | A booking cannot add another track in place of one that `changes` added |
 | [hung-encoder-stalls-a-window](hung-encoder-stalls-a-window.md) | With one encoder hung and another site down, a short restart of the third encoder stalls live for a window |
@@ -102,6 +103,7 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [busy-store-starves-new-packagers](busy-store-starves-new-packagers.md) | After a restart, overloaded stores let the regions back in one at a time |
 | [busy-stores-late-after-site-loss](busy-stores-late-after-site-loss.md) | With encoders that differ, stores that have little to spare pass three segments when a site is lost |
 | [caches-keep-stale-manifests](caches-keep-stale-manifests.md) | CDNs could keep a stale manifest, and the shipped nginx file lost to Debian's default site |
+| [called-off-break-airs-at-kick-off](called-off-break-airs-at-kick-off.md) | With a late source, a break that was called off around kick-off aired |
 | [called-off-stores-strand-a-booking](called-off-stores-strand-a-booking.md) | Calling off new stores at two sites stranded the matches that were booked on them |
 | [can-stop-ignores-ended-channels](can-stop-ignores-ended-channels.md) | `status --can-stop` let a second site stop while it had an ended channel's only copies |
 | [can-stop-misses-an-encoders-restart](can-stop-misses-an-encoders-restart.md) | `status --can-stop` passed just after another site's encoder had restarted |
