@@ -87,6 +87,15 @@ func TestAFilledSlotKeepsItsSoundWhereverThePrimaryReturns(t *testing.T) {
 	}
 }
 
+func TestTheBackupFillsThoughThePrimaryHasNeverMadeASlot(t *testing.T) {
+	all, a, b := newSites(t, withBackup), newPlayout(anchor.Primary), newPlayout(anchor.Backup)
+	for all.play(32, a, b); all.frame < 3*perSlot; all.play(40, a, b) {
+		a.loses = 2
+	}
+	all.play(5*perSlot, a, b)
+	all.expectAired("B+A+")
+}
+
 func TestAFaultyPrimaryReturnsIfTheBackupIsFaultyToo(t *testing.T) {
 	all, a, b := newSites(t, withBackup), newPlayout(anchor.Primary), newPlayout(anchor.Backup)
 	a.soundPIDs, b.soundPIDs = nil, nil

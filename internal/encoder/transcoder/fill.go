@@ -43,7 +43,8 @@ func (t *Transcoder) cutDeadFeeds() {
 func (t *Transcoder) openFill(broken *feed) {
 	t.noteReadiness()
 	mayFill := t.cfg.Feed.HasBackup() && t.cfg.Feed.Use == "" && t.fill.until != config.Forever
-	if !mayFill || broken.madeTo == 0 || broken.isEncoding() {
+	hasRun := broken.launchAt != 0 // one that awaits its first keyframe is not broken
+	if !mayFill || !hasRun || broken.isEncoding() {
 		return
 	}
 	from := max(broken.madeTo, t.feeds[broken.which.Other()].madeTo, broken.current()-t.cfg.Slots(2))
