@@ -17,6 +17,8 @@ const (
 	minRetry, maxRetry = 5 * time.Second, 10 * time.Minute
 	// rescanAfter is the least time between two visits that only look for what has been lost.
 	rescanAfter = time.Minute
+	// rescanWithin is the most, however many channels wait for their turns.
+	rescanWithin = 12 * time.Hour
 	// A visit lists the whole channel. So while its retention is passing over it, it gets one each sixteenth of that, or each hour.
 	visitsPerRetention, maxExpiryDelay = 16, time.Hour
 )
@@ -130,8 +132,8 @@ func (s *Schedule) Due(head *catalog.State, region string, now time.Duration) []
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	var (
-		toDelete, toCopy, toRetry []string
-		oldest                    *channel
+		toDelete, toCopy, toRetry, toRescan []string
+		oldest                              *channel
 	)
 	s.caughtUp = min(s.serial, head.Serial)
 	for c := range s.inCare {
@@ -152,14 +154,16 @@ func (s *Schedule) Due(head *catalog.State, region string, now time.Duration) []
 			toCopy = append(toCopy, c.Name)
 		case c.widened > c.last.Serial, c.last.Hole != nil && head.Serial > c.last.Serial: // it may have been given up
 			toCopy = append(toCopy, c.Name)
+		case age >= rescanWithin:
+			toRescan = append(toRescan, c.Name)
 		case age >= rescanAfter && (oldest == nil || c.visitedAt < oldest.visitedAt):
 			oldest = c
 		}
 	}
 	if oldest != nil {
-		toRetry = append(toRetry, oldest.Name)
+		toRescan = append(toRescan, oldest.Name)
 	}
-	return slices.Concat(toDelete, toCopy, toRetry)
+	return slices.Concat(toDelete, toCopy, toRetry, toRescan)
 }
 
 func (c *channel) judge(head *catalog.State, region string) {

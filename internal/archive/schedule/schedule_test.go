@@ -69,6 +69,8 @@ func TestOnlyChannelsWithSomethingToDoAreVisitedAndOneMore(t *testing.T) {
 	if expect("afterwards", 1); r.CaughtUp() != r.head.Serial {
 		t.Error("it has not caught up")
 	}
+	r.now += rescanWithin
+	expect("half a day later", many+1)
 }
 
 func TestASpanThatALateHoldSavesIsVisitedOnceTheLogWouldTakeItsReport(t *testing.T) {
