@@ -40,10 +40,6 @@ func (t *track) step(sp *slots.Span) {
 		if scene.CuesDue = r.CuesDue; r.CuesDue || r.FormatDue {
 			scene.Due = min(scene.Due, scene.Now+policy.Chores) // nothing says when a track is no longer pending, or an init segment has come
 		}
-		// A packager of an earlier release would list a track that has no key, or give it another's.
-		if t.IsLead() && !lacksKeys && !s.Writes(outcome.Corrected) && ch.keys.Withholds(sp.From, sp.To) {
-			lacksKeys, scene.Due = true, min(scene.Due, scene.Now+policy.Chores)
-		}
 		if r.KeptBack() || lacksKeys {
 			break
 		}

@@ -3,6 +3,7 @@ package store
 import (
 	"errors"
 	"testing"
+	"time"
 
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/outcome"
@@ -31,13 +32,20 @@ func TestNoTrackIsWithheldWhileAnEarlierReleaseWouldListIt(t *testing.T) {
 			}
 		}
 	}
-	air(100, 104)
-	if ch := r.hosts[0].news(); ch.keys.Lacking() || ch.FirstUnknown() != 100 {
-		t.Fatalf("with the gate shut, it lacks all keys: %v, and has decided up to slot %d", ch.keys.Lacking(), ch.FirstUnknown())
-	}
-	r.hosts[0].OpenGate(outcome.Corrected)
-	air(104, 107)
-	if undecided := r.hosts[0].news().FirstUnknown(); undecided < 105 {
-		t.Errorf("with it open, slot %d is undecided", undecided)
+	for i, withholds := range []bool{false, true} {
+		last := 103 + 4*int64(i)
+		air(last-3, last+1)
+		r.run(time.Second / 2)
+		ch := r.hosts[0].news()
+		row, decided := ch.RowFrom(last, last+1)
+		if !decided {
+			t.Fatalf("slot %d is undecided", last)
+		}
+		record, err := presentation.Decode(ch.Tracks[row.RecordName().Track].Init(row.Record()))
+		r.check(err)
+		if record.Withholds(r.ch, picturesTrack) != withholds {
+			t.Errorf("slot %d withholds its pictures: %v", last, !withholds)
+		}
+		r.hosts[0].OpenGate(outcome.Corrected)
 	}
 }

@@ -473,6 +473,7 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [salvage-blind-in-a-short-region](salvage-blind-in-a-short-region.md) | `archive salvage` said that nothing was lost, in a region with a short retention |
 | [sites-duel-over-anchors](sites-duel-over-anchors.md) | Sites replaced each other's anchors without end if their delays changed at a jump |
 | [slate-drops-to-8-bits](slate-drops-to-8-bits.md) | The slate of a Main 10 track was 8-bit Main |
+| [slates-share-a-period](slates-share-a-period.md) | Two slates under different init segments shared a Period |
 | [sound-first-restart-mutes](sound-first-restart-mutes.md) | After a head end restarted, a channel had no sound until its timestamps caught up |
 | [spent-cues-displace-messages](spent-cues-displace-messages.md) | After 32 breaks, programme starts were no longer listed |
 | [srt-call-abandoned](srt-call-abandoned.md) | An SRT caller dropped a call that the head end had accepted |

@@ -4,8 +4,10 @@
 
 **Cause.** Packagers make both kinds of segment themselves. An upgraded store asks for the new form at once, by a box in the init segment or a flag in the record. An older packager passes over both, and makes the old form.
 
-**Fix.** Stores write neither until [version 4 of the gate](../version-four.md) is open. Nor do they withhold a track before then, since an older packager would list it. The channel waits for the key instead.
+**Fix.** Stores write neither until [version 4 of the gate](../version-four.md) is open. Nor do they withhold a track before then, since an older packager would list it.
+We first had the channel wait for the key. A model-run test of the upgrade showed that this stopped every track of a channel that `1de96a6f` had kept on air.
+So such a track goes on under the nearest class's key, as in that release, and `status` and an alert say so. The API adds no track to a protected channel meanwhile.
 
-**Cost.** Both older faults last until the last store or packager is upgraded.
+**Cost.** The older faults last until the last store or packager is upgraded.
 
-**Tests.** `TestAnInitSegmentAsksForATenBitSlateOnlyOnceEveryPackagerMakesOne`, `TestAnOlderPackagerMakesTheSameSlateOfWhatAStoreSavesBehindTheGate` and `TestARecordHasBitratesOnlyFromTheirChange`
+**Tests.** `TestNoTrackIsWithheldWhileAnEarlierReleaseWouldListIt`, `TestAProtectedChannelGainsNoTrackUntilTheGateOpens`, `TestAnInitSegmentAsksForATenBitSlateOnlyOnceEveryPackagerMakesOne`, `TestAnOlderPackagerMakesTheSameSlateOfWhatAStoreSavesBehindTheGate` and `TestARecordHasBitratesOnlyFromTheirChange`

@@ -115,7 +115,7 @@ func (d *Draft) checkEdits(edits []*edit, old, next *config.Topology) error {
 	active, all := d.state.ChannelCount()
 	for _, e := range edits {
 		before := e.before()
-		err := cmp.Or(d.checkDeletion(e), d.checkDroppedTracks(e))
+		err := cmp.Or(d.checkDeletion(e), d.checkDroppedTracks(e), d.checkAddedTracks(e))
 		if err != nil {
 			return err
 		}

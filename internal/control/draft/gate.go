@@ -34,3 +34,16 @@ func (d *Draft) finishGate(next *config.Topology) error {
 	}
 	return nil
 }
+
+// checkAddedTracks refuses a track that could not be withheld if its key were late.
+func (d *Draft) checkAddedTracks(e *edit) error {
+	if d.topology.Gate().Writes(outcome.Corrected) || e.was == nil || e.is == nil || e.was.Fingerprint() != e.is.Fingerprint() {
+		return nil
+	}
+	for i := range e.is.Tracks {
+		if name := e.is.Tracks[i].Name; e.is.Encrypts(i) && e.was.Track(name) < 0 {
+			return refuse(Conflict, "channel %s is protected, so track %s can be added only once every store and packager is upgraded", e.is.Name, name)
+		}
+	}
+	return nil
+}

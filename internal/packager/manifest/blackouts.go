@@ -41,7 +41,14 @@ func (l *Listing) shown(row outcome.Row) outcome.Row {
 	if l.Output == AsRecorded || !l.record(row).BlackedOut(l.Output) {
 		return l.withoutKeyless(l.filtered(row))
 	}
-	return Hide(l.filtered(row), l.firstPart(row))
+	opening := l.firstPart(row)
+	hidden := Hide(l.filtered(row), opening)
+	for i, choice := range hidden.Tracks {
+		if choice.Marks.Has(outcome.Text) && !choice.IsAbsent() && !l.record(row).Corrected() {
+			hidden.Tracks[i].Names = outcome.NamesOf(formatOf(opening.Tracks[i]), choice.Names.Record())
+		}
+	}
+	return hidden
 }
 
 // blackOut replaces the rows that the listing's output hides, wholly or in some tracks.

@@ -65,7 +65,7 @@ func MPD(l Listing) []byte {
 		// only the presentation's length ever closes it. If all Periods state theirs, dash.js takes the sum for the end, and none for the last.
 		if i < len(all)-1 {
 			t.raw(`" duration="`).period(ch.Segment.Times(p.listedTo-zero) - start)
-		} else if l.finished() && l.Form != Live {
+		} else if l.finished() && (l.Form != Live || !corrected) {
 			t.raw(`" duration="`).period(length - start)
 		}
 		t.raw("\">\n")

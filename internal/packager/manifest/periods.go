@@ -103,11 +103,13 @@ func (l *Listing) presentAlike(a, b outcome.Row) bool {
 
 func (l *Listing) sharePeriod(a, b outcome.Row) bool {
 	sameSlate := !a.HasGap() || l.Channel.SlateIn(a) == l.Channel.SlateIn(b)
+	// The slate of a segment that lost only a later part is like its first part.
+	slateNamesInit := a.HasGap() && l.Channel.SlateIn(a) && Corrected([]outcome.Row{b}, l.Inits)
 	return sameSlate && l.presentAlike(a, b) && slices.EqualFunc(a.Tracks, b.Tracks, func(x, y outcome.Choice) bool {
 		if x.Marks.Has(outcome.Text) && y.Marks.Has(outcome.Text) {
 			return true
 		}
 		sameStandIn := !(x.Marks ^ y.Marks).Has(outcome.SlateFormat) && x.Names.GapInit() == y.Names.GapInit()
-		return x.IsGap() == y.IsGap() && x.IsAbsent() == y.IsAbsent() && (x.IsGap() || x.Init == y.Init) && sameStandIn
+		return x.IsGap() == y.IsGap() && x.IsAbsent() == y.IsAbsent() && (x.IsGap() && !slateNamesInit || x.Init == y.Init) && sameStandIn
 	})
 }

@@ -35,3 +35,14 @@ func TestOnlyARecordsKeysAndBlackoutsDivideARecording(t *testing.T) {
 		}
 	}
 }
+
+// The first segment has lost its last part, and the second its first.
+func TestSlatesUnderDifferentInitSegmentsShareNoPeriod(t *testing.T) {
+	ch := news()
+	ch.Slate = true
+	l := inVersion(history{ch, []int{7, 7, 7}}.whole(Event), outcome.Newest, 0)
+	l.Rows[0].Tracks[0].Init = outcome.Digest{1}
+	if all := periods(&l); len(all) != 2 || all[1].start != 1 {
+		t.Errorf("there are %d Periods", len(all))
+	}
+}

@@ -51,3 +51,19 @@ func TestAPeriodKeepsTheBandwidthThatAnEarlierReleaseStated(t *testing.T) {
 		}
 	}
 }
+
+func TestAnEarlierReleasesEndAndBlackedOutSubtitlesStayAsPublished(t *testing.T) {
+	for _, version := range []outcome.Version{0, outcome.Corrected} {
+		l := history{news(), make([]int, 2)}.whole(Live)
+		l.Ended = true
+		for _, row := range l.Rows {
+			nameRecord(l.Inits, row, presentation.Record{Version: version, Blackouts: []config.Blackout{{}}})
+		}
+		closed := regexp.MustCompile(`<Period [^>]*duration`).Match(MPD(l))
+		l.Rows[0].Tracks[2] = outcome.Choice{Value: outcome.Value{Size: 1, Init: outcome.Digest{1}}, Marks: outcome.Text}
+		named := !l.shown(l.Rows[0]).Tracks[2].Names.GapInit().IsZero()
+		if closed != (version == 0) || named != (version == 0) {
+			t.Errorf("in version %d, the last Period states its length: %v, and hidden subtitles name an init segment: %v", version, closed, named)
+		}
+	}
+}

@@ -125,7 +125,7 @@ func (s *story) decide(random *rand.Rand) {
 		keys = s.keysAt(n, keys, random)
 		record := presentation.Record{Keys: keys, Bitrates: ch.ChangedBitrates(n), Version: outcome.Newest}
 		if ch.Protected() && n < ch.First+ch.Slots(1) {
-			record.Version, lost = 0, 0
+			record.Version, lost, hidden = 0, 0, false // that release rewrote the map of hidden subtitles, and its slots keep its ways
 		}
 		if n > ch.First { // stores have noted the first slot's format
 			record.Add(must(presentation.NewFormat(ch, 0, ch.First, presentation.Published, s.inits[0])))

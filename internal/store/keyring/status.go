@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"lockstep/internal/media/timeline"
+	"lockstep/internal/outcome"
 )
 
 // Status is what is wrong with a protected channel's keys at one store. It is zero if nothing is.
@@ -12,6 +13,7 @@ type Status struct {
 	Waiting  bool   `json:"waiting,omitempty"`  // the channel has started and has no key, so nothing is listed
 	Extended bool   `json:"extended,omitempty"` // the present period has no keys of its own, and the last go on
 	Withheld bool   `json:"withheld,omitempty"` // a class of tracks has no key, so viewers get none of those
+	Borrowed bool   `json:"borrowed,omitempty"` // likewise, but the version gate is shut, so they get them under another class's key
 	Failure  string `json:"failure,omitempty"`  // why the last request failed, while a set is still wanted, or how the server is wrong
 	Wrapping string `json:"wrapping,omitempty"` // why this host's wrapping key cannot be used
 }
@@ -24,19 +26,17 @@ func (ch *Channel) Status() Status {
 	from, _ := ch.period(ch.present())
 	_, current := ch.find(from)
 	started := ch.Slot() > ch.Cfg.First
+	keyless, withholds := started && !ch.Lacking() && ch.lacksClass(ch.present()), ch.Cfg.Gate.Writes(outcome.Corrected)
 	return Status{
 		Waiting: started && ch.Lacking(), Extended: started && !ch.Lacking() && !current,
-		Withheld: started && !ch.Lacking() && ch.Withholds(ch.present(), ch.present()+1),
-		Failure:  cmp.Or(ch.failure, ch.lack(), ch.contradiction()), Wrapping: ch.wrappingTrouble(),
+		Withheld: keyless && withholds, Borrowed: keyless && !withholds,
+		Failure: cmp.Or(ch.failure, ch.lack(), ch.contradiction()), Wrapping: ch.wrappingTrouble(),
 	}
 }
 
-// Withholds reports whether the set that the slots [from, to) would name has no key for one of their tracks.
-func (ch *Channel) Withholds(from, to timeline.Slot) bool {
-	set := ch.At(from)
+func (ch *Channel) lacksClass(n timeline.Slot) bool {
 	for i := range ch.Cfg.Tracks {
-		begins, ends := ch.Cfg.Span(i)
-		if set != nil && ch.Cfg.Encrypts(i) && max(begins, from) < min(ends, to) && !set.Covers(ch.Cfg, i) {
+		if ch.Cfg.Encrypts(i) && ch.Cfg.Carries(i, n) && !ch.At(n).Covers(ch.Cfg, i) {
 			return true
 		}
 	}

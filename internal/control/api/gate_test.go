@@ -1,0 +1,20 @@
+package api
+
+import (
+	"testing"
+	"time"
+
+	"lockstep/internal/control/state"
+)
+
+func TestAProtectedChannelGainsNoTrackUntilTheGateOpens(t *testing.T) {
+	c := newCluster(t, planText(1, "  - {name: film, ladder: hd, start: 2030-01-01T00:00:00Z, protect: {keys: built-in}}\n"))
+	c.commit(&state.Change{Topology: &state.Topology{Document: c.plan().Topology().Document}})
+	c.admin().expect(201, "PUT /v1/ladders/uhd", `[{"name": "2160p", "kind": "video", "rate": 25, "bitrate": "9M", "width": 3840, "height": 2160},
+		{"name": "audio", "kind": "audio", "bitrate": "96k"}]`)
+	change := `{"changes": [{"ladder": "uhd", "from": ` + c.in(time.Minute) + `}]}`
+	c.admin().expect(200, "PATCH /v1/channels/news", change)
+	c.admin().refused(409, "upgraded", "PATCH /v1/channels/film", change)
+	c.upgradeAllBut("a-encoder-0")
+	c.admin().expect(200, "PATCH /v1/channels/film", change)
+}
