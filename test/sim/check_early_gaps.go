@@ -14,14 +14,25 @@ import (
 
 // checkDeadline demands that no gap comes before promise 4's deadline, unless a clock may have misled the stores.
 func (s *storeNode) checkDeadline(ch *channel, track int, n timeline.Slot) {
-	if s.hadClockFault || ch.Tracks[track].Kind == config.Text {
+	late := s.live(ch) - ch.Segment.Times(n+1)
+	if s.hadClockFault && !s.clocksRightFor(max(late, 0)+grace) || ch.Tracks[track].Kind == config.Text {
 		return
 	}
-	s.mark("gap's deadline judged")
-	late := s.live(ch) - ch.Segment.Times(n+1)
+	if s.mark("gap's deadline judged"); s.hadClockFault {
+		s.mark("gap's deadline judged after a clock's fault")
+	}
 	if late < ch.SegmentDuration()*3/2-offerMargin {
 		s.failf("early gap", "%s votes for one in %s %d/%d, only %v after its end", s.name, ch.Name, track, n, late)
 	}
+}
+
+// clocksRightFor reports whether every store has had the source's time from its input for d, and the source has not been further on.
+func (w *world) clocksRightFor(d time.Duration) bool {
+	isMisled := func(s *storeNode) bool {
+		e := w.sites[s.site].encoder
+		return !s.timely.lasted(w.now, d) || s.wallError != 0 || e.wallError != 0
+	}
+	return w.source.steady.lasted(w.now, d) && w.sourceTime()-d > w.source.highest && !slices.ContainsFunc(w.stores, isMisled)
 }
 
 // checkCutOff demands that media wins in a slot which one encoder made and keeps, whether or not it reaches its store,

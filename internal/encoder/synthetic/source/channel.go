@@ -62,11 +62,22 @@ func newChannel(cfg *config.Channel, started time.Time) *channel {
 	return &channel{id: cfg.ID(), offset: feed.Offset(cfg), clock: clock{reading: started.Sub(cfg.Epoch)}}
 }
 
-func (ch *channel) configure(cfg *config.Channel, seed uint64, now time.Duration) {
-	streams := feed.Streams(cfg)
+// leadIn returns how many slots before its start a channel's feed begins. A site goes by its host's clock until it has had frames,
+// so a late input must be there in time, as a real feed is.
+func leadIn(cfg *config.Channel, inputs [outcome.Sites]config.Input) (slots int64) {
+	for _, in := range inputs {
+		if in.Delay > cfg.SegmentDuration() {
+			slots = max(slots, cfg.Segment.Into(in.Delay)+cfg.Slots(3))
+		}
+	}
+	return min(slots, cfg.First)
+}
+
+func (ch *channel) configure(cfg *config.Channel, source *config.Source, now time.Duration) {
+	streams, seed := feed.Streams(cfg), source.Seed
 	for i, s := range streams {
 		if i == len(ch.streams) {
-			st := &stream{Stream: s, channel: ch, index: uint8(i), first: s.Grid.FirstFrame(cfg.First)}
+			st := &stream{Stream: s, channel: ch, index: uint8(i), first: s.Grid.FirstFrame(cfg.First - leadIn(cfg, source.Inputs))}
 			st.next = st.firstDue(now)
 			ch.streams = append(ch.streams, st)
 		}

@@ -102,7 +102,7 @@ func (s *Source) configure(ch *channel, cfg *config.Channel) *channel {
 	if ch == nil || ch.cfg.Fingerprint() != cfg.Fingerprint() {
 		ch = newChannel(cfg, s.started)
 	}
-	ch.configure(cfg, s.cluster.Source.Seed, s.now)
+	ch.configure(cfg, s.cluster.Source, s.now)
 	for site := range outcome.Site(outcome.Sites) {
 		ch.outlets[site] = s.outlet(site, s.cluster.EncoderOf(site, cfg))
 	}

@@ -338,3 +338,15 @@ func FuzzInject(f *testing.F) {
 		}
 	})
 }
+
+func TestALateInputShowsItsTimeBeforeTheChannelIsDue(t *testing.T) {
+	late := config.Input{Delay: 10 * time.Second}
+	b := newBench(t, [outcome.Sites]config.Input{late, late, late}, -30*time.Second)
+	ch := b.cluster.Channels[0]
+	b.run(ch.Start(ch.First).Sub(start))
+	for site, got := range b.got {
+		if int64(len(got)) < ch.Tracks[0].Grid.Frames(ch.First) {
+			t.Errorf("site %d has had %d frames, so it goes by its host's clock", site, len(got))
+		}
+	}
+}
