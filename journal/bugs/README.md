@@ -722,3 +722,4 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [absent-site-holds-the-reserve](absent-site-holds-the-reserve.md) | A few old slots that waited for a dead site kept live off nearly full disks |
 | [script-stays-connected-in-silence](script-stays-connected-in-silence.md) | The ffmpeg script stayed connected while its feed was silent, so live paused |
 | [slow-reads-hold-the-window](slow-reads-hold-the-window.md) | A site whose reads were slow, but did not fail, kept a healthy pair late after an outage |
+| [late-test-input-opens-with-gaps](late-test-input-opens-with-gaps.md) | A test channel whose input was late at every site opened with gaps |
