@@ -54,6 +54,7 @@ type world struct {
 	partitions []partition
 	drops      map[string][]record.Fault // by channel
 	stores     [][3][]int                // by channel and site: those that showed a copy, or else all
+	held       [][3][]holding            // by channel and site
 }
 
 func newWorld(r *record.Record, c *layout.Cluster) (*world, error) {
@@ -79,6 +80,7 @@ func newWorld(r *record.Record, c *layout.Cluster) (*world, error) {
 			}
 		}
 	}
+	w.held = w.holdings()
 	return w, nil
 }
 
@@ -254,14 +256,14 @@ func (w *world) hindered(channel int32, until record.Millis) (some, all spans) {
 // duty gives, for each tick, how long a packager has owed a channel promise 5 without a break: it runs, two sites are
 // healthy and in touch, and it reaches one of them. A store that forgot is not healthy until both peers admit it.
 func (w *world) duty(channel, packager int32, until record.Millis) []record.Millis {
-	s, me := w.stores[channel], []int{int(packager)}
+	me := []int{int(packager)}
 	lasted := make([]record.Millis, until/tick+1)
 	var waiting [3]bool
 	var run record.Millis
 	for i := range lasted {
 		from, to := record.Millis(i*tick), record.Millis(i*tick+tick)
 		waiting = w.unadmitted(channel, waiting, from, to)
-		owed := false
+		s, owed := w.storesAround(channel, from), false
 		for a := range waiting {
 			b := (a + 1) % 3
 			owed = owed || !waiting[a] && !waiting[b] && w.linked(s[a], s[b], from, to) && (w.linked(me, s[a], from, to) || w.linked(me, s[b], from, to))
