@@ -50,19 +50,19 @@ func startMove(t *testing.T, edits ...func(*config.Cluster)) (*cluster, timeline
 
 // The old store hears from no other site, so for all it knows the move is late. If it is not, the new one speaks for the site.
 func TestAStandInThatIsOutOfTouchGivesTheNewStoreItsCopy(t *testing.T) {
-	c, moved := startMove(t)
-	old := c.sites[0]
-	old.expect(http.StatusOK, "", old.put(sample.Init(c.track())))
-	time.Sleep(time.Until(c.ch.Start(moved)))
-	// A copy is passed on for only a slot's length, which a busy machine may miss, so the encoder keeps sending.
-	eventually(t, "the new store has a copy", func() bool {
-		segment := sample.Segment{Track: c.track(), Slot: max(moved, old.now()), Size: 100 << 10}
-		old.deliver(segment)
-		kept := old.get(old.copyPath(segment.Slot))
-		old.expect(http.StatusOK, "", kept)
-		time.Sleep(c.ch.Duration())
-		return c.sites[1].get(old.copyPath(segment.Slot)) == kept
+	// A copy is passed on for only a slot's length, so slots are as long as can be. That of the move has just ended.
+	c, _ := startMove(t, func(cfg *config.Cluster) {
+		ch, stores := cfg.Channels[0], cfg.Sites[0].Stores
+		ch.Segment = timeline.NewRatio(int64(config.MaxSegment/time.Second), 1)
+		ch.Epoch, ch.First = time.Now().Add(-2*config.MaxSegment).Truncate(time.Second), 0
+		stores[0].Until, stores[1].From = ch.Start(1), ch.Start(1)
 	})
+	old, segment := c.sites[0], sample.Segment{Track: c.track(), Slot: 1, Size: 100 << 10}
+	old.expect(http.StatusOK, "", old.put(sample.Init(c.track())))
+	old.deliver(segment)
+	kept := old.get(old.copyPath(segment.Slot))
+	old.expect(http.StatusOK, "", kept)
+	eventually(t, "the new store has the copy", func() bool { return c.sites[1].get(old.copyPath(segment.Slot)) == kept })
 }
 
 // The move is in the channel's own record, which the stream's request has from before.
