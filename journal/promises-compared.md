@@ -25,9 +25,9 @@ It read the manual's pages on inputs, viewers, recordings, scaling, operations a
 | | After `recover`, live waits a window, plus `max_source_skew` | Cannot be | See the proofs of [the window](bugs/hold-keeps-live-off-a-window.md) and [the skew](bugs/guessed-hold-stalls-live.md). |
 | | The simulator adds 1.5 segments to a comeback if encoders make no progress reports | Not restored | Without that, 1 of 6,372 seeds is late (23000001404), and it passes with it. Such an encoder may be about to resend any slot, so its store waits a deadline. |
 | | The judge gives a returning store 1.5 s, and excuses a passed-over encoder. The audit accepts short windows | Kept (read) | Each follows the promises' text: a store that has not been heard is not in reach. |
-| | The drills `quick-turns` and `two-down-one-back` pass when live is only late | Not restored, and not tried | They fail on a busy machine, and [both](bugs/slow-start-in-quick-turns.md) [bugs](bugs/busy-stores-come-back-late.md) are open. |
+| | The drills `quick-turns` and `two-down-one-back` pass when live is only late | Not restored, but bounded | They fail on a busy machine, and [both](bugs/slow-start-in-quick-turns.md) [bugs](bugs/busy-stores-come-back-late.md) are open. |
 | | Shaka may skip more than a gap | Not restored, and not tried | [Both](bugs/shaka-skips-past-a-gap.md) [entries](bugs/shaka-skips-after-a-late-gap.md) say what is the player's own. |
-| | Tests retry, or skip their opening slots | Kept (read) | The test of full stores retries a search that a lost copy still fails. The browser tests skip slots from before their cluster ran. The test of passing a copy on is looser: one copy of several suffices, since each has only a slot's real time. |
+| | Tests retry, or skip their opening slots | Kept (read) | The test of full stores retries a search that a lost copy still fails. The browser tests skip slots from before their cluster ran. The test of passing a copy on took one copy of several. It demands its one copy again, with slots of 30 s. |
 | Both releases | A drained site's pictures are chosen "only if no other site has any" | **Weaker** | `01d3ce3` broke this. A copy that comes after 5 s looks like one that never comes, so the wait has a bound, of one segment. A drained site also beats a black input, or a site that is ejected as slow. The manual now states the bound and the condition. |
 | Since `01d3ce3` | A reload that names a part may be cached for a second | **Weaker**, by choice | Only a player that asks again for a part which it has seen can go back. Without it, every viewer's reload reaches a packager. It is now part of limit 8. |
 | | Tracks from different inputs or anchors are not mixed (limit 14). The simulator excuses such gaps | **Weaker** in one case | Voters now correct drift, and a site that missed that can no longer fill a single track. See [provenance](provenance.md#what-is-left). |
@@ -68,3 +68,4 @@ Another model, which wrote none of these, checked them by reading alone. It tigh
 The players' limits rest on faults that were traced in the players' code, and not on proofs that no manifest could avoid them. Two of 45 Shaka viewers also stood still for 36 s at a gap, which is not traced.
 
 The audit's excuse for an unreadable copy has since been narrowed to dead disks and failing reads, as that reading asked.
+Lateness is no longer excused by a store that had the channel only long before or after. That is tested on a made-up record, and no audit with moves has run since.

@@ -7,6 +7,6 @@
 **Fix.** An overdue clip looks every 5 s at the newest segment that is listed, and gives up only once there has been no new one for 30 s.
 The plan has a figure for how late a source is, but `clip --origin` has no plan.
 
-**Cost.** An overdue clip reads a few more playlists. A channel that has yet to list its first segment shows no progress, and [still gets 30 s](clip-misses-a-late-start.md).
+**Cost.** An overdue clip reads a few more playlists. A channel that has yet to list its first segment shows no progress, and [still got 30 s](clip-misses-a-late-start.md), which is fixed too.
 
 **Test.** `TestAClipWaitsForALateSourceWhileThatGoesOn`

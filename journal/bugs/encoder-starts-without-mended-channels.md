@@ -7,6 +7,6 @@ This one started before any node of the group whose lost encoder it had replaced
 
 **Fix.** An encoder also asks each group that it has not yet heard.
 
-**Left.** If the first node to answer for a group has itself missed the mending, the encoder still waited for the log. That is [fixed too](stale-lender-hides-mended-channels.md).
+If the first node to answer for a group has itself missed the mending, the encoder still waited for the log. That is [fixed too](stale-lender-hides-mended-channels.md).
 
 **Test.** `TestAnEncoderThatStartsBeforeAnotherGroupGetsItsChannelsOfThatGroupWithNoQuorum`.

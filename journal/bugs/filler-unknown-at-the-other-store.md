@@ -27,6 +27,6 @@ On real processes, the run that chose a store at random then lost none of its 13
 
 **Cost.** While both stores are in the cluster file, each upload of a named run makes a small request to the other. Only the newest waits for a store that is down, and is tried eight times a segment.
 
-**What it left.** [A third store was told nothing, and a store kept the init segment that it was sent](run-unknown-at-another-store.md).
+[A third store was told nothing, and a store kept the init segment that it was sent](run-unknown-at-another-store.md), which is fixed too.
 
 **Tests.** `TestARunsFillerIsKnownAtTheStoreThatItTurnsBackTo`, `TestARunMayChooseEitherStoreForEachSlot`, `TestTheFillerOfAStreamThatBreaksOffIsKnownAtTheOtherStore`, `TestBothStoresOfADistantMoveTellEachOther` and `TestOneSenderTakesARunsNewestHandover`.

@@ -9,7 +9,7 @@ A store recovered while a peer was down, and its encoder then resent 40 s of bac
 
 **Wrong guesses.** To widen the hold as the time rises: each slot is voted on as it arrives, before that. Never to go below the host's time: a source that is behind would keep live off for as long.
 
-**What is left.** A backlog that comes at under 1.25 times real time looks like a source that is behind. If the source is ahead of the hosts, one that stalls is still believed too soon.
+A slow or stalled backlog is [a bug of its own](stalled-backlog-narrows-the-hold.md).
 
 **Cost.** The wide hold lasts up to two segments after the first word.
 

@@ -8,6 +8,6 @@
 
 **Fix.** A hold that lies within one of the file's needs no notice. The longer one gets its own if it is taken out.
 
-**Cost.** None. A hold that only several others cover together still gets a notice.
+**Cost.** None. A hold that only several others covered together still got a notice, until [the catalog](../archive-catalog.md) kept a channel's holds as one set of times.
 
 **Test.** `TestOnlyAHoldThatKeepsLessGetsANotice`.

@@ -15,7 +15,7 @@ Lowering a floor when a second store is heard comes too late: the archive may al
 **Cost.** After a start, one more round trip before a packager knows its floor, or 3 s if only one site answers. A store that alone has freed a slot is no longer a reason to pass over it,
 so a report waits for a store that is down and has the only copy left. A viewer's request for such a segment can take over 6 s to fail, where it answered 503.
 
-**What was left.** [What one store alone keeps](copies-below-two-floors-unread.md) was still not read.
+[What one store alone keeps](copies-below-two-floors-unread.md) was still not read, which is fixed too.
 
 **Tests.** `TestALowWatermarkIsTheSecondHighestSites`, `TestALoneLowWatermarkOutlastsAPauseAndAShortSilenceOfTheOthers` and `TestSalvageLooksBelowALowWatermarkThatOneSiteAloneHas` fail without the fix.
 On real processes 130 of 130 segments answered at every step, in one run each with the silent link, with a on `57fe28e`, and with b restarted meanwhile. Without the fix 116 answered 503, and 28 for good.

@@ -1,6 +1,6 @@
 # A simulated run now and then passes three segments, for a reason that is not known (open)
 
-**Found by** the simulator, in about one of 10,000 fresh seeds. Each run ends at its first late slot, so how late it would have been is not known.
+**Found by** the simulator, in about one of 10,000 fresh seeds. A sweep's run ends at its first late slot. The marked seeds are played on: their lateness must be over within 8 s, and the rest of the run is judged. When that bound was set, two were late, for 0.5 s and 6.1 s.
 
 **Traced.** Of the first four seeds, one was [a question that was not relayed](question-not-relayed-to-deaf-store.md). Three had stores with little to spare, [after a pause](busy-stores-come-back-late.md) or [with a site down](busy-stores-late-after-site-loss.md).
 

@@ -7,6 +7,6 @@ has been decided in it, which is a slot later. So every channel had a second Per
 
 **Fix.** Recordings, `start=` MPDs and an output's own window compare the records' keys and blackouts. A real change of format still starts a Period, by its init segment.
 
-**Left.** The live MPD keeps the extra Period for one window. It finds a Period's start from a hash that stores keep on disk, and that covers the whole record.
+The live MPD kept the extra Period for one window, until [packagers read the records](blackout-splits-other-outputs.md).
 
 **Test.** `TestOnlyARecordsKeysAndBlackoutsDivideARecording`

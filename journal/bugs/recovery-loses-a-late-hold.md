@@ -16,6 +16,6 @@ A share also says up to which revision it has dropped such records. If the whole
 **Not chosen.** Giving the records to every node would make a node's cost grow with the cluster. Answering a hold only once an archive has copied the state would make it wait for up to ten minutes.
 
 **Limit.** A change that reached no surviving member, store, packager or archive leaves the survivors as they would be without it. `recover` names the last revision that it has, and the groups that are behind that.
-It does not read encoders' shares, or one that a node has borrowed during the outage.
+It has since come to [read encoders' shares and borrowed ones](recovery-ignores-encoders-shares.md) too.
 
 **Tests.** `TestARecoveryKeepsChangesToChannelsThatNoNodeRuns`, `TestAForksLateHoldIsMergedAndItsCancellationIsTold`, `TestARecoveryFromAnOldStateKnowsWhatNodesHaveDropped` and `TestANameThatIsBookedAgainIsRecoveredAsBooked`.

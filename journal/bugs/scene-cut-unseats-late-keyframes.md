@@ -8,6 +8,6 @@ order, the store took it for a keyframe that is on time.
 **Fix.** Such a keyframe is a scene cut if its fragment has another, or ends, just where the late one is due. If the late one fails to come, the next is believed.
 
 **Cost.** An encoder that only looks late, in three ways at once, has a slot refused. One that sends each frame as a fragment gives no
-such evidence, and can still lose its first slot to a cut at that very frame.
+such evidence, which is [a bug of its own](first-scene-cut-costs-a-slot.md).
 
 **Test.** `TestACutAtTheBoundaryDoesNotUnseatALateKeyframe`, `TestAnEncoderThatOnlyLookedLateIsFoundOut`

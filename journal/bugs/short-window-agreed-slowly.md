@@ -11,4 +11,4 @@
 
 Two more late seeds with parts have other causes. In 1002100031160 a viewer waits over a second during a one-way partition, in which the third site promises and does not fetch. 1001700004769 is late after moves and jumps of the source, and is not diagnosed.
 
-**Test.** `TestAShortWindowOfPartsIsAgreedInTime`, marked as expected to fail.
+**Test.** `TestAShortWindowOfPartsIsAgreedInTime`, marked for lateness that is over within 2 s.

@@ -9,6 +9,6 @@ were published, but did not count as in step, and the site gave up the next slot
 
 **Cost.** None is known. A site did not say "no copy" in that time before, either. Of 5,000 fresh seeds with subtitles, the same one fails with the fix and without (2000009104855, late in DASH; not diagnosed).
 
-**Left.** The [first slot after the restart](first-subtitles-after-restart-lost.md) could still be given up before its subtitles came.
+The [first slot after the restart](first-subtitles-after-restart-lost.md) could still be given up before its subtitles came, which is fixed too.
 
 **Test.** `TestSubtitlesThatComeBeforeAnyProgressReportKeepASlowSiteInStep`

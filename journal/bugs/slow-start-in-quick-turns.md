@@ -10,6 +10,7 @@ The 503s come in the second for which that store is down.
 
 **Not fixed.** A shorter wait for witnesses would let a store with an old disk vote twice. `lockstep status --can-stop` paces a planned restart, so this takes three crashes in a row.
 
-**Test.** `TestScenarios`, whose `quick-turns` is marked for late listings and for 503s of live manifests. It so bounds neither the lateness nor the number of those, whatever their cause.
+**Test.** `TestScenarios`, whose `quick-turns` is marked for late listings and for 503s of live manifests. No slot may be listed over 15 s after its end, at most a quarter may meet a 503, and live must be back on time after the last turn.
+Six runs on saturated processors had at worst 7.3 s, and 26 slots of 456.
 Any other bad slot fails it, as does one that is never listed: the judge counts those apart, as `unserved`, since a report spells out only eight of a kind.
 The simulator's scene "stores restart in quick turns" is not marked.

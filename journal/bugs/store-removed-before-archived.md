@@ -4,7 +4,7 @@ A model found it by reading `apply`. It was not shown on real processes.
 
 **Cause.** Only the time since the store's last vote was checked.
 
-**Fix.** `apply` asks the store how far the archives have come, and refuses until one has its slots. A store that does not answer may still go.
+**Fix.** `apply` asks the store how far the archives have come, and refuses until one has its slots. A store that did not answer could still go, until it was taken to have whatever the other stores still owe the archives.
 Stores have [a check of their own](file-drops-unarchived-slots.md), but it does not replace this one: a file comes into force by the word of a channel's present voters,
 so the refusal of a group that the channel has left does not stop it.
 

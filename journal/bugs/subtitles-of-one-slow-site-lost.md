@@ -12,6 +12,6 @@ They do not wait for a site that is down, has said that its copy is spoiled, or 
 **Cost.** One small message to each peer for each slot of subtitles. When they stop everywhere, the first slot waits for the slowest site that had them. In the simulator that wait went from 230 to 220 ms at the median
 and from 415 to 545 ms at worst; with a site dead, from 250 to 345 ms at the median. Later slots wait as before. A gap in the pictures was listed after 3.1 s, against 3.2 s.
 
-**Left.** Of 20,000 more seeds one fails, as it did before: [the only site with the subtitles is absent](subtitles-of-absent-site-lost.md). A [restart of the slow site](first-subtitles-after-restart-lost.md) can lose a slot of them.
+Of 20,000 more seeds one failed, in which [the only site with the subtitles was absent](subtitles-of-absent-site-lost.md). A [restart of the slow site](first-subtitles-after-restart-lost.md) could lose a slot of them. Both are fixed.
 
 **Tests.** `TestSubtitlesThatOnlyASlowSiteHasArePublished`, `TestASlowSiteHoldsNoPicturesForSubtitlesThatItCannotBring`.

@@ -23,7 +23,7 @@ A repeat asks again, with or without an idempotency key. The log's leader also a
 
 **Cost.** An extension takes as long as its stores need to follow the log, and one more round trip. It cannot be confirmed while two of the channel's sites are down.
 
-**Limits.** Stores that hear from nobody still end the match, since they cannot tell that from no extension. An `apply` that changes something else does not ask again about an earlier extension.
+**Limits.** Stores that hear from nobody still end the match, since they cannot tell that from no extension. An `apply` that changes something else is [a bug of its own](edited-file-hides-an-unheard-extension.md).
 
 **Tests.** `TestAnExtensionIsDoneOnlyOnceTwoSitesHaveTakenIt`, `TestAnExtensionThatCameTooLateIsRefusedAndThePlanSaysSo`, `TestAnExtensionWaitsForTheStoresThatAChannelMovesTo`
 and `TestAStoreVouchesForItsPlansEndOnlyWhileItHasNotSealed`. `TestAnExtensionThatNoStoreHearsOfIsNotCalledDone` has real processes.
