@@ -51,7 +51,9 @@ func TestPlayersCrossALostPartAndABlackoutOnTheSlate(t *testing.T) {
 		rig.Must(t, v.Evaluate("record", &record))
 		e := record.Judge(audience.Rate)
 		waits[players[i].Name] = e.Waits
-		if e.Stall > time.Second {
+		if e.Stall > h.channel.Segment.Times(3) {
+			t.Errorf("%s stalled for %v", players[i].Name, e.Stall)
+		} else if e.Stall > time.Second {
 			stall.Errorf("%s stalled for %v at the lost part", players[i].Name, e.Stall)
 		}
 	}

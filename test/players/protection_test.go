@@ -160,7 +160,7 @@ func TestAProtectedSlateAndRecordingPlay(t *testing.T) {
 	stumbling := openbug.Expect(t, "protected-slate-stalls-busy-players", "it stumbled")
 	h.leave(func(p audience.Player, e audience.Experience) error {
 		err := seamless(p, e)
-		if err != nil && e.Played && (p == audience.ShakaHLS || p == audience.DashJS) {
+		if err != nil && crosses(e, h.channel.Segment.Times(2)) == nil && (p == audience.ShakaHLS || p == audience.DashJS) {
 			stumbling.Errorf("%s: it stumbled: %v", p.Name, err)
 			return nil
 		}
