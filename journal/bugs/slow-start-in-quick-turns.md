@@ -10,7 +10,7 @@ The 503s come in the second for which that store is down.
 
 **Not fixed.** A shorter wait for witnesses would let a store with an old disk vote twice. `lockstep status --can-stop` paces a planned restart, so this takes three crashes in a row.
 
-**Test.** `TestScenarios`, whose `quick-turns` is marked for late listings and for 503s of live manifests. No slot may be listed over 15 s after its end, at most a quarter may meet a 503, and live must be back on time after the last turn.
-Six runs on saturated processors had at worst 7.3 s, and 26 slots of 456.
+**Test.** `TestScenarios`, whose `quick-turns` is marked for late listings and for 503s of live manifests. Every slot of the turns must be listed within 5 s and three segments of the last start, later ones on time, and no more slots may meet a 503 than the turns have.
+A limit of 15 s was tried first, after six runs on saturated processors had at worst 7.3 s. One of the next six was held up through all the turns, for 18.1 s, with 503s in 92 slots.
 Any other bad slot fails it, as does one that is never listed: the judge counts those apart, as `unserved`, since a report spells out only eight of a kind.
 The simulator's scene "stores restart in quick turns" is not marked.

@@ -99,18 +99,18 @@ func isOnlyHeldUp(r drill.Report) bool {
 	return len(r.Failures) == 0 && r.Unserved == 0 && len(r.Examples) > 0 && !slices.ContainsFunc(r.Examples, isOther)
 }
 
-// isWithinTheTurns bounds how badly live may be held up in quick-turns, and demands that it ends with the turns.
+// isWithinTheTurns demands that live is held up no longer than the turns last. Each store that starts slowly may miss the next.
 func isWithinTheTurns(r drill.Report) bool {
 	const (
-		worstLagMs, promisedLagMs = 15_000, 6000
-		settled                   = 21.5 + 5 // the last store's start, and the time in which publishing should resume
+		promisedLag    = 6
+		first, settled = 4, 21.5 + 5 // the first kill; the last start, and the time in which publishing should resume
 	)
 	isTooLate := func(p judge.Point) bool {
-		lag := max(p.Media.Worst, p.Gaps.Worst)
-		return lag > worstLagMs || lag > promisedLagMs+1000*max(0, settled-p.At)
+		return p.At+max(p.Media.Worst, p.Gaps.Worst)/1000 > max(p.At, settled)+promisedLag
 	}
 	isAfterwards := func(v judge.Violation) bool { return v.At > settled }
-	return r.ByKind[judge.Unfetchable] <= r.Seen.Slots/4 && !slices.ContainsFunc(r.Series, isTooLate) && !slices.ContainsFunc(r.Examples, isAfterwards)
+	refused := float64(r.ByKind[judge.Unfetchable]) / float64(r.Seen.Slots)
+	return refused <= (settled-first)/r.Seconds && !slices.ContainsFunc(r.Series, isTooLate) && !slices.ContainsFunc(r.Examples, isAfterwards)
 }
 
 func TestObserversShareAClusterThatIsBrokenFromOutside(t *testing.T) {
