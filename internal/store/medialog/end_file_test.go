@@ -6,6 +6,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"lockstep/internal/store/policy"
 )
 
 func TestAnEndedFileCanBeReleasedThoughNothingMoreArrives(t *testing.T) {
@@ -45,7 +47,7 @@ func TestAnIdleLogKeepsItsLastFileOnlyWhileThatIsInUse(t *testing.T) {
 		for _, inUse := range []bool{true, false} {
 			for range 4 {
 				l.Release(map[uint32]bool{at.File: inUse})
-				time.Sleep(maxIdle)
+				time.Sleep(policy.MaxFileIdle)
 			}
 			if exists(l.path(at.File)) != inUse {
 				t.Errorf("the file should be there: %t", inUse)

@@ -14,12 +14,7 @@ import (
 	"lockstep/internal/store/policy"
 )
 
-const (
-	markerPrefix = "media-last-"
-	// maxIdle is how long a file stays open with nothing in use and nothing arriving. Its bytes may yet be taken down, and
-	// a store hears nothing of an archived channel.
-	maxIdle = time.Minute
-)
+const markerPrefix = "media-last-"
 
 func fileName(number uint32) string { return fmt.Sprintf("%010d", number) }
 
@@ -66,7 +61,7 @@ func (l *Log) Release(inUse map[uint32]bool) {
 
 	if l.head != l.idleAt {
 		l.idleAt, l.idleSince = l.head, time.Now()
-	} else if len(l.pins) == 0 && !inUse[limit] && time.Since(l.idleSince) >= maxIdle {
+	} else if len(l.pins) == 0 && !inUse[limit] && time.Since(l.idleSince) >= policy.MaxFileIdle {
 		l.endFile()
 	}
 }

@@ -168,6 +168,9 @@ const (
 	Lull = 100 * time.Millisecond
 	// ReleaseEvery is how often files that nothing refers to are let go.
 	ReleaseEvery = time.Second
+	// MaxFileIdle is how long a media file stays open with nothing in use and nothing arriving. Its bytes may yet be taken down, and
+	// a store hears nothing of an archived channel.
+	MaxFileIdle = time.Minute
 )
 
 // Work in the background.
