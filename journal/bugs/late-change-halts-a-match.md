@@ -12,6 +12,8 @@ The later end, holds, blackouts and retention stay where they fit. The history s
 
 A late cancellation [needed more](late-cancellation-drops-a-match.md).
 
+**A wrong first try** went back on any store's word, and so replaced a match that another group was airing. The present booking now stands if any store has aired it, or if it does not need the store that aired the other.
+
 **Not chosen.** A deadline on the entry, since members do not agree on when an entry was committed. Nor would that help stores that are cut off from a change that was confirmed in time.
 
 **Cost.** The match is off air from the late change until the leader's next round, which comes every 2 s. A record grows by a copy for each such change, until it is archived.

@@ -8,4 +8,6 @@
 
 **Fix.** An admin can make such a change again, if the match has ended and a recovery may have lost the change. The channel then becomes an archived one. Each of its stores must say that it has no media under the old keys.
 
+**A wrong first try** took an edit of the match's ladder for such a change too, and broke a sound recording. The channel's own keys must change, and the archives must not have it under its present fingerprint.
+
 **Test.** `TestAMatchWhoseNewStartARecoveryLostIsPutBackByMakingTheChangeAgain`

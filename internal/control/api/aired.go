@@ -3,6 +3,7 @@ package api
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync"
 
 	"lockstep/internal/control/draft"
@@ -31,9 +32,12 @@ func (s *Server) NoteAired(ctx context.Context, before Heard) (aired []string, h
 	answers := s.askEach(ctx, channels)
 	for record, stores := range asked {
 		heard[record] = len(stores) > 0
+		if slices.ContainsFunc(stores, func(store string) bool { return plan.IsPresent(record.Name, answers[store][record.Name].Aired) }) {
+			continue
+		}
 		for _, store := range stores {
 			says := answers[store][record.Name]
-			change := draft.New(s.state, Cluster, s.now()).BackToAired(record.Name, says.Aired)
+			change := draft.New(s.state, Cluster, s.now()).BackToAired(record.Name, store, says.Aired)
 			heard[record] = heard[record] && change == nil && says.Edition >= s.state.Topology().EditionAt(record.KeysRevision)
 			if change == nil {
 				continue

@@ -87,3 +87,26 @@ func TestABookingCanDropAChangeThatAddsATrack(t *testing.T) {
 	c.wait(time.Hour)
 	admin.expect(422, "PATCH /v1/channels/final", `{"changes": null}`)
 }
+
+func TestThePlanStaysWithABookingThatHasAiredOrHasOtherStores(t *testing.T) {
+	for _, group := range []string{"default", "g1"} {
+		c := newCluster(t, planText(2, ""))
+		fingerprint := func(node string) uint64 {
+			return c.shareOf(node).Cluster(&config.Cluster{}).Channel("match").Fingerprint()
+		}
+		c.book("match", `"group": "g1"`)
+		aired := map[string]uint64{"a-store-1": fingerprint("a-store-1")}
+		c.admin().expect(200, "DELETE /v1/channels/match", "")
+		c.admin().create("match", `, "group": "`+group+`", "start": `+c.in(70*time.Minute))
+		if group == "g1" {
+			aired["b-store-1"] = fingerprint("b-store-1")
+		}
+		c.members[0].AskEnds = func(_ context.Context, store string, _ []string) map[string]voterset.Ending {
+			return map[string]voterset.Ending{"match": {Aired: aired[store]}}
+		}
+		c.wait(2 * time.Hour)
+		if names, _, err := c.members[0].NoteAired(c.Context(), nil); len(names) > 0 || err != nil {
+			t.Errorf("in %s it takes back %v: %v", group, names, err)
+		}
+	}
+}

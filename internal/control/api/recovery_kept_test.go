@@ -105,3 +105,17 @@ func TestASharesReceiptsStayWithinTheirBound(t *testing.T) {
 		}
 	}
 }
+
+func TestARecoveryKeepsNoReceiptOfAChangeThatItHasLost(t *testing.T) {
+	c := newCluster(t, planText(1, ""))
+	put := func() {
+		c.admin().expect(201, "PUT /v1/ladders/spare", `[{"name": "audio", "kind": "audio", "bitrate": "32k"}]`, "Idempotency-Key", "k")
+	}
+	encoders := map[string]follower.Copy{}
+	c.loseLog(func() {
+		put()
+		encoders["a-encoder-0"] = c.copyOf("a-encoder-0")
+	})
+	c.recoverFrom(draft.Shares{Partial: encoders})
+	put()
+}

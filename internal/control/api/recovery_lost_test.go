@@ -49,18 +49,30 @@ func TestThePlanGetsAnEndThatARecoveryLost(t *testing.T) {
 func TestAMatchWhoseNewStartARecoveryLostIsPutBackByMakingTheChangeAgain(t *testing.T) {
 	c := newCluster(t, planText(1, ""))
 	c.book("final", `"end": `+c.in(2*time.Hour))
+	recorded := true
 	putOff, kept := `{"start": `+c.in(90*time.Minute)+`}`, span.Range[int64](1, 2)
 	c.members[0].AskStore = func(context.Context, string) map[string]draft.StoreSays {
-		return map[string]draft.StoreSays{"final": {Holdings: &holdings.Statement{Kept: kept}}}
+		return map[string]draft.StoreSays{"final": {Holdings: &holdings.Statement{Kept: kept, Recorded: recorded}}}
 	}
 	c.wait(3 * time.Hour)
 	c.admin().refused(422, "it has started", "PATCH /v1/channels/final", putOff)
 	c.beginGeneration()
 	c.admin().refused(422, "may have media", "PATCH /v1/channels/final", putOff)
 	kept = nil
+	c.admin().refused(422, "the archives have", "PATCH /v1/channels/final", putOff)
+	recorded = false
 	c.operator().refused(403, "put back", "PATCH /v1/channels/final", putOff)
 	c.admin().expect(200, "PATCH /v1/channels/final", putOff)
 	if stage := c.plan().Channel("final").Stage; stage != state.Archived {
 		t.Errorf("it is %s", stage)
 	}
+}
+
+func TestAnEditOfALadderPutsNoMatchBack(t *testing.T) {
+	c := newCluster(t, planText(1, ""))
+	c.admin().expect(201, "PUT /v1/ladders/cup", `[{"name": "audio", "kind": "audio", "bitrate": "32k"}]`)
+	c.admin().expect(201, "PUT /v1/channels/final", `{"ladder": "cup", "start": `+c.in(time.Hour)+`, "end": `+c.in(2*time.Hour)+`}`)
+	c.wait(3 * time.Hour)
+	c.beginGeneration()
+	c.admin().refused(422, "it has started", "PUT /v1/ladders/cup", `[{"name": "other", "kind": "audio", "bitrate": "32k"}]`)
 }

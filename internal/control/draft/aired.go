@@ -53,13 +53,16 @@ func (d *Draft) MayHaveAired(record *state.Channel) (stores []string) {
 		for site := range outcome.Site(outcome.Sites) {
 			nodes, _ := d.nodes() // earlierBookings has checked it
 			for _, t := range nodes.Nodes().Lineage(site, ch) {
-				if t.Store != "" && !slices.Contains(stores, t.Store) && ch.Start(ch.First).Before(d.now.Add(nodes.Nodes().MaxSourceSkew)) {
+				if ch.Start(ch.First).Before(d.now.Add(nodes.Nodes().MaxSourceSkew)) {
 					stores = append(stores, t.Store)
 				}
 			}
 		}
 	}
-	return stores
+	if stores != nil { // the present booking may have aired instead
+		stores = append(stores, d.StoresOf(record.Name)...)
+	}
+	return slices.DeleteFunc(slices.Compact(slices.Sorted(slices.Values(stores))), func(store string) bool { return store == "" })
 }
 
 // earlierBookings leaves out those whose group has gone.
@@ -74,11 +77,17 @@ func (d *Draft) earlierBookings(record *state.Channel) map[*state.Channel]*confi
 	return all
 }
 
-// BackToAired returns the change that gives a channel the earlier booking with a fingerprint, or nil if it has none or is on that one.
-// A channel that was cancelled ends at once.
-func (d *Draft) BackToAired(name string, fingerprint uint64) *state.Change {
+// IsPresent reports whether a fingerprint is that of a channel's present booking.
+func (d *Draft) IsPresent(name string, fingerprint uint64) bool {
+	_, present, err := d.parsed(name)
+	return err == nil && present.Fingerprint() == fingerprint
+}
+
+// BackToAired returns the change that gives a channel the earlier booking which a store has aired, or nil. The present booking
+// stands unless it needs that store, since its own may be airing it. A channel that was cancelled ends at once.
+func (d *Draft) BackToAired(name, store string, fingerprint uint64) *state.Change {
 	record := d.record(name)
-	if _, present, err := d.parsed(name); record == nil || err == nil && present.Fingerprint() == fingerprint {
+	if record == nil || d.IsPresent(name, fingerprint) || record.Exists() && !slices.Contains(d.StoresOf(name), store) {
 		return nil
 	}
 	bookings := d.earlierBookings(record)

@@ -65,6 +65,8 @@ func (i Inquiry) Check(answers Answers) error {
 		return refuse(Mistake, "channel %s has started by its source's clock, so it stays as it is; give it an `end`", i.Channel.Name)
 	case i.about == putsBack && (answers[i.Store] == nil || says.Unstated || says.LateCopies > 0 || says.Holdings != nil && len(says.Holdings.Kept) > 0):
 		return refuse(Mistake, "store %s may have media of channel %s as the plan has it now, so its keys cannot be replaced; see `lockstep status`", i.Store, i.Channel.Name)
+	case i.about == putsBack && says.Holdings != nil && len(i.given) > 0 && (says.Holdings.Recorded || len(says.Holdings.Archived.Twice.Intersect(i.given)) > 0):
+		return refuse(Mistake, "the archives have channel %s as the plan has it now, so its timeline and opening ladder cannot change", i.Channel.Name)
 	case i.about == tidies && !answers.showArchived(i.Channel.Name, i.Others, i.given):
 		return refuse(Mistake, "channel %s: too few archives have the slots of its earlier stores yet, so those must stay in the file; see `lockstep status`", i.Channel.Name)
 	case i.about == leaves, i.about == drops:

@@ -4,9 +4,11 @@ import (
 	"slices"
 	"time"
 
+	"lockstep/internal/base/span"
 	"lockstep/internal/control/state"
 	"lockstep/internal/plan/config"
 	"lockstep/internal/plan/document"
+	"lockstep/internal/protocol/holdings"
 )
 
 // A recovery from an old copy of the plan can lose every record of a match that the archives have. An admin who books it again
@@ -32,7 +34,7 @@ func (d *Draft) putBackIfLost(e *edit, nodes *config.Topology) (err error) {
 	changedBy := start
 	if e.was != nil {
 		sameTracks := len(e.was.Tracks) == len(e.is.Tracks) && config.PositionsAgree(e.was, e.is)
-		if !d.hasStarted(e.was) || e.was.Fingerprint() == e.is.Fingerprint() && sameTracks {
+		if !d.hasStarted(e.was) || e.next.Keys == e.record.Keys || e.was.Fingerprint() == e.is.Fingerprint() && sameTracks {
 			return nil
 		}
 		changedBy = e.is.Start(e.is.End)
@@ -47,8 +49,12 @@ func (d *Draft) putBackIfLost(e *edit, nodes *config.Topology) (err error) {
 		e.is, err = e.next.Read(nodes)
 		d.needAdmin(config.PutBack(e.next.Name))
 		if e.was != nil {
+			var replaced holdings.Slots // which must not have been recorded as they are
+			if e.was.Fingerprint() != e.is.Fingerprint() {
+				replaced = span.Range(e.was.First, e.was.End)
+			}
 			for _, store := range storesOf(nodes.Nodes(), e.was) {
-				d.inquiries = append(d.inquiries, Inquiry{Store: store, Channel: e.was, about: putsBack})
+				d.inquiries = append(d.inquiries, Inquiry{Store: store, Channel: e.was, about: putsBack, given: replaced})
 			}
 		}
 	}

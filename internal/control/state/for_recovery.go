@@ -60,6 +60,26 @@ func (s *contents) keepersOfReceipt(c *Change) (groups []string) {
 	return groups
 }
 
+// itemKeys returns those of the items that have a change.
+func (c *Change) itemKeys() (keys []string) {
+	for _, ch := range c.Channels {
+		keys = append(keys, ChannelKey(ch.Name))
+	}
+	for _, t := range c.Takedowns {
+		keys = append(keys, TakedownsKey(t.Channel))
+	}
+	for key, changed := range map[string]bool{TopologyKey: c.Topology != nil, ladderNamesKey: len(c.Ladders) > 0, RevokedKey: len(c.Revoked) > 0} {
+		if changed {
+			keys = append(keys, key)
+		}
+	}
+	if keys == nil && len(c.Catalog) > 0 {
+		return []string{CatalogKey}
+	}
+	slices.Sort(keys)
+	return keys
+}
+
 // addReceipts adds those that have entered or left a node's share after a revision, which is 0 for the whole share.
 func (s *contents) addReceipts(values map[string]Revised[any], tags []string, after uint64) {
 	keeps := func(r *Receipt) bool {
@@ -108,6 +128,15 @@ func ReadKept(items []follower.Item, since uint64) (kept Kept, err error) {
 			err = decodeItem(item, func(r *Receipt) { kept.Receipts = append(kept.Receipts, r) })
 		}
 	}
+	adopted := map[string]uint64{}
+	for _, item := range items {
+		if len(item.Value) > 0 && item.Key != CatalogKey { // no recovery takes the catalog from a share
+			adopted[AsChannel(item).Key] = item.Revision
+		}
+	}
+	kept.Receipts = slices.DeleteFunc(kept.Receipts, func(r *Receipt) bool {
+		return slices.ContainsFunc(r.Changed, func(key string) bool { return adopted[key] < r.Revision })
+	})
 	maps.DeleteFunc(kept.Ladders, func(name string, _ document.Document) bool { return !slices.Contains(kept.LadderNames.Value, name) })
 	return kept, err
 }

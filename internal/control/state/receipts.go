@@ -23,6 +23,8 @@ type Receipt struct {
 	Prolonged []string `json:"prolonged,omitempty"`
 	// Groups are those whose nodes keep it for a recovery, or nil for all. Apply sets them.
 	Groups []string `json:"groups,omitempty"`
+	// Changed are the keys of the items that a recovery must have, if it is to keep the receipt. Apply sets them.
+	Changed []string `json:"changed,omitempty"`
 }
 
 // receiptOverhead is about the size of a receipt in a share, apart from its key and answer.
@@ -36,6 +38,9 @@ type receipts struct {
 
 func (r *receipts) add(receipt *Receipt) {
 	end := len(receipt.Key) + len(receipt.Answer) + receiptOverhead
+	for _, key := range receipt.Changed {
+		end += len(key)
+	}
 	if len(r.ends) > 0 {
 		end += r.ends[len(r.ends)-1]
 	}

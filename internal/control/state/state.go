@@ -131,7 +131,7 @@ func (s *contents) write(c *Change, entry raftlog.Entry) {
 		s.receipts.add(receipt)
 	}
 	if c.Receipt != nil {
-		c.Receipt.Revision, c.Receipt.Groups = s.revision, s.keepersOfReceipt(c)
+		c.Receipt.Revision, c.Receipt.Groups, c.Receipt.Changed = s.revision, s.keepersOfReceipt(c), c.itemKeys()
 		s.receipts.add(c.Receipt)
 	}
 	for _, event := range c.Events {
