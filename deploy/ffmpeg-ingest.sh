@@ -158,14 +158,15 @@ run() {
   exec {guard}>&-
 }
 
-awaited=
+failures=0
 while :; do
+  SECONDS=0
   run encode
   # A file would only come to the same change again.
   [[ $status == $((128 + $(kill -l USR1))) && $feed == *://* ]] && continue
-  # ffmpeg ends well when a UDP feed stops, and fails if that has yet to start.
-  [[ $feed == udp://* && ($status == 0 || ! $awaited) ]] || exit "$status"
+  # ffmpeg ends well when a UDP feed stops, and fails if its probe finds no keyframe. So only many quick failures in a row are final.
+  failures=$((status == 0 || SECONDS > 10 ? 0 : failures + 1))
+  [[ $feed == udp://* && $failures -lt 10 ]] || exit "$status"
   echo "waiting for the feed" >&2
   run await_feed
-  awaited=1
 done

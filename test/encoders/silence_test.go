@@ -3,6 +3,7 @@
 package encoders
 
 import (
+	"bytes"
 	"crypto/x509"
 	"encoding/pem"
 	"fmt"
@@ -61,5 +62,18 @@ func TestTheScriptHangsUpWhileItsFeedIsSilent(t *testing.T) {
 		awaitUploads(2)
 		rig.Must(t, sender.Kill())
 		awaitUploads(0)
+	}
+}
+
+// ffmpeg fails if its probe of a feed that is back ends before a keyframe. This one fails every time.
+func TestTheScriptTriesAFeedSeveralTimesBeforeItGivesUp(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	rig.Must(t, os.Symlink("/bin/true", filepath.Join(dir, "ffprobe")))
+	script := exec.Command(filepath.Join(rig.Root(t), "deploy", "ffmpeg-ingest.sh"), "-", "25", "-", "-", "udp://127.0.0.1:1", "0")
+	script.Env = append(os.Environ(), "FFMPEG=false", "PATH="+dir+":"+os.Getenv("PATH"))
+	said, err := script.CombinedOutput()
+	if tries := bytes.Count(said, []byte("waiting for the feed")) + 1; err == nil || tries != 10 {
+		t.Errorf("it ended with %v after %d tries:\n%s", err, tries, said)
 	}
 }
