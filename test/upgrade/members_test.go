@@ -179,14 +179,15 @@ func TestAClusterWithAControlLogIsUpgradedNodeByNode(t *testing.T) {
 	change() // under a new one
 
 	outages = append(outages, c.upgradeAt(current, last.Place, judge.Store))
-	for _, site := range c.Config.Sites {
-		outages = append(outages, c.upgradeAt(current, site.Name, judge.Encoder))
-	}
 	if c.gateIsOpen() == nil {
 		t.Error("the gate has opened while a packager runs the earlier release")
 	}
 	upgradeRegion(c.Config.Regions[1])
 	rig.Eventually(t, 30*time.Second, c.gateIsOpen)
+	time.Sleep(3 * plain.Duration()) // in the changelog's order, every encoder is still the earlier release's
+	for _, site := range c.Config.Sites {
+		outages = append(outages, c.upgradeAt(current, site.Name, judge.Encoder))
+	}
 	change()
 	if report := verdict(outages...); report.Seen.Gaps > 0 || report.Seen.Slots == 0 {
 		t.Errorf("%d gaps in %d slots", report.Seen.Gaps, report.Seen.Slots)

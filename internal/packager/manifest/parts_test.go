@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"regexp"
+	"strings"
 	"testing"
 	"time"
 
@@ -14,6 +15,7 @@ import (
 	"lockstep/internal/outcome"
 	"lockstep/internal/packager/manifest"
 	"lockstep/internal/protocol/presentation"
+	"lockstep/test/openbug"
 )
 
 // Encoders come and go, in mid-segment too: c is tuned otherwise than a, and b has another format.
@@ -42,6 +44,7 @@ func TestNoLineIsInsertedBeforeAListedPart(t *testing.T) {
 		choice.Names = outcome.NamesOf(choice.Names.GapInit(), outcome.DigestOf(record))
 		choices[part] = choice
 	}
+	hides := openbug.Expect(t, "new-format-hides-saved-parts", "saved parts listed as gaps")
 	for decided, want := range map[string]string{
 		"aaaa.bbbbbbb":    "####....####",
 		"aaaa.ccccccc":    "####.#######",
@@ -77,6 +80,8 @@ func TestNoLineIsInsertedBeforeAListedPart(t *testing.T) {
 		}
 		if string(listed) != want {
 			t.Errorf("%s is listed as %s; expected %s", decided, listed, want)
+		} else if hidden := bytes.Count(listed, []byte(".")) - strings.Count(decided, "."); hidden > 0 {
+			hides.Errorf("%s has %d saved parts listed as gaps", decided, hidden)
 		}
 	}
 }

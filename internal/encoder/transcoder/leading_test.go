@@ -1,0 +1,50 @@
+//go:build system
+
+package transcoder_test
+
+import (
+	"bytes"
+	"slices"
+	"testing"
+	"time"
+
+	"lockstep/internal/media/mpegts"
+	"lockstep/internal/media/timeline"
+	"lockstep/test/openbug"
+)
+
+// Each keyframe has two leading pictures that need nothing before it. The feed changes its size at the fifth, in slot 1.
+func TestANewSizeWhoseLeadingPicturesDecodeCostsNoSlot(t *testing.T) {
+	const frames = 250
+	var muxer mpegts.Muxer
+	video := &mpegts.Stream{PID: 256, Type: 0x24}
+	stream := muxer.AppendTables(nil, []*mpegts.Stream{video})
+	for part, size := range []string{"192x128", "96x64"} {
+		keys := 0
+		demuxer := mpegts.Demuxer{OnProgramme: func([]*mpegts.Stream) {}, OnUnit: func(u mpegts.Unit) {
+			if u.Key {
+				keys++
+			}
+			if u.Stream = video; keys >= 5 == (part == 1) {
+				stream = muxer.AppendUnit(stream, u, 0)
+			}
+		}}
+		_, _ = demuxer.Write(pipe(t, nil, "ffmpeg", "-f lavfi -i testsrc=s=%s:r=25 -frames %d -pix_fmt yuv420p -c:v libx265 -preset ultrafast "+
+			"-x265-params keyint=25:min-keyint=25:scenecut=0:open-gop=0:bframes=3:radl=2:log-level=error:pools=none -f mpegts -", size, frames+1))
+	}
+	if decoded := bytes.Count(pipe(t, stream, "ffmpeg", "-i - -fps_mode passthrough -f framecrc -"), []byte("\n0,")); decoded < frames {
+		t.Fatalf("only %d of the feed's pictures decode", decoded)
+	}
+	s, slot := transcode(t, stream, timeline.NewRatio(25, 1))
+	var made []int64
+	has := func(n int64) bool {
+		made = s.complete(0, slot)
+		return slices.Contains(made, n)
+	}
+	s.await(t, "the slots around the change", func() bool { return has(0) && has(2) })
+	since := time.Now() // slot 1 may be finished after slot 2
+	s.await(t, "the slot of the change", func() bool { return has(1) || time.Since(since) > 3*time.Second })
+	if !slices.Contains(made, 1) {
+		openbug.Expect(t, "new-size-drops-leading-pictures", "made only").Errorf("it made only slots %v", made)
+	}
+}
