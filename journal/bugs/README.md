@@ -20,12 +20,18 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [dropped-track-keeps-its-place](dropped-track-keeps-its-place.md) | A booking cannot add another track in place of one that `changes` added |
 | [edited-file-hides-an-unheard-extension](edited-file-hides-an-unheard-extension.md) | `apply` calls an unconfirmed extension done if the file changes something else too |
 | [first-scene-cut-costs-a-slot](first-scene-cut-costs-a-slot.md) | A scene cut on an encoder's first boundary can cost its first slot |
+| [first-swing-of-jitter-airs](first-swing-of-jitter-airs.md) | The first swing of jitter in a sound's timestamps leaves a drop-out, unreported |
+| [good-copy-loses-with-time-left](good-copy-loses-with-time-left.md) | A black copy airs though a good one comes in time to be listed |
 | [hung-encoder-stalls-a-window](hung-encoder-stalls-a-window.md) | With one encoder hung and another site down, a short restart of the third encoder stalls live for a window |
+| [late-cancel-is-not-reported](late-cancel-is-not-reported.md) | Nothing reports a cancel that comes after its break is decided |
 | [lost-part-stalls-players](lost-part-stalls-players.md) | A part that every site loses stalls low-latency players |
+| [new-format-hides-saved-parts](new-format-hides-saved-parts.md) | After a lost part, HLS hides the rest of a segment if its format has changed |
+| [new-size-drops-leading-pictures](new-size-drops-leading-pictures.md) | A whole feed loses a slot if its size changes at a keyframe with leading pictures |
 | [own-encoding-stamped-wrong-from-the-start](own-encoding-stamped-wrong-from-the-start.md) | A site's own encoding can air out of place if its timestamps are wrong from the start |
 | [protected-slate-stalls-busy-players](protected-slate-stalls-busy-players.md) | On a busy machine, Shaka and dash.js can stall on a protected channel with a slate |
 | [rare-seeds-late](rare-seeds-late.md) | A simulated run now and then passes three segments, for a reason that is not known |
 | [recovery-misses-the-newest-format](recovery-misses-the-newest-format.md) | After `recover`, a slate can miss a format that began in the last archived slots |
+| [restarted-member-drops-a-change](restarted-member-drops-a-change.md) | A control member that restarts with a lost change drops it without an alarm |
 | [saved-cue-lapses](saved-cue-lapses.md) | After an outage of over half an hour, a saved cue starts no break |
 | [short-window-agreed-slowly](short-window-agreed-slowly.md) | With parts, two sites that meet after a pause can take just over 5 s to publish |
 | [silent-source-pauses-live](silent-source-pauses-live.md) | A silent source pauses live, if its outside encoders keep their connections open |
@@ -50,7 +56,6 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [isolated-node-misses-withdrawals](isolated-node-misses-withdrawals.md) | A node that reaches no node which has heard of a takedown or a revocation does not obey it |
 | [left-over-folder-stops-starting-stores](left-over-folder-stops-starting-stores.md) | A packager's folder from an earlier cluster with the same credentials stops stores that are starting |
 | [lone-jump-holds-live](lone-jump-holds-live.md) | With one fed site, a forward jump of the source holds live media for the length of the jump |
-| [new-format-hides-saved-parts](new-format-hides-saved-parts.md) | After a lost part, HLS hides the rest of a segment if its format has changed |
 | [no-change-without-a-quorum](no-change-without-a-quorum.md) | Without a quorum of the control log, the plan cannot change and nothing is deleted |
 | [no-first-key-no-channel](no-first-key-no-channel.md) | A protected channel publishes nothing without its first key, and a lost wrapping key ends its viewing |
 | [shaka-skips-after-a-late-gap](shaka-skips-after-a-late-gap.md) | In HLS, Shaka sometimes skips one slot more than a gap that is listed at its deadline |

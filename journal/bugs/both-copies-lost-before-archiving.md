@@ -9,4 +9,6 @@ The first run needs the segment given up, so that the stores can free what follo
 
 **What the product says.** Viewers get 503, and never other bytes or a gap. `lockstep status` reports that the channel cannot be archived, and `lockstep archive salvage` lists the segments and gives up only those.
 
+**A second reading,** by a model that did not write the argument, found that it holds.
+
 **Tests.** `TestSalvageGivesUpOnlyTheSegmentsThatTwoLostDisksHeld` and `TestSalvageGivesUpNothingThatAStoreMayHave`

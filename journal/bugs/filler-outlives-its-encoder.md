@@ -15,4 +15,6 @@ The other way round, an encoder that sends its init segment before filler more t
 
 **Cost.** Not measured.
 
+**A second reading,** by a model that did not write the argument, found that it holds.
+
 **Test.** `TestFillerEndsWhereItsOwnEncoderWouldEndIt`, `TestFillerThatComesLateOrAgainEndsAtTheNextStyp`.

@@ -9,4 +9,6 @@ Naming new voters is right in the first, and decides published slots again in th
 
 **What the product says.** `status` shows that those stores wait to be admitted, and `recover` brings the channel back.
 
+**A second reading,** by a model that did not write the argument, found that it holds.
+
 **Test.** `TestAChannelNeedsARecoveryOnlyIfAnImportCouldNotSettleTwoSites`

@@ -7,4 +7,6 @@ In the second it must go on serving recordings, and admit the admin who runs `re
 
 **What the product says.** `lockstep takedown` names each node that has not confirmed, and `status` shows those that are out of reach.
 
+**A second reading,** by a model that did not write the argument, found that it holds.
+
 **Test.** `TestATakedownAndARevocationGetThroughAnotherGroupsPackager`

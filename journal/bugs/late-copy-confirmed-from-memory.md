@@ -10,4 +10,6 @@
 
 **Cost.** Up to 256 MiB stay in use for as long as all three disks are full.
 
+**A second reading,** by a model that did not write the argument, agrees. It needs no second run, since nothing that was confirmed is lost.
+
 **Tests.** `TestNoLateCopyIsConfirmedThatIsOnNoDisk`, `TestAStoreOnTheLastOfItsRoomLendsItsLateCopy` and `TestALateCopyThatNoDiskTakesWaitsForRoomBeyondTheRetention`

@@ -10,4 +10,6 @@ Only the operator knows which it is, and says so by emptying that folder or by r
 
 **What the product says.** Each store logs the packager's name and both possible causes, and `status` shows that it does not vote. Empty the packagers' folders along with the stores', or make new credentials.
 
+**A second reading,** by a model that did not write the argument, found that it holds.
+
 **Test.** `TestAPackagersLeftOverFolderStopsOnlyStoresThatAllStart`

@@ -15,4 +15,6 @@ Taking it for the first would turn the second's programme into gaps for good. Le
 
 **Cost.** None.
 
+**A second reading,** by a model that did not write the argument, found that it holds.
+
 **Test.** `TestFillerThatSpansTwoSlotsIncompletesBoth`, `TestFillerDoesNotOutlastItsEncoder`, `TestAnEncoderThatReconnectsWithinFillerIsStillKnownToTypeEverySegment`.

@@ -1,11 +1,12 @@
-# After a lost part, HLS hides the rest of a segment if its format has changed (a limit)
+# After a lost part, HLS hides the rest of a segment if its format has changed (open)
 
 **Found by** the model that fixed [the inserted map](map-inserted-before-a-gap-part.md), which caused it. The parts are saved, and `low-latency.mpd` lists them.
 
 **Cause.** A segment that opens with a gap gets its `EXT-X-MAP` at once, and a part in another format cannot play under that.
 
-**Why it is a limit.** Take two runs that are alike until a segment's first part is due to be listed as a gap, with no encoder sending. In one the old format then comes back, and in the other a new one.
-HLS puts a segment's map before its first part, so the runs need different maps, and no node can yet tell them apart. Changing the map later breaks promise 3, and waiting for the next part breaks promise 5.
-The playlist marks what it hides with `GAP=YES`, and the segment as a whole is a gap anyway. No second model has checked this yet.
+**Wrong guess.** That it is a limit, since a gap may be due before any node knows which format comes back. A second model's reading found that this holds only if no later part of the segment has come by then.
+A gap waits 1.5 segments, so the later parts are usually saved first, and the stores know their format. They are hidden all the same, which breaks promise 4.
 
-**Test.** `TestNoLineIsInsertedBeforeAListedPart` pins which parts are hidden.
+**Not fixed.** A later map would rewrite the playlist, and one between parts is not valid HLS. The gap could name the later parts' init segment, and the map could follow that. This was not tried.
+
+**Test.** `TestNoLineIsInsertedBeforeAListedPart` is marked. It fails if any part beyond that segment is hidden.

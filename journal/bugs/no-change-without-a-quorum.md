@@ -9,4 +9,6 @@ With A away and B restarted, B and C cannot tell whether B was only stopped, or 
 
 **What the product says.** The 503 and `lockstep control status` name whom the member waits for, and `LockstepControlNoQuorum` fires.
 
+**A second reading,** by a model that did not write the argument, found that it holds.
+
 **Tests.** `TestAnOldDiskDoesNotVoteDownAChangeWhenEverybodyRestarts` and `TestWitnessesLetTwoMembersRestartWithoutTheThird`

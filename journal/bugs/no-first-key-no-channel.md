@@ -9,6 +9,6 @@ A key of Lockstep's own would have no licence, and clear media would be a leak. 
 **Why the second is.** Take two clusters whose wrapping keys and content keys differ, but whose wrapped keys are the same bytes. With every copy of the wrapping key gone they cannot be told apart, short of breaking the cipher,
 and each published URL needs other bytes in each. Encrypting anew would break promise 2. A packager answers 503, and says that it lacks the wrapping key. The media is not lost, since archives keep it clear.
 
-No second model has checked these yet.
+**A second reading,** by a model that did not write the argument, found that it holds.
 
 **Test.** The simulator fails any run in which a protected slot is decided without keys.

@@ -28,5 +28,7 @@ For a live slot that cannot be avoided. To the three voters, a run in which the 
 
 **Cost.** While a move is late, each slot from an outside encoder is sent to the new store too, and is on both disks if that store is up.
 
+**A second reading,** by a model that did not write the argument, found that it holds for live slots.
+
 **Tests.** `TestACopyConfirmedInAMembershipThatWasLostIsPublished`, `TestACopyConfirmedForAMoveThatIsThenPutOffIsPublished`, `TestAStandInThatIsOutOfTouchGivesTheNewStoreItsCopy`
 and `TestSlotsThatHaveMovedArePassedOnUnchanged`.

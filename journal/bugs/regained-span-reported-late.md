@@ -10,4 +10,6 @@
 
 **Cost.** One more visit after a late hold, and one listing for such a read. A packager with over 21,600 archived channels visits them more often.
 
+**A second reading,** by a model that did not write the argument, found that it holds.
+
 **Tests.** `TestASpanThatALateHoldSavesIsVisitedOnceTheLogWouldTakeItsReport` and `TestARestoredSpanThatAViewerHasPlayedIsOwedThoughItIsLostBeforeTheLogHears`

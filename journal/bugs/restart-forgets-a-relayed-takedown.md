@@ -10,4 +10,6 @@
 
 **Cost.** Such a packager starts up to half a second later.
 
+**A second reading,** by a model that did not write the argument, found that it holds.
+
 **Test.** `TestATakedownAndARevocationGetThroughAnotherGroupsPackager`

@@ -20,5 +20,7 @@ They must then list a gap within three segments, and a gap is final. So [time wi
 
 **Cost.** A real gap in a slot that ends just before a site dies, or while it restarts, is listed up to 0.75 s later.
 
+**A second reading,** by a model that did not write the argument, found that it holds.
+
 **Tests.** `TestAnOnlyCopyThatComesWithinThreeSegmentsFromARestartedStoreIsPublished`. `TestASiteThatComesBackAtTheLastMomentHoldsNoGapUp` guards promise 5.
 `TestASiteThatWasHeardAfterTheSlotHasAllTheTimeThatAGapLeaves` replaces a test that held the wait to 4 s.

@@ -1,6 +1,6 @@
 # A slate has another format than its track if no deciding site knows that yet (a limit)
 
-**Found by** model-run tests of [early gaps](early-gap-has-two-bodies.md) and [moves](slate-format-lost-at-a-move.md). No second reader has checked this argument yet.
+**Found by** model-run tests of [early gaps](early-gap-has-two-bodies.md) and [moves](slate-format-lost-at-a-move.md).
 
 **How it shows.** The track declares no format. Either no encoder has sent an init segment, or the only site that saw a change is away. Players cross the change, and ffmpeg may need `lockstep clip`.
 
@@ -8,3 +8,5 @@
 Promise 5 makes them list the slate, and promise 2 fixes its bytes. It has the wrong format in one run.
 
 The manifest lists the slate under its own init segment, so it says what is there. A declared format is always kept. Requiring one with `slate` would refuse cluster files that work today.
+
+**A second reading,** by a model that did not write the argument, found that it holds.

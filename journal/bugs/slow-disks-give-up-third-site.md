@@ -16,4 +16,7 @@ An outside encoder's slots count only once they are on disk. The real runs were 
 
 **Cost.** Such a gap is listed one ballot after the pair has caught up.
 
+**A second reading,** by a model that did not write the argument, found that it holds once the pair keeps up: it sees the same whether the third site delivers later or never.
+It does not hold while two disks are slow, and the stores [now wait then](slow-syncs-at-the-only-fed-site.md). The 20 runs were not repeated.
+
 **Test.** `TestAPairThatIsLateItselfGivesUpNoSiteUntilItHasCaughtUp` fails without the fix.

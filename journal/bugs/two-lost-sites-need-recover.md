@@ -12,4 +12,6 @@ Never choosing would keep the recording from being archived, and fill the stores
 
 **What the product says.** `status` shows which stores do not vote. `recover` names each node that it has not heard, states the risk, and changes nothing without `--yes`. A store that returns with another outcome halts the channel.
 
+**A second reading,** by a model that did not write the argument, found that it holds.
+
 **Tests.** `TestARecoveryDecidesNothingAgainThatAStoreOutOfReachKnows` and `TestAStoreThatWasGivenUpHaltsIfItReturnsWithAnotherOutcome`

@@ -9,4 +9,6 @@ The second must publish, since two sites are healthy. Waiting for B at every sta
 
 **What the product says.** Any node in reach that heard a lost write makes A disown its votes. A node that later sees both outcomes halts the channel and raises an alert.
 
+**A second reading,** by a model that did not write the argument, found that it holds.
+
 **Tests.** `TestARunningStoreForgetsOnlyOnAPackagersWordAboutItsOwnDisk` and `TestTwoOutcomesHaltTheChannel`

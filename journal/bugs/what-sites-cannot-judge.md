@@ -1,6 +1,6 @@
 # A worse copy can air if nothing shows which site is right (a limit)
 
-**Found by** a model's reading of the manual's limits. No second reader has checked these arguments yet.
+**Found by** a model's reading of the manual's limits.
 
 In each row, two runs give every node the same input until the slot must be listed, and need different copies published.
 
@@ -13,4 +13,4 @@ In each row, two runs give every node the same input until the slot must be list
 
 `status` names each site that differs, and `status --slot` says why a copy won. Damage that is alike at two sites has [its own argument](feed-burst-inside-a-picture.md).
 
-The arguments show that some bounds are needed, and not that the present ones are the best. Overloaded stores wait only `repair_after` to check a copy that shows no fault.
+**A second reading,** by a model that did not write the argument, found that each row holds. The stores give up well before the first row's bound, which is [an open bug](good-copy-loses-with-time-left.md).
