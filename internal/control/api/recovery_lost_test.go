@@ -62,7 +62,9 @@ func TestAMatchWhoseNewStartARecoveryLostIsPutBackByMakingTheChangeAgain(t *test
 	c.admin().refused(422, "the archives have", "PATCH /v1/channels/final", putOff)
 	recorded = false
 	c.operator().refused(403, "put back", "PATCH /v1/channels/final", putOff)
-	c.admin().expect(200, "PATCH /v1/channels/final", putOff)
+	keys := c.admin().expect(200, "PATCH /v1/channels/final", putOff).Body.String()
+	c.admin().expect(200, "DELETE /v1/channels/final", "")
+	c.admin().expect(201, "PUT /v1/channels/final", keys)
 	if stage := c.plan().Channel("final").Stage; stage != state.Archived {
 		t.Errorf("it is %s", stage)
 	}

@@ -195,7 +195,7 @@ func (d *Draft) hasStarted(ch *config.Channel) bool {
 // complete fills in the parts of a record that follow from its keys.
 func (d *Draft) complete(e *edit, old, next *config.Topology) {
 	r, ch := &e.next, e.is
-	if old != nil && !wasPutBack(e.before()) && (ch == nil || e.was == nil || e.was.Fingerprint() != ch.Fingerprint()) {
+	if old != nil && !wasPutBack(e.before()) && !wasPutBack(r) && (ch == nil || e.was == nil || e.was.Fingerprint() != ch.Fingerprint()) {
 		r.Removals = config.Removals(old.With(appendSome(nil, e.was)...), next.With(appendSome(nil, ch)...), d.now, r.Removals)
 	}
 	if ch == nil {
