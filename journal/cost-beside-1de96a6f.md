@@ -8,16 +8,17 @@ The two builds ran in turn, three times each, on an idle AMD EPYC with 32 cores:
 go test -run '^$' -bench 'BenchmarkSlot$|BenchmarkRender' ./internal/ingest ./internal/store ./internal/packager/manifest
 ```
 
-| Benchmark | 1de96a6f | 48ea4874 |
+| Benchmark | 1de96a6f | cf47e942 |
 |---|---|---|
-| Store, a slot with encoders alike, ms | 39.0, 44.1, 36.6 | 49.3, 35.9, 36.0 |
-| Store, with encoders that differ, ms | 32.6, 30.0, 23.1 | 37.4, 25.4, 26.4 |
-| Ingest of 4 KiB, µs | 37.3, 37.9, 33.3 | 41.6, 42.2, 31.0 |
-| Ingest of 700 KiB, µs | 377, 373, 352 | 413, 390, 338 |
-| A live playlist, µs | 17.4, 19.4, 16.8 | 23.2, 21.0, 19.4 |
-| A live MPD, µs | 32.0, 29.6, 30.9 | 33.9, 30.7, 28.1 |
-| A playlist of six hours, ms | 6.39, 5.77, 6.93 | 7.13, 6.34, 5.83 |
-| Its delta update, ms | 1.78, 1.82, 1.90 | 2.30, 2.05, 2.04 |
-| An MPD of six hours, ms | 6.26, 6.54, 6.52 | 7.12, 6.49, 6.30 |
+| Store, a slot with encoders alike, ms | 32.4, 30.3, 39.2 | 40.4, 38.4, 41.1 |
+| Store, with encoders that differ, ms | 22.0, 25.8, 26.3 | 27.2, 25.9, 29.5 |
+| Ingest of 4 KiB, µs | 36.6, 39.2, 34.4 | 35.6, 38.5, 35.2 |
+| Ingest of 700 KiB, µs | 353, 361, 391 | 422, 362, 342 |
+| A live playlist, µs | 18.0, 19.3, 19.0 | 18.9, 18.6, 19.0 |
+| A live MPD, µs | 28.9, 30.0, 27.1 | 30.8, 32.6, 31.0 |
+| A playlist of six hours, ms | 6.06, 6.27, 5.67 | 6.28, 6.39, 6.16 |
+| Its delta update, ms | 1.84, 1.92, 1.83 | 2.13, 2.10, 2.12 |
+| An MPD of six hours, ms | 6.62, 6.50, 6.26 | 6.99, 7.08, 6.80 |
 
-By the medians, a live playlist costs 21% more and a long delta update 13% more. The other ranges overlap. Lag and cores of a whole cluster were not measured.
+By the medians, a store's slot costs 25% more with encoders alike and 5% more otherwise, though both ranges overlap. A long delta update costs 15% more, and an MPD 7 to 8%.
+An earlier comparison, of 48ea4874, had a live playlist 21% dearer and the store level. Lag and cores of a whole cluster were not measured.
