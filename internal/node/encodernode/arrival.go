@@ -9,8 +9,8 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// maxStamp holds the control message that comes with each datagram.
-const maxStamp = 64
+// maxStamp holds the control messages that come with each datagram. Its time of arrival is the first.
+const maxStamp = 128
 
 // stampArrivals has the kernel note when each datagram arrives.
 func stampArrivals(socket *net.UDPConn) error {

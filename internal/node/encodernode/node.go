@@ -103,6 +103,7 @@ func listen(ctx context.Context, address string) (*net.UDPConn, error) {
 		udp.Close()
 		return nil, err
 	}
+	noteDestinations(udp)
 	return udp, nil
 }
 
@@ -154,7 +155,7 @@ func (n *node) receive(ctx context.Context, socket *net.UDPConn) error {
 			return fmt.Errorf("receiving frames: %w", err)
 		}
 		if probe.IsFor(datagram[:size], n.stores.Run()) {
-			_, _ = socket.WriteToUDPAddrPort(datagram[:size], from) // the store asks again
+			_ = echo(socket, datagram[:size], stamp[:stampSize], from) // the store asks again
 			continue
 		}
 		if feed.IsCue(datagram[:size]) {
