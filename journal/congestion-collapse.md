@@ -61,9 +61,9 @@ The slot in which the site returns still took 660 ms.
 ## What is left
 
 - The aim was 90% of the peak's work. We did not measure the peak on a core of the same speed, and the fixed cost of each channel, such as its progress reports, is not shed.
-- Channels of the highest priority all reach their deadline together, so at the onset more stall than must. In a unit test with time for 600 of 900, 272 stay on air at first, and 496 after 20 slots.
+- Channels of the highest priority all reach their deadline together, so at the onset [more stall than must](bugs/overload-stalls-too-many-channels.md). In a unit test with time for 600 of 900, 272 stay on air at first, and 496 after 20 slots.
 - The control log lost its leader once in the run on three cores, for 1.7 s. Raft's timeout is still 500 ms.
 - A slow receiver does not slow its sender's encoder, so its queue of votes can still delay the higher priority.
 - An archive that catches up still raised the lag to 3.4 s, on cores that it shared with the stores.
-- A stalled channel loses media if the overload outlasts its encoders' `keep`. Outside encoders are not held back at all.
+- A stalled channel [loses media](bugs/overload-outlasts-keep.md) if the overload outlasts its encoders' `keep`. Outside encoders are not held back at all.
 - Real-size channels, separate machines and 3,000 channels have not been run again.

@@ -17,8 +17,10 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [dashjs-waits-after-joining](dashjs-waits-after-joining.md) | dash.js waits for a moment if it joins just before a Period |
 | [delay-lost-without-a-quorum](delay-lost-without-a-quorum.md) | With a late source and no control quorum, a delayed output loses part of its delay at the end |
 | [drained-site-beats-a-late-one](drained-site-beats-a-late-one.md) | A drained site's pictures air if the others' uploads begin over a segment late |
+| [drop-out-ends-the-wait-for-a-site](drop-out-ends-the-wait-for-a-site.md) | An old slot waits only 10 s for the only site that has it, if another site's input dropped out |
 | [dropped-track-keeps-its-place](dropped-track-keeps-its-place.md) | A booking cannot add another track in place of one that `changes` added |
 | [edited-file-hides-an-unheard-extension](edited-file-hides-an-unheard-extension.md) | `apply` calls an unconfirmed extension done if the file changes something else too |
+| [encoder-restart-loses-its-backlog](encoder-restart-loses-its-backlog.md) | An encoder that restarts while its store is down loses the segments that it held |
 | [first-scene-cut-costs-a-slot](first-scene-cut-costs-a-slot.md) | A scene cut on an encoder's first boundary can cost its first slot |
 | [first-swing-of-jitter-airs](first-swing-of-jitter-airs.md) | The first swing of jitter in a sound's timestamps leaves a drop-out, unreported |
 | [good-copy-loses-with-time-left](good-copy-loses-with-time-left.md) | A black copy airs though a good one comes in time to be listed |
@@ -27,17 +29,22 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [lost-part-stalls-players](lost-part-stalls-players.md) | A part that every site loses stalls low-latency players |
 | [new-format-hides-saved-parts](new-format-hides-saved-parts.md) | After a lost part, HLS hides the rest of a segment if its format has changed |
 | [new-size-drops-leading-pictures](new-size-drops-leading-pictures.md) | A whole feed loses a slot if its size changes at a keyframe with leading pictures |
+| [outside-encoder-taken-for-dead](outside-encoder-taken-for-dead.md) | An outside encoder whose connections are closed is taken for dead, so its slots become gaps |
+| [overload-outlasts-keep](overload-outlasts-keep.md) | An overload that outlasts the encoders' `keep` loses the stalled channels' segments |
+| [overload-stalls-too-many-channels](overload-stalls-too-many-channels.md) | As an overload begins, more channels stall than must |
 | [own-encoding-stamped-wrong-from-the-start](own-encoding-stamped-wrong-from-the-start.md) | A site's own encoding can air out of place if its timestamps are wrong from the start |
 | [protected-slate-stalls-busy-players](protected-slate-stalls-busy-players.md) | On a busy machine, Shaka and dash.js can stall on a protected channel with a slate |
 | [rare-seeds-late](rare-seeds-late.md) | A simulated run now and then passes three segments, for a reason that is not known |
 | [recovery-misses-the-newest-format](recovery-misses-the-newest-format.md) | After `recover`, a slate can miss a format that began in the last archived slots |
 | [restarted-member-drops-a-change](restarted-member-drops-a-change.md) | A control member that restarts with a lost change drops it without an alarm |
 | [saved-cue-lapses](saved-cue-lapses.md) | After an outage of over half an hour, a saved cue starts no break |
+| [scripts-first-gap-is-late](scripts-first-gap-is-late.md) | When the ffmpeg script's feed stops, the first gap is listed up to a second late |
 | [short-window-agreed-slowly](short-window-agreed-slowly.md) | With parts, two sites that meet after a pause can take just over 5 s to publish |
 | [silent-source-pauses-live](silent-source-pauses-live.md) | A silent source pauses live, if its outside encoders keep their connections open |
 | [slow-start-in-quick-turns](slow-start-in-quick-turns.md) | When stores restart in quick turns on a busy machine, live manifests are late or answer 503 |
 | [srt-senders-refused](srt-senders-refused.md) | An SRT sender with `tlpktdrop` or `nakreport` off, or with SRT before 1.4.1, is refused |
 | [stalled-backlog-narrows-the-hold](stalled-backlog-narrows-the-hold.md) | After `recover`, a stalled backlog of a source that is ahead holds back too few slots |
+| [trailing-track-starts-with-gaps](trailing-track-starts-with-gaps.md) | An outside encoder's track that trails from its start by over 2.5 segments begins with gaps |
 | [unanchored-input-is-dropped](unanchored-input-is-dropped.md) | If timestamps jump while two sites are away, all but the last 12 s become gaps |
 
 ## Limits
@@ -448,6 +455,7 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [pictures-only-site-owes-too-little](pictures-only-site-owes-too-little.md) | A short restart lost a trailing break if the site with the pictures had no sound |
 | [place-moves-merged-channels](place-moves-merged-channels.md) | `place` moved every channel that merged an anchored one |
 | [postponed-match-halts-a-site](postponed-match-halts-a-site.md) | Putting a match off while one site was cut off halted it at that site for good |
+| [probe-answered-from-another-address](probe-answered-from-another-address.md) | An encoder that listened on all addresses answered probes from the wrong one, and was taken for dead |
 | [protected-first-init-expires](protected-first-init-expires.md) | A protected channel's `init.mp4` answered 410 on air |
 | [proxy-refuses-unarchived-match](proxy-refuses-unarchived-match.md) | A proxy refused an ended match that the archives had not finished |
 | [quorum-check-dials-an-old-address](quorum-check-dials-an-old-address.md) | A change of address was refused for a quorum that it would not have cost |

@@ -4,8 +4,7 @@
 
 **Cause.** An encoder with no input and one that has stalled both send nothing on an open connection. The first needs gaps within three segments. The second still has its segments, and a gap is final.
 
-**Narrowed.** [The shipped script](script-stays-connected-in-silence.md) now hangs up when its feed stops. A model-run test still saw the first gap listed 6.5 to 7 s after its end, and seven in a row as late after a second of feed in the silence.
-Probably the frames that ffmpeg flushes as it ends pass for the end of a stall. For other encoders, `status --channel` says what the slot waits for, and what to do.
+**Narrowed.** [The shipped script](script-stays-connected-in-silence.md) now hangs up when its feed stops. Its first gap is [still late](scripts-first-gap-is-late.md). For other encoders, `status --channel` says what the slot waits for, and what to do.
 
 **Why the rest may be a limit.** Take two runs, in each of which every encoder has had an answer to its last upload, and keeps its connection.
 

@@ -1,0 +1,88 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"lockstep/internal/media/timeline"
+	"lockstep/internal/plan/config"
+	"lockstep/test/openbug"
+)
+
+// playLoss plays a fault, which returns the slots that an encoder made whole and that are at stake.
+// Their gaps are reported to marked. Any gap over two segments away from them fails the test.
+func playLoss(t *testing.T, marked testing.TB, habits config.Habits, fault func(w *world, ch *channel) (from, to timeline.Slot)) {
+	t.Parallel()
+	r := play(1, nil, func(w *world) {
+		buildConnected(w, 0, habits)
+		w.during(15*time.Second, nothing)
+		ch := w.channels[0]
+		began := w.liveSlot(ch) - 4
+		from, to := fault(w, ch)
+		w.during(40*time.Second, nothing)
+		if count := ch.unpublished(from, to); count > 0 {
+			marked.Errorf("%d of %d segments that were made whole are gaps", count, int(to-from)*len(ch.Tracks))
+		}
+		if count := ch.unpublished(began, from-2) + ch.unpublished(to+2, w.liveSlot(ch)-3); count > 0 {
+			t.Errorf("%d segments from before or after the fault were not published", count)
+		}
+	})
+	if r.Violation != nil {
+		t.Error(r.Violation)
+	}
+}
+
+func dropInput(s *site) (undo func()) {
+	return together(add(&s.input.dropped[0], 1), add(&s.input.dropped[1], 1))
+}
+
+func killEncoder(s *site) (undo func()) { return s.encoder.kill() }
+
+func TestEncodersThatRestartWhileTheirStoresAreDownKeepWhatTheyMade(t *testing.T) {
+	marked := openbug.Expect(t, "encoder-restart-loses-its-backlog", "are gaps")
+	playLoss(t, marked, config.Habits{}, func(w *world, ch *channel) (from, to timeline.Slot) {
+		from = w.liveSlot(ch)
+		startStores := each(w.stores, (*storeNode).kill)
+		w.during(30*time.Second, nothing)
+		to = w.liveSlot(ch)
+		w.during(100*ms, each(w.sites[:], killEncoder))
+		w.during(10*time.Second, startStores)
+		return from, to
+	})
+}
+
+func TestOutsideEncodersWhoseConnectionsAreClosedLeaveNoGap(t *testing.T) {
+	marked := openbug.Expect(t, "outside-encoder-taken-for-dead", "are gaps")
+	playLoss(t, marked, config.Habits{NoProgressReports: true, Whole: true}, func(w *world, ch *channel) (from, to timeline.Slot) {
+		from = w.liveSlot(ch)
+		w.during(20*time.Second, each(w.sites[:], func(s *site) func() {
+			node := w.storeAt(s.index)
+			node.later(2*ms, func() { node.hangUp(s.encoder.name) })
+			return cut(&w.net[s.index][s.index])
+		}))
+		return from, w.liveSlot(ch)
+	})
+}
+
+// The second site is down. The third has the media, but is cut off until 30 s after the other two have met.
+func TestAnOldSlotWaitsForTheOnlySiteThatHasIt(t *testing.T) {
+	firstSiteHas := func(fault func(*world) (undo func())) func(*world, *channel) (from, to timeline.Slot) {
+		return func(w *world, ch *channel) (from, to timeline.Slot) {
+			startSecond, healThird := each(w.processesAt(1), (*process).kill), w.harm(2, true, true, 1, cut)
+			w.during(10*time.Second, nothing)
+			from = w.liveSlot(ch)
+			w.during(time.Second, fault(w))
+			to = w.liveSlot(ch) + 1
+			w.during(40*time.Second, startSecond)
+			w.during(30*time.Second, healThird)
+			return from, to
+		}
+	}
+	t.Run("the first site restarts", func(t *testing.T) {
+		playLoss(t, t, config.Habits{}, firstSiteHas(func(w *world) func() { return each(w.processesAt(0), (*process).kill) }))
+	})
+	t.Run("its input drops out", func(t *testing.T) {
+		marked := openbug.Expect(t, "drop-out-ends-the-wait-for-a-site", "are gaps")
+		playLoss(t, marked, config.Habits{}, firstSiteHas(func(w *world) func() { return dropInput(w.sites[0]) }))
+	})
+}
