@@ -87,6 +87,22 @@ func TestAFilledSlotKeepsItsSoundWhereverThePrimaryReturns(t *testing.T) {
 	}
 }
 
+func TestTheBackupFillsThoughALossAndTheNextKeyframeComeBetweenTwoTicks(t *testing.T) {
+	for _, keyframe := range []int{4*perSlot + 20, 5*perSlot + 10, 6 * perSlot} {
+		for _, burst := range []int{3, 9} {
+			all, a, b := newSites(t, withBackup), newPlayout(anchor.Primary), newPlayout(anchor.Backup)
+			all.play(keyframe+2-burst, a, b)
+			all.play(burst, b)
+			a.loses = 1
+			for range burst {
+				a.send(all)
+			}
+			all.play(4*perSlot, a, b)
+			all.expectAired("A+B+A+")
+		}
+	}
+}
+
 func TestTheBackupFillsThoughThePrimaryHasNeverMadeASlot(t *testing.T) {
 	all, a, b := newSites(t, withBackup), newPlayout(anchor.Primary), newPlayout(anchor.Backup)
 	for all.play(32, a, b); all.frame < 3*perSlot; all.play(40, a, b) {

@@ -263,6 +263,7 @@ func (f *feed) keyframe(u mpegts.Unit) {
 	f.opening.note(f.form.VideoFormat, f.current() >= f.cfg.First)
 	f.followFormat(u)
 	if f.replacedBy == nil && f.eventAt >= f.launchAt {
+		f.resuming(f)
 		for _, r := range f.cover(u) {
 			f.prime(r)
 		}

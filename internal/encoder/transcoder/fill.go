@@ -39,6 +39,13 @@ func (t *Transcoder) cutDeadFeeds() {
 	}
 }
 
+// fillBeforeResuming sees to a loss that comes in one burst with the next keyframe, so that no tick finds the feed without runs.
+func (t *Transcoder) fillBeforeResuming(f *feed) {
+	if f == t.timeTeller() && !f.isEncoding() && len(f.kept.events) == 0 {
+		t.openFill(f)
+	}
+}
+
 // openFill has the other input go on from where a feed has broken off, if it has.
 func (t *Transcoder) openFill(broken *feed) {
 	t.noteReadiness()

@@ -95,7 +95,9 @@ func (f *feed) coverSlot(l lane, n timeline.Slot, key mpegts.Unit, at time.Durat
 		return f.planEnd(n)
 	}
 	r := newRun(f, source, tracks, key, at, n, min(f.planEnd(n), n+f.cfg.Segment.Into(longestRun)))
-	if l != picturesLane {
+	if l == picturesLane {
+		f.startWithSound(r)
+	} else {
 		f.startWithPictures(r)
 	}
 	r.process = f.launch(r)

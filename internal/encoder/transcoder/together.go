@@ -70,6 +70,17 @@ func (f *feed) cutRunsBefore(broken timeline.Slot) {
 	}
 }
 
+// startWithSound leaves one more slot to the input that is filling, if a loss came so soon before the keyframe that its sound may not be whole.
+func (f *feed) startWithSound(pictures *Run) {
+	isUnprimed := func(c choice) bool { return c.stream != nil && f.heard(c.stream) && !f.heardOf[c.stream].primes(0) }
+	if !f.isCovered || f.fill.until != config.Forever || f.fill.by == f.which || !slices.ContainsFunc(f.sounds, isUnprimed) {
+		return
+	}
+	for _, c := range pictures.cutters {
+		c.unowed = max(c.unowed, f.cfg.Segment.Into(pictures.keyAt+soundAhead)+1)
+	}
+}
+
 // startWithPictures keeps a new run of sound out of the slots that the other input is filling. Sound is whole from just before its keyframe.
 func (f *feed) startWithPictures(sound *Run) {
 	for _, r := range f.runs {

@@ -55,11 +55,13 @@ type common struct {
 	switches anchor.Switches // that the runs go by
 	fill     fill
 	opening  opening
+	resuming func(*feed) // called before a keyframe starts runs
 }
 
 // New returns a Transcoder. Call Configure next.
 func New(o Options, now timeline.Instant) *Transcoder {
 	t := &Transcoder{common: common{out: o.Out, launch: o.Launch, now: now, follower: anchor.NewFollower(o.Seed)}, site: o.Site, log: o.Log, isOld: o.IsOld}
+	t.resuming = t.fillBeforeResuming
 	o.Out.Observe, o.Out.Hear, o.Out.OnAir = t.follower.Report, t.hear, t.isOnAir
 	return t
 }
