@@ -99,8 +99,8 @@ func TestSRTIsReceivedAsListenerAndAsCaller(t *testing.T) {
 	}
 }
 
-// restamp relays one SRT caller's packets to a port, with other timestamps, and returns the address to call.
-func restamp(t *testing.T, port int, change func(microseconds uint32) uint32) string {
+// relay carries packets between an SRT caller and a port, and returns the address to call. passes may change each, or lose it.
+func relay(t *testing.T, port int, passes func(packet []byte, isCallers bool) bool) string {
 	socket, err := net.ListenUDP("udp", &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1)})
 	must(t, err)
 	t.Cleanup(func() { _ = socket.Close() })
@@ -114,9 +114,10 @@ func restamp(t *testing.T, port int, change func(microseconds uint32) uint32) st
 			to := caller
 			if from.Port != port {
 				caller, to = from, &net.UDPAddr{IP: from.IP, Port: port}
-				binary.BigEndian.PutUint32(p[8:], change(binary.BigEndian.Uint32(p[8:])))
 			}
-			_, _ = socket.WriteToUDP(p[:size], to)
+			if passes(p[:size], from.Port != port) {
+				_, _ = socket.WriteToUDP(p[:size], to)
+			}
 		}
 	}()
 	return socket.LocalAddr().String()
@@ -125,7 +126,12 @@ func restamp(t *testing.T, port int, change func(microseconds uint32) uint32) st
 // A caller's timestamps count from when it began to call, which here is ten minutes ago.
 func TestAnSRTCallersWaitDoesNotDelayItsFeed(t *testing.T) {
 	port := freePort(t)
-	address := restamp(t, port, func(at uint32) uint32 { return at + 600_000_000 })
+	address := relay(t, port, func(p []byte, isCallers bool) bool {
+		if isCallers {
+			binary.BigEndian.PutUint32(p[8:], binary.BigEndian.Uint32(p[8:])+600_000_000)
+		}
+		return true
+	})
 	var sender io.Writer
 	expect(t, fmt.Sprintf("srt://127.0.0.1:%d?mode=listener", port), func() {
 		if sender != nil {
@@ -265,5 +271,35 @@ func TestAnSRTSenderIsHeardWhateverItDoesAboutLosses(t *testing.T) {
 				marked.Errorf("the sender is refused: %v", in.Err())
 			}
 		})
+	}
+}
+
+func TestAnSRTCallSurvivesTheLossOfItsAnswer(t *testing.T) {
+	const handshake, socketAt, typeAt, conclusion = 0x8000_0000, 12, 36, 0xffff_ffff
+	var inputs Inputs
+	var unanswered string // the socket id of that call
+	var repeated atomic.Bool
+	port := freePort(t)
+	in := subscribe(t, &inputs, fmt.Sprintf("srt://127.0.0.1:%d?mode=listener", port))
+	address := relay(t, port, func(p []byte, isCallers bool) bool {
+		accepts := !isCallers && len(p) >= typeAt+4 && binary.BigEndian.Uint32(p) == handshake && binary.BigEndian.Uint32(p[typeAt:]) == conclusion
+		if !accepts {
+			return true
+		}
+		switch socket := string(p[socketAt:][:4]); unanswered {
+		case "":
+			unanswered = socket
+			return false
+		case socket:
+			repeated.Store(true)
+		}
+		return true
+	})
+	eventually(t, "a call is heard", func() bool {
+		_ = exec.CommandContext(t.Context(), "ffmpeg", "-nostdin", "-re", "-f", "lavfi", "-i", "sine=d=1", "-f", "mpegts", "srt://"+address).Run()
+		return in.last.Load() != nil
+	})
+	if !repeated.Load() {
+		t.Error("the call whose answer was lost got no other")
 	}
 }
