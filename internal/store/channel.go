@@ -191,6 +191,9 @@ func (ch *channel) chores() {
 		return
 	}
 	ch.cues.TendCues()
+	for _, b := range ch.cues.NewLateCancels() {
+		ch.s.log.Warn("an ad break stays listed, since its cancel came too late", "channel", ch.Cfg.Name, "event", b.Event, "start", ch.Cfg.Epoch.Add(b.Start).UTC())
+	}
 	ch.tendAnchors(nil)
 	ch.applyVoters(ch.voters.ReviewHold())
 	ch.voters.AskForLegacy()

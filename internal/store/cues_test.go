@@ -1,6 +1,7 @@
 package store
 
 import (
+	"log/slog"
 	"slices"
 	"strings"
 	"testing"
@@ -45,6 +46,28 @@ func TestABreakWhoseCueAndCancelBothTrailIsNotListed(t *testing.T) {
 	r.hosts[2].signal(scte35.Cancel, -2*time.Second)
 	if got := r.slotsWithBreaks(109, 112); len(got) > 0 {
 		t.Errorf("it is in %v", got)
+	}
+}
+
+func TestACancelThatComesAfterItsBreakIsListedIsLoggedOnce(t *testing.T) {
+	for name, c := range map[string]struct {
+		heardIn  timeline.Slot
+		restored bool
+		warnings int
+	}{"in time": {104, false, 0}, "late": {108, false, 1}, "late, with the cue that restored it": {108, true, 0}} {
+		var log strings.Builder
+		r := newTrio(t)
+		r.hosts[1].log = slog.New(slog.NewTextHandler(&log, nil))
+		r.slotsWithBreaks(100, 103)
+		r.hosts[0].signal(scte35.Out, -4*time.Second)
+		r.slotsWithBreaks(103, c.heardIn)
+		if r.hosts[2].signal(scte35.Cancel, -2*time.Second); c.restored {
+			r.hosts[2].signal(scte35.Out, -time.Second)
+		}
+		r.slotsWithBreaks(c.heardIn, 112)
+		if strings.Count(log.String(), `too late" channel=news event=1 start=1970-01-01T00:03:30.500Z`) != c.warnings {
+			t.Errorf("%s, the log has:\n%s", name, &log)
+		}
 	}
 }
 

@@ -19,6 +19,7 @@ type Board struct {
 	signals []heard // in the order that they were sent
 	decided []Break
 	breaks  []Break // what follows from both, by their starts
+	undone  []Break // see ListedThoughCancelled
 	quiet   time.Duration
 	missed  []time.Duration // see Missed
 	turns   []Turn
@@ -179,17 +180,19 @@ type step struct {
 
 // resolve plays the signals, in the order that they were sent, over the breaks that are decided.
 func (b *Board) resolve() {
-	var steps []step
+	var steps, cancelled []step
 	b.quiet = 0
 	for _, h := range b.words() {
 		b.quiet = max(b.quiet, h.At, h.Sent)
 		for _, a := range h.parsed.Actions {
 			next := step{h.Signal, a, h.parsed.Timed}
+			cancelled = append(cancelled, next.cancels(steps)...)
 			if steps = slices.DeleteFunc(steps, next.withdraws); a.Verb != scte35.Cancel {
 				steps = append(steps, next)
 			}
 		}
 	}
+	b.noteCancelled(cancelled, steps)
 	slices.SortStableFunc(steps, func(x, y step) int {
 		return cmp.Or(cmp.Compare(x.At, y.At), cmp.Compare(y.Verb, x.Verb)) // one break ends before the next starts
 	})

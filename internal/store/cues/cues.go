@@ -34,6 +34,7 @@ type Channel struct {
 
 	cues     *cue.Board      // nil while it knows of none
 	lateCues []time.Duration // when they are due; see late.go
+	reported []cue.Break     // by NewLateCancels
 }
 
 // New returns a channel that has heard no signal.

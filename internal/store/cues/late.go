@@ -42,3 +42,13 @@ func (ch *Channel) settleLateCues() {
 		return true
 	})
 }
+
+// NewLateCancels returns the breaks that are listed though they were cancelled, but for those that it has returned before.
+func (ch *Channel) NewLateCancels() []cue.Break {
+	if ch.cues == nil {
+		return nil
+	}
+	before := ch.reported
+	ch.reported = ch.cues.ListedThoughCancelled()
+	return slices.DeleteFunc(slices.Clone(ch.reported), func(b cue.Break) bool { return slices.ContainsFunc(before, b.Is) })
+}

@@ -1,0 +1,32 @@
+package cue
+
+import (
+	"slices"
+
+	"lockstep/internal/media/scte35"
+)
+
+// ListedThoughCancelled returns the decided breaks whose source cancelled them before they were due.
+// The cancel reached the stores too late, and what is listed never changes.
+func (b *Board) ListedThoughCancelled() []Break { return b.undone }
+
+// cancels returns those of some earlier steps that s cancels.
+func (s step) cancels(earlier []step) []step {
+	if s.Verb != scte35.Cancel {
+		return nil
+	}
+	return slices.DeleteFunc(slices.Clone(earlier), func(e step) bool { return !s.withdraws(e) })
+}
+
+// noteCancelled finds the decided breaks that only a cancelled step starts.
+func (b *Board) noteCancelled(cancelled, standing []step) {
+	b.undone = nil
+	for _, one := range b.decided {
+		starts := func(s step) bool {
+			return s.Verb == scte35.Out && s.Event == one.Event && s.Type == one.Type && (s.At-one.Start).Abs() < sameSpliceWithin
+		}
+		if slices.ContainsFunc(cancelled, starts) && !slices.ContainsFunc(standing, starts) {
+			b.undone = append(b.undone, one)
+		}
+	}
+}
