@@ -55,6 +55,9 @@ func (f *Feeds) troubles() (all []string) {
 	if f.HasFailedOver() {
 		all = append(all, "the backup input is on air")
 	}
+	if other, isDead := f.pinnedIsDead(); isDead {
+		all = append(all, fmt.Sprintf("the %s input is pinned and reaches no site, while the %s does", f.Pinned, other))
+	}
 	if sites := f.lackingBackup(); len(sites) > 0 {
 		all = append(all, "the backup input does not reach "+list(sites))
 	}
@@ -72,6 +75,19 @@ func (f *Feeds) troubles() (all []string) {
 		}
 	}
 	return all
+}
+
+// pinnedIsDead reports whether only the pin keeps the channel from failing over to the other input.
+func (f *Feeds) pinnedIsDead() (other anchor.Input, isDead bool) {
+	arrives := func(i anchor.Input) bool {
+		return slices.ContainsFunc(f.Sites, func(s FeedSite) bool { return s.Gets(i) })
+	}
+	for i := range anchor.Inputs {
+		if f.Pinned == i.String() {
+			return i.Other(), !arrives(i) && arrives(i.Other())
+		}
+	}
+	return other, false
 }
 
 func (f *Feeds) lackingBackup() (sites []string) {

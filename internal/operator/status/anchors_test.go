@@ -39,3 +39,20 @@ func TestWhatTheVotersSeeOfAFeedIsNamed(t *testing.T) {
 		}
 	}
 }
+
+func TestAPinThatKeepsAWorkingInputOffAirIsNamed(t *testing.T) {
+	dead, fed := anchor.Unfed.String(), anchor.Placed.String()
+	for _, c := range []struct{ pinned, primary, backup, says string }{
+		{"primary", dead, fed, "the primary input is pinned and reaches no site, while the backup does"},
+		{"backup", fed, dead, "the backup input is pinned and reaches no site, while the primary does"},
+		{"primary", fed, dead, ""},
+		{"primary", dead, dead, ""},
+		{"backup", fed, fed, ""},
+	} {
+		site := FeedSite{"a", anchor.Local{Standings: []anchor.LocalInput{{Input: "primary", Standing: c.primary}, {Input: "backup", Standing: c.backup}}}}
+		f := Feeds{anchor.Decided{Active: c.pinned, Pinned: c.pinned}, []FeedSite{site}}
+		if got := strings.Join(f.troubles(), "; "); got != c.says {
+			t.Errorf("for %+v it says %q", c, got)
+		}
+	}
+}
