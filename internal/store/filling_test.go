@@ -11,10 +11,13 @@ import (
 
 // sendFrom uploads a copy that was made from an input, and returns its digest.
 func (h *host) sendFrom(input anchor.Input, ref Ref) outcome.Digest {
-	v := outcome.Of(append([]byte(h.name), byte(input), byte(ref.Track)))
+	return h.sendWith(outcome.Evidence{Measured: true, Input: uint8(input), Fingerprint: 1 + uint64(input), Size: 1000}, ref)
+}
+
+func (h *host) sendWith(e outcome.Evidence, ref Ref) outcome.Digest {
+	v := outcome.Of(append([]byte(h.name), e.Input, byte(ref.Track)))
 	_, err := h.Begin(ref, h.now)
 	h.check(err)
-	e := outcome.Evidence{Measured: true, Input: uint8(input), Fingerprint: 1 + uint64(input), Size: 1000}
 	v.Provenance = e.Provenance()
 	h.NoteEvidence(ref, e, h.now)
 	h.check(h.Complete(ref, Copy{Value: v, At: Location{First: 1, File: 3, Offset: uint32(ref.Track)}}, initSegment, h.now))

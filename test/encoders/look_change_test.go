@@ -21,6 +21,7 @@ import (
 	"time"
 
 	"lockstep/internal/media/mpegts"
+	"lockstep/test/openbug"
 	"lockstep/test/rig"
 )
 
@@ -79,7 +80,8 @@ func TestTheScriptStartsAgainAtANewShapeOrColour(t *testing.T) {
 				-vf ${!i} -c:a mp2 -b:a 32k -ac 1 -pes_payload_size 0 $i.ts; done`, c.options[0], c.options[1])
 			store := newRecorder(t)
 			address := fmt.Sprint("127.0.0.1:", rig.Ports(t)+1)
-			script := exec.Command(filepath.Join(rig.Root(t), "deploy", "ffmpeg-ingest.sh"), store.URL, "25", "-", "-", "udp://"+address, fmt.Sprint(time.Now().Unix()*90000))
+			offset := time.Now().Unix()
+			script := exec.Command(filepath.Join(rig.Root(t), "deploy", "ffmpeg-ingest.sh"), store.URL, "25", "-", "-", "udp://"+address, fmt.Sprint(offset*90000))
 			script.Env, script.Stderr = append(os.Environ(), "FFMPEG=./ffmpeg", "REAL="+c.ffmpeg), new(bytes.Buffer)
 			script.Dir = s.dir
 			rig.Must(t, os.WriteFile(filepath.Join(s.dir, "ffmpeg"), []byte(strings.NewReplacer("-headers | ", "", `"$REAL"`, `exec "$REAL"`).Replace(toFiles)), 0o700))
@@ -89,7 +91,11 @@ func TestTheScriptStartsAgainAtANewShapeOrColour(t *testing.T) {
 			rig.Must(t, err)
 			defer conn.Close()
 			feeds, format := [2][][]byte{s.groups("1.ts"), s.groups("2.ts")}, 0
+			changesAt := 0 // in groups, which last a second
 			for group := 0; group < len(feeds[0]) && format < 2; group++ {
+				if format == 0 {
+					changesAt++
+				}
 				for datagram := range slices.Chunk(feeds[format][group], mpegts.Datagram) {
 					_, _ = conn.Write(datagram) // nobody listens while ffmpeg starts
 					time.Sleep(time.Second * mpegts.Datagram / time.Duration(len(feeds[format][group])))
@@ -112,8 +118,22 @@ func TestTheScriptStartsAgainAtANewShapeOrColour(t *testing.T) {
 					t.Errorf("run %d states %s, want %s", i+1, got, c.stated[i])
 				}
 			}
+			const firstPTS = 1.4 // of any feed that ffmpeg makes
+			lost := s.secondPictureAt(uploads[1]) - float64(offset) - firstPTS - float64(changesAt)
+			if marked := openbug.Expect(t, "recipe-restart-costs-slots", "are lost"); lost > 0.5 {
+				marked.Errorf("%.1f s of pictures are lost at the change", lost)
+			}
 		})
 	}
+}
+
+// secondPictureAt returns its time in seconds, or 0 if an upload's start lacks it. The first is moved to a slot that is over.
+func (s studio) secondPictureAt(upload []byte) (at float64) {
+	probe := exec.Command("ffprobe", "-v", "quiet", "-show_entries", "packet=pts_time", "-of", "csv=p=0", "-")
+	probe.Stdin = bytes.NewReader(upload)
+	times, _ := probe.Output() // the upload breaks off anywhere
+	_, _ = fmt.Sscan(string(times), new(float64), &at)
+	return at
 }
 
 // groups cuts a feed before each keyframe.
