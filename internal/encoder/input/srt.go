@@ -13,6 +13,7 @@ import (
 	"time"
 
 	srt "github.com/datarhei/gosrt"
+	"github.com/datarhei/gosrt/packet"
 	"golang.org/x/sys/unix"
 
 	"lockstep/internal/plan/config"
@@ -145,23 +146,23 @@ func (s *socket) admit(request srt.ConnRequest) (*feed, srt.Conn) {
 	slices.SortStableFunc(named, func(a, b *feed) int { return len(b.address.StreamID) - len(a.address.StreamID) })
 	if len(named) == 0 {
 		s.setFailure(fmt.Errorf("%s: a caller from %s was refused, since no channel has its stream id", s.address, request.RemoteAddr()))
-		request.Reject(srt.REJX_NOTFOUND)
+		request.Reject(packet.REJX_NOTFOUND)
 		return nil, nil
 	}
 	i := slices.IndexFunc(named, func(f *feed) bool { return hasPassphrase(request, f.address.Passphrase) })
 	if i < 0 {
 		named[0].failure.Store(new(fmt.Errorf("%s: a caller from %s was refused, since its passphrase is not the address's", s.address, request.RemoteAddr())))
 		if request.IsEncrypted() == (named[0].address.Passphrase != "") {
-			request.Reject(srt.REJ_BADSECRET)
+			request.Reject(packet.REJ_BADSECRET)
 		} else {
-			request.Reject(srt.REJ_UNSECURE)
+			request.Reject(packet.REJ_UNSECURE)
 		}
 		return nil, nil
 	}
 	f := named[i]
 	if !f.callers.TryAcquire(1) {
 		f.failure.Store(new(fmt.Errorf("%s: a caller from %s was refused, since %d others are connected", s.address, request.RemoteAddr(), maxCallers)))
-		request.Reject(srt.REJ_BACKLOG)
+		request.Reject(packet.REJ_BACKLOG)
 		return nil, nil
 	}
 	conn, err := request.Accept()
