@@ -78,9 +78,10 @@ func (f *Feeds) troubles() (all []string) {
 }
 
 // pinnedIsDead reports whether only the pin keeps the channel from failing over to the other input.
+// It goes by the sites that speak of both.
 func (f *Feeds) pinnedIsDead() (other anchor.Input, isDead bool) {
 	arrives := func(i anchor.Input) bool {
-		return slices.ContainsFunc(f.Sites, func(s FeedSite) bool { return s.Gets(i) })
+		return slices.ContainsFunc(f.Sites, func(s FeedSite) bool { return len(s.Standings) > 1 && s.Gets(i) })
 	}
 	for i := range anchor.Inputs {
 		if f.Pinned == i.String() {
