@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"lockstep/internal/encoder/transcoder"
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/protocol/anchor"
 	"lockstep/test/openbug"
@@ -86,5 +87,25 @@ func TestTheBackupsCuesCountInASegmentThatItFillsWithNoSwitch(t *testing.T) {
 		openbug.Expect(t, "cue-in-a-drop-out-is-lost", "not listed").Errorf("the break is not listed")
 	} else {
 		s.expectListed(event, due)
+	}
+}
+
+func TestSoundWhoseFFmpegIsStarvedForAWhileLosesNoSlot(t *testing.T) {
+	const from, last = 3, 15
+	for _, starved := range []int{6, 10} { // slots
+		h := newHeadEnd(t).withSound(func(float64) bool { return true })
+		h.send(from*perSlot+10, nil)
+		sound := h.ffmpegs[1]
+		sound.paused = true
+		h.send((from+starved)*perSlot, nil)
+		sound.paused = false
+		h.send((last+1)*perSlot+5, nil)
+		switch lost := last - len(h.complete(1, first)); {
+		case lost == 0:
+		case h.cfg.Segment.Times(int64(starved)) > transcoder.MaxBehind && lost <= starved:
+			openbug.Expect(t, "starved-ffmpeg-loses-its-backlog", "are lost").Errorf("%d slots of sound are lost", lost)
+		default:
+			t.Errorf("starved for %d slots, it loses %d", starved, lost)
+		}
 	}
 }
