@@ -14,6 +14,8 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [clear-key-names-a-packager](clear-key-names-a-packager.md) | With no region `url`, a Clear Key MPD names a packager's own address |
 | [clip-keeps-two-layouts](clip-keeps-two-layouts.md) | A clip across some changes of audio layout has two descriptions |
 | [cpix-signatures-unchecked](cpix-signatures-unchecked.md) | A CPIX document's signatures are not checked |
+| [cue-in-a-drop-out-is-lost](cue-in-a-drop-out-is-lost.md) | A cue that is sent during a short drop-out of the primary is lost, though the backup airs then |
+| [cue-lapses-with-keep](cue-lapses-with-keep.md) | A cue that no store takes within the encoders' `keep` is lost |
 | [dashjs-waits-after-joining](dashjs-waits-after-joining.md) | dash.js waits for a moment if it joins just before a Period |
 | [delay-lost-without-a-quorum](delay-lost-without-a-quorum.md) | With a late source and no control quorum, a delayed output loses part of its delay at the end |
 | [drained-site-beats-a-late-one](drained-site-beats-a-late-one.md) | A drained site's pictures air if the others' uploads begin over a segment late |
@@ -35,6 +37,7 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [own-encoding-stamped-wrong-from-the-start](own-encoding-stamped-wrong-from-the-start.md) | A site's own encoding can air out of place if its timestamps are wrong from the start |
 | [protected-slate-stalls-busy-players](protected-slate-stalls-busy-players.md) | On a busy machine, Shaka and dash.js can stall on a protected channel with a slate |
 | [rare-seeds-late](rare-seeds-late.md) | A simulated run now and then passes three segments, for a reason that is not known |
+| [recipe-restart-costs-slots](recipe-restart-costs-slots.md) | With the ffmpeg recipe, a change of the feed's shape or colour costs a gap |
 | [recovery-misses-the-newest-format](recovery-misses-the-newest-format.md) | After `recover`, a slate can miss a format that began in the last archived slots |
 | [restarted-member-drops-a-change](restarted-member-drops-a-change.md) | A control member that restarts with a lost change drops it without an alarm |
 | [saved-cue-lapses](saved-cue-lapses.md) | After an outage of over half an hour, a saved cue starts no break |
@@ -44,6 +47,8 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [slow-start-in-quick-turns](slow-start-in-quick-turns.md) | When stores restart in quick turns on a busy machine, live manifests are late or answer 503 |
 | [srt-senders-refused](srt-senders-refused.md) | An SRT sender with `tlpktdrop` or `nakreport` off, or with SRT before 1.4.1, is refused |
 | [stalled-backlog-narrows-the-hold](stalled-backlog-narrows-the-hold.md) | After `recover`, a stalled backlog of a source that is ahead holds back too few slots |
+| [starved-ffmpeg-loses-its-backlog](starved-ffmpeg-loses-its-backlog.md) | An ffmpeg that falls 15 s behind is ended, and the slots that it owed are lost |
+| [track-of-another-anchor-is-a-gap](track-of-another-anchor-is-a-gap.md) | A track is a gap though a site has it under an older anchor |
 | [trailing-track-starts-with-gaps](trailing-track-starts-with-gaps.md) | An outside encoder's track that trails from its start by over 2.5 segments begins with gaps |
 | [unanchored-input-is-dropped](unanchored-input-is-dropped.md) | If timestamps jump while two sites are away, all but the last 12 s become gaps |
 
@@ -56,6 +61,7 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [both-copies-lost-before-archiving](both-copies-lost-before-archiving.md) | A segment whose two copies are lost before it is archived stays listed, and answers 503 |
 | [cue-after-its-slot-is-listed](cue-after-its-slot-is-listed.md) | A cue cannot change what a manifest has listed |
 | [dashjs-sticks-in-a-gap](dashjs-sticks-in-a-gap.md) | dash.js may never start if it joins in a gap |
+| [dead-pinned-input-stays](dead-pinned-input-stays.md) | A pinned input stays on air when it dies (a limit) |
 | [forgotten-change-leaves-no-trace](forgotten-change-leaves-no-trace.md) | A confirmed change is lost if every node and archive that can be heard has forgotten it |
 | [guessed-hold-stalls-live](guessed-hold-stalls-live.md) | A recovery that does not know the source's time keeps live off for `max_source_skew` |
 | [hold-keeps-live-off-a-window](hold-keeps-live-off-a-window.md) | After a `recover` that has not heard every node, live stays off for up to a window |
@@ -219,6 +225,7 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [judge-counts-no-archive](judge-counts-no-archive.md) | The drill `region-down-small-disks` failed, because its judge read no archive |
 | [keys-outlast-the-retention](keys-outlast-the-retention.md) | Archives kept a record for each key period for ever |
 | [last-filled-slot-lacks-sound](last-filled-slot-lacks-sound.md) | The last slot that the backup filled could have no sound |
+| [late-cancel-not-reported](late-cancel-not-reported.md) | Nothing said that a cancelled break had aired |
 | [late-cancellation-drops-a-match](late-cancellation-drops-a-match.md) | A cancellation that stores heard of after a match's start dropped what had aired |
 | [late-change-halts-a-match](late-change-halts-a-match.md) | A change to a booking that stores heard of after its start halted the match for good |
 | [late-copies-expire-before-they-are-copied](late-copies-expire-before-they-are-copied.md) | A longer retention copied spans, and left their late copies to expire |
@@ -364,6 +371,7 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [longer-retention-lists-expired](longer-retention-lists-expired.md) | After a longer retention or a late hold, `start=` playlists listed segments that were gone |
 | [longer-retention-revives-ended-channel](longer-retention-revives-ended-channel.md) | A longer retention turned an ended, expired channel into a hole that never mended |
 | [longest-region-down-stops-live](longest-region-down-stops-live.md) | Losing the one region with the longest retention stopped live, though two others archived |
+| [loss-before-a-keyframe-not-filled](loss-before-a-keyframe-not-filled.md) | The backup did not fill a loss that came just before a keyframe |
 | [lossy-primary-shuts-out-the-backup](lossy-primary-shuts-out-the-backup.md) | A primary that kept losing packets made gaps beside a whole backup |
 | [lost-archive-still-counted](lost-archive-still-counted.md) | Stores went on freeing on the word of an archive that was lost |
 | [lost-end-stops-a-recording](lost-end-stops-a-recording.md) | An archived channel whose last window was in no archive played none of its recording |
@@ -493,6 +501,7 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [slates-share-a-period](slates-share-a-period.md) | Two slates under different init segments shared a Period |
 | [sound-first-restart-mutes](sound-first-restart-mutes.md) | After a head end restarted, a channel had no sound until its timestamps caught up |
 | [spent-cues-displace-messages](spent-cues-displace-messages.md) | After 32 breaks, programme starts were no longer listed |
+| [srt-answer-sent-once](srt-answer-sent-once.md) | An SRT call failed if the listener's one answer was lost |
 | [srt-call-abandoned](srt-call-abandoned.md) | An SRT caller dropped a call that the head end had accepted |
 | [srt-listener-fails-in-silence](srt-listener-fails-in-silence.md) | An SRT listener refused some senders in silence, and never listened on a host name |
 | [stale-lender-hides-mended-channels](stale-lender-hides-mended-channels.md) | With no quorum, a restarted encoder could lack the channels that mending gave it |

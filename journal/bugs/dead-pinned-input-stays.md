@@ -1,0 +1,12 @@
+# A pinned input stays on air when it dies (a limit)
+
+**Found by** a model's reading of the manual's limits. No second reader has checked this argument yet.
+
+**How it shows.** Viewers get gaps, though the other input arrives whole.
+
+**Why no fix can exist.** Take two runs with the same plan and the same bytes on both inputs. In one, the operator has pinned the backup because the primary carries something that must not air. In the other, either would do.
+No node can tell them apart, and a failover is wrong in the first. For the second there is `use: auto`.
+
+`lockstep status` says that the pinned input reaches no site while the other does.
+
+**Tests.** `TestAPinThatKeepsAWorkingInputOffAirIsNamed` and `TestTheBackupFillsWhatThePrimaryLosesUnlessThatIsPinned`
