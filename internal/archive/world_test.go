@@ -551,9 +551,14 @@ func (w *world) path(region, key string) string {
 
 func (w *world) verify(region string, repair bool) audit.Report {
 	w.t.Helper()
+	return w.verifyAs(w.ch, region, repair)
+}
+
+func (w *world) verifyAs(ch *config.Channel, region string, repair bool) audit.Report {
+	w.t.Helper()
 	v, err := audit.NewVerifier(w.t.Context(), w.cluster, *w.region(region), w, repair)
 	w.must(err)
-	report, err := v.Verify(w.t.Context(), w.ch)
+	report, err := v.Verify(w.t.Context(), ch)
 	w.must(err)
 	return report
 }

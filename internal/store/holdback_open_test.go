@@ -7,21 +7,22 @@ import (
 	"lockstep/test/openbug"
 )
 
-func TestAHoldDoesNotTakeAStalledBacklogForTheTimeOfASourceThatIsAhead(t *testing.T) {
-	const ahead, backlog = 40 * time.Second, 40 * time.Second
+func TestAHoldDoesNotTakeASlowBacklogForTheSourcesTime(t *testing.T) {
+	const backlog = 40 * time.Second
 	r := afterOneSlot(t)
 	a := r.hosts[0]
 	r.hosts = []*host{a, r.hosts[2]}
 	r.run(time.Minute)
 	a.loseDisk()
 	a.putInits()
-	byHosts, bySource := r.ch.SlotAt(r.now.Wall)+2, r.ch.SlotAt(r.now.Wall.Add(ahead))+2
+	byBacklog, bySource := r.ch.SlotAt(r.now.Wall.Add(-backlog))+2, r.ch.SlotAt(r.now.Wall)+2
 	r.recoverAll()
-	r.feedLive(time.Second, map[*host]feeding{a: {off: -backlog}})
-	r.feedLive(20*time.Second, map[*host]feeding{a: {off: -backlog, idle: true}})
-	if held := a.channels[r.ch.ID()].voters.HeldBelow(); held < byHosts {
-		t.Errorf("it holds back below %d, and the hosts' own time needs %d", held, byHosts)
+	for gained := time.Duration(0); gained < 2*time.Second; gained += 100 * time.Millisecond {
+		r.feedLive(time.Second, map[*host]feeding{a: {off: gained - backlog}})
+	}
+	if held := a.channels[r.ch.ID()].voters.HeldBelow(); held < byBacklog {
+		t.Errorf("it holds back below %d, and the backlog's own time needs %d", held, byBacklog)
 	} else if held < bySource {
-		openbug.Expect(t, "stalled-backlog-narrows-the-hold", "too few").Errorf("it holds back %d slots too few", bySource-held)
+		openbug.Expect(t, "slow-backlog-narrows-the-hold", "too few").Errorf("it holds back %d slots too few", bySource-held)
 	}
 }

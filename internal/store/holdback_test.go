@@ -205,7 +205,7 @@ func TestAHoldDoesNotTakeABacklogForTheSourcesTime(t *testing.T) {
 	for name, c := range map[string]struct {
 		ahead  time.Duration
 		stalls bool
-	}{"it catches up": {}, "the source is ahead": {ahead: 40 * time.Second}, "it stalls": {stalls: true}} {
+	}{"it catches up": {}, "the source is ahead": {ahead: 40 * time.Second}, "it stalls": {stalls: true}, "both": {40 * time.Second, true}} {
 		r := afterOneSlot(t)
 		a := r.hosts[0]
 		r.hosts = []*host{a, r.hosts[2]}
@@ -215,14 +215,15 @@ func TestAHoldDoesNotTakeABacklogForTheSourcesTime(t *testing.T) {
 		lostAt := r.ch.SlotAt(r.now.Wall.Add(c.ahead))
 		r.recoverAll()
 		for off := -40 * time.Second; off <= c.ahead; off += 4 * time.Second {
-			if r.feedLive(time.Second, map[*host]feeding{a: {off: off}}); c.stalls {
+			if r.feedLive(time.Second, map[*host]feeding{a: {off: off}}); c.stalls && off == -40*time.Second {
 				r.feedLive(20*time.Second, map[*host]feeding{a: {off: off, idle: true}})
-				break
+				r.feedLive(2*time.Second, map[*host]feeding{a: {off: off}}) // on its way, the backlog passes the stated time
+			}
+			if held := a.channels[r.ch.ID()].voters.HeldBelow(); held < lostAt+2 {
+				t.Fatalf("%s: with the backlog at %v, it holds back %d slots too few", name, off, lostAt+2-held)
 			}
 		}
-		if !c.stalls {
-			r.feedLive(10*time.Second, map[*host]feeding{a: {off: c.ahead}})
-		}
+		r.feedLive(10*time.Second, map[*host]feeding{a: {off: c.ahead}})
 		if held := a.channels[r.ch.ID()].voters.HeldBelow(); held != lostAt+2 {
 			t.Errorf("%s: it holds back below %d, not %d", name, held, lostAt+2)
 		}

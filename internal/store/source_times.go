@@ -14,8 +14,7 @@ func (s *Store) SourceTimes(now timeline.Instant) map[string]time.Duration {
 		if !ch.Active() || !ch.IsMember() || !ch.voters.OnLastSet() {
 			continue
 		}
-		_, settled := ch.supply.LatestNow()
-		if ch.Source.Anchored() && !settled {
+		if ch.supply.IsCatchingUp() {
 			continue
 		}
 		at := ch.Source.Now(now)

@@ -9,7 +9,7 @@ A store recovered while a peer was down, and its encoder then resent 40 s of bac
 
 **Wrong guesses.** To widen the hold as the time rises: each slot is voted on as it arrives, before that. Never to go below the host's time: a source that is behind would keep live off for as long.
 
-A slow or stalled backlog is [a bug of its own](stalled-backlog-narrows-the-hold.md).
+A [stalled backlog](stalled-backlog-narrows-the-hold.md) and a [slow one](slow-backlog-narrows-the-hold.md) are bugs of their own.
 
 **Cost.** The wide hold lasts up to two segments after the first word.
 

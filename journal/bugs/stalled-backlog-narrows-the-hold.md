@@ -1,13 +1,15 @@
-# After `recover`, a stalled backlog of a source that is ahead holds back too few slots (open)
+# After `recover`, a stalled backlog of a source that was ahead held back too few slots
 
 **Found by** a model's reading of [the fix for backlogs](hold-takes-backlog-for-now.md), and shown in a unit test. It was not tried on real processes.
 
-**How it shows.** A source runs 40 s ahead of the hosts. One store is away, and another loses its disk and recovers. Its outside encoder begins to resend a backlog, and stalls.
-The store then holds back 20 slots too few, so slots that only the absent store knows could be decided again.
+**How it showed.** A source ran 40 s ahead of the hosts. One store was away, and another lost its disk and recovered. Its outside encoder began to resend a backlog, and stalled.
+The store then held back 20 slots too few, so slots that only the absent store knew could be decided again.
 
-**Cause.** A time that has not gained on real time for two segments counts as settled. If no live copy bears it out, the store takes the host's time, which is too early for such a source.
-By the code, a backlog that comes at under 1.25 times real time is believed too. Two trials of that in the same rig did not show it.
+**Cause.** A time that had not gained on real time for two segments counted as settled. If no live copy bore it out, the store took the host's time, which is too early for such a source.
 
-**Not tried.** The store could keep the wide hold until a peer or Lockstep's own encoder states the time. After a stall, live would then [stay off for `max_source_skew`](guessed-hold-stalls-live.md), also with a source that is on time.
+**Fix.** The wide hold lasts until a peer or Lockstep's own encoder states the time, or until copies have kept pace with it for two segments. One copy is not enough, since a backlog that goes on passes the stated time on its way.
+A backlog that comes barely faster than real time is [a bug of its own](slow-backlog-narrows-the-hold.md).
 
-**Test.** `TestAHoldDoesNotTakeAStalledBacklogForTheTimeOfASourceThatIsAhead` is marked. The hold must still reach the hosts' time.
+**Cost.** While the only encoder stalls, live stays off as it does [with no input](guessed-hold-stalls-live.md).
+
+**Test.** `TestAHoldDoesNotTakeABacklogForTheSourcesTime`. It used to demand the narrow hold during a stall, which the store cannot tell from this bug. It now demands that once the backlog has come.

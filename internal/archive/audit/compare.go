@@ -8,10 +8,17 @@ import (
 	"lockstep/internal/archive/object"
 	"lockstep/internal/archive/reader"
 	"lockstep/internal/media/timeline"
+	"lockstep/internal/plan/config"
 )
 
 // lagSpans is how far one region may trail another in the ordinary course of recording.
 const lagSpans = 3
+
+// overdueBelow returns the slot below which ordinary lag explains nothing. A late source is recorded that much later.
+func overdueBelow(ch *config.Channel, span int64) timeline.Slot {
+	now := time.Now()
+	return min(ch.SlotAt(now), ch.Present(now)) - ch.Slots(lagSpans*span)
+}
 
 // dueEnd returns how far the other regions and the stores show that this one should have recorded by now. A region
 // that does not answer is noted, and not asked again.
@@ -27,7 +34,7 @@ func (a *audit) dueEnd(ctx context.Context) (due timeline.Slot) {
 		a.Uncompared = silent.Error()
 	}
 	a.peers = a.others.Only(func(region string) bool { _, answered := newest[region]; return answered })
-	limit := a.ch.SlotAt(time.Now()) - a.ch.Slots(lagSpans*a.cluster.ArchiveSpan)
+	limit := overdueBelow(a.ch, a.cluster.ArchiveSpan)
 	lowWatermark, _ := a.lowWatermarks.of(ctx, a.ch) // an archive can be verified while the cluster is down
 	due = min(lowWatermark, object.SpanStart(a.ch, a.cluster.ArchiveSpan, max(limit, a.ch.First)))
 	for _, x := range newest {

@@ -76,7 +76,7 @@ func readRules(ctx context.Context, cluster *config.Cluster, creds reader.Creden
 func dueBelow(ctx context.Context, g reconcile.Grid, terms catalog.Terms, region string, own reader.Set) timeline.Slot {
 	ch := g.Channel
 	end, _ := own.DecidedEnd(ctx, ch)
-	if ch.Archived || end <= ch.SlotAt(time.Now())-ch.Slots(lagSpans*g.Span) {
+	if ch.Archived || end <= overdueBelow(ch, g.Span) {
 		return end
 	}
 	terms.Duties = slices.DeleteFunc(terms.Duties, func(d catalog.Duty) bool { return d.Region != region })

@@ -286,3 +286,21 @@ func TestABlackoutThatBeganLateSaysSo(t *testing.T) {
 		}
 	}
 }
+
+func TestAFileWithAnUnheardUntilIsNotDoneWhateverElseItChanges(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(t, planText(1, ""))
+		from, later := c.in(0), c.in(time.Hour)
+		apply := func(status int, until, revoked string) {
+			t.Helper()
+			file := strings.Replace(planText(1, ""), "name: news,", `name: news, blackouts: [{"from": `+from+`, "until": `+until+`}],`, 1)
+			c.admin().expect(status, "POST /v1/apply", c.application("revoked: ["+revoked+"]\n"+file, ""))
+		}
+		apply(200, c.in(time.Minute), "")
+		c.reportStart(1, 1)
+		apply(503, later, "")
+		apply(503, later, "ann")
+		c.reportStart(1, 1)
+		apply(200, later, "ann, bo")
+	})
+}

@@ -22,6 +22,8 @@ const (
 	EarlyEndsEvery = 2 * time.Second
 	// askEndsEvery is the pause before a store that has yet to take an extension is asked again.
 	askEndsEvery = 20 * time.Millisecond
+	// takenBatch bounds the confirmed extensions of one entry.
+	takenBatch = 500
 )
 
 // AskEnds returns a store's word on where some channels end, or nil if it does not answer.
@@ -130,22 +132,44 @@ func (s *sweeps) due(recoveries uint64, now time.Time) bool {
 }
 
 // NoteEarlyEnds gives the plan the true ends of the channels whose stores have missed an extension, or whose end a recovery has lost.
-// Any member may call it at any time.
+// It also records the extensions that they have taken. Any member may call it at any time.
 func (s *Server) NoteEarlyEnds(ctx context.Context) error {
 	if s.AskEnds == nil {
 		return nil
 	}
 	ends := map[string]timeline.Slot{}
-	doubted := draft.PastFormerEnd
+	doubted := draft.PastFormerEnd(s.state, s.now())
 	if t := s.state.Topology(); t != nil && s.sweeps.due(t.Recoveries, s.now()) {
-		doubted = draft.Started
+		doubted = draft.Started(s.state, s.now())
 	}
-	for _, name := range doubted(s.state, s.now()) {
+	for _, name := range slices.Concat(doubted, draft.Unconfirmed(s.state)) {
 		ends[name] = config.Forever
 	}
 	all := s.extensionsTo(ends)
 	s.hearEnds(ctx, all, true)
-	return s.noteMissed(ctx, all)
+	due := extensions{} // the others cannot have ended yet
+	for _, name := range doubted {
+		due[name] = all[name]
+	}
+	return errors.Join(s.noteMissed(ctx, due), s.noteTaken(ctx, all))
+}
+
+// noteTaken makes one change. The next round makes up for what that leaves out, and for one that is stale.
+func (s *Server) noteTaken(ctx context.Context, all extensions) error {
+	d, noted := draft.New(s.state, Cluster, s.now()), 0
+	for _, name := range all.that(draft.Taken) {
+		if noted < takenBatch && d.NoteTaken(name, all[name]) {
+			noted++
+		}
+	}
+	if noted == 0 {
+		return nil
+	}
+	err := s.commitOwn(ctx, d)
+	if errors.Is(err, errStale) {
+		return nil
+	}
+	return err
 }
 
 // noteMissed makes one change for each channel, so that a refusal holds up no other.

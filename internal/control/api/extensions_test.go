@@ -120,3 +120,29 @@ func TestAnExtensionWaitsForTheStoresThatAChannelMovesTo(t *testing.T) {
 		c.admin().expect(200, "PATCH /v1/channels/news", `{"end": null}`)
 	})
 }
+
+func TestAFileWithAnUnheardExtensionIsNotDoneWhateverElseItChanges(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(t, planText(1, ""))
+		apply := func(status int, end, revoked string) {
+			t.Helper()
+			file := strings.Replace(planText(1, ""), "name: news,", "name: news, end: "+end+",", 1)
+			c.admin().expect(status, "POST /v1/apply", c.application("revoked: ["+revoked+"]\n"+file, ""))
+			c.must(c.members[0].NoteEarlyEnds(c.Context()))
+		}
+		later, latest := c.in(time.Hour), c.in(2*time.Hour)
+		apply(200, c.in(time.Minute), "")
+		c.endsAre(voterset.Ending{})
+		apply(503, later, "")
+		apply(503, later, "ann")
+		taken := voterset.Ending{NotBefore: c.slotIn(time.Hour)}
+		c.endsAre(taken, "b-store-0")
+		apply(503, later, "ann, bo")
+		c.endsAre(taken, "b-store-0", "c-store-0")
+		apply(200, later, "ann, bo, cy")
+		c.endsAre(voterset.Ending{})
+		apply(200, later, "ann, bo, cy, di") // the plan has recorded their word
+		apply(503, latest, "ann, bo, cy, di")
+		apply(503, latest, "ann, bo, cy, di, ed")
+	})
+}

@@ -27,12 +27,18 @@ func (d *Draft) Extensions() map[string]timeline.Slot {
 			ends[e.next.Name] = e.is.End
 		}
 	}
-	if d.file == nil || len(d.change.Events) > 0 {
+	if d.file == nil {
 		return ends
 	}
-	for name, keys := range d.file.Channels { // the file has been applied before
+	for name, keys := range d.file.Channels { // an earlier call may have made the extension
 		record := d.state.Channel(name)
 		if record == nil || record.Stage != state.Active || record.FormerEnd.IsZero() {
+			continue
+		}
+		if e := d.edits[state.ChannelKey(name)]; e != nil && (e.is == nil || e.next.FormerEnd.IsZero() || !e.next.End.Equal(record.End)) {
+			continue // this request takes its place
+		}
+		if record.EndedEarly && len(d.change.Events) > 0 && keys.Keys()["end"] == nil {
 			continue
 		}
 		asked, merged := *record, record.Keys.Keys()
@@ -56,6 +62,17 @@ func (e *edit) noteFormerEnd() {
 	case e.next.FormerEnd.IsZero() || e.record.End.Before(e.next.FormerEnd):
 		e.next.FormerEnd = e.record.End
 	}
+}
+
+// Unconfirmed returns the active channels that have an extension with no verdict in the plan.
+func Unconfirmed(s *state.State) (names []string) {
+	active, _ := s.Tagged(state.ActiveTag)
+	for _, ch := range active {
+		if !ch.FormerEnd.IsZero() && !ch.EndedEarly {
+			names = append(names, ch.Name)
+		}
+	}
+	return names
 }
 
 // PastFormerEnd returns the active channels that stores which missed an extension would have ended by now.
@@ -88,6 +105,18 @@ func (d *Draft) NoteEarlyEnd(name string, end timeline.Slot) {
 	}
 }
 
+// NoteTaken records that no former end of a channel can come about, unless its keys have changed since the stores were asked.
+// It reports whether it did. Later requests then need no word from the stores.
+func (d *Draft) NoteTaken(name string, x *Extension) bool {
+	record, _, err := d.parsed(name)
+	if err != nil || record.Stage != state.Active || record.FormerEnd.IsZero() || record.EndedEarly || record.KeysRevision != x.revision {
+		return false
+	}
+	e := d.edit(name)
+	e.next.FormerEnd, e.reports, d.measures = time.Time{}, true, true
+	return true
+}
+
 // Verdict is what has become of an extension.
 type Verdict int
 
@@ -104,11 +133,12 @@ type Extension struct {
 	Verdict Verdict
 	EndedAt timeline.Slot // if it is Missed
 
-	end     timeline.Slot
-	edition uint64 // of the plan in which the channel last changed
-	now     timeline.Slot
-	sites   [outcome.Sites]config.Tenures
-	has     map[string]bool // by store that has answered: whether it has taken the end
+	end      timeline.Slot
+	revision uint64 // of the channel's keys
+	edition  uint64 // of the plan in which the channel last changed
+	now      timeline.Slot
+	sites    [outcome.Sites]config.Tenures
+	has      map[string]bool // by store that has answered: whether it has taken the end
 }
 
 // Extension begins with what the plan alone shows. A later change that ends or deletes the channel sooner has taken its place.
@@ -120,7 +150,7 @@ func (d *Draft) Extension(name string, end timeline.Slot) *Extension {
 	case err != nil || record.Stage != state.Active:
 		return &Extension{Verdict: Taken}
 	}
-	x := &Extension{Channel: ch, end: min(end, ch.End), edition: d.topology.EditionAt(record.KeysRevision), has: map[string]bool{}}
+	x := &Extension{Channel: ch, end: min(end, ch.End), revision: record.KeysRevision, edition: d.topology.EditionAt(record.KeysRevision), has: map[string]bool{}}
 	x.now = min(max(ch.Present(d.now), ch.First), x.end-1)
 	nodes, _ := d.nodes() // parsed has checked it
 	for site := range outcome.Site(outcome.Sites) {

@@ -24,19 +24,19 @@ func (d *Draft) Prolonged() (names []string) {
 			names = append(names, e.next.Name)
 		}
 	}
-	if len(d.change.Events) > 0 {
-		return names
+	var asked []string
+	if len(d.change.Events) == 0 {
+		asked = slices.Clone(d.askedBlackouts)
 	}
-	names = slices.Clone(d.askedBlackouts)
 	if d.file != nil {
 		for name, keys := range d.file.Channels {
 			record := d.state.Channel(name)
 			if record != nil && len(record.BlackoutStarts) > 0 && keys.Keys()["blackouts"] != nil {
-				names = append(names, name)
+				asked = append(asked, name)
 			}
 		}
 	}
-	return slices.DeleteFunc(names, func(name string) bool { return !d.AwaitsProlongation(name) })
+	return append(names, slices.DeleteFunc(asked, func(name string) bool { return slices.Contains(names, name) || !d.AwaitsProlongation(name) })...)
 }
 
 // AwaitsProlongation reports whether a channel has a blackout whose later end the voters have yet to confirm.

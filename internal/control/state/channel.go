@@ -62,7 +62,7 @@ type Channel struct {
 	Earlier []*Channel `json:"earlier,omitempty"`
 	// Restored is when nodes had a lost channel again. Until an archive has reached that time, its reach says nothing of the channel.
 	Restored time.Time `json:"restored,omitzero"`
-	// FormerEnd is the earliest end that an extension has put off.
+	// FormerEnd is the earliest end that an extension has put off, until two sites are known to have taken that.
 	FormerEnd time.Time `json:"former_end,omitzero"`
 	// EndedEarly says that its stores missed an extension, and that its end is now the one which they decided.
 	EndedEarly bool `json:"ended_early,omitempty"`

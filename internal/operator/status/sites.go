@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 
+	"lockstep/internal/media/timeline"
 	"lockstep/internal/node/storenode"
 	"lockstep/internal/outcome"
 	"lockstep/internal/plan/config"
@@ -22,8 +23,9 @@ type standing struct {
 	hears             outcome.SiteSet
 	fed, everFed      bool // its encoder delivers; or has since the store started
 	repairing         bool
-	unsaved           bool // its encoder has lately sent copies that the store could not keep
-	restarting        bool // its encoder has ended, and no slot that began since has been delivered
+	unsaved           bool          // its encoder has lately sent copies that the store could not keep
+	restarting        bool          // its encoder has ended, and no slot that began since has been delivered
+	now, delivered    timeline.Slot // as its store says
 }
 
 // standings is every site's part in a channel. It is zero for one that has ended, and is in an archive.
@@ -74,6 +76,7 @@ func (c *Channel) weighSites(cluster *config.Cluster, ch *config.Channel, got an
 
 func standingOf(v vote, ch *config.Channel, got answers) standing {
 	s := standing{store: v.node, everFed: v.Delivered > 0, fed: v.Delivered > 0 && !v.Ended && v.Now-v.Delivered < ch.Slots(fedWithin), repairing: v.Unrepaired > 0}
+	s.now, s.delivered = v.Now, v.Delivered
 	if a := got.stores[v.node]; a != nil && a.said.EncoderEnded > 0 {
 		interrupted := v.Now - int64(a.said.EncoderEnded/ch.Duration())
 		s.restarting = s.fed && v.Delivered <= interrupted+1

@@ -5,26 +5,58 @@ import (
 	"fmt"
 	"time"
 
+	"lockstep/internal/media/timeline"
+	"lockstep/internal/outcome"
 	"lockstep/internal/plan/config"
 )
 
 const askStoppableEvery = 500 * time.Millisecond
 
 // AwaitStoppable returns nil as soon as a site can be stopped, or after wait why it cannot. Matches are booked and mended
-// meanwhile, so each later try goes by what replan returns.
+// meanwhile, so each later try goes by what replan returns. Watching outside encoders may take longer than wait.
 func (c Client) AwaitStoppable(ctx context.Context, name string, wait time.Duration, replan func() *config.Cluster) error {
+	first := sightings{}
 	for deadline := time.Now().Add(wait); ; c.Cluster = replan() {
 		site, known := c.Cluster.SiteNamed(name)
 		if !known {
 			return fmt.Errorf("the cluster file has no site %q", name)
 		}
-		needed := c.Report(ctx).Sites[site].Needed
+		report := c.Report(ctx)
+		needed, patience := first.unproven(c.Cluster, site, report.Channels)
+		if report.Sites[site].Needed != "" {
+			needed, patience = report.Sites[site].Needed, 0
+		}
 		if needed == "" {
 			return nil
 		}
-		if ctx.Err() != nil || !time.Now().Before(deadline) {
+		if ctx.Err() != nil || !time.Now().Before(deadline.Add(patience)) {
 			return fmt.Errorf("%s cannot be stopped now: without it, %s", name, needed)
 		}
 		time.Sleep(askStoppableEvery)
 	}
+}
+
+// sightings has, by channel, the slot that each site was in when it first answered. A store cannot tell that an outside encoder
+// has just stopped, since some hang up after every request. So one counts only once it has delivered a slot that began after that.
+type sightings map[string][outcome.Sites]timeline.Slot
+
+// unproven names an outside encoder of another site that has yet to do so, and says how long the slowest may take.
+func (first sightings) unproven(cluster *config.Cluster, without outcome.Site, channels []Channel) (why string, patience time.Duration) {
+	for _, c := range channels {
+		ch, seen := cluster.Channel(c.Name), first[c.Name]
+		if ch == nil || ch.IsCutByCluster() {
+			continue
+		}
+		for site, s := range c.sites {
+			if seen[site] == 0 || s.now < seen[site] {
+				seen[site] = s.now
+			}
+			if outcome.Site(site) != without && s.fed && s.delivered <= seen[site]+1 {
+				why = fmt.Sprintf("%s could lack an encoder: that of %s has yet to deliver a new segment", c.Name, s.store)
+				patience = max(patience, (fedWithin+3)*ch.SegmentDuration())
+			}
+		}
+		first[c.Name] = seen
+	}
+	return why, patience
 }
