@@ -87,7 +87,7 @@ func TestStoresThatRecoverTakeTheMembershipsThatTheFileGivesThem(t *testing.T) {
 		if !h.Status(r.now).LostState {
 			t.Errorf("%s does not ask for `recover`", h.name)
 		}
-		h.State(r.ch, ProgressReport{Now: r.now.Wall.Sub(r.ch.Epoch)}, r.now) // or it holds back by max_source_skew
+		h.State(r.ch, ProgressReport{From: "encoder", Now: r.now.Wall.Sub(r.ch.Epoch)}, r.now) // or it holds back by max_source_skew
 		h.Recover(r.now)
 	}
 	r.run(2 * policy.RecoverAfter)

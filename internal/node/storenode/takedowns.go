@@ -22,12 +22,13 @@ func (n *node) withheld(r *http.Request, ref store.Ref) error {
 
 // keepForsaking frees what has been taken down, and logs when the last of each takedown has gone.
 func (n *node) keepForsaking(ctx context.Context) {
-	erased, mustEndFile := map[config.Takedown]bool{}, false
+	heard, erased, mustEndFile := map[config.Takedown]bool{}, map[config.Takedown]bool{}, false
 	timeline.Every(ctx, policy.ReleaseEvery, func() {
 		channels := n.lineup.Load().channels
 		for _, t := range n.config.Takedowns() {
 			ch, ok := channels[t.Channel]
-			if !ok {
+			if !ok { // the channel may have left the store, and its freed copies may lie in the open file
+				mustEndFile, heard[t] = mustEndFile || !heard[t], true
 				continue
 			}
 			left := 0
