@@ -10,7 +10,6 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [break-due-in-a-stall](break-due-in-a-stall.md) | A break that falls due while its feed stalls starts before its picture |
 | [busy-stores-come-back-late](busy-stores-come-back-late.md) | Stores that have little to spare take over 5 s to publish again after a pause |
 | [cached-reload-of-the-newest-part](cached-reload-of-the-newest-part.md) | A cache may answer a reload of a part with a playlist that is a second old |
-| [can-stop-misses-an-outside-encoder](can-stop-misses-an-outside-encoder.md) | `status --can-stop` does not see that an outside encoder has just restarted |
 | [clear-key-names-a-packager](clear-key-names-a-packager.md) | With no region `url`, a Clear Key MPD names a packager's own address |
 | [clip-keeps-two-layouts](clip-keeps-two-layouts.md) | A clip across some changes of audio layout has two descriptions |
 | [cpix-signatures-unchecked](cpix-signatures-unchecked.md) | A CPIX document's signatures are not checked |
@@ -21,7 +20,6 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [drained-site-beats-a-late-one](drained-site-beats-a-late-one.md) | A drained site's pictures air if the others' uploads begin over a segment late |
 | [drop-out-ends-the-wait-for-a-site](drop-out-ends-the-wait-for-a-site.md) | An old slot waits only 10 s for the only site that has it, if another site's input dropped out |
 | [dropped-track-keeps-its-place](dropped-track-keeps-its-place.md) | A booking cannot add another track in place of one that `changes` added |
-| [edited-file-hides-an-unheard-extension](edited-file-hides-an-unheard-extension.md) | `apply` calls an unconfirmed extension done if the file changes something else too |
 | [encoder-restart-loses-its-backlog](encoder-restart-loses-its-backlog.md) | An encoder that restarts while its store is down loses the segments that it held |
 | [first-scene-cut-costs-a-slot](first-scene-cut-costs-a-slot.md) | A scene cut on an encoder's first boundary can cost its first slot |
 | [first-swing-of-jitter-airs](first-swing-of-jitter-airs.md) | The first swing of jitter in a sound's timestamps leaves a drop-out, unreported |
@@ -44,9 +42,9 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [scripts-first-gap-is-late](scripts-first-gap-is-late.md) | When the ffmpeg script's feed stops, the first gap is listed up to a second late |
 | [short-window-agreed-slowly](short-window-agreed-slowly.md) | With parts, two sites that meet after a pause can take just over 5 s to publish |
 | [silent-source-pauses-live](silent-source-pauses-live.md) | A silent source pauses live, if its outside encoders keep their connections open |
+| [slow-backlog-narrows-the-hold](slow-backlog-narrows-the-hold.md) | After `recover`, a backlog that barely gains on real time holds back too few slots |
 | [slow-start-in-quick-turns](slow-start-in-quick-turns.md) | When stores restart in quick turns on a busy machine, live manifests are late or answer 503 |
 | [srt-senders-refused](srt-senders-refused.md) | An SRT sender with `tlpktdrop` or `nakreport` off, or with SRT before 1.4.1, is refused |
-| [stalled-backlog-narrows-the-hold](stalled-backlog-narrows-the-hold.md) | After `recover`, a stalled backlog of a source that is ahead holds back too few slots |
 | [starved-ffmpeg-loses-its-backlog](starved-ffmpeg-loses-its-backlog.md) | An ffmpeg that falls 15 s behind is ended, and the slots that it owed are lost |
 | [track-of-another-anchor-is-a-gap](track-of-another-anchor-is-a-gap.md) | A track is a gap though a site has it under an older anchor |
 | [trailing-track-starts-with-gaps](trailing-track-starts-with-gaps.md) | An outside encoder's track that trails from its start by over 2.5 segments begins with gaps |
@@ -104,6 +102,7 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [archived-before-it-is-recorded](archived-before-it-is-recorded.md) | A match was called archived, and stores dropped it, while no lasting archive had it |
 | [archived-late-copies-crowd-out-others](archived-late-copies-crowd-out-others.md) | Late copies that were archived already kept a store from taking more |
 | [archived-playlist-goes-back](archived-playlist-goes-back.md) | A match that ended just after a long pause got a longer last playlist once archived |
+| [archived-takedown-stays-in-an-open-file](archived-takedown-stays-in-an-open-file.md) | The takedown of an archived match left its bytes in the stores' open media files |
 | [bad-index-stops-a-channel](bad-index-stops-a-channel.md) | One bad byte in a channel's newest index stopped its recording, and filled the stores |
 | [bad-only-copy-never-decided](bad-only-copy-never-decided.md) | With a site down, a bad block in an undecided only copy held its slot open, and stopped the archives |
 | [bare-mount-point-counts](bare-mount-point-counts.md) | A packager without its mount recorded into the bare folder, and stores freed media on its word |
@@ -129,6 +128,7 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [called-off-stores-strand-a-booking](called-off-stores-strand-a-booking.md) | Calling off new stores at two sites stranded the matches that were booked on them |
 | [can-stop-ignores-ended-channels](can-stop-ignores-ended-channels.md) | `status --can-stop` let a second site stop while it had an ended channel's only copies |
 | [can-stop-misses-an-encoders-restart](can-stop-misses-an-encoders-restart.md) | `status --can-stop` passed just after another site's encoder had restarted |
+| [can-stop-misses-an-outside-encoder](can-stop-misses-an-outside-encoder.md) | `status --can-stop` did not see that an outside encoder had just stopped |
 | [can-stop-waits-on-an-old-plan](can-stop-waits-on-an-old-plan.md) | `status --can-stop --wait` went by the plan that it had started with |
 | [cancel-forgotten](cancel-forgotten.md) | A long ad break was listed after its cancel, by stores that had forgotten or missed that |
 | [cancel-in-trailing-pictures](cancel-in-trailing-pictures.md) | An ad break was listed if its cancel came only with pictures that trailed the sound |
@@ -205,6 +205,7 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [drain-strands-segments](drain-strands-segments.md) | Draining stores by the manual put listed segments out of reach |
 | [drained-site-beats-a-slow-one](drained-site-beats-a-slow-one.md) | A drained site's pictures aired if the only other fed site was slow |
 | [drm-signalling-cannot-work](drm-signalling-cannot-work.md) | A made-up FairPlay IV, a nested element and a header for the wrong cipher were published |
+| [edited-file-hides-an-unheard-extension](edited-file-hides-an-unheard-extension.md) | `apply` called an unconfirmed extension done if the file changed something else too |
 | [emsg-cancel-in-the-same-segment](emsg-cancel-in-the-same-segment.md) | A cancel in the same segment as its cue was ignored |
 | [encoder-starts-without-mended-channels](encoder-starts-without-mended-channels.md) | An encoder that started with no quorum could lack the channels that mending had given it |
 | [ended-channel-never-mended](ended-channel-never-mended.md) | An ended channel's unarchived segments were not copied when its stores died |
@@ -505,6 +506,7 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [srt-call-abandoned](srt-call-abandoned.md) | An SRT caller dropped a call that the head end had accepted |
 | [srt-listener-fails-in-silence](srt-listener-fails-in-silence.md) | An SRT listener refused some senders in silence, and never listened on a host name |
 | [stale-lender-hides-mended-channels](stale-lender-hides-mended-channels.md) | With no quorum, a restarted encoder could lack the channels that mending gave it |
+| [stalled-backlog-narrows-the-hold](stalled-backlog-narrows-the-hold.md) | After `recover`, a stalled backlog of a source that was ahead held back too few slots |
 | [stalled-synthetic-encoders-cut-short](stalled-synthetic-encoders-cut-short.md) | In the simulator, synthetic encoders that stalled together while their clocks were slewed closed one slot short |
 | [starting-packager-refuses-saved-segments](starting-packager-refuses-saved-segments.md) | A packager that had just started refused segments that two sites held |
 | [stated-bandwidth-too-low](stated-bandwidth-too-low.md) | Stated bandwidths left out boxes and encryption |
@@ -703,6 +705,7 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [vanished-encoders-hold-the-archive](vanished-encoders-hold-the-archive.md) | Encoders that vanished held up the archives for their whole `keep`, though another was back |
 | [verify-and-list-pass-a-lost-end](verify-and-list-pass-a-lost-end.md) | `archive verify` and `archive list` passed a recording that had lost its end, or all of it |
 | [verify-calls-a-hold-nothing](verify-calls-a-hold-nothing.md) | `archive verify` said "nothing is recorded" of an ended channel that a hold kept |
+| [verify-fails-a-late-source](verify-fails-a-late-source.md) | `archive verify` called healthy recordings broken if their source was late |
 | [verify-misses-a-takedown](verify-misses-a-takedown.md) | `archive verify` passed an archive that had missed a takedown |
 | [verify-skips-the-plans-copy](verify-skips-the-plans-copy.md) | `archive verify` passed a damaged copy of the plan, and left archived channels out with no quorum |
 | [versions-unseen-with-channel-retention](versions-unseen-with-channel-retention.md) | A bucket that keeps versions got no warning if only channels had a retention |
