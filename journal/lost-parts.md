@@ -41,4 +41,4 @@ No judge was given an excuse for the rule, but the simulator's did not object to
 ## What could still be done
 
 An early gap is safe only if all three sites are in reach, and each passes on its encoder's word that it can never make the part. Only a feed's encoder with no backup input could give that word.
-It would need a field in progress reports and one between stores, and the simulator runs no such encoder. It has not been built.
+It needs a field in progress reports and one between stores. [A prototype](bugs/lost-part-stalls-players.md) listed a lost part within 0.6 s, and has not been merged.

@@ -33,8 +33,20 @@ In the first run those slots must be filled in. In the second, promise 5 wants t
 A [short window](../short-window.md) cannot pass them: after a pause that is shorter than the window, it would drop entries that viewers have seen.
 
 **Why it is still open.** A second model checked that argument. It holds while the third encoder is away for less than a window. Named runs do not tell the two runs apart, and a late copy reaches no playlist.
-But the stall is the same after an absence of 24, 40 or 90 s: 13 s in the simulator. No viewer has then seen any slot of the window, so a short window could pass the open slots and give none up. Nobody has shown that it cannot.
+But the stall is the same after an absence of 24, 40 or 90 s: 13 s in the simulator. No viewer has then seen any slot of the window, so a short window could pass the open slots and give none up.
 `status` calls the channel late, and `--channel` names the site whose encoder may yet bring the slot.
+
+**Tried as a prototype, and not merged.** If no slot of the window could be an edge, stores marked the first new slots as skipped, and the next as resuming, while the older ones were still open. Those were marked as skipped when they came.
+In the simulator, the silent encoder returned 30 s after the third. No slot was lost.
+
+| The third encoder is away for | Live is back after, now | Prototype |
+|---|---|---|
+| 14 s | 13.1 s | 13.1 s |
+| 24, 40 or 90 s | 13.0 to 13.1 s | 2.3 s |
+
+- Three of 5,500 seeds became late: 5578, 6133 and 8142. They pass without it, and were not traced. The prototype does not ask whether the open slots wait for a silent encoder.
+- A short window is safe because all the slots before it are already skipped. Here one could be decided with no mark while the start is being voted on, and a region might list what the short window then drops.
+  About 600 runs that varied the backlog's moment did not show that, but only timing prevents it. A store that votes for such a start would have to refuse unmarked votes below it, so it also needs the version gate.
 
 **Test.** `TestAHungEncoderHoldsLiveUpForNoLongerThanAWindow` demands that live is on time `window` - 2 segments after the third encoder's return. `TestAHungEncoderHoldsUpNoLiveSlotOnceAPunctualOneIsBack` is marked. `TestALoneSilentEncoderFillsInTheSlotsForWhichNoneWasOnTime` fails with the second change,
 and `TestASilentEncoderKeepsLateSlotsWhileItMayFollowOrTheyHoldUpNoWindow` with the first.
