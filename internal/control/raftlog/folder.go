@@ -154,7 +154,7 @@ type folder struct {
 
 var errNoFolder = errors.New("this store has no control log")
 
-// openFolder checks everything that Raft will read, and restores the replica from the snapshot.
+// openFolder checks everything that Raft will read, and restores the replica from the snapshot and the committed entries.
 func openFolder(dir string, wrap func(Database) Database, into *replica) (*folder, error) {
 	path := filepath.Join(dir, memberFolder)
 	_, err := os.Stat(path)
@@ -191,6 +191,9 @@ func openFolder(dir string, wrap func(Database) Database, into *replica) (*folde
 		f.db.db = wrap(f.db.db)
 	}
 	err = errors.Join(contain(f.scan), disk.SyncDir(path))
+	if err == nil {
+		err = f.replayCommitted(into)
+	}
 	if err != nil {
 		return nil, errors.Join(err, f.close())
 	}

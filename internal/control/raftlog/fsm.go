@@ -15,17 +15,22 @@ type fsm struct{ guard guard }
 
 // ApplyBatch is implemented, rather than Apply alone, since only it is told of changes of the members with their terms.
 func (f fsm) ApplyBatch(logs []*raft.Log) []any {
+	f.guard.noteCommitted(logs)
 	for _, l := range logs {
-		f.Apply(l)
+		f.guard.must(f.guard.replica.take(l))
 	}
 	return make([]any, len(logs))
 }
 
-func (f fsm) Apply(l *raft.Log) any {
+func (f fsm) Apply(l *raft.Log) any { return f.ApplyBatch([]*raft.Log{l})[0] }
+
+// take applies a committed entry of any type.
+func (r *replica) take(l *raft.Log) error {
 	if l.Type == raft.LogCommand {
-		f.guard.must(f.guard.replica.apply(idOf(l), l.Data))
-	} else {
-		f.guard.replica.reconfigured(idOf(l))
+		return r.apply(idOf(l), l.Data)
+	}
+	if l.Type == raft.LogConfiguration {
+		r.reconfigured(idOf(l))
 	}
 	return nil
 }
