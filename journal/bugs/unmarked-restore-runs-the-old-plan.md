@@ -10,6 +10,6 @@
 
 **Not chosen.** Waiting for every archive, since one lost region would then keep the log down after a power cut. Nor does a member take the image by itself: the stores' votes are old too, and only `recover` deals with those.
 
-**Cost.** After all members have stopped, the plan cannot change until some witness runs and can read its archive. Publishing does not wait. If every archive that answers is as old as the disks, [nothing can tell](forgotten-change-leaves-no-trace.md).
+**Cost.** After all members have stopped, the plan cannot change until some witness runs and can read its archive, or an admin runs `recover`. Publishing does not wait. If every archive that answers is as old as the disks, [nothing can tell](forgotten-change-leaves-no-trace.md).
 
 **Tests.** `TestMembersThatAreRestoredUnmarkedServeNoOldState`, `TestStoresThatAreRestoredUnmarkedWaitForARecoveryFromTheArchive` and `TestMembersThatWereOnlyStoppedNeedOneArchiveAndOneThatRestartsNeedsNone`

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -73,6 +74,31 @@ func TestMembersThatWereOnlyStoppedNeedOneArchiveAndOneThatRestartsNeedsNone(t *
 		c.Settle(all...)
 		c.Stop(witnesses[0], "b")
 		c.Start("b")
+		c.Expect("b", "k", "1")
+	})
+}
+
+func TestMembersThatCanHearNoArchiveNameARecoveryThatWorks(t *testing.T) {
+	logtest.Run(t, witnesses, func(c *logtest.Cluster) {
+		c.Change("a", "k=1")
+		c.Settle(all...)
+		c.Tune = func(o *raftlog.Options) {
+			o.AskArchive = func(context.Context, string) (chain.Position, error) {
+				return chain.Position{}, errors.New("no bucket")
+			}
+		}
+		c.Stop(all...)
+		c.Start(all...)
+		time.Sleep(time.Minute)
+		if trouble := c.Node("a").Status().Trouble; !strings.Contains(trouble, "lockstep recover --only-control") {
+			c.T.Errorf("it says: %s", trouble)
+		}
+		adopt := func(chain.Position) ([]byte, map[string]chain.Position, error) {
+			return []byte("recovered=1"), nil, nil
+		}
+		_, err := c.Node("a").Recover(ctx, raftlog.Recovery{Members: all, Adopt: adopt})
+		c.Must(err)
+		c.Settle(all...)
 		c.Expect("b", "k", "1")
 	})
 }

@@ -17,6 +17,7 @@ import (
 const archivedPositionPath = Prefix + "archived-position"
 
 // serveArchivedPosition answers with that of the newest image in a packager's archive, which is zero if there is none.
+// A damaged one counts as none, since only a running log can replace it.
 func (n *Node) serveArchivedPosition(w http.ResponseWriter, r *http.Request) {
 	known := n.known()
 	if known.Packager(n.Name) == nil {
@@ -27,7 +28,9 @@ func (n *Node) serveArchivedPosition(w http.ResponseWriter, r *http.Request) {
 	var summary raftlog.Summary
 	archive, err := spread.Open(known.Regions[own].Archive)
 	if err == nil {
-		image, err = newestImage(r.Context(), n.creds.ClusterID(), archive)
+		image, err = newestImage(r.Context(), n.creds.ClusterID(), archive, func(key string, damage error) {
+			n.Log.Warn("the archive's copy of the plan is damaged, so it cannot show whether the control members' disks are old", "key", key, "cause", damage)
+		})
 	}
 	if image != nil {
 		summary, err = raftlog.Summarize(image)

@@ -12,7 +12,7 @@ import (
 // ChannelsInImage returns the active and archived channels of an archive's copy of the plan, or none if it has no copy.
 // It fails if that is damaged, as `recover` would.
 func ChannelsInImage(ctx context.Context, cluster string, archive blob.Reader) (channels []*config.Channel, err error) {
-	image, err := newestImage(ctx, cluster, archive)
+	image, err := newestImage(ctx, cluster, archive, nil)
 	if image == nil {
 		return nil, err
 	}

@@ -128,7 +128,7 @@ func ArchivedImages(ctx context.Context, cluster string, regions []config.Region
 		archive, err := open(region)
 		var image []byte
 		if err == nil {
-			image, err = newestImage(ctx, cluster, archive)
+			image, err = newestImage(ctx, cluster, archive, nil)
 		}
 		if err != nil {
 			unread = append(unread, region.Name)
@@ -140,8 +140,8 @@ func ArchivedImages(ctx context.Context, cluster string, regions []config.Region
 	return images, unread, errors.Join(problems...)
 }
 
-// newestImage returns nil if the archive has none of the cluster's.
-func newestImage(ctx context.Context, cluster string, archive blob.Reader) ([]byte, error) {
+// newestImage returns nil if the archive has none of the cluster's. A damaged one is an error, unless there is a passOver to tell of it.
+func newestImage(ctx context.Context, cluster string, archive blob.Reader, passOver func(key string, damage error)) ([]byte, error) {
 	keys, err := imageKeys(ctx, archive)
 	if err != nil {
 		return nil, err
@@ -153,6 +153,10 @@ func newestImage(ctx context.Context, cluster string, archive blob.Reader) ([]by
 		var summary raftlog.Summary
 		if err == nil {
 			summary, err = raftlog.Summarize(image)
+			if err != nil && passOver != nil {
+				passOver(key, err)
+				continue
+			}
 		}
 		switch {
 		case err != nil && unnamed == nil:

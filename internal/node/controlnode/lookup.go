@@ -92,7 +92,7 @@ func (d *Directory) readImage(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, shareTimeout)
 	defer cancel()
 	d.imageAt = time.Now()
-	image, err := newestImage(ctx, d.node.creds.ClusterID(), d.archive)
+	image, err := newestImage(ctx, d.node.creds.ClusterID(), d.archive, nil)
 	plan := state.New()
 	if err == nil {
 		_, err = raftlog.Load(image, plan)

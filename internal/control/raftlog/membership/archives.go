@@ -41,7 +41,8 @@ func (a *Archives) check(newest Report) error {
 		}
 	}
 	if len(a.Images) == 0 || a.Awaited {
-		return errors.New("every member has restarted; waiting for a packager to show from its archive that their disks lack no confirmed change")
+		return errors.New("every member has restarted; waiting for a packager to show from its archive that their disks lack no confirmed change; " +
+			"start a packager or mend its archive, and if that cannot be done, run `lockstep recover --only-control`")
 	}
 	return nil
 }
