@@ -7,7 +7,7 @@ Every store halted the channel, what had been published answered 404, and the op
 
 **Cause.** A change is judged when it is proposed, and nothing bounds how much later stores hear of it. A store never drops an outcome, so it halts when the plan's fingerprint differs.
 
-**Fix.** A channel's record keeps its last four bookings. Once one of those could have started, the leader asks its stores under which fingerprint they have outcomes, and takes the plan back to that booking.
+**Fix.** A channel's record keeps its last [32](five-unheard-changes-halt-a-match.md) bookings. Once one of those could have started, the leader asks its stores under which fingerprint they have outcomes, and takes the plan back to that booking.
 The later end, holds, blackouts and retention stay where they fit. The history says `aired-as-booked`, and the leader logs an error.
 
 A late cancellation [needed more](late-cancellation-drops-a-match.md).

@@ -110,3 +110,48 @@ func TestThePlanStaysWithABookingThatHasAiredOrHasOtherStores(t *testing.T) {
 		}
 	}
 }
+
+// bookedAfterAiring books an hour's match, changes it, and has the stores say that they have aired it as it was booked.
+func bookedAfterAiring(t *testing.T, change func(c *cluster)) (booked, now *config.Channel) {
+	c := newCluster(t, planText(1, ""))
+	match := func() *config.Channel { return c.shareOf("a-store-0").Cluster(&config.Cluster{}).Channel("match") }
+	c.book("match", `"end": `+c.in(2*time.Hour))
+	booked = match()
+	change(c)
+	c.members[0].AskEnds = func(context.Context, string, []string) map[string]voterset.Ending {
+		return map[string]voterset.Ending{"match": {Aired: booked.Fingerprint()}}
+	}
+	c.wait(61 * time.Minute)
+	_, _, err := c.members[0].NoteAired(c.Context(), nil)
+	c.must(err)
+	return booked, match()
+}
+
+func TestThePlanGoesBackOverManyUnheardChanges(t *testing.T) {
+	goesBack := func(changes time.Duration) bool {
+		booked, now := bookedAfterAiring(t, func(c *cluster) {
+			for i := range changes {
+				c.admin().expect(200, "PATCH /v1/channels/match", `{"start": `+c.in((62+i)*time.Minute)+`}`)
+			}
+		})
+		return now.Fingerprint() == booked.Fingerprint()
+	}
+	if !goesBack(5) || !goesBack(32) {
+		t.Error("the booking that has aired is forgotten")
+	}
+	if !goesBack(33) {
+		openbug.Expect(t, "many-unheard-changes-halt-a-match", "after 33").Error("it is forgotten after 33 changes")
+	}
+}
+
+func TestAMatchThatAiredThoughItWasPostponedKeepsItsOwnEnd(t *testing.T) {
+	for _, endless := range []bool{false, true} {
+		booked, now := bookedAfterAiring(t, func(c *cluster) {
+			end := map[bool]string{false: c.in(26 * time.Hour), true: "null"}[endless]
+			c.admin().expect(200, "PATCH /v1/channels/match", `{"start": `+c.in(25*time.Hour)+`, "end": `+end+`}`)
+		})
+		if now.First != booked.First || now.End != booked.End {
+			t.Errorf("it runs from slot %d to %d, and was booked from %d to %d", now.First, now.End, booked.First, booked.End)
+		}
+	}
+}

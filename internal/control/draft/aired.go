@@ -14,7 +14,8 @@ import (
 // they have published is final. So a record keeps its earlier bookings, and the plan goes back to the one that has aired.
 
 const (
-	maxEarlier = 4
+	// maxEarlier bounds a record, which goes to every node of the channel with each change.
+	maxEarlier = 32
 	// airedAction is that of the event which says so.
 	airedAction = "aired-as-booked"
 )
@@ -117,7 +118,7 @@ func (d *Draft) goBack(record *state.Channel, e *edit) {
 		joined := e.was.Joined()
 		later["end"] = timeText(joined.Start(max(joined.SlotFrom(d.now.Add(config.MinNotice)), joined.First+1)))
 	}
-	if isAhead(e.record.End) && isAhead(record.End) {
+	if isAhead(e.record.End) && isAhead(record.End) && !d.startsAfter(record.Name, e.was) {
 		try("end", later["end"])
 	}
 	for _, key := range []string{"holds", "blackouts", "archive_retention"} {
@@ -131,4 +132,10 @@ func (d *Draft) goBack(record *state.Channel, e *edit) {
 	d.noteChange(document.Channel, e.next.Name, record.Keys, e.next.Keys)
 	d.followPlan([]*edit{e}, nodes.Nodes())
 	e.next.Restored = d.now.Add(config.MinNotice).UTC()
+}
+
+// startsAfter reports whether a channel's present booking starts only when an earlier one is over. Its end then says nothing of that one.
+func (d *Draft) startsAfter(name string, earlier *config.Channel) bool {
+	_, present, err := d.parsed(name)
+	return err == nil && earlier.SlotAt(present.Start(present.First)) >= earlier.End
 }
