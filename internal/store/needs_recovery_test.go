@@ -1,6 +1,7 @@
 package store
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -74,4 +75,20 @@ func (r *trio) recoverLost() {
 		}
 	}
 	r.run(time.Minute)
+}
+
+func TestAnIncomingStoreNamesTheAbsentStoresThatMustHandOver(t *testing.T) {
+	r := afterOneSlot(t)
+	next := r.replan(func(c *config.Cluster) {
+		for site := range c.Sites {
+			c.Sites[site].Stores[1].Group = "second"
+		}
+		r.ch.Moves = []config.Move{{From: r.ch.Start(116), To: "second"}}
+	}, "a2", "b2", "c2")
+	r.hosts = nil
+	r.join(next...)
+	r.run(2 * time.Minute)
+	if status := next[0].Status(r.now); !status.LostState || !slices.Equal(status.AwaitsHandover, []string{"b", "c"}) {
+		t.Errorf("it can be recovered: %t, and waits for %q", status.LostState, status.AwaitsHandover)
+	}
 }

@@ -39,6 +39,7 @@ func (s *Store) Status(now timeline.Instant) Status {
 		Writes: s.gate.Version(), Outdated: s.gate.OutdatedPeers(s.peers.All()),
 	}
 	status.FirstVoters = s.standings()
+	status.AwaitsHandover = s.awaitsHandover()
 	status.Counters.Fetches = s.fetches.Begun()
 	status.LateCopies = map[string]int{}
 	for _, cfg := range s.cluster.ShareOf(s.name).Channels {
@@ -69,6 +70,22 @@ func (s *Store) Status(now timeline.Instant) Status {
 		status.Voting = true
 	}
 	return status
+}
+
+// awaitsHandover returns nil if the store needs a recovery for any other reason.
+func (s *Store) awaitsHandover() (from []string) {
+	for _, ch := range s.channelList {
+		if !ch.voters.NeedsRecovery() {
+			continue
+		}
+		absent := ch.voters.AbsentPredecessors()
+		if s.lostState || len(absent) == 0 {
+			return nil
+		}
+		from = append(from, absent...)
+	}
+	slices.Sort(from)
+	return slices.Compact(from)
 }
 
 // Peers is that part of Status.

@@ -2,6 +2,7 @@ package status
 
 import (
 	"slices"
+	"strings"
 	"time"
 
 	"lockstep/internal/plan/config"
@@ -47,6 +48,8 @@ func sitePlace(site config.Site, got answers, channels []Channel, control Contro
 			node.worsen(Degraded, "cannot write its votes: %s", a.said.Disk.VotesFailure)
 		case a.said.HoldsBack:
 			node.worsen(Degraded, "older slots are undecided, and recordings wait for them; `lockstep recover` says what they need")
+		case len(a.said.AwaitsHandover) > 0:
+			node.worsen(Degraded, "is taking over channels, and waits for %s", strings.Join(a.said.AwaitsHandover, " and "))
 		case a.said.LostState:
 			node.worsen(Degraded, "lost its disk: %s", a.said.Reason)
 		case slices.ContainsFunc(a.said.Channels, func(ch store.ChannelStatus) bool { return ch.Halted != "" }):

@@ -41,6 +41,20 @@ func (ch *Channel) NeedsRecovery() bool {
 	return nonMember && ch.AwaitsMembership(ch.Slot()) || slices.ContainsFunc(ch.Tracks, ch.stuck)
 }
 
+// AbsentPredecessors names the other sites' voters that are out of reach, if this store is to take the channel over from another.
+func (ch *Channel) AbsentPredecessors() (names []string) {
+	voters := ch.voterSets.Last()
+	if ch.namedOn(voters) || !ch.AwaitsMembership(ch.Slot()) {
+		return nil
+	}
+	for _, p := range ch.peersOn(voters) {
+		if p != nil && !p.Live() {
+			names = append(names, p.Name)
+		}
+	}
+	return names
+}
+
 // oldest is a track's oldest open slot, and since when it has been that.
 type oldest struct {
 	slot  timeline.Slot

@@ -41,6 +41,9 @@ type Status struct {
 
 	// FirstVoters is by channel. It is nil once the control log has begun.
 	FirstVoters map[string]voterset.Standing `json:"first_voters,omitzero"`
+
+	// AwaitsHandover is set with LostState if the store has lost nothing, but is taking over from voters that are out of reach. It names those.
+	AwaitsHandover []string `json:"awaits_handover,omitempty"`
 }
 
 // PeerStatus is how a store of another site, or a packager, looks from here.
