@@ -90,6 +90,9 @@ func standingOf(v vote, ch *config.Channel, got answers) standing {
 		hinder("does not answer", "start")
 	case a.said.Disk.VotesFailure != "":
 		hinder("cannot write its votes", "repair the disk of")
+	case len(a.said.AwaitsHandover) > 0:
+		absent := strings.Join(a.said.AwaitsHandover, " and ")
+		hinder("cannot take over without "+absent, "start "+absent+", and failing that run `lockstep recover` for")
 	case a.said.LostState:
 		hinder("has lost its disk, and needs both other sites", "run `lockstep recover` for")
 	case !v.Voting:

@@ -181,6 +181,14 @@ func TestEachTroubleIsNamed(t *testing.T) {
 			g.stores["b-1"] = &answer[storenode.Status]{}
 			g.stores["b-1"].said.LostState = true
 		}, Paused, "start a-1, or run `lockstep recover` for b-1"},
+		{func(g answers) {
+			twoDown(g)
+			g.stores["b-1"] = &answer[storenode.Status]{}
+			g.stores["b-1"].said.LostState, g.stores["b-1"].said.AwaitsHandover = true, []string{"a-0", "c-0"}
+		}, Paused, "start a-0 and c-0, and failing that run `lockstep recover` for b-1"},
+		{func(g answers) {
+			g.stores["b-1"].said.LostState, g.stores["b-1"].said.AwaitsHandover = true, []string{"a-0"}
+		}, Degraded, "is taking over channels, and waits for a-0"},
 		{func(g answers) { // only this command is cut off
 			g.stores["a-1"], g.stores["b-1"] = &answer[storenode.Status]{err: refused}, &answer[storenode.Status]{err: refused}
 		}, Degraded, "1 of 3 sites vote"},
