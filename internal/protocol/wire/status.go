@@ -44,6 +44,8 @@ const (
 	EncoderRefused
 	// EncoderStalled is silent with its connection open, or is just back from that and has yet to send what it kept.
 	EncoderStalled
+	// EncoderLagging speaks on time, but has lately owed pictures or sound past their deadline, as when ffmpeg is short of processors.
+	EncoderLagging
 )
 
 // TrackStatus says what is pending of a track that other tracks' slots may wait for: one of subtitles, or one whose

@@ -9,8 +9,10 @@ import (
 // A site says "no copy" on its own encoder's word. An encoder that is silent with its connection open may be hung, or
 // only starved or cut off, and then has everything. The other sites' statuses tell when it is no longer worth waiting for.
 
-// OnTime reports whether a site is in reach and has stated that its encoder is on time. Silence is no such statement.
-func (s *Site) OnTime() bool { return s.Live && s.Encoder == wire.EncoderOnTime }
+// OnTime reports whether a site is in reach and has stated that its encoder speaks on time. Silence is no such statement.
+func (s *Site) OnTime() bool {
+	return s.Live && (s.Encoder == wire.EncoderOnTime || s.Encoder == wire.EncoderLagging)
+}
 
 // hasNoCopy reports whether a site has said so.
 func (s *Site) hasNoCopy() bool { return s.Stage == paxos.NoCopy || s.Stage == paxos.GivenUp }
@@ -32,16 +34,17 @@ func (c *Case) OnTimeSites() (lacking, pending outcome.SiteSet) {
 	return lacking, pending
 }
 
-// HasOnlyEncoder reports whether a peer in reach still waits for an encoder that has stalled, while the other two sites have
+// HasOnlyEncoder reports whether a peer in reach still waits for an encoder that stalls or lags, while the other two sites have
 // none on time either. Giving its slots up would then put nothing but gaps on air.
 func (c *Case) HasOnlyEncoder(site outcome.Site) bool {
 	peer := &c.Sites[site]
 	waits := peer.Live && peer.Stage == paxos.Waiting && !peer.Offered
-	return waits && peer.Encoder == wire.EncoderStalled && c.Sites[c.Me].isLate() && c.partner(site).isLate()
+	mayDeliver := peer.Encoder == wire.EncoderStalled || peer.Encoder == wire.EncoderLagging
+	return waits && mayDeliver && c.Sites[c.Me].isLate() && c.partner(site).isLate()
 }
 
 func (s *Site) isLate() bool {
-	return s.Encoder == wire.EncoderSilent || s.Encoder == wire.EncoderBehind || s.Encoder == wire.EncoderStalled
+	return s.Encoder == wire.EncoderSilent || s.Encoder == wire.EncoderBehind || s.Encoder == wire.EncoderStalled || s.Encoder == wire.EncoderLagging
 }
 
 // MayBring reports whether a peer's encoder may yet upload the slot, and with it a cue. Its word outlasts its silence:

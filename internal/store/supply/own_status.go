@@ -62,6 +62,8 @@ func (ch *Channel) encoderState() wire.EncoderState {
 		return wire.EncoderUnknown
 	case ch.progressSource.From == "" && (!ch.Fed() || ch.uploadsQueue()):
 		return wire.EncoderBehind
+	case ch.isLagging():
+		return wire.EncoderLagging
 	}
 	return wire.EncoderOnTime
 }

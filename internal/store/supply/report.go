@@ -62,6 +62,7 @@ type progressSource struct {
 	firstAt   time.Duration // running time of its first progress report
 	madeAt    time.Duration // monotonic; of its last progress report that cannot have waited through a pause
 	backAt    time.Duration // running time of its first upload or report after a stall
+	lagsUntil time.Duration // running time; see noteLag
 	reliefFor time.Duration // running time for which some other site's encoder has been on time
 	reliefAt  time.Duration // when that was last looked at
 }
@@ -76,6 +77,7 @@ func (ch *Channel) Hear(st ProgressReport) {
 	if ch.progressSource.Stalled || st.From != "" && (ch.statuses.own.Encoder == wire.EncoderStalled || ch.hasOverdue(&st)) {
 		ch.noteSignOfLife()
 	}
+	ch.noteLag(&st)
 	if !ch.progressSource.heard {
 		ch.progressSource.firstAt = ch.Clock.Running()
 	}
@@ -106,6 +108,25 @@ func (ch *Channel) noteSignOfLife() {
 	if f.heard && f.backAt <= f.heardAt && (f.Stalled || ch.Clock.RanSince(f.heardAt) >= ch.Deadline()) {
 		f.backAt = ch.Clock.Running()
 	}
+}
+
+// noteLag remembers for a while that the encoder has owed overdue pictures or sound.
+func (ch *Channel) noteLag(st *ProgressReport) {
+	if st.From != "" && ch.owesMedia(st, ch.Deadline()) {
+		ch.progressSource.lagsUntil = ch.Clock.Running() + 2*ch.Segment
+	}
+}
+
+// isLagging reports whether it has lately done so, and has not caught up. It may owe no overdue slot just after
+// one that its input lacked, which is when another site's copy of that one is awaited.
+func (ch *Channel) isLagging() bool {
+	return ch.Clock.Running() < ch.progressSource.lagsUntil && ch.owesMedia(ch.Report(), 0)
+}
+
+// owesMedia reports whether a report owes pictures or sound of a live slot that ended at least so long ago.
+func (ch *Channel) owesMedia(st *ProgressReport, ago time.Duration) bool {
+	from, to := ch.WindowFrom(), ch.SlotAt(ch.Now()-ago)
+	return slices.ContainsFunc(ch.tracks, func(t *Track) bool { return !t.IsText() && st.owes(t.Index, from, to) })
 }
 
 // Dismiss says that an encoder no longer stands behind its progress reports.
