@@ -82,6 +82,6 @@ func TestACancelThatComesAfterItsBreakIsDecidedIsReported(t *testing.T) {
 		t.Errorf("the break is now in slots %v", slots)
 	}
 	if !strings.Contains(said.String(), "cancel") {
-		openbug.Expect(t, "late-cancel-is-not-reported", "no store").Error("no store says that the cancel came too late")
+		t.Error("no store says that the cancel came too late")
 	}
 }
