@@ -26,7 +26,6 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [good-copy-loses-with-time-left](good-copy-loses-with-time-left.md) | A black copy airs though a good one comes in time to be listed |
 | [hung-encoder-stalls-a-window](hung-encoder-stalls-a-window.md) | With one encoder hung and another site down, a short restart of the third encoder stalls live for a window |
 | [hung-store-lends-nothing](hung-store-lends-nothing.md) | A slot that only one site has becomes a gap while that store's write of votes hangs |
-| [late-cancel-is-not-reported](late-cancel-is-not-reported.md) | Nothing reports a cancel that comes after its break is decided |
 | [lost-part-stalls-players](lost-part-stalls-players.md) | A part that every site loses stalls low-latency players |
 | [many-unheard-changes-halt-a-match](many-unheard-changes-halt-a-match.md) | Over 32 changes to a booking that its stores do not hear of halt the match |
 | [new-format-hides-saved-parts](new-format-hides-saved-parts.md) | After a lost part, HLS hides the rest of a segment if its format has changed |
@@ -61,7 +60,7 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [both-copies-lost-before-archiving](both-copies-lost-before-archiving.md) | A segment whose two copies are lost before it is archived stays listed, and answers 503 |
 | [cue-after-its-slot-is-listed](cue-after-its-slot-is-listed.md) | A cue cannot change what a manifest has listed |
 | [dashjs-sticks-in-a-gap](dashjs-sticks-in-a-gap.md) | dash.js may never start if it joins in a gap |
-| [dead-pinned-input-stays](dead-pinned-input-stays.md) | A pinned input stays on air when it dies (a limit) |
+| [dead-pinned-input-stays](dead-pinned-input-stays.md) | A pinned input stays on air when it dies |
 | [forgotten-change-leaves-no-trace](forgotten-change-leaves-no-trace.md) | A confirmed change is lost if every node and archive that can be heard has forgotten it |
 | [guessed-hold-stalls-live](guessed-hold-stalls-live.md) | A recovery that does not know the source's time keeps live off for `max_source_skew` |
 | [hold-keeps-live-off-a-window](hold-keeps-live-off-a-window.md) | After a `recover` that has not heard every node, live stays off for up to a window |
@@ -230,6 +229,7 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [incoming-store-said-to-have-lost-its-disk](incoming-store-said-to-have-lost-its-disk.md) | `status` said that a healthy incoming store had lost its disk |
 | [judge-counts-no-archive](judge-counts-no-archive.md) | The drill `region-down-small-disks` failed, because its judge read no archive |
 | [keys-outlast-the-retention](keys-outlast-the-retention.md) | Archives kept a record for each key period for ever |
+| [lagging-encoders-pass-for-punctual](lagging-encoders-pass-for-punctual.md) | While every site's sound lagged, a slot that one site alone had became a gap |
 | [last-filled-slot-lacks-sound](last-filled-slot-lacks-sound.md) | The last slot that the backup filled could have no sound |
 | [late-cancel-not-reported](late-cancel-not-reported.md) | Nothing said that a cancelled break had aired |
 | [late-cancellation-drops-a-match](late-cancellation-drops-a-match.md) | A cancellation that stores heard of after a match's start dropped what had aired |

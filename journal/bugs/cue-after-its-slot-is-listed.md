@@ -8,4 +8,4 @@
 
 The outer break keeps its exact start in its date range, and `status --incidents` reports it as late.
 
-**A second reading,** by a model that did not write the argument, found that it holds. That nothing reports the late cancel is [an open bug](late-cancel-is-not-reported.md).
+**A second reading,** by a model that did not write the argument, found that it holds. The stores [log a late cancel](late-cancel-not-reported.md).

@@ -7,4 +7,4 @@
 **Fix.** It now finds each decided break that only a cancelled cue starts, and each store logs a warning with the channel, the event and the start. A store that restarts may log it again.
 `status --incidents` does not list it, since packagers make that list and hear no cancels.
 
-**Test.** `TestACancelThatComesAfterItsBreakIsListedIsLoggedOnce`
+**Tests.** `TestACancelThatComesAfterItsBreakIsListedIsLoggedOnce` and `TestACancelThatComesAfterItsBreakIsDecidedIsReported`
