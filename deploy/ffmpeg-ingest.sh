@@ -148,12 +148,16 @@ await_feed() { exec ffprobe -v error -nofind_stream_info -read_intervals %+#1 -s
 
 # run calls a function in a process of its own, and sets status.
 run() {
-  "$1" &
-  encoder=$!
-  # If this script is ended, even by SIGKILL, the pipe closes with nothing said and ffmpeg ends too.
-  exec {guard}> >(trap '' INT TERM; read -r || kill -KILL "$encoder" 2>/dev/null)
+  # If this script is ended, even by SIGKILL, the pipe closes with no second line and the child is ended too.
+  # The child names itself, so that it is never without the guard.
+  exec {guard}> >(trap '' INT TERM; read -r child && ! read -r && kill -KILL "$child" 2>/dev/null)
+  {
+    echo "$BASHPID" >&"$guard"
+    exec {guard}>&-
+    "$1"
+  } &
   status=0
-  wait "$encoder" 2>/dev/null || status=$?
+  wait "$!" 2>/dev/null || status=$?
   echo >&"$guard"
   exec {guard}>&-
 }

@@ -77,3 +77,21 @@ func TestTheScriptTriesAFeedSeveralTimesBeforeItGivesUp(t *testing.T) {
 		t.Errorf("it ended with %v after %d tries:\n%s", err, tries, said)
 	}
 }
+
+// The script is killed at its first command after it has started to wait for the feed. A child that lived on would keep the feed's port.
+func TestAScriptThatIsKilledAsItStartsAChildLeavesNone(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	for name, text := range map[string]string{
+		"ffprobe": `[[ $* == *udp:* ]] && sleep 20 &>/dev/null && echo it lived on >&2`,
+		"trap":    `set -T; trap '[[ $BASHPID != $$ || ${1-} != await_feed || ! $(jobs -pr) ]] || kill -KILL $$' DEBUG`,
+	} {
+		rig.Must(t, os.WriteFile(filepath.Join(dir, name), []byte("#!/bin/bash\n"+text), 0o700))
+	}
+	script := exec.Command(filepath.Join(rig.Root(t), "deploy", "ffmpeg-ingest.sh"), "-", "25", "-", "-", "udp://127.0.0.1:1", "0")
+	script.Env = append(os.Environ(), "FFMPEG=false", "PATH="+dir+":"+os.Getenv("PATH"), "BASH_ENV="+filepath.Join(dir, "trap"))
+	said, err := script.CombinedOutput()
+	if script.ProcessState.Exited() || bytes.Contains(said, []byte("it lived on")) {
+		t.Errorf("it ended with %v:\n%s", err, said)
+	}
+}
