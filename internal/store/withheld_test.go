@@ -9,6 +9,7 @@ import (
 	"lockstep/internal/outcome"
 	"lockstep/internal/plan/config"
 	"lockstep/internal/protocol/presentation"
+	"lockstep/test/openbug"
 )
 
 func TestNoTrackIsWithheldWhileAnEarlierReleaseWouldListIt(t *testing.T) {
@@ -45,6 +46,9 @@ func TestNoTrackIsWithheldWhileAnEarlierReleaseWouldListIt(t *testing.T) {
 		r.check(err)
 		if record.Withholds(r.ch, picturesTrack) != withholds {
 			t.Errorf("slot %d withholds its pictures: %v", last, !withholds)
+		}
+		if !withholds && ch.keys.Status().Borrowed {
+			openbug.Expect(t, "keyless-track-airs-during-an-upgrade", "another class's key").Errorf("slot %d has pictures under another class's key", last)
 		}
 		r.hosts[0].OpenGate(outcome.Corrected)
 	}

@@ -26,6 +26,7 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [good-copy-loses-with-time-left](good-copy-loses-with-time-left.md) | A black copy airs though a good one comes in time to be listed |
 | [hung-encoder-stalls-a-window](hung-encoder-stalls-a-window.md) | With one encoder hung and another site down, a short restart of the third encoder stalls live for a window |
 | [hung-store-lends-nothing](hung-store-lends-nothing.md) | A slot that only one site has becomes a gap while that store's write of votes hangs |
+| [keyless-track-airs-during-an-upgrade](keyless-track-airs-during-an-upgrade.md) | Until an upgrade is complete, a track with no key of its class goes out under another's |
 | [lost-part-stalls-players](lost-part-stalls-players.md) | A part that every site loses stalls low-latency players |
 | [many-unheard-changes-halt-a-match](many-unheard-changes-halt-a-match.md) | Over 32 changes to a booking that its stores do not hear of halt the match |
 | [new-format-hides-saved-parts](new-format-hides-saved-parts.md) | After a lost part, HLS hides the rest of a segment if its format has changed |

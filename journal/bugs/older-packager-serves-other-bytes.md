@@ -6,7 +6,7 @@
 
 **Fix.** Stores write neither until [version 4 of the gate](../version-four.md) is open. Nor do they withhold a track before then, since an older packager would list it.
 We first had the channel wait for the key. A model-run test of the upgrade showed that this stopped every track of a channel that `1de96a6f` had kept on air.
-So such a track goes on under the nearest class's key, as in that release, and `status` and an alert say so. The API adds no track to a protected channel meanwhile.
+What happens to such a track meanwhile is [an open bug](keyless-track-airs-during-an-upgrade.md).
 
 **Cost.** The older faults last until the last store or packager is upgraded.
 
