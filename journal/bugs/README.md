@@ -41,6 +41,7 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [recovery-misses-the-newest-format](recovery-misses-the-newest-format.md) | After `recover`, a slate can miss a format that began in the last archived slots |
 | [saved-cue-lapses](saved-cue-lapses.md) | After an outage of over half an hour, a saved cue starts no break |
 | [scripts-first-gap-is-late](scripts-first-gap-is-late.md) | When the ffmpeg script's feed stops, the first gap is listed up to a second late |
+| [shaka-stays-further-behind](shaka-stays-further-behind.md) | With parts, Shaka sometimes plays over 2.5 s behind the source |
 | [short-window-agreed-slowly](short-window-agreed-slowly.md) | With parts, two sites that meet after a pause can take just over 5 s to publish |
 | [silent-source-pauses-live](silent-source-pauses-live.md) | A silent source pauses live, if its outside encoders keep their connections open |
 | [slow-backlog-narrows-the-hold](slow-backlog-narrows-the-hold.md) | After `recover`, a backlog that barely gains on real time holds back too few slots |

@@ -20,6 +20,7 @@ import (
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/outcome"
 	"lockstep/internal/plan/config"
+	"lockstep/test/openbug"
 	"lockstep/test/players/audience"
 	"lockstep/test/rig"
 )
@@ -106,7 +107,11 @@ func TestPartsReachTheScreenSoonThroughFaults(t *testing.T) {
 		}
 		// One picture may be read late on a busy machine, with no fault of the stream's.
 		if s.under > 0 && (median > s.under || worst > s.under+hiccup) {
-			t.Errorf("%s is %v behind the source, and %v at worst; want under %v", s.Name, median, worst, s.under)
+			var judge testing.TB = t
+			if s.Player == audience.QuickShaka && worst <= s.under+time.Second && worst-delays[0] <= hiccup {
+				judge = openbug.Expect(t, "shaka-stays-further-behind", "behind the source")
+			}
+			judge.Errorf("%s is %v behind the source, and %v at worst; want under %v\n%s", s.Name, median, worst, s.under, strings.Join(record.Log, "\n"))
 		}
 	}
 }
