@@ -11,6 +11,6 @@ In the second the log must go on, since only one site is lost. In the first it m
 **What the product says.** Any node, running member or archive that turns up with the change raises `LockstepControlFork`. Its holds, takedowns and revocations are kept, and the history lists what else was lost.
 With `--restored` on most members, they wait for `recover`, which names the last revision that it has.
 
-**A second reading,** by a model that did not write the argument, found that it holds. It does not cover [a member that has the change on its disk, and never heard that it was committed](unheard-commit-is-dropped.md).
+**A second reading,** by a model that did not write the argument, found that it holds. It does not cover [a member that has the change on its disk, and never heard that it was committed](unheard-commit-is-dropped.md), which is fixed.
 
 **Tests.** `TestAnArchivesNewerImageOutlivesALogThatHasGoneBack` and `TestRestoredMembersWaitForARecovery`

@@ -1,12 +1,18 @@
-# A control member drops a lost change without an alarm if it never heard of the commit (open)
+# A control member dropped a lost change without an alarm if it never heard of the commit
 
 **Found by** the model that fixed [the wider bug](restarted-member-drops-a-change.md), in a test of three members.
 
-**How it shows.** The leader confirms a change that only it and one follower have. The follower stops before it hears that the change is committed, which takes 20 to 40 ms. The leader is restored without `--restored`, and goes on with the third member.
-When the follower returns, its entry is overwritten, and there is no alarm.
+**How it showed.** The leader confirmed a change that only it and one follower had. The follower stopped before it heard that the change was committed, which took 20 to 40 ms. The leader was restored without `--restored`, and went on with the third member.
+When the follower returned, its entry was overwritten, and there was no alarm.
 
-**Cause.** To the follower, the entry looks like one whose call got 503.
+**Cause.** To the follower, the entry looked like one whose call got 503.
 
-**Not tried.** Confirming only once two members have recorded the commit, which costs each change another round trip.
+**Fix.** A barrier states its proposer's position, and a member records and applies that much before it acknowledges the barrier. A change is confirmed only once such a barrier is committed, so two members know of its commit.
+Earlier releases ignore a barrier's data, so this needs no gate.
 
-**Test.** `TestAFollowerKeepsALostChangeThoughItStoppedAsThatWasConfirmed` is marked. The follower must still rejoin the log, and one that runs for another second must keep the change.
+**Not chosen.** A plain barrier. The message that carries it has the leader's commit index, but Raft acknowledges the message before it applies anything.
+
+**Cost.** Each change takes a second entry, and so a second round of the log. With the reference delays, 1,000 channels and 200 changes a second, in one run of 10 s each on a busy machine,
+the median went from 53 to 101 ms and p99 from 104 to 186 ms.
+
+**Test.** `TestAFollowerKeepsALostChangeThoughItStoppedAsThatWasConfirmed`. `TestFewLargeEntriesAreKeptBelowASnapshot` now counts only the large entries, against the same bound.

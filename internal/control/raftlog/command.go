@@ -20,7 +20,7 @@ type commandKind uint8
 
 const (
 	changeCommand  commandKind = iota // for the state machine
-	barrierCommand                    // changes nothing; whoever sees its own knows that it is up to date
+	barrierCommand                    // changes nothing; whoever sees its own knows that it is up to date; its data is its proposer's position
 	forkCommand                       // raises the alarm for a fork, and is a change too if it has data
 	clearCommand                      // ends the alarms for forks
 )

@@ -11,26 +11,64 @@ import (
 
 // Raft forgets at a restart which entries were committed, and lets a leader overwrite any of them. So a member records how far
 // it has applied, and starts from there. If the log has lost one of those entries, that is then a fork like any other.
+//
+// A follower hears of a commit some time after the leader, and acknowledges nothing for it. So each barrier states its proposer's
+// position, and a member applies that much before it acknowledges the barrier. A change is confirmed only after such a barrier.
 
 var committedKey = []byte("LastCommitted")
 
-// noteCommitted must be called before entries are applied, since that answers their proposers. Barriers cost no write.
-func (g guard) noteCommitted(logs []*raft.Log) {
+// applyCommitted takes the entries that Raft has found to be committed. Barriers cost no write.
+func (g guard) applyCommitted(logs []*raft.Log) {
 	var last chain.LogID
 	for _, l := range logs {
-		if l.Type == raft.LogCommand && !isBarrier(l.Data) {
+		if _, isBarrier := barrierOf(l); l.Type == raft.LogCommand && !isBarrier {
 			last = idOf(l)
 		}
 	}
+	g.recordAndApply(last, func() {
+		for _, l := range logs {
+			g.must(g.replica.take(l))
+		}
+	})
+}
+
+// applyStated applies what the barriers among some newly stored entries state to be committed.
+func (g guard) applyStated(logs []*raft.Log) {
+	var last chain.LogID
+	for _, l := range logs {
+		stated, isBarrier := barrierOf(l)
+		isNews := isBarrier && stated.Entry.Index > max(last.Index, g.replica.applied().Index)
+		if isNews && stated.Generation == g.replica.position().Generation {
+			has, err := g.has(stated.Entry) // its proposer may be on a fork
+			if g.must(err); has {
+				last = stated.Entry
+			}
+		}
+	}
+	if last.Index > 0 {
+		g.recordAndApply(last, func() { g.must(g.replay(last.Index, g.replica)) })
+	}
+}
+
+// recordAndApply writes the last committed entry down first, since applying one answers its proposer.
+func (g guard) recordAndApply(last chain.LogID, apply func()) {
+	g.applying <- struct{}{}
+	defer func() { <-g.applying }()
 	if last.Index > g.replica.applied().Index {
 		text, _ := json.Marshal(last) // it has only numbers
 		g.must(g.setValue(committedKey, text))
 	}
+	apply()
 }
 
-func isBarrier(encoded []byte) bool {
-	c, err := decodeCommand(encoded)
-	return err == nil && c.kind == barrierCommand
+// barrierOf returns the position that a barrier states. Those of earlier releases state none.
+func barrierOf(l *raft.Log) (stated chain.Position, isBarrier bool) {
+	c, err := decodeCommand(l.Data)
+	isBarrier = l.Type == raft.LogCommand && err == nil && c.kind == barrierCommand
+	if !isBarrier || json.Unmarshal(c.data, &stated) != nil {
+		return chain.Position{}, isBarrier
+	}
+	return stated, true
 }
 
 // replayCommitted takes a replica from the folder's snapshot to the last entry that is known to be committed.
@@ -40,18 +78,32 @@ func (f *folder) replayCommitted(into *replica) error {
 		return err
 	}
 	var committed chain.LogID
-	var l raft.Log
 	err = json.Unmarshal(text, &committed)
 	if err != nil || committed.Index <= into.applied().Index {
 		return err
 	}
-	err = f.db.get(committed.Index, &l)
-	if errors.Is(err, raft.ErrLogNotFound) || err == nil && idOf(&l) != committed {
-		return nil // an earlier release has let it be overwritten
+	has, err := f.db.has(committed)
+	if !has {
+		return err // an earlier release may have let it be overwritten
 	}
-	for index := max(into.applied().Index, f.db.snapshot.Index) + 1; err == nil && index <= committed.Index; index++ {
+	return f.db.replay(committed.Index, into)
+}
+
+func (c *checked) has(id chain.LogID) (bool, error) {
+	var l raft.Log
+	err := c.get(id.Index, &l)
+	if errors.Is(err, raft.ErrLogNotFound) {
+		return false, nil
+	}
+	return err == nil && idOf(&l) == id, err
+}
+
+// replay applies the entries up to a committed one.
+func (c *checked) replay(committed uint64, into *replica) (err error) {
+	snapshot, _ := c.ends()
+	for index := max(into.applied().Index, snapshot.Index) + 1; err == nil && index <= committed; index++ {
 		var entry raft.Log
-		err = f.db.get(index, &entry)
+		err = c.get(index, &entry)
 		if err == nil {
 			err = into.take(&entry)
 		}

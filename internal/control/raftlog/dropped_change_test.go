@@ -1,11 +1,12 @@
 package raftlog_test
 
 import (
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"lockstep/internal/control/raftlog"
 	"lockstep/internal/control/raftlog/logtest"
-	"lockstep/test/openbug"
 )
 
 // isLostChangeKept makes a change of which no witness hears. One of its two disks is restored, and the other, the survivor's,
@@ -64,7 +65,52 @@ func TestAMemberThatRestartsWithALostChangeDoesNotDropItSilently(t *testing.T) {
 func TestAFollowerKeepsALostChangeThoughItStoppedAsThatWasConfirmed(t *testing.T) {
 	logtest.Run(t, witnesses, func(c *logtest.Cluster) {
 		if !isLostChangeKept(c, 0, func(l, f string) (string, string, string) { return l, f, l }) {
-			openbug.Expect(c.T, "unheard-commit-is-dropped", "no image").Error("the lost change is in no image")
+			c.T.Error("the lost change is in no image")
+		}
+	})
+}
+
+// slowRecorder takes its time over the record of a commit, and counts those that it has written.
+type slowRecorder struct {
+	raftlog.Database
+	delay, written *atomic.Int64
+}
+
+func (s slowRecorder) Set(key, value []byte) error {
+	if string(key) == "LastCommitted" {
+		time.Sleep(time.Duration(s.delay.Load()))
+		defer s.written.Add(1)
+	}
+	return s.Database.Set(key, value)
+}
+
+func TestAChangeIsConfirmedOnlyOnceTwoDisksRecordItsCommit(t *testing.T) {
+	logtest.Run(t, witnesses, func(c *logtest.Cluster) {
+		var written atomic.Int64
+		delays := map[string]*atomic.Int64{}
+		for _, store := range all {
+			delay := new(atomic.Int64)
+			delays[store] = delay
+			c.Tune = func(o *raftlog.Options) {
+				o.WrapDatabase = func(d raftlog.Database) raftlog.Database { return slowRecorder{d, delay, &written} }
+			}
+			c.Stop(store)
+			c.Start(store)
+			c.Settle(all...)
+		}
+		var leader string
+		for store, delay := range delays {
+			if c.Node(store).Status().Leads() {
+				leader = store
+			} else {
+				delay.Store(int64(200 * time.Millisecond))
+			}
+		}
+		time.Sleep(time.Second)
+		before := written.Load()
+		c.Change(leader, "k=1")
+		if disks := written.Load() - before; disks < 2 {
+			c.T.Errorf("%d of the disks had recorded the commit", disks)
 		}
 	})
 }

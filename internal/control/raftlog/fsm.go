@@ -15,10 +15,7 @@ type fsm struct{ guard guard }
 
 // ApplyBatch is implemented, rather than Apply alone, since only it is told of changes of the members with their terms.
 func (f fsm) ApplyBatch(logs []*raft.Log) []any {
-	f.guard.noteCommitted(logs)
-	for _, l := range logs {
-		f.guard.must(f.guard.replica.take(l))
-	}
+	f.guard.applyCommitted(logs)
 	return make([]any, len(logs))
 }
 

@@ -54,6 +54,7 @@ func contain(work func() error) (err error) {
 type checked struct {
 	db           Database
 	writingSince atomic.Pointer[time.Time]
+	applying     chan struct{} // is held from the record of a commit until it is applied, so that the record never goes back
 
 	mu       sync.Mutex
 	term     uint64
@@ -214,10 +215,10 @@ func (g guard) index(read func() (uint64, error)) (index uint64, _ error) {
 func (g guard) FirstIndex() (uint64, error) { return g.index(g.db.FirstIndex) }
 func (g guard) LastIndex() (uint64, error)  { return g.index(g.db.LastIndex) }
 
-func (g guard) ends() (snapshot, last chain.LogID) {
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	return g.snapshot, g.last
+func (c *checked) ends() (snapshot, last chain.LogID) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.snapshot, c.last
 }
 
 // GetLog answers for the snapshot's last entry too, with its term alone. Raft looks for that term only in the log, so a
@@ -247,6 +248,7 @@ func (g guard) StoreLogs(logs []*raft.Log) error {
 		}
 	}
 	g.must(g.append(logs))
+	g.applyStated(logs)
 	return nil
 }
 

@@ -2,6 +2,7 @@ package raftlog
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"net/http"
@@ -23,7 +24,8 @@ func (m *Member) Propose(ctx context.Context, p Proposal) (Result, error) {
 func (m *Member) Barrier(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, quorumTimeout)
 	defer cancel()
-	_, err := m.commit(ctx, command{kind: barrierCommand, id: randomName()})
+	position, _ := json.Marshal(m.replica.position()) // it has only strings and numbers
+	_, err := m.commit(ctx, command{kind: barrierCommand, id: randomName(), data: position})
 	return err
 }
 
@@ -49,6 +51,9 @@ func (m *Member) confirm(ctx context.Context, c command) (Result, error) {
 	ctx, cancel := context.WithTimeout(ctx, quorumTimeout)
 	defer cancel()
 	outcome, err := m.commit(ctx, c)
+	if err == nil {
+		err = m.Barrier(ctx) // a majority then knows that it is committed; see committed.go
+	}
 	if err != nil {
 		return Result{}, err
 	}

@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/hashicorp/raft"
+
 	"lockstep/internal/control/raftlog"
 	"lockstep/internal/control/raftlog/logtest"
 )
@@ -30,8 +32,15 @@ func TestFewLargeEntriesAreKeptBelowASnapshot(t *testing.T) {
 			first, _ = db.Load().(raftlog.Database).FirstIndex()
 			last, _ = db.Load().(raftlog.Database).LastIndex()
 		}
-		if kept := last + 1 - first; kept > 3 {
-			c.T.Errorf("%d entries are kept", kept)
+		kept := 0
+		for index := first; index <= last; index++ {
+			var entry raft.Log
+			if db.Load().(raftlog.Database).GetLog(index, &entry) != nil || len(entry.Data) > 1000 { // a barrier follows each
+				kept++
+			}
+		}
+		if kept > 3 {
+			c.T.Errorf("%d large entries are kept", kept)
 		}
 	})
 }
