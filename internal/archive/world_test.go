@@ -52,6 +52,7 @@ type world struct {
 	gap     func(track int, n timeline.Slot) bool
 	named   [2][]byte                  // if set, the init segment and the record that gaps name
 	record  func(timeline.Slot) []byte // if set, the one that the lead track names
+	init    func(timeline.Slot) []byte // if set, the first track's init segment
 
 	keepsVersions bool // every archive is a bucket that does
 
@@ -114,6 +115,9 @@ func segmentBytes(track int, n timeline.Slot) []byte {
 
 // initBytes is the init segment of a slot. It changes now and then, as when encoders differ.
 func (w *world) initBytes(track int, n timeline.Slot) []byte {
+	if w.init != nil && track == 0 {
+		return w.init(n)
+	}
 	return fmt.Appendf(nil, "init %d of %d", (n-w.ch.First)/13%2, track)
 }
 

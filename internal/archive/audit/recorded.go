@@ -6,7 +6,9 @@ import (
 	"lockstep/internal/archive/object"
 	"lockstep/internal/archive/reader"
 	"lockstep/internal/media/timeline"
+	"lockstep/internal/outcome"
 	"lockstep/internal/plan/config"
+	"lockstep/internal/protocol/presentation"
 )
 
 // Recording is how far the archives hold a channel. Stores that have lost everything must decide
@@ -59,8 +61,8 @@ func Recorded(ctx context.Context, cluster *config.Cluster, creds reader.Credent
 	return all, silent, err
 }
 
-// lastPresentation reads the presentation record that an index's last slot names. A recovery is safe without one, so
-// a record that is missing or damaged is empty, and is left for `archive verify` to report.
+// lastPresentation reads the presentation record that an index's last slot names, and adds the formats of the index's own media.
+// A recovery is safe without one, so a record that is missing or damaged is empty, and is left for `archive verify` to report.
 func lastPresentation(ctx context.Context, s *reader.Reader, ch *config.Channel, x *object.Index) string {
 	lead := ch.Lead()
 	if len(x.Rows) == 0 || x.Tracks() <= lead {
@@ -74,5 +76,24 @@ func lastPresentation(ctx context.Context, s *reader.Reader, ch *config.Channel,
 	if err != nil {
 		return ""
 	}
+	for track := range min(x.Tracks(), len(ch.Tracks)) {
+		from, digest := lastMedia(x, track)
+		if digest.IsZero() {
+			continue
+		}
+		if init, err := s.Init(ctx, ch, track, digest); err == nil {
+			record = presentation.WithMedia(record, ch, track, from, init)
+		}
+	}
 	return string(record)
+}
+
+// lastMedia returns the init segment of a track's last media in an index, and the slot since which it has had no other.
+func lastMedia(x *object.Index, track int) (from timeline.Slot, init outcome.Digest) {
+	for _, row := range x.Rows {
+		if v := row.Tracks[track]; !v.IsGap() && v.Init != init {
+			from, init = row.From, v.Init
+		}
+	}
+	return from, init
 }
