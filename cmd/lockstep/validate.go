@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"fmt"
 	"os"
 	"slices"
@@ -55,7 +56,7 @@ func (c *validateCmd) plan(running *config.Cluster) *config.Cluster {
 func checkRunning(running, next, plan *config.Cluster, now time.Time) error {
 	for _, ch := range slices.Concat(running.Channels, next.Channels) {
 		if planned := plan.Channel(ch.Name); planned != nil {
-			ch.Ahead = planned.Ahead
+			ch.Ahead, ch.Rebooked = planned.Ahead, cmp.Or(ch.Rebooked, planned.Rebooked)
 		}
 	}
 	return config.CheckChange(running, next, now)

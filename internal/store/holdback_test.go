@@ -233,6 +233,7 @@ func TestAHoldDoesNotTakeABacklogForTheSourcesTime(t *testing.T) {
 func TestAHoldIsNoWiderForASourceThatIsBehindTheHosts(t *testing.T) {
 	const overloaded = 40 * time.Second
 	r := afterOneSlot(t)
+	r.ch.Ahead = -overloaded
 	a := r.hosts[0]
 	r.hosts = []*host{a, r.hosts[2]}
 	r.feedLive(overloaded, map[*host]feeding{a: {off: -overloaded, idle: true}, r.hosts[1]: {off: -overloaded, idle: true}})
@@ -244,5 +245,38 @@ func TestAHoldIsNoWiderForASourceThatIsBehindTheHosts(t *testing.T) {
 	r.feedLive(10*time.Second, map[*host]feeding{a: {off: -overloaded}})
 	if held := a.channels[r.ch.ID()].voters.HeldBelow(); held != lostAt+2 {
 		t.Errorf("it holds back below %d, not %d", held, lostAt+2)
+	}
+}
+
+// heldAfterSlowBacklog has store a lose its disk while b, which alone knows the last minute, is away, and then get a backlog that barely gains on real time.
+// It returns by how many slots the hold passes the source's time at the loss. record gives the plan what it knows of that.
+func heldAfterSlowBacklog(t *testing.T, ahead time.Duration, record func(ch *config.Channel, lostAt time.Time)) timeline.Slot {
+	const backlog = 40 * time.Second
+	r := afterOneSlot(t)
+	a, b, c := r.hosts[0], r.hosts[1], r.hosts[2]
+	r.hosts = []*host{a, b}
+	r.run(time.Minute)
+	r.hosts = []*host{a, c}
+	lostAt := r.now.Wall.Add(ahead)
+	record(r.ch, lostAt)
+	a.loseDisk()
+	a.putInits()
+	r.recoverAll()
+	for gained := time.Duration(0); gained < 2*time.Second; gained += 100 * time.Millisecond {
+		r.feedLive(time.Second, map[*host]feeding{a: {off: ahead + gained - backlog}})
+	}
+	return a.channels[r.ch.ID()].voters.HeldBelow() - r.ch.SlotAt(lostAt)
+}
+
+func TestAHoldDoesNotTakeASlowBacklogForTheSourcesTime(t *testing.T) {
+	for _, ahead := range []time.Duration{0, 40 * time.Second, -10 * time.Second} {
+		for name, record := range map[string]func(*config.Channel, time.Time){
+			"has the source's time":    func(ch *config.Channel, _ time.Time) { ch.Ahead = ahead },
+			"has followed the backlog": func(ch *config.Channel, lostAt time.Time) { ch.Ahead, ch.Reached = ahead-40*time.Second, lostAt },
+		} {
+			if beyond := heldAfterSlowBacklog(t, ahead, record); beyond != 2 {
+				t.Errorf("the source is %v ahead, and the plan %s: the hold ends %d slots after the loss, not 2", ahead, name, beyond)
+			}
+		}
 	}
 }

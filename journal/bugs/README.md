@@ -19,7 +19,6 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [delay-lost-without-a-quorum](delay-lost-without-a-quorum.md) | With a late source and no control quorum, a delayed output loses part of its delay at the end |
 | [drained-site-beats-a-late-one](drained-site-beats-a-late-one.md) | A drained site's pictures air if the others' uploads begin over a segment late |
 | [drop-out-ends-the-wait-for-a-site](drop-out-ends-the-wait-for-a-site.md) | An old slot waits only 10 s for the only site that has it, if another site's input dropped out |
-| [dropped-track-keeps-its-place](dropped-track-keeps-its-place.md) | A booking cannot add another track in place of one that `changes` added |
 | [encoder-restart-loses-its-backlog](encoder-restart-loses-its-backlog.md) | An encoder that restarts while its store is down loses the segments that it held |
 | [first-scene-cut-costs-a-slot](first-scene-cut-costs-a-slot.md) | A scene cut on an encoder's first boundary can cost its first slot |
 | [first-swing-of-jitter-airs](first-swing-of-jitter-airs.md) | The first swing of jitter in a sound's timestamps leaves a drop-out, unreported |
@@ -28,7 +27,6 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [hung-store-lends-nothing](hung-store-lends-nothing.md) | A slot that only one site has becomes a gap while that store's write of votes hangs |
 | [keyless-track-airs-during-an-upgrade](keyless-track-airs-during-an-upgrade.md) | Until an upgrade is complete, a track with no key of its class goes out under another's |
 | [lost-part-stalls-players](lost-part-stalls-players.md) | A part that every site loses stalls low-latency players |
-| [many-unheard-changes-halt-a-match](many-unheard-changes-halt-a-match.md) | Over 32 changes to a booking that its stores do not hear of halt the match |
 | [new-format-hides-saved-parts](new-format-hides-saved-parts.md) | After a lost part, HLS hides the rest of a segment if its format has changed |
 | [new-size-drops-leading-pictures](new-size-drops-leading-pictures.md) | A whole feed loses a slot if its size changes at a keyframe with leading pictures |
 | [outside-encoder-taken-for-dead](outside-encoder-taken-for-dead.md) | An outside encoder whose connections are closed is taken for dead, so its slots become gaps |
@@ -38,20 +36,18 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [protected-slate-stalls-busy-players](protected-slate-stalls-busy-players.md) | On a busy machine, Shaka and dash.js can stall on a protected channel with a slate |
 | [rare-seeds-late](rare-seeds-late.md) | A simulated run now and then passes three segments, for a reason that is not known |
 | [recipe-restart-costs-slots](recipe-restart-costs-slots.md) | With the ffmpeg recipe, a change of the feed's shape or colour costs a gap |
-| [recovery-misses-the-newest-format](recovery-misses-the-newest-format.md) | After `recover`, a slate can miss a format that began in the last archived slots |
 | [saved-cue-lapses](saved-cue-lapses.md) | After an outage of over half an hour, a saved cue starts no break |
 | [scripts-first-gap-is-late](scripts-first-gap-is-late.md) | When the ffmpeg script's feed stops, the first gap is listed up to a second late |
 | [shaka-stays-further-behind](shaka-stays-further-behind.md) | With parts, Shaka sometimes plays over 2.5 s behind the source |
 | [short-window-agreed-slowly](short-window-agreed-slowly.md) | With parts, two sites that meet after a pause can take just over 5 s to publish |
 | [silent-source-pauses-live](silent-source-pauses-live.md) | A silent source pauses live, if its outside encoders keep their connections open |
-| [slow-backlog-narrows-the-hold](slow-backlog-narrows-the-hold.md) | After `recover`, a backlog that barely gains on real time holds back too few slots |
 | [slow-start-in-quick-turns](slow-start-in-quick-turns.md) | When stores restart in quick turns on a busy machine, live manifests are late or answer 503 |
 | [srt-senders-refused](srt-senders-refused.md) | An SRT sender with `tlpktdrop` or `nakreport` off, or with SRT before 1.4.1, is refused |
 | [starved-ffmpeg-loses-its-backlog](starved-ffmpeg-loses-its-backlog.md) | An ffmpeg that falls 15 s behind is ended, and the slots that it owed are lost |
 | [track-of-another-anchor-is-a-gap](track-of-another-anchor-is-a-gap.md) | A track is a gap though a site has it under an older anchor |
 | [trailing-track-starts-with-gaps](trailing-track-starts-with-gaps.md) | An outside encoder's track that trails from its start by over 2.5 segments begins with gaps |
 | [unanchored-input-is-dropped](unanchored-input-is-dropped.md) | If timestamps jump while two sites are away, all but the last 12 s become gaps |
-| [unheard-commit-is-dropped](unheard-commit-is-dropped.md) | A control member drops a lost change without an alarm if it never heard of the commit |
+| [unrecorded-lead-narrows-the-hold](unrecorded-lead-narrows-the-hold.md) | After `recover`, a slow backlog holds back too few slots of a source whose lead the plan lacks |
 
 ## Limits
 
@@ -209,6 +205,7 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [drain-strands-segments](drain-strands-segments.md) | Draining stores by the manual put listed segments out of reach |
 | [drained-site-beats-a-slow-one](drained-site-beats-a-slow-one.md) | A drained site's pictures aired if the only other fed site was slow |
 | [drm-signalling-cannot-work](drm-signalling-cannot-work.md) | A made-up FairPlay IV, a nested element and a header for the wrong cipher were published |
+| [dropped-track-keeps-its-place](dropped-track-keeps-its-place.md) | A booking could not add another track in place of one that `changes` added |
 | [edited-file-hides-an-unheard-extension](edited-file-hides-an-unheard-extension.md) | `apply` called an unconfirmed extension done if the file changed something else too |
 | [emsg-cancel-in-the-same-segment](emsg-cancel-in-the-same-segment.md) | A cancel in the same segment as its cue was ignored |
 | [encoder-starts-without-mended-channels](encoder-starts-without-mended-channels.md) | An encoder that started with no quorum could lack the channels that mending had given it |
@@ -391,6 +388,7 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [lowered-bitrate-taken-for-loss](lowered-bitrate-taken-for-loss.md) | Lowering a constant bitrate cost a slot at every site |
 | [manifests-misdescribe-media](manifests-misdescribe-media.md) | Manifests misdescribed codecs, languages and bitrates, and an ended channel's MPD never ended |
 | [many-slices-do-not-decrypt](many-slices-do-not-decrypt.md) | ffmpeg could not open encrypted pictures of over 42 slices |
+| [many-unheard-changes-halt-a-match](many-unheard-changes-halt-a-match.md) | Over 32 changes to a booking that its stores did not hear of halted the match |
 | [map-inserted-before-a-gap-part](map-inserted-before-a-gap-part.md) | A playlist of parts gained an `EXT-X-MAP` in front of a gap part that it had listed |
 | [media-outlives-its-retention](media-outlives-its-retention.md) | Media outlived its retention, in three ways |
 | [media-under-refused-init](media-under-refused-init.md) | Media that followed a refused init segment was published under the old one, and did not decode |
@@ -486,6 +484,7 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [recover-takes-hidden-passphrases](recover-takes-hidden-passphrases.md) | `recover` made real passphrases of those that an encoder's share hides |
 | [recovery-ignores-encoders-shares](recovery-ignores-encoders-shares.md) | `recover` lost a confirmed change that only encoders, or a borrowed share, still had |
 | [queued-call-hides-no-quorum](queued-call-hides-no-quorum.md) | With no quorum, a call that carries a whole plan got 429, or its 503 after up to 9 s |
+| [recovery-misses-the-newest-format](recovery-misses-the-newest-format.md) | After `recover`, a slate could miss a format that began in the last archived slots |
 | [regained-span-reported-late](regained-span-reported-late.md) | A span that had come back could be lost unnoticed for a day |
 | [regions-keep-different-late-copies](regions-keep-different-late-copies.md) | Two regions could keep different late copies for ever |
 | [relative-event-moves](relative-event-moves.md) | An `emsg` of version 0 moved if its encoder's segments were not the channel's |
@@ -510,6 +509,7 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [sites-duel-over-anchors](sites-duel-over-anchors.md) | Sites replaced each other's anchors without end if their delays changed at a jump |
 | [slate-drops-to-8-bits](slate-drops-to-8-bits.md) | The slate of a Main 10 track was 8-bit Main |
 | [slates-share-a-period](slates-share-a-period.md) | Two slates under different init segments shared a Period |
+| [slow-backlog-narrows-the-hold](slow-backlog-narrows-the-hold.md) | After `recover`, a backlog that barely gained on real time held back too few slots |
 | [sound-first-restart-mutes](sound-first-restart-mutes.md) | After a head end restarted, a channel had no sound until its timestamps caught up |
 | [spent-cues-displace-messages](spent-cues-displace-messages.md) | After 32 breaks, programme starts were no longer listed |
 | [srt-answer-sent-once](srt-answer-sent-once.md) | An SRT call failed if the listener's one answer was lost |
@@ -533,6 +533,7 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [trailing-parts-not-awaited](trailing-parts-not-awaited.md) | With parts, a damaged copy aired because the sound one's encoder trailed by a part |
 | [two-desks-fire-two-breaks](two-desks-fire-two-breaks.md) | Two desks could both fire a break, and the console called a break off that had aired |
 | [two-formats-in-one-segment](two-formats-in-one-segment.md) | With parts, a site that was cut off or raced could put two formats into one segment |
+| [unheard-commit-is-dropped](unheard-commit-is-dropped.md) | A control member dropped a lost change without an alarm if it never heard of the commit |
 | [unheard-extension-called-done](unheard-extension-called-done.md) | The API answered "done" to an extension that no store had heard of, and the match ended at its old end |
 | [plan-ignores-the-decided-end](plan-ignores-the-decided-end.md) | What a channel aired after its planned end could not be taken down |
 | [planned-stores-stop-channels](planned-stores-stop-channels.md) | Planning stores an hour ahead, or calling that off, stopped channels at once |

@@ -6,7 +6,7 @@
 
 **Cause.** A record kept only [its last four bookings](late-change-halts-a-match.md).
 
-**Fix.** It keeps 32. That only moves the bound, which is [an open bug](many-unheard-changes-halt-a-match.md).
+**Fix.** It keeps 32. That only moved the bound, which [has since gone](many-unheard-changes-halt-a-match.md).
 
 **Cost.** The record of a match that is moved often is up to 33 bookings long, until it is archived.
 

@@ -1,12 +1,20 @@
-# After `recover`, a backlog that barely gains on real time holds back too few slots (open)
+# After `recover`, a backlog that barely gained on real time held back too few slots
 
 **Found by** the model that fixed this [for a stalled backlog](stalled-backlog-narrows-the-hold.md), and shown in a unit test. It was not tried on real processes.
 
-**How it shows.** One store is away, another has no input, and the third loses its disk and recovers. Its outside encoder resends 40 s of backlog at 1.1 times real time.
-The store narrows its hold to the backlog's time, so slots that only the absent store knows could be decided again.
+**How it showed.** One store was away, another had no input, and the third lost its disk and recovered. Its outside encoder resent 40 s of backlog at 1.1 times real time.
+The store narrowed its hold to the backlog's time, so 20 slots that only the absent store knew could be decided again.
 
-**Cause.** A time that gains under half a segment in two segments counts as settled, and the backlog's copies bear it out. It looks like a source that is 40 s late, which is owed the narrow hold.
+**Cause.** The hold depends on the source's time before the loss, and the store inferred that from input after it. No length of watching tells a backlog at real time from a late source.
 
-**Not tried.** Watching for longer would catch slower backlogs, but keeps live off for longer and never catches one at real time. The plan's record of the source's time could be a floor, where it has survived.
+**Fix.** The plan [records each source's offset](../channels-own-time.md), and a hold never ends below the time which that gives. The leader goes on measuring, and may take the backlog for the source too.
+So whenever the offset falls, the record also keeps how far the source may have come, as `reached`.
 
-**Test.** `TestAHoldDoesNotTakeASlowBacklogForTheSourcesTime` is marked. The hold must still reach the backlog's own time.
+A lead that no plan in reach has recorded is [a bug of its own](unrecorded-lead-narrows-the-hold.md).
+
+**Wrong guess.** The marked test had stopped showing the bug, since its surviving store knew the backlog's slots. They are now known only to the absent one.
+
+**Cost.** If the plan does not know that a source is late, as before the version gate opens, a recovery that has not heard every node keeps live off for that much longer.
+
+**Tests.** `TestAHoldDoesNotTakeASlowBacklogForTheSourcesTime` and `TestThePlanRemembersHowFarASourceHadComeWhenItSeemsToFallBehind`.
+In `TestAHoldIsNoWiderForASourceThatIsBehindTheHosts`, the plan now has the source's offset. Without it, that test demanded this bug.

@@ -9,7 +9,6 @@ import (
 
 	"lockstep/internal/plan/config"
 	"lockstep/internal/protocol/voterset"
-	"lockstep/test/openbug"
 )
 
 func TestThePlanGoesBackToABookingThatStoresAiredBeforeTheyHeardOfItsChange(t *testing.T) {
@@ -80,9 +79,7 @@ func TestABookingCanDropAChangeThatAddsATrack(t *testing.T) {
 	for _, patch := range []string{`"changes": null`, adds["es"], `"changes": null`} {
 		admin.expect(200, "PATCH /v1/channels/final", "{"+patch+"}")
 	}
-	if got := admin.call("PATCH /v1/channels/final", "{"+adds["fr"]+"}"); got.Code != 200 {
-		openbug.Expect(t, "dropped-track-keeps-its-place", "move `start`").Errorf("it is refused: %s", got.Body)
-	}
+	admin.expect(200, "PATCH /v1/channels/final", "{"+adds["fr"]+"}")
 	admin.expect(200, "PATCH /v1/channels/final", `{"start": `+c.in(59*time.Minute)+`, `+adds["fr"]+`}`)
 	c.wait(time.Hour)
 	admin.expect(422, "PATCH /v1/channels/final", `{"changes": null}`)
@@ -131,16 +128,88 @@ func TestThePlanGoesBackOverManyUnheardChanges(t *testing.T) {
 	goesBack := func(changes time.Duration) bool {
 		booked, now := bookedAfterAiring(t, func(c *cluster) {
 			for i := range changes {
-				c.admin().expect(200, "PATCH /v1/channels/match", `{"start": `+c.in((62+i)*time.Minute)+`}`)
+				c.admin().expect(200, "PATCH /v1/channels/match", `{"start": `+c.in(62*time.Minute+i*10*time.Second)+`}`)
 			}
 		})
 		return now.Fingerprint() == booked.Fingerprint()
 	}
-	if !goesBack(5) || !goesBack(32) {
-		t.Error("the booking that has aired is forgotten")
+	for _, changes := range []time.Duration{5, 32, 33, 150} {
+		if !goesBack(changes) {
+			t.Errorf("the booking that has aired is forgotten after %d changes", changes)
+		}
 	}
-	if !goesBack(33) {
-		openbug.Expect(t, "many-unheard-changes-halt-a-match", "after 33").Error("it is forgotten after 33 changes")
+}
+
+func TestARecordDropsOnlyTheBookingsThatAllItsStoresHaveGivenUp(t *testing.T) {
+	c := newCluster(t, planText(1, ""))
+	c.book("match", `"priority": 1`)
+	plan := func() *config.Cluster { return c.shareOf("a-store-0").Cluster(&config.Cluster{}) }
+	plans := []*config.Cluster{plan()}
+	for i := range time.Duration(50) {
+		c.admin().expect(200, "PATCH /v1/channels/match", `{"start": `+c.in((62+i)*time.Minute)+`}`)
+		plans = append(plans, plan())
+	}
+	first := plans[0].Channel("match").Fingerprint()
+	for _, step := range []struct {
+		third voterset.Ending
+		kept  int
+	}{
+		{voterset.Ending{}, 50},
+		{voterset.Ending{Edition: plans[0].Edition}, 50},
+		{voterset.Ending{Edition: plans[10].Edition, Aired: first}, 41},
+		{voterset.Ending{Edition: plans[10].Edition}, 40},
+		{voterset.Ending{Edition: plans[50].Edition}, 32},
+	} {
+		c.members[0].AskEnds = func(_ context.Context, store string, _ []string) map[string]voterset.Ending {
+			if store == "c-store-0" {
+				return map[string]voterset.Ending{"match": step.third}
+			}
+			return map[string]voterset.Ending{"match": {Edition: plans[50].Edition}}
+		}
+		c.members[0].catchUp()
+		c.must(c.members[0].DropGivenUpBookings(c.Context()))
+		if kept := len(c.members[0].state.Channel("match").Earlier); kept != step.kept {
+			t.Errorf("once the third store says %+v, the record has %d earlier bookings, not %d", step.third, kept, step.kept)
+		}
+	}
+}
+
+func TestNoNodeTakesOneAddedTrackForAnother(t *testing.T) {
+	c := newCluster(t, planText(1, ""))
+	admin, audio := c.admin(), `{"name": "audio", "kind": "audio", "bitrate": "32k"}`
+	admin.expect(201, "PUT /v1/ladders/one", `[`+audio+`]`)
+	keys := map[string]string{}
+	for _, language := range []string{"es", "fr", "de", "it"} {
+		admin.expect(201, "PUT /v1/ladders/"+language, `[`+audio+`, {"name": "`+language+`", "kind": "audio", "bitrate": "32k", "language": "`+language+`"}]`)
+		keys[language] = `{"ladder": "one", "start": ` + c.in(time.Hour) + `, "changes": [{"from": ` + c.in(2*time.Hour) + `, "ladder": "` + language + `"}]}`
+	}
+	added := map[uint64]string{}
+	expect := func(language string) uint64 {
+		t.Helper()
+		ch := c.shareOf("a-store-0").Cluster(&config.Cluster{}).Channel("final")
+		if was, known := added[ch.Fingerprint()]; ch.Tracks[1].Name != language || known && was != language {
+			t.Fatalf("it adds %s, not %s, and nodes know %q under its fingerprint", ch.Tracks[1].Name, language, was)
+		}
+		added[ch.Fingerprint()] = language
+		return ch.Fingerprint()
+	}
+	admin.expect(201, "PUT /v1/channels/final", keys["es"])
+	expect("es")
+	admin.expect(200, "PATCH /v1/channels/final", keys["fr"])
+	expect("fr")
+	admin.expect(200, "PATCH /v1/channels/final", `{"changes": null, "start": `+c.in(time.Minute)+`}`)
+	admin.expect(200, "PATCH /v1/channels/final", keys["de"])
+	expect("de")
+	admin.expect(200, "DELETE /v1/channels/final", "")
+	admin.expect(201, "PUT /v1/channels/final", keys["it"])
+	aired := expect("it")
+	c.wait(61 * time.Minute)
+	admin.expect(200, "PUT /v1/channels/final", keys["it"])
+	admin.expect(200, "PUT /v1/channels/final", keys["it"], "If-Match", admin.expect(200, "GET /v1/channels/final", "").etag())
+	admin.expect(422, "PATCH /v1/channels/final", keys["es"])
+	admin.expect(422, "PATCH /v1/channels/final", `{"rebooked": 9}`)
+	if expect("it") != aired {
+		t.Error("its fingerprint has changed on air")
 	}
 }
 

@@ -406,7 +406,7 @@ components:
   responses:
     Refused:
       description: >
-        Nothing has changed. 400: the request is malformed. 403: the role may not. 404: there is no such thing. 409: it collides with
+        Nothing has changed, unless an extension came too late. 400: the request is malformed. 403: the role may not. 404: there is no such thing. 409: it collides with
         another change. 412: the ETag is stale. 413: the body is too large. 422: the plan's rules refuse it. 429: too many calls.
       content: &failure {application/json: {schema: {type: object, required: [error], properties: {error: {type: string}, members: {type: array, items: {type: string}}}}}}
     Unknown:
@@ -431,6 +431,7 @@ components:
         external: {type: boolean}
         slate: {type: boolean}
         priority: {type: integer, minimum: -1000000, maximum: 1000000, description: Under overload the channels with a higher one stay on time.}
+        rebooked: {type: integer, minimum: 0, description: The cluster counts it up when a booking puts another track in the place of one that its changes added.}
         feed: {type: object}
         changes: {type: array, items: {type: object}}
         moves: {type: array, items: {type: object}}

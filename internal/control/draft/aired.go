@@ -13,12 +13,8 @@ import (
 // Stores never wait for the log, so those that have not heard that a booking was changed or cancelled put it on air as it was. What
 // they have published is final. So a record keeps its earlier bookings, and the plan goes back to the one that has aired.
 
-const (
-	// maxEarlier bounds a record, which goes to every node of the channel with each change.
-	maxEarlier = 32
-	// airedAction is that of the event which says so.
-	airedAction = "aired-as-booked"
-)
+// airedAction is that of the event which says so.
+const airedAction = "aired-as-booked"
 
 // keepEarlier adds the booking that an edit replaces, if it does.
 func (d *Draft) keepEarlier(e *edit) {
@@ -29,23 +25,8 @@ func (d *Draft) keepEarlier(e *edit) {
 	case e.was != nil && (e.is == nil || e.is.Fingerprint() != e.was.Fingerprint() || len(e.is.Tracks) < len(e.was.Tracks)):
 		replaced := *e.record
 		replaced.Earlier, replaced.Removals = nil, nil
-		all := append(slices.Clone(e.next.Earlier), &replaced)
-		e.next.Earlier = all[max(0, len(all)-maxEarlier):]
+		e.next.Earlier = append(slices.Clone(e.next.Earlier), &replaced)
 	}
-}
-
-// checkDroppedTracks keeps another track out of the position of one that a booking has dropped. A node that has missed both
-// changes would publish the one as the other.
-func (d *Draft) checkDroppedTracks(e *edit) error {
-	if e.is == nil || e.was == nil {
-		return nil
-	}
-	for record, earlier := range d.earlierBookings(e.record) {
-		if record.Created == e.record.Created && earlier.Fingerprint() == e.is.Fingerprint() && !config.PositionsAgree(earlier, e.is) {
-			return refuse(Mistake, "channel %s: its nodes know another track in the place of one that `changes` adds; move `start` by a segment too", e.is.Name)
-		}
-	}
-	return nil
 }
 
 // MayHaveAired returns the stores that could have put one of a record's earlier bookings on air by now.

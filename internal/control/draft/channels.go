@@ -100,6 +100,9 @@ func (d *Draft) SetChannel(name string, keys document.Keys) error {
 	if archived && e.next.Stage != state.Archived {
 		return refuse(Mistake, "channel %s: %s: is only for a channel that the cluster has archived", name, archivedKey)
 	}
+	if keys[rebookedKey] == nil {
+		keys[rebookedKey] = e.next.Keys.Keys()[rebookedKey]
+	}
 	d.fillInBlackouts(name, keys)
 	e.next.Keys = document.Of(document.WithoutNulls(keys))
 	return e.keepPassphrases()

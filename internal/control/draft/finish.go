@@ -29,6 +29,9 @@ func (d *Draft) finishChannels(old, next *config.Topology) error {
 			err = d.putBackIfLost(e, next)
 		}
 		if err == nil && old != nil {
+			err = d.rebookOtherTracks(e, next)
+		}
+		if err == nil && old != nil {
 			err = d.avoidUnfitNodes(e, next)
 		}
 		if err != nil {
@@ -115,7 +118,7 @@ func (d *Draft) checkEdits(edits []*edit, old, next *config.Topology) error {
 	active, all := d.state.ChannelCount()
 	for _, e := range edits {
 		before := e.before()
-		err := cmp.Or(d.checkDeletion(e), d.checkDroppedTracks(e), d.checkAddedTracks(e))
+		err := cmp.Or(d.checkDeletion(e), d.checkAddedTracks(e))
 		if err != nil {
 			return err
 		}

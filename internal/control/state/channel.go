@@ -58,7 +58,7 @@ type Channel struct {
 	Lost *Channel `json:"lost,omitempty"`
 	// Recorded is, for a channel that was deleted after it had started, what the archives need to let its recording expire.
 	Recorded *Channel `json:"recorded,omitempty"`
-	// Earlier are its last few bookings that had another fingerprint or were cancelled. Stores may air one if they hear of that late.
+	// Earlier are its bookings that had another fingerprint or were cancelled, until well after their stores have heard of that. They may air one before then.
 	Earlier []*Channel `json:"earlier,omitempty"`
 	// Restored is when nodes had a lost channel again. Until an archive has reached that time, its reach says nothing of the channel.
 	Restored time.Time `json:"restored,omitzero"`
@@ -68,6 +68,8 @@ type Channel struct {
 	EndedEarly bool `json:"ended_early,omitempty"`
 	// Ahead is config.Channel's. It stays as it was at the channel's end.
 	Ahead time.Duration `json:"ahead_ns,omitempty"`
+	// Reached is config.Channel's.
+	Reached time.Time `json:"reached,omitzero"`
 
 	// The rest of the record is worked out from Keys when a change is validated, so that Apply need not parse them.
 	Tags  []string  `json:"tags,omitempty"`
@@ -99,7 +101,7 @@ func (ch *Channel) Read(t *config.Topology) (*config.Channel, error) {
 		return nil, err
 	}
 	read.Creation, read.Cues = config.Creation{Edition: ch.Created, Voters: ch.FirstVoters, Imported: ch.Imported, Settled: ch.Settled}, ch.Cues
-	read.Assigned, read.Ahead = t.Nodes().Resolve(ch.Assigned), ch.Ahead
+	read.Assigned, read.Ahead, read.Reached = t.Nodes().Resolve(ch.Assigned), ch.Ahead, ch.Reached
 	read.BlackoutStarts, read.BlackoutsEdition = ch.BlackoutStarts, ch.BlackoutsEdition
 	return read, nil
 }

@@ -90,7 +90,7 @@ func (m *member) noteEarlyEnds(ctx context.Context) {
 			if len(aired) > 0 {
 				m.Log.Error("stores heard too late that a booking had changed, and aired it as it was; the plan has gone back to that", "channels", aired)
 			}
-			return errors.Join(err, m.api.NoteEarlyEnds(ctx))
+			return errors.Join(err, m.api.NoteEarlyEnds(ctx), m.api.DropGivenUpBookings(ctx))
 		})
 		if err != nil && ctx.Err() == nil && err.Error() != reported {
 			reported = err.Error()

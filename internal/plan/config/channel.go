@@ -35,6 +35,7 @@ type Channel struct {
 	First, End timeline.Slot  // its slots are [First, End); End is Forever while it runs on
 	Tracks     []Track        // those that it opens with, and then those that Changes add
 	Changes    []Change       // in order
+	Rebooked   int64          // sets it apart from bookings that were alike but for the tracks that Changes add
 
 	FormatChanges []FormatChange // in order; see FormatAt
 
@@ -70,6 +71,8 @@ type Channel struct {
 	Assigned         Assignments
 	// Ahead is how far the voters have found its source to be ahead of the hosts' clocks, and is negative for a late one; see TimeAt.
 	Ahead time.Duration
+	// Reached is the furthest that its time may have come before Ahead last fell; see FurthestBy.
+	Reached time.Time
 	// Gate is the cluster's, in a node's share.
 	Gate Gate
 }
@@ -114,6 +117,9 @@ func (ch *Channel) Fingerprint() uint64 {
 	}
 	if ch.Protected() {
 		text += fmt.Sprintln("protect", ch.Protect.Keys, int64(ch.Protect.Rotate))
+	}
+	if ch.Rebooked != 0 {
+		text += fmt.Sprintln("rebooked", ch.Rebooked)
 	}
 	for _, t := range ch.Tracks {
 		if t.From != 0 {

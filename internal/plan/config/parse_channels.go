@@ -107,7 +107,7 @@ func readChannels(whole *Cluster, v value, ladders map[string][]rung) {
 	ports, recorded := feedPorts{}, v.r.recorded
 	for _, entry := range v.list(0, MaxChannels) {
 		field := entry.fields("name", "ladder", "start", "end", "epoch", "segment", "part", "offset", "external", "feed", "slate", "order", "distrust", "changes", "group", "encoders", "pinned", "moves",
-			"archive_retention", "holds", "protect", "blackouts", "priority", "archived")
+			"archive_retention", "holds", "protect", "blackouts", "priority", "archived", "rebooked")
 		c, archived := whole, field("archived").flag()
 		if v.r.recorded = recorded || archived; archived {
 			c = whole.forRecordings()
@@ -130,6 +130,7 @@ func readChannels(whole *Cluster, v value, ladders map[string][]rung) {
 		readFeed(c, ch, field("feed"))
 		checkPIDs(ch, entry)
 		ch.Priority = int(field("priority").integer(0, -MaxPriority, MaxPriority))
+		ch.Rebooked = field("rebooked").integer(0, 0, math.MaxInt32)
 		ch.Group = field("group").group()
 		readPinning(ch, field("pinned"), field("group"))
 		if encoders := field("encoders"); encoders.present() {

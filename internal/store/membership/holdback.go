@@ -57,9 +57,13 @@ func (ch *Channel) holdBack(before []slots.Membership, votedTill time.Duration) 
 }
 
 // hold places the end of the held slots. It keeps the gain for as long as that rests on a guess at the source's time.
+// Input after the loss may be a backlog at any pace, so it never takes the hold below the plan's record of the source's time.
 func (ch *Channel) hold(g *gain) {
 	latest, known := ch.supply.LatestNow()
-	unvoted := ch.SlotAt(latest-ch.Clock.Since(g.votedTill)) + ch.Cfg.Slots(2)
+	since := ch.Clock.Since(g.votedTill)
+	recorded := ch.Cfg.FurthestBy(ch.Clock.Now.Wall.Add(-since)).Sub(ch.Cfg.Epoch)
+	recorded = min(recorded, ch.HostNow()-since+ch.Cluster.MaxSourceSkew)
+	unvoted := ch.SlotAt(max(latest-since, recorded)) + ch.Cfg.Slots(2)
 	ch.heldBelow, ch.guessedGain = max(g.heldBelow, min(g.membershipsEnd, unvoted)), nil
 	if !known {
 		ch.guessedGain = g

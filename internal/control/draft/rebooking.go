@@ -1,0 +1,49 @@
+package draft
+
+import (
+	"maps"
+	"slices"
+
+	"lockstep/internal/control/state"
+	"lockstep/internal/outcome"
+	"lockstep/internal/plan/config"
+	"lockstep/internal/plan/document"
+)
+
+// Nodes name tracks by position, and start afresh only for a new fingerprint, which leaves out the tracks that `changes` adds. So
+// if a booking puts another track in such a position, a node that missed the change would publish the one as the other.
+// The plan then counts up a key that is part of the fingerprint. It is a key because a recording is put back from its keys alone.
+
+const rebookedKey = "rebooked"
+
+// rebookOtherTracks gives a booking a fingerprint under which no node knows other tracks.
+func (d *Draft) rebookOtherTracks(e *edit, nodes *config.Topology) error {
+	if e.is == nil || e.next.Stage != state.Active || e.reports || e.restores() {
+		return nil
+	}
+	given := e.is.Rebooked
+	if len(e.is.Tracks) > e.is.OpeningTracks() && (e.was == nil || !d.hasStarted(e.was)) {
+		known := appendSome(slices.Collect(maps.Values(d.earlierBookings(e.before()))), e.was)
+		for slices.ContainsFunc(known, func(ch *config.Channel) bool {
+			return ch.Fingerprint() == e.is.Fingerprint() && !config.PositionsAgree(ch, e.is)
+		}) {
+			e.is.Rebooked++
+		}
+	}
+	if e.is.Rebooked != 0 && (e.was == nil || e.was.Rebooked == 0) && !d.topology.Gate().Writes(outcome.Corrected) {
+		return refuse(Mistake, "channel %s: until every store and packager is upgraded, it cannot be `%s`, as when another track takes the place of one that `changes` added; "+
+			"move `start` by a segment instead", e.is.Name, rebookedKey)
+	}
+	if e.is.Rebooked == given {
+		return nil
+	}
+	keys := e.next.Keys.Keys()
+	keys[rebookedKey] = e.is.Rebooked
+	e.next.Keys = document.Of(keys)
+	var err error
+	e.is, err = e.next.Read(nodes)
+	if err != nil {
+		return d.channelMistake(e, err)
+	}
+	return nil
+}
