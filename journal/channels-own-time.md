@@ -8,4 +8,4 @@
 
 **A wrong first try** measured against the leader's clock, so one wrong clock misled every node. Each store now measures against its own, and the second furthest counts.
 
-**What is left.** The figure trails a jump by some seconds, and stands still without a quorum or while a member runs the earlier release. A member adds it to [the median of the members' clocks](bugs/wrong-clock-misdates-calls.md).
+**What is left.** The figure trails a jump by some seconds, and stands still without a quorum or while a member runs the earlier release. So packagers go by [a figure that is decided with the slots](bugs/delay-lost-without-a-quorum.md). A member adds the plan's to [the median of the members' clocks](bugs/wrong-clock-misdates-calls.md).

@@ -205,6 +205,9 @@ func (ch *channel) chores() {
 	ch.voters.Aim()
 	ch.retention.WatchRoom()
 	ch.keys.Tend()
+	if ahead, known := ch.sourceAhead(ch.Clock.Now); known {
+		ch.formats.NoteAhead(ahead)
+	}
 	ch.formats.SendNextRecord()
 	ch.openExpired()
 	ch.routes.JudgeOwnUploads()

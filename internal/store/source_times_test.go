@@ -4,7 +4,9 @@ import (
 	"testing"
 	"time"
 
+	"lockstep/internal/media/timeline"
 	"lockstep/internal/plan/config"
+	"lockstep/internal/protocol/presentation"
 )
 
 func TestABlackoutInAMatchsLastSegmentIsReported(t *testing.T) {
@@ -29,6 +31,37 @@ func TestAChannelsTimeIsItsSourcesButNeverBeforeWhatIsDecided(t *testing.T) {
 		h.channels[r.ch.ID()].Source.Offset = offset
 		if got := h.SourceTimes(r.now)[r.ch.Name]; got != want {
 			t.Errorf("with its source %s ahead, the channel is %s ahead", offset, got)
+		}
+	}
+}
+
+func TestEachSlotIsDecidedWithHowLateItsSourceIs(t *testing.T) {
+	const late = 20 * time.Second
+	for _, sites := range []int{3, 2} {
+		r := newTrio(t)
+		r.hosts = r.hosts[:sites]
+		for n := timeline.Slot(100); n < 110; n++ {
+			for r.now.Wall.Before(r.ch.Start(n + 1).Add(late)) {
+				r.run(TickEvery)
+				for _, h := range r.hosts {
+					h.State(r.ch, ProgressReport{From: "encoder", Now: r.now.Wall.Sub(r.ch.Epoch) - late, Pending: [][]Slots{{{From: n, To: config.Forever}}}}, r.now)
+				}
+			}
+			r.send(n, r.hosts, 0)
+			r.run(time.Second / 10)
+			ch := r.hosts[0].news()
+			row, decided := ch.RowFrom(n, n+1)
+			if !decided {
+				t.Fatalf("with %d sites, slot %d is undecided", sites, n)
+			}
+			record, err := presentation.Decode(ch.Tracks[0].Init(row.Record()))
+			r.check(err)
+			if (record.Ahead() + late).Abs() > time.Second {
+				t.Errorf("with %d sites, slot %d says that the source is %s ahead", sites, n, record.Ahead())
+			}
+		}
+		if ballots := r.hosts[0].counters.Ballots; ballots > 0 {
+			t.Errorf("with %d sites, that took %d ballots", sites, ballots)
 		}
 	}
 }

@@ -16,7 +16,6 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [cue-in-a-drop-out-is-lost](cue-in-a-drop-out-is-lost.md) | A cue that is sent during a short drop-out of the primary is lost, though the backup airs then |
 | [cue-lapses-with-keep](cue-lapses-with-keep.md) | A cue that no store takes within the encoders' `keep` is lost |
 | [dashjs-waits-after-joining](dashjs-waits-after-joining.md) | dash.js waits for a moment if it joins just before a Period |
-| [delay-lost-without-a-quorum](delay-lost-without-a-quorum.md) | With a late source and no control quorum, a delayed output loses part of its delay at the end |
 | [drained-site-beats-a-late-one](drained-site-beats-a-late-one.md) | A drained site's pictures air if the others' uploads begin over a segment late |
 | [drop-out-ends-the-wait-for-a-site](drop-out-ends-the-wait-for-a-site.md) | An old slot waits only 10 s for the only site that has it, if another site's input dropped out |
 | [encoder-restart-loses-its-backlog](encoder-restart-loses-its-backlog.md) | An encoder that restarts while its store is down loses the segments that it held |
@@ -196,6 +195,7 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [dead-stores-keep-a-match-unarchived](dead-stores-keep-a-match-unarchived.md) | A recorded match whose stores had all died was never archived |
 | [decoders-find-is-not-filled](decoders-find-is-not-filled.md) | The backup filled nothing if only the decoder found the primary's damage |
 | [defaults-were-open](defaults-were-open.md) | `/live/`, removed secrets and departed nodes got round the guards |
+| [delay-lost-without-a-quorum](delay-lost-without-a-quorum.md) | With a late source and no control quorum, a delayed output lost part of its delay at the end |
 | [delay-makes-gaps](delay-makes-gaps.md) | Slow syncs, or outside encoders that stalled, made gaps of segments that every site sent whole |
 | [deleted-channel-never-expires](deleted-channel-never-expires.md) | A deleted channel's recording never expired |
 | [deleting-a-missing-object-fails](deleting-a-missing-object-fails.md) | Deleting a missing object failed on an S3 server that answers 404 |

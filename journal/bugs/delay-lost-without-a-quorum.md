@@ -1,10 +1,16 @@
-# With a late source and no control quorum, a delayed output loses part of its delay at the end (open)
+# With a late source and no control quorum, a delayed output lost part of its delay at the end
 
 **Found by** a model-run test of the core, on real processes. Two members were down from before a source that was 20 s late was first heard. At the end, an output's 24 s of delay fell to 4 s.
 
-**Cause.** After the end, packagers let the last segments out by [the plan's figure](../channels-own-time.md) for the source, which only a quorum can record.
+**Cause.** After the end, packagers let the last segments out by [the plan's figure](../channels-own-time.md) for the source, which only a quorum can record. DASH players' clock went by it too.
 
-**A fix** needs the voters to decide that figure with the end, which changes a Paxos value. It has not been tried. Going by when each packager heard of the end would make regions differ, and send viewers back after a restart.
-Refusing the last segments while there is no quorum was considered too. It would cut the end off every delayed output in such an outage, though most sources are on time. A packager alone cannot tell a late source from a backlog.
+**Fix.** Each voter puts its own reading into the presentation record, when that has moved by over a second. Packagers take the median of the three from the newest slot.
+A packager that has no slot at hand serves a delayed output's archive as if the source were `max_source_skew` late.
 
-**Test.** `TestADelayHoldsAtTheEndThoughThePlanDoesNotSayThatTheSourceIsLate` is marked. It fails if more is lost than the source is late.
+**Not chosen.** Adding the figure to the decided end. Archives and proxies would each need a new field, and it would not help a live channel's clock. One shared figure in the record would let a store with a wrong clock fight the others.
+
+**A wrong first try** kept that second under overload, where every source seems to fall behind. Seed 10799303634 then made 40 records, and was late for longer. A busy store, or one whose readings keep moving, now waits for 5 s of difference.
+
+**Cost.** A new record at each such reading, and none for a source on time. Slots from before the gate opens still go by the plan.
+
+**Tests.** `TestEachSlotIsDecidedWithHowLateItsSourceIs`, `TestADelayHoldsAtTheEndThoughThePlanDoesNotSayThatTheSourceIsLate`

@@ -12,6 +12,7 @@ import (
 	"lockstep/internal/packager/manifest"
 	"lockstep/internal/packager/web"
 	"lockstep/internal/plan/config"
+	"lockstep/internal/protocol/presentation"
 )
 
 const (
@@ -53,8 +54,9 @@ type channel struct {
 type state struct {
 	packager.View
 	backups   []string
-	documents *documents    // shared by the states of one slot
-	advanced  time.Duration // when the edge last moved
+	documents *documents           // shared by the states of one slot
+	advanced  time.Duration        // when the edge last moved
+	newest    *presentation.Record // of the agreed edge, if there is one
 
 	parts, joined *state         // the channel's other state, if it has parts
 	window        manifest.Parts // of the state whose slots are parts
@@ -99,6 +101,10 @@ func (c *channel) stateOf(view packager.View, last *state) *state {
 		}
 	} else {
 		next.advanced = c.origin.options.Now().Mono
+	}
+	if next.listed() {
+		name := view.Rows[len(view.Rows)-1].RecordName()
+		next.newest = manifest.DecodedRecord(name.Digest, view.Inits[name])
 	}
 	if next.documents == nil {
 		next.documents = new(documents)
@@ -222,10 +228,15 @@ func (c *channel) isPast(s *state, n timeline.Slot) bool {
 	if s.listed() {
 		return n <= s.Edge
 	}
-	if s.Expired || s.EndMissing {
-		return n < s.Channel.End && (s.delay == 0 || n < s.Channel.SlotAt(s.clock(c.origin.options.Now)))
+	var lateness time.Duration
+	if s.delay > 0 {
+		lateness = c.origin.roster.cluster.Load().MaxSourceSkew // no slot is at hand to say how late the source is
 	}
-	return n < min(s.Channel.End, s.Channel.SlotAt(s.clock(c.origin.options.Now).Add(-historyAfter)))
+	now := s.clock(c.origin.options.Now)
+	if s.Expired || s.EndMissing {
+		return n < s.Channel.End && (s.delay == 0 || n < s.Channel.SlotAt(now.Add(-lateness)))
+	}
+	return n < min(s.Channel.End, s.Channel.SlotAt(now.Add(-max(historyAfter, lateness))))
 }
 
 // hold parks a request that was not ready in state s.

@@ -64,12 +64,7 @@ func (c *channel) keyFile(s *state, path []byte, r *web.Request) web.Response {
 
 // contradicts reports whether the newest slot's keys were made with another wrapping key.
 func (s *state) contradicts(source *wrapping.Key) bool {
-	if !s.listed() {
-		return false
-	}
-	name := s.Rows[len(s.Rows)-1].RecordName()
-	keys := manifest.DecodedRecord(name.Digest, s.Inits[name]).Keys
-	return keys != nil && keys.WrappingID != source.ID()
+	return s.listed() && s.newest.Keys != nil && s.newest.Keys.WrappingID != source.ID()
 }
 
 // licence answers a Clear Key licence request (Encrypted Media Extensions, sections 9.1.3 and 9.1.4).

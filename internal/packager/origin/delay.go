@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"lockstep/internal/media/timeline"
+	"lockstep/internal/plan/config"
 )
 
 // clockSkew is by how much packagers' clocks may differ, if no viewer of a delayed output is to go backwards after a channel's end.
@@ -24,7 +25,7 @@ func (s *state) delayed(out *output) *state {
 	segments := ch.SegmentOf(s.Edge+1) - behind // it lists those below
 	if s.ended() {
 		now := out.now()
-		now.Wall = ch.TimeAt(now.Wall)
+		now.Wall = s.timeAt(now.Wall)
 		segments = max(segments, ch.SegmentOf(ch.SlotAt(now.Wall))-behind)
 		if ch.Slots(segments) < ch.End {
 			d.nextDue = now.Mono + ch.Start(ch.Slots(segments+1+behind)).Sub(now.Wall)
@@ -40,5 +41,20 @@ func (s *state) delayed(out *output) *state {
 
 // clock returns the time that the state's viewers have reached.
 func (s *state) clock(now func() timeline.Instant) time.Time {
-	return s.Channel.TimeAt(now().Wall).Add(-s.delay)
+	return s.timeAt(now().Wall).Add(-s.delay)
+}
+
+// timeAt returns the channel's own time when the hosts' clocks say now.
+func (s *state) timeAt(now time.Time) time.Time {
+	ch := s.withSourceTime(*s.Channel)
+	return ch.TimeAt(now)
+}
+
+// withSourceTime replaces the plan's figure for the source, which stands still without a control quorum, by the one that
+// was decided with the newest slot.
+func (s *state) withSourceTime(ch config.Channel) config.Channel {
+	if s.newest != nil && s.newest.Corrected() {
+		ch.Ahead = s.newest.Ahead()
+	}
+	return ch
 }

@@ -4,20 +4,30 @@ import (
 	"testing"
 	"time"
 
+	"lockstep/internal/outcome"
 	"lockstep/internal/plan/config"
-	"lockstep/test/openbug"
+	"lockstep/internal/protocol/presentation"
 )
 
+// decideAhead has every slot say that two sites find the source so far ahead. The third is down.
+func (r *rig) decideAhead(ahead time.Duration) {
+	record := &presentation.Record{Version: outcome.Newest}
+	record.NoteAhead(0, ahead, 0)
+	record.NoteAhead(2, ahead, 0)
+	r.nameRecord(record.Encode())
+}
+
 func TestADelayHoldsAtTheEndThoughThePlanDoesNotSayThatTheSourceIsLate(t *testing.T) {
-	var early int
 	simulate(t, func(r *rig) {
+		r.decideAhead(-40 * time.Second)
 		r.pass(40 * time.Second)
 		r.ch = r.ch.EndingAt(r.edge + 1)
 		r.addOutput(config.Output{Delay: time.Minute})
-		r.get(uk(r.segmentPath(r.edge - 5))).is(404) // no more is lost than the source is late
-		early = r.get(uk(r.segmentPath(r.edge - 20))).response.Load().Status
+		r.get(uk(r.segmentPath(r.edge - 5))).is(404)
+		r.get(uk(r.segmentPath(r.edge - 20))).is(404)
+		r.get(uk(playlist)).endsAt(r.edge - 30)
+		r.pass(10 * time.Second)
+		r.get(uk(playlist)).endsAt(r.edge - 25)
+		r.get("/time?channel=news").has(time.Now().Add(-40 * time.Second).UTC().Format("2006-01-02T15:04:05"))
 	})
-	if early != 404 {
-		openbug.Expect(t, "delay-lost-without-a-quorum", "gets 200").Errorf("a segment that is not due gets %d", early)
-	}
 }

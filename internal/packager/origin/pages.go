@@ -70,7 +70,12 @@ func (o *Origin) playersTime(query []byte) time.Time {
 		if !named {
 			continue
 		}
-		if ch := o.roster.cluster.Load().Channel(string(unescape(name))); ch != nil && ch.Ahead.Abs() > usualOffset {
+		name = unescape(name)
+		c, planned := o.channel(name), o.roster.cluster.Load().Channel(string(name))
+		if c == nil || planned == nil {
+			continue
+		}
+		if ch := c.state.Load().withSourceTime(*planned); ch.Ahead.Abs() > usualOffset {
 			return ch.TimeAt(now)
 		}
 	}

@@ -50,6 +50,7 @@ type rig struct {
 	credentials string // the folder with the wrapping key
 	ch          *config.Channel
 	inits       [][]byte
+	record      []byte // the presentation record that Views have
 	started     time.Time
 	edge        timeline.Slot // of the last View; the first test slot is ch.First+age
 
@@ -100,7 +101,7 @@ func simulate(t *testing.T, test func(*rig)) {
 
 func newRig(t *testing.T, ch *config.Channel) *rig {
 	r := &rig{T: t, ch: ch, started: time.Now(), edge: ch.First + age, gaps: map[timeline.Slot]bool{}}
-	r.bytesOf = segmentBytes
+	r.bytesOf, r.record = segmentBytes, newestRecord
 	r.inits = [][]byte{picture.Init(ch, 0), picture.Init(ch, 1)}
 	r.start()
 	return r
@@ -137,9 +138,12 @@ var (
 )
 
 // openGate has every slot name a record of this release. Otherwise they are as an earlier one decided them.
-func (r *rig) openGate() {
-	r.named = r.named.With(newestRecordName, newestRecord)
-	r.leadNames = func(timeline.Slot) outcome.Names { return outcome.NamesOf(outcome.Digest{}, newestRecordName.Digest) }
+func (r *rig) openGate() { r.nameRecord(newestRecord) }
+
+func (r *rig) nameRecord(coded []byte) {
+	name := outcome.InitName{Digest: outcome.DigestOf(coded)}
+	r.record, r.named = coded, r.named.With(name, coded)
+	r.leadNames = func(timeline.Slot) outcome.Names { return outcome.NamesOf(outcome.Digest{}, name.Digest) }
 }
 
 func (r *rig) now() timeline.Instant {
@@ -160,7 +164,7 @@ func (r *rig) view(lease time.Duration) packager.View {
 	from := max(r.ch.First, r.ch.SegmentStart(r.edge+1)-r.ch.Slots(window))
 	return packager.View{
 		Channel: r.ch, Edge: r.edge, Rows: r.rows(from, r.edge+1),
-		Inits:       outcome.Inits{{Track: 0}: r.inits[0], {Track: 1}: r.inits[1], newestRecordName: newestRecord},
+		Inits:       outcome.Inits{{Track: 0}: r.inits[0], {Track: 1}: r.inits[1], {Digest: outcome.DigestOf(r.record)}: r.record},
 		PeriodStart: r.ch.First, PeriodKnown: true, FreshUntil: r.now().Mono + lease,
 	}
 }

@@ -28,6 +28,7 @@ const formatsKept = 4
 type Record struct {
 	formats   []Format   // by track, and then by first slot
 	firstKeys []firstKey // by track
+	readings  [outcome.Sites]reading
 
 	// These are what is in force in the slots that name the record. A segment goes by its first part's record.
 	Keys      *KeySet // nil for a clear channel
@@ -79,7 +80,7 @@ func (r *Record) Add(f Format) bool {
 	return r.Merge(&Record{formats: []Format{f}})
 }
 
-// Merge adds another record's formats and first keys, and reports whether that changed anything. Of two with the same first slot,
+// Merge adds another record's formats, first keys and readings, and reports whether that changed anything. Of two with the same first slot,
 // the better Source stays. Order and repetition do not matter, so stores that exchange their records come to agree.
 func (r *Record) Merge(other *Record) bool {
 	all := slices.Concat(r.formats, other.formats)
@@ -97,7 +98,8 @@ func (r *Record) Merge(other *Record) bool {
 		return a.Track == b.Track && a.From == b.From && a.Source == b.Source && a.Digest == b.Digest
 	})
 	r.formats = kept
-	return r.mergeFirstKeys(other.firstKeys) || !same
+	newKeys, newReadings := r.mergeFirstKeys(other.firstKeys), r.mergeReadings(other.readings)
+	return newKeys || newReadings || !same
 }
 
 // A record lies among init segments, so it is coded as an ISO BMFF "free" box: a size, the magic, and a frame of fields.
@@ -149,6 +151,9 @@ func (r *Record) code(c *codec.Coder) {
 		r.Bitrates = nil
 	}
 	codec.Slice(c, &r.firstKeys, config.MaxTracks, codeFirstKey)
+	if c.Reading() && c.More() || r.readings != [outcome.Sites]reading{} { // so Setup's hashes stay
+		r.codeReadings(c)
+	}
 }
 
 func codeFormat(c *codec.Coder, f *Format) {

@@ -29,6 +29,8 @@ type presenting struct {
 	recalled bool // from the disk
 	merged   bool // it has taken in another record
 	given    [outcome.Sites]givenRecord
+
+	lastReading lastReading
 }
 
 // givenRecord is the last record that a site's member of a voter set was sent unasked, or is presumed to have.
