@@ -9,10 +9,9 @@ import (
 	"lockstep/internal/outcome"
 	"lockstep/internal/plan/config"
 	"lockstep/internal/protocol/presentation"
-	"lockstep/test/openbug"
 )
 
-func TestNoTrackIsWithheldWhileAnEarlierReleaseWouldListIt(t *testing.T) {
+func TestAKeylessTrackGetsNoOtherKeyBeforeTheGateOpensAndIsAGapAfter(t *testing.T) {
 	r := newTrio(t)
 	grid := r.ch.Tracks[0].Grid
 	r.ch.Tracks = []config.Track{{Name: "a", Kind: config.Audio, Grid: grid}, {Name: "v", Kind: config.Video, Grid: grid}}
@@ -47,8 +46,8 @@ func TestNoTrackIsWithheldWhileAnEarlierReleaseWouldListIt(t *testing.T) {
 		if record.Withholds(r.ch, picturesTrack) != withholds {
 			t.Errorf("slot %d withholds its pictures: %v", last, !withholds)
 		}
-		if !withholds && ch.keys.Status().Borrowed {
-			openbug.Expect(t, "keyless-track-airs-during-an-upgrade", "another class's key").Errorf("slot %d has pictures under another class's key", last)
+		if !withholds && len(record.Key(&r.ch.Tracks[picturesTrack]).Wrapped) > 0 {
+			t.Errorf("slot %d has pictures under another class's key", last)
 		}
 		r.hosts[0].OpenGate(outcome.Corrected)
 	}

@@ -1,9 +1,14 @@
-# Until an upgrade is complete, a track with no key of its class goes out under another's (open)
+# Until an upgrade was complete, a track with no key of its class went out under another's
 
 **Found by** a model-run test of the upgrade from `1de96a6f`, which has this fault at all times.
 
-**Cause.** An older packager would list a track that stores withhold, so they withhold none until [the gate](../version-four.md) opens. `status` and an alert say so, and the API adds no track to a protected channel meanwhile.
+**Cause.** An older packager would list a track that stores withhold, so they withheld none until [the gate](../version-four.md) opened. One dead packager could keep it shut for days.
+
+**Fix.** Upgraded stores give the class an empty key at once. The older release reads that entry, takes it before any other class's, and cannot encrypt with it.
+Until the gate opens, new packagers do just as it does: they list the track, and answer 503 for its segments. So the releases' manifests agree, and neither serves the track.
 
 **Tried.** Having the channel wait for the key. That stopped every track of a channel that had been on air.
 
-**Test.** `TestNoTrackIsWithheldWhileAnEarlierReleaseWouldListIt`. Only the slots before the gate opens are marked.
+**Cost.** Players must fall back to another rendition by themselves until the gate opens. A slot whose record an older store has proposed still has that release's fault.
+
+**Tests.** `TestAKeylessTrackGetsNoOtherKeyBeforeTheGateOpensAndIsAGapAfter`, `TestBeforeTheGateOpensAKeylessTrackIsListedButNotServed`

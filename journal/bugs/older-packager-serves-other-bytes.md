@@ -4,10 +4,10 @@
 
 **Cause.** Packagers make both kinds of segment themselves. An upgraded store asks for the new form at once, by a box in the init segment or a flag in the record. An older packager passes over both, and makes the old form.
 
-**Fix.** Stores write neither until [version 4 of the gate](../version-four.md) is open. Nor do they withhold a track before then, since an older packager would list it.
+**Fix.** Stores write neither until [version 4 of the gate](../version-four.md) is open. Nor do they make a keyless track a gap before then, since an older packager would list it.
 We first had the channel wait for the key. A model-run test of the upgrade showed that this stopped every track of a channel that `1de96a6f` had kept on air.
-What happens to such a track meanwhile is [an open bug](keyless-track-airs-during-an-upgrade.md).
+Meanwhile such a track is [listed and not served](keyless-track-airs-during-an-upgrade.md).
 
 **Cost.** The older faults last until the last store or packager is upgraded.
 
-**Tests.** `TestNoTrackIsWithheldWhileAnEarlierReleaseWouldListIt`, `TestAProtectedChannelGainsNoTrackUntilTheGateOpens`, `TestAnInitSegmentAsksForATenBitSlateOnlyOnceEveryPackagerMakesOne`, `TestAnOlderPackagerMakesTheSameSlateOfWhatAStoreSavesBehindTheGate` and `TestARecordHasBitratesOnlyFromTheirChange`
+**Tests.** `TestAKeylessTrackGetsNoOtherKeyBeforeTheGateOpensAndIsAGapAfter`, `TestAProtectedChannelGainsNoTrackUntilTheGateOpens`, `TestAnInitSegmentAsksForATenBitSlateOnlyOnceEveryPackagerMakesOne`, `TestAnOlderPackagerMakesTheSameSlateOfWhatAStoreSavesBehindTheGate` and `TestARecordHasBitratesOnlyFromTheirChange`

@@ -48,7 +48,7 @@ func (n *node) keepFetchingKeys(ctx context.Context) {
 
 func sampleKeys(m monitor.Samples, channels []store.ChannelStatus, troubles monitor.Troubles) {
 	for _, ch := range channels {
-		troubles.Note("without_key", ch.Name, ch.Keys.Waiting || ch.Keys.Withheld || ch.Keys.Borrowed)
+		troubles.Note("without_key", ch.Name, ch.Keys.Waiting || ch.Keys.Withheld)
 		troubles.Note("key_extended", ch.Name, ch.Keys.Extended)
 		troubles.Note("key_server_failing", ch.Name, ch.Keys.Failure != "")
 		troubles.Note("wrapping_key", ch.Name, ch.Keys.Wrapping != "")

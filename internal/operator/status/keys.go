@@ -29,7 +29,6 @@ func keyFindings(votes []vote, listings []listing) (findings []string) {
 	for _, v := range votes {
 		add(v.Keys.Waiting, "it has no key yet, so nothing is listed")
 		add(v.Keys.Withheld, "a new track has no key of its own yet, so it is a gap for viewers")
-		add(v.Keys.Borrowed, "a new track has no key of its own, and goes out under another class's until every node is upgraded")
 		add(v.Keys.Extended, "its keys are overdue for rotation, and the last ones go on")
 	}
 	for _, v := range votes {

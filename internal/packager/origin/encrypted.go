@@ -50,6 +50,9 @@ func (c *channel) contentKey(ctx context.Context, s *state, track int, record ou
 	if err != nil {
 		return cenc.Key{}, err
 	}
+	if len(key.Wrapped) == 0 {
+		return cenc.Key{}, errNoKey
+	}
 	secret, err := c.origin.options.Wrapping.Unwrap(key)
 	if err != nil {
 		return cenc.Key{}, errors.Join(errUnwrapped, err)

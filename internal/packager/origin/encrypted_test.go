@@ -57,7 +57,7 @@ func simulateProtected(t *testing.T, edit func(*config.Channel) *config.Channel,
 		old, rotated, empty := r.name(r.record(ch.First)), r.name(r.record(r.rotation)), r.name(&presentation.Record{})
 		soundOnly := r.record(r.rotation).Keys
 		soundOnly.Keys = soundOnly.Keys[:1]
-		withholding := r.name(&presentation.Record{Keys: soundOnly.Withholding(presentation.ClassesIn(ch, r.edge))})
+		withholding := r.name(&presentation.Record{Keys: soundOnly.Withholding(presentation.ClassesIn(ch, r.edge)), Version: outcome.Newest})
 		r.bytesOf = func(track int, n timeline.Slot) []byte { return picture.Segment(ch, track, n, 1, 0) }
 		r.leadNames = func(n timeline.Slot) outcome.Names {
 			switch {
@@ -325,5 +325,19 @@ func TestTheFirstInitSegmentOutlastsItsKeysPeriod(t *testing.T) {
 		r.expired, r.lowWatermark = r.edge-200, r.edge-100
 		r.list()
 		r.serves("/live/news/360p/init.mp4", must(cenc.Init(r.inits[0], r.key(0, r.ch.First).Label)))
+	})
+}
+
+func TestBeforeTheGateOpensAKeylessTrackIsListedButNotServed(t *testing.T) {
+	simulateProtected(t, nil, func(r *protectedRig) {
+		soundOnly := r.record(r.ch.First).Keys
+		soundOnly.Keys = soundOnly.Keys[:1]
+		names := r.name(&presentation.Record{Keys: soundOnly.Withholding(presentation.ClassesIn(r.ch, r.edge))})
+		r.leadNames = func(timeline.Slot) outcome.Names { return names }
+		r.list()
+		r.get(playlist).lacks("#EXT-X-GAP")
+		r.get(r.pathIn("", r.edge)).is(http.StatusServiceUnavailable)
+		r.get(r.pathIn("iframe/", r.edge)).is(http.StatusServiceUnavailable)
+		r.get(fmt.Sprintf("/live/news/audio/%d.m4s", r.ch.Tracks[1].Grid.Name(r.edge))).is(http.StatusOK)
 	})
 }

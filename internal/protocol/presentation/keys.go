@@ -86,7 +86,7 @@ type Signalling struct {
 func (k Key) isIssued() bool { return k.ID != [16]byte{} || len(k.Wrapped) > 0 }
 
 // Withholding returns the set as the record of slots with some classes has it. A class that has no key gets an empty entry, and its
-// tracks are gaps for viewers. A packager of an earlier release cannot unwrap that entry, and so serves nothing of them either.
+// tracks are gaps for viewers. Before outcome.Corrected they stay listed, as 1de96a6f lists them, but no release can unwrap that entry.
 func (s *KeySet) Withholding(classes []Class) *KeySet {
 	for _, class := range classes {
 		if !s.Has(class) {
@@ -153,14 +153,14 @@ func (s *KeySet) Has(class Class) bool {
 	return slices.ContainsFunc(s.Keys, func(k Key) bool { return k.Class == class && k.isIssued() })
 }
 
-// Withholds reports whether viewers get none of a track's media in the slots that name the record, since no key was issued for it.
+// Withholds reports whether a track is a gap for viewers in the slots that name the record, since no key was issued for it.
 func (r *Record) Withholds(ch *config.Channel, track int) bool {
 	return ch.Tracks[track].Kind != config.Text && r.MayWithhold() && !r.Keys.Covers(ch, track)
 }
 
 // MayWithhold is false if that is so of no track.
 func (r *Record) MayWithhold() bool {
-	return r.Keys != nil && (r.Keys.Tracks != 0 || slices.ContainsFunc(r.Keys.Keys, func(k Key) bool { return !k.isIssued() }))
+	return r.Corrected() && r.Keys != nil && (r.Keys.Tracks != 0 || slices.ContainsFunc(r.Keys.Keys, func(k Key) bool { return !k.isIssued() }))
 }
 
 // Covers reports whether the set has a key that was issued for a track of sound or pictures.
@@ -184,7 +184,11 @@ func (r *Record) Key(t *config.Track) *Key {
 	if r.Keys == nil || t.Kind == config.Text {
 		return nil
 	}
-	return r.Keys.Of(ClassOf(t))
+	class := ClassOf(t)
+	if i := slices.IndexFunc(r.Keys.Keys, func(k Key) bool { return k.Class == class }); i >= 0 && !r.Corrected() {
+		return &r.Keys.Keys[i] // even an empty entry; see Withholding
+	}
+	return r.Keys.Of(class)
 }
 
 func (s *KeySet) code(c *codec.Coder) {

@@ -21,7 +21,7 @@ type inForce struct {
 
 func (ch *Channel) inForceIn(from, to timeline.Slot) inForce {
 	if !ch.gate.Writes(outcome.Corrected) {
-		return inForce{keys: ch.keys.At(max(from, ch.Cfg.First)).AsPresented(), blackouts: ch.blackouts.In(from, to)}
+		return inForce{keys: ch.keys.In(from, to).AsPresented(), blackouts: ch.blackouts.In(from, to)}
 	}
 	return inForce{ch.keys.In(from, to), ch.blackouts.In(from, to), ch.Cfg.ChangedBitrates(from), ch.gate.Version()}
 }

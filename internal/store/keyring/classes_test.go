@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"lockstep/internal/media/timeline"
+	"lockstep/internal/outcome"
 	"lockstep/internal/plan/config"
 	"lockstep/internal/protocol/presentation"
 	"lockstep/internal/store/slots/slotstest"
@@ -58,7 +59,7 @@ func TestAClassIsWithheldUntilItHasAKeyOfItsOwn(t *testing.T) {
 	r.planTracks(first+15, 1080, 2160)
 	r.run(10*time.Second, func(from timeline.Slot) { r.ch.Fetched(from, nil, errors.New("down")) })
 	for _, down := range []bool{true, false} {
-		record := presentation.Record{Keys: r.ch.In(r.Slot(), r.Slot()+1)}
+		record := presentation.Record{Keys: r.ch.In(r.Slot(), r.Slot()+1), Version: outcome.Newest}
 		if record.Withholds(r.Cfg, 1) || record.Withholds(r.Cfg, 2) != down || r.ch.Status().Withheld != down {
 			t.Errorf("down: %v; the record has %+v, and the store says %+v", down, record.Keys, r.ch.Status())
 		}
@@ -100,7 +101,7 @@ func TestATrackThatJoinsAClassWaitsUntilAFilesRulesAreCheckedForIt(t *testing.T)
 	r.planTracks(first+8, 360)
 	r.run(10*time.Second, func(from timeline.Slot) { r.ch.Fetched(from, nil, errors.New("different keys")) })
 	for _, refused := range []bool{true, false} {
-		record, err := presentation.Decode(r.ch.In(r.Slot(), r.Slot()+1).Encode())
+		record, err := presentation.Decode((&presentation.Record{Keys: r.ch.In(r.Slot(), r.Slot()+1), Version: outcome.Newest}).Encode())
 		if err != nil || record.Withholds(r.Cfg, 0) || record.Withholds(r.Cfg, 1) != refused || r.ch.Status().Withheld != refused {
 			t.Fatalf("refused: %v; the record is %+v, %v", refused, record, err)
 		}

@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"lockstep/internal/media/timeline"
-	"lockstep/internal/outcome"
 )
 
 // Status is what is wrong with a protected channel's keys at one store. It is zero if nothing is.
@@ -13,7 +12,6 @@ type Status struct {
 	Waiting  bool   `json:"waiting,omitempty"`  // the channel has started and has no key, so nothing is listed
 	Extended bool   `json:"extended,omitempty"` // the present period has no keys of its own, and the last go on
 	Withheld bool   `json:"withheld,omitempty"` // a class of tracks has no key, so viewers get none of those
-	Borrowed bool   `json:"borrowed,omitempty"` // likewise, but the version gate is shut, so they get them under another class's key
 	Failure  string `json:"failure,omitempty"`  // why the last request failed, while a set is still wanted, or how the server is wrong
 	Wrapping string `json:"wrapping,omitempty"` // why this host's wrapping key cannot be used
 }
@@ -26,11 +24,10 @@ func (ch *Channel) Status() Status {
 	from, _ := ch.period(ch.present())
 	_, current := ch.find(from)
 	started := ch.Slot() > ch.Cfg.First
-	keyless, withholds := started && !ch.Lacking() && ch.lacksClass(ch.present()), ch.Cfg.Gate.Writes(outcome.Corrected)
 	return Status{
 		Waiting: started && ch.Lacking(), Extended: started && !ch.Lacking() && !current,
-		Withheld: keyless && withholds, Borrowed: keyless && !withholds,
-		Failure: cmp.Or(ch.failure, ch.lack(), ch.contradiction()), Wrapping: ch.wrappingTrouble(),
+		Withheld: started && !ch.Lacking() && ch.lacksClass(ch.present()),
+		Failure:  cmp.Or(ch.failure, ch.lack(), ch.contradiction()), Wrapping: ch.wrappingTrouble(),
 	}
 }
 
