@@ -12,7 +12,6 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [cached-reload-of-the-newest-part](cached-reload-of-the-newest-part.md) | A cache may answer a reload of a part with a playlist that is a second old |
 | [clear-key-names-a-packager](clear-key-names-a-packager.md) | With no region `url`, a Clear Key MPD names a packager's own address |
 | [clip-keeps-two-layouts](clip-keeps-two-layouts.md) | A clip across some changes of audio layout has two descriptions |
-| [cpix-signatures-unchecked](cpix-signatures-unchecked.md) | A CPIX document's signatures are not checked |
 | [cue-in-a-drop-out-is-lost](cue-in-a-drop-out-is-lost.md) | A cue that is sent during a short drop-out of the primary is lost, though the backup airs then |
 | [cue-lapses-with-keep](cue-lapses-with-keep.md) | A cue that no store takes within the encoders' `keep` is lost |
 | [dashjs-waits-after-joining](dashjs-waits-after-joining.md) | dash.js waits for a moment if it joins just before a Period |
@@ -170,6 +169,7 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [copied-archive-skips-old-place](copied-archive-skips-old-place.md) | An archive that was copied before its move never got what was recorded in between |
 | [copies-below-two-floors-unread](copies-below-two-floors-unread.md) | Copies below two sites' low watermarks were not read, and could be freed unarchived |
 | [cpix-rules-and-times-misread](cpix-rules-and-times-misread.md) | A CPIX file's rules and times were misread |
+| [cpix-signatures-unchecked](cpix-signatures-unchecked.md) | A CPIX file's signatures were not checked |
 | [cue-acknowledged-before-the-sync](cue-acknowledged-before-the-sync.md) | An upload to an event track got 200 before its cue was on disk |
 | [cue-across-offset-step](cue-across-offset-step.md) | A cue that came before a new offset, and was due after it, missed its picture by the size of the step |
 | [cue-before-the-first-picture](cue-before-the-first-picture.md) | A restarted head end's first cue was placed by its old timestamps |

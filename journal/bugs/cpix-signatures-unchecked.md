@@ -1,12 +1,14 @@
-# A CPIX document's signatures are not checked (open)
+# A CPIX file's signatures were not checked
 
-**Found by** a model's review of the manual's limits. A file that was altered after it was signed is used like any other.
+**Found by** a model's review of the manual's limits. A file that was altered after it was signed was used like any other.
 
-**Cause.** Nothing says whose signature to trust. A server's answers are authenticated by TLS, and a file only by whoever may write it on a store's host.
+**Fix.** Every signature must fit the certificate that it carries, which catches damage and edits with no setting. That stops no forger, who can drop the signature.
+So `ca_file` now also goes with `cpix`, and says who must have signed. Only the signed bytes are then parsed. `1de96a6f` cannot read such a plan, so that key waits for [the gate](../version-four.md). A server's answers are authenticated by TLS.
 
-**Meanwhile.** Check a file with `xmlsec1 --verify` before you copy it to the stores.
+**Not chosen.** goxmldsig's own `Validate`. It is made for SAML, looks for the signature among the first 1,000 elements, and knows none beside the element that it signs. We use only its canonicalization.
 
-**A fix** needs a new setting with the signer's certificate, and XML canonicalization that has been tried on vendors' files. It has not been tried. Checking against the certificate in the file would stop no forger, who can drop the signature,
-and would take a channel off air whose operator has corrected a file.
+**Checked** against 72 files that `xmlsec1` signed: whole and by list, in three canonical forms, and in UTF-8 and UTF-16. We had no vendor's file.
 
-**Test.** `TestAFileWhoseSignatureIsWrongIsRefused`
+**Cost.** Whoever corrects a signed file must remove its signature. Until then, a channel goes on with its last keys.
+
+**Tests.** `TestAFileWhoseSignatureIsWrongIsRefused`, `TestAFileIsUsedOnlyAsItsSignerLeftIt`, `TestAFileOfKeysGetsNoSignersUntilTheGateOpens`, `FuzzSignedFile`

@@ -9,6 +9,8 @@ Until the gate opens, new packagers do just as it does: they list the track, and
 
 **Tried.** Having the channel wait for the key. That stopped every track of a channel that had been on air.
 
-**Cost.** Players must fall back to another rendition by themselves until the gate opens. A slot whose record an older store has proposed still has that release's fault.
+**Cost.** Players must fall back to another rendition by themselves until the gate opens.
+
+**On real processes,** with one packager of each release, the 4K track answered 503 in both from the moment that two stores were upgraded. Their manifests were equal, and the track came back with its key. Two older stores decide without the third, so nothing can act sooner.
 
 **Tests.** `TestAKeylessTrackGetsNoOtherKeyBeforeTheGateOpensAndIsAGapAfter`, `TestBeforeTheGateOpensAKeylessTrackIsListedButNotServed`

@@ -18,3 +18,12 @@ func TestAProtectedChannelGainsNoTrackUntilTheGateOpens(t *testing.T) {
 	c.upgradeAllBut("a-encoder-0")
 	c.admin().expect(200, "PATCH /v1/channels/film", change)
 }
+
+func TestAFileOfKeysGetsNoSignersUntilTheGateOpens(t *testing.T) {
+	c := newCluster(t, planText(1, ""))
+	c.commit(&state.Change{Topology: &state.Topology{Document: c.plan().Topology().Document}})
+	const change = `{"key_servers": {"vendor": {"cpix": "keys.xml", "ca_file": "vendor.pem", "systems": ["clearkey"]}}}`
+	c.admin().refused(409, "upgraded", "PATCH /v1/settings", change)
+	c.upgradeAllBut("a-encoder-0")
+	c.admin().expect(200, "PATCH /v1/settings", change)
+}

@@ -21,6 +21,11 @@ func (d *Draft) finishGate(next *config.Topology) error {
 	if d.change.Topology.Gate().Writes(outcome.Corrected) {
 		return nil
 	}
+	for name, source := range next.Nodes().KeyServers {
+		if source.CPIX != "" && source.CAFile != "" {
+			return refuse(Conflict, "key server %s is a file, so it can have a ca_file only once every store and packager is upgraded", name)
+		}
+	}
 	written, err := document.ParseTopology(d.topology.Document)
 	if err != nil {
 		return err

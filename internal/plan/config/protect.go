@@ -41,7 +41,7 @@ type KeyServer struct {
 	Systems []DRM
 
 	AuthorizationFile string // has the value of the requests' Authorization header
-	CAFile            string // has the certificates to trust, in place of the host's
+	CAFile            string // has the certificates to trust: for a server in place of the host's, and for a file as its signers
 }
 
 // Protection says how a channel is encrypted. It is zero for a clear channel, and never changes.
@@ -118,8 +118,8 @@ func readKeyServer(v value) KeyServer {
 	if field("speke").present() == field("cpix").present() {
 		v.failf("needs either speke or cpix")
 	}
-	if s.CPIX != "" && s.AuthorizationFile+s.CAFile != "" {
-		v.failf("authorization_file and ca_file go only with speke")
+	if s.CPIX != "" && s.AuthorizationFile != "" {
+		v.failf("authorization_file goes only with speke")
 	}
 	for _, item := range field("systems").list(1, len(DRMs)) {
 		system := scalar(item.required(), "", "widevine, playready, fairplay or clearkey", func(name string) (DRM, bool) {

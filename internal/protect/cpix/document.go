@@ -28,6 +28,8 @@ type Document struct {
 	Systems   []DRMSystem  `xml:"DRMSystemList>DRMSystem"`
 	Periods   []Period     `xml:"ContentKeyPeriodList>ContentKeyPeriod"`
 	Rules     []UsageRule  `xml:"ContentKeyUsageRuleList>ContentKeyUsageRule"`
+
+	Signatures []struct{} `xml:"Signature"` // see ParseSigned
 }
 
 // ContentKey is one key. A request has no Value.
@@ -101,13 +103,8 @@ func Parse(text []byte) (*Document, error) {
 		return nil, fmt.Errorf("it is over the limit of %d MiB", MaxBytes>>20)
 	}
 	var d Document
-	decoder := xml.NewDecoder(transform.NewReader(bytes.NewReader(text), unicode.BOMOverride(transform.Nop)))
-	decoder.CharsetReader = func(label string, r io.Reader) (io.Reader, error) {
-		if strings.HasPrefix(strings.ToLower(label), "utf-16") {
-			return r, nil // it is UTF-8 by now, or its declaration could not have been read
-		}
-		return charset.NewReaderLabel(label, r)
-	}
+	decoder := xml.NewDecoder(withoutBOM(text))
+	decoder.CharsetReader = charsetReader
 	err := decoder.Decode(&d)
 	syntax, isSyntax := errors.AsType[*xml.SyntaxError](err)
 	switch {
@@ -117,6 +114,17 @@ func Parse(text []byte) (*Document, error) {
 		return nil, errors.New("it is not a CPIX document")
 	}
 	return &d, nil
+}
+
+func withoutBOM(text []byte) io.Reader {
+	return transform.NewReader(bytes.NewReader(text), unicode.BOMOverride(transform.Nop))
+}
+
+func charsetReader(label string, r io.Reader) (io.Reader, error) {
+	if strings.HasPrefix(strings.ToLower(label), "utf-16") {
+		return r, nil // it is UTF-8 by now, or its declaration could not have been read
+	}
+	return charset.NewReaderLabel(label, r)
 }
 
 // decode reads base64, which XML lets be broken into lines.

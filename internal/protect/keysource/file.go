@@ -14,6 +14,7 @@ import (
 // file is a CPIX file as it was last read. Thousands of channels may share one.
 type file struct {
 	info     fs.FileInfo
+	signers  string // its ca_file
 	document *cpix.Document
 	err      error
 }
@@ -21,7 +22,14 @@ type file struct {
 func (s *Sources) read(c *config.Cluster, r presentation.KeyRequest, w *wrapping.Key) (set presentation.KeySet, err error) {
 	name := r.Channel.Protect.Keys
 	path := c.SecretPath(c.KeyServers[name].CPIX)
-	f, err := s.file(name, path)
+	signers, err := readSecret(c, c.KeyServers[name].CAFile)
+	if err == nil && signers == "" && c.KeyServers[name].CAFile != "" {
+		err = errNoCertificate
+	}
+	if err != nil {
+		return set, err
+	}
+	f, err := s.file(name, path, signers)
 	if err != nil {
 		return set, err
 	}
@@ -43,7 +51,7 @@ func (s *Sources) read(c *config.Cluster, r presentation.KeyRequest, w *wrapping
 	return set, err
 }
 
-func (s *Sources) file(name, path string) (*file, error) {
+func (s *Sources) file(name, path, signers string) (*file, error) {
 	info, err := os.Stat(path)
 	if err != nil {
 		return nil, err
@@ -54,15 +62,19 @@ func (s *Sources) file(name, path string) (*file, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	f := s.files[name]
-	if f != nil && os.SameFile(f.info, info) && f.info.ModTime().Equal(info.ModTime()) && f.info.Size() == info.Size() {
+	if f != nil && f.signers == signers && os.SameFile(f.info, info) && f.info.ModTime().Equal(info.ModTime()) && f.info.Size() == info.Size() {
 		return f, nil
 	}
 	text, err := os.ReadFile(path)
 	if err != nil {
 		return nil, err
 	}
-	f = &file{info: info}
-	f.document, f.err = cpix.Parse(text)
+	pool, err := certificates(signers)
+	if err != nil {
+		return nil, err
+	}
+	f = &file{info: info, signers: signers}
+	f.document, f.err = cpix.ParseSigned(text, pool)
 	if s.files == nil {
 		s.files = map[string]*file{}
 	}

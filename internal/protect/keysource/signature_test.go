@@ -1,10 +1,21 @@
 package keysource
 
 import (
+	"crypto"
+	"crypto/rand"
+	"crypto/rsa"
+	"crypto/sha512"
+	"encoding/pem"
+	"fmt"
+	"strings"
 	"testing"
 
+	"github.com/google/uuid"
+	dsig "github.com/russellhaering/goxmldsig"
+
 	"lockstep/internal/plan/config"
-	"lockstep/test/openbug"
+	"lockstep/internal/protect/cpix"
+	"lockstep/internal/protocol/presentation"
 )
 
 func TestAFileWhoseSignatureIsWrongIsRefused(t *testing.T) {
@@ -15,6 +26,93 @@ func TestAFileWhoseSignatureIsWrongIsRefused(t *testing.T) {
 		t.Fatal(err)
 	}
 	if _, err := fromFile(t, config.ClearKey, rules("<VideoFilter/>")+signature, unchanged); err == nil {
-		openbug.Expect(t, "cpix-signatures-unchecked", "are used").Error("its keys are used")
+		t.Error("its keys are used")
 	}
+}
+
+type signer struct {
+	key         *rsa.PrivateKey
+	certificate []byte
+}
+
+func newSigner() (s signer) {
+	s.key, s.certificate, _ = dsig.RandomKeyStoreForTest().GetKeyPair()
+	return s
+}
+
+func (s signer) caFile() string {
+	return string(pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: s.certificate}))
+}
+
+// sign returns the Signature of text that is canonical already, so that it owes nothing to the code under test.
+func (s signer) sign(uri, canonical string) string {
+	const namespace = ` xmlns="http://www.w3.org/2000/09/xmldsig#"`
+	digest, transforms := sha512.Sum512([]byte(canonical)), ""
+	if uri == "" {
+		transforms = `<Transforms><Transform Algorithm="http://www.w3.org/2000/09/xmldsig#enveloped-signature"></Transform></Transforms>`
+	}
+	info := `<CanonicalizationMethod Algorithm="http://www.w3.org/2006/12/xml-c14n11"></CanonicalizationMethod>` +
+		`<SignatureMethod Algorithm="` + dsig.RSASHA512SignatureMethod + `"></SignatureMethod><Reference URI="` + uri + `">` + transforms +
+		`<DigestMethod Algorithm="http://www.w3.org/2001/04/xmlenc#sha512"></DigestMethod><DigestValue>` + encode(string(digest[:])) + `</DigestValue></Reference></SignedInfo>`
+	digest = sha512.Sum512([]byte("<SignedInfo" + namespace + ">" + info))
+	value, _ := rsa.SignPKCS1v15(rand.Reader, s.key, crypto.SHA512, digest[:])
+	return "<Signature" + namespace + "><SignedInfo>" + info + "<SignatureValue>" + encode(string(value)) + "</SignatureValue>" +
+		"<KeyInfo><X509Data><X509Certificate>" + encode(string(s.certificate)) + "</X509Certificate></X509Data></KeyInfo></Signature>"
+}
+
+const cpixNamespace = ` xmlns="urn:dashif:org:cpix"`
+
+func keyList(namespace string, id uuid.UUID) string {
+	return fmt.Sprintf(`<ContentKeyList%s id="keys"><ContentKey kid="%s"><Data><Secret><PlainValue>%s</PlainValue></Secret></Data></ContentKey></ContentKeyList>`,
+		namespace, id, encode(string(id[:])))
+}
+
+func cpixOf(elements ...string) string {
+	return "<CPIX" + cpixNamespace + ">" + strings.Join(elements, "") + "</CPIX>"
+}
+
+func TestAFileIsUsedOnlyAsItsSignerLeftIt(t *testing.T) {
+	vendor, stranger := newSigner(), newSigner()
+	keys, otherKeys, padding := keyList("", uuid.UUID{1}), keyList("", uuid.UUID{2}), strings.Repeat("<Note></Note>", 2000)
+	ofList, ofWhole := vendor.sign("#keys", keyList(cpixNamespace, uuid.UUID{1})), vendor.sign("", cpixOf(keys))
+	const used, altered, unsigned = "<nil>", "has been altered", "is not signed"
+	for name, c := range map[string]struct{ text, plainly, withCAFile string }{
+		"unsigned":            {cpixOf(keys), used, unsigned},
+		"signed whole":        {cpixOf(keys, ofWhole), used, used},
+		"signed by list":      {cpixOf(keys, ofList), used, used},
+		"signed both ways":    {cpixOf(keys, ofList, vendor.sign("", cpixOf(keys, ofList))), used, used},
+		"long":                {cpixOf(keys, padding, vendor.sign("", cpixOf(keys, padding))), used, used},
+		"spelled otherwise":   {cpixOf(strings.ReplaceAll(keys, `"`, "'"), "<!-- note -->", ofWhole), used, used},
+		"signed by another":   {cpixOf(keys, stranger.sign("", cpixOf(keys))), used, unsigned},
+		"altered whole":       {cpixOf(otherKeys, ofWhole), altered, altered},
+		"altered list":        {cpixOf(otherKeys, ofList), altered, altered},
+		"altered signature":   {cpixOf(keys, strings.Replace(ofList, "#keys", "", 1)), altered, altered},
+		"with unsigned rules": {cpixOf(keys, rules(""), ofList), used, unsigned},
+	} {
+		var sources Sources
+		cluster := clusterWith(t, config.KeyServer{})
+		put(t, cluster, "keys.xml", c.text)
+		put(t, cluster, "vendor.pem", vendor.caFile())
+		put(t, cluster, "empty.pem", "")
+		for caFile, want := range map[string]string{"": c.plainly, "vendor.pem": c.withCAFile, "empty.pem": "no certificate"} {
+			cluster.KeyServers[channel.Protect.Keys] = config.KeyServer{CPIX: "keys.xml", CAFile: caFile, Systems: []config.DRM{config.ClearKey}}
+			_, err := sources.Fetch(t.Context(), cluster, presentation.KeyRequest{Channel: channel, From: 100, To: 130}, wrappingKey)
+			if !strings.Contains(fmt.Sprint(err), want) {
+				t.Errorf("%s, with ca_file %q: got %v, want %s", name, caFile, err, want)
+			}
+		}
+	}
+}
+
+func FuzzSignedFile(f *testing.F) {
+	vendor, id := newSigner(), uuid.UUID{1}
+	signers, _ := certificates(vendor.caFile())
+	f.Add(cpixOf(keyList("", id), vendor.sign("#keys", keyList(cpixNamespace, id))))
+	f.Add(cpixOf(keyList("", id), vendor.sign("", cpixOf(keyList("", id)))))
+	f.Fuzz(func(t *testing.T, text string) {
+		d, err := cpix.ParseSigned([]byte(text), signers)
+		if err == nil && len(d.Keys) > 0 && (len(d.Keys) > 1 || d.Keys[0] != cpix.ContentKey{ID: id.String(), Value: encode(string(id[:]))}) {
+			t.Errorf("it gives keys that were never signed: %v", d.Keys)
+		}
+	})
 }

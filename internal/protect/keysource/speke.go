@@ -51,11 +51,11 @@ func (s *Sources) server(name, roots string) (*server, error) {
 		return known, nil
 	}
 	transport := &http.Transport{Proxy: http.ProxyFromEnvironment, MaxIdleConnsPerHost: maxRequests, IdleConnTimeout: time.Minute, TLSHandshakeTimeout: timeout}
-	if roots != "" {
-		pool := x509.NewCertPool()
-		if !pool.AppendCertsFromPEM([]byte(roots)) {
-			return nil, errors.New("its ca_file has no certificate in PEM")
-		}
+	pool, err := certificates(roots)
+	if err != nil {
+		return nil, err
+	}
+	if pool != nil {
 		transport.TLSClientConfig = &tls.Config{RootCAs: pool}
 	}
 	stay := func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse } // a redirect could lead off TLS
@@ -109,6 +109,18 @@ func (s *Sources) ask(ctx context.Context, c *config.Cluster, r presentation.Key
 		err = errors.New("its answer is refused: it gives one id a different key each time")
 	}
 	return keys, err
+}
+
+var errNoCertificate = errors.New("its ca_file has no certificate in PEM")
+
+// certificates returns those in the text of a ca_file, or nil for no text.
+func certificates(text string) (pool *x509.CertPool, err error) {
+	if text != "" {
+		if pool = x509.NewCertPool(); !pool.AppendCertsFromPEM([]byte(text)) {
+			err = errNoCertificate
+		}
+	}
+	return pool, err
 }
 
 // readSecret reads a file for each request, so that it can be replaced at any time. name may be empty.

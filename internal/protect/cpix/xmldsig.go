@@ -1,0 +1,150 @@
+package cpix
+
+import (
+	"bytes"
+	"crypto"
+	"crypto/x509"
+	"encoding/xml"
+	"errors"
+	"slices"
+
+	"github.com/beevik/etree"
+	dsig "github.com/russellhaering/goxmldsig"
+)
+
+// This file checks one XML signature. Package dsig canonicalizes, but its own check is made for SAML: it wants the signature
+// inside the element that is signed and among its first 1,000, whereas CPIX puts all signatures last, beside the lists.
+
+const canonicalXML = "http://www.w3.org/TR/2001/REC-xml-c14n-20010315"
+
+// CPIX prescribes Canonical XML, SHA-512 and RSA. The others are signing tools' usual defaults.
+var (
+	canonicalizers = map[string]func(prefixes string) dsig.Canonicalizer{
+		canonicalXML:                              func(string) dsig.Canonicalizer { return dsig.MakeC14N10RecCanonicalizer() },
+		"http://www.w3.org/2006/12/xml-c14n11":    func(string) dsig.Canonicalizer { return dsig.MakeC14N11Canonicalizer() },
+		"http://www.w3.org/2001/10/xml-exc-c14n#": dsig.MakeC14N10ExclusiveCanonicalizerWithPrefixList,
+	}
+	digests = map[string]crypto.Hash{
+		"http://www.w3.org/2001/04/xmlenc#sha256": crypto.SHA256,
+		"http://www.w3.org/2001/04/xmlenc#sha512": crypto.SHA512,
+	}
+	signatureMethods = map[string]x509.SignatureAlgorithm{
+		dsig.RSASHA256SignatureMethod: x509.SHA256WithRSA,
+		dsig.RSASHA512SignatureMethod: x509.SHA512WithRSA,
+	}
+
+	errAltered     = errors.New("a signature does not fit, so it has been altered since it was signed")
+	errUncheckable = errors.New("a signature cannot be checked: it must have its certificate, sign the document or its lists, and use Canonical XML, RSA, and SHA-512 or SHA-256")
+)
+
+type method struct {
+	Algorithm string `xml:"Algorithm,attr"`
+	Inclusive struct {
+		Prefixes string `xml:"PrefixList,attr"`
+	} `xml:"InclusiveNamespaces"`
+}
+
+type reference struct {
+	URI          string   `xml:"URI,attr"`
+	Transforms   []method `xml:"Transforms>Transform"`
+	DigestMethod method
+	DigestValue  string
+}
+
+// signature is what a signer has signed.
+type signature struct {
+	SignatureMethod method
+	References      []reference `xml:"Reference"`
+
+	signer *x509.Certificate
+	chain  *x509.CertPool
+}
+
+// readSignature checks a Signature element against the certificates in it, but not its references.
+func readSignature(element *etree.Element) (*signature, error) {
+	form, value := element.FindElement("SignedInfo/CanonicalizationMethod"), element.SelectElement("SignatureValue")
+	if form == nil || value == nil {
+		return nil, errUncheckable
+	}
+	how := method{Algorithm: form.SelectAttrValue("Algorithm", "")}
+	if inclusive := form.SelectElement("InclusiveNamespaces"); inclusive != nil {
+		how.Inclusive.Prefixes = inclusive.SelectAttrValue("PrefixList", "")
+	}
+	s := &signature{chain: x509.NewCertPool()}
+	signed, err := how.canonical(detached(form.Parent()))
+	certificates := element.FindElements("KeyInfo/X509Data/X509Certificate")
+	if err != nil || xml.Unmarshal(signed, s) != nil || signatureMethods[s.SignatureMethod.Algorithm] == 0 || len(certificates) == 0 {
+		return nil, errUncheckable
+	}
+	proof, _ := decode(value.Text())
+	for _, coded := range certificates {
+		der, _ := decode(coded.Text())
+		certificate, err := x509.ParseCertificate(der)
+		if err != nil {
+			return nil, errUncheckable
+		}
+		s.chain.AddCert(certificate)
+		if certificate.CheckSignature(signatureMethods[s.SignatureMethod.Algorithm], signed, proof) == nil {
+			s.signer = certificate
+		}
+	}
+	if s.signer == nil {
+		return nil, errAltered
+	}
+	return s, nil
+}
+
+func (s *signature) isBy(signers *x509.CertPool) bool {
+	_, err := s.signer.Verify(x509.VerifyOptions{Roots: signers, Intermediates: s.chain, KeyUsages: []x509.ExtKeyUsage{x509.ExtKeyUsageAny}})
+	return err == nil
+}
+
+// check returns the element that a reference of the Signature own names, and the bytes that were signed of it.
+func (ref reference) check(root, own *etree.Element) (target *etree.Element, signed []byte, err error) {
+	candidates := append([]*etree.Element{root}, root.ChildElements()...)
+	i := slices.IndexFunc(candidates, func(e *etree.Element) bool { return ref.URI == "" || ref.URI == "#"+e.SelectAttrValue("id", "") })
+	digest, known := digests[ref.DigestMethod.Algorithm]
+	if i < 0 || !known {
+		return nil, nil, errUncheckable
+	}
+	target = candidates[i]
+	content, how := detached(target), method{Algorithm: canonicalXML}
+	for _, transform := range ref.Transforms {
+		if transform.Algorithm != string(dsig.EnvelopedSignatureAltorithmId) {
+			how = transform
+		} else if target == root {
+			content.RemoveChildAt(own.Index())
+		}
+	}
+	if signed, err = how.canonical(content); err != nil {
+		return nil, nil, errUncheckable
+	}
+	hash := digest.New()
+	hash.Write(signed)
+	if stated, _ := decode(ref.DigestValue); !bytes.Equal(stated, hash.Sum(nil)) {
+		return nil, nil, errAltered
+	}
+	return target, signed, nil
+}
+
+func (m method) canonical(e *etree.Element) ([]byte, error) {
+	canonicalizer := canonicalizers[m.Algorithm]
+	if canonicalizer == nil {
+		return nil, errUncheckable
+	}
+	return canonicalizer(m.Inclusive.Prefixes).Canonicalize(e)
+}
+
+// detached returns a copy of an element that declares the namespaces which it inherits.
+func detached(e *etree.Element) *etree.Element {
+	alone := e.Copy()
+	for parent := e.Parent(); parent != nil; parent = parent.Parent() {
+		for _, a := range parent.Attr {
+			isSame := func(own etree.Attr) bool { return own.FullKey() == a.FullKey() }
+			if (a.Space == "xmlns" || a.FullKey() == "xmlns") && !slices.ContainsFunc(alone.Attr, isSame) {
+				alone.CreateAttr(a.FullKey(), a.Value)
+			}
+		}
+	}
+	return alone
+}
