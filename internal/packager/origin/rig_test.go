@@ -132,10 +132,7 @@ func (r *rig) start() {
 	r.origin.Publish(packager.View{Channel: ch, FreshUntil: -1}) // as an owner does when it starts
 }
 
-var (
-	newestRecord     = (&presentation.Record{Version: outcome.Newest}).Encode()
-	newestRecordName = outcome.InitName{Digest: outcome.DigestOf(newestRecord)}
-)
+var newestRecord = (&presentation.Record{Version: outcome.Newest}).Encode()
 
 // openGate has every slot name a record of this release. Otherwise they are as an earlier one decided them.
 func (r *rig) openGate() { r.nameRecord(newestRecord) }
