@@ -11,7 +11,6 @@ import (
 	"lockstep/internal/media/cmaf"
 	"lockstep/internal/media/scte35"
 	"lockstep/internal/media/timeline"
-	"lockstep/internal/outcome"
 	"lockstep/internal/protocol/cue"
 )
 
@@ -175,7 +174,7 @@ func TestALaterEventInOneSegmentIsTheNewerWord(t *testing.T) {
 			board.Hear(s)
 		}
 		var starts []time.Duration
-		for _, b := range cue.Unpack(board.Propose(0, time.Minute, outcome.Cues{}, 0)) {
+		for _, b := range cue.Unpack(board.Propose(0, time.Minute, cue.Neighbours{})) {
 			starts = append(starts, b.Start)
 		}
 		if len(r.signals) < 2 || !slices.Equal(starts, c.want) {

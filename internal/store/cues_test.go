@@ -11,7 +11,6 @@ import (
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/plan/config"
 	"lockstep/internal/protocol/cue"
-	"lockstep/internal/store/slots"
 )
 
 // signal gives a host a cue that was sent so long after the start of slot 105, for a break of 2 s in that slot and the next.
@@ -173,28 +172,6 @@ func TestAStoreThatWasDownForTheCancelOfALongBreakDoesNotBringItBack(t *testing.
 	r.hosts[0].mustOpen()
 	if got := r.slotsWithBreaks(114, 120); len(got) > 0 {
 		t.Errorf("it is in %v", got)
-	}
-}
-
-// Its peers have dropped any cancel by then.
-func TestASavedCueThatWasDueLongAgoStartsNoBreakUntilItIsHeardAgain(t *testing.T) {
-	r := newTrio(t)
-	r.slotsWithBreaks(100, 103)
-	a := r.hosts[0]
-	a.signalFor(cue.Longest, scte35.Out, -4*time.Second)
-	r.run(time.Second / 2)
-	r.restartAllAfter(cue.Reach)
-	r.run(time.Second)
-	proposes := func() bool {
-		ch := a.news()
-		return !ch.cues.CuesOf(ch.Lead(), &slots.Span{From: ch.Slot(), To: ch.Slot() + 1}).IsZero()
-	}
-	if proposes() {
-		t.Error("it starts the break")
-	}
-	a.signalFor(cue.Longest, scte35.Out, -4*time.Second)
-	if !proposes() {
-		t.Error("it does not start the break once it hears the cue")
 	}
 }
 

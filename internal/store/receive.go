@@ -61,6 +61,8 @@ func (ch *channel) hearStore(p *health.Peer, message wire.Message) {
 		ch.hearOfDisk(p, message)
 	case *wire.Signals:
 		ch.cues.AnswerSignals(p, m.All)
+	case *wire.Recalled:
+		ch.cues.Vouch(p, m.All)
 	case *wire.Status:
 		whole := ch.supply.HearStatus(p, m)
 		if whole {

@@ -6,14 +6,11 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 
 | Entry | What is seen |
 |---|---|
-| [backlogs-cue-ends-a-break-twice](backlogs-cue-ends-a-break-twice.md) | A cue that first comes with a backlog can end a break twice, or leave it without a tag |
 | [break-due-in-a-stall](break-due-in-a-stall.md) | A break that falls due while its feed stalls starts before its picture |
 | [busy-stores-come-back-late](busy-stores-come-back-late.md) | Stores that have little to spare take over 5 s to publish again after a pause |
 | [cached-reload-of-the-newest-part](cached-reload-of-the-newest-part.md) | A cache may answer a reload of a part with a playlist that is a second old |
 | [clear-key-names-a-packager](clear-key-names-a-packager.md) | With no region `url`, a Clear Key MPD names a packager's own address |
 | [clip-keeps-two-layouts](clip-keeps-two-layouts.md) | A clip across some changes of audio layout has two descriptions |
-| [cue-in-a-drop-out-is-lost](cue-in-a-drop-out-is-lost.md) | A cue that is sent during a short drop-out of the primary is lost, though the backup airs then |
-| [cue-lapses-with-keep](cue-lapses-with-keep.md) | A cue that no store takes within the encoders' `keep` is lost |
 | [dashjs-waits-after-joining](dashjs-waits-after-joining.md) | dash.js waits for a moment if it joins just before a Period |
 | [drained-site-beats-a-late-one](drained-site-beats-a-late-one.md) | A drained site's pictures air if the others' uploads begin over a segment late |
 | [drop-out-ends-the-wait-for-a-site](drop-out-ends-the-wait-for-a-site.md) | An old slot waits only 10 s for the only site that has it, if another site's input dropped out |
@@ -23,6 +20,7 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [good-copy-loses-with-time-left](good-copy-loses-with-time-left.md) | A black copy airs though a good one comes in time to be listed |
 | [hung-encoder-stalls-a-window](hung-encoder-stalls-a-window.md) | With one encoder hung and another site down, a short restart of the third encoder stalls live for a window |
 | [hung-store-lends-nothing](hung-store-lends-nothing.md) | A slot that only one site has becomes a gap while that store's write of votes hangs |
+| [late-cue-races-a-vote](late-cue-races-a-vote.md) | A late cue that reaches the stores as they vote can leave its break without a tag, or end it twice |
 | [lost-part-stalls-players](lost-part-stalls-players.md) | A part that every site loses stalls low-latency players |
 | [new-format-hides-saved-parts](new-format-hides-saved-parts.md) | After a lost part, HLS hides the rest of a segment if its format has changed |
 | [new-size-drops-leading-pictures](new-size-drops-leading-pictures.md) | A whole feed loses a slot if its size changes at a keyframe with leading pictures |
@@ -33,7 +31,6 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [protected-slate-stalls-busy-players](protected-slate-stalls-busy-players.md) | On a busy machine, Shaka and dash.js can stall on a protected channel with a slate |
 | [rare-seeds-late](rare-seeds-late.md) | A simulated run now and then passes three segments, for a reason that is not known |
 | [recipe-restart-costs-slots](recipe-restart-costs-slots.md) | With the ffmpeg recipe, a change of the feed's shape or colour costs a gap |
-| [saved-cue-lapses](saved-cue-lapses.md) | After an outage of over half an hour, a saved cue starts no break |
 | [scripts-first-gap-is-late](scripts-first-gap-is-late.md) | When the ffmpeg script's feed stops, the first gap is listed up to a second late |
 | [shaka-stays-further-behind](shaka-stays-further-behind.md) | With parts, Shaka sometimes plays over 2.5 s behind the source |
 | [short-window-agreed-slowly](short-window-agreed-slowly.md) | With parts, two sites that meet after a pause can take just over 5 s to publish |
@@ -99,6 +96,7 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [archived-late-copies-crowd-out-others](archived-late-copies-crowd-out-others.md) | Late copies that were archived already kept a store from taking more |
 | [archived-playlist-goes-back](archived-playlist-goes-back.md) | A match that ended just after a long pause got a longer last playlist once archived |
 | [archived-takedown-stays-in-an-open-file](archived-takedown-stays-in-an-open-file.md) | The takedown of an archived match left its bytes in the stores' open media files |
+| [backlogs-cue-ends-a-break-twice](backlogs-cue-ends-a-break-twice.md) | A cue that first came with a backlog ended a break twice, or left it without a tag |
 | [bad-index-stops-a-channel](bad-index-stops-a-channel.md) | One bad byte in a channel's newest index stopped its recording, and filled the stores |
 | [bad-only-copy-never-decided](bad-only-copy-never-decided.md) | With a site down, a bad block in an undecided only copy held its slot open, and stopped the archives |
 | [bare-mount-point-counts](bare-mount-point-counts.md) | A packager without its mount recorded into the bare folder, and stores freed media on its word |
@@ -173,10 +171,12 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [cue-acknowledged-before-the-sync](cue-acknowledged-before-the-sync.md) | An upload to an event track got 200 before its cue was on disk |
 | [cue-across-offset-step](cue-across-offset-step.md) | A cue that came before a new offset, and was due after it, missed its picture by the size of the step |
 | [cue-before-the-first-picture](cue-before-the-first-picture.md) | A restarted head end's first cue was placed by its old timestamps |
+| [cue-in-a-drop-out-is-lost](cue-in-a-drop-out-is-lost.md) | A cue that was sent during a short drop-out of the primary was lost, though the backup aired then |
 | [cue-in-a-filled-segment](cue-in-a-filled-segment.md) | At a failover, the backup's cues were ignored in the segment that it filled |
 | [cue-in-later-chunk-misplaced](cue-in-later-chunk-misplaced.md) | An ad break was listed late if its `emsg` of version 0 came in a later chunk's own request |
 | [cue-in-trailing-pictures](cue-in-trailing-pictures.md) | A short ad break was not listed if its cue came only with pictures that trailed the sound |
 | [cue-keeps-its-old-anchor](cue-keeps-its-old-anchor.md) | After a stall of 3 s, a break started 3 s before its picture |
+| [cue-lapses-with-keep](cue-lapses-with-keep.md) | A cue that no store took within the encoders' `keep` was lost |
 | [cue-of-a-replaced-input](cue-of-a-replaced-input.md) | After an input was changed, the old programme's break aired over the new one |
 | [cue-out-of-the-inner-break](cue-out-of-the-inner-break.md) | `CUE-OUT` could state the length of a break's first advertisement |
 | [cues-in-subtitles-ignored](cues-in-subtitles-ignored.md) | An `emsg` box in a text track's upload brought no ad break |
@@ -506,6 +506,7 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [rtp-port-shared](rtp-port-shared.md) | Error correction, reports, late repeats or a stray packet on an RTP port made gaps |
 | [rtp-second-path-from-ffmpeg](rtp-second-path-from-ffmpeg.md) | A second RTP path made gaps of every segment if the sender was ffmpeg |
 | [salvage-blind-in-a-short-region](salvage-blind-in-a-short-region.md) | `archive salvage` said that nothing was lost, in a region with a short retention |
+| [saved-cue-lapses](saved-cue-lapses.md) | After an outage of over half an hour, a saved cue started no break |
 | [sites-duel-over-anchors](sites-duel-over-anchors.md) | Sites replaced each other's anchors without end if their delays changed at a jump |
 | [slate-drops-to-8-bits](slate-drops-to-8-bits.md) | The slate of a Main 10 track was 8-bit Main |
 | [slates-share-a-period](slates-share-a-period.md) | Two slates under different init segments shared a Period |

@@ -13,4 +13,4 @@ A saved cue that [was due long ago](saved-cue-dropped-at-restart.md) starts no b
 
 **Cost.** A write of a channel's signals, 64 at most, for each new one.
 
-**Tests.** `TestACancelOutlivesARestartOfEveryStore`, `TestAStoreThatMissedTheCancelOfALongBreakIsToldOfIt` and `TestASavedCueThatWasDueLongAgoStartsNoBreakUntilItIsHeardAgain`.
+**Tests.** `TestACancelOutlivesARestartOfEveryStore`, `TestAStoreThatMissedTheCancelOfALongBreakIsToldOfIt` and `TestAStoreThatWasDownForHoursDoesNotBringBackACancelledBreak`.

@@ -1,10 +1,16 @@
-# A cue that is sent during a short drop-out of the primary is lost, though the backup airs then (open)
+# A cue that was sent during a short drop-out of the primary was lost, though the backup aired then
 
 **Found by** a model-run test of feeds. Both inputs carried the same cues, and the primary dropped out for 0.4 s at every site. The backup filled that segment, with no switch.
 A break that started then was not marked, and one with no duration that ended then stayed open.
 
-**Cause.** Cues count by the active input, and in filled slots only [just before a switch](cue-in-a-filled-segment.md).
+**Cause.** Cues counted by the active input, and in filled slots only [just before a switch](cue-in-a-filled-segment.md).
 
-**Not fixed.** An encoder cannot pass the backup's cue off as the primary's, since the loss may be its site's alone. Stores would have to propose a slot's breaks by the input of the copy that they pick, and remember that for later slots. That was not tried.
+**Fix.** A cue counts as the active input's if it was sent within a second of a slot that is decided with its own input, and the active input has not said the same. That covers returns, moves and cancels, and cues that are due after the fill.
+Outcomes already name the input, so nothing new is saved. A store proposes a slot's breaks by the input of the copy that it proposes.
 
-**Test.** `TestTheBackupsCuesCountInASegmentThatItFillsWithNoSwitch` is marked. It fails if the segment is not filled, or the primary's next cue is lost too.
+**Wrong guess.** Going by the slot in which the cue is due. Most cues are sent seconds ahead, so the primary is back by then.
+
+**Cost.** A backup with breaks of its own could start one over the primary's pictures. So it does not stand in if the last break was announced by only one input. With no break in the past hour, the two are taken to agree.
+
+**Tests.** `TestBreaksThatBothInputsCarryAreThoseOfANaiveModelThroughDropOuts`, `TestTheBackupsCueCountsOnlyIfItsSlotIsDecidedWithTheBackup` and `TestTheBackupsCuesCountInASegmentThatItFillsWithNoSwitch` fail without the fix.
+`TestABackupWithBreaksOfItsOwnDoesNotSpeakForThePrimary` guards the other side.

@@ -1,10 +1,12 @@
-# A cue that no store takes within the encoders' `keep` is lost (open)
+# A cue that no store took within the encoders' `keep` was lost
 
-**Found by** a model's reading of the manual's limits. If every store is away for longer than that, a break that is still running when they return is not marked.
-By the code, a return or a cancel lapses likewise, and a cancel does so before the cue that it cancels. Those two were not run.
+**Found by** a model's reading of the manual's limits. If every store was away for longer than that, a break that was still running when they returned was not marked.
 
-**Cause.** An encoder keeps a cue only as long as the media of the slot in which it is due.
+**Cause.** An encoder kept a cue only as long as the media of its slot. It also dropped a cancel 10 s after sending it, though it went on stating the cue.
 
-**Not fixed.** Keeping cues for the hour in which stores take them was not tried. An encoder whose store alone was away would then bring old cues to peers that may have dropped their returns for room, so it needs a store's word of what it has heard.
+**Fix.** While it has a backlog, an encoder keeps cues for the 4 hours that a break can last, and stores [take them while their slots are undecided](saved-cue-lapses.md).
+A signal that undoes another is kept and taken for as long as that one is. So an encoder that brings an old cue brings its return too.
 
-**Test.** `TestTheCueOfABreakThatStillRunsIsStatedAfterAnOutage` is marked. It fails if the cue is lost within `keep`.
+**Cost.** Up to 64 signals in each progress report during an outage.
+
+**Tests.** `TestTheCueOfABreakThatStillRunsIsStatedAfterAnOutage`, `TestACancelIsStatedForAsLongAsItsCue` and `TestACueOutlastsALongOutageOfEveryStore` fail without the fix.

@@ -9,4 +9,4 @@
 **Cost.** None known. A store that restarts is now as one that was cut off.
 
 **Tests.** `TestASavedCueOutlivesARestartOfEveryStore` fails without the fix. It replaces a test that demanded the loss. What that one guarded is now in
-`TestAStoreThatWasDownForTheCancelOfALongBreakDoesNotBringItBack` and `TestASavedCueThatWasDueLongAgoStartsNoBreakUntilItIsHeardAgain`. The tester's script passes on real processes.
+`TestAStoreThatWasDownForTheCancelOfALongBreakDoesNotBringItBack` and `TestAStoreThatWasDownForHoursDoesNotBringBackACancelledBreak`. The tester's script passes on real processes.

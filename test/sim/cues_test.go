@@ -4,6 +4,7 @@ import (
 	"flag"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -13,6 +14,7 @@ import (
 	"lockstep/internal/outcome"
 	"lockstep/internal/plan/config"
 	"lockstep/internal/protocol/cue"
+	"lockstep/test/openbug"
 )
 
 var cueSeeds = flag.Uint64("cue-seeds", 24, "how many seeds each test of ad breaks plays")
@@ -204,4 +206,48 @@ func TestABreakThatAnOperatorFiresIsListed(t *testing.T) {
 			}
 		}}, w.drawCluster())
 	})
+}
+
+// Every store is down while cues come. The one site that has heard them is the last to return, when live slots are being decided.
+func TestABreakWhoseCueComesWithABacklogStartsAndEndsOnce(t *testing.T) {
+	var flawed atomic.Uint64
+	playCues(t, func(w *world) {
+		w.perform(scene{"cues in a backlog", []setting{dutiful}, func(w *world) {
+			ch, hearer := w.channels[0], w.anySite()
+			start, lasts := (w.live(ch) + 2*time.Second).Truncate(ms), w.dice.between(10*time.Second, 70*time.Second).Truncate(ms)
+			out := func() {
+				w.signal(scte35.Action{Event: 1, Duration: cue.Ticks(lasts)}, start, 0, time.Second, []outcome.Site{hearer})
+			}
+			heardBefore := w.dice.chance(0.5)
+			if out(); heardBefore {
+				w.runFor(3*time.Second + 2*w.segment())
+			}
+			if heardBefore || w.dice.chance(0.3) {
+				w.signal(scte35.Action{Verb: scte35.In, Event: 1}, w.live(ch)+6*time.Second, 3*time.Second, 4*time.Second, []outcome.Site{hearer})
+			}
+			others := []outcome.Site{(hearer + 1) % outcome.Sites, (hearer + 2) % outcome.Sites}
+			restart := w.storeAt(hearer).kill()
+			w.during(40*time.Second, each([]*storeNode{w.storeAt(others[0]), w.storeAt(others[1])}, (*storeNode).kill))
+			w.during(w.dice.between(0, 3*time.Second), restart)
+			w.runFor(time.Minute)
+			if flaw := w.flawInBreaks(); flaw != "" && flawed.Add(1) > 1+*cueSeeds/12 {
+				w.failf("broken break", "as in too many seeds, %s", flaw)
+			} else if flaw != "" {
+				openbug.Expect(t, "late-cue-races-a-vote", "the slot at").Errorf("in seed %d, %s", w.seed, flaw)
+			}
+		}}, w.drawCluster())
+	})
+}
+
+// flawInBreaks returns "" if each slot goes on with just the breaks that the one before has left running.
+func (w *world) flawInBreaks() (flaw string) {
+	var running []cue.Break
+	w.eachCuedSlot(func(from, to time.Duration, breaks []cue.Break) {
+		entering := slices.DeleteFunc(slices.Clone(breaks), func(b cue.Break) bool { return b.Opens >= from })
+		if !slices.EqualFunc(entering, running, cue.Break.Is) {
+			flaw = fmt.Sprintf("the slot at %v goes on with %d breaks, where %d were running", from, len(entering), len(running))
+		}
+		running = slices.DeleteFunc(breaks, func(b cue.Break) bool { return b.Closed() && b.Closes < to })
+	})
+	return flaw
 }

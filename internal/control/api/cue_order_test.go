@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"lockstep/internal/outcome"
 	"lockstep/internal/plan/config"
 	"lockstep/internal/protocol/cue"
 )
@@ -28,7 +27,7 @@ func TestABreakIsCalledOffThoughTheChannelsTimeStandsStillOrGoesBack(t *testing.
 			board.Hear(signal)
 		}
 		start := ch.Start(ch.First).Sub(ch.Epoch)
-		if breaks := cue.Unpack(board.Propose(start, start+time.Hour, outcome.Cues{}, start)); len(breaks) > 0 {
+		if breaks := cue.Unpack(board.Propose(start, start+time.Hour, cue.Neighbours{Settled: start})); len(breaks) > 0 {
 			t.Errorf("%+v: the board has %+v", test, breaks)
 		}
 	}

@@ -11,7 +11,6 @@ import (
 
 	"lockstep/internal/control/catalog"
 	"lockstep/internal/control/state"
-	"lockstep/internal/outcome"
 	"lockstep/internal/plan/config"
 	"lockstep/internal/plan/document"
 	"lockstep/internal/protocol/cue"
@@ -140,7 +139,7 @@ func TestAFiredCueIsABreakOnAStoresBoard(t *testing.T) {
 			}
 		}
 		now := c.time().Sub(ch.Epoch)
-		return cue.Unpack(board.Propose(now, now+time.Hour, outcome.Cues{}, now))
+		return cue.Unpack(board.Propose(now, now+time.Hour, cue.Neighbours{Settled: now}))
 	}
 	maria.refused(422, "must start in", "POST /v1/channels/news/cues", `{"in": "-1s", "duration": "30s"}`)
 	path := "/v1/channels/news/cues/" + document.Text(maria.expect(201, "POST /v1/channels/news/cues", `{"duration": "30s"}`).keys["event"])

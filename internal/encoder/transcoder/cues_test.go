@@ -86,3 +86,29 @@ func TestOneSitesChangeOfInputWithdrawsNoBreak(t *testing.T) {
 	s.play(10 * perSlot)
 	s.expectListed(event, due)
 }
+
+func TestTheBackupsCuesCountInASegmentThatItFillsWithNoSwitch(t *testing.T) {
+	a, b := newPlayout(anchor.Primary), newPlayout(anchor.Backup)
+	s := newStory(t, withBackup, a, b)
+	s.play(5)
+	a.loses = 10
+	event, due := s.announce(b, 5), s.frame+5
+	s.play(perSlot)
+	next, nextDue := s.announce(a, 5), s.frame+5
+	s.play(4 * perSlot)
+	s.expectAired("A{5}BA+")
+	s.expectListed(next, nextDue)
+	s.expectListed(event, due)
+}
+
+func TestABackupWithBreaksOfItsOwnDoesNotSpeakForThePrimary(t *testing.T) {
+	a, b := newPlayout(anchor.Primary), newPlayout(anchor.Backup)
+	s := newStory(t, withBackup, a, b)
+	s.announce(b, perSlot)
+	s.play(4*perSlot + 5)
+	a.loses = 10
+	s.announce(b, 3*perSlot)
+	if s.play(6 * perSlot); len(s.listed) > 0 {
+		t.Errorf("these are listed: %v", s.listed)
+	}
+}

@@ -111,7 +111,13 @@ func (s *story) play(frames int) {
 		}
 		slot := s.frame/perSlot - 1
 		s.board.Follow(cue.TurnsOf(s.cfg, &s.at[0].voter))
-		s.before = s.board.Propose(at(slot), at(slot+1), s.before, at(slot))
+		s.board.Show(func(t time.Duration) cue.Source {
+			if t >= at(slot) {
+				return 0
+			}
+			return s.shownIn(int(s.cfg.Segment.Into(t) - first))
+		})
+		s.before = s.board.Showing(at(slot), at(slot+1), s.shownIn(slot)).Propose(at(slot), at(slot+1), cue.Neighbours{Before: s.before, Settled: at(slot)})
 		s.board.Learn(s.before)
 		s.board.Settle(at(slot + 1))
 		for _, b := range cue.Unpack(s.before) {
@@ -120,6 +126,17 @@ func (s *story) play(frames int) {
 			}
 		}
 	}
+}
+
+// shownIn returns the input of a slot's pictures, which is the active one if any site has that.
+func (s *story) shownIn(slot int) (source cue.Source) {
+	active := s.activeAt(time.Duration(slot) * perSlot * frameTime)
+	for _, p := range s.at {
+		if m, complete := p.media(s.t, 0, slot); complete && (source == 0 || m.input == active) {
+			source = cue.SourceOf(m.input)
+		}
+	}
+	return source
 }
 
 // showings returns when each picture of an input has been on air, in the slots that are that input's.
@@ -150,7 +167,8 @@ func (s *story) expectBreaks() (compared int) {
 		switch {
 		case len(listed) > 1, len(listed) == 1 && m.cancelled:
 			s.t.Errorf("event %d, %+v, is listed at %v", event, m, listed)
-		case len(listed) == 1 && s.activeAt(listed[0]) != m.by.input && s.activeAt(listed[0]+time.Second) != m.by.input:
+		case len(listed) == 1 && s.activeAt(listed[0]) != m.by.input && s.activeAt(listed[0]+time.Second) != m.by.input &&
+			s.shownIn(int(s.cfg.Segment.Into(listed[0]))) != cue.SourceOf(m.by.input): // it fills the slot before a failover
 			s.t.Errorf("event %d is listed at %v, when the %s is off air", event, listed, m.by.input)
 		case m.cancelled || len(due) == 0 || overtaken:
 		case len(listed) == 1 && slices.Contains(m.by.stalledAt, int(listed[0]/frameTime)): // it fell due before anyone could tell the stall from a loss
@@ -190,5 +208,43 @@ func TestSlotsAndBreaksAreThoseOfANaiveModel(t *testing.T) {
 	}
 	if compared < int(*modelSeeds) {
 		t.Errorf("only %d breaks were compared with their pictures", compared)
+	}
+}
+
+// Both inputs carry each cue, once, under numbers of their own. The primary drops out as some are sent.
+func TestBreaksThatBothInputsCarryAreThoseOfANaiveModelThroughDropOuts(t *testing.T) {
+	t.Parallel()
+	for seed := range *modelSeeds {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			a, b := newPlayout(anchor.Primary), newPlayout(anchor.Backup)
+			s := newStory(t, withBackup, a, b)
+			s.random = rand.New(rand.NewPCG(seed, 2))
+			for range 4 {
+				event, due := len(s.meant), a.picture+7*perSlot+s.random.IntN(perSlot)
+				s.meant = append(s.meant, &meantBreak{by: a}, &meantBreak{by: b})
+				change, lost := s.random.IntN(3), s.random.IntN(3)
+				for word := range min(change, 1) + 1 {
+					if word == 1 && change == 2 {
+						due += perSlot * (1 + s.random.IntN(3))
+					}
+					for e := event; e < event+2; e++ {
+						s.meant[e].pictures[0], s.meant[e].cancelled = due, word == 1 && change == 1
+						s.say(e)
+					}
+					if word == lost {
+						a.loses = 3 + s.random.IntN(12)
+						if s.random.IntN(4) > 0 {
+							a.sections = nil
+						}
+					}
+					s.play(3 * perSlot)
+				}
+				s.play(16*perSlot + s.random.IntN(perSlot))
+				listed := slices.Concat(s.listed[uint32(event)], s.listed[uint32(event+1)])
+				if len(listed) != map[bool]int{false: 1}[change == 1] || len(listed) == 1 && (listed[0]-time.Duration(due)*frameTime).Abs() > 2*frameTime {
+					t.Errorf("with word %d lost, %+v is listed at %v", lost, s.meant[event], listed)
+				}
+			}
+		})
 	}
 }

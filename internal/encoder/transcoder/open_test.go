@@ -72,24 +72,6 @@ func TestAJumpWhileTheVotersAreApartLosesNoSlot(t *testing.T) {
 	}
 }
 
-func TestTheBackupsCuesCountInASegmentThatItFillsWithNoSwitch(t *testing.T) {
-	a, b := newPlayout(anchor.Primary), newPlayout(anchor.Backup)
-	s := newStory(t, withBackup, a, b)
-	s.play(5)
-	a.loses = 10
-	event, due := s.announce(b, 5), s.frame+5
-	s.play(perSlot)
-	next, nextDue := s.announce(a, 5), s.frame+5
-	s.play(4 * perSlot)
-	s.expectAired("A{5}BA+")
-	s.expectListed(next, nextDue)
-	if len(s.listed[event]) == 0 {
-		openbug.Expect(t, "cue-in-a-drop-out-is-lost", "not listed").Errorf("the break is not listed")
-	} else {
-		s.expectListed(event, due)
-	}
-}
-
 func TestSoundWhoseFFmpegIsStarvedForAWhileLosesNoSlot(t *testing.T) {
 	const from, last = 3, 15
 	for _, starved := range []int{6, 10} { // slots

@@ -41,14 +41,14 @@ func (ch *Channel) hasJustStated(s cue.Signal) bool {
 	return false
 }
 
-// dueSignals returns the signals for a progress report. One is kept for as long as its slot's media may be.
+// dueSignals returns the signals for a progress report. They outlast their slots' media, since a break may still be running when the stores return.
 func (ch *Channel) dueSignals() (onAir, standby []cue.Signal) {
 	if slices.ContainsFunc(ch.tracks, func(t *Track) bool { return len(t.parcels) > 0 && ch.classOf(t.parcels[0].slot) != live }) {
 		ch.backlogAt = ch.sourceNow
 	}
-	ch.signals = slices.DeleteFunc(ch.signals, func(s cue.Signal) bool {
+	ch.signals = cue.Unexpired(ch.signals, func(s cue.Signal) bool {
 		due := max(s.At, s.Sent)
-		return ch.sourceNow > min(max(due, ch.backlogAt), due+ch.cfg.Segment.Times(ch.keep()))+signalLingers
+		return ch.sourceNow > min(max(due, ch.backlogAt), due+cue.Longest)+signalLingers
 	})
 	for _, s := range ch.signals {
 		if ch.OnAir == nil || ch.OnAir(s) {

@@ -9,7 +9,6 @@ import (
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/plan/config"
 	"lockstep/internal/protocol/cue"
-	"lockstep/test/openbug"
 )
 
 func TestTheCueOfABreakThatStillRunsIsStatedAfterAnOutage(t *testing.T) {
@@ -23,12 +22,24 @@ func TestTheCueOfABreakThatStillRunsIsStatedAfterAnOutage(t *testing.T) {
 			t.Fatal(err)
 		}
 		r.make(1, r.channel.cfg.Segment.Into(outage), Complete)
-		switch stated, _ := r.channel.dueSignals(); {
-		case slices.ContainsFunc(stated, func(s cue.Signal) bool { return s.Section == string(section) }):
-		case outage > DefaultKeep:
-			openbug.Expect(t, "cue-lapses-with-keep", "not stated").Errorf("the cue is not stated after %v", outage)
-		default:
+		if stated, _ := r.channel.dueSignals(); !slices.ContainsFunc(stated, func(s cue.Signal) bool { return s.Section == string(section) }) {
 			t.Errorf("the cue is lost within %v", outage)
+		}
+	}
+}
+
+func TestACancelIsStatedForAsLongAsItsCue(t *testing.T) {
+	r := newChainRig(t, false)
+	r.channel.timed = true
+	for _, verb := range []scte35.Verb{scte35.Out, scte35.Cancel} {
+		if err := r.channel.Cue(scte35.Insert(scte35.Action{Verb: verb}, timeline.PTSOf(time.Minute)), 0); err != nil {
+			t.Fatal(err)
+		}
+	}
+	for ; r.channel.sourceNow < 2*time.Minute; r.channel.sourceNow += time.Second {
+		stated, _ := r.channel.dueSignals()
+		if want := map[bool]int{true: 2}[r.channel.sourceNow <= time.Minute+signalLingers]; len(stated) != want {
+			t.Fatalf("after %v, %d signals are stated, want %d", r.channel.sourceNow, len(stated), want)
 		}
 	}
 }

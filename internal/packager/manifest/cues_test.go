@@ -88,7 +88,7 @@ func TestCueOutStatesTheLongestOfBreaksThatStartTogether(t *testing.T) {
 	board.Learn(cue.Pack([]cue.Break{firstAd, whole}))
 	at := l.Channel.Segment.Times
 	for _, row := range l.Rows[1:] {
-		row.Tracks[l.Channel.Lead()].Cues = board.Propose(at(row.From), at(row.To), outcome.Cues{}, at(row.From))
+		row.Tracks[l.Channel.Lead()].Cues = board.Propose(at(row.From), at(row.To), cue.Neighbours{Before: outcome.Cues{}, Settled: at(row.From)})
 	}
 	playlist := string(Media(l, 0, false))
 	if !strings.Contains(playlist, "CUE-OUT:10.000") || !strings.Contains(playlist, ",Duration=10.000") {

@@ -24,12 +24,21 @@ type Board struct {
 	missed  []time.Duration // see Missed
 	turns   []Turn
 	settled time.Duration // see Settle
+
+	shown     map[time.Duration]Source // see Show
+	forgotten time.Duration            // a signal that was sent before this may have lost its twin for want of room
 }
 
 type heard struct {
 	Signal
 	parsed   scte35.Section
 	recalled bool // it is from before a restart, and has not been heard or renewed since
+}
+
+// parse gives a section that cannot be read no actions.
+func (s Signal) parse() heard {
+	parsed, _ := scte35.Parse([]byte(s.Section))
+	return heard{Signal: s, parsed: parsed}
 }
 
 func (h heard) starts() bool {
@@ -94,6 +103,16 @@ func (b *Board) Signals() (all []Signal) {
 	return all
 }
 
+// Recalled returns the others. They start no break in a live slot until another store vouches for them.
+func (b *Board) Recalled() (all []Signal) {
+	for _, h := range b.signals {
+		if h.recalled && h.starts() {
+			all = append(all, h.Signal)
+		}
+	}
+	return all
+}
+
 // Sequel returns the signals that some others lack, and that were sent after the first of those, and so could undo them.
 // It starts later than they do, so an exchange of sequels comes to an end.
 func (b *Board) Sequel(others []Signal) []Signal {
@@ -137,6 +156,17 @@ func (b *Board) Renew(now time.Duration) {
 	}
 }
 
+// renewedAt returns the board as Renew would have left it at the time of an old slot. While that is undecided, peers keep their cancels.
+func (b *Board) renewedAt(then time.Duration) *Board {
+	if !slices.ContainsFunc(b.signals, func(h heard) bool { return h.recalled }) {
+		return b
+	}
+	past := *b
+	past.signals = slices.Clone(b.signals)
+	past.Renew(then)
+	return &past
+}
+
 // Quiet returns the time after which nothing on the board is due or running.
 func (b *Board) Quiet() time.Duration { return b.quiet }
 
@@ -145,37 +175,24 @@ func (b *Board) Missed(start time.Duration) {
 	b.missed = append(b.missed[max(0, len(b.missed)+1-MaxSignals):], start)
 }
 
-// Propose returns the breaks of the slots in [from, to). before is the outcome of the last decided slot below
-// them, which ends at settled: a start or an end that it has missed is marked just after it.
-func (b *Board) Propose(from, to time.Duration, before outcome.Cues, settled time.Duration) outcome.Cues {
-	var all []Break
-	running := Unpack(before)
-	for _, one := range b.breaks {
-		isMissed := one.Opens == 0 && slices.Contains(b.missed, one.Start)
-		if one.Opens == 0 {
-			one.Opens = max(one.Start, settled)
-		}
-		if !one.Closed() {
-			if one.End = one.end(); one.End < settled && !isMissed && !slices.ContainsFunc(running, one.Is) {
-				continue
-			}
-			one.Closes = max(one.End, settled, one.Opens)
-		}
-		if one.Closes >= to {
-			one = one.open()
-		}
-		if one.Touches(from, to) {
-			all = append(all, one)
-		}
-	}
-	return Pack(longestFirst(all))
-}
-
 // step is one action of a signal.
 type step struct {
 	Signal
 	scte35.Action
-	timed bool // its section gives the splice's time
+	timed   bool // its section gives the splice's time
+	standIn bool // see standsIn
+}
+
+func (h heard) steps() (all []step) {
+	for _, a := range h.parsed.Actions {
+		all = append(all, step{Signal: h.Signal, Action: a, timed: h.parsed.Timed})
+	}
+	return all
+}
+
+// planned returns how long an Out says that its break lasts, or 0.
+func (s step) planned() time.Duration {
+	return cmp.Or(timeline.NewRatio(1, timeline.PTSRate).Times(s.Duration), max(s.Lasts, 0))
 }
 
 // resolve plays the signals, in the order that they were sent, over the breaks that are decided.
@@ -184,10 +201,13 @@ func (b *Board) resolve() {
 	b.quiet = 0
 	for _, h := range b.words() {
 		b.quiet = max(b.quiet, h.At, h.Sent)
-		for _, a := range h.parsed.Actions {
-			next := step{h.Signal, a, h.parsed.Timed}
-			cancelled = append(cancelled, next.cancels(steps)...)
-			if steps = slices.DeleteFunc(steps, next.withdraws); a.Verb != scte35.Cancel {
+		for _, next := range h.steps() {
+			next.standIn = b.standsIn(next)
+			undone := next.undoes(steps)
+			steps = slices.DeleteFunc(steps, func(s step) bool { return slices.Contains(undone, s) })
+			if next.Verb == scte35.Cancel {
+				cancelled = append(cancelled, undone...)
+			} else {
 				steps = append(steps, next)
 			}
 		}
@@ -253,7 +273,7 @@ func (s step) outlasts(running Break, planned time.Duration) bool {
 
 // start adds a break, unless the event has one at that time already. It ends any other that has no end.
 func (b *Board) start(s step) {
-	planned := cmp.Or(timeline.NewRatio(1, timeline.PTSRate).Times(s.Duration), max(s.Lasts, 0))
+	planned := s.planned()
 	fresh := Break{Event: s.Event, Type: s.Type, Start: s.At, Planned: planned, Out: s.Section}
 	repeats := func(known Break) bool {
 		if known.Event != s.Event || known.Type != s.Type || b.onlyRecalled(known) {

@@ -43,7 +43,7 @@ func play(t *testing.T, restarts bool, signals ...Signal) string {
 		board.Learn(before)
 		board.Settle(from)
 		board.Follow([]Turn{{backupFrom, SourceOf(anchor.Backup)}})
-		cues := board.Propose(from, from+slot, before, from)
+		cues := board.Propose(from, from+slot, Neighbours{Before: before, Settled: from})
 		for _, b := range Unpack(cues) {
 			if b.Opens >= from {
 				story = append(story, fmt.Sprintf("%d out %v in slot %d", b.Event, b.Start, from/slot))
@@ -161,7 +161,7 @@ func TestBoardsAgreeWhateverOrderTheyHearIn(t *testing.T) {
 			one.Hear(s)
 			other.Hear(signals[i])
 		}
-		if a, b := one.Propose(0, time.Minute, outcome.Cues{}, 0), other.Propose(0, time.Minute, outcome.Cues{}, 0); a != b {
+		if a, b := one.Propose(0, time.Minute, Neighbours{}), other.Propose(0, time.Minute, Neighbours{}); a != b {
 			t.Fatalf("%+v against %+v", Unpack(a), Unpack(b))
 		}
 		if slices.ContainsFunc(signals, one.Hear) {

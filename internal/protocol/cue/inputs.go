@@ -39,16 +39,20 @@ func (b *Board) isOnAir(source Source, at time.Duration) bool {
 	return source.bearsOn(active)
 }
 
-// airs reports whether a step may start a break, or pass a message on. Its input must be on air when it is due.
+// airs reports whether a step may start a break, or pass a message on. Its input must be on air when it is due, or stand in for the one that is.
 //
 // A switch skips the difference between the inputs' delays, and a break that both announce may start in what is skipped.
 // So that of the input which is just about to come on air counts too, unless the other's has begun.
 func (b *Board) airs(s step) bool {
 	isRunning := func(one Break) bool { return one.Type == s.Type && one.Start <= s.At && s.At < one.end() }
-	return b.isOnAir(s.Source, s.At) || b.isOnAir(s.Source, s.At+sameSpliceWithin) && !slices.ContainsFunc(b.breaks, isRunning)
+	if b.startedByTwin(s) {
+		return false
+	}
+	return s.standIn || b.isOnAir(s.Source, s.At) || b.isOnAir(s.Source, s.At+sameSpliceWithin) && !slices.ContainsFunc(b.breaks, isRunning)
 }
 
 // mayEnd reports whether a return bears on a break. An input that has left the air still ends those that it began.
 func (b *Board) mayEnd(s step, one Break) bool {
-	return b.isOnAir(s.Source, s.At) || b.isOnAir(s.Source, s.At+sameSpliceWithin) || b.isOnAir(s.Source, one.Start)
+	began := b.isOnAir(s.Source, one.Start) || b.sourceOf(one) == s.Source
+	return began || s.standIn || b.isOnAir(s.Source, s.At) || b.isOnAir(s.Source, s.At+sameSpliceWithin)
 }

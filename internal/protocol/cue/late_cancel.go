@@ -10,14 +10,6 @@ import (
 // The cancel reached the stores too late, and what is listed never changes.
 func (b *Board) ListedThoughCancelled() []Break { return b.undone }
 
-// cancels returns those of some earlier steps that s cancels.
-func (s step) cancels(earlier []step) []step {
-	if s.Verb != scte35.Cancel {
-		return nil
-	}
-	return slices.DeleteFunc(slices.Clone(earlier), func(e step) bool { return !s.withdraws(e) })
-}
-
 // noteCancelled finds the decided breaks that only a cancelled step starts.
 func (b *Board) noteCancelled(cancelled, standing []step) {
 	b.undone = nil

@@ -37,7 +37,7 @@ func TestBreaksThatStartTogetherAreProposedLongestFirst(t *testing.T) {
 		for event, p := range c.breaks {
 			board.Learn(Pack([]Break{{Event: uint32(event), Type: p.kind, Start: seconds(p.start), Opens: seconds(p.start), Planned: seconds(p.lasts)}}))
 		}
-		if got := eventsOf(board.Propose(5*slot, 6*slot, outcome.Cues{}, 5*slot)); !slices.Equal(got, c.want) {
+		if got := eventsOf(board.Propose(5*slot, 6*slot, Neighbours{Settled: 5 * slot})); !slices.Equal(got, c.want) {
 			t.Errorf("%s: the order is %v; want %v", name, got, c.want)
 		}
 	}
@@ -49,7 +49,7 @@ func TestJoinedPartsKeepTheLongestBreakFirst(t *testing.T) {
 	board.Hear(sent(5, scte35.Out, 2, 10.6, 8))
 	var before, joined outcome.Cues
 	for from := 5 * slot; from < 6*slot; from += slot / 4 {
-		before = board.Propose(from, from+slot/4, before, from)
+		before = board.Propose(from, from+slot/4, Neighbours{Before: before, Settled: from})
 		board.Learn(before)
 		joined = Merge(joined, before)
 	}

@@ -1,7 +1,6 @@
 package cue
 
 import (
-	"lockstep/internal/media/scte35"
 	"slices"
 	"time"
 )
@@ -14,11 +13,20 @@ func Trimmed(all []Signal) []Signal {
 	}
 	var b Board
 	for _, s := range all {
-		parsed, _ := scte35.Parse([]byte(s.Section))
-		b.signals = append(b.signals, heard{Signal: s, parsed: parsed})
+		b.signals = append(b.signals, s.parse())
 	}
 	b.makeRoom()
 	return b.Signals()
+}
+
+// Unexpired drops the signals that have expired, from some that are in the order of their sending. One that undoes another stays for as long as that does.
+func Unexpired(all []Signal, hasExpired func(Signal) bool) (kept []Signal) {
+	for _, s := range all {
+		if !hasExpired(s) || slices.ContainsFunc(kept, func(earlier Signal) bool { return s.parse().rivals(earlier.parse()) }) {
+			kept = append(kept, s)
+		}
+	}
+	return kept
 }
 
 // Settle says that every slot before a time is decided.
@@ -28,6 +36,7 @@ func (b *Board) Settle(before time.Duration) { b.settled = before }
 func (b *Board) makeRoom() {
 	for len(b.signals) > MaxSignals {
 		i := b.leastNeeded()
+		b.forgotten = max(b.forgotten, b.signals[i].Sent+repeatsWithin)
 		b.signals = slices.Delete(b.signals, i, i+1)
 	}
 }

@@ -11,14 +11,15 @@ import (
 	"lockstep/internal/base/codec"
 	"lockstep/internal/media/scte35"
 	"lockstep/internal/media/timeline"
+	"lockstep/internal/outcome"
 	"lockstep/internal/protocol/anchor"
 )
 
 // MaxSignals is how many signals of a channel are kept or sent at once.
 const MaxSignals = 64
 
-// Reach is how far from the source's time a store takes a splice. It keeps signals as long after their
-// breaks, for slots that a pause has left undecided.
+// Reach is how far from the source's time a store takes a splice, unless its slot is undecided.
+// It keeps signals for as long after their breaks are decided.
 const Reach = time.Hour
 
 // repeatsWithin is how far apart two hearings of the same bytes may put the splice, and be one signal.
@@ -47,6 +48,16 @@ type Source uint8
 
 // SourceOf returns an input's.
 func SourceOf(input anchor.Input) Source { return Source(input) + 1 }
+
+// SourceShown returns that of the input from which some media was made.
+func SourceShown(p outcome.Provenance) Source {
+	for input := range anchor.Inputs {
+		if p.Input() == input.String() {
+			return SourceOf(input)
+		}
+	}
+	return 0
+}
 
 // bearsOn reports whether signals from the two are about the same events. Each input has events of its own.
 func (s Source) bearsOn(other Source) bool { return s == other || s == 0 || other == 0 }

@@ -42,6 +42,7 @@ var blanks = [...]func() Message{
 	21: func() Message { return new(Staying) },
 	30: func() Message { return new(Status) },
 	33: func() Message { return new(Signals) },
+	37: func() Message { return new(Recalled) },
 	40: func() Message { return new(Vouch) },
 	41: func() Message { return new(Subscribe) },
 	42: func() Message { return new(Waypoint) },

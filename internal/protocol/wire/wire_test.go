@@ -98,6 +98,7 @@ var samples = []Message{
 	&Proposal{VoterSet: 2, Blackouts: someBlackouts},
 	&VoterSets{Chain: voterset.Chain{{From: -1}}, Blackouts: someBlackouts},
 	&Outcome{From: 7, To: 8, Choice: outcome.Choice{Value: outcome.Value{Provenance: outcome.Provenance{0x82, 1, 2, 3, 4}}}},
+	&Recalled{Signals{All: []cue.Signal{{Section: "\xfc", At: 9, Sent: 5}}}},
 }
 
 var someBlackouts = Blackouts{Edition: 5, All: []config.Blackout{{From: 7, To: 9, Outputs: []string{"abroad"}}}}

@@ -59,16 +59,22 @@ func (ch *Channel) HearFiredCues() {
 	}
 }
 
-// InReach reports whether a signal is due near enough to now to be taken.
+// InReach reports whether a signal is due near enough to now to be taken, or in a slot that a long outage has left undecided.
 func (ch *Channel) InReach(s cue.Signal) bool {
-	return s.At > 0 && (s.At-ch.Now()).Abs() <= cue.Reach
+	return s.At > 0 && ((s.At-ch.Now()).Abs() <= cue.Reach || ch.isUndecided(s))
+}
+
+// isUndecided reports whether a signal was due in a slot that this store votes on, and has yet to learn. It then still has any cancel that it has heard.
+func (ch *Channel) isUndecided(s cue.Signal) bool {
+	n := ch.SlotAt(s.At)
+	return s.At < ch.Now() && ch.Lead().Awaits(n) && ch.MembershipAt(n).Member
 }
 
 // HearSignals saves those that are news, and passes them on.
 func (ch *Channel) HearSignals(all []cue.Signal) {
 	var news []cue.Signal
-	for _, s := range all {
-		if ch.InReach(s) && ch.board().Hear(s) {
+	for _, s := range cue.Unexpired(all, func(s cue.Signal) bool { return !ch.InReach(s) }) {
+		if ch.board().Hear(s) {
 			news = append(news, s)
 			ch.noteLateCue(s)
 		}
@@ -89,6 +95,14 @@ func (ch *Channel) AnswerSignals(p *health.Peer, theirs []cue.Signal) {
 	}
 	if sequel := ch.cues.Sequel(theirs); len(sequel) > 0 {
 		ch.Tell(p, &wire.Signals{All: sequel})
+	}
+}
+
+// Vouch takes those of a peer's recalled cues whose cancels this store cannot have dropped, and tells them back with all that it has.
+func (ch *Channel) Vouch(p *health.Peer, recalled []cue.Signal) {
+	vouched := slices.DeleteFunc(slices.Clone(recalled), func(s cue.Signal) bool { return !ch.isUndecided(s) })
+	if ch.HearSignals(vouched); len(vouched) > 0 {
+		ch.Tell(p, &wire.Signals{All: ch.board().Signals()})
 	}
 }
 
@@ -125,40 +139,32 @@ func (ch *Channel) TellSignals(t *slots.Track, p *health.Peer, n timeline.Slot) 
 	bears := t.IsLead() || !ch.supply.EncoderReports() && !t.IsText() && ch.Lead().Awaits(n)
 	if bears && ch.Cfg.Segment.Times(n-ch.Cfg.Slots(outcome.PauseSlots)) <= ch.cues.Quiet() {
 		ch.Tell(p, &wire.Signals{All: ch.cues.Signals()})
+		if recalled := ch.cues.Recalled(); len(recalled) > 0 {
+			ch.Tell(p, &wire.Recalled{Signals: wire.Signals{All: recalled}})
+		}
+		ch.tellNextOutcome(p, n)
 	}
 }
 
-// CuesOf returns the breaks that this store proposes with a range.
-func (ch *Channel) CuesOf(t *slots.Track, sp *slots.Span) outcome.Cues {
-	if !t.IsLead() {
-		return outcome.Cues{}
+// tellNextOutcome gives a peer that is catching up the decided slot with which the breaks of slot n must agree.
+func (ch *Channel) tellNextOutcome(p *health.Peer, n timeline.Slot) {
+	lead := ch.Lead()
+	if later := lead.Ledger().Within(n+1, ch.MembershipAt(n).To); len(later) > 0 && lead.Awaits(n) {
+		next := later[0]
+		ch.Tell(p, &wire.Outcome{Track: lead.Index, From: next.From, To: next.From + 1, Choice: next.Val.Choice})
 	}
-	ch.settleLateCues()
-	var before outcome.Cues
-	var settled timeline.Slot
-	if i := t.Ledger().Search(sp.From); i > 0 {
-		before, settled = t.Ledger()[i-1].Val.Cues, t.Ledger()[i-1].To
-	}
-	if ch.LearnCues(before); ch.cues == nil { // after a start, the ledger is all that it knows
-		return outcome.Cues{}
-	}
-	at := ch.Cfg.Segment.Times
-	ch.cues.Follow(cue.TurnsOf(ch.Cfg, ch.anchors))
-	cues := ch.cues.Propose(at(sp.From), at(sp.To), before, at(settled))
-	if !ch.gate.Writes(outcome.Presented) { // an older packager would list a message as a break
-		return cue.Pack(slices.DeleteFunc(cue.Unpack(cues), cue.Break.IsMessage))
-	}
-	return cues
 }
 
 // TendCues drops a board that has long been quiet, and renews one from before a restart.
 func (ch *Channel) TendCues() {
-	switch {
-	case ch.cues == nil:
-	case ch.Now() > ch.cues.Quiet()+cue.Reach:
-		ch.cues = nil
-	default:
-		ch.cues.Renew(ch.Now())
-		ch.cues.Settle(ch.Cfg.Segment.Times(min(ch.FirstUnknown(), ch.Slot())))
+	if ch.cues == nil {
+		return
 	}
+	settled := ch.Cfg.Segment.Times(min(ch.FirstUnknown(), ch.Slot()))
+	if quiet := ch.cues.Quiet(); ch.Now() > quiet+cue.Reach && (settled > quiet || ch.FirstUnknown() >= ch.Cfg.End) {
+		ch.cues = nil
+		return
+	}
+	ch.cues.Renew(ch.Now())
+	ch.cues.Settle(settled)
 }

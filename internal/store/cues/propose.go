@@ -1,0 +1,94 @@
+package cues
+
+import (
+	"slices"
+	"time"
+
+	"lockstep/internal/outcome"
+	"lockstep/internal/protocol/cue"
+	"lockstep/internal/protocol/paxos"
+	"lockstep/internal/store/slots"
+)
+
+// CuesOf returns the breaks that this store proposes with a range.
+func (ch *Channel) CuesOf(t *slots.Track, sp *slots.Span) (all cue.Proposals) {
+	if !t.IsLead() {
+		return all
+	}
+	ch.settleLateCues()
+	fixed := ch.decidedAround(sp)
+	ch.LearnCues(fixed.Before) // after a start, the ledger is all that it knows
+	if ch.LearnCues(fixed.After); ch.cues == nil {
+		return all
+	}
+	ch.addVotes(&fixed, sp)
+	ch.cues.Follow(cue.TurnsOf(ch.Cfg, ch.anchors))
+	ch.cues.Show(ch.shownAt)
+	from, to := ch.Cfg.Segment.Times(sp.From), ch.Cfg.Segment.Times(sp.To)
+	for source := range cue.Source(len(all)) {
+		if board := ch.cues.Showing(from, to, source); source == 0 || board != ch.cues {
+			all[source] = ch.listable(board.Propose(from, to, fixed))
+		} else {
+			all[source] = all[0]
+		}
+	}
+	return all
+}
+
+func (ch *Channel) decidedAround(sp *slots.Span) (fixed cue.Neighbours) {
+	ledger, at := ch.Lead().Ledger(), ch.Cfg.Segment.Times
+	i := ledger.Search(sp.From)
+	if i > 0 {
+		fixed.Before, fixed.Settled = ledger[i-1].Val.Cues, at(ledger[i-1].To)
+	}
+	if i < len(ledger) {
+		fixed.After, fixed.Next, fixed.Live = ledger[i].Val.Cues, at(ledger[i].From), at(ledger[len(ledger)-1].To)
+	}
+	return fixed
+}
+
+// addVotes takes a nearer slot for fixed if some site has voted on it, since it may have been decided without this store's knowing.
+func (ch *Channel) addVotes(fixed *cue.Neighbours, sp *slots.Span) {
+	open, at := ch.Lead().Open(), ch.Cfg.Segment.Times
+	for i := open.Search(sp.From) - 1; i >= 0 && at(open[i].To) > fixed.Settled; i-- {
+		if cues, voted := lastVote(&open[i].Val); voted {
+			fixed.Before, fixed.Settled = cues, at(open[i].To)
+		}
+	}
+	for i := open.Search(sp.To); i < len(open) && (fixed.Next == 0 || at(open[i].From) < fixed.Next); i++ {
+		if cues, voted := lastVote(&open[i].Val); voted {
+			fixed.After, fixed.Next, fixed.Live = cues, at(open[i].From), max(fixed.Live, at(open[i].To))
+		}
+	}
+}
+
+// lastVote counts two matching offers as one, since either site votes as it sees them.
+func lastVote(r *slots.Range) (cues outcome.Cues, voted bool) {
+	var ballot paxos.Ballot
+	for site := range r.Records {
+		if record := &r.Records[site]; record.Voted && (!voted || record.VotedIn > ballot) {
+			cues, voted, ballot = record.Vote.Cues, true, record.VotedIn
+		}
+	}
+	for site := range r.Records {
+		if record := &r.Records[site]; !voted && record.Offered() && record.Offer == r.Records[(site+1)%outcome.Sites].Offer {
+			return record.Offer.Cues, true
+		}
+	}
+	return cues, voted
+}
+
+func (ch *Channel) shownAt(at time.Duration) cue.Source {
+	if e := ch.Lead().Ledger().At(ch.SlotAt(at)); e != nil {
+		return cue.SourceShown(e.Val.Provenance)
+	}
+	return 0
+}
+
+// listable leaves out messages while an older packager would list them as breaks.
+func (ch *Channel) listable(cues outcome.Cues) outcome.Cues {
+	if ch.gate.Writes(outcome.Presented) {
+		return cues
+	}
+	return cue.Pack(slices.DeleteFunc(cue.Unpack(cues), cue.Break.IsMessage))
+}
