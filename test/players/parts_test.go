@@ -20,7 +20,6 @@ import (
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/outcome"
 	"lockstep/internal/plan/config"
-	"lockstep/test/openbug"
 	"lockstep/test/players/audience"
 	"lockstep/test/rig"
 )
@@ -34,6 +33,14 @@ type seating struct {
 	audience.Player
 	what, folder string
 	under        time.Duration
+}
+
+// slowToStart holds back Shaka's first media, after it has chosen where to start.
+func slowToStart(p audience.Player) audience.Player {
+	p.Setup += `; let held; player.getNetworkingEngine().registerResponseFilter((_, response) => {
+		if (response.uri.includes(".m4s")) return held ??= new Promise((pass) => setTimeout(pass, 1200));
+	})`
+	return p
 }
 
 // MEDIAMTX may name that program, which is then measured in the same run.
@@ -63,6 +70,7 @@ func TestPartsReachTheScreenSoonThroughFaults(t *testing.T) {
 	seats := []seating{
 		{audience.QuickHLSJS, "parts", parts, 2500 * time.Millisecond},
 		{audience.QuickShaka, "parts", parts, 2500 * time.Millisecond},
+		{slowToStart(audience.QuickShaka), "a slow start", parts, 2500 * time.Millisecond},
 		{audience.QuickDashJS, "parts", parts, 3500 * time.Millisecond},
 		{audience.DashJS, "parts joined", parts, 0},
 		{audience.HLSJS, "no parts", whole, 0},
@@ -107,11 +115,7 @@ func TestPartsReachTheScreenSoonThroughFaults(t *testing.T) {
 		}
 		// One picture may be read late on a busy machine, with no fault of the stream's.
 		if s.under > 0 && (median > s.under || worst > s.under+hiccup) {
-			var judge testing.TB = t
-			if s.Player == audience.QuickShaka && worst <= s.under+time.Second && worst-delays[0] <= hiccup {
-				judge = openbug.Expect(t, "shaka-stays-further-behind", "behind the source")
-			}
-			judge.Errorf("%s is %v behind the source, and %v at worst; want under %v\n%s", s.Name, median, worst, s.under, strings.Join(record.Log, "\n"))
+			t.Errorf("%s is %v behind the source, and %v at worst; want under %v\n%s", s.Name, median, worst, s.under, strings.Join(record.Log, "\n"))
 		}
 	}
 }
