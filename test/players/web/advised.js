@@ -43,6 +43,12 @@ export const advised = {
       player.attachMedia(video);
       video.play().catch(() => {});
     });
+    // It refuses the parts of a segment that is a gap, but only after it has chosen each, and it then waits a second.
+    for (const updated of ["hlsLevelUpdated", "hlsAudioTrackUpdated"]) {
+      player.on(updated, (/** @type {string} */ _, /** @type {any} */ { details }) => {
+        for (const part of details.partList ?? []) part.gap ||= part.fragment.gap;
+      });
+    }
     // After a change of rendition in mid-segment it takes the new one's earlier parts to be still due, and may load nothing more while they are listed.
     player.on("hlsFragBuffered", (/** @type {string} */ _, /** @type {any} */ { frag, part }) => {
       if (!part || frag.type !== "main") return;
