@@ -41,3 +41,12 @@ The mock's objects filled some packagers' disks near the end of both runs.
 **Run 3,** seed 3833145853, gave no verdict. Six machines with full disks kept the files of the run before, starting took 90 s, and the first observer never finished its record.
 
 So the answer to the second question is yes. A member's work grows with the cluster, and with a site out, one slow pair of stores still breaks promise 5.
+
+## An attempt to trace run 2's gaps
+
+Nearly all came while the source was behind, and its record dates a batch of frames before they leave. Our guess was that a starved source makes the judge blame gaps that it caused itself.
+So we held the source of 150 channels to between 0.004 and 0.021 cores, where it wants 0.04, in a network namespace with its own counts of packets. Six runs were on `006ef896`, and two on `6f9c7a0b`.
+
+**The guess was not borne out.** Seven of the runs had gaps, 46,735 in all. The judge blamed none, and the kernel dropped no datagram. Nor was any blamed when single sends were held for 2.5 s.
+In the six newer runs, gaps were listed up to 11 s after their end by the wall clock. In the one whose logs we read, the encoders had taken frames that came 7 s late for a jump of the source.
+Packets lost between machines remain a guess that one machine cannot test, and the 19,101 gaps remain untraced.
