@@ -6,8 +6,11 @@ import (
 	"slices"
 	"time"
 
+	"lockstep/internal/encoder/spool"
 	"lockstep/internal/encoder/synthetic"
+	"lockstep/internal/encoder/synthetic/feed"
 	"lockstep/internal/media/cmaf"
+	"lockstep/internal/media/timeline"
 	"lockstep/internal/outcome"
 	"lockstep/internal/protocol/wire"
 	"lockstep/internal/store"
@@ -21,6 +24,7 @@ type encoderNode struct {
 	*process
 	site     *site
 	core     *synthetic.Encoder
+	folder   *folder // of its spool
 	requests map[*synthetic.Upload]*request
 	inits    map[madeTrack]outcome.Digest // of the init segment that each track's copies need
 	stating  map[string]int               // the life of each store that has a progress report waiting
@@ -33,7 +37,7 @@ type madeTrack struct {
 }
 
 func (w *world) newEncoder(s *site, name string) *encoderNode {
-	e := &encoderNode{process: w.newProcess(name, int(s.index)), site: s}
+	e := &encoderNode{process: w.newProcess(name, int(s.index)), site: s, folder: newFolder()}
 	e.node = e
 	return e
 }
@@ -41,10 +45,17 @@ func (w *world) newEncoder(s *site, name string) *encoderNode {
 func (e *encoderNode) boot() {
 	e.requests = map[*synthetic.Upload]*request{}
 	e.inits, e.stating = map[madeTrack]outcome.Digest{}, map[string]int{}
+	saved, _ := spool.Open(e.folder, func() (int64, error) { return 1 << 40, nil }) // a simulated folder can always be listed
 	e.core = synthetic.New(synthetic.Options{
-		Cluster: e.settings(), Name: e.name, Life: uint64(e.incarnation), Send: e.upload, State: e.state, MinPart: e.minPart, Log: e.log.With("node", e.name),
+		Cluster: e.settings(), Name: e.name, Life: uint64(e.incarnation), Send: e.upload, State: e.state, MinPart: e.minPart,
+		Spool: saved, Log: e.log.With("node", e.name),
 	})
-	e.every(synthetic.TickEvery, func() { e.core.Tick(e.instant()) })
+	e.every(synthetic.TickEvery, func() {
+		e.core.Tick(e.instant())
+		if _, err := saved.Work(e.instant().Wall, nil); err != nil {
+			e.tracef("%s cannot save its backlog: %v", e.name, err)
+		}
+	})
 }
 
 func (e *encoderNode) die() {
@@ -80,10 +91,40 @@ func (e *encoderNode) upload(p synthetic.Part) {
 		body = retune(body)
 	}
 	if p.Init {
-		canonical, _ := cmaf.Canonical(body, p.Channel.Tracks[p.Track].Grid.Timescale, 0)
-		e.inits[made] = outcome.DigestOf(canonical)
+		e.inits[made] = digestOfInit(p, body)
+	}
+	if p.FromSpool() {
+		e.mark("encoder: sends from its spool")
+		r.run, r.needs, r.spooled = r.run+"-spool", digestOfInit(p, body), body
 	}
 	r.to.laterIn(e.lane(), e.net[e.place][e.place].delay, func() { r.take(p, body) })
+}
+
+// digestOfInit returns that of the init segment with which a body starts.
+func digestOfInit(p synthetic.Part, body []byte) outcome.Digest {
+	end := 0
+	for range 2 { // ftyp and moov
+		box, _ := cmaf.ReadBoxHeader(body[end:])
+		end += int(box.Size)
+	}
+	canonical, _ := cmaf.Canonical(body[:end], p.Channel.Tracks[p.Track].Grid.Timescale, 0)
+	return outcome.DigestOf(canonical)
+}
+
+// spooledHas reports whether a body from the spool is what some life of its encoder makes of those frames.
+func (r *request) spooledHas(n timeline.Slot, tokens []feed.Token) bool {
+	site, node, _ := synthetic.Find(r.from.settings(), r.from.name)
+	for life := r.incarnation; life > 0; life-- {
+		coder, rest, found := synthetic.NewCoder(r.upload.Channel, r.upload.Track, site, node, uint64(life)), r.spooled, true
+		for from, end := 0, 0; found && from < len(tokens); from = end {
+			end = coder.ChunkEnd(from, len(tokens))
+			_, rest, found = bytes.Cut(rest, coder.AppendFrames(nil, n, from, tokens[from:end]))
+		}
+		if found && bytes.HasPrefix(r.spooled, coder.Init()) {
+			return true
+		}
+	}
+	return false
 }
 
 // lane returns where its uploads wait at a store. One that makes no progress reports stands for an outside encoder.

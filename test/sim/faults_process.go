@@ -15,6 +15,9 @@ func (p *process) cutPower() (undo func()) {
 			s.mark("torn write")
 		}
 	}
+	if e, ok := p.node.(*encoderNode); ok {
+		e.folder, _ = e.folder.afterPowerCut(newDice(e.lot(e.name, e.now), 0))
+	}
 	return undo
 }
 

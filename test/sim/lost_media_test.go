@@ -39,13 +39,24 @@ func dropInput(s *site) (undo func()) {
 func killEncoder(s *site) (undo func()) { return s.encoder.kill() }
 
 func TestEncodersThatRestartWhileTheirStoresAreDownKeepWhatTheyMade(t *testing.T) {
-	marked := openbug.Expect(t, "encoder-restart-loses-its-backlog", "are gaps")
-	playLoss(t, marked, config.Habits{}, func(w *world, ch *channel) (from, to timeline.Slot) {
+	playLoss(t, t, config.Habits{}, func(w *world, ch *channel) (from, to timeline.Slot) {
 		from = w.liveSlot(ch)
 		startStores := each(w.stores, (*storeNode).kill)
 		w.during(30*time.Second, nothing)
 		to = w.liveSlot(ch)
 		w.during(100*ms, each(w.sites[:], killEncoder))
+		w.during(10*time.Second, startStores)
+		return from, to
+	})
+}
+
+func TestASpoolOutlastsKeepAPowerCutAndNewInitSegments(t *testing.T) {
+	playLoss(t, t, config.Habits{Restarts: config.NewDates}, func(w *world, ch *channel) (from, to timeline.Slot) {
+		from = w.liveSlot(ch)
+		startStores := each(w.stores, (*storeNode).kill)
+		w.during(4*time.Minute, nothing)
+		to = w.liveSlot(ch)
+		w.during(100*ms, each(w.sites[:], func(s *site) func() { return s.encoder.cutPower() }))
 		w.during(10*time.Second, startStores)
 		return from, to
 	})

@@ -27,6 +27,7 @@ type request struct {
 	run                           string
 	needs                         outcome.Digest // the init segment that it was made under
 
+	spooled  []byte // the body, if it is from the spool
 	adapter  *ingest.Upload
 	ref      store.Ref
 	part     synthetic.Part // the latest

@@ -1,8 +1,8 @@
 // Package synthetic is the stand-in for a site's live encoder: it sorts the source's frames into slots
 // by their timestamps alone, and hands each track's segments to an uploader for the site's store.
 //
-// An Encoder is a state machine. It starts no goroutine, reads no clock, does no I/O and saves
-// nothing: its host calls it under one lock, and it acts through Options.
+// An Encoder is a state machine. It starts no goroutine, reads no clock and does no I/O:
+// its host calls it under one lock, and it acts through Options.
 package synthetic
 
 import (
@@ -11,6 +11,7 @@ import (
 	"math"
 	"time"
 
+	"lockstep/internal/encoder/spool"
 	"lockstep/internal/encoder/synthetic/feed"
 	"lockstep/internal/encoder/uploader"
 	"lockstep/internal/media/timeline"
@@ -50,7 +51,9 @@ type Options struct {
 	MinPart int
 	// HasStreams reports whether an open upload costs no connection. Most of a small segment is then sent ahead too. It may be nil.
 	HasStreams func() bool
-	Log        *slog.Logger
+	// Spool is as in uploader.Options.
+	Spool *spool.Spool
+	Log   *slog.Logger
 }
 
 // Encoder cuts one node's share of a site's channels.
@@ -72,6 +75,9 @@ type Encoder struct {
 func New(o Options) *Encoder {
 	e := &Encoder{options: o, alarms: alarms{log: cmp.Or(o.Log, slog.New(slog.DiscardHandler))}}
 	e.uploader.Options = uploader.Options{Send: o.Send, State: o.State, Failed: e.alarms.failed, Abandoned: e.alarms.abandoned}
+	if _, node, _ := Find(o.Cluster, o.Name); !node.Habits.NoResends && !node.Habits.NoProgressReports {
+		e.uploader.Spool = o.Spool // one with those habits stands for an outside encoder
+	}
 	e.Reconfigure(o.Cluster)
 	return e
 }

@@ -51,7 +51,7 @@ func (ch *Channel) dueSignals() (onAir, standby []cue.Signal) {
 		return ch.sourceNow > min(max(due, ch.backlogAt), due+cue.Longest)+signalLingers
 	})
 	for _, s := range ch.signals {
-		if ch.OnAir == nil || ch.OnAir(s) {
+		if ch.isOnAir(s) {
 			onAir = append(onAir, s)
 		} else {
 			standby = append(standby, s)

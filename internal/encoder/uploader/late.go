@@ -27,6 +27,7 @@ func (t *Track) setAside(gaps []wire.Pending) {
 	if len(gaps) == 0 {
 		return
 	}
+	t.recall(setOf(gaps))
 	t.parcels = slices.DeleteFunc(t.parcels, func(p *parcel) bool {
 		isLate := p.State == Complete && p.upload == nil && within(gaps, p.slot)
 		if isLate && !slices.ContainsFunc(t.late.parcels, func(other *parcel) bool { return other.slot == p.slot }) {
@@ -37,7 +38,7 @@ func (t *Track) setAside(gaps []wire.Pending) {
 }
 
 func (t *Track) abandonLate(which func(*parcel) bool) {
-	t.late.parcels = slices.DeleteFunc(t.late.parcels, func(p *parcel) bool {
+	t.discard(&t.late.parcels, func(p *parcel) bool {
 		gone := which(p)
 		if gone && p.upload == nil {
 			t.channel.uploader.Abandoned(t.channel.cfg, t.index, p.slot)
@@ -82,7 +83,7 @@ func (t *Track) settleLate(u *Upload, status int, message string, now time.Durat
 		p.faults++
 	}
 	if accepted {
-		t.late.parcels = slices.DeleteFunc(t.late.parcels, func(other *parcel) bool { return other == p })
+		t.discard(&t.late.parcels, func(other *parcel) bool { return other == p })
 		return
 	}
 	// It goes last, since a store with no room may have kept it in memory, and be able to lend the next one too.

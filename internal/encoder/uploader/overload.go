@@ -110,8 +110,7 @@ func (t *Track) holdsBack(r *route, p *parcel) bool {
 // it may be paused, and would have to read them all before it knew which are still needed.
 func (t *Track) awaitsEarlier(r *route, next *parcel) bool {
 	s := r.store
-	silent := s.replied && s.untilSilent == 0
-	if !s.overload.holds && !silent && !next.deferred {
+	if !s.overload.holds && !s.isSilent() && !next.deferred {
 		return false
 	}
 	// A stream begins as the segment before it ends, and so is held up only by the one before that.

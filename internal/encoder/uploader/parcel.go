@@ -33,6 +33,7 @@ type parcel struct {
 	broken   bool    // an upload of it has ended, so the next goes whole
 	tried    bool    // an upload of all of it has failed
 	deferred bool    // overload has kept it from its first try; see overload.go
+	spooled  bool    // it has been handed to the spool
 	faults   int     // tries in a row in which a store found fault with the request
 }
 
@@ -43,16 +44,24 @@ func (p *parcel) spurned() bool { return p.faults > 1 }
 // Put hands over the newest state of a slot's segment. Call it as soon as the slot is begun, so that
 // it is pending from then on. A complete copy is never replaced before a store has taken it.
 func (t *Track) Put(n timeline.Slot, s Segment, now time.Duration) {
-	at, found := slices.BinarySearchFunc(t.parcels, n, func(p *parcel, n timeline.Slot) int { return cmp.Compare(p.slot, n) })
-	if !found {
-		t.parcels = slices.Insert(t.parcels, at, &parcel{slot: n})
+	if t.spooled.onlyOnDisk.Has(n) {
+		return
 	}
-	if p := t.parcels[at]; p.State != Complete {
+	if p := t.parcelOf(n); p.State != Complete {
 		p.Segment = s
 	}
 	if s.Body != nil {
 		t.pump(now)
 	}
+}
+
+// parcelOf makes one if the slot has none.
+func (t *Track) parcelOf(n timeline.Slot) *parcel {
+	at, found := slices.BinarySearchFunc(t.parcels, n, func(p *parcel, n timeline.Slot) int { return cmp.Compare(p.slot, n) })
+	if !found {
+		t.parcels = slices.Insert(t.parcels, at, &parcel{slot: n})
+	}
+	return t.parcels[at]
 }
 
 // IsGrowing reports whether a slot's segment has been begun, and is neither short nor complete.
@@ -63,7 +72,7 @@ func (t *Track) IsGrowing(n timeline.Slot) bool {
 // abandon gives up parcels, and ends their uploads with what has been made.
 func (t *Track) abandon(which func(*parcel) bool) {
 	t.abandonLate(which)
-	t.parcels = slices.DeleteFunc(t.parcels, func(p *parcel) bool {
+	t.discard(&t.parcels, func(p *parcel) bool {
 		if !which(p) {
 			return false
 		}

@@ -75,7 +75,8 @@ func (c *Uploader) Replied(store string, all []wire.Reply) {
 			}
 			t.setAside(ofTrack(reply.Gaps, i))
 			if done := ofTrack(reply.Done, i); len(done) > 0 {
-				t.parcels = slices.DeleteFunc(t.parcels, func(p *parcel) bool { return p.State != Growing && p.upload == nil && within(done, p.slot) })
+				t.discardOnDisk(setOf(done))
+				t.discard(&t.parcels, func(p *parcel) bool { return p.State != Growing && p.upload == nil && within(done, p.slot) })
 			}
 		}
 		if ch.Hear != nil {
@@ -137,6 +138,13 @@ func (t *Track) pending() (ranges []wire.Pending) {
 			ranges[last].To++
 		default:
 			ranges = append(ranges, wire.Pending{From: p.slot, To: p.slot + 1})
+		}
+	}
+	if len(t.spooled.onlyOnDisk) > 0 {
+		all := setOf(ranges).Union(t.spooled.onlyOnDisk)
+		ranges = ranges[:0]
+		for from, to := range all.Ranges() {
+			ranges = append(ranges, wire.Pending{From: from, To: to})
 		}
 	}
 	if extra := len(ranges) - wire.MaxPending; extra > 0 {

@@ -56,6 +56,10 @@ func (c *Uploader) storeNamed(name string) *store {
 	return c.stores[i]
 }
 
+func (s *store) isSilent() bool { return s.replied && s.untilSilent == 0 }
+
+func (s *store) answers() bool { return !s.away && !s.isSilent() }
+
 func (s *store) backlog() int { return s.busy[recent] + s.busy[old] + s.busy[expiring] }
 
 func (s *store) full() bool { return s.busy[live]+s.backlog()+s.busy[late] >= MaxUploads }

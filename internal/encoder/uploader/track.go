@@ -23,6 +23,7 @@ type Track struct {
 	init       []byte
 	parcels    []*parcel // by slot
 	late       lateCopies
+	spooled    spooled
 	routes     []*route
 	incomplete [2]timeline.Slot // one past the newest, by slot number modulo their count
 
@@ -51,7 +52,7 @@ type route struct {
 // over reports whether the store's last slot is too old to be sent.
 func (r *route) over() bool {
 	ch := r.track.channel
-	return min(r.to, ch.cfg.End) < ch.current-ch.keep()
+	return min(r.to, ch.cfg.End) < ch.oldestKept()
 }
 
 // SetInit gives the init segment that a store must have before the track's segments. A store reads each
@@ -82,19 +83,28 @@ func (t *Track) reroute(tenures config.Tenures) {
 
 func (t *Track) close() {
 	t.routes = nil
+	t.abandonOnDisk(t.spooled.onlyOnDisk)
 	t.abandon(func(*parcel) bool { return true })
+}
+
+// routeAt returns the route of a slot, or nil.
+func (t *Track) routeAt(n timeline.Slot) *route {
+	if i := slices.IndexFunc(t.routes, func(r *route) bool { return n < r.to }); i >= 0 {
+		return t.routes[i]
+	}
+	return nil
 }
 
 // routeOf returns the route that a parcel could start on now, or nil.
 func (t *Track) routeOf(p *parcel) *route {
-	i := slices.IndexFunc(t.routes, func(r *route) bool { return p.slot < r.to })
-	if i < 0 || !t.routes[i].hasInit || p.upload != nil || p.Body == nil {
+	r := t.routeAt(p.slot)
+	if r == nil || !r.hasInit || p.upload != nil || p.Body == nil {
 		return nil
 	}
-	if p.State != Short && within(t.routes[i].advice.later, p.slot) && t.channel.classOf(p.slot) != expiring {
+	if p.State != Short && within(r.advice.later, p.slot) && t.channel.classOf(p.slot) != expiring {
 		return nil
 	}
-	return t.routes[i]
+	return r
 }
 
 // pump sends whatever may be sent now.
@@ -242,7 +252,10 @@ func (t *Track) settle(u *Upload, p *parcel, status int) {
 	isThis := func(other *parcel) bool { return other == p }
 	switch {
 	case accepted && u.last.Last && sentAsItIs:
-		t.parcels = slices.DeleteFunc(t.parcels, isThis)
+		t.discard(&t.parcels, isThis)
+		if p.isFromSpool() {
+			t.recallOldest(u.route)
+		}
 	case !accepted && !lacksInit && u.last.Last && t.channel.uploader.Terms.NoResends:
 		t.abandon(isThis)
 	}

@@ -2,9 +2,8 @@
 // taken it, sends live ones first, and tells the stores the source's time and what is still pending.
 // It knows nothing of how segments are made: see Body.
 //
-// An Uploader is a state machine. It starts no goroutine, reads no clock, does no I/O and saves
-// nothing: its host calls it under one lock, and it acts through Options. Since nothing is saved,
-// an encoder that restarts owes nothing, and rejoins without it.
+// An Uploader is a state machine. It starts no goroutine, reads no clock and does no I/O: its host calls it
+// under one lock, and it acts through Options. An encoder that restarts owes what it finds in its spool.
 package uploader
 
 import (
@@ -12,6 +11,7 @@ import (
 	"slices"
 	"time"
 
+	"lockstep/internal/encoder/spool"
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/outcome"
 	"lockstep/internal/plan/config"
@@ -34,11 +34,13 @@ type Options struct {
 	// Failed reports an upload that was not taken, and Abandoned a segment that never will be.
 	Failed    func(u *Upload, status int, message string)
 	Abandoned func(ch *config.Channel, track int, slot timeline.Slot)
+	// Spool may be nil. Its host does its work.
+	Spool *spool.Spool
 }
 
 // Terms is what may change while an Uploader runs.
 type Terms struct {
-	Keep   time.Duration // how long a segment is worth sending; DefaultKeep if 0
+	Keep   time.Duration // how long a segment stays in memory; DefaultKeep if 0
 	Window timeline.Slot // the segments of a live manifest, which are sent again before older ones
 	// Chains sends a segment's parts in one request. No Body may then start with an init segment, since
 	// a store would take the request for a stream, and answer only for its last part.
@@ -71,11 +73,12 @@ type Channel struct {
 	voters    voters
 	published [config.MaxTracks]config.Format // as stores have stated
 
-	sourceNow time.Duration
-	timed     bool
-	current   timeline.Slot
-	signals   []cue.Signal
-	input     wire.InputState
+	sourceNow   time.Duration
+	timed       bool
+	current     timeline.Slot
+	signals     []cue.Signal
+	spooledCues spooledCues
+	input       wire.InputState
 	// backlogAt is the source's time when a slot that is no longer live last waited for a store.
 	backlogAt time.Duration
 }
@@ -89,13 +92,20 @@ func (c *Uploader) Open(cfg *config.Channel) *Channel {
 
 // Route follows a change of the cluster file that leaves the channel's fingerprint as it was.
 func (ch *Channel) Route(cfg *config.Channel, tenures config.Tenures) {
-	for i := len(ch.tracks); i < len(cfg.Tracks); i++ {
+	known := min(len(ch.tracks), len(cfg.Tracks))
+	for i := known; i < len(cfg.Tracks); i++ {
 		ch.tracks = append(ch.tracks, &Track{channel: ch, index: i})
 	}
 	for _, t := range ch.tracks[len(cfg.Tracks):] {
 		t.close()
 	}
 	ch.cfg, ch.tracks = cfg, ch.tracks[:len(cfg.Tracks)]
+	for _, t := range ch.tracks[known:] {
+		t.openSpool()
+	}
+	if known == 0 {
+		ch.recallCues()
+	}
 	ch.voters.planned = tenures
 	ch.reroute()
 }
@@ -116,6 +126,8 @@ func (ch *Channel) Close() {
 	for _, t := range ch.tracks {
 		t.close()
 	}
+	ch.signals = nil
+	ch.saveCues()
 	ch.uploader.channels = slices.DeleteFunc(ch.uploader.channels, func(other *Channel) bool { return other == ch })
 }
 
@@ -123,25 +135,30 @@ func (ch *Channel) Close() {
 func (c *Uploader) Tick(now time.Duration) {
 	c.reviewOverload(now)
 	for _, ch := range c.channels {
-		keep := ch.keep()
 		for _, t := range ch.tracks {
 			if now < t.restsUntil {
 				continue
 			}
 			t.rest(now)
-			t.abandon(func(p *parcel) bool { return max(ch.current-p.slot, p.slot-ch.current) > keep })
+			t.tendSpool()
+			t.abandon(t.hasLapsed)
 			t.pump(now)
 		}
+		ch.saveCues()
 	}
 }
 
-// keep returns for how many slots after its own a segment is worth sending.
+// keep returns for how many slots after its own a segment stays in memory.
 func (ch *Channel) keep() timeline.Slot {
 	const fewest = 3
 	if ch.uploader.Terms.NoResends {
 		return ch.cfg.Slots(1) // it may be sent while it is live
 	}
 	return max(ch.cfg.Slots(fewest), timeline.Slot(cmp.Or(ch.uploader.Terms.Keep, DefaultKeep)/ch.cfg.Duration())+1)
+}
+
+func (ch *Channel) isPastKeep(n timeline.Slot) bool {
+	return max(ch.current-n, n-ch.current) > ch.keep()
 }
 
 // classOf sorts a slot by how much viewers need it.
@@ -151,7 +168,7 @@ func (ch *Channel) classOf(n timeline.Slot) class {
 		return live
 	case age <= ch.cfg.Slots(ch.uploader.Terms.Window+outcome.PauseSlots): // the window of an edge that trails by all that it may
 		return recent
-	case age <= ch.keep()/2:
+	case age <= ch.keep()/2, age > ch.keep(): // one that has outlasted keep is safe on disk
 		return old
 	}
 	return expiring

@@ -112,7 +112,7 @@ func (ch *Channel) onlyTo(s *store) timeline.Slot {
 // reportsTo returns the stores that get the channel's progress reports: all that vote on a slot which may still be sent,
 // or are planned to. Until one has stated the voters, any that the plan has ever named may be one.
 func (ch *Channel) reportsTo() (stores []*store) {
-	stated, oldest := ch.newestVoters().Stores, ch.current-ch.keep()
+	stated, oldest := ch.newestVoters().Stores, ch.oldestKept()
 	for _, tenure := range slices.Concat(stated, ch.voters.planned) {
 		over := ch.cfg.End < oldest || stated != nil && tenure.To < oldest
 		if over || tenure.Store == "" {

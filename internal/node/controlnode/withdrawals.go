@@ -1,6 +1,7 @@
 package controlnode
 
 // Takedowns and revocations are never undone, so a node that reaches no member can take them from any store or packager.
+// So does an encoder at all times: its share has no takedowns, and its spool must obey them.
 
 import (
 	"context"
@@ -45,8 +46,11 @@ func (n *Node) serveWithdrawals(w http.ResponseWriter, _ *http.Request) {
 }
 
 func (n *Node) askForWithdrawals(ctx context.Context) {
-	if n.follower.Status().Current || n.AwaitsImport() {
+	askedOf, current := withdrawalsAskedOf, n.follower.Status().Current
+	if current && n.Role != "encoder" || n.AwaitsImport() {
 		return
+	} else if current {
+		askedOf = 1
 	}
 	ctx, cancel := context.WithTimeout(ctx, withdrawalsEvery)
 	defer cancel()
@@ -55,7 +59,7 @@ func (n *Node) askForWithdrawals(ctx context.Context) {
 	})
 	var asking sync.WaitGroup
 	before := n.withdrawals()
-	for _, i := range rand.Perm(len(others))[:min(len(others), withdrawalsAskedOf)] {
+	for _, i := range rand.Perm(len(others))[:min(len(others), askedOf)] {
 		asking.Go(func() {
 			var theirs withdrawals
 			if mtls.Call(ctx, n.client, http.MethodGet, "http://"+others[i]+withdrawalsPath, nil, &theirs) == nil {

@@ -45,7 +45,7 @@ func Run(ctx context.Context, live *config.Live, name string, log *slog.Logger) 
 	return RunWith(ctx, live, synthetic.Options{Name: name, Log: log})
 }
 
-// RunWith is Run with the core's options. It sets Cluster, Send, State, Life and HasStreams itself.
+// RunWith is Run with the core's options. It sets Cluster, Send, State, Life, HasStreams and Spool itself.
 func RunWith(ctx context.Context, live *config.Live, o synthetic.Options) error {
 	cluster := live.Current()
 	site, self, found := synthetic.Find(cluster, o.Name)
@@ -68,9 +68,13 @@ func RunWith(ctx context.Context, live *config.Live, o synthetic.Options) error 
 		n.core.Answered(u, status, message, timeline.Now())
 	}
 	n.stores.Replied = func(store string, all []wire.Reply) { n.core.Replied(store, all) }
+	var stopSpool func()
+	o.Spool, stopSpool = startSpool(ctx, dataFolder(cluster.Sites[site], self), live, o.Log)
+	defer stopSpool()
 	defer func() {
 		n.mu.Lock()
 		defer n.mu.Unlock()
+		n.core.Uploader().SpoolAll()
 		n.feeds.Close()
 		n.stores.Close()
 	}()

@@ -88,8 +88,11 @@ func (c *Client) Send(p uploader.Part) {
 		return
 	}
 	r, pool := &request{part: p, run: c.run}, c.poolOf(p.Store)
-	// An init segment also probes a store that is away, for which it needs a connection of its own.
-	if pool.streams.accepted && !p.Init {
+	if p.FromSpool() {
+		r.run += "-spool"
+	}
+	// A stream is of one run. An init segment also probes a store that is away, for which it needs a connection of its own.
+	if pool.streams.accepted && r.run == c.run && !p.Init {
 		c.sendOnStream(pool, r, false)
 	} else {
 		c.sendAlone(pool, r)

@@ -81,7 +81,8 @@ type Encoder struct {
 	Listen  string        // defaults to Address
 	Differ  bool          // make bytes unlike any other site's, as real encoders do
 	Beside  string        // a store whose name places its channels, in place of its own
-	Keep    time.Duration // how long it goes on sending a segment that no store has taken; 0 for its default
+	Keep    time.Duration // how long it holds in memory a segment that no store has taken; 0 for its default
+	Data    string        // its folder; empty for the default
 	Habits  Habits
 	Drain   bool // its channels are to be moved to others
 }

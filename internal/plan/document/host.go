@@ -105,7 +105,7 @@ func SetHostSettings(c, host *config.Cluster, former map[string][]string) {
 		for j := range site.Encoders {
 			e, own := &site.Encoders[j], encoders[site.Encoders[j].Name]
 			reach(e.Name, &e.Address, own.Address)
-			e.Listen = listen(e.Address, own.Listen, own.Address)
+			e.Listen, e.Data = listen(e.Address, own.Listen, own.Address), own.Data
 		}
 	}
 	regions := byName(host.Regions, func(r config.Region) string { return r.Name })

@@ -135,6 +135,9 @@ func (ch *Channel) LeavesToSender(t *slots.Track) bool {
 func (ch *Channel) sortPending(t *slots.Track, pending []supply.Slots, sends *sending, resume resumption) (done, later, urgent []wire.Pending) {
 	oldLeft := policy.OldRanges
 	current, live, horizon := ch.Slot(), ch.LiveFrom(), ch.Horizon()
+	if archived := min(ch.LowWatermark.Below, live); pending[0].From < archived {
+		done = append(done, wire.Pending{From: pending[0].From, To: archived})
+	}
 	for i, run := range pending {
 		if i == len(pending)-1 {
 			run.To++ // which it may begin before the next reply

@@ -1,0 +1,213 @@
+// Package spool keeps on an encoder's disk the segments that no store has taken, so that they outlast a restart
+// and need no memory. Each is a file of its own. See journal/encoder-spool.md.
+//
+// A Spool is safe for concurrent use. Only Open, Work and Read touch the disk, so a slow disk holds up no live segment.
+package spool
+
+import (
+	"container/list"
+	"slices"
+	"sync"
+	"time"
+
+	"lockstep/internal/base/disk"
+	"lockstep/internal/base/span"
+	"lockstep/internal/media/timeline"
+)
+
+// Slots is some of a track's.
+type Slots = span.Set[timeline.Slot]
+
+// Key names a track. A channel that is booked anew has another fingerprint, and so none of the old one's segments.
+type Key struct {
+	Channel, Track string
+	Fingerprint    uint64
+	PerSegment     timeline.Slot // slots, since a takedown counts in segments
+}
+
+// Segment is media, and the init segment that it decodes with.
+type Segment struct{ Init, Media []byte }
+
+// Spool is one encoder's folder.
+type Spool struct {
+	folder disk.Folder
+	free   func() (int64, error)
+
+	mu      sync.Mutex
+	tracks  map[Key]*track
+	queued  list.List // of *entry that are yet to be written, oldest first
+	written list.List // likewise
+	used    int64     // by those that are written
+	dropped []string  // files that are yet to be removed
+}
+
+type track struct {
+	entries map[timeline.Slot]*entry
+	saved   Slots
+	newest  Segment // at Open
+}
+
+type entry struct {
+	Key
+	slot    timeline.Slot
+	savedAt time.Time
+	size    int64
+	content func() Segment // nil once it is written
+	place   *list.Element  // nil once it is dropped
+}
+
+// Open reads what an earlier process left in a folder. free returns the room on its file system.
+func Open(folder disk.Folder, free func() (int64, error)) (*Spool, error) {
+	names, err := folder.List()
+	if err != nil {
+		return nil, err
+	}
+	s := &Spool{folder: folder, free: free, tracks: map[Key]*track{}}
+	var found []*entry
+	for _, name := range names {
+		if e, ok := parseName(name); ok {
+			e.size = s.sizeOf(name)
+			found = append(found, e)
+		}
+	}
+	slices.SortStableFunc(found, func(a, b *entry) int { return a.savedAt.Compare(b.savedAt) })
+	for _, e := range found {
+		s.add(e)
+		s.noteWritten(e)
+	}
+	for key, t := range s.tracks {
+		// Read drops a file that a crash has torn, so the one before is tried next.
+		for len(t.saved) > 0 {
+			last := t.saved[len(t.saved)-1] - 1
+			if t.newest = s.Read(key, last); t.saved.Has(last) {
+				break
+			}
+		}
+	}
+	return s, nil
+}
+
+// Save queues a slot for Work, which calls content. It replaces any that the slot has.
+func (s *Spool) Save(key Key, n timeline.Slot, content func() Segment) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.add(&entry{Key: key, slot: n, content: content})
+}
+
+// Drop forgets some slots, and has Work remove their files.
+func (s *Spool) Drop(key Key, slots Slots) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for from, to := range slots.Ranges() {
+		s.dropRange(s.tracks[key], from, to)
+	}
+}
+
+// Saved returns a track's slots that are durable, and whether it has any that are or will be.
+func (s *Spool) Saved(key Key) (saved Slots, some bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if t := s.tracks[key]; t != nil {
+		return t.saved, true
+	}
+	return nil, false
+}
+
+// Newest returns the last segment of a track that Open found.
+func (s *Spool) Newest(key Key) Segment {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if t := s.tracks[key]; t != nil {
+		return t.newest
+	}
+	return Segment{}
+}
+
+// Size returns the length of a slot's file.
+func (s *Spool) Size(key Key, n timeline.Slot) int {
+	if e := s.find(key, n); e != nil {
+		return int(e.size)
+	}
+	return 0
+}
+
+// Read returns nothing if a slot cannot be read. It drops one that is damaged, but not one whose disk may yet answer.
+func (s *Spool) Read(key Key, n timeline.Slot) Segment {
+	e := s.find(key, n)
+	if e == nil {
+		return Segment{}
+	}
+	content, err := disk.ReadAll(s.folder, e.name())
+	segment, whole := parseFile(e.name(), content)
+	if !whole && (err == nil || isGone(err)) {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		s.drop(e)
+	}
+	return segment
+}
+
+// find returns a slot's entry if that is written.
+func (s *Spool) find(key Key, n timeline.Slot) *entry {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if t := s.tracks[key]; t != nil && t.saved.Has(n) {
+		return t.entries[n]
+	}
+	return nil
+}
+
+func (s *Spool) sizeOf(name string) (size int64) {
+	if r, err := s.folder.Open(name); err == nil {
+		defer r.Close()
+		size, _ = r.Size() // it only shares out room
+	}
+	return size
+}
+
+func (s *Spool) add(e *entry) {
+	s.dropRange(s.tracks[e.Key], e.slot, e.slot+1)
+	if s.tracks[e.Key] == nil {
+		s.tracks[e.Key] = &track{entries: map[timeline.Slot]*entry{}}
+	}
+	s.tracks[e.Key].entries[e.slot], e.place = e, s.queued.PushBack(e)
+}
+
+func (s *Spool) noteWritten(e *entry) {
+	t := s.tracks[e.Key]
+	s.queued.Remove(e.place)
+	e.place, e.content = s.written.PushBack(e), nil
+	t.saved, s.used = t.saved.Union(span.Range(e.slot, e.slot+1)), s.used+room(e.size)
+}
+
+// dropRange takes a track that may be nil.
+func (s *Spool) dropRange(t *track, from, to timeline.Slot) {
+	switch {
+	case t == nil:
+	case to-from == 1:
+		s.drop(t.entries[from])
+	default:
+		for n, e := range t.entries {
+			if from <= n && n < to {
+				s.drop(e)
+			}
+		}
+	}
+}
+
+func (s *Spool) drop(e *entry) {
+	if e == nil || e.place == nil {
+		return
+	}
+	t := s.tracks[e.Key]
+	if e.content != nil {
+		s.queued.Remove(e.place)
+	} else {
+		s.written.Remove(e.place)
+		t.saved, s.used, s.dropped = t.saved.Minus(span.Range(e.slot, e.slot+1)), s.used-room(e.size), append(s.dropped, e.name())
+	}
+	e.place = nil
+	if delete(t.entries, e.slot); len(t.entries) == 0 {
+		delete(s.tracks, e.Key)
+	}
+}

@@ -1,0 +1,76 @@
+package encodernode
+
+import (
+	"cmp"
+	"context"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"time"
+
+	"lockstep/internal/base/disk"
+	"lockstep/internal/base/monitor"
+	"lockstep/internal/encoder/spool"
+	"lockstep/internal/encoder/synthetic"
+	"lockstep/internal/media/timeline"
+	"lockstep/internal/plan/config"
+)
+
+const (
+	// spoolStopsWithin bounds the last writes of an encoder that is told to stop, since a disk may hang.
+	spoolStopsWithin = 3 * time.Second
+
+	onlyInMemory = "segments that no store takes cannot be saved, and so last only for keep, and not through a restart"
+)
+
+// dataFolder returns an encoder's. Unless its file gives one, it is in the folder that systemd has made
+// for the service, or else next to where the site's first store has its own.
+func dataFolder(site config.Site, self config.Encoder) string {
+	parent := os.Getenv("STATE_DIRECTORY")
+	for _, s := range site.Stores {
+		if s.Data != "" {
+			parent = cmp.Or(parent, filepath.Dir(s.Data))
+		}
+	}
+	return cmp.Or(self.Data, filepath.Join(parent, self.Name))
+}
+
+// startSpool opens the spool in a data folder, and does its work until stop is called. It is nil if the folder
+// cannot be used: an encoder with no disk is better than none.
+func startSpool(ctx context.Context, data string, live *config.Live, log *slog.Logger) (s *spool.Spool, stop func()) {
+	path := filepath.Join(data, "spool")
+	err := disk.MakeDir(path)
+	if err == nil {
+		s, err = spool.Open(disk.Dir(path), func() (int64, error) {
+			_, free, err := disk.Space(path)
+			return free, err
+		})
+	}
+	if err != nil {
+		log.Error(onlyInMemory, "cause", err, "remedy", "give the encoder a folder with `data`")
+		return nil, func() {}
+	}
+	complaints := monitor.NewComplaints(log)
+	work := func() {
+		for more := true; more; {
+			if more, err = s.Work(time.Now(), live.Takedowns()); err != nil {
+				complaints.Add(onlyInMemory, "folder", path, "cause", err)
+				return
+			}
+		}
+	}
+	ctx, cancel := context.WithCancel(context.WithoutCancel(ctx))
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
+		timeline.Every(ctx, synthetic.TickEvery, work)
+		work()
+	}()
+	return s, func() {
+		cancel()
+		select {
+		case <-done:
+		case <-time.After(spoolStopsWithin):
+		}
+	}
+}
