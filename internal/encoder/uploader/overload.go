@@ -128,10 +128,14 @@ func (t *Track) awaitsEarlier(r *route, next *parcel) bool {
 }
 
 // classOf is the class of the parcel's slot, but that one which was deferred stays live within the window: no later slot can be listed before it.
+// One that is on disk is not about to expire.
 func (t *Track) classOf(p *parcel) class {
 	c := t.channel.classOf(p.slot)
 	if c == recent && p.deferred && !p.tried {
 		return live
+	}
+	if c == expiring && t.isSaved(p) {
+		return old
 	}
 	return c
 }

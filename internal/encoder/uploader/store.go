@@ -22,7 +22,7 @@ const (
 	live   class = iota // init segments, the slot being made and the one before
 	recent              // the rest of the live window
 	old
-	expiring // kept for half its time already
+	expiring // kept for half its time already, and only in memory
 	late     // its slot is a gap; see late.go
 	classes
 )

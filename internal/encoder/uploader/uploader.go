@@ -168,7 +168,7 @@ func (ch *Channel) classOf(n timeline.Slot) class {
 		return live
 	case age <= ch.cfg.Slots(ch.uploader.Terms.Window+outcome.PauseSlots): // the window of an edge that trails by all that it may
 		return recent
-	case age <= ch.keep()/2, age > ch.keep(): // one that has outlasted keep is safe on disk
+	case age <= ch.keep()/2:
 		return old
 	}
 	return expiring

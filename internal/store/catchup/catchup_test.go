@@ -60,3 +60,13 @@ func TestABacklogIsSortedIntoWhatIsDoneAndWhatIsAtRisk(t *testing.T) {
 		t.Errorf("the reply is %+v", reply)
 	}
 }
+
+func TestABacklogThatIsArchivedIsDone(t *testing.T) {
+	r, ch := afterAPause(t, first+100)
+	r.LowWatermark = outcome.Outset(first + 60)
+	ch.supply.Hear(supply.ProgressReport{Now: r.Now(), Pending: [][]supply.Slots{{{From: first, To: first + 100}}}})
+	var reply wire.Reply
+	if ch.SortBacklog(&reply); !slices.Equal(reply.Done[0], []wire.Pending{{From: first, To: first + 60}}) {
+		t.Errorf("the reply is %+v", reply)
+	}
+}
