@@ -27,7 +27,8 @@ sites:
       - name: ashford-encoder-1
         address: 127.0.0.1:8010          # UDP, for frames
         differ: false                    # true makes bytes unlike any other site's, as real encoders do
-        keep: 3m                         # how long it holds a segment that no store has taken
+        keep: 3m                         # how long it holds in memory a segment that no store has taken
+        # data: data/ashford-encoder-1   # where it saves those
         # beside: ashford-store-1        # feed that store's channels
     stores:                              # the site's channels are spread over them
       - name: ashford-store-1

@@ -65,5 +65,5 @@ The slot in which the site returns still took 660 ms.
 - The control log lost its leader once in the run on three cores, for 1.7 s. Raft's timeout is still 500 ms.
 - A slow receiver does not slow its sender's encoder, so its queue of votes can still delay the higher priority.
 - An archive that catches up still raised the lag to 3.4 s, on cores that it shared with the stores.
-- A stalled channel [loses media](bugs/overload-outlasts-keep.md) if the overload outlasts its encoders' `keep`. Outside encoders are not held back at all.
+- A stalled channel [lost media](bugs/overload-outlasts-keep.md) if the overload outlasted its encoders' `keep`, until they had [a spool](encoder-spool.md). Outside encoders are not held back at all.
 - Real-size channels, separate machines and 3,000 channels have not been run again.

@@ -46,6 +46,7 @@ services:
   ashford-encoder-1:
     <<: *node
     command: [encoder, --config=/etc/lockstep/cluster.yaml, --name=ashford-encoder-1]
+    volumes: ["config:/etc/lockstep:ro", "ashford-encoder-1:/var/lib/lockstep"]
   ashford-store-1:
     <<: *node
     command: [store, --config=/etc/lockstep/cluster.yaml, --name=ashford-store-1]
@@ -54,6 +55,7 @@ services:
   brennan-point-encoder-1:
     <<: *node
     command: [encoder, --config=/etc/lockstep/cluster.yaml, --name=brennan-point-encoder-1]
+    volumes: ["config:/etc/lockstep:ro", "brennan-point-encoder-1:/var/lib/lockstep"]
   brennan-point-store-1:
     <<: *node
     command: [store, --config=/etc/lockstep/cluster.yaml, --name=brennan-point-store-1]
@@ -62,6 +64,7 @@ services:
   coralline-encoder-1:
     <<: *node
     command: [encoder, --config=/etc/lockstep/cluster.yaml, --name=coralline-encoder-1]
+    volumes: ["config:/etc/lockstep:ro", "coralline-encoder-1:/var/lib/lockstep"]
   coralline-store-1:
     <<: *node
     command: [store, --config=/etc/lockstep/cluster.yaml, --name=coralline-store-1]
@@ -83,5 +86,8 @@ volumes:
   ashford-store-1:
   brennan-point-store-1:
   coralline-store-1:
+  ashford-encoder-1:
+  brennan-point-encoder-1:
+  coralline-encoder-1:
   north-packager-1:
   south-packager-1:

@@ -15,7 +15,6 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [hlsjs-retries-a-gaps-parts](hlsjs-retries-a-gaps-parts.md) | hls.js stalls on the saved parts of a segment that is a gap |
 | [drained-site-beats-a-late-one](drained-site-beats-a-late-one.md) | A drained site's pictures air if the others' uploads begin over a segment late |
 | [drop-out-ends-the-wait-for-a-site](drop-out-ends-the-wait-for-a-site.md) | An old slot waits only 10 s for the only site that has it, if another site's input dropped out |
-| [encoder-restart-loses-its-backlog](encoder-restart-loses-its-backlog.md) | An encoder that restarts while its store is down loses the segments that it held |
 | [first-scene-cut-costs-a-slot](first-scene-cut-costs-a-slot.md) | A scene cut on an encoder's first boundary can cost its first slot |
 | [first-swing-of-jitter-airs](first-swing-of-jitter-airs.md) | The first swing of jitter in a sound's timestamps leaves a drop-out, unreported |
 | [good-copy-loses-with-time-left](good-copy-loses-with-time-left.md) | A black copy airs though a good one comes in time to be listed |
@@ -26,7 +25,6 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [new-format-hides-saved-parts](new-format-hides-saved-parts.md) | After a lost part, HLS hides the rest of a segment if its format has changed |
 | [new-size-drops-leading-pictures](new-size-drops-leading-pictures.md) | A whole feed loses a slot if its size changes at a keyframe with leading pictures |
 | [outside-encoder-taken-for-dead](outside-encoder-taken-for-dead.md) | An outside encoder whose connections are closed is taken for dead, so its slots become gaps |
-| [overload-outlasts-keep](overload-outlasts-keep.md) | An overload that outlasts the encoders' `keep` loses the stalled channels' segments |
 | [overload-stalls-too-many-channels](overload-stalls-too-many-channels.md) | As an overload begins, more channels stall than must |
 | [own-encoding-stamped-wrong-from-the-start](own-encoding-stamped-wrong-from-the-start.md) | A site's own encoding can air out of place if its timestamps are wrong from the start |
 | [protected-slate-stalls-busy-players](protected-slate-stalls-busy-players.md) | On a busy machine, Shaka and dash.js can stall on a protected channel with a slate |
@@ -208,6 +206,7 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [dropped-track-keeps-its-place](dropped-track-keeps-its-place.md) | A booking could not add another track in place of one that `changes` added |
 | [edited-file-hides-an-unheard-extension](edited-file-hides-an-unheard-extension.md) | `apply` called an unconfirmed extension done if the file changed something else too |
 | [emsg-cancel-in-the-same-segment](emsg-cancel-in-the-same-segment.md) | A cancel in the same segment as its cue was ignored |
+| [encoder-restart-loses-its-backlog](encoder-restart-loses-its-backlog.md) | An encoder that restarted while its store was down lost the segments that it held |
 | [encoder-starts-without-mended-channels](encoder-starts-without-mended-channels.md) | An encoder that started with no quorum could lack the channels that mending had given it |
 | [ended-channel-never-mended](ended-channel-never-mended.md) | An ended channel's unarchived segments were not copied when its stores died |
 | [export-of-a-lost-revision-refused](export-of-a-lost-revision-refused.md) | An export from shortly before a recovery was refused |
@@ -457,6 +456,7 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [outage-of-stores-becomes-gaps](outage-of-stores-becomes-gaps.md) | Slots that encoders still had became gaps while stores were down, starved or restarting |
 | [output-comes-back-as-another](output-comes-back-as-another.md) | An output that was removed and added with a longer delay sent viewers back |
 | [outside-channel-waits-for-own-encoder](outside-channel-waits-for-own-encoder.md) | An outside encoder's channel with no input stalled when the site's own, unrelated encoder hung |
+| [overload-outlasts-keep](overload-outlasts-keep.md) | An overload that outlasted the encoders' `keep` lost the stalled channels' segments |
 | [oversized-channel-accepted](oversized-channel-accepted.md) | A channel whose every segment would pass 64 MiB was accepted |
 | [own-earlier-file-taken-for-stale](own-earlier-file-taken-for-stale.md) | A host that was put back on its own earlier cluster file lost its folder with its disk |
 | [packager-forgets-halt](packager-forgets-halt.md) | A packager forgot at a restart that it had halted a channel |

@@ -116,9 +116,10 @@ func (r *request) spooledHas(n timeline.Slot, tokens []feed.Token) bool {
 	site, node, _ := synthetic.Find(r.from.settings(), r.from.name)
 	for life := r.incarnation; life > 0; life-- {
 		coder, rest, found := synthetic.NewCoder(r.upload.Channel, r.upload.Track, site, node, uint64(life)), r.spooled, true
-		for from, end := 0, 0; found && from < len(tokens); from = end {
-			end = coder.ChunkEnd(from, len(tokens))
+		for from := 0; found && from < len(tokens); {
+			end := coder.ChunkEnd(from, len(tokens))
 			_, rest, found = bytes.Cut(rest, coder.AppendFrames(nil, n, from, tokens[from:end]))
+			from = end
 		}
 		if found && bytes.HasPrefix(r.spooled, coder.Init()) {
 			return true

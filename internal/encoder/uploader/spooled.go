@@ -48,7 +48,7 @@ func (p *parcel) isFromSpool() bool {
 
 // FromSpool reports whether the body is read from disk, and starts with an init segment that may be an earlier run's.
 // The host sends it under another name of run than the rest, or the store would read those under that init segment.
-func (u *Upload) FromSpool() bool { return !u.Init && u.newest().isFromSpool() }
+func (u *Upload) FromSpool() bool { return slices.ContainsFunc(u.parcels, (*parcel).isFromSpool) }
 
 func (ch *Channel) spoolKey(track string) spool.Key {
 	return spool.Key{Channel: ch.cfg.Name, Track: track, Fingerprint: ch.topic.Fingerprint, PerSegment: ch.cfg.Slots(1)}
