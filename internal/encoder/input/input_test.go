@@ -20,7 +20,6 @@ import (
 	"golang.org/x/net/ipv4"
 
 	"lockstep/internal/plan/config"
-	"lockstep/test/openbug"
 )
 
 func must(t *testing.T, err error) {
@@ -251,9 +250,9 @@ func TestAnSRTListenerOnAHostNameSaysWhyItRefusesACaller(t *testing.T) {
 	port := freePort(t)
 	in := subscribe(t, &inputs, fmt.Sprintf("srt://localhost:%d?mode=listener", port))
 	eventually(t, "the cause is given", func() bool {
-		to := fmt.Sprintf("srt://127.0.0.1:%d?tlpktdrop=0", port)
+		to := fmt.Sprintf("srt://127.0.0.1:%d?tsbpd=0", port)
 		_ = exec.CommandContext(t.Context(), "ffmpeg", "-nostdin", "-f", "lavfi", "-i", "sine=d=0.1", "-f", "mpegts", to).Run()
-		return strings.Contains(fmt.Sprint(in.Err()), "tlpktdrop")
+		return strings.Contains(fmt.Sprint(in.Err()), "tsbpd")
 	})
 }
 
@@ -265,13 +264,41 @@ func TestAnSRTSenderIsHeardWhateverItDoesAboutLosses(t *testing.T) {
 			in := subscribe(t, &inputs, address+"mode=listener")
 			eventually(t, "the sender is heard, or the cause is given", func() bool {
 				_ = exec.CommandContext(t.Context(), "ffmpeg", "-nostdin", "-re", "-f", "lavfi", "-i", "sine=d=1", "-f", "mpegts", address+option+"=0").Run()
-				return in.last.Load() != nil || strings.Contains(fmt.Sprint(in.Err()), option)
+				return in.last.Load() != nil || strings.Contains(fmt.Sprint(in.Err()), "refused")
 			})
-			if marked := openbug.Expect(t, "srt-senders-refused", "is refused"); in.last.Load() == nil {
-				marked.Errorf("the sender is refused: %v", in.Err())
+			if in.last.Load() == nil {
+				t.Errorf("the sender is refused: %v", in.Err())
 			}
 		})
 	}
+}
+
+func TestAnSRTSenderThatListensIsHeardWhateverItDoesAboutLosses(t *testing.T) {
+	var inputs Inputs
+	address := fmt.Sprintf("srt://127.0.0.1:%d?passphrase=0123456789", freePort(t))
+	in := subscribe(t, &inputs, address)
+	sender := exec.CommandContext(t.Context(), "ffmpeg", "-nostdin", "-re", "-f", "lavfi", "-i", "sine", "-f", "mpegts", address+"&mode=listener&tlpktdrop=0&nakreport=0")
+	if err := sender.Start(); err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { _ = sender.Wait() })
+	eventually(t, "the sender is heard", func() bool { return in.last.Load() != nil })
+}
+
+func TestAnSRTSenderThatStatesAnOldVersionIsHeard(t *testing.T) {
+	var inputs Inputs
+	port := freePort(t)
+	in := subscribe(t, &inputs, fmt.Sprintf("srt://0.0.0.0:%d?mode=listener", port))
+	address := relay(t, port, func(p []byte, isCallers bool) bool {
+		if isCallers && isPacket(p, handshakePacket) && len(p) > extensionsAt {
+			binary.BigEndian.PutUint32(p[extensionsAt+4:], 0x010304)
+		}
+		return true
+	})
+	eventually(t, "the sender is heard", func() bool {
+		_ = exec.CommandContext(t.Context(), "ffmpeg", "-nostdin", "-re", "-f", "lavfi", "-i", "sine=d=1", "-f", "mpegts", "srt://"+address).Run()
+		return in.last.Load() != nil
+	})
 }
 
 func TestAnSRTCallSurvivesTheLossOfItsAnswer(t *testing.T) {

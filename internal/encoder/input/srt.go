@@ -25,6 +25,8 @@ const (
 	callEvery = 500 * time.Millisecond
 )
 
+var loopback = &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1)}
+
 func srtOptions(a config.FeedAddress) srt.Config {
 	options := srt.DefaultConfig()
 	options.StreamId, options.Passphrase = a.StreamID, a.Passphrase
@@ -34,14 +36,40 @@ func srtOptions(a config.FeedAddress) srt.Config {
 
 // call returns when the connection to the sender ends.
 func (s *socket) call() error {
-	conn, err := s.dial(func(ctx context.Context) (srt.Conn, error) {
-		return srt.DialWithContext(ctx, "srt", s.address.HostPort(), srtOptions(s.address))
-	})
+	conn, err := s.dial(s.callOnce)
 	if err != nil {
 		return err
 	}
 	s.setFailure(nil)
 	return drain(s.ctx, &srtDatagrams{Conn: conn}, s.deliver)
+}
+
+// callOnce looks the sender's name up each time, since it may move.
+func (s *socket) callOnce(ctx context.Context) (srt.Conn, error) {
+	sender, err := net.ResolveUDPAddr("udp", s.address.HostPort())
+	if err != nil {
+		return nil, err
+	}
+	through, err := startProxy(loopback, sender)
+	if err != nil {
+		return nil, err
+	}
+	conn, err := srt.DialWithContext(ctx, "srt", through.front.LocalAddr().String(), srtOptions(s.address))
+	if err != nil {
+		through.close()
+		return nil, err
+	}
+	return proxiedCall{conn, through}, nil
+}
+
+type proxiedCall struct {
+	srt.Conn
+	through *proxy
+}
+
+func (c proxiedCall) Close() error {
+	defer c.through.close()
+	return c.Conn.Close()
 }
 
 // dial returns the first of overlapping calls that is answered. Each has the whole timeout, which a satellite's round trips need.
@@ -55,7 +83,6 @@ func (s *socket) dial(call func(context.Context) (srt.Conn, error)) (srt.Conn, e
 	defer cancel()
 	first := make(chan outcome)
 	start := func() {
-
 		conn, err := call(ctx)
 		select {
 		case first <- outcome{conn, err}:
@@ -87,14 +114,20 @@ func (s *socket) dial(call func(context.Context) (srt.Conn, error)) (srt.Conn, e
 func (s *socket) listen() error {
 	options := srtOptions(s.address)
 	options.ListenerControl, options.Logger = prepareListener, refusals{srt.NewLogger(nil), s}
-	address, err := net.ResolveUDPAddr("udp", s.address.HostPort()) // gosrt takes no host name
+	address, err := net.ResolveUDPAddr("udp", s.address.HostPort())
 	if err != nil {
 		return err
 	}
-	listener, err := srt.Listen("srt", address.String(), options)
+	listener, err := srt.Listen("srt", loopback.String(), options)
 	if err != nil {
 		return err
 	}
+	through, err := startProxy(address, listener.Addr().(*net.UDPAddr))
+	if err != nil {
+		listener.Close()
+		return err
+	}
+	defer through.close()
 	var callers sync.WaitGroup
 	defer callers.Wait()
 	defer listener.Close()
@@ -105,7 +138,7 @@ func (s *socket) listen() error {
 		if err != nil {
 			return err
 		}
-		if f, conn := s.admit(request); conn != nil {
+		if f, conn := s.admit(request, through.callerAt(request.RemoteAddr())); conn != nil {
 			callers.Go(func() { f.receive(caller, conn) })
 		}
 	}
@@ -123,7 +156,7 @@ func (r refusals) Print(topic string, _ uint32, _ int, message func() string) {
 	}
 	cause := message()
 	if strings.Contains(cause, "required flags") {
-		cause = "it must use SRT's live mode, with tlpktdrop, nakreport and tsbpd on"
+		cause = "it must use SRT's live mode, with tsbpd on"
 	}
 	r.socket.failed(fmt.Errorf("%s: a caller was refused: %s", r.socket.address, cause))
 }
@@ -141,17 +174,17 @@ func prepareListener(_, _ string, conn syscall.RawConn) error {
 
 // admit accepts a caller for the feed whose stream id and passphrase it has, or else refuses it. Several feeds can fit
 // as one channel follows another; the one that is the most exact about the id is meant.
-func (s *socket) admit(request srt.ConnRequest) (*feed, srt.Conn) {
+func (s *socket) admit(request srt.ConnRequest, from string) (*feed, srt.Conn) {
 	named := slices.DeleteFunc(slices.Clone(s.feeds.all()), func(f *feed) bool { return !f.address.Admits(request.StreamId()) })
 	slices.SortStableFunc(named, func(a, b *feed) int { return len(b.address.StreamID) - len(a.address.StreamID) })
 	if len(named) == 0 {
-		s.setFailure(fmt.Errorf("%s: a caller from %s was refused, since no channel has its stream id", s.address, request.RemoteAddr()))
+		s.setFailure(fmt.Errorf("%s: a caller from %s was refused, since no channel has its stream id", s.address, from))
 		request.Reject(packet.REJX_NOTFOUND)
 		return nil, nil
 	}
 	i := slices.IndexFunc(named, func(f *feed) bool { return hasPassphrase(request, f.address.Passphrase) })
 	if i < 0 {
-		named[0].failure.Store(new(fmt.Errorf("%s: a caller from %s was refused, since its passphrase is not the address's", s.address, request.RemoteAddr())))
+		named[0].failure.Store(new(fmt.Errorf("%s: a caller from %s was refused, since its passphrase is not the address's", s.address, from)))
 		if request.IsEncrypted() == (named[0].address.Passphrase != "") {
 			request.Reject(packet.REJ_BADSECRET)
 		} else {
@@ -161,7 +194,7 @@ func (s *socket) admit(request srt.ConnRequest) (*feed, srt.Conn) {
 	}
 	f := named[i]
 	if !f.callers.TryAcquire(1) {
-		f.failure.Store(new(fmt.Errorf("%s: a caller from %s was refused, since %d others are connected", s.address, request.RemoteAddr(), maxCallers)))
+		f.failure.Store(new(fmt.Errorf("%s: a caller from %s was refused, since %d others are connected", s.address, from, maxCallers)))
 		request.Reject(packet.REJ_BACKLOG)
 		return nil, nil
 	}

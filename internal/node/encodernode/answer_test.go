@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"lockstep/internal/base/socket"
 	"lockstep/test/rig"
 )
 
@@ -33,7 +34,7 @@ func TestAProbeIsAnsweredFromTheAddressToWhichItWasSent(t *testing.T) {
 			if got := waited(control[:controlSize], time.Now().Add(time.Hour)); got.Round(time.Hour) != time.Hour {
 				t.Errorf("an hour later, it has waited %v", got)
 			}
-			rig.Must(t, echo(encoder, datagram[:size], control[:controlSize], from))
+			rig.Must(t, socket.Reply(encoder, datagram[:size], control[:controlSize], from))
 			_, answerer, err := store.ReadFromUDP(datagram)
 			rig.Must(t, err)
 			if !answerer.IP.Equal(probed.IP) {

@@ -14,6 +14,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"lockstep/internal/base/socket"
 	"lockstep/internal/encoder/synthetic"
 	"lockstep/internal/encoder/synthetic/feed"
 	"lockstep/internal/encoder/uploader"
@@ -56,12 +57,12 @@ func RunWith(ctx context.Context, live *config.Live, o synthetic.Options) error 
 	if err != nil {
 		return err
 	}
-	socket, err := listen(ctx, cmp.Or(self.Listen, self.Address))
+	conn, err := listen(ctx, cmp.Or(self.Listen, self.Address))
 	if err != nil {
 		return err
 	}
 	group, ctx := errgroup.WithContext(ctx)
-	context.AfterFunc(ctx, func() { socket.Close() })
+	context.AfterFunc(ctx, func() { conn.Close() })
 	n := &node{creds: creds, live: live, site: cluster.Sites[site].Name}
 	n.stores = uploadernode.NewClient(ctx, &n.mu, live, creds)
 	n.stores.Answered = func(u *uploader.Upload, status int, message string) {
@@ -91,23 +92,23 @@ func RunWith(ctx context.Context, live *config.Live, o synthetic.Options) error 
 		n.reconfigure(ctx)
 	}
 
-	o.Log.Info("encoder is running", "site", n.site, "address", socket.LocalAddr())
-	group.Go(func() error { return n.receive(ctx, socket) })
+	o.Log.Info("encoder is running", "site", n.site, "address", conn.LocalAddr())
+	group.Go(func() error { return n.receive(ctx, conn) })
 	group.Go(func() error { return n.tick(ctx) })
 	return group.Wait()
 }
 
 func listen(ctx context.Context, address string) (*net.UDPConn, error) {
-	socket, err := new(net.ListenConfig).ListenPacket(ctx, "udp", address)
+	conn, err := new(net.ListenConfig).ListenPacket(ctx, "udp", address)
 	if err != nil {
 		return nil, err
 	}
-	udp := socket.(*net.UDPConn)
+	udp := conn.(*net.UDPConn)
 	if err := errors.Join(udp.SetReadBuffer(receiveBuffer), stampArrivals(udp)); err != nil {
 		udp.Close()
 		return nil, err
 	}
-	noteDestinations(udp)
+	socket.NoteDestinations(udp)
 	return udp, nil
 }
 
@@ -146,12 +147,12 @@ func (n *node) cue(c feed.Cue, err error) {
 	}
 }
 
-func (n *node) receive(ctx context.Context, socket *net.UDPConn) error {
+func (n *node) receive(ctx context.Context, conn *net.UDPConn) error {
 	codec := feed.NewCodec(func() []byte { return n.creds.FeedKey(n.site) })
 	datagram, stamp := make([]byte, feed.MaxDatagram+1), make([]byte, maxStamp)
 	var frames []feed.Frame
 	for {
-		size, stampSize, _, from, err := socket.ReadMsgUDPAddrPort(datagram, stamp)
+		size, stampSize, _, from, err := conn.ReadMsgUDPAddrPort(datagram, stamp)
 		if ctx.Err() != nil {
 			return nil
 		}
@@ -159,7 +160,7 @@ func (n *node) receive(ctx context.Context, socket *net.UDPConn) error {
 			return fmt.Errorf("receiving frames: %w", err)
 		}
 		if probe.IsFor(datagram[:size], n.stores.Run()) {
-			_ = echo(socket, datagram[:size], stamp[:stampSize], from) // the store asks again
+			_ = socket.Reply(conn, datagram[:size], stamp[:stampSize], from) // the store asks again
 			continue
 		}
 		if feed.IsCue(datagram[:size]) {

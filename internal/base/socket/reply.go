@@ -1,4 +1,4 @@
-package encodernode
+package socket
 
 import (
 	"net"
@@ -8,11 +8,11 @@ import (
 	"golang.org/x/net/ipv6"
 )
 
-// A store, like any firewall on the way, takes an answer only from the address that it probed. A socket that
+// A peer, like any firewall on the way, takes an answer only from the address that it sent to. A socket that
 // listens on all of a host's addresses must therefore name that one, or the kernel picks by its routes.
 
-// noteDestinations has the kernel say to which address each datagram was sent, if the socket listens on all.
-func noteDestinations(socket *net.UDPConn) {
+// NoteDestinations has the kernel say to which address each datagram was sent, if the socket listens on all.
+func NoteDestinations(socket *net.UDPConn) {
 	if socket.LocalAddr().(*net.UDPAddr).IP.IsUnspecified() {
 		// A socket refuses the option of a family that it does not have.
 		_ = ipv4.NewPacketConn(socket).SetControlMessage(ipv4.FlagDst, true)
@@ -20,8 +20,8 @@ func noteDestinations(socket *net.UDPConn) {
 	}
 }
 
-// echo sends back a datagram that came with those control messages, from the address to which it was sent.
-func echo(socket *net.UDPConn, datagram, control []byte, to netip.AddrPort) error {
+// Reply answers a datagram that came with those control messages, from the address to which it was sent.
+func Reply(socket *net.UDPConn, datagram, control []byte, to netip.AddrPort) error {
 	var (
 		v4   ipv4.ControlMessage
 		v6   ipv6.ControlMessage
