@@ -29,4 +29,4 @@ On real processes, all stores were killed, and 20 s later all encoders. `1de96a6
 
 Stores said nothing of pending slots below their low watermark, since no encoder had kept any so long. A site that came back after hours would have uploaded them all for nothing. They are now stated as done.
 
-Saved segments first kept the priority that those near the end of `keep` have. They then passed the pacing of a store that had just come back, and simulator seed 7200004966 was late. Its one store with the live window's copies is short of bandwidth either way.
+Saved segments first kept the priority that those near the end of `keep` have. They then passed the pacing of a store that had just come back, though they were in no danger. That was blamed for a late seed, whose [cause was another](bugs/both-peers-fetch-in-one-order.md).

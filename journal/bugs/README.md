@@ -108,6 +108,7 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [booked-match-keeps-dead-stores](booked-match-keeps-dead-stores.md) | Booked matches kept dead or drained stores, and never went on air |
 | [booking-keeps-a-planned-track](booking-keeps-a-planned-track.md) | A booking could not drop a change that adds a track |
 | [bookings-past-the-promises](bookings-past-the-promises.md) | Stores were booked far past the load at which they keep the promises |
+| [both-peers-fetch-in-one-order](both-peers-fetch-in-one-order.md) | After a pause, both peers fetched the same slots from the one site that had them |
 | [broken-restore-counts-as-archived](broken-restore-counts-as-archived.md) | What an interrupted restore left behind counted as archived, and the stores freed it |
 | [browser-tests-fail-after-a-slow-start](browser-tests-fail-after-a-slow-start.md) | Four browser tests failed whenever their cluster was slow to start |
 | [blackout-changed-and-changed-back](blackout-changed-and-changed-back.md) | The programme could air in a blackout that was changed and changed back |

@@ -41,7 +41,9 @@ func (t *Track) takeTurn(r *slots.Span, l policy.FetchClass, from *health.Peer) 
 	}
 	// The backlog goes oldest first, by this host's clock. The first window after a pause goes newest first,
 	// since its oldest slots may leave it before their turn, and then come the slots after it.
-	next := turn{t, r.From, from, ch.Cfg.Start(r.From).Add(-ch.Source.Offset.Round(ch.Segment)).UnixMilli(), ch.ID, ch.Cfg.Priority}
+	// Slots that start at about the same time share a place, whatever their channels' epochs, so that rank orders them.
+	start := ch.Cfg.Start(r.From).Add(-ch.Source.Offset.Round(ch.Segment)).Truncate(ch.Cfg.Duration())
+	next := turn{t, r.From, from, start.UnixMilli(), ch.ID, ch.Cfg.Priority}
 	if l == policy.CatchUpFetch && ch.Late(r.From) > ch.Clock.RanSince(from.LiveSince) {
 		next.place = -next.place
 	}
