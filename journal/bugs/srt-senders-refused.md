@@ -1,9 +1,13 @@
-# An SRT sender with `tlpktdrop` or `nakreport` off, or with SRT before 1.4.1, is refused (open)
+# An SRT sender with `tlpktdrop` or `nakreport` off, or with SRT before 1.4.1, was refused
 
 **Found by** a model's reading of the SRT library. The two options were then shown with ffmpeg; no old sender was tried. The site gets none of that feed, and `status` [gives the cause](srt-listener-fails-in-silence.md).
 
 **Cause.** The library refuses the handshake before Lockstep sees the call.
 
-**Not fixed.** The library has no setting that admits a sender with either option off. A fix needs a change to it, or another library. Neither was tried. Its newest release, 0.19.0, has the same checks. Both options are on by default.
+**Fix.** The encoder holds the socket itself, and passes each packet to the library over the loopback interface. On the way it sets those two flags in the sender's handshake, and raises its version. The flags only say how that end would receive.
 
-**Test.** `TestAnSRTSenderIsHeardWhateverItDoesAboutLosses` is marked. It fails all the same if a refusal does not name its option.
+**Not chosen.** The library has no setting or hook for this, and its newest release has the same checks. A fork would have to be kept up, and libsrt needs cgo.
+
+**Cost.** One more hop through the kernel for each packet of SRT, which was not measured.
+
+**Tests.** `TestAnSRTSenderIsHeardWhateverItDoesAboutLosses`, `TestAnSRTSenderThatListensIsHeardWhateverItDoesAboutLosses` and `TestAnSRTSenderThatStatesAnOldVersionIsHeard`. The last is a new sender whose handshake is altered. No real old one was tried.

@@ -250,7 +250,7 @@ func TestAnSRTListenerOnAHostNameSaysWhyItRefusesACaller(t *testing.T) {
 	port := freePort(t)
 	in := subscribe(t, &inputs, fmt.Sprintf("srt://localhost:%d?mode=listener", port))
 	eventually(t, "the cause is given", func() bool {
-		to := fmt.Sprintf("srt://127.0.0.1:%d?tsbpd=0", port)
+		to := fmt.Sprintf("srt://127.0.0.1:%d?transtype=file", port)
 		_ = exec.CommandContext(t.Context(), "ffmpeg", "-nostdin", "-f", "lavfi", "-i", "sine=d=0.1", "-f", "mpegts", to).Run()
 		return strings.Contains(fmt.Sprint(in.Err()), "tsbpd")
 	})
