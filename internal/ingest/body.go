@@ -25,6 +25,7 @@ type contents interface {
 	segment(isFiller bool)
 	event(emsg []byte)
 	evidence(dictionary []byte)
+	lookahead(moof []byte) *lookahead
 	fragment(moof []byte) (cmaf.Fragment, error)
 	// data takes the next bytes of that fragment's samples, and of nothing else.
 	data(p []byte) error
@@ -33,7 +34,9 @@ type contents interface {
 // body splits a request's bytes into boxes as they arrive: any init segments, and fragments of media.
 // Samples are passed on from the caller's slice, and never held.
 type body struct {
-	to contents
+	to        contents
+	ahead     *lookahead // while the current box is a moof that waits for it
+	hasWaited bool       // only one may, or a body could be read over and over
 
 	held  []byte         // an ftyp and what has followed it, and then the start of the current box
 	box   cmaf.BoxHeader // the current box; zero until its header is whole
@@ -50,6 +53,12 @@ type body struct {
 // write takes the next bytes, cut anywhere.
 func (b *body) write(p []byte) error {
 	for len(p) > 0 {
+		if b.ahead != nil {
+			if b.ahead.take(p) {
+				return b.catchUp()
+			}
+			return nil
+		}
 		n := int(min(int64(len(p)), b.left))
 		b.left -= int64(n)
 		var err error
@@ -62,7 +71,12 @@ func (b *body) write(p []byte) error {
 			b.held = append(b.held, p[:n]...)
 		}
 		if err == nil && b.box.Size != 0 && b.left == 0 {
-			err = b.endBox()
+			if b.box.Type == cmaf.Moof && !b.hasWaited {
+				b.ahead = b.to.lookahead(b.held[b.at:])
+			}
+			if b.ahead == nil {
+				err = b.endBox()
+			}
 		}
 		if err != nil {
 			return err
@@ -72,8 +86,23 @@ func (b *body) write(p []byte) error {
 	return nil
 }
 
+// catchUp reads the moof that has waited, and all that has come since.
+func (b *body) catchUp() error {
+	since := b.ahead.conclude()
+	b.ahead, b.hasWaited = nil, true
+	if err := b.endBox(); err != nil {
+		return err
+	}
+	return b.write(since)
+}
+
 // close says that the body ended as the encoder meant it to. An empty body is no error.
 func (b *body) close() error {
+	if b.ahead != nil {
+		if err := b.catchUp(); err != nil {
+			return err
+		}
+	}
 	switch {
 	case b.box.Size != 0:
 		return refuse(ErrBroken, "it ends %d bytes before the end of a %s box", b.left, b.box.Type)

@@ -164,10 +164,14 @@ func latest(g *timeline.Grid) int64 { return min(maxLateFrames, (g.Frames(0)-2)/
 
 // isSceneCut reports whether a keyframe at a slot's very start is only a late encoder's cut in the scene: its fragment
 // has another, or ends, just where the late one is due. If that one then fails to come, the next is not passed over.
+// For a fragment that ends sooner, see lookahead.go.
 func (p *placer) isSceneCut(g *timeline.Grid, key frame, rest []cmaf.Sample) bool {
 	due := int(p.late)
-	if due == 0 || key.shown != g.FirstFrame(g.SlotOf(key.shown)) || p.passed != 0 && p.passed != key.shown {
+	if due == 0 || key.shown != g.FirstFrame(g.SlotOf(key.shown)) {
 		return false
+	}
+	if p.passed != 0 {
+		return p.passed == key.shown
 	}
 	if guessed := !p.proven && key.shown-key.decoded != p.late; guessed || due > len(rest) || due < len(rest) && !rest[due].Sync {
 		return false

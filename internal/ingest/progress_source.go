@@ -50,6 +50,7 @@ type ProgressSource struct {
 	connections int
 	attended    bool          // one of those has been open ever since the last frame
 	saidStalled bool          // in the last progress report
+	backAt      time.Duration // when the last silence ended, with or without a connection
 	resumedAt   time.Duration // when the last stall ended; 0 before one has
 }
 
@@ -99,6 +100,9 @@ func (f *ProgressSource) reached(ref store.Ref, mediaTime time.Duration, needed 
 	f.quietTo = 0
 	if f.isStalled(ch, now.Mono) {
 		f.resume(ch, now.Mono)
+	}
+	if f.heardAt != 0 && f.isSilent(ch, now.Mono) {
+		f.backAt = now.Mono
 	}
 	f.attended = f.connections > 0
 	// A track that is not yet heard may trail this one. If the store has just started, it may have kept older slots too.

@@ -66,13 +66,39 @@ func (f *ProgressSource) Disconnected(ch *config.Channel, byEncoder bool, now ti
 	defer f.mu.Unlock()
 	if f.connections--; f.connections == 0 {
 		f.attended = !byEncoder && f.isStalled(ch, now)
+		if byEncoder && f.backAt != 0 && now-f.backAt < firstResend {
+			f.doubtReturn(ch)
+		}
+	}
+}
+
+// doubtReturn follows a hang-up just after a silence has ended. Those frames may be only the last that an encoder held as it ended,
+// so they do not show that the source has gone back. One that has a connection for each upload goes on at once or at its
+// new pace, so a track keeps that pace, with less slack.
+func (f *ProgressSource) doubtReturn(ch *config.Channel) {
+	for i := range f.tracks {
+		d := &f.tracks[i]
+		next := d.head + 1
+		if endedSegment := d.mediaTime < ch.Segment.Times(ch.SegmentStart(d.head)); endedSegment && f.resumedAt != f.backAt {
+			continue // nothing says that it was held
+		} else if endedSegment {
+			next = d.head + ch.Slots(1)
+		}
+		if d.mediaTime+d.lag >= f.backAt {
+			d.dueBy, f.unseen = min(d.dueBy, ch.Segment.Times(next)+d.lag+firstResend), f.unseen && !f.clock.Anchored()
+			f.clock.ForgetRun()
+		}
 	}
 }
 
 // isStalled reports whether the encoder has missed a turn on every track, and has not hung up since its last frame.
 // That shows before any of those tracks is overdue.
 func (f *ProgressSource) isStalled(ch *config.Channel, now time.Duration) bool {
-	return f.attended && now-f.heardAt >= ch.SegmentDuration()*5/4
+	return f.attended && f.isSilent(ch, now)
+}
+
+func (f *ProgressSource) isSilent(ch *config.Channel, now time.Duration) bool {
+	return now-f.heardAt >= ch.SegmentDuration()*5/4
 }
 
 // resume follows the first frame after a stall. Each track that was on time before it may have kept any slot since.

@@ -177,7 +177,12 @@ func (u *Upload) take(p []byte) error {
 // Close says that the body ended as the encoder meant it to. The encoder then counts as waiting for its answer until Abort.
 func (u *Upload) Close() error {
 	u.hold()
-	if err := u.end(); err != nil {
+	heldBytes := u.body.ahead != nil
+	err := u.end()
+	if heldBytes {
+		err = u.save(err)
+	}
+	if err != nil {
 		return err
 	}
 	u.shareInit()

@@ -1,4 +1,4 @@
-# A scene cut on an encoder's first boundary can cost its first slot (open)
+# A scene cut on an encoder's first boundary could cost its first slot
 
 **Found by** the model that fixed [scene cuts before late keyframes](scene-cut-unseats-late-keyframes.md), and shown in a unit test.
 
@@ -7,6 +7,8 @@ That site loses the slot. Its next slot is cut two frames early, and those two f
 
 **Cause.** Until the encoder's lateness is proven, only the rest of a fragment shows that a keyframe on a boundary is a scene cut. A fragment of one frame has no rest.
 
-**Not tried.** The store could put off placing that keyframe until the frames after it have come.
+**Fix.** The store holds the request's bytes from that keyframe on, until the frame has come at which the late keyframe is due.
 
-**Test.** `TestACutAtTheFirstBoundaryCostsNoSlotOfSingleFrames` is marked, for those frames only.
+**Cost.** At most eight frames wait, once in a request, and only until a complete copy has proven the lateness.
+
+**Tests.** `TestACutAtTheFirstBoundaryCostsNoSlotOfSingleFrames`, `TestAnEncoderOfSingleFramesThatOnlyStartedLateLosesNoWholeSlot`

@@ -4,7 +4,7 @@
 
 **Cause.** An encoder with no input and one that has stalled both send nothing on an open connection. The first needs gaps within three segments. The second still has its segments, and a gap is final.
 
-**Narrowed.** [The shipped script](script-stays-connected-in-silence.md) now hangs up when its feed stops. Its first gap is [still late](scripts-first-gap-is-late.md). For other encoders, `status --channel` says what the slot waits for, and what to do.
+**Narrowed.** [The shipped script](script-stays-connected-in-silence.md) now hangs up when its feed stops. For other encoders, `status --channel` says what the slot waits for, and what to do.
 
 **Why the rest may be a limit.** Take two runs, in each of which every encoder has had an answer to its last upload, and keeps its connection.
 

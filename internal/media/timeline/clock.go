@@ -106,6 +106,9 @@ func (c *Clock) Observe(at Instant, t time.Duration) Verdict {
 	return BorneOut
 }
 
+// ForgetRun keeps the timestamps in doubt from bearing out any later ones.
+func (c *Clock) ForgetRun() { c.run.length = 0 }
+
 // Anchor believes a timestamp, however far it is from now.
 func (c *Clock) Anchor(at Instant, t time.Duration) {
 	c.anchored, c.shift, c.newest, c.run.length = true, t-at.Mono, t, 0
