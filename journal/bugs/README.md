@@ -16,14 +16,12 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [drained-site-beats-a-late-one](drained-site-beats-a-late-one.md) | A drained site's pictures air if the others' uploads begin over a segment late |
 | [drop-out-ends-the-wait-for-a-site](drop-out-ends-the-wait-for-a-site.md) | An old slot waits only 10 s for the only site that has it, if another site's input dropped out |
 | [first-scene-cut-ends-a-request](first-scene-cut-ends-a-request.md) | A scene cut on an encoder's first boundary costs its first slot, if a request ends with it |
-| [first-swing-of-jitter-airs](first-swing-of-jitter-airs.md) | The first swing of jitter in a sound's timestamps leaves a drop-out, unreported |
 | [good-copy-loses-with-time-left](good-copy-loses-with-time-left.md) | A black copy airs though a good one comes in time to be listed |
 | [hung-encoder-stalls-a-window](hung-encoder-stalls-a-window.md) | With one encoder hung and another site down, a short restart of the third encoder stalls live for a window |
 | [hung-store-lends-nothing](hung-store-lends-nothing.md) | A slot that only one site has becomes a gap while that store's write of votes hangs |
 | [late-cue-races-a-vote](late-cue-races-a-vote.md) | A late cue that reaches the stores as they vote can leave its break without a tag, or end it twice |
 | [lost-part-stalls-players](lost-part-stalls-players.md) | A part that every site loses stalls low-latency players |
 | [new-format-hides-saved-parts](new-format-hides-saved-parts.md) | After a lost part, HLS hides the rest of a segment if its format has changed |
-| [new-size-drops-leading-pictures](new-size-drops-leading-pictures.md) | A whole feed loses a slot if its size changes at a keyframe with leading pictures |
 | [outside-encoder-taken-for-dead](outside-encoder-taken-for-dead.md) | An outside encoder whose connections are closed is taken for dead, so its slots become gaps |
 | [overload-stalls-too-many-channels](overload-stalls-too-many-channels.md) | As an overload begins, more channels stall than must |
 | [own-encoding-stamped-wrong-from-the-start](own-encoding-stamped-wrong-from-the-start.md) | A site's own encoding can air out of place if its timestamps are wrong from the start |
@@ -33,7 +31,6 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [short-window-agreed-slowly](short-window-agreed-slowly.md) | With parts, two sites that meet after a pause can take just over 5 s to publish |
 | [silent-source-pauses-live](silent-source-pauses-live.md) | A silent source pauses live, if its outside encoders keep their connections open |
 | [slow-start-in-quick-turns](slow-start-in-quick-turns.md) | When stores restart in quick turns on a busy machine, live manifests are late or answer 503 |
-| [starved-ffmpeg-loses-its-backlog](starved-ffmpeg-loses-its-backlog.md) | An ffmpeg that falls 15 s behind is ended, and the slots that it owed are lost |
 | [track-of-another-anchor-is-a-gap](track-of-another-anchor-is-a-gap.md) | A track is a gap though a site has it under an older anchor |
 | [trailing-track-starts-with-gaps](trailing-track-starts-with-gaps.md) | An outside encoder's track that trails from its start by over 2.5 segments begins with gaps |
 | [unanchored-input-is-dropped](unanchored-input-is-dropped.md) | If timestamps jump while two sites are away, all but the last 12 s become gaps |
@@ -217,6 +214,7 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [first-frame-of-a-still-airs](first-frame-of-a-still-airs.md) | If two sites cut to the same still picture at a slot's last frame, that frame aired |
 | [first-scene-cut-costs-a-slot](first-scene-cut-costs-a-slot.md) | A scene cut on an encoder's first boundary could cost its first slot |
 | [first-slots-are-not-filled](first-slots-are-not-filled.md) | The backup filled nothing until the primary had made a whole slot |
+| [first-swing-of-jitter-airs](first-swing-of-jitter-airs.md) | The first swing of jitter in a sound's timestamps left a drop-out, unreported |
 | [five-unheard-changes-halt-a-match](five-unheard-changes-halt-a-match.md) | Five changes to a booking that its stores did not hear of halted the match |
 | [freed-on-a-stale-report](freed-on-a-stale-report.md) | Stores freed media on the last report of a region that had fallen silent, or that refused its media |
 | [held-back-uploads-given-up](held-back-uploads-given-up.md) | An encoder with the habit of not resending dropped segments that it held back for a busy store |
@@ -415,6 +413,7 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [new-claim-cuts-notice](new-claim-cuts-notice.md) | A restore into a place that had been claimed anew cut a notice short |
 | [new-hold-lost](new-hold-lost.md) | Stores freed a newly held recording that no archive had |
 | [new-pid-with-an-overlap](new-pid-with-an-overlap.md) | A stream that moved to a new PID with an overlap was never taken |
+| [new-size-drops-leading-pictures](new-size-drops-leading-pictures.md) | A whole feed lost a slot if its size changed at a keyframe with leading pictures |
 | [new-store-degraded-at-its-start](new-store-degraded-at-its-start.md) | A store that was started together with the file that adds it showed as degraded for a minute |
 | [new-store-forgets-removed-channels](new-store-forgets-removed-channels.md) | A store that started empty on the newest file never learned which channels had been removed |
 | [new-store-skips-notice](new-store-skips-notice.md) | A store that had not seen the earlier cluster files did not wait for a region's notice |
@@ -523,6 +522,7 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [stalled-backlog-narrows-the-hold](stalled-backlog-narrows-the-hold.md) | After `recover`, a stalled backlog of a source that was ahead held back too few slots |
 | [stalled-synthetic-encoders-cut-short](stalled-synthetic-encoders-cut-short.md) | In the simulator, synthetic encoders that stalled together while their clocks were slewed closed one slot short |
 | [starting-packager-refuses-saved-segments](starting-packager-refuses-saved-segments.md) | A packager that had just started refused segments that two sites held |
+| [starved-ffmpeg-loses-its-backlog](starved-ffmpeg-loses-its-backlog.md) | An ffmpeg that fell 15 s behind was ended, and the slots that it owed were lost |
 | [stated-bandwidth-too-low](stated-bandwidth-too-low.md) | Stated bandwidths left out boxes and encryption |
 | [status-counts-parts-as-segments](status-counts-parts-as-segments.md) | `status` called a low-latency channel late at three parts |
 | [step-back-taken-for-reordering](step-back-taken-for-reordering.md) | After a small step back, later losses aired as frozen pictures |

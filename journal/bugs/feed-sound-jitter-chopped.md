@@ -10,6 +10,6 @@ On a real cluster with random jitter of 11 ms either way, drop-outs fell from 1,
 
 **Wrong guesses.** A wider margin would leave a site out of step with the others after one lost frame. Counting in every feed would chop a codec whose frames are miscounted.
 
-**Cost.** The first swing, before it is known to be jitter, can still leave one drop-out. Two opposite splices within 10 s are taken for jitter, and can leave sites up to 10 ms apart.
+**Cost.** Two opposite splices within 10 s are taken for jitter, and can leave sites up to 10 ms apart.
 
 **Tests.** `TestJitterInAFeedsTimestampsLeavesItsSoundWhole`, `TestSitesPlaceJitteringSoundAlikeAndSteadily`, `TestTimestampsThatDoNotJitterStayAsTheyAre`

@@ -1,4 +1,4 @@
-# A whole feed loses a slot if its size changes at a keyframe with leading pictures (open)
+# A whole feed lost a slot if its size changed at a keyframe with leading pictures
 
 **Found by** a model's second reading of [a limit's argument](whole-feeds-that-look-damaged.md), and shown in a test with real ffmpeg.
 
@@ -9,6 +9,8 @@ It was whole in all 12 with no change of size, and in all 4 with no leading pict
 
 **Wrong guess.** That a splice has the same bytes. The stream says which leading pictures need older ones: by the unit's type in HEVC, and by `closed_gop` in MPEG-2. Only those are lost for good.
 
-**Not tried.** Starting the new run at the first leading picture that decodes.
+**Fix.** At a new size, the new ffmpeg starts only once the leading pictures have come. It gets those that decode, and takes over at the first of them.
 
-**Test.** `TestANewSizeWhoseLeadingPicturesDecodeCostsNoSlot` is marked. The slots on either side must be whole.
+**Cost.** It starts a few pictures later.
+
+**Tests.** `TestANewSizeWhoseLeadingPicturesDecodeCostsNoSlot`, `TestALeadingPictureDecodesOnlyIfItsStreamSaysSo`

@@ -10,4 +10,4 @@
 The gaps are explicit.
 
 **A second reading,** by a model that did not write the argument, found that these hold. A variable rate with consecutive picture numbers has another twin: a constant rate that lost frames ahead of its encoder.
-Two more rows did not hold, and are open bugs: [the first swing of jitter](first-swing-of-jitter-airs.md) and [a new size with leading pictures](new-size-drops-leading-pictures.md).
+Two more rows did not hold, and have been fixed: [the first swing of jitter](first-swing-of-jitter-airs.md) and [a new size with leading pictures](new-size-drops-leading-pictures.md).

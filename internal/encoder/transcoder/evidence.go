@@ -111,8 +111,6 @@ func (r *Run) Measured(readings []evidence.Reading, now timeline.Instant) {
 	}
 }
 
-func (r *Run) longestPending() time.Duration { return MaxBehind + 2*r.cfg.Duration() }
-
 // notePayload takes each unit of the run's stream.
 func (r *Run) notePayload(u mpegts.Unit) {
 	payload := &r.input.payload

@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"lockstep/test/openbug"
+	"lockstep/internal/media/timeline"
 )
 
 // The swing is over in 72 ms, long before its slot is due. ffmpeg pads the sound at a step of over 10 ms.
@@ -17,12 +17,21 @@ func TestAFirstSwingOfJitterThatSoonEndsLeavesTheSoundInPlace(t *testing.T) {
 		return 0
 	})
 	for i := 1; i < len(got); i++ {
-		switch step := (got[i] - got[i-1]).Abs(); {
-		case step <= 10*ms:
-		case step <= swing && (i == from || i == to):
-			openbug.Expect(t, "first-swing-of-jitter-airs", "steps by").Errorf("frame %d steps by %v", i, step)
-		default:
+		if step := (got[i] - got[i-1]).Abs(); step > 10*ms {
 			t.Errorf("frame %d steps by %v", i, step)
 		}
+	}
+}
+
+func TestSoundThatKeepsMovingOneWayIsHeldBackOnlyOnce(t *testing.T) {
+	var s steadier
+	var held time.Duration
+	for at := time.Duration(0); at < time.Minute; at += soundFrame {
+		if s.steady(timeline.PTSOf(at), -min(at/time.Second, 1)*ms); s.doubt > 0 {
+			held += soundFrame
+		}
+	}
+	if held == 0 || held > longestSwing+soundFrame {
+		t.Errorf("sound is held back for %v", held)
 	}
 }

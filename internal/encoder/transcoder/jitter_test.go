@@ -17,10 +17,13 @@ const (
 // steadied returns how late the steadier puts each of 2,000 frames, across the wrap, at a site that hears them from one on.
 func steadied(from int, late func(frame int) time.Duration) (got [2000]time.Duration) {
 	var s steadier
+	var doubted doubtedSound
+	due, next := func(i int) time.Duration { return time.Duration(i-1000) * soundFrame }, from
+	write := func(u mpegts.Unit) { got[next], next = mpegts.Between(timeline.PTSOf(due(next)), u.PTS), next+1 }
 	for i := from; i < len(got); i++ {
-		due := time.Duration(i-1000) * soundFrame
-		got[i] = mpegts.Between(timeline.PTSOf(due), s.steady(timeline.PTSOf(due+late(i)), late(i)-late(i-1)))
+		doubted.take(mpegts.Unit{PTS: s.steady(timeline.PTSOf(due(i)+late(i)), late(i)-late(i-1))}, &s, write)
 	}
+	doubted.release(write)
 	return got
 }
 

@@ -6,11 +6,9 @@ import (
 	"bytes"
 	"slices"
 	"testing"
-	"time"
 
 	"lockstep/internal/media/mpegts"
 	"lockstep/internal/media/timeline"
-	"lockstep/test/openbug"
 )
 
 // Each keyframe has two leading pictures that need nothing before it. The feed changes its size at the fifth, in slot 1.
@@ -36,15 +34,7 @@ func TestANewSizeWhoseLeadingPicturesDecodeCostsNoSlot(t *testing.T) {
 		t.Fatalf("only %d of the feed's pictures decode", decoded)
 	}
 	s, slot := transcode(t, stream, timeline.NewRatio(25, 1))
-	var made []int64
-	has := func(n int64) bool {
-		made = s.complete(0, slot)
-		return slices.Contains(made, n)
-	}
+	has := func(n int64) bool { return slices.Contains(s.complete(0, slot), n) }
 	s.await(t, "the slots around the change", func() bool { return has(0) && has(2) })
-	since := time.Now() // slot 1 may be finished after slot 2
-	s.await(t, "the slot of the change", func() bool { return has(1) || time.Since(since) > 3*time.Second })
-	if !slices.Contains(made, 1) {
-		openbug.Expect(t, "new-size-drops-leading-pictures", "made only").Errorf("it made only slots %v", made)
-	}
+	s.await(t, "the slot of the change", func() bool { return has(1) })
 }

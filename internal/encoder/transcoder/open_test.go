@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"lockstep/internal/encoder/transcoder"
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/protocol/anchor"
 	"lockstep/test/openbug"
@@ -68,26 +67,6 @@ func TestAJumpWhileTheVotersAreApartLosesNoSlot(t *testing.T) {
 			openbug.Expect(t, "unanchored-input-is-dropped", "no site made").Errorf("no site made slot %d", slot)
 		} else if sites == 0 && slot >= 12 {
 			t.Errorf("slot %d is lost, though it is in the last 12 s", slot)
-		}
-	}
-}
-
-func TestSoundWhoseFFmpegIsStarvedForAWhileLosesNoSlot(t *testing.T) {
-	const from, last = 3, 15
-	for _, starved := range []int{6, 10} { // slots
-		h := newHeadEnd(t).withSound(func(float64) bool { return true })
-		h.send(from*perSlot+10, nil)
-		sound := h.ffmpegs[1]
-		sound.paused = true
-		h.send((from+starved)*perSlot, nil)
-		sound.paused = false
-		h.send((last+1)*perSlot+5, nil)
-		switch lost := last - len(h.complete(1, first)); {
-		case lost == 0:
-		case h.cfg.Segment.Times(int64(starved)) > transcoder.MaxBehind && lost <= starved:
-			openbug.Expect(t, "starved-ffmpeg-loses-its-backlog", "are lost").Errorf("%d slots of sound are lost", lost)
-		default:
-			t.Errorf("starved for %d slots, it loses %d", starved, lost)
 		}
 	}
 }

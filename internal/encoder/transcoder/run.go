@@ -15,8 +15,6 @@ import (
 const (
 	// keyTicks is the timestamp that ffmpeg sees on a run's first picture. Sound may start before it.
 	keyTicks = 60 * timeline.PTSRate
-	// MaxBehind is how far ffmpeg may trail the feed, or the end of its input, before it is taken for stuck.
-	MaxBehind = 15 * time.Second
 	// soundSettles is how long after the first sound its decoder and encoder have both had a whole overlap.
 	soundSettles = 80 * time.Millisecond
 	// soundEarly is how long before its keyframe a run encodes sound, so that it has settled in a slot which starts with that picture.
@@ -54,12 +52,18 @@ type Run struct {
 	vetter      *vetter // if its pictures are HEVC
 	meter       *meter  // if it states evidence
 	unsent      []byte
+	doubted     doubtedSound
 	leading     bool // the newest picture is shown before the run's keyframe
 
 	tookOver bool          // from another, in mid-slot
 	before   *Run          // that one, while it may need more input
 	keyframe []mpegts.Unit // which it has not had
+	opening  []mpegts.Unit // that wait for its own ffmpeg to start
+	decodes  bool          // the newest leading picture is among those
 
+	gaveAt, cutAt time.Duration // when ffmpeg last gave a frame, and when its input ended
+
+	yields bool // its later slots to another, since it has fallen behind
 	ending bool // it gets no more input
 	exited bool // its ffmpeg has
 	over   bool // it makes no more slots
@@ -138,7 +142,7 @@ func (r *Run) takeSound(in *input, u mpegts.Unit) {
 		}
 		in.to = at
 	}
-	r.write(u)
+	r.doubted.take(u, &r.feed.soundOf(u.Stream).steadier, r.write)
 }
 
 func (r *Run) takePicture(in *input, u mpegts.Unit) {
@@ -160,7 +164,9 @@ func (r *Run) takePicture(in *input, u mpegts.Unit) {
 		in.to = r.timeOf(u.DTS)
 	}
 	r.notePicture(in, u)
-	if !r.leading {
+	if r.process == nil && (!r.leading || r.decodes) {
+		r.opening = append(r.opening, u)
+	} else if !r.leading {
 		r.write(u)
 	}
 }
@@ -207,8 +213,7 @@ func (r *Run) stop(s *mpegts.Stream) {
 
 func (r *Run) markIncomplete(h hole) {
 	in := r.input
-	// No slot is pending for longer than MaxBehind, so older holes no longer matter.
-	in.holes = append(slices.DeleteFunc(in.holes, func(old hole) bool { return old.to < h.from-2*MaxBehind-r.cfg.Duration() }), h)
+	in.holes = append(slices.DeleteFunc(in.holes, func(old hole) bool { return old.to < h.from-r.longestPending() }), h)
 	for _, c := range r.cutters {
 		c.giveUpBroken()
 	}
@@ -237,7 +242,8 @@ func (r *Run) endBefore(n timeline.Slot) {
 // cut ends the run's input here. ffmpeg still finishes the slots that came whole.
 func (r *Run) cut() {
 	if !r.ending {
-		r.ending = true
+		r.ending, r.cutAt = true, r.feed.now.Mono
+		r.doubted.release(r.write)
 		r.finishBefore()
 		r.process.Finish()
 		for _, c := range r.cutters {
@@ -271,17 +277,12 @@ func (r *Run) tick() {
 	if !f.heard(r.input.stream) {
 		r.cut()
 	}
-	stuckBefore := r.cfg.Segment.Into(reached - MaxBehind)
 	for _, c := range r.cutters {
 		if !r.ending {
 			c.owe(f.current())
 		}
-		if !r.ending && len(c.pending) > 0 && c.pending[0] < stuckBefore {
-			f.say("ffmpeg cannot keep up with the feed, and is started again", "behind", MaxBehind)
-			f.failures[r.lane] = "it cannot keep up with the feed"
-			r.abort()
-		}
 	}
+	r.watchPace(reached)
 }
 
 // Outputs returns how many ffmpeg has.
@@ -297,7 +298,7 @@ func (r *Run) Init(output int, segment []byte, parsed cmaf.Init) {
 func (r *Run) Samples(output int, samples []cmaf.Sample, now timeline.Instant) {
 	o := r.outputs[output]
 	if !r.over && slices.Contains(o.cutter.outputs, o) {
-		r.feed.now = now
+		r.feed.now, o.cutter.run.gaveAt = now, now.Mono
 		o.waiting = append(o.waiting, samples...)
 		o.cutter.drain()
 		if r.lane == picturesLane && r.feed.isCovered {

@@ -27,14 +27,17 @@ func (s *sound) primes(i int) bool {
 	return s != nil && i < len(s.recent) && mpegts.Between(s.recent[i].PTS, s.recent[len(s.recent)-1].PTS) > soundPrimes
 }
 
+func (f *feed) soundOf(stream *mpegts.Stream) *sound {
+	if f.heardOf[stream] == nil {
+		f.heardOf[stream] = &sound{}
+	}
+	return f.heardOf[stream]
+}
+
 // hearSound returns a unit of sound as runs are to get it.
 func (f *feed) hearSound(u mpegts.Unit) mpegts.Unit {
 	const mostUnits = 256 // of a stream whose timestamps stand still
-	s := f.heardOf[u.Stream]
-	if s == nil {
-		s = &sound{}
-		f.heardOf[u.Stream] = s
-	}
+	s := f.soundOf(u.Stream)
 	if missing := s.meter.Missing(u); missing > 0 {
 		f.say("some of the feed's sound is missing, so its tracks are short at this site", "slot", f.current(), "missing", missing.Round(time.Millisecond))
 		for _, r := range f.runs {
@@ -46,8 +49,11 @@ func (f *feed) hearSound(u mpegts.Unit) mpegts.Unit {
 	}
 	switch {
 	case u.Timed:
+		doubted := s.steadier.doubt > 0
 		u.PTS = s.steadier.steady(u.PTS, s.meter.Step())
-		u.DTS = u.PTS
+		if u.DTS = u.PTS; doubted && s.steadier.doubt == 0 && !s.steadier.jitters {
+			f.log.Info("the timestamps of the feed's sound have moved, as at a splice, and it is padded or trimmed to follow them", "slot", f.current())
+		}
 	case len(s.recent) > 0:
 		u.PTS = s.recent[len(s.recent)-1].PTS
 	default:

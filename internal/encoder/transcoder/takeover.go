@@ -36,9 +36,10 @@ func newOutput(r *Run, c *cutter, anchor int64) *output {
 	return o
 }
 
-// followFormat replaces each run that cannot convert the pictures from a keyframe on.
+// followFormat replaces each run that cannot convert the pictures from a keyframe on, or cannot keep up.
 func (f *feed) followFormat(key mpegts.Unit) {
 	for i, r := range f.runs {
+		r.yieldAt(key)
 		switch {
 		case !r.reads(key.Stream) || r.converts(f.form.VideoFormat):
 		case r.tookOver && r.timeOf(key.PTS)-r.keyAt < launchEvery:
@@ -64,7 +65,9 @@ func (r *Run) successor(key mpegts.Unit) *Run {
 		o.end, c.run = max(c.track.Grid.NearestFrame(next.keyAt+c.bias()), o.anchor, c.given()), next
 		next.outputs = append(next.outputs, newOutput(next, c, o.end))
 	}
-	next.process = r.feed.launch(next)
+	if sameSamples(next.videoFormat, r.videoFormat) {
+		next.process = r.feed.launch(next)
+	}
 	return next
 }
 
@@ -72,6 +75,7 @@ func (r *Run) successor(key mpegts.Unit) *Run {
 //
 // In an open group, the pictures that follow the keyframe are shown before it, and are predicted from older ones too.
 // Only the old ffmpeg can decode those. It gets the keyframe only if they come, since it may not bear the new format.
+// Pictures of another size are of no use to it. Those that need nothing older are the new one's, which starts once all have come.
 func (r *Run) feedBefore(u mpegts.Unit) {
 	switch {
 	case r.leading && sameSamples(r.videoFormat, r.before.videoFormat):
@@ -79,6 +83,12 @@ func (r *Run) feedBefore(u mpegts.Unit) {
 			r.before.write(held.AsContinuation())
 		}
 		r.keyframe = nil
+	case len(r.opening) >= mostKeyframeUnits:
+		r.finishBefore()
+	case r.leading:
+		if u.Timed {
+			r.decodes = u.DecodesAfter(r.opening[0])
+		}
 	case u.PTS == r.key || !u.Timed && r.feed.form.CountFields(u) < 2 && len(r.keyframe) < mostKeyframeUnits:
 		r.keyframe = append(r.keyframe, u)
 	default:
@@ -95,8 +105,28 @@ func (r *Run) finishBefore() {
 		old.vet(mpegts.Unit{Stream: &old.listed, Timed: true})
 		old.process.Write(nil) // its last picture is vetted before this passes
 		old.process.Finish()
+		if r.process == nil {
+			r.launchAtFirstPicture(old)
+		}
 		r.before, r.keyframe = nil, nil
 	}
+}
+
+// launchAtFirstPicture starts the run's ffmpeg, which takes over from the old one at the first picture that it can show.
+func (r *Run) launchAtFirstPicture(old *Run) {
+	for _, u := range r.opening {
+		for i, o := range old.outputs {
+			if c := o.cutter; u.Timed {
+				o.end = min(o.end, max(c.track.Grid.NearestFrame(r.timeOf(u.PTS)+c.bias()), o.anchor, c.given()))
+				r.outputs[i].anchor = o.end
+			}
+		}
+	}
+	r.process = r.feed.launch(r)
+	for _, u := range r.opening {
+		r.write(u)
+	}
+	r.opening = nil
 }
 
 // drain takes the frames that have come, from each output in turn.

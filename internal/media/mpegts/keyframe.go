@@ -37,3 +37,29 @@ func firstPicture(streamType byte, data []byte) (key, found bool) {
 		}
 	}
 }
+
+// DecodesAfter reports whether a picture that follows a keyframe, and is shown before it, needs nothing older than that.
+func (u Unit) DecodesAfter(key Unit) bool {
+	switch u.Stream.Type {
+	case typeHEVC:
+		const radlN, radlR = 6, 7
+		h := firstHeader(u.Data, func(b byte) bool { return b>>1&63 < 32 })
+		return len(h) > 0 && (h[0]>>1&63 == radlN || h[0]>>1&63 == radlR)
+	case typeH264:
+		const slice, idr = 1, 5
+		h := firstHeader(key.Data, func(b byte) bool { return b&31 == slice || b&31 == idr })
+		return len(h) > 0 && h[0]&31 == idr
+	}
+	const group, closed = 0xb8, 0x40
+	h := firstHeader(key.Data, func(b byte) bool { return b == group })
+	return len(h) > 4 && h[4]&closed != 0
+}
+
+// firstHeader returns what follows the first start code whose next byte is wanted, or nothing.
+func firstHeader(data []byte, wanted func(byte) bool) []byte {
+	for {
+		if _, data, _ = bytes.Cut(data, startCode); len(data) == 0 || wanted(data[0]) {
+			return data
+		}
+	}
+}

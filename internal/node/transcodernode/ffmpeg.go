@@ -21,8 +21,8 @@ import (
 )
 
 const (
-	// maxQueued is how many units may wait for ffmpeg: more than come before it is taken for stuck.
-	maxQueued = 8192
+	// maxQueued is how many units may wait for ffmpeg: more than come in transcoder.LongestBehind.
+	maxQueued = 32768
 	maxBox    = 64 << 20
 )
 
@@ -82,7 +82,7 @@ func (p *process) Vet(check func() error) {
 
 func (p *process) Finish() {
 	close(p.queue)
-	time.AfterFunc(transcoder.MaxBehind, p.Kill)
+	time.AfterFunc(transcoder.LongestBehind, p.Kill)
 }
 
 func (p *process) Kill() { p.end(nil) }
