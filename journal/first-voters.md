@@ -75,5 +75,4 @@ A later version will need an entry of its own; nodes still say what they read.
 
 - While no member answers, a node [takes a later share from its peers](bugs/old-share-kept-without-a-quorum.md), but not across a recovery of the log.
 - A channel on air that a recovery of the log has lost keeps its copies on the stores until it is [created again](bugs/lost-channel-cannot-come-back.md).
-- In one run of 300 short matches on real processes, shares and a packager's goroutines came back to their first size, and memory did not. Over three minutes after the last, a packager had 50 MB in place of 36, as it had after the first hundred.
-  A store that was also a member had 150 MB in place of 74. Its live heap rose by about 30 MB in one step, during the third hundred. An idle cluster showed neither. The cause has not been traced.
+- A member's memory [did not return](bugs/member-keeps-its-compressors.md) after 300 short matches, which is fixed.

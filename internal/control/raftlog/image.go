@@ -22,6 +22,8 @@ import (
 const (
 	imageVersion = 1
 	maxImageHead = 512 << 20
+	// imageWindow is how far back zstd looks. With its default, each image that is being written takes 16 MiB.
+	imageWindow = 256 << 10
 )
 
 type imageHead struct {
@@ -71,7 +73,7 @@ func (r *replica) capture() (image, error) {
 
 func (i image) write(w io.Writer) error {
 	// One thread at the fastest level: the member shares its host with a store.
-	compressed, err := zstd.NewWriter(w, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1))
+	compressed, err := zstd.NewWriter(w, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1), zstd.WithWindowSize(imageWindow))
 	if err != nil {
 		return err
 	}

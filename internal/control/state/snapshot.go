@@ -56,7 +56,8 @@ func (s *State) Snapshot() func(io.Writer) error {
 		head.Tags[name] = t.revision
 	}
 	return func(w io.Writer) (err error) {
-		packed := s2.NewWriter(w, s2.WriterConcurrency(1))
+		packed := s2.NewWriter(w, s2.WriterConcurrency(1), s2.WriterBlockSize(256<<10))
+		defer packed.Reset(nil) // it has a sync.Pool, by which the runtime would keep w for two more collections
 		encoder := json.NewEncoder(packed)
 		write := func(value any) bool {
 			if err == nil {
