@@ -27,7 +27,10 @@ func (s *Store) Begin(ref Ref, now timeline.Instant) (keep bool, err error) {
 		return false, ErrMayGoOn // it may have missed a file that puts the end off
 	case n >= ch.Cfg.End:
 		return false, nil
+	case ch.MembershipAt(n).Inherited && t.Ledger().At(n) != nil:
+		// Only its outcome matters now, and the store that had it may be dead.
 	case n >= ch.LowWatermark.Below && !ch.MembershipAt(n).Mine:
+		ch.voters.AskForInherited(n)
 		return false, fmt.Errorf("%w: send slot %d to %s", ErrNotMine, n, s.cluster.Tenures(s.site, ch.Cfg).At(n).Store)
 	}
 	if !t.IsText() {

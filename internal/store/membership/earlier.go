@@ -21,6 +21,8 @@ type earlier struct {
 	known   span.Set[timeline.Slot] // it lacks nothing of these
 	next    timeline.Slot           // where to look for the next hole, so that a slot which stays undecided holds up no other
 	askedAt time.Duration
+
+	resentAt time.Duration // when it last asked for an encoder's sake
 }
 
 // inherits reports whether the store is on the last voter set that has members, or has been given the channel since its end.
@@ -59,6 +61,14 @@ func (ch *Channel) AskForEarlier(archivedBelow timeline.Slot) {
 	}
 	e.next = to
 	ch.askConcerned(wants)
+}
+
+// AskForInherited asks for the outcomes from slot n on, if that is inherited. An encoder may resend one that is archived already.
+func (ch *Channel) AskForInherited(n timeline.Slot) {
+	if m := ch.MembershipAt(n); m.Inherited && ch.Self.Started() && ch.Clock.Since(ch.earlier.resentAt) >= policy.Repeat {
+		ch.earlier.resentAt = ch.Clock.Now.Mono
+		ch.askConcerned([]wire.Message{&wire.Want{From: n, To: min(m.To, n+wire.MaxRows)}})
+	}
 }
 
 // inheritedHole returns the first inherited slots, from one on, that begin with an unknown outcome and fit in one answer.

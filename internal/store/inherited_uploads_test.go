@@ -1,0 +1,38 @@
+package store
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"lockstep/internal/plan/config"
+)
+
+// Store a dies, and its encoder then resends the slots of the outage to the store that has taken its place.
+func TestAStoreTakesTheResentSlotsOfTheDeadStoreBeforeIt(t *testing.T) {
+	for _, archived := range []bool{false, true} {
+		r := afterOneSlot(t)
+		r.hosts = r.hosts[1:]
+		r.feed(30 * time.Second)
+		r.join(r.replan(func(c *config.Cluster) {
+			c.Sites[0].Stores[0].Until, c.Sites[0].Stores[1].From = r.ch.Start(120), r.ch.Start(120)
+		}, "a2")...)
+		successor := r.hosts[2]
+		for range 30 {
+			if archived {
+				r.archive("north", 110, 1)
+			}
+			r.feed(time.Second)
+		}
+		_, err := successor.Begin(Ref{Channel: r.ch, Slot: 100}, r.now)
+		if errors.Is(err, ErrNotMine) != archived {
+			t.Fatalf("archived: %t; at the first try, %s says %v", archived, successor.name, err)
+		}
+		r.feed(time.Second)
+		if _, err = successor.Begin(Ref{Channel: r.ch, Slot: 100}, r.now); err != nil || !successor.sendLate(105, "resent") {
+			t.Fatalf("archived: %t; at the second try, it says %v", archived, err)
+		}
+		r.feed(10 * time.Second)
+		r.expectLate(105, "resent")
+	}
+}
