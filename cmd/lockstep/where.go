@@ -50,8 +50,8 @@ func (c *whereCmd) Run() error {
 	table := tabwriter.NewWriter(os.Stdout, 0, 0, 2, ' ', 0)
 	fmt.Fprintln(table, "CHANNEL\tSITE\tFROM\tSTORE\tINGEST")
 	for _, ch := range channels {
-		now := ch.SlotAt(time.Now())
 		for site := range outcome.Site(outcome.Sites) {
+			now := min(ch.SlotAt(time.Now()), ch.VotingSlot(site, time.Now()))
 			for _, tenure := range cluster.Tenures(site, ch) {
 				if store, err := cluster.Node("store", tenure.Store); err == nil && tenure.To > now {
 					fmt.Fprintf(table, "%s\t%s\t%s\t%s\thttps://%s/ingest/%s/\n", ch.Name, store.Place, startOf(ch, tenure, now), store.Name, cmp.Or(cluster.Sites[site].Ingest, store.Address), ch.Name)

@@ -360,6 +360,7 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [list-calls-salvaged-recorded](list-calls-salvaged-recorded.md) | `archive list` called a salvaged segment recorded |
 | [live-mpd-waits-for-history](live-mpd-waits-for-history.md) | After a packager's restart, live DASH answered 503 for a time that grew with the history |
 | [live-reads-crowd-out-archive](live-reads-crowd-out-archive.md) | In a region that was cut off or far away, live viewers made rewinds of its own archive answer 503 |
+| [load-frees-a-voting-store](load-frees-a-voting-store.md) | With a late source, `load` showed no channels on a drained store that still voted |
 | [load-frees-every-holder](load-frees-every-holder.md) | One reading of `load` cleared all three holders of an unarchived match |
 | [loans-take-the-room-for-moves](loans-take-the-room-for-moves.md) | A disk that loans had filled could stay full for good |
 | [log-pipe-ends-or-stops-node](log-pipe-ends-or-stops-node.md) | A closed log pipe ended every node, and a full one took a packager off air |
@@ -390,6 +391,8 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [map-inserted-before-a-gap-part](map-inserted-before-a-gap-part.md) | A playlist of parts gained an `EXT-X-MAP` in front of a gap part that it had listed |
 | [media-outlives-its-retention](media-outlives-its-retention.md) | Media outlived its retention, in three ways |
 | [media-under-refused-init](media-under-refused-init.md) | Media that followed a refused init segment was published under the old one, and did not decode |
+| [member-keeps-its-compressors](member-keeps-its-compressors.md) | A control member's memory did not return after 300 short matches |
+| [mended-store-refuses-a-backlog](mended-store-refuses-a-backlog.md) | After a mend, the new store answered 503 for the segments of the outage |
 | [mended-stores-not-asked](mended-stores-not-asked.md) | With a late source, packagers never asked a mended channel's new stores |
 | [mending-takes-another-regions-version](mending-takes-another-regions-version.md) | Where archives disagreed, mending overwrote one region's recording with another's |
 | [missed-file-skips-notice](missed-file-skips-notice.md) | A store that had missed a cluster file did not wait for a region's notice |

@@ -41,7 +41,7 @@ func (s *Server) Vet(ctx context.Context, moves []draft.Reassignment) (safe, uns
 			}
 			var names config.VoterSet
 			for site := range outcome.Site(outcome.Sites) {
-				names[site] = r.Nodes.Tenures(site, ch).At(ch.SlotAt(r.Now())).Store
+				names[site] = r.Nodes.Tenures(site, ch).At(ch.VotingSlot(site, r.Now())).Store
 			}
 			voters[ch.Name], stores = names, slices.Concat(stores, names[:])
 		}

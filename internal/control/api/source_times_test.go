@@ -108,3 +108,19 @@ func TestThePlanRemembersHowFarASourceHadComeWhenItSeemsToFallBehind(t *testing.
 		}
 	})
 }
+
+func TestAFailedStoreIsReplacedAtOnceThoughItWasToHandOverAnyway(t *testing.T) {
+	c := newCluster(t, planText(2, ""))
+	c.measure(-time.Minute, -time.Minute)
+	c.reassign(draft.Reassignment{Channel: "news", Store: "a-store-1", From: c.time().Add(config.MinNotice)})
+	c.wait(20 * time.Second)
+	for _, want := range []string{"a-store-0", "a-store-1"} {
+		plan := c.shareOf("a-store-1").Cluster(&config.Cluster{})
+		ch := plan.Channel("news")
+		voting := plan.Tenures(0, ch).At(ch.VotingSlot(0, c.time()))
+		if voting.Store != want || want == "a-store-1" && voting.From != ch.AssignedAtOnce(0) {
+			t.Errorf("%+v votes in place of %s, with the assignments %+v", voting, want, ch.Assigned.Stores)
+		}
+		c.reassign(draft.Reassignment{Channel: "news", Store: "a-store-1"})
+	}
+}

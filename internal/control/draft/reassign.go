@@ -60,7 +60,11 @@ func (d *Draft) Reassign(r Reassignment) error {
 	ch.Assigned = ch.Assigned.EndedBy(ch.Moves, d.now)
 	made := reassigned{Site: c.Sites[r.Site].Name, Reason: r.Reason}
 	store, encoder := r.storeAt(c, ch, from), c.EncoderOf(r.Site, ch)
-	if r.Store != "" && r.Store != store {
+	changes := r.Store != store
+	if sooner := c.ReplacesFrom(r.Site, ch, d.now).UTC(); r.From.IsZero() && !r.Ended && sooner.Before(from) {
+		store, from, changes = r.storeAt(c, ch, ch.TimeAt(d.now)), sooner, true
+	}
+	if r.Store != "" && changes {
 		ch.Assigned = c.WithStore(ch, config.Assignment{Site: r.Site, From: from, Store: r.Store, AtOnce: r.From.IsZero() && !r.Ended})
 		made.Store, made.WasStore, made.From = r.Store, store, from
 		err = checkAssignedStore(nodes, ch, r, from)

@@ -81,9 +81,14 @@ func periodOf(ch *config.Channel, from, to timeline.Slot) Period {
 		p.To = ch.Start(to).Unix()
 	}
 	if to != config.Forever && to == ch.End {
-		p.To = ch.Start(to).Add(-min(ch.Ahead, 0)).Unix() // a late source needs its nodes for that much longer
+		p.To = reachedAt(ch, to)
 	}
 	return p
+}
+
+// reachedAt returns the second by which a channel is done with the slots below n. A late source needs its nodes for that much longer.
+func reachedAt(ch *config.Channel, n timeline.Slot) int64 {
+	return ch.Start(n).Add(-min(ch.Ahead, 0)).Unix()
 }
 
 func (p Period) overlaps(other Period) bool { return max(p.From, other.From) < min(p.To, other.To) }
@@ -124,6 +129,12 @@ func Bookings(c *config.Cluster, ch *config.Channel, now time.Time) (all []Booki
 		}
 		for _, name := range owners {
 			book(name, n, until, PackagerDemand(ch, n))
+		}
+	}
+	for _, t := range stores {
+		// A store that is to hand over votes until a late source has come to that slot.
+		if ch.Ahead < 0 && t.Store != "" && ch.First < t.To && t.To < ch.End && ch.VotingSlot(c.Store(t.Store).Site, now) < t.To {
+			all = append(all, Booking{t.Store, Period{ch.Start(t.To).Unix(), reachedAt(ch, t.To)}, StoreDemand(c, ch, t.To-1)})
 		}
 	}
 	for _, name := range owners { // they have its last spans to record

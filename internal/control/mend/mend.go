@@ -205,10 +205,10 @@ func (r *relief) takers(nodes []string) (takers []string) {
 	return takers
 }
 
-// voters returns the stores that the plan has for a channel's next slot.
+// voters returns the stores that vote on a channel now, by the plan.
 func (r *relief) voters(ch *config.Channel) (names config.VoterSet) {
 	for site := range outcome.Site(outcome.Sites) {
-		names[site] = r.room.Nodes.Tenures(site, ch).At(ch.SlotFrom(ch.AssignsAt(r.room.Now()))).Store
+		names[site] = r.room.Nodes.Tenures(site, ch).At(ch.VotingSlot(site, r.room.Now())).Store
 	}
 	return names
 }
@@ -217,8 +217,12 @@ func (r *relief) voters(ch *config.Channel) (names config.VoterSet) {
 // better off than it is: disks that fill or crawl at several sites have a common cause, which would follow the channel.
 func (r *relief) mayReplaceStore(ch *config.Channel) bool {
 	voters, isDead := r.voters(ch), r.isDead(r.nodes[r.failed])
+	next := r.room.Nodes.Tenures(r.site, ch).At(ch.SlotFrom(ch.AssignsAt(r.room.Now()))).Store
 	isUnfit := func(store string) bool {
 		return store != r.failed && (!r.isWitness(store) || !isDead && r.nodes[store].sickFor > ailingAfter)
+	}
+	if next == r.failed { // a late source has yet to reach it
+		voters[r.site] = next
 	}
 	return voters[r.site] == r.failed && !slices.ContainsFunc(voters[:], isUnfit)
 }

@@ -88,7 +88,7 @@ func (r *rig) run(d time.Duration) {
 		for _, move := range due {
 			ch := r.plan.Channel(move.Channel)
 			if move.Store != "" {
-				ch.Assigned = r.plan.WithStore(ch, config.Assignment{Site: move.Site, From: ch.AssignsAt(r.now), Store: move.Store})
+				ch.Assigned = r.plan.WithStore(ch, config.Assignment{Site: move.Site, From: r.plan.ReplacesFrom(move.Site, ch, r.now), Store: move.Store, AtOnce: true})
 			} else {
 				ch.Assigned = r.plan.WithEncoder(ch, move.Site, move.Encoder)
 			}
