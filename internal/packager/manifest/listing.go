@@ -11,6 +11,7 @@ import (
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/outcome"
 	"lockstep/internal/plan/config"
+	"lockstep/internal/protect/wrapping"
 )
 
 // Form is the kind of presentation that a viewer asked for.
@@ -42,9 +43,10 @@ type Listing struct {
 	Delay     time.Duration    // by which it is behind live, in whole segments
 	OwnWindow bool             // the form is Live, but the slots are the output's own, and Rows are folded
 
-	LicenceBase string // the base URL at which an MPD's players ask for Clear Key licences
-	Licensed    bool   // HLS has players get Clear Key keys in a licence, as hls.js needs, and not each from a URL
-	iFrames     bool   // the playlist is read from IFrameFolder
+	LicenceBase string        // the base URL at which an MPD's players ask for Clear Key licences
+	Wrapping    *wrapping.Key // if set, an MPD holds those licences itself, since viewers may not reach LicenceBase
+	Licensed    bool          // HLS has players get Clear Key keys in a licence, as hls.js needs, and not each from a URL
+	iFrames     bool          // the playlist is read from IFrameFolder
 
 	Query   string   // "start=…&end=…", URL-encoded, passed on to the URLs of other manifests
 	Backups []string // every region's base URL, in the cluster file's order; see BackupsOf

@@ -33,11 +33,17 @@ var (
 func (c *channel) answer(s *state, q *request, later web.Replier) web.Response {
 	undelayed := s.inSlotsOf(q)
 	s = s.of(q)
+	holdsLicences := q.holdsLicences(s.Channel)
+	if holdsLicences {
+		q.wrapping = c.wrappingKey(s)
+	}
 	switch final := c.isFinal(s, q); {
 	case s.Halted:
 		return halted
 	case c.isTakenDown(s, q):
 		return takenDown
+	case holdsLicences && q.wrapping == nil:
+		return noWrappingKey
 	case q.kind == initSegment && !final && c.neverFed(s, q):
 		return noInit
 	case q.kind == initSegment && s.Channel.Encrypts(int(q.track)) && !q.isAsRecorded():

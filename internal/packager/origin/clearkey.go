@@ -34,6 +34,12 @@ func licenceBase(cluster *config.Cluster) string {
 	return ""
 }
 
+// holdsLicences reports whether q asks for an MPD that needs no licence server. One whose keys rotate does need one,
+// since Shaka keeps the licence URL that it started with.
+func (q *request) holdsLicences(ch *config.Channel) bool {
+	return q.kind == mpd && q.output.noRegionURL && manifest.GivesKeys(ch) && ch.Protect.Rotate == 0
+}
+
 // isKeyFile reports whether a path in a channel's folder asks for keys.
 func isKeyFile(path []byte) bool {
 	return string(path) == manifest.LicenceFile || bytes.HasSuffix(path, []byte(manifest.KeySuffix))
@@ -44,45 +50,45 @@ func (c *channel) keyFile(s *state, path []byte, r *web.Request) web.Response {
 	if !manifest.GivesKeys(s.Channel) {
 		return keysElsewhere
 	}
-	source, err := c.origin.options.Wrapping.Key()
-	if err != nil || s.contradicts(source) {
+	source := c.wrappingKey(s)
+	if source == nil {
 		return noWrappingKey
 	}
-	keyOf := func(id []byte) []byte {
-		key := source.BuiltIn(c.name, [16]byte(id))
-		return key[:]
-	}
 	if string(path) == manifest.LicenceFile {
-		return licence(r.Body, keyOf)
+		return c.licence(r.Body, source)
 	}
 	id, err := hex.AppendDecode(nil, bytes.TrimSuffix(path, []byte(manifest.KeySuffix)))
 	if err != nil || len(id) != 16 {
 		return noPath
 	}
-	return web.Response{Status: http.StatusOK, Type: "application/octet-stream", CacheControl: web.Unstorable, Body: keyOf(id)}
+	key := source.BuiltIn(c.name, [16]byte(id))
+	return web.Response{Status: http.StatusOK, Type: "application/octet-stream", CacheControl: web.Unstorable, Body: key[:]}
 }
 
-// contradicts reports whether the newest slot's keys were made with another wrapping key.
-func (s *state) contradicts(source *wrapping.Key) bool {
-	return s.listed() && s.newest.Keys != nil && s.newest.Keys.WrappingID != source.ID()
+// wrappingKey returns this host's, or nil if it has none or the newest slot's keys were made with another.
+func (c *channel) wrappingKey(s *state) *wrapping.Key {
+	source, err := c.origin.options.Wrapping.Key()
+	if err != nil || s.listed() && s.newest.Keys != nil && s.newest.Keys.WrappingID != source.ID() {
+		return nil
+	}
+	return source
 }
 
 // licence answers a Clear Key licence request (Encrypted Media Extensions, sections 9.1.3 and 9.1.4).
-func licence(request string, keyOf func(id []byte) []byte) web.Response {
+func (c *channel) licence(request string, source *wrapping.Key) web.Response {
 	var asked struct {
 		IDs []string `json:"kids"`
 	}
 	if json.Unmarshal([]byte(request), &asked) != nil || len(asked.IDs) == 0 {
 		return badLicence
 	}
-	var keys []map[string]string
+	var ids [][16]byte
 	for _, text := range asked.IDs {
 		id, err := base64.RawURLEncoding.DecodeString(text)
 		if err != nil || len(id) != 16 {
 			return badLicence
 		}
-		keys = append(keys, map[string]string{"kty": "oct", "kid": text, "k": base64.RawURLEncoding.EncodeToString(keyOf(id))})
+		ids = append(ids, [16]byte(id))
 	}
-	answer, _ := json.Marshal(map[string]any{"keys": keys, "type": "temporary"}) // strings cannot fail
-	return web.Response{Status: http.StatusOK, Type: "application/json", CacheControl: web.Unstorable, Body: answer}
+	return web.Response{Status: http.StatusOK, Type: "application/json", CacheControl: web.Unstorable, Body: manifest.Licence(source, c.name, ids...)}
 }

@@ -105,6 +105,7 @@ func (c *channel) render(q *request, l manifest.Listing) body {
 	case master:
 		return newBody(manifest.Master(l))
 	case mpd:
+		l.Wrapping = q.wrapping
 		return newBody(manifest.MPD(l))
 	case iFrames:
 		return newBody(manifest.IFrames(l, int(q.track), q.skip))

@@ -20,6 +20,7 @@ type output struct {
 	now func() timeline.Instant
 
 	licenceBase  string
+	noRegionURL  bool    // so that is a packager's own address
 	licensed     bool    // see manifest.Listing
 	whenLicensed *output // the same, with that set
 }
@@ -29,16 +30,16 @@ type outputs map[string]*output
 
 func (o *Origin) configureOutputs(cluster *config.Cluster) {
 	before, after := *o.outputs.Load(), outputs{}
-	base := licenceBase(cluster)
+	base, noURL := licenceBase(cluster), len(manifest.BackupsOf(cluster)) == 0
 	all := cluster.Outputs
 	if live, served := cluster.Output(config.LiveOutput); served {
 		all = append([]config.Output{live}, all...)
 	}
 	for _, planned := range all {
 		kept := before[planned.Name]
-		if kept == nil || !reflect.DeepEqual(kept.Output, planned) || kept.licenceBase != base {
-			kept = &output{Output: planned, now: o.options.Now, licenceBase: base}
-			kept.whenLicensed = &output{Output: planned, now: o.options.Now, licenceBase: base, licensed: true}
+		if kept == nil || !reflect.DeepEqual(kept.Output, planned) || kept.licenceBase != base || kept.noRegionURL != noURL {
+			kept = &output{Output: planned, now: o.options.Now, licenceBase: base, noRegionURL: noURL}
+			kept.whenLicensed = &output{Output: planned, now: o.options.Now, licenceBase: base, noRegionURL: noURL, licensed: true}
 		}
 		after[planned.Name] = kept
 	}

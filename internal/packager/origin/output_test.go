@@ -1,6 +1,7 @@
 package origin_test
 
 import (
+	"encoding/base64"
 	"fmt"
 	"math/rand/v2"
 	"os"
@@ -11,11 +12,11 @@ import (
 	"testing"
 	"time"
 
+	"lockstep/internal/media/cenc"
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/packager"
 	"lockstep/internal/packager/web"
 	"lockstep/internal/plan/config"
-	"lockstep/test/openbug"
 )
 
 // addOutput gives the cluster one output, named uk, and a backup region.
@@ -296,8 +297,13 @@ func TestAClearKeyMPDNamesNoPackagersOwnAddress(t *testing.T) {
 		packagers := []config.Packager{{Name: "north-packager", Viewers: "packager.internal:8040"}}
 		r.origin.Reconfigure(&config.Cluster{Channels: []*config.Channel{r.ch}, Window: window, Regions: []config.Region{{Packagers: packagers}}})
 		r.list()
-		if body := string(r.get(mpd).is(200).Body); strings.Contains(body, "packager.internal") {
-			openbug.Expect(r, "clear-key-names-a-packager", "packager.internal").Error("the licence is at packager.internal")
+		for _, path := range []string{mpd, mpd + "?start=" + r.timeOf(r.edge-20)} {
+			r.get(path).lacks("packager.internal")
+			for _, key := range []cenc.Key{r.key(0, r.edge), r.key(1, r.rotation-1)} {
+				asked := fmt.Sprintf(`{"kids": [%q]}`, base64.RawURLEncoding.EncodeToString(key.ID[:]))
+				licence := r.get("/live/news/licence", func(q *web.Request) { q.Body = asked }).is(200).Body
+				r.get(path).has("Laurl>data:application/json;base64," + base64.StdEncoding.EncodeToString(licence))
+			}
 		}
 	})
 }

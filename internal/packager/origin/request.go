@@ -14,6 +14,7 @@ import (
 	"lockstep/internal/packager/manifest"
 	"lockstep/internal/packager/web"
 	"lockstep/internal/plan/config"
+	"lockstep/internal/protect/wrapping"
 )
 
 // MaxSpan is the most slots in a manifest with ?start=: 48 hours of 2 s segments.
@@ -54,6 +55,7 @@ type request struct {
 	output             *output
 	init               outcome.Digest // of an init segment; zero for the first
 	label              *cenc.Label    // of the key that an init segment is named with, if any
+	wrapping           *wrapping.Key  // see manifest.Listing
 	arrived, sharedFor time.Duration
 
 	slot  timeline.Slot // the segment's, or _HLS_msn if blocking

@@ -67,6 +67,7 @@ type recipe struct {
 	output       *output // of a manifest
 	backups      *string // the first; a reload makes a new list
 	query        string
+	wrapping     uint64 // names the key that an MPD's licences are made with
 	era          uint64 // see expiry
 	from, to     timeline.Slot
 	until        timeline.Slot // where an Event will stop growing
@@ -175,6 +176,9 @@ func (c *channel) recipeFor(s *state, q *request) recipe {
 	r := recipe{channel: s.Channel, output: q.output, era: c.era(), track: q.track, firsts: int32(len(s.FirstInits)), kind: q.kind, gzip: q.gzip}
 	if !q.kind.isPlaylist() && len(s.backups) > 0 {
 		r.backups = &s.backups[0]
+	}
+	if q.wrapping != nil {
+		r.wrapping = q.wrapping.ID()
 	}
 	return r
 }
