@@ -67,8 +67,8 @@ func (l *Listing) mapOf(track int, row outcome.Row) mapping {
 
 // expectedInit returns the init segment of a segment whose first part is listed as a gap, and otherwise the zero Digest.
 //
-// HLS puts the map before the first part, so it must be chosen before any later part is known. It is that of the segment before,
-// or else the one that the gap names. Looking further back would give another answer as the window moves.
+// HLS puts the map before the first part, so it must be chosen before any later part is known. It is the one that the gap names,
+// which stores take from the parts around it, or for want of that the one of the segment before.
 func (l *Listing) expectedInit(track int, row outcome.Row) (init outcome.Digest) {
 	if l.Parts == nil || !l.record(row).Corrected() {
 		return init
@@ -82,7 +82,7 @@ func (l *Listing) expectedInit(track int, row outcome.Row) (init outcome.Digest)
 	if i := sort.Search(len(l.Rows), func(i int) bool { return l.Rows[i].From >= row.From }); i > 0 {
 		init = l.Rows[i-1].Tracks[track].Init
 	}
-	return cmp.Or(init, gap.Names.GapInit())
+	return cmp.Or(gap.Names.GapInit(), init)
 }
 
 // playsUnder reports whether a part plays under an init segment that may be another encoder's. Parts carry their own

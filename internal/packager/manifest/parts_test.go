@@ -4,9 +4,9 @@ import (
 	"bytes"
 	"fmt"
 	"regexp"
-	"strings"
 	"testing"
 	"time"
+	"unicode"
 
 	"lockstep/internal/encoder/synthetic/picture"
 	"lockstep/internal/media/cmaf"
@@ -19,7 +19,7 @@ import (
 )
 
 // Encoders come and go, in mid-segment too: c is tuned otherwise than a, and b has another format.
-// Whatever the parts are, a playlist only grows.
+// A capital is a lost part, and says whose init segment it names. U is one before any media. Whatever the parts are, a playlist only grows.
 func TestNoLineIsInsertedBeforeAListedPart(t *testing.T) {
 	whole := local.ReferenceChannel(1, 0.01, time.Unix(1e9, 0))
 	whole.Tracks = whole.Tracks[4:5]
@@ -36,25 +36,34 @@ func TestNoLineIsInsertedBeforeAListedPart(t *testing.T) {
 	}
 	choices := map[rune]outcome.Choice{
 		'a': media(0, 0), 'b': media(1, 2), 'c': media(1, 0),
-		'.': {Marks: outcome.Dated, Names: outcome.NamesOf(media(0, 0).Init, outcome.Digest{})},
 	}
+	for _, part := range "abc" {
+		choices[unicode.ToUpper(part)] = outcome.Choice{Marks: outcome.Dated, Names: outcome.NamesOf(choices[part].Init, outcome.Digest{})}
+	}
+	choices['U'] = outcome.Choice{Marks: outcome.Unfed, Names: choices['A'].Names}
 	record := (&presentation.Record{Version: outcome.Newest}).Encode()
 	inits = inits.With(outcome.InitName{Digest: outcome.DigestOf(record)}, record)
 	for part, choice := range choices {
 		choice.Names = outcome.NamesOf(choice.Names.GapInit(), outcome.DigestOf(record))
 		choices[part] = choice
 	}
-	hides := openbug.Expect(t, "new-format-hides-saved-parts", "saved parts listed as gaps")
+	hides := openbug.Expect(t, "late-parts-in-a-new-format-are-hidden", "saved parts listed as gaps")
 	for decided, want := range map[string]string{
-		"aaaa.bbbbbbb":    "####....####",
-		"aaaa.ccccccc":    "####.#######",
-		"aaaa.....cccccc": "####.....######",
-		"aaaa.aaaaaaa":    "####.#######",
-		"bbbb..bbbbbb":    "####..######",
-		"bbbb.....aaabbb": "####.....######",
-		"aaaa.....bbbbbb": "####........###",
-		".....bbbbbbb":    "........####",
-		"aaaab....bbb":    "#####....###",
+		"aaaaBbbbbbbb":    "####.#######",
+		"aaaaBBBBBbbbbbb": "####.....######",
+		"AAAABbbbbbbb":    ".....#######",
+		"aaaaAccccccc":    "####.#######",
+		"aaaaAAAAAcccccc": "####.....######",
+		"aaaaAaaaaaaa":    "####.#######",
+		"bbbbBBbbbbbb":    "####..######",
+		"bbbbAAAAAaaabbb": "####.....######",
+		"aaaabBBBBbbb":    "#####....###",
+
+		// Here the later parts came only after the gap was decided.
+		"aaaaAbbbbbbb":    "####....####",
+		"aaaaAAAAAbbbbbb": "####........###",
+		"AAAAAbbbbbbb":    "........####",
+		"UUUUUaaaaaaa":    ".....#######",
 	} {
 		var rows []outcome.Row
 		var playlist []byte
@@ -65,7 +74,9 @@ func TestNoLineIsInsertedBeforeAListedPart(t *testing.T) {
 			}
 			l := manifest.Listing{Channel: whole, Inits: inits, Rows: manifest.Join(ch, rows), Parts: &manifest.Parts{Channel: ch, Rows: rows}}
 			next, _, _ := bytes.Cut(manifest.Media(l, 0, false), []byte("#EXT-X-PRELOAD-HINT"))
-			if !bytes.HasPrefix(next, playlist) {
+			if grows := bytes.HasPrefix(next, playlist); !grows && decided[i-1:i+1] == "Ua" {
+				openbug.Expect(t, "late-parts-in-a-new-format-are-hidden", "first map").Error("the first map is inserted before a listed gap")
+			} else if !grows {
 				t.Fatalf("after %s, the playlist\n%s\nbecomes\n%s", decided[:i+1], playlist, next)
 			}
 			playlist = next
@@ -80,7 +91,7 @@ func TestNoLineIsInsertedBeforeAListedPart(t *testing.T) {
 		}
 		if string(listed) != want {
 			t.Errorf("%s is listed as %s; expected %s", decided, listed, want)
-		} else if hidden := bytes.Count(listed, []byte(".")) - strings.Count(decided, "."); hidden > 0 {
+		} else if hidden := bytes.Count(listed, []byte(".")) - len(regexp.MustCompile("[A-Z]").FindAllString(decided, -1)); hidden > 0 {
 			hides.Errorf("%s has %d saved parts listed as gaps", decided, hidden)
 		}
 	}

@@ -4,6 +4,8 @@ import (
 	"slices"
 
 	"lockstep/internal/media/cmaf"
+	"lockstep/internal/media/timeline"
+	"lockstep/internal/outcome"
 	"lockstep/internal/plan/config"
 )
 
@@ -18,7 +20,7 @@ func (ch *Channel) PublishedFormats() []config.Format {
 		if ch.Cfg.Tracks[i].Kind != config.Video {
 			continue
 		}
-		segment := t.newestPublishedInit()
+		segment := t.Init(t.publishedInitBefore(config.Forever))
 		init, err := cmaf.ParseInit(segment)
 		if err == nil {
 			formats[i] = ch.Cfg.Tracks[i].Undeclared(init.Colour, cmaf.Shape(segment))
@@ -27,11 +29,11 @@ func (ch *Channel) PublishedFormats() []config.Format {
 	return formats
 }
 
-func (t *Track) newestPublishedInit() []byte {
+func (t *Track) publishedInitBefore(n timeline.Slot) outcome.Digest {
 	for _, decided := range slices.Backward(t.Ledger()) {
-		if !decided.Val.IsGap() {
-			return t.Init(decided.Val.Init)
+		if decided.From < n && !decided.Val.IsGap() {
+			return decided.Val.Init
 		}
 	}
-	return nil
+	return outcome.Digest{}
 }

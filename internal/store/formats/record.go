@@ -116,7 +116,7 @@ func (ch *Channel) keepRecord(with inForce) outcome.Digest {
 func (t *Track) Present(sp *slots.Span, scene *policy.Scene) {
 	ch := t.ch
 	ch.noteDeclared(sp.From)
-	marks, gapInit := t.gapIn(sp.From)
+	marks, gapInit := t.gapIn(sp.From, sp.To)
 	scene.Marks, scene.GapInit = scene.Marks|marks, gapInit
 	if t.IsLead() && ch.gate.Writes(outcome.Presented) {
 		scene.Record = ch.saveRecord(sp.From, sp.To)

@@ -134,21 +134,21 @@ func (t *Track) isFedBy(n timeline.Slot) bool {
 	return !t.ch.LowWatermark.Unfed.Has(int(t.Index)) || t.ch.presenting.record.FedBy(int(t.Index), n)
 }
 
-// gapIn returns the marks and the init segment that this store proposes with a gap in slot n.
+// gapIn returns the marks and the init segment that this store proposes with a gap in the slots [n, to).
 // Until the version gate opens, a gap has only the marks, which give most formats a number.
-func (t *Track) gapIn(n timeline.Slot) (outcome.Marks, outcome.Digest) {
+func (t *Track) gapIn(n, to timeline.Slot) (outcome.Marks, outcome.Digest) {
 	ch := t.ch
 	if t.IsText() {
 		return 0, outcome.Digest{}
 	}
 	gated := ch.gate.Writes(outcome.Presented)
 	// Peers of an older release have given a new store no record, so it cannot tell what came before its membership.
-	unfed := !t.isFedBy(n) && (gated || ch.MembershipAt(n).VoterSet == 0)
+	unfed := !t.isFedBy(t.mappedBelow(n, to)-1) && (gated || ch.MembershipAt(n).VoterSet == 0)
 	marks := outcome.Unfed.If(unfed)
 	marks |= outcome.Dated.If(!unfed && ch.Cfg.External && ch.Cfg.HasParts())
 	f, known := ch.presenting.record.At(int(t.Index), n)
 	if known {
-		f = t.afterBacklog(n, f)
+		f = t.besideParts(n, to, t.afterBacklog(n, f))
 	}
 	switch {
 	case !known || f.Source == presentation.Assumed && !unfed: // it is like the track's first media

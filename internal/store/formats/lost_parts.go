@@ -1,0 +1,54 @@
+package formats
+
+import (
+	"lockstep/internal/media/timeline"
+	"lockstep/internal/outcome"
+	"lockstep/internal/protocol/presentation"
+)
+
+// besideParts returns the format of the lost parts [from, to), given the one that the record has for them.
+//
+// If they open a segment, HLS lists all of its parts under the init segment that they name. So they take the format of that
+// segment's next media. Where the format stays they name the very init segment that came last, so that the map stays too.
+func (t *Track) besideParts(from, to timeline.Slot, f presentation.Format) presentation.Format {
+	if !t.gapsFollowParts() {
+		return f
+	}
+	if last, known := t.formatOfCopy(t.publishedInitBefore(from)); known && last.Alike(f) {
+		f = last
+	}
+	next, known := t.formatOfCopy(t.initWithin(to, t.mappedBelow(from, to)))
+	if known && (!next.Alike(f) || !t.isFedBy(from)) {
+		return next
+	}
+	return f
+}
+
+func (t *Track) gapsFollowParts() bool {
+	return t.ch.Cfg.HasParts() && t.ch.gate.Writes(outcome.Corrected)
+}
+
+// mappedBelow returns the end of the last segment that the lost parts [from, to) open, or else from+1.
+func (t *Track) mappedBelow(from, to timeline.Slot) timeline.Slot {
+	opening := t.ch.Cfg.SegmentStart(to - 1)
+	if !t.gapsFollowParts() || opening < from {
+		return from + 1
+	}
+	return opening + t.ch.Cfg.Slots(1)
+}
+
+// initWithin names the init segment of the first decided media in [from, to), or else that of a copy.
+func (t *Track) initWithin(from, to timeline.Slot) outcome.Digest {
+	if from >= to {
+		return outcome.Digest{}
+	}
+	for _, decided := range t.Ledger().Within(from, to) {
+		if !decided.Val.IsGap() {
+			return decided.Val.Init
+		}
+	}
+	if _, inits := t.lastUndecidedMedia(from, to); len(inits) > 0 {
+		return inits[0]
+	}
+	return outcome.Digest{}
+}
