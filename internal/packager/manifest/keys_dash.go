@@ -47,7 +47,7 @@ func (w periodWriter) contentProtection(key *presentation.Key) {
 		case len(s.PSSH) > 0:
 			w.raw("<cenc:pssh>").raw(base64.StdEncoding.EncodeToString(s.PSSH)).raw("</cenc:pssh>")
 		case GivesKeys(w.Channel) && w.Wrapping != nil && w.record(w.row).Corrected():
-			w.inlineLicence(key.ID)
+			w.inlineLicence()
 		case GivesKeys(w.Channel) && w.LicenceBase != "": // players would take a relative URL to start from their page
 			w.raw("<dashif:Laurl>").folder(w.LicenceBase, w.Listing).raw(LicenceFile + "</dashif:Laurl>")
 		}

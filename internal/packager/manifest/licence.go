@@ -19,9 +19,16 @@ func Licence(source *wrapping.Key, channel string, ids ...[16]byte) []byte {
 }
 
 // inlineLicence gives it as a data URL. That tells nobody more, since whoever gets the MPD may ask the licence server.
-func (w periodWriter) inlineLicence(id [16]byte) {
-	if w.record(w.row).Keys.WrappingID == w.Wrapping.ID() {
-		licence := base64.StdEncoding.EncodeToString(Licence(w.Wrapping, w.Channel.Name, id))
-		w.raw("<dashif:Laurl>data:application/json;base64,").raw(licence).raw("</dashif:Laurl>")
+// It has all of the Period's keys, since dash.js reads only the first AdaptationSet's URL.
+func (w periodWriter) inlineLicence() {
+	set := w.record(w.row).Keys.Issued()
+	if set.WrappingID != w.Wrapping.ID() {
+		return
 	}
+	var ids [][16]byte
+	for _, key := range set.Keys {
+		ids = append(ids, key.ID)
+	}
+	licence := base64.StdEncoding.EncodeToString(Licence(w.Wrapping, w.Channel.Name, ids...))
+	w.raw("<dashif:Laurl>data:application/json;base64,").raw(licence).raw("</dashif:Laurl>")
 }

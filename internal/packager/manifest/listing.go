@@ -42,6 +42,7 @@ type Listing struct {
 	Excluded  outcome.TrackSet // by the filter, in every slot
 	Delay     time.Duration    // by which it is behind live, in whole segments
 	OwnWindow bool             // the form is Live, but the slots are the output's own, and Rows are folded
+	Takedowns config.Takedowns // that such a window leaves out; see takedowns.go
 
 	LicenceBase string        // the base URL at which an MPD's players ask for Clear Key licences
 	Wrapping    *wrapping.Key // if set, an MPD holds those licences itself, since viewers may not reach LicenceBase

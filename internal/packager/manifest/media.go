@@ -76,10 +76,11 @@ func Media(l Listing, track int, skip bool) []byte {
 			}
 			t.noSubtitlesRanges(&l, track, row, n, n+1)
 			breaks.markers(ch, row, n)
+			gone := l.Takedowns.Touch(ch, n, n+1)
 			if ch.Tracks[track].Kind == config.Text {
-				t.textSegment(&ch.Tracks[track], n, row.Tracks[track])
+				t.textSegment(&ch.Tracks[track], n, row.Tracks[track], gone)
 			} else {
-				t.segment(g, n, folder, own == "")
+				t.segment(g, n, folder, own == "" || gone)
 			}
 		}
 	}

@@ -59,6 +59,9 @@ func MPD(l Listing) []byte {
 		t.serviceDescription(ch)
 	}
 	for i, p := range all {
+		if len(l.Remaining(p.listedFrom, p.listedTo)) == 0 {
+			continue
+		}
 		start := ch.Segment.Times(p.start - zero)
 		t.raw(`<Period id="`).number(p.start).raw(`" start="`).period(start)
 		// The last Period stays open: it may grow, and dash.js ends for good at the end of a sole Period. On the epoch's timeline
@@ -184,9 +187,16 @@ func (t *text) locations(l *Listing) {
 	}
 }
 
-// segmentTimeline writes the slots [from, to) as runs of equal length, at the times when they are presented.
-func (t *text) segmentTimeline(g *timeline.Grid, from, to timeline.Slot, delay int64) {
-	t.raw("<SegmentTimeline>")
+func (w periodWriter) segmentTimeline(g *timeline.Grid, delay int64) {
+	w.raw("<SegmentTimeline>")
+	for from, to := range w.Remaining(w.listedFrom, w.listedTo).Ranges() {
+		w.segmentRuns(g, from, to, delay)
+	}
+	w.raw("</SegmentTimeline>\n")
+}
+
+// segmentRuns writes the slots [from, to) as runs of equal length, at the times when they are presented.
+func (t *text) segmentRuns(g *timeline.Grid, from, to timeline.Slot, delay int64) {
 	for n := from; n < to; {
 		frames, run := g.Frames(n), int64(1)
 		for n+run < to && g.Frames(n+run) == frames {
@@ -203,5 +213,4 @@ func (t *text) segmentTimeline(g *timeline.Grid, from, to timeline.Slot, delay i
 		t.raw(`"/>`)
 		n += run
 	}
-	t.raw("</SegmentTimeline>\n")
 }

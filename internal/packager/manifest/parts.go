@@ -121,7 +121,8 @@ func (t *text) parts(f *formats, breaks *breakTags, track int, n, target int64, 
 		folder, _ := initOf(ch, track, row)
 		t.raw("#EXT-X-PART:DURATION=").decimal(g.Frames(row.From)*g.FrameTicks, g.Timescale, 1e6).raw(",").partURI(&ch.Tracks[track], row.From, folder)
 		choice := row.Tracks[track]
-		if choice.IsAbsent() || choice.IsLost() && folder == "" || !expected.IsZero() && !f.playsUnder(track, choice.Init, expected) {
+		gone := choice.IsAbsent() || f.Takedowns.Touch(ch, row.From, row.To)
+		if gone || choice.IsLost() && folder == "" || !expected.IsZero() && !f.playsUnder(track, choice.Init, expected) {
 			t.raw(",GAP=YES\n")
 		} else {
 			t.raw(",INDEPENDENT=YES\n")

@@ -252,6 +252,6 @@ func (w periodWriter) representation(i int) {
 		w.raw(`<FailoverContent valid="`).raw(strconv.FormatBool(slate))
 		w.raw(`"><FCS t="`).number(g.Name(w.listedFrom) + delay).raw("\"/></FailoverContent>\n")
 	}
-	w.segmentTimeline(g, w.listedFrom, w.listedTo, delay)
+	w.segmentTimeline(g, delay)
 	w.raw("</SegmentTemplate>\n</Representation>\n")
 }

@@ -22,9 +22,9 @@ func Subtitles(track *config.Track) subtitle.Track {
 	return subtitle.Track{Grid: track.Grid, Entry: track.Codec}
 }
 
-// textSegment is segment for a text track. It is a gap only in the slots that do not have the track.
-func (t *text) textSegment(track *config.Track, n int64, choice outcome.Choice) {
-	t.segmentAs(&track.Grid, n, hiddenFolder(choice), suffixOf(track), choice.IsAbsent())
+// textSegment is segment for a text track. It is a gap only in the slots that do not have the track, or are taken down.
+func (t *text) textSegment(track *config.Track, n int64, choice outcome.Choice, gone bool) {
+	t.segmentAs(&track.Grid, n, hiddenFolder(choice), suffixOf(track), choice.IsAbsent() || gone)
 }
 
 // suffixOf returns how the names of a track's segments end in HLS.
@@ -135,7 +135,7 @@ func (w periodWriter) textSets() {
 		w.raw(`" codecs="`).raw(Subtitles(track).Codec()).raw("\">\n")
 		w.segmentTemplate(&track.Grid, hiddenFolder(w.row.Tracks[i]), outcome.FirstInitFile)
 		w.noSubtitlesContent(i)
-		w.segmentTimeline(&track.Grid, w.listedFrom, w.listedTo, 0)
+		w.segmentTimeline(&track.Grid, 0)
 		w.raw("</SegmentTemplate>\n</Representation>\n</AdaptationSet>\n")
 	}
 }

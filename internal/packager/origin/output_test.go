@@ -12,11 +12,11 @@ import (
 	"testing"
 	"time"
 
-	"lockstep/internal/media/cenc"
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/packager"
 	"lockstep/internal/packager/web"
 	"lockstep/internal/plan/config"
+	"lockstep/test/openbug"
 )
 
 // addOutput gives the cluster one output, named uk, and a backup region.
@@ -292,15 +292,30 @@ func TestTheLastUpdateOfALiveMPDIsStaticAndKeepsItsPeriods(t *testing.T) {
 	})
 }
 
+func (r *protectedRig) listWithNoRegionURL() {
+	packagers := []config.Packager{{Name: "north-packager", Viewers: "packager.internal:8040"}}
+	r.origin.Reconfigure(&config.Cluster{Channels: []*config.Channel{r.ch}, Window: window, Regions: []config.Region{{Packagers: packagers}}})
+	r.list()
+}
+
+func TestAClearKeyMPDWithRotationNamesNoPackagersOwnAddress(t *testing.T) {
+	simulateProtected(t, nil, func(r *protectedRig) {
+		r.ch.Protect.Rotate = time.Minute
+		r.listWithNoRegionURL()
+		if body := string(r.get(mpd).is(200).Body); strings.Contains(body, "packager.internal") {
+			openbug.Expect(r, "rotating-clear-key-names-a-packager", "packager.internal").Error("the licence is at packager.internal")
+		}
+	})
+}
+
 func TestAClearKeyMPDNamesNoPackagersOwnAddress(t *testing.T) {
 	simulateProtected(t, nil, func(r *protectedRig) {
-		packagers := []config.Packager{{Name: "north-packager", Viewers: "packager.internal:8040"}}
-		r.origin.Reconfigure(&config.Cluster{Channels: []*config.Channel{r.ch}, Window: window, Regions: []config.Region{{Packagers: packagers}}})
-		r.list()
+		r.listWithNoRegionURL()
 		for _, path := range []string{mpd, mpd + "?start=" + r.timeOf(r.edge-20)} {
 			r.get(path).lacks("packager.internal")
-			for _, key := range []cenc.Key{r.key(0, r.edge), r.key(1, r.rotation-1)} {
-				asked := fmt.Sprintf(`{"kids": [%q]}`, base64.RawURLEncoding.EncodeToString(key.ID[:]))
+			for _, n := range []int64{r.edge, r.rotation - 1} {
+				sound, pictures := r.key(1, n).ID, r.key(0, n).ID
+				asked := fmt.Sprintf(`{"kids": [%q, %q]}`, base64.RawURLEncoding.EncodeToString(sound[:]), base64.RawURLEncoding.EncodeToString(pictures[:]))
 				licence := r.get("/live/news/licence", func(q *web.Request) { q.Body = asked }).is(200).Body
 				r.get(path).has("Laurl>data:application/json;base64," + base64.StdEncoding.EncodeToString(licence))
 			}

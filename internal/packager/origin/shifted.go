@@ -72,6 +72,7 @@ type recipe struct {
 	from, to     timeline.Slot
 	until        timeline.Slot // where an Event will stop growing
 	track        int32
+	takedowns    int32 // how many the channel has; none is ever withdrawn
 	firsts       int32 // how many first init segments are known: gaps that name no format are like them
 	init         outcome.Digest
 	kind         kind

@@ -5,6 +5,7 @@ import (
 	"net/http"
 
 	"lockstep/internal/packager/web"
+	"lockstep/internal/plan/config"
 )
 
 // ErrTakenDown says that an archive has erased a segment.
@@ -12,13 +13,17 @@ var ErrTakenDown = errors.New("an operator has taken that down")
 
 var takenDown = web.Text(http.StatusGone, ErrTakenDown.Error())
 
+func (c *channel) takedowns() config.Takedowns {
+	if c.origin.options.Takedowns == nil {
+		return nil
+	}
+	return c.origin.options.Takedowns().Of(c.name)
+}
+
 // isTakenDown reports whether q asks for a slot that has been taken down, or for a manifest that would list one.
 // It is asked before any cache, so it outranks them all. s is the state that answers q.
 func (c *channel) isTakenDown(s *state, q *request) bool {
-	if c.origin.options.Takedowns == nil {
-		return false
-	}
-	takedowns := c.origin.options.Takedowns()
+	takedowns := c.takedowns()
 	switch {
 	case len(takedowns) == 0 || q.kind == initSegment:
 		return false
@@ -27,7 +32,7 @@ func (c *channel) isTakenDown(s *state, q *request) bool {
 	case q.shift != nil:
 		return takedowns.Touch(s.Channel, q.shift.from, q.shift.to)
 	case q.hasOwnWindow():
-		return false // the rest of a long window plays on
+		return false // it leaves them out, and the rest plays on
 	}
 	// The last window of a channel that has ended stays in its live manifests.
 	return s.ended() && takedowns.Touch(s.Channel, first(s.Rows), end(s.Rows))

@@ -34,6 +34,8 @@ func (c *channel) ownWindow(s *state, q *request, later web.Replier) web.Respons
 	from, readFrom := c.windowStart(whole, q, whole.Edge+1)
 	r := c.recipeFor(whole, q)
 	r.form, r.from, r.to, r.ended, r.skip, r.finalMPD = manifest.Live, from, s.Edge+1, s.ended(), q.skip, q.finalMPD
+	takedowns := c.takedowns()
+	r.takedowns = int32(len(takedowns))
 	d := &s.documentsOf(q.output).all[q.document()]
 	place := &d.ownPlain
 	if q.gzip {
@@ -43,11 +45,11 @@ func (c *channel) ownWindow(s *state, q *request, later web.Replier) web.Respons
 	if kept != nil && kept.recipe == r {
 		return q.manifest(&kept.body, c.life(s, q))
 	}
-	return c.makeWindow(s, *q, r, readFrom, place, later)
+	return c.makeWindow(s, *q, r, takedowns, readFrom, place, later)
 }
 
 // makeWindow is ownWindow for a manifest that is not in its place yet.
-func (c *channel) makeWindow(s *state, q request, r recipe, readFrom timeline.Slot, place *atomic.Pointer[windowBody], later web.Replier) web.Response {
+func (c *channel) makeWindow(s *state, q request, r recipe, takedowns config.Takedowns, readFrom timeline.Slot, place *atomic.Pointer[windowBody], later web.Replier) web.Response {
 	whole := cmp.Or(s.joined, s)
 	from, to := r.from, whole.Edge+1
 	closed := s.ended() && s.clock(q.output.now).Sub(whole.Channel.Start(to)) > manifest.Depth(whole.Channel, to-from)
@@ -67,6 +69,12 @@ func (c *channel) makeWindow(s *state, q request, r recipe, readFrom timeline.Sl
 			}
 			l.PeriodStart = l.PeriodOf(from)
 			l.Rows = clip(l.Rows, from, to)
+			if manifest.Corrected(l.Rows, l.Inits) {
+				l.Takedowns = takedowns
+			}
+			if q.kind == mpd && len(l.Remaining(from, to)) == 0 { // it would have no Period
+				return body{}, ErrTakenDown
+			}
 			return c.renderInTurn(&q, l)
 		}, func(b *body) web.Response {
 			if !r.ended && cap(b.bytes) <= maxWindowBody {
