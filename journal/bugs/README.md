@@ -9,7 +9,6 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [break-due-in-a-stall](break-due-in-a-stall.md) | A break that falls due while its feed stalls starts before its picture |
 | [busy-stores-come-back-late](busy-stores-come-back-late.md) | Stores that have little to spare take over 5 s to publish again after a pause |
 | [cached-reload-of-the-newest-part](cached-reload-of-the-newest-part.md) | A cache may answer a reload of a part with a playlist that is a second old |
-| [clear-key-names-a-packager](clear-key-names-a-packager.md) | With no region `url`, a Clear Key MPD names a packager's own address |
 | [clip-keeps-two-layouts](clip-keeps-two-layouts.md) | A clip across some changes of audio layout has two descriptions |
 | [dashjs-waits-after-joining](dashjs-waits-after-joining.md) | dash.js waits for a moment if it joins just before a Period |
 | [hlsjs-retries-a-gaps-parts](hlsjs-retries-a-gaps-parts.md) | hls.js stalls on the saved parts of a segment that is a gap |
@@ -20,14 +19,15 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [hung-encoder-stalls-a-window](hung-encoder-stalls-a-window.md) | With one encoder hung and another site down, a short restart of the third encoder stalls live for a window |
 | [hung-store-lends-nothing](hung-store-lends-nothing.md) | A slot that only one site has becomes a gap while that store's write of votes hangs |
 | [late-cue-races-a-vote](late-cue-races-a-vote.md) | A late cue that reaches the stores as they vote can leave its break without a tag, or end it twice |
+| [late-parts-in-a-new-format-are-hidden](late-parts-in-a-new-format-are-hidden.md) | HLS hides parts in a new format that come after their segment's opening gap |
 | [lost-part-stalls-players](lost-part-stalls-players.md) | A part that every site loses stalls low-latency players |
-| [new-format-hides-saved-parts](new-format-hides-saved-parts.md) | After a lost part, HLS hides the rest of a segment if its format has changed |
 | [outside-encoder-taken-for-dead](outside-encoder-taken-for-dead.md) | An outside encoder whose connections are closed is taken for dead, so its slots become gaps |
 | [overload-stalls-too-many-channels](overload-stalls-too-many-channels.md) | As an overload begins, more channels stall than must |
 | [own-encoding-stamped-wrong-from-the-start](own-encoding-stamped-wrong-from-the-start.md) | A site's own encoding can air out of place if its timestamps are wrong from the start |
 | [protected-slate-stalls-busy-players](protected-slate-stalls-busy-players.md) | On a busy machine, Shaka and dash.js can stall on a protected channel with a slate |
 | [rare-seeds-late](rare-seeds-late.md) | A simulated run now and then passes three segments, for a reason that is not known |
 | [recipe-restart-costs-slots](recipe-restart-costs-slots.md) | With the ffmpeg recipe, a change of the feed's shape or colour costs a gap |
+| [rotating-clear-key-names-a-packager](rotating-clear-key-names-a-packager.md) | With no region `url`, an MPD whose built-in keys rotate names a packager's own address |
 | [short-window-agreed-slowly](short-window-agreed-slowly.md) | With parts, two sites that meet after a pause can take just over 5 s to publish |
 | [silent-source-pauses-live](silent-source-pauses-live.md) | A silent source pauses live, if its outside encoders keep their connections open |
 | [slow-start-in-quick-turns](slow-start-in-quick-turns.md) | When stores restart in quick turns on a busy machine, live manifests are late or answer 503 |
@@ -134,6 +134,7 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [check-rereads-from-the-dead](check-rereads-from-the-dead.md) | `check --reread` blamed a packager that was still dead at the end |
 | [check-takes-an-old-slot-for-new](check-takes-an-old-slot-for-new.md) | Just after `recover`, `check` called a slot unsaved that had been at three sites when it was listed |
 | [chunks-of-either-encoder](chunks-of-either-encoder.md) | A chunk that may be a dead encoder's or its replacement's can cost the slot, or be joined to the wrong copy |
+| [clear-key-names-a-packager](clear-key-names-a-packager.md) | With no region `url`, a Clear Key MPD named a packager's own address |
 | [clip-across-codec-change](clip-across-codec-change.md) | A clip across a change of codec reported no gaps, and had no pictures after the change |
 | [clip-across-layout-change](clip-across-layout-change.md) | Chromium stopped in a clip where AAC changed from stereo to 5.1 |
 | [clip-across-sample-codes](clip-across-sample-codes.md) | A clip across a change from `avc1` to `avc3`, or `hvc1` to `hev1`, had no pictures after it |
@@ -414,6 +415,7 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [new-channel-404-at-ingest](new-channel-404-at-ingest.md) | An upload to a channel whose file was still pending got 404, and the store showed as degraded |
 | [new-channel-skips-notice](new-channel-skips-notice.md) | A channel that started while a region was away did not get the region's notice |
 | [new-claim-cuts-notice](new-claim-cuts-notice.md) | A restore into a place that had been claimed anew cut a notice short |
+| [new-format-hides-saved-parts](new-format-hides-saved-parts.md) | After a lost part, HLS hid the rest of a segment if its format had changed |
 | [new-hold-lost](new-hold-lost.md) | Stores freed a newly held recording that no archive had |
 | [new-pid-with-an-overlap](new-pid-with-an-overlap.md) | A stream that moved to a new PID with an overlap was never taken |
 | [new-size-drops-leading-pictures](new-size-drops-leading-pictures.md) | A whole feed lost a slot if its size changed at a keyframe with leading pictures |
@@ -731,6 +733,7 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [wait-for-room-stalls-live](wait-for-room-stalls-live.md) | The wait for room stalled pairs that would have gone on publishing |
 | [waiting-chunks-mixed-or-lost](waiting-chunks-mixed-or-lost.md) | Waiting for a second version of a chunk mixed two encoders' frames, and lost slots that had been whole |
 | [wall-step-drops-waiting-frames](wall-step-drops-waiting-frames.md) | Frames that waited in the socket while the wall clock stepped were dropped at every site |
+| [window-offers-a-takedown](window-offers-a-takedown.md) | An output's own window went on offering segments that were taken down |
 | [windows-far-end-given-up](windows-far-end-given-up.md) | After an outage of all stores, a slot just behind the window can be given up while its only site restarts |
 | [winner-marks-a-needless-pause](winner-marks-a-needless-pause.md) | A store that had just started, and had the best copy, began a needless DASH Period |
 | [wiped-archive-does-not-refill](wiped-archive-does-not-refill.md) | A wiped archive did not refill, or stopped at one missing object, and `verify` passed |

@@ -4,6 +4,6 @@
 
 **Cause.** `isTakenDown` judged every live manifest of an ended channel by the cluster's last window.
 
-**Fix.** An output's own window keeps listing the segments, which answer 410, as it did before the end. It costs nothing.
+**Fix.** An output's own window plays on [around those segments](window-offers-a-takedown.md), as it does before the end. It costs nothing.
 
 **Test.** `TestATakedownAtAMatchsEndLeavesALongWindowPlaying`
