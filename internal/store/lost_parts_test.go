@@ -36,7 +36,7 @@ func TestALostPartThatOpensASegmentNamesAnInitSegmentForTheRest(t *testing.T) {
 				continue
 			}
 			if gap := r.gap(r.ch.First + int64(i)); gap.GapInit != outcome.DigestOf(inits[want]) || gap.Marks.Has(outcome.Unfed) {
-				t.Errorf("part %d of %s does not name the init segment of %c", i, parts, want)
+				t.Errorf("part %d of %s does not name the init segment of %c: %+v", i, parts, want, gap)
 			}
 		}
 	}

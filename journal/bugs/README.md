@@ -11,6 +11,7 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [cached-reload-of-the-newest-part](cached-reload-of-the-newest-part.md) | A cache may answer a reload of a part with a playlist that is a second old |
 | [clip-keeps-two-layouts](clip-keeps-two-layouts.md) | A clip across some changes of audio layout has two descriptions |
 | [dashjs-waits-after-joining](dashjs-waits-after-joining.md) | dash.js waits for a moment if it joins just before a Period |
+| [filtered-track-starts-a-live-period](filtered-track-starts-a-live-period.md) | A change of a track that an output leaves out starts a Period in its live MPD |
 | [hlsjs-retries-a-gaps-parts](hlsjs-retries-a-gaps-parts.md) | hls.js stalls on the saved parts of a segment that is a gap |
 | [drained-site-beats-a-late-one](drained-site-beats-a-late-one.md) | A drained site's pictures air if the others' uploads begin over a segment late |
 | [drop-out-ends-the-wait-for-a-site](drop-out-ends-the-wait-for-a-site.md) | An old slot waits only 10 s for the only site that has it, if another site's input dropped out |
@@ -212,6 +213,7 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [faulty-primary-never-returns](faulty-primary-never-returns.md) | A primary that lacked one track never returned, though the backup lacked more |
 | [filter-drops-captions](filter-drops-captions.md) | Captions vanished with the one track that declared them |
 | [filter-misses-encoders-language](filter-misses-encoders-language.md) | Language filters ignored the language of an init segment |
+| [filtered-track-starts-a-period](filtered-track-starts-a-period.md) | A change of a track that an output leaves out divided its recordings |
 | [first-frame-of-a-still-airs](first-frame-of-a-still-airs.md) | If two sites cut to the same still picture at a slot's last frame, that frame aired |
 | [first-scene-cut-costs-a-slot](first-scene-cut-costs-a-slot.md) | A scene cut on an encoder's first boundary could cost its first slot |
 | [first-slots-are-not-filled](first-slots-are-not-filled.md) | The backup filled nothing until the primary had made a whole slot |
@@ -474,6 +476,7 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [peers-floor-frees-copies](peers-floor-frees-copies.md) | A store deleted its copies on a peer's floor, which might rest on one archive |
 | [pictures-only-site-owes-too-little](pictures-only-site-owes-too-little.md) | A short restart lost a trailing break if the site with the pictures had no sound |
 | [place-moves-merged-channels](place-moves-merged-channels.md) | `place` moved every channel that merged an anchored one |
+| [planned-change-rewrites-slate-tags](planned-change-rewrites-slate-tags.md) | Planning a change of bitrate rewrote a filtered output's slate tags |
 | [postponed-match-airs-for-a-day](postponed-match-airs-for-a-day.md) | A match that aired though it had been postponed took the later booking's end |
 | [postponed-match-halts-a-site](postponed-match-halts-a-site.md) | Putting a match off while one site was cut off halted it at that site for good |
 | [probe-answered-from-another-address](probe-answered-from-another-address.md) | An encoder that listened on all addresses answered probes from the wrong one, and was taken for dead |
@@ -487,6 +490,7 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [recorded-match-needs-its-stores](recorded-match-needs-its-stores.md) | A recorded match answered 503 once its stores were gone |
 | [recover-loses-keys-and-ladders](recover-loses-keys-and-ladders.md) | `recover` lost the idempotency keys and unused ladders that were newer than its image |
 | [recover-takes-hidden-passphrases](recover-takes-hidden-passphrases.md) | `recover` made real passphrases of those that an encoder's share hides |
+| [recovered-gap-has-two-bodies](recovered-gap-has-two-bodies.md) | After `recover`, the slate of a track that had never been fed changed with its first media |
 | [recovery-ignores-encoders-shares](recovery-ignores-encoders-shares.md) | `recover` lost a confirmed change that only encoders, or a borrowed share, still had |
 | [queued-call-hides-no-quorum](queued-call-hides-no-quorum.md) | With no quorum, a call that carries a whole plan got 429, or its 503 after up to 9 s |
 | [recovery-misses-the-newest-format](recovery-misses-the-newest-format.md) | After `recover`, a slate could miss a format that began in the last archived slots |

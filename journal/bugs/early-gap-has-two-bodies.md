@@ -8,7 +8,7 @@ format under the same URLs. So was `gap/init.mp4`. A packager that had rendered 
 **Fix.** A store that knows of no decided media before a gap marks it `Unfed` and names a format, with or without a slate: that of an init segment which [any site's encoder](early-slate-ignores-other-sites.md) has sent, or else H.264 or stereo AAC.
 Such a gap is listed under `slate/init-{digest}.mp4` or `gap/init-{digest}.mp4`, and manifests take nothing for it from the track's first media. A kept manifest is rendered again when a first init segment becomes known.
 
-**Left.** Gaps that an older release decided have no mark, and change once as before. So do gaps on a track that was never fed and whose history `recover` had to take from the archives. Those that a new store proposed [without its peers' word](early-gap-after-a-move.md) are fixed.
+**Left.** Gaps that an older release decided have no mark, and change once as before. Those that a new store proposed [without its peers' word](early-gap-after-a-move.md), or [after `recover`](recovered-gap-has-two-bodies.md), are fixed.
 `slate/init.mp4` and `gap/init.mp4` still answer with a guess before the first media, but no manifest of marked gaps names them.
 
 **Wrong guess.** The mark first had bit 12, which the coded marks use to say that cues follow. The store's test showed it missing.

@@ -41,7 +41,7 @@ Just before `7824d94a`, only 4100037606 and 3500051142 of the test's seeds were 
 
 After the work on routes and overload, 14 of 91,000 seeds were late, which is one in 6,500. None is traced. The first four all have encoders that are dead or wrongly set up:
 11000000903, 11000002443, 261000001719, 262000001373, 261000011650, 2012000006582, 16000000671, 16000008001, 266000011717, 268000021218, 516000007188, 516000007845, 1018000003951 and 2017000016583.
-In 261000011895, a gap that was slow to be decided began a needless DASH Period.
+In 261000011895, on `81bdceff`, one site was down and the others had no copy. One gave up on the third at once, but the other had not after three segments. The slot that ended then was rightly marked as paused, so its "needless" DASH Period was this lateness. That seed now passes, which may only be other dice.
 
 Seed 273000000532 was late among 3,000 fresh ones, both just before and after the third site began to hedge. It is not traced.
 

@@ -58,7 +58,7 @@ func (l *Listing) blackOut() {
 		parts.blackOut()
 		l.Parts = &Parts{parts.Channel, parts.Rows}
 	}
-	if !HidesAny(l.Rows, l.Inits, l.Output) && !l.filterVaries() {
+	if !HidesAny(l.Rows, l.Inits, l.Output) && l.Excluded == 0 && !l.filterVaries() {
 		return
 	}
 	rows := make([]outcome.Row, 0, len(l.Rows))

@@ -59,7 +59,8 @@ func (l *Listing) filterVaries() bool {
 func (l *Listing) filtered(row outcome.Row) outcome.Row {
 	kept := row
 	for i, choice := range row.Tracks {
-		if l.filtersOut(i, row) {
+		// Which tracks are Excluded depends on changes to come, so both ways of leaving one out must look alike.
+		if excluded := l.Excluded.Has(i); excluded && l.record(row).Corrected() || !excluded && l.filtersOut(i, row) {
 			kept.Tracks = slices.Clone(kept.Tracks)
 			kept.Tracks[i] = outcome.Choice{Marks: choice.Marks | outcome.Absent, Cues: choice.Cues, Names: outcome.NamesOf(outcome.Digest{}, choice.Names.Record())}
 		}

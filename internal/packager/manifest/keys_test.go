@@ -136,8 +136,7 @@ func TestWithheldEntriesStayAsListedWhenTheirTracksKeyComes(t *testing.T) {
 		sound.Keys = sound.Keys[:1]
 		lacking := sound.Withholding([]presentation.Class{presentation.ClassOf(&ch.Tracks[0])})
 		for _, row := range l.Rows[:withheld] {
-			row.Tracks[0].Names = outcome.NamesOf(outcome.Digest{}, lacking.Digest())
-			l.Inits[row.RecordName()] = lacking.Encode()
+			nameRecord(l.Inits, row, presentation.Record{Keys: lacking, Version: outcome.Newest})
 		}
 		after := string(Media(l, 0, false))
 		l.Rows = l.Rows[:withheld]

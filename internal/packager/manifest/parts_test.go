@@ -47,6 +47,7 @@ func TestNoLineIsInsertedBeforeAListedPart(t *testing.T) {
 		choice.Names = outcome.NamesOf(choice.Names.GapInit(), outcome.DigestOf(record))
 		choices[part] = choice
 	}
+	maps := regexp.MustCompile("#EXT-X-MAP.*\n")
 	hides := openbug.Expect(t, "late-parts-in-a-new-format-are-hidden", "saved parts listed as gaps")
 	for decided, want := range map[string]string{
 		"aaaaBbbbbbbb":    "####.#######",
@@ -74,7 +75,7 @@ func TestNoLineIsInsertedBeforeAListedPart(t *testing.T) {
 			}
 			l := manifest.Listing{Channel: whole, Inits: inits, Rows: manifest.Join(ch, rows), Parts: &manifest.Parts{Channel: ch, Rows: rows}}
 			next, _, _ := bytes.Cut(manifest.Media(l, 0, false), []byte("#EXT-X-PRELOAD-HINT"))
-			if grows := bytes.HasPrefix(next, playlist); !grows && decided[i-1:i+1] == "Ua" {
+			if grows := bytes.HasPrefix(next, playlist); !grows && decided[0] == 'U' && bytes.HasPrefix(maps.ReplaceAll(next, nil), maps.ReplaceAll(playlist, nil)) {
 				openbug.Expect(t, "late-parts-in-a-new-format-are-hidden", "first map").Error("the first map is inserted before a listed gap")
 			} else if !grows {
 				t.Fatalf("after %s, the playlist\n%s\nbecomes\n%s", decided[:i+1], playlist, next)

@@ -7,6 +7,7 @@ import (
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/outcome"
 	"lockstep/internal/plan/config"
+	"lockstep/internal/protocol/presentation"
 )
 
 // period is a DASH Period: slots in which each track either has every segment, under one init segment,
@@ -98,10 +99,33 @@ func (l *Listing) presentAlike(a, b outcome.Row) bool {
 	if !first.Corrected() && !second.Corrected() {
 		return l.Form != Live && first.Keys.Equal(second.Keys) && slices.EqualFunc(first.Blackouts, second.Blackouts, config.Blackout.Equal)
 	}
-	return first.Setup(x.Digest) == second.Setup(y.Digest) && (l.Output == AsRecorded || first.BlackedOut(l.Output) == second.BlackedOut(l.Output))
+	if l.Output != AsRecorded && first.BlackedOut(l.Output) != second.BlackedOut(l.Output) {
+		return false
+	}
+	return l.setupOf(*first, a) == l.setupOf(*second, b)
+}
+
+// cutsByOwnTracks reports whether the tracks that the filter leaves out start no Period. A live window's first Period comes
+// from a bookmark, which all outputs share.
+func (l *Listing) cutsByOwnTracks() bool { return l.Form != Live && l.Filter.String() != "" }
+
+// setupOf returns that of a row's record.
+func (l *Listing) setupOf(record presentation.Record, row outcome.Row) uint64 {
+	if l.cutsByOwnTracks() {
+		record.Bitrates = make([]int64, len(row.Tracks))
+		for i, choice := range row.Tracks {
+			if !choice.IsAbsent() {
+				record.Bitrates[i] = decidedBitrate(l.Channel, l.Inits, i, row)
+			}
+		}
+	}
+	return record.Setup(row.Record())
 }
 
 func (l *Listing) sharePeriod(a, b outcome.Row) bool {
+	if l.cutsByOwnTracks() && l.record(a).Corrected() && slices.Equal(l.captionsIn(a.From, true), l.captionsIn(b.From, true)) {
+		a, b = l.filtered(a), l.filtered(b)
+	}
 	sameSlate := !a.HasGap() || l.Channel.SlateIn(a) == l.Channel.SlateIn(b)
 	// The slate of a segment that lost only a later part is like its first part.
 	slateNamesInit := a.HasGap() && l.Channel.SlateIn(a) && Corrected([]outcome.Row{b}, l.Inits)

@@ -21,7 +21,7 @@ import (
 	"lockstep/internal/protocol/presentation"
 )
 
-// story is a random life of a match: two encoders, losses, pauses, blackouts, a change of bitrate and a track that ends.
+// story is a random life of a match: two encoders, losses, pauses, blackouts, moves between stores, a change of bitrate and a track that ends.
 // From the seed protectedSeeds on, it also has keys, of which some are late, and it begins under the release before.
 type story struct {
 	*rig
@@ -90,17 +90,36 @@ func (s *story) keysAt(n timeline.Slot, last *presentation.KeySet, random *rand.
 	return set.Withholding(classes)
 }
 
-// takeDown removes the first segment, and checks that no output serves it.
+// takeDown removes the first segment, and checks that no output serves it or goes on offering it.
 func (s *story) takeDown() {
 	s.takedowns = config.Takedowns{{Channel: s.ch.Name, From: s.ch.SegmentOf(s.ch.First), To: s.ch.SegmentOf(s.ch.First) + 1}}
 	for _, output := range storyOutputs {
 		folder := config.OutputPath(output) + "news/"
 		s.get(fmt.Sprint(folder, "audio/", s.ch.Tracks[1].Grid.Name(s.ch.First), ".m4s")).is(http.StatusGone)
+		for _, track := range s.ch.Tracks {
+			delete(s.said, fmt.Sprint("segment ", s.ch.SegmentOf(s.ch.First), " of ", folder, track.Name, "/")) // it alone may change
+			delete(s.served, fmt.Sprint(folder, track.Name, "/", track.Grid.Name(s.ch.First), ".m4s"))
+		}
 		s.get(folder + "manifest.mpd?start=" + s.timeOf(s.ch.First)).is(http.StatusGone)
 	}
 }
 
 var storyOutputs = []string{"live", "uk", "cheap", "late", "long"}
+
+// storyVoters is what outcomes show of the stores that decide them.
+type storyVoters struct {
+	noted   presentation.Record
+	holders outcome.SiteSet
+}
+
+// replace moves the channel to another store at a site. That notes the format as if it began with slot n, and reads the source's time anew.
+func (v *storyVoters) replace(s *story, site outcome.Site, n timeline.Slot) {
+	var own presentation.Record
+	own.Add(must(presentation.NewFormat(s.ch, 0, n, presentation.Published, s.inits[0])))
+	v.noted.Merge(&own)
+	v.noted.NoteAhead(site, time.Duration(n-s.ch.First)*time.Millisecond, 0)
+	v.holders = outcome.SiteSet(0).With(site).With((site + 1) % outcome.Sites)
+}
 
 func (s *story) decide(random *rand.Rand) {
 	ch, media := s.ch, map[[2]int64][]byte{}
@@ -112,6 +131,8 @@ func (s *story) decide(random *rand.Rand) {
 	var setup picture.Setup
 	var hidden bool
 	var keys *presentation.KeySet
+	var voters storyVoters
+	moves := rand.New(rand.NewPCG(uint64(ch.Changes[0].From), 1))
 	for n := ch.First; n < ch.End; n++ {
 		if n == ch.SegmentStart(n) {
 			hidden = hidden != (random.IntN(7) == 0)
@@ -130,6 +151,10 @@ func (s *story) decide(random *rand.Rand) {
 		if n > ch.First { // stores have noted the first slot's format
 			record.Add(must(presentation.NewFormat(ch, 0, ch.First, presentation.Published, s.inits[0])))
 		}
+		if record.Corrected() && moves.IntN(6) == 0 {
+			voters.replace(s, outcome.Site(moves.IntN(outcome.Sites)), n)
+		}
+		record.Merge(&voters.noted)
 		if hidden {
 			record.Blackouts = []config.Blackout{{To: config.Forever, Outputs: []string{"cheap", "late", "long", "uk"}}}
 		}
@@ -148,7 +173,7 @@ func (s *story) decide(random *rand.Rand) {
 			case !ch.Carries(i, n):
 				row[i].Marks = outcome.Absent
 			case lost>>i&1 == 0:
-				row[i].Value = outcome.Of(media[at])
+				row[i].Value, row[i].Holders = outcome.Of(media[at]), voters.holders
 				row[i].Init, row[i].Marks = init, row[i].Marks|outcome.Paused.If(paused && track.Kind != config.Text)
 			case track.Kind != config.Text:
 				row[i].Names, row[i].Marks = outcome.NamesOf(init, outcome.Digest{}), outcome.Dated.If(ch.HasParts())

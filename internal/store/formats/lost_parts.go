@@ -9,32 +9,24 @@ import (
 // besideParts returns the format of the lost parts [from, to), given the one that the record has for them.
 //
 // If they open a segment, HLS lists all of its parts under the init segment that they name. So they take the format of that
-// segment's next media. Where the format stays they name the very init segment that came last, so that the map stays too.
-func (t *Track) besideParts(from, to timeline.Slot, f presentation.Format) presentation.Format {
-	if !t.gapsFollowParts() {
-		return f
+// segment's next media, and isNext says so. Where the format stays they name the very init segment that came last, so that the map stays too.
+func (t *Track) besideParts(from, to timeline.Slot, f presentation.Format) (_ presentation.Format, isNext bool) {
+	cfg := t.ch.Cfg
+	if !cfg.HasParts() || !t.ch.gate.Writes(outcome.Corrected) {
+		return f, false
 	}
 	if last, known := t.formatOfCopy(t.publishedInitBefore(from)); known && last.Alike(f) {
 		f = last
 	}
-	next, known := t.formatOfCopy(t.initWithin(to, t.mappedBelow(from, to)))
+	opening := cfg.SegmentStart(to - 1)
+	if opening < from {
+		return f, false
+	}
+	next, known := t.formatOfCopy(t.initWithin(to, opening+cfg.Slots(1)))
 	if known && (!next.Alike(f) || !t.isFedBy(from)) {
-		return next
+		return next, true
 	}
-	return f
-}
-
-func (t *Track) gapsFollowParts() bool {
-	return t.ch.Cfg.HasParts() && t.ch.gate.Writes(outcome.Corrected)
-}
-
-// mappedBelow returns the end of the last segment that the lost parts [from, to) open, or else from+1.
-func (t *Track) mappedBelow(from, to timeline.Slot) timeline.Slot {
-	opening := t.ch.Cfg.SegmentStart(to - 1)
-	if !t.gapsFollowParts() || opening < from {
-		return from + 1
-	}
-	return opening + t.ch.Cfg.Slots(1)
+	return f, false
 }
 
 // initWithin names the init segment of the first decided media in [from, to), or else that of a copy.

@@ -141,15 +141,16 @@ func (t *Track) gapIn(n, to timeline.Slot) (outcome.Marks, outcome.Digest) {
 	if t.IsText() {
 		return 0, outcome.Digest{}
 	}
+	f, known := ch.presenting.record.At(int(t.Index), n)
+	var opensMedia bool
+	if known {
+		f, opensMedia = t.besideParts(n, to, t.afterBacklog(n, f))
+	}
 	gated := ch.gate.Writes(outcome.Presented)
 	// Peers of an older release have given a new store no record, so it cannot tell what came before its membership.
-	unfed := !t.isFedBy(t.mappedBelow(n, to)-1) && (gated || ch.MembershipAt(n).VoterSet == 0)
+	unfed := !opensMedia && !t.isFedBy(n) && (gated || ch.MembershipAt(n).VoterSet == 0)
 	marks := outcome.Unfed.If(unfed)
 	marks |= outcome.Dated.If(!unfed && ch.Cfg.External && ch.Cfg.HasParts())
-	f, known := ch.presenting.record.At(int(t.Index), n)
-	if known {
-		f = t.besideParts(n, to, t.afterBacklog(n, f))
-	}
 	switch {
 	case !known || f.Source == presentation.Assumed && !unfed: // it is like the track's first media
 	case gated:
