@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"lockstep/internal/plan/config"
+	"lockstep/internal/protocol/presentation"
 )
 
 // A gap that names no init segment is like the track's first media, and so changes when that comes.
@@ -13,7 +14,7 @@ func TestAGapOfANeverFedTrackNamesItsFormatAfterARecovery(t *testing.T) {
 	r.feedIn(0, 100, 105)
 	r.run(time.Minute)
 	last := r.gap(104)
-	archived := []ArchivedRecord{{r.ch.Name, r.hosts[1].Init(r.ch, 0, last.Record)}}
+	archived := []ArchivedRecord{{r.ch.Name, presentation.Confirmed(r.hosts[1].Init(r.ch, 0, last.Record))}}
 	for _, h := range r.hosts {
 		h.saved = Saved{}
 		h.mustOpen()

@@ -85,7 +85,7 @@ func lastPresentation(ctx context.Context, s *reader.Reader, ch *config.Channel,
 			record = presentation.WithMedia(record, ch, track, from, init)
 		}
 	}
-	return string(record)
+	return string(presentation.Confirmed(record))
 }
 
 // lastMedia returns the init segment of a track's last media in an index, and the slot since which it has had no other.
