@@ -4,6 +4,8 @@
 
 **Cause.** Narrower frames can be padded with silent channels only in AAC-LC, and only if their layout is part of the widest. That leaves HE-AAC, Dolby and pairs such as 5.1 and 7.1.
 
+**Tried.** Making 7.1 of 5.1 by adding a silent pair at each frame's end. ffmpeg refused all 48 frames, since that pair must come before the LFE. To find that place, the frame's Huffman codes would have to be parsed.
+
 **Not fixed.** Dolby codes a frame's channels together, so it would need re-encoding, which packagers do not do. For a browser, cut such a clip in two.
 
 **Test.** `TestAClipsSoundHasOneDescriptionWhateverItsLayouts` is marked.
