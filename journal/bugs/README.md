@@ -706,6 +706,7 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [unknown-deletion-listed](unknown-deletion-listed.md) | An ended channel's playlists listed deleted recordings while an archive was slow or silent |
 | [unknown-track-airs-as-another](unknown-track-airs-as-another.md) | Uploads to `audio-es` aired on the track `audio` |
 | [unmarked-restore-runs-the-old-plan](unmarked-restore-runs-the-old-plan.md) | Stores that were restored without `--restored` ran the old plan |
+| [unread-spool-file-is-dropped](unread-spool-file-is-dropped.md) | One failed read of an encoder's spool lost that segment, unreported |
 | [unreadable-file-keeps-secrets](unreadable-file-keeps-secrets.md) | A secrets file that could not be read kept its old secrets for good |
 | [upgrade-rewrites-manifests](upgrade-rewrites-manifests.md) | An upgrade from `1de96a6f` changes manifests that viewers are playing |
 | [upgrade-stops-expiry-for-a-day](upgrade-stops-expiry-for-a-day.md) | After an upgrade, a region deleted nothing for a day |

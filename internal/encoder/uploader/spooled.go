@@ -2,6 +2,7 @@ package uploader
 
 import (
 	"slices"
+	"sync/atomic"
 
 	"lockstep/internal/base/span"
 	"lockstep/internal/encoder/spool"
@@ -25,30 +26,52 @@ type spooled struct {
 	inUse      bool
 	saved      spool.Slots // at the last tick
 	onlyOnDisk spool.Slots
+	unread     int64 // uploads in a row whose file could not be read
 }
 
 // savedBody is read from the spool each time that it is sent. It starts with its own init segment.
 type savedBody struct {
-	spool *spool.Spool
-	key   spool.Key
-	slot  timeline.Slot
+	spool  *spool.Spool
+	key    spool.Key
+	slot   timeline.Slot
+	unread atomic.Bool // the last read failed
 }
 
-func (savedBody) Pieces() int { return 1 }
+func (*savedBody) Pieces() int { return 1 }
 
-func (b savedBody) AppendChunk(dst []byte, from int) ([]byte, int) {
+func (b *savedBody) AppendChunk(dst []byte, from int) ([]byte, int) {
 	s := b.spool.Read(b.key, b.slot)
+	b.unread.Store(len(s.Media) == 0)
 	return append(append(dst, s.Init...), s.Media...), from + 1
 }
 
 func (p *parcel) isFromSpool() bool {
-	_, is := p.Body.(savedBody)
+	_, is := p.Body.(*savedBody)
 	return is
 }
 
 // FromSpool reports whether the body is read from disk, and starts with an init segment that may be an earlier run's.
 // The host sends it under another name of run than the rest, or the store would read those under that init segment.
 func (u *Upload) FromSpool() bool { return slices.ContainsFunc(u.parcels, (*parcel).isFromSpool) }
+
+// noteUnread reports whether an upload went empty because its file could not be read. A store accepts an empty body.
+// Tries come about a slot apart, so a disk that stays unreadable holds up the track's backlog for `keep`.
+func (t *Track) noteUnread(u *Upload) bool {
+	s := &t.spooled
+	for _, p := range u.parcels {
+		switch body, is := p.Body.(*savedBody); {
+		case !is:
+		case !body.unread.Load():
+			s.unread = 0
+		default:
+			if s.unread++; s.unread > t.channel.keep() {
+				t.channel.uploader.Spool.Drop(s.key, span.Range(p.slot, p.slot+1))
+			}
+			return true
+		}
+	}
+	return false
+}
 
 func (ch *Channel) spoolKey(track string) spool.Key {
 	return spool.Key{Channel: ch.cfg.Name, Track: track, Fingerprint: ch.topic.Fingerprint, PerSegment: ch.cfg.Slots(1)}
@@ -128,8 +151,8 @@ func (t *Track) tendSpool() {
 		return true
 	})
 	for _, p := range t.late.parcels {
-		if mayLeaveMemory(p) {
-			p.Body = savedBody{ch.uploader.Spool, s.key, p.slot}
+		if mayLeaveMemory(p) && !p.isFromSpool() {
+			p.Body = &savedBody{spool: ch.uploader.Spool, key: s.key, slot: p.slot}
 		}
 	}
 	t.recall(span.Range(ch.current-ch.keep(), ch.current+ch.keep()+1))
@@ -173,7 +196,7 @@ func (t *Track) recall(slots spool.Slots) {
 	for first, end := range s.onlyOnDisk.Intersect(slots).Ranges() {
 		for n := first; n < end; n++ {
 			p := t.parcelOf(n)
-			p.Segment, p.spooled, p.broken = Segment{Complete, savedBody{from, s.key, n}, from.Size(s.key, n)}, true, true
+			p.Segment, p.spooled, p.broken = Segment{Complete, &savedBody{spool: from, key: s.key, slot: n}, from.Size(s.key, n)}, true, true
 		}
 	}
 	s.onlyOnDisk = s.onlyOnDisk.Minus(slots)

@@ -4,9 +4,11 @@ import (
 	"net/http"
 	"slices"
 	"strconv"
+	"syscall"
 	"testing"
 	"time"
 
+	"lockstep/internal/base/disk"
 	"lockstep/internal/base/disk/disktest"
 	"lockstep/internal/encoder/spool"
 	"lockstep/internal/media/timeline"
@@ -15,7 +17,7 @@ import (
 	"lockstep/internal/protocol/wire"
 )
 
-func openSpool(t *testing.T, folder disktest.Memory) *spool.Spool {
+func openSpool(t *testing.T, folder disk.Folder) *spool.Spool {
 	s, err := spool.Open(folder, func() (int64, error) { return 1 << 40, nil })
 	if err != nil {
 		t.Fatal(err)
@@ -33,7 +35,7 @@ func finishWork(t *testing.T, s *spool.Spool) {
 }
 
 // newSpoolingRig starts an encoder on a folder. It has no init segments until it is given some.
-func newSpoolingRig(t *testing.T, folder disktest.Memory, channels int, feed *config.Feed) *crowdRig {
+func newSpoolingRig(t *testing.T, folder disk.Folder, channels int, feed *config.Feed) *crowdRig {
 	r := newCrowdRig(0, nil)
 	r.Spool, r.Failed = openSpool(t, folder), func(*Upload, int, string) {}
 	r.Abandoned = func(_ *config.Channel, _ int, n timeline.Slot) { t.Fatalf("slot %d is given up", n) }
@@ -140,5 +142,35 @@ func TestADeletedChannelLeavesNoFile(t *testing.T) {
 	r.channels[0].Close()
 	if finishWork(t, r.Spool); len(folder) > 0 {
 		t.Errorf("%d files are left", len(folder))
+	}
+}
+
+// A store answers 200 to an empty body, which is what a failed read leaves.
+func TestASegmentThatCannotBeReadIsTriedAgainForKeep(t *testing.T) {
+	const slots = 5
+	for _, failsFor := range []time.Duration{time.Second, DefaultKeep / 2, 2 * DefaultKeep} {
+		folder := &disktest.Faulty{Folder: leaveBacklog(t, slots)}
+		r := newSpoolingRig(t, folder, 1, new(config.Feed))
+		folder.BeforeRead = func(string, int64, int) error {
+			if r.now < failsFor {
+				return syscall.EIO
+			}
+			return nil
+		}
+		var sent, abandoned int
+		r.Abandoned = func(*config.Channel, int, timeline.Slot) { abandoned++ }
+		r.Send = func(p Part) {
+			if r.queue = append(r.queue, p.Upload); len(p.Append(nil)) > 0 && !p.Init {
+				sent++
+			}
+		}
+		for ; r.now < 3*DefaultKeep; r.now += time.Second {
+			r.channels[0].SetTime(time.Hour+r.now, true)
+			r.Tick(r.now)
+			r.take(2*slots, http.StatusOK)
+		}
+		if sent+abandoned != slots || (abandoned > 0) != (failsFor > DefaultKeep) {
+			t.Errorf("with reads failing for %v, %d of %d segments are sent and %d reported lost", failsFor, sent, slots, abandoned)
+		}
 	}
 }

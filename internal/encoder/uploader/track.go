@@ -211,6 +211,9 @@ func (t *Track) proceed(p *parcel) {
 // Answered ends an upload with the store's HTTP status and message, or with NoAnswer and the cause.
 // A store may answer before the last part, and then no more parts follow.
 func (c *Uploader) Answered(u *Upload, status int, message string, now time.Duration) {
+	if status/100 == 2 && u.track.noteUnread(u) {
+		status, message = http.StatusServiceUnavailable, "the encoder cannot read the segment from its own disk"
+	}
 	t, r, accepted := u.track, u.route, status/100 == 2
 	r.store.ended(u, status, now)
 	if u.class == late {
