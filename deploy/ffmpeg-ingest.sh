@@ -59,10 +59,21 @@ end_at_new_format() {
   )
 }
 
+# end_if_late PID ANCHOR reads the number of the feed's first frame. That ffmpeg would drop all up to its anchor, so if
+# the source is later than was reckoned with, it is ended and the next is told by how much.
+end_if_late() {
+  local line
+  read -r line && [[ $line =~ pts:([0-9]+) ]] && ((BASH_REMATCH[1] <= $2)) || return 0
+  local seconds=$((EPOCHSECONDS - BASH_REMATCH[1] * den / num + 1))
+  echo "the feed is up to $seconds s behind this host's clock, so ffmpeg starts again" >&2
+  echo "$seconds" >&"$tell_lateness"
+  kill -USR1 "$1"
+}
+
 # encode becomes ffmpeg, so it is run in a process of its own.
 encode() {
   now=${EPOCHREALTIME/[.,]/}
-  slot=$((now / 2000000))
+  slot=$(((now / 1000000 - late) / 2))
   if [[ $feed ]]; then
     # A packet that lost some of its bytes is dropped, and so is a picture that does not decode. Without
     # igndts, a few losses make ffmpeg place pictures by their DTS, which moves a keyframe across the hole.
@@ -90,6 +101,7 @@ encode() {
   # Nothing may hide a loss. Pictures are dropped from a missing one to the feed's next keyframe, since
   # the decoder guesses at those. The slots are then short here, and another site's copy is published.
   video="settb=1/90000,setpts='$on_epoch',settb=$den/$num"
+  [[ $feed != *://* ]] || video+=",metadata=add:key=first:value=1:enable='not(n)',metadata=print:key=first:direct=1:file='pipe\:4'"
   video+=",select='gt(pts,$anchor)*st(0,if(key,1,eq(pts-prev_pts,1)*ld(0)))',setpts='if(N,PTS,$anchor)',scale=640:360"
 
   # At a change of the sound's layout or rate, ffmpeg builds its filters anew and drops what they hold. So the
@@ -127,7 +139,7 @@ encode() {
   ffmpeg=("${FFMPEG:-ffmpeg}" -nostdin -loglevel warning -copyts -threads 1)
   pid=$BASHPID watched=()
   if [[ $feed ]]; then
-    exec 3> >(end_at_new_format "$pid")
+    exec 3> >(end_at_new_format "$pid") 4> >(end_if_late "$pid" "$anchor"; cat >/dev/null)
     watched=(-map 0:v:0 -c copy -f data -flush_packets 1 pipe:3)
   fi
   exec "${ffmpeg[@]}" -reinit_filter:v 0 "${input[@]}" "${watched[@]}" \
@@ -162,10 +174,16 @@ run() {
   exec {guard}>&-
 }
 
-failures=0
+# A child tells the source's lateness through a file that has no name.
+notes=$(mktemp)
+exec {tell_lateness}>"$notes" {hear_lateness}<"$notes"
+rm "$notes"
+
+failures=0 late=0
 while :; do
   SECONDS=0
   run encode
+  ! read -r -u "$hear_lateness" || late=$REPLY
   # A file would only come to the same change again.
   [[ $status == $((128 + $(kill -l USR1))) && $feed == *://* ]] && continue
   # ffmpeg ends well when a UDP feed stops, and fails if its probe finds no keyframe. So only many quick failures in a row are final.

@@ -19,9 +19,11 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [good-copy-loses-with-time-left](good-copy-loses-with-time-left.md) | A black copy airs though a good one comes in time to be listed |
 | [hung-encoder-stalls-a-window](hung-encoder-stalls-a-window.md) | With one encoder hung and another site down, a short restart of the third encoder stalls live for a window |
 | [hung-store-lends-nothing](hung-store-lends-nothing.md) | A slot that only one site has becomes a gap while that store's write of votes hangs |
+| [lacking-track-waits-for-the-switch](lacking-track-waits-for-the-switch.md) | A track that the primary stops carrying is a gap until the switch, though the backup has it |
 | [late-cue-races-a-vote](late-cue-races-a-vote.md) | A late cue that reaches the stores as they vote can leave its break without a tag, or end it twice |
 | [late-parts-in-a-new-format-are-hidden](late-parts-in-a-new-format-are-hidden.md) | HLS hides parts in a new format that come after their segment's opening gap |
 | [lost-part-stalls-players](lost-part-stalls-players.md) | A part that every site loses stalls low-latency players |
+| [moved-channel-loses-its-backlog](moved-channel-loses-its-backlog.md) | A channel that is given to another encoder loses what the first had not yet delivered |
 | [outside-encoder-taken-for-dead](outside-encoder-taken-for-dead.md) | An outside encoder whose connections are closed is taken for dead, so its slots become gaps |
 | [overload-stalls-too-many-channels](overload-stalls-too-many-channels.md) | As an overload begins, more channels stall than must |
 | [own-encoding-stamped-wrong-from-the-start](own-encoding-stamped-wrong-from-the-start.md) | A site's own encoding can air out of place if its timestamps are wrong from the start |
@@ -32,6 +34,7 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [short-window-agreed-slowly](short-window-agreed-slowly.md) | With parts, two sites that meet after a pause can take just over 5 s to publish |
 | [silent-source-pauses-live](silent-source-pauses-live.md) | A silent source pauses live, if its outside encoders keep their connections open |
 | [slow-start-in-quick-turns](slow-start-in-quick-turns.md) | When stores restart in quick turns on a busy machine, live manifests are late or answer 503 |
+| [splice-after-a-full-packet](splice-after-a-full-packet.md) | A signalled splice is taken for a loss if the picture before it exactly fills its last packet |
 | [track-of-another-anchor-is-a-gap](track-of-another-anchor-is-a-gap.md) | A track is a gap though a site has it under an older anchor |
 | [trailing-track-starts-with-gaps](trailing-track-starts-with-gaps.md) | An outside encoder's track that trails from its start by over 2.5 segments begins with gaps |
 | [unanchored-input-is-dropped](unanchored-input-is-dropped.md) | If timestamps jump while two sites are away, all but the last 12 s become gaps |
@@ -124,6 +127,7 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [cancel-in-trailing-pictures](cancel-in-trailing-pictures.md) | An ad break was listed if its cancel came only with pictures that trailed the sound |
 | [cancelled-break-listed-late](cancelled-break-listed-late.md) | A cancelled ad break was listed after its end |
 | [cancelled-holds-refuse-streams](cancelled-holds-refuse-streams.md) | Cancelled blocking reloads took the places of new HTTP/2 requests |
+| [change-within-a-long-gop](change-within-a-long-gop.md) | With a long GOP, an extension or a change of ladder put a gap in every track |
 | [changed-booking-keeps-old-time](changed-booking-keeps-old-time.md) | A booking kept the source's time through a change of epoch or of encoder |
 | [changed-file-deletes-recordings](changed-file-deletes-recordings.md) | A mistyped retention, a changed folder or a packager under another region deleted recordings at once |
 | [changed-file-stays-pending](changed-file-stays-pending.md) | A change that two stores had accepted could stay pending for good |
@@ -379,6 +383,7 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [longer-retention-lists-expired](longer-retention-lists-expired.md) | After a longer retention or a late hold, `start=` playlists listed segments that were gone |
 | [longer-retention-revives-ended-channel](longer-retention-revives-ended-channel.md) | A longer retention turned an ended, expired channel into a hole that never mended |
 | [longest-region-down-stops-live](longest-region-down-stops-live.md) | Losing the one region with the longest retention stopped live, though two others archived |
+| [loss-at-return-not-filled](loss-at-return-not-filled.md) | A loss in the primary just after its return was a gap, though the backup was whole |
 | [loss-before-a-keyframe-not-filled](loss-before-a-keyframe-not-filled.md) | The backup did not fill a loss that came just before a keyframe |
 | [lossy-primary-shuts-out-the-backup](lossy-primary-shuts-out-the-backup.md) | A primary that kept losing packets made gaps beside a whole backup |
 | [lost-archive-still-counted](lost-archive-still-counted.md) | Stores went on freeing on the word of an archive that was lost |
@@ -510,12 +515,14 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [restarted-rtp-sender-held](restarted-rtp-sender-held.md) | A restarted RTP sender could be held up for 4,096 packets |
 | [restarts-starve-the-sweep-of-keys](restarts-starve-the-sweep-of-keys.md) | A packager that restarted now and then never swept expired keys |
 | [restored-recording-stays-given-up](restored-recording-stays-given-up.md) | A recording that was restored after `abandon` could be lost again with no alarm |
+| [returning-sound-waits-for-a-keyframe](returning-sound-waits-for-a-keyframe.md) | Sound that came back stayed off air until the next keyframe, however far off |
 | [revocation-does-nothing](revocation-does-nothing.md) | A revocation missed another letter case, a revoked console and a cut-off node |
 | [revoked-user-is-not-told](revoked-user-is-not-told.md) | A revoked user got a TLS error, where the manual promised 403 |
 | [rtp-port-shared](rtp-port-shared.md) | Error correction, reports, late repeats or a stray packet on an RTP port made gaps |
 | [rtp-second-path-from-ffmpeg](rtp-second-path-from-ffmpeg.md) | A second RTP path made gaps of every segment if the sender was ffmpeg |
 | [salvage-blind-in-a-short-region](salvage-blind-in-a-short-region.md) | `archive salvage` said that nothing was lost, in a region with a short retention |
 | [saved-cue-lapses](saved-cue-lapses.md) | After an outage of over half an hour, a saved cue started no break |
+| [script-drops-a-late-source](script-drops-a-late-source.md) | The ffmpeg script never aired a picture of a source that was 20 s late |
 | [scripts-first-gap-is-late](scripts-first-gap-is-late.md) | When the ffmpeg script's feed stopped, the first gap was listed up to a second late |
 | [sites-duel-over-anchors](sites-duel-over-anchors.md) | Sites replaced each other's anchors without end if their delays changed at a jump |
 | [slate-drops-to-8-bits](slate-drops-to-8-bits.md) | The slate of a Main 10 track was 8-bit Main |

@@ -36,7 +36,7 @@ loses to two that agree, and to one that is larger, whatever the codec or the ra
 Every node gets the same bytes at the same times in both. The first must be published, so the second is. The same burst at two sites wins too: to the stores, the third is then a site with another stream.
 A second model checked this. It holds where what is left is a valid slice. Where it is not, a stricter reader than ffmpeg's could tell, but only to make a gap of damage that no site can mend.
 
-**Cost.** A feed of constant rate is delayed by up to one interval, usually 20 to 40 ms. A sender that lowers its constant rate while running looks like a loss at every site. So does a filter's first shortfall, if they come over 10 s apart.
+**Cost.** A feed of constant rate is delayed by up to one interval, usually 20 to 40 ms. A filter's first shortfall is the same bytes as a loss, and is taken for one if they come over 10 s apart. [A lowered rate](lowered-bitrate-taken-for-loss.md) no longer is.
 Reading HEVC takes a core for each 55 Mbit/s, beside ffmpeg. A known burst now cuts the run even if it took only another programme's packets.
 
 **Tests.** `TestAStreamThatKeepsFallingShortWithNoCounterSkippingIsNotCounted`, `TestABurstThatSRTGaveUpInsideAPictureIsALoss`, `TestDatagramsThatAFullSocketDroppedAreCounted`,

@@ -9,6 +9,6 @@ so the slot that held the cut was whole nowhere. A sound that left the programme
 A second test found that sound which came for under a second, or was only listed, still cost pictures: the new ffmpeg got none of it, and so made nothing. A run now
 starts with the last 0.2 s of each sound, and one that is going is replaced only for a sound that has that much.
 
-**Cost.** Two ffmpegs overlap for a few seconds. Sound that returns is on air from the first slot that starts over 0.5 s after the next keyframe.
+**Cost.** Two ffmpegs overlap for a few seconds. Sound that returned [waited for a keyframe](returning-sound-waits-for-a-keyframe.md).
 
 **Tests.** `TestSoundThatIsMissingShortensItsOwnSlotsAndNoPictures`, `TestSoundThatComesOnlyBrieflyCostsNoPictures`, `TestSoundThatIsListedBeforeItStartsCostsNoPictures` and `TestSoundThatLeavesTheProgrammeCostsNoPictures`.

@@ -13,7 +13,6 @@ With `-nofind_stream_info` it sees each frame's own, but then finds no sound in 
 
 **Fix.** ffmpeg also copies the pictures to `ffprobe`, and the script starts it again when they state another shape or colour.
 
-**Cost.** [A gap of a slot or two](recipe-restart-costs-slots.md) at every site for each such change, and a second decoding of the reference pictures. The few frames that ffmpeg encodes before `ffprobe` has spoken
-can end a slot in the old format.
+**Cost.** [A gap of a slot or two](recipe-restart-costs-slots.md) at every site for each such change, and a second decoding of the reference pictures.
 
 **Tests.** `TestTheScriptStartsAgainAtANewShapeOrColour` and `TestTheScriptFollowsAChangeOfSize`

@@ -39,6 +39,7 @@ type headEnd struct {
 	muxer   mpegts.Muxer
 	stream  *mpegts.Stream
 	frame   int
+	group   int // pictures from one keyframe to the next
 	jump    timeline.PTS
 	ffmpegs []*concealer
 	// beside, unless nil, returns what else is sent with the present frame.
@@ -56,7 +57,7 @@ func fittingOffset(jump timeline.PTS) timeline.PTS {
 }
 
 func newHeadEnd(t *testing.T) *headEnd {
-	h := &headEnd{t: t, stream: &mpegts.Stream{PID: 256, Type: 0x1b}}
+	h := &headEnd{t: t, group: keyEvery, stream: &mpegts.Stream{PID: 256, Type: 0x1b}}
 	h.site = newSite(t, timeline.NewRatio(25, 1), fittingOffset(0), h.now(), func(_ *site, r *transcoder.Run) transcoder.Process {
 		h.ffmpegs = append(h.ffmpegs, &concealer{run: r})
 		return h.ffmpegs[len(h.ffmpegs)-1]
@@ -69,7 +70,7 @@ func newHeadEnd(t *testing.T) *headEnd {
 func (h *headEnd) send(until int, path func(frame int, packets []byte) []byte) {
 	for ; h.frame < until; h.frame++ {
 		data := binary.BigEndian.AppendUint32([]byte{0, 0, 1, 1, 0x80, 0xff}, uint32(h.frame))
-		if h.frame%keyEvery == 0 {
+		if h.frame%h.group == 0 {
 			data[3] = 5
 		}
 		pts := firstPTS + h.jump + timeline.PTS(h.frame*frameTicks)

@@ -57,7 +57,7 @@ func (s *spell) lasts(now, segment time.Duration) bool {
 // noteLoss takes each loss or damage, and passes over those in a stream that no track takes.
 func (f *feed) noteLoss(s *mpegts.Stream) {
 	if s == f.video || slices.ContainsFunc(f.sounds, func(c choice) bool { return c.stream == s }) {
-		f.past = kept{}
+		f.breakPast(s)
 		f.faults.losses.note(f.eventAt, f.cfg.SegmentDuration(), s != f.video)
 	}
 }

@@ -163,6 +163,7 @@ func (t *Transcoder) Tick(now timeline.Instant) {
 	teller := t.timeTeller()
 	t.out.SetTime(teller.sourceNow(), teller.clock.timed)
 	for _, f := range t.all() {
+		f.coverAhead()
 		f.tick()
 	}
 	t.replaced = slices.DeleteFunc(t.replaced, func(f *feed) bool { return len(f.runs) == 0 })
