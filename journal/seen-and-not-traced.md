@@ -17,8 +17,8 @@ The drill `region-down-small-disks` [has since been traced](bugs/judge-counts-no
 A model ran these two again, on this build and on `1de96a6f`. Neither test was changed. The first failures' logs hold no measure of ffmpeg's lag, so their causes are inferred from these runs.
 
 **`test/inputs` expects its encoders to keep up.** Its lost slots of sound have since been traced to [a rule of the stores](bugs/lagging-encoders-pass-for-punctual.md) and to [the ending of a starved ffmpeg](bugs/starved-ffmpeg-loses-its-backlog.md).
-Where sound is many seconds late, other stories fail. `other-programme` aired the wrong site's sound while the two good sites delivered none, and the status said that no better copy came in time.
-`primary-at-one-site` aired the backup on both builds. With sound 9 s late, `failover` and `drift` did not see their switch and their correction where they expect them. Those three were not traced.
+Where sound is many seconds late, other stories fail. `other-programme` aired the wrong site's sound while the two good sites delivered none, which is [fixed](bugs/wrong-programme-beats-lagging-sites.md).
+`primary-at-one-site` aired the backup on both builds. With sound 9 s late, `failover` and `drift` did not see their switch and their correction where they expect them. Those were not traced.
 With the stores' rule fixed, `TestASiteThatMissesAJumpComesBackInStep` still lost one slot on two channels, on saturated cores. The only site with it missed the last deadline, and the log does not show whether another was on time.
 
 **`TestThreeFFmpegsSurviveARestart` has a gap in slot 5.** The test kills the only two encoders of that slot 0.7 s after it ends. The recipe's test picture stays late by as long as ffmpeg took to start.

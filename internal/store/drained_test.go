@@ -5,9 +5,9 @@ import (
 	"testing"
 	"time"
 
+	"lockstep/internal/media/timeline"
 	"lockstep/internal/outcome"
 	"lockstep/internal/plan/config"
-	"lockstep/test/openbug"
 )
 
 // The stores have measured c's routes as slow while all three were fed, and measure nothing once b is not.
@@ -49,13 +49,23 @@ func TestASiteWhoseUploadsQueueStillComesBeforeADrainedOne(t *testing.T) {
 			}
 		}
 		for _, slot := range a.Slots(r.ch, 112, 125) {
-			switch digest := slot.Tracks[0].Digest; {
-			case digest == outcome.Of([]byte(c.name)).Digest:
-			case digest == outcome.Of([]byte(a.name)).Digest && late > r.ch.Duration():
-				openbug.Expect(t, "drained-site-beats-a-late-one", "drained site's").Errorf("slot %d is the drained site's", slot.Slot)
-			default:
+			if slot.Tracks[0].Digest != outcome.Of([]byte(c.name)).Digest {
 				t.Errorf("with c %v late, slot %d is not c's", late, slot.Slot)
 			}
+		}
+	}
+}
+
+// The drained site has another picture only so that its copies can be told apart, and the second site has no input.
+func TestADrainedSiteAirsOnlyIfTheOtherIsTooLateForLive(t *testing.T) {
+	for late := 2200 * time.Millisecond; late < 8*time.Second; late += 400 * time.Millisecond {
+		r := afterOneSlot(t)
+		r.replan(func(c *config.Cluster) { c.Sites[0].DrainFrom = r.ch.Start(110) })
+		shown, worst := r.playInputs(func(site int, _ timeline.Slot) siteInput {
+			return [...]siteInput{{shows: 'o', unmeasured: true}, {}, {shows: 'p', late: late, unmeasured: true}}[site]
+		})
+		if late < 4250*time.Millisecond && strings.Trim(shown[110-101:], "p") != "" || strings.Contains(shown, "-") || worst > 5*time.Second {
+			t.Errorf("with the other site %v late, slots show %q within %v", late, shown, worst)
 		}
 	}
 }

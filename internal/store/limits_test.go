@@ -9,7 +9,6 @@ import (
 	"lockstep/internal/media/scte35"
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/outcome"
-	"lockstep/test/openbug"
 )
 
 // With segments of 2 s, a gap may be put off until 4.75 s after its slot and still be listed in time.
@@ -45,7 +44,7 @@ func TestAGoodCopyThatCouldBeListedInTimeBeatsTwoBlackOnes(t *testing.T) {
 	switch r.hosts[0].Slots(r.ch, 106, 107)[0].Tracks[0].Digest {
 	case good:
 	case black:
-		openbug.Expect(t, "good-copy-loses-with-time-left", "black copy").Error("the black copy is published")
+		t.Error("the black copy is published")
 	default:
 		t.Error("neither copy is published")
 	}

@@ -13,10 +13,8 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [dashjs-waits-after-joining](dashjs-waits-after-joining.md) | dash.js waits for a moment if it joins just before a Period |
 | [filtered-track-starts-a-live-period](filtered-track-starts-a-live-period.md) | A change of a track that an output leaves out starts a Period in its live MPD |
 | [hlsjs-retries-a-gaps-parts](hlsjs-retries-a-gaps-parts.md) | hls.js stalls on the saved parts of a segment that is a gap |
-| [drained-site-beats-a-late-one](drained-site-beats-a-late-one.md) | A drained site's pictures air if the others' uploads begin over a segment late |
 | [drop-out-ends-the-wait-for-a-site](drop-out-ends-the-wait-for-a-site.md) | An old slot waits only 10 s for the only site that has it, if another site's input dropped out |
 | [first-scene-cut-ends-a-request](first-scene-cut-ends-a-request.md) | A scene cut on an encoder's first boundary costs its first slot, if a request ends with it |
-| [good-copy-loses-with-time-left](good-copy-loses-with-time-left.md) | A black copy airs though a good one comes in time to be listed |
 | [hung-encoder-stalls-a-window](hung-encoder-stalls-a-window.md) | With one encoder hung and another site down, a short restart of the third encoder stalls live for a window |
 | [hung-store-lends-nothing](hung-store-lends-nothing.md) | A slot that only one site has becomes a gap while that store's write of votes hangs |
 | [lacking-track-waits-for-the-switch](lacking-track-waits-for-the-switch.md) | A track that the primary stops carrying is a gap until the switch, though the backup has it |
@@ -203,6 +201,7 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [double-click-confirms](double-click-confirms.md) | A double click put a slate or a break on air unconfirmed |
 | [drain-stops-a-recorded-match](drain-stops-a-recorded-match.md) | Draining a group's stores just after a match took its recording off every packager |
 | [drain-strands-segments](drain-strands-segments.md) | Draining stores by the manual put listed segments out of reach |
+| [drained-site-beats-a-late-one](drained-site-beats-a-late-one.md) | A drained site's pictures aired if the others' uploads began over a segment late |
 | [drained-site-beats-a-slow-one](drained-site-beats-a-slow-one.md) | A drained site's pictures aired if the only other fed site was slow |
 | [drm-signalling-cannot-work](drm-signalling-cannot-work.md) | A made-up FairPlay IV, a nested element and a header for the wrong cipher were published |
 | [dropped-track-keeps-its-place](dropped-track-keeps-its-place.md) | A booking could not add another track in place of one that `changes` added |
@@ -224,6 +223,7 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [first-swing-of-jitter-airs](first-swing-of-jitter-airs.md) | The first swing of jitter in a sound's timestamps left a drop-out, unreported |
 | [five-unheard-changes-halt-a-match](five-unheard-changes-halt-a-match.md) | Five changes to a booking that its stores did not hear of halted the match |
 | [freed-on-a-stale-report](freed-on-a-stale-report.md) | Stores freed media on the last report of a region that had fallen silent, or that refused its media |
+| [good-copy-loses-with-time-left](good-copy-loses-with-time-left.md) | A black copy aired though a good one came in time to be listed |
 | [held-back-uploads-given-up](held-back-uploads-given-up.md) | An encoder with the habit of not resending dropped segments that it held back for a busy store |
 | [held-subtitles-lost-in-a-restart](held-subtitles-lost-in-a-restart.md) | Early subtitles that a store said it held were lost when it restarted |
 | [hevc-parts-tagged-hev1](hevc-parts-tagged-hev1.md) | HEVC with parts was tagged `hev1`, which Apple's players are reported to refuse |
@@ -772,6 +772,7 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [import-needs-a-dead-region](import-needs-a-dead-region.md) | An upgrade from `01d3ce3` could not finish once a region was gone for good |
 | [confirm-misses-a-regions-retention](confirm-misses-a-regions-retention.md) | `control confirm` missed a region's lost retention if the cluster file had no channels |
 | [wrong-clock-misdates-calls](wrong-clock-misdates-calls.md) | A control member whose clock was wrong misdated the calls that it took |
+| [wrong-programme-beats-lagging-sites](wrong-programme-beats-lagging-sites.md) | A site with another programme aired while the other two lagged |
 | [wrong-wrapping-key-unseen](wrong-wrapping-key-unseen.md) | Status missed a packager's wrong wrapping key until the match started |
 | [added-cpix-periods-ignored](added-cpix-periods-ignored.md) | Periods that were added to a CPIX file were never followed |
 | [missing-class-stops-the-others](missing-class-stops-the-others.md) | A class that a CPIX file lacked stopped the others' rotation, or their start |

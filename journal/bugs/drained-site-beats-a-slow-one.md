@@ -6,6 +6,6 @@
 
 **Fix.** A route takes a slow sender before a drained one. A site that is delivering stays the sender if only a drained one could replace it, and is waited for until the slot's deadline.
 
-**Cost.** During a drain, live is as late as the slow site. One that is [over a segment late](drained-site-beats-a-late-one.md) still loses.
+**Cost.** During a drain, live is as late as the slow site. One that is [over a segment late](drained-site-beats-a-late-one.md) needed a fix of its own.
 
 **Test.** `TestASiteWhoseUploadsQueueStillComesBeforeADrainedOne`.

@@ -1,11 +1,19 @@
-# A black copy airs though a good one comes in time to be listed (open)
+# A black copy aired though a good one came in time to be listed
 
 **Found by** a model's second reading of [a limit's argument](what-sites-cannot-judge.md), and shown in a test of three stores.
 
 **How it shows.** Segments last 2 s, and two sites are black. The third site's good copy comes 3.8 s after the slot's end, and a black one is published. Promise 5 allows 6 s.
 
-**Cause.** The wait for a better copy ends at 1.5 segments, though a gap [can wait until 4.75 s](restarting-site-given-up.md). By the code, overloaded stores also wait only `repair_after` to check a copy that shows no fault.
+**Causes.**
 
-**Not tried.** Waiting as long as a gap does. Live would trail by that much more when the third site's encoder has just died.
+1. The wait for a better copy ended at 1.5 segments, though a gap [can wait until 4.75 s](restarting-site-given-up.md).
+2. It also ended when the third site said "no copy", as one does whose input is only held up.
+3. A site that was steadily over two segments late was not expected at all.
 
-**Test.** `TestAGoodCopyThatCouldBeListedInTimeBeatsTwoBlackOnes` is marked. One of the copies must be published.
+**Fix.** A better copy has the same last deadline as an only copy. A "no copy" does not end the wait if both other sites have the slot, so that no gap can come of it, and the third states that its encoder keeps up. A site is expected for three segments.
+
+**Not changed.** Overloaded stores wait only `repair_after` to check a copy that shows no fault. They have other sites' encoders hold their copies back, so the evidence would not come.
+
+**Cost.** While the best copy in hand is suspect and the third site is late, live trails by up to 4.75 s and not 3 s.
+
+**Tests.** `TestAGoodCopyThatCouldBeListedInTimeBeatsTwoBlackOnes` and `TestTwoBlackSitesWaitForASteadilyLateOneOnlyWhileLiveStaysOnTime`.

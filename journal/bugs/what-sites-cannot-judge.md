@@ -13,4 +13,4 @@ In each row, two runs give every node the same input until the slot must be list
 
 `status` names each site that differs, and `status --slot` says why a copy won. Damage that is alike at two sites has [its own argument](feed-burst-inside-a-picture.md).
 
-**A second reading,** by a model that did not write the argument, found that each row holds. The stores give up well before the first row's bound, which is [an open bug](good-copy-loses-with-time-left.md).
+**A second reading,** by a model that did not write the argument, found that each row holds. The stores gave up well before the first row's bound, which was [a bug](good-copy-loses-with-time-left.md).

@@ -48,6 +48,9 @@ const (
 	EncoderLagging
 )
 
+// Lags reports whether the encoder is late, and may still deliver all that it owes.
+func (s EncoderState) Lags() bool { return s == EncoderStalled || s == EncoderLagging }
+
 // TrackStatus says what is pending of a track that other tracks' slots may wait for: one of subtitles, or one whose
 // uploads may bring cues.
 type TrackStatus struct {
@@ -73,6 +76,8 @@ type Hints struct {
 	Differ    uint32          // a bit for each track whose copies the sender has found to differ
 	Slow      SlowRoutes
 	Delays    Delays
+	// KeepsUp says that the sender's encoder, however late, has begun each slot in time for it to be listed.
+	KeepsUp bool
 }
 
 // Delays has how slow a store's disk and its links to the channel's other voters are. Each is 0 unless it is slower than usual.
@@ -142,6 +147,9 @@ func (m *Status) code(c *codec.Coder) {
 	for site := range outcome.Sites {
 		codec.Uint(c, &m.Slow.Routes[site])
 		codec.Int(c, &m.Delays.RoundTrips[site])
+	}
+	if c.Later() {
+		codec.Bool(c, &m.KeepsUp)
 	}
 }
 

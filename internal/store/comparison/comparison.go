@@ -106,9 +106,19 @@ func (ch *Channel) AddTo(scene *policy.Scene, t *slots.Track, sp *slots.Span) {
 	scene.OwnCopy = sp.Val.OwnValue()
 	voters := ch.MembershipAt(n)
 	justMoved := n < voters.From+ch.Cfg.Slots(2) // a new voter has had no time to see that it is fed
-	for site, p := range voters.Peers {
-		scene.Peers[site].Incomplete = ch.supply.Of(t).IsIncomplete(outcome.Site(site), n)
-		scene.Peers[site].HasInput = justMoved || p != nil && ch.supply.StatedBy(p).HasInput
+	for site := range outcome.Site(outcome.Sites) {
+		stated := ch.supply.StatedBy(voters.Peers[site])
+		if site == ch.Site {
+			stated = ch.supply.OwnStatus()
+		}
+		scene.Peers[site].Incomplete = ch.supply.Of(t).IsIncomplete(site, n)
+		scene.Peers[site].HasInput = justMoved || stated.HasInput
+		if stated.KeepsUp {
+			scene.Evidence.KeepUp = scene.Evidence.KeepUp.With(site)
+		}
+		if stated.Encoder.Lags() {
+			scene.Evidence.Lag = scene.Evidence.Lag.With(site)
+		}
 	}
 	scene.Peers[ch.Site].HasInput = justMoved || ch.supply.Delivering()
 }

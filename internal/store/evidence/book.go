@@ -3,13 +3,14 @@ package evidence
 import (
 	"cmp"
 	"math"
+	"slices"
 
 	"lockstep/internal/base/span"
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/outcome"
 )
 
-// lately is for how many segments a site's last evidence says what to expect of it. A slot's comparison is closed after as many.
+// lately is after how many segments a slot's comparison is closed.
 const lately = 2
 
 // Book is one store's evidence for one channel. It is in memory only, and the zero value is empty.
@@ -20,10 +21,11 @@ type Book struct {
 }
 
 type track struct {
-	slots  span.Map[Set]
-	latest Set
-	heard  [outcome.Sites]timeline.Slot // the slot of each of those, or the track's first here
-	closed timeline.Slot                // comparisons below it have been counted
+	slots   span.Map[Set]
+	latest  Set
+	heard   [outcome.Sites]timeline.Slot // the slot of each of those, or the track's first here
+	closed  timeline.Slot                // comparisons below it have been counted
+	likened timeline.Slot                // those below it have also been looked at since the last site's evidence came
 
 	losses      uint8
 	otherStream bool
@@ -98,12 +100,13 @@ func (b *Book) Case(k Key, active uint8, perSegment int64) *Case {
 	c := &Case{Set: *set, Ranking: Rank(*set, active), Active: active}
 	b.nameRecodings(c, k.Slot, perSegment)
 	// After a break in every site's input, each is expected as it was before the break.
+	// One that trails by more than live may is expected no longer.
 	last := k.Slot - 1
 	if i := t.slots.Search(k.Slot); i > 0 {
 		last = t.slots[i-1].From
 	}
 	for site := range outcome.Site(outcome.Sites) {
-		if t.heard[site] > last-lately*perSegment {
+		if t.heard[site] > last-outcome.PauseSlots*perSegment {
 			c.Expected, c.Latest[site] = c.Expected.With(site), t.latest[site]
 		}
 	}
@@ -144,6 +147,7 @@ func (b *Book) Close(sc Scene) (lost int64) {
 				lost++
 			}
 		}
+		b.likenClosed(t, &sc)
 		t.slots = t.slots[t.slots.Search(min(sc.KeepFrom, t.closed)):]
 	}
 	return lost
@@ -163,11 +167,7 @@ func (b *Book) count(k Key, fate Fate, sc *Scene) (lost bool) {
 		return false
 	}
 	peer, third := c.Set[(sc.Me+1)%outcome.Sites], c.Set[(sc.Me+2)%outcome.Sites]
-	history := &t.sound
-	if isOfPictures(own) {
-		history = &b.pictures
-	}
-	history.compare(k.Slot, sc.Milliseconds, own, peer, third)
+	b.liken(t, k.Slot, &c.Set, sc)
 	if own.SamePayload(peer) || own.SamePayload(third) {
 		t.otherStream = false
 	} else if place.Reason == Outvoted && own.Size >= best.Size {
@@ -184,6 +184,27 @@ func (b *Book) count(k Key, fate Fate, sc *Scene) (lost bool) {
 		b.note(Lost, place.Reason, k, sc.PerSegment)
 	}
 	return true
+}
+
+// liken counts whether this site had the others' programme in slot n.
+func (b *Book) liken(t *track, n timeline.Slot, set *Set, sc *Scene) {
+	own, history := set[sc.Me], &t.sound
+	if isOfPictures(own) {
+		history = &b.pictures
+	}
+	history.compare(n, sc.Milliseconds, own, set[(sc.Me+1)%outcome.Sites], set[(sc.Me+2)%outcome.Sites])
+}
+
+// likenClosed does so for slots that were closed before all evidence had come. Otherwise a site would never learn
+// that it has another programme, or the right one again, while the others lag.
+func (b *Book) likenClosed(t *track, sc *Scene) {
+	for _, known := range t.slots[t.slots.Search(t.likened):] {
+		if known.From >= t.closed || known.From > slices.Min(t.heard[:]) {
+			return
+		}
+		b.liken(t, known.From, &known.Val, sc)
+		t.likened = known.From + 1
+	}
 }
 
 // Knows reports whether the book has evidence of any slot of a track.

@@ -18,6 +18,10 @@ type Case struct {
 
 	Expected outcome.SiteSet // sites that have lately stated evidence, or have not yet had the time to
 	Latest   Set             // what each of those said last
+
+	// By the sites' statuses.
+	KeepUp outcome.SiteSet // their encoders have begun each slot in time for it to be listed
+	Lag    outcome.SiteSet // theirs have stalled or fallen behind, and may still deliver
 }
 
 // Wait is how much a site's missing evidence is worth waiting for. Package policy gives each a time.
@@ -25,11 +29,12 @@ type Wait uint8
 
 // From the shortest.
 const (
-	NoWait    Wait = iota // it could not change the winner
-	BriefWait             // it could, but nothing suggests so
-	CheckWait             // no second site has the best copy's payload, and a site cannot see all of its own damage
-	LongWait              // the best copy so far is suspect
-	GapWait               // the best copy so far may only fill what would be a gap
+	NoWait        Wait = iota // it could not change the winner
+	BriefWait                 // it could, but nothing suggests so
+	CheckWait                 // no second site has the best copy's payload, and a site cannot see all of its own damage
+	LongWait                  // the best copy so far is suspect
+	ProgrammeWait             // the best copy so far is of another programme, and that site's last was not
+	GapWait                   // the best copy so far may only fill what would be a gap
 )
 
 // Suspect reports whether a site's evidence speaks against its copy, even with no other to compare it with.
@@ -85,6 +90,8 @@ func (c *Case) Awaits(site outcome.Site) Wait {
 	switch {
 	case c.Set[site].Stated():
 		return NoWait
+	case best.OtherProgramme && !latest.OtherProgramme:
+		return ProgrammeWait
 	case isInactive(best, c.Active):
 		return GapWait
 	case best.Anchor.Precedes(c.Anchor):

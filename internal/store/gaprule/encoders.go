@@ -39,8 +39,7 @@ func (c *Case) OnTimeSites() (lacking, pending outcome.SiteSet) {
 func (c *Case) HasOnlyEncoder(site outcome.Site) bool {
 	peer := &c.Sites[site]
 	waits := peer.Live && peer.Stage == paxos.Waiting && !peer.Offered
-	mayDeliver := peer.Encoder == wire.EncoderStalled || peer.Encoder == wire.EncoderLagging
-	return waits && mayDeliver && c.Sites[c.Me].isLate() && c.partner(site).isLate()
+	return waits && peer.Encoder.Lags() && c.Sites[c.Me].isLate() && c.partner(site).isLate()
 }
 
 func (s *Site) isLate() bool {

@@ -14,7 +14,7 @@ import (
 // but its own copy, and that only if nothing speaks against it. A site that is outranked keeps its one offer for the winner's
 // bytes: it sends on no route, but can still receive, so ballot 0 decides even if two sites have lost.
 //
-// Invariant: every wait here is bounded, and is for a site that has not said "no copy". So none makes a gap.
+// Invariant: every wait here is bounded, and none goes on once two sites have said "no copy". So none makes a gap.
 
 // comparison is where a slot's evidence stood at the last Step.
 type comparison struct {
@@ -47,7 +47,7 @@ func (c *Contest) weigh(sc *Scene, unfit outcome.SiteSet) {
 	c.contested.note(inReach && !c.comparing && sc.Evidence.Contested(), sc.Now)
 	for site := range outcome.Site(outcome.Sites) {
 		for better := range outcome.Site(outcome.Sites) {
-			if sc.Evidence.Beats(better, site) && !unfit.Has(better) && c.maySupply(sc, better) {
+			if sc.Evidence.Beats(better, site) && !unfit.Has(better) && c.maySupply(sc, better, site) {
 				c.outranked = c.outranked.With(site)
 			}
 		}
@@ -58,15 +58,22 @@ func (c *Contest) weigh(sc *Scene, unfit outcome.SiteSet) {
 // awaitsEvidence reports whether a site's evidence is still worth waiting for. One that has offered without any will send none.
 func (c *Contest) awaitsEvidence(sc *Scene, site outcome.Site) bool {
 	record, peer := c.Records[site], &sc.Peers[site]
-	if record.Offered() || record.Stage != paxos.Waiting || !peer.Live || peer.Incomplete {
+	if record.Offered() || !peer.Live || peer.Incomplete {
 		return false
 	}
-	waited := sc.Now - c.began.at
-	switch sc.Evidence.Awaits(site) {
+	wait, waited := sc.Evidence.Awaits(site), sc.Now-c.began.at
+	if record.Stage != paxos.Waiting {
+		suspect := wait == evidence.LongWait || wait == evidence.ProgrammeWait
+		return suspect && sc.Evidence.KeepUp.Has(site) && c.lacksAlone(sc, site) && sc.hasTimeLeft()
+	}
+	switch wait {
 	case evidence.GapWait:
 		return !sc.Overdue || !sc.over(waited, sc.RepairAfter)
+	case evidence.ProgrammeWait:
+		// No encoder of the channel's programme is on time, so publishing waits, as it does if all of them lag.
+		return sc.Evidence.Lag.Has(site) && !sc.over(waited, StalledProgressSource) || !sc.outOfTime(waited) || sc.hasTimeLeft()
 	case evidence.LongWait:
-		return !sc.outOfTime(waited) || !sc.Overdue
+		return !sc.outOfTime(waited) || sc.hasTimeLeft()
 	case evidence.CheckWait:
 		if sc.Overloaded {
 			return !sc.over(waited, sc.RepairAfter) // queues then use up the time that promise 5 leaves
@@ -79,8 +86,20 @@ func (c *Contest) awaitsEvidence(sc *Scene, site outcome.Site) bool {
 	}
 }
 
-// maySupply reports whether the copy of which a site has given evidence can still be expected to reach a second site.
-func (c *Contest) maySupply(sc *Scene, site outcome.Site) bool {
+// lacksAlone reports whether a site has said "no copy" of a slot that both others have. Its input may only have been held up,
+// and no gap can come of waiting to see.
+func (c *Contest) lacksAlone(sc *Scene, site outcome.Site) bool {
+	has := func(other outcome.Site) bool { return sc.Evidence.Set[other].Stated() && !c.empty(other) }
+	return c.Records[site].Stage == paxos.NoCopy && has((site+1)%outcome.Sites) && has((site+2)%outcome.Sites)
+}
+
+// hasTimeLeft reports whether a copy that came now could still be listed within promise 5.
+func (sc *Scene) hasTimeLeft() bool {
+	return !sc.Overdue || !sc.over(sc.Late, LastDeadline(sc.Segment))
+}
+
+// maySupply reports whether the copy of which a site has given evidence can still be expected to reach a second site, in place of a loser's.
+func (c *Contest) maySupply(sc *Scene, site, loser outcome.Site) bool {
 	record := c.Records[site]
 	reachable := site == c.Me || c.delivers(sc, site) && !sc.Peers[site].FetchFailing
 	waited := sc.Now - c.contested.at
@@ -88,8 +107,9 @@ func (c *Contest) maySupply(sc *Scene, site outcome.Site) bool {
 		return reachable && !sc.over(waited, sc.Segment) // a worse copy would have as far to go
 	}
 	// A site that fills a slot from the other input has usually said "no copy" first.
-	fills := record.Stage == paxos.NoCopy && sc.Evidence.Set.Mixed()
-	return reachable && (record.Stage == paxos.Waiting || fills) && !sc.outOfTime(waited)
+	fills := record.Stage == paxos.NoCopy && sc.Evidence.Set.Mixed() || c.lacksAlone(sc, site)
+	inTime := !sc.outOfTime(waited) || sc.Evidence.Set[loser].OtherProgramme && !sc.over(waited, sc.Segment)
+	return reachable && (record.Stage == paxos.Waiting || fills) && inTime
 }
 
 // outOfTime reports whether a wait for a better copy is over. It lasts a segment, but a live slot that is overdue has

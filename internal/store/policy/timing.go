@@ -268,6 +268,11 @@ func Outstay(retention time.Duration) time.Duration { return retention + time.Mi
 // site, it leaves a gap one segment to be decided and listed within the promised three.
 func Deadline(segment time.Duration) time.Duration { return segment * 3 / 2 }
 
+// LastDeadline is how long after a slot's end a healthy pair waits for the third site, if that may have the only copy or a better one.
+func LastDeadline(segment time.Duration) time.Duration {
+	return min(outcome.PauseSlots*segment-GapTime, Deadline(segment)+LongestGrace)
+}
+
 // Patience is how long silence is borne, from a progress source or a peer, before a slot does without it.
 // An old slot is in no hurry.
 func Patience(segment time.Duration, old bool) time.Duration {
@@ -280,7 +285,7 @@ func Patience(segment time.Duration, old bool) time.Duration {
 // gapLimits returns the waits of the gap rule.
 func gapLimits(segment, waitForSite time.Duration) gaprule.Limits {
 	return gaprule.Limits{
-		Patience: Patience(segment, false), LastDeadline: min(outcome.PauseSlots*segment-GapTime, Deadline(segment)+LongestGrace),
+		Patience: Patience(segment, false), LastDeadline: LastDeadline(segment),
 		Comeback: Comeback, Rejoin: 2 * RejoinSpread, PresumedDown: PresumedDown, WaitForSite: waitForSite, LongestHoldUp: LongestHoldUp, Suspect: Suspect,
 	}
 }

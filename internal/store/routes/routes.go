@@ -43,6 +43,7 @@ func (ch *Channel) HearHints(hints *wire.Hints) { ch.slow.adopt(hints.Slow) }
 // Hints returns what this store's status should say of routes.
 func (ch *Channel) Hints() wire.Hints {
 	hints := wire.Hints{Ejects: ch.ejectionsToState(), Unreached: ch.unreached(), Differ: ch.supply.OwnHints().Differ, Slow: ch.slow.SlowRoutes, Delays: ch.delays()}
+	hints.KeepsUp = ch.supply.KeepsUp()
 	if !ch.Clock.Overloaded() {
 		hints.Differ = ch.Differing()
 	}
@@ -105,10 +106,9 @@ func (ch *Channel) sendsThoughSlow(site outcome.Site, ejects outcome.SiteSet, n 
 
 func (ch *Channel) delivers(site outcome.Site, n timeline.Slot) bool {
 	if site == ch.Site {
-		return ch.supply.Delivering()
+		return ch.supply.KeepsUp()
 	}
-	p := ch.MembershipAt(n).Peers[site]
-	return p.Live() && ch.supply.StatedBy(p).HasInput
+	return ch.supply.InTime(ch.MembershipAt(n).Peers[site])
 }
 
 // SitesOf is Sites for one track, but that a site whose copy of the slot is incomplete, or whose last was outranked, ejects itself as a sender.
@@ -123,11 +123,11 @@ func (ch *Channel) SitesOf(t *slots.Track, n timeline.Slot) policy.Sites {
 }
 
 // Unmatched reports whether the track's bytes must cross between sites: its encoders differ, or
-// fewer than two of them deliver.
+// fewer than two of them deliver at sites that are not drained.
 func Unmatched(t *slots.Track, sites *policy.Sites) bool {
 	fed := 0
 	for site, look := range sites.Peers {
-		if look.Prompt && !look.Starting && !look.Ejects.Has(outcome.Site(site)) {
+		if look.Prompt && !look.Starting && !look.Drained && !look.Ejects.Has(outcome.Site(site)) {
 			fed++
 		}
 	}

@@ -113,3 +113,6 @@ func (t *Track) restate() {
 func saysTheSame(a, b wire.TrackStatus) bool {
 	return a == b || a.Steady && b.Steady && a.Lead == b.Lead
 }
+
+// OwnStatus returns what this store has stated, for reading.
+func (ch *Channel) OwnStatus() *wire.Status { return &ch.statuses.own }

@@ -83,6 +83,16 @@ func (ps *peerStatus) sourceNow(clock *health.Clock) time.Duration {
 	return ps.stated.Shift + ps.p.Uptime + clock.Since(ps.p.HeardAt)
 }
 
+// InTime reports whether p's encoder is delivering, and its input is not so far behind this site's that live could not wait for it.
+func (ch *Channel) InTime(p *health.Peer) bool {
+	ps := ch.statusOf(p)
+	if !p.Live() || !ps.current() {
+		return false
+	}
+	delivers := ps.stated.KeepsUp || ps.stated.HasInput // earlier releases state only the second
+	return delivers && ch.Now()-ps.sourceNow(ch.Clock) < max(ch.Deadline(), policy.LastDeadline(ch.Segment))
+}
+
 // keepUp moves a steady status on to when its peer was last heard.
 func (ch *Channel) keepUp(ps *peerStatus) {
 	if ps.current() && ps.p.Live() {

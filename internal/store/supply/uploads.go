@@ -101,8 +101,17 @@ func (ch *Channel) Fed() bool {
 // Delivering reports whether this site's next copy is worth waiting for when another's is in doubt. That wait
 // counts in segments, so an encoder that trails by a few parts is delivering, though it is too late to be Fed.
 func (ch *Channel) Delivering() bool {
-	return ch.HasInput() && ch.hasReached(ch.twoSegmentsAgo(), func(t *Track) timeline.Slot { return max(t.begun, t.begunLate) })
+	return ch.HasInput() && ch.hasReached(ch.twoSegmentsAgo(), (*Track).newestBegun)
 }
+
+// KeepsUp reports whether this site's encoder has begun every slot whose last deadline has passed. However late it is,
+// its next copy may then come in time to be listed.
+func (ch *Channel) KeepsUp() bool {
+	due := ch.SlotAt(ch.Now()-policy.LastDeadline(ch.Segment)) - 1
+	return ch.hasReached(min(due, ch.twoSegmentsAgo()), (*Track).newestBegun)
+}
+
+func (t *Track) newestBegun() timeline.Slot { return max(t.begun, t.begunLate) }
 
 func (ch *Channel) twoSegmentsAgo() timeline.Slot { return ch.Slot() - ch.Cfg.Slots(2) }
 
