@@ -80,20 +80,19 @@ func TestRunsThatDifferAreNotJoined(t *testing.T) {
 }
 
 // Site c alone has the media of an outage, and comes back 4 s after b.
-func TestTheBacklogWaitsForALateSiteUnlessOnlyADropOutIsAtStake(t *testing.T) {
+func TestTheBacklogWaitsForALateSiteWhateverTheOthersMissed(t *testing.T) {
 	for name, c := range map[string]struct {
 		missed           timeline.Slot // by a, from 110 on, between two that it has
 		restarts, filler bool
 		away             bool          // a did not run meanwhile; otherwise it was cut off
 		headStart        time.Duration // of a, before b
-		gap              bool
 	}{
 		"a's encoder was down":                   {headStart: 11 * time.Second},
 		"a was down, and starts well before b":   {restarts: true, headStart: 11 * time.Second},
 		"a has only short copies":                {filler: true, headStart: 11 * time.Second},
-		"a missed one slot":                      {missed: 1, headStart: 11 * time.Second, gap: true},
-		"a missed a few":                         {missed: policy.MaxDropOut, headStart: 11 * time.Second, gap: true},
-		"a missed more":                          {missed: policy.MaxDropOut + 1, headStart: 11 * time.Second},
+		"a missed one slot":                      {missed: 1, headStart: 11 * time.Second},
+		"a missed a few":                         {missed: 5, headStart: 11 * time.Second},
+		"a missed more":                          {missed: 6, headStart: 11 * time.Second},
 		"a missed one, but has just been paused": {missed: 1, away: true},
 		"a missed one while it was away":         {missed: 1, away: true, headStart: 11 * time.Second},
 	} {
@@ -122,7 +121,7 @@ func TestTheBacklogWaitsForALateSiteUnlessOnlyADropOutIsAtStake(t *testing.T) {
 		all[2].mustOpen()
 		r.run(5 * time.Second)
 		for n := timeline.Slot(101); n < 120; n++ {
-			if e := all[0].channels[r.ch.ID()].tracks[0].Ledger().At(n); e == nil || e.Val.IsGap() != (c.gap && 110 <= n && n < 110+c.missed) {
+			if e := all[0].channels[r.ch.ID()].tracks[0].Ledger().At(n); e == nil || e.Val.IsGap() {
 				t.Errorf("%s: slot %d has %+v", name, n, e)
 			}
 		}

@@ -16,6 +16,9 @@ func (s *Store) Flush(now timeline.Instant) {
 		return
 	}
 	if s.commits.Busy() {
+		if s.self.Stuck {
+			s.sendLoans()
+		}
 		return
 	}
 	for _, p := range s.peers.All() {
@@ -34,6 +37,10 @@ func (s *Store) Flush(now timeline.Instant) {
 // Synced says that the last Write is durable.
 func (s *Store) Synced(now timeline.Instant) {
 	s.clock.Advance(now)
+	if s.self.Stuck {
+		s.sendLoans() // none may be left for the next time
+		s.self.Stuck = false
+	}
 	s.finish(s.commits.End())
 	s.Flush(now)
 }
@@ -47,7 +54,7 @@ func (s *Store) WriteFailed(now timeline.Instant) {
 		s.history, durable = s.opened, s.opened.Now // the disk lacks this start, so nobody may hear of it
 	}
 	s.commits.Discard(durable)
-	s.self.CannotWrite, s.self.Vouched = true, false
+	s.self.CannotWrite, s.self.Vouched, s.self.Stuck = true, false, false
 }
 
 // flushLoans sends what needs no write, and drops all else.
@@ -55,6 +62,12 @@ func (s *Store) flushLoans() {
 	s.commits.Discard(s.commits.Durable())
 	for _, p := range s.peers.All() {
 		p.Next.Take()
+	}
+	s.sendLoans()
+}
+
+func (s *Store) sendLoans() {
+	for _, p := range s.peers.All() {
 		for _, body := range p.Loans.Take() {
 			s.send(p, body)
 		}

@@ -42,6 +42,11 @@ func TestAStoreWhoseWriteHasFailedLendsAndSaysNothingThatBindsIt(t *testing.T) {
 	if len(b.saved.Batches) != written || len(b.released) != released || len(b.fetched) != fetched {
 		t.Error("it has gone on using its disk")
 	}
+	r.expectNothingBinding()
+}
+
+// expectNothingBinding checks that b has sent only what a loan needs.
+func (r *trio) expectNothingBinding() {
 	for _, item := range r.messagesSent() {
 		binds := true
 		switch m := item.Message.(type) {
@@ -53,7 +58,7 @@ func TestAStoreWhoseWriteHasFailedLendsAndSaysNothingThatBindsIt(t *testing.T) {
 			binds = false
 		}
 		if binds {
-			t.Fatalf("it has sent %#v", item.Message)
+			r.tb.Fatalf("it has sent %#v", item.Message)
 		}
 	}
 }

@@ -27,7 +27,9 @@ func (s *Store) watchStandings() {
 	s.probeDisk()
 	self := [...]bool{s.self.Started(), s.self.Starting()}
 	ownSuspicion := s.stalled() && s.self.Disk.Impose(s.clock.Now.Mono, policy.FirstSuspicion)
-	selfChanged := self != s.wasStarted || ownSuspicion
+	stuck := s.commits.BusyFor(s.clock.Now.Mono) > policy.StuckWrite
+	selfChanged := self != s.wasStarted || ownSuspicion || stuck != s.self.Stuck
+	s.self.Stuck = stuck
 	if len(changed) == 0 && !selfChanged {
 		return
 	}
@@ -81,9 +83,11 @@ func (s *Store) hearHeader(p *health.Peer, h wire.Header) bool {
 
 // beat sends an empty envelope if nothing has gone to p for the given time.
 func (s *Store) beat(p *health.Peer, every time.Duration) {
-	stuck := s.commits.BusyFor(s.clock.Now.Mono) > policy.StuckWrite
 	isOfUse := p.IsStore || !s.self.CannotWrite
-	if p.Present && isOfUse && !stuck && s.clock.Since(p.SentAt) >= every {
+	if s.self.Stuck {
+		isOfUse = p.IsStore && s.clock.Since(s.self.LentAt) < policy.RepeatWhenOverloaded
+	}
+	if p.Present && isOfUse && s.clock.Since(p.SentAt) >= every {
 		s.send(p, nil)
 	}
 }
@@ -97,7 +101,7 @@ func (s *Store) send(p *health.Peer, body []byte) {
 	s.env.Send(p.Name, wire.Seal(wire.Header{
 		Mine: synced, Yours: p.Stamp, Checked: p.Checked,
 		Sent: s.clock.Running(), Echo: p.Echo, Held: min(s.clock.Since(p.HeardAt), policy.EchoWithin), Edition: s.cluster.Edition, GivenUp: p.GivingUp.Ours,
-		Starting: s.self.Starting() || s.lostState, LostState: s.lostState, Behind: s.clock.Overloaded(), Stalled: s.stalled(), BacklogTime: s.clock.BacklogTime(),
+		Starting: s.self.Starting() || s.lostState || s.self.Stuck, LostState: s.lostState, Behind: s.clock.Overloaded(), Stalled: s.stalled(), BacklogTime: s.clock.BacklogTime(),
 		Fullness: s.book.Room.Fullness, Versions: s.gate.Versions(), Paused: s.clock.Uptime() - s.clock.Running(), SlowDisk: s.self.SlowDisk(),
 	}, body))
 }

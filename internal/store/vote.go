@@ -82,6 +82,9 @@ func (t *track) step(sp *slots.Span) {
 	}
 	outOfStep := t.OutOfStep(sp)
 	lends := (role != slots.Voter || (r.KeptBack() || lacksKeys) && r.AtRisk(&scene) || r.LacksOffered()) && r.HasCopy() && !outOfStep
+	if s.self.Stuck && slots.IsLacked(sp) { // its offer, and any loan that it has told of, may be waiting for the disk
+		lends = (r.HasCopy() || r.InMemory) && !outOfStep
+	}
 	spare := r.Spare(&scene)
 	news := mine != before || lends != r.Lending || spare != r.LentSpare || role != r.Role && mine != paxos.Record{}
 	news = news || membership.LacksForOutgoing(r, scene.Own) && r.Supply != scene.Own
@@ -145,7 +148,6 @@ func (t *track) scene(sp *slots.Span) policy.Scene {
 	scene.Unmatched = routes.Unmatched(t.Track, &scene.Sites)
 	scene.OnStandby = s.cluster.Standby
 	scene.Aged = last < ch.WindowFrom() && !t.HoldsUpPeriod(sp)
-	scene.Witnessed = scene.Aged && t.InDropOut(sp.From, sp.To)
 	scene.Passed = scene.Late <= -ch.Cfg.Duration() && t.MediaEnd(sp.To) > sp.To
 	ahead := min(-scene.Late, ch.Cfg.Segment.Times(sp.From+1)-ch.HostNow())
 	scene.Early = ahead > ch.Segment && !scene.Passed && !t.IsText() // subtitles may be made in advance

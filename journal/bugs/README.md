@@ -13,10 +13,8 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [dashjs-waits-after-joining](dashjs-waits-after-joining.md) | dash.js waits for a moment if it joins just before a Period |
 | [filtered-track-starts-a-live-period](filtered-track-starts-a-live-period.md) | A change of a track that an output leaves out starts a Period in its live MPD |
 | [hlsjs-retries-a-gaps-parts](hlsjs-retries-a-gaps-parts.md) | hls.js stalls on the saved parts of a segment that is a gap |
-| [drop-out-ends-the-wait-for-a-site](drop-out-ends-the-wait-for-a-site.md) | An old slot waits only 10 s for the only site that has it, if another site's input dropped out |
 | [first-scene-cut-ends-a-request](first-scene-cut-ends-a-request.md) | A scene cut on an encoder's first boundary costs its first slot, if a request ends with it |
 | [hung-encoder-stalls-a-window](hung-encoder-stalls-a-window.md) | With one encoder hung and another site down, a short restart of the third encoder stalls live for a window |
-| [hung-store-lends-nothing](hung-store-lends-nothing.md) | A slot that only one site has becomes a gap while that store's write of votes hangs |
 | [lacking-track-waits-for-the-switch](lacking-track-waits-for-the-switch.md) | A track that the primary stops carrying is a gap until the switch, though the backup has it |
 | [late-cue-races-a-vote](late-cue-races-a-vote.md) | A late cue that reaches the stores as they vote can leave its break without a tag, or end it twice |
 | [late-parts-in-a-new-format-are-hidden](late-parts-in-a-new-format-are-hidden.md) | HLS hides parts in a new format that come after their segment's opening gap |
@@ -204,6 +202,7 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [drained-site-beats-a-late-one](drained-site-beats-a-late-one.md) | A drained site's pictures aired if the others' uploads began over a segment late |
 | [drained-site-beats-a-slow-one](drained-site-beats-a-slow-one.md) | A drained site's pictures aired if the only other fed site was slow |
 | [drm-signalling-cannot-work](drm-signalling-cannot-work.md) | A made-up FairPlay IV, a nested element and a header for the wrong cipher were published |
+| [drop-out-ends-the-wait-for-a-site](drop-out-ends-the-wait-for-a-site.md) | An old slot waited only 10 s for the only site that had it, if another site's input had dropped out |
 | [dropped-track-keeps-its-place](dropped-track-keeps-its-place.md) | A booking could not add another track in place of one that `changes` added |
 | [edited-file-hides-an-unheard-extension](edited-file-hides-an-unheard-extension.md) | `apply` called an unconfirmed extension done if the file changed something else too |
 | [emsg-cancel-in-the-same-segment](emsg-cancel-in-the-same-segment.md) | A cancel in the same segment as its cue was ignored |
@@ -229,6 +228,7 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [hevc-parts-tagged-hev1](hevc-parts-tagged-hev1.md) | HEVC with parts was tagged `hev1`, which Apple's players are reported to refuse |
 | [highlight-waits-for-a-hung-packager](highlight-waits-for-a-hung-packager.md) | A highlight took 5 s if its packager had only just hung |
 | [hung-console-looks-well](hung-console-looks-well.md) | A page went on showing the last report for 20 s after the console hung |
+| [hung-store-lends-nothing](hung-store-lends-nothing.md) | A slot that only one site had became a gap while that store's disk hung |
 | [incoming-store-said-to-have-lost-its-disk](incoming-store-said-to-have-lost-its-disk.md) | `status` said that a healthy incoming store had lost its disk |
 | [judge-counts-no-archive](judge-counts-no-archive.md) | The drill `region-down-small-disks` failed, because its judge read no archive |
 | [keyless-track-airs-during-an-upgrade](keyless-track-airs-during-an-upgrade.md) | Until an upgrade was complete, a track with no key of its class went out under another's |

@@ -93,7 +93,6 @@ func TestAnOldSlotWaitsForTheOnlySiteThatHasIt(t *testing.T) {
 		playLoss(t, t, config.Habits{}, firstSiteHas(func(w *world) func() { return each(w.processesAt(0), (*process).kill) }))
 	})
 	t.Run("its input drops out", func(t *testing.T) {
-		marked := openbug.Expect(t, "drop-out-ends-the-wait-for-a-site", "are gaps")
-		playLoss(t, marked, config.Habits{}, firstSiteHas(func(w *world) func() { return dropInput(w.sites[0]) }))
+		playLoss(t, t, config.Habits{}, firstSiteHas(func(w *world) func() { return dropInput(w.sites[0]) }))
 	})
 }

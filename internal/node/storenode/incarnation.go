@@ -65,6 +65,9 @@ func (l *incarnation) leave() {
 
 // awaitSync returns once all that the core has been told is durable.
 func (l *incarnation) awaitSync() error {
+	if err := l.hung(); err != nil {
+		return err
+	}
 	synced := make(chan struct{})
 	l.tell(func(core *store.Store, _ timeline.Instant) { core.AfterSync(func() { close(synced) }) })
 	timeout := time.NewTimer(policy.SyncPatience)

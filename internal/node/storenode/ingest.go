@@ -98,10 +98,8 @@ func (n *node) judgeUpload(to address, path, from, note string, err error) (stat
 
 // admit counts an upload among its track's, unless it is refused unread. The caller takes it off that count in the end.
 func (n *node) admit(to address) (*intake, error) {
-	trouble := n.voter.trouble()
-	if errors.Is(trouble, errSlowVotes) { // after a write that has failed, the upload is read so that it can be lent
+	if n.voter.hung() != nil { // it will be refused, and is read only so that it can be lent
 		to.progressSource.TurnedAway(to.Channel, to.track, timeline.Mono())
-		return nil, trouble
 	}
 	intake := to.intakes[to.track]
 	if intake.uploads.Add(1) > maxUploadsPerTrack {

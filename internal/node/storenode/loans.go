@@ -2,10 +2,12 @@ package storenode
 
 import (
 	"cmp"
+	"time"
 
 	"lockstep/internal/ingest"
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/store"
+	"lockstep/internal/store/policy"
 )
 
 // loanDraft gathers in memory an upload that the disk has refused, so that the core can lend it to the other sites.
@@ -39,19 +41,34 @@ func (u *upload) goOnInMemory(err error) error {
 	return nil
 }
 
-// lendingOnFailure returns a done that first lends a copy which could not be saved. Whoever fetches it checks its digest.
+// lendingOnFailure returns a done that first lends a copy which could not be saved. One whose sync is stuck is lent
+// meanwhile, since the other sites will not wait to hear how that ends.
 func (u *upload) lendingOnFailure(c ingest.Copy, done func(store.Location, error)) func(store.Location, error) {
+	stuck := time.AfterFunc(policy.StuckWrite, func() { _ = u.lend(c) })
 	return func(at store.Location, err error) {
-		if err != nil && u.node.mayLend(u.ref) {
-			loan := loanDraft{voter: u.node.voter, ref: u.ref, refusal: err, body: make([]byte, u.size)}
-			if u.readAt(loan.body, 0) == nil {
-				c.Value.Digest = u.Digest()
-				loan.Save(c, done)
-				return
-			}
+		if stuck.Stop(); err != nil {
+			err = cmp.Or(u.lend(c), err)
 		}
 		done(at, err)
 	}
+}
+
+// lend gives the core a complete upload's bytes, if it has a use for them, and returns any refusal of its own.
+// Any goroutine may call it. Whoever fetches the bytes checks their digest.
+func (u *upload) lend(c ingest.Copy) error {
+	u.drafts.mu.Lock()
+	made := u.progress
+	u.drafts.mu.Unlock()
+	if made.digest.IsZero() || !u.node.mayLend(u.ref) {
+		return nil
+	}
+	loan := loanDraft{voter: u.node.voter, ref: u.ref, body: make([]byte, made.readable)}
+	var refusal error
+	if u.readAt(loan.body, 0) == nil {
+		c.Value.Digest = made.digest
+		loan.Save(c, func(_ store.Location, err error) { refusal = err })
+	}
+	return refusal
 }
 
 func (d *loanDraft) Write(p []byte) error {

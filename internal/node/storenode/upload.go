@@ -47,7 +47,7 @@ func (h ingestHost) Open(ref store.Ref) (ingest.Draft, error) {
 	l.read(func(core *store.Store, now timeline.Instant) {
 		mayReserve, err = core.MayReserve(ref, now), core.LateRefusal(ref)
 	})
-	err = cmp.Or(context.Cause(l.writable), err)
+	err = cmp.Or(context.Cause(l.writable), l.hung(), err)
 	if err != nil {
 		return h.openLoan(ref, err)
 	}

@@ -53,6 +53,11 @@ func (v *voter) trouble() error {
 	if err := v.failure.Load(); err != nil {
 		return *err
 	}
+	return v.hung()
+}
+
+// hung returns errSlowVotes while a write has taken longer than an upload waits, and otherwise nil.
+func (v *voter) hung() error {
 	if since := v.writingSince.Load(); since != 0 && timeline.Mono()-time.Duration(since) > policy.SyncPatience {
 		return errSlowVotes
 	}

@@ -8,8 +8,8 @@
 //  2. If a healthy pair lacks a live slot, and some encoder is on time, the third site has one last deadline.
 //  3. Otherwise media wins, for as long as a site is waited for.
 //
-// It has three exceptions. Subtitles do not hold up their pictures. A drop-out that a site witnessed does not hold
-// up the recordings. And a slot is given up if full disks can be emptied in no other way.
+// It has two exceptions. Subtitles do not hold up their pictures. And a slot is given up if it has waited only for room, or
+// if full disks can be emptied in no other way.
 //
 // No verdict bears on safety, which is package paxos's alone. journal/one-gap-rule.md has the reasons.
 package gaprule
@@ -42,7 +42,6 @@ type Slot struct {
 	Unpaired   bool // it began before this site was well in touch with any peer
 	Overloaded bool // every pair of sites has one that is short of processors
 	LiveIsLate bool // another slot, which this site has, is three segments late already
-	Witnessed  bool // this site's encoder had the source around it, and lost only some of it
 
 	MediaKnown    bool // some site is known to have had a copy
 	MediaExpected bool // this site holds a copy that is offered, or can expect to fetch one

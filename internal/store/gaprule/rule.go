@@ -44,7 +44,7 @@ func (j *judge) reasons() (a, b Reason) {
 // stage gives the slot up once neither peer is waited for. That lasts, so that a site which comes and goes cannot hold up
 // live. It is taken back for a site in reach that is the last hope of a slot which is old, or may be being sent again:
 // the other peer would otherwise take it for the end of a long wait. It is also taken back if the slot has grown old before a second site
-// has given it up, since that one would take it for a drop-out that this site has seen. And it is taken back if the pair's
+// has given it up, since that one would follow. And it is taken back if the pair's
 // own disks turn out to be slow, which may show only in the gap's ballot.
 func (j *judge) stage() paxos.Stage {
 	a, b := j.reasons()
@@ -151,13 +151,14 @@ func (j *judge) awaitWithRoom(site outcome.Site) Reason {
 	if !j.Aged {
 		return j.awaitForLive(site)
 	}
-	// A drop-out that one of the pair saw, like a slot that waited only for room, is not an outage, whose media the third site alone may hold.
+	// A drop-out that one site saw may have been on its own path, so the third is waited for all the same.
+	// A slot that was spared has had that site's last deadline already, and has waited only for room.
 	peer := &j.Sites[site]
 	if !j.absent(peer) {
 		return MediaWins
 	}
-	sawDropOut := (j.Witnessed || peer.Spared) && j.over(peer.Missed, j.PresumedDown)
-	if (sawDropOut || j.partner(site).Stage == paxos.GivenUp) && j.over(peer.Silent, j.Rejoin) {
+	hadItsTime := peer.Spared && j.over(peer.Missed, j.PresumedDown)
+	if (hadItsTime || j.partner(site).Stage == paxos.GivenUp) && j.over(peer.Silent, j.Rejoin) {
 		return DropOut
 	}
 	return MediaWins

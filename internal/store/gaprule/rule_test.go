@@ -97,7 +97,6 @@ func brought(site outcome.Site, ago int64) edit {
 }
 
 func aged(c *Case)       { c.Aged = true }
-func witnessed(c *Case)  { c.Witnessed = true }
 func overloaded(c *Case) { c.Overloaded = true }
 func liveIsLate(c *Case) { c.LiveIsLate = true }
 func spared(c *Case)     { c.Aged, c.Room.SpanOver, c.Sites[third].Spared = true, true, true }
@@ -147,8 +146,8 @@ var table = []struct {
 
 	{"restarting-holder-becomes-gaps", "an outage's slot waits for its holder", newCase(long, aged, away(time.Minute)), MediaWins, 4 * time.Minute, false},
 	{"restarting-holder-becomes-gaps", "until wait_for_site", newCase(long, aged, away(5*time.Minute), agreed), WaitedForSite, 0, true},
-	{"restarting-holder-becomes-gaps", "a drop-out does not", newCase(long, aged, witnessed, away(10*s)), DropOut, 0, false},
-	{"restarting-holder-becomes-gaps", "unless the holder is in reach", newCase(time.Minute, aged, witnessed, agreed), MediaWins, 4*time.Minute + 3*s, false},
+	{"drop-out-ends-the-wait-for-a-site", "being presumed down does not end that", newCase(long, aged, away(10*s)), MediaWins, 290 * s, false},
+	{"restarting-holder-becomes-gaps", "a holder in reach has as long", newCase(time.Minute, aged, agreed), MediaWins, 4*time.Minute + 3*s, false},
 
 	{"full-stores-agree-on-gaps", "no two disks have room", newCase(10*s, outOfRoom(20*s), agreed), NoRoom, 3500 * ms, false},
 	{"full-stores-agree-on-gaps", "it fell silent before it could say that it is full", newCase(10*s, outOfRoom(18*s), away(20*s), agreed), NoRoom, 3500 * ms, false},
@@ -235,7 +234,7 @@ func drawCase(r *rand.Rand) *Case {
 	flip := func() bool { return r.IntN(2) == 0 }
 	span := func() time.Duration { return []time.Duration{0, 500 * ms, 2 * s, 4 * s, 12 * s, long}[r.IntN(6)] }
 	c := newCase(span())
-	c.Aged, c.Unpaired, c.Overloaded, c.Witnessed, c.Subtitles, c.PicturesDecided = flip(), flip(), flip(), flip(), flip(), flip()
+	c.Aged, c.Unpaired, c.Overloaded, c.Subtitles, c.PicturesDecided = flip(), flip(), flip(), flip(), flip()
 	c.Room = Room{span(), span() * time.Duration(r.IntN(2)), flip(), span()}
 	for i := range c.Sites {
 		c.Sites[i] = Site{
@@ -269,12 +268,12 @@ func TestNoSiteMakesAGapAloneAndThePeersOrderIsOfNoAccount(t *testing.T) {
 	}
 }
 
-func TestALoneSiteTakesBackGivingUpOnceTheSlotIsOldUnlessItSawADropOut(t *testing.T) {
-	for witnessed, want := range map[bool]paxos.Stage{false: paxos.NoCopy, true: paxos.GivenUp} {
+func TestALoneSiteTakesBackGivingUpOnceTheSlotIsOldUnlessItWaitedOnlyForRoom(t *testing.T) {
+	for spared, want := range map[bool]paxos.Stage{false: paxos.NoCopy, true: paxos.GivenUp} {
 		c := newCase(time.Minute, says(me, paxos.GivenUp), aged, away(30*s))
-		c.Witnessed = witnessed
+		c.Sites[third].Spared = spared
 		if got := Decide(c).Stage; got != want {
-			t.Errorf("witnessed %t: the stage is %d", witnessed, got)
+			t.Errorf("spared %t: the stage is %d", spared, got)
 		}
 	}
 }

@@ -14,6 +14,11 @@ type Self struct {
 
 	// CannotWrite says that a write of its votes log has failed. It then never trusts its disk again, and only lends.
 	CannotWrite bool
+	// Stuck says that a write of its votes log has taken over policy.StuckWrite. That may still land, so the store goes on as
+	// before, and what it says waits for the disk. Only loans go ahead.
+	Stuck bool
+	// LentAt is when it last told a peer of a loan while it was stuck, in monotonic time.
+	LentAt time.Duration
 
 	clock  *Clock
 	writes period
@@ -22,7 +27,7 @@ type Self struct {
 }
 
 // NewSelf returns that of a store which nobody has vouched for.
-func NewSelf(clock *Clock) Self { return Self{clock: clock, slowAt: Never} }
+func NewSelf(clock *Clock) Self { return Self{clock: clock, slowAt: Never, LentAt: Never} }
 
 // Started reports whether the store may trust its disk and act on it.
 // That takes one peer's word, and time for every other witness in reach to speak against it.

@@ -81,18 +81,10 @@ func isLive(t *slots.Track, n timeline.Slot) bool {
 }
 
 // isUnoffered reports whether no site is known to have a copy on its disk.
-func isUnoffered(sp *slots.Span) bool {
-	if sp == nil || sp.Val.HasCopy() {
-		return false
-	}
-	peers := sp.Val.Others()
-	return !slices.ContainsFunc(peers[:], func(site outcome.Site) bool { return sp.Val.Records[site].Offered() && !sp.Val.Lost[site] })
-}
+func isUnoffered(sp *slots.Span) bool { return slots.NoPeerOffers(sp) && !sp.Val.HasCopy() }
 
 // isLacked is isUnoffered, if a peer has also said that its encoder brings none.
-func isLacked(sp *slots.Span) bool {
-	return isUnoffered(sp) && sp.Val.Empty()&^outcome.SiteSet(0).With(sp.Val.Me) != 0
-}
+func isLacked(sp *slots.Span) bool { return slots.IsLacked(sp) && !sp.Val.HasCopy() }
 
 // Tell lends a range's copy once the others need it, and reports whether that is news. A peer takes a loan without ranking it,
 // so a site that may have a better copy is first given half a segment. While no pair has room, the last of it goes only to slots that a site lacks.

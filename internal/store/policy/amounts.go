@@ -10,8 +10,6 @@ const (
 	TimersShare = 8
 	// StalledRest is how many times less often they then look at a channel that has stalled.
 	StalledRest = 10
-	// MaxDropOut is the most slots in a row that a site may miss without its counting as an outage.
-	MaxDropOut = 5
 	// OldRanges is how many of a track's old ranges are in play at once. The rest cost nothing.
 	OldRanges = 16
 	// maxBackOff bounds how many times longer a site waits before it leads again. The wait grows so that

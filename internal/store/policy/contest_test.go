@@ -214,18 +214,21 @@ func TestALateSlotFollowsThePeersMarkAndNeedsNoBallot(t *testing.T) {
 func TestTheBacklogWaitsLongOnlyForASiteThatMayBeStartingWithTheOthers(t *testing.T) {
 	for name, c := range map[string]struct {
 		missedBefore time.Duration // the two met
-		dropOut      bool
+		spared       bool
 		peer         paxos.Stage
 		want         time.Duration
 	}{
 		"both have just started":               {0, true, paxos.NoCopy, PresumedDown},
 		"this site has long missed it":         {time.Minute, true, paxos.NoCopy, 2 * RejoinSpread},
-		"but more than a drop-out is at stake": {time.Minute, false, paxos.NoCopy, waitForSite},
+		"but the slot has not waited for room": {time.Minute, false, paxos.NoCopy, waitForSite},
 		"the peer has given up on it":          {0, false, paxos.GivenUp, 2 * RejoinSpread},
 		"it left shortly before":               {4 * time.Second, true, paxos.NoCopy, PresumedDown - 4*time.Second},
 	} {
 		var contest Contest
-		sc := Scene{Now: time.Hour, Segment: segment, Sites: Sites{Order: [...]outcome.Site{0, 1, 2}}, Own: Missing, Old: true, WaitForSite: waitForSite, Slot: gaprule.Slot{Overdue: true, Aged: true, Witnessed: c.dropOut}}
+		sc := Scene{Now: time.Hour, Segment: segment, Sites: Sites{Order: [...]outcome.Site{0, 1, 2}}, Own: Missing, Old: true, WaitForSite: waitForSite, Slot: gaprule.Slot{Overdue: true, Aged: true}}
+		if c.spared {
+			contest.Spared = contest.Spared.With(2)
+		}
 		sc.Peers[1].Live, sc.Peers[2].Missed = true, c.missedBefore
 		contest.Hear(1, paxos.Record{Stage: c.peer})
 		third := &sc.Peers[2]

@@ -144,7 +144,8 @@ func (c *Contest) follow(sc *Scene) (Route, bool) {
 }
 
 // sparesDrained reports whether a late sender is still worth waiting for, because only drained sites could take its place.
-// Unless it has said that its encoder is not delivering, it has until just one more route can be tried by the last deadline.
+// Unless it has said that its encoder is not delivering, it has until the slot's deadline.
+// One that has been in time has until just one more route can be tried by the last deadline.
 func (c *Contest) sparesDrained(sc *Scene, sender outcome.Site) bool {
 	from := &sc.Peers[sender]
 	if from.Drained || from.Ejects.Has(sender) {
@@ -156,7 +157,11 @@ func (c *Contest) sparesDrained(sc *Scene, sender outcome.Site) bool {
 			return false
 		}
 	}
-	return !sc.over(max(sc.Late, sc.Now-c.firstCopy.at), max(Deadline(sc.Segment), LastDeadline(sc.Segment)-sc.routeWait()))
+	limit := Deadline(sc.Segment)
+	if from.InTime {
+		limit = max(limit, LastDeadline(sc.Segment)-sc.routeWait())
+	}
+	return !sc.over(max(sc.Late, sc.Now-c.firstCopy.at), limit)
 }
 
 // onTime reports whether the slot is at the live edge. Later ones come in crowds, and say nothing of a site.

@@ -88,6 +88,7 @@ type Peer struct {
 	Drained      bool            // the plan makes its pictures the last choice
 	Incomplete   bool            // it has said that its copy of the slot lacks frames
 	HasInput     bool            // it has said that its encoder is delivering
+	InTime       bool            // its encoder delivers soon enough for live to wait for it; set only while a site is drained
 	Lends        bool            // the store that lends the site's copy is live; it may be another than the voter
 	Ejects       outcome.SiteSet // sites that were late for it; itself, if its encoder is not delivering
 	Unreached    outcome.SiteSet // sites that it has said it is not in touch with

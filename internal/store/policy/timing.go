@@ -71,6 +71,7 @@ const (
 	// SlowWrite is a write after which a store does not count as keeping up, for a Comeback. A gap must fit four into GapTime.
 	SlowWrite = 300 * time.Millisecond
 	// StuckWrite is how long a write may take before the store falls silent, so that peers do without it.
+	// It then only lends the copies that they lack.
 	StuckWrite = 2 * time.Second
 	// RejoinSpread is how far apart links may come back after a partition.
 	RejoinSpread = time.Second

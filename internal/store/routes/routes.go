@@ -77,6 +77,11 @@ func (ch *Channel) sites(n timeline.Slot, unfit outcome.SiteSet) policy.Sites {
 			passedOver = passedOver.With(site)
 		}
 	}
+	if sites.Peers[0].Drained || sites.Peers[1].Drained || sites.Peers[2].Drained {
+		for site := range outcome.Site(outcome.Sites) {
+			sites.Peers[site].InTime = ch.delivers(site, n)
+		}
+	}
 	sites.Order = ch.order(n, passedOver)
 	ejectSlowPairs(&sites, ch.slow.at(n))
 	return sites

@@ -65,6 +65,9 @@ func (ch *Channel) Tell(p *health.Peer, m wire.Message) {
 		ch.tellLoan(p, m)
 	default:
 		p.Next.Add(wire.Topic{ID: ch.ID, Fingerprint: ch.Fingerprint}, m)
+		if ch.Self.Stuck {
+			ch.tellAhead(p, m)
+		}
 	}
 }
 

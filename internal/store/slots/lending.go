@@ -1,6 +1,9 @@
 package slots
 
 import (
+	"slices"
+
+	"lockstep/internal/outcome"
 	"lockstep/internal/protocol/wire"
 	"lockstep/internal/store/health"
 )
@@ -27,4 +30,32 @@ func (ch *Channel) tellLoan(p *health.Peer, message wire.Message) {
 	if p.IsStore {
 		p.Loans.Add(wire.Topic{ID: ch.ID, Fingerprint: ch.Fingerprint}, message)
 	}
+}
+
+// tellAhead sends a loan past a write that is stuck. Such a store is otherwise silent, so that its peers do without it.
+// It speaks up only for a slot that one of them lacks and neither has offered.
+func (ch *Channel) tellAhead(p *health.Peer, message wire.Message) {
+	switch m := message.(type) {
+	case *wire.Part:
+		if !m.Lent.IsGap() && IsLacked(ch.Tracks[m.Track].open.At(m.From)) {
+			ch.Self.LentAt = ch.Clock.Now.Mono
+			ch.tellLoan(p, m)
+		}
+	case *wire.Init:
+		ch.tellLoan(p, m)
+	}
+}
+
+// NoPeerOffers reports whether neither peer is known to have a copy of a range on its disk. The range may be nil.
+func NoPeerOffers(sp *Span) bool {
+	if sp == nil {
+		return false
+	}
+	peers := sp.Val.Others()
+	return !slices.ContainsFunc(peers[:], func(site outcome.Site) bool { return sp.Val.Records[site].Offered() && !sp.Val.Lost[site] })
+}
+
+// IsLacked is NoPeerOffers, if one has also said that its encoder brings none.
+func IsLacked(sp *Span) bool {
+	return NoPeerOffers(sp) && sp.Val.Empty()&^outcome.SiteSet(0).With(sp.Val.Me) != 0
 }

@@ -8,7 +8,6 @@ import (
 	"lockstep/internal/outcome"
 	"lockstep/internal/plan/config"
 	"lockstep/internal/protocol/paxos"
-	"lockstep/internal/store/policy"
 )
 
 // Track is one rendition's slots.
@@ -63,26 +62,6 @@ func (t *Track) LacksOutcome(from, to timeline.Slot) bool {
 func (t *Track) Completed(n timeline.Slot) bool {
 	e, r := t.ledger.At(n), t.open.At(n)
 	return e != nil && e.Val.own >= OwnComplete || r != nil && r.Val.own >= OwnComplete
-}
-
-// InDropOut reports whether [from, to) lies between two complete copies of this site's encoder that
-// are at most policy.MaxDropOut slots apart, and the store has run since it began. Otherwise the whole site
-// may have been down, which is an outage however short.
-func (t *Track) InDropOut(from, to timeline.Slot) bool {
-	if !t.Channel.RanThrough(from) {
-		return false
-	}
-	for to-from <= policy.MaxDropOut {
-		switch {
-		case !t.Completed(from - 1):
-			from--
-		case !t.Completed(to):
-			to++
-		default:
-			return true
-		}
-	}
-	return false
 }
 
 // Reach returns one past the highest slot that is decided, or is in a range that counts.
