@@ -21,6 +21,8 @@ var (
 	ErrInit = errors.New("init segment needed")
 	// ErrRun is a name of a run that cannot be one.
 	ErrRun = errors.New("bad name of a run")
+	// ErrHabits is a query whose statement of an encoder's Habits cannot be read.
+	ErrHabits = errors.New("bad query")
 	// ErrEarly is a complete copy that the store may not take yet. It is offered again for a while.
 	ErrEarly = errors.New("the copy is ahead of this site's time, and is held until that catches up")
 
@@ -45,6 +47,7 @@ var causes = []struct {
 	{cmaf.ErrUnsupported, Cause{"codec", http.StatusUnsupportedMediaType}},
 	{ErrInit, Cause{"init", http.StatusPreconditionFailed}},
 	{ErrRun, Cause{"address", http.StatusBadRequest}},
+	{ErrHabits, Cause{"address", http.StatusBadRequest}},
 	{ErrBroken, Cause{"broken", http.StatusBadRequest}},
 	{ErrTooLarge, Cause{"size", http.StatusBadRequest}},
 	{ErrMisaligned, Cause{"misaligned", http.StatusBadRequest}},

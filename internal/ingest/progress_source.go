@@ -47,6 +47,9 @@ type ProgressSource struct {
 	tracks              []debtor
 
 	holds       [][]time.Duration // by track: since when each request has waited for the store, oldest first
+	sender      Sender            // of the last upload
+	habits      Habits
+	idleAt      time.Duration // when it first made a request with no media, in its last silence
 	connections int
 	attended    bool          // one of those has been open ever since the last frame
 	saidStalled bool          // in the last progress report
@@ -104,7 +107,7 @@ func (f *ProgressSource) reached(ref store.Ref, mediaTime time.Duration, needed 
 	if f.heardAt != 0 && f.isSilent(ch, now.Mono) {
 		f.backAt = now.Mono
 	}
-	f.attended = f.connections > 0
+	f.attended = f.mayKeepSlots()
 	// A track that is not yet heard may trail this one. If the store has just started, it may have kept older slots too.
 	wait := ch.SegmentDuration() + patience(ch)
 	for len(f.tracks) < len(ch.Tracks) {
@@ -258,6 +261,10 @@ func (f *ProgressSource) state(s Store, ch *config.Channel, now timeline.Instant
 			recent.From, recent.To = max(recent.From, d.head), current-ch.Slots(outcome.PauseSlots)
 		default:
 			recent.From = recent.To
+		}
+		if f.habits.Trails > 0 && ch.Tracks[i].Kind != config.Text {
+			recent.From = min(recent.From, max(d.head, f.habits.firstNotOverdue(ch, f.clock.Now(now))))
+			recent.To = current + ch.Slots(2)
 		}
 		start := len(pending)
 		for k, slot := range d.saving {

@@ -64,7 +64,7 @@ func (f *ProgressSource) Connected() {
 func (f *ProgressSource) Disconnected(ch *config.Channel, byEncoder bool, now time.Duration) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if f.connections--; f.connections == 0 {
+	if f.connections--; f.connections == 0 && f.habits.Silence != SilenceKept {
 		f.attended = !byEncoder && f.isStalled(ch, now)
 		if byEncoder && f.backAt != 0 && now-f.backAt < firstResend {
 			f.doubtReturn(ch)
@@ -95,6 +95,26 @@ func (f *ProgressSource) doubtReturn(ch *config.Channel) {
 // That shows before any of those tracks is overdue.
 func (f *ProgressSource) isStalled(ch *config.Channel, now time.Duration) bool {
 	return f.attended && f.isSilent(ch, now)
+}
+
+// mayKeepSlots reports whether a silence that began now would be a stall.
+func (f *ProgressSource) mayKeepSlots() bool {
+	return f.habits.Silence == SilenceKept || f.habits.Silence == "" && f.connections > 0
+}
+
+// Idling notes a request that has no media, such as a manifest. An encoder that goes on making those in a silence
+// is running and in reach, so it has no input. One alone may be the first that it makes after a stall.
+func (f *ProgressSource) Idling(ch *config.Channel, from Sender, now time.Duration) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	isHeld := slices.ContainsFunc(f.holds, func(since []time.Duration) bool { return len(since) > 0 })
+	switch {
+	case from.Host != f.sender.Host || from.Agent != f.sender.Agent || isHeld || !f.isStalled(ch, now):
+	case f.idleAt <= f.heardAt || now-f.idleAt > 2*patience(ch):
+		f.idleAt = now
+	case now-f.idleAt >= firstResend:
+		f.attended = false
+	}
 }
 
 func (f *ProgressSource) isSilent(ch *config.Channel, now time.Duration) bool {

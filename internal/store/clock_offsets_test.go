@@ -237,3 +237,15 @@ func TestLiveWaitsNoLongerThanTheJumpOfTheOnlyFedSitesSource(t *testing.T) {
 		}
 	}
 }
+
+func TestAnEarlySourceThatOneSiteHasIsPublishedOnTime(t *testing.T) {
+	const ahead = 20 * time.Second
+	r := newTrio(t)
+	a := r.hosts[0]
+	r.feedLive(ahead+10*time.Second, map[*host]feeding{a: {off: ahead}})
+	n := r.ch.SlotAt(r.now.Wall.Add(ahead))
+	a.expectMedia(n-12, n-1)
+
+	r.feedLive(time.Minute, map[*host]feeding{a: {}})
+	a.expectMedia(n-1, r.ch.SlotAt(r.now.Wall)-1)
+}

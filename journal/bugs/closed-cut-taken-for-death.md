@@ -23,7 +23,7 @@ The same holds for a store that starts and hears nothing: its disk and its messa
 It is taken for dead when its host refuses a probe, or after 500 ms with no first answer. That is within the second of silence that any encoder has, so a dead one's gaps come no later.
 
 **If probes are cut too,** or the store restarts during the cut, the store still sees a death. The media is not lost: the encoders' resends become [late copies](../late-copies.md), which the archives keep and `clip` uses.
-The gap for viewers is a [limit](../../docs/promises.md#limits). Outside encoders answer no probe, which is [a bug of its own](outside-encoder-taken-for-dead.md).
+The gap for viewers is a [limit](../../docs/promises.md#limits). Outside encoders answer no probe, but can [state that they keep their slots](outside-encoder-taken-for-dead.md).
 
 **Why the gap stays.** Take two runs with three healthy sites. At one instant all three encoders' connections are closed, in the first run because the encoders are killed, and in the second by proxies.
 

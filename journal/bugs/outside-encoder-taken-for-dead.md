@@ -1,12 +1,13 @@
-# An outside encoder whose connections are closed is taken for dead, so its slots become gaps (open)
+# An outside encoder whose connections were closed was always taken for dead
 
-**Found by** a model, in [the fix for Lockstep's own encoder](closed-cut-taken-for-death.md). In the simulator, all three encoders' connections are closed and refused for 20 s. Eight of ten slots become gaps, though the encoders keep them.
-What they send afterwards is kept as [late copies](../late-copies.md), which reach no playlist.
+**Found by** a model, in [the fix for Lockstep's own encoder](closed-cut-taken-for-death.md). In the simulator, all three encoders' connections are closed and refused for 20 s. Eight of ten slots became gaps, though the encoders kept them.
 
-**Cause.** A proxy or a firewall that closes connections looks like the encoder's death. Only Lockstep's encoder answers the probe that tells the two apart.
+**Cause.** A proxy or a firewall that closes connections looks like the encoder's death. Only Lockstep's encoder answers the probe that tells the two apart, and an operator had no way to speak for another.
 
-**Why it is open.** That entry shows that the gap cannot be avoided if every path to the encoder is cut. Here another may be open, but the store knows none.
+**Fix.** With `?silence=kept` in its address, an encoder that hangs up is waited for as one that has stalled. One that states nothing still meets the limit in that entry. So does one whose store restarts during the cut.
 
-**Not built.** An address in the cluster file at which the store can ask after an outside encoder's run. No fix has been tried.
+**Not chosen.** An address at which the store asks after the encoder. No protocol for that is common to encoders, and the firewall that closed one path is likely to close the other.
 
-**Test.** `TestOutsideEncodersWhoseConnectionsAreClosedLeaveNoGap` is marked. It fails all the same if a slot is lost that is over two segments from the cut.
+**Cost.** If all such encoders really die, playlists wait up to 3 minutes before they list gaps.
+
+**Test.** `TestOutsideEncodersWhoseConnectionsAreClosedLeaveNoGap`, whose encoders now state that.

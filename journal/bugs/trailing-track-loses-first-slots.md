@@ -4,8 +4,8 @@ A model-run test sent pictures 14 s after their sound, and the first four slots 
 
 **Cause.** A track is waited for at its own pace, and has none until it has been heard.
 
-**How it was closed.** The pictures are no longer lost: when they come they are kept as [late copies](../late-copies.md), which `clip` uses. The gap for viewers is
-[a bug of its own](trailing-track-starts-with-gaps.md).
+**How it was closed.** The pictures are no longer lost: when they come they are kept as [late copies](../late-copies.md), which `clip` uses. Viewers get no gap if the encoder
+[states its trail](trailing-track-starts-with-gaps.md).
 
 **Tried.** An unheard track was owed for 30 segments, as long as any track may trail. On real processes, a channel whose pictures sent an init segment and nothing more then listed its sound after 60.1 s, against 5.2 s. That takes a channel off air to save a few slots, so it was not kept. An init segment is no sign of life either, since both tracks send one.
 

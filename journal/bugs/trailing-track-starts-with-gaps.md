@@ -1,11 +1,15 @@
-# An outside encoder's track that trails from its start by over 2.5 segments begins with gaps (open)
+# An outside encoder's track that trailed from its start by over 2.5 segments always began with gaps
 
-**Found by** a model-run test that sent pictures 14 s after their sound. Their first slots were gaps for viewers, though a track may trail by 30 segments. The pictures are [kept as late copies](trailing-track-loses-first-slots.md).
+**Found by** a model-run test that sent pictures 14 s after their sound. Their first slots were gaps for viewers, though a track may trail by 30 segments.
 
-**Cause.** A track is waited for at its own pace, and has none until it has been heard.
+**Cause.** A track is waited for at its own pace, and has none until it has been heard. Uploads alone [cannot tell it from a dead one](trailing-track-loses-first-slots.md). An operator may know how far it trails, and had no way to say so.
 
 **Tried, and undone.** An unheard track was waited for as long as any may trail. A dead one then kept its channel off air for 60 s, against 5 s.
 
-**Why it is open.** That entry shows that uploads alone cannot tell such a track from a dead one. But an operator may know how far it trails, and has no way to say so. That has not been built.
+**Fix.** The encoder's address may have `?trails=14s`. Any track's upload states that for all of them, since the trailing one may send nothing until its first frame. An encoder that states nothing still meets the limit.
 
-**Test.** `TestATrackThatTrailsFromItsStartIsWaitedFor` is marked. It fails all the same if more slots are given up than the track trails by.
+**Not chosen.** A key in the cluster file. The fact is one encoder's, and the file does not name outside encoders.
+
+**Cost.** A dead track's gaps are listed later by the stated time.
+
+**Test.** `TestATrackThatTrailsFromItsStartIsWaitedFor`, whose encoder now states its trail.

@@ -7,9 +7,9 @@ import (
 	"testing"
 	"time"
 
+	"lockstep/internal/ingest"
 	"lockstep/internal/plan/config"
 	"lockstep/internal/store/policy"
-	"lockstep/test/openbug"
 )
 
 var delaySeeds = flag.Uint64("delay-seeds", 72, "how many seeds TestDelayAloneMakesNoGap runs")
@@ -127,21 +127,26 @@ func TestConnectedEncodersHoldLiveUpOnlyWhileNoneIsOnTime(t *testing.T) {
 	}
 }
 
+// Encoders that state nothing may only have stalled, and are waited for as long as any.
 func TestASilentSourceBehindConnectedEncodersIsListedAsGapsOnTime(t *testing.T) {
-	r := play(1, nil, func(w *world) {
-		buildConnected(w, 0, config.Habits{NoProgressReports: true, Whole: true})
-		w.catchUp = time.Hour // lag is judged here
-		each(w.sites[:], func(s *site) func() { return together(add(&s.input.dropped[0], 1), add(&s.input.dropped[1], 1)) })
-		w.observe()
-		lag := w.worstLagIn(policy.StalledProgressSource + 40*time.Second)
-		if lag > policy.StalledProgressSource+5*w.segment() {
-			t.Errorf("live trails by %v, which is longer than any encoder is waited for", lag)
-		} else if lag > 3*w.segment() {
-			openbug.Expect(t, "silent-source-pauses-live", "live trails").Errorf("live trails by %v", lag)
+	for _, silence := range []ingest.Silence{ingest.SilenceLost, ""} {
+		r := play(1, nil, func(w *world) {
+			w.statedHabits.Silence = silence
+			buildConnected(w, 0, config.Habits{NoProgressReports: true, Whole: true})
+			w.catchUp = time.Hour // lag is judged here
+			each(w.sites[:], dropInput)
+			w.observe()
+			bound := 3 * w.segment()
+			if silence == "" {
+				bound = policy.StalledProgressSource + 5*w.segment()
+			}
+			if lag := w.worstLagIn(policy.StalledProgressSource + 40*time.Second); lag > bound {
+				t.Errorf("with silence %q, live trails by %v", silence, lag)
+			}
+		})
+		if r.Violation != nil {
+			t.Error(r.Violation)
 		}
-	})
-	if r.Violation != nil {
-		t.Error(r.Violation)
 	}
 }
 

@@ -4,14 +4,14 @@ import (
 	"testing"
 	"time"
 
+	"lockstep/internal/ingest"
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/plan/config"
-	"lockstep/test/openbug"
 )
 
 // playLoss plays a fault, which returns the slots that an encoder made whole and that are at stake.
-// Their gaps are reported to marked. Any gap over two segments away from them fails the test.
-func playLoss(t *testing.T, marked testing.TB, habits config.Habits, fault func(w *world, ch *channel) (from, to timeline.Slot)) {
+// None of them may be a gap, nor any that is over two segments away from them.
+func playLoss(t *testing.T, habits config.Habits, fault func(w *world, ch *channel) (from, to timeline.Slot)) {
 	t.Parallel()
 	r := play(1, nil, func(w *world) {
 		buildConnected(w, 0, habits)
@@ -21,7 +21,7 @@ func playLoss(t *testing.T, marked testing.TB, habits config.Habits, fault func(
 		from, to := fault(w, ch)
 		w.during(40*time.Second, nothing)
 		if count := ch.unpublished(from, to); count > 0 {
-			marked.Errorf("%d of %d segments that were made whole are gaps", count, int(to-from)*len(ch.Tracks))
+			t.Errorf("%d of %d segments that were made whole are gaps", count, int(to-from)*len(ch.Tracks))
 		}
 		if count := ch.unpublished(began, from-2) + ch.unpublished(to+2, w.liveSlot(ch)-3); count > 0 {
 			t.Errorf("%d segments from before or after the fault were not published", count)
@@ -39,7 +39,7 @@ func dropInput(s *site) (undo func()) {
 func killEncoder(s *site) (undo func()) { return s.encoder.kill() }
 
 func TestEncodersThatRestartWhileTheirStoresAreDownKeepWhatTheyMade(t *testing.T) {
-	playLoss(t, t, config.Habits{}, func(w *world, ch *channel) (from, to timeline.Slot) {
+	playLoss(t, config.Habits{}, func(w *world, ch *channel) (from, to timeline.Slot) {
 		from = w.liveSlot(ch)
 		startStores := each(w.stores, (*storeNode).kill)
 		w.during(30*time.Second, nothing)
@@ -51,7 +51,7 @@ func TestEncodersThatRestartWhileTheirStoresAreDownKeepWhatTheyMade(t *testing.T
 }
 
 func TestASpoolOutlastsKeepAPowerCutAndNewInitSegments(t *testing.T) {
-	playLoss(t, t, config.Habits{Restarts: config.NewDates}, func(w *world, ch *channel) (from, to timeline.Slot) {
+	playLoss(t, config.Habits{Restarts: config.NewDates}, func(w *world, ch *channel) (from, to timeline.Slot) {
 		from = w.liveSlot(ch)
 		startStores := each(w.stores, (*storeNode).kill)
 		w.during(4*time.Minute, nothing)
@@ -63,8 +63,9 @@ func TestASpoolOutlastsKeepAPowerCutAndNewInitSegments(t *testing.T) {
 }
 
 func TestOutsideEncodersWhoseConnectionsAreClosedLeaveNoGap(t *testing.T) {
-	marked := openbug.Expect(t, "outside-encoder-taken-for-dead", "are gaps")
-	playLoss(t, marked, config.Habits{NoProgressReports: true, Whole: true}, func(w *world, ch *channel) (from, to timeline.Slot) {
+	playLoss(t, config.Habits{NoProgressReports: true, Whole: true}, func(w *world, ch *channel) (from, to timeline.Slot) {
+		w.statedHabits.Silence = ingest.SilenceKept
+		w.during(2*w.segment(), nothing)
 		from = w.liveSlot(ch)
 		w.during(20*time.Second, each(w.sites[:], func(s *site) func() {
 			node := w.storeAt(s.index)
@@ -90,9 +91,9 @@ func TestAnOldSlotWaitsForTheOnlySiteThatHasIt(t *testing.T) {
 		}
 	}
 	t.Run("the first site restarts", func(t *testing.T) {
-		playLoss(t, t, config.Habits{}, firstSiteHas(func(w *world) func() { return each(w.processesAt(0), (*process).kill) }))
+		playLoss(t, config.Habits{}, firstSiteHas(func(w *world) func() { return each(w.processesAt(0), (*process).kill) }))
 	})
 	t.Run("its input drops out", func(t *testing.T) {
-		playLoss(t, t, config.Habits{}, firstSiteHas(func(w *world) func() { return dropInput(w.sites[0]) }))
+		playLoss(t, config.Habits{}, firstSiteHas(func(w *world) func() { return dropInput(w.sites[0]) }))
 	})
 }

@@ -87,6 +87,7 @@ func (r *request) take(p synthetic.Part, body []byte) {
 			return
 		}
 		in := s.intake(r.ref.Channel)
+		in.progressSource.Uploading(ingest.Sender{}, s.statedHabits)
 		if s.keepsConnections && !in.connected {
 			in.connected = true
 			in.progressSource.Connected()

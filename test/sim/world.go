@@ -15,6 +15,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"lockstep/internal/ingest"
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/outcome"
 	"lockstep/internal/plan/config"
@@ -85,7 +86,8 @@ type world struct {
 	recovered     bool         // an operator has run recover after a loss during a move
 	amnesia       bool         // a vote that nobody heard of may have been lost unnoticed
 
-	keepsConnections bool // stores know which encoders are connected, though those make no progress reports
+	keepsConnections bool          // stores know which encoders are connected, though those make no progress reports
+	statedHabits     ingest.Habits // in every upload
 
 	inputQuality func(outcome.Site, timeline.Slot) quality // a test's, in place of the seed's
 

@@ -6,7 +6,9 @@ import (
 	"net/http"
 	"sync"
 
+	"lockstep/internal/ingest"
 	"lockstep/internal/media/timeline"
+	"lockstep/internal/plan/config"
 	"lockstep/internal/transport/mtls"
 	"lockstep/internal/transport/pki"
 )
@@ -14,15 +16,24 @@ import (
 // mirroredHeader marks a forwarded request whose connection is closed when the encoder's is.
 const mirroredHeader = "Lockstep-Connection-Mirrored"
 
-// watchConnection has a channel's progress source told when an upload's connection ends.
-func watchConnection(r *http.Request, to address) {
+// watchEncoder tells a channel's progress source who uploads with what habits, and when the upload's connection ends.
+// Subtitles often come from another program, which does not speak for the encoder.
+func watchEncoder(r *http.Request, to address) error {
 	if to.IsCutByCluster() || pki.Peer(r).Role == pki.Store && r.Header.Get(mirroredHeader) == "" {
-		return
+		return nil
+	}
+	habits, err := ingest.ParseHabits(to.Channel, r.URL.Query())
+	if err != nil {
+		return err
+	}
+	if to.Tracks[to.track].Kind != config.Text {
+		to.progressSource.Uploading(senderOf(r), habits)
 	}
 	source, ch := to.progressSource, to.Channel
 	if mtls.WhenClosed(r, source, func(byPeer bool) { source.Disconnected(ch, byPeer, timeline.Mono()) }) {
 		source.Connected()
 	}
+	return nil
 }
 
 // mirrors has a client for each encoder's connection, and each store to which its uploads are forwarded.

@@ -56,7 +56,9 @@ func (n *node) serveIngest(w http.ResponseWriter, r *http.Request) {
 		return
 	case to.Channel != nil && (ext == ".mpd" || ext == ".m3u8"):
 		note = "ignored: the cluster file describes the channel"
+		to.progressSource.Idling(to.Channel, senderOf(r), timeline.Mono())
 	case to.Channel != nil && to.rest == "" && isEmpty(w, r): // a probe of the publishing point
+		to.progressSource.Idling(to.Channel, senderOf(r), timeline.Mono())
 	case to.isEventTrack():
 		err = n.ingestEvents(w, r, to)
 	case unknown != nil:
@@ -116,7 +118,9 @@ func (n *node) ingest(r *http.Request, to address, passed bool, read func(*reade
 	if err != nil {
 		return "", err
 	}
-	watchConnection(r, to)
+	if err := watchEncoder(r, to); err != nil {
+		return "", err
+	}
 	intake, err := n.admit(to)
 	if err != nil {
 		return "", err

@@ -14,6 +14,7 @@ import (
 // three: its own and both peers', or its own, one peer's and the host's. No single wrong site can then move it far.
 // What one peer alone has said never becomes its own time, so it comes back when that peer does.
 // If its own encoder states no time, it is never ahead of the only site with input, whose every slot it would otherwise give up.
+// Nor does it stay behind that site for longer than it is behind.
 
 // peerClockOffsets is what the peers have said of the source's time.
 type peerClockOffsets struct {
@@ -25,6 +26,7 @@ type peerClockOffsets struct {
 type peerClockOffset struct {
 	shift    time.Duration // source time less monotonic time
 	until    time.Duration // monotonic; when it is out of date
+	steadyAt time.Duration // monotonic; since when it has had input with no jump
 	agreedAt time.Duration // monotonic; when it last matched this site's own time, or 0
 }
 
@@ -53,6 +55,9 @@ func (ch *Channel) takePeerClockOffset(p *health.Peer, sourceNow time.Duration) 
 		b.own = ch.Now() - mono
 	}
 	said, third := &b.peers[p.Site], b.peers[0+1+2-ch.Site-p.Site]
+	if mono >= said.until || (sourceNow-mono-said.shift).Abs() > ch.Segment/4 {
+		said.steadyAt = mono
+	}
 	said.shift, said.until = sourceNow-mono, mono+3*max(ch.Segment, policy.CompareEvery)
 	shift := middle(b.own, said.shift, ch.HostNow()-mono)
 	switch {
@@ -63,6 +68,8 @@ func (ch *Channel) takePeerClockOffset(p *health.Peer, sourceNow time.Duration) 
 		shift = max(said.shift, ch.HostNow()-mono-ch.Cluster.MaxSourceSkew)
 	case ch.mayComeBack(*said):
 		shift = min(shift, b.own)
+	case ch.isSteadilyAhead(*said):
+		shift = max(shift, min(said.shift, ch.HostNow()-mono+ch.Cluster.MaxSourceSkew))
 	}
 	if (said.shift - b.own).Abs() <= ch.Segment/2 {
 		said.agreedAt = mono
@@ -83,6 +90,13 @@ func (ch *Channel) isToldTheTime() bool {
 func (ch *Channel) mayComeBack(said peerClockOffset) bool {
 	ahead := said.shift - ch.peerClockOffsets.own
 	return said.agreedAt != 0 && ch.Clock.Since(said.agreedAt) < ahead+ch.Deadline()
+}
+
+// isSteadilyAhead reports whether a peer has kept its lead for longer than that lasts, and this site's encoder knows no better.
+// Every slot that is open by this site's own time is then one that the peer has had input for, so following it skips none.
+func (ch *Channel) isSteadilyAhead(said peerClockOffset) bool {
+	ahead := said.shift - ch.peerClockOffsets.own
+	return ahead > 0 && !ch.isToldTheTime() && ch.Clock.Since(said.steadyAt) >= ahead+ch.Deadline()
 }
 
 // UnconfirmedJump returns how far the only site with input has jumped ahead, for as long as this one waits before it follows. Otherwise it is 0.

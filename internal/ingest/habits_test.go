@@ -1,0 +1,66 @@
+package ingest
+
+import (
+	"net/url"
+	"testing"
+	"time"
+
+	"lockstep/internal/media/timeline"
+	"lockstep/internal/plan/config"
+)
+
+func TestATrackThatTrailsFromItsStartIsWaitedFor(t *testing.T) {
+	const first, trailsBy = 16, 7
+	for _, isDead := range []bool{false, true} {
+		r := newRig(t, true)
+		r.progressSource.Uploading(Sender{}, Habits{Trails: trailsBy * 2 * time.Second})
+		for n := timeline.Slot(first); n < first+3*trailsBy; n++ {
+			r.putSlot(audio, n)
+			if n >= first+trailsBy && !isDead {
+				r.putSlot(video, n-trailsBy)
+			}
+			r.pass(2 * time.Second)
+			if next := max(first, n+1-trailsBy); !r.owes(video, next) || !r.owes(video, n) || n > first+2 && r.owes(video, next-3) {
+				t.Fatalf("dead: %t; after slot %d's sound, pictures are not owed from just before slot %d on", isDead, n, next)
+			}
+		}
+	}
+}
+
+func TestASilentEncoderThatGoesOnMakingRequestsHasNoInput(t *testing.T) {
+	encoder, monitor := Sender{Host: "a", Agent: "encoder"}, Sender{Host: "a", Agent: "monitor"}
+	for _, c := range []struct {
+		from     Sender
+		requests int
+		owed     bool
+	}{{encoder, 5, false}, {encoder, 1, true}, {monitor, 5, true}} {
+		r := newRig(t, true)
+		r.progressSource.Connected()
+		r.progressSource.Uploading(encoder, Habits{})
+		r.onTime()
+		for left := 6; left > 0; left-- {
+			if left <= c.requests {
+				r.progressSource.Idling(r.ch, c.from, r.Now().Mono)
+			}
+			r.pass(time.Second)
+		}
+		if r.owes(video, 20) != c.owed {
+			t.Errorf("after %d requests of the %s, the slot is owed: %t", c.requests, c.from.Agent, !c.owed)
+		}
+	}
+}
+
+func FuzzParseHabits(f *testing.F) {
+	for _, query := range []string{"", "trails=14s&silence=kept", "silence=lost", "silence=yes", "trails=-1s", "trails=61s", "trails="} {
+		f.Add(query)
+	}
+	ch := &config.Channel{Segment: timeline.NewRatio(2, 1)}
+	f.Fuzz(func(t *testing.T, text string) {
+		query, _ := url.ParseQuery(text)
+		h, err := ParseHabits(ch, query)
+		known := h.Silence == "" || h.Silence == SilenceKept || h.Silence == SilenceLost
+		if !known || h.Trails < 0 || h.Trails > time.Minute || err == nil && string(h.Silence) != query.Get("silence") {
+			t.Errorf("%q gives %+v, %v", text, h, err)
+		}
+	})
+}
