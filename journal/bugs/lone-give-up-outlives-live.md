@@ -9,4 +9,4 @@ But the other still said that it had given up, and of an old slot that is taken 
 
 **What failed.** It first did so after the same 2 s that the other store waits before it follows, which was a race. The same seed showed that once its timing had shifted. It now takes 1.5 s.
 
-**Tests.** `TestASlotThatWasGivenUpWhileLiveIsWaitedForOnceItIsOld`, `TestALoneSiteTakesBackGivingUpOnceTheSlotIsOldUnlessItSawADropOut`
+**Tests.** `TestASlotThatWasGivenUpWhileLiveIsWaitedForOnceItIsOld`, `TestALoneSiteTakesBackGivingUpOnceTheSlotIsOldUnlessItWaitedOnlyForRoom`

@@ -43,9 +43,9 @@ func (ch *Channel) HearHints(hints *wire.Hints) { ch.slow.adopt(hints.Slow) }
 // Hints returns what this store's status should say of routes.
 func (ch *Channel) Hints() wire.Hints {
 	hints := wire.Hints{Ejects: ch.ejectionsToState(), Unreached: ch.unreached(), Differ: ch.supply.OwnHints().Differ, Slow: ch.slow.SlowRoutes, Delays: ch.delays()}
-	hints.KeepsUp = ch.supply.KeepsUp()
+	hints.KeepsUp = ch.supply.OwnHints().KeepsUp // an overloaded store's own queue delays uploads
 	if !ch.Clock.Overloaded() {
-		hints.Differ = ch.Differing()
+		hints.Differ, hints.KeepsUp = ch.Differing(), ch.supply.KeepsUp()
 	}
 	return hints
 }
@@ -111,7 +111,7 @@ func (ch *Channel) sendsThoughSlow(site outcome.Site, ejects outcome.SiteSet, n 
 
 func (ch *Channel) delivers(site outcome.Site, n timeline.Slot) bool {
 	if site == ch.Site {
-		return ch.supply.KeepsUp()
+		return ch.supply.OwnHints().KeepsUp || ch.supply.Delivering()
 	}
 	return ch.supply.InTime(ch.MembershipAt(n).Peers[site])
 }
