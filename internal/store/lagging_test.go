@@ -1,6 +1,7 @@
 package store
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -58,5 +59,25 @@ func TestALaggingTrackIsNotWaitedForWhileAnotherEncoderIsOnTime(t *testing.T) {
 		if state, after := withLaggingTrack(t, [...]time.Duration{9 * time.Second, second, 0}); state != "gap" || after > 5*time.Second {
 			t.Errorf("with a lag of %v at the second site, the slot is %s after %v", second, state, after)
 		}
+	}
+}
+
+// Every ffmpeg stops for 10 s. Two sites lose some input meanwhile, so they owe less, and catch up sooner.
+func TestTheLastSiteToCatchUpLosesNoSlotThatItAloneHas(t *testing.T) {
+	shown, _ := afterOneSlot(t).playInputs(func(site int, n timeline.Slot) siteInput {
+		in := siteInput{shows: 'p'}
+		if n >= 110 {
+			in.late = 10*time.Second - time.Duration(n-110)*2*time.Second
+		}
+		if site == 0 && n >= 110 {
+			in.late += 3 * time.Second
+		} else if n == 111 || n == 112 {
+			in.shows = 0
+		}
+		in.late = max(in.late, 0)
+		return in
+	})
+	if strings.Contains(shown, "-") {
+		t.Errorf("slots show %q", shown)
 	}
 }

@@ -70,8 +70,14 @@ func TestAnOfferedCopyThatHasGoneBadBecomesAGapAmongMedia(t *testing.T) {
 		if state := after(wait - time.Second); state != "open" || !b.holds(ref.Slot-1) || !b.holds(ref.Slot+1) {
 			t.Fatalf("garbled: %v; while it may yet be read, the slot is %s", garbled, state)
 		}
+		if garbled { // the absent site may have a copy, and has the rest of its time
+			if after(5*time.Second) != "open" || !b.channels[r.ch.ID()].tracks[0].Open().At(ref.Slot).Val.Lost[0] {
+				t.Fatalf("after %v, the slot does not wait for the third site alone", wait)
+			}
+			after(r.cluster.WaitForSite - wait - 5*time.Second)
+		}
 		if state := after(5 * time.Second); state != "gap" {
-			t.Errorf("garbled: %v; after %v the slot is %s", garbled, wait, state)
+			t.Errorf("garbled: %v; after wait_for_site the slot is %s", garbled, state)
 		}
 	}
 }

@@ -235,6 +235,7 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [killed-script-leaves-a-child](killed-script-leaves-a-child.md) | The ingest script could leave a child behind, which kept the feed's port |
 | [lagging-encoders-pass-for-punctual](lagging-encoders-pass-for-punctual.md) | While every site's sound lagged, a slot that one site alone had became a gap |
 | [last-filled-slot-lacks-sound](last-filled-slot-lacks-sound.md) | The last slot that the backup filled could have no sound |
+| [last-site-to-catch-up-given-up](last-site-to-catch-up-given-up.md) | When every encoder had lagged, the last to catch up lost the slots that it alone had |
 | [late-cancel-not-reported](late-cancel-not-reported.md) | Nothing said that a cancelled break had aired |
 | [late-cancellation-drops-a-match](late-cancellation-drops-a-match.md) | A cancellation that stores heard of after a match's start dropped what had aired |
 | [late-change-halts-a-match](late-change-halts-a-match.md) | A change to a booking that stores heard of after its start halted the match for good |

@@ -5,7 +5,7 @@ The first returns after 40 s, and the second 30 s later with every frame. Both s
 
 **Cause.** The [gap rule](../one-gap-rule.md) took a drop-out of up to five slots that one site saw for the source's own, which the absent site would lack too. It may have been on that site's path alone.
 
-**Fix.** The exception is gone. Four tests that demanded the 10 s now demand the whole wait.
+**Fix.** The exception is gone. Tests that demanded the earlier gap now demand the whole wait.
 
 **Not chosen.** Keeping it for a drop-out that both present sites saw. Their paths may share a fault that the third's does not.
 

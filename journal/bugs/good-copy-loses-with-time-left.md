@@ -12,6 +12,8 @@
 
 **Fix.** A better copy has the same last deadline as an only copy. A "no copy" does not end the wait if both other sites have the slot, so that no gap can come of it, and the third states that its encoder keeps up. A site is expected for three segments.
 
+**What failed.** In seed 1250042000008 the better of two sites waited for the third, while the worse knew that its copy was short, and aired its own. The better one now offers while it waits.
+
 **Not changed.** Overloaded stores wait only `repair_after` to check a copy that shows no fault. They have other sites' encoders hold their copies back, so the evidence would not come.
 
 **Cost.** While the best copy in hand is suspect and the third site is late, live trails by up to 4.75 s and not 3 s.

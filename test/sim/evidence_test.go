@@ -214,3 +214,8 @@ func TestAStoreThatHasJustTakenAChannelAwaitsItsOwnEvidence(t *testing.T) {
 func TestAnEncoderThatTrailsByPartsIsStillAwaited(t *testing.T) {
 	playSeeds(t, unmarked, 1270000000260, 1270000000505, 1270000000621)
 }
+
+// Only the loser knows that the third site's copy is short.
+func TestAWinnerThatAwaitsTheThirdSiteIsNotPassedOver(t *testing.T) {
+	playSeeds(t, unmarked, 1250042000008)
+}

@@ -161,7 +161,9 @@ func (c *Contest) mayOffer(sc *Scene, v outcome.Value) bool {
 	if sc.Evidence == nil || v == sc.OwnCopy && c.Mine().Stage != paxos.Waiting && !c.wouldDecideEarly(sc, v) {
 		return true
 	}
-	harmless := v == sc.OwnCopy && !sc.Evidence.Suspect(c.Me) && !c.unsettled
+	// The loser may know that the third site's copy is short, and would then take the winner's waiting for a failure to supply.
+	winsOfTwo := c.outranked != 0 && c.Empty() != 0
+	harmless := v == sc.OwnCopy && (!sc.Evidence.Suspect(c.Me) || winsOfTwo) && !c.unsettled
 	return !c.isOutranked(sc, v) && (harmless || !c.comparing) && !c.doubtsPause(sc)
 }
 

@@ -117,11 +117,9 @@ func (ch *Channel) noteLag(st *ProgressReport) {
 	}
 }
 
-// isLagging reports whether it has lately done so, and has not caught up. It may owe no overdue slot just after
-// one that its input lacked, which is when another site's copy of that one is awaited.
-func (ch *Channel) isLagging() bool {
-	return ch.Clock.Running() < ch.progressSource.lagsUntil && ch.owesMedia(ch.Report(), 0)
-}
+// isLagging reports whether it has lately done so. That outlasts its catching up: an encoder whose input lacked
+// some slots owes fewer, and is done before the one that has their only copies.
+func (ch *Channel) isLagging() bool { return ch.Clock.Running() < ch.progressSource.lagsUntil }
 
 // owesMedia reports whether a report owes pictures or sound of a live slot that ended at least so long ago.
 func (ch *Channel) owesMedia(st *ProgressReport, ago time.Duration) bool {
