@@ -124,3 +124,15 @@ func TestAFailedStoreIsReplacedAtOnceThoughItWasToHandOverAnyway(t *testing.T) {
 		c.reassign(draft.Reassignment{Channel: "news", Store: "a-store-1"})
 	}
 }
+
+func TestEndingAMatchDoesNotUndoAMend(t *testing.T) {
+	withSources(t, func(c *cluster, _ time.Duration) {
+		c.reassign(draft.Reassignment{Channel: "news", Store: "a-store-1"})
+		c.wait(12 * time.Second)
+		c.operator().expect(200, "POST /v1/channels/news/end", "")
+		plan := c.shareOf("a-store-1").Cluster(&config.Cluster{})
+		if ch := plan.Channel("news"); plan.Tenures(0, ch).At(ch.End-1).Store != "a-store-1" {
+			c.Errorf("its last slot has gone back to the failed store: %+v", plan.Tenures(0, ch))
+		}
+	})
+}

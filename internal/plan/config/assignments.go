@@ -170,6 +170,19 @@ func (a Assignments) EndedBy(moves []Move, now time.Time) Assignments {
 	return a
 }
 
+// WithinEndOf returns the assignments with each that replaces a failed store dated before a channel's end. They are dated by the hosts'
+// clocks, so a late source can be given an end before one, and its last slots would go back to the failed store.
+func (a Assignments) WithinEndOf(ch *Channel) Assignments {
+	a.Stores = slices.Clone(a.Stores)
+	var replaced outcome.SiteSet // earlier ones at those sites move too, which keeps the order
+	for i, assignment := range slices.Backward(a.Stores) {
+		if (assignment.AtOnce || replaced.Has(assignment.Site)) && ch.SlotFrom(assignment.From) >= ch.End {
+			a.Stores[i].From, replaced = ch.Start(ch.End-1).UTC(), replaced.With(assignment.Site)
+		}
+	}
+	return a
+}
+
 // Since returns the assignments without those that were over by a time.
 func (a Assignments) Since(t time.Time) Assignments {
 	all := a.Stores
