@@ -41,7 +41,7 @@ It changes its copy only in the same step in which it votes for the new one, so 
 A copy that was voted for replaces an unvoted one in an archive. Refusing it left the regions different, and kept it in the stores for ever.
 If two stores each chose alone, the regions [settle on one copy](bugs/regions-keep-different-late-copies.md) once they reach each other.
 
-A copy that comes after `retention` is refused, since the stores may by then have forgotten that its slot was a gap. Subtitles have none, since only clips read late copies, and those carry no subtitles.
+Stores [remember their gaps](bugs/absent-store-drops-confirmed-copies.md) beyond `retention`. Subtitles have none, since only clips read late copies, and those carry no subtitles.
 
 ## Wrong guesses
 

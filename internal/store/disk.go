@@ -110,6 +110,9 @@ func (ch *channel) moveLowWatermark() {
 }
 
 func (ch *channel) raiseLowWatermark(mark outcome.Bookmark) {
+	for _, t := range ch.tracks {
+		t.lateCopies.KeepPassed(mark.Below)
+	}
 	if ch.retention.RaiseLowWatermark(mark) {
 		ch.save()
 	}

@@ -86,7 +86,7 @@ func (s *Store) replay(records []byte, file uint32) error {
 			s.readChannel(c).code(c)
 		case slots.FingerprintRecord:
 			s.readChannel(c).ReplayFingerprint(c, file)
-		case slots.OnlyInitRecord, slots.InitRecord, slots.RunInitsRecord, slots.RangeRecord, slots.EntryRecord, slots.SuspectRecord:
+		case slots.OnlyInitRecord, slots.InitRecord, slots.RunInitsRecord, slots.RangeRecord, slots.EntryRecord, slots.SuspectRecord, slots.OldGapsRecord:
 			t := s.readTrack(c)
 			t.Replay(kind%commit.Framed, c, file, t.ch.retention.Archives.LedgerFrom(t.ch.LowWatermark.Below))
 		case report.GapsRecord:

@@ -161,6 +161,10 @@ func (ch *channel) hearPackager(p *health.Peer, message wire.Message) {
 // hearFact takes what a Want is answered with.
 func (ch *channel) hearFact(message wire.Message) {
 	switch m := message.(type) {
+	case *wire.OldGaps:
+		if t := ch.track(m.Track); t != nil {
+			t.NoteOldGaps(m.Slots)
+		}
 	case *wire.LowWatermark:
 		ch.raiseLowWatermark(m.Bookmark)
 	case *wire.Init:

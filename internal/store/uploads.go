@@ -20,6 +20,8 @@ func (s *Store) Begin(ref Ref, now timeline.Instant) (keep bool, err error) {
 	ch, n := t.ch, ref.Slot
 	earliest := ch.SlotAt(ch.HostNow()-s.cluster.MaxSourceSkew) - 1
 	switch {
+	case t.lateCopies.TakesExpired(n):
+		return t.lateCopies.Begin(n)
 	case n > ch.latestUpload(), n < min(earliest, ch.LowWatermark.Below, ch.LiveFrom()):
 		return false, fmt.Errorf("%w: it is slot %d, and this site is at slot %d; timestamps count from the channel's epoch, %s",
 			ErrOutOfTime, n, ch.Slot(), ch.Cfg.Epoch.UTC().Format(time.RFC3339))
@@ -35,6 +37,9 @@ func (s *Store) Begin(ref Ref, now timeline.Instant) (keep bool, err error) {
 	}
 	if !t.IsText() {
 		ch.supply.NoteInput()
+	}
+	if n < ch.LowWatermark.Below && t.IsGap(n) && ch.LateCopies.IsNowhere(t.LateKey(n)) && !ch.EncoderResends() {
+		return false, ErrNotKept
 	}
 	if n < ch.LowWatermark.Below {
 		return false, nil // it is input all the same: the source may have jumped back so far

@@ -18,6 +18,8 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [lacking-track-waits-for-the-switch](lacking-track-waits-for-the-switch.md) | A track that the primary stops carrying is a gap until the switch, though the backup has it |
 | [late-cue-races-a-vote](late-cue-races-a-vote.md) | A late cue that reaches the stores as they vote can leave its break without a tag, or end it twice |
 | [late-parts-in-a-new-format-are-hidden](late-parts-in-a-new-format-are-hidden.md) | HLS hides parts in a new format that come after their segment's opening gap |
+| [late-copy-comes-too-late](late-copy-comes-too-late.md) | Some late copies are dropped once `retention` has passed |
+| [late-extension-leaves-other-changes](late-extension-leaves-other-changes.md) | A call whose extension comes too late gets 409, though its other changes stand |
 | [lost-part-stalls-players](lost-part-stalls-players.md) | A part that every site loses stalls low-latency players |
 | [moved-channel-loses-its-backlog](moved-channel-loses-its-backlog.md) | A channel that is given to another encoder loses what the first had not yet delivered |
 | [overload-stalls-too-many-channels](overload-stalls-too-many-channels.md) | As an overload begins, more channels stall than must |
@@ -70,6 +72,7 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | Entry | What was seen |
 |---|---|
 | [abandon-passes-the-stores](abandon-passes-the-stores.md) | `archive abandon` gave up slots that the stores still had, and reported success when it did nothing |
+| [absent-store-drops-confirmed-copies](absent-store-drops-confirmed-copies.md) | A store that was away for longer than `retention` dropped the only copies of segments that it had confirmed |
 | [absent-taken-for-a-second-outcome](absent-taken-for-a-second-outcome.md) | The simulator took an absent track for a second outcome |
 | [adapter-disowns-a-backlog](adapter-disowns-a-backlog.md) | After a cut of over 30 segments, the link's return turned slots that the encoders kept into gaps |
 | [added-region-keeps-a-hole-at-its-start](added-region-keeps-a-hole-at-its-start.md) | An added region that keeps longer can be left with a lasting hole at its start |
@@ -207,6 +210,7 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [emsg-cancel-in-the-same-segment](emsg-cancel-in-the-same-segment.md) | A cancel in the same segment as its cue was ignored |
 | [encoder-restart-loses-its-backlog](encoder-restart-loses-its-backlog.md) | An encoder that restarted while its store was down lost the segments that it held |
 | [encoder-starts-without-mended-channels](encoder-starts-without-mended-channels.md) | An encoder that started with no quorum could lack the channels that mending had given it |
+| [end-undoes-a-mend](end-undoes-a-mend.md) | With a late source, ending a match just after a mend gave it back to the dead store |
 | [ended-channel-never-mended](ended-channel-never-mended.md) | An ended channel's unarchived segments were not copied when its stores died |
 | [export-of-a-lost-revision-refused](export-of-a-lost-revision-refused.md) | An export from shortly before a recovery was refused |
 | [failover-splits-a-slot](failover-splits-a-slot.md) | A failover left a gap if sound and pictures stopped in different slots |

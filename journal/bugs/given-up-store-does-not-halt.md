@@ -12,7 +12,7 @@ no outcome until it has heard both peers, or for `WitnessWait`.
 **Wrong guesses.** To have the recovered store send its outcomes: it does not know which ones the other has, and once its floor has passed them the floor itself voids them.
 To halt on the word alone: a store on an empty disk cannot tell whether it is the one that was meant, and one whose outcomes all agree does no harm.
 
-**What is left.** A packager that lacks those slots, and reaches the returning store while that reaches no store that recovered, still gets the old outcomes. To those two it is a plain restart with peers down.
+**What is left.** A packager that lacks those slots, and reaches the returning store while that reaches no store that recovered, still gets the old outcomes. To those two it is a plain restart with peers down. That is [the limit of `--without`](two-lost-sites-need-recover.md).
 
 **Cost.** Two numbers in a peer's record and two in a channel's, and one in the envelopes to a store that was once given up. A store that starts while a peer is down gives packagers no outcomes
 for 2 s, in which it could not vote either.

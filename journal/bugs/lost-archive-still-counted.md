@@ -16,7 +16,7 @@ It would also miss a new archive that is claimed and records nothing.
 **Cost.** One small message every 5 s from a second home to each store of each channel. While an archive is out of reach, or too full to take a canary, stores also keep what it had reported and they had not yet freed:
 up to `retention` more. After a short fault that lasts until the packager's next look at the claim, a span at most. Older stores skip the message and older packagers do not send it, so the fix needs both upgraded.
 
-**What it cannot do.** Stores still go by the last report until a packager notices the loss, which takes a minute if the archive hangs, and for as long as none of the region's packagers can reach them.
+**What it cannot do.** Stores still go by the last report until a packager notices the loss, which takes a minute if the archive hangs. A region that has fallen silent [no longer counts](freed-on-a-stale-report.md).
 
 **Tests.** `TestAnArchiveCountsUntilAnOwnerMissesItAndNoOtherSpeaksForIt`, `TestALostArchiveDoesNotCountForARemovedChannel`, `TestAnOwnerWithNoReportRepeatsWhichArchiveItFinds` and
 `TestAPackagerSaysWhenItCannotVouchForItsArchive` fail without the fix. On real processes the floor stayed and 35 of 35 segments answered, in one run each with a dead folder, a backlog, and another region's disk.

@@ -50,6 +50,7 @@ var blanks = [...]func() Message{
 	60: func() Message { return new(Flawed) },
 	65: func() Message { return new(StatusHeard) },
 	80: func() Message { return new(Late) },
+	81: func() Message { return new(OldGaps) },
 
 	100: func() Message { return new(Anchors) },
 	108: func() Message { return new(Evidence) },

@@ -56,6 +56,7 @@ var samples = []Message{
 		Mark: 9, Serial: 2, Duties: []Duty{{Region: "north", Keeps: time.Hour, Wanted: []int64{30, math.MaxInt64}, Widened: 1}},
 	}},
 	&Claimed{Archive: 77},
+	&OldGaps{Track: 2, Slots: []int64{30, 60}},
 	&Leaving{Track: 1, Slot: 7, Nonce: 9, Take: true},
 	&Staying{Leaving: Leaving{Track: 1, Slot: 7, Nonce: 9}, Keeps: true},
 	&question,

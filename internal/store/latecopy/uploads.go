@@ -3,6 +3,7 @@ package latecopy
 import (
 	"slices"
 
+	"lockstep/internal/base/span"
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/protocol/wire"
 	"lockstep/internal/store/catchup"
@@ -13,6 +14,14 @@ import (
 
 // Takes reports whether the slot is a gap inside the retention.
 func (t *Track) Takes(n timeline.Slot) bool { return t.IsGap(n) && n >= t.ch.ExpiredBelow() }
+
+// TakesExpired is Takes for a gap that is past the retention. Only an encoder that states its time is believed so late, since another's
+// clock may be slow. A channel whose end is past the retention may be archived at any moment, and takes none.
+func (t *Track) TakesExpired(n timeline.Slot) bool {
+	ch := t.ch
+	return t.IsGap(n) && n < ch.ExpiredBelow() && ch.ExpiredBelow() < ch.Cfg.End && ch.supply.EncoderReports() &&
+		ch.Cfg.Trusts(ch.Site, n) && !ch.TakenDown.Has(n)
+}
 
 // Begin reports whether an upload is wanted, for a slot that Takes late copies.
 func (t *Track) Begin(n timeline.Slot) (keep bool, err error) {
@@ -80,6 +89,23 @@ func (t *Track) KeepLosers(from, to timeline.Slot) {
 	}
 }
 
+// KeepPassed takes what the store holds of the gaps whose outcomes it has missed, before a peer's low watermark passes them.
+// A copy of a slot that may have been such a gap counts as lost.
+func (t *Track) KeepPassed(below timeline.Slot) {
+	passed := span.Range(t.ch.LowWatermark.Below, below)
+	if len(passed) == 0 || !t.ch.Active() {
+		return
+	}
+	for from, to := range t.OldGaps().Intersect(passed).Ranges() {
+		t.KeepLosers(from, to)
+	}
+	for _, r := range t.Open().Within(t.ch.LowWatermark.Below, below) {
+		if r.From < t.GapsKnownFrom() && r.Val.HasCopy() {
+			t.ch.LateCopies.NoteLost(t.ch.Clock.Running())
+		}
+	}
+}
+
 // Lend tells the other sites of the slot's loan, if it has one.
 func (t *Track) Lend(n timeline.Slot) {
 	if t.ch.keeper.loans.Of(t.Track, n) != nil {
@@ -91,7 +117,7 @@ func (t *Track) Lend(n timeline.Slot) {
 func (t *Track) ListGaps(reply *wire.Reply) {
 	for _, done := range reply.Done[t.Index] {
 		for n := done.From; n < done.To; n++ {
-			if !t.Takes(n) || !t.ch.LateCopies.Lacks(t.LateKey(n)) {
+			if !t.Takes(n) && !t.TakesExpired(n) || !t.ch.LateCopies.Lacks(t.LateKey(n)) {
 				continue
 			}
 			if reply.Gaps == nil {

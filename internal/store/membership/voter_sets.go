@@ -25,6 +25,7 @@ type reminder struct {
 func (ch *Channel) RemindOfVoterSets(p *health.Peer) {
 	if ch.reminded.to != p || ch.Clock.Since(ch.reminded.at) >= policy.Repeat {
 		ch.reminded = reminder{p, ch.Clock.Now.Mono}
+		ch.TellOldGaps(p)
 		ch.Tell(p, &wire.VoterSets{LowWatermark: ch.LowWatermark, Chain: ch.voterSets, Blackouts: ch.Blackouts})
 	}
 }
@@ -76,6 +77,7 @@ func (ch *Channel) learnVoterSets(news ...voterset.Set) {
 
 func (ch *Channel) tellVoterSets() {
 	for _, p := range ch.concerned() {
+		ch.TellOldGaps(p)
 		ch.Tell(p, &wire.VoterSets{LowWatermark: ch.LowWatermark, Chain: ch.voterSets, Blackouts: ch.Blackouts})
 	}
 }

@@ -37,11 +37,15 @@ func (ch *Channel) Tend(end timeline.Slot) (save bool) {
 	if passed && ch.Cfg != nil { // this is the dearest limit to work out
 		mark, passed = ch.Archives.LastMark(min(mark.Below, ch.keptFrom()))
 	}
+	if passed && ch.Active() { // only a peer can say whether such a copy is of a gap
+		mark, passed = ch.Archives.LastMark(ch.FirstUndecidedCopy(ch.LowWatermark.Below, mark.Below))
+	}
 	return passed && ch.RaiseLowWatermark(mark)
 }
 
 // TellLowWatermark also tells p what is kept below it.
 func (ch *Channel) TellLowWatermark(p *health.Peer) {
+	ch.TellOldGaps(p)
 	ch.Tell(p, ch.Archives.announce(ch.LowWatermark))
 }
 
@@ -124,6 +128,7 @@ func (ch *Channel) RaiseLowWatermark(mark outcome.Bookmark) (save bool) {
 		stored = stored.Union(ch.spansSuspected(first, end))
 	}
 	for _, t := range ch.Tracks {
+		t.RememberGaps(from, mark.Below)
 		t.Close(0, mark.Below)
 	}
 	ch.expire(ch.Archives.raise(from, mark.Below, stored))

@@ -60,7 +60,7 @@ func (t *Track) AppendSnapshot(b []byte) []byte {
 	for _, known := range t.inits.known {
 		b = t.appendInit(b, known.digest)
 	}
-	b = t.appendRunInits(b)
+	b = t.appendOldGaps(t.appendRunInits(b))
 	for i := range t.open {
 		sp := &t.open[i]
 		if sp.Val.Mine().Binding() || sp.Val.HasCopy() || sp.Val.Spared != 0 {
@@ -87,6 +87,8 @@ func (t *Track) Replay(kind uint8, c *codec.Coder, file uint32, ledgerFrom timel
 		t.open.Set(sp.From, sp.To, sp.Val)
 	case EntryRecord:
 		t.replayEntry(c, file, ledgerFrom)
+	case OldGapsRecord:
+		t.codeOldGaps(c)
 	case SuspectRecord:
 		t.replaySuspect(c)
 	}

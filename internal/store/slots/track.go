@@ -22,6 +22,8 @@ type Track struct {
 	ledger span.Map[Entry]
 	inits  inits
 	clear  timeline.Slot
+
+	oldGaps span.Set[timeline.Slot] // see old_gaps.go
 }
 
 // Open returns the undecided slots that have a range. Callers may change a range's exported fields, and nothing else.

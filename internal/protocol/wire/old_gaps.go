@@ -1,0 +1,21 @@
+package wire
+
+import (
+	"lockstep/internal/base/codec"
+	"lockstep/internal/base/span"
+	"lockstep/internal/media/timeline"
+	"lockstep/internal/protocol/fields"
+)
+
+// OldGaps says which of a track's slots below the sender's low watermark were gaps. It goes ahead of that watermark, so that a store
+// which has missed their outcomes keeps what it has of them as late copies.
+type OldGaps struct {
+	Track uint8
+	Slots span.Set[timeline.Slot]
+}
+
+func (*OldGaps) kind() kind { return 81 }
+func (m *OldGaps) code(c *codec.Coder) {
+	codec.Uint(c, &m.Track)
+	fields.Slots(c, &m.Slots)
+}

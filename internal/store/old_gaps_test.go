@@ -1,0 +1,87 @@
+package store
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"lockstep/internal/base/span"
+	"lockstep/internal/media/timeline"
+	"lockstep/internal/outcome"
+	"lockstep/internal/plan/config"
+	"lockstep/internal/protocol/wire"
+	"lockstep/internal/store/slots"
+)
+
+// afterALongCut returns a trio in which c has the only copy of slot 101. It is still cut off, and the others have made that slot
+// a gap, archived it, forgotten its outcome and restarted.
+func afterALongCut(t *testing.T) *trio {
+	r := afterOneSlot(t)
+	r.replan(func(c *config.Cluster) {
+		c.Regions, c.Retention = append(c.Regions, config.Region{Name: "south"}), 30*time.Second
+	})
+	r.cutLinks([2]string{"a", "c"}, [2]string{"b", "c"})
+	r.deliver(101, "", "", "only c's")
+	for range 90 {
+		r.feed(time.Second)
+		r.archive("north", 110, 1)
+		r.archive("south", 110, 2)
+	}
+	r.restartAllAfter(time.Second)
+	r.restartAllAfter(time.Second) // the second start reads a checkpoint
+	if a := r.hosts[0].news(); a.LowWatermark.Below != 110 || a.tracks[0].Ledger().At(101) != nil {
+		t.Fatalf("the low watermark is %d", a.LowWatermark.Below)
+	}
+	return r
+}
+
+// expectOffered checks that a store has a late copy for the archives.
+func (h *host) expectOffered(n timeline.Slot, content string) {
+	h.tb.Helper()
+	h.feed(config.DefaultWaitForSite + time.Minute)
+	if due := h.reportLate("north", 1); len(due) != 1 || due[0].Slot != n || due[0].Value != lateValue(content) || !h.holdsLate(n, content) {
+		h.tb.Errorf("%s offers %+v, and has %+v", h.name, due, h.DiskStatus().Late)
+	}
+}
+
+func TestASiteThatWasAwayForLongerThanTheRetentionKeepsItsCopiesOfGaps(t *testing.T) {
+	r := afterALongCut(t)
+	r.cut = nil
+	r.hosts[2].expectOffered(101, "only c's")
+	if below := r.hosts[2].news().LowWatermark.Below; below != 110 {
+		t.Errorf("its low watermark stays at %d", below)
+	}
+}
+
+func TestAnEncoderThatKeepsForLongerThanTheRetentionFillsOldGaps(t *testing.T) {
+	r := afterALongCut(t)
+	a := r.hosts[0]
+	r.feed(5 * time.Second)
+	a.State(r.ch, ProgressReport{From: "encoder", Now: r.now.Wall.Sub(r.ch.Epoch)}, r.now)
+	if a.sendLate(100, "no gap") || !a.sendLate(105, "kept") {
+		t.Fatal("the store should want only the gap")
+	}
+	a.expectOffered(105, "kept")
+}
+
+func TestAnOutsideEncodersCopyOfAForgottenGapIsNotConfirmed(t *testing.T) {
+	r := afterALongCut(t)
+	r.ch.External = true
+	if keep, err := r.hosts[0].Begin(Ref{Channel: r.ch, Slot: 105}, r.now); keep || !errors.Is(err, ErrNotKept) {
+		t.Errorf("the host is told %t, %v", keep, err)
+	}
+}
+
+func TestACopyThatIsOlderThanAllRememberedGapsCountsAsLost(t *testing.T) {
+	r := afterALongCut(t)
+	c := r.hosts[2]
+	var later span.Set[timeline.Slot]
+	for i := range timeline.Slot(slots.MaxOldGaps) {
+		later = append(later, 102+2*i, 103+2*i)
+	}
+	c.news().hearFact(&wire.OldGaps{Slots: later})
+	c.news().hearFact(&wire.LowWatermark{Bookmark: outcome.Bookmark{Below: 110, PeriodStart: 100}})
+	if lost := c.DiskStatus().Late.GivenUp; lost != 1 {
+		t.Errorf("%d are counted as lost", lost)
+	}
+}

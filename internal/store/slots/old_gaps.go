@@ -1,0 +1,91 @@
+package slots
+
+import (
+	"slices"
+
+	"lockstep/internal/base/codec"
+	"lockstep/internal/base/span"
+	"lockstep/internal/media/timeline"
+	"lockstep/internal/outcome"
+	"lockstep/internal/protocol/fields"
+	"lockstep/internal/protocol/wire"
+	"lockstep/internal/store/health"
+)
+
+// Outcomes go with the low watermark, but a gap's media may turn up at any time: a site that was away may have the only copy.
+// So a track remembers which slots were gaps, and tells a peer before it tells it of the watermark.
+
+// OldGapsRecord holds those of one track. The number is a released format.
+const OldGapsRecord uint8 = 53
+
+// MaxOldGaps is how many runs of them a track remembers. The oldest give way.
+const MaxOldGaps = 512
+
+// NoteOldGaps adds slots that are known to be gaps in pictures or sound.
+func (t *Track) NoteOldGaps(gaps span.Set[timeline.Slot]) {
+	if len(gaps) == 0 || t.IsText() || !t.Channel.Cluster.Gate.Writes(outcome.Corrected) {
+		return
+	}
+	all := t.oldGaps.Union(gaps)
+	if all = all[max(0, len(all)-2*MaxOldGaps):]; !slices.Equal(all, t.oldGaps) {
+		t.oldGaps = all
+		t.Channel.Commits.Records = t.appendOldGaps(t.Channel.Commits.Records)
+	}
+}
+
+// RememberGaps notes the ledger's gaps in [from, to), which the low watermark is passing.
+func (t *Track) RememberGaps(from, to timeline.Slot) {
+	if t.Channel.Cfg == nil {
+		return
+	}
+	var gaps span.Set[timeline.Slot]
+	for _, e := range t.ledger.Within(from, to) {
+		if e.Val.IsLost() {
+			gaps = gaps.Union(span.Range(e.From, min(e.To, to)))
+		}
+	}
+	t.NoteOldGaps(gaps)
+}
+
+// OldGaps returns those that the track remembers, but for any that are taken down.
+func (t *Track) OldGaps() span.Set[timeline.Slot] { return t.oldGaps.Minus(t.Channel.TakenDown) }
+
+// GapsKnownFrom returns the slot below which the track may have forgotten gaps.
+func (t *Track) GapsKnownFrom() timeline.Slot {
+	if len(t.oldGaps) < 2*MaxOldGaps {
+		return BeforeAll
+	}
+	return t.oldGaps[0]
+}
+
+// TellOldGaps must come before any message that gives a store the low watermark.
+func (ch *Channel) TellOldGaps(p *health.Peer) {
+	for _, t := range ch.Tracks {
+		if len(t.oldGaps) > 0 && p != nil && p.IsStore {
+			ch.Tell(p, &wire.OldGaps{Track: t.Index, Slots: t.oldGaps})
+		}
+	}
+}
+
+// FirstUndecidedCopy returns the first slot of [from, to) that has a copy here and no outcome, or else to.
+func (ch *Channel) FirstUndecidedCopy(from, to timeline.Slot) timeline.Slot {
+	for _, t := range ch.Tracks {
+		ranges := t.open.Within(from, to)
+		for i := range ranges {
+			if ranges[i].Val.HasCopy() {
+				to = min(to, ranges[i].From)
+				break
+			}
+		}
+	}
+	return to
+}
+
+func (t *Track) appendOldGaps(b []byte) []byte {
+	if len(t.oldGaps) == 0 {
+		return b
+	}
+	return t.AppendRecord(b, OldGapsRecord, t.codeOldGaps)
+}
+
+func (t *Track) codeOldGaps(c *codec.Coder) { fields.Slots(c, &t.oldGaps) }
