@@ -109,6 +109,7 @@ func (f *ProgressSource) Idling(ch *config.Channel, from Sender, now time.Durati
 	defer f.mu.Unlock()
 	isHeld := slices.ContainsFunc(f.holds, func(since []time.Duration) bool { return len(since) > 0 })
 	switch {
+	case f.habits.Silence == SilenceKept:
 	case from.Host != f.sender.Host || from.Agent != f.sender.Agent || isHeld || !f.isStalled(ch, now):
 	case f.idleAt <= f.heardAt || now-f.idleAt > 2*patience(ch):
 		f.idleAt = now

@@ -46,7 +46,7 @@ func TestAKeylessTrackGetsNoOtherKeyBeforeTheGateOpensAndIsAGapAfter(t *testing.
 		if record.Withholds(r.ch, picturesTrack) != withholds {
 			t.Errorf("slot %d withholds its pictures: %v", last, !withholds)
 		}
-		if !withholds && len(record.Key(&r.ch.Tracks[picturesTrack]).Wrapped) > 0 {
+		if !withholds && record.Key(&r.ch.Tracks[picturesTrack]).ID != [16]byte{} {
 			t.Errorf("slot %d has pictures under another class's key", last)
 		}
 		r.hosts[0].OpenGate(outcome.Corrected)

@@ -1,10 +1,12 @@
 package origin_test
 
 import (
+	"math"
 	"testing"
 	"time"
 
 	"lockstep/internal/outcome"
+	"lockstep/internal/packager"
 	"lockstep/internal/plan/config"
 	"lockstep/internal/protocol/presentation"
 )
@@ -29,5 +31,15 @@ func TestADelayHoldsAtTheEndThoughThePlanDoesNotSayThatTheSourceIsLate(t *testin
 		r.pass(10 * time.Second)
 		r.get(uk(playlist)).endsAt(r.edge - 25)
 		r.get("/time?channel=news").has(time.Now().Add(-40 * time.Second).UTC().Format("2006-01-02T15:04:05"))
+	})
+}
+
+func TestWithNoSlotAtHandADelayAllowsForTheLatestSource(t *testing.T) {
+	simulate(t, func(r *rig) {
+		r.ch = r.ch.EndingAt(r.edge + 1)
+		r.origin.Reconfigure(&config.Cluster{Channels: []*config.Channel{r.ch}, Window: window, MaxSourceSkew: time.Minute, Outputs: []config.Output{{Name: "uk", Delay: time.Minute}}})
+		r.origin.Publish(packager.View{Channel: r.ch, Edge: r.ch.First - 1, EndMissing: true, FreshUntil: math.MaxInt64})
+		r.get(uk(r.segmentPath(r.edge - 55))).held()
+		r.get(uk(r.segmentPath(r.edge - 65))).is(200)
 	})
 }
