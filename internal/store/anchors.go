@@ -1,6 +1,8 @@
 package store
 
 import (
+	"slices"
+
 	"lockstep/internal/outcome"
 	"lockstep/internal/protocol/anchor"
 	"lockstep/internal/protocol/wire"
@@ -27,6 +29,7 @@ func (ch *channel) anchorScene() *anchor.Scene {
 	scene := &anchor.Scene{
 		Now: ch.Clock.Now.Mono, Host: ch.HostNow(), Channel: cfg, MaxSkew: s.cluster.MaxSourceSkew,
 		Me: s.site, VoterSet: newest.VoterSet, Member: newest.Member, Token: ch.voters.Token(), MayVote: s.self.Started() && s.Writes(outcome.Presented),
+		Unlike: ch.comparison.IsUnlikeOthers(),
 	}
 	for _, p := range newest.Peers {
 		if p.Live() {
@@ -51,6 +54,9 @@ func (ch *channel) tendAnchors(news func(*anchor.Scene)) {
 		news(scene)
 	}
 	ch.carryOutForAnchors(ch.anchors.Step(scene))
+	if !ch.anchors.IsPlaced(scene) {
+		ch.comparison.ForgetLikeness()
+	}
 }
 
 func (ch *channel) carryOutForAnchors(do anchor.Actions) {
@@ -71,6 +77,29 @@ func (ch *channel) observeFeeds(r *anchor.Report) {
 	if r != nil {
 		ch.tendAnchors(func(scene *anchor.Scene) { ch.anchors.Observe(r, scene) })
 	}
+}
+
+// withUnanchored adds to an encoder's pending slots those whose frames it keeps until other sites are back to decide their anchor.
+func (ch *channel) withUnanchored(pending [][]Slots) [][]Slots {
+	scene := ch.anchorScene()
+	if scene == nil {
+		return pending
+	}
+	from, to := ch.anchors.Waiting(scene)
+	if from >= to {
+		return pending
+	}
+	pending = slices.Clone(pending)
+	for i, ranges := range pending {
+		kept := Slots{From: from, To: to}
+		if len(ranges) > 0 {
+			kept.From = max(from, ranges[len(ranges)-1].To)
+		}
+		if kept.From < kept.To && i < len(ch.tracks) && !ch.tracks[i].IsText() {
+			pending[i] = append(slices.Clip(ranges), kept)
+		}
+	}
+	return pending
 }
 
 func (ch *channel) hearAnchors(p *health.Peer, m *wire.Anchors) {

@@ -44,3 +44,71 @@ func TestNoAnchorIsDecidedWhileAnOlderReleaseRuns(t *testing.T) {
 		t.Errorf("with the gate open, it gets %v", got)
 	}
 }
+
+// feedAt has each running host's encoder report a feed whose timestamps are so far ahead of the time.
+func (r *trio) feedAt(lasts time.Duration, encoders []*anchor.Follower, ahead ...time.Duration) {
+	for range lasts / StateEvery {
+		r.run(StateEvery)
+		for i, h := range r.hosts {
+			f := encoders[i]
+			if i < len(ahead) {
+				stamp := timeline.PTSOf(r.now.Wall.Sub(r.ch.Epoch) + ahead[i])
+				f.Picture(anchor.Primary, stamp, stamp, r.now.Mono)
+			}
+			h.State(r.ch, ProgressReport{Feeds: f.Report(r.now.Mono), Pending: [][]Slots{nil}}, r.now)
+			reply, _ := h.Reply(r.ch)
+			f.Hear(reply.Anchors, r.now.Mono)
+		}
+	}
+}
+
+func newFedTrio(t *testing.T) (*trio, []*anchor.Follower) {
+	r := newTrio(t)
+	r.ch.Feed = &config.Feed{FindOffset: true}
+	r.hosts[0].OpenGate(outcome.Presented)
+	return r, []*anchor.Follower{anchor.NewFollower(1), anchor.NewFollower(2), anchor.NewFollower(3)}
+}
+
+func TestSlotsWhoseFramesWaitForAnAnchorAreNotGivenUpAsTheOtherSitesReturn(t *testing.T) {
+	r, encoders := newFedTrio(t)
+	all := r.hosts
+	r.feedAt(10*time.Second, encoders, 0)
+	r.hosts = all[:1]
+	r.feedAt(6*time.Second, encoders, 0)
+	first := r.ch.SlotAt(r.now.Wall) + 1
+	r.feedAt(40*time.Second, encoders, time.Hour)
+	r.hosts = all
+	for i := 0; i < 50 && encoders[0].Anchors(anchor.Primary) == nil; i++ {
+		r.feedAt(StateEvery, encoders, time.Hour)
+	}
+	if got := encoders[0].Anchors(anchor.Primary); len(got) != 1 || got[0].From != first {
+		t.Errorf("its anchors are %v, want one from slot %d", got, first)
+	}
+	if gaps := all[0].news().lead().Ledger().Within(first, config.Forever); len(gaps) > 0 {
+		t.Errorf("slot %d is given up", gaps[0].From)
+	}
+}
+
+func TestATimingThatWasTakenOnTrustIsRefusedOnceItsPicturesAreUnlikeTheOthers(t *testing.T) {
+	for name, c := range map[string]struct {
+		unlikeFrom int
+		placed     bool
+	}{"other timestamps": {0, false}, "a delay": {99, true}, "a delay, and a spell of other pictures": {8, true}} {
+		r, encoders := newFedTrio(t)
+		r.feedAt(20*time.Second, encoders, 0, 0, -2*time.Second)
+		for slot := range 14 {
+			ref := Ref{Channel: r.ch, Slot: r.ch.SlotAt(r.now.Wall) - 1}
+			for site, h := range r.hosts {
+				e := outcome.Evidence{Measured: true, Fingerprint: uint64(1 + site/2), Size: 1000, Pictures: 50, Luma: [8]byte{100}}
+				if site == 2 && slot >= c.unlikeFrom {
+					e.Luma[0] = 200
+				}
+				h.sendWith(e, ref)
+			}
+			r.feedAt(2*time.Second, encoders, 0, 0, -2*time.Second)
+		}
+		if got := encoders[2].Anchors(anchor.Primary); got != nil != c.placed {
+			t.Errorf("with %s, its anchors are %v", name, got)
+		}
+	}
+}

@@ -41,6 +41,9 @@ func (s *Store) State(cfg *config.Channel, st ProgressReport, now timeline.Insta
 	if err != nil {
 		return
 	}
+	if st.Feeds != nil {
+		st.Pending = t.ch.withUnanchored(st.Pending)
+	}
 	t.ch.supply.Hear(st)
 	t.ch.cues.HearSignals(st.Signals)
 	t.ch.observeFeeds(st.Feeds)

@@ -14,15 +14,17 @@ import (
 // Each input's cues are stated as they arrive, whether or not it is on air: the stores know which input has each slot, and
 // when. A cue names a picture, so it is stated again if another anchor comes to place that picture.
 
-// heardCue is an SCTE-35 section whose picture has yet to come, or that has yet to be placed.
+// heardCue is an SCTE-35 section whose picture has yet to come, whose break has yet to run out, or that has yet to be placed.
 type heardCue struct {
 	section string
 	timed   bool          // it names its picture; any other is due as it arrives
 	due     timeline.PTS  // that picture's
+	lasts   timeline.PTS  // its break, if it starts just one and says so
 	heard   timeline.PTS  // the decode time of the picture before it
 	waited  time.Duration // since that came
 	doubted int           // so many more pictures must show that it is of this time base
 	sent    time.Duration // zero until an anchor has dated it
+	ends    time.Duration // where its break was first to run out
 	stated  cue.Signal    // zero until an anchor has placed it
 }
 
@@ -36,6 +38,9 @@ func (f *feed) hearCue(section []byte) {
 		return
 	}
 	c := heardCue{section: string(section), timed: parsed.Timed, due: parsed.Time, heard: f.clock.lastDTS, waited: f.now.Mono - f.clock.at}
+	if a := parsed.Actions[0]; len(parsed.Actions) == 1 && a.Verb == scte35.Out {
+		c.lasts = timeline.PTS(min(a.Duration, cue.Ticks(cue.Longest)))
+	}
 	if c.timed && f.clock.begun && (c.waited > picturesPause || !c.suits(c.heard)) {
 		c.doubted = 2 // the first may be an old one, which only the start of the next has ended
 	}
@@ -64,7 +69,7 @@ func (f *feed) stateCues() {
 	pending := f.cues[:0]
 	for _, c := range f.cues {
 		f.stateCue(&c)
-		if c.doubted > 0 || c.timed && mpegts.Between(f.clock.lastDTS, c.due) > 0 {
+		if c.doubted > 0 || c.timed && mpegts.Between(f.clock.lastDTS, c.due+c.lasts) > 0 {
 			pending = append(pending, c)
 		}
 	}
@@ -85,9 +90,16 @@ func (f *feed) stateCue(c *heardCue) {
 	}
 	s := cmp.Or(c.stated, cue.Signal{Section: c.section, At: heard + c.waited, Sent: c.sent, Source: cue.SourceOf(f.which)})
 	if c.timed {
-		// The cue's own time is rounded down, so this is rounded up. A splice on a slot's boundary then stays there.
-		offset := -(-f.cueAnchor(c.due).Offset).Unwrap(0)
-		s.At = c.due.Unwrap(f.sourceNow()-offset) + offset
+		if c.stated.IsZero() || mpegts.Between(f.clock.lastDTS, c.due) >= 0 {
+			s.At = f.placeSplice(c.due)
+		}
+		c.ends = cmp.Or(c.ends, s.At+mpegts.Between(0, c.lasts))
+		if ends := f.placeSplice(c.due + c.lasts); c.lasts > 0 && ends > c.ends+leap {
+			s.Ends = ends
+		}
+		if s.Ends != c.stated.Ends && !c.stated.IsZero() && c.stated.At < f.sourceNow() {
+			f.say("the feed stalled in an ad break, which may be listed ahead of its pictures; its end is moved", "by", (s.Ends - c.ends).Round(time.Millisecond))
+		}
 	}
 	if n := f.cfg.Segment.Into(s.At + rounding); s == c.stated || n < f.from || n >= f.until {
 		return
@@ -95,6 +107,12 @@ func (f *feed) stateCue(c *heardCue) {
 	s.Decision = f.follower.Decided()
 	c.stated = s
 	f.out.Signal(s)
+}
+
+// placeSplice returns when a cue's picture airs. The cue's own time is rounded down, so this is rounded up. A splice on a slot's boundary then stays there.
+func (f *feed) placeSplice(due timeline.PTS) time.Duration {
+	offset := -(-f.cueAnchor(due).Offset).Unwrap(0)
+	return due.Unwrap(f.sourceNow()-offset) + offset
 }
 
 // cueAnchor returns the one that places a cue's picture. It may be one still to come.

@@ -2,9 +2,12 @@ package transcoder_test
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
+	"lockstep/internal/media/scte35"
+	"lockstep/internal/media/timeline"
 	"lockstep/internal/plan/config"
 	"lockstep/internal/protocol/anchor"
 )
@@ -110,5 +113,26 @@ func TestABackupWithBreaksOfItsOwnDoesNotSpeakForThePrimary(t *testing.T) {
 	s.announce(b, 3*perSlot)
 	if s.play(6 * perSlot); len(s.listed) > 0 {
 		t.Errorf("these are listed: %v", s.listed)
+	}
+}
+
+// One that falls due in the stall is listed on the gap, as it would have to be after a loss.
+func TestABreakEndsAtItsPictureThoughItsFeedStalls(t *testing.T) {
+	const stall, lasts = 3 * perSlot, 10 * perSlot
+	for _, stallsAfter := range []int{-2 * perSlot, -10, 2 * perSlot} {
+		p := newPlayout(anchor.Primary)
+		s := newStory(t, asItIs, p)
+		due := p.picture + 3*perSlot
+		p.sections = [][]byte{scte35.Insert(scte35.Action{Duration: lasts * frameTicks}, p.stamp(timeline.PTS(due*frameTicks)))}
+		s.play(3*perSlot + stallsAfter)
+		p.stalls = stall
+		s.play(20 * perSlot)
+		shown := s.showings(anchor.Primary)[due+lasts]
+		if len(s.closed) != 1 || len(shown) != 1 || (s.closed[0].End-s.cfg.Segment.Times(first)-shown[0]).Abs() >= frameTime {
+			t.Errorf("with a stall %d pictures into it, the break is %+v, and its last picture airs at %v", stallsAfter, s.closed, shown)
+		}
+		if s.expectListed(0, due); !strings.Contains(s.at[0].log.String(), "stalled in an ad break") {
+			t.Errorf("with a stall %d pictures into it, the encoder logs nothing", stallsAfter)
+		}
 	}
 }

@@ -71,6 +71,7 @@ type feed struct {
 	credit     credit
 
 	runs       []*Run
+	defersRuns bool            // see backlog.go
 	failures   map[lane]string // why ffmpeg last ended, unless it has made a slot since
 	early      []early
 	madeTo     timeline.Slot // one past the last of which it has made any track
@@ -284,6 +285,7 @@ func (f *feed) tick() {
 		f.encodingAt = now.Mono
 	}
 	f.runs = slices.DeleteFunc(f.runs, func(r *Run) bool { return r.over })
+	f.launchDeferred()
 	for _, r := range f.runs {
 		if r.lane == picturesLane {
 			f.encodingAt = now.Mono

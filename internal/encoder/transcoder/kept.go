@@ -6,6 +6,7 @@ import (
 	"lockstep/internal/media/mpegts"
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/plan/config"
+	"lockstep/internal/protocol/anchor"
 )
 
 // The voters' decisions come after the frames that they are about: an anchor some tenths of a second after a jump, and a
@@ -32,6 +33,7 @@ func (e event) size() int { return eventBytes + len(e.unit.Data) }
 type kept struct {
 	events []event
 	bytes  int
+	waits  bool // it keeps events for anchor.WaitsFor
 }
 
 // admit takes each event as it comes.
@@ -41,6 +43,7 @@ func (f *feed) admit(e event) {
 		f.handle(e, true)
 		return
 	}
+	f.kept.waits = f.follower.Waits(f.which, f.now.Mono)
 	f.kept.push(e)
 	for f.kept.overflows() {
 		f.handle(f.kept.pop(), false)
@@ -50,7 +53,14 @@ func (f *feed) admit(e event) {
 func (k *kept) push(e event) { k.events, k.bytes = append(k.events, e), k.bytes+e.size() }
 
 func (k *kept) overflows() bool {
-	return len(k.events) > 0 && (k.bytes > mostKept || k.events[len(k.events)-1].at-k.events[0].at > keepFor)
+	return len(k.events) > 0 && (k.bytes > mostKept || k.events[len(k.events)-1].at-k.events[0].at > k.lasts())
+}
+
+func (k *kept) lasts() time.Duration {
+	if k.waits {
+		return anchor.WaitsFor
+	}
+	return keepFor
 }
 
 func (k *kept) pop() event {
@@ -65,12 +75,12 @@ func (f *feed) catchUp() {
 	if len(f.kept.events) == 0 || !f.isWanted() {
 		return
 	}
-	for len(f.kept.events) > 0 && f.now.Mono-f.kept.events[0].at > keepFor {
+	for len(f.kept.events) > 0 && f.now.Mono-f.kept.events[0].at > f.kept.lasts() {
 		f.handle(f.kept.pop(), false)
 	}
 	start, first := 0, config.Forever
 	for i, e := range f.kept.events {
-		if !e.unit.Key || e.unit.Stream != f.video {
+		if !f.isKeyframe(e) {
 			continue
 		}
 		at := f.place(e.unit.PTS, f.clock.anchor)
@@ -78,6 +88,9 @@ func (f *feed) catchUp() {
 		if f.cfg.Segment.Into(at+soundAhead) < first {
 			start = i
 		}
+	}
+	if len(f.kept.events) > 0 && f.now.Mono-f.kept.events[start].at > keepFor {
+		f.divideBacklog(start)
 	}
 	for i := range len(f.kept.events) {
 		f.handle(f.kept.pop(), i >= start)

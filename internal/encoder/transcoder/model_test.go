@@ -26,6 +26,7 @@ type story struct {
 
 	board  cue.Board
 	before outcome.Cues
+	closed []cue.Break
 	listed map[uint32][]time.Duration // the starts of each event's breaks, since the first slot
 }
 
@@ -123,6 +124,9 @@ func (s *story) play(frames int) {
 		for _, b := range cue.Unpack(s.before) {
 			if b.Opens >= at(slot) {
 				s.listed[b.Event] = append(s.listed[b.Event], b.Start-at(0))
+			}
+			if b.Closed() {
+				s.closed = append(s.closed, b)
 			}
 		}
 	}

@@ -100,7 +100,7 @@ func (f *feed) coverSlot(l lane, n timeline.Slot, key mpegts.Unit, at time.Durat
 	} else {
 		f.startWithPictures(r)
 	}
-	r.process = f.launch(r)
+	r.process = f.start(r)
 	f.runs, f.launchAt = append(f.runs, r), f.eventAt+launchEvery
 	return r.until
 }

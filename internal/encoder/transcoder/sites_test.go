@@ -40,6 +40,7 @@ type place struct {
 	saved   []byte // its record
 	ffmpegs []*concealer
 	skew    time.Duration // of its hosts' clocks
+	unlike  int           // slots that it has made with other pictures than the other two, since it was placed
 	report  wire.ProgressReport
 }
 
@@ -112,7 +113,7 @@ func (all *sites) change(edit func(*config.Feed)) {
 
 func (all *sites) scene(i int) *anchor.Scene {
 	now := all.now(i)
-	s := &anchor.Scene{Now: now.Mono, Host: now.Wall.Sub(all.cfg.Epoch), Channel: all.cfg, MaxSkew: 2 * time.Minute, Me: outcome.Site(i), Member: true, Token: 1, MayVote: true}
+	s := &anchor.Scene{Now: now.Mono, Host: now.Wall.Sub(all.cfg.Epoch), Channel: all.cfg, MaxSkew: 2 * time.Minute, Me: outcome.Site(i), Member: true, Token: 1, MayVote: true, Unlike: all.at[i].unlike >= 3}
 	for other := range outcome.Site(outcome.Sites) {
 		if other != s.Me && !all.cutOff {
 			s.Live = s.Live.With(other)
@@ -154,6 +155,9 @@ func (all *sites) step(i int) {
 		p.voter.Observe(p.report.Feeds, scene)
 	}
 	do := p.voter.Step(scene)
+	if !p.voter.IsPlaced(scene) {
+		p.unlike = 0
+	}
 	if do.Save {
 		var c codec.Coder
 		p.voter.Code(&c)

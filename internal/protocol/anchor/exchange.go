@@ -45,6 +45,8 @@ type Answer struct {
 	Now      time.Duration
 	Inputs   [Inputs]Placement
 	Switches Switches
+	// Waits says that an input's time base has been waiting for other sites, so its frames are kept for WaitsFor.
+	Waits [Inputs]bool
 }
 
 // Placement is the part of an Answer about one input.
@@ -93,6 +95,11 @@ func (a *Answer) Code(c *codec.Coder) {
 		p.Selection.code(c)
 	}
 	a.Switches.code(c)
+	if c.Later() && (c.Reading() || a.Waits != [Inputs]bool{}) {
+		for i := range a.Waits {
+			codec.Bool(c, &a.Waits[i])
+		}
+	}
 }
 
 func codeAnchors(c *codec.Coder, all *[]Anchor) {

@@ -112,6 +112,11 @@ func (f *Follower) Now(now time.Duration) time.Duration {
 	return f.answer.Now + now - f.answeredAt
 }
 
+// Waits reports whether an input's frames are to be kept for WaitsFor. So they are while they have no anchor, and no store answers.
+func (f *Follower) Waits(input Input, now time.Duration) bool {
+	return f.answer != nil && (f.answer.Waits[input] || len(f.inputs[input].anchors) == 0 && now-f.answeredAt > answerLasts)
+}
+
 // Decided returns the number of the decision that the anchors are from.
 func (f *Follower) Decided() uint64 {
 	if f.answer == nil {

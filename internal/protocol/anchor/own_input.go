@@ -21,6 +21,10 @@ type ownInput struct {
 
 	runsOn     bool   // see runsOnInto
 	remembered uint64 // the last time base of which rememberSource has taken note
+	disproved  uint64 // the last whose timing was taken on trust, and wrongly
+
+	waits   bool // see waiting.go
+	aloneAt time.Duration
 
 	contradicted   bool
 	contradictedAt time.Duration
@@ -70,7 +74,7 @@ func (v *Voter) judge(i Input, s *Scene) {
 	in := &v.inputs[i]
 	fed := in.TimeBase != 0 && in.Silent < silence && s.Now-in.reading.at < silence
 	stamps, differing := v.compareStamps(i, s)
-	if fed && (v.isFarFromPeers(i, s) || differing == outcome.Sites-1) {
+	if fed && (v.isFarFromPeers(i, s) || differing == outcome.Sites-1 || v.disprove(i, stamps, s)) {
 		in.series, in.placedSeries, v.delays[i] = 0, 0, 0
 	}
 	confirmed, unsure := in.reading.at-in.beganAt >= confirmAfter, false
@@ -109,9 +113,9 @@ func (v *Voter) isFarFromPeers(i Input, s *Scene) bool {
 	return decided && isFar && (in.Series == 0 || v.isContradicted(i, s))
 }
 
-// isOld reports whether the time base began over maxDelay ago. Its timestamps alone may have come round again.
-func (in *ownInput) isOld(s *Scene) bool {
-	return between(in.First, in.reading.timestamp).Abs() > maxDelay || s.Now-in.beganAt > maxDelay
+// isOlder reports whether the time base began over so long ago. Its timestamps alone may have come round again.
+func (in *ownInput) isOlder(age time.Duration, s *Scene) bool {
+	return between(in.First, in.reading.timestamp).Abs() > age || s.Now-in.beganAt > age
 }
 
 func (in *ownInput) lastPicture() timeline.PTS { return advanced(in.reading.timestamp, -in.Silent) }
@@ -145,7 +149,7 @@ func (v *Voter) seekSeries(i Input, stamps stamping, s *Scene) (unsure bool) {
 	miss := between(anchor.Offset, v.fit(i, s)).Abs()
 	resumes := in.placedSeries == last.Series && between(in.placed.by(s.Now), in.reading.by(s.Now)).Abs() <= leastJump/2
 	// After a jump, a series that seems to fit may still be that of another time base. Where they began tells.
-	justJumped := in.Jumped && !in.isOld(s)
+	justJumped := in.Jumped && !in.isOlder(maxDelay, s)
 	beganAlike := between(v.decision.Firsts[i], in.First).Abs() <= window
 	jumpedSince := justJumped && last.Series != plannedSeries && anchor.Place(in.First, s.Host)+min(v.delays[i], 0) > decidedAt(last.Series)
 	isNew := in.placedSeries != last.Series && !jumpedSince // after a stall, a peer stays on the old series for a moment
@@ -231,13 +235,13 @@ func (v *Voter) sighting(i Input, s *Scene) Sighting {
 	if in.standing == Unfed {
 		return word
 	}
-	word.Fit, word.First, word.Shown, word.Marks = v.fit(i, s), in.First, in.Shown, in.Marks
+	word.Fit, word.First, word.Shown, word.Marks = v.fit(i, s), in.firstWithin(maxDelay, s), in.Shown, in.Marks
 	word.Faults, word.Series = in.Faults, in.series
 	if in.faultsAt != 0 {
 		word.Spoilt = max(word.Steady-(s.Now-in.faultsAt), 0)
 	}
-	if in.isOld(s) {
-		word.First = advanced(in.reading.timestamp, -maxDelay)
+	if in.waits {
+		word.First = in.firstWithin(WaitsFor, s)
 	}
 	if !in.Selection.Equal(v.decision.Selections[i]) {
 		word.Selection = in.Selection

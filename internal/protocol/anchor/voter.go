@@ -24,6 +24,8 @@ type Scene struct {
 	Member   bool            // this incarnation of the store is in it
 	Token    uint64          // names the incarnation
 	MayVote  bool            // the store trusts its disk, and the version gate is open
+
+	Unlike bool // since it was placed, the site's decoded slots have mostly been unlike those of two sites that agree
 }
 
 func (s *Scene) slotAt(t time.Duration) timeline.Slot { return max(s.Channel.Segment.Into(t), 0) }
@@ -159,6 +161,7 @@ func (v *Voter) Step(s *Scene) (do Actions) {
 	v.countVotes(s)
 	for i := range Inputs {
 		v.judge(i, s)
+		v.noteWaiting(i, s)
 	}
 	v.takePart(s)
 	v.noteTakeover(s)
@@ -224,7 +227,7 @@ func (v *Voter) Answer(s *Scene) *Answer {
 	}
 	a := &Answer{Number: v.decision.Number, Now: v.channelTime(s), Switches: v.decision.Switches}
 	for i := range Inputs {
-		a.Inputs[i].Selection = v.decision.Selections[i]
+		a.Inputs[i].Selection, a.Waits[i] = v.decision.Selections[i], v.inputs[i].waits
 		if !v.hasUnknownSeries(i) && !v.awaitsFirstDecision(i, s) {
 			a.Inputs[i].TimeBase, a.Inputs[i].Anchors = v.inputs[i].TimeBase, v.anchorsOf(i, v.inputs[i].series, s)
 		}

@@ -292,6 +292,10 @@ func (b *Board) start(s step) {
 	if !slices.ContainsFunc(b.breaks, repeats) {
 		b.breaks = append(b.breaks, fresh)
 	}
+	// After a stall, it runs on until its last picture has aired.
+	if one := &b.breaks[slices.IndexFunc(b.breaks, func(known Break) bool { return repeats(known) || known.Is(fresh) })]; one.Out == s.Section && one.End == 0 && s.Ends > one.end() {
+		one.End = min(s.Ends, one.Start+Longest)
+	}
 }
 
 // finish ends the break that a return is for: its own event's, or else the latest of its type, since many

@@ -41,6 +41,8 @@ type Signal struct {
 	Order    uint32 // among those that one fragment carries
 	// Withdrawn is 0, or when its input was given another programme. The splice that it announced is then void.
 	Withdrawn time.Duration
+	// Ends is 0, or where a later anchor has put the picture at which its break runs out.
+	Ends time.Duration
 }
 
 // Source is the input of a feed that a signal came in. It is 0 for any other, such as an outside encoder's or an operator's.
@@ -103,6 +105,9 @@ func CodeSignals(c *codec.Coder, all *[]Signal) {
 			codec.Uint(c, &s.Decision)
 			codec.Uint(c, &s.Order)
 			codec.Int(c, &s.Withdrawn)
+			if c.Later() && (c.Reading() || s.Ends != 0) {
+				codec.Int(c, &s.Ends)
+			}
 		}
 	})
 	if c.Reading() && len(*all) == 0 {

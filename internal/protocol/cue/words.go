@@ -50,7 +50,7 @@ func (b *Board) words() (words []heard) {
 		h := &placed[i]
 		for _, other := range b.signals {
 			if h.parsed.Timed && other.Decision > h.Decision && other.Source == h.Source && other.Section == h.Section && other.Sent < h.At {
-				h.At, h.Decision = other.At, other.Decision
+				h.At, h.Ends, h.Decision = other.At, other.Ends, other.Decision
 			}
 		}
 		if !isRepeat(placed[:i+1]) {

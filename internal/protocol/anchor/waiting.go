@@ -1,0 +1,43 @@
+package anchor
+
+import (
+	"time"
+
+	"lockstep/internal/media/timeline"
+)
+
+// A new anchor needs two sites. While a voter is alone with a time base that has none, its encoder keeps the frames
+// for longer than usual, and its store does not give their slots up. The anchor then starts where the time base did.
+
+// WaitsFor is for how long such frames are kept.
+const WaitsFor = 3 * time.Minute
+
+// noteWaiting follows judge. The wait ends when the encoder has an anchor, or the other sites have had time to give one.
+func (v *Voter) noteWaiting(i Input, s *Scene) {
+	in := &v.inputs[i]
+	switch {
+	case in.TimeBase == 0 || in.Series != 0:
+		in.waits = false
+	case len(v.current(s)) == 0:
+		in.waits, in.aloneAt = true, s.Now
+	case in.standing == Stray || s.Now-in.aloneAt > maxDelay:
+		in.waits = false
+	}
+}
+
+// Waiting returns the slots [from, to) of the active input that the site's encoder will make if it is given an anchor.
+func (v *Voter) Waiting(s *Scene) (from, to timeline.Slot) {
+	in, now := &v.inputs[v.active(s)], v.channelTime(s)
+	if !in.waits {
+		return 0, 0
+	}
+	return s.slotAt(now - between(in.firstWithin(WaitsFor, s), in.reading.by(s.Now)) - max(v.delays[v.active(s)], 0)), s.slotAt(now) + 1
+}
+
+// firstWithin returns the time base's first timestamp, or that of so long ago if it is older.
+func (in *ownInput) firstWithin(age time.Duration, s *Scene) timeline.PTS {
+	if in.isOlder(age, s) {
+		return advanced(in.reading.timestamp, -age)
+	}
+	return in.First
+}
