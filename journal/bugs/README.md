@@ -6,7 +6,6 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 
 | Entry | What is seen |
 |---|---|
-| [break-due-in-a-stall](break-due-in-a-stall.md) | A break that falls due while its feed stalls starts before its picture |
 | [busy-stores-come-back-late](busy-stores-come-back-late.md) | Stores that have little to spare take over 5 s to publish again after a pause |
 | [cached-reload-of-the-newest-part](cached-reload-of-the-newest-part.md) | A cache may answer a reload of a part with a playlist that is a second old |
 | [clip-keeps-two-layouts](clip-keeps-two-layouts.md) | A clip across some changes of audio layout has two descriptions |
@@ -23,7 +22,7 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [lost-part-stalls-players](lost-part-stalls-players.md) | A part that every site loses stalls low-latency players |
 | [moved-channel-loses-its-backlog](moved-channel-loses-its-backlog.md) | A channel that is given to another encoder loses what the first had not yet delivered |
 | [overload-stalls-too-many-channels](overload-stalls-too-many-channels.md) | As an overload begins, more channels stall than must |
-| [own-encoding-stamped-wrong-from-the-start](own-encoding-stamped-wrong-from-the-start.md) | A site's own encoding can air out of place if its timestamps are wrong from the start |
+| [own-encoding-airs-before-it-is-compared](own-encoding-airs-before-it-is-compared.md) | A site's own encoding with wrong timestamps can fill a slot before its pictures are compared |
 | [protected-slate-stalls-busy-players](protected-slate-stalls-busy-players.md) | On a busy machine, Shaka and dash.js can stall on a protected channel with a slate |
 | [rare-seeds-late](rare-seeds-late.md) | A simulated run now and then passes three segments, for a reason that is not known |
 | [recipe-restart-costs-slots](recipe-restart-costs-slots.md) | With the ffmpeg recipe, a change of the feed's shape or colour costs a gap |
@@ -32,7 +31,6 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [slow-start-in-quick-turns](slow-start-in-quick-turns.md) | When stores restart in quick turns on a busy machine, live manifests are late or answer 503 |
 | [splice-after-a-full-packet](splice-after-a-full-packet.md) | A signalled splice is taken for a loss if the picture before it exactly fills its last packet |
 | [track-of-another-anchor-is-a-gap](track-of-another-anchor-is-a-gap.md) | A track is a gap though a site has it under an older anchor |
-| [unanchored-input-is-dropped](unanchored-input-is-dropped.md) | If timestamps jump while two sites are away, all but the last 12 s become gaps |
 | [unrecorded-lead-narrows-the-hold](unrecorded-lead-narrows-the-hold.md) | After `recover`, a slow backlog holds back too few slots of a source whose lead the plan lacks |
 
 ## Limits
@@ -42,6 +40,7 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | Entry | What is seen |
 |---|---|
 | [both-copies-lost-before-archiving](both-copies-lost-before-archiving.md) | A segment whose two copies are lost before it is archived stays listed, and answers 503 |
+| [break-due-in-a-stall](break-due-in-a-stall.md) | A break that falls due while its feed stalls starts before its picture |
 | [cue-after-its-slot-is-listed](cue-after-its-slot-is-listed.md) | A cue cannot change what a manifest has listed |
 | [dashjs-sticks-in-a-gap](dashjs-sticks-in-a-gap.md) | dash.js may never start if it joins in a gap |
 | [dead-pinned-input-stays](dead-pinned-input-stays.md) | A pinned input stays on air when it dies |
@@ -61,6 +60,7 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [silent-source-pauses-live](silent-source-pauses-live.md) | A silent source pauses live, if its outside encoders stay connected and say nothing |
 | [slate-before-its-format-is-known](slate-before-its-format-is-known.md) | A slate has another format than its track if no deciding site knows that yet |
 | [start-over-waits-for-the-backlog](start-over-waits-for-the-backlog.md) | After two sites were down, `start=` playlists answer 503 until the whole backlog has crossed |
+| [subtitles-of-a-site-that-left-unheard](subtitles-of-a-site-that-left-unheard.md) | Subtitles are not awaited from a site that went down before they came |
 | [two-keys-under-one-id](two-keys-under-one-id.md) | A key server that gives two sites one id with different keys can get both published |
 | [two-lost-sites-need-recover](two-lost-sites-need-recover.md) | With one disk lost and another site away, publishing waits for `recover`, which may decide a slot again |
 | [unnoticed-rollback-votes-twice](unnoticed-rollback-votes-twice.md) | A store whose disk is rolled back may vote twice, if no node in reach heard the lost writes |
@@ -237,6 +237,7 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [keyless-track-airs-during-an-upgrade](keyless-track-airs-during-an-upgrade.md) | Until an upgrade was complete, a track with no key of its class went out under another's |
 | [keys-outlast-the-retention](keys-outlast-the-retention.md) | Archives kept a record for each key period for ever |
 | [killed-script-leaves-a-child](killed-script-leaves-a-child.md) | The ingest script could leave a child behind, which kept the feed's port |
+| [lacking-track-is-a-gap-until-the-switch](lacking-track-is-a-gap-until-the-switch.md) | A track that the active input had lost was a gap for five segments, though the other input had it |
 | [lagging-encoders-pass-for-punctual](lagging-encoders-pass-for-punctual.md) | While every site's sound lagged, a slot that one site alone had became a gap |
 | [last-filled-slot-lacks-sound](last-filled-slot-lacks-sound.md) | The last slot that the backup filled could have no sound |
 | [last-site-to-catch-up-given-up](last-site-to-catch-up-given-up.md) | When every encoder had lagged, the last to catch up lost the slots that it alone had |
@@ -475,6 +476,7 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [overload-outlasts-keep](overload-outlasts-keep.md) | An overload that outlasted the encoders' `keep` lost the stalled channels' segments |
 | [oversized-channel-accepted](oversized-channel-accepted.md) | A channel whose every segment would pass 64 MiB was accepted |
 | [own-earlier-file-taken-for-stale](own-earlier-file-taken-for-stale.md) | A host that was put back on its own earlier cluster file lost its folder with its disk |
+| [own-encoding-stamped-wrong-from-the-start](own-encoding-stamped-wrong-from-the-start.md) | A site's own encoding could air out of place for good if its timestamps were wrong from the start |
 | [packager-forgets-halt](packager-forgets-halt.md) | A packager forgot at a restart that it had halted a channel |
 | [packager-misses-a-file](packager-misses-a-file.md) | A packager that missed a file deleted what the new one kept, and denied a live channel |
 | [packager-misses-later-end](packager-misses-later-end.md) | A packager that got a later `end` too late ended a match that was on air |
@@ -540,6 +542,7 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [srt-listener-fails-in-silence](srt-listener-fails-in-silence.md) | An SRT listener refused some senders in silence, and never listened on a host name |
 | [srt-senders-refused](srt-senders-refused.md) | An SRT sender with `tlpktdrop` or `nakreport` off, or with SRT before 1.4.1, was refused |
 | [stale-lender-hides-mended-channels](stale-lender-hides-mended-channels.md) | With no quorum, a restarted encoder could lack the channels that mending gave it |
+| [stall-ends-a-break-early](stall-ends-a-break-early.md) | After a stall, a break with a duration ended before its last picture |
 | [stalled-backlog-narrows-the-hold](stalled-backlog-narrows-the-hold.md) | After `recover`, a stalled backlog of a source that was ahead held back too few slots |
 | [stalled-synthetic-encoders-cut-short](stalled-synthetic-encoders-cut-short.md) | In the simulator, synthetic encoders that stalled together while their clocks were slewed closed one slot short |
 | [starting-packager-refuses-saved-segments](starting-packager-refuses-saved-segments.md) | A packager that had just started refused segments that two sites held |
@@ -559,6 +562,7 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [trailing-track-starts-with-gaps](trailing-track-starts-with-gaps.md) | An outside encoder's track that trailed from its start by over 2.5 segments always began with gaps |
 | [two-desks-fire-two-breaks](two-desks-fire-two-breaks.md) | Two desks could both fire a break, and the console called a break off that had aired |
 | [two-formats-in-one-segment](two-formats-in-one-segment.md) | With parts, a site that was cut off or raced could put two formats into one segment |
+| [unanchored-input-is-dropped](unanchored-input-is-dropped.md) | If timestamps jumped while two sites were away, all but the last 12 s became gaps |
 | [unheard-commit-is-dropped](unheard-commit-is-dropped.md) | A control member dropped a lost change without an alarm if it never heard of the commit |
 | [unheard-extension-called-done](unheard-extension-called-done.md) | The API answered "done" to an extension that no store had heard of, and the match ended at its old end |
 | [plan-ignores-the-decided-end](plan-ignores-the-decided-end.md) | What a channel aired after its planned end could not be taken down |

@@ -1,10 +1,10 @@
-# A break that falls due while its feed stalls starts before its picture (open)
+# A break that falls due while its feed stalls starts before its picture (a limit)
 
-**Found by** `TestSlotsAndBreaksAreThoseOfANaiveModel`, in 1 story of 150, after [cues were placed anew](cue-keeps-its-old-anchor.md). That test excuses this case.
+**Found by** `TestSlotsAndBreaksAreThoseOfANaiveModel`, in 1 story of 150, after [cues were placed anew](cue-keeps-its-old-anchor.md). No second reader has checked this argument yet.
 
-**Cause.** Until the feed returns, a stall looks like a loss, after which the cue's first time is right. So the break is listed on the gap, and cannot be moved.
+**Why no fix can exist.** Take two runs in which the cue reaches every store, and the feed then stops just before the splice, for over three segments. In one the pictures are lost, and in the other they are only held up.
+No node can tell them apart before promise 5 makes it list the splice's slot. In the first the break must be on that slot, as [the manual promises](../../docs/ad-breaks.md#what-holds-through-faults). So it is there in the second too, and promise 3 keeps it there.
 
-**Not fixed.** Holding the break back until the feed returns would list it late after a loss, so that viewers got a slate in place of advertisements. No node can tell the two apart before promise 5 makes it list the gap.
-So this may be a limit, but nothing reports yet that the break was early.
+**What the product does.** The break [runs on until its last picture](stall-ends-a-break-early.md), and encoders log that the feed stalled in it.
 
-**Test.** `TestABreakThatFallsDueInAStallStartsAtItsPicture` is marked. It fails if the break is lost, repeated or off by more than the stall.
+**Test.** `TestABreakEndsAtItsPictureThoughItsFeedStalls` demands one break, at the cue's first time. It replaces the marked test.

@@ -6,6 +6,6 @@
 
 **Fix.** A store that learns of a switch notes where the other input died. Cues count from that slot.
 
-**Cost.** The note is in memory only, so a store that restarts within that segment goes by the switch.
+**Cost.** Three more fields in the voter's record, so that the note outlasts a restart.
 
-**Test.** `TestTheBackupsCuesCountInTheSegmentThatItFillsAtAFailover`.
+**Tests.** `TestTheBackupsCuesCountInTheSegmentThatItFillsAtAFailover` and `TestAStoreThatRestartsRemembersFromWhenTheBackupFilled`.

@@ -6,8 +6,6 @@
 
 **Fix.** The encoder keeps a cue until its picture has come, and states it again if another anchor places that picture. Stores go by the later decision. That covers corrections of drift too.
 
-**Left.** A break that [falls due during the stall itself](break-due-in-a-stall.md) still starts early.
-
-**Cost.** None.
+**Cost.** None. A break that falls due during the stall itself is [a limit](break-due-in-a-stall.md).
 
 **Tests.** `TestSlotsAndBreaksAreThoseOfANaiveModel`, and "placed anew" in `TestSignalsBecomeBreaks`.

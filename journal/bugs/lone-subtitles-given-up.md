@@ -14,8 +14,6 @@ and it has said that they came, outlived the slot, or alone brought the last one
 
 **Measured.** On real processes, with subtitles at one site whose store was down for 2 s, `794e05a` lost a slot of them. Now none was lost, and lag reached 1.3 s.
 
-**Cost.** If such a site stays down, the pictures of up to two slots are listed as late as a gap is.
-
-**Left.** If other sites brought the last slot's subtitles too, and lack this one's, a store that went down before the slot's end is not waited for. It cannot be told from a source whose subtitles have stopped.
+**Cost.** If such a site stays down, the pictures of up to two slots are listed as late as a gap is. A site that went down with no such sign is [a limit](subtitles-of-a-site-that-left-unheard.md).
 
 **Tests.** `TestSubtitlesThatWereForecastShortAreWaitedForOnceTheyCome`, `TestSubtitlesThatOnlyARestartingSiteHasArePublished`, `TestASubtitlerThatStaysDownHoldsTwoSlotsWithinThePromise` and `TestSubtitlesThatOneSiteHadInTimeAreKept`

@@ -1,9 +1,15 @@
-# A site's own encoding can air out of place if its timestamps are wrong from the start (open)
+# A site's own encoding could air out of place for good if its timestamps were wrong from the start
 
-**Found by** the model that fixed [the same fault after a jump](recoded-site-out-of-place.md). It takes timestamps that are under 10 s from the others' when the site's store first sees the feed, which includes a store that has just taken the channel over.
+**Found by** the model that fixed [the same fault after a jump](recoded-site-out-of-place.md).
 
-**Cause.** Different encodings share no bytes, so the difference passes for a delay.
+**Cause.** Different encodings share no bytes, so a difference of under 10 s passed for a delay.
 
-**Not fixed.** Refusing it would keep every site off air whose own encoder is over a second slower. Comparing decoded pictures across slots could tell the two apart, and was not tried.
+**Fix.** Stores already compare the sites' decoded pictures. A site whose timing is over a second off, with no marks to bear it out, loses its anchor once three more of its slots have been unlike the others' than like them.
+`status` then names it. Its next time base is tried afresh, since that may be the repair.
 
-**Test.** `TestASiteWithItsOwnEncodingAndTimestampsFromTheStartMakesNothing` is marked. It fails if the other sites lose a slot, or a copy is off by more than the timestamps.
+**Not chosen.** Refusing such a timing outright would keep every site off air whose own encoder is over a second slower.
+
+**Cost.** A slow site whose pictures always look different is refused too. The slots [before the verdict](own-encoding-airs-before-it-is-compared.md) are an open bug.
+
+**Tests.** `TestATimingThatWasTakenOnTrustIsRefusedOnceItsPicturesAreUnlikeTheOthers` fails without the fix. `TestASiteWithItsOwnEncodingAndTimestampsFromTheStartMakesNothingOnceItsPicturesAreCompared` plays it through encoders.
+On real processes, a site stamped 3 s off stopped making slots, and one that was delayed by 3 s went on.

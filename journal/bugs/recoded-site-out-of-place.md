@@ -6,6 +6,6 @@
 
 **Fix.** A store saves that its site has been placed from its present address. It then takes no other timing on trust, unless the encoder saw the timestamps run on unbroken.
 
-**Cost.** If such a site's delay changes by over a second during an outage, it stays off air until its address is changed. `status` names it. [Its first timing](own-encoding-stamped-wrong-from-the-start.md) is still trusted.
+**Cost.** If such a site's delay changes by over a second during an outage, it stays off air until its address is changed. `status` names it. [Its first timing](own-encoding-stamped-wrong-from-the-start.md) is checked by its decoded pictures.
 
 **Test.** `TestASiteWithItsOwnEncodingAndTimestampsStaysInStepThroughARestart`, in which its store restarts too.

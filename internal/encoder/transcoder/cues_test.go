@@ -10,6 +10,7 @@ import (
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/plan/config"
 	"lockstep/internal/protocol/anchor"
+	"lockstep/internal/protocol/cue"
 )
 
 func newStory(t *testing.T, edit func(*config.Feed), inputs ...*playout) *story {
@@ -134,5 +135,17 @@ func TestABreakEndsAtItsPictureThoughItsFeedStalls(t *testing.T) {
 		if s.expectListed(0, due); !strings.Contains(s.at[0].log.String(), "stalled in an ad break") {
 			t.Errorf("with a stall %d pictures into it, the encoder logs nothing", stallsAfter)
 		}
+	}
+}
+
+func TestAStoreThatRestartsRemembersFromWhenTheBackupFilled(t *testing.T) {
+	a, b := newPlayout(anchor.Primary), newPlayout(anchor.Backup)
+	s := newStory(t, withBackup, a, b)
+	s.play(5)
+	s.inputs = []*playout{b}
+	s.play(2 * perSlot)
+	s.restartStore(0)
+	if got := cue.TurnsOf(s.cfg, &s.at[0].voter); len(got) != 1 || got[0].From != s.cfg.Segment.Times(first+6) {
+		t.Errorf("its turns are %v", got)
 	}
 }

@@ -32,14 +32,15 @@ type feed struct {
 	source config.FeedSource
 	log    *slog.Logger
 
-	reading   bool // a store has answered
-	unread    []arrival
-	recorded  anchor.Selection
-	anchors   []anchor.Anchor // of the present time base
-	kept      kept
-	past      kept // unbroken, and of one format; see refill.go
-	isCovered bool // see together.go
-	faults    faults
+	reading      bool // a store has answered
+	unread       []arrival
+	recorded     anchor.Selection
+	anchors      []anchor.Anchor // of the present time base
+	kept         kept
+	past         kept          // unbroken, and of one format; see refill.go
+	isCovered    bool          // see together.go
+	outdoneUntil time.Duration // see isOutdone
+	faults       faults
 
 	// Where the plan has changed the input's source, each feed has the slots [from, until).
 	from, until          timeline.Slot
@@ -150,6 +151,9 @@ func (f *feed) programme(streams []*mpegts.Stream) {
 	// A sound that has gone, or is now labelled as something else, leaves its track at once.
 	for _, r := range f.runs {
 		if r.lane != picturesLane && r.input.stream != f.sourceOf(r.lane) {
+			if f.isCovered && !r.ending {
+				f.cutRuns()
+			}
 			r.cut()
 		}
 	}
@@ -263,7 +267,7 @@ func (f *feed) picture(u mpegts.Unit) {
 func (f *feed) keyframe(u mpegts.Unit) {
 	f.opening.note(f.form.VideoFormat, f.current() >= f.cfg.First)
 	f.followFormat(u)
-	if f.replacedBy == nil && f.eventAt >= f.launchAt {
+	if f.replacedBy == nil && !f.isOutdone() && f.eventAt >= f.launchAt {
 		f.resuming(f)
 		for _, r := range f.cover(u) {
 			f.prime(r)

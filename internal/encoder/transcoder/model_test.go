@@ -252,3 +252,22 @@ func TestBreaksThatBothInputsCarryAreThoseOfANaiveModelThroughDropOuts(t *testin
 		})
 	}
 }
+
+func TestNoSlotIsLostWhileOnlyTheBackupHasSound(t *testing.T) {
+	t.Parallel()
+	for seed := range *modelSeeds {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			random := rand.New(rand.NewPCG(seed, 5))
+			all, a, b := newSites(t, withBackup), newPlayout(anchor.Primary), newPlayout(anchor.Backup)
+			a.trail = timeline.PTS(random.IntN(28)-10) * frameTicks
+			all.play(4*perSlot+random.IntN(perSlot), a, b)
+			if a.mute = true; random.IntN(3) == 0 {
+				a.soundPIDs = nil
+			}
+			all.play(perSlot+5+random.IntN(6*perSlot), a, b)
+			a.mute, a.soundPIDs = false, []byte{1}
+			all.play(6*perSlot, a, b)
+			all.expectAired("A+B[AB]+")
+		})
+	}
+}

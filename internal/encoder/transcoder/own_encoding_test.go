@@ -8,6 +8,7 @@ import (
 
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/protocol/anchor"
+	"lockstep/test/openbug"
 )
 
 // playCompared stands in for the last site's store, which compares the sites' decoded pictures. It returns how many slots that site made in place, and out of it.
@@ -38,7 +39,11 @@ func TestASiteWithItsOwnEncodingAndTimestampsFromTheStartMakesNothingOnceItsPict
 			by := time.Duration(1500+rand.New(rand.NewPCG(seed, 4)).IntN(3500)) * time.Millisecond * time.Duration(1-2*int(seed%2))
 			all, a := newSites(t, asItIs), newPlayout(anchor.Primary)
 			a.recoded[2], a.lone[2] = true, timeline.PTSOf(by)
-			all.playCompared(18, a)
+			if _, outOfPlace := all.playCompared(18, a); outOfPlace > 8 {
+				t.Errorf("it makes %d slots before it is refused", outOfPlace)
+			} else if outOfPlace > 0 {
+				openbug.Expect(t, "own-encoding-airs-before-it-is-compared", "out of place").Errorf("%d slots are out of place", outOfPlace)
+			}
 			if _, outOfPlace := all.playCompared(15, a); outOfPlace > 0 || !all.at[2].voter.Status(all.scene(2)).Standings[0].Differs {
 				t.Errorf("with timestamps %v off, it still makes %d slots, and says %+v", by, outOfPlace, all.at[2].voter.Status(all.scene(2)))
 			}

@@ -26,6 +26,7 @@ type playout struct {
 	recoded   [outcome.Sites]bool         // a site's pictures have other bytes
 	stalls    int                         // frames for which it stands still
 	loses     int                         // pictures that reach no site
+	mute      bool                        // its tables still list the sound
 	programme byte
 	angles    []byte   // the low bytes of the PIDs of its pictures
 	soundPIDs []byte   // their low bytes
@@ -102,7 +103,9 @@ func (p *playout) send(all *sites) {
 	}
 	for ; p.sound*soundTicks <= p.picture*frameTicks-int(p.trail); p.sound++ {
 		for _, pid := range p.soundPIDs {
-			add(0x100+uint16(pid), p.sound*soundTicks, []byte{0xff, 0xf1, 0x4c, 0x80, 0x01, 0x9f, 0xfc}, p.sound)
+			if !p.mute {
+				add(0x100+uint16(pid), p.sound*soundTicks, []byte{0xff, 0xf1, 0x4c, 0x80, 0x01, 0x9f, 0xfc}, p.sound)
+			}
 		}
 	}
 	tables := p.tables(p.picture)

@@ -9,12 +9,29 @@ import (
 // A multiplex carries sound some time before or after its pictures, so an input that breaks off leaves a slot with only one
 // of the two. The other input could not fill that slot. So while it stands ready, the active one makes all of a slot's tracks or none.
 
-// noteReadiness tells each feed whether the other could take its place now.
+// noteReadiness tells each feed whether the other could take its place now. One that lacks a track leaves its slots to the other.
 func (t *Transcoder) noteReadiness() {
 	for i, f := range t.feeds {
 		other := t.feeds[len(t.feeds)-1-i]
 		f.isCovered = other != f && t.cfg.Feed.Use == "" && other.clock.timed && t.now.Mono-other.clock.at < deadAfter
+		if f.isCovered && f.madeTo > 0 && f.isActiveIn(f.current()) && other.hasMoreTracksThan(f) && !other.keepsLosing() {
+			f.outdoneUntil = t.now.Mono + leap
+			f.cutRuns()
+		}
 	}
+}
+
+// isOutdone reports whether the feed still leaves its slots to the other. Sound that has just returned may be ahead of its pictures.
+func (f *feed) isOutdone() bool { return f.isCovered && f.now.Mono < f.outdoneUntil }
+
+// hasMoreTracksThan reports whether a feed has every track that another has, and more.
+func (f *feed) hasMoreTracksThan(other *feed) bool {
+	theirs := other.unfedTracks()
+	if len(theirs) == 0 {
+		return false
+	}
+	own := f.unfedTracks()
+	return len(own) < len(theirs) && !slices.ContainsFunc(own, func(track int) bool { return !slices.Contains(theirs, track) })
 }
 
 // hasRead reports whether all of slot n has come to the run.

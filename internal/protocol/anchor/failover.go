@@ -47,7 +47,7 @@ func (v *Voter) noteTakeover(s *Scene) {
 		return
 	}
 	last := all[len(all)-1]
-	v.takeover = takeover{last, last.From}
+	v.takeover, v.dirty = takeover{last, last.From}, true
 	before := v.sightings(last.Input.Other(), s)
 	diedAt := before.reached()
 	if _, pinned := pin(s.Channel); !pinned && before[0].Standing == Unfed && s.slotAt(diedAt) >= last.From-s.Channel.Slots(1) {

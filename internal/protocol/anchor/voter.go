@@ -59,7 +59,6 @@ type Voter struct {
 	peers     [outcome.Sites]peer
 	ballot    ballot
 	drifting  [Inputs]stopwatch
-	takeover  takeover
 
 	told           news
 	toldAt, newsAt time.Duration
@@ -79,6 +78,7 @@ type durable struct {
 	delays [Inputs]time.Duration // see Sighting.Delay
 
 	placedFrom [Inputs]uint64 // the Scene.source by which each was last placed
+	takeover   takeover
 }
 
 // peer is the last word of another site's voter.
@@ -115,6 +115,11 @@ func (v *Voter) Code(c *codec.Coder) {
 	}
 	for i := 0; i < len(v.placedFrom) && c.Later(); i++ {
 		codec.Fixed(c, &v.placedFrom[i])
+	}
+	if c.Later() && (c.Reading() || v.takeover != takeover{}) {
+		codec.Int(c, &v.takeover.From)
+		codec.Uint(c, &v.takeover.Input)
+		codec.Int(c, &v.takeover.airsFrom)
 	}
 	v.version = v.decision.Version()
 }
