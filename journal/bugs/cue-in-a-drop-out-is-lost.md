@@ -8,9 +8,9 @@ A break that started then was not marked, and one with no duration that ended th
 **Fix.** A cue counts as the active input's if it was sent within a second of a slot that is decided with its own input, and the active input has not said the same. That covers returns, moves and cancels, and cues that are due after the fill.
 Outcomes already name the input, so nothing new is saved. A store proposes a slot's breaks by the input of the copy that it proposes.
 
-**Wrong guess.** Going by the slot in which the cue is due. Most cues are sent seconds ahead, so the primary is back by then.
+**Wrong guesses.** Judging the inputs by their last break, or by most: chance matches then let a wrong break through in 1 story of 60. And going by the slot in which the cue is due. Most cues are sent seconds ahead, so the primary is back by then.
 
-**Cost.** A backup with breaks of its own could start one over the primary's pictures. So it does not stand in if the last break was announced by only one input. With no break in the past hour, the two are taken to agree.
+**Cost.** A backup with breaks of its own could start one over the primary's pictures. So it does not stand in if any recent break was announced by only one input. With no break in the past hour, the two are taken to agree.
 
 **Tests.** `TestBreaksThatBothInputsCarryAreThoseOfANaiveModelThroughDropOuts`, `TestTheBackupsCueCountsOnlyIfItsSlotIsDecidedWithTheBackup` and `TestTheBackupsCuesCountInASegmentThatItFillsWithNoSwitch` fail without the fix.
 `TestABackupWithBreaksOfItsOwnDoesNotSpeakForThePrimary` guards the other side.

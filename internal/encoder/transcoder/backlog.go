@@ -70,6 +70,9 @@ func (f *feed) start(r *Run) Process {
 func (f *feed) launchDeferred() {
 	for i, r := range f.runs {
 		if slices.ContainsFunc(f.runs[:i], func(before *Run) bool { return before.lane == r.lane }) {
+			if _, waits := r.process.(*deferred); waits {
+				r.cutAt = f.now.Mono // its time to finish has not begun
+			}
 			continue
 		}
 		for _, o := range r.cutters[0].outputs { // it may have taken over from others

@@ -49,7 +49,7 @@ func TestTheBackupTakesOverFromAPrimaryThatLacksATrack(t *testing.T) {
 	all.play(4*perSlot+12, a, b)
 	a.soundPIDs = nil
 	all.play(20*perSlot, a, b)
-	all.expectAired(`A+\.{1,5}B+`)
+	all.expectAired("A+B+")
 }
 
 func TestTheBackupTakesOverFromAPrimaryThatLosesSoundNowAndThen(t *testing.T) {
@@ -142,7 +142,7 @@ func TestTheInputThatLacksFewerTracksAirs(t *testing.T) {
 	all.play(20*perSlot, a, b)
 	a.soundPIDs = []byte{1}
 	all.play(16*perSlot, a, b)
-	all.expectAired(`A+\.{1,6}B{22,}A+`)
+	all.expectAired("A+B{23,}A+")
 }
 
 func TestInputsThatLackAlikeStayAsTheyAreWhicheverStartsFirst(t *testing.T) {

@@ -87,9 +87,12 @@ func (f *feed) cutRunsBefore(broken timeline.Slot) {
 	}
 }
 
-// startWithSound leaves one more slot to the input that is filling, if a loss came so soon before the keyframe that its sound may not be whole.
+// startWithSound leaves one more slot to the input that is filling, if the keyframe's sound may not be whole, since it leads or follows a loss.
 func (f *feed) startWithSound(pictures *Run) {
-	isUnprimed := func(c choice) bool { return c.stream != nil && f.heard(c.stream) && !f.heardOf[c.stream].primes(0) }
+	isUnprimed := func(c choice) bool {
+		s := f.heardOf[c.stream]
+		return c.stream != nil && f.heard(c.stream) && (!s.primes(0) || pictures.timeOf(s.recent[0].PTS)+soundSettles > pictures.keyAt)
+	}
 	if !f.isCovered || f.fill.until != config.Forever || f.fill.by == f.which || !slices.ContainsFunc(f.sounds, isUnprimed) {
 		return
 	}

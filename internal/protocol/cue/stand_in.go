@@ -61,23 +61,19 @@ func (s Signal) around() []time.Duration {
 // standsIn reports whether a step counts as the active input's, which has had no chance to say the same.
 func (b *Board) standsIn(s step) bool {
 	fills := func(at time.Duration) bool { return b.shown[at] == s.Source && !b.isOnAir(s.Source, at) }
-	if !slices.ContainsFunc(s.around(), fills) || b.inputsDiffer() {
+	if !slices.ContainsFunc(s.around(), fills) || b.inputsDiffer(max(s.Sent-Reach, b.forgotten)) {
 		return false
 	}
 	return s.Verb == scte35.Cancel || !b.hasTwin(s, s.Sent-repeatsWithin)
 }
 
-// inputsDiffer reports whether only one input announced the last break that no drop-out bears on. Neither then speaks for the other.
-func (b *Board) inputsDiffer() bool {
+// inputsDiffer reports whether only one input has announced some break since a time, with no drop-out to explain it. Neither then speaks for the other.
+func (b *Board) inputsDiffer(since time.Duration) bool {
 	mayBeLost := func(at time.Duration) bool { return b.shown[at] == 0 || !b.isOnAir(b.shown[at], at) }
-	for _, h := range slices.Backward(b.signals) {
-		for _, s := range h.steps() {
-			if s.Verb == scte35.Out && s.Source != 0 && s.Sent > b.forgotten && !slices.ContainsFunc(s.around(), mayBeLost) {
-				return !b.hasTwin(s, 0)
-			}
-		}
-	}
-	return false
+	isAlone := func(s step) bool { return s.Verb == scte35.Out && !b.hasTwin(s, 0) }
+	return slices.ContainsFunc(b.signals, func(h heard) bool {
+		return h.Source != 0 && h.Sent > since && !slices.ContainsFunc(h.around(), mayBeLost) && slices.ContainsFunc(h.steps(), isAlone)
+	})
 }
 
 // hasTwin reports whether the other input has said the same since a time.
