@@ -14,7 +14,6 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [hlsjs-retries-a-gaps-parts](hlsjs-retries-a-gaps-parts.md) | hls.js stalls on the saved parts of a segment that is a gap |
 | [first-scene-cut-ends-a-request](first-scene-cut-ends-a-request.md) | A scene cut on an encoder's first boundary costs its first slot, if a request ends with it |
 | [hung-encoder-stalls-a-window](hung-encoder-stalls-a-window.md) | With one encoder hung and another site down, a short restart of the third encoder stalls live for a window |
-| [lacking-track-waits-for-the-switch](lacking-track-waits-for-the-switch.md) | A track that the primary stops carrying is a gap until the switch, though the backup has it |
 | [late-cue-races-a-vote](late-cue-races-a-vote.md) | A late cue that reaches the stores as they vote can leave its break without a tag, or end it twice |
 | [late-parts-in-a-new-format-are-hidden](late-parts-in-a-new-format-are-hidden.md) | HLS hides parts in a new format that come after their segment's opening gap |
 | [late-copy-comes-too-late](late-copy-comes-too-late.md) | Some late copies are dropped once `retention` has passed |
@@ -237,7 +236,7 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [keyless-track-airs-during-an-upgrade](keyless-track-airs-during-an-upgrade.md) | Until an upgrade was complete, a track with no key of its class went out under another's |
 | [keys-outlast-the-retention](keys-outlast-the-retention.md) | Archives kept a record for each key period for ever |
 | [killed-script-leaves-a-child](killed-script-leaves-a-child.md) | The ingest script could leave a child behind, which kept the feed's port |
-| [lacking-track-is-a-gap-until-the-switch](lacking-track-is-a-gap-until-the-switch.md) | A track that the active input had lost was a gap for five segments, though the other input had it |
+| [lacking-track-waits-for-the-switch](lacking-track-waits-for-the-switch.md) | A track that the active input had lost was a gap for five segments, though the other input had it |
 | [lagging-encoders-pass-for-punctual](lagging-encoders-pass-for-punctual.md) | While every site's sound lagged, a slot that one site alone had became a gap |
 | [last-filled-slot-lacks-sound](last-filled-slot-lacks-sound.md) | The last slot that the backup filled could have no sound |
 | [last-site-to-catch-up-given-up](last-site-to-catch-up-given-up.md) | When every encoder had lagged, the last to catch up lost the slots that it alone had |

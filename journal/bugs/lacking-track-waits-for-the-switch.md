@@ -1,9 +1,11 @@
-# A track that the primary stops carrying is a gap until the switch, though the backup has it (open)
+# A track that the active input had lost was a gap for five segments, though the other input had it
 
-**Found by** the model that made the voters [leave such a primary](lossy-primary-shuts-out-the-backup.md), and shown in a unit test. The gap lasts up to five segments.
+**Found by** a model's reading of [an earlier fix](lossy-primary-shuts-out-the-backup.md), which called it a cost.
 
-**Cause.** The backup fills only slots of which the primary has made no track, so that tracks stay in step. A sound counts as gone after 2 s, and its input as faulty two segments later.
+**Cause.** The other input fills only slots of which the active one makes no track, and that went on making its pictures until the voters switched.
 
-**Not built.** Having the primary give up its pictures as soon as a sound is gone. Its site would first have to know that the backup has that sound, and it looks at a standby's tracks only 12 s late. No fix has been tried.
+**Fix.** An input that has been on air makes nothing while the other has all its tracks and more. A site that alone lacks the track then offers the other input, which ranks last.
 
-**Test.** `TestATrackThatThePrimaryStopsCarryingHasNoGap` is marked. It fails all the same past five segments.
+**Cost.** A loss of sound for 2 s now shows the backup's pictures too.
+
+**Tests.** `TestNoSlotIsLostWhileOnlyTheBackupHasSound` fails without the fix. `TestATrackThatThePrimaryStopsCarryingHasNoGap` is no longer marked.

@@ -6,6 +6,6 @@
 
 **Fix.** An input that fills keeps what it has handled, and starts again from that. An input that has kept losing packets or lacked a track for over two segments is *faulty*. The voters leave one that is faulty at every site for one that is whole, and return only after the usual wait with no fault.
 
-**Cost.** Up to 12 s more of the feed in memory, around a fill. A track that the primary lacks is [a gap until the switch](lacking-track-waits-for-the-switch.md). Losses of the input that stands by are noticed 12 s late.
+**Cost.** Up to 12 s more of the feed in memory, around a fill. A track that the primary lacks needed [another fix](lacking-track-waits-for-the-switch.md). Losses of the input that stands by are noticed 12 s late.
 
 **Tests.** `TestTheBackupCoversAPrimaryThatKeepsLosingPictures` and `TestTheBackupTakesOverFromAPrimaryThatLacksATrack`.

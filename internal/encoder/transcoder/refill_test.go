@@ -2,12 +2,10 @@ package transcoder_test
 
 import (
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
 	"lockstep/internal/protocol/anchor"
-	"lockstep/test/openbug"
 )
 
 // Keyframes come at 0, 10 and 20 s. The change comes at 10.4 s, and is due at 16 s.
@@ -68,8 +66,5 @@ func TestATrackThatThePrimaryStopsCarryingHasNoGap(t *testing.T) {
 	all.play(4*perSlot+12, a, b)
 	a.soundPIDs = nil
 	all.play(10*perSlot, a, b)
-	all.expectAired(`A+\.{0,5}B+`)
-	if gaps := strings.Count(all.aired(), "."); gaps > 0 {
-		openbug.Expect(t, "lacking-track-waits-for-the-switch", "are gaps").Errorf("%d slots of sound are gaps", gaps)
-	}
+	all.expectAired("A+B+")
 }
