@@ -530,6 +530,7 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [saved-cue-lapses](saved-cue-lapses.md) | After an outage of over half an hour, a saved cue started no break |
 | [script-drops-a-late-source](script-drops-a-late-source.md) | The ffmpeg script never aired a picture of a source that was 20 s late |
 | [scripts-first-gap-is-late](scripts-first-gap-is-late.md) | When the ffmpeg script's feed stopped, the first gap was listed up to a second late |
+| [short-copy-outruns-the-fill](short-copy-outruns-the-fill.md) | A slot that the backup filled was often a gap in its sound, and sometimes in every track |
 | [sites-duel-over-anchors](sites-duel-over-anchors.md) | Sites replaced each other's anchors without end if their delays changed at a jump |
 | [slate-drops-to-8-bits](slate-drops-to-8-bits.md) | The slate of a Main 10 track was 8-bit Main |
 | [slates-share-a-period](slates-share-a-period.md) | Two slates under different init segments shared a Period |

@@ -94,8 +94,9 @@ func (t *Track) Supply(sp *slots.Span) policy.Supply {
 	}
 	ch, last := t.ch, sp.To-1
 	late, gone := ch.Late(last), ch.progressSourceGone(last < ch.LiveFrom()) && !t.mayBeKept(sp)
-	ruledOut := sp.Val.Own() == slots.OwnShort || sp.From == last && t.Distrusted(&sp.Val, last) || t.OutOfStep(sp)
 	pending := !gone && ch.progressSource.owes(t.Index, sp.From, sp.To)
+	isFilled := pending && ch.Cfg.Feed != nil && ch.Cfg.Feed.HasBackup() // the other input makes a short slot again
+	ruledOut := sp.Val.Own() == slots.OwnShort && !isFilled || sp.From == last && t.Distrusted(&sp.Val, last) || t.OutOfStep(sp)
 	if t.textMissing(sp, late, pending) && (gone || ch.spokeAfter(ch.Cfg.Segment.Times(last)+ch.Cfg.Duration()/2)) && !t.MayRecover(sp.From) {
 		return policy.Missing
 	}

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"testing"
 
+	"lockstep/internal/plan/config"
 	"lockstep/internal/protocol/wire"
 	"lockstep/internal/store/policy"
 	"lockstep/internal/store/slots"
@@ -84,5 +85,18 @@ func TestAStatusIsRepeatedUntilItIsAcknowledged(t *testing.T) {
 	toB, toC := slices.ContainsFunc(r.Told(r.B), isStatus), slices.ContainsFunc(r.Told(r.C), isStatus)
 	if toB || !toC {
 		t.Errorf("repeated to b: %v; to c: %v", toB, toC)
+	}
+}
+
+func TestAShortCopyRulesNothingOutWhileTheBackupIsFillingItsSlot(t *testing.T) {
+	r, ch, track := newChannel(t)
+	r.Cfg.Feed = &config.Feed{Backups: [...]string{"udp://:1", "udp://:1", "udp://:1"}}
+	r.RunTo(first + 1)
+	track.NoteShort(first)
+	for want, pending := range map[policy.Supply][][]Slots{policy.Arriving: {{{From: first, To: first + 1}}}, policy.Missing: nil} {
+		ch.Hear(ProgressReport{From: "encoder", Now: r.Now(), Pending: pending})
+		if got := track.Supply(track.RangeOf(first)); got != want {
+			t.Errorf("with %v pending, the supply is %d, not %d", pending, got, want)
+		}
 	}
 }
