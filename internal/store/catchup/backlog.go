@@ -135,8 +135,9 @@ func (ch *Channel) LeavesToSender(t *slots.Track) bool {
 func (ch *Channel) sortPending(t *slots.Track, pending []supply.Slots, sends *sending, resume resumption) (done, later, urgent []wire.Pending) {
 	oldLeft := policy.OldRanges
 	current, live, horizon := ch.Slot(), ch.LiveFrom(), ch.Horizon()
+	const mostArchived = 1024 // in one reply, since each is then looked at for a gap
 	if archived := min(ch.LowWatermark.Below, live); pending[0].From < archived {
-		done = append(done, wire.Pending{From: pending[0].From, To: archived})
+		done = append(done, wire.Pending{From: pending[0].From, To: min(archived, pending[0].From+mostArchived)})
 	}
 	for i, run := range pending {
 		if i == len(pending)-1 {

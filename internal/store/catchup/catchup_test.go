@@ -70,3 +70,13 @@ func TestABacklogThatIsArchivedIsDone(t *testing.T) {
 		t.Errorf("the reply is %+v", reply)
 	}
 }
+
+func TestABacklogThatGoesBackToTheEpochIsDoneAPieceAtATime(t *testing.T) {
+	r, ch := afterAPause(t, first+3000)
+	r.LowWatermark = outcome.Outset(first + 2900)
+	ch.supply.Hear(supply.ProgressReport{Now: r.Now(), Pending: [][]supply.Slots{{{From: 0, To: first + 3000}}}})
+	var reply wire.Reply
+	if ch.SortBacklog(&reply); !slices.Equal(reply.Done[0], []wire.Pending{{From: 0, To: 1024}}) {
+		t.Errorf("the reply is %+v", reply)
+	}
+}
