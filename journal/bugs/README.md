@@ -18,6 +18,7 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [late-parts-in-a-new-format-are-hidden](late-parts-in-a-new-format-are-hidden.md) | HLS hides parts in a new format that come after their segment's opening gap |
 | [late-copy-comes-too-late](late-copy-comes-too-late.md) | Some late copies are dropped once `retention` has passed |
 | [late-extension-leaves-other-changes](late-extension-leaves-other-changes.md) | A call whose extension comes too late gets 409, though its other changes stand |
+| [long-starved-ffmpeg-loses-slots](long-starved-ffmpeg-loses-slots.md) | An ffmpeg that has not caught up in 90 s is ended, and the slots that it owed are lost |
 | [lost-part-stalls-players](lost-part-stalls-players.md) | A part that every site loses stalls low-latency players |
 | [moved-channel-loses-its-backlog](moved-channel-loses-its-backlog.md) | A channel that is given to another encoder loses what the first had not yet delivered |
 | [overload-stalls-too-many-channels](overload-stalls-too-many-channels.md) | As an overload begins, more channels stall than must |

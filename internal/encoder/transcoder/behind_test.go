@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"lockstep/internal/protocol/wire"
+	"lockstep/test/openbug"
 )
 
 func TestALaneWhoseFFmpegIsStarvedForAWhileLosesNoSlot(t *testing.T) {
@@ -50,5 +51,20 @@ func TestFFmpegsThatNeverCatchUpAreBoundedInNumberAndInTime(t *testing.T) {
 	}
 	if h.send(170*perSlot+10, nil); owed() != 1 {
 		t.Errorf("%d slots are still owed", owed())
+	}
+}
+
+func TestAnFFmpegThatIsStarvedForMinutesLosesNoSlot(t *testing.T) {
+	const last, owed = 75, 10
+	h := newHeadEnd(t)
+	h.send(3*perSlot+10, nil)
+	h.ffmpegs[0].paused = true
+	h.send(70*perSlot, nil)
+	h.ffmpegs[0].paused = false
+	h.send(last*perSlot+5, nil)
+	if lost := last - len(h.complete(0, first)); lost > owed {
+		t.Errorf("%d slots are missing, which is more than that ffmpeg owed", lost)
+	} else if lost > 0 {
+		openbug.Expect(t, "long-starved-ffmpeg-loses-slots", "are lost").Errorf("%d slots are lost", lost)
 	}
 }
