@@ -85,3 +85,16 @@ func TestACopyThatIsOlderThanAllRememberedGapsCountsAsLost(t *testing.T) {
 		t.Errorf("%d are counted as lost", lost)
 	}
 }
+
+func TestAReplyListsOnlySoManyGapsAndCallsNoOthersDone(t *testing.T) {
+	r := afterALongCut(t)
+	a := r.hosts[0]
+	a.news().hearFact(&wire.OldGaps{Slots: span.Range[timeline.Slot](-50_000, 50)})
+	a.State(r.ch, ProgressReport{From: "encoder", Now: r.now.Wall.Sub(r.ch.Epoch)}, r.now)
+	reply := wire.Reply{Done: [][]wire.Pending{{{From: -100_000, To: 110}}}}
+	a.news().tracks[0].lateCopies.ListGaps(&reply)
+	done, gaps := reply.Done[0], reply.Gaps[0]
+	if len(gaps) != 1 || gaps[0].From != -50_000 || gaps[0].To > -45_000 || len(done) != 1 || done[0] != (wire.Pending{From: -100_000, To: gaps[0].To}) {
+		t.Errorf("it is done with %v, and is to send %v late", done, gaps)
+	}
+}

@@ -11,4 +11,4 @@ Nodes then treat the change as they do a new start, and the plan goes back if th
 
 **Cost.** Earlier releases cannot read the key, so the change is still refused until the version gate opens.
 
-**Tests.** `TestABookingCanDropAChangeThatAddsATrack` and `TestNoNodeTakesOneAddedTrackForAnother`
+**Tests.** `TestABookingCanDropAChangeThatAddsATrack` and `TestNoNodeTakesOneAddedTrackForAnother`. On real processes, French aired in place of Spanish in one run.

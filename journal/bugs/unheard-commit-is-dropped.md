@@ -12,7 +12,7 @@ Earlier releases ignore a barrier's data, so this needs no gate.
 
 **Not chosen.** A plain barrier. The message that carries it has the leader's commit index, but Raft acknowledges the message before it applies anything.
 
-**Cost.** Each change takes a second entry, and so a second round of the log. With the reference delays, 1,000 channels and 200 changes a second, in one run of 10 s each on a busy machine,
-the median went from 53 to 101 ms and p99 from 104 to 186 ms.
+**Cost.** Each change takes a second entry, and so a second round of the log. With the reference delays, 1,000 channels and 500 changes a second, in one run of 15 s each on a busy machine,
+the median went from 75 to 210 ms, and p99 from 168 to 370 ms. That misses the target of 250 ms.
 
 **Test.** `TestAFollowerKeepsALostChangeThoughItStoppedAsThatWasConfirmed`. `TestFewLargeEntriesAreKeptBelowASnapshot` now counts only the large entries, against the same bound.

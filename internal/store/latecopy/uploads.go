@@ -113,17 +113,28 @@ func (t *Track) Lend(n timeline.Slot) {
 	}
 }
 
-// ListGaps adds to a reply those of the track's slots in Done that are worth sending as late copies.
+// maxListedGaps is the most of a track's gaps that one reply lists.
+const maxListedGaps = 1024
+
+// ListGaps adds to a reply those of the track's slots in Done that are worth sending as late copies. If there are too many, Done
+// ends where the list does, since the encoder drops whatever is done and not listed. Its next report has the rest.
 func (t *Track) ListGaps(reply *wire.Reply) {
-	for _, done := range reply.Done[t.Index] {
-		for n := done.From; n < done.To; n++ {
-			if !t.Takes(n) && !t.TakesExpired(n) || !t.ch.LateCopies.Lacks(t.LateKey(n)) {
-				continue
+	all, listed := reply.Done[t.Index], 0
+	for i, done := range all {
+		for from, to := range t.GapsWithin(done.From, done.To).Ranges() {
+			for n := from; n < to; n++ {
+				if !t.Takes(n) && !t.TakesExpired(n) || !t.ch.LateCopies.Lacks(t.LateKey(n)) {
+					continue
+				}
+				if reply.Gaps == nil {
+					reply.Gaps = make([][]wire.Pending, len(reply.Done))
+				}
+				reply.Gaps[t.Index] = catchup.AppendSlot(reply.Gaps[t.Index], n)
+				if listed++; listed == maxListedGaps {
+					reply.Done[t.Index] = append(all[:i:i], wire.Pending{From: done.From, To: n + 1})
+					return
+				}
 			}
-			if reply.Gaps == nil {
-				reply.Gaps = make([][]wire.Pending, len(reply.Done))
-			}
-			reply.Gaps[t.Index] = catchup.AppendSlot(reply.Gaps[t.Index], n)
 		}
 	}
 }

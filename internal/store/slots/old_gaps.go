@@ -35,16 +35,24 @@ func (t *Track) NoteOldGaps(gaps span.Set[timeline.Slot]) {
 
 // RememberGaps notes the ledger's gaps in [from, to), which the low watermark is passing.
 func (t *Track) RememberGaps(from, to timeline.Slot) {
-	if t.Channel.Cfg == nil {
-		return
+	if t.Channel.Cfg != nil {
+		t.NoteOldGaps(t.GapsWithin(from, to))
 	}
-	var gaps span.Set[timeline.Slot]
+}
+
+// GapsWithin returns the slots of [from, to) that are known to be gaps, by the ledger or from before it.
+func (t *Track) GapsWithin(from, to timeline.Slot) span.Set[timeline.Slot] {
+	var decided span.Set[timeline.Slot]
 	for _, e := range t.ledger.Within(from, to) {
-		if e.Val.IsLost() {
-			gaps = gaps.Union(span.Range(e.From, min(e.To, to)))
+		switch last := len(decided) - 1; {
+		case !e.Val.IsLost():
+		case last >= 0 && decided[last] == e.From:
+			decided[last] = e.To
+		default:
+			decided = append(decided, e.From, e.To)
 		}
 	}
-	t.NoteOldGaps(gaps)
+	return decided.Union(t.oldGaps).Intersect(span.Range(from, to))
 }
 
 // OldGaps returns those that the track remembers, but for any that are taken down.
