@@ -98,3 +98,19 @@ func TestAReplyListsOnlySoManyGapsAndCallsNoOthersDone(t *testing.T) {
 		t.Errorf("it is done with %v, and is to send %v late", done, gaps)
 	}
 }
+
+func TestAReplyCallsNoScatteredGapDoneThatItHasNoRoomToList(t *testing.T) {
+	r := afterALongCut(t)
+	a := r.hosts[0]
+	var scattered span.Set[timeline.Slot]
+	for n := timeline.Slot(-3 * wire.MaxPending); n < 0; n += 2 {
+		scattered = append(scattered, n, n+1)
+	}
+	a.news().hearFact(&wire.OldGaps{Slots: scattered})
+	a.State(r.ch, ProgressReport{From: "encoder", Now: r.now.Wall.Sub(r.ch.Epoch)}, r.now)
+	reply := wire.Reply{Done: [][]wire.Pending{{{From: scattered[0], To: 0}}}}
+	a.news().tracks[0].lateCopies.ListGaps(&reply)
+	if done, listed := reply.Done[0][0].To, reply.Gaps[0][len(reply.Gaps[0])-1].To; done > listed+1 {
+		t.Errorf("it is done with the slots below %d, and lists only the gaps below %d", done, listed)
+	}
+}

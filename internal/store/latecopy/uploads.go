@@ -113,8 +113,8 @@ func (t *Track) Lend(n timeline.Slot) {
 	}
 }
 
-// maxListedGaps is the most of a track's gaps that one reply lists.
-const maxListedGaps = 1024
+// maxListedGaps is the most of a track's gaps that one reply lists. Each may need a range of its own.
+const maxListedGaps = wire.MaxPending
 
 // ListGaps adds to a reply those of the track's slots in Done that are worth sending as late copies. If there are too many, Done
 // ends where the list does, since the encoder drops whatever is done and not listed. Its next report has the rest.
