@@ -249,3 +249,19 @@ func TestAnEarlySourceThatOneSiteHasIsPublishedOnTime(t *testing.T) {
 	r.feedLive(time.Minute, map[*host]feeding{a: {}})
 	a.expectMedia(n-1, r.ch.SlotAt(r.now.Wall)-1)
 }
+
+func TestALoneEarlyEncoderThatStopsLeavesNoGapsForThoseThatComeOnTime(t *testing.T) {
+	const ahead = 40 * time.Second
+	for _, siteDies := range []bool{false, true} {
+		r := newTrio(t)
+		a, b, c := r.hosts[0], r.hosts[1], r.hosts[2]
+		r.feedLive(ahead+10*time.Second, map[*host]feeding{a: {off: ahead}})
+		if siteDies {
+			r.hosts = r.hosts[1:]
+		}
+		r.feedLive(2*time.Minute, nil)
+		n := r.ch.SlotAt(r.now.Wall)
+		r.feedLive(2*ahead, map[*host]feeding{b: {}, c: {}})
+		b.expectMedia(n, n+36)
+	}
+}

@@ -4,7 +4,7 @@
 
 **Cause.** The two owed less, and caught up first. They were then on time at once, and the slots were long past their last deadline.
 
-**Fix.** An encoder counts as lagging for two segments after it last owed an overdue slot, even if it has caught up.
+**Fix.** An encoder counts as lagging for two segments after it last began an overdue upload, even if it has caught up. The first form went by what it had owed, and so also put gaps off after slow disks, which a test forbids.
 
 **Cost.** Live may wait that much longer for a third site that lags. One that needs more time is given up, since two encoders are then on time.
 

@@ -53,3 +53,5 @@ Counting the window from the meeting put that seed on time, and was undone: it g
 Seeds 7773262 and 10799303634 were late in a later sweep, and are not traced. The first now passes, which may only be other dice. In the second, busy stores are working off a backlog, and a vote leaves 0.9 s after its fetch began. The slot is decided 5 ms before it is due, and reaches the packager too late.
 
 Of 13,500 later seeds, 36000001226 and 1036000002478 were late. Both play [stores that come back with little to spare](busy-stores-come-back-late.md).
+
+Seed 10799303634 has since been late first for a viewer, and not at the edge. Its mark allows either, with the same bound. Seed 1250042000116 is late for a viewer, and is not traced.

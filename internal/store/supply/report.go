@@ -63,6 +63,7 @@ type progressSource struct {
 	madeAt    time.Duration // monotonic; of its last progress report that cannot have waited through a pause
 	backAt    time.Duration // running time of its first upload or report after a stall
 	lagsUntil time.Duration // running time; see noteLag
+	slowUntil time.Duration // the same, but from when it last began an upload that was overdue already
 	reliefFor time.Duration // running time for which some other site's encoder has been on time
 	reliefAt  time.Duration // when that was last looked at
 }
@@ -117,9 +118,12 @@ func (ch *Channel) noteLag(st *ProgressReport) {
 	}
 }
 
-// isLagging reports whether it has lately done so. That outlasts its catching up: an encoder whose input lacked
-// some slots owes fewer, and is done before the one that has their only copies.
-func (ch *Channel) isLagging() bool { return ch.Clock.Running() < ch.progressSource.lagsUntil }
+// isLagging reports whether it has lately done so, and has not caught up. If the delay was the encoder's and not the disk's,
+// that lasts a little longer: one whose input lacked some slots owes fewer, and is done before the one that has their only copies.
+func (ch *Channel) isLagging() bool {
+	f, now := &ch.progressSource, ch.Clock.Running()
+	return now < f.lagsUntil && (now < f.slowUntil || ch.owesMedia(ch.Report(), 0))
+}
 
 // owesMedia reports whether a report owes pictures or sound of a live slot that ended at least so long ago.
 func (ch *Channel) owesMedia(st *ProgressReport, ago time.Duration) bool {

@@ -20,6 +20,7 @@ import (
 type peerClockOffsets struct {
 	peers    [outcome.Sites]peerClockOffset
 	followed bool          // the clock has been set by them since this site last had input
+	ahead    bool          // they have set it past the host's on one peer's word, which holds only while that peer delivers
 	own      time.Duration // if so, the shift that its own input or both peers last gave it
 }
 
@@ -60,6 +61,7 @@ func (ch *Channel) takePeerClockOffset(p *health.Peer, sourceNow time.Duration) 
 	}
 	said.shift, said.until = sourceNow-mono, mono+3*max(ch.Segment, policy.CompareEvery)
 	shift := middle(b.own, said.shift, ch.HostNow()-mono)
+	b.ahead = false
 	switch {
 	case mono < third.until:
 		b.own = middle(b.own, said.shift, third.shift)
@@ -69,6 +71,7 @@ func (ch *Channel) takePeerClockOffset(p *health.Peer, sourceNow time.Duration) 
 	case ch.mayComeBack(*said):
 		shift = min(shift, b.own)
 	case ch.isSteadilyAhead(*said):
+		b.ahead = said.shift-shift > ch.Segment/2
 		shift = max(shift, min(said.shift, ch.HostNow()-mono+ch.Cluster.MaxSourceSkew))
 	}
 	if (said.shift - b.own).Abs() <= ch.Segment/2 {
@@ -137,7 +140,21 @@ func (ch *Channel) ReadInputs() Inputs {
 		inputs.Differ |= ps.stated.Differ
 		inputs.Behind[p.Site] = ch.usualShift + ch.Clock.Uptime() - there - max(p.BestRoundTrip(), p.SlowRoundTrips())/2
 	}
+	if inputs.Peers == 0 {
+		ch.dropLead()
+	}
 	return inputs
+}
+
+// dropLead takes back a lone peer's lead before the first slot that it has missed is overdue. Its time may have been wrong,
+// and those slots would be gaps before other encoders could make them.
+func (ch *Channel) dropLead() {
+	b, mono := &ch.peerClockOffsets, ch.Clock.Now.Mono
+	if b.ahead && b.followed {
+		ch.Source.Anchor(ch.Clock.Now, max(mono+b.own, ch.HostNow()))
+		ch.Reconsider()
+	}
+	b.ahead = false
 }
 
 // smoothShift moves usualShift a little way to a new reading, or all the way if that is too far off to be jitter.

@@ -32,6 +32,9 @@ func (t *Track) OnItsWay(n timeline.Slot) bool {
 
 // NoteBegun says that an upload of slot n has begun. Even a copy that is ruled out shows that the encoder will deliver the next.
 func (t *Track) NoteBegun(n timeline.Slot) {
+	if n < t.ch.OverdueBelow() {
+		t.ch.progressSource.slowUntil = t.ch.Clock.Running() + 2*t.ch.Segment
+	}
 	if n < t.ch.refusedBelow {
 		t.ch.resendingUntil = t.ch.Clock.Now.Mono + policy.Deadline(t.ch.Segment)
 	}
