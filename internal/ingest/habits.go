@@ -42,11 +42,11 @@ func ParseHabits(ch *config.Channel, query url.Values) (Habits, error) {
 	return h, nil
 }
 
-// Uploading notes who has begun an upload, and the habits that it states. They replace those of the last.
-func (f *ProgressSource) Uploading(from Sender, h Habits) {
+// Uploading notes the habits that an upload states. They replace those of the last.
+func (f *ProgressSource) Uploading(h Habits) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	f.sender, f.habits = from, h
+	f.habits = h
 }
 
 // firstNotOverdue returns the first slot that a track which trails so far may yet bring, at that time of the source.

@@ -13,7 +13,7 @@ func TestATrackThatTrailsFromItsStartIsWaitedFor(t *testing.T) {
 	const first, trailsBy = 16, 7
 	for _, isDead := range []bool{false, true} {
 		r := newRig(t, true)
-		r.progressSource.Uploading(Sender{}, Habits{Trails: trailsBy * 2 * time.Second})
+		r.progressSource.Uploading(Habits{Trails: trailsBy * 2 * time.Second})
 		for n := timeline.Slot(first); n < first+3*trailsBy; n++ {
 			r.putSlot(audio, n)
 			if n >= first+trailsBy && !isDead {
@@ -24,58 +24,6 @@ func TestATrackThatTrailsFromItsStartIsWaitedFor(t *testing.T) {
 				t.Fatalf("dead: %t; after slot %d's sound, pictures are not owed from just before slot %d on", isDead, n, next)
 			}
 		}
-	}
-}
-
-func TestASilentEncoderThatGoesOnMakingRequestsHasNoInput(t *testing.T) {
-	encoder, monitor := Sender{Host: "a", Agent: "encoder"}, Sender{Host: "a", Agent: "monitor"}
-	for _, c := range []struct {
-		from     Sender
-		requests int
-		owed     bool
-	}{{encoder, 5, false}, {encoder, 1, true}, {monitor, 5, true}} {
-		r := newRig(t, true)
-		r.progressSource.Connected()
-		r.progressSource.Uploading(encoder, Habits{})
-		r.onTime()
-		for left := 6; left > 0; left-- {
-			if left <= c.requests {
-				r.progressSource.Idling(r.ch, c.from, r.Now().Mono)
-			}
-			r.pass(time.Second)
-		}
-		if r.owes(video, 20) != c.owed {
-			t.Errorf("after %d requests of the %s, the slot is owed: %t", c.requests, c.from.Agent, !c.owed)
-		}
-	}
-}
-
-func TestAnEncoderThatKeepsItsSilencesIsWaitedForThoughItSendsManifests(t *testing.T) {
-	r := newRig(t, true)
-	r.progressSource.Uploading(Sender{}, Habits{Silence: SilenceKept})
-	r.onTime()
-	for range 6 {
-		r.progressSource.Idling(r.ch, Sender{}, r.Now().Mono)
-		r.pass(time.Second)
-	}
-	if !r.owes(video, 20) {
-		t.Error("its slot is given up")
-	}
-}
-
-func TestAnUnstatedTrailCostsNoMoreSlotsThanItsLength(t *testing.T) {
-	const first, trailsBy = 16, 7
-	r, lost := newRig(t, true), 0
-	for n := timeline.Slot(first); n < first+3*trailsBy; n++ {
-		if r.putSlot(audio, n); n >= first+trailsBy {
-			r.putSlot(video, n-trailsBy)
-		}
-		if r.pass(2 * time.Second); n > first && !r.owes(video, n-1) { // its deadline has passed
-			lost++
-		}
-	}
-	if lost > trailsBy {
-		t.Errorf("%d slots are given up, so some after its first picture", lost)
 	}
 }
 

@@ -47,9 +47,7 @@ type ProgressSource struct {
 	tracks              []debtor
 
 	holds       [][]time.Duration // by track: since when each request has waited for the store, oldest first
-	sender      Sender            // of the last upload
 	habits      Habits
-	idleAt      time.Duration // when it first made a request with no media, in its last silence
 	connections int
 	attended    bool          // one of those has been open ever since the last frame
 	saidStalled bool          // in the last progress report

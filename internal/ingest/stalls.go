@@ -102,22 +102,6 @@ func (f *ProgressSource) mayKeepSlots() bool {
 	return f.habits.Silence == SilenceKept || f.habits.Silence == "" && f.connections > 0
 }
 
-// Idling notes a request that has no media, such as a manifest. An encoder that goes on making those in a silence
-// is running and in reach, so it has no input. One alone may be the first that it makes after a stall.
-func (f *ProgressSource) Idling(ch *config.Channel, from Sender, now time.Duration) {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	isHeld := slices.ContainsFunc(f.holds, func(since []time.Duration) bool { return len(since) > 0 })
-	switch {
-	case f.habits.Silence == SilenceKept:
-	case from.Host != f.sender.Host || from.Agent != f.sender.Agent || isHeld || !f.isStalled(ch, now):
-	case f.idleAt <= f.heardAt || now-f.idleAt > 2*patience(ch):
-		f.idleAt = now
-	case now-f.idleAt >= firstResend:
-		f.attended = false
-	}
-}
-
 func (f *ProgressSource) isSilent(ch *config.Channel, now time.Duration) bool {
 	return now-f.heardAt >= ch.SegmentDuration()*5/4
 }

@@ -7,7 +7,6 @@
 **Fixed wherever something tells them apart.**
 
 - [The shipped script](script-stays-connected-in-silence.md) hangs up when its feed stops.
-- An encoder that goes on sending manifests or empty requests is running and in reach. Two of those, a second apart, end the wait. One alone may be the first after a stall.
 - With `?silence=lost` in its address, an encoder is never taken for stalled.
 
 **Why the rest cannot be avoided.** Take two runs, in each of which every encoder has had an answer to its last upload, and keeps its connection.
@@ -20,6 +19,8 @@
 A source stops at the same frame everywhere, but so do encoders that send whole segments and stall within one. No shorter wait is right either, since the stall may last as long as the encoder keeps its segments.
 `status --channel` says what the slot waits for, and what to do.
 
+**Tried, and undone.** Manifests or empty requests in a silence were taken to show that the encoder had no input. A model's review found that a starved encoder may send those too, and its segments would become gaps.
+
 **Not built.** Closing an idle connection, and taking the client's own close for proof that it runs. An encoder that is only short of processors would answer too, as would a proxy, and its segments would be lost.
 
-**Tests.** `TestASilentSourceBehindConnectedEncodersIsListedAsGapsOnTime` demands three segments with `silence=lost`, and 190 s without. `TestASilentEncoderThatGoesOnMakingRequestsHasNoInput`.
+**Tests.** `TestASilentSourceBehindConnectedEncodersIsListedAsGapsOnTime` demands three segments with `silence=lost`, and 190 s without.

@@ -87,7 +87,7 @@ func (r *request) take(p synthetic.Part, body []byte) {
 			return
 		}
 		in := s.intake(r.ref.Channel)
-		in.progressSource.Uploading(ingest.Sender{}, s.statedHabits)
+		in.progressSource.Uploading(s.statedHabits)
 		if s.keepsConnections && !in.connected {
 			in.connected = true
 			in.progressSource.Connected()

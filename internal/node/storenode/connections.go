@@ -16,7 +16,7 @@ import (
 // mirroredHeader marks a forwarded request whose connection is closed when the encoder's is.
 const mirroredHeader = "Lockstep-Connection-Mirrored"
 
-// watchEncoder tells a channel's progress source who uploads with what habits, and when the upload's connection ends.
+// watchEncoder tells a channel's progress source what habits an upload states, and when the upload's connection ends.
 // Subtitles often come from another program, which does not speak for the encoder.
 func watchEncoder(r *http.Request, to address) error {
 	if to.IsCutByCluster() || pki.Peer(r).Role == pki.Store && r.Header.Get(mirroredHeader) == "" {
@@ -27,7 +27,7 @@ func watchEncoder(r *http.Request, to address) error {
 		return err
 	}
 	if to.Tracks[to.track].Kind != config.Text {
-		to.progressSource.Uploading(senderOf(r), habits)
+		to.progressSource.Uploading(habits)
 	}
 	source, ch := to.progressSource, to.Channel
 	if mtls.WhenClosed(r, source, func(byPeer bool) { source.Disconnected(ch, byPeer, timeline.Mono()) }) {

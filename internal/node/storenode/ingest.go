@@ -56,9 +56,7 @@ func (n *node) serveIngest(w http.ResponseWriter, r *http.Request) {
 		return
 	case to.Channel != nil && (ext == ".mpd" || ext == ".m3u8"):
 		note = "ignored: the cluster file describes the channel"
-		to.progressSource.Idling(to.Channel, senderOf(r), timeline.Mono())
 	case to.Channel != nil && to.rest == "" && isEmpty(w, r): // a probe of the publishing point
-		to.progressSource.Idling(to.Channel, senderOf(r), timeline.Mono())
 	case to.isEventTrack():
 		err = n.ingestEvents(w, r, to)
 	case unknown != nil:
