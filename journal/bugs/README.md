@@ -685,6 +685,7 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [sound-dips-between-sites](sound-dips-between-sites.md) | A real feed's sound nearly vanished for a moment where one site's segment followed another's |
 | [spare-store-takes-old-address](spare-store-takes-old-address.md) | An empty store dropped the address and folder of its own file for those of the file in force |
 | [spared-slot-of-a-hung-encoder](spared-slot-of-a-hung-encoder.md) | A slot that had waited for room stalled live if its only site's encoder hung |
+| [spooled-media-outlasts-its-cues](spooled-media-outlasts-its-cues.md) | An encoder dropped the cues of media that was still in its spool |
 | [srt-listener-keeps-callers-wait](srt-listener-keeps-callers-wait.md) | SRT delayed a feed by its caller's wait, and by its clock's drift |
 | [srt-listener-waits-for-dead-sender](srt-listener-waits-for-dead-sender.md) | An SRT listener did not take a restarted sender for 5 s |
 | [srt-rival-never-turned-away](srt-rival-never-turned-away.md) | A second SRT sender was never turned away if the first kept stalling |

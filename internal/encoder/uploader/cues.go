@@ -48,7 +48,7 @@ func (ch *Channel) dueSignals() (onAir, standby []cue.Signal) {
 	}
 	ch.signals = cue.Unexpired(ch.signals, func(s cue.Signal) bool {
 		due := max(s.At, s.Sent, s.Ends)
-		return ch.sourceNow > min(max(due, ch.backlogAt), due+cue.Longest)+signalLingers
+		return ch.sourceNow > min(max(due, ch.backlogAt), due+cue.Longest)+signalLingers && !ch.hasSavedMediaAfter(s)
 	})
 	for _, s := range ch.signals {
 		if ch.isOnAir(s) {

@@ -27,6 +27,12 @@ func (ch *Channel) isOnAir(s cue.Signal) bool {
 	return ch.OnAir == nil || ch.OnAir(s)
 }
 
+// hasSavedMediaAfter reports whether the spool has a slot that a signal's break may reach.
+func (ch *Channel) hasSavedMediaAfter(s cue.Signal) bool {
+	from, to := ch.cfg.Segment.Into(s.At), ch.cfg.Segment.Into(s.At+cue.Longest)+1
+	return slices.ContainsFunc(ch.tracks, func(t *Track) bool { return t.spooled.saved.Overlaps(from, to) })
+}
+
 func (ch *Channel) recallCues() {
 	if ch.uploader.Spool == nil {
 		return
