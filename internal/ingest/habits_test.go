@@ -27,6 +27,22 @@ func TestATrackThatTrailsFromItsStartIsWaitedFor(t *testing.T) {
 	}
 }
 
+func TestAnUnstatedTrailCostsNoMoreSlotsThanItsLength(t *testing.T) {
+	const first, trailsBy = 16, 7
+	r, lost := newRig(t, true), 0
+	for n := timeline.Slot(first); n < first+3*trailsBy; n++ {
+		if r.putSlot(audio, n); n >= first+trailsBy {
+			r.putSlot(video, n-trailsBy)
+		}
+		if r.pass(2 * time.Second); n > first && !r.owes(video, n-1) { // its deadline has passed
+			lost++
+		}
+	}
+	if lost > trailsBy {
+		t.Errorf("%d slots are given up, so some after its first picture", lost)
+	}
+}
+
 func FuzzParseHabits(f *testing.F) {
 	for _, query := range []string{"", "trails=14s&silence=kept", "silence=lost", "silence=yes", "trails=-1s", "trails=61s", "trails="} {
 		f.Add(query)

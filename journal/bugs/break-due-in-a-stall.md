@@ -1,6 +1,6 @@
 # A break that falls due while its feed stalls starts before its picture (a limit)
 
-**Found by** `TestSlotsAndBreaksAreThoseOfANaiveModel`, in 1 story of 150, after [cues were placed anew](cue-keeps-its-old-anchor.md). No second reader has checked this argument yet.
+**Found by** `TestSlotsAndBreaksAreThoseOfANaiveModel`, in 1 story of 150, after [cues were placed anew](cue-keeps-its-old-anchor.md). A second reading, by a model that did not write the argument, found that it holds.
 
 **Why no fix can exist.** Take two runs in which the cue reaches every store, and the feed then stops just before the splice, for over three segments. In one the pictures are lost, and in the other they are only held up.
 No node can tell them apart before promise 5 makes it list the splice's slot. In the first the break must be on that slot, as [the manual promises](../../docs/ad-breaks.md#what-holds-through-faults). So it is there in the second too, and promise 3 keeps it there.

@@ -8,6 +8,6 @@
 An ordinary CDN would send every low-latency viewer's reloads to the packagers, so it was undone.
 
 **Why no header gives both.** Take two runs in which a cache gets the same reload of part N just after N+1 is published. In one the player lacks N, and in the other it has seen N+1 in another region. The requests are equal, so a cache that
-reuses its answer sends the second player back. The answer must therefore expire within a part, but HTTP's lifetimes are whole seconds. `Expires` can name the next whole second, which helps at most one part in each. Nobody else has checked this.
+reuses its answer sends the second player back. The answer must therefore expire within a part, but HTTP's lifetimes are whole seconds. `Expires` can name the next whole second, which helps at most one part in each. A second reading, by a model that did not write the argument, found that it holds for as long as caches are to share these answers.
 
 **Test.** `TestNoCacheKeepsAReloadOfPartsPastItsLease`

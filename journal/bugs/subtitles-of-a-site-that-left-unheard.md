@@ -1,6 +1,6 @@
 # Subtitles are not awaited from a site that went down before they came (a limit)
 
-**Found by** the model that fixed [the loss of one site's subtitles](lone-subtitles-given-up.md). No second reader has checked this argument yet.
+**Found by** the model that fixed [the loss of one site's subtitles](lone-subtitles-given-up.md). A second reading, by a model that did not write the argument, found that it holds.
 
 **How it shows.** Several sites brought the last slot's subtitles. Only one gets this slot's, and its store went down before the slot's end. The slot is served empty, and flagged.
 

@@ -8,6 +8,6 @@ One store is away, and another loses its disk and recovers. The only input is th
 **Cause.** Every node in reach is in the same state as when the source was on time and there is no backlog. Two sites must publish without the log, so they cannot wait for it to record a lead.
 
 **Not chosen.** Never to narrow a hold on an outside encoder's word. Every such recovery would then keep live off for `max_source_skew`, which `TestAGuessedHoldNarrowsWhenInputReturns` forbids.
-If a second reading bears that argument out, this is a limit.
+A second reading, by a model that did not write this, found that the two runs are alike, but that this is no limit: the wide hold is right in both, and costs only time.
 
 **Test.** `TestAHoldCoversAnEarlySourceThatNoPlanInReachHasRecorded` is marked. The hold must still reach the plan's own time.
