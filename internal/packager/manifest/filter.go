@@ -67,3 +67,14 @@ func (l *Listing) filtered(row outcome.Row) outcome.Row {
 	}
 	return kept
 }
+
+// offers reports whether a Period, whose row has been filtered, is listed. One with no sound or pictures left is not,
+// since DASH allows no Period without an AdaptationSet.
+func (l *Listing) offers(p period) bool {
+	for i, choice := range p.row.Tracks {
+		if !choice.IsAbsent() && l.Channel.Tracks[i].Kind != config.Text {
+			return true
+		}
+	}
+	return !l.record(p.row).Corrected()
+}

@@ -17,11 +17,14 @@ type master struct {
 }
 
 // Master renders the HLS multivariant playlist. The ladder appears once with relative URLs, which
-// keep a viewer in the region that it asked, and then once for each backup region.
+// keep a viewer in the region that it asked, and then once for each backup region. It returns nil if the output has no variant to offer.
 func Master(l Listing) []byte {
 	l.blackOut()
 	m := master{text: newText(384 * int64(len(l.Channel.Tracks)*(1+len(l.Backups)))), formats: l.formats()}
 	m.chooseTracks()
+	if len(m.video)+len(m.groups) == 0 && l.corrected() {
+		return nil
+	}
 	version := int64(6)
 	if slices.ContainsFunc(m.captions(), config.Service.IsCEA708) {
 		version = 7 // RFC 8216, section 7

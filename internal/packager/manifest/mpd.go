@@ -26,6 +26,7 @@ func suggestedDelay(ch *config.Channel) time.Duration {
 const ClockQuery = "channel="
 
 // MPD renders the DASH manifest. Like HLS it lists every slot of every track, and marks the gaps.
+// It returns nil if the output has nothing to play in any Period.
 func MPD(l Listing) []byte {
 	ch, corrected := l.Channel, l.corrected()
 	if !corrected {
@@ -34,6 +35,9 @@ func MPD(l Listing) []byte {
 	all, formats := periods(&l), l.formats()
 	for i := range all {
 		all[i].row = l.shown(all[i].row)
+	}
+	if !slices.ContainsFunc(all, l.offers) {
+		return nil
 	}
 	l.blackOut()
 
@@ -59,7 +63,7 @@ func MPD(l Listing) []byte {
 		t.serviceDescription(ch)
 	}
 	for i, p := range all {
-		if len(l.Remaining(p.listedFrom, p.listedTo)) == 0 {
+		if len(l.Remaining(p.listedFrom, p.listedTo)) == 0 || !l.offers(p) {
 			continue
 		}
 		start := ch.Segment.Times(p.start - zero)

@@ -24,6 +24,7 @@ type body struct {
 	bytes   []byte
 	etag    string
 	passing bool // it may be otherwise soon, and is not kept
+	empty   bool // the output's filter leaves nothing to play, so there are no bytes
 }
 
 // document is one live manifest for one slot. Each encoding is made when it is first asked for.
@@ -83,6 +84,9 @@ func (c *channel) live(s *state, q *request) web.Response {
 	d.rendered.Do(func() {
 		_ = flight.Contain(func() error { d.plain = c.render(q, l); return nil }) // a failure leaves no bytes
 	})
+	if d.plain.empty {
+		return filteredOut
+	}
 	if d.plain.bytes == nil {
 		return unrendered
 	}
@@ -127,7 +131,7 @@ func (q *request) manifest(b *body, cacheControl string) web.Response {
 
 // newBody tags bytes with their hash, so that a tag means the same in every region.
 func newBody(b []byte) body {
-	return body{bytes: b, etag: `"` + strconv.FormatUint(xxh3.Hash(b), 36) + `"`}
+	return body{bytes: b, empty: b == nil, etag: `"` + strconv.FormatUint(xxh3.Hash(b), 36) + `"`}
 }
 
 var compressors = spare.New(func() *gzip.Writer { return gzip.NewWriter(nil) })

@@ -7,7 +7,10 @@ import (
 	"net/http"
 	"testing"
 
+	"lockstep/internal/media/timeline"
+	"lockstep/internal/outcome"
 	"lockstep/internal/plan/config"
+	"lockstep/internal/protocol/presentation"
 )
 
 func TestABitrateFilterGoesByEachSegmentsOwnBitrate(t *testing.T) {
@@ -52,6 +55,35 @@ func TestATrackDoesNotShareItsNeighboursVerdictBehindTheWindow(t *testing.T) {
 				track := &r.ch.Tracks[i]
 				r.get(fmt.Sprintf("/out/uk/news/%s/%d.m4s", track.Name, track.Grid.Name(n))).is([]int{http.StatusNotFound, http.StatusOK}[i])
 			}
+		}
+	})
+}
+
+func TestAnOutputServesNoManifestOrPeriodWithNothingToPlay(t *testing.T) {
+	simulate(t, func(r *rig) {
+		change := r.edge + 2
+		r.ch.Changes = []config.Change{{From: change, Bitrates: [config.MaxTracks]int64{40_000, 32_000}}}
+		r.openGate()
+		before := r.leadNames(0)
+		r.addOutput(config.Output{Filter: must(config.ParseFilter("video_bitrate:0-50000;audio_bitrate:0-1000"))})
+		fromEarlier := "?start=" + r.timeOf(change-20)
+		paths := []string{master, master + fromEarlier, mpd, mpd + fromEarlier}
+		for _, path := range paths {
+			r.get(uk(path)).is(http.StatusNotFound)
+		}
+
+		r.nameRecord((&presentation.Record{Version: outcome.Newest, Bitrates: r.ch.ChangedBitrates(change)}).Encode())
+		after := r.leadNames(0)
+		r.leadNames = func(n timeline.Slot) outcome.Names {
+			return map[bool]outcome.Names{true: before, false: after}[n < change]
+		}
+		r.edge = change + 2
+		view := r.view(lease)
+		view.Inits = view.Inits.With(outcome.InitName{Digest: before.Record()}, newestRecord)
+		r.origin.Publish(view)
+		for i, path := range paths {
+			offer := []string{"\n" + r.ch.Tracks[0].Name + "/media.m3u8", "<Period "}[i/2]
+			equal(t, offer+" in "+path, bytes.Count(r.get(uk(path)).is(http.StatusOK).Body, []byte(offer)), 1)
 		}
 	})
 }

@@ -13,7 +13,10 @@ import (
 // otherwise ask again at once, and the refusals themselves would use up the server.
 const shedDelay = 500 * time.Millisecond
 
-var errNotCarried = errors.New("no listed slot has the track")
+var (
+	errNotCarried  = errors.New("no listed slot has the track")
+	errFilteredOut = errors.New("the filter leaves nothing of the listed slots")
+)
 
 var (
 	overloaded = web.Text(http.StatusServiceUnavailable, "too many requests are waiting; try again")
@@ -59,6 +62,8 @@ func (o *Origin) fail(later web.Replier, err error) {
 		o.shed(later)
 	case errors.Is(err, errNotCarried):
 		later.Reply(notCarried)
+	case errors.Is(err, errFilteredOut):
+		later.Reply(filteredOut)
 	case errors.Is(err, ErrTakenDown):
 		later.Reply(takenDown)
 	case errors.Is(err, ErrExpired):

@@ -191,6 +191,9 @@ func (c *channel) renderInTurn(q *request, l manifest.Listing) (b body, err erro
 	}
 	err = c.origin.past.renderers.take(func() error {
 		b = c.render(q, l)
+		if b.empty {
+			return errFilteredOut
+		}
 		if q.gzip {
 			b = b.compress()
 		}
