@@ -32,6 +32,7 @@ type Store interface {
 	RivalInits(cfg *config.Channel, track int) store.RivalInits
 	SegmentInits(ref store.Ref) (inits [][]byte, decided bool)
 	Begin(ref store.Ref, now timeline.Instant) (keep bool, err error)
+	Booking(ref store.Ref) (booked bool, endsIn time.Duration)
 	IsGap(ref store.Ref) bool
 	Progress(ref store.Ref, now timeline.Instant)
 	Discount(ref store.Ref)

@@ -213,6 +213,9 @@ func (r *rig) KeepPartialUpload(ref store.Ref, partialUpload []byte) error {
 	r.partialUploads[ref] = append(r.partialUploads[ref], partialUpload)
 	return nil
 }
+func (r *rig) Booking(ref store.Ref) (booked bool, endsIn time.Duration) {
+	return ref.Slot < r.ch.End && r.ch.Carries(ref.Track, ref.Slot), r.ch.Segment.Times(ref.Slot+1) - r.now
+}
 func (r *rig) PartialUploads(ref store.Ref) [][]byte { return r.partialUploads[ref] }
 
 // restart loses all that is not on disk.
@@ -315,7 +318,8 @@ func (r *rig) Begin(ref store.Ref, _ timeline.Instant) (bool, error) {
 	if r.movesAt != 0 && ref.Slot >= r.movesAt {
 		return false, store.ErrNotMine
 	}
-	return true, nil
+	booked, _ := r.Booking(ref)
+	return booked, nil
 }
 
 func (r *rig) Complete(ref store.Ref, _ store.Copy, _ []byte, _ timeline.Instant) error {

@@ -155,7 +155,7 @@ func (u *Upload) keepText(t *textSlot) error {
 	u.visits, u.note = u.visits+1, ""
 	a := &assembly{ref: ref, track: u.config, run: u.Run, encoding: u.encoding, incarnation: u.incarnation, doubted: u.doubted, limit: CopyLimit(ref)}
 	var keep bool
-	err := u.incarnation.Do(func(s Store, now timeline.Instant) (err error) { keep, err = s.Begin(ref, now); return err })
+	err := u.incarnation.Do(func(s Store, now timeline.Instant) (err error) { keep, err = u.beginText(s, t, now); return err })
 	u.ProgressSource.broughtText(ref, err == nil && keep, u.Host.Now())
 	switch a.draft, err = u.divert(ref, err); {
 	case a.draft != nil:

@@ -297,11 +297,55 @@ func TestSubtitlesThatAreHeldOutlastARestart(t *testing.T) {
 	if err := r.begin(text).ResumeText(25); err != nil {
 		t.Fatal(err)
 	}
+	r.pass(14 * time.Second) // to slot 24, which has that horizon
 	r.horizon = 26
 	r.pass(time.Second)
 	if r.expect("complete 25"); !bytes.Equal(r.saved[len(r.saved)-1].segment, track.Saying(25, 50000*90, 52000*90, "Later")) {
 		t.Error("they say something else")
 	}
+}
+
+func TestSubtitlesBeyondABookingAreKeptForItsChange(t *testing.T) {
+	for name, booked := range map[string][2]int64{"a later end": {0, 20}, "an earlier start": {100, 200}} {
+		t.Run(name, func(t *testing.T) {
+			r, track := textRig(t, config.WebVTT)
+			r.ch.First, r.ch.End = booked[0], booked[1]
+			r.put(text, textFragment(said(50000, 52000, "Later")))
+			r.restart()
+			if err := r.begin(text).ResumeText(25); !errors.Is(err, ErrEarly) {
+				t.Errorf("before the change, the error is %v", err)
+			}
+			r.ch.First, r.ch.End = 0, 200
+			if err := r.begin(text).ResumeText(25); err != nil {
+				t.Fatal(err)
+			}
+			r.pass(15 * time.Second)
+			if r.expect("complete 25"); len(r.saved) != 1 || !bytes.Equal(r.saved[0].segment, track.Saying(25, 50000*90, 52000*90, "Later")) {
+				t.Error("they say something else")
+			}
+		})
+	}
+}
+
+func TestSubtitlesBeyondABookingAreRefusedIfTheyCannotBeKept(t *testing.T) {
+	r, _ := textRig(t, config.WebVTT)
+	r.ch.First, r.full = 100, true
+	r.put(text, textFragment(said(30000, 32000, "Past")))
+	if _, err := r.upload(text, 99, textFragment(said(50000, 52000, "Later"))); err == nil {
+		t.Error("they are confirmed")
+	}
+}
+
+func TestSubtitlesAreNotVotedOnWhileTheirSlotMayBeReplanned(t *testing.T) {
+	r, _ := textRig(t, config.WebVTT) // its store has no horizon, as if segments were long
+	if _, err := r.upload(text, 99, textFragment(said(42000, 44000, "Soon"))); !errors.Is(err, ErrEarly) {
+		t.Fatalf("8 s before their slot, the error is %v", err)
+	}
+	if err := r.begin(text).ResumeText(21); err != nil || len(r.saved) != 1 {
+		t.Errorf("offered again while they wait, they are saved %d times: %v", len(r.saved), err)
+	}
+	r.pass(4 * time.Second)
+	r.expect("complete 21")
 }
 
 func FuzzHeldSubtitles(f *testing.F) {

@@ -271,6 +271,9 @@ func (t *Track) deliver(host Host, d *delivery) {
 	if d.err == nil && !d.passed {
 		d.err = d.incarnation.Do(func(s Store, now timeline.Instant) error {
 			d.progressSource.state(s, d.ref.Channel, now) // the copy's own frames may bring its slot near enough
+			if d.track.Kind == config.Text && mayBeReplanned(s, d.ref) {
+				return errTextAhead
+			}
 			if d.copy.Flaws != 0 {
 				s.NoteFlaws(d.ref, d.copy.Flaws)
 			}

@@ -76,6 +76,7 @@ type Upload struct {
 	workspace      *workspace
 	recorded       codec.Coder     // the visit's chunks
 	partialUploads []partialUpload // to be saved before it is answered
+	unbooked       []partialUpload // whole slots of subtitles that a later plan may need, to be saved before more is read
 	brought        textSlots       // its own subtitles, of slots whose copies it has not made
 	retyped        bool            // it has changed the track's typing, which is to be saved before more is read
 	visits         int

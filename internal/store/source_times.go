@@ -24,7 +24,7 @@ func (ch *channel) sourceAhead(now timeline.Instant) (ahead time.Duration, known
 		return 0, false
 	}
 	at := ch.Source.Now(now)
-	if top := ch.DecidedBelow(); top > ch.Cfg.First {
+	if top := ch.AiredBelow(); top > ch.Cfg.First {
 		at = max(at, ch.Cfg.Segment.Times(top))
 	}
 	ahead = at - now.Wall.Sub(ch.Cfg.Epoch)

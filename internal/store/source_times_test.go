@@ -65,3 +65,24 @@ func TestEachSlotIsDecidedWithHowLateItsSourceIs(t *testing.T) {
 		}
 	}
 }
+
+func TestEarlySubtitlesDoNotMoveAChannelsTime(t *testing.T) {
+	r := newTextTrio(t)
+	r.send(103, r.hosts, textTrack)
+	for n := timeline.Slot(103); n < 110; n++ {
+		r.send(n+1, r.hosts, textTrack)
+		r.speakUntil(n, -time.Second, nil)
+		r.expectSubtitles("in advance", n+1)
+		if ahead, known := r.hosts[0].SourceTimes(r.now)[r.ch.Name]; !known || ahead.Abs() > TickEvery {
+			t.Errorf("in slot %d the channel is %s ahead (known: %t)", n, ahead, known)
+		}
+		r.speakUntil(n, 0, nil)
+		r.send(n, r.hosts, soundTrack, picturesTrack)
+	}
+	ch := r.hosts[0].news()
+	row, _ := ch.RowFrom(108, 109)
+	record, err := presentation.Decode(ch.Lead().Init(row.Record()))
+	if r.check(err); record.Ahead() != 0 {
+		t.Errorf("packagers are told that the source is %s ahead", record.Ahead())
+	}
+}

@@ -206,6 +206,8 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [drop-out-ends-the-wait-for-a-site](drop-out-ends-the-wait-for-a-site.md) | An old slot waited only 10 s for the only site that had it, if another site's input had dropped out |
 | [dropped-track-keeps-its-place](dropped-track-keeps-its-place.md) | A booking could not add another track in place of one that `changes` added |
 | [early-lone-source-trails](early-lone-source-trails.md) | An early source that was fed at one site was published late by its lead, for ever |
+| [early-subtitles-lost-at-a-rebooking](early-subtitles-lost-at-a-rebooking.md) | Early subtitles were lost at an extension, an earlier start or a reordered ladder |
+| [early-subtitles-move-the-time](early-subtitles-move-the-time.md) | Early subtitles put a channel's time ahead, and a timely extension was refused |
 | [edited-file-hides-an-unheard-extension](edited-file-hides-an-unheard-extension.md) | `apply` called an unconfirmed extension done if the file changed something else too |
 | [emsg-cancel-in-the-same-segment](emsg-cancel-in-the-same-segment.md) | A cancel in the same segment as its cue was ignored |
 | [encoder-restart-loses-its-backlog](encoder-restart-loses-its-backlog.md) | An encoder that restarted while its store was down lost the segments that it held |
@@ -217,6 +219,7 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [faulty-inputs-are-not-compared](faulty-inputs-are-not-compared.md) | If both inputs were faulty, the primary aired even when it lacked more tracks |
 | [faulty-primary-never-returns](faulty-primary-never-returns.md) | A primary that lacked one track never returned, though the backup lacked more |
 | [filter-drops-captions](filter-drops-captions.md) | Captions vanished with the one track that declared them |
+| [filter-leaves-empty-manifests](filter-leaves-empty-manifests.md) | An output whose filter left nothing for now served a master with no variants, and empty Periods |
 | [filter-misses-encoders-language](filter-misses-encoders-language.md) | Language filters ignored the language of an init segment |
 | [filtered-track-starts-a-period](filtered-track-starts-a-period.md) | A change of a track that an output leaves out divided its recordings |
 | [first-frame-of-a-still-airs](first-frame-of-a-still-airs.md) | If two sites cut to the same still picture at a slot's last frame, that frame aired |

@@ -14,6 +14,7 @@ import (
 	"lockstep/internal/base/disk"
 	"lockstep/internal/ingest"
 	"lockstep/internal/media/timeline"
+	"lockstep/internal/outcome"
 	"lockstep/internal/plan/config"
 	"lockstep/internal/store"
 	"lockstep/internal/store/policy"
@@ -27,19 +28,55 @@ type partialUploads struct {
 	files map[partialUploadKey][]int64 // their numbers
 	last  int64
 
-	waited map[partialUploadKey]time.Duration // for slots that are out of sight; only spent uses it
+	waited  map[partialUploadKey]time.Duration // for slots that are out of sight; only spent uses it
+	offered map[partialUploadKey]textOffer     // only offerText uses it
 }
 
 type partialUploadKey struct {
 	channel uint64
-	track   int
+	track   int // its position, or its textID
 	slot    timeline.Slot
 }
 
 const partialUploadName = "%016x-%d-%d-%d"
 
 func partialUploadKeyOf(ref store.Ref) partialUploadKey {
+	key := keyByPosition(ref)
+	if isText(ref) && ref.Channel.Gate.Writes(outcome.Corrected) {
+		key.track = textID(ref.Channel, ref.Track)
+	}
+	return key
+}
+
+func keyByPosition(ref store.Ref) partialUploadKey {
 	return partialUploadKey{ref.Channel.ID(), ref.Track, ref.Slot}
+}
+
+func isText(ref store.Ref) bool {
+	return ref.Track < len(ref.Channel.Tracks) && ref.Channel.Tracks[ref.Track].Kind == config.Text
+}
+
+// textID stands for a text track's name and for what gives its samples their meaning. It is above any position.
+// Subtitles are held before a channel starts, when a new ladder may still give their position to another language.
+// It is in the names of files, so its input is a stored format.
+func textID(ch *config.Channel, track int) int {
+	t := &ch.Tracks[track]
+	return config.MaxTracks + int(config.NameID(fmt.Sprintln(t.Name, t.Codec, ch.Epoch.UnixNano(), ch.Segment, ch.Offset))>>2)
+}
+
+// refIn returns the key's slot, and whether the lineup has its track. The Channel is nil if it lacks that too.
+func (key partialUploadKey) refIn(lineup *lineup) (ref store.Ref, known bool) {
+	ch, known := lineup.byID[key.channel]
+	ref = store.Ref{Channel: ch.Channel, Track: key.track, Slot: key.slot}
+	if !known || key.track < config.MaxTracks {
+		return ref, known
+	}
+	for ref.Track = range ch.Tracks {
+		if isText(ref) && textID(ch.Channel, ref.Track) == key.track {
+			return ref, true
+		}
+	}
+	return ref, false
 }
 
 func (all *partialUploads) path(key partialUploadKey, number int64) string {
@@ -101,30 +138,24 @@ func (all *partialUploads) remove(key partialUploadKey, numbers []int64) {
 }
 
 func (h ingestHost) PartialUploads(ref store.Ref) (found [][]byte) {
-	all, key := &h.partialUploads, partialUploadKeyOf(ref)
-	for _, number := range all.numbers(key) {
-		if partialUpload, err := os.ReadFile(all.path(key, number)); err == nil {
-			found = append(found, partialUpload)
+	all := &h.partialUploads
+	for _, key := range slices.Compact([]partialUploadKey{keyByPosition(ref), partialUploadKeyOf(ref)}) {
+		for _, number := range all.numbers(key) {
+			if partialUpload, err := os.ReadFile(all.path(key, number)); err == nil {
+				found = append(found, partialUpload)
+			}
 		}
 	}
 	return found
 }
 
-// keepPartialUploads deletes those that are spent, and has each incarnation go on with the subtitles that were held before it.
+// keepPartialUploads deletes those that are spent, and offers the store the subtitles among them.
 func (n *node) keepPartialUploads(ctx context.Context) {
 	all := &n.partialUploads
-	var resumed *incarnation
-	var held []partialUploadKey
 	timeline.Every(ctx, policy.ReleaseEvery, func() {
 		var spent map[partialUploadKey][]int64
 		lineup, l := n.lineup.Load(), n.voter.current()
-		if l != resumed {
-			all.mu.Lock()
-			resumed, held = l, slices.Collect(maps.Keys(all.files))
-			all.mu.Unlock()
-			slices.SortFunc(held, func(a, b partialUploadKey) int { return cmp.Compare(a.slot, b.slot) })
-		}
-		held = slices.DeleteFunc(held, func(key partialUploadKey) bool { return n.resumeText(lineup, key) == nil })
+		all.offerText(lineup, l, n.resumeText)
 		l.read(func(core *store.Store, _ timeline.Instant) { spent = all.spent(lineup, core) })
 		if len(spent) == 0 || l.awaitSync() != nil { // the copy that replaces them must be on record first
 			return
@@ -135,39 +166,61 @@ func (n *node) keepPartialUploads(ctx context.Context) {
 	})
 }
 
-func (n *node) resumeText(lineup *lineup, key partialUploadKey) error {
-	ch, known := lineup.byID[key.channel]
-	if !known || key.track >= len(ch.Tracks) || ch.Tracks[key.track].Kind != config.Text {
-		return nil
+// textOffer is what a slot's files were last offered under. A new incarnation or plan may have dropped the copy that came of them.
+type textOffer struct {
+	to      *incarnation
+	channel *config.Channel
+	files   int
+}
+
+// offerText calls resume for each slot of subtitles, oldest first, until that has succeeded under this incarnation and plan.
+func (all *partialUploads) offerText(lineup *lineup, l *incarnation, resume func(channel, store.Ref) error) {
+	files, offered := all.snapshot(), map[partialUploadKey]textOffer{}
+	for _, key := range slices.SortedFunc(maps.Keys(files), func(a, b partialUploadKey) int { return cmp.Compare(a.slot, b.slot) }) {
+		ref, known := key.refIn(lineup)
+		if !known || !isText(ref) {
+			continue
+		}
+		if offer := (textOffer{l, ref.Channel, len(files[key])}); all.offered[key] == offer || resume(lineup.byID[key.channel], ref) == nil {
+			offered[key] = offer
+		}
 	}
+	all.offered = offered
+}
+
+func (all *partialUploads) snapshot() map[partialUploadKey][]int64 {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	return maps.Clone(all.files)
+}
+
+func (n *node) resumeText(ch channel, ref store.Ref) error {
 	var u ingest.Upload
-	u.Reset(ingest.Request{Host: ingestHost{n}, Channel: ch.Channel, Index: key.track, Track: &ch.intakes[key.track].track, ProgressSource: ch.progressSource})
-	return u.ResumeText(key.slot)
+	u.Reset(ingest.Request{Host: ingestHost{n}, Channel: ch.Channel, Index: ref.Track, Track: &ch.intakes[ref.Track].track, ProgressSource: ch.progressSource})
+	return u.ResumeText(ref.Slot)
 }
 
 // slotKeeper is the part of store.Store that says which partial uploads are needed.
 type slotKeeper interface {
 	OutOfSight(ref store.Ref) bool
 	AwaitsUpload(ref store.Ref) bool
+	Booking(ref store.Ref) (booked bool, endsIn time.Duration)
 }
 
 // spent returns the files of slots that are decided, or that this site has finished. Those of a slot that is passed on go
 // once its store has it. If the rest of that never comes nothing says so, and they wait for `retention`. Call it every policy.ReleaseEvery.
 func (all *partialUploads) spent(lineup *lineup, core slotKeeper) map[partialUploadKey][]int64 {
-	all.mu.Lock()
-	spent := maps.Clone(all.files)
-	all.mu.Unlock()
-	waited := map[partialUploadKey]time.Duration{}
+	spent, waited := all.snapshot(), map[partialUploadKey]time.Duration{}
 	maps.DeleteFunc(spent, func(key partialUploadKey, _ []int64) bool {
-		ch, known := lineup.byID[key.channel]
-		switch ref := (store.Ref{Channel: ch.Channel, Track: key.track, Slot: key.slot}); {
-		case !known, key.slot == ingest.WholeTrack:
+		switch ref, known := key.refIn(lineup); {
+		case ref.Channel == nil, key.slot == ingest.WholeTrack:
 			return known
-		case core.OutOfSight(ref):
+		case !known, core.OutOfSight(ref): // a later plan may bring the track back
 			waited[key] = all.waited[key] + policy.ReleaseEvery
 			return waited[key] <= lineup.cluster.Retention
 		default:
-			return core.AwaitsUpload(ref)
+			booked, endsIn := core.Booking(ref)
+			return core.AwaitsUpload(ref) || !booked && endsIn > 0
 		}
 	})
 	all.waited = waited

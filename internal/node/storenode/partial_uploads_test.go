@@ -6,8 +6,10 @@ import (
 	"path/filepath"
 	"slices"
 	"testing"
+	"time"
 
 	"lockstep/internal/ingest"
+	"lockstep/internal/outcome"
 	"lockstep/internal/plan/config"
 	"lockstep/internal/store"
 	"lockstep/internal/store/policy"
@@ -39,8 +41,9 @@ func TestPartialUploadsOutlastARestartInTheirOrder(t *testing.T) {
 // movedAt8 is a store that awaits slot 7, and whose later slots are another's.
 type movedAt8 struct{}
 
-func (movedAt8) OutOfSight(ref store.Ref) bool   { return ref.Slot >= 8 }
-func (movedAt8) AwaitsUpload(ref store.Ref) bool { return ref.Slot == 7 }
+func (movedAt8) OutOfSight(ref store.Ref) bool           { return ref.Slot >= 8 }
+func (movedAt8) AwaitsUpload(ref store.Ref) bool         { return ref.Slot == 7 }
+func (movedAt8) Booking(store.Ref) (bool, time.Duration) { return true, 0 }
 
 func TestPartialUploadsStayForAsLongAsTheyMayBeNeeded(t *testing.T) {
 	const rounds = 5
@@ -74,5 +77,47 @@ func TestPartialUploadsStayForAsLongAsTheyMayBeNeeded(t *testing.T) {
 	clear(l.byID)
 	if expect("[][][][]"); len(must(os.ReadDir(h.partialUploads.dir))) != 0 {
 		t.Error("files are left")
+	}
+}
+
+// unbooked is a store whose plan has none of the slots. They all end in so long.
+type unbooked time.Duration
+
+func (unbooked) OutOfSight(store.Ref) bool                 { return false }
+func (unbooked) AwaitsUpload(store.Ref) bool               { return false }
+func (u unbooked) Booking(store.Ref) (bool, time.Duration) { return false, time.Duration(u) }
+
+func TestHeldSubtitlesFollowTheirTrackThroughChangesOfPlan(t *testing.T) {
+	plan := func(names ...string) (*config.Channel, *lineup) {
+		ch := &config.Channel{Name: "news", Gate: config.GateAt(outcome.Corrected)}
+		for _, name := range names {
+			ch.Tracks = append(ch.Tracks, config.Track{Name: name, Kind: config.Text})
+		}
+		return ch, &lineup{cluster: &config.Cluster{Retention: time.Hour}, byID: map[uint64]channel{ch.ID(): {Channel: ch}}}
+	}
+	h, data := ingestHost{&node{}}, t.TempDir()
+	all := &h.partialUploads
+	all.open(data)
+	ch, l := plan("en")
+	must(0, h.KeepPartialUpload(store.Ref{Channel: ch, Slot: 7}, []byte("Hello")))
+	all.open(data)
+	for _, names := range [][]string{{"en"}, {"en"}, {"nl", "en"}, {"nl"}, {"de", "nl", "en"}} {
+		_, l = plan(names...)
+		var got, want string
+		for range 2 {
+			all.offerText(l, nil, func(ch channel, ref store.Ref) error {
+				got += fmt.Sprintf("%s: %s", ch.Tracks[ref.Track].Name, h.PartialUploads(ref))
+				return nil
+			})
+		}
+		if slices.Contains(names, "en") {
+			want = "en: [Hello]"
+		}
+		if spent := all.spent(l, unbooked(time.Second)); got != want || len(spent) != 0 {
+			t.Errorf("with the tracks %v, the store is offered %q, and %v are spent; want %q", names, got, spent, want)
+		}
+	}
+	if len(all.spent(l, unbooked(0))) != 1 {
+		t.Error("they outlast their slot")
 	}
 }

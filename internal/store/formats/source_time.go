@@ -28,7 +28,7 @@ func (ch *Channel) NoteAhead(ahead time.Duration) {
 	if !ch.gate.Writes(outcome.Corrected) || ch.Clock.RanSince(last.at) < ch.Segment {
 		return
 	}
-	n := max(ch.DecidedBelow(), ch.Cfg.First)
+	n := max(ch.AiredBelow(), ch.Cfg.First)
 	ch.presenting.lastReading = lastReading{ch.Clock.Running(), ahead, n}
 	tolerance := steadyTolerance
 	if ch.Clock.Saturated || (ahead-last.ahead).Abs() > readingJitter {

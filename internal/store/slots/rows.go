@@ -61,6 +61,17 @@ func (ch *Channel) DecidedBelow() timeline.Slot {
 	return ch.Reach(func(*Range) bool { return false })
 }
 
+// AiredBelow is DecidedBelow for sound and pictures. Subtitles may be decided in advance, and so say nothing of the channel's time.
+func (ch *Channel) AiredBelow() timeline.Slot {
+	aired := ch.LowWatermark.Below
+	for _, t := range ch.Tracks {
+		if !t.IsText() {
+			aired = max(aired, t.Reach(func(*Range) bool { return false }))
+		}
+	}
+	return aired
+}
+
 // MayResumeFrom reports whether this store has voted for a short window at or above slot n, or learned of one.
 func (ch *Channel) MayResumeFrom(n timeline.Slot) bool {
 	t := ch.Lead()
