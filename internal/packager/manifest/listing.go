@@ -77,6 +77,16 @@ func (l *Listing) Lists(track int) bool {
 	return !l.Excluded.Has(track) && slices.ContainsFunc(l.Rows, func(row outcome.Row) bool { return !row.Tracks[track].IsAbsent() && !l.filtersOut(track, row) })
 }
 
+// HasPlaylist reports whether the track has a media playlist.
+func (l *Listing) HasPlaylist(track int) bool { return l.Lists(track) || l.outlasts(track) }
+
+// outlasts reports whether a live window lies wholly after the end of a track that the output had. Its playlist goes on as gaps,
+// since players keep their master playlist: they stop at EXT-X-ENDLIST, and may stall at a 404.
+func (l *Listing) outlasts(track int) bool {
+	_, end := l.Channel.Span(track)
+	return l.Form == Live && end <= l.from() && !l.Lists(track) && !l.Excluded.Has(track) && !l.Filter.Varies(l.Channel, track) && l.corrected()
+}
+
 // tracksOf returns the ladder positions of the listed tracks of one kind.
 func (l *Listing) tracksOf(kind config.Kind) []int {
 	tracks := make([]int, 0, len(l.Channel.Tracks))

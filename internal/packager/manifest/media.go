@@ -22,7 +22,8 @@ const skipTargets = 6
 func Media(l Listing, track int, skip bool) []byte {
 	// Players place a live playlist by its dates, so a new track's starts with its first slot. They take
 	// the playlists of the other forms to start together.
-	for l.Form == Live && len(l.Rows) > 1 && l.Rows[0].Tracks[track].IsAbsent() {
+	mayBeNew := l.Form == Live && !l.outlasts(track)
+	for mayBeNew && len(l.Rows) > 1 && l.Rows[0].Tracks[track].IsAbsent() {
 		l.Rows = l.Rows[1:]
 	}
 	l.blackOut()

@@ -72,7 +72,7 @@ var unrendered = web.Text(http.StatusServiceUnavailable, "this manifest could no
 // lock and allocates nothing.
 func (c *channel) live(s *state, q *request) web.Response {
 	i, l, all := q.document(), s.listing(q), s.documentsOf(q.output).all
-	if q.kind.isPlaylist() && !l.Lists(int(q.track)) {
+	if q.kind.isPlaylist() && !l.HasPlaylist(int(q.track)) {
 		return notCarried
 	}
 	if q.finalMPD {

@@ -186,7 +186,7 @@ func (c *channel) recipeFor(s *state, q *request) recipe {
 
 // renderInTurn renders a manifest that may be long, once the processor can be spared.
 func (c *channel) renderInTurn(q *request, l manifest.Listing) (b body, err error) {
-	if q.kind.isPlaylist() && !l.Lists(int(q.track)) {
+	if q.kind.isPlaylist() && !l.HasPlaylist(int(q.track)) {
 		return b, errNotCarried
 	}
 	err = c.origin.past.renderers.take(func() error {

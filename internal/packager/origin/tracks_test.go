@@ -1,8 +1,11 @@
 package origin_test
 
 import (
+	"math/rand/v2"
 	"net/http"
+	"regexp"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -49,6 +52,30 @@ func TestAHeldRequestForATrackThatIsCalledOffIsRefused(t *testing.T) {
 			r.planWith(replacement)
 			r.pass(10 * time.Millisecond)
 			waiting.is(http.StatusNotFound)
+		})
+	}
+}
+
+func TestAnEndedTracksLivePlaylistGoesOnAsGaps(t *testing.T) {
+	for _, seed := range []uint64{0, 5} { // the second has parts and a slate
+		simulate(t, func(r *rig) {
+			s := newStory(r.T, seed)
+			end := s.ch.Changes[0].From + s.ch.Slots(1)
+			s.ch.Tracks[2].Until, s.ch.Changes[1].From = end, end
+			s.decide(rand.New(rand.NewPCG(seed, 0)))
+			s.move()
+			sequence := regexp.MustCompile(`#EXT-X-MEDIA-SEQUENCE:\d+\n`)
+			for s.edge < s.ch.End-2 {
+				s.step()
+			}
+			if s.ch.SegmentOf(s.edge)-window <= s.ch.SegmentOf(s.ch.Tracks[2].Until) {
+				r.Fatal("the window still has the track")
+			}
+			ended := s.get("/live/news/low/media.m3u8")
+			ended.has(string(sequence.Find(s.get(playlist).is(http.StatusOK).Body)))
+			ended.lacks("#EXT-X-ENDLIST")
+			text := string(ended.is(http.StatusOK).Body)
+			equal(r, "gaps", strings.Count(text, "#EXT-X-GAP\n"), strings.Count(text, "#EXTINF"))
 		})
 	}
 }
