@@ -284,3 +284,30 @@ func TestAVanishedEncoderIsWaitedForWhileAnotherStillOwesTheSlot(t *testing.T) {
 		}
 	}
 }
+
+func TestStoresThatStartBeforeTheirEncodersAwaitTheSpoolsOldSlots(t *testing.T) {
+	for _, returns := range []bool{true, false} {
+		r := afterOneSlot(t)
+		for i := range r.cluster.Sites {
+			r.cluster.Sites[i].Encoders = []config.Encoder{{Name: "encoder"}}
+		}
+		r.restartAllAfter(time.Minute)
+		window := r.ch.SlotAt(r.now.Wall) - r.cluster.Window
+		r.run(35 * time.Second)
+		if old, live := r.stateOf(window-1), r.stateOf(r.ch.SlotAt(r.now.Wall)-3); old != "open" || live != "gap" {
+			t.Fatalf("a slot from before the window is %s, and a live one is %s", old, live)
+		}
+		if !returns {
+			if r.run(r.cluster.WaitForSite); r.stateOf(101) != "gap" || r.stateOf(window-1) != "gap" {
+				t.Errorf("after wait_for_site, the first slot is %s", r.stateOf(101))
+			}
+			continue
+		}
+		r.feed(StateEvery, Slots{From: 101, To: window})
+		for n := timeline.Slot(101); n < window; n++ {
+			r.hosts[0].complete(r.ch, n, 1)
+		}
+		r.feed(10 * time.Second)
+		r.hosts[0].expectMedia(101, window)
+	}
+}

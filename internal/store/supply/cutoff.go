@@ -49,11 +49,24 @@ func (ch *Channel) ResentFrom() (from timeline.Slot, cutOff bool) {
 // the range, so one that has gone for good costs nothing while the others deliver.
 func (t *Track) mayBeKept(sp *slots.Span) bool {
 	from, cutOff := t.ch.ResentFrom()
-	if !cutOff || sp.To <= from || sp.Val.DisownedElsewhere || t.IsText() && t.ch.Lead().Ledger().At(sp.To-1) != nil || t.relieved(sp) {
+	mayHaveIt := cutOff && sp.To > from || t.mayBeSpooled(sp)
+	if !mayHaveIt || sp.Val.DisownedElsewhere || t.IsText() && t.ch.Lead().Ledger().At(sp.To-1) != nil || t.relieved(sp) {
 		return false
 	}
 	others := sp.Val.Others()
 	return !slices.ContainsFunc(others[:], func(site outcome.Site) bool { return sp.Val.Records[site].Offered() })
+}
+
+// mayBeSpooled reports whether a range is from before the store's start, and may be on the disk of an encoder that has yet to
+// start too. That one is waited for as an absent site is: for wait_for_site, and only if live does not need the range.
+func (t *Track) mayBeSpooled(sp *slots.Span) bool {
+	ch, last := t.ch, sp.To-1
+	if ch.progressSource.heard || !ch.Cfg.IsCutByCluster() || ch.Clock.Running() >= ch.Cluster.WaitForSite || ch.Late(last) < ch.Clock.Uptime() {
+		return false
+	}
+	encoder := ch.Cluster.EncoderOf(ch.Site, ch.Cfg)
+	hasSpoken := slices.ContainsFunc(ch.shared.lines.open, func(l line) bool { return l.encoder == encoder })
+	return encoder != "" && !hasSpoken && last < ch.WindowFrom() && !t.HoldsUpPeriod(sp)
 }
 
 // WatchRelief keeps count of how long the channel has had an encoder on time at another site, without a break.
