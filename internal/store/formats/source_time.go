@@ -5,11 +5,8 @@ import (
 
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/outcome"
+	"lockstep/internal/store/policy"
 )
-
-// A reading costs a new record, so the last may be off by steadyTolerance. Overload looks like a source that falls behind,
-// and is the worst time for that cost. So movingTolerance holds then, and while readings differ by over readingJitter.
-const steadyTolerance, movingTolerance, readingJitter = time.Second, 5 * time.Second, 250 * time.Millisecond
 
 // lastReading is when the store last compared the source's time with its record.
 type lastReading struct {
@@ -30,9 +27,9 @@ func (ch *Channel) NoteAhead(ahead time.Duration) {
 	}
 	n := max(ch.AiredBelow(), ch.Cfg.First)
 	ch.presenting.lastReading = lastReading{ch.Clock.Running(), ahead, n}
-	tolerance := steadyTolerance
-	if ch.Clock.Saturated || (ahead-last.ahead).Abs() > readingJitter {
-		tolerance = movingTolerance
+	tolerance := policy.SteadyReading
+	if ch.Clock.Saturated || (ahead-last.ahead).Abs() > policy.ReadingJitter {
+		tolerance = policy.MovingReading
 	}
 	switch {
 	case n >= ch.Cfg.End || ch.awaitsRecord(n):

@@ -283,6 +283,15 @@ func Patience(segment time.Duration, old bool) time.Duration {
 	return min(time.Second, segment/2)
 }
 
+// How far the recorded reading of a source's time may be off. Each new reading costs a presentation record.
+const (
+	SteadyReading = time.Second
+	// MovingReading holds in overload, which looks like a source that falls behind and is the worst time for that cost.
+	// It also holds while readings differ by over ReadingJitter.
+	MovingReading = 5 * time.Second
+	ReadingJitter = 250 * time.Millisecond
+)
+
 // gapLimits returns the waits of the gap rule.
 func gapLimits(segment, waitForSite time.Duration) gaprule.Limits {
 	return gaprule.Limits{
