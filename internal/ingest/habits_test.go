@@ -7,6 +7,7 @@ import (
 
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/plan/config"
+	"lockstep/test/openbug"
 )
 
 func TestATrackThatTrailsFromItsStartIsWaitedFor(t *testing.T) {
@@ -40,6 +41,8 @@ func TestAnUnstatedTrailCostsNoMoreSlotsThanItsLength(t *testing.T) {
 	}
 	if lost > trailsBy {
 		t.Errorf("%d slots are given up, so some after its first picture", lost)
+	} else if lost > 0 {
+		openbug.Expect(t, "trailing-track-starts-with-gaps", "are given up").Errorf("its first %d slots are given up", lost)
 	}
 }
 

@@ -28,6 +28,9 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [recipe-restart-costs-slots](recipe-restart-costs-slots.md) | With the ffmpeg recipe, a change of the feed's shape or colour costs a gap |
 | [rotating-clear-key-names-a-packager](rotating-clear-key-names-a-packager.md) | With no region `url`, an MPD whose built-in keys rotate names a packager's own address |
 | [short-window-agreed-slowly](short-window-agreed-slowly.md) | With parts, two sites that meet after a pause can take just over 5 s to publish |
+| [outside-encoder-taken-for-dead](outside-encoder-taken-for-dead.md) | By default, an outside encoder whose connections are closed is taken for dead |
+| [trailing-track-starts-with-gaps](trailing-track-starts-with-gaps.md) | By default, an outside encoder's track that trails from its start by over 2.5 segments begins with gaps |
+| [silent-source-pauses-live](silent-source-pauses-live.md) | A silent source pauses live, if its outside encoders stay connected and say nothing |
 | [slow-start-in-quick-turns](slow-start-in-quick-turns.md) | When stores restart in quick turns on a busy machine, live manifests are late or answer 503 |
 | [splice-after-a-full-packet](splice-after-a-full-packet.md) | A signalled splice is taken for a loss if the picture before it exactly fills its last packet |
 | [track-of-another-anchor-is-a-gap](track-of-another-anchor-is-a-gap.md) | A track is a gap though a site has it under an older anchor |
@@ -57,7 +60,6 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [shaka-skips-past-a-gap](shaka-skips-past-a-gap.md) | With its default settings, Shaka sometimes skips more than a gap in HLS |
 | [shaka-stays-further-behind](shaka-stays-further-behind.md) | With its defaults, Shaka never makes up a slow start in low-latency HLS |
 | [shaka-waits-at-a-recordings-end](shaka-waits-at-a-recordings-end.md) | In HLS, Shaka often waits at a recording's end, and never ends |
-| [silent-source-pauses-live](silent-source-pauses-live.md) | A silent source pauses live, if its outside encoders stay connected and say nothing |
 | [slate-before-its-format-is-known](slate-before-its-format-is-known.md) | A slate has another format than its track if no deciding site knows that yet |
 | [start-over-waits-for-the-backlog](start-over-waits-for-the-backlog.md) | After two sites were down, `start=` playlists answer 503 until the whole backlog has crossed |
 | [subtitles-of-a-site-that-left-unheard](subtitles-of-a-site-that-left-unheard.md) | Subtitles are not awaited from a site that went down before they came |
@@ -476,7 +478,6 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [outage-of-stores-becomes-gaps](outage-of-stores-becomes-gaps.md) | Slots that encoders still had became gaps while stores were down, starved or restarting |
 | [output-comes-back-as-another](output-comes-back-as-another.md) | An output that was removed and added with a longer delay sent viewers back |
 | [outside-channel-waits-for-own-encoder](outside-channel-waits-for-own-encoder.md) | An outside encoder's channel with no input stalled when the site's own, unrelated encoder hung |
-| [outside-encoder-taken-for-dead](outside-encoder-taken-for-dead.md) | An outside encoder whose connections were closed was always taken for dead |
 | [overload-outlasts-keep](overload-outlasts-keep.md) | An overload that outlasted the encoders' `keep` lost the stalled channels' segments |
 | [oversized-channel-accepted](oversized-channel-accepted.md) | A channel whose every segment would pass 64 MiB was accepted |
 | [own-earlier-file-taken-for-stale](own-earlier-file-taken-for-stale.md) | A host that was put back on its own earlier cluster file lost its folder with its disk |
@@ -565,7 +566,6 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [track-under-a-lesser-key](track-under-a-lesser-key.md) | 4K or HD went out under a lesser track's key, and fixed keys changed |
 | [trailing-log-unbounded](trailing-log-unbounded.md) | The control log kept 8,192 entries below each snapshot, however large they were |
 | [trailing-parts-not-awaited](trailing-parts-not-awaited.md) | With parts, a damaged copy aired because the sound one's encoder trailed by a part |
-| [trailing-track-starts-with-gaps](trailing-track-starts-with-gaps.md) | An outside encoder's track that trailed from its start by over 2.5 segments always began with gaps |
 | [two-desks-fire-two-breaks](two-desks-fire-two-breaks.md) | Two desks could both fire a break, and the console called a break off that had aired |
 | [two-formats-in-one-segment](two-formats-in-one-segment.md) | With parts, a site that was cut off or raced could put two formats into one segment |
 | [unanchored-input-is-dropped](unanchored-input-is-dropped.md) | If timestamps jumped while two sites were away, all but the last 12 s became gaps |

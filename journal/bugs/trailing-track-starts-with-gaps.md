@@ -1,4 +1,4 @@
-# An outside encoder's track that trailed from its start by over 2.5 segments always began with gaps
+# By default, an outside encoder's track that trails from its start by over 2.5 segments begins with gaps (open)
 
 **Found by** a model-run test that sent pictures 14 s after their sound. Their first slots were gaps for viewers, though a track may trail by 30 segments.
 
@@ -6,10 +6,10 @@
 
 **Tried, and undone.** An unheard track was waited for as long as any may trail. A dead one then kept its channel off air for 60 s, against 5 s.
 
-**Fix.** The encoder's address may have `?trails=14s`. Any track's upload states that for all of them, since the trailing one may send nothing until its first frame. An encoder that states nothing still meets the limit.
+**A way round.** The encoder's address may have `?trails=14s`. Any track's upload states that for all of them, since the trailing one may send nothing until its first frame.
 
 **Not chosen.** A key in the cluster file. The fact is one encoder's, and the file does not name outside encoders.
 
 **Cost.** A dead track's gaps are listed later by the stated time.
 
-**Test.** `TestATrackThatTrailsFromItsStartIsWaitedFor`, whose encoder now states its trail.
+**Tests.** `TestAnUnstatedTrailCostsNoMoreSlotsThanItsLength` is marked. The encoder of `TestATrackThatTrailsFromItsStartIsWaitedFor` states its trail.

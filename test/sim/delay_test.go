@@ -10,6 +10,7 @@ import (
 	"lockstep/internal/ingest"
 	"lockstep/internal/plan/config"
 	"lockstep/internal/store/policy"
+	"lockstep/test/openbug"
 )
 
 var delaySeeds = flag.Uint64("delay-seeds", 72, "how many seeds TestDelayAloneMakesNoGap runs")
@@ -142,6 +143,8 @@ func TestASilentSourceBehindConnectedEncodersIsListedAsGapsOnTime(t *testing.T) 
 			}
 			if lag := w.worstLagIn(policy.StalledProgressSource + 40*time.Second); lag > bound {
 				t.Errorf("with silence %q, live trails by %v", silence, lag)
+			} else if lag > 3*w.segment() {
+				openbug.Expect(t, "silent-source-pauses-live", "live trails").Errorf("live trails by %v", lag)
 			}
 		})
 		if r.Violation != nil {

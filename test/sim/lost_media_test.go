@@ -7,6 +7,7 @@ import (
 	"lockstep/internal/ingest"
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/plan/config"
+	"lockstep/test/openbug"
 )
 
 // playLoss plays a fault, which returns the slots that an encoder made whole and that are at stake.
@@ -77,7 +78,9 @@ func TestOutsideEncodersWhoseConnectionsAreClosedLeaveNoGap(t *testing.T) {
 }
 
 func TestOutsideEncodersThatStateNothingLoseNoSlotBeyondTheCut(t *testing.T) {
-	playBoundedLoss(t, config.Habits{NoProgressReports: true, Whole: true}, (*world).closeEncodersOff)
+	if lost := playBoundedLoss(t, config.Habits{NoProgressReports: true, Whole: true}, (*world).closeEncodersOff); lost > 0 {
+		openbug.Expect(t, "outside-encoder-taken-for-dead", "are gaps").Errorf("%d segments that were made whole are gaps", lost)
+	}
 }
 
 // closeEncodersOff closes and refuses their connections for a while, and returns the slots of that time.
