@@ -6,6 +6,7 @@ import (
 
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/outcome"
+	"lockstep/test/openbug"
 )
 
 // feeding is how a site's encoder behaves in feedLive.
@@ -263,5 +264,28 @@ func TestALoneEarlyEncoderThatStopsLeavesNoGapsForThoseThatComeOnTime(t *testing
 		n := r.ch.SlotAt(r.now.Wall)
 		r.feedLive(2*ahead, map[*host]feeding{b: {}, c: {}})
 		b.expectMedia(n, n+36)
+	}
+}
+
+func TestTheGapsOfAnEarlySourceThatOneSiteHasAreListedOnTime(t *testing.T) {
+	const lead = 20 * time.Second
+	waitForGap := func(ahead time.Duration) (waited time.Duration) {
+		r := newTrio(t)
+		a := r.hosts[0]
+		r.feedLive(lead+10*time.Second, map[*host]feeding{a: {off: ahead}})
+		for n := r.ch.SlotAt(r.now.Wall.Add(ahead)) + 10; r.stateOf(n) != "gap"; waited += StateEvery {
+			if waited > 2*time.Minute {
+				t.Fatalf("with a lead of %v, slot %d stays %s", ahead, n, r.stateOf(n))
+			}
+			r.feedLive(StateEvery, map[*host]feeding{a: {off: ahead, idle: true}})
+		}
+		return waited
+	}
+	bug := openbug.Expect(t, "early-lone-sources-gaps-are-late", "later than")
+	switch late := waitForGap(lead) - waitForGap(0); {
+	case late > lead+time.Second:
+		t.Errorf("the gap is %v late, which is more than the source's lead", late)
+	case late > time.Second:
+		bug.Errorf("the gap is listed %v later than that of a source with no lead", late)
 	}
 }

@@ -6,10 +6,12 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 
 | Entry | What is seen |
 |---|---|
+| [backups-own-break-airs](backups-own-break-airs.md) | A backup's own break can air over the primary, if it was announced during a drop-out |
 | [busy-stores-come-back-late](busy-stores-come-back-late.md) | Stores that have little to spare take over 5 s to publish again after a pause |
 | [cached-reload-of-the-newest-part](cached-reload-of-the-newest-part.md) | A cache may answer a reload of a part with a playlist that is a second old |
 | [clip-keeps-two-layouts](clip-keeps-two-layouts.md) | A clip across some changes of audio layout has two descriptions |
 | [dashjs-waits-after-joining](dashjs-waits-after-joining.md) | dash.js waits for a moment if it joins just before a Period |
+| [early-lone-sources-gaps-are-late](early-lone-sources-gaps-are-late.md) | If an early source is fed at one site and stops, its gaps are listed late by its lead |
 | [filtered-track-starts-a-live-period](filtered-track-starts-a-live-period.md) | A change of a track that an output leaves out starts a Period in its live MPD |
 | [hlsjs-retries-a-gaps-parts](hlsjs-retries-a-gaps-parts.md) | hls.js stalls on the saved parts of a segment that is a gap |
 | [first-scene-cut-ends-a-request](first-scene-cut-ends-a-request.md) | A scene cut on an encoder's first boundary costs its first slot, if a request ends with it |
@@ -19,6 +21,7 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [late-copy-comes-too-late](late-copy-comes-too-late.md) | Some late copies are dropped once `retention` has passed |
 | [late-extension-leaves-other-changes](late-extension-leaves-other-changes.md) | A call whose extension comes too late gets 409, though its other changes stand |
 | [long-starved-ffmpeg-loses-slots](long-starved-ffmpeg-loses-slots.md) | An ffmpeg that has not caught up in 90 s is ended, and the slots that it owed are lost |
+| [long-wait-for-an-anchor-loses-input](long-wait-for-an-anchor-loses-input.md) | A feed that waits for an anchor loses all but its last 3 minutes or 120 MB |
 | [lost-part-stalls-players](lost-part-stalls-players.md) | A part that every site loses stalls low-latency players |
 | [moved-channel-loses-its-backlog](moved-channel-loses-its-backlog.md) | A channel that is given to another encoder loses what the first had not yet delivered |
 | [overload-stalls-too-many-channels](overload-stalls-too-many-channels.md) | As an overload begins, more channels stall than must |

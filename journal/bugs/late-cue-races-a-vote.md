@@ -7,4 +7,5 @@
 **Tried.** Taking a slot for fixed once two offers match cured 3 of 7 such seeds in another scene. Taking a store's own offer for fixed was reasoned through, and rejected: a store that ran alone has offered its whole backlog, and would shut out every cue that its peer brings.
 Deciding slots one after another would close the race, but live would then wait for the backlog, against promise 5.
 
-**Test.** `TestABreakWhoseCueComesWithABacklogStartsAndEndsOnce` is marked, and shows it with `-cue-seeds 400`. It fails if more than 3 of its usual 24 seeds do.
+**Test.** `TestABreakWhoseCueComesWithABacklogStartsAndEndsOnce` is marked only for seed 1000000003003, where two slots at most may disagree with the one before. Its other seeds are strict.
+When last run, `-cue-seeds 400` showed it in three more: 1000000001011, 1000000001029 and 1000000001043.

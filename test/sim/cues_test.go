@@ -4,7 +4,6 @@ import (
 	"flag"
 	"fmt"
 	"slices"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -210,7 +209,7 @@ func TestABreakThatAnOperatorFiresIsListed(t *testing.T) {
 
 // Every store is down while cues come. The one site that has heard them is the last to return, when live slots are being decided.
 func TestABreakWhoseCueComesWithABacklogStartsAndEndsOnce(t *testing.T) {
-	var flawed atomic.Uint64
+	const racingSeed = PartSeeds + 3003
 	playCues(t, func(w *world) {
 		w.perform(scene{"cues in a backlog", []setting{dutiful}, func(w *world) {
 			ch, hearer := w.channels[0], w.anySite()
@@ -230,24 +229,27 @@ func TestABreakWhoseCueComesWithABacklogStartsAndEndsOnce(t *testing.T) {
 			w.during(40*time.Second, each([]*storeNode{w.storeAt(others[0]), w.storeAt(others[1])}, (*storeNode).kill))
 			w.during(w.dice.between(0, 3*time.Second), restart)
 			w.runFor(time.Minute)
-			if flaw := w.flawInBreaks(); flaw != "" && flawed.Add(1) > 1+*cueSeeds/12 {
-				w.failf("broken break", "as in too many seeds, %s", flaw)
-			} else if flaw != "" {
-				openbug.Expect(t, "late-cue-races-a-vote", "the slot at").Errorf("in seed %d, %s", w.seed, flaw)
+			flaws := w.flawsInBreaks()
+			if w.seed == racingSeed && len(flaws) <= 2 { // one wrong slot disagrees with both its neighbours
+				if bug := openbug.Expect(t, "late-cue-races-a-vote", "goes on with"); len(flaws) > 0 {
+					bug.Errorf("in seed %d, %q", w.seed, flaws)
+				}
+			} else if len(flaws) > 0 {
+				w.failf("broken break", "%q", flaws)
 			}
 		}}, w.drawCluster())
 	})
 }
 
-// flawInBreaks returns "" if each slot goes on with just the breaks that the one before has left running.
-func (w *world) flawInBreaks() (flaw string) {
+// flawsInBreaks returns none if each slot goes on with just the breaks that the one before has left running.
+func (w *world) flawsInBreaks() (flaws []string) {
 	var running []cue.Break
 	w.eachCuedSlot(func(from, to time.Duration, breaks []cue.Break) {
 		entering := slices.DeleteFunc(slices.Clone(breaks), func(b cue.Break) bool { return b.Opens >= from })
 		if !slices.EqualFunc(entering, running, cue.Break.Is) {
-			flaw = fmt.Sprintf("the slot at %v goes on with %d breaks, where %d were running", from, len(entering), len(running))
+			flaws = append(flaws, fmt.Sprintf("the slot at %v goes on with %d breaks, where %d were running", from, len(entering), len(running)))
 		}
 		running = slices.DeleteFunc(breaks, func(b cue.Break) bool { return b.Closed() && b.Closes < to })
 	})
-	return flaw
+	return flaws
 }

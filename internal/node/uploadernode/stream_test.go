@@ -26,6 +26,7 @@ import (
 type echoStore struct {
 	acceptsStreams bool
 	streams        atomic.Int32
+	lastRun        atomic.Value // of an upload that came as a request
 }
 
 func (s *echoStore) ServeHTTP(w http.ResponseWriter, r *http.Request) {
@@ -38,6 +39,7 @@ func (s *echoStore) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	case uploads.Path:
 		s.serveStream(w, r)
 	default:
+		s.lastRun.Store(r.Header.Get(wire.RunHeader))
 		body, _ := io.ReadAll(r.Body)
 		_, _ = io.WriteString(w, "request: "+string(body))
 	}

@@ -1,0 +1,10 @@
+# A feed that waits for an anchor loses all but its last 3 minutes or 120 MB (open)
+
+**Found by** a model's review of [the fix that keeps such a feed](unanchored-input-is-dropped.md).
+In the test, timestamps jump while the sites are apart for 200 s. Every encoder had the whole feed, and none makes its first 10 whole segments.
+
+**Cause.** Frames that have no anchor cannot be encoded, so they wait in memory and never reach the spool. The oldest are dropped at either bound. Above about 5 Mbit/s, the size comes first.
+
+**Tried.** Nothing. A fix would keep the input itself on disk, and let an anchor reach back as far.
+
+**Test.** `TestAJumpLosesNoSlotThoughTheVotersStayApartForMinutes` is marked. It fails if a slot of the last 3 minutes is lost. It does not reach the bound on size.
