@@ -127,7 +127,7 @@ func (ch *channel) status() ChannelStatus {
 	status.Archived = max(ch.LowWatermark.Below, ch.retention.Archives.Furthest())
 	status.ArchiveLead = max(0, status.Archived-ch.retention.DispensableBelow())
 	status.Ended = ch.voters.End() != 0 && status.Top >= ch.voters.End()
-	status.Voting = ch.Active() && !ch.Self.Starting() && !ch.voters.AwaitsMembership(status.Now)
+	status.Voting = ch.Active() && !ch.Self.Starting() && (ch.MembershipAt(status.Now).Member || !ch.voters.AwaitsMembership(status.Now))
 	status.VotersFrom = max(ch.Cfg.First, ch.voters.VoterSets().Last().From)
 	status.Feeds = ch.feedsStatus()
 	status.Keys = ch.keys.Status()

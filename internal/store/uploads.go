@@ -33,7 +33,7 @@ func (s *Store) Begin(ref Ref, now timeline.Instant) (keep bool, err error) {
 		// Only its outcome matters now, and the store that had it may be dead.
 	case n >= ch.LowWatermark.Below && !ch.MembershipAt(n).Mine:
 		ch.voters.AskForInherited(n)
-		return false, fmt.Errorf("%w: send slot %d to %s", ErrNotMine, n, s.cluster.Tenures(s.site, ch.Cfg).At(n).Store)
+		return false, fmt.Errorf("%w: send slot %d to %s", ErrNotMine, n, ch.voters.Recipient(n))
 	}
 	if !t.IsText() {
 		ch.supply.NoteInput()
@@ -76,6 +76,15 @@ func (s *Store) Begin(ref Ref, now timeline.Instant) (keep bool, err error) {
 	}
 	t.supply.WatchUpload(n)
 	return true, nil
+}
+
+// Recipient returns the store of this site that should get an upload which Begin has refused with ErrNotMine.
+func (s *Store) Recipient(ref Ref) string {
+	t, err := s.trackOf(ref.Channel, ref.Track)
+	if err != nil {
+		return s.cluster.Tenures(s.site, ref.Channel).At(ref.Slot).Store
+	}
+	return t.ch.voters.Recipient(ref.Slot)
 }
 
 // latestUpload returns the last slot that an encoder may send by now.

@@ -136,3 +136,18 @@ func TestEndingAMatchDoesNotUndoAMend(t *testing.T) {
 		}
 	})
 }
+
+func TestAFailedStoreIsReplacedInTheLastSlotBeforeAMoveToIt(t *testing.T) {
+	for _, ahead := range []time.Duration{0, -40 * time.Second} {
+		c := newCluster(t, planText(3, ""))
+		c.measure(ahead, ahead)
+		c.operator().expect(200, "PATCH /v1/channels/news", `{"moves": [{"from": `+c.in(time.Minute)+`, "to": "g1"}]}`)
+		c.wait(time.Minute - 300*time.Millisecond)
+		c.reassign(draft.Reassignment{Channel: "news", Store: "a-store-2"})
+		plan := c.shareOf("a-store-2").Cluster(&config.Cluster{})
+		ch := plan.Channel("news")
+		if all := plan.Tenures(0, ch); len(all) != 2 || all[1].Store != "a-store-2" || all[1].From != ch.AssignedAtOnce(0) {
+			t.Errorf("with a source %s ahead, the tenures are %+v", ahead, all)
+		}
+	}
+}

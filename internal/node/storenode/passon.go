@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"lockstep/internal/ingest"
+	"lockstep/internal/media/timeline"
 	"lockstep/internal/outcome"
 	"lockstep/internal/plan/config"
 	"lockstep/internal/protocol/cmsd"
@@ -19,7 +20,9 @@ import (
 
 // PassOn lets an encoder keep its address while its channel moves between the stores of its site.
 func (h ingestHost) PassOn(ref store.Ref) ingest.Draft {
-	if p := h.passingOf(ref); p != nil {
+	var to string
+	h.voter.current().read(func(core *store.Store, _ timeline.Instant) { to = core.Recipient(ref) })
+	if p := h.passingTo(to, ref); p != nil {
 		return p
 	}
 	return nil
@@ -46,8 +49,12 @@ func (h ingestHost) Kept(ref store.Ref, c ingest.Copy) {
 
 // passingOf returns nil unless the cluster file gives the slot to another store.
 func (n *node) passingOf(ref store.Ref) *passing {
-	lineup := n.lineup.Load()
-	owner, known := lineup.stores[lineup.tenures(ref.Channel).At(ref.Slot).Store]
+	return n.passingTo(n.lineup.Load().tenures(ref.Channel).At(ref.Slot).Store, ref)
+}
+
+// passingTo returns nil unless the name is another store's.
+func (n *node) passingTo(name string, ref store.Ref) *passing {
+	owner, known := n.lineup.Load().stores[name]
 	if !known || owner.Name == n.name {
 		return nil
 	}
@@ -72,6 +79,9 @@ func (p *passing) Save(c ingest.Copy, done func(store.Location, error)) {
 	ctx, cancel := context.WithTimeout(context.Background(), p.ref.Channel.Duration())
 	defer cancel()
 	err := p.deliver(ctx, c)
+	if planned := p.node.passingOf(p.ref); err != nil && planned != nil && planned.to.Name != p.to.Name && causeOf(err).Status == http.StatusNotFound {
+		err = planned.deliver(ctx, c) // its successor cannot answer for the slot yet, and a 404 would make the encoder drop it
+	}
 	if all, key := &p.node.partialUploads, partialUploadKeyOf(p.ref); err == nil {
 		all.remove(key, all.numbers(key))
 	}

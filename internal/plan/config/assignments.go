@@ -95,6 +95,11 @@ func (ch *Channel) AssignedAtOnce(site outcome.Site) timeline.Slot {
 	return Always
 }
 
+// MendedAt reports whether slot n is the first of an assignment that replaces a site's failed store.
+func (ch *Channel) MendedAt(site outcome.Site, n timeline.Slot) bool {
+	return slices.ContainsFunc(ch.Assigned.Stores, func(a Assignment) bool { return a.Site == site && a.AtOnce && ch.SlotFrom(a.From) == n })
+}
+
 // Heirs returns, in order, the stores that have been assigned a site's place since a channel's end. They vote on nothing,
 // and only keep what the archives still lack.
 func (c *Cluster) Heirs(site outcome.Site, ch *Channel) (names []string) {
@@ -128,6 +133,12 @@ func (c *Cluster) HomeEncoder(site outcome.Site, ch *Channel) string {
 
 // WithStore returns a channel's assignments with one more. It replaces those of its site that begin no sooner.
 func (c *Cluster) WithStore(ch *Channel, next Assignment) Assignments {
+	for _, m := range ch.Moves {
+		// A move that begins with the same slot would end it before it had any.
+		if at := m.At(next.Site); at.After(next.From) && ch.SlotFrom(at) == ch.SlotFrom(next.From) {
+			next.From = at.UTC()
+		}
+	}
 	if next.Store == c.HomeStore(next.Site, ch, ch.SlotFrom(next.From)) {
 		next.Store = "" // so that the channel follows later changes of its group's stores
 	}

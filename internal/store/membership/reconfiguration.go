@@ -25,14 +25,15 @@ type joiner struct {
 	heardAt time.Duration
 }
 
-// DueSlot returns the slot whose stores, by the plan, should be on the last voter set by now.
-func (ch *Channel) DueSlot() timeline.Slot {
-	due := max(ch.SlotAt(ch.Now()+policy.MoveLead), ch.voterSets.Last().From)
-	for site := range outcome.Site(outcome.Sites) {
-		due = max(due, ch.Cfg.AssignedAtOnce(site))
-	}
+// dueAt returns the slot whose store at a site, by the plan, should be on the last voter set by now. A mend hastens only
+// its own site's. A voter set begins with the latest of its changes, so one that took in another site's move would wait for that.
+func (ch *Channel) dueAt(site outcome.Site) timeline.Slot {
+	due := max(ch.SlotAt(ch.Now()+policy.MoveLead), ch.voterSets.Last().From, ch.Cfg.AssignedAtOnce(site))
 	return min(due, ch.Cfg.End-1)
 }
+
+// DueSlot returns the latest slot whose store is due at any site.
+func (ch *Channel) DueSlot() timeline.Slot { return max(ch.dueAt(0), ch.dueAt(1), ch.dueAt(2)) }
 
 // AwaitsMembership reports whether the store is not on the last voter set, though that names it, or the cluster
 // plan does for slot n, and there may be something left to vote on.
@@ -49,7 +50,7 @@ func (ch *Channel) PursueReconfiguration() Actions {
 		return Actions{}
 	}
 	ch.noteRefusal()
-	if ch.AwaitsMembership(ch.DueSlot()) {
+	if ch.AwaitsMembership(ch.dueAt(ch.Site)) {
 		for _, p := range ch.concerned() {
 			ch.Tell(p, &wire.Join{VoterSet: last.Number, Token: ch.token})
 		}
@@ -68,9 +69,9 @@ func (ch *Channel) PursueReconfiguration() Actions {
 // invite sends the chain to each store that the plan names and the last voter set does not. It may
 // believe that it has the membership: by `recover`, or because it has missed its replacement.
 func (ch *Channel) invite() {
-	last, due := ch.voterSets.Last(), ch.DueSlot()
+	last := ch.voterSets.Last()
 	for site, tenures := range ch.Tenures {
-		if p := ch.Peers.Named(tenures.At(due).Store); p.Live() && p.ID != last.Members[site].Store {
+		if p := ch.Peers.Named(tenures.At(ch.dueAt(outcome.Site(site))).Store); p.Live() && p.ID != last.Members[site].Store {
 			ch.RemindOfVoterSets(p)
 		}
 	}
@@ -96,7 +97,7 @@ func (ch *Channel) wish() (w voterset.Wish) {
 	// A late store leaves the slots under way to the old one, and has time to wait out its leases.
 	ahead := min(max(ch.Slot()+1, ch.SlotAt(ch.Now()+policy.MaxLease+policy.Repeat)), ch.Cfg.End)
 	for site, j := range ch.joiners {
-		tenure := ch.Tenures[site].At(ch.DueSlot())
+		tenure := ch.Tenures[site].At(ch.dueAt(outcome.Site(site)))
 		w.Sites[site] = voterset.SiteWish{Store: config.NameID(tenure.Store), From: max(tenure.From, ahead)}
 		if tenure.From == ch.Cfg.AssignedAtOnce(outcome.Site(site)) {
 			w.Sites[site].From = ahead // the source may be well short of the plan's time
@@ -159,7 +160,7 @@ func (ch *Channel) hearJoin(p *health.Peer, m *wire.Join) {
 	ch.noteStandoff()
 	j, asker := &ch.joiners[p.Site], voterset.Member{Store: p.ID, Token: m.Token}
 	// The store that the plan names comes before one that is only returning.
-	planned := ch.Tenures[p.Site].At(ch.DueSlot()).Store == p.Name
+	planned := ch.Tenures[p.Site].At(ch.dueAt(p.Site)).Store == p.Name
 	returns := p.ID == last.Members[p.Site].Store && (!ch.asks(*j) || j.Store == p.ID)
 	if !planned && !returns {
 		return

@@ -1,0 +1,95 @@
+package store
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"lockstep/internal/media/timeline"
+	"lockstep/internal/plan/config"
+)
+
+// withSpares returns a trio, and after its hosts the idle stores a2, b2 and a3 of other groups.
+func withSpares(t *testing.T) *trio {
+	r := afterOneSlot(t)
+	spare := func(c *config.Cluster) {
+		for _, site := range c.Sites {
+			for i := 1; i < len(site.Stores); i++ {
+				site.Stores[i].Group = site.Stores[i].Name[1:]
+			}
+		}
+	}
+	for _, h := range slices.Concat(r.replan(spare, "a2", "b2"), r.replan(spare, "a3")) {
+		h.mustOpen()
+		r.hosts = append(r.hosts, h)
+	}
+	return r
+}
+
+func (r *trio) assignStore(a config.Assignment) {
+	r.replan(func(c *config.Cluster) { r.ch.Assigned = c.WithStore(r.ch, a) })
+}
+
+func (h *host) expectSentOn(n timeline.Slot, to string) {
+	h.tb.Helper()
+	if _, err := h.Begin(Ref{Channel: h.ch, Slot: n}, h.now); err == nil || !strings.HasSuffix(err.Error(), " to "+to) {
+		h.tb.Errorf("%s says %v; want it sent to %s", h.name, err, to)
+	}
+}
+
+// The source is a minute short of both dates, which are by the hosts' clocks.
+func TestAMendDoesNotWaitForAnotherSitesMove(t *testing.T) {
+	r := withSpares(t)
+	b := r.hosts[1]
+	r.assignStore(config.Assignment{Site: 1, From: r.ch.Start(130), Store: "b2"})
+	r.hosts = r.hosts[1:]
+	r.assignStore(config.Assignment{From: r.ch.Start(135), Store: "a2", AtOnce: true})
+	for _, want := range [][2]string{{"a2", "b"}, {"a2", "b2"}} {
+		r.feed(40 * time.Second)
+		for _, h := range r.hosts {
+			votes := slices.ContainsFunc(h.Status(r.now).Channels, func(c ChannelStatus) bool { return c.Voting && !c.Left })
+			if votes != (h.name == "c" || slices.Contains(want[:], h.name)) {
+				t.Errorf("%s votes: %t; want %v and c; the voter sets are %+v", h.name, votes, want, b.channels[r.ch.ID()].voters.VoterSets())
+			}
+		}
+	}
+}
+
+func TestEverySiteShowsAVoteThroughoutAMove(t *testing.T) {
+	r := withSpares(t)
+	r.feed(10 * time.Second)
+	r.assignStore(config.Assignment{From: r.ch.Start(115), Store: "a2"})
+	for range 30 {
+		r.feed(time.Second)
+		said := slices.Concat(r.hosts[0].Status(r.now).Channels, r.hosts[3].Status(r.now).Channels)
+		if !slices.ContainsFunc(said, func(c ChannelStatus) bool { return c.Voting && !c.Left }) {
+			t.Fatalf("no store of site a votes in slot %d", said[0].Now)
+		}
+	}
+}
+
+func TestAnUploadForAStoreThatDiedBeforeItsMoveGoesToTheOneThatVoted(t *testing.T) {
+	r := withSpares(t)
+	a3 := r.hosts[5]
+	r.hosts = slices.Delete(r.hosts, 3, 4)
+	r.assignStore(config.Assignment{From: r.ch.Start(105), Store: "a2"})
+	owed := Slots{From: 105, To: 200}
+	r.feed(16*time.Second, owed)
+	r.assignStore(config.Assignment{From: r.now.Wall, Store: "a3", AtOnce: true})
+	r.feed(10*time.Second, owed)
+	a3.expectSentOn(105, "a")
+}
+
+func TestAnEarlierStoreSendsADeadOnesSlotsToItsSuccessor(t *testing.T) {
+	r := withSpares(t)
+	r.assignStore(config.Assignment{From: r.ch.Start(105), Store: "a2"})
+	r.feed(16 * time.Second)
+	r.hosts[0].expectSentOn(108, "a2")
+	r.hosts = slices.Delete(r.hosts, 3, 4)
+	r.feed(10 * time.Second)
+	r.assignStore(config.Assignment{From: r.now.Wall.Add(time.Minute), Store: "a3", AtOnce: true})
+	r.feed(20 * time.Second)
+	r.hosts[0].expectSentOn(110, "a3")
+	r.hosts[0].expectSentOn(r.ch.SlotAt(r.now.Wall), "a3")
+}
