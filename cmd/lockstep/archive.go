@@ -221,7 +221,7 @@ func (c *archiveSalvageCmd) Run(ctx context.Context, of *archiveCmd) error {
 	if err != nil {
 		return err
 	}
-	lost := 0
+	lost, rescued := 0, 0
 	for _, region := range on.regions {
 		verifier, err := audit.NewVerifier(ctx, on.cluster, region, on.creds, c.Yes)
 		if err != nil {
@@ -237,6 +237,13 @@ func (c *archiveSalvageCmd) Run(ctx context.Context, of *archiveCmd) error {
 				return fmt.Errorf("%s %s: %w", region.Name, ch.Name, err)
 			}
 		}
+		rescued += verifier.Rescued
+	}
+	switch {
+	case rescued > 0 && c.Yes:
+		fmt.Printf("Segments that only a packager had, and that are now recorded: %d.\n", rescued)
+	case rescued > 0:
+		fmt.Printf("Segments that only a packager has: %d. Run this with --yes to record them, before any packager restarts.\n", rescued)
 	}
 	switch {
 	case lost == 0:

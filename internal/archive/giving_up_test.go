@@ -1,8 +1,11 @@
 package archive
 
 import (
+	"bytes"
 	"fmt"
+	"io"
 	"maps"
+	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
@@ -13,6 +16,7 @@ import (
 	"lockstep/internal/archive/reconcile"
 	"lockstep/internal/control/catalog"
 	"lockstep/internal/media/timeline"
+	"lockstep/internal/packager/segments"
 	"lockstep/internal/store"
 )
 
@@ -283,5 +287,42 @@ func TestASpanThatComesBackAfterItWasGivenUpIsOwedAgainOnceEveryMemberKnowsHow(t
 		w.removeSpan("a", 3)
 		w.run(8 * spanTime)
 		w.expectAlarm("a", true)
+	})
+}
+
+// cachingWorld is a world whose packagers still have one slot's segments from serving viewers.
+type cachingWorld struct {
+	*world
+	held map[string][]byte // by path
+}
+
+func (c cachingWorld) Client(string) *http.Client { return &http.Client{Transport: c} }
+
+func (c cachingWorld) RoundTrip(r *http.Request) (*http.Response, error) {
+	if body := c.held[r.URL.Path]; body != nil {
+		return &http.Response{StatusCode: http.StatusOK, Body: io.NopCloser(bytes.NewReader(body))}, nil
+	}
+	return c.world.RoundTrip(r)
+}
+
+func TestSalvageRecordsWhatOnlyAPackagerStillHas(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.cluster.Regions, w.keep = w.cluster.Regions[:1], true
+		w.endAfter(6)
+		lost := w.span(2)
+		w.lose(lost)
+		w.start("a1")
+		w.run(9 * spanTime)
+		w.stop("a1")
+		body := segmentBytes(0, lost)
+		caching := cachingWorld{w, map[string][]byte{segments.HeldPath(segments.Ref{Channel: w.ch, Slot: lost}, w.value(0, lost)): body}}
+		v, err := audit.NewVerifier(w.t.Context(), w.cluster, *w.region("a"), caching, true)
+		w.must(err)
+		if losses, err := v.Salvage(w.t.Context(), w.ch); err != nil || !slices.Equal(losses, []audit.SegmentID{{Track: 1, Slot: lost}}) {
+			w.t.Fatalf("it gave up %v, with %v", losses, err)
+		}
+		if r := w.verify("a", true); r.Lost != 1 || len(r.Findings) > 0 {
+			w.t.Fatalf("%+v", r)
+		}
 	})
 }

@@ -96,6 +96,7 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [archived-late-copies-crowd-out-others](archived-late-copies-crowd-out-others.md) | Late copies that were archived already kept a store from taking more |
 | [archived-playlist-goes-back](archived-playlist-goes-back.md) | A match that ended just after a long pause got a longer last playlist once archived |
 | [archived-takedown-stays-in-an-open-file](archived-takedown-stays-in-an-open-file.md) | The takedown of an archived match left its bytes in the stores' open media files |
+| [backlog-goes-to-a-store-that-never-voted](backlog-goes-to-a-store-that-never-voted.md) | A store died just before a move to it, and a channel with one fed site stayed off air after the mend |
 | [backlogs-cue-ends-a-break-twice](backlogs-cue-ends-a-break-twice.md) | A cue that first came with a backlog ended a break twice, or left it without a tag |
 | [bad-index-stops-a-channel](bad-index-stops-a-channel.md) | One bad byte in a channel's newest index stopped its recording, and filled the stores |
 | [bad-only-copy-never-decided](bad-only-copy-never-decided.md) | With a site down, a bad block in an undecided only copy held its slot open, and stopped the archives |
@@ -414,6 +415,7 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [media-outlives-its-retention](media-outlives-its-retention.md) | Media outlived its retention, in three ways |
 | [media-under-refused-init](media-under-refused-init.md) | Media that followed a refused init segment was published under the old one, and did not decode |
 | [member-keeps-its-compressors](member-keeps-its-compressors.md) | A control member's memory did not return after 300 short matches |
+| [mend-waits-for-another-sites-move](mend-waits-for-another-sites-move.md) | With a late source, a mend waited until the source reached another site's move |
 | [mended-store-refuses-a-backlog](mended-store-refuses-a-backlog.md) | After a mend, the new store answered 503 for the segments of the outage |
 | [mended-stores-not-asked](mended-stores-not-asked.md) | With a late source, packagers never asked a mended channel's new stores |
 | [mending-takes-another-regions-version](mending-takes-another-regions-version.md) | Where archives disagreed, mending overwrote one region's recording with another's |
@@ -423,6 +425,7 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [mixed-copy-airs-if-alone](mixed-copy-airs-if-alone.md) | A copy that might have two encoders' frames aired if no other site had one |
 | [mixed-copy-with-far-counts](mixed-copy-with-far-counts.md) | A copy with two encoders' frames was published, though its sequence numbers showed it |
 | [move-called-off-after-it-was-made](move-called-off-after-it-was-made.md) | Calling off a move took a channel from stores that were already voting on it |
+| [move-onto-a-dead-store-is-not-mended](move-onto-a-dead-store-is-not-mended.md) | A planned move to a store that was known to be dead was not mended for two minutes |
 | [moved-archive-leaves-recordings-behind](moved-archive-leaves-recordings-behind.md) | Moving an archive lost what no other region had |
 | [moved-channel-loses-encoders](moved-channel-loses-encoders.md) | After a move by the manual, a channel with real encoders was all gaps |
 | [moved-return-changes-nothing](moved-return-changes-nothing.md) | Moving a break's early end got 200 and changed nothing |
@@ -536,6 +539,7 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [rtp-port-shared](rtp-port-shared.md) | Error correction, reports, late repeats or a stray packet on an RTP port made gaps |
 | [rtp-second-path-from-ffmpeg](rtp-second-path-from-ffmpeg.md) | A second RTP path made gaps of every segment if the sender was ffmpeg |
 | [salvage-blind-in-a-short-region](salvage-blind-in-a-short-region.md) | `archive salvage` said that nothing was lost, in a region with a short retention |
+| [salvage-gives-up-served-segments](salvage-gives-up-served-segments.md) | `archive salvage` gave up segments that a packager still served |
 | [saved-cue-lapses](saved-cue-lapses.md) | After an outage of over half an hour, a saved cue started no break |
 | [script-drops-a-late-source](script-drops-a-late-source.md) | The ffmpeg script never aired a picture of a source that was 20 s late |
 | [scripts-first-gap-is-late](scripts-first-gap-is-late.md) | When the ffmpeg script's feed stopped, the first gap was listed up to a second late |

@@ -51,6 +51,9 @@ func (a *audit) fromAnywhere(ctx context.Context, x *object.Index, track int, se
 	}
 	b, storeErr := a.segmentFromStores(ctx, track, seg)
 	if storeErr != nil {
+		b = a.segmentFromPackagers(ctx, track, seg)
+	}
+	if b == nil {
 		return nil, fmt.Errorf("%w; %w", err, storeErr)
 	}
 	return b, nil

@@ -30,7 +30,7 @@ type SegmentID struct {
 
 // Salvage finds the listed segments that nobody has, which keep the stores from freeing more. If the Verifier may
 // repair, it writes their track objects with fillers in their place, and packagers go on from there.
-// Every store and region must answer, or else nothing is known to be lost.
+// It records in the same way what only a packager still has. Every store and region must answer, or else nothing is known to be lost.
 func (v *Verifier) Salvage(ctx context.Context, ch *config.Channel) ([]SegmentID, error) {
 	lowWatermark, err := v.lowWatermarks.ofTwo(ctx, ch)
 	if err != nil {
@@ -88,15 +88,18 @@ func (a *audit) salvage(ctx context.Context, from, to timeline.Slot, rows []outc
 	}
 	for track := range x.Tracks() {
 		var lost []SegmentID
+		rescuedBefore := a.Rescued
 		for _, seg := range x.Track(track).Segments {
 			id := SegmentID{track, seg.Slot}
 			if isLost, err := a.isLost(ctx, x, track, seg, words[id], lowWatermark); err != nil {
 				return losses, fmt.Errorf("slot %d: %w", seg.Slot, err)
+			} else if isLost && a.segmentFromPackagers(ctx, track, seg) != nil {
+				a.Rescued++
 			} else if isLost {
 				lost = append(lost, id)
 			}
 		}
-		if len(lost) > 0 && a.repair {
+		if a.repair && (len(lost) > 0 || a.Rescued > rescuedBefore) {
 			if err := a.giveUp(ctx, x, track, lost); err != nil {
 				return append(losses, lost...), err
 			}

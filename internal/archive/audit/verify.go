@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/dustin/go-humanize"
@@ -96,6 +97,10 @@ type Verifier struct {
 	lowWatermarks *lowWatermarks
 	repair        bool
 	takedowns     config.Takedowns // that the archive, a store or another region knows of
+	silent        sync.Map         // the packagers that have not answered for their copies
+
+	// Rescued counts the segments that Salvage has found only at packagers.
+	Rescued int
 }
 
 // NewVerifier returns a Verifier, unless the archive is somebody else's. Without repair it writes nothing.

@@ -78,6 +78,7 @@ func (n *node) servePrivate(ctx context.Context, listener net.Listener) error {
 	channel := func(name string) *config.Channel { return n.config.Current().Channel(name) }
 	mux.Handle(segments.ProxyPattern, pki.Allow(n.unlessTakenDown(n.reader.Proxies(channel)), pki.Packager))
 	mux.Handle(segments.EncryptedPattern, pki.Allow(n.unlessTakenDown(n.reader.EncryptedProxies(channel, n.origin)), pki.Packager))
+	mux.Handle(segments.HeldPattern, pki.Allow(n.unlessTakenDown(n.reader.Held(channel)), pki.Operator))
 	mux.Handle(controlnode.Prefix, n.config.Service)
 	mux.Handle("GET "+controlnode.ErasedPath, pki.Allow(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { mtls.Reply(w, n.archive.Erased()) }), pki.Store))
 	mux.Handle("GET "+controlnode.RecordedPath, pki.Allow(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { mtls.Reply(w, n.archive.Recorded()) }), pki.Store))

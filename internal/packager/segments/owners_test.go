@@ -137,3 +137,22 @@ func TestAnOwnerRefusesWhatNamesNoSegment(t *testing.T) {
 		}
 	})
 }
+
+func TestAnOperatorGetsOnlyWhatAPackagerHasItself(t *testing.T) {
+	simulate(t, []*store{good(ms)}, func(r *rig) {
+		expect := func(status int) {
+			mux, answer := http.NewServeMux(), httptest.NewRecorder()
+			mux.Handle(segments.HeldPattern, r.Held(func(string) *config.Channel { return r.ref(1).Channel }))
+			mux.ServeHTTP(answer, httptest.NewRequestWithContext(r.Context(), http.MethodGet, segments.HeldPath(r.ref(1), choice.Value), nil))
+			if answer.Code != status || status == http.StatusOK && !bytes.Equal(answer.Body.Bytes(), media) {
+				r.Errorf("it answers %d %q; want %d", answer.Code, answer.Body, status)
+			}
+		}
+		r.kept = map[outcome.Value][]byte{}
+		expect(http.StatusNotFound)
+		r.liveTakes(1, ms)
+		expect(http.StatusOK)
+		r.Resize(0)
+		expect(http.StatusOK)
+	})
+}
