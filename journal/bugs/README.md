@@ -114,6 +114,7 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [broken-restore-counts-as-archived](broken-restore-counts-as-archived.md) | What an interrupted restore left behind counted as archived, and the stores freed it |
 | [browser-tests-fail-after-a-slow-start](browser-tests-fail-after-a-slow-start.md) | Four browser tests failed whenever their cluster was slow to start |
 | [blackout-changed-and-changed-back](blackout-changed-and-changed-back.md) | The programme could air in a blackout that was changed and changed back |
+| [blip-of-the-other-input-makes-gaps](blip-of-the-other-input-makes-gaps.md) | A brief return of the other input made gaps in the one on air |
 | [bucket-answers-taken-on-trust](bucket-answers-taken-on-trust.md) | An object that a bucket could not give back counted as archived |
 | [bucket-settings-not-honoured](bucket-settings-not-honoured.md) | Buckets in other regions or with Object Lock were refused, and retention freed nothing in one with versions |
 | [busy-packager-refuses-every-rewind](busy-packager-refuses-every-rewind.md) | A packager that was short of processors refused even a few rewinds |
@@ -557,6 +558,7 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [srt-senders-refused](srt-senders-refused.md) | An SRT sender with `tlpktdrop` or `nakreport` off, or with SRT before 1.4.1, was refused |
 | [stale-lender-hides-mended-channels](stale-lender-hides-mended-channels.md) | With no quorum, a restarted encoder could lack the channels that mending gave it |
 | [stall-ends-a-break-early](stall-ends-a-break-early.md) | After a stall, a break with a duration ended before its last picture |
+| [stall-off-air-lengthens-a-break](stall-off-air-lengthens-a-break.md) | A stall of the input that had left the air lengthened an ad break |
 | [stalled-backlog-narrows-the-hold](stalled-backlog-narrows-the-hold.md) | After `recover`, a stalled backlog of a source that was ahead held back too few slots |
 | [stalled-synthetic-encoders-cut-short](stalled-synthetic-encoders-cut-short.md) | In the simulator, synthetic encoders that stalled together while their clocks were slewed closed one slot short |
 | [starting-packager-refuses-saved-segments](starting-packager-refuses-saved-segments.md) | A packager that had just started refused segments that two sites held |

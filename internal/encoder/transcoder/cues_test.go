@@ -149,3 +149,18 @@ func TestAStoreThatRestartsRemembersFromWhenTheBackupFilled(t *testing.T) {
 		t.Errorf("its turns are %v", got)
 	}
 }
+
+func TestAStallOfTheInputThatHasLeftTheAirLengthensNoBreak(t *testing.T) {
+	const lasts = 8 * perSlot
+	a, b := newPlayout(anchor.Primary), newPlayout(anchor.Backup)
+	s := newStory(t, withBackup, a, b)
+	due := a.picture + 3*perSlot
+	for _, p := range s.inputs {
+		p.sections = [][]byte{scte35.Insert(scte35.Action{Duration: lasts * frameTicks}, p.stamp(timeline.PTS(due*frameTicks)))}
+	}
+	s.play(5 * perSlot)
+	a.stalls = 3 * perSlot
+	if s.play(14 * perSlot); len(s.closed) != 1 || s.closed[0].End > s.closed[0].Start+lasts*frameTime {
+		t.Errorf("the breaks are %+v", s.closed)
+	}
+}

@@ -54,14 +54,7 @@ func (t *Transcoder) openFill(broken *feed) {
 	if !mayFill || !hasRun || broken.isEncoding() {
 		return
 	}
-	from := max(broken.madeTo, t.feeds[broken.which.Other()].madeTo, broken.current()-t.cfg.Slots(2))
-	for _, r := range broken.runs {
-		for _, c := range r.cutters {
-			if len(c.pending) > 0 {
-				from = max(from, c.pending[len(c.pending)-1]+1)
-			}
-		}
-	}
+	from := max(broken.brokenFrom(), t.feeds[broken.which.Other()].madeTo)
 	if !broken.isActiveIn(from) {
 		return
 	}
@@ -73,6 +66,21 @@ func (t *Transcoder) openFill(broken *feed) {
 		}
 	}
 	t.feeds[t.fill.by].refill(max(from, t.fill.lastUntil))
+}
+
+func (f *feed) oldestToFill() timeline.Slot { return f.current() - f.cfg.Slots(2) }
+
+// brokenFrom returns the first slot to fill for a feed whose runs have been cut.
+func (f *feed) brokenFrom() timeline.Slot {
+	from := max(f.madeTo, f.oldestToFill())
+	for _, r := range f.runs {
+		for _, c := range r.cutters {
+			if len(c.pending) > 0 {
+				from = max(from, c.pending[len(c.pending)-1]+1)
+			}
+		}
+	}
+	return from
 }
 
 // closeFill ends an open one at the first slot that the active input can make again, or that is no longer that input's.

@@ -271,3 +271,25 @@ func TestNoSlotIsLostWhileOnlyTheBackupHasSound(t *testing.T) {
 		})
 	}
 }
+
+func TestNoPicturesAreLostWhileTheOnlyInputWithSoundComesAndGoes(t *testing.T) {
+	t.Parallel()
+	for seed := range *modelSeeds {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			random := rand.New(rand.NewPCG(seed, 6))
+			all, a, b := newSites(t, withBackup), newPlayout(anchor.Primary), newPlayout(anchor.Backup)
+			a.soundPIDs, b.trail = nil, timeline.PTS(random.IntN(28)-10)*frameTicks
+			for _, longest := range []int{perSlot, 3 * perSlot, 6 * perSlot, 0} {
+				b.loses, b.mute = 4*perSlot+random.IntN(perSlot), true
+				all.play(b.loses, a, b)
+				b.mute = false
+				all.play(longest/3+random.IntN(longest*2/3+1), a, b)
+			}
+			for slot := 1; slot < all.frame/perSlot-1; slot++ {
+				if _, complete := all.at[0].media(t, 0, slot); !complete {
+					t.Errorf("slot %d has no pictures; those with sound are %s", slot, all.aired())
+				}
+			}
+		})
+	}
+}

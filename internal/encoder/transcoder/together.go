@@ -1,6 +1,7 @@
 package transcoder
 
 import (
+	"lockstep/internal/media/mpegts"
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/plan/config"
 	"slices"
@@ -14,10 +15,43 @@ func (t *Transcoder) noteReadiness() {
 	for i, f := range t.feeds {
 		other := t.feeds[len(t.feeds)-1-i]
 		f.isCovered = other != f && t.cfg.Feed.Use == "" && other.clock.timed && t.now.Mono-other.clock.at < deadAfter
-		if f.isCovered && f.madeTo > 0 && f.isActiveIn(f.current()) && other.hasMoreTracksThan(f) && !other.keepsLosing() {
+		if f.isCovered && f.madeTo > 0 && f.isActiveIn(f.current()) && other.hasMoreTracksThan(f) && other.canFill() {
 			f.outdoneUntil = t.now.Mono + leap
 			f.cutRuns()
+		} else if t.now.Mono < f.outdoneUntil && (!f.isCovered || !other.canFill()) {
+			f.takeBackFrom(other)
 		}
+	}
+}
+
+// canFill reports whether the feed has come unbroken since a keyframe before the oldest slot that it could be given.
+func (f *feed) canFill() bool {
+	if f.keepsLosing() {
+		return false
+	}
+	next := f.clock.lastDTS
+	for _, events := range [][]event{f.kept.events, f.past.events} {
+		for _, e := range slices.Backward(events) {
+			switch u := e.unit; {
+			case u.Stream != f.video:
+			case e.lost, u.Timed && mpegts.Between(u.DTS, next) > picturesPause:
+				return false
+			case f.isKeyframe(e) && f.cfg.Segment.Into(f.place(u.PTS, f.clock.anchor)+soundAhead) < f.oldestToFill():
+				return true
+			case u.Timed:
+				next = u.DTS
+			}
+		}
+	}
+	return false
+}
+
+// takeBackFrom makes the slots that the feed had left to the other, which has broken off in turn.
+func (f *feed) takeBackFrom(other *feed) {
+	f.outdoneUntil = 0
+	if n := f.cfg.Segment.Into(other.clock.reading); f.isActiveIn(n) {
+		other.cutRuns()
+		f.refill(max(f.madeTo, min(other.brokenFrom(), n)))
 	}
 }
 

@@ -292,9 +292,11 @@ func (b *Board) start(s step) {
 	if !slices.ContainsFunc(b.breaks, repeats) {
 		b.breaks = append(b.breaks, fresh)
 	}
-	// After a stall, it runs on until its last picture has aired.
-	if one := &b.breaks[slices.IndexFunc(b.breaks, func(known Break) bool { return repeats(known) || known.Is(fresh) })]; one.Out == s.Section && one.End == 0 && s.Ends > one.end() {
-		one.End = min(s.Ends, one.Start+Longest)
+	// After a stall, it runs on until its last picture has aired, or its input leaves the air.
+	if one := &b.breaks[slices.IndexFunc(b.breaks, func(known Break) bool { return repeats(known) || known.Is(fresh) })]; one.Out == s.Section && one.End == 0 {
+		if ends := b.onAirUntil(s.Source, one.end(), s.Ends); ends > one.end() {
+			one.End = min(ends, one.Start+Longest)
+		}
 	}
 }
 

@@ -39,6 +39,19 @@ func (b *Board) isOnAir(source Source, at time.Duration) bool {
 	return source.bearsOn(active)
 }
 
+// onAirUntil returns the first time in [from, to) at which an input is off air, or else to.
+func (b *Board) onAirUntil(source Source, from, to time.Duration) time.Duration {
+	if !b.isOnAir(source, from) {
+		return min(from, to)
+	}
+	for _, turn := range b.turns {
+		if turn.From > from && !b.isOnAir(source, turn.From) {
+			to = min(to, turn.From)
+		}
+	}
+	return to
+}
+
 // airs reports whether a step may start a break, or pass a message on. Its input must be on air when it is due, or stand in for the one that is.
 //
 // A switch skips the difference between the inputs' delays, and a break that both announce may start in what is skipped.
