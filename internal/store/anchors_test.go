@@ -112,3 +112,27 @@ func TestATimingThatWasTakenOnTrustIsRefusedOnceItsPicturesAreUnlikeTheOthers(t 
 		}
 	}
 }
+
+func TestSlotsWhoseFramesWaitForAnAnchorAreNotGivenUpAsAllStoresReturn(t *testing.T) {
+	r, encoders := newFedTrio(t)
+	all := r.hosts
+	r.feedAt(10*time.Second, encoders, 0)
+	r.hosts = nil
+	first := r.ch.SlotAt(r.now.Wall) + 1
+	for range 40 * time.Second / StateEvery {
+		r.run(StateEvery)
+		stamp := timeline.PTSOf(r.now.Wall.Sub(r.ch.Epoch) + time.Hour)
+		encoders[0].Picture(anchor.Primary, stamp, stamp, r.now.Mono)
+	}
+	r.hosts = all
+	r.run(2 * StateEvery)
+	for i := 0; i < 50 && encoders[0].Anchors(anchor.Primary) == nil; i++ {
+		r.feedAt(StateEvery, encoders, time.Hour)
+	}
+	if got := encoders[0].Anchors(anchor.Primary); len(got) != 1 || got[0].From != first {
+		t.Errorf("its anchors are %v, want one from slot %d", got, first)
+	}
+	if gaps := all[0].news().lead().Ledger().Within(first, config.Forever); len(gaps) > 0 {
+		t.Errorf("slot %d is given up", gaps[0].From)
+	}
+}

@@ -41,12 +41,12 @@ func (s *Store) State(cfg *config.Channel, st ProgressReport, now timeline.Insta
 	if err != nil {
 		return
 	}
+	t.ch.observeFeeds(st.Feeds)
 	if st.Feeds != nil {
 		st.Pending = t.ch.withUnanchored(st.Pending)
 	}
 	t.ch.supply.Hear(st)
 	t.ch.cues.HearSignals(st.Signals)
-	t.ch.observeFeeds(st.Feeds)
 }
 
 // Dismiss says that an encoder no longer stands behind its progress reports: it has closed its last connection,

@@ -24,6 +24,7 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [long-wait-for-an-anchor-loses-input](long-wait-for-an-anchor-loses-input.md) | A feed that waits for an anchor loses all but its last 3 minutes or 120 MB |
 | [lost-part-stalls-players](lost-part-stalls-players.md) | A part that every site loses stalls low-latency players |
 | [moved-channel-loses-its-backlog](moved-channel-loses-its-backlog.md) | A channel that is given to another encoder loses what the first had not yet delivered |
+| [restart-loses-an-unanchored-feed](restart-loses-an-unanchored-feed.md) | An encoder that restarts loses the feed that was waiting for an anchor |
 | [overload-stalls-too-many-channels](overload-stalls-too-many-channels.md) | As an overload begins, more channels stall than must |
 | [own-encoding-airs-before-it-is-compared](own-encoding-airs-before-it-is-compared.md) | A site's own encoding with wrong timestamps can fill a slot before its pictures are compared |
 | [protected-slate-stalls-busy-players](protected-slate-stalls-busy-players.md) | On a busy machine, Shaka and dash.js can stall on a protected channel with a slate |
@@ -579,6 +580,7 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [two-desks-fire-two-breaks](two-desks-fire-two-breaks.md) | Two desks could both fire a break, and the console called a break off that had aired |
 | [two-formats-in-one-segment](two-formats-in-one-segment.md) | With parts, a site that was cut off or raced could put two formats into one segment |
 | [unanchored-input-is-dropped](unanchored-input-is-dropped.md) | If timestamps jumped while two sites were away, all but the last 12 s became gaps |
+| [feed-is-dropped-while-its-store-is-away](feed-is-dropped-while-its-store-is-away.md) | A feed that waited for an anchor was lost if its own store was away too, or if it stopped |
 | [unheard-commit-is-dropped](unheard-commit-is-dropped.md) | A control member dropped a lost change without an alarm if it never heard of the commit |
 | [unheard-extension-called-done](unheard-extension-called-done.md) | The API answered "done" to an extension that no store had heard of, and the match ended at its old end |
 | [plan-ignores-the-decided-end](plan-ignores-the-decided-end.md) | What a channel aired after its planned end could not be taken down |

@@ -15,6 +15,8 @@ const backlogRunLasts = 6 * time.Second
 
 // divideBacklog empties the delay line. No run starts before the event at index start.
 func (f *feed) divideBacklog(start int) {
+	f.inBacklog = true
+	defer func() { f.inBacklog = false }()
 	live := start
 	for i, e := range f.kept.events {
 		if f.isKeyframe(e) && f.segmentAfter(e) <= f.cfg.Segment.Into(f.clock.reading-silence) {

@@ -34,6 +34,7 @@ type feed struct {
 
 	reading      bool // a store has answered
 	unread       []arrival
+	unreadBytes  int
 	recorded     anchor.Selection
 	anchors      []anchor.Anchor // of the present time base
 	kept         kept
@@ -72,6 +73,7 @@ type feed struct {
 	credit     credit
 
 	runs       []*Run
+	inBacklog  bool            // its events are being handled
 	defersRuns bool            // see backlog.go
 	failures   map[lane]string // why ffmpeg last ended, unless it has made a slot since
 	early      []early
@@ -316,7 +318,12 @@ func (f *feed) madeSlot(l lane, n timeline.Slot) {
 
 func (f *feed) onAir() bool { return f.cfg.First <= f.current() && f.current() < f.cfg.End }
 
-func (f *feed) heard(s *mpegts.Stream) bool { return f.now.Mono-f.heardAt[s] < silence }
+func (f *feed) heard(s *mpegts.Stream) bool {
+	if f.inBacklog { // it may have stopped since
+		return f.eventAt-f.heardAt[s] < silence
+	}
+	return f.now.Mono-f.heardAt[s] < silence
+}
 
 func (f *feed) say(message string, args ...any) {
 	if f.now.Mono >= f.saidAt[message] {

@@ -89,12 +89,13 @@ func (f *feed) catchUp() {
 			start = i
 		}
 	}
-	if len(f.kept.events) > 0 && f.now.Mono-f.kept.events[start].at > keepFor {
+	if len(f.kept.events) > 0 && (f.now.Mono-f.kept.events[start].at > keepFor || f.kept.waits && !f.heard(f.video)) {
 		f.divideBacklog(start)
 	}
 	for i := range len(f.kept.events) {
 		f.handle(f.kept.pop(), i >= start)
 	}
+	f.kept.waits = false
 }
 
 // isWanted reports whether the feed has slots to make, now or within the lead.

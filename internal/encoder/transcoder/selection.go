@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"hash/crc32"
 	"slices"
-	"time"
 
 	"lockstep/internal/media/mpegts"
 	"lockstep/internal/media/timeline"
@@ -16,14 +15,7 @@ import (
 // An encoder that restarts while its programme or a sound is away would take another for it. So the voters record what
 // each input's tracks are made from, and a feed reads nothing until a store has said what that is.
 
-const (
-	// unreadFor is how much of a feed waits for the store's first answer, which usually comes within a quarter of a second.
-	unreadFor = 3 * time.Second
-	// mostUnread is that many datagrams of 100 Mbit/s.
-	mostUnread = 30_000
-)
-
-// arrival is bytes that came before that answer.
+// arrival is bytes that came before that answer. They wait for as long as frames wait for an anchor.
 type arrival struct {
 	bytes []byte
 	at    timeline.Instant
@@ -31,9 +23,18 @@ type arrival struct {
 
 func (f *feed) setAside(p []byte) {
 	f.unread = append(f.unread, arrival{slices.Clone(p), f.now})
-	for len(f.unread) > mostUnread || f.now.Mono-f.unread[0].at.Mono > unreadFor {
-		f.unread = f.unread[1:]
+	f.unreadBytes += eventBytes + len(p)
+	for len(f.unread) > 0 && (f.unreadBytes > mostKept || f.now.Mono-f.unread[0].at.Mono > anchor.WaitsFor) {
+		f.popUnread()
 	}
+	f.follower.SetAside(f.which, f.now.Mono)
+}
+
+func (f *feed) popUnread() arrival {
+	oldest := f.unread[0]
+	f.unread[0] = arrival{}
+	f.unread, f.unreadBytes = f.unread[1:], f.unreadBytes-eventBytes-len(oldest.bytes)
+	return oldest
 }
 
 // startReading takes the voters' record, if it is of this source, and then reads what has waited for it.
@@ -48,7 +49,8 @@ func (f *feed) startReading() {
 		f.demuxer.Resume(recorded.Program)
 	}
 	now := f.now
-	for _, a := range f.unread {
+	for len(f.unread) > 0 {
+		a := f.popUnread()
 		f.now = a.at
 		f.receive(a.bytes)
 	}

@@ -30,7 +30,8 @@ type sites struct {
 	cfg     *config.Channel
 	senders []*sender
 	at      [outcome.Sites]*place
-	cutOff  bool // the voters do not hear each other
+	cutOff  bool                // the voters do not hear each other
+	down    [outcome.Sites]bool // a site's store is
 }
 
 // place is one of the sites.
@@ -115,7 +116,7 @@ func (all *sites) scene(i int) *anchor.Scene {
 	now := all.now(i)
 	s := &anchor.Scene{Now: now.Mono, Host: now.Wall.Sub(all.cfg.Epoch), Channel: all.cfg, MaxSkew: 2 * time.Minute, Me: outcome.Site(i), Member: true, Token: 1, MayVote: true, Unlike: all.at[i].unlike >= 3}
 	for other := range outcome.Site(outcome.Sites) {
-		if other != s.Me && !all.cutOff {
+		if other != s.Me && !all.cutOff && !all.down[other] {
 			s.Live = s.Live.With(other)
 		}
 	}
@@ -151,6 +152,9 @@ func (all *sites) step(i int) {
 	p.deliver(now)
 	p.report.Feeds = nil
 	p.uploader.Report(now.Mono)
+	if all.down[i] {
+		return
+	}
 	if p.report.Feeds != nil {
 		p.voter.Observe(p.report.Feeds, scene)
 	}
@@ -164,7 +168,7 @@ func (all *sites) step(i int) {
 		p.saved = c.Buf
 	}
 	for to, message := range do.Tell {
-		if message != nil && !all.cutOff {
+		if message != nil && !all.cutOff && !all.down[to] {
 			all.at[to].voter.Hear(scene.Me, message, all.scene(to))
 		}
 	}

@@ -21,7 +21,7 @@ type Report [Inputs]Observation
 
 // Observation describes an input's present time base at one site. No host's wall clock has a part in it.
 type Observation struct {
-	// TimeBase is the encoder's own name for it. It is 0 until a picture has come, and then so is all the rest.
+	// TimeBase is the encoder's own name for it. It is 0 until a picture has come, and then so is all the rest but Held.
 	TimeBase uint64
 	Jumped   bool         // the encoder had another before it, so the feed's timing changed at First
 	Series   uint64       // of the anchors that the encoder has been given for it, or 0; so a store that restarts need not judge again
@@ -36,6 +36,8 @@ type Observation struct {
 	Selection Selection
 	Marks     Marks // the newest
 	Faults    Faults
+	// Held is 0, or how far back the encoder keeps the input because no store has been answering.
+	Held time.Duration
 }
 
 // Answer is what a voter tells its site's encoder in reply to a Report.
@@ -77,9 +79,13 @@ func (o *Observation) code(c *codec.Coder) {
 	codec.Int(c, &o.Silent)
 	c.Check(o.Silent >= 0, "an input's silence is negative")
 	o.Selection.code(c)
-	if c.Later() && (c.Reading() || len(o.Marks) > 0 || o.Faults != Faults{}) {
+	if c.Later() && (c.Reading() || len(o.Marks) > 0 || o.Faults != Faults{} || o.Held > 0) {
 		o.Marks.code(c)
 		o.Faults.code(c)
+	}
+	if c.Later() && (c.Reading() || o.Held > 0) {
+		codec.Int(c, &o.Held)
+		c.Check(o.Held >= 0, "an input is held for a negative time")
 	}
 }
 

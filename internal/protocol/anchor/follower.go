@@ -13,6 +13,8 @@ type Follower struct {
 	inputs     [Inputs]followed
 	answer     *Answer
 	answeredAt time.Duration
+	// staleUntil is when answers count again after a silence. The first may be to reports that waited through it.
+	staleUntil time.Duration
 }
 
 type followed struct {
@@ -21,6 +23,7 @@ type followed struct {
 	faults  Faults
 	anchors []Anchor
 	taken   Selection
+	unread  stopwatch // since its first bytes came, until the first answer
 }
 
 // NewFollower returns a Follower that numbers its time bases from a seed, which must be drawn anew at each start.
@@ -42,6 +45,11 @@ func (f *Follower) Picture(input Input, dts, pts timeline.PTS, now time.Duration
 	return begins
 }
 
+// SetAside notes that bytes of an input wait, unread, for the first answer.
+func (f *Follower) SetAside(input Input, now time.Duration) {
+	f.inputs[input].unread.note(f.answer == nil, now)
+}
+
 // SetFaults notes an input's.
 func (f *Follower) SetFaults(input Input, faults Faults) { f.inputs[input].faults = faults }
 
@@ -60,10 +68,12 @@ func (f *Follower) Report(now time.Duration) *Report {
 	var r Report
 	for i, in := range f.inputs {
 		b := &in.base
+		held := f.held(Input(i), now)
 		if b.id == 0 {
+			r[i].Held = held
 			continue
 		}
-		r[i] = Observation{TimeBase: b.id, Jumped: in.jumped, First: b.first, Now: b.due(now), Shown: b.shown, Silent: max(now-b.lastAt, 0), Selection: in.taken, Marks: b.marks, Faults: in.faults}
+		r[i] = Observation{TimeBase: b.id, Jumped: in.jumped, First: b.first, Now: b.due(now), Shown: b.shown, Silent: max(now-b.lastAt, 0), Selection: in.taken, Marks: b.marks, Faults: in.faults, Held: held}
 		if len(in.anchors) > 0 {
 			last := in.anchors[len(in.anchors)-1]
 			r[i].Series, r[i].Offset = last.Series, last.Offset
@@ -77,8 +87,12 @@ func (f *Follower) Hear(a *Answer, now time.Duration) {
 	if a == nil || f.answer != nil && a.Number < f.answer.Number && now-f.answeredAt < answerLasts {
 		return
 	}
+	if f.isUnanswered(now) {
+		f.staleUntil = now + answerLasts
+	}
 	f.answer, f.answeredAt = a, now
 	for i, p := range a.Inputs {
+		f.inputs[i].unread = stopwatch{}
 		if p.TimeBase == f.inputs[i].base.id {
 			f.inputs[i].anchors = p.Anchors
 		}
@@ -114,7 +128,27 @@ func (f *Follower) Now(now time.Duration) time.Duration {
 
 // Waits reports whether an input's frames are to be kept for WaitsFor. So they are while they have no anchor, and no store answers.
 func (f *Follower) Waits(input Input, now time.Duration) bool {
-	return f.answer != nil && (f.answer.Waits[input] || len(f.inputs[input].anchors) == 0 && now-f.answeredAt > answerLasts)
+	return f.answer != nil && f.answer.Waits[input] || f.held(input, now) > 0
+}
+
+// held returns an input's Observation.Held.
+func (f *Follower) held(input Input, now time.Duration) time.Duration {
+	in := &f.inputs[input]
+	switch {
+	case len(in.anchors) > 0 || !f.isUnanswered(now) && now >= f.staleUntil:
+		return 0
+	case in.base.id == 0:
+		return min(max(in.unread.elapsed(now), 0), WaitsFor)
+	}
+	return min(max(now-in.base.beganAt, 0), WaitsFor)
+}
+
+// isUnanswered reports whether an answer is overdue.
+func (f *Follower) isUnanswered(now time.Duration) bool {
+	if f.answer == nil {
+		return max(f.inputs[Primary].unread.elapsed(now), f.inputs[Backup].unread.elapsed(now)) > answerLasts
+	}
+	return now-f.answeredAt > answerLasts
 }
 
 // Decided returns the number of the decision that the anchors are from.

@@ -72,17 +72,17 @@ func (v *Voter) Observe(r *Report, s *Scene) {
 // judge settles which series places the site's present time base, and how the input stands.
 func (v *Voter) judge(i Input, s *Scene) {
 	in := &v.inputs[i]
-	fed := in.TimeBase != 0 && in.Silent < silence && s.Now-in.reading.at < silence
+	fed := in.TimeBase != 0 && in.Silent < silence && in.isReported(s)
 	stamps, differing := v.compareStamps(i, s)
 	if fed && (v.isFarFromPeers(i, s) || differing == outcome.Sites-1 || v.disprove(i, stamps, s)) {
 		in.series, in.placedSeries, v.delays[i] = 0, 0, 0
 	}
 	confirmed, unsure := in.reading.at-in.beganAt >= confirmAfter, false
-	if fed && confirmed && !v.isPlaced(i, s) && !v.mayBeBehind(s) {
+	if (fed || in.keepsFrames(s)) && confirmed && !v.isPlaced(i, s) && !v.mayBeBehind(s) {
 		unsure = v.seekSeries(i, stamps, s)
 	}
 	switch {
-	case !fed:
+	case !fed && (!in.keepsFrames(s) || v.isPlaced(i, s)):
 		in.standing = Unfed
 	case v.isPlaced(i, s):
 		in.standing, in.contradicted = Placed, false
@@ -96,6 +96,8 @@ func (v *Voter) judge(i Input, s *Scene) {
 	}
 	in.steady.note(in.standing == Placed, s.Now)
 }
+
+func (in *ownInput) isReported(s *Scene) bool { return s.Now-in.reading.at < silence }
 
 func (v *Voter) isPlaced(i Input, s *Scene) bool {
 	in := &v.inputs[i]

@@ -8,6 +8,7 @@ import (
 
 // A new anchor needs two sites. While a voter is alone with a time base that has none, its encoder keeps the frames
 // for longer than usual, and its store does not give their slots up. The anchor then starts where the time base did.
+// An encoder whose store is away does the same by itself, and tells the store as that returns.
 
 // WaitsFor is for how long such frames are kept.
 const WaitsFor = 3 * time.Minute
@@ -16,9 +17,9 @@ const WaitsFor = 3 * time.Minute
 func (v *Voter) noteWaiting(i Input, s *Scene) {
 	in := &v.inputs[i]
 	switch {
-	case in.TimeBase == 0 || in.Series != 0:
+	case in.TimeBase == 0 && in.Held == 0 || in.Series != 0:
 		in.waits = false
-	case len(v.current(s)) == 0:
+	case len(v.current(s)) == 0 || in.Held > 0 && in.isReported(s):
 		in.waits, in.aloneAt = true, s.Now
 	case in.standing == Stray || s.Now-in.aloneAt > maxDelay:
 		in.waits = false
@@ -31,7 +32,16 @@ func (v *Voter) Waiting(s *Scene) (from, to timeline.Slot) {
 	if !in.waits {
 		return 0, 0
 	}
-	return s.slotAt(now - between(in.firstWithin(WaitsFor, s), in.reading.by(s.Now)) - max(v.delays[v.active(s)], 0)), s.slotAt(now) + 1
+	kept := in.Held
+	if in.TimeBase != 0 {
+		kept = between(in.firstWithin(WaitsFor, s), in.reading.by(s.Now))
+	}
+	return s.slotAt(now - kept - max(v.delays[v.active(s)], 0)), s.slotAt(now) + 1
+}
+
+// keepsFrames reports whether the encoder has some that wait. They need an anchor even if their feed has stopped.
+func (in *ownInput) keepsFrames(s *Scene) bool {
+	return in.waits && !in.contradicted && in.TimeBase != 0 && in.Silent < WaitsFor && in.isReported(s)
 }
 
 // firstWithin returns the time base's first timestamp, or that of so long ago if it is older.
