@@ -89,6 +89,29 @@ func TestASiteWithAnotherProgrammeDoesNotAirBecauseTheOthersLag(t *testing.T) {
 	}
 }
 
+// The site still says for a few slots that it has another programme, though a healthy one has its very bytes.
+func TestASiteThatIsBackOnTheProgrammeHoldsNothingUpForAStalledOne(t *testing.T) {
+	for back := range outcome.Sites {
+		for stalled := range outcome.Sites {
+			if stalled == back {
+				continue
+			}
+			shown, worst := afterOneSlot(t).playInputs(func(site int, n timeline.Slot) siteInput {
+				switch {
+				case site == back && n < 110:
+					return siteInput{shows: 'o'}
+				case site == stalled && n == 110:
+					return siteInput{shows: 'p', late: 20 * time.Second}
+				}
+				return siteInput{shows: 'p'}
+			})
+			if strings.Trim(shown, "p") != "" || worst > 5*time.Second {
+				t.Errorf("with site %d back and site %d stalled, slots show %q within %v", back, stalled, shown, worst)
+			}
+		}
+	}
+}
+
 // It takes three slots to tell, and the others' evidence of the third comes 9 s after its end.
 func TestAnotherProgrammeIsFoundOutThoughTheOthersLagAlready(t *testing.T) {
 	shown, _ := afterOneSlot(t).playInputs(func(site int, n timeline.Slot) siteInput {

@@ -12,7 +12,7 @@
 | `EXT-X-ENDLIST`, the first guess, put in by a proxy | Still frozen after 40 s | The same | Not run |
 | Gaps for good | No stall | No stall | No stall |
 
-This holds for slots of gate version 4. On an output whose filter may leave the track out, it still answers 404, as filters promise.
+This holds for slots of gate version 4. At first it left out outputs that filter by bitrate, as a model-run test of the fix found. Only a track that the filter can never pass answers 404.
 
 **Cost.** None.
 

@@ -71,11 +71,13 @@ func TestAnEndedTracksLivePlaylistGoesOnAsGaps(t *testing.T) {
 			if s.ch.SegmentOf(s.edge)-window <= s.ch.SegmentOf(s.ch.Tracks[2].Until) {
 				r.Fatal("the window still has the track")
 			}
-			ended := s.get("/live/news/low/media.m3u8")
-			ended.has(string(sequence.Find(s.get(playlist).is(http.StatusOK).Body)))
-			ended.lacks("#EXT-X-ENDLIST")
-			text := string(ended.is(http.StatusOK).Body)
-			equal(r, "gaps", strings.Count(text, "#EXT-X-GAP\n"), strings.Count(text, "#EXTINF"))
+			for _, output := range []string{"live", "cheap"} { // the second filters by bitrate
+				ended := s.get(config.OutputPath(output) + "news/low/media.m3u8")
+				ended.has(string(sequence.Find(s.get(playlist).is(http.StatusOK).Body)))
+				ended.lacks("#EXT-X-ENDLIST")
+				text := string(ended.is(http.StatusOK).Body)
+				equal(r, "gaps", strings.Count(text, "#EXT-X-GAP\n"), strings.Count(text, "#EXTINF"))
+			}
 		})
 	}
 }

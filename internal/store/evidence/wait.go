@@ -33,7 +33,7 @@ const (
 	BriefWait                 // it could, but nothing suggests so
 	CheckWait                 // no second site has the best copy's payload, and a site cannot see all of its own damage
 	LongWait                  // the best copy so far is suspect
-	ProgrammeWait             // the best copy so far is of another programme, and that site's last was not
+	ProgrammeWait             // every copy so far is of another programme, and that site's last was not
 	GapWait                   // the best copy so far may only fill what would be a gap
 )
 
@@ -66,6 +66,11 @@ func (c *Case) best() (best outcome.Evidence, stated int) {
 	return best, stated
 }
 
+// hasProgramme reports whether some site with the channel's programme has a copy.
+func (c *Case) hasProgramme() bool {
+	return slices.ContainsFunc(c.Set[:], func(e outcome.Evidence) bool { return e.Stated() && !e.OtherProgramme })
+}
+
 // hasRivals reports whether the best copy is level with one of another payload, so that only a third site can say which is damaged.
 func (c *Case) hasRivals(best outcome.Evidence) bool {
 	for site, e := range c.Set {
@@ -90,7 +95,7 @@ func (c *Case) Awaits(site outcome.Site) Wait {
 	switch {
 	case c.Set[site].Stated():
 		return NoWait
-	case best.OtherProgramme && !latest.OtherProgramme:
+	case best.OtherProgramme && !c.hasProgramme() && !latest.OtherProgramme:
 		return ProgrammeWait
 	case isInactive(best, c.Active):
 		return GapWait
