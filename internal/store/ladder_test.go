@@ -57,6 +57,17 @@ func TestAStoreThatMissedATracksPostponementHoldsNothingUp(t *testing.T) {
 	r.expectTrackFrom(108, 110)
 }
 
+func TestAChangeOfTracksCanBePutOffWithTheLeastNotice(t *testing.T) {
+	for _, seconds := range []int64{2, 4, 6} {
+		r := newTrioWithSegments(t, seconds)
+		r.addTrack(104, r.hosts...)
+		r.feed(r.ch.Start(104).Sub(r.now.Wall) - config.MinNotice)
+		r.addTrack(108, r.hosts...)
+		r.feed(r.ch.Start(114).Sub(r.now.Wall))
+		r.expectTrackFrom(108, 110)
+	}
+}
+
 func TestARecoveryKeepsATracksFirstSlot(t *testing.T) {
 	r := afterOneSlot(t)
 	r.addTrack(104, r.hosts...)

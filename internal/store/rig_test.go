@@ -46,12 +46,14 @@ type host struct {
 
 var initSegment = []byte("moov")
 
-func newTrio(tb testing.TB) *trio {
-	grid, err := timeline.NewGrid(timeline.NewRatio(2, 1), timeline.NewRatio(25, 1), timeline.Ratio{}, 0)
+func newTrio(tb testing.TB) *trio { return newTrioWithSegments(tb, 2) }
+
+func newTrioWithSegments(tb testing.TB, seconds int64) *trio {
+	grid, err := timeline.NewGrid(timeline.NewRatio(seconds, 1), timeline.NewRatio(25, 1), timeline.Ratio{}, 0)
 	if err != nil {
 		tb.Fatal(err)
 	}
-	r := &trio{tb: tb, now: timeline.Instant{Wall: time.Unix(196, 0)}}
+	r := &trio{tb: tb, now: timeline.Instant{Wall: time.Unix(98*seconds, 0)}}
 	r.ch = &config.Channel{
 		Name: "news", Epoch: time.Unix(0, 0), Segment: grid.Segment, First: 100, End: config.Forever,
 		Order: [...]outcome.Site{0, 1, 2}, Tracks: []config.Track{{Name: "v", Kind: config.Video, Grid: grid}},

@@ -801,6 +801,7 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [import-needs-a-dead-region](import-needs-a-dead-region.md) | An upgrade from `01d3ce3` could not finish once a region was gone for good |
 | [confirm-misses-a-regions-retention](confirm-misses-a-regions-retention.md) | `control confirm` missed a region's lost retention if the cluster file had no channels |
 | [wrong-clock-misdates-calls](wrong-clock-misdates-calls.md) | A control member whose clock was wrong misdated the calls that it took |
+| [cancelled-track-change-stands](cancelled-track-change-stands.md) | With long segments, a change of tracks that was called off in time happened all the same |
 | [other-programme-stalls-live](other-programme-stalls-live.md) | A stalled encoder held live up if another site had just had another programme |
 | [wrong-programme-beats-lagging-sites](wrong-programme-beats-lagging-sites.md) | A site with another programme aired while the other two lagged |
 | [wrong-wrapping-key-unseen](wrong-wrapping-key-unseen.md) | Status missed a packager's wrong wrapping key until the match started |

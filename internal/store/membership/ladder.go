@@ -61,7 +61,14 @@ func (ch *Channel) turnFrom() timeline.Slot {
 // turnDue reports whether no plan can put the change off any more, or media has got there.
 func (ch *Channel) turnDue() bool {
 	from := ch.turnFrom()
-	return from != config.Forever && from <= max(ch.SlotAt(ch.Now()+policy.MoveLead), ch.Lead().Horizon(), ch.voterSets.Last().From)
+	if from == config.Forever {
+		return false
+	}
+	reached := ch.Lead().Horizon()
+	if reached == ch.Horizon() { // by the clock alone, which for long segments lies beyond the notice
+		reached = min(reached, ch.Lead().MediaEnd(ch.SlotAt(ch.Now()+policy.LadderLead)))
+	}
+	return from <= max(ch.SlotAt(ch.Now()+policy.MoveLead), reached, ch.voterSets.Last().From)
 }
 
 // hearTurn takes a peer's word on the next change, and reports whether that peer has missed a plan.

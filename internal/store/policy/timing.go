@@ -160,6 +160,8 @@ const (
 	// MoveLead is how long before a move it is decided. That is inside config.MinNotice, so
 	// until the last moment at which a move can be taken back, nothing has been done about it.
 	MoveLead = 3 * time.Second
+	// LadderLead is the most by which a change of tracks is decided early. That too is inside config.MinNotice.
+	LadderLead = 4 * time.Second
 
 	// ReportStands is how long a packager's report outweighs its fellow owner's word that the archive is not there. It allows for a lost repeat.
 	ReportStands = 12 * time.Second
