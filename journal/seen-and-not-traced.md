@@ -33,3 +33,14 @@ None was changed.
 | `TestPartsReachTheScreenSoonThroughFaults` | Before any fault, hls.js gave up a load, and then stalled for 3.9 s at a segment's end. The other players were on time. | That it is [the stall after a change of rendition](hlsjs-stall-after-a-switch.md), which it matches in place and length. |
 | `TestALossAtOneSiteOrTwoIsNeverSeen` | The last slot was still open, and there was no gap. One site had it, and its copy was on its way. | Why the second site's ffmpeg had not delivered it. |
 | `TestARushOfStalledRewindsIsRefusedBeforeItCanBeCutOff` | The live viewer's body was cut off, in a run of 4.5 s. | That it had taken over the second after which a server that is over its limit cuts a viewer off. |
+
+## Leads from model-run tests of the fixes
+
+Each was seen on real processes, once or twice, and no run left its trigger out.
+
+- In a cluster mixed with `1de96a6f`, a match that was mended after its end was still not archived 205 s later, with a retention of 45 s.
+- Cues that the primary announced before an upgrade was complete aired after a failover, once beside the backup's.
+- Encoders that crashed 0.7 s after a restart left up to ten spooled slots as gaps.
+- The backup did not fill a loss of 0.3 s of sound alone.
+- A stall that outlasted a break's planned end left `CUE-IN` before its last picture.
+- A late source that was fed at one site began with 30 gaps.
