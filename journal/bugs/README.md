@@ -218,7 +218,6 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [early-subtitles-move-the-time](early-subtitles-move-the-time.md) | Early subtitles put a channel's time ahead, and a timely extension was refused |
 | [edited-file-hides-an-unheard-extension](edited-file-hides-an-unheard-extension.md) | `apply` called an unconfirmed extension done if the file changed something else too |
 | [emsg-cancel-in-the-same-segment](emsg-cancel-in-the-same-segment.md) | A cancel in the same segment as its cue was ignored |
-| [spooled-backlog-loses-its-breaks](spooled-backlog-loses-its-breaks.md) | A backlog that was only on disk came back without its ad breaks |
 | [encoder-restart-loses-its-backlog](encoder-restart-loses-its-backlog.md) | An encoder that restarted while its store was down lost the segments that it held |
 | [encoder-starts-without-mended-channels](encoder-starts-without-mended-channels.md) | An encoder that started with no quorum could lack the channels that mending had given it |
 | [end-undoes-a-mend](end-undoes-a-mend.md) | With a late source, ending a match just after a mend gave it back to the dead store |

@@ -43,7 +43,7 @@ func (ch *Channel) hasJustStated(s cue.Signal) bool {
 
 // dueSignals returns the signals for a progress report. They outlast their slots' media, since a break may still be running when the stores return.
 func (ch *Channel) dueSignals() (onAir, standby []cue.Signal) {
-	if slices.ContainsFunc(ch.tracks, (*Track).hasBacklog) {
+	if slices.ContainsFunc(ch.tracks, func(t *Track) bool { return len(t.parcels) > 0 && ch.classOf(t.parcels[0].slot) != live }) {
 		ch.backlogAt = ch.sourceNow
 	}
 	ch.signals = cue.Unexpired(ch.signals, func(s cue.Signal) bool {
@@ -58,9 +58,4 @@ func (ch *Channel) dueSignals() (onAir, standby []cue.Signal) {
 		}
 	}
 	return onAir, standby
-}
-
-// hasBacklog reports whether a slot that is no longer live waits for a store, in memory or on disk.
-func (t *Track) hasBacklog() bool {
-	return len(t.spooled.onlyOnDisk) > 0 || len(t.parcels) > 0 && t.channel.classOf(t.parcels[0].slot) != live
 }

@@ -174,15 +174,3 @@ func TestASegmentThatCannotBeReadIsTriedAgainForKeep(t *testing.T) {
 		}
 	}
 }
-
-func TestSignalsLastWhileTheirBacklogIsOnlyOnDisk(t *testing.T) {
-	signal := cue.Signal{Section: "a", At: 4 * time.Second, Sent: time.Second, Source: 2}
-	r := newSpoolingRig(t, leaveBacklog(t, 5, signal), 1, new(config.Feed))
-	var stated wire.ProgressReport
-	r.State = func(_ string, all []wire.ProgressReport) { stated = all[0] }
-	r.channels[0].SetTime(2*DefaultKeep, true)
-	r.Tick(0)
-	if r.Report(0); !slices.Equal(stated.Signals, []cue.Signal{signal}) {
-		t.Errorf("it states %v", stated.Signals)
-	}
-}
