@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"lockstep/internal/plan/config"
 	"lockstep/test/openbug"
 	"lockstep/test/players/audience"
 	"lockstep/test/rig"
@@ -33,6 +34,10 @@ func TestPlayersCrossAChangeOfEncoderAfterALostPart(t *testing.T) {
 			gap, judge := audience.NewChannel().Duration(), testing.TB(t)
 			if p == audience.QuickHLSJS && crossed && (allowance{stall: retriesOfSavedParts}).crosses(e, gap) == nil {
 				judge = openbug.Expect(t, "hlsjs-retries-a-gaps-parts", "it stalled")
+			}
+			// It is stuck until the window has passed it. A shorter stall is another fault.
+			if window := config.DefaultWindow * gap; p == audience.QuickShaka && crossed && e.Stall > window/2 && (allowance{stall: window, skip: window}).crosses(e, gap) == nil {
+				judge = openbug.Expect(t, "shaka-stops-fetching-after-a-lost-part", "it stalled")
 			}
 			if err := crosses(e, gap); err != nil || !crossed {
 				judge.Errorf("got past it: %v; %v\n%s", crossed, err, strings.Join(record.Log, "\n"))
