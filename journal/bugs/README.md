@@ -6,7 +6,6 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 
 | Entry | What is seen |
 |---|---|
-| [backups-own-break-airs](backups-own-break-airs.md) | A backup's own break can air over the primary, if it was announced during a drop-out |
 | [busy-stores-come-back-late](busy-stores-come-back-late.md) | Stores that have little to spare take over 5 s to publish again after a pause |
 | [cached-reload-of-the-newest-part](cached-reload-of-the-newest-part.md) | A cache may answer a reload of a part with a playlist that is a second old |
 | [clip-keeps-two-layouts](clip-keeps-two-layouts.md) | A clip across some changes of audio layout has two descriptions |
@@ -52,6 +51,7 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [cue-after-its-slot-is-listed](cue-after-its-slot-is-listed.md) | A cue cannot change what a manifest has listed |
 | [dashjs-sticks-in-a-gap](dashjs-sticks-in-a-gap.md) | dash.js may never start if it joins in a gap |
 | [dead-pinned-input-stays](dead-pinned-input-stays.md) | A pinned input stays on air when it dies |
+| [first-cue-lost-in-a-drop-out](first-cue-lost-in-a-drop-out.md) | The first break in an hour is missed if the active input loses all its cues in a drop-out |
 | [forgotten-change-leaves-no-trace](forgotten-change-leaves-no-trace.md) | A confirmed change is lost if every node and archive that can be heard has forgotten it |
 | [guessed-hold-stalls-live](guessed-hold-stalls-live.md) | A recovery that does not know the source's time keeps live off for `max_source_skew` |
 | [hold-keeps-live-off-a-window](hold-keeps-live-off-a-window.md) | After a `recover` that has not heard every node, live stays off for up to a window |
@@ -100,6 +100,7 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [archived-takedown-stays-in-an-open-file](archived-takedown-stays-in-an-open-file.md) | The takedown of an archived match left its bytes in the stores' open media files |
 | [backlog-goes-to-a-store-that-never-voted](backlog-goes-to-a-store-that-never-voted.md) | A store died just before a move to it, and a channel with one fed site stayed off air after the mend |
 | [backlogs-cue-ends-a-break-twice](backlogs-cue-ends-a-break-twice.md) | A cue that first came with a backlog ended a break twice, or left it without a tag |
+| [backups-own-break-airs](backups-own-break-airs.md) | A backup's own break could air over the primary, if it was announced during a drop-out |
 | [bad-index-stops-a-channel](bad-index-stops-a-channel.md) | One bad byte in a channel's newest index stopped its recording, and filled the stores |
 | [bad-only-copy-never-decided](bad-only-copy-never-decided.md) | With a site down, a bad block in an undecided only copy held its slot open, and stopped the archives |
 | [bare-mount-point-counts](bare-mount-point-counts.md) | A packager without its mount recorded into the bare folder, and stores freed media on its word |

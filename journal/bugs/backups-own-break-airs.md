@@ -1,11 +1,13 @@
-# A backup's own break can air over the primary, if it was announced during a drop-out (open)
+# A backup's own break could air over the primary, if it was announced during a drop-out
 
-**Found by** a model's review of [the fix that lets a backup's cue stand in](cue-in-a-drop-out-is-lost.md).
-In the test, the primary drops out for 0.4 s as the backup announces a break. That break is listed 6 s later, over the primary's pictures.
+**Found by** a model's review of [the fix that lets a backup's cue stand in](cue-in-a-drop-out-is-lost.md), which caused it.
+In the test, the primary drops out for 0.4 s as the backup announces a break. That break was listed 6 s later, over the primary's pictures.
 
-**Cause.** The inputs are taken to carry the same breaks unless, in the past hour, only one announced a break while the active input was on air.
-A break that is announced in a drop-out is no such evidence, so this can repeat until one is announced outside a drop-out.
+**Cause.** The inputs were taken to carry the same breaks until they were seen to differ.
 
-**Tried.** Nothing. Waiting for a break that both have announced would lose the first one of inputs that do agree.
+**Fix.** A cue that stands in starts a break over the active input's pictures only if both inputs have announced some break in the past hour, and neither has announced one alone.
+Until then it counts only if its own input fills the slot in which it is due. The same holds for other messages. Returns and cancels start nothing, and count as before.
 
-**Test.** `TestABackupsOwnFirstBreakDoesNotAirOverThePrimary` is marked. It fails if a break is listed once the inputs have been seen to differ.
+**Cost.** Inputs that do agree [lose their first break](first-cue-lost-in-a-drop-out.md) if all its cues fall in a drop-out, as they did in `1de96a6f`.
+
+**Tests.** `TestABackupsOwnFirstBreakDoesNotAirOverThePrimary` fails without the fix. It contradicted `TestBreaksThatBothInputsCarryAreThoseOfANaiveModelThroughDropOuts` in 2 of 30 seeds, so that now starts with a break that both inputs announce.

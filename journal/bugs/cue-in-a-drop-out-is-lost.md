@@ -10,7 +10,7 @@ Outcomes already name the input, so nothing new is saved. A store proposes a slo
 
 **Wrong guesses.** Judging the inputs by their last break, or by most: chance matches then let a wrong break through in 1 story of 60. And going by the slot in which the cue is due. Most cues are sent seconds ahead, so the primary is back by then.
 
-**Cost.** A backup with breaks of its own could start one over the primary's pictures. So it does not stand in if any recent break was announced by only one input. With no break in the past hour, the two are taken to agree, which leaves [an open bug](backups-own-break-airs.md).
+**Cost.** A backup with breaks of its own could start one over the primary's pictures. So it does not stand in if any recent break was announced by only one input. At first, two inputs with no break in the past hour were taken to agree, which was [a bug](backups-own-break-airs.md).
 
 **Tests.** `TestBreaksThatBothInputsCarryAreThoseOfANaiveModelThroughDropOuts`, `TestTheBackupsCueCountsOnlyIfItsSlotIsDecidedWithTheBackup` and `TestTheBackupsCuesCountInASegmentThatItFillsWithNoSwitch` fail without the fix.
 `TestABackupWithBreaksOfItsOwnDoesNotSpeakForThePrimary` guards the other side.

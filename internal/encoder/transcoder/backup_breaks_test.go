@@ -4,7 +4,6 @@ import (
 	"testing"
 
 	"lockstep/internal/protocol/anchor"
-	"lockstep/test/openbug"
 )
 
 // The backup announces three breaks of its own, the first and last in drop-outs. The primary is on air when each is due.
@@ -18,8 +17,15 @@ func TestABackupsOwnFirstBreakDoesNotAirOverThePrimary(t *testing.T) {
 		s.play(6 * perSlot)
 	}
 	s.expectAired("A+BA{11}BA+")
-	bug := openbug.Expect(t, "backups-own-break-airs", "break 0 is listed")
 	for event, at := range s.listed {
-		bug.Errorf("the backup's break %d is listed at %v", event, at)
+		t.Errorf("the backup's break %d is listed at %v", event, at)
 	}
+}
+
+// shareBreak has every input announce one, and plays until it is over.
+func (s *story) shareBreak() {
+	for _, p := range s.inputs {
+		s.announce(p, 2*perSlot)
+	}
+	s.play(4 * perSlot)
 }

@@ -215,7 +215,7 @@ func TestSlotsAndBreaksAreThoseOfANaiveModel(t *testing.T) {
 	}
 }
 
-// Both inputs carry each cue, once, under numbers of their own. The primary drops out as some are sent.
+// Both inputs carry each cue, once, under numbers of their own. The primary drops out as some are sent, after the first.
 func TestBreaksThatBothInputsCarryAreThoseOfANaiveModelThroughDropOuts(t *testing.T) {
 	t.Parallel()
 	for seed := range *modelSeeds {
@@ -223,6 +223,7 @@ func TestBreaksThatBothInputsCarryAreThoseOfANaiveModelThroughDropOuts(t *testin
 			a, b := newPlayout(anchor.Primary), newPlayout(anchor.Backup)
 			s := newStory(t, withBackup, a, b)
 			s.random = rand.New(rand.NewPCG(seed, 2))
+			s.shareBreak()
 			for range 4 {
 				event, due := len(s.meant), a.picture+7*perSlot+s.random.IntN(perSlot)
 				s.meant = append(s.meant, &meantBreak{by: a}, &meantBreak{by: b})

@@ -47,7 +47,7 @@ func (b *Board) Showing(from, to time.Duration, source Source) *Board {
 func (b *Board) moments() (all []time.Duration) {
 	for _, h := range b.signals {
 		if h.Source != 0 {
-			all = append(all, h.around()...)
+			all = append(append(all, h.around()...), h.At)
 		}
 	}
 	return all
@@ -59,12 +59,22 @@ func (s Signal) around() []time.Duration {
 }
 
 // standsIn reports whether a step counts as the active input's, which has had no chance to say the same.
+// It may be the other's own, so it starts nothing over the active input's pictures until the two have been seen to agree.
 func (b *Board) standsIn(s step) bool {
 	fills := func(at time.Duration) bool { return b.shown[at] == s.Source && !b.isOnAir(s.Source, at) }
 	if !slices.ContainsFunc(s.around(), fills) || b.inputsDiffer(max(s.Sent-Reach, b.forgotten)) {
 		return false
 	}
+	if starts := s.Verb == scte35.Out || s.Verb == scte35.Pass; starts && !fills(s.At) && !b.inputsAgree(s) {
+		return false
+	}
 	return s.Verb == scte35.Cancel || !b.hasTwin(s, s.Sent-repeatsWithin)
+}
+
+// inputsAgree reports whether both have lately announced some break, or said something else of a step's kind.
+func (b *Board) inputsAgree(s step) bool {
+	isShared := func(e step) bool { return (e.Verb == scte35.Out || e.Verb == s.Verb) && b.hasTwin(e, 0) }
+	return slices.ContainsFunc(b.signals, func(h heard) bool { return h.Sent > s.Sent-Reach && slices.ContainsFunc(h.steps(), isShared) })
 }
 
 // inputsDiffer reports whether only one input has announced some break since a time, with no drop-out to explain it. Neither then speaks for the other.
