@@ -43,4 +43,3 @@ Each was seen on real processes, once or twice, and no run left its trigger out.
 - Encoders that crashed 0.7 s after a restart left up to ten spooled slots as gaps.
 - The backup did not fill a loss of 0.3 s of sound alone.
 - A stall that outlasted a break's planned end left `CUE-IN` before its last picture.
-- A late source that was fed at one site began with 30 gaps.

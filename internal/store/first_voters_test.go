@@ -1,6 +1,7 @@
 package store
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -277,5 +278,24 @@ func TestAStoreThatWasCutOffWhileAStartWasPutOffJoinsTheNewBooking(t *testing.T)
 	}
 	if r.run(10 * time.Second); !c.votesOn(r.ch) {
 		t.Error("it does not vote")
+	}
+}
+
+// A late source's first uploads are from before the start. Its encoder may send them to any store of its site.
+func TestAnUploadFromBeforeTheStartIsPassedOnToTheFirstVoter(t *testing.T) {
+	r := afterOneSlot(t)
+	r.ch = r.create("match", 120)
+	r.ch.External = true
+	r.follow(r.hosts...)
+	r.planMoves(outcome.Sites, r.ch.Start(200))
+	r.startNewStores()
+	r.follow(r.hosts...)
+	r.run(r.ch.Start(120).Sub(r.now.Wall))
+	first, next, ref := r.hosts[0], r.hosts[outcome.Sites], Ref{Channel: r.ch, Slot: 105}
+	if _, err := next.Begin(ref, r.now); !errors.Is(err, ErrNotMine) || next.Recipient(ref) != first.name {
+		t.Errorf("%s says %v, and names %s", next.name, err, next.Recipient(ref))
+	}
+	if keep, err := first.Begin(ref, r.now); keep || err != nil {
+		t.Errorf("%s keeps it: %t; it says %v", first.name, keep, err)
 	}
 }

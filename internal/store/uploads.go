@@ -31,7 +31,7 @@ func (s *Store) Begin(ref Ref, now timeline.Instant) (keep bool, err error) {
 		return false, nil
 	case ch.MembershipAt(n).Inherited && t.Ledger().At(n) != nil:
 		// Only its outcome matters now, and the store that had it may be dead.
-	case n >= ch.LowWatermark.Below && !ch.MembershipAt(n).Mine:
+	case n >= ch.LowWatermark.Below && !ch.MembershipAt(n).Mine, t.showsTimeToAnother(n):
 		ch.voters.AskForInherited(n)
 		return false, fmt.Errorf("%w: send slot %d to %s", ErrNotMine, n, ch.voters.Recipient(n))
 	}
@@ -76,6 +76,14 @@ func (s *Store) Begin(ref Ref, now timeline.Instant) (keep bool, err error) {
 	}
 	t.supply.WatchUpload(n)
 	return true, nil
+}
+
+// showsTimeToAnother reports whether an outside encoder's slot n is from before a start at which another store votes. Nobody needs its
+// bytes, but only such uploads tell that store that the source is late. Without them it would give the first slots up by its host's clock.
+func (t *track) showsTimeToAnother(n timeline.Slot) bool {
+	ch := t.ch
+	beforeStart := n < ch.Cfg.First && ch.LowWatermark.Below <= ch.Cfg.First
+	return beforeStart && !ch.Cfg.IsCutByCluster() && !t.IsText() && !ch.MembershipAt(ch.Cfg.First).Mine
 }
 
 // Recipient returns the store of this site that should get an upload which Begin has refused with ErrNotMine.

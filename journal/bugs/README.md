@@ -262,6 +262,7 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [late-copy-confirmed-from-memory](late-copy-confirmed-from-memory.md) | An outside encoder got 200 for a late copy that was on no disk |
 | [late-end-leaves-a-gap](late-end-leaves-a-gap.md) | An end that was committed late made a low-latency match's last segment a gap |
 | [late-source-at-one-site](late-source-at-one-site.md) | A late source was all gaps if one site had it, or if its stores were replaced before the start |
+| [late-start-sent-to-next-store](late-start-sent-to-next-store.md) | A late source's first slots were gaps if its encoder posted to the store that the channel would move to |
 | [late-source-is-not-mended](late-source-is-not-mended.md) | With a late source, nothing was mended in a match's last seconds |
 | [late-source-mpd-expired](late-source-mpd-expired.md) | With a source 30 s late, the live MPD listed only expired segments |
 | [late-subtitles-not-flagged](late-subtitles-not-flagged.md) | Subtitles that came late were served empty, and no manifest said so |
