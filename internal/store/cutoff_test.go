@@ -311,3 +311,32 @@ func TestStoresThatStartBeforeTheirEncodersAwaitTheSpoolsOldSlots(t *testing.T) 
 		r.hosts[0].expectMedia(101, window)
 	}
 }
+
+func TestStoresAwaitNoSpoolOfAnEncoderThatHasNothingToSay(t *testing.T) {
+	for name, c := range map[string]struct {
+		habits         config.Habits
+		posts, hangsUp bool
+		want           string
+	}{
+		"it posts no report":         {posts: true, want: "gap"},
+		"it never makes reports":     {habits: config.Habits{NoProgressReports: true}, want: "gap"},
+		"it posts, and is then gone": {posts: true, hangsUp: true, want: "open"},
+	} {
+		r := afterOneSlot(t)
+		for i := range r.cluster.Sites {
+			r.cluster.Sites[i].Encoders = []config.Encoder{{Name: "encoder", Habits: c.habits}}
+		}
+		r.restartAllAfter(time.Minute)
+		for _, h := range r.hosts {
+			if c.posts {
+				h.BeginPost("encoder")
+			}
+			if c.hangsUp {
+				h.Dismiss("encoder")
+			}
+		}
+		if r.run(35 * time.Second); r.stateOf(101) != c.want {
+			t.Errorf("%s: the outage's first slot is %s; want %s", name, r.stateOf(101), c.want)
+		}
+	}
+}

@@ -49,8 +49,13 @@ func (s *Store) State(cfg *config.Channel, st ProgressReport, now timeline.Insta
 	t.ch.cues.HearSignals(st.Signals)
 }
 
-// Dismiss says that an encoder no longer stands behind its progress reports: it has closed its last connection,
-// or a post that replaces them all follows.
+// BeginPost says that all of an encoder's progress reports follow, and replace its last. There may be none.
+func (s *Store) BeginPost(encoder string) {
+	s.Dismiss(encoder)
+	s.supply.NotePost(encoder)
+}
+
+// Dismiss says that an encoder no longer stands behind its progress reports, as when it has closed its last connection.
 func (s *Store) Dismiss(encoder string) {
 	s.supply.HangUp(encoder)
 	for _, ch := range s.channelList {

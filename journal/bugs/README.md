@@ -570,6 +570,7 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [status-counts-parts-as-segments](status-counts-parts-as-segments.md) | `status` called a low-latency channel late at three parts |
 | [step-back-taken-for-reordering](step-back-taken-for-reordering.md) | After a small step back, later losses aired as frozen pictures |
 | [stores-keep-a-takedowns-bytes](stores-keep-a-takedowns-bytes.md) | Stores kept a takedown's bytes until they expired |
+| [stores-await-an-idle-encoder](stores-await-an-idle-encoder.md) | Restarted stores waited five minutes for an encoder that was running and had nothing for them |
 | [stores-start-before-the-spool](stores-start-before-the-spool.md) | Stores that started before their encoders made gaps of the encoders' whole backlog |
 | [stuck-reach-blocks-tidying](stuck-reach-blocks-tidying.md) | A dark channel or a dead packager kept another channel's move from being tidied away |
 | [subtitles-in-pieces-beside-a-feed](subtitles-in-pieces-beside-a-feed.md) | On a channel with a feed, subtitles were lost unless one fragment covered the slot |

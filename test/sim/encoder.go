@@ -160,7 +160,7 @@ func (e *encoderNode) state(to string, all []wire.ProgressReport) {
 	s.later(e.net[e.place][e.place].delay, func() {
 		delete(stating, to)
 		s.spend(time.Duration(len(all)) * messageCost / 6) // a real channel has six tracks
-		s.core.Dismiss(e.name)
+		s.core.BeginPost(e.name)
 		var replies []wire.Reply
 		backlogs := 0
 		for _, st := range all {

@@ -36,7 +36,11 @@ func (c *Uploader) Report(now time.Duration) {
 		if ch.Observe != nil {
 			s.Feeds = ch.Observe(now)
 		}
-		for _, to := range ch.reportsTo() {
+		stores := ch.reportsTo()
+		if len(stores) == 0 {
+			ch.keepTellingLastStore(now)
+		}
+		for _, to := range stores {
 			s.OnlyHereFrom = ch.onlyTo(to)
 			progressReports[to] = append(progressReports[to], s)
 		}
@@ -48,6 +52,16 @@ func (c *Uploader) Report(now time.Duration) {
 		}
 		if now < s.stateUntil {
 			c.State(s.name, progressReports[s])
+		}
+	}
+}
+
+// keepTellingLastStore keeps empty progress reports going to the store of a channel that is over. One that
+// restarts with slots undecided would otherwise wait for the spool of an encoder that it has not heard.
+func (ch *Channel) keepTellingLastStore(now time.Duration) {
+	for _, tenure := range ch.voters.routed {
+		if tenure.Store != "" && tenure.From < ch.cfg.End && ch.cfg.End <= tenure.To {
+			ch.uploader.storeNamed(tenure.Store).stateUntil = now + farewell
 		}
 	}
 }

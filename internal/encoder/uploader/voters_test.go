@@ -122,3 +122,21 @@ func TestThePlanStandsWhileNoStoreStatesItsVoters(t *testing.T) {
 	r.expect(t, 0, 10, "old")
 	r.expect(t, 10, 20, "new")
 }
+
+func TestTheLastStoreOfAnEndedChannelHearsThatNothingIsLeft(t *testing.T) {
+	r := newMoveRig(1000, nil)
+	r.channel.cfg.End = 20
+	posts := map[string]int{}
+	r.uploader.State = func(store string, all []wire.ProgressReport) {
+		if posts[store]++; len(all) > 0 {
+			t.Errorf("%s got a report on a channel that ended long ago", store)
+		}
+	}
+	for until := r.now + 2*farewell; r.now < until; r.now += stateEvery {
+		r.channel.SetTime(r.now, false)
+		r.uploader.Report(r.now)
+	}
+	if want := int(2 * farewell / stateEvery); posts["new"] != want || posts["old"] != 0 {
+		t.Errorf("the posts were %v; want %d to the new store alone", posts, want)
+	}
+}

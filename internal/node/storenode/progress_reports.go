@@ -41,7 +41,7 @@ func (n *node) serveProgressReports(w http.ResponseWriter, r *http.Request) {
 	replies := make([]wire.Reply, 0, len(all))
 	n.watchLine(r, from.Name, len(all) > 0)
 	n.voter.current().tell(func(core *store.Store, now timeline.Instant) {
-		core.Dismiss(from.Name)
+		core.BeginPost(from.Name)
 		for i, ch := range channels {
 			if ch == nil {
 				continue

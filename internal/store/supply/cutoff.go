@@ -64,9 +64,9 @@ func (t *Track) mayBeSpooled(sp *slots.Span) bool {
 	if ch.progressSource.heard || !ch.Cfg.IsCutByCluster() || ch.Clock.Running() >= ch.Cluster.WaitForSite || ch.Late(last) < ch.Clock.Uptime() {
 		return false
 	}
-	encoder := ch.Cluster.EncoderOf(ch.Site, ch.Cfg)
-	hasSpoken := slices.ContainsFunc(ch.shared.lines.open, func(l line) bool { return l.encoder == encoder })
-	return encoder != "" && !hasSpoken && last < ch.WindowFrom() && !t.HoldsUpPeriod(sp)
+	encoder := ch.Cluster.Encoder(ch.Site, ch.Cluster.EncoderOf(ch.Site, ch.Cfg))
+	willSpeak := encoder != nil && !encoder.Habits.NoProgressReports // that habit stands for an outside encoder
+	return willSpeak && !ch.shared.hasSpoken(encoder.Name) && last < ch.WindowFrom() && !t.HoldsUpPeriod(sp)
 }
 
 // WatchRelief keeps count of how long the channel has had an encoder on time at another site, without a break.

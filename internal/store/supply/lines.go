@@ -19,6 +19,7 @@ const LinesRecord uint8 = 31
 type lines struct {
 	open   []line
 	silent []string // in order
+	posted []string // those that have posted progress reports since the store's start, even none, and not hung up
 }
 
 type line struct {
@@ -29,14 +30,27 @@ type line struct {
 // noteLine notes a progress report on any channel, and when its encoder will count as silent. Only the adapter's has no encoder.
 func (s *Shared) noteLine(encoder string, silentAt time.Duration) {
 	if encoder != "" {
-		s.HangUp(encoder)
+		s.lines.close(encoder)
 		s.lines.open = append(s.lines.open, line{encoder, silentAt})
 	}
 }
 
 // HangUp says that an encoder has closed its last connection, and so is not cut off.
 func (s *Shared) HangUp(encoder string) {
-	s.lines.open = slices.DeleteFunc(s.lines.open, func(l line) bool { return l.encoder == encoder })
+	s.lines.close(encoder)
+	s.lines.posted = slices.DeleteFunc(s.lines.posted, func(name string) bool { return name == encoder })
+}
+
+func (l *lines) close(encoder string) {
+	l.open = slices.DeleteFunc(l.open, func(open line) bool { return open.encoder == encoder })
+}
+
+// NotePost notes a post of an encoder that has just been dismissed. It has nothing for a channel that the post leaves out.
+func (s *Shared) NotePost(encoder string) { s.lines.posted = append(s.lines.posted, encoder) }
+
+// hasSpoken reports whether an encoder has said what it has for this store, and has not hung up.
+func (s *Shared) hasSpoken(encoder string) bool {
+	return slices.Contains(s.lines.posted, encoder) || slices.ContainsFunc(s.lines.open, func(l line) bool { return l.encoder == encoder })
 }
 
 // isCutOff reports whether an encoder has fallen silent without hanging up, in this incarnation of the store or an earlier one.
