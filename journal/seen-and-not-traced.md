@@ -24,15 +24,14 @@ With the stores' rule fixed, `TestASiteThatMissesAJumpComesBackInStep` still los
 **`TestThreeFFmpegsSurviveARestart` has a gap in slot 5.** The test kills the only two encoders of that slot 0.7 s after it ends. The recipe's test picture stays late by as long as ffmpeg took to start.
 On busy cores, an ffmpeg that was made to start 0.3 s later gave that same gap on both builds. With no added delay, this build passed.
 
-## Three tests that each failed once on saturated cores
+## Two tests that each failed once on saturated cores
 
-None was changed.
+Neither was changed. A third [has been traced](bugs/live-viewer-cut-off-for-rewinds.md).
 
 | Test | What its log shows | What it does not |
 |---|---|---|
 | `TestPartsReachTheScreenSoonThroughFaults` | Before any fault, hls.js gave up a load, and then stalled for 3.9 s at a segment's end. The other players were on time. | That it is [the stall after a change of rendition](hlsjs-stall-after-a-switch.md), which it matches in place and length. |
 | `TestALossAtOneSiteOrTwoIsNeverSeen` | The last slot was still open, and there was no gap. One site had it, and its copy was on its way. | Why the second site's ffmpeg had not delivered it. |
-| `TestARushOfStalledRewindsIsRefusedBeforeItCanBeCutOff` | The live viewer's body was cut off, in a run of 4.5 s. | That it had taken over the second after which a server that is over its limit cuts a viewer off. |
 
 ## Leads from model-run tests of the fixes
 

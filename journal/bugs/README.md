@@ -387,6 +387,7 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [list-calls-salvaged-recorded](list-calls-salvaged-recorded.md) | `archive list` called a salvaged segment recorded |
 | [live-mpd-waits-for-history](live-mpd-waits-for-history.md) | After a packager's restart, live DASH answered 503 for a time that grew with the history |
 | [live-reads-crowd-out-archive](live-reads-crowd-out-archive.md) | In a region that was cut off or far away, live viewers made rewinds of its own archive answer 503 |
+| [live-viewer-cut-off-for-rewinds](live-viewer-cut-off-for-rewinds.md) | A slow live viewer was cut off to make room for rewinds |
 | [load-frees-a-voting-store](load-frees-a-voting-store.md) | With a late source, `load` showed no channels on a drained store that still voted |
 | [load-frees-every-holder](load-frees-every-holder.md) | One reading of `load` cleared all three holders of an unarchived match |
 | [loans-take-the-room-for-moves](loans-take-the-room-for-moves.md) | A disk that loans had filled could stay full for good |

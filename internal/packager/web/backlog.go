@@ -25,7 +25,12 @@ var tooBusy = Text(http.StatusServiceUnavailable, "live viewers come first, and 
 type backlog struct {
 	limit int
 
-	mu      sync.Mutex
+	mu        sync.Mutex
+	all, live weight // live leaves out the Low transfers
+}
+
+// weight is the memory that some transfers keep alive.
+type weight struct {
 	readers map[*byte]int // by a body's first byte
 	bytes   int
 }
@@ -38,47 +43,58 @@ type transfer struct {
 	low    bool
 }
 
-func newBacklog(limit int) *backlog { return &backlog{limit: limit, readers: map[*byte]int{}} }
+func newBacklog(limit int) *backlog {
+	return &backlog{limit: limit, all: weight{readers: map[*byte]int{}}, live: weight{readers: map[*byte]int{}}}
+}
 
-func (b *backlog) add(t *transfer) {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	if b.bytes += t.copied; len(t.whole) == 0 {
+func (w *weight) add(t *transfer) {
+	if w.bytes += t.copied; len(t.whole) == 0 {
 		return
 	}
-	if b.readers[&t.whole[0]]++; b.readers[&t.whole[0]] == 1 {
-		b.bytes += cap(t.whole)
+	if w.readers[&t.whole[0]]++; w.readers[&t.whole[0]] == 1 {
+		w.bytes += cap(t.whole)
 	}
 }
 
-func (b *backlog) remove(t *transfer) {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	if b.bytes -= t.copied; len(t.whole) == 0 {
+func (w *weight) remove(t *transfer) {
+	if w.bytes -= t.copied; len(t.whole) == 0 {
 		return
 	}
-	if b.readers[&t.whole[0]]--; b.readers[&t.whole[0]] == 0 {
-		delete(b.readers, &t.whole[0])
-		b.bytes -= cap(t.whole)
+	if w.readers[&t.whole[0]]--; w.readers[&t.whole[0]] == 0 {
+		delete(w.readers, &t.whole[0])
+		w.bytes -= cap(t.whole)
 	}
 }
+
+// reweigh changes each weight in which a transfer counts.
+func (b *backlog) reweigh(t *transfer, change func(*weight, *transfer)) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if change(&b.all, t); !t.low {
+		change(&b.live, t)
+	}
+}
+
+func (b *backlog) add(t *transfer)    { b.reweigh(t, (*weight).add) }
+func (b *backlog) remove(t *transfer) { b.reweigh(t, (*weight).remove) }
 
 // recount changes how many bytes a transfer keeps for its viewer alone.
 func (b *backlog) recount(t *transfer, copied int) {
-	if copied == t.copied {
-		return
+	if copied != t.copied {
+		b.reweigh(t, func(w *weight, t *transfer) { w.bytes += copied - t.copied })
+		t.copied = copied
 	}
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	b.bytes += copied - t.copied
-	t.copied = copied
 }
 
-// excess returns by how many bytes the backlog is over its limit.
-func (b *backlog) excess() int {
+// excess returns by how many bytes the backlog is over its limit, as a reason to cut off a Low transfer or a live one.
+// Low transfers never count against a live one, though they may be too young to cut off, or be another loop's.
+func (b *backlog) excess(low bool) int {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	return b.bytes - b.limit
+	if low {
+		return b.all.bytes - b.limit
+	}
+	return b.live.bytes - b.limit
 }
 
 // admit returns a response, or a refusal if there is no room for it.
@@ -88,7 +104,7 @@ func (b *backlog) admit(r *Response) *Response {
 	}
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if b.bytes-b.limit > b.limit/2 && b.readers[&r.Body[0]] == 0 {
+	if b.all.bytes-b.limit > b.limit/2 && b.all.readers[&r.Body[0]] == 0 {
 		return &tooBusy
 	}
 	return r

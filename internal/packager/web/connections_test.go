@@ -222,8 +222,11 @@ func TestSlowViewersKeepBoundedMemory(t *testing.T) {
 	})
 }
 
+// roomForOne holds a large body, and the records that TLS has sealed of it.
+var roomForOne = 5 * len(large) / 4
+
 func TestARushOfStalledRewindsIsRefusedBeforeItCanBeCutOff(t *testing.T) {
-	eachServer(t, func(l *web.Limits) { l.Unsent, l.Stall = len(large), time.Hour }, func(r *rig) {
+	eachServer(t, func(l *web.Limits) { l.Unsent, l.Stall = roomForOne, time.Hour }, func(r *rig) {
 		refused := 0
 		for range 8 {
 			v := r.dial()

@@ -78,8 +78,8 @@ func converse(t *testing.T, input []byte, readSize int) []byte {
 	if m.due(false) != 0 {
 		t.Fatal("something that could be sent was not")
 	}
-	if m.fail(http2.ErrCodeNo); unsent.excess() != 0 {
-		t.Fatalf("%d bytes stay in the backlog", unsent.excess())
+	if m.fail(http2.ErrCodeNo); unsent.excess(true) != 0 || unsent.excess(false) != 0 {
+		t.Fatalf("%d bytes stay in the backlog", unsent.excess(true))
 	}
 	return out
 }

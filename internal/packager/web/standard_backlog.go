@@ -49,16 +49,18 @@ func (s *senders) send(w http.ResponseWriter, socket net.Conn, response *Respons
 // sweep cuts off the slowest transfers while too many bodies are unsent. It closes the socket even
 // under HTTP/2: net/http keeps a reset stream's body for as long as a write of it is blocked.
 func (s *senders) sweep() {
-	excess, now := s.excess(), timeline.Mono()
+	excess, liveExcess, now := s.excess(true), s.excess(false), timeline.Mono()
 	if excess <= 0 {
 		return
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, t := range slices.SortedFunc(maps.Keys(s.sockets), cutOrder) {
-		if now-t.began > slowResponse && excess > 0 {
+		if now-t.began > slowResponse && excess > 0 && (t.low || liveExcess > 0) {
 			_ = s.sockets[t].Close()
-			excess -= cap(t.whole)
+			if excess -= cap(t.whole); !t.low {
+				liveExcess -= cap(t.whole)
+			}
 		}
 	}
 }

@@ -32,7 +32,7 @@ func (l *loop) sweep() {
 			slow = append(slow, slowReader{transfer: &c.unsent.transfer, conn: c})
 		}
 	}
-	if l.backlog.excess() > 0 {
+	if l.backlog.excess(true) > 0 {
 		l.cutSlowest(slow)
 	}
 }
@@ -41,7 +41,7 @@ func (l *loop) cutSlowest(slow []slowReader) {
 	slices.SortStableFunc(slow, func(a, b slowReader) int { return cutOrder(a.transfer, b.transfer) })
 	for _, s := range slow {
 		switch {
-		case s.conn.phase == closed, l.now-s.began <= slowResponse, l.backlog.excess() <= 0:
+		case s.conn.phase == closed, l.now-s.began <= slowResponse, l.backlog.excess(s.low) <= 0:
 		case s.stream != nil:
 			s.conn.cutStream(s.stream)
 		default:
