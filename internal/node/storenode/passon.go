@@ -80,6 +80,7 @@ func (p *passing) Save(c ingest.Copy, done func(store.Location, error)) {
 	defer cancel()
 	err := p.deliver(ctx, c)
 	if planned := p.node.passingOf(p.ref); err != nil && planned != nil && planned.to.Name != p.to.Name && causeOf(err).Status == http.StatusNotFound {
+		planned.segment = p.segment
 		err = planned.deliver(ctx, c) // its successor cannot answer for the slot yet, and a 404 would make the encoder drop it
 	}
 	if all, key := &p.node.partialUploads, partialUploadKeyOf(p.ref); err == nil {

@@ -7,9 +7,11 @@ import (
 	"testing"
 	"time"
 
+	"lockstep/internal/ingest"
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/operator/local"
 	"lockstep/internal/plan/config"
+	"lockstep/internal/store"
 	"lockstep/internal/transport/pki"
 	"lockstep/test/sample"
 )
@@ -48,21 +50,43 @@ func startMove(t *testing.T, edits ...func(*config.Cluster)) (*cluster, timeline
 	return c, moved
 }
 
-// The old store hears from no other site, so for all it knows the move is late. If it is not, the new one speaks for the site.
-func TestAStandInThatIsOutOfTouchGivesTheNewStoreItsCopy(t *testing.T) {
-	// A copy is passed on for only a slot's length, so slots are as long as can be. That of the move has just ended.
+// afterMove is startMove once the move's first slot, which is 1, has ended. A copy is passed on for only a slot's length, so slots are as long as can be.
+func afterMove(t *testing.T) *cluster {
 	c, _ := startMove(t, func(cfg *config.Cluster) {
 		ch, stores := cfg.Channels[0], cfg.Sites[0].Stores
 		ch.Segment = timeline.NewRatio(int64(config.MaxSegment/time.Second), 1)
 		ch.Epoch, ch.First = time.Now().Add(-2*config.MaxSegment).Truncate(time.Second), 0
 		stores[0].Until, stores[1].From = ch.Start(1), ch.Start(1)
 	})
+	return c
+}
+
+// The old store hears from no other site, so for all it knows the move is late. If it is not, the new one speaks for the site.
+func TestAStandInThatIsOutOfTouchGivesTheNewStoreItsCopy(t *testing.T) {
+	c := afterMove(t)
 	old, segment := c.sites[0], sample.Segment{Track: c.track(), Slot: 1, Size: 100 << 10}
 	old.expect(http.StatusOK, "", old.put(sample.Init(c.track())))
 	old.deliver(segment)
 	kept := old.get(old.copyPath(segment.Slot))
 	old.expect(http.StatusOK, "", kept)
 	eventually(t, "the new store has the copy", func() bool { return c.sites[1].get(old.copyPath(segment.Slot)) == kept })
+}
+
+// The voters have named a store that has since lost the channel. An address at which nothing is served stands for it.
+func TestACopyThatItsRecipientDoesNotKnowGoesToThePlansStore(t *testing.T) {
+	c := afterMove(t)
+	old, heir, segment := c.sites[0], c.sites[1], sample.Segment{Track: c.track(), Slot: 1, Size: 100 << 10}
+	for _, s := range []*site{old, heir} {
+		s.expect(http.StatusOK, "", s.put(sample.Init(c.track())))
+	}
+	recipient := config.Store{Name: old.Name, Address: old.Address + "/nowhere"}
+	p := &passing{node: old.node.Load(), ref: store.Ref{Channel: c.ch, Slot: segment.Slot}, to: recipient, segment: segment.Bytes()}
+	p.Save(ingest.Copy{Init: sample.Init(c.track())}, func(_ store.Location, err error) {
+		if err != nil {
+			t.Fatal("the encoder is told:", err)
+		}
+	})
+	heir.awaitCopy(segment)
 }
 
 // The move is in the channel's own record, which the stream's request has from before.
