@@ -33,11 +33,18 @@ Neither was changed. A third [has been traced](bugs/live-viewer-cut-off-for-rewi
 | `TestPartsReachTheScreenSoonThroughFaults` | Before any fault, hls.js gave up a load, and then stalled for 3.9 s at a segment's end. The other players were on time. | That it is [the stall after a change of rendition](hlsjs-stall-after-a-switch.md), which it matches in place and length. |
 | `TestALossAtOneSiteOrTwoIsNeverSeen` | The last slot was still open, and there was no gap. One site had it, and its copy was on its way. | Why the second site's ffmpeg had not delivered it. |
 
+## A match that is not archived during an upgrade
+
+A model-run test saw a match that was mended after its end stay active in a cluster mixed with `1de96a6f`. Another model replayed its faults on real processes, and all six matches stayed active for five minutes.
+A packager of `1de96a6f` does not link to a store that is given a channel after its end. That store so hears from one archive too few, and rightly keeps its copies.
+All six were archived within 31 s of upgrading that one packager. In a run in which the old release led the log, nothing was mended, and all were archived on time.
+
+This is not fixed, and the changelog says so. To mend no ended channel until the gate opens would leave segments at one site. To go by the voters' word would free copies that may fill a hole in an archive.
+
 ## Leads from model-run tests of the fixes
 
 Each was seen on real processes, once or twice, and no run left its trigger out.
 
-- In a cluster mixed with `1de96a6f`, a match that was mended after its end was still not archived 205 s later, with a retention of 45 s.
 - Cues that the primary announced before an upgrade was complete aired after a failover, once beside the backup's.
 - Encoders that crashed 0.7 s after a restart left up to ten spooled slots as gaps.
 - The backup did not fill a loss of 0.3 s of sound alone.

@@ -18,7 +18,6 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [late-cue-races-a-vote](late-cue-races-a-vote.md) | A late cue that reaches the stores as they vote can leave its break without a tag, or end it twice |
 | [late-parts-in-a-new-format-are-hidden](late-parts-in-a-new-format-are-hidden.md) | HLS hides parts in a new format that come after their segment's opening gap |
 | [late-copy-comes-too-late](late-copy-comes-too-late.md) | Some late copies are dropped once `retention` has passed |
-| [late-extension-leaves-other-changes](late-extension-leaves-other-changes.md) | A call whose extension comes too late gets 409, though its other changes stand |
 | [long-starved-ffmpeg-loses-slots](long-starved-ffmpeg-loses-slots.md) | An ffmpeg that has not caught up in 90 s is ended, and the slots that it owed are lost |
 | [long-wait-for-an-anchor-loses-input](long-wait-for-an-anchor-loses-input.md) | A feed that waits for an anchor loses all but its last 3 minutes or 120 MB |
 | [lost-part-stalls-players](lost-part-stalls-players.md) | A part that every site loses stalls low-latency players |
@@ -261,6 +260,7 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [late-copies-expire-before-they-are-copied](late-copies-expire-before-they-are-copied.md) | A longer retention copied spans, and left their late copies to expire |
 | [late-copy-confirmed-from-memory](late-copy-confirmed-from-memory.md) | An outside encoder got 200 for a late copy that was on no disk |
 | [late-end-leaves-a-gap](late-end-leaves-a-gap.md) | An end that was committed late made a low-latency match's last segment a gap |
+| [late-extension-leaves-other-changes](late-extension-leaves-other-changes.md) | A call whose extension came too late got 409, though its other changes stood |
 | [late-source-at-one-site](late-source-at-one-site.md) | A late source was all gaps if one site had it, or if its stores were replaced before the start |
 | [late-start-sent-to-next-store](late-start-sent-to-next-store.md) | A late source's first slots were gaps if its encoder posted to the store that the channel would move to |
 | [late-source-is-not-mended](late-source-is-not-mended.md) | With a late source, nothing was mended in a match's last seconds |
@@ -549,6 +549,7 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [saved-cue-lapses](saved-cue-lapses.md) | After an outage of over half an hour, a saved cue started no break |
 | [script-drops-a-late-source](script-drops-a-late-source.md) | The ffmpeg script never aired a picture of a source that was 20 s late |
 | [scripts-first-gap-is-late](scripts-first-gap-is-late.md) | When the ffmpeg script's feed stopped, the first gap was listed up to a second late |
+| [second-try-passes-no-segment](second-try-passes-no-segment.md) | A copy that was passed on after a 404 was confirmed, and lost |
 | [short-copy-outruns-the-fill](short-copy-outruns-the-fill.md) | A slot that the backup filled was often a gap in its sound, and sometimes in every track |
 | [sites-duel-over-anchors](sites-duel-over-anchors.md) | Sites replaced each other's anchors without end if their delays changed at a jump |
 | [slate-drops-to-8-bits](slate-drops-to-8-bits.md) | The slate of a Main 10 track was 8-bit Main |

@@ -79,6 +79,8 @@ type attempt struct {
 	reply  reply
 	err    error
 	took   time.Duration
+	// madeAt is the revision in which this call, or the one that it repeats, has changed the plan. It is 0 if neither has.
+	madeAt uint64
 	// extensions are the ends that stores must have taken before the reply is true.
 	extensions map[string]timeline.Slot
 	// prolonged are the channels whose voters must likewise confirm a blackout's later end.
@@ -152,7 +154,7 @@ func (c *call) commit(s step) (reply, error) {
 
 // awaitStores returns nil once the stores have taken the later ends that an attempt asks for, and any new members the log.
 func (c *call) awaitStores(a *attempt) error {
-	err := c.awaitExtensions(a.extensions)
+	err := c.awaitExtensions(a)
 	if err == nil {
 		err = c.awaitHandover()
 	}
@@ -175,6 +177,9 @@ func (c *call) proposeAttempt(a *attempt) (done bool, err error) {
 		return false, fmt.Errorf("the log could not apply the change: %s", outcome)
 	}
 	a.reply.revision = result.Revision
+	if !a.reply.unchanged {
+		a.madeAt = result.Revision
+	}
 	if a.reply.tagWithRevision {
 		a.reply.etag = tagOf(result.Revision)
 	}
@@ -205,6 +210,9 @@ func (c *call) validate(s step, dryRun bool) (a attempt) {
 		if earlier := a.draft.Receipt(receipt.Key); earlier != nil {
 			a.reply, a.err = repeat(earlier, receipt)
 			a.extensions, a.prolonged = earlier.Extensions, earlier.Prolonged
+			if !a.reply.unchanged {
+				a.madeAt = earlier.Revision
+			}
 			return a
 		}
 	}

@@ -14,6 +14,7 @@ import (
 	"lockstep/internal/control/raftlog"
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/plan/config"
+	"lockstep/internal/plan/document"
 	"lockstep/internal/protocol/voterset"
 )
 
@@ -83,14 +84,14 @@ func (s *Server) hearEnds(ctx context.Context, all extensions, once bool) {
 	asking.Wait()
 }
 
-// awaitExtensions returns nil once some channels are sure to run to ends that have been committed.
-func (c *call) awaitExtensions(ends map[string]timeline.Slot) error {
-	if c.AskEnds == nil || len(ends) == 0 {
+// awaitExtensions returns nil once an attempt's channels are sure to run to ends that have been committed.
+func (c *call) awaitExtensions(a *attempt) error {
+	if c.AskEnds == nil || len(a.extensions) == 0 {
 		return nil
 	}
 	ctx, cancel := context.WithDeadline(c.ctx, c.deadline)
 	defer cancel()
-	all := c.extensionsTo(ends)
+	all := c.extensionsTo(a.extensions)
 	for len(all.that(draft.Unheard)) > 0 && ctx.Err() == nil {
 		c.hearEnds(ctx, all, false)
 	}
@@ -107,8 +108,28 @@ func (c *call) awaitExtensions(ends map[string]timeline.Slot) error {
 		return failure{http.StatusServiceUnavailable, fmt.Sprintf("%v; the call is safe to repeat", err)}
 	}
 	first := all[missed[0]]
-	return failure{http.StatusConflict, fmt.Sprintf("the later end of %.1000s came too late: the stores had not heard of it, and ended %s for good at %s; "+
-		"add a channel with a new name; the call's other changes stand", fmt.Sprint(missed), missed[0], first.Channel.Start(first.EndedAt).UTC().Format(time.RFC3339))}
+	cause := fmt.Sprintf("the later end of %.1000s came too late: the stores had not heard of it, and ended %s for good at %s; add a channel with a new name",
+		fmt.Sprint(missed), missed[0], first.Channel.Start(first.EndedAt).UTC().Format(time.RFC3339))
+	if a.madeAt != 0 && !c.changedOnlyEnds(a.madeAt, missed) {
+		// A 4xx would say that nothing has changed, and a 503 that a repeat may help.
+		return failure{http.StatusBadGateway, cause + "; the call's other changes stand"}
+	}
+	return failure{http.StatusConflict, cause}
+}
+
+// changedOnlyEnds reports whether the history shows that a revision changed nothing but the ends of some channels.
+func (s *Server) changedOnlyEnds(revision uint64, channels []string) (only bool) {
+	for _, e := range s.state.History("", "", revision-1) {
+		if e.Revision != revision {
+			break
+		}
+		keys := e.Change.Keys()
+		_, hasEnd := keys["end"]
+		if only = e.Kind == document.Channel && slices.Contains(channels, e.Name) && hasEnd && len(keys) == 1; !only {
+			break
+		}
+	}
+	return only
 }
 
 // sweeps says when to ask for the end of every channel: soon after a recovery, and then ever more seldom, since stores may return late.

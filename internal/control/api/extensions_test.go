@@ -146,3 +146,41 @@ func TestAFileWithAnUnheardExtensionIsNotDoneWhateverElseItChanges(t *testing.T)
 		apply(503, latest, "ann, bo, cy, di, ed")
 	})
 }
+
+func TestACallWhoseExtensionCameTooLateGets409OnlyIfNothingOfItStands(t *testing.T) {
+	for name, test := range map[string]struct {
+		body   string
+		status int
+	}{
+		"only the end":     {`{"news": {"end": LATER}}`, 409},
+		"an open end":      {`{"news": {"end": null}}`, 409},
+		"an unaltered key": {`{"news": {"end": LATER, "priority": 3}}`, 409},
+		"another key":      {`{"news": {"end": LATER, "priority": 7}}`, 502},
+		"another channel":  {`{"news": {"end": LATER}, "match": {"priority": 7}}`, 502},
+		"another's end":    {`{"news": {"end": LATER}, "match": {"end": LATER}}`, 502},
+	} {
+		t.Run(name, func(t *testing.T) {
+			for _, unheardAtFirst := range []bool{false, true} {
+				synctest.Test(t, func(t *testing.T) {
+					c := newCluster(t, planText(1, ""))
+					c.admin().expect(201, "PUT /v1/channels/match", `{"ladder": "hd"}`)
+					c.admin().expect(200, "PATCH /v1/channels/news", `{"priority": 3, "end": `+c.in(time.Minute)+`}`)
+					keys := func() string { return string(c.plan().Channel("news").Keys + c.plan().Channel("match").Keys) }
+					before, decided := keys(), voterset.Ending{Decided: c.slotIn(time.Minute)}
+					body := strings.ReplaceAll(test.body, "LATER", c.in(time.Hour))
+					if unheardAtFirst {
+						c.endsAre(voterset.Ending{})
+						c.admin().expect(503, "PATCH /v1/channels", body, "Idempotency-Key", "extra-time")
+					}
+					c.endsAre(decided, "c-store-0")
+					for _, u := range []user{c.admin(), c.admin().elsewhere()} {
+						u.expect(test.status, "PATCH /v1/channels", body, "Idempotency-Key", "extra-time")
+						if after := keys(); (after == before) != (test.status == 409) {
+							t.Errorf("the keys were %s, and are %s", before, after)
+						}
+					}
+				})
+			}
+		})
+	}
+}

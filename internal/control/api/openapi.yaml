@@ -6,12 +6,12 @@ info:
     Changes a running cluster's plan. Every member of the control log answers every call, over mutual TLS.
 
 
-    A 2xx answer means done. A 4xx answer means refused, and nothing has changed, but for a late extension as below. A 503 answer, or none, means unknown:
+    A 2xx answer means done. A 4xx answer means refused, and nothing has changed. A 503 answer, or none, means unknown:
     repeat the call at any member, with the same Idempotency-Key. A change commits whole or not at all, and conflicts only with
     a change to the same thing.
 
     A later `end` is done only once the channel's stores at two sites have taken it, and is 503 until then. If they have ended
-    the channel meanwhile it is 409, the plan gets the true end, and the call's other changes stand.
+    the channel meanwhile the plan gets the true end. The answer is then 409, or 502 if the call has other changes, which stand.
 
 
     Each call names the least role that may make it, in x-role. A change that shortens a retention or a hold, removes a channel
@@ -37,6 +37,7 @@ paths:
         "200": {description: A page, content: {application/json: {schema: {$ref: "#/components/schemas/Channels"}}}}
         <<: &failures
           4XX: {$ref: "#/components/responses/Refused"}
+          "502": {$ref: "#/components/responses/TooLate"}
           "503": {$ref: "#/components/responses/Unknown"}
     patch:
       summary: Change several channels in one commit. The body has a JSON merge patch for each, by name.
@@ -406,9 +407,12 @@ components:
   responses:
     Refused:
       description: >
-        Nothing has changed, unless an extension came too late. 400: the request is malformed. 403: the role may not. 404: there is no such thing. 409: it collides with
+        Nothing has changed. 400: the request is malformed. 403: the role may not. 404: there is no such thing. 409: it collides with
         another change. 412: the ETag is stale. 413: the body is too large. 422: the plan's rules refuse it. 429: too many calls.
       content: &failure {application/json: {schema: {type: object, required: [error], properties: {error: {type: string}, members: {type: array, items: {type: string}}}}}}
+    TooLate:
+      description: A later end came too late, and the call's other changes stand. A repeat does not help.
+      content: *failure
     Unknown:
       description: No quorum answered within 5 s. A change may yet be made, and is safe to repeat.
       content: *failure
