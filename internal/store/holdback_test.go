@@ -41,7 +41,7 @@ func (r *trio) expectHeld(held bool, n timeline.Slot) {
 
 func TestLiveGoesOnWhileOlderSlotsAreHeldThroughARestart(t *testing.T) {
 	r, _ := afterRecoveryWithoutC(t)
-	n := r.ch.SlotAt(r.now.Wall) + 1
+	n := r.firstUnvoted()
 	r.play(n, n+2*r.cluster.Window)
 	r.restartAllAfter(time.Second)
 	r.expectHeld(true, 101)
@@ -118,7 +118,7 @@ func TestAHoldCoversASourceThatIsAheadOfTheHosts(t *testing.T) {
 		r.feedLive(10*time.Second, map[*host]feeding{a: fed, b: fed, c: fed})
 		r.hosts = []*host{a, c}
 		a.loseDisk()
-		lostAt := r.ch.SlotAt(r.now.Wall.Add(ahead))
+		lostAt, wide := r.ch.SlotAt(r.now.Wall.Add(ahead)), r.firstUnvoted()
 		encoders := map[*host]feeding{}
 		if fedAtOnce {
 			encoders[c] = fed
@@ -130,10 +130,10 @@ func TestAHoldCoversASourceThatIsAheadOfTheHosts(t *testing.T) {
 		if ch.voters.HeldBelow() <= lostAt {
 			t.Errorf("%s: it holds back below %d, and may have voted on %d", name, ch.voters.HeldBelow(), lostAt)
 		}
-		r.feedLive(10*time.Second, map[*host]feeding{a: fed, c: fed})
+		r.feedLive(r.cluster.MaxSourceSkew-ahead+10*time.Second, map[*host]feeding{a: fed, c: fed})
 		live := r.ch.SlotAt(r.now.Wall.Add(ahead)) - 2
-		if e := ch.tracks[0].Ledger().At(live); ch.voters.HeldBelow() != lostAt+2 || e == nil || e.Val.IsGap() {
-			t.Errorf("%s: with input it holds back below %d, not %d, and live slot %d is %v", name, ch.voters.HeldBelow(), lostAt+2, live, e)
+		if e := ch.tracks[0].Ledger().At(live); ch.voters.HeldBelow() != wide || e == nil || e.Val.IsGap() {
+			t.Errorf("%s: with input it holds back below %d, not %d, and live slot %d is %v", name, ch.voters.HeldBelow(), wide, live, e)
 		}
 	}
 }
@@ -162,121 +162,67 @@ func TestAStoreThatWasGivenUpHaltsIfItReturnsWithAnotherOutcome(t *testing.T) {
 	}
 }
 
-// Store a loses its disk while b is away, and recovers while no encoder runs.
-func TestAGuessedHoldNarrowsWhenInputReturns(t *testing.T) {
-	for _, restarts := range []bool{false, true} {
-		r := afterOneSlot(t)
-		a, c := r.hosts[0], r.hosts[2]
-		r.hosts = []*host{a, c}
-		r.run(30 * time.Second)
-		a.loseDisk()
-		a.Recover(r.now)
-		r.run(2 * policy.RecoverAfter)
-		if restarts {
-			r.restartAllAfter(time.Second)
-		}
-		r.feedLive(10*time.Second, map[*host]feeding{a: {}, c: {}})
-		if live := r.ch.SlotAt(r.now.Wall) - 2; live < a.channels[r.ch.ID()].voters.HeldBelow() {
-			t.Errorf("restarts: %t; live slot %d is still held", restarts, live)
-		}
-	}
+// firstUnvoted returns where a hold must end if a disk is lost now.
+func (r *trio) firstUnvoted() timeline.Slot {
+	return r.ch.SlotAt(r.now.Wall.Add(r.cluster.MaxSourceSkew)) + 2
 }
 
-// The source is ahead, which nobody says until store a has recovered and restarted with its host's clock set forward.
-func TestAGuessedHoldStillCoversWhatWasVotedOnAfterARestart(t *testing.T) {
-	const ahead = 40 * time.Second
-	r := afterOneSlot(t)
-	a, c := r.hosts[0], r.hosts[2]
-	r.hosts = []*host{a, c}
-	r.run(30 * time.Second)
-	a.loseDisk()
-	lostAt := r.ch.SlotAt(r.now.Wall.Add(ahead))
-	r.recoverAll()
-	r.now.Wall = r.now.Wall.Add(ahead)
-	r.restartAllAfter(time.Second)
-	r.feedLive(10*time.Second, map[*host]feeding{a: {}, c: {}})
-	if held, live := a.channels[r.ch.ID()].voters.HeldBelow(), r.ch.SlotAt(r.now.Wall)-2; held < lostAt+2 || held > live {
-		t.Errorf("it holds back below %d, may have voted on %d, and live is at %d", held, lostAt, live)
-	}
-}
-
-// Store a loses its disk while b is away. Its encoder then resends a backlog, oldest first, and ingest states the time of those frames.
-func TestAHoldDoesNotTakeABacklogForTheSourcesTime(t *testing.T) {
-	for name, c := range map[string]struct {
-		ahead  time.Duration
-		stalls bool
-	}{"it catches up": {}, "the source is ahead": {ahead: 40 * time.Second}, "it stalls": {stalls: true}, "both": {40 * time.Second, true}} {
-		r := afterOneSlot(t)
-		a := r.hosts[0]
-		r.hosts = []*host{a, r.hosts[2]}
-		r.run(time.Minute)
-		a.loseDisk()
-		a.putInits()
-		lostAt := r.ch.SlotAt(r.now.Wall.Add(c.ahead))
-		r.recoverAll()
-		for off := -40 * time.Second; off <= c.ahead; off += 4 * time.Second {
-			if r.feedLive(time.Second, map[*host]feeding{a: {off: off}}); c.stalls && off == -40*time.Second {
-				r.feedLive(20*time.Second, map[*host]feeding{a: {off: off, idle: true}})
-				r.feedLive(2*time.Second, map[*host]feeding{a: {off: off}}) // on its way, the backlog passes the stated time
-			}
-			if held := a.channels[r.ch.ID()].voters.HeldBelow(); held < lostAt+2 {
-				t.Fatalf("%s: with the backlog at %v, it holds back %d slots too few", name, off, lostAt+2-held)
-			}
-		}
-		r.feedLive(10*time.Second, map[*host]feeding{a: {off: c.ahead}})
-		if held := a.channels[r.ch.ID()].voters.HeldBelow(); held != lostAt+2 {
-			t.Errorf("%s: it holds back below %d, not %d", name, held, lostAt+2)
-		}
-	}
-}
-
-func TestAHoldIsNoWiderForASourceThatIsBehindTheHosts(t *testing.T) {
-	const overloaded = 40 * time.Second
-	r := afterOneSlot(t)
-	r.ch.Ahead = -overloaded
-	a := r.hosts[0]
-	r.hosts = []*host{a, r.hosts[2]}
-	r.feedLive(overloaded, map[*host]feeding{a: {off: -overloaded, idle: true}, r.hosts[1]: {off: -overloaded, idle: true}})
-	r.feedLive(10*time.Second, map[*host]feeding{a: {off: -overloaded}, r.hosts[1]: {off: -overloaded}})
-	a.loseDisk()
-	a.putInits()
-	lostAt := r.ch.SlotAt(r.now.Wall.Add(-overloaded))
-	a.Recover(r.now)
-	r.feedLive(10*time.Second, map[*host]feeding{a: {off: -overloaded}})
-	if held := a.channels[r.ch.ID()].voters.HeldBelow(); held != lostAt+2 {
-		t.Errorf("it holds back below %d, not %d", held, lostAt+2)
-	}
-}
-
-// heldAfterSlowBacklog has store a lose its disk while b, which alone knows the last minute, is away, and then get a backlog that barely gains on real time.
-// It returns by how many slots the hold passes the source's time at the loss. record gives the plan what it knows of that.
-func heldAfterSlowBacklog(t *testing.T, ahead time.Duration, record func(ch *config.Channel, lostAt time.Time)) timeline.Slot {
+// Store a loses its disk while b, which alone knows the last minute, is away. The source may have been ahead in that minute,
+// whatever is said of it afterwards, so the hold must not move. Live is back as soon as it has passed.
+func TestNoLaterWordOnTheSourcesTimeMovesAHold(t *testing.T) {
 	const backlog = 40 * time.Second
-	r := afterOneSlot(t)
-	a, b, c := r.hosts[0], r.hosts[1], r.hosts[2]
-	r.hosts = []*host{a, b}
-	r.run(time.Minute)
-	r.hosts = []*host{a, c}
-	lostAt := r.now.Wall.Add(ahead)
-	record(r.ch, lostAt)
-	a.loseDisk()
-	a.putInits()
-	r.recoverAll()
-	for gained := time.Duration(0); gained < 2*time.Second; gained += 100 * time.Millisecond {
-		r.feedLive(time.Second, map[*host]feeding{a: {off: ahead + gained - backlog}})
-	}
-	return a.channels[r.ch.ID()].voters.HeldBelow() - r.ch.SlotAt(lostAt)
-}
-
-func TestAHoldDoesNotTakeASlowBacklogForTheSourcesTime(t *testing.T) {
-	for _, ahead := range []time.Duration{0, 40 * time.Second, -10 * time.Second} {
-		for name, record := range map[string]func(*config.Channel, time.Time){
-			"has the source's time":    func(ch *config.Channel, _ time.Time) { ch.Ahead = ahead },
-			"has followed the backlog": func(ch *config.Channel, lostAt time.Time) { ch.Ahead, ch.Reached = ahead-40*time.Second, lostAt },
-		} {
-			if beyond := heldAfterSlowBacklog(t, ahead, record); beyond != 2 {
-				t.Errorf("the source is %v ahead, and the plan %s: the hold ends %d slots after the loss, not 2", ahead, name, beyond)
+	resends := func(from, gain time.Duration) func(r *trio, a, c *host) {
+		return func(r *trio, a, _ *host) {
+			for i := range time.Duration(20) {
+				r.feedLive(time.Second, map[*host]feeding{a: {off: min(from+i*gain, from+backlog)}})
 			}
 		}
+	}
+	for name, then := range map[string]func(r *trio, a, c *host){
+		"no input":                          func(*trio, *host, *host) {},
+		"input that seems on time":          resends(0, 0),
+		"a slow backlog of an early source": resends(0, 100*time.Millisecond),
+		"a backlog that catches up":         resends(-backlog, 4*time.Second),
+		"a backlog that stalls": func(r *trio, a, c *host) {
+			r.feedLive(2*time.Second, map[*host]feeding{a: {off: -backlog}, c: {off: -backlog}})
+			r.feedLive(20*time.Second, map[*host]feeding{a: {off: -backlog, idle: true}, c: {off: -backlog, idle: true}})
+		},
+		"a backlog at the peer": func(r *trio, _, c *host) { r.feedLive(20*time.Second, map[*host]feeding{c: {}}) },
+		"a source that the plan calls late": func(r *trio, a, c *host) {
+			r.ch.Ahead = -backlog
+			r.feedLive(20*time.Second, map[*host]feeding{a: {off: -backlog}, c: {off: -backlog}})
+		},
+		"a source that has jumped back at Lockstep's encoder": func(r *trio, a, _ *host) {
+			for range 20 {
+				a.State(r.ch, ProgressReport{From: "encoder", Now: r.now.Wall.Sub(r.ch.Epoch)}, r.now)
+				r.run(time.Second)
+			}
+		},
+		"a restart": func(r *trio, _, _ *host) { r.restartAllAfter(time.Second) },
+		"a restart with the clock set forward": func(r *trio, _, _ *host) {
+			r.now.Wall = r.now.Wall.Add(backlog)
+			r.restartAllAfter(time.Second)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := afterOneSlot(t)
+			a, b, c := r.hosts[0], r.hosts[1], r.hosts[2]
+			r.hosts = []*host{a, b}
+			r.run(time.Minute)
+			r.hosts = []*host{a, c}
+			want := r.firstUnvoted()
+			a.loseDisk()
+			a.putInits()
+			r.recoverAll()
+			then(r, a, c)
+			if held := a.news().voters.HeldBelow(); held != want {
+				t.Fatalf("it holds back below %d, not %d", held, want)
+			}
+			r.feedLive(r.ch.Start(want+2).Sub(r.now.Wall), map[*host]feeding{a: {}, c: {}})
+			ledger := a.news().tracks[0].Ledger()
+			if last, live := ledger.At(want-1), ledger.At(want); last != nil || live == nil || live.Val.IsGap() {
+				t.Errorf("the last held slot is %v, and the next is %v", last, live)
+			}
+		})
 	}
 }

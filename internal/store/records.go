@@ -5,6 +5,7 @@ import (
 	"lockstep/internal/protocol/fields"
 	"lockstep/internal/protocol/voterset"
 	"lockstep/internal/store/commit"
+	"lockstep/internal/store/membership"
 	"lockstep/internal/store/scrub"
 )
 
@@ -106,7 +107,7 @@ func (ch *channel) code(c *codec.Coder) {
 		ch.recall.CodeUncompared(c)
 	}
 	if c.Later() {
-		ch.voters.CodeGuessedGain(c)
+		membership.SkipGuessedGain(c)
 	}
 	if c.Later() {
 		ch.voters.CodeLastPlan(c)

@@ -9,6 +9,7 @@ import (
 	"lockstep/internal/plan/config"
 	"lockstep/internal/protocol/wire"
 	"lockstep/internal/store/policy"
+	"lockstep/internal/store/slots"
 )
 
 // afterTwoLosses returns a trio in which b and c have lost their disks, and a alone has slots 101 to 109.
@@ -87,19 +88,25 @@ func TestStoresThatRecoverTakeTheMembershipsThatTheFileGivesThem(t *testing.T) {
 		if !h.Status(r.now).LostState {
 			t.Errorf("%s does not ask for `recover`", h.name)
 		}
-		h.State(r.ch, ProgressReport{From: "encoder", Now: r.now.Wall.Sub(r.ch.Epoch)}, r.now) // or it holds back by max_source_skew
+		h.State(r.ch, ProgressReport{From: "encoder", Now: r.now.Wall.Sub(r.ch.Epoch)}, r.now)
 		h.Recover(r.now)
 	}
 	r.run(2 * policy.RecoverAfter)
-	r.expectVoters(155, "a2", "b2", "c2")
+	unheld := r.firstUnvoted()
+	r.expectVoters(unheld, "a2", "b2", "c2")
 
 	// Stand-ins that went on would be a second set of voters.
 	r.join(old...)
 	r.run(5 * time.Second)
-	r.expectVoters(160, "a2", "b2", "c2")
+	r.expectVoters(unheld, "a2", "b2", "c2")
+	for _, h := range old {
+		if role, _ := h.news().voters.RoleAt(160); role == slots.Voter {
+			t.Errorf("%s still votes", h.name)
+		}
+	}
 }
 
-// The same, but no encoder tells the new group the source's time. It then holds back for max_source_skew, and no longer.
+// The same, but no encoder tells the new group the source's time. It too holds back for max_source_skew, and no longer.
 func TestStoresThatRecoverWithNoInputTakeTheMembershipsThatTheFileGivesThem(t *testing.T) {
 	r := afterOneSlot(t)
 	late, old := r.addLateGroup(), r.hosts
@@ -169,7 +176,7 @@ func TestASuccessorThatNoTwoMembersCanMembershipAsksForRecovery(t *testing.T) {
 	}
 	a2.Recover(r.now)
 	r.run(2 * policy.RecoverAfter)
-	n := r.ch.SlotAt(r.now.Wall) + 1
+	n := r.firstUnvoted()
 	r.play(n, n+3)
 }
 

@@ -37,7 +37,6 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [slow-start-in-quick-turns](slow-start-in-quick-turns.md) | When stores restart in quick turns on a busy machine, live manifests are late or answer 503 |
 | [splice-after-a-full-packet](splice-after-a-full-packet.md) | A signalled splice is taken for a loss if the picture before it exactly fills its last packet |
 | [track-of-another-anchor-is-a-gap](track-of-another-anchor-is-a-gap.md) | A track is a gap though a site has it under an older anchor |
-| [unrecorded-lead-narrows-the-hold](unrecorded-lead-narrows-the-hold.md) | After `recover`, a slow backlog holds back too few slots of a source whose lead the plan lacks |
 
 ## Limits
 
@@ -749,6 +748,7 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [unmarked-restore-runs-the-old-plan](unmarked-restore-runs-the-old-plan.md) | Stores that were restored without `--restored` ran the old plan |
 | [unread-spool-file-is-dropped](unread-spool-file-is-dropped.md) | One failed read of an encoder's spool lost that segment, unreported |
 | [unreadable-file-keeps-secrets](unreadable-file-keeps-secrets.md) | A secrets file that could not be read kept its old secrets for good |
+| [unrecorded-lead-narrows-the-hold](unrecorded-lead-narrows-the-hold.md) | After `recover`, a slow backlog held back too few slots of a source whose lead the plan lacked |
 | [upgrade-rewrites-manifests](upgrade-rewrites-manifests.md) | An upgrade from `1de96a6f` changes manifests that viewers are playing |
 | [upgrade-stops-expiry-for-a-day](upgrade-stops-expiry-for-a-day.md) | After an upgrade, a region deleted nothing for a day |
 | [recording-splits-after-its-first-segment](recording-splits-after-its-first-segment.md) | A DASH recording had a needless Period, so ffmpeg played only part of it |

@@ -25,5 +25,5 @@ would turn media that two sites had saved into gaps, and halt a store that was o
 **Wrong guess.** When the hold made 18 of 200 seeds of the simulator's `disaster` late, the scene was given `--without`. That hid this bug, and a model's second reading refused it.
 The scene runs the default again.
 
-**Test.** `TestLiveIsBackSoonAfterARecovery`, and the same scene in every sweep, demand promise 5 from `window` + 5 segments after the disk's loss, with the site still down.
+**Test.** `TestLiveIsBackSoonAfterARecovery`, and the same scene in every sweep, demand promise 5 from [`max_source_skew`](unrecorded-lead-narrows-the-hold.md) and `window` + 5 segments after the disk's loss, with the site still down.
 All of 1,500 seeds of that scene passed. `TestLiveIsBackSoonAfterARecoveryThatGivesASiteUp` allows no such wait.

@@ -11,3 +11,5 @@ After `recover --yes`, four listed slots that only the absent store knew had oth
 That is [a limit](guessed-hold-stalls-live.md).
 
 **Test.** `TestAHoldCoversASourceThatIsAheadOfTheHosts`. `TestStoresThatRecoverTakeTheMembershipsThatTheFileGivesThem` now tells its stores the time. Its earlier form is that bug's test.
+
+A hold [no longer narrows at all](unrecorded-lead-narrows-the-hold.md), and that entry's test has replaced those of narrowing.

@@ -10,11 +10,11 @@ The store narrowed its hold to the backlog's time, so 20 slots that only the abs
 **Fix.** The plan [records each source's offset](../channels-own-time.md), and a hold never ends below the time which that gives. The leader goes on measuring, and may take the backlog for the source too.
 So whenever the offset falls, the record also keeps how far the source may have come, as `reached`.
 
-A lead that no plan in reach has recorded is [a bug of its own](unrecorded-lead-narrows-the-hold.md).
-
 **Wrong guess.** The marked test had stopped showing the bug, since its surviving store knew the backlog's slots. They are now known only to the absent one.
 
 **Cost.** If the plan does not know that a source is late, as before the version gate opens, a recovery that has not heard every node keeps live off for that much longer.
 
 **Tests.** `TestAHoldDoesNotTakeASlowBacklogForTheSourcesTime` and `TestThePlanRemembersHowFarASourceHadComeWhenItSeemsToFallBehind`.
 In `TestAHoldIsNoWiderForASourceThatIsBehindTheHosts`, the plan now has the source's offset. Without it, that test demanded this bug.
+
+A hold [no longer narrows at all](unrecorded-lead-narrows-the-hold.md), and that entry's test has replaced those of narrowing.

@@ -66,7 +66,7 @@ func (w *world) disaster(givesUp bool) {
 
 // holdTime is how long after the loss of a disk the live window may wait for a held slot.
 func (w *world) holdTime() time.Duration {
-	return time.Duration(w.cluster.Window+2+outcome.PauseSlots) * w.segment()
+	return time.Duration(w.cluster.Window+2+outcome.PauseSlots)*w.segment() + w.cluster.MaxSourceSkew
 }
 
 // absentWitness has two sites decide slots that the third and the packagers miss. One of the two then loses

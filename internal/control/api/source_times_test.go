@@ -95,20 +95,6 @@ func TestAStoreIsReplacedUntilTheChannelsOwnEnd(t *testing.T) {
 	})
 }
 
-func TestThePlanRemembersHowFarASourceHadComeWhenItSeemsToFallBehind(t *testing.T) {
-	withSources(t, func(c *cluster, ahead time.Duration) {
-		c.wait(time.Minute)
-		lostAt := c.time()
-		for _, backlog := range []time.Duration{40 * time.Second, 30 * time.Second, 50 * time.Second} {
-			c.measure(ahead-backlog, ahead-backlog)
-			c.wait(5 * time.Second)
-			if got := c.shareOf("a-store-0").Cluster(&config.Cluster{}).Channel("news").FurthestBy(lostAt); !got.Equal(lostAt.Add(ahead)) {
-				c.Errorf("with a backlog of %v, the plan says that it was %v ahead", backlog, got.Sub(lostAt))
-			}
-		}
-	})
-}
-
 func TestAFailedStoreIsReplacedAtOnceThoughItWasToHandOverAnyway(t *testing.T) {
 	c := newCluster(t, planText(2, ""))
 	c.measure(-time.Minute, -time.Minute)

@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"lockstep/internal/control/state"
-	"lockstep/internal/plan/config"
 )
 
 // TimeOf returns a channel's own time, by which every change to it is dated; see config.Channel.TimeAt.
@@ -25,9 +24,5 @@ func (d *Draft) NoteAhead(name string, ahead time.Duration) bool {
 	}
 	e := d.edit(name)
 	e.next.Ahead, e.reports, d.measures = ahead, true, true
-	if ahead < record.Ahead {
-		was := config.Channel{Ahead: record.Ahead, Reached: record.Reached}
-		e.next.Reached = was.FurthestBy(d.now).UTC()
-	}
 	return true
 }

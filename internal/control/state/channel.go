@@ -68,7 +68,7 @@ type Channel struct {
 	EndedEarly bool `json:"ended_early,omitempty"`
 	// Ahead is config.Channel's. It stays as it was at the channel's end.
 	Ahead time.Duration `json:"ahead_ns,omitempty"`
-	// Reached is config.Channel's.
+	// Reached is unused. Some logs have it, and their state must read and hash as it did.
 	Reached time.Time `json:"reached,omitzero"`
 
 	// The rest of the record is worked out from Keys when a change is validated, so that Apply need not parse them.
@@ -101,7 +101,7 @@ func (ch *Channel) Read(t *config.Topology) (*config.Channel, error) {
 		return nil, err
 	}
 	read.Creation, read.Cues = config.Creation{Edition: ch.Created, Voters: ch.FirstVoters, Imported: ch.Imported, Settled: ch.Settled}, ch.Cues
-	read.Assigned, read.Ahead, read.Reached = t.Nodes().Resolve(ch.Assigned), ch.Ahead, ch.Reached
+	read.Assigned, read.Ahead = t.Nodes().Resolve(ch.Assigned), ch.Ahead
 	read.BlackoutStarts, read.BlackoutsEdition = ch.BlackoutStarts, ch.BlackoutsEdition
 	return read, nil
 }

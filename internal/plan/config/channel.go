@@ -71,8 +71,6 @@ type Channel struct {
 	Assigned         Assignments
 	// Ahead is how far the voters have found its source to be ahead of the hosts' clocks, and is negative for a late one; see TimeAt.
 	Ahead time.Duration
-	// Reached is the furthest that its time may have come before Ahead last fell; see FurthestBy.
-	Reached time.Time
 	// Gate is the cluster's, in a node's share.
 	Gate Gate
 }

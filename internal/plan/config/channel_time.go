@@ -13,15 +13,6 @@ func (ch *Channel) TimeAt(now time.Time) time.Time {
 	return now.Add(max(ch.Ahead, min(ch.Start(ch.First).Sub(now), 0)))
 }
 
-// FurthestBy returns how far the channel's time may have come when the hosts' clocks said then. Unlike TimeAt, it does not go back
-// when Ahead falls, as it does if stores take a resent backlog for their source.
-func (ch *Channel) FurthestBy(then time.Time) time.Time {
-	if at := then.Add(ch.Ahead); at.After(ch.Reached) {
-		return at
-	}
-	return ch.Reached
-}
-
 // Present returns the slot that the channel is making when the hosts' clocks say now.
 func (ch *Channel) Present(now time.Time) timeline.Slot { return ch.SlotAt(ch.TimeAt(now)) }
 

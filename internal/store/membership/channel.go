@@ -85,7 +85,6 @@ type Channel struct {
 	reconfiguration voterset.Record // on the last voter set
 	admissions      *admissions     // from a record of version 1, until it has voter sets
 	heldBelow       timeline.Slot   // it abstains from lower slots, or 0; see holdback.go
-	guessedGain     *gain           // set while heldBelow allows for any time that the source may have
 	lastPlan        lastPlan
 
 	ending        ending

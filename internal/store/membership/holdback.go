@@ -14,13 +14,6 @@ import (
 // on, and votes on all later ones. So live goes on, and nothing is decided twice. That ends when its peers have decided
 // those slots without it, or with a recovery in which every such node answers or is given up by the operator.
 
-// gain is what a recovery has added to the held slots.
-type gain struct {
-	membershipsEnd timeline.Slot // where the last of the gained memberships ends
-	votedTill      time.Duration // monotonic; the last moment at which another holder of those memberships may have voted
-	heldBelow      timeline.Slot // before it
-}
-
 // Seize takes the memberships of this store's earlier incarnations. If the plan gives it a membership that the last
 // voter set does not, or the voter sets have lost a change of tracks, it first adds the voter sets that the plan plans. Any store that recovers adds the same.
 func (ch *Channel) Seize(lostStateAt time.Duration) Actions {
@@ -41,45 +34,25 @@ func (ch *Channel) Seize(lostStateAt time.Duration) Actions {
 }
 
 // holdBack extends the held slots over the memberships that the store has gained, up to the first slot that those cannot have voted on.
+// votedTill is the last moment, in monotonic time, at which another holder of those memberships may have voted.
+// Nothing in reach shows how far the source had come by then: later input may be a backlog at any pace, or may have jumped
+// back, and the plan may have missed a lead. So the hold allows for any time that the source may have had, and never narrows.
 func (ch *Channel) holdBack(before []slots.Membership, votedTill time.Duration) {
-	g := &gain{votedTill: votedTill, heldBelow: ch.heldBelow}
+	unvoted := ch.SlotAt(ch.supply.LatestNow()-ch.Clock.Since(votedTill)) + ch.Cfg.Slots(2)
 	for _, now := range ch.Memberships {
 		had := func(b slots.Membership) bool {
 			return b.Member && b.From <= max(now.From, ch.LowWatermark.Below) && now.To <= b.To
 		}
 		if now.Member && !slices.ContainsFunc(before, had) {
-			g.membershipsEnd = max(g.membershipsEnd, now.To)
+			ch.heldBelow = max(ch.heldBelow, min(now.To, unvoted))
 		}
 	}
-	if g.membershipsEnd > 0 {
-		ch.hold(g)
-	}
 }
 
-// hold places the end of the held slots. It keeps the gain for as long as that rests on a guess at the source's time.
-// Input after the loss may be a backlog at any pace, so it never takes the hold below the plan's record of the source's time.
-func (ch *Channel) hold(g *gain) {
-	latest, known := ch.supply.LatestNow()
-	since := ch.Clock.Since(g.votedTill)
-	recorded := ch.Cfg.FurthestBy(ch.Clock.Now.Wall.Add(-since)).Sub(ch.Cfg.Epoch)
-	recorded = min(recorded, ch.HostNow()-since+ch.Cluster.MaxSourceSkew)
-	unvoted := ch.SlotAt(max(latest-since, recorded)) + ch.Cfg.Slots(2)
-	ch.heldBelow, ch.guessedGain = max(g.heldBelow, min(g.membershipsEnd, unvoted)), nil
-	if !known {
-		ch.guessedGain = g
-	}
-}
-
-// ReviewHold narrows the hold once the source's time is known, and ends it once every held slot is decided.
+// ReviewHold ends the hold once every held slot is decided.
 func (ch *Channel) ReviewHold() Actions {
 	if ch.heldBelow == 0 {
-		ch.guessedGain = nil
 		return Actions{}
-	}
-	if _, known := ch.supply.LatestNow(); known && ch.guessedGain != nil {
-		ch.hold(ch.guessedGain)
-		ch.pending.Save = true
-		ch.StopAbstaining()
 	}
 	if len(ch.HeldMemberships()) == 0 {
 		ch.heldBelow = 0
@@ -92,7 +65,7 @@ func (ch *Channel) ReviewHold() Actions {
 func (ch *Channel) HeldBelow() timeline.Slot { return ch.heldBelow }
 
 // EndHold is for a recovery in which every node that may know a held slot has had its say. The caller saves the channel.
-func (ch *Channel) EndHold() { ch.heldBelow, ch.guessedGain = 0, nil }
+func (ch *Channel) EndHold() { ch.heldBelow = 0 }
 
 // HeldUntil returns one past the last held slot that the channel has.
 func (ch *Channel) HeldUntil() timeline.Slot {

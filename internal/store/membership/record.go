@@ -4,10 +4,11 @@ import (
 	"cmp"
 
 	"lockstep/internal/base/codec"
+	"lockstep/internal/media/timeline"
 	"lockstep/internal/outcome"
 )
 
-// Code covers this part's fields of the channel's record. Later releases added those of CodeGuessedGain and CodeLastPlan.
+// Code covers this part's fields of the channel's record. Later releases added those of SkipGuessedGain and CodeLastPlan.
 func (ch *Channel) Code(c *codec.Coder) {
 	if c.Version == 1 {
 		ch.admissions = new(admissions)
@@ -42,20 +43,13 @@ func skipFounders(c *codec.Coder) {
 	codec.Fixed(c, new(uint64))
 }
 
-// CodeGuessedGain leaves out votedTill, since only the wall clock could carry it over a restart, and that may be set
-// forward meanwhile. The start is later, and so as safe.
-func (ch *Channel) CodeGuessedGain(c *codec.Coder) {
-	guessed := ch.guessedGain != nil
-	if codec.Bool(c, &guessed); !guessed {
-		ch.guessedGain = nil
-		return
+// SkipGuessedGain passes over the fields by which earlier releases narrowed a hold.
+func SkipGuessedGain(c *codec.Coder) {
+	var guessed bool
+	if codec.Bool(c, &guessed); guessed {
+		codec.Int(c, new(timeline.Slot))
+		codec.Int(c, new(timeline.Slot))
 	}
-	ch.guessedGain = cmp.Or(ch.guessedGain, &gain{votedTill: ch.Clock.StartedAt})
-	membershipsEnd := min(ch.guessedGain.membershipsEnd, ch.heldBelow) // so that it never widens
-	if codec.Int(c, &membershipsEnd); c.Reading() {
-		ch.guessedGain.membershipsEnd = membershipsEnd
-	}
-	codec.Int(c, &ch.guessedGain.heldBelow)
 }
 
 // CodeLastPlan covers what the store keeps of the newest plan that gave it the channel.

@@ -170,7 +170,6 @@ func (ch *Channel) smoothShift() {
 // while an encoder resends a backlog, that time is too early and gains on the true one.
 type settling struct {
 	shift, since time.Duration
-	unprovenAt   time.Duration // monotonic; when it last stated a time that no live copy bore out
 }
 
 // noteStated takes a stated time before the clock does.
@@ -181,15 +180,6 @@ func (ch *Channel) noteStated(now time.Duration) {
 	} else {
 		ch.settling.shift = min(ch.settling.shift, shift)
 	}
-	if !ch.hasLiveCopy() {
-		ch.settling.unprovenAt = mono
-	}
-}
-
-// hasLiveCopy reports whether the site's encoder has completed a slot that has just ended by this store's clock.
-func (ch *Channel) hasLiveCopy() bool {
-	n := ch.Slot()
-	return ch.Lead().Completed(n-1) || ch.Lead().Completed(n-ch.Cfg.Slots(2))
 }
 
 // IsCatchingUp reports whether the stated time has lately gained on real time, and no peer has given another.
@@ -198,25 +188,14 @@ func (ch *Channel) IsCatchingUp() bool {
 	return ch.Source.Anchored() && !fromPeer && ch.Clock.Since(ch.settling.since) < 2*ch.Segment
 }
 
-// LatestNow returns the latest that the source's time can be. The clock of a store with no input may trail it, since
-// it follows no single peer. With no word from anybody, or one that has not settled, only the cluster file's limit is known.
-func (ch *Channel) LatestNow() (latest time.Duration, known bool) {
-	// An encoder that states no time shows it by its live copies.
-	borneOut := ch.hasLiveCopy()
-	if latest, known = ch.Now(), borneOut; ch.Source.Anchored() {
-		// A backlog that has stalled gains nothing, and passes the stated time when it goes on. So ingest's word needs a run of live copies.
-		proven := ch.EncoderReports() || borneOut && ch.Clock.Since(ch.settling.unprovenAt) >= 2*ch.Segment
-		known = proven && !ch.IsCatchingUp()
-	}
+// LatestNow returns the latest that the source's time can be, at any site. That is the plan's limit, unless
+// this site or a peer is past it, as when this host's clock is slow.
+func (ch *Channel) LatestNow() time.Duration {
+	latest := max(ch.Now(), ch.HostNow()+ch.Cluster.MaxSourceSkew)
 	for _, b := range ch.peerClockOffsets.peers {
 		if b.until != 0 {
-			latest, known, borneOut = max(latest, ch.Clock.Now.Mono+b.shift), true, true
+			latest = max(latest, ch.Clock.Now.Mono+b.shift)
 		}
 	}
-	if !known {
-		latest = max(latest, ch.HostNow()+ch.Cluster.MaxSourceSkew)
-	} else if !borneOut {
-		latest = max(latest, ch.HostNow()) // an encoder with no input may state an old time
-	}
-	return latest, known
+	return latest
 }
