@@ -15,4 +15,8 @@ Earlier releases ignore a barrier's data, so this needs no gate.
 **Cost.** Each change takes a second entry, and so a second round of the log. With the reference delays, 1,000 channels and 500 changes a second, in one run of 15 s each on a busy machine,
 the median went from 75 to 210 ms, and p99 from 168 to 370 ms. That misses the target of 250 ms.
 
+A change at a follower has since lost its second round. The leader answers the follower's request once it has recorded the commit, and those two are a majority.
+The follower makes a barrier only if that answer is not there yet, and stops waiting for it when the answer comes. A leader of an earlier release never gives it. A change at the leader still takes two rounds, which are each half as long as a follower's.
+`TestAChangeAtAFollowerTakesOneEntry` shows that, and `TestAChangeIsConfirmedOnlyOnceTwoDisksRecordItsCommit` now asks at a follower too.
+
 **Test.** `TestAFollowerKeepsALostChangeThoughItStoppedAsThatWasConfirmed`. `TestFewLargeEntriesAreKeptBelowASnapshot` now counts only the large entries, against the same bound.

@@ -13,7 +13,8 @@ import (
 // it has applied, and starts from there. If the log has lost one of those entries, that is then a fork like any other.
 //
 // A follower hears of a commit some time after the leader, and acknowledges nothing for it. So each barrier states its proposer's
-// position, and a member applies that much before it acknowledges the barrier. A change is confirmed only after such a barrier.
+// position, and a member applies that much before it acknowledges the barrier. A change is confirmed only after such a barrier,
+// unless its proposer is a follower, and has the leader's word that it has applied the change too.
 
 var committedKey = []byte("LastCommitted")
 

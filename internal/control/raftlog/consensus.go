@@ -104,6 +104,17 @@ func (c *consensus) leading(term uint64, follower raft.ServerID) bool {
 	return listed && c.State() == raft.Leader && c.CurrentTerm() == term
 }
 
+// isMajorityWith reports whether this member and one other are most of the voters.
+func (c *consensus) isMajorityWith(other membership.ID) bool {
+	var voters []membership.ID
+	for _, s := range serversOf(c.servers()) {
+		if s.Voter {
+			voters = append(voters, s.ID)
+		}
+	}
+	return len(voters) <= 3 && slices.Contains(voters, c.id) && slices.Contains(voters, other)
+}
+
 // adoptTerm raises Raft's term to another member's, by a request for a vote that cannot be granted. A leader that meets
 // a higher term steps down without learning it, so after a member's jump the others would elect and lose leaders for ever.
 func (c *consensus) adoptTerm(term uint64) {

@@ -1,9 +1,13 @@
 package raftlog_test
 
 import (
+	"fmt"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"github.com/hashicorp/raft"
 
 	"lockstep/internal/control/raftlog"
 	"lockstep/internal/control/raftlog/logtest"
@@ -84,33 +88,74 @@ func (s slowRecorder) Set(key, value []byte) error {
 	return s.Database.Set(key, value)
 }
 
+// withSlowRecorders restarts every member with a slowRecorder, and returns their delays and the members with the leader first.
+func withSlowRecorders(c *logtest.Cluster, written *atomic.Int64) (delays map[string]*atomic.Int64, members []string) {
+	delays = map[string]*atomic.Int64{}
+	for _, store := range all {
+		delay := new(atomic.Int64)
+		delays[store] = delay
+		c.Tune = func(o *raftlog.Options) {
+			o.WrapDatabase = func(d raftlog.Database) raftlog.Database { return slowRecorder{d, delay, written} }
+		}
+		c.Stop(store)
+		c.Start(store)
+		c.Settle(all...)
+	}
+	leader := slices.IndexFunc(all, func(store string) bool { return c.Node(store).Status().Leads() })
+	return delays, slices.Concat(all[leader:], all[:leader])
+}
+
 func TestAChangeIsConfirmedOnlyOnceTwoDisksRecordItsCommit(t *testing.T) {
+	for asked, role := range []string{"the leader", "a follower"} {
+		for _, slow := range []time.Duration{200 * time.Millisecond, 400 * time.Millisecond} {
+			t.Run(fmt.Sprint(role, " and others that take ", slow), func(t *testing.T) {
+				logtest.Run(t, witnesses, func(c *logtest.Cluster) {
+					var written atomic.Int64
+					delays, members := withSlowRecorders(c, &written)
+					for store, delay := range delays {
+						if store != members[asked] {
+							delay.Store(int64(slow))
+						}
+					}
+					time.Sleep(time.Second)
+					before := written.Load()
+					c.Change(members[asked], "k=1")
+					if disks := written.Load() - before; disks < 2 {
+						c.T.Errorf("%d of the disks had recorded the commit", disks)
+					}
+				})
+			})
+		}
+	}
+}
+
+// entryCounter counts the entries that a member stores.
+type entryCounter struct {
+	raftlog.Database
+	entries *atomic.Int64
+}
+
+func (e entryCounter) StoreLogs(logs []*raft.Log) error {
+	e.entries.Add(int64(len(logs)))
+	return e.Database.StoreLogs(logs)
+}
+
+func TestAChangeAtAFollowerTakesOneEntry(t *testing.T) {
 	logtest.Run(t, witnesses, func(c *logtest.Cluster) {
-		var written atomic.Int64
-		delays := map[string]*atomic.Int64{}
-		for _, store := range all {
-			delay := new(atomic.Int64)
-			delays[store] = delay
-			c.Tune = func(o *raftlog.Options) {
-				o.WrapDatabase = func(d raftlog.Database) raftlog.Database { return slowRecorder{d, delay, &written} }
-			}
-			c.Stop(store)
-			c.Start(store)
-			c.Settle(all...)
+		var entries atomic.Int64
+		c.Tune = func(o *raftlog.Options) {
+			o.WrapDatabase = func(d raftlog.Database) raftlog.Database { return entryCounter{d, &entries} }
 		}
-		var leader string
-		for store, delay := range delays {
-			if c.Node(store).Status().Leads() {
-				leader = store
-			} else {
-				delay.Store(int64(200 * time.Millisecond))
-			}
-		}
+		c.Stop("a")
+		c.Start("a")
+		c.Settle(all...)
+		follower := all[slices.IndexFunc(all, func(store string) bool { return !c.Node(store).Status().Leads() })]
 		time.Sleep(time.Second)
-		before := written.Load()
-		c.Change(leader, "k=1")
-		if disks := written.Load() - before; disks < 2 {
-			c.T.Errorf("%d of the disks had recorded the commit", disks)
+		before := entries.Load()
+		c.Change(follower, "k=1")
+		time.Sleep(time.Second)
+		if made := entries.Load() - before; made != 1 {
+			c.T.Errorf("it took %d", made)
 		}
 	})
 }

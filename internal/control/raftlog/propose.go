@@ -25,7 +25,7 @@ func (m *Member) Barrier(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, quorumTimeout)
 	defer cancel()
 	position, _ := json.Marshal(m.replica.position()) // it has only strings and numbers
-	_, err := m.commit(ctx, command{kind: barrierCommand, id: randomName(), data: position})
+	_, err := m.commit(ctx, command{kind: barrierCommand, id: randomName(), data: position}, nil)
 	return err
 }
 
@@ -50,10 +50,7 @@ func (m *Member) confirm(ctx context.Context, c command) (Result, error) {
 	}
 	ctx, cancel := context.WithTimeout(ctx, quorumTimeout)
 	defer cancel()
-	outcome, err := m.commit(ctx, c)
-	if err == nil {
-		err = m.Barrier(ctx) // a majority then knows that it is committed; see committed.go
-	}
+	outcome, err := m.commitAtMajority(ctx, c)
 	if err != nil {
 		return Result{}, err
 	}
@@ -64,8 +61,30 @@ func (m *Member) confirm(ctx context.Context, c command) (Result, error) {
 	return outcome.Result, nil
 }
 
+// errRecorded ends the wait for a barrier that has become needless.
+var errRecorded = errors.New("a majority has recorded the commit")
+
+// commitAtMajority returns once a majority has recorded that a command is committed; see committed.go.
+func (m *Member) commitAtMajority(ctx context.Context, c command) (receipt, error) {
+	unrecorded, end := context.WithCancelCause(ctx)
+	defer end(nil)
+	outcome, err := m.commit(ctx, c, func() { end(errRecorded) })
+	if err != nil {
+		return receipt{}, err
+	}
+	err = unrecorded.Err()
+	if err == nil {
+		err = m.Barrier(unrecorded)
+	}
+	if err == nil || errors.Is(context.Cause(unrecorded), errRecorded) {
+		return outcome, nil
+	}
+	return receipt{}, m.noQuorum()
+}
+
 // commit hands a command to each leader in turn until this member has applied it. Repeats do no harm.
-func (m *Member) commit(ctx context.Context, c command) (receipt, error) {
+// leaderHas, unless it is nil, is called if a leader that makes a majority with this member has applied it.
+func (m *Member) commit(ctx context.Context, c command, leaderHas func()) (receipt, error) {
 	applied, stop := m.replica.expect(c.id)
 	defer stop()
 	encoded := c.encode()
@@ -74,7 +93,7 @@ func (m *Member) commit(ctx context.Context, c command) (receipt, error) {
 		attempt, cancel := context.WithCancel(ctx)
 		go func() {
 			defer cancel()
-			if m.send(attempt, encoded) == nil {
+			if m.send(attempt, encoded, leaderHas) == nil {
 				Pause(attempt, resendAfter)
 			}
 			Pause(attempt, retryAfter)
@@ -105,7 +124,7 @@ func (m *Member) noQuorum() error {
 }
 
 // send gets an encoded command to the leader.
-func (m *Member) send(ctx context.Context, encoded []byte) error {
+func (m *Member) send(ctx context.Context, encoded []byte, leaderHas func()) error {
 	c := m.running()
 	if c == nil {
 		return raft.ErrNotLeader
@@ -120,7 +139,14 @@ func (m *Member) send(ctx context.Context, encoded []byte) error {
 	// The request outlives a caller that has seen its entry applied, since to hang up would cost the connection.
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), quorumTimeout)
 	defer cancel()
-	_, err := Call(ctx, m.client, http.MethodPost, leader.Store(), entriesPath+"?to="+url.QueryEscape(string(leader)), encoded)
+	query := url.Values{"to": {string(leader)}}
+	if leaderHas != nil {
+		query.Set(awaitParameter, "")
+	}
+	answer, err := Call(ctx, m.client, http.MethodPost, leader.Store(), entriesPath+"?"+query.Encode(), encoded)
+	if leaderHas != nil && err == nil && string(answer) == appliedAnswer && c.isMajorityWith(leader) {
+		leaderHas()
+	}
 	return err
 }
 

@@ -24,6 +24,9 @@ const (
 	entriesPath  = Prefix + "entries"
 	imagePath    = Prefix + "image"
 
+	// A request at entriesPath with awaitParameter gets appliedAnswer if the leader soon applies the entry. Earlier releases never say that.
+	awaitParameter, appliedAnswer = "await", "applied"
+
 	maxReport = 64 << 10
 	maxReason = 1 << 10
 	// MaxImage is the size of the largest image that a recovery takes. It is compressed.
@@ -84,8 +87,9 @@ func (m *Member) exchange(ctx context.Context, store string, self membership.Rep
 
 func (m *Member) serveEntry(w http.ResponseWriter, r *http.Request) {
 	encoded, err := io.ReadAll(http.MaxBytesReader(w, r.Body, maxCommand))
+	var entry command
 	if err == nil {
-		_, err = decodeCommand(encoded) // one that no member could apply would stop them all
+		entry, err = decodeCommand(encoded) // one that no member could apply would stop them all
 	}
 	if err != nil {
 		http.Error(w, err.Error(), http.StatusBadRequest)
@@ -96,9 +100,19 @@ func (m *Member) serveEntry(w http.ResponseWriter, r *http.Request) {
 		http.Error(w, "this store does not run that member", http.StatusGone)
 		return
 	}
+	applied, stop := m.replica.expect(entry.id)
+	defer stop()
 	err = m.lead(encoded)
 	if err != nil {
 		http.Error(w, err.Error(), http.StatusServiceUnavailable)
+		return
+	}
+	if r.URL.Query().Has(awaitParameter) {
+		select {
+		case <-applied:
+			_, _ = io.WriteString(w, appliedAnswer) // without it, the proposer makes a barrier
+		case <-time.After(appliedWait):
+		}
 	}
 }
 

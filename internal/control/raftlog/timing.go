@@ -20,6 +20,8 @@ const (
 	quorumTimeout = 4500 * time.Millisecond
 	// resendAfter is the wait for an entry that a leader took and may have dropped.
 	resendAfter = 2 * time.Second
+	// appliedWait is the longest that a leader keeps a proposer's connection, in order to say that it has applied its entry.
+	appliedWait = 250 * time.Millisecond
 	// retryAfter is the pause after a leader or a follower could not be reached.
 	retryAfter = 50 * time.Millisecond
 
