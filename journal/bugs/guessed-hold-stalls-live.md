@@ -24,6 +24,6 @@ the other two may have been fed after it last heard them. Only a channel with a 
 
 **Wrong guess.** When the wider hold failed `TestStoresThatRecoverTakeTheMembershipsThatTheFileGivesThem`, its stores were told the time. That hid this bug, and a model's second reading refused it.
 
-**Test.** `TestStoresThatRecoverWithNoInputTakeTheMembershipsThatTheFileGivesThem` is that test's earlier form. It demands all three voters from `max_source_skew` and two segments after the recovery. `TestAGuessedHoldNarrowsWhenInputReturns` and `TestAGuessedHoldStillCoversWhatWasVotedOnAfterARestart` have the restart.
+**Test.** `TestStoresThatRecoverWithNoInputTakeTheMembershipsThatTheFileGivesThem` is that test's earlier form. It demands all three voters from `max_source_skew` and two segments after the recovery. `TestNoLaterWordOnTheSourcesTimeMovesAHold` has the restart.
 
-Input after the loss proves no more than none does, so this wait [now holds for every channel](unrecorded-lead-narrows-the-hold.md), and the two tests of narrowing are replaced.
+Input after the loss proves no more than none does, so this wait [now holds for every channel](unrecorded-lead-narrows-the-hold.md).

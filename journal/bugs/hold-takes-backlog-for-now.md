@@ -13,6 +13,4 @@ A [stalled backlog](stalled-backlog-narrows-the-hold.md) and a [slow one](slow-b
 
 **Cost.** The wide hold lasts up to two segments after the first word.
 
-**Test.** `TestAHoldDoesNotTakeABacklogForTheSourcesTime`, `TestAHoldIsNoWiderForASourceThatIsBehindTheHosts`
-
-A hold [no longer narrows at all](unrecorded-lead-narrows-the-hold.md), and that entry's test has replaced those of narrowing.
+**Test.** A hold [no longer narrows at all](unrecorded-lead-narrows-the-hold.md), and `TestNoLaterWordOnTheSourcesTimeMovesAHold` has replaced this fix's tests.

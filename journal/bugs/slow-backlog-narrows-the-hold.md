@@ -14,7 +14,4 @@ So whenever the offset falls, the record also keeps how far the source may have 
 
 **Cost.** If the plan does not know that a source is late, as before the version gate opens, a recovery that has not heard every node keeps live off for that much longer.
 
-**Tests.** `TestAHoldDoesNotTakeASlowBacklogForTheSourcesTime` and `TestThePlanRemembersHowFarASourceHadComeWhenItSeemsToFallBehind`.
-In `TestAHoldIsNoWiderForASourceThatIsBehindTheHosts`, the plan now has the source's offset. Without it, that test demanded this bug.
-
-A hold [no longer narrows at all](unrecorded-lead-narrows-the-hold.md), and that entry's test has replaced those of narrowing.
+**Test.** A hold [no longer narrows at all](unrecorded-lead-narrows-the-hold.md), and `TestNoLaterWordOnTheSourcesTimeMovesAHold` has replaced this fix's tests.

@@ -12,7 +12,4 @@ A backlog that comes barely faster than real time is [a bug of its own](slow-bac
 
 **Cost.** While the only encoder stalls, live stays off as it does [with no input](guessed-hold-stalls-live.md).
 
-**Test.** `TestAHoldDoesNotTakeABacklogForTheSourcesTime`. It used to demand the narrow hold during a stall, which the store cannot tell from this bug. It now demands that once the backlog has come.
-In `TestStoresThatRecoverTakeTheMembershipsThatTheFileGivesThem`, the time now comes from Lockstep's own encoder. It came from ingest, with no copy, which is just such a stall.
-
-A hold [no longer narrows at all](unrecorded-lead-narrows-the-hold.md), and that entry's test has replaced those of narrowing.
+**Test.** A hold [no longer narrows at all](unrecorded-lead-narrows-the-hold.md), and `TestNoLaterWordOnTheSourcesTimeMovesAHold` has replaced this fix's tests.
