@@ -47,11 +47,16 @@ func TestNoAnchorIsDecidedWhileAnOlderReleaseRuns(t *testing.T) {
 
 // feedAt has each running host's encoder report a feed whose timestamps are so far ahead of the time.
 func (r *trio) feedAt(lasts time.Duration, encoders []*anchor.Follower, ahead ...time.Duration) {
+	r.feedFrom(0, lasts, encoders, ahead...)
+}
+
+// feedFrom leaves the hosts before the first with no feed.
+func (r *trio) feedFrom(first int, lasts time.Duration, encoders []*anchor.Follower, ahead ...time.Duration) {
 	for range lasts / StateEvery {
 		r.run(StateEvery)
 		for i, h := range r.hosts {
 			f := encoders[i]
-			if i < len(ahead) {
+			if first <= i && i < len(ahead) {
 				stamp := timeline.PTSOf(r.now.Wall.Sub(r.ch.Epoch) + ahead[i])
 				f.Picture(anchor.Primary, stamp, stamp, r.now.Mono)
 			}

@@ -24,7 +24,6 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [moved-channel-loses-its-backlog](moved-channel-loses-its-backlog.md) | A channel that is given to another encoder loses what the first had not yet delivered |
 | [restart-loses-an-unanchored-feed](restart-loses-an-unanchored-feed.md) | An encoder that restarts loses the feed that was waiting for an anchor |
 | [overload-stalls-too-many-channels](overload-stalls-too-many-channels.md) | As an overload begins, more channels stall than must |
-| [own-encoding-airs-before-it-is-compared](own-encoding-airs-before-it-is-compared.md) | A site's own encoding with wrong timestamps can fill a slot before its pictures are compared |
 | [protected-slate-stalls-busy-players](protected-slate-stalls-busy-players.md) | On a busy machine, Shaka and dash.js can stall on a protected channel with a slate |
 | [rare-seeds-late](rare-seeds-late.md) | A simulated run now and then passes three segments, for a reason that is not known |
 | [recipe-restart-costs-slots](recipe-restart-costs-slots.md) | With the ffmpeg recipe, a change of the feed's shape or colour costs a gap |
@@ -492,6 +491,7 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [overload-outlasts-keep](overload-outlasts-keep.md) | An overload that outlasted the encoders' `keep` lost the stalled channels' segments |
 | [oversized-channel-accepted](oversized-channel-accepted.md) | A channel whose every segment would pass 64 MiB was accepted |
 | [own-earlier-file-taken-for-stale](own-earlier-file-taken-for-stale.md) | A host that was put back on its own earlier cluster file lost its folder with its disk |
+| [own-encoding-airs-before-it-is-compared](own-encoding-airs-before-it-is-compared.md) | A site's own encoding with wrong timestamps could fill a slot before its pictures were compared |
 | [own-encoding-stamped-wrong-from-the-start](own-encoding-stamped-wrong-from-the-start.md) | A site's own encoding could air out of place for good if its timestamps were wrong from the start |
 | [packager-forgets-halt](packager-forgets-halt.md) | A packager forgot at a restart that it had halted a channel |
 | [packager-misses-a-file](packager-misses-a-file.md) | A packager that missed a file deleted what the new one kept, and denied a live channel |

@@ -1,10 +1,16 @@
-# A site's own encoding with wrong timestamps can fill a slot before its pictures are compared (open)
+# A site's own encoding with wrong timestamps could fill a slot before its pictures were compared
 
 **Found by** the model that [had such a site refused](own-encoding-stamped-wrong-from-the-start.md).
 
-**Cause.** Pictures are compared only in slots that the site has made and offered. That takes some slots of moving pictures, at three sites. Until then its copy airs if the others lack the slot.
-The verdict is not saved, so a restart of the site's store or encoder opens that time again.
+**Cause.** Pictures were compared only in slots that the site had offered, and a verdict took some slots at three sites. Until then its copy aired if the others lacked the slot.
 
-**Not fixed.** Withholding the copies until then would make gaps of a site that is merely slow, for as long as a third site is away. Comparing before any slot is made needs a decoder that runs with no anchor, and was not tried.
+**Fix.** An input that is placed on its timing alone is on trial. Its encoder makes slots, and its store counts them as short, states no evidence, and compares them with the others'.
+The trial ends once three slots in a row of moving pictures are like one other site's, or the same bytes have the same timestamps, or no other site has had the input for 10 s.
+The store remembers the input's address only then, so it resumes a trial after a restart with nothing new on disk.
 
-**Test.** `TestASiteWithItsOwnEncodingAndTimestampsFromTheStartMakesNothingOnceItsPicturesAreCompared` is marked. It fails if over 8 slots are out of place.
+**Wrong guess.** That withholding the copies would last for as long as a third site is away. Refusing a site takes two others, but one is enough to bear it out.
+
+**Cost.** A site that is merely slow fills nothing during its trial, since nothing yet tells it from one that is out of place. That happens once for each address, and lasts for as long as the pictures stand still or the input stands by.
+
+**Tests.** `TestASiteThatWasPlacedOnTrustFillsNoSlotUntilItsPicturesAreBorneOut` fails without the fix. `TestASiteWithItsOwnEncodingAndTimestampsFromTheStartMakesNothingOnceItsPicturesAreCompared` is no longer marked, and demands that every slot which is out of place is made on trial.
+On real processes, two sites lost packets in the first four slots. A third that was stamped 3 s off filled them 75 frames out of place, and now they are gaps. One that was 1.6 s slow had filled three of them rightly, and now fills only later losses.

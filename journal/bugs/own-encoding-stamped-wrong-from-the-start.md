@@ -9,7 +9,7 @@
 
 **Not chosen.** Refusing such a timing outright would keep every site off air whose own encoder is over a second slower.
 
-**Cost.** A slow site whose pictures always look different is refused too. The slots [before the verdict](own-encoding-airs-before-it-is-compared.md) are an open bug.
+**Cost.** A slow site whose pictures always look different is refused too. The slots [before the verdict](own-encoding-airs-before-it-is-compared.md) needed another fix.
 
 **Tests.** `TestATimingThatWasTakenOnTrustIsRefusedOnceItsPicturesAreUnlikeTheOthers` fails without the fix. `TestASiteWithItsOwnEncodingAndTimestampsFromTheStartMakesNothingOnceItsPicturesAreCompared` plays it through encoders.
 On real processes, a site stamped 3 s off stopped making slots, and one that was delayed by 3 s went on.

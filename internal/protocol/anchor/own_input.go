@@ -22,6 +22,7 @@ type ownInput struct {
 	runsOn     bool   // see runsOnInto
 	remembered uint64 // the last time base of which rememberSource has taken note
 	disproved  uint64 // the last whose timing was taken on trust, and wrongly
+	trial      trial
 
 	waits   bool // see waiting.go
 	aloneAt time.Duration
@@ -95,6 +96,7 @@ func (v *Voter) judge(i Input, s *Scene) {
 		in.standing = Unplaced
 	}
 	in.steady.note(in.standing == Placed, s.Now)
+	v.closeTrial(i, stamps, s)
 }
 
 func (in *ownInput) isReported(s *Scene) bool { return s.Now-in.reading.at < silence }
@@ -174,6 +176,7 @@ func (v *Voter) seekSeries(i Input, stamps stamping, s *Scene) (unsure bool) {
 	case !v.isContradicted(i, s):
 	case miss <= maxDelay && established && (stamps == stampedAlike || stamps == notCompared && v.passesForDelay(i, anchor, s)):
 		in.series = last.Series // the source has not jumped, so it is this site's delay that has changed
+		v.openTrial(i, s)
 	default:
 		in.contradicted, in.contradictedAt = true, s.Now
 	}

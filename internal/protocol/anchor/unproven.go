@@ -10,7 +10,7 @@ import (
 
 // A site that gets its own encoding shares no marks with the others, so nothing shows whether a difference in timing is a delay
 // or other timestamps. The first timing that it has from an address is taken on trust. A later change is not.
-// The trust is withdrawn if the slots that it then makes, once decoded, are unlike the others'.
+// It is then on trial, as trial.go says. The trust is withdrawn if the slots that it then makes, once decoded, are unlike the others'.
 
 // passesForDelay reports whether an anchor may place a time base on no word but its timing. First the sites must have had the same pictures
 // for long enough to show that the marks will never tell. A feed that has jumped ahead of the others never passes,
@@ -50,7 +50,7 @@ func (s *Scene) source(i Input) uint64 {
 
 // rememberSource is called while the input is placed. Before the channel's start, the feed may still be being set up.
 func (v *Voter) rememberSource(i Input, s *Scene) {
-	if in := &v.inputs[i]; in.remembered != in.TimeBase && s.slotAt(in.reached) >= s.Channel.First {
+	if in := &v.inputs[i]; in.remembered != in.TimeBase && !in.trial.open && s.slotAt(in.reached) >= s.Channel.First {
 		in.remembered, v.placedFrom[i], v.dirty = in.TimeBase, s.source(i), true
 	}
 }

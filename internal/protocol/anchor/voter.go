@@ -24,8 +24,10 @@ type Scene struct {
 	Member   bool            // this incarnation of the store is in it
 	Token    uint64          // names the incarnation
 	MayVote  bool            // the store trusts its disk, and the version gate is open
+	Upgraded bool            // every store is of a release that remembers its sources
 
-	Unlike bool // since it was placed, the site's decoded slots have mostly been unlike those of two sites that agree
+	Unlike   bool         // since it was placed, the site's decoded slots have mostly been unlike those of two sites that agree
+	BorneOut [Inputs]bool // those that it has made on trial have been like another site's
 }
 
 func (s *Scene) slotAt(t time.Duration) timeline.Slot { return max(s.Channel.Segment.Into(t), 0) }
@@ -161,6 +163,7 @@ func (v *Voter) learn(d Decision) {
 func (v *Voter) Step(s *Scene) (do Actions) {
 	if !v.started {
 		v.started, v.startedAt = true, s.Now
+		v.resumeTrials(s)
 	}
 	v.keepTime(s)
 	v.countVotes(s)

@@ -42,6 +42,10 @@ func (ch *Channel) NoteOwn(t *slots.Track, n timeline.Slot, e outcome.Evidence) 
 	if t.Completed(n) {
 		return false
 	}
+	if ch.IsOnTrial(e.Provenance()) {
+		ch.book.Try(key(t, n), e)
+		return false
+	}
 	news := ch.note(t, n, ch.Site, ch.book.WithHistory(int(t.Index), e))
 	for _, p := range ch.MembershipAt(n).Peers {
 		ch.TellEvidence(p, t, n)

@@ -76,21 +76,27 @@ type likeness struct {
 	next   timeline.Slot // a slot counts once, however many tracks it has
 }
 
+// shows reports whether a slot that lasts so long is hardly black or silent.
+func shows(e outcome.Evidence, milliseconds int64) bool {
+	return 5*(int64(e.Black)+int64(e.Silent)) <= milliseconds && (isOfPictures(e) || e.Outline != outcome.Outline{})
+}
+
+// moves reports whether it is hardly frozen either.
+func moves(e outcome.Evidence, milliseconds int64) bool {
+	return shows(e, milliseconds) && 5*e.Blank() <= milliseconds
+}
+
 // compare counts slot n, which lasts so many milliseconds. All programmes are alike when they are blank, so such slots say nothing.
 // Two can also be alike for a moment by chance, so only the same bytes clear a site at once.
 func (l *likeness) compare(n timeline.Slot, milliseconds int64, own, peer, third outcome.Evidence) {
-	shows := func(e outcome.Evidence) bool {
-		return 5*(int64(e.Black)+int64(e.Silent)) <= milliseconds && (isOfPictures(e) || e.Outline != outcome.Outline{})
-	}
-	moves := func(e outcome.Evidence) bool { return shows(e) && 5*e.Blank() <= milliseconds }
 	switch {
-	case n < l.next || !shows(own):
+	case n < l.next || !shows(own, milliseconds):
 		return
 	case own.SamePayload(peer), own.SamePayload(third):
 		l.unlike, l.excess = 0, min(l.excess, 0)-1
-	case Alike(own, peer) && shows(peer), Alike(own, third) && shows(third):
+	case Alike(own, peer) && shows(peer, milliseconds), Alike(own, third) && shows(third, milliseconds):
 		l.unlike, l.excess = max(l.unlike-1, 0), l.excess-1
-	case Alike(peer, third) && moves(own) && moves(peer) && moves(third):
+	case Alike(peer, third) && moves(own, milliseconds) && moves(peer, milliseconds) && moves(third, milliseconds):
 		l.unlike, l.excess = min(l.unlike+1, unlikeSlots), l.excess+1
 	default:
 		return
