@@ -768,6 +768,7 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [upgraded-packager-copies-expired-spans](upgraded-packager-copies-expired-spans.md) | Just after an upgrade, a packager could copy spans that had expired in its region |
 | [upload-keeps-an-old-booking](upload-keeps-an-old-booking.md) | After a booking changed, open streams and known init segments went by the old one |
 | [upload-outlives-its-authority](upload-outlives-its-authority.md) | An endless upload went on after its authority was retired |
+| [valid-cpix-signatures-refused](valid-cpix-signatures-refused.md) | Some validly signed CPIX files were refused, so their channels never aired |
 | [vanished-encoders-hold-the-archive](vanished-encoders-hold-the-archive.md) | Encoders that vanished held up the archives for their whole `keep`, though another was back |
 | [verify-and-list-pass-a-lost-end](verify-and-list-pass-a-lost-end.md) | `archive verify` and `archive list` passed a recording that had lost its end, or all of it |
 | [verify-calls-a-hold-nothing](verify-calls-a-hold-nothing.md) | `archive verify` said "nothing is recorded" of an ended channel that a hold kept |

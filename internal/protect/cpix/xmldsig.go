@@ -7,6 +7,7 @@ import (
 	"encoding/xml"
 	"errors"
 	"slices"
+	"strings"
 
 	"github.com/beevik/etree"
 	dsig "github.com/russellhaering/goxmldsig"
@@ -15,14 +16,30 @@ import (
 // This file checks one XML signature. Package dsig canonicalizes, but its own check is made for SAML: it wants the signature
 // inside the element that is signed and among its first 1,000, whereas CPIX puts all signatures last, beside the lists.
 
-const canonicalXML = "http://www.w3.org/TR/2001/REC-xml-c14n-20010315"
+const (
+	canonicalXML   = "http://www.w3.org/TR/2001/REC-xml-c14n-20010315"
+	canonicalXML11 = "http://www.w3.org/2006/12/xml-c14n11"
+	exclusiveXML   = "http://www.w3.org/2001/10/xml-exc-c14n"
+	// withComments may follow each of those, after a "#".
+	withComments = "WithComments"
+)
+
+// form is one kind of canonical XML.
+type form struct {
+	plain, withComments func(prefixes string) dsig.Canonicalizer
+	inherited           []string // the attributes that an element takes from those around it, besides namespaces
+}
+
+func withoutPrefixes(canonicalizer func() dsig.Canonicalizer) func(string) dsig.Canonicalizer {
+	return func(string) dsig.Canonicalizer { return canonicalizer() }
+}
 
 // CPIX prescribes Canonical XML, SHA-512 and RSA. The others are signing tools' usual defaults.
 var (
-	canonicalizers = map[string]func(prefixes string) dsig.Canonicalizer{
-		canonicalXML:                              func(string) dsig.Canonicalizer { return dsig.MakeC14N10RecCanonicalizer() },
-		"http://www.w3.org/2006/12/xml-c14n11":    func(string) dsig.Canonicalizer { return dsig.MakeC14N11Canonicalizer() },
-		"http://www.w3.org/2001/10/xml-exc-c14n#": dsig.MakeC14N10ExclusiveCanonicalizerWithPrefixList,
+	forms = map[string]form{
+		canonicalXML:   {withoutPrefixes(dsig.MakeC14N10RecCanonicalizer), withoutPrefixes(dsig.MakeC14N10WithCommentsCanonicalizer), []string{"xml:lang", "xml:space", "xml:base", "xml:id"}},
+		canonicalXML11: {withoutPrefixes(dsig.MakeC14N11Canonicalizer), withoutPrefixes(dsig.MakeC14N11WithCommentsCanonicalizer), []string{"xml:lang", "xml:space", "xml:base"}},
+		exclusiveXML:   {dsig.MakeC14N10ExclusiveCanonicalizerWithPrefixList, dsig.MakeC14N10ExclusiveWithCommentsCanonicalizerWithPrefixList, nil},
 	}
 	digests = map[string]crypto.Hash{
 		"http://www.w3.org/2001/04/xmlenc#sha256": crypto.SHA256,
@@ -62,16 +79,16 @@ type signature struct {
 
 // readSignature checks a Signature element against the certificates in it, but not its references.
 func readSignature(element *etree.Element) (*signature, error) {
-	form, value := element.FindElement("SignedInfo/CanonicalizationMethod"), element.SelectElement("SignatureValue")
-	if form == nil || value == nil {
+	named, value := element.FindElement("SignedInfo/CanonicalizationMethod"), element.SelectElement("SignatureValue")
+	if named == nil || value == nil {
 		return nil, errUncheckable
 	}
-	how := method{Algorithm: form.SelectAttrValue("Algorithm", "")}
-	if inclusive := form.SelectElement("InclusiveNamespaces"); inclusive != nil {
+	how := method{Algorithm: named.SelectAttrValue("Algorithm", "")}
+	if inclusive := named.SelectElement("InclusiveNamespaces"); inclusive != nil {
 		how.Inclusive.Prefixes = inclusive.SelectAttrValue("PrefixList", "")
 	}
 	s := &signature{chain: x509.NewCertPool()}
-	signed, err := how.canonical(detached(form.Parent()))
+	signed, err := how.canonical(how.detached(named.Parent()))
 	certificates := element.FindElements("KeyInfo/X509Data/X509Certificate")
 	if err != nil || xml.Unmarshal(signed, s) != nil || signatureMethods[s.SignatureMethod.Algorithm] == 0 || len(certificates) == 0 {
 		return nil, errUncheckable
@@ -108,16 +125,24 @@ func (ref reference) check(root, own *etree.Element) (target *etree.Element, sig
 		return nil, nil, errUncheckable
 	}
 	target = candidates[i]
-	content, how := detached(target), method{Algorithm: canonicalXML}
+	how, enveloped := method{Algorithm: canonicalXML}, false
 	for _, transform := range ref.Transforms {
-		if transform.Algorithm != string(dsig.EnvelopedSignatureAltorithmId) {
+		if transform.Algorithm == string(dsig.EnvelopedSignatureAltorithmId) {
+			enveloped = true
+		} else {
 			how = transform
-		} else if target == root {
-			content.RemoveChildAt(own.Index())
 		}
 	}
+	content := how.detached(target)
+	if enveloped && target == root {
+		content.RemoveChildAt(own.Index())
+	}
+	how.Algorithm = strings.TrimSuffix(how.Algorithm, withComments) // a reference within the document selects no comments
 	if signed, err = how.canonical(content); err != nil {
 		return nil, nil, errUncheckable
+	}
+	if ref.URI == "" {
+		signed = amidInstructions(root, signed)
 	}
 	hash := digest.New()
 	hash.Write(signed)
@@ -127,24 +152,52 @@ func (ref reference) check(root, own *etree.Element) (target *etree.Element, sig
 	return target, signed, nil
 }
 
+func (m method) form() form {
+	return forms[strings.TrimSuffix(strings.TrimSuffix(m.Algorithm, withComments), "#")]
+}
+
 func (m method) canonical(e *etree.Element) ([]byte, error) {
-	canonicalizer := canonicalizers[m.Algorithm]
+	canonicalizer := m.form().plain
+	if strings.HasSuffix(m.Algorithm, withComments) {
+		canonicalizer = m.form().withComments
+	}
 	if canonicalizer == nil {
 		return nil, errUncheckable
 	}
 	return canonicalizer(m.Inclusive.Prefixes).Canonicalize(e)
 }
 
-// detached returns a copy of an element that declares the namespaces which it inherits.
-func detached(e *etree.Element) *etree.Element {
-	alone := e.Copy()
+// detached returns a copy of an element that has the namespaces and attributes which it inherits.
+func (m method) detached(e *etree.Element) *etree.Element {
+	alone, inherited := e.Copy(), m.form().inherited
 	for parent := e.Parent(); parent != nil; parent = parent.Parent() {
 		for _, a := range parent.Attr {
 			isSame := func(own etree.Attr) bool { return own.FullKey() == a.FullKey() }
-			if (a.Space == "xmlns" || a.FullKey() == "xmlns") && !slices.ContainsFunc(alone.Attr, isSame) {
+			if (a.Space == "xmlns" || a.FullKey() == "xmlns" || slices.Contains(inherited, a.FullKey())) && !slices.ContainsFunc(alone.Attr, isSame) {
 				alone.CreateAttr(a.FullKey(), a.Value)
 			}
 		}
 	}
 	return alone
+}
+
+// amidInstructions makes a whole document of its canonical root, by adding the processing instructions outside that.
+func amidInstructions(root *etree.Element, canonical []byte) []byte {
+	var before, after []byte
+	for _, token := range root.Parent().Child {
+		p, is := token.(*etree.ProcInst)
+		if !is || p.Target == "xml" {
+			continue
+		}
+		text := "<?" + p.Target + "?>"
+		if p.Inst != "" {
+			text = "<?" + p.Target + " " + p.Inst + "?>"
+		}
+		if p.Index() < root.Index() {
+			before = append(before, text+"\n"...)
+		} else {
+			after = append(after, "\n"+text...)
+		}
+	}
+	return slices.Concat(before, canonical, after)
 }

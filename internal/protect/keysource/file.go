@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"time"
 
 	"lockstep/internal/plan/config"
 	"lockstep/internal/protect/cpix"
@@ -11,12 +12,16 @@ import (
 	"lockstep/internal/protocol/presentation"
 )
 
+// refusalLasts is how long a file stays refused without being read again. Its signer's certificate may become valid.
+const refusalLasts = 5 * time.Second
+
 // file is a CPIX file as it was last read. Thousands of channels may share one.
 type file struct {
 	info     fs.FileInfo
 	signers  string // its ca_file
 	document *cpix.Document
 	err      error
+	readAt   time.Time
 }
 
 func (s *Sources) read(c *config.Cluster, r presentation.KeyRequest, w *wrapping.Key) (set presentation.KeySet, err error) {
@@ -62,7 +67,8 @@ func (s *Sources) file(name, path, signers string) (*file, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	f := s.files[name]
-	if f != nil && f.signers == signers && os.SameFile(f.info, info) && f.info.ModTime().Equal(info.ModTime()) && f.info.Size() == info.Size() {
+	unchanged := f != nil && f.signers == signers && os.SameFile(f.info, info) && f.info.ModTime().Equal(info.ModTime()) && f.info.Size() == info.Size()
+	if unchanged && (f.err == nil || time.Since(f.readAt) < refusalLasts) {
 		return f, nil
 	}
 	text, err := os.ReadFile(path)
@@ -75,6 +81,7 @@ func (s *Sources) file(name, path, signers string) (*file, error) {
 	}
 	f = &file{info: info, signers: signers}
 	f.document, f.err = cpix.ParseSigned(text, pool)
+	f.readAt = time.Now()
 	if s.files == nil {
 		s.files = map[string]*file{}
 	}

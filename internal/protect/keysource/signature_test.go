@@ -5,10 +5,13 @@ import (
 	"crypto/rand"
 	"crypto/rsa"
 	"crypto/sha512"
+	"crypto/x509"
 	"encoding/pem"
 	"fmt"
 	"strings"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/google/uuid"
 	dsig "github.com/russellhaering/goxmldsig"
@@ -46,15 +49,26 @@ func (s signer) caFile() string {
 
 // sign returns the Signature of text that is canonical already, so that it owes nothing to the code under test.
 func (s signer) sign(uri, canonical string) string {
+	return s.signAs("http://www.w3.org/2006/12/xml-c14n11", "", "", uri, canonical)
+}
+
+// signAs is sign with a form of canonical XML, the attributes that SignedInfo inherits in it, and a comment to sign with that.
+func (s signer) signAs(form, inherited, comment, uri, canonical string) string {
 	const namespace = ` xmlns="http://www.w3.org/2000/09/xmldsig#"`
 	digest, transforms := sha512.Sum512([]byte(canonical)), ""
 	if uri == "" {
-		transforms = `<Transforms><Transform Algorithm="http://www.w3.org/2000/09/xmldsig#enveloped-signature"></Transform></Transforms>`
+		transforms = `<Transform Algorithm="http://www.w3.org/2000/09/xmldsig#enveloped-signature"></Transform>`
 	}
-	info := `<CanonicalizationMethod Algorithm="http://www.w3.org/2006/12/xml-c14n11"></CanonicalizationMethod>` +
+	if comment != "" {
+		transforms += `<Transform Algorithm="` + form + `"></Transform>`
+	}
+	if transforms != "" {
+		transforms = "<Transforms>" + transforms + "</Transforms>"
+	}
+	info := comment + `<CanonicalizationMethod Algorithm="` + form + `"></CanonicalizationMethod>` +
 		`<SignatureMethod Algorithm="` + dsig.RSASHA512SignatureMethod + `"></SignatureMethod><Reference URI="` + uri + `">` + transforms +
 		`<DigestMethod Algorithm="http://www.w3.org/2001/04/xmlenc#sha512"></DigestMethod><DigestValue>` + encode(string(digest[:])) + `</DigestValue></Reference></SignedInfo>`
-	digest = sha512.Sum512([]byte("<SignedInfo" + namespace + ">" + info))
+	digest = sha512.Sum512([]byte("<SignedInfo" + namespace + inherited + ">" + info))
 	value, _ := rsa.SignPKCS1v15(rand.Reader, s.key, crypto.SHA512, digest[:])
 	return "<Signature" + namespace + "><SignedInfo>" + info + "<SignatureValue>" + encode(string(value)) + "</SignatureValue>" +
 		"<KeyInfo><X509Data><X509Certificate>" + encode(string(s.certificate)) + "</X509Certificate></X509Data></KeyInfo></Signature>"
@@ -75,19 +89,31 @@ func TestAFileIsUsedOnlyAsItsSignerLeftIt(t *testing.T) {
 	vendor, stranger := newSigner(), newSigner()
 	keys, otherKeys, padding := keyList("", uuid.UUID{1}), keyList("", uuid.UUID{2}), strings.Repeat("<Note></Note>", 2000)
 	ofList, ofWhole := vendor.sign("#keys", keyList(cpixNamespace, uuid.UUID{1})), vendor.sign("", cpixOf(keys))
+	const canonical, english, style = "http://www.w3.org/TR/2001/REC-xml-c14n-20010315", ` xml:lang="en"`, `<?style a?>`
+	commented := func(form string) string {
+		return cpixOf(keys, "<!-- unsigned -->", vendor.signAs(form+"#WithComments", "", "<!-- signed -->", "", cpixOf(keys)))
+	}
+	listInEnglish := strings.Replace(keyList(cpixNamespace, uuid.UUID{1}), `id="keys"`, `id="keys"`+english, 1)
+	inEnglish := strings.Replace(cpixOf(keys, vendor.signAs(canonical, english, "", "#keys", listInEnglish)), ">", english+">", 1)
+	styled := cpixOf(keys, vendor.sign("", style+"\n"+cpixOf(keys)+"\n<?end?>")) + "<?end?>"
 	const used, altered, unsigned = "<nil>", "has been altered", "is not signed"
 	for name, c := range map[string]struct{ text, plainly, withCAFile string }{
-		"unsigned":            {cpixOf(keys), used, unsigned},
-		"signed whole":        {cpixOf(keys, ofWhole), used, used},
-		"signed by list":      {cpixOf(keys, ofList), used, used},
-		"signed both ways":    {cpixOf(keys, ofList, vendor.sign("", cpixOf(keys, ofList))), used, used},
-		"long":                {cpixOf(keys, padding, vendor.sign("", cpixOf(keys, padding))), used, used},
-		"spelled otherwise":   {cpixOf(strings.ReplaceAll(keys, `"`, "'"), "<!-- note -->", ofWhole), used, used},
-		"signed by another":   {cpixOf(keys, stranger.sign("", cpixOf(keys))), used, unsigned},
-		"altered whole":       {cpixOf(otherKeys, ofWhole), altered, altered},
-		"altered list":        {cpixOf(otherKeys, ofList), altered, altered},
-		"altered signature":   {cpixOf(keys, strings.Replace(ofList, "#keys", "", 1)), altered, altered},
-		"with unsigned rules": {cpixOf(keys, rules(""), ofList), used, unsigned},
+		"unsigned":                {cpixOf(keys), used, unsigned},
+		"signed whole":            {cpixOf(keys, ofWhole), used, used},
+		"signed by list":          {cpixOf(keys, ofList), used, used},
+		"signed both ways":        {cpixOf(keys, ofList, vendor.sign("", cpixOf(keys, ofList))), used, used},
+		"long":                    {cpixOf(keys, padding, vendor.sign("", cpixOf(keys, padding))), used, used},
+		"spelled otherwise":       {cpixOf(strings.ReplaceAll(keys, `"`, "'"), "<!-- note -->", ofWhole), used, used},
+		"with comments":           {commented(canonical), used, used},
+		"exclusive with comments": {commented("http://www.w3.org/2001/10/xml-exc-c14n"), used, used},
+		"with a language":         {inEnglish, used, used},
+		"with instructions":       {`<?xml version="1.0"?>` + style + styled, used, used},
+		"less an instruction":     {styled, altered, altered},
+		"signed by another":       {cpixOf(keys, stranger.sign("", cpixOf(keys))), used, unsigned},
+		"altered whole":           {cpixOf(otherKeys, ofWhole), altered, altered},
+		"altered list":            {cpixOf(otherKeys, ofList), altered, altered},
+		"altered signature":       {cpixOf(keys, strings.Replace(ofList, "#keys", "", 1)), altered, altered},
+		"with unsigned rules":     {cpixOf(keys, rules(""), ofList), used, unsigned},
 	} {
 		var sources Sources
 		cluster := clusterWith(t, config.KeyServer{})
@@ -102,6 +128,29 @@ func TestAFileIsUsedOnlyAsItsSignerLeftIt(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestAFileIsUsedOnceItsSignersCertificateIsValid(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		vendor := newSigner()
+		template := &x509.Certificate{NotBefore: time.Now().Add(time.Minute), NotAfter: time.Now().Add(time.Hour)}
+		var err error
+		if vendor.certificate, err = x509.CreateCertificate(rand.Reader, template, template, vendor.key.Public(), vendor.key); err != nil {
+			t.Fatal(err)
+		}
+		var sources Sources
+		cluster := clusterWith(t, config.KeyServer{CPIX: "keys.xml", CAFile: "vendor.pem", Systems: []config.DRM{config.ClearKey}})
+		keys := keyList("", uuid.UUID{1})
+		put(t, cluster, "keys.xml", cpixOf(keys, vendor.sign("", cpixOf(keys))))
+		put(t, cluster, "vendor.pem", vendor.caFile())
+		for _, isValid := range []bool{false, true} {
+			_, err = sources.Fetch(t.Context(), cluster, presentation.KeyRequest{Channel: channel, From: 100, To: 130}, wrappingKey)
+			if (err == nil) != isValid {
+				t.Errorf("the certificate is valid: %t; got %v", isValid, err)
+			}
+			time.Sleep(2 * time.Minute)
+		}
+	})
 }
 
 func FuzzSignedFile(f *testing.F) {
