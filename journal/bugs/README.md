@@ -18,10 +18,10 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [late-cue-races-a-vote](late-cue-races-a-vote.md) | A late cue that reaches the stores as they vote can leave its break without a tag, or end it twice |
 | [late-parts-in-a-new-format-are-hidden](late-parts-in-a-new-format-are-hidden.md) | HLS hides parts in a new format that come after their segment's opening gap |
 | [late-copy-comes-too-late](late-copy-comes-too-late.md) | Some late copies are dropped once `retention` has passed |
+| [late-encoders-lose-the-live-window](late-encoders-lose-the-live-window.md) | Stores that start over 3.5 s before their encoders make gaps of the live window's spooled slots |
 | [long-starved-ffmpeg-loses-slots](long-starved-ffmpeg-loses-slots.md) | An ffmpeg that has not caught up in 90 s is ended, and the slots that it owed are lost |
 | [long-wait-for-an-anchor-loses-input](long-wait-for-an-anchor-loses-input.md) | A feed that waits for an anchor loses all but its last 3 minutes or 120 MB |
 | [lost-part-stalls-players](lost-part-stalls-players.md) | A part that every site loses stalls low-latency players |
-| [moved-channel-loses-its-backlog](moved-channel-loses-its-backlog.md) | A channel that is given to another encoder loses what the first had not yet delivered |
 | [restart-loses-an-unanchored-feed](restart-loses-an-unanchored-feed.md) | An encoder that restarts loses the feed that was waiting for an anchor |
 | [overload-stalls-too-many-channels](overload-stalls-too-many-channels.md) | As an overload begins, more channels stall than must |
 | [protected-slate-stalls-busy-players](protected-slate-stalls-busy-players.md) | On a busy machine, Shaka and dash.js can stall on a protected channel with a slate |
@@ -173,6 +173,7 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [copies-below-two-floors-unread](copies-below-two-floors-unread.md) | Copies below two sites' low watermarks were not read, and could be freed unarchived |
 | [cpix-rules-and-times-misread](cpix-rules-and-times-misread.md) | A CPIX file's rules and times were misread |
 | [cpix-signatures-unchecked](cpix-signatures-unchecked.md) | A CPIX file's signatures were not checked |
+| [crashed-encoders-backlog-is-given-up](crashed-encoders-backlog-is-given-up.md) | An encoder that crashed while it sent its backlog lost the rest of it |
 | [cue-acknowledged-before-the-sync](cue-acknowledged-before-the-sync.md) | An upload to an event track got 200 before its cue was on disk |
 | [cue-across-offset-step](cue-across-offset-step.md) | A cue that came before a new offset, and was due after it, missed its picture by the size of the step |
 | [cue-before-the-first-picture](cue-before-the-first-picture.md) | A restarted head end's first cue was placed by its old timestamps |
@@ -432,6 +433,7 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [move-onto-a-dead-store-is-not-mended](move-onto-a-dead-store-is-not-mended.md) | A planned move to a store that was known to be dead was not mended for two minutes |
 | [moved-archive-leaves-recordings-behind](moved-archive-leaves-recordings-behind.md) | Moving an archive lost what no other region had |
 | [moved-channel-loses-encoders](moved-channel-loses-encoders.md) | After a move by the manual, a channel with real encoders was all gaps |
+| [moved-channel-loses-its-backlog](moved-channel-loses-its-backlog.md) | A channel that was given to another encoder lost what the first had not yet delivered |
 | [moved-return-changes-nothing](moved-return-changes-nothing.md) | Moving a break's early end got 200 and changed nothing |
 | [moved-start-forgets-init-segments](moved-start-forgets-init-segments.md) | Moving a start made every store forget the init segments that it had confirmed |
 | [moved-track-marked-unfed](moved-track-marked-unfed.md) | After a move, gaps of a track that had had media were listed as H.264 and stereo |

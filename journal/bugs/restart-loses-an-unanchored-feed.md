@@ -4,6 +4,8 @@
 
 **Cause.** A feed with no anchor waits in memory. The spool holds only encoded segments.
 
-**Not built.** The encoder would have to spool the feed's bytes with their times of arrival. No fix has been tried.
+**Why a fix needs a new stored format.** The store is away, so only the encoder's own disk can carry the feed from one process to the next. A spool file holds an encoded segment under its slot's number.
+Without an anchor, neither that number nor the segment's first frame is known. After a jump no anchor exists yet. After a restart the encoder cannot tell alone whether the last one still holds, and a wrong guess would air media out of place.
+So the disk would have to hold the feed's bytes with their times of arrival, which no released format does. That was not built.
 
 **Test.** `TestAnEncoderThatRestartsKeepsTheFeedThatWaitedForAnAnchor` is marked, for the slots before the last restart.

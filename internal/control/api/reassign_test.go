@@ -119,3 +119,15 @@ func TestADeadStoreAndItsEncoderCanLeaveThePlanAfterMending(t *testing.T) {
 	c.admin().expect(200, "PATCH /v1/nodes", `{"a-store-0": null, "a-encoder-0": null, "a-store-9": {"from": null}}`)
 	c.expectAtFirstSite("b-store-0", "a-store-1", "a-encoder-1")
 }
+
+// It may hold the channel's backlog, and could not send that without the channel's record.
+func TestAChannelStaysInTheShareOfAnEncoderThatHasHadIt(t *testing.T) {
+	c := newCluster(t, planText(2, ""))
+	c.reassign(draft.Reassignment{Channel: "news", Encoder: "a-encoder-1"})
+	c.reassign(draft.Reassignment{Channel: "news", Encoder: "a-encoder-0"})
+	c.expectAtFirstSite("a-encoder-1", "a-store-0", "a-encoder-0")
+	plan := c.shareOf("a-store-0").Cluster(new(config.Cluster))
+	if !plan.MayHaveCut(0, plan.Channel("news"), plan.Encoder(0, "a-encoder-1")) {
+		t.Error("the store would not wait for that encoder")
+	}
+}

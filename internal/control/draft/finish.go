@@ -236,6 +236,9 @@ func tagsOf(r *state.Channel, ch *config.Channel, nodes *config.Topology) []stri
 		if ch.Encoders != "" {
 			tags = append(tags, state.EncodersTag(ch.Encoders))
 		}
+		for _, group := range state.EncoderGroups(r.Tags) { // an encoder that has had the channel may still hold its backlog
+			tags = append(tags, state.EncodersTag(config.GroupLabel(group)))
+		}
 	}
 	for site, name := range ch.Assigned.Encoders {
 		if name != "" {

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"strings"
 
+	"lockstep/internal/plan/config"
 	"lockstep/internal/plan/document"
 )
 
@@ -26,8 +27,18 @@ const (
 // GroupTag is on the channels that start in a group or move into it. It takes the group's label.
 func GroupTag(group string) string { return sharePrefix + "group:" + group }
 
-// EncodersTag is on the channels that a group's encoders may cut. It takes the group's label.
+// EncodersTag is on the channels that a group's encoders may cut, or may have cut. It takes the group's label.
 func EncodersTag(group string) string { return sharePrefix + "encoders:" + group }
+
+// EncoderGroups returns the groups whose EncodersTag is among some tags.
+func EncoderGroups(tags []string) (groups []string) {
+	for _, tag := range tags {
+		if label, is := strings.CutPrefix(tag, EncodersTag("")); is {
+			groups = append(groups, config.GroupNamed(label))
+		}
+	}
+	return groups
+}
 
 // LadderTag is on the channels that name a ladder.
 func LadderTag(name string) string { return "ladder:" + name }

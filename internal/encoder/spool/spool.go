@@ -113,6 +113,17 @@ func (s *Spool) Saved(key Key) (saved Slots, some bool) {
 	return nil, false
 }
 
+// Channels returns the names of those that have a slot.
+func (s *Spool) Channels() map[string]bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	names := map[string]bool{}
+	for key := range s.tracks {
+		names[key.Channel] = true
+	}
+	return names
+}
+
 // Newest returns the last segment of a track that Open found.
 func (s *Spool) Newest(key Key) Segment {
 	s.mu.Lock()

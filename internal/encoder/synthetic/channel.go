@@ -98,7 +98,7 @@ func (ch *channel) handOverAll(now time.Duration) {
 	}
 }
 
-// retire ends the uploads under way, and starts no more.
+// retire makes no more of the channel.
 func (ch *channel) retire() {
 	ch.handOverAll(0)
 	ch.out.Close()

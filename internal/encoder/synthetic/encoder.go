@@ -99,6 +99,7 @@ func (e *Encoder) Reconfigure(c *config.Cluster) {
 	site, node, found := Find(c, e.options.Name)
 	e.site, e.node = site, node
 	e.uploader.Terms = uploader.Terms{Keep: node.Keep, Window: c.Window, NoResends: node.Habits.NoResends, Chains: !node.Habits.Whole}
+	e.uploader.Follow(c, site, e.options.Name)
 	before, known := e.channels, e.byID
 	e.channels, e.byID = nil, map[uint64]*channel{}
 	for _, cfg := range c.Channels {
@@ -158,6 +159,7 @@ func (e *Encoder) Tick(now timeline.Instant) {
 	for _, ch := range e.channels {
 		ch.tick(now, awake)
 	}
+	e.uploader.SetHostTime(now.Wall)
 	e.uploader.Tick(now.Mono)
 	if awake && !e.node.Habits.NoProgressReports {
 		e.uploader.Report(now.Mono)

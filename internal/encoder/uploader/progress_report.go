@@ -28,6 +28,7 @@ func (c *Uploader) Report(now time.Duration) {
 	progressReports := map[*store][]wire.ProgressReport{}
 	for _, ch := range c.channels {
 		s := wire.ProgressReport{Channel: ch.topic.ID, Fingerprint: ch.topic.Fingerprint, Timed: ch.timed, Now: ch.sourceNow, Input: ch.input}
+		s.Former = ch.former != nil
 		s.Pending, s.Incomplete = make([][]wire.Pending, len(ch.tracks)), ch.incomplete()
 		s.Signals, s.Standby = ch.dueSignals()
 		for i, t := range ch.tracks {
@@ -44,6 +45,9 @@ func (c *Uploader) Report(now time.Duration) {
 			s.OnlyHereFrom = ch.onlyTo(to)
 			progressReports[to] = append(progressReports[to], s)
 		}
+	}
+	for _, name := range c.greets {
+		c.storeNamed(name).stateUntil = now + farewell
 	}
 	for _, s := range c.stores {
 		s.untilSilent = max(s.untilSilent-1, 0)

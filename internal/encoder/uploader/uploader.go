@@ -56,6 +56,9 @@ type Uploader struct {
 	channels []*Channel // in the order of their opening, so that a simulation replays
 	stores   []*store
 	stateAt  time.Duration
+	plan     *config.Cluster // nil before Follow
+	site     outcome.Site
+	greets   []string // see storesToGreet
 }
 
 // Channel is one channel's part of an Uploader.
@@ -72,6 +75,7 @@ type Channel struct {
 	tracks    []*Track
 	voters    voters
 	published [config.MaxTracks]config.Format // as stores have stated
+	former    *former                         // nil while the channel is made here
 
 	sourceNow   time.Duration
 	timed       bool
@@ -86,6 +90,10 @@ type Channel struct {
 // Open adds a channel. Call Route next.
 func (c *Uploader) Open(cfg *config.Channel) *Channel {
 	ch := &Channel{uploader: c, cfg: cfg, voters: newVoters(), topic: wire.Topic{ID: cfg.ID(), Fingerprint: cfg.Fingerprint()}}
+	if i := slices.IndexFunc(c.channels, func(other *Channel) bool { return other.former != nil && other.topic == ch.topic }); i >= 0 {
+		c.channels[i].former = nil // it has come back before its backlog has gone
+		return c.channels[i]
+	}
 	c.channels = append(c.channels, ch)
 	return ch
 }
@@ -121,8 +129,8 @@ func (ch *Channel) SetTime(sourceNow time.Duration, timed bool) {
 	ch.sourceNow, ch.timed, ch.current = sourceNow, timed, ch.cfg.Segment.Into(sourceNow)
 }
 
-// Close ends the channel's uploads under way, and starts no more.
-func (ch *Channel) Close() {
+// drop ends the channel's uploads under way, and starts no more.
+func (ch *Channel) drop() {
 	for _, t := range ch.tracks {
 		t.close()
 	}

@@ -40,6 +40,8 @@ type ProgressReport struct {
 	Feeds *anchor.Report
 	// Standby is as Signals, for the input that is not on air. A store that cannot tell the inputs apart does not read it.
 	Standby []cue.Signal
+	// Former says that the channel is now another encoder's, so that only Pending and the signals count. It needs outcome.Corrected.
+	Former bool
 }
 
 // Pending is the slots [From, To).
@@ -79,6 +81,9 @@ func codeProgressReport(c *codec.Coder, s *ProgressReport) {
 	codec.Optional(c, &s.Feeds, (*anchor.Report).Code)
 	if c.Later() {
 		cue.CodeSignals(c, &s.Standby)
+	}
+	if s.Former || c.Reading() && c.More() {
+		codec.Bool(c, &s.Former)
 	}
 	c.EndFrame(frame)
 }

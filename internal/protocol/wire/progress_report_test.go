@@ -8,7 +8,7 @@ import (
 )
 
 func FuzzProgressReports(f *testing.F) {
-	want := []ProgressReport{{Channel: 1, Fingerprint: 2, Timed: true, Now: time.Hour, Pending: [][]Pending{{{3, 5}, {7, 8}}, {{7, 8}}}, Incomplete: []Incomplete{{1, 7}}}}
+	want := []ProgressReport{{Channel: 1, Fingerprint: 2, Timed: true, Now: time.Hour, Pending: [][]Pending{{{3, 5}, {7, 8}}, {{7, 8}}}, Incomplete: []Incomplete{{1, 7}}, Former: true}}
 	body := AppendProgressReports(nil, want)
 	if got, err := ParseProgressReports(body); err != nil || !reflect.DeepEqual(got, want) {
 		f.Fatalf("got %+v, %v", got, err)

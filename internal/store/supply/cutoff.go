@@ -49,8 +49,12 @@ func (ch *Channel) ResentFrom() (from timeline.Slot, cutOff bool) {
 // the range, so one that has gone for good costs nothing while the others deliver.
 func (t *Track) mayBeKept(sp *slots.Span) bool {
 	from, cutOff := t.ch.ResentFrom()
-	mayHaveIt := cutOff && sp.To > from || t.mayBeSpooled(sp)
-	if !mayHaveIt || sp.Val.DisownedElsewhere || t.IsText() && t.ch.Lead().Ledger().At(sp.To-1) != nil || t.relieved(sp) {
+	return (cutOff && sp.To > from || t.mayBeSpooled(sp)) && !sp.Val.DisownedElsewhere && t.isWorthWaitingFor(sp)
+}
+
+// isWorthWaitingFor reports whether a copy from an encoder that is away could still spare a range its gap.
+func (t *Track) isWorthWaitingFor(sp *slots.Span) bool {
+	if t.IsText() && t.ch.Lead().Ledger().At(sp.To-1) != nil || t.relieved(sp) {
 		return false
 	}
 	others := sp.Val.Others()

@@ -51,7 +51,7 @@ func (t *Track) holdsUpLive(sp *slots.Span) bool {
 // store tells the outgoing voter no more, which may take it for cut off.
 func (t *Track) Disowned(sp *slots.Span) bool {
 	ch := t.ch
-	return ch.progressSource.From != "" && ch.spokeOf(sp) && !ch.progressSource.owes(t.Index, sp.From, sp.To)
+	return ch.progressSource.From != "" && ch.spokeOf(sp) && !ch.progressSource.owes(t.Index, sp.From, sp.To) && !t.comesFromFormer(sp)
 }
 
 // HearLack takes word that a site's new store has no copy, or passes that on to the site's outgoing voter.

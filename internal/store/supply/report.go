@@ -35,6 +35,8 @@ type ProgressReport struct {
 	Stalled bool
 	// Feeds is what the encoder observes of the channel's feeds, if it has any.
 	Feeds *anchor.Report
+	// Former says that the encoder no longer cuts the channel, and only sends its backlog. It is not the progress source.
+	Former bool
 }
 
 // Slots is the range [From, To).
@@ -42,7 +44,7 @@ type Slots = wire.Pending
 
 // Stated returns the progress report that the named encoder sent.
 func Stated(from string, sent wire.ProgressReport) ProgressReport {
-	st := ProgressReport{From: from, Feeds: sent.Feeds, Incomplete: sent.Incomplete, OnlyHereFrom: sent.OnlyHereFrom, Signals: sent.Signals, Pending: sent.Pending}
+	st := ProgressReport{From: from, Feeds: sent.Feeds, Incomplete: sent.Incomplete, OnlyHereFrom: sent.OnlyHereFrom, Signals: sent.Signals, Pending: sent.Pending, Former: sent.Former}
 	if sent.Timed {
 		st.Now = sent.Now
 	}
@@ -74,6 +76,9 @@ func (ch *Channel) Hear(st ProgressReport) {
 		return
 	}
 	ch.shared.noteLine(st.From, ch.Clock.Running()+policy.Patience(ch.Segment, false))
+	if ch.noteBacklog(&st); st.Former {
+		return
+	}
 	// An encoder that has only restarted has nothing to catch up on.
 	if ch.progressSource.Stalled || st.From != "" && (ch.statuses.own.Encoder == wire.EncoderStalled || ch.hasOverdue(&st)) {
 		ch.noteSignOfLife()
@@ -133,6 +138,7 @@ func (ch *Channel) owesMedia(st *ProgressReport, ago time.Duration) bool {
 
 // Dismiss says that an encoder no longer stands behind its progress reports.
 func (ch *Channel) Dismiss(encoder string) {
+	ch.dismissBacklog(encoder)
 	if ch.progressSource.From == encoder {
 		ch.progressSource.From = ""
 	}

@@ -2,7 +2,8 @@
 //
 // A gap is final, so a site must not say "no copy" of a slot that its encoder may yet send. [Track.Supply] gives the
 // answer for one range: the copy is expected, arriving, withheld or missing. It goes by the encoder's progress reports
-// (report.go), by the uploads under way (uploads.go), and by whether a silent encoder has died or is only cut off (cutoff.go).
+// (report.go), by the uploads under way (uploads.go), by whether a silent encoder has died or is only cut off (cutoff.go),
+// and by what earlier encoders have left (backlogs.go).
 // For example, a slot that is ten seconds overdue is still arriving if the last report lists it as pending.
 //
 // Each site tells the others how its encoder is doing in a status (statuses.go). [Track.Statuses] puts all three in the
@@ -34,6 +35,7 @@ type Channel struct {
 	tracks []*Track
 
 	progressSource   progressSource
+	backlogs         []backlog // at most one of each encoder
 	statuses         statuses
 	peerClockOffsets peerClockOffsets
 	settling         settling
@@ -82,9 +84,9 @@ func (ch *Channel) track(i uint8) *Track {
 	return ch.tracks[i]
 }
 
-// Reset forgets the tracks, and all but the encoder's last report, for a channel that has been wiped.
+// Reset forgets the tracks, and all but the encoders' last reports, for a channel that has been wiped.
 func (ch *Channel) Reset() {
-	*ch = Channel{Channel: ch.Channel, shared: ch.shared, progressSource: ch.progressSource}
+	*ch = Channel{Channel: ch.Channel, shared: ch.shared, progressSource: ch.progressSource, backlogs: ch.backlogs}
 }
 
 // Supply says where this site's own copies of an open range stand.
@@ -94,10 +96,11 @@ func (t *Track) Supply(sp *slots.Span) policy.Supply {
 	}
 	ch, last := t.ch, sp.To-1
 	late, gone := ch.Late(last), ch.progressSourceGone(last < ch.LiveFrom()) && !t.mayBeKept(sp)
-	pending := !gone && ch.progressSource.owes(t.Index, sp.From, sp.To)
-	isFilled := pending && ch.Cfg.Feed != nil && ch.Cfg.Feed.HasBackup() // the other input makes a short slot again
+	fromFormer, leftOnDisk := t.comesFromFormer(sp), t.mayBeLeftOnDisk(sp)
+	pending := !gone && ch.progressSource.owes(t.Index, sp.From, sp.To) || fromFormer
+	isFilled := fromFormer || pending && ch.Cfg.Feed != nil && ch.Cfg.Feed.HasBackup() // the other input makes a short slot again
 	ruledOut := sp.Val.Own() == slots.OwnShort && !isFilled || sp.From == last && t.Distrusted(&sp.Val, last) || t.OutOfStep(sp)
-	if t.textMissing(sp, late, pending) && (gone || ch.spokeAfter(ch.Cfg.Segment.Times(last)+ch.Cfg.Duration()/2)) && !t.MayRecover(sp.From) {
+	if t.textMissing(sp, late, pending) && (gone || ch.spokeAfter(ch.Cfg.Segment.Times(last)+ch.Cfg.Duration()/2)) && !t.MayRecover(sp.From) && !leftOnDisk {
 		return policy.Missing
 	}
 	pending = pending || t.IsText() && !gone && ch.owesPictures(sp.From, sp.To) // subtitles may come with those, however late
@@ -112,7 +115,7 @@ func (t *Track) Supply(sp *slots.Span) policy.Supply {
 		return policy.Withheld
 	case pending || t.Uploading(sp.From, sp.To):
 		return policy.Arriving
-	case late >= ch.Deadline() && (ch.spokeOf(sp) || gone):
+	case late >= ch.Deadline() && (ch.spokeOf(sp) || gone) && !leftOnDisk:
 		return policy.Missing
 	}
 	return policy.Expected

@@ -6,7 +6,6 @@ import (
 	"lockstep/internal/encoder/synthetic"
 	"lockstep/internal/ingest"
 	"lockstep/internal/plan/config"
-	"lockstep/test/openbug"
 )
 
 func TestAChannelThatMovesToAnotherEncoderKeepsItsBacklog(t *testing.T) {
@@ -27,9 +26,10 @@ func TestAChannelThatMovesToAnotherEncoderKeepsItsBacklog(t *testing.T) {
 			lost--
 		}
 	}
-	if lost > (made-taken)*len(w.ch.Tracks) {
-		t.Errorf("%d segments are missing, which is more than the store refused", lost)
-	} else if lost > 0 {
-		openbug.Expect(t, "moved-channel-loses-its-backlog", "are lost").Errorf("%d segments are lost", lost)
+	if lost > 0 {
+		t.Errorf("%d segments are lost", lost)
+	}
+	if w.run(4 * made * segment); len(w.stated) > 0 {
+		t.Errorf("with nothing left, it reports %+v", w.stated)
 	}
 }

@@ -1,0 +1,115 @@
+package uploader
+
+import (
+	"slices"
+	"time"
+
+	"lockstep/internal/outcome"
+	"lockstep/internal/plan/config"
+	"lockstep/internal/protocol/cue"
+	"lockstep/internal/protocol/wire"
+)
+
+// When the plan gives a channel to another of the site's encoders, this one may hold the only copies of some slots.
+// It is then the channel's former encoder: it makes nothing more, and sends and reports its backlog until that is gone.
+// Its reports say so, since a store takes its time and its inputs from the present encoder alone.
+
+// former is the state of such a channel. It has no maker, so the Uploader routes it and gives it the time.
+type former struct {
+	owedAt time.Duration // the source's time when it last had a backlog
+}
+
+// Follow gives the plan, before any channel is opened or closed for it. It takes up what an earlier process has left in the spool
+// of channels that are now another encoder's.
+func (c *Uploader) Follow(plan *config.Cluster, site outcome.Site, encoder string) {
+	c.plan, c.site, c.greets = plan, site, storesToGreet(plan, site, plan.Encoder(site, encoder))
+	open := map[uint64]bool{}
+	for _, ch := range slices.Clone(c.channels) {
+		open[ch.topic.Fingerprint] = true
+		if ch.former == nil {
+			continue
+		}
+		if cfg := ch.planned(); cfg != nil {
+			ch.Route(cfg, plan.Tenures(site, cfg))
+		} else {
+			ch.drop()
+		}
+	}
+	if c.Spool == nil {
+		return
+	}
+	spooled := c.Spool.Channels()
+	for _, cfg := range plan.Channels {
+		if spooled[cfg.Name] && !open[cfg.Fingerprint()] && plan.EncoderOf(site, cfg) != encoder && cfg.MayHaveFormerEncoders() {
+			ch := c.Open(cfg)
+			ch.Route(cfg, plan.Tenures(site, cfg))
+			ch.Close()
+		}
+	}
+}
+
+// storesToGreet returns those that wait for this encoder's word when they start, though it may have no channel for them.
+func storesToGreet(plan *config.Cluster, site outcome.Site, self *config.Encoder) (names []string) {
+	for _, cfg := range plan.Channels {
+		if self == nil || !plan.MayHaveCut(site, cfg, self) {
+			continue
+		}
+		for _, tenure := range plan.Tenures(site, cfg) {
+			if tenure.Store != "" && !slices.Contains(names, tenure.Store) {
+				names = append(names, tenure.Store)
+			}
+		}
+	}
+	return names
+}
+
+// planned returns the channel as the plan has it, or nil if a backlog is of no use.
+func (ch *Channel) planned() *config.Channel {
+	if plan := ch.uploader.plan; plan != nil {
+		if cfg := plan.Channel(ch.cfg.Name); cfg != nil && cfg.Fingerprint() == ch.topic.Fingerprint && cfg.MayHaveFormerEncoders() {
+			return cfg
+		}
+	}
+	return nil
+}
+
+// Close says that no more of the channel is made. Its complete segments are still sent, if the plan has it.
+func (ch *Channel) Close() {
+	cfg := ch.planned()
+	for _, t := range ch.tracks {
+		t.abandon(func(p *parcel) bool { return p.State != Complete })
+	}
+	if cfg == nil || !ch.hasBacklog() {
+		ch.drop()
+		return
+	}
+	wasOnAir := map[cue.Signal]bool{}
+	for _, s := range ch.signals {
+		wasOnAir[s] = ch.isOnAir(s)
+	}
+	ch.spooledCues.wasOnAir, ch.Observe, ch.Hear, ch.OnAir = wasOnAir, nil, nil, nil
+	ch.former, ch.input = &former{owedAt: ch.sourceNow}, wire.InputState{}
+	ch.Route(cfg, ch.uploader.plan.Tenures(ch.uploader.site, cfg))
+}
+
+func (ch *Channel) hasBacklog() bool {
+	return slices.ContainsFunc(ch.tracks, func(t *Track) bool {
+		return len(t.parcels) > 0 || len(t.late.parcels) > 0 || len(t.spooled.onlyOnDisk) > 0
+	})
+}
+
+// SetHostTime is SetTime for the channels that have no maker, and ends those that are done. Call it before each Tick.
+func (c *Uploader) SetHostTime(wall time.Time) {
+	for i := len(c.channels) - 1; i >= 0; i-- {
+		ch := c.channels[i]
+		if ch.former == nil {
+			continue
+		}
+		ch.SetTime(wall.Sub(ch.cfg.Epoch), false)
+		if ch.hasBacklog() {
+			ch.former.owedAt = ch.sourceNow
+		} else if (ch.sourceNow - ch.former.owedAt).Abs() > signalLingers {
+			ch.drop()
+		}
+	}
+}

@@ -1,0 +1,81 @@
+package supply
+
+import (
+	"slices"
+	"time"
+
+	"lockstep/internal/plan/config"
+	"lockstep/internal/store/policy"
+	"lockstep/internal/store/slots"
+)
+
+// Lockstep's encoder keeps what it owes on disk. So its backlog outlasts its process, and its place as the channel's encoder.
+// One that is sending such a backlog is waited for as the progress source is. One that is away is waited for as an absent site is:
+// for wait_for_site, and only if live does not need the range.
+
+// backlog is what one encoder last said that it owes of a channel.
+type backlog struct {
+	report    ProgressReport
+	heardAt   time.Duration // running time
+	dismissed bool          // it has hung up, or posted again without the channel
+}
+
+// noteBacklog takes the pending slots of a report that an encoder has made itself.
+func (ch *Channel) noteBacklog(st *ProgressReport) {
+	if st.From == "" {
+		return
+	}
+	ch.backlogs = slices.DeleteFunc(ch.backlogs, func(b backlog) bool {
+		return b.report.From == st.From || ch.Clock.RanSince(b.heardAt) >= ch.Cluster.WaitForSite
+	})
+	ch.backlogs = append(ch.backlogs, backlog{report: ProgressReport{From: st.From, Pending: st.Pending}, heardAt: ch.Clock.Running()})
+}
+
+func (ch *Channel) dismissBacklog(encoder string) {
+	for i := range ch.backlogs {
+		if b := &ch.backlogs[i]; b.report.From == encoder {
+			b.dismissed = true
+		}
+	}
+}
+
+// hasBacklog reports whether an encoder other than the progress source owes some of a range, and meets a condition.
+func (t *Track) hasBacklog(sp *slots.Span, meets func(*backlog) bool) bool {
+	for i := range t.ch.backlogs {
+		if b := &t.ch.backlogs[i]; b.report.From != t.ch.progressSource.From && b.report.owes(t.Index, sp.From, sp.To) && meets(b) {
+			return true
+		}
+	}
+	return false
+}
+
+// comesFromFormer reports whether an encoder that no longer cuts the channel is speaking, and owes some of a range.
+func (t *Track) comesFromFormer(sp *slots.Span) bool {
+	return t.hasBacklog(sp, func(b *backlog) bool {
+		return !b.dismissed && t.ch.Clock.RanSince(b.heardAt) < policy.Patience(t.ch.Segment, false)
+	})
+}
+
+// mayBeLeftOnDisk reports whether a range waits for an encoder that is away: one that owed it when it last spoke,
+// or one that may have cut the channel before the store's start.
+func (t *Track) mayBeLeftOnDisk(sp *slots.Span) bool {
+	ch, last := t.ch, sp.To-1
+	owed := t.hasBacklog(sp, func(b *backlog) bool {
+		return ch.Clock.RanSince(b.heardAt) < ch.Cluster.WaitForSite && (!b.dismissed || !ch.shared.hasSpoken(b.report.From))
+	})
+	unknown := ch.Clock.Running() < ch.Cluster.WaitForSite && ch.Late(last) >= ch.Clock.Uptime() && len(ch.Cluster.Sites[ch.Site].Encoders) > 1
+	if !owed && !unknown || !t.isWorthWaitingFor(sp) {
+		return false
+	}
+	if last >= ch.WindowFrom() || t.HoldsUpPeriod(sp) {
+		return unknown && ch.Clock.Running() < policy.Comeback && ch.awaitsFormer()
+	}
+	return owed || ch.awaitsFormer()
+}
+
+// awaitsFormer reports whether an encoder that may have had the channel has yet to speak.
+func (ch *Channel) awaitsFormer() bool {
+	return slices.ContainsFunc(ch.Cluster.Sites[ch.Site].Encoders, func(e config.Encoder) bool {
+		return !ch.shared.hasSpoken(e.Name) && ch.Cluster.MayHaveCut(ch.Site, ch.Cfg, &e)
+	})
+}
