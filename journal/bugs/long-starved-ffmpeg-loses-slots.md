@@ -5,5 +5,6 @@
 **Cause.** The input that waits is in memory, and each backlog keeps an ffmpeg, so both are bounded.
 
 **Not built.** Saving that input on disk, and encoding it once there is time. No fix has been tried.
+Sparing an ffmpeg that still makes frames would gain little. One that needs over 90 s for a backlog of 20 s runs at under a quarter of real time, so later backlogs pile up and pass the bound on their number.
 
 **Test.** `TestAnFFmpegThatIsStarvedForMinutesLosesNoSlot` is marked, for the slots that the one ffmpeg owed.

@@ -5,6 +5,7 @@ In the test, timestamps jump while the sites are apart for 200 s. Every encoder 
 
 **Cause.** Frames that have no anchor cannot be encoded, so they wait in memory and never reach the spool. The oldest are dropped at either bound. Above about 5 Mbit/s, the size comes first.
 
-**Tried.** Nothing. A fix would keep the input itself on disk, and let an anchor reach back as far.
+**Not built.** The wait has no bound and memory has, so a fix must keep the input itself on disk. A scratch file that no later process reads would need no stored format.
+But the transcoder does no I/O, and hands its whole backlog to its runs in one step, so it would have to read that back as each run starts. The voters would also have to let an anchor reach back as far. No fix has been tried.
 
 **Test.** `TestAJumpLosesNoSlotThoughTheVotersStayApartForMinutes` is marked. It fails if a slot of the last 3 minutes is lost. It does not reach the bound on size.
