@@ -306,7 +306,7 @@ func TestNoLateCopyIsConfirmedThatIsOnNoDisk(t *testing.T) {
 			huge.Size = loans.MaxBytes / 2
 			_ = r.hosts[0].Lend(Ref{Channel: r.ch, Slot: 104}, Loan{Value: huge}, initSegment, r.now)
 		},
-		"it is past the retention": func(r *trio) { r.cluster.Retention = 10 * time.Second },
+		"its channel's end is past the retention": func(r *trio) { r.cluster.Retention, r.ch.End = 10*time.Second, 106 },
 	} {
 		r := withGaps(t)
 		r.ch.External = true

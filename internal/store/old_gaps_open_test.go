@@ -1,18 +1,19 @@
 package store
 
 import (
+	"errors"
 	"testing"
 
 	"lockstep/test/openbug"
 )
 
-func TestAnOutsideEncoderFillsAGapThatIsPastTheRetention(t *testing.T) {
+func TestAGapIsFilledThoughItsChannelsEndIsPastTheRetention(t *testing.T) {
 	r := afterALongCut(t)
-	r.ch.External = true
+	r.ch.External, r.ch.End = true, 110
 	switch keep, err := r.hosts[0].Begin(Ref{Channel: r.ch, Slot: 105}, r.now); {
-	case err != nil:
-		openbug.Expect(t, "late-copy-comes-too-late", "past the retention").Errorf("it is refused: %v", err)
+	case errors.Is(err, ErrNotKept):
+		openbug.Expect(t, "ended-channel-takes-no-late-copy", "past the retention").Errorf("it is refused: %v", err)
 	case !keep:
-		t.Error("it is confirmed, and not kept")
+		t.Errorf("it is not kept, and gets %v", err)
 	}
 }

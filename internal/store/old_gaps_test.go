@@ -64,11 +64,61 @@ func TestAnEncoderThatKeepsForLongerThanTheRetentionFillsOldGaps(t *testing.T) {
 	a.expectOffered(105, "kept")
 }
 
-func TestAnOutsideEncodersCopyOfAForgottenGapIsNotConfirmed(t *testing.T) {
+// afterALongOutage is afterALongCut for a channel with outside encoders. Its gaps from slot 101 on are older than max_source_skew too.
+func afterALongOutage(t *testing.T) *trio {
 	r := afterALongCut(t)
 	r.ch.External = true
-	if keep, err := r.hosts[0].Begin(Ref{Channel: r.ch, Slot: 105}, r.now); keep || !errors.Is(err, ErrNotKept) {
-		t.Errorf("the host is told %t, %v", keep, err)
+	r.feed(2 * r.cluster.MaxSourceSkew)
+	return r
+}
+
+func TestAnOutsideEncoderFillsAGapThatIsPastTheRetention(t *testing.T) {
+	r := afterALongCut(t)
+	r.ch.External = true
+	r.hosts[0].sendLate(105, "kept")
+	r.hosts[0].expectOffered(105, "kept")
+}
+
+func TestAnOutsideEncodersBacklogIsKeptAtAnyAge(t *testing.T) {
+	r := afterALongOutage(t)
+	for n := timeline.Slot(102); n < 125; n++ {
+		r.hosts[0].sendLate(n, "kept")
+		r.run(r.ch.Duration() / 4)
+	}
+	r.feed(15 * time.Second)
+	for n := timeline.Slot(102); n < 125; n++ {
+		if !r.hosts[1].holdsLate(n, "kept") {
+			t.Errorf("slot %d is not at a second site", n)
+		}
+	}
+}
+
+func TestAClockThatIsSlowByMoreThanTheRetentionLeavesNoLateCopy(t *testing.T) {
+	for name, from := range map[string]timeline.Slot{"over gaps": 102, "from slots that are none": 96} {
+		r := afterALongOutage(t)
+		a, to := r.hosts[0], from
+		for ; to < from+7; to++ {
+			if to > 100 {
+				a.sendLate(to, "pictures of now")
+			} else if _, err := a.Begin(Ref{Channel: r.ch, Slot: to}, r.now); !errors.Is(err, ErrOutOfTime) {
+				t.Fatalf("%s: slot %d gets %v", name, to, err)
+			}
+			r.feed(r.ch.Duration())
+		}
+		r.feed(15 * time.Second)
+		r.expectNoLate(from, to, "pictures of now")
+	}
+}
+
+func TestAClockThatStaysSlowByMoreThanTheRetentionIsRefused(t *testing.T) {
+	r := afterALongOutage(t)
+	a := r.hosts[0]
+	for n := timeline.Slot(102); n < 117; n++ {
+		a.sendLate(n, "pictures of now")
+		r.feed(r.ch.Duration())
+	}
+	if keep, err := a.Begin(Ref{Channel: r.ch, Slot: 117}, r.now); keep || !errors.Is(err, ErrTooLate) {
+		t.Errorf("its sixteenth upload gets %t, %v", keep, err)
 	}
 }
 

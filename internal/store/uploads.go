@@ -19,10 +19,13 @@ func (s *Store) Begin(ref Ref, now timeline.Instant) (keep bool, err error) {
 	}
 	ch, n := t.ch, ref.Slot
 	earliest := ch.SlotAt(ch.HostNow()-s.cluster.MaxSourceSkew) - 1
+	isOld, isExpired := n < min(earliest, ch.LiveFrom()), n < ch.ExpiredBelow()
+	isSlow := isExpired && t.lateCopies.NotePace(n, isOld) // before any refusal, since slots that are no gaps show the pace too
+	fills := !isSlow && t.lateCopies.TakesExpired(n)
 	switch {
-	case t.lateCopies.TakesExpired(n):
+	case fills && ch.supply.EncoderReports(): // another encoder's upload also shows that it has input
 		return t.lateCopies.Begin(n)
-	case n > ch.latestUpload(), n < min(earliest, ch.LowWatermark.Below, ch.LiveFrom()):
+	case n > ch.latestUpload(), isOld && n < ch.LowWatermark.Below && !fills:
 		return false, fmt.Errorf("%w: it is slot %d, and this site is at slot %d; timestamps count from the channel's epoch, %s",
 			ErrOutOfTime, n, ch.Slot(), ch.Cfg.Epoch.UTC().Format(time.RFC3339))
 	case n >= ch.Cfg.End && ch.voters.End() == 0 && ch.Late(ch.Cfg.End-1) > 0 && ch.MembershipAt(ch.Cfg.End-1).Mine:
@@ -38,6 +41,9 @@ func (s *Store) Begin(ref Ref, now timeline.Instant) (keep bool, err error) {
 	if !t.IsText() {
 		ch.supply.NoteInput()
 	}
+	if n < ch.LowWatermark.Below && fills {
+		return t.lateCopies.Begin(n)
+	}
 	if n < ch.LowWatermark.Below && t.IsGap(n) && ch.LateCopies.IsNowhere(t.LateKey(n)) && !ch.EncoderResends() {
 		return false, ErrNotKept
 	}
@@ -48,9 +54,10 @@ func (s *Store) Begin(ref Ref, now timeline.Instant) (keep bool, err error) {
 	if !ch.Cfg.Trusts(s.site, n) || !ch.Cfg.Carries(ref.Track, n) {
 		return false, nil
 	}
-	isOld := n < min(earliest, ch.LiveFrom())
-	isSlow := t.lateCopies.NotePace(n, isOld)
-	if t.lateCopies.Takes(n) {
+	if !isExpired {
+		isSlow = t.lateCopies.NotePace(n, isOld)
+	}
+	if fills || t.lateCopies.Takes(n) {
 		if isOld {
 			ch.report.NoteOldUpload()
 		}

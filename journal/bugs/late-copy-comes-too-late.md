@@ -1,12 +1,16 @@
-# Some late copies are dropped once `retention` has passed (open)
+# An outside encoder's late copies were refused once `retention` had passed
 
 **Found by** the model that made stores [remember their gaps](absent-store-drops-confirmed-copies.md).
 
-**How it shows.** An outside encoder that resends a gap's segment after the retention gets 400. So does Lockstep's own, once the channel's end is that old too.
-A store that returns after 512 later runs of gaps on a track drops its copies, and `status` reports that. Clips keep the gaps.
+**How it showed.** An outside encoder that resent a gap's segment after the retention got 400, and clips kept the gap.
 
-**Cause.** So old an upload may be from a slow clock, and an ended channel may be archived at any moment.
+**Cause.** So old an upload may be from a slow clock, and only uploads within the retention were [judged by their pace](slow-clock-fills-gaps-in-clips.md).
 
-**Not tried.** Judging such uploads [by their pace](slow-clock-fills-gaps-in-clips.md), as is done within the retention.
+**Fix.** They are judged so at any age. The pace also counts the old uploads that are refused, or a slow clock would pass for a backlog at each short gap.
 
-**Test.** `TestAnOutsideEncoderFillsAGapThatIsPastTheRetention` is marked. The upload must be refused if it is not kept.
+A channel that ended so long ago is [a bug of its own](ended-channel-takes-no-late-copy.md).
+
+**Cost.** An encoder whose clock is behind by more than the retention now gets 200 for up to 15 segments of old gaps before it gets 400, as one that is less far behind does.
+
+**Tests.** `TestAnOutsideEncoderFillsAGapThatIsPastTheRetention`, `TestAnOutsideEncodersBacklogIsKeptAtAnyAge`, `TestAClockThatIsSlowByMoreThanTheRetentionLeavesNoLateCopy` and `TestAClockThatStaysSlowByMoreThanTheRetentionIsRefused`.
+`TestNoLateCopyIsConfirmedThatIsOnNoDisk` demanded the refusal, and now does so for an ended channel.

@@ -15,11 +15,11 @@ import (
 // Takes reports whether the slot is a gap inside the retention.
 func (t *Track) Takes(n timeline.Slot) bool { return t.IsGap(n) && n >= t.ch.ExpiredBelow() }
 
-// TakesExpired is Takes for a gap that is past the retention. Only an encoder that states its time is believed so late, since another's
-// clock may be slow. A channel whose end is past the retention may be archived at any moment, and takes none.
+// TakesExpired is Takes for a gap that is past the retention. An outside encoder's copy is judged by its pace, as any old one is,
+// and Lockstep's once it has stated its time. A channel whose end is past the retention may be archived at any moment, and takes none.
 func (t *Track) TakesExpired(n timeline.Slot) bool {
 	ch := t.ch
-	return t.IsGap(n) && n < ch.ExpiredBelow() && ch.ExpiredBelow() < ch.Cfg.End && ch.supply.EncoderReports() &&
+	return t.IsGap(n) && n < ch.ExpiredBelow() && ch.ExpiredBelow() < ch.Cfg.End && (ch.supply.EncoderReports() || !ch.Cfg.IsCutByCluster()) &&
 		ch.Cfg.Trusts(ch.Site, n) && !ch.TakenDown.Has(n)
 }
 
