@@ -4,7 +4,7 @@
 
 **Cause.** A site goes on saying for a few slots that it has another programme. Its copy then ranks level with a healthy site's equal one, and the wait looked at only one of the two.
 
-**Fix.** Stores wait for a lagging encoder only if every copy so far is of another programme.
+**Fix.** Stores wait for a lagging encoder only if the best copies so far are all of another programme. At first [any copy counted](fill-lets-another-programme-air.md).
 
 **Cost.** None.
 

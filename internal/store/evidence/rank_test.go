@@ -86,17 +86,18 @@ func TestHowLongTheThirdSiteIsAwaited(t *testing.T) {
 		latest e
 		want   Wait
 	}{
-		"two agree":                   {Set{good, good}, good, NoWait},
-		"two good scores":             {Set{scored(90), scored(70)}, scored(90), NoWait},
-		"one alone":                   {Set{good}, good, CheckWait},
-		"one score alone":             {Set{scored(90)}, scored(90), BriefWait},
-		"one alone that lost before":  {Set{measured(5, e{Losses: 1})}, good, LongWait},
-		"one is black":                {Set{good, black}, good, CheckWait},
-		"two differ only in size":     {Set{good, other}, good, LongWait},
-		"two have gone black":         {Set{black, black}, good, LongWait},
-		"two poor scores":             {Set{scored(10), scored(10)}, scored(90), LongWait},
-		"the programme is black":      {Set{black, black}, black, BriefWait},
-		"two have the inactive input": {Set{backup, backup}, good, GapWait},
+		"two agree":                         {Set{good, good}, good, NoWait},
+		"two good scores":                   {Set{scored(90), scored(70)}, scored(90), NoWait},
+		"one alone":                         {Set{good}, good, CheckWait},
+		"one score alone":                   {Set{scored(90)}, scored(90), BriefWait},
+		"one alone that lost before":        {Set{measured(5, e{Losses: 1})}, good, LongWait},
+		"one is black":                      {Set{good, black}, good, CheckWait},
+		"two differ only in size":           {Set{good, other}, good, LongWait},
+		"two have gone black":               {Set{black, black}, good, LongWait},
+		"two poor scores":                   {Set{scored(10), scored(10)}, scored(90), LongWait},
+		"the programme is black":            {Set{black, black}, black, BriefWait},
+		"two have the inactive input":       {Set{backup, backup}, good, GapWait},
+		"another programme outranks a fill": {Set{measured(5, e{OtherProgramme: true}), backup}, good, ProgrammeWait},
 	} {
 		known := Case{Set: c.set, Ranking: Rank(c.set, 0), Expected: 0b111, Latest: Set{2: c.latest}}
 		if got := known.Awaits(2); got != c.want {

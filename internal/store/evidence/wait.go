@@ -33,7 +33,7 @@ const (
 	BriefWait                 // it could, but nothing suggests so
 	CheckWait                 // no second site has the best copy's payload, and a site cannot see all of its own damage
 	LongWait                  // the best copy so far is suspect
-	ProgrammeWait             // every copy so far is of another programme, and that site's last was not
+	ProgrammeWait             // the best copies so far are all of another programme, and that site's last was not
 	GapWait                   // the best copy so far may only fill what would be a gap
 )
 
@@ -66,9 +66,14 @@ func (c *Case) best() (best outcome.Evidence, stated int) {
 	return best, stated
 }
 
-// hasProgramme reports whether some site with the channel's programme has a copy.
+// hasProgramme reports whether a site with the channel's programme has one of the best copies.
 func (c *Case) hasProgramme() bool {
-	return slices.ContainsFunc(c.Set[:], func(e outcome.Evidence) bool { return e.Stated() && !e.OtherProgramme })
+	for site, e := range c.Set {
+		if e.Stated() && !e.OtherProgramme && c.Ranking[site].Level == 0 {
+			return true
+		}
+	}
+	return false
 }
 
 // hasRivals reports whether the best copy is level with one of another payload, so that only a third site can say which is damaged.
