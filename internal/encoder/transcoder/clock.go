@@ -69,12 +69,12 @@ func (f *feed) observe(u mpegts.Unit) {
 			f.say("the feed's timestamps jumped, or its delay did; its frames are kept until the stores give it an anchor", "by", jump.Round(time.Millisecond))
 		}
 		f.carryCues(u.DTS)
-		f.discardEarly(func(anchor.Anchor) bool { return true })
+		f.leaveTimeBase()
 		f.cutRuns()
 		for range len(f.kept.events) {
 			f.handle(f.kept.pop(), false)
 		}
-		f.anchors, f.past, c.reached = nil, kept{}, 0
+		f.anchors, f.past = nil, kept{}
 		f.out.ReportSoon()
 	}
 	if f.isObserved() {

@@ -15,7 +15,16 @@ type early struct {
 	deliver func()
 }
 
-func (r *Run) isEarly() bool { return r.anchor.From > r.feed.clock.reached }
+func (r *Run) isEarly() bool { return !r.outlived && r.anchor.From > r.feed.clock.reached }
+
+// leaveTimeBase is called at a jump. The runs that were not early go on to finish their slots, whatever the next time base has reached.
+func (f *feed) leaveTimeBase() {
+	f.discardEarly(func(anchor.Anchor) bool { return true })
+	for _, r := range f.runs {
+		r.outlived = !r.isEarly()
+	}
+	f.clock.reached = 0
+}
 
 // emit hands some of a run's output to the uploader, now or when its anchor takes over.
 func (r *Run) emit(deliver func()) {

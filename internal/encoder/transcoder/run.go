@@ -63,10 +63,11 @@ type Run struct {
 
 	gaveAt, cutAt time.Duration // when ffmpeg last gave a frame, and when its input ended
 
-	yields bool // its later slots to another, since it has fallen behind
-	ending bool // it gets no more input
-	exited bool // its ffmpeg has
-	over   bool // it makes no more slots
+	outlived bool // its time base, having been reached in it
+	yields   bool // its later slots to another, since it has fallen behind
+	ending   bool // it gets no more input
+	exited   bool // its ffmpeg has
+	over     bool // it makes no more slots
 }
 
 // input is one stream as a run has read it. Frames in [from, to) have come whole, but for the holes; to counts once the run is ending.

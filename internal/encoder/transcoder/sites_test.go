@@ -146,7 +146,7 @@ func (all *sites) run(slot, frame int) {
 func (all *sites) step(i int) {
 	p, now, scene := all.at[i], all.now(i), all.scene(i)
 	p.ffmpegs = slices.DeleteFunc(p.ffmpegs, func(c *concealer) bool {
-		finished := c.finished
+		finished := c.finished && !c.paused
 		c.work(now)
 		return finished
 	})
