@@ -8,3 +8,6 @@ No node can tell them apart before promise 5 makes it list the splice's slot. In
 **What the product does.** The break [runs on until its last picture](stall-ends-a-break-early.md), and encoders log that the feed stalled in it.
 
 **Test.** `TestABreakEndsAtItsPictureThoughItsFeedStalls` demands one break, at the cue's first time. It replaces the marked test.
+
+**The same holds for an end.** A break that runs out early in a stall ends on that gap, before its last pictures, since they may as well have been lost. A model-run test saw that on real processes, with a break of 6 s and a stall of 10 s.
+`TestABreakThatRunsOutInAStallEndsOnceAndOnTime` demands that it ends once.

@@ -19,7 +19,7 @@ type heardCue struct {
 	section string
 	timed   bool          // it names its picture; any other is due as it arrives
 	due     timeline.PTS  // that picture's
-	lasts   timeline.PTS  // its break, if it starts just one and says so
+	lasts   timeline.PTS  // its longest break, if it says so
 	heard   timeline.PTS  // the decode time of the picture before it
 	waited  time.Duration // since that came
 	doubted int           // so many more pictures must show that it is of this time base
@@ -38,8 +38,8 @@ func (f *feed) hearCue(section []byte) {
 		return
 	}
 	c := heardCue{section: string(section), timed: parsed.Timed, due: parsed.Time, heard: f.clock.lastDTS, waited: f.now.Mono - f.clock.at}
-	if a := parsed.Actions[0]; len(parsed.Actions) == 1 && a.Verb == scte35.Out {
-		c.lasts = timeline.PTS(min(a.Duration, cue.Ticks(cue.Longest)))
+	if c.timed || !slices.ContainsFunc(f.cues, func(running heardCue) bool { return running.section == c.section }) {
+		c.lasts = timeline.PTS(min(parsed.Longest(), cue.Ticks(cue.Longest)))
 	}
 	if c.timed && f.clock.begun && (c.waited > picturesPause || !c.suits(c.heard)) {
 		c.doubted = 2 // the first may be an old one, which only the start of the next has ended
@@ -57,6 +57,14 @@ func (c *heardCue) suits(dts timeline.PTS) bool {
 	return -soundSkew < notice && notice < time.Minute
 }
 
+// runsOut returns the timestamp at which the cue's break does.
+func (c *heardCue) runsOut() timeline.PTS {
+	if c.timed {
+		return c.due + c.lasts
+	}
+	return c.heard + c.lasts
+}
+
 // mostHeardCues leaves room for each of the signals that a store keeps to be repeated.
 const mostHeardCues = 4 * cue.MaxSignals
 
@@ -69,7 +77,7 @@ func (f *feed) stateCues() {
 	pending := f.cues[:0]
 	for _, c := range f.cues {
 		f.stateCue(&c)
-		if c.doubted > 0 || c.timed && mpegts.Between(f.clock.lastDTS, c.due+c.lasts) > 0 {
+		if c.doubted > 0 || (c.timed || c.lasts > 0) && mpegts.Between(f.clock.lastDTS, c.runsOut()) > 0 {
 			pending = append(pending, c)
 		}
 	}
@@ -89,12 +97,12 @@ func (f *feed) stateCue(c *heardCue) {
 		return
 	}
 	s := cmp.Or(c.stated, cue.Signal{Section: c.section, At: heard + c.waited, Sent: c.sent, Source: cue.SourceOf(f.which)})
-	if c.timed {
-		if c.stated.IsZero() || mpegts.Between(f.clock.lastDTS, c.due) >= 0 {
-			s.At = f.placeSplice(c.due)
-		}
+	if c.timed && (c.stated.IsZero() || mpegts.Between(f.clock.lastDTS, c.due) >= 0) {
+		s.At = f.placeSplice(c.due)
+	}
+	if c.lasts > 0 {
 		c.ends = cmp.Or(c.ends, s.At+mpegts.Between(0, c.lasts))
-		if ends := f.placeSplice(c.due + c.lasts); c.lasts > 0 && ends > c.ends+leap {
+		if ends := f.placeSplice(c.runsOut()); ends > c.ends+leap {
 			s.Ends = ends
 		}
 		if s.Ends != c.stated.Ends && !c.stated.IsZero() && c.stated.At < f.sourceNow() {
@@ -136,7 +144,7 @@ func (f *feed) carryCues(first timeline.PTS) {
 	switch {
 	case !f.clock.begun:
 		for i, c := range f.cues {
-			f.cues[i] = heardCue{section: c.section, timed: c.timed, due: c.due, heard: first}
+			f.cues[i] = heardCue{section: c.section, timed: c.timed, due: c.due, lasts: c.lasts, heard: first}
 		}
 	case step <= 0 || step > f.now.Mono-f.clock.at+leap:
 		f.cues = slices.DeleteFunc(f.cues, func(c heardCue) bool {

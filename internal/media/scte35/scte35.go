@@ -124,6 +124,16 @@ func Parse(b []byte) (s Section, err error) {
 	return s, nil
 }
 
+// Longest returns the greatest Duration of the breaks that the section starts.
+func (s Section) Longest() (ticks int64) {
+	for _, a := range s.Actions {
+		if a.Verb == Out {
+			ticks = max(ticks, a.Duration)
+		}
+	}
+	return ticks
+}
+
 func (a Action) passes() bool { return a.Verb == Pass }
 
 // pass has the section passed on, under the first event id that asks for it.

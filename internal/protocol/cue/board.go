@@ -185,7 +185,11 @@ type step struct {
 
 func (h heard) steps() (all []step) {
 	for _, a := range h.parsed.Actions {
-		all = append(all, step{Signal: h.Signal, Action: a, timed: h.parsed.Timed})
+		s := step{Signal: h.Signal, Action: a, timed: h.parsed.Timed}
+		if a.Duration < h.parsed.Longest() {
+			s.Ends = 0
+		}
+		all = append(all, s)
 	}
 	return all
 }
@@ -271,6 +275,9 @@ func (s step) outlasts(running Break, planned time.Duration) bool {
 	return (s.timed || atItsEnd) && s.At+planned > running.end()+sameSpliceWithin || atItsEnd && planned == 0
 }
 
+// isFor reports whether a step is the hearing by which a break was started. One with no time of its own may be a later repeat.
+func (s step) isFor(one Break) bool { return s.timed || (s.At-one.Start).Abs() < sameSpliceWithin }
+
 // start adds a break, unless the event has one at that time already. It ends any other that has no end.
 func (b *Board) start(s step) {
 	planned := s.planned()
@@ -293,7 +300,7 @@ func (b *Board) start(s step) {
 		b.breaks = append(b.breaks, fresh)
 	}
 	// After a stall, it runs on until its last picture has aired, or its input leaves the air.
-	if one := &b.breaks[slices.IndexFunc(b.breaks, func(known Break) bool { return repeats(known) || known.Is(fresh) })]; one.Out == s.Section && one.End == 0 {
+	if one := &b.breaks[slices.IndexFunc(b.breaks, func(known Break) bool { return repeats(known) || known.Is(fresh) })]; one.Out == s.Section && one.End == 0 && s.isFor(*one) {
 		if ends := b.onAirUntil(s.Source, one.end(), s.Ends); ends > one.end() {
 			one.End = min(ends, one.Start+Longest)
 		}
@@ -301,7 +308,7 @@ func (b *Board) start(s step) {
 }
 
 // finish ends the break that a return is for: its own event's, or else the latest of its type, since many
-// sources give a return an id of its own. Only its own event's may it make longer, and only while that runs.
+// sources give a return an id of its own. Only its own event's may it make longer, and only while that runs and its input is on air.
 func (b *Board) finish(s step) {
 	var found *Break
 	for i := range b.breaks {
@@ -315,7 +322,13 @@ func (b *Board) finish(s step) {
 			found = one
 		}
 	}
-	if found != nil && !found.Closed() && found.In == "" {
+	switch {
+	case found == nil || found.Closed() || found.In != "":
+	case s.At > found.end() && !s.standIn && !b.isOnAir(s.Source, s.At) && !b.hasTwin(s, 0):
+		if ends := b.onAirUntil(s.Source, found.end(), s.At); ends > found.end() {
+			found.End = min(ends, found.Start+Longest)
+		}
+	default:
 		found.End, found.In = min(s.At, found.Start+Longest), s.Section
 	}
 }

@@ -116,11 +116,14 @@ func TestTheBreaksAreThoseOfTheInputOnAir(t *testing.T) {
 		signals []Signal
 		want    string
 	}{
-		"each is off air":             {[]Signal{backup(sent(5, out, 1, 11, 2)), primary(sent(5, out, 2, 25, 2))}, ""},
-		"the other cancels":           {[]Signal{backup(sent(5, out, 1, 25, 2)), primary(sent(7, cancel, 1, 0, 0))}, "1 out 25s in slot 12, 1 ends 27s in slot 13"},
-		"the other returns":           {[]Signal{primary(sent(5, out, 1, 9, 6)), backup(sent(10, in, 1, 11, 0))}, "1 out 9s in slot 4, 1 ends 15s in slot 7"},
-		"it returns from off air":     {[]Signal{primary(sent(5, out, 1, 11, 0)), primary(sent(22, in, 1, 25, 0))}, "1 out 11s in slot 5, 1 in 25s in slot 12"},
-		"the switch skips the splice": {[]Signal{primary(sent(5, out, 1, 20.5, 2)), backup(sent(5, out, 1, 19.5, 2))}, "1 out 19.5s in slot 9, 1 ends 21.5s in slot 10"},
+		"each is off air":                {[]Signal{backup(sent(5, out, 1, 11, 2)), primary(sent(5, out, 2, 25, 2))}, ""},
+		"the other cancels":              {[]Signal{backup(sent(5, out, 1, 25, 2)), primary(sent(7, cancel, 1, 0, 0))}, "1 out 25s in slot 12, 1 ends 27s in slot 13"},
+		"the other returns":              {[]Signal{primary(sent(5, out, 1, 9, 6)), backup(sent(10, in, 1, 11, 0))}, "1 out 9s in slot 4, 1 ends 15s in slot 7"},
+		"it returns from off air":        {[]Signal{primary(sent(5, out, 1, 11, 0)), primary(sent(22, in, 1, 25, 0))}, "1 out 11s in slot 5, 1 in 25s in slot 12"},
+		"it returns late from off air":   {[]Signal{primary(sent(5, out, 1, 11, 14)), primary(sent(22, in, 1, 31, 0))}, "1 out 11s in slot 5, 1 ends 25s in slot 12"},
+		"it leaves before a late return": {[]Signal{primary(sent(5, out, 1, 11, 6)), primary(sent(13, in, 1, 31, 0))}, "1 out 11s in slot 5, 1 ends 20s in slot 10"},
+		"an older release names none":    {[]Signal{sent(5, out, 1, 25, 2)}, "1 out 25s in slot 12, 1 ends 27s in slot 13"},
+		"the switch skips the splice":    {[]Signal{primary(sent(5, out, 1, 20.5, 2)), backup(sent(5, out, 1, 19.5, 2))}, "1 out 19.5s in slot 9, 1 ends 21.5s in slot 10"},
 	} {
 		if got := play(t, false, c.signals...); got != c.want {
 			t.Errorf("%s: %q; want %q", name, got, c.want)

@@ -41,7 +41,7 @@ type Signal struct {
 	Order    uint32 // among those that one fragment carries
 	// Withdrawn is 0, or when its input was given another programme. The splice that it announced is then void.
 	Withdrawn time.Duration
-	// Ends is 0, or where a later anchor has put the picture at which its break runs out.
+	// Ends is 0, or where a later anchor has put the picture at which its longest break runs out.
 	Ends time.Duration
 }
 

@@ -49,8 +49,12 @@ func (b *Board) words() (words []heard) {
 	for i := range placed {
 		h := &placed[i]
 		for _, other := range b.signals {
-			if h.parsed.Timed && other.Decision > h.Decision && other.Source == h.Source && other.Section == h.Section && other.Sent < h.At {
+			switch {
+			case other.Decision <= h.Decision || other.Source != h.Source || other.Section != h.Section:
+			case h.parsed.Timed && other.Sent < h.At:
 				h.At, h.Ends, h.Decision = other.At, other.Ends, other.Decision
+			case !h.parsed.Timed && (other.At-h.At).Abs() < sameSpliceWithin:
+				h.Ends, h.Decision = other.Ends, other.Decision
 			}
 		}
 		if !isRepeat(placed[:i+1]) {
