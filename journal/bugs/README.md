@@ -30,6 +30,7 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [rotating-clear-key-names-a-packager](rotating-clear-key-names-a-packager.md) | With no region `url`, an MPD whose built-in keys rotate names a packager's own address |
 | [short-window-agreed-slowly](short-window-agreed-slowly.md) | With parts, two sites that meet after a pause can take just over 5 s to publish |
 | [outside-encoder-taken-for-dead](outside-encoder-taken-for-dead.md) | By default, an outside encoder whose connections are closed is taken for dead |
+| [stall-ends-an-inner-break-early](stall-ends-an-inner-break-early.md) | After a stall, an advertisement ends early if one section started it together with a longer break |
 | [trailing-track-starts-with-gaps](trailing-track-starts-with-gaps.md) | By default, an outside encoder's track that trails from its start by over 2.5 segments begins with gaps |
 | [silent-source-pauses-live](silent-source-pauses-live.md) | A silent source pauses live, if its outside encoders stay connected and say nothing |
 | [shaka-stops-fetching-after-a-lost-part](shaka-stops-fetching-after-a-lost-part.md) | After a lost part, Shaka rarely stops fetching sound for a window |
@@ -58,6 +59,7 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [lone-jump-holds-live](lone-jump-holds-live.md) | With one fed site, a forward jump of the source holds live media for the length of the jump |
 | [no-change-without-a-quorum](no-change-without-a-quorum.md) | Without a quorum of the control log, the plan cannot change and nothing is deleted |
 | [no-first-key-no-channel](no-first-key-no-channel.md) | A protected channel publishes nothing without its first key, and a lost wrapping key ends its viewing |
+| [older-cue-names-no-input](older-cue-names-no-input.md) | A cue that passed through a node of `1de96a6f` airs whichever input is on air |
 | [shaka-skips-after-a-late-gap](shaka-skips-after-a-late-gap.md) | In HLS, Shaka sometimes skips one slot more than a gap that is listed at its deadline |
 | [shaka-skips-past-a-gap](shaka-skips-past-a-gap.md) | With its default settings, Shaka sometimes skips more than a gap in HLS |
 | [shaka-stays-further-behind](shaka-stays-further-behind.md) | With its defaults, Shaka never makes up a slow start in low-latency HLS |
@@ -227,6 +229,7 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [failover-splits-a-slot](failover-splits-a-slot.md) | A failover left a gap if sound and pictures stopped in different slots |
 | [faulty-inputs-are-not-compared](faulty-inputs-are-not-compared.md) | If both inputs were faulty, the primary aired even when it lacked more tracks |
 | [faulty-primary-never-returns](faulty-primary-never-returns.md) | A primary that lacked one track never returned, though the backup lacked more |
+| [fill-lets-another-programme-air](fill-lets-another-programme-air.md) | Another programme aired while the right one lagged, if a third site had filled the slot from the backup |
 | [filter-drops-captions](filter-drops-captions.md) | Captions vanished with the one track that declared them |
 | [filter-leaves-empty-manifests](filter-leaves-empty-manifests.md) | An output whose filter left nothing for now served a master with no variants, and empty Periods |
 | [filter-misses-encoders-language](filter-misses-encoders-language.md) | Language filters ignored the language of an init segment |
@@ -246,6 +249,7 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [hung-store-lends-nothing](hung-store-lends-nothing.md) | A slot that only one site had became a gap while that store's disk hung |
 | [incoming-store-said-to-have-lost-its-disk](incoming-store-said-to-have-lost-its-disk.md) | `status` said that a healthy incoming store had lost its disk |
 | [judge-counts-no-archive](judge-counts-no-archive.md) | The drill `region-down-small-disks` failed, because its judge read no archive |
+| [jump-leaves-a-slot-open](jump-leaves-a-slot-open.md) | A jump of the timestamps could leave the slot before it open, and stop live for 20 s |
 | [keyless-track-airs-during-an-upgrade](keyless-track-airs-during-an-upgrade.md) | Until an upgrade was complete, a track with no key of its class went out under another's |
 | [keys-outlast-the-retention](keys-outlast-the-retention.md) | Archives kept a record for each key period for ever |
 | [killed-script-leaves-a-child](killed-script-leaves-a-child.md) | The ingest script could leave a child behind, which kept the feed's port |
@@ -541,6 +545,7 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [restarted-rtp-sender-held](restarted-rtp-sender-held.md) | A restarted RTP sender could be held up for 4,096 packets |
 | [restarts-starve-the-sweep-of-keys](restarts-starve-the-sweep-of-keys.md) | A packager that restarted now and then never swept expired keys |
 | [restored-recording-stays-given-up](restored-recording-stays-given-up.md) | A recording that was restored after `abandon` could be lost again with no alarm |
+| [return-from-off-air-lengthens-a-break](return-from-off-air-lengthens-a-break.md) | The return cue of a stalled input that had left the air lengthened a break |
 | [returning-sound-waits-for-a-keyframe](returning-sound-waits-for-a-keyframe.md) | Sound that came back stayed off air until the next keyframe, however far off |
 | [revocation-does-nothing](revocation-does-nothing.md) | A revocation missed another letter case, a revoked console and a cut-off node |
 | [revoked-user-is-not-told](revoked-user-is-not-told.md) | A revoked user got a TLS error, where the manual promised 403 |
@@ -553,6 +558,7 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [scripts-first-gap-is-late](scripts-first-gap-is-late.md) | When the ffmpeg script's feed stopped, the first gap was listed up to a second late |
 | [second-try-passes-no-segment](second-try-passes-no-segment.md) | A copy that was passed on after a 404 was confirmed, and lost |
 | [short-copy-outruns-the-fill](short-copy-outruns-the-fill.md) | A slot that the backup filled was often a gap in its sound, and sometimes in every track |
+| [short-loss-of-sound-not-filled](short-loss-of-sound-not-filled.md) | A short loss of sound alone was a gap, though the backup had the slot |
 | [sites-duel-over-anchors](sites-duel-over-anchors.md) | Sites replaced each other's anchors without end if their delays changed at a jump |
 | [slate-drops-to-8-bits](slate-drops-to-8-bits.md) | The slate of a Main 10 track was 8-bit Main |
 | [slates-share-a-period](slates-share-a-period.md) | Two slates under different init segments shared a Period |
@@ -565,6 +571,7 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [srt-senders-refused](srt-senders-refused.md) | An SRT sender with `tlpktdrop` or `nakreport` off, or with SRT before 1.4.1, was refused |
 | [stale-lender-hides-mended-channels](stale-lender-hides-mended-channels.md) | With no quorum, a restarted encoder could lack the channels that mending gave it |
 | [stall-ends-a-break-early](stall-ends-a-break-early.md) | After a stall, a break with a duration ended before its last picture |
+| [stall-ends-other-breaks-early](stall-ends-other-breaks-early.md) | After a stall, a break ended early if its cue was immediate or had several descriptors |
 | [stall-off-air-lengthens-a-break](stall-off-air-lengthens-a-break.md) | A stall of the input that had left the air lengthened an ad break |
 | [stalled-backlog-narrows-the-hold](stalled-backlog-narrows-the-hold.md) | After `recover`, a stalled backlog of a source that was ahead held back too few slots |
 | [stalled-synthetic-encoders-cut-short](stalled-synthetic-encoders-cut-short.md) | In the simulator, synthetic encoders that stalled together while their clocks were slewed closed one slot short |

@@ -57,7 +57,7 @@ func TestTheBackupTakesOverFromAPrimaryThatLosesSoundNowAndThen(t *testing.T) {
 	for all.play(4*perSlot+12, a, b); all.frame < 28*perSlot; all.play(3*perSlot, a, b) {
 		a.sound += 4
 	}
-	all.expectAired(`[A.]+B{14,}`)
+	all.expectAired(`(A+B)+B{13,}`)
 }
 
 func TestTheBackupFillsASlotWhoseDamageOnlyTheDecoderFinds(t *testing.T) {

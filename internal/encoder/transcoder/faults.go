@@ -20,7 +20,7 @@ type faults struct {
 	lacks  [config.MaxTracks]spell
 }
 
-// losses is when an input has lost packets. The other input fills no sound, so that counts though it is lost more rarely.
+// losses is when an input has lost packets. Lost sound counts though it is lost more rarely.
 type losses struct {
 	spell spell
 	sound [3]time.Duration // the latest in different segments, oldest first

@@ -41,6 +41,7 @@ type feed struct {
 	past         kept          // unbroken, and of one format; see refill.go
 	isCovered    bool          // see together.go
 	outdoneUntil time.Duration // see isOutdone
+	soundLostIn  timeline.Slot // 0, or the slot from which a loss of sound alone has left its tracks to the other
 	faults       faults
 
 	// Where the plan has changed the input's source, each feed has the slots [from, until).
@@ -162,6 +163,11 @@ func (f *feed) programme(streams []*mpegts.Stream) {
 }
 
 func (f *feed) loss(s *mpegts.Stream) {
+	if s == f.video {
+		f.soundLostIn = 0
+	} else {
+		f.losingSound(f, s)
+	}
 	f.noteLoss(s)
 	for stream, sound := range f.heardOf {
 		if s == stream || s == f.video { // then the timestamps may have jumped
@@ -311,6 +317,9 @@ func (f *feed) tick() {
 // madeSlot notes that a lane works. From then on the programme is the channel's own: its input may have carried another before it started.
 func (f *feed) madeSlot(l lane, n timeline.Slot) {
 	f.madeTo = max(f.madeTo, n+1)
+	if n > f.soundLostIn {
+		f.soundLostIn = 0
+	}
 	delete(f.failures, l)
 	f.demuxer.Provisional = false
 	f.reportSelection()

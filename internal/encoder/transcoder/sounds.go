@@ -40,6 +40,7 @@ func (f *feed) hearSound(u mpegts.Unit) mpegts.Unit {
 	s := f.soundOf(u.Stream)
 	if missing := s.meter.Missing(u); missing > 0 {
 		f.say("some of the feed's sound is missing, so its tracks are short at this site", "slot", f.current(), "missing", missing.Round(time.Millisecond))
+		f.losingSound(f, u.Stream)
 		for _, r := range f.runs {
 			r.missSound(u)
 		}

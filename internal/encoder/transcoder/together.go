@@ -15,12 +15,28 @@ func (t *Transcoder) noteReadiness() {
 	for i, f := range t.feeds {
 		other := t.feeds[len(t.feeds)-1-i]
 		f.isCovered = other != f && t.cfg.Feed.Use == "" && other.clock.timed && t.now.Mono-other.clock.at < deadAfter
-		if f.isCovered && f.madeTo > 0 && f.isActiveIn(f.current()) && other.hasMoreTracksThan(f) && other.canFill() {
+		if other.hasMoreTracksThan(f) && f.mayYieldTo(other) {
 			f.outdoneUntil = t.now.Mono + leap
 			f.cutRuns()
-		} else if t.now.Mono < f.outdoneUntil && (!f.isCovered || !other.canFill()) {
+		} else if (t.now.Mono < f.outdoneUntil || f.soundLostIn != 0) && (!f.isCovered || !other.canFill()) {
 			f.takeBackFrom(other)
 		}
+	}
+}
+
+func (f *feed) mayYieldTo(other *feed) bool {
+	return f.isCovered && f.madeTo > 0 && f.isActiveIn(f.current()) && other.canFill()
+}
+
+// yieldLostSound is called as a loss shows in a sound, before any run has read on. It leaves all tracks to the other input until the next keyframe.
+func (t *Transcoder) yieldLostSound(f *feed, s *mpegts.Stream) {
+	isRead := slices.ContainsFunc(f.runs, func(r *Run) bool { return r.reads(s) && r.input.begun })
+	if !isRead || !f.isCovered || !t.cfg.Feed.HasBackup() {
+		return
+	}
+	if other := t.feeds[f.which.Other()]; f.mayYieldTo(other) && other.hasTracksOf(f) {
+		f.soundLostIn = f.current()
+		f.cutRuns()
 	}
 }
 
@@ -48,8 +64,12 @@ func (f *feed) canFill() bool {
 
 // takeBackFrom makes the slots that the feed had left to the other, which has broken off in turn.
 func (f *feed) takeBackFrom(other *feed) {
-	f.outdoneUntil = 0
+	lostSound := f.soundLostIn != 0
+	f.outdoneUntil, f.soundLostIn = 0, 0
 	if n := f.cfg.Segment.Into(other.clock.reading); f.isActiveIn(n) {
+		if lostSound && f.fill.gives(other.which, n) {
+			f.cutRuns() // those that it has begun since start too late
+		}
 		other.cutRuns()
 		f.refill(max(f.madeTo, min(other.brokenFrom(), n)))
 	}
@@ -60,12 +80,13 @@ func (f *feed) isOutdone() bool { return f.isCovered && f.now.Mono < f.outdoneUn
 
 // hasMoreTracksThan reports whether a feed has every track that another has, and more.
 func (f *feed) hasMoreTracksThan(other *feed) bool {
+	lacked := len(other.unfedTracks())
+	return lacked > 0 && len(f.unfedTracks()) < lacked && f.hasTracksOf(other)
+}
+
+func (f *feed) hasTracksOf(other *feed) bool {
 	theirs := other.unfedTracks()
-	if len(theirs) == 0 {
-		return false
-	}
-	own := f.unfedTracks()
-	return len(own) < len(theirs) && !slices.ContainsFunc(own, func(track int) bool { return !slices.Contains(theirs, track) })
+	return !slices.ContainsFunc(f.unfedTracks(), func(track int) bool { return !slices.Contains(theirs, track) })
 }
 
 // hasRead reports whether all of slot n has come to the run.

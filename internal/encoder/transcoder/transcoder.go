@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"lockstep/internal/encoder/uploader"
+	"lockstep/internal/media/mpegts"
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/outcome"
 	"lockstep/internal/plan/config"
@@ -47,21 +48,22 @@ type Transcoder struct {
 
 // common is what a channel's feeds share.
 type common struct {
-	out      *uploader.Channel
-	launch   func(*Run) Process
-	cfg      *config.Channel
-	now      timeline.Instant // of the call under way
-	follower *anchor.Follower
-	switches anchor.Switches // that the runs go by
-	fill     fill
-	opening  opening
-	resuming func(*feed) // called before a keyframe starts runs
+	out         *uploader.Channel
+	launch      func(*Run) Process
+	cfg         *config.Channel
+	now         timeline.Instant // of the call under way
+	follower    *anchor.Follower
+	switches    anchor.Switches // that the runs go by
+	fill        fill
+	opening     opening
+	resuming    func(*feed)                 // called before a keyframe starts runs
+	losingSound func(*feed, *mpegts.Stream) // and as a loss shows in a sound
 }
 
 // New returns a Transcoder. Call Configure next.
 func New(o Options, now timeline.Instant) *Transcoder {
 	t := &Transcoder{common: common{out: o.Out, launch: o.Launch, now: now, follower: anchor.NewFollower(o.Seed)}, site: o.Site, log: o.Log, isOld: o.IsOld}
-	t.resuming = t.fillBeforeResuming
+	t.resuming, t.losingSound = t.fillBeforeResuming, t.yieldLostSound
 	o.Out.Observe, o.Out.Hear, o.Out.OnAir = t.follower.Report, t.hear, t.isOnAir
 	return t
 }
