@@ -1,6 +1,7 @@
 package ingest
 
 import (
+	"bytes"
 	"slices"
 
 	"lockstep/internal/media/timeline"
@@ -35,6 +36,12 @@ func (e *encoding) fits(inits ...[]byte) bool {
 // have a segment to finish in it when the next is already on air in another.
 func (t *Track) wasSending(e *encoding) bool {
 	return t.part.encoding != nil && e.fits(t.part.encoding.canonical)
+}
+
+// sentBeforeRestart stands in for wasSending at a run's first init segment in this process, which knows no last part.
+func (r *run) sentBeforeRestart(s Store, ref store.Ref, segment []byte) bool {
+	stored, _ := storedInit(s, ref, r.name)
+	return ref.Channel.External && bytes.Equal(stored, segment)
 }
 
 // finishesSegment reports whether a part goes on with a segment that has begun in its format.

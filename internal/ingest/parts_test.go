@@ -78,6 +78,35 @@ func TestATrailingEncoderFinishesItsSegmentWithTheNextOnAir(t *testing.T) {
 	}
 }
 
+func TestATrailingEncoderFinishesItsSegmentAtAStoreThatHasRestarted(t *testing.T) {
+	for _, run := range []string{"", "A"} {
+		r := newPartsRig(t)
+		r.run, r.rivals.OnAir = run, stereo
+		r.put(audio, join(stereo, r.soundPart(32)))
+		r.restart()
+		r.rivals = store.RivalInits{OnAir: monoInit, Sites: [][]byte{monoInit, monoInit}}
+		for n, want := range []error{nil, ErrInit} {
+			r.fellows = [][][]byte{{stereo}, nil}[n]
+			if _, err := r.upload(audio, 100, join(stereo, r.soundPart(33+timeline.Slot(n)))); !errors.Is(err, want) {
+				t.Errorf("run %q, part %d: %v", run, 33+n, err)
+			}
+		}
+		r.expect("complete 32, complete 33")
+	}
+}
+
+func TestAFormatThatIsNewAfterARestartIsRefusedEachTime(t *testing.T) {
+	r := newPartsRig(t)
+	r.rivals.OnAir = stereo
+	r.put(audio, join(stereo, r.soundPart(32)))
+	r.restart()
+	for range 2 {
+		if _, err := r.upload(audio, 100, monoInit); !errors.Is(err, ErrInit) {
+			t.Errorf("the answer is %v", err)
+		}
+	}
+}
+
 func TestAFormatThatASiteWasNotSendingIsRefusedAtOnce(t *testing.T) {
 	r := newPartsRig(t)
 	r.rivals.OnAir = stereo

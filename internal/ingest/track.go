@@ -83,7 +83,9 @@ func (t *Track) putInit(incarnation Incarnation, ref store.Ref, r *run, from Sen
 			// The other sites must not take a second encoder's word for this site's, and turn their own away.
 			rivals := s.RivalInits(ref.Channel, ref.Track)
 			contested, err := e.checkInit(ref, rivals, now)
-			if mayFinishSegment := ref.Channel.HasParts() && rivals.OnAir != nil && (!contested && e.fits(rivals.OnAir) || t.wasSending(e)); !mayFinishSegment {
+			mayFinishSegment := ref.Channel.HasParts() && rivals.OnAir != nil &&
+				(!contested && e.fits(rivals.OnAir) || t.wasSending(e) || earlier == nil && r.sentBeforeRestart(s, ref, segment))
+			if !mayFinishSegment {
 				contest = err // otherwise its media is refused, from the next segment on
 			}
 			if !contested || !t.anotherRuns(r, from, now.Mono, patience(ref.Channel)) {

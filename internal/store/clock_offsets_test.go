@@ -152,6 +152,24 @@ func TestSitesWithNoInputComeBackFromTheWrongTimeOfTheOnlyOneThatHasSome(t *test
 	}
 }
 
+func TestSitesThatRestartWhileTheyFollowAWrongTimeComeBackFromIt(t *testing.T) {
+	for _, source := range []time.Duration{-10 * time.Second, 10 * time.Second} {
+		r := newTrio(t)
+		a, right := r.hosts[0], feeding{off: source}
+		r.run(time.Minute)
+		r.feedLive(30*time.Second, map[*host]feeding{a: right, r.hosts[1]: right, r.hosts[2]: right})
+		r.feedLive(20*time.Second, map[*host]feeding{a: right})
+		r.feedLive(40*time.Second, map[*host]feeding{a: {}})
+		for _, h := range r.hosts[1:] {
+			h.mustOpen()
+			r.feedLive(6*time.Second, map[*host]feeding{a: {}})
+		}
+		from := r.ch.SlotAt(r.now.Wall.Add(source))
+		r.feedLive(80*time.Second, map[*host]feeding{a: right})
+		a.expectMedia(from, from+38)
+	}
+}
+
 func TestCopiesFromTheFutureDisplaceNoLiveOnes(t *testing.T) {
 	const lead = 30 * time.Second
 	for runaway := range 3 {

@@ -9,9 +9,14 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [busy-stores-come-back-late](busy-stores-come-back-late.md) | Stores that have little to spare take over 5 s to publish again after a pause |
 | [cached-reload-of-the-newest-part](cached-reload-of-the-newest-part.md) | A cache may answer a reload of a part with a playlist that is a second old |
 | [clip-keeps-two-layouts](clip-keeps-two-layouts.md) | A clip across some changes of audio layout has two descriptions |
+| [cue-for-a-skipped-picture](cue-for-a-skipped-picture.md) | A cue for a picture that a new offset skips starts its break early |
+| [cut-off-store-keeps-an-old-init](cut-off-store-keeps-an-old-init.md) | A run that turns to a store which missed its new init segment is read under the old one |
 | [dashjs-waits-after-joining](dashjs-waits-after-joining.md) | dash.js waits for a moment if it joins just before a Period |
 | [early-lone-sources-gaps-are-late](early-lone-sources-gaps-are-late.md) | If an early source is fed at one site and stops, its gaps are listed late by its lead |
+| [emptied-full-store-lends-nothing](emptied-full-store-lends-nothing.md) | A store that has lost its state and cannot write lends nothing |
 | [filtered-track-starts-a-live-period](filtered-track-starts-a-live-period.md) | A change of a track that an output leaves out starts a Period in its live MPD |
+| [first-plan-takes-an-oversized-channel](first-plan-takes-an-oversized-channel.md) | A new cluster takes a channel whose segments no store would take |
+| [first-subtitles-after-a-silence](first-subtitles-after-a-silence.md) | The first subtitles after an outage are lost unless they come early |
 | [hlsjs-retries-a-gaps-parts](hlsjs-retries-a-gaps-parts.md) | hls.js stalls on the saved parts of a segment that is a gap |
 | [first-scene-cut-ends-a-request](first-scene-cut-ends-a-request.md) | A scene cut on an encoder's first boundary costs its first slot, if a request ends with it |
 | [hung-encoder-stalls-a-window](hung-encoder-stalls-a-window.md) | With one encoder hung and another site down, a short restart of the third encoder stalls live for a window |
@@ -22,15 +27,22 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [long-starved-ffmpeg-loses-slots](long-starved-ffmpeg-loses-slots.md) | An ffmpeg that has not caught up in 90 s is ended, and the slots that it owed are lost |
 | [long-wait-for-an-anchor-loses-input](long-wait-for-an-anchor-loses-input.md) | A feed that waits for an anchor loses all but its last 3 minutes or 120 MB |
 | [lost-part-stalls-players](lost-part-stalls-players.md) | A part that every site loses stalls low-latency players |
+| [occasional-hlg-flickers](occasional-hlg-flickers.md) | HLG that only some keyframes state flickers in a track that is not HLG |
+| [opening-slot-lacks-sound](opening-slot-lacks-sound.md) | A slot has no sound if the feed's sound begins just as it does |
+| [overloaded-stores-air-damage](overloaded-stores-air-damage.md) | Overloaded stores can air damage that its site cannot see |
 | [restart-loses-an-unanchored-feed](restart-loses-an-unanchored-feed.md) | An encoder that restarts loses the feed that was waiting for an anchor |
 | [overload-stalls-too-many-channels](overload-stalls-too-many-channels.md) | As an overload begins, more channels stall than must |
 | [protected-slate-stalls-busy-players](protected-slate-stalls-busy-players.md) | On a busy machine, Shaka and dash.js can stall on a protected channel with a slate |
 | [rare-seeds-late](rare-seeds-late.md) | A simulated run now and then passes three segments, for a reason that is not known |
 | [recipe-restart-costs-slots](recipe-restart-costs-slots.md) | With the ffmpeg recipe, a change of the feed's shape or colour costs a gap |
+| [restarted-member-forgets-probations](restarted-member-forgets-probations.md) | A control member that restarts forgets which stores keep dropping out |
 | [rotating-clear-key-names-a-packager](rotating-clear-key-names-a-packager.md) | With no region `url`, an MPD whose built-in keys rotate names a packager's own address |
+| [shared-units-make-a-false-hole](shared-units-make-a-false-hole.md) | A shorter reorder delay is taken for a loss if pictures share PES packets |
 | [short-window-agreed-slowly](short-window-agreed-slowly.md) | With parts, two sites that meet after a pause can take just over 5 s to publish |
 | [outside-encoder-taken-for-dead](outside-encoder-taken-for-dead.md) | By default, an outside encoder whose connections are closed is taken for dead |
 | [stall-ends-an-inner-break-early](stall-ends-an-inner-break-early.md) | After a stall, an advertisement ends early if one section started it together with a longer break |
+| [slow-subtitle-backlog-given-up](slow-subtitle-backlog-given-up.md) | A backlog of subtitles that is resent slowly can be given up |
+| [sparse-timestamps-make-false-holes](sparse-timestamps-make-false-holes.md) | A turn from video to film is taken for losses if few pictures have timestamps |
 | [trailing-track-starts-with-gaps](trailing-track-starts-with-gaps.md) | By default, an outside encoder's track that trails from its start by over 2.5 segments begins with gaps |
 | [silent-source-pauses-live](silent-source-pauses-live.md) | A silent source pauses live, if its outside encoders stay connected and say nothing |
 | [shaka-stops-fetching-after-a-lost-part](shaka-stops-fetching-after-a-lost-part.md) | After a lost part, Shaka rarely stops fetching sound for a window |
@@ -40,7 +52,7 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 
 ## Limits
 
-Each entry argues that it cannot be avoided, and says what that argument rests on.
+Each entry argues that it cannot be avoided, and says what that argument rests on. Some fixed entries make such an argument too, for where their fix ends.
 
 | Entry | What is seen |
 |---|---|
@@ -543,6 +555,7 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [restarted-member-does-not-mend](restarted-member-does-not-mend.md) | Control members that had restarted mended nothing for a minute |
 | [restarted-member-drops-a-change](restarted-member-drops-a-change.md) | A control member that restarted with a lost change dropped it without an alarm |
 | [restarted-rtp-sender-held](restarted-rtp-sender-held.md) | A restarted RTP sender could be held up for 4,096 packets |
+| [restarted-store-refuses-a-last-part](restarted-store-refuses-a-last-part.md) | A store that had restarted refused the last parts of a segment in the old format |
 | [restarts-starve-the-sweep-of-keys](restarts-starve-the-sweep-of-keys.md) | A packager that restarted now and then never swept expired keys |
 | [restored-recording-stays-given-up](restored-recording-stays-given-up.md) | A recording that was restored after `abandon` could be lost again with no alarm |
 | [return-from-off-air-lengthens-a-break](return-from-off-air-lengthens-a-break.md) | The return cue of a stalled input that had left the air lengthened a break |

@@ -6,6 +6,6 @@
 
 **Tried.** Making 7.1 of 5.1 by adding a silent pair at each frame's end. ffmpeg refused all 48 frames, since that pair must come before the LFE. To find that place, the frame's Huffman codes would have to be parsed.
 
-**Not fixed.** Dolby codes a frame's channels together, so it would need re-encoding, which packagers do not do. For a browser, cut such a clip in two.
+**Not fixed.** Dolby codes a frame's channels together, so it would need re-encoding, which packagers do not do. Refusing such a clip, as one [across a change of codec](clip-across-codec-change.md) is, would take it from those who read it with ffmpeg. For a browser, cut it in two.
 
 **Test.** `TestAClipsSoundHasOneDescriptionWhateverItsLayouts` is marked.

@@ -12,6 +12,6 @@ The date ranges have both breaks, each with its own length.
 **Closed.** Of breaks that start together, stores now propose the longest first, and the joining of parts keeps that order. A break with no planned length goes ahead of the advertisements that start with it.
 The order needs no version gate, since packagers of every release go by the outcome. Stores of two releases may propose such a slot differently, as they do when only one has heard a cue, and one proposal is decided.
 
-**Left.** If the whole break's cue comes only after the advertisement's first slot or part is decided, `CUE-OUT` has the advertisement's length.
+**Left.** If the whole break's cue comes only after the advertisement's first slot or part is decided, `CUE-OUT` has the advertisement's length. That is [a limit](cue-after-its-slot-is-listed.md).
 
 **Tests.** `TestCueOutStatesTheLongestOfBreaksThatStartTogether`, `TestBreaksThatStartTogetherAreProposedLongestFirst`, `TestJoinedPartsKeepTheLongestBreakFirst`. The fix was not run on real processes.

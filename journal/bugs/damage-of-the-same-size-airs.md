@@ -7,6 +7,6 @@ which ends when the third site's encoder falls silent, or after `repair_after` o
 
 **Fix.** Level copies with different payloads wait the segment. And a site that was last outvoted with a payload of the same size now loses such a tie, as one with a larger payload did.
 
-**What remains** are [the stated waits](../../docs/best-copy.md#how-long-the-stores-wait). The first damaged slot can air if the site that would outvote it is a segment late, or if overloaded stores hear no second payload within `repair_after`.
+**What remains** are [the stated waits](../../docs/best-copy.md#how-long-the-stores-wait). The first damaged slot can air if the site that would outvote it is a segment late, which is [a limit](what-sites-cannot-judge.md). Overloaded stores are [a bug of their own](overloaded-stores-air-damage.md).
 
 **Tests.** `TestTwoPayloadsOfOneSizeAwaitASiteWhoseEncoderHasFallenSilent` and `TestDamageThatKeepsTheSizeStillLosesWhenTheThirdSiteIsLate`.

@@ -10,7 +10,7 @@
 
 **What failed.** Waiting alone. In the simulator, 14 of 50 clusters that filled with undecided spans then never recovered.
 
-**Left.** A loan is in memory. It is lost if its store restarts after its encoder has dropped the slot.
+**Left.** A loan is in memory. It is lost if its store restarts after its encoder has dropped the slot, which [no store can avoid](late-copy-confirmed-from-memory.md).
 
 **Tests.** `TestFullDisksEmptyWithNoGapThoughOnlyArchivingFreesRoom` replaces two tests that contradicted each other. One demanded the gap, and the other returned room whether or not the span was decided.
 The simulator has `TestALoanOutlastsDisksThatAreWhollyFull` and `TestDisksThatFillWithUndecidedSpansEmptyAgain`.

@@ -17,6 +17,6 @@ Nor does [a look that is left unstated](feed-unstated-look-costs-slots.md) befor
 | The same | `colorspace` | Both versions end at HLG and at pictures that state no colour, and gave no picture after a change to BT.2020. |
 | Shape | Bars, by each frame's pixel shape | It works on 5.1. The newest gives every frame the stream's first shape. |
 
-**Fix.** The encoder [converts to the declared format](../converting-feeds.md). A second ffmpeg takes over at the keyframe of the change, under the same init segment, so the slot has one format.
+**Fix.** The encoder [converts to the declared format](../converting-feeds.md). A second ffmpeg takes over at the keyframe of the change, under the same init segment, so the slot has one format. The old one never decodes the new size or shape, so MPEG-2 no longer drops a picture either, as `TestNoPictureOfMPEG2IsLostAtANewSizeAndChromaFormat` shows. In an open group, pictures that are predicted across a new size or chroma format [cannot be decoded](new-size-drops-leading-pictures.md).
 
 **Test.** `TestAChangeOfVideoFormatIsFollowed` and `TestNoPictureIsLostOrRepeatedAtAChangeOfShape`

@@ -10,6 +10,6 @@ So once it has come back within 10 s, it holds for 10 s after each statement. ff
 
 **Cost.** A feed that states it in only some sequences loses a slot or two of pictures at a site whose encoder has just started, and its return to SDR in the same colours is followed up to 10 s late.
 
-**Since then,** [converting to the declared format](../converting-feeds.md) has replaced that fix.
+**Since then,** [converting to the declared format](../converting-feeds.md) has replaced that fix. A feed that states it in only some sequences is now right in an HLG track, and [a bug of its own](occasional-hlg-flickers.md) in any other.
 
 **Test.** `TestAChangeOfVideoFormatIsFollowed` and `TestAFeedThatSeldomStatesItsFormatKeepsTheDeclaredOne`

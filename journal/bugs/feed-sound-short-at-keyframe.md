@@ -6,6 +6,6 @@ A model-run test of feeds found it on real processes. With keyframes on the slot
 
 **Fix.** A run encodes sound from 160 ms before its keyframe, where it has that.
 
-**Cost.** None. A feed whose sound begins with its first keyframe still has none in that slot.
+**Cost.** None. A feed whose sound begins with its first keyframe is [a bug of its own](opening-slot-lacks-sound.md).
 
 **Test.** `TestASlotThatStartsAtTheKeyframeAfterALossHasItsSound`

@@ -15,7 +15,7 @@ After one of 130 s it went on span by span, and one channel was still 50 s behin
 **Wrong guess.** Refusing uploads until the pressure is over. The fastest track then takes the room again.
 
 **Cost.** Other fetches are refused two files sooner. A backlog comes in span by span while the pressure lasts. It is no proof: if sites
-hold more lone copies of that span than their peers have room for, they still need more disk.
+hold more lone copies of that span than their peers have room for, they still need more disk. Stores now [keep that room](../room-to-finish-a-span.md).
 
 **Tests.** `TestAfterRefusingOverdueSlotsWaitBehindTheFirstUndecidedSpan`, `TestOnlyFetchesForTheFirstUndecidedSpanMayUseTheLastRoom`,
 `TestTheVotesLogDoesNotGrowIntoTheLastRoom`, `TestEachPurposeLeavesRoomForTheNext`.

@@ -18,4 +18,6 @@ excuses them, and is copied. For an ended channel's manifests, a packager asks t
 - If a region that kept the last span loses it before a region that had emptied it has copied it back, the mark excuses that loss, once the span is past the keeper's retention too.
 - An archive that was already in this state has no mark. Take the hold out, run `archive confirm --retention`, and put it back.
 
+**Since then.** [The catalog](../archive-catalog.md) has replaced the notes and marks named here, on which the cases that were left depended.
+
 **Test.** `TestAHoldOverAnEndedChannelThatHasExpiredFindsNothingBroken`, `TestTheLossOfAHeldLastSpanIsNotExcusedByAnEarlierExpiry`, `TestAnEndedChannelStaysGoneUnderAHoldOrARetentionThatCameTooLate`.

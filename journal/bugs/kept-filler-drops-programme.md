@@ -9,6 +9,6 @@ which was not sent again. The next slot got 200 and was a gap. `794e05a` publish
 On real processes the slot was then published, on both tracks.
 
 **Cost.** If the missed frames were more filler, the rest of that segment is published, as by `794e05a`. The store is sent the same bytes in both cases. That and filler which is shorter than usual
-[stay open](filler-without-its-styp.md).
+[are a limit](filler-without-its-styp.md).
 
 **Test.** `TestFillerEndsWhereAStypWasDueWhileTheStoreWasDown`

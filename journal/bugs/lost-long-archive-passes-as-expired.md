@@ -11,4 +11,6 @@ The rest is a hole: it answers 503, and `status` and `verify` report it.
 **Cost.** A note for each other region, and two small reads for each, per packager, every five minutes. An archive that is lost before another region has
 seen it, or together with all the others, is not known to have existed. If the lost one had started late, the time before it is reported too, until `archive abandon`.
 
+**Since then.** [The catalog](../archive-catalog.md) has replaced the notes and marks named here, on which the cases that were left depended.
+
 **Test.** `TestWhatOnlyALostArchiveKeptIsMissingAndNotExpired`.

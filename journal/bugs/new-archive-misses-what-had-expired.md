@@ -13,4 +13,6 @@ a shorter one had deleted it before.
 **Cost.** At each start, one listing for a channel and other region, and two reads and a small write if that has expired anything. An archive that is lost within a span of the change is
 still reported so. While one of an ended channel's stores is down, a new archive goes on asking for its last windows, and is reported as refilling.
 
+**Since then.** [The catalog](../archive-catalog.md) has replaced the notes and marks named here, on which the cases that were left depended.
+
 **Test.** `TestWhatALostArchiveHadExpiredUnderAShorterRetentionIsNotMissing`.

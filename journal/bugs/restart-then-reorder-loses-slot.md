@@ -7,6 +7,6 @@ Every request got 200, and the slot was a gap.
 
 **Fix.** A parked run keeps its sender, and which copy was the newest when it came. One that came after the copy began is trusted if it came on the connection that opened it. Trusting more [mixed frames](dead-encoders-chunk-joined.md).
 
-**What stays.** A run that came before the slot began again may be the earlier encoder's. It never carries the new copy on, and if it differs from it, later requests must overlap.
+**What stays.** A run that came before the slot began again may be the earlier encoder's. It never carries the new copy on, and if it differs from it, later requests must overlap. That now holds only for [uploads that name no run](replacements-last-chunk-distrusted.md).
 
 **Tests.** `TestARestartedEncoderNeverCarriesOnTheCopyOfTheOneBefore` and `TestARunThatWasParkedBeforeASlotStartedAgainIsNotTrusted`.

@@ -12,7 +12,7 @@ A copy that replaces one with other bytes takes no parked run, and nothing from 
 **Not chosen.** Ending a slot's copy at each init segment or new connection. An encoder that only reconnects does both.
 
 **What stays.** Two encoders that never send the same frame of a slot cannot be told apart. If the second starts with a keyframe just where the first stopped, the segment decodes.
-If its first chunk is lost too, or it fills a hole before the first one's parked runs, it may not.
+If its first chunk is lost too, or it fills a hole before the first one's parked runs, it may not. [Runs](../runs.md) have closed that, but for [the limit](chunks-of-either-encoder.md) of uploads that name none.
 
 **Cost.** The site has no copy of that slot, unless one encoder brings all of it.
 

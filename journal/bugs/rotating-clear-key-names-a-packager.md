@@ -6,4 +6,7 @@
 
 **Not chosen.** The request's `Host` would make regions' MPDs differ. Refusing the channel would stop `lockstep up --protect`, and every cluster whose viewers do reach that packager or use only HLS.
 
+**Reasoned, and not built.** One `data:` URL cannot hold every later key, since a channel need not end. A URL with no host is resolved against the player's page, so it would break the viewers who do reach that packager from a page on another host.
+What is missing is an address that viewers can reach, and only the operator has that.
+
 **Test.** `TestAClearKeyMPDWithRotationNamesNoPackagersOwnAddress`

@@ -15,6 +15,6 @@ before it is answered. A store that has none of the channel's slots asks the sit
 
 Comparing the times at which the two init segments arrived was passed over, since a handover that has been repeated looks newer than it is.
 
-**Left.** Two stores that cannot reach each other know only what each was sent. Refusing a new init segment until the other has it would take a site off air whenever a move's other store is down.
+Two stores that cannot reach each other are [a bug of their own](cut-off-store-keeps-an-old-init.md).
 
 **Tests.** `TestARunsNewInitSegmentIsKnownAtTheStoreThatItTurnsBackTo`, `TestARunIsReadUnderItsLastInitSegmentWhereverThatWent`, `TestAStoreWithNoneOfAChannelsSlotsKnowsItsRuns` and `TestOnlyAStoreWithNoneOfAChannelsSlotsAsksForItsRuns`.

@@ -6,7 +6,7 @@
 
 **Fix.** The running encoder keeps its own if the other came from elsewhere and its media goes on without a break. An init segment that cannot go on air is not announced while another encoder is sending media.
 
-**What stays.** With the same address and `User-Agent`, and a new connection for each request, the two cases are the same bytes from the same place. The last init segment then counts. It also does after the store restarts.
+**What stays.** With the same address and `User-Agent`, and a new connection for each request, the two cases are the same bytes from the same place. The last init segment then counts. It also does after the store restarts. A [named run](../runs.md) now has its own, which the store saves.
 
 **Cost.** A change of codec at a site counts up to 1.5 segments later.
 

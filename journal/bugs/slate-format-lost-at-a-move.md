@@ -8,7 +8,7 @@ and the slate was like the track's first media. After a pause, live slots are de
 **Fix.** Stores give each other their [presentation records](../declared-formats.md), so a new store knows the formats from before its membership. If the last media before a slate is
 still undecided, the gap names the format of its copies, own and offered, provided that they are alike. An init segment that no copy names does not count.
 
-**Left.** Live does not wait for a backlog. So if the only site that saw a change is away, the gaps that are decided meanwhile have the format before it.
+**Left.** Live does not wait for a backlog. So if the only site that saw a change is away, the gaps that are decided meanwhile have the format before it, which is [a limit](slate-before-its-format-is-known.md).
 A change that comes late in a long backlog [was missed too](slate-misses-change-late-in-backlog.md).
 If the copies are lost before they cross, the slates that were decided meanwhile keep their format, and later ones follow the published media again.
 

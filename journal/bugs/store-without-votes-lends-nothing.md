@@ -12,7 +12,7 @@ Loans have an outbox of their own, which takes only fields that bind nothing. Al
 
 **Not chosen.** A file that reserves room for votes would cover less, since the other program may take that room too, and a disk may fail with room to spare.
 
-**Left.** A store whose write hangs, and does not fail, needed [a fix of its own](hung-store-lends-nothing.md). One that has lost its state and cannot record so stays silent.
+**Left.** A store whose write hangs, and does not fail, needed [a fix of its own](hung-store-lends-nothing.md). One that has lost its state too is [a bug of its own](emptied-full-store-lends-nothing.md).
 
 **Tests.** `TestAStoreThatCannotWriteItsVotesStillLends`, `TestAStoreThatStartsOnAFullDiskLendsAndLaterVotesAsItself`, `TestAStoreWhoseWriteHasFailedLendsAndSaysNothingThatBindsIt` and `TestLoansOutlastTheReopeningOfTheVotesLog`.
 

@@ -6,7 +6,7 @@
 
 **Fix.** They count as stopped only once the last slot's pictures have outwaited them. In the other cases they get as long as pictures do. The same 3,000 seeds now pass.
 
-**Wrong guess.** Waiting for each slot's own pictures would also save the first slot after a silence, but held every slot without subtitles by 175 ms at the median. That slot is still lost unless it comes early.
+**Wrong guess.** Waiting for each slot's own pictures would also save the first slot after a silence, but held every slot without subtitles by 175 ms at the median. That slot is [a bug of its own](first-subtitles-after-a-silence.md).
 
 **Cost.** Pictures wait for a site that offered subtitles and then died, as they would for its pictures.
 

@@ -15,6 +15,6 @@ A break that is over by then is listed too, once the pictures that brought it ar
 **Not chosen.** Keeping the sound back for any site that cannot be heard. [An attempt of that kind](trailing-cue-outvoted.md) left the sound unsaved until the deadline when no site had pictures.
 Nor is every break listed that is over when its cue comes, since [its cancel may be just behind](cancelled-break-listed-late.md).
 
-**What stays.** A cancel from such a site cannot undo a break that is decided.
+**What stays.** A cancel from such a site cannot undo a break that is decided, which is [a limit](cue-after-its-slot-is-listed.md).
 
 **Tests.** `TestABreakInTrailingPicturesIsListedThoughNoPeerKnewThatTheyWerePending`, `TestAShortBreakThatComesTooLateWithPublishedPicturesIsListedOnceInTheNextSlot` and `TestABreakThatIsMarkedAfterItsStartIsOneIncident`.

@@ -18,7 +18,7 @@ That ends when a site offers that track or two give it up, so the row is not hel
 **Cost.** A new message, which older stores skip. It is sent for channels of other encoders, when what is owed changes and every second.
 While some sites lack a slot's pictures and another is owed them, its sound is decided with those, and not before.
 
-**Left.** A cue still came too late if the one site that was owed its pictures [restarted just then](trailing-cue-lost-in-a-restart.md). It still does if [no peer knows that they are owed](trailing-cue-of-an-absent-site.md).
+**Left.** A cue still came too late if the one site that was owed its pictures [restarted just then](trailing-cue-lost-in-a-restart.md). So it did if [no peer knows that they are owed](trailing-cue-of-an-absent-site.md).
 
 **Tests.** `TestACancelInTrailingPicturesThatOneSiteAloneHasWithdrawsItsBreak`, `TestAShortBreakInTrailingPicturesIsListedThoughItsSoundIsAGap`, `TestABreakInOneSitesTrailingPicturesIsListedWhoeverHasTheSound`
 and `TestSoundWaitsForAPeersPicturesNoLongerThanTheirRowDoes`

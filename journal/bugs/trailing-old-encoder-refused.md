@@ -8,6 +8,6 @@ trailed by 0.6 to 0.8 s. Its last part of that segment got 412, and the segment 
 **Fix.** It may finish in both cases. An init segment in the format of the site's last part is not refused by itself, since it may come in the request of such a part.
 On real processes, three of three such changes then had no gap.
 
-**Cost.** An encoder that stays in the old format is refused with its media, and not with its init segment. A store that has restarted knows no last part, and refuses that init segment as before.
+**Cost.** An encoder that stays in the old format is refused with its media, and not with its init segment. A store that has restarted needed [a fix of its own](restarted-store-refuses-a-last-part.md).
 
 **Tests.** `TestATrailingEncoderFinishesItsSegmentWithTheNextOnAir`. `TestAFormatThatASiteWasNotSendingIsRefusedAtOnce` bounds the cost.

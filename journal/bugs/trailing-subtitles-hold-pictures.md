@@ -6,6 +6,6 @@
 
 **Fix.** Subtitles that come in order and gain nothing on real time are no backlog. The same run now takes 5.4 to 6 s.
 
-**Cost.** A backlog of subtitles that is sent at less than about 1.4 times real time may be given up.
+**Cost.** A backlog that is sent slowly is [a bug of its own](slow-subtitle-backlog-given-up.md).
 
 **Test.** `TestSubtitlesThatOnlyKeepPaceAreNoBacklog`.

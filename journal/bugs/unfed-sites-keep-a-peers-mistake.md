@@ -6,7 +6,7 @@
 
 **Fix.** Its own vote is the time that its input, or both peers, last gave it. And when a lone peer that agreed with it jumps ahead, it waits until the skipped slots are overdue by the old time before it follows.
 
-**What stays.** A site that restarts while it follows a wrong peer takes that time for its own.
+A site that restarts while it follows a wrong peer takes that time for its own. That no longer lasts, since it now follows a lone peer that is [behind](late-source-at-one-site.md) or [steadily ahead](early-lone-source-trails.md), as `TestSitesThatRestartWhileTheyFollowAWrongTimeComeBackFromIt` shows.
 
 **Cost.** After a real jump ahead with one fed site, the gaps for the skipped slots are listed later, by the length of the jump, and [live waits with them](lone-jump-holds-live.md).
 

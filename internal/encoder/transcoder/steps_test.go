@@ -12,6 +12,7 @@ import (
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/plan/config"
 	"lockstep/internal/protocol/wire"
+	"lockstep/test/openbug"
 )
 
 // step configures an offset that puts the feed forward from a slot on.
@@ -149,19 +150,32 @@ func TestAStepThatIsWithdrawnLeavesNothingOfWhatWasMadeAhead(t *testing.T) {
 	h.expect(0, 1, 2, 3, 4, 5, 6, 7)
 }
 
+// cueAcrossStep returns where a cue that is due at some time of the feed is placed, if the offset steps at 10 s.
+func cueAcrossStep(t *testing.T, by, due time.Duration) (at time.Duration) {
+	h := newHeadEnd(t)
+	h.step(5, by)
+	h.send(2*perSlot, nil)
+	section := scte35.Insert(scte35.Action{Verb: scte35.Out}, (firstPTS+timeline.PTSOf(due))%timeline.PTSWrap)
+	h.Receive(slices.Concat([]byte{0x47, 0x41, 0x01, 0x10, 0}, section, bytes.Repeat([]byte{0xff}, mpegts.PacketSize))[:mpegts.PacketSize], h.now())
+	h.uploader.State = func(_ string, all []wire.ProgressReport) { at = all[0].Signals[0].At - h.cfg.Segment.Times(first) }
+	h.uploader.Report(h.now().Mono)
+	return at
+}
+
 func TestACueIsPlacedByTheOffsetOfItsPicture(t *testing.T) {
 	const s = time.Second
 	for _, c := range []struct{ by, due, want time.Duration }{{3 * s, 6 * s, 6 * s}, {3 * s, 12 * s, 15 * s}, {-3 * s, 8 * s, 8 * s}, {-3 * s, 14 * s, 11 * s}} {
-		h := newHeadEnd(t)
-		h.step(5, c.by)
-		h.send(2*perSlot, nil)
-		section := scte35.Insert(scte35.Action{Verb: scte35.Out}, (firstPTS+timeline.PTSOf(c.due))%timeline.PTSWrap)
-		h.Receive(slices.Concat([]byte{0x47, 0x41, 0x01, 0x10, 0}, section, bytes.Repeat([]byte{0xff}, mpegts.PacketSize))[:mpegts.PacketSize], h.now())
-		var got time.Duration
-		h.uploader.State = func(_ string, all []wire.ProgressReport) { got = all[0].Signals[0].At - h.cfg.Segment.Times(first) }
-		if h.uploader.Report(h.now().Mono); got != c.want {
+		if got := cueAcrossStep(t, c.by, c.due); got != c.want {
 			t.Errorf("with a step of %v at 10 s, a cue for %v is at %v; want %v", c.by, c.due, got, c.want)
 		}
+	}
+}
+
+func TestACueForAPictureThatAStepSkipsIsPlacedAtTheStep(t *testing.T) {
+	if got := cueAcrossStep(t, -3*time.Second, 11*time.Second); got == 8*time.Second {
+		openbug.Expect(t, "cue-for-a-skipped-picture", "before the step").Error("it is 2 s before the step")
+	} else if got != 10*time.Second {
+		t.Errorf("it is at %v", got)
 	}
 }
 

@@ -224,7 +224,7 @@ func TestNoPictureIsLostOrRepeatedAtAChangeOfShape(t *testing.T) {
 						ch.Tracks[0].Grid, _ = timeline.NewGrid(ch.Segment, timeline.NewRatio(25*int64(doubled), 1), timeline.Ratio{}, 0)
 					}).seen(t, 0, 1, 2)
 					for i, got := range frames {
-						number := int(math.Round((got.rgb[1]*219/255 + 16 - 30) / 8))
+						number := got.number()
 						if want := (30 + i/doubled) % 20; number != want || got.bars != (i/doubled >= 75) {
 							t.Fatalf("at %d a second, frame %d shows picture %d, want %d; bars: %v", 25*doubled, i, number, want, got.bars)
 						}
@@ -234,6 +234,22 @@ func TestNoPictureIsLostOrRepeatedAtAChangeOfShape(t *testing.T) {
 		})
 	}
 }
+
+// At a new size, ffmpeg 5.1's decoder drops the picture that it holds back for B-frames, so the old one must never see that keyframe.
+func TestNoPictureOfMPEG2IsLostAtANewSizeAndChromaFormat(t *testing.T) {
+	const numbered = "-f lavfi -i color=s=192x144:r=25:d=9,geq=30+8*mod(N\\,20):128:128,%s,setdar=16/9 -f lavfi -i sine=r=48000:d=9 -threads 1 -c:a mp2 -pes_payload_size 0 -muxdelay 0.1 %s -f mpegts -"
+	const closedGroups = mpeg2 + "-bf 2 -flags +cgop+ildct -sc_threshold 1000000000"
+	before, after := pipe(t, nil, "ffmpeg", numbered, "format=yuv420p", closedGroups), pipe(t, nil, "ffmpeg", numbered, "scale=256:150,format=yuv422p", closedGroups+" -an")
+	frames, _ := play(t, withHeadersOf(before, after, 7)).seen(t, 0, 1, 2)
+	for i, got := range frames {
+		if want := (frames[0].number() + i) % 20; got.number() != want {
+			t.Fatalf("frame %d shows picture %d, want %d", i, got.number(), want)
+		}
+	}
+}
+
+// number reads a picture whose brightness is 30, and 8 for each count.
+func (p picture) number() int { return int(math.Round((p.rgb[1]*219/255 + 16 - 30) / 8)) }
 
 // withHeadersOf replaces a feed's pictures from so many keyframes on with those of a copy.
 func withHeadersOf(stream, other []byte, keys int) (mixed []byte) {

@@ -1,0 +1,51 @@
+package store
+
+import (
+	"testing"
+	"time"
+
+	"lockstep/internal/media/timeline"
+	"lockstep/internal/outcome"
+	"lockstep/test/openbug"
+)
+
+// In slot 110 one site's copy is damaged, and comes 1.5 s before the other two.
+func TestDamageThatOneSiteCannotSeeLosesOnOverloadedStores(t *testing.T) {
+	const whole, damaged, last = 1, 2, 110
+	valueOf := func(n timeline.Slot, payload byte) outcome.Value { return outcome.Of([]byte{byte(n), payload}) }
+	for _, overloaded := range []bool{false, true} {
+		r := afterOneSlot(t)
+		runTo := func(end time.Time) {
+			for ; r.now.Wall.Before(end); r.run(StateEvery) {
+				for _, h := range r.hosts {
+					h.news().Clock.Saturated = overloaded
+					h.State(r.ch, ProgressReport{From: "encoder", Now: r.now.Wall.Sub(r.ch.Epoch), Pending: [][]Slots{{{From: last, To: last + 1}}}}, r.now)
+				}
+			}
+		}
+		deliver := func(n timeline.Slot, payload byte, hosts ...*host) {
+			for _, h := range hosts {
+				ref := Ref{Channel: r.ch, Slot: n}
+				_, err := h.Begin(ref, h.now)
+				h.check(err)
+				h.NoteEvidence(ref, outcome.Evidence{Measured: true, Fingerprint: uint64(n)<<8 | uint64(payload), Size: 1000}, h.now)
+				h.check(h.Complete(ref, Copy{Value: valueOf(n, payload), At: Location{First: 1, File: 3, Offset: uint32(n)}}, initSegment, h.now))
+			}
+		}
+		for n := timeline.Slot(101); n < last; n++ {
+			runTo(r.ch.Start(n + 1))
+			deliver(n, whole, r.hosts...)
+		}
+		runTo(r.ch.Start(last + 1))
+		deliver(last, damaged, r.hosts[0])
+		runTo(r.now.Wall.Add(time.Second))
+		r.finishFetches()
+		deliver(last, whole, r.hosts[1:]...)
+		runTo(r.now.Wall.Add(2 * time.Second))
+		if aired := r.hosts[1].Slots(r.ch, last, last+1)[0].Tracks[0].Digest; overloaded && aired == valueOf(last, damaged).Digest {
+			openbug.Expect(t, "overloaded-stores-air-damage", "damaged copy airs").Error("the damaged copy airs")
+		} else if aired != valueOf(last, whole).Digest {
+			t.Errorf("overloaded: %v; the slot is %s, and not the whole copy", overloaded, r.stateOf(last))
+		}
+	}
+}

@@ -1,0 +1,11 @@
+# The first subtitles after an outage are lost unless they come early (open)
+
+**Found by** a model, in reading what [an earlier fix](subtitles-given-up-too-soon.md) left, and shown in a test. It was not run on real processes.
+
+**How it shows.** No site has had subtitles for a segment or more. They return just before their segment's pictures, which is in time for any other segment. That one is served empty, and flagged.
+
+**Cause.** Once subtitles have stopped, each site gives up a slot's before the slot ends, so that the pictures need not wait for that gap.
+
+**Tried.** Waiting for each slot's own pictures saved it, but held every slot without subtitles by 175 ms at the median.
+
+**Test.** `TestTheFirstSubtitlesAfterASilenceAreInTimeWithTheirPictures` is marked, for that one slot.

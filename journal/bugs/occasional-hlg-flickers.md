@@ -1,0 +1,11 @@
+# HLG that only some keyframes state flickers in a track that is not HLG (open)
+
+**Found by** a model, in reading what [an earlier fix](feed-hlg-in-sei-not-followed.md) left, and shown in a test. It was not run on real processes.
+
+**How it shows.** A feed's parameter sets say BT.2020 SDR, and only some keyframes have the SEI message that says HLG. In an SDR track, the other groups of pictures are converted as SDR, so the brightness jumps to and fro. A track that declares `colour: hlg` is right.
+
+**Cause.** The encoder [remembers nothing](../converting-feeds.md) of earlier keyframes, so that every site makes the same pictures.
+
+**Tried.** Holding the message for 10 s. That cost a site which had just started a slot or two, and followed a real return to SDR late.
+
+**Test.** `TestHLGThatOnlySomeKeyframesStateIsAllConvertedToSDR` is marked, for the groups that lack the message.
