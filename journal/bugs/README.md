@@ -23,6 +23,7 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [late-cue-races-a-vote](late-cue-races-a-vote.md) | A late cue that reaches the stores as they vote can leave its break without a tag, or end it twice |
 | [late-parts-in-a-new-format-are-hidden](late-parts-in-a-new-format-are-hidden.md) | HLS hides parts in a new format that come after their segment's opening gap |
 | [late-encoders-lose-the-live-window](late-encoders-lose-the-live-window.md) | Stores that start over 3.5 s before their encoders make gaps of the live window's spooled slots |
+| [drained-store-delays-archiving](drained-store-delays-archiving.md) | A match is archived a day late if its drained store has been stopped |
 | [ended-channel-takes-no-late-copy](ended-channel-takes-no-late-copy.md) | A late copy is dropped once its channel's end is past `retention`, or its gap is forgotten |
 | [long-starved-ffmpeg-loses-slots](long-starved-ffmpeg-loses-slots.md) | An ffmpeg that has not caught up in 90 s is ended, and the slots that it owed are lost |
 | [long-wait-for-an-anchor-loses-input](long-wait-for-an-anchor-loses-input.md) | A feed that waits for an anchor loses all but its last 3 minutes or 120 MB |
@@ -404,6 +405,7 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [live-mpd-waits-for-history](live-mpd-waits-for-history.md) | After a packager's restart, live DASH answered 503 for a time that grew with the history |
 | [live-reads-crowd-out-archive](live-reads-crowd-out-archive.md) | In a region that was cut off or far away, live viewers made rewinds of its own archive answer 503 |
 | [live-viewer-cut-off-for-rewinds](live-viewer-cut-off-for-rewinds.md) | A slow live viewer was cut off to make room for rewinds |
+| [load-frees-a-late-copys-store](load-frees-a-late-copys-store.md) | `load` let a store be stopped that had a late copy which the archives lacked |
 | [load-frees-a-voting-store](load-frees-a-voting-store.md) | With a late source, `load` showed no channels on a drained store that still voted |
 | [load-frees-every-holder](load-frees-every-holder.md) | One reading of `load` cleared all three holders of an unarchived match |
 | [loans-take-the-room-for-moves](loans-take-the-room-for-moves.md) | A disk that loans had filled could stay full for good |

@@ -41,6 +41,40 @@ func TestADrainedStoreShowsARecordedMatchUntilThatIsArchivedOrHasAnother(t *test
 	}
 }
 
+// afterDrain returns a cluster whose recorded match has ended on a-store-0, which is drained and has an heir. edit changes that store's word.
+func afterDrain(t *testing.T, edit func(says map[string]draft.StoreSays) map[string]draft.StoreSays) *cluster {
+	c := newCluster(t, planText(2, ""))
+	c.admin().expect(200, "PATCH /v1/channels/news", `{"end": `+c.in(time.Minute)+`}`)
+	c.wait(3 * time.Minute)
+	c.storesKeep("news", map[string]holdings.Slots{"b-store-0": c.nextSlot(-150 * time.Second)})
+	c.admin().expect(200, "PATCH /v1/nodes/a-store-0", `{"drain": true}`)
+	_, err := c.members[0].ReassignEnded(t.Context(), []draft.Reassignment{{Channel: "news", Store: "a-store-1", Ended: true}}, func(string) bool { return true })
+	c.must(err)
+	c.recordedToNow()
+	c.storesKeep("news", nil)
+	ask := c.members[0].AskStore
+	c.members[0].AskStore = func(ctx context.Context, store string) map[string]draft.StoreSays {
+		if store == "a-store-0" {
+			return edit(ask(ctx, store))
+		}
+		return ask(ctx, store)
+	}
+	return c
+}
+
+func TestADrainedStoreShowsAChannelWhileItHasALateCopyOfIt(t *testing.T) {
+	for lateCopies := range 2 {
+		c := afterDrain(t, func(says map[string]draft.StoreSays) map[string]draft.StoreSays {
+			return map[string]draft.StoreSays{"news": {Holdings: says["news"].Holdings, LateCopies: lateCopies}}
+		})
+		var answer Load
+		c.must(json.Unmarshal(c.reader().expect(200, "GET /v1/load", "").Body.Bytes(), &answer))
+		if drained := answer.Nodes[slices.IndexFunc(answer.Nodes, func(n NodeLoad) bool { return n.Name == "a-store-0" })]; drained.Channels != lateCopies {
+			t.Errorf("with %d late copies, it shows %d channels", lateCopies, drained.Channels)
+		}
+	}
+}
+
 func TestARecordedMatchIsArchivedThoughAllItsStoresAreGone(t *testing.T) {
 	all := span.Range(0, config.Forever)
 	terms := wire.Terms{Serial: 1, Duties: []wire.Duty{{Region: "north", Wanted: all, Owed: all}, {Region: "south", Wanted: all, Owed: all}}}

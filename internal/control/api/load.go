@@ -56,7 +56,8 @@ func (c *call) load() (reply, error) {
 }
 
 // countHeld keeps a store from showing no channels while some segment would be in fewer than two places without it,
-// or while packagers need it for a channel that has ended. No channels is the operator's sign to stop it.
+// while it has a late copy that the archives lack, or while packagers need it for a channel that has ended.
+// No channels is the operator's sign to stop it.
 func (c *call) countHeld(nodes []NodeLoad) {
 	var idle []string
 	for _, n := range nodes {
@@ -84,7 +85,7 @@ func (c *call) countHeld(nodes []NodeLoad) {
 			staying := slices.DeleteFunc(slices.Clone(storesOf[name]), func(store string) bool { return freed[store] })
 			// Until a channel is archived, packagers start it from its stores, even if every region has recorded it.
 			serves := answers[n.Name] != nil && plan.AwaitsHeir(name, n.Name)
-			if serves || plan.Holdings(answers, name, staying).NeedsStore(n.Name, plan.Given(name, n.Name)) {
+			if serves || answers[n.Name][name].LateCopies > 0 || plan.Holdings(answers, name, staying).NeedsStore(n.Name, plan.Given(name, n.Name)) {
 				nodes[i].Channels++
 			}
 		}
