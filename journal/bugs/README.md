@@ -36,6 +36,7 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [protected-slate-stalls-busy-players](protected-slate-stalls-busy-players.md) | On a busy machine, Shaka and dash.js can stall on a protected channel with a slate |
 | [rare-seeds-late](rare-seeds-late.md) | A simulated run now and then passes three segments, for a reason that is not known |
 | [recipe-restart-costs-slots](recipe-restart-costs-slots.md) | With the ffmpeg recipe, a change of the feed's shape or colour costs a gap |
+| [restarted-encoders-lose-the-backup](restarted-encoders-lose-the-backup.md) | Encoders that restart while every store is down lose the backup's slots, if the primary dies |
 | [restarted-member-forgets-probations](restarted-member-forgets-probations.md) | A control member that restarts forgets which stores keep dropping out |
 | [rotating-clear-key-names-a-packager](rotating-clear-key-names-a-packager.md) | With no region `url`, an MPD whose built-in keys rotate names a packager's own address |
 | [shared-units-make-a-false-hole](shared-units-make-a-false-hole.md) | A shorter reorder delay is taken for a loss if pictures share PES packets |

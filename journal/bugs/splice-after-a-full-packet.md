@@ -4,6 +4,9 @@
 
 **Cause.** Only a length or stuffing shows that the picture has ended. Without them, the splicer may have cut it short.
 
-**Not built.** Reading the picture to its last block, for which only HEVC has a reader here. Leaving it to ffmpeg was rejected, since that hides some damage, and a wrong picture is worse than a gap.
+**Not built.** Reading the picture to its last block, for which only HEVC has a reader here.
+
+**Tried.** Leaving it to ffmpeg, with the encoder's checks for damage. Pictures were cut short by one to six packets, 54 times in each of four encodings. It saw every cut in MPEG-2 and in H.264 with one slice, but missed one in H.264 with four.
+A wrong picture is worse than a gap, so that was rejected.
 
 **Test.** `TestASignalledSpliceAfterAFullPacketIsNoLoss` is marked, for that one length in 184.
