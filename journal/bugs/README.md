@@ -6,6 +6,7 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 
 | Entry | What is seen |
 |---|---|
+| [archiving-merges-periods](archiving-merges-periods.md) | Archiving changes the Periods of a match's last MPD, if publishing paused near its end |
 | [busy-stores-come-back-late](busy-stores-come-back-late.md) | Stores that have little to spare take over 5 s to publish again after a pause |
 | [cached-reload-of-the-newest-part](cached-reload-of-the-newest-part.md) | A cache may answer a reload of a part with a playlist that is a second old |
 | [clip-keeps-two-layouts](clip-keeps-two-layouts.md) | A clip across some changes of audio layout has two descriptions |
@@ -20,6 +21,7 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [hlsjs-retries-a-gaps-parts](hlsjs-retries-a-gaps-parts.md) | hls.js stalls on the saved parts of a segment that is a gap |
 | [first-scene-cut-ends-a-request](first-scene-cut-ends-a-request.md) | A scene cut on an encoder's first boundary costs its first slot, if a request ends with it |
 | [hung-encoder-stalls-a-window](hung-encoder-stalls-a-window.md) | With one encoder hung and another site down, a short restart of the third encoder stalls live for a window |
+| [judge-blames-a-restarted-store](judge-blames-a-restarted-store.md) | The judge can blame a store that was once full, and has restarted |
 | [late-cue-races-a-vote](late-cue-races-a-vote.md) | A late cue that reaches the stores as they vote can leave its break without a tag, or end it twice |
 | [late-parts-in-a-new-format-are-hidden](late-parts-in-a-new-format-are-hidden.md) | HLS hides parts in a new format that come after their segment's opening gap |
 | [late-encoders-lose-the-live-window](late-encoders-lose-the-live-window.md) | Stores that start over 3.5 s before their encoders make gaps of the live window's spooled slots |
@@ -247,6 +249,7 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [filter-drops-captions](filter-drops-captions.md) | Captions vanished with the one track that declared them |
 | [filter-leaves-empty-manifests](filter-leaves-empty-manifests.md) | An output whose filter left nothing for now served a master with no variants, and empty Periods |
 | [filter-misses-encoders-language](filter-misses-encoders-language.md) | Language filters ignored the language of an init segment |
+| [filtered-out-track-answers-404](filtered-out-track-answers-404.md) | A track whose new bitrate failed an output's filter turned 404 there |
 | [filtered-track-starts-a-period](filtered-track-starts-a-period.md) | A change of a track that an output leaves out divided its recordings |
 | [first-frame-of-a-still-airs](first-frame-of-a-still-airs.md) | If two sites cut to the same still picture at a slot's last frame, that frame aired |
 | [first-scene-cut-costs-a-slot](first-scene-cut-costs-a-slot.md) | A scene cut on an encoder's first boundary could cost its first slot |

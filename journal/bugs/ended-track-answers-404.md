@@ -12,7 +12,7 @@
 | `EXT-X-ENDLIST`, the first guess, put in by a proxy | Still frozen after 40 s | The same | Not run |
 | Gaps for good | No stall | No stall | No stall |
 
-This holds for slots of gate version 4. At first it left out outputs that filter by bitrate, as a model-run test of the fix found. Only a track that the filter can never pass answers 404.
+This holds for slots of gate version 4. At first it left out outputs that filter by bitrate, as a model-run test of the fix found. A track that the filter itself ends needed [a fix of its own](filtered-out-track-answers-404.md).
 
 **Cost.** None.
 

@@ -13,6 +13,6 @@ starts its duty afresh: it checks all above the floor, and records again what th
 The stores would also have waited for a mark that never goes down.
 
 **Cost.** One more number in `Archived`. After a change of retention a region reads back what the stores have, as after a restart, and counts for nothing until then.
-Not measured. Reports on a channel that has left the cluster file are still weighed by the file alone, since nobody repeats them.
+Not measured. Reports on a channel that has left the cluster file are still weighed by the file alone, since nobody repeats them. A channel now leaves the plan [only once no store need keep any of it](archived-before-it-is-recorded.md).
 
 **Tests.** `TestStoresFreeOnlyWhatStaysInTwoPlacesForAsLongAsTheFileWants`, `TestUnderALongerRetentionAnArchiveGetsBackWhatItExpiredBeforeItVouchesForIt`.

@@ -10,6 +10,6 @@ went on counting it, and no packager recorded the held spans again, even after a
 check of what the stores have does not take the mark of expiry as an excuse inside a hold.
 
 **Cost.** Eight more bytes in `Archived`. After any change of a channel's holds, each region reads back what the stores have of it, and counts for nothing until then. Not measured.
-Reports on a channel that has left the cluster file are still weighed by the file alone.
+Reports on a channel that has left the cluster file are still weighed by the file alone. A channel now leaves the plan [only once no store need keep any of it](archived-before-it-is-recorded.md).
 
 **Tests.** `TestStoresFreeWhatIsHeldOnlyOnceTwoArchivesHoldIt`, `TestUnderANewHoldAnArchiveGetsBackWhatItExpiredBeforeItVouchesForIt`.

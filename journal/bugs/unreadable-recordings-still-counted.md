@@ -12,7 +12,7 @@ Stores doubt a region for removed channels only once it reports on no channel, s
 
 **Cost.** A listing and a read every half span for a failing channel. Stores keep up to `retention` more of an unreadable one. No message changes.
 
-**What it cannot do.** An archive that gives out indexes and refuses only media needed [a later fix](freed-on-a-stale-report.md). A hang on one channel's keys takes about two minutes to notice. A removed channel has no duty, so nobody notices if its folder alone is away.
+**What it cannot do.** An archive that gives out indexes and refuses only media needed [a later fix](freed-on-a-stale-report.md). A hang on one channel's keys takes about two minutes to notice. A removed channel has no duty, so nobody notices if its folder alone is away. A channel now leaves the plan [only once no store need keep any of it](archived-before-it-is-recorded.md).
 
 **Tests.** `TestAChannelWhoseRecordingsCannotBeReadDoesNotCount` and `TestADoubtOnOneChannelLeavesTheOthersCounted` fail without the fix. On real processes 130 of 130 segments answered in one run each of a refusing bucket
 and of links, with and without a restart. With two of four channels away, the others were freed on time, and those two within 8 s of their return.

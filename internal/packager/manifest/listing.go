@@ -80,11 +80,12 @@ func (l *Listing) Lists(track int) bool {
 // HasPlaylist reports whether the track has a media playlist.
 func (l *Listing) HasPlaylist(track int) bool { return l.Lists(track) || l.outlasts(track) }
 
-// outlasts reports whether a live window lies wholly after the end of a track that the output may have had. Its playlist goes on as gaps,
-// since players keep their master playlist: they stop at EXT-X-ENDLIST, and may stall at a 404.
+// outlasts reports whether a live window lies wholly after the end of a track that the output may have had, in the ladder or by its filter.
+// Its playlist goes on as gaps, since players keep their master playlist: they stop at EXT-X-ENDLIST, and may stall at a 404.
 func (l *Listing) outlasts(track int) bool {
 	_, end := l.Channel.Span(track)
-	return l.Form == Live && end <= l.from() && !l.Lists(track) && !l.Excluded.Has(track) && l.corrected()
+	ended := end <= l.from() || l.Filter.HasEnded(l.Channel, track, l.from())
+	return l.Form == Live && ended && !l.Lists(track) && !l.Excluded.Has(track) && l.corrected()
 }
 
 // tracksOf returns the ladder positions of the listed tracks of one kind.

@@ -81,3 +81,24 @@ func TestAnEndedTracksLivePlaylistGoesOnAsGaps(t *testing.T) {
 		})
 	}
 }
+
+// The first change raises the third track's bitrate above what the output passes, and lowers the first one's.
+func TestThePlaylistOfATrackThatAFilterHasEndedGoesOnAsGaps(t *testing.T) {
+	for _, seed := range []uint64{0, 5} { // the second has parts and a slate
+		simulate(t, func(r *rig) {
+			s := newStory(r.T, seed)
+			s.ch.Tracks[2].Until, s.ch.Changes = 0, s.ch.Changes[:1]
+			s.ch.Changes[0].From = s.ch.First + s.ch.Slots(4)
+			s.decide(rand.New(rand.NewPCG(seed, 0)))
+			s.move()
+			var text string
+			for s.edge < s.ch.End-2 {
+				if s.step(); s.ch.SegmentOf(s.edge) > s.ch.SegmentOf(s.ch.Changes[0].From) {
+					text = string(s.get("/out/cheap/news/low/media.m3u8").is(http.StatusOK).Body)
+				}
+			}
+			equal(r, "gaps", strings.Count(text, "#EXT-X-GAP\n"), strings.Count(text, "#EXTINF"))
+			s.get("/out/cheap/news/master.m3u8").lacks("low/")
+		})
+	}
+}

@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/text/language"
 
+	"lockstep/internal/media/timeline"
 	"lockstep/internal/outcome"
 )
 
@@ -104,16 +105,28 @@ func (f Filter) String() string { return f.text }
 // Excluded returns the tracks of a channel that the filter leaves out in every slot, by what the plan says of them.
 func (f Filter) Excluded(ch *Channel) (excluded outcome.TrackSet) {
 	for i, t := range ch.Tracks {
-		known := f
-		if ch.LeavesLanguageToEncoders(i) {
-			known.clauses = slices.DeleteFunc(slices.Clone(f.clauses), clause.takesLanguages)
-		}
+		known := f.byPlan(ch, i)
 		passesAfter := func(change Change) bool { return change.Bitrates[i] > 0 && known.Passes(t, change.Bitrates[i], "") }
 		if !known.Passes(t, t.Bitrate, "") && !slices.ContainsFunc(ch.Changes, passesAfter) {
 			excluded |= 1 << i
 		}
 	}
 	return excluded
+}
+
+// HasEnded reports whether, by slot n, a change of bitrate has taken a track that the filter passed out of it.
+func (f Filter) HasEnded(ch *Channel, track int, n timeline.Slot) bool {
+	known := f.byPlan(ch, track)
+	passesAt := func(n timeline.Slot) bool { return known.Passes(ch.Tracks[track], ch.BitrateAt(track, n), "") }
+	return slices.ContainsFunc(ch.Changes[:ch.changesBy(n)], func(change Change) bool { return passesAt(change.From-1) && !passesAt(change.From) })
+}
+
+// byPlan returns the clauses by which the plan alone can judge a track.
+func (f Filter) byPlan(ch *Channel, track int) Filter {
+	if ch.LeavesLanguageToEncoders(track) {
+		f.clauses = slices.DeleteFunc(slices.Clone(f.clauses), clause.takesLanguages)
+	}
+	return f
 }
 
 // Varies reports whether the filter may pass a track of a channel in some slots and not in others.
