@@ -93,3 +93,27 @@ func TestAnEarlierStoreSendsADeadOnesSlotsToItsSuccessor(t *testing.T) {
 	r.hosts[0].expectSentOn(110, "a3")
 	r.hosts[0].expectSentOn(r.ch.SlotAt(r.now.Wall), "a3")
 }
+
+func TestUnfedSitesThatFollowABacklogToBeforeAMendComeBackWithIt(t *testing.T) {
+	r := withSpares(t)
+	unfed, successor := r.hosts[1], r.hosts[3]
+	r.feedLive(10*time.Second, map[*host]feeding{r.hosts[0]: {}})
+	r.hosts = r.hosts[1:]
+	r.run(12 * time.Second)
+	r.assignStore(config.Assignment{From: r.now.Wall, Store: successor.name, AtOnce: true})
+	r.run(6 * time.Second)
+	const backlog = -30 * time.Second
+	for range 10 { // the resent slots are all that tell it the time
+		now := r.now.Wall.Sub(r.ch.Epoch) + backlog
+		successor.State(r.ch, ProgressReport{Now: now}, r.now)
+		_, _ = successor.Begin(Ref{Channel: r.ch, Slot: r.ch.SlotAt(r.now.Wall) - 1}, r.now)
+		r.run(StateEvery)
+	}
+	if off := unfed.sourceOffset(); (off - backlog).Abs() > time.Second {
+		t.Fatalf("an unfed site takes the source to be %v ahead, so the backlog has not misled it", off)
+	}
+	r.feedLive(4*time.Second, map[*host]feeding{successor: {}})
+	if off := unfed.sourceOffset(); off.Abs() > time.Second {
+		t.Errorf("4 s after the encoder has caught up, an unfed site takes the source to be %v ahead", off)
+	}
+}

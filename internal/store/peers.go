@@ -85,7 +85,7 @@ func (s *Store) hearHeader(p *health.Peer, h wire.Header) bool {
 func (s *Store) beat(p *health.Peer, every time.Duration) {
 	isOfUse := p.IsStore || !s.self.CannotWrite
 	if s.self.Stuck {
-		isOfUse = p.IsStore && s.clock.Since(s.self.LentAt) < policy.RepeatWhenOverloaded
+		isOfUse = p.IsStore && s.self.IsLending()
 	}
 	if p.Present && isOfUse && s.clock.Since(p.SentAt) >= every {
 		s.send(p, nil)

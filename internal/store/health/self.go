@@ -29,6 +29,9 @@ type Self struct {
 // NewSelf returns that of a store which nobody has vouched for.
 func NewSelf(clock *Clock) Self { return Self{clock: clock, slowAt: Never, LentAt: Never} }
 
+// IsLending reports whether a stuck store has told of a loan so lately that it may yet repeat that.
+func (s *Self) IsLending() bool { return s.clock.Since(s.LentAt) < policy.RepeatWhenOverloaded }
+
 // Started reports whether the store may trust its disk and act on it.
 // That takes one peer's word, and time for every other witness in reach to speak against it.
 func (s *Self) Started() bool {

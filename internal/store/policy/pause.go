@@ -56,5 +56,5 @@ func (c *Contest) differingOffers(sc *Scene) bool {
 			return true
 		}
 	}
-	return false
+	return c.hasOutdatedBreaks(sc)
 }

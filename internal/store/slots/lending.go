@@ -42,7 +42,9 @@ func (ch *Channel) tellAhead(p *health.Peer, message wire.Message) {
 			ch.tellLoan(p, m)
 		}
 	case *wire.Init:
-		ch.tellLoan(p, m)
+		if ch.Self.IsLending() {
+			ch.tellLoan(p, m)
+		}
 	}
 }
 

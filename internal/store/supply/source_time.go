@@ -129,12 +129,12 @@ type Inputs struct {
 func (ch *Channel) ReadInputs() Inputs {
 	ch.smoothShift()
 	var inputs Inputs
-	for _, p := range ch.MembershipAt(ch.Slot()).Peers {
-		ps := ch.statusOf(p)
-		if !p.Live() || !ps.current() || !ps.stated.HasInput {
+	for site := range outcome.Site(outcome.Sites) {
+		ps := ch.fedStoreAt(site)
+		if ps == nil {
 			continue
 		}
-		there := ps.sourceNow(ch.Clock)
+		p, there := ps.p, ps.sourceNow(ch.Clock)
 		ch.takePeerClockOffset(p, there)
 		inputs.Peers++
 		inputs.Differ |= ps.stated.Differ
@@ -144,6 +144,19 @@ func (ch *Channel) ReadInputs() Inputs {
 		ch.dropLead()
 	}
 	return inputs
+}
+
+// fedStoreAt returns the status of the store that has a peer site's input, or nil. That may be a later voter than
+// the present slot's, since this site's time is what is in question, and a backlog can set it back past a move.
+func (ch *Channel) fedStoreAt(site outcome.Site) *peerStatus {
+	present := ch.MembershipAt(ch.Slot())
+	for i := range ch.Memberships {
+		m := &ch.Memberships[i]
+		if ps := ch.statusOf(m.Peers[site]); m.From >= present.From && m.Peers[site].Live() && ps.current() && ps.stated.HasInput {
+			return ps
+		}
+	}
+	return nil
 }
 
 // dropLead takes back a lone peer's lead before the first slot that it has missed is overdue. Its time may have been wrong,
