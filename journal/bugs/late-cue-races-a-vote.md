@@ -10,7 +10,7 @@ Three more rules were built and run on the simulator, where 6 of 1,000 seeds had
 
 | Rule | Seeds with a broken break |
 |---|---|
-| No store is the first to vote for offers whose breaks it would no longer propose | 8 of 1,000 |
+| No store is the first to vote for offers whose breaks it would no longer propose | 9 of 1,000 |
 | That, and only votes fix a neighbour's breaks | 5 of 3,000 |
 | Both, but only for a store's own offer | 11 of 2,000 |
 
