@@ -45,7 +45,4 @@ This is not fixed, and the changelog says so. To mend no ended channel until the
 
 Each was seen on real processes, once or twice, and no run left its trigger out.
 
-- Cues that the primary announced before an upgrade was complete aired after a failover, once beside the backup's.
-- The backup did not fill a loss of 0.3 s of sound alone.
-- A stall that outlasted a break's planned end left `CUE-IN` before its last picture.
 - With 1 s segments, two outside encoders skipped a slot 5 s after the third site's store had died or hung. That gap was listed 4 to 4.6 s after its end. Later ones took 2 s.

@@ -62,12 +62,17 @@ func (ch *Channel) addVotes(fixed *cue.Neighbours, sp *slots.Span) {
 	}
 }
 
-// lastVote goes by votes alone. Offers bind nothing, and are passed over if they come to contradict one.
+// lastVote counts two matching offers as one, since either site votes as it sees them.
 func lastVote(r *slots.Range) (cues outcome.Cues, voted bool) {
 	var ballot paxos.Ballot
 	for site := range r.Records {
 		if record := &r.Records[site]; record.Voted && (!voted || record.VotedIn > ballot) {
 			cues, voted, ballot = record.Vote.Cues, true, record.VotedIn
+		}
+	}
+	for site := range r.Records {
+		if record := &r.Records[site]; !voted && record.Offered() && record.Offer == r.Records[(site+1)%outcome.Sites].Offer {
+			return record.Offer.Cues, true
 		}
 	}
 	return cues, voted

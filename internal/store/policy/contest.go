@@ -141,7 +141,7 @@ func (c *Contest) bestHeld(sc *Scene) outcome.Value {
 }
 
 func (c *Contest) join(sc *Scene) {
-	if b, v, ok := c.joinable(sc); ok {
+	if b, v, ok := c.Joinable(); ok {
 		c.voteIfAble(sc, b, v)
 	}
 }
@@ -234,7 +234,7 @@ func (c *Contest) shouldPrepare(sc *Scene) bool {
 	if !ok {
 		return false
 	}
-	_, joinable, open := c.joinable(sc)
+	_, joinable, open := c.Joinable()
 	open = open && (joinable.IsGap() || c.atHand(sc, joinable.Value) && !c.shuns(sc, joinable.Value))
 	if open && sc.Leased {
 		return false // its own vote is all that is missing

@@ -183,7 +183,7 @@ func (c *Contest) nextFetch(sc *Scene) (Fetch, bool) {
 // heading returns the value that the slot is most likely to be decided for. When nothing is
 // obtainable it returns something still worth trying, since a site that failed may recover.
 func (c *Contest) heading(sc *Scene) outcome.Value {
-	_, joinable, open := c.joinable(sc)
+	_, joinable, open := c.Joinable()
 	if open && (joinable.IsGap() || c.atHand(sc, joinable.Value) && !c.shuns(sc, joinable.Value)) {
 		return joinable.Value
 	}

@@ -56,5 +56,5 @@ func (c *Contest) differingOffers(sc *Scene) bool {
 			return true
 		}
 	}
-	return c.hasOutdatedBreaks(sc)
+	return false
 }
