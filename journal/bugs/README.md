@@ -373,6 +373,7 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [full-disks-never-decide-backlog](full-disks-never-decide-backlog.md) | Two stores that filled with differing copies during a partition never decided them, and stayed full |
 | [full-disks-stay-paused](full-disks-stay-paused.md) | Stores that filled while a region was down stayed paused after its return |
 | [full-stores-agree-on-gaps](full-stores-agree-on-gaps.md) | Stores on the last of their room could agree on a gap that the third site's encoder kept whole |
+| [gap-ballot-outbid-on-a-long-link](gap-ballot-outbid-on-a-long-link.md) | On a long link, a gap's ballot was outbid just before its vote came |
 | [gap-ballot-outruns-a-loan](gap-ballot-outruns-a-loan.md) | A gap was decided while a lent copy was on its way |
 | [gaps-cut-anew-from-their-end](gaps-cut-anew-from-their-end.md) | A refilling archive wrote indexes over a run of gaps that no other region had |
 | [gaps-of-a-pause-not-counted](gaps-of-a-pause-not-counted.md) | Gaps that were decided behind the live window were not counted, so their alert never fired |

@@ -339,3 +339,12 @@ func TestTwoSitesThatHaveGivenUpAgreeWhoLeadsTheGap(t *testing.T) {
 		t.Errorf("they lead after %v; expected just one to at once", waits)
 	}
 }
+
+// With an eighth of a segment between sites, the leader's vote came just after its follower had begun a ballot of its own.
+func TestAPromiseForAGapHasTimeToReachItsLeaderAndBeAnswered(t *testing.T) {
+	const roundTrip = segment / 8
+	leader := paxos.Record{Stage: paxos.NoCopy, Promised: paxos.NewBallot(1, 1)}
+	s := newStage(0, noCopy, leader, noCopy)
+	s.Overdue, s.Peers[1].RoundTrip = true, roundTrip
+	expectWait(t, "it leads", s.untilBallot(), time.Second/4+roundTrip)
+}

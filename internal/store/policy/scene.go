@@ -95,6 +95,7 @@ type Peer struct {
 	Silent       time.Duration   // how long it has been starting or not live, while this site had the other peer
 	Missed       time.Duration   // the same, with or without the other peer
 	Unheard      time.Duration   // how long it has not been live at all
+	RoundTrip    time.Duration   // how long it has lately taken to answer at best
 	Since        time.Duration   // when it came within reach, or soon after the other peer did if that is earlier
 
 	FetchFailingSince time.Duration // nothing that was asked of it has come since then
