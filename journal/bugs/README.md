@@ -119,6 +119,7 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [backups-own-break-airs](backups-own-break-airs.md) | A backup's own break could air over the primary, if it was announced during a drop-out |
 | [bad-index-stops-a-channel](bad-index-stops-a-channel.md) | One bad byte in a channel's newest index stopped its recording, and filled the stores |
 | [bad-only-copy-never-decided](bad-only-copy-never-decided.md) | With a site down, a bad block in an undecided only copy held its slot open, and stopped the archives |
+| [ballot-left-to-each-other](ballot-left-to-each-other.md) | With parts, two sites that met after a pause lost a second or two in agreeing on a short window |
 | [bare-mount-point-counts](bare-mount-point-counts.md) | A packager without its mount recorded into the bare folder, and stores freed media on its word |
 | [better-copy-awaited-too-briefly](better-copy-awaited-too-briefly.md) | A black copy aired though a good one came by the slot's deadline |
 | [bitrate-change-rewrites-period](bitrate-change-rewrites-period.md) | A change of bitrate rewrote a published Period, and filters ignored it |

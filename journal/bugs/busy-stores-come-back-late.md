@@ -12,6 +12,9 @@ With one core for each drill, judge included, it failed in 6 runs of 15 on `57fe
 **Cause.** A window's uploads and fetches must be done in the time that live leaves over. In the two late seeds that were traced, one step of a slot also waited up to 4 s behind uploads,
 and the store first answered some 400 questions that packagers had sent during the pause.
 
+In seed 8810000095 of that scene, two stores were still 5 s behind their messages 30 s after the pause, and both fetched the same slots from the third. Why each took itself for the receiver was not traced.
+Of 450 seeds of the scene, 9 were late.
+
 **Tried.** [Pacing](../overload-feedback.md), and [replies, arrears and the short window](../replies-and-arrears.md). Dropping the old questions was not built: by the simulator's costs they are a small part of the time.
 
 **Narrowed by** [filling a pause from the offers that are there](../backlogs-and-priorities.md). Real stores with 750 small channels on two cores now take about 5 s, and took 12.

@@ -7,4 +7,8 @@ In the test, a source that is 20 s ahead of the hosts falls silent. Its gaps are
 
 **Tried.** Keeping the lead after the source had stopped. If the lone encoder was wrong, encoders that then started on time lost 19 slots.
 
+**It cannot be avoided without gaps.** Take two runs in which one encoder delivers 20 s ahead of the hosts, and then stops. In the first the source is early, and promise 5 wants gaps by that encoder's time.
+In the second that encoder was wrong, and the other two start on time 15 s later. They have those slots within their deadline, so promise 4 forbids the gaps. Every node sees the same until they start, and a gap is final.
+How long the lead has lasted, or that the encoder still states it, can be the same in both runs. A second site with input, or an encoder there that states the time, ends the doubt.
+
 **Test.** `TestTheGapsOfAnEarlySourceThatOneSiteHasAreListedOnTime` is marked. It fails if a gap is late by over a second more than the lead.

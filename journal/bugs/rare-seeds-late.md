@@ -32,6 +32,15 @@
 
 Of the seeds from 4100024894 to 4100045430, all but the last fail at the same moment on `794e05a`. There 4100045430 rolls other faults. It still fails with the newer waits for encoders and for room switched off.
 
+A later sweep, and 2,700 seeds that each played one hard scene or fault, had these.
+
+| Cause | Seeds |
+|---|---|
+| [A gap's ballot was outbid on a long link](gap-ballot-outbid-on-a-long-link.md), which is fixed. | 2007400039944 |
+| After a pause, a site with slow reads has the only copies of the first window. It delivers about one a second, or its peers are overloaded and so blame nobody. To be on time they would have to give up copies that may be coming. | 1007400019962, and 1008810000059 with the scene "stores come back, and one is sick" |
+| Subtitles beside a gap are not said to be missing until the deadline. A store restarts just then, the next dies as the ballot begins, and the first may not vote yet. | 2008810000010 with the scene "stores restart in quick turns" |
+| [Stores come back with little to spare.](busy-stores-come-back-late.md) | 2008820000474, and 8810000095 and 8810000140 with that scene |
+
 **Test.** `TestTheSeedsThatASweepFoundLateAreOnTime` plays those seeds. Only 13 keep a mark: seven that have been late, and six that have stores with little to spare.
 
 Of 74,000 seeds on `d820a84`, these were late and are not traced: 9100002736, 9100005654, 9100029309, 9100030422, 9100038530, 9100038828 and 9100058926.

@@ -3,11 +3,10 @@
 **Found by** the simulator, in about 1 of 17,000 seeds with parts. A later sweep of 8,000 had none. It was not tried on real processes.
 
 **Cause.** No lead slot from the short window's edge on is offered until all before it are decided, so that one of them can be marked as that edge.
+In seed 1002100013551, the edge is a gap and the third store pauses. The nine parts after it are not offered until that gap has had its wait and its ballot.
 
-- In seed 1001700107055, two stores 110 ms apart place their meeting two parts apart. One marks each of those parts as skipped and the other as the edge. So each takes a ballot, of about 0.7 s, one after the other.
-- In seed 1002100013551, the edge is a gap and the third store pauses. The nine parts after it are not offered until that gap has had its wait and its ballot.
-
-**Not fixed.** A store could follow its peer's mark, which saves the ballots. But where it would have led the first ballot, that puts the edge off instead. This was not built: the failure is too rare for a sweep to show which is better.
+**Not fixed.** The gap's wait is the third site's chance to bring that part, so it cannot be cut short. Aiming at a later edge while that one waits has not been tried.
+The other cause, of seed 1001700107055, [is fixed](ballot-left-to-each-other.md).
 
 Two more late seeds with parts have other causes. In 1002100031160 a viewer waits over a second during a one-way partition, in which the third site promises and does not fetch. 1001700004769 is late after moves and jumps of the source, and is not diagnosed.
 

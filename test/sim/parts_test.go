@@ -20,6 +20,28 @@ func TestSeedsWithParts(t *testing.T) {
 	}
 }
 
+// A store that starts has a short copy of the part that is being made, and its peer hears so only parts later.
+// Each used to leave that part's ballot to the other, which took over 4 s in half of these runs.
+func TestAShortPartAtAMeetingHoldsUpNoShortWindow(t *testing.T) {
+	for seed := range uint64(6) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			r := play(seed, nil, func(w *world) {
+				buildChannels(w, 1, 10, 1)
+				w.net[1][2].delay, w.net[2][1].delay = 110*ms, 110*ms
+				each(w.processesAt(0), (*process).kill)
+				w.during(30*time.Second+time.Duration(seed)*53*ms, each(w.processesAt(1), (*process).kill))
+				if took, _ := w.until(w.servesLive); took > 4*time.Second {
+					t.Errorf("live came back after %v", took)
+				}
+			})
+			if r.Violation != nil {
+				t.Error(r.Violation)
+			}
+		})
+	}
+}
+
 func TestAShortWindowOfPartsIsAgreedInTime(t *testing.T) {
 	late := func(t *testing.T) testing.TB { return openbug.Expect(t, "short-window-agreed-slowly", "late at") }
 	playLateSeeds(t, late, 2*time.Second, 1001700107055, 1002100013551)

@@ -47,6 +47,27 @@ func TestTheFirstEdgeResumesOnlyOnceItsWholeWindowIsSkipped(t *testing.T) {
 	}
 }
 
+func TestAStoreSkipsTheFirstEdgeIfAPeerThatMetItLaterHas(t *testing.T) {
+	const edge = first + 29
+	for _, stillWaits := range []bool{true, false} {
+		r, ch := afterAPause(t, edge+1)
+		lead := r.Track
+		lead.KeepOpen(lead.RangeOf(edge), slotstest.Copy("media", 1), true)
+		ch.Resuming()
+		r.RunTo(edge + 2)
+		lead.KeepOpen(lead.RangeOf(edge+1), slotstest.Copy("later", 1), true)
+		want := outcome.Skipped
+		if !stillWaits {
+			lead.Enter(r.Cluster.WindowFrom(r.Cfg, edge), edge, outcome.Choice{Marks: outcome.Skipped}, false)
+			want = outcome.Resumes
+		}
+		lead.RangeOf(edge).Val.Records[1].Offer = outcome.Decree{Value: outcome.Of([]byte("media")), Marks: outcome.Skipped}
+		if marks := ch.ResumeMarks(lead, lead.RangeOf(edge)); marks != want || ch.AwaitsSkips(lead, lead.RangeOf(edge)) {
+			t.Errorf("with earlier slots open: %t, the edge is held back, or has the marks %v", stillWaits, marks)
+		}
+	}
+}
+
 func TestABacklogIsSortedIntoWhatIsDoneAndWhatIsAtRisk(t *testing.T) {
 	r, ch := afterAPause(t, first+4)
 	r.Decide(first, slotstest.Copy("media", 1), 0b011)

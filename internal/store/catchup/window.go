@@ -7,6 +7,7 @@ import (
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/outcome"
 	"lockstep/internal/plan/config"
+	"lockstep/internal/protocol/paxos"
 	"lockstep/internal/store/policy"
 	"lockstep/internal/store/slots"
 )
@@ -30,7 +31,23 @@ func (ch *Channel) Resuming() (first timeline.Slot, ok bool) {
 		}
 		ch.met = first
 	}
+	for ch.followsPeersSkip() {
+		ch.met++
+	}
 	return ch.met, ch.comesInTime(ch.met)
+}
+
+// followsPeersSkip reports whether to aim one slot later, since a peer has offered the first edge as Skipped. Two stores place their meeting
+// a crossing apart, which can be several parts, and each of those would otherwise take a ballot after the one before.
+// It costs no time while that edge still waits for earlier slots.
+func (ch *Channel) followsPeersSkip() bool {
+	r := ch.Lead().Open().At(ch.met)
+	skips := func(record paxos.Record) bool { return record.Offer.Marks.Has(outcome.Skipped) }
+	if r == nil || !slices.ContainsFunc(r.Val.Records[:], skips) {
+		return false
+	}
+	start, end := ch.Lead().Ledger().Hole(ch.Cluster.WindowFrom(ch.Cfg, ch.met), ch.met)
+	return start < end && ch.mayOpenWindow(ch.met+1, ch.LiveFrom()) && ch.comesInTime(ch.met+1)
 }
 
 // mayOpenWindow reports whether slot first has ended, and its whole window starts at oldest or later, is this store's,

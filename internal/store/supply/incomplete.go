@@ -15,10 +15,12 @@ type incompletes [outcome.Sites][4]timeline.Slot
 
 func (s *incompletes) has(site outcome.Site, n timeline.Slot) bool { return s[site][n&3] == n+1 }
 
-// noteIncomplete reports whether it is news, of a slot whose route can still gain by it.
+// noteIncomplete reports whether it is news, of a slot whose route can still gain by it. A peer's word is taken however late it comes,
+// since that peer goes on ranking itself last. If this site still ranked it first, each would leave the ballot to the other.
 func (t *Track) noteIncomplete(site outcome.Site, n timeline.Slot) bool {
 	ch := t.ch
-	if n < max(ch.Slot()-1, 0) || n > ch.Slot()+1 || t.incompletes.has(site, n) || !t.Awaits(n) {
+	counts := n >= ch.Slot()-1 || site != ch.Site && !t.IsText() && n >= t.incompletes[site][n&3]
+	if !counts || n < 0 || n > ch.Slot()+1 || t.incompletes.has(site, n) || !t.Awaits(n) {
 		return false
 	}
 	t.incompletes[site][n&3] = n + 1
@@ -54,7 +56,7 @@ func (ch *Channel) markIncomplete(all []wire.Incomplete) {
 func (ch *Channel) ownIncompletes() (all []wire.Incomplete) {
 	for _, t := range ch.tracks {
 		for _, next := range t.incompletes[ch.Site] {
-			if next > 0 && next >= ch.Slot()-1 {
+			if next > 0 && (next >= ch.Slot()-1 || !t.IsText() && t.Awaits(next-1)) {
 				all = append(all, wire.Incomplete{Track: t.Index, Slot: next - 1})
 			}
 		}
