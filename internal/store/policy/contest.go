@@ -264,7 +264,7 @@ func (c *Contest) shouldPrepare(sc *Scene) bool {
 	if v.IsGap() {
 		wait /= 4 // nobody is fetching, and a gap is late already
 		if leader := mine.Promised.Leader(); mine.Promised > 0 && c.takesPart(sc, leader) {
-			wait += sc.Peers[leader].RoundTrip // its vote cannot come sooner, and a new ballot would void it
+			wait = max(wait, 2*sc.Peers[leader].RoundTrip) // its vote takes one and two writes, and a new ballot would void it
 		}
 	}
 	return c.quiet(sc, wait*time.Duration(min(max(c.prepared, 1), maxBackOff)))

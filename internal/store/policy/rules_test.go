@@ -346,5 +346,5 @@ func TestAPromiseForAGapHasTimeToReachItsLeaderAndBeAnswered(t *testing.T) {
 	leader := paxos.Record{Stage: paxos.NoCopy, Promised: paxos.NewBallot(1, 1)}
 	s := newStage(0, noCopy, leader, noCopy)
 	s.Overdue, s.Peers[1].RoundTrip = true, roundTrip
-	expectWait(t, "it leads", s.untilBallot(), time.Second/4+roundTrip)
+	expectWait(t, "it leads", s.untilBallot(), 2*roundTrip)
 }
