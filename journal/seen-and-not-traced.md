@@ -33,6 +33,12 @@ Neither was changed. A third [has been traced](bugs/live-viewer-cut-off-for-rewi
 | `TestPartsReachTheScreenSoonThroughFaults` | Before any fault, hls.js gave up a load, and then stalled for 3.9 s at a segment's end. The other players were on time. | That it is [the stall after a change of rendition](hlsjs-stall-after-a-switch.md), which it matches in place and length. |
 | `TestALossAtOneSiteOrTwoIsNeverSeen` | The last slot was still open, and there was no gap. One site had it, and its copy was on its way. | Why the second site's ffmpeg had not delivered it. |
 
+## A file that is freed late after a long backlog
+
+Seed 10 of `TestARecoveryKeepsWhatAnAbsentWitnessKnows` passes, but failed with "has not freed" in five runs of five that began 7 to 35 ms later. One such run was traced.
+Its busy stores needed 72 s of the judge's 84 for their backlog. The archive then went on by 24 slots between two reports, and a low watermark can stand only on a bookmark that was reported.
+So it would have waited about 20 s for the next to expire, and kept a file that old and newer copies shared. Nothing was lost. Neither the store nor the judge was changed, and it was not tried on real processes.
+
 ## A match that is not archived during an upgrade
 
 A model-run test saw a match that was mended after its end stay active in a cluster mixed with `1de96a6f`. Another model replayed its faults on real processes, and all six matches stayed active for five minutes.
