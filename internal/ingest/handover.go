@@ -58,6 +58,10 @@ func (h *handover) code(c *codec.Coder) {
 	})
 	codec.Int(c, &h.slot)
 	codec.Bytes(c, &h.partialUpload)
+	// One with a partial upload is kept on disk, and replaces no init segment. Earlier releases neither write nor read this.
+	if len(h.partialUpload) == 0 && (!c.Reading() || c.More()) {
+		h.initUse.sent.code(c)
+	}
 	c.Check(len(h.init) <= MaxHeld && h.slot >= 0, "a handover's init segment or slot")
 }
 

@@ -8,22 +8,43 @@ import (
 	"lockstep/test/openbug"
 )
 
+// The sender adds a slot now and then, and until its first it is like one that always trails.
 func TestSubtitlesThatGainSlowlyAreABacklog(t *testing.T) {
 	for _, perSlot := range []int64{2500, 4000} { // milliseconds of subtitles
 		r, _ := textRig(t, config.WebVTT)
-		from, owed := int64(0), true
-		for n := range int64(8) {
+		from := int64(0)
+		for n := range int64(12) {
 			r.putSlot(video, 16+n)
-			for ; from+2000 <= (n+1)*perSlot; from += 2000 {
+			for ; from+2000 <= (n+1)*perSlot && from < 32000; from += 2000 {
 				r.put(text, textFragment(said(from, from+2000, "Hello")))
 			}
-			r.pass(2 * time.Second)
-			owed = owed && (n <= 2 || r.owes(text, from/2000))
+			switch r.pass(2 * time.Second); {
+			case from == 32000 || r.owes(text, from/2000):
+			case n <= 2 && perSlot < 3000:
+				openbug.Expect(t, "slow-subtitle-backlog-given-up", "not owed").Errorf("before its first gain, slot %d is not owed", from/2000)
+			default:
+				t.Errorf("at %d ms for each slot, slot %d is not owed", perSlot, from/2000)
+			}
 		}
-		if !owed && perSlot < 3000 {
-			openbug.Expect(t, "slow-subtitle-backlog-given-up", "not owed").Error("at 1.25 times real time, the next slot is not owed")
-		} else if !owed {
-			t.Error("at twice real time, the next slot is not owed")
+	}
+}
+
+func TestSubtitlesThatGainEvenlyAreABacklogFromTheFirst(t *testing.T) {
+	const step = 100 * time.Millisecond
+	for _, every := range []time.Duration{1600 * time.Millisecond, 1800 * time.Millisecond} {
+		r, _ := textRig(t, config.WebVTT)
+		next := int64(0)
+		for at := time.Duration(0); at < 16*time.Second; at += step {
+			if at%(2*time.Second) == 0 {
+				r.putSlot(video, 16+int64(at/(2*time.Second)))
+			}
+			if at%every == 0 {
+				r.put(text, textFragment(said(2000*next, 2000*next+2000, "Hello")))
+				next++
+			}
+			if r.pass(step); at > time.Second && !r.owes(text, next) {
+				t.Fatalf("with a slot every %v, slot %d is not owed after %v", every, next, at)
+			}
 		}
 	}
 }

@@ -308,6 +308,7 @@ func (u *Upload) initSegment(segment []byte) (err error) {
 	u.turnToIncarnation()
 	u.stream, u.doubted = true, false
 	u.encoding, err = u.Track.putInit(u.incarnation, u.ref(0), u.run, u.From, segment)
+	u.noteInit()
 	return err
 }
 

@@ -10,7 +10,6 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [busy-stores-come-back-late](busy-stores-come-back-late.md) | Stores that have little to spare take over 5 s to publish again after a pause |
 | [cached-reload-of-the-newest-part](cached-reload-of-the-newest-part.md) | A cache may answer a reload of a part with a playlist that is a second old |
 | [clip-keeps-two-layouts](clip-keeps-two-layouts.md) | A clip across some changes of audio layout has two descriptions |
-| [cue-for-a-skipped-picture](cue-for-a-skipped-picture.md) | A cue for a picture that a new offset skips starts its break early |
 | [cut-off-store-keeps-an-old-init](cut-off-store-keeps-an-old-init.md) | A run that turns to a store which missed its new init segment is read under the old one |
 | [dashjs-waits-after-joining](dashjs-waits-after-joining.md) | dash.js waits for a moment if it joins just before a Period |
 | [early-lone-sources-gaps-are-late](early-lone-sources-gaps-are-late.md) | If an early source is fed at one site and stops, its gaps are listed late by its lead |
@@ -197,6 +196,7 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [cue-acknowledged-before-the-sync](cue-acknowledged-before-the-sync.md) | An upload to an event track got 200 before its cue was on disk |
 | [cue-across-offset-step](cue-across-offset-step.md) | A cue that came before a new offset, and was due after it, missed its picture by the size of the step |
 | [cue-before-the-first-picture](cue-before-the-first-picture.md) | A restarted head end's first cue was placed by its old timestamps |
+| [cue-for-a-skipped-picture](cue-for-a-skipped-picture.md) | A cue for a picture that a new offset skips started its break early |
 | [cue-in-a-drop-out-is-lost](cue-in-a-drop-out-is-lost.md) | A cue that was sent during a short drop-out of the primary was lost, though the backup aired then |
 | [cue-in-a-filled-segment](cue-in-a-filled-segment.md) | At a failover, the backup's cues were ignored in the segment that it filled |
 | [cue-in-later-chunk-misplaced](cue-in-later-chunk-misplaced.md) | An ad break was listed late if its `emsg` of version 0 came in a later chunk's own request |
@@ -495,6 +495,7 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [old-anchor-fits-by-chance](old-anchor-fits-by-chance.md) | After jumps in quick succession, a site could place new timestamps by the anchor before |
 | [old-data-folder-cuts-notice](old-data-folder-cuts-notice.md) | A packager that came back with an old data folder cut a notice short |
 | [old-file-outranks-recovery](old-file-outranks-recovery.md) | An old file with a higher number outranked the one that stores were recovered on, and recordings were deleted |
+| [old-init-outlasts-a-cut](old-init-outlasts-a-cut.md) | After a cut between a site's two stores, a run's old init segment passed for its latest |
 | [old-share-kept-without-a-quorum](old-share-kept-without-a-quorum.md) | With no member running, a node kept its old share though its peers had a later one |
 | [old-sound-after-a-jump](old-sound-after-a-jump.md) | Sound from before a jump back aired under later pictures |
 | [old-store-drops-confirmed-slot](old-store-drops-confirmed-slot.md) | An old store that missed its move confirms a slot and then drops it |
@@ -586,6 +587,7 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [slate-drops-to-8-bits](slate-drops-to-8-bits.md) | The slate of a Main 10 track was 8-bit Main |
 | [slates-share-a-period](slates-share-a-period.md) | Two slates under different init segments shared a Period |
 | [slow-backlog-narrows-the-hold](slow-backlog-narrows-the-hold.md) | After `recover`, a backlog that barely gained on real time held back too few slots |
+| [slow-gain-taken-for-none](slow-gain-taken-for-none.md) | A backlog of subtitles at under 1.4 times real time was given up |
 | [sound-first-restart-mutes](sound-first-restart-mutes.md) | After a head end restarted, a channel had no sound until its timestamps caught up |
 | [spent-cues-displace-messages](spent-cues-displace-messages.md) | After 32 breaks, programme starts were no longer listed |
 | [srt-answer-sent-once](srt-answer-sent-once.md) | An SRT call failed if the listener's one answer was lost |

@@ -6,7 +6,7 @@
 
 **Fix.** It is placed by the offset of the picture that it names. If the step repeats that picture, the cue goes with its second showing.
 
-A cue for a picture that the step skips is [a bug of its own](cue-for-a-skipped-picture.md). A cue that was heard before the new offset is [placed anew](cue-keeps-its-old-anchor.md).
+A cue for a picture that the step skips is [placed at the step](cue-for-a-skipped-picture.md). A cue that was heard before the new offset is [placed anew](cue-keeps-its-old-anchor.md).
 
 **Cost.** None.
 

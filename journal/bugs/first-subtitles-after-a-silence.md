@@ -7,5 +7,7 @@
 **Cause.** Once subtitles have stopped, each site gives up a slot's before the slot ends, so that the pictures need not wait for that gap.
 
 **Tried.** Waiting for each slot's own pictures saved it, but held every slot without subtitles by 175 ms at the median.
+A second attempt gave up as soon as the site's own encoder had completed the pictures, with no grace. That saved it too, and held such slots by 190 ms.
+Subtitles are in time until the pictures end, so a gap's ballot cannot finish before then. `TestSubtitlesDoNotHoldThePictures` allows 100 ms, so the change was taken back.
 
 **Test.** `TestTheFirstSubtitlesAfterASilenceAreInTimeWithTheirPictures` is marked, for that one slot.

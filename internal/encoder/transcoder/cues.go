@@ -118,9 +118,18 @@ func (f *feed) stateCue(c *heardCue) {
 }
 
 // placeSplice returns when a cue's picture airs. The cue's own time is rounded down, so this is rounded up. A splice on a slot's boundary then stays there.
+// A picture that a step skips never airs, so the first after the step takes its place.
 func (f *feed) placeSplice(due timeline.PTS) time.Duration {
-	offset := -(-f.cueAnchor(due).Offset).Unwrap(0)
-	return due.Unwrap(f.sourceNow()-offset) + offset
+	by := f.cueAnchor(due)
+	offset := -(-by.Offset).Unwrap(0)
+	at := due.Unwrap(f.sourceNow()-offset) + offset
+	if f.cfg.Segment.Into(at+rounding) >= by.From {
+		return at
+	}
+	if before, placed := f.anchorOf(by.From - 1); placed && f.cfg.Segment.Into(f.place(due, before)+rounding) >= by.From {
+		return -f.cfg.Segment.Times(-by.From)
+	}
+	return at
 }
 
 // cueAnchor returns the one that places a cue's picture. It may be one still to come.

@@ -12,7 +12,6 @@ import (
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/plan/config"
 	"lockstep/internal/protocol/wire"
-	"lockstep/test/openbug"
 )
 
 // step configures an offset that puts the feed forward from a slot on.
@@ -150,16 +149,28 @@ func TestAStepThatIsWithdrawnLeavesNothingOfWhatWasMadeAhead(t *testing.T) {
 	h.expect(0, 1, 2, 3, 4, 5, 6, 7)
 }
 
+// announce sends a cue that is due at some time of the feed.
+func (h *headEnd) announce(due time.Duration) {
+	section := scte35.Insert(scte35.Action{Verb: scte35.Out}, (firstPTS+timeline.PTSOf(due))%timeline.PTSWrap)
+	h.Receive(slices.Concat([]byte{0x47, 0x41, 0x01, 0x10, 0}, section, bytes.Repeat([]byte{0xff}, mpegts.PacketSize))[:mpegts.PacketSize], h.now())
+}
+
+// cuePlace returns where the store is told that the latest cue is.
+func (h *headEnd) cuePlace() (at time.Duration) {
+	h.uploader.State = func(_ string, all []wire.ProgressReport) {
+		at = all[0].Signals[len(all[0].Signals)-1].At - h.cfg.Segment.Times(first)
+	}
+	h.uploader.Report(h.now().Mono)
+	return at
+}
+
 // cueAcrossStep returns where a cue that is due at some time of the feed is placed, if the offset steps at 10 s.
-func cueAcrossStep(t *testing.T, by, due time.Duration) (at time.Duration) {
+func cueAcrossStep(t *testing.T, by, due time.Duration) time.Duration {
 	h := newHeadEnd(t)
 	h.step(5, by)
 	h.send(2*perSlot, nil)
-	section := scte35.Insert(scte35.Action{Verb: scte35.Out}, (firstPTS+timeline.PTSOf(due))%timeline.PTSWrap)
-	h.Receive(slices.Concat([]byte{0x47, 0x41, 0x01, 0x10, 0}, section, bytes.Repeat([]byte{0xff}, mpegts.PacketSize))[:mpegts.PacketSize], h.now())
-	h.uploader.State = func(_ string, all []wire.ProgressReport) { at = all[0].Signals[0].At - h.cfg.Segment.Times(first) }
-	h.uploader.Report(h.now().Mono)
-	return at
+	h.announce(due)
+	return h.cuePlace()
 }
 
 func TestACueIsPlacedByTheOffsetOfItsPicture(t *testing.T) {
@@ -171,11 +182,18 @@ func TestACueIsPlacedByTheOffsetOfItsPicture(t *testing.T) {
 	}
 }
 
+// The step skips the pictures from 10 s to 13 s. The cue is heard long before it, or among those, and is placed anew with each picture.
 func TestACueForAPictureThatAStepSkipsIsPlacedAtTheStep(t *testing.T) {
-	if got := cueAcrossStep(t, -3*time.Second, 11*time.Second); got == 8*time.Second {
-		openbug.Expect(t, "cue-for-a-skipped-picture", "before the step").Error("it is 2 s before the step")
-	} else if got != 10*time.Second {
-		t.Errorf("it is at %v", got)
+	for _, heard := range []int{2 * perSlot, 5*perSlot + 10} {
+		h := newHeadEnd(t)
+		h.step(5, -3*time.Second)
+		h.send(heard, nil)
+		h.announce(12 * time.Second)
+		for sent := heard; sent <= 7*perSlot; sent += 10 {
+			if h.send(sent, nil); h.cuePlace() != 10*time.Second {
+				t.Fatalf("heard at frame %d, it is at %v by frame %d", heard, h.cuePlace(), sent)
+			}
+		}
 	}
 }
 
