@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"lockstep/internal/outcome"
+	"lockstep/test/openbug"
 )
 
 // The last site has an encoding of its own, two seconds behind the others'. They lack the first slot and the last.
@@ -55,8 +56,11 @@ func TestASiteThatWasPlacedOnTrustFillsNoSlotUntilItsPicturesAreBorneOut(t *test
 		}
 		feed(6 * time.Second)
 		for i, slot := range r.hosts[0].Slots(r.ch, first, first+slots) {
-			isGap := i == 0 || i == slots-1 && !c.fills
-			if got := slot.Tracks[0].State; got != map[bool]string{false: "media", true: "gap"}[isGap] && (!c.isAlone || i == 0 || i == slots-1) {
+			isGap := (i == 0 || i == slots-1) && !c.fills
+			switch got := slot.Tracks[0].State; {
+			case got == "gap" && c.fills && (i == 0 || c.isAlone && i < slots-1):
+				openbug.Expect(t, "site-on-trial-loses-its-slots", "though a site had it").Errorf("with %s, slot %d is a gap though a site had it", name, i)
+			case got != map[bool]string{false: "media", true: "gap"}[isGap]:
 				t.Errorf("with %s, slot %d is %s", name, i, got)
 			}
 		}

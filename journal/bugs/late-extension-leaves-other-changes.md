@@ -9,9 +9,6 @@
 **Fix.** It is 409 only if the history shows that the call changed nothing but the ends that were taken back. Otherwise it is 502, and says that the rest stands. A repeat with the same key gets the same answer.
 Released clients take 502 as a final failure, and exit with 1. They repeat a 503, and `curl --fail` would take a 2xx for success.
 
-**Why the rest stands.** Let one call extend matches A and B, and let A's stores hear of it and then lose the log. B's stores hear of it in one run, and not in another. A's stores see the same in both, and at the old end must either go on or end for good.
-Either makes half a change in one run. Waiting would take A off air for want of the log. No second model has checked this argument.
-
-**Not chosen.** Committing the extension first and the rest after it, which leaves half a change after every 503. Undoing the rest, which may have aired.
+That the rest stands is [a bug of its own](late-extension-makes-half-a-change.md).
 
 **Test.** `TestACallWhoseExtensionCameTooLateGets409OnlyIfNothingOfItStands`

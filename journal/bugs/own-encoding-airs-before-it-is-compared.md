@@ -10,7 +10,7 @@ The store remembers the input's address only then, so it resumes a trial after a
 
 **Wrong guess.** That withholding the copies would last for as long as a third site is away. Refusing a site takes two others, but one is enough to bear it out.
 
-**Cost.** A site that is merely slow fills nothing during its trial, since nothing yet tells it from one that is out of place. That happens once for each address, and lasts for as long as the pictures stand still or the input stands by.
+**Cost.** A site that is merely slow [fills nothing during its trial](site-on-trial-loses-its-slots.md).
 
 **Tests.** `TestASiteThatWasPlacedOnTrustFillsNoSlotUntilItsPicturesAreBorneOut` fails without the fix. `TestASiteWithItsOwnEncodingAndTimestampsFromTheStartMakesNothingOnceItsPicturesAreCompared` is no longer marked, and demands that every slot which is out of place is made on trial.
-On real processes, two sites lost packets in the first four slots. A third that was stamped 3 s off filled them 75 frames out of place, and now they are gaps. One that was 1.6 s slow had filled three of them rightly, and now fills only later losses.
+On real processes, two sites lost packets in the first four slots. A third that was stamped 3 s off filled them 75 frames out of place, and now they are gaps.

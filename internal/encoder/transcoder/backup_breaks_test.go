@@ -21,11 +21,3 @@ func TestABackupsOwnFirstBreakDoesNotAirOverThePrimary(t *testing.T) {
 		t.Errorf("the backup's break %d is listed at %v", event, at)
 	}
 }
-
-// shareBreak has every input announce one, and plays until it is over.
-func (s *story) shareBreak() {
-	for _, p := range s.inputs {
-		s.announce(p, 2*perSlot)
-	}
-	s.play(4 * perSlot)
-}

@@ -9,6 +9,7 @@ import (
 	"lockstep/internal/plan/config"
 	"lockstep/internal/protocol/anchor"
 	"lockstep/internal/protocol/cue"
+	"lockstep/test/openbug"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -215,7 +216,7 @@ func TestSlotsAndBreaksAreThoseOfANaiveModel(t *testing.T) {
 	}
 }
 
-// Both inputs carry each cue, once, under numbers of their own. The primary drops out as some are sent, after the first.
+// Both inputs carry each cue, once, under numbers of their own. The primary drops out as some are sent.
 func TestBreaksThatBothInputsCarryAreThoseOfANaiveModelThroughDropOuts(t *testing.T) {
 	t.Parallel()
 	for seed := range *modelSeeds {
@@ -223,7 +224,7 @@ func TestBreaksThatBothInputsCarryAreThoseOfANaiveModelThroughDropOuts(t *testin
 			a, b := newPlayout(anchor.Primary), newPlayout(anchor.Backup)
 			s := newStory(t, withBackup, a, b)
 			s.random = rand.New(rand.NewPCG(seed, 2))
-			s.shareBreak()
+			shared := false // a break's cue has come through both inputs
 			for range 4 {
 				event, due := len(s.meant), a.picture+7*perSlot+s.random.IntN(perSlot)
 				s.meant = append(s.meant, &meantBreak{by: a}, &meantBreak{by: b})
@@ -242,11 +243,14 @@ func TestBreaksThatBothInputsCarryAreThoseOfANaiveModelThroughDropOuts(t *testin
 							a.sections = nil
 						}
 					}
+					shared = shared || word != lost && !s.meant[event].cancelled
 					s.play(3 * perSlot)
 				}
 				s.play(16*perSlot + s.random.IntN(perSlot))
 				listed := slices.Concat(s.listed[uint32(event)], s.listed[uint32(event+1)])
-				if len(listed) != map[bool]int{false: 1}[change == 1] || len(listed) == 1 && (listed[0]-time.Duration(due)*frameTime).Abs() > 2*frameTime {
+				if !shared && change != 1 && len(listed) == 0 {
+					openbug.Expect(t, "first-cue-lost-in-a-drop-out", "is missed").Errorf("%+v is missed", s.meant[event])
+				} else if len(listed) != map[bool]int{false: 1}[change == 1] || len(listed) == 1 && (listed[0]-time.Duration(due)*frameTime).Abs() > 2*frameTime {
 					t.Errorf("with word %d lost, %+v is listed at %v", lost, s.meant[event], listed)
 				}
 			}
