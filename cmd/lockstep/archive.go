@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -221,7 +222,10 @@ func (c *archiveSalvageCmd) Run(ctx context.Context, of *archiveCmd) error {
 	if err != nil {
 		return err
 	}
-	lost, rescued := 0, 0
+	lost, rescued, advice := 0, 0, "If they can come back, run this again then."
+	if c.Yes {
+		advice = "As soon as they are back, run lockstep archive repair."
+	}
 	for _, region := range on.regions {
 		verifier, err := audit.NewVerifier(ctx, on.cluster, region, on.creds, c.Yes)
 		if err != nil {
@@ -232,6 +236,9 @@ func (c *archiveSalvageCmd) Run(ctx context.Context, of *archiveCmd) error {
 			for _, l := range losses {
 				lost++
 				fmt.Printf("%s %s: lost %s of slot %d, at %s\n", region.Name, ch.Name, ch.Tracks[l.Track].Name, l.Slot, ch.Start(l.Slot).UTC().Format(time.RFC3339))
+			}
+			if unheard := verifier.Unheard(); len(losses) > 0 && len(unheard) > 0 {
+				fmt.Printf("%s %s: WARNING: these packagers did not answer, and may still have those segments: %s. %s\n", region.Name, ch.Name, strings.Join(unheard, ", "), advice)
 			}
 			if err != nil {
 				return fmt.Errorf("%s %s: %w", region.Name, ch.Name, err)

@@ -326,3 +326,31 @@ func TestSalvageRecordsWhatOnlyAPackagerStillHas(t *testing.T) {
 		}
 	})
 }
+
+func TestSalvageNamesThePackagersThatMayStillHaveWhatItGivesUp(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.cluster.Regions, w.keep = w.cluster.Regions[:1], true
+		w.endAfter(6)
+		lost := w.span(2)
+		w.lose(lost)
+		w.start("a1")
+		w.run(9 * spanTime)
+		v, err := audit.NewVerifier(w.t.Context(), w.cluster, *w.region("a"), w, true)
+		w.must(err)
+		if losses, err := v.Salvage(w.t.Context(), w.ch); err != nil || len(losses) != 2 || !slices.Equal(v.Unheard(), []string{"a2"}) {
+			w.t.Fatalf("it gave up %v, with %v, and names %v", losses, err, v.Unheard())
+		}
+		w.stop("a1")
+		back := cachingWorld{w, map[string][]byte{}}
+		for track := range 2 {
+			back.held[segments.HeldPath(segments.Ref{Channel: w.ch, Track: track, Slot: lost}, w.value(track, lost))] = segmentBytes(track, lost)
+		}
+		v, err = audit.NewVerifier(w.t.Context(), w.cluster, *w.region("a"), back, true)
+		w.must(err)
+		_, err = v.Verify(w.t.Context(), w.ch)
+		w.must(err)
+		if r := w.verify("a", false); r.Lost != 0 || len(r.Findings) > 0 {
+			w.t.Fatalf("after a repair with that packager back: %+v", r)
+		}
+	})
+}

@@ -65,10 +65,6 @@ func (a *Archive) viewersCatalog(channel string) *catalog.State {
 	if rules == nil {
 		return new(catalog.State)
 	}
-	if rules.Serial == own.Serial && rules.Mark < own.Mark { // no rule has changed since it was looked up, and time has passed
-		rules = new(*rules)
-		rules.Mark = own.Mark
-	}
 	return rules
 }
 

@@ -245,6 +245,7 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [end-undoes-a-mend](end-undoes-a-mend.md) | With a late source, ending a match just after a mend gave it back to the dead store |
 | [ended-channel-never-mended](ended-channel-never-mended.md) | An ended channel's unarchived segments were not copied when its stores died |
 | [ended-track-answers-404](ended-track-answers-404.md) | An ended track's live playlist turned 404, and Shaka stalled |
+| [expired-match-plays-again](expired-match-plays-again.md) | An expired match played again after another channel's rules changed |
 | [export-of-a-lost-revision-refused](export-of-a-lost-revision-refused.md) | An export from shortly before a recovery was refused |
 | [failover-splits-a-slot](failover-splits-a-slot.md) | A failover left a gap if sound and pictures stopped in different slots |
 | [faulty-inputs-are-not-compared](faulty-inputs-are-not-compared.md) | If both inputs were faulty, the primary aired even when it lacked more tracks |
@@ -561,6 +562,7 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [removed-node-gets-secrets](removed-node-gets-secrets.md) | Nodes got secrets that they did not need, even after they had left the plan |
 | [renumbered-backup-lost](renumbered-backup-lost.md) | A backup that was renumbered on standby was lost when the encoders restarted |
 | [repeated-cue-ignored](repeated-cue-ignored.md) | A break that was restored was lost, and one that was cancelled twice aired |
+| [repeated-put-refused-once-rebooked](repeated-put-refused-once-rebooked.md) | A `PUT` of a channel's own keys got 409 once it was `rebooked` |
 | [restamped-site-takes-the-air](restamped-site-takes-the-air.md) | A site whose timestamps alone had jumped put its pictures on air 5 s out of place |
 | [restart-after-a-moved-start](restart-after-a-moved-start.md) | A store that restarted after a start was moved forgot the init segments that it had confirmed |
 | [restart-forgets-a-relayed-takedown](restart-forgets-a-relayed-takedown.md) | A node that was cut off from the control log forgot its peers' takedowns and revocations at a restart |
@@ -579,6 +581,7 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [rtp-second-path-from-ffmpeg](rtp-second-path-from-ffmpeg.md) | A second RTP path made gaps of every segment if the sender was ffmpeg |
 | [salvage-blind-in-a-short-region](salvage-blind-in-a-short-region.md) | `archive salvage` said that nothing was lost, in a region with a short retention |
 | [salvage-gives-up-served-segments](salvage-gives-up-served-segments.md) | `archive salvage` gave up segments that a packager still served |
+| [salvage-hides-a-silent-packager](salvage-hides-a-silent-packager.md) | `archive salvage` called segments lost without saying that a packager had not answered |
 | [saved-cue-lapses](saved-cue-lapses.md) | After an outage of over half an hour, a saved cue started no break |
 | [script-drops-a-late-source](script-drops-a-late-source.md) | The ffmpeg script never aired a picture of a source that was 20 s late |
 | [scripts-first-gap-is-late](scripts-first-gap-is-late.md) | When the ffmpeg script's feed stopped, the first gap was listed up to a second late |

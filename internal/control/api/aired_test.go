@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"lockstep/internal/plan/config"
+	"lockstep/internal/plan/document"
 	"lockstep/internal/protocol/voterset"
 )
 
@@ -222,5 +223,26 @@ func TestAMatchThatAiredThoughItWasPostponedKeepsItsOwnEnd(t *testing.T) {
 		if now.First != booked.First || now.End != booked.End {
 			t.Errorf("it runs from slot %d to %d, and was booked from %d to %d", now.First, now.End, booked.First, booked.End)
 		}
+	}
+}
+
+func TestARebookedChannelsKeysMayBeRepeatedWithoutTheCount(t *testing.T) {
+	c := newCluster(t, planText(1, ""))
+	admin, audio := c.admin(), `{"name": "audio", "kind": "audio", "bitrate": "32k"}`
+	admin.expect(201, "PUT /v1/ladders/one", `[`+audio+`]`)
+	keys := map[string]string{}
+	for _, language := range []string{"es", "fr"} {
+		admin.expect(201, "PUT /v1/ladders/"+language, `[`+audio+`, {"name": "`+language+`", "kind": "audio", "bitrate": "32k", "language": "`+language+`"}]`)
+		keys[language] = `{"ladder": "one", "start": ` + c.in(time.Hour) + `, "changes": [{"from": ` + c.in(2*time.Hour) + `, "ladder": "` + language + `"}]}`
+	}
+	admin.expect(201, "PUT /v1/channels/final", keys["es"])
+	admin.expect(200, "PATCH /v1/channels/final", keys["fr"])
+	current := c.members[0].state.Channel("final").Keys.Keys()
+	if current["rebooked"] == nil {
+		t.Fatalf("it is not rebooked: %v", current)
+	}
+	for count, status := range map[any]int{nil: 200, 1: 200, 2: 409} {
+		current["rebooked"] = count
+		admin.expect(status, "PUT /v1/channels/final", string(document.Of(document.WithoutNulls(current))))
 	}
 }

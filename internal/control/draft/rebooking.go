@@ -16,6 +16,13 @@ import (
 
 const rebookedKey = "rebooked"
 
+// keepRebooked gives keys that leave the count out the one that the channel has.
+func keepRebooked(keys document.Keys, own document.Document) {
+	if count := own.Keys()[rebookedKey]; keys[rebookedKey] == nil && count != nil {
+		keys[rebookedKey] = count
+	}
+}
+
 // rebookOtherTracks gives a booking a fingerprint under which no node knows other tracks.
 func (d *Draft) rebookOtherTracks(e *edit, nodes *config.Topology) error {
 	if e.is == nil || e.next.Stage != state.Active || e.reports || e.restores() {

@@ -38,6 +38,8 @@ type Options struct {
 	InUse func(name string) bool
 	// Changed is called when a channel that was held has changed or gone.
 	Changed func()
+	// ShareCatalog returns the catalog of the packager's share, which follows the log. It is nil on a node that never calls Catalog.
+	ShareCatalog func() *catalog.State
 }
 
 // Cache holds the channels that a packager has looked up. It has one question out at a time, which takes all the names that
@@ -64,14 +66,53 @@ type entry struct {
 
 // New returns an empty Cache. It answers nothing until Run is called.
 func New(o Options) *Cache {
+	if o.ShareCatalog == nil {
+		o.ShareCatalog = func() *catalog.State { return new(catalog.State) }
+	}
 	return &Cache{Options: o, wake: make(chan struct{}, 1), held: map[string]*entry{}, waiters: map[string][]func(error){}}
 }
 
 // Channel returns a channel that is held, or nil.
 func (c *Cache) Channel(name string) *config.Channel { return c.entry(name).channel }
 
-// Catalog returns a catalog with the rules of a channel that is held, or nil.
-func (c *Cache) Catalog(name string) *catalog.State { return c.entry(name).catalog }
+// Catalog returns a catalog with the rules of a channel that is held, or nil. Its Mark follows the share's.
+func (c *Cache) Catalog(name string) *catalog.State {
+	share, rules := c.ShareCatalog(), c.entry(name).catalog
+	if !trails(rules, share) {
+		return rules
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	e := c.held[name]
+	if e == nil {
+		return nil
+	}
+	e.takeMark(share)
+	return e.catalog
+}
+
+// trails reports whether only time has passed between two catalogs. If a rule has changed, it may keep more of the channel.
+func trails(rules, later *catalog.State) bool {
+	return rules != nil && later != nil && rules.Serial == later.Serial && rules.Mark < later.Mark
+}
+
+// takeMark keeps the Mark that it takes, so that what has expired stays so when some other channel's rule changes.
+func (e *entry) takeMark(other *catalog.State) {
+	if trails(e.catalog, other) {
+		e.catalog = new(*e.catalog)
+		e.catalog.Mark = other.Mark
+	}
+}
+
+// noteNewRules asks again for the channels that were looked up under earlier rules, since their Mark stands still until then.
+func (c *Cache) noteNewRules() {
+	serial := c.ShareCatalog().Serial
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, e := range c.held {
+		e.stale = e.stale || e.catalog != nil && e.catalog.Serial < serial
+	}
+}
 
 func (c *Cache) entry(name string) entry {
 	c.mu.RLock()
@@ -121,6 +162,7 @@ func (c *Cache) Run(ctx context.Context) {
 			return
 		case <-ticker.C:
 			c.dropIdle()
+			c.noteNewRules()
 		case <-c.wake:
 		}
 		c.askOnce(ctx)
@@ -246,6 +288,12 @@ func (c *Cache) settle(ctx context.Context, name string, a Answer) (changed bool
 	next.stale = !a.Current
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	if held := c.held[name]; held != nil {
+		next.takeMark(held.catalog)
+		if time.Now().Before(held.dueAt) { // or else frequent changes of rules would keep an idle channel for good
+			next.dueAt = held.dueAt
+		}
+	}
 	c.held[name] = next
 	return was.channel != nil && was.channel != next.channel, nil
 }

@@ -9,6 +9,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"lockstep/internal/control/catalog"
 	"lockstep/internal/control/raftlog"
 	"lockstep/internal/control/state"
 	"lockstep/internal/plan/config"
@@ -51,6 +52,10 @@ func newRig(t *testing.T) *rig {
 		},
 		InUse:   func(string) (inUse bool) { r.with(func() { inUse = r.inUse }); return inUse },
 		Changed: func() { r.with(func() { r.changes++ }) },
+		ShareCatalog: func() (share *catalog.State) {
+			r.plan.ReadCatalog(func(c *catalog.State) { share = c.Share(nil) })
+			return share
+		},
 	})
 	go r.Run(t.Context())
 	return r
@@ -165,5 +170,58 @@ func TestAFloodOfNamesIsAFewQuestionsAndAnIdlePackagerAsksNone(t *testing.T) {
 				t.Errorf("it has asked %d more, and holds %v", r.questions, r.Channel("final"))
 			}
 		})
+	})
+}
+
+func (r *rig) command(t *testing.T, c catalog.Command) {
+	t.Helper()
+	change := state.Change{Catalog: []catalog.Command{c}}
+	r.with(func() {
+		result := r.plan.Apply(raftlog.Entry{Revision: r.plan.Revision() + 1, Generation: 1, Data: change.Encode()})
+		if string(result) != string(state.Done) {
+			t.Fatalf("%s", result)
+		}
+	})
+}
+
+func TestExpiryNeitherGoesBackNorStandsStillWhenAnotherChannelsRulesChange(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r, start := newRig(t), catalog.At(time.Now())
+		advance := func(by time.Duration) {
+			r.command(t, catalog.Command{Advance: &catalog.Advance{Mark: start.Add(by), Latest: start.Add(by)}})
+		}
+		expect := func(when string, by time.Duration) {
+			t.Helper()
+			if mark := r.Catalog("final").Mark; mark != start.Add(by) {
+				t.Errorf("%s, the mark is %d, not %d", when, mark, start.Add(by))
+			}
+		}
+		changes := 0
+		changeRules := func() {
+			changes++
+			r.command(t, catalog.Command{SetChannel: &catalog.SetChannel{Channel: "other", Retention: time.Duration(changes) * time.Hour}})
+		}
+		r.command(t, catalog.Command{SetRegion: &catalog.SetRegion{Region: "north", Retention: time.Minute}})
+		r.put("final", state.Archived)
+		advance(0)
+		if err := r.seek("final"); err != nil {
+			t.Fatal(err)
+		}
+		advance(10 * time.Second)
+		expect("once time has passed", 10*time.Second)
+		changeRules()
+		advance(20 * time.Second)
+		expect("until it knows whose rules have changed", 10*time.Second)
+		time.Sleep(2 * askEvery)
+		expect("a second later", 20*time.Second)
+
+		r.with(func() { r.inUse = false })
+		for range 10 {
+			changeRules()
+			time.Sleep(keepFor / 7)
+		}
+		if r.Channel("final") != nil {
+			t.Error("changes of rules keep an idle channel")
+		}
 	})
 }

@@ -18,7 +18,7 @@ const readEndWithin = 2 * time.Second
 func (n *node) newLookups() *lookup.Cache {
 	directory := n.options.Control.Directory(n.archive.Own())
 	return lookup.New(lookup.Options{
-		Ask: directory.Ask, Changed: n.reconfigure,
+		Ask: directory.Ask, Changed: n.reconfigure, ShareCatalog: n.options.Control.Catalog,
 		Read: func(ctx context.Context, record *state.Channel, current bool) (*config.Channel, error) {
 			ch, err := directory.Read(record)
 			if err != nil {
