@@ -39,7 +39,6 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [protected-slate-stalls-busy-players](protected-slate-stalls-busy-players.md) | On a busy machine, Shaka and dash.js can stall on a protected channel with a slate |
 | [rare-seeds-late](rare-seeds-late.md) | A simulated run now and then passes three segments, for a reason that is not known |
 | [recipe-restart-costs-slots](recipe-restart-costs-slots.md) | With the ffmpeg recipe, a change of the feed's shape or colour costs a gap |
-| [restarted-encoders-lose-the-backup](restarted-encoders-lose-the-backup.md) | Encoders that restart while every store is down lose the backup's slots, if the primary dies |
 | [restarted-member-forgets-probations](restarted-member-forgets-probations.md) | A control member that restarts forgets which stores keep dropping out |
 | [rotating-clear-key-names-a-packager](rotating-clear-key-names-a-packager.md) | With no region `url`, an MPD whose built-in keys rotate names a packager's own address |
 | [shared-units-make-a-false-hole](shared-units-make-a-false-hole.md) | A shorter reorder delay is taken for a loss if pictures share PES packets |
@@ -333,6 +332,7 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [feed-false-hole-after-new-rate](feed-false-hole-after-new-rate.md) | A whole feed lost a slot just after its rate was first stated, or fell |
 | [feed-false-hole-at-shorter-delay](feed-false-hole-at-shorter-delay.md) | A whole feed lost a slot where its reorder delay shrank |
 | [feed-fields-counted-as-frames](feed-fields-counted-as-frames.md) | Field pictures made false holes, and hid real ones |
+| [restarted-encoders-lose-the-backup](restarted-encoders-lose-the-backup.md) | Encoders that restarted while every store was down lost the backup's slots, if the primary died |
 | [feed-hevc-fields-squashed](feed-hevc-fields-squashed.md) | Interlaced HEVC was published at half its height |
 | [feed-hlg-in-sei-not-followed](feed-hlg-in-sei-not-followed.md) | A feed's change to or from HLG was ignored if only an SEI message stated it |
 | [feed-new-sampling-ruined](feed-new-sampling-ruined.md) | A feed that changed its bit depth or chroma format was published as noise |

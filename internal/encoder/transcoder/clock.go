@@ -34,6 +34,8 @@ func (f *feed) sourceNow() time.Duration {
 
 func (f *feed) current() timeline.Slot { return f.cfg.Segment.Into(f.sourceNow()) }
 
+func (f *feed) slotAgo(d time.Duration) timeline.Slot { return f.cfg.Segment.Into(f.sourceNow() - d) }
+
 // place returns a timestamp's time since the epoch.
 func (f *feed) place(t timeline.PTS, by anchor.Anchor) time.Duration {
 	return by.Place(t, f.channelNow())

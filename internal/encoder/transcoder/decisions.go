@@ -44,7 +44,7 @@ func (f *feed) isActiveIn(n timeline.Slot) bool {
 
 // hasTurn reports whether slot n is to be made from this feed.
 func (f *feed) hasTurn(n timeline.Slot) bool {
-	return f.isActiveIn(n) || f.fill.gives(f.which, n) && f.replacedBy == nil && f.replaces == nil
+	return f.isActiveIn(n) || (f.fill.gives(f.which, n) || f.backfill.Has(n)) && f.replacedBy == nil && f.replaces == nil
 }
 
 // turnEnd returns the first slot after n for which hasTurn differs.
@@ -52,6 +52,7 @@ func (f *feed) turnEnd(n timeline.Slot) timeline.Slot {
 	end := n
 	for end < config.Forever && f.hasTurn(end) == f.hasTurn(n) {
 		next := firstAfter(end, f.from, f.until, f.fill.from, f.fill.until)
+		next = min(next, firstAfter(end, f.backfill...))
 		for _, s := range f.switches {
 			next = firstAfter(end, next, s.From)
 		}

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"lockstep/internal/base/span"
 	"lockstep/internal/media/mpegts"
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/plan/config"
@@ -43,6 +44,8 @@ type feed struct {
 	outdoneUntil time.Duration // see isOutdone
 	soundLostIn  timeline.Slot // 0, or the slot from which a loss of sound alone has left its tracks to the other
 	faults       faults
+	backfill     span.Set[timeline.Slot] // see backfill.go
+	backedFrom   time.Duration           // while it catches up, when the other's first kept keyframe came, or 0
 
 	// Where the plan has changed the input's source, each feed has the slots [from, until).
 	from, until          timeline.Slot

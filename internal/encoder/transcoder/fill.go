@@ -50,11 +50,14 @@ func (t *Transcoder) fillBeforeResuming(f *feed) {
 func (t *Transcoder) openFill(broken *feed) {
 	t.noteReadiness()
 	mayFill := t.cfg.Feed.HasBackup() && t.cfg.Feed.Use == "" && t.fill.until != config.Forever
-	hasRun := broken.launchAt != 0 // one that awaits its first keyframe is not broken
-	if !mayFill || !hasRun || broken.isEncoding() {
+	if !mayFill || broken.isEncoding() {
 		return
 	}
-	from := max(broken.brokenFrom(), t.feeds[broken.which.Other()].madeTo)
+	other := t.feeds[broken.which.Other()]
+	if broken.launchAt == 0 && other.backfilledTo() == 0 {
+		return // one that awaits its first keyframe is not broken
+	}
+	from := max(broken.brokenFrom(), other.madeTo, other.backfilledTo())
 	if !broken.isActiveIn(from) {
 		return
 	}

@@ -43,7 +43,8 @@ func (f *feed) admit(e event) {
 		f.handle(e, true)
 		return
 	}
-	f.kept.waits = f.follower.Waits(f.which, f.now.Mono)
+	mayBackfill := f.kept.waits && f.madeTo == 0 && f.follower.Waits(f.which.Other(), f.now.Mono)
+	f.kept.waits = f.follower.Waits(f.which, f.now.Mono) || mayBackfill
 	f.kept.push(e)
 	for f.kept.overflows() {
 		f.handle(f.kept.pop(), false)
@@ -63,6 +64,14 @@ func (k *kept) lasts() time.Duration {
 	return keepFor
 }
 
+// age returns how long ago the oldest event came, or 0 if there is none.
+func (k *kept) age(now time.Duration) time.Duration {
+	if len(k.events) == 0 {
+		return 0
+	}
+	return now - k.events[0].at
+}
+
 func (k *kept) pop() event {
 	oldest := k.events[0]
 	k.events[0] = event{}
@@ -72,7 +81,8 @@ func (k *kept) pop() event {
 
 // catchUp empties the delay line if the feed has slots to make. Runs start at the last keyframe that is early enough for the first of those.
 func (f *feed) catchUp() {
-	if len(f.kept.events) == 0 || !f.isWanted() {
+	backfills := f.clock.timed && f.kept.waits && f.backfilledTo() > f.slotAgo(f.kept.age(f.now.Mono))
+	if len(f.kept.events) == 0 || !f.isWanted() && !backfills {
 		return
 	}
 	for len(f.kept.events) > 0 && f.now.Mono-f.kept.events[0].at > f.kept.lasts() {

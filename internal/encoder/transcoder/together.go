@@ -148,7 +148,8 @@ func (f *feed) startWithSound(pictures *Run) {
 		s := f.heardOf[c.stream]
 		return c.stream != nil && f.heard(c.stream) && (!s.primes(0) || pictures.timeOf(s.recent[0].PTS)+soundSettles > pictures.keyAt)
 	}
-	if !f.isCovered || f.fill.until != config.Forever || f.fill.by == f.which || !slices.ContainsFunc(f.sounds, isUnprimed) {
+	isFilled := f.isCovered && f.fill.until == config.Forever && f.fill.by != f.which
+	if !isFilled && !f.isBacked() || !slices.ContainsFunc(f.sounds, isUnprimed) {
 		return
 	}
 	for _, c := range pictures.cutters {
@@ -159,8 +160,12 @@ func (f *feed) startWithSound(pictures *Run) {
 // startWithPictures keeps a new run of sound out of the slots that the other input is filling. Sound is whole from just before its keyframe.
 func (f *feed) startWithPictures(sound *Run) {
 	for _, r := range f.runs {
-		if c := sound.cutters[0]; r.lane == picturesLane && !r.ending && r.from <= sound.from && f.fill.gives(f.which.Other(), c.unowed) {
+		switch c := sound.cutters[0]; {
+		case r.lane != picturesLane || r.ending || r.from > sound.from:
+		case f.fill.gives(f.which.Other(), c.unowed):
 			c.unowed = max(c.unowed, min(r.firstUnmade(), f.fill.until))
+		case f.isBacked():
+			c.unowed = max(c.unowed, r.firstUnmade())
 		}
 	}
 }

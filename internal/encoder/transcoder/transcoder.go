@@ -142,6 +142,7 @@ func (t *Transcoder) followVoters() {
 	}
 	t.openFill(t.timeTeller())
 	// Only now has every feed given up the slots that another is to make.
+	t.planBackfill()
 	for _, f := range t.feeds {
 		f.catchUp()
 	}

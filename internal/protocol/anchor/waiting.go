@@ -26,9 +26,22 @@ func (v *Voter) noteWaiting(i Input, s *Scene) {
 	}
 }
 
-// Waiting returns the slots [from, to) of the active input that the site's encoder will make if it is given an anchor.
+// Waiting returns the slots [from, to) that the site's encoder will make if it is given an anchor. They are those of the active
+// input, and unless that is placed and waits no more, those of the other, which fills in for it.
 func (v *Voter) Waiting(s *Scene) (from, to timeline.Slot) {
-	in, now := &v.inputs[v.active(s)], v.channelTime(s)
+	active := v.active(s)
+	from, to = v.waitingOf(active, s)
+	if _, pinned := pin(s.Channel); pinned || v.inputs[active].standing == Placed && from == to {
+		return from, to
+	}
+	if otherFrom, otherTo := v.waitingOf(active.Other(), s); otherFrom < otherTo && (from == to || otherFrom < from) {
+		return otherFrom, otherTo
+	}
+	return from, to
+}
+
+func (v *Voter) waitingOf(i Input, s *Scene) (from, to timeline.Slot) {
+	in, now := &v.inputs[i], v.channelTime(s)
 	if !in.waits {
 		return 0, 0
 	}
@@ -36,7 +49,7 @@ func (v *Voter) Waiting(s *Scene) (from, to timeline.Slot) {
 	if in.TimeBase != 0 {
 		kept = between(in.firstWithin(WaitsFor, s), in.reading.by(s.Now))
 	}
-	return s.slotAt(now - kept - max(v.delays[v.active(s)], 0)), s.slotAt(now) + 1
+	return s.slotAt(now - kept - max(v.delays[i], 0)), s.slotAt(now) + 1
 }
 
 // keepsFrames reports whether the encoder has some that wait. They need an anchor even if their feed has stopped.
