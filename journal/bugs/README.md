@@ -41,12 +41,10 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [recipe-restart-costs-slots](recipe-restart-costs-slots.md) | With the ffmpeg recipe, a change of the feed's shape or colour costs a gap |
 | [restarted-member-forgets-probations](restarted-member-forgets-probations.md) | A control member that restarts forgets which stores keep dropping out |
 | [rotating-clear-key-names-a-packager](rotating-clear-key-names-a-packager.md) | With no region `url`, an MPD whose built-in keys rotate names a packager's own address |
-| [shared-units-make-a-false-hole](shared-units-make-a-false-hole.md) | A shorter reorder delay is taken for a loss if pictures share PES packets |
 | [short-window-agreed-slowly](short-window-agreed-slowly.md) | With parts, two sites that meet after a pause can take just over 5 s to publish |
 | [outside-encoder-taken-for-dead](outside-encoder-taken-for-dead.md) | By default, an outside encoder whose connections are closed is taken for dead |
 | [stall-ends-an-inner-break-early](stall-ends-an-inner-break-early.md) | After a stall, an advertisement ends early if one section started it together with a longer break |
 | [slow-subtitle-backlog-given-up](slow-subtitle-backlog-given-up.md) | A backlog of subtitles that is resent slowly can be given up |
-| [sparse-timestamps-make-false-holes](sparse-timestamps-make-false-holes.md) | A turn from video to film is taken for losses if few pictures have timestamps |
 | [trailing-track-starts-with-gaps](trailing-track-starts-with-gaps.md) | By default, an outside encoder's track that trails from its start by over 2.5 segments begins with gaps |
 | [silent-source-pauses-live](silent-source-pauses-live.md) | A silent source pauses live, if its outside encoders stay connected and say nothing |
 | [shaka-stops-fetching-after-a-lost-part](shaka-stops-fetching-after-a-lost-part.md) | After a lost part, Shaka rarely stops fetching sound for a window |
@@ -332,6 +330,8 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [feed-false-hole-after-new-rate](feed-false-hole-after-new-rate.md) | A whole feed lost a slot just after its rate was first stated, or fell |
 | [feed-false-hole-at-shorter-delay](feed-false-hole-at-shorter-delay.md) | A whole feed lost a slot where its reorder delay shrank |
 | [feed-fields-counted-as-frames](feed-fields-counted-as-frames.md) | Field pictures made false holes, and hid real ones |
+| [sparse-timestamps-make-false-holes](sparse-timestamps-make-false-holes.md) | A turn from video to film was taken for losses if few pictures had timestamps |
+| [shared-units-make-a-false-hole](shared-units-make-a-false-hole.md) | A shorter reorder delay was taken for a loss if pictures shared PES packets |
 | [restarted-encoders-lose-the-backup](restarted-encoders-lose-the-backup.md) | Encoders that restarted while every store was down lost the backup's slots, if the primary died |
 | [feed-hevc-fields-squashed](feed-hevc-fields-squashed.md) | Interlaced HEVC was published at half its height |
 | [feed-hlg-in-sei-not-followed](feed-hlg-in-sei-not-followed.md) | A feed's change to or from HLG was ignored if only an SEI message stated it |

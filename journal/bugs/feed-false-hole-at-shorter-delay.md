@@ -8,6 +8,6 @@ A model-run test of feeds joined a feed with a B-pyramid to one with plain B-fra
 
 **Fix.** The pictures that are decoded and not yet shown are remembered. A long step to a keyframe is no hole if they fill all the time from the last decode time until it is shown.
 
-**Cost.** None known. The step is still taken for a hole if the new part starts with an open group, whose first pictures cannot be decoded. Waiting pictures that share units are [a bug of their own](shared-units-make-a-false-hole.md).
+**Cost.** None known. The step is still taken for a hole if the new part starts with an open group, whose first pictures cannot be decoded. Waiting pictures that share units were [a bug of their own](shared-units-make-a-false-hole.md).
 
 **Test.** `TestAShorterReorderDelayIsNoHoleAndHidesNone`.

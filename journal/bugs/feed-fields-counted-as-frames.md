@@ -10,7 +10,7 @@ Untimed units also multiplied the frames of the timed one, and were left out of 
 pulldown, or a second field that is stamped a tick after the first, gives the same step.
 A single MPEG-2 field is no evidence of [thinning](feed-evenly-thinned.md): with fields counted, a whole feed that states its rate of fields passed for thinned.
 
-**Cost.** Repeated fields are not counted. That leaves [a bug of its own](sparse-timestamps-make-false-holes.md) in a feed that stamps few pictures.
+**Cost.** Repeated fields were not counted. That left [a bug of its own](sparse-timestamps-make-false-holes.md) in a feed that stamps few pictures.
 A single field that is lost straight after a frame picture has the step of pulldown, and is left to the decoder.
 
 **Test.** `TestFieldsAndUntimedPicturesNeitherMakeHolesNorHideThem`.

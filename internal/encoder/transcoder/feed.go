@@ -239,6 +239,7 @@ func (f *feed) unit(u mpegts.Unit, mayStartRuns bool) {
 		}
 	default:
 		f.pace.fields += f.form.CountFields(u)
+		f.readPictures(u)
 	}
 	for _, r := range f.runs {
 		r.take(u)
@@ -272,6 +273,17 @@ func (f *feed) picture(u mpegts.Unit) {
 		f.past = kept{}
 	}
 	f.pace.fields = f.form.CountFields(u)
+	f.readPictures(u)
+}
+
+// readPictures takes the times that only the headers of a unit's pictures tell.
+func (f *feed) readPictures(u mpegts.Unit) {
+	isFirst := u.Timed
+	for p := range f.form.Pictures(u) {
+		f.pace.repeats += p.Repeats
+		f.reorder.take(p, isFirst, f.pace.stated)
+		isFirst = false
+	}
 }
 
 // keyframe starts the runs that are lacking, and those that its format needs.

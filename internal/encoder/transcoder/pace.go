@@ -24,6 +24,9 @@ type pace struct {
 	fields int             // in the unit of that time, and in the untimed ones since. A frame is two.
 	steps  []time.Duration // the latest, for each frame of their units, holes included
 	stated time.Duration   // a frame's length by the pictures' own headers, or 0
+
+	repeats int // fields that pulldown adds to those
+	unspent int // and that it added to the ones before, with no step to show for them yet
 }
 
 // state takes the length of a frame that a keyframe states. The steps of another rate say nothing of this one.
@@ -42,6 +45,7 @@ func (p *pace) state(frame time.Duration) {
 func (p *pace) follows(dts timeline.PTS, rate timeline.Ratio) bool {
 	const remembered = 16
 	step, begun, fields := mpegts.Between(p.last, dts), p.begun, cmp.Or(p.fields, 2)
+	isPulldown := p.spendRepeats(step, fields)
 	if p.last, p.begun, p.fields = dts, true, 0; !begun || step <= 0 || step > leap {
 		return false
 	}
@@ -49,7 +53,20 @@ func (p *pace) follows(dts timeline.PTS, rate timeline.Ratio) bool {
 	p.steps = slices.Concat(before[max(len(before)+1-remembered, 0):], []time.Duration{2 * step / time.Duration(fields)})
 	// The first step may have passed for film's long one, after which comes one of two frames.
 	wasHole := len(before) == 1 && before[0] > filmStep && before[0] <= longFilmStep && p.steps[1] < before[0]*2/5
-	return !wasHole && !lacksPicture(step, fields, p.frame(rate), before)
+	return !wasHole && (isPulldown || !lacksPicture(step, fields, p.frame(rate), before))
+}
+
+// spendRepeats reports whether a step over several frames is no longer than their repeated fields make it. That is asked only
+// while steps of video are remembered, since those of film allow for as much. A picture that waits to be shown lengthens a later step.
+func (p *pace) spendRepeats(step time.Duration, fields int) bool {
+	repeats, unspent := p.repeats, p.unspent
+	p.repeats, p.unspent = 0, 0
+	if p.stated == 0 || fields < 4 || len(p.steps) == 0 || slices.Min(p.steps) > p.stated*9/8 {
+		return false
+	}
+	extra := int((2*step+p.stated/2)/p.stated) - fields
+	p.unspent = min(max(repeats+unspent-extra, 0), repeats)
+	return 0 < extra && extra <= repeats+unspent
 }
 
 // lacksPicture reports whether a step is too long for so many fields, by a frame's length and the steps before it.

@@ -3,6 +3,7 @@ package transcoder
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"lockstep/internal/media/mpegts"
 	"lockstep/internal/media/timeline"
@@ -17,11 +18,30 @@ const maxWaiting = 32
 // A picture that was lost since the last is shown after that one was decoded, and before the keyframe, so it leaves a hole among them.
 type reorder struct {
 	waiting []waiting
+	stamped mpegts.Order // of the newest picture that has a timestamp, if later ones can be placed by it
 }
 
 type waiting struct {
 	shown  timeline.PTS
 	fields int // a frame's at most, since a unit's later pictures may be shown at any time
+}
+
+// take follows bridges, with each picture of a unit. One that has no timestamp is placed by how far its number is from the last that had.
+func (r *reorder) take(p mpegts.Picture, isStamped bool, frame time.Duration) {
+	if isStamped {
+		r.stamped = p.Order
+	}
+	if p.Repeats > 0 || p.Order.Bits != r.stamped.Bits {
+		r.stamped = mpegts.Order{} // the numbers have started again, or do not tell the time
+	}
+	newest := len(r.waiting) - 1
+	if isStamped || r.stamped.Bits == 0 || frame == 0 || newest < 0 || newest >= 2*maxWaiting {
+		return
+	}
+	half := 1 << (p.Order.Bits - 1)
+	rise := (p.Order.Count-r.stamped.Count+half)&(2*half-1) - half
+	shown := r.waiting[newest].shown + timeline.PTSOf(frame*time.Duration(rise)/time.Duration(p.Order.Stride))
+	r.waiting = slices.Insert(r.waiting, newest, waiting{shown & (timeline.PTSWrap - 1), p.Fields})
 }
 
 // bridges takes a picture that p has not had yet, and reports whether it is a keyframe before which every picture is there to be shown.

@@ -100,6 +100,11 @@ func FuzzInsideUnits(f *testing.F) {
 		form, _ := u.Form()
 		form.CountFields(u.WithoutShape().AsContinuation())
 		form.Order(Unit{Stream: u.Stream, Data: data})
+		for p := range form.Pictures(u) {
+			if p.Fields < 1 || p.Fields > 2 {
+				t.Errorf("a picture has %d fields", p.Fields)
+			}
+		}
 		if len(u.Captions())%3 != 0 {
 			t.Error("a construct is cut off")
 		}

@@ -8,25 +8,34 @@ func (f Form) CountFields(u Unit) int {
 	_, data, _ := bytes.Cut(u.Data, startCode)
 	fields := 0
 	for piece := range bytes.SplitSeq(data, startCode) {
-		switch {
-		case len(piece) < 4:
-		case u.Stream.IsH264():
-			fields += f.h264Fields(piece)
-		case u.Stream.IsHEVC():
-			if piece[0] < 64 && piece[0]&1 == 0 && piece[1] < 8 && piece[2] >= 0x80 { // a first slice, of the base layer
-				fields += 2
-			}
-		case piece[0] == 0: // a picture's header
-			fields += 2
-		case piece[0] == 0xb5 && piece[1]>>4 == 8 && piece[3]&3 != 3: // its extension says that it is one field
-			fields--
-		}
+		fields += f.fieldsOf(u.Stream, piece)
 	}
 	if f.Width == 0 && fields > 0 {
 		return 2
 	}
 	return max(fields, 0)
 }
+
+// fieldsOf returns what the bytes from one start code to the next add to that count.
+func (f Form) fieldsOf(s *Stream, piece []byte) int {
+	switch {
+	case len(piece) < 4:
+	case s.IsH264():
+		return f.h264Fields(piece)
+	case s.IsHEVC():
+		if piece[0] < 64 && piece[0]&1 == 0 && piece[1] < 8 && piece[2] >= 0x80 { // a first slice, of the base layer
+			return 2
+		}
+	case piece[0] == 0: // a picture's header
+		return 2
+	case isMPEG2Extension(piece) && piece[3]&3 != 3: // it says that the picture is one field
+		return -1
+	}
+	return 0
+}
+
+// isMPEG2Extension reports whether a piece is the extension of a picture's header.
+func isMPEG2Extension(piece []byte) bool { return piece[0] == 0xb5 && piece[1]>>4 == 8 }
 
 // h264Fields returns how many fields the picture has that starts with this NAL unit, or 0 if none does.
 func (f Form) h264Fields(nal []byte) int {
