@@ -4,7 +4,6 @@ import (
 	"slices"
 	"testing"
 
-	"lockstep/internal/media/timeline"
 	"lockstep/internal/outcome"
 	"lockstep/internal/protocol/anchor"
 )
@@ -49,7 +48,7 @@ func TestEncodersThatRestartWhileStoresAreDownMakeTheBackupsSlots(t *testing.T) 
 					all.play(1, a, b)
 				}
 				if all.frame == returnAt+5 && !c.noRestart {
-					if from, _ := all.at[0].voter.Waiting(all.scene(0)); from == 0 || from > timeline.Slot(first+7) {
+					if from, _ := all.at[0].voter.Waiting(all.scene(0)); from == 0 || from > first+7 {
 						t.Errorf("the store waits for slots from %d", from-first)
 					}
 				}
