@@ -4,7 +4,10 @@
 
 **Cause.** The input that waits is in memory, and each backlog keeps an ffmpeg, so both are bounded.
 
-**Not built.** Saving that input on disk, and encoding it once there is time. No fix has been tried.
-Sparing an ffmpeg that still makes frames would gain little. One that needs over 90 s for a backlog of 20 s runs at under a quarter of real time, so later backlogs pile up and pass the bound on their number.
+**Tried.** Dropping the transcoder's limit on time. The marked test then passes, and so does the one on the number of backlogs.
+It was not kept. A hung ffmpeg cannot be told from a starved one, so it would never be ended, and two such would leave every later backlog only 15 s.
+An ffmpeg that needs over 90 s for a backlog of 20 s runs at under a quarter of real time, so later backlogs would pass the bound on their number anyway.
+
+**Not built.** Saving that input on disk, and encoding it once there is time.
 
 **Test.** `TestAnFFmpegThatIsStarvedForMinutesLosesNoSlot` is marked, for the slots that the one ffmpeg owed.

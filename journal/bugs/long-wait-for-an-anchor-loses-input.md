@@ -5,7 +5,9 @@ In the test, timestamps jump while the sites are apart for 200 s. Every encoder 
 
 **Cause.** Frames that have no anchor cannot be encoded, so they wait in memory and never reach the spool. The oldest are dropped at either bound. Above about 5 Mbit/s, the size comes first.
 
-**Not built.** The wait has no bound and memory has, so a fix must keep the input itself on disk. A scratch file that no later process reads would need no stored format.
-But the transcoder does no I/O, and hands its whole backlog to its runs in one step, so it would have to read that back as each run starts. The voters would also have to let an anchor reach back as far. No fix has been tried.
+**Tried.** Lifting both bounds, as the best that input on disk could do. Six of the test's 10 slots were still lost. The likely cause is a third bound: the uploader keeps a segment for 3 minutes, and the test's has no spool.
+It was not kept, since the wait has no bound and memory has.
+
+**Not built.** A scratch file that no later process reads would need no stored format. But the transcoder does no I/O, and hands its whole backlog to its runs in one step, so it would have to read that back as each run starts.
 
 **Test.** `TestAJumpLosesNoSlotThoughTheVotersStayApartForMinutes` is marked. It fails if a slot of the last 3 minutes is lost. It does not reach the bound on size.

@@ -7,5 +7,7 @@
 **Cause.** The encoder [remembers nothing](../converting-feeds.md) of earlier keyframes, so that every site makes the same pictures.
 
 **Tried.** Holding the message for 10 s. That cost a site which had just started a slot or two, and followed a real return to SDR late.
+Holding it for as long as the parameter sets say BT.2020 SDR. A real return to SDR was then converted as HLG, in both such cases of `TestAChangeOfVideoFormatIsFollowed`.
+The two feeds have the same headers until a later keyframe states HLG again, which is too late for live.
 
 **Test.** `TestHLGThatOnlySomeKeyframesStateIsAllConvertedToSDR` is marked, for the groups that lack the message.

@@ -6,6 +6,7 @@
 
 **Cause.** A run's first 80 ms of sound do not count as whole, since each encoded frame overlaps the one before.
 
-**Not tried.** Padding with silence. A site cannot tell whether the feed began there or only reached it there, and in the second case its copy would rank with whole ones.
+**Tried.** Counting sound as whole from its first frame, if that comes just before the run's keyframe. The first slot then has its sound.
+It was not kept. A site cannot tell whether the feed began there or only reached it there. In the second case its first frame lacks its overlap, and the copy would be offered as complete beside whole ones. Padding with silence has the same fault.
 
 **Test.** `TestAFeedThatBeginsWithASlotHasItsSound` is marked, for that slot.
