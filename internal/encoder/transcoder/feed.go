@@ -72,8 +72,9 @@ type feed struct {
 	clock      clock
 	seams      seams
 	cues       []heardCue
-	forerunner *feed         // one that it has replaced, until the cues of that are dealt with
-	cuedAt     time.Duration // when the newest that is stated was sent
+	breaks     []time.Duration // see lone_break.go
+	forerunner *feed           // one that it has replaced, until the cues of that are dealt with
+	cuedAt     time.Duration   // when the newest that is stated was sent
 	credit     credit
 
 	runs       []*Run

@@ -1,0 +1,46 @@
+package transcoder_test
+
+import (
+	"fmt"
+	"testing"
+
+	"lockstep/internal/protocol/anchor"
+)
+
+// The primary loses 0.12 s of sound early in a slot. A break is announced after that, and is due later in the slot.
+func TestALossOfSoundStartsNoBreakOfTheBackupsOwn(t *testing.T) {
+	t.Parallel()
+	for _, isShared := range []bool{false, true} {
+		for _, notice := range []int{1, 12, 25, 36} {
+			t.Run(fmt.Sprint(isShared, notice), func(t *testing.T) {
+				a, b := newPlayout(anchor.Primary), newPlayout(anchor.Backup)
+				s := newStory(t, withBackup, a, b)
+				s.play(5)
+				a.mute = true
+				s.play(3)
+				a.mute = false
+				s.play(3)
+				slot, due := s.frame/perSlot, s.frame+notice
+				if s.announce(b, notice); isShared {
+					s.announce(a, notice)
+				}
+				s.play(6 * perSlot)
+				if _, complete := s.at[0].media(t, 0, slot); !complete {
+					t.Error("the slot has no pictures")
+				}
+				if !isShared {
+					if s.expectAired(`A+[^AB]A+`); len(s.listed) > 0 {
+						t.Errorf("these are listed: %v", s.listed)
+					}
+					return
+				}
+				if s.expectAired("A+BA+"); len(s.listed) != 1 {
+					t.Errorf("these are listed: %v", s.listed)
+				}
+				for event := range s.listed {
+					s.expectListed(event, due)
+				}
+			})
+		}
+	}
+}
