@@ -117,3 +117,19 @@ func TestUnfedSitesThatFollowABacklogToBeforeAMendComeBackWithIt(t *testing.T) {
 		t.Errorf("4 s after the encoder has caught up, an unfed site takes the source to be %v ahead", off)
 	}
 }
+
+func TestAStoreThatReplacesOneWhichDiedAtKickOffTakesUploadsFromBeforeIt(t *testing.T) {
+	r := withSpares(t)
+	successor := r.hosts[3]
+	r.ch = r.create("match", 110)
+	r.ch.External = true
+	r.follow(r.hosts...)
+	r.run(r.ch.Start(108).Sub(r.now.Wall))
+	r.hosts = r.hosts[1:]
+	r.run(10 * time.Second)
+	r.assignStore(config.Assignment{From: r.now.Wall, Store: successor.name, AtOnce: true})
+	r.feed(6 * time.Second)
+	if keep, err := successor.Begin(Ref{Channel: r.ch, Slot: 108}, r.now); keep || err != nil {
+		t.Errorf("it keeps the upload: %t; it says %v", keep, err)
+	}
+}

@@ -87,10 +87,11 @@ func (s *Store) Begin(ref Ref, now timeline.Instant) (keep bool, err error) {
 
 // showsTimeToAnother reports whether an outside encoder's slot n is from before a start at which another store votes. Nobody needs its
 // bytes, but only such uploads tell that store that the source is late. Without them it would give the first slots up by its host's clock.
+// A store that has taken that one's place hears them itself, since the other may be dead.
 func (t *track) showsTimeToAnother(n timeline.Slot) bool {
-	ch := t.ch
+	ch, first := t.ch, t.ch.MembershipAt(t.ch.Cfg.First)
 	beforeStart := n < ch.Cfg.First && ch.LowWatermark.Below <= ch.Cfg.First
-	return beforeStart && !ch.Cfg.IsCutByCluster() && !t.IsText() && !ch.MembershipAt(ch.Cfg.First).Mine
+	return beforeStart && !ch.Cfg.IsCutByCluster() && !t.IsText() && !first.Mine && !first.Inherited
 }
 
 // Recipient returns the store of this site that should get an upload which Begin has refused with ErrNotMine.
