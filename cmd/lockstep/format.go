@@ -28,11 +28,14 @@ func (c *formatCmd) Run() error {
 	if err != nil {
 		return err
 	}
+	formatMember, err := controlnode.PrepareFormat(c.Config, c.Name) // first, since a folder is formatted only once
+	if err != nil {
+		return err
+	}
 	if err := storenode.Format(store.Data); err != nil {
 		return err
 	}
-	err = controlnode.Format(c.Config, c.Name)
-	if err != nil {
+	if err := formatMember(); err != nil {
 		return err
 	}
 	fmt.Printf("Formatted %s for %s.\n", store.Data, store.Name)

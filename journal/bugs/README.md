@@ -15,7 +15,6 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [early-lone-sources-gaps-are-late](early-lone-sources-gaps-are-late.md) | If an early source is fed at one site and stops, its gaps are listed late by its lead |
 | [emptied-full-store-lends-nothing](emptied-full-store-lends-nothing.md) | A store that has lost its state and cannot write lends nothing |
 | [filtered-track-starts-a-live-period](filtered-track-starts-a-live-period.md) | A change of a track that an output leaves out starts a Period in its live MPD |
-| [first-plan-takes-an-oversized-channel](first-plan-takes-an-oversized-channel.md) | A new cluster takes a channel whose segments no store would take |
 | [first-subtitles-after-a-silence](first-subtitles-after-a-silence.md) | The first subtitles after an outage are lost unless they come early |
 | [first-cue-lost-in-a-drop-out](first-cue-lost-in-a-drop-out.md) | The first break in an hour is missed if the active input loses all its cues in a drop-out |
 | [hlsjs-retries-a-gaps-parts](hlsjs-retries-a-gaps-parts.md) | hls.js stalls on the saved parts of a segment that is a gap |
@@ -39,7 +38,6 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [protected-slate-stalls-busy-players](protected-slate-stalls-busy-players.md) | On a busy machine, Shaka and dash.js can stall on a protected channel with a slate |
 | [rare-seeds-late](rare-seeds-late.md) | A simulated run now and then passes three segments, for a reason that is not known |
 | [recipe-restart-costs-slots](recipe-restart-costs-slots.md) | With the ffmpeg recipe, a change of the feed's shape or colour costs a gap |
-| [restarted-member-forgets-probations](restarted-member-forgets-probations.md) | A control member that restarts forgets which stores keep dropping out |
 | [rotating-clear-key-names-a-packager](rotating-clear-key-names-a-packager.md) | With no region `url`, an MPD whose built-in keys rotate names a packager's own address |
 | [short-window-agreed-slowly](short-window-agreed-slowly.md) | With parts, two sites that meet after a pause can take just over 5 s to publish |
 | [outside-encoder-taken-for-dead](outside-encoder-taken-for-dead.md) | By default, an outside encoder whose connections are closed is taken for dead |
@@ -254,6 +252,7 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [filtered-out-track-answers-404](filtered-out-track-answers-404.md) | A track whose new bitrate failed an output's filter turned 404 there |
 | [filtered-track-starts-a-period](filtered-track-starts-a-period.md) | A change of a track that an output leaves out divided its recordings |
 | [first-frame-of-a-still-airs](first-frame-of-a-still-airs.md) | If two sites cut to the same still picture at a slot's last frame, that frame aired |
+| [first-plan-takes-an-oversized-channel](first-plan-takes-an-oversized-channel.md) | A new cluster took a channel whose segments no store would take |
 | [first-scene-cut-costs-a-slot](first-scene-cut-costs-a-slot.md) | A scene cut on an encoder's first boundary could cost its first slot |
 | [first-slots-are-not-filled](first-slots-are-not-filled.md) | The backup filled nothing until the primary had made a whole slot |
 | [first-swing-of-jitter-airs](first-swing-of-jitter-airs.md) | The first swing of jitter in a sound's timestamps left a drop-out, unreported |
@@ -571,6 +570,7 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [restart-taken-for-a-stall](restart-taken-for-a-stall.md) | An encoder's restart put a gap off for 3.5 s |
 | [restarted-member-does-not-mend](restarted-member-does-not-mend.md) | Control members that had restarted mended nothing for a minute |
 | [restarted-member-drops-a-change](restarted-member-drops-a-change.md) | A control member that restarted with a lost change dropped it without an alarm |
+| [restarted-member-forgets-probations](restarted-member-forgets-probations.md) | A control member that restarted forgot which stores keep dropping out |
 | [restarted-rtp-sender-held](restarted-rtp-sender-held.md) | A restarted RTP sender could be held up for 4,096 packets |
 | [restarted-store-refuses-a-last-part](restarted-store-refuses-a-last-part.md) | A store that had restarted refused the last parts of a segment in the old format |
 | [restarts-starve-the-sweep-of-keys](restarts-starve-the-sweep-of-keys.md) | A packager that restarted now and then never swept expired keys |

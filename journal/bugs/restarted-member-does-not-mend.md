@@ -7,6 +7,6 @@
 **Fix.** A node's report says how long it has been well, and whether that member's store has taken an earlier one. A spare that outlasted the member, or has run for a minute, takes channels at once.
 On real processes the match was at three sites 3 s after its booking.
 
-**Cost.** Two fields in each report, which earlier releases ignore. That a member forgets probations is [a bug of its own](restarted-member-forgets-probations.md).
+**Cost.** Two fields in each report, which earlier releases ignore. That a member forgot probations was [a bug of its own](restarted-member-forgets-probations.md).
 
 **Test.** `TestAMemberThatStartsWaitsOnlyForHostsThatMayBeStartingToo`.

@@ -14,7 +14,32 @@ import (
 
 // Seed returns the first entry of a new cluster's log. It changes nothing in a log that has a plan.
 func Seed(file *document.File, who string, now time.Time) (*state.Change, error) {
-	return first(Inheritance{File: file}, who, now)
+	change, err := first(Inheritance{File: file}, who, now)
+	if err != nil {
+		return nil, err
+	}
+	if err := checkSizes(change, now); err != nil {
+		return nil, fmt.Errorf("%w; if the cluster runs already, format from a copy of the file without that channel", err)
+	}
+	return change, nil
+}
+
+// checkSizes is for a new cluster alone. One that ran before keeps its channels, whose encoders may send less than the plan says.
+func checkSizes(seed *state.Change, now time.Time) error {
+	nodes, err := seed.Topology.Parsed()
+	if err != nil {
+		return err
+	}
+	for _, record := range seed.Channels {
+		ch, err := record.Read(nodes)
+		if err == nil {
+			err = config.CheckSizes(nil, nodes.With(ch), now)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // Inheritance is what is in force in a cluster that ran before it had a log.

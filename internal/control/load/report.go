@@ -44,6 +44,8 @@ type Report struct {
 	// They give a member that starts what it would have seen for itself.
 	WellFor time.Duration `json:"well_ns,omitempty"`
 	Known   bool          `json:"known,omitempty"`
+	// Lapses is what a member last said in a Receipt, for the same purpose.
+	Lapses []time.Duration `json:"lapses_ns,omitempty"`
 
 	// Cores is how many it may use, and Busy how many it and its children did use since the last report. Other programs on its host count in neither.
 	Cores float64 `json:"cores"`
@@ -62,6 +64,20 @@ type Report struct {
 	Reads outcome.Version `json:"reads,omitempty"`
 	// Hears names the other stores and the encoders that a store has heard lately. It is a second opinion on a node that a member does not hear.
 	Hears []string `json:"hears,omitempty"`
+}
+
+// Receipt answers a Report.
+type Receipt struct {
+	// Lapses is how long ago the node has dropped out, each time that the member remembers. The oldest is first.
+	Lapses []time.Duration `json:"lapses_ns,omitempty"`
+}
+
+// Aged returns the Lapses as they are some time later.
+func (r Receipt) Aged(by time.Duration) (lapses []time.Duration) {
+	for _, ago := range r.Lapses {
+		lapses = append(lapses, ago+by)
+	}
+	return lapses
 }
 
 // Check returns why a report cannot be true.

@@ -87,6 +87,9 @@ func (w *Watch) Observe(room *load.Room) {
 func (w *Watch) observe(n *node, h load.Health, siteSteady, passed time.Duration) {
 	restarted, wasSick := n.Heard && h.Boot != n.Boot, n.isSick
 	siteStayed := siteSteady > n.Silent+load.SilentAfter
+	if h.Heard && !n.Heard {
+		n.lapses = w.mirror(h.Lapses[max(0, len(h.Lapses)-maxLapses):])
+	}
 	n.Health = h
 	returned := n.missed && n.inTouch()
 	n.missed = n.Heard && !n.inTouch() && (n.missed || w.running-n.vouchedAt > load.ReportEvery)
@@ -98,6 +101,26 @@ func (w *Watch) observe(n *node, h load.Health, siteSteady, passed time.Duration
 		n.lapses = append(n.lapses[max(0, len(n.lapses)-maxLapses+1):], w.running)
 	}
 	n.lapses = slices.DeleteFunc(n.lapses, func(at time.Duration) bool { return w.running-at > lapseMemory })
+}
+
+// mirror turns times into how long ago they were, and back.
+func (w *Watch) mirror(times []time.Duration) (mirrored []time.Duration) {
+	for _, at := range times {
+		mirrored = append(mirrored, w.running-at)
+	}
+	return mirrored
+}
+
+// Receipts returns the answer to each node that has lapses. Nodes repeat it in their reports, so a member that restarts learns
+// of their probations though nothing is stored.
+func (w *Watch) Receipts() map[string]load.Receipt {
+	receipts := map[string]load.Receipt{}
+	for name, n := range w.nodes {
+		if len(n.lapses) > 0 {
+			receipts[name] = load.Receipt{Lapses: w.mirror(n.lapses)}
+		}
+	}
+	return receipts
 }
 
 func (n *node) observeDisk(passed time.Duration) {

@@ -79,32 +79,43 @@ func (m *member) wanted() []string {
 // Format orders a store to begin a new cluster's log, with the plan of the cluster file at path, when it starts. It does
 // nothing for a store that is no member. If the other members turn out to have a plan, that one stands.
 func Format(path, store string) error {
-	text, err := config.ReadFile(path)
+	write, err := PrepareFormat(path, store)
 	if err != nil {
 		return err
+	}
+	return write()
+}
+
+// PrepareFormat makes all the checks of Format, and returns the step that writes.
+func PrepareFormat(path, store string) (write func() error, err error) {
+	text, err := config.ReadFile(path)
+	if err != nil {
+		return nil, err
 	}
 	cluster, err := config.Parse(text, filepath.Dir(path))
 	if err != nil {
-		return err
+		return nil, err
 	}
 	node, err := cluster.Node("store", store)
 	if err != nil || !slices.Contains(MembersOf(cluster), store) {
-		return err
+		return func() error { return nil }, err
 	}
 	file, _, err := document.Split(text, filepath.Dir(path))
 	if err != nil {
-		return err
+		return nil, err
 	}
 	seed, err := draft.Seed(file, "format", time.Now())
 	if err != nil {
-		return err
+		return nil, err
 	}
-	dir := filepath.Join(node.Data, Folder)
-	err = keepSeed(dir, seed.Encode())
-	if err != nil {
-		return err
-	}
-	return raftlog.Format(dir, store, MembersOf(cluster))
+	return func() error {
+		dir := filepath.Join(node.Data, Folder)
+		err := keepSeed(dir, seed.Encode())
+		if err != nil {
+			return err
+		}
+		return raftlog.Format(dir, store, MembersOf(cluster))
+	}, nil
 }
 
 func keepSeed(dir string, change []byte) error {

@@ -26,6 +26,14 @@ type mending struct {
 	reported  string      // the last failure, so that it is logged once
 	made      atomic.Int64
 	shortages atomic.Pointer[[]mend.Shortage]
+	receipts  atomic.Pointer[map[string]load.Receipt]
+}
+
+func (m *mending) receipt(node string) load.Receipt {
+	if receipts := m.receipts.Load(); receipts != nil {
+		return (*receipts)[node]
+	}
+	return load.Receipt{}
 }
 
 func (m *mending) status() Mending {
@@ -55,6 +63,7 @@ func (m *member) mend(ctx context.Context) error {
 			return
 		}
 		m.mending.mender.Observe(room)
+		m.mending.receipts.Store(new(m.mending.mender.Receipts()))
 		if leads {
 			due, shortages = m.mending.mender.Decide(room)
 			nextMember, why = m.mending.mender.NextMember(room.Nodes)

@@ -28,6 +28,7 @@ func (n *Node) KeepReporting(ctx context.Context, describe func(*load.Report)) {
 	boot, used, at := rand.Uint64(), n.processorTime(), time.Now()
 	troubledAt := at
 	var takenBy sync.Map // by member
+	var lapses lapses
 	report := func() {
 		r := load.Report{Boot: boot, Cores: float64(usage.Cores), Reads: outcome.Newest}
 		usedBefore, before := used, at
@@ -39,15 +40,17 @@ func (n *Node) KeepReporting(ctx context.Context, describe func(*load.Report)) {
 		if r.Trouble != "" || at.Sub(before) >= load.SilentAfter {
 			troubledAt = at
 		}
-		r.WellFor = at.Sub(troubledAt)
+		r.WellFor, r.Lapses = at.Sub(troubledAt), lapses.at(at)
 		for _, member := range MembersOf(n.known()) {
 			calls.Go(func() {
 				ctx, cancel := context.WithTimeout(ctx, load.SilentAfter)
 				defer cancel()
 				r := r
 				_, r.Known = takenBy.Load(member)
-				if raftlog.CallJSON(ctx, n.client, member, reportPath, r, &struct{}{}) == nil { // or else the next may get through
+				var receipt load.Receipt
+				if raftlog.CallJSON(ctx, n.client, member, reportPath, r, &receipt) == nil { // or else the next may get through
 					takenBy.Store(member, true)
+					lapses.note(receipt, time.Now())
 				}
 			})
 		}
@@ -55,6 +58,27 @@ func (n *Node) KeepReporting(ctx context.Context, describe func(*load.Report)) {
 	report()
 	raftlog.Pause(ctx, rand.N(load.ReportEvery)) // nodes that start together do not report together
 	timeline.Every(ctx, load.ReportEvery, report)
+}
+
+// lapses is the last receipt that told a node of any. One with none may be from a member that has just started.
+type lapses struct {
+	mu      sync.Mutex
+	receipt load.Receipt
+	heardAt time.Time
+}
+
+func (l *lapses) note(receipt load.Receipt, now time.Time) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if len(receipt.Lapses) > 0 {
+		l.receipt, l.heardAt = receipt, now
+	}
+}
+
+func (l *lapses) at(now time.Time) []time.Duration {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.receipt.Aged(max(0, now.Sub(l.heardAt)))
 }
 
 func (n *Node) processorTime() time.Duration {
@@ -75,5 +99,5 @@ func (m *member) serveReport(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	m.loads.Hear(pki.Peer(r).Name, report)
-	mtls.Reply(w, struct{}{})
+	mtls.Reply(w, m.mending.receipt(pki.Peer(r).Name))
 }

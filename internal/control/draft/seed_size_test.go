@@ -10,7 +10,6 @@ import (
 	"lockstep/internal/control/draft"
 	"lockstep/internal/plan/config"
 	"lockstep/internal/plan/document"
-	"lockstep/test/openbug"
 )
 
 func TestAFirstPlanWhoseSegmentsNoStoreWouldTakeIsRefused(t *testing.T) {
@@ -32,6 +31,9 @@ func TestAFirstPlanWhoseSegmentsNoStoreWouldTakeIsRefused(t *testing.T) {
 		t.Fatal(err)
 	}
 	if _, err := draft.Seed(file, "format", time.Unix(0, 0)); err == nil {
-		openbug.Expect(t, "first-plan-takes-an-oversized-channel", "takes it").Error("a new cluster takes it")
+		t.Error("a new cluster takes it")
+	}
+	if _, err := draft.Import(draft.Inheritance{File: file}, "import", time.Unix(0, 0)); err != nil {
+		t.Errorf("a cluster that runs so cannot be upgraded: %v", err)
 	}
 }
