@@ -39,14 +39,6 @@ Seed 10 of `TestARecoveryKeepsWhatAnAbsentWitnessKnows` passes, but failed with 
 Its busy stores needed 72 s of the judge's 84 for their backlog. The archive then went on by 24 slots between two reports, and a low watermark can stand only on a bookmark that was reported.
 So it would have waited about 20 s for the next to expire, and kept a file that old and newer copies shared. Nothing was lost. Neither the store nor the judge was changed, and it was not tried on real processes.
 
-## A match that is not archived during an upgrade
-
-A model-run test saw a match that was mended after its end stay active in a cluster mixed with `1de96a6f`. Another model replayed its faults on real processes, and all six matches stayed active for five minutes.
-A packager of `1de96a6f` does not link to a store that is given a channel after its end. That store so hears from one archive too few, and rightly keeps its copies.
-All six were archived within 31 s of upgrading that one packager. In a run in which the old release led the log, nothing was mended, and all were archived on time.
-
-This is not fixed, and the changelog says so. To mend no ended channel until the gate opens would leave segments at one site. To go by the voters' word would free copies that may fill a hole in an archive.
-
 ## Leads from model-run tests of the fixes
 
 Each was seen on real processes, once or twice, and no run left its trigger out.

@@ -72,6 +72,9 @@ func printCatalogue(c audit.Catalogue) {
 		}
 		fmt.Println()
 	}
+	if len(c.Departed) > 0 {
+		fmt.Println("  " + audit.Departed(c.Departed))
+	}
 	for _, h := range c.Holds {
 		fmt.Printf("  held from %s", h.From.Format(time.RFC3339))
 		if !h.Until.IsZero() {

@@ -112,10 +112,22 @@ func (c *clipCmd) publish(file *renameio.PendingFile) error {
 	if os.Link(file.Name(), c.Output) == nil {
 		return nil
 	}
-	if err := c.checkOutput(); err != nil {
+	if err := c.reserveOutput(); err != nil {
 		return err
 	}
 	return file.CloseAtomicallyReplace()
+}
+
+// reserveOutput takes the name with an empty file, so that of two clips that finish together only one gets it.
+func (c *clipCmd) reserveOutput() error {
+	if err := c.checkOutput(); err != nil || c.Force {
+		return err
+	}
+	empty, err := os.OpenFile(c.Output, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	if err != nil {
+		return err
+	}
+	return empty.Close()
 }
 
 // archives returns the way to the channel's late copies, or nil if the command was given --origin without --config.

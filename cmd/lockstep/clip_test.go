@@ -32,3 +32,12 @@ func TestAClipReplacesAFileThatAppearsMeanwhileOnlyWithForce(t *testing.T) {
 		}
 	}
 }
+
+func TestWithNoLinksOnlyOneOfTwoClipsGetsAName(t *testing.T) {
+	for _, force := range []bool{false, true} {
+		command := clipCmd{Output: filepath.Join(t.TempDir(), "goal.mp4"), Force: force}
+		if first, second := command.reserveOutput(), command.reserveOutput(); first != nil || (second == nil) != force {
+			t.Errorf("with force %t: %v, and then %v", force, first, second)
+		}
+	}
+}

@@ -3,8 +3,11 @@ package archive
 import (
 	"fmt"
 	"os"
+	"slices"
+	"strings"
 	"testing"
 
+	"lockstep/internal/archive/audit"
 	"lockstep/internal/plan/config"
 )
 
@@ -100,5 +103,25 @@ func TestRemovingTheRegionThatAloneKeptThePastShowsUntilItIsConfirmed(t *testing
 		if len(w.packagers["a1"].Status().Departures) > 0 {
 			t.Error("it still shows after it was confirmed")
 		}
+	})
+}
+
+func TestVerifyAndListNameARemovedRegionThatAloneKeptThePast(t *testing.T) {
+	inWorld(t, func(w *world) {
+		expect := func(when string, want ...string) {
+			w.run(spanTime)
+			report := w.verify("a", false)
+			list, err := audit.List(w.t.Context(), w.cluster, "a", w, w.ch, w.ch.First, w.ch.End)
+			w.must(err)
+			if summary := report.Summary(w.ch); !slices.Equal(list.Departed, want) || strings.Contains(summary, "kept only by c,") != (want != nil) {
+				t.Errorf("%s, list names %v, and verify says: %s", when, list.Departed, summary)
+			}
+		}
+		w.withHistory()
+		expect("in the plan")
+		w.change(func() { w.cluster.Regions = w.cluster.Regions[:2] })
+		expect("once it has left", "c")
+		w.confirm("c", "")
+		expect("once that is confirmed")
 	})
 }

@@ -10,17 +10,20 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [busy-stores-come-back-late](busy-stores-come-back-late.md) | Stores that have little to spare take over 5 s to publish again after a pause |
 | [cached-reload-of-the-newest-part](cached-reload-of-the-newest-part.md) | A cache may answer a reload of a part with a playlist that is a second old |
 | [clip-keeps-two-layouts](clip-keeps-two-layouts.md) | A clip across some changes of audio layout has two descriptions |
+| [cut-off-old-stores-copy-is-a-gap](cut-off-old-stores-copy-is-a-gap.md) | A slot behind live is a gap if its only copy is at a cut-off store that missed its move |
 | [cut-off-store-keeps-an-old-init](cut-off-store-keeps-an-old-init.md) | A run that turns to a store which missed its new init segment is read under the old one |
 | [dashjs-waits-after-joining](dashjs-waits-after-joining.md) | dash.js waits for a moment if it joins just before a Period |
 | [early-lone-sources-gaps-are-late](early-lone-sources-gaps-are-late.md) | If an early source is fed at one site and stops, its gaps are listed late by its lead |
 | [emptied-full-store-lends-nothing](emptied-full-store-lends-nothing.md) | A store that has lost its state and cannot write lends nothing |
 | [filtered-track-starts-a-live-period](filtered-track-starts-a-live-period.md) | A change of a track that an output leaves out starts a Period in its live MPD |
+| [first-loss-at-60-hz-seen-late](first-loss-at-60-hz-seen-late.md) | At 60 Hz, a loss just after the rate is first stated is seen one picture late |
 | [first-subtitles-after-a-silence](first-subtitles-after-a-silence.md) | The first subtitles after an outage are lost unless they come early |
 | [first-cue-lost-in-a-drop-out](first-cue-lost-in-a-drop-out.md) | The first break in an hour is missed if the active input loses all its cues in a drop-out |
 | [hlsjs-retries-a-gaps-parts](hlsjs-retries-a-gaps-parts.md) | hls.js stalls on the saved parts of a segment that is a gap |
 | [first-scene-cut-ends-a-request](first-scene-cut-ends-a-request.md) | A scene cut on an encoder's first boundary costs its first slot, if a request ends with it |
 | [hung-encoder-stalls-a-window](hung-encoder-stalls-a-window.md) | With one encoder hung and another site down, a short restart of the third encoder stalls live for a window |
 | [judge-blames-a-restarted-store](judge-blames-a-restarted-store.md) | The judge can blame a store that was once full, and has restarted |
+| [late-cancel-is-no-incident](late-cancel-is-no-incident.md) | `status --incidents` does not list a cancel that came too late |
 | [late-cue-races-a-vote](late-cue-races-a-vote.md) | A late cue that reaches the stores as they vote can leave its break without a tag, or end it twice |
 | [late-extension-makes-half-a-change](late-extension-makes-half-a-change.md) | A call whose extension comes too late leaves its other changes in force |
 | [late-parts-in-a-new-format-are-hidden](late-parts-in-a-new-format-are-hidden.md) | HLS hides parts in a new format that come after their segment's opening gap |
@@ -31,8 +34,11 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [long-wait-for-an-anchor-loses-input](long-wait-for-an-anchor-loses-input.md) | A feed that waits for an anchor loses all but its last 3 minutes or 120 MB |
 | [lost-part-stalls-players](lost-part-stalls-players.md) | A part that every site loses stalls low-latency players |
 | [occasional-hlg-flickers](occasional-hlg-flickers.md) | HLG that only some keyframes state flickers in a track that is not HLG |
+| [old-packager-delays-archiving](old-packager-delays-archiving.md) | A match that gets another store after its end is not archived until its packagers are upgraded |
+| [old-tracks-first-init-expires](old-tracks-first-init-expires.md) | With rotating keys, the `init.mp4` of a track that began under `1de96a6f` expires on air |
 | [opening-slot-lacks-sound](opening-slot-lacks-sound.md) | A slot has no sound if the feed's sound begins just as it does |
 | [overloaded-stores-air-damage](overloaded-stores-air-damage.md) | Overloaded stores can air damage that its site cannot see |
+| [part-between-two-formats-is-lost](part-between-two-formats-is-lost.md) | A part is lost if it ends while two formats are on offer for its segment |
 | [restart-loses-an-unanchored-feed](restart-loses-an-unanchored-feed.md) | An encoder that restarts loses the feed that was waiting for an anchor |
 | [overload-stalls-too-many-channels](overload-stalls-too-many-channels.md) | As an overload begins, more channels stall than must |
 | [protected-slate-stalls-busy-players](protected-slate-stalls-busy-players.md) | On a busy machine, Shaka and dash.js can stall on a protected channel with a slate |
@@ -62,6 +68,7 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [cue-after-its-slot-is-listed](cue-after-its-slot-is-listed.md) | A cue cannot change what a manifest has listed |
 | [dashjs-sticks-in-a-gap](dashjs-sticks-in-a-gap.md) | dash.js may never start if it joins in a gap |
 | [dead-pinned-input-stays](dead-pinned-input-stays.md) | A pinned input stays on air when it dies |
+| [early-return-under-one-id](early-return-under-one-id.md) | Under one event id, a return in a break's first second may be taken for the one before |
 | [forgotten-change-leaves-no-trace](forgotten-change-leaves-no-trace.md) | A confirmed change is lost if every node and archive that can be heard has forgotten it |
 | [guessed-hold-stalls-live](guessed-hold-stalls-live.md) | A recovery that does not know the source's time keeps live off for `max_source_skew` |
 | [hold-keeps-live-off-a-window](hold-keeps-live-off-a-window.md) | After a `recover` that has not heard every node, live stays off for up to a window |
@@ -72,6 +79,7 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [no-change-without-a-quorum](no-change-without-a-quorum.md) | Without a quorum of the control log, the plan cannot change and nothing is deleted |
 | [no-first-key-no-channel](no-first-key-no-channel.md) | A protected channel publishes nothing without its first key, and a lost wrapping key ends its viewing |
 | [older-cue-names-no-input](older-cue-names-no-input.md) | A cue that passed through a node of `1de96a6f` airs whichever input is on air |
+| [same-label-is-taken-for-a-move](same-label-is-taken-for-a-move.md) | A stream that is added with a track's label takes its place when that leaves |
 | [shaka-skips-after-a-late-gap](shaka-skips-after-a-late-gap.md) | In HLS, Shaka sometimes skips one slot more than a gap that is listed at its deadline |
 | [shaka-skips-past-a-gap](shaka-skips-past-a-gap.md) | With its default settings, Shaka sometimes skips more than a gap in HLS |
 | [shaka-stays-further-behind](shaka-stays-further-behind.md) | With its defaults, Shaka never makes up a slow start in low-latency HLS |

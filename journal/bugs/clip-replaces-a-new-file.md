@@ -4,8 +4,8 @@
 
 **Cause.** `clip` looked for the file only as it began, and ended with a rename.
 
-**Fix.** It names the finished file by a hard link, which replaces nothing. If that fails, it checks again before it renames.
+**Fix.** It names the finished file by a hard link, which replaces nothing. If that fails, it takes the name with an empty file, which only one can make, and renames the clip over that.
 
-**Cost.** The clip that finishes second must be exported again. On a file system with no links, two that finish at the same instant can still clash.
+**Cost.** The clip that finishes second must be exported again.
 
-**Test.** `TestAClipReplacesAFileThatAppearsMeanwhileOnlyWithForce`
+**Tests.** `TestAClipReplacesAFileThatAppearsMeanwhileOnlyWithForce` and `TestWithNoLinksOnlyOneOfTwoClipsGetsAName`

@@ -7,6 +7,6 @@ and their short steps passed for the usual ones.
 
 **Fix.** The very first step may be as long as film's long one. After a fall, the reckoning starts with two steps of the stated length.
 
-**Cost.** At 60 Hz, the loss of just the two pictures after the keyframe that first states the rate is seen one picture late, when the next step is not film's.
+**Cost.** One rare loss is [seen a picture late](first-loss-at-60-hz-seen-late.md).
 
 **Tests.** `TestDecodeTimesMayTrailAStatedRate`, and film from its long step in `TestHolesDoNotExcuseHolesAndWholeFeedsHaveNone`.

@@ -13,7 +13,7 @@ On real processes, nine rolling changes of two tracks each then had no gap, and 
 
 A site judges by what it has heard, so [the stores check it again](two-formats-in-one-segment.md).
 
-**Cost.** The rest of that segment rests on the old format's last encoder, and is a gap if there is none. It is one too if a part ends while both formats are on offer in its segment and neither is decided.
+**Cost.** The rest of that segment rests on the old format's last encoder, and is a gap if there is none. A part that ends while both formats are on offer is [a bug of its own](part-between-two-formats-is-lost.md).
 On a channel with parts, an outvoted encoder is refused with its media, and no longer with its init segment.
 
 **Tests.** `TestANewFormatWaitsForASegmentsStart`, `TestAnOutvotedEncoderFinishesItsSegment`, `TestAPartFollowsTheDecidedPartsOfItsSegment`, `TestASegmentsInitsAreThoseOfItsDecidedPartsOrElseOfItsCopies`

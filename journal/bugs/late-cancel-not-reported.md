@@ -5,6 +5,6 @@
 **Cause.** The board of cues passed over such a cancel, and kept no record of that.
 
 **Fix.** It now finds each decided break that only a cancelled cue starts, and each store logs a warning with the channel, the event and the start. A store that restarts may log it again.
-`status --incidents` does not list it, since packagers make that list and hear no cancels.
+That it is no incident is [a bug of its own](late-cancel-is-no-incident.md).
 
 **Tests.** `TestACancelThatComesAfterItsBreakIsListedIsLoggedOnce` and `TestACancelThatComesAfterItsBreakIsDecidedIsReported`

@@ -6,6 +6,6 @@
 
 **Fix.** One that is added later with the same label is not barred, and is left out of the voters' record of those that are. The track takes it when its own leaves the programme.
 
-**Cost.** A commentary that is added on air with the main sound's label is taken for that, if the main sound then leaves. Name the `pid` to rule that out.
+**Cost.** A commentary with the main sound's label [cannot be told from a move](same-label-is-taken-for-a-move.md).
 
 **Tests.** `TestAStreamMayMoveToANewPIDWithAnOverlap`.

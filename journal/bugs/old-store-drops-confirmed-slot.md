@@ -24,7 +24,7 @@ Telling a returning store the chain at once: that only narrows the race. Passing
 **On real processes.** With the old store down as the move was decided, the move's first slot was a gap on `57fe28e` and whole with the fix. A cut-off old store was tried only as two real stores in one test process.
 
 **What stays.** The second part tries for one slot's length. A copy whose store can reach neither the other sites nor the new store is out of reach. The new store then speaks for the site, and the slot may become a gap before the copy is lent.
-For a live slot that cannot be avoided. To the three voters, a run in which the old store is cut off with the copy is the same as one in which it is dead without one. Promise 5 needs the gap in the second, and a gap is final.
+For a live slot that cannot be avoided. To the three voters, a run in which the old store is cut off with the copy is the same as one in which it is dead without one. Promise 5 needs the gap in the second, and a gap is final. A slot behind live is [a bug of its own](cut-off-old-stores-copy-is-a-gap.md).
 
 **Cost.** While a move is late, each slot from an outside encoder is sent to the new store too, and is on both disks if that store is up.
 

@@ -6,6 +6,6 @@
 
 **Fix.** Stores note the id and IV of each track's first key in every later presentation record. At first we used the newest record's key, which is right only if keys never change.
 
-**Cost.** 33 bytes of the record for each track. Nobody noted the first key of a track that began under `1de96a6f`, so with rotation its `init.mp4` still expires with its first slot. No manifest names that file.
+**Cost.** 33 bytes of the record for each track. A track that began under `1de96a6f` has [a bug of its own](old-tracks-first-init-expires.md).
 
 **Tests.** `TestLaterVotersRecordsKeepTheKeyOfATracksFirstSlot`, `TestTheFirstInitSegmentOutlastsItsKeysPeriod` and `TestTheFirstInitSegmentOutlastsTheFirstSlotIfKeysNeverChange`

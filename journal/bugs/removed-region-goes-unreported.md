@@ -8,6 +8,6 @@ So the day's notice, which is there for a mistake to be noticed, ran out unseen.
 **Cause.** Each archive reports what its own region owes. A region that has left has no packager to do so.
 
 **Fix.** `catalog.State.Departures` names each region that has left and owes what no other does. Every packager shows those, and raises `LockstepRetentionShortened`. `confirm --retention` takes such a region's name.
-It goes by the rules, not by listings, so it also shows in a cluster too young to have such recordings. `verify` and `list` still speak for one region alone.
+It goes by the rules, not by listings, so it also shows in a cluster too young to have such recordings. `verify` and `list` name such a region for each channel.
 
-**Tests.** `TestARegionThatLeavesIsNamedWhileItAloneOwesSomething` and `TestRemovingTheRegionThatAloneKeptThePastShowsUntilItIsConfirmed`.
+**Tests.** `TestARegionThatLeavesIsNamedWhileItAloneOwesSomething`, `TestRemovingTheRegionThatAloneKeptThePastShowsUntilItIsConfirmed` and `TestVerifyAndListNameARemovedRegionThatAloneKeptThePast`.

@@ -12,6 +12,7 @@ import (
 	"lockstep/internal/archive/object"
 	"lockstep/internal/archive/ownership"
 	"lockstep/internal/archive/reader"
+	"lockstep/internal/archive/reconcile"
 	"lockstep/internal/base/span"
 	"lockstep/internal/control/catalog"
 	"lockstep/internal/media/timeline"
@@ -51,6 +52,7 @@ type Catalogue struct {
 	Retention catalog.InForce `json:"retention"`
 	Stretches []Stretch       `json:"stretches"`
 	Holds     []Hold          `json:"holds,omitempty"`
+	Departed  []string        `json:"departed,omitempty"` // as in a Report
 }
 
 // Hold is a time that is kept whatever the retention.
@@ -99,6 +101,7 @@ func List(ctx context.Context, cluster *config.Cluster, region string, creds rea
 		}
 	}
 	listed := Catalogue{Region: region, Channel: ch.Name, Stretches: l.stretches()}
+	listed.Departed = rules.departed(reconcile.Grid{Channel: ch, Span: cluster.ArchiveSpan}, from, to)
 	listed.describeRules(rules, ch)
 	return listed, nil
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"net/http"
 	"slices"
+	"strings"
 	"time"
 
 	"lockstep/internal/archive/blob"
@@ -70,6 +71,27 @@ func readRules(ctx context.Context, cluster *config.Cluster, creds reader.Creden
 	}
 	r.due = dueBelow(ctx, grid, r.catalog.Terms(ch.Name), region, own)
 	return r, nil
+}
+
+// departed names the regions that have left the plan, and owe some of the slots [from, to) that no region in it does.
+func (r rules) departed(g reconcile.Grid, from, to timeline.Slot) (names []string) {
+	duties, unowed := r.catalog.Terms(g.Channel.Name).Duties, reconcile.Range(from, to)
+	for _, duty := range duties {
+		if !duty.Left {
+			unowed = unowed.Minus(g.Touching(duty.Owed))
+		}
+	}
+	for _, duty := range duties {
+		if duty.Left && len(unowed.Intersect(g.Touching(duty.Owed))) > 0 {
+			names = append(names, duty.Region)
+		}
+	}
+	return names
+}
+
+// Departed says that regions which have left the plan keep what the others do not.
+func Departed(regions []string) string {
+	return "some is kept only by " + strings.Join(regions, " and ") + ", which left the plan; see lockstep status"
 }
 
 // dueBelow returns how far a region once came, or the channel's end once that is well past.

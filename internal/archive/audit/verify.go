@@ -17,6 +17,7 @@ import (
 	"lockstep/internal/archive/object"
 	"lockstep/internal/archive/ownership"
 	"lockstep/internal/archive/reader"
+	"lockstep/internal/archive/reconcile"
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/outcome"
 	"lockstep/internal/plan/config"
@@ -49,6 +50,8 @@ type Report struct {
 	Uncompared string `json:"uncompared,omitempty"` // why some region's archive could not be compared with this one
 	// NoCatalog is why no packager gave the catalog. What is missing may then have expired.
 	NoCatalog string `json:"no_catalog,omitempty"`
+	// Departed names the regions that have left the plan, and alone keep some of the channel.
+	Departed []string `json:"departed,omitempty"`
 }
 
 // Broken counts the findings that were not repaired.
@@ -63,6 +66,13 @@ func (r Report) Broken() (n int) {
 
 // Summary says in one line what the archive has of the channel.
 func (r Report) Summary(ch *config.Channel) string {
+	if len(r.Departed) > 0 {
+		return r.ownSummary(ch) + "; " + Departed(r.Departed)
+	}
+	return r.ownSummary(ch)
+}
+
+func (r Report) ownSummary(ch *config.Channel) string {
 	at := func(slot timeline.Slot) string { return ch.Start(slot).UTC().Format(time.RFC3339) }
 	extent := at(r.From) + " to " + at(r.To)
 	switch {
@@ -150,6 +160,7 @@ func (v *Verifier) Verify(ctx context.Context, ch *config.Channel) (Report, erro
 		Verifier: v, ch: ch, rules: rules, checked: map[outcome.InitName]bool{}, oldestInit: map[int]outcome.Digest{},
 		Report: Report{Region: v.own.Region, Channel: ch.Name},
 	}
+	a.Departed = rules.departed(reconcile.Grid{Channel: ch, Span: v.cluster.ArchiveSpan}, ch.First, ch.End)
 	if rules.guessed != nil {
 		a.NoCatalog = rules.guessed.Error()
 	}

@@ -1,0 +1,27 @@
+package origin_test
+
+import (
+	"testing"
+	"time"
+
+	"lockstep/internal/media/timeline"
+	"lockstep/internal/outcome"
+	"lockstep/internal/plan/config"
+	"lockstep/test/openbug"
+)
+
+func TestTheFirstInitSegmentOfATrackWithNoNoteOfItsFirstKeyOutlastsThatKey(t *testing.T) {
+	rotating := func(ch *config.Channel) *config.Channel {
+		ch.Protect.Rotate = time.Minute
+		return ch
+	}
+	simulateProtected(t, rotating, func(r *protectedRig) {
+		names := r.name(r.record(r.rotation))
+		r.leadNames = func(timeline.Slot) outcome.Names { return names }
+		r.expired, r.lowWatermark = r.edge-200, r.edge-100
+		r.list()
+		if status := r.get("/live/news/360p/init.mp4").response.Load().Status; status != 200 {
+			openbug.Expect(t, "old-tracks-first-init-expires", "answers 410").Errorf("init.mp4 answers %d", status)
+		}
+	})
+}

@@ -1,0 +1,11 @@
+# A stream that is added with a track's label takes its place when that leaves (a limit)
+
+**Found by** a model, in reading what [an earlier fix](new-pid-with-an-overlap.md) left.
+
+**How it shows.** A commentary is added on air with the main sound's label. If the main sound then leaves the programme, its track carries the commentary. A track that names its `pid` never does.
+
+**Why no fix can exist.** A move of the main sound to a new PID, with an overlap, gives the same programme tables at the same times. The manual promises that the track follows that. The two streams' bytes need not be alike in a move, since they may come from two encoders.
+
+The argument has had no second reading.
+
+**Test.** `TestAStreamMayMoveToANewPIDWithAnOverlap` plays those tables.
