@@ -9,12 +9,13 @@ import (
 	"lockstep/test/openbug"
 )
 
-// In slot 110 one site's copy is damaged, and comes 1.5 s before the other two.
+// In slot 110 one site's copy is damaged, and comes a second before the other two. If their encoders are over a segment behind,
+// they send them only when their stores' replies allow it.
 func TestDamageThatOneSiteCannotSeeLosesOnOverloadedStores(t *testing.T) {
 	const whole, damaged, last = 1, 2, 110
 	valueOf := func(n timeline.Slot, payload byte) outcome.Value { return outcome.Of([]byte{byte(n), payload}) }
-	for _, overloaded := range []bool{false, true} {
-		r := afterOneSlot(t)
+	for _, c := range []struct{ overloaded, behind bool }{{false, false}, {true, false}, {true, true}} {
+		r, overloaded := afterOneSlot(t), c.overloaded
 		runTo := func(end time.Time) {
 			for ; r.now.Wall.Before(end); r.run(StateEvery) {
 				for _, h := range r.hosts {
@@ -36,13 +37,26 @@ func TestDamageThatOneSiteCannotSeeLosesOnOverloadedStores(t *testing.T) {
 			runTo(r.ch.Start(n + 1))
 			deliver(n, whole, r.hosts...)
 		}
-		runTo(r.ch.Start(last + 1))
+		if runTo(r.ch.Start(last + 1)); c.behind {
+			for _, h := range r.hosts {
+				h.channelList[0].tracks[0].Differs = true
+			}
+			runTo(r.ch.Start(last + 2).Add(StateEvery))
+		}
 		deliver(last, damaged, r.hosts[0])
 		runTo(r.now.Wall.Add(time.Second))
 		r.finishFetches()
-		deliver(last, whole, r.hosts[1:]...)
+		for _, h := range r.hosts[1:] {
+			if reply, _ := h.Reply(r.ch); reply.Later == nil || len(reply.Later[0]) == 0 {
+				deliver(last, whole, h)
+			}
+		}
 		runTo(r.now.Wall.Add(2 * time.Second))
-		if aired := r.hosts[1].Slots(r.ch, last, last+1)[0].Tracks[0].Digest; overloaded && aired == valueOf(last, damaged).Digest {
+		if c.behind {
+			r.finishFetches()
+			runTo(r.now.Wall.Add(time.Second))
+		}
+		if aired := r.hosts[1].Slots(r.ch, last, last+1)[0].Tracks[0].Digest; c.behind && aired == valueOf(last, damaged).Digest {
 			openbug.Expect(t, "overloaded-stores-air-damage", "damaged copy airs").Error("the damaged copy airs")
 		} else if aired != valueOf(last, whole).Digest {
 			t.Errorf("overloaded: %v; the slot is %s, and not the whole copy", overloaded, r.stateOf(last))

@@ -530,6 +530,7 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [outage-of-stores-becomes-gaps](outage-of-stores-becomes-gaps.md) | Slots that encoders still had became gaps while stores were down, starved or restarting |
 | [output-comes-back-as-another](output-comes-back-as-another.md) | An output that was removed and added with a longer delay sent viewers back |
 | [outside-channel-waits-for-own-encoder](outside-channel-waits-for-own-encoder.md) | An outside encoder's channel with no input stalled when the site's own, unrelated encoder hung |
+| [overload-cuts-the-check-short](overload-cuts-the-check-short.md) | Overloaded stores aired damage if the other sites were over 250 ms behind |
 | [overload-outlasts-keep](overload-outlasts-keep.md) | An overload that outlasted the encoders' `keep` lost the stalled channels' segments |
 | [oversized-channel-accepted](oversized-channel-accepted.md) | A channel whose every segment would pass 64 MiB was accepted |
 | [own-earlier-file-taken-for-stale](own-earlier-file-taken-for-stale.md) | A host that was put back on its own earlier cluster file lost its folder with its disk |

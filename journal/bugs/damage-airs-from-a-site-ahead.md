@@ -7,7 +7,7 @@ So did damage at one site while a second was blank.
 
 **Fix.** A payload that only one site has stated awaits a second for up to a segment, from sites that have lately stated evidence and are not suspected of having died.
 
-**What failed.** Waiting as long on overloaded stores made 2 of 4,500 seeds late. They still wait only `repair_after`, which is [a bug of its own](overloaded-stores-air-damage.md).
+**What failed.** Waiting as long on overloaded stores made 2 of 4,500 seeds late. They [now wait as long](overload-cuts-the-check-short.md).
 
 **Cost.** A channel with evidence is as late as its second good site, up to a segment.
 

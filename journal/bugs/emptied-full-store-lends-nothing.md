@@ -6,6 +6,7 @@
 
 **Cause.** Loans go out under the last stamp that the store's disk holds, and this disk has none.
 
-**Not tried.** Peers would have to take a loan from a store with no stamp, without taking that for word of its disk.
+**Tried.** Lending under the stamp that the failed write would have saved fills the slot. But peers then record that stamp. If the folder was only unmounted, the store that returns to its whole disk is taken for one that has gone back in time, and forgets its votes.
+So the change was taken back. Peers would have to take a loan from a store with no stamp, without taking that for word of its disk.
 
 **Test.** `TestAStoreThatCannotRecordTheLossOfItsDiskStillLends` is marked, and strict for a store that has its state.

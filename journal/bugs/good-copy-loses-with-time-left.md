@@ -14,7 +14,7 @@
 
 **What failed.** In seed 1250042000008 the better of two sites waited for the third, while the worse knew that its copy was short, and aired its own. The better one now offers while it waits.
 
-**Not changed.** Overloaded stores wait only `repair_after` to check a copy that shows no fault. They have other sites' encoders hold their copies back, so the evidence would not come. That is [a bug of its own](overloaded-stores-air-damage.md).
+**Not changed.** Overloaded stores [then waited](overload-cuts-the-check-short.md) only `repair_after` to check a copy that shows no fault. They have other sites' encoders hold their copies back, so the evidence would not come. That is [a bug of its own](overloaded-stores-air-damage.md).
 
 **Cost.** While the best copy in hand is suspect and the third site is late, live trails by up to 4.75 s and not 3 s.
 

@@ -2,10 +2,10 @@
 
 **Found by** a model, in reading what [an earlier fix](damage-of-the-same-size-airs.md) left, and shown in a test. It was not run on real processes.
 
-**How it shows.** One site's copy is damaged, and shows no fault. Two whole copies come over `repair_after` later. Overloaded stores publish the damaged one, where others wait for up to a segment.
+**How it shows.** One site's copy is damaged, and shows no fault. The other two encoders are over a segment behind with their uploads, and the damaged copy is published.
 
-**Cause.** Under overload, queues use up the time that promise 5 leaves, and encoders are asked to hold their copies back. So the wait for a second payload is cut short.
+**Cause.** Their stores ask them to hold back a slot that another site has offered. So no second payload is stated during [the wait for one](overload-cuts-the-check-short.md).
 
-**Tried.** [The whole wait](damage-airs-from-a-site-ahead.md) made 2 of 4,500 seeds late.
+**Tried.** Holding back no copy until two sites have stated the same payload has every site upload its backlog. That made 2 of 3,900 seeds late, which were on time without it.
 
-**Test.** `TestDamageThatOneSiteCannotSeeLosesOnOverloadedStores` is marked, and strict for stores that are not overloaded.
+**Test.** `TestDamageThatOneSiteCannotSeeLosesOnOverloadedStores` is marked for encoders that are behind, and strict for others.

@@ -75,8 +75,8 @@ func (c *Contest) awaitsEvidence(sc *Scene, site outcome.Site) bool {
 	case evidence.LongWait:
 		return !sc.outOfTime(waited) || sc.hasTimeLeft()
 	case evidence.CheckWait:
-		if sc.Overloaded {
-			return !sc.over(waited, sc.RepairAfter) // queues then use up the time that promise 5 leaves
+		if sc.Overloaded && !sc.over(waited, sc.RepairAfter) {
+			return true // a site's status may be waiting in a queue
 		}
 		return peer.Prompt && peer.HasInput && !sc.outOfTime(waited)
 	case evidence.BriefWait:
