@@ -535,6 +535,7 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [overload-outlasts-keep](overload-outlasts-keep.md) | An overload that outlasted the encoders' `keep` lost the stalled channels' segments |
 | [oversized-channel-accepted](oversized-channel-accepted.md) | A channel whose every segment would pass 64 MiB was accepted |
 | [own-earlier-file-taken-for-stale](own-earlier-file-taken-for-stale.md) | A host that was put back on its own earlier cluster file lost its folder with its disk |
+| [own-copy-awaited-past-the-deadline](own-copy-awaited-past-the-deadline.md) | Overloaded stores waited for their own copy of a live slot until it was late |
 | [own-encoding-airs-before-it-is-compared](own-encoding-airs-before-it-is-compared.md) | A site's own encoding with wrong timestamps could fill a slot before its pictures were compared |
 | [own-encoding-stamped-wrong-from-the-start](own-encoding-stamped-wrong-from-the-start.md) | A site's own encoding could air out of place for good if its timestamps were wrong from the start |
 | [packager-forgets-halt](packager-forgets-halt.md) | A packager forgot at a restart that it had halted a channel |

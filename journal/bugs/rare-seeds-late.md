@@ -63,4 +63,4 @@ Seeds 7773262 and 10799303634 were late in a later sweep, and are not traced. Th
 
 Of 13,500 later seeds, 36000001226 and 1036000002478 were late. Both play [stores that come back with little to spare](busy-stores-come-back-late.md).
 
-Seed 10799303634 has since been late first for a viewer, and not at the edge. Its mark allows either, with the same bound. Seed 1250042000116 is late for a viewer, and is not traced.
+Seed 10799303634 has since been late first for a viewer, and not at the edge. Its mark allows either, with the same bound. It plays [stores that come back with little to spare](busy-stores-come-back-late.md), so the mark names that bug, and [one cause is fixed](own-copy-awaited-past-the-deadline.md). Seed 1250042000116 is late for a viewer, and is not traced.

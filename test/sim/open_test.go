@@ -66,7 +66,7 @@ func TestTheSeedsThatASweepFoundLateAreOnTime(t *testing.T) {
 	// These have stores with little to spare, so a small change in any cost can make them late again.
 	playLateSeeds(t, late, bound, 3400026994, 77301910, 4100024894, 4100037606)
 	playLateSeeds(t, func(t *testing.T) testing.TB { return openbug.Expect(t, "rare-seeds-late", "late for a viewer") }, bound, 3500051142)
-	playLateSeeds(t, func(t *testing.T) testing.TB { return openbug.Expect(t, "rare-seeds-late", "late ") }, bound, 10799303634) // in either way
+	playLateSeeds(t, func(t *testing.T) testing.TB { return openbug.Expect(t, "busy-stores-come-back-late", "late ") }, bound, 10799303634) // in either way
 	playLateSeeds(t, func(t *testing.T) testing.TB { return openbug.Expect(t, "busy-stores-come-back-late", "late at") }, bound, 3100020882)
 }
 

@@ -215,8 +215,12 @@ func (c *Contest) heading(sc *Scene) outcome.Value {
 
 // ownCopyDue reports whether this site's encoder may yet deliver. It goes by the site's own view of
 // the source, so a site that is steadily slow waits for its own copy, for up to a segment.
+// That segment is of running time, which overload stretches, so the wait for a live slot also ends at its deadline.
 func (c *Contest) ownCopyDue(sc *Scene) bool {
 	if c.Mine().Offered() || c.Mine().Stage != paxos.Waiting || c.outranked.Has(c.Me) {
+		return false
+	}
+	if sc.Overdue && !sc.Old && !sc.Unpaired {
 		return false
 	}
 	if begun := sc.Late > -sc.Segment || sc.Passed; begun && sc.over(sc.Now-c.firstCopy.at, sc.Segment) {

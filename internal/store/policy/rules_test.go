@@ -97,6 +97,14 @@ func TestAFetchWaitsForACopyThatMayMatch(t *testing.T) {
 	expectWait(t, "with its own to come, it fetches", s.untilFetch(), segment)
 }
 
+func TestAnOverdueLiveSlotWaitsForNoOwnCopy(t *testing.T) {
+	for old, want := range map[bool]time.Duration{false: 0, true: segment} {
+		s := newStage(1, offersX, silent, noCopy)
+		s.Own, s.Overdue, s.Overloaded, s.Old = Arriving, true, true, old
+		expectWait(t, "past the deadline, it fetches", s.untilFetch(), want)
+	}
+}
+
 func TestAnOverdueSlotIsFetchedOutOfTurn(t *testing.T) {
 	expectWait(t, "in its turn, it fetches", newStage(2, offersX, noCopy, noCopy).untilFetch(), time.Second)
 
