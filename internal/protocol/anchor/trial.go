@@ -1,5 +1,7 @@
 package anchor
 
+import "slices"
+
 // An input that was placed on trust is on trial until its pictures have been seen to be in place. Its encoder makes slots, since only
 // those can be compared, and its store takes none of them.
 
@@ -24,6 +26,14 @@ func (v *Voter) resumeTrials(s *Scene) {
 			v.openTrial(i, s)
 		}
 	}
+}
+
+// leavesTimeToPeers reports whether the input is on trial, while a site that is not tells the time. Were it to set the time, it
+// would be in step with itself, and so end its trial. No site that is within leastJump of the time is on trial.
+func (v *Voter) leavesTimeToPeers(i Input, s *Scene) bool {
+	return v.IsOnTrial(i) && slices.ContainsFunc(v.current(s), func(p *peer) bool {
+		return p.Clock.Basis == ByFeed && p.Inputs[i].Delay.Abs() <= leastJump
+	})
 }
 
 // closeTrial ends one whose input is borne out, or has long been the only one, and so has nothing to be out of step with.
