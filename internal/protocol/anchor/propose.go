@@ -91,6 +91,9 @@ func (v *Voter) proposeSeries(next *Decision, i Input, words sightings, s *Scene
 	}
 	// A site that does not know how late its feed is asks for too great an offset.
 	chosen := asking[(len(asking)-1)/2]
+	if len(asking) > 1 && len(words.that(Placed)) > 0 && !v.placesBoth(i, asking, s) {
+		return false // it would only put one site in another's place, and the other two would ask again
+	}
 	now := v.channelTime(s)
 	anchor := Anchor{Offset: onGrid(chosen.Fit, chosen.Shown, s)}
 	// Series rise with time, so that none is used twice though every disk is lost.
@@ -105,6 +108,13 @@ func (v *Voter) proposeSeries(next *Decision, i Input, words sightings, s *Scene
 	}
 	next.addAnchor(i, anchor)
 	return true
+}
+
+// placesBoth reports whether one anchor would do for the two sites that ask, since their timing or their pictures are alike.
+func (v *Voter) placesBoth(i Input, asking sightings, s *Scene) bool {
+	return between(asking[0].Fit, asking[1].Fit).Abs() <= leastJump || slices.ContainsFunc(v.current(s), func(p *peer) bool {
+		return v.inputs[i].standing != Placed && p.Inputs[i].Standing != Placed && v.inputs[i].marks.compare(p.marks[i]) == stampedAlike
+	})
 }
 
 // decidedAt returns the channel's time at which proposeSeries made a series.
