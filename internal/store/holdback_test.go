@@ -79,6 +79,31 @@ func TestAHoldEndsByItselfIfBothPeersRemember(t *testing.T) {
 	r.expectHeld(false, 101)
 }
 
+// The other two sites carry live alone until the hold has passed. From then on the store counts, though older slots may stay held.
+func TestAStoreSaysThatItDoesNotVoteWhileItsHoldCoversLive(t *testing.T) {
+	for name, bothPeersRemember := range map[string]bool{"the peers decide the held slots": true, "those stay undecided": false} {
+		r := afterOneSlot(t)
+		a, b, c := r.hosts[0], r.hosts[1], r.hosts[2]
+		r.hosts = r.hosts[:2]
+		end := r.firstUnvoted()
+		a.loseDisk()
+		a.putInits()
+		r.recoverAll()
+		if bothPeersRemember {
+			r.join(c)
+		}
+		expect := func(slot timeline.Slot, held bool) {
+			r.feedLive(r.ch.Start(slot).Sub(r.now.Wall), map[*host]feeding{a: {}, b: {}})
+			if s := a.Status(r.now); s.Channels[0].Held != held || s.Voting == held || !s.Channels[0].Voting || s.HoldsBack != (held || !bothPeersRemember) {
+				t.Errorf("%s: %d slots after the hold's end it says %+v", name, slot-end, s)
+			}
+		}
+		expect(end-10, true)
+		expect(end-1, true)
+		expect(end+3, false)
+	}
+}
+
 func TestARecoveryHoldsBackForAPackagerOrArchiveThatCouldNotBeAsked(t *testing.T) {
 	r := afterTwoLosses(t)
 	for _, h := range r.hosts[1:] {

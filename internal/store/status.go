@@ -66,6 +66,8 @@ func (s *Store) Status(now timeline.Instant) Status {
 		status.Reason = "a channel is halted"
 	case slices.ContainsFunc(status.Channels, func(ch ChannelStatus) bool { return !ch.Voting }):
 		status.Reason = "it is waiting for both other sites to admit it"
+	case slices.ContainsFunc(status.Channels, func(ch ChannelStatus) bool { return ch.Held }):
+		status.Reason = "since its recovery it abstains from the slots that it may have voted on before"
 	default:
 		status.Voting = true
 	}
@@ -128,6 +130,7 @@ func (ch *channel) status() ChannelStatus {
 	status.ArchiveLead = max(0, status.Archived-ch.retention.DispensableBelow())
 	status.Ended = ch.voters.End() != 0 && status.Top >= ch.voters.End()
 	status.Voting = ch.Active() && !ch.Self.Starting() && (ch.MembershipAt(status.Now).Member || !ch.voters.AwaitsMembership(status.Now))
+	status.Held = status.Top < ch.voters.HeldUntil()
 	status.VotersFrom = max(ch.Cfg.First, ch.voters.VoterSets().Last().From)
 	status.Feeds = ch.feedsStatus()
 	status.Keys = ch.keys.Status()

@@ -43,6 +43,7 @@ type StoreSays struct {
 	Ended      bool          // at Top
 	LateCopies int           // that the archives do not have yet
 	Voting     bool          // it does so now
+	Held       bool          // but it abstains from the next slots, after a recovery
 	Fed        bool          // its own encoder delivers
 	Uploading  bool          // an outside encoder has a request under way there
 	Holdings   *holdings.Statement

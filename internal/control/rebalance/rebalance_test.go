@@ -270,6 +270,7 @@ func TestAMoveNeedsThreeVotersAndAnotherSiteThatIsFed(t *testing.T) {
 	well, unfed := draft.StoreSays{Voting: true, Fed: true}, draft.StoreSays{Voting: true}
 	for says, want := range map[[3]draft.StoreSays]bool{
 		{well, well, unfed}: true, {unfed, unfed, unfed}: true, {unfed, well, unfed}: false, {well, well, {}}: false, {well, {Fed: true}, well}: false,
+		{well, well, {Voting: true, Held: true, Fed: true}}: false,
 	} {
 		if IsSafe(1, says) != want {
 			t.Errorf("with %+v, it is not %v", says, want)

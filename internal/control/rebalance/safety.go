@@ -159,5 +159,6 @@ func (r *round) affinity(p *pool, n *node, c *candidate) (score int) {
 // All three must be voting, so an earlier move has been decided. The site must not be the only one that is fed.
 func IsSafe(site outcome.Site, says [outcome.Sites]draft.StoreSays) bool {
 	others := slices.Delete(slices.Clone(says[:]), int(site), int(site)+1)
-	return says[site].Voting && others[0].Voting && others[1].Voting && (others[0].Fed || others[1].Fed || !says[site].Fed)
+	abstains := func(s draft.StoreSays) bool { return !s.Voting || s.Held }
+	return !slices.ContainsFunc(says[:], abstains) && (others[0].Fed || others[1].Fed || !says[site].Fed)
 }

@@ -142,7 +142,7 @@ func (c *Channel) endedHealth(ch *config.Channel, at time.Time) Health {
 }
 
 func (c *Channel) addVote(v vote) {
-	if v.Voting && !v.Left && !slices.Contains(c.Voting, v.site) {
+	if v.Voting && !v.Held && !v.Left && !slices.Contains(c.Voting, v.site) {
 		c.Voting = append(c.Voting, v.site)
 	}
 	if v.Unfed {

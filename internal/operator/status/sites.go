@@ -97,6 +97,8 @@ func standingOf(v vote, ch *config.Channel, got answers) standing {
 		hinder("has lost its disk, and needs both other sites", "run `lockstep recover` for")
 	case !v.Voting:
 		hinder("does not vote: "+cmp.Or(v.Halted, a.said.Reason), "wait for")
+	case v.Held:
+		hinder("abstains since its recovery", "run `lockstep recover` again for")
 	case a.said.Disk.Refusal != "":
 		hinder("refuses new copies", "make room on the disk of")
 	}

@@ -171,6 +171,8 @@ func TestEachTroubleIsNamed(t *testing.T) {
 		{func(g answers) { unfed(g); refusing(g, "ch001", "store") }, Degraded, "only b or c can be stopped"},
 		{func(g answers) { unfed(g); refusing(g, "ch001", "codec") }, Degraded, "Any one site can be stopped"},
 		{func(g answers) { unfed(g); refusing(g, "ch002", "disk") }, Degraded, "Any one site can be stopped"},
+		{func(g answers) { g.stores["b-1"].said.Channels[0].Held = true }, Degraded, "only b can be stopped"},
+		{func(g answers) { g.stores["b-1"].said.Channels[0].Held = true }, Degraded, "2 of 3 sites vote"},
 		{func(g answers) { endedWithADown(g, 99) }, Degraded, "only a can be stopped"},
 		{func(g answers) { endedWithADown(g, 100) }, Degraded, "Any one site can be stopped"},
 		{twoDown, Paused, "paused on 2 channels: a-1 does not answer; b-1 does not answer"},

@@ -59,6 +59,7 @@ type PeerStatus struct {
 type ChannelStatus struct {
 	Name         string        `json:"name"`
 	Voting       bool          `json:"voting"`
+	Held         bool          `json:"held,omitempty"`         // it is a voter, but after a recovery it abstains from the next slots to be decided
 	VotersFrom   timeline.Slot `json:"voters_from"`            // the first slot of the newest voter set
 	Now          timeline.Slot `json:"now"`                    // by this site's view of the source
 	Top          timeline.Slot `json:"top"`                    // one past the newest slot decided on every track
