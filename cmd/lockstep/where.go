@@ -52,7 +52,7 @@ func (c *whereCmd) Run() error {
 	for _, ch := range channels {
 		for site := range outcome.Site(outcome.Sites) {
 			now := min(ch.SlotAt(time.Now()), ch.VotingSlot(site, time.Now()))
-			for _, tenure := range cluster.Tenures(site, ch) {
+			for _, tenure := range cluster.Custody(site, ch, time.Now()) {
 				if store, err := cluster.Node("store", tenure.Store); err == nil && tenure.To > now {
 					fmt.Fprintf(table, "%s\t%s\t%s\t%s\thttps://%s/ingest/%s/\n", ch.Name, store.Place, startOf(ch, tenure, now), store.Name, cmp.Or(cluster.Sites[site].Ingest, store.Address), ch.Name)
 				}

@@ -7,6 +7,7 @@ import (
 	"lockstep/internal/outcome"
 	"lockstep/internal/plan/config"
 	"lockstep/internal/protocol/holdings"
+	"lockstep/internal/store"
 )
 
 // holdingsOf returns, by channel, what the stores that answer have yet to free.
@@ -26,6 +27,23 @@ func holdingsOf(c *config.Cluster, got answers) map[string]holdings.Channel {
 		}
 	}
 	return all
+}
+
+// countHeirs lets a store that has taken an ended channel over stand for its site, once it has caught up.
+func (c *Channel) countHeirs(cluster *config.Cluster, ch *config.Channel, got answers, held holdings.Channel) {
+	for site := range outcome.Site(outcome.Sites) {
+		if !c.ended || len(cluster.Heirs(site, ch)) == 0 {
+			continue
+		}
+		heir := vote{cluster.Sites[site].Name, cluster.Keeper(site, ch), store.ChannelStatus{Voting: true}}
+		if !held.CaughtUp(heir.node) {
+			continue
+		}
+		c.addVote(heir)
+		if c.sites[site].hindrance != "" {
+			c.sites[site] = standingOf(heir, ch, got)
+		}
+	}
 }
 
 // checkHoldings finds the published segments that depend on one site, whichever of its stores has them.

@@ -93,7 +93,11 @@ func (c Client) History(ctx context.Context, ch *config.Channel, from, to timeli
 	var asked [outcome.Sites][]*answer[[]store.TimedSlot]
 	var statuses [outcome.Sites]*answer[storenode.Status]
 	for site := range outcome.Site(outcome.Sites) {
-		for _, tenure := range c.Cluster.Tenures(site, ch) {
+		tenures := c.Cluster.Tenures(site, ch)
+		if custody := c.Cluster.Custody(site, ch, time.Now()); !slices.Equal(custody, tenures) {
+			tenures = slices.Concat(custody, tenures) // a voter knows more of its own slots, so it has the last word
+		}
+		for _, tenure := range tenures {
 			node, err := c.Cluster.Node("store", tenure.Store)
 			if first, end := max(from, tenure.From), min(to, tenure.To); err == nil && first < end {
 				path := fmt.Sprintf("/slots/%s?from=%d&to=%d", ch.Name, first, end)

@@ -117,6 +117,14 @@ func (c *Cluster) Keeper(site outcome.Site, ch *Channel) string {
 	return line[len(line)-1].Store
 }
 
+// Custody is Tenures, but once a channel has ended, a site's last heir has all its slots.
+func (c *Cluster) Custody(site outcome.Site, ch *Channel, now time.Time) Tenures {
+	if ch.Present(now) >= ch.End && len(c.Heirs(site, ch)) > 0 {
+		return Tenures{{Always, Forever, c.Keeper(site, ch)}}
+	}
+	return c.Tenures(site, ch)
+}
+
 // HomeStore returns the store that a channel's group gives it at a site in slot n, whatever is assigned.
 func (c *Cluster) HomeStore(site outcome.Site, ch *Channel, n timeline.Slot) string {
 	unassigned := *ch

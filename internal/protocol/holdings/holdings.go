@@ -86,6 +86,30 @@ func (c Channel) KeepsAny() bool {
 	return slices.ContainsFunc(c, func(s Store) bool { return s.Statement != nil && len(s.Kept) > 0 })
 }
 
+// CaughtUp reports whether a store answers, and has every outcome and segment that the others keep for the archives.
+func (c Channel) CaughtUp(name string) bool {
+	i := slices.IndexFunc(c, func(s Store) bool { return s.Name == name && s.Statement != nil })
+	if i < 0 {
+		return false
+	}
+	own := c[i]
+	done := own.Passed.Union(own.Archived.Twice)
+	for _, other := range c {
+		if other.Statement == nil {
+			continue
+		}
+		if !other.Owed.Within(own.Owed.Union(done)) {
+			return false
+		}
+		for track, copies := range other.Copies {
+			if track >= len(own.Copies) || !copies.Minus(done).Within(own.Copies[track]) {
+				return false
+			}
+		}
+	}
+	return len(own.Owed) > 0 || len(done) > 0
+}
+
 // NeedsStore reports whether a store has a segment that would be in fewer than two places without it. If it does not answer, that is
 // not known, and it is needed until it can be released.
 func (c Channel) NeedsStore(name string, given Slots) bool {

@@ -1,6 +1,8 @@
 package report
 
 import (
+	"slices"
+
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/outcome"
 	"lockstep/internal/store/slots"
@@ -17,7 +19,7 @@ type SlotReport struct {
 
 // TrackReport is what this site's encoder delivered for one track's slot, and what became of it.
 type TrackReport struct {
-	Own   string `json:"own"`   // "complete", "short", "distrusted" or "absent"
+	Own   string `json:"own"`   // "complete", "short", "distrusted", "absent", or at an heir "unknown"
 	State string `json:"state"` // "open", "media", "gap" or "archived"
 	outcome.Value
 	Cues    []byte   `json:"cues,omitempty"`    // the ad breaks that were decided with it, as outcome.Cues codes them
@@ -32,12 +34,14 @@ type TrackReport struct {
 	Record  outcome.Digest `json:"record,omitzero"`
 }
 
-// Slots describes those of the slots [from, to) that are this store's.
+// Slots describes those of the slots [from, to) that are this store's, or that it has learnt as an heir.
 func (ch *Channel) Slots(from, to timeline.Slot) []SlotReport {
 	var reports []SlotReport
+	isHeir := slices.Contains(ch.Cluster.Heirs(ch.Site, ch.Cfg), ch.Store)
 	from = max(from, ch.Cfg.First)
 	for n := from; n < min(to, ch.Cfg.End) && n-from < MaxSlotReports; n++ {
-		if !ch.MembershipAt(n).Mine {
+		isMine := ch.MembershipAt(n).Mine
+		if !isMine && (!isHeir || !ch.isDecided(n)) {
 			continue
 		}
 		report := SlotReport{Slot: n}
@@ -45,9 +49,18 @@ func (ch *Channel) Slots(from, to timeline.Slot) []SlotReport {
 			report.Tracks = append(report.Tracks, ch.report(t, n))
 		}
 		ch.showWithheld(&report)
+		for i := range report.Tracks {
+			if !isMine { // the site's encoder delivered to another store
+				report.Tracks[i].Own, report.Tracks[i].Chosen = "unknown", false
+			}
+		}
 		reports = append(reports, report)
 	}
 	return reports
+}
+
+func (ch *Channel) isDecided(n timeline.Slot) bool {
+	return !slices.ContainsFunc(ch.Tracks, func(t *slots.Track) bool { return t.Ledger().At(n) == nil })
 }
 
 // showWithheld gives the tracks that are out of step with the rest as the gaps that viewers get.
