@@ -94,7 +94,7 @@ func TestAStoreSaysThatItDoesNotVoteWhileItsHoldCoversLive(t *testing.T) {
 		}
 		expect := func(slot timeline.Slot, held bool) {
 			r.feedLive(r.ch.Start(slot).Sub(r.now.Wall), map[*host]feeding{a: {}, b: {}})
-			if s := a.Status(r.now); s.Channels[0].Held != held || s.Voting == held || !s.Channels[0].Voting || s.HoldsBack != (held || !bothPeersRemember) {
+			if s := a.Status(r.now); s.Abstains() != held || !s.Channels[0].Voting || s.HoldsBack != (held || !bothPeersRemember) {
 				t.Errorf("%s: %d slots after the hold's end it says %+v", name, slot-end, s)
 			}
 		}

@@ -66,8 +66,6 @@ func (s *Store) Status(now timeline.Instant) Status {
 		status.Reason = "a channel is halted"
 	case slices.ContainsFunc(status.Channels, func(ch ChannelStatus) bool { return !ch.Voting }):
 		status.Reason = "it is waiting for both other sites to admit it"
-	case slices.ContainsFunc(status.Channels, func(ch ChannelStatus) bool { return ch.Held }):
-		status.Reason = "since its recovery it abstains from the slots that it may have voted on before"
 	default:
 		status.Voting = true
 	}

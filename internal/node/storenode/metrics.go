@@ -107,7 +107,7 @@ func (c statusCollector) Collect(out chan<- prometheus.Metric) {
 	sampleEvidence(m, &s.Status, troubles)
 	m.Troubles(troubles)
 	m.Gauge("healthy", "1 if /healthz succeeds.", monitor.One(len(s.Problems) == 0))
-	m.Gauge("voting", "1 if the store votes on every channel of its share.", monitor.One(s.Voting))
+	m.Gauge("voting", "1 if the store votes on every channel of its share.", monitor.One(s.Voting && !s.Abstains()))
 	m.Gauge("forgot", "1 if the store lost its disk and waits for its peers to admit it.", monitor.One(s.LostState))
 	m.Gauge("channels", "Channels of this store's share.", float64(len(s.Channels)))
 	m.Gauge("channels_stalled", "Channels whose live edge has stopped.", float64(len(s.Stalled)))

@@ -115,6 +115,8 @@ func (n *node) status() Status {
 	}
 	if !s.Voting {
 		s.Problems = append(s.Problems, "not voting: "+s.Reason)
+	} else if s.Abstains() {
+		s.Problems = append(s.Problems, "not voting: since its recovery it abstains from the slots that it may have voted on before")
 	}
 	s.Problems = append(s.Problems, s.Disk.problems()...)
 	if len(s.Stalled) > 0 {

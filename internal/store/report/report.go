@@ -5,6 +5,7 @@
 package report
 
 import (
+	"slices"
 	"time"
 
 	"lockstep/internal/media/timeline"
@@ -44,6 +45,11 @@ type Status struct {
 
 	// AwaitsHandover is set with LostState if the store has lost nothing, but is taking over from voters that are out of reach. It names those.
 	AwaitsHandover []string `json:"awaits_handover,omitempty"`
+}
+
+// Abstains reports whether any channel is Held.
+func (s Status) Abstains() bool {
+	return slices.ContainsFunc(s.Channels, func(ch ChannelStatus) bool { return ch.Held })
 }
 
 // PeerStatus is how a store of another site, or a packager, looks from here.
