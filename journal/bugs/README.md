@@ -806,6 +806,7 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [unrecorded-lead-narrows-the-hold](unrecorded-lead-narrows-the-hold.md) | After `recover`, a slow backlog held back too few slots of a source whose lead the plan lacked |
 | [can-stop-passes-during-a-hold](can-stop-passes-during-a-hold.md) | `--can-stop` allowed a stop while a recovered store still abstained, and every channel went off air |
 | [tools-ignore-heirs](tools-ignore-heirs.md) | The operator's tools did not count the stores that had taken over an ended match |
+| [load-shows-heirs-empty](load-shows-heirs-empty.md) | `load` showed no channels on the stores that had an ended match's only copies |
 | [upgrade-rewrites-manifests](upgrade-rewrites-manifests.md) | An upgrade from `1de96a6f` changes manifests that viewers are playing |
 | [upgrade-stops-expiry-for-a-day](upgrade-stops-expiry-for-a-day.md) | After an upgrade, a region deleted nothing for a day |
 | [recording-splits-after-its-first-segment](recording-splits-after-its-first-segment.md) | A DASH recording had a needless Period, so ffmpeg played only part of it |

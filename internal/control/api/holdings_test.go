@@ -12,6 +12,7 @@ import (
 	"lockstep/internal/control/catalog"
 	"lockstep/internal/control/draft"
 	"lockstep/internal/control/state"
+	"lockstep/internal/outcome"
 	"lockstep/internal/plan/config"
 	"lockstep/internal/protocol/holdings"
 )
@@ -140,6 +141,42 @@ func TestAnEndedChannelGetsAnotherStoreOnlyWhileTheArchivesLackSomeOfIt(t *testi
 	if news := plan.Channel("news"); plan.Keeper(0, news) != "a-store-1" || len(plan.Tenures(0, news)) != 1 {
 		t.Errorf("its stores at that site are %v", plan.Lineage(0, news))
 	}
+}
+
+// The archives are down. A match's three stores are drained after its end, and their heirs have copied it.
+func TestLoadShowsAnEndedMatchAtItsHeirsAndFreesItsDrainedStores(t *testing.T) {
+	c := newCluster(t, planText(2, ""))
+	slot, kept := c.nextSlot(0), map[string]holdings.Slots{}
+	c.admin().expect(200, "PATCH /v1/channels/news", `{"end": `+c.in(time.Minute)+`}`)
+	c.wait(time.Hour)
+	var heirs []draft.Reassignment
+	for site, name := range []string{"a", "b", "c"} {
+		kept[name+"-store-0"], kept[name+"-store-1"] = slot, slot
+		heirs = append(heirs, draft.Reassignment{Channel: "news", Site: outcome.Site(site), Store: name + "-store-1", Ended: true})
+	}
+	c.storesKeep("news", kept)
+	_, err := c.members[0].ReassignEnded(t.Context(), heirs, func(string) bool { return true })
+	c.must(err)
+	expect := func(want string) {
+		t.Helper()
+		var answer Load
+		c.must(json.Unmarshal(c.reader().expect(200, "GET /v1/load", "").Body.Bytes(), &answer))
+		var needed []string
+		for _, n := range answer.Nodes {
+			if n.Role == "store" && n.Channels > 0 {
+				needed = append(needed, n.Name)
+			}
+		}
+		if got := strings.Join(needed, " "); got != want {
+			t.Errorf("it shows the match at %q, not %q", got, want)
+		}
+	}
+	for _, name := range []string{"a", "b", "c"} {
+		c.admin().expect(200, "PATCH /v1/nodes/"+name+"-store-0", `{"drain": true}`)
+	}
+	expect("b-store-1 c-store-1")
+	c.storesKeep("news", kept, "a-store-0", "b-store-0", "c-store-0", "a-store-1")
+	expect("a-store-0 a-store-1 b-store-0 b-store-1 c-store-0 c-store-1")
 }
 
 func TestAMatchThatEveryRegionHasIsArchivedThoughAnotherChannelHoldsTheCatalogBack(t *testing.T) {

@@ -31,6 +31,7 @@ type NodeLoad struct {
 // load needs no quorum, since reports are not in the log.
 func (c *call) load() (reply, error) {
 	answer := Load{Nodes: []NodeLoad{}}
+	drained := map[string]bool{}
 	c.Loads.Look(c.now(), func(r *load.Room) {
 		if r.Nodes == nil {
 			return
@@ -43,6 +44,9 @@ func (c *call) load() (reply, error) {
 				OnAir: len(r.Channels(node.Name, load.Moment(r.Now()))), Channels: len(r.Channels(node.Name, onward)),
 				Cores: h.Cores, BusyCores: h.Busy, BookedCores: booked.Cores, Disk: h.Disk, BookedDisk: booked.Disk,
 			}
+			if s := r.Nodes.Store(node.Name); s != nil && s.Drain {
+				drained[s.Name] = true
+			}
 			if trouble != nil {
 				n.Trouble = trouble.Error()
 			}
@@ -51,14 +55,14 @@ func (c *call) load() (reply, error) {
 			}
 		}
 	})
-	c.countHeld(answer.Nodes)
+	c.countHeld(answer.Nodes, drained)
 	return reply{body: answer}, nil
 }
 
 // countHeld keeps a store from showing no channels while some segment would be in fewer than two places without it,
 // while it has a late copy that the archives lack, or while packagers need it for a channel that has ended.
-// No channels is the operator's sign to stop it.
-func (c *call) countHeld(nodes []NodeLoad) {
+// No channels is the operator's sign to stop it. Where only some of a segment's stores can go, the drained ones come first.
+func (c *call) countHeld(nodes []NodeLoad, drained map[string]bool) {
 	var idle []string
 	for _, n := range nodes {
 		if n.Role == "store" && n.Channels == 0 {
@@ -79,16 +83,24 @@ func (c *call) countHeld(nodes []NodeLoad) {
 		}
 	}
 	answers, freed := c.askStores(c.ctx, all), map[string]bool{}
+	var first, rest []*NodeLoad
 	for i, n := range nodes {
+		if drained[n.Name] {
+			first = append(first, &nodes[i])
+		} else {
+			rest = append(rest, &nodes[i])
+		}
+	}
+	for _, n := range append(first, rest...) {
 		for _, name := range channelsOf[n.Name] {
 			// An operator may stop every store that shows no channels, so those that already do are no place for a segment.
 			staying := slices.DeleteFunc(slices.Clone(storesOf[name]), func(store string) bool { return freed[store] })
 			// Until a channel is archived, packagers start it from its stores, even if every region has recorded it.
 			serves := answers[n.Name] != nil && plan.AwaitsHeir(name, n.Name)
-			if serves || answers[n.Name][name].LateCopies > 0 || plan.Holdings(answers, name, staying).NeedsStore(n.Name, plan.Given(name, n.Name)) {
-				nodes[i].Channels++
+			if serves || answers[n.Name][name].LateCopies > 0 || plan.Holdings(answers, name, staying).NeedsStore(n.Name, plan.MayHold(name, n.Name)) {
+				n.Channels++
 			}
 		}
-		freed[n.Name] = nodes[i].Channels == 0 && answers[n.Name] != nil
+		freed[n.Name] = n.Channels == 0 && answers[n.Name] != nil
 	}
 }

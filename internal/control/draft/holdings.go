@@ -101,14 +101,14 @@ func (d *Draft) checkHoldings(old, next *config.Cluster) error {
 	return err
 }
 
-// EarlierChannelsOf returns the active channels of which the plan has given a store any slot so far.
+// EarlierChannelsOf returns the active channels of which a store MayHold any slot.
 func (d *Draft) EarlierChannelsOf(store string) (names []string) {
 	nodes, err := d.nodes()
 	if err != nil || nodes.Nodes().Store(store) == nil {
 		return nil
 	}
 	for _, record := range d.tagged(state.GroupTag(config.GroupLabel(nodes.Nodes().Store(store).Group))) {
-		if len(d.Given(record.Name, store)) > 0 {
+		if len(d.MayHold(record.Name, store)) > 0 {
 			names = append(names, record.Name)
 		}
 	}
@@ -123,6 +123,20 @@ func (d *Draft) Given(channel, store string) holdings.Slots {
 	}
 	nodes, _ := d.nodes() // parsed has checked it
 	return d.given(nodes.Nodes(), ch, store)
+}
+
+// MayHold is Given, but the heir of a channel that has ended may hold any of its slots.
+func (d *Draft) MayHold(channel, store string) holdings.Slots {
+	_, ch, err := d.parsed(channel)
+	if err != nil {
+		return nil
+	}
+	nodes, _ := d.nodes() // parsed has checked it
+	c := nodes.Nodes()
+	if s := c.Store(store); s != nil && ch.Present(d.now) >= ch.End && slices.Contains(c.Heirs(s.Site, ch), store) {
+		return span.Range(ch.First, ch.End)
+	}
+	return d.given(c, ch, store)
 }
 
 func (d *Draft) given(c *config.Cluster, ch *config.Channel, store string) (slots holdings.Slots) {
