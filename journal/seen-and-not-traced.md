@@ -43,7 +43,6 @@ So it would have waited about 20 s for the next to expire, and kept a file that 
 
 Each was seen on real processes, once or twice, and no run left its trigger out.
 
-- With 1 s segments, two outside encoders skipped a slot 5 s after the third site's store had died or hung. That gap was listed 4 to 4.6 s after its end. Later ones took 2 s.
 
 ## Two sites that start a slot with different pictures
 

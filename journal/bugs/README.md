@@ -17,6 +17,7 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [emptied-full-store-lends-nothing](emptied-full-store-lends-nothing.md) | A store that has lost its state and cannot write lends nothing |
 | [filtered-track-starts-a-live-period](filtered-track-starts-a-live-period.md) | A change of a track that an output leaves out starts a Period in its live MPD |
 | [first-loss-at-60-hz-seen-late](first-loss-at-60-hz-seen-late.md) | At 60 Hz, a loss just after the rate is first stated is seen one picture late |
+| [gap-after-a-skipped-slot-is-late](gap-after-a-skipped-slot-is-late.md) | Just after a store dies, a slot that both other sites' outside encoders skip is listed up to 4.6 s after its end |
 | [held-slot-of-two-inputs-loses-a-track](held-slot-of-two-inputs-loses-a-track.md) | After `recover` with a site down, a slot that two sites made from different inputs can lose a track |
 | [first-subtitles-after-a-silence](first-subtitles-after-a-silence.md) | The first subtitles after an outage are lost unless they come early |
 | [first-cue-lost-in-a-drop-out](first-cue-lost-in-a-drop-out.md) | The first break in an hour is missed if the active input loses all its cues in a drop-out |
