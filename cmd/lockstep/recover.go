@@ -34,7 +34,7 @@ Start every node that can be started, and then run this again with --yes`
 const silentAdvice = `Not heard: %s.
 Older slots that they may know stay undecided. Recordings wait for those, and live stays off until its window
 has passed them: up to %d segments and %v (max_source_skew) after the store that forgot was started,
-or after now if it takes another's seat. A late source adds its delay.
+or after now if it takes another's seat. A late source adds its delay. A match that ends before then stays off.
 Run this again once they are back. If they are gone for good, add --without %s
 `
 

@@ -32,6 +32,7 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [late-encoders-lose-the-live-window](late-encoders-lose-the-live-window.md) | Stores that start over 3.5 s before their encoders make gaps of the live window's spooled slots |
 | [drained-store-delays-archiving](drained-store-delays-archiving.md) | A match is archived a day late if its drained store has been stopped |
 | [ended-channel-takes-no-late-copy](ended-channel-takes-no-late-copy.md) | A late copy is dropped once its channel's end is past `retention`, or its gap is forgotten |
+| [late-copy-waits-for-stopped-voters](late-copy-waits-for-stopped-voters.md) | A late copy reaches clips slowly if its gap's stores have been drained and stopped |
 | [long-starved-ffmpeg-loses-slots](long-starved-ffmpeg-loses-slots.md) | An ffmpeg that has not caught up in 90 s is ended, and the slots that it owed are lost |
 | [long-wait-for-an-anchor-loses-input](long-wait-for-an-anchor-loses-input.md) | A feed that waits for an anchor loses all but its last 3 minutes or 120 MB |
 | [lost-part-stalls-players](lost-part-stalls-players.md) | A part that every site loses stalls low-latency players |
@@ -807,6 +808,7 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [unrecorded-lead-narrows-the-hold](unrecorded-lead-narrows-the-hold.md) | After `recover`, a slow backlog held back too few slots of a source whose lead the plan lacked |
 | [can-stop-passes-during-a-hold](can-stop-passes-during-a-hold.md) | `--can-stop` allowed a stop while a recovered store still abstained, and every channel went off air |
 | [tools-ignore-heirs](tools-ignore-heirs.md) | The operator's tools did not count the stores that had taken over an ended match |
+| [held-match-called-starting](held-match-called-starting.md) | `status` called a match "starting" while a recovery's hold kept it off air |
 | [load-shows-heirs-empty](load-shows-heirs-empty.md) | `load` showed no channels on the stores that had an ended match's only copies |
 | [upgrade-rewrites-manifests](upgrade-rewrites-manifests.md) | An upgrade from `1de96a6f` changes manifests that viewers are playing |
 | [upgrade-stops-expiry-for-a-day](upgrade-stops-expiry-for-a-day.md) | After an upgrade, a region deleted nothing for a day |

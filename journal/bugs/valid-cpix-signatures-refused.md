@@ -9,4 +9,6 @@ A file that was first read before its signer's certificate was valid stayed refu
 
 **Fix.** It follows the standard in all three. A refused file is read again after 5 s.
 
-**Tests.** Five more cases of `TestAFileIsUsedOnlyAsItsSignerLeftIt`, and `TestAFileIsUsedOnceItsSignersCertificateIsValid`
+A second test found two more such forms, which are now taken too: an outer instruction with CRLF line ends, and a reference of the form `#xpointer(id('k'))`.
+
+**Tests.** Eight more cases of `TestAFileIsUsedOnlyAsItsSignerLeftIt`, and `TestAFileIsUsedOnceItsSignersCertificateIsValid`

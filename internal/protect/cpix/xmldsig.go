@@ -119,7 +119,7 @@ func (s *signature) isBy(signers *x509.CertPool) bool {
 // check returns the element that a reference of the Signature own names, and the bytes that were signed of it.
 func (ref reference) check(root, own *etree.Element) (target *etree.Element, signed []byte, err error) {
 	candidates := append([]*etree.Element{root}, root.ChildElements()...)
-	i := slices.IndexFunc(candidates, func(e *etree.Element) bool { return ref.URI == "" || ref.URI == "#"+e.SelectAttrValue("id", "") })
+	i := slices.IndexFunc(candidates, ref.names)
 	digest, known := digests[ref.DigestMethod.Algorithm]
 	if i < 0 || !known {
 		return nil, nil, errUncheckable
@@ -137,7 +137,9 @@ func (ref reference) check(root, own *etree.Element) (target *etree.Element, sig
 	if enveloped && target == root {
 		content.RemoveChildAt(own.Index())
 	}
-	how.Algorithm = strings.TrimSuffix(how.Algorithm, withComments) // a reference within the document selects no comments
+	if !strings.HasPrefix(ref.URI, "#xpointer(") { // no other reference within the document selects comments
+		how.Algorithm = strings.TrimSuffix(how.Algorithm, withComments)
+	}
 	if signed, err = how.canonical(content); err != nil {
 		return nil, nil, errUncheckable
 	}
@@ -150,6 +152,12 @@ func (ref reference) check(root, own *etree.Element) (target *etree.Element, sig
 		return nil, nil, errAltered
 	}
 	return target, signed, nil
+}
+
+// names reports whether the reference is to an element. One to the whole document fits any, and the root is tried first.
+func (ref reference) names(e *etree.Element) bool {
+	id := e.SelectAttrValue("id", "")
+	return slices.Contains([]string{"", "#" + id, "#xpointer(id('" + id + "'))", `#xpointer(id("` + id + `"))`}, ref.URI)
 }
 
 func (m method) form() form {
@@ -191,7 +199,7 @@ func amidInstructions(root *etree.Element, canonical []byte) []byte {
 		}
 		text := "<?" + p.Target + "?>"
 		if p.Inst != "" {
-			text = "<?" + p.Target + " " + p.Inst + "?>"
+			text = "<?" + p.Target + " " + strings.NewReplacer("\r\n", "\n", "\r", "\n").Replace(p.Inst) + "?>"
 		}
 		if p.Index() < root.Index() {
 			before = append(before, text+"\n"...)

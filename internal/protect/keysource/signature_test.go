@@ -96,6 +96,7 @@ func TestAFileIsUsedOnlyAsItsSignerLeftIt(t *testing.T) {
 	listInEnglish := strings.Replace(keyList(cpixNamespace, uuid.UUID{1}), `id="keys"`, `id="keys"`+english, 1)
 	inEnglish := strings.Replace(cpixOf(keys, vendor.signAs(canonical, english, "", "#keys", listInEnglish)), ">", english+">", 1)
 	styled := cpixOf(keys, vendor.sign("", style+"\n"+cpixOf(keys)+"\n<?end?>")) + "<?end?>"
+	byPointer := vendor.sign("#xpointer(id('keys'))", keyList(cpixNamespace, uuid.UUID{1}))
 	const used, altered, unsigned = "<nil>", "has been altered", "is not signed"
 	for name, c := range map[string]struct{ text, plainly, withCAFile string }{
 		"unsigned":                {cpixOf(keys), used, unsigned},
@@ -108,6 +109,9 @@ func TestAFileIsUsedOnlyAsItsSignerLeftIt(t *testing.T) {
 		"exclusive with comments": {commented("http://www.w3.org/2001/10/xml-exc-c14n"), used, used},
 		"with a language":         {inEnglish, used, used},
 		"with instructions":       {`<?xml version="1.0"?>` + style + styled, used, used},
+		"with other line ends":    {"<?a b\r\n c\rd?>\r\n" + cpixOf(keys, vendor.sign("", "<?a b\n c\nd?>\n"+cpixOf(keys))), used, used},
+		"by a pointer":            {cpixOf(keys, byPointer), used, used},
+		"altered, by a pointer":   {cpixOf(otherKeys, byPointer), altered, altered},
 		"less an instruction":     {styled, altered, altered},
 		"signed by another":       {cpixOf(keys, stranger.sign("", cpixOf(keys))), used, unsigned},
 		"altered whole":           {cpixOf(otherKeys, ofWhole), altered, altered},

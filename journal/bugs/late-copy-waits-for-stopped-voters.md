@@ -1,0 +1,15 @@
+# A late copy reaches clips slowly if its gap's stores have been drained and stopped (open)
+
+**Found by** a model-run test on real processes.
+
+**How it shows.** A channel moves to other stores, and the old ones are stopped. An encoder then resends the segment of a gap from before the move, and gets 200.
+Clips keep the gap until the slot's `retention` and the copy's `wait_for_site` have passed. Only one store has the copy meanwhile. With the old stores running, it was in clips within 12 s.
+
+**Cause.** Only a slot's own voters choose its late copy. A store that hears none of them offers its copy unvoted, and only after that wait.
+
+**Not chosen,** and neither was built:
+
+- To offer it at once. The old voters may only be cut off, and may have chosen another copy. Regions could then keep different ones.
+- To let the new stores vote. They must first learn the old stores' votes, and a record of that handover is a new stored format.
+
+**Test.** `TestALateCopyIsOfferedSoonThoughItsGapsVotersHaveBeenReplaced` is marked. The copy must be offered after that wait.
