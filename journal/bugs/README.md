@@ -33,6 +33,7 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [drained-store-delays-archiving](drained-store-delays-archiving.md) | A match is archived a day late if its drained store has been stopped |
 | [ended-channel-takes-no-late-copy](ended-channel-takes-no-late-copy.md) | A late copy is dropped once its channel's end is past `retention`, or its gap is forgotten |
 | [late-copy-waits-for-stopped-voters](late-copy-waits-for-stopped-voters.md) | A late copy reaches clips slowly if its gap's stores have been drained and stopped |
+| [match-ending-in-a-hold-stays-off](match-ending-in-a-hold-stays-off.md) | A match that ends during a recovery's hold stays off until the absent store returns |
 | [long-starved-ffmpeg-loses-slots](long-starved-ffmpeg-loses-slots.md) | An ffmpeg that has not caught up in 90 s is ended, and the slots that it owed are lost |
 | [long-wait-for-an-anchor-loses-input](long-wait-for-an-anchor-loses-input.md) | A feed that waits for an anchor loses all but its last 3 minutes or 120 MB |
 | [lost-part-stalls-players](lost-part-stalls-players.md) | A part that every site loses stalls low-latency players |
