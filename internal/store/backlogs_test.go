@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"lockstep/internal/media/timeline"
+	"lockstep/internal/outcome"
 	"lockstep/internal/plan/config"
 	"lockstep/internal/protocol/wire"
 	"lockstep/test/openbug"
@@ -109,5 +110,21 @@ func TestStoresThatStartBeforeTheirEncodersAwaitTheSpoolsLiveSlots(t *testing.T)
 		}
 		openbug.Expect(t, "late-encoders-lose-the-live-window", "is a gap").Errorf("slot %d is a gap", n)
 		return
+	}
+}
+
+func TestADrainedEncoderThatStaysDownHoldsUpNoOutput(t *testing.T) {
+	for _, pending := range []map[string][]Slots{{"new": nil}, {"new": nil, "old": {{From: 101, To: 103}}}} {
+		r, window := afterAnOutage(t, "new", "old")
+		for i := range r.cluster.Sites {
+			r.cluster.Encoder(outcome.Site(i), "old").Drain = true
+		}
+		r.post(6*time.Second, map[string][]Slots{"new": nil})
+		r.post(6*time.Second, pending)
+		if pending["old"] == nil {
+			r.expectStates("gap", 101, window-1)
+		} else {
+			r.expectStates("open", 101, 102)
+		}
 	}
 }

@@ -628,6 +628,7 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [stated-bandwidth-too-low](stated-bandwidth-too-low.md) | Stated bandwidths left out boxes and encryption |
 | [status-counts-parts-as-segments](status-counts-parts-as-segments.md) | `status` called a low-latency channel late at three parts |
 | [step-back-taken-for-reordering](step-back-taken-for-reordering.md) | After a small step back, later losses aired as frozen pictures |
+| [stopped-encoder-blocks-outputs](stopped-encoder-blocks-outputs.md) | An encoder that was drained and stopped kept DVR and delayed outputs at 503 after an outage |
 | [stores-keep-a-takedowns-bytes](stores-keep-a-takedowns-bytes.md) | Stores kept a takedown's bytes until they expired |
 | [stores-await-an-idle-encoder](stores-await-an-idle-encoder.md) | Restarted stores waited five minutes for an encoder that was running and had nothing for them |
 | [stores-start-before-the-spool](stores-start-before-the-spool.md) | Stores that started before their encoders made gaps of the encoders' whole backlog |

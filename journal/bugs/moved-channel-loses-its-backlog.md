@@ -11,7 +11,7 @@ All this begins with version 4 of the gate, since an older store would take the 
 
 **Not chosen.** Naming the former encoders in the plan would be a new stored format. Waiting for all of a site's encoders would link each to every store.
 
-**Cost.** Encoders' shares do not shrink until a channel is archived, and they post to those channels' stores. If one of them stays down while a store restarts, archives wait `wait_for_site` for the outage's gaps.
+**Cost.** Encoders' shares do not shrink until a channel is archived, and they post to those channels' stores. If one of them stays down while a store restarts, and is [not drained](stopped-encoder-blocks-outputs.md), archives and DVR and delayed outputs wait `wait_for_site` for the outage's gaps.
 The store does not sort a former encoder's backlog, so all of it is uploaded.
 
 **Tests.** `TestAChannelThatMovesToAnotherEncoderKeepsItsBacklog`, `TestAnEncoderThatStartsWithoutAChannelSendsWhatItHadSpooled`, `TestAFormerEncodersBacklogIsWaitedFor`, `TestAFormerEncoderThatHasYetToStartIsWaitedForAsAnAbsentSite` and `TestAChannelStaysInTheShareOfAnEncoderThatHasHadIt`.

@@ -74,8 +74,10 @@ func (t *Track) mayBeLeftOnDisk(sp *slots.Span) bool {
 }
 
 // awaitsFormer reports whether an encoder that may have had the channel has yet to speak.
+// One that is drained gets only the time to connect: it is stopped once it has no backlog, and outputs would wait for it in vain.
 func (ch *Channel) awaitsFormer() bool {
+	mayConnect := ch.Clock.Running() < policy.Patience(ch.Segment, true)
 	return slices.ContainsFunc(ch.Cluster.Sites[ch.Site].Encoders, func(e config.Encoder) bool {
-		return !ch.shared.hasSpoken(e.Name) && ch.Cluster.MayHaveCut(ch.Site, ch.Cfg, &e)
+		return (!e.Drain || mayConnect) && !ch.shared.hasSpoken(e.Name) && ch.Cluster.MayHaveCut(ch.Site, ch.Cfg, &e)
 	})
 }
