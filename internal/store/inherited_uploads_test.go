@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"lockstep/internal/plan/config"
+	"lockstep/test/openbug"
 )
 
 // Store a dies, and its encoder then resends the slots of the outage to the store that has taken its place.
@@ -35,4 +36,25 @@ func TestAStoreTakesTheResentSlotsOfTheDeadStoreBeforeIt(t *testing.T) {
 		r.feed(10 * time.Second)
 		r.expectLate(105, "resent")
 	}
+}
+
+func TestASuccessorTakesAnUndecidedSlotOfTheDeadStore(t *testing.T) {
+	r := afterOneSlot(t)
+	r.hosts = r.hosts[1:]
+	r.restartAllAfter(time.Minute)
+	r.feed(10 * time.Second)
+	from := r.ch.Start(r.ch.SlotAt(r.now.Wall) + 5)
+	r.join(r.replan(func(c *config.Cluster) { c.Sites[0].Stores[0].Until, c.Sites[0].Stores[1].From = from, from }, "a2")...)
+	successor := r.hosts[2]
+	r.feed(30 * time.Second)
+	r.expectStates("open", 105)
+	if _, err := successor.Begin(Ref{Channel: r.ch, Slot: 105}, r.now); err != nil {
+		openbug.Expect(t, "successor-cannot-offer-an-undecided-slot", "is refused").Errorf("the slot is refused: %v", err)
+	}
+	r.feed(r.cluster.WaitForSite)
+	if !successor.sendLate(105, "resent") {
+		t.Fatal("the gap takes no late copy")
+	}
+	r.feed(10 * time.Second)
+	r.expectLate(105, "resent")
 }

@@ -52,18 +52,23 @@ func (s *store) roomForLate() bool {
 	return !othersWait && s.busy[late] <= min(s.pace, maxLate-1) && s.backlogBytes < maxBacklogBytes/2
 }
 
+// nextLate returns the late copy whose turn it is, and its route, or nil.
+func (t *Track) nextLate() (*parcel, *route) {
+	for _, p := range t.late.parcels {
+		if r := t.routeOf(p); r != nil && t.successorOf(r) == nil {
+			return p, r
+		}
+	}
+	return t.nextForSuccessor()
+}
+
 // sendLate starts the next late copy, if it may.
 func (t *Track) sendLate(now time.Duration) {
 	if t.late.sending || t.retrying || now < t.late.retryAt {
 		return
 	}
-	i := slices.IndexFunc(t.late.parcels, func(p *parcel) bool { return t.routeOf(p) != nil })
-	if i < 0 {
-		return
-	}
-	p := t.late.parcels[i]
-	r := t.routeOf(p)
-	if !r.store.admit(r, late) {
+	p, r := t.nextLate()
+	if p == nil || !r.store.admit(r, late) {
 		return
 	}
 	u := t.begin(r, late)
@@ -79,11 +84,13 @@ func (t *Track) settleLate(u *Upload, status int, message string, now time.Durat
 	accepted, lacksInit := status/100 == 2, status == http.StatusPreconditionFailed
 	p.upload, t.late.sending = nil, false
 	u.route.hasInit = u.route.hasInit && !lacksInit
-	if findsFault(status) && !lacksInit {
+	if findsFault(status) && !lacksInit && p.slot >= u.route.from { // a successor's refusal does not speak for the slot's own store
 		p.faults++
 	}
 	if accepted {
-		t.discard(&t.late.parcels, func(other *parcel) bool { return other == p })
+		isThis := func(other *parcel) bool { return other == p }
+		t.discard(&t.late.parcels, isThis)
+		t.discard(&t.parcels, isThis)
 		return
 	}
 	// It goes last, since a store with no room may have kept it in memory, and be able to lend the next one too.

@@ -144,7 +144,7 @@ func (t *Track) tendSpool() {
 		if !mayLeaveMemory(p) {
 			return false
 		}
-		if r := t.routeAt(p.slot); p.isFromSpool() && r != nil && r.store.answers() {
+		if r := t.routeAt(p.slot); p.isFromSpool() && r != nil && t.isServed(r) {
 			return false
 		}
 		s.onlyOnDisk = s.onlyOnDisk.Union(span.Range(p.slot, p.slot+1))
@@ -157,7 +157,7 @@ func (t *Track) tendSpool() {
 	}
 	t.recall(span.Range(ch.current-ch.keep(), ch.current+ch.keep()+1))
 	for _, r := range t.routes {
-		if r.store.answers() {
+		if t.isServed(r) {
 			t.recallOldest(r)
 		}
 	}

@@ -140,3 +140,17 @@ func TestTheLastStoreOfAnEndedChannelHearsThatNothingIsLeft(t *testing.T) {
 		t.Errorf("the posts were %v; want %d to the new store alone", posts, want)
 	}
 }
+
+func TestTheBacklogOfADeadStoreGoesToItsSuccessor(t *testing.T) {
+	for _, mendedAt := range []timeline.Slot{8, 12} {
+		r := newMoveRig(0, map[string]wire.Voters{"old": unmoved})
+		r.uploader.Terms.Keep = time.Minute
+		r.makeUntil(4)
+		delete(r.running, "old")
+		r.makeUntil(mendedAt)
+		r.running["new"] = wire.Voters{Number: 1, Stores: moveAt(10)}
+		r.makeUntil(20)
+		r.expect(t, 0, 4, "old")
+		r.expect(t, 4, 20, "new")
+	}
+}
