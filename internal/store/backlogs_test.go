@@ -128,3 +128,26 @@ func TestADrainedEncoderThatStaysDownHoldsUpNoOutput(t *testing.T) {
 		}
 	}
 }
+
+func TestAnEncoderThatCrashesWhileItsStoreIsPausedIsWaitedFor(t *testing.T) {
+	r, _ := afterAnOutage(t, "old", "new")
+	for _, h := range r.hosts {
+		h.BeginPost("new")
+	}
+	r.runOnTime(20*time.Second, nil, nil, nil)
+	first := r.ch.SlotAt(r.now.Wall)
+	r.now = timeline.Instant{Mono: r.now.Mono + time.Minute, Wall: r.now.Wall.Add(time.Minute)}
+	window := r.ch.SlotAt(r.now.Wall) - r.cluster.Window
+	for _, h := range r.hosts {
+		h.Dismiss("encoder")
+		h.BeginPost("old")
+	}
+	r.post(30*time.Second, map[string][]Slots{"new": nil})
+	r.expectStates("open", first, window-1)
+	r.expectStates("gap", window+1, r.ch.SlotAt(r.now.Wall)-3)
+	for _, h := range r.hosts {
+		h.BeginPost("encoder")
+	}
+	r.post(2*time.Second, map[string][]Slots{"new": nil})
+	r.expectStates("gap", first, window-1)
+}

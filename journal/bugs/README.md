@@ -347,6 +347,7 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [site-on-trial-sets-the-time](site-on-trial-sets-the-time.md) | A site on trial ended its own trial, if it was ahead and another site had no feed |
 | [lost-sound-airs-the-backups-break](lost-sound-airs-the-backups-break.md) | A short loss of sound started the backup's own break over the primary's pictures |
 | [mend-at-kick-off-blocks-an-encoder](mend-at-kick-off-blocks-an-encoder.md) | A store that died just before kick-off locked its site's outside encoder out for two minutes |
+| [paused-store-gives-a-spool-up](paused-store-gives-a-spool-up.md) | Stores that had been paused did not wait for an encoder that crashed meanwhile |
 | [sparse-timestamps-make-false-holes](sparse-timestamps-make-false-holes.md) | A turn from video to film was taken for losses if few pictures had timestamps |
 | [shared-units-make-a-false-hole](shared-units-make-a-false-hole.md) | A shorter reorder delay was taken for a loss if pictures shared PES packets |
 | [restarted-encoders-lose-the-backup](restarted-encoders-lose-the-backup.md) | Encoders that restarted while every store was down lost the backup's slots, if the primary died |

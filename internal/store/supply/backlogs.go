@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"lockstep/internal/media/timeline"
 	"lockstep/internal/plan/config"
 	"lockstep/internal/store/policy"
 	"lockstep/internal/store/slots"
@@ -39,10 +40,10 @@ func (ch *Channel) dismissBacklog(encoder string) {
 	}
 }
 
-// hasBacklog reports whether an encoder other than the progress source owes some of a range, and meets a condition.
-func (t *Track) hasBacklog(sp *slots.Span, meets func(*backlog) bool) bool {
+// hasBacklog reports whether an encoder other than the progress source meets a condition.
+func (t *Track) hasBacklog(meets func(*backlog) bool) bool {
 	for i := range t.ch.backlogs {
-		if b := &t.ch.backlogs[i]; b.report.From != t.ch.progressSource.From && b.report.owes(t.Index, sp.From, sp.To) && meets(b) {
+		if b := &t.ch.backlogs[i]; b.report.From != t.ch.progressSource.From && meets(b) {
 			return true
 		}
 	}
@@ -51,17 +52,25 @@ func (t *Track) hasBacklog(sp *slots.Span, meets func(*backlog) bool) bool {
 
 // comesFromFormer reports whether an encoder that no longer cuts the channel is speaking, and owes some of a range.
 func (t *Track) comesFromFormer(sp *slots.Span) bool {
-	return t.hasBacklog(sp, func(b *backlog) bool {
-		return !b.dismissed && t.ch.Clock.RanSince(b.heardAt) < policy.Patience(t.ch.Segment, false)
+	return t.hasBacklog(func(b *backlog) bool {
+		return b.report.owes(t.Index, sp.From, sp.To) && !b.dismissed && t.ch.Clock.RanSince(b.heardAt) < policy.Patience(t.ch.Segment, false)
 	})
 }
 
-// mayBeLeftOnDisk reports whether a range waits for an encoder that is away: one that owed it when it last spoke,
+// missedInPause reports whether an encoder was speaking until the store's last pause, and so may have made a slot that it never listed.
+// A report that is read just after the pause may be as old as the pause.
+func (ch *Channel) missedInPause(b *backlog, n timeline.Slot) bool {
+	resumedAt := ch.Clock.ResumedAt()
+	return resumedAt > 0 && (b.heardAt-resumedAt).Abs() < policy.Comeback && ch.Late(n) >= ch.Clock.RanSince(resumedAt)
+}
+
+// mayBeLeftOnDisk reports whether a range waits for an encoder that is away: one that owed it when it last spoke or may have made it in a pause,
 // or one that may have cut the channel before the store's start.
 func (t *Track) mayBeLeftOnDisk(sp *slots.Span) bool {
 	ch, last := t.ch, sp.To-1
-	owed := t.hasBacklog(sp, func(b *backlog) bool {
-		return ch.Clock.RanSince(b.heardAt) < ch.Cluster.WaitForSite && (!b.dismissed || !ch.shared.hasSpoken(b.report.From))
+	owed := t.hasBacklog(func(b *backlog) bool {
+		mayOwe := b.report.owes(t.Index, sp.From, sp.To) || ch.missedInPause(b, last)
+		return mayOwe && ch.Clock.RanSince(b.heardAt) < ch.Cluster.WaitForSite && (!b.dismissed || !ch.shared.hasSpoken(b.report.From))
 	})
 	unknown := ch.Clock.Running() < ch.Cluster.WaitForSite && ch.Late(last) >= ch.Clock.Uptime() && len(ch.Cluster.Sites[ch.Site].Encoders) > 1
 	if !owed && !unknown || !t.isWorthWaitingFor(sp) {
