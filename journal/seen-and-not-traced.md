@@ -38,12 +38,3 @@ Neither was changed. A third [has been traced](bugs/live-viewer-cut-off-for-rewi
 Seed 10 of `TestARecoveryKeepsWhatAnAbsentWitnessKnows` passes, but failed with "has not freed" in five runs of five that began 7 to 35 ms later. One such run was traced.
 Its busy stores needed 72 s of the judge's 84 for their backlog. The archive then went on by 24 slots between two reports, and a low watermark can stand only on a bookmark that was reported.
 So it would have waited about 20 s for the next to expire, and kept a file that old and newer copies shared. Nothing was lost. Neither the store nor the judge was changed, and it was not tried on real processes.
-
-## Leads from model-run tests of the fixes
-
-Each was seen on real processes, once or twice, and no run left its trigger out.
-
-
-## Two sites that start a slot with different pictures
-
-`go test ./test/anchorsim -run TestSeeds -args -first 9064 -seeds 1` fails, and was the only one of 120 fresh seeds that did. A head end restarts while an encoder does, and one site starts a slot 14 pictures after the other two.

@@ -6,6 +6,6 @@
 
 **Fix.** A return for a break that has just run out ends no other. A new cue that outlasts the running break starts the next, and ends that one.
 
-**Cost.** Under one event id, a return in a break's first second [may be taken for the one before](early-return-under-one-id.md).
+**Left open.** Under one event id, a return in a break's first second [may be taken for the one before](early-return-under-one-id.md).
 
 **Test.** Four cases of `TestSignalsBecomeBreaks`.

@@ -6,6 +6,6 @@
 
 **Why no fix can exist.** A move of the main sound to a new PID, with an overlap, gives the same programme tables at the same times. The manual promises that the track follows that. The two streams' bytes need not be alike in a move, since they may come from two encoders.
 
-The argument has had no second reading.
+**A second reading,** by a model that did not write the argument, finds that it holds for a track that names no `pid`. Comparing the two decoded sounds would be a guess, since a commentary may be mostly the main sound.
 
 **Test.** `TestAStreamMayMoveToANewPIDWithAnOverlap` plays those tables.
