@@ -48,3 +48,29 @@ func TestSubtitlesThatGainEvenlyAreABacklogFromTheFirst(t *testing.T) {
 		}
 	}
 }
+
+// They fall 0.2 s further behind with each slot, and make that up once. While a slot is owed, pictures wait for it after a pause.
+func TestSubtitlesThatTrailUnevenlyAreNoBacklog(t *testing.T) {
+	const step, segment = 100 * time.Millisecond, 2 * time.Second
+	r, _ := textRig(t, config.WebVTT)
+	due := []time.Duration{1500, 3700, 5900, 6200, 8200, 10200, 12200, 14200, 16200, 18200, 20200, 22200}
+	next, owedFor := 0, time.Duration(0)
+	for at := time.Duration(0); next < len(due); at += step {
+		if at%segment == 0 {
+			r.putSlot(video, 16+int64(at/segment))
+		}
+		if at == due[next]*time.Millisecond {
+			r.put(text, textFragment(said(2000*int64(next), 2000*int64(next)+2000, "Hello")))
+			next++
+		}
+		if r.pass(step); next > 3 && r.owes(text, int64(next)) {
+			owedFor += step
+		}
+	}
+	switch {
+	case owedFor > (longestGain+1)*segment:
+		t.Errorf("one gain kept their next slot owed for %v, which is past the longest wait", owedFor)
+	case owedFor > 2*segment:
+		openbug.Expect(t, "jittery-subtitles-hold-pictures", "owed for").Errorf("after one gain, their next slot was owed for %v", owedFor)
+	}
+}

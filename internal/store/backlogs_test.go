@@ -151,3 +151,27 @@ func TestAnEncoderThatCrashesWhileItsStoreIsPausedIsWaitedFor(t *testing.T) {
 	r.post(2*time.Second, map[string][]Slots{"new": nil})
 	r.expectStates("gap", first, window-1)
 }
+
+func TestADeadFormerEncoderHoldsUpNoOutput(t *testing.T) {
+	r, window := afterAnOutage(t, "new", "old")
+	r.post(30*time.Second, map[string][]Slots{"new": nil})
+	if r.stateOf(101) != "gap" {
+		openbug.Expect(t, "dead-former-encoder-holds-outputs", "30 s after").Errorf("30 s after the outage, its first slot is %s", r.stateOf(101))
+	}
+	r.post(r.cluster.WaitForSite, map[string][]Slots{"new": nil})
+	r.expectStates("gap", 101, window-1)
+}
+
+func TestADrainedEncoderThatStartsLateKeepsItsBacklog(t *testing.T) {
+	r, _ := afterAnOutage(t, "new", "old")
+	for i := range r.cluster.Sites {
+		r.cluster.Encoder(outcome.Site(i), "old").Drain = true
+	}
+	r.post(9*time.Second, map[string][]Slots{"new": nil})
+	r.expectStates("open", 101, 102)
+	r.post(6*time.Second, map[string][]Slots{"new": nil})
+	r.post(time.Second, map[string][]Slots{"new": nil, "old": {{From: 101, To: 103}}})
+	if r.stateOf(101) != "open" {
+		openbug.Expect(t, "drained-encoders-backlog-is-a-gap", "is a gap").Errorf("its first slot is a %s", r.stateOf(101))
+	}
+}

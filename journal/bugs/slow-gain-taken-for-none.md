@@ -8,6 +8,6 @@
 
 A backlog that shows no gain at first is [a bug of its own](slow-subtitle-backlog-given-up.md).
 
-**Cost.** If subtitles that always trail happen to gain just after a pause, the pictures can wait up to four segments longer.
+**Cost.** It caused [a bug of lateness](jittery-subtitles-hold-pictures.md).
 
 **Tests.** `TestSubtitlesThatGainEvenlyAreABacklogFromTheFirst` and `TestSubtitlesThatGainSlowlyAreABacklog`.

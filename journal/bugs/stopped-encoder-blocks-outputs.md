@@ -6,6 +6,6 @@
 
 **Fix.** A drained encoder gets only 10 s to speak. Once it has listed a backlog, it is waited for as any other.
 
-**Cost.** If a drained encoder is stopped with a backlog, and starts over 10 s after the stores, those slots are gaps with late copies.
+**Cost.** Two open bugs remain: [a drained encoder's backlog](drained-encoders-backlog-is-a-gap.md), and [a dead one that is not drained](dead-former-encoder-holds-outputs.md).
 
 **Test.** `TestADrainedEncoderThatStaysDownHoldsUpNoOutput`.
