@@ -11,6 +11,6 @@
 **Not chosen.** To clear the channel's `voting`. Other guards read that as "has taken over", and one refuses by it to take a voter out of the plan.
 Nor does the mark last as long as the hold. Older slots can stay held for days, while the store votes on live.
 
-**Cost.** Such a store fails `/healthz` for up to `max_source_skew` from its start. A second `recover --yes` that hears every node ends that at once.
+**Cost.** Such a store fails `/healthz` for up to `max_source_skew` from its start, or for as long as [a match that ended meanwhile](match-ending-in-a-hold-stays-off.md) stays off. A second `recover --yes` that hears every node ends that at once.
 
 **Tests.** `TestAStoreSaysThatItDoesNotVoteWhileItsHoldCoversLive`, and cases of `TestEachTroubleIsNamed` and `TestAMoveNeedsThreeVotersAndAnotherSiteThatIsFed`.
