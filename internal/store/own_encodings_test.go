@@ -21,3 +21,18 @@ func TestSitesWithTheirOwnEncodingsAndDelaysSettleOnOneAnchor(t *testing.T) {
 		}
 	}
 }
+
+// The first site has another programme, whose timestamps are an hour from the other two's.
+func TestTwoSitesWithTheirOwnEncodingsOutvoteAnotherTimeBase(t *testing.T) {
+	for _, apart := range []time.Duration{1200 * time.Millisecond, 1600 * time.Millisecond} {
+		r, encoders := newFedTrio(t)
+		r.hosts[0].OpenGate(outcome.Corrected)
+		r.feedAt(20*time.Second, encoders, time.Hour)
+		wrong := encoders[0].Anchors(anchor.Primary)
+		r.feedAt(30*time.Second, encoders, time.Hour, 0, -apart)
+		got := encoders[1].Anchors(anchor.Primary)
+		if len(wrong) != 1 || len(got) == 0 || got[len(got)-1].Offset == wrong[0].Offset || encoders[1].Decided() != 2 {
+			t.Errorf("with delays %v apart, the anchors went from %v to %v in %d decisions", apart, wrong, got, encoders[1].Decided())
+		}
+	}
+}

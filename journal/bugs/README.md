@@ -351,6 +351,7 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [feed-false-hole-after-new-rate](feed-false-hole-after-new-rate.md) | A whole feed lost a slot just after its rate was first stated, or fell |
 | [feed-false-hole-at-shorter-delay](feed-false-hole-at-shorter-delay.md) | A whole feed lost a slot where its reorder delay shrank |
 | [feed-fields-counted-as-frames](feed-fields-counted-as-frames.md) | Field pictures made false holes, and hid real ones |
+| [one-site-keeps-another-time-base](one-site-keeps-another-time-base.md) | One site with another programme stayed on air against two that had their own encodings of the right one |
 | [own-encodings-duel-over-anchors](own-encodings-duel-over-anchors.md) | Three sites with their own encodings replaced each other's anchors without end |
 | [site-on-trial-sets-the-time](site-on-trial-sets-the-time.md) | A site on trial ended its own trial, if it was ahead and another site had no feed |
 | [lost-sound-airs-the-backups-break](lost-sound-airs-the-backups-break.md) | A short loss of sound started the backup's own break over the primary's pictures |

@@ -5,7 +5,7 @@ The anchor changed about once a segment. Viewers got gaps, and pictures that jum
 
 **Cause.** [An earlier fix](sites-duel-over-anchors.md) has a site join an anchor by the marks that it shares, and these share none. The two sites that an anchor did not fit asked for another, which fitted only one of them.
 
-**Fix.** Two sites replace an anchor that places the third only if one anchor would do for both: their timing is within a second, or they share marks. Otherwise each is placed on trust, and stands its trial.
+**Fix.** Two sites that are near an anchor which places the third replace it only if one anchor would do for both: their timing is within a second, or they share marks. Otherwise each is placed on trust, and stands its trial.
 
 **Cost.** Until those trials end, one site alone is on air.
 

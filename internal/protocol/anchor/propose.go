@@ -91,7 +91,7 @@ func (v *Voter) proposeSeries(next *Decision, i Input, words sightings, s *Scene
 	}
 	// A site that does not know how late its feed is asks for too great an offset.
 	chosen := asking[(len(asking)-1)/2]
-	if len(asking) > 1 && len(words.that(Placed)) > 0 && !v.placesBoth(i, asking, s) {
+	if len(asking) > 1 && len(words.that(Placed)) > 0 && asking.mayBeDelayedFrom(next.lastAnchor(i)) && !v.placesBoth(i, asking, s) {
 		return false // it would only put one site in another's place, and the other two would ask again
 	}
 	now := v.channelTime(s)
@@ -108,6 +108,11 @@ func (v *Voter) proposeSeries(next *Decision, i Input, words sightings, s *Scene
 	}
 	next.addAnchor(i, anchor)
 	return true
+}
+
+// mayBeDelayedFrom reports whether each of the sites is near enough to an anchor to be placed on trust.
+func (all sightings) mayBeDelayedFrom(a Anchor) bool {
+	return !slices.ContainsFunc(all, func(word Sighting) bool { return between(a.Offset, word.Fit).Abs() > maxDelay })
 }
 
 // placesBoth reports whether one anchor would do for the two sites that ask, since their timing or their pictures are alike.
