@@ -250,6 +250,7 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [drained-site-beats-a-late-one](drained-site-beats-a-late-one.md) | A drained site's pictures aired if the others' uploads began over a segment late |
 | [drained-site-beats-a-slow-one](drained-site-beats-a-slow-one.md) | A drained site's pictures aired if the only other fed site was slow |
 | [drm-signalling-cannot-work](drm-signalling-cannot-work.md) | A made-up FairPlay IV, a nested element and a header for the wrong cipher were published |
+| [drop-out-after-lost-sound-is-a-gap](drop-out-after-lost-sound-is-a-gap.md) | A drop-out that began with lost sound made a gap and lost its break, though the backup was whole |
 | [drop-out-ends-the-wait-for-a-site](drop-out-ends-the-wait-for-a-site.md) | An old slot waited only 10 s for the only site that had it, if another site's input had dropped out |
 | [dropped-track-keeps-its-place](dropped-track-keeps-its-place.md) | A booking could not add another track in place of one that `changes` added |
 | [early-lone-source-trails](early-lone-source-trails.md) | An early source that was fed at one site was published late by its lead, for ever |

@@ -18,10 +18,12 @@ func (f *feed) noteBreak(at time.Duration) {
 }
 
 // wouldAirBreakOf reports whether the other input starts a break of its own in the slot that it is filling for the feed's lost sound.
+// A feed that has since fallen silent may have lost the cue after all, and cannot make the slot.
 func (f *feed) wouldAirBreakOf(other *feed) bool {
 	now := other.clock.reading
 	n := f.cfg.Segment.Into(now)
-	return f.soundLostIn != 0 && f.fill.gives(other.which, n) && slices.ContainsFunc(other.breaks, func(at time.Duration) bool {
+	lostOnlySound := f.soundLostIn != 0 && f.now.Mono-f.clock.at < picturesPause
+	return lostOnlySound && f.fill.gives(other.which, n) && slices.ContainsFunc(other.breaks, func(at time.Duration) bool {
 		isTwin := func(own time.Duration) bool { return (own - at).Abs() < silence }
 		isDue := f.cfg.Segment.Into(at+rounding) == n && now >= min(at+twinWaits, f.cfg.Segment.Times(n+1)-picturesPause)
 		return isDue && !slices.ContainsFunc(f.breaks, isTwin)

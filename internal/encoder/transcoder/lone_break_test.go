@@ -44,3 +44,32 @@ func TestALossOfSoundStartsNoBreakOfTheBackupsOwn(t *testing.T) {
 		}
 	}
 }
+
+// The primary loses 0.12 s of sound, and then all its packets, among them its cue for a break that both inputs carry.
+func TestADropOutAfterALossOfSoundIsFilledWithItsBreak(t *testing.T) {
+	t.Parallel()
+	for _, lost := range []int{20, 38, 100} {
+		t.Run(fmt.Sprint(lost), func(t *testing.T) {
+			a, b := newPlayout(anchor.Primary), newPlayout(anchor.Backup)
+			s := newStory(t, withBackup, a, b)
+			s.play(12)
+			a.mute = true
+			s.play(3)
+			a.mute = false
+			s.play(7)
+			a.loses = lost
+			s.play(3)
+			slot := s.frame / perSlot
+			s.announce(b, 1)
+			s.play(6 * perSlot)
+			for track := range s.cfg.Tracks {
+				if _, complete := s.at[0].media(t, track, slot); !complete {
+					t.Errorf("track %d of the slot is not complete", track)
+				}
+			}
+			if s.expectAired("A+B+A*"); len(s.listed) != 1 {
+				t.Errorf("these are listed: %v", s.listed)
+			}
+		})
+	}
+}
