@@ -10,6 +10,8 @@ The drill `region-down-small-disks` [has since been traced](bugs/judge-counts-no
 |---|---|---|
 | With links of 40 Mbit/s under 64 Mbit/s of channels, 3 of 48 segments that one site had whole became gaps. A quieter run passed. | A store logged that its peer had sent no bytes for 1 s. The test's own proxy carried that link. | Whether the proxy or the store stood still. |
 | `overlapping`, with seed 876389078, had 18 avoidable gaps, 187 slots that could not be fetched and 669 late ones. The same seed passed on a later build, with cores of its own. | Three or four drills shared three cores. The printed examples are from the first 25 s, in which several faults overlapped. No body was wrong or unsaved. | Whether the site with the copy kept up. The judge knows only of the faults that the drill makes. |
+| `overlapping`, with seed 3948572750, had 13 live manifests refused in one region for about a second. That region was cut off from one site, and a second had just been paused. | The machine had over 400 threads waiting for 32 cores. The same seed passed on that build with cores to spare. | Whether a process stood still. |
+| `long-pause` had 270 late slots. Its backlog was listed within 36 s, against 33 s in a run that passed. | Five drills shared eleven cores. No slot was lost. | Whether its stores lacked processors. |
 | Three [audit runs](audits.md#the-api-mending-feeds-encryption-outputs-disks-and-upload-streams) had avoidable gaps. | In one, the audit's own head end lagged. | Anything more, since their records were not found. A fourth such run was a real bug. |
 
 ## Two system tests that need processors to spare

@@ -7,6 +7,8 @@ When the absent site returns, the lead track is decided from the primary and ano
 
 **Cause.** The third site offered its own copy of one track, and the recovered store's copy of the lead. With the returning site it then voted for its first offer, before the lead was decided. Why it did not wait was not traced.
 
+Those seeds pass on `a8bbffe0`, where a hold was narrower and so covered far fewer slots.
+
 **Not tried.** No fix has been tried.
 
 **Test.** `TestASlotThatARecoveredStoreAbstainsFromKeepsEveryTrack` is marked, for two seeds.
