@@ -14,7 +14,9 @@ const (
 	// Corrected adds all that 1de96a6f would drop, misread or render in another way, in outcomes, messages and the plan.
 	// A presentation record states it, and its slots are then rendered in the new way.
 	Corrected Version = 4
+	// Recorded adds all that c35a30af would drop, misread or render in another way. Most of it is facts that c35a30af inferred.
+	Recorded Version = 5
 
 	// Newest is the highest that this build reads.
-	Newest = Corrected
+	Newest = Recorded
 )

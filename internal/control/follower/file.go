@@ -18,9 +18,10 @@ import (
 // changes, so a change costs a write of its own size. Whatever comes before a torn or damaged line is a true, older share.
 
 const (
-	fileVersion = 1
-	// gatedVersion is that of a line with a Gated item. Only the number differs.
-	gatedVersion = 2
+	// A line's version keeps earlier releases from starting on it. Only the number differs between versions.
+	firstVersion    = 1
+	fileVersion     = 2
+	recordedVersion = 3 // of a line with a Recorded item
 	// slack is how far a file may outgrow twice its first line before it is written anew.
 	slack = 64 << 10
 )
@@ -37,13 +38,13 @@ type record struct {
 func checksum(text []byte) string { return fmt.Sprintf("%08x", crc32.ChecksumIEEE(text)) }
 
 func (r record) gated() bool {
-	return slices.ContainsFunc(r.Changes.Items, func(item Item) bool { return item.Gated })
+	return slices.ContainsFunc(r.Changes.Items, func(item Item) bool { return item.Recorded })
 }
 
 func (r record) line() ([]byte, error) {
 	r.Version = fileVersion
 	if r.gated() {
-		r.Version = gatedVersion
+		r.Version = recordedVersion
 	}
 	text, err := json.Marshal(r)
 	return fmt.Appendf(nil, "%s %s\n", checksum(text), text), err
@@ -58,8 +59,8 @@ func parse(content []byte, cluster string) ([]record, error) {
 		switch {
 		case string(sum) != checksum(text) || json.Unmarshal(text, &r) != nil:
 			return records, fmt.Errorf("line %d is torn or damaged", len(records)+1)
-		case r.Version != fileVersion && r.Version != gatedVersion:
-			return records, fmt.Errorf("it has version %d, and this release reads version %d", r.Version, gatedVersion)
+		case r.Version < firstVersion || r.Version > recordedVersion:
+			return records, fmt.Errorf("it has version %d, and this release reads version %d", r.Version, recordedVersion)
 		case r.Cluster != cluster:
 			return records, errors.New("it is another cluster's")
 		case len(records) == 0 && !r.Changes.Whole:

@@ -11,8 +11,8 @@ type Item struct {
 	Key      string          `json:"key"`
 	Revision uint64          `json:"revision"`        // of the entry that last changed it, or took it out of the share
 	Value    json.RawMessage `json:"value,omitempty"` // empty if it has left the share
-	// Gated says that 1de96a6f must not start on a share with this item.
-	Gated bool `json:"gated,omitempty"`
+	// Recorded says that the gate has opened to outcome.Recorded, so c35a30af must not start on a share with this item.
+	Recorded bool `json:"recorded,omitempty"`
 }
 
 // Changes brings a share from one revision to a later one.

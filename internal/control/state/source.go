@@ -136,8 +136,8 @@ func encodeItems(values map[string]Revised[any]) (items []follower.Item) {
 	for _, key := range slices.Sorted(maps.Keys(values)) {
 		v := values[key]
 		topology, _ := v.Value.(*Topology)
-		gated := topology != nil && topology.Gate().Writes(outcome.Corrected)
-		items = append(items, follower.Item{Key: key, Revision: v.Revision, Value: json.RawMessage(document.Of(v.Value)), Gated: gated})
+		recorded := topology != nil && topology.Gate().Writes(outcome.Recorded)
+		items = append(items, follower.Item{Key: key, Revision: v.Revision, Value: json.RawMessage(document.Of(v.Value)), Recorded: recorded})
 	}
 	return items
 }
