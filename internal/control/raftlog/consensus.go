@@ -46,7 +46,13 @@ func (m *Member) startRaft(ctx context.Context, stop context.CancelCauseFunc, f 
 	context.AfterFunc(ctx, func() { _ = network.Close() })
 	started := make(chan struct{})
 	t := &transport{
-		NetworkTransport: network, ctx: ctx, inbox: c.inbox, stalled: f.db.stalled,
+		NetworkTransport: network, ctx: ctx, inbox: c.inbox, stalled: f.db.stalled, answered: make(chan raft.RPC, 1),
+		term: func() uint64 {
+			if <-started; c.Raft == nil {
+				return 0
+			}
+			return c.CurrentTerm()
+		},
 		floor: func() membership.Floor { return floor.Raise(f.Generation, m.witnesses.claims(time.Time{})) },
 		leading: func(term uint64, follower raft.ServerID) bool {
 			<-started

@@ -30,6 +30,9 @@ type transport struct {
 	inbox   chan raft.RPC
 	floor   func() membership.Floor
 	stalled func() bool
+	term    func() uint64
+	// answered has a heartbeat that the main loop has yet to hear.
+	answered chan raft.RPC
 	// leading reports whether the member still leads in a term, and has that follower.
 	leading func(term uint64, follower raft.ServerID) bool
 }
@@ -42,6 +45,7 @@ func (t *transport) screen() {
 		var rpc raft.RPC
 		select {
 		case rpc = <-t.NetworkTransport.Consumer():
+		case rpc = <-t.answered:
 		case <-t.ctx.Done():
 			return
 		}
@@ -49,11 +53,15 @@ func (t *transport) screen() {
 			rpc.Respond(nil, errBelowFloor)
 			continue
 		}
-		select {
-		case t.inbox <- rpc:
-		case <-t.ctx.Done():
-			return
-		}
+		t.deliver(rpc)
+	}
+}
+
+// deliver waits for Raft's main loop to take a request.
+func (t *transport) deliver(rpc raft.RPC) {
+	select {
+	case t.inbox <- rpc:
+	case <-t.ctx.Done():
 	}
 }
 
