@@ -2,11 +2,15 @@ package origin
 
 import (
 	"bytes"
+	"context"
 	"encoding/base64"
 	"encoding/hex"
 	"encoding/json"
 	"net/http"
+	"slices"
 
+	"lockstep/internal/media/timeline"
+	"lockstep/internal/outcome"
 	"lockstep/internal/packager/manifest"
 	"lockstep/internal/packager/web"
 	"lockstep/internal/plan/config"
@@ -45,8 +49,8 @@ func isKeyFile(path []byte) bool {
 	return string(path) == manifest.LicenceFile || bytes.HasSuffix(path, []byte(manifest.KeySuffix))
 }
 
-// keyFile answers for such a path.
-func (c *channel) keyFile(s *state, path []byte, r *web.Request) web.Response {
+// keyFile answers for such a path. Any wrapping key derives some key for any id, so a record must show that this host's is the right one.
+func (c *channel) keyFile(s *state, path []byte, r *web.Request, later web.Replier) web.Response {
 	if !manifest.GivesKeys(s.Channel) {
 		return keysElsewhere
 	}
@@ -54,15 +58,12 @@ func (c *channel) keyFile(s *state, path []byte, r *web.Request) web.Response {
 	if source == nil {
 		return noWrappingKey
 	}
-	if string(path) == manifest.LicenceFile {
-		return c.licence(r.Body, source)
+	answer := c.keysFrom(source, path, r.Body)
+	if answer.Status != http.StatusOK || s.listed() && s.newest.Keys != nil {
+		return answer
 	}
-	id, err := hex.AppendDecode(nil, bytes.TrimSuffix(path, []byte(manifest.KeySuffix)))
-	if err != nil || len(id) != 16 {
-		return noPath
-	}
-	key := source.BuiltIn(c.name, [16]byte(id))
-	return web.Response{Status: http.StatusOK, Type: "application/octet-stream", CacheControl: web.Unstorable, Body: key[:]}
+	check := func(ctx context.Context) (body, error) { return body{}, c.checkRecorded(ctx, s, source) }
+	return c.made(recipe{channel: s.Channel, wrapping: source.ID()}, later, check, func(*body) web.Response { return answer })
 }
 
 // wrappingKey returns this host's, or nil if it has none or the newest slot's keys were made with another.
@@ -72,6 +73,58 @@ func (c *channel) wrappingKey(s *state) *wrapping.Key {
 		return nil
 	}
 	return source
+}
+
+// checkRecorded compares a wrapping key with that of a recorded slot. It tries those that retention is likeliest to have kept.
+func (c *channel) checkRecorded(ctx context.Context, s *state, source *wrapping.Key) error {
+	ch := s.Channel
+	slots := []timeline.Slot{min(s.Edge, ch.End-1), ch.First, ch.End - 1}
+	for _, hold := range ch.Holds {
+		slots = append(slots, ch.SlotAt(hold.From))
+	}
+	for _, n := range slots {
+		if n < ch.First || n > ch.SlotAt(s.clock(c.origin.options.Now)) {
+			continue
+		}
+		var l manifest.Listing
+		if c.gather(ctx, s, n, n+1, &l) == nil && len(wrappingIDs(&l)) > 0 {
+			return checkWrapping(source, &l)
+		}
+	}
+	return errNoKey
+}
+
+// checkWrapping fails if any keys of a listing were made with another wrapping key.
+func checkWrapping(source *wrapping.Key, l *manifest.Listing) error {
+	if slices.ContainsFunc(wrappingIDs(l), func(id uint64) bool { return id != source.ID() }) {
+		return errUnwrapped
+	}
+	return nil
+}
+
+func wrappingIDs(l *manifest.Listing) (ids []uint64) {
+	var last outcome.InitName
+	for _, row := range l.Rows {
+		if name := row.RecordName(); name != last {
+			last = name
+			if keys := manifest.DecodedRecord(name.Digest, l.Inits[name]).Keys; keys != nil {
+				ids = append(ids, keys.WrappingID)
+			}
+		}
+	}
+	return ids
+}
+
+func (c *channel) keysFrom(source *wrapping.Key, path []byte, request string) web.Response {
+	if string(path) == manifest.LicenceFile {
+		return c.licence(request, source)
+	}
+	id, err := hex.AppendDecode(nil, bytes.TrimSuffix(path, []byte(manifest.KeySuffix)))
+	if err != nil || len(id) != 16 {
+		return noPath
+	}
+	key := source.BuiltIn(c.name, [16]byte(id))
+	return web.Response{Status: http.StatusOK, Type: "application/octet-stream", CacheControl: web.Unstorable, Body: key[:]}
 }
 
 // licence answers a Clear Key licence request (Encrypted Media Extensions, sections 9.1.3 and 9.1.4).

@@ -205,6 +205,24 @@ func TestWithoutItsKeyASegmentIsRefused(t *testing.T) {
 	})
 }
 
+func TestAPackagerThatHasListedNothingChecksItsWrappingKeyAgainstTheRecording(t *testing.T) {
+	for _, isRight := range []bool{true, false} {
+		simulateProtected(t, nil, func(r *protectedRig) {
+			if !isRight {
+				must(0, os.WriteFile(filepath.Join(r.credentials, wrapping.FileName), bytes.Repeat([]byte("5"), 64), 0o600))
+			}
+			key := r.key(0, r.ch.First)
+			file := fmt.Sprintf("/live/news/%x.key", key.ID)
+			if isRight {
+				r.serves(file, key.Secret[:])
+				return
+			}
+			r.get(file).is(http.StatusServiceUnavailable)
+			r.get("/live/news/licence", licenceFor(key)).is(http.StatusServiceUnavailable)
+		})
+	}
+}
+
 func posting(body string) func(*web.Request) {
 	return func(r *web.Request) { r.Method, r.Body = web.Post, body }
 }

@@ -189,6 +189,11 @@ func (c *channel) renderInTurn(q *request, l manifest.Listing) (b body, err erro
 	if q.kind.isPlaylist() && !l.HasPlaylist(int(q.track)) {
 		return b, errNotCarried
 	}
+	if q.wrapping != nil {
+		if err = checkWrapping(q.wrapping, &l); err != nil {
+			return b, err
+		}
+	}
 	err = c.origin.past.renderers.take(func() error {
 		b = c.render(q, l)
 		if b.empty {
