@@ -83,7 +83,7 @@ func NewS3(where config.S3) (*S3, error) {
 // host's metadata service. A role's keys are renewed before they expire.
 func keysFor(where config.S3) (*credentials.Credentials, error) {
 	if where.Role {
-		return credentials.NewIAM(""), nil
+		return credentials.New(&roleKeys{issuer: credentials.NewIAM("")}), nil
 	}
 	id, secret := os.Getenv("AWS_ACCESS_KEY_ID"), os.Getenv("AWS_SECRET_ACCESS_KEY")
 	if id == "" || secret == "" {
