@@ -2,6 +2,9 @@ module lockstep
 
 go 1.26.0
 
+// Some signers of CPIX files have certificates with negative serial numbers, which RFC 5280 asks readers to accept.
+godebug x509negativeserial=1
+
 require (
 	github.com/Eyevinn/mp4ff v0.64.0
 	github.com/alecthomas/kong v1.17.0
@@ -26,7 +29,6 @@ require (
 	github.com/prometheus/client_golang v1.25.0
 	github.com/prometheus/common v0.72.0
 	github.com/prometheus/procfs v0.22.0
-	github.com/russellhaering/goxmldsig v1.6.1
 	github.com/zeebo/xxh3 v1.1.0
 	go.etcd.io/bbolt v1.5.0
 	go.yaml.in/yaml/v3 v3.0.5
@@ -50,7 +52,6 @@ require (
 	github.com/hashicorp/go-metrics v0.5.4 // indirect
 	github.com/hashicorp/go-msgpack/v2 v2.1.2 // indirect
 	github.com/hashicorp/golang-lru v0.5.0 // indirect
-	github.com/jonboulle/clockwork v0.5.0 // indirect
 	github.com/klauspost/cpuid/v2 v2.4.0 // indirect
 	github.com/klauspost/crc32 v1.3.0 // indirect
 	github.com/mattn/go-colorable v0.1.15 // indirect

@@ -1,6 +1,7 @@
 package cpix
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -31,7 +32,7 @@ func (d *Document) keyOfClass(r presentation.KeyRequest, class presentation.Clas
 		if _, ends := r.Channel.Span(i); t.Kind == config.Text || presentation.ClassOf(t) != class || ends <= r.From {
 			continue
 		}
-		own, err := d.keyOfTrack(t, periods)
+		own, err := d.keyOfTrack(asMade(r.Channel, *t), periods)
 		if err != nil {
 			return "", fmt.Errorf("track %s: %w", t.Name, err)
 		}
@@ -43,13 +44,21 @@ func (d *Document) keyOfClass(r presentation.KeyRequest, class presentation.Clas
 	return id, nil
 }
 
+// asMade fills in the layout that Lockstep's encoder makes where the ladder declares none.
+func asMade(ch *config.Channel, t config.Track) *config.Track {
+	if ch.IsCutByCluster() && t.Kind == config.Audio {
+		t.Format.Layout = cmp.Or(t.Format.Layout, config.Stereo)
+	}
+	return &t
+}
+
 func (d *Document) keyOfTrack(t *config.Track, periods []string) (id string, err error) {
 	for _, rule := range d.Rules {
 		if !rule.applies(t, periods) {
 			continue
 		}
 		if id != "" && !strings.EqualFold(id, rule.KeyID) {
-			return "", errors.New("the usage rules give it two keys")
+			return "", errors.New("the usage rules give it two keys; if they go by its layout or colour, declare that in the ladder")
 		}
 		id = rule.KeyID
 	}

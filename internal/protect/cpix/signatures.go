@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/x509"
 	"errors"
+	"io"
 	"slices"
 
 	"github.com/beevik/etree"
@@ -21,12 +22,11 @@ func ParseSigned(text []byte, signers *x509.CertPool) (*Document, error) {
 	if err != nil || len(d.Signatures) == 0 && signers == nil {
 		return d, err
 	}
-	tree := etree.NewDocument()
-	tree.ReadSettings.CharsetReader = charsetReader
-	if _, err = tree.ReadFrom(withoutBOM(text)); err != nil {
-		return nil, errors.New("it is not well-formed XML")
+	root, err := readTree(text)
+	if err != nil {
+		return nil, err
 	}
-	root, trusted := tree.Root(), map[*etree.Element][]byte{}
+	trusted := map[*etree.Element][]byte{}
 	for _, element := range root.SelectElements("Signature") {
 		s, err := readSignature(element)
 		if err != nil {
@@ -47,6 +47,17 @@ func ParseSigned(text []byte, signers *x509.CertPool) (*Document, error) {
 		return d, nil
 	}
 	return parseTrusted(root, trusted)
+}
+
+// readTree returns the root of a document.
+func readTree(text []byte) (*etree.Element, error) {
+	decoded, err := io.ReadAll(withoutBOM(text))
+	tree := etree.NewDocument()
+	tree.ReadSettings.CharsetReader = charsetReader
+	if err != nil || tree.ReadFromString(normalized(string(decoded))) != nil || tree.Root() == nil {
+		return nil, errors.New("it is not well-formed XML")
+	}
+	return tree.Root(), nil
 }
 
 func parseTrusted(root *etree.Element, trusted map[*etree.Element][]byte) (*Document, error) {

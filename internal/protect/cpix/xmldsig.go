@@ -10,11 +10,9 @@ import (
 	"strings"
 
 	"github.com/beevik/etree"
-	dsig "github.com/russellhaering/goxmldsig"
 )
 
-// This file checks one XML signature. Package dsig canonicalizes, but its own check is made for SAML: it wants the signature
-// inside the element that is signed and among its first 1,000, whereas CPIX puts all signatures last, beside the lists.
+// This file checks one XML signature. CPIX puts all signatures last, beside the lists that they sign.
 
 const (
 	canonicalXML   = "http://www.w3.org/TR/2001/REC-xml-c14n-20010315"
@@ -22,32 +20,30 @@ const (
 	exclusiveXML   = "http://www.w3.org/2001/10/xml-exc-c14n"
 	// withComments may follow each of those, after a "#".
 	withComments = "WithComments"
+
+	envelopedSignature = "http://www.w3.org/2000/09/xmldsig#enveloped-signature"
 )
 
 // form is one kind of canonical XML.
 type form struct {
-	plain, withComments func(prefixes string) dsig.Canonicalizer
-	inherited           []string // the attributes that an element takes from those around it, besides namespaces
-}
-
-func withoutPrefixes(canonicalizer func() dsig.Canonicalizer) func(string) dsig.Canonicalizer {
-	return func(string) dsig.Canonicalizer { return canonicalizer() }
+	exclusive bool
+	inherited []string // the attributes that an element takes from those around it, besides namespaces
 }
 
 // CPIX prescribes Canonical XML, SHA-512 and RSA. The others are signing tools' usual defaults.
 var (
 	forms = map[string]form{
-		canonicalXML:   {withoutPrefixes(dsig.MakeC14N10RecCanonicalizer), withoutPrefixes(dsig.MakeC14N10WithCommentsCanonicalizer), []string{"xml:lang", "xml:space", "xml:base", "xml:id"}},
-		canonicalXML11: {withoutPrefixes(dsig.MakeC14N11Canonicalizer), withoutPrefixes(dsig.MakeC14N11WithCommentsCanonicalizer), []string{"xml:lang", "xml:space", "xml:base"}},
-		exclusiveXML:   {dsig.MakeC14N10ExclusiveCanonicalizerWithPrefixList, dsig.MakeC14N10ExclusiveWithCommentsCanonicalizerWithPrefixList, nil},
+		canonicalXML:   {inherited: []string{"xml:lang", "xml:space", "xml:base", "xml:id"}},
+		canonicalXML11: {inherited: []string{"xml:lang", "xml:space", "xml:base"}},
+		exclusiveXML:   {exclusive: true},
 	}
 	digests = map[string]crypto.Hash{
 		"http://www.w3.org/2001/04/xmlenc#sha256": crypto.SHA256,
 		"http://www.w3.org/2001/04/xmlenc#sha512": crypto.SHA512,
 	}
 	signatureMethods = map[string]x509.SignatureAlgorithm{
-		dsig.RSASHA256SignatureMethod: x509.SHA256WithRSA,
-		dsig.RSASHA512SignatureMethod: x509.SHA512WithRSA,
+		"http://www.w3.org/2001/04/xmldsig-more#rsa-sha256": x509.SHA256WithRSA,
+		"http://www.w3.org/2001/04/xmldsig-more#rsa-sha512": x509.SHA512WithRSA,
 	}
 
 	errAltered     = errors.New("a signature does not fit, so it has been altered since it was signed")
@@ -88,7 +84,7 @@ func readSignature(element *etree.Element) (*signature, error) {
 		how.Inclusive.Prefixes = inclusive.SelectAttrValue("PrefixList", "")
 	}
 	s := &signature{chain: x509.NewCertPool()}
-	signed, err := how.canonical(how.detached(named.Parent()))
+	signed, err := how.canonical(named.Parent(), nil)
 	certificates := element.FindElements("KeyInfo/X509Data/X509Certificate")
 	if err != nil || xml.Unmarshal(signed, s) != nil || signatureMethods[s.SignatureMethod.Algorithm] == 0 || len(certificates) == 0 {
 		return nil, errUncheckable
@@ -125,22 +121,19 @@ func (ref reference) check(root, own *etree.Element) (target *etree.Element, sig
 		return nil, nil, errUncheckable
 	}
 	target = candidates[i]
-	how, enveloped := method{Algorithm: canonicalXML}, false
+	how := method{Algorithm: canonicalXML}
+	var omitted *etree.Element
 	for _, transform := range ref.Transforms {
-		if transform.Algorithm == string(dsig.EnvelopedSignatureAltorithmId) {
-			enveloped = true
+		if transform.Algorithm == envelopedSignature {
+			omitted = own
 		} else {
 			how = transform
 		}
 	}
-	content := how.detached(target)
-	if enveloped && target == root {
-		content.RemoveChildAt(own.Index())
-	}
 	if !strings.HasPrefix(ref.URI, "#xpointer(") { // no other reference within the document selects comments
 		how.Algorithm = strings.TrimSuffix(how.Algorithm, withComments)
 	}
-	if signed, err = how.canonical(content); err != nil {
+	if signed, err = how.canonical(target, omitted); err != nil {
 		return nil, nil, errUncheckable
 	}
 	if ref.URI == "" {
@@ -160,52 +153,16 @@ func (ref reference) names(e *etree.Element) bool {
 	return slices.Contains([]string{"", "#" + id, "#xpointer(id('" + id + "'))", `#xpointer(id("` + id + `"))`}, ref.URI)
 }
 
-func (m method) form() form {
-	return forms[strings.TrimSuffix(strings.TrimSuffix(m.Algorithm, withComments), "#")]
-}
-
-func (m method) canonical(e *etree.Element) ([]byte, error) {
-	canonicalizer := m.form().plain
-	if strings.HasSuffix(m.Algorithm, withComments) {
-		canonicalizer = m.form().withComments
-	}
-	if canonicalizer == nil {
+// canonical returns an element's canonical form, less one element within it.
+func (m method) canonical(e, omitted *etree.Element) ([]byte, error) {
+	name, comments := strings.CutSuffix(m.Algorithm, withComments)
+	form, known := forms[strings.TrimSuffix(name, "#")]
+	if !known {
 		return nil, errUncheckable
 	}
-	return canonicalizer(m.Inclusive.Prefixes).Canonicalize(e)
-}
-
-// detached returns a copy of an element that has the namespaces and attributes which it inherits.
-func (m method) detached(e *etree.Element) *etree.Element {
-	alone, inherited := e.Copy(), m.form().inherited
-	for parent := e.Parent(); parent != nil; parent = parent.Parent() {
-		for _, a := range parent.Attr {
-			isSame := func(own etree.Attr) bool { return own.FullKey() == a.FullKey() }
-			if (a.Space == "xmlns" || a.FullKey() == "xmlns" || slices.Contains(inherited, a.FullKey())) && !slices.ContainsFunc(alone.Attr, isSame) {
-				alone.CreateAttr(a.FullKey(), a.Value)
-			}
-		}
+	w := canonicalWriter{form: form, comments: comments, omitted: omitted}
+	for prefix := range strings.FieldsSeq(m.Inclusive.Prefixes) {
+		w.inclusive = append(w.inclusive, strings.TrimPrefix(prefix, "#default"))
 	}
-	return alone
-}
-
-// amidInstructions makes a whole document of its canonical root, by adding the processing instructions outside that.
-func amidInstructions(root *etree.Element, canonical []byte) []byte {
-	var before, after []byte
-	for _, token := range root.Parent().Child {
-		p, is := token.(*etree.ProcInst)
-		if !is || p.Target == "xml" {
-			continue
-		}
-		text := "<?" + p.Target + "?>"
-		if p.Inst != "" {
-			text = "<?" + p.Target + " " + strings.NewReplacer("\r\n", "\n", "\r", "\n").Replace(p.Inst) + "?>"
-		}
-		if p.Index() < root.Index() {
-			before = append(before, text+"\n"...)
-		} else {
-			after = append(after, "\n"+text...)
-		}
-	}
-	return slices.Concat(before, canonical, after)
+	return w.write(e), nil
 }

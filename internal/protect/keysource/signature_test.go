@@ -8,13 +8,13 @@ import (
 	"crypto/x509"
 	"encoding/pem"
 	"fmt"
+	"math/big"
 	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/google/uuid"
-	dsig "github.com/russellhaering/goxmldsig"
 
 	"lockstep/internal/plan/config"
 	"lockstep/internal/protect/cpix"
@@ -39,7 +39,9 @@ type signer struct {
 }
 
 func newSigner() (s signer) {
-	s.key, s.certificate, _ = dsig.RandomKeyStoreForTest().GetKeyPair()
+	s.key, _ = rsa.GenerateKey(rand.Reader, 1024)
+	template := &x509.Certificate{SerialNumber: big.NewInt(0x7a7a7a7a), NotBefore: time.Now().Add(-time.Hour), NotAfter: time.Now().Add(time.Hour)}
+	s.certificate, _ = x509.CreateCertificate(rand.Reader, template, template, s.key.Public(), s.key)
 	return s
 }
 
@@ -66,7 +68,7 @@ func (s signer) signAs(form, inherited, comment, uri, canonical string) string {
 		transforms = "<Transforms>" + transforms + "</Transforms>"
 	}
 	info := comment + `<CanonicalizationMethod Algorithm="` + form + `"></CanonicalizationMethod>` +
-		`<SignatureMethod Algorithm="` + dsig.RSASHA512SignatureMethod + `"></SignatureMethod><Reference URI="` + uri + `">` + transforms +
+		`<SignatureMethod Algorithm="http://www.w3.org/2001/04/xmldsig-more#rsa-sha512"></SignatureMethod><Reference URI="` + uri + `">` + transforms +
 		`<DigestMethod Algorithm="http://www.w3.org/2001/04/xmlenc#sha512"></DigestMethod><DigestValue>` + encode(string(digest[:])) + `</DigestValue></Reference></SignedInfo>`
 	digest = sha512.Sum512([]byte("<SignedInfo" + namespace + inherited + ">" + info))
 	value, _ := rsa.SignPKCS1v15(rand.Reader, s.key, crypto.SHA512, digest[:])
@@ -131,6 +133,14 @@ func TestAFileIsUsedOnlyAsItsSignerLeftIt(t *testing.T) {
 				t.Errorf("%s, with ca_file %q: got %v, want %s", name, caFile, err, want)
 			}
 		}
+	}
+}
+
+func TestASignersSerialNumberMayBeNegative(t *testing.T) {
+	vendor, keys := newSigner(), keyList("", uuid.UUID{1})
+	vendor.certificate = []byte(strings.Replace(string(vendor.certificate), "\x7a\x7a\x7a\x7a", "\xfa\x7a\x7a\x7a", 1))
+	if _, err := cpix.ParseSigned([]byte(cpixOf(keys, vendor.sign("", cpixOf(keys)))), nil); err != nil {
+		t.Error(err)
 	}
 }
 
