@@ -8,4 +8,6 @@
 
 **A second reading,** by a model that did not write the argument, finds that it holds for a track that names no `pid`. Comparing the two decoded sounds would be a guess, since a commentary may be mostly the main sound.
 
+**Narrowed since.** A stream that has run beside the track's own for over 10 s is no move, so only a commentary that begins just before the main sound ends is still taken. So is one in another codec with the same stated language and role, since feeds often carry their main sound twice.
+
 **Test.** `TestAStreamMayMoveToANewPIDWithAnOverlap` plays those tables.

@@ -131,6 +131,11 @@ func (c *cutter) mix() string {
 	for _, rate := range strings.Fields("16000 22050 24000 32000 44100 48000 SR") {
 		repaired = fmt.Sprintf("if(lt(abs(PTS*SR/%s-PREV_INPTS-S/SR/TB),%d),PTS*SR/%[1]s,%[3]s)", rate, near, repaired)
 	}
-	return fmt.Sprintf(`-af asettb=1/90000,asetpts='%s',aresample=%d:%s,aformat=channel_layouts=%s -bsf:a noise=amount=0:drop='not(n)*gt(pts*tb\,%d)'`,
-		repaired, c.sampleRate(), onTime, c.declared().Layout, keyTicks/timeline.PTSRate+4)
+	half := ""
+	if listed := &c.run.listed; listed.SecondLanguage != "" {
+		channel, _ := halfFor(c.track, listed)
+		half = fmt.Sprintf("pan=stereo|c0=c%d|c1=c%[1]d,", channel)
+	}
+	return fmt.Sprintf(`-af asettb=1/90000,asetpts='%s',%saresample=%d:%s,aformat=channel_layouts=%s -bsf:a noise=amount=0:drop='not(n)*gt(pts*tb\,%d)'`,
+		repaired, half, c.sampleRate(), onTime, c.declared().Layout, keyTicks/timeline.PTSRate+4)
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"maps"
 	"slices"
+	"time"
 
 	"golang.org/x/text/language"
 
@@ -19,13 +20,22 @@ type choice struct {
 	hasPlayed bool           // since this encoder started
 	// others were listed beside that stream while it played, so none of them is that stream, though it may be labelled alike.
 	others map[*mpegts.Stream]label
-	elders []*mpegts.Stream // those that were listed when it was chosen
+	// since says when each stream was first listed beside it. It is zero for those that were listed when it was chosen.
+	since map[*mpegts.Stream]time.Duration
 }
 
-// mayMoveTo reports whether a stream may be the track's own on a new PID. A head end that moves one may send both for a while.
-func (c *choice) mayMoveTo(s *mpegts.Stream) bool {
-	_, isOther := c.others[s]
-	return c.stream != nil && s != c.stream && !isOther && s.Kind == c.stream.Kind && labelOf(s) == labelOf(c.stream) && !slices.Contains(c.elders, s)
+// moveTakes is the longest that a head end is taken to send a stream on both its old PID and its new one.
+const moveTakes = 10 * time.Second
+
+// mayMoveTo reports whether a stream may be the track's own in another codec, or on a new PID.
+func (c *choice) mayMoveTo(s *mpegts.Stream, now time.Duration) bool {
+	if _, isOther := c.others[s]; isOther || c.stream == nil || s == c.stream {
+		return false
+	}
+	since, isKnown := c.since[s]
+	isNew := !isKnown || since != 0 && now-since <= moveTakes
+	isRecoded := baseOf(s.Language) != "" && !s.HasCodecOf(c.stream)
+	return s.Kind == c.stream.Kind && labelOf(s) == labelOf(c.stream) && (isNew || isRecoded)
 }
 
 type label struct {
@@ -114,7 +124,8 @@ func (f *feed) fit(track int, s *mpegts.Stream, earlier []int) (rank int, fits b
 		return 0, s.Kind == mpegts.Sound && s.PID == t.PID
 	}
 	rank = slices.Index(purposes[t.Role], s.Purpose)
-	wanted, spoken := baseOf(t.Language), baseOf(s.Language)
+	wanted := baseOf(t.Language)
+	_, spoken := halfFor(t, s)
 	// A sound that states no language passes for that of the first track to ask, if it leads the feed's sounds of its purpose.
 	assumed := wanted != "" && spoken == "" && f.leads(s)
 	if rank < 0 || wanted != "" && wanted != spoken && !assumed {
@@ -125,11 +136,12 @@ func (f *feed) fit(track int, s *mpegts.Stream, earlier []int) (rank int, fits b
 		rival, taken := &f.cfg.Tracks[i], f.sounds[i].stream
 		otherLanguage := baseOf(rival.Language) != "" && wanted != "" && rival.Language != t.Language
 		otherRole := rival.Role != t.Role
+		_, rivals := halfFor(rival, s)
 		// Feeds often carry their main sound twice, in two codecs. So only its language can show that an unmarked sound is something else.
 		mayBeRivals := wanted == "" || spoken == "" || spoken == baseOf(rival.Language) || taken != nil && spoken == baseOf(taken.Language)
 		switch {
 		case !f.overlap(track, i):
-		case taken == s && (otherRole || otherLanguage),
+		case taken == s && rivals == spoken && (otherRole || otherLanguage),
 			assumed && otherLanguage && !otherRole && rival.PID == 0,
 			t.Role != config.Main && unmarked && otherRole && rival.Role != config.AudioDescription && mayBeRivals:
 			return 0, false
@@ -139,6 +151,14 @@ func (f *feed) fit(track int, s *mpegts.Stream, earlier []int) (rank int, fits b
 		rank += len(purposes[t.Role])
 	}
 	return rank, true
+}
+
+// halfFor returns the channel that a track takes if a stream is dual mono, and the language that the track gets from the stream.
+func halfFor(t *config.Track, s *mpegts.Stream) (channel int, spoken string) {
+	if second := baseOf(s.SecondLanguage); second != "" && second == baseOf(t.Language) {
+		return 1, second
+	}
+	return 0, baseOf(s.Language)
 }
 
 // baseOf returns the language of a tag or an ISO 639-2 code in one spelling, or "" if it states none.
@@ -171,7 +191,7 @@ func (f *feed) isEmpty(s *mpegts.Stream) bool { return !f.played[s] && !f.heard(
 // through silence. One that is empty gives way to the next, unless that is in another language.
 func (f *feed) settle(c *choice, track int, pid uint16, candidates []candidate) {
 	if c.pid != pid || c.others == nil {
-		*c = choice{pid: pid, hasPlayed: c.hasPlayed, others: map[*mpegts.Stream]label{}}
+		*c = choice{pid: pid, hasPlayed: c.hasPlayed, others: map[*mpegts.Stream]label{}, since: map[*mpegts.Stream]time.Duration{}}
 	}
 	maps.DeleteFunc(c.others, func(s *mpegts.Stream, was label) bool { return labelOf(s) != was || !slices.Contains(f.streams, s) })
 	recalled := f.recall(c, track)
@@ -190,14 +210,23 @@ func (f *feed) settle(c *choice, track int, pid uint16, candidates []candidate) 
 		}
 	}
 	if c.stream != was {
-		c.elders = f.streams
+		c.since = map[*mpegts.Stream]time.Duration{}
+		for _, s := range f.streams {
+			c.since[s] = 0
+		}
+	}
+	maps.DeleteFunc(c.since, func(s *mpegts.Stream, _ time.Duration) bool { return !slices.Contains(f.streams, s) })
+	for _, s := range f.streams {
+		if _, isKnown := c.since[s]; !isKnown {
+			c.since[s] = f.now.Mono
+		}
 	}
 	if !f.played[c.stream] {
 		return
 	}
 	c.taken, c.hasPlayed = c.stream.PID, true
 	for _, s := range f.streams {
-		if s != c.stream && !c.mayMoveTo(s) {
+		if s != c.stream && !c.mayMoveTo(s, f.now.Mono) {
 			c.others[s] = labelOf(s)
 		}
 	}

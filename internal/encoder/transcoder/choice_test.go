@@ -24,14 +24,24 @@ type spoken struct {
 	empty     bool
 }
 
+// firstInMPEG is the first PID whose sound is listed as MPEG audio, and not as AAC.
+const firstInMPEG = 400
+
 const described, effects, commentary = 3, 1, 0x84
 
 // withSounds lists some sounds beside the pictures, and sends them from now on.
 func (h *headEnd) withSounds(sounds ...spoken) {
 	table := []byte{2, 0xb0, 0, 0, 1, 0xc1, 0, 0, 0xff, 0xff, 0xf0, 0, 0x1b, 0xe1, 0, 0xf0, 0}
 	for _, s := range sounds {
-		table = fmt.Appendf(append(table, 0x0f, 0xe1, byte(s.pid), 0xf0, 6, 0x0a, 4), "%-3s", s.language)
-		table = append(table, s.audioType)
+		var languages []byte
+		for language := range strings.SplitSeq(s.language, "+") {
+			languages = append(fmt.Appendf(languages, "%-3s", language), s.audioType)
+		}
+		codec := byte(0x0f)
+		if s.pid >= firstInMPEG {
+			codec = 0x03
+		}
+		table = append(append(table, codec, 0xe1, byte(s.pid), 0xf0, byte(2+len(languages)), 0x0a, byte(len(languages))), languages...)
 	}
 	table[2] = byte(len(table) + 1)
 	table = binary.BigEndian.AppendUint32(table, mpegts.CRC(table))
@@ -82,6 +92,7 @@ func TestATrackTakesItsOwnSoundOrNone(t *testing.T) {
 		want   []uint16
 	}{
 		"by language":                     {sounds{{pid: 257, language: "ger"}, second}, []string{"en-GB", "de", "fr"}, []uint16{258, 257, 0}},
+		"dual mono":                       {sounds{{pid: 257, language: "eng+fra"}}, []string{"en", "fr", "de"}, []uint16{257, 257, 0}},
 		"two bitrates":                    {sounds{eng, second}, []string{"en", "en", ""}, []uint16{257, 257, 257}},
 		"one sound with no language":      {sounds{{pid: 257}}, []string{"en", "fr"}, []uint16{257, 0}},
 		"the same, for a lone dub":        {sounds{{pid: 257, language: "und"}}, []string{"es dub"}, []uint16{257}},
@@ -144,6 +155,31 @@ func TestATrackKeepsItsSoundWhenOthersComeOrItGoes(t *testing.T) {
 			if got := h.pidsIn(n)[0]; got != c.want {
 				t.Errorf("%s: slot %d carries %d, want %d", name, n, got, c.want)
 			}
+		}
+	}
+}
+
+func TestATrackFollowsOnlyAMoveOrItsOwnSoundInAnotherCodec(t *testing.T) {
+	own := spoken{pid: 257, language: "eng"}
+	for name, c := range map[string]struct {
+		added   spoken
+		overlap int
+		want    uint16
+	}{
+		"a move":                           {spoken{pid: 258, language: "eng"}, 2, 258},
+		"a commentary with the same label": {spoken{pid: 258, language: "eng"}, 15, 0},
+		"another codec":                    {spoken{pid: firstInMPEG, language: "eng"}, 15, firstInMPEG},
+		"another codec and language":       {spoken{pid: firstInMPEG, language: "fra"}, 15, 0},
+	} {
+		h := newHeadEnd(t)
+		h.withSounds(own)
+		h.send(2*perSlot+10, nil)
+		h.withSounds(own, c.added)
+		h.send((2+c.overlap)*perSlot+10, nil)
+		h.withSounds(c.added)
+		h.send((7+c.overlap)*perSlot+10, nil)
+		if got := h.pidsIn(timeline.Slot(5 + c.overlap))[0]; got != c.want {
+			t.Errorf("%s: the track carries %d, want %d", name, got, c.want)
 		}
 	}
 }

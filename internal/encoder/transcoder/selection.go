@@ -110,7 +110,7 @@ func (f *feed) reportSelection() {
 		}
 	}
 	for _, s := range f.streams {
-		mayTake := func(c choice) bool { return c.mayMoveTo(s) }
+		mayTake := func(c choice) bool { return c.mayMoveTo(s, f.now.Mono) }
 		if !mayTake(f.pictures) && !slices.ContainsFunc(f.sounds, mayTake) {
 			taken.Listed = append(taken.Listed, listingOf(s))
 		}

@@ -1,9 +1,6 @@
 package cmaf
 
-import (
-	"github.com/bluenviron/mediacommon/v2/pkg/codecs/h264"
-	"github.com/bluenviron/mediacommon/v2/pkg/codecs/h265"
-)
+import "lockstep/internal/media/hevc"
 
 // Colour is a track's colour space, in the code points of ITU-T H.273. The zero Colour is not stated.
 type Colour struct {
@@ -53,8 +50,7 @@ func avcColour(avcC []byte) Colour {
 	if len(units) == 0 {
 		return Colour{}
 	}
-	var sps h264.SPS
-	_ = sps.Unmarshal(units[0]) // some encoders cut it short after the colours, and what was read until then stands
+	sps, _ := ReadSPS(units[0])
 	if v := sps.VUI; v != nil && v.ColourDescriptionPresentFlag {
 		return newColour(int(v.ColourPrimaries), int(v.TransferCharacteristics), int(v.MatrixCoefficients), v.VideoFullRangeFlag)
 	}
@@ -65,16 +61,16 @@ func avcColour(avcC []byte) Colour {
 func hevcColour(hvcC []byte) Colour {
 	config := reader{rest: hvcC}
 	config.take(hevcFields)
-	var sps h265.SPS
+	var d hevc.Description
 	for range config.u8() {
 		kind, units := config.u8(), config.units(int(config.u16()))
 		if kind&unitType == hevcSPSType && len(units) > 0 {
-			_ = sps.Unmarshal(units[0]) // as for H.264
+			d, _ = hevc.Describe(units[0])
 			break
 		}
 	}
-	if v := sps.VUI; v != nil && v.ColourDescriptionPresentFlag {
-		return newColour(int(v.ColourPrimaries), int(v.TransferCharacteristics), int(v.MatrixCoefficients), v.VideoFullRangeFlag)
+	if !d.HasColour {
+		return Colour{}
 	}
-	return Colour{}
+	return newColour(d.Primaries, d.Transfer, d.Matrix, d.FullRange)
 }

@@ -14,6 +14,10 @@ const (
 
 // sequence is what the syntax of slices depends on in a sequence parameter set (7.3.2.2). Sizes of blocks are logarithms.
 type sequence struct {
+	profile, subLayers         int
+	planesApart                bool
+	cropped                    [2]int
+	reordered                  int
 	chroma                     int // 0 for none, 1 for 4:2:0, 2 for 4:2:2 and 3 for 4:4:4
 	width, height              int
 	depths                     [2]int // of luma and chroma
@@ -38,19 +42,35 @@ func (s *sequence) rows() int    { return (s.height-1)>>s.treeBlock + 1 }
 // readSequence returns nil for one that is damaged, or that may have tools that change the syntax of slices.
 func readSequence(r *bitstream.Reader) (id int, s *sequence) {
 	const rangeExtensions = 4 // the last of the plain profiles; it has such tools only in 4:4:4
-	r.Skip(4)
-	subLayers := r.Int(3)
-	r.Skip(4)
-	profile := r.Int(5)
-	skipLevels(r, subLayers)
-	id, s = r.UpTo(15), &sequence{}
-	if s.chroma = r.UpTo(fullChroma); s.chroma == fullChroma && r.Flag() {
-		return id, nil // its planes are coded apart
+	id, s = readCore(r)
+	if s.chroma == fullChroma && (s.planesApart || !endsPlainly(r, s.subLayers)) {
+		return id, nil
 	}
+	isTiled := s.width > 0 && s.height > 0 && (s.width|s.height)&(1<<s.minBlock-1) == 0
+	if r.Failed() || s.profile > rangeExtensions || !isTiled || max(s.depths[0], s.depths[1]) > 12 {
+		return id, nil
+	}
+	return id, s
+}
+
+// readCore reads a sequence parameter set up to its usability information.
+func readCore(r *bitstream.Reader) (id int, s *sequence) {
+	s = &sequence{}
+	r.Skip(4)
+	s.subLayers = r.Int(3)
+	r.Skip(4)
+	s.profile = r.Int(5)
+	skipLevels(r, s.subLayers)
+	id, s.chroma = r.UpTo(15), r.UpTo(fullChroma)
+	s.planesApart = s.chroma == fullChroma && r.Flag()
 	s.width, s.height = r.UpTo(maxSide), r.UpTo(maxSide)
-	r.SkipCodes(4 * r.Int(1))
-	s.depths, s.orderBits = [2]int{8 + r.UpTo(4), 8 + r.UpTo(4)}, 4+r.UpTo(12)
-	r.SkipCodes(3 * (1 + subLayers*r.Int(1)))
+	s.cropped = readCropping(r, s.chroma)
+	s.depths, s.orderBits = [2]int{8 + r.UpTo(8), 8 + r.UpTo(8)}, 4+r.UpTo(12)
+	for range 1 + s.subLayers*r.Int(1) {
+		r.SkipCodes(1)
+		s.reordered = max(s.reordered, r.UpTo(maxReferences))
+		r.SkipCodes(1)
+	}
 	s.minBlock = 3 + r.UpTo(3)
 	s.treeBlock = s.minBlock + r.UpTo(6-s.minBlock)
 	s.minTransform = 2 + r.UpTo(s.minBlock-3)
@@ -74,12 +94,7 @@ func readSequence(r *bitstream.Reader) (id int, s *sequence) {
 			s.longTermUsed = append(s.longTermUsed, r.Flag())
 		}
 	}
-	if s.temporalVectors = r.Flag(); s.chroma == fullChroma && !endsPlainly(r, subLayers) {
-		return id, nil
-	}
-	if r.Failed() || profile > rangeExtensions || s.width == 0 || s.height == 0 || (s.width|s.height)&(1<<s.minBlock-1) != 0 {
-		return id, nil
-	}
+	s.temporalVectors = r.Flag()
 	return id, s
 }
 

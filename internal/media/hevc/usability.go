@@ -8,29 +8,49 @@ import (
 
 // endsPlainly reads the rest of a sequence parameter set, and reports whether it ends where it should with no extension.
 func endsPlainly(r *bitstream.Reader, subLayers int) bool {
-	if r.Skip(1); r.Flag() {
-		skipUsability(r, subLayers)
-	}
+	readUsability(r, subLayers)
 	extended := r.Flag() && r.Int(8) != 0
 	return !extended && r.Align() && len(bytes.TrimRight(r.Rest(), "\x00")) == 0
 }
 
-// skipUsability follows E.2.1.
-func skipUsability(r *bitstream.Reader, subLayers int) {
+// Usability is what a sequence parameter set says of how to show its pictures. What it does not state is zero.
+type Usability struct {
+	Aspect                      int // a row of table E.1
+	PixelWidth, PixelHeight     int // in place of that
+	FullRange, HasColour        bool
+	Primaries, Transfer, Matrix int  // as in ITU-T H.273
+	Fields                      bool // each picture is one field
+	TellsStructure              bool // pictures say whether they are fields
+	Rate                        float64
+}
+
+// readUsability follows E.2.1. If the set is cut short, it returns what came before the cut, as decoders go by that.
+func readUsability(r *bitstream.Reader, subLayers int) (u Usability) {
 	const ownAspect = 255
-	if r.Flag() && r.Int(8) == ownAspect {
-		r.Skip(32)
+	if r.Skip(1); !r.Flag() {
+		return u
+	}
+	if r.Flag() {
+		if u.Aspect = r.Int(8); u.Aspect == ownAspect {
+			u.PixelWidth, u.PixelHeight = r.Int(16), r.Int(16)
+		}
 	}
 	r.Skip(r.Int(1)) // overscan
 	if r.Flag() {    // the signal's type and colours
-		r.Skip(4)
-		r.Skip(24 * r.Int(1))
+		r.Skip(3)
+		if u.FullRange = r.Flag(); r.Flag() {
+			u.Primaries, u.Transfer, u.Matrix = r.Int(8), r.Int(8), r.Int(8)
+			u.HasColour = !r.Failed()
+		}
 	}
 	r.SkipCodes(2 * r.Int(1)) // where chroma lies
-	r.Skip(3)
+	r.Skip(1)
+	u.Fields, u.TellsStructure = r.Flag(), r.Flag()
 	r.SkipCodes(4 * r.Int(1)) // the window
 	if r.Flag() {             // timing
-		r.Skip(64)
+		if tick, scale := r.Uint(32), r.Uint(32); tick > 0 {
+			u.Rate = float64(scale) / float64(tick)
+		}
 		if r.SkipCodes(r.Int(1)); r.Flag() {
 			skipBuffering(r, subLayers)
 		}
@@ -39,6 +59,7 @@ func skipUsability(r *bitstream.Reader, subLayers int) {
 		r.Skip(3)
 		r.SkipCodes(5)
 	}
+	return u
 }
 
 // skipBuffering follows E.2.2 and E.2.3.

@@ -5,7 +5,9 @@ import (
 	"time"
 
 	"github.com/bluenviron/mediacommon/v2/pkg/codecs/h264"
-	"github.com/bluenviron/mediacommon/v2/pkg/codecs/h265"
+
+	"lockstep/internal/media/cmaf"
+	"lockstep/internal/media/hevc"
 )
 
 // Form is what a keyframe's headers say of the pictures from there on.
@@ -30,18 +32,17 @@ func (u Unit) Form() (Form, bool) {
 		return Form{}, false
 	}
 	for piece := range bytes.SplitSeq(u.Data, startCode) {
-		var avc h264.SPS
-		var hevc h265.SPS
 		switch {
 		case len(piece) < 5:
-		case u.Stream.IsH264():
-			if piece[0]&31 == 7 && avc.Unmarshal(piece) == nil {
-				return h264Form(avc), true
+		case u.Stream.IsH264() && piece[0]&31 == 7:
+			if sps, ok := cmaf.ReadSPS(piece); ok {
+				return h264Form(sps), true
 			}
-		case u.Stream.IsHEVC():
-			if piece[0]>>1 == 33 && hevc.Unmarshal(piece) == nil {
-				return hevcForm(hevc), true
+		case u.Stream.IsHEVC() && piece[0]>>1 == 33:
+			if d, ok := hevc.Describe(piece); ok {
+				return hevcForm(d), true
 			}
+		case u.Stream.IsH264(), u.Stream.IsHEVC():
 		case piece[0] == 0xb3:
 			return mpeg2Form(piece, u.Data), true
 		}
@@ -61,12 +62,9 @@ func h264Form(s h264.SPS) Form {
 	return f
 }
 
-func hevcForm(s h265.SPS) Form {
-	f := formOf(hevcVideoFormat(s), s.FPS(), s.VUI != nil && s.VUI.FrameFieldInfoPresentFlag)
-	f.numbering = numbering{order: Order{Bits: int(s.Log2MaxPicOrderCntLsbMinus4) + 4, Stride: 1}, structure: f.Fields}
-	for _, frames := range s.MaxNumReorderPics {
-		f.reordered = max(f.reordered, int(frames))
-	}
+func hevcForm(d hevc.Description) Form {
+	f := formOf(hevcVideoFormat(d), d.Rate, d.TellsStructure)
+	f.numbering, f.reordered = numbering{order: Order{Bits: d.OrderBits, Stride: 1}, structure: f.Fields}, d.Reordered
 	return f
 }
 

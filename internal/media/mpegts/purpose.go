@@ -1,6 +1,9 @@
 package mpegts
 
-import "strings"
+import (
+	"bytes"
+	"strings"
+)
 
 // Purpose is what a sound is for, as the programme's map marks it.
 type Purpose uint8
@@ -41,6 +44,9 @@ func (s *Stream) label(tag byte, body []byte) {
 		}
 		if len(body) >= 4 {
 			marked = audioTypes[body[3]]
+		}
+		if len(body) == 8 && !bytes.EqualFold(body[:3], body[4:7]) {
+			s.SecondLanguage = string(body[4:7])
 		}
 	case tag == extension && len(body) >= 2 && body[0] == supplementaryAudio:
 		marked = editorialClasses[body[1]>>2&31]

@@ -32,7 +32,9 @@ type Stream struct {
 	Type     byte
 	Kind     Kind
 	Language string // ISO 639-2, if stated
-	Purpose  Purpose
+	// SecondLanguage is that of the right channel, if the stream is dual mono. Language is then the left one's.
+	SecondLanguage string
+	Purpose        Purpose
 
 	descriptors []byte
 	dolby       bool
@@ -43,6 +45,9 @@ type Stream struct {
 func (s *Stream) String() string {
 	if s.Kind != Sound {
 		return fmt.Sprint("pid ", s.PID)
+	}
+	if s.SecondLanguage != "" {
+		return fmt.Sprintf("pid %d (%q and %q, %s)", s.PID, s.Language, s.SecondLanguage, s.Purpose)
 	}
 	return fmt.Sprintf("pid %d (%q, %s)", s.PID, cmp.Or(s.Language, "und"), s.Purpose)
 }
@@ -147,7 +152,12 @@ func (d *Demuxer) programme(table []byte) {
 	}
 }
 
-func (s *Stream) decodesLike(o *Stream) bool { return s.Type == o.Type && s.coding == o.coding }
+func (s *Stream) decodesLike(o *Stream) bool {
+	return s.HasCodecOf(o) && s.SecondLanguage == o.SecondLanguage
+}
+
+// HasCodecOf reports whether two streams are coded alike.
+func (s *Stream) HasCodecOf(o *Stream) bool { return s.Type == o.Type && s.coding == o.coding }
 
 // streamsOf reads the entries of a programme's map, and leaves out those of other kinds.
 func streamsOf(table []byte) (streams []*Stream) {

@@ -6,7 +6,8 @@ import (
 	"slices"
 
 	"github.com/bluenviron/mediacommon/v2/pkg/codecs/h264"
-	"github.com/bluenviron/mediacommon/v2/pkg/codecs/h265"
+
+	"lockstep/internal/media/hevc"
 )
 
 // VideoFormat is the part of a Form that says how decoded samples make a picture.
@@ -90,18 +91,16 @@ func h264VideoFormat(s h264.SPS) VideoFormat {
 	return l
 }
 
-func hevcVideoFormat(s h265.SPS) VideoFormat {
+func hevcVideoFormat(d hevc.Description) VideoFormat {
 	// Some encoders flag whole frames as fields, or state a pixel that makes up for the missing rows.
 	// Only a true field is wider than any programme.
 	const widestProgramme = 2.4
-	l := videoFormatOf(s.Width(), s.Height(), s.ChromaFormatIdc, s.BitDepthLumaMinus8)
-	if v := s.VUI; v != nil {
-		l.Pixel, l.FullRange = pixelOf(v.AspectRatioIdc, v.SarWidth, v.SarHeight), v.VideoFullRangeFlag
-		if v.ColourDescriptionPresentFlag {
-			l.describe(v.ColourPrimaries, v.TransferCharacteristics, v.MatrixCoefficients)
-		}
-		l.Halved = v.FieldSeqFlag && cmp.Or(l.Pixel, 1)*float64(l.Width) > widestProgramme*float64(l.Height)
+	l := videoFormatOf(d.Width, d.Height, uint32(d.Chroma), uint32(d.Depth-8))
+	l.Pixel, l.FullRange = pixelOf(uint8(d.Aspect), uint16(d.PixelWidth), uint16(d.PixelHeight)), d.FullRange
+	if d.HasColour {
+		l.Primaries, l.Transfer, l.Matrix = d.Primaries, d.Transfer, d.Matrix
 	}
+	l.Halved = d.Fields && cmp.Or(l.Pixel, 1)*float64(l.Width) > widestProgramme*float64(l.Height)
 	return l
 }
 
