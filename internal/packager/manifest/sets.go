@@ -79,10 +79,11 @@ func (w periodWriter) keptBy(s set) int {
 type purpose struct {
 	coding
 	content
+	sound uint8
 }
 
 func (w periodWriter) purpose(track int) purpose {
-	return purpose{codingOf(w.like(track)), contentOf(&w.Channel.Tracks[track], w.like(track))}
+	return purpose{codingOf(w.like(track)), contentOf(&w.Channel.Tracks[track], w.like(track)), w.record(w.row).Sound(track)}
 }
 
 // grouped returns the Period's sets by kind, and then in the ladder's order.
@@ -136,6 +137,9 @@ func (w periodWriter) adaptationSet(s set, all []set) {
 		w.colour(init.Colour)
 	}
 	w.inbandEvents(s.tracks)
+	if w.record(w.row).Sound(s.tracks[0]) != 0 { // players list sets that nothing else tells apart as one
+		w.raw("<Label>").name(w.soundName(s.tracks[0])).raw("</Label>\n")
+	}
 	if track.Kind == config.Video {
 		w.accessibility()
 	}
@@ -154,6 +158,12 @@ func (w periodWriter) adaptationSet(s set, all []set) {
 		w.representation(i)
 	}
 	w.raw("</AdaptationSet>\n")
+}
+
+// soundName returns that of the ladder's first track with the same sound, so that it stays when a track has a gap.
+func (w periodWriter) soundName(track int) string {
+	all := w.tracksOf(config.Audio)
+	return w.Channel.Tracks[all[slices.IndexFunc(all, func(other int) bool { return w.purpose(other) == w.purpose(track) })]].Name
 }
 
 // inbandEvents declares the emsg boxes that a set's segments may carry.

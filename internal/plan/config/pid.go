@@ -1,6 +1,7 @@
 package config
 
 import (
+	"slices"
 	"strconv"
 	"strings"
 )
@@ -47,6 +48,24 @@ func (ch *Channel) PicturesPID() uint16 {
 		}
 	}
 	return 0
+}
+
+// Sounds numbers the different sounds among audio tracks of one language and role, from 1, by the streams that they name.
+// A track with no such rival has 0. It returns nil if all have.
+func (ch *Channel) Sounds() (numbers []uint8) {
+	for i, t := range ch.Tracks {
+		var pids []uint16
+		for _, o := range ch.Tracks {
+			if o.Kind == Audio && t.Kind == Audio && o.Language == t.Language && o.Role == t.Role && !slices.Contains(pids, o.PID) {
+				pids = append(pids, o.PID)
+			}
+		}
+		if len(pids) > 1 {
+			numbers = append(numbers, make([]uint8, i-len(numbers))...)
+			numbers = append(numbers, uint8(1+slices.Index(pids, t.PID)))
+		}
+	}
+	return numbers
 }
 
 // equalButForPID leaves out where a track's stream lies in the feed. Like the feed's address, that may be corrected at any time.

@@ -21,7 +21,7 @@ func (r *Record) Setup(digest outcome.Digest) uint64 {
 	case !r.Corrected():
 		return xxh3.Hash(digest[:])
 	}
-	shown := Record{Version: outcome.Corrected, Bitrates: r.Bitrates} // so that an upgrade starts no Period
+	shown := Record{Version: outcome.Corrected, Bitrates: r.Bitrates, Sounds: r.Sounds} // so that an upgrade starts no Period
 	if r.Keys != nil {
 		shown.Keys = new(*r.Keys)
 		shown.Keys.Until = 0

@@ -34,12 +34,21 @@ type Record struct {
 	Keys      *KeySet // nil for a clear channel
 	Blackouts []config.Blackout
 	Bitrates  []int64 // by track; nil while each has its first
+	Sounds    []uint8 // as config.Channel.Sounds gives them; nil before outcome.Recorded
 	// Version is 0 before outcome.Corrected, and the record then has no Bitrates.
 	Version outcome.Version
 }
 
 // Corrected is false for slots that 1de96a6f may have published. They keep the bytes and the manifests that it gave them.
 func (r *Record) Corrected() bool { return r.Version >= outcome.Corrected }
+
+// Sound returns the number that tells a track's sound from others of its language and role, or 0 if there are none.
+func (r *Record) Sound(track int) uint8 {
+	if track < len(r.Sounds) {
+		return r.Sounds[track]
+	}
+	return 0
+}
 
 // At returns a track's format in slot n, if the record reaches so far back.
 func (r *Record) At(track int, n timeline.Slot) (Format, bool) {
@@ -129,7 +138,7 @@ func Decode(coded []byte) (*Record, error) {
 		return nil, c.Err()
 	}
 	r.Merge(&read) // which puts the formats in order
-	r.Keys, r.Blackouts, r.Bitrates, r.Version = read.Keys, read.Blackouts, read.Bitrates, read.Version
+	r.Keys, r.Blackouts, r.Bitrates, r.Sounds, r.Version = read.Keys, read.Blackouts, read.Bitrates, read.Sounds, read.Version
 	return &r, nil
 }
 
@@ -151,8 +160,16 @@ func (r *Record) code(c *codec.Coder) {
 		r.Bitrates = nil
 	}
 	codec.Slice(c, &r.firstKeys, config.MaxTracks, codeFirstKey)
-	if c.Reading() && c.More() || r.readings != [outcome.Sites]reading{} { // so Setup's hashes stay
+	// The rest is written only if it says something, so that Setup's hashes stay.
+	hasSounds := len(r.Sounds) > 0
+	if c.Reading() && c.More() || r.readings != [outcome.Sites]reading{} || hasSounds {
 		r.codeReadings(c)
+	}
+	if c.Reading() && c.More() || hasSounds {
+		codec.Slice(c, &r.Sounds, config.MaxTracks, codec.Uint[uint8])
+	}
+	if c.Reading() && len(r.Sounds) == 0 {
+		r.Sounds = nil
 	}
 }
 

@@ -16,6 +16,7 @@ type inForce struct {
 	keys      *presentation.KeySet
 	blackouts []config.Blackout
 	bitrates  []int64
+	sounds    []uint8
 	version   outcome.Version
 }
 
@@ -23,11 +24,16 @@ func (ch *Channel) inForceIn(from, to timeline.Slot) inForce {
 	if !ch.gate.Writes(outcome.Corrected) {
 		return inForce{keys: ch.keys.In(from, to).AsPresented(), blackouts: ch.blackouts.In(from, to)}
 	}
-	return inForce{ch.keys.In(from, to), ch.blackouts.In(from, to), ch.Cfg.ChangedBitrates(from), ch.gate.Version()}
+	f := inForce{keys: ch.keys.In(from, to), blackouts: ch.blackouts.In(from, to), bitrates: ch.Cfg.ChangedBitrates(from), version: ch.gate.Version()}
+	if ch.Cfg.Feed != nil && ch.gate.Writes(outcome.Recorded) {
+		f.sounds = ch.Cfg.Sounds()
+	}
+	return f
 }
 
 func (f inForce) equal(other inForce) bool {
-	return f.version == other.version && f.keys.Equal(other.keys) && slices.EqualFunc(f.blackouts, other.blackouts, config.Blackout.Equal) && slices.Equal(f.bitrates, other.bitrates)
+	sameLadder := slices.Equal(f.bitrates, other.bitrates) && slices.Equal(f.sounds, other.sounds)
+	return sameLadder && f.version == other.version && f.keys.Equal(other.keys) && slices.EqualFunc(f.blackouts, other.blackouts, config.Blackout.Equal)
 }
 
 // outdatedOffers returns the sites whose offers in a range have other keys or blackouts than the record that was saved last.
@@ -43,8 +49,8 @@ func (t *Track) outdatedOffers(sp *slots.Span) (outdated outcome.SiteSet) {
 			continue
 		}
 		r, err := presentation.Decode(t.Init(theirs.Offer.Names.Record()))
-		// Bitrates come from the plan alone, so the store cannot tell whose are the newer, and either will do. So will either version.
-		if own := ch.presenting.inForce; err != nil || !own.equal(inForce{r.Keys, r.Blackouts, own.bitrates, own.version}) {
+		// Bitrates and sounds come from the plan alone, so the store cannot tell whose are the newer, and either will do. So will either version.
+		if own := ch.presenting.inForce; err != nil || !own.equal(inForce{r.Keys, r.Blackouts, own.bitrates, own.sounds, own.version}) {
 			outdated = outdated.With(site)
 		}
 	}

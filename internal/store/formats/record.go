@@ -105,7 +105,7 @@ func (ch *Channel) saveRecord(from, to timeline.Slot) outcome.Digest {
 
 func (ch *Channel) keepRecord(with inForce) outcome.Digest {
 	record := ch.presenting.record
-	record.Keys, record.Blackouts, record.Bitrates, record.Version = with.keys, with.blackouts, with.bitrates, with.version
+	record.Keys, record.Blackouts, record.Bitrates, record.Sounds, record.Version = with.keys, with.blackouts, with.bitrates, with.sounds, with.version
 	coded := record.Encode()
 	digest := outcome.DigestOf(coded)
 	ch.lead().KeepNamed(digest, coded)
