@@ -54,6 +54,8 @@ type entry struct {
 	size    int64
 	content func() Segment // nil once it is written
 	place   *list.Element  // nil once it is dropped
+	// replaces is the slot's earlier entry, whose file stays until this one's is durable.
+	replaces *entry
 }
 
 // Open reads what an earlier process left in a folder. free returns the room on its file system.
@@ -72,6 +74,10 @@ func Open(folder disk.Folder, free func() (int64, error)) (*Spool, error) {
 	}
 	slices.SortStableFunc(found, func(a, b *entry) int { return a.savedAt.Compare(b.savedAt) })
 	for _, e := range found {
+		if s.find(e.Key, e.slot) != nil && s.isTorn(e) {
+			s.dropped = append(s.dropped, e.name())
+			continue
+		}
 		s.add(e)
 		s.noteWritten(e)
 	}
@@ -168,6 +174,12 @@ func (s *Spool) find(key Key, n timeline.Slot) *entry {
 	return nil
 }
 
+func (s *Spool) isTorn(e *entry) bool {
+	content, err := disk.ReadAll(s.folder, e.name())
+	_, whole := parseFile(e.name(), content)
+	return err == nil && !whole
+}
+
 func (s *Spool) sizeOf(name string) (size int64) {
 	if r, err := s.folder.Open(name); err == nil {
 		defer r.Close()
@@ -177,7 +189,13 @@ func (s *Spool) sizeOf(name string) (size int64) {
 }
 
 func (s *Spool) add(e *entry) {
-	s.dropRange(s.tracks[e.Key], e.slot, e.slot+1)
+	if t := s.tracks[e.Key]; t != nil && t.entries[e.slot] != nil {
+		old := t.entries[e.slot]
+		if e.replaces = old; old.content != nil {
+			e.replaces = old.replaces
+		}
+		s.unlist(old)
+	}
 	if s.tracks[e.Key] == nil {
 		s.tracks[e.Key] = &track{entries: map[timeline.Slot]*entry{}}
 	}
@@ -187,6 +205,7 @@ func (s *Spool) add(e *entry) {
 func (s *Spool) noteWritten(e *entry) {
 	t := s.tracks[e.Key]
 	s.queued.Remove(e.place)
+	s.dropReplaced(e)
 	e.place, e.content = s.written.PushBack(e), nil
 	t.saved, s.used = t.saved.Union(span.Range(e.slot, e.slot+1)), s.used+room(e.size)
 }
@@ -210,12 +229,27 @@ func (s *Spool) drop(e *entry) {
 	if e == nil || e.place == nil {
 		return
 	}
+	if e.content == nil {
+		s.dropped = append(s.dropped, e.name())
+	}
+	s.dropReplaced(e)
+	s.unlist(e)
+}
+
+func (s *Spool) dropReplaced(e *entry) {
+	if e.replaces != nil {
+		s.dropped, e.replaces = append(s.dropped, e.replaces.name()), nil
+	}
+}
+
+// unlist forgets an entry, and leaves any file that it has.
+func (s *Spool) unlist(e *entry) {
 	t := s.tracks[e.Key]
 	if e.content != nil {
 		s.queued.Remove(e.place)
 	} else {
 		s.written.Remove(e.place)
-		t.saved, s.used, s.dropped = t.saved.Minus(span.Range(e.slot, e.slot+1)), s.used-room(e.size), append(s.dropped, e.name())
+		t.saved, s.used = t.saved.Minus(span.Range(e.slot, e.slot+1)), s.used-room(e.size)
 	}
 	e.place = nil
 	if delete(t.entries, e.slot); len(t.entries) == 0 {

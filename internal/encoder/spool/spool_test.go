@@ -118,6 +118,35 @@ func TestAFailedWriteIsTriedAgain(t *testing.T) {
 	r.expect(10, 12)
 }
 
+func TestAFileStaysUntilTheOneThatReplacesItIsDurable(t *testing.T) {
+	replace := func(r *rig) { r.Save(key, 10, func() Segment { return Segment{Media: []byte("new")} }) }
+	r := newRig(t)
+	_ = r.save(10, 11)
+	replace(r)
+	replace(r)
+	r.faults.BeforeSync = func() error { return syscall.EIO }
+	_ = r.work()
+	r.faults.BeforeSync = nil
+	r.restart()
+	r.expect(10, 11)
+
+	// A crash tears the new file.
+	replace(r)
+	_ = r.work()
+	if err := os.Truncate(filepath.Join(r.path, r.find(key, 10).name()), sumSize+1); err != nil {
+		t.Fatal(err)
+	}
+	r.restart()
+	r.expect(10, 11)
+
+	replace(r)
+	r.now = r.now.Add(-time.Hour)
+	_, _ = r.work(), r.work()
+	if names, _ := r.faults.List(); len(names) != 1 || string(r.Read(key, 10).Media) != "new" {
+		t.Errorf("the files are %v, and the slot reads as %q", names, r.Read(key, 10))
+	}
+}
+
 func TestItIsBoundedByRoomAndByAge(t *testing.T) {
 	r := newRig(t)
 	r.files = 4

@@ -34,7 +34,7 @@ func (s *Spool) Work(now time.Time, takedowns config.Takedowns) (more bool, err 
 	changed, err := s.remove()
 	var written []*entry
 	for _, e := range next {
-		if failure := s.write(e, now); failure != nil {
+		if failure := s.write(e); failure != nil {
 			err = errors.Join(err, failure)
 			break
 		}
@@ -54,7 +54,7 @@ func (s *Spool) Work(now time.Time, takedowns config.Takedowns) (more bool, err 
 			s.dropped = append(s.dropped, e.name())
 		}
 	}
-	return s.queued.Len() > 0, errors.Join(err, unsynced)
+	return s.queued.Len() > 0 || len(written) > 0 && len(s.dropped) > 0, errors.Join(err, unsynced)
 }
 
 // review drops what may not be kept, and returns the next batch.
@@ -70,7 +70,12 @@ func (s *Spool) review(now time.Time, takedowns config.Takedowns) (next []*entry
 		}
 	}
 	for at := s.queued.Front(); at != nil && len(next) < batch; at = at.Next() {
-		next = append(next, at.Value.(*entry))
+		e := at.Value.(*entry)
+		// Its name must differ from that of the file which it replaces, and sort after it, though the clock has gone back.
+		if e.savedAt = now; e.replaces != nil && now.UnixMilli() <= e.replaces.savedAt.UnixMilli() {
+			e.savedAt = e.replaces.savedAt.Add(time.Millisecond)
+		}
+		next = append(next, e)
 	}
 	return next
 }
@@ -102,10 +107,9 @@ func (s *Spool) remove() (some bool, err error) {
 	return some, err
 }
 
-func (s *Spool) write(e *entry, now time.Time) error {
-	e.savedAt = now // nobody else reads this or the size of one that is queued
+func (s *Spool) write(e *entry) error {
 	content := fileOf(e.name(), e.content())
-	e.size = int64(len(content))
+	e.size = int64(len(content)) // nobody else reads the size of one that is queued
 	if err := s.makeRoom(room(e.size)); err != nil {
 		return err
 	}

@@ -76,7 +76,7 @@ func (f *feed) observe(u mpegts.Unit) {
 		for range len(f.kept.events) {
 			f.handle(f.kept.pop(), false)
 		}
-		f.anchors, f.past = nil, kept{}
+		f.anchors, f.past, f.stalls = nil, kept{}, nil
 		f.out.ReportSoon()
 	}
 	if f.isObserved() {

@@ -67,6 +67,7 @@ type feed struct {
 	form       mpegts.Form
 	preferred  int // the transfer function that SEI gives for the present sequence, or 0
 	pace       pace
+	handled    stamp // of the newest picture that has left the delay line
 	reorder    reorder
 	thinning   thinning
 	clock      clock
@@ -78,6 +79,7 @@ type feed struct {
 	credit     credit
 
 	runs       []*Run
+	stalls     []stall
 	inBacklog  bool            // its events are being handled
 	defersRuns bool            // see backlog.go
 	failures   map[lane]string // why ffmpeg last ended, unless it has made a slot since
@@ -173,20 +175,28 @@ func (f *feed) loss(s *mpegts.Stream) {
 		f.losingSound(f, s)
 	}
 	f.noteLoss(s)
-	for stream, sound := range f.heardOf {
-		if s == stream || s == f.video { // then the timestamps may have jumped
-			sound.lose()
-		}
+	if sound := f.heardOf[s]; sound != nil {
+		sound.lose()
+	}
+	if slices.ContainsFunc(f.runs, func(r *Run) bool { return r.reads(s) }) {
+		f.say("some of the feed was lost or damaged, so its slots are short at this site until the next keyframe", "slot", f.current())
+	}
+	// Sound outlives a loss of pictures, unless the other input is there to make all of the slot's tracks.
+	if s == f.video && (f.isCovered || f.isBacked()) {
+		f.breakOff()
 	}
 	for _, r := range f.runs {
-		if r.reads(s) || s == f.video && !r.ending {
-			f.say("some of the feed was lost or damaged, so its slots are short at this site until the next keyframe", "slot", f.current())
-			if s == f.video {
-				f.cutRuns()
-			}
-			r.cut()
-		}
+		r.stop(s)
 	}
+}
+
+// breakOff ends every lane, and forgets what is known of the sound.
+func (f *feed) breakOff() {
+	for _, sound := range f.heardOf {
+		sound.lose()
+	}
+	f.stalls = nil
+	f.cutRuns()
 }
 
 // arrive takes each unit as it comes.
@@ -232,15 +242,18 @@ func (f *feed) unit(u mpegts.Unit, mayStartRuns bool) {
 	switch {
 	case u.Stream.Kind == mpegts.Sound:
 		u = f.hearSound(u)
+		f.resume(u.Stream)
 	case u.Stream != f.video:
 	case u.Timed:
 		f.picture(u)
+		f.resume(u.Stream)
 		if u.Key && mayStartRuns {
 			f.keyframe(u)
 		}
 	default:
 		f.pace.fields += f.form.CountFields(u)
 		f.readPictures(u)
+		f.resume(u.Stream)
 	}
 	for _, r := range f.runs {
 		r.take(u)
@@ -250,10 +263,15 @@ func (f *feed) unit(u mpegts.Unit, mayStartRuns bool) {
 }
 
 func (f *feed) picture(u mpegts.Unit) {
+	stepsBack := f.pace.begun && mpegts.Between(f.pace.last, u.DTS) <= 0
+	jumped := f.handled.jumpsTo(u.DTS, f.eventAt) || stepsBack
 	bridged := f.reorder.bridges(u, &f.pace, f.grid().Rate)
 	follows := f.pace.follows(u.DTS, f.grid().Rate) || bridged
 	if f.thinning.lacks(f.form.Order(u), u.PTS, &f.pace, f.grid().Rate) || !follows {
 		f.loss(u.Stream)
+		if jumped {
+			f.breakOff()
+		}
 	}
 	was := f.form.VideoFormat
 	if form, ok := u.Form(); ok {

@@ -133,7 +133,7 @@ func TestASlotThatStartsAtTheKeyframeAfterALossHasItsSound(t *testing.T) {
 		return p
 	})
 	h.expect(0, 1, 2, 4, 5)
-	if got := h.complete(1, first); !slices.Equal(got, []int64{1, 2, 4, 5}) {
+	if got := h.complete(1, first); !slices.Equal(got, []int64{1, 2, 3, 4, 5}) {
 		t.Errorf("the complete slots of sound are %v", got)
 	}
 }

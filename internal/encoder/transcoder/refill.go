@@ -6,6 +6,7 @@ import (
 
 	"lockstep/internal/media/mpegts"
 	"lockstep/internal/media/timeline"
+	"lockstep/internal/protocol/anchor"
 )
 
 // A run starts at a keyframe, and the last one before its first slot may have passed when the need of it shows: the slot is
@@ -32,6 +33,7 @@ func (f *feed) notePast(u mpegts.Unit) {
 
 // breakPast follows a loss in a stream. One of sound leaves the others whole.
 func (f *feed) breakPast(s *mpegts.Stream) {
+	f.forgetStalls(s)
 	before := f.past.events
 	f.past = kept{}
 	for _, e := range before {
@@ -74,26 +76,29 @@ func (f *feed) lastKeyAt() time.Duration {
 // refill starts the runs that slot n lacks, at a keyframe that has been handled already.
 func (f *feed) refill(n timeline.Slot) {
 	a, placed := f.anchorOf(n)
-	isInTime := func(e event) bool {
-		return e.unit.Key && e.unit.Stream == f.video && f.cfg.Segment.Into(f.place(e.unit.PTS, a)+soundAhead) < n
-	}
+	isInTime := func(e event) bool { return f.startsInTime(e, n, a) }
 	if !placed || !f.clock.timed || slices.ContainsFunc(f.kept.events, isInTime) {
 		return
 	}
 	for start, key := range slices.Backward(f.past.events) {
 		if isInTime(key) {
-			f.startFromPast(n, start, f.place(key.unit.PTS, a))
+			f.startFromPast(n, start, a, picturesLane, lane(len(f.cfg.Tracks)))
 			return
 		}
 	}
 }
 
-// startFromPast takes the index of the keyframe, and its time.
-func (f *feed) startFromPast(n timeline.Slot, start int, at time.Duration) {
+// startsInTime reports whether an event is a keyframe from which runs can make slot n.
+func (f *feed) startsInTime(e event, n timeline.Slot, a anchor.Anchor) bool {
+	return f.isKeyframe(e) && f.cfg.Segment.Into(f.place(e.unit.PTS, a)+soundAhead) < n
+}
+
+// startFromPast takes the index of the keyframe, and the lanes [from, to) to see to.
+func (f *feed) startFromPast(n timeline.Slot, start int, a anchor.Anchor, from, to lane) {
 	running, key := len(f.runs), f.past.events[start].unit
 	f.chooseSounds()
-	for l := picturesLane; int(l) < len(f.cfg.Tracks); l++ {
-		f.coverSlot(l, n, key, at)
+	for l := from; l < to; l++ {
+		f.coverSlot(l, n, key, f.place(key.PTS, a))
 	}
 	for _, r := range f.runs[running:] {
 		for i, e := range f.past.events {

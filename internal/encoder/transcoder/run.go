@@ -276,7 +276,7 @@ func (r *Run) tick() {
 		r.cut()
 	}
 	if !f.heard(r.input.stream) {
-		r.cut()
+		r.stall()
 	}
 	for _, c := range r.cutters {
 		if !r.ending {

@@ -26,13 +26,24 @@ const (
 // dataFolder returns an encoder's. Unless its file gives one, it is in the folder that systemd has made
 // for the service, or else next to where the site's first store has its own.
 func dataFolder(site config.Site, self config.Encoder) string {
-	parent := os.Getenv("STATE_DIRECTORY")
+	parent := stateDirectory(self.Name)
 	for _, s := range site.Stores {
 		if s.Data != "" {
 			parent = cmp.Or(parent, filepath.Dir(s.Data))
 		}
 	}
 	return cmp.Or(self.Data, filepath.Join(parent, self.Name))
+}
+
+// stateDirectory returns the folder that systemd has made, or "". Of several, it is the one that has the encoder's data, or else the first.
+func stateDirectory(encoder string) (first string) {
+	for _, dir := range filepath.SplitList(os.Getenv("STATE_DIRECTORY")) {
+		if _, err := os.Stat(filepath.Join(dir, encoder)); err == nil {
+			return dir
+		}
+		first = cmp.Or(first, dir)
+	}
+	return first
 }
 
 // startSpool opens the spool in a data folder, and does its work until stop is called. It is nil if the folder
