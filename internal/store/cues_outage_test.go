@@ -69,7 +69,7 @@ func TestAStoreThatWasDownForHoursDoesNotBringBackACancelledBreak(t *testing.T) 
 	}
 }
 
-func TestTheBackupsCueCountsOnlyIfItsSlotIsDecidedWithTheBackup(t *testing.T) {
+func TestTheBackupsCueDoesNotCountInASlotThatItOnlyFills(t *testing.T) {
 	const n = 105
 	for _, atFirstSite := range []anchor.Input{anchor.Primary, anchor.Backup} {
 		r := withTwoTracks(t, n)
@@ -85,7 +85,7 @@ func TestTheBackupsCueCountsOnlyIfItsSlotIsDecidedWithTheBackup(t *testing.T) {
 			}
 		}
 		r.feed(6 * time.Second)
-		if got := r.cuesIn(n); len(got) != int(atFirstSite) {
+		if got := r.cuesIn(n); len(got) > 0 {
 			t.Errorf("with the %s at the first site, the slot has %+v", atFirstSite, got)
 		}
 	}

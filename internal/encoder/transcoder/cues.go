@@ -18,7 +18,6 @@ import (
 type heardCue struct {
 	section string
 	timed   bool          // it names its picture; any other is due as it arrives
-	starts  bool          // a break
 	due     timeline.PTS  // that picture's
 	lasts   timeline.PTS  // its longest break, if it says so
 	heard   timeline.PTS  // the decode time of the picture before it
@@ -39,7 +38,6 @@ func (f *feed) hearCue(section []byte) {
 		return
 	}
 	c := heardCue{section: string(section), timed: parsed.Timed, due: parsed.Time, heard: f.clock.lastDTS, waited: f.now.Mono - f.clock.at}
-	c.starts = slices.ContainsFunc(parsed.Actions, func(a scte35.Action) bool { return a.Verb == scte35.Out })
 	if c.timed || !slices.ContainsFunc(f.cues, func(running heardCue) bool { return running.section == c.section }) {
 		c.lasts = timeline.PTS(min(parsed.Longest(), cue.Ticks(cue.Longest)))
 	}
@@ -115,9 +113,7 @@ func (f *feed) stateCue(c *heardCue) {
 		return
 	}
 	s.Decision = f.follower.Decided()
-	if c.stated = s; c.starts {
-		f.noteBreak(s.At)
-	}
+	c.stated = s
 	f.out.Signal(s)
 }
 
@@ -157,7 +153,7 @@ func (f *feed) carryCues(first timeline.PTS) {
 	switch {
 	case !f.clock.begun:
 		for i, c := range f.cues {
-			f.cues[i] = heardCue{section: c.section, timed: c.timed, starts: c.starts, due: c.due, lasts: c.lasts, heard: first}
+			f.cues[i] = heardCue{section: c.section, timed: c.timed, due: c.due, lasts: c.lasts, heard: first}
 		}
 	case step <= 0 || step > f.now.Mono-f.clock.at+leap:
 		f.cues = slices.DeleteFunc(f.cues, func(c heardCue) bool {

@@ -91,18 +91,19 @@ func TestOneSitesChangeOfInputWithdrawsNoBreak(t *testing.T) {
 	s.expectListed(event, due)
 }
 
-func TestTheBackupsCuesCountInASegmentThatItFillsWithNoSwitch(t *testing.T) {
+func TestOnlyThePrimarysCuesCountInASegmentThatTheBackupFillsWithNoSwitch(t *testing.T) {
 	a, b := newPlayout(anchor.Primary), newPlayout(anchor.Backup)
 	s := newStory(t, withBackup, a, b)
 	s.play(5)
 	a.loses = 10
-	event, due := s.announce(b, 5), s.frame+5
+	event := s.announce(b, 5)
 	s.play(perSlot)
 	next, nextDue := s.announce(a, 5), s.frame+5
 	s.play(4 * perSlot)
 	s.expectAired("A{5}BA+")
-	s.expectListed(next, nextDue)
-	s.expectListed(event, due)
+	if s.expectListed(next, nextDue); len(s.listed[event]) > 0 {
+		t.Errorf("the backup's break is listed at %v", s.listed[event])
+	}
 }
 
 func TestABackupWithBreaksOfItsOwnDoesNotSpeakForThePrimary(t *testing.T) {

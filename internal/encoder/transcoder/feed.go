@@ -73,9 +73,8 @@ type feed struct {
 	clock      clock
 	seams      seams
 	cues       []heardCue
-	breaks     []time.Duration // see lone_break.go
-	forerunner *feed           // one that it has replaced, until the cues of that are dealt with
-	cuedAt     time.Duration   // when the newest that is stated was sent
+	forerunner *feed         // one that it has replaced, until the cues of that are dealt with
+	cuedAt     time.Duration // when the newest that is stated was sent
 	credit     credit
 
 	runs       []*Run

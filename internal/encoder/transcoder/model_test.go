@@ -9,14 +9,16 @@ import (
 	"lockstep/internal/plan/config"
 	"lockstep/internal/protocol/anchor"
 	"lockstep/internal/protocol/cue"
-	"lockstep/test/openbug"
 	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
 )
 
-var modelSeeds = flag.Uint64("model-seeds", 8, "how many stories are compared with the naive model")
+var (
+	modelSeeds = flag.Uint64("model-seeds", 8, "how many stories are compared with the naive model")
+	modelFirst = flag.Uint64("model-first", 0, "the first seed of TestSlotsAndBreaksAreThoseOfANaiveModel")
+)
 
 // story plays two inputs through random faults and cues. It lists breaks as a store would, and keeps what playout meant.
 type story struct {
@@ -113,13 +115,7 @@ func (s *story) play(frames int) {
 		}
 		slot := s.frame/perSlot - 1
 		s.board.Follow(cue.TurnsOf(s.cfg, &s.at[0].voter))
-		s.board.Show(func(t time.Duration) cue.Source {
-			if t >= at(slot) {
-				return 0
-			}
-			return s.shownIn(int(s.cfg.Segment.Into(t) - first))
-		})
-		s.before = s.board.Showing(at(slot), at(slot+1), s.shownIn(slot)).Propose(at(slot), at(slot+1), cue.Neighbours{Before: s.before, Settled: at(slot)})
+		s.before = s.board.Propose(at(slot), at(slot+1), cue.Neighbours{Before: s.before, Settled: at(slot)})
 		s.board.Learn(s.before)
 		s.board.Settle(at(slot + 1))
 		for _, b := range cue.Unpack(s.before) {
@@ -142,6 +138,16 @@ func (s *story) shownIn(slot int) (source cue.Source) {
 		}
 	}
 	return source
+}
+
+// takesOverAt reports whether an input's pictures air from a time on, with no break, until it has become the active one.
+func (s *story) takesOverAt(input anchor.Input, since time.Duration) bool {
+	for slot := int(s.cfg.Segment.Into(since)); s.shownIn(slot) == cue.SourceOf(input); slot++ {
+		if s.activeAt(time.Duration(slot)*perSlot*frameTime) == input {
+			return true
+		}
+	}
+	return false
 }
 
 // showings returns when each picture of an input has been on air, in the slots that are that input's.
@@ -172,8 +178,7 @@ func (s *story) expectBreaks() (compared int) {
 		switch {
 		case len(listed) > 1, len(listed) == 1 && m.cancelled:
 			s.t.Errorf("event %d, %+v, is listed at %v", event, m, listed)
-		case len(listed) == 1 && s.activeAt(listed[0]) != m.by.input && s.activeAt(listed[0]+time.Second) != m.by.input &&
-			s.shownIn(int(s.cfg.Segment.Into(listed[0]))) != cue.SourceOf(m.by.input): // it fills the slot before a failover
+		case len(listed) == 1 && s.activeAt(listed[0]) != m.by.input && s.activeAt(listed[0]+time.Second) != m.by.input && !s.takesOverAt(m.by.input, listed[0]):
 			s.t.Errorf("event %d is listed at %v, when the %s is off air", event, listed, m.by.input)
 		case m.cancelled || len(due) == 0 || overtaken:
 		case len(listed) == 1 && slices.Contains(m.by.stalledAt, int(listed[0]/frameTime)): // it fell due before anyone could tell the stall from a loss
@@ -189,7 +194,7 @@ func (s *story) expectBreaks() (compared int) {
 func TestSlotsAndBreaksAreThoseOfANaiveModel(t *testing.T) {
 	t.Parallel()
 	compared := 0
-	for seed := range *modelSeeds {
+	for seed := *modelFirst; seed < *modelFirst+*modelSeeds; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			s := &story{sites: newSites(t, withBackup), random: rand.New(rand.NewPCG(seed, 1)), listed: map[uint32][]time.Duration{}}
 			for input := range anchor.Inputs {
@@ -216,7 +221,8 @@ func TestSlotsAndBreaksAreThoseOfANaiveModel(t *testing.T) {
 	}
 }
 
-// Both inputs carry each cue, once, under numbers of their own. The primary drops out as some are sent.
+// Both inputs carry each cue, once, under numbers of their own. The primary drops out as some are sent,
+// and the last of its own words that arrived is what counts.
 func TestBreaksThatBothInputsCarryAreThoseOfANaiveModelThroughDropOuts(t *testing.T) {
 	t.Parallel()
 	for seed := range *modelSeeds {
@@ -224,11 +230,11 @@ func TestBreaksThatBothInputsCarryAreThoseOfANaiveModelThroughDropOuts(t *testin
 			a, b := newPlayout(anchor.Primary), newPlayout(anchor.Backup)
 			s := newStory(t, withBackup, a, b)
 			s.random = rand.New(rand.NewPCG(seed, 2))
-			shared := false // a break's cue has come through both inputs
 			for range 4 {
 				event, due := len(s.meant), a.picture+7*perSlot+s.random.IntN(perSlot)
 				s.meant = append(s.meant, &meantBreak{by: a}, &meantBreak{by: b})
 				change, lost := s.random.IntN(3), s.random.IntN(3)
+				heard := meantBreak{cancelled: true}
 				for word := range min(change, 1) + 1 {
 					if word == 1 && change == 2 {
 						due += perSlot * (1 + s.random.IntN(3))
@@ -243,15 +249,15 @@ func TestBreaksThatBothInputsCarryAreThoseOfANaiveModelThroughDropOuts(t *testin
 							a.sections = nil
 						}
 					}
-					shared = shared || word != lost && !s.meant[event].cancelled
+					if a.sections != nil {
+						heard = *s.meant[event]
+					}
 					s.play(3 * perSlot)
 				}
 				s.play(16*perSlot + s.random.IntN(perSlot))
 				listed := slices.Concat(s.listed[uint32(event)], s.listed[uint32(event+1)])
-				if !shared && change != 1 && len(listed) == 0 {
-					openbug.Expect(t, "first-cue-lost-in-a-drop-out", "is missed").Errorf("%+v is missed", s.meant[event])
-				} else if len(listed) != map[bool]int{false: 1}[change == 1] || len(listed) == 1 && (listed[0]-time.Duration(due)*frameTime).Abs() > 2*frameTime {
-					t.Errorf("with word %d lost, %+v is listed at %v", lost, s.meant[event], listed)
+				if len(listed) != map[bool]int{false: 1}[heard.cancelled] || len(listed) == 1 && (listed[0]-time.Duration(heard.pictures[0])*frameTime).Abs() > 2*frameTime {
+					t.Errorf("with word %d lost, %+v is listed at %v", lost, heard, listed)
 				}
 			}
 		})

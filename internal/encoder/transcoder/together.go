@@ -18,7 +18,7 @@ func (t *Transcoder) noteReadiness() {
 		if other.hasMoreTracksThan(f) && f.mayYieldTo(other) {
 			f.outdoneUntil = t.now.Mono + leap
 			f.cutRuns()
-		} else if (t.now.Mono < f.outdoneUntil || f.soundLostIn != 0) && (!f.isCovered || !other.canFill() || f.wouldAirBreakOf(other)) {
+		} else if (t.now.Mono < f.outdoneUntil || f.soundLostIn != 0) && (!f.isCovered || !other.canFill()) {
 			f.takeBackFrom(other)
 		}
 	}
@@ -62,7 +62,7 @@ func (f *feed) canFill() bool {
 	return false
 }
 
-// takeBackFrom makes the slots that the feed had left to the other, which has broken off in turn or must not air.
+// takeBackFrom makes the slots that the feed had left to the other, which has broken off in turn.
 func (f *feed) takeBackFrom(other *feed) {
 	lostSound := f.soundLostIn != 0
 	f.outdoneUntil, f.soundLostIn = 0, 0

@@ -24,9 +24,6 @@ type Board struct {
 	missed  []time.Duration // see Missed
 	turns   []Turn
 	settled time.Duration // see Settle
-
-	shown     map[time.Duration]Source // see Show
-	forgotten time.Duration            // a signal that was sent before this may have lost its twin for want of room
 }
 
 type heard struct {
@@ -179,8 +176,7 @@ func (b *Board) Missed(start time.Duration) {
 type step struct {
 	Signal
 	scte35.Action
-	timed   bool // its section gives the splice's time
-	standIn bool // see standsIn
+	timed bool // its section gives the splice's time
 }
 
 func (h heard) steps() (all []step) {
@@ -206,9 +202,8 @@ func (b *Board) resolve() {
 	for _, h := range b.words() {
 		b.quiet = max(b.quiet, h.At, h.Sent)
 		for _, next := range h.steps() {
-			next.standIn = b.standsIn(next)
-			undone := next.undoes(steps)
-			steps = slices.DeleteFunc(steps, func(s step) bool { return slices.Contains(undone, s) })
+			undone := slices.DeleteFunc(slices.Clone(steps), func(s step) bool { return !next.withdraws(s) })
+			steps = slices.DeleteFunc(steps, next.withdraws)
 			if next.Verb == scte35.Cancel {
 				cancelled = append(cancelled, undone...)
 			} else {
@@ -324,7 +319,7 @@ func (b *Board) finish(s step) {
 	}
 	switch {
 	case found == nil || found.Closed() || found.In != "":
-	case s.At > found.end() && !s.standIn && !b.isOnAir(s.Source, s.At) && !b.hasTwin(s, 0):
+	case s.At > found.end() && !b.isOnAir(s.Source, s.At) && !b.hasTwin(s):
 		if ends := b.onAirUntil(s.Source, found.end(), s.At); ends > found.end() {
 			found.End = min(ends, found.Start+Longest)
 		}

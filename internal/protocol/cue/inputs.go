@@ -52,7 +52,8 @@ func (b *Board) onAirUntil(source Source, from, to time.Duration) time.Duration 
 	return to
 }
 
-// airs reports whether a step may start a break, or pass a message on. Its input must be on air when it is due, or stand in for the one that is.
+// airs reports whether a step may start a break, or pass a message on. Its input must be on air when it is due.
+// Filling a slot does not put an input on air, since its breaks may be its own.
 //
 // A switch skips the difference between the inputs' delays, and a break that both announce may start in what is skipped.
 // So that of the input which is just about to come on air counts too, unless the other's has begun.
@@ -61,11 +62,11 @@ func (b *Board) airs(s step) bool {
 	if b.startedByTwin(s) {
 		return false
 	}
-	return s.standIn || b.isOnAir(s.Source, s.At) || b.isOnAir(s.Source, s.At+sameSpliceWithin) && !slices.ContainsFunc(b.breaks, isRunning)
+	return b.isOnAir(s.Source, s.At) || b.isOnAir(s.Source, s.At+sameSpliceWithin) && !slices.ContainsFunc(b.breaks, isRunning)
 }
 
 // mayEnd reports whether a return bears on a break. An input that has left the air still ends those that it began.
 func (b *Board) mayEnd(s step, one Break) bool {
 	began := b.isOnAir(s.Source, one.Start) || b.sourceOf(one) == s.Source
-	return began || s.standIn || b.isOnAir(s.Source, s.At) || b.isOnAir(s.Source, s.At+sameSpliceWithin)
+	return began || b.isOnAir(s.Source, s.At) || b.isOnAir(s.Source, s.At+sameSpliceWithin)
 }

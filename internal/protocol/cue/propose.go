@@ -5,14 +5,7 @@ import (
 	"time"
 
 	"lockstep/internal/outcome"
-	"lockstep/internal/protocol/anchor"
 )
-
-// Proposals are the breaks of a slot, by the Source of the media that it is decided with.
-type Proposals [anchor.Inputs + 1]outcome.Cues
-
-// With returns those that go with some media, or with a gap.
-func (p *Proposals) With(v outcome.Value) outcome.Cues { return p[SourceShown(v.Provenance)] }
 
 // Neighbours are the nearest slots on each side of a proposal whose breaks are fixed. After an outage, live slots are decided
 // before older ones, so there may be later ones too. Each break must still start once, end once, and be in every slot between.

@@ -36,7 +36,6 @@ func (b *Board) Settle(before time.Duration) { b.settled = before }
 func (b *Board) makeRoom() {
 	for len(b.signals) > MaxSignals {
 		i := b.leastNeeded()
-		b.forgotten = max(b.forgotten, b.signals[i].Sent+repeatsWithin)
 		b.signals = slices.Delete(b.signals, i, i+1)
 	}
 }

@@ -11,7 +11,6 @@ import (
 	"lockstep/internal/base/codec"
 	"lockstep/internal/media/scte35"
 	"lockstep/internal/media/timeline"
-	"lockstep/internal/outcome"
 	"lockstep/internal/protocol/anchor"
 )
 
@@ -50,16 +49,6 @@ type Source uint8
 
 // SourceOf returns an input's.
 func SourceOf(input anchor.Input) Source { return Source(input) + 1 }
-
-// SourceShown returns that of the input from which some media was made.
-func SourceShown(p outcome.Provenance) Source {
-	for input := range anchor.Inputs {
-		if p.Input() == input.String() {
-			return SourceOf(input)
-		}
-	}
-	return 0
-}
 
 // bearsOn reports whether signals from the two are about the same events. Each input has events of its own.
 func (s Source) bearsOn(other Source) bool { return s == other || s == 0 || other == 0 }

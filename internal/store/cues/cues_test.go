@@ -32,7 +32,7 @@ func signal(t *testing.T, ch *Channel, verb scte35.Verb) []cue.Signal {
 	return []cue.Signal{s}
 }
 
-func proposes(ch *Channel) bool { return !ch.CuesOf(ch.Lead(), ch.Lead().RangeOf(first+2))[0].IsZero() }
+func proposes(ch *Channel) bool { return !ch.CuesOf(ch.Lead(), ch.Lead().RangeOf(first+2)).IsZero() }
 
 func TestASignalIsSavedAndPassedOnOnceAndProposedWithItsSlot(t *testing.T) {
 	r, ch := newChannel(t)

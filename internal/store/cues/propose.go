@@ -2,7 +2,6 @@ package cues
 
 import (
 	"slices"
-	"time"
 
 	"lockstep/internal/outcome"
 	"lockstep/internal/protocol/cue"
@@ -11,28 +10,19 @@ import (
 )
 
 // CuesOf returns the breaks that this store proposes with a range.
-func (ch *Channel) CuesOf(t *slots.Track, sp *slots.Span) (all cue.Proposals) {
+func (ch *Channel) CuesOf(t *slots.Track, sp *slots.Span) outcome.Cues {
 	if !t.IsLead() {
-		return all
+		return outcome.Cues{}
 	}
 	ch.settleLateCues()
 	fixed := ch.decidedAround(sp)
 	ch.LearnCues(fixed.Before) // after a start, the ledger is all that it knows
 	if ch.LearnCues(fixed.After); ch.cues == nil {
-		return all
+		return outcome.Cues{}
 	}
 	ch.addVotes(&fixed, sp)
 	ch.cues.Follow(cue.TurnsOf(ch.Cfg, ch.anchors))
-	ch.cues.Show(ch.shownAt)
-	from, to := ch.Cfg.Segment.Times(sp.From), ch.Cfg.Segment.Times(sp.To)
-	for source := range cue.Source(len(all)) {
-		if board := ch.cues.Showing(from, to, source); source == 0 || board != ch.cues {
-			all[source] = ch.listable(board.Propose(from, to, fixed))
-		} else {
-			all[source] = all[0]
-		}
-	}
-	return all
+	return ch.listable(ch.cues.Propose(ch.Cfg.Segment.Times(sp.From), ch.Cfg.Segment.Times(sp.To), fixed))
 }
 
 func (ch *Channel) decidedAround(sp *slots.Span) (fixed cue.Neighbours) {
@@ -76,13 +66,6 @@ func lastVote(r *slots.Range) (cues outcome.Cues, voted bool) {
 		}
 	}
 	return cues, voted
-}
-
-func (ch *Channel) shownAt(at time.Duration) cue.Source {
-	if e := ch.Lead().Ledger().At(ch.SlotAt(at)); e != nil {
-		return cue.SourceShown(e.Val.Provenance)
-	}
-	return 0
 }
 
 // listable leaves out messages while an older packager would list them as breaks.

@@ -208,7 +208,7 @@ func (c *Contest) preferred(sc *Scene) (outcome.Decree, bool) {
 	if !v.IsGap() {
 		return c.decree(sc, v, sc.Paused), true
 	}
-	return outcome.Decree{Marks: sc.Marks, Cues: sc.Cues.With(v), Names: outcome.NamesOf(sc.GapInit, sc.Record)}, false
+	return outcome.Decree{Marks: sc.Marks, Cues: sc.Cues, Names: outcome.NamesOf(sc.GapInit, sc.Record)}, false
 }
 
 // hasUndrainedOffer reports whether the first obtainable offer of a site that is not drained has nothing against it.

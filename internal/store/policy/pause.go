@@ -8,7 +8,7 @@ func (c *Contest) decree(sc *Scene, v outcome.Value, paused bool) outcome.Decree
 	for _, r := range c.Records {
 		paused = paused && (!r.Offered() || r.Offer.Marks.Has(outcome.Paused))
 	}
-	return outcome.Decree{Cues: sc.Cues.With(v), Names: c.names(sc, v), Value: v, Marks: sc.mediaMarks() | outcome.Paused.If(paused)}
+	return outcome.Decree{Cues: sc.Cues, Names: c.names(sc, v), Value: v, Marks: sc.mediaMarks() | outcome.Paused.If(paused)}
 }
 
 // names returns the presentation record to name with v. That of an offer of the same bytes prevails over this site's,
@@ -34,7 +34,7 @@ func (c *Contest) offer(sc *Scene, v outcome.Value) {
 	offer := c.decree(sc, v, sc.Paused)
 	for _, peer := range c.Others() {
 		theirs, late := c.Records[peer].Offer, sc.Late > outcome.PauseSlots*sc.Segment || sc.Overloaded
-		if marked := (outcome.Decree{Value: v, Marks: sc.mediaMarks() | outcome.Paused, Cues: sc.Cues.With(v), Names: offer.Names}); late && sc.Peers[peer].Live && theirs == marked {
+		if marked := (outcome.Decree{Value: v, Marks: sc.mediaMarks() | outcome.Paused, Cues: sc.Cues, Names: offer.Names}); late && sc.Peers[peer].Live && theirs == marked {
 			offer = theirs
 		}
 	}

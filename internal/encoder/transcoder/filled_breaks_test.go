@@ -29,7 +29,7 @@ func TestALossOfSoundStartsNoBreakOfTheBackupsOwn(t *testing.T) {
 					t.Error("the slot has no pictures")
 				}
 				if !isShared {
-					if s.expectAired(`A+[^AB]A+`); len(s.listed) > 0 {
+					if s.expectAired("A+BA+"); len(s.listed) > 0 {
 						t.Errorf("these are listed: %v", s.listed)
 					}
 					return
@@ -45,8 +45,8 @@ func TestALossOfSoundStartsNoBreakOfTheBackupsOwn(t *testing.T) {
 	}
 }
 
-// The primary loses 0.12 s of sound, and then all its packets, among them its cue for a break that both inputs carry.
-func TestADropOutAfterALossOfSoundIsFilledWithItsBreak(t *testing.T) {
+// The primary loses 0.12 s of sound, and then all its packets, and the backup starts a break. That airs only if the drop-out ends in a failover.
+func TestADropOutAfterALossOfSoundIsFilled(t *testing.T) {
 	t.Parallel()
 	for _, lost := range []int{20, 38, 100} {
 		t.Run(fmt.Sprint(lost), func(t *testing.T) {
@@ -67,9 +67,24 @@ func TestADropOutAfterALossOfSoundIsFilledWithItsBreak(t *testing.T) {
 					t.Errorf("track %d of the slot is not complete", track)
 				}
 			}
-			if s.expectAired("A+B+A*"); len(s.listed) != 1 {
+			if s.expectAired("A+B+A*"); (len(s.listed) == 1) != (len(s.at[0].voter.Decision().Switches) > 0) {
 				t.Errorf("these are listed: %v", s.listed)
 			}
 		})
+	}
+}
+
+// The primary loses a few pictures early in a slot. Once it is whole again, the backup announces a break of its own for later in that slot.
+func TestALossOfPicturesStartsNoBreakOfTheBackupsOwn(t *testing.T) {
+	t.Parallel()
+	a, b := newPlayout(anchor.Primary), newPlayout(anchor.Backup)
+	s := newStory(t, withBackup, a, b)
+	s.play(5)
+	a.loses = 3
+	s.play(12)
+	s.announce(b, 12)
+	s.play(6 * perSlot)
+	if s.expectAired("A+BA+"); len(s.listed) > 0 {
+		t.Errorf("these are listed: %v", s.listed)
 	}
 }
