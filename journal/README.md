@@ -85,6 +85,7 @@ its figures are of that day too. The [manual](../README.md#manual) has today's p
 | [marking-pictures](marking-pictures.md) | Sites compare the timestamps of the same pictures, since timing cannot tell a restamped feed from a delayed one. | |
 | [cues-by-input](cues-by-input.md) | Encoders state every hearing of both inputs' cues, and stores choose by the input that has the slot. | |
 | [provenance](provenance.md) | A copy's input and offset are decided with its bytes, and a row is published with the tracks of only one. | Binding each store to one input in a slot |
+| [one-input-at-a-time](one-input-at-a-time.md) | Cues come from the active input alone, and a site with its own encoding declares its delay. | |
 | [outputs](outputs.md) | A long window is made from the folded history, a delay counts back from the agreed edge, and a blackout is read from the record. | A row for each slot; trusting the plan |
 | [best-copy](best-copy.md) | Encoders state evidence of their input. Stores send it ahead of their offers, and a site that loses keeps its offer for the winner's bytes. | |
 | [converting-feeds](converting-feeds.md) | The encoder converts to the declared format, and a second ffmpeg takes over in mid-slot at a change. | |

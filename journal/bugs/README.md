@@ -20,13 +20,11 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [early-lone-sources-gaps-are-late](early-lone-sources-gaps-are-late.md) | If an early source is fed at one site and stops, its gaps are listed late by its lead |
 | [early-return-under-one-id](early-return-under-one-id.md) | Under one event id, a return in a break's first second may be taken for the one before |
 | [emptied-full-store-lends-nothing](emptied-full-store-lends-nothing.md) | A store that has lost its state and cannot write lends nothing |
-| [filled-slot-starts-the-backups-break](filled-slot-starts-the-backups-break.md) | After a loss of packets, a break of the backup's own can run over the primary's programme |
 | [filtered-track-starts-a-live-period](filtered-track-starts-a-live-period.md) | A change of a track that an output leaves out starts a Period in its live MPD |
 | [first-loss-at-60-hz-seen-late](first-loss-at-60-hz-seen-late.md) | At 60 Hz, a loss just after the rate is first stated is seen one picture late |
 | [gap-after-a-skipped-slot-is-late](gap-after-a-skipped-slot-is-late.md) | Just after a store dies, a slot that both other sites' outside encoders skip is listed up to 4.6 s after its end |
 | [held-slot-of-two-inputs-loses-a-track](held-slot-of-two-inputs-loses-a-track.md) | After `recover` with a site down, a slot that two sites made from different inputs can lose a track |
 | [first-subtitles-after-a-silence](first-subtitles-after-a-silence.md) | The first subtitles after an outage are lost unless they come early |
-| [first-cue-lost-in-a-drop-out](first-cue-lost-in-a-drop-out.md) | The first break in an hour is missed if the active input loses all its cues in a drop-out |
 | [hlsjs-retries-a-gaps-parts](hlsjs-retries-a-gaps-parts.md) | hls.js stalls on the saved parts of a segment that is a gap |
 | [first-scene-cut-ends-a-request](first-scene-cut-ends-a-request.md) | A scene cut on an encoder's first boundary costs its first slot, if a request ends with it |
 | [hung-encoder-stalls-a-window](hung-encoder-stalls-a-window.md) | With one encoder hung and another site down, a short restart of the third encoder stalls live for a window |
@@ -85,6 +83,7 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [cue-after-its-slot-is-listed](cue-after-its-slot-is-listed.md) | A cue cannot change what a manifest has listed |
 | [dashjs-sticks-in-a-gap](dashjs-sticks-in-a-gap.md) | dash.js may never start if it joins in a gap |
 | [dead-pinned-input-stays](dead-pinned-input-stays.md) | A pinned input stays on air when it dies |
+| [first-cue-lost-in-a-drop-out](first-cue-lost-in-a-drop-out.md) | A cue that the active input loses at every site is lost, though the backup has it |
 | [forgotten-change-leaves-no-trace](forgotten-change-leaves-no-trace.md) | A confirmed change is lost if every node and archive that can be heard has forgotten it |
 | [guessed-hold-stalls-live](guessed-hold-stalls-live.md) | A recovery that does not know the source's time keeps live off for `max_source_skew` |
 | [hold-keeps-live-off-a-window](hold-keeps-live-off-a-window.md) | After a `recover` that has not heard every node, live stays off for up to a window |
@@ -272,6 +271,7 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [faulty-inputs-are-not-compared](faulty-inputs-are-not-compared.md) | If both inputs were faulty, the primary aired even when it lacked more tracks |
 | [faulty-primary-never-returns](faulty-primary-never-returns.md) | A primary that lacked one track never returned, though the backup lacked more |
 | [fill-lets-another-programme-air](fill-lets-another-programme-air.md) | Another programme aired while the right one lagged, if a third site had filled the slot from the backup |
+| [filled-slot-starts-the-backups-break](filled-slot-starts-the-backups-break.md) | After a loss of packets, a break of the backup's own can run over the primary's programme |
 | [filter-drops-captions](filter-drops-captions.md) | Captions vanished with the one track that declared them |
 | [filter-leaves-empty-manifests](filter-leaves-empty-manifests.md) | An output whose filter left nothing for now served a master with no variants, and empty Periods |
 | [filter-misses-encoders-language](filter-misses-encoders-language.md) | Language filters ignored the language of an init segment |

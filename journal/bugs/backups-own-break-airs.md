@@ -11,3 +11,5 @@ Until then it counts only if its own input fills the slot in which it is due. Th
 **Cost.** Inputs that do agree [lose their first break](first-cue-lost-in-a-drop-out.md) if all its cues fall in a drop-out, as they did in `1de96a6f`.
 
 **Tests.** `TestABackupsOwnFirstBreakDoesNotAirOverThePrimary` fails without the fix. It contradicted `TestBreaksThatBothInputsCarryAreThoseOfANaiveModelThroughDropOuts` in 2 of 30 seeds, so that is now marked for the first break.
+
+**Since replaced.** [Only the active input's cues count](../one-input-at-a-time.md) now.

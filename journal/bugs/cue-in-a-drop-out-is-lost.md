@@ -12,5 +12,7 @@ Outcomes already name the input, so nothing new is saved. A store proposes a slo
 
 **Cost.** A backup with breaks of its own could start one over the primary's pictures. So it does not stand in if any recent break was announced by only one input. At first, two inputs with no break in the past hour were taken to agree, which was [a bug](backups-own-break-airs.md).
 
-**Tests.** `TestBreaksThatBothInputsCarryAreThoseOfANaiveModelThroughDropOuts`, `TestTheBackupsCueCountsOnlyIfItsSlotIsDecidedWithTheBackup` and `TestTheBackupsCuesCountInASegmentThatItFillsWithNoSwitch` fail without the fix.
+**Tests.** `TestBreaksThatBothInputsCarryAreThoseOfANaiveModelThroughDropOuts`, `TestTheBackupsCueDoesNotCountInASlotThatItOnlyFills` and `TestOnlyThePrimarysCuesCountInASegmentThatTheBackupFillsWithNoSwitch` fail without the fix.
 `TestABackupWithBreaksOfItsOwnDoesNotSpeakForThePrimary` guards the other side.
+
+**Since replaced.** [Only the active input's cues count](../one-input-at-a-time.md) now. Those tests assert that.

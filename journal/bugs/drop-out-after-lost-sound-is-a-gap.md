@@ -8,4 +8,6 @@
 
 **Cost.** None was measured.
 
-**Test.** `TestADropOutAfterALossOfSoundIsFilledWithItsBreak`. On real processes, drop-outs of 0.8, 1.5 and 4 s were then filled, and their breaks listed.
+**Test.** `TestADropOutAfterALossOfSoundIsFilled`. On real processes, drop-outs of 0.8, 1.5 and 4 s were then filled, and their breaks listed.
+
+**Since replaced.** [Only the active input's cues count](../one-input-at-a-time.md) now.

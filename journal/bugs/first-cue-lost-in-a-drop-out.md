@@ -1,4 +1,4 @@
-# The first break in an hour is missed if the active input loses all its cues in a drop-out (open)
+# A cue that the active input loses at every site is lost
 
 **Found by** the model that [kept a backup's own break off the primary](backups-own-break-airs.md).
 
@@ -7,7 +7,6 @@ In one run the primary's twin was lost. In the other the break is the backup's o
 
 **What the product does.** It lists no break. Viewers then see what the feed itself has there, whereas a wrong break would cover the programme. A source that repeats its cues loses none.
 
-**Not built.** A later packet's continuity counter could show that the primary had lost a section. Stores would have to save that with the signal, which changes a stored format.
-A second reading, by another model, found that the two runs are alike only with no such packet. So this is no limit for a source that sends heartbeats.
+That holds for every cue, and not only an hour's first: [only the active input's count](../one-input-at-a-time.md). Agreement on earlier breaks does not show that the backup has none of its own.
 
-**Test.** `TestBreaksThatBothInputsCarryAreThoseOfANaiveModelThroughDropOuts` is marked for a missed break, until one cue has come through both inputs. `TestABackupsOwnFirstBreakDoesNotAirOverThePrimary` plays the other run.
+**Test.** `TestBreaksThatBothInputsCarryAreThoseOfANaiveModelThroughDropOuts` demands that the last of the primary's words which arrived is what counts. `TestABackupsOwnFirstBreakDoesNotAirOverThePrimary` plays the other run.

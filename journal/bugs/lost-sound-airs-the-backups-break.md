@@ -12,3 +12,5 @@ The primary lost 0.1 s of sound, and the backup had a break of its own due in th
 **Cost.** That slot lacks its sound, as it did in `1de96a6f`.
 
 **Test.** `TestALossOfSoundStartsNoBreakOfTheBackupsOwn` also checks that the slot is still filled if both inputs have the break.
+
+**Since replaced.** [Only the active input's cues count](../one-input-at-a-time.md) now.

@@ -31,7 +31,7 @@ type Scene struct {
 	OnStandby bool // the third site of a route streams from both its ends
 
 	Marks outcome.Marks // what the channel's plan adds to any decree that starts here, and a gap's SlateFormat
-	Cues  outcome.Cues // and the ad breaks that it adds
+	Cues  outcome.Cues  // and the ad breaks that it adds
 
 	Record   outcome.Digest  // the presentation record that such a decree names, if any
 	GapInit  outcome.Digest  // and the init segment, if it is a gap
