@@ -17,6 +17,8 @@ type controlCmd struct {
 	Status  controlStatusCmd  `cmd:"" help:"Show the control log's members and alarms."`
 	Import  controlImportCmd  `cmd:"" help:"Begin an upgraded cluster's control log without waiting for nodes that are down."`
 	Confirm controlConfirmCmd `cmd:"" help:"Confirm the plan after an upgrade or a recovery, so that archives delete by it again."`
+
+	ConfirmTime controlConfirmTimeCmd `cmd:"" help:"Have the cluster follow a step of its hosts' clocks."`
 }
 
 type controlConfirmCmd struct {

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"lockstep/internal/base/disk"
+	"lockstep/internal/media/timeline"
 	"lockstep/internal/node/controlnode"
 	"lockstep/internal/node/storenode"
 	"lockstep/internal/operator/importer"
@@ -59,7 +60,9 @@ func (f *nodeFlags) run(ctx context.Context, log *slog.Logger, role string, run 
 
 	running, stop := context.WithCancel(ctx)
 	defer stop()
-	control, err := controlnode.Start(running, controlnode.Options{File: f.Config, Role: role, Name: f.Name, Log: log, Reload: reload, Open: open, OwnAddresses: f.OwnAddresses})
+	control, err := controlnode.Start(running, controlnode.Options{
+		File: f.Config, Role: role, Name: f.Name, Log: log, Reload: reload, Open: open, OwnAddresses: f.OwnAddresses, Publish: timeline.GoBy,
+	})
 	if err == nil {
 		debug.FreeOSMemory() // reading a cluster file takes about fifty times its size
 		err = run(running, control)

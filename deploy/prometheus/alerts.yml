@@ -158,11 +158,11 @@ groups:
           summary: 'The wrapping key of a node at {{ $labels.place }} is missing or wrong.'
           channels: '{{ range printf "group by (channel) (lockstep_troubled_channel{trouble=%q})" "wrapping_key" | query | sortByLabel "channel" }}{{ .Labels.channel }} {{ end }}'
       - alert: LockstepClockDiffers
-        expr: lockstep_store_clock_off_seconds > 0
+        expr: lockstep_store_clock_off_seconds > 0 or lockstep_control_clock_step_seconds > 0
         for: 1m
         labels: {severity: warn}
         annotations:
-          summary: 'A clock at {{ $labels.place }} is {{ $value | humanizeDuration }} from those of the other sites.'
+          summary: 'A clock at {{ $labels.place }} is {{ $value | humanizeDuration }} from the cluster''s time.'
       - alert: LockstepBadInput
         expr: sum by (job, place) (lockstep_store_channels_outranked) > 0
         for: 30s

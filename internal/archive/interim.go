@@ -13,6 +13,7 @@ import (
 	"lockstep/internal/archive/record"
 	"lockstep/internal/archive/upgrade"
 	"lockstep/internal/control/catalog"
+	"lockstep/internal/media/timeline"
 	"lockstep/internal/plan/config"
 	"lockstep/internal/transport/mtls"
 )
@@ -58,7 +59,7 @@ func (d *channelWorker) interimTerms() catalog.Terms {
 		return catalog.Terms{}
 	}
 	region, _ := regionOf(d.config.Current(), d.packager)
-	present := min(catalog.At(time.Now()), catalog.Time(d.newest.Load()))
+	present := min(catalog.At(timeline.Now().Proven()), catalog.Time(d.newest.Load()))
 	return record.Interim(d.grid(d.channel.Load()), region, present, *mark)
 }
 

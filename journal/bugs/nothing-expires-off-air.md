@@ -6,6 +6,6 @@
 
 **Fix.** Once every channel that has started is archived, two packagers' clocks and the leader's move it.
 
-**Cost.** Three clocks that are wrong together could delete early.
+**Cost.** Three clocks that were wrong together could delete early, until nodes [counted time themselves](../steady-time.md).
 
 **Test.** `TestRecordingsExpireWithNothingOnAirButNotByOneClock`.

@@ -52,7 +52,7 @@ func (e *encoderNode) boot() {
 	})
 	e.every(synthetic.TickEvery, func() {
 		e.core.Tick(e.instant())
-		if _, err := saved.Work(e.instant().Wall, nil); err != nil {
+		if _, err := saved.Work(e.instant().Proven(), nil); err != nil {
 			e.tracef("%s cannot save its backlog: %v", e.name, err)
 		}
 	})

@@ -40,13 +40,19 @@ type process struct {
 	connections map[*process]*connection
 
 	wallError time.Duration
+	steady    timeline.Steady
 	clock     oscillator
 	bornAt    time.Duration // its reading at this start
 	slewing   bool
 }
 
 func (p *process) instant() timeline.Instant {
-	return timeline.Instant{Mono: p.mono(), Wall: p.began.Add(p.now + p.wallError)}
+	now := p.hostClocks()
+	if p.steadyTime {
+		now = p.steady.Read(now)
+	}
+	now.Mono = p.mono()
+	return now
 }
 
 func (p *process) running() bool { return p.up && p.pauses == 0 }

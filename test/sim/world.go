@@ -73,6 +73,7 @@ type world struct {
 	prints    map[*config.Channel]uint64 // see fingerprint
 
 	oneLane       bool   // a store does all its work in the order in which it came
+	steadyTime    bool   // see keepSteadyTime
 	hadClockFault bool   // a clock has been stepped or slewed, or the source has jumped
 	onTime        bool   // a scene demands promise 5, whatever the sites' health
 	promptViewers bool   // a scene demands that no viewer waits for a slot which is still undecided

@@ -166,7 +166,7 @@ func (r *Recorder) leap(ctx context.Context, ch *config.Channel, from, lowWaterm
 func (r *Recorder) followOthers(ctx context.Context, ch *config.Channel, from timeline.Slot) (more bool, err error) {
 	w := r.writer
 	patience := r.wait + ch.Segment.Times(ch.Slots(2*w.Span)) + minPatience
-	over := min(ch.SlotAt(time.Now().Add(-patience)), ch.End)
+	over := min(ch.SlotAt(timeline.Now().Proven().Add(-patience)), ch.End)
 	if over < object.SpanEnd(ch, w.Span, from, 1) || r.askedAt != 0 && timeline.Mono()-r.askedAt < patience {
 		return false, nil
 	}

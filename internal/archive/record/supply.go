@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"sync/atomic"
-	"time"
 
 	"lockstep/internal/archive/blob"
 	"lockstep/internal/archive/object"
@@ -86,7 +85,7 @@ func (s *supply) fetch(ctx context.Context, stored *storeCopy, copied *regionCop
 	case err == nil:
 		s.Stats.CopiedBytes.Add(uint64(len(b)))
 		if storeErr != nil {
-			s.storesSilent.Store(s.ch.Name, s.ch.SlotAt(time.Now()))
+			s.storesSilent.Store(s.ch.Name, s.ch.SlotAt(timeline.Now().Wall))
 		}
 		return b, nil
 	case errors.Is(err, object.ErrTakenDown):

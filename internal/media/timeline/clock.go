@@ -54,6 +54,14 @@ func (c *Clock) Now(at Instant) time.Duration {
 	return at.Wall.Sub(c.Epoch) + c.Offset
 }
 
+// Proven is Now, but without a timestamp it counts only time that has certainly passed.
+func (c *Clock) Proven(at Instant) time.Duration {
+	if c.anchored {
+		return c.Now(at)
+	}
+	return c.Now(at) - at.Unproven
+}
+
 // Follow judges a timestamp that has just arrived, and follows it if it is the newest credible one.
 // It keeps no run: every timestamp in doubt is StartsRun.
 func (c *Clock) Follow(at Instant, t time.Duration) Verdict {

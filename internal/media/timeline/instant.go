@@ -2,25 +2,43 @@ package timeline
 
 import (
 	"context"
+	"sync/atomic"
 	"time"
 )
 
 // Instant is one reading of a host's two clocks. State machines are handed one with every event.
 type Instant struct {
 	Mono time.Duration // since the process started, with any suspend of the host; never steps
-	Wall time.Time     // may be wrong, and may step
+	Wall time.Time     // the time of day; in a node it is its Steady's, which steps only on evidence
+	// Unproven is how much of Wall may not have passed yet. See Proven.
+	Unproven time.Duration
 }
+
+// Proven returns the time that has passed by every account. Whatever is given up or deleted for want of input goes by this.
+func (i Instant) Proven() time.Time { return i.Wall.Add(-i.Unproven) }
 
 var (
 	started = time.Now()
 	slept   = sleeps{ask: hostSlept}
+	steady  atomic.Pointer[Steady]
 )
 
 // Mono reads this process's monotonic clock.
-func Mono() time.Duration { return Now().Mono }
+func Mono() time.Duration { return Host().Mono }
 
-// Now reads this host's clocks.
+// Now reads this process's time. That is the host's, unless the process is a node, which has called GoBy.
 func Now() Instant {
+	if s := steady.Load(); s != nil {
+		return s.Read(Host())
+	}
+	return Host()
+}
+
+// GoBy has Now go by a Steady.
+func GoBy(s Steady) { steady.Store(&s) }
+
+// Host reads this host's clocks, which may be wrong, and may step.
+func Host() Instant {
 	t := time.Now()
 	wall := time.Duration(t.UnixNano() - started.UnixNano())
 	return Instant{Mono: slept.including(t.Sub(started), wall), Wall: t.Round(0)}

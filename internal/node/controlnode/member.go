@@ -177,7 +177,7 @@ func (m *member) lead(ctx context.Context) error {
 	if leads {
 		problems = append(problems, m.api.NoteBlackoutStarts(ctx, agreed), m.api.OpenGate(ctx, m.Log))
 	}
-	if leads && time.Since(m.archived) > api.ArchiveEvery {
+	if leads && m.node.time.now().Unproven == 0 && time.Since(m.archived) > api.ArchiveEvery {
 		m.archived = time.Now()
 		problems = append(problems, m.api.ArchiveEnded(ctx), m.api.TidyAssignments(ctx))
 	}
@@ -200,7 +200,7 @@ func (m *member) due(leads bool) (commands []catalog.Command) {
 	}
 	m.tally.Retention, m.tally.Editions, m.tally.Excused = m.node.known().Retention, editions, excused
 	active, _ := m.state.Tagged(state.ActiveTag)
-	now := m.Now()
+	now := m.Now().Add(-m.node.time.now().Unproven)
 	m.tally.Idle = !slices.ContainsFunc(active, func(ch *state.Channel) bool { return ch.Start.Before(now) })
 	m.tally.TakesRestored = takesRestored
 	packagers := map[string][]string{}

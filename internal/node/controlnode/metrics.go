@@ -28,6 +28,7 @@ func (s Status) Collect(m monitor.Samples) {
 	m.Gauge("quorum", "1 while this store is a control member that is in touch with a quorum.", monitor.One(s.Quorum))
 	m.Gauge("member_troubled", "1 while this store's control member does not vote, is behind, or has trouble with its disk.", monitor.One(troubled))
 	m.Gauge("forks", "Nodes that were found to have changes which the control log has lost.", float64(forks))
+	m.Gauge("clock_step_seconds", "How far the host's clock is from this store's time, which does not follow it. 0 while they agree.", s.Time.Step.Abs().Seconds())
 	unmended := 0
 	for _, shortage := range s.Mending.Shortages {
 		unmended += shortage.Channels

@@ -55,9 +55,12 @@ type Options struct {
 	// Open, which may be nil, is called once File has been read, and before anything is written.
 	Open func(host *config.Cluster, creds *pki.Credentials) (Predecessor, error)
 
+	// Publish, which may be nil, is given the node's time whenever that is counted anew. See timeline.GoBy.
+	Publish func(timeline.Steady)
+
 	// For tests.
 	SnapshotAfter uint64
-	Now           func() time.Time // the host's clock
+	Now           func() time.Time // the node's time
 }
 
 // Node is one node's part in Control. It is safe for concurrent use.
@@ -68,6 +71,7 @@ type Node struct {
 	before      Predecessor // may be nil
 	importWaits atomic.Pointer[error]
 	follower    *follower.Follower
+	time        *timekeeper
 	asked       asked   // only by Later
 	member      *member // nil unless it is a store
 	handler     http.Handler
@@ -106,6 +110,9 @@ func Start(ctx context.Context, o Options) (*Node, error) {
 	}
 	n.running.Go(func() { n.follower.Run(ctx, n) })
 	n.running.Go(func() { n.keepReadingFile(ctx) })
+	timeCompared := make(chan struct{})
+	n.running.Go(func() { n.keepTime(ctx, timeCompared) })
+	n.running.Go(func() { n.time.keepSaving(ctx) })
 	if n.before != nil {
 		n.running.Go(func() { n.awaitImport(ctx) })
 	}
@@ -133,6 +140,9 @@ func Start(ctx context.Context, o Options) (*Node, error) {
 	for deadline := time.Now().Add(catchUpWithin); o.Role == "packager" && !n.follower.Status().Current && time.Now().Before(deadline); {
 		time.Sleep(catchUpWithin / 50)
 	}
+	if o.Role == "encoder" { // it expires its spool, and takes up its feeds, as soon as it starts
+		<-timeCompared
+	}
 	n.recallWithdrawals(ctx)
 	n.noteStanding()
 	n.running.Go(func() { timeline.Every(ctx, choresEvery, n.noteStanding) })
@@ -141,9 +151,6 @@ func Start(ctx context.Context, o Options) (*Node, error) {
 }
 
 func open(o Options) (n *Node, err error) {
-	if o.Now == nil {
-		o.Now = time.Now
-	}
 	n = &Node{Options: o, planned: make(chan struct{})}
 	n.share.OwnAddresses = o.OwnAddresses
 	host, err := n.readFile()
@@ -164,6 +171,10 @@ func open(o Options) (n *Node, err error) {
 		if err != nil {
 			return nil, err
 		}
+	}
+	n.time = newTimekeeper(timeline.Host, o.Publish, n.self.Data)
+	if n.Now == nil {
+		n.Now = func() time.Time { return n.time.now().Wall }
 	}
 	if o.Role == "store" {
 		n.member, err = newMember(n)

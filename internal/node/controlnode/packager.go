@@ -22,7 +22,7 @@ const callTimeout = time.Second
 func (n *Node) Tell(ctx context.Context, p catalog.Progress) {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
-	p.Clock = catalog.At(time.Now())
+	p.Clock = catalog.At(n.time.now().Proven())
 	var telling sync.WaitGroup
 	for _, member := range MembersOf(n.known()) {
 		telling.Go(func() { _ = raftlog.CallJSON(ctx, n.client, member, progressPath, p, &struct{}{}) }) // the next may get through

@@ -49,13 +49,14 @@ type Status struct {
 	AwaitsImport bool              `json:"awaits_import,omitempty"`
 	ImportWaits  string            `json:"import_waits,omitempty"` // why, at the member that is to make it
 	Quorum       bool              `json:"quorum,omitempty"`       // its member is in touch with one
+	Time         TimeStatus        `json:"time,omitzero"`
 	Mending      Mending           `json:"mending,omitzero"`
 	Unmoved      map[string]string `json:"unmoved,omitempty"` // at the leader: why a drained or failed node keeps channels, by node
 }
 
 // Status describes the node's share, and its member if it is a store.
 func (n *Node) Status() Status {
-	s := Status{Share: n.follower.Status(), AwaitsImport: n.AwaitsImport()}
+	s := Status{Share: n.follower.Status(), AwaitsImport: n.AwaitsImport(), Time: n.time.status()}
 	waits := n.importWaits.Load()
 	if s.AwaitsImport && waits != nil && *waits != nil {
 		s.ImportWaits = (*waits).Error()
@@ -93,6 +94,8 @@ func (n *Node) routes() http.Handler {
 		return mux
 	}
 	mux.Handle(api.Path, m.onlyAtMember(m.api))
+	allow("GET "+TimePath, n.serveTime, anyNode...)
+	allow("POST "+TimePath, n.serveTimeConfirmation, pki.Admin)
 	allow(raftlog.Prefix, m.Handler().ServeHTTP, pki.Store)
 	allow("POST "+follower.Path, m.serveFollower, anyNode...)
 	allow("POST "+raftlog.WitnessPath, func(w http.ResponseWriter, r *http.Request) { m.ServeWitness(w, r, pki.Peer(r).Name) }, pki.Packager)
@@ -164,6 +167,7 @@ func (m *member) serveProgress(w http.ResponseWriter, r *http.Request) {
 	}
 	p.Packager = pki.Peer(r).Name // the tally checks its region by the plan, since a certificate may have the region's old name
 	m.hear(p)
+	m.node.time.hearDecided(p.Newest.UTC(), m.node.known().MaxSourceSkew)
 	mtls.Reply(w, struct{}{})
 }
 

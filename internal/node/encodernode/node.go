@@ -172,8 +172,7 @@ func (n *node) receive(ctx context.Context, conn *net.UDPConn) error {
 		if err != nil {
 			n.core.Unreadable(err)
 		}
-		now := timeline.Now()
-		n.core.Receive(frames, waited(stamp[:stampSize], now.Wall), now)
+		n.core.Receive(frames, waited(stamp[:stampSize], time.Now()), timeline.Now()) // the kernel stamps by the host's clock
 		n.mu.Unlock()
 	}
 }

@@ -64,7 +64,7 @@ func startSpool(ctx context.Context, data string, live *config.Live, log *slog.L
 	complaints := monitor.NewComplaints(log)
 	work := func() {
 		for more := true; more; {
-			if more, err = s.Work(time.Now(), live.Takedowns()); err != nil {
+			if more, err = s.Work(timeline.Now().Proven(), live.Takedowns()); err != nil {
 				complaints.Add(onlyInMemory, "folder", path, "cause", err)
 				return
 			}

@@ -24,7 +24,7 @@ func (n *node) newLookups() *lookup.Cache {
 			if err != nil {
 				return nil, err
 			}
-			if mayBeArchived(ch, current, time.Now().Add(-n.config.Current().Retention)) {
+			if mayBeArchived(ch, current, timeline.Now().Wall.Add(-n.config.Current().Retention)) {
 				n.takeRecordedEnd(ctx, ch)
 			}
 			return ch, nil

@@ -1,14 +1,13 @@
 package storenode
 
 import (
-	"time"
-
 	"lockstep/internal/base/monitor"
 	plandraft "lockstep/internal/control/draft"
+	"lockstep/internal/media/timeline"
 )
 
 func (n *node) sampleBlackouts(m monitor.Samples, troubles monitor.Troubles) {
-	now := time.Now()
+	now := timeline.Now().Wall
 	for _, ch := range n.config.Current().Channels {
 		troubles.Note("blackout_late", ch.Name, len(plandraft.LateBlackouts(ch, now)) > 0)
 	}

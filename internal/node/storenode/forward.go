@@ -111,7 +111,7 @@ func (n *node) destinationOf(ctx context.Context, name string) (to forwarding, e
 		}
 		return to, err
 	}
-	return forwarding{c.Store(c.Tenures(site, ch).At(ch.SlotFrom(time.Now())).Store), name, ch.AssignedAtOnce(site)}, nil
+	return forwarding{c.Store(c.Tenures(site, ch).At(ch.SlotFrom(timeline.Now().Wall)).Store), name, ch.AssignedAtOnce(site)}, nil
 }
 
 // forwarded answers an upload that is for another store, and reports whether it was one.

@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"lockstep/internal/media/timeline"
 	"lockstep/internal/plan/config"
 	"lockstep/internal/protocol/wire"
 	"lockstep/internal/store"
@@ -69,7 +70,7 @@ func (l *lineup) storeToAsk(ch *config.Channel, now time.Time) (config.Store, bo
 
 // AskForRun returns nil if there is no answer. The run's filler is then judged as after a lost styp.
 func (h ingestHost) AskForRun(ref store.Ref, run string) []byte {
-	owner, asks := h.lineup.Load().storeToAsk(ref.Channel, time.Now())
+	owner, asks := h.lineup.Load().storeToAsk(ref.Channel, timeline.Now().Wall)
 	if !asks {
 		return nil
 	}

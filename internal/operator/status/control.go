@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"time"
 
 	"lockstep/internal/node/controlnode"
 	"lockstep/internal/plan/config"
@@ -65,6 +66,10 @@ func controlOf(c *config.Cluster, got answers) (control Control) {
 func (n *Node) checkControl(said *controlnode.Status, control Control) {
 	switch {
 	case said == nil:
+	case said.Time.Booted:
+		n.worsen(Degraded, "cannot tell how long its host was off, so channels with no input wait; if the clocks are right, run `lockstep control confirm-time`")
+	case said.Time.Step != 0:
+		n.worsen(Degraded, "does not follow its host's clock, which is off by %v; set that right, or if it is, run `lockstep control confirm-time`", said.Time.Step.Round(time.Second))
 	case said.MemberTrouble() != "":
 		n.worsen(Degraded, "its control member takes no part: %s", said.Member.Trouble)
 	case control.Voting == nil:

@@ -9,10 +9,10 @@ import (
 	"lockstep/internal/store/policy"
 )
 
-// Now returns the source's time, as this site sees it.
-func (ch *Channel) Now() time.Duration { return ch.Source.Now(ch.Clock.Now) }
+// Now returns the source's time, as this site sees it. Deadlines, ends and retention all go by it.
+func (ch *Channel) Now() time.Duration { return ch.Source.Proven(ch.Clock.Now) }
 
-// HostNow returns the same by this host's clock.
+// HostNow returns the same by this node's time of day.
 func (ch *Channel) HostNow() time.Duration { return ch.Clock.Now.Wall.Sub(ch.Cfg.Epoch) }
 
 // SlotAt returns the slot that has that time of the source.

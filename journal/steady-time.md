@@ -1,0 +1,49 @@
+# Nodes count time themselves, and follow a step of the clocks only on evidence
+
+## The problem
+
+A model-run test stepped the clocks of a real cluster's processes. Two stores that were an hour ahead for 3 s decided all 900 slots of a booked match as gaps, and ended it.
+With the stores and packagers 30 days ahead for 30 s and nothing on air, a recording that was a minute old and to be kept for a week was deleted.
+
+Both had one cause. With no input, a store's time was its host's clock, and the deletion mark went by "two packagers' clocks and the leader's". Those are not independent: hosts share a time server.
+The same reading also dated notices, the archiving of ended channels, stores' retention, the encoders' spool, and which booking gets a shared input.
+
+## Options
+
+- **Limit the rate in the two places that failed.** It leaves the other readers, and each needs its own answer to a restart. Not built.
+- **Tolerate a step up to `max_source_skew`.** A step of 90 s still ends a short match. Not built.
+- **Take a source's timestamps as evidence for a step.** The simulated source and outside encoders read the same time server, and a feed is anchored by the hosts' clocks. So it is evidence only after a boot, when nothing better exists.
+- **One time for each node, below every reader.** Chosen. `timeline.Now` returns it, so the cores did not change, but for one line.
+
+## The design
+
+`timeline.Steady` counts on by the monotonic clock. A difference from the host's clock of up to 10 s is made up at 1%, which covers leap seconds and ordinary corrections. A larger one is not followed.
+
+| What happens | What the node does |
+|---|---|
+| Its clock steps, and a control member's counted time agrees with the new reading | Follows at once. The step was a correction. |
+| Its clock steps, and no member's time agrees | Goes on counting, and says so in `status`. `lockstep control confirm-time` has it follow. |
+| It restarts on the same boot | Goes on from the time in its folder, by `CLOCK_BOOTTIME`. Nothing is unknown. |
+| It is new | Takes a member's agreed time. The members of a new cluster agree with each other. |
+| Its host has booted | Takes a member's agreed time. If all have booted, only the saved time and its own uptime are *proven*. Input is placed by the host's clock, but gaps for want of input, ends and deletions go by the proven time, until a decided slot or an admin bears the clock out. |
+
+While a host's clock is behind the counted time, the proven time is the host's. A cluster that began ahead and was then corrected therefore gives nothing more up early.
+
+## What is left
+
+Two runs look alike to every node: all control members' hosts were off for an hour; and they booted at once, with clocks an hour ahead. If a source then sends, with timestamps by the same clock or with none of the day's, the first run must air it at the hosts' time.
+So the second does too, and skips that hour. That is a limit in docs/promises.md. A new cluster likewise has only its hosts' clocks.
+
+## Numbers
+
+| | Before | After |
+|---|---|---|
+| Real processes: two stores an hour ahead for 15 s, 14 s into the match | Ended, with only gaps | 6 segments of media, no gap |
+| Simulator: 4 steps, on 2 or all hosts, running, restarted or booted | The one story tried loses the match | 24 of 24 keep it |
+
+A wrong guess: the first simulated story passed without the fix, since its source told the match's time before the start. The source is now silent during the step, and `TestCoresThatGoByTheirHostsClocksLoseTheMatch` holds that the story has teeth.
+
+## Cost
+
+About 400 more lines, and no rule deleted: the fact that was missing, how much time has passed, had no place before. There is no new wait on the media path. An encoder asks the members once before it starts, for at most 1 s, unless it has its own saved time.
+A node writes 100 bytes a minute, and calls the members only while its time is in doubt.
