@@ -85,7 +85,8 @@ func TestUnderALongerRetentionAnArchiveGetsBackWhatItExpiredBeforeItVouchesForIt
 func TestUnderANewHoldAnArchiveGetsBackWhatItExpiredBeforeItVouchesForIt(t *testing.T) {
 	for _, retention := range []time.Duration{testRetention, testRetention + 2*spanTime} {
 		inWorld(t, func(w *world) {
-			w.keep = true // for want of a region that is down
+			w.onlyRegions(1)
+			w.keep = true
 			w.region("a").Archive.Retention = testRetention
 			w.endAfter(24)
 			w.start(w.owner("a"))

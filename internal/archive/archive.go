@@ -85,7 +85,7 @@ type Archive struct {
 	log        *slog.Logger
 	complaints *monitor.Complaints
 	open       func(config.Archive) (blob.Store, error)
-	mounts     func() []string
+	mounts     func() map[string]mount
 	confirmed  func() bool // the share of the plan is up to date
 
 	others  atomic.Pointer[reader.Set]

@@ -135,7 +135,7 @@ func (t *session) visit(ctx context.Context, ch *config.Channel, rules *catalog.
 	return schedule.Visit{
 		Serial: status.Report.Terms.Serial, CaughtUp: status.CaughtUp, Present: grid.Times(status.Present),
 		Unowed: len(worker.Unowed(grid, duty, status.Whole)) > 0, RegionCaughtUp: log.rules.Regions[t.region.Name].CaughtUp,
-		Filling: more || len(status.Missing) > 0, ExpiryWaits: status.ExpiryWaits,
+		Filling: more || len(status.Missing) > 0, ExpiryWaits: status.ExpiryWaits, KeptFor: status.KeptFor,
 		Obstacle: cmp.Or(err, status.Obstacle, scrubErr, lateErr, regainErr, findings.Disagreement),
 		Hole:     cmp.Or(t.describeLoss(ch, status), findings.LostInit, describeLateLoss(lostLate.Intersect(owed))),
 	}

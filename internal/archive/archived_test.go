@@ -29,6 +29,7 @@ func (w *world) archive(ch *config.Channel) {
 
 func TestAnArchivedChannelExpiresButForItsHolds(t *testing.T) {
 	inWorld(t, func(w *world) {
+		w.onlyRegions(2)
 		w.region("a").Archive.Retention = 20 * spanTime
 		w.recordAndArchive("a1", "b1")
 		held := *w.ch

@@ -58,7 +58,9 @@ func TestWithoutTheLogAllButExpiryGoesOnAndThenAFullArchiveDeletes(t *testing.T)
 		takedown := config.Takedown{Channel: w.ch.Name, From: w.spanAt(1), To: w.spanAt(1) + 2}
 		lateKey := func(n timeline.Slot) string { return object.LateCopies.Key(w.ch, 0, n) }
 		held, gone := lateKey(w.spanAt(7)), []string{lateKey(w.spanAt(6)), lateKey(takedown.From)}
-		w.restore("a", map[string]string{held: "late", gone[0]: "late", gone[1]: "late"})
+		for _, region := range []string{"a", "b", "c"} {
+			w.restore(region, map[string]string{held: "late", gone[0]: "late", gone[1]: "late"})
+		}
 		a.config.TakeDown(takedown)
 		w.run(spanTime)
 		if err := w.holds(w.reader("a"), 0, takedown.From); !errors.Is(err, object.ErrTakenDown) {

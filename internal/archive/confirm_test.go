@@ -13,6 +13,7 @@ import (
 
 func TestConfirmingOneChannelsRetentionEndsNoOthersNotice(t *testing.T) {
 	inWorld(t, func(w *world) {
+		w.onlyRegions(2)
 		confirm := func(ch *config.Channel) {
 			w.confirm("a", ch.Name)
 			w.run(4 * spanTime)

@@ -184,6 +184,7 @@ func TestVerifyAndRepairKnowLateCopies(t *testing.T) {
 
 func TestRetentionDeletesTheLateCopiesThatAreNotHeld(t *testing.T) {
 	inWorld(t, func(w *world) {
+		w.onlyRegions(2)
 		w.region("a").Archive.Retention = 20 * spanTime
 		w.ch.Holds = []config.Hold{w.holdOver(w.spanAt(3)+1, w.spanAt(3)+2)}
 		slots := w.withLateCopies("a1", "b1")

@@ -6,6 +6,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/prometheus/procfs"
+
 	"lockstep/internal/plan/config"
 )
 
@@ -54,25 +56,39 @@ func TestNeitherOfARegionsTwoArchivesCountsUntilItsPackagersAgree(t *testing.T) 
 }
 
 func TestAFolderThatHasLostItsMountIsNotRefilled(t *testing.T) {
-	inWorld(t, func(w *world) {
-		w.endAfter(4)
-		w.region("a").Packagers[0].Data = w.t.TempDir()
-		dir := w.region("a").Archive.Dir
-		w.mounted = []string{"/", dir}
-		w.start("b1", "a1")
-		w.run(7 * spanTime)
-		w.stop("a1")
-		w.must(os.RemoveAll(dir))
-		w.locked(func() { w.mounted = []string{"/"} })
-		p := w.start("a1")
-		w.run(7 * spanTime)
-		if written, _ := os.ReadDir(dir); len(written) > 0 || !strings.Contains(p.Status().Problem, "nothing is mounted on "+dir) {
-			t.Errorf("it has written %v, and says %+v", written, p.Status())
-		}
-		w.locked(func() { w.mounted = []string{"/", dir} }) // a new disk
-		w.run(7 * spanTime)
-		w.expectWhole("a", "b")
-	})
+	type table = []*procfs.MountInfo
+	for name, isBound := range map[string]bool{"plainly": false, "bound onto itself": true} {
+		t.Run(name, func(t *testing.T) {
+			inWorld(t, func(w *world) {
+				w.endAfter(4)
+				w.region("a").Packagers[0].Data = w.t.TempDir()
+				w.region("a").Archive.Dir += " of matches"
+				dir := w.region("a").Archive.Dir
+				on := func(source, root string) *procfs.MountInfo {
+					return &procfs.MountInfo{MountPoint: strings.ReplaceAll(dir, " ", `\040`), FSType: "ext4", Source: source, Root: root}
+				}
+				system := &procfs.MountInfo{MountPoint: "/", FSType: "ext4", Source: "/dev/sda", Root: "/"}
+				with, without := table{system, on("/dev/sdb", "/")}, table{system}
+				if isBound {
+					with, without = append(with, on("/dev/sdb", "/")), append(without, on("/dev/sda", dir))
+				}
+				w.mounted = with
+				w.start("b1", "a1")
+				w.run(7 * spanTime)
+				w.stop("a1")
+				w.must(os.RemoveAll(dir))
+				w.locked(func() { w.mounted = without })
+				p := w.start("a1")
+				w.run(7 * spanTime)
+				if written, _ := os.ReadDir(dir); len(written) > 0 || !strings.Contains(p.Status().Problem, "mount the archive") {
+					t.Errorf("it has written %v, and says %+v", written, p.Status())
+				}
+				w.locked(func() { w.mounted = table{system, on("/dev/sdc", "/")} }) // a new disk
+				w.run(7 * spanTime)
+				w.expectWhole("a", "b")
+			})
+		})
+	}
 }
 
 func TestAMovedArchiveGetsWhatOnlyItsOldPlaceHas(t *testing.T) {

@@ -38,6 +38,7 @@ func (w *world) safeguard(name string, on bool) {
 
 // recordUnder has a1 record the whole channel under a safeguard, and returns a backup from before that was added.
 func (w *world) recordUnder(safeguard string, beside ...string) (backup string) {
+	w.onlyRegions(1 + len(beside))
 	w.region("a").Archive.Retention, w.region("a").Packagers[0].Data = testRetention, w.t.TempDir()
 	w.endAfter(3)
 	w.start(append(beside, "a1")...)
@@ -175,6 +176,9 @@ func TestANoticeOutlastsItsArchive(t *testing.T) {
 					w.runBesideAnotherChannel(10)
 					if _, err := os.Stat(w.path("a", w.trackKey(0, 1))); err != nil {
 						w.t.Errorf("what was restored was deleted: %v", err)
+					}
+					if c.witness {
+						w.start("b1") // which keeps it longer, and must be seen to have it
 					}
 					w.confirmRetention("a")
 					w.runBesideAnotherChannel(4)

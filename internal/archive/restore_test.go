@@ -103,9 +103,10 @@ func restoreLate(t *testing.T, missed bool) {
 	inWorld(t, func(w *world) {
 		w.region("b").Archive.Retention = testRetention
 		w.endAfter(14)
-		w.start("a1", "b1")
+		w.start("a1", "b1", "c1")
 		w.run(16 * spanTime)
-		w.stop("a1")
+		w.stop("a1", "c1")
+		w.must(os.RemoveAll(w.path("c", "")))
 		backup := w.files("a")
 		w.must(os.RemoveAll(w.path("a", "")))
 		if !missed {

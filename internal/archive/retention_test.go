@@ -59,6 +59,33 @@ func TestRetentionDeletesOldSpansAndRetriesAcrossARestart(t *testing.T) {
 	})
 }
 
+func TestNoRegionDeletesWhatOneThatKeepsLongerHasMissed(t *testing.T) {
+	for name, isArchived := range map[string]bool{"on air": false, "archived": true} {
+		t.Run(name, func(t *testing.T) {
+			inWorld(t, func(w *world) {
+				w.region("b").Archive.Retention, w.region("c").Archive.Retention = testRetention, testRetention
+				w.endAfter(4)
+				if isArchived {
+					w.recordAndArchive("b1", "c1")
+				} else {
+					w.start("b1", "c1")
+					w.run(6 * spanTime)
+				}
+				w.locked(func() { w.lost = w.ch.End }) // the stores have freed it
+				w.runBesideAnotherChannel(30)
+				if status := w.packagers["b1"].Status(); status.KeptFor != "a" {
+					t.Errorf("the region does not say why it keeps so much: %+v", status)
+				}
+				w.start("a1")
+				w.runBesideAnotherChannel(int(15 * time.Minute / spanTime))
+				w.expectWhole("a")
+				w.expectKept("b", w.ch.First, w.spanAt(3), false)
+				w.expectKept("c", w.ch.First, w.spanAt(3), false)
+			})
+		})
+	}
+}
+
 func TestWhatEveryRegionHasDeletedIsExpiredAndANewRegionStartsAfterIt(t *testing.T) {
 	inWorld(t, func(w *world) {
 		addC := w.leaveOutC()
@@ -98,6 +125,7 @@ func TestARegionDoesNotCopyWhatItsRetentionWouldDelete(t *testing.T) {
 
 func TestAClockThatJumpsAheadDeletesNothingEarly(t *testing.T) {
 	inWorld(t, func(w *world) {
+		w.onlyRegions(1)
 		w.region("a").Archive.Retention = testRetention
 		w.endAfter(4)
 		w.start("a1")
@@ -108,6 +136,7 @@ func TestAClockThatJumpsAheadDeletesNothingEarly(t *testing.T) {
 
 func TestAnEndedChannelLosesItsMediaAndIsNotRecordedAgain(t *testing.T) {
 	inWorld(t, func(w *world) {
+		w.onlyRegions(1)
 		w.region("a").Archive.Retention = testRetention
 		w.endAfter(4)
 		p := w.start("a1")
@@ -129,6 +158,7 @@ func TestAnEndedChannelLosesItsMediaAndIsNotRecordedAgain(t *testing.T) {
 func TestAShorterRetentionWaitsADayOrForAnOperator(t *testing.T) {
 	for _, confirms := range []bool{false, true} {
 		inWorld(t, func(w *world) {
+			w.onlyRegions(1)
 			w.endAfter(12)
 			w.region("a").Archive.Retention = 720 * time.Hour
 			w.start("a1")
@@ -186,6 +216,7 @@ func TestRetentionDeletesObjectsThatHaveNoIndex(t *testing.T) {
 
 func TestRetentionMakesRoomOnADiskThatTakesNotEvenItsMark(t *testing.T) {
 	inWorld(t, func(w *world) {
+		w.onlyRegions(1)
 		w.region("a").Archive.Retention = testRetention
 		w.start("a1")
 		w.run(5 * spanTime)
@@ -210,6 +241,7 @@ func TestRetentionMakesRoomOnADiskThatTakesNotEvenItsMark(t *testing.T) {
 
 func TestAnEndedChannelsLastSpanStaysDeletedThoughTheStoresHaveIt(t *testing.T) {
 	inWorld(t, func(w *world) {
+		w.onlyRegions(1)
 		w.keep, w.region("a").Archive.Retention = true, testRetention
 		w.endAfter(2)
 		p := w.start("a1")
@@ -233,6 +265,7 @@ func TestAnEndedChannelsLastSpanStaysDeletedThoughTheStoresHaveIt(t *testing.T) 
 
 func TestAPackagerWithNothingOnAirTakesTheTimeFromTheLog(t *testing.T) {
 	inWorld(t, func(w *world) {
+		w.onlyRegions(2)
 		w.keep, w.region("a").Archive.Retention = true, testRetention
 		w.endAfter(2)
 		w.start("a1")
@@ -241,7 +274,7 @@ func TestAPackagerWithNothingOnAirTakesTheTimeFromTheLog(t *testing.T) {
 			w.t.Fatalf("with only its clock to go by: %+v", r)
 		}
 		w.start("b1").Witness(time.Now()) // of a channel that a1 does not follow
-		w.run(3 * spanTime)
+		w.run(6 * spanTime)               // b keeps it longer, and must first have recorded it
 		w.expectKept("a", w.ch.First, w.span(1), false)
 	})
 }
@@ -270,6 +303,7 @@ func TestANewArchiveIsHealthyOnAChannelThatHasExpiredEverywhere(t *testing.T) {
 
 func TestDeletingStopsAtTheNextSpanOnceThePackagerHearsOfASuspension(t *testing.T) {
 	inWorld(t, func(w *world) {
+		w.onlyRegions(2)
 		w.gap = func(int, timeline.Slot) bool { return false }
 		w.region("a").Archive.Retention = testRetention
 		w.endAfter(3)

@@ -125,6 +125,7 @@ func TestAHoldOutlastsTheRetentionAndIsRepaired(t *testing.T) {
 
 func TestADroppedHoldLapsesOnlyAfterItsNotice(t *testing.T) {
 	inWorld(t, func(w *world) {
+		w.onlyRegions(2)
 		w.region("a").Archive.Retention = testRetention
 		w.ch.Holds = []config.Hold{{From: w.ch.Start(w.spanAt(2)).UTC()}}
 		w.endAfter(6)
@@ -250,6 +251,7 @@ func TestATakedownThatOvertakesAWriteIsNotWritten(t *testing.T) {
 
 func TestTheListShowsGapsHoldsAndTakedownsWithoutReadingMedia(t *testing.T) {
 	inWorld(t, func(w *world) {
+		w.onlyRegions(1)
 		w.region("a").Archive.Retention = 12 * spanTime
 		w.ch.Holds = []config.Hold{w.holdOver(w.spanAt(2), w.spanAt(4))}
 		w.gap = func(track int, n timeline.Slot) bool {

@@ -52,6 +52,7 @@ func TestRecordingsThatTheCatalogDidNotKnowAreSparedUntilConfirmed(t *testing.T)
 	} {
 		t.Run(name, func(t *testing.T) {
 			inWorld(t, func(w *world) {
+				w.onlyRegions(1)
 				w.endAfter(12)
 				w.start("a1")
 				w.run(15 * spanTime)
@@ -74,6 +75,7 @@ func TestRecordingsThatTheCatalogDidNotKnowAreSparedUntilConfirmed(t *testing.T)
 
 func TestARegionThatStartsLateAndAloneDeletesWhatItRecords(t *testing.T) {
 	inWorld(t, func(w *world) {
+		w.onlyRegions(1)
 		w.region("a").Archive.Retention = testRetention
 		w.run(testRetention + 4*spanTime)
 		w.start("a1")

@@ -33,6 +33,8 @@ type Status struct {
 	// Suspended says that nothing is deleted until an admin resumes that, and ExpiryWaits that more is kept than should be for want of the control log.
 	Suspended   bool `json:"suspended,omitempty"`
 	ExpiryWaits bool `json:"expiry_waits,omitempty"`
+	// KeptFor names a region that is not known to have recordings which have expired here. They stay until it does.
+	KeptFor string `json:"kept_for,omitempty"`
 	// SparedUntil is when deleting begins in an archive that was found with recordings.
 	SparedUntil time.Time `json:"spared_until,omitzero"`
 	// Departures is the regions that have left the plan with recordings that no other keeps.
@@ -90,10 +92,12 @@ func (a *Archive) Status() Status {
 		ch, overdue := d.status()
 		status.Channels, status.Waiting = append(status.Channels, ch), max(status.Waiting, overdue.Seconds())
 		status.ExpiryWaits = status.ExpiryWaits || d.expiryWaits()
+		status.KeptFor = max(status.KeptFor, d.worker.Status().KeptFor)
 	}
 	var troubled map[string]schedule.Visit
 	status.Archived, troubled = t.archived.Status()
 	for name, visit := range troubled {
+		status.KeptFor = max(status.KeptFor, visit.KeptFor)
 		status.Channels = append(status.Channels, ChannelStatus{Channel: name, Archived: true, Error: text(visit.Obstacle), Filling: visit.Filling, Hole: text(visit.Hole)})
 	}
 	status.ExpiryWaits = status.ExpiryWaits && !status.Suspended // the mark stands still then too

@@ -165,3 +165,6 @@ func (w *world) leaveOutC() (add func(retention time.Duration)) {
 		w.change(func() { w.cluster.Regions = append(w.cluster.Regions, c) })
 	}
 }
+
+// onlyRegions leaves the first few in the plan. One that never ran would lack everything, and the others would delete nothing that it wants.
+func (w *world) onlyRegions(count int) { w.cluster.Regions = w.cluster.Regions[:count] }

@@ -20,6 +20,8 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/prometheus/procfs"
+
 	"lockstep/internal/archive/audit"
 	"lockstep/internal/archive/blob"
 	"lockstep/internal/archive/object"
@@ -71,7 +73,7 @@ type world struct {
 	keep           bool                     // the stores free nothing
 	ahead          map[string]timeline.Slot // low watermarks that single stores give an operator
 	late           lateBook
-	mounted        []string // every host's mount points
+	mounted        []*procfs.MountInfo // every host's mount points
 	fault          func(region, op, key string) error
 	says           func(node string, track int, n timeline.Slot, truth *store.TrackReport) // edits what a store tells an operator
 }
@@ -239,9 +241,10 @@ func (w *world) start(names ...string) (last *packager) {
 		openAll := func(at config.Archive) (blob.Store, error) { return spread.OpenWith(open, at) }
 		p.Archive, err = newOn(openAll, config.Fixed(w.cluster), share{w.log, p}, name, stores{p}, w, slog.New(slog.DiscardHandler))
 		w.must(err)
-		p.mounts = func() (points []string) {
-			w.locked(func() { points = w.mounted })
-			return points
+		p.mounts = func() map[string]mount {
+			var table []*procfs.MountInfo
+			w.locked(func() { table = w.mounted })
+			return visibleMounts(table)
 		}
 		p.confirmed = func() bool { return !w.log.down.Load() }
 		ctx, cancel := context.WithCancel(context.Background())

@@ -306,6 +306,8 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [late-cancellation-drops-a-match](late-cancellation-drops-a-match.md) | A cancellation that stores heard of after a match's start dropped what had aired |
 | [late-change-halts-a-match](late-change-halts-a-match.md) | A change to a booking that stores heard of after its start halted the match for good |
 | [late-copies-expire-before-they-are-copied](late-copies-expire-before-they-are-copied.md) | A longer retention copied spans, and left their late copies to expire |
+| [longer-keeper-misses-an-outage](longer-keeper-misses-an-outage.md) | Regions with a short retention deleted what one with a long retention had missed |
+| [lost-mount-under-a-bind](lost-mount-under-a-bind.md) | Under a bind mount, a lost archive disk passed as mounted |
 | [late-copy-comes-too-late](late-copy-comes-too-late.md) | An outside encoder's late copies were refused once `retention` had passed |
 | [late-copy-confirmed-from-memory](late-copy-confirmed-from-memory.md) | An outside encoder got 200 for a late copy that was on no disk |
 | [late-end-leaves-a-gap](late-end-leaves-a-gap.md) | An end that was committed late made a low-latency match's last segment a gap |

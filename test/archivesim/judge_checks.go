@@ -21,6 +21,11 @@ func (j *judge) checkDeletion(p *packager, c *channel, n int) {
 	j.require(!j.log.revisions[p.synced].state.Suspended, "%s deleted span %d while deleting was suspended", p.name, n)
 	j.require(claimed(j.log.state(), r, p.archive) || len(j.log.state().Regions[r.name].Archives) > 7,
 		"%s deleted span %d from an archive that the catalog does not know as its region's", p.name, n)
+	for _, other := range j.present() {
+		kept := other != r && j.promised[other.n][c.n].has(n) && r.mounted.channels[c.n].whole().has(n)
+		hadIt := other.mounted.channels[c.n].index.has(n) || j.destroyed[other.n][c.n].has(n)
+		j.require(!kept || hadIt, "%s deleted span %d of channel %d, which %s keeps longer and has never had", p.name, n, c.n, other.name)
+	}
 	j.deletedAt[r.n][c.n][n] = j.log.newest()
 	if wanted.has(n) {
 		j.note("a deletion lands after a rule that would have kept it")

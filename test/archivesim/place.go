@@ -137,6 +137,20 @@ func (s shelf) sources() (have spans, silent bool) {
 	return have, silent
 }
 
+func (s shelf) Lacks(_ context.Context, _ reconcile.Grid, name string, from, _ timeline.Slot) (bool, timeline.Slot, error) {
+	n, next := spanOf(from), slotOf(spanOf(from)+1)
+	o, err := s.look(one(n))
+	if err != nil {
+		return false, next, err
+	}
+	for _, other := range s.present() {
+		if other.name == name && other.answers() {
+			return o.whole().has(n) && !other.mounted.channels[s.c.n].index.has(n), next, nil
+		}
+	}
+	return false, next, worker.ErrUnavailable
+}
+
 // write writes a span's objects, the index last.
 func (s shelf) write(n int) error {
 	takenDown := s.c.takenDown // as it was when the write began

@@ -151,6 +151,28 @@ func Lacking(ctx context.Context, archive blob.Reader, others reader.Set, g reco
 	return spans, silent, err
 }
 
+// AnyLacking reports whether an archive has a late copy of [from, to) that none of some regions has.
+func AnyLacking(ctx context.Context, archive blob.Reader, regions reader.Set, ch *config.Channel, from, to timeline.Slot) (bool, error) {
+	for from < to {
+		own, err := List(ctx, archive, ch, from, to)
+		if err != nil {
+			return false, err
+		}
+		if from = own.To; len(own.Names) == 0 {
+			continue
+		}
+		theirs, err := ListAny(ctx, regions, ch, own.Names[0].Slot, own.To)
+		if err != nil {
+			return false, err
+		}
+		if slices.ContainsFunc(own.before(theirs.To).Names, func(name Name) bool { return !theirs.Has(name) }) {
+			return true, nil
+		}
+		from = theirs.To
+	}
+	return false, nil
+}
+
 // Delete removes an archive's late copies of [from, to), and returns how many.
 func Delete(ctx context.Context, archive blob.Store, ch *config.Channel, from, to timeline.Slot) (deleted int, err error) {
 	err = Each(ctx, archive, ch, from, to, func(name Name) error {

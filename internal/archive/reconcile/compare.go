@@ -8,12 +8,14 @@
 package reconcile
 
 import (
+	"iter"
+
 	"lockstep/internal/control/catalog"
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/plan/config"
 )
 
-// Listing is what is known of one archive's objects of one channel. Each set lies within the one before, but for Nowhere.
+// Listing is what is known of one archive's objects of one channel. Each of the first four sets lies within the one before.
 type Listing struct {
 	Listed  Slots // that have been looked for
 	Present Slots // that have any object
@@ -22,6 +24,8 @@ type Listing struct {
 
 	Erased  Slots // that have been seen to hold no byte of any of the takedowns
 	Nowhere Slots // that are not whole, and that every store and region has said that it lacks
+	// HandedOn has just been seen in every other region that wants it.
+	HandedOn Slots
 }
 
 // Situation is all that Compare goes by.
@@ -44,6 +48,9 @@ type Plan struct {
 	Copy   Slots // only other regions can have these
 	Erase  Slots
 	Delete Slots // but only by terms that the log has just confirmed
+	// HandOn is past this region's retention, and stays until every region that keeps it longer is seen to have it. Stores free
+	// a span on the word of two regions, so this may be the only place from which one that was away can still get it.
+	HandOn Slots
 
 	Report Report // to the stores
 	Lost   Slots  // owed, and nowhere to be had
@@ -84,7 +91,11 @@ func Compare(s Situation) Plan {
 	plan.Erase = plan.Erase.Intersect(s.Present).Minus(s.Erased)
 	archive, claimed := duty.Archive(s.Archive)
 	if claimed && duty.MayDelete {
-		plan.Delete = s.Present.Minus(wanted)
+		surplus := s.Present.Minus(wanted)
+		for _, theirs := range s.WantedElsewhere(s.Terms, s.Region) {
+			plan.HandOn = plan.HandOn.Union(surplus.Intersect(theirs).Minus(s.HandedOn))
+		}
+		plan.Delete = surplus.Minus(plan.HandOn)
 	}
 	plan.Report.Held = s.Checked.Intersect(stored)
 	plan.Awaited = wanted.Minus(s.Checked).Minus(s.Nowhere.Minus(owed)).Union(Range(s.Decided, s.Channel.End))
@@ -99,6 +110,18 @@ func Compare(s Situation) Plan {
 	}
 	plan.CaughtUp = due.Minus(owed).Intersect(s.owedElsewhere()).Within(settled)
 	return plan
+}
+
+// WantedElsewhere yields what each other region would copy from one region. None copies a channel that is deleted.
+func (g Grid) WantedElsewhere(terms catalog.Terms, region string) iter.Seq2[string, Slots] {
+	return func(yield func(string, Slots) bool) {
+		for _, duty := range terms.Duties {
+			copies := duty.Region != region && !duty.Left && !g.Channel.Deleted
+			if copies && !yield(duty.Region, g.Touching(duty.Wanted)) {
+				return
+			}
+		}
+	}
 }
 
 func (s Situation) owedElsewhere() Slots {

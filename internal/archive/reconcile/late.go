@@ -28,8 +28,13 @@ func CompareLate(s Situation, slot timeline.Slot, present, indexed bool) LateWor
 		return 0
 	case takenDown:
 		return EraseLate
-	case claimed && duty.MayDelete:
-		return DeleteLate
+	case !claimed || !duty.MayDelete:
+		return 0
 	}
-	return 0
+	for _, theirs := range s.WantedElsewhere(s.Terms, s.Region) {
+		if theirs.Has(slot) {
+			return 0 // it goes with its span, once that is handed on
+		}
+	}
+	return DeleteLate
 }

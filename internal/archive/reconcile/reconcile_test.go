@@ -60,3 +60,19 @@ func BenchmarkCompare(b *testing.B) {
 		Compare(s)
 	}
 }
+
+func TestASpanStaysUntilTheRegionThatKeepsItLongerHasIt(t *testing.T) {
+	const slot, dayLater = 910_000_020, 910_045_020
+	span := testGrid.Over(slot, slot+1)
+	s := Situation{
+		Grid: testGrid, Terms: termsOf(t, dayLater, 30*day, day, day), Region: "b", Archive: 2, Decided: dayLater,
+		Listing: Listing{Listed: testGrid.Below(dayLater), Present: span, Whole: span, Checked: span},
+	}
+	if plan := Compare(s); len(plan.Delete) > 0 || !slices.Equal(plan.HandOn, span) || CompareLate(s, slot, true, true) != 0 {
+		t.Errorf("it deletes %v, and hands on %v", plan.Delete, plan.HandOn)
+	}
+	s.HandedOn = span
+	if plan := Compare(s); !slices.Equal(plan.Delete, span) {
+		t.Errorf("once the other has it, it deletes %v", plan.Delete)
+	}
+}

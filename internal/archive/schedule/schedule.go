@@ -34,10 +34,13 @@ type Visit struct {
 	RegionCaughtUp uint64
 
 	Filling, ExpiryWaits bool
+	KeptFor              string // as in worker.Status
 	Obstacle, Hole       error
 }
 
-func (v Visit) isUnfinished() bool { return v.Filling || v.ExpiryWaits || v.Obstacle != nil }
+func (v Visit) isUnfinished() bool { return v.Filling || v.isHeldUp() }
+
+func (v Visit) isHeldUp() bool { return v.ExpiryWaits || v.KeptFor != "" || v.Obstacle != nil }
 
 // Schedule is safe for concurrent use. The zero Schedule is empty. Its times are those of any monotonic clock, and are not negative.
 type Schedule struct {
@@ -190,7 +193,7 @@ func (s *Schedule) Visited(name string, v Visit, now time.Duration) {
 	if c == nil {
 		return
 	}
-	if v.Obstacle != nil || v.ExpiryWaits {
+	if v.isHeldUp() {
 		c.postpone(now)
 	} else {
 		c.retry = 0

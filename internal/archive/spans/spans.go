@@ -166,6 +166,27 @@ func (a *Archive) Erase(ctx context.Context, g reconcile.Grid, from, to timeline
 	return nil
 }
 
+// Lacks implements worker.Archive. An index is written after its span's objects, so it stands for them.
+func (a *Archive) Lacks(ctx context.Context, g reconcile.Grid, region string, from, to timeline.Slot) (lacks bool, next timeline.Slot, err error) {
+	ch, theirs := g.Channel, a.Others().Only(func(other string) bool { return other == region })
+	_, next = g.SpanAt(from)
+	own, err := a.ownIndex(ctx, ch, from)
+	if err != nil {
+		return false, next, err
+	}
+	x, err := reader.First(ctx, theirs, func(ctx context.Context, s *reader.Reader) (*object.Index, error) { return s.IndexFrom(ctx, ch, from) })
+	switch {
+	case err == nil:
+		next = max(next, min(x.To, to))
+	case !reader.Lacking(err):
+		return false, next, err
+	case own != nil:
+		return true, next, nil
+	}
+	lacks, err = late.AnyLacking(ctx, a.Store, theirs, ch, from, next)
+	return lacks, next, err
+}
+
 // Delete implements worker.Archive. The index goes first, so that no span is listed that has lost an object.
 // The channel's newest stays, since it is where recording resumes and what a recovery goes by.
 func (a *Archive) Delete(ctx context.Context, g reconcile.Grid, from timeline.Slot, unwanted reconcile.Slots) (timeline.Slot, error) {

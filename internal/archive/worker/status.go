@@ -29,6 +29,8 @@ type Status struct {
 
 	// ExpiryWaits says that the archive keeps more than it should for want of the log, and so is growing.
 	ExpiryWaits bool
+	// KeptFor names a region that keeps recordings longer, and for which this archive keeps some that have expired here.
+	KeptFor string
 
 	Reached  catalog.Time
 	CaughtUp uint64 // the last Serial under which it was
@@ -61,6 +63,10 @@ func (t *turn) publish(mayHaveExpired bool) {
 	ch := t.live.Channel
 	markIsLate := catalog.StartOf(ch, min(t.live.Decided, ch.End)-ch.Slots(t.live.Span)) > terms.Mark.Add(markLagAllowed)
 	s.ExpiryWaits = known && duty.Keeps != catalog.Forever && markIsLate || t.syncErr != nil && len(plan.Delete) > 0
+	if len(plan.HandOn) == 0 {
+		t.handing = handing{}
+	}
+	s.KeptFor = t.handing.awaited
 	t.status.Store(&s)
 }
 

@@ -59,6 +59,8 @@ type Archive interface {
 	Ensure(ctx context.Context, g reconcile.Grid, from timeline.Slot) (next timeline.Slot, err error)
 	// Erase leaves no byte of a takedown in the slots [from, to).
 	Erase(ctx context.Context, g reconcile.Grid, from, to timeline.Slot) error
+	// Lacks reports whether another region lacks something that this archive has of the span at from. The answer holds up to next, which is at most to.
+	Lacks(ctx context.Context, g reconcile.Grid, region string, from, to timeline.Slot) (lacks bool, next timeline.Slot, err error)
 	// Delete removes a span, and nothing of any that is outside unwanted. It has come as far as next.
 	Delete(ctx context.Context, g reconcile.Grid, from timeline.Slot, unwanted reconcile.Slots) (next timeline.Slot, err error)
 }
@@ -91,6 +93,8 @@ type Worker struct {
 	widened   uint64          // the Duty's, when the listing was last used
 	owed      reconcile.Slots // likewise
 
+	handing handing
+
 	rescanDue  bool
 	rescanFrom timeline.Slot
 
@@ -99,7 +103,7 @@ type Worker struct {
 
 // Rescan makes the next turn list one more page, round and round the channel. That finds what has been lost or
 // restored behind the worker's back. Call it between turns.
-func (w *Worker) Rescan() { w.rescanDue = true }
+func (w *Worker) Rescan() { w.rescanDue, w.handing.restsBelow = true, 0 }
 
 // Wrote says, between turns, that the packager's recorder has written some spans whole. They need not be read back.
 func (w *Worker) Wrote(slots reconcile.Slots) {
@@ -133,6 +137,7 @@ func (w *Worker) Turn(ctx context.Context, live Live) (more bool, err error) {
 	}
 	turnedUp := live.Stored.Minus(w.stored) // a store that was not heard before has these
 	w.tried, w.listing.Nowhere, w.stored = w.tried.Minus(turnedUp), w.listing.Nowhere.Minus(turnedUp), live.Stored
+	w.listing.HandedOn = nil // the other archive may have been lost since the last turn
 	t.compare()
 	err = errors.Join(t.list(ctx), t.delete(ctx), t.erase(ctx), t.obtain(ctx))
 	if t.worked {
@@ -162,6 +167,9 @@ func (t *turn) compare() {
 		l.Nowhere, t.tried = l.Nowhere.Intersect(owed), nil
 		l.Listed, l.Whole, l.Checked = l.Listed.Minus(doubtful), l.Whole.Minus(doubtful), l.Checked.Minus(doubtful)
 		t.widened = duty.Widened
+	}
+	if terms.Serial != t.plan.Report.Terms.Serial {
+		l.HandedOn = nil // one more region may want it
 	}
 	t.plan = reconcile.Compare(reconcile.Situation{
 		Grid: t.live.Grid, Terms: terms, Region: t.Region, Archive: t.ArchiveID,
@@ -209,7 +217,7 @@ func (t *turn) list(ctx context.Context) error {
 }
 
 func (t *turn) delete(ctx context.Context) error {
-	if len(t.plan.Delete) == 0 {
+	if len(t.plan.Delete) == 0 && !t.mayHandOn() {
 		return nil
 	}
 	// The mark alone makes this safe. Asking first spares what a late hold or a longer retention can still save.
@@ -217,6 +225,7 @@ func (t *turn) delete(ctx context.Context) error {
 	if t.syncErr != nil {
 		return nil // Status says so
 	}
+	t.handOn(ctx)
 	var (
 		deleted, failed reconcile.Slots
 		errs            error
@@ -248,7 +257,7 @@ func (t *turn) delete(ctx context.Context) error {
 func (t *turn) deleteFirst(ctx context.Context, slots reconcile.Slots) (reconcile.Slots, error) {
 	from, to := t.live.SpanAt(slots[0])
 	duty, _ := t.plan.Report.Terms.Of(t.Region)
-	unwanted := reconcile.Range(0, config.Forever).Minus(t.live.Touching(duty.Wanted))
+	unwanted := reconcile.Range(0, config.Forever).Minus(t.live.Touching(duty.Wanted)).Minus(t.plan.HandOn)
 	next, err := t.Archive.Delete(ctx, t.live.Grid, from, unwanted)
 	l, done := &t.listing, reconcile.Range(from, max(next, to)).Intersect(unwanted)
 	l.Whole, l.Checked = l.Whole.Minus(done), l.Checked.Minus(done)

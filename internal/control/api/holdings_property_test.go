@@ -182,9 +182,13 @@ func (w *mediaWorld) tendArchive(name, region string) catalog.Time {
 	everywhere := slices.Concat(stores, w.regions)
 	compare := func() reconcile.Plan {
 		has := ch.copies[region]
+		handedOn := has
+		for other, wanted := range g.WantedElsewhere(terms, region) {
+			handedOn = handedOn.Minus(wanted.Minus(ch.at(w.running([]string{other}))))
+		}
 		return reconcile.Compare(reconcile.Situation{
 			Grid: g, Terms: terms, Region: region, Archive: w.archives[region], Decided: ch.listed.FirstMissing(g.Channel.First), Stored: ch.at(stores),
-			Listing: reconcile.Listing{Listed: ch.listed, Present: has, Whole: has, Checked: has, Nowhere: ch.listed.Minus(ch.at(everywhere)).Union(ch.damaged)},
+			Listing: reconcile.Listing{Listed: ch.listed, Present: has, Whole: has, Checked: has, HandedOn: handedOn, Nowhere: ch.listed.Minus(ch.at(everywhere)).Union(ch.damaged)},
 		})
 	}
 	plan := compare()
@@ -193,6 +197,7 @@ func (w *mediaWorld) tendArchive(name, region string) catalog.Time {
 	if w.dice.IntN(2) == 0 {
 		gets = gets.Intersect(g.Touching(duty.Owed)) // the rest is a backlog
 	}
+	w.demandNoneDeleted(name, region, plan.Delete)
 	ch.copies[region] = ch.copies[region].Union(gets).Minus(plan.Delete)
 	plan = compare()
 	if lost := ch.listed.Minus(ch.at(everywhere)).Intersect(g.Touching(duty.Owed)); !lost.Within(plan.Lost) {
@@ -297,6 +302,7 @@ func (w *mediaWorld) retireIdle(store string) {
 }
 
 // demandNoLoss fails if a step puts the stores' last copy of a span out of reach, and no archive has that for as long as it is wanted.
+// Retentions of a day or more stand in for each other there. demandNoneDeleted follows the span from then on.
 func (w *mediaWorld) demandNoLoss(step func()) {
 	grids, before := map[string]reconcile.Grid{}, map[string]holdings.Slots{}
 	for name, ch := range w.channels {
@@ -319,6 +325,17 @@ func (w *mediaWorld) demandNoLoss(step func()) {
 			if len(gone) > 0 {
 				w.Fatalf("the stores have let go of %v of %s, which %s wants and no archive keeps as long, after %q", gone, name, wants.Region, w.history)
 			}
+		}
+	}
+}
+
+// demandNoneDeleted fails if a region deletes a span that another wants and lacks.
+func (w *mediaWorld) demandNoneDeleted(name, region string, deleted holdings.Slots) {
+	g, _, terms := w.planned(name)
+	for _, other := range terms.Duties {
+		lacked := deleted.Intersect(g.Touching(other.Wanted)).Minus(w.channels[name].copies[other.Region])
+		if !other.Left && len(lacked) > 0 {
+			w.Fatalf("%s deletes %v of %s, which %s wants and lacks, after %q", region, lacked, name, other.Region, w.history)
 		}
 	}
 }

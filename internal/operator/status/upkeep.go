@@ -63,6 +63,9 @@ func (n *Node) checkArchive(region string, a archive.Status) {
 		n.worsen(Degraded, "found recordings that the catalog did not know, and will delete those older than %v from %s; change that, or run `lockstep archive confirm --retention --region %s`",
 			a.Retention.Keeps, a.SparedUntil.Format(time.RFC3339), region)
 	}
+	if a.KeptFor != "" {
+		n.worsen(Degraded, "its archive is growing, because it keeps expired recordings until %s has them; get that region archiving, or take it out of the cluster file", a.KeptFor)
+	}
 	if a.Unfreed != "" {
 		n.worsen(Degraded, "its retention frees nothing: %s", a.Unfreed)
 	}
