@@ -77,6 +77,9 @@ func Run(ctx context.Context, live *config.Live, name string, log *slog.Logger) 
 	defer stop()
 	workers.Go(func() { timeline.Every(ctx, sendEvery, func() { n.do(n.core.Advance) }) })
 	workers.Go(func() { timeline.Every(ctx, resolveEvery, func() { out.resolve(live.Current(), true) }) })
+	for i := range out.lanes {
+		go n.hearReceipts(out.lanes[i].socket)
+	}
 	server := mtls.Server{Credentials: creds, Handler: n.routes(log), Log: log, Timeout: requestTimeout}
 	return server.Serve(ctx, netutil.LimitListener(listener, maxConnections))
 }

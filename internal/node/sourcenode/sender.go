@@ -9,6 +9,7 @@ import (
 
 	"lockstep/internal/base/monitor"
 	"lockstep/internal/encoder/synthetic/feed"
+	"lockstep/internal/encoder/synthetic/source"
 	"lockstep/internal/outcome"
 	"lockstep/internal/plan/config"
 	"lockstep/internal/transport/pki"
@@ -32,11 +33,13 @@ type sender struct {
 }
 
 type target struct {
-	name    string
-	given   string // the address in the plan
-	address *net.UDPAddr
-	codec   *feed.Codec
-	lane    *lane
+	name       string
+	given      string // the address in the plan
+	address    *net.UDPAddr
+	codec      *feed.Codec
+	lane       *lane
+	site       outcome.Site
+	deliveries *source.Deliveries
 }
 
 // lane is a socket, and the frames that wait to leave by it.
@@ -77,7 +80,7 @@ func (s *sender) close() {
 // resolve looks up the addresses of the encoders that are new or have moved, or else of all. One that cannot be found keeps its last.
 func (s *sender) resolve(c *config.Cluster, all bool) {
 	count := 0
-	for _, site := range c.Sites {
+	for i, site := range c.Sites {
 		for _, e := range site.Encoders {
 			count++
 			known := s.target(e.Name)
@@ -90,7 +93,11 @@ func (s *sender) resolve(c *config.Cluster, all bool) {
 				continue
 			}
 			codec := feed.NewCodec(func() []byte { return s.creds.FeedKey(site.Name) })
-			s.targets.Store(e.Name, &target{e.Name, e.Address, address, codec, &s.lanes[count%lanes]})
+			deliveries := new(source.Deliveries)
+			if known != nil {
+				deliveries = known.deliveries
+			}
+			s.targets.Store(e.Name, &target{e.Name, e.Address, address, codec, &s.lanes[count%lanes], outcome.Site(i), deliveries})
 		}
 	}
 }
@@ -131,9 +138,11 @@ func (s *sender) flush() {
 }
 
 func (s *sender) empty(l *lane) {
+	now := time.Now()
 	for _, b := range l.batches {
 		for some := range slices.Chunk(l.frames[b.from:b.to], feed.MaxFrames) {
 			l.datagram = b.target.codec.Append(l.datagram[:0], some)
+			b.target.deliveries.Sent(feed.IDOf(l.datagram), some, now)
 			s.write(b.target, l.datagram)
 		}
 	}

@@ -55,10 +55,11 @@ type Fate string
 
 // The fates of a frame.
 const (
-	Withheld  Fate = "withheld" // not sent: a Drop, a drop-out or random loss
-	Delayed   Fate = "delayed"  // sent up to By later than the site's delay and jitter allow
-	Blackened Fate = "black"    // sent in time, as a black picture
-	Skipped   Fate = "skipped"  // passed over by a Jump, or while the source could not run
+	Withheld   Fate = "withheld"   // not sent: a Drop, a drop-out or random loss
+	Delayed    Fate = "delayed"    // sent up to By later than the site's delay and jitter allow
+	Blackened  Fate = "black"      // sent in time, as a black picture
+	Skipped    Fate = "skipped"    // passed over by a Jump, or while the source could not run
+	Unreceived Fate = "unreceived" // sent, but the site's receipts show that the network has lost these or their neighbours
 )
 
 // Range is the frames [From, To) of one track's own grid, on their way to one site. After a

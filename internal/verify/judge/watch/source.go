@@ -136,7 +136,7 @@ func (a *account) source(channels []*channel, sites []string) *judge.Source {
 			grid := ch.hls[track].grid
 			loss := judge.Loss{
 				Site: site, Channel: ch.Name, Track: r.Track, From: grid.FrameTime(r.From), To: grid.FrameTime(r.To), Skipped: r.Fate == source.Skipped,
-				Black: r.Fate == source.Blackened,
+				Black: r.Fate == source.Blackened, Doubtful: r.Fate == source.Unreceived,
 			}
 			if r.Fate == source.Delayed {
 				loss.Late = r.By

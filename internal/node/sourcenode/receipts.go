@@ -1,0 +1,30 @@
+package sourcenode
+
+import (
+	"net"
+
+	"lockstep/internal/encoder/synthetic/feed"
+)
+
+// hearReceipts puts what the network has lost into the source's record, until the socket is closed.
+func (n *node) hearReceipts(socket *net.UDPConn) {
+	datagram := make([]byte, feed.MaxDatagram)
+	for {
+		size, err := socket.Read(datagram)
+		if err != nil {
+			return
+		}
+		n.mu.Lock()
+		var from *target
+		receipt, err := feed.ParseReceipt(datagram[:size], func(encoder string) *feed.Codec {
+			if from = n.out.target(encoder); from == nil {
+				return nil
+			}
+			return from.codec
+		})
+		if err == nil {
+			n.core.Lost(from.site, from.deliveries.Hear(receipt))
+		}
+		n.mu.Unlock()
+	}
+}
