@@ -5,7 +5,7 @@ import (
 	"time"
 )
 
-// CheckSizes refuses channels whose slots from now on would be too large for a store to take. It is no part of
+// CheckSizes refuses channels whose slots from now on would be too large for a store to take, or too small to encode. It is no part of
 // parsing, since a file that is in force must still load. For that reason it spares the channels that were so in old, which may be nil.
 func CheckSizes(old, next *Cluster, now time.Time) error {
 	for _, ch := range next.Channels {
@@ -25,6 +25,17 @@ func (ch *Channel) checkSize(now time.Time) error {
 			return fmt.Errorf("track %s would have segments of %.1f MiB, and stores take at most %d: lower its bitrate, or shorten the segments",
 				t.Name, float64(size)/(1<<20), MaxCopy>>20)
 		}
+		if least := t.leastBitrate(); from < to && ch.Feed != nil && min(ch.BitrateAt(i, from), ch.BitrateAt(i, to-1)) < least {
+			return fmt.Errorf("track %s needs a bitrate of at least %d bits a second: write its unit, as in 128k or 3M", t.Name, least)
+		}
 	}
 	return nil
+}
+
+// leastBitrate is far below any that is worth watching, and above any that was meant in kbit/s.
+func (t *Track) leastBitrate() int64 {
+	if t.Kind == Text {
+		return 0
+	}
+	return max(8000, int64(t.Width*t.Height/20))
 }

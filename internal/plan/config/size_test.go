@@ -36,3 +36,20 @@ func TestAChannelWhoseSegmentsNoStoreWouldTakeIsRefused(t *testing.T) {
 		t.Error("a first file is not refused")
 	}
 }
+
+func TestAFeedsBitrateWithNoUnitIsRefused(t *testing.T) {
+	for _, c := range []struct {
+		track Track
+		fits  bool
+	}{
+		{Track{Kind: Video, Width: 1920, Height: 1080, Bitrate: 20_000}, false},
+		{Track{Kind: Video, Width: 1920, Height: 1080, Bitrate: 500_000}, true},
+		{Track{Kind: Audio, Bitrate: 384}, false},
+		{Track{Kind: Audio, Bitrate: 24_000}, true},
+	} {
+		ch := &Channel{Epoch: time.Unix(0, 0), Segment: timeline.NewRatio(2, 1), End: 100, Feed: &Feed{}, Tracks: []Track{c.track}}
+		if err := CheckSizes(nil, &Cluster{Channels: []*Channel{ch}}, time.Unix(0, 0)); (err == nil) != c.fits {
+			t.Errorf("%s at %d gives %v", c.track.Kind, c.track.Bitrate, err)
+		}
+	}
+}
