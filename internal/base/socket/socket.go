@@ -43,11 +43,11 @@ type Conn struct {
 
 // Dial connects to a TCP address.
 func Dial(ctx context.Context, address string) (*Conn, error) {
-	tcp, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+	tcp, err := DialTCP(ctx, address)
 	if err != nil {
 		return nil, err
 	}
-	return Wrap(tcp.(*net.TCPConn))
+	return Wrap(tcp)
 }
 
 // Wrap takes over a connection.

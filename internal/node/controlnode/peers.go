@@ -12,6 +12,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"lockstep/internal/base/socket"
 	"lockstep/internal/control/raftlog"
 	"lockstep/internal/control/state"
 	"lockstep/internal/plan/config"
@@ -66,7 +67,16 @@ func (n *peers) dial(ctx context.Context, name string) (net.Conn, error) {
 }
 
 func (n *peers) dialAt(ctx context.Context, name, address string) (net.Conn, error) {
-	return (&tls.Dialer{Config: n.creds.ClientTLS(name)}).DialContext(ctx, "tcp", address)
+	tcp, err := socket.DialTCP(ctx, address)
+	if err != nil {
+		return nil, err
+	}
+	c := tls.Client(tcp, n.creds.ClientTLS(name))
+	if err = c.HandshakeContext(ctx); err != nil {
+		_ = tcp.Close()
+		return nil, err
+	}
+	return c, nil
 }
 
 // Reach implements api.Members. This host's own way to a store counts unless the store is to move.
