@@ -13,6 +13,7 @@ import (
 	"sync"
 	"time"
 
+	"lockstep/internal/base/hedge"
 	"lockstep/internal/control/raftlog"
 	"lockstep/internal/control/raftlog/chain"
 )
@@ -156,7 +157,7 @@ func (f *Follower) Run(ctx context.Context, lender Lender) {
 	}
 	for ctx.Err() == nil {
 		var failures []error
-		for _, member := range f.Members() {
+		for _, member := range f.answeringFirst(ctx, f.Members()) {
 			failures = append(failures, f.stayWith(ctx, member))
 			if f.Dir == "" { // an encoder would lose media while it waited for each silent member
 				tryBorrowing()
@@ -168,6 +169,28 @@ func (f *Follower) Run(ctx context.Context, lender Lender) {
 		tryBorrowing()
 		raftlog.Pause(ctx, retryEvery)
 	}
+}
+
+// answeringFirst puts the nearest member that answers at all before the others, so that a silent site does not hold up a start.
+func (f *Follower) answeringFirst(ctx context.Context, members []string) []string {
+	ctx, cancel := context.WithTimeout(ctx, answerTimeout)
+	defer cancel()
+	first, err := hedge.FirstWell(ctx, members, retryEvery, func(ctx context.Context, member string) error {
+		request, err := http.NewRequestWithContext(ctx, http.MethodHead, "http://"+member+Path, nil)
+		if err != nil {
+			return err
+		}
+		answer, err := f.Client.Do(request)
+		if err != nil {
+			return err
+		}
+		return answer.Body.Close()
+	})
+	if err != nil {
+		return members
+	}
+	i := slices.Index(members, first)
+	return slices.Concat(members[i:], members[:i])
 }
 
 // stayWith returns why it has left a member.

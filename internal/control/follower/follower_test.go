@@ -4,11 +4,13 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"net/http"
 	"os"
 	"path/filepath"
 	"strings"
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"lockstep/internal/control/follower"
@@ -194,4 +196,21 @@ func TestAfterARecoveryOnlyAShareWithLostChangesIsAFork(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestASilentMemberDoesNotHoldUpAStart(t *testing.T) {
+	logtest.Run(t, nil, func(c *logtest.Cluster) {
+		c.Change("a", "all=1")
+		c.Go("silent", &logtest.Node{}, func(ctx context.Context) {
+			c.Serve(ctx, "silent", http.HandlerFunc(func(http.ResponseWriter, *http.Request) { <-ctx.Done() }))
+		})
+		synctest.Wait()
+		options, n := c.FollowerOptions("n"), &node{values: map[string]string{}}
+		options.Members = func() []string { return []string{"silent", "a"} }
+		n.Follower = follower.Open(options, n.deliver)
+		c.Go("n", &logtest.Node{}, func(ctx context.Context) { n.Run(ctx, nil) })
+		if time.Sleep(500 * time.Millisecond); !n.has("all:1")() {
+			t.Error("the node has no share yet")
+		}
+	})
 }

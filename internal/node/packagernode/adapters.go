@@ -96,6 +96,10 @@ func (n forOrigin) Rows(ctx context.Context, ch *config.Channel, from, to timeli
 			older, err := n.archive.Rows(ctx, ch, from, below)
 			return append(slices.Clip(older), newest...), err
 		},
+		awaited: func() bool {
+			isPending := func(slot timeline.Slot) bool { return forReader(n).IsPending(segments.Ref{Channel: ch, Slot: slot}) }
+			return to-from <= ch.Slots(1) && (isPending(from) || isPending(to-1))
+		},
 	}.read(ctx, to)
 	return rows, forViewers(err)
 }

@@ -12,13 +12,19 @@ import (
 	"lockstep/internal/packager/origin"
 )
 
-const recheckRowsEvery = 50 * time.Millisecond
+const (
+	recheckRowsEvery = 50 * time.Millisecond
+	// awaitRowsFor bounds the wait for a slot that nobody may have decided.
+	awaitRowsFor = 5 * time.Second
+)
 
 // rowSources is the two places that know the outcomes of one range of slots.
 type rowSources struct {
 	// recent returns the core's rows from the stores' low watermark on, if it has them all.
 	recent   func() (rows []outcome.Row, lowWatermark timeline.Slot, ok bool)
 	archived func(ctx context.Context, below timeline.Slot) ([]outcome.Row, error)
+	// awaited reports whether the range is one segment, whose outcome the core is still asking for. Another packager may have listed it.
+	awaited func() bool
 }
 
 // read takes from the archives what lies below the stores' low watermark. While the core lacks any of the
@@ -47,5 +53,9 @@ func (s rowSources) archivedUnlessCaughtUp(ctx context.Context, to timeline.Slot
 			cancel()
 		}
 	})
-	return s.archived(ctx, to)
+	rows, err := s.archived(ctx, to)
+	for until := time.Now().Add(awaitRowsFor); err != nil && ctx.Err() == nil && s.awaited() && time.Now().Before(until); {
+		time.Sleep(recheckRowsEvery)
+	}
+	return rows, err
 }
