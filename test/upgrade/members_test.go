@@ -111,10 +111,10 @@ func (c running) expectOnePlan(words ...string) {
 
 func TestAClusterWithAControlLogIsUpgradedNodeByNode(t *testing.T) {
 	t.Parallel()
-	old, current := rig.Release(t, logRelease), rig.Binary(t)
+	old, current := rig.Release(t, lastRelease), rig.Binary(t)
 	c := layOut(t, old, rig.Options{Channels: 4, Differ: true, Edit: func(c *config.Cluster) {
 		c.Window, c.Retention, c.ArchiveSpan, c.Regions = config.MinWindow, 12*time.Second, 4, c.Regions[:2]
-		c.Outputs = []config.Output{{Name: "uk"}}
+		c.Outputs = []config.Output{{Name: config.LiveOutput}, {Name: "uk"}}
 		for _, ch := range c.Channels {
 			start := ch.Start(ch.First)
 			ch.Segment = timeline.NewRatio(1, 1)

@@ -27,8 +27,8 @@ import (
 	"lockstep/test/rig"
 )
 
-// The releases from which a cluster can be upgraded. The last is the first with a control log.
-const firstRelease, secondRelease, logRelease = "87e0ef2", "01d3ce3", "1de96a6f"
+// The releases from which a cluster can be upgraded. The third is the first with a control log.
+const firstRelease, secondRelease, logRelease, lastRelease = "87e0ef2", "01d3ce3", "1de96a6f", "c35a30af"
 
 // running is a cluster whose nodes can each be of any release.
 type running struct {
@@ -269,7 +269,7 @@ func filesIn(t *testing.T, dir string) map[string]time.Time {
 
 func TestUpResumesTheFolderOfEachRelease(t *testing.T) {
 	t.Parallel()
-	for _, releases := range [][]string{{firstRelease}, {secondRelease}, {logRelease}, {firstRelease, secondRelease}} {
+	for _, releases := range [][]string{{firstRelease}, {secondRelease}, {logRelease}, {lastRelease}, {firstRelease, secondRelease}} {
 		t.Run(strings.Join(releases, " then "), func(t *testing.T) {
 			t.Parallel()
 			dir := t.TempDir()
