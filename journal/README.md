@@ -67,6 +67,7 @@ its figures are of that day too. The [manual](../README.md#manual) has today's p
 | [store-bytes](store-bytes.md) | Archives read from a longer ring that is loose, and uploads have a lean loop. Half the release's time is still missed. | |
 | [upload-streams](upload-streams.md) | Lockstep's encoders multiplex their uploads, and stores save and answer them in batches. Small channels cost a fifth less, and the targets are missed. | |
 | [store-ceiling](store-ceiling.md) | Flat out, parsing waits for the core's lock. A small cluster pays a fixed cost for the control log, whose idle leader now repeats itself less. | |
+| [format-version-5](format-version-5.md) | One new version for every fact that is now recorded | |
 
 ## Sources and encoders
 
@@ -90,6 +91,7 @@ its figures are of that day too. The [manual](../README.md#manual) has today's p
 | [outputs](outputs.md) | A long window is made from the folded history, a delay counts back from the agreed edge, and a blackout is read from the record. | A row for each slot; trusting the plan |
 | [best-copy](best-copy.md) | Encoders state evidence of their input. Stores send it ahead of their offers, and a site that loses keeps its offer for the winner's bytes. | |
 | [converting-feeds](converting-feeds.md) | The encoder converts to the declared format, and a second ffmpeg takes over in mid-slot at a change. | |
+| [which-sound-is-which](which-sound-is-which.md) | A language and a role do not identify a sound. | |
 
 ## Manifests and viewers
 
@@ -111,6 +113,7 @@ its figures are of that day too. The [manual](../README.md#manual) has today's p
 | [trick-play](trick-play.md) | An I-frame is cut from its segment when it is asked for, so no format changed and old recordings have them. | |
 | [ad-breaks](ad-breaks.md) | Each slot's outcome repeats the breaks that touch it, and stores tell each other the cues that they hear. There is no cue track and no second protocol. | |
 | [subtitles](subtitles.md) | A text track is decided as any other, but gives up with the pictures. Its gap is an empty segment that no manifest shows. | |
+| [a-packager-that-knows-nothing-yet](a-packager-that-knows-nothing-yet.md) | It needs proof before it gives a key, and waits before it refuses a segment. | |
 
 ## Archives
 
@@ -162,6 +165,7 @@ its figures are of that day too. The [manual](../README.md#manual) has today's p
 | [monitoring](monitoring.md) | Whoever asks gathers the status from every node, and one pure function judges it. | |
 | [running-locally](running-locally.md) | Local clusters are real processes, and `up` formats only when everything is empty. | |
 | [naming-channels](naming-channels.md) | A series names a channel only while it is in trouble, ten at most. The entry also has `check`'s unfed channels and the access log. | |
+| [where-libraries-differ](where-libraries-differ.md) | Raft's heartbeats, Canonical XML, a role's keys, parameter sets and name servers | |
 
 ## Testing
 
@@ -192,3 +196,4 @@ its figures are of that day too. The [manual](../README.md#manual) has today's p
 | [outside-parsers](outside-parsers.md) | The audit reads segments with mp4ff, and colours are read with mediacommon. | |
 | [promises-compared](promises-compared.md) | Each promise, judge and fault test that was loosened: what has been restored, and why the rest has not. | |
 | [seen-and-not-traced](seen-and-not-traced.md) | A lasting pause and some gaps were each seen once. | |
+| [receipts-for-the-judge](receipts-for-the-judge.md) | The judge excuses frames that the network lost, and none that an encoder did. | |
