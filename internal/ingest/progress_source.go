@@ -67,7 +67,6 @@ type debtor struct {
 	usualLag  time.Duration   // the same, at the end of its newest complete copy; 0 before one
 	saving    []timeline.Slot // in order
 	resuming  bool            // it has sent nothing since the encoder's stall
-	text      textPace
 }
 
 // patience is how long after its end a slot is overdue, as at the store.
@@ -143,17 +142,6 @@ func (f *ProgressSource) change(ref store.Ref, do func(d *debtor)) {
 	if ref.Track < len(f.tracks) {
 		do(&f.tracks[ref.Track])
 	}
-}
-
-// broughtText notes a slot of subtitles. If the store lacks it and it is old, others of a backlog may follow.
-func (f *ProgressSource) broughtText(ref store.Ref, needed bool, now timeline.Instant) {
-	f.change(ref, func(d *debtor) {
-		ch := ref.Channel
-		isOld := ref.Slot < ch.Segment.Into(f.newest)-ch.Slots(outcome.PauseSlots)
-		if trails := d.text.keepsPace(ch, ref.Slot, now.Mono); needed && isOld && !trails {
-			d.resendsBy = now.Mono + patience(ch)
-		}
-	})
 }
 
 // closed notes that the encoder has finished a slot short. It may have waited for the missing frames,

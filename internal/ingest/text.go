@@ -156,7 +156,6 @@ func (u *Upload) keepText(t *textSlot) error {
 	a := &assembly{ref: ref, track: u.config, run: u.Run, encoding: u.encoding, incarnation: u.incarnation, doubted: u.doubted, limit: CopyLimit(ref)}
 	var keep bool
 	err := u.incarnation.Do(func(s Store, now timeline.Instant) (err error) { keep, err = u.beginText(s, t, now); return err })
-	u.ProgressSource.broughtText(ref, err == nil && keep, u.Host.Now())
 	switch a.draft, err = u.divert(ref, err); {
 	case a.draft != nil:
 		a.passed = true

@@ -119,7 +119,7 @@ func TestABacklogOfSubtitlesIsPendingWhileItComes(t *testing.T) {
 	}
 }
 
-func TestSubtitlesThatOnlyKeepPaceAreNoBacklog(t *testing.T) {
+func TestTrailingSubtitlesAreNotWaitedForAtAnyPace(t *testing.T) {
 	for _, perSlot := range []int64{1, 2} {
 		r, _ := textRig(t, config.WebVTT)
 		from := int64(0)
@@ -130,7 +130,7 @@ func TestSubtitlesThatOnlyKeepPaceAreNoBacklog(t *testing.T) {
 				from += 2000
 			}
 			r.pass(2 * time.Second)
-			if n > 2 && r.owes(text, from/2000) != (perSlot > 1) {
+			if n > 2 && r.owes(text, from/2000) {
 				t.Errorf("at %d times real time, %v are owed after slot %d", perSlot, r.stated.Pending[text], 16+n)
 			}
 		}

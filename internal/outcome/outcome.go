@@ -127,6 +127,9 @@ func (c Choice) IsAbsent() bool { return c.Marks.Has(Absent) }
 // IsLost reports whether c is a gap that viewers meet as one.
 func (c Choice) IsLost() bool { return c.IsGap() && !c.Marks.Has(Absent|Text) }
 
+// IsMissing is IsLost for subtitles too: the track has the slot, and it was decided with no copy. It takes late copies.
+func (c Choice) IsMissing() bool { return c.IsGap() && !c.IsAbsent() }
+
 // Decree returns the part of c that is the same everywhere.
 func (c Choice) Decree() Decree { return Decree{c.Value, c.Marks, c.Cues, c.Names} }
 

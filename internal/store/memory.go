@@ -46,7 +46,7 @@ func (s *Store) NeedOf(ref Ref, own outcome.Checksum, now timeline.Instant) Need
 	if err != nil {
 		return Needed
 	}
-	if e := t.Ledger().At(ref.Slot); e != nil && e.Val.Checksum != own && !e.Val.IsLost() {
+	if e := t.Ledger().At(ref.Slot); e != nil && e.Val.Checksum != own && !e.Val.IsMissing() {
 		return Superseded
 	} else if e == nil && t.ch.routes.GoesOnWithout(t.Track, ref.Slot) {
 		return NotYet

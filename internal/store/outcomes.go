@@ -69,7 +69,7 @@ func (t *track) enter(from, to timeline.Slot, choice outcome.Choice) {
 		why = open.Val.Why
 		t.ch.report.NoteGivenUp(from, to, why)
 	}
-	if choice.IsLost() {
+	if choice.IsMissing() {
 		t.lateCopies.KeepLosers(from, to)
 	}
 	e := t.Enter(from, to, choice, t.ch.mayHaveForgotten(from))

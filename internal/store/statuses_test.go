@@ -119,7 +119,7 @@ func TestAPeerOfTheLastReleaseIsUnknownButForWhatItRepeats(t *testing.T) {
 	ch, p := a.news(), a.peers.Named(b.name)
 	ch.forgetStatuses()
 	stated := func() gaprule.Status { return ch.tracks[textTrack].supply.Statuses(103)[b.site] }
-	if got := stated(); got.Encoder != wire.EncoderUnknown || got.Track.Until <= 103 {
+	if got := stated(); got.Encoder != wire.EncoderUnknown {
 		t.Errorf("with no word from it, its status is %+v", got)
 	}
 	ch.supply.HearStatus(p, &wire.Status{Encoder: wire.EncoderOnTime, Hints: wire.Hints{Ejects: 2}})

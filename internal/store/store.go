@@ -117,7 +117,6 @@ func Open(o Options, now timeline.Instant) (*Store, error) {
 	}
 	s.Reconfigure(o.Cluster, now)
 	s.eachTrack((*track).RecallVoted)
-	s.eachTrack(func(t *track) { t.supply.RecallSubtitles() })
 	s.commits.CheckpointDue = true
 	return s, nil
 }

@@ -42,7 +42,7 @@ func (r *trio) restartSlowSite(lag, after time.Duration, mute bool) {
 func TestSubtitlesThatComeBeforeAnyProgressReportKeepASlowSiteInStep(t *testing.T) {
 	for _, lag := range []time.Duration{time.Second, 1900 * time.Millisecond} {
 		for _, after := range []time.Duration{0, 500 * time.Millisecond, 1500 * time.Millisecond} {
-			r := newTextTrio(t)
+			r := newWaitingTrio(t, lag+ballotTime)
 			r.restartSlowSite(lag, after, true)
 			for n := timeline.Slot(103); n < 110; n++ {
 				r.expectSubtitles(fmt.Sprintf("%v behind, restarted after %v", lag, after), n)
@@ -55,7 +55,7 @@ func TestASlowSiteKeepsItsSubtitlesWheneverItsStoreRestarts(t *testing.T) {
 	for _, lag := range []time.Duration{400 * time.Millisecond, time.Second, 1900 * time.Millisecond} {
 		for after := time.Duration(0); after < 2*time.Second; after += 5 * TickEvery {
 			for _, mute := range []bool{false, true} {
-				r := newTextTrio(t)
+				r := newWaitingTrio(t, lag+ballotTime)
 				r.restartSlowSite(lag, after, mute)
 				for n := timeline.Slot(103); n < 110; n++ {
 					r.expectSubtitles(fmt.Sprintf("%v behind, restarted after %v, mute: %t", lag, after, mute), n)

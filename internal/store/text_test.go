@@ -2,6 +2,7 @@ package store
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -13,10 +14,13 @@ import (
 const soundTrack, picturesTrack, textTrack = 0, 1, 2
 
 // newTextTrio returns a trio whose channel has sound, pictures and subtitles, and which has decided slots 100 to 102.
-func newTextTrio(t *testing.T) *trio {
+func newTextTrio(t *testing.T) *trio { return newWaitingTrio(t, 0) }
+
+// newWaitingTrio is newTextTrio with a declared wait.
+func newWaitingTrio(t *testing.T, wait time.Duration) *trio {
 	r := newTrio(t)
 	grid := r.ch.Tracks[0].Grid
-	r.ch.Tracks = []config.Track{{Name: "a", Kind: config.Audio, Grid: grid}, {Name: "v", Kind: config.Video, Grid: grid}, {Name: "t", Kind: config.Text, Grid: grid}}
+	r.ch.Tracks = []config.Track{{Name: "a", Kind: config.Audio, Grid: grid}, {Name: "v", Kind: config.Video, Grid: grid}, {Name: "t", Kind: config.Text, Grid: grid, Wait: wait}}
 	for _, h := range r.hosts {
 		h.saved = Saved{Batches: [][]byte{Format().Records}}
 		h.mustOpen()
@@ -147,7 +151,7 @@ func (r *trio) withSlowSite(lag time.Duration, ownClock bool, textTo, to timelin
 func TestSubtitlesThatOnlyASlowSiteHasArePublished(t *testing.T) {
 	for _, lag := range []time.Duration{500 * time.Millisecond, time.Second, 2600 * time.Millisecond} {
 		for _, ownClock := range []bool{true, false} {
-			r := newTextTrio(t)
+			r := newWaitingTrio(t, lag+200*time.Millisecond)
 			r.withSlowSite(lag, ownClock, 110, 110)
 			for n := timeline.Slot(103); n < 110; n++ {
 				r.expectSubtitles(fmt.Sprintf("%v behind, by its own clock: %v", lag, ownClock), n)
@@ -156,20 +160,62 @@ func TestSubtitlesThatOnlyASlowSiteHasArePublished(t *testing.T) {
 	}
 }
 
-func TestASlowSiteHoldsNoPicturesForSubtitlesThatItCannotBring(t *testing.T) {
-	for _, c := range []struct {
-		lag          time.Duration
-		textTo, from timeline.Slot
-	}{{time.Second, 106, 108}, {2600 * time.Millisecond, 106, 108}, {3600 * time.Millisecond, 112, 105}} {
-		decided := newTextTrio(t).withSlowSite(c.lag, true, c.textTo, 112)
-		for n := timeline.Slot(103); n < 112; n++ {
-			limit := min(c.lag, 4*time.Second) + 400*time.Millisecond
-			if n >= c.from {
-				limit = min(c.lag/2, 800*time.Millisecond) // a ballot's time
+// ballotTime is what a gap's ballot takes in the rig.
+const ballotTime = 200 * time.Millisecond
+
+func TestASlowSiteHoldsPicturesOnlyForTheWait(t *testing.T) {
+	for _, lag := range []time.Duration{time.Second, 2600 * time.Millisecond, 3600 * time.Millisecond} {
+		for _, wait := range []time.Duration{100 * time.Millisecond, time.Second} {
+			decided := newWaitingTrio(t, wait).withSlowSite(lag, true, 0, 112)
+			for n := timeline.Slot(106); n < 112; n++ {
+				if after, ok := decided[n]; !ok || after < wait || after > max(wait, time.Second)+ballotTime {
+					t.Errorf("%v behind, with a wait of %v: slot %d is decided: %v, after %v", lag, wait, n, ok, after)
+				}
 			}
-			if after, ok := decided[n]; !ok || after > limit {
-				t.Errorf("%v behind: slot %d is decided: %v, after %v", c.lag, n, ok, after)
+		}
+	}
+}
+
+// Subtitles start after a silence, and come to some sites so long after their pictures, give or take the jitter.
+func TestEveryAcceptedSubtitleIsPublishedOrKeptAsALateCopy(t *testing.T) {
+	const from, to, ms = 106, 114, time.Millisecond
+	dice := rand.New(rand.NewPCG(1, 2))
+	for _, delay := range []time.Duration{0, 500 * ms, 900 * ms, 1100 * ms, 3 * time.Second, 14 * time.Second} {
+		for _, jitter := range []time.Duration{TickEvery, 2 * time.Second} {
+			r := newTextTrio(t)
+			sites, lateBy := r.hosts[:1+dice.IntN(outcome.Sites)], map[timeline.Slot]time.Duration{}
+			for n := timeline.Slot(from); n < to; n++ {
+				lateBy[n] = delay + time.Duration(dice.Int64N(int64(jitter/TickEvery)))*TickEvery
 			}
+			for n := timeline.Slot(103); n < to+10; n++ {
+				for after := time.Duration(0); after < r.ch.Duration(); after += TickEvery {
+					if r.speakUntil(n, after, nil); after == 0 {
+						r.send(n, r.hosts, soundTrack, picturesTrack)
+					}
+					for due := timeline.Slot(from); due < to; due++ {
+						if lateBy[due] == r.ch.Segment.Times(n-due)+after {
+							r.sendIfWanted(due, sites, textTrack)
+						}
+					}
+				}
+			}
+			for n, late := range lateBy {
+				what := fmt.Sprintf("%v late", late)
+				track := r.hosts[0].news().tracks[textTrack]
+				if _, kept := track.LateCopy(n); !kept || late < time.Second {
+					r.expectSubtitles(what, n)
+				}
+			}
+		}
+	}
+}
+
+// sendIfWanted is send as ingest does it: bytes that the store does not ask for are dropped.
+func (r *trio) sendIfWanted(n timeline.Slot, to []*host, track int) {
+	for _, h := range to {
+		keep, err := h.Begin(Ref{Channel: r.ch, Track: track, Slot: n}, r.now)
+		if r.check(err); keep {
+			r.send(n, []*host{h}, track)
 		}
 	}
 }
@@ -218,7 +264,7 @@ func TestSubtitlesThatOnlyARestartingSiteHasArePublished(t *testing.T) {
 		diesAfter  time.Duration
 		subtitlers int
 	}{"it outlives the slot": {2 * TickEvery, 3}, "it alone brings subtitles": {-time.Second, 1}} {
-		r := newTextTrio(t)
+		r := newWaitingTrio(t, 2*time.Second)
 		all, a := r.hosts, r.hosts[0]
 		r.subtitleUntil(106, c.diesAfter, all[:c.subtitlers])
 		r.hosts, a.losing = all[1:], true
@@ -233,18 +279,15 @@ func TestSubtitlesThatOnlyARestartingSiteHasArePublished(t *testing.T) {
 	}
 }
 
-func TestASubtitlerThatStaysDownHoldsTwoSlotsWithinThePromise(t *testing.T) {
+func TestASubtitlerThatStaysDownHoldsPicturesOnlyForTheWait(t *testing.T) {
 	r := newTextTrio(t)
 	r.subtitleUntil(106, -time.Second, r.hosts[:1])
 	r.hosts[0].losing, r.hosts = true, r.hosts[1:]
 	for n := timeline.Slot(106); n < 112; n++ {
 		r.speakUntil(n, 0, nil)
 		r.send(n, r.hosts, soundTrack, picturesTrack)
-		r.speakUntil(n, 600*time.Millisecond, nil)
-		for past := timeline.Slot(106); past <= n; past++ {
-			if mayWait := past < 108 && n < past+2; !mayWait && r.hosts[0].news().tracks[textTrack].Awaits(past) {
-				t.Errorf("600 ms after slot %d, the subtitles of slot %d are open", n, past)
-			}
+		if r.speakUntil(n, time.Second+ballotTime, nil); r.hosts[0].news().tracks[textTrack].Awaits(n) {
+			t.Errorf("after their wait, the subtitles of slot %d are open", n)
 		}
 	}
 }

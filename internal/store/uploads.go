@@ -66,11 +66,11 @@ func (s *Store) Begin(ref Ref, now timeline.Instant) (keep bool, err error) {
 		}
 	}
 	if e := t.Ledger().At(n); e != nil {
-		if e.Val.IsGap() && !t.IsText() && isOld {
+		if e.Val.IsGap() && isOld {
 			return false, fmt.Errorf("%w: it is slot %d, and this site is at slot %d; timestamps may be at most %v behind the host's clock",
 				ErrTooLate, n, ch.Slot(), s.cluster.MaxSourceSkew)
 		}
-		if e.Val.IsLost() && n < ch.ExpiredBelow() && !ch.EncoderResends() {
+		if e.Val.IsMissing() && n < ch.ExpiredBelow() && !ch.EncoderResends() {
 			return false, ErrNotKept
 		}
 		// The bytes are of use only to a store that lacks the chosen ones and may have made the same, or

@@ -112,7 +112,7 @@ func (w *world) checkLateKept(ch *channel) {
 
 func (w *world) demandLate(ch *channel, track int, site outcome.Site, m made) {
 	first, since := ch.fate(track, m.slot), w.now-m.at+2*ch.SegmentDuration()
-	isLost := first.announced && outcome.Choice{Value: first.value.Value, Marks: first.value.Marks}.IsLost()
+	isLost := first.announced && outcome.Choice{Value: first.value.Value, Marks: first.value.Marks}.IsMissing()
 	if !isLost || !ch.Carries(track, m.slot) || m.slot >= ch.soonest || !ch.Trusts(site, m.slot) || ch.late.isTakenDown(m.slot) {
 		return
 	}

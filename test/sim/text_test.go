@@ -40,12 +40,14 @@ func TestAnOnlyCopyAtASlowAndHalfCutOffSiteKeepsLiveOnTime(t *testing.T) {
 
 // held plays a healthy cluster in which something happens. For the slots that follow, it returns by how much
 // their subtitles were decided after their pictures, in order, and how many of them have none.
-func held(t *testing.T, seed uint64, happen func(*world)) (waits []time.Duration, lacking int) {
+func held(t *testing.T, seed uint64, wait time.Duration, happen func(*world)) (waits []time.Duration, lacking int) {
 	const slots, step = 12, 5 * ms
 	waits = make([]time.Duration, slots)
 	r := play(TextSeeds+seed, nil, func(w *world) {
 		c := w.drawCluster()
 		c.Channels = c.Channels[:1]
+		tracks := c.Channels[0].Tracks
+		tracks[len(tracks)-1].Wait = wait
 		w.build(c)
 		w.runFor(grace + 3*w.segment())
 		ch := w.channels[0]
@@ -80,19 +82,19 @@ func held(t *testing.T, seed uint64, happen func(*world)) (waits []time.Duration
 }
 
 // By the rules for pictures, each slot without subtitles would be listed a segment and a half late.
-func TestSubtitlesDoNotHoldThePictures(t *testing.T) {
+func TestSubtitlesHoldThePicturesOnlyForTheirWait(t *testing.T) {
 	for _, c := range []struct {
 		name          string
 		without, dead int // sites
 		lacking       int
-		usual         time.Duration
+		wait, usual   time.Duration // usual is beyond the wait, if no site has them
 	}{
-		{"all have them", 0, 0, 0, 50 * ms}, {"one has them", 2, 0, 0, 500 * ms},
-		{"none has them", 3, 0, 12, 100 * ms}, {"none has them, and one dies", 3, 1, 12, 100 * ms},
+		{"all have them", 0, 0, 0, time.Second, 50 * ms}, {"one has them", 2, 0, 0, time.Second, 500 * ms},
+		{"none has them", 3, 0, 12, time.Second, 100 * ms}, {"none has them, and one dies", 3, 1, 12, time.Second, 100 * ms},
 	} {
 		var first, later []time.Duration
 		for seed := range uint64(12) {
-			waits, lacking := held(t, seed, func(w *world) {
+			waits, lacking := held(t, seed, c.wait, func(w *world) {
 				for _, s := range w.sites[:c.without] {
 					s.input.dropsText++
 				}
@@ -108,7 +110,14 @@ func TestSubtitlesDoNotHoldThePictures(t *testing.T) {
 		slices.Sort(later)
 		t.Logf("%s: the first slot waits %v at the median and %v at worst; later ones %v and %v",
 			c.name, first[len(first)/2], slices.Max(first), later[len(later)/2], slices.Max(later))
-		if later[len(later)/2] > c.usual || slices.Max(append(first, later...)) > time.Second {
+		var declared time.Duration
+		if c.lacking > 0 {
+			declared = c.wait
+		}
+		if later[len(later)/2] < declared {
+			t.Errorf("%s: subtitles do not get their wait", c.name)
+		}
+		if later[len(later)/2] > declared+c.usual || slices.Max(append(first, later...)) > declared+time.Second {
 			t.Errorf("%s: the pictures wait too long", c.name)
 		}
 	}

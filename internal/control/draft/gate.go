@@ -2,6 +2,7 @@ package draft
 
 import (
 	"reflect"
+	"slices"
 
 	"lockstep/internal/outcome"
 	"lockstep/internal/plan/config"
@@ -49,6 +50,14 @@ func (d *Draft) checkAddedTracks(e *edit) error {
 		if name := e.is.Tracks[i].Name; e.is.Encrypts(i) && e.was.Track(name) < 0 {
 			return refuse(Conflict, "channel %s is protected, so track %s can be added only once every store and packager is upgraded", e.is.Name, name)
 		}
+	}
+	return nil
+}
+
+// checkWaits refuses a key that an earlier release could not read.
+func (d *Draft) checkWaits(e *edit) error {
+	if !d.topology.Gate().Writes(outcome.Recorded) && e.is != nil && slices.ContainsFunc(e.is.Tracks, config.Track.DeclaresWait) {
+		return refuse(Conflict, "channel %s: a text track can have a `wait` only once every store and packager is upgraded", e.is.Name)
 	}
 	return nil
 }

@@ -85,11 +85,12 @@ type Track struct {
 	Name          string
 	Kind          Kind
 	Grid          timeline.Grid
-	Bitrate       int64  // bits a second, as it starts; see Channel.BitrateAt
-	Width, Height int    // video only
-	Codec         string // text only: WebVTT or IMSC
-	Format        Format // as it starts; see Channel.FormatAt
-	PID           uint16 // the feed's stream that it takes, or 0 to go by its Description
+	Bitrate       int64         // bits a second, as it starts; see Channel.BitrateAt
+	Width, Height int           // video only
+	Codec         string        // text only: WebVTT or IMSC
+	Format        Format        // as it starts; see Channel.FormatAt
+	PID           uint16        // the feed's stream that it takes, or 0 to go by its Description
+	Wait          time.Duration // text only, and 0 if it is not declared; see TextWait
 	// From and Until are where a Change starts and ends it, or else 0; see Channel.Span.
 	From, Until timeline.Slot
 	Description

@@ -42,7 +42,7 @@ func readLadders(v value) map[string][]rung {
 
 func readTrack(v value) Track {
 	field := v.fields("name", "kind", "rate", "phase", "timescale", "bitrate", "width", "height", "language", "role", "peak_bitrate", "codec", "captions", "events",
-		"colour", "aspect", "layout", "delay", "pid")
+		"colour", "aspect", "layout", "delay", "pid", "wait")
 	t := Track{Name: field("name").name(), Bitrate: defaultTextBitrate}
 	t.Kind = scalar(field("kind").required(), "", "video, audio or text", func(s string) (Kind, bool) {
 		return Kind(s), Kind(s) == Video || Kind(s) == Audio || Kind(s) == Text
@@ -53,6 +53,7 @@ func readTrack(v value) Track {
 	t.Description = readDescription(field, &t)
 	t.Format = readFormat(field, t.Kind)
 	t.PID = readPID(field("pid"), t.Kind)
+	t.Wait = readWait(field("wait"), t.Kind)
 	t.Grid.Phase = field("phase").ratio(zero)
 	var timescale int64
 	switch t.Kind {

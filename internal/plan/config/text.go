@@ -1,10 +1,12 @@
 package config
 
 import (
+	"cmp"
 	"fmt"
 	"regexp"
 	"slices"
 	"strings"
+	"time"
 
 	"lockstep/internal/media/timeline"
 )
@@ -21,7 +23,21 @@ const (
 	textSteps, textTimescale = 30, timeline.PTSRate
 
 	defaultTextBitrate = 8000
+	defaultTextWait    = time.Second
 )
+
+// TextWait returns how long a slot whose pictures and sound are decided waits for a text track's subtitles.
+func (t Track) TextWait() time.Duration { return cmp.Or(t.Wait, defaultTextWait) }
+
+// DeclaresWait reports whether the track has a wait of its own.
+func (t Track) DeclaresWait() bool { return t.Wait != 0 }
+
+func readWait(v value, kind Kind) time.Duration {
+	if v.present() && kind != Text {
+		v.failf("is how long pictures wait for subtitles, so only a text track has it")
+	}
+	return v.duration(0, 10*time.Millisecond, time.Minute)
+}
 
 // readText completes a text track, but for the grid, which follows from the channel.
 func readText(field func(string) value, t *Track) {
@@ -52,6 +68,8 @@ func checkText(ch *Channel, field func(string) value) {
 		case t.Kind != Text:
 		case i == ch.Lead():
 			field("ladder").failf("needs an audio track, or else a video track first: subtitles follow the other tracks")
+		case t.Wait > ch.SegmentDuration()*3/2:
+			field("ladder").failf("has track %s wait for %v, but a segment is given up %v after its end", t.Name, t.Wait, ch.SegmentDuration()*3/2)
 		case t.Codec == IMSC && ch.External && ch.Offset.Num != 0:
 			field("offset").failf("cannot go with the IMSC track %s, whose documents hold their own times; use wvtt", t.Name)
 		}

@@ -51,15 +51,12 @@ const (
 // Lags reports whether the encoder is late, and may still deliver all that it owes.
 func (s EncoderState) Lags() bool { return s == EncoderStalled || s == EncoderLagging }
 
-// TrackStatus says what is pending of a track that other tracks' slots may wait for: one of subtitles, or one whose
-// uploads may bring cues.
+// TrackStatus says what is pending of a track whose uploads may bring cues, and for which the lead's slots may therefore wait.
 type TrackStatus struct {
 	// Steady says that the encoder is bringing each slot in its turn, so that Last goes on with the source's time.
 	Steady bool
-	// Last is the newest slot of subtitles that came in time, or the newest that is pending of another track, or 0.
+	// Last is the newest slot that is pending, or 0.
 	Last timeline.Slot
-	// Lead is how long before its end a slot's subtitles come, at most. It is negative if they come after it.
-	Lead time.Duration
 }
 
 // Incomplete names a copy that frames are missing from, though its slot may not have ended.
@@ -136,7 +133,7 @@ func (m *Status) code(c *codec.Coder) {
 	codec.Slice(c, &m.Tracks, maxPendingSlotsTracks, func(c *codec.Coder, t *TrackStatus) {
 		codec.Bool(c, &t.Steady)
 		codec.Int(c, &t.Last)
-		codec.Int(c, &t.Lead)
+		codec.Int(c, new(time.Duration)) // earlier releases put a forecast of subtitles here
 	})
 	codec.Slice(c, &m.Incomplete, maxIncomplete, func(c *codec.Coder, m *Incomplete) { m.code(c) })
 	codec.Uint(c, &m.Differ)

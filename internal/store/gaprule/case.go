@@ -8,7 +8,7 @@
 //  2. If a healthy pair lacks a live slot, and some encoder is on time, the third site has one last deadline.
 //  3. Otherwise media wins, for as long as a site is waited for.
 //
-// It has two exceptions. Subtitles do not hold up their pictures. And a slot is given up if it has waited only for room, or
+// It has two exceptions. Subtitles hold up their pictures only for their track's wait. And a slot is given up if it has waited only for room, or
 // if full disks can be emptied in no other way.
 //
 // No verdict bears on safety, which is package paxos's alone. journal/one-gap-rule.md has the reasons.
@@ -43,12 +43,11 @@ type Slot struct {
 	Overloaded bool // every pair of sites has one that is short of processors
 	LiveIsLate bool // another slot, which this site has, is three segments late already
 
-	MediaKnown    bool // some site is known to have had a copy
 	MediaExpected bool // this site holds a copy that is offered, or can expect to fetch one
 	CuesDue       bool // another track may yet bring an ad cue for it
 
 	Subtitles       bool // it is of a text track, so pictures wait for it
-	PicturesDecided bool // those have been decided for long enough that subtitles in step with them would be here
+	PicturesDecided bool // those have been decided for the track's wait
 	SawPictures     bool // this store ran through the slot, and its encoder brought them
 
 	Room Room
@@ -71,10 +70,7 @@ type Status struct {
 
 // Progress is how far a site's encoder has got with one track.
 type Progress struct {
-	Brought    timeline.Slot // the newest slot that the site has said has come
-	Newest     timeline.Slot // the newest that had probably come when it was last heard
-	Until      timeline.Slot // it may yet bring the slots below this one
-	Incomplete bool          // it has said that its copy of this slot will probably be short
+	Until timeline.Slot // it may yet bring the slots below this one
 }
 
 // Contact is how well this site hears another.

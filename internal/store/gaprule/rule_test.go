@@ -89,13 +89,6 @@ func outOfRoom(since time.Duration) edit {
 	return func(c *Case) { c.Room.ShortFor, c.Room.Wait = since, 3500*ms }
 }
 
-// brought has a site's last subtitles be those of so many slots earlier.
-func brought(site outcome.Site, ago int64) edit {
-	return func(c *Case) {
-		c.Sites[site].Track = Progress{Brought: slot - ago, Newest: slot - ago, Until: slot - ago + 3}
-	}
-}
-
 func aged(c *Case)       { c.Aged = true }
 func overloaded(c *Case) { c.Overloaded = true }
 func liveIsLate(c *Case) { c.LiveIsLate = true }
@@ -103,7 +96,6 @@ func spared(c *Case)     { c.Aged, c.Room.SpanOver, c.Sites[third].Spared = true
 func subtitles(c *Case)  { c.Subtitles, c.PicturesDecided = true, true }
 func failing(c *Case)    { c.Sites[third].Offered, c.Sites[third].Delivers = true, false }
 func crossing(c *Case)   { c.Sites[third].Crossing = true }
-func incomplete(c *Case) { c.Sites[third].Track.Incomplete = true }
 
 var agreed = says(partner, paxos.GivenUp)
 
@@ -169,14 +161,8 @@ var table = []struct {
 	{"nearly-full-pair-stalls-at-a-gap", "the pair still saves slots", newCase(5*s, disks(wire.Roomy, wire.FetchesOnly, wire.Shut), agreed), TimeWins, 0, true},
 	{"spared-slot-of-a-hung-encoder", "only the third has room", newCase(40*s, spared, disks(wire.Pressed, wire.Pressed, wire.Roomy), agreed), HoldsUpRoom, 0, true},
 
-	{"trailing-subtitles-hold-pictures", "no site has been bringing them", newCase(300*ms, subtitles, agreed), NoSubtitles, 0, true},
+	{"trailing-subtitles-hold-pictures", "their wait is over", newCase(300*ms, subtitles, agreed), NoSubtitles, 0, true},
 	{"subtitles-given-up-too-soon", "the pictures are undecided", newCase(300*ms, func(c *Case) { c.Subtitles = true }, agreed), BeforeDeadline, 0, false},
-	{"subtitles-of-one-slow-site-lost", "a slow site has been", newCase(s, subtitles, brought(third, 1), agreed), BeforeDeadline, 0, false},
-	{"subtitles-of-one-slow-site-lost", "but has stopped", newCase(s, subtitles, brought(third, 3), agreed), NoSubtitles, 0, true},
-	{"subtitles-of-one-slow-site-lost", "it expects a short copy", newCase(s, subtitles, brought(third, 1), incomplete, agreed), NoSubtitles, 0, true},
-	{"subtitles-of-one-slow-site-lost", "and says that they came after all", newCase(s, subtitles, brought(third, 0), incomplete, agreed), BeforeDeadline, 0, false},
-	{"slow-site-restart-loses-subtitles", "it alone brought the last, and restarts", newCase(300*ms, subtitles, brought(third, 1), away(s), agreed), BeforeDeadline, 9 * s, false},
-	{"slow-site-restart-loses-subtitles", "another site brought those too", newCase(300*ms, subtitles, brought(third, 1), brought(partner, 1), away(s), agreed), NoSubtitles, 0, true},
 	{"subtitles-of-absent-site-lost", "an outage's wait for it", newCase(long, subtitles, aged, away(time.Minute)), MediaWins, 4 * time.Minute, false},
 	{"subtitles-of-absent-site-lost", "unless this site saw the pictures", newCase(long, subtitles, aged, away(time.Minute), func(c *Case) { c.SawPictures = true }), NoSubtitles, 0, false},
 }

@@ -76,7 +76,7 @@ var reasonTexts = [reasons]string{
 	SlowDisks:          "no two disks keep up, so a gap would gain no time",
 	MediaWins:          "live does not need the slot, and the third site may have it",
 	HasNoCopy:          "no site had a copy",
-	NoSubtitles:        "no site was bringing subtitles, and the pictures were waiting",
+	NoSubtitles:        "no site had the subtitles within their track's wait",
 	PresumedDown:       "two sites had no copy, and the third was presumed down",
 	TimeWins:           "two sites had no copy, and the third missed its last deadline",
 	NotDelivered:       "the only copy could not be fetched in time",

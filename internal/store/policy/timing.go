@@ -85,9 +85,6 @@ const (
 	// WitnessWait is how long a starting store listens for witnesses that it has not heard yet.
 	WitnessWait = 2 * time.Second
 
-	// TextGrace is how long after its pictures and sound a slot waits for subtitles, if the last slot's came in time.
-	TextGrace = 100 * time.Millisecond
-
 	// StepIn is how long after a sender's offer the third site, if it is on standby, waits for the receiver's.
 	StepIn = 100 * time.Millisecond
 	// RetryFetch spaces the attempts to get one slot's bytes from one site.

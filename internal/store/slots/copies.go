@@ -43,7 +43,7 @@ func (t *Track) LateKey(n timeline.Slot) late.Key {
 // IsGap reports whether slot n is known to be a gap in pictures or sound. Its late copy may outlast its outcome.
 func (t *Track) IsGap(n timeline.Slot) bool {
 	e := t.ledger.At(n)
-	return e != nil && e.Val.IsLost() || t.Channel.LateCopies.Knows(t.LateKey(n)) || n < t.Channel.LowWatermark.Below && t.oldGaps.Has(n)
+	return e != nil && e.Val.IsMissing() || t.Channel.LateCopies.Knows(t.LateKey(n)) || n < t.Channel.LowWatermark.Below && t.oldGaps.Has(n)
 }
 
 // LateCopy returns that of the gap in slot n, if it has one.

@@ -21,9 +21,9 @@ const OldGapsRecord uint8 = 53
 // MaxOldGaps is how many runs of them a track remembers. The oldest give way.
 const MaxOldGaps = 512
 
-// NoteOldGaps adds slots that are known to be gaps in pictures or sound.
+// NoteOldGaps adds slots that are known to be gaps.
 func (t *Track) NoteOldGaps(gaps span.Set[timeline.Slot]) {
-	if len(gaps) == 0 || t.IsText() || !t.Channel.Cluster.Gate.Writes(outcome.Corrected) {
+	if len(gaps) == 0 || !t.Channel.Cluster.Gate.Writes(outcome.Corrected) {
 		return
 	}
 	all := t.oldGaps.Union(gaps)
@@ -45,7 +45,7 @@ func (t *Track) GapsWithin(from, to timeline.Slot) span.Set[timeline.Slot] {
 	var decided span.Set[timeline.Slot]
 	for _, e := range t.ledger.Within(from, to) {
 		switch last := len(decided) - 1; {
-		case !e.Val.IsLost():
+		case !e.Val.IsMissing():
 		case last >= 0 && decided[last] == e.From:
 			decided[last] = e.To
 		default:

@@ -20,13 +20,9 @@ func (t *Track) Statuses(n timeline.Slot) (all [outcome.Sites]gaprule.Status) {
 	for site, p := range ch.MembershipAt(n).Peers {
 		if p != nil {
 			all[site] = gaprule.Status{Encoder: ch.StatedBy(p).Encoder, Disk: p.Fullness, SlowDisk: p.SlowDisk(), Track: t.progressOf(p)}
-			all[site].Track.Incomplete = t.incompletes.has(p.Site, n)
 		}
 	}
 	all[ch.Site] = gaprule.Status{Encoder: ch.encoderState(), Disk: ch.Room.Fullness, SlowDisk: ch.Self.SlowDisk()}
-	if t.IsText() {
-		all[ch.Site].Track = t.subtitlesProgress(t.subtitlesToState(), ch.Now(), ch.Now())
-	}
 	return all
 }
 
@@ -39,13 +35,9 @@ func (t *Track) progressOf(p *health.Peer) progress {
 		ch.keepUp(ps)
 		known = t.progressAt(ps)
 	}
-	heardAt, steady := ch.Now()-ch.Clock.RanSince(p.PromptAt), wire.TrackStatus{Steady: true}
-	switch {
-	case ps.current():
-	case t.IsText() && p.Live():
-		return furthest(known, t.subtitlesProgress(steady, heardAt, heardAt))
-	case !t.IsText() && !ch.Cfg.IsCutByCluster():
-		return furthest(known, t.cuesProgress(steady, heardAt, heardAt))
+	if !ps.current() && !ch.Cfg.IsCutByCluster() {
+		heardAt := ch.Now() - ch.Clock.RanSince(p.PromptAt)
+		known.Until = max(known.Until, t.cuesProgress(wire.TrackStatus{Steady: true}, heardAt, heardAt).Until)
 	}
 	return known
 }
@@ -53,21 +45,13 @@ func (t *Track) progressOf(p *health.Peer) progress {
 // progressAt returns the track's progress by all that a peer has stated.
 func (t *Track) progressAt(ps *peerStatus) (known progress) {
 	i := int(t.Index)
-	switch {
-	case i >= len(ps.stated.Tracks):
-	case t.IsText():
-		known = t.subtitlesProgress(ps.stated.Tracks[i], ps.there, ps.here)
-	default:
+	if i < len(ps.stated.Tracks) {
 		known = t.cuesProgress(ps.stated.Tracks[i], ps.there, ps.here)
 	}
 	if i < len(ps.earlier) {
-		known = furthest(known, ps.earlier[i])
+		known.Until = max(known.Until, ps.earlier[i].Until)
 	}
 	return known
-}
-
-func furthest(a, b progress) progress {
-	return progress{Brought: max(a.Brought, b.Brought), Newest: max(a.Newest, b.Newest), Until: max(a.Until, b.Until)}
 }
 
 // encodersCase is enough of a case to tell which peers of slot n are on time, and which of those lack a range. r may be nil.

@@ -90,12 +90,7 @@ func (ch *Channel) hasOverdue(st *ProgressReport) bool {
 
 // restate brings a track's part of the status up to date.
 func (t *Track) restate() {
-	var next wire.TrackStatus
-	if t.IsText() {
-		next = t.subtitlesToState()
-	} else {
-		next = t.cuesToState()
-	}
+	next := t.cuesToState()
 	own, i := &t.ch.statuses.own, int(t.Index)
 	if i >= len(own.Tracks) {
 		if next == (wire.TrackStatus{}) {
@@ -111,7 +106,7 @@ func (t *Track) restate() {
 
 // saysTheSame reports whether two statuses of a track differ by no more than the passing of time.
 func saysTheSame(a, b wire.TrackStatus) bool {
-	return a == b || a.Steady && b.Steady && a.Lead == b.Lead
+	return a == b || a.Steady && b.Steady
 }
 
 // OwnStatus returns what this store has stated, for reading.

@@ -57,7 +57,6 @@ type Track struct {
 	delivered   timeline.Slot
 	deliveredAt time.Duration // running time; when delivered last rose
 	incompletes incompletes
-	subtitled   subtitled
 }
 
 // New returns a channel of which no encoder has spoken yet.

@@ -13,7 +13,7 @@ import (
 )
 
 // A row is listed once it is decided on every track, so subtitles that do not come would hold the pictures
-// until the deadline. A text track is therefore decided as any other, but gives up far sooner. These
+// until the deadline. A text track is therefore decided as any other, but gives up after its declared wait. These
 // rules only say when a site has "no copy", which binds nothing, so they cannot bring about two outcomes.
 
 // OpenText starts a range for each text slot that is nearly over, since no copy or offer may come to start one.
@@ -43,9 +43,11 @@ func (ch *Channel) picturesDecidedAt(from, to timeline.Slot) time.Duration {
 	return at
 }
 
-// outwaited reports whether the pictures and sound of [from, to) have been decided for policy.TextGrace.
+func (t *Track) wait() time.Duration { return t.ch.Cfg.Tracks[t.Index].TextWait() }
+
+// outwaited reports whether the pictures and sound of [from, to) have been decided for the text track's wait.
 func (t *Track) outwaited(from, to timeline.Slot) bool {
-	return t.IsText() && t.ch.picturesDecidedAt(from, to) <= t.ch.Clock.Running()-policy.TextGrace
+	return t.IsText() && t.ch.picturesDecidedAt(from, to) <= t.ch.Clock.Running()-t.wait()
 }
 
 // owesPictures reports whether this site's progress source owes any pictures or sound of [from, to).
@@ -53,23 +55,19 @@ func (ch *Channel) owesPictures(from, to timeline.Slot) bool {
 	return slices.ContainsFunc(ch.tracks, func(t *Track) bool { return !t.IsText() && ch.progressSource.owes(t.Index, from, to) })
 }
 
-// textMissing reports whether this site will wait no longer for subtitles. If its encoder sent the last slot's sound,
-// and that slot has outwaited its subtitles, it does not wait at all, and the gap is decided before the pictures.
+// textMissing reports whether this site will wait no longer for subtitles.
 // Subtitles that the store could not take are not late: they come with the encoder's backlog, in any order.
 // After a refusal that holds even if nothing is pending, since an encoder may resend and make no progress reports.
 // Nor are subtitles late if their encoder has stalled, and has said nothing since the pictures were decided.
 func (t *Track) textMissing(sp *slots.Span, late time.Duration, pending bool) bool {
-	ch, last := t.ch, sp.To-1
-	if !t.IsText() || t.textOnItsWay(last) {
+	ch := t.ch
+	if !t.outwaited(sp.From, sp.To) || t.Uploading(sp.From, sp.To) {
 		return false
 	}
 	storeIsToBlame := late >= ch.Deadline() || ch.Clock.Overloaded() || ch.Self.Starting()
-	if ch.Refusing() || pending && (storeIsToBlame || ch.progressSource.heardAt <= ch.picturesDecidedAt(sp.From, sp.To)) {
-		return false
-	}
-	isEnding := ch.ShortFrom() <= late && late < ch.Segment/2
-	stopped := !pending && t.begun < last-1 && ch.Lead().Completed(last-1) && t.outwaited(last-1, last)
-	return isEnding && stopped || t.outwaited(sp.From, sp.To)
+	stalled := ch.progressSource.heardAt <= ch.picturesDecidedAt(sp.From, sp.To)
+	excused := ch.Refusing() || pending && (storeIsToBlame || stalled)
+	return !excused
 }
 
 // witnessed reports whether this store ran through [from, to), and its encoder brought the lead track. Subtitles
@@ -89,9 +87,9 @@ func (t *Track) HurryText(sp *slots.Span, scene *policy.Scene) {
 	if !t.IsText() {
 		return
 	}
-	scene.Subtitles, scene.PicturesDecided, scene.MediaKnown = true, t.outwaited(sp.From, sp.To), sp.Val.HasMedia()
+	scene.Subtitles, scene.PicturesDecided = true, t.outwaited(sp.From, sp.To)
 	scene.SawPictures = scene.Aged && t.ch.witnessed(sp.From, sp.To)
-	if scene.Late >= 0 && scene.Late < outcome.PauseSlots*scene.Segment && t.inStep(sp.To-1) {
+	if scene.Late >= 0 && scene.Late < outcome.PauseSlots*scene.Segment && !scene.PicturesDecided {
 		scene.Due = min(scene.Due, scene.Now+policy.Tick) // nothing else says when the pictures are decided
 	}
 }

@@ -19,7 +19,7 @@ import (
 // cuesToState says whether uploads of the track may yet bring cues here. It is steady while they are pending about now, or keep coming.
 func (t *Track) cuesToState() wire.TrackStatus {
 	ch, f := t.ch, &t.ch.progressSource
-	if t.IsLead() || f.From != "" || !f.heard || ch.progressSourceGone(false) {
+	if t.IsLead() || t.IsText() || f.From != "" || !f.heard || ch.progressSourceGone(false) {
 		return wire.TrackStatus{}
 	}
 	var last timeline.Slot

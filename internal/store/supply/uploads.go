@@ -38,12 +38,11 @@ func (t *Track) NoteBegun(n timeline.Slot) {
 	if n < t.ch.refusedBelow {
 		t.ch.resendingUntil = t.ch.Clock.Now.Mono + policy.Deadline(t.ch.Segment)
 	}
-	if (n >= t.ch.twoSegmentsAgo() || n > t.begunLate) && t.inStep(n) { // it may only be the clock that is ahead
+	if (n >= t.ch.twoSegmentsAgo() || n > t.begunLate) && !t.outwaited(n, n+1) { // it may only be the clock that is ahead
 		t.begunLate = n
 	}
-	if n >= t.ch.Slot()-2 && t.inStep(n) {
+	if n >= t.ch.Slot()-2 && !t.outwaited(n, n+1) {
 		t.begun = n
-		t.noteSubtitles(n)
 	}
 }
 
