@@ -112,8 +112,9 @@ its figures are of that day too. The [manual](../README.md#manual) has today's p
 | [rewinds](rewinds.md) | Rewinds have their own resources, slow refusals and only spare time. | |
 | [trick-play](trick-play.md) | An I-frame is cut from its segment when it is asked for, so no format changed and old recordings have them. | |
 | [ad-breaks](ad-breaks.md) | Each slot's outcome repeats the breaks that touch it, and stores tell each other the cues that they hear. There is no cue track and no second protocol. | |
-| [subtitles](subtitles.md) | A text track is decided as any other, but gives up with the pictures. Its gap is an empty segment that no manifest shows. | |
 | [a-packager-that-knows-nothing-yet](a-packager-that-knows-nothing-yet.md) | It needs proof before it gives a key, and waits before it refuses a segment. | |
+| [subtitles-wait](subtitles-wait.md) | Each text track has one declared wait, and later subtitles are late copies. Three forecasts went. | |
+| [subtitles](subtitles.md) | A text track is decided as any other, but gives up with the pictures. Its gap is an empty segment that no manifest shows. | Its waits, by subtitles-wait |
 
 ## Archives
 

@@ -108,17 +108,6 @@ func TestSubtitlesThatTheStoreCannotKeepAreReportedToIt(t *testing.T) {
 	r.expect("refused 16")
 }
 
-func TestABacklogOfSubtitlesIsPendingWhileItComes(t *testing.T) {
-	r, _ := textRig(t, config.WebVTT)
-	r.put(video, frames(960, 1019))
-	r.pass(10 * time.Second)
-	r.put(video, frames(1259, 1319))
-	r.put(text, textFragment(said(20000, 22000, "Hello")))
-	if r.pass(time.Second); len(r.stated.Pending[text]) != 1 || r.stated.Pending[text][0].From > 11 {
-		t.Errorf("%v are owed", r.stated.Pending[text])
-	}
-}
-
 func TestTrailingSubtitlesAreNotWaitedForAtAnyPace(t *testing.T) {
 	for _, perSlot := range []int64{1, 2} {
 		r, _ := textRig(t, config.WebVTT)

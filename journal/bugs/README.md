@@ -24,11 +24,9 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [first-loss-at-60-hz-seen-late](first-loss-at-60-hz-seen-late.md) | At 60 Hz, a loss just after the rate is first stated is seen one picture late |
 | [gap-after-a-skipped-slot-is-late](gap-after-a-skipped-slot-is-late.md) | Just after a store dies, a slot that both other sites' outside encoders skip is listed up to 4.6 s after its end |
 | [held-slot-of-two-inputs-loses-a-track](held-slot-of-two-inputs-loses-a-track.md) | After `recover` with a site down, a slot that two sites made from different inputs can lose a track |
-| [first-subtitles-after-a-silence](first-subtitles-after-a-silence.md) | The first subtitles after an outage are lost unless they come early |
 | [hlsjs-retries-a-gaps-parts](hlsjs-retries-a-gaps-parts.md) | hls.js stalls on the saved parts of a segment that is a gap |
 | [first-scene-cut-ends-a-request](first-scene-cut-ends-a-request.md) | A scene cut on an encoder's first boundary costs its first slot, if a request ends with it |
 | [hung-encoder-stalls-a-window](hung-encoder-stalls-a-window.md) | With one encoder hung and another site down, a short restart of the third encoder stalls live for a window |
-| [jittery-subtitles-hold-pictures](jittery-subtitles-hold-pictures.md) | Subtitles that trail unevenly keep the pictures off air for up to 5 s longer after a pause |
 | [judge-blames-a-restarted-store](judge-blames-a-restarted-store.md) | The judge can blame a store that was once full, and has restarted |
 | [late-cancel-is-no-incident](late-cancel-is-no-incident.md) | `status --incidents` does not list a cancel that came too late |
 | [late-cue-races-a-vote](late-cue-races-a-vote.md) | A late cue that reaches the stores as they vote can leave its break without a tag, or end it twice |
@@ -62,7 +60,6 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [outside-encoder-taken-for-dead](outside-encoder-taken-for-dead.md) | By default, an outside encoder whose connections are closed is taken for dead |
 | [sites-on-trial-wait-for-a-dead-feed](sites-on-trial-wait-for-a-dead-feed.md) | Two sites on trial wait 10 to 16 s for a site whose feed has ended |
 | [stall-ends-an-inner-break-early](stall-ends-an-inner-break-early.md) | After a stall, an advertisement ends early if one section started it together with a longer break |
-| [slow-subtitle-backlog-given-up](slow-subtitle-backlog-given-up.md) | A backlog of subtitles that is resent slowly can be given up |
 | [successor-cannot-offer-an-undecided-slot](successor-cannot-offer-an-undecided-slot.md) | An undecided slot that only a dead store's encoder has becomes a gap, though the store is replaced |
 | [trailing-track-starts-with-gaps](trailing-track-starts-with-gaps.md) | By default, an outside encoder's track that trails from its start by over 2.5 segments begins with gaps |
 | [silent-source-pauses-live](silent-source-pauses-live.md) | A silent source pauses live, if its outside encoders stay connected and say nothing |
@@ -281,6 +278,7 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [first-plan-takes-an-oversized-channel](first-plan-takes-an-oversized-channel.md) | A new cluster took a channel whose segments no store would take |
 | [first-scene-cut-costs-a-slot](first-scene-cut-costs-a-slot.md) | A scene cut on an encoder's first boundary could cost its first slot |
 | [first-slots-are-not-filled](first-slots-are-not-filled.md) | The backup filled nothing until the primary had made a whole slot |
+| [first-subtitles-after-a-silence](first-subtitles-after-a-silence.md) | The first subtitles after an outage are lost unless they come early |
 | [first-swing-of-jitter-airs](first-swing-of-jitter-airs.md) | The first swing of jitter in a sound's timestamps left a drop-out, unreported |
 | [five-unheard-changes-halt-a-match](five-unheard-changes-halt-a-match.md) | Five changes to a booking that its stores did not hear of halted the match |
 | [freed-on-a-stale-report](freed-on-a-stale-report.md) | Stores freed media on the last report of a region that had fallen silent, or that refused its media |
@@ -293,6 +291,7 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [hung-store-lends-nothing](hung-store-lends-nothing.md) | A slot that only one site had became a gap while that store's disk hung |
 | [hung-store-passes-on-inits](hung-store-passes-on-inits.md) | A store with a hung disk made its peers wait for it whenever its encoder resent an init segment |
 | [incoming-store-said-to-have-lost-its-disk](incoming-store-said-to-have-lost-its-disk.md) | `status` said that a healthy incoming store had lost its disk |
+| [jittery-subtitles-hold-pictures](jittery-subtitles-hold-pictures.md) | Subtitles that trail unevenly keep the pictures off air for up to 5 s longer after a pause |
 | [judge-counts-no-archive](judge-counts-no-archive.md) | The drill `region-down-small-disks` failed, because its judge read no archive |
 | [jump-leaves-a-slot-open](jump-leaves-a-slot-open.md) | A jump of the timestamps could leave the slot before it open, and stop live for 20 s |
 | [keyless-track-airs-during-an-upgrade](keyless-track-airs-during-an-upgrade.md) | Until an upgrade was complete, a track with no key of its class went out under another's |
@@ -363,6 +362,7 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [lost-sound-airs-the-backups-break](lost-sound-airs-the-backups-break.md) | A short loss of sound started the backup's own break over the primary's pictures |
 | [mend-at-kick-off-blocks-an-encoder](mend-at-kick-off-blocks-an-encoder.md) | A store that died just before kick-off locked its site's outside encoder out for two minutes |
 | [paused-store-gives-a-spool-up](paused-store-gives-a-spool-up.md) | Stores that had been paused did not wait for an encoder that crashed meanwhile |
+| [slow-subtitle-backlog-given-up](slow-subtitle-backlog-given-up.md) | A backlog of subtitles that is resent slowly can be given up |
 | [sparse-timestamps-make-false-holes](sparse-timestamps-make-false-holes.md) | A turn from video to film was taken for losses if few pictures had timestamps |
 | [shared-units-make-a-false-hole](shared-units-make-a-false-hole.md) | A shorter reorder delay was taken for a loss if pictures shared PES packets |
 | [restarted-encoders-lose-the-backup](restarted-encoders-lose-the-backup.md) | Encoders that restarted while every store was down lost the backup's slots, if the primary died |

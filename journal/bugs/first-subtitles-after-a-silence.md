@@ -1,4 +1,4 @@
-# The first subtitles after an outage are lost unless they come early (open)
+# The first subtitles after an outage are lost unless they come early
 
 **Found by** a model, in reading what [an earlier fix](subtitles-given-up-too-soon.md) left, and shown in a test. It was not run on real processes.
 
@@ -8,6 +8,8 @@
 
 **Tried.** Waiting for each slot's own pictures saved it, but held every slot without subtitles by 175 ms at the median.
 A second attempt gave up as soon as the site's own encoder had completed the pictures, with no grace. That saved it too, and held such slots by 190 ms.
-Subtitles are in time until the pictures end, so a gap's ballot cannot finish before then. `TestSubtitlesDoNotHoldThePictures` allows 100 ms, so the change was taken back.
+Subtitles are in time until the pictures end, so a gap's ballot cannot finish before then. A test allowed 100 ms, so the change was taken back.
 
-**Test.** `TestTheFirstSubtitlesAfterASilenceAreInTimeWithTheirPictures` is marked, for that one slot.
+**Fix.** Every slot gets its track's [declared wait](../subtitles-wait.md), whatever came before. Slots without subtitles are listed that much later.
+
+**Test.** `TestEveryAcceptedSubtitleIsPublishedOrKeptAsALateCopy`

@@ -12,3 +12,5 @@ the site's feeder had spoken without owing them, or had been silent for 2 s.
 **Cost.** If the subtitles stop just as the store restarts, a slot is listed later, as one without pictures would be.
 
 **Tests.** `TestTheFirstSubtitlesAfterASlowSitesRestartAreWaitedFor`, and `TestASlowSiteKeepsItsSubtitlesWheneverItsStoreRestarts`, which tries 120 restarts.
+
+**Since then,** [one declared wait](../subtitles-wait.md) has replaced these rules, and their tests have changed with them.

@@ -16,4 +16,6 @@ and it has said that they came, outlived the slot, or alone brought the last one
 
 **Cost.** If such a site stays down, the pictures of up to two slots are listed as late as a gap is. A site that went down with no such sign is [a limit](subtitles-of-a-site-that-left-unheard.md).
 
-**Tests.** `TestSubtitlesThatWereForecastShortAreWaitedForOnceTheyCome`, `TestSubtitlesThatOnlyARestartingSiteHasArePublished`, `TestASubtitlerThatStaysDownHoldsTwoSlotsWithinThePromise` and `TestSubtitlesThatOneSiteHadInTimeAreKept`
+**Tests.** `TestSubtitlesThatWereForecastShortAreWaitedForOnceTheyCome`, `TestSubtitlesThatOnlyARestartingSiteHasArePublished`, `TestASubtitlerThatStaysDownHoldsPicturesOnlyForTheWait` and `TestSubtitlesThatOneSiteHadInTimeAreKept`
+
+**Since then,** [one declared wait](../subtitles-wait.md) has replaced these rules, and their tests have changed with them.

@@ -10,4 +10,6 @@ A backlog that shows no gain at first is [a bug of its own](slow-subtitle-backlo
 
 **Cost.** It caused [a bug of lateness](jittery-subtitles-hold-pictures.md).
 
-**Tests.** `TestSubtitlesThatGainEvenlyAreABacklogFromTheFirst` and `TestSubtitlesThatGainSlowlyAreABacklog`.
+**Test.** `TestEveryAcceptedSubtitleIsPublishedOrKeptAsALateCopy`
+
+**Since then,** [one declared wait](../subtitles-wait.md) has replaced these rules, and their tests have changed with them.

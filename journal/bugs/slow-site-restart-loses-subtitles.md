@@ -12,3 +12,5 @@ were published, but did not count as in step, and the site gave up the next slot
 The [first slot after the restart](first-subtitles-after-restart-lost.md) could still be given up before its subtitles came, which is fixed too.
 
 **Test.** `TestSubtitlesThatComeBeforeAnyProgressReportKeepASlowSiteInStep`
+
+**Since then,** [one declared wait](../subtitles-wait.md) has replaced these rules, and their tests have changed with them.

@@ -1,4 +1,4 @@
-# A backlog of subtitles that is resent slowly can be given up (open)
+# A backlog of subtitles that is resent slowly can be given up
 
 **Found by** a model, in reading what [an earlier fix](trailing-subtitles-hold-pictures.md) left, and shown in a test. It was not run on real processes.
 
@@ -8,4 +8,6 @@
 
 **Tried.** [A smaller and a rarer gain](slow-gain-taken-for-none.md) now count. No rule can tell the two apart before the first gain.
 
-**Test.** `TestSubtitlesThatGainSlowlyAreABacklog` is marked until the first gain, and strict after it.
+**Fix.** Nothing tells them apart any more. Subtitles that miss their track's [declared wait](../subtitles-wait.md) are kept as late copies.
+
+**Test.** `TestEveryAcceptedSubtitleIsPublishedOrKeptAsALateCopy`

@@ -14,4 +14,6 @@ and from 415 to 545 ms at worst; with a site dead, from 250 to 345 ms at the med
 
 Of 20,000 more seeds one failed, in which [the only site with the subtitles was absent](subtitles-of-absent-site-lost.md). A [restart of the slow site](first-subtitles-after-restart-lost.md) could lose a slot of them. Both are fixed.
 
-**Tests.** `TestSubtitlesThatOnlyASlowSiteHasArePublished`, `TestASlowSiteHoldsNoPicturesForSubtitlesThatItCannotBring`.
+**Tests.** `TestSubtitlesThatOnlyASlowSiteHasArePublished`, `TestASlowSiteHoldsPicturesOnlyForTheWait`.
+
+**Since then,** [one declared wait](../subtitles-wait.md) has replaced these rules, and their tests have changed with them.

@@ -8,4 +8,6 @@
 
 **Cost.** A backlog that is sent slowly is [a bug of its own](slow-subtitle-backlog-given-up.md).
 
-**Test.** `TestSubtitlesThatOnlyKeepPaceAreNoBacklog`.
+**Test.** `TestTrailingSubtitlesAreNotWaitedForAtAnyPace`.
+
+**Since then,** [one declared wait](../subtitles-wait.md) has replaced these rules, and their tests have changed with them.

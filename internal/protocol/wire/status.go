@@ -57,6 +57,8 @@ type TrackStatus struct {
 	Steady bool
 	// Last is the newest slot that is pending, or 0.
 	Last timeline.Slot
+	// Lead is where earlier releases put a forecast of subtitles. Nothing reads it.
+	Lead time.Duration
 }
 
 // Incomplete names a copy that frames are missing from, though its slot may not have ended.
@@ -133,7 +135,7 @@ func (m *Status) code(c *codec.Coder) {
 	codec.Slice(c, &m.Tracks, maxPendingSlotsTracks, func(c *codec.Coder, t *TrackStatus) {
 		codec.Bool(c, &t.Steady)
 		codec.Int(c, &t.Last)
-		codec.Int(c, new(time.Duration)) // earlier releases put a forecast of subtitles here
+		codec.Int(c, &t.Lead)
 	})
 	codec.Slice(c, &m.Incomplete, maxIncomplete, func(c *codec.Coder, m *Incomplete) { m.code(c) })
 	codec.Uint(c, &m.Differ)

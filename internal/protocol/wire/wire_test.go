@@ -65,7 +65,7 @@ var samples = []Message{
 	&End{Slot: 98, Stage: EndDecided},
 	&Subscribe{},
 	&Status{
-		Serial: 9, Encoder: EncoderOnTime, HasInput: true, Shift: time.Hour, Tracks: []TrackStatus{{}, {Steady: true, Last: 7}},
+		Serial: 9, Encoder: EncoderOnTime, HasInput: true, Shift: time.Hour, Tracks: []TrackStatus{{}, {Steady: true, Last: 7, Lead: -5}},
 		Incomplete: []Incomplete{{Track: 2, Slot: 7}}, Hints: Hints{Ejects: 5, Differ: 6, Slow: SlowRoutes{Version: 3, Routes: Routes{4, 4, 3}, From: 9}, Delays: Delays{Write: 7, RoundTrips: [3]time.Duration{0, 8, 9}}, KeepsUp: true},
 	},
 	&StatusHeard{Serial: 9},
