@@ -150,7 +150,7 @@ func TestABoxBeforeTheSamplesShiftsNothing(t *testing.T) {
 }
 
 func TestFillerLastsAcrossTheRequestsOfItsSegment(t *testing.T) {
-	r := newRig(t, true)
+	r := newNamedRig(t)
 	r.ch.Segment, r.ch.Parts = timeline.NewRatio(1, 2), 4
 	g := &r.ch.Tracks[audio].Grid
 	*g, _ = timeline.NewGrid(r.ch.Segment, g.Rate, g.Phase, g.Timescale)
@@ -159,11 +159,11 @@ func TestFillerLastsAcrossTheRequestsOfItsSegment(t *testing.T) {
 	r.expect("short 64, short 65, short 66, short 68, short 67, short 69, complete 70, complete 71")
 
 	// A segment of 59 frames does not reach into the next, and programme may be sent in its place.
-	r = newRig(t, true)
+	r = newNamedRig(t)
 	r.put(video, join(slat, frames(960, 1019)), frames(1019, 1079), frames(960, 990), frames(990, 1019))
 	r.expect("short 16, complete 17, complete 16")
 
-	r = newRig(t, true)
+	r = newNamedRig(t)
 	r.put(video, join(styp, frames(1079, 1139)), join(slat, frames(1139, 1199)), frames(1199, 1259), join(styp, frames(1259, 1319)))
 	r.expect("complete 18, short 19, short 20, complete 21")
 }
@@ -239,7 +239,7 @@ func TestFillerEndsWhereItsOwnEncoderWouldEndIt(t *testing.T) {
 func TestFillerThatComesLateOrAgainEndsAtTheNextStyp(t *testing.T) {
 	filler := join(slat, frames(1019, 1079))
 	for _, before := range [][]byte{filler, nil} {
-		r := newRig(t, true)
+		r := newNamedRig(t)
 		r.put(video, join(styp, frames(960, 1019)), before, join(styp, frames(1079, 1100)), filler, frames(1100, 1139))
 		if r.events[len(r.events)-1] != "complete 18" {
 			t.Error(r.events)

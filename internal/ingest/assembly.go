@@ -36,7 +36,7 @@ func CopyLimit(ref store.Ref) int64 { return min(max(oversize*usualSize(ref), Mi
 // a header of its own, which goes out before its samples have come.
 //
 // Any request of its run may carry it on, even from the middle of a sample. Invariant: a request adds bytes only
-// after all that it repeats have proved to be the same, and must repeat some if the slot has shown two encoders (rivals.go).
+// after all that it repeats have proved to be the same. joins.go says which requests may try.
 type assembly struct {
 	ref         store.Ref
 	track       *config.Track
@@ -50,8 +50,9 @@ type assembly struct {
 	refused     error // why they are not kept, if they are needed
 	shared      bool  // other requests may join it
 	doubted     bool  // the store was not sure of the encoding when it gave it
-	rivalry
-	count
+
+	contradicted bool // other bytes have come for its frames
+	proof        proof
 
 	first, wanted int64 // the slot's first frame, and how many it has
 	*workspace          // of no use once the copy is over
@@ -212,7 +213,7 @@ func (a *assembly) judge() Copy {
 		return c
 	}
 	g := &a.track.Grid
-	c.Verdict, c.Value, c.Flaws = Complete, a.value(), a.flaws|a.joinFlaws()
+	c.Verdict, c.Value, c.Flaws = Complete, a.value(), a.flaws
 	c.Evidence, c.Value.Provenance = a.evidence, a.evidence.Provenance()
 	c.Init, c.Value.Init = a.encoding.published(a.ref.Channel.Gate, g.Timescale, (shown[0]-a.first)*g.FrameTicks+int64(a.frames[0].lag))
 	return c
@@ -235,13 +236,11 @@ type cursor struct {
 	rest    []frame // from the current one on
 	index   int     // of the current one in the copy
 	at, sum uint32  // what this chunk has brought of it
-	number  uint32  // of its fragment
-	repeats bool    // it starts among the frames that the copy has
 }
 
 // cursorAt returns the cursor of a chunk whose first frame has that index in the copy.
 func (a *assembly) cursorAt(r *chunk, index int) cursor {
-	return cursor{assembly: a, rest: r.frames, index: index, number: r.number, repeats: index < a.filled}
+	return cursor{assembly: a, rest: r.frames, index: index}
 }
 
 // write takes the chunk's next bytes. same is false if they are not those that the copy has already.
@@ -252,7 +251,6 @@ func (c *cursor) write(p, events []byte, s *scratch) (same bool, err error) {
 			if err := c.emit(p[fresh:done]); err != nil {
 				return true, err
 			}
-			c.countChunk(c.number, c.repeats)
 			if err := c.name(c.rest, events, s); err != nil {
 				return true, err
 			}
@@ -285,9 +283,6 @@ func (c *cursor) write(p, events []byte, s *scratch) (same bool, err error) {
 			c.rest, c.index, c.at, c.sum = c.rest[1:], c.index+1, 0, 0
 			c.filled = max(c.filled, c.index)
 		}
-	}
-	if c.repeats && len(c.rest) == 0 {
-		c.countChunk(c.number, true)
 	}
 	return true, c.emit(p[fresh:done])
 }

@@ -121,7 +121,7 @@ func TestARelativeCueInALaterChunksOwnRequestCountsFromItsSegment(t *testing.T) 
 		"in sound that is cut late":    {audio, join(styp, fragment(sound(1530, 1560))), fragment(sound(1560, 1590)), sounds},
 	} {
 		t.Run(name, func(t *testing.T) {
-			r := newRig(t, true)
+			r := newNamedRig(t)
 			r.put(c.track, c.first, join(relativeEvent(4000), c.rest))
 			sent := r.ch.Tracks[c.track].Grid.FrameTime(map[int]int64{video: 990, audio: 1560}[c.track])
 			r.expectSplice(c.start+4*time.Second, sent)

@@ -19,6 +19,8 @@ var (
 	ErrMisaligned = errors.New("misaligned segment")
 	// ErrInit is an init segment that is missing, or does not fit the track.
 	ErrInit = errors.New("init segment needed")
+	// ErrUnjoined is frames that cannot be shown to come from the encoder of those before them.
+	ErrUnjoined = errors.New("cannot carry on the segment")
 	// ErrRun is a name of a run that cannot be one.
 	ErrRun = errors.New("bad name of a run")
 	// ErrHabits is a query whose statement of an encoder's Habits cannot be read.
@@ -48,6 +50,7 @@ var causes = []struct {
 	{ErrInit, Cause{"init", http.StatusPreconditionFailed}},
 	{ErrRun, Cause{"address", http.StatusBadRequest}},
 	{ErrHabits, Cause{"address", http.StatusBadRequest}},
+	{ErrUnjoined, Cause{"broken", http.StatusBadRequest}},
 	{ErrBroken, Cause{"broken", http.StatusBadRequest}},
 	{ErrTooLarge, Cause{"size", http.StatusBadRequest}},
 	{ErrMisaligned, Cause{"misaligned", http.StatusBadRequest}},

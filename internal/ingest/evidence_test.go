@@ -15,7 +15,7 @@ func score(n uint8) outcome.Evidence { return outcome.Evidence{Scored: true, Sco
 func TestEvidenceReachesTheStoreAndChangesNoByte(t *testing.T) {
 	measures := outcome.Evidence{Measured: true, Fingerprint: 7, Size: 9, Black: 40}
 	start, rest, next := fragments(pictures(960, 1000), 5), fragments(pictures(1000, 1019), 5), fragments(pictures(1019, 1079), 60)
-	plain := newRig(t, true)
+	plain := newNamedRig(t)
 	plain.put(video, goodInit, join(start, rest))
 	for name, c := range map[string]struct {
 		header string
@@ -27,7 +27,7 @@ func TestEvidenceReachesTheStoreAndChangesNoByte(t *testing.T) {
 		"a box for one slot": {"", [][]byte{join(start, cmsd.AppendBox(nil, measures), rest, next)}, []outcome.Evidence{measures}},
 		"the worst chunk":    {"", [][]byte{join(box("cmsd", []byte("vqas=30")), start), join(box("cmsd", []byte("vqas=90")), rest)}, []outcome.Evidence{score(30)}},
 	} {
-		r := newRig(t, true)
+		r := newNamedRig(t)
 		r.cmsd = c.header
 		r.put(video, goodInit)
 		r.put(video, c.bodies...)

@@ -27,7 +27,7 @@ func (r *rig) overtake(early, late []byte, by time.Duration) {
 }
 
 func TestAChunkThatOvertakesItsStypWaitsForIt(t *testing.T) {
-	r := newRig(t, true)
+	r := newNamedRig(t)
 	r.sendLetters("Pp")
 	r.overtake(frames(1139, 1199), join(slat, frames(1079, 1139)), 300*time.Millisecond)
 	r.overtake(frames(1229, 1259), join(styp, frames(1199, 1229)), 300*time.Millisecond)
@@ -35,7 +35,7 @@ func TestAChunkThatOvertakesItsStypWaitsForIt(t *testing.T) {
 }
 
 func TestChunksWaitOnlyOnceForAStypThatIsLost(t *testing.T) {
-	r := newRig(t, true)
+	r := newNamedRig(t)
 	began := r.now
 	r.put(video, join(styp, frames(960, 980)), frames(1000, 1019), frames(980, 1000), frames(1019, 1079))
 	if r.now != began {

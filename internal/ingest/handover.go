@@ -1,7 +1,7 @@
 package ingest
 
 import (
-	"bytes"
+	"fmt"
 	"slices"
 
 	"lockstep/internal/base/codec"
@@ -11,12 +11,12 @@ import (
 )
 
 // When a channel moves, an encoder may turn from one store of its site to the other at any request. So a store hands
-// over what a named run has left with it. Its init segment, timing and filler go to every store that the site has for the
-// channel, since even one that only passes slots on must judge them. Each partial upload goes, with those three, to the
+// over what a named run has left with it. Its timing and filler go to every store that the site has for the channel, since even one
+// that only passes slots on must judge them. Its init segment goes along, only to read those by (run_init.go). Each partial upload goes to the
 // store that the plan gives its slot. A store that has none of the channel's slots is told nothing, and asks before each request.
 //
 // The receiver takes a partial upload as if the run had sent it there, so the halves of a slot may reach it in either order.
-// Uploads that name no run are never handed over, since nothing would show that two stores had heard the same encoder.
+// Of uploads that name no run only the init segment is compared, since nothing would show that two stores had heard the same encoder.
 
 const (
 	handoverVersion = 8 // among those of partial uploads
@@ -28,9 +28,12 @@ const (
 
 type handover struct {
 	init    []byte
-	initUse initUse
 	placing placing
 	typing  typing
+
+	// Stores before outcome.Recorded take an init segment that no media has followed, or that has had later media than theirs.
+	unused   bool
+	lastSlot timeline.Slot
 
 	slot          timeline.Slot
 	partialUpload []byte // of that slot; it may be empty
@@ -39,7 +42,8 @@ type handover struct {
 func (h *handover) code(c *codec.Coder) {
 	codeVersion(c, handoverVersion)
 	codec.Bytes(c, &h.init)
-	h.initUse.code(c)
+	codec.Bool(c, &h.unused)
+	codec.Int(c, &h.lastSlot)
 	codePlacing(c, &h.placing)
 	codec.Bool(c, &h.typing.sure)
 	codec.Bool(c, &h.typing.all)
@@ -58,10 +62,6 @@ func (h *handover) code(c *codec.Coder) {
 	})
 	codec.Int(c, &h.slot)
 	codec.Bytes(c, &h.partialUpload)
-	// One with a partial upload is kept on disk, and replaces no init segment. Earlier releases neither write nor read this.
-	if len(h.partialUpload) == 0 && (!c.Reading() || c.More()) {
-		h.initUse.sent.code(c)
-	}
 	c.Check(len(h.init) <= MaxHeld && h.slot >= 0, "a handover's init segment or slot")
 }
 
@@ -80,26 +80,29 @@ func (u *Upload) shareRun() {
 	}
 }
 
-// shareInit follows a request that has ended with a new init segment. The run's next request may go to another store
+// shareInit follows an init segment that is new, or that comes with no media. The run's next request may go to another store
 // at once, so this one's answer waits for those that are in reach.
 func (u *Upload) shareInit() {
-	u.Track.mu.Lock()
-	isNew := u.stream && !u.hadMedia && u.run.initUse.unused
-	u.Track.mu.Unlock()
-	if !isNew || u.Run == "" || !u.mayResume() {
+	segment := u.sentInit
+	if u.sentInit, u.isNewInit = nil, false; segment == nil || !u.mayResume() {
 		return
 	}
 	for _, to := range u.Host.OtherStores(u.Channel) {
-		u.Host.ShareRunNow(to, u.ref(0), u.Run, u.handoverOf(0, nil))
+		u.Host.ShareRunNow(to, u.ref(0), u.Run, (&handover{init: segment, unused: true}).sealed())
 	}
 }
 
-// askForRun comes before a request's first bytes. What it cannot take is missed later, with an error that the encoder can act on.
-func (u *Upload) askForRun() {
-	if u.Run == "" || !u.mayResume() {
+// catchUpOnRun comes before a request's first bytes, at a store that is told nothing of the channel's runs.
+// With no answer, filler is judged as after a lost styp.
+func (u *Upload) catchUpOnRun() {
+	if !u.mayResume() {
 		return
 	}
-	body := u.Host.AskForRun(u.ref(0), u.Run)
+	owner := u.Host.StoreToAsk(u.Channel)
+	if owner == "" {
+		return
+	}
+	body, _ := u.Host.AskForRun(owner, u.ref(0), u.Run)
 	if len(body) == 0 {
 		return
 	}
@@ -111,18 +114,48 @@ func (u *Upload) askForRun() {
 	}
 }
 
+// askForRun returns the handovers of those stores that know the request's run, or an error that names one with no answer.
+// It unlocks the track meanwhile.
+func (u *Upload) askForRun(stores []string) (answers []handover, err error) {
+	u.Track.mu.Unlock()
+	defer u.turnToRun()
+	defer u.Track.mu.Lock()
+	for _, name := range stores {
+		var h handover
+		body, err := u.Host.AskForRun(name, u.ref(0), u.source())
+		if len(body) > 0 {
+			h, err = readHandover(body)
+			answers = append(answers, h)
+		}
+		if err != nil {
+			return nil, fmt.Errorf("store %s, which does not answer", name)
+		}
+	}
+	return answers, nil
+}
+
 // DescribeRun takes the place of Write, for another store's question. It returns a handover, or nil if the run is not known.
-func (u *Upload) DescribeRun() []byte {
+func (u *Upload) DescribeRun() ([]byte, error) {
+	var segment []byte
+	var sure bool
 	u.Track.mu.Lock()
 	u.recallTyping()
 	u.turnToRun()
 	u.handed = true
-	u.encoding, u.doubted, _ = u.run.ownInit(u.Host.Incarnation(), u.ref(0))
-	u.Track.mu.Unlock()
-	if u.encoding == nil || u.doubted {
-		return nil
+	err := u.Host.Incarnation().Do(func(s Store, _ timeline.Instant) error { segment, sure = storedInit(s, u.ref(0), u.Run); return nil })
+	if segment != nil {
+		u.encoding, _ = u.run.read(u.ref(0), segment)
 	}
-	return u.handoverOf(0, nil)
+	u.Track.mu.Unlock()
+	switch {
+	case err != nil || segment == nil:
+		return nil, err
+	case !sure:
+		return nil, errDoubt
+	case u.encoding == nil: // it was refused
+		return (&handover{init: segment}).sealed(), nil
+	}
+	return u.handoverOf(0, nil), nil
 }
 
 // handOver follows a request that has ended well.
@@ -143,24 +176,30 @@ func (u *Upload) handoverOf(slot timeline.Slot, partialUpload []byte) []byte {
 	u.Track.mu.Lock()
 	defer u.Track.mu.Unlock()
 	h := handover{init: u.encoding.sent, placing: placing{u.run.placer, u.encoding.Edit}, typing: u.run.typing, slot: slot, partialUpload: partialUpload}
-	if u.encoding == u.run.encoding { // otherwise a later request has brought another
-		h.initUse = u.run.initUse
-	}
+	h.lastSlot = u.lastSlot
 	h.typing.segments = h.typing.segments[max(0, len(h.typing.segments)-handedSegments):]
+	return h.sealed()
+}
+
+func (h *handover) sealed() []byte {
 	var c codec.Coder
 	h.code(&c)
 	return seal(c.Buf)
 }
 
-// Adopt takes the place of Write, for a request whose whole body is a handover from another store of the site.
-func (u *Upload) Adopt(body []byte) error {
-	var h handover
+func readHandover(body []byte) (h handover, err error) {
 	c := unseal(body)
 	h.code(c)
+	return h, c.Err()
+}
+
+// Adopt takes the place of Write, for a request whose whole body is a handover from another store of the site.
+func (u *Upload) Adopt(body []byte) error {
+	h, err := readHandover(body)
 	switch {
-	case c.Err() != nil:
-		return refuse(ErrBroken, "%w", c.Err())
-	case u.Run == "" || !u.mayResume():
+	case err != nil:
+		return refuse(ErrBroken, "%w", err)
+	case !u.mayResume():
 		return refuse(ErrRun, "expected the run of an outside encoder")
 	}
 	u.handed, u.retyped = true, true
@@ -172,7 +211,14 @@ func (u *Upload) adopt(h *handover) (err error) {
 	defer u.Track.mu.Unlock()
 	u.recallTyping()
 	u.turnToRun()
-	if err := u.adoptInit(h); err != nil {
+	if len(h.partialUpload) == 0 { // otherwise it may have waited long for this store
+		err = u.hearOfInit(h.init)
+	}
+	if err != nil || h.unused || u.Run == "" {
+		return err
+	}
+	u.run.heard.awaited = false // the media that followed this store's init segment may have gone there
+	if u.encoding, err = newEncoding(u.Channel, u.config, h.init); err != nil {
 		return err
 	}
 	// What the encoder has sent here itself is newer.
@@ -192,29 +238,6 @@ func (u *Upload) adopt(h *handover) (err error) {
 	return nil
 }
 
-// adoptInit makes an init segment the request's, and its run's unless the encoder has given this store a later one.
-// One that comes with a partial upload may have waited long for this store, and so replaces none.
-func (u *Upload) adoptInit(h *handover) (err error) {
-	ref, segment := u.ref(0), h.init
-	mayBeOld := len(h.partialUpload) > 0 || (u.run.direct || u.run.initUse.last != 0) && !h.initUse.follows(u.run.initUse)
-	u.turnToIncarnation()
-	var stored []byte
-	var sure bool
-	err = u.incarnation.Do(func(s Store, _ timeline.Instant) error { stored, sure = s.RunInit(ref, u.Run); return nil })
-	switch same := bytes.Equal(stored, segment); {
-	case err != nil:
-	case same && sure:
-		u.encoding, err = u.run.read(ref, segment)
-		u.run.initUse.add(h.initUse)
-	case !same && stored != nil && mayBeOld:
-		u.encoding, err = newEncoding(u.Channel, u.config, segment)
-	default:
-		u.encoding, err = u.Track.putInit(u.incarnation, ref, u.run, u.From, segment)
-		u.run.initUse = h.initUse
-	}
-	return err
-}
-
 func (u *Upload) adoptChunk(p *parked, slot timeline.Slot) error {
 	g := &u.config.Grid
 	first, end := g.FirstFrame(slot), g.FirstFrame(slot+1)
@@ -222,7 +245,7 @@ func (u *Upload) adoptChunk(p *parked, slot timeline.Slot) error {
 	for _, f := range p.frames {
 		p.reached = max(p.reached, min(f.shown-u.placer.late, end-1))
 	}
-	u.From, u.events = p.from, slices.Clone(p.events)
+	u.events = slices.Clone(p.events)
 	if err := u.startChunk(&p.chunk); err != nil {
 		return err
 	}

@@ -74,8 +74,10 @@ type Host interface {
 	ShareRun(to string, ref store.Ref, run string, handover []byte)
 	// ShareRunNow is ShareRun, but waits briefly for the first try.
 	ShareRunNow(to string, ref store.Ref, run string, handover []byte)
-	// AskForRun returns a handover from the site's store of the channel. It returns nil at once if this is one of those.
-	AskForRun(ref store.Ref, run string) []byte
+	// StoreToAsk returns the site's store of a channel, or "" if this store is told of the channel's runs anyway.
+	StoreToAsk(ch *config.Channel) string
+	// AskForRun returns another store's Upload.DescribeRun. It waits briefly.
+	AskForRun(from string, ref store.Ref, run string) ([]byte, error)
 	// Kept says that this store has taken a copy from an encoder that does not follow moves. It must not block.
 	Kept(ref store.Ref, c Copy)
 	// KeepPartialUpload makes what a request brought of an unfinished slot durable, for as long as the slot may need it. It may block.

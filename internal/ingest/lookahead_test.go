@@ -28,7 +28,7 @@ func (r *rig) putFrames(t *testing.T, samples []cmaf.Sample) {
 func lostAtAFirstCut(t *testing.T, framesPerRequest int) (lost []int64) {
 	samples := moved(pictures(960, 1199), 0, 2002)
 	samples[57].Sync = true
-	r := newRig(t, true)
+	r := newNamedRig(t)
 	for some := range slices.Chunk(samples, framesPerRequest) {
 		r.putFrames(t, some)
 	}

@@ -16,8 +16,10 @@ import (
 // send those frames again once it has a 200, and no copy has them yet. So they go to the disk first, as a partial upload, from
 // which a later request carries the copy on if the store has lost it from its memory.
 //
-// A partial upload is a version, the digest of its encoding, its sender and run, its chunks with their bytes, and a CRC-32C of all that. Each chunk has
-// its sequence number and flaws, and the placer as its fragment left it, since the rest of the slot must be placed in the same way.
+// A partial upload is a version, the digest of its encoding, its run, its chunks with their bytes, and a CRC-32C of all that. Each chunk has
+// its flaws, and the placer as its fragment left it, since the rest of the slot must be placed in the same way.
+
+// The fields for a sender and for sequence numbers are left empty, and are passed over.
 
 // Partial uploads of subtitles (text_partial_upload.go) and of a whole track (filler_partial_upload.go) have other layouts, and versions of their own.
 const (
@@ -49,15 +51,16 @@ func codeVersion(c *codec.Coder, want uint8) {
 	c.Check(version == want, "a remnant's version")
 }
 
-func codePartialUploadHead(c *codec.Coder, encoding *outcome.Digest, from *Sender, run *string) (version uint8) {
+func codePartialUploadHead(c *codec.Coder, encoding *outcome.Digest, run *string) (version uint8) {
 	version = partialUploadVersion
 	codec.Uint(c, &version)
 	c.Check(slices.Contains([]uint8{partialUploadVersion, runlessPartialUpload, unnumberedPartialUpload, anonymousPartialUpload}, version), "a remnant's version")
 	codec.Array(c, encoding[:])
 	if version != anonymousPartialUpload {
-		codec.Bytes(c, &from.Host)
-		codec.Bytes(c, &from.Agent)
-		codec.Bytes(c, &from.Connection)
+		var sender [3]string
+		for i := range sender {
+			codec.Bytes(c, &sender[i])
+		}
 	}
 	if version == partialUploadVersion {
 		codec.Bytes(c, run)
@@ -106,9 +109,9 @@ func (u *Upload) record(r *chunk) {
 		return
 	}
 	if len(c.Buf) == 0 {
-		codePartialUploadHead(c, &u.encoding.digest, &u.From, &u.Run)
+		codePartialUploadHead(c, &u.encoding.digest, &u.Run)
 	}
-	codec.Uint(c, &r.number)
+	codec.Uint(c, new(uint32))
 	codec.Uint(c, &r.flaws)
 	codePlacing(c, &placing{*u.placer, u.encoding.Edit})
 	codeChunk(c, r, &u.events)
@@ -129,11 +132,10 @@ func readPartialUpload(b []byte, e *encoding) (chunks []parked, last placing) {
 	}
 	var digest outcome.Digest
 	var run string
-	from := Sender{Connection: string(b[len(c.Buf):])} // if it names none, it shares no other's
-	for version := codePartialUploadHead(c, &digest, &from, &run); c.More() && digest == e.digest; {
-		p := parked{encoding: e, from: from, run: run}
+	for version := codePartialUploadHead(c, &digest, &run); c.More() && digest == e.digest; {
+		p := parked{encoding: e, run: run}
 		if version >= runlessPartialUpload {
-			codec.Uint(c, &p.number)
+			codec.Uint(c, new(uint32))
 		}
 		if version == partialUploadVersion {
 			codec.Uint(c, &p.flaws)
@@ -171,7 +173,7 @@ func (u *Upload) recallPlacer(near timeline.Slot) bool {
 }
 
 // recall brings back what earlier requests left of the visit's slot, for each run that has no copy of it under way. They are
-// taken again in their order and as their senders', so a restart changes nothing in which chunks are joined.
+// taken again in their order and as visits of their own, so a restart changes nothing in which chunks are joined.
 func (u *Upload) recall() {
 	v := &u.visit
 	if !v.keep || v.refused != nil || !u.mayResume() || u.Track.unfinishedOf(v.Slot, u.Run, u.encoding) != nil {
@@ -186,8 +188,9 @@ func (u *Upload) recall() {
 	}
 	for _, chunks := range forgotten {
 		earlier := Upload{Request: u.Request, config: u.config, encoding: u.encoding, doubted: u.doubted}
-		earlier.From, earlier.Run = chunks[0].from, chunks[0].run
-		earlier.visit = visit{Ref: v.Ref, incarnation: v.incarnation, keep: true, passed: v.passed}
+		earlier.Run = chunks[0].run
+		u.Track.visits++
+		earlier.visit = visit{Ref: v.Ref, serial: u.Track.visits, incarnation: v.incarnation, keep: true, passed: v.passed}
 		earlier.replay(chunks)
 	}
 }

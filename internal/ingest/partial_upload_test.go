@@ -24,7 +24,7 @@ func TestNoRequestThatWasConfirmedIsLostInARestart(t *testing.T) {
 		if rapid.Bool().Draw(rt, "shuffled") {
 			requests = rapid.Permutation(requests).Draw(rt, "order")
 		}
-		r := newRig(t, true)
+		r := newNamedRig(t)
 		for _, some := range requests {
 			if r.put(track, fragments(some, rapid.IntRange(1, 100).Draw(rt, "chunk"))); rapid.Bool().Draw(rt, "restarts") {
 				r.restart()
@@ -35,7 +35,7 @@ func TestNoRequestThatWasConfirmedIsLostInARestart(t *testing.T) {
 }
 
 func TestARequestWhosePartialUploadCannotBeSavedIsNotConfirmed(t *testing.T) {
-	r := newRig(t, true)
+	r := newNamedRig(t)
 	r.put(video, frames(960, 980))
 	r.full = true
 	if _, err := r.upload(video, 100, frames(980, 1000)); err == nil || !mayPass(err) {
@@ -48,9 +48,9 @@ func TestPartialUploadsNeverMixTwoEncodersFrames(t *testing.T) {
 	theirs := changed(ours, func(_ int, s *cmaf.Sample) { s.Data = append([]byte("F"), s.Data[1:]...) })
 	for _, cut := range []int{10, len(ours)} {
 		r := newRig(t, true)
-		r.put(video, fragments(theirs[:30], 10))
+		r.as("A", video).put(video, fragments(theirs[:30], 10))
 		r.restart()
-		r.put(video, fragments(ours[:cut], 10))
+		r.as("B", video).put(video, fragments(ours[:cut], 10))
 		if r.restart(); cut < len(ours) {
 			r.put(video, fragments(ours[cut:], 10))
 		}
@@ -61,7 +61,7 @@ func TestPartialUploadsNeverMixTwoEncodersFrames(t *testing.T) {
 func TestAnOpeningChunkThatIsSentAgainLosesNoConfirmedOne(t *testing.T) {
 	requests := [][]byte{frames(960, 970), frames(970, 990), frames(1000, 1010), frames(960, 970), frames(990, 1000), frames(1010, 1019)}
 	for restartAt := range requests {
-		r := newRig(t, true)
+		r := newNamedRig(t)
 		r.put(video, requests[:restartAt]...)
 		r.restart()
 		r.put(video, requests[restartAt:]...)
@@ -76,20 +76,20 @@ func TestPartialUploadsOfEarlierVersionsAreStillRead(t *testing.T) {
 	const numberAt = head + emptySender + emptyRun
 	for version, has := range map[byte]struct{ sender, number int }{1: {}, 2: {emptySender, 0}, 6: {emptySender, number}} {
 		r := newRig(t, true)
-		r.put(video, frames(960, 970), frames(990, 1000), frames(970, 990))
+		r.put(video, frames(960, 970), frames(965, 990), frames(989, 1000))
 		r.restart()
 		kept := r.partialUploads[store.Ref{Channel: r.ch, Track: video, Slot: 16}]
 		for i, b := range kept {
 			b = join([]byte{version}, b[1:head+has.sender], b[numberAt:numberAt+has.number], b[numberAt+number+flaws:len(b)-crc32.Size])
 			kept[i] = binary.BigEndian.AppendUint32(b, crc32.Checksum(b, castagnoli))
 		}
-		r.put(video, frames(1000, 1019))
+		r.put(video, frames(999, 1019))
 		r.expectShown(video, 960, 1019, 0)
 	}
 }
 
 func TestADamagedPartialUploadIsNotUsed(t *testing.T) {
-	r := newRig(t, true)
+	r := newNamedRig(t)
 	r.put(video, frames(960, 990))
 	r.restart()
 	partialUpload := r.partialUploads[store.Ref{Channel: r.ch, Track: video, Slot: 16}][0]
@@ -132,7 +132,7 @@ func TestARestartForgetsNothingOfHowFramesArePlaced(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			for at := 1; at < len(c.samples)-1; at++ {
-				r := newRig(t, true)
+				r := newNamedRig(t)
 				r.put(c.track, fragments(c.samples[:at], 1))
 				if r.restart(); c.track == audio && at == 94 {
 					continue // no slot is unfinished

@@ -33,7 +33,6 @@ type chunk struct {
 	frames  []frame
 	bytes   int64
 	reached int64         // the latest frame of the slot that it stands for
-	number  uint32        // its fragment's sequence number (counts.go)
 	flaws   outcome.Flaws // of a copy that it opens
 	opens   bool          // it starts the slot
 	keyless bool          // it shows that the slot did not start with a keyframe

@@ -187,7 +187,7 @@ func TestACutAtTheBoundaryDoesNotUnseatALateKeyframe(t *testing.T) {
 func TestAnEncoderThatOnlyLookedLateIsFoundOut(t *testing.T) {
 	samples := moved(pictures(962, 1259), -2002, 2002)
 	samples[0].Sync = true
-	r := newRig(t, true)
+	r := newNamedRig(t)
 	r.put(video, fragment(samples[:59]))
 	if _, err := r.upload(video, 100, fragment(samples[59:119])); err == nil {
 		t.Error("a slot that lacks its late keyframe is confirmed")

@@ -2,6 +2,7 @@ package ingest
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -167,7 +168,10 @@ func FuzzPartialUploadsOfSubtitlesAndTracks(f *testing.F) {
 func splitSlot(t *testing.T, runs [2]string, rest []byte) []saved {
 	old, owner := newSite(t)
 	old.as(runs[0], video).put(video, frames(960, 990))
-	owner.as(runs[1], video).put(video, rest)
+	_, err := owner.as(runs[1], video).upload(video, 100, rest)
+	if refused := errors.Is(err, ErrUnjoined); refused != (runs[1] == "") || err != nil && !refused {
+		t.Errorf("the rest from run %q is answered %v", runs[1], err)
+	}
 	old.handOverSome(len(old.handovers))
 	old.pass(4 * time.Second)
 	owner.pass(4 * time.Second)

@@ -134,6 +134,7 @@ type rig struct {
 	runInits                   map[trackRun][]byte
 	flaws                      map[timeline.Slot]outcome.Flaws
 	siblingInReach, hasNoSlots bool
+	siblingIsCutOff            bool     // it answers no question
 	sibling                    *rig     // the site's other store, which takes the slots from movesAt
 	handovers                  []func() // on their way there
 	full                       bool     // no draft can be opened
@@ -179,6 +180,9 @@ func newRig(t *testing.T, external bool) *rig {
 		runInits: map[trackRun][]byte{}, flaws: map[timeline.Slot]outcome.Flaws{},
 	}
 }
+
+// newNamedRig has an outside encoder that names its run, and has sent its init segments.
+func newNamedRig(t *testing.T) *rig { return newRig(t, true).as("A", audio).as("A", video) }
 
 func (r *rig) say(format string, args ...any) {
 	r.events = append(r.events, fmt.Sprintf(format, args...))
@@ -274,18 +278,21 @@ func (r *rig) ShareRunNow(to string, ref store.Ref, run string, handover []byte)
 		r.handovers = r.handovers[:last]
 	}
 }
-func (r *rig) AskForRun(ref store.Ref, run string) []byte {
-	if !r.hasNoSlots {
-		return nil
+func (r *rig) StoreToAsk(*config.Channel) string {
+	if r.hasNoSlots {
+		return "sibling"
 	}
-	r.sibling.run = run
+	return ""
+}
+func (r *rig) AskForRun(_ string, ref store.Ref, run string) ([]byte, error) {
+	if r.siblingIsCutOff {
+		return nil, errors.New("no answer")
+	}
 	u := r.sibling.begin(ref.Track)
 	defer u.Abort()
-	handover := u.DescribeRun()
-	if err := u.Close(); err != nil {
-		r.Fatal(err)
-	}
-	return handover
+	u.Run = run
+	handover, err := u.DescribeRun()
+	return handover, errors.Join(err, u.Close())
 }
 func (r *rig) AnnounceInit(_ *config.Channel, _ int, segment []byte, _ timeline.Instant) {
 	r.announced = append(r.announced, segment)

@@ -15,8 +15,7 @@ import (
 //
 //   - One run's bytes join across requests, connections and the stores of a site (handover.go).
 //   - Two runs' bytes join only at a sync sample, under equal init segments (splice.go).
-//   - Uploads that name none share the unnamed run, which may be several encoders. What is guessed of those is in
-//     rivals.go and sender.go. The guesses of rivals.go also cover an encoder that uses one name for all its runs.
+//   - Uploads that name none share the unnamed run, which may be several encoders. Its requests join as two runs do (joins.go).
 
 // MaxRunName is the length of the longest name of a run, in bytes.
 const MaxRunName = 128
@@ -43,12 +42,13 @@ type run struct {
 	name     string
 	direct   bool      // it has sent this store a request since the store started
 	encoding *encoding // the last that was read
-	initUse  initUse   // of that
+	heard    unbroken  // under that
 	placed   *encoding // of the last media
 	placer   placer
 	typing   typing
-	began    int64 // the decode time of the last fragment that followed a styp
-	steady   steady
+	began    int64         // the decode time of the last fragment that followed a styp
+	from     Sender        // of the last media
+	heardAt  time.Duration // of that
 	given    givenInit
 }
 
@@ -84,10 +84,9 @@ func (u *Upload) turnToRun() {
 
 // anotherRuns reports whether an encoder other than a request's has lately sent media.
 func (t *Track) anotherRuns(own *run, from Sender, now, within time.Duration) bool {
-	if own.name == "" && own.steady.from != from && own.steady.running(now, within) {
-		return true
+	isAnother := func(r *run) bool {
+		return (r != own || r.name == "" && r.from != from) && r.heardAt != 0 && now-r.heardAt < within
 	}
-	isAnother := func(r *run) bool { return r != own && r.steady.running(now, within) }
 	return isAnother(&t.unnamed) || slices.ContainsFunc(t.runs, isAnother)
 }
 

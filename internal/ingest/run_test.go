@@ -13,7 +13,6 @@ import (
 	"pgregory.net/rapid"
 
 	"lockstep/internal/media/cmaf"
-	"lockstep/internal/outcome"
 	"lockstep/internal/plan/config"
 	"lockstep/internal/store"
 )
@@ -183,40 +182,6 @@ func TestTwoRunsDoNotJoinWhereAPictureIsPresentedBeforeItsKeyframe(t *testing.T)
 	r.expect("complete 16")
 }
 
-func TestACopyRanksLastIfItWasJoinedOnTrust(t *testing.T) {
-	all := withKeyframes(pictures(960, 1019), 20)
-	for name, c := range map[string]struct {
-		run, second string
-		cut         int
-		want        outcome.Flaws
-	}{
-		"on one connection":      {"", "1", 30, 0},
-		"on two, at a keyframe":  {"", "2", 20, 0},
-		"on two, elsewhere":      {"", "2", 30, outcome.UnprovenJoin},
-		"on two, by a named run": {"A", "2", 30, 0},
-	} {
-		for _, swapped := range []bool{false, true} {
-			for _, restarts := range []bool{false, true} {
-				r := newRig(t, true).as(c.run, video)
-				send := []func(){
-					func() { r.from.Connection = "1"; r.put(video, fragment(all[:c.cut])) },
-					func() { r.from.Connection = c.second; r.put(video, fragment(all[c.cut:])) },
-				}
-				if swapped {
-					slices.Reverse(send)
-				}
-				if send[0](); restarts {
-					r.restart()
-				}
-				send[1]()
-				if r.expect("complete 16"); r.flaws[16] != c.want {
-					t.Errorf("%s, swapped %v, with a restart %v: its flaws are %b", name, swapped, restarts, r.flaws[16])
-				}
-			}
-		}
-	}
-}
-
 // The first request is answered, and the store fails before the copy that the second has finished is saved.
 func TestARequestsFramesAreOnDiskThoughAnotherFinishesTheirSlot(t *testing.T) {
 	r := newRig(t, true).as("A", video)
@@ -380,48 +345,6 @@ func TestAHandoverThatHasWaitedDoesNotBringBackAnOldInitSegment(t *testing.T) {
 	}
 }
 
-func TestARunsNewInitSegmentIsKnownAtTheStoreThatItTurnsBackTo(t *testing.T) {
-	old, owner := newSite(t)
-	old.as("A", audio).put(audio, fragment(sound(1500, 1594)))
-	owner.run = "A"
-	owner.put(audio, join(audioInit(0x11, 0x90, 0), fragment(sound(1594, 1688))))
-	owner.handOverSome(len(owner.handovers))
-	old.put(audio, fragment(sound(1688, 1782)))
-	if !bytes.Equal(old.saved[1].init, owner.saved[0].init) {
-		t.Errorf("slot 18 is passed on under the old init segment")
-	}
-}
-
-// Each init segment and each slot goes to either store. Handovers of media come as late as after the next init segment.
-func TestARunIsReadUnderItsLastInitSegmentWhereverThatWent(t *testing.T) {
-	inits := [][]byte{stereo, audioInit(0x11, 0x90, 0), audioInit(0x11, 0x90, 0, 0)}
-	rapid.Check(t, func(rt *rapid.T) {
-		old, owner := newSite(t)
-		old.movesAt = 1000
-		site := []*rig{old, owner}
-		for _, r := range site {
-			r.run, r.siblingInReach = "A", true
-		}
-		var sent []byte
-		for n := int64(16); n < 24; n++ {
-			if sent == nil || rapid.Bool().Draw(rt, "sends an init segment") {
-				sent = rapid.SampledFrom(inits).Draw(rt, "which")
-				site[rapid.IntRange(0, 1).Draw(rt, "to")].put(audio, sent)
-			}
-			for _, r := range site {
-				r.handOverSome(len(r.handovers))
-			}
-			to := site[rapid.IntRange(0, 1).Draw(rt, "media to")]
-			g := &to.ch.Tracks[audio].Grid
-			to.put(audio, fragment(sound(g.FirstFrame(n), g.FirstFrame(n+1))))
-			want, _ := cmaf.Canonical(sent, g.Timescale, 0)
-			if got := to.saved[len(to.saved)-1]; got.Slot != n || !bytes.Equal(got.init, want) {
-				rt.Fatalf("slot %d is not read under the last init segment", n)
-			}
-		}
-	})
-}
-
 func TestAStoreWithNoneOfAChannelsSlotsKnowsItsRuns(t *testing.T) {
 	for _, opening := range [][]byte{styp, slat} {
 		third, owner := newSite(t)
@@ -437,7 +360,7 @@ func TestAStoreWithNoneOfAChannelsSlotsKnowsItsRuns(t *testing.T) {
 func TestARunsSubtitlesJoinAcrossStores(t *testing.T) {
 	old, track := textRig(t, config.WebVTT)
 	owner, _ := textRig(t, config.WebVTT)
-	old.movesAt, old.sibling, old.run, owner.run = 16, owner, "A", "A"
+	old.movesAt, old.sibling, owner.sibling, old.run, owner.run = 16, owner, old, "A", "A"
 	old.put(text, cmaf.TextInit(track.Codec(), 1000), textFragment(said(32000, 33000, "One")))
 	old.handOverSome(len(old.handovers))
 	owner.put(text, textFragment(said(33000, 34000, "Two")))
@@ -466,9 +389,8 @@ func FuzzHandover(f *testing.F) {
 
 func TestTheAnswerSaysThatACopyRanksLast(t *testing.T) {
 	r := newRig(t, true)
-	r.put(video, frames(960, 990))
-	r.from.Connection = "another"
-	if note, err := r.upload(video, 100, frames(990, 1019)); err != nil || !strings.Contains(note, "slot 16: ranks last") {
+	r.put(video, join(styp, frames(960, 1019)))
+	if note, err := r.upload(video, 100, frames(1139, 1199)); err != nil || !strings.Contains(note, "slot 19: ranks last") {
 		t.Errorf("the answer is %q, %v", note, err)
 	}
 }

@@ -6,8 +6,8 @@ import (
 	"lockstep/internal/media/timeline"
 )
 
-// A run that starts within a slot has no copy of its own to make, so its chunks are parked. They may finish the copy
-// of another run, if that ends just before one of their sync samples and has an equal init segment. For example, an encoder
+// An encoder that starts within a slot has no copy of its own to make, so its chunks are parked. They may finish the copy
+// of another, if that ends just before one of their sync samples and has an equal init segment. For example, an encoder
 // dies after 40 frames of sound, and its standby has been sending from frame 25. The standby's frames from 40 on finish the slot.
 //
 // Invariant: a copy takes another run's frames only if they make it complete at once. Until then its own run, which may
@@ -16,18 +16,19 @@ import (
 // piece is a parked chunk's frames, from the one at an index on.
 type piece struct {
 	*parked
+	maker maker
 	first int
 }
 
-// position is where a copy stands: the frame that it needs next, by its decoding, and the run that brought the one before.
+// position is where a copy stands: the frame that it needs next, by its decoding, and who brought the one before.
 type position struct {
 	decoded int64
-	run     string
+	maker   maker
 }
 
 // splicer looks for the rest of one copy.
 type splicer struct {
-	chunks   []*parked // of named runs, in the copy's slot and encoding
+	chunks   []piece // whole ones, in the copy's slot and encoding
 	deadEnds map[position]bool
 }
 
@@ -53,21 +54,21 @@ func (t *Track) splice(slot timeline.Slot, s *scratch) (*assembly, error) {
 
 // restOf returns the pieces that complete a copy, or none.
 func (t *Track) restOf(a *assembly) []piece {
-	if a.filled == 0 || a.filled < len(a.frames) || a.whole() || a.contradicted {
+	if a.filled == 0 || a.filled < len(a.frames) || a.whole() {
 		return nil
 	}
 	var s splicer
 	for i := range t.parked {
 		p := &t.parked[i]
-		if p.slot == a.ref.Slot && p.run != "" && p.encoding.digest == a.encoding.digest {
-			s.chunks = append(s.chunks, p)
+		if p.slot == a.ref.Slot && p.encoding.digest == a.encoding.digest {
+			s.chunks = append(s.chunks, piece{parked: p, maker: t.makerOf(p)})
 		}
 	}
-	if !slices.ContainsFunc(s.chunks, func(p *parked) bool { return p.run != a.run }) {
+	if !slices.ContainsFunc(s.chunks, func(p piece) bool { return p.maker != maker{run: a.run} }) {
 		return nil
 	}
 	s.deadEnds = map[position]bool{}
-	// No chunk has the unnamed run, so the first piece starts with a sync sample.
+	// No chunk has the zero maker, so the first piece starts with a sync sample.
 	pieces, _ := s.search(position{decoded: a.frames[a.filled-1].decoded + 1}, int(a.wanted)-a.filled)
 	if !a.presentsInTurn(pieces) {
 		return nil
@@ -82,13 +83,13 @@ func (s *splicer) search(from position, frames int) (pieces []piece, found bool)
 	}
 	for _, p := range s.chunks {
 		first := int(from.decoded - p.frames[0].decoded) // a chunk's frames are decoded one after another
-		if first < 0 || first >= len(p.frames) || p.run != from.run && !p.frames[first].sync {
+		if first < 0 || first >= len(p.frames) || p.maker != from.maker && !p.frames[first].sync {
 			continue
 		}
 		taken := len(p.frames) - first
-		rest, found := s.search(position{from.decoded + int64(taken), p.run}, frames-taken)
+		rest, found := s.search(position{from.decoded + int64(taken), p.maker}, frames-taken)
 		if found {
-			return slices.Insert(rest, 0, piece{p, first}), true
+			return slices.Insert(rest, 0, piece{p.parked, p.maker, first}), true
 		}
 	}
 	s.deadEnds[from] = true
@@ -102,15 +103,15 @@ func (a *assembly) presentsInTurn(pieces []piece) bool {
 	for _, f := range a.frames {
 		shown = append(shown, f.shown)
 	}
-	before := ""
+	var before maker
 	for _, p := range pieces {
-		if p.run != before && p.frames[p.first].shown != slices.Max(shown)+1 {
+		if p.maker != before && p.frames[p.first].shown != slices.Max(shown)+1 {
 			return false
 		}
 		for _, f := range p.frames[p.first:] {
 			shown = append(shown, f.shown)
 		}
-		before = p.run
+		before = p.maker
 	}
 	return sortsUnbroken(shown)
 }
@@ -120,6 +121,7 @@ func (p piece) addTo(a *assembly, s *scratch) error {
 	for _, f := range p.frames[:p.first] {
 		skipped += int(f.size)
 	}
+	a.evidence = merged(a.evidence, p.evidence)
 	c := a.cursorAt(&chunk{frames: p.frames[p.first:]}, a.filled)
 	_, err := c.write(p.data[skipped:], p.events, s)
 	return err

@@ -260,7 +260,7 @@ func TestSubtitlesThatArePassedOnKeepTheirFlaw(t *testing.T) {
 func TestSubtitlesThatAreHandedOverKeepTheirFlaw(t *testing.T) {
 	old, track := textRig(t, config.WebVTT)
 	owner, _ := textRig(t, config.WebVTT)
-	old.movesAt, old.sibling, old.run, owner.run = 16, owner, "A", "A"
+	old.movesAt, old.sibling, owner.sibling, old.run, owner.run = 16, owner, old, "A", "A"
 	old.put(text, cmaf.TextInit(track.Codec(), 1000), join(slat, textFragment(said(30000, 32000, ""))), textFragment(said(32000, 33000, "")))
 	old.handOverSome(len(old.handovers))
 	owner.put(text, textFragment(said(33000, 34000, "")))

@@ -35,7 +35,7 @@ type Track struct {
 	unfinished  []*assembly // that other requests may carry on; oldest first
 	parked      []parked    // oldest first
 	parkedBytes int64
-	copies      uint64 // how many have been shared
+	visits      uint64 // how many it has had
 	early       []*delivery
 }
 
@@ -46,9 +46,9 @@ type parked struct {
 	encoding     *encoding
 	data, events []byte
 	at           time.Duration
-	from         Sender
 	run          string
-	after        uint64 // the serial of the track's newest copy when it came
+	visit        uint64 // the serial of the one that brought it
+	begins       bool   // it is that one's first
 }
 
 // delivery is a complete copy on its way to the store.
@@ -67,18 +67,19 @@ type delivery struct {
 
 // putInit takes an init segment from the encoder. The store keeps it as it was sent, since some encoders
 // send it only once. It keeps one that is refused too: the media that follows is not the earlier one's.
-func (t *Track) putInit(incarnation Incarnation, ref store.Ref, r *run, from Sender, segment []byte) (*encoding, error) {
+func (u *Upload) putInit(segment []byte) (*encoding, error) {
+	t, r, ref := u.Track, u.run, u.ref(0)
 	earlier := r.encoding
 	e, err := r.read(ref, segment)
 	if cmaf.KindOf(segment) != string(ref.Channel.Tracks[ref.Track].Kind) {
 		return nil, err // it was meant for another track
 	}
-	r.initUse.unused = r.initUse.unused || e != earlier
+	u.sentInit, u.isNewInit = segment, u.isNewInit || earlier == nil || u.differ(earlier.sent, segment)
 	if sameEncoder := r.name != "" && (earlier == nil || e == earlier); !sameEncoder {
 		r.typing.hearInit(e == earlier)
 	}
 	var contest error
-	failed := incarnation.Do(func(s Store, now timeline.Instant) error {
+	failed := u.incarnation.Do(func(s Store, now timeline.Instant) error {
 		if e != nil {
 			// The other sites must not take a second encoder's word for this site's, and turn their own away.
 			rivals := s.RivalInits(ref.Channel, ref.Track)
@@ -88,13 +89,15 @@ func (t *Track) putInit(incarnation Incarnation, ref store.Ref, r *run, from Sen
 			if !mayFinishSegment {
 				contest = err // otherwise its media is refused, from the next segment on
 			}
-			if !contested || !t.anotherRuns(r, from, now.Mono, patience(ref.Channel)) {
+			if !contested || !t.anotherRuns(r, u.From, now.Mono, patience(ref.Channel)) {
 				s.AnnounceInit(ref.Channel, ref.Track, e.announced(ref.Channel.Gate), now)
 			}
 		}
-		return r.storeInit(s, ref, segment, now)
+		if err := r.storeInit(s, ref, segment, now); err != nil || !u.mayResume() {
+			return err
+		}
+		return u.settleInit(s, now)
 	})
-	r.steady.hearInit(from, err != nil || contest != nil)
 	return e, errors.Join(err, failed, contest)
 }
 
@@ -119,24 +122,6 @@ func (r *run) ownInit(incarnation Incarnation, ref store.Ref) (e *encoding, doub
 	return e, !sure, err
 }
 
-// MissingInit is the error for media whose run has sent this store no init segment.
-type MissingInit struct {
-	error
-	Ref store.Ref
-	Run string
-}
-
-func (m MissingInit) Unwrap() error { return m.error }
-
-func noInit(ref store.Ref, run string) error {
-	track := ref.Channel.Tracks[ref.Track].Name
-	err := refuse(ErrInit, "this store has none for track %s; send it, and then this segment again", track)
-	if run != "" {
-		err = refuse(ErrInit, "this store has none from run %q for track %s; send it under that name, and then this segment again", run, track)
-	}
-	return MissingInit{err, ref, run}
-}
-
 // inDoubt reports whether the store still doubts an encoding that it gave, or fails if it has disowned it.
 func (e *encoding) inDoubt(s Store, ref store.Ref, run string) (bool, error) {
 	segment, sure := storedInit(s, ref, run)
@@ -151,15 +136,15 @@ func (r *run) hearMedia(from Sender, e *encoding, f cmaf.Fragment, now time.Dura
 	if old := r.placed; old != nil && (old.digest != e.digest || old.Edit != e.Edit) {
 		r.placer = placer{}
 	}
-	r.placed = e
-	r.steady.hearMedia(from, e, f, now)
+	r.placed, r.from, r.heardAt = e, from, now
+	r.heard.add(f, from)
 }
 
 // unfinishedOf returns the copy of a slot that a request of that run and encoding may carry on, or nil. That
 // is the newest, unless it only repeats the start of an earlier one.
 func (t *Track) unfinishedOf(slot timeline.Slot, run string, e *encoding) (found *assembly) {
 	for _, a := range slices.Backward(t.unfinished) {
-		if a.ref.Slot == slot && a.run == run && a.encoding.digest == e.digest && (found == nil || a.goesBeyond(found)) {
+		if a.isFor(slot, run, e) && (found == nil || a.goesBeyond(found)) {
 			found = a
 		}
 	}
@@ -171,8 +156,7 @@ func (t *Track) share(a *assembly) {
 	if len(t.unfinished) == maxUnfinished {
 		t.giveUp(t.unfinished[0])
 	}
-	t.copies++
-	a.serial, t.unfinished = t.copies, append(t.unfinished, a)
+	t.unfinished = append(t.unfinished, a)
 }
 
 // forget stops sharing a slot's copies. One lives on only for the requests that are feeding it.
@@ -221,34 +205,35 @@ func (t *Track) park(p parked, limit int64) {
 	}
 }
 
-func (t *Track) unpark(i int) parked {
-	p := t.parked[i]
-	t.parked, t.parkedBytes = slices.Delete(t.parked, i, i+1), t.parkedBytes-p.bytes
-	return p
+func (t *Track) unpark(i int) {
+	t.parkedBytes -= t.parked[i].bytes
+	t.parked = slices.Delete(t.parked, i, i+1)
 }
 
 // catchUp adds to a copy the parked chunks that it has reached.
 func (t *Track) catchUp(a *assembly, s *scratch) error {
 	t.compareCopies()
 	for i := 0; i < len(t.parked) && !a.whole(); i++ {
-		if p := &t.parked[i]; p.slot != a.ref.Slot || p.run != a.run || p.encoding.digest != a.encoding.digest || a.disowns(p) {
+		p := t.parked[i]
+		if !a.isFor(p.slot, p.run, p.encoding) || !t.trusts(p.run, p.slot) && !a.isProvenBy(&p) {
 			continue
 		}
-		index, fit := a.find(t.parked[i].frames[0], false)
+		index, fit := a.find(p.frames[0], false)
 		if fit == ahead {
-			a.hearEarly(&t.parked[i])
-		}
-		if fit == ahead || fit == joins && index >= a.filled && !a.trustsParked(&t.parked[i]) {
 			continue
 		}
-		p := t.unpark(i)
-		if i = -1; fit == joins {
-			a.noteJoin(&p.chunk, index, p.from)
-			a.evidence = merged(a.evidence, p.evidence)
-			c := a.cursorAt(&p.chunk, index)
-			if _, err := c.write(p.data, p.events, s); err != nil {
-				return err
-			}
+		t.unpark(i)
+		if i = -1; fit == behind {
+			continue
+		}
+		a.evidence, a.touchedAt = merged(a.evidence, p.evidence), max(a.touchedAt, p.at)
+		c := a.cursorAt(&p.chunk, index)
+		same, err := c.write(p.data, p.events, s)
+		if err != nil {
+			return err
+		}
+		if same && c.index == a.filled {
+			a.proof = proof{p.visit, a.filled}
 		}
 	}
 	return nil

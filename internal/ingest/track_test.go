@@ -1,6 +1,7 @@
 package ingest
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -15,7 +16,7 @@ func TestAReconnectAtAnyByteLosesNothing(t *testing.T) {
 	samples := reordered(960, 1019)
 	first, second := fragment(samples[:20]), fragment(samples[20:40])
 	for at := range len(second) {
-		r := newRig(t, true)
+		r := newNamedRig(t)
 		broken := r.begin(video) // the store has not noticed that it is broken
 		if err := broken.Write(join(goodInit, first, second[:at])); err != nil {
 			t.Fatal(err)
@@ -36,7 +37,7 @@ func TestRequestsJoinInAnyOrderWithRepeatsAndBreaks(t *testing.T) {
 			track, samples, from, to = audio, sound(1497, 1785), 1500, 1782
 		}
 		requests := slices.Collect(slices.Chunk(samples, rapid.IntRange(10, 100).Draw(rt, "frames")))
-		r := newRig(t, true)
+		r := newNamedRig(t)
 		for _, some := range rapid.Permutation(requests).Draw(rt, "order") {
 			body := fragments(some, rapid.IntRange(1, 100).Draw(rt, "chunk"))
 			if rapid.Bool().Draw(rt, "breaks") {
@@ -55,7 +56,10 @@ func TestTwoEncodersFramesAreNeverMixed(t *testing.T) {
 	ours := pictures(960, 1019)
 	theirs := changed(ours, func(_ int, s *cmaf.Sample) { s.Data = append([]byte("F"), s.Data[1:]...) })
 	r := newRig(t, true)
-	r.put(video, fragment(ours[:30]), fragment(theirs[29:]))
+	r.put(video, fragment(ours[:30]))
+	if _, err := r.upload(video, 100, fragment(theirs[29:])); !errors.Is(err, ErrUnjoined) {
+		t.Errorf("the answer to other bytes is %v", err)
+	}
 	r.expect("")
 	r.put(video, fragment(ours[29:]))
 	r.expectShown(video, 960, 1019, 0)

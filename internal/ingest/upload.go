@@ -48,6 +48,8 @@ type Upload struct {
 	handed      bool // the body is a handover
 	holding     bool // see hold
 	heldSince   time.Duration
+	sentInit    []byte // its last, until the other stores are told
+	isNewInit   bool   // they may know of another
 	hadMedia    bool
 	lastSlot    timeline.Slot // of that media
 	incarnation Incarnation   // the last one that was told something; nil if none was
@@ -115,7 +117,7 @@ func (u *Upload) Write(p []byte) error {
 	u.hold()
 	defer u.release()
 	if u.run == nil {
-		u.askForRun()
+		u.catchUpOnRun()
 	}
 	return u.save(u.take(p))
 }
@@ -159,6 +161,9 @@ func (u *Upload) save(err error) error {
 	}
 	u.deliveries, u.unsaved = append(u.deliveries, u.unsaved...), nil
 	u.keepEarlyText()
+	if u.isNewInit { // even if it was refused, or the request never ends
+		u.shareInit()
+	}
 	return err
 }
 
@@ -186,7 +191,9 @@ func (u *Upload) Close() error {
 	if err != nil {
 		return err
 	}
-	u.shareInit()
+	if !u.hadMedia {
+		u.shareInit()
+	}
 	u.shareRun()
 	u.keepTyping()
 	for _, r := range u.partialUploads { // unlocked, since it waits for the disk
@@ -221,6 +228,9 @@ func (u *Upload) Abort() {
 	}
 	u.detach()
 }
+
+// noteMedia follows a fragment that begins in slot n.
+func (u *Upload) noteMedia(n timeline.Slot) { u.lastSlot, u.hadMedia = max(n, 0), true }
 
 // HadMedia reports whether the body has had any since its last init segment.
 func (u *Upload) HadMedia() bool { return u.hadMedia }
@@ -307,8 +317,7 @@ func (u *Upload) initSegment(segment []byte) (err error) {
 	}
 	u.turnToIncarnation()
 	u.stream, u.doubted = true, false
-	u.encoding, err = u.Track.putInit(u.incarnation, u.ref(0), u.run, u.From, segment)
-	u.noteInit()
+	u.encoding, err = u.putInit(segment)
 	return err
 }
 
@@ -327,11 +336,8 @@ func (u *Upload) offset() timeline.Ratio {
 
 func (u *Upload) fragment(moof []byte) (f cmaf.Fragment, err error) {
 	u.stated.startFragment()
-	if u.encoding == nil && u.mayResume() && u.Run == "" {
-		u.encoding = u.run.steady.encodingFor(u.From, moof, &u.samples)
-	}
 	if u.encoding == nil {
-		if u.encoding, u.doubted, err = u.run.ownInit(u.Host.Incarnation(), u.ref(0)); err != nil {
+		if err = u.findInit(moof); err != nil {
 			return f, err
 		}
 	}
@@ -363,7 +369,7 @@ func (u *Upload) fragment(moof []byte) (f cmaf.Fragment, err error) {
 		u.filler = u.isFiller(at, end, length)
 		flaws := u.Flaws | u.stypFlaws(at, length)
 		for i := range u.chunks {
-			u.chunks[i].number, u.chunks[i].flaws = f.Sequence, flaws
+			u.chunks[i].flaws = flaws
 		}
 		u.noteMedia(first.slot)
 	}

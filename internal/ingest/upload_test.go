@@ -153,7 +153,7 @@ func TestAStreamIsSplitBySlotAndOutlivesItsFaults(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
-	r.expect("complete 16, short 17, complete 18, dropped 19: misaligned, short 19, complete 20")
+	r.expect("dropped 15: broken, complete 16, short 17, complete 18, dropped 19: misaligned, short 19, complete 20")
 }
 
 func TestEventsAreKept(t *testing.T) {

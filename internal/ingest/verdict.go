@@ -1,6 +1,7 @@
 package ingest
 
 import (
+	"cmp"
 	"fmt"
 	"time"
 
@@ -41,7 +42,7 @@ func (u *Upload) endChunk(r *chunk) error {
 	return nil
 }
 
-// finishBySplice completes the visit's slot if several runs' frames do, now that it has added to them.
+// finishBySplice completes the visit's slot if several encoders' frames do, now that it has added to them.
 func (u *Upload) finishBySplice() error {
 	v := &u.visit
 	if v.over || v.verdict != Complete || !u.mayResume() {
@@ -60,10 +61,10 @@ func (u *Upload) land() *assembly {
 	if v.parking == nil {
 		return v.copy
 	}
-	v.parking.evidence = u.stated.fragment
-	u.Track.park(*v.parking, CopyLimit(v.Ref))
-	v.parking = nil
-	return u.Track.unfinishedOf(v.Slot, u.Run, u.encoding) // it may have got there meanwhile
+	p := v.parking
+	p.evidence, v.parking = u.stated.fragment, nil
+	u.Track.park(*p, CopyLimit(v.Ref))
+	return u.Track.copyFor(p)
 }
 
 // gather adds to a copy the parked chunks that follow, and lets it rest if it needs more.
@@ -88,10 +89,6 @@ func (u *Upload) advance(a *assembly) error {
 		return err
 	}
 	c := a.judge()
-	if a.mayBeMixed() || u.Track.isMixed(a) {
-		u.Track.abandon(a)
-		c.Verdict = Short
-	}
 	if err := u.Track.checkDelay(a, c); err != nil {
 		u.Track.abandon(a)
 		return u.markIncomplete(err)
@@ -137,7 +134,7 @@ func (u *Upload) leave(final bool) {
 		if v.keep {
 			u.note = fmt.Sprintf("slot %d: short so far, %d of %d frames", c.Slot, c.Frames, c.Wanted)
 		}
-		if refused != nil {
+		if refused = cmp.Or(refused, u.checkJoined()); refused != nil {
 			u.drop(v.Ref, refused)
 		} else {
 			u.setAside()

@@ -2,7 +2,6 @@ package ingest
 
 import (
 	"errors"
-	"fmt"
 	"slices"
 	"time"
 
@@ -16,6 +15,7 @@ var errIncarnationEnded = errors.New("the store failed during the request, and m
 // visit is one request's passage through one slot.
 type visit struct {
 	store.Ref
+	serial uint64 // among its track's, from 1
 	begun  bool
 	over   bool // its verdict is given, and further frames of the slot are ignored
 	futile bool // it is another try of a slot that has failed, so nothing waits for it
@@ -33,7 +33,6 @@ type visit struct {
 	verdict    Verdict   // Complete while it still may be
 	incomplete bool      // it is Short for a fault that has been reported
 	differs    bool      // it is over since it repeated frames with other bytes
-	suspect    bool      // it may be the last request of an encoder that its copy has replaced
 	frames     int64
 	last       int64 // decoded, of the last of those
 
@@ -79,7 +78,8 @@ func (u *Upload) enter(r *chunk) error {
 	u.collect()
 	u.turnToIncarnation()
 	u.visits, u.recorded.Buf = u.visits+1, u.recorded.Buf[:0]
-	*v = visit{Ref: u.ref(r.slot), begun: true, futile: u.Track.failures.futile(r.slot), incarnation: u.incarnation, reportAt: u.Host.Now().Mono + progressEvery}
+	u.Track.visits++
+	*v = visit{Ref: u.ref(r.slot), serial: u.Track.visits, begun: true, futile: u.Track.failures.futile(r.slot), incarnation: u.incarnation, reportAt: u.Host.Now().Mono + progressEvery}
 	v.refused = u.incarnation.Do(func(s Store, now timeline.Instant) (err error) {
 		if v.keep, err = s.Begin(v.Ref, now); v.futile {
 			s.Discount(v.Ref)
@@ -151,8 +151,7 @@ func (u *Upload) open(r *chunk, passOn Draft) {
 		ref: v.Ref, track: u.config, run: u.Run, flaws: r.flaws, encoding: u.encoding, incarnation: v.incarnation, draft: passOn, passed: v.passed, refused: v.refused,
 		shared: u.mayResume(), doubted: u.doubted, first: g.FirstFrame(v.Slot), wanted: g.Frames(v.Slot), limit: CopyLimit(v.Ref), requests: 1,
 	}
-	a.workspace, a.touchedAt, a.opener = u.workspaceFor(a), u.Host.Now().Mono, u.From
-	a.writer = u.From.Connection
+	a.workspace, a.touchedAt = u.workspaceFor(a), u.Host.Now().Mono
 	if v.copy = a; a.shared {
 		u.Track.share(a)
 	}
@@ -173,36 +172,26 @@ func (u *Upload) workspaceFor(a *assembly) *workspace {
 	return u.workspace
 }
 
-// route sends a chunk into the slot's copy, or parks it until the frames before it have come.
+// route sends a chunk into the slot's copy, or parks it until the frames before it have come and are known for its own.
 func (u *Upload) route(r *chunk, inOrder bool) {
 	v, a := &u.visit, u.visit.copy
 	fed := a != nil
-	if !fed {
+	if !fed && u.Track.trusts(u.Run, v.Slot) {
 		a = u.Track.unfinishedOf(v.Slot, u.Run, u.encoding)
 	}
 	index, fit := 0, ahead
 	if a != nil {
 		index, fit = a.find(r.frames[0], inOrder)
 	}
-	if fit == joins && !fed {
-		v.suspect = index >= a.filled && a.suspects(u.From, r.frames[0])
-	}
-	if fit == joins && v.suspect && int64(index+len(r.frames)) >= a.wanted {
-		u.detach()
-		fed, fit = false, ahead
-	}
 	switch {
-	case fit == joins && (fed || index < a.filled || a.trusts(u.From)):
-		if !fed || a.writer != u.From.Connection {
-			a.noteJoin(r, index, u.From)
-		}
+	case fit == joins:
 		if v.copy, v.cursor = a, a.cursorAt(r, index); !fed {
 			a.requests++
 		}
 	case fed:
 		v.skipped()
 	case v.keep && r.bytes <= CopyLimit(v.Ref):
-		v.parking = &parked{chunk: *r, encoding: u.encoding, events: slices.Clone(u.events), at: u.Host.Now().Mono, from: u.From, run: u.Run, after: u.Track.copies}
+		v.parking = &parked{chunk: *r, encoding: u.encoding, events: slices.Clone(u.events), at: u.Host.Now().Mono, run: u.Run, visit: v.serial, begins: !inOrder}
 		v.parking.frames = slices.Clone(r.frames)
 	}
 }
@@ -234,8 +223,8 @@ func (u *Upload) writeChunk(p []byte) error {
 			return u.markIncomplete(err)
 		}
 		if !same {
-			u.note, v.over = fmt.Sprintf("slot %d: ignored, since it repeats frames with other bytes", v.Slot), true
-			v.differs = true
+			v.over, v.differs = true, true
+			u.drop(v.Ref, u.twoVersions())
 			u.detach()
 		}
 	}

@@ -57,9 +57,8 @@ func (s *Store) SegmentInits(ref Ref) (inits [][]byte, decided bool) {
 	return t.formats.SegmentInits(ref.Slot)
 }
 
-// OwnInit returns the init segment for uploads that name no run: the last that came with no name, or else the
-// newest run's, or nil. One that the store only remembers
-// may be from an old disk, and replaced since. So it is sure only once witnesses have had their say.
+// OwnInit returns the init segment for uploads that name no run: the last that came with no name, or nil. One that the store
+// only remembers may be from an old disk, and replaced since. So it is sure only once witnesses have had their say.
 func (s *Store) OwnInit(cfg *config.Channel, track int) (segment []byte, sure bool) {
 	t, err := s.trackOf(cfg, track)
 	if err != nil {

@@ -45,15 +45,15 @@ func TestARunsInitSegmentIsNotTakenFromAnOldDisk(t *testing.T) {
 	}
 }
 
-func TestUploadsThatNameNoRunUseTheNewestRunsInitSegmentUntilTheySendOne(t *testing.T) {
+func TestUploadsThatNameNoRunAreNotReadUnderARunsInitSegment(t *testing.T) {
 	r := afterOneSlot(t)
 	a := r.hosts[0]
 	a.mustOpen()
 	a.channels[r.ch.ID()].tracks[0].DoubtOwnInit()
 	for _, run := range []string{"first", "second"} {
 		r.check(a.PutRunInit(Ref{Channel: r.ch}, run, []byte(run), r.now))
-		if got, sure := a.OwnInit(r.ch, 0); string(got) != run || !sure {
-			t.Errorf("after run %s they have %q, and sure is %v", run, got, sure)
+		if got, _ := a.OwnInit(r.ch, 0); got != nil {
+			t.Errorf("after run %s they have %q", run, got)
 		}
 	}
 }

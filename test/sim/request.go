@@ -174,18 +174,19 @@ func (s *storeNode) tickAdapter() {
 // storeHost is the adapter's ingest.Host, outside any request.
 type storeHost struct{ *storeNode }
 
-func (h storeHost) Now() timeline.Instant                          { return h.instant() }
-func (h storeHost) Incarnation() ingest.Incarnation                { return h }
-func (storeHost) Open(store.Ref) (ingest.Draft, error)             { return nil, errNoRoom }
-func (storeHost) Kept(store.Ref, ingest.Copy)                      {}
-func (storeHost) PlannedStore(store.Ref) string                    { return "" }
-func (storeHost) HandOver(string, store.Ref, string, []byte) error { return nil }
-func (storeHost) Latest(ch *config.Channel) *config.Channel        { return ch }
-func (storeHost) OtherStores(*config.Channel) []string             { return nil }
-func (storeHost) AskForRun(store.Ref, string) []byte               { return nil }
-func (storeHost) ShareRunNow(string, store.Ref, string, []byte)    {}
-func (storeHost) ShareRun(string, store.Ref, string, []byte)       {}
-func (storeHost) PassOn(store.Ref) ingest.Draft                    { return nil }
+func (h storeHost) Now() timeline.Instant                             { return h.instant() }
+func (h storeHost) Incarnation() ingest.Incarnation                   { return h }
+func (storeHost) Open(store.Ref) (ingest.Draft, error)                { return nil, errNoRoom }
+func (storeHost) Kept(store.Ref, ingest.Copy)                         {}
+func (storeHost) PlannedStore(store.Ref) string                       { return "" }
+func (storeHost) HandOver(string, store.Ref, string, []byte) error    { return nil }
+func (storeHost) Latest(ch *config.Channel) *config.Channel           { return ch }
+func (storeHost) OtherStores(*config.Channel) []string                { return nil }
+func (storeHost) StoreToAsk(*config.Channel) string                   { return "" }
+func (storeHost) AskForRun(string, store.Ref, string) ([]byte, error) { return nil, nil }
+func (storeHost) ShareRunNow(string, store.Ref, string, []byte)       {}
+func (storeHost) ShareRun(string, store.Ref, string, []byte)          {}
+func (storeHost) PassOn(store.Ref) ingest.Draft                       { return nil }
 
 // Sleep is only for an encoder that sends a segment's chunks side by side.
 func (storeHost) Sleep(time.Duration) {}

@@ -68,29 +68,27 @@ func (l *lineup) storeToAsk(ch *config.Channel, now time.Time) (config.Store, bo
 	return owner, known
 }
 
-// AskForRun returns nil if there is no answer. The run's filler is then judged as after a lost styp.
-func (h ingestHost) AskForRun(ref store.Ref, run string) []byte {
-	owner, asks := h.lineup.Load().storeToAsk(ref.Channel, timeline.Now().Wall)
-	if !asks {
-		return nil
-	}
+// StoreToAsk goes by the plan in force.
+func (h ingestHost) StoreToAsk(ch *config.Channel) string {
+	owner, _ := h.lineup.Load().storeToAsk(ch, timeline.Now().Wall)
+	return owner.Name
+}
+
+// AskForRun tries once.
+func (h ingestHost) AskForRun(from string, ref store.Ref, run string) (body []byte, err error) {
 	ctx, cancel := context.WithTimeout(context.Background(), briefly(ref.Channel))
 	defer cancel()
-	address := "https://" + owner.Address + handoverPrefix + trackPath(ref) + "?" + url.Values{wire.RunParameter: {run}}.Encode()
-	var body []byte
-	err := mtls.Call(ctx, h.creds.Client(owner.Name), http.MethodGet, address, nil, &body)
-	if err != nil {
-		return nil
-	}
-	return body
+	address := "https://" + h.lineup.Load().stores[from].Address + handoverPrefix + trackPath(ref) + "?" + url.Values{wire.RunParameter: {run}}.Encode()
+	err = mtls.Call(ctx, h.creds.Client(from), http.MethodGet, address, nil, &body)
+	return body, err
 }
 
 // describeRun answers AskForRun.
 func (n *node) describeRun(w http.ResponseWriter, r *http.Request) {
 	var body []byte
-	err := n.withRun(r, func(u *reader) error {
-		body = u.DescribeRun()
-		return nil
+	err := n.withRun(r, func(u *reader) (err error) {
+		body, err = u.DescribeRun()
+		return err
 	})
 	if err != nil {
 		reply(w, r, causeOf(err).Status, err.Error())

@@ -74,13 +74,9 @@ func (t *Track) PutOwnInit(segment []byte) {
 	t.pruneInits()
 }
 
-// OwnInit returns that init segment, or else the newest run's, or nil. fresh says that it has come since the store started.
+// OwnInit returns that init segment, or nil. fresh says that it has come since the store started.
 func (t *Track) OwnInit() (segment []byte, fresh bool) {
 	in := &t.inits
-	if in.own.IsZero() && len(in.runs) > 0 {
-		newest := in.runs[len(in.runs)-1]
-		return in.find(newest.digest), newest.fresh
-	}
 	return in.find(in.own), in.fresh
 }
 
