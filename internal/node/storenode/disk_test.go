@@ -192,7 +192,7 @@ func TestVotesDoNotWaitForMedia(t *testing.T) {
 	c.sites[2].stop() // so the gap needs this store's vote
 	lost := c.segment()
 	for _, s := range c.sites[:2] {
-		s.expect(http.StatusOK, "short", s.put(lost.Chunks(2)[1]))
+		s.expect(http.StatusBadRequest, "no keyframe", s.put(lost.Chunks(2)[1]))
 	}
 	c.sites[1].awaitState(lost.Slot, "gap")
 	if len(answered) > 0 {
