@@ -43,7 +43,7 @@ func TestShortCopiesAreRepairedOrBecomeAGap(t *testing.T) {
 	segment := c.segment()
 	c.sites[0].expect(http.StatusOK, "", c.sites[0].put(segment.Bytes()))
 	for _, s := range c.sites[1:] {
-		s.expect(http.StatusOK, "short", s.put(segment.Chunks(2)[1]))
+		s.expect(http.StatusBadRequest, "no keyframe", s.put(segment.Chunks(2)[1]))
 	}
 	c.sites[0].awaitState(segment.Slot, "media")
 	eventually(t, "a second site holds the copy", func() bool {
@@ -52,7 +52,7 @@ func TestShortCopiesAreRepairedOrBecomeAGap(t *testing.T) {
 
 	segment = c.segment()
 	for _, s := range c.sites {
-		s.expect(http.StatusOK, "short", s.put(segment.Chunks(2)[1]))
+		s.expect(http.StatusBadRequest, "no keyframe", s.put(segment.Chunks(2)[1]))
 	}
 	c.sites[0].awaitState(segment.Slot, "gap")
 	c.sites[0].expect(http.StatusNotFound, "", c.sites[0].get(c.sites[0].copyPath(segment.Slot)))
