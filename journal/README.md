@@ -187,6 +187,7 @@ its figures are of that day too. The [manual](../README.md#manual) has today's p
 | [mending](mending.md) | The leader assigns a failed node's channels to others of its site, on the word of more than itself. A site's stores share one least pace of repairs. | |
 | [uploads-follow-voters](uploads-follow-voters.md) | Stores state who votes, and the encoders of Lockstep upload there, however late a move is. | |
 | [runs](runs.md) | An encoder names its run, so a store need not guess whose chunk it has. A copy that was joined on trust ranks last. | |
+| [refusing-at-ingest](refusing-at-ingest.md) | A store refuses frames whose encoder or init segment it would have to guess. | |
 | [feed-addresses](feed-addresses.md) | An address is parsed once and strictly, and channels subscribe to a shared socket only around their time on air. | |
 | [declared-formats](declared-formats.md) | A track's format is declared or agreed, and recorded, so no store infers a slate's. New fields of outcomes wait for one version gate. | |
 | [keys-in-the-record](keys-in-the-record.md) | A slot's record has the one key set that is in force, so keys need no agreement of their own. | |

@@ -35,3 +35,5 @@ The last sentence above is too narrow. Under a shared name, a mix in which no fr
 On real processes, with a shared name and a dead encoder's late chunk, no mixed segment was published. Those slots were gaps with one site fed, and another site's with two.
 
 **Tests.** `TestChunksThatMayBeEitherEncodersAreToldApart` and `TestACopyRanksLastIfItWasJoinedOnTrust`.
+
+**Since then** such chunks are [refused](../refusing-at-ingest.md), and the rules above are deleted. Only two encoders under one name can still be mixed, if no frame comes from both. The test is `TestAChunkThatMayBeEitherEncodersIsToldApartOrRefused`.

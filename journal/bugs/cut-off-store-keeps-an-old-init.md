@@ -1,4 +1,4 @@
-# A run that turns to a store which missed its new init segment is read under the old one (open)
+# A run that turns to a store which missed its new init segment is read under the old one
 
 **Found by** a model, in reading what [an earlier fix](run-unknown-at-another-store.md) left, and shown in a test. It was not run on real processes.
 
@@ -7,6 +7,9 @@ This [ends with the cut](old-init-outlasts-a-cut.md), unless one of the stores h
 
 **Cause.** During the cut, the store has heard the same as if nothing had changed. It keeps in memory only when each init segment was sent.
 
-**Not tried.** Refusing a new init segment until the other store has it would take a site off air whenever that store is down. An encoder avoids the bug by sending its init segment to each store that it turns to.
+**Fix.** A store that has missed any of a run's frames [asks the site's other stores](../refusing-at-ingest.md), and answers 412 if one does not answer.
 
-**Test.** `TestARunsNewInitSegmentCountsAtAStoreThatWasNotToldInTime` is marked for the slot that comes during the cut.
+**The limit that stays.** The encoder sends an init segment to one store and the media after it to the other, and changes its init segment while they are cut apart. The store then misses no frame.
+It hears the same as if its sibling were dead and nothing had changed, and to refuse that would take a site off air whenever a former store is down. No second reader has checked this.
+
+**Test.** `TestAStoreThatHasMissedARunsSlotsRefusesItUntilItSendsItsInitSegment`.

@@ -1,4 +1,4 @@
-# A store's restart during a move can put a run back under its old init segment (open)
+# A store's restart during a move can put a run back under its old init segment
 
 **Found by** a model-run test on real processes, in 5 of 16 channels. `1de96a6f` has it too.
 
@@ -7,6 +7,6 @@ From then on its segments are listed under the old init segment, at both stores,
 
 **Cause.** The restarted store trusts the init segment on its disk, and the run's request can come before the voter's handover. [The order of a run's init segments](old-init-outlasts-a-cut.md) is kept only in memory, so that store's handover then replaces the voter's newer one.
 
-**Not tried.** No fix has been tried. The restarted store could ask the site's other store before it takes the run's first media. An encoder avoids the bug by sending its init segment to each store that it turns to.
+**Fix.** A store that has restarted, or has missed any of a run's frames, [asks the site's other stores](../refusing-at-ingest.md), and answers 412 unless all agree. No handover replaces an init segment.
 
-**Test.** `TestARunsNewInitSegmentOutlastsARestartOfTheLaterStore` is marked. It fails if the old init segment outlasts the run's next.
+**Test.** `TestAStoreThatHasMissedARunsSlotsRefusesItUntilItSendsItsInitSegment`.

@@ -1,0 +1,39 @@
+# Ingest refuses what it would have to guess
+
+## Problem
+
+A store guessed three things that an upload does not say: whose frames it has, which init segment they go with, and which format a track is about to have.
+Each guess had a twin that needed the other answer. They published two encoders' frames and the wrong init segment, and dropped frames after an answer of 200.
+The last round had loosened four tests to fit them.
+
+## Whose frames
+
+A request carries on another's copy only if both name one run, if it repeats the copy's last whole frame, or if it starts at a sync sample and completes the copy. Any other gets 400.
+
+| Option | Result |
+|---|---|
+| Only at a sync sample | A stream that breaks within a chunk and sends it again would lose its slot, and such streams air today. So a repeated frame counts too. Two encoders can make one frame alike, as in a still picture, so this is strong evidence and no proof. |
+| Add an unnamed chunk to the copy as soon as it starts at a sync sample | Rejected on paper. A second encoder's few frames would then spoil the copy of one that goes on to send all of the slot. Unnamed chunks are spliced as two runs' are, which also deleted a path. |
+| End the request at the refusal | ffmpeg does not reconnect. So the request goes on with its next slot, and the answer says what was refused. |
+
+Deleted: trust by connection, by address and by order of arrival (`rivals.go`), by sequence number (`counts.go`), and the flaw for a join on trust.
+
+## Which init segment
+
+| Option | Result |
+|---|---|
+| Order a run's init segments by the media around them | The old rule (`init_use.go`). The order was lost in a restart, and a cut-off store had none. |
+| Answer 412 whenever a store with a sibling has missed a slot | Right, but a plan names a former store for long. Every drop-out would end an encoder that sends its init segment once. |
+| One store is the authority | It changes with the move, and an outgoing voter must work while its successor is down. Not built. |
+| **After a break, ask every other store, and refuse unless all agree** | Chosen. No store replaces an init segment on another's word, so the last one is always among the answers, and no order is needed. |
+
+It costs one request within the site after each break, and a 412 if a store that the plan names is down.
+For unnamed uploads the store keeps each address's init segment. The running encoder keeps its own while it loses no frame. After a break it gets 412, where it used to be read under the other's.
+
+The property test found two holes in the first build. It told the other stores only of an init segment that came alone, and a store trusted its own init segment for the first media however long that took.
+3 of 8,000 seeds still failed after the first was mended, and none after the second. What is left is in [its bug](bugs/cut-off-store-keeps-an-old-init.md).
+
+## Tests
+
+`TestEachCopyHasOneEncodersPicturesAndInitSegmentAndNoConfirmedSlotIsLost` runs 200 seeds, or as many as `-encoder-seeds` says.
+`TestAChunkThatMayBeEitherEncodersIsToldApartOrRefused` replaces the loosened tests, and allows one result and one set of refusals for each script.
