@@ -31,7 +31,8 @@ It costs one request within the site after each break, and a 412 if a store that
 For unnamed uploads the store keeps each address's init segment. The running encoder keeps its own while it loses no frame. After a break it gets 412, where it used to be read under the other's.
 
 The property test found two holes in the first build. It told the other stores only of an init segment that came alone, and a store trusted its own init segment for the first media however long that took.
-3 of 8,000 seeds still failed after the first was mended, and none after the second. What is left is in [its bug](bugs/cut-off-store-keeps-an-old-init.md).
+3 of 8,000 seeds still failed after the first was mended, and none after the second.
+The model was narrowed twice to leave out [the limit that stays](bugs/cut-off-store-keeps-an-old-init.md): the frames after a new init segment are not reordered, and no cut falls between an init segment and media that go to different stores.
 
 ## Tests
 

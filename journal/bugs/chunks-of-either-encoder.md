@@ -34,6 +34,6 @@ and the answer says so. A mix has no flaw if it all comes over one connection an
 The last sentence above is too narrow. Under a shared name, a mix in which no frame comes twice has no flaw over any connections, since that too is what one run may send.
 On real processes, with a shared name and a dead encoder's late chunk, no mixed segment was published. Those slots were gaps with one site fed, and another site's with two.
 
-**Tests.** `TestChunksThatMayBeEitherEncodersAreToldApart` and `TestACopyRanksLastIfItWasJoinedOnTrust`.
+**Tests.** `TestAChunkThatMayBeEitherEncodersIsToldApartOrRefused`.
 
 **Since then** such chunks are [refused](../refusing-at-ingest.md), and the rules above are deleted. Only two encoders under one name can still be mixed, if no frame comes from both. The test is `TestAChunkThatMayBeEitherEncodersIsToldApartOrRefused`.

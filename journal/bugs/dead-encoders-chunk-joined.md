@@ -19,4 +19,4 @@ connection had left parked counted against the new copy.
 **Cost.** A replacement that has a connection for each request [loses that slot at its site](replacements-last-chunk-distrusted.md) if it swaps two chunks, or if the earlier encoder died just before its last request.
 Remnants have the version 2. Version 1 is still read; a store that is rolled back ignores version 2, and loses its unfinished slots.
 
-**Tests.** `TestADeadEncodersLastChunkDoesNotEndItsReplacementsCopy`, `TestARestartedEncoderNeverCarriesOnTheCopyOfTheOneBefore`, `TestAnOpeningChunkThatIsSentAgainLosesNoConfirmedOne`, `TestPartialUploadsOfEarlierVersionsAreStillRead`.
+**Tests.** `TestAChunkThatMayBeEitherEncodersIsToldApartOrRefused`, `TestAnOpeningChunkThatIsSentAgainLosesNoConfirmedOne`, `TestPartialUploadsOfEarlierVersionsAreStillRead`.

@@ -11,4 +11,4 @@
 **What failed.** Refusing a copy that may be filler in the same way made gaps of up to nine slots of programme after each filler, for an encoder that gives only filler a `styp`. Filler decodes, so it [still ranks last](filler-without-its-styp.md).
 Refusing joins on one connection too lost the slots of replacements that keep theirs, which only a proxy can mix.
 
-**Test.** `TestChunksThatMayBeEitherEncodersAreToldApart`.
+**Test.** `TestAChunkThatMayBeEitherEncodersIsToldApartOrRefused`.

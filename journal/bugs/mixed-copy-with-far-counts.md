@@ -28,5 +28,5 @@ Of the 4,574 mixed runs with two encoders whose second request was the replaceme
 A model-run test found that a right copy is also refused if the dead encoder's late chunk has the same bytes as its replacement's.
 An older release ignores remnants of version 6, so a store that is taken back to one loses its copies of the slots that were unfinished.
 
-**Tests.** `TestACopyThatLeapsToAnotherEncodersCountIsRefused` fails without the fix. `TestNoWayOfCountingCostsAReplacementItsSlot` has ten ways of counting.
+**Tests.** `TestAChunkThatMayBeEitherEncodersIsToldApartOrRefused` fails without the fix. `TestAChunkThatMayBeEitherEncodersIsToldApartOrRefused` has ten ways of counting.
 On real processes, with counts 70,000 apart, both such slots were gaps, and both were mixed in `794e05a`. With counts 700 apart the slot is still mixed.

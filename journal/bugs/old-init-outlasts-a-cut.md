@@ -15,4 +15,4 @@ The slots during the cut are [a bug of their own](cut-off-store-keeps-an-old-ini
 
 **Cost.** A few bytes in each handover.
 
-**Test.** `TestARunsLastInitSegmentCountsAtBothStoresAfterACut`.
+**Test.** `TestAStoreThatHasMissedARunsSlotsRefusesItUntilItSendsItsInitSegment`.

@@ -21,4 +21,4 @@ Taking the last request makes the second a mixed segment, which is published if 
 **A second reading,** made by a model that did not write the proof. The limit holds. With no name, the two orders have the same requests, times, connections and sequence numbers, and a store does not decode samples.
 One needs the last request taken and the other needs it refused. The answer says that the slot is short. A name that is used for two runs has the same limit.
 
-**Tests.** `TestAReplacementWithAConnectionForEachRequestCompletesItsSlot` and `TestAReplacementThatSendsAllOfItsSlotCompletesIt`.
+**Tests.** `TestAChunkThatMayBeEitherEncodersIsToldApartOrRefused`.

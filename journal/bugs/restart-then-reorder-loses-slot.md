@@ -9,4 +9,4 @@ Every request got 200, and the slot was a gap.
 
 **What stays.** A run that came before the slot began again may be the earlier encoder's. It never carries the new copy on, and if it differs from it, later requests must overlap. That now holds only for [uploads that name no run](replacements-last-chunk-distrusted.md).
 
-**Tests.** `TestARestartedEncoderNeverCarriesOnTheCopyOfTheOneBefore` and `TestARunThatWasParkedBeforeASlotStartedAgainIsNotTrusted`.
+**Tests.** `TestAChunkThatMayBeEitherEncodersIsToldApartOrRefused`.

@@ -16,4 +16,4 @@ If its first chunk is lost too, or it fills a hole before the first one's parked
 
 **Cost.** The site has no copy of that slot, unless one encoder brings all of it.
 
-**Test.** `TestARestartedEncoderNeverCarriesOnTheCopyOfTheOneBefore`, `TestAnEncoderThatReconnectsAndRepeatsItselfCompletesItsSlot`.
+**Test.** `TestAChunkThatMayBeEitherEncodersIsToldApartOrRefused`.

@@ -17,4 +17,4 @@ Comparing the times at which the two init segments arrived was passed over, sinc
 
 Two stores that cannot reach each other are [a bug of their own](cut-off-store-keeps-an-old-init.md).
 
-**Tests.** `TestARunsNewInitSegmentIsKnownAtTheStoreThatItTurnsBackTo`, `TestARunIsReadUnderItsLastInitSegmentWhereverThatWent`, `TestAStoreWithNoneOfAChannelsSlotsKnowsItsRuns` and `TestOnlyAStoreWithNoneOfAChannelsSlotsAsksForItsRuns`.
+**Tests.** `TestAStoreThatHasMissedARunsSlotsRefusesItUntilItSendsItsInitSegment`, `TestAStoreWithNoneOfAChannelsSlotsKnowsItsRuns` and `TestOnlyAStoreWithNoneOfAChannelsSlotsAsksForItsRuns`.

@@ -10,6 +10,6 @@
 
 **Cost.** A change of codec at a site counts up to 1.5 segments later.
 
-**Tests.** `TestAStreamGoesOnWhateverInitSegmentAnotherEncoderSends`, `TestASecondEncodersInitSegmentChangesNothingForTheOneThatRuns`, `TestAnInitSegmentThatCannotGoOnAirIsNotAnnouncedWhileAnotherEncoderRuns`.
+**Tests.** `TestAStreamGoesOnWhateverInitSegmentAnotherEncoderSends`, `TestASecondEncodersInitSegmentIsNeverTakenForTheFirsts`, `TestAnInitSegmentThatCannotGoOnAirIsNotAnnouncedWhileAnotherEncoderRuns`.
 
 **Since then** each address's init segment is saved, and media that may be under either [is refused](../refusing-at-ingest.md). Two encoders with one address and `User-Agent` stay a limit: one encoder that changes its init segment sends the same. The test is `TestASecondEncodersInitSegmentIsNeverTakenForTheFirsts`.

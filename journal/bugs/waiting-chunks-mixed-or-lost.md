@@ -12,7 +12,7 @@
 
 **Cause.** The fix parked every chunk that the dead encoder could still have sent, unless its connection or its sequence number showed whose it was. It took them half a segment later, if a later slot had begun.
 The stalled encoder's own next slot counted for that. A last slot has no later one, and the other sites do not wait the extra half segment.
-The fix had also added a later slot and a wait to `TestADeadEncodersLastChunkDoesNotEndItsReplacementsCopy`, which hid the gaps.
+The fix had also added a later slot and a wait to `TestAChunkThatMayBeEitherEncodersIsToldApartOrRefused`, which hid the gaps.
 
 **Fix.** It is undone wholly, with version 3 of remnants, and that test is as it was.
 
@@ -30,5 +30,5 @@ four ways to share connections, and pauses of 0 or 1.2 s. The smaller sets also 
 
 **Cost.** The orders that the fix had mended are as in `794e05a` again: [some lose the slot](replacements-last-chunk-distrusted.md), and [some mix frames](chunks-of-either-encoder.md).
 
-**Tests.** `TestAStalledEncoderDoesNotVouchForItsOwnLateChunk`, `TestAReplacementsSlotIsWholeWithItsLastRequest`, `TestADeadEncodersLateChunksAreNotTakenForItsReplacements` and the restored test fail with that fix in place.
+**Tests.** `TestAChunkThatMayBeEitherEncodersIsToldApartOrRefused` and the restored test fail with that fix in place.
 On real processes all three cases are whole again.
