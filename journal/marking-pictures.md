@@ -28,4 +28,4 @@ An encoder hashes each picture's coded bytes, and marks one in eight by that has
 
 Sites that are fed different encodings share no bytes, and an older encoder sends no marks. Timing then decides, after 8 s with nothing to compare. With 2.5 s, the simulator placed a restamped feed in 2 stories of 30. A site that has jumped ahead of the others is refused.
 One that is behind is placed, since its copies come too late to beat theirs. One that is ahead with no jump seen is placed once the others have had its pictures too.
-That trust is given [once for each address](bugs/recoded-site-out-of-place.md). The site [offers nothing](bugs/own-encoding-airs-before-it-is-compared.md) until its pictures bear it out. It is [withdrawn](bugs/own-encoding-stamped-wrong-from-the-start.md) if the site's decoded pictures are unlike the others'.
+**That trust has since given way to [declared delays](one-input-at-a-time.md#own-encodings).** It was given [once for each address](bugs/recoded-site-out-of-place.md). The site [offers nothing](bugs/own-encoding-airs-before-it-is-compared.md) until its pictures bear it out. It is [withdrawn](bugs/own-encoding-stamped-wrong-from-the-start.md) if the site's decoded pictures are unlike the others'.

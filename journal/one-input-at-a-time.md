@@ -12,3 +12,32 @@ An encoder also gave up a filled slot's sound to keep such a break off air. Wron
 | **Only the active input's cues count** | Chosen. A missed break shows the feed's own pictures, whereas a wrong one covers the programme. |
 
 A slot's breaks no longer depend on the media that it is decided with, so a store proposes one list and not three. The fill at the start of a failover still counts as on air, since the switch records it.
+
+## Own encodings
+
+Sites that share no bytes cannot compare timestamps, so a site 2 s from the others is either slow or stamped wrongly. It was placed on trust, and its decoded pictures were compared in a trial.
+Each fix of that needed another: the trial confirmed copies and dropped them, never ended on a still picture, and needed a rule to keep its site from setting the time.
+
+| Option | Verdict |
+|---|---|
+| Keep a trial's copies aside as late copies | Not built. Live still has gaps, and still pictures still prove nothing. |
+| Refuse all such sites | Not built. A second encoder at a site is often over a second slower. |
+| **Refuse them unless the plan declares the delay** | Chosen. The operator can know what no node can. |
+
+A refused site gets no anchor, so its encoder makes nothing and no store needs a rule about its copies. The declared delay stands in for a measured one until there is one, so the ordinary rules place such a site as fast as any other.
+Delays count between sites, from whichever peer is placed. A first version applied the delay only to the proposed offset, and a slow site that was fed first then set the channel's time 3 s late.
+
+The new test also found that two sites which were 2.5 s apart could choose the first anchor a moment before the third asked, and choose the odd one's. They now wait while the third is arriving.
+
+**Cost.** A delay that is declared for a site with wrong timestamps is believed. Its copies then lose as another programme, but fill slots that the others lack. A same-bytes site whose delay changes on a still picture waits until the picture moves.
+
+## Inputs that fall behind
+
+An encoder already knew how late each picture was against the feed's usual timing, which follows at most 2.5% of drift. It now reports that from 1.5 s on, and the voters treat such a site as they do a silent one.
+MPEG-TS may buffer a picture for a second, so the bound is above that. It is below the 2 s at which a feed gets a new anchor, or one at 90% of real time would slip for ever and never fail.
+Reporting it as a fault, like lost packets, was not enough: that switch has two segments' notice, which a feed at a fifth of real time takes 20 s to reach.
+
+## A slot's tracks
+
+The plan was to hold back offers of the inactive input's tracks until the lead is decided. That would undo the rule that a site gathers every track before it votes on the lead.
+A trace showed that the rules were right and were skipped: [the evidence had been forgotten](bugs/held-slot-of-two-inputs-loses-a-track.md), and a slot with none passed for one that cannot mix.

@@ -112,7 +112,7 @@ A second reader, also a model, checked that. It holds for the copies that encode
 - The 1.5 segments are promise 4's term. Promise 5 shows only that some such term is needed.
 - For two inputs, these runs look the same to every node. One site has only the primary's pictures, and the others only the backup's sound. In one run the two are in step, and in the other the backup is a second behind.
   A full row is right in the first and wrong in the second.
-- For two anchors there are no such runs, because the difference is known. That half is [an open bug](bugs/track-of-another-anchor-is-a-gap.md): no store asks an encoder to make a slot again.
+- For two anchors there are no such runs, because the difference is known. That half is [a stated limit](bugs/track-of-another-anchor-is-a-gap.md): no store asks an encoder to make a slot again.
 
 **If one is whole, there is no gap.** `checkWhole` demands that whenever a site had every frame, and it and one peer were well and linked, whatever became of the third. Any other gap is judged by the same test of reach.
 

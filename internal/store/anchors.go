@@ -29,7 +29,7 @@ func (ch *channel) anchorScene() *anchor.Scene {
 	scene := &anchor.Scene{
 		Now: ch.Clock.Now.Mono, Host: ch.HostNow(), Channel: cfg, MaxSkew: s.cluster.MaxSourceSkew,
 		Me: s.site, VoterSet: newest.VoterSet, Member: newest.Member, Token: ch.voters.Token(), MayVote: s.self.Started() && s.Writes(outcome.Presented),
-		Unlike: ch.comparison.IsUnlikeOthers(), BorneOut: ch.comparison.BorneOut(), Upgraded: s.Writes(outcome.Corrected),
+		Upgraded: s.Writes(outcome.Recorded),
 	}
 	for _, p := range newest.Peers {
 		if p.Live() {
@@ -54,9 +54,6 @@ func (ch *channel) tendAnchors(news func(*anchor.Scene)) {
 		news(scene)
 	}
 	ch.carryOutForAnchors(ch.anchors.Step(scene))
-	if !ch.anchors.IsPlaced(scene) {
-		ch.comparison.ForgetLikeness()
-	}
 }
 
 func (ch *channel) carryOutForAnchors(do anchor.Actions) {

@@ -94,30 +94,6 @@ func TestSlotsWhoseFramesWaitForAnAnchorAreNotGivenUpAsTheOtherSitesReturn(t *te
 	}
 }
 
-func TestATimingThatWasTakenOnTrustIsRefusedOnceItsPicturesAreUnlikeTheOthers(t *testing.T) {
-	for name, c := range map[string]struct {
-		unlikeFrom int
-		placed     bool
-	}{"other timestamps": {0, false}, "a delay": {99, true}, "a delay, and a spell of other pictures": {8, true}} {
-		r, encoders := newFedTrio(t)
-		r.feedAt(20*time.Second, encoders, 0, 0, -2*time.Second)
-		for slot := range 14 {
-			ref := Ref{Channel: r.ch, Slot: r.ch.SlotAt(r.now.Wall) - 1}
-			for site, h := range r.hosts {
-				e := outcome.Evidence{Measured: true, Fingerprint: uint64(1 + site/2), Size: 1000, Pictures: 50, Luma: [8]byte{100}}
-				if site == 2 && slot >= c.unlikeFrom {
-					e.Luma[0] = 200
-				}
-				h.sendWith(e, ref)
-			}
-			r.feedAt(2*time.Second, encoders, 0, 0, -2*time.Second)
-		}
-		if got := encoders[2].Anchors(anchor.Primary); got != nil != c.placed {
-			t.Errorf("with %s, its anchors are %v", name, got)
-		}
-	}
-}
-
 func TestSlotsWhoseFramesWaitForAnAnchorAreNotGivenUpAsAllStoresReturn(t *testing.T) {
 	r, encoders := newFedTrio(t)
 	all := r.hosts

@@ -75,7 +75,7 @@ func (s *Store) MayLend(ref Ref) bool {
 func (s *Store) Lend(ref Ref, loan Loan, init []byte, now timeline.Instant) (refusal error) {
 	s.clock.Advance(now)
 	t, err := s.trackOf(ref.Channel, ref.Track)
-	if err != nil || t.ch.comparison.IsOnTrial(loan.Value.Provenance) {
+	if err != nil {
 		return nil
 	}
 	loan.Place, loan.Value.Init = slots.Place{Track: t.Track, Slot: ref.Slot}, t.formats.KeepInit(init)

@@ -149,10 +149,6 @@ func (s *Store) Complete(ref Ref, c Copy, init []byte, now timeline.Instant) err
 	if ref.Slot >= t.ch.Horizon() && ref.Slot < t.ch.Cfg.End {
 		return fmt.Errorf("%w: it is slot %d, and this site is at slot %d until its feeder says otherwise", ErrOutOfTime, ref.Slot, t.ch.Slot())
 	}
-	if t.ch.comparison.IsOnTrial(c.Provenance) {
-		s.Short(ref, now)
-		return nil
-	}
 	c.Init = t.formats.KeepInit(init)
 	c.Provenance = s.gate.Provenance(c.Provenance)
 	if t.IsGap(ref.Slot) && !t.supply.Watches(ref.Slot) { // nothing has waited for it

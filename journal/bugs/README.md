@@ -7,7 +7,6 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | Entry | What is seen |
 |---|---|
 | [archiving-merges-periods](archiving-merges-periods.md) | Archiving changes the Periods of a match's last MPD, if publishing paused near its end |
-| [backup-beats-a-blank-primary](backup-beats-a-blank-primary.md) | After a move, a slot can air from the backup though one site has a blank primary |
 | [busy-stores-come-back-late](busy-stores-come-back-late.md) | Stores that have little to spare take over 5 s to publish again after a pause |
 | [cached-reload-of-the-newest-part](cached-reload-of-the-newest-part.md) | A cache may answer a reload of a part with a playlist that is a second old |
 | [can-stop-ignores-a-dead-heir](can-stop-ignores-a-dead-heir.md) | `--can-stop` allows a second site to stop if an ended match is only at the stores that took it over |
@@ -22,7 +21,6 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [filtered-track-starts-a-live-period](filtered-track-starts-a-live-period.md) | A change of a track that an output leaves out starts a Period in its live MPD |
 | [first-loss-at-60-hz-seen-late](first-loss-at-60-hz-seen-late.md) | At 60 Hz, a loss just after the rate is first stated is seen one picture late |
 | [gap-after-a-skipped-slot-is-late](gap-after-a-skipped-slot-is-late.md) | Just after a store dies, a slot that both other sites' outside encoders skip is listed up to 4.6 s after its end |
-| [held-slot-of-two-inputs-loses-a-track](held-slot-of-two-inputs-loses-a-track.md) | After `recover` with a site down, a slot that two sites made from different inputs can lose a track |
 | [hlsjs-retries-a-gaps-parts](hlsjs-retries-a-gaps-parts.md) | hls.js stalls on the saved parts of a segment that is a gap |
 | [first-scene-cut-ends-a-request](first-scene-cut-ends-a-request.md) | A scene cut on an encoder's first boundary costs its first slot, if a request ends with it |
 | [hung-encoder-stalls-a-window](hung-encoder-stalls-a-window.md) | With one encoder hung and another site down, a short restart of the third encoder stalls live for a window |
@@ -46,7 +44,6 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [overloaded-stores-air-damage](overloaded-stores-air-damage.md) | Overloaded stores can air damage that its site cannot see |
 | [part-between-two-formats-is-lost](part-between-two-formats-is-lost.md) | A part is lost if it ends while two formats are on offer for its segment |
 | [restart-loses-an-unanchored-feed](restart-loses-an-unanchored-feed.md) | An encoder that restarts loses the feed that was waiting for an anchor |
-| [restarted-encoder-remakes-a-slot](restarted-encoder-remakes-a-slot.md) | An encoder that restarts as the timestamps go back a little can make a slot from other pictures |
 | [overload-stalls-too-many-channels](overload-stalls-too-many-channels.md) | As an overload begins, more channels stall than must |
 | [protected-slate-stalls-busy-players](protected-slate-stalls-busy-players.md) | On a busy machine, Shaka and dash.js can stall on a protected channel with a slate |
 | [rare-seeds-late](rare-seeds-late.md) | A simulated run now and then passes three segments, for a reason that is not known |
@@ -56,16 +53,13 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [salvage-trusts-an-old-packagers-404](salvage-trusts-an-old-packagers-404.md) | `archive salvage` takes a packager of `1de96a6f` to have no copy |
 | [short-window-agreed-slowly](short-window-agreed-slowly.md) | With parts, two sites that meet after a pause can take just over 5 s to publish |
 | [outside-encoder-taken-for-dead](outside-encoder-taken-for-dead.md) | By default, an outside encoder whose connections are closed is taken for dead |
-| [sites-on-trial-wait-for-a-dead-feed](sites-on-trial-wait-for-a-dead-feed.md) | Two sites on trial wait 10 to 16 s for a site whose feed has ended |
 | [stall-ends-an-inner-break-early](stall-ends-an-inner-break-early.md) | After a stall, an advertisement ends early if one section started it together with a longer break |
 | [successor-cannot-offer-an-undecided-slot](successor-cannot-offer-an-undecided-slot.md) | An undecided slot that only a dead store's encoder has becomes a gap, though the store is replaced |
 | [trailing-track-starts-with-gaps](trailing-track-starts-with-gaps.md) | By default, an outside encoder's track that trails from its start by over 2.5 segments begins with gaps |
 | [silent-source-pauses-live](silent-source-pauses-live.md) | A silent source pauses live, if its outside encoders stay connected and say nothing |
 | [shaka-stops-fetching-after-a-lost-part](shaka-stops-fetching-after-a-lost-part.md) | After a lost part, Shaka rarely stops fetching sound for a window |
-| [site-on-trial-loses-its-slots](site-on-trial-loses-its-slots.md) | A slot that only a site on trial has is lost, though its pictures were in place |
 | [slow-start-in-quick-turns](slow-start-in-quick-turns.md) | When stores restart in quick turns on a busy machine, live manifests are late or answer 503 |
 | [splice-after-a-full-packet](splice-after-a-full-packet.md) | A signalled splice is taken for a loss if the picture before it exactly fills its last packet |
-| [track-of-another-anchor-is-a-gap](track-of-another-anchor-is-a-gap.md) | A track is a gap though a site has it under an older anchor |
 
 ## Limits
 
@@ -89,6 +83,7 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [no-change-without-a-quorum](no-change-without-a-quorum.md) | Without a quorum of the control log, the plan cannot change and nothing is deleted |
 | [no-first-key-no-channel](no-first-key-no-channel.md) | A protected channel publishes nothing without its first key, and a lost wrapping key ends its viewing |
 | [older-cue-names-no-input](older-cue-names-no-input.md) | A cue that passed through a node of `1de96a6f` airs whichever input is on air |
+| [restarted-encoder-remakes-a-slot](restarted-encoder-remakes-a-slot.md) | An encoder that restarts as the timestamps go back a little can make a slot from other pictures |
 | [same-label-is-taken-for-a-move](same-label-is-taken-for-a-move.md) | A stream that is added with a track's label takes its place when that leaves |
 | [shaka-skips-after-a-late-gap](shaka-skips-after-a-late-gap.md) | In HLS, Shaka sometimes skips one slot more than a gap that is listed at its deadline |
 | [shaka-skips-past-a-gap](shaka-skips-past-a-gap.md) | With its default settings, Shaka sometimes skips more than a gap in HLS |
@@ -97,6 +92,7 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [slate-before-its-format-is-known](slate-before-its-format-is-known.md) | A slate has another format than its track if no deciding site knows that yet |
 | [start-over-waits-for-the-backlog](start-over-waits-for-the-backlog.md) | After two sites were down, `start=` playlists answer 503 until the whole backlog has crossed |
 | [subtitles-of-a-site-that-left-unheard](subtitles-of-a-site-that-left-unheard.md) | Subtitles are not awaited from a site that went down before they came |
+| [track-of-another-anchor-is-a-gap](track-of-another-anchor-is-a-gap.md) | A track is a gap though a site has it under an older anchor |
 | [two-keys-under-one-id](two-keys-under-one-id.md) | A key server that gives two sites one id with different keys can get both published |
 | [two-lost-sites-need-recover](two-lost-sites-need-recover.md) | With one disk lost and another site away, publishing waits for `recover`, which may decide a slot again |
 | [unnoticed-rollback-votes-twice](unnoticed-rollback-votes-twice.md) | A store whose disk is rolled back may vote twice, if no node in reach heard the lost writes |
@@ -131,6 +127,7 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [backlog-goes-to-a-store-that-never-voted](backlog-goes-to-a-store-that-never-voted.md) | A store died just before a move to it, and a channel with one fed site stayed off air after the mend |
 | [backlog-sets-time-back-past-a-mend](backlog-sets-time-back-past-a-mend.md) | After a mend, the only fed site's backlog stalled live for as long as the backlog was |
 | [backlogs-cue-ends-a-break-twice](backlogs-cue-ends-a-break-twice.md) | A cue that first came with a backlog ended a break twice, or left it without a tag |
+| [backup-beats-a-blank-primary](backup-beats-a-blank-primary.md) | After a move, a slot can air from the backup though one site has a blank primary |
 | [backups-own-break-airs](backups-own-break-airs.md) | A backup's own break could air over the primary, if it was announced during a drop-out |
 | [bad-index-stops-a-channel](bad-index-stops-a-channel.md) | One bad byte in a channel's newest index stopped its recording, and filled the stores |
 | [bad-only-copy-never-decided](bad-only-copy-never-decided.md) | With a site down, a bad block in an undecided only copy held its slot open, and stopped the archives |
@@ -199,6 +196,7 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [confirm-ignores-channel](confirm-ignores-channel.md) | `archive confirm --retention --channel X` ended every channel's notice, and held recordings were deleted |
 | [confirmed-start-of-slot-lost](confirmed-start-of-slot-lost.md) | Frames that had been confirmed were lost in a restart if their request ended within a slot |
 | [confirmed-subtitles-and-passed-slots-lost](confirmed-subtitles-and-passed-slots-lost.md) | Confirmed subtitles, and frames of a slot that was being passed on, were lost in a restart |
+| [congested-primary-holds-live](congested-primary-holds-live.md) | A primary that came slower than real time held live back beside a healthy backup |
 | [console-ends-two-blackouts](console-ends-two-blackouts.md) | Ending one blackout in the console also lifted another on the same outputs |
 | [console-overwrites-a-colleague](console-overwrites-a-colleague.md) | The console's actions overwrote a colleague's change |
 | [console-reports-what-was-asked](console-reports-what-was-asked.md) | The console reported what was asked for, and not what happened |
@@ -283,6 +281,7 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [freed-on-a-stale-report](freed-on-a-stale-report.md) | Stores freed media on the last report of a region that had fallen silent, or that refused its media |
 | [good-copy-loses-with-time-left](good-copy-loses-with-time-left.md) | A black copy aired though a good one came in time to be listed |
 | [held-back-uploads-given-up](held-back-uploads-given-up.md) | An encoder with the habit of not resending dropped segments that it held back for a busy store |
+| [held-slot-of-two-inputs-loses-a-track](held-slot-of-two-inputs-loses-a-track.md) | After `recover` with a site down, a slot that two sites made from different inputs can lose a track |
 | [held-subtitles-lost-in-a-restart](held-subtitles-lost-in-a-restart.md) | Early subtitles that a store said it held were lost when it restarted |
 | [hevc-parts-tagged-hev1](hevc-parts-tagged-hev1.md) | HEVC with parts was tagged `hev1`, which Apple's players are reported to refuse |
 | [highlight-waits-for-a-hung-packager](highlight-waits-for-a-hung-packager.md) | A highlight took 5 s if its packager had only just hung |
@@ -358,10 +357,12 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [one-site-keeps-another-time-base](one-site-keeps-another-time-base.md) | One site with another programme stayed on air against two that had their own encodings of the right one |
 | [own-encodings-duel-over-anchors](own-encodings-duel-over-anchors.md) | Three sites with their own encodings replaced each other's anchors without end |
 | [restart-brings-back-an-old-init](restart-brings-back-an-old-init.md) | A store's restart during a move can put a run back under its old init segment |
+| [site-on-trial-loses-its-slots](site-on-trial-loses-its-slots.md) | A slot that only a site on trial has is lost, though its pictures were in place |
 | [site-on-trial-sets-the-time](site-on-trial-sets-the-time.md) | A site on trial ended its own trial, if it was ahead and another site had no feed |
 | [lost-sound-airs-the-backups-break](lost-sound-airs-the-backups-break.md) | A short loss of sound started the backup's own break over the primary's pictures |
 | [mend-at-kick-off-blocks-an-encoder](mend-at-kick-off-blocks-an-encoder.md) | A store that died just before kick-off locked its site's outside encoder out for two minutes |
 | [paused-store-gives-a-spool-up](paused-store-gives-a-spool-up.md) | Stores that had been paused did not wait for an encoder that crashed meanwhile |
+| [sites-on-trial-wait-for-a-dead-feed](sites-on-trial-wait-for-a-dead-feed.md) | Two sites on trial wait 10 to 16 s for a site whose feed has ended |
 | [slow-subtitle-backlog-given-up](slow-subtitle-backlog-given-up.md) | A backlog of subtitles that is resent slowly can be given up |
 | [sparse-timestamps-make-false-holes](sparse-timestamps-make-false-holes.md) | A turn from video to film was taken for losses if few pictures had timestamps |
 | [shared-units-make-a-false-hole](shared-units-make-a-false-hole.md) | A shorter reorder delay was taken for a loss if pictures shared PES packets |

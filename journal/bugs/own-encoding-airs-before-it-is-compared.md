@@ -12,5 +12,6 @@ The store remembers the input's address only then, so it resumes a trial after a
 
 **Cost.** A site that is merely slow [fills nothing during its trial](site-on-trial-loses-its-slots.md).
 
-**Tests.** `TestASiteThatWasPlacedOnTrustFillsNoSlotUntilItsPicturesAreBorneOut` fails without the fix. `TestASiteWithItsOwnEncodingAndTimestampsFromTheStartMakesNothingOnceItsPicturesAreCompared` is no longer marked, and demands that every slot which is out of place is made on trial.
-On real processes, two sites lost packets in the first four slots. A third that was stamped 3 s off filled them 75 frames out of place, and now they are gaps.
+**Since replaced.** [A site whose own encoding is over a second from the others gets no anchor](../one-input-at-a-time.md#own-encodings), unless the plan declares its delay.
+
+**Test.** `TestASiteWithItsOwnEncodingAndTimestampsFromTheStartMakesNothingUntilItIsRepaired`.

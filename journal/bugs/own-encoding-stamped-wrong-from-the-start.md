@@ -11,5 +11,6 @@
 
 **Cost.** A slow site whose pictures always look different is refused too. The slots [before the verdict](own-encoding-airs-before-it-is-compared.md) needed another fix.
 
-**Tests.** `TestATimingThatWasTakenOnTrustIsRefusedOnceItsPicturesAreUnlikeTheOthers` fails without the fix. `TestASiteWithItsOwnEncodingAndTimestampsFromTheStartMakesNothingOnceItsPicturesAreCompared` plays it through encoders.
-On real processes, a site stamped 3 s off stopped making slots, and one that was delayed by 3 s went on.
+**Since replaced.** [A site whose own encoding is over a second from the others gets no anchor](../one-input-at-a-time.md#own-encodings), unless the plan declares its delay.
+
+**Test.** `TestASiteWithItsOwnEncodingAndTimestampsFromTheStartMakesNothingUntilItIsRepaired`.

@@ -10,3 +10,5 @@ The anchor changed about once a segment. Viewers got gaps, and pictures that jum
 **Cost.** Until those trials end, one site alone is on air.
 
 **Test.** `TestSitesWithTheirOwnEncodingsAndDelaysSettleOnOneAnchor` counts 42 decisions without the fix, and 1 with it.
+
+**Trust has since been replaced.** [A site whose own encoding is over a second from the others gets no anchor](../one-input-at-a-time.md#own-encodings), unless the plan declares its delay.

@@ -9,3 +9,5 @@
 **Cost.** If such a site's delay changes by over a second during an outage, it stays off air until its address is changed. `status` names it. [Its first timing](own-encoding-stamped-wrong-from-the-start.md) is checked by its decoded pictures.
 
 **Test.** `TestASiteWithItsOwnEncodingAndTimestampsStaysInStepThroughARestart`, in which its store restarts too.
+
+**Trust has since been replaced.** [A site whose own encoding is over a second from the others gets no anchor](../one-input-at-a-time.md#own-encodings), unless the plan declares its delay.

@@ -1,4 +1,4 @@
-# A slot that only a site on trial has is lost, though its pictures were in place (open)
+# A slot that only a site on trial had was lost, though its pictures were in place
 
 **Found by** a model's second reading of [the fix that brought trials](own-encoding-airs-before-it-is-compared.md), which caused it.
 
@@ -7,6 +7,6 @@ Its store confirms those copies and drops them, so clips lack them too.
 
 **Cause.** Until its pictures have been compared, nothing tells a slow site from one that is out of place. That happens once for each address, and lasts for as long as the pictures stand still or the input stands by.
 
-**Not tried.** Live cannot wait for the verdict, but the store could keep the copies aside, and offer them as late copies once the site is borne out. The fix stays, since wrong pictures are worse than a gap.
+**Fix.** There are no trials. [A site whose own encoding is over a second from the others gets no anchor](../one-input-at-a-time.md#own-encodings), unless the plan declares its delay. It then makes no copy to confirm, and `status` says what to declare. One that is declared is used from its first slot.
 
-**Test.** `TestASiteThatWasPlacedOnTrustFillsNoSlotUntilItsPicturesAreBorneOut` is marked for the slots of a trial. The last slot must be filled.
+**Test.** `TestAnOwnEncodingThatIsFarFromTheOthersIsPlacedOnlyWhileItsDelayIsDeclared`.

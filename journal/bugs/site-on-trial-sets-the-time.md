@@ -11,4 +11,6 @@ One site was on air and one had no feed. The third joined with its own encoding,
 
 **Cost.** A site that is merely faster than the only other one now stands its trial too.
 
-**Test.** `TestASiteOnTrialDoesNotEndItBySettingTheTime`.
+**Since replaced.** [A site whose own encoding is over a second from the others gets no anchor](../one-input-at-a-time.md#own-encodings), unless the plan declares its delay.
+
+**Test.** `TestASiteWithItsOwnEncodingAndTimestampsFromTheStartMakesNothingUntilItIsRepaired`.

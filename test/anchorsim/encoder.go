@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 	"strconv"
+	"time"
 
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/protocol/anchor"
@@ -17,9 +18,10 @@ const keptPictures = 130
 // encoder makes each slot that it has every picture of, from both inputs.
 type encoder struct {
 	*world
-	site     *site
-	follower *anchor.Follower // nil while it is down
-	inputs   [anchor.Inputs]reader
+	site      *site
+	follower  *anchor.Follower // nil while it is down
+	inputs    [anchor.Inputs]reader
+	startedAt time.Duration // true time since the epoch
 }
 
 // reader holds an input's newest pictures, since the first keyframe after the last break.
@@ -36,7 +38,7 @@ func (w *world) newEncoder(s *site) *encoder {
 }
 
 func (e *encoder) start() {
-	e.follower, e.inputs = anchor.NewFollower(e.dice.Uint32()), [anchor.Inputs]reader{}
+	e.follower, e.inputs, e.startedAt = anchor.NewFollower(e.dice.Uint32()), [anchor.Inputs]reader{}, e.trueTime()
 }
 
 func (e *encoder) stop() { e.follower = nil }

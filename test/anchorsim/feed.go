@@ -13,6 +13,7 @@ type picture struct {
 	foreign   bool // it is of another programme
 	key       bool
 	timestamp timeline.PTS
+	source    timeline.PTS  // the timestamp that the head end gave it
 	takenAt   time.Duration // true time since the epoch
 }
 
@@ -41,6 +42,7 @@ func (w *world) newHeadEnd(input anchor.Input) *headEnd {
 	emit = func() {
 		h.number++
 		p := picture{number: h.number, key: h.number%group == 0, timestamp: w.timestampOf(h), takenAt: w.trueTime()}
+		p.source = p.timestamp
 		for _, s := range w.sites {
 			if h.on && !s.paths[input].cut {
 				w.carry(p, input, s)

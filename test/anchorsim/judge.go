@@ -31,6 +31,7 @@ type judge struct {
 	lead          time.Duration               // by which the plan's offset puts the channel ahead of true time
 	versions      map[uint64]uint64           // the digest of each decision, by its number
 	decidedBy     map[outcome.AnchorID]uint64 // the first decision by which an encoder was given each anchor
+	repeated      int                         // slots that were made again; see missedFirstVersion
 	largest       int                         // message about anchors, in bytes
 }
 
@@ -60,6 +61,10 @@ func (w *world) must(err error) {
 // made checks a slot against every other site's, and against the time.
 func (w *world) made(by *site, input anchor.Input, n timeline.Slot, first picture, a anchor.Anchor) {
 	slot, known := w.slots[input][n]
+	if known && w.missedFirstVersion(by, slot, first, a) {
+		w.repeated++
+		return
+	}
 	if known && slot.first != first {
 		w.expect(w.mayOverlap && w.laterAnchorWins(slot, madeSlot{first: first, anchor: a}),
 			"site %d starts slot %d of the %s with %+v, and sites %03b with %+v", by.index, n, input, first, slot.by, slot.first)
@@ -70,6 +75,14 @@ func (w *world) made(by *site, input anchor.Input, n timeline.Slot, first pictur
 	waited := w.trueTime() - first.takenAt - w.channel.Duration() - by.paths[input].delay
 	w.slots[input][n] = madeSlot{first, a, slot.by.With(by.index), slot.inTime || waited <= inTime}
 	w.newest = max(w.newest, n)
+}
+
+// missedFirstVersion reports whether the source has given a slot's timestamps to other pictures under one anchor, and the site's
+// encoder has started since the first of them. It cannot know that they repeat, so either version may air.
+func (w *world) missedFirstVersion(by *site, slot madeSlot, later picture, a anchor.Anchor) bool {
+	first, frame := slot.first, w.channel.FinestGrid().FrameTime(1)
+	repeats := (later.source-first.source).Unwrap(0) < later.takenAt-first.takenAt-frame && slot.anchor.ID() == a.ID()
+	return repeats && !later.foreign && by.encoder.startedAt > first.takenAt
 }
 
 // laterAnchorWins reports whether stores rank the copy of the later decision first, even if two sites have the other.

@@ -168,7 +168,10 @@ func (w *world) play(sc scene, f fault) {
 
 // Run plays a seed's story, and returns its scenes and the first thing that was wrong. trace may be nil.
 func Run(seed uint64, trace func(string, ...any)) (played []string, violation error) {
-	w := newWorld(seed, trace)
+	return newWorld(seed, trace).playScenes()
+}
+
+func (w *world) playScenes() (played []string, violation error) {
 	w.open()
 	for len(played) < 4 && w.violation == nil {
 		sc := pick(w, scenes...)

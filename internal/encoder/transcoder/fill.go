@@ -32,7 +32,8 @@ func (f fill) gives(input anchor.Input, n timeline.Slot) bool {
 // cutDeadFeeds is called at a switch. The backup must learn of a slot to fill before it empties its delay line.
 func (t *Transcoder) cutDeadFeeds() {
 	for _, f := range t.feeds {
-		if t.now.Mono-f.clock.at >= deadAfter && f.which != t.switches.At(config.Forever) {
+		hasFailed := t.now.Mono-f.clock.at >= deadAfter || t.follower.Lags(f.which)
+		if hasFailed && f.which != t.switches.At(config.Forever) {
 			f.cutRuns()
 			t.openFill(f)
 		}

@@ -41,9 +41,8 @@ type place struct {
 	saved   []byte // its record
 	ffmpegs []*concealer
 	skew    time.Duration // of its hosts' clocks
-	unlike  int           // slots that it has made with other pictures than the other two, since it was placed
-	alike   int           // and with the same, while it was on trial
-	report  wire.ProgressReport
+
+	report wire.ProgressReport
 }
 
 // sender sends one programme. Each picture holds the sender's place in the list, and its own number.
@@ -115,8 +114,7 @@ func (all *sites) change(edit func(*config.Feed)) {
 
 func (all *sites) scene(i int) *anchor.Scene {
 	now := all.now(i)
-	s := &anchor.Scene{Now: now.Mono, Host: now.Wall.Sub(all.cfg.Epoch), Channel: all.cfg, MaxSkew: 2 * time.Minute, Me: outcome.Site(i), Member: true, Token: 1, MayVote: true, Unlike: all.at[i].unlike >= 3, Upgraded: true}
-	s.BorneOut[anchor.Primary] = all.at[i].alike >= 3
+	s := &anchor.Scene{Now: now.Mono, Host: now.Wall.Sub(all.cfg.Epoch), Channel: all.cfg, MaxSkew: 2 * time.Minute, Me: outcome.Site(i), Member: true, Token: 1, MayVote: true, Upgraded: true}
 	for other := range outcome.Site(outcome.Sites) {
 		if other != s.Me && !all.cutOff && !all.down[other] {
 			s.Live = s.Live.With(other)
@@ -161,9 +159,6 @@ func (all *sites) step(i int) {
 		p.voter.Observe(p.report.Feeds, scene)
 	}
 	do := p.voter.Step(scene)
-	if !p.voter.IsPlaced(scene) {
-		p.unlike, p.alike = 0, 0
-	}
 	if do.Save {
 		var c codec.Coder
 		p.voter.Code(&c)

@@ -14,7 +14,7 @@ import (
 func (t *Transcoder) noteReadiness() {
 	for i, f := range t.feeds {
 		other := t.feeds[len(t.feeds)-1-i]
-		f.isCovered = other != f && t.cfg.Feed.Use == "" && other.clock.timed && t.now.Mono-other.clock.at < deadAfter
+		f.isCovered = other != f && t.cfg.Feed.Use == "" && other.clock.timed && t.now.Mono-other.clock.at < deadAfter && !t.follower.Lags(other.which)
 		if other.hasMoreTracksThan(f) && f.mayYieldTo(other) {
 			f.outdoneUntil = t.now.Mono + leap
 			f.cutRuns()

@@ -63,8 +63,8 @@ func (f *Feeds) troubles() (all []string) {
 	}
 	for _, s := range f.Sites {
 		for _, in := range s.Standings {
-			if in.Differs {
-				all = append(all, fmt.Sprintf("the %s input at %s differs from the other sites'", in.Input, s.Site))
+			if trouble := inputTrouble(in, s.Site); trouble != "" {
+				all = append(all, fmt.Sprintf("the %s input at %s %s", in.Input, s.Site, trouble))
 			}
 		}
 		switch off := s.ClockOff.Round(time.Second); {
@@ -75,6 +75,22 @@ func (f *Feeds) troubles() (all []string) {
 		}
 	}
 	return all
+}
+
+func inputTrouble(in anchor.LocalInput, site string) string {
+	switch {
+	case in.Declare != nil:
+		key := "delay"
+		if in.Input == anchor.Backup.String() {
+			key = "backup_delay"
+		}
+		return fmt.Sprintf("differs from the other sites' in timing, and is not used (if it is another encoding with the same timestamps, set feed.%s.%s=%v)", key, site, *in.Declare)
+	case in.Differs:
+		return "differs from the other sites'"
+	case in.Behind > 0:
+		return fmt.Sprintf("arrives too slowly, and is %v behind", in.Behind.Round(time.Second))
+	}
+	return ""
 }
 
 // pinnedIsDead reports whether only the pin keeps the channel from failing over to the other input.

@@ -17,6 +17,8 @@ func TestWhatTheVotersSeeOfAFeedIsNamed(t *testing.T) {
 		{func(*anchor.Status) {}, OK, "The primary input is active\n  primary: offset 77 from the start\n  primary: offset 88 from slot 9\n"},
 		{func(s *anchor.Status) { s.Standings[0].Delay = 3 * time.Second }, OK, "primary at b: placed, 3s behind the others"},
 		{func(s *anchor.Status) { s.Standings[0].Differs = true }, Degraded, "the primary input at b differs"},
+		{func(s *anchor.Status) { s.Standings[0].Declare = new(2500 * time.Millisecond) }, Degraded, "set feed.delay.b=2.5s"},
+		{func(s *anchor.Status) { s.Standings[0].Behind = 9 * time.Second }, Degraded, "at b arrives too slowly, and is 9s behind"},
 		{func(s *anchor.Status) { s.ClockOff = -time.Minute }, Degraded, "the clock at b is 1m0s behind"},
 		{func(s *anchor.Status) { s.Decisions, s.Active = 3, "backup" }, Degraded, "the backup input is on air"},
 		{func(s *anchor.Status) { s.Decisions, s.Active = 1, "backup" }, OK, "The primary input is active"},

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"go.yaml.in/yaml/v3"
 
@@ -15,11 +16,16 @@ import (
 // MaxOffsets is the most new offsets that a feed lists.
 const MaxOffsets = 256
 
+// MaxFeedDelay is the most by which a site may be declared to get its input later or sooner than the others.
+const MaxFeedDelay = 10 * time.Second
+
 // Feed is an MPEG-TS contribution feed, which each site's encoder turns into the channel's tracks.
 type Feed struct {
 	Inputs [outcome.Sites]string // where each site gets it: see ParseFeedAddress
 	// Backups is where each site gets a second feed of the same programme, whose timestamps may be any. All are empty if there is none.
 	Backups [outcome.Sites]string
+	// Delays is how much later each site gets the same timestamps. Only sites that get their own encodings need it.
+	Delays, BackupDelays [outcome.Sites]time.Duration
 	// Relay, unless empty, is a URL or a video file that the source sends on to the Inputs.
 	Relay   string
 	Offsets []FeedOffset // in order; the first holds from the start
@@ -62,7 +68,7 @@ func readFeed(c *Cluster, ch *Channel, v value) {
 	if !v.present() {
 		return
 	}
-	field := v.fields("input", "backup", "offset", "new_offsets", "relay", "program", "backup_program", "use")
+	field := v.fields("input", "backup", "offset", "new_offsets", "relay", "program", "backup_program", "use", "delay", "backup_delay")
 	f := &Feed{Offsets: []FeedOffset{{}}, FindOffset: !field("offset").present()}
 	if !f.FindOffset {
 		f.Offsets[0].Ticks = field("offset").ticks()
@@ -73,6 +79,10 @@ func readFeed(c *Cluster, ch *Channel, v value) {
 	ch.Feed, ch.External = f, true
 	f.Inputs = readAddresses(c, field("input").required())
 	readBackup(c, f, field("backup"), field("backup_program"))
+	f.Delays, f.BackupDelays = readDelays(c, field("delay")), readDelays(c, field("backup_delay"))
+	if field("backup_delay").present() && !f.HasBackup() {
+		field("backup_delay").failf("needs a backup")
+	}
 	f.Use = readUse(f, field("use"))
 	for _, site := range c.Sites {
 		if len(site.Encoders) == 0 {
@@ -104,6 +114,23 @@ func readAddresses(c *Cluster, v value) (addresses [outcome.Sites]string) {
 		addresses[i] = bySite(site.Name).feedURL()
 	}
 	return addresses
+}
+
+func readDelays(c *Cluster, v value) (delays [outcome.Sites]time.Duration) {
+	bySite := v.fields(c.Sites[0].Name, c.Sites[1].Name, c.Sites[2].Name)
+	for i, site := range c.Sites {
+		delays[i] = bySite(site.Name).duration(0, -MaxFeedDelay, MaxFeedDelay)
+	}
+	if slices.Max(delays[:])-slices.Min(delays[:]) > MaxFeedDelay {
+		v.failf("has sites that are over %v apart", MaxFeedDelay)
+	}
+	return delays
+}
+
+// DeclaresDelays reports whether any site's input has one. A nil Feed has none.
+func (f *Feed) DeclaresDelays() bool {
+	var none [outcome.Sites]time.Duration
+	return f != nil && (f.Delays != none || f.BackupDelays != none)
 }
 
 func readBackup(c *Cluster, f *Feed, backup, program value) {
@@ -160,19 +187,21 @@ func checkEncodable(ch *Channel, v value) {
 func (t *Track) AACRate() int64 { return audioClock(t.Grid.Rate) }
 
 func marshalFeed(c *Cluster, ch *Channel) mapping {
-	f, inputs, backups := ch.Feed, line(), line()
+	f, inputs, backups, delays, backupDelays := ch.Feed, line(), line(), line(), line()
 	if f == nil {
 		return line()
 	}
 	for i, site := range c.Sites {
 		inputs.set(site.Name, f.Inputs[i])
 		backups.set(site.Name, f.Backups[i])
+		delays.set(site.Name, f.Delays[i])
+		backupDelays.set(site.Name, f.BackupDelays[i])
 	}
 	var later []mapping
 	for _, o := range f.Offsets[1:] {
 		later = append(later, line().set("from", ch.Start(o.From)).set("offset", strconv.FormatInt(int64(o.Ticks), 10)))
 	}
-	m := line().set("input", inputs).set("backup", backups).set("relay", f.Relay)
+	m := line().set("input", inputs).set("backup", backups).set("delay", delays).set("backup_delay", backupDelays).set("relay", f.Relay)
 	if !f.FindOffset {
 		m.set("offset", strconv.FormatInt(int64(f.Offsets[0].Ticks), 10))
 	}

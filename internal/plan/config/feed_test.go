@@ -17,7 +17,7 @@ func parseFeed(t *testing.T, feed string) (*Cluster, error) {
 }
 
 func TestAFeedIsReadBackAsItWasWritten(t *testing.T) {
-	c, err := parseFeed(t, "{input: 'udp://127.0.0.1:5000', backup: 'udp://:5001', backup_program: 3, relay: a.mp4, offset: 0, new_offsets: [{from: '2026-02-01T00:00:00Z', offset: 8589934591}]}")
+	c, err := parseFeed(t, "{input: 'udp://127.0.0.1:5000', backup: 'udp://:5001', backup_program: 3, delay: {ashford: 2.5s}, backup_delay: {brennan-point: -3s}, relay: a.mp4, offset: 0, new_offsets: [{from: '2026-02-01T00:00:00Z', offset: 8589934591}]}")
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -37,6 +37,10 @@ func TestAMistakeInAFeedIsNamed(t *testing.T) {
 		"{input: 'udp://:5000', offset: 0, backup: 'srt://:5000?mode=listener'}": "cannot be told from the input",
 		"{input: 'udp://:5000', offset: 0, backup: {ashford: 'udp://:5001'}}":    "brennan-point",
 		"{input: 'udp://:5000', offset: 0, backup_program: 2}":                   "needs a backup",
+		"{input: 'udp://:5000', delay: {ashford: 11s}}":                          "from -10s to 10s",
+		"{input: 'udp://:5000', delay: {ashford: 6s, brennan-point: -6s}}":       "over 10s apart",
+		"{input: 'udp://:5000', delay: 2s}":                                      "delay",
+		"{input: 'udp://:5000', backup_delay: {ashford: 2s}}":                    "needs a backup",
 		"{offset: 0}":                        "input",
 		"{input: 'udp://:5000', offset: -1}": "offset",
 		"{input: 'udp://:5000', new_offsets: [{from: '2026-02-01T00:00:00Z', offset: 1}]}": "needs an offset",

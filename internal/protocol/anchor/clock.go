@@ -23,7 +23,7 @@ func (v *Voter) ownClock(s *Scene) Clock {
 	active := v.active(s)
 	byFeed, known := v.feedTime(active, s)
 	switch {
-	case known && !v.leavesTimeToPeers(active, s) && s.Now-v.inputs[active].placed.at < maxDelay+silence: // until a slower site has seen the same jump or silence
+	case known && s.Now-v.inputs[active].placed.at < maxDelay+silence: // until a slower site has seen the same jump or silence
 		return Clock{s.Host, byFeed, ByFeed}
 	case v.clock.remembered:
 		return Clock{s.Host, v.channelTime(s), ByMemory}

@@ -38,7 +38,11 @@ type Observation struct {
 	Faults    Faults
 	// Held is 0, or how far back the encoder keeps the input because no store has been answering.
 	Held time.Duration
+	// Behind is 0, or how far the pictures have fallen behind their usual timing, as they do on a congested link.
+	Behind time.Duration
 }
+
+func (o *Observation) lags() bool { return o.Behind > 0 }
 
 // Answer is what a voter tells its site's encoder in reply to a Report.
 type Answer struct {
@@ -79,13 +83,17 @@ func (o *Observation) code(c *codec.Coder) {
 	codec.Int(c, &o.Silent)
 	c.Check(o.Silent >= 0, "an input's silence is negative")
 	o.Selection.code(c)
-	if c.Later() && (c.Reading() || len(o.Marks) > 0 || o.Faults != Faults{} || o.Held > 0) {
+	if c.Later() && (c.Reading() || len(o.Marks) > 0 || o.Faults != Faults{} || o.Held > 0 || o.lags()) {
 		o.Marks.code(c)
 		o.Faults.code(c)
 	}
-	if c.Later() && (c.Reading() || o.Held > 0) {
+	if c.Later() && (c.Reading() || o.Held > 0 || o.lags()) {
 		codec.Int(c, &o.Held)
 		c.Check(o.Held >= 0, "an input is held for a negative time")
+	}
+	if c.Later() && (c.Reading() || o.lags()) {
+		codec.Int(c, &o.Behind)
+		c.Check(o.Behind >= 0, "an input is behind by a negative time")
 	}
 }
 

@@ -8,7 +8,7 @@ import (
 	"lockstep/internal/plan/config"
 )
 
-// proposeSwitch changes the active input: at once if it has died, and otherwise with two segments' notice.
+// proposeSwitch changes the active input: at once if it has died or fallen behind, and otherwise with two segments' notice.
 func (v *Voter) proposeSwitch(next *Decision, words [Inputs]sightings, s *Scene) bool {
 	now, before := v.channelTime(s), next.Switches
 	present, coming := before.At(s.slotAt(now)), before.At(config.Forever)
@@ -50,7 +50,7 @@ func (v *Voter) noteTakeover(s *Scene) {
 	v.takeover, v.dirty = takeover{last, last.From}, true
 	before := v.sightings(last.Input.Other(), s)
 	diedAt := before.reached()
-	if _, pinned := pin(s.Channel); !pinned && before[0].Standing == Unfed && s.slotAt(diedAt) >= last.From-s.Channel.Slots(1) {
+	if _, pinned := pin(s.Channel); !pinned && !before[0].isOnTime() && s.slotAt(diedAt) >= last.From-s.Channel.Slots(1) {
 		v.takeover.airsFrom = min(s.slotAt(diedAt), last.From)
 	}
 }
@@ -71,16 +71,16 @@ func pin(ch *config.Channel) (input Input, pinned bool) {
 	return Primary, ch.Feed.Use == config.UsePrimary
 }
 
-// hasFailed reports whether no site has an input, while some site has had the other throughout the silence.
+// hasFailed reports whether no site has an input on time, while some site has had the other throughout the silence.
 func hasFailed(i Input, words [Inputs]sightings) bool {
-	return len(words[i].that(Arriving, Unplaced, Placed)) == 0 && words[i.Other()].steadyFor(silence) > 0
+	return len(words[i].onTime()) == 0 && words[i.Other()].steadyFor(silence) > 0
 }
 
 // isWorse reports whether some site has the other input with fewer faults than every site has this one.
 // The other must have been there for long enough to show its own.
 func isWorse(i Input, words [Inputs]sightings, s *Scene) bool {
-	fed := words[i].that(Arriving, Unplaced, Placed)
-	return slices.ContainsFunc(words[i.Other()].that(Placed), func(other Sighting) bool {
+	fed := words[i].onTime()
+	return slices.ContainsFunc(words[i.Other()].onTime().that(Placed), func(other Sighting) bool {
 		isKnown := other.Steady >= faultsShowIn*s.Channel.SegmentDuration()+leastSlip && other.Steady-other.Spoilt >= silence
 		return isKnown && !slices.ContainsFunc(fed, func(word Sighting) bool { return !other.Faults.fewerThan(word.Faults) })
 	})
@@ -89,7 +89,7 @@ func isWorse(i Input, words [Inputs]sightings, s *Scene) bool {
 // hasRecovered reports whether the primary has for a time been no worse than the backup, at two sites or at as many as have that.
 // Its past faults do not count while the backup keeps losing packets at every site.
 func hasRecovered(words [Inputs]sightings, hold time.Duration) bool {
-	backup := words[Backup].that(Arriving, Unplaced, Placed)
+	backup := words[Backup].onTime()
 	var primary sightings
 	for _, word := range words[Primary] {
 		if slices.ContainsFunc(backup, func(other Sighting) bool { return !other.Faults.Loses }) {
@@ -102,10 +102,18 @@ func hasRecovered(words [Inputs]sightings, hold time.Duration) bool {
 	return primary.steadyFor(hold) >= min(max(len(backup), 1), 2)
 }
 
-// steadyFor counts the sites that have been placed for so long.
+// isOnTime reports whether the site gets pictures as they fall due, whatever their timestamps.
+func (s Sighting) isOnTime() bool { return s.Standing != Unfed && !s.Lags }
+
+// onTime returns the sites that get the channel's pictures so, or may.
+func (all sightings) onTime() sightings {
+	return slices.DeleteFunc(all.that(Arriving, Unplaced, Placed), func(word Sighting) bool { return !word.isOnTime() })
+}
+
+// steadyFor counts the sites that are on time, and have been placed for so long.
 func (all sightings) steadyFor(d time.Duration) (sites int) {
 	for _, word := range all {
-		if word.Standing == Placed && word.Steady >= d {
+		if word.Standing == Placed && !word.Lags && word.Steady >= d {
 			sites++
 		}
 	}

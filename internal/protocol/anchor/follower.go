@@ -45,6 +45,9 @@ func (f *Follower) Picture(input Input, dts, pts timeline.PTS, now time.Duration
 	return begins
 }
 
+// Lags reports whether an input has fallen behind, though its pictures still come.
+func (f *Follower) Lags(input Input) bool { return f.inputs[input].base.behind() > 0 }
+
 // SetAside notes that bytes of an input wait, unread, for the first answer.
 func (f *Follower) SetAside(input Input, now time.Duration) {
 	f.inputs[input].unread.note(f.answer == nil, now)
@@ -73,7 +76,7 @@ func (f *Follower) Report(now time.Duration) *Report {
 			r[i].Held = held
 			continue
 		}
-		r[i] = Observation{TimeBase: b.id, Jumped: in.jumped, First: b.first, Now: b.due(now), Shown: b.shown, Silent: max(now-b.lastAt, 0), Selection: in.taken, Marks: b.marks, Faults: in.faults, Held: held}
+		r[i] = Observation{TimeBase: b.id, Jumped: in.jumped, First: b.first, Now: b.due(now), Shown: b.shown, Silent: max(now-b.lastAt, 0), Selection: in.taken, Marks: b.marks, Faults: in.faults, Held: held, Behind: b.behind()}
 		if len(in.anchors) > 0 {
 			last := in.anchors[len(in.anchors)-1]
 			r[i].Series, r[i].Offset = last.Series, last.Offset

@@ -77,7 +77,8 @@ type Sighting struct {
 	Series uint64 // that places it
 
 	Faults Faults
-	Spoilt time.Duration // how much of Steady had passed when those last changed
+	Lags   bool          // its pictures have fallen behind
+	Spoilt time.Duration // how much of Steady had passed when either last changed
 }
 
 // Code writes or reads the message.
@@ -116,10 +117,13 @@ func (s *Sighting) code(c *codec.Coder) {
 	codeTimestamp(c, &s.First)
 	codeTimestamp(c, &s.Shown)
 	s.Selection.code(c)
-	if c.Later() && (c.Reading() || len(s.Marks) > 0 || s.Faults != Faults{} || s.Spoilt > 0 || s.Series != 0) {
+	if c.Later() && (c.Reading() || len(s.Marks) > 0 || s.Faults != Faults{} || s.Spoilt > 0 || s.Series != 0 || s.Lags) {
 		s.Marks.code(c)
 		s.Faults.code(c)
 		codec.Int(c, &s.Spoilt)
 		codec.Uint(c, &s.Series)
+	}
+	if c.Later() && (c.Reading() || s.Lags) {
+		codec.Bool(c, &s.Lags)
 	}
 }

@@ -5,6 +5,7 @@ import (
 
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/outcome"
+	"lockstep/internal/plan/config"
 )
 
 // ownInput is what a voter knows of an input at its own site.
@@ -19,10 +20,7 @@ type ownInput struct {
 	steady   stopwatch
 	faultsAt time.Duration // when its faults last changed
 
-	runsOn     bool   // see runsOnInto
-	remembered uint64 // the last time base of which rememberSource has taken note
-	disproved  uint64 // the last whose timing was taken on trust, and wrongly
-	trial      trial
+	declare *time.Duration // see LocalInput.Declare
 
 	waits   bool // see waiting.go
 	aloneAt time.Duration
@@ -49,7 +47,6 @@ func (v *Voter) Observe(r *Report, s *Scene) {
 	for i, o := range r {
 		in, timestamp := &v.inputs[i], o.Now
 		if o.TimeBase != in.TimeBase {
-			in.runsOn = in.runsOnInto(o)
 			in.beganAt, in.series, in.steady, in.contradicted = s.Now, o.Series, stopwatch{}, false
 		} else {
 			// No report comes early, so one that is behind was held up, unless drift can account for it.
@@ -60,7 +57,7 @@ func (v *Voter) Observe(r *Report, s *Scene) {
 				in.beganAt = s.Now // the reports before this one were held up
 			}
 		}
-		if o.Faults != in.Faults {
+		if o.Faults != in.Faults || o.lags() != in.lags() {
 			in.faultsAt = s.Now
 		}
 		in.Observation, in.reading, in.marks = o, reading{timestamp, s.Now}, in.marks.extended(o.Marks)
@@ -75,8 +72,12 @@ func (v *Voter) judge(i Input, s *Scene) {
 	in := &v.inputs[i]
 	fed := in.TimeBase != 0 && in.Silent < silence && in.isReported(s)
 	stamps, differing := v.compareStamps(i, s)
-	if fed && (v.isFarFromPeers(i, s) || differing == outcome.Sites-1 || v.disprove(i, stamps, s)) {
+	groundless := v.hasLostItsGrounds(i, stamps, s)
+	if fed && (v.isFarFromPeers(i, s) || differing == outcome.Sites-1 || groundless && v.placedPeers(i, s) != 0) {
 		in.series, in.placedSeries, v.delays[i] = 0, 0, 0
+	}
+	if fed && in.series == 0 && in.placedSeries == 0 && v.placedFrom[i] != s.source(i) {
+		v.delays[i] = v.declaredDelay(i, s) // nothing has been measured
 	}
 	confirmed, unsure := in.reading.at-in.beganAt >= confirmAfter, false
 	if (fed || in.keepsFrames(s)) && confirmed && !v.isPlaced(i, s) && !v.mayBeBehind(s) {
@@ -96,7 +97,9 @@ func (v *Voter) judge(i Input, s *Scene) {
 		in.standing = Unplaced
 	}
 	in.steady.note(in.standing == Placed, s.Now)
-	v.closeTrial(i, stamps, s)
+	if in.standing == Placed && !groundless && v.placedFrom[i] != s.source(i) {
+		v.placedFrom[i], v.dirty = s.source(i), true
+	}
 }
 
 func (in *ownInput) isReported(s *Scene) bool { return s.Now-in.reading.at < silence }
@@ -162,7 +165,7 @@ func (v *Voter) seekSeries(i Input, stamps stamping, s *Scene) (unsure bool) {
 	established := v.channelTime(s)-s.Channel.Segment.Times(series[0].From) > maxDelay || len(series) == len(v.decision.Anchors[i])
 	switch {
 	case stamps == differs:
-		in.contradicted, in.contradictedAt = true, s.Now
+		in.contradicted, in.contradictedAt, in.declare = true, s.Now, nil
 	case resumes, isNear && beganAlike, miss <= leastJump/2 && !justJumped:
 		in.series = last.Series
 	case (isNear || isNew && miss <= maxDelay) && v.sharesPicturesWith(i, last.Series, s):
@@ -174,11 +177,13 @@ func (v *Voter) seekSeries(i Input, stamps stamping, s *Scene) (unsure bool) {
 	case isNear:
 		return age < unsureFor
 	case !v.isContradicted(i, s):
-	case miss <= maxDelay && established && (stamps == stampedAlike || stamps == notCompared && v.passesForDelay(i, anchor, s)):
+	case miss <= maxDelay && established && (stamps == stampedAlike || stamps == notCompared && v.undeclared(i, anchor, s).Abs() <= leastJump):
 		in.series = last.Series // the source has not jumped, so it is this site's delay that has changed
-		v.openTrial(i, s)
 	default:
-		in.contradicted, in.contradictedAt = true, s.Now
+		in.contradicted, in.contradictedAt, in.declare = true, s.Now, nil
+		if delay := s.declared(i, s.Me) + v.undeclared(i, anchor, s); stamps == notCompared && delay.Abs() <= config.MaxFeedDelay {
+			in.declare = new(delay.Round(leastJump / 10))
+		}
 	}
 	return false
 }
@@ -205,8 +210,7 @@ func (v *Voter) notePlaced(i Input, s *Scene) {
 	in := &v.inputs[i]
 	in.placed, in.placedSeries = in.reading, in.series
 	now, _ := v.feedTime(i, s)
-	in.reached = now - (s.Now - in.reading.at) - in.Silent
-	v.rememberSource(i, s)
+	in.reached = now - (s.Now - in.reading.at) - in.Silent - in.Behind
 	delay := clamped(v.channelTime(s)-now, maxDelay)
 	if v.clock.remembered && (delay-v.delays[i]).Abs() > leastJump/8 {
 		v.delays[i], v.dirty = delay, true
@@ -241,7 +245,7 @@ func (v *Voter) sighting(i Input, s *Scene) Sighting {
 		return word
 	}
 	word.Fit, word.First, word.Shown, word.Marks = v.fit(i, s), in.firstWithin(maxDelay, s), in.Shown, in.Marks
-	word.Faults, word.Series = in.Faults, in.series
+	word.Faults, word.Series, word.Lags = in.Faults, in.series, in.lags() && s.Upgraded
 	if in.faultsAt != 0 {
 		word.Spoilt = max(word.Steady-(s.Now-in.faultsAt), 0)
 	}

@@ -18,7 +18,9 @@ func (v *Voter) sightings(i Input, s *Scene) sightings {
 		word := p.Inputs[i]
 		if word.Standing == Placed {
 			age := min(s.Now-p.heardAt, tellEvery) // it would have said so if its feed had stopped
-			word.Reached, word.Steady = word.Reached+age, word.Steady+age
+			if word.Steady += age; !word.Lags {
+				word.Reached += age
+			}
 		}
 		if p.Version != v.version && word.Standing != Unfed {
 			word.Standing = Arriving // it is fed, but has judged that by other anchors
@@ -94,6 +96,10 @@ func (v *Voter) proposeSeries(next *Decision, i Input, words sightings, s *Scene
 	if len(asking) > 1 && len(words.that(Placed)) > 0 && asking.mayBeDelayedFrom(next.lastAnchor(i)) && !v.placesBoth(i, asking, s) {
 		return false // it would only put one site in another's place, and the other two would ask again
 	}
+	thirdMayAsk := next.lastAnchor(i).Series == 0 && len(asking) == 2 && len(words.that(Arriving)) > 0
+	if thirdMayAsk && !v.placesBoth(i, asking, s) {
+		return false // its word will show which of the two is the odd one
+	}
 	now := v.channelTime(s)
 	anchor := Anchor{Offset: onGrid(chosen.Fit, chosen.Shown, s)}
 	// Series rise with time, so that none is used twice though every disk is lost.
@@ -110,7 +116,7 @@ func (v *Voter) proposeSeries(next *Decision, i Input, words sightings, s *Scene
 	return true
 }
 
-// mayBeDelayedFrom reports whether each of the sites is near enough to an anchor to be placed on trust.
+// mayBeDelayedFrom reports whether each of the sites is near enough to an anchor to be only delayed.
 func (all sightings) mayBeDelayedFrom(a Anchor) bool {
 	return !slices.ContainsFunc(all, func(word Sighting) bool { return between(a.Offset, word.Fit).Abs() > maxDelay })
 }

@@ -47,6 +47,9 @@ type LocalInput struct {
 	Standing string        `json:"standing"`           // see Standing
 	Differs  bool          `json:"differs,omitempty"`  // its timestamps are not those that another site gets
 	Delay    time.Duration `json:"delay_ns,omitempty"` // behind the channel's time
+	// Declare is the delay that the plan must give the site, if its input differs only by being another encoding that comes later or sooner.
+	Declare *time.Duration `json:"declare_delay_ns,omitempty"`
+	Behind  time.Duration  `json:"behind_ns,omitempty"` // see Observation.Behind
 }
 
 // Status returns how things stood at the last Step.
@@ -62,12 +65,24 @@ func (v *Voter) Status(s *Scene) *Status {
 		if len(d.Anchors[i]) > 0 {
 			status.Inputs = append(status.Inputs, DecidedInput{i.String(), d.Selections[i].Program, d.Anchors[i]})
 		}
-		standing := v.inputs[i].standing
 		if i == Primary || s.Channel.Feed.HasBackup() {
-			status.Standings = append(status.Standings, LocalInput{i.String(), standing.String(), standing == Stray, v.delays[i]})
+			status.Standings = append(status.Standings, v.localInput(i))
 		}
 	}
 	return status
+}
+
+func (v *Voter) localInput(i Input) LocalInput {
+	in := &v.inputs[i]
+	local := LocalInput{Input: i.String(), Standing: in.standing.String(), Delay: v.delays[i]}
+	switch in.standing {
+	case Stray:
+		local.Differs, local.Declare = true, in.declare
+	case Placed:
+		local.Behind = in.Behind
+	default:
+	}
+	return local
 }
 
 // clockOff compares the host's clock with two others. With a site out of touch, the channel's time stands in for its clock.

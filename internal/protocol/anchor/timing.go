@@ -17,6 +17,9 @@ const (
 
 	// silence is how long an input brings no picture before it counts as dead. MPEG-TS may leave 0.7 s between timestamps.
 	silence = time.Second
+	// mostBehind is how far pictures may fall behind their usual timing before the input counts as dead too. It is
+	// more than the second for which MPEG-TS may buffer one, and shows before the feed has slipped.
+	mostBehind = leastSlip * 3 / 4
 	// confirmAfter is how long reports must agree before a time base is judged. One that waited for as long as the
 	// timestamps jumped would fit the old anchor.
 	confirmAfter = 100 * time.Millisecond
@@ -26,8 +29,6 @@ const (
 	aloneAfter = 700 * time.Millisecond
 	// contradictedAfter is how long a peer must stay on the anchor, beyond its delay, to show that it has seen no jump.
 	contradictedAfter = 2500 * time.Millisecond
-	// comparedWithin is how long two sites take to compare the marks of pictures that both have had. Marks come by chance, so it is generous.
-	comparedWithin = 8 * time.Second
 	// unsureFor is how long a site waits for the others' word before it goes by a near miss, or by the plan's offset.
 	unsureFor = 1500 * time.Millisecond
 	// ownTimeLasts is how long a site goes by where its own feed stopped. Peers' clocks are less exact, by a message's way.

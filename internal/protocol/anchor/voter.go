@@ -24,10 +24,7 @@ type Scene struct {
 	Member   bool            // this incarnation of the store is in it
 	Token    uint64          // names the incarnation
 	MayVote  bool            // the store trusts its disk, and the version gate is open
-	Upgraded bool            // every store is of a release that remembers its sources
-
-	Unlike   bool         // since it was placed, the site's decoded slots have mostly been unlike those of two sites that agree
-	BorneOut [Inputs]bool // those that it has made on trial have been like another site's
+	Upgraded bool            // every store is of a release that reads Sighting.Lags
 }
 
 func (s *Scene) slotAt(t time.Duration) timeline.Slot { return max(s.Channel.Segment.Into(t), 0) }
@@ -97,6 +94,7 @@ type news struct {
 	voterSet  uint64
 	record    paxos.Record
 	standings [Inputs]Standing
+	lags      [Inputs]bool
 	placed    [Inputs]outcome.SiteSet
 	live      outcome.SiteSet
 }
@@ -163,7 +161,6 @@ func (v *Voter) learn(d Decision) {
 func (v *Voter) Step(s *Scene) (do Actions) {
 	if !v.started {
 		v.started, v.startedAt = true, s.Now
-		v.resumeTrials(s)
 	}
 	v.keepTime(s)
 	v.countVotes(s)
@@ -189,7 +186,7 @@ func (v *Voter) Step(s *Scene) (do Actions) {
 func (v *Voter) isTimeToTell(s *Scene) bool {
 	latest := news{version: v.version, voterSet: s.VoterSet, record: v.record, live: s.Live}
 	for i := range Inputs {
-		latest.standings[i], latest.placed[i] = v.inputs[i].standing, v.placedPeers(i, s)
+		latest.standings[i], latest.lags[i], latest.placed[i] = v.inputs[i].standing, v.inputs[i].lags(), v.placedPeers(i, s)
 	}
 	if latest != v.told {
 		v.told, v.newsAt = latest, s.Now

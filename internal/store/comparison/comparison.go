@@ -42,10 +42,6 @@ func (ch *Channel) NoteOwn(t *slots.Track, n timeline.Slot, e outcome.Evidence) 
 	if t.Completed(n) {
 		return false
 	}
-	if ch.IsOnTrial(e.Provenance()) {
-		ch.book.Try(key(t, n), e)
-		return false
-	}
 	news := ch.note(t, n, ch.Site, ch.book.WithHistory(int(t.Index), e))
 	for _, p := range ch.MembershipAt(n).Peers {
 		ch.TellEvidence(p, t, n)
@@ -156,12 +152,23 @@ func (ch *Channel) HasSuspect(t *slots.Track, n timeline.Slot) bool {
 // Close counts the comparisons that are over, and returns how many of those this site lost.
 func (ch *Channel) Close() (lost int64) {
 	lost = ch.book.Close(evidence.Scene{
-		Me: ch.Site, Now: ch.Slot(), KeepFrom: ch.ExpiredBelow(), PerSegment: ch.Cfg.Slots(1), Milliseconds: ch.Cfg.Duration().Milliseconds(), Fate: ch.fate,
+		Me: ch.Site, Now: ch.Slot(), KeepFrom: ch.keepFrom(), PerSegment: ch.Cfg.Slots(1), Milliseconds: ch.Cfg.Duration().Milliseconds(), Fate: ch.fate,
 	})
 	if lost > 0 {
 		ch.penalty.Impose(ch.Clock.Now.Mono, policy.FirstEjection)
 	}
 	return lost
+}
+
+// keepFrom returns the first slot whose evidence is still needed. One that is undecided needs it however old it is.
+func (ch *Channel) keepFrom() timeline.Slot {
+	from := ch.ExpiredBelow()
+	for _, t := range ch.Tracks {
+		if open := t.Open(); len(open) > 0 {
+			from = min(from, open[0].From)
+		}
+	}
+	return from
 }
 
 func (ch *Channel) fate(k evidence.Key) evidence.Fate {

@@ -14,7 +14,9 @@ import (
 // pick says which provenance all tracks of slot n should have. A slot that cannot mix gets the zero Pick.
 func (ch *Channel) pick(scene *policy.Scene, n timeline.Slot) evidence.Pick {
 	made, mixed := ch.book.Made(n)
-	if !mixed && !made.MayMix() {
+	// Evidence is only in memory, and may come after a copy. The copy itself says that it is of a feed.
+	unknown := made == evidence.Set{} && !scene.Held[0].Provenance.IsZero()
+	if !mixed && !unknown && !made.MayMix() {
 		return evidence.Pick{}
 	}
 	var live outcome.SiteSet

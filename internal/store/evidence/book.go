@@ -8,7 +8,6 @@ import (
 	"lockstep/internal/base/span"
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/outcome"
-	"lockstep/internal/protocol/anchor"
 )
 
 // lately is after how many segments a slot's comparison is closed.
@@ -19,7 +18,6 @@ type Book struct {
 	tracks   []track
 	spells   []Spell
 	pictures likeness
-	trials   [anchor.Inputs]trial
 }
 
 type track struct {
@@ -134,9 +132,6 @@ type Fate struct {
 
 // Close counts, in order, the slots of which nothing more is expected. It returns in how many this site's copy lost.
 func (b *Book) Close(sc Scene) (lost int64) {
-	for i := range b.trials {
-		b.judgeTrial(&b.trials[i], &sc)
-	}
 	for i := range b.tracks {
 		t := &b.tracks[i]
 		for _, known := range t.slots[t.slots.Search(t.closed):] {

@@ -72,7 +72,6 @@ func lumaWithin(a, b outcome.Evidence, most byte) bool {
 type likeness struct {
 	other  bool          // it has another programme: from when unlike reaches unlikeSlots, until that is 0 again
 	unlike int           // slots that were unlike those of two sites which agreed, less those that were like either's since
-	excess int           // all the slots that were unlike, less all that were alike
 	next   timeline.Slot // a slot counts once, however many tracks it has
 }
 
@@ -93,20 +92,13 @@ func (l *likeness) compare(n timeline.Slot, milliseconds int64, own, peer, third
 	case n < l.next || !shows(own, milliseconds):
 		return
 	case own.SamePayload(peer), own.SamePayload(third):
-		l.unlike, l.excess = 0, min(l.excess, 0)-1
+		l.unlike = 0
 	case Alike(own, peer) && shows(peer, milliseconds), Alike(own, third) && shows(third, milliseconds):
-		l.unlike, l.excess = max(l.unlike-1, 0), l.excess-1
+		l.unlike = max(l.unlike-1, 0)
 	case Alike(peer, third) && moves(own, milliseconds) && moves(peer, milliseconds) && moves(third, milliseconds):
-		l.unlike, l.excess = min(l.unlike+1, unlikeSlots), l.excess+1
+		l.unlike = min(l.unlike+1, unlikeSlots)
 	default:
 		return
 	}
 	l.other, l.next = l.unlike == unlikeSlots || l.other && l.unlike > 0, n+1
 }
-
-// IsUnlikeOthers reports whether this site's pictures have been unlike the others' for most of the time, and not just for a spell.
-// Sound does not count, since a site with one wrong track still has the rest to offer.
-func (b *Book) IsUnlikeOthers() bool { return b.pictures.excess >= unlikeSlots }
-
-// ForgetLikeness starts that count anew.
-func (b *Book) ForgetLikeness() { b.pictures.excess = 0 }

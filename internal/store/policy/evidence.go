@@ -161,8 +161,10 @@ func (c *Contest) mayOffer(sc *Scene, v outcome.Value) bool {
 	if sc.Evidence == nil || v == sc.OwnCopy && c.Mine().Stage != paxos.Waiting && !c.wouldDecideEarly(sc, v) {
 		return true
 	}
-	// The loser may know that the third site's copy is short, and would then take the winner's waiting for a failure to supply.
-	winsOfTwo := c.outranked != 0 && c.Empty() != 0
+	// The loser may not be waiting for the third site, and would then take the winner's waiting for a failure to supply.
+	// A copy of the inactive input wins only for want of a track, which the third site may yet bring.
+	isActive := sc.Evidence.Set[c.Me].Input == sc.Evidence.Active
+	winsOfTwo := c.outranked != 0 && !c.outranked.Has(c.Me) && (isActive || c.Empty() != 0)
 	harmless := v == sc.OwnCopy && (!sc.Evidence.Suspect(c.Me) || winsOfTwo) && !c.unsettled
 	return !c.isOutranked(sc, v) && (harmless || !c.comparing) && !c.doubtsPause(sc)
 }

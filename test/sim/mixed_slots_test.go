@@ -1,0 +1,13 @@
+package sim
+
+import "testing"
+
+// In each, a store is recovered while another site is down, and abstains from a slot that its site and the third made from different inputs.
+func TestASlotThatARecoveredStoreAbstainsFromKeepsEveryTrack(t *testing.T) {
+	playSeeds(t, unmarked, 250099000036, 250099001787)
+}
+
+// One site's encoder is dead, a second has a blank primary, and the third has the backup.
+func TestTheActiveInputsBlankCopyAirsBeforeTheBackups(t *testing.T) {
+	playSeeds(t, unmarked, 250099003683)
+}
