@@ -122,6 +122,11 @@ func (c *channelCmd) printBlackouts(listed api.Blackouts) error {
 			if !b.ConfirmedUntil.IsZero() {
 				until += ", confirmed only until " + b.ConfirmedUntil.Format(time.RFC3339Nano)
 			}
+			if b.CalledOff {
+				until += ", though it was called off"
+			} else if !b.AskedUntil.IsZero() {
+				until += fmt.Sprintf(", %s late", b.Until.Sub(b.AskedUntil))
+			}
 			if b.FirstSegment != nil {
 				first = fmt.Sprintf("%d, at %s", *b.FirstSegment, b.Began.Format(time.RFC3339Nano))
 			}

@@ -127,14 +127,41 @@ async function nothingGoesOnAirUnconfirmedOrTwice() {
 
   // The answer is lost, and the slate is taken down before the second try.
   await press("Slate");
-  await dialog.waitFor();
-  await page.route("**/blackouts?", (route) => route.fetch().then(() => route.abort()), { times: 1 });
-  await confirmInVain("not known whether");
+  await loseTheAnswer("**/blackouts?");
   lockstep("channel", "blackout", "end", "ch003");
   await page.locator("#rundown .slate").waitFor({ state: "detached" });
-  while (/pending|begun/.test(lockstep("channel", "blackout", "list", "ch003"))) await page.waitForTimeout(250);
+  while (/pending|begun|ending/.test(lockstep("channel", "blackout", "list", "ch003"))) await page.waitForTimeout(250);
   await confirmInVain("NOT on air");
   await page.keyboard.press("Escape");
+}
+
+/** Says yes, and loses the answer. @param {string} call is a pattern of its address */
+async function loseTheAnswer(call) {
+  await dialog.waitFor();
+  await page.route(call, (route) => route.fetch().then(() => route.abort()), { times: 1 });
+  await confirmInVain("not known whether");
+}
+
+async function aSecondTrySaysWhatHoldsNow() {
+  await open("ch004");
+  await press("Set end");
+  await loseTheAnswer("**/channels/ch004?");
+  lockstep("channel", "set", "ch004", `end=${new Date(Date.now() + 600_000).toISOString()}`);
+  await confirmInVain("has been changed since. It now ends at");
+  await page.keyboard.press("Escape");
+
+  lockstep("channel", "blackout", "start", "ch004");
+  await press("Slate off");
+  await loseTheAnswer("**/blackouts?outputs=*");
+  while (/begun|ending/.test(lockstep("channel", "blackout", "list", "ch004"))) await page.waitForTimeout(250);
+  lockstep("channel", "blackout", "start", "ch004");
+  await confirmInVain("someone has set the slate again");
+  await page.keyboard.press("Escape");
+
+  // An end that has passed when it is asked for is one that the voters have overrun.
+  await page.waitForTimeout(8000);
+  lockstep("channel", "blackout", "end", "ch004", "--at", new Date(Date.now() - 8000).toISOString());
+  await see("#history p", /ch004: slate from .* ended LATE/);
 }
 
 async function aBookingIsPinnedAndDeleted() {
@@ -276,6 +303,7 @@ try {
   await theMatchIsEnded();
   await nothingGoesOnAirUnconfirmedOrTwice();
   await endingOneBlackoutLeavesAnother();
+  await aSecondTrySaysWhatHoldsNow();
   await breaksAndBlackoutsShow();
   await aHighlightIsSaved();
   await see("#strip button:has(.slate) ~ button:has(.blackout):not(:has(.break))");

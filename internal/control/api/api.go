@@ -35,9 +35,10 @@ const Path = "/v1/"
 
 // Server answers the API at one member.
 type Server struct {
-	// AskStore, AskEnds, AskHealth and Members may be set before the first call.
+	// AskStore, AskEnds, AskAccounts, AskHealth and Members may be set before the first call.
 	AskStore    AskStore
 	AskEnds     AskEnds
+	AskAccounts AskAccounts
 	AskHealth   AskHealth
 	AskErased   AskErased
 	AskRecorded AskRecorded

@@ -18,10 +18,12 @@ import (
 	"lockstep/internal/protocol/presentation"
 )
 
-// Blackouts is a channel's, in the order of its key `blackouts`.
+// Blackouts is a channel's, as draft.ListBlackouts has them.
 type Blackouts struct {
 	Blackouts []draft.Blackout `json:"blackouts"`
 	Now       time.Time        `json:"now,omitzero"` // the channel's own time
+	// Unconfirmed says that one was ended sooner or called off, and that the voters have yet to confirm it.
+	Unconfirmed bool `json:"unconfirmed,omitempty"`
 }
 
 func (c *call) listBlackouts() (reply, error) {
@@ -34,11 +36,7 @@ func (c *call) listBlackouts() (reply, error) {
 		if err != nil {
 			return reply{}, err
 		}
-		all := []draft.Blackout{}
-		for _, b := range ch.Blackouts {
-			all = append(all, draft.DescribeBlackout(ch, b, c.now()))
-		}
-		return reply{body: Blackouts{all, ch.TimeAt(c.now()).UTC()}}, nil
+		return reply{body: Blackouts{draft.ListBlackouts(ch, c.now()), ch.TimeAt(c.now()).UTC(), draft.HasUnconfirmedCut(ch.Aired)}}, nil
 	})
 }
 

@@ -78,6 +78,8 @@ func TestABlackoutIsPendingUntilTwoVotersHaveFixedItsFirstSegment(t *testing.T) 
 
 	c.operator().expect(200, "PATCH /v1/channels/news", `{"blackouts": [{"outputs": ["abroad"], "until": `+c.in(time.Minute)+`}]}`, "If-Match", etag)
 	c.wait(2 * time.Minute)
+	c.expectBlackouts(draft.BlackoutEnding)
+	c.storesHaveHeard()
 	ended := c.expectBlackouts(draft.BlackoutEnded)[0]
 	if !ended.Began.Equal(begun.Began) {
 		t.Errorf("an end made it %+v", ended)
@@ -174,7 +176,7 @@ func TestEndingTheSlateLeavesATerritoryBlackedOut(t *testing.T) {
 		c.operator().expect(200, "DELETE"+newsBlackouts, "")
 		c.wait(time.Minute)
 	}
-	all := c.expectBlackouts(draft.BlackoutPending, draft.BlackoutPending)
+	all := c.expectBlackouts(draft.BlackoutPending, draft.BlackoutEnding)
 	if !all[0].Until.IsZero() || all[1].Until.Sub(end).Abs() > 2*time.Second {
 		t.Errorf("got %+v", all)
 	}
@@ -247,7 +249,7 @@ func TestOneOfSeveralBlackoutsOnTheSameOutputsIsEndedByItsTimes(t *testing.T) {
 	c.operator().refused(404, "ended or changed", end+from, "")
 
 	c.operator().expect(200, end+"&from="+open.From.Format(time.RFC3339), "")
-	after := c.expectBlackouts(draft.BlackoutPending, draft.BlackoutPending)
+	after := c.expectBlackouts(draft.BlackoutPending, draft.BlackoutEnding)
 	if !after[0].Until.Equal(rights.Until) || after[1].Until.IsZero() {
 		t.Fatalf("ending the second left %+v", after)
 	}

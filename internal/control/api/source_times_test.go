@@ -36,6 +36,7 @@ func TestABlackoutStartsAndEndsByTheChannelsTime(t *testing.T) {
 		c.expectBlackouts(draft.BlackoutBegun)
 		c.operator().expect(200, "DELETE"+newsBlackouts, "")
 		c.expectKeys("news", `{"blackouts": [{"from": `+from+`, "until": `+c.in(ahead)+`}]}`)
+		c.storesHaveHeard()
 		c.expectBlackouts(draft.BlackoutEnded)
 	})
 }

@@ -178,6 +178,7 @@ type BlackoutState string
 const (
 	BlackoutPending BlackoutState = "pending" // the voters have yet to fix its first segment
 	BlackoutBegun   BlackoutState = "begun"
+	BlackoutEnding  BlackoutState = "ending" // its end was brought forward, and the voters have yet to confirm that
 	BlackoutEnded   BlackoutState = "ended"
 	BlackoutMissed  BlackoutState = "missed" // its last segment was decided without it
 	// BlackoutCancelled was ended before its channel's start, or would have begun after its end.
@@ -203,10 +204,24 @@ type Blackout struct {
 	LapsedAt time.Time `json:"lapsed_at,omitzero"`
 	// Late says that programme was shown which it should have hidden: it was missed, it lapsed, or it began late.
 	Late bool `json:"late,omitempty"`
+
+	// AskedUntil is the end that was asked for, if the voters have gone on past it. Until is then theirs.
+	AskedUntil time.Time `json:"asked_until,omitzero"`
+	// EndedLate says that they went on for longer than a change may take, or that it has aired though it was CalledOff.
+	EndedLate bool `json:"ended_late,omitempty"`
+	CalledOff bool `json:"called_off,omitempty"`
 }
 
 // DescribeBlackout returns one of a channel's blackouts as it stands when the hosts' clocks say now.
 func DescribeBlackout(ch *config.Channel, b config.Blackout, now time.Time) Blackout {
+	described := describePlanned(ch, b, now)
+	if c, isCut := cutOf(ch, b); isCut && b.To == lastEnd(ch.Blackouts, b) {
+		return described.withCut(ch, c, now)
+	}
+	return described
+}
+
+func describePlanned(ch *config.Channel, b config.Blackout, now time.Time) Blackout {
 	described := Blackout{From: ch.Start(b.From).UTC(), Outputs: b.Outputs, State: BlackoutPending}
 	if b.To != config.Forever {
 		described.Until = ch.Start(b.To).UTC()

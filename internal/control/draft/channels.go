@@ -196,17 +196,24 @@ func (d *Draft) DeleteChannel(name string) error {
 }
 
 // NoteLaterEnd gives a channel the end that its stores have decided, if that is after the plan's. They had then missed a change,
-// and what they published must stay within reach of takedowns and the archives' tools.
-func (d *Draft) NoteLaterEnd(name string, end timeline.Slot) {
+// and what they published must stay within reach of takedowns and the archives' tools. It reports whether it is.
+func (d *Draft) NoteLaterEnd(name string, end timeline.Slot) (isLater bool) {
 	record, ch, err := d.parsed(name)
-	if err != nil || record.Stage != state.Active || end <= ch.End {
-		return
+	isLater = err == nil && record.Stage == state.Active && end > ch.End
+	if isLater {
+		d.reportEnd(record, ch.Start(end))
 	}
-	d.reportEnd(record, ch.Start(end))
+	return isLater
 }
 
 func (d *Draft) reportEnd(record *state.Channel, end time.Time) *edit {
 	keys, e := record.Keys.Keys(), d.edit(record.Name)
+	if !e.reports { // each of its stores may say so
+		d.note("end-differed", document.Channel, record.Name, document.Of(document.WithoutNulls(document.Keys{"asked": keys["end"], "end": timeText(end)})))
+	}
+	if d.recordsAired() {
+		e.next.Aired.AskedEnd = record.End
+	}
 	keys["end"] = timeText(end)
 	e.next.Keys, e.reports = document.Of(keys), true
 	return e

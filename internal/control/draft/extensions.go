@@ -86,6 +86,18 @@ func PastFormerEnd(s *state.State, now time.Time) (names []string) {
 	return names
 }
 
+// PastEnd returns the ends of the active channels that should have ended by now.
+func PastEnd(s *state.State, now time.Time) map[string]time.Time {
+	ends := map[string]time.Time{}
+	active, _ := s.Tagged(state.ActiveTag)
+	for _, ch := range active {
+		if !ch.End.IsZero() && !ch.End.After(now.Add(ch.Ahead)) {
+			ends[ch.Name] = ch.End
+		}
+	}
+	return ends
+}
+
 // Started returns the active channels that are past their start.
 func Started(s *state.State, now time.Time) (names []string) {
 	active, _ := s.Tagged(state.ActiveTag)

@@ -215,6 +215,7 @@ func (d *Draft) complete(e *edit, old, next *config.Topology) {
 	e.noteFormerEnd()
 	r.Assigned, ch.Assigned = r.Assigned.WithinEndOf(ch), ch.Assigned.WithinEndOf(ch)
 	r.BlackoutStarts = KeptBlackoutStarts(ch)
+	d.keepCuts(e)
 	r.Group, r.Start, r.End = config.GroupLabel(ch.LastGroup()), ch.Start(ch.First).UTC(), time.Time{}
 	if ch.End != config.Forever {
 		r.End = ch.Start(ch.End).UTC()

@@ -50,6 +50,8 @@ type Channel struct {
 	BlackoutStarts []config.BlackoutStart `json:"blackout_starts,omitempty"`
 	// BlackoutsEdition is config.Channel's. Apply sets it.
 	BlackoutsEdition uint64 `json:"blackouts_edition,omitempty"`
+	// Aired is how it has differed from what was asked. It is written from version outcome.Recorded on.
+	Aired config.Aired `json:"aired,omitzero"`
 	// Assigned are the stores and encoders that the cluster has given it by itself.
 	Assigned config.Assignments `json:"assigned,omitzero"`
 	// Request is a digest of the body that created it through the API, by which a repeat is known.
@@ -92,7 +94,7 @@ func (ch *Channel) Read(t *config.Topology) (*config.Channel, error) {
 	if ch.Stage == Archived {
 		read, err := t.ReadRecorded(document.Tree(ch.Keys.Value()), document.Tree(ch.Ladders.Value()))
 		if err == nil {
-			read.BlackoutStarts, read.Ahead = ch.BlackoutStarts, ch.Ahead
+			read.BlackoutStarts, read.Aired, read.Ahead = ch.BlackoutStarts, ch.Aired, ch.Ahead
 		}
 		return read, err
 	}
@@ -102,7 +104,7 @@ func (ch *Channel) Read(t *config.Topology) (*config.Channel, error) {
 	}
 	read.Creation, read.Cues = config.Creation{Edition: ch.Created, Voters: ch.FirstVoters, Imported: ch.Imported, Settled: ch.Settled}, ch.Cues
 	read.Assigned, read.Ahead = t.Nodes().Resolve(ch.Assigned), ch.Ahead
-	read.BlackoutStarts, read.BlackoutsEdition = ch.BlackoutStarts, ch.BlackoutsEdition
+	read.BlackoutStarts, read.BlackoutsEdition, read.Aired = ch.BlackoutStarts, ch.BlackoutsEdition, ch.Aired
 	return read, nil
 }
 

@@ -63,7 +63,7 @@ func newMember(n *Node) (m *member, err error) {
 	m.api = api.New(m.state, m.Member, m.Now)
 	m.loads, m.api.ClusterID, m.api.History, m.api.Members = m.api.Loads, m.Cluster, m.View, m
 	m.api.AskStore, m.api.AskEnds, m.api.AskHealth = n.askStore, n.askEnds, n.askHealth
-	m.api.AskErased, m.api.AskRecorded = n.askErased, n.askRecorded
+	m.api.AskErased, m.api.AskRecorded, m.api.AskAccounts = n.askErased, n.askRecorded, n.askAccounts
 	m.followers = follower.Server{Member: m.Member, Source: m.state, Fork: m.saveFork, Shares: new(follower.Collector)}
 	return m, nil
 }

@@ -120,6 +120,7 @@ func Start(ctx context.Context, o Options) (*Node, error) {
 		n.running.Go(func() { n.member.run(ctx) })
 		n.running.Go(func() { n.member.readClocks(ctx) })
 		n.running.Go(func() { n.member.noteEarlyEnds(ctx) })
+		n.running.Go(func() { n.member.noteWhatAired(ctx) })
 		n.running.Go(func() { timeline.Every(ctx, mendEndedEvery, func() { n.member.mendEnded(ctx) }) })
 		n.running.Go(func() { n.member.noteSourceTimes(ctx) })
 		n.running.Go(func() { timeline.Every(ctx, choresEvery, func() { n.member.chores(ctx) }) })

@@ -44,6 +44,7 @@ func (n *node) routes() http.Handler {
 	allow("POST "+trunk.Path, n.serveTrunk, pki.Store)
 	allow("GET /status", n.serveStatus, pki.Reader, pki.Packager, pki.Store)
 	allow("POST "+controlnode.EndsPath, n.serveEnds, pki.Store)
+	allow("POST "+controlnode.AccountsPath, n.serveAccounts, pki.Store)
 	allow("GET "+controlnode.SourceTimesPath, n.serveSourceTimes, pki.Store)
 	allow("GET /slots/{channel}", n.serveSlots, pki.Reader, pki.Packager)
 	allow("GET /incidents", n.serveIncidents, pki.Reader)

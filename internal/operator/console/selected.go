@@ -56,13 +56,14 @@ func (s *snapshot) selected(name string, newest *config.Cluster) *selected {
 	if ch.Feed != nil {
 		answer.HasBackup, answer.Pinned = ch.Feed.HasBackup(), ch.Feed.Use
 	}
-	for _, b := range ch.Blackouts {
-		if min(b.To, ch.End) > ch.SlotAt(s.At) {
-			answer.Blackouts = append(answer.Blackouts, draft.DescribeBlackout(ch, b, s.At))
+	for _, b := range draft.ListBlackouts(ch, s.At) {
+		isOver := ch.End <= ch.SlotAt(s.At) || !b.Until.IsZero() && !b.Until.After(s.At)
+		if !isOver || b.State == draft.BlackoutEnding {
+			answer.Blackouts = append(answer.Blackouts, b)
 		}
 	}
 	for _, cue := range ch.Cues {
-		if cue.End.After(s.At) && (cue.Return.IsZero() || cue.Return.After(s.At)) {
+		if cue.End.After(s.At) && (cue.Return.IsZero() || cue.Return.After(s.At) || !cue.Aired.From.IsZero() && cue.Aired.Until.IsZero()) {
 			answer.Cues = append(answer.Cues, cue)
 		}
 	}

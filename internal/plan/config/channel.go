@@ -65,6 +65,7 @@ type Channel struct {
 	Creation       Creation
 	Cues           []Cue
 	BlackoutStarts []BlackoutStart
+	Aired          Aired
 	// BlackoutsEdition is that of the plan which last changed Blackouts, or 0 if they are those that the channel was created with.
 	// Earlier plans may have had the same ones, with others between.
 	BlackoutsEdition uint64

@@ -11,4 +11,6 @@ type Cue struct {
 	// Return, unless it is zero, ends the break early, or calls it off if it is not after Start. Recalled is when that was asked for.
 	Return   time.Time `json:"return,omitzero"`
 	Recalled time.Time `json:"recalled,omitzero"`
+	// Aired is zero unless the stores have heard of it, or of its recall, too late.
+	Aired AiredBreak `json:"aired,omitzero"`
 }

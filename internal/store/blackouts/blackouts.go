@@ -28,6 +28,7 @@ type Channel struct {
 
 	told    [outcome.Sites]told
 	pending []*pending
+	adopted *adoption // nil until it is needed, after a start
 }
 
 // told is the edition that a site's store was last sent, in one run of that store.
@@ -66,6 +67,9 @@ func (ch *Channel) Hear(p *health.Peer, theirs *wire.Blackouts) {
 func (ch *Channel) adopt(plan wire.Blackouts) {
 	ch.Blackouts, ch.pending = plan, nil // what it has promised so far, it has promised to peers with any plan since its last
 	ch.Commits.Records = ch.AppendSnapshot(ch.Commits.Records)
+	adopted := &adoption{boundBelow: ch.BoundBelow()}
+	ch.adopted = adopted
+	ch.Commits.AfterSync(func() { adopted.saved = true })
 }
 
 func (ch *Channel) tellOnce(p *health.Peer) {

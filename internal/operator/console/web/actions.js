@@ -42,7 +42,8 @@ function countdown(from, until) {
 /** @param {Channel} channel */
 function showRundown({ name, cues = [], blackouts = [] }) {
   const breaks = cues.map((cue) => ({
-    tone: "break", what: "Ad break", from: cue.start, until: cue.return ?? cue.end, state: "", prepare: () => endBreak(name, cue),
+    tone: "break", what: "Ad break", from: cue.start, until: cue.aired?.from ? cue.end : (cue.return ?? cue.end),
+    state: cue.aired?.from ? "not as asked" : "", prepare: () => endBreak(name, cue),
   }));
   const slates = blackouts.map((b) => ({
     tone: b.outputs ? "blackout" : "slate",

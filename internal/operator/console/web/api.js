@@ -1,4 +1,5 @@
 // The console's API. The types follow packages console and status, and the control API.
+import { sleep } from "./dom.js";
 
 /**
  * @typedef {{state: string, reason?: string}} Health
@@ -11,8 +12,9 @@
  *   reasons: Reason[], more_reasons?: number}} Wall
  * @typedef {{site: string, condition: string, detail: string}} Input
  * @typedef {{break?: boolean, slate?: boolean, blackout?: string[], input?: string}} Content
- * @typedef {{from: string, until?: string, outputs?: string[], state: string, first_segment?: number, began?: string, late?: boolean}} Blackout
- * @typedef {{event: number, start: string, end: string, return?: string}} Cue
+ * @typedef {{from: string, until?: string, outputs?: string[], state: string, first_segment?: number, began?: string, late?: boolean,
+ *   asked_until?: string, ended_late?: boolean, called_off?: boolean}} Blackout
+ * @typedef {{event: number, start: string, end: string, return?: string, aired?: {from?: string, until?: string, never?: boolean}}} Cue
  * @typedef {Tile & {inputs?: Input[], content?: Content, epoch: string, segment_ms: number, start: string, end?: string, listed?: string,
  *   simulated?: boolean, has_backup?: boolean, pinned?: string, blackouts?: Blackout[], cues?: Cue[]}} Channel
  * @typedef {Health & {at: string, now: string, mend?: string, revision: number, sites: Place[], regions: Place[], wall: Wall, selected?: Channel,
@@ -28,6 +30,9 @@
  */
 
 const PATIENCE_MS = 20_000;
+/** How long the voters' word usually takes to reach the plan, at most. */
+const VOTERS_WORD_MS = 8000;
+const ASK_AGAIN_MS = 250;
 const TOKEN = "lockstep-session";
 
 /** The console answered, and says what is wrong. */
@@ -101,8 +106,22 @@ export async function control(method, path, { query, body, key, etag, isNew, las
 /** Returns the tag that holds a change to the channel as it is now. @param {string} channel */
 export const tagOf = async (channel) => (await control("GET", ["channels", channel])).etag;
 
-/** Returns a channel's blackouts, and its own time. @param {string} channel @returns {Promise<{blackouts: Blackout[], now: string}>} */
+/** Returns a channel's blackouts, and its own time. @param {string} channel @returns {Promise<{blackouts: Blackout[], now: string, unconfirmed?: boolean}>} */
 export const getBlackouts = async (channel) => (await control("GET", ["channels", channel, "blackouts"])).body;
+
+/**
+ * Reads something until it has the voters' word, or that is overdue. It returns the last reading.
+ * @template T @param {() => Promise<T>} read @param {(reading: T) => boolean} hasWord
+ */
+export async function awaitVoters(read, hasWord) {
+  const deadline = performance.now() + VOTERS_WORD_MS;
+  let reading = await read();
+  while (!hasWord(reading) && performance.now() < deadline) {
+    await sleep(ASK_AGAIN_MS);
+    reading = await read();
+  }
+  return reading;
+}
 
 /** @param {string} site @param {"kill" | "start"} action */
 export const controlSite = (site, action) => call(["sites", site, action], { method: "POST" });

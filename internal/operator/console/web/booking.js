@@ -1,6 +1,6 @@
 // The questions about a channel's life: booking it, moving its end, and ending it.
 import { go } from "./address.js";
-import { control, getBlackouts, getReport, isRefusal, Refusal, tagOf } from "./api.js";
+import { awaitVoters, control, getBlackouts, getReport, isRefusal, Refusal, tagOf } from "./api.js";
 import { answer, checkField, choiceField, Shortfall, textField } from "./dialog.js";
 import { sleep } from "./dom.js";
 import { exactLength, now, readSpan, readTime, rfc3339, spell, when } from "./time.js";
@@ -21,6 +21,20 @@ function readAddresses(text, sites) {
 async function untilKnown(channel) {
   const deadline = now() + 10_000;
   while (now() < deadline && !(await getReport({ channel }).catch(() => undefined))?.selected) await sleep(250);
+}
+
+/** @param {string} name @returns {Promise<string | undefined>} */
+const getEnd = async (name) => (await control("GET", ["channels", name])).body.end;
+
+/** Throws if a channel no longer has the end that a change has given it, or may have run on past it. @param {string} name @param {string} asked */
+async function checkEndHolds(name, asked) {
+  const hasPassed = Date.parse(asked) < Date.parse((await getBlackouts(name)).now);
+  const isAsked = (/** @type {string | undefined} */ time) => Date.parse(time ?? "") === Date.parse(asked);
+  const end = await awaitVoters(() => getEnd(name), (time) => !hasPassed || !isAsked(time));
+  if (isAsked(end) && !hasPassed) return;
+  if (isAsked(end)) throw new Shortfall(`${name} is set to end at ${when(asked)} UTC, which has passed. If the sites have run on, History will say so.`);
+  if (end && Date.parse(end) <= now()) throw new Shortfall(`${name} ended at ${when(end)} UTC, and NOT at ${when(asked)}. History says why.`);
+  throw new Shortfall(`That was done, but ${name} has been changed since. It now ${end ? `ends at ${when(end)} UTC` : "has no end"}.`);
 }
 
 /** @param {import("./api.js").Report} report @returns {Promise<Question>} */
@@ -69,6 +83,9 @@ export async function book({ sites, has_source: hasSource, key_servers: keyServe
           await control("PUT", ["channels", name], { body, key, isNew: true }).catch((error) => {
             throw isRefusal(error, 412) ? new Refusal(409, `there is already a channel ${name}`) : error;
           });
+          await tagOf(name).catch((error) => {
+            throw isRefusal(error, 404) ? new Shortfall(`${name} was booked, but someone has deleted it since.`) : error;
+          });
           await untilKnown(name);
           go(name);
           return `${name} is booked.`;
@@ -95,7 +112,8 @@ export async function moveEnd({ name, start }) {
       return {
         consequence: `${name} ends at ${spell(end)}.${change} Once it has ended, it cannot be opened again.`,
         async run(key) {
-          await control("PATCH", ["channels", name], { body: { end: rfc3339(end) }, key, etag });
+          const { body } = await control("PATCH", ["channels", name], { body: { end: rfc3339(end) }, key, etag });
+          await checkEndHolds(name, body.end);
           return `${name} now ends at ${when(end)} UTC.`;
         },
       };
@@ -114,9 +132,7 @@ export async function end({ name }) {
       consequence: "It goes off air for every viewer in about 5 s, and cannot be opened again. Its recording stays. To pause it, put up the slate.",
       async run(key) {
         const { body } = await control("POST", ["channels", name, "end"], { key, etag });
-        if (Date.parse(body.end) < Date.parse((await getBlackouts(name)).now)) {
-          throw new Shortfall(`${name} is set to end at ${when(body.end)} UTC, which has passed. If the sites heard of that late, it ran on until they did.`);
-        }
+        await checkEndHolds(name, body.end);
         return `${name} ends at ${when(body.end)} UTC.`;
       },
     }),
@@ -134,6 +150,8 @@ export async function unbook({ name, start }) {
       consequence: `It will not start at ${spell(Date.parse(start))}.`,
       async run(key) {
         await control("DELETE", ["channels", name], { key, etag });
+        const isBack = await tagOf(name).catch((error) => (isRefusal(error, 404) ? "" : Promise.reject(error)));
+        if (isBack) throw new Shortfall(`The booking was deleted, but there is a channel ${name} again. History says why.`);
         go("");
         return `The booking of ${name} is deleted.`;
       },

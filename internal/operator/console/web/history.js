@@ -26,6 +26,13 @@ const describeBlackout = ({ outputs, from, until }) =>
 /** Words what the voters reported. @param {Blackout} blackout */
 const describeStart = ({ state, began, late }) => (began ? `began ${late ? "LATE, " : ""}at ${when(began)}` : state);
 
+/** Words how the voters went on past the end that was asked for. @param {Blackout} blackout */
+export const howItOverran = ({ until = "", asked_until: asked = "", called_off: calledOff, ended_late: late }) =>
+  calledOff ? `was called off too late, and AIRED until ${when(until)}` : `ended ${late ? "LATE, " : ""}at ${when(until)}, not at ${when(asked)}`;
+
+/** Words what the manifests have of a break that was not as asked. @param {NonNullable<import("./api.js").Cue["aired"]>} aired */
+export const howItAired = ({ from, until }) => (from ? `${until ? "AIRED" : "is ON AIR"} from ${when(from)}${until ? ` to ${when(until)}` : ""}` : "NEVER aired");
+
 /**
  * A change has all of a channel's blackouts. Only those that differ from the list before are this user's doing.
  * @param {Blackout[]} list @param {Blackout[] | undefined} before is undefined if the history does not reach back to it
@@ -54,6 +61,12 @@ function describe({ action, change = {} }, blackouts) {
       return `ad break of ${when(change.start)} ${Date.parse(change.return) > Date.parse(change.start) ? "ended early" : "called off"}`;
     case "blackout":
       return `${describeBlackout(/** @type {Blackout} */ (change))} ${describeStart(/** @type {Blackout} */ (change))}`;
+    case "blackout-overran":
+      return `${describeBlackout({ from: change.from, outputs: change.outputs, state: "" })} ${howItOverran(/** @type {Blackout} */ (change))}`;
+    case "break-differed":
+      return `ad break of ${when(change.start)} ${howItAired(change.aired)}, which is not as asked`;
+    case "end-differed":
+      return `ended ${Date.parse(change.end) > Date.parse(change.asked) ? "LATE" : "EARLY"}, at ${when(change.end)}${change.asked ? `, not at ${when(change.asked)}` : ""}`;
     case "create":
       return ["booked", ...["ladder", "start", "end"].filter((key) => change[key]).map((key) => describeKey(key, change[key]))].join(", ");
     case "change":

@@ -1,9 +1,10 @@
 // The questions about what a channel shows: ad breaks, the slate, blackouts and the input.
 // Each is held to the channel as it was when the question opened. A second try may be answered with a result that is long past,
 // so what is said of it goes by the channel as it is afterwards.
-import { control, getBlackouts, Refusal, tagOf } from "./api.js";
+import { awaitVoters, control, getBlackouts, Refusal, tagOf } from "./api.js";
 import { answer, checkField, choiceField, Shortfall, textField } from "./dialog.js";
 import { element } from "./dom.js";
+import { howItAired, howItOverran } from "./history.js";
 import { now, readLength, readSpan, spell, when } from "./time.js";
 
 /** @typedef {import("./api.js").Channel} Channel @typedef {import("./api.js").Blackout} Blackout @typedef {import("./api.js").Cue} Cue */
@@ -14,6 +15,9 @@ const USUAL_CALL_MS = 4000;
 
 /** @param {string} name @returns {Promise<Cue[]>} */
 const getCues = async (name) => (await control("GET", ["channels", name, "cues"])).body.cues;
+
+/** @param {string} name @param {number} event */
+const getCue = async (name, event) => (await getCues(name)).find((cue) => cue.event === event);
 
 /** @param {Cue} cue */
 const timesOf = (cue) => `from ${when(cue.start)} to ${when(cue.return ?? cue.end)} UTC`;
@@ -38,7 +42,9 @@ export async function fireBreak({ name }) {
           sentUnder = key;
           const lastBreak = String(Math.max(0, ...known.map(({ event }) => event)));
           const { body } = await control("POST", ["channels", name, "cues"], { body: { in: `${notice}s`, duration: `${duration}s` }, key, etag, lastBreak });
-          const time = Date.parse((await getBlackouts(name)).now);
+          const [time, listed] = [Date.parse((await getBlackouts(name)).now), await getCue(name, body.event)];
+          if (listed?.aired) throw new Shortfall(`The break ${timesOf(body)} ${howItAired(listed.aired)}.`);
+          if (listed?.return) throw new Shortfall(`The break ${timesOf(body)} was fired, but someone has ended it since.`);
           if (Date.parse(body.end) < time) throw new Shortfall(`The break ${timesOf(body)} was confirmed only after its end, and may not have aired.`);
           return `${name} has an ad break ${timesOf(body)}.${Date.parse(body.start) < time ? " It was confirmed after its start, so its marker may be late." : ""}`;
         },
@@ -59,9 +65,12 @@ export async function endBreak(name, { event, start }) {
         const { body } = await control("DELETE", ["channels", name, "cues", String(event)], { key, etag });
         const ends = body.return ?? body.end;
         const [time, isCalledOff] = [Date.parse((await getBlackouts(name)).now), Date.parse(ends) <= Date.parse(start)];
+        const isLate = body.return && time - Date.parse(ends) > USUAL_CALL_MS;
+        const isInDoubt = isLate || (isCalledOff && time > Date.parse(start));
+        const aired = (await awaitVoters(() => getCue(name, event), (cue) => !isInDoubt || !!cue?.aired))?.aired;
+        if (aired) throw new Shortfall(`The sites heard of this too late. The break on ${name} ${howItAired(aired)}.`);
         if (isCalledOff && time > Date.parse(start)) throw new Shortfall(`Calling off the break on ${name} was confirmed only after its start, so it may have AIRED.`);
         if (isCalledOff) return `The ad break on ${name} is called off.`;
-        const isLate = body.return && time - Date.parse(ends) > USUAL_CALL_MS;
         return `The ad break on ${name} ends at ${when(ends)} UTC.${isLate ? " That was confirmed late, so it may have run on." : ""}`;
       },
     }),
@@ -128,9 +137,30 @@ export async function blackOut({ name, start }, allOutputs) {
   };
 }
 
+/**
+ * Throws if the voters have gone on with a blackout that was to end, or may have, or if another has taken its place.
+ * @param {string} name @param {Blackout} blackout @param {Blackout[]} known are those that the channel had when the question opened
+ * @param {boolean} isCalledOff says that it is done only with their word
+ */
+async function checkItEnds(name, blackout, known, isCalledOff) {
+  const isSame = (/** @type {Blackout} */ b) => b.from === blackout.from && called(b) === called(blackout);
+  /** @param {Awaited<ReturnType<typeof getBlackouts>>} listing */
+  const isInDoubt = ({ blackouts, now: time, unconfirmed = false }) =>
+    isCalledOff ? unconfirmed : blackouts.some((b) => isSame(b) && b.state === "ending" && Date.parse(time) - Date.parse(b.until ?? time) > USUAL_CALL_MS);
+  const listing = await awaitVoters(() => getBlackouts(name), (reading) => !isInDoubt(reading));
+  const overrun = listing.blackouts.find((b) => isSame(b) && b.ended_late);
+  if (overrun) throw new Shortfall(`${name}: ${called(blackout)} ${howItOverran(overrun)}.`);
+  if (isInDoubt(listing)) throw new Shortfall(`${name}: the plan has this, but the sites have NOT confirmed it, so ${called(blackout)} may be on air. Try again.`);
+  const isLive = (/** @type {Blackout} */ b) => ["pending", "begun"].includes(b.state);
+  const isBack = (/** @type {Blackout} */ b) => isSame(b) && b.until === blackout.until;
+  const isNew = (/** @type {Blackout} */ b) => called(b) === called(blackout) && !known.some((was) => was.from === b.from && called(was) === called(b));
+  const other = listing.blackouts.find((b) => isLive(b) && (isNew(b) || (isBack(b) && (isCalledOff || !b.until))));
+  if (other) throw new Shortfall(`${name}: that was done, but someone has set ${called(other)} again, from ${when(other.from)} UTC.`);
+}
+
 /** @param {string} name @param {Blackout} blackout @returns {Promise<Question>} */
 export async function endBlackout(name, blackout) {
-  const etag = await tagOf(name);
+  const [etag, { blackouts: known }] = await Promise.all([tagOf(name), getBlackouts(name)]);
   return {
     title: `${name}: end ${called(blackout)}?`,
     verb: blackout.outputs ? "End the blackout" : "Take down the slate",
@@ -139,6 +169,7 @@ export async function endBlackout(name, blackout) {
       async run(key) {
         const { outputs = [], from, until = "" } = blackout;
         await control("DELETE", ["channels", name, "blackouts"], { query: { outputs: outputs.join(), from, until }, key, etag });
+        await checkItEnds(name, blackout, known, false);
         return `${name}: ${called(blackout)} is ending.`;
       },
     }),
@@ -157,7 +188,11 @@ export async function callOffBlackout(name, blackout) {
     order: () => ({
       consequence: `It will not start at ${spell(Date.parse(blackout.from))}, so viewers will get the programme.`,
       async run(key) {
+        // A first try that came to nothing must not be made good once the blackout has begun, as if it never had.
+        const [tag, { now: time }] = await Promise.all([tagOf(name), getBlackouts(name)]);
+        if (tag === etag && Date.parse(time) >= Date.parse(blackout.from)) throw new Refusal(409, `${called(blackout)} has begun, so it can only be ended`);
         await control("PATCH", ["channels", name], { body: { blackouts: keys.blackouts.toSpliced(index, 1) }, key, etag });
+        await checkItEnds(name, blackout, listed, true);
         return `${name}: ${called(blackout)} is called off.`;
       },
     }),
@@ -177,6 +212,8 @@ export async function pinInput({ name }) {
         consequence: use ? `The ${use} input stays active even if it dies, and the other fills none of its gaps.` : "The sites choose the input, and fail over by themselves.",
         async run(key) {
           await control("PATCH", ["channels", name], { body: { feed: { use: use || null } }, key, etag });
+          const pinned = (await control("GET", ["channels", name])).body.feed?.use ?? "";
+          if (pinned !== use) throw new Shortfall(`That was done, but someone has since ${pinned ? `pinned ${name} to its ${pinned} input` : `unpinned ${name}`}.`);
           return use ? `${name} is pinned to its ${use} input.` : `The sites now choose the input of ${name}.`;
         },
       };
