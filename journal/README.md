@@ -26,6 +26,7 @@ its figures are of that day too. The [manual](../README.md#manual) has today's p
 | [repair](repair.md) | A site waits 250 ms for its own copy before it fetches. Fetching at once moved 155 to 183% of the published bytes. | For differing encoders, by routes |
 | [prefetch](prefetch.md) | A store guessed that it would need a peer's bytes, and fetched them early. | Whole, by routes |
 | [routes](routes.md) | Differing bytes stream from one site to a second by rule, and ballot 0 decides. The worst lag at a site's death fell from 2.1 s to 0.9. | Its transport and the third site's write, by store-cost; finding a sick site, by lag-through-a-loss |
+| [what-aired](what-aired.md) | The leader records where stores have overrun a sooner end, so no interface reports what was only asked. Also extensions, keys after a recovery, and `--force`. | |
 | [steady-time](steady-time.md) | Nodes count time by monotonic clocks, and follow a step only on evidence. A wrong time server ends no match and deletes nothing. | |
 | [routes-by-time](routes-by-time.md) | Channels keep off routes that measured inputs, links and disks show to be slow. | |
 | [hedges-and-spares](hedges-and-spares.md) | The third site fetches while a death is still being noticed, and stores read spare copies last. `standby` stays off. | |

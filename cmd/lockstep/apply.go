@@ -21,7 +21,7 @@ type applyCmd struct {
 
 	File   string `arg:"" type:"path" help:"The changed cluster file."`
 	DryRun bool   `help:"Only check it against the running cluster."`
-	Force  bool   `help:"Let the file win where the API or another file has changed the same key."`
+	Force  bool   `help:"Let the file win in every key that it has, though the API or another file has changed it. An export wins only in its edits."`
 }
 
 func (applyCmd) Help() string {
@@ -90,7 +90,15 @@ func printSteps(applied api.Applied, dryRun bool) error {
 	if more := applied.Count - len(applied.Steps); more > 0 {
 		fmt.Printf("and %d more\n", more)
 	}
+	for _, subject := range applied.Drift {
+		fmt.Println("left as the API or another file has set it:", subject)
+	}
+	if more := applied.Drifted - len(applied.Drift); more > 0 {
+		fmt.Printf("and %d more\n", more)
+	}
 	switch {
+	case applied.Count == 0 && applied.Drifted > 0:
+		fmt.Println("Nothing was changed, and the plan differs from the file as listed.")
 	case applied.Count == 0:
 		fmt.Println("There is nothing to change.")
 	case dryRun:

@@ -32,7 +32,8 @@ func (ch *channel) findPeriod() {
 // A Period of the live MPD starts after a gap, at a slot that was made during a pause, and at a slot
 // whose setup is not that of the slot before. On one output, it also starts where that output's blackout begins or ends.
 func (ch *channel) markAt(mark outcome.Bookmark, n timeline.Slot) (outcome.Bookmark, bool) {
-	if mark.Below < ch.lowWatermark.Below {
+	// A recovery starts a Period where the archives end. A packager that it did not hear must not go on with the one before.
+	if mark.Below < ch.lowWatermark.Below || mark.PeriodStart < ch.lowWatermark.PeriodStart {
 		mark = ch.lowWatermark
 	}
 	known, setup := n, mark.Setup // every row from known to n is known and has this setup, and none starts a Period

@@ -50,3 +50,21 @@ func TestEveryBookmarkGivesAnOutputOnlyThePeriodsThatItNeeds(t *testing.T) {
 		fields.Bookmark(codec.Reader(sent.Buf), &marks[len(marks)-1])
 	}
 }
+
+func TestAPackagerThatARecoveryDidNotHearStartsTheSamePeriodAsTheOthers(t *testing.T) {
+	const first, archivedBelow, edge = 100, 110, 120
+	var starts []timeline.Slot
+	for _, own := range []timeline.Slot{first + 1, archivedBelow + 5} { // how far it had worked its Period out
+		ch := newRig(nil).channelList[0]
+		for n := timeline.Slot(first); n < edge; n++ {
+			ch.rows.Set(n, n+1, []outcome.Choice{{Value: outcome.Value{Digest: outcome.Digest{1}, Size: 1}}})
+		}
+		mark, _ := ch.markAt(outcome.Outset(first), own)
+		ch.raiseLowWatermark(outcome.Bookmark{Below: archivedBelow, PeriodStart: archivedBelow})
+		mark, _ = ch.markAt(mark, edge)
+		starts = append(starts, mark.PeriodStart)
+	}
+	if starts[0] != archivedBelow || starts[1] != archivedBelow {
+		t.Errorf("their Periods start at %v", starts)
+	}
+}

@@ -27,7 +27,6 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [judge-blames-a-restarted-store](judge-blames-a-restarted-store.md) | The judge can blame a store that was once full, and has restarted |
 | [late-cancel-is-no-incident](late-cancel-is-no-incident.md) | `status --incidents` does not list a cancel that came too late |
 | [late-cue-races-a-vote](late-cue-races-a-vote.md) | A late cue that reaches the stores as they vote can leave its break without a tag, or end it twice |
-| [late-extension-makes-half-a-change](late-extension-makes-half-a-change.md) | A call whose extension comes too late leaves its other changes in force |
 | [late-parts-in-a-new-format-are-hidden](late-parts-in-a-new-format-are-hidden.md) | HLS hides parts in a new format that come after their segment's opening gap |
 | [late-encoders-lose-the-live-window](late-encoders-lose-the-live-window.md) | Stores that start over 3.5 s before their encoders make gaps of the live window's spooled slots |
 | [drained-store-delays-archiving](drained-store-delays-archiving.md) | A match is archived a day late if its drained store has been stopped |
@@ -308,6 +307,7 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [late-copy-comes-too-late](late-copy-comes-too-late.md) | An outside encoder's late copies were refused once `retention` had passed |
 | [late-copy-confirmed-from-memory](late-copy-confirmed-from-memory.md) | An outside encoder got 200 for a late copy that was on no disk |
 | [late-end-leaves-a-gap](late-end-leaves-a-gap.md) | An end that was committed late made a low-latency match's last segment a gap |
+| [late-extension-makes-half-a-change](late-extension-makes-half-a-change.md) | A call whose extension came too late left its other changes in force |
 | [late-extension-leaves-other-changes](late-extension-leaves-other-changes.md) | A call whose extension came too late got 409, though its other changes stood |
 | [late-source-at-one-site](late-source-at-one-site.md) | A late source was all gaps if one site had it, or if its stores were replaced before the start |
 | [late-start-sent-to-next-store](late-start-sent-to-next-store.md) | A late source's first slots were gaps if its encoder posted to the store that the channel would move to |

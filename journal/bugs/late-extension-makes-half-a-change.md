@@ -1,4 +1,4 @@
-# A call whose extension comes too late is not made whole or not at all (open)
+# A call whose extension came too late was not made whole or not at all
 
 **Found by** a model, in comparing the manual's statements. A second reading found that [the new status](late-extension-leaves-other-changes.md) makes the answer true, and leaves this.
 
@@ -13,4 +13,6 @@ Either makes half a change in one run. Waiting would take A off air for want of 
 
 **Not chosen.** Committing the extension first and the rest after it, which leaves half a change after every 503. Undoing the rest, which may have aired.
 
-**Test.** `TestACallWhoseExtensionCameTooLateChangesNothing` is marked. The answer must be 502, and say that the other changes stand.
+**Fix.** A later `end` is refused together with any other change, and the 502 is gone. See [what-aired](../what-aired.md).
+
+**Tests.** `TestACallWhoseExtensionCameTooLateChangesNothing` and `TestACallThatRepeatsAnUnconfirmedExtensionChangesNothingElseUntilThatIsTaken`

@@ -2,8 +2,7 @@
 //
 // An answer is one of three. 2xx is done. 4xx is refused, and nothing has changed. 503 is unknown: the change may yet be made, and
 // is safe to repeat with the same Idempotency-Key. Every answer but 503 is as if the calls of all clients, at all members, had
-// run one at a time. The one exception is an extension that came too late. The cluster takes that back and answers 409, or 502 if
-// the call has other changes, which stand; see awaitExtensions.
+// run one at a time. The one exception is an extension that came too late. The cluster takes that back and answers 409; see awaitExtensions.
 package api
 
 import (

@@ -254,7 +254,7 @@ func TestOneOfSeveralBlackoutsOnTheSameOutputsIsEndedByItsTimes(t *testing.T) {
 		t.Fatalf("ending the second left %+v", after)
 	}
 	c.operator().expect(200, end+from+until, "")
-	after = c.expectBlackouts(draft.BlackoutPending, draft.BlackoutPending)
+	after = c.expectBlackouts(draft.BlackoutEnding, draft.BlackoutEnding)
 	if !after[0].Until.Before(rights.Until) {
 		t.Errorf("ending the first left %+v", after)
 	}

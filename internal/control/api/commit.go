@@ -79,8 +79,6 @@ type attempt struct {
 	reply  reply
 	err    error
 	took   time.Duration
-	// madeAt is the revision in which this call, or the one that it repeats, has changed the plan. It is 0 if neither has.
-	madeAt uint64
 	// extensions are the ends that stores must have taken before the reply is true.
 	extensions map[string]timeline.Slot
 	// prolonged are the channels whose voters must likewise confirm a blackout's later end.
@@ -167,6 +165,13 @@ func (c *call) awaitStores(a *attempt) error {
 // proposeAttempt reports whether the change was made. If not, and with no error, it was stale.
 func (c *call) proposeAttempt(a *attempt) (done bool, err error) {
 	defer a.release()
+	if !a.draft.Extends() { // any extension that it asks for is an earlier call's, and may yet turn out too late
+		err = c.awaitExtensions(a)
+		if err != nil {
+			return false, err
+		}
+		a.extensions = nil
+	}
 	result, err := c.propose(a.change)
 	switch outcome := state.Outcome(result.Data); {
 	case err != nil, outcome == state.Stale:
@@ -177,9 +182,6 @@ func (c *call) proposeAttempt(a *attempt) (done bool, err error) {
 		return false, fmt.Errorf("the log could not apply the change: %s", outcome)
 	}
 	a.reply.revision = result.Revision
-	if !a.reply.unchanged {
-		a.madeAt = result.Revision
-	}
 	if a.reply.tagWithRevision {
 		a.reply.etag = tagOf(result.Revision)
 	}
@@ -210,9 +212,10 @@ func (c *call) validate(s step, dryRun bool) (a attempt) {
 		if earlier := a.draft.Receipt(receipt.Key); earlier != nil {
 			a.reply, a.err = repeat(earlier, receipt)
 			a.extensions, a.prolonged = earlier.Extensions, earlier.Prolonged
-			if !a.reply.unchanged {
-				a.madeAt = earlier.Revision
-			}
+			return a
+		}
+		if c.state.Receipt(state.SpentKey(receipt.Key)) != nil {
+			a.err = failure{http.StatusConflict, "this Idempotency-Key was used before a recovery, which has lost the answer; see whether the change is made, and if not use a new key"}
 			return a
 		}
 	}
@@ -226,6 +229,9 @@ func (c *call) validate(s step, dryRun bool) (a attempt) {
 	}
 	if step := a.draft.AdminOnly(); step != "" && !c.user.Role.Includes(pki.Admin) {
 		err = failure{http.StatusForbidden, fmt.Sprintf("only an admin may %s, and %s has the role %s", step, c.user.Name, c.user.Role)}
+	}
+	if err == nil {
+		err = a.draft.CheckExtension()
 	}
 	if err == nil {
 		err = c.inquire(a.draft)

@@ -14,7 +14,6 @@ import (
 	"lockstep/internal/control/raftlog"
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/plan/config"
-	"lockstep/internal/plan/document"
 	"lockstep/internal/protocol/voterset"
 )
 
@@ -97,7 +96,7 @@ func (c *call) awaitExtensions(a *attempt) error {
 	}
 	unheard, missed := all.that(draft.Unheard), all.that(draft.Missed)
 	if len(unheard) > 0 {
-		return failure{http.StatusServiceUnavailable, fmt.Sprintf("the plan has the change, but the stores of two sites have yet to confirm the later end of %.1000s; "+
+		return failure{http.StatusServiceUnavailable, fmt.Sprintf("the plan has the later end of %.1000s, but the stores of two sites have yet to confirm it; "+
 			"unless they hear of it in time, the old end stands; the call is safe to repeat", fmt.Sprint(unheard))}
 	}
 	if len(missed) == 0 {
@@ -110,26 +109,7 @@ func (c *call) awaitExtensions(a *attempt) error {
 	first := all[missed[0]]
 	cause := fmt.Sprintf("the later end of %.1000s came too late: the stores had not heard of it, and ended %s for good at %s; add a channel with a new name",
 		fmt.Sprint(missed), missed[0], first.Channel.Start(first.EndedAt).UTC().Format(time.RFC3339))
-	if a.madeAt != 0 && !c.changedOnlyEnds(a.madeAt, missed) {
-		// A 4xx would say that nothing has changed, and a 503 that a repeat may help.
-		return failure{http.StatusBadGateway, cause + "; the call's other changes stand"}
-	}
 	return failure{http.StatusConflict, cause}
-}
-
-// changedOnlyEnds reports whether the history shows that a revision changed nothing but the ends of some channels.
-func (s *Server) changedOnlyEnds(revision uint64, channels []string) (only bool) {
-	for _, e := range s.state.History("", "", revision-1) {
-		if e.Revision != revision {
-			break
-		}
-		keys := e.Change.Keys()
-		_, hasEnd := keys["end"]
-		if only = e.Kind == document.Channel && slices.Contains(channels, e.Name) && hasEnd && len(keys) == 1; !only {
-			break
-		}
-	}
-	return only
 }
 
 // sweeps says when to ask for the end of every channel: soon after a recovery, and then ever more seldom, since stores may return late.

@@ -147,7 +147,7 @@ func TestAFileWithAnUnheardExtensionIsNotDoneWhateverElseItChanges(t *testing.T)
 	})
 }
 
-func TestACallWhoseExtensionCameTooLateGets409OnlyIfNothingOfItStands(t *testing.T) {
+func TestACallWhoseExtensionCameTooLateChangesNothing(t *testing.T) {
 	for name, test := range map[string]struct {
 		body   string
 		status int
@@ -155,9 +155,9 @@ func TestACallWhoseExtensionCameTooLateGets409OnlyIfNothingOfItStands(t *testing
 		"only the end":     {`{"news": {"end": LATER}}`, 409},
 		"an open end":      {`{"news": {"end": null}}`, 409},
 		"an unaltered key": {`{"news": {"end": LATER, "priority": 3}}`, 409},
-		"another key":      {`{"news": {"end": LATER, "priority": 7}}`, 502},
-		"another channel":  {`{"news": {"end": LATER}, "match": {"priority": 7}}`, 502},
-		"another's end":    {`{"news": {"end": LATER}, "match": {"end": LATER}}`, 502},
+		"another key":      {`{"news": {"end": LATER, "priority": 7}}`, 422},
+		"another channel":  {`{"news": {"end": LATER}, "match": {"priority": 7}}`, 422},
+		"another's end":    {`{"news": {"end": LATER}, "match": {"end": LATER}}`, 422},
 	} {
 		t.Run(name, func(t *testing.T) {
 			for _, unheardAtFirst := range []bool{false, true} {
@@ -168,18 +168,39 @@ func TestACallWhoseExtensionCameTooLateGets409OnlyIfNothingOfItStands(t *testing
 					keys := func() string { return string(c.plan().Channel("news").Keys + c.plan().Channel("match").Keys) }
 					before, decided := keys(), voterset.Ending{Decided: c.slotIn(time.Minute)}
 					body := strings.ReplaceAll(test.body, "LATER", c.in(time.Hour))
-					if unheardAtFirst {
+					if unheardAtFirst && test.status == 409 {
 						c.endsAre(voterset.Ending{})
 						c.admin().expect(503, "PATCH /v1/channels", body, "Idempotency-Key", "extra-time")
 					}
 					c.endsAre(decided, "c-store-0")
 					for _, u := range []user{c.admin(), c.admin().elsewhere()} {
 						u.expect(test.status, "PATCH /v1/channels", body, "Idempotency-Key", "extra-time")
-						if after := keys(); (after == before) != (test.status == 409) {
+						if after := keys(); after != before {
 							t.Errorf("the keys were %s, and are %s", before, after)
 						}
 					}
 				})
+			}
+		})
+	}
+}
+
+func TestACallThatRepeatsAnUnconfirmedExtensionChangesNothingElseUntilThatIsTaken(t *testing.T) {
+	for status, word := range map[int]func(*cluster) voterset.Ending{
+		503: func(*cluster) voterset.Ending { return voterset.Ending{} },
+		409: func(c *cluster) voterset.Ending { return voterset.Ending{Decided: c.slotIn(time.Minute)} },
+		200: func(*cluster) voterset.Ending { return voterset.Ending{NotBefore: config.Forever} },
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			c := newCluster(t, planText(1, ""))
+			later := c.in(time.Hour)
+			c.admin().expect(200, "PATCH /v1/channels/news", `{"end": `+c.in(time.Minute)+`}`)
+			c.endsAre(voterset.Ending{})
+			c.admin().expect(503, "PATCH /v1/channels/news", `{"end": `+later+`}`)
+			c.endsAre(word(c), "a-store-0", "b-store-0")
+			c.admin().expect(status, "PATCH /v1/channels/news", `{"priority": 7, "end": `+later+`}`)
+			if changed := c.plan().Channel("news").Keys.Keys()["priority"] != nil; changed != (status == 200) {
+				t.Errorf("the answer is %d, and the priority has changed: %t", status, changed)
 			}
 		})
 	}

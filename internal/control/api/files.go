@@ -15,6 +15,9 @@ const maxListed = 100
 type Applied struct {
 	Count int    `json:"count"`
 	Steps []Step `json:"steps"` // the first of those
+	// Drifted counts the things and keys in which the plan stays unlike the file, and Drift names the first of those.
+	Drifted int      `json:"drifted,omitempty"`
+	Drift   []string `json:"drift,omitempty"`
 }
 
 // Step is what an apply does to one thing.
@@ -49,8 +52,8 @@ func (c *call) apply() (reply, error) {
 	})
 }
 
-func listSteps(_ *draft.Draft, change *state.Change) reply {
-	applied := Applied{Steps: []Step{}}
+func listSteps(d *draft.Draft, change *state.Change) reply {
+	applied := Applied{Steps: []Step{}, Drifted: len(d.Drift()), Drift: d.Drift()[:min(len(d.Drift()), maxListed)]}
 	if change != nil {
 		applied.Count = len(change.Events)
 		for _, e := range change.Events[:min(len(change.Events), maxListed)] {

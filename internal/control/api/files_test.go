@@ -120,3 +120,26 @@ func TestAnEditedExportChangesOnlyWhatWasEdited(t *testing.T) {
 	maria.expect(200, "GET /v1/channels/popup", "")
 	maria.expect(404, "GET /v1/channels/final", "")
 }
+
+func TestAForcedFileWinsInEveryKeyThatItHasAndAnyFileSaysWhatStillDiffers(t *testing.T) {
+	text := planText(1, booking("final", ", priority: 1")+booking("replay", "")+"outputs: {cdn2: {}}\n")
+	for _, base := range []string{"", text} {
+		c := newCluster(t, text)
+		expect := func(application string, steps int, drift string) {
+			t.Helper()
+			applied := c.admin().expect(200, "POST /v1/apply", application)
+			if got := document.Of(applied.keys["drift"]); string(got) != drift || fmt.Sprint(applied.keys["count"]) != fmt.Sprint(steps) {
+				t.Errorf("the answer is %s", applied.Body)
+			}
+		}
+		expect(c.application(text, base), 0, "")
+		c.admin().expect(200, "PATCH /v1/settings", `{"outputs": {"cdn2": null}}`)
+		c.admin().expect(200, "PATCH /v1/channels/final", `{"priority": 2, "slate": true}`)
+		c.admin().expect(200, "DELETE /v1/channels/replay", "")
+		c.admin().expect(201, "PUT /v1/channels/popup", match)
+		expect(c.application(text, base), 0, `["channel final: priority","channel final: slate","channel replay","settings: outputs"]`)
+		expect(strings.Replace(c.application(text, base), "{", `{"force": true, `, 1), 2, `["channel final: slate","channel replay"]`)
+		c.expectKeys("final", `{"priority": 1, "slate": true}`)
+		c.admin().expect(200, "GET /v1/channels/popup", "")
+	}
+}

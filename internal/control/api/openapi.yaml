@@ -11,7 +11,7 @@ info:
     a change to the same thing.
 
     A later `end` is done only once the channel's stores at two sites have taken it, and is 503 until then. If they have ended
-    the channel meanwhile the plan gets the true end. The answer is then 409, or 502 if the call has other changes, which stand.
+    the channel meanwhile the plan gets the true end. The answer is then 409. So it must be the call's only change, or gets 422.
 
 
     Each call names the least role that may make it, in x-role. A change that shortens a retention or a hold, removes a channel
@@ -37,7 +37,6 @@ paths:
         "200": {description: A page, content: {application/json: {schema: {$ref: "#/components/schemas/Channels"}}}}
         <<: &failures
           4XX: {$ref: "#/components/responses/Refused"}
-          "502": {$ref: "#/components/responses/TooLate"}
           "503": {$ref: "#/components/responses/Unknown"}
     patch:
       summary: Change several channels in one commit. The body has a JSON merge patch for each, by name.
@@ -133,7 +132,7 @@ paths:
   /v1/channels/{name}/blackouts:
     parameters: [*name]
     get:
-      summary: List a channel's blackouts, and its own time as now. Each has a state (pending, begun, ended, missed or cancelled), late if it let programme through, and once the voters have fixed it, a first_segment. One that was prolonged has confirmed_until while they have yet to confirm that, and lapsed_at if they did so too late.
+      summary: List a channel's blackouts, and its own time as now. Each has a state (pending, begun, ending, ended, missed or cancelled), late if it let programme through, and once the voters have fixed it, a first_segment. One that was prolonged has confirmed_until while they have yet to confirm that, and lapsed_at if they did so too late. One that the voters have overrun has their end as until, with asked_until and perhaps ended_late, and is listed last with called_off if it has left the key. unconfirmed says that they have yet to confirm a sooner end.
       x-role: reader
       responses: *done
     post:
@@ -159,7 +158,7 @@ paths:
   /v1/channels/{name}/cues:
     parameters: [*name]
     get:
-      summary: List the ad breaks that have lately been fired on a channel.
+      summary: List the ad breaks that have lately been fired on a channel. One that has not aired as asked has aired, with from and until, or never.
       x-role: reader
       responses: *done
     post:
@@ -350,7 +349,8 @@ paths:
       summary: >
         Change what differs between a file and the one that was last applied. base is the file from which it was made.
         For a file that was made from an export, give the export's header as origin. Only what differs from that export is then changed.
-        A key that the API or another file has changed too is 409, unless force is set.
+        A key that the API or another file has changed too is 409, unless force is set. Unless the file is an export, force also restores
+        every other key that the file has, and the answer lists as drift the keys in which the plan still differs.
       x-role: operator
       parameters: *conditional
       requestBody:
@@ -410,9 +410,6 @@ components:
         Nothing has changed. 400: the request is malformed. 403: the role may not. 404: there is no such thing. 409: it collides with
         another change. 412: the ETag is stale. 413: the body is too large. 422: the plan's rules refuse it. 429: too many calls.
       content: &failure {application/json: {schema: {type: object, required: [error], properties: {error: {type: string}, members: {type: array, items: {type: string}}}}}}
-    TooLate:
-      description: A later end came too late, and the call's other changes stand. A repeat does not help.
-      content: *failure
     Unknown:
       description: No quorum answered within 5 s. A change may yet be made, and is safe to repeat.
       content: *failure

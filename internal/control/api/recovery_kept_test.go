@@ -90,7 +90,7 @@ func TestASharesReceiptsStayWithinTheirBound(t *testing.T) {
 		}
 		changes := c.plan().Changes("north-0", at)
 		for _, item := range changes.Items {
-			followed[item.Key] = len(item.Value) > 0
+			followed[item.Key] = len(item.Value) > 0 && state.IsReceipt(item)
 		}
 		maps.DeleteFunc(followed, func(_ string, has bool) bool { return !has })
 		at = changes.Revision
@@ -118,4 +118,50 @@ func TestARecoveryKeepsNoReceiptOfAChangeThatItHasLost(t *testing.T) {
 	})
 	c.recoverFrom(draft.Shares{Partial: encoders})
 	put()
+}
+
+func TestARepeatIsRefusedAfterARecoveryThatHasItsChangeAndNotItsReceipt(t *testing.T) {
+	for _, survivor := range []string{"north-0", "a-store-0"} {
+		c := newCluster(t, planText(1, ""))
+		fire := func(status int, key string) {
+			c.admin().expect(status, "POST /v1/channels/news/cues", `{"in": "10m", "duration": "30s"}`, "Idempotency-Key", key)
+			c.wait(time.Minute)
+		}
+		c.recoverFrom(c.loseLog(func() {
+			fire(201, "old")
+			for i := range 10 {
+				c.commit(&state.Change{Receipt: &state.Receipt{Key: fmt.Sprint(i), Answer: document.Of(strings.Repeat("x", state.SharedReceiptBytes/8))}})
+			}
+		}, survivor))
+		fire(409, "old")
+		fire(201, "new")
+		if cues := c.plan().Channel("news").Cues; len(cues) != 2 {
+			t.Errorf("from %s: the breaks are %v", survivor, cues)
+		}
+	}
+}
+
+func TestAFollowerHasTheSameSpentKeysAsAWholeShare(t *testing.T) {
+	c := newCluster(t, planText(1, ""))
+	put := func(share map[string]string, changes follower.Changes) map[string]string {
+		for _, item := range changes.Items {
+			if state.IsSpentKeys(item) {
+				share[item.Key] = string(item.Value)
+			}
+		}
+		return share
+	}
+	followed, at := map[string]string{}, c.plan().Revision()
+	for i := range 3000 {
+		c.commit(&state.Change{Receipt: &state.Receipt{Key: fmt.Sprint(i), Answer: document.Of(strings.Repeat("x", 3000+i/2800*30000))}})
+		if i%97 == 0 {
+			changes := c.plan().Changes("north-0", at)
+			if at = changes.Revision; !maps.Equal(put(followed, changes), put(map[string]string{}, c.plan().Changes("north-0", 0))) {
+				t.Fatalf("after %d calls they differ", i+1)
+			}
+		}
+	}
+	if len(followed) != 3 {
+		t.Errorf("it has %d blocks", len(followed))
+	}
 }

@@ -23,7 +23,8 @@ func lostChanges(t *testing.T) (c *cluster, items []follower.Item) {
 	c.admin().expect(201, "PUT /v1/channels/talk", `{"ladder": "radio"}`)
 	c.admin().expect(200, "PATCH /v1/channels/news", `{"end": `+c.in(time.Hour)+`}`)
 	behind := c.plan().Changes("b-store-0", 0).Items
-	c.admin().expect(200, "PATCH /v1/channels/news", `{"end": `+c.in(2*time.Hour)+`, "holds": [{"from": `+c.in(0)+`}]}`)
+	c.admin().expect(200, "PATCH /v1/channels/news", `{"end": `+c.in(2*time.Hour)+`}`)
+	c.admin().expect(200, "PATCH /v1/channels/news", `{"holds": [{"from": `+c.in(0)+`}]}`)
 	c.admin().expect(201, "POST /v1/channels/news/takedowns", `{"start": `+c.in(-2*time.Hour)+`, "end": `+c.in(-time.Hour)+`}`)
 	c.admin().expect(201, "PUT /v1/revocations/maria", "")
 	items = append(append(c.plan().Changes("a-store-0", 0).Items, c.plan().Changes("n-2", 0).Items...), behind...)

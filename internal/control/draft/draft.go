@@ -48,6 +48,7 @@ type Draft struct {
 	askedEnds      map[string]bool // by channel
 	askedBlackouts []string        // channels
 	file           *document.File
+	drift          []string
 
 	mayArchive []string // see archivable
 }

@@ -53,6 +53,37 @@ func (d *Draft) Extensions() map[string]timeline.Slot {
 	return ends
 }
 
+// extended returns a channel whose end a finished draft puts off, or "".
+func (d *Draft) extended() string {
+	for _, record := range d.change.Channels {
+		if e := d.edits[state.ChannelKey(record.Name)]; e != nil && e.extends() {
+			return record.Name
+		}
+	}
+	return ""
+}
+
+func (e *edit) extends() bool {
+	return e.was != nil && e.is != nil && e.is.End > e.was.End && !e.next.FormerEnd.IsZero()
+}
+
+// Extends reports whether a finished draft puts off a channel's end.
+func (d *Draft) Extends() bool { return d.extended() != "" }
+
+// CheckExtension refuses a finished draft that puts off an end and changes anything else. Stores may make nothing of the
+// extension, and the rest could not be taken back.
+func (d *Draft) CheckExtension() error {
+	name := d.extended()
+	isMore := func(e *state.Event) bool {
+		return e.Kind != document.Channel || e.Name != name || len(e.Change.Keys()) != 1
+	}
+	if name == "" || len(d.change.Events) == 1 && !isMore(d.change.Events[0]) {
+		return nil
+	}
+	return refuse(Mistake, "channel %s: a later `end` must be the only change in its call or file, since it may come too late for the stores; "+
+		"make it first, as with `lockstep channel set %s end=TIME`, and then the rest", name, name)
+}
+
 // noteFormerEnd keeps the earliest end that a store which has missed changes might go by.
 func (e *edit) noteFormerEnd() {
 	switch {

@@ -43,6 +43,8 @@ func (v versions) byKey() map[string]versions {
 // merger decides what a file does to each thing.
 type merger struct {
 	hasBase, baseIsKnown, force bool
+	// restoring says that the file wins in every key that it has of the thing in hand.
+	restoring bool
 	// isOld says that this very file has been applied before.
 	isOld bool
 	// fromExport says that the base is the plan as it was when the file was exported.
@@ -106,6 +108,7 @@ func (m merger) pick(subject string, v versions, removes bool) (value, last docu
 	// An export that has lost its first line would bring back all that it has, since every key of it looks like an edit.
 	undoes := v.wanted != "" && slices.Contains(v.replaced, v.wanted)
 	switch {
+	case m.restoring && v.wanted != "":
 	case m.hasBase && !edited && m.baseIsKnown, !m.hasBase && v.wanted == v.said:
 		return v.current, v.last, nil // the operator has not touched it, though another file may have since
 	case v.wanted == v.current, edited && v.base == v.current && !undoes:

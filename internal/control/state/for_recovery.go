@@ -21,7 +21,7 @@ const (
 // IsOnlyForRecovery reports whether an item means nothing to a running node.
 func IsOnlyForRecovery(item follower.Item) bool {
 	kind, _ := document.SplitKey(item.Key)
-	return kind == inactiveKind || kind == droppedKind || kind == receiptKind || kind == document.Ladder || item.Key == ladderNamesKey
+	return kind == inactiveKind || kind == droppedKind || kind == receiptKind || kind == spentKeysKind || kind == document.Ladder || item.Key == ladderNamesKey
 }
 
 // IsReceipt reports whether an item is one.
@@ -85,6 +85,9 @@ func (s *contents) addReceipts(values map[string]Revised[any], tags []string, af
 	keeps := func(r *Receipt) bool {
 		return len(tags) > 0 && r.Groups == nil || slices.ContainsFunc(r.Groups, func(g string) bool { return slices.Contains(tags, inactiveTag(g)) })
 	}
+	if len(tags) > 0 {
+		s.addSpentKeys(values, after)
+	}
 	all, had := s.receipts.inOrder, s.receipts.countAt(after)
 	first := s.receipts.firstShared(len(all))
 	for _, r := range all[s.receipts.firstShared(had):min(had, first)] {
@@ -138,5 +141,10 @@ func ReadKept(items []follower.Item, since uint64) (kept Kept, err error) {
 		return slices.ContainsFunc(r.Changed, func(key string) bool { return adopted[key] < r.Revision })
 	})
 	maps.DeleteFunc(kept.Ladders, func(name string, _ document.Document) bool { return !slices.Contains(kept.LadderNames.Value, name) })
+	if err != nil {
+		return kept, err
+	}
+	spent, err := spentReceipts(items, since)
+	kept.Receipts = append(spent, kept.Receipts...)
 	return kept, err
 }

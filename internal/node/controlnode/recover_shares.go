@@ -45,7 +45,7 @@ func (m *member) gatherEveryShare(ctx context.Context) (all everyShare) {
 
 func isForEncoders(item follower.Item) bool {
 	kind, _ := document.SplitKey(state.AsChannel(item).Key)
-	return kind == document.Channel || item.Key == state.TopologyKey || item.Key == state.RevokedKey || state.IsReceipt(item)
+	return kind == document.Channel || item.Key == state.TopologyKey || item.Key == state.RevokedKey || state.IsReceipt(item) || state.IsSpentKeys(item)
 }
 
 // over returns the shares that count for a state at base. One of an earlier generation is behind, or will turn up as a fork.
