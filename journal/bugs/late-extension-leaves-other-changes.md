@@ -11,4 +11,4 @@ Released clients take 502 as a final failure, and exit with 1. They repeat a 503
 
 That the rest stands is [a bug of its own](late-extension-makes-half-a-change.md).
 
-**Test.** `TestACallWhoseExtensionCameTooLateGets409OnlyIfNothingOfItStands`
+**Test.** `TestACallWhoseExtensionCameTooLateChangesNothing`
