@@ -32,10 +32,10 @@ func (ch *Channel) checkSize(now time.Time) error {
 	return nil
 }
 
-// leastBitrate is far below any that is worth watching, and above any that was meant in kbit/s.
+// leastBitrate is far below any that is worth watching, and above the usual ones in kbit/s.
 func (t *Track) leastBitrate() int64 {
 	if t.Kind == Text {
 		return 0
 	}
-	return max(8000, int64(t.Width*t.Height/20))
+	return max(1000, int64(t.Width*t.Height/50))
 }
