@@ -79,6 +79,7 @@ its figures are of that day too. The [manual](../README.md#manual) has today's p
 | [courier](courier.md) | The stand-in keeps three minutes and states what it owes. Its sites differ in ways that a decoder notices. | Its resending of a whole backlog, by replies-and-arrears |
 | [chunk-streaming](chunk-streaming.md) | Segments are uploaded while they are made. At real size median lag fell from 647 to 139 ms. | |
 | [encoder-spool](encoder-spool.md) | An encoder saves the segments that are held up, so that they outlast a restart and `keep`. | |
+| [feed-on-disk](feed-on-disk.md) | A feed's bytes are kept until they are on air, and a backlog is encoded from disk. | |
 | [ingest-adapter](ingest-adapter.md) | Every upload is rewritten into the channel's own form, so that real encoders' habits need no second path. | |
 | [ffmpeg-recipe](ffmpeg-recipe.md) | The recipe leaves a loss as a hole. ffmpeg's defaults hide one in four places. | |
 | [contribution-feed](contribution-feed.md) | Our encoder never shows ffmpeg a loss. Each unbroken piece of a feed gets its own, and a slot is complete only within one. | One ffmpeg for all streams, by choosing-streams; following a feed's look, by converting-feeds |

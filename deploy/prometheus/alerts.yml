@@ -102,6 +102,12 @@ groups:
         annotations:
           summary: '{{ $value }} channels are about to start, and {{ $labels.place }} cannot use their feeds.'
           channels: '{{ range printf "group by (channel) (lockstep_troubled_channel{trouble=%q,place=%q})" "unready" $labels.place | query | sortByLabel "channel" }}{{ .Labels.channel }} {{ end }}'
+      - alert: LockstepInputAtRisk
+        expr: max by (job, place) (lockstep_store_encoder_input_at_risk) > 0
+        for: 30s
+        labels: {severity: page}
+        annotations:
+          summary: 'An encoder at {{ $labels.place }} is losing input that is not on air, or soon will.'
       - alert: LockstepNoBackup
         expr: sum by (job, place) (lockstep_store_channels_without_backup) > 0
         for: 30s

@@ -1,4 +1,4 @@
-# An ffmpeg that has not caught up in 90 s is ended, and the slots that it owed are lost (open)
+# An ffmpeg that has not caught up in 90 s is ended, and the slots that it owed are lost
 
 **Found by** a model's review of [the fix for shorter spells](starved-ffmpeg-loses-its-backlog.md), and shown in a unit test. A lane's third backlog at once has only 15 s. Slots that another site has are safe.
 
@@ -10,4 +10,6 @@ An ffmpeg that needs over 90 s for a backlog of 20 s runs at under a quarter of 
 
 **Not built.** Saving that input on disk, and encoding it once there is time.
 
-**Test.** `TestAnFFmpegThatIsStarvedForMinutesLosesNoSlot` is marked, for the slots that the one ffmpeg owed.
+**Fix.** The input is [kept on disk](../feed-on-disk.md), and the slots that an ended ffmpeg owed are made from there.
+
+**Test.** `TestFFmpegsThatAreAllStarvedForMinutesAreFewAndLoseNoSlot` starves every ffmpeg for five minutes.

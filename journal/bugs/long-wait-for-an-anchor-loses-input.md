@@ -1,4 +1,4 @@
-# A feed that waits for an anchor loses all but its last 3 minutes or 120 MB (open)
+# A feed that waits for an anchor loses all but its last 3 minutes or 120 MB
 
 **Found by** a model's review of [the fix that keeps such a feed](unanchored-input-is-dropped.md).
 In the test, timestamps jump while the sites are apart for 200 s. Every encoder had the whole feed, and none makes its first 10 whole segments.
@@ -10,4 +10,6 @@ It was not kept, since the wait has no bound and memory has.
 
 **Not built.** A scratch file that no later process reads would need no stored format. But the transcoder does no I/O, and hands its whole backlog to its runs in one step, so it would have to read that back as each run starts.
 
-**Test.** `TestAJumpLosesNoSlotThoughTheVotersStayApartForMinutes` is marked. It fails if a slot of the last 3 minutes is lost. It does not reach the bound on size.
+**Fix.** The input is [kept on disk](../feed-on-disk.md), and is encoded from there once it has an anchor. The uploader's bound now counts from when a late segment was made.
+
+**Test.** `TestAJumpLosesNoSlotThoughTheVotersStayApartForMinutes`.

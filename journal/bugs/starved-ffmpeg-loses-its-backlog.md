@@ -12,4 +12,4 @@ An ffmpeg whose input has ended at a loss has the same 90 s, where it had 15. A 
 
 **Cost.** More ffmpegs run at once on a host that is short of processors. The slots of one that has hung stay pending for longer.
 
-**Tests.** `TestALaneWhoseFFmpegIsStarvedForAWhileLosesNoSlot`, `TestFFmpegsThatNeverCatchUpAreBoundedInNumberAndInTime`
+**Tests.** `TestALaneWhoseFFmpegIsStarvedForAWhileLosesNoSlot`, `TestFFmpegsThatAreAllStarvedForMinutesAreFewAndLoseNoSlot`

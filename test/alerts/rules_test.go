@@ -56,6 +56,7 @@ var faults = []fault{
 	{"", set("lockstep_store_feeds", `condition="working"`, one)},
 	{"EncoderDown", set("lockstep_store_channels_without_encoder", store, one)},
 	{"FeedNotReady", set("lockstep_store_feeds_unready", store, one)},
+	{"InputAtRisk", set("lockstep_store_encoder_input_at_risk", store, one)},
 	{"NoBackup", set("lockstep_store_channels_without_backup", store, one)},
 	{"FeedDiffers", set("lockstep_store_channels_feed_differs", store, one)},
 	{"OnBackup", set("lockstep_store_channels_on_backup", store, one)},

@@ -9,7 +9,6 @@ import (
 
 	"lockstep/internal/outcome"
 	"lockstep/internal/protocol/anchor"
-	"lockstep/test/openbug"
 )
 
 func TestAJumpWhileTheVotersAreApartLosesNoSlot(t *testing.T) {
@@ -107,11 +106,8 @@ func TestAnEncoderThatRestartsKeepsTheFeedThatWaitedForAnAnchor(t *testing.T) {
 	}
 	all.down[0] = false
 	all.play(5*perSlot, a)
-	whole := all.expectInStep()
-	if slices.Min(whole[13:24]) != outcome.Sites {
-		t.Errorf("slots after the second restart are lost: %v", whole)
-	}
-	if slices.Min(whole[5:11]) != outcome.Sites {
-		openbug.Expect(t, "restart-loses-an-unanchored-feed", "between the restarts").Errorf("slots between the restarts are lost: %v", whole)
+	// The second restart is a crash, which loses the piece that was open.
+	if whole := all.expectInStep(); slices.Min(slices.Concat(whole[5:11], whole[13:24])) != outcome.Sites {
+		t.Errorf("so many sites made each slot: %v", whole)
 	}
 }

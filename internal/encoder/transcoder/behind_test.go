@@ -4,8 +4,8 @@ import (
 	"slices"
 	"testing"
 
+	"lockstep/internal/media/mpegts"
 	"lockstep/internal/protocol/wire"
-	"lockstep/test/openbug"
 )
 
 func TestALaneWhoseFFmpegIsStarvedForAWhileLosesNoSlot(t *testing.T) {
@@ -13,6 +13,7 @@ func TestALaneWhoseFFmpegIsStarvedForAWhileLosesNoSlot(t *testing.T) {
 	for track := range 2 {
 		for _, starved := range []int{6, 10, 45} { // slots
 			h, last := newHeadEnd(t).withSound(func(float64) bool { return true }), from+starved+6
+			h.repeatTables()
 			h.send(from*perSlot+10, nil)
 			h.ffmpegs[track].paused = true
 			h.send((from+starved)*perSlot, nil)
@@ -29,42 +30,49 @@ func TestALaneWhoseFFmpegIsStarvedForAWhileLosesNoSlot(t *testing.T) {
 	}
 }
 
-func TestFFmpegsThatNeverCatchUpAreBoundedInNumberAndInTime(t *testing.T) {
-	h := newHeadEnd(t)
-	owed := func() (slots int64) {
-		h.uploader.State = func(_ string, all []wire.ProgressReport) {
-			for _, pending := range all[0].Pending[0] {
-				slots += pending.To - pending.From
-			}
+// repeatTables has the last that were sent come again with each frame, as the standard demands.
+func (h *headEnd) repeatTables() {
+	beside, streams := h.beside, []*mpegts.Stream{h.stream}
+	if beside != nil {
+		streams = append(streams, &mpegts.Stream{PID: 257, Type: 0x0f})
+	}
+	h.beside = func() []byte {
+		tables := new(mpegts.Muxer).AppendTables(nil, streams)
+		if beside == nil {
+			return tables
 		}
-		h.uploader.Report(h.now().Mono)
-		return slots
-	}
-	for h.frame < 100*perSlot {
-		h.send(h.frame+1, nil)
-		for _, c := range h.ffmpegs {
-			c.paused = true
-		}
-	}
-	if owed() > 4*10 {
-		t.Errorf("%d slots are owed, which is more than four ffmpegs have", owed())
-	}
-	if h.send(170*perSlot+10, nil); owed() != 1 {
-		t.Errorf("%d slots are still owed", owed())
+		return append(tables, beside()...)
 	}
 }
 
-func TestAnFFmpegThatIsStarvedForMinutesLosesNoSlot(t *testing.T) {
-	const last, owed = 75, 10
+func TestFFmpegsThatAreAllStarvedForMinutesAreFewAndLoseNoSlot(t *testing.T) {
+	t.Parallel()
+	const starved, last = 150, 190
 	h := newHeadEnd(t)
-	h.send(3*perSlot+10, nil)
-	h.ffmpegs[0].paused = true
-	h.send(70*perSlot, nil)
-	h.ffmpegs[0].paused = false
+	h.repeatTables()
+	for h.frame < starved*perSlot {
+		h.send(h.frame+1, nil)
+		h.ffmpegs = slices.DeleteFunc(h.ffmpegs, func(c *concealer) bool { return c.killed })
+		for _, c := range h.ffmpegs {
+			c.paused = true
+		}
+		if len(h.ffmpegs) > 4 {
+			t.Fatalf("%d ffmpegs run at once", len(h.ffmpegs))
+		}
+	}
+	for _, c := range h.ffmpegs {
+		c.paused = false
+	}
 	h.send(last*perSlot+5, nil)
-	if lost := last - len(h.complete(0, first)); lost > owed {
-		t.Errorf("%d slots are missing, which is more than that ffmpeg owed", lost)
-	} else if lost > 0 {
-		openbug.Expect(t, "long-starved-ffmpeg-loses-slots", "are lost").Errorf("%d slots are lost", lost)
+	if made, err := h.complete(0, first), h.wrongPicture(); len(made) != last || err != nil {
+		t.Errorf("the complete slots are %v (%v)", made, err)
+	}
+	h.uploader.State = func(_ string, all []wire.ProgressReport) {
+		if pending := all[0].Pending[0]; len(pending) != 1 || pending[0].From != first+last {
+			t.Errorf("%v are still pending", pending)
+		}
+	}
+	if h.uploader.Report(h.now().Mono); len(h.disk) > 1 { // no store says what became of the slot before the first
+		t.Errorf("%d files are left", len(h.disk))
 	}
 }

@@ -124,6 +124,7 @@ type concealer struct {
 	shown      *mpegts.Unit
 	sounded    timeline.PTS // frames of sound
 	finished   bool
+	killed     bool
 	paused     bool
 	countsFrom timeline.PTS
 	isSound    func() bool
@@ -132,7 +133,7 @@ type concealer struct {
 func (c *concealer) Write(p []byte)   { c.input.Write(p) }
 func (c *concealer) Vet(func() error) {}
 func (c *concealer) Finish()          { c.finished = true }
-func (c *concealer) Kill()            { c.finished = true }
+func (c *concealer) Kill()            { c.finished, c.killed = true, true }
 
 // zero returns the timestamp from which a filter counts.
 func (c *concealer) zero(filter string) timeline.PTS {

@@ -65,7 +65,11 @@ func (f *feed) anchorsFor(t timeline.PTS) (usable []anchor.Anchor) {
 func (f *feed) observe(u mpegts.Unit) {
 	c := &f.clock
 	c.furthest = max(c.furthest, f.sourceNow())
-	if f.isObserved() && f.follower.Picture(f.which, u.DTS, u.PTS, f.now.Mono) {
+	begins := f.isObserved() && f.follower.Picture(f.which, u.DTS, u.PTS, f.now.Mono)
+	if f.replay == nil && f.recorder.scout == nil {
+		f.recorder.notePicture(u, begins)
+	}
+	if begins {
 		if c.begun {
 			jump := mpegts.Between(c.lastDTS, u.DTS) - (f.now.Mono - c.at)
 			f.say("the feed's timestamps jumped, or its delay did; its frames are kept until the stores give it an anchor", "by", jump.Round(time.Millisecond))

@@ -20,7 +20,7 @@ func (f *feed) takeAnchors() (changed bool) {
 		f.log.Info("the feed has an anchor", "from_slot", newest.From, "offset", newest.Offset)
 	}
 	// Corrections of drift do not apply to a picture from before them, so a feed that has stopped keeps its time.
-	if len(given) == 0 || f.now.Mono-f.clock.at < f.kept.lasts() {
+	if len(given) == 0 || f.kept.waits || f.now.Mono-f.clock.at < keepFor {
 		f.setClock()
 	}
 	return true

@@ -79,8 +79,9 @@ type feed struct {
 
 	runs       []*Run
 	stalls     []stall
-	inBacklog  bool            // its events are being handled
-	defersRuns bool            // see backlog.go
+	recorder   *recorder
+	replay     *replay         // that it reads for, or nil if it is live
+	inBacklog  bool            // events that have waited for the stores are being handled
 	failures   map[lane]string // why ffmpeg last ended, unless it has made a slot since
 	early      []early
 	madeTo     timeline.Slot // one past the last of which it has made any track
@@ -93,6 +94,7 @@ type feed struct {
 func newFeed(c *common, which anchor.Input, log *slog.Logger) *feed {
 	f := &feed{common: c, which: which, log: log.With("input", which), until: config.Forever, encodingAt: c.now.Mono, saidAt: map[string]time.Duration{}}
 	f.heardOf, f.played, f.failures = map[*mpegts.Stream]*sound{}, map[*mpegts.Stream]bool{}, map[lane]string{}
+	f.recorder = &recorder{feed: f}
 	f.seams.sounds = map[*mpegts.Stream]*seam{}
 	f.demuxer = mpegts.Demuxer{
 		Provisional: true, OnProgramme: f.programme, OnUnit: f.arrive,
@@ -330,7 +332,6 @@ func (f *feed) tick() {
 		f.encodingAt = now.Mono
 	}
 	f.runs = slices.DeleteFunc(f.runs, func(r *Run) bool { return r.over })
-	f.launchDeferred()
 	for _, r := range f.runs {
 		if r.lane == picturesLane {
 			f.encodingAt = now.Mono

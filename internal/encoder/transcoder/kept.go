@@ -6,12 +6,12 @@ import (
 	"lockstep/internal/media/mpegts"
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/plan/config"
-	"lockstep/internal/protocol/anchor"
 )
 
 // The voters' decisions come after the frames that they are about: an anchor some tenths of a second after a jump, and a
 // switch over a second after the primary's last picture. So a feed that has nothing to make runs through a delay line.
 // When it is given slots, it goes through what the line holds at once, and starts its runs at a keyframe in the past.
+// What it had to let go while it had no anchor is made from the tape: see replay.go.
 
 const (
 	// keepFor covers a slow decision and a long group of pictures. It is less than MaxBehind, which a run must start within.
@@ -33,13 +33,13 @@ func (e event) size() int { return eventBytes + len(e.unit.Data) }
 type kept struct {
 	events []event
 	bytes  int
-	waits  bool // it keeps events for anchor.WaitsFor
+	waits  bool // for stores that are away; see backfill.go
 }
 
 // admit takes each event as it comes.
 func (f *feed) admit(e event) {
 	e.at = f.now.Mono
-	if len(f.kept.events) == 0 && (f.isEncoding() || f.isWanted()) {
+	if f.replay != nil || len(f.kept.events) == 0 && (f.isEncoding() || f.isWanted()) {
 		f.handle(e, true)
 		return
 	}
@@ -47,6 +47,7 @@ func (f *feed) admit(e event) {
 	f.kept.waits = f.follower.Waits(f.which, f.now.Mono) || mayBackfill
 	f.kept.push(e)
 	for f.kept.overflows() {
+		f.spill()
 		f.handle(f.kept.pop(), false)
 	}
 }
@@ -54,14 +55,7 @@ func (f *feed) admit(e event) {
 func (k *kept) push(e event) { k.events, k.bytes = append(k.events, e), k.bytes+e.size() }
 
 func (k *kept) overflows() bool {
-	return len(k.events) > 0 && (k.bytes > mostKept || k.events[len(k.events)-1].at-k.events[0].at > k.lasts())
-}
-
-func (k *kept) lasts() time.Duration {
-	if k.waits {
-		return anchor.WaitsFor
-	}
-	return keepFor
+	return len(k.events) > 0 && (k.bytes > mostKept || k.events[len(k.events)-1].at-k.events[0].at > keepFor)
 }
 
 // age returns how long ago the oldest event came, or 0 if there is none.
@@ -85,8 +79,11 @@ func (f *feed) catchUp() {
 	if len(f.kept.events) == 0 || !f.isWanted() && !backfills {
 		return
 	}
-	for len(f.kept.events) > 0 && f.now.Mono-f.kept.events[0].at > f.kept.lasts() {
+	for len(f.kept.events) > 0 && f.now.Mono-f.kept.events[0].at > keepFor {
 		f.handle(f.kept.pop(), false)
+		if f.kept.waits {
+			f.recorder.stretch.spilled = true
+		}
 	}
 	start, first := 0, config.Forever
 	for i, e := range f.kept.events {
@@ -99,14 +96,14 @@ func (f *feed) catchUp() {
 			start = i
 		}
 	}
-	if len(f.kept.events) > 0 && (f.now.Mono-f.kept.events[start].at > keepFor || f.kept.waits && !f.heard(f.video)) {
-		f.divideBacklog(start)
-	}
+	f.inBacklog = f.kept.waits
 	for i := range len(f.kept.events) {
 		f.handle(f.kept.pop(), i >= start)
 	}
-	f.kept.waits = false
+	f.kept.waits, f.inBacklog = false, false
 }
+
+func (f *feed) isKeyframe(e event) bool { return e.unit.Key && e.unit.Stream == f.video }
 
 // isWanted reports whether the feed has slots to make, now or within the lead.
 func (f *feed) isWanted() bool {

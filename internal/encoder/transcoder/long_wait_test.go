@@ -1,17 +1,17 @@
 package transcoder_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"lockstep/internal/outcome"
 	"lockstep/internal/protocol/anchor"
-	"lockstep/test/openbug"
 )
 
 func TestAJumpLosesNoSlotThoughTheVotersStayApartForMinutes(t *testing.T) {
 	t.Parallel()
-	const jump, apart, kept = 4, 100, 90 // in slots of 2 s
+	const jump, apart = 4, 110 // in slots of 2 s
 	all, a := newSites(t, asItIs), newPlayout(anchor.Primary)
 	all.play(jump*perSlot, a)
 	all.cutOff = true
@@ -20,18 +20,7 @@ func TestAJumpLosesNoSlotThoughTheVotersStayApartForMinutes(t *testing.T) {
 	all.cutOff = false
 	all.play(10*perSlot, a)
 
-	whole := all.expectInStep()
-	var lost []int
-	for slot := jump + 1; slot < len(whole)-1; slot++ {
-		switch {
-		case whole[slot] == outcome.Sites:
-		case slot <= jump+apart-kept:
-			lost = append(lost, slot)
-		default:
-			t.Errorf("%d sites made slot %d, which waited for under 3 minutes", whole[slot], slot)
-		}
-	}
-	if bug := openbug.Expect(t, "long-wait-for-an-anchor-loses-input", "are lost"); len(lost) > 0 {
-		bug.Errorf("slots %v are lost", lost)
+	if whole := all.expectInStep(); slices.Min(whole[jump+1:len(whole)-1]) != outcome.Sites {
+		t.Errorf("so many sites made each slot: %v", whole)
 	}
 }

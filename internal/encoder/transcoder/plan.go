@@ -87,7 +87,7 @@ func (f *feed) coverSlot(l lane, n timeline.Slot, key mpegts.Unit, at time.Durat
 			return r.until
 		}
 	}
-	if len(tracks) == 0 || !f.hasTurn(n) {
+	if !f.wants(tracks) || !f.hasTurn(n) {
 		return f.planEnd(n)
 	}
 	if source == nil {
@@ -100,7 +100,7 @@ func (f *feed) coverSlot(l lane, n timeline.Slot, key mpegts.Unit, at time.Durat
 	} else {
 		f.startWithPictures(r)
 	}
-	r.process = f.start(r)
+	r.process = f.launch(r)
 	f.runs, f.launchAt = append(f.runs, r), f.eventAt+launchEvery
 	return r.until
 }

@@ -62,6 +62,7 @@ type Run struct {
 	decodes  bool          // the newest leading picture is among those
 
 	gaveAt, cutAt time.Duration // when ffmpeg last gave a frame, and when its input ended
+	behind        time.Duration // how far it trails the feed
 
 	outlived bool // its time base, having been reached in it
 	yields   bool // its later slots to another, since it has fallen behind
@@ -73,6 +74,7 @@ type Run struct {
 // input is one stream as a run has read it. Frames in [from, to) have come whole, but for the holes; to counts once the run is ending.
 type input struct {
 	stream   *mpegts.Stream
+	stretch  *stretch
 	begun    bool
 	from, to time.Duration
 	shown    time.Duration // when the newest picture is
@@ -85,7 +87,7 @@ type input struct {
 type hole struct{ from, to time.Duration }
 
 func newRun(f *feed, source *mpegts.Stream, tracks []int, key mpegts.Unit, at time.Duration, from, until timeline.Slot) *Run {
-	r := &Run{feed: f, cfg: f.cfg, lane: f.laneOf(tracks[0]), input: &input{stream: source}, from: from, until: until}
+	r := &Run{feed: f, cfg: f.cfg, lane: f.laneOf(tracks[0]), input: &input{stream: source, stretch: f.recorder.stretch}, from: from, until: until}
 	r.anchor, _ = f.anchorOf(from)
 	if r.lane != picturesLane {
 		at += f.delayOfSound(at)
@@ -243,6 +245,9 @@ func (r *Run) endBefore(n timeline.Slot) {
 // cut ends the run's input here. ffmpeg still finishes the slots that came whole.
 func (r *Run) cut() {
 	if !r.ending {
+		for _, c := range r.cutters {
+			c.owe(r.cfg.Segment.Into(r.input.to)) // no tick has, if it was fed from the past
+		}
 		r.ending, r.cutAt = true, r.feed.now.Mono
 		r.doubted.release(r.write)
 		r.finishBefore()

@@ -10,6 +10,8 @@ import (
 	"testing"
 	"time"
 
+	"lockstep/internal/base/disk/disktest"
+	"lockstep/internal/encoder/tape"
 	"lockstep/internal/encoder/transcoder"
 	"lockstep/internal/encoder/uploader"
 	"lockstep/internal/media/cmaf"
@@ -24,6 +26,8 @@ type site struct {
 	sync.Mutex
 	*transcoder.Transcoder
 	cfg      *config.Channel
+	disk     disktest.Memory
+	tape     *tape.Tape
 	uploader uploader.Uploader
 	log      bytes.Buffer
 	away     bool
@@ -37,7 +41,12 @@ const primary = "udp://:5000"
 var tenures = config.Tenures{{Store: "store", To: config.Forever}}
 
 func newSite(t *testing.T, rate timeline.Ratio, offset timeline.PTS, now timeline.Instant, launch func(*site, *transcoder.Run) transcoder.Process) *site {
-	s := &site{copies: [4]map[timeline.Slot]uploader.Chunks{{}, {}, {}, {}}}
+	return newSiteOn(t, disktest.Memory{}, rate, offset, now, launch)
+}
+
+// newSiteOn returns one whose encoder finds some files.
+func newSiteOn(t *testing.T, disk disktest.Memory, rate timeline.Ratio, offset timeline.PTS, now timeline.Instant, launch func(*site, *transcoder.Run) transcoder.Process) *site {
+	s := &site{disk: disk, copies: [4]map[timeline.Slot]uploader.Chunks{{}, {}, {}, {}}}
 	s.cfg = &config.Channel{
 		Name: "feed", Epoch: time.Unix(0, 0), Segment: timeline.NewRatio(2, 1), End: config.Forever,
 		Feed: &config.Feed{Inputs: [3]string{primary, primary, primary}, Offsets: []config.FeedOffset{{Ticks: offset}}},
@@ -59,8 +68,11 @@ func newSite(t *testing.T, rate timeline.Ratio, offset timeline.PTS, now timelin
 		},
 		Failed: func(*uploader.Upload, int, string) {}, Abandoned: func(*config.Channel, int, timeline.Slot) {},
 	}
+	if s.tape, err = tape.Open(disk, func() (int64, error) { return 1 << 40, nil }); err != nil {
+		t.Fatal(err)
+	}
 	s.Transcoder = transcoder.New(transcoder.Options{
-		Out: s.uploader.Open(s.cfg), Log: slog.New(slog.NewTextHandler(&s.log, nil)), Seed: uint32(now.Mono / time.Millisecond),
+		Tape: s.tape, Out: s.uploader.Open(s.cfg), Log: slog.New(slog.NewTextHandler(&s.log, nil)), Seed: uint32(now.Mono / time.Millisecond),
 		Launch: func(r *transcoder.Run) transcoder.Process { return launch(s, r) }, IsOld: func(string) bool { return !s.hasVoter },
 	}, now)
 	s.Configure(s.cfg, time.Minute, tenures)
@@ -77,6 +89,7 @@ func (s *site) Status() transcoder.Status { return s.Transcoder.Status(anchor.Pr
 
 // deliver answers the uploads that have ended.
 func (s *site) deliver(now timeline.Instant) {
+	_ = s.tape.Work(now.Wall, nil) // its folder never fails
 	s.uploader.Tick(now.Mono)
 	ended := s.ended
 	s.ended = nil

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"lockstep/internal/base/codec"
+	"lockstep/internal/base/disk/disktest"
 	"lockstep/internal/encoder/transcoder"
 	"lockstep/internal/media/cmaf"
 	"lockstep/internal/media/mpegts"
@@ -32,6 +33,8 @@ type sites struct {
 	at      [outcome.Sites]*place
 	cutOff  bool                // the voters do not hear each other
 	down    [outcome.Sites]bool // a site's store is
+
+	answerAsks func([]wire.Pending, *wire.Reply) // may be nil
 }
 
 // place is one of the sites.
@@ -82,7 +85,11 @@ func (all *sites) now(i int) timeline.Instant {
 func (all *sites) restart(i int) {
 	p, old := all.at[i], all.at[i].site
 	p.ffmpegs = nil
-	p.site = newSite(all.t, timeline.NewRatio(25, 1), 0, all.now(i), func(_ *site, r *transcoder.Run) transcoder.Process {
+	disk := disktest.Memory{}
+	if old != nil {
+		disk = old.disk
+	}
+	p.site = newSiteOn(all.t, disk, timeline.NewRatio(25, 1), 0, all.now(i), func(_ *site, r *transcoder.Run) transcoder.Process {
 		p.ffmpegs = append(p.ffmpegs, &concealer{run: r})
 		return p.ffmpegs[len(p.ffmpegs)-1]
 	})
@@ -170,7 +177,11 @@ func (all *sites) step(i int) {
 		}
 	}
 	if p.report.Feeds != nil {
-		p.uploader.Replied("store", []wire.Reply{{Channel: all.cfg.ID(), Anchors: p.voter.Answer(scene)}})
+		reply := wire.Reply{Channel: all.cfg.ID(), Anchors: p.voter.Answer(scene)}
+		if all.answerAsks != nil {
+			all.answerAsks(p.report.Asks, &reply)
+		}
+		p.uploader.Replied("store", []wire.Reply{reply})
 	}
 }
 

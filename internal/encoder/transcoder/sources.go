@@ -29,6 +29,9 @@ func (t *Transcoder) followSources() {
 			t.feeds = append(t.feeds, before[i])
 		} else {
 			t.feeds = append(t.feeds, newFeed(&t.common, anchor.Input(i), t.log))
+			if t.unaired.recorders = append(t.unaired.recorders, t.feeds[i].recorder); before == nil {
+				t.feeds[i].recorder.recall(t.tape.Waiting(t.cfg.Name, t.cfg.Fingerprint()), anchor.Input(i))
+			}
 			if was := slices.IndexFunc(before, func(f *feed) bool { return f.reads(source) }); was >= 0 {
 				t.feeds[i].cues = slices.Clone(before[was].cues) // they are of the same programme
 			}
@@ -121,5 +124,5 @@ func (r *Run) firstUnbegun() (n timeline.Slot) {
 
 // isObserved reports whether the store is told of this feed's pictures. Of two for one input, the old one speaks until the new one can.
 func (f *feed) isObserved() bool {
-	return f.replacedBy == nil || !f.yielded && f.replacedBy.replaces == f && !f.replacedBy.clock.begun
+	return f.replay == nil && f.replacedBy == nil || f.replacedBy != nil && !f.yielded && f.replacedBy.replaces == f && !f.replacedBy.clock.begun
 }

@@ -5,7 +5,7 @@
 // Run, which gets an unbroken piece of one stream from a keyframe on, and ends where that piece does. A slot
 // is complete only if it lies wholly within one run. See journal/contribution-feed.md and journal/following-anchors.md.
 //
-// A Transcoder is a state machine. It starts no goroutine, reads no clock, does no I/O and saves nothing:
+// A Transcoder is a state machine. It starts no goroutine, reads no clock, and does no I/O:
 // its host calls it under the uploader's lock.
 package transcoder
 
@@ -15,6 +15,7 @@ import (
 	"slices"
 	"time"
 
+	"lockstep/internal/encoder/tape"
 	"lockstep/internal/encoder/uploader"
 	"lockstep/internal/media/mpegts"
 	"lockstep/internal/media/timeline"
@@ -29,6 +30,7 @@ type Options struct {
 	Site   outcome.Site
 	Out    *uploader.Channel
 	Launch func(*Run) Process
+	Tape   *tape.Tape // its host does its work
 	Log    *slog.Logger
 	Seed   uint32 // drawn anew at each start
 	// IsOld reports whether a store is of a release that has no anchors, as during an upgrade.
@@ -42,6 +44,7 @@ type Transcoder struct {
 	log      *slog.Logger
 	feeds    []*feed // by input
 	replaced []*feed // those that the plan no longer names, while they finish their slots
+	replay   *replay // the one under way, or nil
 	isOld    func(store string) bool
 	maxSkew  time.Duration
 }
@@ -50,6 +53,8 @@ type Transcoder struct {
 type common struct {
 	out         *uploader.Channel
 	launch      func(*Run) Process
+	tape        *tape.Tape
+	unaired     *unaired
 	cfg         *config.Channel
 	now         timeline.Instant // of the call under way
 	follower    *anchor.Follower
@@ -63,6 +68,7 @@ type common struct {
 // New returns a Transcoder. Call Configure next.
 func New(o Options, now timeline.Instant) *Transcoder {
 	t := &Transcoder{common: common{out: o.Out, launch: o.Launch, now: now, follower: anchor.NewFollower(o.Seed)}, site: o.Site, log: o.Log, isOld: o.IsOld}
+	t.tape, t.unaired = o.Tape, &unaired{}
 	t.resuming, t.losingSound = t.fillBeforeResuming, t.yieldLostSound
 	o.Out.Observe, o.Out.Hear, o.Out.OnAir = t.follower.Report, t.hear, t.isOnAir
 	return t
@@ -79,6 +85,10 @@ func (t *Transcoder) Configure(cfg *config.Channel, maxSkew time.Duration, tenur
 		return
 	}
 	t.cfg = cfg
+	if t.replay != nil { // the next goes by the new plan
+		t.replay.feed.abortRuns()
+		t.replay = nil
+	}
 	t.followSources()
 	for _, f := range t.all() {
 		f.followPlan()
@@ -107,7 +117,7 @@ func (t *Transcoder) Receive(at config.FeedAddress, p []byte, now timeline.Insta
 	t.now = now
 	for _, f := range t.all() {
 		if f.source.Address == at {
-			f.receive(p)
+			f.record(p)
 		}
 	}
 }
@@ -118,6 +128,7 @@ func (t *Transcoder) hear(store string, reply wire.Reply) {
 		t.follower.Assume(t.cfg, t.maxSkew, t.now)
 	}
 	t.follower.Hear(reply.Anchors, t.now.Mono)
+	t.unaired.hear(reply)
 	t.followVoters()
 }
 
@@ -170,6 +181,7 @@ func (t *Transcoder) Tick(now timeline.Instant) {
 		f.tick()
 	}
 	t.replaced = slices.DeleteFunc(t.replaced, func(f *feed) bool { return len(f.runs) == 0 })
+	t.tendTape()
 }
 
 // Active returns the input that is on air.
@@ -184,11 +196,16 @@ func (t *Transcoder) timeTeller() *feed {
 	return active
 }
 
-// Close ends the runs and the uploads.
+// Close ends the runs and the uploads. Input that is not on air stays on the tape.
 func (t *Transcoder) Close() {
+	t.lastReview(leaving)
+	if t.replay != nil {
+		t.replay.feed.abortRuns()
+	}
 	for _, f := range t.all() {
 		f.abortRuns()
 	}
+	t.out.SetUnmade(nil, nil)
 	t.out.Close()
 }
 

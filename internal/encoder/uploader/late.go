@@ -27,7 +27,7 @@ func (t *Track) setAside(gaps []wire.Pending) {
 	if len(gaps) == 0 {
 		return
 	}
-	t.recall(setOf(gaps))
+	t.recall(wire.SetOf(gaps))
 	t.parcels = slices.DeleteFunc(t.parcels, func(p *parcel) bool {
 		isLate := p.State == Complete && p.upload == nil && within(gaps, p.slot)
 		if isLate && !slices.ContainsFunc(t.late.parcels, func(other *parcel) bool { return other.slot == p.slot }) {

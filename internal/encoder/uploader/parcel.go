@@ -28,13 +28,14 @@ type Segment struct {
 // parcel is a segment that no store has taken.
 type parcel struct {
 	Segment
-	slot     timeline.Slot
-	upload   *Upload // under way
-	broken   bool    // an upload of it has ended, so the next goes whole
-	tried    bool    // an upload of all of it has failed
-	deferred bool    // overload has kept it from its first try; see overload.go
-	spooled  bool    // it has been handed to the spool
-	faults   int     // tries in a row in which a store found fault with the request
+	slot      timeline.Slot
+	keptUntil timeline.Slot // if it was made long after its time, the slot before which it is not given up
+	upload    *Upload       // under way
+	broken    bool          // an upload of it has ended, so the next goes whole
+	tried     bool          // an upload of all of it has failed
+	deferred  bool          // overload has kept it from its first try; see overload.go
+	spooled   bool          // it has been handed to the spool
+	faults    int           // tries in a row in which a store found fault with the request
 }
 
 // spurned reports whether a store will probably never take the parcel. One refusal may only mean
@@ -49,6 +50,9 @@ func (t *Track) Put(n timeline.Slot, s Segment, now time.Duration) {
 	}
 	if p := t.parcelOf(n); p.State != Complete {
 		p.Segment = s
+		if ch := t.channel; ch.classOf(n) == expiring {
+			p.keptUntil = ch.current + ch.keep()/2
+		}
 	}
 	if s.Body != nil {
 		t.pump(now)

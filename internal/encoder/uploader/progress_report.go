@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"lockstep/internal/encoder/spool"
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/plan/config"
 	"lockstep/internal/protocol/wire"
@@ -28,7 +29,7 @@ func (c *Uploader) Report(now time.Duration) {
 	progressReports := map[*store][]wire.ProgressReport{}
 	for _, ch := range c.channels {
 		s := wire.ProgressReport{Channel: ch.topic.ID, Fingerprint: ch.topic.Fingerprint, Timed: ch.timed, Now: ch.sourceNow, Input: ch.input}
-		s.Former = ch.former != nil
+		s.Former, s.Asks = ch.former != nil, ch.asks
 		s.Pending, s.Incomplete = make([][]wire.Pending, len(ch.tracks)), ch.incomplete()
 		s.Signals, s.Standby = ch.dueSignals()
 		for i, t := range ch.tracks {
@@ -93,13 +94,31 @@ func (c *Uploader) Replied(store string, all []wire.Reply) {
 			}
 			t.setAside(ofTrack(reply.Gaps, i))
 			if done := ofTrack(reply.Done, i); len(done) > 0 {
-				t.discardOnDisk(setOf(done))
+				t.discardOnDisk(wire.SetOf(done))
 				t.discard(&t.parcels, func(p *parcel) bool { return p.State != Growing && p.upload == nil && within(done, p.slot) })
 			}
 		}
 		if ch.Hear != nil {
 			ch.Hear(store, reply)
 		}
+	}
+}
+
+// SetUnmade gives, by track, the slots that the maker has input for and will make later, which are pending. It also gives those
+// of which stores are to say what became of them. Each call replaces the last.
+func (ch *Channel) SetUnmade(owed []spool.Slots, asks spool.Slots) {
+	for i, t := range ch.tracks {
+		if t.unmade = nil; i < len(owed) {
+			t.unmade = owed[i]
+		}
+	}
+	ch.asks = wire.RangesOf(asks)
+}
+
+// Greet has the site's stores hear from the encoder for a while, though it may have no channel for them.
+func (c *Uploader) Greet(now time.Duration) {
+	for _, s := range c.plan.Sites[c.site].Stores {
+		c.storeNamed(s.Name).stateUntil = now + farewell
 	}
 }
 
@@ -158,8 +177,8 @@ func (t *Track) pending() (ranges []wire.Pending) {
 			ranges = append(ranges, wire.Pending{From: p.slot, To: p.slot + 1})
 		}
 	}
-	if len(t.spooled.onlyOnDisk) > 0 {
-		all := setOf(ranges).Union(t.spooled.onlyOnDisk)
+	if len(t.spooled.onlyOnDisk) > 0 || len(t.unmade) > 0 {
+		all := wire.SetOf(ranges).Union(t.spooled.onlyOnDisk).Union(t.unmade)
 		ranges = ranges[:0]
 		for from, to := range all.Ranges() {
 			ranges = append(ranges, wire.Pending{From: from, To: to})

@@ -7,8 +7,6 @@ import (
 	"lockstep/internal/base/span"
 	"lockstep/internal/encoder/spool"
 	"lockstep/internal/media/timeline"
-	"lockstep/internal/plan/config"
-	"lockstep/internal/protocol/wire"
 )
 
 // A complete segment that a store does not take at once is also saved in the spool. After `keep` it leaves memory and is only
@@ -170,7 +168,7 @@ func (t *Track) isSaved(p *parcel) bool {
 
 // hasLapsed reports whether a parcel is to be given up: only the spool could keep it now, and does not.
 func (t *Track) hasLapsed(p *parcel) bool {
-	return t.channel.isPastKeep(p.slot) && !t.isSaved(p) || p.isFromSpool() && !t.spooled.saved.Has(p.slot)
+	return t.channel.isPastKeep(p.slot) && t.channel.current >= p.keptUntil && !t.isSaved(p) || p.isFromSpool() && !t.spooled.saved.Has(p.slot)
 }
 
 // recallOldest makes parcels of a route's oldest slots, until it has enough.
@@ -239,11 +237,4 @@ func (ch *Channel) oldestKept() timeline.Slot {
 		}
 	}
 	return oldest
-}
-
-func setOf(ranges []wire.Pending) (all spool.Slots) {
-	for _, r := range ranges {
-		all = all.Union(span.Range(r.From, min(r.To, config.Forever)))
-	}
-	return all
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"lockstep/internal/encoder/spool"
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/plan/config"
 )
@@ -21,7 +22,8 @@ type Track struct {
 	channel    *Channel
 	index      int
 	init       []byte
-	parcels    []*parcel // by slot
+	parcels    []*parcel   // by slot
+	unmade     spool.Slots // that its maker has input for, and will make later
 	late       lateCopies
 	spooled    spooled
 	routes     []*route

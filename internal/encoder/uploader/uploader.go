@@ -83,6 +83,7 @@ type Channel struct {
 	signals     []cue.Signal
 	spooledCues spooledCues
 	input       wire.InputState
+	asks        []wire.Pending
 	// backlogAt is the source's time when a slot that is no longer live last waited for a store.
 	backlogAt time.Duration
 }

@@ -70,8 +70,16 @@ func RunWith(ctx context.Context, live *config.Live, o synthetic.Options) error 
 	}
 	n.stores.Replied = func(store string, all []wire.Reply) { n.core.Replied(store, all) }
 	var stopSpool func()
-	o.Spool, stopSpool = startSpool(ctx, dataFolder(cluster.Sites[site], self), live, o.Log)
+	data := dataFolder(cluster.Sites[site], self)
+	o.Spool, stopSpool = startSpool(ctx, data, live, o.Log)
 	defer stopSpool()
+	input, inputFolder, stopTape := startTape(ctx, data, live, o.Log)
+	defer stopTape()
+	n.stores.Kept = func() wire.KeptInput {
+		kept := input.State()
+		kept.Folder = inputFolder
+		return kept
+	}
 	defer func() {
 		n.mu.Lock()
 		defer n.mu.Unlock()
@@ -84,7 +92,7 @@ func RunWith(ctx context.Context, live *config.Live, o synthetic.Options) error 
 	o.Cluster, o.Send, o.State, o.Life = cluster, n.stores.Send, n.stores.State, rand.Uint64()
 	o.HasStreams = n.stores.HasStreams
 	n.core = synthetic.New(o)
-	n.feeds = transcodernode.Feeds{Site: site, Encoder: o.Name, Lock: &n.mu, Uploader: n.core.Uploader(), Log: o.Log, IsOld: n.stores.IsOld}
+	n.feeds = transcodernode.Feeds{Site: site, Encoder: o.Name, Lock: &n.mu, Uploader: n.core.Uploader(), Tape: input, Log: o.Log, IsOld: n.stores.IsOld}
 	n.feeds.Reconfigure(ctx, cluster)
 	n.mu.Unlock()
 	live.OnChange(func(*config.Cluster) { n.reconfigure(ctx) })

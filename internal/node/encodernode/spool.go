@@ -3,6 +3,7 @@ package encodernode
 import (
 	"cmp"
 	"context"
+	"errors"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -12,6 +13,7 @@ import (
 	"lockstep/internal/base/monitor"
 	"lockstep/internal/encoder/spool"
 	"lockstep/internal/encoder/synthetic"
+	"lockstep/internal/encoder/tape"
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/plan/config"
 )
@@ -20,7 +22,8 @@ const (
 	// spoolStopsWithin bounds the last writes of an encoder that is told to stop, since a disk may hang.
 	spoolStopsWithin = 3 * time.Second
 
-	onlyInMemory = "segments that no store takes cannot be saved, and so last only for keep, and not through a restart"
+	onlyInMemory      = "segments that no store takes cannot be saved, and so last only for keep, and not through a restart"
+	inputOnlyInMemory = "input that is not on air cannot be saved, and is lost once it fills its share of memory"
 )
 
 // dataFolder returns an encoder's. Unless its file gives one, it is in the folder that systemd has made
@@ -52,10 +55,7 @@ func startSpool(ctx context.Context, data string, live *config.Live, log *slog.L
 	path := filepath.Join(data, "spool")
 	err := disk.MakeDir(path)
 	if err == nil {
-		s, err = spool.Open(disk.Dir(path), func() (int64, error) {
-			_, free, err := disk.Space(path)
-			return free, err
-		})
+		s, err = spool.Open(disk.Dir(path), freeIn(path))
 	}
 	if err != nil {
 		log.Error(onlyInMemory, "cause", err, "remedy", "give the encoder a folder with `data`")
@@ -70,6 +70,36 @@ func startSpool(ctx context.Context, data string, live *config.Live, log *slog.L
 			}
 		}
 	}
+	return s, keepWorking(ctx, work)
+}
+
+// startTape does the same for the input that is not on air. If the folder cannot be used, the tape raises an alarm once it has any.
+func startTape(ctx context.Context, data string, live *config.Live, log *slog.Logger) (t *tape.Tape, path string, stop func()) {
+	path, err := filepath.Abs(filepath.Join(data, "input"))
+	if err = errors.Join(err, disk.MakeDir(path)); err == nil {
+		t, err = tape.Open(disk.Dir(path), freeIn(path))
+	}
+	if err != nil {
+		log.Error(inputOnlyInMemory, "cause", err, "remedy", "give the encoder a folder with `data`")
+		t, _ = tape.Open(nil, nil) // with no folder it cannot fail
+	}
+	complaints := monitor.NewComplaints(log)
+	return t, path, keepWorking(ctx, func() {
+		if err := t.Work(time.Now(), live.Takedowns()); err != nil {
+			complaints.Add(inputOnlyInMemory, "folder", path, "cause", err)
+		}
+	})
+}
+
+func freeIn(path string) func() (int64, error) {
+	return func() (int64, error) {
+		_, free, err := disk.Space(path)
+		return free, err
+	}
+}
+
+// keepWorking calls work at each tick, and once more when stop is called.
+func keepWorking(ctx context.Context, work func()) (stop func()) {
 	ctx, cancel := context.WithCancel(context.WithoutCancel(ctx))
 	done := make(chan struct{})
 	go func() {
@@ -77,7 +107,7 @@ func startSpool(ctx context.Context, data string, live *config.Live, log *slog.L
 		timeline.Every(ctx, synthetic.TickEvery, work)
 		work()
 	}()
-	return s, func() {
+	return func() {
 		cancel()
 		select {
 		case <-done:

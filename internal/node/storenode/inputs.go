@@ -3,6 +3,7 @@ package storenode
 import (
 	"cmp"
 	"maps"
+	"net/http"
 	"slices"
 	"strings"
 	"sync"
@@ -18,9 +19,10 @@ const inputsLast = 5 * time.Second
 
 // EncoderStatus is what one of the site's encoders last said of itself.
 type EncoderStatus struct {
-	Name    string        `json:"name"`
-	Version string        `json:"version,omitempty"`
-	Inputs  []InputStatus `json:"inputs,omitempty"`
+	Name    string         `json:"name"`
+	Version string         `json:"version,omitempty"`
+	Inputs  []InputStatus  `json:"inputs,omitempty"`
+	Kept    wire.KeptInput `json:"kept_input,omitzero"`
 
 	heard time.Time
 }
@@ -49,9 +51,10 @@ type encoders struct {
 	last map[string]EncoderStatus
 }
 
-func (all *encoders) hear(name, version string, lineup *lineup, reports []wire.ProgressReport) {
+func (all *encoders) hear(name string, header http.Header, lineup *lineup, reports []wire.ProgressReport) {
 	const maxVersion = 64
-	said := EncoderStatus{Name: name, Version: clipped(version, maxVersion), heard: time.Now()}
+	said := EncoderStatus{Name: name, Version: clipped(header.Get(wire.VersionHeader), maxVersion), heard: time.Now()}
+	said.Kept = wire.ParseKeptInput(header.Get(wire.KeptInputHeader))
 	for _, r := range reports {
 		ch, ours := lineup.byID[r.Channel]
 		if !ours || r.Input.Detail == "" {
@@ -87,6 +90,11 @@ func sampleEncoders(m monitor.Samples, all []EncoderStatus, troubles monitor.Tro
 	feeds := map[string]float64{}
 	for _, e := range all {
 		m.Gauge("encoder_info", "1 for each of the site's encoders that reports to this store.", 1, "encoder", e.Name, "version", e.Version)
+		atRisk := 0.0
+		if e.Kept.Alarm != "" {
+			atRisk = 1
+		}
+		m.Gauge("encoder_input_at_risk", "1 if an encoder's disk has little room for input that is not on air, or has lost some.", atRisk, "encoder", e.Name)
 		for _, in := range e.Inputs {
 			if in.OnAir {
 				feeds[in.Condition]++

@@ -37,7 +37,7 @@ func (n *node) serveProgressReports(w http.ResponseWriter, r *http.Request) {
 			channels[i] = ch.Channel
 		}
 	}
-	n.encoders.hear(from.Name, r.Header.Get(wire.VersionHeader), lineup, all)
+	n.encoders.hear(from.Name, r.Header, lineup, all)
 	replies := make([]wire.Reply, 0, len(all))
 	n.watchLine(r, from.Name, len(all) > 0)
 	n.voter.current().tell(func(core *store.Store, now timeline.Instant) {
@@ -48,6 +48,7 @@ func (n *node) serveProgressReports(w http.ResponseWriter, r *http.Request) {
 			}
 			core.State(ch, store.Stated(from.Name, all[i]), now)
 			if reply, some := core.Reply(ch); some {
+				core.AnswerAsks(ch, all[i].Asks, &reply)
 				replies = append(replies, reply)
 			}
 		}

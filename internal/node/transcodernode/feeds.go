@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"lockstep/internal/encoder/input"
+	"lockstep/internal/encoder/tape"
 	"lockstep/internal/encoder/transcoder"
 	"lockstep/internal/encoder/uploader"
 	"lockstep/internal/media/timeline"
@@ -28,6 +29,7 @@ type Feeds struct {
 	Encoder  string
 	Lock     sync.Locker
 	Uploader *uploader.Uploader
+	Tape     *tape.Tape
 	Log      *slog.Logger
 	IsOld    func(store string) bool // see transcoder.Options
 
@@ -81,7 +83,7 @@ func (f *Feeds) start(ctx context.Context, cfg *config.Channel) *feed {
 	log, now := f.Log.With("channel", cfg.Name), timeline.Now()
 	out := f.Uploader.Open(cfg)
 	t := transcoder.New(transcoder.Options{
-		Site: f.Site, Out: out, Log: log, Seed: rand.Uint32(), IsOld: f.IsOld,
+		Site: f.Site, Out: out, Tape: f.Tape, Log: log, Seed: rand.Uint32(), IsOld: f.IsOld,
 		Launch: func(r *transcoder.Run) transcoder.Process { return Launch(ctx, f.Lock, r) },
 	}, now)
 	return &feed{Transcoder: t, out: out, log: log, stop: stop, receivers: map[config.FeedAddress]*receiver{}}
@@ -94,13 +96,17 @@ func (f *Feeds) Tick(now timeline.Instant) {
 	}
 	if now.Mono-f.assignedAt >= assignEvery {
 		f.assign(now)
+		if !f.Tape.State().IsZero() {
+			f.Uploader.Greet(now.Mono) // so that status names the files
+		}
 	}
 }
 
-// Close releases every input.
+// Close releases every input, and saves what has come of it that is not on air.
 func (f *Feeds) Close() {
 	for _, running := range f.running {
 		running.release()
+		running.SaveInput()
 	}
 	f.running = nil
 }

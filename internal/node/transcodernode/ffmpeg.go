@@ -21,9 +21,11 @@ import (
 )
 
 const (
-	// maxQueued is how many units may wait for ffmpeg: more than come in transcoder.LongestBehind.
+	// maxQueued is how many units may wait for ffmpeg: more than come in twice transcoder.MaxBehind.
 	maxQueued = 32768
 	maxBox    = 64 << 20
+	// hungAfter ends an ffmpeg that has had all its input and gives nothing. Its run may have been replaced, and no longer watch it.
+	hungAfter = 2 * transcoder.MaxBehind
 )
 
 // process is a transcoder.Process.
@@ -35,6 +37,7 @@ type process struct {
 	vetted func() error // waits for the checks so far, and returns the first failure
 	ended  func() error
 	end    context.CancelCauseFunc
+	hung   *time.Timer // nil until its input has ended
 }
 
 type queued struct {
@@ -82,7 +85,7 @@ func (p *process) Vet(check func() error) {
 
 func (p *process) Finish() {
 	close(p.queue)
-	time.AfterFunc(transcoder.LongestBehind, p.Kill)
+	p.hung = time.AfterFunc(hungAfter, p.Kill)
 }
 
 func (p *process) Kill() { p.end(nil) }
@@ -204,6 +207,9 @@ func (p *process) read(output int, from *bufio.Reader) error {
 func (p *process) handOver(output int, boxes []byte, last cmaf.Type, init *cmaf.Init) (err error) {
 	p.lock.Lock()
 	defer p.lock.Unlock()
+	if p.hung != nil {
+		p.hung.Reset(hungAfter)
+	}
 	if last == cmaf.Moov {
 		if *init, err = cmaf.ParseInit(boxes); err == nil {
 			p.run.Init(output, boxes, *init)

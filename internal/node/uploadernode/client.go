@@ -24,6 +24,8 @@ type Client struct {
 	Answered func(u *uploader.Upload, status int, message string)
 	// Replied is called with the lock held, for each answer to progress reports. It may be nil.
 	Replied func(store string, all []wire.Reply)
+	// Kept returns what each post tells operators of input on disk. It is called without the lock.
+	Kept func() wire.KeptInput
 
 	growing map[*uploader.Upload]chan uploader.Part // requests that wait for more parts
 	carried map[*uploader.Upload]*turn              // uploads on streams
@@ -33,7 +35,7 @@ type Client struct {
 // NewClient returns a Client that works until ctx ends. lock is the one that guards the uploader.
 func NewClient(ctx context.Context, lock sync.Locker, live *config.Live, creds *pki.Credentials) *Client {
 	return &Client{
-		ctx: ctx, lock: lock, live: live, creds: creds, run: rand.Text(),
+		ctx: ctx, lock: lock, live: live, creds: creds, run: rand.Text(), Kept: func() wire.KeptInput { return wire.KeptInput{} },
 		growing: map[*uploader.Upload]chan uploader.Part{}, carried: map[*uploader.Upload]*turn{}, pools: map[string]*pool{},
 	}
 }
@@ -45,7 +47,7 @@ func (c *Client) poolOf(store string) *pool {
 	if c.pools[store] == nil {
 		p := newPool(store, c.live, c.creds)
 		c.pools[store] = p
-		go p.keepStating(c.ctx, c.run, func(a answer, all []wire.Reply) {
+		go p.keepStating(c.ctx, c.run, func() string { return c.Kept().Header() }, func(a answer, all []wire.Reply) {
 			c.lock.Lock()
 			defer c.lock.Unlock()
 			p.isOld, p.streams.accepted = a.version == "", a.streams

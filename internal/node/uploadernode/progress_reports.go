@@ -21,7 +21,7 @@ const statePatience = 5 * time.Second
 //
 // The store takes the end of the last such connection for the encoder's death. So the one on which it
 // last answered stays open until it has answered on another.
-func (p *pool) keepStating(ctx context.Context, run string, replied func(a answer, all []wire.Reply)) {
+func (p *pool) keepStating(ctx context.Context, run string, kept func() string, replied func(a answer, all []wire.Reply)) {
 	var c, answered *conn
 	defer func() { c.hangUp(); answered.hangUp() }()
 	for {
@@ -33,7 +33,7 @@ func (p *pool) keepStating(ctx context.Context, run string, replied func(a answe
 		// They are taken only after the handshake, or the time in them would be stale.
 		select {
 		case all := <-p.progressReports:
-			taken := c != nil && c.state(run, all, replied)
+			taken := c != nil && c.state(run, kept(), all, replied)
 			if taken && c != answered {
 				answered.hangUp()
 				answered = c
@@ -59,10 +59,13 @@ func (c *conn) hangUp() {
 }
 
 // state reports whether the connection can be used again.
-func (c *conn) state(run string, all []wire.ProgressReport, replied func(a answer, all []wire.Reply)) bool {
+func (c *conn) state(run, kept string, all []wire.ProgressReport, replied func(a answer, all []wire.Reply)) bool {
 	body := wire.AppendProgressReports(nil, all)
-	post := fmt.Appendf(nil, "POST %s HTTP/1.1\r\nHost: %s\r\n%s: %s\r\n%s: %s\r\nContent-Length: %d\r\n\r\n%s",
-		wire.ProgressReportsPath, c.host, wire.VersionHeader, monitor.Version(), wire.RunHeader, run, len(body), body)
+	if kept != "" {
+		kept = wire.KeptInputHeader + ": " + kept + "\r\n"
+	}
+	post := fmt.Appendf(nil, "POST %s HTTP/1.1\r\nHost: %s\r\n%s: %s\r\n%s: %s\r\n%sContent-Length: %d\r\n\r\n%s",
+		wire.ProgressReportsPath, c.host, wire.VersionHeader, monitor.Version(), wire.RunHeader, run, kept, len(body), body)
 	if c.send(post, statePatience) != nil {
 		return false
 	}

@@ -121,6 +121,9 @@ func encodersOf(c *config.Cluster, site outcome.Site, got answers, channels []Ch
 		switch {
 		case heard[e.Name] != nil:
 			node.Version, node.Channels = heard[e.Name][0].Version, len(feeds)
+			if node.Kept = heard[e.Name][0].Kept; node.Kept.Alarm != "" {
+				node.worsen(Degraded, "input that is not on air is at risk: %s", node.Kept.Alarm)
+			}
 		case unheard[e.Name] > 0:
 			node.worsen(Down, "its stores do not hear it, and lack copies of %s", count(unheard[e.Name], "channel"))
 		case allTell && toMake[e.Name] > 0:

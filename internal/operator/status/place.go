@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"lockstep/internal/plan/config"
+	"lockstep/internal/protocol/wire"
 	"lockstep/internal/store"
 )
 
@@ -23,9 +24,10 @@ type Place struct {
 type Node struct {
 	Name string `json:"name"`
 	Health
-	Channels int    `json:"channels"` // that it votes on, lists, or has the feeds of
-	Version  string `json:"version,omitempty"`
-	Viewers  string `json:"viewers,omitempty"` // a packager's base URL
+	Channels int            `json:"channels"` // that it votes on, lists, or has the feeds of
+	Version  string         `json:"version,omitempty"`
+	Viewers  string         `json:"viewers,omitempty"`   // a packager's base URL
+	Kept     wire.KeptInput `json:"kept_input,omitzero"` // on an encoder's disk
 }
 
 func sitePlace(site config.Site, got answers, channels []Channel, control Control, at time.Time) Place {

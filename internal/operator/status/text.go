@@ -47,7 +47,7 @@ func (r Report) Text(all bool) string {
 	if left := len(r.Channels) - len(listed); left > 0 {
 		text += fmt.Sprintf("and %d more, none worse (--all lists them)\n", left)
 	}
-	return text
+	return text + r.keptInput()
 }
 
 // versions says which release the nodes run, and names those that differ from most.

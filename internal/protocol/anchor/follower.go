@@ -53,6 +53,13 @@ func (f *Follower) SetAside(input Input, now time.Duration) {
 	f.inputs[input].unread.note(f.answer == nil, now)
 }
 
+// Extend says that an input's time base began at an earlier decode time than Picture was given, and that the encoder has kept its frames since.
+func (f *Follower) Extend(input Input, first timeline.PTS) {
+	if b := &f.inputs[input].base; between(first, b.first) > 0 && between(first, b.last) < WaitsFor {
+		b.first = wrapped(first)
+	}
+}
+
 // SetFaults notes an input's.
 func (f *Follower) SetFaults(input Input, faults Faults) { f.inputs[input].faults = faults }
 

@@ -7,11 +7,12 @@ import (
 )
 
 // A new anchor needs two sites. While a voter is alone with a time base that has none, its encoder keeps the frames
-// for longer than usual, and its store does not give their slots up. The anchor then starts where the time base did.
+// on its disk, and its store does not give their slots up. The anchor then starts where the time base did.
 // An encoder whose store is away does the same by itself, and tells the store as that returns.
 
-// WaitsFor is for how long such frames are kept.
-const WaitsFor = 3 * time.Minute
+// WaitsFor is how far back an anchor can start. Timestamps wrap, and two that are over 13 hours apart cannot be put in order.
+// The encoder keeps older frames too, but only as files.
+const WaitsFor = 12 * time.Hour
 
 // noteWaiting follows judge. The wait ends when the encoder has an anchor, or the other sites have had time to give one.
 func (v *Voter) noteWaiting(i Input, s *Scene) {

@@ -4,7 +4,9 @@ import (
 	"time"
 
 	"lockstep/internal/base/codec"
+	"lockstep/internal/base/span"
 	"lockstep/internal/media/timeline"
+	"lockstep/internal/plan/config"
 	"lockstep/internal/protocol/anchor"
 	"lockstep/internal/protocol/cue"
 )
@@ -42,6 +44,8 @@ type ProgressReport struct {
 	Standby []cue.Signal
 	// Former says that the channel is now another encoder's, so that only Pending and the signals count. It needs outcome.Corrected.
 	Former bool
+	// Asks is slots that the encoder has input for, and has not made. The reply says what became of them.
+	Asks []Pending
 }
 
 // Pending is the slots [From, To).
@@ -82,18 +86,39 @@ func codeProgressReport(c *codec.Coder, s *ProgressReport) {
 	if c.Later() {
 		cue.CodeSignals(c, &s.Standby)
 	}
-	if s.Former || c.Reading() && c.More() {
+	if s.Former || s.Asks != nil || c.Reading() && c.More() {
 		codec.Bool(c, &s.Former)
+	}
+	if s.Asks != nil || c.Reading() && c.More() {
+		codeRanges(c, &s.Asks)
 	}
 	c.EndFrame(frame)
 }
 
 func codePending(c *codec.Coder, tracks *[][]Pending) {
-	codec.Slice(c, tracks, maxPendingSlotsTracks, func(c *codec.Coder, track *[]Pending) {
-		codec.Slice(c, track, MaxPending, func(c *codec.Coder, o *Pending) {
-			codec.Int(c, &o.From)
-			codec.Int(c, &o.To)
-			c.Check(0 <= o.From && o.From < o.To, "a range of owed slots")
-		})
+	codec.Slice(c, tracks, maxPendingSlotsTracks, codeRanges)
+}
+
+func codeRanges(c *codec.Coder, ranges *[]Pending) {
+	codec.Slice(c, ranges, MaxPending, func(c *codec.Coder, o *Pending) {
+		codec.Int(c, &o.From)
+		codec.Int(c, &o.To)
+		c.Check(0 <= o.From && o.From < o.To, "a range of owed slots")
 	})
+}
+
+// SetOf returns the slots of some ranges.
+func SetOf(ranges []Pending) (all span.Set[timeline.Slot]) {
+	for _, r := range ranges {
+		all = all.Union(span.Range(r.From, min(r.To, config.Forever)))
+	}
+	return all
+}
+
+// RangesOf returns the first MaxPending ranges of some slots.
+func RangesOf(slots span.Set[timeline.Slot]) (ranges []Pending) {
+	for from, to := range slots[:min(len(slots), 2*MaxPending)].Ranges() {
+		ranges = append(ranges, Pending{From: from, To: to})
+	}
+	return ranges
 }

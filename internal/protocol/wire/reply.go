@@ -19,6 +19,8 @@ type Reply struct {
 	Published []config.Format
 	// Anchors answers ProgressReport.Feeds. It is nil from a store that is not the site's voter, or is of an older release.
 	Anchors *anchor.Answer
+	// Aired and Lost answer ProgressReport.Asks, by track: the slots that need no input any more, and those that are gaps. The rest are undecided.
+	Aired, Lost [][]Pending
 }
 
 // AppendReplies appends the body of the answer to a post of progress reports.
@@ -44,16 +46,22 @@ func codeReply(c *codec.Coder, r *Reply) {
 	if c.Later() {
 		r.Voters.code(c)
 	}
-	if r.Gaps != nil || r.Published != nil || r.Anchors != nil || c.Reading() && c.More() {
+	hasFeed := r.Published != nil || r.Anchors != nil || r.Aired != nil
+	if r.Gaps != nil || hasFeed || c.Reading() && c.More() {
 		codePending(c, &r.Gaps)
 	}
-	if r.Published != nil || r.Anchors != nil || c.Reading() && c.More() {
+	if hasFeed || c.Reading() && c.More() {
 		codec.Slice(c, &r.Published, config.MaxTracks, func(c *codec.Coder, f *config.Format) {
 			codec.Bytes(c, &f.Colour)
 			codec.Int(c, &f.Aspect.Width)
 			codec.Int(c, &f.Aspect.Height)
 		})
 		codec.Optional(c, &r.Anchors, (*anchor.Answer).Code)
+	}
+	if r.Aired != nil || c.Reading() && c.More() {
+		codePending(c, &r.Aired)
+		codePending(c, &r.Lost)
+		c.Check(max(len(r.Aired), len(r.Lost)) <= config.MaxTracks, "a reply has too many tracks")
 	}
 	c.EndFrame(frame)
 }

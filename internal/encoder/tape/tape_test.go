@@ -1,0 +1,148 @@
+package tape
+
+import (
+	"bytes"
+	"os"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"lockstep/internal/base/disk"
+	"lockstep/internal/base/disk/disktest"
+	"lockstep/internal/plan/config"
+	"lockstep/internal/protocol/anchor"
+)
+
+type rig struct {
+	*Tape
+	t         *testing.T
+	path      string
+	faults    disktest.Faulty
+	files     int64 // that fit
+	now       time.Time
+	takedowns config.Takedowns
+}
+
+func newRig(t *testing.T) *rig {
+	r := &rig{t: t, path: t.TempDir(), files: 100, now: time.UnixMilli(1e12)}
+	r.faults.Folder = disk.Dir(r.path)
+	r.restart()
+	return r
+}
+
+func (r *rig) restart() {
+	var err error
+	if r.Tape, err = Open(&r.faults, func() (int64, error) { return reserve + share*r.files*leastRoom - r.used, nil }); err != nil {
+		r.t.Fatal(err)
+	}
+}
+
+func (r *rig) work() error {
+	r.now = r.now.Add(reviewEvery)
+	return r.Work(r.now, r.takedowns)
+}
+
+func labelOf(n int64) Label {
+	began := time.UnixMilli(1e12 + 2000*n).UTC()
+	return Label{
+		Channel: "match-1", Fingerprint: 7, Input: anchor.Backup, Number: n, Stretch: 1, Began: began, Ended: began.Add(time.Second),
+		From: 2 * n, To: 2*n + 2, PerSegment: 2, First: 90, Last: 180, Key: None, Lacks: 2,
+	}
+}
+
+func (r *rig) save(from, to int64) (pieces []*Piece) {
+	for n := from; n < to; n++ {
+		pieces = append(pieces, r.New([]byte{byte(n)}))
+		pieces[n-from].Save(labelOf(n))
+		_ = r.work()
+	}
+	return pieces
+}
+
+// expect checks the bytes of the pieces that wait, and that the State counts every file.
+func (r *rig) expect(want ...byte) {
+	r.t.Helper()
+	_, _ = r.work(), r.work()
+	var got []byte
+	for _, p := range r.Waiting("match-1", 7) {
+		p.Bytes()
+		_ = r.work()
+		data, _ := p.Bytes()
+		got = append(got, data...)
+	}
+	names, _ := r.faults.List()
+	if state := r.State(); !bytes.Equal(got, want) || state.Channels[0].Files != len(names) || state.Channels[0].Oldest != names[0] {
+		r.t.Fatalf("it has %v, want %v; the files are %v, and it states %+v", got, want, names, state)
+	}
+}
+
+func TestARestartFindsWhatWaitsAndStillNamesWhatWasLeft(t *testing.T) {
+	r := newRig(t)
+	pieces, left := r.save(1, 6), labelOf(2)
+	left.Left = true
+	pieces[1].Save(left)
+	pieces[2].Drop()
+	r.New([]byte{9}).Drop()
+	r.expect(1, 4, 5)
+	r.restart()
+	r.expect(1, 4, 5)
+	if got := r.State().Channels[0]; got.Files != 4 || got.Waiting != 3 || r.Waiting("match-1", 7)[0].Label() != labelOf(1) {
+		t.Errorf("it states %+v", got)
+	}
+}
+
+func TestFilesGoWhenTakenDownOrRemovedAndADamagedOneIsNotEncoded(t *testing.T) {
+	r := newRig(t)
+	pieces := r.save(1, 6)
+	r.takedowns = config.Takedowns{{Channel: "match-1", From: 2, To: 3}, {Channel: "match-2", From: 0, To: 100}}
+	if os.Remove(filepath.Join(r.path, pieces[2].file)) != nil || os.WriteFile(filepath.Join(r.path, pieces[3].file), []byte{0}, 0o600) != nil {
+		t.Fatal("cannot change the files")
+	}
+	r.expect(1, 5)
+}
+
+func TestAFullDiskRaisesAnAlarmBeforeItLosesTheOldest(t *testing.T) {
+	r := newRig(t)
+	r.files = 8
+	if r.save(1, 7); r.State().Alarm != "" {
+		t.Errorf("with room to spare, the alarm is %q", r.State().Alarm)
+	}
+	if r.save(7, 8); !strings.Contains(r.State().Alarm, "will be lost") {
+		t.Errorf("the alarm is %q", r.State().Alarm)
+	}
+	if r.save(8, 11); !strings.Contains(r.State().Alarm, "was lost") {
+		t.Errorf("the alarm is %q", r.State().Alarm)
+	}
+	r.expect(3, 4, 5, 6, 7, 8, 9, 10)
+}
+
+func TestAFailedWriteRaisesAnAlarmAndIsTriedAgain(t *testing.T) {
+	r := newRig(t)
+	r.faults.BeforeSync = func() error { return syscall.EIO }
+	if data, _ := r.save(1, 3)[0].Bytes(); len(data) != 1 || !strings.Contains(r.State().Alarm, "cannot be written") {
+		t.Errorf("the piece reads as %v, and the alarm is %q", data, r.State().Alarm)
+	}
+	r.faults.BeforeSync = nil
+	if r.expect(1, 2); r.State().Alarm != "" {
+		t.Errorf("the alarm is still %q", r.State().Alarm)
+	}
+}
+
+const stableName = "match-1,backup,20010909T014642.000Z,v1,7,1,1,1000,2,4,2,90,180,-1,2,ab,waiting.ts"
+
+func TestTheFormatIsStable(t *testing.T) {
+	if label, sum, ok := parseName(stableName); !ok || sum != 0xab || label != labelOf(1) {
+		t.Errorf("the name reads as %+v", label)
+	}
+}
+
+func FuzzName(f *testing.F) {
+	f.Add(stableName)
+	f.Fuzz(func(t *testing.T, name string) {
+		if label, sum, ok := parseName(name); ok && (label.name(sum) != name || label.From >= label.To) {
+			t.Errorf("%q reads as %+v", name, label)
+		}
+	})
+}

@@ -1,0 +1,218 @@
+package transcoder
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"lockstep/internal/encoder/tape"
+	"lockstep/internal/media/mpegts"
+	"lockstep/internal/media/timeline"
+	"lockstep/internal/plan/config"
+	"lockstep/internal/protocol/anchor"
+)
+
+// Every byte that a feed receives also goes into a piece, which is kept until its slots are made here or are on air. Nearly all
+// are forgotten within seconds and never reach the disk. unaired.go settles what becomes of the others.
+
+const (
+	// A piece ends after so long by the clock or by its pictures, or at so many bytes.
+	pieceLasts, mostInPiece = 2 * time.Second, 16 << 20
+	// pieceReaches is how far a piece's sound and reordered pictures may lie from its pictures' decode times.
+	pieceReaches = time.Second
+)
+
+// recorder cuts one feed's bytes into pieces. It outlives its feed until those are settled.
+type recorder struct {
+	feed    *feed // nil once the plan no longer names it
+	pieces  []*piece
+	stretch *stretch // the present one
+
+	open     tape.Label
+	data     []byte
+	openedAt time.Duration
+	newest   stamp           // of the pictures
+	scout    *mpegts.Demuxer // finds them while the feed reads nothing
+}
+
+type piece struct {
+	*tape.Piece
+	label    tape.Label
+	stretch  *stretch
+	closedAt time.Duration // 0 if an earlier process did that
+}
+
+// stretch is an input between two jumps of its timestamps, which one series of anchors places.
+type stretch struct {
+	id      int64
+	input   anchor.Input
+	anchors []anchor.Anchor
+	// spilled says that the feed has let go of some of it for want of an anchor, and unheard that it never read those bytes' cues.
+	spilled, unheard bool
+	owed             trackSlots // that a replay is to try
+	stuck            slots      // of those, the ones on which an ffmpeg has hung
+}
+
+// recall takes on the pieces that an earlier process has left of an input.
+func (rec *recorder) recall(found []*tape.Piece, input anchor.Input) {
+	for _, saved := range found {
+		label := saved.Label()
+		if label.Input != input {
+			continue
+		}
+		if rec.stretch == nil || rec.stretch.id != label.Stretch {
+			rec.stretch = &stretch{id: label.Stretch, input: input, spilled: true, unheard: true}
+		}
+		rec.pieces = append(rec.pieces, &piece{Piece: saved, label: label, stretch: rec.stretch})
+	}
+}
+
+// record has the feed take its next bytes, and keeps them. A jump that they show starts a piece with them.
+func (f *feed) record(p []byte) {
+	rec := f.recorder
+	if len(rec.data) == 0 {
+		rec.openPiece()
+	}
+	if f.reading {
+		rec.scout = nil
+	} else {
+		rec.scoutAhead(p)
+	}
+	f.receive(p)
+	rec.data, rec.open.Ended = append(rec.data, p...), f.now.Wall.Truncate(time.Millisecond)
+	if len(rec.data) >= mostInPiece || mpegts.Between(rec.open.First, rec.open.Last) >= pieceLasts {
+		rec.closePiece()
+	}
+}
+
+func (rec *recorder) scoutAhead(p []byte) {
+	if rec.scout == nil {
+		var video uint16
+		rec.scout = &mpegts.Demuxer{Provisional: true, OnUnit: func(u mpegts.Unit) {
+			if u.Stream.Kind == mpegts.Pictures && u.Timed {
+				if video = cmp.Or(video, u.Stream.PID); video == u.Stream.PID {
+					rec.notePicture(u, false)
+				}
+			}
+		}}
+		rec.scout.Choose(rec.feed.source.Program)
+	}
+	_, _ = rec.scout.Write(p) // it never fails
+}
+
+// notePicture takes each timed picture as it comes, and whether the follower has begun a time base with it.
+func (rec *recorder) notePicture(u mpegts.Unit, begins bool) {
+	f, isFirst := rec.feed, rec.newest.at == 0
+	jumps := rec.newest.jumpsTo(u.DTS, f.now.Mono) && rec.scout != nil || begins
+	if isFirst {
+		jumps = !rec.goesOnAt(u.DTS)
+	}
+	if jumps {
+		rec.closePiece()
+		rec.stretch = nil
+		rec.openPiece()
+	}
+	if rec.open.Last = u.DTS; rec.open.First == tape.None {
+		rec.open.First = u.DTS
+	}
+	if u.Key && rec.open.Key == tape.None {
+		rec.open.Key = u.DTS
+	}
+}
+
+// goesOnAt reports whether this process's first picture is where the time since the last that an earlier one kept would have brought it.
+func (rec *recorder) goesOnAt(dts timeline.PTS) bool {
+	for _, p := range slices.Backward(rec.pieces) {
+		if p.stretch == rec.stretch && p.label.Last != tape.None {
+			return (mpegts.Between(p.label.Last, dts) - rec.feed.now.Wall.Sub(p.label.Ended)).Abs() <= leap
+		}
+	}
+	return true
+}
+
+func (rec *recorder) openPiece() {
+	f := rec.feed
+	began := f.now.Wall.Truncate(time.Millisecond)
+	number := cmp.Or(rec.open.Number, began.UnixMilli())
+	if rec.stretch == nil {
+		rec.stretch = &stretch{id: number, input: f.which}
+	}
+	rec.openedAt, rec.open = f.now.Mono, tape.Label{
+		Channel: f.cfg.Name, Fingerprint: f.cfg.Fingerprint(), Input: f.which, Number: number, Stretch: rec.stretch.id, Began: began, Ended: began,
+		PerSegment: f.cfg.Slots(1), First: tape.None, Last: tape.None, Key: tape.None,
+	}
+}
+
+func (rec *recorder) closePiece() {
+	if len(rec.data) == 0 {
+		return
+	}
+	f := rec.feed
+	p := &piece{Piece: f.tape.New(rec.data), label: rec.open, stretch: rec.stretch, closedAt: f.now.Mono}
+	began := f.channelNow() - (f.now.Mono - rec.openedAt)
+	p.cover(f.cfg, began, began+p.label.Ended.Sub(p.label.Began))
+	p.place(f.cfg)
+	for i, track := range f.cfg.Tracks {
+		if f.reading && track.Kind == config.Audio && f.heardAt[f.sounds[i].stream] < rec.openedAt {
+			p.label.Lacks |= 1 << i
+		}
+	}
+	rec.pieces, rec.data = append(rec.pieces, p), make([]byte, 0, len(rec.data)*9/8)
+	rec.open.Number++
+}
+
+// cover gives the piece the slots of a time since the epoch.
+func (p *piece) cover(cfg *config.Channel, from, to time.Duration) {
+	p.label.From = max(cfg.Segment.Into(from-pieceReaches), 0)
+	p.label.To = max(cfg.Segment.Into(to+pieceReaches), p.label.From) + 1
+}
+
+// place gives the piece the slots of its pictures, if it has some and an anchor.
+func (p *piece) place(cfg *config.Channel) {
+	if p.label.First != tape.None && len(p.stretch.anchors) > 0 {
+		p.cover(cfg, p.timeOf(cfg, p.label.First), p.timeOf(cfg, p.label.Last))
+	}
+}
+
+// timeOf returns the time since the epoch of one of the piece's timestamps. Its stretch must have an anchor.
+func (p *piece) timeOf(cfg *config.Channel, t timeline.PTS) (at time.Duration) {
+	for _, a := range slices.Backward(p.stretch.anchors) {
+		if at = a.Place(t, cfg.Segment.Times(p.label.From)); cfg.Segment.Into(at) >= a.From {
+			break
+		}
+	}
+	return at
+}
+
+// spill notes that the feed lets go of some of its input. If that had no anchor yet, it is replayed once it has.
+func (f *feed) spill() {
+	if s := f.recorder.stretch; s != nil && !f.clock.timed {
+		s.spilled, s.unheard = true, s.unheard || !f.reading
+	}
+}
+
+// followFeed ends the open piece when that is due, and gives the present stretch the feed's anchors. It reports whether they are new.
+func (rec *recorder) followFeed() (changed bool) {
+	f, s := rec.feed, rec.stretch
+	if f.now.Mono-rec.openedAt >= pieceLasts {
+		rec.closePiece()
+	}
+	if s == nil || !f.clock.begun || rec.newest.at == 0 {
+		return false
+	}
+	if s.spilled && len(f.anchors) == 0 && f.isObserved() {
+		if i := slices.IndexFunc(rec.pieces, func(p *piece) bool { return p.stretch == s && p.label.First != tape.None }); i >= 0 {
+			f.follower.Extend(f.which, rec.pieces[i].label.First)
+		}
+	}
+	if slices.Equal(s.anchors, f.anchors) {
+		return false
+	}
+	s.anchors = f.anchors
+	for _, p := range rec.pieces {
+		if p.stretch == s {
+			p.place(f.cfg)
+		}
+	}
+	return true
+}

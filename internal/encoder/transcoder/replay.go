@@ -1,0 +1,223 @@
+package transcoder
+
+import (
+	"log/slog"
+	"math"
+	"slices"
+	"time"
+
+	"lockstep/internal/base/span"
+	"lockstep/internal/media/mpegts"
+	"lockstep/internal/media/timeline"
+	"lockstep/internal/plan/config"
+	"lockstep/internal/protocol/anchor"
+)
+
+// Slots are owed when their input came, and the live runs could not take it: it had no anchor for longer than the delay line lasts, an earlier
+// process received it, or ffmpeg fell behind. A replay makes a few of them from the tape, through a feed of its own. A channel
+// has one at a time, oldest slots first, so a backlog of any length needs the same memory. Stores wait for owed slots as for any that are pending.
+
+// replayLasts is how much one replay makes.
+const replayLasts = 10 * time.Second
+
+// replay makes the slots [from, until) of a stretch, in the tracks that lack them.
+type replay struct {
+	feed        *feed
+	stretch     *stretch
+	from, until timeline.Slot
+	wanted      trackSlots
+	pieces      []*piece // that are yet to be read
+	last        *piece   // that was
+	clock       time.Duration
+	movedAt     time.Duration // when it last read a piece
+}
+
+// reviewOwed brings a stretch's owed slots up to date. Those of the input that is not active count only where the other has made nothing.
+func (t *Transcoder) reviewOwed(rec *recorder, s *stretch, lacking *trackSlots) {
+	var possible slots
+	for _, a := range s.anchors {
+		possible = possible.Union(span.Range(a.From, a.Until))
+	}
+	if s.spilled && possible != nil && s == rec.stretch {
+		// The slot of the newest picture is the live runs'.
+		received := rec.slotsOf(s).Intersect(span.Range(0, t.cfg.Segment.Into(rec.feed.clock.reading)))
+		for i := range t.cfg.Tracks {
+			s.owed[i] = s.owed[i].Union(received)
+		}
+		s.spilled = false
+	}
+	if s.owed.union() == nil {
+		return
+	}
+	if !t.cfg.Feed.HasBackup() || t.cfg.Feed.Use != "" {
+		possible = possible.Intersect(t.turnsOf(s.input))
+	}
+	if rec.feed == nil || rec.feed.replacedBy != nil {
+		possible = nil // the plan now takes other pictures
+	}
+	possible = possible.Intersect(rec.slotsOf(s)).Minus(t.unaired.madeFrom[s.input.Other()].Minus(t.unaired.madeFrom[s.input]))
+	for i := range s.owed {
+		s.owed[i] = s.owed[i].Intersect(possible).Intersect(lacking[i])
+	}
+}
+
+// turnsOf returns the slots in which an input is the active one.
+func (t *Transcoder) turnsOf(input anchor.Input) (turns slots) {
+	for _, s := range slices.Concat(anchor.Switches{{Input: anchor.Primary}}, t.switches) {
+		if rest := span.Range(s.From, config.Forever); s.Input == input {
+			turns = turns.Union(rest)
+		} else {
+			turns = turns.Minus(rest)
+		}
+	}
+	return turns
+}
+
+// startReplay starts the next, unless the processors are needed for live slots.
+func (t *Transcoder) startReplay() {
+	if t.replay != nil || slices.ContainsFunc(t.all(), (*feed).isCatchingUp) {
+		return
+	}
+	// An input fills in for the active one only where that has had its try.
+	busy := t.making()
+	var untried [anchor.Inputs]slots
+	for rec, s := range t.unaired.stretches {
+		if untried[s.input] = untried[s.input].Union(s.owed.union()); t.awaitsAnchor(rec, s) {
+			untried[s.input] = untried[s.input].Union(rec.slotsOf(s))
+		}
+	}
+	for _, takesStuck := range []bool{false, true} {
+		for rec, s := range t.unaired.stretches {
+			ready := s.owed.union().Minus(busy.union()).Minus(untried[s.input.Other()].Minus(t.turnsOf(s.input)))
+			if !takesStuck {
+				ready = ready.Minus(s.stuck)
+			}
+			if len(ready) > 0 && t.replayFrom(rec, s, ready[0], ready[1], untried[s.input.Other()].Has(ready[0])) {
+				return
+			}
+		}
+	}
+}
+
+// replayFrom starts a replay of the first of some slots, unless the open piece has part of those. isBacked says that the other input could fill in.
+func (t *Transcoder) replayFrom(rec *recorder, s *stretch, from, until timeline.Slot, isBacked bool) (started bool) {
+	p := &replay{stretch: s, from: from, until: min(until, from+max(t.cfg.Segment.Into(replayLasts), 1)), clock: t.now.Mono, movedAt: t.now.Mono}
+	var lead leadIn
+	for _, one := range slices.Backward(rec.pieces) {
+		isOwn := one.stretch == s && one.label.From <= p.until && p.from < one.label.To
+		if lead.takes(one) || isOwn {
+			p.pieces = slices.Insert(p.pieces, 0, one)
+		}
+		if isOwn {
+			lead.begin(&one.label)
+		}
+	}
+	newest := rec.pieces[len(rec.pieces)-1]
+	if s == rec.stretch && len(rec.data) > 0 && newest.stretch == s && newest.label.To-t.cfg.Segment.Into(2*pieceReaches)-1 <= p.until {
+		return false
+	}
+	for i := range s.owed {
+		p.wanted[i] = s.owed[i].Intersect(span.Range(p.from, p.until))
+	}
+	p.feed = t.newReplayFeed(p, rec.feed.source)
+	if isBacked && t.switches.At(from) == s.input {
+		p.feed.isCovered, p.feed.backedFrom = true, 1
+	}
+	rec.feed.say("slots that could not be encoded as they came are made from the input on disk", "slot", from)
+	t.replay = p
+	return true
+}
+
+// newReplayFeed returns one whose anchors are fixed, whose turn is the replay's slots, and that tells the voters nothing.
+func (t *Transcoder) newReplayFeed(p *replay, source config.FeedSource) *feed {
+	c, input := t.common, p.stretch.input
+	c.resuming, c.losingSound, c.fill = func(*feed) {}, func(*feed, *mpegts.Stream) {}, fill{}
+	c.switches = anchor.Switches{{From: math.MinInt64, Input: input.Other()}, {From: p.from, Input: input}, {From: p.until, Input: input.Other()}}
+	answer := &anchor.Answer{Number: t.follower.Decided(), Now: t.cfg.Segment.Times(p.from)}
+	answer.Inputs[input].Selection = t.follower.Recorded(input)
+	c.follower = anchor.NewFollower(0)
+	c.follower.Hear(answer, t.now.Mono)
+
+	f := newFeed(&c, input, slog.New(slog.DiscardHandler))
+	f.replay, f.source, f.anchors, f.launchAt = p, source, p.stretch.anchors, math.MaxInt64
+	if !p.stretch.unheard {
+		f.demuxer.OnCue = nil
+	}
+	f.followPlan()
+	f.startReading()
+	return f
+}
+
+// tendReplay reads a piece at each tick, and ends the replay once its runs have.
+func (t *Transcoder) tendReplay() {
+	p := t.replay
+	if p == nil {
+		return
+	}
+	if len(p.pieces) > 0 {
+		if data, ready := p.pieces[0].Bytes(); ready {
+			p.read(data)
+			p.movedAt = t.now.Mono
+		}
+	}
+	movedAt, isOver := p.movedAt, len(p.pieces) == 0
+	for _, r := range p.feed.runs {
+		movedAt, isOver = max(movedAt, r.gaveAt), isOver && r.over
+	}
+	made := span.Range(p.from, p.until)
+	switch {
+	case isOver:
+		for i := range p.stretch.owed {
+			p.stretch.owed[i] = p.stretch.owed[i].Minus(made)
+		}
+	case t.now.Mono-movedAt > MaxBehind:
+		// A hung ffmpeg or disk cannot be told from a starved one. So these are tried again after all others, and no store waits for them.
+		p.feed.abortRuns()
+		p.stretch.stuck = p.stretch.stuck.Union(made)
+	default:
+		return
+	}
+	t.replay, t.unaired.reviewAt = nil, 0
+}
+
+// read gives the feed its next piece, at an even pace of its own time. Pieces of the stretch before start no run.
+func (p *replay) read(data []byte) {
+	const steps = 50
+	f, next := p.feed, p.pieces[0]
+	p.pieces = p.pieces[1:]
+	if p.last != nil && next.label.Number != p.last.label.Number+1 || len(data) == 0 {
+		f.now.Mono = p.clock
+		f.receive(mpegts.Hole(math.MaxInt64))
+	}
+	if p.last = next; next.stretch == p.stretch && f.launchAt == math.MaxInt64 {
+		f.launchAt = 0
+	}
+	for some := range slices.Chunk(data, len(data)/steps+1) {
+		p.clock += pieceLasts / steps
+		f.now.Mono = p.clock
+		f.receive(some)
+		// A keyframe starts no run that is further ahead than the lead.
+		if f.launchAt == 0 && f.clock.timed && f.cfg.Segment.Into(f.clock.reading) == p.from {
+			f.refill(p.from)
+		}
+	}
+	if len(p.pieces) == 0 {
+		f.cutRuns()
+	}
+}
+
+// wants reports whether a feed is to make any of some tracks. Only a replay passes some over.
+func (f *feed) wants(tracks []int) bool {
+	return slices.ContainsFunc(tracks, func(i int) bool { return f.replay == nil || f.replay.wanted[i] != nil })
+}
+
+// putOff ends a run, and leaves what it owes to a replay.
+func (r *Run) putOff() {
+	for _, c := range r.cutters {
+		for _, n := range c.pending {
+			r.input.stretch.owed[c.index] = r.input.stretch.owed[c.index].Union(span.Range(n, n+1))
+		}
+	}
+	r.feed.unaired.reviewAt = 0
+	r.abort()
+}

@@ -1,0 +1,265 @@
+package transcoder
+
+import (
+	"slices"
+	"time"
+
+	"lockstep/internal/base/span"
+	"lockstep/internal/encoder/tape"
+	"lockstep/internal/media/timeline"
+	"lockstep/internal/plan/config"
+	"lockstep/internal/protocol/wire"
+)
+
+// Invariant: a piece is forgotten only when every track of each of its slots has been made here, or is on air from elsewhere.
+// Until then it waits, on disk once that takes long. If the stores say that a slot is a gap, and nothing here can make it,
+// the piece is left on disk for an operator, with those before it that a decoder needs.
+
+// reviewEvery is how often pieces are looked at, when nothing has changed that a store must hear of at once.
+const reviewEvery = 250 * time.Millisecond
+
+type (
+	slots      = span.Set[timeline.Slot]
+	trackSlots [config.MaxTracks]slots
+)
+
+func (all *trackSlots) union() (some slots) {
+	for _, s := range all {
+		some = some.Union(s)
+	}
+	return some
+}
+
+// unaired is what a channel knows of the slots for which it has pieces.
+type unaired struct {
+	recorders []*recorder
+	settled   trackSlots // made here, or on air
+	lost      trackSlots // gaps, by the stores' word
+	madeFrom  [2]slots   // by input: those of which this site has made any track
+	reviewAt  time.Duration
+}
+
+func (u *unaired) noteMade(f *feed, track int, n timeline.Slot) {
+	u.settled[track], u.madeFrom[f.which] = u.settled[track].Union(span.Range(n, n+1)), u.madeFrom[f.which].Union(span.Range(n, n+1))
+}
+
+// hear takes a store's answer on the slots that were asked about.
+func (u *unaired) hear(reply wire.Reply) {
+	for i, ranges := range reply.Aired {
+		u.settled[i] = u.settled[i].Union(wire.SetOf(ranges))
+	}
+	for i, ranges := range reply.Lost {
+		u.lost[i] = u.lost[i].Union(wire.SetOf(ranges))
+	}
+}
+
+// tendTape keeps pieces, replays and the uploader in step with the feeds.
+func (t *Transcoder) tendTape() {
+	for _, rec := range t.unaired.recorders {
+		if rec.feed != nil && !slices.Contains(t.all(), rec.feed) {
+			rec.closePiece()
+			rec.feed, rec.stretch = nil, nil
+		}
+		if rec.feed != nil && rec.followFeed() {
+			t.unaired.reviewAt = 0
+		}
+	}
+	t.tendReplay()
+	if t.now.Mono >= t.unaired.reviewAt {
+		t.unaired.reviewAt = t.now.Mono + reviewEvery
+		t.review(goingOn)
+		t.startReplay()
+	}
+}
+
+// An occasion is why pieces are reviewed.
+type occasion int
+
+const (
+	goingOn  occasion = iota
+	stopping          // the process ends, and the next may go on with them
+	leaving           // the channel is no longer made here
+)
+
+// review saves or forgets each piece, and tells the uploader which slots are owed and which the stores are to be asked about.
+func (t *Transcoder) review(why occasion) {
+	u, current := t.unaired, t.timeTeller().current()
+	var lacking, undecided, owed, awaited trackSlots
+	making := t.making()
+	for i, track := range t.cfg.Tracks {
+		if from, until := t.cfg.Span(i); track.Kind != config.Text {
+			lacking[i] = span.Range(max(from, t.cfg.First), min(until, t.cfg.End)).Minus(u.settled[i])
+		}
+		if why == leaving { // the live slots are another encoder's now
+			lacking[i] = lacking[i].Minus(span.Range(current-t.cfg.Slots(1), config.Forever))
+		}
+	}
+	for rec, s := range u.stretches {
+		t.reviewOwed(rec, s, &lacking)
+		for i := range t.cfg.Tracks {
+			owed[i], awaited[i] = owed[i].Union(s.owed[i]), awaited[i].Union(s.owed[i].Minus(s.stuck))
+			if t.awaitsAnchor(rec, s) {
+				awaited[i] = awaited[i].Union(rec.slotsOf(s).Intersect(lacking[i]).Intersect(span.Range(0, current)))
+			}
+		}
+	}
+	var asks, kept slots
+	for i := range t.cfg.Tracks {
+		unknown := lacking[i].Minus(u.lost[i])
+		undecided[i], asks = unknown.Union(owed[i]).Union(making[i]), asks.Union(unknown.Minus(making[i]))
+	}
+	for _, rec := range u.recorders {
+		t.reviewPieces(rec, &lacking, &undecided, why)
+		kept = kept.Union(rec.slotsOf(nil))
+	}
+	u.recorders = slices.DeleteFunc(u.recorders, func(rec *recorder) bool { return rec.feed == nil && len(rec.pieces) == 0 })
+	u.forgetBut(kept.Union(span.Range(current-t.cfg.Segment.Into(2*MaxBehind), config.Forever)))
+	t.out.SetUnmade(awaited[:len(t.cfg.Tracks)], asks.Intersect(kept).Intersect(span.Range(0, current)))
+}
+
+// making returns the slots that the live runs owe.
+func (t *Transcoder) making() (all trackSlots) {
+	for _, f := range t.all() {
+		for _, r := range f.runs {
+			for _, c := range r.cutters {
+				for _, n := range c.pending {
+					all[c.index] = all[c.index].Union(span.Range(n, n+1))
+				}
+			}
+		}
+	}
+	return all
+}
+
+// stretches yields each that has a piece.
+func (u *unaired) stretches(yield func(*recorder, *stretch) bool) {
+	for _, rec := range u.recorders {
+		for i, p := range rec.pieces {
+			if (i == 0 || rec.pieces[i-1].stretch != p.stretch) && !yield(rec, p.stretch) {
+				return
+			}
+		}
+	}
+}
+
+// slotsOf returns those of a stretch's pieces, or with nil those of all.
+func (rec *recorder) slotsOf(s *stretch) (all slots) {
+	var from, to timeline.Slot
+	for _, p := range rec.pieces {
+		switch l := &p.label; {
+		case s != nil && p.stretch != s:
+		case from <= l.From && l.From <= to:
+			to = max(to, l.To)
+		default:
+			all, from, to = all.Union(span.Range(from, to)), l.From, l.To
+		}
+	}
+	return all.Union(span.Range(from, to))
+}
+
+// awaitsAnchor reports whether a stretch lacks one only because stores are away.
+func (t *Transcoder) awaitsAnchor(rec *recorder, s *stretch) bool {
+	return s == rec.stretch && s.spilled && len(s.anchors) == 0 && rec.newest.at != 0 && t.storesAreAway(s)
+}
+
+func (t *Transcoder) storesAreAway(s *stretch) bool {
+	return !t.follower.Answered() || t.follower.Waits(s.input, t.now.Mono)
+}
+
+func (u *unaired) forgetBut(kept slots) {
+	for _, sets := range [][]slots{u.settled[:], u.lost[:], u.madeFrom[:]} {
+		for i := range sets {
+			sets[i] = sets[i].Intersect(kept)
+		}
+	}
+}
+
+// reviewPieces goes from the newest to the oldest, since a piece that stays needs some of those before it.
+func (t *Transcoder) reviewPieces(rec *recorder, lacking, undecided *trackSlots, why occasion) {
+	var inUse, saved, left leadIn
+	if f := rec.feed; why == goingOn && f != nil && t.now.Mono-f.receivedAt < keepFor {
+		inUse.begin(&rec.open)
+	}
+	for i, p := range slices.Backward(rec.pieces) {
+		leadsInUse, leadsSaved, leadsLeft := inUse.takes(p), saved.takes(p), left.takes(p)
+		isOld := p.closedAt == 0 || t.now.Mono-p.closedAt > keepFor
+		isNeeded := p.touches(lacking)
+		waits := isNeeded && why != leaving && (!isOld || p.touches(undecided) || rec.mayYetMake(p))
+		if waits {
+			inUse.begin(&p.label)
+		}
+		isUrgent := why == stopping || len(p.stretch.anchors) == 0 && t.storesAreAway(p.stretch)
+		saves := waits && (isOld || isUrgent)
+		if saves {
+			saved.begin(&p.label)
+		}
+		if isNeeded && !waits {
+			left.begin(&p.label)
+		}
+		p.label.Left = p.label.Left || leadsLeft || isNeeded && !waits
+		if label := p.label; label.Left || saves || leadsSaved {
+			label.Left = label.Left && !waits && !leadsSaved
+			p.Save(label)
+		}
+		if waits || leadsInUse {
+			continue
+		}
+		if rec.pieces[i] = nil; !p.label.Left {
+			p.Drop()
+		}
+	}
+	rec.pieces = slices.DeleteFunc(rec.pieces, func(p *piece) bool { return p == nil || p.IsGone() })
+}
+
+// touches reports whether the piece has any of some slots, in a track that its input had.
+func (p *piece) touches(some *trackSlots) bool {
+	for i, s := range some {
+		if p.label.Lacks&(1<<i) == 0 && s.Overlaps(p.label.From, p.label.To) {
+			return true
+		}
+	}
+	return false
+}
+
+// mayYetMake reports whether a gap could still get a late copy from the piece, once its stretch has an anchor or its feed goes on.
+func (rec *recorder) mayYetMake(p *piece) bool {
+	if p.stretch != rec.stretch || p.label.First == tape.None {
+		return false
+	}
+	return len(p.stretch.anchors) == 0 || slices.ContainsFunc(rec.feed.stalls, func(st stall) bool { return st.from < p.label.To })
+}
+
+// leadIn picks the pieces that a decoder needs before some other: back to one with a keyframe, and one more for the tables and that keyframe's first bytes.
+type leadIn struct {
+	from, before int64 // the numbers that it may take
+	hasFound     bool
+}
+
+// mostLeadIn bounds those of a feed that has no keyframes.
+const mostLeadIn = 16
+
+func (l *leadIn) begin(of *tape.Label) { *l = leadIn{from: of.Number - mostLeadIn, before: of.Number} }
+
+// takes is given the pieces from the newest to the oldest.
+func (l *leadIn) takes(p *piece) bool {
+	if n := p.label.Number; n != l.before-1 || n < l.from {
+		return false
+	}
+	if l.before--; l.hasFound {
+		l.from = l.before
+	}
+	l.hasFound = p.label.Key != tape.None
+	return true
+}
+
+// SaveInput puts on the tape all input whose slots are unsettled. Call it before the process ends.
+func (t *Transcoder) SaveInput() { t.lastReview(stopping) }
+
+func (t *Transcoder) lastReview(why occasion) {
+	for _, rec := range t.unaired.recorders {
+		if rec.feed != nil {
+			rec.closePiece()
+		}
+	}
+	t.review(why)
+}
