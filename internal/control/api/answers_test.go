@@ -17,6 +17,15 @@ func TestTimesComeBackInRFC3339(t *testing.T) {
 	}
 }
 
+func TestNumbersAndFlagsComeBackInTheirOwnTypes(t *testing.T) {
+	c := newCluster(t, planText(1, ""))
+	c.operator().expect(201, "PUT /v1/channels/final", `{"ladder": "hd", "priority": "5", "slate": "True"}`)
+	got := strings.Join(strings.Fields(c.reader().expect(200, "GET /v1/channels/final", "").Body.String()), "")
+	if !strings.Contains(got, `"priority":5`) || !strings.Contains(got, `"slate":true`) {
+		t.Errorf("it gives %s", got)
+	}
+}
+
 func TestARemovedOutputComesBackOnlyAsItWas(t *testing.T) {
 	c := newCluster(t, planText(1, ""))
 	free := func(settings string) string { return `{"outputs": {"free": ` + settings + `}}` }

@@ -191,7 +191,7 @@ func (c *call) checkQuery(r route) error {
 func (r reply) write(w http.ResponseWriter, hideSecrets, asTyped bool) {
 	value := document.Of(r.body).Value()
 	if !asTyped {
-		respellTimes(value)
+		respell(value)
 	}
 	if hideSecrets {
 		value = document.WithText(value, config.WithoutSecrets)
