@@ -191,7 +191,7 @@ func (c *cluster) expectShare(node config.Node, got, whole *config.Cluster) {
 			c.Fatalf("%s has no first voters for %s", node.Name, ch.Name)
 		}
 		if parsed := whole.Channel(ch.Name); parsed != nil {
-			parsed.Creation = ch.Creation // which no file has
+			parsed.Creation, parsed.Assigned = ch.Creation, ch.Assigned // which no file has
 		}
 	}
 	if !reflect.DeepEqual(got.Sites, whole.Sites) || !reflect.DeepEqual(got.Regions, whole.Regions) || !reflect.DeepEqual(got.ShareOf(node.Name), whole.ShareOf(node.Name)) {

@@ -22,11 +22,11 @@ func TestACancelledMatchIsBookedAgainThoughItsFirstStoresHaveGone(t *testing.T) 
 			return map[string]draft.StoreSays{"match": {Voting: tookOver}}
 		}
 		c.operator().expect(200, "DELETE /v1/channels/match", "")
-		if !tookOver { // the first two may only be cut off, and would air it
-			c.operator().expect(409, "PUT /v1/channels/match", `{"ladder": "hd"`+start+`}`)
-			continue
-		}
 		c.operator().create("match", start)
+		// The first two may only be cut off, and must then take it for another channel.
+		if _, ch := c.planned("match"); (ch.Rebooked == 0) != tookOver {
+			t.Errorf("others took over: %t; it is rebooked %d times", tookOver, ch.Rebooked)
+		}
 		if got := c.plan().Channel("match").FirstVoters; got != (config.VoterSet{"a-store-0", "b-store-0", "c-store-1"}) {
 			t.Errorf("its voters are %v", got)
 		}

@@ -32,6 +32,9 @@ func (d *Draft) finishChannels(old, next *config.Topology) error {
 			err = d.rebookOtherTracks(e, next)
 		}
 		if err == nil && old != nil {
+			err = e.keepPushedFeeds(old, next)
+		}
+		if err == nil && old != nil {
 			err = d.avoidUnfitNodes(e, next)
 		}
 		if err != nil {

@@ -21,11 +21,15 @@ func (d *Draft) choosesVoters(e *edit) bool {
 	return e.was == nil || e.was.Fingerprint() != e.is.Fingerprint()
 }
 
-// avoidUnfitNodes assigns a new channel other nodes where its group would give it a store that is drained or unwell, or an
-// encoder that is drained. It refuses the channel if two dead stores remain.
+// avoidUnfitNodes assigns a new channel other nodes where its group would give it a store or an encoder that is drained
+// or unwell. It refuses the channel if two dead stores remain.
 func (d *Draft) avoidUnfitNodes(e *edit, nodes *config.Topology) (err error) {
 	if !d.choosesVoters(e) {
 		return nil
+	}
+	err = d.rebookOffUnfitStores(e, nodes)
+	if err != nil {
+		return err
 	}
 	c, ch := nodes.Nodes(), *e.is
 	var dead []string
@@ -70,7 +74,7 @@ func lastVoters(c *config.Cluster, e *edit) (voters config.VoterSet) {
 
 // storeInstead returns the store that should take a new channel in place of the planned one, or "".
 func storeInstead(r *load.Room, c *config.Cluster, e *edit, planned *config.Store) string {
-	if planned == nil || !planned.Drain && (c.ManualPlacement || !r.Health(planned.Name).Unfit()) {
+	if planned == nil || !planned.Drain && !isAvoided(r, c, planned.Name) {
 		return ""
 	}
 	takers := load.Takers(c, planned.Site, r.Now())
@@ -83,12 +87,17 @@ func storeInstead(r *load.Room, c *config.Cluster, e *edit, planned *config.Stor
 	return store
 }
 
-// encoderInstead leaves a dead encoder to package mend, since an encoder can be replaced at any time.
+// isAvoided reports whether new channels keep off a node for its health.
+func isAvoided(r *load.Room, c *config.Cluster, node string) bool {
+	return !c.ManualPlacement && r.Health(node).Unfit()
+}
+
+// encoderInstead is storeInstead for a site's encoder.
 func encoderInstead(r *load.Room, c *config.Cluster, ch *config.Channel, site outcome.Site) string {
 	if !ch.IsCutByCluster() {
 		return ""
 	}
-	if planned := c.Encoder(site, c.EncoderOf(site, ch)); planned == nil || !planned.Drain {
+	if planned := c.Encoder(site, c.EncoderOf(site, ch)); planned == nil || !planned.Drain && !isAvoided(r, c, planned.Name) {
 		return ""
 	}
 	var takers []string

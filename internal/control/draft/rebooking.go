@@ -4,6 +4,7 @@ import (
 	"maps"
 	"slices"
 
+	"lockstep/internal/control/load"
 	"lockstep/internal/control/state"
 	"lockstep/internal/outcome"
 	"lockstep/internal/plan/config"
@@ -44,6 +45,36 @@ func (d *Draft) rebookOtherTracks(e *edit, nodes *config.Topology) error {
 	if e.is.Rebooked == given {
 		return nil
 	}
+	return d.keepCount(e, nodes)
+}
+
+// rebookOffUnfitStores gives a cancelled booking that is made again a new fingerprint, if one of the stores that it had is unwell and
+// another could take its place. Under the old fingerprint it could come back only to those stores.
+func (d *Draft) rebookOffUnfitStores(e *edit, nodes *config.Topology) error {
+	c, removals := nodes.Nodes(), e.before().Removals
+	isSame := func(r config.Removal) bool { return r.End == 0 && r.Fingerprint == e.is.Fingerprint() }
+	i := slices.IndexFunc(removals, isSame)
+	if i < 0 || !d.topology.Gate().Writes(outcome.Corrected) {
+		return nil
+	}
+	leaves := false
+	d.Loads.Look(d.now, func(r *load.Room) {
+		for site, store := range removals[i].Stores {
+			isWell := func(other string) bool { return r.Health(other).Well() }
+			leaves = leaves || isAvoided(r, c, store) && slices.ContainsFunc(load.Takers(c, outcome.Site(site), d.now), isWell)
+		}
+	})
+	if !leaves {
+		return nil
+	}
+	for slices.ContainsFunc(removals, isSame) {
+		e.is.Rebooked++
+	}
+	return d.keepCount(e, nodes)
+}
+
+// keepCount writes a count that has gone up into the channel's keys.
+func (d *Draft) keepCount(e *edit, nodes *config.Topology) error {
 	keys := e.next.Keys.Keys()
 	keys[rebookedKey] = e.is.Rebooked
 	e.next.Keys = document.Of(keys)

@@ -20,9 +20,9 @@ type schedule struct {
 }
 
 // step is a change of a node's demand. It has whole numbers, so that a booking which is cancelled leaves nothing behind.
-type step struct{ at, microcores, disk int64 }
+type step struct{ at, microcores, disk, microsegments int64 }
 
-const microcores = 1e6
+const micro = 1e6
 
 // Book replaces a channel's bookings. With none, the channel is forgotten.
 func (c *Calendar) Book(channel string, bookings []Booking) {
@@ -49,9 +49,9 @@ func (c *Calendar) Book(channel string, bookings []Booking) {
 func (c *Calendar) Booked(channel string) []Booking { return c.channels[channel] }
 
 func (s *schedule) add(b Booking, sign int64) {
-	cores := int64(math.Round(b.Cores * microcores))
-	s.change(step{b.From, sign * cores, sign * b.Disk})
-	s.change(step{b.To, -sign * cores, -sign * b.Disk})
+	cores, segments := int64(math.Round(b.Cores*micro)), int64(math.Round(b.Segments*micro))
+	s.change(step{b.From, sign * cores, sign * b.Disk, sign * segments})
+	s.change(step{b.To, -sign * cores, -sign * b.Disk, -sign * segments})
 }
 
 func (s *schedule) change(by step) {
@@ -61,6 +61,7 @@ func (s *schedule) change(by step) {
 	}
 	s.steps[i].microcores += by.microcores
 	s.steps[i].disk += by.disk
+	s.steps[i].microsegments += by.microsegments
 	if s.steps[i] == (step{at: by.at}) {
 		s.steps = slices.Delete(s.steps, i, i+1)
 	}
@@ -72,11 +73,11 @@ func (c *Calendar) Peak(node string, during Period) (peak Demand) {
 	if s == nil {
 		return peak
 	}
-	var cores, disk int64
+	var cores, disk, segments int64
 	for i := 0; i+1 < len(s.steps) && s.steps[i].at < during.To; i++ {
-		cores, disk = cores+s.steps[i].microcores, disk+s.steps[i].disk
+		cores, disk, segments = cores+s.steps[i].microcores, disk+s.steps[i].disk, segments+s.steps[i].microsegments
 		if s.steps[i+1].at > during.From {
-			peak = Demand{max(peak.Cores, float64(cores)/microcores), max(peak.Disk, disk)}
+			peak = Demand{max(peak.Cores, float64(cores)/micro), max(peak.Disk, disk), max(peak.Segments, float64(segments)/micro)}
 		}
 	}
 	return peak

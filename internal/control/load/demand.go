@@ -13,10 +13,14 @@ import (
 type Demand struct {
 	Cores float64
 	Disk  int64 // bytes
+	// Segments is how many a second pass through a store's one lock, which more cores do not widen.
+	Segments float64
 }
 
 // Plus returns the sum.
-func (d Demand) Plus(more Demand) Demand { return Demand{d.Cores + more.Cores, d.Disk + more.Disk} }
+func (d Demand) Plus(more Demand) Demand {
+	return Demand{d.Cores + more.Cores, d.Disk + more.Disk, d.Segments + more.Segments}
+}
 
 // What one core does in a second on the machines of docs/performance.md. These only estimate a channel's cost before it is on air.
 // A node that turns out to use more says so in its reports.
@@ -30,7 +34,7 @@ const (
 // StoreDemand returns what a channel takes of its store at one site, from slot n until its next change.
 func StoreDemand(c *config.Cluster, ch *config.Channel, n timeline.Slot) Demand {
 	segments, bytes, _ := rates(ch, n)
-	return Demand{segments/storeUploads + bytes/storeBytes, int64(bytes * c.KeptFor(ch).Seconds())}
+	return Demand{segments/storeUploads + bytes/storeBytes, int64(bytes * c.KeptFor(ch).Seconds()), segments}
 }
 
 // EncoderDemand is StoreDemand for its encoder.

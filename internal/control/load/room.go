@@ -20,6 +20,9 @@ const (
 	// MostBooked is the share of its cores up to which a store is given new channels. One that uses over half is late after a pause
 	// or with a site down, and it may have to take on part of a failed neighbour's channels.
 	MostBooked = 1.0 / 3
+	// storeCeiling is the segments a second at which a store stops, however many cores it has; see journal/store-ceiling.md.
+	// It takes new channels up to half of that, and a failed neighbour's up to MostBusy.
+	storeCeiling = 11_000
 	// memberCores is what a control member's store needs for the log, for each thousand channels of the cluster.
 	memberCores = 0.08
 	// A node's processor time goes up and down with what else its host does. So it counts only where it passes
@@ -88,17 +91,17 @@ func (r *Room) Expected(node string, during Period) Demand {
 // Admits is Fits for a new booking, which must leave a store enough to spare for faults.
 func (r *Room) Admits(node string, during Period, more Demand) error {
 	if r.Nodes != nil && r.Nodes.Store(node) != nil {
-		return r.fitsWithin(MostBooked, node, during, more)
+		return r.fitsWithin(MostBooked, storeCeiling/2, node, during, more)
 	}
 	return r.Fits(node, during, more)
 }
 
 // Fits returns why a node has no room for one more demand during a period, or nil. One that has not reported is taken to have room.
 func (r *Room) Fits(node string, during Period, more Demand) error {
-	return r.fitsWithin(MostBusy, node, during, more)
+	return r.fitsWithin(MostBusy, MostBusy*storeCeiling, node, during, more)
 }
 
-func (r *Room) fitsWithin(share float64, node string, during Period, more Demand) error {
+func (r *Room) fitsWithin(share, segments float64, node string, during Period, more Demand) error {
 	h := r.Health(node)
 	if !h.Heard {
 		return nil
@@ -107,6 +110,8 @@ func (r *Room) fitsWithin(share float64, node string, during Period, more Demand
 	switch {
 	case need.Cores > share*h.Cores:
 		return fmt.Errorf("%s would need %.2f of its %.3g cores, and may be booked for %.2f", node, need.Cores, h.Cores, share*h.Cores)
+	case need.Segments > segments:
+		return fmt.Errorf("%s would take %.0f segments a second, and one store may be booked for %.0f; run several on a large host", node, need.Segments, segments)
 	case h.Disk > 0 && need.Disk > h.Disk:
 		return fmt.Errorf("%s would need %s of disk, and has %s", node, humanize.Bytes(uint64(need.Disk)), humanize.Bytes(uint64(h.Disk)))
 	}

@@ -84,22 +84,23 @@ type shortage struct {
 
 // Decide returns the reassignments that are due, and what cannot be mended for want of room. Observe must have seen the same Room.
 //
-// It does nothing while a whole site is out of touch. This member may be the one that is cut off, and otherwise the other two sites
-// carry everything alone and are best left undisturbed.
+// While a whole site is out of touch the other two carry everything alone, and are best left undisturbed. It then replaces only their
+// dead encoders, which takes no vote and interrupts nothing. If it hears no other site, this member is the one that is cut off.
 func (m *Mender) Decide(room *load.Room) (due []draft.Reassignment, short []Shortage) {
 	earlier := m.shortages
 	m.shortages = map[string]shortage{}
 	maps.DeleteFunc(m.refusals, func(_ move, r refusal) bool { return m.running-r.at >= refusalLasts })
-	if room.Nodes.ManualPlacement || !m.hasEverySite(room.Nodes) {
+	inTouch := m.sitesInTouch(room.Nodes)
+	if room.Nodes.ManualPlacement || len(inTouch) < outcome.Sites-1 {
 		return nil, nil
 	}
-	for site := range outcome.Site(outcome.Sites) {
+	for _, site := range inTouch {
 		if m.paces[site] == nil {
 			m.paces[site] = rate.NewLimiter(sitePace, siteBurst)
 		}
 		for _, name := range slices.Concat(storesOf(room.Nodes.Sites[site]), encodersOf(room.Nodes.Sites[site])) {
 			r := relief{Mender: m, room: room, site: site, failed: name, reason: m.Failure(name)}
-			if r.reason == "" {
+			if r.reason == "" || len(inTouch) < outcome.Sites && !r.isDeadEncoder() {
 				continue
 			}
 			lack, lacked := earlier[name]
@@ -125,6 +126,10 @@ type relief struct {
 	disk  map[string]int64 // given to each store so far
 	due   []draft.Reassignment
 	short Shortage
+}
+
+func (r *relief) isDeadEncoder() bool {
+	return r.room.Nodes.Store(r.failed) == nil && r.isDead(r.nodes[r.failed])
 }
 
 func (r *relief) run() {

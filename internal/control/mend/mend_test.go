@@ -169,11 +169,15 @@ func TestWhatCountsAsAFailure(t *testing.T) {
 				r.run(2 * time.Second)
 			}
 		}, "a1:2"},
-		"a store restarts":                 {func(r *rig) { r.restart("a0", 8*time.Second) }, ""},
-		"only the leader misses a host":    {func(r *rig) { r.unheard["a0"], r.unheard["a0-enc"] = true, true }, ""},
-		"only it misses an encoder":        {func(r *rig) { r.unheard["a0-enc"] = true }, ""},
-		"a site goes":                      {func(r *rig) { r.down["a0"], r.down["a1"] = true, true }, ""},
-		"an encoder dies as a site goes":   {func(r *rig) { r.down["a0-enc"], r.down["b0"], r.down["b1"] = true, true, true }, ""},
+		"a store restarts":               {func(r *rig) { r.restart("a0", 8*time.Second) }, ""},
+		"only the leader misses a host":  {func(r *rig) { r.unheard["a0"], r.unheard["a0-enc"] = true, true }, ""},
+		"only it misses an encoder":      {func(r *rig) { r.unheard["a0-enc"] = true }, ""},
+		"a site goes":                    {func(r *rig) { r.down["a0"], r.down["a1"] = true, true }, ""},
+		"an encoder dies as a site goes": {func(r *rig) { r.down["a0-enc"], r.down["b0"], r.down["b1"] = true, true, true }, "a1-enc:2"},
+		"a store dies as a site goes":    {func(r *rig) { r.down["a0"], r.down["b0"], r.down["b1"] = true, true, true }, ""},
+		"the leader is cut off": {func(r *rig) {
+			r.unheard = map[string]bool{"a0-enc": true, "b0": true, "b1": true, "c0": true, "c1": true}
+		}, ""},
 		"two of a channel's stores die":    {func(r *rig) { r.down["a0"], r.down["b0"] = true, true }, ""},
 		"disks fill at two sites":          {func(r *rig) { r.reports["a0"].Trouble, r.reports["b0"].Trouble = "full", "full" }, ""},
 		"a store dies in a manual cluster": {func(r *rig) { r.down["a0"], r.plan.ManualPlacement = true, true }, ""},

@@ -177,15 +177,17 @@ func (w *Watch) Trusted(name string) bool {
 	return len(n.lapses) == 0 || n.Steady >= min(firstProbation<<(len(n.lapses)-1), longestProbation)
 }
 
-// hasEverySite is false if this member hears no store of some site.
-func (w *Watch) hasEverySite(c *config.Cluster) bool {
-	for site := range outcome.Sites {
-		if !slices.ContainsFunc(storesOf(c.Sites[site]), w.isWitness) {
-			return false
+// sitesInTouch returns those of which this member hears a store.
+func (w *Watch) sitesInTouch(c *config.Cluster) (sites []outcome.Site) {
+	for site := range outcome.Site(outcome.Sites) {
+		if slices.ContainsFunc(storesOf(c.Sites[site]), w.isWitness) {
+			sites = append(sites, site)
 		}
 	}
-	return true
+	return sites
 }
+
+func (w *Watch) hasEverySite(c *config.Cluster) bool { return len(w.sitesInTouch(c)) == outcome.Sites }
 
 func storesOf(site config.Site) (names []string) {
 	for _, s := range site.Stores {

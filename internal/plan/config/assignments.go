@@ -215,17 +215,3 @@ func (a Assignments) Since(t time.Time) Assignments {
 	}
 	return a
 }
-
-// CanCut reports whether one of a site's encoders would get a channel's input, were it assigned the channel. A feed that is
-// sent to one host reaches only the encoders there. Any encoder can join a multicast group or call an SRT sender.
-func (c *Cluster) CanCut(site outcome.Site, ch *Channel, encoder string) bool {
-	e, home := c.Encoder(site, encoder), c.Encoder(site, c.HomeEncoder(site, ch))
-	if e == nil || !ch.IsCutByCluster() {
-		return false
-	}
-	if ch.Feed == nil || (Node{Address: e.Address}).Host() == (Node{Address: home.Address}).Host() {
-		return true
-	}
-	sentToOneHost := func(s FeedSource) bool { return s.Address.Mode != SRTCaller && !s.Address.isMulticast() }
-	return !slices.ContainsFunc(ch.Feed.Sources(site), sentToOneHost)
-}
