@@ -150,6 +150,7 @@ its figures are of that day too. The [manual](../README.md#manual) has today's p
 
 | Entry | Decision and result | Replaced |
 |---|---|---|
+| [former-holders](former-holders.md) | The plan records each store or encoder that has lost a channel, until it says that it holds nothing more. | Guesses at who may have had it |
 | [channels-own-time](channels-own-time.md) | The plan records how far each source is from the clocks, and every change is dated by that. | |
 | [configuration](configuration.md) | One file, in which every change names a future time. | That each node believes its own, by changes-of-plan |
 | [control-log](control-log.md) | Members on hashicorp/raft, with a floor on votes and packagers as witnesses, so that an old disk loses no change. | |

@@ -19,6 +19,7 @@ type controlCmd struct {
 	Confirm controlConfirmCmd `cmd:"" help:"Confirm the plan after an upgrade or a recovery, so that archives delete by it again."`
 
 	ConfirmTime controlConfirmTimeCmd `cmd:"" help:"Have the cluster follow a step of its hosts' clocks."`
+	Release     controlReleaseCmd     `cmd:"" help:"Say for a dead store or encoder that it holds nothing more of the channels that it has lost."`
 }
 
 type controlConfirmCmd struct {
@@ -73,4 +74,28 @@ func (c *controlConfirmCmd) checkAgainstFile(ctx context.Context, control *clien
 	return &client.Error{Status: http.StatusConflict, Cause: fmt.Sprintf(
 		"%s has a hold or a longer retention for %s (%d in all) that the plan lacks, so recordings that it keeps would be deleted; make that change again, or give --force",
 		c.path(), less[0], len(less))}
+}
+
+type controlReleaseCmd struct {
+	apiFlags
+	Node string `arg:"" help:"The store or encoder."`
+}
+
+func (controlReleaseCmd) Help() string {
+	return "Old slots that no other node has then become gaps without waiting for it. A node that runs says so itself. " + exitCodesHelp
+}
+
+func (c *controlReleaseCmd) Run(ctx context.Context) error {
+	control, err := c.client()
+	if err != nil {
+		return err
+	}
+	released, err := control.Release(ctx, c.Node)
+	if err != nil {
+		return err
+	}
+	return c.print(released, func() error {
+		_, err := fmt.Printf("Channels that no longer wait for %s: %d.\n", c.Node, len(released.Channels))
+		return err
+	})
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"log/slog"
 
+	"lockstep/internal/encoder/synthetic"
 	"lockstep/internal/node/controlnode"
 	"lockstep/internal/node/encodernode"
 )
@@ -12,7 +13,6 @@ type encoderCmd struct{ nodeFlags }
 
 func (c *encoderCmd) Run(ctx context.Context, log *slog.Logger) error {
 	return c.run(ctx, log, "encoder", func(ctx context.Context, n *controlnode.Node) error {
-		go n.KeepReporting(ctx, nil)
-		return encodernode.Run(ctx, n.Live(), n.Name, n.Log)
+		return encodernode.RunWith(ctx, n.Live(), n, synthetic.Options{Name: n.Name, Log: n.Log})
 	})
 }

@@ -12,13 +12,16 @@ import (
 )
 
 // afterAnOutage returns stores that have just started after a minute, and the first slot of their live window.
-// Each site's channel is cut by the first of the encoders.
+// Each site's channel is cut by the first of the encoders, and the others have lost it.
 func afterAnOutage(t *testing.T, encoders ...string) (r *trio, window timeline.Slot) {
 	r = afterOneSlot(t)
 	for i := range r.cluster.Sites {
 		r.ch.Assigned.Encoders[i] = encoders[0]
 		for _, name := range encoders {
 			r.cluster.Sites[i].Encoders = append(r.cluster.Sites[i].Encoders, config.Encoder{Name: name})
+		}
+		for _, name := range encoders[1:] {
+			r.ch.Assigned.Former = append(r.ch.Assigned.Former, config.Former{Site: outcome.Site(i), Node: name, To: config.Forever})
 		}
 	}
 	r.restartAllAfter(time.Minute)
@@ -113,20 +116,16 @@ func TestStoresThatStartBeforeTheirEncodersAwaitTheSpoolsLiveSlots(t *testing.T)
 	}
 }
 
-func TestADrainedEncoderThatStaysDownHoldsUpNoOutput(t *testing.T) {
-	for _, pending := range []map[string][]Slots{{"new": nil}, {"new": nil, "old": {{From: 101, To: 103}}}} {
-		r, window := afterAnOutage(t, "new", "old")
-		for i := range r.cluster.Sites {
-			r.cluster.Encoder(outcome.Site(i), "old").Drain = true
-		}
-		r.post(6*time.Second, map[string][]Slots{"new": nil})
-		r.post(6*time.Second, pending)
-		if pending["old"] == nil {
-			r.expectStates("gap", 101, window-1)
-		} else {
-			r.expectStates("open", 101, 102)
-		}
-	}
+// release records in the plan that the encoder named "old" has nothing from a slot on.
+func (r *trio) release(from timeline.Slot) {
+	r.replan(func(*config.Cluster) { r.ch.Assigned = r.ch.Assigned.Released(config.Release{Node: "old", From: from}) })
+}
+
+func TestAnEncoderThatHasBeenReleasedHoldsUpNoOutput(t *testing.T) {
+	r, window := afterAnOutage(t, "new", "old")
+	r.release(0)
+	r.post(6*time.Second, map[string][]Slots{"new": nil})
+	r.expectStates("gap", 101, window-1)
 }
 
 func TestAnEncoderThatCrashesWhileItsStoreIsPausedIsWaitedFor(t *testing.T) {
@@ -154,11 +153,8 @@ func TestAnEncoderThatCrashesWhileItsStoreIsPausedIsWaitedFor(t *testing.T) {
 
 func TestADeadFormerEncoderHoldsUpNoOutput(t *testing.T) {
 	r, window := afterAnOutage(t, "new", "old")
-	r.post(30*time.Second, map[string][]Slots{"new": nil})
-	if r.stateOf(101) != "gap" {
-		openbug.Expect(t, "dead-former-encoder-holds-outputs", "30 s after").Errorf("30 s after the outage, its first slot is %s", r.stateOf(101))
-	}
-	r.post(r.cluster.WaitForSite, map[string][]Slots{"new": nil})
+	r.release(101) // by its successor's word
+	r.post(6*time.Second, map[string][]Slots{"new": nil})
 	r.expectStates("gap", 101, window-1)
 }
 
@@ -167,11 +163,13 @@ func TestADrainedEncoderThatStartsLateKeepsItsBacklog(t *testing.T) {
 	for i := range r.cluster.Sites {
 		r.cluster.Encoder(outcome.Site(i), "old").Drain = true
 	}
-	r.post(9*time.Second, map[string][]Slots{"new": nil})
-	r.expectStates("open", 101, 102)
-	r.post(6*time.Second, map[string][]Slots{"new": nil})
+	r.release(103)
+	r.post(time.Minute, map[string][]Slots{"new": nil})
 	r.post(time.Second, map[string][]Slots{"new": nil, "old": {{From: 101, To: 103}}})
-	if r.stateOf(101) != "open" {
-		openbug.Expect(t, "drained-encoders-backlog-is-a-gap", "is a gap").Errorf("its first slot is a %s", r.stateOf(101))
-	}
+	r.expectStates("open", 101, 102)
+	r.hosts[0].complete(r.ch, 101, 1)
+	r.hosts[0].complete(r.ch, 102, 1)
+	r.post(5*time.Second, map[string][]Slots{"new": nil, "old": nil})
+	r.hosts[0].expectMedia(101, 103)
+	r.expectStates("gap", 103)
 }

@@ -1,12 +1,10 @@
 package store
 
 import (
-	"errors"
 	"testing"
 	"time"
 
 	"lockstep/internal/plan/config"
-	"lockstep/test/openbug"
 )
 
 // Store a dies, and its encoder then resends the slots of the outage to the store that has taken its place.
@@ -25,13 +23,8 @@ func TestAStoreTakesTheResentSlotsOfTheDeadStoreBeforeIt(t *testing.T) {
 			}
 			r.feed(time.Second)
 		}
-		_, err := successor.Begin(Ref{Channel: r.ch, Slot: 100}, r.now)
-		if errors.Is(err, ErrNotMine) != archived {
-			t.Fatalf("archived: %t; at the first try, %s says %v", archived, successor.name, err)
-		}
-		r.feed(time.Second)
-		if _, err = successor.Begin(Ref{Channel: r.ch, Slot: 100}, r.now); err != nil || !successor.sendLate(105, "resent") {
-			t.Fatalf("archived: %t; at the second try, it says %v", archived, err)
+		if _, err := successor.Begin(Ref{Channel: r.ch, Slot: 100}, r.now); err != nil || !successor.sendLate(105, "resent") {
+			t.Fatalf("archived: %t; %s says %v", archived, successor.name, err)
 		}
 		r.feed(10 * time.Second)
 		r.expectLate(105, "resent")
@@ -48,13 +41,10 @@ func TestASuccessorTakesAnUndecidedSlotOfTheDeadStore(t *testing.T) {
 	successor := r.hosts[2]
 	r.feed(30 * time.Second)
 	r.expectStates("open", 105)
-	if _, err := successor.Begin(Ref{Channel: r.ch, Slot: 105}, r.now); err != nil {
-		openbug.Expect(t, "successor-cannot-offer-an-undecided-slot", "is refused").Errorf("the slot is refused: %v", err)
+	if keep, err := successor.Begin(Ref{Channel: r.ch, Slot: 105}, r.now); !keep || err != nil {
+		t.Fatalf("it keeps the slot: %t, and says %v", keep, err)
 	}
-	r.feed(r.cluster.WaitForSite)
-	if !successor.sendLate(105, "resent") {
-		t.Fatal("the gap takes no late copy")
-	}
+	successor.complete(r.ch, 105, 1)
 	r.feed(10 * time.Second)
-	r.expectLate(105, "resent")
+	r.expectStates("media", 105)
 }

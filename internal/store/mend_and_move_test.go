@@ -71,6 +71,7 @@ func TestEverySiteShowsAVoteThroughoutAMove(t *testing.T) {
 
 func TestAnUploadForAStoreThatDiedBeforeItsMoveGoesToTheOneThatVoted(t *testing.T) {
 	r := withSpares(t)
+	r.ch.External = true // Lockstep's own encoder turns to a later store only if the voter does not answer
 	a3 := r.hosts[5]
 	r.hosts = slices.Delete(r.hosts, 3, 4)
 	r.assignStore(config.Assignment{From: r.ch.Start(105), Store: "a2"})

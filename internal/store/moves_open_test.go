@@ -1,7 +1,6 @@
 package store
 
 import (
-	"slices"
 	"testing"
 	"time"
 
@@ -49,34 +48,4 @@ func TestAStoreThatIsGivenAnEndedChannelFreesItThoughOneRegionIsNotUpgraded(t *t
 	}
 	report(30*time.Second, all)
 	r.expectCopies(101, 106, 0)
-}
-
-func TestASlotBehindLiveWaitsForAnOldStoreThatIsCutOffWithItsOnlyCopy(t *testing.T) {
-	for _, moves := range []bool{false, true} {
-		var r *trio
-		var a *host
-		if moves {
-			r, a = missHandover(t)
-		} else {
-			r = afterOneSlot(t)
-			a = r.hosts[0]
-			r.play(101, 106)
-			r.deliver(106)
-		}
-		others := slices.DeleteFunc(slices.Clone(r.hosts), func(h *host) bool { return h == a })
-		r.hosts = []*host{a}
-		a.complete(r.ch, 106, 1)
-		r.run(5 * time.Minute)
-		r.hosts = others
-		r.play(r.ch.SlotAt(r.now.Wall), r.ch.SlotAt(r.now.Wall)+30)
-		r.join(a)
-		r.play(r.ch.SlotAt(r.now.Wall), r.ch.SlotAt(r.now.Wall)+30)
-		switch state := r.stateOf(106); {
-		case state == "media":
-		case moves && a.DiskStatus().Late.Chosen == 1:
-			openbug.Expect(t, "cut-off-old-stores-copy-is-a-gap", "is a gap").Errorf("the slot is a %s, and its copy serves only clips", state)
-		default:
-			t.Errorf("moving %t, the slot is %s, and the store has %+v", moves, state, a.DiskStatus().Late)
-		}
-	}
 }

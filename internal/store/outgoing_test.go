@@ -20,6 +20,7 @@ func (r *trio) replan(edit func(*config.Cluster), added ...string) (hosts []*hos
 		hosts = append(hosts, &host{trio: r, name: name, saved: Saved{Batches: [][]byte{Format().Records}}})
 	}
 	edit(&next)
+	ch.Assigned.Former = config.Handover{Old: r.cluster, Next: &next, Was: r.cluster.Channels[0], Is: &ch, Now: r.now.Wall}.Former()
 	r.cluster = &next
 	for _, h := range r.hosts {
 		h.Reconfigure(r.cluster, r.now)

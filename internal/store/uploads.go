@@ -32,8 +32,8 @@ func (s *Store) Begin(ref Ref, now timeline.Instant) (keep bool, err error) {
 		return false, ErrMayGoOn // it may have missed a file that puts the end off
 	case n >= ch.Cfg.End:
 		return false, nil
-	case ch.MembershipAt(n).Inherited && t.Ledger().At(n) != nil:
-		// Only its outcome matters now, and the store that had it may be dead.
+	case ch.MembershipAt(n).Inherited && (t.Ledger().At(n) != nil || ch.voters.HoldsForVoter(n)):
+		// The store that had the slot may be dead. This one lends the copy to its voters, or keeps it as a late one.
 	case n >= ch.LowWatermark.Below && !ch.MembershipAt(n).Mine, t.showsTimeToAnother(n):
 		ch.voters.AskForInherited(n)
 		return false, fmt.Errorf("%w: send slot %d to %s", ErrNotMine, n, ch.voters.Recipient(n))

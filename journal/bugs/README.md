@@ -9,15 +9,10 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [archiving-merges-periods](archiving-merges-periods.md) | Archiving changes the Periods of a match's last MPD, if publishing paused near its end |
 | [busy-stores-come-back-late](busy-stores-come-back-late.md) | Stores that have little to spare take over 5 s to publish again after a pause |
 | [cached-reload-of-the-newest-part](cached-reload-of-the-newest-part.md) | A cache may answer a reload of a part with a playlist that is a second old |
-| [can-stop-ignores-a-dead-heir](can-stop-ignores-a-dead-heir.md) | `--can-stop` allows a second site to stop if an ended match is only at the stores that took it over |
 | [clip-keeps-two-layouts](clip-keeps-two-layouts.md) | A clip across some changes of audio layout has two descriptions |
-| [cut-off-old-stores-copy-is-a-gap](cut-off-old-stores-copy-is-a-gap.md) | A slot behind live is a gap if its only copy is at a cut-off store that missed its move |
 | [dashjs-waits-after-joining](dashjs-waits-after-joining.md) | dash.js waits for a moment if it joins just before a Period |
-| [dead-former-encoder-holds-outputs](dead-former-encoder-holds-outputs.md) | After an outage, DVR and delayed outputs wait five minutes for a dead encoder that once had the channel |
-| [drained-encoders-backlog-is-a-gap](drained-encoders-backlog-is-a-gap.md) | A drained encoder that starts over 10 s after the stores loses its backlog to gaps |
 | [early-lone-sources-gaps-are-late](early-lone-sources-gaps-are-late.md) | If an early source is fed at one site and stops, its gaps are listed late by its lead |
 | [early-return-under-one-id](early-return-under-one-id.md) | Under one event id, a return in a break's first second may be taken for the one before |
-| [emptied-full-store-lends-nothing](emptied-full-store-lends-nothing.md) | A store that has lost its state and cannot write lends nothing |
 | [filtered-track-starts-a-live-period](filtered-track-starts-a-live-period.md) | A change of a track that an output leaves out starts a Period in its live MPD |
 | [first-loss-at-60-hz-seen-late](first-loss-at-60-hz-seen-late.md) | At 60 Hz, a loss just after the rate is first stated is seen one picture late |
 | [gap-after-a-skipped-slot-is-late](gap-after-a-skipped-slot-is-late.md) | Just after a store dies, a slot that both other sites' outside encoders skip is listed up to 4.6 s after its end |
@@ -50,7 +45,6 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [short-window-agreed-slowly](short-window-agreed-slowly.md) | With parts, two sites that meet after a pause can take just over 5 s to publish |
 | [outside-encoder-taken-for-dead](outside-encoder-taken-for-dead.md) | By default, an outside encoder whose connections are closed is taken for dead |
 | [stall-ends-an-inner-break-early](stall-ends-an-inner-break-early.md) | After a stall, an advertisement ends early if one section started it together with a longer break |
-| [successor-cannot-offer-an-undecided-slot](successor-cannot-offer-an-undecided-slot.md) | An undecided slot that only a dead store's encoder has becomes a gap, though the store is replaced |
 | [trailing-track-starts-with-gaps](trailing-track-starts-with-gaps.md) | By default, an outside encoder's track that trails from its start by over 2.5 segments begins with gaps |
 | [silent-source-pauses-live](silent-source-pauses-live.md) | A silent source pauses live, if its outside encoders stay connected and say nothing |
 | [shaka-stops-fetching-after-a-lost-part](shaka-stops-fetching-after-a-lost-part.md) | After a lost part, Shaka rarely stops fetching sound for a window |
@@ -68,6 +62,7 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [cue-after-its-slot-is-listed](cue-after-its-slot-is-listed.md) | A cue cannot change what a manifest has listed |
 | [dashjs-sticks-in-a-gap](dashjs-sticks-in-a-gap.md) | dash.js may never start if it joins in a gap |
 | [dead-pinned-input-stays](dead-pinned-input-stays.md) | A pinned input stays on air when it dies |
+| [emptied-full-store-lends-nothing](emptied-full-store-lends-nothing.md) | A store that has lost its state and cannot write lends nothing |
 | [first-cue-lost-in-a-drop-out](first-cue-lost-in-a-drop-out.md) | A cue that the active input loses at every site is lost, though the backup has it |
 | [forgotten-change-leaves-no-trace](forgotten-change-leaves-no-trace.md) | A confirmed change is lost if every node and archive that can be heard has forgotten it |
 | [guessed-hold-stalls-live](guessed-hold-stalls-live.md) | A recovery that does not know the source's time keeps live off for `max_source_skew` |
@@ -151,6 +146,8 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [caches-keep-stale-manifests](caches-keep-stale-manifests.md) | CDNs could keep a stale manifest, and the shipped nginx file lost to Debian's default site |
 | [called-off-break-airs-at-kick-off](called-off-break-airs-at-kick-off.md) | With a late source, a break that was called off around kick-off aired |
 | [called-off-stores-strand-a-booking](called-off-stores-strand-a-booking.md) | Calling off new stores at two sites stranded the matches that were booked on them |
+| [can-stop-ignores-a-dead-heir](can-stop-ignores-a-dead-heir.md) | `--can-stop` allows a second site to stop if an ended match is only at the stores that took it over |
+| [can-stop-ignores-a-narrow-link](can-stop-ignores-a-narrow-link.md) | `--can-stop` approved a stop after which one link could not carry the media |
 | [can-stop-ignores-ended-channels](can-stop-ignores-ended-channels.md) | `status --can-stop` let a second site stop while it had an ended channel's only copies |
 | [can-stop-misses-an-encoders-restart](can-stop-misses-an-encoders-restart.md) | `status --can-stop` passed just after another site's encoder had restarted |
 | [can-stop-misses-an-outside-encoder](can-stop-misses-an-outside-encoder.md) | `status --can-stop` did not see that an outside encoder had just stopped |
@@ -220,6 +217,7 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [cues-wrong-at-a-switch](cues-wrong-at-a-switch.md) | At a switch of input, cancelled breaks aired and announced ones were lost |
 | [cut-link-stalls-through-far-site](cut-link-stalls-through-far-site.md) | With one link cut and the third site far away, channels stood still for seconds |
 | [cut-off-encoders-given-up](cut-off-encoders-given-up.md) | Encoders that were all cut off from their stores for over a minute lost the whole outage, though they still had it |
+| [cut-off-old-stores-copy-is-a-gap](cut-off-old-stores-copy-is-a-gap.md) | A slot behind live is a gap if its only copy is at a cut-off store that missed its move |
 | [cut-off-packager-hides-archive](cut-off-packager-hides-archive.md) | A packager that lost the stores refused old recordings that its own archive had |
 | [cut-off-region-falls-behind](cut-off-region-falls-behind.md) | A region that was cut off from the stores recorded at half of real time |
 | [cut-off-store-keeps-an-old-init](cut-off-store-keeps-an-old-init.md) | A run that turns to a store which missed its new init segment is read under the old one |
@@ -228,6 +226,7 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [damaged-images-keep-the-log-down](damaged-images-keep-the-log-down.md) | Damaged copies of the plan in every archive kept the control log down |
 | [dash-viewers-never-end](dash-viewers-never-end.md) | Live DASH viewers never saw a match end |
 | [dashjs-misses-some-ends](dashjs-misses-some-ends.md) | dash.js missed a match's end if the last window had two Periods |
+| [dead-former-encoder-holds-outputs](dead-former-encoder-holds-outputs.md) | After an outage, DVR and delayed outputs wait five minutes for a dead encoder that once had the channel |
 | [dead-stores-keep-a-match-unarchived](dead-stores-keep-a-match-unarchived.md) | A recorded match whose stores had all died was never archived |
 | [decoders-find-is-not-filled](decoders-find-is-not-filled.md) | The backup filled nothing if only the decoder found the primary's damage |
 | [defaults-were-open](defaults-were-open.md) | `/live/`, removed secrets and departed nodes got round the guards |
@@ -239,6 +238,7 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [double-click-confirms](double-click-confirms.md) | A double click put a slate or a break on air unconfirmed |
 | [drain-stops-a-recorded-match](drain-stops-a-recorded-match.md) | Draining a group's stores just after a match took its recording off every packager |
 | [drain-strands-segments](drain-strands-segments.md) | Draining stores by the manual put listed segments out of reach |
+| [drained-encoders-backlog-is-a-gap](drained-encoders-backlog-is-a-gap.md) | A drained encoder that starts over 10 s after the stores loses its backlog to gaps |
 | [drained-site-beats-a-late-one](drained-site-beats-a-late-one.md) | A drained site's pictures aired if the others' uploads began over a segment late |
 | [drained-site-beats-a-slow-one](drained-site-beats-a-slow-one.md) | A drained site's pictures aired if the only other fed site was slow |
 | [drm-signalling-cannot-work](drm-signalling-cannot-work.md) | A made-up FairPlay IV, a nested element and a header for the wrong cipher were published |
@@ -293,6 +293,7 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [killed-script-leaves-a-child](killed-script-leaves-a-child.md) | The ingest script could leave a child behind, which kept the feed's port |
 | [lacking-track-waits-for-the-switch](lacking-track-waits-for-the-switch.md) | A track that the active input had lost was a gap for five segments, though the other input had it |
 | [lagging-encoders-pass-for-punctual](lagging-encoders-pass-for-punctual.md) | While every site's sound lagged, a slot that one site alone had became a gap |
+| [large-store-is-overbooked](large-store-is-overbooked.md) | A store with 32 cores was booked for 32,000 segments a second |
 | [last-filled-slot-lacks-sound](last-filled-slot-lacks-sound.md) | The last slot that the backup filled could have no sound |
 | [last-site-to-catch-up-given-up](last-site-to-catch-up-given-up.md) | When every encoder had lagged, the last to catch up lost the slots that it alone had |
 | [late-cancel-not-reported](late-cancel-not-reported.md) | Nothing said that a cancelled break had aired |
@@ -353,11 +354,14 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [feed-false-hole-after-new-rate](feed-false-hole-after-new-rate.md) | A whole feed lost a slot just after its rate was first stated, or fell |
 | [feed-false-hole-at-shorter-delay](feed-false-hole-at-shorter-delay.md) | A whole feed lost a slot where its reorder delay shrank |
 | [feed-fields-counted-as-frames](feed-fields-counted-as-frames.md) | Field pictures made false holes, and hid real ones |
+| [new-channel-gets-a-dead-encoder](new-channel-gets-a-dead-encoder.md) | A channel that was created while a site was silent was given a dead encoder at another |
+| [new-encoder-takes-pushed-feeds](new-encoder-takes-pushed-feeds.md) | Adding an encoder took pushed feeds off air |
 | [one-site-keeps-another-time-base](one-site-keeps-another-time-base.md) | One site with another programme stayed on air against two that had their own encodings of the right one |
 | [own-encodings-duel-over-anchors](own-encodings-duel-over-anchors.md) | Three sites with their own encodings replaced each other's anchors without end |
 | [restart-brings-back-an-old-init](restart-brings-back-an-old-init.md) | A store's restart during a move can put a run back under its old init segment |
 | [site-on-trial-loses-its-slots](site-on-trial-loses-its-slots.md) | A slot that only a site on trial has is lost, though its pictures were in place |
 | [restart-loses-an-unanchored-feed](restart-loses-an-unanchored-feed.md) | An encoder that restarts loses the feed that was waiting for an anchor |
+| [rebooking-goes-back-to-a-dead-store](rebooking-goes-back-to-a-dead-store.md) | A booking that was deleted and made again went back to its dead store |
 | [site-on-trial-sets-the-time](site-on-trial-sets-the-time.md) | A site on trial ended its own trial, if it was ahead and another site had no feed |
 | [lost-sound-airs-the-backups-break](lost-sound-airs-the-backups-break.md) | A short loss of sound started the backup's own break over the primary's pictures |
 | [mend-at-kick-off-blocks-an-encoder](mend-at-kick-off-blocks-an-encoder.md) | A store that died just before kick-off locked its site's outside encoder out for two minutes |
@@ -653,6 +657,7 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [stores-start-before-the-spool](stores-start-before-the-spool.md) | Stores that started before their encoders made gaps of the encoders' whole backlog |
 | [stuck-reach-blocks-tidying](stuck-reach-blocks-tidying.md) | A dark channel or a dead packager kept another channel's move from being tidied away |
 | [subtitles-in-pieces-beside-a-feed](subtitles-in-pieces-beside-a-feed.md) | On a channel with a feed, subtitles were lost unless one fragment covered the slot |
+| [successor-cannot-offer-an-undecided-slot](successor-cannot-offer-an-undecided-slot.md) | An undecided slot that only a dead store's encoder has becomes a gap, though the store is replaced |
 | [takedown-ends-a-long-window](takedown-ends-a-long-window.md) | Taking down a match's last seconds ended an output's whole window |
 | [tidy-drops-what-the-long-archive-lacks](tidy-drops-what-the-long-archive-lacks.md) | Tidying a move deleted segments that the only lasting archive lacked |
 | [times-come-back-as-typed](times-come-back-as-typed.md) | The API gave times back as they were typed |

@@ -1,4 +1,4 @@
-# A slot behind live is a gap if its only copy is at a cut-off store that missed its move (open)
+# A slot behind live is a gap if its only copy is at a cut-off store that missed its move
 
 **Found by** a model, in reading what [an earlier fix](old-store-drops-confirmed-slot.md) left, and shown in a test. It was not run on real processes.
 
@@ -7,6 +7,8 @@ With no move they wait for that site, and the slot has its media. The copy is ke
 
 **Cause.** The new store speaks for the site, and says that it has no copy.
 
-**Not tried.** Having the new store say nothing of old slots until it has heard from the old one. A store is often moved because it is dead, so recordings would then wait the whole `wait_for_site` after such a mend.
+**Fix.** By [the record of former holders](../former-holders.md), the new store says nothing of an old slot until the old store is released, or for `wait_for_site`. It does not wait if Lockstep's encoder says that it sent the slot nowhere else.
 
-**Test.** `TestASlotBehindLiveWaitsForAnOldStoreThatIsCutOffWithItsOnlyCopy` is marked. It is strict with no move, and fails unless the late copy is chosen.
+**Cost.** If the old store is dead and the encoder is an outside one, old slots that no site has wait that long after each outage, until an operator releases the store.
+
+**Tests.** `TestASlotBehindLiveWaitsForAnOldStoreThatIsCutOffWithItsOnlyCopy` and `TestADeadFormerStoreIsWaitedForUntilItIsReleasedOrAsLongAsASite`.

@@ -1,4 +1,4 @@
-# A drained encoder that starts over 10 s after the stores loses its backlog to gaps (open)
+# A drained encoder that starts over 10 s after the stores loses its backlog to gaps
 
 **Found by** the model that [shortened the wait for a drained encoder](stopped-encoder-blocks-outputs.md), which left it. It needs an outage while that encoder still has a backlog, and no other site to have the slots. Clips get them as late copies.
 
@@ -6,4 +6,6 @@
 
 **Tried.** Waiting `wait_for_site` for it kept outputs at 503 after every outage.
 
-**Test.** `TestADrainedEncoderThatStartsLateKeepsItsBacklog` is marked. It fails if the slots are given up within 9 s.
+**Fix.** By [the record of former holders](../former-holders.md), an encoder is waited for until it says that it holds nothing more, drained or not. The 10 s are gone.
+
+**Test.** `TestADrainedEncoderThatStartsLateKeepsItsBacklog`.

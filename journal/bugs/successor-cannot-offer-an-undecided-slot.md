@@ -1,4 +1,4 @@
-# An undecided slot that only a dead store's encoder has becomes a gap, though the store is replaced (open)
+# An undecided slot that only a dead store's encoder has becomes a gap, though the store is replaced
 
 **Found by** a model-run test of the spool, on real processes. A feed reached one site. All three stores were down for 25 s, and that site's never came back. It was mended, and its encoder had every segment. The outage's slots waited `wait_for_site`, and then became gaps.
 
@@ -6,6 +6,6 @@
 
 **Tried.** The encoder now [offers its backlog to the new store](backlog-goes-only-to-the-dead-store.md). That store takes it only once the slots are gaps, so clips have the media and playlists do not.
 
-**Not built.** The new store would have to keep copies of slots from before its planned tenure, and lend them to their voters.
+**Fix.** The new store takes such a slot, and lends it to its voters as any store does with a copy that it cannot vote with. An outside encoder's upload is still passed on, unless the voter has been replaced for a failure.
 
-**Test.** `TestASuccessorTakesAnUndecidedSlotOfTheDeadStore` is marked. It fails if the slot gets no late copy.
+**Test.** `TestASuccessorTakesAnUndecidedSlotOfTheDeadStore`.

@@ -110,6 +110,7 @@ func TestADrainedStoreShowsAChannelUntilItsSegmentsAreAtTwoOtherPlaces(t *testin
 	c.wait(time.Minute)
 	c.reassign(draft.Reassignment{Channel: "news", Store: "a-store-1"})
 	c.wait(time.Hour)
+	c.say("a-store-0", c.plan().Channel("news").Assigned.Former[0].Release("news"))
 	for others, want := range map[string]int{"b-store-0": 1, "b-store-0 a-store-1": 0, "b-store-0 c-store-0": 0} {
 		kept := map[string]holdings.Slots{"a-store-0": slot}
 		for store := range strings.FieldsSeq(others) {

@@ -18,7 +18,7 @@ type NodeLoad struct {
 	Role     string `json:"role"`
 	Place    string `json:"place"`
 	OnAir    int    `json:"on_air"`
-	Channels int    `json:"channels"` // with those that are to come, or else the earlier ones that still need a store
+	Channels int    `json:"channels"` // with those that are to come, or else the earlier ones that still need the node
 
 	Cores       float64 `json:"cores"`
 	BusyCores   float64 `json:"busy_cores"`
@@ -32,10 +32,12 @@ type NodeLoad struct {
 func (c *call) load() (reply, error) {
 	answer := Load{Nodes: []NodeLoad{}}
 	drained := map[string]bool{}
+	var unreleased map[string]int
 	c.Loads.Look(c.now(), func(r *load.Room) {
 		if r.Nodes == nil {
 			return
 		}
+		unreleased = r.Unreleased()
 		for _, node := range r.Nodes.Nodes() {
 			h, onward := r.Health(node.Name), load.Onward(r.Now())
 			booked, trouble := r.Peak(node.Name, onward), r.Unwell(node.Name)
@@ -55,6 +57,11 @@ func (c *call) load() (reply, error) {
 			}
 		}
 	})
+	for i, n := range answer.Nodes {
+		if n.Channels == 0 {
+			answer.Nodes[i].Channels = unreleased[n.Name]
+		}
+	}
 	c.countHeld(answer.Nodes, drained)
 	return reply{body: answer}, nil
 }

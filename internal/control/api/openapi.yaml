@@ -387,6 +387,15 @@ paths:
         "200": {description: A page, content: {application/json: {schema: {$ref: "#/components/schemas/History"}}}}
         <<: *failures
 
+  /v1/nodes/{name}/release:
+    parameters: [*name]
+    post:
+      summary: Say for a dead store or encoder that it holds nothing more of the channels that it has lost. Old slots then stop waiting for it.
+      x-role: admin
+      parameters: *conditional
+      responses:
+        "200": {description: The channels, content: {application/json: {schema: {type: object, properties: {channels: {type: array, items: {type: string}}}}}}}
+
   /v1/load:
     get:
       summary: >
@@ -510,7 +519,7 @@ components:
               revision: {type: integer}
               time: *time
               who: {type: string}
-              action: {type: string, examples: [create, change, delete, archive, takedown, cue, recall, revoke, adopt, lose, reassign, tidy]}
+              action: {type: string, examples: [create, change, delete, archive, takedown, cue, recall, revoke, adopt, lose, reassign, tidy, release]}
               kind: {type: string, examples: [channel, ladder, node, site, region, settings, user, archive]}
               name: {type: string}
               change: {description: "The new value, or a merge patch from the old one"}

@@ -148,7 +148,7 @@ func TestAppliesBuildWhatTheParserReads(t *testing.T) {
 func isStricter(a answer) bool {
 	cause := document.Text(a.keys["error"])
 	return strings.Contains(cause, "delete it once its stage is archived") || strings.Contains(cause, "needs two of the stores") ||
-		strings.Contains(cause, "has a hold; take that out first")
+		strings.Contains(cause, "has a hold; take that out first") || strings.Contains(cause, "use another port") // where a pushed feed has stayed
 }
 
 func (c *cluster) expectPlan(want *config.Cluster, followers map[string]*following, random *rand.Rand) {

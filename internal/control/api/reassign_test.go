@@ -127,7 +127,7 @@ func TestAChannelStaysInTheShareOfAnEncoderThatHasHadIt(t *testing.T) {
 	c.reassign(draft.Reassignment{Channel: "news", Encoder: "a-encoder-0"})
 	c.expectAtFirstSite("a-encoder-1", "a-store-0", "a-encoder-0")
 	plan := c.shareOf("a-store-0").Cluster(new(config.Cluster))
-	if !plan.MayHaveCut(0, plan.Channel("news"), plan.Encoder(0, "a-encoder-1")) {
+	if _, isFormer := plan.Channel("news").FormerHolder("a-encoder-1"); !isFormer {
 		t.Error("the store would not wait for that encoder")
 	}
 }

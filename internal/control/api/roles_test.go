@@ -70,6 +70,7 @@ func TestEveryChangingCallChecksItsRoleInEveryStage(t *testing.T) {
 			{true, "PUT /v1/nodes/north-0", `{}`},
 			{true, "PATCH /v1/nodes/north-0", `{}`},
 			{true, "DELETE /v1/nodes/north-0", ""},
+			{true, "POST /v1/nodes/a-store-0/release", ""},
 			{false, "PATCH /v1/sites/a", `{"drain_from": ` + c.in(time.Hour) + `}`},
 			{true, "PATCH /v1/regions/north", `{}`},
 			{true, "PATCH /v1/settings", `{}`},

@@ -49,6 +49,7 @@ var routes = []route{
 	{"PUT", "/v1/nodes/{name}", pki.Admin, "", changePart(document.Node)},
 	{"PATCH", "/v1/nodes/{name}", pki.Admin, "", changePart(document.Node)},
 	{"DELETE", "/v1/nodes/{name}", pki.Admin, "", changePart(document.Node)},
+	{"POST", "/v1/nodes/{name}/release", pki.Admin, "", (*call).releaseNode},
 	{"GET", "/v1/load", pki.Reader, "", (*call).load},
 	{"GET", "/v1/sites/{name}", pki.Reader, "", getPart(document.Site)},
 	{"PATCH", "/v1/sites/{name}", pki.Operator, "", changePart(document.Site)},

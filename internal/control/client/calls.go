@@ -69,3 +69,9 @@ func (c *Client) ChangeCatalog(ctx context.Context, command api.CatalogCommand) 
 	_, err := c.Do(ctx, Request{Method: http.MethodPost, Path: "catalog", Body: command}, new(api.CatalogCommand))
 	return err
 }
+
+// Release says for a dead node that it holds nothing more of the channels that it has lost.
+func (c *Client) Release(ctx context.Context, node string) (released api.Released, err error) {
+	_, err = c.Do(ctx, Request{Method: http.MethodPost, Path: "nodes/" + url.PathEscape(node) + "/release"}, &released)
+	return released, err
+}

@@ -227,6 +227,7 @@ func (d *Draft) complete(e *edit, old, next *config.Topology) {
 		r.Tags, r.Cues, r.Assigned = nil, nil, config.Assignments{}
 		return
 	}
+	d.noteFormer(e, old, next)
 	r.Tags = tagsOf(r, ch, next)
 }
 
@@ -247,6 +248,12 @@ func tagsOf(r *state.Channel, ch *config.Channel, nodes *config.Topology) []stri
 	for site, name := range ch.Assigned.Encoders {
 		if name != "" {
 			tags = append(tags, state.EncodersTag(config.GroupLabel(nodes.Nodes().Encoder(outcome.Site(site), name).Group)))
+		}
+	}
+	for _, f := range ch.Assigned.Former {
+		tags = append(tags, state.FormerTag)
+		if e := nodes.Nodes().Encoder(f.Site, f.Node); e != nil {
+			tags = append(tags, state.EncodersTag(config.GroupLabel(e.Group)))
 		}
 	}
 	if len(ch.Assigned.Stores) > 0 {

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"lockstep/internal/outcome"
+	"lockstep/internal/plan/config"
 )
 
 const (
@@ -64,6 +65,8 @@ type Report struct {
 	Reads outcome.Version `json:"reads,omitempty"`
 	// Hears names the other stores and the encoders that a store has heard lately. It is a second opinion on a node that a member does not hear.
 	Hears []string `json:"hears,omitempty"`
+	// Releases is a store's or an encoder's word on former holders that its plan still has.
+	Releases []config.Release `json:"releases,omitempty"`
 }
 
 // Receipt answers a Report.

@@ -130,11 +130,6 @@ func (s *Share) Apply(changes follower.Changes) error {
 			continue
 		}
 		ch.Gate = s.Topology.Gate()
-		for _, group := range EncoderGroups(record.Tags) {
-			if group != ch.Group {
-				ch.OtherEncoders = append(ch.OtherEncoders, group)
-			}
-		}
 		s.parsed[key] = ch
 	}
 	return errors.Join(problems...)

@@ -17,6 +17,8 @@ const (
 	ActiveTag = "active"
 	// AssignedTag is on those that have or had a store outside their group's choice; see config.Assignments.
 	AssignedTag = "assigned"
+	// FormerTag is on those that have a former holder; see config.Former.
+	FormerTag = "former"
 	// SourceTag is on those whose input the simulated source makes or relays.
 	SourceTag = sharePrefix + "source"
 

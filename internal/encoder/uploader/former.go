@@ -22,7 +22,7 @@ type former struct {
 // Follow gives the plan, before any channel is opened or closed for it. It takes up what an earlier process has left in the spool
 // of channels that are now another encoder's.
 func (c *Uploader) Follow(plan *config.Cluster, site outcome.Site, encoder string) {
-	c.plan, c.site, c.greets = plan, site, storesToGreet(plan, site, plan.Encoder(site, encoder))
+	c.plan, c.site, c.name, c.greets = plan, site, encoder, storesToGreet(plan, site, encoder)
 	open := map[uint64]bool{}
 	for _, ch := range slices.Clone(c.channels) {
 		open[ch.topic.Fingerprint] = true
@@ -40,7 +40,7 @@ func (c *Uploader) Follow(plan *config.Cluster, site outcome.Site, encoder strin
 	}
 	spooled := c.Spool.Channels()
 	for _, cfg := range plan.Channels {
-		if spooled[cfg.Name] && !open[cfg.Fingerprint()] && plan.EncoderOf(site, cfg) != encoder && cfg.MayHaveFormerEncoders() {
+		if spooled[cfg.Name] && !open[cfg.Fingerprint()] && plan.EncoderOf(site, cfg) != encoder && cfg.IsCutByCluster() {
 			ch := c.Open(cfg)
 			ch.Route(cfg, plan.Tenures(site, cfg))
 			ch.Close()
@@ -49,9 +49,9 @@ func (c *Uploader) Follow(plan *config.Cluster, site outcome.Site, encoder strin
 }
 
 // storesToGreet returns those that wait for this encoder's word when they start, though it may have no channel for them.
-func storesToGreet(plan *config.Cluster, site outcome.Site, self *config.Encoder) (names []string) {
+func storesToGreet(plan *config.Cluster, site outcome.Site, encoder string) (names []string) {
 	for _, cfg := range plan.Channels {
-		if self == nil || !plan.MayHaveCut(site, cfg, self) {
+		if _, isFormer := cfg.FormerHolder(encoder); !isFormer {
 			continue
 		}
 		for _, tenure := range plan.Tenures(site, cfg) {
@@ -63,10 +63,31 @@ func storesToGreet(plan *config.Cluster, site outcome.Site, self *config.Encoder
 	return names
 }
 
+// Releases returns the encoder's word on its site's former encoders: that it holds nothing more of a channel that it has lost, or
+// from which slot it makes one that it has taken over.
+func (c *Uploader) Releases() (all []config.Release) {
+	for _, cfg := range c.plan.Channels {
+		for _, f := range cfg.Assigned.Former {
+			if c.plan.Encoder(c.site, f.Node) == nil {
+				continue
+			}
+			release, i := f.Release(cfg.Name), slices.IndexFunc(c.channels, func(ch *Channel) bool { return ch.topic.ID == cfg.ID() })
+			switch {
+			case f.Node == c.name && i < 0:
+				all = append(all, release)
+			case f.To == config.Forever && i >= 0 && c.channels[i].former == nil && c.channels[i].current > 0:
+				release.From = c.channels[i].current + cfg.Slots(2) // it has one segment to join in
+				all = append(all, release)
+			}
+		}
+	}
+	return all
+}
+
 // planned returns the channel as the plan has it, or nil if a backlog is of no use.
 func (ch *Channel) planned() *config.Channel {
 	if plan := ch.uploader.plan; plan != nil {
-		if cfg := plan.Channel(ch.cfg.Name); cfg != nil && cfg.Fingerprint() == ch.topic.Fingerprint && cfg.MayHaveFormerEncoders() {
+		if cfg := plan.Channel(ch.cfg.Name); cfg != nil && cfg.Fingerprint() == ch.topic.Fingerprint && cfg.IsCutByCluster() {
 			return cfg
 		}
 	}

@@ -8,16 +8,18 @@ import (
 
 	"lockstep/internal/encoder/spool"
 	"lockstep/internal/media/timeline"
-	"lockstep/internal/outcome"
 	"lockstep/internal/plan/config"
 	"lockstep/internal/protocol/cue"
 	"lockstep/internal/protocol/wire"
 )
 
 // planWith returns a plan in which an encoder has the channel of leaveBacklog.
-func planWith(encoder string, gate outcome.Version) *config.Cluster {
+func planWith(encoder string) *config.Cluster {
 	cfg := &config.Channel{Name: "0", Segment: timeline.NewRatio(2, 1), End: config.Forever, Tracks: []config.Track{{Name: "v"}}, Feed: new(config.Feed)}
-	cfg.Assigned.Encoders[0], cfg.Gate = encoder, config.GateAt(gate)
+	cfg.Assigned.Encoders[0] = encoder
+	if encoder == "new" {
+		cfg.Assigned.Former = []config.Former{{Node: "old", To: config.Forever}}
+	}
 	c := &config.Cluster{Channels: []*config.Channel{cfg}}
 	c.Sites[0] = config.Site{Encoders: []config.Encoder{{Name: "old"}, {Name: "new"}}, Stores: []config.Store{{Name: "store"}}}
 	return c
@@ -30,10 +32,7 @@ func TestAnEncoderThatStartsWithoutAChannelSendsWhatItHadSpooled(t *testing.T) {
 	r := newSpoolingRig(t, folder, 0, nil)
 	var stated []wire.ProgressReport
 	r.State = func(_ string, all []wire.ProgressReport) { stated = all }
-	if r.Follow(planWith("new", outcome.Corrected-1), 0, "old"); len(r.channels) > 0 {
-		t.Fatal("it would report to stores that take it for the channel's encoder")
-	}
-	plan := planWith("new", outcome.Corrected)
+	plan := planWith("new")
 	cfg := plan.Channels[0]
 	r.Follow(plan, 0, "old")
 	r.Follow(plan, 0, "old")
@@ -44,6 +43,9 @@ func TestAnEncoderThatStartsWithoutAChannelSendsWhatItHadSpooled(t *testing.T) {
 		!slices.Equal(stated[0].Signals, []cue.Signal{signal}) {
 		t.Fatalf("its first report is %+v", stated)
 	}
+	if said := r.Releases(); len(said) > 0 {
+		t.Errorf("it says %v, and has a backlog", said)
+	}
 	r.Replied("store", nil)
 	if r.take(2*slots, http.StatusOK); r.gotAll[cfg] != slots {
 		t.Errorf("the store got %v", r.got[cfg])
@@ -52,6 +54,18 @@ func TestAnEncoderThatStartsWithoutAChannelSendsWhatItHadSpooled(t *testing.T) {
 	if finishWork(t, r.Spool); len(folder) > 0 || len(r.channels) > 0 {
 		t.Errorf("%d files and %d channels are left", len(folder), len(r.channels))
 	}
+	if said := r.Releases(); !slices.Equal(said, []config.Release{{Channel: "0", Node: "old"}}) {
+		t.Errorf("it says %v, and holds nothing more", said)
+	}
+}
+
+func TestAnEncoderSaysFromWhichSlotItHasTakenAChannelOver(t *testing.T) {
+	r, plan := newCrowdRig(0, nil), planWith("new")
+	r.Follow(plan, 0, "new")
+	r.Open(plan.Channels[0]).SetTime(200*time.Second, true)
+	if said := r.Releases(); !slices.Equal(said, []config.Release{{Channel: "0", Node: "old", From: 102}}) {
+		t.Errorf("it says %v", said)
+	}
 }
 
 func TestAChannelThatComesBackHasOneBacklogAndADeletedOneHasNone(t *testing.T) {
@@ -59,7 +73,7 @@ func TestAChannelThatComesBackHasOneBacklogAndADeletedOneHasNone(t *testing.T) {
 	folder := leaveBacklog(t, slots)
 	r := newSpoolingRig(t, folder, 1, new(config.Feed))
 	r.Abandoned = func(*config.Channel, int, timeline.Slot) {}
-	away, back := planWith("new", outcome.Corrected), planWith("old", outcome.Corrected)
+	away, back := planWith("new"), planWith("old")
 	r.Follow(away, 0, "old")
 	r.channels[0].Close()
 	r.Follow(back, 0, "old")
@@ -75,8 +89,8 @@ func TestAChannelThatComesBackHasOneBacklogAndADeletedOneHasNone(t *testing.T) {
 	}
 }
 
-func TestAnEncoderThatMayHaveHadAChannelTellsItsStoreThatItHasNothing(t *testing.T) {
-	r, plan, posts := newCrowdRig(0, nil), planWith("new", outcome.Corrected), 0
+func TestAnEncoderThatHasLostAChannelTellsItsStoreThatItHasNothing(t *testing.T) {
+	r, plan, posts := newCrowdRig(0, nil), planWith("new"), 0
 	r.State = func(string, []wire.ProgressReport) { posts++ }
 	r.Follow(plan, 0, "old")
 	if r.Report(time.Hour); posts != 1 {

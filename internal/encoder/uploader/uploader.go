@@ -58,6 +58,7 @@ type Uploader struct {
 	stateAt  time.Duration
 	plan     *config.Cluster // nil before Follow
 	site     outcome.Site
+	name     string
 	greets   []string // see storesToGreet
 }
 

@@ -75,6 +75,8 @@ func (m *member) mend(ctx context.Context) error {
 		return m.reassign(ctx, due)
 	case nextMember != "":
 		return m.api.ReplaceMember(ctx, nextMember, why)
+	case leads:
+		return m.api.RecordReleases(ctx)
 	}
 	return nil
 }

@@ -37,6 +37,7 @@ func (n *Node) KeepReporting(ctx context.Context, describe func(*load.Report)) {
 		if describe != nil {
 			describe(&r)
 		}
+		r.Releases = r.Releases[:min(len(r.Releases), load.MaxReleases)]
 		if r.Trouble != "" || at.Sub(before) >= load.SilentAfter {
 			troubledAt = at
 		}

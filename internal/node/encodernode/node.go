@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"lockstep/internal/base/socket"
+	"lockstep/internal/control/load"
 	"lockstep/internal/encoder/synthetic"
 	"lockstep/internal/encoder/synthetic/feed"
 	"lockstep/internal/encoder/uploader"
@@ -41,13 +42,18 @@ type node struct {
 	feeds  transcodernode.Feeds
 }
 
-// Run runs the named encoder until ctx ends.
-func Run(ctx context.Context, live *config.Live, name string, log *slog.Logger) error {
-	return RunWith(ctx, live, synthetic.Options{Name: name, Log: log})
+// Control is the encoder's way to the control log.
+type Control interface {
+	KeepReporting(ctx context.Context, describe func(*load.Report))
 }
 
-// RunWith is Run with the core's options. It sets Cluster, Send, State, Life, HasStreams and Spool itself.
-func RunWith(ctx context.Context, live *config.Live, o synthetic.Options) error {
+// Run runs the named encoder until ctx ends, with no control log.
+func Run(ctx context.Context, live *config.Live, name string, log *slog.Logger) error {
+	return RunWith(ctx, live, nil, synthetic.Options{Name: name, Log: log})
+}
+
+// RunWith is Run with the core's options. It sets Cluster, Send, State, Life, HasStreams and Spool itself. control may be nil.
+func RunWith(ctx context.Context, live *config.Live, control Control, o synthetic.Options) error {
 	cluster := live.Current()
 	site, self, found := synthetic.Find(cluster, o.Name)
 	if !found {
@@ -100,10 +106,19 @@ func RunWith(ctx context.Context, live *config.Live, o synthetic.Options) error 
 		n.reconfigure(ctx)
 	}
 
+	if control != nil {
+		go control.KeepReporting(ctx, n.describe)
+	}
 	o.Log.Info("encoder is running", "site", n.site, "address", conn.LocalAddr())
 	group.Go(func() error { return n.receive(ctx, conn) })
 	group.Go(func() error { return n.tick(ctx) })
 	return group.Wait()
+}
+
+func (n *node) describe(r *load.Report) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	r.Releases = n.core.Uploader().Releases()
 }
 
 func listen(ctx context.Context, address string) (*net.UDPConn, error) {

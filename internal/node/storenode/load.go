@@ -18,7 +18,7 @@ func (n *node) describe(r *load.Report) {
 	r.Trouble = message(cmp.Or(n.voter.trouble(), n.media.Refusal(medialog.Ingest)))
 	r.WriteTime = max(space.Writing, n.voter.writeTime(timeline.Mono()))
 	n.voter.current().read(func(core *store.Store, _ timeline.Instant) {
-		r.Hears = core.HeardEncoders()
+		r.Hears, r.Releases = core.HeardEncoders(), core.Releases()
 		for _, peer := range core.Peers() {
 			if peer.Role == "store" && peer.Live {
 				r.Hears = append(r.Hears, peer.Name)

@@ -16,10 +16,12 @@ import (
 	"time"
 
 	"lockstep/internal/base/disk"
+	"lockstep/internal/base/flight"
 	"lockstep/internal/base/monitor"
 	"lockstep/internal/base/socket"
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/node/controlnode"
+	"lockstep/internal/outcome"
 	"lockstep/internal/plan/config"
 	"lockstep/internal/store"
 	"lockstep/internal/store/medialog"
@@ -72,6 +74,7 @@ type node struct {
 	partialUploads partialUploads
 	outbox         outbox
 	trunks         *trunk.Pool
+	rehearsals     [outcome.Sites]flight.Rounds[[]Rehearsed] // by the site that they do without
 
 	fetches    sync.WaitGroup
 	fetched    atomic.Int64 // bytes

@@ -49,6 +49,7 @@ func (n *node) routes() http.Handler {
 	allow("GET /slots/{channel}", n.serveSlots, pki.Reader, pki.Packager)
 	allow("GET /incidents", n.serveIncidents, pki.Reader)
 	allow("GET /incidents/starts", n.serveIncidentStarts, pki.Reader)
+	allow("POST "+RehearsalPath, n.serveRehearsal, pki.Reader)
 	allow("POST /recover", n.serveRecover, pki.Admin)
 	allow("POST "+recordsPath, n.serveRecords, pki.Admin)
 	allow("GET /metrics", n.metrics.handler.ServeHTTP, pki.Reader)

@@ -68,7 +68,7 @@ func channels(c *config.Cluster, got answers, at time.Time) []Channel {
 	all, held := make([]Channel, len(c.Channels)), holdingsOf(c, got)
 	for i, ch := range c.Channels {
 		all[i] = judgeChannel(ch, votes[ch.Name], listings[ch.Name], at)
-		all[i].weighSites(c, ch, got, links, votes[ch.Name], listings[ch.Name])
+		all[i].weighSites(c, ch, got, links, votes[ch.Name], listings[ch.Name], held[ch.Name])
 		all[i].countHeirs(c, ch, got, held[ch.Name])
 		all[i].checkHold(ch, got, votes[ch.Name])
 		all[i].checkInput(ch, votes[ch.Name], listings[ch.Name])

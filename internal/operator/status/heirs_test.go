@@ -7,6 +7,7 @@ import (
 
 	"lockstep/internal/base/span"
 	"lockstep/internal/node/storenode"
+	"lockstep/internal/outcome"
 	"lockstep/internal/plan/config"
 	"lockstep/internal/protocol/holdings"
 )
@@ -52,6 +53,49 @@ func TestAnHeirCountsForItsSiteOnceItHasCaughtUp(t *testing.T) {
 		}
 		if sites := len(report.Channels[0].Voting); sites != c.sites || needed != c.needed {
 			t.Errorf("%s: %d sites count and %q are needed, not %d and %q", name, sites, needed, c.sites, c.needed)
+		}
+	}
+}
+
+// An ended match is in no archive, and its three stores have been replaced and stopped. Then their heirs die in turn.
+func TestASiteIsNeededForAMatchThatOnlyHeirsHave(t *testing.T) {
+	all := span.Range[int64](0, 100)
+	whole := holdings.Statement{Copies: []holdings.Slots{all}, Kept: all, Owed: all}
+	for dead := 0; dead <= 2; dead++ {
+		cluster := cluster()
+		cluster.Channels = cluster.Channels[:1]
+		match, got := cluster.Channels[0], healthy(cluster)
+		match.End = match.SlotAt(now.Add(-time.Minute))
+		for _, p := range got.packagers {
+			p.said.Channels[0].Ended, p.said.Channels[0].Edge = true, match.End-1
+		}
+		for i := range cluster.Sites {
+			site, heir := &cluster.Sites[i], cluster.Sites[i].Name+"-2"
+			site.Stores = append(site.Stores, config.Store{Name: heir, Site: outcome.Site(i), Group: "spare"})
+			match.Assigned.Stores = append(match.Assigned.Stores, config.Assignment{Site: outcome.Site(i), From: now, Store: heir, Group: "spare"})
+			got.stores[site.Name+"-1"], got.stores[heir] = &answer[storenode.Status]{err: errors.New("refused")}, &answer[storenode.Status]{}
+			if got.stores[heir].said.Holdings = map[string]holdings.Statement{match.Name: whole}; i < dead {
+				got.stores[heir] = &answer[storenode.Status]{err: errors.New("refused")}
+			}
+		}
+		if report := sumUp(cluster, got, now); (report.Sites[2].Needed != "") != (dead > 0) {
+			t.Errorf("%d heirs are dead, and without the last site %q", dead, report.Sites[2].Needed)
+		}
+	}
+}
+
+func TestASiteIsNeededUntilItsFormerHolderHasHandedAllOver(t *testing.T) {
+	for _, runs := range []bool{true, false} {
+		cluster := cluster()
+		got, ch := healthy(cluster), cluster.Channels[0]
+		cluster.Sites[0].Stores = append(cluster.Sites[0].Stores, config.Store{Name: "a-0", Group: "spare"})
+		ch.Assigned.Former = []config.Former{{Node: "a-0", To: config.Forever}}
+		if got.stores["a-0"] = new(answer[storenode.Status]); !runs {
+			got.stores["a-0"].err = errors.New("refused")
+		}
+		sites := sumUp(cluster, got, now).Sites
+		if (sites[0].Needed != "") != runs || sites[1].Needed != "" {
+			t.Errorf("it runs: %t; without its site %q, and without another %q", runs, sites[0].Needed, sites[1].Needed)
 		}
 	}
 }

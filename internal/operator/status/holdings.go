@@ -2,6 +2,7 @@ package status
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"lockstep/internal/outcome"
@@ -62,6 +63,26 @@ func neededToHold(site outcome.Site, channels []Channel) string {
 	for _, ch := range channels {
 		if ch.lastHolders.Has(site) {
 			return fmt.Sprintf("segments of %s would be out of reach: no other site or archive has them", ch.Name)
+		}
+	}
+	return ""
+}
+
+// neededAsFormer names a node of a site that runs, has lost a channel, and has yet to say that it holds nothing more of it.
+// One that does not run is out of reach already.
+func neededAsFormer(c *config.Cluster, site Place, got answers, channels []Channel) string {
+	runs := func(node string) bool {
+		if a := got.stores[node]; a != nil {
+			return a.err == nil && slices.ContainsFunc(site.Nodes, func(n Node) bool { return n.Name == node })
+		}
+		return slices.ContainsFunc(site.Encoders, func(n Node) bool { return n.Name == node && n.State != Down && n.State != Unheard })
+	}
+	for i, ch := range c.Channels {
+		for _, f := range ch.Assigned.Former {
+			votes := channels[i].sites[f.Site].store == f.Node
+			if !votes && f.From <= channels[i].Live && runs(f.Node) {
+				return fmt.Sprintf("segments of %s could become gaps: %s has yet to hand over all that it had; see `lockstep control release`", ch.Name, f.Node)
+			}
 		}
 	}
 	return ""

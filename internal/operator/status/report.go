@@ -72,7 +72,8 @@ func sumUp(c *config.Cluster, got answers, at time.Time) Report {
 		r.Sites = append(r.Sites, place)
 	}
 	for i, site := range c.Sites {
-		r.Sites[i].Needed = cmp.Or(needed(outcome.Site(i), r.Channels), neededToHold(outcome.Site(i), r.Channels), neededToEncode(i, r.Sites), neededForFeeds(site.Name, r.Channels), r.Control.needs(site))
+		r.Sites[i].Needed = cmp.Or(needed(outcome.Site(i), r.Channels), neededToHold(outcome.Site(i), r.Channels), neededAsFormer(c, r.Sites[i], got, r.Channels),
+			neededToEncode(i, r.Sites), neededForFeeds(site.Name, r.Channels), r.Control.needs(site))
 	}
 	for _, region := range c.Regions {
 		r.Regions = append(r.Regions, regionPlace(region, got, r.Channels, r.Control, at))

@@ -27,6 +27,9 @@ type simulated struct {
 
 func (s simulated) RoundTrip(r *http.Request) (*http.Response, error) {
 	answer := httptest.NewRecorder()
+	if r.URL.Path == storenode.RehearsalPath {
+		s.says = []storenode.Rehearsed{}
+	}
 	mtls.Compressed(func(w http.ResponseWriter, _ *http.Request) { mtls.Reply(w, s.says) })(answer, r)
 	s.sent.Add(int64(answer.Body.Len()))
 	return answer.Result(), nil

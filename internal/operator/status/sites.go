@@ -10,6 +10,7 @@ import (
 	"lockstep/internal/node/storenode"
 	"lockstep/internal/outcome"
 	"lockstep/internal/plan/config"
+	"lockstep/internal/protocol/holdings"
 )
 
 // fedWithin is how many segments old a site's newest complete copy may be, for its encoder to count as
@@ -45,8 +46,8 @@ func linksOf(got answers) links {
 }
 
 // weighSites works out each site's standing, and from those whether the channel is paused.
-func (c *Channel) weighSites(cluster *config.Cluster, ch *config.Channel, got answers, links links, votes []vote, listings []listing) {
-	if c.ended && !slices.ContainsFunc(votes, func(v vote) bool { return v.Archived < v.Top }) {
+func (c *Channel) weighSites(cluster *config.Cluster, ch *config.Channel, got answers, links links, votes []vote, listings []listing, held holdings.Channel) {
+	if c.ended && !slices.ContainsFunc(votes, func(v vote) bool { return v.Archived < v.Top }) && held.SparesAnySite() {
 		return
 	}
 	for site := range outcome.Site(outcome.Sites) {

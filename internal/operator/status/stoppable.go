@@ -13,9 +13,9 @@ import (
 const askStoppableEvery = 500 * time.Millisecond
 
 // AwaitStoppable returns nil as soon as a site can be stopped, or after wait why it cannot. Matches are booked and mended
-// meanwhile, so each later try goes by what replan returns. Watching outside encoders may take longer than wait.
+// meanwhile, so each later try goes by what replan returns. Watching outside encoders and trying the links may take longer than wait.
 func (c Client) AwaitStoppable(ctx context.Context, name string, wait time.Duration, replan func() *config.Cluster) error {
-	first := sightings{}
+	first, linksAreWide := sightings{}, false
 	for deadline := time.Now().Add(wait); ; c.Cluster = replan() {
 		site, known := c.Cluster.SiteNamed(name)
 		if !known {
@@ -26,8 +26,14 @@ func (c Client) AwaitStoppable(ctx context.Context, name string, wait time.Durat
 		if report.Sites[site].Needed != "" {
 			needed, patience = report.Sites[site].Needed, 0
 		}
-		if needed == "" {
+		if needed == "" && linksAreWide {
 			return nil
+		}
+		if needed == "" {
+			needed = c.narrowLink(ctx, site, report)
+		}
+		if linksAreWide = needed == ""; linksAreWide {
+			continue // trying them takes seconds, so all else is asked again
 		}
 		if ctx.Err() != nil || !time.Now().Before(deadline.Add(patience)) {
 			return fmt.Errorf("%s cannot be stopped now: without it, %s", name, needed)

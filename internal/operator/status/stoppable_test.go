@@ -1,15 +1,20 @@
 package status
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"net/http"
+	"net/http/httptest"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"lockstep/internal/node/storenode"
 	"lockstep/internal/operator/local"
 	"lockstep/internal/plan/config"
+	"lockstep/internal/transport/mtls"
 )
 
 func TestAWaitToStopASiteFollowsThePlan(t *testing.T) {
@@ -36,4 +41,52 @@ func TestAWaitToStopASiteFollowsThePlan(t *testing.T) {
 			}
 		}
 	})
+}
+
+// rehearsing is a store that gives another answer to a rehearsal.
+type rehearsing struct {
+	simulated
+	answer http.HandlerFunc
+}
+
+func (s rehearsing) RoundTrip(r *http.Request) (*http.Response, error) {
+	if r.URL.Path != storenode.RehearsalPath {
+		return s.simulated.RoundTrip(r)
+	}
+	w := httptest.NewRecorder()
+	s.answer(w, r)
+	return w.Result(), nil
+}
+
+func TestASiteIsNeededIfTheLinkBetweenTheOthersCannotCarryTheMedia(t *testing.T) {
+	c, err := local.Generate(local.Plan{Layout: local.Loopback(local.Size{Encoders: 1, Stores: 1, Packagers: 1, Groups: 1}), Dir: t.TempDir(), Port: 20000, Channels: 1, BitrateScale: 0.01, Start: now.Add(-time.Hour)})
+	if err != nil {
+		t.Fatal(err)
+	}
+	c.Place()
+	carries := func(bytes int64) http.HandlerFunc {
+		return func(w http.ResponseWriter, _ *http.Request) {
+			mtls.Reply(w, []storenode.Rehearsed{{From: "peer", Needed: 2e6, Carried: bytes}})
+		}
+	}
+	for _, link := range []struct {
+		answer http.HandlerFunc
+		want   string
+	}{
+		{carries(3e6), "<nil>"},
+		{carries(3e5), "carries 2.4 Mbit/s, and would need 16 Mbit/s"},
+		{http.NotFound, "<nil>"}, // an earlier release, whose upgrade needs the answer
+		{func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusServiceUnavailable) }, "has not tried its links"},
+	} {
+		client := Client{Cluster: c, HTTP: func(name string) *http.Client {
+			return &http.Client{Transport: rehearsing{simulated{healthyShare(c, name, rand.New(rand.NewPCG(1, 2))), new(atomic.Int64)}, link.answer}}
+		}}
+		synctest.Test(t, func(t *testing.T) {
+			time.Sleep(time.Until(now))
+			err := client.AwaitStoppable(t.Context(), c.Sites[0].Name, 0, func() *config.Cluster { return c })
+			if !strings.Contains(fmt.Sprint(err), link.want) {
+				t.Errorf("it gets %v, want %s", err, link.want)
+			}
+		})
+	}
 }

@@ -18,6 +18,7 @@ type Assignments struct {
 	Stores   []Assignment          `json:"stores,omitempty"`  // in the order of From at each site
 	Encoders [outcome.Sites]string `json:"encoders,omitzero"` // "" leaves a site to the group
 	Owners   []OwnerAssignment     `json:"owners,omitempty"`
+	Former   []Former              `json:"former,omitempty"`
 }
 
 // Assignment gives a site's membership to a store of any group. It holds until the site's next assignment, the channel's
@@ -35,7 +36,8 @@ type Assignment struct {
 // Equal reports whether two are alike in every field.
 func (a Assignments) Equal(other Assignments) bool {
 	sameOwners := func(x, y OwnerAssignment) bool { return x.Packagers == y.Packagers }
-	return a.Encoders == other.Encoders && slices.Equal(a.Stores, other.Stores) && slices.EqualFunc(a.Owners, other.Owners, sameOwners)
+	sameHolders := a.Encoders == other.Encoders && slices.Equal(a.Stores, other.Stores) && slices.Equal(a.Former, other.Former)
+	return sameHolders && slices.EqualFunc(a.Owners, other.Owners, sameOwners)
 }
 
 // Resolve returns assignments as a Channel has them: with each store's group, and without the nodes that have left the plan.
@@ -54,6 +56,7 @@ func (c *Cluster) Resolve(a Assignments) Assignments {
 			a.Encoders[site] = ""
 		}
 	}
+	a.Former = keptFormer(a.Former, func(f *Former) bool { return c.Store(f.Node) != nil || c.Encoder(f.Site, f.Node) != nil })
 	return a
 }
 

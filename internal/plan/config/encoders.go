@@ -37,21 +37,6 @@ func (c *Cluster) EncoderOf(site outcome.Site, ch *Channel) string {
 	return ""
 }
 
-// MayHaveFormerEncoders reports whether an encoder that loses the channel goes on sending its backlog. That waits for the gate,
-// since an older store would take it for the channel's encoder.
-func (ch *Channel) MayHaveFormerEncoders() bool {
-	return ch.IsCutByCluster() && ch.Gate.Writes(outcome.Corrected)
-}
-
-// MayHaveCut reports whether one of a site's encoders may be such a former encoder. The plan does not say which are.
-func (c *Cluster) MayHaveCut(site outcome.Site, ch *Channel, e *Encoder) bool {
-	if !ch.MayHaveFormerEncoders() || e.Habits.NoProgressReports || e.Name == c.EncoderOf(site, ch) {
-		return false
-	}
-	follows := e.Group == ch.Group || slices.Contains(ch.OtherEncoders, e.Group) || e.Name == c.HomeEncoder(site, ch)
-	return follows && c.CanCut(site, ch, e.Name)
-}
-
 // SameEncoders returns at how many sites a channel has an encoder in c, and at how many of those it keeps it, as is, in next.
 func (c *Cluster) SameEncoders(was *Channel, next *Cluster, is *Channel) (sites, kept int) {
 	if !was.IsCutByCluster() {

@@ -124,6 +124,16 @@ func (c Channel) OnlyAt(site outcome.Site) Slots {
 	return c.without(func(s Store) bool { return s.Site == site }).once
 }
 
+// SparesAnySite reports whether every segment would still be in two places, whichever site were stopped.
+func (c Channel) SparesAnySite() bool {
+	for site := range outcome.Site(outcome.Sites) {
+		if len(c.without(func(s Store) bool { return s.Site == site }).twice) > 0 {
+			return false
+		}
+	}
+	return true
+}
+
 // without returns the slots in which some stores have a segment that would lack its first place without them, and its second.
 // A place is a site or an archive.
 func (c Channel) without(isGone func(Store) bool) (lacking counted) {

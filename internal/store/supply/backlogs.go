@@ -12,7 +12,7 @@ import (
 
 // Lockstep's encoder keeps what it owes on disk. So its backlog outlasts its process, and its place as the channel's encoder.
 // One that is sending such a backlog is waited for as the progress source is. One that is away is waited for as an absent site is:
-// for wait_for_site, and only if live does not need the range.
+// for wait_for_site, and only if live does not need the range. So is any other former holder that the plan has; see config.Former.
 
 // backlog is what one encoder last said that it owes of a channel.
 type backlog struct {
@@ -64,29 +64,48 @@ func (ch *Channel) missedInPause(b *backlog, n timeline.Slot) bool {
 	return resumedAt > 0 && (b.heardAt-resumedAt).Abs() < policy.Comeback && ch.Late(n) >= ch.Clock.RanSince(resumedAt)
 }
 
-// mayBeLeftOnDisk reports whether a range waits for an encoder that is away: one that owed it when it last spoke or may have made it in a pause,
-// or one that may have cut the channel before the store's start.
+// mayBeLeftOnDisk reports whether a range waits for a node of this site that is away.
 func (t *Track) mayBeLeftOnDisk(sp *slots.Span) bool {
-	ch, last := t.ch, sp.To-1
-	owed := t.hasBacklog(func(b *backlog) bool {
-		mayOwe := b.report.owes(t.Index, sp.From, sp.To) || ch.missedInPause(b, last)
-		return mayOwe && ch.Clock.RanSince(b.heardAt) < ch.Cluster.WaitForSite && (!b.dismissed || !ch.shared.hasSpoken(b.report.From))
-	})
-	unknown := ch.Clock.Running() < ch.Cluster.WaitForSite && ch.Late(last) >= ch.Clock.Uptime() && len(ch.Cluster.Sites[ch.Site].Encoders) > 1
-	if !owed && !unknown || !t.isWorthWaitingFor(sp) {
-		return false
+	ch := t.ch
+	if sp.To-1 >= ch.WindowFrom() || t.HoldsUpPeriod(sp) {
+		return ch.Clock.Running() < policy.Comeback && t.awaitsFormerEncoder(sp) && t.isWorthWaitingFor(sp)
 	}
-	if last >= ch.WindowFrom() || t.HoldsUpPeriod(sp) {
-		return unknown && ch.Clock.Running() < policy.Comeback && ch.awaitsFormer()
-	}
-	return owed || ch.awaitsFormer()
+	return (t.wasOwed(sp) || t.awaitsFormerEncoder(sp) || t.awaitsFormerStore(sp)) && t.isWorthWaitingFor(sp)
 }
 
-// awaitsFormer reports whether an encoder that may have had the channel has yet to speak.
-// One that is drained gets only the time to connect: it is stopped once it has no backlog, and outputs would wait for it in vain.
-func (ch *Channel) awaitsFormer() bool {
-	mayConnect := ch.Clock.Running() < policy.Patience(ch.Segment, true)
-	return slices.ContainsFunc(ch.Cluster.Sites[ch.Site].Encoders, func(e config.Encoder) bool {
-		return (!e.Drain || mayConnect) && !ch.shared.hasSpoken(e.Name) && ch.Cluster.MayHaveCut(ch.Site, ch.Cfg, &e)
+// wasOwed reports whether an encoder that is away owed a range when it last spoke, or may have made it in a pause of the store.
+func (t *Track) wasOwed(sp *slots.Span) bool {
+	ch := t.ch
+	return t.hasBacklog(func(b *backlog) bool {
+		mayOwe := b.report.owes(t.Index, sp.From, sp.To) || ch.missedInPause(b, sp.To-1)
+		isAway := !b.dismissed || !ch.shared.hasSpoken(b.report.From)
+		return mayOwe && isAway && ch.Clock.RanSince(b.heardAt) < ch.Cluster.WaitForSite
+	})
+}
+
+// awaitsFormerEncoder reports whether a range is from before the store's start, and an encoder that may have made it has yet to speak.
+func (t *Track) awaitsFormerEncoder(sp *slots.Span) bool {
+	ch := t.ch
+	isSilent := func(node string) bool { return ch.Cluster.Encoder(ch.Site, node) != nil && !ch.shared.hasSpoken(node) }
+	return ch.hasFormer(sp, isSilent) && ch.Clock.Running() < ch.Cluster.WaitForSite && ch.Late(sp.To-1) >= ch.Clock.Uptime()
+}
+
+// awaitsFormerStore reports whether a store that has missed its move may have confirmed a range. It lends that once it is in reach.
+func (t *Track) awaitsFormerStore(sp *slots.Span) bool {
+	ch := t.ch
+	isOtherStore := func(node string) bool { return node != ch.Store && ch.Cluster.Store(node) != nil }
+	if !ch.hasFormer(sp, isOtherStore) || !ch.MembershipAt(sp.From).Named {
+		return false
+	}
+	from := ch.progressSource.OnlyHereFrom
+	sentOnlyHere := from != 0 && sp.From >= from
+	together, _ := ch.Together()
+	return !sentOnlyHere && together < ch.Cluster.WaitForSite
+}
+
+// hasFormer reports whether a former holder at this site that may have some of a range meets a condition.
+func (ch *Channel) hasFormer(sp *slots.Span, meets func(node string) bool) bool {
+	return slices.ContainsFunc(ch.Cfg.Assigned.Former, func(f config.Former) bool {
+		return f.Site == ch.Site && f.Overlaps(sp.From, sp.To) && meets(f.Node)
 	})
 }

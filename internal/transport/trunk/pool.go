@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/binary"
 	"sync"
+	"sync/atomic"
 
 	"lockstep/internal/base/codec"
 	"lockstep/internal/transport/pki"
@@ -52,12 +53,18 @@ type Pool struct {
 	running sync.WaitGroup
 
 	mu     sync.Mutex
-	trunks map[[2]string]*[classes][maxTrunks]*Trunk // by name and address
+	trunks map[[2]string]*bundle // by name and address
+}
+
+// bundle is the trunks from one peer.
+type bundle struct {
+	trunks  [classes][maxTrunks]*Trunk
+	brought atomic.Int64 // bytes, by these and those that they have replaced
 }
 
 // NewPool returns a Pool with no trunks.
 func NewPool(creds *pki.Credentials) *Pool {
-	p := &Pool{creds: creds, trunks: map[[2]string]*[classes][maxTrunks]*Trunk{}}
+	p := &Pool{creds: creds, trunks: map[[2]string]*bundle{}}
 	p.ctx, p.stop = context.WithCancel(context.Background())
 	return p
 }
@@ -66,7 +73,12 @@ func NewPool(creds *pki.Credentials) *Pool {
 func (p *Pool) Ask(from Peer, class Class, o Order, expected int64, sink Sink) *Transfer {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	var best *Trunk
+	var c codec.Coder
+	o.code(&c)
+	return p.leastLoaded(from, class).start(ask, c.Buf, max(expected, 1), sink)
+}
+
+func (p *Pool) leastLoaded(from Peer, class Class) (best *Trunk) {
 	for i := range from.trunks(class) {
 		if t, _ := p.trunk(from, class, i); best == nil || t.load.Load() < best.load.Load() {
 			best = t
@@ -75,9 +87,7 @@ func (p *Pool) Ask(from Peer, class Class, o Order, expected int64, sink Sink) *
 			break
 		}
 	}
-	var c codec.Coder
-	o.code(&c)
-	return best.start(ask, c.Buf, max(expected, 1), sink)
+	return best
 }
 
 // Warm opens one of a peer's live trunks, if any is missing, and has it carry padding to grow its windows.
@@ -87,27 +97,35 @@ func (p *Pool) Warm(from Peer) {
 	defer p.mu.Unlock()
 	for i := range from.trunks(Live) {
 		if t, isNew := p.trunk(from, Live, i); isNew {
-			size := min(2*from.SlotSize, MaxPadding)
-			t.start(pad, binary.BigEndian.AppendUint32(nil, uint32(size)), size, discard{})
+			t.pad(min(2*from.SlotSize, MaxPadding), discard{})
 			return
 		}
 	}
 }
 
+func (t *Trunk) pad(size int64, sink Sink) *Transfer {
+	return t.start(pad, binary.BigEndian.AppendUint32(nil, uint32(size)), size, sink)
+}
+
 // trunk replaces one that is missing or has failed.
 func (p *Pool) trunk(from Peer, class Class, i int) (t *Trunk, isNew bool) {
-	key := [2]string{from.Name, from.Address}
-	if p.trunks[key] == nil {
-		p.trunks[key] = new([classes][maxTrunks]*Trunk)
-	}
-	if t = p.trunks[key][class][i]; t != nil && t.ctx.Err() == nil {
+	b := p.bundle(from)
+	if t = b.trunks[class][i]; t != nil && t.ctx.Err() == nil {
 		return t, false
 	}
-	t = newTrunk(p.ctx)
-	if p.trunks[key][class][i] = t; p.ctx.Err() == nil {
+	t = newTrunk(p.ctx, &b.brought)
+	if b.trunks[class][i] = t; p.ctx.Err() == nil {
 		p.running.Go(func() { t.run(p.creds.Client(from.Name), from.Address) })
 	}
 	return t, true
+}
+
+func (p *Pool) bundle(from Peer) *bundle {
+	key := [2]string{from.Name, from.Address}
+	if p.trunks[key] == nil {
+		p.trunks[key] = new(bundle)
+	}
+	return p.trunks[key]
 }
 
 // Close fails every transfer, and waits until no Sink is being called.

@@ -21,8 +21,9 @@ type Trunk struct {
 	ctx     context.Context
 	fail    context.CancelCauseFunc
 	ordered chan struct{}
-	load    atomic.Int64 // bytes that its transfers are expected to bring
-	frames  atomic.Int64 // heartbeats included
+	load    atomic.Int64  // bytes that its transfers are expected to bring
+	frames  atomic.Int64  // heartbeats included
+	brought *atomic.Int64 // bytes, with those of the peer's other trunks
 	// progress counts pieces, and is odd while one is being written to a Sink.
 	progress atomic.Int64
 
@@ -32,8 +33,8 @@ type Trunk struct {
 	numbered  uint32
 }
 
-func newTrunk(ctx context.Context) *Trunk {
-	t := &Trunk{ordered: make(chan struct{}, 1), transfers: map[uint32]*Transfer{}}
+func newTrunk(ctx context.Context, brought *atomic.Int64) *Trunk {
+	t := &Trunk{brought: brought, ordered: make(chan struct{}, 1), transfers: map[uint32]*Transfer{}}
 	t.ctx, t.fail = context.WithCancelCause(ctx)
 	return t
 }
@@ -77,6 +78,7 @@ func (t *Trunk) receive(client *http.Client, address string) error {
 		x := t.transfers[f.number]
 		t.mu.Unlock()
 		if x != nil { // otherwise it is a heartbeat, or was cancelled
+			t.brought.Add(int64(len(f.body)))
 			t.progress.Add(1)
 			x.take(f)
 			t.progress.Add(1)

@@ -1,0 +1,40 @@
+# Former holders are recorded in the plan
+
+## The problem
+
+When a channel changed its encoder or store, nobody wrote down that the old one had finished. Each reader guessed, and five open bugs were those guesses going wrong.
+
+- A store that started took every encoder that *could* have had the channel for one with a backlog. It gave a drained one 10 s, which [lost backlogs](bugs/drained-encoders-backlog-is-a-gap.md), and any other five minutes, which [held outputs up](bugs/dead-former-encoder-holds-outputs.md).
+- A new store spoke for its site at once, though [the old one might have missed the move](bugs/cut-off-old-stores-copy-is-a-gap.md), and it [refused the old one's slots](bugs/successor-cannot-offer-an-undecided-slot.md).
+- `lockstep load` showed no channel on an encoder that still had a backlog, and `--can-stop` [overlooked heirs](bugs/can-stop-ignores-a-dead-heir.md).
+
+## The decision
+
+A change that takes a channel from a node adds a `config.Former` to the channel's record: the node, and the slots that it may hold. Stores and encoders have the same entry, and one pure function makes it for every kind of move.
+
+| Who | Says | The entry |
+|---|---|---|
+| The node, in its report to the control members | It holds nothing more | Goes |
+| An encoder's successor | It makes the channel from this slot | Ends at that slot |
+| An operator, with `lockstep control release` or by removing the node | It is dead | Goes |
+
+While the entry stands, the site's voter does not say "no copy" of an old slot in its range, the node shows the channel in `lockstep load`, and `--can-stop` needs its site if it runs.
+Live slots never wait for it. The only bound is `wait_for_site`, as for an absent site. The entry bears on no vote: a former store lends, and only the voter set says who votes.
+
+## Options
+
+| Option | Result |
+|---|---|
+| End an encoder's range at the time of the change | Wrong. If the stores go down just then, neither encoder hears of it, and the old one makes the whole outage. So the successor ends the range |
+| Record only releases, and work former stores out from the tenures | Not built. Every plan of an earlier release would have had unreleased stores, most of them long gone |
+| Have the old store tell the new one through a peer | Not built. A drained store is stopped, so its word must outlast it, and the new store's restarts |
+| A store's word once the move's slot is past | Wrong for a booking: its drain would have lasted until the match began. It speaks once no slot that is still to come is its own |
+| Count each tenure's end that the old plan lacked | Wrong. Tidying a move away joins two tenures, which brought a released store back |
+| Have a late successor wait for the old store too | It kept an outgoing voter from hearing that the site had no copy. Only the voter waits |
+
+## What went, and what it cost
+
+Deleted: the guess at who may have cut a channel (`MayHaveCut`, `OtherEncoders`), the drained encoder's 10 s, the refusal of inherited slots, and the check of the version gate for former encoders.
+No new duration bounds a slot. The product is longer all the same, by the record, its two reports and the operator's command, since the guesses were short and the fact has to travel.
+
+Each move costs one more entry in the log for a store, and up to two for an encoder, in batches. A move that is made before the version gate opens is not recorded. Its backlog is still sent, but a store that starts does not wait for it.
