@@ -250,7 +250,8 @@ func (p *Packager) Holders(cfg *config.Channel, n timeline.Slot, choice outcome.
 	// replaces a failed store votes before the start of its own if the source runs late, and each takes over what is not archived yet.
 	for _, tenures := range ch.tenures {
 		for _, t := range slices.Backward(tenures) {
-			mayHave := t.From <= max(n, cfg.SlotAt(now.Wall)) || p.Hears(t.Store)
+			isHeir := t.From == config.Forever
+			mayHave := t.From <= max(n, cfg.SlotAt(now.Wall)) || isHeir || p.Hears(t.Store)
 			if mayHave && t.Store != "" && !slices.Contains(names, t.Store) {
 				names = append(names, t.Store)
 			}

@@ -71,7 +71,7 @@ func (ch *Channel) WatchHolders() {
 		if !membership.Mine && !membership.Inherited || membership.To <= ch.retention.ArchivedBelow() {
 			continue
 		}
-		newlyMissed := membership.NoteMissed(ch.Looks(membership.From), ch.failedPeers(membership))
+		newlyMissed := membership.NoteMissed(ch.Looks(membership.From), ch.failedPeers(membership)|ch.outlivedPeers(membership))
 		if membership.Inherited {
 			newlyMissed, membership.TakenOver = !membership.TakenOver, true // it needs them all, whoever is down
 		}
@@ -94,6 +94,24 @@ func (ch *Channel) failedPeers(membership *slots.Membership) (failed outcome.Sit
 		}
 	}
 	return failed
+}
+
+// outlivedPeers returns the sites whose peers in a membership are presumed down beside a store that has the channel now.
+// Both may have been replaced and stopped, and neither can then show that this store is not the one that is cut off.
+func (ch *Channel) outlivedPeers(membership *slots.Membership) (down outcome.SiteSet) {
+	a, b := (ch.Site+1)%outcome.Sites, (ch.Site+2)%outcome.Sites
+	if membership.Peers[a].Live() || membership.Peers[b].Live() {
+		return 0
+	}
+	for _, site := range [...]outcome.Site{a, b} {
+		keeper := ch.Peers.Named(ch.Cluster.Keeper(site, ch.Cfg))
+		for _, gone := range [...]outcome.Site{a, b} {
+			if ch.Peers.Look(membership.Peers[gone], keeper).Silent >= policy.PresumedDown {
+				down = down.With(gone)
+			}
+		}
+	}
+	return down
 }
 
 func (ch *Channel) makeUpFor(from, to timeline.Slot) {
