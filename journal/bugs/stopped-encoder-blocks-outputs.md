@@ -6,6 +6,6 @@
 
 **Fix.** A drained encoder gets only 10 s to speak. Once it has listed a backlog, it is waited for as any other.
 
-**Cost.** Two open bugs remain: [a drained encoder's backlog](drained-encoders-backlog-is-a-gap.md), and [a dead one that is not drained](dead-former-encoder-holds-outputs.md).
+**Since.** That lost [a drained encoder's backlog](drained-encoders-backlog-is-a-gap.md), and did nothing for [a dead one](dead-former-encoder-holds-outputs.md). [The record of former holders](../former-holders.md) has replaced it.
 
-**Test.** `TestADrainedEncoderThatStaysDownHoldsUpNoOutput`.
+**Test.** `TestAnEncoderThatHasBeenReleasedHoldsUpNoOutput`.
