@@ -15,4 +15,4 @@ With `-nofind_stream_info` it sees each frame's own, but then finds no sound in 
 
 **Cost.** [A gap of a slot or two](recipe-restart-costs-slots.md) at every site for each such change, and a second decoding of the reference pictures.
 
-**Tests.** `TestTheScriptStartsAgainAtANewShapeOrColour` and `TestTheScriptFollowsAChangeOfSize`
+**Since then.** The script no longer takes a feed, so its tests of that have gone.

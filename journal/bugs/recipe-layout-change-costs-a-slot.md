@@ -13,5 +13,5 @@ That showed a fault of ffmpeg 5.1: it scales the timestamp of the first MPEG aud
 
 **Cost.** One more ffmpeg for each track of sound. The recipe's took 47 to 53 MiB of resident memory.
 
-**Tests.** `TestAChangeOfSoundCostsTheScriptNoMoreAfterALongRun` and `TestAChangeOfTheSoundsFormCostsNoSlotAndKeepsItsLevel`. Both also hold the level to within 0.5 dB.
+**Test.** `TestAChangeOfTheSoundsFormCostsNoSlotAndKeepsItsLevel`. It also holds the level to within 0.5 dB.
 On real processes, AC-3 that changed its layout left a gap before and none after, through the recipe and the feed encoder. So did a new rate in the feed encoder.

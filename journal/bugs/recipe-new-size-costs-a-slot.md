@@ -6,4 +6,4 @@
 
 **Fix.** `-reinit_filter:v 0`. The scaler follows a new size or bit depth by itself.
 
-**Test.** `TestTheScriptFollowsAChangeOfSize`
+**Since then.** The script no longer takes a feed, so its tests of that have gone.

@@ -8,4 +8,4 @@
 
 **What stayed.** A change of layout or rate still [lost a few frames](recipe-layout-change-costs-a-slot.md). `-reinit_filter 0` was not taken, since it ends ffmpeg and costs the pictures too.
 
-**Test.** `TestAChangeOfSoundCostsTheScriptNoMoreAfterALongRun`.
+**Since then.** The script no longer takes a feed, so its tests of that have gone.

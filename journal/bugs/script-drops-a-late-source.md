@@ -10,4 +10,4 @@
 
 **Cost.** One more start of ffmpeg, when a source is first seen to be late.
 
-**Test.** `TestTheScriptEncodesASourceThatIsLate`
+**Since then.** The script no longer takes a feed, so its tests of that have gone.

@@ -12,4 +12,4 @@
 
 **Cost.** After a silence of over 3 s, ffmpeg probes the feed again, which takes about a second for each try.
 
-**Test.** `TestTheScriptHangsUpWhileItsFeedIsSilent` and `TestTheScriptTriesAFeedSeveralTimesBeforeItGivesUp`.
+**Since then.** The script no longer takes a feed, so its tests of that have gone.

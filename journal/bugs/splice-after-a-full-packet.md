@@ -9,4 +9,6 @@
 **Tried.** Leaving it to ffmpeg, with the encoder's checks for damage. Pictures were cut short by one to six packets, 54 times in each of four encodings. It saw every cut in MPEG-2 and in H.264 with one slice, but missed one in H.264 with four.
 A wrong picture is worse than a gap, so that was rejected.
 
+**What is kept.** The input of those slots is now [left in files](../feed-on-disk.md) that `status` names, so viewers get an avoidable gap and no media is lost. A counter that restarts with no signal has the same gap.
+
 **Test.** `TestASignalledSpliceAfterAFullPacketIsNoLoss` is marked, for that one length in 184.

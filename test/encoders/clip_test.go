@@ -107,18 +107,26 @@ func TestAHighlightWaitsForItsEndAndOutlivesItsPackager(t *testing.T) {
 
 // expectTwoLanguages has ffmpeg decode a whole clip, and find each language's tone in its track alone.
 func expectTwoLanguages(t *testing.T, file []byte) {
-	s := studio{t, t.TempDir()}
-	rig.Must(t, os.WriteFile(filepath.Join(s.dir, "clip.mp4"), file, 0o600))
-	streams := s.run(exec.Command("ffprobe", "-v", "error", "-show_entries", "stream=codec_name:stream_disposition=default:stream_tags=language", "-of", "csv=p=0", "clip.mp4"))
+	dir := t.TempDir()
+	run := func(cmd *exec.Cmd) string {
+		cmd.Dir = dir
+		out, err := cmd.CombinedOutput()
+		if err != nil {
+			t.Fatalf("%v\n%s", err, out)
+		}
+		return string(out)
+	}
+	rig.Must(t, os.WriteFile(filepath.Join(dir, "clip.mp4"), file, 0o600))
+	streams := run(exec.Command("ffprobe", "-v", "error", "-show_entries", "stream=codec_name:stream_disposition=default:stream_tags=language", "-of", "csv=p=0", "clip.mp4"))
 	if got := strings.Join(strings.Fields(streams), " "); got != "h264,1,und aac,1,eng aac,0,spa" {
 		t.Errorf("its streams are %s", got)
 	}
-	if said := s.run(exec.Command("ffmpeg", "-v", "error", "-i", "clip.mp4", "-map", "0", "-f", "null", "-")); said != "" {
+	if said := run(exec.Command("ffmpeg", "-v", "error", "-i", "clip.mp4", "-map", "0", "-f", "null", "-")); said != "" {
 		t.Errorf("ffmpeg says: %s", said)
 	}
 	for language, own := range map[string]int{"eng": englishTone, "spa": spanishTone} {
 		for _, tone := range []int{englishTone, spanishTone} {
-			said := s.run(exec.Command("ffmpeg", "-i", "clip.mp4", "-map", "0:m:language:"+language, "-af", fmt.Sprintf("bandpass=%d:q:10,volumedetect", tone), "-f", "null", "-"))
+			said := run(exec.Command("ffmpeg", "-i", "clip.mp4", "-map", "0:m:language:"+language, "-af", fmt.Sprintf("bandpass=%d:q:10,volumedetect", tone), "-f", "null", "-"))
 			level, _ := strconv.ParseFloat(regexp.MustCompile(`mean_volume: (\S+)`).FindStringSubmatch(said)[1], 64)
 			if heard := level > -40; heard != (tone == own) {
 				t.Errorf("%s has %d Hz at %v dBFS", language, tone, level)

@@ -9,19 +9,17 @@ import (
 	"net/http"
 	"os"
 	"os/exec"
-	"path/filepath"
 	"strings"
 	"testing"
 	"time"
 
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/plan/config"
-	"lockstep/internal/transport/pki"
 	"lockstep/test/feed"
 	"lockstep/test/rig"
 )
 
-// broadcast is one feed with a frame counter, and the documented recipe or our own encoder at each site.
+// broadcast is one feed with a frame counter, and our own encoder at each site.
 type broadcast struct {
 	*rig.Cluster
 	t         *testing.T
@@ -30,31 +28,6 @@ type broadcast struct {
 	addresses []*net.UDPAddr
 	first     timeline.Slot // the one in which the feed starts
 	encoders  [3]*exec.Cmd
-}
-
-// atBothRates tells a story with the script at each rate, and with `lockstep encoder` at one.
-func atBothRates(t *testing.T, slots int, ownRate timeline.Ratio, story func(*broadcast)) {
-	t.Parallel()
-	for _, rate := range []timeline.Ratio{timeline.NewRatio(30000, 1001), timeline.NewRatio(50, 1)} {
-		t.Run(rate.String(), func(t *testing.T) {
-			t.Parallel()
-			made, err := feed.Make(t.Context(), rate, time.Duration(slots+3)*2*time.Second)
-			rig.Must(t, err)
-			b := &broadcast{Cluster: externalCluster(t, rate), t: t, feed: made}
-			b.ch = b.Config.Channels[0]
-			b.first = b.ch.SlotAt(time.Now()) + 1
-			port := rig.Ports(t)
-			for site := range b.encoders {
-				b.addresses = append(b.addresses, &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1), Port: port + 1 + site})
-			}
-			rig.Must(t, made.Play(t.Context(), b.at(0, 0), b.addresses))
-			b.run(slots, story)
-		})
-	}
-	t.Run("lockstep encoder", func(t *testing.T) {
-		t.Parallel()
-		throughOwnEncoder(t, ownRate, slots).run(slots, story)
-	})
 }
 
 func (b *broadcast) run(slots int, story func(*broadcast)) {
@@ -77,15 +50,8 @@ func (b *broadcast) sleepUntil(slot int, into time.Duration) {
 }
 
 func (b *broadcast) startEncoder(site int, ffmpeg string) {
-	place, credentials := b.Config.Sites[site], b.Config.Credentials
-	cmd := exec.Command(filepath.Join(rig.Root(b.t), "deploy", "ffmpeg-ingest.sh"),
-		"https://"+place.Stores[0].Address+"/ingest/"+b.ch.Name, b.feed.Rate.String(),
-		pki.TrustFile(credentials), pki.NodeFile(credentials, config.IngestName(place.Name)),
-		"udp://"+b.addresses[site].String(), fmt.Sprint(b.feed.Offset()))
-	if b.ch.Feed != nil {
-		argv := b.Processes.Named(place.Encoders[0].Name).Argv
-		cmd = exec.Command(argv[0], argv[1:]...)
-	}
+	argv := b.Processes.Named(b.Config.Sites[site].Encoders[0].Name).Argv
+	cmd := exec.Command(argv[0], argv[1:]...)
 	cmd.Env, cmd.Stderr = append(os.Environ(), "FFMPEG="+ffmpeg), new(bytes.Buffer)
 	rig.Must(b.t, cmd.Start())
 	b.encoders[site] = cmd
@@ -144,7 +110,8 @@ func (b *broadcast) get(url string) (body []byte) {
 
 // Each loss ends just before a slot does, so the pictures that a decoder would guess at lie in the next.
 func TestALossAtOneSiteOrTwoIsNeverSeen(t *testing.T) {
-	atBothRates(t, 18, timeline.NewRatio(30000, 1001), func(b *broadcast) {
+	t.Parallel()
+	throughOwnEncoder(t, timeline.NewRatio(30000, 1001), 18).run(18, func(b *broadcast) {
 		for i, sites := range [][]int{{0}, {1}, {2}, {0, 1}, {1, 2}, {0, 2}} {
 			b.feed.Lose(b.at(4+2*i, 1500*time.Millisecond), 300*time.Millisecond, sites...)
 		}
@@ -156,7 +123,8 @@ func TestALossAtOneSiteOrTwoIsNeverSeen(t *testing.T) {
 
 // Each site is lost in turn, and comes back with the newest ffmpeg. At the end only the first has an encoder.
 func TestSitesAreLostInTurnAndReturnWithAnotherFFmpeg(t *testing.T) {
-	atBothRates(t, 21, timeline.NewRatio(50, 1), func(b *broadcast) {
+	t.Parallel()
+	throughOwnEncoder(t, timeline.NewRatio(50, 1), 21).run(21, func(b *broadcast) {
 		for site, place := range b.Config.Sites {
 			store := b.Processes.Named(place.Stores[0].Name)
 			b.sleepUntil(4+5*site, time.Duration(site+1)*600*time.Millisecond)

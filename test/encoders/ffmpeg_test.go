@@ -144,3 +144,10 @@ func recording(t *testing.T, c *rig.Cluster, region int, ch *config.Channel, tra
 	}
 	return media
 }
+
+func TestTheScriptRefusesAFeedAndSaysWhatTakesOne(t *testing.T) {
+	said, err := exec.Command(filepath.Join(rig.Root(t), "deploy", "ffmpeg-ingest.sh"), "-", "25", "-", "-", "feed.ts", "0").CombinedOutput()
+	if err == nil || !bytes.Contains(said, []byte("feed.input")) {
+		t.Errorf("it ended with %v:\n%s", err, said)
+	}
+}

@@ -78,6 +78,7 @@ type pid struct {
 	body   []byte
 	// spliced is set from a discontinuity_indicator to the next payload, whose counter may then be any.
 	spliced bool
+	untimed bool // some unit has had no timestamps of its own
 	inPES   bool // cues come in PES packets, as ffmpeg writes them, and not as bare sections
 	// former is the identifier that the stream has moved from. It is read until a unit starts here.
 	former   *pid
@@ -94,6 +95,10 @@ func (state *pid) endsUnit() bool {
 	const withClock = 7
 	return p[4] == 0 || p[5]&0x1f == 0 || p[4] > withClock && p[min(4+int(p[4]), PacketSize-1)] == 0xff
 }
+
+// restartsAt reports whether a packet's counter may have started anew with no flag, as it does in each file of a segmenter. That is
+// believed only of a stream whose every unit has timestamps, since nothing else would show that one is missing.
+func (state *pid) restartsAt(packet []byte) bool { return packet[3]&15 == 0 && !state.untimed }
 
 // Write takes the next bytes. It never fails.
 func (d *Demuxer) Write(p []byte) (int, error) {
@@ -150,7 +155,7 @@ func (d *Demuxer) packet(p []byte) {
 	case state.last[3] == p[3] && bytes.HasSuffix(state.last, payload):
 		state.spliced = false
 		return // the standard lets a packet be sent twice
-	case state.spliced && starts && state.endsUnit():
+	case starts && state.endsUnit() && (state.spliced || state.restartsAt(p)):
 		// Whole units may be missing too, which their timestamps show.
 	default:
 		d.tally.skipped = true
@@ -273,7 +278,7 @@ func (d *Demuxer) finish(state *pid) {
 	if state.pictures != nil {
 		u, ready = state.pictures.take(u)
 	}
-	if ready {
+	if state.untimed = state.untimed || !u.Timed || !ready; ready {
 		d.report(event{Unit: u})
 	}
 }

@@ -153,3 +153,27 @@ func TestAStepBackInTheSoundsTimestampsHidesNoLaterHole(t *testing.T) {
 		}
 	}
 }
+
+func TestCountersThatRestartBetweenUnitsAreALossOnlyIfTimestampsCouldHideOne(t *testing.T) {
+	picture := append([]byte{0, 0, 1, 1, 0x80}, bytes.Repeat([]byte{1}, 70_000)...)
+	for name, c := range map[string]struct {
+		untimed          bool
+		cut, next, wants int
+	}{
+		"a restart":              {},
+		"a jump to another":      {next: 9, wants: 1},
+		"a unit that is cut off": {cut: PacketSize, wants: 1},
+		"a stream with untimed":  {untimed: true, wants: 1},
+	} {
+		var m Muxer
+		stream := m.AppendUnit(m.AppendTables(nil, []*Stream{video}), Unit{Stream: video, Timed: !c.untimed, Data: picture}, 0)
+		stream = m.AppendUnit(stream, Unit{Stream: video, Timed: true, PTS: 3600, DTS: 3600, Data: picture}, 0)
+		m.counters[video.PID] = byte(c.next)
+		stream = m.AppendUnit(stream[:len(stream)-c.cut], Unit{Stream: video, Timed: true, PTS: 7200, DTS: 7200, Data: picture}, 0)
+		losses := 0
+		d := Demuxer{OnLoss: func(*Stream) { losses++ }}
+		if _, _ = d.Write(stream); losses != c.wants {
+			t.Errorf("%s gives %d losses", name, losses)
+		}
+	}
+}

@@ -2,7 +2,9 @@ package mpegts
 
 import (
 	"bytes"
+	"slices"
 
+	"github.com/bluenviron/mediacommon/v2/pkg/codecs/h264"
 	"github.com/bluenviron/mediacommon/v2/pkg/codecs/h265"
 
 	"lockstep/internal/media/bitstream"
@@ -53,4 +55,42 @@ func (u Unit) PreferredTransfer() (transfer int, starts bool) {
 		transfer = 0
 	}
 	return transfer, starts
+}
+
+// WithoutFlawedSEI returns an HEVC unit without the SEI whose messages do not fit it. No picture needs those, but ffmpeg, which is
+// told to end at any error, would end at each.
+func (u Unit) WithoutFlawedSEI() Unit {
+	isFlawed := func(nal []byte) bool {
+		if len(nal) < 2 {
+			return false
+		}
+		kind := h265.NALUType(nal[0] >> 1)
+		return (kind == h265.NALUType_PREFIX_SEI_NUT || kind == h265.NALUType_SUFFIX_SEI_NUT) && !fitsMessages(nal[2:])
+	}
+	if !u.Stream.IsHEVC() {
+		return u
+	}
+	// The last may go on in the next unit, so it is not judged.
+	pieces := bytes.Split(u.Data, startCode)
+	if last := len(pieces) - 1; last > 1 && slices.ContainsFunc(pieces[1:last], isFlawed) {
+		u.Data = bytes.Join(slices.Concat(pieces[:1], slices.DeleteFunc(pieces[1:last], isFlawed), pieces[last:]), startCode)
+	}
+	return u
+}
+
+// fitsMessages reports whether an SEI's payload is whole messages, and then its stop bit.
+func fitsMessages(escaped []byte) bool {
+	const more, stop = 255, 0x80
+	rest := h264.EmulationPreventionRemove(bytes.TrimRight(escaped, "\x00"))
+	for len(rest) > 1 {
+		var kind, size int
+		for _, field := range []*int{&kind, &size} {
+			for b := more; b == more && len(rest) > 0; rest = rest[1:] {
+				b = int(rest[0])
+				*field += b
+			}
+		}
+		rest = rest[min(size, len(rest)):]
+	}
+	return len(rest) == 1 && rest[0] == stop
 }
