@@ -115,6 +115,7 @@ its figures are of that day too. The [manual](../README.md#manual) has today's p
 | [trick-play](trick-play.md) | An I-frame is cut from its segment when it is asked for, so no format changed and old recordings have them. | |
 | [ad-breaks](ad-breaks.md) | Each slot's outcome repeats the breaks that touch it, and stores tell each other the cues that they hear. There is no cue track and no second protocol. | |
 | [a-packager-that-knows-nothing-yet](a-packager-that-knows-nothing-yet.md) | It needs proof before it gives a key, and waits before it refuses a segment. | |
+| [breaks-from-neighbours](breaks-from-neighbours.md) | No rule of voting makes neighbouring slots agree on a late cue, so playlists pair the tags by the segment before. | |
 | [subtitles-wait](subtitles-wait.md) | Each text track has one declared wait, and later subtitles are late copies. Three forecasts went. | |
 | [subtitles](subtitles.md) | A text track is decided as any other, but gives up with the pictures. Its gap is an empty segment that no manifest shows. | Its waits, by subtitles-wait |
 

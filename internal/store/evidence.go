@@ -4,6 +4,7 @@ import (
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/outcome"
 	"lockstep/internal/plan/config"
+	"lockstep/internal/protocol/cue"
 	"lockstep/internal/protocol/wire"
 	"lockstep/internal/store/evidence"
 	"lockstep/internal/store/health"
@@ -56,6 +57,15 @@ func (s *Store) Spells(cfg *config.Channel) []evidence.Spell {
 		return nil
 	}
 	return ch.comparison.Spells()
+}
+
+// LateCancels returns a channel's breaks that are listed though they were cancelled.
+func (s *Store) LateCancels(cfg *config.Channel) []cue.Break {
+	ch := s.channels[cfg.ID()]
+	if ch == nil || ch.Cfg == nil {
+		return nil
+	}
+	return ch.cues.LateCancels()
 }
 
 // NoteFlaws gives the evidence against the copy that Complete is about to take. Other sites' copies then rank above it.

@@ -1,4 +1,4 @@
-# Under one event id, a return in a break's first second may be taken for the one before (open)
+# Under one event id, a return in a break's first second may be taken for the one before
 
 **Found by** a model, in reading what [an earlier fix](next-break-lost.md) left.
 
@@ -8,6 +8,6 @@
 
 **Why it is no limit.** A second reading, by another model, found that this holds only for a source that does not number its breaks. An `avail_num` or `segment_num` says which break a return is for, and Lockstep reads neither.
 
-**Not tried.** No fix has been tried.
+**Fix.** A cue's `avail_num` or `segment_num` is read. A return that has a break's number is that break's, and a cue with another number does not replace it. A source that numbers nothing is treated as before, since its two returns are the same bytes.
 
-**Test.** `TestAReturnThatNumbersItsBreakEndsItInItsFirstSecond` is marked for a break that runs to its own end. Two cases of `TestSignalsBecomeBreaks` send the late return, and `TestABreakThatFollowsDirectlyCanBeEndedEarly` holds the bounds.
+**Tests.** `TestAReturnThatNumbersItsBreakEndsItInItsFirstSecond` and `TestAnEventsNextBreakDoesNotReplaceOneWithAnotherNumber`.

@@ -1,4 +1,4 @@
-# `status --incidents` does not list a cancel that came too late (open)
+# `status --incidents` does not list a cancel that came too late
 
 **Found by** a model, in reading what [an earlier fix](late-cancel-not-reported.md) left, and shown in a test.
 
@@ -6,6 +6,6 @@
 
 **Cause.** Packagers make the list of incidents, and hear no cancels. A store's status does not have them either.
 
-**Not tried.** Adding them to a store's status, and merging that into the list.
+**Fix.** Stores already told of some incidents, and now tell of the kind `cancel`. Each keeps a channel's last 64.
 
-**Test.** `TestAStoresStatusShowsThatACancelledBreakHasAired` is marked. `TestACancelThatComesAfterItsBreakIsListedIsLoggedOnce` holds the warning.
+**Tests.** `TestEveryStoreReportsThatACancelledBreakHasAired` and `TestACancelThatComesAfterItsBreakIsListedIsLoggedOnce`.

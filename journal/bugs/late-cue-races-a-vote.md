@@ -1,4 +1,4 @@
-# A late cue that reaches the stores as they vote can leave its break without a tag, or end it twice (open)
+# A late cue that reaches the stores as they vote can misplace its tags (a limit)
 
 **Found by** the simulator, in 3 of 400 seeds made for it, after [a backlog was made to agree with live slots](backlogs-cue-ends-a-break-twice.md).
 
@@ -18,5 +18,8 @@ The second was left out, since it changes when stores vote and does not close th
 If the third is then away, it may have joined either vote, so both must stand.
 Deciding slots one after another would close the race, but live would then wait for the backlog, against promise 5.
 
-**Test.** `TestABreakWhoseCueComesWithABacklogStartsAndEndsOnce` is marked only for seed 1000000003003, where two slots at most may disagree with the one before. Its other seeds are strict.
-When last run, `-cue-seeds 400` showed it in three more: 1000000001011, 1000000001029 and 1000000001043.
+**Fix.** The race stays, and [playlists pair the tags](../breaks-from-neighbours.md) by the segment before. In 400 seeds, no playlist has a `CUE-OUT` or `CUE-IN` without its partner.
+
+**What is left.** A tag may be a segment or two out of place, or the break may be marked in pieces. The oldest segment of a live window has no segment before it, and so has the tags that it was decided with.
+
+**Tests.** `TestABreakWhoseCueComesWithABacklogStartsAndEndsOnce` renders each seed from its start and as every live window. `TestTagsPairUpThoughSlotsDisagree` has each way to disagree.

@@ -17,15 +17,15 @@ import (
 // heardCue is an SCTE-35 section whose picture has yet to come, whose break has yet to run out, or that has yet to be placed.
 type heardCue struct {
 	section string
-	timed   bool          // it names its picture; any other is due as it arrives
-	due     timeline.PTS  // that picture's
-	lasts   timeline.PTS  // its longest break, if it says so
-	heard   timeline.PTS  // the decode time of the picture before it
-	waited  time.Duration // since that came
-	doubted int           // so many more pictures must show that it is of this time base
-	sent    time.Duration // zero until an anchor has dated it
-	ends    time.Duration // where its break was first to run out
-	stated  cue.Signal    // zero until an anchor has placed it
+	timed   bool           // it names its picture; any other is due as it arrives
+	due     timeline.PTS   // that picture's
+	lasts   []timeline.PTS // the lengths of its breaks, as cue.Signal.Ends has them
+	heard   timeline.PTS   // the decode time of the picture before it
+	waited  time.Duration  // since that came
+	doubted int            // so many more pictures must show that it is of this time base
+	sent    time.Duration  // zero until an anchor has dated it
+	starts  time.Duration  // where it was first placed
+	stated  cue.Signal     // zero until an anchor has placed it
 }
 
 // hearCue takes each section as it arrives.
@@ -39,7 +39,10 @@ func (f *feed) hearCue(section []byte) {
 	}
 	c := heardCue{section: string(section), timed: parsed.Timed, due: parsed.Time, heard: f.clock.lastDTS, waited: f.now.Mono - f.clock.at}
 	if c.timed || !slices.ContainsFunc(f.cues, func(running heardCue) bool { return running.section == c.section }) {
-		c.lasts = timeline.PTS(min(parsed.Longest(), cue.Ticks(cue.Longest)))
+		durations := parsed.Durations()
+		for _, ticks := range durations[:min(len(durations), cue.MaxBreaks)] {
+			c.lasts = append(c.lasts, timeline.PTS(min(ticks, cue.Ticks(cue.Longest))))
+		}
 	}
 	if c.timed && f.clock.begun && (c.waited > picturesPause || !c.suits(c.heard)) {
 		c.doubted = 2 // the first may be an old one, which only the start of the next has ended
@@ -57,12 +60,20 @@ func (c *heardCue) suits(dts timeline.PTS) bool {
 	return -soundSkew < notice && notice < time.Minute
 }
 
-// runsOut returns the timestamp at which the cue's break does.
-func (c *heardCue) runsOut() timeline.PTS {
+// runsOut returns the timestamp at which the cue's breaks of that length do.
+func (c *heardCue) runsOut(lasts timeline.PTS) timeline.PTS {
 	if c.timed {
-		return c.due + c.lasts
+		return c.due + lasts
 	}
-	return c.heard + c.lasts
+	return c.heard + lasts
+}
+
+// isAheadOf reports whether the cue's picture, or the end of one of its breaks, comes after that decode time.
+func (c *heardCue) isAheadOf(dts timeline.PTS) bool {
+	if len(c.lasts) > 0 {
+		return mpegts.Between(dts, c.runsOut(c.lasts[0])) > 0
+	}
+	return c.timed && mpegts.Between(dts, c.due) > 0
 }
 
 // mostHeardCues leaves room for each of the signals that a store keeps to be repeated.
@@ -77,7 +88,7 @@ func (f *feed) stateCues() {
 	pending := f.cues[:0]
 	for _, c := range f.cues {
 		f.stateCue(&c)
-		if c.doubted > 0 || (c.timed || c.lasts > 0) && mpegts.Between(f.clock.lastDTS, c.runsOut()) > 0 {
+		if c.doubted > 0 || c.isAheadOf(f.clock.lastDTS) {
 			pending = append(pending, c)
 		}
 	}
@@ -100,14 +111,17 @@ func (f *feed) stateCue(c *heardCue) {
 	if c.timed && (c.stated.IsZero() || mpegts.Between(f.clock.lastDTS, c.due) >= 0) {
 		s.At = f.placeSplice(c.due)
 	}
-	if c.lasts > 0 {
-		c.ends = cmp.Or(c.ends, s.At+mpegts.Between(0, c.lasts))
-		if ends := f.placeSplice(c.runsOut()); ends > c.ends+leap {
-			s.Ends = ends
+	c.starts = cmp.Or(c.starts, s.At)
+	var moved time.Duration
+	for i, lasts := range c.lasts {
+		planned, last := c.starts+mpegts.Between(0, lasts), c.runsOut(lasts)
+		isOver := mpegts.Between(f.clock.lastDTS, last) < 0 // a later stall does not make it longer
+		if ends := f.placeSplice(last); !isOver && ends > planned+leap {
+			s.Ends[i], moved = ends, ends-planned
 		}
-		if s.Ends != c.stated.Ends && !c.stated.IsZero() && c.stated.At < f.sourceNow() {
-			f.say("the feed stalled in an ad break, which may be listed ahead of its pictures; its end is moved", "by", (s.Ends - c.ends).Round(time.Millisecond))
-		}
+	}
+	if s.Ends != c.stated.Ends && !c.stated.IsZero() && c.stated.At < f.sourceNow() {
+		f.say("the feed stalled in an ad break, which may be listed ahead of its pictures; its end is moved", "by", moved.Round(time.Millisecond))
 	}
 	if n := f.cfg.Segment.Into(s.At + rounding); s == c.stated || n < f.from || n >= f.until {
 		return

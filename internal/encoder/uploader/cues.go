@@ -47,7 +47,7 @@ func (ch *Channel) dueSignals() (onAir, standby []cue.Signal) {
 		ch.backlogAt = ch.sourceNow
 	}
 	ch.signals = cue.Unexpired(ch.signals, func(s cue.Signal) bool {
-		due := max(s.At, s.Sent, s.Ends)
+		due := max(s.At, s.Sent, slices.Max(s.Ends[:]))
 		return ch.sourceNow > min(max(due, ch.backlogAt), due+cue.Longest)+signalLingers && !ch.hasSavedMediaAfter(s)
 	})
 	for _, s := range ch.signals {

@@ -58,6 +58,8 @@ type Action struct {
 	// Segmentation if it cancels.
 	Type     uint8
 	Duration int64 // of an Out, in 90 kHz ticks; 0 if it is not given
+	// Number is the avail_num or segment_num, which tells apart the breaks of one event. It is 0 if the source does not count them.
+	Number uint8
 }
 
 // Segmentation is the Type of a descriptor that cancels, which does not say what type it had.
@@ -124,13 +126,15 @@ func Parse(b []byte) (s Section, err error) {
 	return s, nil
 }
 
-// Longest returns the greatest Duration of the breaks that the section starts.
-func (s Section) Longest() (ticks int64) {
+// Durations returns the different ones that the section gives to the breaks that it starts, the longest first.
+func (s Section) Durations() (ticks []int64) {
 	for _, a := range s.Actions {
-		if a.Verb == Out {
-			ticks = max(ticks, a.Duration)
+		if a.Verb == Out && a.Duration > 0 && !slices.Contains(ticks, a.Duration) {
+			ticks = append(ticks, a.Duration)
 		}
 	}
+	slices.Sort(ticks)
+	slices.Reverse(ticks)
 	return ticks
 }
 
@@ -176,6 +180,10 @@ func (s *Section) readInsert(r *bitstream.Reader) {
 		r.Uint(7)
 		a.Duration = int64(r.Uint(33))
 	}
+	if r.Left() >= 32 { // some sources leave these out
+		r.Uint(16) // the programme's id
+		a.Number = uint8(r.Uint(8))
+	}
 	if a.Verb = In; out {
 		a.Verb = Out
 	}
@@ -212,6 +220,9 @@ func (s *Section) readSegmentation(r *bitstream.Reader) {
 	r.Uint(8) // the content's id: its type, its length and itself
 	r.Sub(r.Int(8))
 	kind := uint8(r.Uint(8))
+	if r.Left() >= 16 {
+		a.Number = uint8(r.Uint(8))
+	}
 	if a.Verb, a.Type = Out, kind&^1; kind != a.Type {
 		a.Verb = In
 	}

@@ -47,17 +47,17 @@ func TestSectionsAreRead(t *testing.T) {
 		"immediate":         {section(spliceInsert, []byte{0, 0, 0, 7, 0x7f, 0xdf, 0, 0, 0, 0}, nil), Section{Actions: []Action{{Event: 7}}}},
 		"by component":      {section(spliceInsert, slices.Concat([]byte{0, 0, 0, 7, 0x7f, 0x8f, 1, 1}, at5, make([]byte, 4)), nil), Section{true, 5, []Action{{Event: 7}}}},
 		"null":              {section(0, nil, nil), Section{}},
-		"a programme's end": {TimeSignal(0x11, 3, 5), Section{true, 5, []Action{{Pass, 3, Message, 0}}}},
+		"a programme's end": {TimeSignal(0x11, 3, 5), Section{true, 5, []Action{{Pass, 3, Message, 0, 0}}}},
 		"a bare time":       {section(timeSignal, at5, nil), Section{true, 5, []Action{{Verb: Pass, Type: Message}}}},
 		"private":           {section(0xff, []byte("ACME!"), nil), Section{Actions: []Action{{Verb: Pass, Type: Message}}}},
 		"null, with more":   {section(0, nil, []byte{9, 4, 'A', 'C', 'M', 'E'}), Section{Actions: []Action{{Verb: Pass, Type: Message}}}},
 		"time signal": {section(timeSignal, at5, slices.Concat(
 			descriptor(1, 0x7f, 0xbf, 0, 0, 0x35, 0, 0),
 			[]byte{0, 4, 'C', 'U', 'E', 'I'},
-			descriptor(2, 0x7f, 0xff, 0, 0, 0, 1, 0, 9, 2, 'i', 'd', 0x30, 0, 0),
+			descriptor(2, 0x7f, 0xff, 0, 0, 0, 1, 0, 9, 2, 'i', 'd', 0x30, 3, 4),
 			descriptor(3, 0x7f, 0xbf, 0, 0, 0x10, 0, 0), // a programme starts
 			descriptor(4, 0xff),
-		)), Section{true, 5, []Action{{In, 1, 0x34, 0}, {Out, 2, 0x30, 256}, {Cancel, 4, Segmentation, 0}}}},
+		)), Section{true, 5, []Action{{In, 1, 0x34, 0, 0}, {Out, 2, 0x30, 256, 3}, {Cancel, 4, Segmentation, 0, 0}}}},
 	} {
 		if got, err := Parse(c.section); err != nil || !reflect.DeepEqual(got, c.want) {
 			t.Errorf("%s: %+v, %v; want %+v", name, got, err, c.want)

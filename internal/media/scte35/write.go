@@ -21,7 +21,7 @@ func Insert(a Action, at timeline.PTS) []byte {
 	default:
 		command = appendTicks(appendTicks(append(command, stands, timedForAll|out|lasts), int64(at)), a.Duration)
 	}
-	return section(spliceInsert, append(command, 0, 0, 0, 0), nil) // no programme id, and no count of avails
+	return section(spliceInsert, append(command, 0, 0, a.Number, 0), nil) // no programme id, and no count of avails
 }
 
 // TimeSignal returns a section with one segmentation descriptor, of a type, that has no duration and names no content.

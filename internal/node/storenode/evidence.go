@@ -14,7 +14,7 @@ import (
 
 var incidentKinds = map[evidence.Kind]incident.Kind{evidence.Lost: incident.Input, evidence.Blank: incident.Blank, evidence.Filled: incident.Filled}
 
-// serveIncidents answers GET /incidents, or with ?channel that channel's, with what the encoders' evidence has shown.
+// serveIncidents answers GET /incidents, or with ?channel that channel's, with what the encoders' evidence has shown, and any cancels that came too late.
 func (n *node) serveIncidents(w http.ResponseWriter, r *http.Request) {
 	mtls.Reply(w, incident.Account(n.name, n.lineup.Load().site(), n.incidents(r.FormValue("channel"))))
 }
@@ -42,6 +42,11 @@ func (n *node) incidents(only string) (all []incident.Incident) {
 				}
 				run := incident.Run{From: ch.Start(s.From).UTC(), To: ch.Start(s.To).UTC(), Slots: s.To - s.From}
 				all = append(all, incident.Of(incidentKinds[s.Kind], ch.Name, true, run))
+			}
+			for _, b := range core.LateCancels(ch.Channel) {
+				from, to := ch.Segment.Into(b.Start), ch.Segment.Into(b.End)+1
+				run := incident.Run{From: ch.Start(from).UTC(), To: ch.Start(to).UTC(), Slots: to - from}
+				all = append(all, incident.Of(incident.Cancel, ch.Name, true, run))
 			}
 		}
 	})

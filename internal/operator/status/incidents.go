@@ -152,6 +152,8 @@ func describe(g incident.Incident, regions int) string {
 		return fmt.Sprintf("%s: %s with a gap", list(names), slots)
 	case incident.Cue:
 		return fmt.Sprintf("%s: an ad cue came too late, and its break is marked up to %v after its start", list(names), brief(g.Lag))
+	case incident.Cancel:
+		return fmt.Sprintf("%s: an ad break was cancelled too late, and stays listed", list(names))
 	case incident.Input:
 		return fmt.Sprintf("%s: %s with bad input at %s", list(names), slots, list(g.Regions))
 	case incident.Blank:

@@ -28,6 +28,7 @@ const (
 	Input  Kind = "input"  // a site's copies of a channel ranked below another site's
 	Blank  Kind = "blank"  // the programme was long black, frozen or silent
 	Filled Kind = "filled" // slots were published from the input that was not active
+	Cancel Kind = "cancel" // an ad break aired, since its cancel came too late
 )
 
 // Incident is runs of one kind that began together. Its Slots and Lag are those of the worst.

@@ -23,6 +23,9 @@ type breakTags struct {
 
 	cues   outcome.Cues // the last that were read
 	breaks []cue.Break
+
+	before  []cue.Break // those of the segment before the next that is marked
+	follows bool        // the playlist has that segment
 }
 
 func (w *breakTags) read(row outcome.Row) []cue.Break {
@@ -61,6 +64,9 @@ func (w *breakTags) ranges(ch *config.Channel, row outcome.Row, from, to timelin
 // skipped writes the date ranges of a row's slots below listFrom, which a delta update keeps.
 func (w *breakTags) skipped(l *Listing, row outcome.Row, listFrom timeline.Slot) {
 	w.ranges(l.Channel, row, row.From, min(row.To, listFrom))
+	if row.From < listFrom {
+		w.before, w.follows = w.breaks, true
+	}
 }
 
 func (t *text) dateRange(ch *config.Channel, b cue.Break) *text {
@@ -80,15 +86,19 @@ func (t *text) section(attribute, section string) *text {
 // markers writes the tags that ad inserters read by their place, ahead of segment n. These cannot nest, so
 // they mark the time during which any break is running. They have no type either, so an inserter would replace
 // the programme during an overlay, which therefore has none.
-func (w *breakTags) markers(ch *config.Channel, row outcome.Row, n timeline.Slot) {
-	if row.Cues().IsZero() {
+func (w *breakTags) markers(l *Listing, row outcome.Row, n timeline.Slot) {
+	breaks, before, follows := w.read(row), w.before, w.follows
+	if w.before, w.follows = breaks, true; len(breaks)+len(before) == 0 {
 		return
 	}
-	from, to := ch.Segment.Times(n), ch.Segment.Times(n+1)
+	from, to := l.Channel.Segment.Times(n), l.Channel.Segment.Times(n+1)
+	if follows && l.record(row).Version >= outcome.Recorded { // c35a30af went by each segment alone
+		breaks = cue.Following(before, breaks, from, to)
+	}
 	var entered, through, opened *cue.Break // the first that runs into the segment, right through it, and on from inside it
-	for i, b := range w.read(row) {
+	for i, b := range breaks {
 		earlier, lasts := b.Opens < from, !b.Closed() || b.Closes >= to
-		switch b := &w.breaks[i]; {
+		switch b := &breaks[i]; {
 		case !b.Touches(from, to), scte35.IsOverlay(b.Type), b.IsMessage():
 		case earlier && lasts && through == nil:
 			through = b

@@ -13,6 +13,7 @@ import (
 	"lockstep/internal/outcome"
 	"lockstep/internal/plan/config"
 	"lockstep/internal/protocol/cue"
+	"lockstep/internal/protocol/presentation"
 )
 
 // cued lists some of eight slots, of which 3 and 4 are gaps. A break starts in slot 1, and returns early in slot 5.
@@ -201,5 +202,35 @@ func TestAMessageIsPassedOnAndMarksNoBreak(t *testing.T) {
 	}
 	if mpd := string(MPD(l)); strings.Count(mpd, "<Event ") != 1 || !strings.Contains(mpd, "<Binary>/AQ=<") {
 		t.Errorf("the MPD is\n%s", mpd)
+	}
+}
+
+// Each slot is decided with the break running (r), starting (s), ending (e) or not at all.
+func TestTagsPairUpThoughSlotsDisagree(t *testing.T) {
+	for _, c := range []struct{ decided, want, earlier string }{
+		{"--rre-", ". . OUT . CONT . IN . .", ". . CONT . CONT . IN . ."},
+		{"-sr---", ". OUT . CONT . IN . . .", ". OUT . CONT . . . ."},
+		{"-see--", ". OUT . IN . . . .", ". OUT . IN . IN . . ."},
+		{"-ssre-", ". OUT . CONT . CONT . IN . .", ". OUT . OUT . CONT . IN . ."},
+		{"-sere-", ". OUT . IN . OUT . IN . .", ". OUT . IN . CONT . IN . ."},
+	} {
+		for version, want := range map[outcome.Version]string{outcome.Recorded: c.want, outcome.Corrected: c.earlier} {
+			ch := news()
+			l := history{ch: ch, gaps: make([]int, len(c.decided))}.listing(Live, ch.First, ch.First+int64(len(c.decided)), false)
+			record := (&presentation.Record{Version: version}).Encode()
+			for i, row := range l.Rows {
+				start, middle := ch.Segment.Times(ch.First), ch.Segment.Times(row.From)+time.Second
+				lead := &row.Tracks[ch.Lead()]
+				lead.Names = outcome.NamesOf(outcome.Digest{}, outcome.Of(record).Digest)
+				l.Inits = l.Inits.With(row.RecordName(), record)
+				lead.Cues = cue.Pack(map[byte][]cue.Break{
+					'r': {{Start: start, Opens: start}}, 's': {{Start: start, Opens: middle}}, 'e': {{Start: start, Opens: start, End: middle, Closes: middle}},
+				}[c.decided[i]])
+			}
+			places := strings.NewReplacer("CUE-OUT-", "", "CUE-", "").Replace(tagsOf(Media(l, 0, false)))
+			if got := regexp.MustCompile(`0(,\S*)? |:\S*`).ReplaceAllString(places, ""); got != want {
+				t.Errorf("%s under version %d is %q; want %q", c.decided, version, got, want)
+			}
+		}
 	}
 }

@@ -76,7 +76,7 @@ func Media(l Listing, track int, skip bool) []byte {
 				t.slateRange(ch, row, n)
 			}
 			t.noSubtitlesRanges(&l, track, row, n, n+1)
-			breaks.markers(ch, row, n)
+			breaks.markers(&l, row, n)
 			gone := l.Takedowns.Touch(ch, n, n+1)
 			if ch.Tracks[track].Kind == config.Text {
 				t.textSegment(&ch.Tracks[track], n, row.Tracks[track], gone)

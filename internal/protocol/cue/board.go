@@ -176,14 +176,16 @@ func (b *Board) Missed(start time.Duration) {
 type step struct {
 	Signal
 	scte35.Action
-	timed bool // its section gives the splice's time
+	timed bool          // its section gives the splice's time
+	ends  time.Duration // its own entry of Ends
 }
 
 func (h heard) steps() (all []step) {
+	durations := h.parsed.Durations()
 	for _, a := range h.parsed.Actions {
 		s := step{Signal: h.Signal, Action: a, timed: h.parsed.Timed}
-		if a.Duration < h.parsed.Longest() {
-			s.Ends = 0
+		if i := slices.Index(durations, a.Duration); 0 <= i && i < len(h.Ends) {
+			s.ends = h.Ends[i]
 		}
 		all = append(all, s)
 	}
@@ -247,7 +249,8 @@ func (s step) withdraws(earlier step) bool {
 	if s.Verb == scte35.Cancel {
 		return (s.Type == 0) == (earlier.Type == 0) // the two kinds of event are numbered apart
 	}
-	return s.Verb == earlier.Verb && s.Type == earlier.Type && s.Verb != scte35.Pass
+	isForAnother := s.Number != earlier.Number && s.Number != 0 && earlier.Number != 0
+	return s.Verb == earlier.Verb && s.Type == earlier.Type && s.Verb != scte35.Pass && !isForAnother
 }
 
 // follows reports whether an Out is for a later break than one that is running, and not that one's signal again. Many
@@ -296,7 +299,7 @@ func (b *Board) start(s step) {
 	}
 	// After a stall, it runs on until its last picture has aired, or its input leaves the air.
 	if one := &b.breaks[slices.IndexFunc(b.breaks, func(known Break) bool { return repeats(known) || known.Is(fresh) })]; one.Out == s.Section && one.End == 0 && s.isFor(*one) {
-		if ends := b.onAirUntil(s.Source, one.end(), s.Ends); ends > one.end() {
+		if ends := b.onAirUntil(s.Source, one.end(), s.ends); ends > one.end() {
 			one.End = min(ends, one.Start+Longest)
 		}
 	}
@@ -335,11 +338,23 @@ func (b *Board) isForOneBefore(s step, next Break) bool {
 		switch {
 		case before.Type != s.Type || before.Start >= next.Start || before.In != "" && before.In != s.Section:
 			return false
-		case before.Event != s.Event && next.Event == s.Event:
+		case s.names(before) < s.names(next):
 			return false
-		case before.Event == s.Event && next.Event != s.Event:
+		case s.names(before) > s.names(next):
 			within = repeatsWithin
 		}
 		return before.end() < s.At && s.At < before.end()+within
 	})
+}
+
+// names says how exactly a step names a break: not at all, by its event, or by its number too.
+// Another number rules nothing out, since some sources count their messages and not their breaks.
+func (s step) names(one Break) int {
+	switch {
+	case s.Event != one.Event:
+		return 0
+	case s.Number == 0 || s.Number != one.number():
+		return 1
+	}
+	return 2
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"lockstep/internal/base/codec"
+	"lockstep/internal/media/scte35"
 	"lockstep/internal/outcome"
 )
 
@@ -54,6 +55,17 @@ func (b Break) ID() uint32 {
 // Is reports whether two slots' breaks are the same one.
 func (b Break) Is(other Break) bool {
 	return b.Event == other.Event && b.Type == other.Type && b.Start == other.Start && b.Planned == other.Planned && b.Out == other.Out
+}
+
+// number returns the scte35.Action.Number with which the break was started.
+func (b Break) number() uint8 {
+	parsed, _ := scte35.Parse([]byte(b.Out))
+	for _, a := range parsed.Actions {
+		if a.Verb == scte35.Out && a.Event == b.Event && a.Type == b.Type {
+			return a.Number
+		}
+	}
+	return 0
 }
 
 // end returns when the break ends, as far as is known.

@@ -6,6 +6,7 @@
 package cue
 
 import (
+	"slices"
 	"time"
 
 	"lockstep/internal/base/codec"
@@ -40,8 +41,9 @@ type Signal struct {
 	Order    uint32 // among those that one fragment carries
 	// Withdrawn is 0, or when its input was given another programme. The splice that it announced is then void.
 	Withdrawn time.Duration
-	// Ends is 0, or where a later anchor has put the picture at which its longest break runs out.
-	Ends time.Duration
+	// Ends has an entry for each of the section's scte35.Section.Durations. That is 0, or where a later anchor has put the picture
+	// at which a break of that duration runs out.
+	Ends [MaxBreaks]time.Duration
 }
 
 // Source is the input of a feed that a signal came in. It is 0 for any other, such as an outside encoder's or an operator's.
@@ -94,8 +96,10 @@ func CodeSignals(c *codec.Coder, all *[]Signal) {
 			codec.Uint(c, &s.Decision)
 			codec.Uint(c, &s.Order)
 			codec.Int(c, &s.Withdrawn)
-			if c.Later() && (c.Reading() || s.Ends != 0) {
-				codec.Int(c, &s.Ends)
+			for i := range s.Ends {
+				if c.Later() && (c.Reading() || slices.Max(s.Ends[i:]) != 0) {
+					codec.Int(c, &s.Ends[i])
+				}
 			}
 		}
 	})

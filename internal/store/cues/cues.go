@@ -32,9 +32,9 @@ type Channel struct {
 	gate    *gate.Gate
 	anchors *anchor.Voter
 
-	cues     *cue.Board      // nil while it knows of none
-	lateCues []time.Duration // when they are due; see late.go
-	reported []cue.Break     // by NewLateCancels
+	cues        *cue.Board      // nil while it knows of none
+	lateCues    []time.Duration // when they are due; see late.go
+	lateCancels []cue.Break     // see NewLateCancels
 }
 
 // New returns a channel that has heard no signal.

@@ -44,11 +44,21 @@ func (ch *Channel) settleLateCues() {
 }
 
 // NewLateCancels returns the breaks that are listed though they were cancelled, but for those that it has returned before.
-func (ch *Channel) NewLateCancels() []cue.Break {
+func (ch *Channel) NewLateCancels() (news []cue.Break) {
 	if ch.cues == nil {
 		return nil
 	}
-	before := ch.reported
-	ch.reported = ch.cues.ListedThoughCancelled()
-	return slices.DeleteFunc(slices.Clone(ch.reported), func(b cue.Break) bool { return slices.ContainsFunc(before, b.Is) })
+	for _, b := range ch.cues.ListedThoughCancelled() {
+		if i := slices.IndexFunc(ch.lateCancels, b.Is); i >= 0 {
+			ch.lateCancels[i] = b
+		} else {
+			news = append(news, b)
+		}
+	}
+	ch.lateCancels = append(ch.lateCancels, news...)
+	ch.lateCancels = ch.lateCancels[max(0, len(ch.lateCancels)-cue.MaxSignals):]
+	return news
 }
+
+// LateCancels returns the newest of those that NewLateCancels has. They outlast the board.
+func (ch *Channel) LateCancels() []cue.Break { return slices.Clone(ch.lateCancels) }

@@ -23,7 +23,7 @@ import { sleep } from "./dom.js";
  * @typedef {{outcome: string, copies: Copy[]}} Track
  * @typedef {{slot: number, start: string, tracks: Track[], why: string[], when?: string[], evidence?: string[], content?: Content}} Slot
  * @typedef {{channel: string, sites: string[], tracks: string[], slots: Slot[]}} Slots
- * @typedef {{kind: "gap" | "late" | "cue" | "unheard" | "input" | "blank" | "filled", from: string, to: string, names: string[], count: number,
+ * @typedef {{kind: "gap" | "late" | "cue" | "cancel" | "unheard" | "input" | "blank" | "filled", from: string, to: string, names: string[], count: number,
  *   what: string}} Incident
  * @typedef {{revision: number, time: string, who: string, action: string, kind: string, name?: string, change?: Record<string, any>}} Change
  * @typedef {{method?: string, query?: Record<string, string>, headers?: Record<string, string>, body?: BodyInit, signal?: AbortSignal}} Options

@@ -8,7 +8,7 @@ import { find } from "./wall.js";
 
 /** @typedef {import("./api.js").Incident} Incident */
 
-const TONES = { gap: "gap", late: "late", cue: "late", unheard: "degraded", input: "degraded", blank: "degraded", filled: "degraded" };
+const TONES = { gap: "gap", late: "late", cue: "late", cancel: "late", unheard: "degraded", input: "degraded", blank: "degraded", filled: "degraded" };
 
 const list = byID("incidents");
 const scope = /** @type {HTMLSelectElement} */ (byID("scope"));

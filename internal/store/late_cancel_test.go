@@ -1,16 +1,13 @@
 package store
 
 import (
-	"encoding/json"
 	"testing"
 	"time"
 
 	"lockstep/internal/media/scte35"
-	"lockstep/test/openbug"
 )
 
-func TestAStoresStatusShowsThatACancelledBreakHasAired(t *testing.T) {
-	status := map[bool]string{}
+func TestEveryStoreReportsThatACancelledBreakHasAired(t *testing.T) {
 	for _, cancels := range []bool{false, true} {
 		r := newTrio(t)
 		r.slotsWithBreaks(100, 103)
@@ -22,11 +19,10 @@ func TestAStoresStatusShowsThatACancelledBreakHasAired(t *testing.T) {
 		if r.slotsWithBreaks(108, 112); len(listed) == 0 {
 			t.Fatal("no break was listed")
 		}
-		text, err := json.Marshal(r.hosts[1].Status(r.now).Channels)
-		r.check(err)
-		status[cancels] = string(text)
-	}
-	if status[true] == status[false] {
-		openbug.Expect(t, "late-cancel-is-no-incident", "says nothing").Error("the status says nothing of the cancel")
+		for _, h := range r.hosts {
+			if got := h.LateCancels(r.ch); len(got) > 1 || cancels != (len(got) == 1 && got[0].End > got[0].Start) {
+				t.Errorf("cancelled: %t; %s reports %+v", cancels, h.name, got)
+			}
+		}
 	}
 }
