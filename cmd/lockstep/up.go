@@ -198,7 +198,7 @@ func (u *upCmd) generate(ctx context.Context, folder *local.Folder) (_ *config.C
 		}
 	}
 	for i := range cfg.Regions {
-		if !u.Backups {
+		if servesLicences := u.Protect && i == 0; !u.Backups && !servesLicences {
 			cfg.Regions[i].URL = ""
 		}
 	}
@@ -226,7 +226,7 @@ func (u *upCmd) contradiction(cfg *config.Cluster) string {
 		return "--differ"
 	case u.Protect && first != nil && !first.Protected():
 		return "--protect"
-	case u.Backups && cfg.Regions[0].URL == "":
+	case u.Backups && cfg.Regions[len(cfg.Regions)-1].URL == "":
 		return "--backups"
 	}
 	return ""

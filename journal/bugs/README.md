@@ -6,13 +6,10 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 
 | Entry | What is seen |
 |---|---|
-| [archiving-merges-periods](archiving-merges-periods.md) | Archiving changes the Periods of a match's last MPD, if publishing paused near its end |
 | [busy-stores-come-back-late](busy-stores-come-back-late.md) | Stores that have little to spare take over 5 s to publish again after a pause |
-| [cached-reload-of-the-newest-part](cached-reload-of-the-newest-part.md) | A cache may answer a reload of a part with a playlist that is a second old |
 | [clip-keeps-two-layouts](clip-keeps-two-layouts.md) | A clip across some changes of audio layout has two descriptions |
 | [dashjs-waits-after-joining](dashjs-waits-after-joining.md) | dash.js waits for a moment if it joins just before a Period |
 | [early-lone-sources-gaps-are-late](early-lone-sources-gaps-are-late.md) | If an early source is fed at one site and stops, its gaps are listed late by its lead |
-| [filtered-track-starts-a-live-period](filtered-track-starts-a-live-period.md) | A change of a track that an output leaves out starts a Period in its live MPD |
 | [first-loss-at-60-hz-seen-late](first-loss-at-60-hz-seen-late.md) | At 60 Hz, a loss just after the rate is first stated is seen one picture late |
 | [gap-after-a-skipped-slot-is-late](gap-after-a-skipped-slot-is-late.md) | Just after a store dies, a slot that both other sites' outside encoders skip is listed up to 4.6 s after its end |
 | [hlsjs-retries-a-gaps-parts](hlsjs-retries-a-gaps-parts.md) | hls.js stalls on the saved parts of a segment that is a gap |
@@ -35,7 +32,6 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [protected-slate-stalls-busy-players](protected-slate-stalls-busy-players.md) | On a busy machine, Shaka and dash.js can stall on a protected channel with a slate |
 | [rare-seeds-late](rare-seeds-late.md) | A simulated run now and then passes three segments, for a reason that is not known |
 | [restarted-store-in-reach-of-one-peer](restarted-store-in-reach-of-one-peer.md) | A store that restarts in reach of only one peer can be too late with its only copy |
-| [rotating-clear-key-names-a-packager](rotating-clear-key-names-a-packager.md) | With no region `url`, an MPD whose built-in keys rotate names a packager's own address |
 | [salvage-trusts-an-old-packagers-404](salvage-trusts-an-old-packagers-404.md) | `archive salvage` takes a packager of `1de96a6f` to have no copy |
 | [short-window-agreed-slowly](short-window-agreed-slowly.md) | With parts, two sites that meet after a pause can take just over 5 s to publish |
 | [outside-encoder-taken-for-dead](outside-encoder-taken-for-dead.md) | By default, an outside encoder whose connections are closed is taken for dead |
@@ -53,10 +49,10 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 |---|---|
 | [both-copies-lost-before-archiving](both-copies-lost-before-archiving.md) | A segment whose two copies are lost before it is archived stays listed, and answers 503 |
 | [break-due-in-a-stall](break-due-in-a-stall.md) | A break that falls due while its feed stalls starts before its picture |
+| [cached-reload-of-the-newest-part](cached-reload-of-the-newest-part.md) | A cache may answer a reload of a part with a playlist that is a second old |
 | [cue-after-its-slot-is-listed](cue-after-its-slot-is-listed.md) | A cue cannot change what a manifest has listed |
 | [dashjs-sticks-in-a-gap](dashjs-sticks-in-a-gap.md) | dash.js may never start if it joins in a gap |
 | [dead-pinned-input-stays](dead-pinned-input-stays.md) | A pinned input stays on air when it dies |
-| [emptied-full-store-lends-nothing](emptied-full-store-lends-nothing.md) | A store that has lost its state and cannot write lends nothing |
 | [first-cue-lost-in-a-drop-out](first-cue-lost-in-a-drop-out.md) | A cue that the active input loses at every site is lost, though the backup has it |
 | [forgotten-change-leaves-no-trace](forgotten-change-leaves-no-trace.md) | A confirmed change is lost if every node and archive that can be heard has forgotten it |
 | [guessed-hold-stalls-live](guessed-hold-stalls-live.md) | A recovery that does not know the source's time keeps live off for `max_source_skew` |
@@ -110,6 +106,7 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [archived-late-copies-crowd-out-others](archived-late-copies-crowd-out-others.md) | Late copies that were archived already kept a store from taking more |
 | [archived-playlist-goes-back](archived-playlist-goes-back.md) | A match that ended just after a long pause got a longer last playlist once archived |
 | [archived-takedown-stays-in-an-open-file](archived-takedown-stays-in-an-open-file.md) | The takedown of an archived match left its bytes in the stores' open media files |
+| [archiving-merges-periods](archiving-merges-periods.md) | Archiving changes the Periods of a match's last MPD, if publishing paused near its end |
 | [backlog-goes-only-to-the-dead-store](backlog-goes-only-to-the-dead-store.md) | After a store's mend, Lockstep's encoder sent its backlog only to the dead store |
 | [backlog-goes-to-a-store-that-never-voted](backlog-goes-to-a-store-that-never-voted.md) | A store died just before a move to it, and a channel with one fed site stayed off air after the mend |
 | [backlog-sets-time-back-past-a-mend](backlog-sets-time-back-past-a-mend.md) | After a mend, the only fed site's backlog stalled live for as long as the backlog was |
@@ -358,6 +355,7 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [own-encodings-duel-over-anchors](own-encodings-duel-over-anchors.md) | Three sites with their own encodings replaced each other's anchors without end |
 | [recipe-restart-costs-slots](recipe-restart-costs-slots.md) | With the ffmpeg recipe, a change of the feed's shape or colour costs a gap |
 | [restart-brings-back-an-old-init](restart-brings-back-an-old-init.md) | A store's restart during a move can put a run back under its old init segment |
+| [rotating-clear-key-names-a-packager](rotating-clear-key-names-a-packager.md) | With no region `url`, an MPD whose built-in keys rotate names a packager's own address |
 | [site-on-trial-loses-its-slots](site-on-trial-loses-its-slots.md) | A slot that only a site on trial has is lost, though its pictures were in place |
 | [restart-loses-an-unanchored-feed](restart-loses-an-unanchored-feed.md) | An encoder that restarts loses the feed that was waiting for an anchor |
 | [rebooking-goes-back-to-a-dead-store](rebooking-goes-back-to-a-dead-store.md) | A booking that was deleted and made again went back to its dead store |

@@ -1,4 +1,4 @@
-# A cache may answer a reload of a part with a playlist that is a second old (open)
+# A cache may answer a reload of a part with a playlist that is a second old (a limit)
 
 **Found by** reading, when the promises were compared with those of 01d3ce3.
 
@@ -10,4 +10,7 @@ An ordinary CDN would send every low-latency viewer's reloads to the packagers, 
 **Why no header gives both.** Take two runs in which a cache gets the same reload of part N just after N+1 is published. In one the player lacks N, and in the other it has seen N+1 in another region. The requests are equal, so a cache that
 reuses its answer sends the second player back. The answer must therefore expire within a part, but HTTP's lifetimes are whole seconds. `Expires` can name the next whole second, which helps at most one part in each. A second reading, by a model that did not write the argument, found that it holds for as long as caches are to share these answers.
 
-**Test.** `TestNoCacheKeepsAReloadOfPartsPastItsLease`
+**Accepted.** Sharing is kept, since without it a CDN sends every low-latency viewer's reloads to the packagers. HLS has a player ask for the part after the last that it has seen, and any answer to that moves it forward.
+Only a client that asks for an older part can go back, by at most a second, and not behind the shipped nginx file.
+
+**Tests.** `TestACacheKeepsOnlyTheReloadThatNamesTheNewestPart` and `TestACacheMayShareAReloadThatNamesAPart`.

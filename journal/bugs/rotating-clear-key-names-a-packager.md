@@ -1,4 +1,4 @@
-# With no region `url`, an MPD whose built-in keys rotate names a packager's own address (open)
+# With no region `url`, an MPD whose built-in keys rotate names a packager's own address
 
 **Found by** the model that fixed [the same for fixed keys](clear-key-names-a-packager.md). DASH viewers who cannot reach that packager get no licence. Giving a region a `url` avoids it.
 
@@ -8,5 +8,7 @@
 
 **Reasoned, and not built.** One `data:` URL cannot hold every later key, since a channel need not end. A URL with no host is resolved against the player's page, so it would break the viewers who do reach that packager from a page on another host.
 What is missing is an address that viewers can reach, and only the operator has that.
+
+**Fix.** Such an MPD no longer guesses: from format version 5 its Periods name no licence server, and a player must be given one, as hls.js always must. `lockstep up --protect` gives its first region a `url`. Plans are not refused, since HLS needs no such address.
 
 **Test.** `TestAClearKeyMPDWithRotationNamesNoPackagersOwnAddress`

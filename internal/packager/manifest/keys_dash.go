@@ -6,6 +6,7 @@ import (
 	"strconv"
 	"strings"
 
+	"lockstep/internal/outcome"
 	"lockstep/internal/plan/config"
 	"lockstep/internal/protocol/presentation"
 )
@@ -48,6 +49,7 @@ func (w periodWriter) contentProtection(key *presentation.Key) {
 			w.raw("<cenc:pssh>").raw(base64.StdEncoding.EncodeToString(s.PSSH)).raw("</cenc:pssh>")
 		case GivesKeys(w.Channel) && w.Wrapping != nil && w.record(w.row).Corrected():
 			w.inlineLicence()
+		case w.LicenceIsGuess && w.record(w.row).Version >= outcome.Recorded: // the player must be told the licence server
 		case GivesKeys(w.Channel) && w.LicenceBase != "": // players would take a relative URL to start from their page
 			w.raw("<dashif:Laurl>").folder(w.LicenceBase, w.Listing).raw(LicenceFile + "</dashif:Laurl>")
 		}

@@ -44,10 +44,11 @@ type Listing struct {
 	OwnWindow bool             // the form is Live, but the slots are the output's own, and Rows are folded
 	Takedowns config.Takedowns // that such a window leaves out; see takedowns.go
 
-	LicenceBase string        // the base URL at which an MPD's players ask for Clear Key licences
-	Wrapping    *wrapping.Key // if set, an MPD holds those licences itself, since viewers may not reach LicenceBase
-	Licensed    bool          // HLS has players get Clear Key keys in a licence, as hls.js needs, and not each from a URL
-	iFrames     bool          // the playlist is read from IFrameFolder
+	LicenceBase    string        // the base URL at which an MPD's players ask for Clear Key licences
+	LicenceIsGuess bool          // no region has a URL, so that is a packager's own address, which viewers may not reach
+	Wrapping       *wrapping.Key // if set, an MPD holds those licences itself, since viewers may not reach LicenceBase
+	Licensed       bool          // HLS has players get Clear Key keys in a licence, as hls.js needs, and not each from a URL
+	iFrames        bool          // the playlist is read from IFrameFolder
 
 	Query   string   // "start=…&end=…", URL-encoded, passed on to the URLs of other manifests
 	Backups []string // every region's base URL, in the cluster file's order; see BackupsOf

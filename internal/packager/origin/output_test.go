@@ -16,7 +16,6 @@ import (
 	"lockstep/internal/packager"
 	"lockstep/internal/packager/web"
 	"lockstep/internal/plan/config"
-	"lockstep/test/openbug"
 )
 
 // addOutput gives the cluster one output, named uk, and a backup region.
@@ -303,7 +302,7 @@ func TestAClearKeyMPDWithRotationNamesNoPackagersOwnAddress(t *testing.T) {
 		r.ch.Protect.Rotate = time.Minute
 		r.listWithNoRegionURL()
 		if body := string(r.get(mpd).is(200).Body); strings.Contains(body, "packager.internal") {
-			openbug.Expect(r, "rotating-clear-key-names-a-packager", "packager.internal").Error("the licence is at packager.internal")
+			r.Error("the licence is at packager.internal")
 		}
 	})
 }

@@ -80,7 +80,7 @@ func (s *state) listing(q *request) manifest.Listing {
 	}
 	l := manifest.Listing{
 		Channel: s.Channel, Inits: s.Inits, Firsts: s.FirstInits, Rows: s.Rows, PeriodStart: s.PeriodStart, Backups: s.backups, Ended: s.ended(),
-		Output: q.output.Name, LicenceBase: q.output.licenceBase, Licensed: q.output.licensed, Final: q.finalMPD,
+		Output: q.output.Name, LicenceBase: q.output.licenceBase, LicenceIsGuess: q.output.noRegionURL, Licensed: q.output.licensed, Final: q.finalMPD,
 		Filter: q.output.Filter, Excluded: s.documentsOf(q.output).excluded, Delay: s.delay,
 	}
 	if s.parts != nil {
