@@ -8,4 +8,4 @@
 
 **Cost.** None.
 
-**Test.** `TestAChangeOfATrackThatAnOutputLeavesOutStartsNoPeriodThere`
+**Test.** `TestAChangeOfATrackThatAnOutputLeavesOutStartsAPeriodOnlyInItsLiveMPD`

@@ -8,4 +8,4 @@
 
 **Cost.** An ordinary CDN passes those other reloads on. The shipped nginx file still shares those of whole segments.
 
-**Test.** `TestNoCacheKeepsAReloadOfPartsPastItsLease`
+**Test.** `TestACacheKeepsOnlyTheReloadThatNamesTheNewestPart`
