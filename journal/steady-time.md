@@ -34,16 +34,20 @@ While a host's clock is behind the counted time, the proven time is the host's. 
 Two runs look alike to every node: all control members' hosts were off for an hour; and they booted at once, with clocks an hour ahead. If a source then sends, with timestamps by the same clock or with none of the day's, the first run must air it at the hosts' time.
 So the second does too, and skips that hour. That is a limit in docs/promises.md. A new cluster likewise has only its hosts' clocks.
 
+A virtual machine that is frozen with all its clocks looks like a step. One host follows the others, but a whole cluster in one such machine, as on a laptop, needs `confirm-time`.
+
 ## Numbers
 
 | | Before | After |
 |---|---|---|
 | Real processes: two stores an hour ahead for 15 s, 14 s into the match | Ended, with only gaps | 6 segments of media, no gap |
+| Real processes: the stores and packagers 30 days ahead for 30 s, 130 s later | 410, and 8 of 18 files lost | 200, and 21 of 21 files |
+| Real processes: every node restarted 1 h ahead, 90 s ahead or 1 h behind | Not run | No bad slot of 8 meanwhile, and the match airs |
 | Simulator: 4 steps, on 2 or all hosts, running, restarted or booted | The one story tried loses the match | 24 of 24 keep it |
 
 A wrong guess: the first simulated story passed without the fix, since its source told the match's time before the start. The source is now silent during the step, and `TestCoresThatGoByTheirHostsClocksLoseTheMatch` holds that the story has teeth.
 
 ## Cost
 
-About 400 more lines, and no rule deleted: the fact that was missing, how much time has passed, had no place before. There is no new wait on the media path. An encoder asks the members once before it starts, for at most 1 s, unless it has its own saved time.
+About 400 more lines, and no rule deleted: the fact that was missing, how much time has passed, had no place before. There is no new wait on the media path. An encoder asks the members once before it starts, for at most 1 s, unless its time is agreed already.
 A node writes 100 bytes a minute, and calls the members only while its time is in doubt.

@@ -110,8 +110,7 @@ func Start(ctx context.Context, o Options) (*Node, error) {
 	}
 	n.running.Go(func() { n.follower.Run(ctx, n) })
 	n.running.Go(func() { n.keepReadingFile(ctx) })
-	timeCompared := make(chan struct{})
-	n.running.Go(func() { n.keepTime(ctx, timeCompared) })
+	n.running.Go(func() { n.keepTime(ctx) })
 	n.running.Go(func() { n.time.keepSaving(ctx) })
 	if n.before != nil {
 		n.running.Go(func() { n.awaitImport(ctx) })
@@ -142,7 +141,7 @@ func Start(ctx context.Context, o Options) (*Node, error) {
 		time.Sleep(catchUpWithin / 50)
 	}
 	if o.Role == "encoder" { // it expires its spool, and takes up its feeds, as soon as it starts
-		<-timeCompared
+		n.compareTime(ctx)
 	}
 	n.recallWithdrawals(ctx)
 	n.noteStanding()

@@ -140,10 +140,9 @@ func (k *timekeeper) keepSaving(ctx context.Context) {
 	})
 }
 
-// keepTime compares the node's time with the members' until ctx ends. It closes compared after the first attempt.
-func (n *Node) keepTime(ctx context.Context, compared chan<- struct{}) {
+// keepTime compares the node's time with the members' until ctx ends.
+func (n *Node) keepTime(ctx context.Context) {
 	n.compareTime(ctx)
-	close(compared)
 	var reported bool
 	timeline.Every(ctx, compareTimeEvery, func() {
 		n.compareTime(ctx)

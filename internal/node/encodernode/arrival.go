@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"lockstep/internal/media/timeline"
 )
 
 // maxStamp holds the control messages that come with each datagram. Its time of arrival is the first.
@@ -29,5 +31,10 @@ func waited(stamp []byte, now time.Time) time.Duration {
 	if _, err := binary.Decode(stamp[min(unix.CmsgLen(0), len(stamp)):], binary.NativeEndian, &arrived); err != nil {
 		return 0
 	}
-	return max(now.Sub(time.Unix(arrived.Unix())), 0)
+	wait := now.Sub(time.Unix(arrived.Unix()))
+	if wait > timeline.MaxSlewed { // the host's clock may have stepped since, and the node's time has not
+		step := timeline.Host().Wall.Sub(timeline.Now().Wall)
+		wait -= min(max(step, 0), wait)
+	}
+	return max(wait, 0)
 }
