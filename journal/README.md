@@ -51,7 +51,7 @@ its figures are of that day too. The [manual](../README.md#manual) has today's p
 | [backlogs-and-priorities](backlogs-and-priorities.md) | A waiting backlog is not polled, a pause is filled from the offers that are there, and overload waits at the encoder in order of priority. | |
 | [congestion-collapse](congestion-collapse.md) | Past its limit a store gives its timers a fixed share, some channels stall so that the rest stay on air, and archives and repairs make way. | |
 | [replies-and-arrears](replies-and-arrears.md) | A store tells its encoder which of a backlog it needs, and tells others how far behind it is. Simulated stalls that end late fell from 12 of 100 to 2 of 1,000. | |
-| [starved-encoders](starved-encoders.md) | An encoder whose connection is open is slow and not dead, and is waited for. Starving the encoders had made 3,335 gaps in one drill. | |
+| [starved-encoders](starved-encoders.md) | An encoder whose connection is open is slow and not dead, and is waited for. Starving the encoders had made 3,335 gaps in one drill. | By silent-encoders |
 | [late-slots](late-slots.md) | Late slots pass over a site whose last fetch failed, and take over a ballot whose leader has gone. A lender is asked for its init segment. Five rare kinds of lateness are understood and remain. | |
 
 ## Disks and formats
@@ -78,6 +78,7 @@ its figures are of that day too. The [manual](../README.md#manual) has today's p
 | [encoder](encoder.md) | The stand-in keeps frames' tokens, and makes the bytes again for each try. | Its keeping and resending, by courier |
 | [courier](courier.md) | The stand-in keeps three minutes and states what it owes. Its sites differ in ways that a decoder notices. | Its resending of a whole backlog, by replies-and-arrears |
 | [chunk-streaming](chunk-streaming.md) | Segments are uploaded while they are made. At real size median lag fell from 647 to 139 ms. | |
+| [silent-encoders](silent-encoders.md) | No store reads an encoder's connections. Silence gives gaps on time, unless the channel has `wait_for_encoder`. | |
 | [encoder-spool](encoder-spool.md) | An encoder saves the segments that are held up, so that they outlast a restart and `keep`. | |
 | [feed-on-disk](feed-on-disk.md) | A feed's bytes are kept until they are on air, and a backlog is encoded from disk. | |
 | [ingest-adapter](ingest-adapter.md) | Every upload is rewritten into the channel's own form, so that real encoders' habits need no second path. | |

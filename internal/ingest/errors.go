@@ -23,8 +23,6 @@ var (
 	ErrUnjoined = errors.New("cannot carry on the segment")
 	// ErrRun is a name of a run that cannot be one.
 	ErrRun = errors.New("bad name of a run")
-	// ErrHabits is a query whose statement of an encoder's Habits cannot be read.
-	ErrHabits = errors.New("bad query")
 	// ErrEarly is a complete copy that the store may not take yet. It is offered again for a while.
 	ErrEarly = errors.New("the copy is ahead of this site's time, and is held until that catches up")
 
@@ -49,7 +47,6 @@ var causes = []struct {
 	{cmaf.ErrUnsupported, Cause{"codec", http.StatusUnsupportedMediaType}},
 	{ErrInit, Cause{"init", http.StatusPreconditionFailed}},
 	{ErrRun, Cause{"address", http.StatusBadRequest}},
-	{ErrHabits, Cause{"address", http.StatusBadRequest}},
 	{ErrUnjoined, Cause{"broken", http.StatusBadRequest}},
 	{ErrBroken, Cause{"broken", http.StatusBadRequest}},
 	{ErrTooLarge, Cause{"size", http.StatusBadRequest}},

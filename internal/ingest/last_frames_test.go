@@ -12,7 +12,6 @@ const scriptEndsAfter = 3800 * time.Millisecond
 
 // runScript has an ffmpeg send the frames [from, to) of a feed that has just stopped, some of them only as it ends.
 func (r *rig) runScript(t *testing.T, from, to, held int64) {
-	r.progressSource.Connected()
 	u := r.begin(video)
 	for k := from; k <= to; k++ {
 		if k == to-held {
@@ -30,10 +29,9 @@ func (r *rig) runScript(t *testing.T, from, to, held int64) {
 		t.Fatal(err)
 	}
 	u.Abort()
-	r.progressSource.Disconnected(r.ch, true, r.Now().Mono)
 }
 
-func TestAnEncoderThatFlushesAsItHangsUpHoldsNoGapBack(t *testing.T) {
+func TestAnEncoderThatFlushesAsItEndsHoldsNoGapBack(t *testing.T) {
 	const promised = 6 * time.Second
 	for _, held := range []int64{0, 3} {
 		r := newRig(t, true)

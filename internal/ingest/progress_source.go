@@ -13,8 +13,9 @@ import (
 )
 
 const (
-	// maxPending is how many segments a track may trail the channel's leading one and still be waited for.
-	maxPending = 30
+	maxPending = config.MaxTrail
+	// longestBacklog is how much an encoder may have kept through a stall, unless the channel waits for longer.
+	longestBacklog = 3 * time.Minute
 	// firstResend is how soon after its first upload to a store, or a short copy, an encoder starts on any that it has kept.
 	firstResend = time.Second
 	// A tick that comes this late shows that the store was not running, and so has witnessed nothing.
@@ -31,7 +32,7 @@ const (
 //     So tracks may trail each other, and an encoder that works off a backlog in order loses nothing.
 //   - While a track's encoder is sending older slots, it owes all recent ones, since any may be next.
 //   - Just after a short copy it owes those that follow and are late already, since a backlog may go on with whole ones.
-//   - No track falls overdue while the store keeps it waiting, or while the encoder is stalled (stalls.go).
+//   - No track falls overdue while the store keeps it waiting, or while a silent encoder is waited for (stalls.go).
 //
 // The zero ProgressSource is ready.
 type ProgressSource struct {
@@ -47,12 +48,10 @@ type ProgressSource struct {
 	tracks              []debtor
 
 	holds       [][]time.Duration // by track: since when each request has waited for the store, oldest first
-	habits      Habits
-	connections int
-	attended    bool          // one of those has been open ever since the last frame
-	saidStalled bool          // in the last progress report
-	backAt      time.Duration // when the last silence ended, with or without a connection
-	resumedAt   time.Duration // when the last stall ended; 0 before one has
+	retriesBy   time.Duration     // when the encoder has had time to go on from the last long wait for the store
+	saidStalled bool              // in the last progress report
+	resumedAt   time.Duration     // when the last stall ended; 0 before one has
+	backAt      time.Duration     // when the last silence that was no stall ended; 0 before one has
 }
 
 // debtor is what is known of one track's encoder.
@@ -81,8 +80,8 @@ func (d *debtor) due(ch *config.Channel, lag time.Duration) time.Duration {
 func (f *ProgressSource) Yield(ch *config.Channel, now timeline.Instant) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	f.quietTo, f.heardAt, f.unseen = now.Mono+max(maxPending*ch.SegmentDuration(), store.StalledProgressSource), 0, false
-	f.attended, f.saidStalled = false, false
+	f.quietTo, f.heardAt, f.unseen = now.Mono+max(maxPending*ch.SegmentDuration(), firstProgressReport), 0, false
+	f.saidStalled = false
 }
 
 // reached notes that an upload has got to the frame at mediaTime. needed is whether the store lacks its slot.
@@ -100,11 +99,9 @@ func (f *ProgressSource) reached(ref store.Ref, mediaTime time.Duration, needed 
 	f.quietTo = 0
 	if f.isStalled(ch, now.Mono) {
 		f.resume(ch, now.Mono)
-	}
-	if f.heardAt != 0 && f.isSilent(ch, now.Mono) {
+	} else if f.isSilent(ch, now.Mono) {
 		f.backAt = now.Mono
 	}
-	f.attended = f.mayKeepSlots()
 	// A track that is not yet heard may trail this one. If the store has just started, it may have kept older slots too.
 	wait := ch.SegmentDuration() + patience(ch)
 	for len(f.tracks) < len(ch.Tracks) {
@@ -130,6 +127,9 @@ func (f *ProgressSource) reached(ref store.Ref, mediaTime time.Duration, needed 
 			d.head++
 		}
 		d.dueBy = d.due(ch, d.lag)
+		if isJustBack := f.backAt != 0 && now.Mono-f.backAt < firstResend; isJustBack && d.head == ref.Slot {
+			f.doubtReturn(ch, d)
+		}
 	case needed && ref.Slot < d.head-ch.Slots(1):
 		d.resendsBy = now.Mono + patience(ch)
 	}
@@ -156,7 +156,7 @@ func (f *ProgressSource) closed(ref store.Ref) {
 		}
 		if d.head == ref.Slot+1 {
 			d.backlogBy = f.heardAt + firstResend
-			if f.attended { // it is there to send more, and has as long as after a whole copy
+			if ref.Channel.WaitsForEncoder() { // it has as long as after a whole copy
 				d.backlogBy = f.heardAt + patience(ref.Channel)
 			}
 		}
@@ -195,6 +195,9 @@ func (f *ProgressSource) Tick(host Host, ch *config.Channel, maxSkew time.Durati
 	now := host.Now().Mono
 	f.mu.Lock()
 	if away := now - f.tickedAt; away > missedTick {
+		if !f.isSilent(ch, f.tickedAt) || f.keptWaiting(ch, f.tickedAt) {
+			f.retriesBy = now + patience(ch)
+		}
 		for i := range f.tracks {
 			if d := &f.tracks[i]; d.dueBy > f.tickedAt {
 				d.dueBy, d.resendsBy = max(d.dueBy, now+patience(ch)), now+patience(ch)
@@ -202,7 +205,7 @@ func (f *ProgressSource) Tick(host Host, ch *config.Channel, maxSkew time.Durati
 		}
 	}
 	f.startedAt, f.tickedAt, f.clock.MaxSkew = cmp.Or(f.startedAt, now), now, maxSkew
-	heard := f.heardAt != 0 && now-f.heardAt < maxPending*ch.SegmentDuration() || f.attended || f.saidStalled
+	heard := f.heardAt != 0 && now-f.heardAt < maxPending*ch.SegmentDuration() || f.isStalled(ch, now) != f.saidStalled
 	f.mu.Unlock()
 	if heard {
 		_ = host.Incarnation().Do(func(s Store, now timeline.Instant) error { f.state(s, ch, now); return nil })
@@ -227,8 +230,8 @@ func (f *ProgressSource) state(s Store, ch *config.Channel, now timeline.Instant
 		asOf = f.heardAt
 	}
 	kept := ch.Slots(maxPending)
-	if st.Stalled || f.resumedAt != 0 && now.Mono-f.resumedAt < store.StalledProgressSource {
-		kept = max(kept, ch.Segment.Into(store.StalledProgressSource)+ch.Slots(2))
+	if backlog := max(longestBacklog, ch.WaitForEncoder); st.Stalled || f.resumedAt != 0 && now.Mono-f.resumedAt < backlog {
+		kept = max(kept, ch.Segment.Into(backlog)+ch.Slots(2))
 	}
 	pending := make([]store.Slots, 0, len(ch.Tracks)) // of all tracks, in turn
 	for i, d := range f.tracks[:min(len(f.tracks), len(ch.Tracks))] {
@@ -248,8 +251,9 @@ func (f *ProgressSource) state(s Store, ch *config.Channel, now timeline.Instant
 		default:
 			recent.From = recent.To
 		}
-		if f.habits.Trails > 0 && ch.Tracks[i].Kind != config.Text {
-			recent.From = min(recent.From, max(d.head, f.habits.firstNotOverdue(ch, f.clock.Now(now))))
+		if ch.Trails > 0 && ch.Tracks[i].Kind != config.Text {
+			notOverdue := ch.Segment.Into(f.clock.Now(now) - ch.Trails - patience(ch))
+			recent.From = min(recent.From, max(d.head, notOverdue))
 			recent.To = current + ch.Slots(2)
 		}
 		start := len(pending)

@@ -96,7 +96,7 @@ func TestTheAdapterIsQuietWhileTheEncoderSpeaks(t *testing.T) {
 
 // Its link was dead, and an upload gets through before its next progress report.
 func TestTheAdapterDoesNotSpeakForAnEncoderThatWasCutOff(t *testing.T) {
-	for _, cut := range []time.Duration{store.StalledProgressSource - 2*time.Second, store.StalledProgressSource + 2*time.Second, time.Hour} {
+	for _, cut := range []time.Duration{58 * time.Second, 62 * time.Second, time.Hour} {
 		r := newRig(t, false)
 		r.progressSource.Yield(r.ch, r.Now())
 		r.now += cut

@@ -8,7 +8,7 @@ import (
 )
 
 // A track that is overdue is taken to have lost its slot. That is wrong in two cases, in which the slot is only delayed:
-// the store has kept the encoder waiting, or the whole encoder has stalled without hanging up.
+// the store has kept the encoder waiting, or the whole encoder has stalled. The second counts only if the first has caused it, or the channel has wait_for_encoder.
 
 // longHold is a wait after which an encoder may have timed out or queued other slots, and may send those in any order.
 func longHold(ch *config.Channel) time.Duration { return ch.SegmentDuration() * 3 / 4 }
@@ -32,6 +32,9 @@ func (f *ProgressSource) release(ch *config.Channel, track int, since, now time.
 	if track < len(f.tracks) {
 		f.tracks[track].excuse(ch, since, now)
 	}
+	if now-since >= longHold(ch) {
+		f.retriesBy = now + patience(ch)
+	}
 }
 
 // excuse takes the time since then off a track's clock, unless it was overdue already.
@@ -51,59 +54,31 @@ func (f *ProgressSource) TurnedAway(ch *config.Channel, track int, now time.Dura
 	if track < len(f.tracks) {
 		f.tracks[track].retriesBy = now + patience(ch)
 	}
+	f.retriesBy = now + patience(ch)
 }
 
-// Connected notes a connection on which the encoder itself uploads to the channel. Disconnected must follow.
-func (f *ProgressSource) Connected() {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	f.connections++
+// doubtReturn follows a frame that ends a silence, but not its slot. It may be one of the last that an encoder held as it ended,
+// so it does not show that the source has gone back. The track keeps its new pace, with less slack.
+func (f *ProgressSource) doubtReturn(ch *config.Channel, d *debtor) {
+	d.dueBy = min(d.dueBy, ch.Segment.Times(d.head+1)+d.lag+firstResend)
+	f.unseen = f.unseen && !f.clock.Anchored()
+	f.clock.ForgetRun()
 }
 
-// Disconnected notes the end of one. If the store gives up the connection of a stalled encoder, that may only be cut off.
-func (f *ProgressSource) Disconnected(ch *config.Channel, byEncoder bool, now time.Duration) {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	if f.connections--; f.connections == 0 && f.habits.Silence != SilenceKept {
-		f.attended = !byEncoder && f.isStalled(ch, now)
-		if byEncoder && f.backAt != 0 && now-f.backAt < firstResend {
-			f.doubtReturn(ch)
-		}
-	}
-}
-
-// doubtReturn follows a hang-up just after a silence has ended. Those frames may be only the last that an encoder held as it ended,
-// so they do not show that the source has gone back. One that has a connection for each upload goes on at once or at its
-// new pace, so a track keeps that pace, with less slack.
-func (f *ProgressSource) doubtReturn(ch *config.Channel) {
-	for i := range f.tracks {
-		d := &f.tracks[i]
-		next := d.head + 1
-		if endedSegment := d.mediaTime < ch.Segment.Times(ch.SegmentStart(d.head)); endedSegment && f.resumedAt != f.backAt {
-			continue // nothing says that it was held
-		} else if endedSegment {
-			next = d.head + ch.Slots(1)
-		}
-		if d.mediaTime+d.lag >= f.backAt {
-			d.dueBy, f.unseen = min(d.dueBy, ch.Segment.Times(next)+d.lag+firstResend), f.unseen && !f.clock.Anchored()
-			f.clock.ForgetRun()
-		}
-	}
-}
-
-// isStalled reports whether the encoder has missed a turn on every track, and has not hung up since its last frame.
-// That shows before any of those tracks is overdue.
+// isStalled reports whether the encoder is silent, and is waited for: by the channel's choice, or since the silence is the store's own doing.
 func (f *ProgressSource) isStalled(ch *config.Channel, now time.Duration) bool {
-	return f.attended && f.isSilent(ch, now)
+	return f.isSilent(ch, now) && (ch.WaitsForEncoder() || f.keptWaiting(ch, now))
 }
 
-// mayKeepSlots reports whether a silence that began now would be a stall.
-func (f *ProgressSource) mayKeepSlots() bool {
-	return f.habits.Silence == SilenceKept || f.habits.Silence == "" && f.connections > 0
+// keptWaiting reports whether the encoder has long been waiting for the store, or has yet to have time to go on from that.
+func (f *ProgressSource) keptWaiting(ch *config.Channel, now time.Duration) bool {
+	isLong := func(since []time.Duration) bool { return len(since) > 0 && now-since[0] >= longHold(ch) }
+	return now < f.retriesBy || slices.ContainsFunc(f.holds, isLong)
 }
 
+// isSilent reports whether the encoder has missed a turn on every track. That shows before any of those tracks is overdue.
 func (f *ProgressSource) isSilent(ch *config.Channel, now time.Duration) bool {
-	return now-f.heardAt >= ch.SegmentDuration()*5/4
+	return f.heardAt != 0 && now-f.heardAt >= ch.SegmentDuration()*5/4
 }
 
 // resume follows the first frame after a stall. Each track that was on time before it may have kept any slot since.

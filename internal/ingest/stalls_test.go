@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"lockstep/internal/media/timeline"
-	"lockstep/internal/store"
 )
 
 // onTime sends both tracks of the slots below 20, each as it ends.
@@ -25,7 +24,7 @@ func TestATrackIsNotOverdueWhileItWaitsForItsAnswer(t *testing.T) {
 	if u.Write(fragment(pictures(g.FirstFrame(20), g.FirstFrame(21)))) != nil || u.Close() != nil {
 		t.Fatal("the upload is refused")
 	}
-	if r.pass(9 * time.Second); !r.owes(video, 21) || r.owes(audio, 21) {
+	if r.pass(9 * time.Second); !r.owes(video, 21) || !r.owes(audio, 21) { // one thread may send both
 		t.Errorf("while it waits, %v is pending", r.stated.Pending)
 	}
 	u.Abort()
@@ -48,32 +47,9 @@ func TestATrackThatIsTurnedAwayIsNotOverdue(t *testing.T) {
 	}
 }
 
-func TestAStalledEncoderIsWaitedForUntilItHangsUp(t *testing.T) {
-	for name, c := range map[string]struct {
-		closedAfter time.Duration
-		byEncoder   bool
-		isAwaited   bool
-	}{
-		"it is killed":                        {80 * time.Second, true, false},
-		"the store gives its connection up":   {80 * time.Second, false, true},
-		"it uses a connection for one upload": {0, false, false},
-	} {
-		r := newRig(t, true)
-		r.progressSource.Connected()
-		r.onTime()
-		if r.pass(c.closedAfter + store.StateEvery); !r.owes(video, 20) {
-			t.Errorf("%s: before that, %v is pending", name, r.stated.Pending)
-		}
-		r.progressSource.Disconnected(r.ch, c.byEncoder, r.Now().Mono)
-		if r.pass(6 * time.Second); r.stated.Stalled != c.isAwaited || r.owes(video, 20) != c.isAwaited {
-			t.Errorf("%s: the adapter states %+v", name, r.stated)
-		}
-	}
-}
-
 func TestEveryTrackHasTimeToResumeAfterAStall(t *testing.T) {
 	r := newRig(t, true)
-	r.progressSource.Connected()
+	r.ch.WaitForEncoder = 3 * time.Minute
 	r.onTime()
 	r.pass(100 * time.Second)
 	r.putSlot(audio, 20)
@@ -82,9 +58,9 @@ func TestEveryTrackHasTimeToResumeAfterAStall(t *testing.T) {
 	}
 }
 
-func TestAConnectedEncoderMayRestAfterAShortCopyInItsBacklog(t *testing.T) {
+func TestAnAwaitedEncoderMayRestAfterAShortCopyInItsBacklog(t *testing.T) {
 	r := newRig(t, true)
-	r.progressSource.Connected()
+	r.ch.WaitForEncoder = 3 * time.Minute
 	r.now += 40 * time.Second
 	g := r.ch.Tracks[video].Grid
 	first := g.FirstFrame(17)
@@ -92,6 +68,17 @@ func TestAConnectedEncoderMayRestAfterAShortCopyInItsBacklog(t *testing.T) {
 	for rest := range 30 {
 		if r.pass(time.Second); !r.owes(video, 30) {
 			t.Fatalf("after %d s, %v is pending", rest+1, r.stated.Pending)
+		}
+	}
+}
+
+func TestASilentEncoderOwesItsSlotsOnlyIfTheChannelWaits(t *testing.T) {
+	for _, wait := range []time.Duration{0, 3 * time.Minute} {
+		r := newRig(t, true)
+		r.ch.WaitForEncoder = wait
+		r.onTime()
+		if r.pass(40 * time.Second); r.stated.Stalled != (wait > 0) || r.owes(video, 20) != (wait > 0) {
+			t.Errorf("with a wait of %v, the adapter states %+v", wait, r.stated)
 		}
 	}
 }

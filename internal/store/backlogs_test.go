@@ -8,7 +8,6 @@ import (
 	"lockstep/internal/outcome"
 	"lockstep/internal/plan/config"
 	"lockstep/internal/protocol/wire"
-	"lockstep/test/openbug"
 )
 
 // afterAnOutage returns stores that have just started after a minute, and the first slot of their live window.
@@ -84,9 +83,6 @@ func TestAnEncoderThatCrashesWithABacklogIsWaitedForAsAnAbsentSite(t *testing.T)
 	for _, returns := range []bool{true, false} {
 		r, window := afterAnOutage(t, "new")
 		r.post(time.Second, map[string][]Slots{"new": {{From: 102, To: window + 2}}})
-		for _, h := range r.hosts {
-			h.Dismiss("new")
-		}
 		r.run(30 * time.Second)
 		r.expectStates("open", 102, window-1)
 		r.expectStates("gap", window+1, r.ch.SlotAt(r.now.Wall)-3)
@@ -96,23 +92,6 @@ func TestAnEncoderThatCrashesWithABacklogIsWaitedForAsAnAbsentSite(t *testing.T)
 			r.run(r.cluster.WaitForSite)
 		}
 		r.expectStates("gap", 102, window-1)
-	}
-}
-
-func TestStoresThatStartBeforeTheirEncodersAwaitTheSpoolsLiveSlots(t *testing.T) {
-	r, window := afterAnOutage(t, "new")
-	spooledTo := r.ch.SlotAt(r.now.Wall) - 1
-	r.run(6 * time.Second)
-	r.post(time.Second, map[string][]Slots{"new": {{From: 101, To: spooledTo}}})
-	for n := timeline.Slot(101); n < spooledTo; n++ {
-		if r.stateOf(n) != "gap" {
-			continue
-		}
-		if n < window {
-			t.Fatalf("slot %d is a gap, though it is older than the live window", n)
-		}
-		openbug.Expect(t, "late-encoders-lose-the-live-window", "is a gap").Errorf("slot %d is a gap", n)
-		return
 	}
 }
 
@@ -138,7 +117,6 @@ func TestAnEncoderThatCrashesWhileItsStoreIsPausedIsWaitedFor(t *testing.T) {
 	r.now = timeline.Instant{Mono: r.now.Mono + time.Minute, Wall: r.now.Wall.Add(time.Minute)}
 	window := r.ch.SlotAt(r.now.Wall) - r.cluster.Window
 	for _, h := range r.hosts {
-		h.Dismiss("encoder")
 		h.BeginPost("old")
 	}
 	r.post(30*time.Second, map[string][]Slots{"new": nil})

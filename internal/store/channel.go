@@ -214,7 +214,6 @@ func (ch *channel) chores() {
 	ch.s.counters.Outranked += ch.comparison.Close()
 	ch.routes.CompareRoutes()
 	ch.supply.TendStatuses(ch.routes.Hints())
-	ch.supply.WatchRelief()
 	ch.subscribe()
 	ch.voters.NoteOldest()
 	for _, t := range ch.tracks {

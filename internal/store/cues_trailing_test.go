@@ -13,7 +13,7 @@ import (
 // adaptUntil runs to the end of slot n, while the ingest adapters of some hosts state the time and owe that.
 func (r *trio) adaptUntil(n timeline.Slot, fed []*host, pending [][]Slots) {
 	for _, h := range r.hosts {
-		h.Dismiss("encoder")
+		h.BeginPost("encoder")
 	}
 	for r.now.Wall.Before(r.ch.Start(n + 1)) {
 		r.run(TickEvery)

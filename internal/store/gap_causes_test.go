@@ -22,13 +22,13 @@ func TestAGapsCauseOutlastsARestart(t *testing.T) {
 	}
 }
 
-func TestASlotSaysThatItWaitsForAnEncoderWhichHasNotHungUp(t *testing.T) {
-	r := afterOneSlot(t)
+func TestASlotSaysThatItWaitsForASilentEncoder(t *testing.T) {
+	r := waitingAfterOneSlot(t)
 	for _, h := range r.hosts {
 		h.State(r.ch, ProgressReport{Now: r.now.Wall.Sub(r.ch.Epoch), Stalled: true, Pending: [][]Slots{{{From: 101, To: 103}}}}, r.now)
 	}
 	r.run(8 * time.Second)
-	if why := r.hosts[0].TimedSlots(r.ch, 101, 102)[0].Why; !strings.Contains(why, "has not hung up") {
+	if why := r.hosts[0].TimedSlots(r.ch, 101, 102)[0].Why; !strings.Contains(why, "wait_for_encoder") {
 		t.Errorf("the slot is %s because %q", r.stateOf(101), why)
 	}
 }

@@ -18,7 +18,6 @@ import (
 	"lockstep/internal/store/retention"
 	"lockstep/internal/store/scrub"
 	"lockstep/internal/store/slots"
-	"lockstep/internal/store/supply"
 )
 
 // load replays a disk in the order that it was written: the ledgers are older than the snapshot,
@@ -106,9 +105,7 @@ func (s *Store) replay(records []byte, file uint32) error {
 			s.replayLate(c)
 		case scrub.DamageRecord:
 			s.scrub.CodeDamage(c)
-		case supply.LinesRecord:
-			s.supply.Replay(c)
-		default: // a later release's, which has a length
+		default: // a later release's, or the retired kind 31; each has a length
 			c.Check(kind >= commit.Framed, "a record's kind is unknown")
 		}
 		if kind >= commit.Framed {

@@ -61,7 +61,7 @@ func TestAStoreWithNoPeerLeavesItsOffersAlone(t *testing.T) {
 }
 
 func TestEncodersThatStallTogetherAreAllWaitedFor(t *testing.T) {
-	r := afterOneSlot(t)
+	r := waitingAfterOneSlot(t)
 	for _, h := range r.hosts {
 		h.State(r.ch, ProgressReport{From: "encoder", Now: r.now.Wall.Sub(r.ch.Epoch), Pending: [][]Slots{{{From: 101, To: 102}}}}, r.now)
 	}

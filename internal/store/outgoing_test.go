@@ -218,9 +218,9 @@ func TestAStandInDoesNotHoldUpLiveForItsLateStore(t *testing.T) {
 	}
 }
 
-// The encoders fall silent at the old group without hanging up, and only the late group can hear from them again.
+// The encoders fall silent at the old group, and only the late group can hear from them again.
 func TestStandInsWaitForCutOffEncodersOnlyUntilTheyTellALateGroup(t *testing.T) {
-	r := afterOneSlot(t)
+	r := waitingAfterOneSlot(t)
 	late := r.addLateGroup()
 	r.listEncoders()
 	r.play(101, 140)

@@ -16,9 +16,6 @@ import (
 // StateEvery is the longest that a progress source may leave between two progress reports on a channel.
 const StateEvery = policy.StateEvery
 
-// StalledProgressSource is how long a store waits for a progress source that has fallen silent with its connection open.
-const StalledProgressSource = policy.StalledProgressSource
-
 // FirstProgressReport is how long after its uploads an encoder's progress reports may come back.
 const FirstProgressReport = policy.FirstProgressReport
 
@@ -51,13 +48,7 @@ func (s *Store) State(cfg *config.Channel, st ProgressReport, now timeline.Insta
 
 // BeginPost says that all of an encoder's progress reports follow, and replace its last. There may be none.
 func (s *Store) BeginPost(encoder string) {
-	s.Dismiss(encoder)
-	s.supply.NotePost(encoder)
-}
-
-// Dismiss says that an encoder no longer stands behind its progress reports, as when it has closed its last connection.
-func (s *Store) Dismiss(encoder string) {
-	s.supply.HangUp(encoder)
+	s.supply.NotePost(encoder, s.clock.Running())
 	for _, ch := range s.channelList {
 		ch.supply.Dismiss(encoder)
 	}

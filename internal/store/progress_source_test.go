@@ -4,11 +4,9 @@ import (
 	"testing"
 	"time"
 
-	"lockstep/internal/encoder/uploader"
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/protocol/wire"
 	"lockstep/internal/store/policy"
-	"lockstep/test/openbug"
 )
 
 // feed runs for d while each site's progress source states the time, and owes the given slots.
@@ -66,20 +64,6 @@ func TestAProgressSourcesSilenceCountsOnlyInRunningTime(t *testing.T) {
 		if r.starve(10*time.Second, c.tickEvery); r.stateOf(102) != c.want {
 			t.Errorf("%s: after 10 s without a statement the slot is %s", name, r.stateOf(102))
 		}
-	}
-}
-
-// Their links hold their bytes, so no connection closes.
-func TestEncodersThatAreAllCutOffAreWaitedForWhileTheyKeepTheirSegments(t *testing.T) {
-	r := afterOneSlot(t)
-	for _, h := range r.hosts {
-		h.State(r.ch, ProgressReport{Now: r.now.Wall.Sub(r.ch.Epoch), Pending: [][]Slots{{{From: 101, To: 103}}}, From: "encoder"}, r.now)
-	}
-	if r.run(uploader.DefaultKeep - time.Second); r.stateOf(102) == "gap" || r.stateOf(110) == "gap" {
-		t.Error("slots were given up that the encoders still have")
-	}
-	if r.run(15 * time.Second); r.stateOf(102) != "gap" {
-		t.Errorf("once they have dropped it, the slot is %s", r.stateOf(102))
 	}
 }
 
@@ -146,7 +130,7 @@ func TestAStoreThatKeepsRestartingLendsItsCopy(t *testing.T) {
 
 func TestAHungEncoderHoldsUpNoSlotThatAPunctualOneLacks(t *testing.T) {
 	for punctual, want := range map[bool]string{true: "gap", false: "open"} {
-		r := afterOneSlot(t)
+		r := waitingAfterOneSlot(t)
 		hung, other := r.hosts[1], r.hosts[2]
 		r.hosts[0].losing, r.hosts = true, r.hosts[1:]
 		hung.State(r.ch, ProgressReport{Now: r.now.Wall.Sub(r.ch.Epoch), From: "encoder", Pending: [][]Slots{{{From: 101, To: 102}}}}, r.now)
@@ -179,7 +163,7 @@ func TestAHungEncoderHoldsUpNoLiveSlotOnceAPunctualOneIsBack(t *testing.T) {
 		r.check(err)
 	}
 	if got := r.stateOf(101); got != "gap" {
-		openbug.Expect(t, "hung-encoder-stalls-a-window", "is open").Errorf("5 s after its return, the slot is %s", got)
+		t.Errorf("5 s after its return, the slot is %s", got)
 	}
 }
 
@@ -189,7 +173,7 @@ func TestASilentEncoderKeepsLateSlotsWhileItMayFollowOrTheyHoldUpNoWindow(t *tes
 		"it may follow": {9 * time.Second, 1600 * time.Millisecond}, "the slot has left the window": {time.Minute, 20 * time.Second},
 		"it may follow 4 s later": {9 * time.Second, 4 * time.Second},
 	} {
-		r := afterOneSlot(t)
+		r := waitingAfterOneSlot(t)
 		silent, other := r.hosts[1], r.hosts[2]
 		r.hosts[0].losing, r.hosts = true, r.hosts[1:]
 		silent.State(r.ch, ProgressReport{Now: r.now.Wall.Sub(r.ch.Epoch), From: "encoder", Pending: [][]Slots{{{From: 101, To: 102}}}}, r.now)
@@ -205,7 +189,7 @@ func TestASilentEncoderKeepsLateSlotsWhileItMayFollowOrTheyHoldUpNoWindow(t *tes
 }
 
 func TestTwoSilentEncodersKeepTheirLateSlots(t *testing.T) {
-	r := afterOneSlot(t)
+	r := waitingAfterOneSlot(t)
 	for _, silent := range r.hosts[:2] {
 		silent.State(r.ch, ProgressReport{Now: r.now.Wall.Sub(r.ch.Epoch), From: "encoder", Pending: [][]Slots{{{From: 101, To: 102}}}}, r.now)
 	}
@@ -262,7 +246,7 @@ func TestALoanIsTakenBeforeTheDeadline(t *testing.T) {
 }
 
 func TestAHungEncoderHoldsUpNoGapWhenThePeersEncoderHasNoInput(t *testing.T) {
-	r := afterOneSlot(t)
+	r := waitingAfterOneSlot(t)
 	hung, punctual := r.hosts[0], r.hosts[1]
 	r.hosts = r.hosts[:2]
 	hung.State(r.ch, ProgressReport{From: "hung", Now: r.now.Wall.Sub(r.ch.Epoch)}, r.now)

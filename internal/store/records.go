@@ -45,7 +45,6 @@ func (s *Store) snapshot() []byte {
 		}
 		b = ch.report.AppendSnapshot(b)
 	}
-	b = s.supply.AppendSnapshot(b)
 	return s.appendKeeping(b)
 }
 

@@ -32,22 +32,6 @@ func TestAReplyNamesWhatIsDecidedAndWhatOnlyThisSiteHas(t *testing.T) {
 	}
 }
 
-func TestASilentEncoderIsWaitedForUntilItHangsUp(t *testing.T) {
-	r := afterOneSlot(t)
-	for _, h := range r.hosts {
-		h.State(r.ch, ProgressReport{Now: r.now.Wall.Sub(r.ch.Epoch), From: "encoder"}, r.now)
-	}
-	if r.run(15 * time.Second); r.stateOf(104) == "gap" {
-		t.Fatal("a slot was given up while its encoders were connected")
-	}
-	for _, h := range r.hosts {
-		h.Dismiss("encoder")
-	}
-	if r.run(time.Second); r.stateOf(104) != "gap" {
-		t.Errorf("after they hung up the slot is %s", r.stateOf(104))
-	}
-}
-
 func TestAStarvedStoreAsksFirstForWhatAShortWindowNeeds(t *testing.T) {
 	r := newTrio(t)
 	r.ch.Tracks = append(r.ch.Tracks, config.Track{Name: "w", Kind: config.Video, Grid: r.ch.Tracks[0].Grid})

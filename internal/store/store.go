@@ -166,7 +166,6 @@ func (s *Store) Tick(now timeline.Instant) {
 	s.clock.Tick()
 	s.peers.DropVisitors()
 	s.watchStandings()
-	s.supply.WatchLines(&s.commits, s.clock.Running())
 	if !s.book.Agenda.Overdrawn(s.clock.Now.Mono) {
 		s.book.Agenda.VisitDue(s.clock.Running(), s.visit)
 	}

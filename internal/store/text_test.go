@@ -79,6 +79,7 @@ func TestSubtitlesWaitForPicturesThatTrailTheSound(t *testing.T) {
 
 func TestSubtitlesThatAnEncoderOwesWaitWhileItIsStalled(t *testing.T) {
 	r := newTextTrio(t)
+	r.ch.WaitForEncoder = longWait
 	r.speakUntil(103, 0, [][]Slots{textTrack: {{From: 103, To: 104}}})
 	r.send(103, r.hosts, soundTrack, picturesTrack)
 	r.run(2 * time.Second)

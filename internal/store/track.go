@@ -32,8 +32,8 @@ func (t *track) rangeAt(n, limit timeline.Slot) *slots.Span {
 		if t.IsLead() {
 			limit = min(limit, ch.blackouts.NextChange(n))
 		}
-		if kept, cutOff := ch.supply.ResentFrom(); cutOff && n < kept {
-			limit = min(limit, kept)
+		if awaited, _ := ch.supply.AwaitedFrom(); n < awaited {
+			limit = min(limit, awaited)
 		}
 		if live := ch.LiveFrom(); n < live {
 			limit = min(limit, live)

@@ -38,4 +38,6 @@ The gap for viewers is a [limit](../../docs/promises.md#limits). Outside encoder
 
 A cut that begins while the store is down follows by the same steps. The media is saved only if an encoder resends it within its `keep`.
 
-**Tests.** `TestARunIsAwaitedForAsLongAsItAnswers`; `TestEncodersWhoseConnectionsAreClosedLeaveNoGapWhileTheyAnswerProbes` on real processes; `TestEncodersThatAreCutOffWithoutTheirConnectionsLeaveLateCopies`; `TestACutByClosedConnectionsIsKeptAsLateCopies` in the simulator; `TestGapsThatTimeWonAreWholeInClips` on real processes.
+**Since replaced** by [one key for silence](../silent-encoders.md), under which no store reads an encoder's connections.
+
+**Tests now.** `TestEncodersWhoseConnectionsAreClosedLeaveNoGapIfTheChannelWaits`, `TestSilentEncodersLeaveLateCopies`, `TestACutByClosedConnectionsIsKeptAsLateCopies` and `TestGapsThatTimeWonAreWholeInClips`.

@@ -12,4 +12,6 @@
 
 **Cost.** If two or three sites' encoders vanish without a word and no other is on time, publishing pauses for three minutes, not one, before gaps or the slate are listed.
 
-**Test.** `TestEncodersThatAreAllCutOffAreWaitedForWhileTheyKeepTheirSegments` fails without the longer wait, and `TestOnlyAPeerThatHangsUpHasEndedItsConnection` if every close counts as the peer's. The testers' cuts of 90 s and 135 s leave no gap on real processes. One cut of 165 s left 11 gaps in 82 slots of one channel, before [the adapter was kept quiet](adapter-disowns-a-backlog.md). Three such cuts after that left none.
+**Since replaced** by [one key for silence](../silent-encoders.md), under which no store reads an encoder's connections.
+
+**Tests now.** `TestEveryKindOfSilenceGivesTheSameManifests`.

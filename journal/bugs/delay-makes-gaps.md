@@ -27,4 +27,6 @@ With one fed site, [slow syncs](slow-syncs-at-the-only-fed-site.md) and [a pause
 
 Forwarding takes a TLS handshake for each of an encoder's connections.
 
-**Tests.** `TestAStoreKnowsWhetherAnOutsideEncoderIsStillConnected`, `TestConnectedEncodersHoldLiveUpOnlyWhileNoneIsOnTime`, `TestDelayAloneMakesNoGap` in the simulator, `TestATrackIsNotOverdueWhileItWaitsForItsAnswer`, `TestATrackThatIsTurnedAwayIsNotOverdue`, `TestAStalledEncoderIsWaitedForUntilItHangsUp` and `TestEveryTrackHasTimeToResumeAfterAStall`.
+**Since replaced** by [one key for silence](../silent-encoders.md), under which no store reads an encoder's connections.
+
+**Tests now.** `TestDelayAloneMakesNoGap`, `TestAwaitedEncodersHoldLiveUpOnlyWhileNoneIsOnTime`, `TestATrackIsNotOverdueWhileItWaitsForItsAnswer`, `TestATrackThatIsTurnedAwayIsNotOverdue` and `TestEveryTrackHasTimeToResumeAfterAStall`.

@@ -1,4 +1,4 @@
-# If an early source is fed at one site and stops, its gaps are listed late by its lead (open)
+# If an early source is fed at one site and stops, its gaps are listed late by its lead
 
 **Found by** a model's review of [the fix that follows such a source](early-lone-source-trails.md).
 In the test, a source that is 20 s ahead of the hosts falls silent. Its gaps are listed 20 s later than those of a source with no lead.
@@ -11,4 +11,6 @@ In the test, a source that is 20 s ahead of the hosts falls silent. Its gaps are
 In the second that encoder was wrong, and the other two start on time 15 s later. They have those slots within their deadline, so promise 4 forbids the gaps. Every node sees the same until they start, and a gap is final.
 How long the lead has lasted, or that the encoder still states it, can be the same in both runs. A second site with input, or an encoder there that states the time, ends the doubt.
 
-**Test.** `TestTheGapsOfAnEarlySourceThatOneSiteHasAreListedOnTime` is marked. It fails if a gap is late by over a second more than the lead.
+**Closed** as a [stated bound](../../docs/promises.md#limits).
+
+**Test.** `TestTheGapsOfAnEarlySourceThatOneSiteHasAreLateByNoMoreThanItsLead`.

@@ -1,4 +1,4 @@
-# Just after a store dies, a slot that both other sites' outside encoders skip is listed up to 4.6 s after its end (open)
+# Just after a store dies, a slot that both other sites' outside encoders skip is listed up to 4.6 s after its end
 
 **Found by** two model-run tests of a hung disk, with 1 s segments. `1de96a6f` took 1.6 s. With 2 s segments it took 5.5 s, which is within the promise.
 
@@ -9,4 +9,6 @@ That holds until the third store is presumed down, after 10 s of silence.
 
 **Not tried.** Ending that wait for a site that was silent before the slot began. One host that stalls with its store and encoder would then lose its only copies.
 
-**Test.** `TestASlotThatTwoEncodersSkipIsAGapOnTimeJustAfterTheThirdStoreDies` is marked. It fails if the gap takes over 5 s.
+**Closed** by [one key for silence](../silent-encoders.md), which replaces all that is said above of connections and addresses. By default an encoder that skips a slot is not taken for stalled.
+
+**Test.** `TestASlotThatTwoEncodersSkipIsAGapOnTimeJustAfterTheThirdSiteDies`.

@@ -16,4 +16,6 @@ Neither ends in the first three minutes of silence, unless the store restarts. A
 
 **What stays.** [A cut that closes the connections](closed-cut-taken-for-death.md) leaves gaps, and late copies.
 
-**Tests.** `TestALongCutLosesOnlyWhatTheEncodersHaveDropped` and `TestTheAdapterDoesNotSpeakForAnEncoderThatWasCutOff` fail without the fix. The same cut on real processes leaves 19 gaps: the oldest slots, which the encoders had dropped.
+**Since replaced** by [one key for silence](../silent-encoders.md), under which no store reads an encoder's connections.
+
+**Tests now.** `TestALongSilenceLosesOnlyTheSlotsThatHaveHadTheirWait` and `TestTheAdapterDoesNotSpeakForAnEncoderThatWasCutOff`.

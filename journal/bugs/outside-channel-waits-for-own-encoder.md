@@ -8,4 +8,6 @@
 
 **Cost.** None.
 
-**Test.** `TestAChannelOfOutsideEncodersDoesNotWaitForTheClustersOwn`
+**Since replaced** by [one key for silence](../silent-encoders.md), under which no store reads an encoder's connections.
+
+**Tests now.** `TestAChannelThatIsAddedInASilenceWaitsOnlyIfItChoosesTo`.

@@ -1,4 +1,4 @@
-# By default, an outside encoder whose connections are closed is taken for dead (open)
+# By default, an outside encoder whose connections are closed is taken for dead
 
 **Found by** a model, in [the fix for Lockstep's own encoder](closed-cut-taken-for-death.md). In the simulator, all three encoders' connections are closed and refused for 20 s. Eight of ten slots became gaps, though the encoders kept them.
 
@@ -10,4 +10,6 @@
 
 **Cost.** If all such encoders really die, playlists wait up to 3 minutes before they list gaps.
 
-**Tests.** `TestOutsideEncodersThatStateNothingLoseNoSlotBeyondTheCut` is marked, for the slots of the cut. The encoders of `TestOutsideEncodersWhoseConnectionsAreClosedLeaveNoGap` state `silence=kept`.
+**Closed** by [one key for silence](../silent-encoders.md), which replaces all that is said above of connections and addresses. A closed connection now means nothing. By default any silence gives gaps on time and late copies, and with `wait_for_encoder` none does.
+
+**Test.** `TestEveryKindOfSilenceGivesTheSameManifests`.

@@ -10,4 +10,6 @@
 
 **Cost.** On such a socket, each datagram comes with up to two more control messages. Their time was not measured.
 
-**Test.** `TestAProbeIsAnsweredFromTheAddressToWhichItWasSent`. It covers IPv4 only, since IPv6 has one loopback address.
+**Since replaced** by [one key for silence](../silent-encoders.md), under which no store reads an encoder's connections.
+
+**Tests now.** `TestEveryKindOfSilenceGivesTheSameManifests`.

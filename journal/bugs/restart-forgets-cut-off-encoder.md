@@ -12,5 +12,6 @@ Uploads may be back before statements, so for 12 s [the adapter's word](adapter-
 
 **Cost.** A new kind of record, which older releases skip. If hung or cut-off encoders die after their stores have restarted, no store sees them hang up. Gaps then wait for their `keep`, unless another encoder is on time.
 
-**Test.** `TestStoresThatRestartInACutWaitAsLongAsTheEncodersKeep`, `TestUploadsThatComeBeforeProgressReportsDisownNothingAfterARestart` and `TestAChannelThatIsAddedInACutWaitsForItsEncoders` fail without the fix.
-`TestStoresThatRestartWaitForNoEncoderThatIsNotCutOff` holds dead encoders' gaps to their time.
+**Since replaced** by [one key for silence](../silent-encoders.md), under which no store reads an encoder's connections.
+
+**Tests now.** `TestStoresThatRestartInASilenceBeginTheWaitAgain` and `TestUploadsThatComeBeforeProgressReportsDisownNothingAfterARestart`.

@@ -14,4 +14,4 @@ On real processes, the first gaps of three silences were then listed 4.8 to 4.9 
 
 **Cost.** Such an encoder's next upload must come at most 1 s behind that pace.
 
-**Tests.** `TestAnEncoderThatFlushesAsItHangsUpHoldsNoGapBack`, `TestTwoFlushesDoNotPutTheSourcesTimeBack`
+**Tests.** `TestAnEncoderThatFlushesAsItEndsHoldsNoGapBack`, `TestTwoFlushesDoNotPutTheSourcesTimeBack`

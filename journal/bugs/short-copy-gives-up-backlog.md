@@ -12,4 +12,4 @@ An encoder that keeps its connection open has 1.5 segments, as after a whole cop
 
 **Cost.** A real gap that is older than the live window waits for the backlog to reach it. After such an outage the first edge came at 2.7 s, where it had come at 2.0 to 2.9 s; later ones were unchanged.
 
-**Test.** `TestShortCopiesInABacklogDoNotGiveUpTheRestOfIt` and `TestAConnectedEncoderMayRestAfterAShortCopyInItsBacklog`.
+**Test.** `TestShortCopiesInABacklogDoNotGiveUpTheRestOfIt` and `TestAnAwaitedEncoderMayRestAfterAShortCopyInItsBacklog`.

@@ -1,4 +1,4 @@
-# A silent source pauses live, if its outside encoders stay connected and say nothing (open)
+# A silent source pauses live, if its outside encoders stay connected and say nothing
 
 **Found by** a model-run test of [the fix for stalled encoders](delay-makes-gaps.md), which caused it. `1de96a6f` listed those slots as gaps within 4 s, and lost a stalled encoder's media. Playlists now trail by up to three minutes until the source is back.
 
@@ -23,4 +23,6 @@ A source stops at the same frame everywhere, but so do encoders that send whole 
 
 **Not built.** Closing an idle connection, and taking the client's own close for proof that it runs. An encoder that is only short of processors would answer too, as would a proxy, and its segments would be lost.
 
-**Tests.** `TestASilentSourceBehindConnectedEncodersIsListedAsGapsOnTime` demands three segments with `silence=lost`, and is marked up to 190 s without.
+**Closed** by [one key for silence](../silent-encoders.md), which replaces all that is said above of connections and addresses. By default the gaps are listed within three segments.
+
+**Test.** `TestASilentSourceBehindOutsideEncodersIsListedAsGapsOnTimeOrAfterTheWait`.

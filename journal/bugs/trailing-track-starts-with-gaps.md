@@ -1,4 +1,4 @@
-# By default, an outside encoder's track that trails from its start by over 2.5 segments begins with gaps (open)
+# By default, an outside encoder's track that trails from its start by over 2.5 segments begins with gaps
 
 **Found by** a model-run test that sent pictures 14 s after their sound. Their first slots were gaps for viewers, though a track may trail by 30 segments.
 
@@ -12,4 +12,6 @@
 
 **Cost.** A dead track's gaps are listed later by the stated time.
 
-**Tests.** `TestAnUnstatedTrailCostsNoMoreSlotsThanItsLength` is marked. The encoder of `TestATrackThatTrailsFromItsStartIsWaitedFor` states its trail.
+**Closed** as a [stated bound](../../docs/promises.md#limits): a trail must be declared. `trails` has since [moved to the channel](../silent-encoders.md), so that a store knows it before any upload.
+
+**Tests.** `TestATrackThatTrailsFromItsStartIsWaitedFor` and `TestAnUnstatedTrailCostsNoMoreSlotsThanItsLength`.

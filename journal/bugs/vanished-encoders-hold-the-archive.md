@@ -11,5 +11,7 @@ It goes on waiting while any site that is on time has yet to say "no copy": that
 **Cost.** With a `keep` that is longer than `wait_for_site`, what only a cut-off encoder has is lost if it stays away that long after another is back. Raise `wait_for_site` with `keep`.
 The defaults are not affected. A store's restart begins the wait again.
 
-**Tests.** `TestVanishedEncodersAreWaitedForAsASiteIsOnceAnotherIsOnTime` fails without the fix. `TestAVanishedEncoderIsWaitedForWhileAnotherStillOwesTheSlot` guards the backlog.
+**Since replaced** by [one key for silence](../silent-encoders.md), under which no store reads an encoder's connections.
+
+**Tests now.** `TestAWaitThatIsLongerThanWaitForSiteHolds`.
 On real processes, in one run, the playlist answered and the archive grew between 320 and 345 s.

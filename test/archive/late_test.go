@@ -79,28 +79,8 @@ func (p *proxies) carry(encoder net.Conn, target string) {
 	<-ctx.Done()
 }
 
-// relayOneWay passes the datagrams for an address on to the same port of another loopback address, which it returns.
-func relayOneWay(t *testing.T, address string) string {
-	socket, err := net.ListenPacket("udp", address)
-	rig.Must(t, err)
-	t.Cleanup(func() { socket.Close() })
-	to := &net.UDPAddr{IP: net.IPv4(127, 0, 0, 2), Port: socket.LocalAddr().(*net.UDPAddr).Port}
-	go func() {
-		for datagram := make([]byte, 1<<16); ; {
-			size, from, err := socket.ReadFrom(datagram)
-			if err != nil {
-				return
-			}
-			if from.String() != to.String() {
-				_, _ = socket.WriteTo(datagram[:size], to)
-			}
-		}
-	}()
-	return to.String()
-}
-
-// behindProxies gives the encoders a cluster file whose stores are at proxies. Nothing else that they send reaches a store either, unless answerProbes.
-func behindProxies(t *testing.T, c *rig.Cluster, answerProbes bool) *proxies {
+// behindProxies gives the encoders a cluster file whose stores are at proxies.
+func behindProxies(t *testing.T, c *rig.Cluster) *proxies {
 	p, theirs, file := new(proxies), *c.Config, filepath.Join(c.Dir, "encoders.yaml")
 	p.open(t)
 	for i := range theirs.Sites {
@@ -108,10 +88,6 @@ func behindProxies(t *testing.T, c *rig.Cluster, answerProbes bool) *proxies {
 		store.Address = p.listen(t, store.Address)
 		store.Listen = store.Address
 		theirs.Sites[i].Stores = []config.Store{store}
-		if encoder := theirs.Sites[i].Encoders[0]; !answerProbes {
-			encoder.Listen = relayOneWay(t, encoder.Address)
-			theirs.Sites[i].Encoders = []config.Encoder{encoder}
-		}
 	}
 	_, err := local.Save(file, &theirs)
 	rig.Must(t, err)
@@ -158,7 +134,7 @@ func TestGapsThatTimeWonAreWholeInClips(t *testing.T) {
 		c.Channels[2].First += 5
 	}})
 	plain, inParts, outside := c.Config.Channels[0], c.Config.Channels[1], c.Config.Channels[2]
-	encoders := behindProxies(t, c, false)
+	encoders := behindProxies(t, c)
 	rig.Must(t, c.Processes.Start())
 	var trailing errgroup.Group
 	trailing.Go(func() error { return sendTrailing(t.Context(), c, outside, 6) })
@@ -200,10 +176,10 @@ func TestGapsThatTimeWonAreWholeInClips(t *testing.T) {
 	}
 }
 
-func TestEncodersWhoseConnectionsAreClosedLeaveNoGapWhileTheyAnswerProbes(t *testing.T) {
+func TestEncodersWhoseConnectionsAreClosedLeaveNoGapIfTheChannelWaits(t *testing.T) {
 	t.Parallel()
-	c := rig.New(t, rig.Options{Channels: 1, Differ: true})
-	ch, encoders := c.Config.Channels[0], behindProxies(t, c, true)
+	c := rig.New(t, rig.Options{Channels: 1, Differ: true, Edit: func(c *config.Cluster) { c.Channels[0].WaitForEncoder = time.Minute }})
+	ch, encoders := c.Config.Channels[0], behindProxies(t, c)
 	rig.Must(t, c.Processes.Start())
 	awaitMedia(t, c, ch)
 

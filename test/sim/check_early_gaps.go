@@ -36,8 +36,11 @@ func (w *world) clocksRightFor(d time.Duration) bool {
 }
 
 // checkCutOff demands that media wins in a slot which one encoder made and keeps, whether or not it reaches its store,
-// if no other encoder ran until promise 5's time for the slot was over.
+// if the channel waits, and no other encoder ran until promise 5's time for the slot was over.
 func (s *storeNode) checkCutOff(ch *channel, track int, from, to timeline.Slot) {
+	if !ch.WaitsForEncoder() {
+		return
+	}
 	for _, site := range s.sites {
 		for _, m := range ch.late.made[site.index] {
 			if from <= m.slot && m.slot < to && s.ranAlone(ch, site, m) && s.canBeAwaited(ch, track, site, m) {

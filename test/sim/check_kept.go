@@ -12,6 +12,7 @@ import (
 const (
 	encoderBudget = 2 * time.Minute // an encoder keeps what no store has taken
 	thirdSiteWait = 5 * time.Minute // for a slot that neither of the pair witnessed
+	longWait      = 3 * time.Minute // the wait_for_encoder of a channel that chooses one
 )
 
 // made is a slot that a site's encoder finished whole and on time.

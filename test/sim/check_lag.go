@@ -18,6 +18,14 @@ func (w *world) comeback(a, b outcome.Site) time.Duration {
 	return grace + w.catchUp
 }
 
+// leavesNothingToWaitFor reports whether a site cannot hold up a channel that waits for silent encoders: its own has been at work
+// for d, and for a window before that.
+func (w *world) leavesNothingToWaitFor(ch *channel, site outcome.Site, d time.Duration) bool {
+	d += time.Duration(w.cluster.Window+outcome.PauseSlots) * ch.SegmentDuration()
+	atWork := w.sites[site].fed.lasted(w.now, d) && w.source.flawless.lasted(w.now, d) && w.liveSlot(ch) < ch.end()
+	return !ch.WaitsForEncoder() || atWork
+}
+
 func (w *world) latef(kind, format string, args ...any) {
 	if w.onLate == nil {
 		w.failf(kind, format, args...)
@@ -34,7 +42,7 @@ func (w *world) checkLag(ch *channel) {
 		b := (a + 1) % outcome.Sites
 		d := w.comeback(a, b)
 		well := func(site outcome.Site) bool {
-			return w.wellFor(ch, site, due-ch.Slots(w.cluster.Window+1)+1, config.Forever, d)
+			return w.leavesNothingToWaitFor(ch, site, d) && w.wellFor(ch, site, due-ch.Slots(w.cluster.Window+1)+1, config.Forever, d)
 		}
 		if w.now >= w.heldUntil && w.source.steady.lasted(w.now, d) && !w.awaitsFirstKey(ch) && w.linkedFor(int(a), int(b), d) && well(a) && well(b) {
 			paired = paired.With(a).With(b)

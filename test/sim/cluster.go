@@ -71,6 +71,9 @@ func (w *world) drawCluster() *config.Cluster {
 		c.Channels = append(c.Channels, w.drawChannel(len(c.Channels), segment, start))
 	}
 	w.drawHabits(c)
+	if focus == waitingFocus {
+		waitsForEncoders(w, c)
+	}
 	c.Retention = segment.Times(2*c.Window) + pick(d, 0, 0, time.Minute)
 	return c
 }

@@ -7,10 +7,8 @@ import (
 	"testing"
 	"time"
 
-	"lockstep/internal/ingest"
 	"lockstep/internal/plan/config"
 	"lockstep/internal/store/policy"
-	"lockstep/test/openbug"
 )
 
 var delaySeeds = flag.Uint64("delay-seeds", 72, "how many seeds TestDelayAloneMakesNoGap runs")
@@ -18,16 +16,17 @@ var delaySeeds = flag.Uint64("delay-seeds", 72, "how many seeds TestDelayAloneMa
 // delays hold up every site's copies at once, and lose none.
 var delays = []struct {
 	name  string
+	wait  time.Duration // that the channel must choose
 	begin func(*world) (end func())
 }{
-	{"encoders are paused", func(w *world) func() {
+	{"encoders are paused", longWait, func(w *world) func() {
 		return each(w.sites[:], func(s *site) func() { return w.endingUnevenly(s.encoder.pause()) })
 	}},
-	{"encoders are cut off", func(w *world) func() {
+	{"encoders are cut off", longWait, func(w *world) func() {
 		return each(w.sites[:], func(s *site) func() { return w.endingUnevenly(cut(&w.net[s.index][s.index])) })
 	}},
-	{"stores are paused", func(w *world) func() { return each(w.stores, (*storeNode).pause) }},
-	{"syncs are slow", func(w *world) func() {
+	{"stores are paused", 0, func(w *world) func() { return each(w.stores, (*storeNode).pause) }},
+	{"syncs are slow", 0, func(w *world) func() {
 		slower := w.dice.between(time.Second, 9*time.Second)
 		return each(w.stores, func(s *storeNode) func() {
 			return together(add(&s.disk.slowVotes, slower), add(&s.disk.slowMedia, slower))
@@ -39,8 +38,8 @@ func (w *world) endingUnevenly(end func()) func() {
 	return func() { w.after(w.dice.between(0, time.Second), end) }
 }
 
-// One, two or three sites are fed, by encoders that keep what they could not send. Some make no progress reports,
-// so that their stores know only that their connections are open.
+// One, two or three sites are fed, by encoders that keep what they could not send. Some make no progress reports.
+// A delay that is the stores' own makes no gap even by default.
 func TestDelayAloneMakesNoGap(t *testing.T) {
 	for seed := *first; seed < *first+*delaySeeds; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
@@ -66,7 +65,7 @@ func playDelay(t *testing.T, seed uint64, leastFed int) (slowAlone bool) {
 		fed, parts := max(leastFed, 1+w.dice.IntN(3)), pick[int64](w.dice, 0, 0, 2)
 		delay, length := delays[w.dice.IntN(len(delays))], w.dice.skewed(3*time.Second, 100*time.Second)
 		defer t.Logf("%s for %v; %d sites are fed; %d parts; %+v", delay.name, length, fed, parts, habits)
-		buildConnected(w, parts, habits)
+		buildWaiting(w, parts, habits, delay.wait)
 		each(w.sites[fed:], func(s *site) func() { return s.encoder.kill() })
 		w.during(w.dice.between(15*time.Second, 17*time.Second), nothing)
 		ch := w.channels[0]
@@ -90,19 +89,13 @@ func playDelay(t *testing.T, seed uint64, leastFed int) (slowAlone bool) {
 	return slowAlone
 }
 
-// Waiting for connected encoders must cost no more than the time in which none is on time.
-func TestConnectedEncodersHoldLiveUpOnlyWhileNoneIsOnTime(t *testing.T) {
+// Waiting for silent encoders must cost no more than the time in which none is on time.
+func TestAwaitedEncodersHoldLiveUpOnlyWhileNoneIsOnTime(t *testing.T) {
 	loseInput := func(s *site) func() { return together(add(&s.input.dropped[0], 1), add(&s.input.dropped[1], 1)) }
 	for name, fault := range map[string]func(*world){
 		"the source comes back": func(w *world) {
 			w.during(40*time.Second, each(w.sites[:], loseInput))
 			w.during(grace+w.segment(), nothing)
-		},
-		"they are killed": func(w *world) {
-			each(w.sites[:], loseInput)
-			w.during(40*time.Second, nothing)
-			each(w.sites[:], func(s *site) func() { return s.encoder.kill() })
-			w.during(grace, nothing)
 		},
 		"one hangs, and the others have a drop-out": func(w *world) {
 			w.sites[2].encoder.pause()
@@ -114,7 +107,7 @@ func TestConnectedEncodersHoldLiveUpOnlyWhileNoneIsOnTime(t *testing.T) {
 			t.Run(fmt.Sprint(name, "; whole segments: ", whole), func(t *testing.T) {
 				t.Parallel()
 				r := play(1, nil, func(w *world) {
-					buildConnected(w, 0, config.Habits{NoProgressReports: true, Whole: whole})
+					buildWaiting(w, 0, config.Habits{NoProgressReports: true, Whole: whole}, longWait)
 					fault(w)
 					if lag := w.worstLagIn(20 * time.Second); lag > 3*w.segment() {
 						t.Errorf("live trails by %v", lag)
@@ -128,23 +121,15 @@ func TestConnectedEncodersHoldLiveUpOnlyWhileNoneIsOnTime(t *testing.T) {
 	}
 }
 
-// Encoders that state nothing may only have stalled, and are waited for as long as any.
-func TestASilentSourceBehindConnectedEncodersIsListedAsGapsOnTime(t *testing.T) {
-	for _, silence := range []ingest.Silence{ingest.SilenceLost, ""} {
+func TestASilentSourceBehindOutsideEncodersIsListedAsGapsOnTimeOrAfterTheWait(t *testing.T) {
+	for _, wait := range []time.Duration{0, time.Minute} {
 		r := play(1, nil, func(w *world) {
-			w.statedHabits.Silence = silence
-			buildConnected(w, 0, config.Habits{NoProgressReports: true, Whole: true})
+			buildWaiting(w, 0, config.Habits{NoProgressReports: true, Whole: true}, wait)
 			w.catchUp = time.Hour // lag is judged here
 			each(w.sites[:], dropInput)
 			w.observe()
-			bound := 3 * w.segment()
-			if silence == "" {
-				bound = policy.StalledProgressSource + 5*w.segment()
-			}
-			if lag := w.worstLagIn(policy.StalledProgressSource + 40*time.Second); lag > bound {
-				t.Errorf("with silence %q, live trails by %v", silence, lag)
-			} else if lag > 3*w.segment() {
-				openbug.Expect(t, "silent-source-pauses-live", "live trails").Errorf("live trails by %v", lag)
+			if lag := w.worstLagIn(wait + 100*time.Second); lag < wait || lag > wait+3*w.segment() {
+				t.Errorf("with a wait of %v, live trails by %v", wait, lag)
 			}
 		})
 		if r.Violation != nil {
@@ -153,9 +138,10 @@ func TestASilentSourceBehindConnectedEncodersIsListedAsGapsOnTime(t *testing.T) 
 	}
 }
 
-func buildConnected(w *world, parts int64, habits config.Habits) {
-	w.keepsConnections = true
+// buildWaiting builds one channel, with that wait_for_encoder.
+func buildWaiting(w *world, parts int64, habits config.Habits, wait time.Duration) {
 	buildChannels(w, 1, parts, 1, func(_ *world, c *config.Cluster) {
+		c.Channels[0].WaitForEncoder = wait
 		for i := range c.Sites {
 			c.Sites[i].Encoders[0].Habits = habits
 		}

@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"lockstep/internal/media/timeline"
+	"lockstep/internal/plan/config"
+	"lockstep/internal/store/policy"
 )
 
 // Each run here looks, for a while, like one in which some media will never come. It does come, within the time
@@ -24,7 +26,7 @@ func (ch *channel) unpublished(from, to timeline.Slot) (count int) {
 	return count
 }
 
-// One site is down, the second's encoder is silent with its connection open, and the third's restarts. The slots that
+// One site is down, the second's encoder is silent, and the third's restarts. The channel waits, and the slots that
 // fell due meanwhile had no encoder on time, so media wins, however long after the third the second comes back.
 func TestALoneSilentEncoderFillsInTheSlotsForWhichNoneWasOnTime(t *testing.T) {
 	silences := map[string]func(*world) func(){
@@ -36,7 +38,7 @@ func TestALoneSilentEncoderFillsInTheSlotsForWhichNoneWasOnTime(t *testing.T) {
 			t.Run(fmt.Sprint(name, " for ", later, " longer"), func(t *testing.T) {
 				t.Parallel()
 				r := play(1, nil, func(w *world) {
-					buildChannels(w, 1, 0, 1)
+					buildWaiting(w, 0, config.Habits{}, longWait)
 					ch := w.channels[0]
 					each(w.processesAt(0), (*process).kill)
 					w.during(15*time.Second, nothing)
@@ -108,19 +110,19 @@ func TestAPartThatASiteHasByTheDeadlineIsNoGapThoughLaterOnesCameFirst(t *testin
 	}
 }
 
-// One site is down, the second's encoder hangs for good, and the third's restarts. The slots for which
+// One site is down, the second's encoder hangs for good, and the third's restarts. If the channel waits, the slots for which
 // none was on time hold live up only until they have left the window.
 func TestAHungEncoderHoldsLiveUpForNoLongerThanAWindow(t *testing.T) {
 	for _, away := range []time.Duration{7 * time.Second, 14 * time.Second, 40 * time.Second} {
 		t.Run(away.String(), func(t *testing.T) {
 			t.Parallel()
 			r := play(1, nil, func(w *world) {
-				buildChannels(w, 1, 0, 1)
+				buildWaiting(w, 0, config.Habits{}, longWait)
 				each(w.processesAt(0), (*process).kill)
 				w.during(15*time.Second, nothing)
 				w.sites[1].encoder.pause()
 				w.during(away, w.sites[2].encoder.kill())
-				w.runFor(time.Duration(w.cluster.Window-2) * w.segment())
+				w.runFor(time.Duration(w.cluster.Window-2)*w.segment() + policy.Comeback) // at first the third may yet send what it kept
 				lag := w.worstLagIn(time.Minute)
 				if lag > w.segment() {
 					t.Errorf("live still trails by %v", lag)

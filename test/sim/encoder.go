@@ -60,7 +60,6 @@ func (e *encoderNode) boot() {
 
 func (e *encoderNode) die() {
 	for _, s := range e.stores {
-		s.later(e.net[e.place][e.place].delay+ms, func() { s.hangUp(e.name) })
 		for _, r := range slices.Clone(s.requests) {
 			if r.from == e {
 				s.laterIn(e.lane(), ms, r.abort)

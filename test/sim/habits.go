@@ -67,3 +67,13 @@ func wholeAndSkewed(_ *world, c *config.Cluster) {
 		h.Whole, h.VideoLag = true, 400*ms
 	}
 }
+
+// waitingFocus has every seed use waitsForEncoders.
+const waitingFocus = "waits for encoders"
+
+// waitsForEncoders has every channel choose to pause while no encoder speaks.
+func waitsForEncoders(_ *world, c *config.Cluster) {
+	for _, ch := range c.Channels {
+		ch.WaitForEncoder = longWait
+	}
+}

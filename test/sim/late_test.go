@@ -12,12 +12,7 @@ import (
 
 // cutByClosing closes every encoder's connections, and refuses new ones.
 func (w *world) cutByClosing() (undo func()) {
-	return each(w.sites[:], func(s *site) func() {
-		for _, node := range w.stores {
-			node.later(2*ms, func() { node.core.Dismiss(s.encoder.name) })
-		}
-		return cut(&w.net[s.index][s.index])
-	})
+	return each(w.sites[:], w.disconnect)
 }
 
 // playClosedCut cuts every encoder off for 30 s, and then plays the rest.

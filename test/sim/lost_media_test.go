@@ -4,31 +4,24 @@ import (
 	"testing"
 	"time"
 
-	"lockstep/internal/ingest"
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/plan/config"
-	"lockstep/test/openbug"
 )
 
 // playLoss plays a fault, which returns the slots that an encoder made whole and that are at stake.
 // None of them may be a gap, nor any that is over two segments away from them.
 func playLoss(t *testing.T, habits config.Habits, fault func(w *world, ch *channel) (from, to timeline.Slot)) {
-	if lost := playBoundedLoss(t, habits, fault); lost > 0 {
-		t.Errorf("%d segments that were made whole are gaps", lost)
-	}
-}
-
-// playBoundedLoss only counts the gaps among the slots at stake.
-func playBoundedLoss(t *testing.T, habits config.Habits, fault func(w *world, ch *channel) (from, to timeline.Slot)) (lost int) {
 	t.Parallel()
 	r := play(1, nil, func(w *world) {
-		buildConnected(w, 0, habits)
+		buildWaiting(w, 0, habits, 0)
 		w.during(15*time.Second, nothing)
 		ch := w.channels[0]
 		began := w.liveSlot(ch) - 4
 		from, to := fault(w, ch)
 		w.during(40*time.Second, nothing)
-		lost = ch.unpublished(from, to)
+		if lost := ch.unpublished(from, to); lost > 0 {
+			t.Errorf("%d segments that were made whole are gaps", lost)
+		}
 		if count := ch.unpublished(began, from-2) + ch.unpublished(to+2, w.liveSlot(ch)-3); count > 0 {
 			t.Errorf("%d segments from before or after the fault were not published", count)
 		}
@@ -36,7 +29,6 @@ func playBoundedLoss(t *testing.T, habits config.Habits, fault func(w *world, ch
 	if r.Violation != nil {
 		t.Error(r.Violation)
 	}
-	return lost
 }
 
 func dropInput(s *site) (undo func()) {
@@ -67,31 +59,6 @@ func TestASpoolOutlastsKeepAPowerCutAndNewInitSegments(t *testing.T) {
 		w.during(10*time.Second, startStores)
 		return from, to
 	})
-}
-
-func TestOutsideEncodersWhoseConnectionsAreClosedLeaveNoGap(t *testing.T) {
-	playLoss(t, config.Habits{NoProgressReports: true, Whole: true}, func(w *world, ch *channel) (from, to timeline.Slot) {
-		w.statedHabits.Silence = ingest.SilenceKept
-		w.during(2*w.segment(), nothing)
-		return w.closeEncodersOff(ch)
-	})
-}
-
-func TestOutsideEncodersThatStateNothingLoseNoSlotBeyondTheCut(t *testing.T) {
-	if lost := playBoundedLoss(t, config.Habits{NoProgressReports: true, Whole: true}, (*world).closeEncodersOff); lost > 0 {
-		openbug.Expect(t, "outside-encoder-taken-for-dead", "are gaps").Errorf("%d segments that were made whole are gaps", lost)
-	}
-}
-
-// closeEncodersOff closes and refuses their connections for a while, and returns the slots of that time.
-func (w *world) closeEncodersOff(ch *channel) (from, to timeline.Slot) {
-	from = w.liveSlot(ch)
-	w.during(20*time.Second, each(w.sites[:], func(s *site) func() {
-		node := w.storeAt(s.index)
-		node.later(2*ms, func() { node.hangUp(s.encoder.name) })
-		return cut(&w.net[s.index][s.index])
-	}))
-	return from, w.liveSlot(ch)
 }
 
 // The second site is down. The third has the media, but is cut off until 30 s after the other two have met.

@@ -87,11 +87,6 @@ func (r *request) take(p synthetic.Part, body []byte) {
 			return
 		}
 		in := s.intake(r.ref.Channel)
-		in.progressSource.Uploading(s.statedHabits)
-		if s.keepsConnections && !in.connected {
-			in.connected = true
-			in.progressSource.Connected()
-		}
 		r.adapter = new(ingest.Upload)
 		r.adapter.Reset(ingest.Request{Host: requestHost{storeHost{s}, r}, Channel: r.ref.Channel, Index: p.Track, Track: in.tracks[p.Track], ProgressSource: &in.progressSource, Run: r.run, CMSD: s.cmsd()})
 	}
@@ -135,7 +130,6 @@ func (r *request) finish() {
 type intake struct {
 	progressSource ingest.ProgressSource
 	tracks         []*ingest.Track
-	connected      bool
 }
 
 func (s *storeNode) intake(ch *config.Channel) *intake {
@@ -148,17 +142,6 @@ func (s *storeNode) intake(ch *config.Channel) *intake {
 		in.tracks = append(in.tracks, new(ingest.Track))
 	}
 	return in
-}
-
-// hangUp closes the connections of the site's encoder.
-func (s *storeNode) hangUp(encoder string) {
-	s.core.Dismiss(encoder)
-	for _, ch := range s.loaded.Channels {
-		if in := s.intakes[ch.Name]; in != nil && in.connected {
-			in.connected = false
-			in.progressSource.Disconnected(ch, true, s.instant().Mono)
-		}
-	}
 }
 
 func (s *storeNode) tickAdapter() {

@@ -8,7 +8,7 @@ import (
 
 // loadScenes starve processes unevenly, as a machine does that has too much to do. All the media exists throughout.
 var loadScenes = []scene{
-	{"encoders stall while they owe", []setting{dutiful}, func(w *world) {
+	{"encoders stall while they owe", []setting{dutiful, waitsForEncoders}, func(w *world) {
 		defer w.demandMedia()()
 		stores := w.stopStores()
 		w.runFor(w.dice.between(0, 12*time.Second))

@@ -14,6 +14,9 @@ type source struct {
 	silent  int
 	highest time.Duration // the furthest that it had run before a jump
 
+	records bool
+	sent    []sentFrame
+
 	steady   spell // since its last jump
 	flawless spell // steady, and sending
 }
@@ -65,7 +68,16 @@ func (ch *channel) frame(stream int, k int64) feed.Frame {
 	}
 }
 
+// sentFrame is one that the source has sent, for a test that replays it.
+type sentFrame struct {
+	feed.Frame
+	at time.Duration
+}
+
 func (w *world) send(f feed.Frame) {
+	if w.source.records {
+		w.source.sent = append(w.source.sent, sentFrame{f, w.now})
+	}
 	frames := []feed.Frame{f}
 	for _, s := range w.sites {
 		in, e := &s.input, s.encoder

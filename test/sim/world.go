@@ -15,7 +15,6 @@ import (
 
 	"github.com/zeebo/xxh3"
 
-	"lockstep/internal/ingest"
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/outcome"
 	"lockstep/internal/plan/config"
@@ -86,9 +85,6 @@ type world struct {
 	twoLostState  bool         // two sites have waited for admission at once
 	recovered     bool         // an operator has run recover after a loss during a move
 	amnesia       bool         // a vote that nobody heard of may have been lost unnoticed
-
-	keepsConnections bool          // stores know which encoders are connected, though those make no progress reports
-	statedHabits     ingest.Habits // in every upload
 
 	inputQuality func(outcome.Site, timeline.Slot) quality // a test's, in place of the seed's
 

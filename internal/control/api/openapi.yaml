@@ -441,6 +441,8 @@ components:
         external: {type: boolean}
         slate: {type: boolean}
         priority: {type: integer, minimum: -1000000, maximum: 1000000, description: Under overload the channels with a higher one stay on time.}
+        wait_for_encoder: {type: string, example: 3m, description: How long a segment that no site has waits for silent encoders before it is a gap. By default it does not wait.}
+        trails: {type: string, example: 14s, description: How far a track of an outside encoder may trail the others from its start.}
         rebooked: {type: integer, minimum: 0, description: The cluster counts it up when a booking puts another track in the place of one that its changes added.}
         feed: {type: object}
         changes: {type: array, items: {type: object}}

@@ -61,3 +61,11 @@ func (d *Draft) checkWaits(e *edit) error {
 	}
 	return nil
 }
+
+// checkEncoderWaits refuses keys that an earlier release could not read.
+func (d *Draft) checkEncoderWaits(e *edit) error {
+	if d.topology.Gate().Writes(outcome.Recorded) || e.is == nil || e.is.EncoderWaits == (config.EncoderWaits{}) {
+		return nil
+	}
+	return refuse(Conflict, "channel %s can have wait_for_encoder or trails only once every store and packager is upgraded", e.is.Name)
+}

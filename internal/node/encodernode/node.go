@@ -14,7 +14,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"lockstep/internal/base/socket"
 	"lockstep/internal/control/load"
 	"lockstep/internal/encoder/synthetic"
 	"lockstep/internal/encoder/synthetic/feed"
@@ -25,7 +24,6 @@ import (
 	"lockstep/internal/plan/config"
 	"lockstep/internal/protocol/wire"
 	"lockstep/internal/transport/pki"
-	"lockstep/internal/transport/probe"
 )
 
 // receiveBuffer holds the frames that arrive while a burst of uploads has the processors.
@@ -131,7 +129,6 @@ func listen(ctx context.Context, address string) (*net.UDPConn, error) {
 		udp.Close()
 		return nil, err
 	}
-	socket.NoteDestinations(udp)
 	return udp, nil
 }
 
@@ -175,16 +172,12 @@ func (n *node) receive(ctx context.Context, conn *net.UDPConn) error {
 	datagram, stamp := make([]byte, feed.MaxDatagram+1), make([]byte, maxStamp)
 	var frames []feed.Frame
 	for {
-		size, stampSize, _, from, err := conn.ReadMsgUDPAddrPort(datagram, stamp)
+		size, stampSize, _, _, err := conn.ReadMsgUDPAddrPort(datagram, stamp)
 		if ctx.Err() != nil {
 			return nil
 		}
 		if err != nil {
 			return fmt.Errorf("receiving frames: %w", err)
-		}
-		if probe.IsFor(datagram[:size], n.stores.Run()) {
-			_ = socket.Reply(conn, datagram[:size], stamp[:stampSize], from) // the store asks again
-			continue
 		}
 		if feed.IsCue(datagram[:size]) {
 			n.cue(codec.ParseCue(datagram[:size]))

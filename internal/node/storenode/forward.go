@@ -151,7 +151,6 @@ func (n *node) forward(w http.ResponseWriter, r *http.Request, to forwarding) er
 		request.Header[http.CanonicalHeaderKey(name)] = r.Header.Values(name)
 	}
 	request.Header.Set(forwardedHeader, r.RemoteAddr)
-	request.Header.Set(mirroredHeader, "1")
 	go timeline.Every(ctx, policy.ReleaseEvery, func() {
 		now, _ := n.destinationOf(ctx, to.channel) // with no word of a change, the stream goes on
 		if now.Store != nil && now.Name != to.Name && now.lastFailure > to.lastFailure {
@@ -162,7 +161,7 @@ func (n *node) forward(w http.ResponseWriter, r *http.Request, to forwarding) er
 		}
 	})
 	context.AfterFunc(ctx, body.interrupt) // the client does not return while it is reading the body
-	response, err := n.mirrors.clientFor(r, n.creds, to.Name).Do(request)
+	response, err := n.creds.Client(to.Name).Do(request)
 	if err != nil {
 		return err
 	}

@@ -116,9 +116,6 @@ func (n *node) ingest(r *http.Request, to address, passed bool, read func(*reade
 	if err != nil {
 		return "", err
 	}
-	if err := watchEncoder(r, to); err != nil {
-		return "", err
-	}
 	intake, err := n.admit(to)
 	if err != nil {
 		return "", err

@@ -12,6 +12,7 @@ import (
 	"lockstep/internal/base/monitor"
 	"lockstep/internal/encoder/transcoder"
 	"lockstep/internal/protocol/wire"
+	"lockstep/internal/store"
 )
 
 // inputsLast is how long an encoder's last post is shown. It posts five times a second.
@@ -25,6 +26,7 @@ type EncoderStatus struct {
 	Kept    wire.KeptInput `json:"kept_input,omitzero"`
 
 	heard time.Time
+	run   string // empty if it reported on no channel
 }
 
 // InputStatus is what an encoder is getting of a channel's feed.
@@ -47,14 +49,19 @@ func (s InputStatus) Works() bool { return s.Condition == transcoder.Working.Str
 
 // encoders is bounded by the site's certificates for encoders, and their inputs by the store's channels.
 type encoders struct {
-	mu   sync.Mutex
-	last map[string]EncoderStatus
+	mu      sync.Mutex
+	last    map[string]EncoderStatus
+	endedAt time.Time // of the last post of a run that has fallen silent, or been replaced
 }
 
 func (all *encoders) hear(name string, header http.Header, lineup *lineup, reports []wire.ProgressReport) {
 	const maxVersion = 64
 	said := EncoderStatus{Name: name, Version: clipped(header.Get(wire.VersionHeader), maxVersion), heard: time.Now()}
 	said.Kept = wire.ParseKeptInput(header.Get(wire.KeptInputHeader))
+	run := header.Get(wire.RunHeader)
+	if len(reports) > 0 {
+		said.run = run
+	}
 	for _, r := range reports {
 		ch, ours := lineup.byID[r.Channel]
 		if !ours || r.Input.Detail == "" {
@@ -71,7 +78,35 @@ func (all *encoders) hear(name string, header http.Header, lineup *lineup, repor
 	if all.last == nil {
 		all.last = map[string]EncoderStatus{}
 	}
+	if before := all.last[name]; before.run != run {
+		all.noteEnd(before)
+	}
 	all.last[name] = said
+}
+
+func (all *encoders) noteEnd(e EncoderStatus) {
+	if e.run != "" && e.heard.After(all.endedAt) {
+		all.endedAt = e.heard
+	}
+}
+
+// noteSilent takes the encoders that have missed two posts to have ended.
+func (all *encoders) noteSilent() {
+	for _, e := range all.last {
+		if time.Since(e.heard) > 2*store.StateEvery {
+			all.noteEnd(e)
+		}
+	}
+}
+
+// sinceEnd returns how long ago an encoder last fell silent or restarted, or 0 if none has.
+func (all *encoders) sinceEnd() time.Duration {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	if all.noteSilent(); all.endedAt.IsZero() {
+		return 0
+	}
+	return time.Since(all.endedAt)
 }
 
 func clipped(text string, most int) string {
@@ -81,6 +116,7 @@ func clipped(text string, most int) string {
 func (all *encoders) list() []EncoderStatus {
 	all.mu.Lock()
 	defer all.mu.Unlock()
+	all.noteSilent()
 	maps.DeleteFunc(all.last, func(_ string, e EncoderStatus) bool { return time.Since(e.heard) > inputsLast })
 	return slices.SortedFunc(maps.Values(all.last), func(a, b EncoderStatus) int { return cmp.Compare(a.Name, b.Name) })
 }

@@ -54,8 +54,7 @@ type node struct {
 	name    string
 	config  *config.Live
 	control *controlnode.Node // may be nil
-	mirrors mirrors
-	others  *otherChannels // nil if control is
+	others  *otherChannels    // nil if control is
 	lineup  atomic.Pointer[lineup]
 	creds   *pki.Credentials
 	secrets pki.Secrets
@@ -83,7 +82,6 @@ type node struct {
 	refusals   refusals
 	encoders   encoders
 	health     health
-	lines      lines
 	metrics    *metrics
 }
 
@@ -110,7 +108,7 @@ func untilStopped(ctx context.Context, run func() error) error {
 }
 
 func (o Options) run(ctx context.Context, cfg *config.Live, name string, log *slog.Logger) error {
-	n := &node{name: name, config: cfg, control: o.Control, log: log, reads: newReads(), lines: lines{of: map[string]*line{}}, complaints: monitor.NewComplaints(log)}
+	n := &node{name: name, config: cfg, control: o.Control, log: log, reads: newReads(), complaints: monitor.NewComplaints(log)}
 	if o.made != nil {
 		o.made(n)
 	}

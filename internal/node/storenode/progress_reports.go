@@ -39,7 +39,6 @@ func (n *node) serveProgressReports(w http.ResponseWriter, r *http.Request) {
 	}
 	n.encoders.hear(from.Name, r.Header, lineup, all)
 	replies := make([]wire.Reply, 0, len(all))
-	n.watchLine(r, from.Name, len(all) > 0)
 	n.voter.current().tell(func(core *store.Store, now timeline.Instant) {
 		core.BeginPost(from.Name)
 		for i, ch := range channels {

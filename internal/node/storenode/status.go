@@ -39,7 +39,7 @@ type Status struct {
 	CertificateExpires time.Time           `json:"certificate_expires"`
 	WrappingID         uint64              `json:"wrapping_id,omitempty,string"`
 
-	// EncoderEnded is how long ago one of the encoders that report to the store last ended, if any has.
+	// EncoderEnded is how long ago one of the encoders that report to the store last fell silent or restarted, if any has.
 	EncoderEnded time.Duration `json:"encoder_ended_ns,omitempty"`
 }
 
@@ -82,7 +82,7 @@ func (d DiskStatus) problems() (all []string) {
 func (n *node) status() Status {
 	space := n.media.Space()
 	s := Status{
-		Problems: []string{}, Refusals: n.standingRefusals(), Version: monitor.Version(), Encoders: n.encoders.list(), EncoderEnded: n.lines.sinceHangUp(),
+		Problems: []string{}, Refusals: n.standingRefusals(), Version: monitor.Version(), Encoders: n.encoders.list(), EncoderEnded: n.encoders.sinceEnd(),
 		Disk: DiskStatus{
 			Used: space.Used, Free: space.Free, Filling: space.Filling(), TooSmallBy: space.TooSmallBy(),
 			Refusal: message(n.media.Refusal(medialog.Ingest)), VotesFailure: message(n.voter.trouble()),

@@ -53,6 +53,8 @@ type Channel struct {
 	Distrust []Distrust
 	Priority int // under overload, channels with a higher one stay on time
 
+	EncoderWaits
+
 	Protect   Protection
 	Blackouts []Blackout
 

@@ -146,7 +146,7 @@ func marshalChannel(c *Cluster, ch *Channel, ladder string) mapping {
 	m := line().set("name", ch.Name).set("group", ch.Group).set("pinned", ch.Pinning.text()).set("encoders", ch.Encoders).set("ladder", ladder).set("start", start(ch.First)).set("end", start(ch.End)).
 		set("epoch", unless(ch.Epoch.UTC(), defaultEpoch)).set("segment", unless(ch.Segment, defaultSegment)).
 		set("offset", ch.Offset).set("external", ch.External).set("slate", ch.Slate).set("priority", ch.Priority).set("rebooked", ch.Rebooked)
-	m.set("feed", marshalFeed(c, ch))
+	m.set("feed", marshalFeed(c, ch)).set("wait_for_encoder", ch.WaitForEncoder).set("trails", ch.Trails)
 	if ch.Order != [outcome.Sites]outcome.Site{} {
 		var order []mapping
 		for _, site := range ch.Order {

@@ -108,7 +108,7 @@ func readChannels(whole *Cluster, v value, ladders map[string][]rung) {
 	ports, recorded := feedPorts{}, v.r.recorded
 	for _, entry := range v.list(0, MaxChannels) {
 		field := entry.fields("name", "ladder", "start", "end", "epoch", "segment", "part", "offset", "external", "feed", "slate", "order", "distrust", "changes", "group", "encoders", "pinned", "moves",
-			"archive_retention", "holds", "protect", "blackouts", "priority", "archived", "rebooked")
+			"archive_retention", "holds", "protect", "blackouts", "priority", "archived", "rebooked", "wait_for_encoder", "trails")
 		c, archived := whole, field("archived").flag()
 		if v.r.recorded = recorded || archived; archived {
 			c = whole.forRecordings()
@@ -130,6 +130,7 @@ func readChannels(whole *Cluster, v value, ladders map[string][]rung) {
 		readChanges(ch, field("changes"), ladders)
 		readFeed(c, ch, field("feed"))
 		checkPIDs(ch, entry)
+		ch.EncoderWaits = readEncoderWaits(ch, field)
 		ch.Priority = int(field("priority").integer(0, -MaxPriority, MaxPriority))
 		ch.Rebooked = field("rebooked").integer(0, 0, math.MaxInt32)
 		ch.Group = field("group").group()

@@ -36,13 +36,13 @@ const (
 	EncoderUnknown EncoderState = iota
 	// EncoderOnTime speaks on time, and the store takes its copies. If a slot does not come, that is for want of input.
 	EncoderOnTime
-	// EncoderSilent has hung up, or was never heard. Earlier releases say so of a stalled one too.
+	// EncoderSilent has fallen silent, and is not waited for.
 	EncoderSilent
 	// EncoderBehind makes no progress reports, and its uploads are late or have stopped.
 	EncoderBehind
 	// EncoderRefused has lately had a copy refused by the store, or is still sending such copies again.
 	EncoderRefused
-	// EncoderStalled is silent with its connection open, or is just back from that and has yet to send what it kept.
+	// EncoderStalled is silent and waited for, or is just back from that and has yet to send what it kept.
 	EncoderStalled
 	// EncoderLagging speaks on time, but has lately owed pictures or sound past their deadline, as when ffmpeg is short of processors.
 	EncoderLagging

@@ -6,8 +6,8 @@ import (
 	"lockstep/internal/protocol/wire"
 )
 
-// A site says "no copy" on its own encoder's word. An encoder that is silent with its connection open may be hung, or
-// only starved or cut off, and then has everything. The other sites' statuses tell when it is no longer worth waiting for.
+// A site says "no copy" on its own encoder's word. A silent encoder may be waited for, by the channel's choice or
+// for its backlog. The other sites' statuses tell when that is no longer worth it.
 
 // OnTime reports whether a site is in reach and has stated that its encoder speaks on time. Silence is no such statement.
 func (s *Site) OnTime() bool {

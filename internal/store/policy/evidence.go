@@ -71,7 +71,7 @@ func (c *Contest) awaitsEvidence(sc *Scene, site outcome.Site) bool {
 		return !sc.Overdue || !sc.over(waited, sc.RepairAfter)
 	case evidence.ProgrammeWait:
 		// No encoder of the channel's programme is on time, so publishing waits, as it does if all of them lag.
-		return sc.Evidence.Lag.Has(site) && !sc.over(waited, StalledProgressSource) || !sc.outOfTime(waited) || sc.hasTimeLeft()
+		return sc.Evidence.Lag.Has(site) && !sc.over(waited, LongestLag) || !sc.outOfTime(waited) || sc.hasTimeLeft()
 	case evidence.LongWait:
 		return !sc.outOfTime(waited) || sc.hasTimeLeft()
 	case evidence.CheckWait:

@@ -51,9 +51,8 @@ const (
 
 	// StateEvery lets a store miss several of a progress source's progress reports before it takes it for silent.
 	StateEvery = 200 * time.Millisecond
-	// StalledProgressSource is how long an encoder may be silent with its connection open. It ends the wait for one
-	// that hangs, or whose machine has gone without a word. One that is only cut off keeps its segments as long.
-	StalledProgressSource = 3 * time.Minute
+	// LongestLag is how long a copy of the wrong programme waits for a lagging encoder of the right one.
+	LongestLag = 3 * time.Minute
 	// FirstProgressReport is how long after its uploads an encoder's progress reports may come back: they give up a dead connection, and then a dial.
 	FirstProgressReport = 12 * time.Second
 	// Heartbeat is the longest that a store is silent towards a store of another site.

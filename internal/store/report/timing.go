@@ -48,8 +48,8 @@ func (ch *Channel) Timing(n timeline.Slot) (timing Timing) {
 }
 
 func (ch *Channel) whyOpen(why gaprule.Reason) string {
-	if why == gaprule.OwnEncoder && ch.supply.IsSilentAndConnected() {
-		return "this site's encoder is silent but has not hung up, so it may only have stalled; if it has no input, stop it or have it send filler"
+	if why == gaprule.OwnEncoder && ch.supply.AwaitsSilentEncoder() {
+		return "this site's encoder is silent, and is waited for: it has a backlog, or the channel has wait_for_encoder"
 	}
 	return why.String()
 }

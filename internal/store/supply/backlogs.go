@@ -18,7 +18,7 @@ import (
 type backlog struct {
 	report    ProgressReport
 	heardAt   time.Duration // running time
-	dismissed bool          // it has hung up, or posted again without the channel
+	dismissed bool          // it has posted again without the channel
 }
 
 // noteBacklog takes the pending slots of a report that an encoder has made itself.
@@ -40,10 +40,10 @@ func (ch *Channel) dismissBacklog(encoder string) {
 	}
 }
 
-// hasBacklog reports whether an encoder other than the progress source meets a condition.
+// hasBacklog reports whether an encoder meets a condition, other than the progress source while that speaks.
 func (t *Track) hasBacklog(meets func(*backlog) bool) bool {
 	for i := range t.ch.backlogs {
-		if b := &t.ch.backlogs[i]; b.report.From != t.ch.progressSource.From && meets(b) {
+		if b := &t.ch.backlogs[i]; (b.report.From != t.ch.progressSource.From || t.ch.progressSourceSilent(false)) && meets(b) {
 			return true
 		}
 	}
@@ -78,8 +78,7 @@ func (t *Track) wasOwed(sp *slots.Span) bool {
 	ch := t.ch
 	return t.hasBacklog(func(b *backlog) bool {
 		mayOwe := b.report.owes(t.Index, sp.From, sp.To) || ch.missedInPause(b, sp.To-1)
-		isAway := !b.dismissed || !ch.shared.hasSpoken(b.report.From)
-		return mayOwe && isAway && ch.Clock.RanSince(b.heardAt) < ch.Cluster.WaitForSite
+		return mayOwe && !b.dismissed && ch.Clock.RanSince(b.heardAt) < ch.Cluster.WaitForSite
 	})
 }
 

@@ -68,18 +68,13 @@ func (ch *Channel) encoderState() wire.EncoderState {
 	return wire.EncoderOnTime
 }
 
-// isStalled reports whether the encoder is silent and may still have its slots, or is back from that and has yet to catch up.
+// isStalled reports whether the encoder is silent and waited for, or is back from that and has yet to catch up.
 func (ch *Channel) isStalled() bool {
 	f := &ch.progressSource
 	if ch.progressSourceSilent(false) {
-		return ch.IsSilentAndConnected()
+		return ch.AwaitsSilentEncoder()
 	}
 	return ch.statuses.own.Encoder == wire.EncoderStalled && (ch.Clock.RanSince(f.backAt) < policy.Comeback || ch.hasOverdue(&f.ProgressReport))
-}
-
-// IsSilentAndConnected reports whether the encoder has fallen silent without hanging up.
-func (ch *Channel) IsSilentAndConnected() bool {
-	return ch.progressSourceSilent(false) && (ch.progressSource.isConnected() || ch.unheardEncoder() != "")
 }
 
 // hasOverdue reports whether a report owes an overdue slot of the live window. For older ones, media wins anyway.

@@ -28,9 +28,9 @@ type ProgressReport struct {
 	Signals []cue.Signal
 	// OnlyHereFrom is the slot from which the encoder has sent nothing to another store, or 0 if it does not say.
 	OnlyHereFrom timeline.Slot
-	// From names the encoder, if it keeps a connection whose end the host reports with Dismiss.
+	// From names the encoder. It is empty in the adapter's reports.
 	From string
-	// Stalled is the adapter's word that the encoder has fallen silent without hanging up. Of several such reports only the
+	// Stalled is the adapter's word that the encoder has fallen silent, and is to be waited for. Of several such reports only the
 	// first counts, so the encoder is waited for as one that makes its own.
 	Stalled bool
 	// Feeds is what the encoder observes of the channel's feeds, if it has any.
@@ -66,8 +66,6 @@ type progressSource struct {
 	backAt    time.Duration // running time of its first upload or report after a stall
 	lagsUntil time.Duration // running time; see noteLag
 	slowUntil time.Duration // the same, but from when it last began an upload that was overdue already
-	reliefFor time.Duration // running time for which some other site's encoder has been on time
-	reliefAt  time.Duration // when that was last looked at
 }
 
 // Hear takes a progress report, but for its signals.
@@ -75,7 +73,7 @@ func (ch *Channel) Hear(st ProgressReport) {
 	if st.Stalled && ch.progressSource.Stalled {
 		return
 	}
-	ch.shared.noteLine(st.From, ch.Clock.Running()+policy.Patience(ch.Segment, false))
+	ch.noteReport(st.From)
 	if ch.noteBacklog(&st); st.Former {
 		return
 	}
@@ -136,7 +134,7 @@ func (ch *Channel) owesMedia(st *ProgressReport, ago time.Duration) bool {
 	return slices.ContainsFunc(ch.tracks, func(t *Track) bool { return !t.IsText() && st.owes(t.Index, from, to) })
 }
 
-// Dismiss says that an encoder no longer stands behind its progress reports.
+// Dismiss says that an encoder's progress reports are being replaced by a post, which may leave the channel out.
 func (ch *Channel) Dismiss(encoder string) {
 	ch.dismissBacklog(encoder)
 	if ch.progressSource.From == encoder {
@@ -150,9 +148,6 @@ func (ch *Channel) Report() *ProgressReport { return &ch.progressSource.Progress
 // EncoderReports reports whether the encoder itself makes the progress reports, and not the ingest adapter for it.
 func (ch *Channel) EncoderReports() bool { return ch.progressSource.From != "" }
 
-// isConnected reports whether the store would hear of it if the encoder hung up, and has not.
-func (f *progressSource) isConnected() bool { return f.From != "" || f.Stalled }
-
 // owes reports whether the report has any of a track's slots [from, to).
 func (f *ProgressReport) owes(track uint8, from, to timeline.Slot) bool {
 	return int(track) < len(f.Pending) && slices.ContainsFunc(f.Pending[track], func(pending Slots) bool { return pending.From < to && from < pending.To })
@@ -162,7 +157,7 @@ func (f *ProgressReport) owes(track uint8, from, to timeline.Slot) bool {
 // that has seen no frame is timed by the store's clock: frames may have come since.
 func (ch *Channel) spokeAfter(t time.Duration) bool {
 	f := &ch.progressSource
-	if !f.heard || ch.unheardEncoder() != "" {
+	if !f.heard || ch.awaitsFirstReport() {
 		return false
 	}
 	return cmp.Or(f.Now, ch.Now()-ch.Clock.Since(f.madeAt)) >= t
@@ -172,21 +167,4 @@ func (ch *Channel) spokeAfter(t time.Duration) bool {
 // when it was made, however long ago that was.
 func (ch *Channel) spokeOf(sp *slots.Span) bool {
 	return ch.spokeAfter(ch.Cfg.Segment.Times(sp.To + ch.Cfg.Slots(1)))
-}
-
-func (ch *Channel) progressSourceSilent(old bool) bool {
-	return ch.progressSource.Stalled || ch.Clock.RanSince(ch.progressSource.heardAt) >= policy.Patience(ch.Segment, old)
-}
-
-// progressSourceGone reports whether nothing more can be expected of the progress source. One that is silent with its
-// connection open has not died. It is short of processors, and still has all that it had. Nor has one that
-// has yet to reach a store which has just started.
-func (ch *Channel) progressSourceGone(old bool) bool {
-	if !ch.progressSource.heard && ch.Clock.Running() < policy.Comeback {
-		return false
-	}
-	if ch.progressSource.isConnected() {
-		return ch.Clock.RanSince(ch.progressSource.heardAt) >= policy.StalledProgressSource
-	}
-	return ch.progressSourceSilent(old)
 }

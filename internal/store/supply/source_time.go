@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"lockstep/internal/outcome"
+	"lockstep/internal/protocol/wire"
 	"lockstep/internal/store/health"
 	"lockstep/internal/store/policy"
 )
@@ -38,7 +39,7 @@ func (ch *Channel) HasInput() bool {
 
 // NoteInput has the site go by its own encoder's time again.
 func (ch *Channel) NoteInput() {
-	if ch.progressSource.isConnected() {
+	if ch.statuses.own.Encoder == wire.EncoderStalled {
 		ch.noteSignOfLife()
 	}
 	ch.progressSource.begunAt, ch.peerClockOffsets.followed = ch.Clock.Running(), false

@@ -2,7 +2,7 @@
 //
 // A gap is final, so a site must not say "no copy" of a slot that its encoder may yet send. [Track.Supply] gives the
 // answer for one range: the copy is expected, arriving, withheld or missing. It goes by the encoder's progress reports
-// (report.go), by the uploads under way (uploads.go), by whether a silent encoder has died or is only cut off (cutoff.go),
+// (report.go), by the uploads under way (uploads.go), by how long a silent encoder is waited for (silence.go),
 // and by what earlier encoders have left (backlogs.go).
 // For example, a slot that is ten seconds overdue is still arriving if the last report lists it as pending.
 //
@@ -24,7 +24,7 @@ import (
 
 // Shared is what the channels of one store have in common. Its zero value is ready to use.
 type Shared struct {
-	lines  lines
+	posts  []post // one of each encoder
 	serial uint64 // the last that any channel's status was given
 }
 
@@ -94,7 +94,7 @@ func (t *Track) Supply(sp *slots.Span) policy.Supply {
 		return policy.Withheld
 	}
 	ch, last := t.ch, sp.To-1
-	late, gone := ch.Late(last), ch.progressSourceGone(last < ch.LiveFrom()) && !t.mayBeKept(sp)
+	late, gone := ch.Late(last), t.encoderGone(sp)
 	fromFormer, leftOnDisk := t.comesFromFormer(sp), t.mayBeLeftOnDisk(sp)
 	pending := !gone && ch.progressSource.owes(t.Index, sp.From, sp.To) || fromFormer
 	isFilled := fromFormer || pending && ch.Cfg.Feed != nil && ch.Cfg.Feed.HasBackup() // the other input makes a short slot again

@@ -3,7 +3,9 @@ package supply
 import (
 	"slices"
 	"testing"
+	"time"
 
+	"lockstep/internal/media/timeline"
 	"lockstep/internal/plan/config"
 	"lockstep/internal/protocol/wire"
 	"lockstep/internal/store/policy"
@@ -38,24 +40,6 @@ func TestAnOverdueCopyIsMissingOnlyOnTheEncodersWord(t *testing.T) {
 		}
 		if got := track.Supply(track.RangeOf(first)); got != c.want {
 			t.Errorf("%s: the supply is %d, not %d", name, got, c.want)
-		}
-	}
-}
-
-func TestASilentEncoderIsCutOffUnlessItHasHungUp(t *testing.T) {
-	for _, hungUp := range []bool{false, true} {
-		r, ch, _ := newChannel(t)
-		ch.Hear(ProgressReport{From: "encoder", Now: r.Now()})
-		if hungUp {
-			ch.shared.HangUp("encoder")
-			ch.Dismiss("encoder")
-		}
-		r.Run(policy.StalledProgressSource)
-		ch.shared.WatchLines(r.Commits, r.Clock.Running())
-		_, cutOff := ch.ResentFrom()
-		saved := len(r.Sync()) > 0
-		if cutOff == hungUp || saved == hungUp {
-			t.Errorf("hung up: %v; cut off: %v; saved: %v", hungUp, cutOff, saved)
 		}
 	}
 }
@@ -97,6 +81,28 @@ func TestAShortCopyRulesNothingOutWhileTheBackupIsFillingItsSlot(t *testing.T) {
 		ch.Hear(ProgressReport{From: "encoder", Now: r.Now(), Pending: pending})
 		if got := track.Supply(track.RangeOf(first)); got != want {
 			t.Errorf("with %v pending, the supply is %d, not %d", pending, got, want)
+		}
+	}
+}
+
+func TestASilenceDoesNotCountJustAfterAPauseOrAReportedBacklog(t *testing.T) {
+	for name, c := range map[string]struct {
+		pendingFrom timeline.Slot
+		pause       time.Duration
+		isExcused   bool
+	}{
+		"on time":        {first + 5, 0, false},
+		"with a backlog": {first + 2, 0, true},
+		"after a pause":  {first + 5, 5 * time.Second, true},
+	} {
+		r, ch, _ := newChannel(t)
+		r.RunTo(first + 5)
+		ch.Hear(ProgressReport{From: "encoder", Now: r.Now(), Pending: [][]Slots{{{From: c.pendingFrom, To: first + 6}}}})
+		r.Clock.Advance(timeline.Instant{Mono: r.Clock.Now.Mono + c.pause, Wall: r.Clock.Now.Wall.Add(c.pause)})
+		for _, want := range []bool{!c.isExcused, true} {
+			if r.Run(2500 * time.Millisecond); ch.progressSourceGone(false) != want {
+				t.Errorf("%s: expected the encoder to be given up: %t", name, want)
+			}
 		}
 	}
 }

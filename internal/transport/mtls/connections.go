@@ -16,10 +16,9 @@ import (
 // connection is what the requests on one connection share.
 type connection struct {
 	among    *connections
-	accepted *watched
+	accepted net.Conn
 	lean     atomic.Bool                  // AnswerAndStay has taken it from net/http
 	trusted  atomic.Pointer[func() error] // nil before its first request
-	closed   sync.Map                     // func(byPeer bool) by WhenClosed's key
 }
 
 type connectionKey struct{}
@@ -29,17 +28,10 @@ func connectionOf(r *http.Request) *connection {
 }
 
 // Accepted returns the connection beneath a request's TLS, as the listener returned it.
-func Accepted(r *http.Request) net.Conn { return connectionOf(r).accepted.Conn }
+func Accepted(r *http.Request) net.Conn { return connectionOf(r).accepted }
 
 // TrustWhile has a request's connection closed soon after check starts to fail.
 func TrustWhile(r *http.Request, check func() error) { connectionOf(r).trusted.Store(&check) }
-
-// WhenClosed has do called once a request's connection has ended, and says whether the peer ended it.
-// Only a connection's first call with each key counts, and it reports whether this was that one.
-func WhenClosed(r *http.Request, key any, do func(byPeer bool)) bool {
-	_, known := connectionOf(r).closed.LoadOrStore(key, do)
-	return !known
-}
 
 // connections is those that a Server has open.
 type connections struct {
@@ -49,7 +41,7 @@ type connections struct {
 }
 
 func (all *connections) add(ctx context.Context, c net.Conn) context.Context {
-	added := &connection{among: all, accepted: c.(*tls.Conn).NetConn().(*watched)}
+	added := &connection{among: all, accepted: c.(*tls.Conn).NetConn()}
 	all.open.Store(c, added)
 	return context.WithValue(ctx, connectionKey{}, added)
 }
@@ -67,10 +59,7 @@ func (all *connections) changed(c net.Conn, state http.ConnState) {
 }
 
 func (all *connections) end(c net.Conn) {
-	ended, _ := all.open.LoadAndDelete(c)
-	for _, do := range ended.(*connection).closed.Range {
-		do.(func(bool))(ended.(*connection).accepted.endedByPeer())
-	}
+	all.open.Delete(c)
 	err := c.(*tls.Conn).Handshake() // it is over, so this only repeats how it went
 	hungUp := errors.Is(err, io.EOF) || errors.Is(err, net.ErrClosed) || errors.Is(err, syscall.ECONNRESET)
 	if err != nil && !hungUp && all.Refused != nil {

@@ -11,6 +11,7 @@ import (
 	"net/http"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -24,7 +25,6 @@ type leanRig struct {
 	*testing.T
 	conn    net.Conn
 	answers *bufio.Reader
-	closed  chan struct{} // when the server has noticed the connection's end
 	stop    func()
 }
 
@@ -60,10 +60,11 @@ func withLean(t *testing.T, dir, pipelined string, test func(leanRig)) {
 		must(t, err)
 		ctx, stop := context.WithCancel(t.Context())
 		defer stop()
-		rig := leanRig{T: t, closed: make(chan struct{}), stop: stop}
+		rig := leanRig{T: t, stop: stop}
 		listener := pipes{conns: make(chan net.Conn), ctx: ctx}
+		var served atomic.Pointer[connections]
 		server := Server{Credentials: own, Log: slog.New(slog.DiscardHandler), Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-			WhenClosed(r, t, func(bool) { close(rig.closed) })
+			served.Store(connectionOf(r).among)
 			leanHandler(w, r)
 		})}
 		go func() { _ = server.Serve(ctx, listener) }()
@@ -74,7 +75,10 @@ func withLean(t *testing.T, dir, pipelined string, test func(leanRig)) {
 		rig.expect("202 ")
 		test(rig)
 		conn.Close()
-		<-rig.closed
+		time.Sleep(idleTimeout / 2)
+		for range served.Load().open.Range {
+			t.Error("the server has not noticed the connection's end")
+		}
 	})
 }
 

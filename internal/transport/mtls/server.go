@@ -54,7 +54,7 @@ func (s Server) Serve(ctx context.Context, listener net.Listener) error {
 	defer server.Close()
 	context.AfterFunc(ctx, func() { _ = server.Close() })
 	go timeline.Every(ctx, reverifyEvery, open.reverify)
-	if err := server.Serve(tls.NewListener(watching{listener}, s.tlsConfig())); !errors.Is(err, http.ErrServerClosed) {
+	if err := server.Serve(tls.NewListener(liveCallers{listener}, s.tlsConfig())); !errors.Is(err, http.ErrServerClosed) {
 		return err
 	}
 	return nil

@@ -217,13 +217,6 @@ func (c *Credentials) Client(peerName string) *http.Client {
 	return c.clients[peerName]
 }
 
-// Lasting returns a new client whose connections to the peer stay open, however idle, until they are closed.
-func (c *Credentials) Lasting(peerName string) *http.Client {
-	t := c.transport(peerName)
-	t.IdleConnTimeout = 0
-	return &http.Client{Transport: t}
-}
-
 // Multiplexed returns a new client whose requests to the peer all share one HTTP/2 connection.
 func (c *Credentials) Multiplexed(peerName string) *http.Client {
 	t := c.transport(peerName)

@@ -4,34 +4,38 @@ import (
 	"testing"
 	"time"
 
-	"lockstep/internal/encoder/uploader"
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/plan/config"
 )
 
-// cutOff has each site's encoder make its last progress report, and returns the trio once slot 101 is being made.
-func cutOff(t *testing.T) *trio {
+const longWait = 3 * time.Minute
+
+// waitingAfterOneSlot is afterOneSlot for a channel that waits for silent encoders.
+func waitingAfterOneSlot(t *testing.T) *trio {
 	r := afterOneSlot(t)
+	r.ch.WaitForEncoder = longWait
+	return r
+}
+
+// cutOff has each site's encoder make its last progress report on such a channel, and returns the trio once slot 101 is being made.
+func cutOff(t *testing.T) *trio {
+	r := waitingAfterOneSlot(t)
 	for _, h := range r.hosts {
 		h.State(r.ch, ProgressReport{Now: r.now.Wall.Sub(r.ch.Epoch), Pending: [][]Slots{{{From: 101, To: 103}}}, From: "encoder"}, r.now)
 	}
 	return r
 }
 
-func TestALongCutLosesOnlyWhatTheEncodersHaveDropped(t *testing.T) {
-	for _, keep := range []time.Duration{uploader.DefaultKeep, 5 * time.Minute} {
+func TestALongSilenceLosesOnlyTheSlotsThatHaveHadTheirWait(t *testing.T) {
+	for _, wait := range []time.Duration{20 * time.Second, longWait, 5 * time.Minute} {
 		r := cutOff(t)
-		if keep != uploader.DefaultKeep {
-			for i := range r.cluster.Sites {
-				r.cluster.Sites[i].Encoders = []config.Encoder{{Name: "encoder", Keep: keep}}
-			}
-		}
+		r.ch.WaitForEncoder = wait
 		r.run(6 * time.Minute)
 		now := r.ch.SlotAt(r.now.Wall)
-		oldest := now - timeline.Slot(keep/r.ch.Duration()) - 1
+		oldest := now - timeline.Slot(wait/r.ch.Duration())
 		for n := timeline.Slot(101); n < now; n++ {
 			if isGap := r.stateOf(n) == "gap"; isGap && n >= oldest || !isGap && n < oldest-3 {
-				t.Fatalf("the encoders keep slots from %d, and slot %d is %s", oldest, n, r.stateOf(n))
+				t.Fatalf("slots are waited for from %d, and slot %d is %s", oldest, n, r.stateOf(n))
 			}
 		}
 		r.feed(StateEvery, Slots{From: oldest, To: now})
@@ -77,7 +81,7 @@ func (r *trio) expectGapsOnlyBelow(kept timeline.Slot) {
 }
 
 func TestAProgressReportMadeBeforeAnyFrameSpeaksOnlyOfItsPast(t *testing.T) {
-	r := afterOneSlot(t)
+	r := waitingAfterOneSlot(t)
 	for range 20 * time.Second / StateEvery {
 		r.run(StateEvery)
 		for _, h := range r.hosts {
@@ -100,7 +104,7 @@ func TestAProgressReportThatWaitedThroughAPauseDoesNotSpeakOfIt(t *testing.T) {
 	r.expectGapsOnlyBelow(101)
 }
 
-func TestStoresThatRestartInACutWaitAsLongAsTheEncodersKeep(t *testing.T) {
+func TestStoresThatRestartInASilenceBeginTheWaitAgain(t *testing.T) {
 	r := cutOff(t)
 	r.listEncoders()
 	for range 3 {
@@ -110,8 +114,10 @@ func TestStoresThatRestartInACutWaitAsLongAsTheEncodersKeep(t *testing.T) {
 	r.run(100 * time.Second)
 	r.expectGapsOnlyBelow(101)
 	r.restartAllAfter(time.Second)
+	r.run(longWait - time.Second)
+	r.expectGapsOnlyBelow(101)
 	r.run(time.Minute)
-	r.expectGapsOnlyBelow(r.ch.SlotAt(r.now.Wall.Add(-uploader.DefaultKeep)) - 1)
+	r.expectGapsOnlyBelow(r.ch.SlotAt(r.now.Wall.Add(-longWait)))
 }
 
 func TestUploadsThatComeBeforeProgressReportsDisownNothingAfterARestart(t *testing.T) {
@@ -126,81 +132,14 @@ func TestUploadsThatComeBeforeProgressReportsDisownNothingAfterARestart(t *testi
 	r.expectGapsOnlyBelow(r.ch.SlotAt(r.now.Wall))
 }
 
-func TestStoresThatRestartWaitForNoEncoderThatIsNotCutOff(t *testing.T) {
-	for name, before := range map[string]func(*trio){
-		"it dies while they are down": func(*trio) {},
-		"it falls silent, and then hangs up": func(r *trio) {
-			r.run(5 * time.Second)
-			for _, h := range r.hosts {
-				h.Dismiss("encoder")
-			}
-		},
-		"it is back, and dies while they are down": func(r *trio) {
-			r.run(5 * time.Second)
-			for _, h := range r.hosts {
-				h.State(r.ch, ProgressReport{From: "encoder", Now: r.now.Wall.Sub(r.ch.Epoch)}, r.now)
-			}
-		},
-		"it has left the cluster file": func(r *trio) {
-			r.run(5 * time.Second)
-			for i := range r.cluster.Sites {
-				r.cluster.Sites[i].Encoders = nil
-			}
-		},
-	} {
-		t.Run(name, func(t *testing.T) {
-			r := cutOff(t)
-			r.listEncoders()
-			before(r)
-			r.run(2 * TickEvery)
-			r.restartAllAfter(time.Second)
-			r.run(12 * time.Second)
-			r.expectGapsOnlyBelow(r.ch.SlotAt(r.now.Wall))
-		})
-	}
-}
-
-func TestAChannelThatIsAddedInACutWaitsForItsEncoders(t *testing.T) {
-	for _, hungUp := range []bool{false, true} {
-		r := cutOff(t)
-		r.listEncoders()
-		r.run(2 * time.Second)
-		r.addChannels(1)
-		r.ch = r.cluster.Channels[1]
-		r.ch.First = 105
-		for _, h := range r.hosts {
-			if h.Reconfigure(r.cluster, r.now); hungUp {
-				h.Dismiss("encoder")
-			}
-		}
-		if r.run(30 * time.Second); (r.stateOf(106) == "gap") != hungUp {
-			t.Errorf("with encoders that have hung up: %t, the slot is %s", hungUp, r.stateOf(106))
-		}
-	}
-}
-
-func TestAChannelOfOutsideEncodersDoesNotWaitForTheClustersOwn(t *testing.T) {
-	r := cutOff(t)
-	r.listEncoders()
-	r.run(2 * time.Second)
-	r.addChannels(1)
-	r.ch = r.cluster.Channels[1]
-	r.ch.First, r.ch.External = 105, true
-	for _, h := range r.hosts {
-		h.Reconfigure(r.cluster, r.now)
-	}
-	if r.run(30 * time.Second); r.stateOf(106) != "gap" {
-		t.Errorf("the slot is %s", r.stateOf(106))
-	}
-}
-
-// A store cannot tell these from encoders that have died, so time wins. Their media is kept all the same.
-func TestEncodersThatAreCutOffWithoutTheirConnectionsLeaveLateCopies(t *testing.T) {
+// By default time wins. The media is kept all the same.
+func TestSilentEncodersLeaveLateCopies(t *testing.T) {
 	for _, lose := range []func(*host){
-		func(h *host) { h.Dismiss("encoder") }, // a proxy closes them
-		func(h *host) { h.mustOpen() },         // the stores restart as the cut begins
+		func(*host) {},
+		func(h *host) { h.mustOpen() }, // the stores restart as the cut begins
 	} {
 		r := cutOff(t)
+		r.ch.WaitForEncoder = 0
 		r.listEncoders()
 		for _, h := range r.hosts {
 			lose(h)
@@ -218,13 +157,12 @@ func TestEncodersThatAreCutOffWithoutTheirConnectionsLeaveLateCopies(t *testing.
 	}
 }
 
-// Site a's encoder is dead and the others are cut off, so none is on time at any moment.
+// Every encoder is silent, so none is on time at any moment.
 func TestAStoreThatReturnsDoesNotPassForHavingAPunctualEncoder(t *testing.T) {
 	for _, restarts := range []bool{false, true} {
 		for away := 2 * time.Second; away < 6*time.Second; away += 260 * time.Millisecond {
 			r := cutOff(t)
 			all, a := r.hosts, r.hosts[0]
-			a.Dismiss("encoder")
 			r.run(14 * time.Second)
 			r.hosts = all[1:]
 			if r.run(away); restarts {
@@ -243,44 +181,11 @@ func TestAStoreThatReturnsDoesNotPassForHavingAPunctualEncoder(t *testing.T) {
 	}
 }
 
-// afterLongCut returns a trio whose encoders keep an hour, and have been cut off for longer than wait_for_site.
-func afterLongCut(t *testing.T) *trio {
-	r := cutOff(t)
-	for i := range r.cluster.Sites {
-		r.cluster.Sites[i].Encoders = []config.Encoder{{Name: "encoder", Keep: time.Hour}}
-	}
-	r.run(r.cluster.WaitForSite + time.Minute)
-	return r
-}
-
 // runOnTime runs for d while the first sites' encoders are on time with no input. Each owes what is given for it.
 func (r *trio) runOnTime(d time.Duration, pending ...[]Slots) {
 	for end := r.now.Mono + d; r.now.Mono < end; r.run(StateEvery) {
 		for i, slots := range pending {
 			r.hosts[i].State(r.ch, ProgressReport{From: "encoder", Now: r.now.Wall.Sub(r.ch.Epoch), Pending: [][]Slots{slots}}, r.now)
-		}
-	}
-}
-
-func TestVanishedEncodersAreWaitedForAsASiteIsOnceAnotherIsOnTime(t *testing.T) {
-	r := afterLongCut(t)
-	back := r.ch.SlotAt(r.now.Wall)
-	r.runOnTime(r.cluster.WaitForSite-5*time.Second, nil)
-	for n := timeline.Slot(101); n < back-3; n++ {
-		if r.stateOf(n) == "gap" {
-			t.Fatalf("slot %d is a gap before the wait is over", n)
-		}
-	}
-	r.runOnTime(20*time.Second, nil)
-	r.expectGapsOnlyBelow(r.ch.SlotAt(r.now.Wall))
-}
-
-func TestAVanishedEncoderIsWaitedForWhileAnotherStillOwesTheSlot(t *testing.T) {
-	backlog := []Slots{{From: 101, To: 104}}
-	for _, pending := range [][][]Slots{{backlog}, {nil, backlog}} {
-		r := afterLongCut(t)
-		if r.runOnTime(r.cluster.WaitForSite+time.Minute, pending...); r.stateOf(102) == "gap" {
-			t.Errorf("with %d encoders back, the slot is a gap", len(pending))
 		}
 	}
 }
@@ -314,13 +219,12 @@ func TestStoresThatStartBeforeTheirEncodersAwaitTheSpoolsOldSlots(t *testing.T) 
 
 func TestStoresAwaitNoSpoolOfAnEncoderThatHasNothingToSay(t *testing.T) {
 	for name, c := range map[string]struct {
-		habits         config.Habits
-		posts, hangsUp bool
-		want           string
+		habits config.Habits
+		posts  bool
+		want   string
 	}{
-		"it posts no report":         {posts: true, want: "gap"},
-		"it never makes reports":     {habits: config.Habits{NoProgressReports: true}, want: "gap"},
-		"it posts, and is then gone": {posts: true, hangsUp: true, want: "open"},
+		"it posts no report":     {posts: true, want: "gap"},
+		"it never makes reports": {habits: config.Habits{NoProgressReports: true}, want: "gap"},
 	} {
 		r := afterOneSlot(t)
 		for i := range r.cluster.Sites {
@@ -331,12 +235,74 @@ func TestStoresAwaitNoSpoolOfAnEncoderThatHasNothingToSay(t *testing.T) {
 			if c.posts {
 				h.BeginPost("encoder")
 			}
-			if c.hangsUp {
-				h.Dismiss("encoder")
-			}
 		}
 		if r.run(35 * time.Second); r.stateOf(101) != c.want {
 			t.Errorf("%s: the outage's first slot is %s; want %s", name, r.stateOf(101), c.want)
+		}
+	}
+}
+
+func TestAChannelThatIsAddedInASilenceWaitsOnlyIfItChoosesTo(t *testing.T) {
+	for _, isExternal := range []bool{false, true} {
+		for wait, want := range map[time.Duration]string{0: "gap", longWait: "open"} {
+			r := cutOff(t)
+			r.listEncoders()
+			r.run(2 * time.Second)
+			r.addChannels(1)
+			r.ch = r.cluster.Channels[1]
+			r.ch.First, r.ch.External, r.ch.WaitForEncoder = 105, isExternal, wait
+			for _, h := range r.hosts {
+				h.Reconfigure(r.cluster, r.now)
+			}
+			if r.run(30 * time.Second); r.stateOf(106) != want {
+				t.Errorf("external: %t; with a wait of %v, the slot is %s", isExternal, wait, r.stateOf(106))
+			}
+		}
+	}
+}
+
+// Its last post speaks only of the slots that were over by then.
+func TestAnEncoderThatLeavesAChannelOutIsNotWaitedFor(t *testing.T) {
+	r := cutOff(t)
+	r.listEncoders()
+	for range 20 * time.Second / StateEvery {
+		r.run(StateEvery)
+		for _, h := range r.hosts {
+			h.BeginPost("encoder")
+		}
+	}
+	last := r.ch.SlotAt(r.now.Wall)
+	r.run(30 * time.Second)
+	r.expectGapsOnlyBelow(last)
+}
+
+// One encoder is back with nothing of the silence, and the other two stay away for longer than a site is waited for.
+func TestAWaitThatIsLongerThanWaitForSiteHolds(t *testing.T) {
+	r := cutOff(t)
+	r.ch.WaitForEncoder = 2 * r.cluster.WaitForSite
+	r.run(time.Minute)
+	r.runOnTime(time.Second, nil, nil)
+	if r.runOnTime(r.cluster.WaitForSite+time.Minute, nil, nil); r.stateOf(102) != "open" {
+		t.Errorf("within the wait, the slot is %s", r.stateOf(102))
+	}
+	if r.runOnTime(r.cluster.WaitForSite, nil, nil); r.stateOf(102) != "gap" {
+		t.Errorf("after the wait, the slot is %s", r.stateOf(102))
+	}
+}
+
+// By default the live window is listed on time, and only older slots wait for the spool.
+func TestStoresThatStartBeforeTheirEncodersAwaitLiveSlotsOnlyByChoice(t *testing.T) {
+	for _, wait := range []time.Duration{0, longWait} {
+		r, window := afterAnOutage(t, "new")
+		r.ch.WaitForEncoder = wait
+		spooledTo := r.ch.SlotAt(r.now.Wall) - 1
+		r.run(6 * time.Second)
+		r.post(time.Second, map[string][]Slots{"new": {{From: 101, To: spooledTo}}})
+		r.expectStates("open", 101, window-1)
+		if wait == 0 {
+			r.expectStates("gap", window+1, spooledTo)
+		} else {
+			r.expectStates("open", window-1, spooledTo)
 		}
 	}
 }

@@ -1,20 +1,17 @@
 package ingest
 
 import (
-	"net/url"
 	"testing"
 	"time"
 
 	"lockstep/internal/media/timeline"
-	"lockstep/internal/plan/config"
-	"lockstep/test/openbug"
 )
 
 func TestATrackThatTrailsFromItsStartIsWaitedFor(t *testing.T) {
 	const first, trailsBy = 16, 7
 	for _, isDead := range []bool{false, true} {
 		r := newRig(t, true)
-		r.progressSource.Uploading(Habits{Trails: trailsBy * 2 * time.Second})
+		r.ch.Trails = trailsBy * 2 * time.Second
 		for n := timeline.Slot(first); n < first+3*trailsBy; n++ {
 			r.putSlot(audio, n)
 			if n >= first+trailsBy && !isDead {
@@ -41,22 +38,5 @@ func TestAnUnstatedTrailCostsNoMoreSlotsThanItsLength(t *testing.T) {
 	}
 	if lost > trailsBy {
 		t.Errorf("%d slots are given up, so some after its first picture", lost)
-	} else if lost > 0 {
-		openbug.Expect(t, "trailing-track-starts-with-gaps", "are given up").Errorf("its first %d slots are given up", lost)
 	}
-}
-
-func FuzzParseHabits(f *testing.F) {
-	for _, query := range []string{"", "trails=14s&silence=kept", "silence=lost", "silence=yes", "trails=-1s", "trails=61s", "trails="} {
-		f.Add(query)
-	}
-	ch := &config.Channel{Segment: timeline.NewRatio(2, 1)}
-	f.Fuzz(func(t *testing.T, text string) {
-		query, _ := url.ParseQuery(text)
-		h, err := ParseHabits(ch, query)
-		known := h.Silence == "" || h.Silence == SilenceKept || h.Silence == SilenceLost
-		if !known || h.Trails < 0 || h.Trails > time.Minute || err == nil && string(h.Silence) != query.Get("silence") {
-			t.Errorf("%q gives %+v, %v", text, h, err)
-		}
-	})
 }

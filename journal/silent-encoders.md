@@ -1,0 +1,48 @@
+# Silent encoders: one key, and no inference from connections
+
+## The problem
+
+A store judged a silent encoder by its connections. An open one meant "stalled, so wait 3 minutes", and a closed one "dead, so list gaps". Neither follows.
+A firewall closes the connections of an encoder that has everything, and an encoder with no input keeps its own open. Each wrong guess had gained a patch:
+UDP probes, a record on disk of who was cut off, `silence=` in addresses, a connection for each forwarded one, and a count of how long another site had been on time.
+Seven bugs were still open, and by default a silent source paused live for 3 minutes, against promise 5.
+
+[Two runs that no node can tell apart](bugs/closed-cut-taken-for-death.md) need different answers, so no rule can be right for both. The missing fact is which answer the broadcaster wants.
+
+## The decision
+
+A channel has one key, `wait_for_encoder`. A killed, paused, cut-off or disconnected encoder is just silent.
+
+- **By default,** its slots are gaps at their deadline, and what it sends later is kept as late copies.
+- **With the key,** each slot that no site has waits that long, counted while the store runs.
+- **Two silences count against nobody,** since the store knows their cause. One is the store's own doing: it was down, paused or overloaded, or kept an upload waiting. The other is a break of under two segments in a backlog that Lockstep's encoder has just reported.
+
+`trails` moved to the channel too. Stores ignore both old queries, so no encoder is refused at the upgrade.
+
+## Options
+
+| Option | Why not |
+|---|---|
+| `wait` or `gap`, with `wait` lasting for the encoder's `keep` | Outside encoders have no `keep`, and Lockstep's now keeps a day on disk. A `keep` above `wait_for_site` also made gaps of a stall. A duration needs neither. |
+| Refuse a wait above `wait_for_site` | It ties every booking to a setting of the cluster. The channel's slots wait for a site for the longer of the two instead. |
+| Wait by default | It breaks promise 5 for every silent source, and late copies mean that gaps lose no media. |
+| Require the key for outside encoders | Every stored plan and script would need it. |
+| Wait for a reported backlog however long the silence | Every report has a slot pending, so that is the old 3-minute pause again. Slots behind the live window do wait, for `wait_for_site`. |
+
+## What failed
+
+- At first the adapter never called an encoder stalled by default. `TestDelayAloneMakesNoGap` then lost slots with one fed site: 5 of 155 after the stores had been paused under slewing clocks, and 5 of 405 after a minute of slow syncs.
+  The old code had covered the store's own delays only because the connection stayed open. The adapter now notes that it has kept the encoder waiting.
+- Counting any request that was waiting for its answer took an ending encoder's last frames for a stall. Only a long wait counts.
+- Giving every short copy the longer wait for more of a backlog kept a stopped encoder's slots open. Only a channel that waits does so.
+
+## Costs
+
+- All encoders that are stopped for over 1.5 segments now leave gaps for viewers, where an open connection used to spare them. A host that is short of processors can do that.
+- With the key, an encoder that has only restarted is taken for one that may have kept something, so a hung one at another site holds live up for 3.5 s longer than before.
+- `--can-stop` learns of an encoder's end from its next run's name or two missed reports, and so up to 400 ms later than from its connection.
+
+## Deleted
+
+`silence=`; the probes; the record of cut-off encoders, whose kind, 31, is skipped when read; the watching of connections' ends in `transport/mtls`; a connection for each forwarded one; the wait for `keep`; and the count of relief.
+Of the waits, the probes' three, `keep` as a store's wait, and the 3 minutes for an open connection are gone. The last figure stays as `LongestLag`, for a lagging encoder of the right programme, and as the backlog that the adapter allows after a stall.
