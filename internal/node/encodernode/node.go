@@ -108,7 +108,7 @@ func RunWith(ctx context.Context, live *config.Live, control Control, o syntheti
 		go control.KeepReporting(ctx, n.describe)
 	}
 	o.Log.Info("encoder is running", "site", n.site, "address", conn.LocalAddr())
-	group.Go(func() error { return n.receive(ctx, conn) })
+	group.Go(func() error { return n.receive(ctx, conn, o.Name) })
 	group.Go(func() error { return n.tick(ctx) })
 	return group.Wait()
 }
@@ -167,12 +167,13 @@ func (n *node) cue(c feed.Cue, err error) {
 	}
 }
 
-func (n *node) receive(ctx context.Context, conn *net.UDPConn) error {
+func (n *node) receive(ctx context.Context, conn *net.UDPConn, name string) error {
 	codec := feed.NewCodec(func() []byte { return n.creds.FeedKey(n.site) })
 	datagram, stamp := make([]byte, feed.MaxDatagram+1), make([]byte, maxStamp)
+	receipts := newReceipts(conn, codec, name)
 	var frames []feed.Frame
 	for {
-		size, stampSize, _, _, err := conn.ReadMsgUDPAddrPort(datagram, stamp)
+		size, stampSize, _, from, err := conn.ReadMsgUDPAddrPort(datagram, stamp)
 		if ctx.Err() != nil {
 			return nil
 		}
@@ -184,6 +185,9 @@ func (n *node) receive(ctx context.Context, conn *net.UDPConn) error {
 			continue
 		}
 		frames, err = codec.Parse(frames[:0], datagram[:size])
+		if err == nil {
+			receipts.note(datagram[:size], from)
+		}
 		n.mu.Lock()
 		if err != nil {
 			n.core.Unreadable(err)
