@@ -38,9 +38,6 @@ type Marks uint32
 // starts a Period in the live MPD, which so never waits for what a pause has left undecided.
 const Paused Marks = 1 << 0
 
-// PauseKept is set with Paused from version Recorded on. Archives keep it, so that an ended channel's last MPD keeps its Periods.
-const PauseKept Marks = 1 << 16
-
 // These two are decided with the lead track, after a pause longer than the live window.
 const (
 	// Skipped slots are never the live edge, unless the channel ends with one.
@@ -74,10 +71,10 @@ func (m Marks) Slate() uint8 { return uint8(m >> slateFormatAt) }
 const Text Marks = 1 << 11
 
 // LiveOnly is the marks that only live manifests read.
-const LiveOnly = Paused | PauseKept | Skipped | Resumes
+const LiveOnly = Paused | Skipped | Resumes
 
 // Unarchived is those that archives do not keep. They keep Resumes, which may settle where an ended channel's last window starts.
-const Unarchived = LiveOnly &^ (Resumes | PauseKept)
+const Unarchived = LiveOnly &^ Resumes
 
 const (
 	// Hidden stands, in the rows of one output's manifest, for a slot that is blacked out there. It is never decided.
@@ -166,7 +163,7 @@ func (r Row) Padded(tracks int) Row {
 }
 
 // Paused reports whether any track's segment was made during a pause.
-func (r Row) Paused() bool { return r.Has(Paused | PauseKept) }
+func (r Row) Paused() bool { return r.Has(Paused) }
 
 // Has reports whether any track has any of some marks.
 func (r Row) Has(some Marks) bool {

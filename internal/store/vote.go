@@ -127,7 +127,7 @@ func (t *track) scene(sp *slots.Span) policy.Scene {
 		Segment: ch.Segment, RepairAfter: s.cluster.RepairAfter, WaitForSite: max(s.cluster.WaitForSite, ch.Cfg.WaitForEncoder),
 		Sites: t.ch.routes.SitesOf(t.Track, sp.From), Own: t.supply.Supply(sp), Marks: t.MarksAt(&sp.Val, last) | t.ch.catchup.ResumeMarks(t.Track, sp), Cues: t.ch.cues.CuesOf(t.Track, sp),
 		Slot: gaprule.Slot{Number: sp.From, Late: ch.Late(sp.From), Overdue: late >= ch.Deadline()}, Old: last < ch.LiveFrom(),
-		Paused: t.Awaits(last - ch.Cfg.Slots(outcome.PauseSlots)), KeepsPauses: s.gate.Writes(outcome.Recorded),
+		Paused: t.Awaits(last - ch.Cfg.Slots(outcome.PauseSlots)),
 	}
 	scene.Busy = s.clock.Saturated
 	if late >= ch.Segment/2 && ch.AllOverloaded(sp.From) || ch.catchup.LeavesToSender(t.Track) {

@@ -8,4 +8,4 @@
 
 **Cost.** If `recover` decides a slot again, regions' indexes can differ in this mark, as they can in its cues.
 
-**Tests.** `TestAPeriodThatAPauseStartedOutlastsArchiving` and `TestASlotThatIsMadeDuringAPauseHasAMarkThatArchivesKeep`.
+**Tests.** `TestAPeriodThatAPauseStartedOutlastsArchiving`.

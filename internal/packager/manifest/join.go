@@ -53,7 +53,7 @@ func opened(first []outcome.Choice, startsPeriod bool) []outcome.Choice {
 		}
 		segment[i] = outcome.Choice{
 			Value: outcome.Value{Size: part.Size, Init: part.Init},
-			Marks: part.Marks&^(outcome.Paused|outcome.PauseKept) | outcome.Paused.If(startsPeriod),
+			Marks: part.Marks&^outcome.Paused | outcome.Paused.If(startsPeriod),
 			Cues:  part.Cues,
 			Names: part.Names,
 		}

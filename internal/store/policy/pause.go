@@ -8,7 +8,7 @@ func (c *Contest) decree(sc *Scene, v outcome.Value, paused bool) outcome.Decree
 	for _, r := range c.Records {
 		paused = paused && (!r.Offered() || r.Offer.Marks.Has(outcome.Paused))
 	}
-	return outcome.Decree{Cues: sc.Cues, Names: c.names(sc, v), Value: v, Marks: sc.mediaMarks() | sc.pauseMarks().If(paused)}
+	return outcome.Decree{Cues: sc.Cues, Names: c.names(sc, v), Value: v, Marks: sc.mediaMarks() | outcome.Paused.If(paused)}
 }
 
 // names returns the presentation record to name with v. That of an offer of the same bytes prevails over this site's,
@@ -25,10 +25,6 @@ func (c *Contest) names(sc *Scene, v outcome.Value) outcome.Names {
 // mediaMarks leaves out what only a gap needs. Sites may differ in that, and their offers must match.
 func (sc *Scene) mediaMarks() outcome.Marks { return sc.Marks &^ outcome.SlateFormat }
 
-func (sc *Scene) pauseMarks() outcome.Marks {
-	return outcome.Paused | outcome.PauseKept.If(sc.KeepsPauses)
-}
-
 // offer offers v, if the site holds it and has made no offer. If the slot is itself as late as a pause, or stores are overloaded,
 // it follows the mark on a peer's offer of the same bytes, since a difference in that alone would cost a ballot.
 func (c *Contest) offer(sc *Scene, v outcome.Value) {
@@ -38,7 +34,7 @@ func (c *Contest) offer(sc *Scene, v outcome.Value) {
 	offer := c.decree(sc, v, sc.Paused)
 	for _, peer := range c.Others() {
 		theirs, late := c.Records[peer].Offer, sc.Late > outcome.PauseSlots*sc.Segment || sc.Overloaded
-		if marked := (outcome.Decree{Value: v, Marks: sc.mediaMarks() | sc.pauseMarks(), Cues: sc.Cues, Names: offer.Names}); late && sc.Peers[peer].Live && theirs == marked {
+		if marked := (outcome.Decree{Value: v, Marks: sc.mediaMarks() | outcome.Paused, Cues: sc.Cues, Names: offer.Names}); late && sc.Peers[peer].Live && theirs == marked {
 			offer = theirs
 		}
 	}

@@ -21,15 +21,14 @@ type Scene struct {
 	// Statuses are filled in only for a slot that may become a gap.
 	Statuses [outcome.Sites]gaprule.Status
 
-	Old         bool // no live manifest can be waiting for the slot
-	Paused      bool // the slot outcome.PauseSlots earlier is undecided here
-	KeepsPauses bool // the version gate lets outcome.PauseKept through
-	Busy        bool // work is queueing at this store, so a fetch may take long through no fault of the peer
-	Passed      bool // the slot has not begun by this site's clock, but a later one has media
-	Early       bool // the slot's end is over a segment off, by the source's time here and by the host's clock
-	Leased      bool // a lease forbids voting just now
-	Unmatched   bool // no two sites' own copies are expected to match
-	OnStandby   bool // the third site of a route streams from both its ends
+	Old       bool // no live manifest can be waiting for the slot
+	Paused    bool // the slot outcome.PauseSlots earlier is undecided here
+	Busy      bool // work is queueing at this store, so a fetch may take long through no fault of the peer
+	Passed    bool // the slot has not begun by this site's clock, but a later one has media
+	Early     bool // the slot's end is over a segment off, by the source's time here and by the host's clock
+	Leased    bool // a lease forbids voting just now
+	Unmatched bool // no two sites' own copies are expected to match
+	OnStandby bool // the third site of a route streams from both its ends
 
 	Marks outcome.Marks // what the channel's plan adds to any decree that starts here, and a gap's SlateFormat
 	Cues  outcome.Cues  // and the ad breaks that it adds
