@@ -143,10 +143,35 @@ try {
   assert.equal(overflowing, 0, "text is cut off");
   assert.ok(await page.evaluate(() => document.documentElement.scrollHeight <= innerHeight), "the wall does not fit the screen");
 
-  await kill("ashford");
+  // Neither Enter pressed twice nor the second click of a double click does anything.
+  await page.getByRole("button", { name: "Ad break", exact: true }).press("Enter");
+  await page.getByRole("dialog").waitFor();
+  await page.keyboard.press("Enter");
+  assert.equal(await page.locator("dialog form:not([aria-busy])").count(), 1, "the second Enter fired a break");
+  await page.getByRole("button", { name: "Cancel" }).hover();
+  await page.evaluate(() => document.addEventListener("click", ({ detail }) => (document.body.dataset.click = String(detail))));
+  for (const clickCount of [1, 2]) {
+    await page.mouse.down({ clickCount });
+    await page.mouse.up({ clickCount });
+  }
+  assert.equal(await page.locator("body").getAttribute("data-click"), "1", "the second click reached the page");
+
+  // A form that has been overtaken warns as a fresh one does.
+  await page.getByRole("button", { name: "Kill coralline" }).click();
+  await see("dialog[open]", "can carry on");
+  await page.evaluate(() => fetch("api/sites/ashford/kill", { method: "POST" }));
   await see(".place.down", "ashford");
+  await page.getByRole("dialog").getByRole("button", { name: "Kill" }).click();
+  await see("dialog .failure", "would pause: ashford-store-1 does not answer");
+  await page.keyboard.press("Escape");
   await kill("coralline", "would pause: ashford-store-1 does not answer");
   await see("#summary.paused", "publishing is paused");
+  await see("#caption", "Cannot play");
+  await page.getByLabel("Go to a time").fill("-40s");
+  await page.keyboard.press("Enter");
+  await seePlaying();
+  await page.getByRole("button", { name: "Slate", exact: true }).click();
+  await see("#notice", "Changes need two sites");
   await see("#mend", "start ashford-store-1");
   assert.equal(await page.locator("#regions .ok").count(), 0, "a region is green");
   await page.route("**/api/**", (route) => route.abort());

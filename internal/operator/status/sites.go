@@ -97,7 +97,7 @@ func standingOf(v vote, ch *config.Channel, got answers) standing {
 	case a.said.LostState:
 		hinder("has lost its disk, and needs both other sites", "run `lockstep recover` for")
 	case !v.Voting:
-		hinder("does not vote: "+cmp.Or(v.Halted, a.said.Reason), "wait for")
+		hinder("does not vote: "+cmp.Or(v.Halted, a.said.Reason), waitFor)
 	case v.Held:
 		hinder("abstains since its recovery", "run `lockstep recover` again for")
 	case a.said.Disk.Refusal != "":
@@ -134,15 +134,33 @@ func (all *standings) obstacles(ofSite func(standing) string, ofLink string) (wo
 	return words
 }
 
+// waitFor is the remedy for a store that does not vote yet.
+const waitFor = "wait for"
+
 // repair says what would end the first pause.
 func repair(channels []Channel) string {
 	for _, ch := range channels {
 		if ch.State == Paused {
-			remedies := ch.sites.obstacles(func(s standing) string { return s.remedy }, "restore the link between %s and %s")
-			return "Publishing needs two healthy sites. To mend it, " + strings.Join(remedies, ", or ") + "."
+			return "Publishing needs two healthy sites. To mend it, " + ch.sites.remedies() + "."
 		}
 	}
 	return ""
+}
+
+// remedies words what would give the sites a pair. A store that is starting cannot finish alone, so it is no use to wait for it.
+func (all *standings) remedies() string {
+	each := all.obstacles(func(s standing) string { return s.remedy }, "restore the link between %s and %s")
+	if slices.ContainsFunc(all[:], func(s standing) bool { return s.hindrance == "" }) {
+		return strings.Join(each, ", or ")
+	}
+	steps := slices.DeleteFunc(slices.Clone(each), func(remedy string) bool { return strings.HasPrefix(remedy, waitFor) })
+	switch len(steps) {
+	case outcome.Sites:
+		return "do two of these: " + strings.Join(steps, "; ")
+	case outcome.Sites - 1:
+		return strings.Join(steps, ", or ")
+	}
+	return strings.Join(each, ", or ")
 }
 
 func (all *standings) anyFed() bool {

@@ -177,6 +177,8 @@ func TestEachTroubleIsNamed(t *testing.T) {
 		{func(g answers) { endedWithADown(g, 100) }, Degraded, "Any one site can be stopped"},
 		{twoDown, Paused, "paused on 2 channels: a-1 does not answer; b-1 does not answer"},
 		{twoDown, Paused, "To mend it, start a-1, or start b-1."},
+		{func(g answers) { twoDown(g); g.stores["c-1"] = g.stores["a-1"] }, Paused, "do two of these: start a-1; start b-1; start c-1."},
+		{func(g answers) { twoDown(g); g.stores["c-1"].said.Channels[0].Voting = false }, Paused, "To mend it, start a-1, or start b-1."},
 		{twoDown, Paused, "north-1  paused  0         is well"},
 		{func(g answers) {
 			twoDown(g)

@@ -96,10 +96,12 @@ export async function book({ sites, has_source: hasSource, key_servers: keyServe
 }
 
 /** @param {Channel} channel @returns {Promise<Question>} */
-export async function moveEnd({ name, start }) {
+export async function moveEnd({ name, start, epoch, segment_ms: segmentMs }) {
   // Read afresh, and held to its tag, so that this cannot undo a colleague's longer extension.
   const { body: keys, etag } = await control("GET", ["channels", name]);
-  const was = keys.end ? Date.parse(keys.end) : undefined;
+  // A channel ends with a whole segment, so that is the time to show and to record.
+  const segmentEnd = (/** @type {number} */ time) => Math.floor(Date.parse(epoch) + Math.ceil((time - Date.parse(epoch)) / segmentMs) * segmentMs);
+  const was = keys.end ? segmentEnd(Date.parse(keys.end)) : undefined;
   const earliest = Math.max(now(), Date.parse(start));
   const proposed = (was ?? earliest) + USUAL_EXTENSION_MS;
   return {
@@ -107,7 +109,7 @@ export async function moveEnd({ name, start }) {
     verb: "Set the end",
     fields: [textField("End (UTC)", { name: "end", value: rfc3339(proposed).slice(0, 19).replace("T", " ") })],
     order(answers) {
-      const end = readTime(answer(answers, "end"), "next", earliest, was);
+      const end = segmentEnd(readTime(answer(answers, "end"), "next", earliest, was));
       const change = was ? ` That is ${exactLength(Math.abs(end - was))} ${end < was ? "EARLIER" : "later"} than it is now booked to.` : "";
       return {
         consequence: `${name} ends at ${spell(end)}.${change} Once it has ended, it cannot be opened again.`,

@@ -2,12 +2,14 @@
 import { showActions } from "./actions.js";
 import { dropInput } from "./api.js";
 import { checkField } from "./dialog.js";
-import { byID, element, reconcile, words } from "./dom.js";
+import { byID, element, reconcile, shortened, words } from "./dom.js";
 import { showMonitor, stopMonitor } from "./monitor.js";
 import { announce, notify } from "./notice.js";
 import { when } from "./time.js";
 
 /** @typedef {import("./api.js").Channel} Channel @typedef {import("./api.js").ClusterNode} ClusterNode */
+
+const HEADER_LETTERS = 28;
 
 const form = /** @type {HTMLFormElement} */ (byID("drop"));
 
@@ -53,7 +55,7 @@ export function hideChannel() {
 export function showChannel(report, channel) {
   const { name, state, reason, start, end, inputs = [] } = channel;
   byID("channel").hidden = false;
-  byID("name").textContent = name;
+  Object.assign(byID("name"), { textContent: shortened(name, HEADER_LETTERS), title: name });
   Object.assign(byID("reason"), { className: state, textContent: reason && state !== "booked" ? `${words(state)}: ${reason}` : words(state) });
   byID("reason").title = reason ?? "";
   byID("schedule").textContent = end ? `${when(start)} to ${when(end)}` : `from ${when(start)}`;

@@ -17,7 +17,25 @@ import { announce, causeOf, notify, whileWaiting } from "./notice.js";
  */
 
 /** The longest that desktops allow by default between the clicks of a double click. */
-const DOUBLE_CLICK_MS = 500;
+export const DOUBLE_CLICK_MS = 500;
+const DOUBLE_CLICK_PX = 8;
+
+/** @type {MouseEvent | undefined} the last click in a question */
+let answered;
+
+// A question may close between the clicks of a double click. The second must not act on whatever lay under it.
+document.addEventListener("click", (event) => {
+  if (event.detail === 0) return; // a key has made it
+  if (/** @type {Element} */ (event.target).closest("dialog")) {
+    answered = event;
+    return;
+  }
+  const isSoon = answered && event.timeStamp - answered.timeStamp < DOUBLE_CLICK_MS;
+  if (answered && isSoon && Math.hypot(event.x - answered.x, event.y - answered.y) < DOUBLE_CLICK_PX) {
+    event.stopPropagation();
+    event.preventDefault();
+  }
+}, { capture: true });
 
 /** The change is in the plan, but viewers do not get what was asked for. */
 export class Shortfall extends Error {}
@@ -55,10 +73,13 @@ export function ask({ title, verb, fields = [], grave = false, order }) {
   const form = element("form", {}, element("h2", {}, title), ...fields, consequence, failure, element("footer", {}, no, yes));
   const dialog = element("dialog", { ariaLabel: title }, form);
   dialog.setAttribute("aria-describedby", consequence.id);
-  dialog.onkeydown = (event) => !(event.repeat && event.key === "Enter"); // the key that opened it must not answer it too
+  // The key that opened it must not answer it too, whether it is held or pressed twice.
+  let isUnread = true;
+  form.addEventListener("input", () => (isUnread = false));
+  dialog.onkeydown = (event) => !(event.key === "Enter" && (event.repeat || (isUnread && event.target instanceof HTMLInputElement)));
   // Nor must the second click of a double click, however slow.
   form.style.pointerEvents = "none";
-  setTimeout(() => (form.style.pointerEvents = ""), DOUBLE_CLICK_MS);
+  setTimeout(() => ([form.style.pointerEvents, isUnread] = ["", false]), DOUBLE_CLICK_MS);
   yes.onclick = (event) => event.detail < 2;
   dialog.onclose = () => dialog.remove();
 
@@ -107,6 +128,7 @@ export const asking = (prepare) => async () => {
     const question = await whileWaiting("Asking the control log…", prepare());
     if (location.hash === askedAt && !document.querySelector("dialog[open]")) ask(question);
   } catch (error) {
-    notify("Cannot do that now", error);
+    const lacksQuorum = isRefusal(error, 503);
+    notify(lacksQuorum ? "Nothing was changed. Changes need two sites, and what is on air stays as planned" : "Cannot do that now", error);
   }
 };

@@ -106,3 +106,6 @@ export function offerScope(scope, channel) {
 
 /** @param {number} ms */
 export const sleep = (ms) => new Promise((resolve) => setTimeout(resolve, ms));
+
+/** Fits a name into so many letters. Long names often differ only in their ends, so it is the middle that goes. @param {string} name @param {number} most */
+export const shortened = (name, most) => (name.length <= most ? name : `${name.slice(0, most / 2 - 1)}…${name.slice(-most / 2)}`);

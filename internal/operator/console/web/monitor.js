@@ -1,7 +1,8 @@
 // The controls under the player: rewinding, and marking and saving a highlight.
 import { go } from "./address.js";
 import { getClip } from "./api.js";
-import { byID, element, onKey, setText } from "./dom.js";
+import { DOUBLE_CLICK_MS } from "./dialog.js";
+import { byID, element, onKey, setText, sleep } from "./dom.js";
 import { announce, notify } from "./notice.js";
 import { Player } from "./player.js";
 import { mayAct } from "./session.js";
@@ -36,6 +37,7 @@ async function save() {
   const [name, { in: from = 0, out: to = 0 }] = [player.channel?.name ?? "", marks()];
   if (isSaving) return;
   isSaving = true;
+  const doubleClickOver = sleep(DOUBLE_CLICK_MS);
   try {
     const response = await getClip(name, { start: rfc3339(from), end: rfc3339(to) });
     const summary = JSON.parse(response.headers.get("Lockstep-Clip") ?? "");
@@ -47,6 +49,7 @@ async function save() {
   } catch (error) {
     notify("The highlight is not saved", error);
   }
+  await doubleClickOver;
   isSaving = false;
 }
 

@@ -1,6 +1,6 @@
 // The cards of the sites and regions.
-import { controlSite } from "./api.js";
-import { ask } from "./dialog.js";
+import { controlSite, getReport } from "./api.js";
+import { ask, Shortfall } from "./dialog.js";
 import { byID, element, reconcile } from "./dom.js";
 import { announce, notify } from "./notice.js";
 import { mayAct } from "./session.js";
@@ -17,7 +17,13 @@ const askToKill = ({ name, needed }) => ask({
   grave: true,
   order: () => ({
     consequence: needed ? `Without it, ${needed}.` : "The other two sites can carry on without it.",
-    run: () => controlSite(name, "kill").then(() => `${name} is killed.`),
+    async run() {
+      const warned = needed;
+      needed = (await getReport({})).sites.find((site) => site.name === name)?.needed;
+      if (needed && !warned) throw new Shortfall(`Not done, since things have changed. Without it, ${needed}. Press Kill again to go on.`);
+      await controlSite(name, "kill");
+      return `${name} is killed.`;
+    },
   }),
 });
 

@@ -161,6 +161,8 @@ export class Player {
     const middleOf = (/** @type {number} */ segment) => Date.parse(epoch) + (segment + 0.5) * segmentMs;
 
     const master = new URL(`preview/${this.#packager}/${name}/master.m3u8`, document.baseURI);
+    // A region that cannot show that it is current refuses the live playlists, but still serves the past.
+    if (this.#target !== undefined) master.search = `start=${rfc3339(this.#target)}&end=${rfc3339(this.#target + segmentMs)}`;
     const { codec, playlist } = pickVariant(await text(master), master);
     const source = new MediaSource();
     video.src = URL.createObjectURL(source);

@@ -6,7 +6,7 @@ const SCREEN_WIDTH = 600;
 
 /** Returns the rendition that is nearest to the screen's size. @param {string} text @param {URL} master */
 export function pickVariant(text, master) {
-  const variants = [...text.matchAll(/^#EXT-X-STREAM-INF:.*CODECS="([^",]+)(?:.*RESOLUTION=(\d+))?.*\n([^:\n]+)$/gm)];
+  const variants = [...text.matchAll(/^#EXT-X-STREAM-INF:.*CODECS="([^",]+)(?:.*RESOLUTION=(\d+))?.*\n([^:?\n]+)(?:\?.*)?$/gm)];
   const misfit = (/** @type {string[]} */ variant) => Math.abs(Number(variant[2] ?? 0) - SCREEN_WIDTH);
   const [nearest] = variants.sort((a, b) => misfit(a) - misfit(b));
   if (!nearest) throw new Error("the playlist has no rendition");

@@ -2,7 +2,7 @@
 import { forgetSession, signIn, signOut } from "./api.js";
 import { ask, textField } from "./dialog.js";
 import { byID } from "./dom.js";
-import { causeOf } from "./notice.js";
+import { causeOf, notify } from "./notice.js";
 
 const MAX_CREDENTIAL_BYTES = 16_384;
 
@@ -53,6 +53,7 @@ export function showUser(who) {
 /** @param {unknown} refusal */
 export function showSignedOut(refusal) {
   const hadSession = forgetSession();
+  if (hadSession) notify("You are signed out", refusal); // an open console goes on as its guest, and the next report replaces the summary
   if (prompt) return;
   show(undefined);
   Object.assign(byID("summary"), { className: "", textContent: hadSession ? `Signed out: ${causeOf(refusal)}.` : "Sign in to see the cluster." });

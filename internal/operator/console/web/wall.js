@@ -1,11 +1,12 @@
 // The wall: a tile for each channel, worst first, and the reasons for those in trouble. The server searches, sorts and pages.
 import { go } from "./address.js";
-import { byID, element, onKey, reconcile, roam, setText, words } from "./dom.js";
+import { byID, element, onKey, reconcile, roam, setText, shortened, words } from "./dom.js";
 
 /** @typedef {import("./api.js").Tile} Tile @typedef {import("./api.js").Wall} Wall */
 
 /** Up to this many channels get large tiles. */
 const FEW = 48;
+const TILE_LETTERS = 20;
 /** @type {Record<string, string>} what a small tile has room for */
 const SHORT_MARKS = { slate: "SLATE", blackout: "B/OUT", break: "AD", backup: "BKUP", pinned: "PIN" };
 
@@ -107,9 +108,9 @@ export function showWall(answer, selected) {
   const isFew = shown.length <= FEW;
   wall.classList.toggle("few", isFew);
   const longest = Math.max(0, ...shown.map((ch) => ch.name.length));
-  wall.style.setProperty("--name", String(Math.min(longest, 20)));
+  wall.style.setProperty("--name", String(Math.min(longest, TILE_LETTERS)));
   const makeTile = (/** @type {Tile} */ { name }) =>
-    element("button", {}, element("span", {}, name), element("small", {}), element("em", {}));
+    element("button", {}, element("span", {}, shortened(name, TILE_LETTERS)), element("small", {}), element("em", {}));
   reconcile(wall, shown, (ch) => ch.name, makeTile, (tile, ch) => {
     const { name, state, reason, marks = [] } = ch;
     tile.className = `tile ${state}`;
