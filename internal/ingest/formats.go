@@ -1,33 +1,57 @@
 package ingest
 
 import (
-	"bytes"
 	"fmt"
 	"slices"
 
 	"lockstep/internal/media/cmaf"
 	"lockstep/internal/media/timeline"
-	"lockstep/internal/outcome"
 	"lockstep/internal/plan/config"
 	"lockstep/internal/protocol/presentation"
 	"lockstep/internal/store"
 )
 
 // An encoder is held to its track's declared format, and in all that is not declared to what is on air or what two sites send.
-// It is refused only for what players could not cross, and as soon as it shows that, so that no takeover finds out too late.
+// A track with parts, a slate or a blackout is held instead to the format that it was first published in, until the plan declares another.
+// Its gaps name an init segment before any site can know what comes next, so a change that is not declared would make them wrong.
+// An encoder is refused only for what players could not cross, and as soon as it shows that, so that no takeover finds out too late.
 
-// checkFormat refuses an encoding that misses a declaration, or that players could not cross to from its rivals.
+// checkFormat refuses an encoding that misses a slot's declaration, or that players could not cross to from its rivals.
 // contested is whether the other sites need to hear of it.
-func (e *encoding) checkFormat(declared config.Format, rivals store.RivalInits) (contested bool, err error) {
+func (e *encoding) checkFormat(s Store, ref store.Ref) (contested bool, err error) {
+	declared := ref.Channel.FormatAt(ref.Track, ref.Slot)
 	if misfit := presentation.Misfit(&e.Init, declared); misfit != "" {
 		return false, refuse(ErrInit, "this one's %s, which the cluster file declares", misfit)
 	}
+	if settled := settledInit(s, ref); settled != nil {
+		if barrier := e.barrier(settled); barrier != "" {
+			return false, refuse(ErrInit, "this one's %s, %s", barrier, asPublished)
+		}
+		return false, nil
+	}
+	rivals := s.RivalInits(ref.Channel, ref.Track)
 	// A declaration that has changed outranks those that are still in the format before.
 	if missesDeclared(rivals.OnAir, declared) {
 		rivals.OnAir = nil
 	}
 	rivals.Sites = slices.DeleteFunc(slices.Clone(rivals.Sites), func(init []byte) bool { return missesDeclared(init, declared) })
 	return e.checkRivals(rivals)
+}
+
+const asPublished = "as the track is published; a channel with parts, a slate or a blackout changes its format only by a change that declares the new one"
+
+// settledInit returns the init segment whose format a slot must have, or nil.
+func settledInit(s Store, ref store.Ref) []byte {
+	ch := ref.Channel
+	hasSlate := ch.EverSlate() || slices.ContainsFunc(ch.Blackouts, func(b config.Blackout) bool { return ref.Slot < b.To })
+	if ch.IsCutByCluster() || !ch.HasParts() && !hasSlate {
+		return nil
+	}
+	init := s.PublishedInit(ref)
+	if missesDeclared(init, ch.FormatAt(ref.Track, ref.Slot)) {
+		return nil
+	}
+	return init
 }
 
 func missesDeclared(init []byte, declared config.Format) bool {
@@ -40,16 +64,21 @@ func missesDeclared(init []byte, declared config.Format) bool {
 
 // checkInit is checkFormat for an init segment alone, which does not say what slots it is for. It may come ahead of a change
 // of format, or with a backlog from before one, so any of the track's declarations will do. Its media is checked slot by slot.
-func (e *encoding) checkInit(ref store.Ref, rivals store.RivalInits, now timeline.Instant) (contested bool, err error) {
-	ch := ref.Channel
-	contested, err = e.checkFormat(ch.FormatAt(ref.Track, ch.SlotAt(now.Wall)), rivals)
+func (e *encoding) checkInit(s Store, ref store.Ref, now timeline.Instant) (contested bool, err error) {
+	ref.Slot = ref.Channel.SlotAt(now.Wall)
+	contested, err = e.checkFormat(s, ref)
 	if err == nil {
 		return contested, nil
 	}
-	for _, declared := range ch.Formats(ref.Track) {
-		otherContested, otherErr := e.checkFormat(declared, rivals)
-		if otherErr == nil {
-			return otherContested, nil
+	for _, change := range ref.Channel.FormatChanges {
+		if change.Track != ref.Track {
+			continue
+		}
+		for _, ref.Slot = range []timeline.Slot{change.From - 1, change.From} {
+			otherContested, otherErr := e.checkFormat(s, ref)
+			if otherErr == nil {
+				return otherContested, nil
+			}
 		}
 	}
 	return contested, err
@@ -57,14 +86,14 @@ func (e *encoding) checkInit(ref store.Ref, rivals store.RivalInits, now timelin
 
 // checkDelay refuses a complete part that is presented with another delay than its track's. Parts of one segment would
 // overlap or leave a hole, where whole segments are each given their own time in the manifests.
-func (t *Track) checkDelay(a *assembly, c Copy) error {
+func (a *assembly) checkDelay(c Copy) error {
 	ch := a.ref.Channel
 	if c.Verdict != Complete || !ch.External || !ch.HasParts() || a.passed {
 		return nil
 	}
 	own := delayOf(c.Init)
 	differs := func(wanted int64, why string) error {
-		return refuse(ErrInit, "slot %d is presented %s late; expected %s, %s; the parts of a segment must all have one delay",
+		return refuse(ErrInit, "slot %d is presented %s late; expected a delay of %s, %s",
 			a.ref.Slot, describeDelay(a.track, own), describeDelay(a.track, wanted), why)
 	}
 	if declared := ch.FormatAt(a.ref.Track, a.ref.Slot); declared.HasDelay {
@@ -73,30 +102,11 @@ func (t *Track) checkDelay(a *assembly, c Copy) error {
 		}
 		return nil
 	}
-	var refusal error
-	_ = a.incarnation.Do(func(s Store, now timeline.Instant) error { // a store that has failed refuses the copy itself
-		rivals := s.RivalInits(ch, a.ref.Track)
-		contested := rivals.OnAir != nil && delayOf(rivals.OnAir) != own
-		if contested || slices.ContainsFunc(rivals.Delays, func(other int64) bool { return other != own }) {
-			s.AnnounceDelay(a.ref, own, now)
-		}
-		fellows := t.fellows(s, a.ref)
-		switch {
-		case a.ref.Slot != ch.SegmentStart(a.ref.Slot) && len(fellows) > 0 && haveDelay(fellows, c.Init): // it finishes its segment
-		case contested && !slices.Contains(rivals.Delays, own):
-			refusal = differs(delayOf(rivals.OnAir), "which is on air")
-		case len(rivals.Delays) == outcome.Sites-1 && rivals.Delays[0] == rivals.Delays[1] && rivals.Delays[0] != own:
-			refusal = differs(rivals.Delays[0], "as both other sites send")
+	return a.incarnation.Do(func(s Store, _ timeline.Instant) error {
+		if settled := settledInit(s, a.ref); settled != nil && delayOf(settled) != own {
+			return differs(delayOf(settled), asPublished)
 		}
 		return nil
-	})
-	return refusal
-}
-
-// haveDelay reports whether init segments all state the delay that one does.
-func haveDelay(inits [][]byte, like []byte) bool {
-	return !slices.ContainsFunc(inits, func(init []byte) bool {
-		return init != nil && !bytes.Equal(init, like) && delayOf(init) != delayOf(like)
 	})
 }
 

@@ -2,7 +2,6 @@ package ingest
 
 import (
 	"errors"
-	"slices"
 	"strings"
 	"testing"
 
@@ -94,33 +93,17 @@ func TestPartsOfSitesThatDifferInLatenessDoNotOverlap(t *testing.T) {
 	t.Run("declared", func(t *testing.T) {
 		r := newPartsRig(t)
 		r.ch.Tracks[audio].Format = config.Format{HasDelay: true}
-		r.expectRefusal(audio, join(stereo, r.lateSoundPart(32, 512)), "512 ticks late; expected 0 ticks, which the cluster file declares")
+		r.expectRefusal(audio, join(stereo, r.lateSoundPart(32, 512)), "512 ticks late; expected a delay of 0 ticks, which the cluster file declares")
 	})
-	t.Run("on air", func(t *testing.T) {
+	t.Run("published", func(t *testing.T) {
 		r := newPartsRig(t)
-		r.rivals.OnAir = stereoLateBy(512)
+		r.published = stereoLateBy(512)
 		for n := timeline.Slot(32); n < 34; n++ {
-			r.expectRefusal(audio, join(stereo, r.soundPart(n)), "0 ticks late; expected 512 ticks, which is on air")
-		}
-		if len(r.saved) != 0 || !slices.Equal(r.delays, []int64{0, 0}) {
-			t.Errorf("%d copies are saved, and the other sites were told %v", len(r.saved), r.delays)
+			r.expectRefusal(audio, join(stereo, r.soundPart(n)), "0 ticks late; expected a delay of 512 ticks, as the track is published")
 		}
 		r.put(audio, r.lateSoundPart(34, 512))
-	})
-	t.Run("two sites change it at a segment's start", func(t *testing.T) {
-		r := newPartsRig(t)
-		r.rivals, r.fellows = store.RivalInits{OnAir: stereoLateBy(512), Delays: []int64{0}}, [][]byte{stereoLateBy(512)}
-		r.put(audio, join(stereo, r.soundPart(33)))
-		r.fellows = nil
-		r.put(audio, join(r.soundPart(34), r.soundPart(35)))
-		r.expect("short 33, complete 34, complete 35")
-	})
-	t.Run("an outvoted site finishes its segment", func(t *testing.T) {
-		r := newPartsRig(t)
-		r.rivals.OnAir = stereoLateBy(512)
-		r.put(audio, join(stereo, r.lateSoundPart(32, 512)))
-		r.rivals.Delays = []int64{0, 0}
-		r.put(audio, r.lateSoundPart(33, 512))
-		r.expectRefusal(audio, r.lateSoundPart(34, 512), "as both other sites send")
+		r.ch.FormatChanges = []config.FormatChange{{From: 36, Track: audio, Format: config.Format{HasDelay: true}}}
+		r.put(audio, r.soundPart(36))
+		r.expect("complete 34, complete 36")
 	})
 }

@@ -28,9 +28,8 @@ type Store interface {
 	PutRunInit(ref store.Ref, run string, segment []byte, now timeline.Instant) error
 	RunInit(ref store.Ref, run string) (segment []byte, sure bool)
 	AnnounceInit(cfg *config.Channel, track int, segment []byte, now timeline.Instant)
-	AnnounceDelay(ref store.Ref, ticks int64, now timeline.Instant)
 	RivalInits(cfg *config.Channel, track int) store.RivalInits
-	SegmentInits(ref store.Ref) (inits [][]byte, decided bool)
+	PublishedInit(ref store.Ref) []byte
 	Begin(ref store.Ref, now timeline.Instant) (keep bool, err error)
 	Booking(ref store.Ref) (booked bool, endsIn time.Duration)
 	IsGap(ref store.Ref) bool

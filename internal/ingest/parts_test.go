@@ -1,10 +1,11 @@
 package ingest
 
 import (
-	"errors"
 	"testing"
+	"time"
 
 	"lockstep/internal/media/timeline"
+	"lockstep/internal/plan/config"
 	"lockstep/internal/store"
 )
 
@@ -26,92 +27,32 @@ func (r *rig) soundPart(n timeline.Slot) []byte {
 	return fragment(sound(g.FirstFrame(n), g.FirstFrame(n+1)))
 }
 
-func TestANewFormatWaitsForASegmentsStart(t *testing.T) {
-	for name, fellows := range map[string][][]byte{
-		"the first part is known": {monoInit}, "it is yet to come": nil, "either may be chosen": {stereo, monoInit},
-	} {
-		t.Run(name, func(t *testing.T) {
-			r := newPartsRig(t)
-			r.rivals, r.fellows = store.RivalInits{OnAir: monoInit, Sites: [][]byte{monoInit, stereo}}, fellows
-			r.put(audio, join(stereo, r.soundPart(33)))
-			r.fellows = nil
-			r.put(audio, join(r.soundPart(34), r.soundPart(35)))
-			r.expect("short 33, complete 34, complete 35")
-		})
-	}
-}
+func TestWithPartsOrASlateOnlyADeclarationChangesTheFormat(t *testing.T) {
+	slated, hidden := newRig(t, true), newRig(t, true)
+	slated.ch.Slate, hidden.ch.Blackouts = true, []config.Blackout{{From: 30, To: 40}}
+	for _, r := range []*rig{newPartsRig(t), slated, hidden} {
+		n := r.ch.Slots(16)
+		r.published, r.rivals = stereo, store.RivalInits{OnAir: stereo, Sites: [][]byte{monoInit, monoInit}}
+		r.expectRefusal(audio, monoInit, "only by a change that declares the new one")
+		r.expectRefusal(audio, r.soundPart(n), "only by a change that declares the new one")
+		r.put(audio, join(stereo, r.soundPart(n)))
 
-func TestAnOutvotedEncoderFinishesItsSegment(t *testing.T) {
-	r := newPartsRig(t)
-	r.rivals.OnAir = stereo
-	r.put(audio, join(stereo, r.soundPart(32)))
-	r.rivals.Sites = [][]byte{monoInit, monoInit}
-	r.put(audio, join(stereo, r.soundPart(33)))
-	for n := timeline.Slot(34); n < 36; n++ {
-		if _, err := r.upload(audio, 100, join(stereo, r.soundPart(n))); !errors.Is(err, ErrInit) {
-			t.Errorf("part %d: %v", n, err)
+		r.ch.FormatChanges = []config.FormatChange{{From: r.ch.Slots(18), Track: audio, Format: config.Format{Layout: config.Mono}}}
+		r.put(audio, join(monoInit, r.soundPart(r.ch.Slots(18))))
+		r.now += 4 * time.Second
+		r.put(audio, join(stereo, r.soundPart(n+1))) // an encoder that trails
+		if len(r.saved) != 3 {
+			t.Errorf("the store heard %v", r.events)
 		}
 	}
-	r.expect("complete 32, complete 33")
 }
 
-func TestAPartFollowsTheDecidedPartsOfItsSegment(t *testing.T) {
-	r := newPartsRig(t)
-	r.put(audio, join(stereo, r.soundPart(32)))
-	r.fellows, r.decided = [][]byte{monoInit}, true
-	r.put(audio, r.soundPart(33), join(monoInit, r.soundPart(33)))
-	r.expect("complete 32, short 33, complete 33")
-}
-
-func TestATrailingEncoderFinishesItsSegmentWithTheNextOnAir(t *testing.T) {
-	for _, again := range [][]byte{nil, stereo} {
+// The stores choose between the formats, since only they know which part opens the segment.
+func TestAPartIsKeptWhileItsSegmentsFormatIsUndecided(t *testing.T) {
+	for _, init := range [][]byte{stereo, monoInit} {
 		r := newPartsRig(t)
-		r.rivals.OnAir = stereo
-		r.put(audio, join(stereo, r.soundPart(32)))
-		r.rivals = store.RivalInits{OnAir: monoInit, Sites: [][]byte{monoInit, monoInit}}
-		for n, want := range []error{nil, ErrInit, ErrInit} {
-			if _, err := r.upload(audio, 100, join(again, r.soundPart(33+timeline.Slot(n)))); !errors.Is(err, want) {
-				t.Errorf("part %d after %d bytes of init segment: %v", 33+n, len(again), err)
-			}
-		}
-		r.expect("complete 32, complete 33")
-	}
-}
-
-func TestATrailingEncoderFinishesItsSegmentAtAStoreThatHasRestarted(t *testing.T) {
-	for _, run := range []string{"", "A"} {
-		r := newPartsRig(t)
-		r.run, r.rivals.OnAir = run, stereo
-		r.put(audio, join(stereo, r.soundPart(32)))
-		r.restart()
-		r.rivals = store.RivalInits{OnAir: monoInit, Sites: [][]byte{monoInit, monoInit}}
-		for n, want := range []error{nil, ErrInit} {
-			r.fellows = [][][]byte{{stereo}, nil}[n]
-			if _, err := r.upload(audio, 100, join(stereo, r.soundPart(33+timeline.Slot(n)))); !errors.Is(err, want) {
-				t.Errorf("run %q, part %d: %v", run, 33+n, err)
-			}
-		}
-		r.expect("complete 32, complete 33")
-	}
-}
-
-func TestAFormatThatIsNewAfterARestartIsRefusedEachTime(t *testing.T) {
-	r := newPartsRig(t)
-	r.rivals.OnAir = stereo
-	r.put(audio, join(stereo, r.soundPart(32)))
-	r.restart()
-	for range 2 {
-		if _, err := r.upload(audio, 100, monoInit); !errors.Is(err, ErrInit) {
-			t.Errorf("the answer is %v", err)
-		}
-	}
-}
-
-func TestAFormatThatASiteWasNotSendingIsRefusedAtOnce(t *testing.T) {
-	r := newPartsRig(t)
-	r.rivals.OnAir = stereo
-	r.put(audio, join(stereo, r.soundPart(32)))
-	if _, err := r.upload(audio, 100, monoInit); !errors.Is(err, ErrInit) {
-		t.Errorf("the answer is %v", err)
+		r.rivals = store.RivalInits{Sites: [][]byte{monoInit, stereo}}
+		r.put(audio, join(init, r.soundPart(33)), join(r.soundPart(34), r.soundPart(35)))
+		r.expect("complete 33, complete 34, complete 35")
 	}
 }

@@ -147,9 +147,7 @@ type rig struct {
 	own            [2][]byte
 	sureAt         time.Duration // of those
 	rivals         store.RivalInits
-	delays         []int64       // that were announced
-	fellows        [][]byte      // of any part
-	decided        bool          // those are
+	published      []byte        // the init segment of every slot's format
 	horizon        timeline.Slot // if not 0, the first slot that is too far ahead
 	movesAt        timeline.Slot // if not 0, the first slot that another store takes
 	gapsBelow      timeline.Slot // the first slot that is not too late
@@ -297,11 +295,8 @@ func (r *rig) AskForRun(_ string, ref store.Ref, run string) ([]byte, error) {
 func (r *rig) AnnounceInit(_ *config.Channel, _ int, segment []byte, _ timeline.Instant) {
 	r.announced = append(r.announced, segment)
 }
-func (r *rig) AnnounceDelay(_ store.Ref, ticks int64, _ timeline.Instant) {
-	r.delays = append(r.delays, ticks)
-}
 func (r *rig) RivalInits(*config.Channel, int) store.RivalInits { return r.rivals }
-func (r *rig) SegmentInits(store.Ref) ([][]byte, bool)          { return r.fellows, r.decided }
+func (r *rig) PublishedInit(store.Ref) []byte                   { return r.published }
 func (r *rig) Progress(store.Ref, timeline.Instant)             {}
 func (r *rig) Discount(ref store.Ref)                           { r.discounted = append(r.discounted, ref.Slot) }
 func (r *rig) MarkIncomplete(ref store.Ref, _ timeline.Instant) {

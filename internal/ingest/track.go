@@ -30,7 +30,6 @@ type Track struct {
 	text     textSlots // of all runs, since every sample of subtitles is a sync sample
 	kept     keptTyping
 	failures failures
-	part     lastPart
 
 	unfinished  []*assembly // that other requests may carry on; oldest first
 	parked      []parked    // oldest first
@@ -82,13 +81,8 @@ func (u *Upload) putInit(segment []byte) (*encoding, error) {
 	failed := u.incarnation.Do(func(s Store, now timeline.Instant) error {
 		if e != nil {
 			// The other sites must not take a second encoder's word for this site's, and turn their own away.
-			rivals := s.RivalInits(ref.Channel, ref.Track)
-			contested, err := e.checkInit(ref, rivals, now)
-			mayFinishSegment := ref.Channel.HasParts() && rivals.OnAir != nil &&
-				(!contested && e.fits(rivals.OnAir) || t.wasSending(e) || earlier == nil && r.sentBeforeRestart(s, ref, segment))
-			if !mayFinishSegment {
-				contest = err // otherwise its media is refused, from the next segment on
-			}
+			var contested bool
+			contested, contest = e.checkInit(s, ref, now)
 			if !contested || !t.anotherRuns(r, u.From, now.Mono, patience(ref.Channel)) {
 				s.AnnounceInit(ref.Channel, ref.Track, e.announced(ref.Channel.Gate), now)
 			}

@@ -89,11 +89,11 @@ func (u *Upload) advance(a *assembly) error {
 		return err
 	}
 	c := a.judge()
-	if err := u.Track.checkDelay(a, c); err != nil {
+	if err := a.checkDelay(c); err != nil {
 		u.Track.abandon(a)
 		return u.markIncomplete(err)
 	}
-	if c.Verdict != Complete || !u.Track.admitPart(a, c) {
+	if c.Verdict != Complete {
 		v.verdict = Short
 		u.leave(true)
 		return nil

@@ -88,13 +88,9 @@ func (u *Upload) enter(r *chunk) error {
 		if err != nil || !u.Channel.External {
 			return err
 		}
-		declared := u.Channel.FormatAt(u.Index, r.slot)
-		contested, err := u.encoding.checkFormat(declared, s.RivalInits(u.Channel, u.Index))
+		contested, err := u.encoding.checkFormat(s, v.Ref)
 		if contested {
 			s.AnnounceInit(u.Channel, u.Index, u.encoding.announced(u.Channel.Gate), now)
-		}
-		if err != nil && u.Track.finishesSegment(s, v.Ref, u.encoding) {
-			return nil
 		}
 		return err
 	})

@@ -47,14 +47,14 @@ func (s *Store) RivalInits(cfg *config.Channel, track int) (rivals RivalInits) {
 	return t.formats.RivalInits()
 }
 
-// SegmentInits returns the init segments of the other parts of a part's segment. If any of those is decided with media,
-// it returns only such. Otherwise it returns those of the copies that this site has or knows to be offered.
-func (s *Store) SegmentInits(ref Ref) (inits [][]byte, decided bool) {
+// PublishedInit returns an init segment of the format that a slot's track is published in, or nil if it has had no media in
+// the one that is declared for that slot.
+func (s *Store) PublishedInit(ref Ref) []byte {
 	t, err := s.trackOf(ref.Channel, ref.Track)
 	if err != nil {
-		return nil, false
+		return nil
 	}
-	return t.formats.SegmentInits(ref.Slot)
+	return t.formats.PublishedInit(ref.Slot)
 }
 
 // OwnInit returns the init segment for uploads that name no run: the last that came with no name, or nil. One that the store
@@ -115,16 +115,6 @@ func (s *Store) RunInit(ref Ref, run string) (segment []byte, sure bool) {
 func (s *Store) HasInitOf(ref Ref, run string) bool {
 	t, err := s.trackOf(ref.Channel, ref.Track)
 	return err == nil && t.HasInitOf(run)
-}
-
-// AnnounceDelay tells the other sites by how many ticks this site's encoder presents a part late.
-func (s *Store) AnnounceDelay(ref Ref, ticks int64, now timeline.Instant) {
-	s.clock.Advance(now)
-	t, err := s.trackOf(ref.Channel, ref.Track)
-	if err != nil {
-		return
-	}
-	t.formats.AnnounceDelay(ticks)
 }
 
 // KeyRequests returns the key sets that the host should fetch. It must answer each with PutKeys.

@@ -64,25 +64,19 @@ func TestARememberedInitSegmentIsGivenAtOnceAndIsSureLater(t *testing.T) {
 	}
 }
 
-func TestASegmentsInitsAreThoseOfItsDecidedPartsOrElseOfItsCopies(t *testing.T) {
+func TestATracksPublishedFormatOutlastsTheLiveWindowAndARestart(t *testing.T) {
 	r := newSlateTrio(t)
-	r.ch.Slate, r.ch.Parts = false, 4
-	r.restartAllAfter(0)
-	expect := func(n timeline.Slot, count int, decided bool) {
-		t.Helper()
-		if inits, got := r.hosts[0].SegmentInits(Ref{Channel: r.ch, Track: 0, Slot: n}); len(inits) != count || got != decided {
-			t.Errorf("part %d: %d init segments, decided %v; want %d, %v", n, len(inits), got, count, decided)
-		}
+	published := func(n timeline.Slot) []byte { return r.hosts[0].PublishedInit(Ref{Channel: r.ch, Slot: n}) }
+	if published(100) != nil {
+		t.Error("it has one before any media")
 	}
-	r.feedIn(1, 100, 102)
+	r.feedIn(2, 100, 102)
+	r.run(time.Minute)
+	r.restartAllAfter(0)
 	r.run(time.Second)
-	r.hosts = r.hosts[:1]
-	r.feedIn(2, 102, 105)
-	expect(103, 1, true)
-	expect(104, 0, false)
-	expect(105, 1, false)
-	r.feedIn(1, 105, 106)
-	expect(106, 2, false)
+	if !bytes.Equal(published(140), r.initIn(2)) {
+		t.Error("it is not that of its media")
+	}
 }
 
 // Ingest judges a part by what its site has heard, so each of these copies has passed there.

@@ -76,10 +76,6 @@ func (ch *channel) hearStore(p *health.Peer, message wire.Message) {
 		}
 	case *wire.Evidence:
 		ch.hearEvidence(p, m)
-	case *wire.Delay:
-		if t := ch.track(m.Track); t != nil {
-			t.formats.HearDelay(p, m)
-		}
 	case *wire.Lack:
 		if t := ch.track(m.Track); t != nil {
 			t.supply.HearLack(p, m)

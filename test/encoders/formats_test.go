@@ -100,7 +100,7 @@ func TestOpeningSlatesHaveTheDeclaredFormatAndAnotherIsRefused(t *testing.T) {
 	}
 }
 
-// The first site is late and on air. The second is refused until the third is as punctual, and then the first is.
+// The first site is late and on air. The others are punctual and are refused, since no change declares that.
 func TestSitesThatSendPartsComeToOneDelay(t *testing.T) {
 	t.Parallel()
 	c, ch := soundCluster(t, func(whole *config.Channel) *config.Channel {
@@ -123,7 +123,7 @@ func TestSitesThatSendPartsComeToOneDelay(t *testing.T) {
 	refused := func(answer string) bool {
 		return strings.HasPrefix(answer, "412 ") && strings.Contains(answer, "ticks late")
 	}
-	if alone, last := answers[7], answers[parts-1]; alone[0] != "200 " || !refused(alone[1]) || !refused(last[0]) || last[1] != "200 " || last[2] != "200 " {
+	if alone, last := answers[7], answers[parts-1]; alone[0] != "200 " || !refused(alone[1]) || last[0] != "200 " || !refused(last[1]) || !refused(last[2]) {
 		t.Errorf("the sites were answered %q", answers)
 	}
 	whole := ch.Joined()

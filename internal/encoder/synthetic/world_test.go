@@ -178,10 +178,8 @@ func (s *sink) Incarnation() ingest.Incarnation                             { re
 func (s *sink) Do(call func(ingest.Store, timeline.Instant) error) error    { return call(s, s.Now()) }
 func (s *sink) OwnInit(*config.Channel, int) ([]byte, bool)                 { return s.w.inits[s.at], true }
 func (s *sink) AnnounceInit(*config.Channel, int, []byte, timeline.Instant) {}
-func (s *sink) AnnounceDelay(store.Ref, int64, timeline.Instant)            {}
 func (s *sink) Latest(ch *config.Channel) *config.Channel                   { return ch }
 func (s *sink) Signal(*config.Channel, cue.Signal, timeline.Instant) error  { return nil }
-func (s *sink) SegmentInits(store.Ref) ([][]byte, bool)                     { return nil, false }
 func (s *sink) RivalInits(*config.Channel, int) (none store.RivalInits)     { return none }
 func (s *sink) MarkIncomplete(store.Ref, timeline.Instant)                  {}
 func (s *sink) Short(store.Ref, timeline.Instant)                           { s.r.verdict = ingest.Short }

@@ -2,7 +2,7 @@ package wire
 
 import "lockstep/internal/base/codec"
 
-// Delay says by how many ticks the sender's encoder presents a track's parts late. It is sent only while sites differ in that.
+// Delay says by how many ticks the sender's encoder presents a track's parts late. Only stores before outcome.Recorded send it, and it is ignored.
 type Delay struct {
 	Track uint8
 	Ticks int64

@@ -18,8 +18,7 @@ type inits struct {
 	toldAt  time.Duration         // running time
 	shared  [outcome.Sites]uint64 // the boot of each peer that was live when it was given that
 
-	sites  [outcome.Sites]announcedInit // not kept on disk
-	delays announcedDelays
+	sites [outcome.Sites]announcedInit // not kept on disk
 
 	lastNames  outcome.Names // of the last outcome whose Names were sent ahead to the packagers
 	askedNames [outcome.Sites]askedNames

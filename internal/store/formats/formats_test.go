@@ -53,10 +53,9 @@ func TestTheSameInitSegmentIsAnnouncedOnceASegment(t *testing.T) {
 func TestAnotherSitesAnnouncementIsARivalForOneWindow(t *testing.T) {
 	r, track := newTrack(t)
 	track.HearSitesInit(r.B, &wire.Init{Digest: outcome.DigestOf(segment), Bytes: segment, Own: true})
-	track.HearDelay(r.B, &wire.Delay{Ticks: 2})
 	for _, want := range []int{1, 0} {
-		if rivals := track.RivalInits(); len(rivals.Sites) != want || len(rivals.Delays) != want {
-			t.Errorf("the rivals are %+v, and not %d of each", rivals, want)
+		if rivals := track.RivalInits(); len(rivals.Sites) != want {
+			t.Errorf("the rivals are %+v, and not %d", rivals, want)
 		}
 		r.RunTo(r.Slot() + r.Window())
 	}
