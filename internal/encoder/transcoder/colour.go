@@ -36,14 +36,14 @@ func hdrOf(transfer int) int {
 	return 0
 }
 
-// statedColour returns the colour of a feed's pictures. What they leave unstated is taken to be the track's own, except that
+// statedColour returns the colour of a feed's pictures. What they leave unstated is taken to be as assumed, except that
 // standard definition has the matrix of BT.601. Nothing is remembered of earlier pictures, so it is the same at every site.
-func statedColour(f mpegts.VideoFormat, track colour) colour {
+func statedColour(f mpegts.VideoFormat, assumed colour) colour {
 	const tallestSD = 576
 	c := colour{matrix: f.Matrix, fullRange: f.FullRange, wide: f.Primaries == bt2020, hdr: hdrOf(f.Transfer)}
 	switch {
 	case matrices[c.matrix] != "":
-	case c.wide || f.Primaries == unstated && track.wide:
+	case c.wide || f.Primaries == unstated && assumed.wide:
 		c.matrix = bt2020
 	case f.Height <= tallestSD && !f.Halved:
 		c.matrix = bt601
@@ -54,8 +54,8 @@ func statedColour(f mpegts.VideoFormat, track colour) colour {
 		c.wide = c.matrix == bt2020
 	}
 	// DVB's HLG states SDR in its parameter set, and HLG in a message that some keyframes may lack.
-	if c.wide && (f.Transfer == unstated || f.Transfer == bt2020SDR && track.hdr == hlg) {
-		c.hdr = track.hdr
+	if c.wide && (f.Transfer == unstated || f.Transfer == bt2020SDR && assumed.hdr == hlg) {
+		c.hdr = assumed.hdr
 	}
 	return c
 }

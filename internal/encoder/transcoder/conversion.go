@@ -1,6 +1,7 @@
 package transcoder
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"slices"
@@ -21,7 +22,7 @@ type conversion struct {
 func (o *output) conversion(feed mpegts.VideoFormat) conversion {
 	c, f := o.cutter, o.format
 	v := conversion{to: declaredColour(f.Colour.CodePoints()), width: c.track.Width, height: c.track.Height}
-	v.from = statedColour(feed, v.to)
+	v.from = statedColour(feed, declaredColour(cmp.Or(c.run.cfg.Feed.Colour, f.Colour).CodePoints()))
 	wider := feed.Shape() / f.Aspect.Ratio()
 	even := func(size float64) int { return max(2*int(math.Round(size/2)), 2) }
 	switch {

@@ -33,6 +33,8 @@ type Feed struct {
 	// BackupProgram is Program for the backup. With 0 it is the same.
 	BackupProgram uint16
 	Use           FeedUse
+	// Colour, unless empty, is that of pictures which do not state theirs in full. It takes the place of each track's own.
+	Colour Colour
 	// FindOffset says that the plan gives no first offset, and leaves it to the voters.
 	FindOffset bool
 }
@@ -68,7 +70,7 @@ func readFeed(c *Cluster, ch *Channel, v value) {
 	if !v.present() {
 		return
 	}
-	field := v.fields("input", "backup", "offset", "new_offsets", "relay", "program", "backup_program", "use", "delay", "backup_delay")
+	field := v.fields("input", "backup", "offset", "new_offsets", "relay", "program", "backup_program", "use", "delay", "backup_delay", "colour")
 	f := &Feed{Offsets: []FeedOffset{{}}, FindOffset: !field("offset").present()}
 	if !f.FindOffset {
 		f.Offsets[0].Ticks = field("offset").ticks()
@@ -83,7 +85,7 @@ func readFeed(c *Cluster, ch *Channel, v value) {
 	if field("backup_delay").present() && !f.HasBackup() {
 		field("backup_delay").failf("needs a backup")
 	}
-	f.Use = readUse(f, field("use"))
+	f.Use, f.Colour = readUse(f, field("use")), readColour(field("colour"))
 	for _, site := range c.Sites {
 		if len(site.Encoders) == 0 {
 			v.failf("needs an encoder at every site, and %s has none", site.Name)
@@ -205,7 +207,7 @@ func marshalFeed(c *Cluster, ch *Channel) mapping {
 	if !f.FindOffset {
 		m.set("offset", strconv.FormatInt(int64(f.Offsets[0].Ticks), 10))
 	}
-	return m.set("new_offsets", later).set("program", f.Program).set("backup_program", f.BackupProgram).set("use", string(f.Use))
+	return m.set("new_offsets", later).set("program", f.Program).set("backup_program", f.BackupProgram).set("use", string(f.Use)).set("colour", f.Colour)
 }
 
 // renumbered returns a copy for slots of another length. A nil Feed stays nil.

@@ -17,13 +17,13 @@ func parseFeed(t *testing.T, feed string) (*Cluster, error) {
 }
 
 func TestAFeedIsReadBackAsItWasWritten(t *testing.T) {
-	c, err := parseFeed(t, "{input: 'udp://127.0.0.1:5000', backup: 'udp://:5001', backup_program: 3, delay: {ashford: 2.5s}, backup_delay: {brennan-point: -3s}, relay: a.mp4, offset: 0, new_offsets: [{from: '2026-02-01T00:00:00Z', offset: 8589934591}]}")
+	c, err := parseFeed(t, "{input: 'udp://127.0.0.1:5000', backup: 'udp://:5001', backup_program: 3, colour: hlg, delay: {ashford: 2.5s}, backup_delay: {brennan-point: -3s}, relay: a.mp4, offset: 0, new_offsets: [{from: '2026-02-01T00:00:00Z', offset: 8589934591}]}")
 	if err != nil {
 		t.Fatal(err)
 	}
 	ch := c.Channel("fed")
 	change := ch.SlotAt(time.Date(2026, 2, 1, 0, 0, 0, 0, time.UTC))
-	if ticks, until := ch.Feed.OffsetAt(change - 1); ticks != 0 || until != change || !ch.External || ch.Feed.Relay != "/etc/lockstep/a.mp4" {
+	if ticks, until := ch.Feed.OffsetAt(change - 1); ticks != 0 || until != change || !ch.External || ch.Feed.Colour != HLG || ch.Feed.Relay != "/etc/lockstep/a.mp4" {
 		t.Errorf("it is read as %+v", ch.Feed)
 	}
 	if back := mustParse(t, string(Marshal(c))).Channel("fed"); !reflect.DeepEqual(back.Feed, ch.Feed) {
@@ -33,16 +33,17 @@ func TestAFeedIsReadBackAsItWasWritten(t *testing.T) {
 
 func TestAMistakeInAFeedIsNamed(t *testing.T) {
 	for feed, want := range map[string]string{
-		"{input: 'udp://:5000', offset: 0, backup: 'udp://:5000'}":               "cannot be told from the input",
-		"{input: 'udp://:5000', offset: 0, backup: 'srt://:5000?mode=listener'}": "cannot be told from the input",
-		"{input: 'udp://:5000', offset: 0, backup: {ashford: 'udp://:5001'}}":    "brennan-point",
-		"{input: 'udp://:5000', offset: 0, backup_program: 2}":                   "needs a backup",
-		"{input: 'udp://:5000', delay: {ashford: 11s}}":                          "from -10s to 10s",
-		"{input: 'udp://:5000', delay: {ashford: 6s, brennan-point: -6s}}":       "over 10s apart",
-		"{input: 'udp://:5000', delay: 2s}":                                      "delay",
-		"{input: 'udp://:5000', backup_delay: {ashford: 2s}}":                    "needs a backup",
-		"{offset: 0}":                        "input",
-		"{input: 'udp://:5000', offset: -1}": "offset",
+		"{input: 'udp://:5000', offset: 0, backup: 'udp://:5000'}":                         "cannot be told from the input",
+		"{input: 'udp://:5000', offset: 0, backup: 'srt://:5000?mode=listener'}":           "cannot be told from the input",
+		"{input: 'udp://:5000', offset: 0, backup: {ashford: 'udp://:5001'}}":              "brennan-point",
+		"{input: 'udp://:5000', offset: 0, backup_program: 2}":                             "needs a backup",
+		"{input: 'udp://:5000', delay: {ashford: 11s}}":                                    "from -10s to 10s",
+		"{input: 'udp://:5000', delay: {ashford: 6s, brennan-point: -6s}}":                 "over 10s apart",
+		"{input: 'udp://:5000', delay: 2s}":                                                "delay",
+		"{input: 'udp://:5000', backup_delay: {ashford: 2s}}":                              "needs a backup",
+		"{input: 'udp://:5000', colour: hdr}":                                              "one of",
+		"{offset: 0}":                                                                      "input",
+		"{input: 'udp://:5000', offset: -1}":                                               "offset",
 		"{input: 'udp://:5000', new_offsets: [{from: '2026-02-01T00:00:00Z', offset: 1}]}": "needs an offset",
 		"{input: 'rtmp://127.0.0.1:5000', offset: 0}":                                      FeedURLForm,
 		"{input: {ashford: 'udp://:5000'}, offset: 0}":                                     "brennan-point",

@@ -110,17 +110,6 @@ func (ch *Channel) FormatAt(track int, n timeline.Slot) Format {
 	return ch.Tracks[track].Format
 }
 
-// Formats returns all that are declared of a track in the channel's life, in order.
-func (ch *Channel) Formats(track int) []Format {
-	formats := []Format{ch.Tracks[track].Format}
-	for _, change := range ch.FormatChanges {
-		if change.Track == track {
-			formats = append(formats, change.Format)
-		}
-	}
-	return formats
-}
-
 // FormatSince returns the slot from which a track has had the Format that it has in slot n.
 func (ch *Channel) FormatSince(track int, n timeline.Slot) timeline.Slot {
 	since, _ := ch.Span(track)
@@ -155,7 +144,7 @@ func readFormat(field func(string) value, kind Kind) (f Format) {
 	switch kind {
 	case Video:
 		f.Codec = oneOf(field("codec"), H264, HEVC)
-		f.Colour = oneOf(field("colour"), slices.Sorted(maps.Keys(codePoints))...)
+		f.Colour = readColour(field("colour"))
 		f.Aspect = scalar(field("aspect"), Aspect{}, "a shape such as 16:9, from 1:4 to 4:1", parseAspect)
 		f.Delay = field("delay").integer(0, 0, MaxDelayFrames)
 		foreign = []string{"layout"}
@@ -178,6 +167,8 @@ func readFormat(field func(string) value, kind Kind) (f Format) {
 	f.HasDelay = field("delay").present()
 	return f
 }
+
+func readColour(v value) Colour { return oneOf(v, slices.Sorted(maps.Keys(codePoints))...) }
 
 func oneOf[T ~string](v value, allowed ...T) T {
 	names := make([]string, len(allowed))
