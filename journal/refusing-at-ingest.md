@@ -34,6 +34,21 @@ The property test found two holes in the first build. It told the other stores o
 3 of 8,000 seeds still failed after the first was mended, and none after the second.
 The model was narrowed twice to leave out [the limit that stays](bugs/cut-off-store-keeps-an-old-init.md): the frames after a new init segment are not reordered, and no cut falls between an init segment and media that go to different stores.
 
+## Which format
+
+A track with parts, a slate or a planned blackout keeps the format that the presentation record has as published, until the plan declares another.
+Deleted: `parts.go`, with its guesses at which format a segment would get, and the sites' announcements of their delays.
+
+| Option | Result |
+|---|---|
+| Require `codec` and `layout` on such channels | It refuses cluster files that work, and a blackout can be added to any channel on air. |
+| Hold encoders to the H.264 slate that has aired | The match would be off air until a declared change, which gives viewers the same step from slate to programme. |
+| **Hold them to the first published media** | Chosen. The cost is that two sites no longer outvote a wrong encoder that was on air first. A declaration does. |
+
+A feed's undeclared track took its colour from the pictures that opened the channel, so an HDR match was right in rehearsal and SDR after colour bars.
+It is now BT.709 always, unless it is published in another colour. That also makes SDR of an undeclared feed that opens in HDR, which used to come out right.
+Requiring `colour` would refuse every SDR channel's booking, and turning to HDR on air is a change that players cannot cross.
+
 ## Tests
 
 `TestEachCopyHasOneEncodersPicturesAndInitSegmentAndNoConfirmedSlotIsLost` runs 200 seeds, or as many as `-encoder-seeds` says.

@@ -11,19 +11,14 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [dashjs-waits-after-joining](dashjs-waits-after-joining.md) | dash.js waits for a moment if it joins just before a Period |
 | [first-loss-at-60-hz-seen-late](first-loss-at-60-hz-seen-late.md) | At 60 Hz, a loss just after the rate is first stated is seen one picture late |
 | [hlsjs-retries-a-gaps-parts](hlsjs-retries-a-gaps-parts.md) | hls.js stalls on the saved parts of a segment that is a gap |
-| [first-scene-cut-ends-a-request](first-scene-cut-ends-a-request.md) | A scene cut on an encoder's first boundary costs its first slot, if a request ends with it |
 | [judge-blames-a-restarted-store](judge-blames-a-restarted-store.md) | The judge can blame a store that was once full, and has restarted |
-| [late-parts-in-a-new-format-are-hidden](late-parts-in-a-new-format-are-hidden.md) | HLS hides parts in a new format that come after their segment's opening gap |
 | [drained-store-delays-archiving](drained-store-delays-archiving.md) | A match is archived a day late if its drained store has been stopped |
 | [ended-channel-takes-no-late-copy](ended-channel-takes-no-late-copy.md) | A late copy is dropped once its channel's end is past `retention`, or its gap is forgotten |
 | [late-copy-waits-for-stopped-voters](late-copy-waits-for-stopped-voters.md) | A late copy reaches clips slowly if its gap's stores have been drained and stopped |
 | [match-ending-in-a-hold-stays-off](match-ending-in-a-hold-stays-off.md) | A match that ends during a recovery's hold stays off until the absent store returns |
 | [lost-part-stalls-players](lost-part-stalls-players.md) | A part that every site loses stalls low-latency players |
-| [occasional-hlg-flickers](occasional-hlg-flickers.md) | HLG that only some keyframes state flickers in a track that is not HLG |
 | [old-packager-delays-archiving](old-packager-delays-archiving.md) | A match that gets another store after its end is not archived until its packagers are upgraded |
-| [old-tracks-first-init-expires](old-tracks-first-init-expires.md) | With rotating keys, the `init.mp4` of a track that began under `1de96a6f` expires on air |
 | [overloaded-stores-air-damage](overloaded-stores-air-damage.md) | Overloaded stores can air damage that its site cannot see |
-| [part-between-two-formats-is-lost](part-between-two-formats-is-lost.md) | A part is lost if it ends while two formats are on offer for its segment |
 | [overload-stalls-too-many-channels](overload-stalls-too-many-channels.md) | As an overload begins, more channels stall than must |
 | [protected-slate-stalls-busy-players](protected-slate-stalls-busy-players.md) | On a busy machine, Shaka and dash.js can stall on a protected channel with a slate |
 | [rare-seeds-late](rare-seeds-late.md) | A simulated run now and then passes three segments, for a reason that is not known |
@@ -50,6 +45,7 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [emptied-full-store-lends-nothing](emptied-full-store-lends-nothing.md) | A store that has lost its state and cannot write lends nothing |
 | [filtered-track-starts-a-live-period](filtered-track-starts-a-live-period.md) | A change of a track that an output leaves out starts a Period in its live MPD |
 | [first-cue-lost-in-a-drop-out](first-cue-lost-in-a-drop-out.md) | A cue that the active input loses at every site is lost, though the backup has it |
+| [first-scene-cut-ends-a-request](first-scene-cut-ends-a-request.md) | A scene cut on an encoder's first boundary costs its first slot, if a request ends with it |
 | [forgotten-change-leaves-no-trace](forgotten-change-leaves-no-trace.md) | A confirmed change is lost if every node and archive that can be heard has forgotten it |
 | [guessed-hold-stalls-live](guessed-hold-stalls-live.md) | A recovery that does not know the source's time keeps live off for `max_source_skew` |
 | [hold-keeps-live-off-a-window](hold-keeps-live-off-a-window.md) | After a `recover` that has not heard every node, live stays off for up to a window |
@@ -57,10 +53,13 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [import-leaves-one-voter](import-leaves-one-voter.md) | An upgrade from `01d3ce3` with stores lost at two sites leaves a channel with one voter |
 | [isolated-node-misses-withdrawals](isolated-node-misses-withdrawals.md) | A node that reaches no node which has heard of a takedown or a revocation does not obey it |
 | [late-cue-races-a-vote](late-cue-races-a-vote.md) | A late cue that reaches the stores as they vote can misplace its tags |
+| [late-parts-in-a-new-format-are-hidden](late-parts-in-a-new-format-are-hidden.md) | HLS hides parts in a new format that come after their segment's opening gap |
 | [left-over-folder-stops-starting-stores](left-over-folder-stops-starting-stores.md) | A packager's folder from an earlier cluster with the same credentials stops stores that are starting |
 | [lone-jump-holds-live](lone-jump-holds-live.md) | With one fed site, a forward jump of the source holds live media for the length of the jump |
 | [no-change-without-a-quorum](no-change-without-a-quorum.md) | Without a quorum of the control log, the plan cannot change and nothing is deleted |
 | [no-first-key-no-channel](no-first-key-no-channel.md) | A protected channel publishes nothing without its first key, and a lost wrapping key ends its viewing |
+| [occasional-hlg-flickers](occasional-hlg-flickers.md) | HLG that only some keyframes state flickers in a track that is not HLG |
+| [old-tracks-first-init-expires](old-tracks-first-init-expires.md) | With rotating keys, the `init.mp4` of a track that began under `1de96a6f` expires on air |
 | [older-cue-names-no-input](older-cue-names-no-input.md) | A cue that passed through a node of `1de96a6f` airs whichever input is on air |
 | [opening-slot-lacks-sound](opening-slot-lacks-sound.md) | A slot has no sound if the feed's sound begins just as it does |
 | [restarted-encoder-remakes-a-slot](restarted-encoder-remakes-a-slot.md) | An encoder that restarts as the timestamps go back a little can make a slot from other pictures |
@@ -355,6 +354,7 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [outside-encoder-taken-for-dead](outside-encoder-taken-for-dead.md) | By default, an outside encoder whose connections are closed is taken for dead |
 | [own-encodings-duel-over-anchors](own-encodings-duel-over-anchors.md) | Three sites with their own encodings replaced each other's anchors without end |
 | [recipe-restart-costs-slots](recipe-restart-costs-slots.md) | With the ffmpeg recipe, a change of the feed's shape or colour costs a gap |
+| [part-between-two-formats-is-lost](part-between-two-formats-is-lost.md) | A part is lost if it ends while two formats are on offer for its segment |
 | [restart-brings-back-an-old-init](restart-brings-back-an-old-init.md) | A store's restart during a move can put a run back under its old init segment |
 | [rotating-clear-key-names-a-packager](rotating-clear-key-names-a-packager.md) | With no region `url`, an MPD whose built-in keys rotate names a packager's own address |
 | [silent-source-pauses-live](silent-source-pauses-live.md) | A silent source pauses live, if its outside encoders stay connected and say nothing |

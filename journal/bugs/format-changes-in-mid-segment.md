@@ -16,4 +16,4 @@ A site judges by what it has heard, so [the stores check it again](two-formats-i
 **Cost.** The rest of that segment rests on the old format's last encoder, and is a gap if there is none. A part that ends while both formats are on offer is [a bug of its own](part-between-two-formats-is-lost.md).
 On a channel with parts, an outvoted encoder is refused with its media, and no longer with its init segment.
 
-**Tests.** `TestANewFormatWaitsForASegmentsStart`, `TestAnOutvotedEncoderFinishesItsSegment`, `TestAPartFollowsTheDecidedPartsOfItsSegment`, `TestASegmentsInitsAreThoseOfItsDecidedPartsOrElseOfItsCopies`
+**Tests.** `TestWithPartsOrASlateOnlyADeclarationChangesTheFormat`, `TestASegmentHasOneFormatWhicheverSitesBringItsParts`

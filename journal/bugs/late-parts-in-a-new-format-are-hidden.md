@@ -1,4 +1,4 @@
-# HLS hides parts in a new format that come after their segment's opening gap (open)
+# HLS hides parts in a new format that come after their segment's opening gap (a limit)
 
 **Found by** the model that fixed [the usual case](new-format-hides-saved-parts.md). The first part must be lost, and no later one may have come when its gap is decided.
 If the parts are a track's first they are listed, but the playlist's first `EXT-X-MAP` then comes in front of that gap.
@@ -8,4 +8,7 @@ The gap could wait for the segment's last part. That would add up to a segment t
 
 A second reading, by a model that did not write the argument, found that it holds. With four parts in 2 s, the last ends 1.5 s after the first and may be awaited for 4.75 s, so the first one's gap would be listed after 6.25 s. Any shorter wait leaves the two runs.
 
-**Test.** `TestNoLineIsInsertedBeforeAListedPart` is marked. It fails if any part beyond that segment is hidden.
+**Narrowed.** A change that is not declared is now [refused](../refusing-at-ingest.md#which-format). The two runs remain only for a track's first segment, and the first after a declared change, in what the ladder leaves undeclared.
+Gaps from before a track's first media still gain the playlist's first map, as they do without parts. No entry changes.
+
+**Test.** `TestNoLineIsInsertedBeforeAListedPart` fails if any part beyond that segment is hidden.

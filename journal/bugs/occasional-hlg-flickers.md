@@ -1,4 +1,4 @@
-# HLG that only some keyframes state flickers in a track that is not HLG (open)
+# HLG that only some keyframes state flickers in a track that is not HLG (a limit)
 
 **Found by** a model, in reading what [an earlier fix](feed-hlg-in-sei-not-followed.md) left, and shown in a test. It was not run on real processes.
 
@@ -10,4 +10,6 @@
 Holding it for as long as the parameter sets say BT.2020 SDR. A real return to SDR was then converted as HLG, in both such cases of `TestAChangeOfVideoFormatIsFollowed`.
 The two feeds have the same headers until a later keyframe states HLG again, which is too late for live.
 
-**Test.** `TestHLGThatOnlySomeKeyframesStateIsAllConvertedToSDR` is marked, for the groups that lack the message.
+**What settles it.** `feed.colour: hlg` says which of the two feeds it is. Without that, each keyframe is taken at its word. No second reader has checked that no default can serve both.
+
+**Test.** `TestHLGThatOnlySomeKeyframesStateIsAllConvertedToSDR` has the feed with the key and without.

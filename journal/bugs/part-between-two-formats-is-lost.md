@@ -1,4 +1,4 @@
-# A part is lost if it ends while two formats are on offer for its segment (open)
+# A part is lost if it ends while two formats are on offer for its segment
 
 **Found by** a model, in reading what [an earlier fix](format-changes-in-mid-segment.md) left, and shown in a test. It was not run on real processes.
 
@@ -6,6 +6,6 @@
 
 **Cause.** Ingest keeps a part only if it fits every format that may yet be chosen.
 
-**Not tried.** Keeping it, and leaving the choice to [the stores' later check](two-formats-in-one-segment.md). Stores of `1de96a6f` make no such check, and ingest also compares delays.
+**Fix.** Ingest keeps the part, and the stores' check chooses. Once a track with parts has had media, [only a declared change](../refusing-at-ingest.md#which-format) brings a second format, and it comes at a segment's start.
 
-**Test.** `TestAPartIsKeptWhileItsSegmentsFormatIsUndecided` is marked, and fails if a later part is lost too.
+**Tests.** `TestAPartIsKeptWhileItsSegmentsFormatIsUndecided`, `TestWithPartsOrASlateOnlyADeclarationChangesTheFormat`.

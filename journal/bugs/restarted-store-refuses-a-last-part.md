@@ -10,4 +10,4 @@
 
 **Cost.** After a restart, an encoder in a wrong format may be refused once with its media, and not with its init segment.
 
-**Tests.** `TestATrailingEncoderFinishesItsSegmentAtAStoreThatHasRestarted` fails without the fix. `TestAFormatThatIsNewAfterARestartIsRefusedEachTime` bounds the cost.
+**Tests.** `TestWithPartsOrASlateOnlyADeclarationChangesTheFormat` fails without the fix. `TestWithPartsOrASlateOnlyADeclarationChangesTheFormat` bounds the cost.

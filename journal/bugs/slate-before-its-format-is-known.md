@@ -10,3 +10,5 @@ Promise 5 makes them list the slate, and promise 2 fixes its bytes. It has the w
 The manifest lists the slate under its own init segment, so it says what is there. A declared format is always kept. Requiring one with `slate` would refuse cluster files that work today.
 
 **A second reading,** by a model that did not write the argument, found that it holds.
+
+**Since then** a channel with a slate or a blackout [refuses a change that is not declared](../refusing-at-ingest.md#which-format), which ends the case of the absent site. A slate from before any init segment stays.

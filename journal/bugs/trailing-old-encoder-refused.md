@@ -10,4 +10,4 @@ On real processes, three of three such changes then had no gap.
 
 **Cost.** An encoder that stays in the old format is refused with its media, and not with its init segment. A store that has restarted needed [a fix of its own](restarted-store-refuses-a-last-part.md).
 
-**Tests.** `TestATrailingEncoderFinishesItsSegmentWithTheNextOnAir`. `TestAFormatThatASiteWasNotSendingIsRefusedAtOnce` bounds the cost.
+**Tests.** `TestWithPartsOrASlateOnlyADeclarationChangesTheFormat`. `TestWithPartsOrASlateOnlyADeclarationChangesTheFormat` bounds the cost.

@@ -19,6 +19,15 @@ func TestAProtectedChannelGainsNoTrackUntilTheGateOpens(t *testing.T) {
 	c.admin().expect(200, "PATCH /v1/channels/film", change)
 }
 
+func TestAFeedGetsNoColourUntilTheGateOpens(t *testing.T) {
+	c := newCluster(t, planText(1, ""))
+	c.commit(&state.Change{Topology: &state.Topology{Document: c.plan().Topology().Document}})
+	const booking = `{"ladder": "hd", "feed": {"input": "udp://:5000", "colour": "hlg"}}`
+	c.admin().refused(409, "upgraded", "PUT /v1/channels/final", booking)
+	c.upgradeAllBut("a-encoder-0")
+	c.admin().expect(201, "PUT /v1/channels/final", booking)
+}
+
 func TestAFileOfKeysGetsNoSignersUntilTheGateOpens(t *testing.T) {
 	c := newCluster(t, planText(1, ""))
 	c.commit(&state.Change{Topology: &state.Topology{Document: c.plan().Topology().Document}})

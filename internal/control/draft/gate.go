@@ -56,6 +56,9 @@ func (d *Draft) checkAddedTracks(e *edit) error {
 
 // checkWaits refuses a key that an earlier release could not read.
 func (d *Draft) checkWaits(e *edit) error {
+	if !d.topology.Gate().Writes(outcome.Recorded) && e.is != nil && e.is.Feed != nil && e.is.Feed.Colour != "" {
+		return refuse(Conflict, "channel %s: a feed can have a `colour` only once every store and packager is upgraded", e.is.Name)
+	}
 	if !d.topology.Gate().Writes(outcome.Recorded) && e.is != nil && slices.ContainsFunc(e.is.Tracks, config.Track.DeclaresWait) {
 		return refuse(Conflict, "channel %s: a text track can have a `wait` only once every store and packager is upgraded", e.is.Name)
 	}
