@@ -19,11 +19,12 @@ func TestAProtectedChannelGainsNoTrackUntilTheGateOpens(t *testing.T) {
 	c.admin().expect(200, "PATCH /v1/channels/film", change)
 }
 
-func TestAFeedGetsNoColourUntilTheGateOpens(t *testing.T) {
+func TestAFeedGetsNoColourOrDelayUntilTheGateOpens(t *testing.T) {
 	c := newCluster(t, planText(1, ""))
 	c.commit(&state.Change{Topology: &state.Topology{Document: c.plan().Topology().Document}})
 	const booking = `{"ladder": "hd", "feed": {"input": "udp://:5000", "colour": "hlg"}}`
 	c.admin().refused(409, "upgraded", "PUT /v1/channels/final", booking)
+	c.admin().refused(409, "upgraded", "PUT /v1/channels/final", `{"ladder": "hd", "feed": {"input": "udp://:5000", "delay": {"a": "2s"}}}`)
 	c.upgradeAllBut("a-encoder-0")
 	c.admin().expect(201, "PUT /v1/channels/final", booking)
 }

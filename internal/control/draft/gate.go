@@ -56,9 +56,6 @@ func (d *Draft) checkAddedTracks(e *edit) error {
 
 // checkWaits refuses a key that an earlier release could not read.
 func (d *Draft) checkWaits(e *edit) error {
-	if !d.topology.Gate().Writes(outcome.Recorded) && e.is != nil && e.is.Feed != nil && e.is.Feed.Colour != "" {
-		return refuse(Conflict, "channel %s: a feed can have a `colour` only once every store and packager is upgraded", e.is.Name)
-	}
 	if !d.topology.Gate().Writes(outcome.Recorded) && e.is != nil && slices.ContainsFunc(e.is.Tracks, config.Track.DeclaresWait) {
 		return refuse(Conflict, "channel %s: a text track can have a `wait` only once every store and packager is upgraded", e.is.Name)
 	}
@@ -71,4 +68,15 @@ func (d *Draft) checkEncoderWaits(e *edit) error {
 		return nil
 	}
 	return refuse(Conflict, "channel %s can have wait_for_encoder or trails only once every store and packager is upgraded", e.is.Name)
+}
+
+// checkFeedKeys refuses those of a feed that an earlier release could not read.
+func (d *Draft) checkFeedKeys(e *edit) error {
+	if d.topology.Gate().Writes(outcome.Recorded) || e.is == nil || e.is.Feed == nil {
+		return nil
+	}
+	if e.is.Feed.Colour != "" || e.is.Feed.DeclaresDelays() {
+		return refuse(Conflict, "channel %s: a feed can have colour, delay or backup_delay only once every store and packager is upgraded", e.is.Name)
+	}
+	return nil
 }
