@@ -67,6 +67,7 @@ var faults = []fault{
 	{"WrappingKeyWrong", set("lockstep_store_channels_wrapping_key_wrong", store, one)},
 	{"WrappingKeyWrong", set("lockstep_packager_wrapping_key_wrong_channels", packager, one)},
 	{"ClockDiffers", set("lockstep_store_clock_off_seconds", store, one)},
+	{"ClockDiffers", set("lockstep_control_clock_step_seconds", store, one)},
 	{"LinkDown", set("lockstep_store_peer_up", store, zero)},
 	{"LinkDown", set("lockstep_packager_store_up", packager, zero)},
 	{"CopiesUnrepaired", set("lockstep_store_unrepaired_copies", store, one)},
