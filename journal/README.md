@@ -133,6 +133,7 @@ its figures are of that day too. The [manual](../README.md#manual) has today's p
 | [spread-archives](spread-archives.md) | A channel's name chooses its place, and the archive's id is a hash of the places' own. | |
 | [rights](rights.md) | Two seals decide a takedown, and archives put zeros in its place. Holds stay below the retention's mark. | |
 | [clip-api](clip-api.md) | Packagers make the API's clips in two passes, with no disk and at a bounded rate. A 20 s highlight is ready 0.1 s after its last slot. | |
+| [late-copies-without-a-vote](late-copies-without-a-vote.md) | Each store offers its own late copy at any age, archives keep every site's, and clips rank them. | |
 | [late-copies](late-copies.md) | The media of a gap gets a second decision that nothing waits for, and an archive object of its own. Only clips use it. | |
 
 ## Scale

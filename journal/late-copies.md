@@ -1,5 +1,7 @@
 # Late copies
 
+The vote that this entry describes [has since been dropped](late-copies-without-a-vote.md).
+
 ## Problem
 
 When time wins, a slot is a gap for good, and its media used to be thrown away even if it was whole at three encoders. On real processes, a cut of 30 s by closed connections

@@ -34,6 +34,9 @@ type clipCmd struct {
 	Audio   []string `placeholder:"TRACK" help:"The audio tracks (default: all). Players start with the first."`
 	Output  string   `short:"o" required:"" type:"path" placeholder:"FILE" help:"The MP4 file to write. It appears only once it is whole."`
 	Force   bool     `help:"Replace the file if it exists."`
+
+	Doubted      bool `help:"Fill gaps that have no other late copy from an encoder whose clock seemed slow. Those may show a later time."`
+	MixedLayouts bool `help:"Allow sound that changes between layouts such as 5.1 and 7.1. Browsers cannot play that."`
 }
 
 // instant is a flag that takes a time in any spelling that start= does.
@@ -63,7 +66,7 @@ func (c *clipCmd) Run(ctx context.Context) error {
 
 	request := clip.Request{
 		Origin: origin, Secret: c.Secret, Channel: c.Channel, Start: c.Start.at, End: c.End.at, Video: c.Video, Audio: c.Audio,
-		Archives: archives, Progress: clipProgress(),
+		Doubted: c.Doubted, MixedLayouts: c.MixedLayouts, Archives: archives, Progress: clipProgress(),
 		Waiting: func() { fmt.Fprintln(os.Stderr, "Waiting for the end of the range to be published.") },
 	}
 	if c.Origin == "" {
@@ -78,6 +81,9 @@ func (c *clipCmd) Run(ctx context.Context) error {
 	}
 	if errors.Is(err, clip.ErrEncrypted) {
 		return fmt.Errorf("%w; give --config and an operator's credential, and no --origin", err)
+	}
+	if errors.Is(err, clip.ErrDoubted) {
+		return fmt.Errorf("%w; give --doubted to use them", err)
 	}
 	if errors.Is(err, clip.ErrOnlyGaps) && archives == nil {
 		return fmt.Errorf("%w; give --config to look for late copies", err)
@@ -144,7 +150,7 @@ func (c *clipCmd) archives() func() (clip.Archives, error) {
 		if ch == nil {
 			return clip.Archives{}, c.errNoChannel(c.Channel)
 		}
-		return clip.Archives{Channel: ch, Regions: reader.Others(cluster, "", "", creds)}, nil
+		return clip.Archives{Cluster: cluster, Channel: ch, Regions: reader.Others(cluster, "", "", creds)}, nil
 	})
 }
 
@@ -200,6 +206,8 @@ func printGaps(result clip.Result, triedLate bool) {
 		fmt.Println("no gaps")
 	case !triedLate:
 		fmt.Fprintln(os.Stderr, "Give --config to fill gaps from any late copies that the archives have.")
+	case errors.Is(result.LateUnknown, clip.ErrDoubted):
+		fmt.Fprintf(os.Stderr, "Give --doubted to fill more: %v\n", result.LateUnknown)
 	case result.LateUnknown != nil:
 		fmt.Fprintf(os.Stderr, "These gaps may have late copies that could not be read: %v\n", result.LateUnknown)
 	}

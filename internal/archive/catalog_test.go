@@ -56,7 +56,7 @@ func TestWithoutTheLogAllButExpiryGoesOnAndThenAFullArchiveDeletes(t *testing.T)
 		w.must(err)
 
 		takedown := config.Takedown{Channel: w.ch.Name, From: w.spanAt(1), To: w.spanAt(1) + 2}
-		lateKey := func(n timeline.Slot) string { return object.LateCopies.Key(w.ch, 0, n) }
+		lateKey := func(n timeline.Slot) string { return object.LateCopies.Key(w.ch, 0, n, object.LateOrigin{}) }
 		held, gone := lateKey(w.spanAt(7)), []string{lateKey(w.spanAt(6)), lateKey(takedown.From)}
 		for _, region := range []string{"a", "b", "c"} {
 			w.restore(region, map[string]string{held: "late", gone[0]: "late", gone[1]: "late"})

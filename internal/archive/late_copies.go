@@ -18,6 +18,7 @@ import (
 	"lockstep/internal/archive/worker"
 	"lockstep/internal/control/catalog"
 	"lockstep/internal/media/timeline"
+	"lockstep/internal/outcome"
 	"lockstep/internal/plan/config"
 	"lockstep/internal/protocol/wire"
 )
@@ -28,66 +29,123 @@ const (
 	// A channel's late copies are compared with the other regions' when this packager takes it on, whenever the region comes
 	// to want more of it, and otherwise after so many spans.
 	spansPerLateComparison = 30
-	// maxAgreedLate is how many late copies a packager remembers to be the same in every region.
-	maxAgreedLate = 1 << 16
+	// askersPerStore is how many of a region's packagers ask a store for the late copies that no owner asks it for.
+	askersPerStore = 2
 )
 
 // collectLate asks each store which channels have late copies for this archive, and records those. When there are none,
 // which is nearly always, that costs one small request to a store and nothing for a channel.
 func (t *session) collectLate(ctx context.Context) {
 	for sleep(ctx, late.AskEvery) {
-		due := t.storesWithLate(ctx)
+		owned, unowned := t.storesWithLate(ctx)
 		var channels errgroup.Group
 		channels.SetLimit(lateChannelsAtOnce)
 		for name, d := range *t.channelWorkers.Load() {
-			if len(due[name]) == 0 {
+			if len(owned[name]) == 0 {
 				d.noteLate(nil)
 				continue
 			}
-			channels.Go(func() error { return d.collectLate(ctx, due[name]) })
+			channels.Go(func() error { return d.collectLate(ctx, owned[name]) })
+		}
+		var failures sync.Map
+		for name, stores := range unowned {
+			channels.Go(func() error {
+				err := t.collectUnowned(ctx, name, stores)
+				if err != nil {
+					failures.Store(name, err)
+				}
+				return err
+			})
 		}
 		if err := channels.Wait(); err != nil && ctx.Err() == nil {
 			t.complain("a late copy was not recorded, and is retried", err)
 		}
+		t.unownedLate.Store(&failures)
 	}
 }
 
-// storesWithLate returns them by channel. A store that is down, or whose release has no late copies, is passed over.
-func (t *session) storesWithLate(ctx context.Context) map[string][]late.Store {
+// storesWithLate returns them by channel: for the channels that this packager owns, and for those that it is to look up.
+// A store that is down is passed over. Until the version gate opens, late copies wait in the stores.
+func (t *session) storesWithLate(ctx context.Context) (owned, unowned map[string][]late.Store) {
 	var (
 		asking sync.WaitGroup
 		mu     sync.Mutex
-		due    = map[string][]late.Store{}
 	)
-	for _, store := range t.config.Current().ShareOf(t.packager).Stores {
+	cluster, workers := t.config.Current(), *t.channelWorkers.Load()
+	if !cluster.Gate.Writes(outcome.Recorded) {
+		return nil, nil
+	}
+	owned, unowned = map[string][]late.Store{}, map[string][]late.Store{}
+	voters := cluster.ShareOf(t.packager).Stores
+	for _, store := range cluster.Stores() {
+		isAsker := isAskerOf(cluster, t.packager, store.Name)
+		if !isAsker && !slices.ContainsFunc(voters, func(s config.Store) bool { return s.Name == store.Name }) {
+			continue
+		}
 		asking.Go(func() {
 			client := late.Client{HTTP: t.creds.Client(store.Name), Address: store.Address}
-			names, _ := client.Channels(ctx, uint64(t.writer.Claim.ID))
+			due, _ := client.Channels(ctx, uint64(t.writer.Claim.ID))
 			mu.Lock()
 			defer mu.Unlock()
-			for _, name := range names {
-				due[name] = append(due[name], client)
+			for _, ch := range due {
+				if workers[ch.Name] != nil {
+					owned[ch.Name] = append(owned[ch.Name], client)
+				} else if ch.Unasked && isAsker {
+					unowned[ch.Name] = append(unowned[ch.Name], client)
+				}
 			}
 		})
 	}
 	asking.Wait()
-	return due
+	return owned, unowned
 }
 
-func (d *channelWorker) collectLate(ctx context.Context, stores []late.Store) (err error) {
-	d.turn(ctx, d.repairing, func(ch *config.Channel) {
-		duty, known := d.Terms(ch.Name).Of(d.region.Name)
-		if !known {
-			return
+// isAskerOf reports whether a packager is among those of its region that ask a store whatever its channels.
+func isAskerOf(cluster *config.Cluster, packager, store string) bool {
+	region, _ := regionOf(cluster, packager)
+	for i := range min(askersPerStore, len(region.Packagers)) {
+		if region.Packagers[(int(config.NameID(store)>>33)+i)%len(region.Packagers)].Name == packager {
+			return true
 		}
-		report := wire.LateReport{Archive: uint64(d.writer.Claim.ID), Fingerprint: ch.Fingerprint()}
-		if duty.Keeps != catalog.Forever {
-			report.Keeps = duty.Keeps
-		}
-		err = d.lateRecorder(ch, duty).Collect(ctx, stores, report)
-	})
+	}
+	return false
+}
+
+func (d *channelWorker) collectLate(ctx context.Context, stores []late.Store) error {
+	ch := d.asDecided(d.channel.Load())
+	err := d.collectFrom(ctx, stores, ch, d.Terms(ch.Name))
 	d.noteLate(err)
 	return err
+}
+
+// collectUnowned records the late copies of a channel that is archived, or that has left the stores which have them.
+func (t *session) collectUnowned(ctx context.Context, name string, stores []late.Store) error {
+	ch, rules, err := t.findArchived(ctx, name)
+	if errors.Is(err, errLeftThePlan) {
+		var failed error
+		for _, store := range stores {
+			_, err := store.Report(ctx, name, wire.LateReport{Archive: uint64(t.writer.Claim.ID)})
+			failed = cmp.Or(failed, err)
+		}
+		return failed
+	}
+	if err != nil {
+		return fmt.Errorf("%s: %w", name, err)
+	}
+	return t.collectFrom(ctx, stores, ch, rules.Terms(name))
+}
+
+func (t *session) collectFrom(ctx context.Context, stores []late.Store, ch *config.Channel, terms catalog.Terms) (failed error) {
+	duty, known := terms.Of(t.region.Name)
+	if !known {
+		return nil
+	}
+	withinBudget(ctx, t.repairing, ch, func() {
+		for _, store := range stores {
+			failed = cmp.Or(t.lateRecorder(ch, duty).Collect(ctx, store, uint64(t.writer.Claim.ID)), failed)
+		}
+	})
+	return failed
 }
 
 func (d *channelWorker) noteLate(err error) {
@@ -158,8 +216,6 @@ func (t *session) reconcileLate(ctx context.Context, ch *config.Channel, log wor
 			err = recorder.Index(ctx, e.Name)
 		case reconcile.EraseLate, reconcile.DeleteLate:
 			err = late.Remove(ctx, t.writer.Store, ch, e.Name)
-		default:
-			err = t.alignLate(ctx, recorder, e)
 		}
 		if reader.Lacking(err) {
 			nowhere = nowhere.Union(reconcile.Range(e.Slot, e.Slot+1))
@@ -169,19 +225,6 @@ func (t *session) reconcileLate(ctx context.Context, ch *config.Channel, log wor
 		return ctx.Err()
 	})
 	return nowhere, silent, cmp.Or(err, failed)
-}
-
-// alignLate compares a late copy with the other regions' until they have been seen to agree.
-func (t *session) alignLate(ctx context.Context, recorder late.Recorder, e late.Entry) error {
-	key := e.Key(recorder.Channel)
-	if !e.Present || t.agreedLate.Contains(key) {
-		return nil
-	}
-	agreed, err := recorder.Align(ctx, e.Name)
-	if agreed {
-		t.agreedLate.Add(key, struct{}{})
-	}
-	return err
 }
 
 func describeLateLoss(lost reconcile.Slots) error {
@@ -195,7 +238,8 @@ func (t *session) lateRecorder(ch *config.Channel, duty catalog.Duty) late.Recor
 	wanted := t.grid(ch).Touching(duty.Wanted)
 	return late.Recorder{
 		Archive: t.writer.Store, Others: t.otherRegions(), Channel: ch,
-		Wants: func(n timeline.Slot) bool { return wanted.Overlaps(n, n+1) && !t.config.Takedowns().Touch(ch, n, n+1) },
+		Wants:       func(n timeline.Slot) bool { return wanted.Has(n) && !ch.Deleted },
+		IsTakenDown: func(n timeline.Slot) bool { return t.config.Takedowns().Touch(ch, n, n+1) },
 		Vouch: func(ctx context.Context) error {
 			lost, err := t.checkClaim(ctx, t.config.Current())
 			return errors.Join(lost, err)

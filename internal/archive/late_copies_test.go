@@ -5,18 +5,17 @@ import (
 	"fmt"
 	"net/http"
 	"os"
-	"path"
 	"slices"
 	"strconv"
 	"strings"
 	"testing"
+	"time"
 
 	"lockstep/internal/archive/audit"
 	"lockstep/internal/archive/blob"
 	"lockstep/internal/archive/late"
 	"lockstep/internal/archive/object"
 	"lockstep/internal/media/timeline"
-	"lockstep/internal/outcome"
 	"lockstep/internal/plan/config"
 	"lockstep/internal/protocol/wire"
 	"lockstep/internal/transport/mtls"
@@ -26,12 +25,14 @@ import (
 type lateBook struct {
 	copies   []wire.LateCopy
 	reported map[wire.LateCopy][]uint64
+	needless []wire.LateCopy
+	archived bool // its channel is
 	garbled  bool // stores serve other bytes
 }
 
 func (b *lateBook) dueTo(archive uint64, after *wire.LateCopy) (due []wire.LateCopy) {
 	for _, c := range b.copies {
-		if by := b.reported[c]; len(by) < 2 && !slices.Contains(by, archive) && (after == nil || c.Slot > after.Slot) {
+		if by := b.reported[c]; len(by) < 2 && !slices.Contains(b.needless, c) && !slices.Contains(by, archive) && (after == nil || c.Slot > after.Slot) {
 			due = append(due, c)
 		}
 	}
@@ -46,14 +47,15 @@ func (w *world) serveLate(answer http.ResponseWriter, req *http.Request) (served
 	switch {
 	case url == wire.LatePath:
 		archive, _ := strconv.ParseUint(req.FormValue("archive"), 10, 64)
-		mtls.Reply(answer, []string{w.ch.Name}[:min(len(book.dueTo(archive, nil)), 1)])
+		mtls.Reply(answer, []wire.LateChannel{{Name: w.ch.Name, Unasked: book.archived}}[:min(len(book.dueTo(archive, nil)), 1)])
 		return true
-	case strings.HasPrefix(url, wire.LatePath):
+	case strings.HasPrefix(url, wire.LatePath) && req.Method == http.MethodPost:
 		var report wire.LateReport
 		_ = json.NewDecoder(req.Body).Decode(&report)
-		for _, c := range report.Has {
+		for _, c := range slices.Concat(report.Has, report.Unwanted) {
 			book.reported[c] = append(book.reported[c], report.Archive)
 		}
+		book.needless = append(book.needless, report.Needless...)
 		mtls.Reply(answer, book.dueTo(report.Archive, report.After))
 		return true
 	}
@@ -61,13 +63,10 @@ func (w *world) serveLate(answer http.ResponseWriter, req *http.Request) (served
 		switch {
 		case req.Header.Get("Lockstep-Priority") != "refill" || len(book.reported[c]) >= 2:
 		case req.FormValue("digest") == c.Digest.String() && book.garbled:
-			_, _ = answer.Write(segmentBytes(0, c.Slot+3))
+			_, _ = answer.Write(slices.Concat(w.initBytes(0, c.Slot), segmentBytes(0, c.Slot+3)))
 			return true
 		case req.FormValue("digest") == c.Digest.String():
-			_, _ = answer.Write(segmentBytes(0, c.Slot))
-			return true
-		case path.Base(url) == outcome.InitFile(c.Init):
-			_, _ = answer.Write(w.initBytes(0, c.Slot))
+			_, _ = answer.Write(slices.Concat(w.initBytes(0, c.Slot), segmentBytes(0, c.Slot)))
 			return true
 		}
 	}
@@ -88,10 +87,16 @@ func (w *world) withLateCopies(packagers ...string) (slots []timeline.Slot) {
 	return slots
 }
 
-func (w *world) chooseLate(slots ...timeline.Slot) {
+func (w *world) offerOf(n timeline.Slot) wire.LateCopy {
+	return wire.LateCopy{Slot: n, Value: w.value(0, n), Maker: 1, Unsure: w.late.archived}
+}
+
+func (w *world) lateKey(n timeline.Slot) string { return late.NameOf(w.offerOf(n)).Key(w.ch) }
+
+func (w *world) offerLate(slots ...timeline.Slot) {
 	w.locked(func() {
 		for _, n := range slots {
-			w.late.copies = append(w.late.copies, wire.LateCopy{Slot: n, Value: w.value(0, n)})
+			w.late.copies = append(w.late.copies, w.offerOf(n))
 		}
 	})
 }
@@ -127,7 +132,7 @@ func TestLateCopiesReachEveryRegionAndAreReportedOnlyOnceWhole(t *testing.T) {
 	inWorld(t, func(w *world) {
 		slots := w.withLateCopies("a1", "b1")
 		w.locked(func() { w.late.garbled = true })
-		w.chooseLate(slots...)
+		w.offerLate(slots...)
 		w.run(spanTime)
 		w.inject(func(_, op, key string) error {
 			if op == "put" && strings.Contains(key, "/late/") {
@@ -159,10 +164,10 @@ func TestLateCopiesReachEveryRegionAndAreReportedOnlyOnceWhole(t *testing.T) {
 func TestVerifyAndRepairKnowLateCopies(t *testing.T) {
 	inWorld(t, func(w *world) {
 		slots := w.withLateCopies("a1", "b1")
-		w.chooseLate(slots...)
+		w.offerLate(slots...)
 		w.run(spanTime)
 		w.stop("a1")
-		file := func(i int) string { return w.path("a", late.Name{Slot: slots[i]}.Key(w.ch)) }
+		file := func(i int) string { return w.path("a", w.lateKey(slots[i])) }
 		w.must(os.Remove(file(0)))
 		w.must(os.Truncate(file(1), 150))
 		w.must(os.Rename(file(2), file(3)))
@@ -176,7 +181,7 @@ func TestVerifyAndRepairKnowLateCopies(t *testing.T) {
 
 		other := late.Copy{Name: late.Name{Slot: slots[0]}, Value: w.value(1, slots[0]), Init: w.initBytes(1, slots[0]), Segment: segmentBytes(1, slots[0])}
 		w.must(os.WriteFile(file(0), other.Encode(w.ch), 0o600))
-		if r := w.verify("a", false); len(r.Findings) != 1 || !strings.Contains(r.Findings[0].Problem, "region b has another") {
+		if r := w.verify("a", false); len(r.Findings) != 1 || !strings.Contains(r.Findings[0].Problem, "that its name says") {
 			t.Errorf("with a copy that differs, verify finds %+v", r.Findings)
 		}
 	})
@@ -188,11 +193,11 @@ func TestRetentionDeletesTheLateCopiesThatAreNotHeld(t *testing.T) {
 		w.region("a").Archive.Retention = 20 * spanTime
 		w.ch.Holds = []config.Hold{w.holdOver(w.spanAt(3)+1, w.spanAt(3)+2)}
 		slots := w.withLateCopies("a1", "b1")
-		w.chooseLate(slots...)
+		w.offerLate(slots...)
 		w.run(spanTime)
 		w.expectLate("a", slots...)
 		w.inject(func(_, op, key string) error {
-			if op == "delete" && key == (late.Name{Slot: w.spanAt(3)}).Key(w.ch) {
+			if op == "delete" && key == w.lateKey(w.spanAt(3)) {
 				t.Error("the late copy that is held is deleted")
 			}
 			return nil
@@ -209,7 +214,7 @@ func TestRetentionDeletesTheLateCopiesThatAreNotHeld(t *testing.T) {
 func TestATakedownErasesLateCopiesAndNothingBringsThemBack(t *testing.T) {
 	inWorld(t, func(w *world) {
 		slots := w.withLateCopies("a1", "b1")
-		w.chooseLate(slots[0], slots[1], slots[3])
+		w.offerLate(slots[0], slots[1], slots[3])
 		w.run(spanTime)
 		takedown := config.Takedown{Channel: w.ch.Name, From: slots[1], To: slots[3]}
 		w.packagers["a1"].config.TakeDown(takedown)
@@ -217,7 +222,7 @@ func TestATakedownErasesLateCopiesAndNothingBringsThemBack(t *testing.T) {
 		w.expectLate("a", slots[0], slots[3])
 
 		// The stores and the other region have not heard, and still offer them.
-		w.chooseLate(slots[2])
+		w.offerLate(slots[2])
 		w.run(2 * spansPerLateComparison * spanTime)
 		w.expectLate("a", slots[0], slots[3])
 		w.stop("b1")
@@ -232,10 +237,10 @@ func TestALateCopyThatEveryRegionHasLostIsReportedUntilItIsGivenUp(t *testing.T)
 	inWorld(t, func(w *world) {
 		w.cluster.Regions = w.cluster.Regions[:2]
 		slots := w.withLateCopies("a1", "b1")
-		w.chooseLate(slots[:2]...)
+		w.offerLate(slots[:2]...)
 		w.run(spanTime)
 		w.must(os.RemoveAll(w.path("a", object.LateCopies.Dir(w.ch))))
-		w.must(os.Remove(w.path("b", late.Name{Slot: slots[0]}.Key(w.ch))))
+		w.must(os.Remove(w.path("b", w.lateKey(slots[0]))))
 		w.run((spansPerLateComparison + 1) * spanTime)
 		w.expectAlarm("a", true)
 
@@ -247,34 +252,57 @@ func TestALateCopyThatEveryRegionHasLostIsReportedUntilItIsGivenUp(t *testing.T)
 	})
 }
 
-func TestACopyThatNobodyVotedForNeverReplacesOneThatIsArchived(t *testing.T) {
+func TestALateCopyThatAnEarlierReleaseArchivedIsKeptAndCopiedBesideANewOne(t *testing.T) {
 	inWorld(t, func(w *world) {
 		n := w.withLateCopies("a1", "b1")[0]
-		w.chooseLate(n)
-		w.run(spanTime)
-		w.must(os.Remove(w.path("b", late.Name{Slot: n}.Key(w.ch))))
-		w.locked(func() { w.late.copies = []wire.LateCopy{{Slot: n, Value: w.value(0, n+1), Unvoted: true}} })
-		w.run(spanTime)
-		w.expectLate("a", n)
-		w.expectLate("b", n)
-		if w.lateReports() != 4 {
-			t.Errorf("%d are reported", w.lateReports())
-		}
+		voted := late.Copy{Name: late.Name{Slot: n}, Value: w.value(0, n), Init: w.initBytes(0, n), Segment: segmentBytes(0, n)}
+		w.must(blob.Write(w.t.Context(), blob.NewFolder(w.region("a").Archive.Dir).Put, voted.Key(w.ch), voted.Encode(w.ch)))
+		w.offerLate(n)
+		w.run((spansPerLateComparison + 1) * spanTime)
+		w.expectLate("a", n, n)
+		w.expectLate("b", n, n)
 	})
 }
 
-func TestARegionThatArchivedAnUnvotedCopyComesToHaveTheVotersOne(t *testing.T) {
+func TestLateCopiesThatComeADayAfterArchivingReachEveryRegionUnlessNeedless(t *testing.T) {
 	inWorld(t, func(w *world) {
-		n := w.withLateCopies("a1", "b1")[0]
-		unvoted := late.Copy{Name: late.Name{Slot: n}, Value: w.value(1, n), Init: w.initBytes(1, n), Segment: segmentBytes(1, n)}
-		w.must(blob.Write(w.t.Context(), blob.NewFolder(w.region("a").Archive.Dir).Put, unvoted.Key(w.ch), unvoted.Encode(w.ch)))
-		w.chooseLate(n)
+		slots := w.withLateCopies("a1", "a2", "b1", "b2", "c1", "c2")
+		w.archive(w.ch)
+		w.change(func() { w.cluster.Channels = nil })
+		w.stop("a1", "a2", "b1", "b2", "c1", "c2")
+		w.run(24 * time.Hour)
+		w.start("a1", "a2", "b1", "b2", "c1", "c2")
 		w.run(spanTime)
-		w.expectLate("a", n)
-		w.expectLate("b", n)
-		if w.lateReports() != 2 {
-			t.Errorf("%d archives let the stores free it", w.lateReports())
+		for _, p := range w.packagers {
+			p.config.TakeDown(config.Takedown{Channel: w.ch.Name, From: slots[1], To: slots[1] + 1})
 		}
+		w.locked(func() { w.late.archived = true })
+		w.offerLate(slots[0], slots[0]+1, slots[1]) // the second is no gap
+		w.run(3 * time.Minute)
+		for _, region := range []string{"a", "b", "c"} {
+			w.expectLate(region, slots[0])
+		}
+		w.locked(func() {
+			if due := w.late.dueTo(0, nil); len(due) > 0 {
+				t.Errorf("the store is left with %v", due)
+			}
+		})
+	})
+}
+
+func TestALateCopyStaysUntilTheRegionThatKeepsItLongerHasIt(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.region("b").Archive.Retention, w.region("c").Archive.Retention = 20*spanTime, 20*spanTime
+		n := w.withLateCopies("a1", "b1", "c1")[0]
+		w.inject(func(region, op, key string) error {
+			return map[bool]error{true: errInjected}[region == "a" && op == "put" && strings.Contains(key, "/late/")]
+		})
+		w.offerLate(n)
+		w.runBesideAnotherChannel(2 * spansPerLateComparison)
+		w.inject(nil)
+		w.runBesideAnotherChannel(spansPerLateComparison + 8)
+		w.expectLate("a", n)
+		w.expectLate("b")
 	})
 }
 
@@ -286,7 +314,7 @@ func TestALateCopyThatCannotBeWrittenShowsInStatus(t *testing.T) {
 			}
 			return nil
 		})
-		w.chooseLate(w.withLateCopies("a1", "b1")...)
+		w.offerLate(w.withLateCopies("a1", "b1")...)
 		w.run(2 * spanTime)
 		status := w.packagers["a1"].Status()
 		if status.Failing != 1 {
@@ -306,7 +334,7 @@ func TestALongerRetentionCopiesLateCopiesBeforeTheRegionHasCaughtUp(t *testing.T
 		w.cluster.Regions = w.cluster.Regions[:2]
 		w.region("a").Archive.Retention = 3 * spanTime
 		n := w.withLateCopies("a1", "b1")[0]
-		w.chooseLate(n)
+		w.offerLate(n)
 		w.run(spanTime)
 		w.expectLate("a")
 		w.inject(func(_, op, key string) error {
@@ -323,18 +351,5 @@ func TestALongerRetentionCopiesLateCopiesBeforeTheRegionHasCaughtUp(t *testing.T
 		if a := w.log.Catalog().Regions["a"]; a.CaughtUp < a.Behind {
 			t.Errorf("it has not caught up: %+v", a)
 		}
-	})
-}
-
-func TestRegionsThatHaveArchivedDifferentLateCopiesComeToHaveTheSame(t *testing.T) {
-	inWorld(t, func(w *world) {
-		w.cluster.Regions = w.cluster.Regions[:2]
-		n := w.withLateCopies("a1", "b1")[0]
-		for i, region := range []string{"a", "b"} {
-			unvoted := late.Copy{Name: late.Name{Slot: n}, Value: w.value(i, n), Init: w.initBytes(i, n), Segment: segmentBytes(i, n)}
-			w.must(blob.Write(w.t.Context(), blob.NewFolder(w.region(region).Archive.Dir).Put, unvoted.Key(w.ch), unvoted.Encode(w.ch)))
-		}
-		w.run((2*spansPerLateComparison + 2) * spanTime)
-		w.expectWhole("a", "b")
 	})
 }

@@ -97,7 +97,7 @@ func TestAMovedArchiveGetsWhatOnlyItsOldPlaceHas(t *testing.T) {
 			w.cluster.Regions = w.cluster.Regions[:1]
 			w.region("a").Packagers[0].Data = w.t.TempDir()
 			n := w.withLateCopies("a1")[0]
-			w.chooseLate(n)
+			w.offerLate(n)
 			w.run(spanTime)
 			w.locked(func() { w.lost, w.late.copies = w.ch.End, nil })
 			if restarts {

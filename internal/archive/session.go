@@ -10,8 +10,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	lru "github.com/hashicorp/golang-lru/v2"
-
 	"lockstep/internal/archive/blob"
 	"lockstep/internal/archive/ownership"
 	"lockstep/internal/archive/reader"
@@ -48,7 +46,7 @@ type session struct {
 	repairer repair.Repairer
 
 	formerPlaces []config.Archive
-	agreedLate   *lru.Cache[string, struct{}] // by key
+	unownedLate  atomic.Pointer[sync.Map] // by channel, why the late copies of one that it does not own were not recorded
 
 	began time.Duration // by timeline.Mono
 	// used says that the archive may have a past of which the catalog knows nothing.
@@ -86,7 +84,6 @@ func (a *Archive) newSession(region config.Region, store blob.Store, c ownership
 	t.used = c.Used || time.Since(time.Unix(c.Staked, 0)) > claimedWithin
 	a.canary.Restart()
 	t.progress.Store(new(catalog.Progress))
-	t.agreedLate, _ = lru.New[string, struct{}](maxAgreedLate) // fails only for a size below 1
 	t.split.Store(new(error))
 	t.erased.Store(new(config.Takedowns))
 	t.channelWorkers.Store(&map[string]*channelWorker{})

@@ -100,6 +100,11 @@ func (a *Archive) Status() Status {
 		status.KeptFor = max(status.KeptFor, visit.KeptFor)
 		status.Channels = append(status.Channels, ChannelStatus{Channel: name, Archived: true, Error: text(visit.Obstacle), Filling: visit.Filling, Hole: text(visit.Hole)})
 	}
+	if failures := t.unownedLate.Load(); failures != nil {
+		for name, err := range failures.Range {
+			status.Channels = append(status.Channels, ChannelStatus{Channel: name.(string), Archived: true, Error: text(err.(error))})
+		}
+	}
 	status.ExpiryWaits = status.ExpiryWaits && !status.Suspended // the mark stands still then too
 	for _, ch := range status.Channels {
 		status.Failing += int(monitor.One(ch.Error != ""))

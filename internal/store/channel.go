@@ -91,7 +91,7 @@ func (ch *channel) joinParts() {
 	ch.catchup = catchup.New(ch.supply, ch.routes, &s.catchup)
 	ch.transfer, ch.cues = transfer.New(s.fetches, ch.retention, ch.routes), cues.New(ch.supply, &s.gate, &ch.anchors)
 	ch.recall, ch.report = recall.New(ch.Channel), report.New(ch.supply)
-	ch.lateCopies = s.lateCopies.Add(ch.supply, ch.voters, ch.retention)
+	ch.lateCopies = s.lateCopies.Add(ch.supply, ch.retention)
 }
 
 func (ch *channel) track(i uint8) *track {
@@ -106,7 +106,7 @@ func (ch *channel) grow(tracks int) {
 		t := &track{Track: ch.AddTrack(), ch: ch}
 		t.supply, t.formats = ch.supply.Follow(t.Track), ch.formats.Follow(t.Track)
 		t.transfer = ch.transfer.Follow(t.formats)
-		t.lateCopies = ch.lateCopies.Follow(t.transfer, ch.comparison)
+		t.lateCopies = ch.lateCopies.Follow(t.Track, ch.comparison)
 		ch.tracks = append(ch.tracks, t)
 	}
 }

@@ -50,7 +50,7 @@
 //	policy      when to offer, promise and vote; every duration and amount
 //	gaprule     when a site stops waiting for a slot, and why
 //	evidence    how copies rank
-//	late        which late copy of a gap is kept, and until when
+//	late        the late copies of gaps, until the archives have them
 //	space       what each media file is needed for
 //	medialog    copies on disk
 //	statelog    records on disk

@@ -30,8 +30,9 @@ func TestABlackLateCopyRanksLast(t *testing.T) {
 	r.hosts[0].sendLate(105, "black")
 	r.feed(2 * time.Second)
 	r.hosts[2].sendLate(105, "good")
-	r.feed(5 * time.Second)
-	r.expectLate(105, "good")
+	if black, good := r.hosts[0].expectLate(105, "black"), r.hosts[2].expectLate(105, "good"); !black.Flawed || good.Flawed {
+		t.Errorf("the archives are offered %+v and %+v", black, good)
+	}
 }
 
 func TestALoneCopyDoesNotWaitForTheEvidenceOfDeadEncoders(t *testing.T) {

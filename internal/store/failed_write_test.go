@@ -36,9 +36,7 @@ func TestAStoreWhoseWriteHasFailedLendsAndSaysNothingThatBindsIt(t *testing.T) {
 	}
 	b.sendToFullStore(103, "late")
 	r.feed(15 * time.Second)
-	if !r.hosts[0].holdsLate(103, "late") || !r.hosts[2].holdsLate(103, "late") {
-		t.Error("its late copy is not at both other sites")
-	}
+	b.expectLate(103, "late")
 	if len(b.saved.Batches) != written || len(b.released) != released || len(b.fetched) != fetched {
 		t.Error("it has gone on using its disk")
 	}
@@ -52,8 +50,6 @@ func (r *trio) expectNothingBinding() {
 		switch m := item.Message.(type) {
 		case *wire.Part:
 			binds = m.Record != paxos.Record{}
-		case *wire.Late:
-			binds = m.Record != paxos.Record{} || !m.Chosen.IsGap()
 		case *wire.Init, *wire.WantInit, *wire.Evidence:
 			binds = false
 		}
@@ -82,11 +78,8 @@ func TestAStoresStatusCountsEachChannelsUnarchivedLateCopies(t *testing.T) {
 	r.feed(12 * time.Second)
 	r.hosts[0].sendLate(101, "late")
 	r.feed(15 * time.Second)
-	for _, h := range r.hosts {
-		counts := h.Status(r.now).LateCopies
-		if counts[r.ch.Name] != 1 {
-			t.Errorf("%s says %v", h.name, counts)
-		}
+	if counts := r.hosts[0].Status(r.now).LateCopies; counts[r.ch.Name] != 1 {
+		t.Errorf("it says %v", counts)
 	}
 }
 

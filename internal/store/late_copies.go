@@ -1,7 +1,10 @@
 package store
 
 import (
+	"fmt"
+
 	"lockstep/internal/media/timeline"
+	"lockstep/internal/outcome"
 	"lockstep/internal/plan/config"
 	"lockstep/internal/protocol/wire"
 	"lockstep/internal/store/late"
@@ -17,37 +20,107 @@ var ErrNotKept = latecopy.ErrNotKept
 // LateCounts is how many late copies a store is working on.
 type LateCounts = late.Counts
 
-// IsGap reports whether a slot is a gap, so that an upload of it is a late copy, which nothing waits for.
+// IsGap reports whether a slot is a gap, or may be one that is forgotten, so that an upload of it is a late copy, which nothing waits for.
 func (s *Store) IsGap(ref Ref) bool {
 	t, err := s.trackOf(ref.Channel, ref.Track)
-	return err == nil && t.IsGap(ref.Slot)
+	return err == nil && t.lateCopies.MayBeGap(ref.Slot)
 }
 
 // LateRefusal returns an error if an upload is a late copy that may not go to the disk. It may still be lent.
 func (s *Store) LateRefusal(ref Ref) error {
-	if !s.lateCopies.HasRoom() && s.IsGap(ref) {
+	if !s.lateCopies.HasRoom() && (ref.Channel.Archived || s.IsGap(ref)) {
 		return ErrNoRoomForLate
 	}
 	return nil
 }
 
-// LateChannels returns the names of the channels that have a late copy which a region's archive has not reported.
-func (s *Store) LateChannels(region string, archive uint64) (names []string) {
-	for _, id := range s.book.LateCopies.ChannelsDueTo(late.Archive{Region: region, ID: archive}) {
-		if ch := s.channels[id]; ch.Active() {
-			names = append(names, ch.Cfg.Name)
-		}
+// beginLate is the end of Begin for a late copy.
+func (t *track) beginLate(n timeline.Slot, isOld bool) (keep bool, err error) {
+	if isOld {
+		t.ch.report.NoteOldUpload()
 	}
-	return names
+	return t.lateCopies.Begin(n)
 }
 
-// LateCopies takes a region's report on a channel, and returns the next late copies that it has not reported.
-// The answer may leave only after the next sync.
-func (s *Store) LateCopies(cfg *config.Channel, region string, r wire.LateReport, now timeline.Instant) []wire.LateCopy {
+// BeginArchived is Begin for a channel that is archived. Any of its slots may be a gap, which only the archives can tell.
+func (s *Store) BeginArchived(ref Ref, now timeline.Instant) (keep bool, err error) {
 	s.clock.Advance(now)
-	ch := s.channels[cfg.ID()]
-	if ch == nil || !ch.Active() || ch.Fingerprint != r.Fingerprint || r.Archive == 0 {
+	cfg, key := ref.Channel, late.Key{Channel: ref.Channel.ID(), Track: uint8(ref.Track), Slot: ref.Slot}
+	switch {
+	case ref.Slot < cfg.First || ref.Slot >= cfg.End:
+		return false, fmt.Errorf("%w: it is slot %d, and the channel ran from slot %d to %d and is archived", ErrOutOfTime, ref.Slot, cfg.First, cfg.End)
+	case !cfg.Carries(ref.Track, ref.Slot) || !cfg.Trusts(s.site, ref.Slot):
+		return false, nil
+	case !s.book.LateCopies.HasRoom(key):
+		return false, ErrNoRoomForLate
+	}
+	if err := s.checkArchived(cfg); err != nil {
+		return false, err
+	}
+	return s.book.LateCopies.Lacks(key), nil
+}
+
+// checkArchived fails while the store has something else under an archived channel's name.
+func (s *Store) checkArchived(cfg *config.Channel) error {
+	if ch := s.channels[cfg.ID()]; ch != nil && (ch.Cfg != nil || ch.Fingerprint != 0 && ch.Fingerprint != cfg.Fingerprint()) {
+		return fmt.Errorf("%w: this store has yet to let an earlier plan of channel %s go", ErrNotMine, cfg.Name)
+	}
+	return nil
+}
+
+// CompleteArchived is Complete for such a channel. The store then has it as one that has left its share, until the archives have the copy.
+func (s *Store) CompleteArchived(ref Ref, c Copy, init []byte, flaws outcome.Flaws, now timeline.Instant) error {
+	s.clock.Advance(now)
+	if err := s.checkArchived(ref.Channel); err != nil {
+		return err
+	}
+	ch := s.channel(ref.Channel.ID())
+	if ch.Fingerprint == 0 {
+		ch.Fingerprint = ref.Channel.Fingerprint()
+		ch.retention.Follow(false)
+		ch.save()
+	}
+	ch.grow(ref.Track + 1)
+	t := ch.tracks[ref.Track]
+	c.Init = outcome.DigestOf(init)
+	t.KeepNamed(c.Init, init)
+	t.lateCopies.KeepArchived(ref.Channel, ref.Slot, c, flaws != 0)
+	return nil
+}
+
+// LateChannels returns the channels that have a late copy for which a region's archive has not answered.
+func (s *Store) LateChannels(region string, archive uint64) []wire.LateChannel {
+	return s.lateCopies.Due(late.Archive{Region: region, ID: archive})
+}
+
+// LateCopies takes a region's report on a channel, and returns the next late copies for which it has not answered.
+func (s *Store) LateCopies(channel, region string, r wire.LateReport, now timeline.Instant) []wire.LateCopy {
+	s.clock.Advance(now)
+	ch := s.channels[config.NameID(channel)]
+	if ch == nil || r.Archive == 0 {
 		return nil
 	}
 	return ch.lateCopies.HearReport(region, r)
+}
+
+// LateMedia is a late copy, as an archive fetches it.
+type LateMedia struct {
+	Held        // where it lies, unless it is lent
+	Lent        []byte
+	InitSegment []byte
+}
+
+// LateMedia finds a late copy, whether or not the store's plan has its channel.
+func (s *Store) LateMedia(channel string, track uint8, n timeline.Slot, want outcome.Digest) (media LateMedia, found bool) {
+	ch := s.channels[config.NameID(channel)]
+	if ch == nil || ch.track(track) == nil {
+		return media, false
+	}
+	t := ch.track(track)
+	c, found := t.LateCopy(n)
+	if loan := s.loans.Of(t.Track, n); !found && loan != nil && t.IsGap(n) {
+		c, media.Lent, found = Copy{Value: loan.Value}, loan.Body, true
+	}
+	media.Held, media.InitSegment = t.Held(n, c), t.Init(c.Init)
+	return media, found && c.Digest == want && media.InitSegment != nil
 }

@@ -2,6 +2,7 @@ package store
 
 import (
 	"errors"
+	"slices"
 	"testing"
 	"time"
 
@@ -49,23 +50,48 @@ func (h *host) holdsLate(n timeline.Slot, content string) bool {
 // reportLate returns the late copies that a store has for a region's archive, after it has reported some.
 func (h *host) reportLate(region string, archive uint64, has ...wire.LateCopy) []wire.LateCopy {
 	h.LateChannels(region, archive)
-	return h.LateCopies(h.ch, region, wire.LateReport{Archive: archive, Fingerprint: h.ch.Fingerprint(), Has: has}, h.now)
+	return h.LateCopies(h.ch.Name, region, wire.LateReport{Archive: archive, Fingerprint: h.ch.Fingerprint(), Has: has}, h.now)
 }
 
-// expectLate checks that the slot is still a gap, and that each store holds that copy of it and offers it to the archives.
-func (r *trio) expectLate(n timeline.Slot, content string) wire.LateCopy {
-	r.tb.Helper()
-	want := wire.LateCopy{Slot: n, Value: lateValue(content)}
-	for _, h := range r.hosts {
-		due := h.LateCopies(h.ch, "north", wire.LateReport{Archive: 99, Fingerprint: h.ch.Fingerprint(), After: &wire.LateCopy{Slot: n - 1}}, r.now)
-		if len(due) == 0 || due[0] != want || !h.holdsLate(n, content) || h.holds(n) {
-			r.tb.Fatalf("%s offers %+v; it holds %q of slot %d: %t, and serves it as decided: %t", h.name, due, content, n, h.holdsLate(n, content), h.holds(n))
-		}
+// offerOf returns the late copy of a slot that a store offers to an archive which has none.
+func (h *host) offerOf(n timeline.Slot) (offer wire.LateCopy) {
+	due := h.LateCopies(h.ch.Name, "north", wire.LateReport{Archive: 99, Fingerprint: h.ch.Fingerprint(), After: &wire.LateCopy{Slot: n - 1}}, h.now)
+	if len(due) > 0 && due[0].Slot == n {
+		offer = due[0]
 	}
+	return offer
+}
+
+// expectLate checks that a store gives that copy of a slot to the archives, with no doubt, and not to viewers.
+func (h *host) expectLate(n timeline.Slot, content string) wire.LateCopy {
+	h.tb.Helper()
+	offer := h.offerOf(n)
+	_, serves := h.LateMedia(h.ch.Name, 0, n, offer.Digest)
+	if offer.Value != lateValue(content) || offer.Doubted || !serves || h.holds(n) {
+		h.tb.Fatalf("%s offers %+v, and not %q of slot %d; it serves it: %t, and as decided: %t", h.name, offer, content, n, serves, h.holds(n))
+	}
+	return offer
+}
+
+// expectLate is that for the store which has the copy, and checks that the slot is still a gap.
+func (r *trio) expectLate(n timeline.Slot, content string) {
+	r.tb.Helper()
+	r.hosts[max(0, slices.IndexFunc(r.hosts, func(h *host) bool { return h.holdsLate(n, content) }))].expectLate(n, content)
 	if state := r.stateOf(n); state != "gap" {
 		r.tb.Fatalf("slot %d is %s", n, state)
 	}
-	return want
+}
+
+// archiveLate has two regions report a store's copy, which must then be freed.
+func (h *host) archiveLate(n timeline.Slot, content string) {
+	h.tb.Helper()
+	offer := h.expectLate(n, content)
+	h.reportLate("north", 1, offer)
+	h.reportLate("south", 2, offer)
+	h.feed(2 * time.Second)
+	if _, serves := h.LateMedia(h.ch.Name, 0, n, offer.Digest); serves {
+		h.tb.Errorf("%s keeps its copy", h.name)
+	}
 }
 
 func (r *trio) expectNoLateCopy() {
@@ -77,28 +103,29 @@ func (r *trio) expectNoLateCopy() {
 	}
 }
 
-func TestOfThreeLateCopiesTheFirstSitesIsKeptUntilTwoArchivesHaveIt(t *testing.T) {
+func TestEachSitesLateCopyIsKeptUntilTwoArchivesHaveIt(t *testing.T) {
 	r := withGaps(t)
 	for _, h := range r.hosts {
 		h.sendLate(105, "from "+h.name)
 	}
 	r.feed(time.Second)
-	chosen, a := r.expectLate(105, "from a"), r.hosts[0]
-	other := wire.LateCopy{Slot: 105, Value: lateValue("from b")}
+	a := r.hosts[0]
+	offer, other := a.expectLate(105, "from a"), r.hosts[1].expectLate(105, "from b")
+	if offer.Maker != 1 || other.Maker != 2 || r.stateOf(105) != "gap" {
+		t.Fatalf("they offer %+v and %+v, and the slot is %s", offer, other, r.stateOf(105))
+	}
 
-	a.reportLate("north", 1, chosen)
-	a.reportLate("south", 1, chosen) // the same archive
+	a.reportLate("north", 1, offer)
+	a.reportLate("south", 1, offer) // the same archive
 	a.reportLate("south", 2, other)
 	a.reportLate("north", 3) // it has been wiped
-	a.reportLate("south", 2, chosen)
+	a.reportLate("south", 2, offer)
 	r.feed(r.cluster.Retention + r.cluster.WaitForSite + time.Minute)
 	r.restartAllAfter(time.Second)
 	r.feed(10 * time.Second)
-	r.expectLate(105, "from a")
-
-	a.reportLate("south", 2, chosen)
-	a.reportLate("north", 3, chosen)
-	r.feed(time.Second)
+	for _, h := range r.hosts {
+		h.archiveLate(105, "from "+h.name)
+	}
 	r.expectNoLateCopy()
 }
 
@@ -119,17 +146,20 @@ func TestAnArchiveIsToldOfAChannelOnlyWhileItHasSomethingToReport(t *testing.T) 
 	}
 }
 
-func TestAnArchiveWithAShortRetentionDoesNotStandInForTheStores(t *testing.T) {
+func TestARegionThatDoesNotWantALateCopyStandsInForNoOther(t *testing.T) {
 	r := withGaps(t)
+	r.replan(func(c *config.Cluster) { c.Regions = append(c.Regions, config.Region{Name: "east"}) })
 	a := r.hosts[0]
 	a.sendLate(105, "late")
+	offer := a.expectLate(105, "late")
+	for i, region := range []string{"south", "east"} {
+		a.LateChannels(region, uint64(2+i))
+		a.LateCopies(r.ch.Name, region, wire.LateReport{Archive: uint64(2 + i), Fingerprint: r.ch.Fingerprint(), Unwanted: []wire.LateCopy{offer}}, r.now)
+	}
 	r.feed(time.Second)
-	chosen := r.expectLate(105, "late")
-	a.reportLate("north", 1, chosen)
-	a.LateChannels("south", 2)
-	a.LateCopies(r.ch, "south", wire.LateReport{Archive: 2, Fingerprint: r.ch.Fingerprint(), Keeps: time.Hour, Has: []wire.LateCopy{chosen}}, r.now)
-	r.feed(time.Second)
-	r.expectLate(105, "late")
+	a.reportLate("north", 1, a.expectLate(105, "late"))
+	r.feed(2 * time.Second)
+	r.expectNoLateCopy()
 }
 
 func TestACopyThatAStoreHeldWhenTimeWonIsKept(t *testing.T) {
@@ -143,105 +173,102 @@ func TestACopyThatAStoreHeldWhenTimeWonIsKept(t *testing.T) {
 	}
 	r.cut, r.hosts = nil, all
 	r.feed(10 * time.Second)
-	r.expectLate(101, "only c's")
+	all[2].expectLate(101, "only c's")
 }
 
-func TestAFlawedLateCopyRanksLast(t *testing.T) {
+func TestAFlawedLateCopyIsMarkedAndGivesWayToABetter(t *testing.T) {
 	r := withGaps(t)
-	r.hosts[0].NoteFlaws(Ref{Channel: r.ch, Track: 0, Slot: 105}, outcome.UnprovenJoin)
-	r.hosts[0].sendLate(105, "flawed")
-	r.feed(2 * time.Second)
-	r.hosts[2].sendLate(105, "good")
-	r.feed(5 * time.Second)
-	r.expectLate(105, "good")
+	a := r.hosts[0]
+	a.NoteFlaws(Ref{Channel: r.ch, Track: 0, Slot: 105}, outcome.UnprovenJoin)
+	a.sendLate(105, "flawed")
+	flawed := a.expectLate(105, "flawed")
+	a.sendLate(105, "good")
+	if good := a.expectLate(105, "good"); !flawed.Flawed || good.Flawed {
+		t.Errorf("it offers %+v, and then %+v", flawed, good)
+	}
 }
 
-func TestADistrustedSitesLateCopyIsNotChosen(t *testing.T) {
+func TestALateCopyIsOfferedAtOnceThoughNoOtherStoreRuns(t *testing.T) {
 	r := withGaps(t)
-	r.hosts[0].sendLate(105, "bad") // it has missed the file
-	ch, cluster := *r.ch, *r.cluster
-	ch.Distrust = []config.Distrust{{Site: 0, From: 100, To: config.Forever}}
-	cluster.Channels = []*config.Channel{&ch}
-	for _, h := range r.hosts[1:] {
-		h.Reconfigure(&cluster, r.now)
+	r.hosts = r.hosts[:1]
+	r.hosts[0].sendLate(105, "late")
+	r.hosts[0].archiveLate(105, "late")
+}
+
+func TestALateCopyIsOfferedAtOnceThoughItsGapsVotersHaveBeenReplaced(t *testing.T) {
+	r := withGaps(t)
+	at := r.now.Wall.Add(20 * time.Second)
+	next := r.replan(func(c *config.Cluster) {
+		for site := range c.Sites {
+			c.Sites[site].Stores[0].Until, c.Sites[site].Stores[1].From = at, at
+		}
+	}, "a2", "b2", "c2")
+	r.join(next...)
+	r.feed(time.Minute)
+	r.hosts = next
+	next[0].sendLate(105, "late")
+	next[0].archiveLate(105, "late")
+}
+
+// archiveChannel takes the channel out of the stores' plan, as the log's leader does, and returns it as a lookup gives it.
+func (r *trio) archiveChannel() *config.Channel {
+	archived, cluster := *r.ch, *r.cluster
+	archived.Archived, archived.End = true, 120
+	cluster.Channels, cluster.Edition = nil, cluster.Edition+1
+	r.cluster = &cluster
+	for _, h := range r.hosts {
+		h.Reconfigure(r.cluster, r.now)
+	}
+	return &archived
+}
+
+func TestALateCopyIsOfferedThoughItsChannelIsArchivedMeanwhile(t *testing.T) {
+	r := withGaps(t)
+	a := r.hosts[0]
+	a.sendLate(105, "late")
+	r.archiveChannel()
+	r.feed(time.Second)
+	r.restartAllAfter(24 * time.Hour)
+	a.SetCurrent(true)
+	r.feed(r.cluster.Retention + r.cluster.WaitForSite + time.Minute)
+	if due := a.LateChannels("north", 1); len(due) != 1 || due[0] != (wire.LateChannel{Name: r.ch.Name, Unasked: true}) {
+		t.Fatalf("it names %+v", due)
+	}
+	a.archiveLate(105, "late")
+}
+
+func TestAStoreThatHasNeverHadAnArchivedChannelTakesItsLateCopies(t *testing.T) {
+	r := withGaps(t)
+	a, archived := r.hosts[0], r.archiveChannel()
+	a.loseDisk()
+	r.feed(24 * time.Second)
+	if _, err := a.BeginArchived(Ref{Channel: archived, Slot: archived.End}, r.now); !errors.Is(err, ErrOutOfTime) {
+		t.Errorf("a slot past its end gets %v", err)
+	}
+	for _, n := range []timeline.Slot{105, 106} {
+		ref := Ref{Channel: archived, Slot: n}
+		if keep, err := a.BeginArchived(ref, r.now); !keep || err != nil {
+			t.Fatalf("the host is told %t, %v", keep, err)
+		}
+		a.check(a.CompleteArchived(ref, Copy{Value: lateValue("late"), At: Location{First: 9, File: 9, Offset: uint32(n)}}, initSegment, 0, r.now))
 	}
 	r.feed(10 * time.Second)
-	if due := r.hosts[0].reportLate("north", 1); len(due) > 0 {
-		t.Fatalf("it is chosen: %+v", due)
-	}
-	r.hosts[2].sendLate(105, "good")
-	r.feed(15 * time.Second)
-	r.expectLate(105, "good")
-}
-
-func TestALateCopyThatFindsNoSecondSiteIsArchivedInTheEnd(t *testing.T) {
-	r := withGaps(t)
-	a := r.hosts[0]
-	r.hosts = r.hosts[:1]
-	a.sendLate(105, "late")
-	r.feed(r.cluster.Retention - time.Minute)
-	if !a.holdsLate(105, "late") || len(a.reportLate("north", 1)) > 0 {
-		t.Fatal("it should be held, and not chosen")
-	}
-	r.feed(r.cluster.WaitForSite + 2*time.Minute)
-	r.archiveUnvoted(105, "late")
-}
-
-// archiveUnvoted checks that each store offers that copy with no vote, and frees it once two archives have one.
-func (r *trio) archiveUnvoted(n timeline.Slot, content string) {
-	r.tb.Helper()
-	want := wire.LateCopy{Slot: n, Value: lateValue(content), Unvoted: true}
-	for _, h := range r.hosts {
-		if due := h.reportLate("north", 1); len(due) != 1 || due[0] != want {
-			r.tb.Fatalf("%s offers %+v", h.name, due)
-		}
-	}
-	r.hosts[0].reportLate("north", 1, want)
-	r.hosts[0].reportLate("south", 2, want)
-	r.feed(2 * time.Second)
-	for _, h := range r.hosts {
-		if h.holdsLate(n, content) || h.uses(9) {
-			r.tb.Errorf("%s keeps its copy", h.name)
-		}
-	}
-}
-
-func TestALateCopyOutlastsTheOtherTwoDisks(t *testing.T) {
-	r := withGaps(t)
-	a := r.hosts[0]
-	for _, h := range r.hosts[1:] {
-		h.loseDisk()
-	}
-	a.sendLate(105, "late")
-	r.feed(5 * time.Second)
-	for _, h := range r.hosts[1:] {
-		h.Recover(r.now)
-	}
-	r.feed(40 * time.Second)
-	r.archiveUnvoted(105, "late")
-}
-
-// Sites a and b choose a copy, archive it and forget it. Site c has another, and was away all the while.
-func TestASlotThatIsForgottenIsNotDecidedAgain(t *testing.T) {
-	r := withGaps(t)
-	all := r.hosts
-	r.hosts = all[:2]
-	all[2].sendLate(105, "second")
-	r.cutLinks([2]string{"a", "c"}, [2]string{"b", "c"})
-	all[2].Flush(r.now)
-	all[0].sendLate(105, "first")
-	r.feed(2 * time.Second)
-	chosen := r.expectLate(105, "first")
-	all[0].reportLate("north", 1, chosen)
-	all[0].reportLate("south", 2, chosen)
-	r.feed(r.cluster.Retention + time.Minute)
-	r.hosts, r.cut = all, nil
 	r.restartAllAfter(time.Second)
-	r.feed(time.Minute)
-	if !all[2].holdsLate(105, "second") {
-		t.Fatal("site c has lost its copy")
+	r.restartAllAfter(time.Second) // the second start reads a checkpoint
+	a.SetCurrent(true)
+	r.feed(r.cluster.Retention + time.Minute)
+	if offer := a.expectLate(105, "late"); !offer.Unsure || !a.uses(9) || a.Status(r.now).LateCopies[r.ch.Name] != 2 {
+		t.Errorf("it offers %+v, and says %v", offer, a.Status(r.now).LateCopies)
 	}
-	r.archiveUnvoted(105, "second") // so the archives keep the first
+	a.archiveLate(105, "late")
+	a.LateCopies(r.ch.Name, "north", wire.LateReport{Archive: 1, Fingerprint: r.ch.Fingerprint(), Needless: []wire.LateCopy{a.offerOf(106)}}, r.now)
+	r.feed(2 * time.Second)
+	if a.uses(9) {
+		t.Error("it keeps the copy of a slot that is no gap")
+	}
+	if r.feed(time.Minute); a.channels[r.ch.ID()] != nil {
+		t.Error("it keeps the channel")
+	}
 }
 
 func TestADiskThatIsOnlyUnderPressureTakesLateCopies(t *testing.T) {
@@ -251,7 +278,7 @@ func TestADiskThatIsOnlyUnderPressureTakesLateCopies(t *testing.T) {
 	}
 	r.hosts[0].sendLate(105, "late")
 	r.feed(3 * time.Second)
-	r.expectLate(105, "late")
+	r.hosts[0].expectLate(105, "late")
 }
 
 func TestAStoreOnTheLastOfItsRoomLendsItsLateCopy(t *testing.T) {
@@ -269,29 +296,17 @@ func TestAStoreOnTheLastOfItsRoomLendsItsLateCopy(t *testing.T) {
 			t.Fatalf("in place of the disk's refusal, the encoder gets %v", err)
 		}
 		r.feed(20 * time.Second)
-		if a.holdsLate(105, "late") {
-			t.Error("only the stores with room should have it")
-		}
-		r.hosts = r.hosts[1:]
-		r.expectLate(105, "late")
+		a.archiveLate(105, "late")
 	}
 }
 
-func TestALateCopyThatNoDiskTakesWaitsForRoomBeyondTheRetention(t *testing.T) {
+func TestALateCopyThatNoDiskTakesWaitsForTheArchivesBeyondTheRetention(t *testing.T) {
 	r := withGaps(t)
 	r.cluster.Retention, r.cluster.WaitForSite = time.Minute, time.Minute
-	for _, h := range r.hosts {
-		h.SetRoom(Room{Spare: -1, Urgent: true})
-	}
+	r.hosts[0].SetRoom(Room{Spare: -1, Urgent: true})
 	r.hosts[0].sendToFullStore(105, "late")
 	r.feed(5 * time.Minute)
-	for _, h := range r.hosts {
-		h.SetRoom(Room{Spare: 1 << 40})
-	}
-	r.feed(2 * time.Minute)
-	if due := r.hosts[0].reportLate("north", 1); len(due) != 1 || !r.hosts[0].holdsLate(105, "late") {
-		t.Errorf("the archives are offered %+v", due)
-	}
+	r.hosts[0].archiveLate(105, "late")
 }
 
 func TestNoLateCopyIsConfirmedThatIsOnNoDisk(t *testing.T) {
@@ -306,7 +321,6 @@ func TestNoLateCopyIsConfirmedThatIsOnNoDisk(t *testing.T) {
 			huge.Size = loans.MaxBytes / 2
 			_ = r.hosts[0].Lend(Ref{Channel: r.ch, Slot: 104}, Loan{Value: huge}, initSegment, r.now)
 		},
-		"its channel's end is past the retention": func(r *trio) { r.cluster.Retention, r.ch.End = 10*time.Second, 106 },
 	} {
 		r := withGaps(t)
 		r.ch.External = true
@@ -321,7 +335,7 @@ func TestNoLateCopyIsConfirmedThatIsOnNoDisk(t *testing.T) {
 	}
 }
 
-func TestALateCopyIsMovedAndFetchedAgainLikeAnyOther(t *testing.T) {
+func TestALateCopyIsMovedLikeAnyOtherAndAskedForAgainOnceUnreadable(t *testing.T) {
 	r := withGaps(t)
 	a, ref := r.hosts[0], Ref{Channel: r.ch, Track: 0, Slot: 105}
 	a.sendLate(105, "late")
@@ -341,10 +355,8 @@ func TestALateCopyIsMovedAndFetchedAgainLikeAnyOther(t *testing.T) {
 	}
 	a.Corrupt(ref, moved, r.now)
 	r.feed(10 * time.Second)
-	a.ToScrub(r.now)
-	r.feed(time.Second)
-	if again, held := a.Lookup(ref, moved.Digest); !held || again.At.File != 3 || a.uses(10) {
-		t.Errorf("after a failed read it is at %+v", again.At)
+	if a.offerOf(105).Slot != 0 || !a.sendLate(105, "again") {
+		t.Error("after a failed read it is still offered, or not wanted again")
 	}
 }
 
@@ -359,15 +371,15 @@ func TestAnOnlyLateCopyOutlastsAFailedRead(t *testing.T) {
 		a.Intact(h, r.now)
 	}
 	r.feed(3 * time.Second)
-	r.expectLate(105, "late")
+	r.hosts[0].expectLate(105, "late")
 }
 
-func TestATakedownFreesLateCopiesAtEverySite(t *testing.T) {
+func TestATakedownFreesALateCopyAndNoOtherIsTaken(t *testing.T) {
 	r := withGaps(t)
-	r.hosts[1].sendLate(105, "late")
+	r.hosts[0].sendLate(105, "late")
 	r.feed(3 * time.Second)
-	r.expectLate(105, "late")
-	r.hosts[2].Forsake(config.Takedown{Channel: r.ch.Name, From: 105, To: 106}, r.now)
+	r.hosts[0].expectLate(105, "late")
+	r.hosts[0].Forsake(config.Takedown{Channel: r.ch.Name, From: 105, To: 106}, r.now)
 	r.feed(time.Second)
 	r.expectNoLateCopy()
 	if r.hosts[0].sendLate(105, "another") {
@@ -386,7 +398,7 @@ func TestAnEncoderIsToldWhichOfItsBacklogAreGaps(t *testing.T) {
 	}
 }
 
-func TestNoLateCopyIsChosenWhileAnOlderReleaseRuns(t *testing.T) {
+func TestNoLateCopyIsOfferedWhileAnOlderReleaseRuns(t *testing.T) {
 	r := newTrio(t)
 	r.outdate()
 	for _, h := range r.hosts[:2] {
@@ -398,12 +410,12 @@ func TestNoLateCopyIsChosenWhileAnOlderReleaseRuns(t *testing.T) {
 	a.sendLate(105, "late")
 	r.feed(10 * time.Second)
 	if !a.holdsLate(105, "late") || len(a.reportLate("north", 1)) > 0 {
-		t.Fatal("it should be held, and not chosen")
+		t.Fatal("it should be held, and not offered")
 	}
-	a.OpenGate(outcome.Presented)
+	a.OpenGate(outcome.Recorded)
 	r.hosts[2].outdated = false
 	r.feed(10 * time.Second)
-	r.expectLate(105, "late")
+	r.hosts[0].expectLate(105, "late")
 }
 
 // sendBehind is an encoder whose timestamps are behind by a steady lag. It returns the last slot that it sent.

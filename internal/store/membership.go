@@ -74,7 +74,10 @@ func (s *Store) followCurrentPlan() {
 func (s *Store) dropChannels() {
 	s.channelList = slices.DeleteFunc(s.channelList, func(ch *channel) bool {
 		hasLeft := ch.voters.HasLeft() && !ch.misfit
-		if !hasLeft || s.book.LateCopies.KnowsChannel(ch.ID) || ch.HasAnyCopy(ch.mayBeUnarchived) {
+		if !hasLeft || !ch.lateCopies.KeepUndecided() {
+			return false
+		}
+		if s.book.LateCopies.KnowsChannel(ch.ID) || ch.HasAnyCopy(ch.mayBeUnarchived) {
 			return false
 		}
 		ch.voters.Forget()

@@ -6,7 +6,6 @@ import (
 	"lockstep/internal/plan/config"
 	"lockstep/internal/protocol/wire"
 	"lockstep/internal/store/catchup"
-	"lockstep/internal/store/late"
 	"lockstep/internal/store/latecopy"
 	"lockstep/internal/store/loans"
 	"lockstep/internal/store/slots"
@@ -80,9 +79,6 @@ func (s *Store) Lend(ref Ref, loan Loan, init []byte, now timeline.Instant) (ref
 	}
 	loan.Place, loan.Value.Init = slots.Place{Track: t.Track, Slot: ref.Slot}, t.formats.KeepInit(init)
 	loan.Value.Provenance = s.gate.Provenance(loan.Value.Provenance)
-	if t.lateCopies.Doubts(ref.Slot) {
-		loan.Verdict = late.Doubted
-	}
 	if t.IsGap(ref.Slot) {
 		if s.loans.Take(loan) {
 			t.lateCopies.Lend(ref.Slot)
@@ -116,7 +112,7 @@ func (s *Store) InheritLoans(failed *Store, now timeline.Instant) {
 		}
 		_ = s.Lend(t.Ref(n), *loan, init, now) // its encoder has had its answer
 		_, kept := s.Lent(t.Ref(n), loan.Value.Digest)
-		if !kept && t.IsGap(n) && failed.book.LateCopies.IsNowhere(t.LateKey(n)) {
+		if !kept && t.IsGap(n) && failed.book.LateCopies.Awaits(t.LateKey(n)) && !s.book.LateCopies.Knows(t.LateKey(n)) {
 			s.book.LateCopies.NoteLost(s.clock.Running())
 		}
 	}

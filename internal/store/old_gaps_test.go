@@ -87,13 +87,11 @@ func TestAnOutsideEncodersBacklogIsKeptAtAnyAge(t *testing.T) {
 	}
 	r.feed(15 * time.Second)
 	for n := timeline.Slot(102); n < 125; n++ {
-		if !r.hosts[1].holdsLate(n, "kept") {
-			t.Errorf("slot %d is not at a second site", n)
-		}
+		r.hosts[0].expectLate(n, "kept")
 	}
 }
 
-func TestAClockThatIsSlowByMoreThanTheRetentionLeavesNoLateCopy(t *testing.T) {
+func TestAClockThatIsSlowByMoreThanTheRetentionLeavesOnlyDoubtedCopies(t *testing.T) {
 	for name, from := range map[string]timeline.Slot{"over gaps": 102, "from slots that are none": 96} {
 		r := afterALongOutage(t)
 		a, to := r.hosts[0], from
@@ -106,33 +104,27 @@ func TestAClockThatIsSlowByMoreThanTheRetentionLeavesNoLateCopy(t *testing.T) {
 			r.feed(r.ch.Duration())
 		}
 		r.feed(15 * time.Second)
-		r.expectNoLate(from, to, "pictures of now")
+		a.expectDoubted(max(from, 101), to-1, "pictures of now")
 	}
 }
 
-func TestAClockThatStaysSlowByMoreThanTheRetentionIsRefused(t *testing.T) {
-	r := afterALongOutage(t)
-	a := r.hosts[0]
-	for n := timeline.Slot(102); n < 117; n++ {
-		a.sendLate(n, "pictures of now")
-		r.feed(r.ch.Duration())
-	}
-	if keep, err := a.Begin(Ref{Channel: r.ch, Slot: 117}, r.now); keep || !errors.Is(err, ErrTooLate) {
-		t.Errorf("its sixteenth upload gets %t, %v", keep, err)
-	}
-}
-
-func TestACopyThatIsOlderThanAllRememberedGapsCountsAsLost(t *testing.T) {
+func TestACopyThatIsOlderThanAllRememberedGapsIsLeftToTheArchives(t *testing.T) {
 	r := afterALongCut(t)
 	c := r.hosts[2]
 	var later span.Set[timeline.Slot]
 	for i := range timeline.Slot(slots.MaxOldGaps) {
-		later = append(later, 102+2*i, 103+2*i)
+		later = append(later, 120+2*i, 121+2*i)
 	}
 	c.news().hearFact(&wire.OldGaps{Slots: later})
 	c.news().hearFact(&wire.LowWatermark{Bookmark: outcome.Bookmark{Below: 110, PeriodStart: 100}})
-	if lost := c.DiskStatus().Late.GivenUp; lost != 1 {
-		t.Errorf("%d are counted as lost", lost)
+	a := r.hosts[0]
+	a.news().hearFact(&wire.OldGaps{Slots: later})
+	if !a.sendLate(100, "perhaps no gap") {
+		t.Error("it takes no upload of a slot that it has forgotten")
+	}
+	r.feed(10 * time.Second)
+	if !c.expectLate(101, "only c's").Unsure || !a.expectLate(100, "perhaps no gap").Unsure {
+		t.Error("it says that they are gaps")
 	}
 }
 
@@ -162,5 +154,24 @@ func TestAReplyCallsNoScatteredGapDoneThatItHasNoRoomToList(t *testing.T) {
 	a.news().tracks[0].lateCopies.ListGaps(&reply)
 	if done, listed := reply.Done[0][0].To, reply.Gaps[0][len(reply.Gaps[0])-1].To; done > listed+1 {
 		t.Errorf("it is done with the slots below %d, and lists only the gaps below %d", done, listed)
+	}
+}
+
+func TestAGapIsFilledThoughItsChannelsEndIsPastTheRetention(t *testing.T) {
+	r := afterALongCut(t)
+	r.ch.External, r.ch.End = true, 110
+	r.hosts[0].sendLate(105, "kept")
+	r.hosts[0].expectOffered(105, "kept")
+}
+
+func TestASiteThatIsAwayUntilTheChannelIsArchivedOffersWhatItNeverSawDecided(t *testing.T) {
+	r := afterALongCut(t)
+	c := r.hosts[2]
+	r.archiveChannel()
+	r.cut = nil
+	c.SetCurrent(true)
+	r.feed(10 * time.Second)
+	if offer := c.expectLate(101, "only c's"); !offer.Unsure || offer.Maker != 4 {
+		t.Errorf("it offers %+v", offer)
 	}
 }

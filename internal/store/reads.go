@@ -53,7 +53,10 @@ func (s *Store) Intact(h Held, now timeline.Instant) {
 	s.clock.Advance(now)
 	t := h.Place().Track
 	playable := t.Ledger().At(h.Slot) != nil || t.Init(h.Init) != nil
-	if s.book.Suspects.Has(h.AsSuspect()) && t.Channel.Active() && playable {
+	if !s.book.Suspects.Has(h.AsSuspect()) || !playable {
+		return
+	}
+	if !s.trackFor(t).lateCopies.Regain(h.Slot, h.Copy) && t.Channel.Active() {
 		s.trackFor(t).keep(h.Slot, h.Copy, false)
 	}
 }

@@ -82,10 +82,6 @@ func (ch *channel) hearStore(p *health.Peer, message wire.Message) {
 		}
 	case *wire.Anchors:
 		ch.hearAnchors(p, m)
-	case *wire.Late:
-		if t := ch.track(m.Track); t != nil {
-			t.lateCopies.Hear(p, m)
-		}
 	case *wire.Keys:
 		ch.keys.Hear(p, m)
 	case *wire.Blackouts:

@@ -49,7 +49,6 @@ func (ch *channel) voteAgain() {
 	}
 	ch.voters.Agreed = true
 	ch.applyVoters(ch.voters.Seize(ch.s.lostStateAt))
-	ch.lateCopies.Abstain()
 	if ch.s.recovery.LacksWitness(ch.ID, ch.voters.HeldMemberships()) {
 		ch.s.log.Warn("older slots stay undecided, since a node that may know them is out of reach", "channel", ch.Cfg.Name, "below", ch.voters.HeldBelow())
 	} else {

@@ -62,13 +62,13 @@ func TestACompleteCopyThatFollowsAShortOneInTimeIsPublished(t *testing.T) {
 	}
 }
 
-func TestAnUploadIsRefusedIfItsSlotHasLongBeenAGap(t *testing.T) {
+func TestAnUploadIsWantedThoughItsSlotHasLongBeenAGap(t *testing.T) {
 	r := afterOneSlot(t)
-	r.cluster.Retention = r.cluster.MaxSourceSkew // inside the retention it would be a late copy
+	r.cluster.Retention = r.cluster.MaxSourceSkew
 	r.run(r.cluster.MaxSourceSkew + time.Minute)
-	for n, want := range map[timeline.Slot]error{100: nil, 105: ErrTooLate, 150: nil} {
-		if _, err := r.hosts[0].Begin(Ref{Channel: r.ch, Track: 0, Slot: n}, r.now); !errors.Is(err, want) {
-			t.Errorf("slot %d: %v; want %v", n, err, want)
+	for n, want := range map[timeline.Slot]bool{100: false, 105: true, 150: true} {
+		if keep, err := r.hosts[0].Begin(Ref{Channel: r.ch, Track: 0, Slot: n}, r.now); err != nil || want && !keep {
+			t.Errorf("slot %d: %t, %v", n, keep, err)
 		}
 	}
 }

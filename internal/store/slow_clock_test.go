@@ -1,7 +1,6 @@
 package store
 
 import (
-	"errors"
 	"testing"
 	"time"
 
@@ -16,18 +15,17 @@ func withOldGaps(t *testing.T) (r *trio, lag time.Duration) {
 	return r, lag
 }
 
-func (r *trio) expectNoLate(from, to timeline.Slot, content string) {
-	r.tb.Helper()
+// expectDoubted checks that the archives are offered the copies of [from, to] with the mark that keeps them out of clips.
+func (h *host) expectDoubted(from, to timeline.Slot, content string) {
+	h.tb.Helper()
 	for n := from; n <= to; n++ {
-		for _, h := range r.hosts {
-			if h.holdsLate(n, content) {
-				r.tb.Errorf("%s keeps %q as the late copy of slot %d", h.name, content, n)
-			}
+		if offer := h.offerOf(n); offer.Value != lateValue(content) || !offer.Doubted {
+			h.tb.Errorf("of slot %d, %s offers %+v", n, h.name, offer)
 		}
 	}
 }
 
-func TestAnEncoderWithASlowClockLeavesNoLateCopy(t *testing.T) {
+func TestAnEncoderWithASlowClockLeavesOnlyDoubtedCopies(t *testing.T) {
 	for name, then := range map[string]func(a *host, lag time.Duration){
 		"it stops":               func(*host, time.Duration) {},
 		"its clock is put right": func(a *host, _ time.Duration) { a.sendBehind(a.ch.Duration(), "live") },
@@ -42,32 +40,24 @@ func TestAnEncoderWithASlowClockLeavesNoLateCopy(t *testing.T) {
 			n := r.hosts[0].sendBehind(lag, "pictures of now")
 			then(r.hosts[0], lag)
 			r.feed(10 * time.Second)
-			r.expectNoLate(n-4, n+5, "pictures of now")
+			r.hosts[0].expectDoubted(n-4, n, "pictures of now")
 
 			r.hosts[0].sendLate(n, "the true pictures")
 			r.feed(15 * time.Second)
-			r.expectLate(n, "the true pictures")
+			r.hosts[0].expectLate(n, "the true pictures")
 		})
 	}
 }
 
-func TestAnEncoderWhoseClockStaysSlowIsRefused(t *testing.T) {
+// Such a backlog cannot be told from a slow clock.
+func TestAnOldBacklogThatGainsNothingIsKeptAsDoubted(t *testing.T) {
 	r, lag := withOldGaps(t)
 	a, n := r.hosts[0], timeline.Slot(0)
-	for range 3 {
-		n = a.sendBehind(lag, "pictures of now")
+	for range 5 {
+		n = a.sendBehind(lag, "kept")
 	}
 	r.feed(r.ch.Duration())
-	_, err := a.Begin(Ref{Channel: r.ch, Slot: n + 1}, r.now)
-	if !errors.Is(err, ErrTooLate) {
-		t.Errorf("its sixteenth upload gets %v", err)
-	}
-	r.feed(r.ch.Duration())
-	r.expectNoLate(n-14, n, "pictures of now")
-	dropped := a.DiskStatus().Late.GivenUp
-	if dropped != 15 {
-		t.Errorf("it says that it has dropped %d of the 15 copies that it took", dropped)
-	}
+	a.expectDoubted(n-24, n, "kept")
 }
 
 func TestAnOldBacklogIsKeptFromItsStart(t *testing.T) {
@@ -80,9 +70,7 @@ func TestAnOldBacklogIsKeptFromItsStart(t *testing.T) {
 		}
 		r.feed(15 * time.Second)
 		for n := from; n < from+20; n++ {
-			if !r.hosts[1].holdsLate(n, "kept") {
-				t.Errorf("with a slot every %v, slot %d of the backlog is not kept", every, n-from)
-			}
+			r.hosts[0].expectLate(n, "kept")
 		}
 	}
 }

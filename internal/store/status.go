@@ -41,12 +41,8 @@ func (s *Store) Status(now timeline.Instant) Status {
 	status.FirstVoters = s.standings()
 	status.AwaitsHandover = s.awaitsHandover()
 	status.Counters.Fetches = s.fetches.Begun()
-	status.LateCopies = map[string]int{}
+	status.LateCopies = s.book.LateCopies.Unarchived()
 	for _, cfg := range s.cluster.ShareOf(s.name).Channels {
-		unarchived := s.book.LateCopies.Unfinished(cfg.ID(), 0, config.Forever)
-		if len(unarchived) > 0 {
-			status.LateCopies[cfg.Name] = len(unarchived)
-		}
 		if ch := s.channels[cfg.ID()]; ch.misfit {
 			status.Channels = append(status.Channels, ChannelStatus{Name: cfg.Name, Halted: misfitReason})
 		} else if ch.IsMember() {

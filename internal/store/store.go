@@ -86,7 +86,7 @@ func newStore(name string, site outcome.Site, env Env, now timeline.Instant) *St
 	s.book = slots.Book{Store: name, Site: site, Clock: &s.clock, Self: &s.self, Peers: &s.peers, Commits: &s.commits}
 	s.disk = retention.NewDisk(&s.book)
 	s.fetches, s.scrub = transfer.NewScheduler(&s.book, s.disk, env), scrub.New(&s.book, s.disk)
-	s.lateCopies = latecopy.NewKeeper(&s.book, &s.gate, s.fetches, &s.loans)
+	s.lateCopies = latecopy.NewKeeper(&s.book, &s.gate, &s.loans)
 	return s
 }
 
@@ -158,6 +158,7 @@ func (s *Store) Reconfigure(cluster *config.Cluster, now timeline.Instant) {
 			ch.retention.Follow(ch.misfit)
 		}
 	}
+	s.lateCopies.FollowPlan(share.Channels)
 }
 
 // Tick runs the timers.

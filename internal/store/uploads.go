@@ -20,8 +20,10 @@ func (s *Store) Begin(ref Ref, now timeline.Instant) (keep bool, err error) {
 	ch, n := t.ch, ref.Slot
 	earliest := ch.SlotAt(ch.HostNow()-s.cluster.MaxSourceSkew) - 1
 	isOld, isExpired := n < min(earliest, ch.LiveFrom()), n < ch.ExpiredBelow()
-	isSlow := isExpired && t.lateCopies.NotePace(n, isOld) // before any refusal, since slots that are no gaps show the pace too
-	fills := !isSlow && t.lateCopies.TakesExpired(n)
+	if isExpired {
+		t.lateCopies.NotePace(n, isOld) // before any refusal, since slots that are no gaps show the pace too
+	}
+	fills := (isExpired || n < ch.LowWatermark.Below) && t.lateCopies.Takes(n)
 	switch {
 	case fills && ch.supply.EncoderReports(): // another encoder's upload also shows that it has input
 		return t.lateCopies.Begin(n)
@@ -42,10 +44,7 @@ func (s *Store) Begin(ref Ref, now timeline.Instant) (keep bool, err error) {
 		ch.supply.NoteInput()
 	}
 	if n < ch.LowWatermark.Below && fills {
-		return t.lateCopies.Begin(n)
-	}
-	if n < ch.LowWatermark.Below && t.IsGap(n) && ch.LateCopies.IsNowhere(t.LateKey(n)) && !ch.EncoderResends() {
-		return false, ErrNotKept
+		return t.beginLate(n, isOld)
 	}
 	if n < ch.LowWatermark.Below {
 		return false, nil // it is input all the same: the source may have jumped back so far
@@ -55,24 +54,12 @@ func (s *Store) Begin(ref Ref, now timeline.Instant) (keep bool, err error) {
 		return false, nil
 	}
 	if !isExpired {
-		isSlow = t.lateCopies.NotePace(n, isOld)
+		t.lateCopies.NotePace(n, isOld)
 	}
-	if fills || t.lateCopies.Takes(n) {
-		if isOld {
-			ch.report.NoteOldUpload()
-		}
-		if !isSlow {
-			return t.lateCopies.Begin(n)
-		}
+	if t.lateCopies.Takes(n) {
+		return t.beginLate(n, isOld)
 	}
 	if e := t.Ledger().At(n); e != nil {
-		if e.Val.IsGap() && isOld {
-			return false, fmt.Errorf("%w: it is slot %d, and this site is at slot %d; timestamps may be at most %v behind the host's clock",
-				ErrTooLate, n, ch.Slot(), s.cluster.MaxSourceSkew)
-		}
-		if e.Val.IsMissing() && n < ch.ExpiredBelow() && !ch.EncoderResends() {
-			return false, ErrNotKept
-		}
 		// The bytes are of use only to a store that lacks the chosen ones and may have made the same, or
 		// while they are on time, to tell what its own encoder makes.
 		mayMatch, tells := !e.Val.Held() && (!t.Differs || t.supply.Begun() == n), e.Val.Own() == slots.OwnAbsent && t.supply.Begun() == n
@@ -151,7 +138,7 @@ func (s *Store) Complete(ref Ref, c Copy, init []byte, now timeline.Instant) err
 	}
 	c.Init = t.formats.KeepInit(init)
 	c.Provenance = s.gate.Provenance(c.Provenance)
-	if t.IsGap(ref.Slot) && !t.supply.Watches(ref.Slot) { // nothing has waited for it
+	if t.lateCopies.MayBeGap(ref.Slot) && !t.supply.Watches(ref.Slot) { // nothing has waited for it
 		t.lateCopies.Keep(ref.Slot, c, true)
 		return nil
 	}

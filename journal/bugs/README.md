@@ -7,23 +7,17 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | Entry | What is seen |
 |---|---|
 | [busy-stores-come-back-late](busy-stores-come-back-late.md) | Stores that have little to spare take over 5 s to publish again after a pause |
-| [clip-keeps-two-layouts](clip-keeps-two-layouts.md) | A clip across some changes of audio layout has two descriptions |
 | [dashjs-waits-after-joining](dashjs-waits-after-joining.md) | dash.js waits for a moment if it joins just before a Period |
 | [first-loss-at-60-hz-seen-late](first-loss-at-60-hz-seen-late.md) | At 60 Hz, a loss just after the rate is first stated is seen one picture late |
 | [hlsjs-retries-a-gaps-parts](hlsjs-retries-a-gaps-parts.md) | hls.js stalls on the saved parts of a segment that is a gap |
 | [judge-blames-a-restarted-store](judge-blames-a-restarted-store.md) | The judge can blame a store that was once full, and has restarted |
-| [drained-store-delays-archiving](drained-store-delays-archiving.md) | A match is archived a day late if its drained store has been stopped |
-| [ended-channel-takes-no-late-copy](ended-channel-takes-no-late-copy.md) | A late copy is dropped once its channel's end is past `retention`, or its gap is forgotten |
-| [late-copy-waits-for-stopped-voters](late-copy-waits-for-stopped-voters.md) | A late copy reaches clips slowly if its gap's stores have been drained and stopped |
 | [match-ending-in-a-hold-stays-off](match-ending-in-a-hold-stays-off.md) | A match that ends during a recovery's hold stays off until the absent store returns |
 | [lost-part-stalls-players](lost-part-stalls-players.md) | A part that every site loses stalls low-latency players |
-| [old-packager-delays-archiving](old-packager-delays-archiving.md) | A match that gets another store after its end is not archived until its packagers are upgraded |
 | [overloaded-stores-air-damage](overloaded-stores-air-damage.md) | Overloaded stores can air damage that its site cannot see |
 | [overload-stalls-too-many-channels](overload-stalls-too-many-channels.md) | As an overload begins, more channels stall than must |
 | [protected-slate-stalls-busy-players](protected-slate-stalls-busy-players.md) | On a busy machine, Shaka and dash.js can stall on a protected channel with a slate |
 | [rare-seeds-late](rare-seeds-late.md) | A simulated run now and then passes three segments, for a reason that is not known |
 | [restarted-store-in-reach-of-one-peer](restarted-store-in-reach-of-one-peer.md) | A store that restarts in reach of only one peer can be too late with its only copy |
-| [salvage-trusts-an-old-packagers-404](salvage-trusts-an-old-packagers-404.md) | `archive salvage` takes a packager of `1de96a6f` to have no copy |
 | [short-window-agreed-slowly](short-window-agreed-slowly.md) | With parts, two sites that meet after a pause can take just over 5 s to publish |
 | [shaka-stops-fetching-after-a-lost-part](shaka-stops-fetching-after-a-lost-part.md) | After a lost part, Shaka rarely stops fetching sound for a window |
 | [slow-start-in-quick-turns](slow-start-in-quick-turns.md) | When stores restart in quick turns on a busy machine, live manifests are late or answer 503 |
@@ -165,6 +159,7 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [clip-cuts-late-pictures](clip-cuts-late-pictures.md) | A clip lacked its last pictures if a later encoder showed pictures later than the first |
 | [clip-gives-up-on-late-source](clip-gives-up-on-late-source.md) | A clip could not wait for a healthy channel whose source was over 30 s late |
 | [clip-hides-a-lost-late-copy](clip-hides-a-lost-late-copy.md) | `clip` showed a late copy that every region had lost as a plain gap |
+| [clip-keeps-two-layouts](clip-keeps-two-layouts.md) | A clip across some changes of audio layout has two descriptions |
 | [clip-misses-a-late-start](clip-misses-a-late-start.md) | A clip of a match's opening gave up if the source was over 30 s late |
 | [clip-reads-only-what-viewers-get](clip-reads-only-what-viewers-get.md) | `clip` could not export a channel that was protected, closed by secrets or blacked out |
 | [clip-replaces-a-new-file](clip-replaces-a-new-file.md) | A waiting clip replaced a file that had appeared meanwhile, with no `--force` |
@@ -231,6 +226,7 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [drained-encoders-backlog-is-a-gap](drained-encoders-backlog-is-a-gap.md) | A drained encoder that starts over 10 s after the stores loses its backlog to gaps |
 | [drained-site-beats-a-late-one](drained-site-beats-a-late-one.md) | A drained site's pictures aired if the others' uploads began over a segment late |
 | [drained-site-beats-a-slow-one](drained-site-beats-a-slow-one.md) | A drained site's pictures aired if the only other fed site was slow |
+| [drained-store-delays-archiving](drained-store-delays-archiving.md) | A match is archived a day late if its drained store has been stopped |
 | [drm-signalling-cannot-work](drm-signalling-cannot-work.md) | A made-up FairPlay IV, a nested element and a header for the wrong cipher were published |
 | [drop-out-after-lost-sound-is-a-gap](drop-out-after-lost-sound-is-a-gap.md) | A drop-out that began with lost sound made a gap and lost its break, though the backup was whole |
 | [drop-out-ends-the-wait-for-a-site](drop-out-ends-the-wait-for-a-site.md) | An old slot waited only 10 s for the only site that had it, if another site's input had dropped out |
@@ -245,6 +241,7 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [encoder-starts-without-mended-channels](encoder-starts-without-mended-channels.md) | An encoder that started with no quorum could lack the channels that mending had given it |
 | [end-undoes-a-mend](end-undoes-a-mend.md) | With a late source, ending a match just after a mend gave it back to the dead store |
 | [ended-channel-never-mended](ended-channel-never-mended.md) | An ended channel's unarchived segments were not copied when its stores died |
+| [ended-channel-takes-no-late-copy](ended-channel-takes-no-late-copy.md) | A late copy is dropped once its channel's end is past `retention`, or its gap is forgotten |
 | [ended-track-answers-404](ended-track-answers-404.md) | An ended track's live playlist turned 404, and Shaka stalled |
 | [expired-match-plays-again](expired-match-plays-again.md) | An expired match played again after another channel's rules changed |
 | [export-of-a-lost-revision-refused](export-of-a-lost-revision-refused.md) | An export from shortly before a recovery was refused |
@@ -293,6 +290,7 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [late-cancellation-drops-a-match](late-cancellation-drops-a-match.md) | A cancellation that stores heard of after a match's start dropped what had aired |
 | [late-change-halts-a-match](late-change-halts-a-match.md) | A change to a booking that stores heard of after its start halted the match for good |
 | [late-copies-expire-before-they-are-copied](late-copies-expire-before-they-are-copied.md) | A longer retention copied spans, and left their late copies to expire |
+| [late-copy-waits-for-stopped-voters](late-copy-waits-for-stopped-voters.md) | A late copy reaches clips slowly if its gap's stores have been drained and stopped |
 | [late-encoders-lose-the-live-window](late-encoders-lose-the-live-window.md) | Stores that start over 3.5 s before their encoders make gaps of the live window's spooled slots |
 | [long-starved-ffmpeg-loses-slots](long-starved-ffmpeg-loses-slots.md) | An ffmpeg that has not caught up in 90 s is ended, and the slots that it owed are lost |
 | [long-wait-for-an-anchor-loses-input](long-wait-for-an-anchor-loses-input.md) | A feed that waits for an anchor loses all but its last 3 minutes or 120 MB |
@@ -350,6 +348,7 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [feed-fields-counted-as-frames](feed-fields-counted-as-frames.md) | Field pictures made false holes, and hid real ones |
 | [new-channel-gets-a-dead-encoder](new-channel-gets-a-dead-encoder.md) | A channel that was created while a site was silent was given a dead encoder at another |
 | [new-encoder-takes-pushed-feeds](new-encoder-takes-pushed-feeds.md) | Adding an encoder took pushed feeds off air |
+| [old-packager-delays-archiving](old-packager-delays-archiving.md) | A match that gets another store after its end is not archived until its packagers are upgraded |
 | [one-site-keeps-another-time-base](one-site-keeps-another-time-base.md) | One site with another programme stayed on air against two that had their own encodings of the right one |
 | [outside-encoder-taken-for-dead](outside-encoder-taken-for-dead.md) | By default, an outside encoder whose connections are closed is taken for dead |
 | [own-encodings-duel-over-anchors](own-encodings-duel-over-anchors.md) | Three sites with their own encodings replaced each other's anchors without end |
@@ -357,6 +356,7 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [part-between-two-formats-is-lost](part-between-two-formats-is-lost.md) | A part is lost if it ends while two formats are on offer for its segment |
 | [restart-brings-back-an-old-init](restart-brings-back-an-old-init.md) | A store's restart during a move can put a run back under its old init segment |
 | [rotating-clear-key-names-a-packager](rotating-clear-key-names-a-packager.md) | With no region `url`, an MPD whose built-in keys rotate names a packager's own address |
+| [salvage-trusts-an-old-packagers-404](salvage-trusts-an-old-packagers-404.md) | `archive salvage` takes a packager of `1de96a6f` to have no copy |
 | [silent-source-pauses-live](silent-source-pauses-live.md) | A silent source pauses live, if its outside encoders stay connected and say nothing |
 | [site-on-trial-loses-its-slots](site-on-trial-loses-its-slots.md) | A slot that only a site on trial has is lost, though its pictures were in place |
 | [restart-loses-an-unanchored-feed](restart-loses-an-unanchored-feed.md) | An encoder that restarts loses the feed that was waiting for an anchor |

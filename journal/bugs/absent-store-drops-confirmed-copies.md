@@ -17,4 +17,4 @@ A copy that comes later still is [a bug of its own](late-copy-comes-too-late.md)
 **Cost.** Up to 512 runs of gaps for each track, on disk and with each watermark that goes to a store.
 
 **Tests.** `TestASiteThatWasAwayForLongerThanTheRetentionKeepsItsCopiesOfGaps`, `TestAnEncoderThatKeepsForLongerThanTheRetentionFillsOldGaps`
-and `TestACopyThatIsOlderThanAllRememberedGapsCountsAsLost`. The finder's case had 80 of 80 in one run.
+and `TestACopyThatIsOlderThanAllRememberedGapsIsLeftToTheArchives`. The finder's case had 80 of 80 in one run.

@@ -8,4 +8,4 @@
 
 **Cost.** A long stream that lost one slot now ends with an error. `TestStreamOutlivesAFailingDisk` had demanded the 200.
 
-**Tests.** `TestARequestIsNotConfirmedIfAnyOfItsSlotsWasDropped`, `TestAnUploadPastTheEndIsConfirmedOnlyOnceTheEndIsDecided`, `TestAnUploadIsRefusedIfItsSlotHasLongBeenAGap`.
+**Tests.** `TestARequestIsNotConfirmedIfAnyOfItsSlotsWasDropped`, `TestAnUploadPastTheEndIsConfirmedOnlyOnceTheEndIsDecided`, `TestAnUploadIsWantedThoughItsSlotHasLongBeenAGap`.

@@ -11,4 +11,4 @@ is waited for, for a day: it may have the only copy, and waiting costs only a pl
 
 **Not chosen.** Holding back a region's reach would miss copies that are not chosen yet, of which packagers hear nothing, and would hold up every other channel.
 
-**Tests.** `TestAChannelStaysActiveWhileAStoreMayHaveLateCopiesOfIt` and `TestAStoresStatusCountsEachChannelsUnarchivedLateCopies`.
+**Tests.** `TestAChannelStaysActiveForLateCopiesUntilTheGateOpens` and `TestAStoresStatusCountsEachChannelsUnarchivedLateCopies`.

@@ -8,4 +8,4 @@
 
 **Cost.** It then no longer votes on earlier slots. A copy of one that still turns up is chosen by its holder alone, and archived later.
 
-**Test.** `TestArchivedSlotsMakeWayForMoreWhileEncodersStillKeepThose`
+**Test.** `TestABookIsBounded`

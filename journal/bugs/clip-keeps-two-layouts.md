@@ -1,4 +1,4 @@
-# A clip across some changes of audio layout has two descriptions (open)
+# A clip across some changes of audio layout has two descriptions
 
 **Found by** the model that fixed [the same for stereo and 5.1](clip-across-layout-change.md). Chromium reads only the first description, so it will probably stop at the change. That was not tried.
 
@@ -8,4 +8,6 @@
 
 **Not fixed.** Dolby codes a frame's channels together, so it would need re-encoding, which packagers do not do. Refusing such a clip, as one [across a change of codec](clip-across-codec-change.md) is, would take it from those who read it with ffmpeg. For a browser, cut it in two.
 
-**Test.** `TestAClipsSoundHasOneDescriptionWhateverItsLayouts` is marked.
+**Closed** by refusing such a clip, with the place to cut it, unless `--mixed-layouts` asks for it.
+
+**Test.** `TestSoundThatNeedsTwoDescriptionsIsRefusedUnlessAskedFor`

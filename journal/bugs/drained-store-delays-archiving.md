@@ -1,4 +1,4 @@
-# A match is archived a day late if its drained store has been stopped (open)
+# A match is archived a day late if its drained store has been stopped
 
 **Found by** a model-run test on real processes.
 
@@ -15,4 +15,6 @@
 
 A sound fix has the store record that it takes no more late copies, and the plan that it has said so. Both are new stored formats.
 
-**Test.** `TestAMatchIsArchivedSoonThoughItsDrainedStoreHasBeenStopped` is marked. The match must be archived after that day.
+**Closed** since [late copies need no vote](../late-copies-without-a-vote.md). Packagers collect those of archived channels too, so archiving waits for none.
+
+**Tests.** `TestAMatchIsArchivedSoonThoughItsDrainedStoreHasBeenStoppedOrHasLateCopies` and `TestASiteThatIsAwayUntilTheChannelIsArchivedOffersWhatItNeverSawDecided`.

@@ -1,4 +1,4 @@
-# A late copy is dropped once its channel's end is past `retention`, or its gap is forgotten (open)
+# A late copy is dropped once its channel's end is past `retention`, or its gap is forgotten
 
 **Found by** the model that made stores [remember their gaps](absent-store-drops-confirmed-copies.md).
 
@@ -9,4 +9,6 @@ A store that returns after 512 later runs of gaps on a track drops its copies, a
 
 **Not tried.** A store would have to record that it has answered, or packagers collect late copies of archived channels. The first is a new stored format, as is a longer list of gaps.
 
-**Test.** `TestAGapIsFilledThoughItsChannelsEndIsPastTheRetention` is marked. The upload must be refused if it is not kept.
+**Closed** since [late copies need no vote](../late-copies-without-a-vote.md). Any store takes one at any age, looks an archived channel up for it, and leaves a slot that it has forgotten to the archives, whose index says whether that is a gap.
+
+**Tests.** `TestAGapIsFilledThoughItsChannelsEndIsPastTheRetention`, `TestACopyThatIsOlderThanAllRememberedGapsIsLeftToTheArchives` and `TestMediaThatComesAfterItsMatchIsArchivedReachesEveryRegionsClips`.

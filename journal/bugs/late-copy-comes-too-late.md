@@ -12,5 +12,5 @@ A channel that ended so long ago is [a bug of its own](ended-channel-takes-no-la
 
 **Cost.** An encoder whose clock is behind by more than the retention now gets 200 for up to 15 segments of old gaps before it gets 400, as one that is less far behind does.
 
-**Tests.** `TestAnOutsideEncoderFillsAGapThatIsPastTheRetention`, `TestAnOutsideEncodersBacklogIsKeptAtAnyAge`, `TestAClockThatIsSlowByMoreThanTheRetentionLeavesNoLateCopy` and `TestAClockThatStaysSlowByMoreThanTheRetentionIsRefused`.
+**Tests.** `TestAnOutsideEncoderFillsAGapThatIsPastTheRetention`, `TestAnOutsideEncodersBacklogIsKeptAtAnyAge`, `TestAClockThatIsSlowByMoreThanTheRetentionLeavesOnlyDoubtedCopies` and `TestAnOldBacklogThatGainsNothingIsKeptAsDoubted`.
 `TestNoLateCopyIsConfirmedThatIsOnNoDisk` demanded the refusal, and now does so for an ended channel.

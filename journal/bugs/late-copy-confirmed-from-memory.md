@@ -12,4 +12,4 @@
 
 **A second reading,** by a model that did not write the argument, agrees. It needs no second run, since nothing that was confirmed is lost.
 
-**Tests.** `TestNoLateCopyIsConfirmedThatIsOnNoDisk`, `TestAStoreOnTheLastOfItsRoomLendsItsLateCopy` and `TestALateCopyThatNoDiskTakesWaitsForRoomBeyondTheRetention`
+**Tests.** `TestNoLateCopyIsConfirmedThatIsOnNoDisk`, `TestAStoreOnTheLastOfItsRoomLendsItsLateCopy` and `TestALateCopyThatNoDiskTakesWaitsForTheArchivesBeyondTheRetention`

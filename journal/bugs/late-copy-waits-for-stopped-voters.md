@@ -1,4 +1,4 @@
-# A late copy reaches clips slowly if its gap's stores have been drained and stopped (open)
+# A late copy reaches clips slowly if its gap's stores have been drained and stopped
 
 **Found by** a model-run test on real processes.
 
@@ -12,4 +12,6 @@ Clips keep the gap until the slot's `retention` and the copy's `wait_for_site` h
 - To offer it at once. The old voters may only be cut off, and may have chosen another copy. Regions could then keep different ones.
 - To let the new stores vote. They must first learn the old stores' votes, and a record of that handover is a new stored format.
 
-**Test.** `TestALateCopyIsOfferedSoonThoughItsGapsVotersHaveBeenReplaced` is marked. The copy must be offered after that wait.
+**Closed** since [late copies need no vote](../late-copies-without-a-vote.md). Regions keep every site's, so there is nothing to agree on.
+
+**Test.** `TestALateCopyIsOfferedAtOnceThoughItsGapsVotersHaveBeenReplaced`

@@ -1,4 +1,4 @@
-# A match that gets another store after its end is not archived until its packagers are upgraded (open)
+# A match that gets another store after its end is not archived until its packagers are upgraded
 
 **Found by** a model-run test of a cluster mixed with `1de96a6f`. Another model replayed its faults on real processes.
 
@@ -8,4 +8,4 @@
 
 **Not chosen.** To mend no ended channel until the gate opens would leave segments at one site. To go by the voters' word would free copies that may fill a hole in an archive.
 
-**Test.** `TestAStoreThatIsGivenAnEndedChannelFreesItThoughOneRegionIsNotUpgraded` is marked. The copies must go within 30 s of that region's first report.
+**Closed** because only `c35a30af` runs beside newer nodes, and its packagers link to such a store. The test, which played a packager of `1de96a6f`, is gone with it.

@@ -10,4 +10,6 @@
 
 **Cost.** One small read in each region for each late copy, once after each start of a packager.
 
-**Test.** `TestRegionsThatHaveArchivedDifferentLateCopiesComeToHaveTheSame`
+**Since then,** regions [keep every site's copy](../late-copies-without-a-vote.md) under its digest, so they cannot differ, and that comparison is gone.
+
+**Test.** `TestCopiesRankByTheirNamesAlone`

@@ -1,4 +1,4 @@
-# `archive salvage` takes a packager of `1de96a6f` to have no copy (open)
+# `archive salvage` takes a packager of `1de96a6f` to have no copy
 
 **Found by** a model, in reading [the fix that names silent packagers](salvage-hides-a-silent-packager.md), and shown in a test. It was not run on real processes.
 
@@ -8,4 +8,6 @@
 
 **Not tried.** No fix has been tried. The two answers have different bodies, so salvage could name such a packager among those that did not answer.
 
-**Test.** `TestSalvageNamesThePackagersThatCannotSayWhatTheyHold` is marked for naming none.
+**Closed** by refusing to salvage while the version gate still admits that release.
+
+**Test.** `TestSalvageWaitsUntilEveryPackagerCanSayWhatItHolds`

@@ -14,6 +14,8 @@ A copy that is over `max_source_skew` old is saved as *doubted*, which is on dis
 It is freed if the sequence ends after three segments at one distance, or goes on so for fifteen. From then on the encoder gets 400, as from `01d3ce3`. The start of a long backlog is not lost, since it waits on disk.
 If the channel is off air, `status` names the site.
 
+**Since then,** a slow clock's copies are [archived as doubted](../late-copies-without-a-vote.md) and not freed or refused, so the third case below loses nothing. Clips use them only if asked.
+
 **What is left.**
 
 - Within `max_source_skew` a timestamp is believed, for late copies as for live ones. An encoder whose clock is 20 s slow sends the same bytes at the same moments as one whose input takes 20 s longer.
@@ -24,4 +26,4 @@ A model that had no part in the fix checked that these are limits. Take any sequ
 and in the other there is no delay and the clock is behind by as much, steadily or while it is being slewed. One needs the copies kept and the other dropped. Only another site's copy could tell them apart, and a gap has none.
 The third case was silent while other sites kept the channel on air, though its first copies had been acknowledged. They now count as dropped late copies, which `status` shows.
 
-**Tests.** `TestAnEncoderWithASlowClockLeavesNoLateCopy`, `TestAnEncoderWhoseClockStaysSlowIsRefused`, `TestAnOldBacklogIsKeptFromItsStart` and `TestAStoreReportsAnEncoderThatIsOverTheSkewBehind`.
+**Tests.** `TestAnEncoderWithASlowClockLeavesOnlyDoubtedCopies`, `TestAnOldBacklogThatGainsNothingIsKeptAsDoubted`, `TestAnOldBacklogIsKeptFromItsStart` and `TestAStoreReportsAnEncoderThatIsOverTheSkewBehind`.

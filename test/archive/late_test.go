@@ -157,12 +157,17 @@ func TestGapsThatTimeWonAreWholeInClips(t *testing.T) {
 	if status, _, err := rig.Get(t, http.DefaultClient, url); err != nil || status != http.StatusGone {
 		t.Errorf("a viewer who asks for the gap gets %d: %v", status, err)
 	}
-	// Each region has the same object, and it plays by itself.
+	// Each region has the same objects, and they play by themselves.
 	var objects [][]byte
 	for _, region := range c.Config.Regions {
-		path := filepath.Join(region.Archive.Dir, object.LateCopies.Key(plain, 0, lost))
+		var path string
 		var b []byte
 		rig.Eventually(t, 20*time.Second, func() (err error) {
+			paths, _ := filepath.Glob(filepath.Join(region.Archive.Dir, object.LateCopies.From(plain, lost)+"_"+plain.Tracks[0].Name+".*"))
+			if len(paths) != len(c.Config.Sites) {
+				return fmt.Errorf("%s has %v, and not each site's copy", region.Name, paths)
+			}
+			path = paths[0]
 			b, err = os.ReadFile(path)
 			return err
 		})

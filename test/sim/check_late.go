@@ -9,84 +9,36 @@ import (
 	"lockstep/internal/protocol/wire"
 )
 
-// lateMargin is how long a healthy cluster has to choose a late copy, from when all is well again.
+// lateMargin is how long a healthy cluster has to take a late copy, from when all is well again.
 const lateMargin = 20 * time.Second
 
-// checkLate judges what a store says of a late copy, and works out from the votes alone what has been chosen.
-func (s *storeNode) checkLate(ch *channel, m *wire.Late) {
-	track, r := int(m.Track), m.Record
-	first, f := ch.fate(track, m.Slot), ch.late.of(track, m.Slot)
-	if !first.value.IsGap() && !s.amnesia && !s.recovered {
-		s.failf("late copy of no gap", "%s on %s %d/%d", s.name, ch.Name, track, m.Slot)
+// checkLateOffer judges a late copy that a store offers to an archive.
+func (s *storeNode) checkLateOffer(ch *channel, c wire.LateCopy) {
+	isGap := ch.fate(int(c.Track), c.Slot).value.IsGap()
+	if !isGap && !c.Unsure && !s.amnesia && !s.recovered {
+		s.failf("late copy of no gap", "%s on %s %d/%d", s.name, ch.Name, c.Track, c.Slot)
 	}
-	cast := vote{r.VotedIn, r.Vote, s.site}
-	if r.Voted && !slices.Contains(f.votes, cast) {
-		s.checkLateBytes(ch, f, r.Vote.Value)
-		f.votes = append(f.votes, cast)
-	}
-	if !m.Chosen.IsGap() {
-		s.checkLateChosen(ch, f, m.Chosen)
-	}
-}
-
-// checkLateBytes demands that a copy which a store votes for has been on its disk.
-func (s *storeNode) checkLateBytes(ch *channel, f *lateFate, v outcome.Value) {
-	if !slices.ContainsFunc(ch.fate(f.track, f.slot).copies, func(c *heldCopy) bool { return c.at == s && c.Value == v }) {
-		s.failf("vote without the bytes", "%s on the late copy of %s %d/%d", s.name, ch.Name, f.track, f.slot)
-	}
-}
-
-// checkLateChosen judges a store's word that a copy is chosen. The second voter says only that, so its vote is not seen.
-func (s *storeNode) checkLateChosen(ch *channel, f *lateFate, v outcome.Value) {
-	if !f.chosen.IsGap() && f.chosen != v {
-		s.failf("two late copies", "%s %d/%d: %s, and then %s from %s", ch.Name, f.track, f.slot, f.chosen.Digest, v.Digest, s.name)
-	}
-	if f.chosen == v {
-		return
-	}
-	var sites outcome.SiteSet
-	for _, c := range ch.fate(f.track, f.slot).copies {
-		if c.Value == v {
-			sites = sites.With(c.at.site)
-		}
-	}
-	if !several(sites) {
-		s.failf("late copy at one site", "%s chooses one for %s %d/%d that has been at sites %03b", s.name, ch.Name, f.track, f.slot, sites)
-	}
-	s.mark("late copy chosen")
-	f.chosen = v
 }
 
 // isLateArchived reports whether two archives have had a late copy, or the only region's has.
 func (w *world) isLateArchived(f *lateFate) bool { return len(f.archives) >= min(len(w.regions), 2) }
 
-// checkLateReleased demands proof for the deletion of a chosen late copy. A store that has not heard of the choice
-// may give its copy up once it has waited for a site beyond the retention.
+// checkLateReleased demands proof for the deletion of a late copy that its store has offered, unless the store has taken another in its place.
 func (w *world) checkLateReleased(c *heldCopy) {
-	f := c.ch.late.byKey[lateKey{c.track, c.slot}]
-	if f == nil || f.chosen != c.Value || !c.intactButReleased() || w.isLateArchived(f) || c.ch.late.isTakenDown(c.slot) {
+	f := c.ch.late.byKey[lateKey{c.track, c.slot, c.Value}]
+	if f == nil || !slices.Contains(f.offeredBy, c.at) || c.ruined || c.disowned || w.isLateArchived(f) || c.ch.late.isTakenDown(c.slot) {
 		return
 	}
-	sites := c.ch.fate(c.track, c.slot).savedAt(c.Value)
-	gaveUp := c.slot < w.liveSlot(c.ch)-c.ch.Segment.Into(w.cluster.WaitForSite)
-	if !several(sites) && !sites.Has(c.at.site) && !gaveUp && f.votedFor(c.at.site, c.Value) {
-		w.failf("freed too soon", "%s deletes the late copy of %s %d/%d, which is left at sites %03b", c.at.name, c.ch.Name, c.track, c.slot, sites)
+	isItsNext := func(other *heldCopy) bool {
+		next := c.ch.late.byKey[lateKey{c.track, c.slot, other.Value}]
+		return other != c && other.at == c.at && (!other.released || next != nil && w.isLateArchived(next))
+	}
+	if first := c.ch.fate(c.track, c.slot); first.value.IsGap() && !slices.ContainsFunc(first.copies, isItsNext) {
+		w.failf("freed too soon", "%s deletes the late copy of %s %d/%d, which %d archives have", c.at.name, c.ch.Name, c.track, c.slot, len(f.archives))
 	}
 }
 
-func (c *heldCopy) intactButReleased() bool { return !c.ruined && !c.disowned }
-
-// votedFor reports whether a site may be one of the two that chose v: it did not last say that it voted for another.
-func (f *lateFate) votedFor(site outcome.Site, v outcome.Value) bool {
-	for _, cast := range slices.Backward(f.votes) {
-		if cast.site == site {
-			return cast.value.Value == v
-		}
-	}
-	return true
-}
-
-// checkLateKept demands a chosen late copy for each gap that an encoder made whole and has kept. It asks when the slot is about
+// checkLateKept demands a late copy for each gap that an encoder made whole and has kept. It asks when the slot is about
 // to leave the retention or the encoder's budget, if the whole cluster has been well for lateMargin by then.
 func (w *world) checkLateKept(ch *channel) {
 	segment := ch.SegmentDuration()
@@ -126,8 +78,10 @@ func (w *world) demandLate(ch *channel, track int, site outcome.Site, m made) {
 		return
 	}
 	w.mark("late copy demanded")
-	if f := ch.late.byKey[lateKey{track, m.slot}]; f == nil || f.chosen.IsGap() {
-		w.failf("late copy lost", "site %d kept %s %d/%d whole, and no copy of it is chosen", site, ch.Name, track, m.slot)
+	isKept := func(c *heldCopy) bool { return c.intact() && c.known() }
+	isOffered := func(f *lateFate) bool { return f.track == track && f.slot == m.slot && len(f.archives) > 0 }
+	if !slices.ContainsFunc(first.copies, isKept) && !slices.ContainsFunc(ch.late.all, isOffered) {
+		w.failf("late copy lost", "site %d kept %s %d/%d whole, and no store or archive has a copy of it", site, ch.Name, track, m.slot)
 	}
 }
 
@@ -146,11 +100,11 @@ func (w *world) observeCalm() {
 	}
 }
 
-// unarchivedLate describes a chosen late copy that is not yet in two archives, or that a store has yet to free.
+// unarchivedLate describes a late copy that is not yet in two archives, or that a store has yet to free.
 func (w *world) unarchivedLate(ch *channel) string {
 	for _, f := range ch.late.all {
 		for _, c := range ch.fate(f.track, f.slot).copies {
-			if c.Value != f.chosen || !c.intact() || !c.at.running() || !c.known() {
+			if c.Value != f.value || !slices.Contains(f.offeredBy, c.at) || !c.intact() || !c.at.running() || !c.known() {
 				continue
 			}
 			if !w.isLateArchived(f) {
@@ -160,15 +114,4 @@ func (w *world) unarchivedLate(ch *channel) string {
 		}
 	}
 	return ""
-}
-
-// keepsFileForLate reports whether a media file has a late copy that may still wait for a second site. It may for
-// `wait_for_site` of running time, from when the retention has passed it.
-func (s *storeNode) keepsFileForLate(file uint32) bool {
-	return slices.ContainsFunc(s.media.copies, func(c *heldCopy) bool {
-		first := c.ch.fate(c.track, c.slot)
-		oldest := s.liveSlot(c.ch) - c.ch.Segment.Into(s.cluster.Retention+s.cluster.WaitForSite)
-		mayWait := c.slot >= oldest || !s.healthy.lasted(s.now, s.cluster.WaitForSite+lateMargin)
-		return c.At.File == file && first.announced && first.value.IsGap() && mayWait && c.known()
-	})
 }

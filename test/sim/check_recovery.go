@@ -112,7 +112,7 @@ func (w *world) unrecovered(ch *channel, below timeline.Slot) string {
 				return fmt.Sprintf("%s still holds %s %d/%d, though the channel has ended", s.name, ch.Name, c.track, c.slot)
 			}
 			// Retention goes by the store's clock. Once a channel has ended, no later file may close the one that it shares.
-			if c.ch == ch && !c.ruined && !s.misled && c.At.File != s.media.file && w.channels[0].end() == config.Forever && c.slot < min(w.archivedBelow(ch), below)-ch.Segment.Into(w.cluster.Retention+30*time.Second) && !s.keepsFileForLate(c.At.File) {
+			if c.ch == ch && !c.ruined && !s.misled && c.At.File != s.media.file && w.channels[0].end() == config.Forever && c.slot < min(w.archivedBelow(ch), below)-ch.Segment.Into(w.cluster.Retention+30*time.Second) {
 				return fmt.Sprintf("%s has not freed %s %d/%d", s.name, ch.Name, c.track, c.slot)
 			}
 		}

@@ -39,8 +39,6 @@ func (s *storeNode) checkSaid(hearer int, h wire.Header, items []wire.Item) {
 			}
 		case *wire.Init:
 			s.noteRecordSent(ch, m)
-		case *wire.Late:
-			s.checkLate(ch, m)
 		case *wire.End:
 			if m.Stage == wire.EndDecided {
 				s.checkEnd(ch, m.Slot)

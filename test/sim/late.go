@@ -7,20 +7,21 @@ import (
 	"lockstep/internal/outcome"
 	"lockstep/internal/plan/config"
 	"lockstep/internal/protocol/wire"
+	"lockstep/internal/store"
 )
 
-// lateKey names one track's slot.
+// lateKey names one of the late copies of a track's slot.
 type lateKey struct {
 	track int
 	slot  timeline.Slot
+	value outcome.Value
 }
 
-// lateFate is all that has happened to the late copies of a gap.
+// lateFate is all that has happened to one.
 type lateFate struct {
 	lateKey
-	votes    []vote
-	chosen   outcome.Value
-	archives []uint64 // the ids of those that have had the chosen copy
+	offeredBy []*storeNode
+	archives  []uint64 // the ids of those that have had it
 }
 
 // lateFates is a channel's.
@@ -31,8 +32,8 @@ type lateFates struct {
 	made      [outcome.Sites][]made // by each site's encoder, and not yet judged
 }
 
-func (l *lateFates) of(track int, n timeline.Slot) *lateFate {
-	key := lateKey{track, n}
+func (l *lateFates) of(c wire.LateCopy) *lateFate {
+	key := lateKey{int(c.Track), c.Slot, c.Value}
 	if l.byKey[key] == nil {
 		if l.byKey == nil {
 			l.byKey = map[lateKey]*lateFate{}
@@ -56,47 +57,68 @@ func (p *packagerNode) recordLate() {
 			continue
 		}
 		region := p.file.Packager(p.name).Region
-		for _, name := range s.core.LateChannels(region, r.id) {
-			cfg := s.loaded.Channel(name)
-			ch := p.channel(cfg.ID())
-			if ch.unarchivable == 0 && p.file.Channel(name) != nil && !p.isProxy(ch) {
-				p.askForLate(s, ch, cfg, region, wire.LateReport{Archive: r.id, Fingerprint: ch.fingerprint})
+		for _, due := range s.core.LateChannels(region, r.id) {
+			ch := p.channel(config.NameID(due.Name))
+			if ch.unarchivable == 0 && (due.Unasked || p.file.Channel(due.Name) != nil && !p.isProxy(ch)) {
+				p.askForLate(s, ch, region, wire.LateReport{Archive: r.id, Fingerprint: ch.fingerprint})
 			}
 		}
 	}
 }
 
-func (p *packagerNode) askForLate(s *storeNode, ch *channel, cfg *config.Channel, region string, report wire.LateReport) {
-	due := s.core.LateCopies(cfg, region, report, s.instant())
-	s.core.AfterSync(func() {
-		s.later(ms, func() {
-			if len(due) == 0 || !p.running() || p.region.id != report.Archive {
-				return
+func (p *packagerNode) askForLate(s *storeNode, ch *channel, region string, report wire.LateReport) {
+	due := s.core.LateCopies(ch.Name, region, report, s.instant())
+	s.later(ms, func() {
+		if len(due) == 0 || !p.running() || p.region.id != report.Archive {
+			return
+		}
+		next := wire.LateReport{Archive: report.Archive, Fingerprint: report.Fingerprint, After: &due[len(due)-1]}
+		for _, c := range due {
+			s.checkLateOffer(ch, c)
+			if ch.late.isTakenDown(c.Slot) || c.Unsure && !ch.fate(int(c.Track), c.Slot).value.IsGap() {
+				next.Needless = append(next.Needless, c)
+			} else if p.archiveLate(s, ch, c) {
+				next.Has = append(next.Has, c)
 			}
-			report.Has = slices.DeleteFunc(slices.Clone(due), func(c wire.LateCopy) bool { return !p.archiveLate(s, ch, c) })
-			report.After = &due[len(due)-1]
-			p.askForLate(s, ch, cfg, region, report)
-		})
+		}
+		p.askForLate(s, ch, region, next)
 	})
 	s.core.Flush(s.instant())
 }
 
 // archiveLate reports whether the archive has a late copy now.
 func (p *packagerNode) archiveLate(s *storeNode, ch *channel, c wire.LateCopy) bool {
-	f := ch.late.of(int(c.Track), c.Slot)
-	s.checkLateChosen(ch, f, c.Value)
+	f := ch.late.of(c)
+	media, inStore := s.core.LateMedia(ch.Name, c.Track, c.Slot, c.Digest)
+	if inStore && !slices.Contains(f.offeredBy, s) {
+		f.offeredBy = append(f.offeredBy, s)
+	}
 	if slices.Contains(f.archives, p.region.id) {
 		return true
 	}
 	inOtherRegion := slices.ContainsFunc(p.regions, func(other *region) bool {
 		return other.outages == 0 && slices.Contains(f.archives, other.id) && p.net.open(p.place, other.place)
 	})
-	cfg := s.loaded.Channel(ch.Name)
-	inStore := s.serves(ch, f.track, f.slot, c.Value) && s.core.Init(cfg, f.track, c.Init) != nil
-	if ch.late.isTakenDown(c.Slot) || !inStore && !inOtherRegion {
+	isLent := media.At == store.Location{}
+	if inStore = inStore && (isLent || s.reads(ch, f, media.Held)); !inStore && !inOtherRegion {
 		return false
+	}
+	if inStore && isLent {
+		p.mark("copy lent from memory")
 	}
 	p.mark("late copy archived")
 	f.archives = append(f.archives, p.region.id)
 	return true
+}
+
+// reads reports whether a late copy can be read from the disk, and tells the core of one that is damaged.
+func (s *storeNode) reads(ch *channel, f *lateFate, held store.Held) bool {
+	if s.disk.mediaFails > 0 {
+		return false
+	}
+	isWhole := slices.ContainsFunc(ch.fate(f.track, f.slot).copies, func(c *heldCopy) bool { return c.at == s && c.Copy == held.Copy && !c.released && !c.ruined })
+	if !isWhole {
+		s.core.Unreadable(held, s.instant())
+	}
+	return isWhole
 }

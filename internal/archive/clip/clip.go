@@ -43,6 +43,10 @@ type Request struct {
 	Start, End time.Time
 	Video      string   // a track's name; empty for the best
 	Audio      []string // empty for all. Players start with the first.
+	// MixedLayouts allows sound whose layouts no one description covers. Browsers stop at the change, and ffmpeg does not.
+	MixedLayouts bool
+	// Doubted allows late copies from an encoder whose clock seemed slow, for gaps that have no other.
+	Doubted bool
 
 	// Archives is called only if the range has a gap. If it is nil, late copies are not used.
 	Archives func() (Archives, error)

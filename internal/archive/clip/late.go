@@ -3,6 +3,7 @@ package clip
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -17,8 +18,12 @@ import (
 	"lockstep/internal/plan/config"
 )
 
+// ErrDoubted says why a gap that has a late copy was left.
+var ErrDoubted = errors.New("a gap's only late copies came from an encoder whose clock seemed slow, so they may show a later time")
+
 // Archives is where the late copies of a channel's gaps are. Viewers cannot reach them.
 type Archives struct {
+	Cluster *config.Cluster
 	Channel *config.Channel
 	Regions reader.Set
 }
@@ -29,6 +34,8 @@ type lateCopies struct {
 	listed  late.Page
 	silent  error // why some region gave no listing
 	used    provenances
+
+	takesDoubted bool // as in Request
 }
 
 // lateTrack is one track's late copies.
@@ -75,7 +82,7 @@ func (l *lateTrack) findLost(ctx context.Context, entries []entry) error {
 			return err
 		}
 		for _, name := range page.Names {
-			if name.Track == l.index && !l.listed.Has(name) {
+			if name.Track == l.index && len(l.listed.Of(name.Track, name.Slot)) == 0 {
 				return fmt.Errorf("the late copy %s was archived, and no region lists it; see `lockstep archive verify`", name.Key(l.Channel))
 			}
 		}
@@ -106,18 +113,16 @@ func (l *lateTrack) list(ctx context.Context, entries []entry) (silent error) {
 // fill gives a gap media if each of its slots has a late copy, or is a part that was published. Like a published segment, it
 // is decoded with one init segment.
 func (t *track) fill(ctx context.Context, e *entry) error {
-	var copies []late.Name
-	var published []timeline.Slot
 	from, to := t.late.slots(*e)
+	var published, lateSlots []timeline.Slot
 	for n := from; n < to && e.gap; n++ {
-		name := late.Name{Track: t.late.index, Slot: n}
-		if t.late.listed.Has(name) {
-			copies = append(copies, name)
+		if len(t.late.listed.Of(t.late.index, n)) > 0 {
+			lateSlots = append(lateSlots, n)
 		} else {
 			published = append(published, n)
 		}
 	}
-	if len(copies) == 0 {
+	if len(lateSlots) == 0 {
 		return nil
 	}
 	for _, n := range published {
@@ -128,22 +133,48 @@ func (t *track) fill(ctx context.Context, e *entry) error {
 			return err
 		}
 	}
-	var init outcome.Digest
-	for _, name := range copies {
-		value, err := reader.First(ctx, t.late.Regions, func(ctx context.Context, r *reader.Reader) (outcome.Value, error) {
-			return late.ReadValue(ctx, r, t.late.Channel, name)
-		})
-		if err != nil {
+	var (
+		copies []late.Name
+		init   outcome.Digest
+	)
+	for _, n := range lateSlots {
+		name, value, err := t.late.choose(ctx, n, copies)
+		if value.IsGap() {
 			return err
 		}
-		inStep, err := t.late.used.admit(ctx, t.late.Archives, name.Slot, value.Provenance)
-		if !inStep {
-			return err
-		}
-		init = cmp.Or(init, value.Init)
+		copies, init = append(copies, name), cmp.Or(init, value.Init)
 	}
-	e.gap, e.late, e.init = false, &copies[0], outcome.InitFile(init)
+	e.gap, e.late, e.init = false, copies, outcome.InitFile(init)
 	return nil
+}
+
+// choose returns the best copy of slot n that can be read and is in step with the slot's other tracks, or else a gap.
+// earlier are those of the segment's parts so far, which only the same encoder's parts are sure to follow on from.
+func (l *lateTrack) choose(ctx context.Context, n timeline.Slot, earlier []late.Name) (late.Name, outcome.Value, error) {
+	ranked := late.Rank(l.Cluster, l.Channel, l.listed.Of(l.index, n))
+	if len(earlier) > 0 {
+		isOther := func(name late.Name) bool { return name.Origin.Maker != earlier[0].Origin.Maker }
+		ranked = slices.Concat(slices.DeleteFunc(slices.Clone(ranked), isOther), ranked)
+	}
+	var failed error
+	for _, name := range ranked {
+		if name.Origin.Doubted && !l.takesDoubted {
+			failed = cmp.Or(failed, ErrDoubted)
+			continue
+		}
+		value, err := reader.First(ctx, l.Regions, func(ctx context.Context, r *reader.Reader) (outcome.Value, error) {
+			return late.ReadValue(ctx, r, l.Channel, name)
+		})
+		inStep := false
+		if err == nil {
+			inStep, err = l.used.admit(ctx, l.Archives, n, value.Provenance)
+		}
+		if inStep {
+			return name, value, nil
+		}
+		failed = cmp.Or(failed, err)
+	}
+	return late.Name{}, outcome.Value{}, failed
 }
 
 func (t *track) getPart(ctx context.Context, n timeline.Slot) ([]byte, error) {
@@ -156,7 +187,7 @@ func (t *track) getInit(ctx context.Context, e entry) ([]byte, error) {
 	if e.late == nil {
 		return t.get(ctx, t.folder.JoinPath(e.init))
 	}
-	c, err := late.ReadAny(ctx, t.late.Regions, t.late.Channel, *e.late)
+	c, err := late.ReadAny(ctx, t.late.Regions, t.late.Channel, e.late[0])
 	return c.Init, err
 }
 
@@ -167,9 +198,9 @@ func (t *track) getSegment(ctx context.Context, e entry) (segment []byte, err er
 	}
 	from, to := t.late.slots(e)
 	for n := from; n < to; n++ {
-		c := late.Copy{Name: late.Name{Track: t.late.index, Slot: n}}
-		if t.late.listed.Has(c.Name) {
-			c, err = late.ReadAny(ctx, t.late.Regions, t.late.Channel, c.Name)
+		var c late.Copy
+		if i := slices.IndexFunc(e.late, func(name late.Name) bool { return name.Slot == n }); i >= 0 {
+			c, err = late.ReadAny(ctx, t.late.Regions, t.late.Channel, e.late[i])
 		} else {
 			c.Segment, err = t.getPart(ctx, n)
 		}

@@ -18,6 +18,7 @@ import (
 	"lockstep/internal/outcome"
 	"lockstep/internal/packager/manifest"
 	"lockstep/internal/plan/config"
+	"lockstep/internal/protocol/wire"
 )
 
 // regions is archives behind their packagers, by address. Any other address is down.
@@ -41,7 +42,7 @@ func (r regions) archives(ch *config.Channel) func() (Archives, error) {
 	for _, name := range []string{"north", "south"} {
 		cluster.Regions = append(cluster.Regions, config.Region{Name: name, Packagers: []config.Packager{{Name: name, Address: name}}})
 	}
-	return func() (Archives, error) { return Archives{ch, reader.Others(cluster, "", "", r)}, nil }
+	return func() (Archives, error) { return Archives{cluster, ch, reader.Others(cluster, "", "", r)}, nil }
 }
 
 // keep puts late copies of slots, counted from the first, on every track into a region.
@@ -132,6 +133,45 @@ func TestASegmentOfPartsIsFilledOnlyIfEveryPartIsThere(t *testing.T) {
 	filled, left := stretchesOf(result.Late, req.Start), stretchesOf(result.Gaps, req.Start)
 	if err != nil || result.LateUnknown != nil || filled != "2s-4s 6s-8s" || left != "4s-6s" {
 		t.Errorf("it fills %s and leaves %s: %v, %v", filled, left, err, result.LateUnknown)
+	}
+}
+
+func TestAClipTakesTheBestCopyThatItCanReadAndADoubtedOneOnlyIfAsked(t *testing.T) {
+	r, archives := newRecording("-x--x"), regions{}
+	ch := r.Channel
+	for track := range ch.Tracks {
+		r.describeAs(1, track, picture.Init(ch, track))
+		r.describeAs(4, track, picture.Init(ch, track))
+	}
+	archives.keep(t, "north", ch)
+	archives.keep(t, "south", ch)
+	put := func(i timeline.Slot, offer wire.LateCopy, shift timeline.Slot, damage int) {
+		for track := range ch.Tracks {
+			c := late.Copy{Init: picture.Init(ch, track), Segment: picture.Segment(ch, track, ch.First+i+shift, 1, 0)}
+			c.Value = outcome.Of(c.Segment)
+			c.Value.Init = outcome.DigestOf(c.Init)
+			offer.Track, offer.Slot, offer.Value = uint8(track), ch.First+i, c.Value
+			c.Name = late.NameOf(offer)
+			if err := blob.Write(t.Context(), archives["south"].Put, c.Key(ch), c.Encode(ch)[damage:]); err != nil {
+				t.Fatal(err)
+			}
+		}
+	}
+	order := new(config.Cluster).Preference(ch, ch.First)
+	site := func(place int) outcome.SiteSet { return outcome.SiteSet(0).With(order[place]) }
+	put(2, wire.LateCopy{Maker: site(0)}, 0, 1)
+	put(2, wire.LateCopy{Maker: site(0), Flawed: true}, 7, 0)
+	put(2, wire.LateCopy{Maker: site(2)}, 0, 0)
+	put(3, wire.LateCopy{Maker: site(0), Doubted: true}, 0, 0)
+	for doubted, want := range map[bool]string{false: "-xx-x", true: "-xxxx"} {
+		req := r.request(t)
+		req.Archives, req.Doubted = archives.archives(ch), doubted
+		var file memoryFile
+		result, err := Export(t.Context(), req, &file)
+		if err != nil || errors.Is(result.LateUnknown, ErrDoubted) == doubted {
+			t.Fatalf("doubted: %t; it says %v, %v", doubted, result.LateUnknown, err)
+		}
+		expectFrames(t, file, 1, newRecording(want), 0)
 	}
 }
 

@@ -1,14 +1,15 @@
 package clip
 
 import (
+	"errors"
+	"strings"
 	"testing"
 
 	"lockstep/internal/media/slate"
 	"lockstep/internal/plan/config"
-	"lockstep/test/openbug"
 )
 
-func TestAClipsSoundHasOneDescriptionWhateverItsLayouts(t *testing.T) {
+func TestSoundThatNeedsTwoDescriptionsIsRefusedUnlessAskedFor(t *testing.T) {
 	r := newRecording("xx")
 	sound := r.Channel.Tracks[len(r.Channel.Tracks)-1]
 	r.Channel.Tracks, r.Inits = []config.Track{sound}, nil
@@ -16,7 +17,12 @@ func TestAClipsSoundHasOneDescriptionWhateverItsLayouts(t *testing.T) {
 		r.Rows[slot].Tracks = r.Rows[slot].Tracks[:1]
 		r.describeAs(slot, 0, slate.Track{Grid: sound.Grid}.Coded("aac", channels).Init())
 	}
-	if count := be.Uint32(r.exported(t, "mdia", "minf", "stbl", "stsd")[4:]); count != 1 {
-		openbug.Expect(t, "clip-keeps-two-layouts", "has 2 layouts").Errorf("one track has %d layouts of sound", count)
+	req := r.request(t)
+	if _, err := Export(t.Context(), req, new(memoryFile)); !errors.As(err, new(Refusal)) || !strings.Contains(err.Error(), "from 6 channels to 8") {
+		t.Errorf("it gives %v", err)
+	}
+	req.MixedLayouts = true
+	if _, err := Export(t.Context(), req, new(memoryFile)); err != nil {
+		t.Errorf("when asked, it gives %v", err)
 	}
 }

@@ -16,8 +16,8 @@ type entry struct {
 	file, init string
 	decodeTime int64
 	start, end time.Time
-	gap        bool       // a slate counts as the gap that it covers
-	late       *late.Name // if it was a gap, and late copies have made it whole: the first of those
+	gap        bool        // a slate counts as the gap that it covers
+	late       []late.Name // if it was a gap, the late copies that have made it whole
 }
 
 // readPlaylist reads a recording's media playlist. The usual libraries refuse a media sequence over

@@ -13,7 +13,7 @@ import (
 	"lockstep/internal/outcome"
 )
 
-// provenances keeps a clip's tracks in step. The stores choose each track's late copy by itself, so one may be from
+// provenances keeps a clip's tracks in step. Each track's late copies come by themselves, so one may be from
 // another input than the rest of its slot. The clip's tracks share one, and its zero value is ready.
 type provenances struct {
 	mu    sync.Mutex

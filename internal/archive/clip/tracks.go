@@ -65,7 +65,7 @@ func openTracks(ctx context.Context, req Request) (tracks []*track, err error) {
 			return nil, err
 		}
 	}
-	var copies lateCopies
+	copies := lateCopies{takesDoubted: req.Doubted}
 	var unpublished error
 	for _, r := range ladder.choose(req.Video, req.Audio) {
 		t, err := openTrack(ctx, from, folder.JoinPath(url.PathEscape(r.name)), r, req.Archives, &copies)
@@ -82,6 +82,9 @@ func openTracks(ctx context.Context, req Request) (tracks []*track, err error) {
 			return nil, err
 		}
 		err = t.checkOneCodec()
+		if err == nil && !req.MixedLayouts {
+			err = t.checkOneLayout()
+		}
 		if err != nil {
 			return nil, err
 		}
@@ -116,6 +119,24 @@ func openTrack(ctx context.Context, from Source, folder *url.URL, r rendition, a
 
 // checkOneCodec refuses a track that changes its codec, since players read only the samples of an MP4 track's first.
 func (t *track) checkOneCodec() error {
+	return t.refuseChange("a clip holds one codec", func(init namedInit) string { return fmt.Sprint(init.Family()) })
+}
+
+// checkOneLayout refuses sound that would need two descriptions, since browsers read only the first. Decoders cross between mono and stereo unaided.
+func (t *track) checkOneLayout() error {
+	if len(t.inits) == 0 || !t.isSound() || newTable(t).widenings != nil {
+		return nil
+	}
+	return t.refuseChange("browsers play one layout, so unless you ask for mixed layouts", func(init namedInit) string {
+		if init.Channels <= 2 {
+			return "mono or stereo"
+		}
+		return fmt.Sprint(init.Channels, " channels")
+	})
+}
+
+// refuseChange refuses a track whose init segments are not all of one kind, and says where to cut it.
+func (t *track) refuseChange(reason string, kindOf func(namedInit) string) error {
 	middle := func(e entry) string {
 		return e.start.Add(e.end.Sub(e.start) / 2).UTC().Format("2006-01-02T15:04:05.000Z")
 	}
@@ -123,9 +144,9 @@ func (t *track) checkOneCodec() error {
 		if e.gap {
 			continue
 		}
-		if was, is := t.inits[0].Family(), t.inits[t.initNamed(e.init)].Family(); is != was {
-			return refuse("%s changes from %s to %s, and a clip holds one codec: end one clip at %s, and start another at %s",
-				t.name, was, is, middle(t.entries[i-1]), middle(e))
+		if was, is := kindOf(t.inits[0]), kindOf(t.inits[t.initNamed(e.init)]); is != was {
+			return refuse("%s changes from %s to %s, and %s: end one clip at %s, and start another at %s",
+				t.name, was, is, reason, middle(t.entries[i-1]), middle(e))
 		}
 	}
 	return nil

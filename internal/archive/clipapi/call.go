@@ -5,7 +5,9 @@
 package clipapi
 
 import (
+	"cmp"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"mime"
 	"net/http"
@@ -50,6 +52,8 @@ type Query struct {
 	Start, End time.Time
 	Video      string
 	Audio      []string
+
+	Doubted, MixedLayouts bool
 }
 
 // ParseQuery reads a call's parameters. Its error is an *Error.
@@ -58,7 +62,7 @@ func ParseQuery(channel, rawQuery string) (Query, error) {
 	if err != nil {
 		return Query{}, errorf(http.StatusBadRequest, "the query cannot be read: %v", err)
 	}
-	known := []string{"start", "end", "video", "audio"}
+	known := []string{"start", "end", "video", "audio", "doubted", "mixed_layouts"}
 	for name := range values {
 		if !slices.Contains(known, name) {
 			return Query{}, errorf(http.StatusBadRequest, "unknown parameter %.80q; this call takes %v", name, known)
@@ -81,7 +85,16 @@ func ParseQuery(channel, rawQuery string) (Query, error) {
 		return Query{}, errorf(http.StatusUnprocessableEntity, "a clip is at most %.0f minutes long; `lockstep clip` exports longer ones", MaxLength.Minutes())
 	}
 	audio := strings.FieldsFunc(strings.Join(values["audio"], ","), func(r rune) bool { return r == ',' })
-	return Query{channel, start, end, values.Get("video"), audio}, nil
+	q := Query{Channel: channel, Start: start, End: end, Video: values.Get("video"), Audio: audio}
+	return q, cmp.Or(parseFlag(values, "doubted", &q.Doubted), parseFlag(values, "mixed_layouts", &q.MixedLayouts))
+}
+
+func parseFlag(values url.Values, name string, flag *bool) error {
+	text := values.Get(name)
+	if *flag = text == "true"; values.Has(name) && !*flag && text != "false" {
+		return errorf(http.StatusBadRequest, "%s=%.64q must be true or false", name, text)
+	}
+	return nil
 }
 
 func parseTime(values url.Values, name string) (time.Time, error) {
@@ -97,6 +110,12 @@ func (q Query) URI() string {
 	values := url.Values{"start": {q.Start.UTC().Format(time.RFC3339Nano)}, "end": {q.End.UTC().Format(time.RFC3339Nano)}, "audio": q.Audio}
 	if q.Video != "" {
 		values.Set("video", q.Video)
+	}
+	if q.Doubted {
+		values.Set("doubted", "true")
+	}
+	if q.MixedLayouts {
+		values.Set("mixed_layouts", "true")
 	}
 	return "/v1/channels/" + url.PathEscape(q.Channel) + "/clip?" + values.Encode()
 }
@@ -117,11 +136,13 @@ type Summary struct {
 	Unlisted int `json:"unlisted,omitempty"`
 	// LateUnknown says that a gap may have a late copy which could not be read. The packager's log has the cause.
 	LateUnknown bool `json:"late_unknown,omitempty"`
+	// LateDoubted says that the cause is a late copy which only doubted=true would use.
+	LateDoubted bool `json:"late_doubted,omitempty"`
 }
 
 func summarize(r clip.Result) Summary {
 	gaps, late := r.Gaps[:min(len(r.Gaps), maxStretches)], r.Late[:min(len(r.Late), maxStretches)]
-	return Summary{r.Tracks, r.Start, r.End, r.Bytes, gaps, late, len(r.Gaps) + len(r.Late) - len(gaps) - len(late), r.LateUnknown != nil}
+	return Summary{r.Tracks, r.Start, r.End, r.Bytes, gaps, late, len(r.Gaps) + len(r.Late) - len(gaps) - len(late), r.LateUnknown != nil, errors.Is(r.LateUnknown, clip.ErrDoubted)}
 }
 
 // Head is what an answer says of its file.

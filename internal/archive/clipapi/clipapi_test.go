@@ -49,6 +49,7 @@ func newPackagers(slots string) *packagers {
 		p.cluster.Regions = append(p.cluster.Regions, config.Region{Name: name, Packagers: []config.Packager{{Name: name, Address: name}}})
 		p.servers[name] = NewServer(Options{
 			Recordings: p.Get, Channel: func(string) *config.Channel { return p.Channel }, Archives: func() reader.Set { return reader.Set{} },
+			Cluster:   func() *config.Cluster { return new(config.Cluster) },
 			Takedowns: func() config.Takedowns { return nil }, Overloaded: func() bool { return false }, Log: slog.New(slog.DiscardHandler),
 		})
 	}

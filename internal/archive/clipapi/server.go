@@ -23,6 +23,7 @@ type Options struct {
 	Recordings clip.Source
 	Channel    func(name string) *config.Channel // nil unless Recordings has lately served it
 	Archives   func() reader.Set                 // of every region, for late copies
+	Cluster    func() *config.Cluster            // by which those are ranked
 	Takedowns  func() config.Takedowns
 	Overloaded func() bool
 	Log        *slog.Logger
@@ -76,10 +77,10 @@ func (s *Server) serve(w http.ResponseWriter, r *http.Request) error {
 
 	stream, err := clip.Prepare(r.Context(), clip.Request{
 		Origin: &url.URL{Path: "/"}, Recordings: s.readAtPace,
-		Channel: q.Channel, Start: q.Start, End: q.End, Video: q.Video, Audio: q.Audio,
+		Channel: q.Channel, Start: q.Start, End: q.End, Video: q.Video, Audio: q.Audio, Doubted: q.Doubted, MixedLayouts: q.MixedLayouts,
 		Archives: sync.OnceValues(func() (clip.Archives, error) {
 			ch, err := s.channel(q.Channel)
-			return clip.Archives{Channel: ch, Regions: s.options.Archives()}, err
+			return clip.Archives{Cluster: s.options.Cluster(), Channel: ch, Regions: s.options.Archives()}, err
 		}),
 	})
 	if err != nil {

@@ -1,13 +1,16 @@
-// Package late keeps the late copies of gaps in an archive. The stores choose them (package store/late), and only clips read them.
+// Package late keeps the late copies of gaps in an archive. Each store offers its own (package store/late), so a
+// slot may have one from every site. Only clips read them, and Rank says which they take.
 //
 // Each is an object of its own, which no span's index refers to; object.LateIndex lists them. It holds an index of its one slot, then its init segment, and then
 // its segment. So it can be checked, copied and played with nothing else at hand, and every region writes the same bytes.
 package late
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
+	"math/bits"
 	"slices"
 
 	"lockstep/internal/archive/blob"
@@ -16,19 +19,64 @@ import (
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/outcome"
 	"lockstep/internal/plan/config"
+	"lockstep/internal/protocol/wire"
 )
 
 // maxInit and maxSegment are above what a store takes.
 const maxInit, maxSegment = 4 << 20, 128 << 20
 
-// Name is one track's slot.
+// Name is one of the late copies of a track's slot.
 type Name struct {
-	Track int
-	Slot  timeline.Slot
+	Track  int
+	Slot   timeline.Slot
+	Origin object.LateOrigin
+}
+
+// NameOf returns that of a copy which a store offers.
+func NameOf(c wire.LateCopy) Name {
+	return Name{int(c.Track), c.Slot, object.LateOrigin{Digest: [8]byte(c.Digest[:]), Maker: c.Maker, Flawed: c.Flawed, Doubted: c.Doubted}}
 }
 
 // Key returns the name of its object.
-func (n Name) Key(ch *config.Channel) string { return object.LateCopies.Key(ch, n.Track, n.Slot) }
+func (n Name) Key(ch *config.Channel) string {
+	return object.LateCopies.Key(ch, n.Track, n.Slot, n.Origin)
+}
+
+func (n Name) indexKey(ch *config.Channel) string {
+	return object.LateIndex.Key(ch, n.Track, n.Slot, n.Origin)
+}
+
+// isVoted reports whether the stores of an earlier release chose it.
+func (n Name) isVoted() bool { return n.Origin == object.LateOrigin{} }
+
+// Rank returns some copies of one slot from the best to the worst, less those of sites that the channel distrusts there.
+// One that was voted for comes first, so that old clips keep their bytes. Then sound ones go before flawed, and those before doubted,
+// each by the channel's order of sites.
+func Rank(cluster *config.Cluster, ch *config.Channel, copies []Name) []Name {
+	place := func(n Name) int {
+		if n.isVoted() {
+			return -1
+		}
+		order := cluster.Preference(ch, n.Slot)
+		at := slices.IndexFunc(order[:], n.Origin.Maker.Has)
+		if at < 0 {
+			at = outcome.Sites
+		}
+		const class = outcome.Sites + 1
+		if n.Origin.Flawed {
+			at += class
+		}
+		if n.Origin.Doubted {
+			at += 2 * class
+		}
+		return at
+	}
+	ranked := slices.DeleteFunc(slices.Clone(copies), func(n Name) bool {
+		return n.Origin.Maker != 0 && !ch.Trusts(outcome.Site(bits.TrailingZeros(uint(n.Origin.Maker))), n.Slot)
+	})
+	slices.SortFunc(ranked, func(a, b Name) int { return cmp.Or(cmp.Compare(place(a), place(b)), compare(a, b)) })
+	return ranked
+}
 
 // Copy is a late copy and its init segment.
 type Copy struct {
@@ -57,9 +105,14 @@ func Decode(ch *config.Channel, name Name, b []byte) (Copy, error) {
 	if err != nil {
 		return Copy{}, err
 	}
-	initSize := max(len(rest)-int(value.Size), 0)
-	c := Copy{Name: name, Value: value, Init: rest[:initSize], Segment: rest[initSize:]}
+	c := split(name, value, rest)
 	return c, c.check()
+}
+
+// split takes an init segment that is followed by its segment.
+func split(name Name, v outcome.Value, both []byte) Copy {
+	initSize := max(len(both)-int(v.Size), 0)
+	return Copy{Name: name, Value: v, Init: both[:initSize], Segment: both[initSize:]}
 }
 
 func decodeIndex(ch *config.Channel, name Name, b []byte) (v outcome.Value, rest []byte, err error) {
@@ -70,7 +123,11 @@ func decodeIndex(ch *config.Channel, name Name, b []byte) (v outcome.Value, rest
 	if x.Fingerprint != ch.Fingerprint() || x.From != name.Slot || x.To != name.Slot+1 || x.Tracks() != 1 || x.Blank() {
 		return v, nil, fmt.Errorf("%w: it is not a late copy of slot %d of this channel", object.ErrDamaged, name.Slot)
 	}
-	return x.Rows[0].Tracks[0].Value, rest, nil
+	v = x.Rows[0].Tracks[0].Value
+	if !name.isVoted() && [8]byte(v.Digest[:]) != name.Origin.Digest {
+		return outcome.Value{}, nil, fmt.Errorf("%w: it is not the late copy that its name says", object.ErrDamaged)
+	}
+	return v, rest, nil
 }
 
 // Read returns one archive's late copy.

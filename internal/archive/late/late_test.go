@@ -14,6 +14,7 @@ import (
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/outcome"
 	"lockstep/internal/plan/config"
+	"lockstep/internal/protocol/wire"
 )
 
 var channel = &config.Channel{
@@ -22,7 +23,7 @@ var channel = &config.Channel{
 }
 
 func sample() Copy {
-	c := Copy{Name: Name{1, 900000032}, Init: []byte("ftyp and moov"), Segment: []byte("moof and mdat")}
+	c := Copy{Name: Name{Track: 1, Slot: 900000032}, Init: []byte("ftyp and moov"), Segment: []byte("moof and mdat")}
 	c.Value = outcome.Of(c.Segment)
 	c.Value.Init = outcome.DigestOf(c.Init)
 	return c
@@ -49,6 +50,25 @@ func TestEveryChangedByteAndEveryCutIsDamage(t *testing.T) {
 	}
 }
 
+func TestCopiesRankByTheirNamesAlone(t *testing.T) {
+	ch, archive, c := *channel, blob.NewFolder(t.TempDir()), sample()
+	ch.Order, ch.Distrust = [outcome.Sites]outcome.Site{2, 0, 1}, []config.Distrust{{Site: 1, To: config.Forever}}
+	want := []Name{c.Name} // as an earlier release named it
+	for _, offer := range []wire.LateCopy{{Maker: 4}, {Maker: 1}, {}, {Maker: 4, Flawed: true}, {Maker: 4, Doubted: true}, {Maker: 2}} {
+		offer.Track, offer.Slot, offer.Value = 1, c.Slot, c.Value
+		want = append(want, NameOf(offer))
+	}
+	for _, c.Name = range want {
+		if err := blob.Write(t.Context(), archive.Put, c.Key(&ch), c.Encode(&ch)); err != nil {
+			t.Fatal(err)
+		}
+	}
+	page, err := List(t.Context(), archive, &ch, 0, config.Forever)
+	if got := Rank(new(config.Cluster), &ch, page.Of(1, c.Slot)); err != nil || !slices.Equal(got, want[:len(want)-1]) {
+		t.Errorf("they rank as %v: %v", got, err)
+	}
+}
+
 // A page of a listing ends among one slot's tracks, and other files fill another.
 func TestARangeIsFoundWholeAcrossPages(t *testing.T) {
 	dir := t.TempDir()
@@ -61,7 +81,7 @@ func TestARangeIsFoundWholeAcrossPages(t *testing.T) {
 	const first, end = 9700, 10400
 	for n := timeline.Slot(first); n < end; n++ {
 		for track := range channel.Tracks {
-			touch(Name{track, n}.Key(channel))
+			touch(Name{Track: track, Slot: n}.Key(channel))
 		}
 	}
 	for i := range blob.MaxList + 1 {
@@ -71,7 +91,7 @@ func TestARangeIsFoundWholeAcrossPages(t *testing.T) {
 	deleted, err := Delete(t.Context(), archive, channel, first+10, end-10)
 	var left []Name
 	err = errors.Join(err, Each(t.Context(), archive, channel, 0, config.Forever, func(name Name) error { left = append(left, name); return nil }))
-	if err != nil || deleted != 3*(end-first-20) || len(left) != 3*20 || left[29] != (Name{2, first + 9}) || left[30] != (Name{0, end - 10}) {
+	if err != nil || deleted != 3*(end-first-20) || len(left) != 3*20 || left[29] != (Name{Track: 2, Slot: first + 9}) || left[30] != (Name{Slot: end - 10}) {
 		t.Errorf("%d are deleted, and %v are left: %v", deleted, left, err)
 	}
 }
@@ -79,9 +99,10 @@ func TestARangeIsFoundWholeAcrossPages(t *testing.T) {
 func FuzzDecode(f *testing.F) {
 	c := sample()
 	f.Add(c.Encode(channel), c.Key(channel))
+	f.Add([]byte{}, NameOf(wire.LateCopy{Value: c.Value, Maker: 4, Flawed: true, Doubted: true}).Key(channel))
 	f.Fuzz(func(t *testing.T, b []byte, key string) {
-		track, slot, ok := object.LateCopies.Slot(channel, key)
-		if ok && track >= 0 && (Name{track, slot}).Key(channel) != key {
+		track, slot, origin, ok := object.LateCopies.Slot(channel, key)
+		if ok && track >= 0 && (Name{track, slot, origin}).Key(channel) != key {
 			t.Errorf("%q is read as slot %d of track %d", key, slot, track)
 		}
 		got, err := Decode(channel, c.Name, b)

@@ -20,7 +20,21 @@ type Page struct {
 }
 
 func compare(a, b Name) int {
+	if order := compareSlots(a, b); order != 0 {
+		return order
+	}
+	return cmp.Compare(a.Origin.String(), b.Origin.String())
+}
+
+func compareSlots(a, b Name) int {
 	return cmp.Or(cmp.Compare(a.Slot, b.Slot), cmp.Compare(a.Track, b.Track))
+}
+
+// Of returns the page's copies of one track's slot.
+func (p Page) Of(track int, slot timeline.Slot) []Name {
+	first, _ := slices.BinarySearchFunc(p.Names, Name{Track: track, Slot: slot}, compareSlots)
+	end, _ := slices.BinarySearchFunc(p.Names, Name{Track: track + 1, Slot: slot}, compareSlots)
+	return p.Names[first:end]
 }
 
 // Has reports whether the page lists a late copy.
@@ -50,12 +64,12 @@ func list(ctx context.Context, archive blob.Reader, folder object.LateFolder, ch
 		}
 		last := from
 		for _, key := range keys {
-			track, slot, ok := folder.Slot(ch, key)
+			track, slot, origin, ok := folder.Slot(ch, key)
 			if ok {
 				last = slot
 			}
 			if ok && track >= 0 {
-				page.Names = append(page.Names, Name{track, slot})
+				page.Names = append(page.Names, Name{track, slot, origin})
 			}
 		}
 		switch after = ""; {
@@ -189,7 +203,7 @@ func Delete(ctx context.Context, archive blob.Store, ch *config.Channel, from, t
 func Remove(ctx context.Context, archive blob.Store, ch *config.Channel, name Name) error {
 	ctx, cancel := context.WithTimeout(ctx, blob.WriteTimeout)
 	defer cancel()
-	err := archive.Delete(ctx, object.LateIndex.Key(ch, name.Track, name.Slot))
+	err := archive.Delete(ctx, name.indexKey(ch))
 	if err != nil {
 		return err
 	}

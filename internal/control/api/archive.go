@@ -10,6 +10,7 @@ import (
 	"lockstep/internal/control/draft"
 	"lockstep/internal/control/raftlog"
 	"lockstep/internal/control/state"
+	"lockstep/internal/outcome"
 )
 
 // Cluster is the `who` of the changes that the cluster makes by itself. No user can have this name.
@@ -21,7 +22,7 @@ const ArchiveEvery = 30 * time.Second
 // archiveBatch bounds the channels in one entry, so that a change to one of them makes few others wait for the next round.
 const archiveBatch = 100
 
-// silentStoreWait is how much longer a channel stays active for a store that does not answer. It may have the only late copy of a gap.
+// silentStoreWait is how much longer a channel stays active if none of its stores answers. The archives' own word then stands for theirs.
 const silentStoreWait = 24 * time.Hour
 
 // ArchiveEnded takes the channels that stores no longer need out of their nodes' shares. Any member may call it at any time.
@@ -79,8 +80,8 @@ func (s *Server) commitEnds(ctx context.Context, d *draft.Draft) error {
 	return err
 }
 
-// withoutUnarchived leaves out the channels of which a store has, or may have, segments or late copies that the archives lack.
-// Packagers collect those only from their shares. No new one can follow a store's answer, since the retention has passed.
+// withoutUnarchived leaves out the channels of which a store has, or may have, segments that the archives lack.
+// Late copies hold none back, since packagers collect those of archived channels too, once the version gate is open.
 func (s *Server) withoutUnarchived(ctx context.Context, names []string) []string {
 	if s.AskStore == nil || len(names) == 0 {
 		return draft.Archivable(s.state, s.now())
@@ -100,6 +101,7 @@ func (s *Server) withoutUnarchived(ctx context.Context, names []string) []string
 		return slices.ContainsFunc(storesOf[name], func(store string) bool { return answers[store] != nil })
 	}
 	recorded := s.recordedByArchives(ctx, slices.DeleteFunc(slices.Clone(waitedFor), anyAnswers))
+	collectsLater := s.state.Topology().Gate().Writes(outcome.Recorded)
 	return slices.DeleteFunc(names, func(name string) bool {
 		if slices.Contains(recorded, name) {
 			return false
@@ -110,7 +112,7 @@ func (s *Server) withoutUnarchived(ctx context.Context, names []string) []string
 		}
 		return slices.ContainsFunc(storesOf[name], func(store string) bool {
 			mayHaveLate := answers[store][name].LateCopies > 0 || answers[store] == nil && !slices.Contains(waitedFor, name)
-			return mayHaveLate || held.Release(store, plan.Given(name, store)) != nil
+			return mayHaveLate && !collectsLater || held.Release(store, plan.Given(name, store)) != nil
 		})
 	})
 }

@@ -63,14 +63,31 @@ func afterDrain(t *testing.T, edit func(says map[string]draft.StoreSays) map[str
 }
 
 func TestADrainedStoreShowsAChannelWhileItHasALateCopyOfIt(t *testing.T) {
-	for lateCopies := range 2 {
+	for i := range 4 {
+		lateCopies, of := i%2, []string{"news", "an-archived-match"}[i/2]
 		c := afterDrain(t, func(says map[string]draft.StoreSays) map[string]draft.StoreSays {
-			return map[string]draft.StoreSays{"news": {Holdings: says["news"].Holdings, LateCopies: lateCopies}}
+			return map[string]draft.StoreSays{"news": {Holdings: says["news"].Holdings}, of: {Holdings: says[of].Holdings, LateCopies: lateCopies}}
 		})
 		var answer Load
 		c.must(json.Unmarshal(c.reader().expect(200, "GET /v1/load", "").Body.Bytes(), &answer))
 		if drained := answer.Nodes[slices.IndexFunc(answer.Nodes, func(n NodeLoad) bool { return n.Name == "a-store-0" })]; drained.Channels != lateCopies {
-			t.Errorf("with %d late copies, it shows %d channels", lateCopies, drained.Channels)
+			t.Errorf("with %d late copies of %s, it shows %d channels", lateCopies, of, drained.Channels)
+		}
+	}
+}
+
+func TestAMatchIsArchivedSoonThoughItsDrainedStoreHasBeenStoppedOrHasLateCopies(t *testing.T) {
+	for _, isStopped := range []bool{false, true} {
+		c := afterDrain(t, func(says map[string]draft.StoreSays) map[string]draft.StoreSays {
+			if isStopped {
+				return nil
+			}
+			return map[string]draft.StoreSays{"news": {Holdings: says["news"].Holdings, LateCopies: 1}}
+		})
+		c.wait(time.Hour)
+		c.recordedToNow()
+		if c.must(c.members[0].ArchiveEnded(t.Context())); c.plan().Channel("news").Stage != state.Archived {
+			t.Errorf("stopped: %t; it is still active after an hour", isStopped)
 		}
 	}
 }
@@ -83,10 +100,10 @@ func TestARecordedMatchIsArchivedThoughAllItsStoresAreGone(t *testing.T) {
 		southHas holdings.Slots
 		want     state.Stage
 	}{
-		"both regions have it":              {48 * time.Hour, all, state.Archived},
-		"a store may yet bring a late copy": {time.Hour, all, state.Active},
-		"one region has a hole":             {48 * time.Hour, all.Minus(span.Range[timeline.Slot](5, 6)), state.Active},
-		"one region is silent":              {48 * time.Hour, nil, state.Active},
+		"both regions have it":         {48 * time.Hour, all, state.Archived},
+		"its stores may yet come back": {time.Hour, all, state.Active},
+		"one region has a hole":        {48 * time.Hour, all.Minus(span.Range[timeline.Slot](5, 6)), state.Active},
+		"one region is silent":         {48 * time.Hour, nil, state.Active},
 	} {
 		c := newCluster(t, planText(2, ""))
 		c.admin().expect(200, "PATCH /v1/channels/news", `{"end": `+c.in(time.Minute)+`}`)

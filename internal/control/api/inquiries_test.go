@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"lockstep/internal/control/draft"
+	"lockstep/internal/control/state"
 	"lockstep/internal/plan/config"
 	"lockstep/internal/plan/document"
 )
@@ -67,8 +68,9 @@ func TestATakedownKeepsOutOfALiveWindowThatHasPaused(t *testing.T) {
 	c.admin().expect(201, call, until(-21*time.Minute))
 }
 
-func TestAChannelStaysActiveWhileAStoreMayHaveLateCopiesOfIt(t *testing.T) {
+func TestAChannelStaysActiveForLateCopiesUntilTheGateOpens(t *testing.T) {
 	c := newCluster(t, planText(1, ""))
+	c.commit(&state.Change{Topology: &state.Topology{Document: c.plan().Topology().Document}})
 	for _, name := range []string{"final", "semi"} {
 		c.operator().expect(201, "PUT /v1/channels/"+name, `{"ladder": "hd", "end": `+c.in(time.Minute)+`}`)
 	}

@@ -81,7 +81,7 @@ func (c *call) countHeld(nodes []NodeLoad, drained map[string]bool) {
 	}
 	plan := draft.New(c.state, c.user.Name, c.now())
 	channelsOf, storesOf := map[string][]string{}, map[string][]string{}
-	var all []string
+	all := slices.Clone(idle)
 	for _, store := range idle {
 		channelsOf[store] = plan.EarlierChannelsOf(store)
 		for _, name := range channelsOf[store] {
@@ -99,6 +99,11 @@ func (c *call) countHeld(nodes []NodeLoad, drained map[string]bool) {
 		}
 	}
 	for _, n := range append(first, rest...) {
+		for name, says := range answers[n.Name] { // any store may have late copies of a channel that is archived
+			if slices.Contains(idle, n.Name) && says.LateCopies > 0 && !slices.Contains(channelsOf[n.Name], name) {
+				n.Channels++
+			}
+		}
 		for _, name := range channelsOf[n.Name] {
 			// An operator may stop every store that shows no channels, so those that already do are no place for a segment.
 			staying := slices.DeleteFunc(slices.Clone(storesOf[name]), func(store string) bool { return freed[store] })

@@ -194,6 +194,8 @@ paths:
         - {name: end, in: query, required: true, description: RFC 3339 or POSIX seconds, schema: {type: string}}
         - {name: video, in: query, description: A track's name. The default has the highest bitrate., schema: {type: string}}
         - {name: audio, in: query, explode: false, description: Tracks' names. The default is all of them., schema: {type: array, items: {type: string}}}
+        - {name: mixed_layouts, in: query, description: Allow changes of the sound's layout that browsers cannot play., schema: {type: boolean}}
+        - {name: doubted, in: query, description: Fill gaps that have no other late copy from an encoder whose clock seemed slow., schema: {type: boolean}}
       responses:
         "200":
           description: The file, from a packager
@@ -202,7 +204,7 @@ paths:
           content: {video/mp4: {}}
         "307": {description: Ask the packager in Location.}
         "410": {description: Part of the range has expired or has been taken down.}
-        "422": {description: "The range is too long, too far ahead or all gaps; or a track is unknown or changes its codec."}
+        "422": {description: "The range is too long, too far ahead or all gaps; or a track is unknown or changes its codec or layout."}
         "504": {description: The end is overdue and the channel has listed nothing for 30 s.}
         <<: *failures
 

@@ -16,6 +16,7 @@ func (n *node) newClipServer() *clipapi.Server {
 			response := recordings.Get(from)
 			return response.Status, response.Body, nil
 		},
+		Cluster: n.config.Current,
 		Channel: func(name string) *config.Channel {
 			ch := n.config.Current().Channel(name)
 			if ch == nil && n.lookups != nil {

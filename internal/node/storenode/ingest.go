@@ -40,6 +40,9 @@ var readers = sync.Pool{New: func() any { return new(reader) }}
 func (n *node) serveIngest(w http.ResponseWriter, r *http.Request) {
 	lineup := n.lineup.Load()
 	to, unknown := lineup.addressOf(r.URL.Path)
+	if to.Channel == nil {
+		to, unknown = n.archivedAddress(r, unknown)
+	}
 	var note string
 	var err error
 	switch from, ext := pki.Peer(r), path.Ext(r.URL.Path); {
@@ -124,7 +127,7 @@ func (n *node) ingest(r *http.Request, to address, passed bool, read func(*reade
 	u := readers.Get().(*reader)
 	defer readers.Put(u)
 	u.Reset(ingest.Request{
-		Host: ingestHost{n}, Channel: to.Channel, Index: to.track, Track: &intake.track, ProgressSource: to.progressSource,
+		Host: n.hostFor(to), Channel: to.Channel, Index: to.track, Track: &intake.track, ProgressSource: to.progressSource,
 		From: senderOf(r), Run: run, Passed: passed, Flaws: flawsOf(r, passed), CMSD: strings.Join(r.Header.Values(cmsd.Header), ","),
 	})
 	defer u.Abort()
@@ -146,7 +149,7 @@ func (n *node) ingest(r *http.Request, to address, passed bool, read func(*reade
 	if answer.Err != nil || answer.Incarnation == nil {
 		return answer.Note, answer.Err
 	}
-	return answer.Note, answer.Incarnation.(ingestIncarnation).awaitSync()
+	return answer.Note, answer.Incarnation.(interface{ awaitSync() error }).awaitSync()
 }
 
 func runOf(r *http.Request) (string, error) {
@@ -219,6 +222,7 @@ func decoded(r *http.Request) (io.Reader, error) {
 // keepFeeding gives the adapter its ticks.
 func (n *node) keepFeeding(ctx context.Context) {
 	timeline.Every(ctx, store.StateEvery, func() {
+		n.tickArchived()
 		lineup := n.lineup.Load()
 		for _, ch := range lineup.channels {
 			ch.progressSource.Tick(ingestHost{n}, ch.Channel, lineup.cluster.MaxSourceSkew)

@@ -1,14 +1,19 @@
 package storenode
 
 import (
+	"cmp"
 	"encoding/json"
+	"errors"
 	"io"
 	"net/http"
 	"strconv"
 
+	"lockstep/internal/base/buffers"
 	"lockstep/internal/media/timeline"
+	"lockstep/internal/outcome"
 	"lockstep/internal/protocol/wire"
 	"lockstep/internal/store"
+	"lockstep/internal/store/medialog"
 	"lockstep/internal/transport/mtls"
 	"lockstep/internal/transport/pki"
 )
@@ -22,11 +27,11 @@ func (n *node) serveLateChannels(w http.ResponseWriter, r *http.Request) {
 		fail(w, r, refuse(http.StatusBadRequest, "expected ?archive= and an archive's id, in decimal"))
 		return
 	}
-	names := []string{}
-	n.voter.current().read(func(core *store.Store, _ timeline.Instant) {
-		names = append(names, core.LateChannels(pki.Peer(r).Place, archive)...)
+	channels := []wire.LateChannel{}
+	n.voter.current().tell(func(core *store.Store, _ timeline.Instant) {
+		channels = append(channels, core.LateChannels(pki.Peer(r).Place, archive)...)
 	})
-	mtls.Reply(w, names)
+	mtls.Reply(w, channels)
 }
 
 // serveLateCopies takes a packager's report on one channel, and lists the next late copies.
@@ -42,16 +47,58 @@ func (n *node) serveLateCopies(w http.ResponseWriter, r *http.Request) {
 func (n *node) lateCopies(r *http.Request) (copies []wire.LateCopy, err error) {
 	var report wire.LateReport
 	err = json.NewDecoder(io.LimitReader(r.Body, maxLateReportBytes)).Decode(&report)
-	if err != nil || len(report.Has) > wire.MaxLateCopies || report.Keeps < 0 {
+	if err != nil || len(report.Has)+len(report.Unwanted)+len(report.Needless) > wire.MaxLateCopies {
 		return nil, refuse(http.StatusBadRequest, "expected a report in JSON, of %d late copies at most", wire.MaxLateCopies)
 	}
-	ch, known := n.lineup.Load().channels[r.PathValue("channel")]
-	if !known {
-		return nil, refuse(http.StatusNotFound, "this store has no channel %.80q", r.PathValue("channel"))
-	}
-	l := n.voter.current()
-	l.tell(func(core *store.Store, now timeline.Instant) {
-		copies = core.LateCopies(ch.Channel, pki.Peer(r).Place, report, now)
+	n.voter.current().tell(func(core *store.Store, now timeline.Instant) {
+		copies = core.LateCopies(r.PathValue("channel"), pki.Peer(r).Place, report, now)
 	})
-	return copies, l.awaitSync() // this store's vote may be one of the two
+	return copies, nil
+}
+
+// serveLateMedia answers with a late copy's init segment and its segment, verified.
+func (n *node) serveLateMedia(w http.ResponseWriter, r *http.Request) {
+	if err := n.sendLateMedia(w, r); err != nil {
+		fail(w, r, err)
+	}
+}
+
+func (n *node) sendLateMedia(w http.ResponseWriter, r *http.Request) error {
+	track, badTrack := strconv.ParseUint(r.PathValue("track"), 10, 8)
+	slot, badSlot := strconv.ParseInt(r.PathValue("slot"), 10, 64)
+	digest, badDigest := outcome.ParseDigest(r.URL.Query().Get("digest"))
+	if cmp.Or(badTrack, badSlot, badDigest) != nil {
+		return refuse(http.StatusBadRequest, "expected the numbers of a track and a slot, and ?digest=")
+	}
+	var (
+		media store.LateMedia
+		found bool
+	)
+	l := n.voter.current()
+	l.read(func(core *store.Store, _ timeline.Instant) {
+		media, found = core.LateMedia(r.PathValue("channel"), uint8(track), slot, digest)
+	})
+	if !found {
+		return refuse(http.StatusNotFound, "this store holds no such late copy of slot %d", slot)
+	}
+	size := len(media.InitSegment) + int(media.Size)
+	memory, amount := n.reads.memoryFor(pki.Peer(r).Name, wire.Refill, int64(size))
+	if err := memory.enter(r.Context(), amount); err != nil {
+		return err
+	}
+	defer memory.leave(amount)
+	answer := buffers.Get(size)
+	defer buffers.Put(answer)
+
+	segment := answer[copy(answer, media.InitSegment):]
+	if media.Lent != nil {
+		copy(segment, media.Lent)
+	} else if err := n.readCopy(r.Context(), segment, media.Copy, wire.Refill); err != nil {
+		if errors.Is(err, medialog.ErrCorrupt) { // which is no news if it has been moved or freed since
+			l.tell(func(core *store.Store, now timeline.Instant) { core.Unreadable(media.Held, now) })
+		}
+		return err
+	}
+	n.sendSegment(w, r, "application", answer)
+	return nil
 }

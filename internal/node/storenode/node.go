@@ -60,6 +60,8 @@ type node struct {
 	secrets pki.Secrets
 	log     *slog.Logger
 
+	archived archivedIntakes
+
 	useCores func(wanted int)
 	inLull   func()
 

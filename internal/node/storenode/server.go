@@ -55,6 +55,7 @@ func (n *node) routes() http.Handler {
 	allow("GET /metrics", n.metrics.handler.ServeHTTP, pki.Reader)
 	allow("GET "+wire.LatePath, n.serveLateChannels, pki.Packager)
 	allow("POST "+wire.LatePath+"/{channel}", n.serveLateCopies, pki.Packager)
+	allow("GET "+wire.LatePath+"/{channel}/{track}/{slot}", n.serveLateMedia, pki.Packager)
 	mux.HandleFunc("GET /healthz", n.serveHealth)
 	for _, prefix := range []string{controlnode.Prefix, controlnode.PredecessorPrefix, api.Path} {
 		mux.Handle(prefix, n.config.Service)

@@ -41,6 +41,10 @@ func (h ingestHost) Open(ref store.Ref) (ingest.Draft, error) {
 	if intake == nil {
 		return nil, store.ErrNotMine
 	}
+	return h.open(ref, intake)
+}
+
+func (h ingestHost) open(ref store.Ref, intake *intake) (ingest.Draft, error) {
 	var mayReserve bool
 	var err error
 	l := h.voter.current()

@@ -30,7 +30,7 @@ func (n *Node) checkDisk(d storenode.DiskStatus) {
 		n.worsen(Degraded, "%s", d.Undersized())
 	}
 	if d.Late.GivenUp > 0 && d.Late.GivenUpAgo < lateLossLasts {
-		n.worsen(Degraded, "has dropped %d late copies that no disk had room for, or that came from a distrusted site or an encoder whose clock seems slow; clips keep those gaps", d.Late.GivenUp)
+		n.worsen(Degraded, "has dropped %d late copies that its disk had no room for or could not read; clips keep those gaps unless another site's encoder sent them", d.Late.GivenUp)
 	}
 	if d.Suspects > 0 {
 		n.worsen(Degraded, "cannot read %d of its copies", d.Suspects)

@@ -49,7 +49,7 @@ var blanks = [...]func() Message{
 	55: func() Message { return new(Delay) },
 	60: func() Message { return new(Flawed) },
 	65: func() Message { return new(StatusHeard) },
-	80: func() Message { return new(Late) },
+	// Earlier releases voted on late copies with 80.
 	81: func() Message { return new(OldGaps) },
 
 	100: func() Message { return new(Anchors) },

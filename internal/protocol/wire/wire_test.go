@@ -79,7 +79,6 @@ var samples = []Message{
 	&Signals{All: []cue.Signal{{Section: "\xfc", At: 9, Sent: 5, Lasts: 6}}},
 	&Outcome{From: 7, To: 9, Choice: outcome.Choice{Marks: outcome.SlateTurned, Cues: outcome.CuesOf("breaks")}},
 	&Waypoint{outcome.Bookmark{Below: 900, PeriodStart: 30}},
-	&Late{Track: 1, Slot: 7, VoterSet: 2, Record: paxos.Record{Promised: ballot}, Held: media, Evidence: LateEvidence{Maker: 4, Flawed: true}, Chosen: media, Done: true, Asks: true},
 	&Anchors{
 		Version: anchor.Version{VoterSet: 1, Number: 2, Digest: 3}, VoterSet: 1, Clock: anchor.Clock{Host: 4, Channel: 5, Basis: anchor.ByFeed},
 		Decision: &anchor.Decision{Number: 2, Anchors: [anchor.Inputs][]anchor.Anchor{{{From: 7, Until: 9, Offset: 1<<33 - 1, Series: 6}}}, Lead: -8},

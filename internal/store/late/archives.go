@@ -14,32 +14,43 @@ type Archive struct {
 	ID     uint64
 }
 
-// report is an archive's word that it has the chosen copy, and keeps it so long. Reports are not saved: after a start each region is asked again.
-type report struct {
+// answer is an archive's word on a copy: it has it, or else does not keep that time. Answers are not saved, so after
+// a start each region is asked again.
+type answer struct {
 	Archive
-	keeps time.Duration
+	has bool
 }
 
-// Need is what the cluster file asks of the archives that stand in for the stores.
-type Need struct {
-	Archives        int           // one or two
-	Longest, Second time.Duration // how long the first must keep a copy, and the other
+// isSettled reports whether two archives have an entry's copy, or every region has answered. How long those two keep it does not
+// matter, since an archive deletes nothing that one with a longer retention lacks.
+func (e *entry) isSettled(regions []string) bool {
+	holders, answered := map[uint64]bool{}, map[uint64]bool{} // by id, so that an archive which two regions share counts once
+	for _, a := range e.answers {
+		if slices.Contains(regions, a.Region) {
+			answered[a.ID] = true
+			if a.has {
+				holders[a.ID] = true
+			}
+		}
+	}
+	return len(holders) >= 2 || len(answered) == len(regions)
 }
 
-func (n Need) isMetBy(reports []report) bool {
-	return slices.ContainsFunc(reports, func(first report) bool {
-		seconds := func(other report) bool { return other.ID != first.ID && other.keeps >= n.Second }
-		return first.keeps >= n.Longest && (n.Archives < 2 || slices.ContainsFunc(reports, seconds))
-	})
+func (e *entry) offer() wire.LateCopy {
+	return wire.LateCopy{
+		Track: e.Track, Slot: e.Slot, Value: e.copy.Value,
+		Maker: e.Maker, Flawed: e.Flawed, Doubted: e.Verdict == SlowClock, Unsure: e.Unsure,
+	}
 }
 
 // isDueTo reports whether an archive is to be told of an entry. It is even once the entry is done, and then copies it from another region.
 func (e *entry) isDueTo(a Archive) bool {
-	return !e.chosen.IsGap() && (e.held || e.done) && !slices.ContainsFunc(e.reports, func(r report) bool { return r.Archive == a })
+	canBeHad := (e.held || e.lent || e.done) && !e.copy.IsGap() && e.Verdict != Doubted
+	return canBeHad && !slices.ContainsFunc(e.answers, func(given answer) bool { return given.Archive == a })
 }
 
-// ChannelsDueTo returns the channels that may have a chosen copy which an archive has not reported. Every packager keeps
-// asking, so it looks at no slot, unless the region has a new archive: what the old one reported is then void.
+// ChannelsDueTo returns the channels that may have a copy for which an archive has not answered. Every packager keeps
+// asking, so it looks at no slot, unless the region has a new archive: what the old one said is then void.
 func (b *Book) ChannelsDueTo(a Archive) (ids []uint64) {
 	if b.archives == nil {
 		b.archives = map[string]uint64{}
@@ -51,7 +62,7 @@ func (b *Book) ChannelsDueTo(a Archive) (ids []uint64) {
 		}
 	}
 	for _, id := range b.channelIDs() {
-		if ch := b.channels[id]; len(ch.entries) > 0 && !slices.Contains(ch.upToDate, a) {
+		if !slices.Contains(b.channels[id].upToDate, a) {
 			ids = append(ids, id)
 		}
 	}
@@ -61,11 +72,21 @@ func (b *Book) ChannelsDueTo(a Archive) (ids []uint64) {
 func (ch *channel) voidOthers(a Archive) {
 	ch.upToDate = nil
 	for _, e := range ch.entries {
-		e.reports = slices.DeleteFunc(e.reports, func(r report) bool { return r.Region == a.Region && r.ID != a.ID })
+		e.answers = slices.DeleteFunc(e.answers, func(given answer) bool { return given.Region == a.Region && given.ID != a.ID })
 	}
 }
 
-// DueTo returns the first of a channel's chosen copies that an archive has not reported, after one if that is given.
+// AskAgain voids every answer. It follows a change of the plan's regions, after which fewer may be enough.
+func (b *Book) AskAgain() {
+	for _, ch := range b.channels {
+		ch.upToDate = nil
+		for _, e := range ch.entries {
+			e.answers = nil
+		}
+	}
+}
+
+// DueTo returns the first of a channel's copies for which an archive has not answered, after one if that is given.
 func (b *Book) DueTo(a Archive, id uint64, after *wire.LateCopy) (due []wire.LateCopy) {
 	ch := b.channels[id]
 	if ch == nil {
@@ -79,9 +100,9 @@ func (b *Book) DueTo(a Archive, id uint64, after *wire.LateCopy) (due []wire.Lat
 		}
 		entries = entries[at:]
 	}
-	for _, e := range entries {
-		if e.isDueTo(a) && len(due) < wire.MaxLateCopies {
-			due = append(due, wire.LateCopy{Track: e.Track, Slot: e.Slot, Value: e.chosen, Unvoted: e.unvoted})
+	for i := 0; i < len(entries) && len(due) < wire.MaxLateCopies; i++ {
+		if entries[i].isDueTo(a) {
+			due = append(due, entries[i].offer())
 		}
 	}
 	if after == nil && len(due) == 0 && b.archives[a.Region] == a.ID && !slices.Contains(ch.upToDate, a) {
@@ -90,22 +111,34 @@ func (b *Book) DueTo(a Archive, id uint64, after *wire.LateCopy) (due []wire.Lat
 	return due
 }
 
-// Archived takes an archive's word that it has a copy, and keeps it for so long. It counts only for the
-// chosen one, and from the archive for which its region last asked ChannelsDueTo.
-func (b *Book) Archived(id uint64, c wire.LateCopy, a Archive, keeps time.Duration, need Need, scene Scene) (do Actions) {
+// Answer is what an archive says of a copy.
+type Answer uint8
+
+// They are as in wire.LateReport.
+const (
+	Has Answer = iota
+	Unwanted
+	Needless
+)
+
+// Hear takes an archive's answer. It counts only for the copy that is on offer, and from the archive for which its region
+// last asked ChannelsDueTo. regions are the plan's.
+func (b *Book) Hear(id uint64, c wire.LateCopy, a Archive, said Answer, regions []string, now time.Duration) Actions {
 	e := b.find(Key{id, c.Track, c.Slot})
-	if e == nil || c.IsGap() || e.chosen != c.Value || b.archives[a.Region] != a.ID {
-		return do
+	if e == nil || !e.isDueTo(a) || e.offer() != c || b.archives[a.Region] != a.ID {
+		return Actions{}
 	}
-	e.reports = slices.DeleteFunc(e.reports, func(r report) bool { return r.Region == a.Region })
-	e.reports = append(e.reports, report{a, keeps})
-	if need.isMetBy(e.reports) {
-		return b.Finish(e.Key, scene)
+	e.answers = append(e.answers, answer{a, said == Has})
+	switch {
+	case said == Needless:
+		return b.Discard(e.Key, now)
+	case !e.done && e.isSettled(regions):
+		return b.set(e, state{Origin: e.Origin, copy: Copy{Value: e.copy.Value}, done: true}, now)
 	}
-	return do
+	return Actions{}
 }
 
-// Unfinished returns a channel's slots of [from, to) that are not done.
+// Unfinished returns a channel's slots of [from, to) that have a copy, or miss one, and are not done.
 func (b *Book) Unfinished(id uint64, from, to timeline.Slot) (keys []Key) {
 	ch := b.channels[id]
 	if ch == nil {
@@ -121,26 +154,35 @@ func (b *Book) Unfinished(id uint64, from, to timeline.Slot) (keys []Key) {
 	return keys
 }
 
-// Finish frees a slot's copy, here and at the other sites, and takes no other. The slot is archived or taken down.
-func (b *Book) Finish(key Key, scene Scene) (do Actions) {
-	e := b.find(key)
-	before := e.state
-	e.done = true
-	b.step(e, before, scene, &do)
-	return do
+// Unarchived returns how many such slots each channel has, by name.
+func (b *Book) Unarchived() map[string]int {
+	counts := map[string]int{}
+	for id, ch := range b.channels {
+		for _, e := range ch.entries {
+			if !e.done && b.names[id] != "" {
+				counts[b.names[id]]++
+			}
+		}
+	}
+	return counts
 }
 
-// Counts is how many slots a Book has, counting each track.
+// Discard frees a slot's copy, and offers it to no archive.
+func (b *Book) Discard(key Key, now time.Duration) Actions {
+	e := b.find(key)
+	return b.set(e, state{Origin: Origin{Unsure: e.Unsure}, done: true}, now)
+}
+
+// Counts is how many late copies a Book has, counting each track.
 type Counts struct {
-	Open   int   `json:"open,omitempty"`   // no copy is chosen yet
-	Chosen int   `json:"chosen,omitempty"` // they wait for the archives
-	Bytes  int64 `json:"bytes,omitempty"`  // of the copies that this store holds
-	// GivenUp counts the copies that it has dropped since its start, with none known to be chosen.
+	Waiting int   `json:"waiting,omitempty"` // for the archives
+	Bytes   int64 `json:"bytes,omitempty"`   // of those that are on disk
+	// GivenUp counts the copies that it has dropped since its start, before any archive had them.
 	GivenUp    int64         `json:"given_up,omitempty"`
 	GivenUpAgo time.Duration `json:"given_up_ago_ns,omitempty"` // the last of those
 }
 
-// NoteLost counts a late copy that no store has.
+// NoteLost counts a late copy that the store could not keep.
 func (b *Book) NoteLost(now time.Duration) { b.counts.GivenUp, b.lostAt = b.counts.GivenUp+1, now }
 
 // Counts returns the Book's.
@@ -154,10 +196,8 @@ func (b *Book) Counts(now time.Duration) Counts {
 
 // add counts a slot's state in, or with a sign of -1 out.
 func (c *Counts) add(s state, sign int) {
-	if s.isOpen() {
-		c.Open += sign
-	} else if !s.done {
-		c.Chosen += sign
+	if s.held || s.lent {
+		c.Waiting += sign
 	}
 	if s.held {
 		c.Bytes += int64(sign) * int64(s.copy.Size)

@@ -5,7 +5,6 @@ import (
 
 	"lockstep/internal/base/codec"
 	"lockstep/internal/outcome"
-	"lockstep/internal/protocol/wire"
 )
 
 // BenchmarkFullBook times what must stay quick however many slots there are, since the store's lock is held meanwhile.
@@ -14,8 +13,7 @@ func BenchmarkFullBook(b *testing.B) {
 	v := outcome.Of([]byte("late"))
 	for n := range int64(MaxSlots) {
 		key := Key{Channel: uint64(n % 100), Slot: n}
-		book.Take(key, Copy{Value: v}, Origin{Own: true}, Scene{})
-		book.Hear(key, "b", 1, &wire.Late{Chosen: v}, Scene{})
+		book.Take(key, Copy{Value: v}, Origin{}, 0)
 	}
 	b.Run("a packager asks", func(b *testing.B) {
 		for b.Loop() {

@@ -1,15 +1,12 @@
-// Package late decides which late copy of a gap is kept, and keeps track of it until the archives have it.
+// Package late keeps track of the late copies that a store has, until the archives have them.
 //
-// A gap is final for every manifest. But its media may still reach a store, or may have been at one site when time won. Each such
-// slot of a track gets a second instance of Paxos among the slot's own voters, which nothing waits for:
+// A gap is final for every manifest. But its media may still reach a store, or may have been at one site when time won. Stores
+// need not agree on such copies, and say nothing of them to each other. Each offers its own to the archives, which keep every
+// site's, and clips choose among those. A slot of a track goes through these states:
 //
-//	open     stores tell each other what they hold, and one of them leads a ballot (ballots.go)
-//	chosen   two sites have voted for one copy, and so hold it; the third fetches it too (fetches.go).
-//	         If no two can vote, one that holds a copy chooses it alone
-//	done     two archives have reported it, or it is taken down, and the bytes are freed (archives.go)
-//
-// Some time after the store's retention has passed it, the slot is forgotten. The store then takes no new part in that slot or any
-// earlier one, so a vote that it has forgotten can never be cast again.
+//	doubted  it is on disk, and waits to see whether its encoder's clock is slow (pace.go)
+//	held     it is on disk, or lent from memory, and is offered to every archive (archives.go)
+//	done     two archives have it, or none has a use for it, and its bytes are freed
 //
 // A Book is a state machine. It owns its state, reads no clock and does no I/O. Each call is given what the store knows
 // of the slot, as a Scene, and returns Actions.
@@ -24,13 +21,11 @@ import (
 	"lockstep/internal/base/minheap"
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/outcome"
-	"lockstep/internal/protocol/paxos"
-	"lockstep/internal/protocol/wire"
 	"lockstep/internal/store/medialog"
 	"lockstep/internal/store/policy"
 )
 
-// MaxSlots is how many slots a Book knows at once, counting each track. Each takes about a kilobyte of memory.
+// MaxSlots is how many slots a Book knows at once, counting each track. Each takes about 400 bytes of memory.
 const MaxSlots = 1 << 16
 
 // Key names one slot of one track.
@@ -46,106 +41,72 @@ type Copy struct {
 	At medialog.Location
 }
 
-// Origin is where a copy has come from. The zero Origin is another store.
+// Origin is what is known of where a copy has come from.
 type Origin struct {
-	Own     bool // this site's encoder made it
-	Flawed  bool // and it ranks last
-	Doubted bool // it may be of a later time than its slot's; see Pace
+	Maker   outcome.SiteSet // the site whose encoder made it; none if it was fetched from a store that did not say
+	Flawed  bool            // see outcome.Flaws
+	Verdict Verdict         // on its encoder's clock
+	// Unsure says that the store cannot tell whether the slot is a gap. The archives can.
+	Unsure bool
+}
+
+// outranks reports whether a copy is worth keeping in place of another of the same slot.
+func (o Origin) outranks(other Origin) bool {
+	if o.Verdict != other.Verdict {
+		return o.Verdict < other.Verdict
+	}
+	return other.Flawed && !o.Flawed
 }
 
 // Scene is what the store knows of a slot just now.
 type Scene struct {
 	Now      time.Duration // running time
-	Me       outcome.Site
-	VoterSet uint64                // the number of the slot's
-	Voters   [outcome.Sites]string // the other stores on it
-	Votes    bool                  // this store is on it too, and may vote
-	Rank     int                   // of this site in the channel's order, from 0
-	Trusted  outcome.SiteSet       // the sites whose pictures the cluster file allows in the slot
-	Expired  bool                  // the slot is past the store's retention
-	Verdict  Verdict               // on its copy, if that is doubted
-	Patience time.Duration         // how much longer an expired slot waits for a second site, or for its chosen bytes
-	Gated    bool                  // a release without late copies may still run, so none may be chosen
-
-	// Lent is this site's copy, if the store has it in memory alone.
-	Lent         outcome.Value
-	LentIsFlawed bool
+	Verdict  Verdict       // on its copy, if that is doubted
+	IsLent   bool          // the store has a copy in memory
+	Patience time.Duration // how long a copy that has gone may take to turn up again
 }
 
-// Actions is what the store must do after a call. Its messages may leave, and its freed bytes go, only once its records are durable.
+// Actions is what the store must do after a call. Its freed bytes may go only once its records are durable.
 type Actions struct {
 	Save         []Record
-	Tell         []Message
 	Retain, Free []Copy
-}
-
-// Message is for one store.
-type Message struct {
-	To string
-	wire.Late
 }
 
 // Book is a store's late copies. The zero Book is empty.
 type Book struct {
 	channels map[uint64]*channel
+	names    map[uint64]string // of all the store's channels, by which packagers look up one that has left its plan
 	count    int
 	counts   Counts
 	lostAt   time.Duration
-	archives map[string]uint64   // the id by which each region last asked
-	visits   minheap.Heap[visit] // one for each entry, or after a start perhaps more
-	wanting  []Key               // entries that wait for their turn to fetch
+	archives map[string]uint64 // the id by which each region last asked
+	visits   minheap.Heap[visit]
 }
 
+// channel exists while it has entries.
 type channel struct {
-	entries []*entry // by slot and track
-	// closedBelow is one past the highest slot on which the store may have forgotten a vote.
-	closedBelow timeline.Slot
-	upToDate    []Archive // those that were found to have reported every chosen copy, since a slot last changed
+	entries  []*entry  // by slot and track
+	upToDate []Archive // those that were found to have answered for every copy, since a slot last changed
 }
 
-// entry is one slot.
-//
-// Invariant: it holds one copy at most. Once it has voted, it gives that up only for the bytes of a later vote or of the decision.
-// So whoever has the latest vote has its bytes.
+// entry is one slot. It holds one copy at most.
 type entry struct {
 	Key
 	state
-	votes paxos.Slot // its own record is in state too
-	peers []peer
+	answers []answer
 
-	reports    []report
-	fetch      fetch
-	loanIsGone bool // it went with the last run's memory, and no other copy has turned up
-
-	madeAt    time.Duration
-	changedAt time.Duration // when it was made, or a ballot last moved, or it was done
-	askedAt   time.Duration
-	stuckAt   time.Duration // when it was first found expired with nothing for the archives; 0 if it is not
+	changedAt  time.Duration
+	hasVisitor bool // Book.visits has it
 }
 
 // state is the part of an entry that is saved.
 type state struct {
-	mine     paxos.Record
-	copy     Copy
-	held     bool // the copy is retained; otherwise there is none, or it could not be read
-	doubted  bool // it is retained, and waits for a Verdict
-	evidence wire.LateEvidence
-	chosen   outcome.Value
-	unvoted  bool // see chooseAlone
-	done     bool
-	lent     bool // its only known copy is in memory, or was before the start
+	Origin
+	copy Copy
+	held bool // the copy is retained on disk
+	lent bool // it is in memory alone, or was before the start
+	done bool
 }
-
-// peer is what another store last said that it holds. It need not be a voter.
-type peer struct {
-	name     string
-	held     outcome.Value
-	evidence wire.LateEvidence
-	lent     bool
-}
-
-// maxPeers allows for two stores at each other site, as during a move.
-const maxPeers = 4
 
 type visit struct {
 	at time.Duration
@@ -172,59 +133,82 @@ func (b *Book) find(key Key) *entry {
 	return ch.entries[i]
 }
 
-func (b *Book) channel(id uint64) *channel {
-	if b.channels == nil {
-		b.channels = map[uint64]*channel{}
-	}
-	if b.channels[id] == nil {
-		b.channels[id] = new(channel)
-	}
-	return b.channels[id]
-}
-
 // channelIDs returns them in a repeatable order.
 func (b *Book) channelIDs() []uint64 { return slices.Sorted(maps.Keys(b.channels)) }
 
-func (b *Book) add(key Key, now time.Duration) *entry {
-	ch, e := b.channel(key.Channel), &entry{Key: key, madeAt: now, changedAt: now, askedAt: now}
-	at, _ := ch.search(key)
-	ch.entries = slices.Insert(ch.entries, at, e)
-	b.count++
-	b.counts.add(e.state, 1)
-	b.visits.Push(visit{now, key})
-	return e
-}
-
-// begin is add for a slot on which the store may have forgotten a vote.
-func (b *Book) begin(key Key, now time.Duration) *entry {
-	e := b.add(key, now)
-	if key.Slot < b.channel(key.Channel).closedBelow {
-		e.mine.Stage = paxos.Abstains
+func (b *Book) findOrAdd(key Key) *entry {
+	if b.channels == nil {
+		b.channels = map[uint64]*channel{}
 	}
-	return e
-}
-
-// forget drops an entry, and closes its slot and all earlier ones.
-func (b *Book) forget(key Key) {
-	ch := b.channel(key.Channel)
-	ch.closedBelow = max(ch.closedBelow, key.Slot+1)
+	if b.channels[key.Channel] == nil {
+		b.channels[key.Channel] = new(channel)
+	}
+	ch := b.channels[key.Channel]
 	at, found := ch.search(key)
-	if found {
-		b.counts.add(ch.entries[at].state, -1)
-		ch.entries = slices.Delete(ch.entries, at, at+1)
-		b.count--
+	if !found {
+		ch.entries = slices.Insert(ch.entries, at, &entry{Key: key})
+		b.count++
+	}
+	return ch.entries[at]
+}
+
+func (b *Book) forget(e *entry) {
+	ch := b.channels[e.Channel]
+	at, _ := ch.search(e.Key)
+	b.counts.add(e.state, -1)
+	b.count--
+	if ch.entries = slices.Delete(ch.entries, at, at+1); len(ch.entries) == 0 {
+		delete(b.channels, e.Channel)
 	}
 }
 
-// Knows reports whether the Book has a slot, which is then a gap.
-func (b *Book) Knows(key Key) bool { return b.find(key) != nil }
+// set is the only way in which an entry's state changes.
+func (b *Book) set(e *entry, next state, now time.Duration) (do Actions) {
+	if e.held && (!next.held || next.copy != e.copy) {
+		do.Free = []Copy{e.copy}
+	}
+	if next.held && (!e.held || next.copy != e.copy) {
+		do.Retain = []Copy{next.copy}
+	}
+	if next.copy.Value != e.copy.Value || next.Origin != e.Origin {
+		e.answers = nil
+	}
+	b.counts.add(e.state, -1)
+	b.counts.add(next, 1)
+	e.state, e.changedAt, b.channels[e.Channel].upToDate = next, now, nil
+	b.planVisit(e, now)
+	do.Save = []Record{e.record()}
+	return do
+}
+
+// Knows reports whether the Book has a slot that is known to be a gap.
+func (b *Book) Knows(key Key) bool {
+	e := b.find(key)
+	return e != nil && !e.Unsure
+}
 
 // KnowsChannel reports whether the Book has any slot of a channel.
-func (b *Book) KnowsChannel(id uint64) bool {
-	return b.channels[id] != nil && len(b.channels[id].entries) > 0
+func (b *Book) KnowsChannel(id uint64) bool { return b.channels[id] != nil }
+
+// Name gives the Book a channel's name.
+func (b *Book) Name(id uint64, name string) Actions {
+	if b.names[id] == name {
+		return Actions{}
+	}
+	if b.names == nil {
+		b.names = map[uint64]string{}
+	}
+	b.names[id] = name
+	return Actions{Save: []Record{b.nameRecord(id)}}
 }
 
-// Held returns a slot's copy, if there is one.
+// NameOf returns that name. It is "" for a channel that left the plan under an earlier release.
+func (b *Book) NameOf(id uint64) string { return b.names[id] }
+
+// ForgetName follows the store's dropping of a channel.
+func (b *Book) ForgetName(id uint64) { delete(b.names, id) }
+
+// Held returns a slot's copy on disk, if there is one.
 func (b *Book) Held(key Key) (Copy, bool) {
 	e := b.find(key)
 	if e == nil || !e.held {
@@ -233,7 +217,7 @@ func (b *Book) Held(key Key) (Copy, bool) {
 	return e.copy, true
 }
 
-// EachHeld visits every copy of one channel.
+// EachHeld visits every such copy of one channel.
 func (b *Book) EachHeld(id uint64, visit func(Key, Copy)) {
 	if ch := b.channels[id]; ch != nil {
 		for _, e := range ch.entries {
@@ -244,103 +228,36 @@ func (b *Book) EachHeld(id uint64, visit func(Key, Copy)) {
 	}
 }
 
-// Lacks reports whether a copy of a gap could be of use.
+// Awaits reports whether no copy of a gap is on this disk, or has gone from there to the archives.
+func (b *Book) Awaits(key Key) bool { return !b.find(key).isSafe() }
+
+func (e *entry) isSafe() bool { return e != nil && (e.held || e.done) }
+
+// Lacks is Awaits, or else reports whether a better copy could come.
 func (b *Book) Lacks(key Key) bool {
 	e := b.find(key)
-	return e == nil || !e.done && !e.held || e.isOpen() && (e.evidence.Flawed || e.doubted)
-}
-
-// Awaits reports whether a gap has no chosen copy, and none on this disk.
-func (b *Book) Awaits(key Key) bool {
-	e := b.find(key)
-	return e == nil || e.isOpen() && !e.held
-}
-
-// IsNowhere is Awaits, if no other store has said that it has one either.
-func (b *Book) IsNowhere(key Key) bool {
-	e := b.find(key)
-	return e == nil || e.isOnNoDisk()
-}
-
-func (e *entry) isOnNoDisk() bool {
-	return e.isOpen() && !e.held && !slices.ContainsFunc(e.peers, func(p peer) bool { return !p.lent })
-}
-
-// followLoan records that a copy is in memory alone, so that the next run can count its loss. That one first
-// gives the encoder and the peers time to come up with it.
-func (b *Book) followLoan(e *entry, scene Scene) {
-	e.loanIsGone = e.loanIsGone && e.isOnNoDisk() && scene.Lent.IsGap()
-	if e.loanIsGone && scene.Now >= scene.Patience && len(e.peers) == 0 {
-		e.loanIsGone = false
-		b.NoteLost(scene.Now)
-	}
-	e.lent = e.loanIsGone || e.isOnNoDisk() && !scene.Lent.IsGap()
-}
-
-// Lend tells the other voters of the Scene's copy in memory.
-func (b *Book) Lend(key Key, scene Scene) (do Actions) {
-	e := b.find(key)
-	if e == nil && b.HasRoom(key) {
-		e = b.begin(key, scene.Now)
-	}
-	if e != nil {
-		b.followLoan(e, scene)
-		do.Save = append(do.Save, e.record())
-		e.tellVoters(scene, false, &do)
-	}
-	return do
+	return !e.isSafe() || e.Flawed || e.Verdict != Genuine
 }
 
 // HasRoom reports whether a copy of a slot could be taken.
-func (b *Book) HasRoom(key Key) bool { return b.count < MaxSlots || b.Knows(key) }
+func (b *Book) HasRoom(key Key) bool { return b.count < MaxSlots || b.find(key) != nil }
 
-// Take is given a durable copy of a gap, and retains it if it is or may become the chosen one.
-func (b *Book) Take(key Key, c Copy, origin Origin, scene Scene) (do Actions) {
-	if !b.HasRoom(key) {
-		b.NoteLost(scene.Now)
-		return do
+// Take is given a durable copy, and retains it unless the slot has as good a one. An upload that began while there
+// was room is taken even if there is none now, since its encoder is told that it is saved.
+func (b *Book) Take(key Key, c Copy, origin Origin, now time.Duration) Actions {
+	e := b.findOrAdd(key)
+	if e.isSafe() && !origin.outranks(e.Origin) {
+		return Actions{}
 	}
-	e := b.find(key)
-	if e == nil {
-		e = b.begin(key, scene.Now)
-	}
-	before := e.state
-	e.restore(scene)
-	mayBeChosen := !e.done && (e.chosen.IsGap() || e.chosen == c.Value)
-	evidence := e.evidenceOn(c.Value, origin, scene)
-	isBetter := e.isOpen() && !e.mine.Voted && !origin.Doubted && (e.doubted || e.evidence.Flawed && !evidence.Flawed)
-	if mayBeChosen && (!e.held || isBetter || e.needs(scene) == c.Value) {
-		e.hold(c, evidence, &do)
-		e.doubted = origin.Doubted
-	}
-	b.step(e, before, scene, &do)
-	return do
+	return b.set(e, state{Origin: origin, copy: c, held: true}, now)
 }
 
-// evidenceOn returns that of a copy which has just come.
-func (e *entry) evidenceOn(v outcome.Value, origin Origin, scene Scene) wire.LateEvidence {
-	switch i := slices.IndexFunc(e.peers, func(p peer) bool { return p.held == v }); {
-	case origin.Own:
-		return wire.LateEvidence{Maker: outcome.SiteSet(0).With(scene.Me), Flawed: origin.Flawed}
-	case v == e.copy.Value:
-		return e.evidence
-	case i >= 0:
-		return e.peers[i].evidence
+// Lend offers the archives a copy that is in memory alone. Its record lets the next run count its loss.
+func (b *Book) Lend(key Key, v outcome.Value, origin Origin, now time.Duration) Actions {
+	if !b.Awaits(key) {
+		return Actions{}
 	}
-	return wire.LateEvidence{} // the store fetched it for the first decision, and judged its maker then
-}
-
-func (e *entry) hold(c Copy, evidence wire.LateEvidence, do *Actions) {
-	e.release(do)
-	e.copy, e.evidence, e.held, e.fetch.failures = c, evidence, true, 0
-	do.Retain = append(do.Retain, c)
-}
-
-func (e *entry) release(do *Actions) {
-	if e.held {
-		do.Free = append(do.Free, e.copy)
-	}
-	e.held, e.doubted, e.copy.At = false, false, medialog.Location{}
+	return b.set(b.findOrAdd(key), state{Origin: origin, copy: Copy{Value: v}, lent: true}, now)
 }
 
 // Moved says that a slot's copy now lies at another place. The caller accounts for the two places itself.
@@ -350,172 +267,64 @@ func (b *Book) Moved(key Key, to medialog.Location) Actions {
 	return Actions{Save: []Record{e.record()}}
 }
 
-// Unreadable says that a slot's copy has failed a read, and that the caller has freed it. If it is read again, Take takes it back.
-func (b *Book) Unreadable(key Key) Actions {
+// Unreadable says that a slot's copy has failed a read, and that the caller has freed it.
+func (b *Book) Unreadable(key Key, now time.Duration) Actions {
 	e := b.find(key)
-	before := e.state
-	e.release(new(Actions))
-	b.changed(e, before)
-	return Actions{Save: []Record{e.record()}}
+	return Actions{Save: b.set(e, state{Origin: e.Origin, copy: Copy{Value: e.copy.Value}}, now).Save}
 }
 
-// Misses reports whether a copy that could not be read is still worth trying.
-func (b *Book) Misses(key Key, v outcome.Value) bool {
+// Misses reports whether a slot has had a copy, which has gone before the archives had it.
+func (b *Book) Misses(key Key) bool {
 	e := b.find(key)
-	return e != nil && !e.done && !e.held && (e.chosen.IsGap() || e.chosen == v)
+	return e != nil && !e.isSafe()
 }
 
-// Hear takes another store's word. site is where that store is.
-func (b *Book) Hear(key Key, from string, site outcome.Site, m *wire.Late, scene Scene) (do Actions) {
-	e := b.find(key)
-	if e == nil {
-		isClosed := key.Slot < b.channel(key.Channel).closedBelow
-		if !b.HasRoom(key) || isClosed && m.Held.IsGap() {
-			return do
-		}
-		e = b.begin(key, scene.Now)
-	}
-	before := e.state
-	e.restore(scene)
-	e.hearHeld(peer{from, m.Held, m.Evidence, m.Lent})
-	if was := e.votes.Records[site]; scene.Voters[site] == from && m.VoterSet == scene.VoterSet && e.isOpen() {
-		e.votes.Hear(site, m.Record)
-		if e.votes.Records[site] != was {
-			e.changedAt = scene.Now
-		}
-	}
-	if overrules := e.unvoted && !m.Unvoted; !m.Chosen.IsGap() && (e.chosen.IsGap() || overrules) {
-		e.chosen, e.unvoted, e.reports = m.Chosen, m.Unvoted, nil
-	}
-	e.done = e.done || m.Done
-	b.step(e, before, scene, &do)
-	if m.Asks && !slices.ContainsFunc(do.Tell, func(told Message) bool { return told.To == from }) {
-		do.Tell = append(do.Tell, Message{from, e.word(scene)})
-	}
-	return do
+// Regain takes back a copy that the slot Misses, which has been read again.
+func (b *Book) Regain(key Key, c Copy, now time.Duration) Actions {
+	return b.Take(key, c, b.find(key).Origin, now)
 }
 
-func (e *entry) hearHeld(p peer) {
-	e.peers = slices.DeleteFunc(e.peers, func(other peer) bool { return other.name == p.name })
-	if !p.held.IsGap() && len(e.peers) < maxPeers {
-		e.peers = append(e.peers, p)
-		slices.SortFunc(e.peers, func(a, b peer) int { return cmp.Compare(a.name, b.name) })
+// planVisit sees that an entry is looked at again, unless it only waits for the archives.
+func (b *Book) planVisit(e *entry, now time.Duration) {
+	wait := policy.LateRecheck
+	if e.done {
+		wait = max(wait, e.changedAt+policy.LateLinger-now)
+	}
+	onlyWaits := e.held && e.Verdict != Doubted
+	if !e.hasVisitor && !onlyWaits {
+		e.hasVisitor = true
+		b.visits.Push(visit{now + wait, e.Key})
 	}
 }
 
 // NextDue returns a slot whose timers are due, if there is one. Visit must follow.
 func (b *Book) NextDue(now time.Duration) (Key, bool) {
 	for len(b.visits) > 0 && b.visits[0].at <= now {
-		next := b.visits.Pop()
-		if b.Knows(next.Key) { // the votes log may have made an entry and then dropped it
-			return next.Key, true
+		key := b.visits.Pop().Key
+		if e := b.find(key); e != nil { // the votes log may have made an entry and then dropped it
+			e.hasVisitor = false
+			return key, true
 		}
 	}
 	return Key{}, false
 }
 
 // Visit runs the timers of a slot from NextDue.
-func (b *Book) Visit(key Key, scene Scene) (do Actions) {
+func (b *Book) Visit(key Key, scene Scene) Actions {
 	e := b.find(key)
-	if e.isOver(scene) || b.makesWay(e, scene) {
-		b.forget(key)
-		e.release(&do)
-		if len(do.Free) > 0 || e.loanIsGone {
+	age, isGone := scene.Now-e.changedAt, !e.isSafe() && !scene.IsLent
+	switch {
+	case e.done && age >= policy.LateLinger, isGone && age >= scene.Patience:
+		if !e.done && (e.lent || !e.copy.IsGap()) {
 			b.NoteLost(scene.Now)
 		}
-		do.Save = append(do.Save, Record{kind: forgotten, Key: key})
-		return do
+		b.forget(e)
+		return Actions{Save: []Record{{kind: forgotten, Key: key}}}
+	case e.Verdict == Doubted && scene.Verdict != Doubted:
+		judged := e.state
+		judged.Verdict = scene.Verdict
+		return b.set(e, judged, scene.Now)
 	}
-	e.restore(scene)
-	b.step(e, e.state, scene, &do)
-	every, repeat := policy.LateRecheck, policy.LateRecheck
-	if e.isOpen() {
-		every, repeat = policy.LateTurn/2, policy.LateTurn
-	}
-	if !e.done && scene.Now-e.askedAt >= repeat {
-		e.askedAt, do.Tell = scene.Now, nil
-		e.tellVoters(scene, true, &do)
-	}
-	b.visits.Push(visit{scene.Now + every, key})
-	return do
-}
-
-// isOver reports whether an entry may be forgotten. One that holds the chosen copy, or one that may become so, never is until it is done.
-func (e *entry) isOver(scene Scene) bool {
-	switch {
-	case !scene.Expired || !e.chosen.IsGap() && e.held || e.isOpen() && (e.holdsTrusted(scene) || !scene.Lent.IsGap()):
-		e.stuckAt = 0
-		return false
-	case e.done:
-		return scene.Now-e.changedAt >= policy.LateLinger
-	}
-	e.stuckAt = cmp.Or(e.stuckAt, scene.Now)
-	return scene.Now-e.stuckAt >= scene.Patience
-}
-
-// makesWay reports whether an entry that is done is forgotten before its time, since the Book is filling. That ends the
-// store's voting on all earlier slots, so those must be done too.
-func (b *Book) makesWay(e *entry, scene Scene) bool {
-	if b.count <= MaxSlots/2 || !e.done || scene.Now-e.changedAt < policy.LateLinger {
-		return false
-	}
-	ch := b.channels[e.Channel]
-	end, _ := ch.search(Key{Slot: e.Slot + 1})
-	return !slices.ContainsFunc(ch.entries[:end], func(earlier *entry) bool { return !earlier.done })
-}
-
-func (s *state) isOpen() bool { return s.chosen.IsGap() && !s.done }
-
-// changed follows every change of an entry's state.
-func (b *Book) changed(e *entry, before state) {
-	b.counts.add(before, -1)
-	b.counts.add(e.state, 1)
-	b.channels[e.Channel].upToDate = nil
-}
-
-// step does all that an entry can do now, and saves and tells whatever has changed since before.
-func (b *Book) step(e *entry, before state, scene Scene, do *Actions) {
-	b.settleDoubt(e, scene, do)
-	if e.isOpen() {
-		e.contest(scene)
-	}
-	if e.isOpen() {
-		e.chooseAlone(scene)
-	}
-	if e.done || !e.chosen.IsGap() && e.copy.Value != e.chosen {
-		e.release(do)
-	}
-	if !e.isOpen() {
-		e.mine = paxos.Record{} // it votes no more, and answers with the outcome
-	}
-	if e.mine != before.mine || e.done != before.done {
-		e.changedAt = scene.Now
-	}
-	b.followLoan(e, scene)
-	if e.state != before {
-		b.changed(e, before)
-		do.Save = append(do.Save, e.record())
-		e.tellVoters(scene, false, do)
-	}
-	b.queueFetch(e, scene)
-}
-
-func (e *entry) word(scene Scene) wire.Late {
-	m := wire.Late{Track: e.Track, Slot: e.Slot, VoterSet: scene.VoterSet, Record: e.mine, Chosen: e.chosen, Done: e.done, Unvoted: e.unvoted}
-	if e.held && !e.doubted {
-		m.Held, m.Evidence = e.copy.Value, e.evidence
-	} else if e.isOpen() && !scene.Lent.IsGap() {
-		m.Held, m.Evidence, m.Lent = scene.Lent, e.evidenceOn(scene.Lent, Origin{Own: true, Flawed: scene.LentIsFlawed}, scene), true
-	}
-	return m
-}
-
-func (e *entry) tellVoters(scene Scene, asks bool, do *Actions) {
-	m := e.word(scene)
-	m.Asks = asks
-	for _, name := range scene.Voters {
-		if name != "" {
-			do.Tell = append(do.Tell, Message{name, m})
-		}
-	}
+	b.planVisit(e, scene.Now)
+	return Actions{}
 }

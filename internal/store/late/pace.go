@@ -9,7 +9,8 @@ import (
 // An outside encoder does not say when it made a segment. One upload that is over max_source_skew old may be part of a backlog,
 // or be this moment's pictures under a slow clock. How the uploads follow each other tells the two apart: a backlog gains on
 // the present or comes to an end, and a slow clock stays just as far behind. So such a copy is saved as doubted,
-// which keeps it from the other stores and from ballots, until its encoder's Pace is known.
+// which keeps it from the archives until its encoder's Pace is known. A backlog that gains very slowly looks just like a slow clock,
+// so either verdict keeps the copy. One of a slow clock is marked, and clips use it only if they are asked to.
 
 // Lengths of time, in segments.
 const (
@@ -21,7 +22,7 @@ const (
 // Verdict is what becomes of a doubted copy.
 type Verdict uint8
 
-// The verdicts.
+// The verdicts, from the best.
 const (
 	Genuine Verdict = iota
 	Doubted
@@ -79,6 +80,7 @@ func (p *Pace) Doubts(n timeline.Slot) bool {
 // Verdict judges a doubted copy, at a running time. One from before a restart shares the fate of the uploads that follow.
 func (p *Pace) Verdict(n timeline.Slot, now, segment time.Duration) Verdict {
 	s := &p.present
+	segment = max(segment, s.last.Segment) // the store has no plan of a channel that is archived
 	ended := now-s.last.At >= quietSegments*segment
 	switch {
 	case s.last == (Upload{}) && now < sureSegments*segment:
@@ -97,19 +99,4 @@ func (s *sequence) has(n timeline.Slot) bool {
 
 func (s *sequence) isSteadyFor(segments timeline.Slot) bool {
 	return s.last != Upload{} && !s.timely && s.last.Slot-s.steady.Slot >= segments*s.last.Parts
-}
-
-// settleDoubt keeps or frees a doubted copy, once there is a verdict or the voters have chosen the same bytes.
-// A backlog may be taken for a slow clock, and its uploads were acknowledged, so one that is freed counts as lost.
-func (b *Book) settleDoubt(e *entry, scene Scene, do *Actions) {
-	switch {
-	case !e.doubted:
-	case scene.Verdict == Genuine, e.chosen == e.copy.Value, e.mine.Voted:
-		e.doubted = false
-	case scene.Verdict == SlowClock:
-		e.release(do)
-		if e.isOnNoDisk() {
-			b.NoteLost(scene.Now)
-		}
-	}
 }

@@ -1,29 +1,37 @@
 package late
 
 import (
+	"maps"
+	"slices"
+
 	"lockstep/internal/base/codec"
+	"lockstep/internal/outcome"
 	"lockstep/internal/protocol/fields"
+	"lockstep/internal/protocol/paxos"
 )
 
-// Record is one fact for the votes log. It replaces what earlier ones said of the same slot. Its layout is a released format.
+// Record is one fact for the votes log. It replaces what earlier ones said of the same slot. Its layout is a released format,
+// with room for the votes that earlier releases took on late copies. Whatever they chose, the copy that is held is offered.
 type Record struct {
 	kind recordKind
 	Key
 	state
+	name string
 }
 
 type recordKind uint8
 
 const (
 	known     recordKind = iota + 1 // the slot's state
-	forgotten                       // the slot has none, and it and all earlier ones are closed
-	closed                          // the slots before this one are closed
+	forgotten                       // the slot has none
+	_                               // earlier releases' mark of forgotten votes
+	named                           // the channel's name
 )
 
-func (e *entry) record() Record { return Record{known, e.Key, e.state} }
+func (e *entry) record() Record { return Record{kind: known, Key: e.Key, state: e.state} }
 
-func (ch *channel) record(id uint64) Record {
-	return Record{kind: closed, Key: Key{Channel: id, Slot: ch.closedBelow}}
+func (b *Book) nameRecord(id uint64) Record {
+	return Record{kind: named, Key: Key{Channel: id}, name: b.names[id]}
 }
 
 // Code writes or reads a Record.
@@ -32,55 +40,55 @@ func (r *Record) Code(c *codec.Coder) {
 	codec.Fixed(c, &r.Channel)
 	codec.Uint(c, &r.Track)
 	codec.Int(c, &r.Slot)
+	if r.kind == named {
+		codec.Bytes(c, &r.name)
+	}
 	if r.kind != known {
 		return
 	}
-	fields.Record(c, &r.mine)
-	fields.Value(c, &r.chosen)
+	fields.Record(c, new(paxos.Record))
+	fields.Value(c, new(outcome.Value))
 	codec.Bool(c, &r.done)
 	codec.Bool(c, &r.held)
 	if r.held {
 		fields.Value(c, &r.copy.Value)
-		r.evidence.Code(c)
+		codec.Uint(c, &r.Maker)
+		codec.Bool(c, &r.Flawed)
 		r.copy.At.Code(c)
 		c.Check(!r.copy.IsGap(), "a late copy is of no segment")
 	}
-	if c.Later() {
-		codec.Bool(c, &r.unvoted)
+	doubted, slow := r.Verdict != Genuine, r.Verdict == SlowClock
+	for _, flag := range []*bool{new(bool), &doubted, &r.lent, &slow, &r.Unsure} {
+		if c.Later() {
+			codec.Bool(c, flag)
+		}
 	}
-	if r.doubted || r.lent || c.Reading() && c.More() {
-		codec.Bool(c, &r.doubted)
-	}
-	if r.lent || c.Reading() && c.More() {
-		codec.Bool(c, &r.lent)
+	if slow {
+		r.Verdict = SlowClock
+	} else if doubted {
+		r.Verdict = Doubted
 	}
 }
 
 // Replay applies a Record that has been read from the disk.
 func (b *Book) Replay(r Record) {
-	switch r.kind {
-	case known:
-		e := b.find(r.Key)
-		if e == nil {
-			e = b.add(r.Key, 0)
-		}
-		before := e.state
-		e.state, e.loanIsGone = r.state, r.lent
-		b.changed(e, before)
-	case forgotten:
-		b.forget(r.Key)
-	case closed:
-		ch := b.channel(r.Channel)
-		ch.closedBelow = max(ch.closedBelow, r.Slot)
+	switch e := b.find(r.Key); {
+	case r.kind == known:
+		b.set(b.findOrAdd(r.Key), r.state, 0)
+	case r.kind == forgotten && e != nil:
+		b.forget(e)
+	case r.kind == named:
+		b.Name(r.Channel, r.name)
 	}
 }
 
 // Snapshot gives records for the whole Book.
 func (b *Book) Snapshot(save func(Record)) {
+	for _, id := range slices.Sorted(maps.Keys(b.names)) {
+		save(b.nameRecord(id))
+	}
 	for _, id := range b.channelIDs() {
-		ch := b.channels[id]
-		save(ch.record(id))
-		for _, e := range ch.entries {
+		for _, e := range b.channels[id].entries {
 			save(e.record())
 		}
 	}

@@ -5,34 +5,27 @@ import (
 
 	"lockstep/internal/outcome"
 	"lockstep/internal/protocol/anchor"
-	"lockstep/internal/protocol/witness"
 	"lockstep/internal/store/comparison"
 	"lockstep/internal/store/gate"
-	"lockstep/internal/store/lease"
 	"lockstep/internal/store/loans"
-	"lockstep/internal/store/membership"
 	"lockstep/internal/store/retention"
 	"lockstep/internal/store/slots"
 	"lockstep/internal/store/slots/slotstest"
 	"lockstep/internal/store/supply"
-	"lockstep/internal/store/transfer"
 )
 
 const first = slotstest.First
 
 // withGap returns a track whose first slot is a gap, and a copy of that slot. Its init segment is not here yet.
 func withGap(t *testing.T) (*slotstest.Rig, *Track, slots.Copy) {
-	r, self := slotstest.New(t), new(membership.Self)
-	self.Start(r.Store, new(witness.History), 1)
+	r := slotstest.New(t)
 	disk, encoders := retention.NewDisk(r.Book), supply.New(r.Channel, new(supply.Shared))
-	voters := membership.New(encoders, lease.New(r.Channel), self)
-	voters.Follow(false)
-	ch := NewKeeper(r.Book, new(gate.Gate), nil, new(loans.Book)).Add(encoders, voters, disk.Add(r.Channel))
+	ch := NewKeeper(r.Book, new(gate.Gate), new(loans.Book)).Add(encoders, disk.Add(r.Channel))
 	r.Track.Enter(first, first+1, outcome.Choice{}, false)
 	r.Sync()
 	c := slotstest.Copy("late", 1)
 	c.Init = outcome.DigestOf([]byte("moov"))
-	return r, ch.Follow(&transfer.Track{Track: r.Track}, comparison.New(encoders, new(anchor.Voter))), c
+	return r, ch.Follow(r.Track, comparison.New(encoders, new(anchor.Voter))), c
 }
 
 func TestALateCopyIsKeptOnlyWithItsInitSegment(t *testing.T) {
@@ -47,11 +40,11 @@ func TestALateCopyIsKeptOnlyWithItsInitSegment(t *testing.T) {
 	}
 }
 
-func TestAGapTakesLateCopiesOnlyInsideTheRetention(t *testing.T) {
+func TestAGapTakesLateCopiesAtAnyAge(t *testing.T) {
 	r, track, _ := withGap(t)
 	gap, undecided := track.Takes(first), track.Takes(first+1)
 	r.Run(r.Cluster.Retention + r.Segment)
-	if !gap || undecided || track.Takes(first) {
+	if !gap || undecided || !track.Takes(first) {
 		t.Errorf("a gap: %v; an undecided slot: %v; an expired gap: %v", gap, undecided, track.Takes(first))
 	}
 }

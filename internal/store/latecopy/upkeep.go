@@ -1,21 +1,16 @@
 package latecopy
 
 import (
+	"slices"
+
 	"lockstep/internal/media/timeline"
+	"lockstep/internal/outcome"
+	"lockstep/internal/plan/config"
 	"lockstep/internal/protocol/wire"
-	"lockstep/internal/store/health"
 	"lockstep/internal/store/late"
 	"lockstep/internal/store/medialog"
-	"lockstep/internal/store/policy"
+	"lockstep/internal/store/slots"
 )
-
-// Hear takes a peer's word on a late copy. It passes over a slot whose outcome this store has yet to learn. The sender will repeat itself.
-func (t *Track) Hear(from *health.Peer, m *wire.Late) {
-	ch := t.ch
-	if t.IsGap(m.Slot) || !t.Awaits(m.Slot) && t.Open().At(m.Slot) == nil && t.Ledger().At(m.Slot) == nil {
-		t.carryOut(m.Slot, ch.LateCopies.Hear(t.LateKey(m.Slot), from.Name, from.Site, m, t.scene(m.Slot)))
-	}
-}
 
 // Tick gives late copies the time that is left over.
 func (k *Keeper) Tick() {
@@ -30,58 +25,74 @@ func (k *Keeper) Tick() {
 		t := k.trackOf(key)
 		t.carryOut(key.Slot, k.book.LateCopies.Visit(key, t.scene(key.Slot)))
 	}
-	for effort := 0; effort < lateEffort && k.HasRoom() && k.fetchNextLate(); effort++ {
+}
+
+// FollowPlan is called with each new plan, once the channels have theirs.
+func (k *Keeper) FollowPlan(share []*config.Channel) {
+	var regions []string
+	for _, region := range k.book.Cluster.Regions {
+		regions = append(regions, region.Name)
+	}
+	if !slices.Equal(regions, k.regions) {
+		k.regions = regions
+		k.book.LateCopies.AskAgain()
+	}
+	for _, cfg := range share {
+		k.save(k.book.LateCopies.Name(cfg.ID(), cfg.Name))
 	}
 }
 
-// fetchNextLate gives one slot its turn, and reports whether it did. Its fetch counts as a repair, and gets only the room that those leave.
-func (k *Keeper) fetchNextLate() bool {
-	key, waits := k.book.LateCopies.FirstInLine()
-	if !waits {
-		return false
-	}
-	t := k.trackOf(key)
-	wanted, some := k.book.LateCopies.Source(key, t.scene(key.Slot))
-	from := k.book.Peers.Named(wanted.From)
-	if !some || !t.ch.Active() || !from.Live() {
-		k.book.LateCopies.LeaveLine()
-		k.book.LateCopies.FetchEnded(key, k.book.Clock.Running())
-		return true
-	}
-	if !k.fetches.HasRoom(policy.RepairFetch, from) {
-		return false
-	}
-	k.book.LateCopies.LeaveLine()
-	t.transfer.FetchLate(key.Slot, wanted.Value, from)
-	return true
-}
+// offers reports whether archives may be told of late copies. A packager of an earlier release would take one site's for
+// the voters' choice, and would leave the other sites' out of a takedown. Until then they wait on disk.
+func (k *Keeper) offers() bool { return k.gate.Writes(outcome.Recorded) }
 
-// HearReport takes a region's, and returns the next late copies that it has not reported.
-func (ch *Channel) HearReport(region string, r wire.LateReport) []wire.LateCopy {
-	archive, retentions := late.Archive{Region: region, ID: r.Archive}, ch.retention.Archives.LongestRetentions()
-	keeps := ch.retention.Archives.KeepsLate(region, r.Keeps)
-	need := late.Need{Archives: len(retentions), Longest: retentions[0], Second: retentions[len(retentions)-1]}
-	for _, c := range r.Has {
-		if int(c.Track) < len(ch.tracks) {
-			t := ch.tracks[c.Track]
-			t.carryOut(c.Slot, ch.LateCopies.Archived(ch.ID, c, archive, keeps, need, t.scene(c.Slot)))
+// Due returns the channels that have a late copy for which an archive has not answered.
+func (k *Keeper) Due(archive late.Archive) (due []wire.LateChannel) {
+	if !k.offers() {
+		return nil
+	}
+	for _, id := range k.book.LateCopies.ChannelsDueTo(archive) {
+		ch, name := k.channels[id], k.book.LateCopies.NameOf(id)
+		if name != "" {
+			due = append(due, wire.LateChannel{Name: name, Unasked: ch.Cfg == nil || !slices.Contains(ch.Cluster.Voters(ch.Cfg), ch.Store)})
+		} else if ch.retention.LongGone() { // no packager can look it up
+			ch.TakeDown(0, config.Forever)
+			k.book.LateCopies.NoteLost(ch.Clock.Running())
 		}
 	}
+	return due
+}
+
+// HearReport takes a region's, and returns the next late copies for which it has not answered.
+func (ch *Channel) HearReport(region string, r wire.LateReport) []wire.LateCopy {
+	k, archive := ch.keeper, late.Archive{Region: region, ID: r.Archive}
+	if !k.offers() {
+		return nil
+	}
+	if r.Fingerprint != ch.Fingerprint {
+		if ch.retention.LongGone() { // the plan has no such channel, and that is no passing mistake
+			ch.hear(archive, late.Unwanted, ch.LateCopies.DueTo(archive, ch.ID, nil))
+		}
+		return nil
+	}
+	ch.hear(archive, late.Has, r.Has)
+	ch.hear(archive, late.Unwanted, r.Unwanted)
+	ch.hear(archive, late.Needless, r.Needless)
 	return ch.LateCopies.DueTo(archive, ch.ID, r.After)
+}
+
+func (ch *Channel) hear(archive late.Archive, said late.Answer, copies []wire.LateCopy) {
+	for _, c := range copies {
+		if int(c.Track) < len(ch.tracks) {
+			ch.tracks[c.Track].carryOut(c.Slot, ch.LateCopies.Hear(ch.ID, c, archive, said, ch.keeper.regions, ch.Clock.Running()))
+		}
+	}
 }
 
 // TakeDown frees the late copies of [from, to) at once: no viewer or archive will ever ask for them.
 func (ch *Channel) TakeDown(from, to timeline.Slot) {
 	for _, key := range ch.LateCopies.Unfinished(ch.ID, from, to) {
-		t := ch.keeper.trackOf(key)
-		t.carryOut(key.Slot, ch.LateCopies.Finish(key, t.scene(key.Slot)))
-	}
-}
-
-// Abstain follows a recovery. Which late copies the store voted for is not among what it has recalled.
-func (ch *Channel) Abstain() {
-	if ch.voters.IsBound() {
-		ch.tracks[ch.Cfg.Lead()].carryOut(0, ch.LateCopies.Abstain(ch.ID, max(ch.Top(), ch.Slot())))
+		ch.keeper.trackOf(key).carryOut(key.Slot, ch.LateCopies.Discard(key, ch.Clock.Running()))
 	}
 }
 
@@ -91,4 +102,15 @@ func (t *Track) Moved(n timeline.Slot, to medialog.Location) {
 }
 
 // Unreadable says that it has failed its check.
-func (t *Track) Unreadable(n timeline.Slot) { t.carryOut(n, t.ch.LateCopies.Unreadable(t.LateKey(n))) }
+func (t *Track) Unreadable(n timeline.Slot) {
+	t.carryOut(n, t.ch.LateCopies.Unreadable(t.LateKey(n), t.ch.Clock.Running()))
+}
+
+// Regain takes a suspect that has passed its check, and reports whether it was a late copy that slot n misses.
+func (t *Track) Regain(n timeline.Slot, c slots.Copy) bool {
+	isMissed := t.ch.LateCopies.Misses(t.LateKey(n))
+	if isMissed {
+		t.carryOut(n, t.ch.LateCopies.Regain(t.LateKey(n), late.Copy(c), t.ch.Clock.Running()))
+	}
+	return isMissed
+}

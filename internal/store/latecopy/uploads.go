@@ -2,9 +2,12 @@ package latecopy
 
 import (
 	"slices"
+	"time"
 
 	"lockstep/internal/base/span"
 	"lockstep/internal/media/timeline"
+	"lockstep/internal/outcome"
+	"lockstep/internal/plan/config"
 	"lockstep/internal/protocol/wire"
 	"lockstep/internal/store/catchup"
 	"lockstep/internal/store/late"
@@ -12,15 +15,15 @@ import (
 	"lockstep/internal/store/slots"
 )
 
-// Takes reports whether the slot is a gap inside the retention.
-func (t *Track) Takes(n timeline.Slot) bool { return t.IsGap(n) && n >= t.ch.ExpiredBelow() }
+// Takes reports whether an upload of a slot is a late copy, whatever its age.
+func (t *Track) Takes(n timeline.Slot) bool {
+	return t.MayBeGap(n) && t.ch.Cfg.Trusts(t.ch.Site, n) && !t.ch.TakenDown.Has(n)
+}
 
-// TakesExpired is Takes for a gap that is past the retention. An outside encoder's copy is judged by its pace, as any old one is,
-// and Lockstep's once it has stated its time. A channel whose end is past the retention may be archived at any moment, and takes none.
-func (t *Track) TakesExpired(n timeline.Slot) bool {
+// MayBeGap reports whether a slot is a gap, or is so old that the store has forgotten whether it was.
+func (t *Track) MayBeGap(n timeline.Slot) bool {
 	ch := t.ch
-	return t.IsGap(n) && n < ch.ExpiredBelow() && ch.ExpiredBelow() < ch.Cfg.End && (ch.supply.EncoderReports() || !ch.Cfg.IsCutByCluster()) &&
-		ch.Cfg.Trusts(ch.Site, n) && !ch.TakenDown.Has(n)
+	return t.IsGap(n) || n < min(t.GapsKnownFrom(), ch.LowWatermark.Below) && n >= ch.Cfg.First && t.Ledger().At(n) == nil
 }
 
 // Begin reports whether an upload is wanted, for a slot that Takes late copies.
@@ -34,9 +37,6 @@ func (t *Track) Begin(n timeline.Slot) (keep bool, err error) {
 	case t.ch.EncoderResends():
 		return false, ErrNoRoom
 	}
-	if !book.IsNowhere(key) {
-		return false, nil
-	}
 	if k.loans.Of(t.Track, n) == nil {
 		book.NoteLost(t.ch.Clock.Running())
 	}
@@ -49,29 +49,77 @@ func (k *Keeper) HasRoom() bool {
 	return !k.book.Room.Urgent && k.book.Room.Fullness <= wire.Pressed
 }
 
-// NotePace follows an outside encoder's uploads, and reports whether they show that its clock is slow. Lockstep's encoders state their time.
-func (t *Track) NotePace(n timeline.Slot, isOld bool) (isSlow bool) {
-	ch, now := t.ch, t.ch.Clock.Running()
+// NotePace follows an outside encoder's uploads, which show whether its clock is slow. Lockstep's encoders state their time.
+func (t *Track) NotePace(n timeline.Slot, isOld bool) {
+	ch := t.ch
 	if ch.Cfg.Feed != nil || ch.supply.EncoderReports() {
 		t.pace = late.Pace{}
-		return false
+		return
 	}
-	t.pace.Note(late.Upload{Slot: n, Behind: ch.HostNow() - ch.Cfg.Segment.Times(n), IsOld: isOld, At: now, Segment: ch.Segment, Parts: ch.Cfg.Slots(1)})
-	return t.pace.Verdict(n, now, ch.Segment) == late.SlowClock
+	t.notePace(ch.Cfg, n, ch.HostNow()-ch.Cfg.Segment.Times(n), isOld)
 }
 
-// Doubts reports whether the upload of slot n may have been from such a clock.
-func (t *Track) Doubts(n timeline.Slot) bool { return t.pace.Doubts(n) }
+func (t *Track) notePace(cfg *config.Channel, n timeline.Slot, behind time.Duration, isOld bool) {
+	t.pace.Note(late.Upload{Slot: n, Behind: behind, IsOld: isOld, At: t.ch.Clock.Running(), Segment: cfg.SegmentDuration(), Parts: cfg.Slots(1)})
+}
 
-// Keep takes a durable copy of a gap, if its init segment is here.
+// ownOrigin returns that of a copy which this site's encoder has just uploaded.
+func (t *Track) ownOrigin(n timeline.Slot, flawed bool) late.Origin {
+	origin := late.Origin{Maker: outcome.SiteSet(0).With(t.ch.Site), Flawed: flawed}
+	if t.pace.Doubts(n) {
+		origin.Verdict = late.Doubted
+	}
+	return origin
+}
+
+// Keep takes a durable copy of a slot that MayBeGap, if its init segment is here.
 func (t *Track) Keep(n timeline.Slot, c slots.Copy, isOwn bool) {
-	origin, k := late.Origin{Own: isOwn, Doubted: isOwn && t.pace.Doubts(n)}, t.ch.keeper
+	var origin late.Origin // the store fetched it for the vote, and judged its maker then
 	if isOwn {
-		origin.Flawed = t.flaws.TakeLateFlaws(t.Track, n)
+		origin = t.ownOrigin(n, t.flaws.TakeLateFlaws(t.Track, n))
 	}
-	if t.Init(c.Init) != nil && c.At != (medialog.Location{}) {
-		t.carryOut(n, k.book.LateCopies.Take(t.LateKey(n), late.Copy(c), origin, t.scene(n)))
+	origin.Unsure = !t.IsGap(n)
+	if t.Init(c.Init) != nil && c.At != (medialog.Location{}) && !t.ch.TakenDown.Has(n) {
+		t.take(n, c, origin)
 	}
+}
+
+// KeepArchived is Keep for an upload to a channel that is archived. The store has neither its plan nor its outcomes.
+func (t *Track) KeepArchived(cfg *config.Channel, n timeline.Slot, c slots.Copy, flawed bool) {
+	if !cfg.IsCutByCluster() {
+		t.notePace(cfg, n, t.ch.Clock.Now.Wall.Sub(cfg.Start(n)), true)
+	}
+	origin := t.ownOrigin(n, flawed)
+	origin.Unsure = true
+	t.ch.keeper.save(t.ch.LateCopies.Name(t.ch.ID, cfg.Name))
+	t.take(n, c, origin)
+}
+
+func (t *Track) take(n timeline.Slot, c slots.Copy, origin late.Origin) {
+	t.carryOut(n, t.ch.LateCopies.Take(t.LateKey(n), late.Copy(c), origin, t.ch.Clock.Running()))
+}
+
+// KeepUndecided takes the copies whose outcomes the store never learnt, of a channel that has left its plan. A channel is archived
+// without waiting for a store that is away, which may have the only media of a gap. It reports whether the Book had room for all.
+func (ch *Channel) KeepUndecided() bool {
+	for _, t := range ch.tracks {
+		for _, r := range t.Open().Within(t.keptBelow, config.Forever) {
+			if !ch.LateCopies.HasRoom(t.LateKey(r.From)) {
+				return false
+			}
+			for _, c := range r.Val.Copies() {
+				origin := late.Origin{Unsure: true}
+				if c.Value == r.Val.OwnValue() {
+					origin.Maker, origin.Flawed = outcome.SiteSet(0).With(ch.Site), r.Val.Flaws[ch.Site] != 0
+				}
+				if !c.IsGap() && ch.LateCopies.NameOf(ch.ID) != "" && t.Init(c.Init) != nil {
+					t.take(r.From, c, origin)
+				}
+			}
+			t.keptBelow = r.To
+		}
+	}
+	return true
 }
 
 // KeepLosers takes what the store holds of the slots [from, to), which have just been decided to be gaps.
@@ -90,26 +138,25 @@ func (t *Track) KeepLosers(from, to timeline.Slot) {
 }
 
 // KeepPassed takes what the store holds of the gaps whose outcomes it has missed, before a peer's low watermark passes them.
-// A copy of a slot that may have been such a gap counts as lost.
+// That includes the slots of which nobody remembers whether they were gaps.
 func (t *Track) KeepPassed(below timeline.Slot) {
 	passed := span.Range(t.ch.LowWatermark.Below, below)
 	if len(passed) == 0 || !t.ch.Active() {
 		return
 	}
-	for from, to := range t.OldGaps().Intersect(passed).Ranges() {
+	for from, to := range t.OldGaps().Union(t.forgotten()).Intersect(passed).Ranges() {
 		t.KeepLosers(from, to)
-	}
-	for _, r := range t.Open().Within(t.ch.LowWatermark.Below, below) {
-		if r.From < t.GapsKnownFrom() && r.Val.HasCopy() {
-			t.ch.LateCopies.NoteLost(t.ch.Clock.Running())
-		}
 	}
 }
 
-// Lend tells the other sites of the slot's loan, if it has one.
+// forgotten returns the slots of which the track no longer knows whether they were gaps.
+func (t *Track) forgotten() span.Set[timeline.Slot] { return span.Range(0, t.GapsKnownFrom()) }
+
+// Lend offers the archives the slot's loan, if it has one.
 func (t *Track) Lend(n timeline.Slot) {
-	if t.ch.keeper.loans.Of(t.Track, n) != nil {
-		t.carryOut(n, t.ch.LateCopies.Lend(t.LateKey(n), t.scene(n)))
+	book := &t.ch.LateCopies
+	if loan := t.ch.keeper.loans.Of(t.Track, n); loan != nil {
+		t.carryOut(n, book.Lend(t.LateKey(n), loan.Value, t.ownOrigin(n, loan.Flawed), t.ch.Clock.Running()))
 	}
 }
 
@@ -121,9 +168,9 @@ const maxListedGaps = wire.MaxPending
 func (t *Track) ListGaps(reply *wire.Reply) {
 	all, listed := reply.Done[t.Index], 0
 	for i, done := range all {
-		for from, to := range t.GapsWithin(done.From, done.To).Ranges() {
+		for from, to := range t.GapsWithin(done.From, done.To).Union(t.forgotten().Intersect(span.Range(done.From, done.To))).Ranges() {
 			for n := from; n < to; n++ {
-				if !t.Takes(n) && !t.TakesExpired(n) || !t.ch.LateCopies.Lacks(t.LateKey(n)) {
+				if !t.Takes(n) || !t.ch.LateCopies.Lacks(t.LateKey(n)) {
 					continue
 				}
 				if reply.Gaps == nil {

@@ -12,7 +12,6 @@ import (
 
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/outcome"
-	"lockstep/internal/store/late"
 	"lockstep/internal/store/policy"
 	"lockstep/internal/store/slots"
 )
@@ -23,10 +22,9 @@ const MaxBytes = 512 << 20
 // Loan is one such copy.
 type Loan struct {
 	slots.Place
-	Value   outcome.Value
-	Flawed  bool
-	Body    []byte       // it never changes
-	Verdict late.Verdict // on it as a late copy
+	Value  outcome.Value
+	Flawed bool
+	Body   []byte // it never changes
 
 	takenAt time.Duration // running time
 }
@@ -101,17 +99,6 @@ func (b *Book) Tell(t *slots.Track, sp *slots.Span, scene *policy.Scene, pairHas
 	return isDue
 }
 
-// Show puts a gap's loan into its scene, unless its encoder's clock may be slow.
-func (b *Book) Show(t *slots.Track, n timeline.Slot, scene *late.Scene) {
-	loan := b.Of(t, n)
-	if loan != nil && loan.Verdict == late.Doubted {
-		loan.Verdict = scene.Verdict
-	}
-	if loan != nil && loan.Verdict == late.Genuine {
-		scene.Lent, scene.LentIsFlawed = loan.Value, loan.Flawed
-	}
-}
-
 // Sweep drops the loans that are of no more use.
 func (b *Book) Sweep(now time.Duration) {
 	if now-b.sweptAt < policy.Chores {
@@ -134,7 +121,7 @@ func (l *Loan) isOfUse() bool {
 	}
 	recent := ch.Clock.RanSince(l.takenAt) < ch.Cluster.WaitForSite
 	if t.IsGap(l.Slot) {
-		return ch.LateCopies.Awaits(t.LateKey(l.Slot)) && (recent || l.Slot >= ch.ExpiredBelow() || l.Verdict == late.Genuine && ch.Cfg.Trusts(ch.Site, l.Slot))
+		return ch.LateCopies.Awaits(t.LateKey(l.Slot)) && !ch.TakenDown.Has(l.Slot) // the archives fetch it from here
 	}
 	sp := t.Open().At(l.Slot)
 	if sp == nil || sp.Val.HasCopy() {
@@ -150,9 +137,6 @@ func (b *Book) drop(loan *Loan) {
 	t, ch := loan.Track, loan.Track.Channel
 	delete(b.byPlace, loan.Place)
 	b.bytes -= int64(loan.Value.Size)
-	if t.IsGap(loan.Slot) && ch.LateCopies.IsNowhere(t.LateKey(loan.Slot)) {
-		ch.LateCopies.NoteLost(ch.Clock.Running())
-	}
 	sp := t.Open().At(loan.Slot)
 	if sp != nil {
 		sp.Val.InMemory, sp.Val.Lent[ch.Site], sp.Val.ToldAt = false, outcome.Value{}, slots.Untold

@@ -193,13 +193,9 @@ const (
 	GarbledFor = 30 * time.Second
 	// HurryFor is how long the scrub hurries once it has found damage, which seldom comes alone.
 	HurryFor = 30 * time.Second
-	// LateTurn is how long each site has to lead a ballot on a late copy before the next in the channel's order does.
-	// An undecided one is repeated, and a failed fetch of one tried again, as often.
-	LateTurn = time.Second
-	// LateRecheck is how often a store reminds its peers of a chosen late copy that the archives still lack.
-	LateRecheck = 5 * time.Second
-	// LateLinger is the least for which an archived late copy is remembered, so that the slots before it can still be
-	// decided, and every region hears of it.
+	// LateRecheck is how often a store looks at a late copy that is doubted, or that is not on its disk.
+	LateRecheck = time.Second
+	// LateLinger is how long a late copy that two archives have is still named to the other regions.
 	LateLinger = 30 * time.Second
 )
 

@@ -90,8 +90,10 @@ func (d *Disk) Needless(c slots.Suspect) bool {
 	ch, key := d.channels[c.Track.Channel.ID], c.Track.LateKey(c.Slot)
 	decided, open := c.Track.Ledger().At(c.Slot), c.Track.Open().At(c.Slot)
 	switch {
+	case ch.LateCopies.Misses(key):
+		return false
 	case ch.LateCopies.Knows(key):
-		return !ch.LateCopies.Misses(key, c.Value)
+		return true
 	case decided != nil:
 		spare := d.shedding.step >= inTwoArchives && ch.inTwoArchives(c.Slot)
 		return decided.Val.Held() || decided.Val.Value != c.Value || spare || ch.Expired(c.Slot)

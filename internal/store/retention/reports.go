@@ -371,22 +371,3 @@ func (ch *Recordings) regionsBehind(n timeline.Slot) (names []string) {
 	}
 	return names
 }
-
-// LongestRetentions returns how long the channel is wanted in one archive and, if there are two regions, in two.
-func (ch *Recordings) LongestRetentions() []time.Duration {
-	var all []time.Duration
-	for _, duty := range ch.terms().Duties {
-		all = append(all, duty.Keeps)
-	}
-	if len(all) == 0 {
-		return []time.Duration{wire.Lasting, wire.Lasting}
-	}
-	slices.Sort(all)
-	slices.Reverse(all)
-	return all[:min(len(all), 2)]
-}
-
-// KeepsLate returns how long a region can be relied on for a late copy that it has reported under a retention.
-func (ch *Recordings) KeepsLate(region string, reported time.Duration) time.Duration {
-	return min(upToLasting(reported), holdings.DutyOf(ch.terms(), region).Keeps)
-}

@@ -18,11 +18,6 @@ func (ch *Channel) tellLoan(p *health.Peer, message wire.Message) {
 	switch m := message.(type) {
 	case *wire.Part: // with no loan, it asks for the outcome
 		message = &wire.Part{Track: m.Track, From: m.From, To: m.To, VoterSet: m.VoterSet, Lent: m.Lent, LendsOwn: m.LendsOwn}
-	case *wire.Late:
-		if !m.Lent {
-			return
-		}
-		message = &wire.Late{Track: m.Track, Slot: m.Slot, VoterSet: m.VoterSet, Held: m.Held, Evidence: m.Evidence, Lent: true}
 	case *wire.Init, *wire.WantInit, *wire.Evidence:
 	default:
 		return

@@ -48,19 +48,6 @@ func (t *Track) startFetch(n timeline.Slot, v outcome.Value, from *health.Peer, 
 	})
 }
 
-// FetchLate gets the late copy of the gap in slot n. It counts as a repair, so the caller asks HasRoom for one.
-func (t *Track) FetchLate(n timeline.Slot, v outcome.Value, from *health.Peer) {
-	s := t.ch.scheduler
-	if t.Init(v.Init) == nil {
-		t.ch.Tell(from, &wire.WantInit{Track: t.Index, Digest: v.Init})
-	}
-	s.begin(policy.RepairFetch, from, v)
-	s.host.Fetch(Fetch{
-		Ref: t.Ref(n), Value: v, From: from.Name, Background: true, Bulk: true, Spare: true,
-		site: from.Site, class: policy.RepairFetch, began: t.ch.Clock.Running(), late: true,
-	})
-}
-
 func (s *Scheduler) begin(class policy.FetchClass, from *health.Peer, v outcome.Value) {
 	s.flows[class][from.Site].begin(int64(v.Size))
 	s.share(class, from.Site, int64(v.Size))
@@ -85,7 +72,7 @@ func (f *Fetch) IsLive() bool { return f.class == policy.LiveFetch }
 
 // LacksInit reports whether the bytes for an undecided slot have come without their init segment.
 func (t *Track) LacksInit(f *Fetch) bool {
-	return !f.late && t.Ledger().At(f.Slot) == nil && t.Init(f.Value.Init) == nil
+	return t.Ledger().At(f.Slot) == nil && t.Init(f.Value.Init) == nil
 }
 
 // End frees the share of a link that a fetch had, and judges the link and the peer by it.
@@ -108,9 +95,7 @@ func (s *Scheduler) End(f *Fetch, peersFault bool) {
 // End tells the slot that its fetch is over, for better or worse.
 func (t *Track) End(f *Fetch, peersFault bool) {
 	ch := t.ch
-	if f.late {
-		ch.LateCopies.FetchEnded(t.LateKey(f.Slot), ch.Clock.Running())
-	} else if f.class == policy.RepairFetch {
+	if f.class == policy.RepairFetch {
 		ch.unrepaired--
 	}
 	if r := t.Open().At(f.Slot); r != nil {
@@ -126,7 +111,7 @@ func (t *Track) End(f *Fetch, peersFault bool) {
 
 // Retry follows the End of a fetch that failed. It queues a repair again; an open slot asks again by itself.
 func (t *Track) Retry(f *Fetch) {
-	if f.class == policy.RepairFetch && !f.late {
+	if f.class == policy.RepairFetch {
 		s := t.ch.scheduler
 		t.ch.unrepaired++
 		s.retries = append(s.retries, repair{t: t, slot: f.Slot, askedAt: t.ch.Clock.Now.Mono, failures: f.failures + 1})

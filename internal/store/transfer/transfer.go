@@ -50,7 +50,6 @@ type Fetch struct {
 	class    policy.FetchClass
 	began    time.Duration // running time
 	failures int           // of a repair, before this attempt
-	late     bool          // the slot is a gap
 }
 
 // Stream asks the host for a head start on a Fetch that is expected to follow.

@@ -1,0 +1,44 @@
+# Late copies without a vote
+
+## Problem
+
+A gap's [late copy](late-copies.md) was chosen by a second Paxos among the slot's own voters. Three open bugs had that one cause. The voters had to be [still running](bugs/late-copy-waits-for-stopped-voters.md).
+Packagers collected only from their shares, so a channel's last late copy had to come [before it was archived](bugs/ended-channel-takes-no-late-copy.md), and archiving [waited a day](bugs/drained-store-delays-archiving.md) for any silent store.
+Late copies were also about to become the ordinary way in which a silent encoder's media is kept.
+
+The vote bought one thing: the same clip from every region, for ever. No promise asks for that.
+
+## Options
+
+They were weighed by argument, and only the last was built.
+
+| Option | Why not |
+|---|---|
+| Hand the votes on to new voters, and record in the plan that a store takes no more | Two new formats, and the limit of age stays |
+| Put an archived channel back into the shares for its late copies | A store that has dropped it would vote on it afresh |
+| Keep late copies as plain files beside the media log | A second way to account for the disk, to check bytes and to erase them |
+| **Each store offers its own copy, and archives keep them all** | |
+
+## What was built
+
+- **An object's name has its slot, site, digest and marks,** so writers cannot conflict, and a listing is enough to rank them. An earlier release's object has none of those and ranks first, so old clips keep their bytes.
+- **A store frees its copy once two archives have it, or every region has answered.** It no longer looks at retentions, since [no archive deletes what a longer one lacks](bugs/longer-keeper-misses-an-outage.md).
+  An archive used to report a copy that was past its retention as had. With copies of any age, two regions that keep a day would so have freed one that only a third wanted.
+- **A store that cannot tell whether a slot is a gap takes the copy and says so.** The archive has the index, and drops it if the slot was published. That covers an archived channel, and gaps older than the 512 runs that a track remembers.
+- **An archived channel lives in a store as one that has left its share:** a name, a fingerprint and init segments. Two packagers of each region ask every store for such channels, and look them up.
+- **A full store's copy is fetched from its memory** by the archives, and no longer by its peers.
+- **A slow clock's copies are kept and marked.** A backlog that gains nothing sends the same requests, so refusing them lost media, and using them showed wrong pictures. The editor now decides, with `--doubted`.
+- **Nothing is offered until the version gate opens.** The record's layout is unchanged, so `c35a30af` and this release each read the other's held copies.
+
+## Wrong guesses
+
+- That archiving could simply stop waiting. A store that is away may hold the only media of slots whose outcomes it never learns, and it dropped those with the channel. It now offers every undecided copy first.
+- That the catalog's reach would show what another region has. It leaves out late copies.
+
+## Cost
+
+- Archives hold up to three copies of a gap, where they held one.
+- Until an archive has fetched it, which takes about 2 s, a copy is on one disk. While no archive is in reach it stays so, though the other sites' encoders usually send theirs. Before, two more stores fetched it.
+- A clip of a gap can change while copies still come.
+
+Deleted: the ballots, choosing alone, abstaining, the mark of forgotten votes, stores' fetches of late copies, their message, the regions' aligning of copies, the stores' count of retentions, the wait `LateTurn`, and archiving's wait for one silent store.

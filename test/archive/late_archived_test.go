@@ -1,0 +1,89 @@
+//go:build system
+
+package archive_test
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"net/http"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"lockstep/internal/archive/object"
+	control "lockstep/internal/control/client"
+	"lockstep/internal/control/state"
+	"lockstep/internal/encoder/synthetic/picture"
+	"lockstep/internal/media/timeline"
+	"lockstep/internal/plan/config"
+	"lockstep/internal/transport/pki"
+	"lockstep/test/rig"
+)
+
+// A match's encoder sends its first two slots and fails. The rest comes once the match is archived and every store has let it go,
+// and to a store that has since lost its disk.
+func TestMediaThatComesAfterItsMatchIsArchivedReachesEveryRegionsClips(t *testing.T) {
+	t.Parallel()
+	c := rig.New(t, rig.Options{Channels: 1, BitrateScale: 0.02, Edit: func(c *config.Cluster) {
+		c.Window, c.Retention, c.ArchiveSpan = 6, 12*time.Second, 2
+		ch := c.Channels[0]
+		start := ch.Start(ch.First)
+		ch.External, ch.Segment = true, timeline.NewRatio(1, 1)
+		ch.First = ch.SlotFrom(start) + 8
+		ch.End = ch.First + 8
+	}})
+	ch, site := c.Config.Channels[0], c.Config.Sites[1]
+	client := c.Credentials(site.Encoders[0].Name).Client(site.Stores[0].Name)
+	put := func(track int, name string, body []byte) error {
+		url := fmt.Sprintf("https://%s/ingest/%s/%s/%s", site.Stores[0].Address, ch.Name, ch.Tracks[track].Name, name)
+		req, _ := http.NewRequestWithContext(t.Context(), http.MethodPut, url, bytes.NewReader(body))
+		resp, err := client.Do(req)
+		if err != nil {
+			return err
+		}
+		if resp.Body.Close(); resp.StatusCode != http.StatusOK {
+			return fmt.Errorf("%s: %s", url, resp.Status)
+		}
+		return nil
+	}
+	send := func(from, to timeline.Slot) (err error) {
+		for track := range ch.Tracks {
+			err = errors.Join(err, put(track, "init.mp4", picture.Init(ch, track)))
+			for n := from; n < to; n++ {
+				err = errors.Join(err, put(track, fmt.Sprint(n, ".m4s"), picture.Segment(ch, track, n, 1, 0)))
+			}
+		}
+		return err
+	}
+	rig.Must(t, c.Processes.Start())
+	time.Sleep(time.Until(ch.Start(ch.First)))
+	rig.Eventually(t, 30*time.Second, func() error { return send(ch.First, ch.First+2) })
+
+	members := control.Of(c.Config, c.Credentials(pki.OperatorName))
+	rig.Eventually(t, 2*time.Minute, func() error {
+		archived, err := members.Channels(t.Context(), string(state.Archived), "")
+		if len(archived) == 0 {
+			return errors.Join(errors.New("it is not archived"), err)
+		}
+		return nil
+	})
+	store := c.Processes.Named(site.Stores[0].Name)
+	store.Kill()
+	rig.Must(t, os.RemoveAll(site.Stores[0].Data))
+	rig.Must(t, store.Start())
+	rig.Eventually(t, 30*time.Second, func() error { return send(ch.First, ch.End) })
+
+	expectWholeClip(t, c, ch, ch.Start(ch.First), ch.Start(ch.End), 4*time.Second)
+	for _, region := range c.Config.Regions {
+		rig.Eventually(t, 20*time.Second, func() error {
+			last, _ := filepath.Glob(filepath.Join(region.Archive.Dir, object.LateCopies.From(ch, ch.End-1)+"_*"))
+			if len(last) != len(ch.Tracks) {
+				return fmt.Errorf("%s has %v", region.Name, last)
+			}
+			return nil
+		})
+	}
+	rig.Eventually(t, 20*time.Second, func() error { return storesHoldNoLateCopy(t, c) })
+}
