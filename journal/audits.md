@@ -242,3 +242,14 @@ Each of the eight suites ran to its end once, on `61c73abb` or `13cf8a58`, with 
 | 4. No avoidable gap | Held as worded, but **its check failed** | 3 in 3,490 gaps, all of one part whose only copy was cut off for 6 s. The other two sites had been in touch for 0.9 s, and the check wants 1 s. |
 | 5. Three segments at most | **Broken** | No slot was late in 114,816. But 6 of 154,972 manifests, and 2 on outputs, got 503 as [stores restarted in quick turns](bugs/slow-start-in-quick-turns.md). |
 | The others below | Held | None but those 2 |
+
+## A `start=` playlist that waited 66 s
+
+The suite `copies` failed on `c35a30af` with seed 1672079110, and not only on saturated cores. Its episode `long-pause` alone repeats it, with a wait of 67.8 s.
+Two sites are down for 45 s, the third loses frames of one slot meanwhile, and one of the two stays away for 22 s more. `start=` came back within a second of that site.
+
+The stores did what [the promises](../docs/promises.md#when-time-and-media-pull-apart) say: an old slot waits for the only site that may have it. Until `a6390a55` a drop-out that one site had seen was an exception, and that lost media.
+The audit still modelled the exception, so it demanded the gap that had been fixed as a bug.
+
+Its model now counts a site that lost the slot's frames like one that was down. That is looser, since `start=` may wait with such a slot. It is stricter too, since a gap there is now avoidable if the absent site has every frame.
+Putting the exception back was the only other way to pass, and `TestAnOldSlotWaitsForTheOnlySiteThatHasIt` shows what that loses.

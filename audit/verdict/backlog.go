@@ -5,14 +5,26 @@ import "lockstep/audit/record"
 // waitForSite is how long an old slot waits for the only site that may have it.
 const waitForSite = 300_000
 
-// backlog reports whether the other two sites' stores were both down for all of a slot, and did not meet until it had
+// backlog reports whether neither of the other two sites' stores got a slot, and they did not meet until it had
 // left the live window. Media then wins over time: they must wait for this site.
 func (j *judge) backlog(k key, site int) bool {
-	start, end := j.span(k)
-	a, b := j.stores[k.channel][(site+1)%3], j.stores[k.channel][(site+2)%3]
+	start, _ := j.span(k)
+	a, b := (site+1)%3, (site+2)%3
 	for t, until := start, j.liveUntil(k); t < until; t += tick {
-		if j.linked(a, b, t, t) || t <= end && (j.linked(a, a, t, t) || j.linked(b, b, t, t)) {
+		if j.linked(j.stores[k.channel][a], j.stores[k.channel][b], t, t) {
 			return false
+		}
+	}
+	return j.wentWithout(k, a) && j.wentWithout(k, b)
+}
+
+// wentWithout reports whether a site's input dropped out in a slot, or its store was down for all of it.
+func (j *judge) wentWithout(k key, site int) bool {
+	start, end := j.span(k)
+	store := j.stores[k.channel][site]
+	for t := start; t <= end; t += tick {
+		if j.linked(store, store, t, t) {
+			return j.dropped(k, site, -dropMargin, record.Drop)
 		}
 	}
 	return true

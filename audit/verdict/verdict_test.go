@@ -436,6 +436,23 @@ func TestOnlyStartWaitsForAnAbsentSite(t *testing.T) {
 	}
 }
 
+// Site a is down, and c has the slot that b's input loses. The first two meet only when that slot is old.
+func TestAnOldSlotWaitsForAnAbsentSiteAfterAnothersDropOut(t *testing.T) {
+	for _, dropsOut := range []bool{false, true} {
+		s := flawless()
+		s.withhold("start= HLS", 39000)
+		if s.Faults = nil; dropsOut {
+			s.fault(record.Drop, 4500, 4800, "b")
+		}
+		s.fault(record.Kill, 1000, 28000, "a")
+		s.fault(record.Kill, 1000, 38000, "c-store")
+		report, err := Judge(s.Record)
+		if err != nil || (report.Findings[Late] == nil) != dropsOut {
+			t.Errorf("with a drop-out: %t: %v, %v", dropsOut, report.Findings, err)
+		}
+	}
+}
+
 func TestMistakenFaultsAreRefused(t *testing.T) {
 	for _, f := range [][2]string{{"explode", "a"}, {record.Kill, "nowhere"}} {
 		s := flawless()
