@@ -42,6 +42,7 @@ type Store interface {
 	Short(ref store.Ref, now timeline.Instant)
 	Refused(ref store.Ref, now timeline.Instant)
 	Signal(cfg *config.Channel, signal cue.Signal, now timeline.Instant) error
+	SourceOffset(cfg *config.Channel) time.Duration
 	State(cfg *config.Channel, st store.ProgressReport, now timeline.Instant)
 }
 

@@ -218,6 +218,10 @@ func (f *ProgressSource) state(s Store, ch *config.Channel, now timeline.Instant
 	if f.heardAt == 0 {
 		return
 	}
+	if !f.clock.Anchored() {
+		// The clock is turned back only slowly, so it must not start later than the source was known to be.
+		f.clock.Offset = min(s.SourceOffset(ch), 0)
+	}
 	f.follow(ch)
 	st := store.ProgressReport{Pending: make([][]store.Slots, len(ch.Tracks)), Stalled: f.isStalled(ch, now.Mono)}
 	f.saidStalled = st.Stalled

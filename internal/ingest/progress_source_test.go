@@ -206,3 +206,12 @@ func TestShortCopiesInABacklogDoNotGiveUpTheRestOfIt(t *testing.T) {
 		}
 	}
 }
+
+func TestARestartedStoreDoesNotForgetThatTheSourceIsBehind(t *testing.T) {
+	const behind = 1400 * time.Millisecond
+	r := newRig(t, true)
+	r.savedOffset, r.now = -behind, r.now+behind
+	r.putSlot(video, 16)
+	r.pass(store.StateEvery)
+	r.expectNow(behind)
+}

@@ -159,6 +159,8 @@ type rig struct {
 	unclosed       int // drafts
 	kept           []timeline.Slot
 	meanwhile      func() // runs whenever a request sleeps
+
+	savedOffset time.Duration // of the source, by the store
 }
 
 type trackRun struct {
@@ -304,6 +306,7 @@ func (r *rig) MarkIncomplete(ref store.Ref, _ timeline.Instant) {
 }
 func (r *rig) Short(ref store.Ref, _ timeline.Instant)                              { r.say("short %d", ref.Slot) }
 func (r *rig) Refused(ref store.Ref, _ timeline.Instant)                            { r.say("refused %d", ref.Slot) }
+func (r *rig) SourceOffset(*config.Channel) time.Duration                           { return r.savedOffset }
 func (r *rig) State(_ *config.Channel, st store.ProgressReport, _ timeline.Instant) { r.stated = st }
 
 func (r *rig) Signal(_ *config.Channel, s cue.Signal, _ timeline.Instant) error {

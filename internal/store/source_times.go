@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"lockstep/internal/media/timeline"
+	"lockstep/internal/plan/config"
 )
 
 // SourceTimes returns, for each channel that the store votes on, how far its time is ahead of this host's clock.
@@ -17,7 +18,16 @@ func (s *Store) SourceTimes(now timeline.Instant) map[string]time.Duration {
 	return all
 }
 
-// sourceAhead is that for one channel. A source that has gone back is at the last decided slot until it passes that.
+// SourceOffset returns the source's time less this host's, as the store last knew it. That outlasts a restart.
+func (s *Store) SourceOffset(cfg *config.Channel) time.Duration {
+	t, err := s.trackOf(cfg, 0)
+	if err != nil {
+		return 0
+	}
+	return t.ch.Source.Offset
+}
+
+// sourceAhead is SourceTimes for one channel. A source that has gone back is at the last decided slot until it passes that.
 // Nothing is known while the encoder is catching up.
 func (ch *channel) sourceAhead(now timeline.Instant) (ahead time.Duration, known bool) {
 	if !ch.Active() || !ch.IsMember() || !ch.voters.OnLastSet() || ch.supply.IsCatchingUp() {

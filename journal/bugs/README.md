@@ -355,6 +355,7 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [recipe-restart-costs-slots](recipe-restart-costs-slots.md) | With the ffmpeg recipe, a change of the feed's shape or colour costs a gap |
 | [part-between-two-formats-is-lost](part-between-two-formats-is-lost.md) | A part is lost if it ends while two formats are on offer for its segment |
 | [restart-brings-back-an-old-init](restart-brings-back-an-old-init.md) | A store's restart during a move can put a run back under its old init segment |
+| [restart-forgets-a-late-source](restart-forgets-a-late-source.md) | A store that restarted behind an outside encoder voted for a gap early, if the source was behind the hosts |
 | [rotating-clear-key-names-a-packager](rotating-clear-key-names-a-packager.md) | With no region `url`, an MPD whose built-in keys rotate names a packager's own address |
 | [salvage-trusts-an-old-packagers-404](salvage-trusts-an-old-packagers-404.md) | `archive salvage` takes a packager of `1de96a6f` to have no copy |
 | [silent-source-pauses-live](silent-source-pauses-live.md) | A silent source pauses live, if its outside encoders stay connected and say nothing |
