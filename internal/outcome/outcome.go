@@ -73,8 +73,8 @@ const Text Marks = 1 << 11
 // LiveOnly is the marks that only live manifests read.
 const LiveOnly = Paused | Skipped | Resumes
 
-// Unarchived is those that archives do not keep. They keep Resumes, which may settle where an ended channel's last window starts.
-const Unarchived = LiveOnly &^ Resumes
+// Unarchived is those that archives do not keep. The others settle where an ended channel's last window and its Periods start.
+const Unarchived = Skipped
 
 const (
 	// Hidden stands, in the rows of one output's manifest, for a slot that is blacked out there. It is never decided.

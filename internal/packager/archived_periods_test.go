@@ -36,7 +36,7 @@ func TestAPeriodThatAPauseStartedOutlastsArchiving(t *testing.T) {
 		r.Flush(start)
 		return r.view.PeriodStart
 	}
-	if decided, archived := periodStart(false), periodStart(true); decided != paused || archived != paused && archived != first {
+	if decided, archived := periodStart(false), periodStart(true); decided != paused || archived != paused {
 		t.Errorf("the Period starts at %d as decided, and at %d as archived", decided, archived)
 	}
 }

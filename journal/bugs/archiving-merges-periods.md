@@ -4,8 +4,11 @@
 
 **Cause.** A slot that was made during a pause [starts a live Period](../pauses-in-dash.md), and archives do not keep that mark. They keep only [the one that shortens a window](archived-playlist-goes-back.md).
 
-**Fix.** From format version 5, stores set a second mark, `PauseKept`, with that of a pause. Archives keep every mark that they are not told to drop, so the index has no new layout. Earlier recordings keep the Periods that they have had since they were archived.
+**Fix.** An index has room for every mark, and now keeps that of a pause if the slot's presentation record is of version 5. Earlier slots are archived as before, so that every packager writes the same bytes,
+and their recordings keep the Periods that they have had.
+
+**What failed.** A second mark, set by the stores, would have spared the recorder the record. But marks have no free bit, and the one that was taken belonged to `TracksTurned`. The simulator showed it as lost slots after a pause.
 
 **Cost.** If `recover` decides a slot again, regions' indexes can differ in this mark, as they can in its cues.
 
-**Tests.** `TestAPeriodThatAPauseStartedOutlastsArchiving`.
+**Tests.** `TestAPeriodThatAPauseStartedOutlastsArchiving` and `TestAnIndexHasTheMarkOfAPauseOnlyFromTheVersionThatKeepsIt`.

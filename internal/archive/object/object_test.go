@@ -32,9 +32,9 @@ func indexOf(from timeline.Slot, tracks ...string) *Index {
 			v := outcome.Of(segment(track, n))
 			switch v.Init = outcome.DigestOf([]byte("init")); slots[n-from] {
 			case 'x':
-				row.Tracks[track] = outcome.Choice{Value: outcome.VersionOne(v.Checksum, v.Size), Marks: outcome.Paused, Holders: 5}
+				row.Tracks[track] = outcome.Choice{Value: outcome.VersionOne(v.Checksum, v.Size), Marks: outcome.Skipped, Holders: 5}
 			case 'y':
-				row.Tracks[track] = outcome.Choice{Value: v, Marks: outcome.Paused | 1<<9, Holders: 5}
+				row.Tracks[track] = outcome.Choice{Value: v, Marks: outcome.Skipped | 1<<9, Holders: 5}
 			}
 		}
 		x.Rows = Append(x.Rows, []outcome.Row{row}, x.From, x.To)

@@ -32,7 +32,7 @@ func (w *Writer) FindIndex(ctx context.Context, ch *config.Channel, slot timelin
 			last, cutIsKnown = before, true
 		}
 	}
-	x, _ = plan(ch, w.Span, slot, last, w.Live.Rows) // outcomes that make no index are no help
+	x, _ = plan(ch, w.Span, slot, last, w.rowsToIndex) // outcomes that make no index are no help
 	if x == nil || x.Blank() && !cutIsKnown {
 		return nil, elsewhere
 	}

@@ -98,7 +98,7 @@ func (r *Recorder) step(ctx context.Context, ch *config.Channel) (more bool, err
 	if r.readySince != 0 && !r.hasWaited(ch, r.readyTo) {
 		return false, nil
 	}
-	x, err := plan(ch, w.Span, from, r.head, w.Live.Rows)
+	x, err := plan(ch, w.Span, from, r.head, w.rowsToIndex)
 	switch {
 	case err != nil:
 		return false, err

@@ -51,7 +51,7 @@ func periods(l *Listing) []period {
 }
 
 // PeriodSlots is how often a Period starts, at least, in an output's own window. So the Period of its first slot can be told from
-// so many rows before it. The archives, which may have to give those, do not record pauses.
+// so many rows before it. The archives, which may have to give those, have not always recorded pauses.
 func PeriodSlots(ch *config.Channel) timeline.Slot { return ch.Segment.Into(5 * time.Minute) }
 
 // ownPeriods cuts an output's own window as an Event is cut, and also at each multiple of PeriodSlots.
