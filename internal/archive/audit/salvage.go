@@ -85,6 +85,13 @@ func (a *audit) salvage(ctx context.Context, from, to timeline.Slot, rows []outc
 	if err != nil {
 		return nil, err
 	}
+	rows, known := record.AsIndexed(rows, func(name outcome.InitName) (init []byte) {
+		init, err = a.initFromStores(ctx, name)
+		return init
+	})
+	if !known {
+		return nil, errors.Join(fmt.Errorf("no store gives a presentation record of the span from slot %d", from), err)
+	}
 	x := object.NewIndex(a.ch, a.cluster.ArchiveSpan, from, to, rows)
 	if recorded, err := a.own.IndexAt(ctx, a.ch, from); err == nil {
 		x = recorded // recording has gone on past the span
