@@ -336,9 +336,12 @@ func TestEachCheckCanFailAndOnlyItsExcusesHold(t *testing.T) {
 		{"a millisecond more", Late, func(s story) { s.stall(24001) }},
 		{"late with one site down", Late, func(s story) { s.stall(25000); s.fault(record.Kill, 17000, 30000, "a") }},
 		{"paused with two sites down", none, func(s story) { s.stall(30000); s.fault(record.Kill, 17000, 29000, "a", "b") }},
-		{"paused with all encoders starved", none, func(s story) { s.stall(30000); s.fault(record.Starve, 17000, 29000, "a", "b", "c") }},
+		{"late with all encoders starved", Late, func(s story) {
+			s.stall(30000)
+			s.fault(record.Starve, 17000, 29000, "a-encoder", "b-encoder", "c-encoder")
+		}},
 		{"late with two encoders starved", Late, func(s story) { s.stall(30000); s.fault(record.Starve, 17000, 29000, "a-encoder", "b-encoder") }},
-		{"gap since all encoders were starved", AvoidableGap, func(s story) {
+		{"gap since all encoders were starved", none, func(s story) {
 			s.gap(21000)
 			s.fault(record.Starve, 17000, 29000, "a-encoder", "b-encoder", "c-encoder")
 		}},

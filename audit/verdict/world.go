@@ -49,7 +49,6 @@ type world struct {
 	down       []spans // by node: dead or paused
 	forgot     []spans // by node: back with an empty or old disk
 	corrupted  []spans
-	starved    []spans // by node: an encoder that is late, but loses nothing
 	slowed     []spans // by node: its site has a slow link
 	partitions []partition
 	drops      map[string][]record.Fault // by channel
@@ -61,7 +60,7 @@ func newWorld(r *record.Record, c *layout.Cluster) (*world, error) {
 	w := &world{
 		Record: r, cluster: c, drops: map[string][]record.Fault{}, stores: make([][3][]int, len(c.Channels)),
 		down: make([]spans, len(c.Nodes)), forgot: make([]spans, len(c.Nodes)), corrupted: make([]spans, len(c.Nodes)),
-		starved: make([]spans, len(c.Nodes)), slowed: make([]spans, len(c.Nodes)),
+		slowed: make([]spans, len(c.Nodes)),
 	}
 	for _, f := range r.Faults {
 		if err := w.add(f); err != nil {
@@ -143,14 +142,10 @@ func (w *world) add(f record.Fault) error {
 		for _, node := range nodes {
 			w.slowed[node] = append(w.slowed[node], during)
 		}
-	case record.Starve:
-		for _, node := range nodes {
-			w.starved[node] = append(w.starved[node], during)
-		}
-	case record.Kill, record.Pause, record.BadDisk, record.Unreadable, record.PowerLoss, record.EmptyDisk, record.OldDisk:
+	case record.Kill, record.Pause, record.Starve, record.BadDisk, record.Unreadable, record.PowerLoss, record.EmptyDisk, record.OldDisk:
 		for _, node := range nodes {
 			away := during
-			if f.Kind != record.Pause && f.Kind != record.BadDisk && f.Kind != record.Unreadable {
+			if f.Kind != record.Pause && f.Kind != record.Starve && f.Kind != record.BadDisk && f.Kind != record.Unreadable {
 				away.to = w.answered(node, during.to)
 			}
 			w.down[node] = append(w.down[node], away)
@@ -220,13 +215,6 @@ func (w *world) unadmitted(channel int32, waiting [3]bool, from, to record.Milli
 	return waiting
 }
 
-// unmade reports whether every site has a starved encoder. No copy has been made yet, so media wins over time.
-func (w *world) unmade(from, to record.Millis) bool {
-	return !slices.ContainsFunc(w.cluster.Sites, func(site string) bool {
-		return !touchAny(w.starved, w.cluster.At(site, layout.Encoder), from, to)
-	})
-}
-
 // hindered gives the times at which some store of a channel could not decide slots, and those at which none could.
 func (w *world) hindered(channel int32, until record.Millis) (some, all spans) {
 	s := w.stores[channel]
@@ -239,9 +227,6 @@ func (w *world) hindered(channel int32, until record.Millis) (some, all spans) {
 			if b := (a + 1) % 3; !waiting[a] && !waiting[b] && w.linked(s[a], s[b], from, to) {
 				pairs++
 			}
-		}
-		if w.unmade(from, to) {
-			pairs = 0
 		}
 		if pairs < 2 {
 			some = some.extend(from, to)
@@ -268,7 +253,7 @@ func (w *world) duty(channel, packager int32, until record.Millis) []record.Mill
 			b := (a + 1) % 3
 			owed = owed || !waiting[a] && !waiting[b] && w.linked(s[a], s[b], from, to) && (w.linked(me, s[a], from, to) || w.linked(me, s[b], from, to))
 		}
-		if run += tick; !owed || w.unmade(from, to) {
+		if run += tick; !owed {
 			run = 0
 		}
 		lasted[i] = run

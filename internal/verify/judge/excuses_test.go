@@ -36,7 +36,8 @@ func (s *scene) onlyCopyAway(outage Time) {
 	s.listLate(outage + 2000*ms)
 }
 
-func (s *scene) starveEncoders(keptInput bool) {
+func (s *scene) starveEncoders(keptInput, waits bool) {
+	s.Cluster.Channels[0].Waits = waits
 	for _, site := range s.Cluster.Sites {
 		s.broken(-3000*ms, 3000*ms, Encoder, site)
 		s.Faults.Outages[len(s.Faults.Outages)-1].Resent = keptInput
@@ -53,6 +54,16 @@ func TestWhereEachExcuseEnds(t *testing.T) {
 		want            Kind
 		excused, blamed func(*scene)
 	}{
+		"silent encoders that the channel does not wait for": {
+			AvoidableGap,
+			func(s *scene) { s.gap(); s.starveEncoders(true, false) },
+			func(s *scene) { s.gap(); s.starveEncoders(true, true) },
+		},
+		"silent encoders that the channel waits for": {
+			Late,
+			func(s *scene) { s.listLate(7000 * ms); s.starveEncoders(true, true) },
+			func(s *scene) { s.listLate(7000 * ms); s.starveEncoders(true, false) },
+		},
 		"a frame that is a little late": {
 			AvoidableGap,
 			func(s *scene) { s.lateAtC(500*time.Millisecond, -200*ms) },
@@ -85,8 +96,8 @@ func TestWhereEachExcuseEnds(t *testing.T) {
 		},
 		"encoders that were all starved": {
 			AvoidableGap,
-			func(s *scene) { s.gap(); s.starveEncoders(false) },
-			func(s *scene) { s.gap(); s.starveEncoders(true) },
+			func(s *scene) { s.gap(); s.starveEncoders(false, true) },
+			func(s *scene) { s.gap(); s.starveEncoders(true, true) },
 		},
 		"the only copy of a live slot at a store that restarts": {
 			AvoidableGap,

@@ -76,7 +76,8 @@ type health struct {
 
 // healthOf works out a channel's health. Two sites are healthy while their stores work and can talk
 // to each other. An origin owes promise 5 while it works and can talk to such a site.
-func healthOf(c *Cluster, outages []Outage, segment time.Duration) *health {
+// A channel that waits owes it only while some encoder is at work.
+func healthOf(c *Cluster, outages []Outage, segment time.Duration, waits bool) *health {
 	sites := len(c.Sites)
 	h := &health{
 		excused: make([]spans, len(c.Origins)), owed: make([]spans, sites), voting: make([]spans, sites), unfed: make([]spans, sites),
@@ -114,8 +115,9 @@ func healthOf(c *Cluster, outages []Outage, segment time.Duration) *health {
 		if !quorum {
 			h.paused = h.paused.add(span{from, to})
 		}
+		isWaiting := waits && !slices.ContainsFunc(c.Sites, func(site string) bool { return !isOut(now, Encoder, site) })
 		for site, name := range c.Sites {
-			if voting[site] && !isPassedOver(c, now, name) {
+			if voting[site] && (isWaiting || !isHeldUp(now, name)) {
 				h.voting[site] = h.voting[site].add(span{from, to})
 			} else if quorum {
 				h.away[site] = h.away[site].add(span{from, to + margin})
@@ -129,7 +131,7 @@ func healthOf(c *Cluster, outages []Outage, segment time.Duration) *health {
 			for site, name := range c.Sites {
 				reaches = reaches || voting[site] && !isCut(now, name, origin.Region)
 			}
-			if !reaches || isOut(now, Packager, origin.Name) || isOut(now, Packager, origin.Region) {
+			if !reaches || isWaiting || isOut(now, Packager, origin.Name) || isOut(now, Packager, origin.Region) {
 				h.excused[n] = h.excused[n].add(span{from, to + recovery})
 			}
 		}
@@ -179,10 +181,9 @@ func votingSites(c *Cluster, now []Outage, lostState []bool) []bool {
 	return voting
 }
 
-// isPassedOver reports whether a site's encoder is held up while another's is at work, so that time wins.
-func isPassedOver(c *Cluster, now []Outage, site string) bool {
-	heldUp := slices.ContainsFunc(now, func(o Outage) bool { return o.Part == Encoder && o.Place == site && o.Resent })
-	return heldUp && slices.ContainsFunc(c.Sites, func(other string) bool { return !isOut(now, Encoder, other) })
+// isHeldUp reports whether a site's encoder is silent, and will deliver afterwards.
+func isHeldUp(now []Outage, site string) bool {
+	return slices.ContainsFunc(now, func(o Outage) bool { return o.Part == Encoder && o.Place == site && o.Resent })
 }
 
 func isOut(now []Outage, part Part, place string) bool {
