@@ -40,9 +40,6 @@ func NewClient(ctx context.Context, lock sync.Locker, live *config.Live, creds *
 	}
 }
 
-// Run returns the name that stores know this start of the encoder by.
-func (c *Client) Run() string { return c.run }
-
 func (c *Client) poolOf(store string) *pool {
 	if c.pools[store] == nil {
 		p := newPool(store, c.live, c.creds)

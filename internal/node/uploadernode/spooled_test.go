@@ -62,7 +62,7 @@ func TestAnUploadFromTheSpoolNamesARunOfItsOwn(t *testing.T) {
 
 	r.begin(0)("live", true)
 	r.expect(0, "request: live")
-	if live := store.lastRun.Load(); live != r.client.Run() || spooled == live || spooled == "" {
-		t.Errorf("the run %q sends live media as %q, and spooled media as %q", r.client.Run(), live, spooled)
+	if live := store.lastRun.Load(); live != r.client.run || spooled == live || spooled == "" {
+		t.Errorf("the run %q sends live media as %q, and spooled media as %q", r.client.run, live, spooled)
 	}
 }
