@@ -106,7 +106,8 @@ func (ch *Channel) outlivedPeers(membership *slots.Membership) (down outcome.Sit
 	for _, site := range [...]outcome.Site{a, b} {
 		keeper := ch.Peers.Named(ch.Cluster.Keeper(site, ch.Cfg))
 		for _, gone := range [...]outcome.Site{a, b} {
-			if ch.Peers.Look(membership.Peers[gone], keeper).Silent >= policy.PresumedDown {
+			// A store leaves the plan only once the archives have its slots.
+			if p := membership.Peers[gone]; p != nil && ch.Peers.Look(p, keeper).Silent >= policy.PresumedDown {
 				down = down.With(gone)
 			}
 		}
