@@ -49,17 +49,21 @@ func (a *Archive) answerStuck(w http.ResponseWriter, _ *http.Request) {
 	mtls.Reply(w, answer)
 }
 
-// colleague is the first owner of some channels of which this packager is the second.
+// colleague is the first owner of some channels of which this packager is the second. What is known of it outlasts changes
+// of the plan, which on a busy day come quicker than a death is noticed.
 type colleague struct {
 	config.Packager
 	channels []*config.Channel
-	said     atomic.Pointer[stuck]
-	misses   atomic.Int64
+	stop     context.CancelFunc // ends the asking
+
+	every  atomic.Int64 // the time between questions, and for each
+	said   atomic.Pointer[stuck]
+	misses atomic.Int64
 }
 
-func (t *session) ask(ctx context.Context, c *colleague, every time.Duration) {
-	for again := true; again; again = sleep(ctx, every) {
-		answer, err := t.askStuck(ctx, c.Packager, every)
+func (t *session) ask(ctx context.Context, c *colleague) {
+	for again := true; again; again = sleep(ctx, time.Duration(c.every.Load())) {
+		answer, err := t.askStuck(ctx, c.Packager, time.Duration(c.every.Load()))
 		if err != nil {
 			c.misses.Add(1)
 		} else {
@@ -67,6 +71,25 @@ func (t *session) ask(ctx context.Context, c *colleague, every time.Duration) {
 			c.said.Store(&answer)
 		}
 	}
+}
+
+// keepAsking returns the colleagues of a new plan. It goes on asking those that the last plan had too, and starts and stops the rest.
+func (t *session) keepAsking(ctx context.Context, running *sync.WaitGroup, before, next map[string]*colleague, every time.Duration) map[string]*colleague {
+	for name, c := range before {
+		if next[name] == nil || next[name].Address != c.Address {
+			c.stop()
+			continue
+		}
+		c.channels, next[name] = next[name].channels, c
+	}
+	for _, c := range next {
+		if c.every.Store(int64(every)); c.stop == nil {
+			var asking context.Context
+			asking, c.stop = context.WithCancel(ctx)
+			running.Go(func() { t.ask(asking, c) })
+		}
+	}
+	return next
 }
 
 func (a *Archive) askStuck(ctx context.Context, p config.Packager, within time.Duration) (answer stuck, err error) {
@@ -80,25 +103,24 @@ func (a *Archive) askStuck(ctx context.Context, p config.Packager, within time.D
 // the plan no longer has the archive where the session began.
 func (t *session) assign(ctx context.Context, running *sync.WaitGroup) error {
 	var serial uint64 // as it was a tick ago, since the catalog changes just before the plan does
+	var colleagues map[string]*colleague
+	asking, stopAsking := context.WithCancel(ctx)
+	defer stopAsking()
 	for {
 		cluster := t.config.Current()
 		if t.hasMoved(cluster) {
 			return errMoved
 		}
 		region, _ := regionOf(cluster, t.packager)
-		own, colleagues := t.divide(cluster, region)
-		asking, stopAsking := context.WithCancel(ctx)
-		every := max(t.shortestSpan(cluster)/4, minAskEvery)
-		for _, c := range colleagues {
-			running.Go(func() { t.ask(asking, c, every) })
-		}
+		own, next := t.divide(cluster, region)
+		colleagues = t.keepAsking(asking, running, colleagues, next, max(t.shortestSpan(cluster)/4, minAskEvery))
 		for again := true; again; again = sleep(ctx, tickEvery) && t.config.Current() == cluster {
 			t.keepChannelWorkers(ctx, running, own, t.covered(colleagues))
 			t.assignedUnder.Store(serial)
 			t.assignedBy.Store(cluster.Edition)
 			serial = t.catalog().Serial
 		}
-		if stopAsking(); ctx.Err() != nil {
+		if ctx.Err() != nil {
 			return nil
 		}
 	}

@@ -66,6 +66,28 @@ func TestAnOwnerThatAnswersButCannotWriteIsRelieved(t *testing.T) {
 	})
 }
 
+func TestADeadOwnerIsRelievedThoughThePlanKeepsChanging(t *testing.T) {
+	for _, hangs := range []bool{false, true} {
+		inWorld(t, func(w *world) {
+			owner, _ := w.startPair()
+			w.run(2 * spanTime)
+			if hangs {
+				owner.silent.Store(true)
+				owner.broken.Store(true)
+			} else {
+				w.stop(owner.name)
+			}
+			for range 8 * spanTime / time.Second {
+				w.change(func() {}) // as each booking does
+				w.run(time.Second)
+			}
+			if behind := w.now() - w.below("a"); behind > 3*testSpan {
+				w.t.Errorf("hangs: %t; the archive is %d slots behind", hangs, behind)
+			}
+		})
+	}
+}
+
 func TestNothingIsOverdueInAHealthyRegion(t *testing.T) {
 	inWorld(t, func(w *world) {
 		owner, deputy := w.startPair()

@@ -294,6 +294,7 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [late-encoders-lose-the-live-window](late-encoders-lose-the-live-window.md) | Stores that start over 3.5 s before their encoders make gaps of the live window's spooled slots |
 | [long-starved-ffmpeg-loses-slots](long-starved-ffmpeg-loses-slots.md) | An ffmpeg that has not caught up in 90 s is ended, and the slots that it owed are lost |
 | [long-wait-for-an-anchor-loses-input](long-wait-for-an-anchor-loses-input.md) | A feed that waits for an anchor loses all but its last 3 minutes or 120 MB |
+| [bookings-hide-a-dead-owner](bookings-hide-a-dead-owner.md) | While the plan kept changing, no packager took a dead one's channels over |
 | [longer-keeper-misses-an-outage](longer-keeper-misses-an-outage.md) | Regions with a short retention deleted what one with a long retention had missed |
 | [lost-mount-under-a-bind](lost-mount-under-a-bind.md) | Under a bind mount, a lost archive disk passed as mounted |
 | [late-copy-comes-too-late](late-copy-comes-too-late.md) | An outside encoder's late copies were refused once `retention` had passed |
