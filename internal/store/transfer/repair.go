@@ -107,7 +107,7 @@ func (ch *Channel) outlivedPeers(membership *slots.Membership) (down outcome.Sit
 		keeper := ch.Peers.Named(ch.Cluster.Keeper(site, ch.Cfg))
 		for _, gone := range [...]outcome.Site{a, b} {
 			// A store leaves the plan only once the archives have its slots.
-			if p := membership.Peers[gone]; p != nil && ch.Peers.Look(p, keeper).Silent >= policy.PresumedDown {
+			if p := membership.Peers[gone]; p != nil && p.Present && ch.Peers.Look(p, keeper).Silent >= policy.PresumedDown {
 				down = down.With(gone)
 			}
 		}
