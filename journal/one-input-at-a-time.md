@@ -39,5 +39,7 @@ Reporting it as a fault, like lost packets, was not enough: that switch has two 
 
 ## A slot's tracks
 
-The plan was to hold back offers of the inactive input's tracks until the lead is decided. That would undo the rule that a site gathers every track before it votes on the lead.
-A trace showed that the rules were right and were skipped: [the evidence had been forgotten](bugs/held-slot-of-two-inputs-loses-a-track.md), and a slot with none passed for one that cannot mix.
+The first guess at [a lost track](bugs/held-slot-of-two-inputs-loses-a-track.md) was an offer made too early. A trace showed that the rules were right and were skipped: the evidence had been forgotten, and a slot with none passed for one that cannot mix.
+
+Early offers did harm elsewhere. In one of 1,000 seeds, overloaded stores spent all three offers of a track on the backup's copy, the lead went to the primary, and the ballot that undid that came too late.
+So a site now seconds a peer's copy of the inactive input only once the lead is decided. It still offers its own at once, or no site could gather every track before it votes on the lead.

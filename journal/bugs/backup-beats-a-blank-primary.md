@@ -9,6 +9,6 @@ The other two turn to the backup after a segment, as they do when a pick's track
 
 **Fix.** A site whose copy of the active input beats another's offers it at once, while it waits for the third. That decides nothing, since the loser's offer stays free until its own wait is over.
 
-**Wrong guesses.** Letting either of the two offer aired a worse copy in 2 of 1,000 seeds, in which both had the same bytes. Letting a copy of the inactive input go early made one seed late.
+**Wrong guesses.** Letting either of the two offer aired a worse copy in 2 of 1,000 seeds, in which both had the same bytes.
 
 **Tests.** `TestTheBetterOfTwoCopiesIsOfferedWhileTheThirdSiteIsAwaited` and `TestTheActiveInputsBlankCopyAirsBeforeTheBackups` fail without it.

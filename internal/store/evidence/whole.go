@@ -37,6 +37,7 @@ type Pick struct {
 
 	// LeadIsOpen says that the provenance is still to be agreed. The rest matters only then.
 	LeadIsOpen bool
+	Inactive   bool                              // the pick is of the input that is not active
 	Gathered   [outcome.Sites]outcome.Provenance // those of which this site holds every open track
 	Fetching   bool                              // some track is on its way here
 	Comparing  bool                              // some track is held up by a wait for evidence
@@ -78,7 +79,7 @@ func (r *Row) Pick() Pick {
 			best = e
 		}
 	}
-	pick.Provenance = best.Provenance()
+	pick.Provenance, pick.Inactive = best.Provenance(), best.Measured && best.Input != r.Active
 	pick.Unsettled = !best.Measured || slices.ContainsFunc(r.Made[:], func(e outcome.Evidence) bool {
 		return e.Measured && r.prefers(e, best) && r.isWhole(e.Provenance(), r.mayMake(e.Provenance()))
 	})

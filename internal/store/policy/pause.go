@@ -31,6 +31,10 @@ func (c *Contest) offer(sc *Scene, v outcome.Value) {
 	if c.Mine().Offered() || !sc.holds(v) || !c.mayOffer(sc, v) {
 		return
 	}
+	if c.keepsOfferForLead(sc, v) {
+		c.routedAt = sc.Now // nobody on the route is to blame for this wait
+		return
+	}
 	offer := c.decree(sc, v, sc.Paused)
 	for _, peer := range c.Others() {
 		theirs, late := c.Records[peer].Offer, sc.Late > outcome.PauseSlots*sc.Segment || sc.Overloaded

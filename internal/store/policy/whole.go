@@ -109,6 +109,16 @@ func (c *Contest) keepsSlotWhole(sc *Scene, v outcome.Value) bool {
 	return !pick.Rivalled || c.waitedInVain(sc)
 }
 
+// keepsOfferForLead reports whether v is a peer's copy of the inactive input, which the lead may yet be decided against. A site has
+// only one offer, and will need it then. The peer's own offer lets the others gather v meanwhile.
+func (c *Contest) keepsOfferForLead(sc *Scene, v outcome.Value) bool {
+	if sc.IsLead || !sc.Pick.LeadIsOpen || !sc.Pick.Inactive || v == sc.OwnCopy {
+		return false
+	}
+	others := c.Others()
+	return slices.ContainsFunc(others[:], func(peer outcome.Site) bool { return c.pickedCopyAt(sc, peer) == v && sc.Peers[peer].Prompt })
+}
+
 // shuns reports whether a new ballot should put another value in v's place.
 func (c *Contest) shuns(sc *Scene, v outcome.Value) bool {
 	return sc.isOdd(v) && !c.keepsSlotWhole(sc, v)
