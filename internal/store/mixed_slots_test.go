@@ -80,3 +80,29 @@ func TestTheBetterOfTwoCopiesIsOfferedWhileTheThirdSiteIsAwaited(t *testing.T) {
 		t.Errorf("the slot is %s", r.stateOf(n))
 	}
 }
+
+// The first site has had no input, and its status does not say yet that this is back. It has the whole copy.
+func TestASiteThatHasStatedOneTrackIsAwaitedForTheOthers(t *testing.T) {
+	const n = 105
+	r := withTwoTracks(t, n)
+	for before := int64(n); before < n+6; before++ {
+		for track := range 2 {
+			for _, h := range r.hosts[1:] {
+				h.sendFrom(anchor.Primary, Ref{Channel: r.ch, Track: track, Slot: before})
+			}
+		}
+		r.feed(2 * time.Second)
+	}
+	ref := Ref{Channel: r.ch, Slot: n + 6}
+	whole := outcome.Evidence{Measured: true, Fingerprint: 1, Size: 1000}
+	r.hosts[0].NoteEvidence(Ref{Channel: r.ch, Track: 1, Slot: ref.Slot}, whole, r.now)
+	r.run(TickEvery)
+	for track := range 2 {
+		r.hosts[1].sendWith(outcome.Evidence{Measured: true, Fingerprint: 2, Size: 997}, Ref{Channel: r.ch, Track: track, Slot: ref.Slot})
+		r.hosts[2].sendFrom(anchor.Backup, Ref{Channel: r.ch, Track: track, Slot: ref.Slot})
+	}
+	r.feed(time.Second / 2)
+	if sp := r.hosts[2].news().tracks[0].Open().At(ref.Slot); sp == nil || sp.Val.Mine().Offered() || !sp.Val.Comparing() {
+		t.Errorf("the slot is %s", r.stateOf(ref.Slot))
+	}
+}

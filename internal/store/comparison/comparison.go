@@ -121,6 +121,13 @@ func (ch *Channel) AddTo(scene *policy.Scene, t *slots.Track, sp *slots.Span) {
 		}
 	}
 	scene.Peers[ch.Site].HasInput = justMoved || ch.supply.Delivering()
+	// Evidence of another track shows that a site is making the slot, sooner than its status can.
+	made, _ := ch.book.Made(n)
+	for site := range outcome.Site(outcome.Sites) {
+		if made[site].Stated() {
+			scene.Peers[site].HasInput, scene.Evidence.Expected = true, scene.Evidence.Expected.With(site)
+		}
+	}
 }
 
 // Losers returns the sites whose copies of slot n rank below another's.
