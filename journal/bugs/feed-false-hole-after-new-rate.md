@@ -7,6 +7,6 @@ and their short steps passed for the usual ones.
 
 **Fix.** The very first step may be as long as film's long one. After a fall, the reckoning starts with two steps of the stated length.
 
-**Cost.** One rare loss is [seen a picture late](first-loss-at-60-hz-seen-late.md).
+**Cost.** One rare loss was [seen a picture late](first-loss-at-60-hz-seen-late.md).
 
 **Tests.** `TestDecodeTimesMayTrailAStatedRate`, and film from its long step in `TestHolesDoNotExcuseHolesAndWholeFeedsHaveNone`.

@@ -1,4 +1,4 @@
-# At 60 Hz, a loss just after the rate is first stated is seen one picture late (open)
+# At 60 Hz, a loss just after the rate was first stated could pass as whole
 
 **Found by** a model, in reading what [an earlier fix](feed-false-hole-after-new-rate.md) left, and shown in a test. It was not run on real processes.
 
@@ -6,6 +6,6 @@
 
 **Cause.** A first step of 50 ms is also how film begins in a 60 Hz feed. Only the step after it tells them apart.
 
-**Not tried.** Holding that picture back until the next has come. Calling the step a loss was the earlier bug.
+**Fix.** A picture after such a step does not count as read, and no slot ends on it, until the next has come. Calling the step a loss was the earlier bug.
 
-**Test.** `TestALossJustAfterTheRateIsFirstStatedIsSeenAtOnce` is marked, and fails if the loss is seen any later.
+**Test.** `TestASlotWaitsForThePictureThatTellsALossFromFilm` fails without the fix.

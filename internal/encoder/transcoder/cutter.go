@@ -7,6 +7,7 @@ import (
 	"lockstep/internal/encoder/uploader"
 	"lockstep/internal/media/cmaf"
 	"lockstep/internal/media/timeline"
+	"lockstep/internal/outcome"
 	"lockstep/internal/plan/config"
 )
 
@@ -32,11 +33,12 @@ type cutter struct {
 
 	captions captions
 
-	next    int64           // frame
-	unowed  timeline.Slot   // the first slot that has never been pending
-	pending []timeline.Slot // in order
-	body    uploader.Chunks // of the first that is pending
-	size    int
+	next     int64           // frame
+	unowed   timeline.Slot   // the first slot that has never been pending
+	pending  []timeline.Slot // in order
+	body     uploader.Chunks // of the first that is pending
+	size     int
+	evidence *outcome.Evidence // which that states, once it has its last chunk
 }
 
 // newCutter also returns the first frame that ffmpeg is to make.
@@ -97,7 +99,7 @@ func (c *cutter) take(samples []cmaf.Sample) {
 		k, n := c.next, g.SlotOf(c.next)
 		frames := c.held[:min(int64(len(c.held)), g.FirstFrame(n+1)-k)]
 		if k+int64(len(frames)) == g.FirstFrame(n+1) {
-			if reached < c.restsOn[n] || c.awaitsReadings(n) || c.awaitsOtherLanes(n) {
+			if reached < c.restsOn[n] || c.awaitsReadings(n) || c.awaitsOtherLanes(n) || c.awaitsNextPicture(n) {
 				return
 			}
 			delete(c.restsOn, n)
@@ -139,13 +141,13 @@ func (c *cutter) add(first int64, frames []cmaf.Sample) {
 
 // put hands over the first slot that is pending.
 func (c *cutter) put(state uploader.State) {
-	s := uploader.Segment{State: state, Size: c.size}
+	s := uploader.Segment{State: state, Size: c.size, Evidence: c.evidence}
 	if c.body != nil {
 		s.Body = c.body
 	}
 	c.send(c.pending[0], s)
 	if state != uploader.Growing {
-		c.body, c.size = nil, 0
+		c.body, c.size, c.evidence = nil, 0, nil
 	}
 }
 

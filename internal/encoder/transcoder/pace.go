@@ -49,11 +49,20 @@ func (p *pace) follows(dts timeline.PTS, rate timeline.Ratio) bool {
 	if p.last, p.begun, p.fields = dts, true, 0; !begun || step <= 0 || step > leap {
 		return false
 	}
-	before := p.steps
+	before, wasInDoubt := p.steps, p.isInDoubt()
 	p.steps = slices.Concat(before[max(len(before)+1-remembered, 0):], []time.Duration{2 * step / time.Duration(fields)})
-	// The first step may have passed for film's long one, after which comes one of two frames.
-	wasHole := len(before) == 1 && before[0] > filmStep && before[0] <= longFilmStep && p.steps[1] < before[0]*2/5
+	wasHole := wasInDoubt && p.steps[1] < before[0]*2/5 // after film's long step comes one of two frames
 	return !wasHole && (isPulldown || !lacksPicture(step, fields, p.frame(rate), before))
+}
+
+// isInDoubt reports whether the only step so far may be film's long one, or a loss of two pictures. The next will tell.
+func (p *pace) isInDoubt() bool {
+	return len(p.steps) == 1 && p.steps[0] > filmStep && p.steps[0] <= longFilmStep
+}
+
+// awaitsNextPicture reports whether slot n's last frames are held, since they were made of a picture that may follow a loss.
+func (c *cutter) awaitsNextPicture(n timeline.Slot) bool {
+	return c.run.lane == picturesLane && !c.run.ending && c.run.feed.pace.isInDoubt() && !c.hasRead(n)
 }
 
 // spendRepeats reports whether a step over several frames is no longer than their repeated fields make it. That is asked only

@@ -162,7 +162,7 @@ func (r *Run) takePicture(in *input, u mpegts.Unit) {
 	}
 	if !in.begun {
 		in.begun, in.from = true, r.keyAt
-	} else if u.Timed {
+	} else if u.Timed && !r.feed.pace.isInDoubt() {
 		// A unit may be two halves joined by a loss that only the next will show, so the newest is never counted.
 		in.to = r.timeOf(u.DTS)
 	}

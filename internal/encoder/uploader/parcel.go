@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"lockstep/internal/media/timeline"
+	"lockstep/internal/outcome"
 )
 
 // State is how far a segment has got.
@@ -23,6 +24,8 @@ type Segment struct {
 	State State
 	Body  Body // extends the last one, if that was Growing; nil while there is nothing to send
 	Size  int  // in bytes, roughly, once it is finished
+	// Evidence is what the Body of a complete one states, if anything.
+	Evidence *outcome.Evidence
 }
 
 // parcel is a segment that no store has taken.

@@ -43,7 +43,7 @@ func (c *Uploader) Report(now time.Duration) {
 			ch.keepTellingLastStore(now)
 		}
 		for _, to := range stores {
-			s.OnlyHereFrom = ch.onlyTo(to)
+			s.OnlyHereFrom, s.Held = ch.onlyTo(to), ch.heldEvidence(to)
 			progressReports[to] = append(progressReports[to], s)
 		}
 	}

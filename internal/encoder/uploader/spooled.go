@@ -194,7 +194,7 @@ func (t *Track) recall(slots spool.Slots) {
 	for first, end := range s.onlyOnDisk.Intersect(slots).Ranges() {
 		for n := first; n < end; n++ {
 			p := t.parcelOf(n)
-			p.Segment, p.spooled, p.broken = Segment{Complete, &savedBody{spool: from, key: s.key, slot: n}, from.Size(s.key, n)}, true, true
+			p.Segment, p.spooled, p.broken = Segment{State: Complete, Body: &savedBody{spool: from, key: s.key, slot: n}, Size: from.Size(s.key, n)}, true, true
 		}
 	}
 	s.onlyOnDisk = s.onlyOnDisk.Minus(slots)

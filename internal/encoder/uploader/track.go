@@ -103,7 +103,7 @@ func (t *Track) routeOf(p *parcel) *route {
 	if r == nil || !r.hasInit || p.upload != nil || p.Body == nil {
 		return nil
 	}
-	if p.State != Short && within(r.advice.later, p.slot) && t.classOf(p) != expiring {
+	if p.State != Short && within(r.advice.later, p.slot) && t.classOf(p) != expiring && !t.mustShowEvidence(p) {
 		return nil
 	}
 	return r

@@ -46,6 +46,8 @@ type ProgressReport struct {
 	Former bool
 	// Asks is slots that the encoder has input for, and has not made. The reply says what became of them.
 	Asks []Pending
+	// Held needs outcome.Recorded.
+	Held []HeldEvidence
 }
 
 // Pending is the slots [From, To).
@@ -86,11 +88,14 @@ func codeProgressReport(c *codec.Coder, s *ProgressReport) {
 	if c.Later() {
 		cue.CodeSignals(c, &s.Standby)
 	}
-	if s.Former || s.Asks != nil || c.Reading() && c.More() {
+	if s.Former || s.Asks != nil || s.Held != nil || c.Reading() && c.More() {
 		codec.Bool(c, &s.Former)
 	}
-	if s.Asks != nil || c.Reading() && c.More() {
+	if s.Asks != nil || s.Held != nil || c.Reading() && c.More() {
 		codeRanges(c, &s.Asks)
+	}
+	if s.Held != nil || c.Reading() && c.More() {
+		codeHeldEvidence(c, &s.Held)
 	}
 	c.EndFrame(frame)
 }
