@@ -23,6 +23,17 @@ func (s *Store) NoteEvidence(ref Ref, e outcome.Evidence, now timeline.Instant) 
 	}
 }
 
+// hearHeld takes the evidence of copies that the site's encoder holds back. Each report repeats it.
+func (ch *channel) hearHeld(all []wire.HeldEvidence) {
+	for _, held := range all {
+		t := ch.track(held.Track)
+		isNew := t != nil && !ch.comparison.Own(t.Track, held.Slot).Stated()
+		if isNew && ch.comparison.NoteOwn(t.Track, held.Slot, held.Evidence) {
+			t.weighEvidence(held.Slot)
+		}
+	}
+}
+
 func (ch *channel) hearEvidence(p *health.Peer, m *wire.Evidence) {
 	t := ch.track(m.Track)
 	news := t != nil && ch.comparison.Hear(p, t.Track, m)

@@ -43,6 +43,7 @@ func (s *Store) State(cfg *config.Channel, st ProgressReport, now timeline.Insta
 		st.Pending = t.ch.withUnanchored(st.Pending)
 	}
 	t.ch.supply.Hear(st)
+	t.ch.hearHeld(st.Held)
 	t.ch.cues.HearSignals(st.Signals)
 }
 

@@ -12,7 +12,6 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [judge-blames-a-restarted-store](judge-blames-a-restarted-store.md) | The judge can blame a store that was once full, and has restarted |
 | [match-ending-in-a-hold-stays-off](match-ending-in-a-hold-stays-off.md) | A match that ends during a recovery's hold stays off until the absent store returns |
 | [lost-part-stalls-players](lost-part-stalls-players.md) | A part that every site loses stalls low-latency players |
-| [overloaded-stores-air-damage](overloaded-stores-air-damage.md) | Overloaded stores can air damage that its site cannot see |
 | [overload-stalls-too-many-channels](overload-stalls-too-many-channels.md) | As an overload begins, more channels stall than must |
 | [protected-slate-stalls-busy-players](protected-slate-stalls-busy-players.md) | On a busy machine, Shaka and dash.js can stall on a protected channel with a slate |
 | [rare-seeds-late](rare-seeds-late.md) | A simulated run now and then passes three segments, for a reason that is not known |
@@ -352,6 +351,7 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [old-packager-delays-archiving](old-packager-delays-archiving.md) | A match that gets another store after its end is not archived until its packagers are upgraded |
 | [one-site-keeps-another-time-base](one-site-keeps-another-time-base.md) | One site with another programme stayed on air against two that had their own encodings of the right one |
 | [outside-encoder-taken-for-dead](outside-encoder-taken-for-dead.md) | By default, an outside encoder whose connections are closed is taken for dead |
+| [overloaded-stores-air-damage](overloaded-stores-air-damage.md) | Overloaded stores can air damage that its site cannot see |
 | [own-encodings-duel-over-anchors](own-encodings-duel-over-anchors.md) | Three sites with their own encodings replaced each other's anchors without end |
 | [recipe-restart-costs-slots](recipe-restart-costs-slots.md) | With the ffmpeg recipe, a change of the feed's shape or colour costs a gap |
 | [part-between-two-formats-is-lost](part-between-two-formats-is-lost.md) | A part is lost if it ends while two formats are on offer for its segment |

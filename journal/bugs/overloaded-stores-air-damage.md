@@ -1,4 +1,4 @@
-# Overloaded stores can air damage that its site cannot see (open)
+# Overloaded stores could air damage that its site could not see
 
 **Found by** a model, in reading what [an earlier fix](damage-of-the-same-size-airs.md) left, and shown in a test. It was not run on real processes.
 
@@ -8,4 +8,6 @@
 
 **Tried.** Holding back no copy until two sites have stated the same payload has every site upload its backlog. That made 2 of 3,900 seeds late, which were on time without it.
 
-**Test.** `TestDamageThatOneSiteCannotSeeLosesOnOverloadedStores` is marked for encoders that are behind, and strict for others.
+**Fix.** Progress reports carry the evidence of copies that are held back, and a store asks for a copy that beats another. A feed's copy that has come back from the spool has no evidence to send ahead, so it is not put off.
+
+**Tests.** `TestDamageThatOneSiteCannotSeeLosesOnOverloadedStores`, `TestReportsHaveTheEvidenceOfCopiesThatAreHeldBack` and `TestAFeedsCopyIsPutOffOnlyIfItsEvidenceCanGoAhead`.

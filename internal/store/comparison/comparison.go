@@ -153,7 +153,11 @@ func (ch *Channel) PassedOver(t *slots.Track, n timeline.Slot) outcome.SiteSet {
 // HasSuspect reports whether some site's evidence speaks against its copy of slot n, so that this site's may be needed.
 func (ch *Channel) HasSuspect(t *slots.Track, n timeline.Slot) bool {
 	c := ch.caseOf(t, n)
-	return c != nil && (c.Suspect(0) || c.Suspect(1) || c.Suspect(2))
+	if c == nil {
+		return false
+	}
+	beatsAnother := c.Beats(ch.Site, (ch.Site+1)%outcome.Sites) || c.Beats(ch.Site, (ch.Site+2)%outcome.Sites)
+	return beatsAnother || c.Suspect(0) || c.Suspect(1) || c.Suspect(2)
 }
 
 // Close counts the comparisons that are over, and returns how many of those this site lost.

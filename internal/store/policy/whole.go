@@ -116,7 +116,9 @@ func (c *Contest) keepsOfferForLead(sc *Scene, v outcome.Value) bool {
 		return false
 	}
 	others := c.Others()
-	return slices.ContainsFunc(others[:], func(peer outcome.Site) bool { return c.pickedCopyAt(sc, peer) == v && sc.Peers[peer].Prompt })
+	return slices.ContainsFunc(others[:], func(peer outcome.Site) bool {
+		return c.Records[peer].Offer.Value == v && !c.Lost[peer] && sc.Peers[peer].Prompt
+	})
 }
 
 // shuns reports whether a new ballot should put another value in v's place.

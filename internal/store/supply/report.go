@@ -37,6 +37,8 @@ type ProgressReport struct {
 	Feeds *anchor.Report
 	// Former says that the encoder no longer cuts the channel, and only sends its backlog. It is not the progress source.
 	Former bool
+	// Held is the evidence of copies that it holds back.
+	Held []wire.HeldEvidence
 }
 
 // Slots is the range [From, To).
@@ -44,7 +46,7 @@ type Slots = wire.Pending
 
 // Stated returns the progress report that the named encoder sent.
 func Stated(from string, sent wire.ProgressReport) ProgressReport {
-	st := ProgressReport{From: from, Feeds: sent.Feeds, Incomplete: sent.Incomplete, OnlyHereFrom: sent.OnlyHereFrom, Signals: sent.Signals, Pending: sent.Pending, Former: sent.Former}
+	st := ProgressReport{From: from, Feeds: sent.Feeds, Incomplete: sent.Incomplete, OnlyHereFrom: sent.OnlyHereFrom, Signals: sent.Signals, Pending: sent.Pending, Former: sent.Former, Held: sent.Held}
 	if sent.Timed {
 		st.Now = sent.Now
 	}

@@ -6,21 +6,30 @@ import (
 
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/outcome"
-	"lockstep/test/openbug"
+	"lockstep/internal/protocol/wire"
 )
 
 // In slot 110 one site's copy is damaged, and comes a second before the other two. If their encoders are over a segment behind,
-// they send them only when their stores' replies allow it.
+// they send them only when their stores' replies allow it, and meanwhile state their evidence in progress reports.
 func TestDamageThatOneSiteCannotSeeLosesOnOverloadedStores(t *testing.T) {
 	const whole, damaged, last = 1, 2, 110
 	valueOf := func(n timeline.Slot, payload byte) outcome.Value { return outcome.Of([]byte{byte(n), payload}) }
 	for _, c := range []struct{ overloaded, behind bool }{{false, false}, {true, false}, {true, true}} {
 		r, overloaded := afterOneSlot(t), c.overloaded
+		isPutOff := func(h *host) bool {
+			reply, _ := h.Reply(r.ch)
+			return reply.Later != nil && len(reply.Later[0]) > 0 && reply.Later[0][0].From <= last
+		}
+		var held []wire.HeldEvidence
 		runTo := func(end time.Time) {
 			for ; r.now.Wall.Before(end); r.run(StateEvery) {
-				for _, h := range r.hosts {
+				for site, h := range r.hosts {
 					h.news().Clock.Saturated = overloaded
-					h.State(r.ch, ProgressReport{From: "encoder", Now: r.now.Wall.Sub(r.ch.Epoch), Pending: [][]Slots{{{From: last, To: last + 1}}}}, r.now)
+					report := wire.ProgressReport{Timed: true, Now: r.now.Wall.Sub(r.ch.Epoch), Pending: [][]Slots{{{From: last, To: last + 1}}}}
+					if site > 0 && isPutOff(h) {
+						report.Held = held
+					}
+					h.State(r.ch, Stated("encoder", report), r.now)
 				}
 			}
 		}
@@ -44,10 +53,11 @@ func TestDamageThatOneSiteCannotSeeLosesOnOverloadedStores(t *testing.T) {
 			runTo(r.ch.Start(last + 2).Add(StateEvery))
 		}
 		deliver(last, damaged, r.hosts[0])
+		held = []wire.HeldEvidence{{Slot: last, Evidence: outcome.Evidence{Measured: true, Fingerprint: last<<8 | whole, Size: 1000}}}
 		runTo(r.now.Wall.Add(time.Second))
 		r.finishFetches()
 		for _, h := range r.hosts[1:] {
-			if reply, _ := h.Reply(r.ch); reply.Later == nil || len(reply.Later[0]) == 0 {
+			if !isPutOff(h) {
 				deliver(last, whole, h)
 			}
 		}
@@ -56,9 +66,7 @@ func TestDamageThatOneSiteCannotSeeLosesOnOverloadedStores(t *testing.T) {
 			r.finishFetches()
 			runTo(r.now.Wall.Add(time.Second))
 		}
-		if aired := r.hosts[1].Slots(r.ch, last, last+1)[0].Tracks[0].Digest; c.behind && aired == valueOf(last, damaged).Digest {
-			openbug.Expect(t, "overloaded-stores-air-damage", "damaged copy airs").Error("the damaged copy airs")
-		} else if aired != valueOf(last, whole).Digest {
+		if aired := r.hosts[1].Slots(r.ch, last, last+1)[0].Tracks[0].Digest; aired != valueOf(last, whole).Digest {
 			t.Errorf("overloaded: %v; the slot is %s, and not the whole copy", overloaded, r.stateOf(last))
 		}
 	}
