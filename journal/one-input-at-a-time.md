@@ -43,5 +43,6 @@ The first guess at [a lost track](bugs/held-slot-of-two-inputs-loses-a-track.md)
 
 Early offers did harm elsewhere. In one of 1,000 seeds, overloaded stores spent all three offers of a track on the backup's copy, the lead went to the primary, and the ballot that undid that came too late.
 So a site now seconds a peer's copy of the inactive input only once the lead is decided. It still offers its own at once, or no site could gather every track before it votes on the lead.
+A first version also held back while a peer only lent the copy. In one of 4,000 seeds nobody then offered, and the lead, which waits for other tracks' cues until one is offered, waited for ever.
 
 In one of 1,500 seeds a damaged copy beat a whole one, whose site had just got its input back and had not said so in its status. It had stated another track of the same slot, and that now counts as its word that it is making the slot.
