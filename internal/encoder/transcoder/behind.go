@@ -24,7 +24,7 @@ func (r *Run) watchPace(reached time.Duration) {
 	}
 	switch {
 	case r.ending && f.now.Mono-r.cutAt > MaxBehind:
-		r.putOff()
+		r.putOff(r.from)
 	case r.ending:
 	case r.behind >= 2*MaxBehind:
 		r.cut() // no keyframe has come

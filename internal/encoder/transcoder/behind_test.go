@@ -76,3 +76,24 @@ func TestFFmpegsThatAreAllStarvedForMinutesAreFewAndLoseNoSlot(t *testing.T) {
 		t.Errorf("%d files are left", len(h.disk))
 	}
 }
+
+// An ffmpeg ends at a damaged picture. One that trails has by then been given the slots after it, which are whole.
+func TestADamagedPictureInABacklogCostsOnlyItsOwnSlot(t *testing.T) {
+	t.Parallel()
+	const damaged = 5*perSlot + 10
+	for _, starved := range []int{6, 25} { // the live run meets the damage, or a replay does
+		h := newHeadEnd(t)
+		h.repeatTables()
+		h.group, h.endsAt = perSlot, damaged
+		h.send(3*perSlot+10, nil)
+		h.ffmpegs[0].paused = true
+		h.send((3+starved)*perSlot+10, nil)
+		h.ffmpegs[0].paused = false
+		h.send(32*perSlot+5, nil)
+		// The slot in which a live run ends is lost too, since the next starts at a keyframe to come.
+		made := h.complete(0, first)
+		if slices.Contains(made, 5) || len(made) < 30 || !slices.Contains(made, 6) || h.wrongPicture() != nil {
+			t.Errorf("starved for %d slots, the complete ones are %v", starved, made)
+		}
+	}
+}

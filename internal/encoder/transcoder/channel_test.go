@@ -42,6 +42,7 @@ type headEnd struct {
 	group   int // pictures from one keyframe to the next
 	jump    timeline.PTS
 	ffmpegs []*concealer
+	endsAt  int // a picture that no ffmpeg decodes, or 0
 	// beside, unless nil, returns what else is sent with the present frame.
 	beside    func() []byte
 	soundSent timeline.PTS
@@ -59,7 +60,7 @@ func fittingOffset(jump timeline.PTS) timeline.PTS {
 func newHeadEnd(t *testing.T) *headEnd {
 	h := &headEnd{t: t, group: keyEvery, stream: &mpegts.Stream{PID: 256, Type: 0x1b}}
 	h.site = newSite(t, timeline.NewRatio(25, 1), fittingOffset(0), h.now(), func(_ *site, r *transcoder.Run) transcoder.Process {
-		h.ffmpegs = append(h.ffmpegs, &concealer{run: r})
+		h.ffmpegs = append(h.ffmpegs, &concealer{run: r, endsAt: h.endsAt})
 		return h.ffmpegs[len(h.ffmpegs)-1]
 	})
 	h.Receive(h.muxer.AppendTables(nil, []*mpegts.Stream{h.stream, {PID: 0x101, Type: 0x86}}), h.now())
@@ -127,6 +128,8 @@ type concealer struct {
 	killed     bool
 	paused     bool
 	countsFrom timeline.PTS
+	endsAt     int
+	failed     bool
 	isSound    func() bool
 }
 
@@ -157,7 +160,9 @@ func (c *concealer) work(now timeline.Instant) {
 		c.run.Init(0, []byte("init"), cmaf.Init{Timescale: 25000})
 	}
 	show := func() {
-		if c.shown.PTS >= c.zero("setpts") {
+		if c.failed = c.failed || c.endsAt != 0 && int(binary.BigEndian.Uint32(c.shown.Data[6:])) == c.endsAt; c.failed {
+			c.finished = true
+		} else if c.shown.PTS >= c.zero("setpts") {
 			c.run.Samples(0, []cmaf.Sample{{Data: c.shown.Data[6:10]}}, now)
 		}
 	}

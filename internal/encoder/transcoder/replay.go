@@ -26,8 +26,10 @@ type replay struct {
 	stretch     *stretch
 	from, until timeline.Slot
 	wanted      trackSlots
-	pieces      []*piece // that are yet to be read
-	last        *piece   // that was
+	again       trackSlots // that its runs have put off
+	hasBegun    bool       // its input has reached the first slot
+	pieces      []*piece   // that are yet to be read
+	last        *piece     // that was
 	clock       time.Duration
 	movedAt     time.Duration // when it last read a piece
 }
@@ -139,6 +141,7 @@ func (t *Transcoder) newReplayFeed(p *replay, source config.FeedSource) *feed {
 	c.follower.Hear(answer, t.now.Mono)
 
 	f := newFeed(&c, input, slog.New(slog.DiscardHandler))
+	f.recorder.stretch = p.stretch
 	f.replay, f.source, f.anchors, f.launchAt = p, source, p.stretch.anchors, math.MaxInt64
 	if !p.stretch.unheard {
 		f.demuxer.OnCue = nil
@@ -168,7 +171,7 @@ func (t *Transcoder) tendReplay() {
 	switch {
 	case isOver:
 		for i := range p.stretch.owed {
-			p.stretch.owed[i] = p.stretch.owed[i].Minus(made)
+			p.stretch.owed[i] = p.stretch.owed[i].Minus(made.Minus(p.again[i]))
 		}
 	case t.now.Mono-movedAt > MaxBehind:
 		// A hung ffmpeg or disk cannot be told from a starved one. So these are tried again after all others, and no store waits for them.
@@ -196,9 +199,11 @@ func (p *replay) read(data []byte) {
 		p.clock += pieceLasts / steps
 		f.now.Mono = p.clock
 		f.receive(some)
-		// A keyframe starts no run that is further ahead than the lead.
-		if f.launchAt == 0 && f.clock.timed && f.cfg.Segment.Into(f.clock.reading) == p.from {
-			f.refill(p.from)
+		if !p.hasBegun && f.launchAt != math.MaxInt64 && f.clock.timed && f.cfg.Segment.Into(f.clock.reading) >= p.from {
+			p.hasBegun = true
+			for l := picturesLane; int(l) < len(f.cfg.Tracks); l++ {
+				f.takeUp(l, p.from)
+			}
 		}
 	}
 	if len(p.pieces) == 0 {
@@ -206,18 +211,25 @@ func (p *replay) read(data []byte) {
 	}
 }
 
-// wants reports whether a feed is to make any of some tracks. Only a replay passes some over.
+// wants reports whether a feed is to start a run of some tracks. A replay passes over those that it does not lack. Its pictures wait for
+// the last keyframe before its first slot, which spares decoding, and any damage in the slot before.
 func (f *feed) wants(tracks []int) bool {
-	return slices.ContainsFunc(tracks, func(i int) bool { return f.replay == nil || f.replay.wanted[i] != nil })
+	return slices.ContainsFunc(tracks, func(i int) bool {
+		return f.replay == nil || f.replay.wanted[i] != nil && (f.replay.hasBegun || f.laneOf(i) != picturesLane)
+	})
 }
 
-// putOff ends a run, and leaves what it owes to a replay.
-func (r *Run) putOff() {
+// putOff ends a run, and leaves to a replay what it owes from a slot on.
+func (r *Run) putOff(from timeline.Slot) {
+	f := r.feed
 	for _, c := range r.cutters {
-		for _, n := range c.pending {
-			r.input.stretch.owed[c.index] = r.input.stretch.owed[c.index].Union(span.Range(n, n+1))
+		switch failed := len(c.pending) > 0 || f.failures[r.lane] != ""; {
+		case f.replay != nil && failed: // all its slots are on the tape, though it may not have been given them
+			f.replay.again[c.index] = f.replay.again[c.index].Union(span.Range(from, r.until))
+		case len(c.pending) > 0:
+			owed := &r.input.stretch.owed[c.index]
+			*owed, f.unaired.reviewAt = owed.Union(span.Range(max(from, c.pending[0]), c.pending[len(c.pending)-1]+1)), 0
 		}
 	}
-	r.feed.unaired.reviewAt = 0
 	r.abort()
 }

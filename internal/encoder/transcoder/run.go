@@ -336,6 +336,6 @@ func (r *Run) Ended(cause error, now timeline.Instant) {
 		running = running || !c.outputs[0].run.exited
 	}
 	if !running {
-		newest.abort()
+		newest.putOff(newest.firstUnmade() + 1) // it may have ended at damage in the first
 	}
 }

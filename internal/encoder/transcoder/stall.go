@@ -38,21 +38,25 @@ func (f *feed) forgetStalls(s *mpegts.Stream) {
 // resume is called before the runs get a stream's next unit.
 func (f *feed) resume(s *mpegts.Stream) {
 	for _, st := range f.stalls {
-		a, placed := f.anchorOf(st.from)
-		if st.stream != s || !placed || !f.clock.timed {
-			continue
-		}
-		// Failing a keyframe in time for the slot, the oldest makes the most of those after it.
-		start := slices.IndexFunc(f.past.events, f.isKeyframe)
-		for i, e := range f.past.events {
-			if f.startsInTime(e, st.from, a) {
-				start = i
-			}
-		}
-		if start >= 0 {
+		if st.stream == s {
 			f.say("the feed was held up, and is encoded again from where it stopped", "slot", st.from)
-			f.startFromPast(st.from, start, a, st.lane, st.lane+1)
+			f.takeUp(st.lane, st.from)
 		}
 	}
 	f.forgetStalls(s)
+}
+
+// takeUp has a lane make slot n, from the last keyframe of the past that is in time for it. Failing that, the oldest makes the most of those after it.
+func (f *feed) takeUp(l lane, n timeline.Slot) {
+	a, placed := f.anchorOf(n)
+	start := slices.IndexFunc(f.past.events, f.isKeyframe)
+	if !placed || !f.clock.timed || start < 0 {
+		return
+	}
+	for i, e := range f.past.events {
+		if f.startsInTime(e, n, a) || l == picturesLane && f.isKeyframe(e) && f.place(e.unit.PTS, a) <= f.cfg.Segment.Times(n)+rounding {
+			start = i
+		}
+	}
+	f.startFromPast(n, start, a, l, l+1)
 }
