@@ -28,6 +28,8 @@
 
 - The keyframe that follows a jump is known only when the next picture starts, so its bytes lie in the piece before. A replay reads that piece too, and starts no run in it.
 - The uploader gave up any segment older than `keep` that was not yet durable, which is every segment of a long replay. That wait now counts from when it was made.
+- Replays first went oldest first. With real processes on a busy machine, after two stores had been down for 54 s across a jump, live resumed in 10 to 11 s, since it waits for its window. With the window first it took under 8 s, in one run.
+- An ffmpeg that ended at a damaged picture took its whole backlog with it. The slots after the damaged one are now owed again.
 - The property test kept needless files in 10 of 150 seeds. In five, a burst had put 20 s into one piece, or the test's margin was too tight. In five, pieces from before a hole passed for the lead-in of those after it. No seed lost a picture.
 
 ## Rules deleted, and cost

@@ -15,7 +15,8 @@ import (
 
 // Slots are owed when their input came, and the live runs could not take it: it had no anchor for longer than the delay line lasts, an earlier
 // process received it, or ffmpeg fell behind. A replay makes a few of them from the tape, through a feed of its own. A channel
-// has one at a time, oldest slots first, so a backlog of any length needs the same memory. Stores wait for owed slots as for any that are pending.
+// has one at a time, so a backlog of any length needs the same memory. The live window goes first, and then the oldest slots.
+// Stores wait for owed slots as for any that are pending.
 
 // replayLasts is how much one replay makes.
 const replayLasts = 10 * time.Second
@@ -88,10 +89,14 @@ func (t *Transcoder) startReplay() {
 			untried[s.input] = untried[s.input].Union(rec.slotsOf(s))
 		}
 	}
-	for _, takesStuck := range []bool{false, true} {
+	const recent, old, stuck = 0, 1, 2
+	for turn := range stuck + 1 {
 		for rec, s := range t.unaired.stretches {
 			ready := s.owed.union().Minus(busy.union()).Minus(untried[s.input.Other()].Minus(t.turnsOf(s.input)))
-			if !takesStuck {
+			switch {
+			case turn == recent && !s.unheard: // otherwise older input may have the cue of a break that is still running
+				ready = ready.Minus(s.stuck).Minus(span.Range(0, t.out.WindowFrom()))
+			case turn <= old:
 				ready = ready.Minus(s.stuck)
 			}
 			if len(ready) > 0 && t.replayFrom(rec, s, ready[0], ready[1], untried[s.input.Other()].Has(ready[0])) {
@@ -166,6 +171,9 @@ func (t *Transcoder) tendReplay() {
 	movedAt, isOver := p.movedAt, len(p.pieces) == 0
 	for _, r := range p.feed.runs {
 		movedAt, isOver = max(movedAt, r.gaveAt), isOver && r.over
+	}
+	for _, cause := range p.feed.failures {
+		t.feeds[0].say("ffmpeg ended while it made slots from the input on disk", "slot", p.from, "cause", cause)
 	}
 	made := span.Range(p.from, p.until)
 	switch {

@@ -15,7 +15,7 @@ import (
 // An encoder that restarts while its programme or a sound is away would take another for it. So the voters record what
 // each input's tracks are made from, and a feed reads nothing until a store has said what that is.
 
-// arrival is bytes that came before that answer. They wait for as long as frames do in the delay line.
+// arrival is bytes that came before that answer. Those that do not fit in memory are only on the tape.
 type arrival struct {
 	bytes []byte
 	at    timeline.Instant
@@ -24,7 +24,7 @@ type arrival struct {
 func (f *feed) setAside(p []byte) {
 	f.unread = append(f.unread, arrival{slices.Clone(p), f.now})
 	f.unreadBytes += eventBytes + len(p)
-	for len(f.unread) > 0 && (f.unreadBytes > mostKept || f.now.Mono-f.unread[0].at.Mono > keepFor) {
+	for len(f.unread) > 0 && f.unreadBytes > mostKept {
 		f.spill()
 		f.popUnread()
 	}

@@ -171,12 +171,17 @@ func (ch *Channel) isPastKeep(n timeline.Slot) bool {
 	return max(ch.current-n, n-ch.current) > ch.keep()
 }
 
+// WindowFrom returns the first slot that a live manifest may wait for: that of the window of an edge which trails by all that it may.
+func (ch *Channel) WindowFrom() timeline.Slot {
+	return ch.current - ch.cfg.Slots(ch.uploader.Terms.Window+outcome.PauseSlots)
+}
+
 // classOf sorts a slot by how much viewers need it.
 func (ch *Channel) classOf(n timeline.Slot) class {
 	switch age := ch.current - n; {
 	case age <= ch.cfg.Slots(1):
 		return live
-	case age <= ch.cfg.Slots(ch.uploader.Terms.Window+outcome.PauseSlots): // the window of an edge that trails by all that it may
+	case n >= ch.WindowFrom():
 		return recent
 	case age <= ch.keep()/2:
 		return old
