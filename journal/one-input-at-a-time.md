@@ -46,3 +46,22 @@ So a site now seconds a peer's copy of the inactive input only once the lead is 
 A first version also held back while a peer only lent the copy. In one of 4,000 seeds nobody then offered, and the lead, which waits for other tracks' cues until one is offered, waited for ever.
 
 In one of 1,500 seeds a damaged copy beat a whole one, whose site had just got its input back and had not said so in its status. It had stated another track of the same slot, and that now counts as its word that it is making the slot.
+
+## Sweeps
+
+The naive model failed 12 of the seeds 10,000 to 11,999. All 12 fail on `c35a30af` too, and none is of a filled slot.
+
+| Seeds | Cause | Outcome |
+|---|---|---|
+| 10035 | [A second cancel was taken for a repeat](bugs/second-cancel-in-a-stall-is-lost.md) | Fixed |
+| 11960 | The model allowed a break a second before a switch, but not a second before the fill that begins a failover | The model was corrected |
+| 10547, 10887, 11086, 11100 | [A break fell due just after a stall](bugs/break-just-after-a-stall-is-early.md) | Open |
+| 10131, 11664 | The story had over 64 cues, and the oldest was dropped. Both pass with room for 256. | A stated limit |
+| 10812, 11026, 11859, 11989 | Each input had a break of the same length within a second of the other's, at a switch. That was read from their cues, and looks the same as one break that both announce. | A stated limit |
+
+Of 4,000 simulator seeds with evidence, from 250200000001, three failed. One was the wait for ever that is told above.
+In 250200002262, a slot that all three sites had made differently was late while one store was sick, amid rival ballots. In 250200000299, after a recovery of the control log had lost a change, a row had a gap for a track that no store had voted on. Neither was traced.
+
+## Size
+
+Trials, stand-in cues and the taking back of a slot for a break are gone, and so is one wait, the 8 s for which marks were compared before a site was trusted. The one new duration is the 1.5 s by which an input may fall behind.

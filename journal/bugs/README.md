@@ -6,6 +6,7 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 
 | Entry | What is seen |
 |---|---|
+| [break-just-after-a-stall-is-early](break-just-after-a-stall-is-early.md) | A break that falls due just after a stall can be listed ahead of its picture |
 | [busy-stores-come-back-late](busy-stores-come-back-late.md) | Stores that have little to spare take over 5 s to publish again after a pause |
 | [dashjs-waits-after-joining](dashjs-waits-after-joining.md) | dash.js waits for a moment if it joins just before a Period |
 | [hlsjs-retries-a-gaps-parts](hlsjs-retries-a-gaps-parts.md) | hls.js stalls on the saved parts of a segment that is a gap |
@@ -359,6 +360,7 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [restart-forgets-a-late-source](restart-forgets-a-late-source.md) | A store that restarted behind an outside encoder voted for a gap early, if the source was behind the hosts |
 | [rotating-clear-key-names-a-packager](rotating-clear-key-names-a-packager.md) | With no region `url`, an MPD whose built-in keys rotate names a packager's own address |
 | [salvage-trusts-an-old-packagers-404](salvage-trusts-an-old-packagers-404.md) | `archive salvage` takes a packager of `1de96a6f` to have no copy |
+| [second-cancel-in-a-stall-is-lost](second-cancel-in-a-stall-is-lost.md) | A cue that was cancelled, restored and cancelled again during a stall aired |
 | [silent-source-pauses-live](silent-source-pauses-live.md) | A silent source pauses live, if its outside encoders stay connected and say nothing |
 | [site-on-trial-loses-its-slots](site-on-trial-loses-its-slots.md) | A slot that only a site on trial has is lost, though its pictures were in place |
 | [restart-loses-an-unanchored-feed](restart-loses-an-unanchored-feed.md) | An encoder that restarts loses the feed that was waiting for an anchor |

@@ -128,6 +128,10 @@ func (f *feed) stateCue(c *heardCue) {
 	}
 	s.Decision = f.follower.Decided()
 	c.stated = s
+	if slices.ContainsFunc(f.cues, func(other heardCue) bool { return other.doubted > 0 }) {
+		f.out.SignalEvenIfRepeated(s)
+		return
+	}
 	f.out.Signal(s)
 }
 

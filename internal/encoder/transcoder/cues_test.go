@@ -165,3 +165,19 @@ func TestAStallOfTheInputThatHasLeftTheAirLengthensNoBreak(t *testing.T) {
 		t.Errorf("the breaks are %+v", s.closed)
 	}
 }
+
+// The restored cue is in doubt until pictures come again, so the second cancel follows the first with nothing stated between.
+func TestACueThatIsCancelledTwiceDuringAStallStaysCancelled(t *testing.T) {
+	p := newPlayout(anchor.Primary)
+	s := newStory(t, asItIs, p)
+	p.stalls = 80
+	s.play(10)
+	event := s.announce(p, 5*perSlot)
+	for range 3 {
+		s.meant[event].cancelled = !s.meant[event].cancelled
+		s.say(int(event))
+	}
+	if s.play(12 * perSlot); len(s.listed) > 0 {
+		t.Errorf("these are listed: %v", s.listed)
+	}
+}

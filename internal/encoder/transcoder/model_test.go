@@ -178,7 +178,8 @@ func (s *story) expectBreaks() (compared int) {
 		switch {
 		case len(listed) > 1, len(listed) == 1 && m.cancelled:
 			s.t.Errorf("event %d, %+v, is listed at %v", event, m, listed)
-		case len(listed) == 1 && s.activeAt(listed[0]) != m.by.input && s.activeAt(listed[0]+time.Second) != m.by.input && !s.takesOverAt(m.by.input, listed[0]):
+		case len(listed) == 1 && s.activeAt(listed[0]) != m.by.input && s.activeAt(listed[0]+time.Second) != m.by.input &&
+			!s.takesOverAt(m.by.input, listed[0]) && !s.takesOverAt(m.by.input, listed[0]+time.Second):
 			s.t.Errorf("event %d is listed at %v, when the %s is off air", event, listed, m.by.input)
 		case m.cancelled || len(due) == 0 || overtaken:
 		case len(listed) == 1 && slices.Contains(m.by.stalledAt, int(listed[0]/frameTime)): // it fell due before anyone could tell the stall from a loss

@@ -25,7 +25,14 @@ func (ch *Channel) Cue(section []byte, offset time.Duration) error {
 
 // Signal does the same for one that the caller has placed.
 func (ch *Channel) Signal(s cue.Signal) {
-	if !slices.ContainsFunc(ch.signals, s.Is) && !ch.hasJustStated(s) {
+	if !ch.hasJustStated(s) {
+		ch.SignalEvenIfRepeated(s)
+	}
+}
+
+// SignalEvenIfRepeated is for one that may undo a cue which the caller has heard, and has yet to place.
+func (ch *Channel) SignalEvenIfRepeated(s cue.Signal) {
+	if !slices.ContainsFunc(ch.signals, s.Is) {
 		ch.signals = cue.Trimmed(append(ch.signals, s))
 	}
 }
