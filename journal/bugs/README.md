@@ -524,6 +524,7 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [new-store-forgets-removed-channels](new-store-forgets-removed-channels.md) | A store that started empty on the newest file never learned which channels had been removed |
 | [new-store-skips-notice](new-store-skips-notice.md) | A store that had not seen the earlier cluster files did not wait for a region's notice |
 | [new-store-starts-a-period](new-store-starts-a-period.md) | A channel's change of store started a needless Period |
+| [periods-with-no-cause](periods-with-no-cause.md) | Two DASH Periods began with no cause that a checker could see |
 | [new-track-cannot-trail](new-track-cannot-trail.md) | A track that a change of ladder started lost its first slot if it trailed |
 | [next-break-lost](next-break-lost.md) | One frame of overlap between two breaks lost the second |
 | [nginx-queues-refusals](nginx-queues-refusals.md) | The nginx file queued viewers for a refusal, and turned 503 into 502 |
