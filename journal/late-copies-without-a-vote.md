@@ -26,6 +26,7 @@ They were weighed by argument, and only the last was built.
   An archive used to report a copy that was past its retention as had. With copies of any age, two regions that keep a day would so have freed one that only a third wanted.
 - **A store that cannot tell whether a slot is a gap takes the copy and says so.** The archive has the index, and drops it if the slot was published. That covers an archived channel, and gaps older than the 512 runs that a track remembers.
 - **An archived channel lives in a store as one that has left its share:** a name, a fingerprint and init segments. Two packagers of each region ask every store for such channels, and look them up.
+- **An encoder keeps its spooled segments of a channel that has left the plan,** and sends them as plain uploads. It used to delete them. A store's 404 says that the channel was deleted.
 - **A full store's copy is fetched from its memory** by the archives, and no longer by its peers.
 - **A slow clock's copies are kept and marked.** A backlog that gains nothing sends the same requests, so refusing them lost media, and using them showed wrong pictures. The editor now decides, with `--doubted`.
 - **Nothing is offered until the version gate opens.** The record's layout is unchanged, so `c35a30af` and this release each read the other's held copies.

@@ -61,14 +61,7 @@ func TestMediaThatComesAfterItsMatchIsArchivedReachesEveryRegionsClips(t *testin
 	time.Sleep(time.Until(ch.Start(ch.First)))
 	rig.Eventually(t, 30*time.Second, func() error { return send(ch.First, ch.First+2) })
 
-	members := control.Of(c.Config, c.Credentials(pki.OperatorName))
-	rig.Eventually(t, 2*time.Minute, func() error {
-		archived, err := members.Channels(t.Context(), string(state.Archived), "")
-		if len(archived) == 0 {
-			return errors.Join(errors.New("it is not archived"), err)
-		}
-		return nil
-	})
+	awaitArchived(t, c)
 	store := c.Processes.Named(site.Stores[0].Name)
 	store.Kill()
 	rig.Must(t, os.RemoveAll(site.Stores[0].Data))
@@ -86,4 +79,37 @@ func TestMediaThatComesAfterItsMatchIsArchivedReachesEveryRegionsClips(t *testin
 		})
 	}
 	rig.Eventually(t, 20*time.Second, func() error { return storesHoldNoLateCopy(t, c) })
+}
+
+// Every store dies in mid-match, and then every encoder, with its backlog in its spool. The stores come back and make gaps of the rest.
+func TestAnEncoderThatIsAwayUntilItsMatchIsArchivedStillFillsItsClips(t *testing.T) {
+	t.Parallel()
+	c := rig.Start(t, rig.Options{Channels: 1, BitrateScale: 0.02, Edit: func(c *config.Cluster) {
+		c.Window, c.Retention, c.ArchiveSpan, c.WaitForSite = 6, 12*time.Second, 2, 10*time.Second
+		ch := c.Channels[0]
+		start := ch.Start(ch.First)
+		ch.Segment = timeline.NewRatio(1, 1)
+		ch.First = ch.SlotFrom(start)
+		ch.End = ch.First + 30
+	}})
+	ch := c.Config.Channels[0]
+	from := awaitMedia(t, c, ch)
+	c.Processes.Of("store").Kill()
+	time.Sleep(time.Until(ch.Start(from + 10)))
+	c.Processes.Of("encoder").Stop()
+	rig.Must(t, c.Processes.Of("store").Start())
+	awaitArchived(t, c)
+	rig.Must(t, c.Processes.Of("encoder").Start())
+	expectWholeClip(t, c, ch, ch.Start(from), ch.Start(from+8), 4*time.Second)
+}
+
+func awaitArchived(t *testing.T, c *rig.Cluster) {
+	members := control.Of(c.Config, c.Credentials(pki.OperatorName))
+	rig.Eventually(t, 2*time.Minute, func() error {
+		archived, err := members.Channels(t.Context(), string(state.Archived), "")
+		if len(archived) == 0 {
+			return errors.Join(errors.New("it is not archived"), err)
+		}
+		return nil
+	})
 }

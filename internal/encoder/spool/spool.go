@@ -6,6 +6,7 @@ package spool
 
 import (
 	"container/list"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -128,6 +129,13 @@ func (s *Spool) Channels() map[string]bool {
 		names[key.Channel] = true
 	}
 	return names
+}
+
+// Tracks returns those that have a slot.
+func (s *Spool) Tracks() []Key {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return slices.Collect(maps.Keys(s.tracks))
 }
 
 // Newest returns the last segment of a track that Open found.

@@ -32,7 +32,7 @@ func (c *Uploader) Follow(plan *config.Cluster, site outcome.Site, encoder strin
 		if cfg := ch.planned(); cfg != nil {
 			ch.Route(cfg, plan.Tenures(site, cfg))
 		} else {
-			ch.drop()
+			ch.leave()
 		}
 	}
 	if c.Spool == nil {
@@ -101,7 +101,7 @@ func (ch *Channel) Close() {
 		t.abandon(func(p *parcel) bool { return p.State != Complete })
 	}
 	if cfg == nil || !ch.hasBacklog() {
-		ch.drop()
+		ch.leave()
 		return
 	}
 	wasOnAir := map[cue.Signal]bool{}
@@ -111,6 +111,23 @@ func (ch *Channel) Close() {
 	ch.spooledCues.wasOnAir, ch.Observe, ch.Hear, ch.OnAir = wasOnAir, nil, nil, nil
 	ch.former, ch.input = &former{owedAt: ch.sourceNow}, wire.InputState{}
 	ch.Route(cfg, ch.uploader.plan.Tenures(ch.uploader.site, cfg))
+}
+
+// leave ends a channel. If the plan no longer has it, it may be archived, and so its backlog stays in the spool for the host to send.
+func (ch *Channel) leave() {
+	if c := ch.uploader; c.Spool != nil && c.plan != nil && c.plan.Channel(ch.cfg.Name) == nil {
+		for _, t := range ch.tracks {
+			t.save(func(*parcel) bool { return true })
+			t.spooled.onlyOnDisk = nil
+			for _, list := range [...]*[]*parcel{&t.parcels, &t.late.parcels} {
+				*list = slices.DeleteFunc(*list, func(p *parcel) bool {
+					p.spooled = false // so that its file outlasts it
+					return p.upload == nil
+				})
+			}
+		}
+	}
+	ch.drop()
 }
 
 func (ch *Channel) hasBacklog() bool {

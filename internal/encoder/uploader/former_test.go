@@ -68,7 +68,7 @@ func TestAnEncoderSaysFromWhichSlotItHasTakenAChannelOver(t *testing.T) {
 	}
 }
 
-func TestAChannelThatComesBackHasOneBacklogAndADeletedOneHasNone(t *testing.T) {
+func TestAChannelThatComesBackHasOneBacklogAndOneThatLeavesThePlanKeepsItsFiles(t *testing.T) {
 	const slots = 150
 	folder := leaveBacklog(t, slots)
 	r := newSpoolingRig(t, folder, 1, new(config.Feed))
@@ -84,8 +84,8 @@ func TestAChannelThatComesBackHasOneBacklogAndADeletedOneHasNone(t *testing.T) {
 	r.Follow(away, 0, "old")
 	ch.Close()
 	r.Follow(new(config.Cluster), 0, "old")
-	if finishWork(t, r.Spool); len(folder) > 0 {
-		t.Errorf("%d files are left", len(folder))
+	if finishWork(t, r.Spool); len(folder) < slots || len(r.channels) > 0 {
+		t.Errorf("%d files and %d channels are left", len(folder), len(r.channels))
 	}
 }
 

@@ -107,6 +107,10 @@ func RunWith(ctx context.Context, live *config.Live, control Control, o syntheti
 	if control != nil {
 		go control.KeepReporting(ctx, n.describe)
 	}
+	if o.Spool != nil {
+		left := &leftovers{spool: o.Spool, site: site, client: creds.Client, log: o.Log}
+		go left.keepSending(ctx, live)
+	}
 	o.Log.Info("encoder is running", "site", n.site, "address", conn.LocalAddr())
 	group.Go(func() error { return n.receive(ctx, conn, o.Name) })
 	group.Go(func() error { return n.tick(ctx) })

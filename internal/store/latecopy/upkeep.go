@@ -55,7 +55,7 @@ func (k *Keeper) Due(archive late.Archive) (due []wire.LateChannel) {
 		ch, name := k.channels[id], k.book.LateCopies.NameOf(id)
 		if name != "" {
 			due = append(due, wire.LateChannel{Name: name, Unasked: ch.Cfg == nil || !slices.Contains(ch.Cluster.Voters(ch.Cfg), ch.Store)})
-		} else if ch.retention.LongGone() { // no packager can look it up
+		} else if ch.retention.LongGone() && len(ch.LateCopies.Unfinished(id, 0, config.Forever)) > 0 { // no packager can look it up
 			ch.TakeDown(0, config.Forever)
 			k.book.LateCopies.NoteLost(ch.Clock.Running())
 		}
