@@ -16,7 +16,6 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [overload-stalls-too-many-channels](overload-stalls-too-many-channels.md) | As an overload begins, more channels stall than must |
 | [protected-slate-stalls-busy-players](protected-slate-stalls-busy-players.md) | On a busy machine, Shaka and dash.js can stall on a protected channel with a slate |
 | [rare-seeds-late](rare-seeds-late.md) | A simulated run now and then passes three segments, for a reason that is not known |
-| [restarted-store-in-reach-of-one-peer](restarted-store-in-reach-of-one-peer.md) | A store that restarts in reach of only one peer can be too late with its only copy |
 | [short-window-agreed-slowly](short-window-agreed-slowly.md) | With parts, two sites that meet after a pause can take just over 5 s to publish |
 | [shaka-stops-fetching-after-a-lost-part](shaka-stops-fetching-after-a-lost-part.md) | After a lost part, Shaka rarely stops fetching sound for a window |
 | [slow-start-in-quick-turns](slow-start-in-quick-turns.md) | When stores restart in quick turns on a busy machine, live manifests are late or answer 503 |
@@ -362,6 +361,7 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [salvage-trusts-an-old-packagers-404](salvage-trusts-an-old-packagers-404.md) | `archive salvage` takes a packager of `1de96a6f` to have no copy |
 | [second-cancel-in-a-stall-is-lost](second-cancel-in-a-stall-is-lost.md) | A cue that was cancelled, restored and cancelled again during a stall aired |
 | [silent-source-pauses-live](silent-source-pauses-live.md) | A silent source pauses live, if its outside encoders stay connected and say nothing |
+| [restarted-store-in-reach-of-one-peer](restarted-store-in-reach-of-one-peer.md) | A store that restarts in reach of only one peer can be too late with its only copy |
 | [site-on-trial-loses-its-slots](site-on-trial-loses-its-slots.md) | A slot that only a site on trial has is lost, though its pictures were in place |
 | [restart-loses-an-unanchored-feed](restart-loses-an-unanchored-feed.md) | An encoder that restarts loses the feed that was waiting for an anchor |
 | [rebooking-goes-back-to-a-dead-store](rebooking-goes-back-to-a-dead-store.md) | A booking that was deleted and made again went back to its dead store |

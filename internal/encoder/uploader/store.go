@@ -34,6 +34,7 @@ type store struct {
 	waiting    [classes][]*route // each at most once
 	called     *route            // whose turn it is, during drain
 	away       bool              // the last upload got no answer
+	absences   int               // how often it has gone away
 	overload   overload
 	replied    bool // to any progress report
 	probeAt    time.Duration
@@ -119,7 +120,7 @@ func (s *store) ended(u *Upload, status int, now time.Duration) {
 		s.pace = min(s.pace+1, maxBacklog)
 	}
 	if !answered && !s.away {
-		s.probeAt = now
+		s.probeAt, s.absences = now, s.absences+1
 	}
 	s.away = !answered
 	s.overload.ended(u, status, now)

@@ -29,3 +29,23 @@ func TestTheBacklogIsPacedByWhatTheStoreSays(t *testing.T) {
 		}
 	}
 }
+
+func TestEveryTrackSendsItsInitSegmentAgainToAStoreThatIsBack(t *testing.T) {
+	const channels = 3
+	r := newCrowdRig(channels, func(int) int { return 0 })
+	r.Failed = func(*Upload, int, string) {}
+	r.endSlot(0)
+	r.take(channels, NoAnswer)
+	inits := 0
+	for range 20 {
+		r.now += probeEvery
+		for r.Tick(r.now); len(r.queue) > 0; r.take(1, http.StatusOK) {
+			if r.queue[0].Init {
+				inits++
+			}
+		}
+	}
+	if inits != channels {
+		t.Errorf("%d channels sent %d init segments", channels, inits)
+	}
+}

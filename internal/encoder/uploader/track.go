@@ -42,6 +42,7 @@ type route struct {
 	from, to    timeline.Slot
 	store       *store
 	hasInit     bool
+	initAfter   int // its store's absences when that last took the init segment
 	sendingInit bool
 	spurnsInit  bool // the store found fault with it, so no segment can follow
 	queued      [classes]bool
@@ -153,8 +154,10 @@ func (t *Track) sendUrgent(now time.Duration) {
 }
 
 // sendInit also probes a store that is away, since an init segment is small and is answered at once.
+// One that is back may have restarted. It then holds segments until it is sure of their init segment, so that is sent again beside them.
 func (t *Track) sendInit(r *route, now time.Duration) {
-	needed := (!r.hasInit || r.store.away) && t.init != nil && !r.over()
+	mayLack := !r.hasInit || r.store.away || r.initAfter != r.store.absences
+	needed := mayLack && t.init != nil && !r.over()
 	if !needed || r.sendingInit || now < t.retryAt || !r.store.admitInit(r, now) {
 		return
 	}
@@ -226,7 +229,9 @@ func (c *Uploader) Answered(u *Upload, status int, message string, now time.Dura
 	}
 	t.retrying = t.retrying && !u.again
 	if u.Init {
-		r.spurnsInit = findsFault(status)
+		if r.spurnsInit = findsFault(status); accepted {
+			r.initAfter = r.store.absences
+		}
 		current := bytes.Equal(u.last.Append(nil), t.init)
 		r.sendingInit, r.hasInit = false, accepted && current || r.hasInit && status == NoAnswer
 	} else {
