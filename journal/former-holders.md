@@ -38,3 +38,20 @@ Deleted: the guess at who may have cut a channel (`MayHaveCut`, `OtherEncoders`)
 No new duration bounds a slot. The product is longer all the same, by the record, its two reports and the operator's command, since the guesses were short and the fact has to travel.
 
 Each move costs one more entry in the log for a store, and up to two for an encoder, in batches. A move that is made before the version gate opens is not recorded. Its backlog is still sent, but a store that starts does not wait for it.
+
+## The test, and what it found
+
+`TestNoDrainOrStopThatIsPermittedLosesASlotOrLeavesOneCopy` plays drains, retirements, dead stores, stopped sites and outages on the simulator's real cores, with no archive recording.
+It asks the code of `--can-stop` before each stop, forbids every gap, and demands each segment at one site as a site stops, and at two sites 40 s later. A segment is normally at two sites, so no stop could leave two at once.
+Its sites have one encoder each, so former encoders have only unit tests. The older test of the API's guards stays, for retentions and deletions.
+
+Its first 24 seeds found two more faults. A store presumed a peer down only while it heard the other peer of the same voter set, so it never made up for two that had both retired.
+And a packager with no link to the stores did not ask an ended match's heirs for a segment.
+
+| Rule taken out | Seeds of 24 that fail |
+|---|---|
+| A successor takes undecided slots | 4 |
+| `--can-stop` weighs heirs | 4 |
+| A store makes up for two retired peers | 4 |
+
+On real processes, a drained encoder was released 1 s after it lost its channels, and a store 4 s after its last slot.

@@ -203,11 +203,17 @@ func (d *drains) outage(site outcome.Site) {
 		}
 	}
 	d.during(10*time.Second, d.dropOuts((site+1)%outcome.Sites, (site+2)%outcome.Sites))
+	madeBelow := d.liveSlot(d.channels[0])
 	pastLiveWindow := d.segment() * time.Duration(d.cluster.Window+2*outcome.PauseSlots)
 	d.during(pastLiveWindow+d.dice.between(0, 10*time.Second), together(restarts...))
 	d.runFor(d.dice.between(grace, 15*time.Second))
-	if !d.keeper(site).running() {
-		d.drain(site)
+	if d.keeper(site).running() {
+		return
+	}
+	d.drain(site)
+	d.runFor(repairTime)
+	if open := d.channels[0].undecided(d.channels[0].First, madeBelow); open != "" && !d.hasEnded() {
+		d.failf("not handed over", "%s, though the encoder has it and its store is replaced", open)
 	}
 }
 
