@@ -35,7 +35,7 @@ Live slots never wait for it. The only bound is `wait_for_site`, as for an absen
 ## What went, and what it cost
 
 Deleted: the guess at who may have cut a channel (`MayHaveCut`, `OtherEncoders`), the drained encoder's 10 s, the refusal of inherited slots, and the check of the version gate for former encoders.
-No new duration bounds a slot. The product is longer all the same, by the record, its two reports and the operator's command, since the guesses were short and the fact has to travel.
+No new duration bounds a slot. The product is about 850 lines longer all the same, with the fixes to placement and `--can-stop`. Most of that is the record, its two reports, the operator's command and the rehearsal of links, since the guesses were short and the fact has to travel.
 
 Each move costs one more entry in the log for a store, and up to two for an encoder, in batches. A move that is made before the version gate opens is not recorded. Its backlog is still sent, but a store that starts does not wait for it.
 
