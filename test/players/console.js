@@ -143,18 +143,22 @@ try {
   assert.equal(overflowing, 0, "text is cut off");
   assert.ok(await page.evaluate(() => document.documentElement.scrollHeight <= innerHeight), "the wall does not fit the screen");
 
-  // Neither Enter pressed twice nor the second click of a double click does anything.
-  await page.getByRole("button", { name: "Ad break", exact: true }).press("Enter");
-  await page.getByRole("dialog").waitFor();
-  await page.keyboard.press("Enter");
-  assert.equal(await page.locator("dialog form:not([aria-busy])").count(), 1, "the second Enter fired a break");
-  await page.getByRole("button", { name: "Cancel" }).hover();
-  await page.evaluate(() => document.addEventListener("click", ({ detail }) => (document.body.dataset.click = String(detail))));
-  for (const clickCount of [1, 2]) {
-    await page.mouse.down({ clickCount });
-    await page.mouse.up({ clickCount });
-  }
-  assert.equal(await page.locator("body").getAttribute("data-click"), "1", "the second click reached the page");
+  // Neither Enter pressed twice nor the second click of a double click does anything. The page makes both, so no delay comes between.
+  const taken = await page.evaluate(() => new Promise((resolve) => {
+    new MutationObserver((_, observer) => {
+      const dialog = document.querySelector("dialog");
+      if (!dialog) return;
+      observer.disconnect();
+      const options = { bubbles: true, cancelable: true };
+      const clicks = [1, 2].map((detail) => new MouseEvent("click", { ...options, detail }));
+      const enter = dialog.querySelector("input")?.dispatchEvent(new KeyboardEvent("keydown", { ...options, key: "Enter" }));
+      dialog.querySelector("button")?.dispatchEvent(clicks[0]); // Cancel
+      resolve({ enter, click: document.body.dispatchEvent(clicks[1]) });
+    }).observe(document.body, { childList: true });
+    document.getElementById("act-break")?.click();
+  }));
+  assert.deepEqual(taken, { enter: false, click: false });
+  await page.locator("dialog").waitFor({ state: "detached" });
 
   // A form that has been overtaken warns as a fresh one does.
   await page.getByRole("button", { name: "Kill coralline" }).click();
