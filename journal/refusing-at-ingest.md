@@ -49,7 +49,12 @@ A feed's undeclared track took its colour from the pictures that opened the chan
 It is now BT.709 always, unless it is published in another colour. That also makes SDR of an undeclared feed that opens in HDR, which used to come out right.
 Requiring `colour` would refuse every SDR channel's booking, and turning to HDR on air is a change that players cannot cross.
 
+## Size
+
+The product has 144 fewer lines: 782 deleted and 638 added. No timer was added. A question to another store waits as long as a handover already did.
+
 ## Tests
 
-`TestEachCopyHasOneEncodersPicturesAndInitSegmentAndNoConfirmedSlotIsLost` runs 200 seeds, or as many as `-encoder-seeds` says.
+`TestEachCopyHasOneEncodersPicturesAndInitSegmentAndNoConfirmedSlotIsLost` runs 200 seeds, or as many as `-encoder-seeds` says. On `c35a30af`, 59 of the 200 fail.
+Its stores are the adapter's test rig. Two real stores gave the expected 20 answers through a move, a new init segment and the death of one.
 `TestAChunkThatMayBeEitherEncodersIsToldApartOrRefused` replaces the loosened tests, and allows one result and one set of refusals for each script.
