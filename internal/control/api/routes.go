@@ -36,7 +36,7 @@ var routes = []route{
 	{"GET", "/v1/channels/{name}/cues", pki.Reader, "", (*call).listCues},
 	{"POST", "/v1/channels/{name}/cues", pki.Operator, "", (*call).fireCue},
 	{"DELETE", "/v1/channels/{name}/cues/{event}", pki.Operator, "at", (*call).recallCue},
-	{"GET", "/v1/channels/{name}/clip", pki.Operator, "start end video audio", (*call).redirectClip},
+	{"GET", "/v1/channels/{name}/clip", pki.Operator, "start end video audio mixed_layouts doubted", (*call).redirectClip},
 
 	{"GET", "/v1/ladders", pki.Reader, "", (*call).listLadders},
 	{"GET", "/v1/ladders/{name}", pki.Reader, "", (*call).getLadder},
