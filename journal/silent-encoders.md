@@ -46,3 +46,21 @@ A channel has one key, `wait_for_encoder`. A killed, paused, cut-off or disconne
 
 `silence=`; the probes; the record of cut-off encoders, whose kind, 31, is skipped when read; the watching of connections' ends in `transport/mtls`; a connection for each forwarded one; the wait for `keep`; and the count of relief.
 Of the waits, the probes' three, `keep` as a store's wait, and the 3 minutes for an open connection are gone. The last figure stays as `LongestLag`, for a lagging encoder of the right programme, and as the backlog that the adapter allows after a stall.
+Outside tests, that is 704 lines fewer and 370 more. A channel gains one wait, which is off by default.
+
+## Measured
+
+| Run | Before | After |
+|---|---|---|
+| 6,000 fresh seeds, from 9100000000 | 2 violations | 2, in the same seeds. Both are late, and untraced: 9100002086 and 9100002254. The later build had other fixes too. |
+| 700 seeds from 9200000000, in which every channel waits | | None |
+| `TestDelayAloneMakesNoGap` on 300 seeds, and `TestEveryKindOfSilenceGivesTheSameManifests` on 100 | | Passed |
+| Outside encoders of five channels, all stopped for 10 s, on real processes | No gap, by [its fix](bugs/delay-makes-gaps.md) | Three slots are gaps by default, and none with the key |
+| The audit's episodes that starve or cut off encoders | | No finding. Gaps were listed within 4.7 s. |
+
+## Tests that changed
+
+- Tests of silent but connected encoders now choose to wait, and demand what they did. So does the simulator's check of what a cut-off encoder keeps.
+- `TestAHungEncoderHoldsLiveUpForNoLongerThanAWindow` allows 3.5 s more, for the cost above.
+- `TestATrackIsNotOverdueWhileItWaitsForItsAnswer` now has the encoder's other track owed too, as it was on an open connection.
+- The simulator and the judge owe promise 5 on a waiting channel only while encoders are at work. On any other, the judge and the audit now allow a gap while all are held up, and the audit no longer allows lateness.
