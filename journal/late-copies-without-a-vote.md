@@ -43,3 +43,10 @@ They were weighed by argument, and only the last was built.
 - A clip of a gap can change while copies still come.
 
 Deleted: the ballots, choosing alone, abstaining, the mark of forgotten votes, stores' fetches of late copies, their message, the regions' aligning of copies, the stores' count of retentions, the wait `LateTurn`, and archiving's wait for one silent store.
+
+`store/late` and `store/latecopy` went from 1,480 lines to 1,156, and from three waits to two. The product as a whole grew by about 200 lines all the same, since taking uploads for an archived channel, and sending them, is new work.
+
+## Checked
+
+In the simulator, 100 fresh seeds of each of the four scenes with late copies had no violation. On real processes, the two tests of media that comes after its match is archived each passed ten times.
+Neither waits a day: that is played only against the store's core and the packager's, with simulated time. Late copies were not sent during a rolling upgrade on real processes.
