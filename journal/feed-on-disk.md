@@ -37,7 +37,7 @@
 Gone are `transcoder/backlog.go` with its runs that waited their turn, `LongestBehind`, `mostBacklogs`, and the delay line's second length. The 3 minutes became 12 hours, which is the reach of 33-bit timestamps and loses no file.
 The 120 MB now bounds only a cache. Two waits went, and one came: a replay that gives nothing for `MaxBehind` is tried again later.
 
-The product is about 1,100 lines longer, because nothing kept input before: half is the folder and how `status` names it. A feed also takes about 8 s more of its bytes in memory. Neither that nor the processor time was measured at scale.
+The product is about 1,500 lines longer, because nothing kept input before: over a third is the folder and how `status` names it. A feed also takes about 8 s more of its bytes in memory. Neither that nor the processor time was measured at scale.
 
 ## What is left
 
