@@ -60,7 +60,8 @@ The naive model failed 12 of the seeds 10,000 to 11,999. All 12 fail on `c35a30a
 | 10812, 11026, 11859, 11989 | Each input had a break of the same length within a second of the other's, at a switch. That was read from their cues, and looks the same as one break that both announce. | A stated limit |
 
 Of 4,000 simulator seeds with evidence, from 250200000001, three failed. One was the wait for ever that is told above.
-In 250200002262, a slot that all three sites had made differently was late while one store was sick, amid rival ballots. In 250200000299, after a recovery of the control log had lost a change, a row had a gap for a track that no store had voted on. Neither was traced.
+In 250200002262, a slot that all three sites had made differently was late while one store was sick, amid rival ballots. That was not traced. In 250200000299, the voters had ended a track by a change that the control log then lost, and `checkWhole`, which goes by the plan, took its absence for a gap.
+Both pass with these changes to the stores taken out, but any change alters a seed's run. With the last fix, 500 further seeds passed.
 
 ## Size
 
