@@ -37,3 +37,13 @@ func TestAFileOfKeysGetsNoSignersUntilTheGateOpens(t *testing.T) {
 	c.upgradeAllBut("a-encoder-0")
 	c.admin().expect(200, "PATCH /v1/settings", change)
 }
+
+func TestSubtitlesGetNoWaitUntilTheGateOpens(t *testing.T) {
+	c := newCluster(t, planText(1, ""))
+	c.commit(&state.Change{Topology: &state.Topology{Document: c.plan().Topology().Document}})
+	const ladder = `[{"name": "audio", "kind": "audio", "bitrate": "96k"}, {"name": "en", "kind": "text", "codec": "wvtt", "language": "en", "wait": "300ms"}]`
+	c.admin().refused(409, "upgraded", "PUT /v1/ladders/talk", ladder)
+	c.upgradeAllBut("a-encoder-0")
+	c.admin().expect(201, "PUT /v1/ladders/talk", ladder)
+	c.admin().expect(201, "PUT /v1/channels/radio", `{"ladder": "talk"}`)
+}

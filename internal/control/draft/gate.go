@@ -2,7 +2,6 @@ package draft
 
 import (
 	"reflect"
-	"slices"
 
 	"lockstep/internal/outcome"
 	"lockstep/internal/plan/config"
@@ -54,10 +53,11 @@ func (d *Draft) checkAddedTracks(e *edit) error {
 	return nil
 }
 
-// checkWaits refuses a key that an earlier release could not read.
-func (d *Draft) checkWaits(e *edit) error {
-	if !d.topology.Gate().Writes(outcome.Recorded) && e.is != nil && slices.ContainsFunc(e.is.Tracks, config.Track.DeclaresWait) {
-		return refuse(Conflict, "channel %s: a text track can have a `wait` only once every store and packager is upgraded", e.is.Name)
+// checkTextWaits refuses a ladder that an earlier release could not read.
+func (d *Draft) checkTextWaits(ladder string, tracks document.Document) error {
+	isFirstPlan := d.topology == nil
+	if !isFirstPlan && !d.topology.Gate().Writes(outcome.Recorded) && document.AnyHas(tracks, "wait") {
+		return refuse(Conflict, "ladder %s: a text track can have a `wait` only once every store and packager is upgraded", ladder)
 	}
 	return nil
 }

@@ -42,6 +42,9 @@ func (d *Draft) finishLadders(nodes *config.Topology) error {
 			if err != nil {
 				return mistake("ladder "+name, err)
 			}
+			if err := d.checkTextWaits(name, tracks); err != nil {
+				return err
+			}
 		}
 		for _, record := range d.tagged(state.LadderTag(name)) {
 			d.edit(record.Name)

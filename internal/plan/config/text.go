@@ -29,9 +29,6 @@ const (
 // TextWait returns how long a slot whose pictures and sound are decided waits for a text track's subtitles.
 func (t Track) TextWait() time.Duration { return cmp.Or(t.Wait, defaultTextWait) }
 
-// DeclaresWait reports whether the track has a wait of its own.
-func (t Track) DeclaresWait() bool { return t.Wait != 0 }
-
 func readWait(v value, kind Kind) time.Duration {
 	if v.present() && kind != Text {
 		v.failf("is how long pictures wait for subtitles, so only a text track has it")

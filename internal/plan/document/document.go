@@ -231,3 +231,8 @@ func objects(value any) (all []Keys) {
 	}
 	return all
 }
+
+// AnyHas reports whether any object in a list has a key.
+func AnyHas(list Document, key string) bool {
+	return slices.ContainsFunc(objects(list.Value()), func(keys Keys) bool { return keys[key] != nil })
+}
