@@ -68,6 +68,38 @@ func TestAChunkThatMayBeEitherEncodersIsToldApartOrRefused(t *testing.T) {
 	}
 }
 
+// These orders once gave a copy with two encoders' frames, or lost one. The second column is what named runs must give.
+func TestNoOrderOfATakeoverMixesTwoEncoders(t *testing.T) {
+	for script, named := range map[string]string{
+		"D0-20 D20-30 R20-30 R30-40 R40-59":       "",
+		"D0-30 R40-59 R20-30 R30-40":              "",
+		"D0-10 D20-30 R20-30 R30-59 D10-20":       "",
+		"D0-10 D30-59 R0-10 R10-30 R30-59":        "R0",
+		"D0-20 R0-10 D20-30 R10-20 R20-59":        "R0",
+		"D0-10 D30-40 R0-10 R10-30 R30-40 R40-59": "R0",
+		"D0-10 D50-59 R0-10 R20-50 R10-20 R50-59": "R0",
+		"D0-20 R0-20 D20-50 D50-59 R20-50 R50-59": "D0",
+		"D0-20 R0-30 D30-59 R30-59":               "R0",
+		"D0-50 R0-10 R50-59 R10-50 D50-59":        "R0",
+		"D0-20 R0-20 D50-59 R20-50":               "",
+		"D0-30 R0-30 D30-59 R30-59":               "D0",
+		"D0-20 R0-10 R20-30 R10-20 R40-59 R30-40": "R0",
+		"D0-10 R0-50 R30-50 R50-59":               "R0",
+	} {
+		for restartAt := range strings.Fields(script) {
+			if makers, refused := takeover(t, script, func(who string) string { return who }, restartAt); makers != named || refused != "" {
+				t.Errorf("%s, named, restarted at %d: the copy is %q, and %q are refused", script, restartAt, makers, refused)
+			}
+			for _, name := range []string{"", "shared"} {
+				makers, refused := takeover(t, script, func(string) string { return name }, restartAt)
+				if len(strings.Fields(makers)) > 1 || makers == "" && refused == "" && named != "" {
+					t.Errorf("%s, as %q, restarted at %d: the copy is %q, and %q are refused", script, name, restartAt, makers, refused)
+				}
+			}
+		}
+	}
+}
+
 func TestAnUnnamedStreamThatBreaksGoesOnIfItRepeatsAWholeFrame(t *testing.T) {
 	samples := reordered(960, 1079)
 	first, second := fragment(samples[:20]), fragment(samples[20:40])
