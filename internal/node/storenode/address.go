@@ -7,6 +7,8 @@ import (
 	"strconv"
 	"strings"
 	"unicode"
+
+	"lockstep/internal/plan/config"
 )
 
 // ingestPrefix and a channel's name are its publishing point.
@@ -17,6 +19,11 @@ type address struct {
 	channel        // its Channel is nil if none is named
 	track   int    // -1 if none is named
 	rest    string // of the path, after the publishing point
+}
+
+// isForOwnEncoder reports whether Lockstep's encoder makes the track. A feed's subtitles and cues come from outside.
+func (a address) isForOwnEncoder() bool {
+	return a.Channel != nil && a.IsCutByCluster() && a.track >= 0 && (a.Feed == nil || a.Tracks[a.track].Kind != config.Text && !a.isEventTrack())
 }
 
 // names returns the channel's and the track's, or "" for each that is not known.

@@ -92,7 +92,7 @@ func (n *node) judgeUpload(to address, path, from, note string, err error) (stat
 		status, note = causeOf(err).Status, err.Error()
 		channel, track := to.names()
 		n.refused(channel, track, err, "path", path, "from", from)
-	} else if to.Channel != nil && to.IsCutByCluster() && n.voter.overworked.Load() {
+	} else if to.isForOwnEncoder() && n.voter.overworked.Load() {
 		status = http.StatusAccepted // it is saved, and Lockstep's own encoder is to hold back its backlog
 	}
 	n.metrics.uploads.add(status)
