@@ -43,8 +43,8 @@ func (h *handover) code(c *codec.Coder) {
 	codec.Bytes(c, &h.body)
 }
 
-// outbox keeps each handover of a partial upload in a numbered file, until its store takes it or refuses it for good.
-// The encoder has had a 200 for those frames, and only that store can make a copy of them.
+// outbox keeps each handover of a partial upload or an init segment in a numbered file, until its store takes it or refuses it for good.
+// The encoder has had a 200 for it, and that store cannot make a right copy without it.
 type outbox struct {
 	dir string
 

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"lockstep/internal/media/timeline"
+	"lockstep/internal/outcome"
 	"lockstep/internal/plan/config"
 	"lockstep/internal/protocol/wire"
 	"lockstep/internal/store"
@@ -43,12 +44,17 @@ func (h ingestHost) ShareRun(to string, ref store.Ref, run string, body []byte) 
 	}()
 }
 
-// ShareRunNow leaves further tries to the background.
+// ShareRunNow leaves further tries to the outbox. A store that hears the run's media without a break asks nobody,
+// so only this tells it of a new init segment, however long the two are cut apart.
+// A store before outcome.Recorded would replace its own with one that has waited there.
 func (h ingestHost) ShareRunNow(to string, ref store.Ref, run string, body []byte) {
 	ctx, cancel := context.WithTimeout(context.Background(), briefly(ref.Channel))
 	defer cancel()
 	err := h.sendHandover(ctx, handoverFor(to, ref, run, body))
-	if mayRetry(err) {
+	if !mayRetry(err) {
+		return
+	}
+	if !ref.Channel.Gate.Writes(outcome.Recorded) || h.HandOver(to, ref, run, body) != nil {
 		h.ShareRun(to, ref, run, body)
 	}
 }

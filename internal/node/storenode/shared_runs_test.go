@@ -1,6 +1,8 @@
 package storenode
 
 import (
+	"net/http/httptest"
+	"os"
 	"path/filepath"
 	"slices"
 	"testing"
@@ -8,6 +10,8 @@ import (
 
 	"lockstep/internal/operator/local"
 	"lockstep/internal/plan/config"
+	"lockstep/internal/store"
+	"lockstep/internal/transport/pki"
 )
 
 func TestOneSenderTakesARunsNewestHandover(t *testing.T) {
@@ -67,5 +71,24 @@ func TestOnlyAStoreWithNoneOfAChannelsSlotsAsksForItsRuns(t *testing.T) {
 				t.Errorf("with a move at %d, %s asks %q", movesAt, self.Name, asked.Name)
 			}
 		}
+	}
+}
+
+func TestAnInitSegmentIsToldAfterALongCutAndARestart(t *testing.T) {
+	cfg, nobody := twoStores(t, 1000), httptest.NewServer(nil) // it speaks no TLS
+	defer nobody.Close()
+	self, ch := cfg.Sites[0].Stores[0], cfg.Channels[0]
+	cfg.Sites[0].Stores[1].Address = nobody.Listener.Addr().String()
+	must(0, pki.Issue(cfg.Credentials, cfg))
+	h := ingestHost{&node{name: self.Name, creds: must(pki.Load(cfg.Credentials, self.Name))}}
+	h.lineup.Store(newLineup(cfg, self.Name, &lineup{}))
+	h.lineup.Load().intakeOf(store.Ref{Channel: ch}).handovers.Store(maxHandovers) // so that nothing tries in the background
+	must(0, os.MkdirAll(self.Data, 0o700))
+	h.outbox.open(self.Data)
+	h.ShareRunNow("second", store.Ref{Channel: ch}, "A", []byte("init"))
+	var restarted outbox
+	restarted.open(self.Data)
+	if got := round(&restarted, 0, nil); got != "init" {
+		t.Errorf("it sends %q", got)
 	}
 }
