@@ -15,7 +15,7 @@ and its frames follow the old one's in the same slot. That is safe because both 
 | Filters that follow each frame | [Tried before](bugs/feed-change-of-look-costs-a-slot.md). ffmpeg 9.0 gives every frame the first pixel shape, and H.264 never leaves the full range. |
 | An undeclared track keeps the first look that its encoder saw | A site that restarts during an SDR advertisement would make SDR for ever, and its store would refuse that. |
 | An undeclared track is BT.709 with square pixels | Built first. A running HDR or anamorphic channel could not be upgraded: older nodes refuse `colour`, and a newer encoder would make SDR without it. |
-| **An undeclared track keeps the colour and shape that it is published in** | Chosen. The store states those in its reply to each progress report. Until it has media, the feed's own shape counts, and its colour [no longer does](refusing-at-ingest.md#which-format). |
+| **An undeclared track keeps the colour and shape that it is published in** | Chosen. The store states those in its reply to each progress report. Until it has media, the feed's own count. |
 | Remember the last stated look for keyframes that state none | It is wrong for ever after a real change, or else needs the timers again. |
 | **What is unstated is as declared** | Chosen. An HLG feed that seldom says so is right in an HLG track. In an SDR track only its stated groups are converted. |
 

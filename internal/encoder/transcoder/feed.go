@@ -310,6 +310,9 @@ func (f *feed) readPictures(u mpegts.Unit) {
 func (f *feed) keyframe(u mpegts.Unit) {
 	f.opening.note(f.form.VideoFormat, f.current() >= f.cfg.First)
 	f.followFormat(u)
+	if track, loses := f.losesHDR(); loses {
+		f.say("the feed's HDR is converted to SDR, since the channel opened in SDR and declares no colour", "track", track)
+	}
 	if f.replacedBy == nil && !f.isOutdone() && f.eventAt >= f.launchAt {
 		f.resuming(f)
 		for _, r := range f.cover(u) {

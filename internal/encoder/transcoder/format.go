@@ -3,16 +3,24 @@ package transcoder
 import (
 	"cmp"
 
+	"lockstep/internal/media/cmaf"
 	"lockstep/internal/media/mpegts"
 	"lockstep/internal/plan/config"
 )
 
-// opening is the shape that the channel opens with, as this encoder has seen it: the last that the feed
-// states before the channel starts, or else the first after. It counts only until a store says what is published.
-type opening struct{ shape float64 }
+// opening is the colour and shape that the channel opens with, as this encoder has seen them: the last that the feed
+// states before the channel starts, or else the first after. They count only until a store says what is published.
+type opening struct {
+	colour cmaf.Colour
+	shape  float64
+}
 
 // note takes a keyframe's format.
 func (o *opening) note(f mpegts.VideoFormat, started bool) {
+	statesColour := f.Primaries != unstated || f.Transfer != unstated || f.Matrix != unstated
+	if statesColour && (!started || o.colour == cmaf.Colour{}) {
+		o.colour = cmaf.Colour{Primaries: f.Primaries, Transfer: f.Transfer, Matrix: f.Matrix}
+	}
 	if f.Shape() != 0 && (!started || o.shape == 0) {
 		o.shape = f.Shape()
 	}
@@ -32,7 +40,6 @@ func (c *cutter) declared() config.Format { return c.run.declared(c.index) }
 
 // formatOf returns what a track is to be made as. Where it declares no colour or shape, it keeps those that it is published
 // in. So every site makes the same, whenever its encoder started. A track that is added goes by the others.
-// One that is yet to be published is BT.709, since the pictures that open a channel say nothing of those to come.
 func (r *Run) formatOf(track int) config.Format {
 	t, f := &r.cfg.Tracks[track], r.declared(track)
 	if t.Kind != config.Video {
@@ -44,11 +51,25 @@ func (r *Run) formatOf(track int) config.Format {
 			published = cmp.Or(published, r.feed.out.Published(i))
 		}
 	}
-	shape := r.feed.opening.shape
+	kept := t.Undeclared(r.feed.opening.colour, r.feed.opening.shape)
 	if published.Aspect.Height > 0 {
-		shape = published.Aspect.Ratio()
+		kept = t.Undeclared(published.Colour.CodePoints(), published.Aspect.Ratio())
 	}
-	kept := t.Undeclared(published.Colour.CodePoints(), shape)
 	f.Colour, f.Aspect = cmp.Or(f.Colour, kept.Colour), cmp.Or(f.Aspect, kept.Aspect)
 	return f
+}
+
+// losesHDR names a track that is made in SDR of HDR pictures, though the plan has not asked for that.
+func (f *feed) losesHDR() (track string, loses bool) {
+	for _, r := range f.runs {
+		for _, o := range r.outputs {
+			if o.cutter.track.Kind != config.Video || r.ending || r.declared(o.cutter.index).Colour != "" {
+				continue
+			}
+			if v := o.conversion(r.videoFormat); v.from.hdr != 0 && v.to.hdr == 0 {
+				return o.cutter.track.Name, true
+			}
+		}
+	}
+	return "", false
 }

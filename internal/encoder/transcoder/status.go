@@ -90,7 +90,11 @@ func (f *feed) status() Status {
 	case f.onAir() && f.now.Mono-f.encodingAt >= sayEvery:
 		return Status{Condition: NoKeyframe, Detail: "the feed has pictures, and no keyframe to start from", Tracks: all}
 	}
-	return Status{Detail: fmt.Sprintf("programme %d, %dx%d", f.demuxer.Programmes().Chosen, f.form.Width, f.form.Height)}
+	detail := fmt.Sprintf("programme %d, %dx%d", f.demuxer.Programmes().Chosen, f.form.Width, f.form.Height)
+	if track, loses := f.losesHDR(); loses {
+		detail += fmt.Sprintf("; its HDR is converted to SDR, since track %s declares no colour", track)
+	}
+	return Status{Detail: detail}
 }
 
 // tracksWhere picks from the tracks that are made from the feed now.

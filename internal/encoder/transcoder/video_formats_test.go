@@ -308,7 +308,7 @@ func TestATrackIsMadeInItsDeclaredFormat(t *testing.T) {
 }
 
 // The feed changes in slot 1. A site that restarts knows only what its store says.
-func TestATrackThatDeclaresNothingKeepsWhatItIsPublishedIn(t *testing.T) {
+func TestATrackThatDeclaresNothingKeepsWhatItOpenedWith(t *testing.T) {
 	const full, inHLG = "setdar=16/9", "h264,16:9,tv,bt2020nc,arib-std-b67"
 	for name, c := range map[string]struct {
 		before, after string
@@ -316,7 +316,7 @@ func TestATrackThatDeclaresNothingKeepsWhatItIsPublishedIn(t *testing.T) {
 		stated        string
 		shown         [2][3]float64
 	}{
-		"HLG, and then SDR":                      {full + hlg, full + bt709, config.Format{}, inBT709, [2][3]float64{fromHLG, asIs}},
+		"HLG, and then SDR":                      {full + hlg, full + bt709, config.Format{}, inHLG, [2][3]float64{asIs, sdrInHLG}},
 		"SDR, and then HLG":                      {full + bt601, full + hlg, config.Format{}, inBT709, [2][3]float64{asIs, fromHLG}},
 		"a restart while it is SDR":              {full + bt709, full + hlg, config.Format{Colour: config.HLG, Aspect: config.Aspect{Width: 16, Height: 9}}, inHLG, [2][3]float64{sdrInHLG, asIs}},
 		"pictures that are wider than the frame": {"setdar=2", "setsar=0", config.Format{}, "h264,2:1,tv,bt709,bt709", [2][3]float64{asIs, asIs}},
@@ -328,6 +328,9 @@ func TestATrackThatDeclaresNothingKeepsWhatItIsPublishedIn(t *testing.T) {
 			})
 			frames, stated := s.seen(t, 0, 1, 2)
 			expectFrames(t, frames, func(i int) picture { return picture{rgb: c.shown[i/75]} })
+			if detail := s.Status().Detail; strings.Contains(detail, "HDR is converted to SDR") != (c.shown[1] == fromHLG) {
+				t.Errorf("its status is %q", detail)
+			}
 			if stated != c.stated {
 				t.Errorf("the track states %s, want %s", stated, c.stated)
 			}
@@ -368,13 +371,13 @@ func TestAFeedThatSeldomStatesItsFormatKeepsTheDeclaredOne(t *testing.T) {
 	}
 }
 
-// The site starts on keyframes that state no colour, and the feed states HLG from 0.6 s into slot 0.
+// The track declares nothing. The site starts on keyframes that state no colour, and the feed states HLG from 0.6 s into slot 0.
 func TestAnHDRFeedThatIsJoinedAtAnUnstatedKeyframeMakesNoSDR(t *testing.T) {
 	for name, codec := range map[string]string{"H.264": avc, "HEVC": h265} {
 		t.Run(name, func(t *testing.T) {
 			stream := green(t, []float64{1.8, 4.8}, "setdar=16/9,scale=out_color_matrix=bt2020"+codec, "setdar=16/9"+hlg+codec)
 			withEachFFmpeg(t, func(t *testing.T) {
-				s := play(t, stream, declare(config.Format{Colour: config.HLG}))
+				s := play(t, stream)
 				var slots []timeline.Slot
 				s.await(t, "two slots of sound, and pictures in slot 1", func() bool {
 					slots = s.complete(0, first)

@@ -16,8 +16,8 @@ func SameShape(a, b float64) bool { return math.Abs(a/b-1) < sameShape }
 // Ratio returns the width over the height.
 func (a Aspect) Ratio() float64 { return float64(a.Width) / float64(a.Height) }
 
-// Undeclared returns the Colour and Aspect that a feed's video track keeps where it declares none, if it is published
-// in that colour, and its channel opens with pictures of that shape. A shape of 0 is not stated.
+// Undeclared returns the Colour and Aspect that a feed's video track keeps where it declares none, if its channel opens
+// with pictures of that colour and shape. A shape of 0 is not stated.
 //
 // It keeps HDR and a wide gamut, and all else is BT.709. Its pixels are square, unless the pictures are wider than its frame, as
 // 16:9 is than 720x576. Narrower ones get bars, so that a channel which opens on an old programme does not stay 4:3.
