@@ -46,7 +46,7 @@ Deleted: `parts.go`, with its guesses at which format a segment would get, and t
 | **Hold them to the first published media** | Chosen. The cost is that two sites no longer outvote a wrong encoder that was on air first. A declaration does. |
 
 A feed's undeclared track took its colour from the pictures that opened the channel, so an HDR match was right in rehearsal and SDR after colour bars.
-It is now BT.709 always, unless it is published in another colour. That also makes SDR of an undeclared feed that opens in HDR, which used to come out right.
+It was made BT.709 always, unless it was published in another colour. That also made SDR of an undeclared feed that opens in HDR, and [was undone](#a-second-reading).
 Requiring `colour` would refuse every SDR channel's booking, and turning to HDR on air is a change that players cannot cross.
 
 ## Size
@@ -58,3 +58,22 @@ The product has 144 fewer lines: 782 deleted and 638 added. No timer was added. 
 `TestEachCopyHasOneEncodersPicturesAndInitSegmentAndNoConfirmedSlotIsLost` runs 200 seeds, or as many as `-encoder-seeds` says. On `c35a30af`, 59 of the 200 fail.
 Its stores are the adapter's test rig. Two real stores gave the expected 20 answers through a move, a new init segment and the death of one.
 `TestAChunkThatMayBeEitherEncodersIsToldApartOrRefused` replaces the loosened tests, and allows one result and one set of refusals for each script.
+
+## A second reading
+
+A model that wrote none of this read it, and tried it on real processes.
+
+| Finding | Outcome |
+|---|---|
+| Word of a new init segment was given up after four segments, so a longer cut left the wrong one on air for good. | [Fixed](bugs/cut-off-store-keeps-an-old-init.md). |
+| Always BT.709 turned an HDR channel that was booked under `c35a30af` into SDR, with no word. It mended no HDR match that opens on bars. | Undone. The opening pictures count again, and the log and the input's status say when HDR is converted. |
+| A feed's subtitles and cues got 202 from an overloaded store, which is a word to Lockstep's own encoder. | They get 200. |
+| The table of takeovers had 11 orders of requests, and the tests that it replaced had more. | `TestNoOrderOfATakeoverMixesTwoEncoders` plays 14 others. None mixes two encoders. |
+| The 412 while a former store is down was in no table of limits. | It is now. |
+
+An HDR match that opens on SDR bars is a limit. Its twin is an SDR channel with the same bars. The first segment is due before the two differ, and players cannot cross a change of transfer function.
+The limits for a shared name, a slate before any init segment and a segment's first part also hold, each by its twin.
+The last two, and the colour, would go if formats had to be declared. That would refuse bookings that work today.
+
+A channel was moved from a store of `c35a30af` to a new one, with one site fed. There was no gap in the 15 slots around the move for any of three encoders:
+an ffmpeg stream, a named run that took turns between the stores, and an unnamed encoder that changed its address.

@@ -10,6 +10,8 @@
 Holding it for as long as the parameter sets say BT.2020 SDR. A real return to SDR was then converted as HLG, in both such cases of `TestAChangeOfVideoFormatIsFollowed`.
 The two feeds have the same headers until a later keyframe states HLG again, which is too late for live.
 
-**What settles it.** `feed.colour: hlg` says which of the two feeds it is. Without that, each keyframe is taken at its word. No second reader has checked that no default can serve both.
+**What settles it.** `feed.colour: hlg` says which of the two feeds it is. Without that, each keyframe is taken at its word.
+
+**A second reading,** by a model that did not write the argument, found that it holds. Until the next message the two feeds can be the same bytes, so any default converts one of them wrongly.
 
 **Test.** `TestHLGThatOnlySomeKeyframesStateIsAllConvertedToSDR` has the feed with the key and without.
