@@ -19,7 +19,8 @@ func TestAStoreStillSaysAfterARestartThatItLeftCopiesToTheArchives(t *testing.T)
 	if a.givenUp()["two_archives"] == 0 {
 		t.Fatalf("it gave up %v", a.givenUp())
 	}
+	marked := openbug.Expect(t, "judge-blames-a-restarted-store", "has forgotten")
 	if a.mustOpen(); a.givenUp()["two_archives"] == 0 {
-		openbug.Expect(t, "judge-blames-a-restarted-store", "has forgotten").Error("it has forgotten them")
+		marked.Error("it has forgotten them")
 	}
 }

@@ -18,8 +18,9 @@ func TestAMatchThatEndsDuringAHoldIsDecided(t *testing.T) {
 	r.recoverAll()
 	r.feedLive(r.ch.Start(r.firstUnvoted()+r.cluster.Window+5).Sub(r.now.Wall), map[*host]feeding{a: {}, b: {}})
 	isDecided := func() bool { return b.news().FirstUnknown() >= r.ch.End }
+	marked := openbug.Expect(t, "match-ending-in-a-hold-stays-off", "undecided")
 	if !isDecided() {
-		openbug.Expect(t, "match-ending-in-a-hold-stays-off", "undecided").Error("it is undecided when other channels are back")
+		marked.Error("it is undecided when other channels are back")
 	}
 	r.join(c)
 	if r.feedLive(10*time.Second, map[*host]feeding{a: {}, b: {}, c: {}}); !isDecided() {

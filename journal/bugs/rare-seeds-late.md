@@ -66,3 +66,5 @@ Of 13,500 later seeds, 36000001226 and 1036000002478 were late. Both play [store
 Seed 10799303634 has since been late first for a viewer, and not at the edge. Its mark allows either, with the same bound. It plays [stores that come back with little to spare](busy-stores-come-back-late.md), so the mark names that bug, and [one cause is fixed](own-copy-awaited-past-the-deadline.md). Seed 1250042000116 is late for a viewer, and is not traced.
 
 Seeds 1007700011053 and 7700000452 are still working off the backlog of a recovery's hold when the judge's time is up. In the first, the slot's second vote had just been cast. The second has yet to free a file.
+
+Twelve of the thirteen marked seeds had stopped being late, so their marks proved nothing. They must now be on time, and only 516000007845 is marked. Of 6,000 fresh seeds, 9100002086 and 9100002254 were late, both before and after the change to silent encoders. Neither is traced.

@@ -1,4 +1,4 @@
-# With parts, two sites that meet after a pause can take just over 5 s to publish (open)
+# With parts, two sites that meet after a pause can take just over 5 s to publish (one of the rare late seeds)
 
 **Found by** the simulator, in about 1 of 17,000 seeds with parts. A later sweep of 8,000 had none. It was not tried on real processes.
 
@@ -10,4 +10,4 @@ The other cause, of seed 1001700107055, [is fixed](ballot-left-to-each-other.md)
 
 Two more late seeds with parts have other causes. In 1002100031160 a viewer waits over a second during a one-way partition, in which the third site promises and does not fetch. 1001700004769 is late after moves and jumps of the source, and is not diagnosed.
 
-**Test.** `TestAShortWindowOfPartsIsAgreedInTime`, marked for lateness that is over within 2 s.
+**Test.** `TestAShortWindowOfPartsIsAgreedInTime` plays both seeds. Neither is late now, which may only be other dice, since the cause stands. With no run that shows it, it is counted among [the rare late seeds](rare-seeds-late.md).

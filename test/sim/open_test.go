@@ -57,17 +57,11 @@ func TestTheSeedsThatASweepFoundLateAreOnTime(t *testing.T) {
 	playSeeds(t, unmarked,
 		3100012890, 4100003445, 3100025885, 2000009104855, 3200001502, 3400031102, 3500009276, 3500035935, 7200004966,
 		1003400102868, 1003400108955, 2003400206279, 8844643, 4100045430, 4100069789, 1004100007836, 1007100002271,
-		5100003327, 5100005579, 2005100001618, 2005100005778, 7100011253, 7100017332, 7100017760, 3400052992, 3400046316, 7100021876)
+		5100003327, 5100005579, 2005100001618, 2005100005778, 7100011253, 7100017332, 7100017760, 3400052992, 3400046316, 7100021876,
+		11000000903, 11000002443, 16000000671, 16000008001, 7773262, 3400026994, 77301910, 4100024894, 4100037606, 3500051142, 10799303634, 3100020882)
 
-	const bound = 8 * time.Second
 	late := func(t *testing.T) testing.TB { return openbug.Expect(t, "rare-seeds-late", "late at") }
-	playLateSeeds(t, late, bound, 11000000903, 11000002443, 16000000671, 16000008001, 516000007845, 7773262)
-
-	// These have stores with little to spare, so a small change in any cost can make them late again.
-	playLateSeeds(t, late, bound, 3400026994, 77301910, 4100024894, 4100037606)
-	playLateSeeds(t, func(t *testing.T) testing.TB { return openbug.Expect(t, "rare-seeds-late", "late for a viewer") }, bound, 3500051142)
-	playLateSeeds(t, func(t *testing.T) testing.TB { return openbug.Expect(t, "busy-stores-come-back-late", "late ") }, bound, 10799303634) // in either way
-	playLateSeeds(t, func(t *testing.T) testing.TB { return openbug.Expect(t, "busy-stores-come-back-late", "late at") }, bound, 3100020882)
+	playLateSeeds(t, late, 8*time.Second, 516000007845)
 }
 
 func TestASlotAtTheFarEndOfTheWindowWaitsForTheOnlySiteThatHasIt(t *testing.T) {

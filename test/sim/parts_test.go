@@ -43,8 +43,7 @@ func TestAShortPartAtAMeetingHoldsUpNoShortWindow(t *testing.T) {
 }
 
 func TestAShortWindowOfPartsIsAgreedInTime(t *testing.T) {
-	late := func(t *testing.T) testing.TB { return openbug.Expect(t, "short-window-agreed-slowly", "late at") }
-	playLateSeeds(t, late, 2*time.Second, 1001700107055, 1002100013551)
+	playSeeds(t, unmarked, 1001700107055, 1002100013551)
 }
 
 // A player holds three parts, so a part that is listed within two of its end comes in time.

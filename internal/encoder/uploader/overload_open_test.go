@@ -16,9 +16,10 @@ func TestAsAnOverloadBeginsMostOfTheChannelsThatFitStayOnAir(t *testing.T) {
 		r.take(limit, Overloaded)
 		fewest = min(fewest, r.onAir(0))
 	}
+	marked := openbug.Expect(t, "overload-stalls-too-many-channels", "fit")
 	if fewest < limit/3 {
 		t.Errorf("only %d channels stay on air", fewest)
 	} else if fewest < limit*3/4 {
-		openbug.Expect(t, "overload-stalls-too-many-channels", "fit").Errorf("%d channels stay on air, where %d fit", fewest, limit)
+		marked.Errorf("%d channels stay on air, where %d fit", fewest, limit)
 	}
 }
