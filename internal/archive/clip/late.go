@@ -113,6 +113,9 @@ func (l *lateTrack) list(ctx context.Context, entries []entry) (silent error) {
 // fill gives a gap media if each of its slots has a late copy, or is a part that was published. Like a published segment, it
 // is decoded with one init segment.
 func (t *track) fill(ctx context.Context, e *entry) error {
+	if e.blackedOut {
+		return nil // the clip is of what viewers get, and a late copy would show what they may not see
+	}
 	from, to := t.late.slots(*e)
 	var published, lateSlots []timeline.Slot
 	for n := from; n < to && e.gap; n++ {

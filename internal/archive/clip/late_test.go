@@ -104,6 +104,21 @@ func TestAClipFillsGapsFromTheLateCopiesOfAnyRegionAndSaysSo(t *testing.T) {
 	}
 }
 
+func TestALateCopyUncoversNoBlackoutInAClipOfWhatViewersGet(t *testing.T) {
+	for _, slate := range []bool{false, true} {
+		r, archives := newRecording("x---x"), regions{}
+		r.Channel.Slate, r.Rows[2] = slate, manifest.Hide(r.Rows[2], r.Rows[2])
+		archives.keep(t, "north", r.Channel, 1, 2, 3)
+		archives.keep(t, "south", r.Channel)
+		req := r.request(t)
+		req.Archives = archives.archives(r.Channel)
+		result, err := Export(t.Context(), req, new(memoryFile))
+		if filled, left := stretchesOf(result.Late, req.Start), stretchesOf(result.Gaps, req.Start); err != nil || filled != "2s-4s 6s-8s" || left != "4s-6s" {
+			t.Errorf("it fills %s and leaves %s: %v", filled, left, err)
+		}
+	}
+}
+
 // Of two parts in a segment, one was published and one is late, or lost.
 func TestASegmentOfPartsIsFilledOnlyIfEveryPartIsThere(t *testing.T) {
 	r, archives := newRecording("x---x"), regions{}

@@ -17,6 +17,7 @@ type entry struct {
 	decodeTime int64
 	start, end time.Time
 	gap        bool        // a slate counts as the gap that it covers
+	blackedOut bool        // it has the slate, and is not flagged as lost
 	late       []late.Name // if it was a gap, the late copies that have made it whole
 }
 
@@ -25,6 +26,7 @@ type entry struct {
 func readPlaylist(text string) (entries []entry, err error) {
 	var next entry
 	var length time.Duration
+	var flagged bool // the next slot has the slate in place of lost media
 	for line := range strings.Lines(text) {
 		line = strings.TrimSpace(line)
 		switch tag, value, _ := strings.Cut(line, ":"); {
@@ -40,11 +42,14 @@ func readPlaylist(text string) (entries []entry, err error) {
 			length, err = time.ParseDuration(strings.TrimSuffix(value, ",") + "s")
 		case tag == "#EXT-X-GAP":
 			next.gap = true
+		case tag == "#EXT-X-DATERANGE":
+			flagged = flagged || strings.Contains(value, `CLASS="`+manifest.SlateClass+`"`)
 		case line != "" && line[0] != '#':
 			next.file, next.end = line, next.start.Add(length)
-			next.gap = next.gap || strings.HasPrefix(line, manifest.SlateFolder)
+			isSlate := strings.HasPrefix(line, manifest.SlateFolder)
+			next.gap, next.blackedOut = next.gap || isSlate, isSlate && !flagged
 			next.decodeTime, err = strconv.ParseInt(strings.TrimSuffix(path.Base(line), ".m4s"), 10, 64)
-			entries, next = append(entries, next), entry{init: next.init}
+			entries, next, flagged = append(entries, next), entry{init: next.init}, false
 		}
 		if err != nil {
 			return nil, fmt.Errorf("%.80q is not from a playlist of this origin: %w", line, err)

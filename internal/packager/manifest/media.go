@@ -193,7 +193,7 @@ func (t *text) segmentAs(g *timeline.Grid, n timeline.Slot, folder, suffix strin
 // slateRange flags slot n. HLS wants the same date ranges in every playlist, so the tag names the
 // tracks that show the slate.
 func (t *text) slateRange(ch *config.Channel, row outcome.Row, n timeline.Slot) {
-	t.raw(`#EXT-X-DATERANGE:ID="slate-`).number(n).raw(`",CLASS="` + slateClass + `",START-DATE="`).date(ch.Start(n))
+	t.raw(`#EXT-X-DATERANGE:ID="slate-`).number(n).raw(`",CLASS="` + SlateClass + `",START-DATE="`).date(ch.Start(n))
 	t.raw(`",DURATION=`).decimal(ch.Segment.Num, ch.Segment.Den, 1e6)
 	separator := `,X-TRACKS="`
 	for i, choice := range row.Tracks {

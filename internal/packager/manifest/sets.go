@@ -251,7 +251,7 @@ func (w periodWriter) representation(i int) {
 	switch {
 	case choice.IsGap() && slate:
 		folder, file = SlateFolder, slateInitPath(ch, i, w.row)
-		w.raw(`<SupplementalProperty schemeIdUri="` + slateClass + "\"/>\n")
+		w.raw(`<SupplementalProperty schemeIdUri="` + SlateClass + "\"/>\n")
 	case choice.IsGap():
 		folder, file = GapFolder, GapFolder+standInFile(ch, i, w.row)
 	}

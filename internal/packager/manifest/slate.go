@@ -13,8 +13,8 @@ import (
 // SlateFolder is the folder, inside a track's, of its slate's init.mp4 and {tfdt}.m4s.
 const SlateFolder = "slate/"
 
-// slateClass marks a slate: an HLS date range's class, and a DASH property's scheme.
-const slateClass = "urn:lockstep:slate:1"
+// SlateClass marks a slate: an HLS date range's class, and a DASH property's scheme.
+const SlateClass = "urn:lockstep:slate:1"
 
 // GapFolder is the folder, inside a track's, to which an MPD points for a gap. Its init segments are
 // the slate's, and each {tfdt}.m4s is MissingContent.
