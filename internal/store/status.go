@@ -41,7 +41,7 @@ func (s *Store) Status(now timeline.Instant) Status {
 	status.FirstVoters = s.standings()
 	status.AwaitsHandover = s.awaitsHandover()
 	status.Counters.Fetches = s.fetches.Begun()
-	status.LateCopies = s.book.LateCopies.Unarchived()
+	status.LateCopies, status.LateUnfetched = s.book.LateCopies.Unarchived(), s.lateCopies.Unfetched()
 	for _, cfg := range s.cluster.ShareOf(s.name).Channels {
 		if ch := s.channels[cfg.ID()]; ch.misfit {
 			status.Channels = append(status.Channels, ChannelStatus{Name: cfg.Name, Halted: misfitReason})

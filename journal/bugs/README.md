@@ -295,6 +295,8 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [long-wait-for-an-anchor-loses-input](long-wait-for-an-anchor-loses-input.md) | A feed that waits for an anchor loses all but its last 3 minutes or 120 MB |
 | [bookings-hide-a-dead-owner](bookings-hide-a-dead-owner.md) | While the plan kept changing, no packager took a dead one's channels over |
 | [longer-keeper-misses-an-outage](longer-keeper-misses-an-outage.md) | Regions with a short retention deleted what one with a long retention had missed |
+| [removed-store-takes-late-copies](removed-store-takes-late-copies.md) | A store could be removed with an archived channel's only late copies |
+| [late-copy-uncovers-a-blackout](late-copy-uncovers-a-blackout.md) | Late copies uncovered a blackout in a clip of what viewers get |
 | [lost-mount-under-a-bind](lost-mount-under-a-bind.md) | Under a bind mount, a lost archive disk passed as mounted |
 | [late-copy-comes-too-late](late-copy-comes-too-late.md) | An outside encoder's late copies were refused once `retention` had passed |
 | [late-copy-confirmed-from-memory](late-copy-confirmed-from-memory.md) | An outside encoder got 200 for a late copy that was on no disk |

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync"
@@ -41,10 +42,10 @@ func (c *call) inquire(d *draft.Draft) error {
 	if i := slices.IndexFunc(d.Inquiries(), draft.Inquiry.NeedsAnswer); i >= 0 && c.AskStore == nil {
 		return d.Inquiries()[i].Check(nil)
 	}
-	if c.AskStore == nil || len(d.Inquiries()) == 0 {
+	if c.AskStore == nil || len(d.Inquiries())+len(d.RemovedStores()) == 0 {
 		return nil
 	}
-	var stores []string
+	stores := slices.Clone(d.RemovedStores())
 	for _, inquiry := range d.Inquiries() {
 		stores = append(append(stores, inquiry.Store), inquiry.Others...)
 	}
@@ -57,5 +58,5 @@ func (c *call) inquire(d *draft.Draft) error {
 			return err
 		}
 	}
-	return d.CheckPublished(top)
+	return cmp.Or(d.CheckRemovedStores(answers), d.CheckPublished(top))
 }

@@ -37,6 +37,25 @@ func TestAStoreThatVotesForItsSuccessorIsNotRemoved(t *testing.T) {
 	c.admin().expect(200, "PATCH /v1/nodes", removal)
 }
 
+func TestAStoreWithLateCopiesOfAnArchivedMatchIsNotRemoved(t *testing.T) {
+	c := newCluster(t, planText(1, ""))
+	c.admin().expect(200, "PATCH /v1/channels/news", `{"end": `+c.in(time.Minute)+`}`)
+	c.wait(time.Hour)
+	c.recordedToNow()
+	if c.must(c.members[0].ArchiveEnded(t.Context())); c.plan().Channel("news").Stage != state.Archived {
+		t.Fatal("it is not archived")
+	}
+	c.admin().expect(200, "PATCH /v1/nodes", `{"a-new": {"role": "store", "site": "a", "address": "new:1", "from": `+c.in(time.Minute)+`},
+		"a-store-0": {"until": `+c.in(time.Minute)+`}}`)
+	c.wait(time.Hour)
+	c.recordedToNow()
+	removal := `{"a-store-0": null, "a-new": {"from": null}}`
+	c.storeSays("a-store-0", map[string]draft.StoreSays{"news": {LateCopies: 1}})
+	c.admin().refused(422, "late copies of channel news", "PATCH /v1/nodes", removal)
+	c.storeSays("a-store-0", map[string]draft.StoreSays{})
+	c.admin().expect(200, "PATCH /v1/nodes", removal)
+}
+
 func TestAChannelThatHasStartedByItsSourcesClockStaysAsItIs(t *testing.T) {
 	c := newCluster(t, planText(1, ""))
 	maria := c.operator()

@@ -1,6 +1,7 @@
 package draft
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -59,7 +60,7 @@ func (i Inquiry) Check(answers Answers) error {
 	case i.about == leaves && says.Voting && says.Top > i.Channel.First && says.Top < i.Channel.End && !says.Ended:
 		return refuse(Mistake, "store %s is voting on channel %s already; move the channel back instead", i.Store, i.Channel.Name)
 	case i.about == leaves && says.LateCopies > 0:
-		return refuse(Mistake, "store %s has late copies of channel %s that the archives lack, so it must stay in the plan; see `lockstep status`", i.Store, i.Channel.Name)
+		return mustStayForLateCopies(i.Store, i.Channel.Name)
 	case i.about == drops && says.LateCopies > 0:
 		return refuse(Mistake, "store %s has late copies of channel %s that the archives lack; delete it once its stage is %s", i.Store, i.Channel.Name, state.Archived)
 	case i.about == replaces && says.Top > i.Channel.First:
@@ -74,6 +75,26 @@ func (i Inquiry) Check(answers Answers) error {
 		err := answers.holdings(i.Channel.Name, i.Others).Release(i.Store, i.given)
 		if err != nil {
 			return refuse(Mistake, "channel %s must keep its stores for now: %v; see `lockstep status`", i.Channel.Name, err)
+		}
+	}
+	return nil
+}
+
+func mustStayForLateCopies(store, channel string) error {
+	return refuse(Mistake, "store %s has late copies of channel %s that the archives lack, so it must stay in the plan; see `lockstep status`", store, channel)
+}
+
+// RemovedStores returns those that a finished draft takes out of the plan.
+func (d *Draft) RemovedStores() []string { return d.removedStores }
+
+// CheckRemovedStores keeps a store in the plan while it has late copies, since packagers ask no other for them. They may be of any
+// channel, even one that is archived or that the plan never gave it.
+func (d *Draft) CheckRemovedStores(answers Answers) error {
+	for _, store := range d.removedStores {
+		for _, channel := range slices.Sorted(maps.Keys(answers[store])) {
+			if answers[store][channel].LateCopies > 0 {
+				return mustStayForLateCopies(store, channel)
+			}
 		}
 	}
 	return nil

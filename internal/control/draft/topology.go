@@ -64,6 +64,7 @@ func (d *Draft) finishTopology(old *config.Topology) (*config.Topology, error) {
 	before, after := partsByKey(d.topology.Document), partsByKey(d.nextTopology)
 	d.change.Topology = &state.Topology{Document: d.nextTopology, Former: formerAddresses(d.topology.Former, before, after), LastEdition: d.topology.LastEdition}
 	d.change.Topology.Departed = departedStores(d.topology.Departed, old.Nodes(), next.Nodes())
+	d.removedStores = departedStores(nil, old.Nodes(), next.Nodes())
 	d.change.Topology.RemovedOutputs, err = config.RemovedOutputs(d.topology.RemovedOutputs, old.Nodes(), next.Nodes())
 	if err != nil {
 		return nil, mistake("", err)

@@ -3,8 +3,11 @@ package status
 import (
 	"context"
 	"fmt"
+	"maps"
+	"slices"
 	"time"
 
+	"lockstep/internal/archive/late"
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/outcome"
 	"lockstep/internal/plan/config"
@@ -12,17 +15,23 @@ import (
 
 const askStoppableEvery = 500 * time.Millisecond
 
+// lateFetchedWithin allows for two rounds of an archive that is well.
+const lateFetchedWithin = 2 * late.AskEvery
+
 // AwaitStoppable returns nil as soon as a site can be stopped, or after wait why it cannot. Matches are booked and mended
 // meanwhile, so each later try goes by what replan returns. Watching outside encoders and trying the links may take longer than wait.
 func (c Client) AwaitStoppable(ctx context.Context, name string, wait time.Duration, replan func() *config.Cluster) error {
-	first, linksAreWide := sightings{}, false
-	for deadline := time.Now().Add(wait); ; c.Cluster = replan() {
+	first, linksAreWide, began := sightings{}, false, time.Now()
+	for deadline := began.Add(wait); ; c.Cluster = replan() {
 		site, known := c.Cluster.SiteNamed(name)
 		if !known {
 			return fmt.Errorf("the cluster file has no site %q", name)
 		}
 		report := c.Report(ctx)
 		needed, patience := first.unproven(c.Cluster, site, report.Channels)
+		if why := report.unfetchedLate(c.Cluster.Sites[site], report.At.Sub(began)); why != "" {
+			needed, patience = why, max(patience, lateFetchedWithin)
+		}
 		if report.Sites[site].Needed != "" {
 			needed, patience = report.Sites[site].Needed, 0
 		}
@@ -40,6 +49,20 @@ func (c Client) AwaitStoppable(ctx context.Context, name string, wait time.Durat
 		}
 		time.Sleep(askStoppableEvery)
 	}
+}
+
+// unfetchedLate names a late copy that was at a site before the operator asked, and that no archive has.
+// Newer ones do not count, since a track that always trails would then keep its site from ever stopping.
+func (r Report) unfetchedLate(site config.Site, askedFor time.Duration) string {
+	for _, s := range site.Stores {
+		waited := r.stores[s.Name].said.LateUnfetched
+		for _, channel := range slices.Sorted(maps.Keys(waited)) {
+			if waited[channel] >= askedFor {
+				return fmt.Sprintf("late copies of %s would be out of reach: no archive has fetched them from %s", channel, s.Name)
+			}
+		}
+	}
+	return ""
 }
 
 // sightings has, by channel, the slot that each site was in when it first answered. A store cannot tell that an outside encoder

@@ -90,3 +90,37 @@ func TestASiteIsNeededIfTheLinkBetweenTheOthersCannotCarryTheMedia(t *testing.T)
 		})
 	}
 }
+
+func TestASiteIsNeededUntilAnArchiveHasItsLateCopies(t *testing.T) {
+	c, err := local.Generate(local.Plan{Layout: local.Loopback(local.Size{Encoders: 1, Stores: 1, Packagers: 1, Groups: 1}), Dir: t.TempDir(), Port: 20000, Channels: 1, BitrateScale: 0.01, Start: now.Add(-time.Hour)})
+	if err != nil {
+		t.Fatal(err)
+	}
+	c.Place()
+	for name, tc := range map[string]struct {
+		holder int
+		waited time.Duration
+		want   string
+	}{
+		"no archive is in reach":             {0, time.Minute, "late copies of final would be out of reach"},
+		"another site has them":              {1, time.Minute, "<nil>"},
+		"they keep coming, and keep leaving": {0, time.Second, "<nil>"},
+	} {
+		client := Client{Cluster: c, HTTP: func(node string) *http.Client {
+			says := healthyShare(c, node, rand.New(rand.NewPCG(1, 2)))
+			if node == c.Sites[tc.holder].Stores[0].Name {
+				status := says.(storenode.Status)
+				status.LateUnfetched = map[string]time.Duration{"final": tc.waited}
+				says = status
+			}
+			return &http.Client{Transport: simulated{says, new(atomic.Int64)}}
+		}}
+		synctest.Test(t, func(t *testing.T) {
+			time.Sleep(time.Until(now))
+			err := client.AwaitStoppable(t.Context(), c.Sites[0].Name, 0, func() *config.Cluster { return c })
+			if !strings.Contains(fmt.Sprint(err), tc.want) {
+				t.Errorf("if %s, it gets %v", name, err)
+			}
+		})
+	}
+}

@@ -167,6 +167,20 @@ func (b *Book) Unarchived() map[string]int {
 	return counts
 }
 
+// Unfetched returns, by name, how long each channel's oldest copy that no archive has taken has been here.
+func (b *Book) Unfetched(now time.Duration) map[string]time.Duration {
+	waited := map[string]time.Duration{}
+	for id, ch := range b.channels {
+		for _, e := range ch.entries {
+			isFetched := slices.ContainsFunc(e.answers, func(given answer) bool { return given.has })
+			if name := b.names[id]; (e.held || e.lent) && !isFetched && name != "" {
+				waited[name] = max(waited[name], now-e.changedAt)
+			}
+		}
+	}
+	return waited
+}
+
 // Discard frees a slot's copy, and offers it to no archive.
 func (b *Book) Discard(key Key, now time.Duration) Actions {
 	e := b.find(key)

@@ -69,6 +69,23 @@ func TestACopyIsFreedOnlyOnceTwoArchivesHaveItOrEveryRegionHasAnswered(t *testin
 	}
 }
 
+func TestACopyIsUnfetchedUntilOneArchiveHasIt(t *testing.T) {
+	book := new(Book)
+	book.Name(slot.Channel, "final")
+	book.Take(slot, copyOf("late"), Origin{}, time.Second)
+	for i, said := range []Answer{Unwanted, Has} {
+		if waited := book.Unfetched(time.Minute); waited["final"] != 59*time.Second {
+			t.Errorf("after %d answers, it has waited %v", i, waited)
+		}
+		a := Archive{regions[i], uint64(i + 1)}
+		book.ChannelsDueTo(a)
+		book.Hear(slot.Channel, book.DueTo(a, slot.Channel, nil)[0], a, said, regions, time.Minute)
+	}
+	if waited := book.Unfetched(time.Minute); len(waited) > 0 || book.Unarchived()["final"] != 1 {
+		t.Errorf("with one archive, it has waited %v, and %v are unarchived", waited, book.Unarchived())
+	}
+}
+
 func TestABetterCopyTakesThePlaceOfOneThatIsHeldOrArchived(t *testing.T) {
 	book := new(Book)
 	for i, origin := range []Origin{{Verdict: SlowClock}, {Verdict: Doubted}, {Flawed: true}, {}} {

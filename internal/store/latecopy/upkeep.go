@@ -2,6 +2,7 @@ package latecopy
 
 import (
 	"slices"
+	"time"
 
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/outcome"
@@ -61,6 +62,14 @@ func (k *Keeper) Due(archive late.Archive) (due []wire.LateChannel) {
 		}
 	}
 	return due
+}
+
+// Unfetched is late.Book's. It is empty while nothing is offered, since stores must be stopped for the gate to open.
+func (k *Keeper) Unfetched() map[string]time.Duration {
+	if !k.offers() {
+		return nil
+	}
+	return k.book.LateCopies.Unfetched(k.book.Clock.Running())
 }
 
 // HearReport takes a region's, and returns the next late copies for which it has not answered.

@@ -32,6 +32,8 @@ type Status struct {
 
 	// LateCopies counts, by channel, those that the archives do not have yet.
 	LateCopies map[string]int `json:"late_copies,omitempty"`
+	// LateUnfetched has, by channel, the age of the oldest that no archive has at all.
+	LateUnfetched map[string]time.Duration `json:"late_unfetched_ns,omitempty"`
 	// Holdings has, by channel, what the store may not free yet. Only GET /status has it.
 	Holdings map[string]holdings.Statement `json:"holdings,omitempty"`
 	// Uploading names the channels to which an outside encoder has a request under way.
