@@ -27,7 +27,7 @@ const verifyAtOnce = 4
 
 type archiveCmd struct {
 	clusterFlags
-	Region   []string `help:"Which regions' archives (default: all). Except for list, a folder must be reachable from this machine."`
+	Region   []string `help:"Which regions' archives (default: all). Except for list and subtitles, a folder must be reachable from this machine."`
 	Channels []string `name:"channel" help:"Which channels (default: all)."`
 
 	List    archiveListCmd    `cmd:"" help:"Show what is recorded, with its gaps, holds and takedowns. It asks the packagers, and reads no media."`
@@ -36,6 +36,8 @@ type archiveCmd struct {
 	Confirm archiveConfirmCmd `cmd:"" help:"Vouch for what an archive cannot prove: a shorter retention, a lost history, or its owner."`
 	Salvage archiveSalvageCmd `cmd:"" help:"Give up listed segments whose every copy is lost, so that stores can free what follows."`
 	Abandon archiveAbandonCmd `cmd:"" help:"Give up a region's history before a time, when the stores have freed slots that no region has."`
+
+	Subtitles archiveSubtitlesCmd `cmd:"" help:"Export the subtitles that came too late to be published."`
 }
 
 // archiveScope is what a subcommand works on.

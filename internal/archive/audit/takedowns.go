@@ -10,9 +10,9 @@ import (
 	"lockstep/internal/plan/config"
 )
 
-// takedownsElsewhere returns those that the stores have decided, or other regions have marked. An archive that was away, or
+// TakedownsElsewhere returns those that the stores have decided, or other regions have marked. An archive that was away, or
 // comes from a backup, has the bytes and no mark. Whoever is silent is passed over: an archive can be verified while the cluster is down.
-func takedownsElsewhere(ctx context.Context, cluster *config.Cluster, others reader.Set, creds reader.Credentials) (all config.Takedowns) {
+func TakedownsElsewhere(ctx context.Context, cluster *config.Cluster, others reader.Set, creds reader.Credentials) (all config.Takedowns) {
 	var (
 		asking sync.WaitGroup
 		mu     sync.Mutex

@@ -131,7 +131,7 @@ func NewVerifier(ctx context.Context, cluster *config.Cluster, region config.Reg
 		return nil, err
 	}
 	others := reader.Others(cluster, region.Name, "", creds)
-	takedowns = takedowns.With(takedownsElsewhere(ctx, cluster, others, creds)...)
+	takedowns = takedowns.With(TakedownsElsewhere(ctx, cluster, others, creds)...)
 	return &Verifier{
 		takedowns: takedowns, cluster: cluster, creds: creds, store: store, repair: repair,
 		own: own, others: others, lowWatermarks: &lowWatermarks{cluster: cluster, creds: creds},
