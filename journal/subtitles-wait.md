@@ -31,7 +31,7 @@ The first column is from [the earlier entry](subtitles.md), and so from older co
 - A channel whose subtitles have stopped is a second further behind.
 - Subtitles that only a site over a second behind has, or that an outside encoder resends over a second after their pictures, used to be published if the forecast was right.
   They are now late copies, unless the track declares a longer wait.
-- A late copy of subtitles is in the archive, but no manifest or clip shows it.
+- A late copy of subtitles is in the archive, and no manifest or clip shows it.
 
 The wait ends at the slot's ordinary deadline, so promise 5 does not depend on it. A store still waits longer for subtitles that it has refused, or that its encoder says it owes:
 those are facts, and not forecasts.
@@ -42,3 +42,11 @@ those are facts, and not forecasts.
 `TextGrace`, `subtitlerLead` and `longestGain` gave way to one wait in the plan.
 
 The earlier test allowed 100 ms at the median and 1 s at worst. `TestSubtitlesHoldThePicturesOnlyForTheirWait` allows the same beyond the wait, and also demands the whole wait.
+
+## A second reading
+
+A model that wrote none of this read it, and ran it on real processes.
+
+- Late subtitles could be had only by taking archives' objects apart. `lockstep archive subtitles` now exports them. With two encrypted channels, one in parts, and a site killed, the 16 segments of each that came in time were published, and the 6 that came 4 s late were exported.
+- One replaced test allowed a second for a wait of 100 ms, and now allows only the wait and a ballot. The other tests that declare a wait are as strict about it. They no longer show that a slow site's subtitles air by default, and those do not.
+- A rolling upgrade from `c35a30af` followed a pause, with breaks and late subtitles. Of 150 answers, 148 kept their bytes. The others were an ended channel's live MPD in both regions, which had turned static with age.

@@ -169,7 +169,7 @@ func TestASlowSiteHoldsPicturesOnlyForTheWait(t *testing.T) {
 		for _, wait := range []time.Duration{100 * time.Millisecond, time.Second} {
 			decided := newWaitingTrio(t, wait).withSlowSite(lag, true, 0, 112)
 			for n := timeline.Slot(106); n < 112; n++ {
-				if after, ok := decided[n]; !ok || after < wait || after > max(wait, time.Second)+ballotTime {
+				if after, ok := decided[n]; !ok || after < wait || after > wait+ballotTime {
 					t.Errorf("%v behind, with a wait of %v: slot %d is decided: %v, after %v", lag, wait, n, ok, after)
 				}
 			}
