@@ -2,6 +2,7 @@ package main
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -34,6 +35,20 @@ func TestValidateJudgesAChangeByTheChannelsOwnTime(t *testing.T) {
 		err := checkRunning(clusterWithChannel(t, ""), clusterWithChannel(t, ", end: 2030-06-01T18:00:26Z"), plan, now)
 		if (err == nil) != accepted {
 			t.Errorf("with the source %s ahead, an end in 26 s gives %v", ahead, err)
+		}
+	}
+}
+
+func TestRotatingKeysWithNoRegionURLGetAWarning(t *testing.T) {
+	for _, c := range []struct {
+		rotate time.Duration
+		url    string
+		warns  bool
+	}{{time.Minute, "", true}, {time.Minute, "https://south.example", false}, {0, "", false}} {
+		cluster, said := clusterWithChannel(t, ""), new(strings.Builder)
+		cluster.Channels[0].Protect, cluster.Regions[1].URL = config.Protection{Keys: config.BuiltInKeys, Rotate: c.rotate}, c.url
+		if warnOfLicences(said, cluster); strings.Contains(said.String(), "/live/news/licence") != c.warns {
+			t.Errorf("%+v: %q", c, said)
 		}
 	}
 }
