@@ -29,7 +29,7 @@ It read the manual's pages on inputs, viewers, recordings, scaling, operations a
 | | Shaka may skip more than a gap | Not restored, and not tried | [Both](bugs/shaka-skips-past-a-gap.md) [entries](bugs/shaka-skips-after-a-late-gap.md) say what is the player's own. |
 | | Tests retry, or skip their opening slots | Kept (read) | The test of full stores retries a search that a lost copy still fails. The browser tests skip slots from before their cluster ran. The test of passing a copy on took one copy of several. It demands its one copy again, with slots of 30 s. |
 | Both releases | A drained site's pictures are chosen "only if no other site has any" | **Weaker** | `01d3ce3` broke this. A copy that comes after 5 s looks like one that never comes, so the wait has a bound, of one segment. A drained site also beats a black input, or a site that is ejected as slow. The manual now states the bound and the condition. |
-| Since `01d3ce3` | A reload that names a part may be cached for a second | **Weaker**, by choice | Only a player that asks again for a part which it has seen can go back. Without it, every viewer's reload reaches a packager. It is now part of limit 8. |
+| Since `01d3ce3` | A reload that names a part may be cached for a second | **Weaker**, by choice | Only a player that asks again for a part which it has seen can go back. Without it, every viewer's reload reaches a packager. It has [since been undone](bugs/cached-reload-of-the-newest-part.md). |
 | | Tracks from different inputs or anchors are not mixed (limit 14). The simulator excuses such gaps | **Weaker** in one case | Voters now correct drift, and a site that missed that can no longer fill a single track. See [provenance](provenance.md#what-is-left). |
 | | Changes, takedowns and deletions go through the control log (limits 9, 12 and 13) | Different | They need its members, where they needed the channel's stores. With several groups, two lost members now stop changes to every channel. |
 | | The manual no longer said what holds for ad breaks through faults, or how soon a feed's encoder rejoins | Restored | The sentences were lost when the manual was shortened. |

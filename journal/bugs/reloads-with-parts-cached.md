@@ -4,8 +4,8 @@
 
 **Cause.** The exception that lets a CDN share the wait for a part covered reloads of whole segments, and of parts that were long listed.
 
-**Fix.** It covers only a reload that names the newest part. That case is [a bug of its own](cached-reload-of-the-newest-part.md).
+**Fix.** It then covered only a reload that names the newest part. That case was [a bug of its own](cached-reload-of-the-newest-part.md).
 
 **Cost.** An ordinary CDN passes those other reloads on. The shipped nginx file still shares those of whole segments.
 
-**Test.** `TestACacheKeepsOnlyTheReloadThatNamesTheNewestPart`
+**Test.** `TestNoCacheKeepsAReloadOfPartsPastItsLease`

@@ -107,16 +107,13 @@ func (c *channel) neverFed(s *state, q *request) bool {
 // lease away, and a cache that counts whole seconds can overrun max-age=1 by another, so the rule is
 // no-cache; a cache that wants better sends Lockstep-Period. A blocking reload gets max-age=1 if the
 // lease has room for it. An overrun then matters only to a viewer who asks for a slot that it has passed.
-// A lease is never that long on a channel with parts, and a CDN that may not keep an answer will not share it among
-// those who wait. So a reload that names the newest part gets max-age=1 too: whoever lacks that part still moves forward.
+// No lease has room on a channel whose parts last a second or less, so its reloads are never kept.
 func (c *channel) life(s *state, q *request) string {
 	switch {
 	case s.ended(), q.kind == master && q.shift != nil:
 		return briefly
 	case q.kind == master:
 		return oneSecond // it lists no slot, and its start offset allows for being one behind
-	case q.namesPart && q.slot == s.Edge:
-		return oneSecond
 	case q.blocking && q.sharedFor == 0 && s.FreshUntil-c.origin.options.Now().Mono > time.Second+cacheTransit:
 		return oneSecond
 	}

@@ -98,20 +98,24 @@ func TestALostPartMakesItsSegmentAGapAndChangesNothingListed(t *testing.T) {
 	})
 }
 
-func TestACacheMayShareAReloadThatNamesAPart(t *testing.T) {
+func TestACacheMayShareAReloadOfAPartThatStaysTheNewestForASecond(t *testing.T) {
 	simulateParts(t, func(r *rig) {
-		waiting := r.send(fmt.Sprint(reload(r.edge/4), "&_HLS_part=1")).held()
-		r.publish(1, 300*time.Millisecond)
+		waiting := r.send(reloadPart(r.edge + 1)).held()
+		r.publish(1, 1800*time.Millisecond)
 		equal(t, "a reload", waiting.is(http.StatusOK).CacheControl, "public, max-age=1, must-revalidate, stale-if-error=0")
 		equal(t, "a plain poll", r.get(playlist).is(http.StatusOK).CacheControl, "no-cache, max-age=0, must-revalidate, stale-if-error=0")
 	})
 }
 
-func TestACacheKeepsOnlyTheReloadThatNamesTheNewestPart(t *testing.T) {
+func TestNoCacheKeepsAReloadOfPartsPastItsLease(t *testing.T) {
 	simulateParts(t, func(r *rig) {
+		waiting := r.send(reloadPart(r.edge + 3)).held()
 		r.publish(3, 300*time.Millisecond)
-		for path, want := range map[string]string{reload(r.edge / 4): "no-cache,", reloadPart(r.edge - 1): "no-cache,", reloadPart(r.edge): "public, max-age=1,"} {
-			if life := r.get(path).is(http.StatusOK).CacheControl; !strings.HasPrefix(life, want) {
+		if life := waiting.is(http.StatusOK).CacheControl; !strings.HasPrefix(life, "no-cache,") {
+			t.Errorf("a reload that was held has %s", life)
+		}
+		for _, path := range []string{reload(r.edge / 4), reloadPart(r.edge - 1), reloadPart(r.edge)} {
+			if life := r.get(path).is(http.StatusOK).CacheControl; !strings.HasPrefix(life, "no-cache,") {
 				t.Errorf("%s has %s", path, life)
 			}
 		}
