@@ -31,3 +31,11 @@ A signal had one moved end, and now has [one for each length of break](bugs/stal
 A cue's [number](bugs/early-return-under-one-id.md) was in the section all along, so reading it changed no format.
 
 No wait was added or removed. The code grew by about 100 lines, since these rules replace none.
+
+## A second reading
+
+A model that wrote none of this read it, and ran it on real processes.
+
+- The stated limit covered more than a race forces. A tag that changes breaks promise 3, and an option above avoids it, so [the bug](bugs/late-cue-races-a-vote.md) is open again for that and for a break in pieces.
+- With parts, rotating keys and a site killed, both regions had the same paired tags on video and text, and no live entry changed. A cancel that only a paused store had was listed as an incident.
+- The simulator's scene lets 2% of its seeds disagree, and one more, where it excused one named seed. It also demands paired tags in every seed, which it did not before.

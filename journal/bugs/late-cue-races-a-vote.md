@@ -1,4 +1,4 @@
-# A late cue that reaches the stores as they vote can misplace its tags (a limit)
+# A late cue that reaches the stores as they vote can mark its break in pieces, or change a listed tag (open)
 
 **Found by** the simulator, in 3 of 400 seeds made for it, after [a backlog was made to agree with live slots](backlogs-cue-ends-a-break-twice.md).
 
@@ -18,8 +18,12 @@ The second was left out, since it changes when stores vote and does not close th
 If the third is then away, it may have joined either vote, so both must stand.
 Deciding slots one after another would close the race, but live would then wait for the backlog, against promise 5.
 
-**Fix.** The race stays, and [playlists pair the tags](../breaks-from-neighbours.md) by the segment before. In 400 seeds, no playlist has a `CUE-OUT` or `CUE-IN` without its partner.
+**Partly fixed.** The race stays, and [playlists pair the tags](../breaks-from-neighbours.md) by the segment before. In 400 seeds, no playlist has a `CUE-OUT` or `CUE-IN` without its partner.
 
-**What is left.** A tag may be a segment or two out of place, or the break may be marked in pieces. The oldest segment of a live window has no segment before it, and so has the tags that it was decided with.
+**What is left.** That a tag may be a segment or two out of place is a limit. Two faults are not, and stay open.
+
+- The oldest segment of a live window has no segment before it, and so goes back to the tags that it was decided with. That changes a listed entry, against promise 3. The cure is for a packager to need one row more than it lists, which changes when every channel resumes after a pause.
+- A break that one slot ends and the next goes on with is marked in pieces. The segment before cannot say that it ended earlier still, so curing that takes a fact that no outcome has yet.
 
 **Tests.** `TestABreakWhoseCueComesWithABacklogStartsAndEndsOnce` renders each seed from its start and as every live window. `TestTagsPairUpThoughSlotsDisagree` has each way to disagree.
+`TestASegmentKeepsItsTagsAsTheWindowSlides` and `TestABreakIsMarkedOnceThoughSlotsDisagree` are marked.

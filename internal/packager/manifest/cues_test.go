@@ -14,6 +14,7 @@ import (
 	"lockstep/internal/plan/config"
 	"lockstep/internal/protocol/cue"
 	"lockstep/internal/protocol/presentation"
+	"lockstep/test/openbug"
 )
 
 // cued lists some of eight slots, of which 3 and 4 are gaps. A break starts in slot 1, and returns early in slot 5.
@@ -205,7 +206,29 @@ func TestAMessageIsPassedOnAndMarksNoBreak(t *testing.T) {
 	}
 }
 
-// Each slot is decided with the break running (r), starting (s), ending (e) or not at all.
+// decidedAs lists slots that were each decided with one break running (r), starting (s), ending (e) or not at all.
+func decidedAs(decided string, version outcome.Version) Listing {
+	ch := news()
+	l := history{ch: ch, gaps: make([]int, len(decided))}.listing(Live, ch.First, ch.First+int64(len(decided)), false)
+	record := (&presentation.Record{Version: version}).Encode()
+	for i, row := range l.Rows {
+		start, middle := ch.Segment.Times(ch.First), ch.Segment.Times(row.From)+time.Second
+		lead := &row.Tracks[ch.Lead()]
+		lead.Names = outcome.NamesOf(outcome.Digest{}, outcome.Of(record).Digest)
+		l.Inits = l.Inits.With(row.RecordName(), record)
+		lead.Cues = cue.Pack(map[byte][]cue.Break{
+			'r': {{Start: start, Opens: start}}, 's': {{Start: start, Opens: middle}}, 'e': {{Start: start, Opens: start, End: middle, Closes: middle}},
+		}[decided[i]])
+	}
+	return l
+}
+
+// placesOf returns just a playlist's CUE tags, with a dot for each segment.
+func placesOf(l Listing) string {
+	places := strings.NewReplacer("CUE-OUT-", "", "CUE-", "").Replace(tagsOf(Media(l, 0, false)))
+	return regexp.MustCompile(`0(,\S*)? |:\S*`).ReplaceAllString(places, "")
+}
+
 func TestTagsPairUpThoughSlotsDisagree(t *testing.T) {
 	for _, c := range []struct{ decided, want, earlier string }{
 		{"--rre-", ". . OUT . CONT . IN . .", ". . CONT . CONT . IN . ."},
@@ -215,22 +238,29 @@ func TestTagsPairUpThoughSlotsDisagree(t *testing.T) {
 		{"-sere-", ". OUT . IN . OUT . IN . .", ". OUT . IN . CONT . IN . ."},
 	} {
 		for version, want := range map[outcome.Version]string{outcome.Recorded: c.want, outcome.Corrected: c.earlier} {
-			ch := news()
-			l := history{ch: ch, gaps: make([]int, len(c.decided))}.listing(Live, ch.First, ch.First+int64(len(c.decided)), false)
-			record := (&presentation.Record{Version: version}).Encode()
-			for i, row := range l.Rows {
-				start, middle := ch.Segment.Times(ch.First), ch.Segment.Times(row.From)+time.Second
-				lead := &row.Tracks[ch.Lead()]
-				lead.Names = outcome.NamesOf(outcome.Digest{}, outcome.Of(record).Digest)
-				l.Inits = l.Inits.With(row.RecordName(), record)
-				lead.Cues = cue.Pack(map[byte][]cue.Break{
-					'r': {{Start: start, Opens: start}}, 's': {{Start: start, Opens: middle}}, 'e': {{Start: start, Opens: start, End: middle, Closes: middle}},
-				}[c.decided[i]])
-			}
-			places := strings.NewReplacer("CUE-OUT-", "", "CUE-", "").Replace(tagsOf(Media(l, 0, false)))
-			if got := regexp.MustCompile(`0(,\S*)? |:\S*`).ReplaceAllString(places, ""); got != want {
+			if got := placesOf(decidedAs(c.decided, version)); got != want {
 				t.Errorf("%s under version %d is %q; want %q", c.decided, version, got, want)
 			}
 		}
+	}
+}
+
+func TestASegmentKeepsItsTagsAsTheWindowSlides(t *testing.T) {
+	raced := openbug.Expect(t, "late-cue-races-a-vote", "as the oldest")
+	for decided, t := range map[string]testing.TB{"-srre-": t, "--rre-": raced, "-sr---": raced} {
+		l := decidedAs(decided, outcome.Recorded)
+		for listed := strings.Split(placesOf(l), "."); len(l.Rows) > 1; {
+			l.Rows, listed = l.Rows[1:], listed[1:]
+			if oldest, _, _ := strings.Cut(placesOf(l), "."); strings.TrimSpace(oldest) != strings.TrimSpace(listed[0]) {
+				t.Errorf("in %s, a segment was listed with %q, and has %q as the oldest", decided, listed[0], oldest)
+			}
+		}
+	}
+}
+
+func TestABreakIsMarkedOnceThoughSlotsDisagree(t *testing.T) {
+	raced := openbug.Expect(t, "late-cue-races-a-vote", "in pieces")
+	if places := placesOf(decidedAs("-sere-", outcome.Recorded)); strings.Count(places, "OUT") != 1 {
+		raced.Errorf("the break is marked in pieces: %s", places)
 	}
 }
