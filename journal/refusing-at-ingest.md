@@ -77,3 +77,6 @@ The last two, and the colour, would go if formats had to be declared. That would
 
 A channel was moved from a store of `c35a30af` to a new one, with one site fed. There was no gap in the 15 slots around the move for any of three encoders:
 an ffmpeg stream, a named run that took turns between the stores, and an unnamed encoder that changed its address.
+
+The same model read the changes to feeds' colours and sounds. A 5.1 stream that listed two languages was taken for dual mono, and lost its centre channel. It is now mixed down first.
+Two commentaries played in dash.js and Shaka through a site's loss with no stall. Each player listed both, and fetched only the one that was chosen.

@@ -134,7 +134,8 @@ func (c *cutter) mix() string {
 	half := ""
 	if listed := &c.run.listed; listed.SecondLanguage != "" {
 		channel, _ := halfFor(c.track, listed)
-		half = fmt.Sprintf("pan=stereo|c0=c%d|c1=c%[1]d,", channel)
+		// More channels are mixed down first, or the speech in the centre would be lost.
+		half = fmt.Sprintf("aformat=channel_layouts=stereo,pan=stereo|c0=c%d|c1=c%[1]d,", channel)
 	}
 	return fmt.Sprintf(`-af asettb=1/90000,asetpts='%s',%saresample=%d:%s,aformat=channel_layouts=%s -bsf:a noise=amount=0:drop='not(n)*gt(pts*tb\,%d)'`,
 		repaired, half, c.sampleRate(), onTime, c.declared().Layout, keyTicks/timeline.PTSRate+4)

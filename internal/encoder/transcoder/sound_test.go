@@ -126,6 +126,22 @@ func TestAChangeOfTheSoundsFormCostsNoSlotAndKeepsItsLevel(t *testing.T) {
 	}
 }
 
+// The stream lists two languages, and the track takes the first. A 5.1 stream has its speech in the centre.
+func TestATrackKeepsItsSpeechFromAStreamThatListsTwoLanguages(t *testing.T) {
+	for pan, isHeard := range map[string]bool{"stereo|FL=c0": true, "stereo|FR=c0": false, "5.1|FC=c0": true} {
+		t.Run(pan, func(t *testing.T) {
+			s := play(t, pipe(t, nil, "ffmpeg", "-f lavfi -i color=s=192x144:r=25 -f lavfi -i sine=r=48000,pan=%s -t 5 -threads 1 "+
+				"-c:a aac -metadata:s:a language=eng,fra -pes_payload_size 0 -muxdelay 0.1 %s -f mpegts -", pan, avc))
+			s.await(t, "a slot of sound", func() bool { return slices.Contains(s.complete(1, first), 0) })
+			s.Lock()
+			defer s.Unlock()
+			if silent := silenceIn(decodeSound(t, s.copies[1][first])[2048:]); silent == 0 != isHeard {
+				t.Errorf("%d samples are silent", silent)
+			}
+		})
+	}
+}
+
 func decodeSound(t *testing.T, chunks [][]byte) []int16 {
 	cmd := exec.Command("ffmpeg", strings.Fields("-v error -f mp4 -i - -ac 1 -f s16le -")...)
 	cmd.Stdin = bytes.NewReader(bytes.Join(chunks, nil))
