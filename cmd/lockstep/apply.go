@@ -21,7 +21,7 @@ type applyCmd struct {
 
 	File   string `arg:"" type:"path" help:"The changed cluster file."`
 	DryRun bool   `help:"Only check it against the running cluster."`
-	Force  bool   `help:"Let the file win in every key that it has, though the API or another file has changed it. An export wins only in its edits."`
+	Force  bool   `help:"Let the file win where the API or another file has changed it. Unless you have edited them, it leaves times, retentions and what the API has added."`
 }
 
 func (applyCmd) Help() string {

@@ -143,3 +143,33 @@ func TestAForcedFileWinsInEveryKeyThatItHasAndAnyFileSaysWhatStillDiffers(t *tes
 		c.admin().expect(200, "GET /v1/channels/popup", "")
 	}
 }
+
+func TestAForcedFileDoesNotUndoTheAPIsRightsOrTimesWhereItWasNotEdited(t *testing.T) {
+	const (
+		hold     = `{"from": "2030-06-01T19:00:00Z", "until": "2030-06-01T19:10:00Z"}`
+		later    = `{"from": "2030-06-01T20:00:00Z", "until": "2030-06-01T20:10:00Z"}`
+		inFile   = `, end: 2030-06-01T21:00:00Z, archive_retention: 48h, holds: [` + hold + `], blackouts: [` + hold + `]`
+		added    = `"holds": [` + hold + `, ` + later + `], "blackouts": [` + hold + `, ` + later + `], "archive_retention": "720h"`
+		expected = `["channel final: archive_retention","channel final: blackouts","channel final: end","channel final: holds","settings: outputs"]`
+	)
+	text := func(priority string) string {
+		return planText(1, booking("final", inFile+", priority: "+priority)+"outputs: {cdn2: {}}\n")
+	}
+	for _, base := range []string{"", text("1")} {
+		for _, end := range []string{`"end": "2030-06-01T22:00:00Z"`, `"end": "2030-06-01T20:30:00Z"`} {
+			c := newCluster(t, text("1"))
+			c.admin().expect(200, "PATCH /v1/channels/final", `{`+end+`}`)
+			c.admin().expect(200, "PATCH /v1/channels/final", `{"priority": 2, `+added+`}`)
+			c.admin().expect(200, "PATCH /v1/settings", `{"outputs": {"cdn2": null, "cdn3": {}}}`)
+
+			applied := c.admin().expect(200, "POST /v1/apply", strings.Replace(c.application(text("3"), base), "{", `{"force": true, `, 1))
+			if document.Of(applied.keys["drift"]) != expected {
+				t.Errorf("the answer is %s", applied.Body)
+			}
+			c.expectKeys("final", `{"priority": 3, `+end+`, `+added+`}`)
+			if got := document.Of(c.admin().expect(200, "GET /v1/settings", "").keys["outputs"]); got != `{"cdn2":{},"cdn3":{}}` {
+				t.Errorf("the outputs are %s", got)
+			}
+		}
+	}
+}

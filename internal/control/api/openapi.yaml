@@ -352,7 +352,7 @@ paths:
         Change what differs between a file and the one that was last applied. base is the file from which it was made.
         For a file that was made from an export, give the export's header as origin. Only what differs from that export is then changed.
         A key that the API or another file has changed too is 409, unless force is set. Unless the file is an export, force also restores
-        every other key that the file has, and the answer lists as drift the keys in which the plan still differs.
+        the file's other keys, but for times, retentions and what the API has added. The answer lists as drift the keys in which the plan still differs.
       x-role: operator
       parameters: *conditional
       requestBody:

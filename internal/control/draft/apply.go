@@ -19,7 +19,7 @@ type Application struct {
 	// BaseIsExport says that Base is an export, unedited. A base that is neither that nor was ever applied may itself have edits
 	// that the operator means to make, so it cannot show what to leave alone.
 	BaseIsExport bool `json:"base_is_export,omitempty"`
-	// Force has the file win every conflict. Unless it is an export, it also wins in the keys that the operator has not edited.
+	// Force has the file win every conflict. Unless it is an export, it also restores keys that the operator has not edited.
 	Force bool `json:"force,omitempty"`
 	// Origin, which may be nil, is the export that File was made from. It then takes the place of Base.
 	Origin *Origin `json:"origin,omitempty"`

@@ -1,6 +1,7 @@
 package draft
 
 import (
+	"slices"
 	"strings"
 
 	"lockstep/internal/control/state"
@@ -42,6 +43,34 @@ func (ap *applying) restores(key string, wanted document.Document) bool {
 	kind, name := document.SplitKey(key)
 	record := ap.state.Channel(name)
 	return kind != document.Channel || record.Exists() && (record.End.IsZero() || record.End.After(ap.now.Add(config.MinNotice)))
+}
+
+// lastingKeys can end a match or delete a recording, so only an edit sets them.
+var lastingKeys = []string{"start", "end", "retention", "archive_retention"}
+
+// restored returns what force makes of a key that the operator has not edited. It takes away nothing that the API has added,
+// such as a hold, a blackout or an output.
+func restored(key string, inPlan, inFile any) any {
+	if slices.Contains(lastingKeys, key) {
+		return inPlan
+	}
+	switch planned := inPlan.(type) {
+	case document.Keys:
+		if keys, isObject := inFile.(document.Keys); isObject {
+			for name, value := range keys {
+				planned[name] = restored(name, planned[name], value)
+			}
+			return document.WithoutNulls(planned)
+		}
+	case []any:
+		listed, _ := inFile.([]any)
+		for _, entry := range planned {
+			if !slices.ContainsFunc(listed, func(other any) bool { return document.Of(other) == document.Of(entry) }) {
+				return inPlan
+			}
+		}
+	}
+	return inFile
 }
 
 // noteDrift compares a thing of the file with the plan as the draft leaves it.

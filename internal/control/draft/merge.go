@@ -43,7 +43,7 @@ func (v versions) byKey() map[string]versions {
 // merger decides what a file does to each thing.
 type merger struct {
 	hasBase, baseIsKnown, force bool
-	// restoring says that the file wins in every key that it has of the thing in hand.
+	// restoring says that the thing in hand gets what the file says of it, edited or not. See restored.
 	restoring bool
 	// isOld says that this very file has been applied before.
 	isOld bool
@@ -71,7 +71,7 @@ func (m merger) merge(key string, v versions) (value, last document.Document, er
 	}
 	values, lasts, byKey := document.Keys{}, document.Keys{}, v.byKey()
 	for _, field := range keysOfAny(byKey) {
-		value, last, err = m.pick(subject+": "+field, byKey[field], false)
+		value, last, err = m.pickKey(subject, field, byKey[field])
 		if err != nil {
 			return "", "", err
 		}
@@ -96,6 +96,20 @@ func (m merger) checkLeftOut(subject string) error {
 
 func conflict(subject, cause string) error {
 	return refuse(Conflict, "%s: %s; start again from `lockstep export`, or force it", subject, cause)
+}
+
+// pickKey merges one key of a thing.
+func (m merger) pickKey(subject, key string, v versions) (value, last document.Document, err error) {
+	restoring := m.restoring
+	m.restoring = false
+	value, last, err = m.pick(subject+": "+key, v, false)
+	if err != nil || !restoring || v.wanted == "" {
+		return value, last, err
+	}
+	if value = document.Of(restored(key, value.Value(), v.wanted.Value())); value == v.wanted {
+		last = value
+	}
+	return value, last, nil
 }
 
 // pick merges one value. Taking a whole thing out of the file is meant whatever the API has done to it since.
