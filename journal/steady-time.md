@@ -51,3 +51,19 @@ A wrong guess: the first simulated story passed without the fix, since its sourc
 
 About 400 more lines, and no rule deleted: the fact that was missing, how much time has passed, had no place before. There is no new wait on the media path. An encoder asks the members once before it starts, for at most 1 s, unless its time is agreed already.
 A node writes 100 bytes a minute, and calls the members only while its time is in doubt.
+
+## A second reading
+
+A model that had not written this ran it on real processes, each with a clock of its own. With right clocks, channels were back on air within 7 s of a three-day power cut, with no operator, also on the data of `c35a30af`.
+A booked feed aired after a boot or a restart an hour ahead, and a feed on air went on through a step. It found four faults.
+
+| Fault | Before | Fix |
+|---|---|---|
+| A host with no battery boots at the time at which it stopped. That agreed with its saved time, so it counted as agreed, and the other members took it. | One such member kept every channel off air, also after its clock was set. | The rule is deleted. |
+| Any decided slot within `max_source_skew` bore a booted host's clock out, also a gap or one from before the boot. | A boot 90 s ahead, with no input, ended a booked match. | Packagers report the newest slot that has media, and it must be later than the last process can have run. |
+| Encoders saved no time, and a node without one ignored members that had booted. | After a boot, encoders did not follow their clocks' correction, so no input could bear it out. By the code, a clock that was ahead also expired their spools. | Encoders save their time, and a node with none takes booted members' lower bound. |
+| A store's handovers expired by its host's clock. | Found by reading. | They go by the proven time. |
+
+The two limits hold. A cluster that was off for an hour, and one that boots at once with all clocks and its source an hour ahead, give each node the same files, clocks and input. The first must air without an operator.
+A new cluster has no earlier time at all. `TestAWrongTimeThatNothingContradictsCostsNoMoreThanItsError` holds what the nodes' times then do.
+The same applies to a smaller error: members that all boot 30 s off, and air before their clocks are set, stay 30 s off until `confirm-time`.

@@ -49,3 +49,11 @@ In Chromium against `lockstep up`, two sites were killed as four changes were co
 
 About 800 more lines, since the fact had no record before. Nothing waits on the media path. Each sooner end of a blackout costs one more entry in the log.
 Cuts and breaks are recorded only once the version gate is open. A cut whose slots the stores have freed before the log could ask stays `ending` until the channel is archived.
+
+## A second reading
+
+A model that had not written this found that `apply --force`, given for one conflict, also dropped the holds, blackouts and outputs that the API had added. It took back an extension and a longer retention too, and named none of these.
+If the API had shortened a match, the whole file was refused. Force now leaves those unless their key was edited, and lists them. `TestAForcedFileDoesNotUndoTheAPIsRightsOrTimesWhereItWasNotEdited` fails without that.
+
+On real processes, 14 blackouts were ended while two sites' stores were drained, and each was listed as `ended` within 4 s.
+The cut that stays `ending` is now a stated limit with a test. The archives know its end, so the leader could ask them; that was not built, since the list says nothing false meanwhile.

@@ -13,6 +13,7 @@ import (
 	"lockstep/internal/base/disk"
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/node/controlnode"
+	"lockstep/internal/node/encodernode"
 	"lockstep/internal/node/storenode"
 	"lockstep/internal/operator/importer"
 	"lockstep/internal/plan/config"
@@ -61,7 +62,8 @@ func (f *nodeFlags) run(ctx context.Context, log *slog.Logger, role string, run 
 	running, stop := context.WithCancel(ctx)
 	defer stop()
 	control, err := controlnode.Start(running, controlnode.Options{
-		File: f.Config, Role: role, Name: f.Name, Log: log, Reload: reload, Open: open, OwnAddresses: f.OwnAddresses, Publish: timeline.GoBy,
+		File: f.Config, Role: role, Name: f.Name, Log: log, Reload: reload, Open: open, OwnAddresses: f.OwnAddresses,
+		Publish: timeline.GoBy, EncodersFolder: encodernode.FolderOf,
 	})
 	if err == nil {
 		debug.FreeOSMemory() // reading a cluster file takes about fifty times its size

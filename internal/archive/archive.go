@@ -94,6 +94,7 @@ type Archive struct {
 	session atomic.Pointer[session]          // nil while the archive is not claimed
 	trouble atomic.Pointer[trouble]          // with the ownership record; nil if there is none
 	newest  atomic.Int64                     // the catalog.Time at the end of the newest slot decided on any channel
+	aired   atomic.Int64                     // the same for slots that have media
 	changed chan struct{}
 	harms   chan repair.Harm
 

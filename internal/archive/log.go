@@ -3,6 +3,7 @@ package archive
 import (
 	"cmp"
 	"context"
+	"sync/atomic"
 	"time"
 
 	"lockstep/internal/archive/blob"
@@ -38,9 +39,14 @@ type Log interface {
 }
 
 // Witness says that a slot which ends at this time has been decided, on any channel.
-func (a *Archive) Witness(end time.Time) {
-	for known := a.newest.Load(); end.UnixMilli() > known && !a.newest.CompareAndSwap(known, end.UnixMilli()); {
-		known = a.newest.Load()
+func (a *Archive) Witness(end time.Time) { raise(&a.newest, end) }
+
+// WitnessMedia says that such a slot has media, so that a source has borne its time out.
+func (a *Archive) WitnessMedia(end time.Time) { raise(&a.aired, end) }
+
+func raise(latest *atomic.Int64, to time.Time) {
+	for known := latest.Load(); to.UnixMilli() > known && !latest.CompareAndSwap(known, to.UnixMilli()); {
+		known = latest.Load()
 	}
 }
 
@@ -82,6 +88,7 @@ func (a *Archive) tell(ctx context.Context) {
 		}
 		region, _ := regionOf(a.config.Current(), a.packager)
 		p.Region, p.Packager, p.Newest = cmp.Or(p.Region, region.Name), a.packager, catalog.Time(a.newest.Load())
+		p.Aired = catalog.Time(a.aired.Load())
 		isNews := p.Archive != told.Archive || p.CaughtUp != told.CaughtUp || p.Regained != nil
 		if isNews || timeline.Mono()-toldAt >= min(tellEvery, a.catalog().AdvanceEvery()) {
 			told, toldAt = p, timeline.Mono()

@@ -145,6 +145,11 @@ func (r Row) HasGap() bool {
 	return slices.ContainsFunc(r.Tracks, func(c Choice) bool { return c.IsLost() })
 }
 
+// HasMedia reports whether the slot has any pictures or sound.
+func (r Row) HasMedia() bool {
+	return slices.ContainsFunc(r.Tracks, func(c Choice) bool { return !c.IsGap() && !c.Marks.Has(Absent|Text) })
+}
+
 // Trimmed returns the row without the absent tracks at its end. How many there are depends on when
 // a node heard of tracks to come, so only a trimmed row is the same everywhere.
 func (r Row) Trimmed() Row {

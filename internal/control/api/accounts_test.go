@@ -183,3 +183,17 @@ func TestAMatchThatRanOnGetsItsTrueEndAtOnce(t *testing.T) {
 		t.Errorf("the events are %v, and these need no more asking: %v", events, ended)
 	}
 }
+
+// See the limits in docs/promises.md.
+func TestAnEndThatNoStoreCanAccountForIsNeverCalledConfirmed(t *testing.T) {
+	c := newCluster(t, planText(1, ""))
+	c.operator().expect(200, "POST"+newsBlackouts, `{}`)
+	c.reportStart(1, 1)
+	c.wait(20 * time.Second)
+	c.operator().expect(200, "DELETE"+newsBlackouts, "")
+	c.wait(time.Hour)
+	c.accountIs(presentation.Account{Decided: span.Range(c.slotIn(-10*time.Minute), c.slotIn(0))}, "a-store-0", "b-store-0")
+	c.expectBlackouts(draft.BlackoutEnding)
+	c.operator().expect(200, "POST"+newsBlackouts, `{}`)
+	c.expectBlackouts(draft.BlackoutEnding, draft.BlackoutPending)
+}

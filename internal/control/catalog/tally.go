@@ -35,6 +35,8 @@ type Progress struct {
 	Used     bool   `json:"used,omitzero"`  // as in Claim
 	// Newest is the end of the newest slot that it has seen decided, on any channel.
 	Newest Time `json:"newest,omitzero"`
+	// Aired is the same for slots that have media.
+	Aired Time `json:"aired,omitzero"`
 	// Clock is its proven time; see timeline.Instant.Proven.
 	Clock Time `json:"clock,omitzero"`
 	// Reached is as in Reach, and CaughtUp as CatchUp's Serial, each for all the channels that it owns. With none, Reached is Never.

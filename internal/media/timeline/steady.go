@@ -19,6 +19,7 @@ const (
 	// Agreed is a time that another node, a source or an operator has borne out.
 	Agreed
 	// AtLeast is an agreed time from before the host was booted. Nothing says how long the host was off.
+	// A host's clock that agrees with it proves nothing, since a host with no battery starts at the time at which it stopped.
 	AtLeast
 )
 
@@ -74,10 +75,10 @@ func (s Steady) Say(host Instant) Said { return Said{s.counted(host), s.Basis} }
 // step is made up at once by as much as the time since the last call allows.
 func (s Steady) Hear(host Instant, others ...Said) Steady {
 	s.Time, s.Mono = s.counted(host), host.Mono
-	if s.Basis == AtLeast && agree(s.Time, host.Wall) {
-		s.Basis = Agreed
-	}
 	witnesses := withBasis(others, Agreed)
+	if booted := withBasis(others, AtLeast); len(witnesses) == 0 && s.Basis == HostAlone && len(booted) > 0 {
+		return Steady{AtLeast, booted[0], host.Mono} // it knows no more than they do
+	}
 	if len(witnesses) == 0 && s.Basis == HostAlone { // the nodes of a new cluster have only each other
 		for _, t := range withBasis(others, HostAlone) {
 			if agree(t, s.Time) || agree(t, host.Wall) {

@@ -36,6 +36,9 @@ func TestASteadyFollowsAStepOnlyOnEvidence(t *testing.T) {
 		{"a new cluster whose clocks differ", HostAlone, 0, says(HostAlone, hour), 0, 0, HostAlone},
 		{"all hosts have booted", AtLeast, hour, says(AtLeast, hour), hour, 0, AtLeast},
 		{"and a new one has joined", AtLeast, hour, says(HostAlone, hour), hour, 0, AtLeast},
+		{"one has booted with the time at which it stopped", AtLeast, 0, says(AtLeast, 0), 0, 0, AtLeast},
+		{"a node with no saved time starts among them", HostAlone, 0, says(AtLeast, -hour), 0, -hour, AtLeast},
+		{"and its clock is then set", HostAlone, hour, says(AtLeast, 0), hour, 0, AtLeast},
 		{"one host was off for an hour", AtLeast, hour, says(Agreed, hour), hour, hour, Agreed},
 		{"one has booted with a wrong clock", AtLeast, hour, says(Agreed, time.Minute), time.Minute, time.Minute, Agreed},
 	} {

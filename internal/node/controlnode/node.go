@@ -57,6 +57,8 @@ type Options struct {
 
 	// Publish, which may be nil, is given the node's time whenever that is counted anew. See timeline.GoBy.
 	Publish func(timeline.Steady)
+	// EncodersFolder, which may be nil, returns where an encoder keeps its time. It keeps nothing else of Control's.
+	EncodersFolder func(host *config.Cluster, name string) string
 
 	// For tests.
 	SnapshotAfter uint64
@@ -172,7 +174,11 @@ func open(o Options) (n *Node, err error) {
 			return nil, err
 		}
 	}
-	n.time = newTimekeeper(timeline.Host, o.Publish, n.self.Data)
+	timeFolder := n.self.Data
+	if o.Role == "encoder" && o.EncodersFolder != nil {
+		timeFolder = o.EncodersFolder(host, o.Name)
+	}
+	n.time = newTimekeeper(timeline.Host, o.Publish, timeFolder)
 	if n.Now == nil {
 		n.Now = func() time.Time { return n.time.now().Wall }
 	}

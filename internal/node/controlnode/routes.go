@@ -167,7 +167,7 @@ func (m *member) serveProgress(w http.ResponseWriter, r *http.Request) {
 	}
 	p.Packager = pki.Peer(r).Name // the tally checks its region by the plan, since a certificate may have the region's old name
 	m.hear(p)
-	m.node.time.hearDecided(p.Newest.UTC(), m.node.known().MaxSourceSkew)
+	m.node.time.hearAired(p.Aired.UTC(), m.node.known().MaxSourceSkew)
 	mtls.Reply(w, struct{}{})
 }
 

@@ -5,7 +5,9 @@ package controlnode
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
+	"io/fs"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -51,6 +53,8 @@ type timekeeper struct {
 	host    func() timeline.Instant
 	publish func(timeline.Steady) // may be nil
 	path    string                // "" for a node that has no folder
+	// stoppedBy is the latest time that the node's last process can have reached.
+	stoppedBy time.Time
 
 	mu     sync.Mutex
 	steady timeline.Steady
@@ -65,6 +69,7 @@ func newTimekeeper(host func() timeline.Instant, publish func(timeline.Steady), 
 	var saved savedTime
 	text, _ := os.ReadFile(k.path) // without it, the node takes the members' time
 	isSaved := json.Unmarshal(text, &saved) == nil && !saved.Time.IsZero()
+	k.stoppedBy = saved.Time.Add(saveTimeEvery + timeline.MaxSlewed)
 	k.change(func(_ timeline.Steady, host timeline.Instant) timeline.Steady {
 		boot, uptime := timeline.Boot()
 		switch {
@@ -115,9 +120,9 @@ func (k *timekeeper) confirm(outside time.Time, margin time.Duration) (agrees bo
 	return agrees
 }
 
-// hearDecided takes the end of a decided slot. After a boot only input can have taken a channel as far as the host's clock.
-func (k *timekeeper) hearDecided(end time.Time, maxSkew time.Duration) {
-	if steady, _ := k.read(); steady.Basis == timeline.AtLeast {
+// hearAired takes the end of a slot that has media. One that may be from before the boot shows nothing, and nor does a gap.
+func (k *timekeeper) hearAired(end time.Time, maxSkew time.Duration) {
+	if steady, _ := k.read(); steady.Basis == timeline.AtLeast && end.After(k.stoppedBy) {
 		k.confirm(end, maxSkew)
 	}
 }
@@ -135,7 +140,10 @@ func (k *timekeeper) keepSaving(ctx context.Context) {
 		saved := savedTime{Time: now}
 		saved.Boot, saved.Uptime = timeline.Boot()
 		text, _ := json.Marshal(saved)
-		_ = disk.WriteFile(k.path, text, 0o600) // an older time is as safe, and the share's writer reports a bad folder
+		if errors.Is(disk.WriteFile(k.path, text, 0o600), fs.ErrNotExist) {
+			return // an encoder has yet to make its folder
+		}
+		// After any other failure an older time is as safe, and the folder's other writers report it.
 		last = timeline.Steady{Basis: timeline.Agreed, Time: now, Mono: host.Mono}
 	})
 }

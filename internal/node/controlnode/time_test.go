@@ -41,20 +41,78 @@ func TestANodeThatRestartsUnderAWrongClockKeepsItsTime(t *testing.T) {
 	}
 }
 
-func TestAfterABootOnlyInputProvesTheTimeForWhichTheHostWasOff(t *testing.T) {
-	dir, stopped := t.TempDir(), time.Now().Add(-24*time.Hour)
-	text, _ := json.Marshal(savedTime{Time: stopped, Boot: "an earlier one"})
+// booted returns the timekeeper of a node that last saved its time in an earlier boot.
+func booted(t *testing.T, host func() timeline.Instant, saved time.Time) *timekeeper {
+	t.Helper()
+	dir := t.TempDir()
+	text, _ := json.Marshal(savedTime{Time: saved, Boot: "an earlier one"})
 	if err := os.WriteFile(filepath.Join(dir, TimeFile), text, 0o600); err != nil {
 		t.Fatal(err)
 	}
-	k := newTimekeeper(timeline.Host, nil, dir)
-	k.hearDecided(stopped, 2*time.Minute)
+	return newTimekeeper(host, nil, dir)
+}
+
+func (k *timekeeper) hear(others ...timeline.Said) {
+	k.change(func(s timeline.Steady, host timeline.Instant) timeline.Steady { return s.Hear(host, others...) })
+}
+
+func TestAfterABootOnlyInputProvesTheTimeForWhichTheHostWasOff(t *testing.T) {
+	stopped := time.Now().Add(-24 * time.Hour)
+	k := booted(t, timeline.Host, stopped)
+	k.hearAired(stopped, 2*time.Minute)
 	if now := k.now(); now.Proven().Sub(stopped) > time.Minute || time.Since(now.Wall) > time.Minute || !k.status().Booted {
 		t.Errorf("with no input its time is %+v", now)
 	}
-	k.hearDecided(time.Now().Add(-time.Second), 2*time.Minute)
+	k.hearAired(time.Now().Add(-time.Second), 2*time.Minute)
 	if now := k.now(); time.Since(now.Proven()) > time.Minute || k.status() != (TimeStatus{}) {
 		t.Errorf("with a channel on air its time is %+v", now)
+	}
+}
+
+func TestASlotFromBeforeABootBearsNoClockOut(t *testing.T) {
+	stopped := time.Now()
+	for _, ahead := range []time.Duration{0, 90 * time.Second} { // the first is a host that starts at the time at which it stopped
+		k := booted(t, hostAhead(ahead), stopped.Add(-saveTimeEvery))
+		k.hearAired(stopped, 2*time.Minute)
+		if steady, _ := k.read(); steady.Basis != timeline.AtLeast {
+			t.Errorf("a clock that is %v past the last slot counts as proven", ahead)
+		}
+	}
+}
+
+// A node reads the same if its clock is right, so these two must take it. See limit 5 in docs/promises.md.
+func TestAWrongTimeThatNothingContradictsCostsNoMoreThanItsError(t *testing.T) {
+	for name, start := range map[string]func(host func() timeline.Instant) *timekeeper{
+		"all hosts have booted, and a source agrees": func(host func() timeline.Instant) *timekeeper {
+			k := booted(t, host, time.Now())
+			k.hearAired(host().Wall, 2*time.Minute)
+			return k
+		},
+		"a new cluster": func(host func() timeline.Instant) *timekeeper {
+			k := newTimekeeper(host, nil, t.TempDir())
+			k.hear(timeline.Said{Time: host().Wall, Basis: timeline.HostAlone})
+			return k
+		},
+	} {
+		wrongBy := time.Hour
+		k := start(func() timeline.Instant { return hostAhead(wrongBy)() })
+		expect := func(when string, ahead, provenAhead, step time.Duration) {
+			t.Helper()
+			now := k.now()
+			got := [...]time.Duration{time.Until(now.Wall), time.Until(now.Proven()), k.status().Step}
+			for i, want := range [...]time.Duration{ahead, provenAhead, step} {
+				if got[i].Round(time.Minute) != want {
+					t.Errorf("%s, %s: its time, its proven time and its host's clock are ahead by %v", name, when, got)
+				}
+			}
+		}
+		expect("at first", time.Hour, time.Hour, 0)
+		wrongBy = 24 * time.Hour
+		expect("after a further step", time.Hour, time.Hour, 23*time.Hour)
+		wrongBy = 0
+		expect("once the clock is right", time.Hour, 0, -time.Hour)
+		k.confirm(time.Now(), timeline.MaxSlewed)
+		expect("once an admin has said so", 0, 0, 0)
 	}
 }
 

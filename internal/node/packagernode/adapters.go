@@ -49,7 +49,11 @@ func (n forCore) Publish(view packager.View) {
 		}
 	}
 	if len(view.Rows) > 0 {
-		n.archive.Witness(view.Channel.Start(view.Edge + 1))
+		end := view.Channel.Start(view.Edge + 1)
+		n.archive.Witness(end)
+		if view.Rows[len(view.Rows)-1].HasMedia() {
+			n.archive.WitnessMedia(end)
+		}
 	}
 }
 

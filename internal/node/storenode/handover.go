@@ -62,7 +62,7 @@ func trackPath(ref store.Ref) string {
 }
 
 func handoverFor(to string, ref store.Ref, run string, body []byte) handover {
-	return handover{label{destination{to, trackPath(ref)}, time.Now().Unix()}, run, body}
+	return handover{label{destination{to, trackPath(ref)}, timeline.Now().Wall.Unix()}, run, body}
 }
 
 func persistHandover(ch *config.Channel, try func(context.Context) error) error {
@@ -82,7 +82,7 @@ func (n *node) sendHandover(ctx context.Context, h handover) error {
 // keepHandingOver repeats the handovers whose first tries have failed, or were before the store's start.
 func (n *node) keepHandingOver(ctx context.Context) {
 	timeline.Every(ctx, policy.ReleaseEvery, func() {
-		n.outbox.repeat(time.Now().Add(-n.lineup.Load().cluster.Retention), func(h handover) error {
+		n.outbox.repeat(timeline.Now().Proven().Add(-n.lineup.Load().cluster.Retention), func(h handover) error {
 			ctx, cancel := context.WithTimeout(ctx, policy.ReplyTimeout)
 			defer cancel()
 			return n.sendHandover(ctx, h)
