@@ -22,7 +22,7 @@ func starved(s *stage, a, b, _ string) {
 	s.dropOn(s.targets(), "", s.between(4, 12), blip, b)
 }
 
-// starvedEncoders gives all encoders no time for some seconds, twice. That excuses lag, and no gap.
+// starvedEncoders gives all encoders no time for some seconds, twice. That excuses a gap of the slots that end meanwhile, and no lag.
 func starvedEncoders(s *stage, a, b, c string) {
 	for _, site := range []string{a, b, c} {
 		s.after(0, s.halt(record.Starve, 3*time.Second), s.at(site, layout.Encoder)...)

@@ -22,7 +22,7 @@ func uploadsReset(s *stage, a, b, c string) {
 	}
 }
 
-// uploadsHeld loses the packets of every encoder, for a time that may end their streams. That excuses lag, and no gap.
+// uploadsHeld loses the packets of every encoder, for a time that may end their streams. That excuses a gap of the slots that end meanwhile, and no lag.
 func uploadsHeld(s *stage, a, b, c string) {
 	length := s.between(6, 18)
 	for _, site := range []string{a, b, c} {

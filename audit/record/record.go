@@ -147,7 +147,7 @@ type Load struct {
 const (
 	Kill       = "kill"
 	Pause      = "pause"
-	Starve     = "starve"     // of an encoder: it keeps its connections and its frames, but counts as paused
+	Starve     = "starve"     // of an encoder: it is held up, but keeps its frames
 	Lose       = "lose"       // it is killed at From, and neither it nor its data comes back
 	BadDisk    = "bad-disk"   // it runs, but its disk is full, or its syncs are slow or fail
 	Unreadable = "unreadable" // it runs, but cannot read its disk

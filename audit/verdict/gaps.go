@@ -89,7 +89,7 @@ func (j *judge) dropped(k key, site int, margin time.Duration, kinds ...string) 
 }
 
 // kept reports whether a site must have had a complete copy until a moment: its store took it, or its encoder ran on and
-// could send it again. An encoder gets one segment to rejoin.
+// could send it again. An encoder gets one segment to rejoin. One that was only starved needs none, and owes a slot if it is back by its end.
 func (j *judge) kept(k key, site int, until record.Millis) bool {
 	start, end := j.span(k)
 	from, to := start-j.segment(k.channel), end+delivery
@@ -98,6 +98,7 @@ func (j *judge) kept(k key, site int, until record.Millis) bool {
 	}
 	encoders := j.cluster.At(j.cluster.Sites[site], layout.Encoder)
 	return !j.dropped(k, site, dropMargin, record.Drop, record.FailedDrop) &&
+		!touchAny(j.starved, encoders, end, to) &&
 		j.linked(j.cluster.At("", layout.Source), encoders, from, to) &&
 		(j.linked(encoders, j.stores[k.channel][site], from, to) || j.linked(encoders, encoders, from, until)) &&
 		!j.harmed(k.channel, site, from, until)

@@ -345,6 +345,10 @@ func TestEachCheckCanFailAndOnlyItsExcusesHold(t *testing.T) {
 			s.gap(21000)
 			s.fault(record.Starve, 17000, 29000, "a-encoder", "b-encoder", "c-encoder")
 		}},
+		{"gap though the starved encoders were back by the slot's end", AvoidableGap, func(s story) {
+			s.gap(21000)
+			s.fault(record.Starve, 10000, 17500, "a-encoder", "b-encoder", "c-encoder")
+		}},
 		{"slow to resume", Late, func(s story) { s.stall(36000); s.fault(record.Kill, 17000, 29000, "a", "b") }},
 		{"the live MPD resumes in time", none, func(s story) { s.withhold(liveMPD, 34900) }},
 		{"the live MPD is slow to resume", Late, func(s story) { s.withhold(liveMPD, 35200) }},

@@ -49,6 +49,7 @@ type world struct {
 	down       []spans // by node: dead or paused
 	forgot     []spans // by node: back with an empty or old disk
 	corrupted  []spans
+	starved    []spans // by node: an encoder that is held up, but loses nothing
 	slowed     []spans // by node: its site has a slow link
 	partitions []partition
 	drops      map[string][]record.Fault // by channel
@@ -60,7 +61,7 @@ func newWorld(r *record.Record, c *layout.Cluster) (*world, error) {
 	w := &world{
 		Record: r, cluster: c, drops: map[string][]record.Fault{}, stores: make([][3][]int, len(c.Channels)),
 		down: make([]spans, len(c.Nodes)), forgot: make([]spans, len(c.Nodes)), corrupted: make([]spans, len(c.Nodes)),
-		slowed: make([]spans, len(c.Nodes)),
+		starved: make([]spans, len(c.Nodes)), slowed: make([]spans, len(c.Nodes)),
 	}
 	for _, f := range r.Faults {
 		if err := w.add(f); err != nil {
@@ -142,10 +143,14 @@ func (w *world) add(f record.Fault) error {
 		for _, node := range nodes {
 			w.slowed[node] = append(w.slowed[node], during)
 		}
-	case record.Kill, record.Pause, record.Starve, record.BadDisk, record.Unreadable, record.PowerLoss, record.EmptyDisk, record.OldDisk:
+	case record.Starve:
+		for _, node := range nodes {
+			w.starved[node] = append(w.starved[node], during)
+		}
+	case record.Kill, record.Pause, record.BadDisk, record.Unreadable, record.PowerLoss, record.EmptyDisk, record.OldDisk:
 		for _, node := range nodes {
 			away := during
-			if f.Kind != record.Pause && f.Kind != record.Starve && f.Kind != record.BadDisk && f.Kind != record.Unreadable {
+			if f.Kind != record.Pause && f.Kind != record.BadDisk && f.Kind != record.Unreadable {
 				away.to = w.answered(node, during.to)
 			}
 			w.down[node] = append(w.down[node], away)

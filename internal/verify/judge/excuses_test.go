@@ -36,8 +36,8 @@ func (s *scene) onlyCopyAway(outage Time) {
 	s.listLate(outage + 2000*ms)
 }
 
-func (s *scene) starveEncoders(keptInput, waits bool) {
-	s.Cluster.Channels[0].Waits = waits
+func (s *scene) starveEncoders(keptInput bool, wait Time) {
+	s.Cluster.Channels[0].Wait = wait
 	for _, site := range s.Cluster.Sites {
 		s.broken(-3000*ms, 3000*ms, Encoder, site)
 		s.Faults.Outages[len(s.Faults.Outages)-1].Resent = keptInput
@@ -56,13 +56,23 @@ func TestWhereEachExcuseEnds(t *testing.T) {
 	}{
 		"silent encoders that the channel does not wait for": {
 			AvoidableGap,
-			func(s *scene) { s.gap(); s.starveEncoders(true, false) },
-			func(s *scene) { s.gap(); s.starveEncoders(true, true) },
+			func(s *scene) { s.gap(); s.starveEncoders(true, 0) },
+			func(s *scene) { s.gap(); s.starveEncoders(true, 60000*ms) },
 		},
 		"silent encoders that the channel waits for": {
 			Late,
-			func(s *scene) { s.listLate(7000 * ms); s.starveEncoders(true, true) },
-			func(s *scene) { s.listLate(7000 * ms); s.starveEncoders(true, false) },
+			func(s *scene) { s.listLate(7000 * ms); s.starveEncoders(true, 60000*ms) },
+			func(s *scene) { s.listLate(7000 * ms); s.starveEncoders(true, 0) },
+		},
+		"the end of a wait for encoders": {
+			Late,
+			func(s *scene) { s.listLate(7000 * ms); s.starveEncoders(true, 1000*ms) },
+			func(s *scene) { s.listLate(7500 * ms); s.starveEncoders(true, 1000*ms) },
+		},
+		"encoders that are silent for longer than the wait": {
+			AvoidableGap,
+			func(s *scene) { s.gap(); s.listLate(4500 * ms); s.starveEncoders(true, 2000*ms) },
+			func(s *scene) { s.gap(); s.listLate(4500 * ms); s.starveEncoders(true, 4000*ms) },
 		},
 		"a frame that is a little late": {
 			AvoidableGap,
@@ -89,6 +99,17 @@ func TestWhereEachExcuseEnds(t *testing.T) {
 			func(s *scene) { s.served(1).Status, s.served(1).Purpose = 503, InStorm },
 			func(s *scene) { s.served(1).Status, s.served(1).Purpose = 503, ByViewer },
 		},
+		"a read that fails while the channel waits for encoders": {
+			Unfetchable,
+			func(s *scene) {
+				s.served(1).Status, s.served(1).Purpose = 503, ByViewer
+				s.broken(-3000*ms, 3000*ms, Quorum, "")
+			},
+			func(s *scene) {
+				s.served(1).Status, s.served(1).Purpose = 503, ByViewer
+				s.starveEncoders(true, 60000*ms)
+			},
+		},
 		"stores that were all down": {
 			AvoidableGap,
 			func(s *scene) { s.gap(); s.stopStores(130_000 * ms) },
@@ -96,8 +117,8 @@ func TestWhereEachExcuseEnds(t *testing.T) {
 		},
 		"encoders that were all starved": {
 			AvoidableGap,
-			func(s *scene) { s.gap(); s.starveEncoders(false, true) },
-			func(s *scene) { s.gap(); s.starveEncoders(true, true) },
+			func(s *scene) { s.gap(); s.starveEncoders(false, 60000*ms) },
+			func(s *scene) { s.gap(); s.starveEncoders(true, 60000*ms) },
 		},
 		"the only copy of a live slot at a store that restarts": {
 			AvoidableGap,

@@ -129,11 +129,13 @@ func (t *track) firstListed(slot int64) Time {
 
 // outOfReach reports whether the other two sites were right to decide a slot without this one's copy.
 // For a live slot time wins, unless the site could be heard for a while. For an older one that
-// neither of them witnessed, media wins for as long as they must wait.
+// neither of them witnessed, media wins for as long as they must wait. So it does for the channel's wait_for_encoder.
 func (t *track) outOfReach(site int, slot int64, decided Time) bool {
 	h, end := t.health, t.end(slot)
 	live := min(decided, t.liveUntil(slot))
 	switch {
+	case t.channel.Wait > 0 && h.awaited.after(end) >= end+t.channel.Wait && decided >= end+t.channel.Wait:
+		return true
 	case !h.away[site].touches(end, decided):
 		return false
 	case h.away[site].touches(end, live):

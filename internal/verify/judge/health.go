@@ -65,6 +65,8 @@ func (ss spans) add(s span) spans {
 type health struct {
 	paused  spans   // fewer than two sites were healthy
 	excused []spans // for each origin: promise 5 did not apply
+	unable  []spans // for each origin: the same, for another reason than a wait for encoders
+	awaited spans   // the channel waited, since no encoder was at work
 	away    []spans // for each site: the other two could decide without hearing it
 	blind   []spans // for each site: it may have made no copies
 	owed    []spans // for each site: its encoders held copies for a stopped store
@@ -80,7 +82,8 @@ type health struct {
 func healthOf(c *Cluster, outages []Outage, segment time.Duration, waits bool) *health {
 	sites := len(c.Sites)
 	h := &health{
-		excused: make([]spans, len(c.Origins)), owed: make([]spans, sites), voting: make([]spans, sites), unfed: make([]spans, sites),
+		excused: make([]spans, len(c.Origins)), unable: make([]spans, len(c.Origins)),
+		owed: make([]spans, sites), voting: make([]spans, sites), unfed: make([]spans, sites),
 		away: make([]spans, sites), blind: make([]spans, sites), down: make([]spans, sites), spoilt: make([]spans, sites),
 	}
 	moments := []Time{0}
@@ -116,6 +119,9 @@ func healthOf(c *Cluster, outages []Outage, segment time.Duration, waits bool) *
 			h.paused = h.paused.add(span{from, to})
 		}
 		isWaiting := waits && !slices.ContainsFunc(c.Sites, func(site string) bool { return !isOut(now, Encoder, site) })
+		if isWaiting {
+			h.awaited = h.awaited.add(span{from, to})
+		}
 		for site, name := range c.Sites {
 			if voting[site] && (isWaiting || !isHeldUp(now, name)) {
 				h.voting[site] = h.voting[site].add(span{from, to})
@@ -131,7 +137,11 @@ func healthOf(c *Cluster, outages []Outage, segment time.Duration, waits bool) *
 			for site, name := range c.Sites {
 				reaches = reaches || voting[site] && !isCut(now, name, origin.Region)
 			}
-			if !reaches || isWaiting || isOut(now, Packager, origin.Name) || isOut(now, Packager, origin.Region) {
+			isUnable := !reaches || isOut(now, Packager, origin.Name) || isOut(now, Packager, origin.Region)
+			if isUnable {
+				h.unable[n] = h.unable[n].add(span{from, to + recovery})
+			}
+			if isUnable || isWaiting {
 				h.excused[n] = h.excused[n].add(span{from, to + recovery})
 			}
 		}

@@ -164,13 +164,13 @@ func outagesByChannel(outages []Outage) map[string][]int {
 func (tr *trial) healthOf(ch *Channel, segment time.Duration) *health {
 	positions := slices.Concat(tr.outages[""], tr.outages[ch.Name])
 	slices.Sort(positions)
-	key := fmt.Sprint(segment, ch.Waits, positions)
+	key := fmt.Sprint(segment, ch.Wait > 0, positions)
 	if tr.healths[key] == nil {
 		var outages []Outage
 		for _, i := range slices.Compact(positions) {
 			outages = append(outages, tr.record.Faults.Outages[i])
 		}
-		tr.healths[key] = healthOf(&tr.record.Cluster, outages, segment, ch.Waits)
+		tr.healths[key] = healthOf(&tr.record.Cluster, outages, segment, ch.Wait > 0)
 		tr.report.PausedSeconds = max(tr.report.PausedSeconds, tr.healths[key].paused.seconds(tr.record.Start, tr.record.End))
 	}
 	return tr.healths[key]

@@ -31,7 +31,14 @@ func (p *period) of(gap bool) *histogram {
 
 // due returns the first moment at which an origin breaks promise 5 by not listing a slot.
 func (t *track) due(slot int64, origin int) Time {
-	return t.health.excused[origin].after(t.end(slot) + t.delay() + allowedSegments*Time(t.grid.Segment()))
+	h, onTime := t.health, t.end(slot)+t.delay()+allowedSegments*Time(t.grid.Segment())
+	due, waited := h.excused[origin].after(onTime), onTime+t.channel.Wait
+	// A wait for encoders counts only while the stores run, so it has no known end if one was down.
+	wasDown := func(down spans) bool { return down.touches(t.end(slot), waited) }
+	if t.channel.Wait == 0 || slices.ContainsFunc(h.down, wasDown) {
+		return due
+	}
+	return min(due, h.unable[origin].after(waited))
 }
 
 func (t *track) judgeLag() {

@@ -79,7 +79,7 @@ func (t *track) mayFail(r Read) bool {
 	}
 	rewound := r.Purpose == ByViewer && r.Slot != InitSlot && r.Sent > t.liveUntil(r.Slot)
 	shed := (rewound || r.Purpose == InStorm) && r.Status != 0
-	return shed || r.Purpose != AtEnd && t.health.excused[r.Place].touches(r.Sent, r.Got+margin)
+	return shed || r.Purpose != AtEnd && t.health.unable[r.Place].touches(r.Sent, r.Got+margin)
 }
 
 func (t *track) judgeShape(r Read) {

@@ -40,7 +40,7 @@ type Channel struct {
 	First, End int64 // its slots are [First, End)
 	Slate      bool  // a gap's URL serves filler
 	External   bool  // the source does not feed it
-	Waits      bool  // it has wait_for_encoder
+	Wait       Time  // its wait_for_encoder
 	Protected  bool  // viewers must get it encrypted
 	Tracks     []Track
 	Parts      int64 // in a segment; 0 for none

@@ -138,7 +138,7 @@ func describe(slots *config.Channel) judge.Channel {
 	ch := slots.Joined()
 	d := judge.Channel{
 		Name: ch.Name, Epoch: ch.Epoch.UnixNano(), Segment: ch.Segment.String(), First: ch.First, End: ch.End,
-		Slate: ch.EverSlate(), External: ch.External, Waits: ch.WaitsForEncoder(), Protected: ch.Protected(), Parts: slots.Parts,
+		Slate: ch.EverSlate(), External: ch.External, Wait: judge.Time(ch.WaitForEncoder), Protected: ch.Protected(), Parts: slots.Parts,
 	}
 	for i, t := range ch.Tracks {
 		if t.Kind == config.Text {
