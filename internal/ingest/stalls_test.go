@@ -1,6 +1,7 @@
 package ingest
 
 import (
+	"errors"
 	"testing"
 	"time"
 
@@ -80,5 +81,19 @@ func TestASilentEncoderOwesItsSlotsOnlyIfTheChannelWaits(t *testing.T) {
 		if r.pass(40 * time.Second); r.stated.Stalled != (wait > 0) || r.owes(video, 20) != (wait > 0) {
 			t.Errorf("with a wait of %v, the adapter states %+v", wait, r.stated)
 		}
+	}
+}
+
+func TestAStreamThatStallsWithinASlotLosesNoneOfIt(t *testing.T) {
+	for name, r := range map[string]*rig{"named": newNamedRig(t), "unnamed": newRig(t, true)} {
+		u := r.begin(video)
+		began := u.Write(join(goodInit, fragments(pictures(960, 990), 5)))
+		r.pass(30 * time.Second)
+		if err := errors.Join(began, u.Write(fragments(pictures(990, 1019), 5)), u.Close()); err != nil {
+			t.Fatalf("%s: %v", name, err)
+		}
+		u.Answer()
+		u.Abort()
+		r.expectShown(video, 960, 1019, 0)
 	}
 }

@@ -319,7 +319,9 @@ func (t *Track) Tick(host Host, ch *config.Channel) {
 	for len(t.parked) > 0 && t.parked[0].at < stale {
 		t.unpark(0)
 	}
-	if i := slices.IndexFunc(t.unfinished, func(a *assembly) bool { return a.touchedAt < stale }); i >= 0 {
+	// A request that is still open may only have stalled, and its own Patience ends it.
+	isLeft := func(a *assembly) bool { return a.requests == 0 && a.touchedAt < stale }
+	if i := slices.IndexFunc(t.unfinished, isLeft); i >= 0 {
 		t.giveUp(t.unfinished[i])
 	}
 }
