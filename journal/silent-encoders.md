@@ -64,3 +64,30 @@ Outside tests, that is 704 lines fewer and 370 more. A channel gains one wait, w
 - `TestAHungEncoderHoldsLiveUpForNoLongerThanAWindow` allows 3.5 s more, for the cost above.
 - `TestATrackIsNotOverdueWhileItWaitsForItsAnswer` now has the encoder's other track owed too, as it was on an open connection.
 - The simulator and the judge owe promise 5 on a waiting channel only while encoders are at work. On any other, the judge and the audit now allow a gap while all are held up, and the audit no longer allows lateness.
+
+## A second reading
+
+A model that wrote none of the change did this. It found one loss, now fixed: [a stream that stalled within a slot](bugs/stalled-stream-loses-its-slot.md).
+
+**Late encoders after a power cut are a true bound.** Until an encoder speaks, one that is dead and one that starts 7 s after its store look the same. The first needs gaps within 5 s, and the second needs none.
+The stores' downtime is not counted, since each slot has 3.5 s from their start. That is more than the deadline of a 2 s segment. For longer ones it is less, and the 5 s win.
+A reported backlog is waited for while reports come. Two segments with no word cannot be told from a death, and by then the slot has used up promise 5.
+After a pause of over a window, a short window could still spare the older slots. That is not built.
+
+| On real processes, on a busy host | Result |
+|---|---|
+| Stores down for 16 s, and encoders start 7 s after them | 7 spooled slots were gaps, and a clip had every frame. With the key, none was a gap. |
+| The key set, and taken out, during a silence | Live paused at the next slot, and was back on time within 2 s. Clips were whole. |
+| An upgrade from `c35a30af`, under ffmpeg with `silence=kept` | No gap. The key was refused until the gate opened. |
+| A silent source, and paused encoders, with parts and encryption | Gaps within 3.4 s. The clip of the pause was whole. |
+| 20 channels: stores starved, or paused with their encoders | No gap |
+| The same, with encoders that run for 50 ms in every 3.5 s | One slot was a gap, and the rest of the 14 s was published. The clip was whole. |
+
+**The judges had become looser than the rule needs.**
+
+- On a channel that waits, the judge excused any lateness and any failed read for as long as encoders were silent. It now allows only the wait, and no failed read. It also blamed gaps that had waited their time.
+- The audit took a starved encoder for a restarted one, and so excused gaps of two slots after it was back. It now owes every slot that ends after that. Seven episodes passed.
+- With no excuse at all, the episode `uploads-unanswered` had 9 gaps in five runs. Its encoders get no answer for up to 12 s, which is a cut, so it keeps its excuse.
+
+The audit does not check late copies, so it no longer sees whether a starved encoder's media is kept. `TestGapsThatTimeWonAreWholeInClips` does.
+The hung encoder's 3.5 s leave it within a window. The audit's wait after a drop-out, and the other changed tests, are as strict as the rule allows.

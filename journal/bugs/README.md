@@ -814,6 +814,7 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [store-unhealthy-after-a-move](store-unhealthy-after-a-move.md) | A store that a channel had left failed `/healthz` |
 | [stores-never-show-on-a-narrow-link](stores-never-show-on-a-narrow-link.md) | On a narrow link the stores never got to show an ended channel, and its playlists answered 503 |
 | [stray-init-outvotes-two-sites](stray-init-outvotes-two-sites.md) | One site's stray init segment set the format of opening slates, against both other sites |
+| [stalled-stream-loses-its-slot](stalled-stream-loses-its-slot.md) | An outside encoder's stream that stalled for four segments lost the slot that it was in |
 | [stream-keeps-an-old-plan](stream-keeps-an-old-plan.md) | An outside encoder's stream broke when its channel moved, and was not held to a newly declared format |
 | [stuck-channel-pins-files](stuck-channel-pins-files.md) | A channel that could not be archived, or was removed too early, kept every other channel's media on the disk |
 | [subtitles-given-up-too-soon](subtitles-given-up-too-soon.md) | Subtitles that a site had in time were given up |

@@ -11,4 +11,6 @@ A [short window](../short-window.md) would spare all but three segments. But it 
 
 **Closed** by [one key for silence](../silent-encoders.md), which replaces all that is said above of connections and addresses. The two runs need different answers, so the channel now chooses. With `wait_for_encoder` the wait counts from the store's start, and no spooled slot is a gap. By default promise 5 wins, and the [limits](../../docs/promises.md#limits) say so.
 
+A model's [second reading](../silent-encoders.md#a-second-reading) agreed, and found the spooled slots whole in a clip.
+
 **Test.** `TestStoresThatStartBeforeTheirEncodersAwaitLiveSlotsOnlyByChoice`.
