@@ -61,7 +61,8 @@ func (p *packagerNode) checkInStep(ch *channel, row outcome.Row) {
 func (w *world) checkWhole(ch *channel, row outcome.Row, published outcome.Provenance) {
 	n := row.From
 	for track, c := range row.Tracks {
-		if !c.IsGap() || !ch.Carries(track, n) || ch.Tracks[track].Kind == config.Text || ch.fate(track, n).listed {
+		isDue := ch.Carries(track, n) && ch.Has(track, ch.fate(ch.Lead(), n).value.Marks) // checkLadder judges the voters' choice of tracks
+		if !c.IsGap() || !isDue || ch.Tracks[track].Kind == config.Text || ch.fate(track, n).listed {
 			continue
 		}
 		since := max(w.live(ch)-ch.Segment.Times(n), 0) + ch.SegmentDuration() + offerMargin

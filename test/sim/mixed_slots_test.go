@@ -11,3 +11,8 @@ func TestASlotThatARecoveredStoreAbstainsFromKeepsEveryTrack(t *testing.T) {
 func TestTheActiveInputsBlankCopyAirsBeforeTheBackups(t *testing.T) {
 	playSeeds(t, unmarked, 250099003683)
 }
+
+// The voters end the lead track by a change of plan that the control log then loses.
+func TestATrackThatTheVotersHaveEndedIsNoGapInAMixedSlot(t *testing.T) {
+	playSeeds(t, unmarked, 250200000299)
+}
