@@ -55,9 +55,9 @@ The naive model failed 12 of the seeds 10,000 to 11,999. All 12 fail on `c35a30a
 |---|---|---|
 | 10035 | [A second cancel was taken for a repeat](bugs/second-cancel-in-a-stall-is-lost.md) | Fixed |
 | 11960 | The model allowed a break a second before a switch, but not a second before the fill that begins a failover | The model was corrected |
-| 10547, 10887, 11086, 11100 | [A break fell due just after a stall](bugs/break-just-after-a-stall-is-early.md) | Open |
-| 10131, 11664 | The story had over 64 cues, and the oldest was dropped. Both pass with room for 256. | A stated limit |
-| 10812, 11026, 11859, 11989 | Each input had a break of the same length within a second of the other's, at a switch. That was read from their cues, and looks the same as one break that both announce. | A stated limit |
+| 10547, 10887, 11086, 11100 | [A break fell due just after a stall](bugs/break-just-after-a-stall-is-early.md) | Fixed |
+| 10131, 11664 | The story had over 64 cues, and the oldest was dropped. Both pass with room for 256. | Fixed, as told below |
+| 10812, 11026, 11859, 11989 | Each input had a break of the same length within a second of the other's, at a switch. That was read from their cues, and looks the same as one break that both announce. | Fixed, as told below |
 
 Of 4,000 simulator seeds with evidence, from 250200000001, three failed. One was the wait for ever that is told above.
 In 250200002262, a slot that all three sites had made differently was late while one store was sick, amid rival ballots. That was not traced. In 250200000299, the voters had ended a track by a change that the control log then lost, and `checkWhole`, which goes by the plan, took its absence for a gap.
@@ -66,3 +66,20 @@ Both pass with these changes to the stores taken out, but any change alters a se
 ## Size
 
 Trials, stand-in cues and the taking back of a slot for a break are gone, and so is one wait, the 8 s for which marks were compared before a site was trusted. The one new duration is the 1.5 s by which an input may fall behind.
+
+## A second reading
+
+A model that wrote none of the above traced the seeds, and ran the changes on real processes. Neither of the two stated limits held.
+
+| Found | Fix | Test |
+|---|---|---|
+| The two stories had only about 50 cues to come. Each that a new anchor moved counted twice, so the next break to air was dropped. | The older statement makes room first. | `TestAsManyCuesAsAreAllowedOutlastAStall` |
+| In three seeds, a cue of the input that was about to come on air displaced the active input's, whose picture did air. In the fourth, both pictures aired, and the breaks did not overlap. | The cue that is on air wins, and a break that has run out stands for no other. | `TestABreakOfTheInputOnAirIsNotDisplacedByTheOthers` |
+| Inputs that fell behind together switched, since one reached 1.5 s first. At 90% of real time they switched four times in a minute. | An input within half a second of one that is behind counts as behind too. | `TestInputsThatFallBehindTogetherDoNotSwitch` |
+
+On real processes, a primary that stalled for 1.6 s left the air once and returned once, with no gap. After the fix, no switch came of both inputs stalling, nor of pausing every encoder for 1.7 s, for 3 s, or for 90% of 10 s.
+A site whose wrong timestamps were declared as a delay lost every slot that the others had, and `status` called its input another programme. It did fill their drop-out. Sites that were 3 s and 8 s slow, and declared so, were `ok`.
+
+The model's allowance before a failover's fill is the product's own rule, since that fill counts as on air. The anchor simulator excuses a repeated slot only if the source repeated its timestamps, and the encoder started after their first use.
+
+In seed 250200000299 the judge was wrong. `checkWhole` now goes by the tracks that the voters decided, which `checkLadder` judges.

@@ -6,7 +6,6 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 
 | Entry | What is seen |
 |---|---|
-| [break-just-after-a-stall-is-early](break-just-after-a-stall-is-early.md) | A break that falls due just after a stall can be listed ahead of its picture |
 | [busy-stores-come-back-late](busy-stores-come-back-late.md) | Stores that have little to spare take over 5 s to publish again after a pause |
 | [dashjs-waits-after-joining](dashjs-waits-after-joining.md) | dash.js waits for a moment if it joins just before a Period |
 | [hlsjs-retries-a-gaps-parts](hlsjs-retries-a-gaps-parts.md) | hls.js stalls on the saved parts of a segment that is a gap |
@@ -115,6 +114,7 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [booking-keeps-a-planned-track](booking-keeps-a-planned-track.md) | A booking could not drop a change that adds a track |
 | [bookings-past-the-promises](bookings-past-the-promises.md) | Stores were booked far past the load at which they keep the promises |
 | [both-peers-fetch-in-one-order](both-peers-fetch-in-one-order.md) | After a pause, both peers fetched the same slots from the one site that had them |
+| [break-just-after-a-stall-is-early](break-just-after-a-stall-is-early.md) | A break that fell due just after a stall was listed ahead of its picture |
 | [broken-restore-counts-as-archived](broken-restore-counts-as-archived.md) | What an interrupted restore left behind counted as archived, and the stores freed it |
 | [browser-tests-fail-after-a-slow-start](browser-tests-fail-after-a-slow-start.md) | Four browser tests failed whenever their cluster was slow to start |
 | [blackout-changed-and-changed-back](blackout-changed-and-changed-back.md) | The programme could air in a blackout that was changed and changed back |

@@ -25,6 +25,7 @@ type heardCue struct {
 	doubted int            // so many more pictures must show that it is of this time base
 	sent    time.Duration  // zero until an anchor has dated it
 	starts  time.Duration  // where it was first placed
+	came    bool           // an anchor has placed its picture as that came
 	stated  cue.Signal     // zero until an anchor has placed it
 }
 
@@ -108,9 +109,10 @@ func (f *feed) stateCue(c *heardCue) {
 		return
 	}
 	s := cmp.Or(c.stated, cue.Signal{Section: c.section, At: heard + c.waited, Sent: c.sent, Source: cue.SourceOf(f.which)})
-	if c.timed && (c.stated.IsZero() || mpegts.Between(f.clock.lastDTS, c.due) >= 0) {
+	if c.timed && (c.stated.IsZero() || !c.came) {
 		s.At = f.placeSplice(c.due)
 	}
+	c.came = mpegts.Between(f.clock.lastDTS, c.due) <= 0
 	c.starts = cmp.Or(c.starts, s.At)
 	var moved time.Duration
 	for i, lasts := range c.lasts {

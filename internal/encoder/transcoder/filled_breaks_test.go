@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"testing"
 
+	"lockstep/internal/plan/config"
 	"lockstep/internal/protocol/anchor"
 )
 
@@ -86,5 +87,26 @@ func TestALossOfPicturesStartsNoBreakOfTheBackupsOwn(t *testing.T) {
 	s.play(6 * perSlot)
 	if s.expectAired("A+BA+"); len(s.listed) > 0 {
 		t.Errorf("these are listed: %v", s.listed)
+	}
+}
+
+// Each input has a short break of its own just around a switch, and the two are of one length.
+func TestABreakOfTheInputOnAirIsNotDisplacedByTheOthers(t *testing.T) {
+	t.Parallel()
+	for name, backupsAt := range map[string]int{"the backup's is off air": -15, "both are on air": 2} {
+		t.Run(name, func(t *testing.T) {
+			a, b := newPlayout(anchor.Primary), newPlayout(anchor.Backup)
+			s := newStory(t, withBackup, a, b)
+			s.change(func(f *config.Feed) { f.Use = config.UseBackup })
+			s.play(perSlot)
+			turn := int(s.at[0].voter.Decision().Switches[0].From-first) * perSlot
+			primarys, backups := s.announce(a, turn-5-s.frame), s.announce(b, turn+backupsAt-s.frame)
+			s.play(6 * perSlot)
+			if s.expectListed(primarys, turn-5); backupsAt >= 0 {
+				s.expectListed(backups, turn+backupsAt)
+			} else if len(s.listed[backups]) > 0 {
+				t.Errorf("the backup's break is listed at %v", s.listed[backups])
+			}
+		})
 	}
 }

@@ -115,6 +115,7 @@ func (s *story) play(frames int) {
 		}
 		slot := s.frame/perSlot - 1
 		s.board.Follow(cue.TurnsOf(s.cfg, &s.at[0].voter))
+		s.board.Await(s.at[0].voter.Slips())
 		s.before = s.board.Propose(at(slot), at(slot+1), cue.Neighbours{Before: s.before, Settled: at(slot)})
 		s.board.Learn(s.before)
 		s.board.Settle(at(slot + 1))

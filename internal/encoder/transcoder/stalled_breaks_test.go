@@ -83,3 +83,44 @@ func TestABreakThatRunsOutInAStallEndsOnceAndOnTime(t *testing.T) {
 		t.Errorf("the breaks are %+v", s.closed)
 	}
 }
+
+// The feed stalls for 4 s and does not catch up. By its old timing, a splice is due just after the stall, and its slot is decided before the new anchor.
+func TestASpliceThatFallsDueJustAfterAStallIsAtItsPicture(t *testing.T) {
+	const stall = 2 * perSlot
+	t.Run("a start", func(t *testing.T) {
+		p := newPlayout(anchor.Primary)
+		s := newStory(t, asItIs, p)
+		event, due := s.announce(p, 4*perSlot-3), s.frame+4*perSlot-3
+		s.play(2*perSlot - 5)
+		p.stalls = stall
+		s.play(10 * perSlot)
+		s.expectListed(event, due+stall)
+	})
+	t.Run("an end", func(t *testing.T) {
+		p := newPlayout(anchor.Primary)
+		s := newStory(t, asItIs, p)
+		p.sections = [][]byte{scte35.Insert(scte35.Action{Duration: 3 * perSlot * frameTicks}, p.stamp(timeline.PTS((p.picture+perSlot-3)*frameTicks)))}
+		s.play(2*perSlot - 5)
+		p.stalls = stall
+		if s.play(10 * perSlot); s.lengthOf(0) != 5 {
+			t.Errorf("the break lasts %d slots", s.lengthOf(0))
+		}
+	})
+}
+
+// Each is stated again after the stall, and must not count twice against the limit.
+func TestAsManyCuesAsAreAllowedOutlastAStall(t *testing.T) {
+	const stall, apart = 2 * perSlot, 10
+	p := newPlayout(anchor.Primary)
+	s := newStory(t, asItIs, p)
+	due := s.frame + 6*perSlot
+	for i := range cue.MaxSignals {
+		s.announce(p, due+i*apart-s.frame)
+		s.play(1)
+	}
+	p.stalls = stall
+	s.play(10*perSlot + cue.MaxSignals*apart)
+	for i := range cue.MaxSignals {
+		s.expectListed(uint32(i), due+i*apart+stall)
+	}
+}

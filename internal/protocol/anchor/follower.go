@@ -20,6 +20,7 @@ type Follower struct {
 type followed struct {
 	base    timeBase
 	jumped  bool
+	slipped time.Duration // how far the time base before had fallen behind, if the timestamps have run on
 	faults  Faults
 	anchors []Anchor
 	taken   Selection
@@ -40,13 +41,34 @@ func (f *Follower) Picture(input Input, dts, pts timeline.PTS, now time.Duration
 	if begins {
 		f.lastID++
 		in.base, in.jumped, in.anchors = newTimeBase(f.lastID, dts, now), old.id != 0, nil
+		if in.slipped = 0; !jumps {
+			in.slipped = old.lateness()
+		}
 	}
 	in.base.take(dts, pts, now)
 	return begins
 }
 
 // Lags reports whether an input has fallen behind, though its pictures still come.
-func (f *Follower) Lags(input Input) bool { return f.inputs[input].base.behind() > 0 }
+func (f *Follower) Lags(input Input) bool { return f.behind(input) > 0 }
+
+// behind returns an input's Observation.Behind. One that is nearly as late as an input that has fallen behind has done so too,
+// or whichever reached the bound first would give way to one that is no better.
+func (f *Follower) behind(input Input) time.Duration {
+	own, other := f.inputs[input].lateness(), f.inputs[input.Other()].lateness()
+	if own >= mostBehind || other >= mostBehind && own >= other-leastJump/2 {
+		return own
+	}
+	return 0
+}
+
+// lateness returns how much later than usual the last picture came. An input that has slipped stays late until an anchor allows for that.
+func (in *followed) lateness() time.Duration {
+	if len(in.anchors) == 0 {
+		return max(in.slipped, in.base.lateness())
+	}
+	return in.base.lateness()
+}
 
 // SetAside notes that bytes of an input wait, unread, for the first answer.
 func (f *Follower) SetAside(input Input, now time.Duration) {
@@ -83,7 +105,7 @@ func (f *Follower) Report(now time.Duration) *Report {
 			r[i].Held = held
 			continue
 		}
-		r[i] = Observation{TimeBase: b.id, Jumped: in.jumped, First: b.first, Now: b.due(now), Shown: b.shown, Silent: max(now-b.lastAt, 0), Selection: in.taken, Marks: b.marks, Faults: in.faults, Held: held, Behind: b.behind()}
+		r[i] = Observation{TimeBase: b.id, Jumped: in.jumped, First: b.first, Now: b.due(now), Shown: b.shown, Silent: max(now-b.lastAt, 0), Selection: in.taken, Marks: b.marks, Faults: in.faults, Held: held, Behind: f.behind(Input(i))}
 		if len(in.anchors) > 0 {
 			last := in.anchors[len(in.anchors)-1]
 			r[i].Series, r[i].Offset = last.Series, last.Offset

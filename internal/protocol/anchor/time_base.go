@@ -61,13 +61,8 @@ func (b *timeBase) due(now time.Duration) timeline.PTS {
 	return advanced(b.last, now-b.lastAt+b.usual-b.lead)
 }
 
-// behind returns how much later than usual the last picture came, or 0 if jitter could account for that.
-func (b *timeBase) behind() time.Duration {
-	if b.usual-b.lead < mostBehind {
-		return 0
-	}
-	return b.usual - b.lead
-}
+// lateness returns how much later than usual the last picture came.
+func (b *timeBase) lateness() time.Duration { return b.usual - b.lead }
 
 // slewed moves a value towards a target, by no more than drift could in the time elapsed.
 func slewed(value, target, elapsed time.Duration) time.Duration {

@@ -78,6 +78,7 @@ type durable struct {
 
 	placedFrom [Inputs]uint64 // the Scene.source by which each was last placed
 	takeover   takeover
+	slips      Slips
 }
 
 // peer is the last word of another site's voter.
@@ -170,6 +171,7 @@ func (v *Voter) Step(s *Scene) (do Actions) {
 	}
 	v.takePart(s)
 	v.noteTakeover(s)
+	v.noteSlips(s)
 	do.Save, v.dirty = v.dirty, false
 	do.Changes, v.changes = v.changes, nil
 	if v.isTimeToTell(s) {

@@ -9,6 +9,7 @@ import (
 	"lockstep/internal/media/scte35"
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/outcome"
+	"lockstep/internal/protocol/anchor"
 )
 
 // Board is what a store knows of a channel's breaks. The zero Board is empty.
@@ -23,6 +24,7 @@ type Board struct {
 	quiet   time.Duration
 	missed  []time.Duration // see Missed
 	turns   []Turn
+	slips   anchor.Slips  // see Await
 	settled time.Duration // see Settle
 }
 
@@ -222,7 +224,7 @@ func (b *Board) resolve() {
 		switch {
 		case s.Verb == scte35.In:
 			b.finish(s)
-		case !b.airs(s):
+		case !b.airs(s, steps):
 		case s.Verb == scte35.Out:
 			b.start(s)
 		default:

@@ -29,6 +29,19 @@ func (b *Board) Follow(turns []Turn) {
 	}
 }
 
+// Await keeps the splices that a new anchor is about to move out of proposals.
+func (b *Board) Await(slips anchor.Slips) { b.slips = slips }
+
+// isAboutToMove reports whether a break's start or end names a picture that had not come when its input slipped.
+func (b *Board) isAboutToMove(one Break, splice time.Duration) bool {
+	for input := range anchor.Inputs {
+		if source, reached := SourceOf(input), b.slips[input]; reached != 0 && splice > reached && b.sourceOf(one) == source {
+			return b.isOnAir(source, splice)
+		}
+	}
+	return false
+}
+
 func (b *Board) isOnAir(source Source, at time.Duration) bool {
 	active := SourceOf(anchor.Primary)
 	for _, turn := range b.turns {
@@ -56,13 +69,15 @@ func (b *Board) onAirUntil(source Source, from, to time.Duration) time.Duration 
 // Filling a slot does not put an input on air, since its breaks may be its own.
 //
 // A switch skips the difference between the inputs' delays, and a break that both announce may start in what is skipped.
-// So that of the input which is just about to come on air counts too, unless the other's has begun.
-func (b *Board) airs(s step) bool {
-	isRunning := func(one Break) bool { return one.Type == s.Type && one.Start <= s.At && s.At < one.end() }
-	if b.startedByTwin(s) {
-		return false
+// So that of the input which is just about to come on air counts too, unless the other's has begun, or is due while that is still on air.
+func (b *Board) airs(s step, all []step) bool {
+	if b.isOnAir(s.Source, s.At) {
+		return !b.runsByTwin(s)
 	}
-	return b.isOnAir(s.Source, s.At) || b.isOnAir(s.Source, s.At+sameSpliceWithin) && !slices.ContainsFunc(b.breaks, isRunning)
+	isRunning := func(one Break) bool { return one.Type == s.Type && one.Start <= s.At && s.At < one.end() }
+	airsInstead := func(other step) bool { return s.isTwin(other) && b.isOnAir(other.Source, other.At) }
+	isCovered := b.runsByTwin(s) || slices.ContainsFunc(b.breaks, isRunning) || slices.ContainsFunc(all, airsInstead)
+	return b.isOnAir(s.Source, s.At+sameSpliceWithin) && !isCovered
 }
 
 // mayEnd reports whether a return bears on a break. An input that has left the air still ends those that it began.

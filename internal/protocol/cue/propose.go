@@ -35,6 +35,10 @@ func (b *Board) Propose(from, to time.Duration, fixed Neighbours) outcome.Cues {
 		}
 		isNew := one.Opens == 0
 		isMissed := isNew && slices.Contains(b.missed, one.Start)
+		if isNew && b.isAboutToMove(one, one.Start) {
+			continue
+		}
+		mayEndLater := !one.Closed() && b.isAboutToMove(one, one.end())
 		if isNew {
 			one.Opens = max(one.Start, fixed.Settled)
 		}
@@ -47,6 +51,8 @@ func (b *Board) Propose(from, to time.Duration, fixed Neighbours) outcome.Cues {
 		switch {
 		case slices.ContainsFunc(later, one.Is):
 			continue
+		case fixed.Next == 0 && mayEndLater:
+			one = one.open()
 		case fixed.Next == 0 || one.Closes < fixed.Next:
 		case one.Closes < fixed.Live: // the slots that have its end were decided without it
 			one.Closes = fixed.Next - 1

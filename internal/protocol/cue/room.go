@@ -32,7 +32,7 @@ func Unexpired(all []Signal, hasExpired func(Signal) bool) (kept []Signal) {
 // Settle says that every slot before a time is decided.
 func (b *Board) Settle(before time.Duration) { b.settled = before }
 
-// makeRoom drops what is over MaxSignals: first those that are spent, then repeats, then messages, and then the oldest.
+// makeRoom drops what is over MaxSignals: first those that are spent or stated anew, then repeats, then messages, and then the oldest.
 func (b *Board) makeRoom() {
 	for len(b.signals) > MaxSignals {
 		i := b.leastNeeded()
@@ -43,6 +43,7 @@ func (b *Board) makeRoom() {
 func (b *Board) leastNeeded() int {
 	for _, isNeedless := range []func(i int) bool{
 		b.isSpent,
+		b.isStatedAnew,
 		func(i int) bool {
 			return b.signals[i].Withdrawn == 0 && isRepeat(b.signals[:i+1]) && !b.moves(i) && !b.cameWithRival(i)
 		},
@@ -61,6 +62,16 @@ func (b *Board) leastNeeded() int {
 func (b *Board) isSpent(i int) bool {
 	h := b.signals[i]
 	return max(h.At, h.Sent)+messageLasts < b.settled && !slices.ContainsFunc(b.signals[:i], h.rivals)
+}
+
+// isStatedAnew reports whether the same hearing of a cue that is still to come is there again, placed by a later anchor.
+func (b *Board) isStatedAnew(i int) bool {
+	h := b.signals[i]
+	isPending := h.parsed.Timed && h.Withdrawn == 0 && h.At >= b.settled
+	return isPending && slices.ContainsFunc(b.signals, func(other heard) bool {
+		isSame := other.Sent == h.Sent && other.Source == h.Source && other.Section == h.Section
+		return isSame && other.Decision > h.Decision && other.Withdrawn == 0 && !other.recalled && other.Sent < h.At
+	})
 }
 
 // moves reports whether a signal is the first to put its cue where a new anchor does.

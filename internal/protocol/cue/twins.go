@@ -24,10 +24,13 @@ func overlap(x, y, planned time.Duration) bool {
 	return apart < repeatsWithin && (planned == 0 || apart < max(planned, sameSpliceWithin))
 }
 
-// startedByTwin reports whether the other input's cue has started the break that a step is for.
-func (b *Board) startedByTwin(s step) bool {
+// runsByTwin reports whether the other input's cue has started the break that a step is for. One that has run out by then
+// does not count: whether or not the switch repeats it, the step's own pictures air too.
+func (b *Board) runsByTwin(s step) bool {
 	return slices.ContainsFunc(b.breaks, func(one Break) bool {
-		return one.Type == s.Type && one.Planned == s.planned() && overlap(one.Start, s.At, one.Planned) && !s.Source.bearsOn(b.sourceOf(one))
+		hasRunOut := one.Planned > 0 && one.Start+one.Planned <= s.At
+		isAlike := one.Type == s.Type && one.Planned == s.planned() && overlap(one.Start, s.At, one.Planned)
+		return isAlike && !hasRunOut && !s.Source.bearsOn(b.sourceOf(one))
 	})
 }
 

@@ -22,6 +22,7 @@ func (ch *Channel) CuesOf(t *slots.Track, sp *slots.Span) outcome.Cues {
 	}
 	ch.addVotes(&fixed, sp)
 	ch.cues.Follow(cue.TurnsOf(ch.Cfg, ch.anchors))
+	ch.cues.Await(ch.anchors.Slips())
 	return ch.listable(ch.cues.Propose(ch.Cfg.Segment.Times(sp.From), ch.Cfg.Segment.Times(sp.To), fixed))
 }
 
