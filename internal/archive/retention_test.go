@@ -266,7 +266,7 @@ func TestAnEndedChannelsLastSpanStaysDeletedThoughTheStoresHaveIt(t *testing.T) 
 func TestAPackagerWithNothingOnAirTakesTheTimeFromTheLog(t *testing.T) {
 	inWorld(t, func(w *world) {
 		w.onlyRegions(2)
-		w.keep, w.region("a").Archive.Retention = true, testRetention
+		w.keep, w.region("a").Archive.Retention, w.region("b").Archive.Retention = true, testRetention, testRetention
 		w.endAfter(2)
 		w.start("a1")
 		w.run(16 * spanTime)
@@ -274,7 +274,7 @@ func TestAPackagerWithNothingOnAirTakesTheTimeFromTheLog(t *testing.T) {
 			w.t.Fatalf("with only its clock to go by: %+v", r)
 		}
 		w.start("b1").Witness(time.Now()) // of a channel that a1 does not follow
-		w.run(6 * spanTime)               // b keeps it longer, and must first have recorded it
+		w.run(3 * spanTime)
 		w.expectKept("a", w.ch.First, w.span(1), false)
 	})
 }

@@ -78,7 +78,13 @@ func (w *world) demandLate(ch *channel, track int, site outcome.Site, m made) {
 		return
 	}
 	w.mark("late copy demanded")
-	isKept := func(c *heldCopy) bool { return c.intact() && c.known() }
+	isKept := func(c *heldCopy) bool { // as a late copy, since no archive would hear of any other
+		if !c.intact() || !c.at.running() || !c.known() {
+			return false
+		}
+		_, isServed := c.at.core.LateMedia(ch.Name, uint8(track), m.slot, c.Digest)
+		return isServed
+	}
 	isOffered := func(f *lateFate) bool { return f.track == track && f.slot == m.slot && len(f.archives) > 0 }
 	if !slices.ContainsFunc(first.copies, isKept) && !slices.ContainsFunc(ch.late.all, isOffered) {
 		w.failf("late copy lost", "site %d kept %s %d/%d whole, and no store or archive has a copy of it", site, ch.Name, track, m.slot)
