@@ -49,4 +49,24 @@ Deleted: the ballots, choosing alone, abstaining, the mark of forgotten votes, s
 ## Checked
 
 In the simulator, 100 fresh seeds of each of the four scenes with late copies had no violation. On real processes, the two tests of media that comes after its match is archived each passed ten times.
-Neither waits a day: that is played only against the store's core and the packager's, with simulated time. Late copies were not sent during a rolling upgrade on real processes.
+Neither waits a day: that is played only against the store's core and the packager's, with simulated time.
+
+## A second reading
+
+A model that wrote none of this read it, and used it on real processes. It fixed two faults: a store [could be removed with late copies](bugs/removed-store-takes-late-copies.md), and a clip [could uncover a blackout](bugs/late-copy-uncovers-a-blackout.md).
+The first fix adds one wait: `--can-stop` gives the archives two rounds to fetch what it finds.
+
+| Tried, once each | Result |
+|---|---|
+| A rolling upgrade from `c35a30af`, with packagers first and with stores first. Copies were archived before it, held across it, or sent during it to a new store, an old one or all | Every clip was whole once the gate opened, and the old clip kept its bytes. An earlier run lost one slot, which an old store had refused with 400 as past its retention |
+| Backlogs of six channels, live and archived, with parts, encryption, subtitles and a blackout, sent with one site down | Each clip had all 250 frames, and both regions had the subtitles. A takedown and the retention removed the objects from both archives. Stores' files were not searched |
+| The longest keeper down until the other archive was full | That stopped recording, and recorded again about 6 s after the first region was removed. It was not played until the stores filled |
+
+**The limits.** A steady old backlog and a slow clock send the same requests at the same times, so `--doubted` cannot be avoided, and nothing is lost.
+That a copy is on one disk at first is a choice, since peers could fetch it. It also lasts for a whole upgrade, which the promises now say.
+They also say now that a long outage of the longest keeper can fill the other archives, and then the stores. The alternative is to delete its only source.
+
+**The replaced tests.** The simulator accepted any copy on a disk where it demanded a late copy, and now needs one that the store serves as such. A test of retention waited six spans, and waits three again.
+Those that leave out regions which never ran assert what they did before.
+
+**Not traced.** In the run with refusals, the outside encoder had gone silent but for old copies. A minute after the upgrade, its channel's gaps were being listed 88 s late. A plain silence across an upgrade did not repeat that.
