@@ -6,6 +6,7 @@ import (
 	"bytes"
 	"cmp"
 	"maps"
+	"math/bits"
 	"time"
 
 	"lockstep/internal/media/timeline"
@@ -86,14 +87,21 @@ type pid struct {
 }
 
 // endsUnit reports whether nothing more of the unit under way is to come. One that states no length shows that
-// by the stuffing in its last packet.
+// by its last packet, or by the code that ends a sequence of pictures.
 func (state *pid) endsUnit() bool {
-	p := state.last
-	if !state.open || p[3]&0x20 == 0 {
-		return !state.open
-	}
+	return !state.open || isStuffed(state.last) || precedesSplice(state.last) || state.pictures != nil && endsSequence(state.stream.Type, state.body)
+}
+
+func isStuffed(p []byte) bool {
 	const withClock = 7
-	return p[4] == 0 || p[5]&0x1f == 0 || p[4] > withClock && p[min(4+int(p[4]), PacketSize-1)] == 0xff
+	return p[3]&0x20 != 0 && (p[4] == 0 || p[5]&0x1f == 0 || p[4] > withClock && p[min(4+int(p[4]), PacketSize-1)] == 0xff)
+}
+
+// precedesSplice reports whether a packet's splice_countdown is zero, which says that its last byte is a picture's or a frame's last.
+func precedesSplice(p []byte) bool {
+	const clocks, clockSize, countdown = 0x18, 6, 0x04
+	at := 6 + clockSize*bits.OnesCount8(p[5]&clocks)
+	return p[3]&0x20 != 0 && at <= 4+int(p[4]) && p[5]&countdown != 0 && p[at] == 0
 }
 
 // restartsAt reports whether a packet's counter may have started anew with no flag, as it does in each file of a segmenter. That is

@@ -38,6 +38,23 @@ func firstPicture(streamType byte, data []byte) (key, found bool) {
 	}
 }
 
+// endsSequence reports whether some bytes end with the code that follows the last picture of a sequence, or of the whole stream.
+func endsSequence(streamType byte, data []byte) bool {
+	endsWith := func(code ...byte) bool {
+		rest, found := bytes.CutSuffix(bytes.TrimRight(data, "\x00"), code)
+		return found && bytes.HasSuffix(rest, startCode)
+	}
+	switch streamType {
+	case typeH264:
+		return endsWith(10) || endsWith(11)
+	case typeHEVC:
+		return endsWith(36<<1, 1) || endsWith(37<<1, 1)
+	case typeMPEG1, typeMPEG2:
+		return endsWith(0xb7)
+	}
+	return false
+}
+
 // DecodesAfter reports whether a picture that follows a keyframe, and is shown before it, needs nothing older than that.
 func (u Unit) DecodesAfter(key Unit) bool {
 	switch u.Stream.Type {
