@@ -12,11 +12,15 @@ import (
 // State is what an operator is told of a tape. Its paths are within the folder.
 type State = wire.KeptInput
 
-// State returns the one that Work last found.
+// State returns the one that Work last found, and tells of a disk that holds Work up.
 func (t *Tape) State() State {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	return t.state
+	state := t.state
+	if state.Alarm == "" && t.queued > maxQueued/2 {
+		state.Alarm = "the disk does not keep up with it, and the oldest will be lost"
+	}
+	return state
 }
 
 func (t *Tape) summarize(now time.Time) {
@@ -44,12 +48,16 @@ func (t *Tape) summarize(now time.Time) {
 
 func (t *Tape) alarm(now time.Time) string {
 	switch {
-	case !t.droppedAt.IsZero() && now.Sub(t.droppedAt) < alarmLasts:
-		return "some was lost to a full or failing disk at " + t.droppedAt.UTC().Format(time.RFC3339)
+	case !t.lostAt.IsZero() && now.Sub(t.lostAt) < alarmLasts:
+		return lossAlarm(t.lostAt)
 	case t.failure != nil && t.queued > 0:
 		return "it cannot be written: " + t.failure.Error()
 	case t.limit > 0 && t.used > t.limit*3/4:
 		return fmt.Sprintf("it fills %d%% of its room, and the oldest will be lost", 100*t.used/t.limit)
 	}
 	return ""
+}
+
+func lossAlarm(at time.Time) string {
+	return "some was lost to a full or failing disk at " + at.UTC().Format(time.RFC3339)
 }

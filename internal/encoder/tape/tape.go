@@ -24,12 +24,12 @@ type Tape struct {
 	used   int64    // by those that are written
 	queued int64    // by those that are not yet
 	state  State
+	lostAt time.Time // when input was last given up
 
 	// Only Work uses these.
 	reviewedAt time.Time
 	failure    error // of the last write
 	limit      int64
-	droppedAt  time.Time
 }
 
 // Piece is some seconds of one input, as they arrived. It is only in memory until it is saved.
@@ -61,9 +61,11 @@ func Open(folder disk.Folder, free func() (int64, error)) (*Tape, error) {
 			t.pieces, t.used = append(t.pieces, p), t.used+room(p.size)
 		}
 	}
-	slices.SortFunc(t.pieces, func(a, b *Piece) int { return cmp.Compare(a.label.Number, b.label.Number) })
+	slices.SortFunc(t.pieces, byAge)
 	return t, nil
 }
+
+func byAge(a, b *Piece) int { return a.label.Began.Compare(b.label.Began) }
 
 func (t *Tape) sizeOf(name string) (size int64) {
 	if r, err := t.folder.Open(name); err == nil {
@@ -85,6 +87,7 @@ func (t *Tape) Waiting(channel string, fingerprint uint64) (found []*Piece) {
 			found = append(found, p)
 		}
 	}
+	slices.SortFunc(found, func(a, b *Piece) int { return cmp.Compare(a.label.Number, b.label.Number) }) // the clock may have stepped
 	return found
 }
 
@@ -103,11 +106,16 @@ func (p *Piece) Save(label Label) {
 	if p.gone || p.saved && p.label == label {
 		return
 	}
-	if !p.saved {
-		t.pieces, t.queued = append(t.pieces, p), t.queued+p.size
+	if p.label = label; !p.saved {
+		at, _ := slices.BinarySearchFunc(t.pieces, p, byAge)
+		t.pieces, t.queued, p.saved = slices.Insert(t.pieces, at, p), t.queued+p.size, true
 	}
-	p.label, p.saved = label, true
 	p.makeDue()
+	// Work cannot keep this bound, or tell of it, since a disk may hold it up for good.
+	if t.queued > maxQueued {
+		t.giveUpOldest(label.Ended, func() bool { return t.queued > maxQueued }, false)
+		t.state.Alarm = lossAlarm(t.lostAt)
+	}
 }
 
 // Drop forgets the piece, and has Work remove any file.

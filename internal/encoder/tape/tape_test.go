@@ -118,6 +118,16 @@ func TestAFullDiskRaisesAnAlarmBeforeItLosesTheOldest(t *testing.T) {
 	r.expect(3, 4, 5, 6, 7, 8, 9, 10)
 }
 
+func TestTheOldestIsNamedAndLostFirstThoughItWasSavedLast(t *testing.T) {
+	r := newRig(t)
+	r.files = 3
+	r.save(2, 4)
+	r.save(1, 2)
+	r.expect(1, 2, 3)
+	r.save(4, 5)
+	r.expect(2, 3, 4)
+}
+
 func TestAFailedWriteRaisesAnAlarmAndIsTriedAgain(t *testing.T) {
 	r := newRig(t)
 	r.faults.BeforeSync = func() error { return syscall.EIO }
@@ -127,6 +137,36 @@ func TestAFailedWriteRaisesAnAlarmAndIsTriedAgain(t *testing.T) {
 	r.faults.BeforeSync = nil
 	if r.expect(1, 2); r.State().Alarm != "" {
 		t.Errorf("the alarm is still %q", r.State().Alarm)
+	}
+}
+
+func TestADiskThatHangsTakesBoundedMemoryAndRaisesAnAlarm(t *testing.T) {
+	r, data := newRig(t), make([]byte, maxQueued/8)
+	hangs, goOn, done := make(chan struct{}), make(chan struct{}), make(chan struct{})
+	r.faults.BeforeSync = func() error { close(hangs); <-goOn; return nil }
+	r.New([]byte{1}).Save(labelOf(1))
+	go func() { defer close(done); _ = r.work() }()
+	defer func() { close(goOn); <-done }()
+	<-hangs
+	for n := int64(2); n < 20; n++ {
+		r.New(data).Save(labelOf(n))
+		if alarm := r.State().Alarm; n == 6 && !strings.Contains(alarm, "will be lost") || n > 8 && !strings.Contains(alarm, "was lost") {
+			t.Fatalf("after piece %d the alarm is %q", n, alarm)
+		}
+	}
+	if kept := r.Waiting("match-1", 7); len(kept) != 8 || kept[0].Label() != labelOf(12) {
+		t.Errorf("%d pieces are in memory", len(kept))
+	}
+}
+
+func TestTheFilesOfAFolderThatIsRemovedAreNamedNoMore(t *testing.T) {
+	r := newRig(t)
+	r.save(1, 3)
+	if err := os.RemoveAll(r.path); err != nil {
+		t.Fatal(err)
+	}
+	if _ = r.work(); len(r.State().Channels) > 0 {
+		t.Errorf("it states %+v", r.State())
 	}
 }
 

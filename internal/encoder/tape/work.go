@@ -17,7 +17,7 @@ const (
 	reserve, share = 1 << 30, 4
 	// leastRoom is what a small file counts as, or those would use up the inodes.
 	leastRoom = 64 << 10
-	// maxQueued bounds the memory of what a failing disk has not taken.
+	// maxQueued bounds the memory of what a slow or failing disk has not taken.
 	maxQueued = 512 << 20
 	// reviewEvery is how often the folder is compared with what it should hold.
 	reviewEvery = time.Second
@@ -43,7 +43,6 @@ func (t *Tape) Work(now time.Time, takedowns config.Takedowns) (err error) {
 		defer t.summarize(now)
 	}
 	t.mu.Lock()
-	t.giveUpOldest(now, func() bool { return t.queued > maxQueued }, false)
 	due := t.due
 	t.due = nil
 	for _, p := range due {
@@ -125,11 +124,12 @@ func (t *Tape) write(p, was *Piece, now time.Time) error {
 // read leaves a file that is damaged or unreadable for the operator, since a player may still make something of it.
 func (t *Tape) read(p, was *Piece, now time.Time) error {
 	data, err := disk.ReadAll(t.folder, was.file)
-	if err != nil || xxh3.Hash(data) != was.sum {
-		data, t.droppedAt = []byte{}, now
-	}
+	isDamaged := err != nil || xxh3.Hash(data) != was.sum
 	t.mu.Lock()
 	defer t.mu.Unlock()
+	if isDamaged {
+		data, t.lostAt = []byte{}, now
+	}
 	if p.asked = false; !p.gone {
 		p.data = data
 	}
@@ -162,7 +162,7 @@ func (t *Tape) giveUpOldest(now time.Time, while func() bool, written bool) {
 		}
 		if !p.gone && (p.file != "") == written {
 			p.drop()
-			t.droppedAt = now
+			t.lostAt = now
 		}
 	}
 }
@@ -176,9 +176,11 @@ func (t *Tape) review(takedowns config.Takedowns) {
 		return
 	}
 	var names []string
-	unlisted := errNoFolder
+	isKnown := false
 	if t.folder != nil {
-		names, unlisted = t.folder.List()
+		var err error
+		names, err = t.folder.List()
+		isKnown = err == nil || isGone(err)
 		slices.Sort(names)
 	}
 	t.mu.Lock()
@@ -188,7 +190,7 @@ func (t *Tape) review(takedowns config.Takedowns) {
 		isTakenDown := slices.ContainsFunc(takedowns.Of(p.label.Channel), func(taken config.Takedown) bool {
 			return taken.From*p.label.PerSegment < p.label.To && p.label.From < taken.To*p.label.PerSegment
 		})
-		if isTakenDown || p.file != "" && unlisted == nil && !listed {
+		if isTakenDown || p.file != "" && isKnown && !listed {
 			p.drop()
 		}
 		return p.gone

@@ -77,7 +77,7 @@ func startSpool(ctx context.Context, data string, live *config.Live, log *slog.L
 func startTape(ctx context.Context, data string, live *config.Live, log *slog.Logger) (t *tape.Tape, path string, stop func()) {
 	path, err := filepath.Abs(filepath.Join(data, "input"))
 	if err = errors.Join(err, disk.MakeDir(path)); err == nil {
-		t, err = tape.Open(disk.Dir(path), freeIn(path))
+		t, err = tape.Open(disk.Dir(path), freeInRemade(path))
 	}
 	if err != nil {
 		log.Error(inputOnlyInMemory, "cause", err, "remedy", "give the encoder a folder with `data`")
@@ -95,6 +95,16 @@ func freeIn(path string) func() (int64, error) {
 	return func() (int64, error) {
 		_, free, err := disk.Space(path)
 		return free, err
+	}
+}
+
+// freeInRemade is asked before each write, and makes the folder again if an operator has removed it with its files.
+func freeInRemade(path string) func() (int64, error) {
+	return func() (int64, error) {
+		if err := disk.MakeDir(path); err != nil {
+			return 0, err
+		}
+		return freeIn(path)()
 	}
 }
 
