@@ -12,7 +12,7 @@ import (
 )
 
 // Invariant: a piece is forgotten only when every track of each of its slots has been made here, or is on air from elsewhere.
-// Until then it waits, on disk once that takes long. If the stores say that a slot is a gap, and nothing here can make it,
+// Until then it waits, on disk once a slot is a segment overdue. If the stores say that a slot is a gap, and nothing here can make it,
 // the piece is left on disk for an operator, with those before it that a decoder needs.
 
 // reviewEvery is how often pieces are looked at, when nothing has changed that a store must hear of at once.
@@ -84,7 +84,7 @@ const (
 // review saves or forgets each piece, and tells the uploader which slots are owed and which the stores are to be asked about.
 func (t *Transcoder) review(why occasion) {
 	u, current := t.unaired, t.timeTeller().current()
-	var lacking, undecided, owed, awaited trackSlots
+	var lacking, overdue, undecided, owed, awaited trackSlots
 	making := t.making()
 	for i, track := range t.cfg.Tracks {
 		if from, until := t.cfg.Span(i); track.Kind != config.Text {
@@ -93,6 +93,7 @@ func (t *Transcoder) review(why occasion) {
 		if why == leaving { // the live slots are another encoder's now
 			lacking[i] = lacking[i].Minus(span.Range(current-t.cfg.Slots(1), config.Forever))
 		}
+		overdue[i] = lacking[i].Intersect(span.Range(0, current-t.cfg.Slots(1)))
 	}
 	for rec, s := range u.stretches {
 		t.reviewOwed(rec, s, &lacking)
@@ -109,7 +110,7 @@ func (t *Transcoder) review(why occasion) {
 		undecided[i], asks = unknown.Union(owed[i]).Union(making[i]), asks.Union(unknown.Minus(making[i]))
 	}
 	for _, rec := range u.recorders {
-		t.reviewPieces(rec, &lacking, &undecided, why)
+		t.reviewPieces(rec, &lacking, &overdue, &undecided, why)
 		kept = kept.Union(rec.slotsOf(nil))
 	}
 	u.recorders = slices.DeleteFunc(u.recorders, func(rec *recorder) bool { return rec.feed == nil && len(rec.pieces) == 0 })
@@ -175,7 +176,7 @@ func (u *unaired) forgetBut(kept slots) {
 }
 
 // reviewPieces goes from the newest to the oldest, since a piece that stays needs some of those before it.
-func (t *Transcoder) reviewPieces(rec *recorder, lacking, undecided *trackSlots, why occasion) {
+func (t *Transcoder) reviewPieces(rec *recorder, lacking, overdue, undecided *trackSlots, why occasion) {
 	var inUse, saved, left leadIn
 	if f := rec.feed; why == goingOn && f != nil && t.now.Mono-f.receivedAt < keepFor {
 		inUse.begin(&rec.open)
@@ -188,7 +189,7 @@ func (t *Transcoder) reviewPieces(rec *recorder, lacking, undecided *trackSlots,
 		if waits {
 			inUse.begin(&p.label)
 		}
-		isUrgent := why == stopping || len(p.stretch.anchors) == 0 && t.storesAreAway(p.stretch)
+		isUrgent := why == stopping || p.touches(overdue) || len(p.stretch.anchors) == 0 && t.storesAreAway(p.stretch)
 		saves := waits && (isOld || isUrgent)
 		if saves {
 			saved.begin(&p.label)

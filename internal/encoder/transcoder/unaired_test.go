@@ -202,6 +202,40 @@ func TestAJumpAndARestartWhileStoresAreDownLoseNoLaterSlot(t *testing.T) {
 	}
 }
 
+func TestACrashWhileFFmpegIsBehindLosesAtMostTwoSegments(t *testing.T) {
+	t.Parallel()
+	all, a := newSites(t, asItIs), newPlayout(anchor.Primary)
+	all.decideByCopies()
+	all.play(12*perSlot, a)
+	for _, p := range all.at {
+		for _, c := range p.ffmpegs {
+			c.paused = true
+		}
+	}
+	for range 14 {
+		all.play(perSlot/2, a)
+		aired, filed := all.picturesInCopies(), all.at[0].picturesInFiles()
+		for picture := 12 * perSlot; picture < a.picture-2*perSlot-perSlot/5; picture++ {
+			if !aired[picture] && !filed[picture] {
+				t.Fatalf("picture %d is only in memory when %d comes", picture, a.picture)
+			}
+		}
+	}
+}
+
+func TestAHealthyFeedWritesNoFile(t *testing.T) {
+	t.Parallel()
+	all, a := newSites(t, asItIs), newPlayout(anchor.Primary)
+	all.decideByCopies()
+	all.play(12*perSlot, a)
+	before := len(all.at[0].disk) // the feed's first slot has no sound
+	for range 8 * perSlot {
+		if all.play(1, a); len(all.at[0].disk) != before {
+			t.Fatalf("there are %d files, and were %d", len(all.at[0].disk), before)
+		}
+	}
+}
+
 func TestASiteThatMissesWhatOthersAirKeepsNoFile(t *testing.T) {
 	t.Parallel()
 	all, a := newSites(t, asItIs), newPlayout(anchor.Primary)
