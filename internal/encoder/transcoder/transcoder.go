@@ -198,14 +198,13 @@ func (t *Transcoder) timeTeller() *feed {
 
 // Close ends the runs and the uploads. Input that is not on air stays on the tape.
 func (t *Transcoder) Close() {
-	t.lastReview(leaving)
 	if t.replay != nil {
 		t.replay.feed.abortRuns()
 	}
 	for _, f := range t.all() {
 		f.abortRuns()
 	}
-	t.out.SetUnmade(nil, nil)
+	t.leaveTape()
 	t.out.Close()
 }
 

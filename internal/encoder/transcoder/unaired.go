@@ -56,9 +56,8 @@ func (u *unaired) hear(reply wire.Reply) {
 // tendTape keeps pieces, replays and the uploader in step with the feeds.
 func (t *Transcoder) tendTape() {
 	for _, rec := range t.unaired.recorders {
-		if rec.feed != nil && !slices.Contains(t.all(), rec.feed) {
-			rec.closePiece()
-			rec.feed, rec.stretch = nil, nil
+		if !slices.Contains(t.all(), rec.feed) {
+			rec.end()
 		}
 		if rec.feed != nil && rec.followFeed() {
 			t.unaired.reviewAt = 0
@@ -78,7 +77,8 @@ type occasion int
 const (
 	goingOn  occasion = iota
 	stopping          // the process ends, and the next may go on with them
-	leaving           // the channel is no longer made here
+	moved             // another encoder has the channel, and stores may still say what has aired
+	deleted           // the plan no longer has the channel
 )
 
 // review saves or forgets each piece, and tells the uploader which slots are owed and which the stores are to be asked about.
@@ -90,7 +90,7 @@ func (t *Transcoder) review(why occasion) {
 		if from, until := t.cfg.Span(i); track.Kind != config.Text {
 			lacking[i] = span.Range(max(from, t.cfg.First), min(until, t.cfg.End)).Minus(u.settled[i])
 		}
-		if why == leaving { // the live slots are another encoder's now
+		if why == deleted { // nobody wants its live slots
 			lacking[i] = lacking[i].Minus(span.Range(current-t.cfg.Slots(1), config.Forever))
 		}
 		overdue[i] = lacking[i].Intersect(span.Range(0, current-t.cfg.Slots(1)))
@@ -115,7 +115,10 @@ func (t *Transcoder) review(why occasion) {
 	}
 	u.recorders = slices.DeleteFunc(u.recorders, func(rec *recorder) bool { return rec.feed == nil && len(rec.pieces) == 0 })
 	u.forgetBut(kept.Union(span.Range(current-t.cfg.Segment.Into(2*MaxBehind), config.Forever)))
-	t.out.SetUnmade(awaited[:len(t.cfg.Tracks)], asks.Intersect(kept).Intersect(span.Range(0, current)))
+	if why != moved { // otherwise no slot is to come from here
+		kept = kept.Intersect(span.Range(0, current))
+	}
+	t.out.SetUnmade(awaited[:len(t.cfg.Tracks)], asks.Intersect(kept))
 }
 
 // making returns the slots that the live runs owe.
@@ -183,9 +186,9 @@ func (t *Transcoder) reviewPieces(rec *recorder, lacking, overdue, undecided *tr
 	}
 	for i, p := range slices.Backward(rec.pieces) {
 		leadsInUse, leadsSaved, leadsLeft := inUse.takes(p), saved.takes(p), left.takes(p)
-		isOld := p.closedAt == 0 || t.now.Mono-p.closedAt > keepFor
+		isOld := why == moved || p.closedAt == 0 || t.now.Mono-p.closedAt > keepFor
 		isNeeded := p.touches(lacking)
-		waits := isNeeded && why != leaving && (!isOld || p.touches(undecided) || rec.mayYetMake(p))
+		waits := isNeeded && why != deleted && (!isOld || p.touches(undecided) || rec.mayYetMake(p))
 		if waits {
 			inUse.begin(&p.label)
 		}
@@ -254,13 +257,37 @@ func (l *leadIn) takes(p *piece) bool {
 }
 
 // SaveInput puts on the tape all input whose slots are unsettled. Call it before the process ends.
-func (t *Transcoder) SaveInput() { t.lastReview(stopping) }
-
-func (t *Transcoder) lastReview(why occasion) {
+func (t *Transcoder) SaveInput() {
 	for _, rec := range t.unaired.recorders {
 		if rec.feed != nil {
 			rec.closePiece()
 		}
 	}
-	t.review(why)
+	t.review(stopping)
+}
+
+// leaveTape puts there what the ended runs have not made. If the channel has only moved, the uploader asks the stores about those
+// slots, and the files of any that have aired are removed.
+func (t *Transcoder) leaveTape() {
+	for _, rec := range t.unaired.recorders {
+		rec.end()
+	}
+	if !t.out.IsPlanned() {
+		t.review(deleted)
+		t.out.SetUnmade(nil, nil)
+		return
+	}
+	t.review(moved)
+	t.out.Hear = func(_ string, reply wire.Reply) {
+		t.unaired.hear(reply)
+		t.review(moved)
+	}
+}
+
+// end parts a recorder from its feed.
+func (rec *recorder) end() {
+	if rec.feed != nil {
+		rec.closePiece()
+		rec.feed, rec.stretch = nil, nil
+	}
 }

@@ -16,7 +16,8 @@ import (
 
 // former is the state of such a channel. It has no maker, so the Uploader routes it and gives it the time.
 type former struct {
-	owedAt time.Duration // the source's time when it last had a backlog
+	owedAt   time.Duration // the source's time when it last had a backlog
+	onlyAsks bool          // it had none, and stays only to hear what became of its maker's last input
 }
 
 // Follow gives the plan, before any channel is opened or closed for it. It takes up what an earlier process has left in the spool
@@ -94,13 +95,16 @@ func (ch *Channel) planned() *config.Channel {
 	return nil
 }
 
-// Close says that no more of the channel is made. Its complete segments are still sent, if the plan has it.
+// IsPlanned reports whether the plan still has the channel, at any encoder.
+func (ch *Channel) IsPlanned() bool { return ch.planned() != nil }
+
+// Close says that no more of the channel is made. If the plan has it, its complete segments are still sent, and its asks are put for a while.
 func (ch *Channel) Close() {
 	cfg := ch.planned()
 	for _, t := range ch.tracks {
 		t.abandon(func(p *parcel) bool { return p.State != Complete })
 	}
-	if cfg == nil || !ch.hasBacklog() {
+	if cfg == nil || !ch.hasBacklog() && len(ch.asks) == 0 {
 		ch.leave()
 		return
 	}
@@ -108,8 +112,8 @@ func (ch *Channel) Close() {
 	for _, s := range ch.signals {
 		wasOnAir[s] = ch.isOnAir(s)
 	}
-	ch.spooledCues.wasOnAir, ch.Observe, ch.Hear, ch.OnAir = wasOnAir, nil, nil, nil
-	ch.former, ch.input = &former{owedAt: ch.sourceNow}, wire.InputState{}
+	ch.spooledCues.wasOnAir, ch.Observe, ch.OnAir = wasOnAir, nil, nil
+	ch.former, ch.input = &former{owedAt: ch.sourceNow, onlyAsks: !ch.hasBacklog()}, wire.InputState{}
 	ch.Route(cfg, ch.uploader.plan.Tenures(ch.uploader.site, cfg))
 }
 
@@ -146,7 +150,7 @@ func (c *Uploader) SetHostTime(wall time.Time) {
 		ch.SetTime(wall.Sub(ch.cfg.Epoch), false)
 		if ch.hasBacklog() {
 			ch.former.owedAt = ch.sourceNow
-		} else if (ch.sourceNow - ch.former.owedAt).Abs() > signalLingers {
+		} else if ch.former.onlyAsks && len(ch.asks) == 0 || (ch.sourceNow-ch.former.owedAt).Abs() > signalLingers {
 			ch.drop()
 		}
 	}
