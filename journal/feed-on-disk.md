@@ -8,7 +8,7 @@
 ## The design
 
 - Each input's bytes are cut into pieces of 2 s. A piece is forgotten when this site has made its slots, or the store says that they aired. Encoders ask that in their progress reports, since a store spoke only of pending slots.
-- A piece that is still needed after 12 s is written to disk. So is one that has no anchor while stores are away, at once. A healthy feed writes nothing.
+- A piece is written to disk once one of its slots is a segment overdue, or after 12 s. So is one that has no anchor while stores are away, at once. A healthy feed writes nothing.
 - Slots that the live runs could not take are *owed*. A *replay* makes 10 s of them at a time, through a second instance of the ordinary feed code, with fixed anchors. Owed slots are pending, so stores wait for them.
 - A piece of a gap that nothing can make stays as plain MPEG-TS, with the pieces back to a keyframe.
 - After a restart, pieces belong to the present time base if the timestamps have advanced as the clock has, to within a second. That is the test that a running encoder applies across a silence.
@@ -41,9 +41,20 @@ The product is about 1,500 lines longer, because nothing kept input before: over
 
 ## What is left
 
-- A crash loses what was not yet written: up to 2 s while stores are away, and otherwise up to 14 s of a feed that was behind.
+- A crash loses what was not yet written: up to 2 s while stores are away, and otherwise up to two segments.
 - Owed slots that an encoder has not made when its channel moves to another are only in files.
 - A change of picture size in an open group still costs its segment. The pictures that lead the keyframe refer to some of another size, so they do not decode. The input is in a file.
 - Nothing turns a file into a late copy.
 
 **Test.** `TestInputIsOnAirOrInANamedFile` plays random jumps, restarts, starvation, hold-ups and outages. `-input-seeds 150` passes.
+
+## A second reading
+
+A model read the change, and tried it on real processes. With one encoder's folder full, one's read-only and one's removed, live stayed on time and `status` said why. 100 fresh seeds of the test passed. It found and fixed these faults:
+
+- **A move lost input.** The former encoder forgot its last segment or two, which were gaps if no other site had the feed. Keeping them always would leave files at every move. So it writes them, and asks the stores for up to 10 s. Its release can come that much later.
+- **A hung disk took memory without limit, and raised no alarm.** Both were left to the goroutine that the disk held up.
+- **A crash lost 14 s behind a slow ffmpeg,** which was no bound, since the encoder knew that it was behind. Two segments remain. To lose less, every healthy feed would have to be written.
+- `status` named the wrong file as the oldest, since pieces were listed as they were saved. A folder that was removed stayed missing until a restart.
+
+It only narrowed [the splice's bug](bugs/splice-after-a-full-packet.md).
