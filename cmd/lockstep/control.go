@@ -82,7 +82,7 @@ type controlReleaseCmd struct {
 }
 
 func (controlReleaseCmd) Help() string {
-	return "Old slots that no other node has then become gaps without waiting for it. A node that runs says so itself. " + exitCodesHelp
+	return "Old slots that no other node has then become gaps without waiting for it, and bookings that were just deleted can be made on other stores. A node that runs says so itself. " + exitCodesHelp
 }
 
 func (c *controlReleaseCmd) Run(ctx context.Context) error {

@@ -7,7 +7,7 @@ With no fault, 5 of 24 matches that were booked after two machines had been drai
 First voters were chosen by hash, whatever their state.
 
 **Fix.** A failed store loses its bookings at once, after its channels on air. A new channel is assigned another store at any site where its own is drained or unwell, and another encoder where that is drained.
-If two dead stores would remain, it is refused with 409. A change of `start` chooses afresh, which frees a booking whose two stores died together.
+If two dead stores would remain, it is refused with 409. A booking whose two stores died together [needs an operator's word](rebooking-goes-back-to-a-dead-store.md).
 
 **What failed.** The first version skipped channels that count as started. That includes one booked for two seconds later, which is what a call with no `start` does.
 
@@ -16,4 +16,4 @@ If two dead stores would remain, it is refused with 409. A change of `start` cho
 **Cost.** A store that is away for 10 s has all its bookings moved, at the site's pace of 100 a second.
 
 **Tests.** `TestABookedMatchGetsAnotherStoreAtOnceAndAnotherEncoderAsItsStartNears`, which replaces a test that demanded the wait. `TestChannelsOnAirAreMendedBeforeBookings`, `TestAMatchIsNotBookedOnStoresThatAreDeadOrDrained`,
-`TestAMatchThatWouldHaveTwoDeadStoresIsRefused` and `TestAnotherStartTakesAMatchOffTwoStoresThatDiedTogether`.
+`TestAMatchThatWouldHaveTwoDeadStoresIsRefused` and `TestAMatchLeavesTwoStoresThatAnOperatorCallsDead`.

@@ -6,6 +6,9 @@
 
 **Fix.** If one of those is unwell and its site has a store that is well, the plan counts `rebooked` up. Nodes then take the booking for a new channel, exactly as if its start had moved, and it is placed afresh.
 
-**Cost.** That of any moved start: two old stores that are only cut off may air the old booking.
+**A wrong first try** did so with two stores away as well. On real processes, two that were only cut off aired the old booking through a packager on their side. All 4 slots that were compared had two outcomes, and `status` then called the channel halted.
+A moved `start` did the same on `c35a30af`, whose manual advised it.
 
-**Test.** `TestABookingThatIsMadeAgainLeavesItsDeadStores`.
+**So** a booking goes to other stores only while two of its earlier ones answer, and otherwise gets 409. An operator who knows them to be dead deletes it and releases one. [A narrow case](cut-as-a-booking-changes-stores.md) is open.
+
+**Tests.** `TestABookingThatIsMadeAgainLeavesItsDeadStore`, `TestAMatchDoesNotLeaveTwoStoresThatMayAirIt` and `TestAMatchLeavesTwoStoresThatAnOperatorCallsDead`.

@@ -49,17 +49,6 @@ func TestAMatchIsNotBookedOnStoresThatAreDeadOrDrained(t *testing.T) {
 	}
 }
 
-func TestAnotherStartTakesAMatchOffTwoStoresThatDiedTogether(t *testing.T) {
-	c := newCluster(t, planText(2, ""))
-	c.operator().create("match", `, "group": "g1", "start": `+c.in(time.Hour))
-	c.outlive("a-store-1", "b-store-1")
-	c.operator().expect(200, "PATCH /v1/channels/match", `{"start": `+c.in(time.Hour)+`}`)
-	got, want := c.plan().Channel("match").FirstVoters, config.VoterSet{"a-store-0", "b-store-0", "c-store-1"}
-	if got != want {
-		t.Errorf("its first voters are %v, want %v", got, want)
-	}
-}
-
 func TestAMatchThatWouldHaveTwoDeadStoresIsRefused(t *testing.T) {
 	c := newCluster(t, "manual_placement: true\n"+planText(2, ""))
 	c.outlive("a-store-1")

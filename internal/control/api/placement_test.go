@@ -91,23 +91,21 @@ func TestANewChannelIsNotGivenADeadEncoder(t *testing.T) {
 	}
 }
 
-func TestABookingThatIsMadeAgainLeavesItsDeadStores(t *testing.T) {
-	for _, dead := range [][]string{{"a-store-1"}, {"a-store-1", "b-store-1"}} {
-		c := newCluster(t, planText(2, ""))
-		keys := `, "group": "g1", "start": ` + c.in(time.Hour)
+func TestABookingThatIsMadeAgainLeavesItsDeadStore(t *testing.T) {
+	c := newCluster(t, planText(2, ""))
+	keys := `, "group": "g1", "start": ` + c.in(time.Hour)
+	c.operator().create("match", keys)
+	_, cancelled := c.planned("match")
+	c.cutOff(draft.StoreSays{}, "a-store-1")
+	for range 3 {
+		c.admin().expect(200, "DELETE /v1/channels/match", "")
 		c.operator().create("match", keys)
-		_, cancelled := c.planned("match")
-		c.outlive(dead...)
-		for range 3 {
-			c.admin().expect(200, "DELETE /v1/channels/match", "")
-			c.operator().create("match", keys)
-			_, ch := c.planned("match")
-			if voters := ch.Creation.Voters; voters[0] == dead[0] || voters[1] == dead[len(dead)-1] {
-				t.Errorf("its first voters are %v, and %v are dead", voters, dead)
-			}
-			if ch.Fingerprint() == cancelled.Fingerprint() {
-				t.Error("stores that have missed the deletion could decide the same slots")
-			}
+		_, ch := c.planned("match")
+		if voters := ch.Creation.Voters; voters[0] == "a-store-1" {
+			t.Errorf("its first voters are %v, of which the first is dead", voters)
+		}
+		if ch.Fingerprint() == cancelled.Fingerprint() {
+			t.Error("a store that has missed the deletion could vote on the same slots")
 		}
 	}
 }

@@ -17,16 +17,13 @@ func TestACancelledMatchIsBookedAgainThoughItsFirstStoresHaveGone(t *testing.T) 
 		c.reassign(draft.Reassignment{Channel: "match", Store: "a-store-0"})
 		c.wait(time.Minute)
 		c.reassign(draft.Reassignment{Channel: "match", Site: 1, Store: "b-store-0"})
-		c.outlive("a-store-1", "b-store-1")
-		c.members[0].AskStore = func(context.Context, string) map[string]draft.StoreSays {
-			return map[string]draft.StoreSays{"match": {Voting: tookOver}}
-		}
+		c.cutOff(draft.StoreSays{Voting: tookOver}, "a-store-1", "b-store-1")
 		c.operator().expect(200, "DELETE /v1/channels/match", "")
-		c.operator().create("match", start)
-		// The first two may only be cut off, and must then take it for another channel.
-		if _, ch := c.planned("match"); (ch.Rebooked == 0) != tookOver {
-			t.Errorf("others took over: %t; it is rebooked %d times", tookOver, ch.Rebooked)
+		if !tookOver { // the first two may only be cut off, and would air it
+			c.operator().expect(409, "PUT /v1/channels/match", `{"ladder": "hd"`+start+`}`)
+			continue
 		}
+		c.operator().create("match", start)
 		if got := c.plan().Channel("match").FirstVoters; got != (config.VoterSet{"a-store-0", "b-store-0", "c-store-1"}) {
 			t.Errorf("its voters are %v", got)
 		}

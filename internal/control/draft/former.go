@@ -55,6 +55,7 @@ func (d *Draft) ReleaseNode(node string) (channels []string, err error) {
 			channels = append(channels, ch.Name)
 		}
 	}
+	channels = append(channels, d.releaseCancelled(node)...)
 	if len(channels) > 0 {
 		d.note("release", document.Node, node, "")
 	}

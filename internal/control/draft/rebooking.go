@@ -48,8 +48,9 @@ func (d *Draft) rebookOtherTracks(e *edit, nodes *config.Topology) error {
 	return d.keepCount(e, nodes)
 }
 
-// rebookOffUnfitStores gives a cancelled booking that is made again a new fingerprint, if one of the stores that it had is unwell and
-// another could take its place. Under the old fingerprint it could come back only to those stores.
+// rebookOffUnfitStores gives a cancelled booking that is made again a new fingerprint, if one of the stores that it had has been released,
+// or is unwell and another could take its place. Under the old fingerprint it could come back only to those stores.
+// It still needs the other two; see inquireOfEarlierVoters.
 func (d *Draft) rebookOffUnfitStores(e *edit, nodes *config.Topology) error {
 	c, removals := nodes.Nodes(), e.before().Removals
 	isSame := func(r config.Removal) bool { return r.End == 0 && r.Fingerprint == e.is.Fingerprint() }
@@ -61,7 +62,8 @@ func (d *Draft) rebookOffUnfitStores(e *edit, nodes *config.Topology) error {
 	d.Loads.Look(d.now, func(r *load.Room) {
 		for site, store := range removals[i].Stores {
 			isWell := func(other string) bool { return r.Health(other).Well() }
-			leaves = leaves || isAvoided(r, c, store) && slices.ContainsFunc(load.Takers(c, outcome.Site(site), d.now), isWell)
+			isReleased := store == ""
+			leaves = leaves || isReleased || isAvoided(r, c, store) && slices.ContainsFunc(load.Takers(c, outcome.Site(site), d.now), isWell)
 		}
 	})
 	if !leaves {
