@@ -95,6 +95,19 @@ func TestAnEncoderThatCrashesWithABacklogIsWaitedForAsAnAbsentSite(t *testing.T)
 	}
 }
 
+func TestAnEncoderThatLostAChannelBeforeTheGateOpenedKeepsItsBacklog(t *testing.T) {
+	r, window := afterAnOutage(t, "new", "old")
+	r.replan(func(*config.Cluster) { r.ch.Assigned.Former, r.ch.Gate = nil, config.GateAt(outcome.Corrected) })
+	r.post(30*time.Second, map[string][]Slots{"new": nil})
+	r.expectStates("open", 101, window-1)
+	r.post(6*time.Second, map[string][]Slots{"new": nil, "old": {{From: 101, To: 103}}})
+	r.hosts[0].complete(r.ch, 101, 1)
+	r.hosts[0].complete(r.ch, 102, 1)
+	r.post(5*time.Second, map[string][]Slots{"new": nil, "old": nil})
+	r.hosts[0].expectMedia(101, 103)
+	r.expectStates("gap", 103, window-1)
+}
+
 // release records in the plan that the encoder named "old" has nothing from a slot on.
 func (r *trio) release(from timeline.Slot) {
 	r.replan(func(*config.Cluster) { r.ch.Assigned = r.ch.Assigned.Released(config.Release{Node: "old", From: from}) })

@@ -9,6 +9,7 @@ import (
 
 	"lockstep/internal/control/catalog"
 	"lockstep/internal/control/follower"
+	"lockstep/internal/outcome"
 	"lockstep/internal/plan/config"
 	"lockstep/internal/plan/document"
 )
@@ -130,6 +131,11 @@ func (s *Share) Apply(changes follower.Changes) error {
 			continue
 		}
 		ch.Gate = s.Topology.Gate()
+		for _, group := range EncoderGroups(record.Tags) {
+			if group != ch.Group && !ch.Gate.Writes(outcome.Recorded) {
+				ch.OtherEncoders = append(ch.OtherEncoders, group)
+			}
+		}
 		s.parsed[key] = ch
 	}
 	return errors.Join(problems...)

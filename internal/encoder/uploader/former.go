@@ -51,8 +51,10 @@ func (c *Uploader) Follow(plan *config.Cluster, site outcome.Site, encoder strin
 
 // storesToGreet returns those that wait for this encoder's word when they start, though it may have no channel for them.
 func storesToGreet(plan *config.Cluster, site outcome.Site, encoder string) (names []string) {
+	self := plan.Encoder(site, encoder)
 	for _, cfg := range plan.Channels {
-		if _, isFormer := cfg.FormerHolder(encoder); !isFormer {
+		_, isFormer := cfg.FormerHolder(encoder)
+		if !isFormer && (self == nil || !plan.MayBeUnrecorded(site, cfg, self)) {
 			continue
 		}
 		for _, tenure := range plan.Tenures(site, cfg) {

@@ -8,6 +8,7 @@ import (
 
 	"lockstep/internal/encoder/spool"
 	"lockstep/internal/media/timeline"
+	"lockstep/internal/outcome"
 	"lockstep/internal/plan/config"
 	"lockstep/internal/protocol/cue"
 	"lockstep/internal/protocol/wire"
@@ -86,6 +87,16 @@ func TestAChannelThatComesBackHasOneBacklogAndOneThatLeavesThePlanKeepsItsFiles(
 	r.Follow(new(config.Cluster), 0, "old")
 	if finishWork(t, r.Spool); len(folder) < slots || len(r.channels) > 0 {
 		t.Errorf("%d files and %d channels are left", len(folder), len(r.channels))
+	}
+}
+
+func TestBeforeTheGateOpensAnEncoderThatMayHaveHadAChannelGreetsItsStore(t *testing.T) {
+	for gate, want := range map[outcome.Version]int{outcome.Corrected: 1, outcome.Recorded: 0} {
+		plan := planWith("new")
+		plan.Channels[0].Assigned.Former, plan.Channels[0].Gate = nil, config.GateAt(gate)
+		if got := storesToGreet(plan, 0, "old"); len(got) != want {
+			t.Errorf("at version %d it greets %v", gate, got)
+		}
 	}
 }
 

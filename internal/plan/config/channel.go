@@ -76,6 +76,8 @@ type Channel struct {
 	Ahead time.Duration
 	// Gate is the cluster's, in a node's share.
 	Gate Gate
+	// OtherEncoders has, in a node's share, the groups but its own whose encoders have it in theirs. It is only for MayBeUnrecorded.
+	OtherEncoders []string
 }
 
 // MaxPriority bounds a channel's priority, both above and below zero.

@@ -56,6 +56,15 @@ func (ch *Channel) FormerHolder(node string) (f Former, is bool) {
 	return ch.Assigned.Former[i], true
 }
 
+// MayBeUnrecorded reports whether one of a site's encoders may be a former holder that the plan cannot list, because the gate is closed.
+func (c *Cluster) MayBeUnrecorded(site outcome.Site, ch *Channel, e *Encoder) bool {
+	if ch.Gate.Writes(outcome.Recorded) || e.Habits.NoProgressReports || e.Name == c.EncoderOf(site, ch) {
+		return false
+	}
+	follows := e.Group == ch.Group || slices.Contains(ch.OtherEncoders, e.Group) || e.Name == c.HomeEncoder(site, ch)
+	return follows && c.CanCut(site, ch, e.Name)
+}
+
 // keptFormer returns a copy of the entries that keep returns true for, with its changes. It is nil if there are none.
 func keptFormer(all []Former, keep func(*Former) bool) (kept []Former) {
 	for _, f := range all {

@@ -86,7 +86,13 @@ func (t *Track) wasOwed(sp *slots.Span) bool {
 func (t *Track) awaitsFormerEncoder(sp *slots.Span) bool {
 	ch := t.ch
 	isSilent := func(node string) bool { return ch.Cluster.Encoder(ch.Site, node) != nil && !ch.shared.hasSpoken(node) }
-	return ch.hasFormer(sp, isSilent) && ch.Clock.Running() < ch.Cluster.WaitForSite && ch.Late(sp.To-1) >= ch.Clock.Uptime()
+	isUnrecorded := func(e config.Encoder) bool {
+		return ch.Cluster.MayBeUnrecorded(ch.Site, ch.Cfg, &e) && isSilent(e.Name)
+	}
+	if ch.Clock.Running() >= ch.Cluster.WaitForSite || ch.Late(sp.To-1) < ch.Clock.Uptime() {
+		return false
+	}
+	return ch.hasFormer(sp, isSilent) || slices.ContainsFunc(ch.Cluster.Sites[ch.Site].Encoders, isUnrecorded)
 }
 
 // awaitsFormerStore reports whether a store that has missed its move may have confirmed a range. It lends that once it is in reach.
