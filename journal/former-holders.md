@@ -34,10 +34,10 @@ Live slots never wait for it. The only bound is `wait_for_site`, as for an absen
 
 ## What went, and what it cost
 
-Deleted: the guess at who may have cut a channel (`MayHaveCut`, `OtherEncoders`), the drained encoder's 10 s, the refusal of inherited slots, and the check of the version gate for former encoders.
+Deleted: the guess at who may have cut a channel, once the gate is open, the drained encoder's 10 s, the refusal of inherited slots, and the check of the version gate for former encoders.
 No new duration bounds a slot. The product is about 850 lines longer all the same, with the fixes to placement and `--can-stop`. Most of that is the record, its two reports, the operator's command and the rehearsal of links, since the guesses were short and the fact has to travel.
 
-Each move costs one more entry in the log for a store, and up to two for an encoder, in batches. A move that is made before the version gate opens is not recorded. Its backlog is still sent, but a store that starts does not wait for it.
+Each move costs one more entry in the log for a store, and up to two for an encoder, in batches. A move that is made before the version gate opens is not recorded, so the guess serves until then; see below.
 
 ## The test, and what it found
 
@@ -55,3 +55,23 @@ And a packager with no link to the stores did not ask an ended match's heirs for
 | A store makes up for two retired peers | 4 |
 
 On real processes, a drained encoder was released 1 s after it lost its channels, and a store 4 s after its last slot.
+
+## A second reading
+
+A model that wrote none of this read it, and tried it on real processes with two groups.
+
+| Tried | Result |
+|---|---|
+| A booking is made again, or gets another `start`, while two of its stores and a packager are cut off | 4 of 4 slots had two outcomes. [It is now refused](bugs/rebooking-goes-back-to-a-dead-store.md), and [a narrow case](bugs/cut-as-a-booking-changes-stores.md) is open |
+| An encoder with the only copies is replaced in an outage, and starts 20 s after the stores | No gap in 9 slots |
+| The same during an upgrade, and 5 s after | 8 of 9 were gaps, and none on `c35a30af`. The guess is back until the gate opens, as `MayBeUnrecorded`, and there are none again |
+| A store dies for good in an outage, and only its encoder has the slots | No gap in 4 |
+| With a site away, one encoder dies, and 20 s later the other | No gap in 36 |
+| `--can-stop` on a link that needs 8 Mbit/s, capped at 20, 5 and 1 | It agreed, refused and refused. Asking for 14 s raised the worst lag from at most 0.35 s to 0.59 s |
+| Plain `status` meanwhile | It said that any site could be stopped. It now leaves that to `--can-stop` |
+| A dead former holder | It holds no slot up for longer than `wait_for_site`, but `status` did not say what to do. It does now |
+
+The guess can go once no release without the record is supported. If the gate opens while an unrecorded encoder is still away, the wait for it ends, and its backlog becomes late copies.
+
+Two tests are stricter. The history of drains makes the same demands after a store's death as after a stop, and 36 seeds pass. The test of `apply` excuses a refused port only where a feed has kept its encoder.
+The [2 s hold of uploads](bugs/restarted-store-in-reach-of-one-peer.md) was read and not run. It stands as a bound: an answer of 412 would end it only for encoders that act on one, and lose the others' uploads.

@@ -8,6 +8,6 @@
 
 **Not chosen.** Going by the routes' ejections or by TCP's counters. A link that is avoided carries nothing, so those show neither its loss nor a cap on its rate.
 
-**Cost.** `--can-stop` takes up to 2 s longer, or 5 s on a narrow link. Plain `status` does not rehearse. A store of an earlier release cannot, and its links pass.
+**Cost.** `--can-stop` takes up to 2 s longer, or 5 s on a narrow link. Plain `status` does not rehearse, so it refers to `--can-stop`. A store of an earlier release cannot, and its links pass.
 
 **Tests.** `TestARehearsalShowsThatALinkIsTooNarrow` and `TestASiteIsNeededIfTheLinkBetweenTheOthersCannotCarryTheMedia`.

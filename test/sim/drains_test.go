@@ -181,7 +181,10 @@ func (d *drains) loseStore(site outcome.Site) {
 	if s := d.keeper(site); s.running() && d.canStop(site) {
 		d.tracef("LOSE %s", s.name)
 		d.stopped[s] = s.kill()
+		d.observe()
+		d.demandSites(1, nil, "as "+s.name+" dies")
 		d.during(repairTime, nothing)
+		d.demandSites(2, nil, "without "+s.name)
 	}
 }
 

@@ -119,7 +119,7 @@ func TestAppliesBuildWhatTheParserReads(t *testing.T) {
 			}
 			verdict := config.CheckChange(old, next, c.time(), removed...)
 			a := []user{c.admin(), c.admin().elsewhere()}[step%2].call("POST /v1/apply", c.application(nextText, text))
-			if verdict == nil && isStricter(a) {
+			if verdict == nil && (isStricter(a) || c.clashesWithAKeptFeed(a, old, next)) {
 				continue
 			}
 			if (verdict == nil) != (a.Code == http.StatusOK) {
@@ -148,7 +148,21 @@ func TestAppliesBuildWhatTheParserReads(t *testing.T) {
 func isStricter(a answer) bool {
 	cause := document.Text(a.keys["error"])
 	return strings.Contains(cause, "delete it once its stage is archived") || strings.Contains(cause, "needs two of the stores") ||
-		strings.Contains(cause, "has a hold; take that out first") || strings.Contains(cause, "use another port") // where a pushed feed has stayed
+		strings.Contains(cause, "has a hold; take that out first")
+}
+
+// clashesWithAKeptFeed reports whether a refusal is of a port, where a pushed feed has stayed or may stay on an encoder that the file does not give it.
+func (c *cluster) clashesWithAKeptFeed(a answer, old, next *config.Cluster) bool {
+	isKept := func(ch *config.Channel) bool {
+		_, planned := c.planned(ch.Name)
+		is := next.Channel(ch.Name)
+		if is == nil || is.Feed == nil {
+			return false
+		}
+		sites, same := old.SameEncoders(ch, next, is)
+		return same < sites || planned.Assigned.Encoders != config.Assignments{}.Encoders
+	}
+	return strings.Contains(document.Text(a.keys["error"]), "use another port") && slices.ContainsFunc(old.Channels, isKept)
 }
 
 func (c *cluster) expectPlan(want *config.Cluster, followers map[string]*following, random *rand.Rand) {

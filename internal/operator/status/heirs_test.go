@@ -2,6 +2,7 @@ package status
 
 import (
 	"errors"
+	"strings"
 	"testing"
 	"time"
 
@@ -97,5 +98,26 @@ func TestASiteIsNeededUntilItsFormerHolderHasHandedAllOver(t *testing.T) {
 		if (sites[0].Needed != "") != runs || sites[1].Needed != "" {
 			t.Errorf("it runs: %t; without its site %q, and without another %q", runs, sites[0].Needed, sites[1].Needed)
 		}
+	}
+}
+
+func TestStatusSaysWhatToDoAboutAFormerHolderThatIsOutOfReach(t *testing.T) {
+	cluster := cluster()
+	got := healthy(cluster)
+	cluster.Sites[0].Stores = append(cluster.Sites[0].Stores, config.Store{Name: "a-0", Group: "spare"})
+	cluster.Sites[0].Encoders = append(cluster.Sites[0].Encoders, config.Encoder{Name: "a-old", Group: "spare"})
+	got.stores["a-0"] = &answer[storenode.Status]{err: errors.New("refused")}
+	for _, node := range []string{"a-0", "a-old"} {
+		cluster.Channels[0].Assigned.Former = []config.Former{{Node: node, To: config.Forever}}
+		if text := sumUp(cluster, got, now).Text(true); !strings.Contains(text, "lockstep control release "+node) || strings.Count(text, "release") != 1 {
+			t.Errorf("%s is a former holder, and status says:\n%s", node, text)
+		}
+	}
+}
+
+func TestStatusLeavesTheLastWordOnAStopToCanStop(t *testing.T) {
+	cluster := cluster()
+	if said := sumUp(cluster, healthy(cluster), now).stoppable(); !strings.Contains(said, "if `--can-stop SITE` agrees") {
+		t.Errorf("it has tried no link, and says %q", said)
 	}
 }

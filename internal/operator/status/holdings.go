@@ -87,3 +87,22 @@ func neededAsFormer(c *config.Cluster, site Place, got answers, channels []Chann
 	}
 	return ""
 }
+
+// noteAbsentFormer says what to do about a site's former holders that are out of reach, since they cannot end the wait for them.
+func (p *Place) noteAbsentFormer(c *config.Cluster, channels []Channel) {
+	awaiting := map[string]int{}
+	for i, ch := range c.Channels {
+		for _, f := range ch.Assigned.Former {
+			if f.From <= channels[i].Live {
+				awaiting[f.Node]++
+			}
+		}
+	}
+	for _, nodes := range [...][]Node{p.Nodes, p.Encoders} {
+		for i, n := range nodes {
+			if awaiting[n.Name] > 0 && (n.State == Down || n.State == Unheard) {
+				nodes[i].Reason += fmt.Sprintf("; it may have undecided slots of %s, so start it or run `lockstep control release %s`", count(awaiting[n.Name], "channel"), n.Name)
+			}
+		}
+	}
+}

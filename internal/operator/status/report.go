@@ -69,6 +69,7 @@ func sumUp(c *config.Cluster, got answers, at time.Time) Report {
 	for i, site := range c.Sites {
 		place := sitePlace(site, got, r.Channels, r.Control, at)
 		place.Encoders = encodersOf(c, outcome.Site(i), got, r.Channels)
+		place.noteAbsentFormer(c, r.Channels)
 		r.Sites = append(r.Sites, place)
 	}
 	for i, site := range c.Sites {

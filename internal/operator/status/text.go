@@ -72,8 +72,9 @@ func (r Report) versions() string {
 	return table(lines)
 }
 
-// stoppable says which sites could be stopped now.
+// stoppable says which sites could be stopped now. A report neither tries the links nor watches outside encoders, so it approves no stop.
 func (r Report) stoppable() string {
+	const onceTried = ", if `--can-stop SITE` agrees. That also tries the links."
 	var free []string
 	for _, site := range r.Sites {
 		if site.Needed == "" {
@@ -84,9 +85,9 @@ func (r Report) stoppable() string {
 	case 0:
 		return fmt.Sprintf("No site can be stopped now. Without %s, %s.", r.Sites[0].Name, r.Sites[0].Needed)
 	case len(r.Sites):
-		return "Any one site can be stopped."
+		return "Any one site can be stopped" + onceTried
 	}
-	return "Of the sites, only " + strings.Join(free, " or ") + " can be stopped now."
+	return "Of the sites, only " + strings.Join(free, " or ") + " can be stopped now" + onceTried
 }
 
 // Text is the history for a terminal: a line for each slot, and under it the reasons for any that
