@@ -9,6 +9,6 @@
 **Reasoned, and not built.** One `data:` URL cannot hold every later key, since a channel need not end. A URL with no host is resolved against the player's page, so it would break the viewers who do reach that packager from a page on another host.
 What is missing is an address that viewers can reach, and only the operator has that.
 
-**Fix.** Such an MPD no longer guesses: from format version 5 its Periods name no licence server, and a player must be given one, as hls.js always must. `lockstep up --protect` gives its first region a `url`. Plans are not refused, since HLS needs no such address, but `validate` warns. A booking through the API gets no warning.
+**Fix.** Such an MPD no longer guesses: from format version 5 its Periods name no licence server, and a player must be given one, as hls.js always must. `lockstep up --protect` gives its first region a `url`. Plans are not refused, since HLS needs no such address, but `validate` and `apply` warn. A booking through the API gets no warning.
 
 **Test.** `TestAClearKeyMPDWithRotationNamesNoPackagersOwnAddress`
