@@ -80,7 +80,8 @@ func TestAMatchGoesToOtherStoresOnlyOnceItsOwnHaveGivenItUp(t *testing.T) {
 	c.cutOff(draft.StoreSays{Voting: true})
 	c.operator().expect(200, "DELETE /v1/channels/match", "")
 	again := c.operator().call("PUT /v1/channels/match", `{"ladder": "hd", "group": "default", "start": `+c.in(time.Hour+time.Minute)+`}`)
+	marked := openbug.Expect(t, "cut-as-a-booking-changes-stores", "got 201")
 	if again.Code != 409 {
-		openbug.Expect(t, "cut-as-a-booking-changes-stores", "201").Errorf("it got %d while its earlier stores still vote on it", again.Code)
+		marked.Errorf("it got %d while its earlier stores still vote on it", again.Code)
 	}
 }
