@@ -124,7 +124,8 @@ func TestStoresFillWhileNoRegionArchives(t *testing.T) {
 		var answers []string
 		for _, s := range stores {
 			slot := c.now()
-			upload := sample.Segment{Track: &c.channel().Tracks[0], Slot: slot}.Bytes()
+			track := &c.channel().Tracks[0]
+			upload := append(sample.Init(track), sample.Segment{Track: track, Slot: slot}.Bytes()...)
 			if c.health(s) == http.StatusOK {
 				continue
 			}
