@@ -40,7 +40,7 @@ A channel has one key, `wait_for_encoder`. A killed, paused, cut-off or disconne
 
 - All encoders that are stopped for over 1.5 segments now leave gaps for viewers, where an open connection used to spare them. A host that is short of processors can do that.
 - With the key, an encoder that has only restarted is taken for one that may have kept something, so a hung one at another site holds live up for 3.5 s longer than before.
-- `--can-stop` learns of an encoder's end from its next run's name or two missed reports, and so up to 400 ms later than from its connection.
+- `--can-stop` learns of an encoder's end from its next run's name or two missed reports, and so up to 400 ms later than from its connection. At first that let it approve three sites' encoders within one slot, which the upgrade test showed as gaps. It now answers only after that time, and also sees the end of an encoder that names no run.
 
 ## Deleted
 

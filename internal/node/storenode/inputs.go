@@ -25,8 +25,9 @@ type EncoderStatus struct {
 	Inputs  []InputStatus  `json:"inputs,omitempty"`
 	Kept    wire.KeptInput `json:"kept_input,omitzero"`
 
-	heard time.Time
-	run   string // empty if it reported on no channel
+	heard       time.Time
+	run         string
+	hasChannels bool // so that its end interrupts one
 }
 
 // InputStatus is what an encoder is getting of a channel's feed.
@@ -58,10 +59,7 @@ func (all *encoders) hear(name string, header http.Header, lineup *lineup, repor
 	const maxVersion = 64
 	said := EncoderStatus{Name: name, Version: clipped(header.Get(wire.VersionHeader), maxVersion), heard: time.Now()}
 	said.Kept = wire.ParseKeptInput(header.Get(wire.KeptInputHeader))
-	run := header.Get(wire.RunHeader)
-	if len(reports) > 0 {
-		said.run = run
-	}
+	said.run, said.hasChannels = header.Get(wire.RunHeader), len(reports) > 0
 	for _, r := range reports {
 		ch, ours := lineup.byID[r.Channel]
 		if !ours || r.Input.Detail == "" {
@@ -78,22 +76,25 @@ func (all *encoders) hear(name string, header http.Header, lineup *lineup, repor
 	if all.last == nil {
 		all.last = map[string]EncoderStatus{}
 	}
-	if before := all.last[name]; before.run != run {
+	if before := all.last[name]; before.run != said.run {
 		all.noteEnd(before)
 	}
 	all.last[name] = said
 }
 
 func (all *encoders) noteEnd(e EncoderStatus) {
-	if e.run != "" && e.heard.After(all.endedAt) {
+	if e.hasChannels && e.heard.After(all.endedAt) {
 		all.endedAt = e.heard
 	}
 }
 
-// noteSilent takes the encoders that have missed two posts to have ended.
+// EndSeenWithin is how long after an encoder has stopped a store's status shows that. It is two posts.
+const EndSeenWithin = 2 * store.StateEvery
+
+// noteSilent takes the encoders that have been silent for that long to have ended.
 func (all *encoders) noteSilent() {
 	for _, e := range all.last {
-		if time.Since(e.heard) > 2*store.StateEvery {
+		if time.Since(e.heard) > EndSeenWithin {
 			all.noteEnd(e)
 		}
 	}

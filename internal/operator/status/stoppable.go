@@ -9,6 +9,7 @@ import (
 
 	"lockstep/internal/archive/late"
 	"lockstep/internal/media/timeline"
+	"lockstep/internal/node/storenode"
 	"lockstep/internal/outcome"
 	"lockstep/internal/plan/config"
 )
@@ -42,7 +43,8 @@ func (c Client) AwaitStoppable(ctx context.Context, name string, wait time.Durat
 			needed = c.narrowLink(ctx, site, report)
 		}
 		if linksAreWide = needed == ""; linksAreWide {
-			continue // trying them takes seconds, so all else is asked again
+			time.Sleep(time.Until(began.Add(storenode.EndSeenWithin))) // an encoder may have been stopped just before the question
+			continue                                                   // time has passed, so all else is asked again
 		}
 		if ctx.Err() != nil || !time.Now().Before(deadline.Add(patience)) {
 			return fmt.Errorf("%s cannot be stopped now: without it, %s", name, needed)

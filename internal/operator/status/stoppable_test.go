@@ -43,6 +43,37 @@ func TestAWaitToStopASiteFollowsThePlan(t *testing.T) {
 	})
 }
 
+// justLost is a store whose encoder was stopped just before the operator asked.
+type justLost struct{ said storenode.Status }
+
+func (s justLost) RoundTrip(r *http.Request) (*http.Response, error) {
+	if silent := time.Since(now); silent >= storenode.EndSeenWithin {
+		s.said.EncoderEnded = silent
+	}
+	return simulated{s.said, new(atomic.Int64)}.RoundTrip(r)
+}
+
+func TestASiteCannotStopJustAfterAnotherSitesOwnEncoderHas(t *testing.T) {
+	c, err := local.Generate(local.Plan{Layout: local.Loopback(local.Size{Encoders: 1, Stores: 1, Packagers: 1, Groups: 1}), Dir: t.TempDir(), Port: 20000, Channels: 1, BitrateScale: 0.01, Start: now.Add(-time.Hour)})
+	if err != nil {
+		t.Fatal(err)
+	}
+	c.Place()
+	client := Client{Cluster: c, HTTP: func(name string) *http.Client {
+		says := healthyShare(c, name, rand.New(rand.NewPCG(1, 2)))
+		if name == c.Sites[1].Stores[0].Name {
+			return &http.Client{Transport: justLost{says.(storenode.Status)}}
+		}
+		return &http.Client{Transport: simulated{says, new(atomic.Int64)}}
+	}}
+	synctest.Test(t, func(t *testing.T) {
+		time.Sleep(time.Until(now))
+		if client.AwaitStoppable(t.Context(), c.Sites[0].Name, 0, func() *config.Cluster { return c }) == nil {
+			t.Error("it may stop")
+		}
+	})
+}
+
 // rehearsing is a store that gives another answer to a rehearsal.
 type rehearsing struct {
 	simulated
