@@ -57,4 +57,7 @@ A model read the change, and tried it on real processes. With one encoder's fold
 - **A crash lost 14 s behind a slow ffmpeg,** which was no bound, since the encoder knew that it was behind. Two segments remain. To lose less, every healthy feed would have to be written.
 - `status` named the wrong file as the oldest, since pieces were listed as they were saved. A folder that was removed stayed missing until a restart.
 
+At 20 Mbit/s, 182 MB waited for an anchor, and only the slot of the jump was a gap. With a backup input, a wait of 50 s left no gap and no file.
+After two stores were down for 54 s across a jump, live resumed in 9.3 s, and in 18.3 s with `c35a30af`. A feed with no jump took 2.3 s with both. Each is one run on a busy machine.
+
 It only narrowed [the splice's bug](bugs/splice-after-a-full-packet.md).
