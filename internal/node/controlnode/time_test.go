@@ -80,7 +80,7 @@ func TestASlotFromBeforeABootBearsNoClockOut(t *testing.T) {
 	}
 }
 
-// A node reads the same if its clock is right, so these two must take it. See limit 5 in docs/promises.md.
+// A node reads the same if its clock is right, so these two must take it. See the limits in docs/promises.md.
 func TestAWrongTimeThatNothingContradictsCostsNoMoreThanItsError(t *testing.T) {
 	for name, start := range map[string]func(host func() timeline.Instant) *timekeeper{
 		"all hosts have booted, and a source agrees": func(host func() timeline.Instant) *timekeeper {
