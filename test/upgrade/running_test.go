@@ -197,6 +197,7 @@ func TestARunningClusterIsUpgradedNodeByNode(t *testing.T) {
 	verdict := c.Watch(&onAir)
 	outages := c.upgrade(rig.Binary(t), unchanged)
 	c.succeeds(rig.Binary(t), "control", "status")
+	c.succeeds(rig.Binary(t), "export") // the members are sound a moment before they have imported the plan
 	exported, history := c.Run("export"), c.Run("history", "--channel", ended.Name)
 	for _, want := range []string{"holds:", newcomer, stamp(ended, ended.End), "takedown"} {
 		if !strings.Contains(exported+history, want) {
