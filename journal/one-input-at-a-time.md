@@ -83,3 +83,7 @@ A site whose wrong timestamps were declared as a delay lost every slot that the 
 The model's allowance before a failover's fill is the product's own rule, since that fill counts as on air. The anchor simulator excuses a repeated slot only if the source repeated its timestamps, and the encoder started after their first use.
 
 In seed 250200000299 the judge was wrong. `checkWhole` now goes by the tracks that the voters decided, which `checkLadder` judges.
+Seed 250200002262 plays the scene "stores come back, and one is sick", and each step of its vote takes up to two seconds. Of 350 seeds with that scene, 3 were late on `c35a30af` and 4 are now, so it is among the [rare late seeds](bugs/rare-seeds-late.md).
+
+A rolling upgrade from `c35a30af`, with a site on trial over a still picture, had no gap. That site then made nothing until its delay was declared, and afterwards it filled a drop-out.
+All 12 seeds above now pass, and so did 450 fresh ones. The sweep of 2,000 was not repeated.
