@@ -226,17 +226,27 @@ func expectWholeClip(t *testing.T, c *rig.Cluster, ch *config.Channel, start, en
 	file := filepath.Join(t.TempDir(), "clip.mp4")
 	args := []string{"clip", "--origin", c.Viewers(0), "--channel", ch.Name, "-o", file, "--force", "--start", start.UTC().Format(time.RFC3339Nano), "--end", end.UTC().Format(time.RFC3339Nano)}
 	var output string
-	rig.Eventually(t, 30*time.Second, func() (err error) {
-		output, err = rig.Lockstep(t, append(args, "--config", c.File)...)
-		if err != nil || !strings.Contains(output, "no gaps") {
-			return fmt.Errorf("%s: %w\n%s", ch.Name, err, output)
-		}
-		return nil
-	})
+	export := func() (written []byte) {
+		rig.Eventually(t, 30*time.Second, func() (err error) {
+			output, err = rig.Lockstep(t, append(args, "--config", c.File)...)
+			if err != nil || !strings.Contains(output, "no gaps") {
+				return fmt.Errorf("%s: %w\n%s", ch.Name, err, output)
+			}
+			written, err = os.ReadFile(file)
+			return err
+		})
+		return written
+	}
+	// A clip changes when a better site's late copy arrives, so the API's is taken between two of the command's that are alike.
+	var before, served []byte
+	written := export()
+	for !bytes.Equal(before, written) {
+		before, served = written, c.Clip(clipapi.Query{Channel: ch.Name, Start: start, End: end})
+		written = export()
+	}
 	t.Log(output)
-	written, err := os.ReadFile(file)
-	if err != nil || !bytes.Equal(c.Clip(clipapi.Query{Channel: ch.Name, Start: start, End: end}), written) {
-		t.Errorf("%s: the API's file is not the command's: %v", ch.Name, err)
+	if !bytes.Equal(served, written) {
+		t.Errorf("%s: the API's file is not the command's", ch.Name)
 	}
 	for stream, track := range map[string]int{"v": 0, "a": len(ch.Tracks) - 1} {
 		g := ch.Tracks[track].Grid
