@@ -8,6 +8,7 @@ its figures are of that day too. The [manual](../README.md#manual) has today's p
 | Entry | Holds |
 |---|---|
 | [bugs](bugs/README.md) | An entry for each bug, open or fixed |
+| [facts-for-guesses](facts-for-guesses.md) | The bugs of `c35a30af` by cause, and what closing them cost |
 | [cost-of-the-fixes](cost-of-the-fixes.md) | Lag, processor time and disk writes beside the first release |
 | [cost-beside-1de96a6f](cost-beside-1de96a6f.md) | What the fixes since that release cost in processor time |
 | [proofs-of-deletion](proofs-of-deletion.md) | Every place where a store deletes, frees or skips, and the proof that it has |

@@ -40,3 +40,11 @@ Neither was changed. A third [has been traced](bugs/live-viewer-cut-off-for-rewi
 Seed 10 of `TestARecoveryKeepsWhatAnAbsentWitnessKnows` passes, but failed with "has not freed" in five runs of five that began 7 to 35 ms later. One such run was traced.
 Its busy stores needed 72 s of the judge's 84 for their backlog. The archive then went on by 24 slots between two reports, and a low watermark can stand only on a bookmark that was reported.
 So it would have waited about 20 s for the next to expire, and kept a file that old and newer copies shared. Nothing was lost. Neither the store nor the judge was changed, and it was not tried on real processes.
+
+## Seen once, while version 5 was tried
+
+| What was seen | What is known |
+|---|---|
+| In a recorded upgrade from `c35a30af`, regions' manifests of an output differed in 57 of 6,661 checks. | The three that were compared differ in where the window or the first Period starts. The run kept recordings for 70 s, which is less than the manual allows for its outputs, and the machine was saturated. |
+| A booking straight after `status` had called a new cluster well got "the control log has no plan yet". | The first plan is proposed by a chore, a moment after the members have a leader. `status` does not ask whether there is one. |
+| `TestThreeFFmpegsSurviveARestart` had a gap, and `TestPartsReachTheScreenSoonThroughFaults` missed its delay. So did several drills and stories of `test/inputs`. | Over 140 threads were waiting for 32 cores. All passed with cores to spare. |
