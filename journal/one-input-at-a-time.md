@@ -87,3 +87,6 @@ Seed 250200002262 plays the scene "stores come back, and one is sick", and each 
 
 A rolling upgrade from `c35a30af`, with a site on trial over a still picture, had no gap. That site then made nothing until its delay was declared, and afterwards it filled a drop-out.
 All 12 seeds above now pass, and so did 450 fresh ones. The sweep of 2,000 was not repeated.
+
+A later sweep of 2,000 failed seeds 7710582 and 7710775, each with a break that aired and was not listed. The test was at fault: the break was in the story's last slot, and the story ended before that slot was decided.
+Stories now play on until it is, and both breaks are listed at their pictures (`TestABreakInAStorysLastSlotIsListed`). The model's judgement and the product are unchanged.

@@ -193,33 +193,44 @@ func (s *story) expectBreaks() (compared int) {
 	return compared
 }
 
+// checkStory plays a seed's story against the naive model, and returns how many breaks it could compare with their pictures.
+func checkStory(t *testing.T, seed uint64) (compared int) {
+	s := &story{sites: newSites(t, withBackup), random: rand.New(rand.NewPCG(seed, 1)), listed: map[uint32][]time.Duration{}}
+	for input := range anchor.Inputs {
+		s.inputs = append(s.inputs, newPlayout(input))
+		s.inputs[input].trail = timeline.PTS(s.random.IntN(28)-10) * frameTicks
+	}
+	s.play(4 * perSlot)
+	for range 6 {
+		s.fault(s.inputs[s.random.IntN(3)/2])
+		for range 12 {
+			s.cue(s.inputs[s.random.IntN(2)])
+			s.play(1 + s.random.IntN(40))
+		}
+	}
+	s.play(12 * perSlot)
+	s.play(max(0, perSlot/2-s.frame%perSlot)) // until the last slot that has aired is decided
+	if whole := s.expectInStep(); slices.Min(whole[len(whole)-6:len(whole)-2]) != outcome.Sites {
+		t.Errorf("so many sites made each slot: %v", whole)
+	}
+	return s.expectBreaks()
+}
+
 func TestSlotsAndBreaksAreThoseOfANaiveModel(t *testing.T) {
 	t.Parallel()
 	compared := 0
 	for seed := *modelFirst; seed < *modelFirst+*modelSeeds; seed++ {
-		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			s := &story{sites: newSites(t, withBackup), random: rand.New(rand.NewPCG(seed, 1)), listed: map[uint32][]time.Duration{}}
-			for input := range anchor.Inputs {
-				s.inputs = append(s.inputs, newPlayout(input))
-				s.inputs[input].trail = timeline.PTS(s.random.IntN(28)-10) * frameTicks
-			}
-			s.play(4 * perSlot)
-			for range 6 {
-				s.fault(s.inputs[s.random.IntN(3)/2])
-				for range 12 {
-					s.cue(s.inputs[s.random.IntN(2)])
-					s.play(1 + s.random.IntN(40))
-				}
-			}
-			s.play(12 * perSlot)
-			if whole := s.expectInStep(); slices.Min(whole[len(whole)-6:len(whole)-2]) != outcome.Sites {
-				t.Errorf("so many sites made each slot: %v", whole)
-			}
-			compared += s.expectBreaks()
-		})
+		t.Run(fmt.Sprint(seed), func(t *testing.T) { compared += checkStory(t, seed) })
 	}
 	if compared < int(*modelSeeds) {
 		t.Errorf("only %d breaks were compared with their pictures", compared)
+	}
+}
+
+func TestABreakInAStorysLastSlotIsListed(t *testing.T) {
+	t.Parallel()
+	for _, seed := range []uint64{7710582, 7710775} {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) { checkStory(t, seed) })
 	}
 }
 
