@@ -30,5 +30,5 @@ The rules that `c35a30af` needs beside it also stay until the version gate opens
 
 A slot costs the store's core about the same. In three alternate runs, `BenchmarkSlot/differing` took 28, 31 and 49 ms, against 33, 35 and 37. No whole cluster was measured.
 
-**What the second readings were worth.** Each of the eight found a fault in the change or beside it. Four were regressions: a member that booted with no clock battery kept every channel off air, `apply --force` dropped holds, booked HDR channels turned SDR, and a backlog became gaps in the middle of an upgrade.
+**What the second readings were worth.** Each of the eight found a fault in the change or beside it. Among them were regressions: a member that booted with no clock battery kept every channel off air, `apply --force` dropped holds, booked HDR channels turned SDR, and a backlog became gaps in the middle of an upgrade.
 They also overturned five stated bounds, and found two judges and four tests that had become looser. So a bound that only its author has argued should not be believed.
