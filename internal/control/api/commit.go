@@ -36,20 +36,26 @@ func (c *call) read(answer func() (reply, error)) (reply, error) {
 	if err != nil {
 		return reply{}, err
 	}
-	if c.state.Topology() == nil {
-		return reply{}, draft.ErrNotSeeded
-	}
 	return answer()
 }
 
+// barrier returns nil once the state has every confirmed change. A new log has its quorum a moment before its first plan,
+// so a call waits for that too.
 func (c *call) barrier() error {
 	ctx, cancel := context.WithDeadline(c.ctx, c.deadline)
 	defer cancel()
-	err := c.log.Barrier(ctx)
-	if err != nil {
-		return failure{http.StatusServiceUnavailable, fmt.Sprintf("%v; nothing was changed", err)}
+	for {
+		err := c.log.Barrier(ctx)
+		switch {
+		case err != nil:
+			return failure{http.StatusServiceUnavailable, fmt.Sprintf("%v; nothing was changed", err)}
+		case c.state.Topology() != nil:
+			return nil
+		case time.Until(c.deadline) < lookEvery:
+			return draft.ErrNotSeeded
+		}
+		time.Sleep(lookEvery)
 	}
-	return nil
 }
 
 func (c *call) propose(change *state.Change) (raftlog.Result, error) {

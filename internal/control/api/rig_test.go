@@ -74,16 +74,25 @@ type member struct {
 }
 
 func newCluster(t testing.TB, text string) *cluster {
+	c := newBlankCluster(t)
+	c.seed(text)
+	return c
+}
+
+func newBlankCluster(t testing.TB) *cluster {
 	c := &cluster{TB: t, clock: time.Date(2030, 6, 1, 18, 0, 0, 0, time.UTC)}
 	for range 2 {
 		m := &member{cluster: c, results: map[uint64][]byte{}}
 		m.Server = New(state.New(), m, c.time)
 		c.members = append(c.members, m)
 	}
+	return c
+}
+
+func (c *cluster) seed(text string) {
 	seed, err := draft.Seed(c.split(text), "format", c.time())
 	c.must(err)
 	c.commit(seed)
-	return c
 }
 
 func (c *cluster) must(err error) {
