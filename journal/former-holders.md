@@ -62,7 +62,7 @@ A model that wrote none of this read it, and tried it on real processes with two
 
 | Tried | Result |
 |---|---|
-| A booking is made again, or gets another `start`, while two of its stores and a packager are cut off | 4 of 4 slots had two outcomes. [It is now refused](bugs/rebooking-goes-back-to-a-dead-store.md), and [a narrow case](bugs/cut-as-a-booking-changes-stores.md) is open |
+| A booking is made again, or gets another `start`, while two of its stores and a packager are cut off | 4 of 4 slots had two outcomes. [It is now refused](bugs/rebooking-goes-back-to-a-dead-store.md), and [a narrower case](bugs/cut-as-a-booking-changes-stores.md) is closed too |
 | An encoder with the only copies is replaced in an outage, and starts 20 s after the stores | No gap in 9 slots |
 | The same during an upgrade, and 5 s after | 8 of 9 were gaps, and none on `c35a30af`. The guess is back until the gate opens, as `MayBeUnrecorded`, and there are none again |
 | A store dies for good in an outage, and only its encoder has the slots | No gap in 4 |

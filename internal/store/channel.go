@@ -172,7 +172,7 @@ func (ch *channel) wipe(next *config.Channel) bool {
 	if isBound && (ch.voters.HasOutcome() || len(sets) == 0 || next.Creation.Edition <= sets.Last().Edition()) {
 		return false
 	}
-	if ch.voters.Forget(); isBound {
+	if ch.voters.Forget(); isBound || ch.voters.HandsOnLater() { // its successor could air the earlier booking with one peer, while it aired this with the other
 		ch.s.member.Memory = voterset.Lost
 	}
 	ch.Wipe()

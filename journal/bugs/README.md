@@ -7,7 +7,6 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | Entry | What is seen |
 |---|---|
 | [busy-stores-come-back-late](busy-stores-come-back-late.md) | Stores that have little to spare take over 5 s to publish again after a pause |
-| [cut-as-a-booking-changes-stores](cut-as-a-booking-changes-stores.md) | Two stores that are cut off just as their booking goes to others can air it beside them |
 | [dashjs-waits-after-joining](dashjs-waits-after-joining.md) | dash.js waits for a moment if it joins just before a Period |
 | [hlsjs-retries-a-gaps-parts](hlsjs-retries-a-gaps-parts.md) | hls.js stalls on the saved parts of a segment that is a gap |
 | [judge-blames-a-restarted-store](judge-blames-a-restarted-store.md) | The judge can blame a store that was once full, and has restarted |
@@ -198,6 +197,7 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [cues-in-subtitles-ignored](cues-in-subtitles-ignored.md) | An `emsg` box in a text track's upload brought no ad break |
 | [cues-lost-while-stores-are-down](cues-lost-while-stores-are-down.md) | Cues that fell in an outage of all stores were lost, though every picture was filled in |
 | [cues-wrong-at-a-switch](cues-wrong-at-a-switch.md) | At a switch of input, cancelled breaks aired and announced ones were lost |
+| [cut-as-a-booking-changes-stores](cut-as-a-booking-changes-stores.md) | Two stores that were cut off just as their booking went to others could air it beside them |
 | [cut-link-stalls-through-far-site](cut-link-stalls-through-far-site.md) | With one link cut and the third site far away, channels stood still for seconds |
 | [cut-off-encoders-given-up](cut-off-encoders-given-up.md) | Encoders that were all cut off from their stores for over a minute lost the whole outage, though they still had it |
 | [cut-off-old-stores-copy-is-a-gap](cut-off-old-stores-copy-is-a-gap.md) | A slot behind live is a gap if its only copy is at a cut-off store that missed its move |

@@ -1,12 +1,28 @@
-# Two stores that are cut off just as their booking goes to others can air it beside them (open)
+# Two stores that were cut off just as their booking went to others could air it beside them
 
-**Found by** a model, which read what [the fix for rebookings](rebooking-goes-back-to-a-dead-store.md) leaves over. This form has not been seen on real processes.
+**Found by** a model, which read what [the fix for rebookings](rebooking-goes-back-to-a-dead-store.md) left over. Six stores' cores then showed it.
 
-**How it shows.** A booking gets a new `start` or ladder, or is deleted and made again, and its stores change with that. Two of its earlier stores and a packager are cut off before they hear of it, and stay so until it starts.
-That packager's viewers get the earlier booking's outcomes, and all others get the new one's, under the same URLs. That breaks promises 2 and 3.
+**How it showed.** A booking got a new `start` or ladder, or was deleted and made again, and its stores changed with that. Two of its earlier stores and a packager were cut off before they heard of it.
+That packager's viewers got the earlier booking's outcomes, and all others the new one's, under the same URLs.
 
-**Cause.** The API demands that two of the earlier stores answer, which is not that they have saved the change. The cut must fall between their answer and their hearing of it.
+**Cause.** The API demanded that two of the earlier stores answer, which is not that they have saved the change.
 
-**A fix** would keep the new stores from voting until the log has two earlier stores' word that they have given the booking up. Refusing while they still list it would not do, since a call that changes a booking cannot be heard before it is made.
+**Fix.** Any pair that can decide the new booking now includes, or follows, two stores that have given the earlier one up.
 
-**Test.** `TestAMatchGoesToOtherStoresOnlyOnceItsOwnHaveGivenItUp`.
+| Case | Rule |
+|---|---|
+| A changed booking | Its first voters are the voters that it had. They hand it to drained, dead or retired stores' successors by the ordinary change of voter set. |
+| It has had other stores in the plan | Two voter sets may be in force, with a pair in each. So two stores must first say that they have the newest plan, sit on the planned set, and have no part in a successor. Otherwise the call gets 409. |
+| It is to move after its start | A store that has taken part in that move loses its seat on the changed booking, as one that has voted does. |
+| A deleted booking | It goes to other stores once, at two sites, every store that may have been a voter has saved the deletion and has no outcome. The call waits 1.5 s for that. |
+
+**Not chosen.** A mark in the record that keeps new stores from voting until the log has that word. It needs a stored format, and a second entry before every such booking can air.
+Carrying the chain of voter sets across fingerprints was also rejected, since its slots mean nothing on another timeline.
+
+**Cost.** If two voters are cut off just as a change is made, the changed booking does not air until one returns. Stores of `c35a30af` do not name their voter set, so during an upgrade a booking that has been handed over must be deleted to be changed.
+
+**It rests on** an operator's word: a store that is released, or taken out of the plan, counts as dead.
+
+**Tests.** `TestAChangedBookingThatBeginsWithItsVotersHasOneOutcome` and `TestAStoreThatHasHandedABookingOnHasNoFirstSeatOnItsReplacement` run the stores' cores.
+`TestAChangedMatchBeginsWithItsVotersAndIsHandedOnByThem`, `TestAMatchGoesToOtherStoresOnlyOnceItsOwnHaveGivenItUp` and `TestAMatchThatIsBeingHandedOverIsNeitherChangedNorBookedAgainWithOneStoreOfEachSetAway` test the API,
+and `TestAMatchThatIsRebookedOffDrainedStoresAirsWithoutThem` real processes.

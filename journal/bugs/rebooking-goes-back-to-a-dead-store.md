@@ -9,6 +9,6 @@
 **A wrong first try** did so with two stores away as well. On real processes, two that were only cut off aired the old booking through a packager on their side. All 4 slots that were compared had two outcomes, and `status` then called the channel halted.
 A moved `start` did the same on `c35a30af`, whose manual advised it.
 
-**So** a booking goes to other stores only while two of its earlier ones answer, and otherwise gets 409. An operator who knows them to be dead deletes it and releases one. [A narrow case](cut-as-a-booking-changes-stores.md) is open.
+**So** a booking goes to other stores [only once two of its earlier ones have given it up](cut-as-a-booking-changes-stores.md), and otherwise gets 409. An operator who knows them to be dead deletes it and releases one.
 
 **Tests.** `TestABookingThatIsMadeAgainLeavesItsDeadStore`, `TestAMatchDoesNotLeaveTwoStoresThatMayAirIt` and `TestAMatchLeavesTwoStoresThatAnOperatorCallsDead`.

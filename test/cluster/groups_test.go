@@ -122,3 +122,40 @@ func TestAStoreIsLateWhileASiteIsDown(t *testing.T) {
 	}
 	expectNoGap(t, verdict(outage("coralline", down, down.Add(time.Hour)), outage("ashford", time.Now().Add(-time.Second), down.Add(time.Hour))))
 }
+
+// Each call follows the last at once, so the stores are still taking that one.
+func TestAMatchThatIsRebookedOffDrainedStoresAirsWithoutThem(t *testing.T) {
+	t.Parallel()
+	c := operate(t, rig.Start(t, rig.Options{Channels: 1}))
+	running := len(c.Processes)
+	c.Change(c.withSecondGroup)
+	rig.Must(t, c.Processes[running:].Format())
+	rig.Must(t, c.Processes[running:].Start())
+	c.awaitRefusal("")
+
+	keys := func(group string, start time.Time) string {
+		return `{"ladder": "ladder-1", "external": true, "slate": true, "group": "` + group + `", "start": ` + stamp(start) + `}`
+	}
+	const path = "/v1/channels/match"
+	later := time.Now().Add(time.Hour)
+	rig.Must(t, c.call(http.MethodPut, path, keys("default", later)))
+	rig.Must(t, c.call(http.MethodDelete, path, ""))
+	rig.Must(t, c.call(http.MethodPut, path, keys("second", later.Add(time.Minute))))
+	drained := c.Processes[running:].Of("store")
+	for _, store := range drained {
+		rig.Must(t, c.call(http.MethodPatch, "/v1/nodes/"+store.Name, `{"drain": true}`))
+	}
+	rig.Must(t, c.call(http.MethodPatch, path, `{"start": `+stamp(later.Add(2*time.Minute))+`}`))
+	start := soon().Add(2 * time.Second)
+	rig.Must(t, c.call(http.MethodPatch, path, `{"start": `+stamp(start)+`}`))
+
+	time.Sleep(time.Until(start))
+	drained.Kill()
+	rig.Eventually(t, 20*time.Second, func() error {
+		text, err := fetch(t, http.DefaultClient, c.Config.Regions[0].Packagers[1].ViewerURL()+"/live/match/audio/media.m3u8")
+		if err == nil && len(parsePlaylist(text)) == 0 {
+			return fmt.Errorf("nothing is listed:\n%s", text)
+		}
+		return err
+	})
+}

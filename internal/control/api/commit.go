@@ -242,8 +242,11 @@ func (c *call) validate(s step, dryRun bool) (a attempt) {
 	if err == nil {
 		err = c.inquire(a.draft)
 	}
+	if err == nil {
+		err = c.checkEarlier(a.draft)
+	}
 	if err == nil && a.change != nil {
-		c.noteLastVoters(a.draft)
+		a.draft.NoteLastVoters(c.askOfEarlier)
 		err = c.checkMembers(a.change)
 	}
 	if err == nil {

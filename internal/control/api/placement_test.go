@@ -96,7 +96,7 @@ func TestABookingThatIsMadeAgainLeavesItsDeadStore(t *testing.T) {
 	keys := `, "group": "g1", "start": ` + c.in(time.Hour)
 	c.operator().create("match", keys)
 	_, cancelled := c.planned("match")
-	c.cutOff(draft.StoreSays{}, "a-store-1")
+	c.cutOff(false, "a-store-1")
 	for range 3 {
 		c.admin().expect(200, "DELETE /v1/channels/match", "")
 		c.operator().create("match", keys)

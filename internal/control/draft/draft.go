@@ -42,6 +42,7 @@ type Draft struct {
 	measures  bool // it records a measurement, which is no event of the history
 
 	inquiries      []Inquiry
+	earlier        []EarlierBooking
 	removedStores  []string
 	publishedBelow int64 // the slot that a takedown needs a store to have reached, or 0
 

@@ -212,6 +212,9 @@ func (d *Draft) complete(e *edit, old, next *config.Topology) {
 	if !r.Imported && e.was == nil || e.was != nil && e.was.Fingerprint() != ch.Fingerprint() && !wasPutBack(r) {
 		r.FirstVoters, r.Created, r.Imported, r.Settled = next.FirstVoters(ch), 0, false, config.VoterSet{}
 	}
+	if e.changesBooking() {
+		r.FirstVoters = old.Nodes().VotersAtStart(e.was)
+	}
 	if e.restores() {
 		d.completeRestored(e)
 	}

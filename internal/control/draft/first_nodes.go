@@ -13,7 +13,7 @@ import (
 // Only two of a channel's voters can replace the third. So a channel that is created on two dead stores can never be moved off
 // them, and its first voters must be chosen with the stores' health in mind.
 
-// choosesVoters reports whether the edit names first voters afresh: stores take a channel with another fingerprint for a new one.
+// choosesVoters reports whether the edit chooses stores afresh: stores take a channel with another fingerprint for a new one.
 func (d *Draft) choosesVoters(e *edit) bool {
 	if e.is == nil || e.next.Stage != state.Active || e.restores() || e.is.Start(e.is.First).Before(d.now) {
 		return false

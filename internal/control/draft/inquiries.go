@@ -23,7 +23,6 @@ type Inquiry struct {
 	// If the change takes the channel from the store, Others are all that may know of the slots that it was given.
 	Others []string
 	given  holdings.Slots
-	seats  []seat
 }
 
 // question is what a change would do to the channel.
@@ -36,7 +35,6 @@ const (
 	takesDown                 // see CheckPublished
 	tidies                    // forgets which stores had slots that the catalog does not show to be archived
 	putsBack                  // takes it for a recording with other keys
-	abandons                  // books it on other stores than an earlier booking had
 )
 
 // StoreSays is a store's word on a channel.
@@ -57,8 +55,6 @@ type StoreSays struct {
 func (i Inquiry) Check(answers Answers) error {
 	says := answers[i.Store][i.Channel.Name]
 	switch {
-	case i.about == abandons:
-		return i.checkEarlierVoters(answers)
 	case i.about == leaves && says.Outgoing:
 		return refuse(Mistake, "store %s has been voting on channel %s in place of its successor; start that one, and leave the move in the plan for the retention after it takes over", i.Store, i.Channel.Name)
 	case i.about == leaves && says.Voting && says.Top > i.Channel.First && says.Top < i.Channel.End && !says.Ended:

@@ -33,3 +33,11 @@ func (c *Cluster) FirstVoters(ch *Channel) (voters VoterSet) {
 	}
 	return voters
 }
+
+// VotersAtStart returns the stores that the plan now gives a channel's first slot. They replace its first voters as soon as those agree.
+func (c *Cluster) VotersAtStart(ch *Channel) (voters VoterSet) {
+	for site := range outcome.Site(outcome.Sites) {
+		voters[site] = c.Tenures(site, ch).At(ch.First).Store
+	}
+	return voters
+}

@@ -1,6 +1,9 @@
 package voterset
 
-import "lockstep/internal/media/timeline"
+import (
+	"lockstep/internal/media/timeline"
+	"lockstep/internal/outcome"
+)
 
 // Ending is a store's word on where a channel ends. A slot of 0 stands for none.
 type Ending struct {
@@ -11,4 +14,6 @@ type Ending struct {
 	Edition uint64 `json:"edition,omitempty"`
 	// Aired is the fingerprint under which the store has an outcome of the channel, whatever its plan says now.
 	Aired uint64 `json:"aired,omitempty"`
+	// Voters are the stores of a voter set that has all the channel's slots. The store is on it, and has no part in any successor.
+	Voters [outcome.Sites]uint64 `json:"voters,omitzero"`
 }

@@ -53,7 +53,13 @@ func (ch *Channel) Ending() voterset.Ending {
 	if ch.ending.decided != 0 || ch.reconfiguration.Sealed() || !ch.Self.Started() || ch.AwaitsMembership(ch.Slot()) {
 		return voterset.Ending{Decided: ch.ending.decided}
 	}
-	return voterset.Ending{NotBefore: ch.ending.planned}
+	ending := voterset.Ending{NotBefore: ch.ending.planned}
+	if ch.OnLastSet() && !ch.HandsOnLater() {
+		for site, member := range ch.voterSets.Last().Members {
+			ending.Voters[site] = member.Store
+		}
+	}
+	return ending
 }
 
 func (ch *Channel) votedToEnd() bool {

@@ -76,7 +76,7 @@ func TestAStoreVouchesForItsPlansEndOnlyWhileItHasNotSealed(t *testing.T) {
 	expect(forgetful, voterset.Ending{})
 
 	r, ch := newMember(t, 0)
-	expect(ch, voterset.Ending{NotBefore: config.Forever})
+	expect(ch, voterset.Ending{NotBefore: config.Forever, Voters: [...]uint64{config.NameID("a"), config.NameID("b"), config.NameID("c")}})
 	var leader voterset.Record
 	leader.Prepare(r.B.Site, 110, voterset.Reach{})
 	ch.Hear(r.B, &wire.Proposal{VoterSet: ch.VoterSets().Last().Number, Record: leader})

@@ -236,3 +236,9 @@ func (ch *Channel) choose(peer voterset.Record, wished voterset.Set, changes boo
 func (ch *Channel) Stays() bool {
 	return ch.OnLastSet() && !ch.reconfiguration.Sealed() || ch.ending.decided != 0
 }
+
+// HandsOnLater reports whether the store knows of a voter set that begins after the first slot that it keeps, or has sealed for one.
+func (ch *Channel) HandsOnLater() bool {
+	first := ch.LowWatermark.Below
+	return len(ch.voterSets) > 0 && ch.voterSets.Last().From > first || ch.reconfiguration.Sealed() && ch.reconfiguration.Seal > first
+}
