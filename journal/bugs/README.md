@@ -18,7 +18,7 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [rare-seeds-late](rare-seeds-late.md) | A simulated run now and then passes three segments, for a reason that is not known |
 | [shaka-stops-fetching-after-a-lost-part](shaka-stops-fetching-after-a-lost-part.md) | After a lost part, Shaka rarely stops fetching sound for a window |
 | [slow-start-in-quick-turns](slow-start-in-quick-turns.md) | When stores restart in quick turns on a busy machine, live manifests are late or answer 503 |
-| [splice-after-a-full-packet](splice-after-a-full-packet.md) | A signalled splice is taken for a loss if the picture before it exactly fills its last packet |
+| [whole-picture-not-confirmed](whole-picture-not-confirmed.md) | Some rare pictures cannot be confirmed as whole before a splice |
 
 ## Limits
 
@@ -343,6 +343,7 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [feed-burst-inside-a-picture](feed-burst-inside-a-picture.md) | In a feed of varying rate, a burst of loss inside one picture could go unseen, and the ruined pictures were published |
 | [feed-captions-halved](feed-captions-halved.md) | A track at half a feed's rate lost half of its closed captions |
 | [feed-change-of-look-costs-a-slot](feed-change-of-look-costs-a-slot.md) | A feed's change of aspect ratio, gamut or transfer function cost a slot of pictures |
+| [splice-after-a-full-packet](splice-after-a-full-packet.md) | A signalled splice was taken for a loss if the picture before it exactly filled its last packet |
 | [feed-descriptor-makes-gaps](feed-descriptor-makes-gaps.md) | A new descriptor, or a signalled jump of the counters, made gaps in a whole feed |
 | [feed-evenly-thinned](feed-evenly-thinned.md) | A fast feed that loses every second picture could pass for half the rate |
 | [feed-false-hole-after-new-rate](feed-false-hole-after-new-rate.md) | A whole feed lost a slot just after its rate was first stated, or fell |

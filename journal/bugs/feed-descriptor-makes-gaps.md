@@ -7,6 +7,6 @@ A model-run test of feeds added a descriptor to a stream's entry in the programm
 **Fix.** A stream stays the same while its type and codec do. A sound whose language changes leaves a track only if the track now takes another. A counter may jump under
 the indicator, at the start of a unit, if the unit before has ended: by its stated length, or by the stuffing in its last packet. Without that, a splicer could cut a picture short unseen.
 
-**Cost.** A signalled jump after a picture that states no length and exactly fills its last packet is [a bug of its own](splice-after-a-full-packet.md).
+**Cost.** A signalled jump after a picture that states no length and exactly fills its last packet was [a bug of its own](splice-after-a-full-packet.md).
 
 **Tests.** `TestAStreamOutlastsChangesOfTheTablesThatItsDecoderDoes`, `TestARelabelledSoundLeavesItsTrackOnlyForAnother` and `TestACounterMayJumpBetweenWholeUnitsIfTheSenderSaysSo`.

@@ -1,16 +1,35 @@
-# A signalled splice is taken for a loss if the picture before it exactly fills its last packet (open)
+# A signalled splice was taken for a loss if the picture before it exactly filled its last packet
 
-**Found by** the model that had the encoder [read such signals](feed-descriptor-makes-gaps.md), and shown in a unit test. It needs a picture that states no length, and then befalls one splice in 184. Every site loses the slots up to the next keyframe.
+**Found by** the model that had the encoder [read such signals](feed-descriptor-makes-gaps.md), and shown in a unit test. It needed a picture that states no length, and then befell one splice in 184.
+Every site lost the slots up to the next keyframe. A counter that restarts with no signal had the same gap.
 
-**Cause.** Only a length, stuffing, a `splice_countdown` of zero or an end-of-sequence code shows that the picture has ended. Without them, the splicer may have cut it short.
-The next unit's timestamps and picture order show only that no whole picture is missing. The discontinuity flag says nothing of what came before it, and any byte but zero can end a slice.
+**Cause.** Only a length, stuffing, a `splice_countdown` of zero or an end-of-sequence code showed that the picture had ended. Without them, the splicer may have cut it short.
+The next unit's timestamps show only that no whole picture is missing, and any byte but zero can end a slice.
 
-**Not built.** Reading the picture to its last block, for which only HEVC has a reader here. Or decoding its group twice, with zeros and with ones after the picture, since a whole one is the same both ways.
-Either would tell the two cases apart, so this is no bound.
+**Fix.** The demuxer stops at such a packet and asks. It then goes on as after a stuffed packet, or as after a loss, so nothing else in the encoder has a new case. A replay from disk asks again.
 
-**Tried.** Leaving it to ffmpeg, with the encoder's checks for damage. Pictures were cut short by one to six packets, 54 times in each of four encodings. It saw every cut in MPEG-2 and in H.264 with one slice, but missed one in H.264 with four.
-A wrong picture is worse than a gap, so that was rejected.
+HEVC is read to its last block by `media/hevc`. MPEG-2 and H.264 are decoded twice, each time only the keyframe and the picture, since the pictures between do not change how it is parsed.
+The first decoding conceals damage. The second conceals nothing, and has ones after the picture. A whole picture is the same both ways.
 
-**What is kept.** The input of those slots is now [left in files](../feed-on-disk.md) that `status` names, so viewers get an avoidable gap and no media is lost. A counter that restarts with no signal has the same gap.
+| Tried | Result |
+|---|---|
+| Leaving it to ffmpeg's checks for damage | It missed one of 216 cuts by one to six packets, in H.264 with four slices. |
+| Zeros and ones, with concealment both times | It failed. In H.264 it missed all 6 cuts between CABAC slices, and 6 of 18 longer cuts, where both ways break down at the same block. In MPEG-2 it refused whole pictures. |
+| The same, with concealment only once | It told all of those apart. Chosen. |
+| Decoding the whole group | The answers were the same as with two pictures, and the wait grows with the group. |
+| `-flags2 chunks`, so that an unfinished picture is withheld | It missed cuts until the decoder's reordering buffer had filled. |
+| Checking inside each run, as HEVC's damage is | Not built. A failure there kills ffmpeg with the frames that it holds, which would cost slots that are made today. |
 
-**Test.** `TestASignalledSpliceAfterAFullPacketIsNoLoss` is marked, for that one length in 184.
+ffmpeg conceals nothing in H.264's field pictures, so the last corner of each field must also have been written. The first guess was that an unwritten block is zeros. ffmpeg 9 reuses a grey buffer after a keyframe that is no IDR, and two cuts passed.
+A blank is now any block with one value in all planes. No encoder at hand makes field pictures, so this was tried on frames with concealment off both times.
+
+**Measured.** Each of 30 pictures in eight encodings was tried whole, cut by 1 to 10 bytes, cut by up to six packets, and cut before its last slice, with ffmpeg 5.1 and 9.0.
+No whole picture was refused, and no cut passed that changed a sample. A cut of the last few bytes can pass, when those only say that the slice ends.
+That rests on the trial and is no proof: a motion vector of the last block could differ and not show against the keyframe.
+
+**Cost.** The feed waits for two short ffmpeg runs, outside the encoder's lock. A feed has one such check at a time, and at most one in 20 pictures. That is counted in pictures, so that sites agree. Further ones are losses.
+
+**What is left** is [a bug of its own](whole-picture-not-confirmed.md).
+
+**Tests.** `TestAWholePictureIsToldFromOneThatIsCutShort` is that trial with `-splice-step 1`. `TestASpliceCostsASlotOnlyIfThePictureBeforeItIsCut` has three sites, live and from disk.
+`TestASpliceAfterAFullPacketIsALossOnlyIfThePictureIsCut` replaces the marked test, whose picture was not one that decodes.

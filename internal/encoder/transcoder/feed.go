@@ -54,6 +54,7 @@ type feed struct {
 	yielded              bool // another has spoken for the input since
 
 	demuxer    mpegts.Demuxer
+	isWhole    *bool            // the answer to its doubt, until it has been given that
 	streams    []*mpegts.Stream // of the programme
 	pictures   choice
 	video      *mpegts.Stream // which that has settled on
@@ -98,8 +99,9 @@ func newFeed(c *common, which anchor.Input, log *slog.Logger) *feed {
 	f.seams.sounds = map[*mpegts.Stream]*seam{}
 	f.demuxer = mpegts.Demuxer{
 		Provisional: true, OnProgramme: f.programme, OnUnit: f.arrive,
-		OnLoss: func(s *mpegts.Stream) { f.admit(event{unit: mpegts.Unit{Stream: s}, lost: true}) },
-		OnCue:  f.hearCue,
+		OnLoss:  func(s *mpegts.Stream) { f.admit(event{unit: mpegts.Unit{Stream: s}, lost: true}) },
+		OnCue:   f.hearCue,
+		OnDoubt: func(d mpegts.Doubt) { f.examine(d, func(whole bool) { f.isWhole = &whole }) },
 	}
 	return f
 }
@@ -136,7 +138,16 @@ func (f *feed) receive(p []byte) {
 		f.setAside(p)
 		return
 	}
+	f.demux(p)
+}
+
+// demux reads on, unless a picture before a splice is still being examined. To the rest of the feed, that is a short delay on the way.
+func (f *feed) demux(p []byte) {
 	tables := f.demuxer.Tables()
+	if whole := f.isWhole; whole != nil {
+		f.isWhole = nil
+		f.demuxer.Settle(*whole)
+	}
 	_, _ = f.demuxer.Write(p) // it never fails
 	if f.demuxer.Tables() != tables {
 		f.tabledAt = f.now.Mono
@@ -330,6 +341,7 @@ func (f *feed) tick() {
 		}
 	}
 	f.tickedAt = now.Mono
+	f.demux(nil)
 	f.reportFaults()
 	if !f.hasTurn(f.current()) {
 		f.encodingAt = now.Mono

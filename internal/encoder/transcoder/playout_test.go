@@ -27,6 +27,7 @@ type playout struct {
 	stalls    int                         // frames for which it stands still
 	loses     int                         // pictures that reach no site
 	mute      bool                        // its tables still list the sound
+	splices   int                         // it is 2 before a picture that states no length and fills its packet, and 1 before the signalled splice after that
 	programme byte
 	angles    []byte   // the low bytes of the PIDs of its pictures
 	soundPIDs []byte   // their low bytes
@@ -118,10 +119,15 @@ func (p *playout) send(all *sites) {
 				u.Data = slices.Clone(u.Data)
 				u.Data[len(head)-1]--
 			}
+			if p.splices > 0 && u.Stream.PID >= 0x200 {
+				packets = append(packets, aroundSplice(&p.muxers[i], u, p.splices == 2)...)
+				continue
+			}
 			packets = p.muxers[i].AppendUnit(packets, u, p.lone[i])
 		}
 		site.Transcoder.Receive(address, packets, all.now(i))
 	}
+	p.splices = max(p.splices-1, 0)
 }
 
 // play goes on for so many frames.

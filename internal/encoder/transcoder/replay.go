@@ -18,8 +18,12 @@ import (
 // has one at a time, so a backlog of any length needs the same memory. The live window goes first, and then the oldest slots.
 // Stores wait for owed slots as for any that are pending.
 
-// replayLasts is how much one replay makes.
-const replayLasts = 10 * time.Second
+const (
+	// replayLasts is how much one replay makes.
+	replayLasts = 10 * time.Second
+	// pieceSteps is in how many its feed gets a piece.
+	pieceSteps = 50
+)
 
 // replay makes the slots [from, until) of a stretch, in the tracks that lack them.
 type replay struct {
@@ -31,6 +35,7 @@ type replay struct {
 	hasBegun    bool       // its input has reached the first slot
 	pieces      []*piece   // that are yet to be read
 	last        *piece     // that was
+	steps       [][]byte   // of that, which the feed has yet to get
 	clock       time.Duration
 	movedAt     time.Duration // when it last read a piece
 }
@@ -162,13 +167,17 @@ func (t *Transcoder) tendReplay() {
 	if p == nil {
 		return
 	}
-	if len(p.pieces) > 0 {
+	if len(p.pieces) > 0 && len(p.steps) == 0 {
 		if data, ready := p.pieces[0].Bytes(); ready {
-			p.read(data)
+			p.open(data)
 			p.movedAt = t.now.Mono
 		}
 	}
-	movedAt, isOver := p.movedAt, len(p.pieces) == 0
+	p.read()
+	movedAt, isOver := p.movedAt, len(p.pieces)+len(p.steps) == 0
+	if isOver {
+		p.feed.cutRuns()
+	}
 	for _, r := range p.feed.runs {
 		movedAt, isOver = max(movedAt, r.gaveAt), isOver && r.over
 	}
@@ -191,9 +200,8 @@ func (t *Transcoder) tendReplay() {
 	t.replay, t.unaired.reviewAt = nil, 0
 }
 
-// read gives the feed its next piece, at an even pace of its own time. Pieces of the stretch before start no run.
-func (p *replay) read(data []byte) {
-	const steps = 50
+// open goes on to the next piece. Pieces of the stretch before start no run.
+func (p *replay) open(data []byte) {
 	f, next := p.feed, p.pieces[0]
 	p.pieces = p.pieces[1:]
 	if p.last != nil && next.label.Number != p.last.label.Number+1 || len(data) == 0 {
@@ -203,19 +211,23 @@ func (p *replay) read(data []byte) {
 	if p.last = next; next.stretch == p.stretch && f.launchAt == math.MaxInt64 {
 		f.launchAt = 0
 	}
-	for some := range slices.Chunk(data, len(data)/steps+1) {
-		p.clock += pieceLasts / steps
-		f.now.Mono = p.clock
-		f.receive(some)
+	p.steps = slices.Collect(slices.Chunk(data, len(data)/pieceSteps+1))
+}
+
+// read gives the feed that piece at an even pace of its own time, which stands still while a picture is examined.
+func (p *replay) read() {
+	for f := p.feed; len(p.steps) > 0; p.steps, p.clock = p.steps[1:], p.clock+pieceLasts/pieceSteps {
+		f.now.Mono = p.clock + pieceLasts/pieceSteps
+		if f.receive(p.steps[0]); f.demuxer.InDoubt() {
+			p.steps[0] = nil
+			return
+		}
 		if !p.hasBegun && f.launchAt != math.MaxInt64 && f.clock.timed && f.cfg.Segment.Into(f.clock.reading) >= p.from {
 			p.hasBegun = true
 			for l := picturesLane; int(l) < len(f.cfg.Tracks); l++ {
 				f.takeUp(l, p.from)
 			}
 		}
-	}
-	if len(p.pieces) == 0 {
-		f.cutRuns()
 	}
 }
 

@@ -15,6 +15,7 @@ import (
 	"lockstep/internal/encoder/transcoder"
 	"lockstep/internal/encoder/uploader"
 	"lockstep/internal/media/cmaf"
+	"lockstep/internal/media/mpegts"
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/plan/config"
 	"lockstep/internal/protocol/anchor"
@@ -30,6 +31,7 @@ type site struct {
 	tape     *tape.Tape
 	uploader uploader.Uploader
 	log      bytes.Buffer
+	doubts   []func(whole bool) // that wait for an answer
 	away     bool
 	hasVoter bool
 	ended    []uploader.Part
@@ -73,7 +75,8 @@ func newSiteOn(t *testing.T, disk disktest.Memory, rate timeline.Ratio, offset t
 	}
 	s.Transcoder = transcoder.New(transcoder.Options{
 		Tape: s.tape, Out: s.uploader.Open(s.cfg), Log: slog.New(slog.NewTextHandler(&s.log, nil)), Seed: uint32(now.Mono / time.Millisecond),
-		Launch: func(r *transcoder.Run) transcoder.Process { return launch(s, r) }, IsOld: func(string) bool { return !s.hasVoter },
+		Examine: func(_ mpegts.Doubt, answer func(bool)) { s.doubts = append(s.doubts, answer) },
+		Launch:  func(r *transcoder.Run) transcoder.Process { return launch(s, r) }, IsOld: func(string) bool { return !s.hasVoter },
 	}, now)
 	s.Configure(s.cfg, time.Minute, tenures)
 	return s

@@ -30,9 +30,11 @@ type Options struct {
 	Site   outcome.Site
 	Out    *uploader.Channel
 	Launch func(*Run) Process
-	Tape   *tape.Tape // its host does its work
-	Log    *slog.Logger
-	Seed   uint32 // drawn anew at each start
+	// Examine has answer told later, under the lock, whether a picture is whole.
+	Examine func(d mpegts.Doubt, answer func(whole bool))
+	Tape    *tape.Tape // its host does its work
+	Log     *slog.Logger
+	Seed    uint32 // drawn anew at each start
 	// IsOld reports whether a store is of a release that has no anchors, as during an upgrade.
 	IsOld func(store string) bool
 }
@@ -53,6 +55,7 @@ type Transcoder struct {
 type common struct {
 	out         *uploader.Channel
 	launch      func(*Run) Process
+	examine     func(mpegts.Doubt, func(bool))
 	tape        *tape.Tape
 	unaired     *unaired
 	cfg         *config.Channel
@@ -67,7 +70,7 @@ type common struct {
 
 // New returns a Transcoder. Call Configure next.
 func New(o Options, now timeline.Instant) *Transcoder {
-	t := &Transcoder{common: common{out: o.Out, launch: o.Launch, now: now, follower: anchor.NewFollower(o.Seed)}, site: o.Site, log: o.Log, isOld: o.IsOld}
+	t := &Transcoder{common: common{out: o.Out, launch: o.Launch, examine: o.Examine, now: now, follower: anchor.NewFollower(o.Seed)}, site: o.Site, log: o.Log, isOld: o.IsOld}
 	t.tape, t.unaired = o.Tape, &unaired{}
 	t.resuming, t.losingSound = t.fillBeforeResuming, t.yieldLostSound
 	o.Out.Observe, o.Out.Hear, o.Out.OnAir = t.follower.Report, t.hear, t.isOnAir

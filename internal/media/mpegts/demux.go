@@ -50,10 +50,14 @@ type Demuxer struct {
 	OnLoss func(*Stream)
 	// OnCue gets each SCTE-35 section, unchecked.
 	OnCue func(section []byte)
+	// OnDoubt asks whether a picture is whole. Nothing more is read until Settle gives the answer, which must be after it returns.
+	// Without it, such a picture is a loss.
+	OnDoubt func(Doubt)
 	// Provisional lets a stream's only programme give way to another that is then its only one, as when one match follows another.
 	Provisional bool
 
-	partial []byte // the start of a packet
+	partial []byte // the start of a packet, or all that has come since a doubt
+	doubted *pid   // whose last packet waits for Settle
 	multiplex
 	maps    map[uint16]*pid // the tables
 	pids    map[uint16]*pid // the programme's streams
@@ -80,6 +84,7 @@ type pid struct {
 	// spliced is set from a discontinuity_indicator to the next payload, whose counter may then be any.
 	spliced bool
 	untimed bool // some unit has had no timestamps of its own
+	rest    int  // how many units must start before the next doubt
 	inPES   bool // cues come in PES packets, as ffmpeg writes them, and not as bare sections
 	// former is the identifier that the stream has moved from. It is read until a unit starts here.
 	former   *pid
@@ -114,7 +119,7 @@ func (d *Demuxer) Write(p []byte) (int, error) {
 		d.maps = map[uint16]*pid{0: {}}
 	}
 	rest := append(d.partial, p...)
-	for len(rest) >= PacketSize {
+	for len(rest) >= PacketSize && !d.InDoubt() {
 		if rest[0] == syncByte && (len(rest) == PacketSize || rest[PacketSize] == syncByte) {
 			d.packet(rest[:PacketSize])
 			rest = rest[PacketSize:]
@@ -163,13 +168,27 @@ func (d *Demuxer) packet(p []byte) {
 	case state.last[3] == p[3] && bytes.HasSuffix(state.last, payload):
 		state.spliced = false
 		return // the standard lets a packet be sent twice
-	case starts && state.endsUnit() && (state.spliced || state.restartsAt(p)):
+	case !starts || !state.spliced && !state.restartsAt(p):
+		d.skip(state)
+	case state.endsUnit():
 		// Whole units may be missing too, which their timestamps show.
-	default:
-		d.tally.skipped = true
-		d.lose(state)
+	case !d.doubt(state):
+		d.skip(state)
 	}
-	state.last, state.spliced = append(state.last[:0], p...), false
+	if state.last, state.spliced = append(state.last[:0], p...), false; !d.InDoubt() {
+		d.gather(state)
+	}
+}
+
+// skip follows a jump of a counter that has lost something.
+func (d *Demuxer) skip(state *pid) {
+	d.tally.skipped = true
+	d.lose(state)
+}
+
+// gather adds the payload of an identifier's last packet to its unit or section.
+func (d *Demuxer) gather(state *pid) {
+	id, payload, starts := pidAt(state.last[1:]), payloadOf(state.last), state.last[1]&0x40 != 0
 	if starts && state.stream != nil && state.stream.Kind == Cues && state.inPES != bytes.HasPrefix(payload, startCode) {
 		state.inPES, state.open, state.body = !state.inPES, false, nil
 	}
@@ -190,7 +209,7 @@ func payloadOf(packet []byte) []byte {
 func (d *Demuxer) lose(state *pid) {
 	state.open, state.body = false, nil
 	if state.pictures != nil {
-		state.pictures.headers = nil
+		state.pictures.headers, state.pictures.recent = nil, recent{}
 	}
 	if state.stream != nil {
 		d.report(event{Unit{Stream: state.stream}, true})
@@ -232,7 +251,7 @@ func (d *Demuxer) units(state *pid, payload []byte, starts bool) {
 		if state.open {
 			d.finish(state)
 		}
-		state.open = true
+		state.open, state.rest = true, max(state.rest-1, 0)
 	}
 	if !state.open {
 		return
@@ -263,10 +282,13 @@ func statedSize(pes []byte) int {
 	return 6 + int(pes[4])<<8 + int(pes[5])
 }
 
+func hasHeader(pes []byte) bool {
+	return len(pes) >= 9 && bytes.HasPrefix(pes, startCode) && len(pes) >= 9+int(pes[8])
+}
+
 func (d *Demuxer) finish(state *pid) {
 	pes := state.body
-	hasHeader := len(pes) >= 9 && bytes.HasPrefix(pes, startCode) && len(pes) >= 9+int(pes[8])
-	if !hasHeader || statedSize(pes) > len(pes) {
+	if !hasHeader(pes) || statedSize(pes) > len(pes) {
 		d.lose(state)
 		return
 	}
@@ -284,7 +306,9 @@ func (d *Demuxer) finish(state *pid) {
 	}
 	ready := true
 	if state.pictures != nil {
-		u, ready = state.pictures.take(u)
+		if u, ready = state.pictures.take(u); ready {
+			state.pictures.recent.note(u, state.pictures.form)
+		}
 	}
 	if state.untimed = state.untimed || !u.Timed || !ready; ready {
 		d.report(event{Unit: u})

@@ -29,6 +29,7 @@ type pictures struct {
 	shown   timeline.PTS // by the newest unit that had timestamps
 	begun   bool
 	order   decodeOrder
+	recent  recent
 }
 
 // take returns a PES packet as a unit, or false if it waits for the next.
@@ -40,7 +41,7 @@ func (p *pictures) take(u Unit) (Unit, bool) {
 		u.Data, p.headers = append(h.Data, u.Data...), nil
 	}
 	key, found := firstPicture(u.Stream.Type, u.Data)
-	if !found && opensWithStartCode(u.Data) && len(u.Data) < mostHeaders && !isSlice(u) {
+	if !found && isHeaders(u) {
 		p.headers = &u
 		return u, false
 	}
@@ -62,6 +63,11 @@ func (p *pictures) take(u Unit) (Unit, bool) {
 	}
 	u.DTS = p.order.decodeTime(u, p.form)
 	return u, true
+}
+
+// isHeaders reports whether a unit in which no picture starts is the next one's headers, and not a piece of the last.
+func isHeaders(u Unit) bool {
+	return opensWithStartCode(u.Data) && len(u.Data) < mostHeaders && !isSlice(u)
 }
 
 func opensWithStartCode(data []byte) bool {

@@ -13,6 +13,7 @@ import (
 	"lockstep/internal/encoder/tape"
 	"lockstep/internal/encoder/transcoder"
 	"lockstep/internal/encoder/uploader"
+	"lockstep/internal/media/mpegts"
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/outcome"
 	"lockstep/internal/plan/config"
@@ -84,7 +85,8 @@ func (f *Feeds) start(ctx context.Context, cfg *config.Channel) *feed {
 	out := f.Uploader.Open(cfg)
 	t := transcoder.New(transcoder.Options{
 		Site: f.Site, Out: out, Tape: f.Tape, Log: log, Seed: rand.Uint32(), IsOld: f.IsOld,
-		Launch: func(r *transcoder.Run) transcoder.Process { return Launch(ctx, f.Lock, r) },
+		Launch:  func(r *transcoder.Run) transcoder.Process { return Launch(ctx, f.Lock, r) },
+		Examine: func(d mpegts.Doubt, answer func(bool)) { go Examine(ctx, f.Lock, log, d, answer) },
 	}, now)
 	return &feed{Transcoder: t, out: out, log: log, stop: stop, receivers: map[config.FeedAddress]*receiver{}}
 }
