@@ -88,7 +88,9 @@ func (u *Upload) shareInit() {
 		return
 	}
 	for _, to := range u.Host.OtherStores(u.Channel) {
-		u.Host.ShareRunNow(to, u.ref(0), u.Run, (&handover{init: segment, unused: true}).sealed())
+		if err := u.Host.ShareRunNow(to, u.ref(0), u.Run, (&handover{init: segment, unused: true}).sealed()); err != nil {
+			u.withhold(err)
+		}
 	}
 }
 
@@ -114,8 +116,8 @@ func (u *Upload) catchUpOnRun() {
 	}
 }
 
-// askForRun returns the handovers of those stores that know the request's run, or an error that names one with no answer.
-// It unlocks the track meanwhile.
+// askForRun returns the handovers of those stores that know the request's run, or an error that names one whose answer is
+// needed and missing. It unlocks the track meanwhile.
 func (u *Upload) askForRun(stores []string) (answers []handover, err error) {
 	u.Track.mu.Unlock()
 	defer u.turnToRun()
@@ -127,7 +129,7 @@ func (u *Upload) askForRun(stores []string) (answers []handover, err error) {
 			h, err = readHandover(body)
 			answers = append(answers, h)
 		}
-		if err != nil {
+		if err != nil && (len(body) > 0 || !u.Host.StandsBy(u.Channel, name)) {
 			return nil, fmt.Errorf("store %s, which does not answer", name)
 		}
 	}

@@ -72,8 +72,10 @@ type Host interface {
 	OtherStores(ch *config.Channel) []string
 	// ShareRun brings one of those a handover with no partial upload, unless the run's next overtakes it. It must not block.
 	ShareRun(to string, ref store.Ref, run string, handover []byte)
-	// ShareRunNow is ShareRun, but waits briefly for the first try.
-	ShareRunNow(to string, ref store.Ref, run string, handover []byte)
+	// ShareRunNow is ShareRun, but waits briefly for the first try. It fails if that does, and the other store would not miss this one's answer.
+	ShareRunNow(to string, ref store.Ref, run string, handover []byte) error
+	// StandsBy reports whether one of OtherStores has told this one of every init segment that it has confirmed.
+	StandsBy(ch *config.Channel, other string) bool
 	// StoreToAsk returns the site's store of a channel, or "" if this store is told of the channel's runs anyway.
 	StoreToAsk(ch *config.Channel) string
 	// AskForRun returns another store's Upload.DescribeRun. It waits briefly.

@@ -134,6 +134,7 @@ type rig struct {
 	runInits                   map[trackRun][]byte
 	flaws                      map[timeline.Slot]outcome.Flaws
 	siblingInReach, hasNoSlots bool
+	standsBy                   bool     // it has been released
 	siblingIsCutOff            bool     // it answers no question
 	sibling                    *rig     // the site's other store, which takes the slots from movesAt
 	handovers                  []func() // on their way there
@@ -270,14 +271,19 @@ func (r *rig) ShareRun(_ string, ref store.Ref, run string, handover []byte) {
 		}
 	})
 }
-func (r *rig) ShareRunNow(to string, ref store.Ref, run string, handover []byte) {
+func (r *rig) ShareRunNow(to string, ref store.Ref, run string, handover []byte) error {
 	r.ShareRun(to, ref, run, handover)
+	if r.standsBy && !r.siblingInReach {
+		return errors.New("the present store cannot be told")
+	}
 	if r.siblingInReach {
 		last := len(r.handovers) - 1
 		r.handovers[last]()
 		r.handovers = r.handovers[:last]
 	}
+	return nil
 }
+func (r *rig) StandsBy(*config.Channel, string) bool { return r.sibling.standsBy }
 func (r *rig) StoreToAsk(*config.Channel) string {
 	if r.hasNoSlots {
 		return "sibling"

@@ -17,7 +17,8 @@ import (
 //     media is taken only for as long as it goes on without a break, which shows that its encoder has not restarted.
 //   - While a channel has several stores at a site, a run may have given its last to any of them. A store that has not heard the run
 //     without a break asks all the others. It goes on only if each answers, and none has another init segment.
-//   - A store that is sent a new one also tells the others before it answers.
+//   - A store that is sent a new one also tells the others before it answers. One that stands by, since it has been released or its
+//     slots are far ahead, confirms it only once the site's present store knows. So that one needs no answer from it.
 //
 // Invariant: only the encoder replaces an init segment. So its last is always among those that the stores have.
 
@@ -31,6 +32,11 @@ func sentFrom(s Sender) string {
 	return fmt.Sprintf("address %x", outcome.DigestOf([]byte(s.Host+" "+s.Agent)))
 }
 func toldOf(run string) string { return "\x00" + run }
+
+// Of a named run that has sent the store no init segment, it keeps the one of which other stores have told it, or else several.
+func onlyToldOf(run string) string { return "\x01" + run }
+
+var several = []byte("several")
 
 // source names the encoder of a request, as far as anything does.
 func (u *Upload) source() string {
@@ -134,7 +140,7 @@ func (u *Upload) followsOn(moof []byte, e *encoding, heard unbroken) bool {
 }
 
 // compareInits refuses a run of which the site's stores have two init segments, or may have. A named one that has
-// sent this store none gets that of the others.
+// sent this store none gets that of the others, or the only one of which they have told it.
 func (u *Upload) compareInits(others []string) error {
 	answers, err := u.askForRun(others)
 	if err != nil {
@@ -149,6 +155,9 @@ func (u *Upload) compareInits(others []string) error {
 				return errTwoStores
 			}
 			agreed = h.init
+		}
+		if told, sure := s.RunInit(ref, onlyToldOf(u.Run)); agreed == nil && sure && !bytes.Equal(told, several) {
+			agreed = told
 		}
 		if own != nil || agreed == nil || u.Run == "" {
 			return nil
@@ -187,8 +196,16 @@ func (u *Upload) settleInit(s Store, now timeline.Instant) error {
 func (u *Upload) hearOfInit(segment []byte) error {
 	u.turnToIncarnation()
 	return u.incarnation.Do(func(s Store, now timeline.Instant) error {
-		if own, _ := storedInit(s, u.ref(0), u.Run); u.differ(own, segment) {
-			return s.PutRunInit(u.ref(0), toldOf(u.Run), segment, now)
+		ref := u.ref(0)
+		own, _ := storedInit(s, ref, u.Run)
+		switch told, _ := s.RunInit(ref, onlyToldOf(u.Run)); {
+		case u.differ(own, segment):
+			return s.PutRunInit(ref, toldOf(u.Run), segment, now)
+		case own != nil || u.Run == "":
+		case u.differ(told, segment):
+			return s.PutRunInit(ref, onlyToldOf(u.Run), several, now)
+		default:
+			return s.PutRunInit(ref, onlyToldOf(u.Run), segment, now)
 		}
 		return nil
 	})

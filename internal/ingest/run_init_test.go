@@ -72,6 +72,44 @@ func TestABreakInARunCostsNothingWhileItsStoresAgree(t *testing.T) {
 	}
 }
 
+func TestARunThatSendsItsInitSegmentOnceOutlastsAReleasedStore(t *testing.T) {
+	for _, run := range []string{"A", ""} {
+		old, owner := newSite(t)
+		owner.run, owner.siblingIsCutOff = run, true
+		owner.put(audio, stereo, owner.soundPart(16))
+		owner.expectRefusal(audio, owner.soundPart(18), "does not answer")
+		old.standsBy = true
+		owner.put(audio, owner.soundPart(18))
+		owner.restart()
+		owner.put(audio, owner.soundPart(20))
+		owner.expect("complete 16, complete 18, complete 20")
+	}
+}
+
+func TestARunTurnsFromADeadReleasedStoreOnlyIfThatHasToldOfOneInitSegment(t *testing.T) {
+	for _, changes := range []bool{false, true} {
+		old, owner := newSite(t)
+		old.run, owner.run, old.standsBy, old.siblingInReach, owner.siblingIsCutOff = "A", "A", true, true, true
+		old.put(audio, stereo)
+		if changes { // words may overtake each other, so neither is known to be the last
+			old.put(audio, audioInit(0x11, 0x90, 0), stereo)
+			owner.expectRefusal(audio, owner.soundPart(16), "has none from run")
+			continue
+		}
+		owner.restart()
+		owner.put(audio, owner.soundPart(16))
+		owner.expect("complete 16")
+	}
+}
+
+func TestAReleasedStoreConfirmsNoInitSegmentOfWhichThePresentOneIsNotTold(t *testing.T) {
+	old, _ := newSite(t)
+	old.run, old.standsBy = "A", true
+	if _, err := old.upload(audio, 100, stereo); err == nil {
+		t.Error("it is confirmed")
+	}
+}
+
 func TestAnInitSegmentThatGoesToAStoreWithNoSlotsIsNotForgotten(t *testing.T) {
 	third, owner := newSite(t)
 	third.run, third.hasNoSlots, third.siblingInReach, owner.sibling = "A", true, true, nil

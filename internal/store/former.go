@@ -24,6 +24,12 @@ func (s *Store) Releases() (all []config.Release) {
 	return all
 }
 
+// StandsBy reports whether the store takes none of a channel's uploads that are due now. That holds from before its release.
+func (s *Store) StandsBy(cfg *config.Channel) bool {
+	ch := s.channels[cfg.ID()]
+	return ch == nil || !ch.Active() || !ch.mayConfirm(config.Former{To: max(ch.Slot(), ch.Cfg.First) + 1})
+}
+
 // mayConfirm reports whether the store still takes uploads that are not overdue, by the plan or as a voter that knows of no successor.
 func (ch *channel) mayConfirm(f config.Former) bool {
 	from, to := max(ch.OverdueBelow(), ch.Cfg.First), min(f.To, ch.Cfg.End)

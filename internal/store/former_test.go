@@ -70,8 +70,11 @@ func TestAStoreReleasesAChannelOnlyOnceItsSuccessorVotes(t *testing.T) {
 	if r.play(101, 112); len(a.Releases()) > 0 {
 		t.Error("it says that it holds nothing more, and still votes in its successor's place")
 	}
+	if a.StandsBy(r.ch) {
+		t.Error("it would refuse init segments while its successor is down")
+	}
 	r.join(a2)
-	if r.play(112, 118); len(a.Releases()) != 1 || len(a2.Releases()) != 0 {
+	if r.play(112, 118); !a.StandsBy(r.ch) || a2.StandsBy(r.ch) || len(a.Releases()) != 1 || len(a2.Releases()) != 0 {
 		t.Errorf("the old store says %v, and the new one %v", a.Releases(), a2.Releases())
 	}
 }

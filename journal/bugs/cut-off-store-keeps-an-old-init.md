@@ -16,7 +16,12 @@ It hears the same as if its sibling were dead and nothing had changed, and to re
 It did not hold afterwards. The other store was told for four segments only, so after a cut of 14 s two real stores went on answering 200 under the old init segment. The word now waits in the outbox, for `retention` and across restarts, and the first upload after the cut got 412.
 Until the version gate opens it is still tried for four segments, since an older store would replace its init segment with a stale one.
 
-**The cost is a limit too.** While a store that the plan names is down, an encoder that sends a request for each segment and never resends its init segment gets 412 from its next break, or from the present store's restart. `c35a30af` took that media.
-A store that was replaced as dead may only be cut off, and may have been given a new init segment, so to take the media would be a guess.
+**The first fix cost too much.** While any store that the plan names was down, an encoder that sends a request for each segment and never resends its init segment got 412 from its next break. `c35a30af` took that media.
 
-**Test.** `TestAStoreThatHasMissedARunsSlotsRefusesItUntilItSendsItsInitSegment` and `TestAnInitSegmentIsToldAfterALongCutAndARestart`.
+**So a store that stands by need not answer.** That is one which has been released, or whose slots are more than `max_source_skew` ahead. It confirms an init segment only once the present store knows of it, and otherwise answers 503.
+A former store does not ask for its release while it owes the present one a handover. A named run that turns from a dead store gets the init segment of which that had told, unless it told of several, since words can overtake each other.
+
+**What stays.** A store that was replaced as dead may only be cut off, and may have confirmed a new init segment. No node can tell, so its silence means 412 until an operator releases it. The same holds for a next store whose turn may have come.
+Until the version gate opens no release is recorded, so every store must answer.
+
+**Tests.** `TestARunThatSendsItsInitSegmentOnceOutlastsAReleasedStore`, `TestOnlyAReleasedStoreOrOneWhoseSlotsAreFarAheadNeedNotAnswer`, `TestAStoreThatHasMissedARunsSlotsRefusesItUntilItSendsItsInitSegment` and `TestAnInitSegmentIsToldAfterALongCutAndARestart`.

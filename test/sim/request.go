@@ -167,7 +167,8 @@ func (storeHost) Latest(ch *config.Channel) *config.Channel           { return c
 func (storeHost) OtherStores(*config.Channel) []string                { return nil }
 func (storeHost) StoreToAsk(*config.Channel) string                   { return "" }
 func (storeHost) AskForRun(string, store.Ref, string) ([]byte, error) { return nil, nil }
-func (storeHost) ShareRunNow(string, store.Ref, string, []byte)       {}
+func (storeHost) ShareRunNow(string, store.Ref, string, []byte) error { return nil }
+func (storeHost) StandsBy(*config.Channel, string) bool               { return false }
 func (storeHost) ShareRun(string, store.Ref, string, []byte)          {}
 func (storeHost) PassOn(store.Ref) ingest.Draft                       { return nil }
 

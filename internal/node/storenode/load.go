@@ -25,6 +25,7 @@ func (n *node) describe(r *load.Report) {
 			}
 		}
 	})
+	r.Releases = n.withoutOwed(r.Releases)
 }
 
 // writeTime returns how long the write under way has taken, or the last if that is recent and was longer.

@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strconv"
+	"strings"
 	"sync"
 	"time"
 
@@ -50,6 +51,7 @@ type outbox struct {
 
 	mu      sync.Mutex
 	waiting map[int64]label // the files that nothing is sending
+	sending map[int64]label // those that have their first try
 	last    int64
 }
 
@@ -59,7 +61,7 @@ func (o *outbox) path(number int64) string {
 
 // open finds those from before the store's start.
 func (o *outbox) open(data string) {
-	o.dir, o.waiting = filepath.Join(data, "handovers"), map[int64]label{}
+	o.dir, o.waiting, o.sending = filepath.Join(data, "handovers"), map[int64]label{}, map[int64]label{}
 	entries, _ := os.ReadDir(o.dir) // most stores never have one
 	for _, e := range entries {
 		number, err := strconv.ParseInt(e.Name(), 10, 64)
@@ -80,6 +82,7 @@ func (o *outbox) add(h handover) (number int64, err error) {
 	o.mu.Lock()
 	o.last++
 	number = o.last
+	o.sending[number] = h.label
 	o.mu.Unlock()
 
 	var c codec.Coder
@@ -101,11 +104,26 @@ func (o *outbox) settle(number int64, l label, done bool) {
 	}
 	o.mu.Lock()
 	defer o.mu.Unlock()
+	delete(o.sending, number)
 	if done {
 		delete(o.waiting, number)
 	} else {
 		o.waiting[number] = l
 	}
+}
+
+// owes reports whether a store has yet to take a handover about a channel.
+func (o *outbox) owes(to, channel string) bool {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	for _, labels := range []map[int64]label{o.sending, o.waiting} {
+		for _, l := range labels {
+			if l.to == to && strings.HasPrefix(l.path, channel+"/") {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // repeat sends those that wait, oldest first, and drops those made before a time. A store that gives no answer

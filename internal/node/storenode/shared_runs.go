@@ -47,16 +47,49 @@ func (h ingestHost) ShareRun(to string, ref store.Ref, run string, body []byte) 
 // ShareRunNow leaves further tries to the outbox. A store that hears the run's media without a break asks nobody,
 // so only this tells it of a new init segment, however long the two are cut apart.
 // A store before outcome.Recorded would replace its own with one that has waited there.
-func (h ingestHost) ShareRunNow(to string, ref store.Ref, run string, body []byte) {
+func (h ingestHost) ShareRunNow(to string, ref store.Ref, run string, body []byte) error {
 	ctx, cancel := context.WithTimeout(context.Background(), briefly(ref.Channel))
 	defer cancel()
 	err := h.sendHandover(ctx, handoverFor(to, ref, run, body))
 	if !mayRetry(err) {
-		return
+		return nil
 	}
-	if !ref.Channel.Gate.Writes(outcome.Recorded) || h.HandOver(to, ref, run, body) != nil {
+	isRecorded := ref.Channel.Gate.Writes(outcome.Recorded)
+	if !isRecorded || h.HandOver(to, ref, run, body) != nil {
 		h.ShareRun(to, ref, run, body)
 	}
+	standsBy := false // it is asked after the outbox has the word, so no release falls between
+	if isRecorded && to == h.lineup.Load().presentStore(ref.Channel) {
+		h.voter.current().read(func(core *store.Store, _ timeline.Instant) { standsBy = core.StandsBy(ref.Channel) })
+	}
+	if standsBy {
+		return refuse(http.StatusServiceUnavailable, "store %s has the channel now, and cannot be told of this init segment; send it there, or here again", to)
+	}
+	return nil
+}
+
+// presentStore returns the one that the plan gives the site's part in a channel now.
+func (l *lineup) presentStore(ch *config.Channel) string {
+	return l.tenures(ch).At(l.latest(ch).Present(timeline.Now().Wall)).Store
+}
+
+// StandsBy holds for a store that has been released, or whose slots are further ahead than any source can be.
+func (h ingestHost) StandsBy(ch *config.Channel, other string) bool {
+	l, now := h.lineup.Load(), timeline.Now().Wall
+	ch = l.latest(ch)
+	present, reach := ch.Present(now), max(ch.First, ch.Present(now), ch.SlotAt(now.Add(l.cluster.MaxSourceSkew)))+1
+	f, isFormer := ch.FormerHolder(other)
+	isDue := func(t config.Tenure) bool { return t.Store == other && t.To > present && t.From <= reach }
+	return ch.Gate.Writes(outcome.Recorded) && (!isFormer || f.From > reach) && !slices.ContainsFunc(l.tenures(ch), isDue)
+}
+
+// withoutOwed leaves out the releases of channels whose present store has yet to take a handover.
+func (n *node) withoutOwed(releases []config.Release) []config.Release {
+	l := n.lineup.Load()
+	return slices.DeleteFunc(releases, func(r config.Release) bool {
+		ch := l.cluster.Channel(r.Channel)
+		return ch != nil && n.outbox.owes(l.presentStore(ch), ch.Name)
+	})
 }
 
 // briefly is how long an encoder's request may wait for another store of the site.

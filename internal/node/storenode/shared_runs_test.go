@@ -1,6 +1,7 @@
 package storenode
 
 import (
+	"net/http"
 	"net/http/httptest"
 	"os"
 	"path/filepath"
@@ -12,6 +13,7 @@ import (
 	"lockstep/internal/plan/config"
 	"lockstep/internal/store"
 	"lockstep/internal/transport/pki"
+	"lockstep/test/sample"
 )
 
 func TestOneSenderTakesARunsNewestHandover(t *testing.T) {
@@ -85,10 +87,83 @@ func TestAnInitSegmentIsToldAfterALongCutAndARestart(t *testing.T) {
 	h.lineup.Load().intakeOf(store.Ref{Channel: ch}).handovers.Store(maxHandovers) // so that nothing tries in the background
 	must(0, os.MkdirAll(self.Data, 0o700))
 	h.outbox.open(self.Data)
-	h.ShareRunNow("second", store.Ref{Channel: ch}, "A", []byte("init"))
+	must(0, h.ShareRunNow("second", store.Ref{Channel: ch}, "A", []byte("init")))
 	var restarted outbox
 	restarted.open(self.Data)
 	if got := round(&restarted, 0, nil); got != "init" {
 		t.Errorf("it sends %q", got)
 	}
+}
+
+func TestOnlyAReleasedStoreOrOneWhoseSlotsAreFarAheadNeedNotAnswer(t *testing.T) {
+	for _, test := range []struct {
+		name           string
+		movesAt        int64 // from now
+		asks           int
+		isFormer, want bool
+	}{
+		{"released", -5, 1, false, true},
+		{"former", -5, 1, true, false},
+		{"present", -5, 0, false, false},
+		{"outgoing", 5, 1, true, false},
+		{"next", 5, 0, false, false},
+		{"far ahead", 1000, 0, false, true},
+	} {
+		cfg := twoStores(t, 1000)
+		ch, stores := *cfg.Channels[0], cfg.Sites[0].Stores
+		at := ch.First + test.movesAt
+		ch.First, stores[0].Until, stores[1].From = ch.First-100, ch.Start(at), ch.Start(at)
+		if cfg.Channels[0] = &ch; test.isFormer {
+			ch.Assigned.Former = []config.Former{{Node: stores[0].Name, From: at, To: config.Forever}}
+		}
+		cfg.Place()
+		h := ingestHost{&node{name: stores[test.asks].Name}}
+		h.lineup.Store(newLineup(cfg, h.name, &lineup{}))
+		if got := h.StandsBy(&ch, stores[1-test.asks].Name); got != test.want {
+			t.Errorf("%s: it stands by: %t", test.name, got)
+		}
+	}
+}
+
+func TestAStoreIsNotReleasedWhileThePresentOneHasYetToTakeAHandover(t *testing.T) {
+	cfg := twoStores(t, -5)
+	self, ch := cfg.Sites[0].Stores[0], cfg.Channels[0]
+	n := &node{name: self.Name}
+	n.lineup.Store(newLineup(cfg, self.Name, &lineup{}))
+	must(0, os.MkdirAll(self.Data, 0o700))
+	n.outbox.open(self.Data)
+	word := handoverFor("second", store.Ref{Channel: ch}, "A", []byte("init"))
+	number := must(n.outbox.add(word))
+	for try, want := range []int{0, 0, 1} {
+		if said := n.withoutOwed([]config.Release{{Channel: ch.Name}}); len(said) != want {
+			t.Errorf("after %d tries it says %v", try, said)
+		}
+		n.outbox.settle(number, word.label, try > 0)
+	}
+}
+
+// The plan lists no former holder, so the old store has been released.
+func TestARunThatNeverResendsItsInitSegmentGoesOnWhenItsReleasedStoreStops(t *testing.T) {
+	c := afterMove(t)
+	old, heir := c.sites[0], c.sites[1]
+	for _, s := range []*site{old, heir} {
+		s.encoder = &http.Client{Transport: namingRun{s.encoder.Transport, "A"}}
+	}
+	old.expect(http.StatusOK, "", old.put(sample.Init(c.track())))
+	old.stop()
+	heir.deliver(sample.Segment{Track: c.track(), Slot: 1, Size: 100 << 10})
+}
+
+func TestAStoreThatStandsByConfirmsAnInitSegmentOnlyOnceThePresentOneIsTold(t *testing.T) {
+	c, _ := startMove(t, func(cfg *config.Cluster) {
+		ch, stores := cfg.Channels[0], cfg.Sites[0].Stores
+		stores[0].Until, stores[1].From = ch.Start(ch.First+1000), ch.Start(ch.First+1000)
+	})
+	present, next := c.sites[0], c.sites[1]
+	present.stop()
+	next.expect(http.StatusServiceUnavailable, "cannot be told", next.put(sample.Init(c.track())))
+	present.start(Options{})
+	eventually(t, "it is confirmed", func() bool { return next.put(sample.Init(c.track())).status == http.StatusOK })
+	next.stop()
+	present.expect(http.StatusOK, "", present.put(sample.Init(c.track())))
 }
