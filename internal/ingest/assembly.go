@@ -214,9 +214,28 @@ func (a *assembly) judge() Copy {
 	}
 	g := &a.track.Grid
 	c.Verdict, c.Value, c.Flaws = Complete, a.value(), a.flaws
+	c.Value.Keyframes = a.keyframes(shown[0])
 	c.Evidence, c.Value.Provenance = a.evidence, a.evidence.Provenance()
 	c.Init, c.Value.Init = a.encoding.published(a.ref.Channel.Gate, g.Timescale, (shown[0]-a.first)*g.FrameTicks+int64(a.frames[0].lag))
 	return c
+}
+
+// keyframes returns where a whole copy can be cut, given the first frame that it shows. That is at a keyframe which
+// is presented in its place in the order of decoding, after all that are decoded before it.
+func (a *assembly) keyframes(first int64) outcome.Keyframes {
+	if a.track.Kind != config.Video {
+		return outcome.Keyframes{}
+	}
+	var positions []int64
+	reached := first - 1
+	for i, f := range a.frames {
+		isClosed := f.shown == first+int64(i) && reached < f.shown
+		if i > 0 && f.sync && isClosed && len(positions) < outcome.MaxKeyframes {
+			positions = append(positions, int64(i))
+		}
+		reached = max(reached, f.shown)
+	}
+	return outcome.KeyframesAt(positions...)
 }
 
 // sortsUnbroken sorts frame numbers, and reports whether each follows the one before.

@@ -170,6 +170,7 @@ type trackRun struct {
 }
 
 type saved struct {
+	keyframes outcome.Keyframes
 	store.Ref
 	init, segment []byte
 	passed        bool
@@ -352,11 +353,11 @@ func (d *draft) Close()               { d.rig.unclosed-- }
 
 func (d *draft) Save(c Copy, done func(store.Location, error)) {
 	want := outcome.Of(d.segment)
-	want.Provenance = c.Evidence.Provenance()
+	want.Provenance, want.Keyframes = c.Evidence.Provenance(), c.Value.Keyframes
 	if want.Init = outcome.DigestOf(c.Init); c.Value != want {
 		d.rig.Errorf("the Value of slot %d is not that of its bytes", c.Slot)
 	}
-	d.init = c.Init
+	d.init, d.keyframes = c.Init, c.Value.Keyframes
 	d.rig.saved = append(d.rig.saved, d.saved)
 	done(store.Location{}, nil)
 }

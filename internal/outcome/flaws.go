@@ -11,6 +11,8 @@ const (
 	UnprovenJoin Flaws = 1 << iota
 	// MissingStyp says that the copy may be filler, since the styp box that would have told never came.
 	MissingStyp
+	// MissedSplice says that the copy has no keyframe where an ad break starts or ends.
+	MissedSplice
 )
 
 // String says why a copy ranks last.
@@ -21,6 +23,9 @@ func (f Flaws) String() string {
 	}
 	if f&MissingStyp != 0 {
 		reasons = append(reasons, "it may be filler, since no styp showed otherwise")
+	}
+	if f&MissedSplice != 0 {
+		reasons = append(reasons, "it has no keyframe at a splice")
 	}
 	return strings.Join(reasons, "; ")
 }

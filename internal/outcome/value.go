@@ -88,6 +88,8 @@ type Value struct {
 	Init Digest `json:"init,omitzero"`
 	// Provenance is zero unless the copy is of a feed, and of version Presented.
 	Provenance Provenance `json:"provenance,omitzero"`
+	// Keyframes is zero before version Recorded.
+	Keyframes Keyframes `json:"keyframes,omitzero"`
 }
 
 // Of returns the Value of a segment's bytes, with no init segment named.

@@ -3,7 +3,6 @@ package packager
 import (
 	"slices"
 
-	"lockstep/internal/media/scte35"
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/outcome"
 	"lockstep/internal/plan/config"
@@ -37,7 +36,7 @@ func (ch *channel) content(row outcome.Row) Content {
 	from, to := ch.cfg.Segment.Times(row.From), ch.cfg.Segment.Times(row.To)
 	interrupts := func(b cue.Break) bool {
 		isOver := b.Closed() && b.Closes <= from
-		return b.Opens < to && !isOver && !b.IsMessage() && !scte35.IsOverlay(b.Type)
+		return b.Opens < to && !isOver && b.Interrupts()
 	}
 	content := Content{Break: slices.ContainsFunc(cue.Unpack(row.Cues()), interrupts), Input: row.Provenance().Input()}
 	if !ch.record.read(row, ch.view.Inits) {

@@ -83,6 +83,7 @@ func (s *Store) CompleteArchived(ref Ref, c Copy, init []byte, flaws outcome.Fla
 	ch.grow(ref.Track + 1)
 	t := ch.tracks[ref.Track]
 	c.Init = outcome.DigestOf(init)
+	c.Value = s.gate.Value(c.Value)
 	t.KeepNamed(c.Init, init)
 	t.lateCopies.KeepArchived(ref.Channel, ref.Slot, c, flaws != 0)
 	return nil

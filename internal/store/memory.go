@@ -78,7 +78,7 @@ func (s *Store) Lend(ref Ref, loan Loan, init []byte, now timeline.Instant) (ref
 		return nil
 	}
 	loan.Place, loan.Value.Init = slots.Place{Track: t.Track, Slot: ref.Slot}, t.formats.KeepInit(init)
-	loan.Value.Provenance = s.gate.Provenance(loan.Value.Provenance)
+	loan.Value = s.gate.Value(loan.Value)
 	if t.IsGap(ref.Slot) {
 		if s.loans.Take(loan) {
 			t.lateCopies.Lend(ref.Slot)

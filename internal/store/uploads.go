@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"lockstep/internal/media/timeline"
+	"lockstep/internal/outcome"
 	"lockstep/internal/store/slots"
 )
 
@@ -137,10 +138,13 @@ func (s *Store) Complete(ref Ref, c Copy, init []byte, now timeline.Instant) err
 		return fmt.Errorf("%w: it is slot %d, and this site is at slot %d until its feeder says otherwise", ErrOutOfTime, ref.Slot, t.ch.Slot())
 	}
 	c.Init = t.formats.KeepInit(init)
-	c.Provenance = s.gate.Provenance(c.Provenance)
+	c.Value = s.gate.Value(c.Value)
 	if t.lateCopies.MayBeGap(ref.Slot) && !t.supply.Watches(ref.Slot) { // nothing has waited for it
 		t.lateCopies.Keep(ref.Slot, c, true)
 		return nil
+	}
+	if t.ch.cues.MissesSplice(t.Track, ref.Slot, c.Keyframes, init) {
+		t.ch.comparison.AddFlaws(t.Track, ref.Slot, outcome.MissedSplice)
 	}
 	s.counters.Complete++
 	t.ch.report.NoteCopied(ref.Slot)

@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"lockstep/internal/encoder/synthetic/feed"
 	"lockstep/internal/encoder/synthetic/picture"
 	"lockstep/internal/media/slate"
 	"lockstep/internal/operator/local"
@@ -35,10 +36,11 @@ func TestTheStandInsPicturesShowTheirFrameNumbers(t *testing.T) {
 		ch := local.ReferenceChannel(i, scale, time.Now())
 		for index, track := range ch.Tracks {
 			t.Run(fmt.Sprint(ch.Name, "-", track.Name), func(t *testing.T) {
-				// Two sites' pictures with a slate between them, as a viewer may get.
+				// Two sites' pictures with a slate between them, as a viewer may get. The second has splices.
+				spliced := picture.NewCoder(ch, index, 2).WithKeyframes([]int{1, 17})
 				media := bytes.Join([][]byte{
 					picture.Init(ch, index), picture.Segment(ch, index, ch.First, 1, 0),
-					slate.Track{Grid: track.Grid, Width: track.Width, Height: track.Height}.Segment(ch.First + 1), picture.Segment(ch, index, ch.First+2, 1, 2),
+					slate.Track{Grid: track.Grid, Width: track.Width, Height: track.Height}.Segment(ch.First + 1), spliced.AppendFrames(nil, ch.First+2, 0, feed.SlotTokens(1, ch, index, ch.First+2)),
 				}, nil)
 				first, end := track.Grid.FirstFrame(ch.First), track.Grid.FirstFrame(ch.First+3)
 				if track.Kind == config.Audio {

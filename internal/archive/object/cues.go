@@ -3,13 +3,18 @@ package object
 import (
 	"encoding/binary"
 	"fmt"
+
+	"lockstep/internal/outcome"
 )
 
-// An index with ad breaks, a presentation record or a provenance has version 3. Between its head and its rows, which are those of version 2, it has
+// An index with ad breaks, a presentation record, a provenance or keyframes has version 3. Between its head and its rows, which are those of version 2, it has
 //
 //	u32 count
 //	for each choice with cues: u32 its place among all the rows' choices, u32 length, the cues
 const cuedVersion, cueHeadBytes = 3, 8
+
+// An entry whose place has keyframesEntry set holds the outcome.Keyframes of the choice at that place.
+const keyframesEntry, keyframesEntryBytes = 1 << 29, cueHeadBytes + 2*outcome.MaxKeyframes
 
 // cueTable returns that part of an index, or nil if it would be empty.
 func (x *Index) cueTable() (table []byte) {
@@ -23,6 +28,9 @@ func (x *Index) cueTable() (table []byte) {
 			place := uint32(r*x.Tracks() + track)
 			if coded := row.Tracks[track].Cues.Coded(); coded != "" {
 				add(place, coded)
+			}
+			if coded := row.Tracks[track].Keyframes.Coded(); coded != "" {
+				add(keyframesEntry|place, coded)
 			}
 			if record, isNew := x.newRecordAt(r, track); isNew {
 				add(recordEntry|place, string(record[:]))

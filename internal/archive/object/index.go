@@ -162,7 +162,7 @@ var choiceBytes = [newestVersion + 1]int{1: 20, 2: 66, 3: 66}
 // encodedSize returns the size of an index; or for the version with cues, the most that it can be.
 func encodedSize(version uint16, rows, tracks int) int {
 	if version == cuedVersion {
-		return encodedSize(version-1, rows, tracks) + 4 + rows*(cueHeadBytes+outcome.MaxCues+recordEntryBytes+provenanceEntryBytes)
+		return encodedSize(version-1, rows, tracks) + 4 + rows*(cueHeadBytes+outcome.MaxCues+recordEntryBytes+provenanceEntryBytes+tracks*keyframesEntryBytes)
 	}
 	return headBytes + rows*(8+tracks*choiceBytes[version]) + sumBytes
 }
@@ -259,6 +259,7 @@ func Decode(b []byte) (x *Index, rest []byte, err error) {
 			}
 			c.Names = outcome.NamesOf(gapInit, x.recordAt(table, tracks, i))
 			c.Provenance = x.provenanceAt(table, tracks, i)
+			c.Keyframes = outcome.KeyframesOf(string(table[keyframesEntry|uint32(len(x.Rows)*tracks+i)]))
 		}
 		x.Rows, next = append(x.Rows, row), row.To
 	}

@@ -9,6 +9,7 @@ import (
 	"lockstep/internal/encoder/synthetic/picture"
 	"lockstep/internal/encoder/uploader"
 	"lockstep/internal/media/timeline"
+	"lockstep/internal/plan/config"
 )
 
 // track gathers one rendition's frames into slots.
@@ -39,6 +40,9 @@ type cut struct {
 
 	ready  int // frames that are worth sending ahead of the end
 	stride int // frames in Options.MinPart bytes
+
+	keyframes []int // at its splices; those before handedOn never change
+	handedOn  int   // frames
 }
 
 func (c *cut) complete() bool { return c.have == len(c.tokens) }
@@ -78,9 +82,20 @@ func (t *track) publish(c *cut, now time.Duration) {
 		s.State, tokens = uploader.Short, slices.Clone(c.tokens) // a late frame may yet fill a hole
 	}
 	if len(tokens) > 0 {
-		s.Body = &Frames{Tokens: tokens, coder: t.coder, slot: c.slot, frames: len(c.tokens), evidence: t.evidenceOf(c)}
+		s.Body = &Frames{Tokens: tokens, coder: t.coder.WithKeyframes(t.keyframesOf(c, len(tokens))), slot: c.slot, frames: len(c.tokens), evidence: t.evidenceOf(c)}
 	}
 	t.put(c.slot, s, now)
+}
+
+// keyframesOf returns the positions of a cut's splices, as so many of its frames are handed on.
+func (t *track) keyframesOf(c *cut, frames int) []int {
+	if t.channel.cfg.Tracks[t.index].Kind == config.Video {
+		for _, k := range t.channel.out.SpliceFrames(&t.grid, c.first+int64(c.handedOn), c.first+int64(frames)) {
+			c.keyframes = append(c.keyframes, int(k-c.first))
+		}
+	}
+	c.handedOn = max(c.handedOn, frames)
+	return c.keyframes
 }
 
 // advanceReady moves ready on by whole chunks, a stride or more at a time.

@@ -117,8 +117,8 @@ func (o *output) pictureOptions() string {
 	frame, slot := g.Rate.Den*g.Segment.Den, g.Segment.Num*g.Rate.Num
 	into := (o.anchor%slot*frame + g.Phase.Num*g.Segment.Den*g.Rate.Num/g.Phase.Den) % slot
 	return fmt.Sprintf(`-fps_mode passthrough -c:v %s -tune zerolatency -b:v %d -maxrate %[2]d -bufsize %[2]d -chroma_sample_location left
-		-g 9999 -forced-idr 1 -force_key_frames expr:lt(mod(n*%d+%d,%d),%[3]d) -video_track_timescale %[6]d -frag_duration 1`,
-		encoder, c.bitrate(), frame, into, slot, g.Timescale)
+		-g 9999 -forced-idr 1 -force_key_frames expr:lt(mod(n*%d+%d,%d),%[3]d)%[7]s -video_track_timescale %[6]d -frag_duration 1`,
+		encoder, c.bitrate(), frame, into, slot, g.Timescale, o.spliceTerms())
 }
 
 // mix returns the options that make the track's layout and rate, with timestamps that never step back.

@@ -135,6 +135,9 @@ func (c *cutter) add(first int64, frames []cmaf.Sample) {
 	var data []byte
 	for _, s := range frames {
 		header.Sizes, data = append(header.Sizes, uint32(len(s.Data))), append(data, s.Data...)
+		if !header.RestAreSync && len(frames) > 1 { // a splice's keyframe may be any of them
+			header.Sync = append(header.Sync, s.Sync)
+		}
 	}
 	c.body, c.size = append(c.body, append(cmaf.AppendChunkHeader(box, header), data...)), c.size+len(data)
 }

@@ -34,6 +34,13 @@ func transcode(t *testing.T, stream []byte, rate timeline.Ratio) (*site, timelin
 
 // transcodeAt puts that keyframe before a given slot. Edit may change each unit from there on, or withhold it.
 func transcodeAt(t *testing.T, stream []byte, rate timeline.Ratio, slot timeline.Slot, edit func(u *mpegts.Unit, key timeline.PTS) bool) *site {
+	s, rest := siteFor(t, stream, rate, slot, edit)
+	s.give(rest)
+	return s
+}
+
+// siteFor returns the site of transcodeAt, and the bytes that it is to be given.
+func siteFor(t *testing.T, stream []byte, rate timeline.Ratio, slot timeline.Slot, edit func(u *mpegts.Unit, key timeline.PTS) bool) (*site, []byte) {
 	var keys []timeline.PTS
 	var tables, rest []byte
 	var muxer mpegts.Muxer
@@ -48,13 +55,16 @@ func transcodeAt(t *testing.T, stream []byte, rate timeline.Ratio, slot timeline
 	_, _ = demuxer.Write(stream)
 	offset := (timeline.PTS(2*slot*timeline.PTSRate) - 54000 - keys[1]) & (timeline.PTSWrap - 1)
 	s := newSite(t, rate, offset, timeline.Now(), func(s *site, r *transcoder.Run) transcoder.Process { return transcodernode.Launch(t.Context(), s, r) })
+	return s, append(tables, rest...)
+}
+
+func (s *site) give(feed []byte) {
 	s.Lock()
 	defer s.Unlock()
 	now := timeline.Now()
 	s.Receive(nil, now) // the encoder reads nothing until a store has answered it
-	s.Receive(append(tables, rest...), now)
+	s.Receive(feed, now)
 	s.Tick(now)
-	return s
 }
 
 func (s *site) await(t *testing.T, what string, done func() bool) {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"math"
 	"slices"
+	"time"
 
 	"lockstep/internal/media/cmaf"
 	"lockstep/internal/media/mpegts"
@@ -25,6 +26,7 @@ type output struct {
 	format  config.Format // with nothing left undeclared
 	anchor  int64         // the frame that ffmpeg's filters count as 0
 	end     int64
+	splices []int64 // the frames that it was told to make keyframes of, beside those that start slots
 	init    []byte
 	scale   timeline.Ratio // the init segment's ticks in one of the grid's
 	waiting []cmaf.Sample  // for the output before to reach this one's anchor
@@ -32,17 +34,24 @@ type output struct {
 
 func newOutput(r *Run, c *cutter, anchor int64) *output {
 	o := &output{run: r, cutter: c, format: r.formatOf(c.index), anchor: anchor, end: math.MaxInt64}
-	c.outputs = append(c.outputs, o)
+	c.outputs, o.splices = append(c.outputs, o), o.splicesFrom(anchor)
 	return o
 }
 
-// followFormat replaces each run that cannot convert the pictures from a keyframe on, or cannot keep up.
+// takenOverAt returns the first frame of an ffmpeg that would take over at a picture.
+func (o *output) takenOverAt(shown time.Duration) int64 {
+	c := o.cutter
+	return max(c.track.Grid.NearestFrame(shown+c.bias()), o.anchor, c.given())
+}
+
+// followFormat replaces each run that cannot convert the pictures from a keyframe on, cannot keep up, or would miss a splice.
 func (f *feed) followFormat(key mpegts.Unit) {
 	for i, r := range f.runs {
 		r.yieldAt(key)
+		isNew := r.tookOver && r.timeOf(key.PTS)-r.keyAt < launchEvery
 		switch {
-		case !r.reads(key.Stream) || r.converts(f.form.VideoFormat):
-		case r.tookOver && r.timeOf(key.PTS)-r.keyAt < launchEvery:
+		case !r.reads(key.Stream) || r.converts(f.form.VideoFormat) && (isNew || !r.missesSplice(key)):
+		case isNew:
 			f.say("the feed's pictures change their format too often to be followed, so their slots are short")
 			r.cut()
 		default:
@@ -62,7 +71,7 @@ func (r *Run) successor(key mpegts.Unit) *Run {
 	r.cutters, r.ending = nil, true
 	for _, o := range r.outputs {
 		c := o.cutter
-		o.end, c.run = max(c.track.Grid.NearestFrame(next.keyAt+c.bias()), o.anchor, c.given()), next
+		o.end, c.run = o.takenOverAt(next.keyAt), next
 		next.outputs = append(next.outputs, newOutput(next, c, o.end))
 	}
 	if sameSamples(next.videoFormat, r.videoFormat) {
@@ -116,8 +125,8 @@ func (r *Run) finishBefore() {
 func (r *Run) launchAtFirstPicture(old *Run) {
 	for _, u := range r.opening {
 		for i, o := range old.outputs {
-			if c := o.cutter; u.Timed {
-				o.end = min(o.end, max(c.track.Grid.NearestFrame(r.timeOf(u.PTS)+c.bias()), o.anchor, c.given()))
+			if u.Timed {
+				o.end = min(o.end, o.takenOverAt(r.timeOf(u.PTS)))
 				r.outputs[i].anchor = o.end
 			}
 		}

@@ -34,6 +34,7 @@ func (ch *Channel) Signal(s cue.Signal) {
 func (ch *Channel) SignalEvenIfRepeated(s cue.Signal) {
 	if !slices.ContainsFunc(ch.signals, s.Is) {
 		ch.signals = cue.Trimmed(append(ch.signals, s))
+		ch.noteSplices(s)
 	}
 }
 

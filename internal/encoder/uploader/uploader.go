@@ -82,6 +82,7 @@ type Channel struct {
 	timed       bool
 	current     timeline.Slot
 	signals     []cue.Signal
+	splices     []time.Duration // in the order of their hearing
 	spooledCues spooledCues
 	input       wire.InputState
 	asks        []wire.Pending
@@ -115,6 +116,10 @@ func (ch *Channel) Route(cfg *config.Channel, tenures config.Tenures) {
 	}
 	if known == 0 {
 		ch.recallCues()
+		ch.noteSplices(ch.signals...)
+	}
+	for _, fired := range cfg.Cues {
+		ch.noteSplices(cue.Fired(cfg, fired)...)
 	}
 	ch.voters.planned = tenures
 	ch.reroute()

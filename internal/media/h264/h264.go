@@ -31,6 +31,7 @@ type Format struct {
 	Width, Height         int
 	Rate                  timeline.Ratio
 	SequenceID, PictureID int
+	FirstIDR              int // added to idr_pic_id, for a keyframe inside a slot
 }
 
 // Columns returns the macroblocks in a row.
@@ -88,7 +89,7 @@ func (f Format) PPS() []byte {
 	return n.End()[nal.LengthSize:]
 }
 
-// BeginSlice starts a slice of the frame at a position in a slot. Position 0 is an IDR frame.
+// BeginSlice starts a slice of the frame at a position in a group of pictures. Position 0 is an IDR frame.
 func (f Format) BeginSlice(dst []byte, slot timeline.Slot, position, firstBlock int) nal.Writer {
 	const allP, allI = 5, 7
 	var n nal.Writer
@@ -96,8 +97,8 @@ func (f Format) BeginSlice(dst []byte, slot timeline.Slot, position, firstBlock 
 		n = nal.Begin(dst, nalIDR)
 		n.Golomb(firstBlock, allI, f.PictureID)
 		n.Bits(0, 8)
-		n.Golomb(int(slot & 1)) // idr_pic_id, which neighbours may not share
-		n.Bits(0, 2)            // default reference marking
+		n.Golomb(f.FirstIDR + int(slot&1)) // idr_pic_id, which neighbours may not share
+		n.Bits(0, 2)                       // default reference marking
 	} else {
 		n = nal.Begin(dst, nalSlice)
 		n.Golomb(firstBlock, allP, f.PictureID)

@@ -40,7 +40,7 @@ func Digest(c *codec.Coder, d *outcome.Digest) {
 	}
 }
 
-// Value codes a segment's size, checksum, digest, init segment and provenance, or a gap in one byte.
+// Value codes a segment's size, checksum, digest, init segment, provenance and keyframes, or a gap in one byte.
 func Value(c *codec.Coder, v *outcome.Value) {
 	if c.Version == 1 {
 		versionOne(c, v, new(outcome.Marks))
@@ -50,10 +50,13 @@ func Value(c *codec.Coder, v *outcome.Value) {
 	if !v.Provenance.IsZero() {
 		size |= provenanceFollows
 	}
+	if !v.Keyframes.IsZero() {
+		size |= keyframesFollow
+	}
 	codec.Uint(c, &size)
 	if c.Reading() {
 		v.Size = uint32(size)
-		c.Check(size < 2*provenanceFollows, "a size is too large")
+		c.Check(size < 2*keyframesFollow, "a size is too large")
 	}
 	if !v.IsGap() {
 		codec.Array(c, v.Checksum[:])
@@ -63,10 +66,20 @@ func Value(c *codec.Coder, v *outcome.Value) {
 	if size&provenanceFollows != 0 {
 		codec.Array(c, v.Provenance[:])
 	}
+	if size&keyframesFollow != 0 {
+		coded := v.Keyframes.Coded()
+		if codec.Bytes(c, &coded); c.Reading() {
+			c.Check(len(coded) <= 2*outcome.MaxKeyframes, "a copy has too many keyframes")
+			v.Keyframes = outcome.KeyframesOf(coded)
+		}
+	}
 }
 
 // provenanceFollows is the bit above a coded size. A release without the version gate cannot read past it.
 const provenanceFollows = 1 << 32
+
+// keyframesFollow is the next, of version outcome.Recorded.
+const keyframesFollow = 1 << 33
 
 func decree(c *codec.Coder, v *outcome.Value, marks *outcome.Marks, cues *outcome.Cues, names *outcome.Names) {
 	if c.Version == 1 {

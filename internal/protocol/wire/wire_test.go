@@ -97,6 +97,7 @@ var samples = []Message{
 	&Part{From: 7, To: 8, BlackoutEdition: 5},
 	&Proposal{VoterSet: 2, Blackouts: someBlackouts},
 	&VoterSets{Chain: voterset.Chain{{From: -1}}, Blackouts: someBlackouts},
+	&Outcome{From: 7, To: 8, Choice: outcome.Choice{Value: outcome.Value{Size: 9, Keyframes: outcome.KeyframesAt(7, 300)}}},
 	&Outcome{From: 7, To: 8, Choice: outcome.Choice{Value: outcome.Value{Provenance: outcome.Provenance{0x82, 1, 2, 3, 4}}}},
 	&Recalled{Signals{All: []cue.Signal{{Section: "\xfc", At: 9, Sent: 5}}}},
 }

@@ -27,6 +27,14 @@ func (ch *Channel) NoteFlaws(t *slots.Track, n timeline.Slot, flaws outcome.Flaw
 	}
 }
 
+// AddFlaws follows NoteFlaws, with those that only the store can see. They mean nothing for a late copy.
+func (ch *Channel) AddFlaws(t *slots.Track, n timeline.Slot, flaws outcome.Flaws) {
+	sp := t.Undecided(n, ch.Horizon())
+	if sp != nil && sp.Val.Own() != slots.OwnComplete {
+		sp.Val.Flaws[ch.Site] |= flaws
+	}
+}
+
 // TakeLateFlaws reports whether this site's copy of the gap in slot n has any, and forgets them.
 // Evidence against the copy counts as one, since the sites' late copies come too far apart to be compared.
 func (ch *Channel) TakeLateFlaws(t *slots.Track, n timeline.Slot) bool {

@@ -26,12 +26,15 @@ func (g *Gate) Version() outcome.Version { return max(g.open, outcome.Ungated) }
 // Writes reports whether the store may put the fields of a version into outcomes. Once true, it stays so.
 func (g *Gate) Writes(v outcome.Version) bool { return g.Version() >= v }
 
-// Provenance returns what the store may record of a copy's.
-func (g *Gate) Provenance(p outcome.Provenance) outcome.Provenance {
+// Value returns what the store may record of a copy's.
+func (g *Gate) Value(v outcome.Value) outcome.Value {
 	if !g.Writes(outcome.Presented) {
-		return outcome.Provenance{}
+		v.Provenance = outcome.Provenance{}
 	}
-	return p
+	if !g.Writes(outcome.Recorded) {
+		v.Keyframes = outcome.Keyframes{}
+	}
+	return v
 }
 
 // OpenTo lets a version through, and reports whether that is a change.

@@ -24,7 +24,8 @@ const (
 // sample is what one frame's bytes are made from.
 type sample struct {
 	slot     timeline.Slot
-	position int // in the slot
+	start    int // of its group of pictures, in the slot
+	position int // in that group
 	mark     Mark
 	padTo    int // bytes
 	tuning   uint8
@@ -46,6 +47,29 @@ type Coder struct {
 	seed    uint64
 	setup   Setup
 	chunks  int // in a slot that has at least so many frames
+
+	keyframes []int // see WithKeyframes
+}
+
+// WithKeyframes returns a coder that starts groups of pictures at those positions in a slot too. They must rise.
+func (c *Coder) WithKeyframes(positions []int) *Coder {
+	if len(positions) == 0 {
+		return c
+	}
+	spliced := *c
+	spliced.keyframes = positions
+	return &spliced
+}
+
+// groupOf returns the positions [start, end) of the group of pictures that holds one, in a slot of so many frames.
+func (c *Coder) groupOf(position, frames int) (start, end int) {
+	for _, key := range c.keyframes {
+		if key > position {
+			return start, key
+		}
+		start = key
+	}
+	return start, frames
 }
 
 // NewCoder returns the coder of a channel's track. Coders with different variants make different
@@ -112,7 +136,8 @@ func (c *Coder) AppendFrames(dst []byte, n timeline.Slot, from int, tokens []fee
 	frames := int(c.track.Grid.Frames(n))
 	padTo := (c.Budget(n)-c.chunks*chunkHeaderSize-c.codec.keyframeExtra())/frames - 4
 	for len(tokens) > 0 {
-		run := tokens[:min(len(tokens), c.ChunkEnd(from, frames)-from)]
+		start, end := c.groupOf(from, frames)
+		run := tokens[:min(len(tokens), c.ChunkEnd(from, frames)-from, end-from)]
 		switch hole := slices.Index(run, feed.Missing); hole {
 		case 0:
 			from, tokens = from+1, tokens[1:]
@@ -121,7 +146,7 @@ func (c *Coder) AppendFrames(dst []byte, n timeline.Slot, from int, tokens []fee
 		default:
 			run = run[:hole]
 		}
-		dst = c.appendChunk(dst, sample{slot: n, position: from, padTo: padTo}, run)
+		dst = c.appendChunk(dst, sample{slot: n, start: start, position: from - start, padTo: padTo}, run)
 		from, tokens = from+len(run), tokens[len(run):]
 	}
 	return dst
@@ -132,7 +157,7 @@ func (c *Coder) appendChunk(dst []byte, s sample, tokens []feed.Token) []byte {
 	g := c.track.Grid
 	var usual [16]uint32
 	s.mark, s.tuning = c.mark, c.setup.Tuning
-	s.mark.Frame = g.FirstFrame(s.slot) + int64(s.position)
+	s.mark.Frame = g.FirstFrame(s.slot) + int64(s.start+s.position)
 	chunk := cmaf.Chunk{
 		// DASH-IF ingest asks that it rise with every chunk. A frame's number does, and needs no state.
 		Sequence:       uint32(s.mark.Frame + 1),

@@ -23,7 +23,7 @@ const (
 )
 
 // video makes Constrained Baseline video: a bar code on flat grey, with an IDR frame at the start of
-// each slot. No frame's bytes depend on another's.
+// each slot and at each splice. No frame's bytes depend on another's.
 type video struct {
 	repeatsSets     bool // each keyframe has the parameter sets in front of it, as docs/low-latency.md asks of encoders
 	track           config.Track
@@ -79,13 +79,17 @@ func appendSEI(dst []byte, m Mark) []byte {
 
 // appendIDR puts the grey in a slice of its own, so that it is not predicted from the bar code.
 func (h *video) appendIDR(dst []byte, s sample, bars int) []byte {
+	f := h.format(s.tuning)
+	if s.start > 0 {
+		f.FirstIDR = 2 + 2*(s.start&1)
+	}
 	if bars > 0 {
-		n := h.format(s.tuning).BeginSlice(dst, s.slot, s.position, 0)
+		n := f.BeginSlice(dst, s.slot, s.position, 0)
 		writeBarCode(&n, s, bars)
 		dst = n.End()
 	}
 	if bars < h.blocks {
-		dst = h.format(s.tuning).AppendGrey(dst, s.slot, bars)
+		dst = f.AppendGrey(dst, s.slot, bars)
 	}
 	return dst
 }
