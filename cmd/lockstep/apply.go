@@ -44,7 +44,6 @@ func (c *applyCmd) Run(ctx context.Context) error {
 	}
 	next.Place()
 	warnOfDisks(next)
-	warnOfLicences(os.Stderr, next)
 	inPlace := isSameFile(c.path(), c.File)
 	application := draft.Application{File: file, Force: c.Force, Origin: api.OriginOf(content)}
 	if !inPlace {

@@ -3,7 +3,6 @@ package main
 import (
 	"cmp"
 	"fmt"
-	"io"
 	"os"
 	"slices"
 	"time"
@@ -32,11 +31,10 @@ func (c *validateCmd) Run() error {
 		if err := checkRunning(running, next, c.plan(running), time.Now()); err != nil {
 			return fmt.Errorf("running nodes would refuse %s: %w", c.File, err)
 		}
-	} else if err := config.CheckSizes(nil, next, time.Now()); err != nil {
+	} else if err := config.CheckWorkable(nil, next, time.Now()); err != nil {
 		return fmt.Errorf("%s: %w", c.File, err)
 	}
 	warnOfDisks(next)
-	warnOfLicences(os.Stderr, next)
 	if c.Print {
 		fmt.Printf("%s", config.Marshal(next))
 	} else {
@@ -80,15 +78,5 @@ func warnOfDisks(cluster *config.Cluster) {
 	if unbounded.Name != "" {
 		fmt.Fprintf(os.Stderr, "Stores with no max_disk need up to %s (%s) to hold their channels for the retention of %s.\n",
 			humanize.IBytes(uint64(needed[unbounded.Name])), unbounded.Name, cluster.Retention)
-	}
-}
-
-// warnOfLicences names a channel whose MPD can neither hold its licence nor say where that is. It is no mistake, since HLS needs
-// no such address, and a DASH player can be given one.
-func warnOfLicences(w io.Writer, cluster *config.Cluster) {
-	hasURL := slices.ContainsFunc(cluster.Regions, func(r config.Region) bool { return r.URL != "" })
-	i := slices.IndexFunc(cluster.Channels, func(ch *config.Channel) bool { return ch.Protect.Keys == config.BuiltInKeys && ch.Protect.Rotate > 0 })
-	if i >= 0 && !hasURL {
-		_, _ = fmt.Fprintf(w, "Warning: the built-in keys of %[1]s rotate and no region has a url, so its MPD names no licence server. Give a region a url, or give DASH players the address of /live/%[1]s/licence.\n", cluster.Channels[i].Name)
 	}
 }

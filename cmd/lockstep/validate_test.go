@@ -39,16 +39,20 @@ func TestValidateJudgesAChangeByTheChannelsOwnTime(t *testing.T) {
 	}
 }
 
-func TestRotatingKeysWithNoRegionURLGetAWarning(t *testing.T) {
-	for _, c := range []struct {
-		rotate time.Duration
-		url    string
-		warns  bool
-	}{{time.Minute, "", true}, {time.Minute, "https://south.example", false}, {0, "", false}} {
-		cluster, said := clusterWithChannel(t, ""), new(strings.Builder)
-		cluster.Channels[0].Protect, cluster.Regions[1].URL = config.Protection{Keys: config.BuiltInKeys, Rotate: c.rotate}, c.url
-		if warnOfLicences(said, cluster); strings.Contains(said.String(), "/live/news/licence") != c.warns {
-			t.Errorf("%+v: %q", c, said)
+func TestRotatingKeysWithNoRegionURLAreRefusedUnlessTheyRunAlready(t *testing.T) {
+	with := func(rotate time.Duration, url string) *config.Cluster {
+		cluster := clusterWithChannel(t, "")
+		cluster.Channels[0].Protect, cluster.Regions[1].URL = config.Protection{Keys: config.BuiltInKeys, Rotate: rotate}, url
+		return cluster
+	}
+	lacking, named, fixed := with(time.Minute, ""), with(time.Minute, "https://south.example"), with(0, "")
+	for i, c := range []struct {
+		running, next *config.Cluster
+		refused       bool
+	}{{nil, lacking, true}, {nil, named, false}, {nil, fixed, false}, {named, lacking, true}, {fixed, lacking, true}, {lacking, lacking, false}} {
+		err := config.CheckWorkable(c.running, c.next, time.Unix(0, 0))
+		if (err != nil) != c.refused || c.refused && !strings.Contains(err.Error(), "give a region the `url`") {
+			t.Errorf("case %d: %v", i, err)
 		}
 	}
 }

@@ -77,6 +77,7 @@ func vendor(t *testing.T) (keys *httptest.Server, licences string) {
 func TestProtectedChannelsPlayThroughRotationsAndFaults(t *testing.T) {
 	t.Parallel()
 	keyServer, vendorLicences := vendor(t)
+	front := httptest.NewUnstartedServer(nil)
 	c := rig.Start(t, rig.Options{Channels: 2, Differ: true, Edit: func(c *config.Cluster) {
 		whole := barCoded(c.Channels[0])
 		parts, err := whole.InParts(timeline.NewRatio(1, 2))
@@ -88,15 +89,17 @@ func TestProtectedChannelsPlayThroughRotationsAndFaults(t *testing.T) {
 		for i := range c.Regions {
 			c.Regions[i].URL = "" // the front chooses the region
 		}
+		c.Regions[0].URL = "http://" + front.Listener.Addr().String() // rotating built-in keys need one
 	}})
 	var requests atomic.Int64
-	front := httptest.NewServer(&httputil.ReverseProxy{
+	front.Config.Handler = &httputil.ReverseProxy{
 		Rewrite: func(r *httputil.ProxyRequest) {
 			region, _ := url.Parse(c.Viewers(int(requests.Add(1)) % len(c.Config.Regions)))
 			r.SetURL(region)
 		},
 		ErrorHandler: func(w http.ResponseWriter, _ *http.Request, _ error) { w.WriteHeader(http.StatusBadGateway) },
-	})
+	}
+	front.Start()
 	t.Cleanup(front.Close)
 	parts, whole := &house{Cluster: c, t: t, channel: c.Config.Channels[0]}, &house{Cluster: c, t: t, channel: c.Config.Channels[1]}
 	keyServer.Close() // stores have fetched the keys of the next half minute

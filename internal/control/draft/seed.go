@@ -18,14 +18,14 @@ func Seed(file *document.File, who string, now time.Time) (*state.Change, error)
 	if err != nil {
 		return nil, err
 	}
-	if err := checkSizes(change, now); err != nil {
+	if err := checkWorkable(change, now); err != nil {
 		return nil, fmt.Errorf("%w; if the cluster runs already, format from a copy of the file without that channel", err)
 	}
 	return change, nil
 }
 
-// checkSizes is for a new cluster alone. One that ran before keeps its channels, whose encoders may send less than the plan says.
-func checkSizes(seed *state.Change, now time.Time) error {
+// checkWorkable is for a new cluster alone. One that ran before keeps its channels, whose encoders may send less than the plan says.
+func checkWorkable(seed *state.Change, now time.Time) error {
 	nodes, err := seed.Topology.Parsed()
 	if err != nil {
 		return err
@@ -33,7 +33,7 @@ func checkSizes(seed *state.Change, now time.Time) error {
 	for _, record := range seed.Channels {
 		ch, err := record.Read(nodes)
 		if err == nil {
-			err = config.CheckSizes(nil, nodes.With(ch), now)
+			err = config.CheckWorkable(nil, nodes.With(ch), now)
 		}
 		if err != nil {
 			return err

@@ -23,7 +23,7 @@ func TestAFirstPlanWhoseSegmentsNoStoreWouldTakeIsRefused(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	if config.CheckSizes(nil, cluster, time.Unix(0, 0)) == nil {
+	if config.CheckWorkable(nil, cluster, time.Unix(0, 0)) == nil {
 		t.Fatal("validate passes the file")
 	}
 	file, _, err := document.Split(text, "/etc/lockstep")

@@ -95,7 +95,8 @@ func affectedTags(before, after *config.Topology) (tags []string) {
 	old, next := before.Nodes(), after.Nodes()
 	// A retention must cover two windows of every channel.
 	covers := !after.GivesRetention || before.GivesRetention && next.Retention >= old.Retention || next.Retention >= config.MaxSegment*time.Duration(2*next.Window)
-	if !covers || !bytes.Equal(settingsOfChannels(old), settingsOfChannels(next)) {
+	losesURL := old.HasRegionURL() && !next.HasRegionURL()
+	if !covers || losesURL || !bytes.Equal(settingsOfChannels(old), settingsOfChannels(next)) {
 		return []string{state.ActiveTag}
 	}
 	if old.Source != nil && next.Source == nil {

@@ -30,7 +30,7 @@ type outputs map[string]*output
 
 func (o *Origin) configureOutputs(cluster *config.Cluster) {
 	before, after := *o.outputs.Load(), outputs{}
-	base, noURL := licenceBase(cluster), len(manifest.BackupsOf(cluster)) == 0
+	base, noURL := licenceBase(cluster), !cluster.HasRegionURL()
 	all := cluster.Outputs
 	if live, served := cluster.Output(config.LiveOutput); served {
 		all = append([]config.Output{live}, all...)

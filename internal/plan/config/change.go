@@ -32,7 +32,21 @@ func CheckChange(old, next *Cluster, now time.Time, removed ...Removal) error {
 	if err := c.checkChannels(); err != nil {
 		return err
 	}
-	return CheckSizes(old, next, now)
+	return CheckWorkable(old, next, now)
+}
+
+// CheckWorkable refuses channels that could not be made or played. It is no part of parsing, since a file that is in force must
+// still load. For that reason it spares a fault that a channel had in old, which may be nil.
+func CheckWorkable(old, next *Cluster, now time.Time) error {
+	checkSize := func(_ *Cluster, ch *Channel) error { return ch.checkSize(now) }
+	for _, ch := range next.Channels {
+		for _, check := range [...]func(*Cluster, *Channel) error{checkSize, (*Cluster).checkLicences} {
+			if err := check(next, ch); err != nil && (old == nil || old.Channel(ch.Name) == nil || check(old, old.Channel(ch.Name)) == nil) {
+				return fmt.Errorf("channel %s: %w", ch.Name, err)
+			}
+		}
+	}
+	return nil
 }
 
 func newChange(old, next *Cluster, now time.Time, notice time.Duration, removed []Removal) change {

@@ -5,17 +5,7 @@ import (
 	"time"
 )
 
-// CheckSizes refuses channels whose slots from now on would be too large for a store to take, or too small to encode. It is no part of
-// parsing, since a file that is in force must still load. For that reason it spares the channels that were so in old, which may be nil.
-func CheckSizes(old, next *Cluster, now time.Time) error {
-	for _, ch := range next.Channels {
-		if err := ch.checkSize(now); err != nil && (old == nil || old.Channel(ch.Name) == nil || old.Channel(ch.Name).checkSize(now) == nil) {
-			return fmt.Errorf("channel %s: %w", ch.Name, err)
-		}
-	}
-	return nil
-}
-
+// checkSize refuses a channel whose slots from now on would be too large for a store to take, or too small to encode.
 func (ch *Channel) checkSize(now time.Time) error {
 	for i, t := range ch.Tracks {
 		from, to := ch.Span(i)

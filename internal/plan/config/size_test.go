@@ -32,7 +32,7 @@ func TestAChannelWhoseSegmentsNoStoreWouldTakeIsRefused(t *testing.T) {
 			t.Errorf("%s: %v", name, err)
 		}
 	}
-	if CheckSizes(nil, with(54e6, 54e6), now) == nil {
+	if CheckWorkable(nil, with(54e6, 54e6), now) == nil {
 		t.Error("a first file is not refused")
 	}
 }
@@ -48,7 +48,7 @@ func TestAFeedsBitrateWithNoUnitIsRefused(t *testing.T) {
 		{Track{Kind: Audio, Bitrate: 24_000}, true},
 	} {
 		ch := &Channel{Epoch: time.Unix(0, 0), Segment: timeline.NewRatio(2, 1), End: 100, Feed: &Feed{}, Tracks: []Track{c.track}}
-		if err := CheckSizes(nil, &Cluster{Channels: []*Channel{ch}}, time.Unix(0, 0)); (err == nil) != c.fits {
+		if err := CheckWorkable(nil, &Cluster{Channels: []*Channel{ch}}, time.Unix(0, 0)); (err == nil) != c.fits {
 			t.Errorf("%s at %d gives %v", c.track.Kind, c.track.Bitrate, err)
 		}
 	}

@@ -142,7 +142,7 @@ func (t *Topology) CheckChannelChange(was, is *Channel, now time.Time, notice ti
 	if err != nil {
 		return err
 	}
-	return CheckSizes(old, next, now)
+	return CheckWorkable(old, next, now)
 }
 
 // FirstVoters returns the stores that vote on a channel's first slot.
