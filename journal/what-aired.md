@@ -48,7 +48,7 @@ In Chromium against `lockstep up`, two sites were killed as four changes were co
 ## Cost
 
 About 800 more lines, since the fact had no record before. Nothing waits on the media path. Each sooner end of a blackout costs one more entry in the log.
-Cuts and breaks are recorded only once the version gate is open. A cut whose slots the stores have freed before the log could ask stays `ending` until the channel is archived.
+Cuts and breaks are recorded only once the version gate is open.
 
 ## A second reading
 
@@ -56,4 +56,14 @@ A model that had not written this found that `apply --force`, given for one conf
 If the API had shortened a match, the whole file was refused. Force now leaves those unless their key was edited, and lists them. `TestAForcedFileDoesNotUndoTheAPIsRightsOrTimesWhereItWasNotEdited` fails without that.
 
 On real processes, 14 blackouts were ended while two sites' stores were drained, and each was listed as `ended` within 4 s.
-The cut that stays `ending` is now a stated limit with a test. The archives know its end, so the leader could ask them; that was not built, since the list says nothing false meanwhile.
+
+## After a long outage of the log
+
+A cut whose slots the stores had freed before the log could ask stayed `ending` until the channel was archived. That was first stated as a limit, but the fact existed, and was thrown away.
+
+- **Have the leader ask the archives.** They may keep less than the outage, and it is a second kind of question. Not built.
+- **Hold the low watermark until the log has asked.** The log's outage would then fill the disks. Not built.
+- **Have each store remember where blackouts ended as its watermark passes them,** and which slots it passed without knowing. Chosen. It writes a record only when either changes.
+
+An account lists those slots apart from the decided ones, since they say nothing of breaks: counting them as decided would have called a break that aired one that never did.
+A store keeps the last 512 blackouts of a channel, twice what a plan may have. `TestAStoreAccountsForABlackoutAfterItsOutcomesHaveGone` covers it.

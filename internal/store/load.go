@@ -99,6 +99,8 @@ func (s *Store) replay(records []byte, file uint32) error {
 			s.readChannel(c).keys.Replay(c)
 		case blackouts.Record:
 			s.readChannel(c).blackouts.Replay(c)
+		case blackouts.PastRecord:
+			s.readChannel(c).blackouts.CodePast(c)
 		case anchorsRecord:
 			s.readChannel(c).anchors.Code(c)
 		case latecopy.LateRecord:

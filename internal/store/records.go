@@ -36,7 +36,7 @@ func (s *Store) snapshot() []byte {
 	}
 	for _, ch := range s.channelList {
 		b = ch.appendState(b)
-		b = ch.blackouts.AppendSnapshot(ch.keys.AppendSnapshot(b))
+		b = ch.blackouts.AppendPast(ch.blackouts.AppendSnapshot(ch.keys.AppendSnapshot(b)))
 		if !ch.anchors.IsBlank() {
 			b = ch.appendAnchors(b)
 		}

@@ -184,7 +184,23 @@ func TestAMatchThatRanOnGetsItsTrueEndAtOnce(t *testing.T) {
 	}
 }
 
-// See the limits in docs/promises.md.
+func TestAnEndIsConfirmedFromWhatStoresRememberOnceTheirOutcomesAreGone(t *testing.T) {
+	c := newCluster(t, planText(1, ""))
+	c.operator().expect(200, "POST"+newsBlackouts, `{}`)
+	c.reportStart(1, 1)
+	c.wait(20 * time.Second)
+	aired := c.news().Blackouts[0]
+	c.operator().expect(200, "DELETE"+newsBlackouts, "")
+	aired.To = c.slotIn(30 * time.Second)
+	c.wait(time.Hour)
+	watermark := c.slotIn(-10 * time.Minute)
+	account := presentation.Account{Remembered: span.Range(0, watermark), Decided: span.Range(watermark, c.slotIn(0)), Blackouts: []config.Blackout{aired}}
+	c.accountIs(account, "a-store-0", "b-store-0")
+	if b := c.expectBlackouts(draft.BlackoutEnded)[0]; !b.EndedLate || !b.Until.Equal(c.news().Start(aired.To)) {
+		t.Errorf("it is listed as %+v", b)
+	}
+}
+
 func TestAnEndThatNoStoreCanAccountForIsNeverCalledConfirmed(t *testing.T) {
 	c := newCluster(t, planText(1, ""))
 	c.operator().expect(200, "POST"+newsBlackouts, `{}`)

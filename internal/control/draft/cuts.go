@@ -82,7 +82,7 @@ func (d *Draft) confirmCuts(ch *config.Channel, accounts presentation.Accounts) 
 	var kept, overrun []config.BlackoutCut
 	confirmed := false
 	for _, c := range ch.Aired.Cuts {
-		if c.IsConfirmed() || !accounts.Cover(max(c.At, c.MadeAt, ch.First), min(heardFrom, c.To, ch.End)) {
+		if c.IsConfirmed() || !accounts.CoverBlackouts(max(c.At, c.MadeAt, ch.First), min(heardFrom, c.To, ch.End)) {
 			kept = append(kept, c)
 			continue
 		}

@@ -13,6 +13,8 @@ import (
 type Account struct {
 	// Decided are the slots that it covers.
 	Decided span.Set[timeline.Slot] `json:"decided,omitempty"`
+	// Remembered are earlier ones, of which it knows only the blackouts.
+	Remembered span.Set[timeline.Slot] `json:"remembered,omitempty"`
 	// Blackouts are those that any of them has, each up to the end of the last that does.
 	Blackouts []config.Blackout `json:"blackouts,omitempty"`
 	Breaks    []ListedBreak     `json:"breaks,omitempty"`
@@ -30,13 +32,13 @@ type ListedBreak struct {
 	Closes time.Duration `json:"closes_ns,omitempty"`
 }
 
-// NoteBlackout says that the slots below to have one. Calls must come in the order of their slots.
+// NoteBlackout says that the slots below to have one.
 func (a *Account) NoteBlackout(b config.Blackout, to timeline.Slot) {
-	b.To = to
+	b.To = max(to, Accounts{*a}.EndOf(b))
 	a.Blackouts = append(slices.DeleteFunc(a.Blackouts, b.SameStart), b)
 }
 
-// NoteBreak is NoteBlackout for a break.
+// NoteBreak is NoteBlackout for a break. Calls must come in the order of their slots.
 func (a *Account) NoteBreak(b ListedBreak) {
 	a.Breaks = append(slices.DeleteFunc(a.Breaks, func(earlier ListedBreak) bool { return earlier.Event == b.Event }), b)
 }
@@ -45,12 +47,23 @@ func (a *Account) NoteBreak(b ListedBreak) {
 type Accounts []Account
 
 // Cover reports whether they cover every slot of [from, to).
-func (all Accounts) Cover(from, to timeline.Slot) bool {
+func (all Accounts) Cover(from, to timeline.Slot) bool { return len(all.undecided(from, to)) == 0 }
+
+// CoverBlackouts reports whether they know the blackouts of every such slot.
+func (all Accounts) CoverBlackouts(from, to timeline.Slot) bool {
+	missing := all.undecided(from, to)
+	for _, a := range all {
+		missing = missing.Minus(a.Remembered)
+	}
+	return len(missing) == 0
+}
+
+func (all Accounts) undecided(from, to timeline.Slot) span.Set[timeline.Slot] {
 	missing := span.Range(from, to)
 	for _, a := range all {
 		missing = missing.Minus(a.Decided)
 	}
-	return len(missing) == 0
+	return missing
 }
 
 // HeardFrom returns a slot from which every outcome goes by an edition's blackouts, or a later one's. Each needs the vote of

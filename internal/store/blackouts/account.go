@@ -24,10 +24,17 @@ func (ch *Channel) Account(from timeline.Slot, voterSet uint64, stays bool) (a p
 	if stays && ch.adopted.saved {
 		a.Edition, a.VoterSet, a.BoundBelow = ch.Blackouts.Edition, voterSet, ch.adopted.boundBelow
 	}
+	ch.addPast(&a, from)
+	ch.addLedger(&a, from, config.Forever)
+	return a
+}
+
+// addLedger adds the outcomes of [from, to) that the store has.
+func (ch *Channel) addLedger(a *presentation.Account, from, to timeline.Slot) {
 	lead := ch.Lead()
 	var record outcome.Digest
 	var hidden []config.Blackout
-	for _, decided := range lead.Ledger().Within(from, config.Forever) {
+	for _, decided := range lead.Ledger().Within(from, to) {
 		if named := decided.Val.Names.Record(); named != record {
 			r, err := presentation.Decode(lead.Init(named))
 			if err != nil && !named.IsZero() {
@@ -45,5 +52,4 @@ func (ch *Channel) Account(from timeline.Slot, voterSet uint64, stays bool) (a p
 			a.NoteBreak(presentation.ListedBreak{Event: b.Event, Opens: b.Opens, Closes: b.Closes})
 		}
 	}
-	return a
 }

@@ -29,6 +29,7 @@ type Channel struct {
 	told    [outcome.Sites]told
 	pending []*pending
 	adopted *adoption // nil until it is needed, after a start
+	past    past
 }
 
 // told is the edition that a site's store was last sent, in one run of that store.

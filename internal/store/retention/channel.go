@@ -15,6 +15,9 @@ import (
 // Channel is what a store keeps and frees of one channel.
 type Channel struct {
 	*slots.Channel
+	// BeforeRise, unless it is nil, is told of the slots that the low watermark is about to pass.
+	BeforeRise func(from, to timeline.Slot)
+
 	Archives *Recordings
 
 	disk       *Disk

@@ -118,6 +118,9 @@ func (ch *Channel) RaiseLowWatermark(mark outcome.Bookmark) (save bool) {
 	if mark.Below <= from {
 		return false
 	}
+	if ch.BeforeRise != nil {
+		ch.BeforeRise(from, mark.Below)
+	}
 	ch.LowWatermark = mark
 	var stored Slots
 	for first, end := range span.Range(from, mark.Below).Minus(ch.Archives.Proof().Twice).Ranges() {
