@@ -39,7 +39,7 @@ They were weighed by argument, and only the last was built.
 ## Cost
 
 - Archives hold up to three copies of a gap, where they held one.
-- Until an archive has fetched it, which takes about 2 s, a copy is on one disk. While no archive is in reach it stays so, though the other sites' encoders usually send theirs. Before, two more stores fetched it.
+- At first a copy was on one disk until an archive had fetched it. [That is mended](#a-second-site).
 - A clip of a gap can change while copies still come.
 
 Deleted: the ballots, choosing alone, abstaining, the mark of forgotten votes, stores' fetches of late copies, their message, the regions' aligning of copies, the stores' count of retentions, the wait `LateTurn`, and archiving's wait for one silent store.
@@ -63,10 +63,30 @@ The first fix adds one wait: `--can-stop` gives the archives two rounds to fetch
 | The longest keeper down until the other archive was full | That stopped recording, and recorded again about 6 s after the first region was removed. It was not played until the stores filled |
 
 **The limits.** A steady old backlog and a slow clock send the same requests at the same times, so `--doubted` cannot be avoided, and nothing is lost.
-That a copy is on one disk at first is a choice, since peers could fetch it. It also lasts for a whole upgrade, which the promises now say.
-They also say now that a long outage of the longest keeper can fill the other archives, and then the stores. The alternative is to delete its only source.
+That a copy was on one disk at first was a choice, since peers could fetch it.
+The promises now say that a long outage of the longest keeper can fill the other archives, and then the stores. The alternative is to delete its only source.
 
 **The replaced tests.** The simulator accepted any copy on a disk where it demanded a late copy, and now needs one that the store serves as such. A test of retention waited six spans, and waits three again.
 Those that leave out regions which never ran assert what they did before.
 
 **Not traced.** In the run with refusals, the outside encoder had gone silent but for old copies. A minute after the upgrade, its channel's gaps were being listed 88 s late. A plain silence across an upgrade did not repeat that.
+
+## A second site
+
+Any upload is confirmed from one disk. But a second site fetches an ordinary copy at once, while a late one waited for an archive: about 2 s, or all of an outage or an upgrade. A lost disk then lost confirmed media.
+
+| Option | Why not |
+|---|---|
+| Lockstep's encoder keeps its copy until an archive has it | It does nothing for outside encoders. Nor for the commonest late copy, which was confirmed as an ordinary one before its slot became a gap |
+| Answer only once an archive has it | Each upload of a backlog would take 2 s, and an outage of the archives would refuse encoders that cannot resend |
+| **A second site fetches it, as it does a repair** | |
+
+A store offers each late copy to one store of another site until that answers that the slot is on its disk. Nothing is chosen, so there is still no vote.
+
+- **A site's own copy wins a tie,** so two sites that were both sent the slot fetch nothing, and archives still get every site's. A worse copy gives way to a better.
+- **A second copy has its first's verdict** on a slow clock. The receiver never saw the uploads, so it would have called them all genuine. If no verdict comes in `wait_for_site`, the copy is marked as doubted.
+  The verdict first went only to the store whose turn it was. On real processes another had taken the copies, and held them for five minutes. Every store in reach now hears each offer.
+- **The offer carries the init segment, and the name of a channel that is archived,** since the receiver may never have had that channel.
+- **It needs no gate.** `c35a30af` skips the message and the record's new flag. So a copy is at two sites as soon as two stores are upgraded.
+
+What is left is what an ordinary copy has: the time of one fetch, or of an outage of both other sites. A second copy is not copied again if the first is lost.

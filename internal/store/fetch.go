@@ -11,6 +11,10 @@ import (
 
 // Fetched says that a fetch has succeeded, and where its bytes are durable.
 func (s *Store) Fetched(f Fetch, at Location, now timeline.Instant) {
+	if f.Late != nil {
+		s.endLateFetch(&f, at, false, now)
+		return
+	}
 	if t, _ := s.trackOf(f.Channel, f.Track); t != nil && t.transfer.LacksInit(&f) {
 		s.FetchFailed(f, true, now)
 		return
@@ -26,6 +30,10 @@ func (s *Store) Fetched(f Fetch, at Location, now timeline.Instant) {
 // FetchFailed ends a fetch. Only failures that are the peer's fault count towards doing without it.
 func (s *Store) FetchFailed(f Fetch, peersFault bool, now timeline.Instant) {
 	s.counters.FailedFetches++
+	if f.Late != nil {
+		s.endLateFetch(&f, Location{}, peersFault, now)
+		return
+	}
 	t := s.endFetch(&f, peersFault, now)
 	if t == nil {
 		return

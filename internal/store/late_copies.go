@@ -74,19 +74,24 @@ func (s *Store) CompleteArchived(ref Ref, c Copy, init []byte, flaws outcome.Fla
 	if err := s.checkArchived(ref.Channel); err != nil {
 		return err
 	}
-	ch := s.channel(ref.Channel.ID())
-	if ch.Fingerprint == 0 {
-		ch.Fingerprint = ref.Channel.Fingerprint()
-		ch.retention.Follow(false)
-		ch.save()
-	}
-	ch.grow(ref.Track + 1)
-	t := ch.tracks[ref.Track]
+	t := s.trackForLate(wire.Topic{ID: ref.Channel.ID(), Fingerprint: ref.Channel.Fingerprint()}, ref.Track)
 	c.Init = outcome.DigestOf(init)
 	c.Value = s.gate.Value(c.Value)
 	t.KeepNamed(c.Init, init)
 	t.lateCopies.KeepArchived(ref.Channel, ref.Slot, c, flaws != 0)
 	return nil
+}
+
+// trackForLate returns a late copy's track. A channel that the store lacks is added as one that has left its share.
+func (s *Store) trackForLate(topic wire.Topic, track int) *track {
+	ch := s.channel(topic.ID)
+	if ch.Fingerprint == 0 {
+		ch.Fingerprint = topic.Fingerprint
+		ch.retention.Follow(false)
+		ch.save()
+	}
+	ch.grow(track + 1)
+	return ch.tracks[track]
 }
 
 // LateChannels returns the channels that have a late copy for which a region's archive has not answered.
@@ -113,7 +118,12 @@ type LateMedia struct {
 
 // LateMedia finds a late copy, whether or not the store's plan has its channel.
 func (s *Store) LateMedia(channel string, track uint8, n timeline.Slot, want outcome.Digest) (media LateMedia, found bool) {
-	ch := s.channels[config.NameID(channel)]
+	return s.LateMediaByID(config.NameID(channel), track, n, want)
+}
+
+// LateMediaByID is LateMedia for a peer, which names a channel by its id.
+func (s *Store) LateMediaByID(channel uint64, track uint8, n timeline.Slot, want outcome.Digest) (media LateMedia, found bool) {
+	ch := s.channels[channel]
 	if ch == nil || ch.track(track) == nil {
 		return media, false
 	}

@@ -152,12 +152,15 @@ func TestARegionThatDoesNotWantALateCopyStandsInForNoOther(t *testing.T) {
 	a := r.hosts[0]
 	a.sendLate(105, "late")
 	offer := a.expectLate(105, "late")
-	for i, region := range []string{"south", "east"} {
-		a.LateChannels(region, uint64(2+i))
-		a.LateCopies(r.ch.Name, region, wire.LateReport{Archive: uint64(2 + i), Fingerprint: r.ch.Fingerprint(), Unwanted: []wire.LateCopy{offer}}, r.now)
-	}
 	r.feed(time.Second)
-	a.reportLate("north", 1, a.expectLate(105, "late"))
+	for _, h := range r.hosts[:2] { // b has the second copy
+		for i, region := range []string{"south", "east"} {
+			h.LateChannels(region, uint64(2+i))
+			h.LateCopies(r.ch.Name, region, wire.LateReport{Archive: uint64(2 + i), Fingerprint: r.ch.Fingerprint(), Unwanted: []wire.LateCopy{offer}}, r.now)
+		}
+		r.feed(time.Second)
+		h.reportLate("north", 1, h.expectLate(105, "late"))
+	}
 	r.feed(2 * time.Second)
 	r.expectNoLateCopy()
 }
@@ -379,7 +382,9 @@ func TestATakedownFreesALateCopyAndNoOtherIsTaken(t *testing.T) {
 	r.hosts[0].sendLate(105, "late")
 	r.feed(3 * time.Second)
 	r.hosts[0].expectLate(105, "late")
-	r.hosts[0].Forsake(config.Takedown{Channel: r.ch.Name, From: 105, To: 106}, r.now)
+	for _, h := range r.hosts {
+		h.Forsake(config.Takedown{Channel: r.ch.Name, From: 105, To: 106}, r.now)
+	}
 	r.feed(time.Second)
 	r.expectNoLateCopy()
 	if r.hosts[0].sendLate(105, "another") {

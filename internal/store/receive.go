@@ -27,7 +27,10 @@ func (s *Store) Receive(from string, envelope []byte, now timeline.Instant) erro
 		s.beat(p, policy.Heartbeat/2)
 	}
 	for _, item := range items {
+		offer, isLate := item.Message.(*wire.LateOffer)
 		switch ch := s.channels[item.ID]; {
+		case isLate && p.IsStore:
+			s.hearLateOffer(p, item.Topic, offer)
 		case ch == nil || !ch.Active():
 		case item.Fingerprint != ch.Fingerprint:
 			ch.refuse(p)

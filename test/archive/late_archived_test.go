@@ -23,7 +23,7 @@ import (
 )
 
 // A match's encoder sends its first two slots and fails. The rest comes once the match is archived and every store has let it go,
-// and to a store that has since lost its disk.
+// and to a store that has since lost its disk. That loses it again before any archive is in reach.
 func TestMediaThatComesAfterItsMatchIsArchivedReachesEveryRegionsClips(t *testing.T) {
 	t.Parallel()
 	c := rig.New(t, rig.Options{Channels: 1, BitrateScale: 0.02, Edit: func(c *config.Cluster) {
@@ -63,10 +63,29 @@ func TestMediaThatComesAfterItsMatchIsArchivedReachesEveryRegionsClips(t *testin
 
 	awaitArchived(t, c)
 	store := c.Processes.Named(site.Stores[0].Name)
-	store.Kill()
-	rig.Must(t, os.RemoveAll(site.Stores[0].Data))
-	rig.Must(t, store.Start())
-	rig.Eventually(t, 30*time.Second, func() error { return send(ch.First, ch.End) })
+	loseDisk := func() {
+		store.Kill()
+		rig.Must(t, os.RemoveAll(site.Stores[0].Data))
+		rig.Must(t, store.Start())
+	}
+	loseDisk()
+	rig.Eventually(t, 30*time.Second, func() error { return send(ch.First, ch.First+1) })
+	c.Processes.Of("packager").Kill()
+	rig.Must(t, send(ch.First+1, ch.End))
+	rig.Eventually(t, 20*time.Second, func() error {
+		var waiting int64
+		for _, other := range [...]int{0, 2} {
+			late, err := lateCounts(t, c, c.Config.Sites[other].Stores[0])
+			rig.Must(t, err)
+			waiting = max(waiting, late["waiting"])
+		}
+		if own, _ := lateCounts(t, c, site.Stores[0]); waiting < own["waiting"] {
+			return fmt.Errorf("the store has %v, and another has %d late copies at most", own, waiting)
+		}
+		return nil
+	})
+	loseDisk()
+	rig.Must(t, c.Processes.Of("packager").Start())
 
 	expectWholeClip(t, c, ch, ch.Start(ch.First), ch.Start(ch.End), 4*time.Second)
 	for _, region := range c.Config.Regions {

@@ -47,7 +47,10 @@ func (n *node) order(from string, ref store.Ref, purpose medialog.Purpose, class
 	if err != nil {
 		return nil, ownFault{err}
 	}
-	d := &download{node: n, arrived: n.arrivedFrom(from), stager: stager{Copy: c, pieceSize: pieceSize(size), inMemory: o.Standby}, limit: max(size, ingest.CopyLimit(ref))}
+	d := &download{node: n, arrived: n.arrivedFrom(from), stager: stager{Copy: c, pieceSize: pieceSize(size), inMemory: o.Standby}, limit: size}
+	if o.Digest.IsZero() { // a draft's size is only a guess
+		d.limit = max(size, ingest.CopyLimit(ref))
+	}
 	o.Channel, o.Track, o.Slot = ref.Channel.ID(), uint8(ref.Track), ref.Slot
 	d.transfer = n.trunks.Ask(peer, class, o, size, d)
 	return d, nil

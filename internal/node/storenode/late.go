@@ -2,6 +2,7 @@ package storenode
 
 import (
 	"cmp"
+	"context"
 	"encoding/json"
 	"errors"
 	"io"
@@ -11,6 +12,7 @@ import (
 	"lockstep/internal/base/buffers"
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/outcome"
+	"lockstep/internal/plan/config"
 	"lockstep/internal/protocol/wire"
 	"lockstep/internal/store"
 	"lockstep/internal/store/medialog"
@@ -70,16 +72,10 @@ func (n *node) sendLateMedia(w http.ResponseWriter, r *http.Request) error {
 	if cmp.Or(badTrack, badSlot, badDigest) != nil {
 		return refuse(http.StatusBadRequest, "expected the numbers of a track and a slot, and ?digest=")
 	}
-	var (
-		media store.LateMedia
-		found bool
-	)
 	l := n.voter.current()
-	l.read(func(core *store.Store, _ timeline.Instant) {
-		media, found = core.LateMedia(r.PathValue("channel"), uint8(track), slot, digest)
-	})
-	if !found {
-		return refuse(http.StatusNotFound, "this store holds no such late copy of slot %d", slot)
+	media, err := l.findLate(config.NameID(r.PathValue("channel")), uint8(track), slot, digest)
+	if err != nil {
+		return err
 	}
 	size := len(media.InitSegment) + int(media.Size)
 	memory, amount := n.reads.memoryFor(pki.Peer(r).Name, wire.Refill, int64(size))
@@ -90,15 +86,33 @@ func (n *node) sendLateMedia(w http.ResponseWriter, r *http.Request) error {
 	answer := buffers.Get(size)
 	defer buffers.Put(answer)
 
-	segment := answer[copy(answer, media.InitSegment):]
-	if media.Lent != nil {
-		copy(segment, media.Lent)
-	} else if err := n.readCopy(r.Context(), segment, media.Copy, wire.Refill); err != nil {
-		if errors.Is(err, medialog.ErrCorrupt) { // which is no news if it has been moved or freed since
-			l.tell(func(core *store.Store, now timeline.Instant) { core.Unreadable(media.Held, now) })
-		}
+	if err := l.readLate(r.Context(), answer[copy(answer, media.InitSegment):], media); err != nil {
 		return err
 	}
 	n.sendSegment(w, r, "application", answer)
 	return nil
+}
+
+func (l *incarnation) findLate(channel uint64, track uint8, slot timeline.Slot, digest outcome.Digest) (media store.LateMedia, err error) {
+	var found bool
+	l.read(func(core *store.Store, _ timeline.Instant) {
+		media, found = core.LateMediaByID(channel, track, slot, digest)
+	})
+	if !found {
+		return media, refuse(http.StatusNotFound, "this store holds no such late copy of slot %d", slot)
+	}
+	return media, nil
+}
+
+// readLate fills segment with a late copy, verified.
+func (l *incarnation) readLate(ctx context.Context, segment []byte, media store.LateMedia) error {
+	if media.Lent != nil {
+		copy(segment, media.Lent)
+		return nil
+	}
+	err := l.node.readCopy(ctx, segment, media.Copy, wire.Refill)
+	if errors.Is(err, medialog.ErrCorrupt) { // which is no news if it has been moved or freed since
+		l.tell(func(core *store.Store, now timeline.Instant) { core.Unreadable(media.Held, now) })
+	}
+	return err
 }

@@ -23,15 +23,20 @@ func (n *node) serveTrunk(w http.ResponseWriter, r *http.Request) {
 	memory := semaphore.NewWeighted(maxLoaded)
 	open := func(o trunk.Order, more func()) trunk.Source {
 		ch, known := n.lineup.Load().byID[o.Channel]
+		known = known && int(o.Track) < len(ch.Tracks)
 		switch {
-		case !known || int(o.Track) >= len(ch.Tracks):
-			return &copyReader{stop: func() {}, err: trunk.ErrNotHeld}
-		case o.Digest.IsZero():
+		case o.Digest.IsZero() && known:
 			return ch.intakes[o.Track].drafts.read(o.Slot, more)
+		case o.Digest.IsZero():
+			return &copyReader{stop: func() {}, err: trunk.ErrNotHeld}
 		}
 		ctx, stop := context.WithCancel(context.Background())
 		c := &copyReader{digest: o.Digest, stop: stop, more: more}
-		go n.lend(ctx, c, found{ref: store.Ref{Channel: ch.Channel, Track: int(o.Track), Slot: o.Slot}, want: o.Digest}, o.Priority, memory)
+		if known {
+			go n.lend(ctx, c, found{ref: store.Ref{Channel: ch.Channel, Track: int(o.Track), Slot: o.Slot}, want: o.Digest}, o.Priority, memory)
+		} else {
+			go n.lendLate(ctx, c, o, memory)
+		}
 		return c
 	}
 	trunk.Serve(w, r, open, func(bytes int) { n.metrics.served.Add(float64(bytes)) })
@@ -48,13 +53,25 @@ func (n *node) lend(ctx context.Context, to *copyReader, wanted found, p priorit
 			return
 		}
 	}
-	amount := min(max(sizeOf(copies), minLoad), maxLoaded)
+	n.load(ctx, to, sizeOf(copies), err, p, memory, func(segment []byte) error { return n.readCopies(ctx, segment, copies, p) })
+}
+
+// lendLate is lend for a channel that has left the plan, of which a store can have only late copies to give.
+func (n *node) lendLate(ctx context.Context, to *copyReader, o trunk.Order, memory *semaphore.Weighted) {
+	l := n.voter.current()
+	media, err := l.findLate(o.Channel, o.Track, o.Slot, o.Digest)
+	n.load(ctx, to, int64(media.Size), err, o.Priority, memory, func(segment []byte) error { return l.readLate(ctx, segment, media) })
+}
+
+// load reads a copy of that size for a reader, unless the search for it has ended in err.
+func (n *node) load(ctx context.Context, to *copyReader, size int64, err error, p priority, memory *semaphore.Weighted, read func([]byte) error) {
+	amount := min(max(size, minLoad), maxLoaded)
 	var segment []byte
 	if err == nil && memory.Acquire(ctx, amount) == nil {
 		defer memory.Release(amount)
-		segment = buffers.Get(int(sizeOf(copies)))
+		segment = buffers.Get(int(size))
 		defer buffers.Put(segment)
-		err = n.readCopies(ctx, segment, copies, p)
+		err = read(segment)
 	}
 	n.metrics.reads[p].add(statusOf(err))
 	switch statusOf(err) {

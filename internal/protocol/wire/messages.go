@@ -51,6 +51,7 @@ var blanks = [...]func() Message{
 	65: func() Message { return new(StatusHeard) },
 	// Earlier releases voted on late copies with 80.
 	81: func() Message { return new(OldGaps) },
+	82: func() Message { return new(LateOffer) },
 
 	100: func() Message { return new(Anchors) },
 	108: func() Message { return new(Evidence) },

@@ -1,7 +1,7 @@
 // Package late keeps track of the late copies that a store has, until the archives have them.
 //
 // A gap is final for every manifest. But its media may still reach a store, or may have been at one site when time won. Stores
-// need not agree on such copies, and say nothing of them to each other. Each offers its own to the archives, which keep every
+// need not agree on such copies. Each offers its own to a second site (second.go) and to the archives, which keep every
 // site's, and clips choose among those. A slot of a track goes through these states:
 //
 //	doubted  it is on disk, and waits to see whether its encoder's clock is slow (pace.go)
@@ -48,6 +48,8 @@ type Origin struct {
 	Verdict Verdict         // on its encoder's clock
 	// Unsure says that the store cannot tell whether the slot is a gap. The archives can.
 	Unsure bool
+	// Second says that the store holds it for another site's.
+	Second bool
 }
 
 // outranks reports whether a copy is worth keeping in place of another of the same slot.
@@ -55,7 +57,10 @@ func (o Origin) outranks(other Origin) bool {
 	if o.Verdict != other.Verdict {
 		return o.Verdict < other.Verdict
 	}
-	return other.Flawed && !o.Flawed
+	if o.Flawed != other.Flawed {
+		return other.Flawed
+	}
+	return other.Second && !o.Second // each site then has its own
 }
 
 // Scene is what the store knows of a slot just now.
@@ -94,6 +99,9 @@ type entry struct {
 	Key
 	state
 	answers []answer
+	// These are not saved, so after a start another site is asked again.
+	asks      int
+	hasSecond bool
 
 	changedAt  time.Duration
 	hasVisitor bool // Book.visits has it
@@ -171,7 +179,7 @@ func (b *Book) set(e *entry, next state, now time.Duration) (do Actions) {
 		do.Retain = []Copy{next.copy}
 	}
 	if next.copy.Value != e.copy.Value || next.Origin != e.Origin {
-		e.answers = nil
+		e.answers, e.asks, e.hasSecond = nil, 0, false
 	}
 	b.counts.add(e.state, -1)
 	b.counts.add(next, 1)
@@ -233,10 +241,10 @@ func (b *Book) Awaits(key Key) bool { return !b.find(key).isSafe() }
 
 func (e *entry) isSafe() bool { return e != nil && (e.held || e.done) }
 
-// Lacks is Awaits, or else reports whether a better copy could come.
+// Lacks is Awaits, or else reports whether a better copy could come, or one of this site's own.
 func (b *Book) Lacks(key Key) bool {
 	e := b.find(key)
-	return !e.isSafe() || e.Flawed || e.Verdict != Genuine
+	return !e.isSafe() || e.Flawed || e.Verdict != Genuine || e.Second
 }
 
 // HasRoom reports whether a copy of a slot could be taken.
@@ -245,11 +253,10 @@ func (b *Book) HasRoom(key Key) bool { return b.count < MaxSlots || b.find(key) 
 // Take is given a durable copy, and retains it unless the slot has as good a one. An upload that began while there
 // was room is taken even if there is none now, since its encoder is told that it is saved.
 func (b *Book) Take(key Key, c Copy, origin Origin, now time.Duration) Actions {
-	e := b.findOrAdd(key)
-	if e.isSafe() && !origin.outranks(e.Origin) {
+	if b.Covers(key, origin) {
 		return Actions{}
 	}
-	return b.set(e, state{Origin: origin, copy: c, held: true}, now)
+	return b.set(b.findOrAdd(key), state{Origin: origin, copy: c, held: true}, now)
 }
 
 // Lend offers the archives a copy that is in memory alone. Its record lets the next run count its loss.
@@ -287,10 +294,13 @@ func (b *Book) Regain(key Key, c Copy, now time.Duration) Actions {
 // planVisit sees that an entry is looked at again, unless it only waits for the archives.
 func (b *Book) planVisit(e *entry, now time.Duration) {
 	wait := policy.LateRecheck
+	if e.needsSecond() && e.Verdict != Doubted {
+		wait *= time.Duration(min(1+e.asks/asksPerPeer, maxAskRounds))
+	}
 	if e.done {
 		wait = max(wait, e.changedAt+policy.LateLinger-now)
 	}
-	onlyWaits := e.held && e.Verdict != Doubted
+	onlyWaits := e.held && e.Verdict != Doubted && !e.needsSecond()
 	if !e.hasVisitor && !onlyWaits {
 		e.hasVisitor = true
 		b.visits.Push(visit{now + wait, e.Key})
@@ -313,6 +323,12 @@ func (b *Book) NextDue(now time.Duration) (Key, bool) {
 func (b *Book) Visit(key Key, scene Scene) Actions {
 	e := b.find(key)
 	age, isGone := scene.Now-e.changedAt, !e.isSafe() && !scene.IsLent
+	if e.Second { // only its first's store can judge it, and if that stays silent nobody can
+		scene.Verdict = Doubted
+		if age >= scene.Patience {
+			scene.Verdict = SlowClock
+		}
+	}
 	switch {
 	case e.done && age >= policy.LateLinger, isGone && age >= scene.Patience:
 		if !e.done && (e.lent || !e.copy.IsGap()) {

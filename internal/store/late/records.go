@@ -58,7 +58,7 @@ func (r *Record) Code(c *codec.Coder) {
 		c.Check(!r.copy.IsGap(), "a late copy is of no segment")
 	}
 	doubted, slow := r.Verdict != Genuine, r.Verdict == SlowClock
-	for _, flag := range []*bool{new(bool), &doubted, &r.lent, &slow, &r.Unsure} {
+	for _, flag := range []*bool{new(bool), &doubted, &r.lent, &slow, &r.Unsure, &r.Second} {
 		if c.Later() {
 			codec.Bool(c, flag)
 		}

@@ -44,11 +44,12 @@ type Keeper struct {
 	loans    *loans.Book
 	channels map[uint64]*Channel
 	regions  []string // the plan's
+	fetching map[late.Key]bool
 }
 
 // NewKeeper returns one with no channels.
 func NewKeeper(book *slots.Book, versions *gate.Gate, lent *loans.Book) *Keeper {
-	return &Keeper{book: book, gate: versions, loans: lent, channels: map[uint64]*Channel{}}
+	return &Keeper{book: book, gate: versions, loans: lent, channels: map[uint64]*Channel{}, fetching: map[late.Key]bool{}}
 }
 
 // Channel is one channel's late copies.

@@ -25,6 +25,7 @@ func (k *Keeper) Tick() {
 		}
 		t := k.trackOf(key)
 		t.carryOut(key.Slot, k.book.LateCopies.Visit(key, t.scene(key.Slot)))
+		t.offerToSite(key.Slot)
 	}
 }
 

@@ -97,6 +97,7 @@ func (t *Track) KeepArchived(cfg *config.Channel, n timeline.Slot, c slots.Copy,
 
 func (t *Track) take(n timeline.Slot, c slots.Copy, origin late.Origin) {
 	t.carryOut(n, t.ch.LateCopies.Take(t.LateKey(n), late.Copy(c), origin, t.ch.Clock.Running()))
+	t.offerToSite(n)
 }
 
 // KeepUndecided takes the copies whose outcomes the store never learnt, of a channel that has left its plan. A channel is archived

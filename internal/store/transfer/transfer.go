@@ -2,7 +2,7 @@
 //
 // There are three ways. A stream reads a peer's upload while it is still being made (streams.go). A fetch gets a complete
 // copy that an open slot needs (fetch.go). A repair is a fetch for a slot that is decided, and would be at too few sites
-// without this one (repair.go).
+// without this one (repair.go). A late copy comes as a repair does (late.go).
 //
 // Each class of fetch has its own share of each link (flow.go, headroom.go). So after an hour's outage, the slot that ends now
 // is fetched at once, the rest of the live window waits its turn (turns.go), and the hour itself takes what is left over.
@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"lockstep/internal/outcome"
+	"lockstep/internal/protocol/wire"
 	"lockstep/internal/store/formats"
 	"lockstep/internal/store/policy"
 	"lockstep/internal/store/retention"
@@ -45,6 +46,9 @@ type Fetch struct {
 	Closes     bool   // the disk is nearly full, and nothing more can be archived without it
 	HeldUp     bool   // the disk is under pressure, and the slot cannot be archived before an overdue span is decided
 	Lent       bool   // the site that made it cannot offer it
+	// Late, unless it is nil, is the offer of a late copy. The Ref's channel may then have only its name.
+	Late      *wire.LateOffer
+	LateTopic wire.Topic
 
 	site     outcome.Site
 	class    policy.FetchClass

@@ -1,0 +1,23 @@
+package transfer
+
+import (
+	"lockstep/internal/plan/config"
+	"lockstep/internal/protocol/wire"
+	"lockstep/internal/store/health"
+	"lockstep/internal/store/policy"
+	"lockstep/internal/store/slots"
+)
+
+// HasRoomForLate reports whether a late copy may be fetched from a peer. It shares the link with repairs, which also wait for a second site.
+func (s *Scheduler) HasRoomForLate(from *health.Peer) bool {
+	return s.HasRoom(policy.RepairFetch, from)
+}
+
+// FetchLate gets the late copy that a peer offers.
+func (s *Scheduler) FetchLate(cfg *config.Channel, from *health.Peer, topic wire.Topic, offer *wire.LateOffer) {
+	s.begin(policy.RepairFetch, from, offer.Value)
+	s.host.Fetch(Fetch{
+		Ref: slots.Ref{Channel: cfg, Track: int(offer.Track), Slot: offer.Slot}, Value: offer.Value, From: from.Name, Background: true, Bulk: true,
+		Late: offer, LateTopic: topic, site: from.Site, class: policy.RepairFetch, began: s.book.Clock.Running(),
+	})
+}
