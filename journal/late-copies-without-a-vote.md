@@ -85,7 +85,7 @@ A store offers each late copy to one store of another site until that answers th
 
 - **A site's own copy wins a tie,** so two sites that were both sent the slot fetch nothing, and archives still get every site's. A worse copy gives way to a better.
 - **A second copy has its first's verdict** on a slow clock. The receiver never saw the uploads, so it would have called them all genuine. If no verdict comes in `wait_for_site`, the copy is marked as doubted.
-  The verdict first went only to the store whose turn it was. On real processes another had taken the copies, and held them for five minutes. Every store in reach now hears each offer.
+  The verdict first went only to the store whose turn it was. On real processes another had taken the copies, and held them for five minutes. Every store in reach now hears each offer, and one that still lacks the verdict asks for it, after one run in five had kept 12 copies waiting.
   The system test first took the disk before the verdict, and its clip lacked those copies, which were waiting at the second site. Guessing there could put a slow clock's pictures into clips, so the test now waits for the verdict.
 - **The offer carries the init segment, and the name of a channel that is archived,** since the receiver may never have had that channel.
 - **It needs no gate.** `c35a30af` skips the message and the record's new flag. So a copy is at two sites as soon as two stores are upgraded.

@@ -17,16 +17,13 @@ func (s *Store) hearLateOffer(p *health.Peer, topic wire.Topic, offer *wire.Late
 		s.book.LateCopies.HearHeld(key, offer)
 		return
 	}
-	cfg := s.configForLate(topic, offer)
-	if cfg == nil {
-		return
-	}
-	if ch := s.channels[topic.ID]; ch != nil && ch.track(offer.Track) != nil {
+	if ch := s.channels[topic.ID]; ch != nil && ch.Fingerprint == topic.Fingerprint && ch.track(offer.Track) != nil {
 		if t := ch.track(offer.Track).lateCopies; t.Confirm(p, offer) || !t.Admits(offer.Slot) {
 			return
 		}
 	}
-	if len(offer.Init) > 0 && s.fetches.HasRoomForLate(p) && s.lateCopies.BeginFetch(key) {
+	cfg := s.configForLate(topic, offer)
+	if cfg != nil && len(offer.Init) > 0 && s.fetches.HasRoomForLate(p) && s.lateCopies.BeginFetch(key) {
 		s.fetches.FetchLate(cfg, p, topic, offer)
 	}
 }

@@ -131,3 +131,15 @@ func TestTheVerdictReachesASecondCopyThoughAnotherStoreIsAskedByThen(t *testing.
 	r.feed(20 * time.Second)
 	all[2].expectLate(105, "late")
 }
+
+func TestASecondCopyThatHasMissedItsVerdictAsksForIt(t *testing.T) {
+	r, _ := withOldGaps(t)
+	all := r.hosts
+	all[0].sendLate(105, "late")
+	r.feed(time.Second)
+	r.cutLinks([2]string{"a", "b"}, [2]string{"b", "c"})
+	r.feed(20 * time.Second)
+	r.cut, r.hosts = nil, all
+	r.feed(10 * time.Second)
+	all[1].expectLate(105, "late")
+}

@@ -79,7 +79,12 @@ func TestMediaThatComesAfterItsMatchIsArchivedReachesEveryRegionsClips(t *testin
 	rig.Eventually(t, 20*time.Second, func() error {
 		offered := map[wire.LateCopy]bool{}
 		for _, other := range [...]int{0, 2} {
-			for _, offer := range lateOffers(t, c, c.Config.Sites[other].Stores[0], ch) {
+			second := c.Config.Sites[other].Stores[0]
+			offers := lateOffers(t, c, second, ch)
+			if late, err := lateCounts(t, c, second); err != nil || late["waiting"] > int64(len(offers)) {
+				return fmt.Errorf("%s has %v, and has a verdict on %d: %w", second.Name, late, len(offers), err)
+			}
+			for _, offer := range offers {
 				offered[offer] = offer.Slot >= ch.First+2
 			}
 		}

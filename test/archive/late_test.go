@@ -266,14 +266,18 @@ func expectWholeClip(t *testing.T, c *rig.Cluster, ch *config.Channel, start, en
 	}
 }
 
+func lateCounts(t *testing.T, c *rig.Cluster, store config.Store) (map[string]int64, error) {
+	var status struct {
+		Disk struct{ Late map[string]int64 }
+	}
+	err := mtls.Call(t.Context(), c.Credentials(pki.OperatorName).Client(store.Name), http.MethodGet, "https://"+store.Address+"/status", nil, &status)
+	return status.Disk.Late, err
+}
+
 func storesHoldNoLateCopy(t *testing.T, c *rig.Cluster) error {
 	for _, store := range c.Config.Stores() {
-		var status struct {
-			Disk struct{ Late map[string]int64 }
-		}
-		err := mtls.Call(t.Context(), c.Credentials(pki.OperatorName).Client(store.Name), http.MethodGet, "https://"+store.Address+"/status", nil, &status)
-		if err != nil || len(status.Disk.Late) > 0 {
-			return fmt.Errorf("%s has %v: %w", store.Name, status.Disk.Late, err)
+		if late, err := lateCounts(t, c, store); err != nil || len(late) > 0 {
+			return fmt.Errorf("%s has %v: %w", store.Name, late, err)
 		}
 	}
 	return nil

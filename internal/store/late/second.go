@@ -29,7 +29,23 @@ func (b *Book) ToSecond(key Key) (offer wire.LateOffer, round int, due bool) {
 	return e.offerToSite(), (e.asks - 1) / asksPerPeer, true
 }
 
-// HearHeld takes the answer. It counts only for the copy that is on offer.
+// Unjudged returns the offer of a second copy that waits for its verdict. Any store that has the verdict answers with Judged.
+func (b *Book) Unjudged(key Key) (offer wire.LateOffer, waits bool) {
+	if e := b.find(key); e != nil && e.held && e.Second && e.Verdict == Doubted {
+		return e.offerToSite(), true
+	}
+	return offer, false
+}
+
+// Judged returns the offer of the same copy as one that has no verdict, if the Book has that verdict.
+func (b *Book) Judged(key Key, unjudged *wire.LateOffer) (offer wire.LateOffer, knows bool) {
+	if e := b.find(key); unjudged.Unjudged && e.isSafe() && e.copy.Value == unjudged.Value && e.Verdict != Doubted {
+		return e.offerToSite(), true
+	}
+	return offer, false
+}
+
+// HearHeld takes the answer to ToSecond's. It counts only for the copy that is on offer.
 func (b *Book) HearHeld(key Key, answer *wire.LateOffer) {
 	if e := b.find(key); e != nil && e.offer() == answer.LateCopy && e.offerToSite().Unjudged == answer.Unjudged {
 		e.hasSecond = true

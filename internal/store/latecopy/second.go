@@ -13,12 +13,15 @@ import (
 // This file gets each late copy to a second site, by the rules in late/second.go.
 
 // offerToSite offers slot n's copy to a store of another site, unless one has the slot. The other stores only hear of it,
-// since one of them may have been asked before, and be waiting for the verdict.
+// since one of them may have been asked before, and be waiting for the verdict. One that has missed that asks for it in the same way.
 func (t *Track) offerToSite(n timeline.Slot) {
 	ch := t.ch
 	offer, round, due := ch.LateCopies.ToSecond(t.LateKey(n))
 	if !due {
-		return
+		var asksForVerdict bool
+		if offer, asksForVerdict = ch.LateCopies.Unjudged(t.LateKey(n)); !asksForVerdict {
+			return
+		}
 	}
 	peers := ch.Peers.All()
 	if ch.Active() {
@@ -29,7 +32,7 @@ func (t *Track) offerToSite(n timeline.Slot) {
 	peers = slices.DeleteFunc(slices.Clone(peers), func(p *health.Peer) bool { return !p.Live() || !p.Present || !p.IsStore || p.Site == ch.Site })
 	for i, p := range peers {
 		told := offer
-		if i == round%len(peers) {
+		if due && i == round%len(peers) {
 			told.Init = t.Init(offer.Value.Init)
 		}
 		ch.Tell(p, &told)
@@ -45,6 +48,9 @@ func (t *Track) Admits(n timeline.Slot) bool {
 func (t *Track) Confirm(p *health.Peer, offer *wire.LateOffer) (has bool) {
 	book, key := &t.ch.LateCopies, t.LateKey(offer.Slot)
 	t.carryOut(offer.Slot, book.Rejudge(key, offer, t.ch.Clock.Running()))
+	if judged, knows := book.Judged(key, offer); knows {
+		t.ch.Tell(p, &judged)
+	}
 	if has = book.Covers(key, late.OriginOf(offer)); has {
 		t.ch.Tell(p, &wire.LateOffer{LateCopy: offer.LateCopy, Unjudged: offer.Unjudged, Held: true})
 	}
