@@ -37,12 +37,14 @@ type Listing struct {
 	// segment or the ladder, was made during a pause, or is the channel's first. Only the live MPD reads it.
 	PeriodStart timeline.Slot
 
-	Output    string // whose manifest it is; "" stands for config.LiveOutput
-	Filter    config.Filter
-	Excluded  outcome.TrackSet // by the filter, in every slot
-	Delay     time.Duration    // by which it is behind live, in whole segments
-	OwnWindow bool             // the form is Live, but the slots are the output's own, and Rows are folded
-	Takedowns config.Takedowns // that such a window leaves out; see takedowns.go
+	Output   string // whose manifest it is; "" stands for config.LiveOutput
+	Filter   config.Filter
+	Excluded outcome.TrackSet // by the filter, in every slot
+	Delay    time.Duration    // by which it is behind live, in whole segments
+
+	// PeriodEvery is set if the form is Live, but the slots are the output's own, and Rows are folded. Each multiple of it starts a Period.
+	PeriodEvery timeline.Slot
+	Takedowns   config.Takedowns // that such a window leaves out; see takedowns.go
 
 	LicenceBase    string        // the base URL at which an MPD's players ask for Clear Key licences
 	LicenceIsGuess bool          // no region has a URL, so that is a packager's own address, which viewers may not reach

@@ -22,7 +22,7 @@ type period struct {
 // and PeriodStart is all that is known of the slots that have left a live window: so there, each slot with a gap
 // stands alone. A slot that was made during a pause starts a live Period too, since those before it may be undecided.
 func periods(l *Listing) []period {
-	if l.OwnWindow && l.Form == Live {
+	if l.PeriodEvery > 0 && l.Form == Live {
 		return l.ownPeriods()
 	}
 	var all []period
@@ -54,9 +54,9 @@ func periods(l *Listing) []period {
 // so many rows before it. The archives, which may have to give those, have not always recorded pauses.
 func PeriodSlots(ch *config.Channel) timeline.Slot { return ch.Segment.Into(5 * time.Minute) }
 
-// ownPeriods cuts an output's own window as an Event is cut, and also at each multiple of PeriodSlots.
+// ownPeriods cuts an output's own window as an Event is cut, and also at each multiple of PeriodEvery.
 func (l *Listing) ownPeriods() (all []period) {
-	event, every := *l, PeriodSlots(l.Channel)
+	event, every := *l, l.PeriodEvery
 	event.Form = Event
 	for _, p := range periods(&event) {
 		for from := p.listedFrom; from < p.listedTo; from = all[len(all)-1].listedTo {

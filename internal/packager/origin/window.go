@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 
 	"lockstep/internal/media/timeline"
+	"lockstep/internal/outcome"
 	"lockstep/internal/packager/manifest"
 	"lockstep/internal/packager/web"
 	"lockstep/internal/plan/config"
@@ -21,6 +22,9 @@ func (q *request) hasOwnWindow() bool {
 // but the number of tracks, so longer ones are only in the cache of made bodies.
 const maxWindowBody = 16 << 10
 
+// edgeSlack is by how many segments the agreed edge may trail the clock before retention overtakes a window. Promise 5 allows four.
+const edgeSlack = 6
+
 // windowBody is a manifest of an own window, with what it depends on that can change while a slot's documents last.
 type windowBody struct {
 	body
@@ -31,9 +35,9 @@ type windowBody struct {
 // history, so a delta update costs by the gaps and cues in the window and not by its length.
 func (c *channel) ownWindow(s *state, q *request, later web.Replier) web.Response {
 	whole := cmp.Or(s.joined, s) // the state in segments
-	from, readFrom := c.windowStart(whole, q, whole.Edge+1)
+	window := c.windowReach(whole, q, whole.Edge+1)
 	r := c.recipeFor(whole, q)
-	r.form, r.from, r.to, r.ended, r.skip, r.finalMPD = manifest.Live, from, s.Edge+1, s.ended(), q.skip, q.finalMPD
+	r.form, r.from, r.to, r.ended, r.skip, r.finalMPD = manifest.Live, window.from, s.Edge+1, s.ended(), q.skip, q.finalMPD
 	takedowns := c.takedowns()
 	r.takedowns = int32(len(takedowns))
 	d := &s.documentsOf(q.output).all[q.document()]
@@ -45,11 +49,11 @@ func (c *channel) ownWindow(s *state, q *request, later web.Replier) web.Respons
 	if kept != nil && kept.recipe == r {
 		return q.manifest(&kept.body, c.life(s, q))
 	}
-	return c.makeWindow(s, *q, r, takedowns, readFrom, place, later)
+	return c.makeWindow(s, *q, r, takedowns, window, place, later)
 }
 
 // makeWindow is ownWindow for a manifest that is not in its place yet.
-func (c *channel) makeWindow(s *state, q request, r recipe, takedowns config.Takedowns, readFrom timeline.Slot, place *atomic.Pointer[windowBody], later web.Replier) web.Response {
+func (c *channel) makeWindow(s *state, q request, r recipe, takedowns config.Takedowns, window reach, place *atomic.Pointer[windowBody], later web.Replier) web.Response {
 	whole := cmp.Or(s.joined, s)
 	from, to := r.from, whole.Edge+1
 	closed := s.ended() && s.clock(q.output.now).Sub(whole.Channel.Start(to)) > manifest.Depth(whole.Channel, to-from)
@@ -60,11 +64,11 @@ func (c *channel) makeWindow(s *state, q request, r recipe, takedowns config.Tak
 	answer := func() web.Response {
 		return c.made(r, later, func(ctx context.Context) (body, error) {
 			l := whole.listing(&q)
-			l.Form, l.Ended, l.OwnWindow = r.form, r.ended, true
+			l.Form, l.Ended, l.PeriodEvery = r.form, r.ended, window.every
 			if !q.inParts {
 				l.Parts = nil
 			}
-			if err := c.gather(ctx, whole, readFrom, to, &l); err != nil {
+			if err := c.gather(ctx, whole, window.readFrom, to, &l); err != nil {
 				return body{}, err
 			}
 			l.PeriodStart = l.PeriodOf(from)
@@ -89,23 +93,37 @@ func (c *channel) makeWindow(s *state, q request, r recipe, takedowns config.Tak
 	return answer()
 }
 
-// windowStart returns the first segment of an output's window that ends before to, and the first whose row tells where its DASH
-// Period starts. The window gives up what retention has taken, but is never shorter than the cluster's on that account.
-func (c *channel) windowStart(s *state, q *request, to timeline.Slot) (from, readFrom timeline.Slot) {
-	ch, usual := s.Channel, c.origin.roster.cluster.Load().Window
-	every := manifest.PeriodSlots(ch)
+// reach is how far back an output's window goes, in segments.
+type reach struct {
+	from     timeline.Slot // the first that it lists
+	readFrom timeline.Slot // the first whose row tells where its DASH Period starts
+	every    timeline.Slot // how often a Period starts, at least
+}
+
+// windowReach returns that of an output's window that ends before to. The window gives up what retention takes, a Period at a time,
+// but is never shorter than the cluster's on that account.
+//
+// Packagers hear of each deletion at different moments, so the window goes by what the plan is sure to keep. Deletions overtake
+// that only if the edge has stood still.
+func (c *channel) windowReach(s *state, q *request, to timeline.Slot) reach {
+	ch, cluster := s.Channel, c.origin.roster.cluster.Load()
+	usual, every := cluster.Window, manifest.PeriodSlots(ch)
 	length := q.output.WindowIn(ch, usual)
 	if q.kind == mpd && manifest.Corrected(s.Rows, s.Inits) {
 		length = max(length, config.MinWindow) // or it would not list the place to play
 	}
-	from = max(ch.First, to-min(length, MaxSpan-every))
-	readFrom = max(ch.First, from-from%every)
+	from := max(ch.First, to-min(length, MaxSpan-every))
 	stored, _, _ := s.asArchived(from, to)
 	oldest := stored.Channel.SegmentFrom(c.origin.options.Core.Oldest(stored.Channel))
-	if readFrom >= oldest {
-		return from, readFrom
+	if keeps := cluster.LongestRetention(ch); keeps > 0 && s.newest != nil && s.newest.Version >= outcome.Recorded {
+		kept := ch.Segment.Into(keeps) - q.output.DelayIn(ch) - edgeSlack
+		every = min(every, max(1, kept-usual)) // so that the first Period's start is kept too
+		oldest = max(oldest, ch.HeldBackTo(to-kept))
+	}
+	if readFrom := max(ch.First, from-from%every); readFrom >= oldest {
+		return reach{from, readFrom, every}
 	}
 	nextPeriod := (oldest + every - 1) / every * every
 	from = max(from, min(nextPeriod, to-usual))
-	return from, min(from, max(oldest, from-from%every))
+	return reach{from, min(from, max(oldest, from-from%every)), every}
 }

@@ -36,6 +36,27 @@ func (ch *Channel) RetentionIn(region Region) time.Duration {
 	return cmp.Or(ch.ArchiveRetention, region.Archive.Retention)
 }
 
+// LongestRetention returns how long some region is to keep a channel. Zero is for ever.
+func (c *Cluster) LongestRetention(ch *Channel) (longest time.Duration) {
+	for _, region := range c.Regions {
+		if ch.RetentionIn(region) == 0 {
+			return 0
+		}
+		longest = max(longest, ch.RetentionIn(region))
+	}
+	return longest
+}
+
+// HeldBackTo returns the first slot from which holds keep all that are below n. That is n if none keeps the slot before it.
+func (ch *Channel) HeldBackTo(n timeline.Slot) timeline.Slot {
+	for _, h := range ch.Holds {
+		if from, to := h.Slots(ch); from < n && n <= to {
+			return ch.HeldBackTo(from)
+		}
+	}
+	return n
+}
+
 // KeepsAll reports whether one file keeps every recording that another does, for at least as long.
 func KeepsAll(c, other *Cluster) bool {
 	shorter := func(a, b time.Duration) bool { return a != 0 && (b == 0 || a < b) }
