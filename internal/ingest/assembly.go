@@ -216,7 +216,7 @@ func (a *assembly) judge() Copy {
 	c.Verdict, c.Value, c.Flaws = Complete, a.value(), a.flaws
 	c.Value.Keyframes = a.keyframes(shown[0])
 	c.Evidence, c.Value.Provenance = a.evidence, a.evidence.Provenance()
-	c.Init, c.Value.Init = a.encoding.published(a.ref.Channel.Gate, g.Timescale, (shown[0]-a.first)*g.FrameTicks+int64(a.frames[0].lag))
+	c.Init, c.Value.Init = a.encoding.published(a.ref.Channel.Gate, (shown[0]-a.first)*g.FrameTicks+int64(a.frames[0].lag))
 	return c
 }
 

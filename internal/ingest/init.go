@@ -30,13 +30,14 @@ type encoding struct {
 	cmaf.Init
 	sent      []byte
 	canonical []byte // with no Delay
+	timescale int64  // of that
 	digest    outcome.Digest
 }
 
 // newEncoding parses an init segment and checks it against the cluster file.
 func newEncoding(ch *config.Channel, track *config.Track, segment []byte) (*encoding, error) {
 	in, err := cmaf.ParseInit(segment)
-	e := &encoding{Init: in, sent: segment}
+	e := &encoding{Init: in, sent: segment, timescale: track.Grid.Timescale}
 	if err == nil {
 		e.canonical, err = cmaf.Canonical(segment, track.Grid.Timescale, 0)
 		e.digest = outcome.DigestOf(e.canonical)
@@ -64,11 +65,15 @@ func newEncoding(ch *config.Channel, track *config.Track, segment []byte) (*enco
 }
 
 // published returns the canonical init segment for copies that are presented delay ticks late, and its digest.
-func (e *encoding) published(gate config.Gate, timescale, delay int64) ([]byte, outcome.Digest) {
-	if delay == 0 && gate.Writes(outcome.Corrected) {
+func (e *encoding) published(gate config.Gate, delay int64) ([]byte, outcome.Digest) {
+	colour := e.Colour
+	if e.ColourWasMissed && !gate.Writes(outcome.Recorded) { // a store of c35a30af would take its own encoder for another format
+		colour = cmaf.Colour{}
+	}
+	if delay == 0 && colour == e.Colour && gate.Writes(outcome.Corrected) {
 		return e.canonical, e.digest
 	}
-	segment, _ := cmaf.Canonical(e.canonical, timescale, delay) // it has been through once
+	segment, _ := cmaf.Restated(e.canonical, e.timescale, delay, colour) // it has been through once
 	if !gate.Writes(outcome.Corrected) {
 		segment = cmaf.WithEightBitSlate(segment)
 	}
@@ -77,10 +82,8 @@ func (e *encoding) published(gate config.Gate, timescale, delay int64) ([]byte, 
 
 // announced returns the init segment that the other sites are told of.
 func (e *encoding) announced(gate config.Gate) []byte {
-	if gate.Writes(outcome.Corrected) {
-		return e.canonical
-	}
-	return cmaf.WithEightBitSlate(e.canonical)
+	segment, _ := e.published(gate, 0)
+	return segment
 }
 
 // barrier is presentation.Barrier to another init segment, if there is one.

@@ -73,6 +73,28 @@ func TestAJumpIsBelievedOnceItIsBorneOut(t *testing.T) {
 	}
 }
 
+// Old segments that come at the pace of real time, with nothing newer, are what a source sends that has jumped back.
+func TestOldSegmentsSetTheClockBackOnlyAtThePaceOfRealTime(t *testing.T) {
+	const age = 40 * time.Second
+	for every, behind := range map[time.Duration]time.Duration{2 * time.Second: age, 500 * time.Millisecond: 0} {
+		r := newRig(t, true)
+		send := func(count int, from timeline.Slot, every time.Duration) {
+			for n := range timeline.Slot(count) {
+				r.putSlot(video, from+n)
+				r.pass(every)
+			}
+		}
+		justEnded := func() timeline.Slot { return r.ch.Segment.Into(r.now) - 1 }
+		send(3, justEnded(), 2*time.Second)
+		r.pass(10 * time.Second)
+		send(8, justEnded()-r.ch.Segment.Into(age), every)
+		r.pass(10 * time.Second)
+		r.expectNow(behind)
+		send(1, justEnded(), 2*time.Second)
+		r.expectNow(0)
+	}
+}
+
 func TestAStoreThatWasPausedGivesNothingUp(t *testing.T) {
 	r := newRig(t, true)
 	for n := timeline.Slot(16); n < 20; n++ {

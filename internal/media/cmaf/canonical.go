@@ -35,7 +35,7 @@ func Canonical(segment []byte, timescale, delay int64) ([]byte, error) {
 	return rewritten(segment, in, timescale, delay, true)
 }
 
-// Restated is Canonical, but gives pictures another colour. It describes a format, and is not for an encoder's media.
+// Restated is Canonical, but gives pictures another colour, or states none.
 func Restated(segment []byte, timescale, delay int64, colour Colour) ([]byte, error) {
 	in, err := ParseInit(segment)
 	if err != nil {

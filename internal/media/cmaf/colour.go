@@ -1,6 +1,10 @@
 package cmaf
 
-import "lockstep/internal/media/hevc"
+import (
+	"github.com/bluenviron/mediacommon/v2/pkg/codecs/h265"
+
+	"lockstep/internal/media/hevc"
+)
 
 // Colour is a track's colour space, in the code points of ITU-T H.273. The zero Colour is not stated.
 type Colour struct {
@@ -57,20 +61,22 @@ func avcColour(avcC []byte) Colour {
 	return Colour{}
 }
 
-// hevcColour reads the first SPS of an hvcC.
-func hevcColour(hvcC []byte) Colour {
+// hevcColour reads the first SPS of an hvcC. It also reports whether c35a30af, which read it with mediacommon, missed the colours.
+func hevcColour(hvcC []byte) (_ Colour, wasMissed bool) {
 	config := reader{rest: hvcC}
 	config.take(hevcFields)
-	var d hevc.Description
 	for range config.u8() {
 		kind, units := config.u8(), config.units(int(config.u16()))
-		if kind&unitType == hevcSPSType && len(units) > 0 {
-			d, _ = hevc.Describe(units[0])
+		if kind&unitType != hevcSPSType || len(units) == 0 {
+			continue
+		}
+		d, _ := hevc.Describe(units[0])
+		if !d.HasColour {
 			break
 		}
+		var sps h265.SPS
+		_ = sps.Unmarshal(units[0]) // what it had read until an error counted
+		return newColour(d.Primaries, d.Transfer, d.Matrix, d.FullRange), sps.VUI == nil
 	}
-	if !d.HasColour {
-		return Colour{}
-	}
-	return newColour(d.Primaries, d.Transfer, d.Matrix, d.FullRange)
+	return Colour{}, false
 }

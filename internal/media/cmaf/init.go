@@ -39,6 +39,9 @@ type Init struct {
 	// TenBitSlate says that its slates are Main 10. A canonical init segment of 10-bit HEVC states it. It does not follow
 	// from the depth, since earlier releases have published 8-bit slates for such init segments, and those must keep their bytes.
 	TenBitSlate bool
+	// ColourWasMissed says that c35a30af finds no Colour in it. That has no colr box, and an SPS of HEVC with sub-layers or
+	// long-term references. Its canonical form has the box, which every release reads.
+	ColourWasMissed bool
 
 	Defaults SampleDefaults // from trex
 }

@@ -2,7 +2,6 @@ package cmaf
 
 import (
 	"bytes"
-	"cmp"
 	"fmt"
 	"math/bits"
 )
@@ -25,11 +24,13 @@ func (in *Init) readVideoEntry(entry Box) (err error) {
 	case "hvc1", "hev1":
 		parameters, err = hevcParameters(open(r.rest, "hvcC"))
 		in.Config = string(optionalBox(r.rest, "hvcC"))
-		in.Colour = hevcColour([]byte(in.Config))
+		in.Colour, in.ColourWasMissed = hevcColour([]byte(in.Config))
 	default:
 		err = fmt.Errorf("%w: video codec %s; expected H.264 or HEVC, unencrypted", ErrUnsupported, entry.Type)
 	}
-	in.Colour = cmp.Or(boxColour(r.rest), in.Colour)
+	if stated := boxColour(r.rest); stated != (Colour{}) {
+		in.Colour, in.ColourWasMissed = stated, false
+	}
 	in.Codec = entry.Type.String() + parameters
 	return err
 }

@@ -137,8 +137,7 @@ func (f *formats) usual(track int) *cmaf.Init {
 		}
 	}
 	if segment := f.model(track); segment != nil {
-		init, _ := cmaf.ParseInit(segment)
-		return &init
+		return new(parseInit(segment))
 	}
 	return f.slate(track, 0)
 }

@@ -22,7 +22,9 @@ func parseInit(segment []byte) cmaf.Init {
 	key := initMemory{&segment[0], len(segment)}
 	init, kept := parsedInits.Get(key)
 	if !kept {
-		init, _ = cmaf.ParseInit(segment)
+		if init, _ = cmaf.ParseInit(segment); init.ColourWasMissed { // it is listed as c35a30af listed it
+			init.Colour = cmaf.Colour{}
+		}
 		parsedInits.Put(key, init, 2*int64(cap(segment)))
 	}
 	return init

@@ -3,6 +3,7 @@ package manifest
 import (
 	"bytes"
 	"fmt"
+	"os"
 	"regexp"
 	"slices"
 	"strings"
@@ -83,6 +84,22 @@ func TestEverySetKeepsItsPlaceThroughAGap(t *testing.T) {
 		}
 		if want := []string{"4  360p avc1", "1 en english mp4a", "5 es spanish mp4a", "9 en described mp4a", "0  720p hvc1", "13 en dolby ec-3"}; !slices.Equal(got, want) {
 			t.Errorf("the sets are %q, want %q", got, want)
+		}
+	}
+}
+
+// c35a30af finds no colour in this SPS, and may list the same slots. Later stores add a colr box, which it reads.
+func TestAColourThatTheLastReleaseMissesIsListedOnlyFromItsBox(t *testing.T) {
+	missed, _ := os.ReadFile("../../media/cmaf/testdata/sub-layers-pq.init")
+	stated, err := cmaf.Canonical(missed, 60000, 0)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for isHDR, init := range map[bool][]byte{false: missed, true: stated} {
+		l := rich(-1)
+		l.Inits[outcome.InitName{Track: 0}] = init
+		if bytes.Contains(Master(l), []byte("VIDEO-RANGE=PQ")) != isHDR || bytes.Contains(MPD(l), []byte("TransferCharacteristics")) != isHDR {
+			t.Errorf("HDR should be %t in:\n%s%s", isHDR, Master(l), MPD(l))
 		}
 	}
 }
