@@ -69,7 +69,7 @@ The promises now say that a long outage of the longest keeper can fill the other
 **The replaced tests.** The simulator accepted any copy on a disk where it demanded a late copy, and now needs one that the store serves as such. A test of retention waited six spans, and waits three again.
 Those that leave out regions which never ran assert what they did before.
 
-**Not traced.** In the run with refusals, the outside encoder had gone silent but for old copies. A minute after the upgrade, its channel's gaps were being listed 88 s late. A plain silence across an upgrade did not repeat that.
+**Traced later.** In the run with refusals, the outside encoder had gone silent but for old copies. A minute after the upgrade, its channel's gaps were being listed 88 s late. Old copies [can do that with no upgrade](bugs/paced-old-segments-set-the-time-back.md).
 
 ## A second site
 

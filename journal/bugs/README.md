@@ -51,6 +51,7 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [occasional-hlg-flickers](occasional-hlg-flickers.md) | HLG that only some keyframes state flickers in a track that is not HLG |
 | [old-tracks-first-init-expires](old-tracks-first-init-expires.md) | With rotating keys, the `init.mp4` of a track that began under `1de96a6f` expires on air |
 | [older-cue-names-no-input](older-cue-names-no-input.md) | A cue that passed through a node of `1de96a6f` airs whichever input is on air |
+| [paced-old-segments-set-the-time-back](paced-old-segments-set-the-time-back.md) | Old segments that come at the pace of real time set a silent channel's time back |
 | [opening-slot-lacks-sound](opening-slot-lacks-sound.md) | A slot has no sound if the feed's sound begins just as it does |
 | [restarted-encoder-remakes-a-slot](restarted-encoder-remakes-a-slot.md) | An encoder that restarts as the timestamps go back a little can make a slot from other pictures |
 | [same-label-is-taken-for-a-move](same-label-is-taken-for-a-move.md) | A stream that is added with a track's label takes its place when that leaves |
@@ -859,6 +860,7 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [up-cannot-go-back](up-cannot-go-back.md) | `up` ignored an edit that undid another, and hung on ports that it had used before |
 | [up-on-a-renamed-folder](up-on-a-renamed-folder.md) | `up` on a renamed folder started a new cluster in the old place, and listed the history as gaps |
 | [upgrade-changes-slate-bytes](upgrade-changes-slate-bytes.md) | After the upgrade from the first release, slates that it listed had other bytes under the same URLs |
+| [upgrade-finds-a-new-colour](upgrade-finds-a-new-colour.md) | During an upgrade from `c35a30af`, nodes disagree on the colour of some HEVC tracks |
 | [upgrade-leaves-first-voters-unsettled](upgrade-leaves-first-voters-unsettled.md) | A channel whose first voters were still being settled at an upgrade needed `recover` |
 | [upgrade-reports-shorter-retention](upgrade-reports-shorter-retention.md) | After an upgrade, a young archive reported a shortened retention though nothing had changed |
 | [upgrade-strands-unseated-channel](upgrade-strands-unseated-channel.md) | A channel whose stores were being replaced before its start stayed off air after an upgrade |
@@ -877,6 +879,7 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [wait-for-room-stalls-live](wait-for-room-stalls-live.md) | The wait for room stalled pairs that would have gone on publishing |
 | [waiting-chunks-mixed-or-lost](waiting-chunks-mixed-or-lost.md) | Waiting for a second version of a chunk mixed two encoders' frames, and lost slots that had been whole |
 | [wall-step-drops-waiting-frames](wall-step-drops-waiting-frames.md) | Frames that waited in the socket while the wall clock stepped were dropped at every site |
+| [window-follows-deletions-heard](window-follows-deletions-heard.md) | An output's window starts where each packager last heard of a deletion, and its first Period moves |
 | [window-offers-a-takedown](window-offers-a-takedown.md) | An output's own window went on offering segments that were taken down |
 | [windows-far-end-given-up](windows-far-end-given-up.md) | After an outage of all stores, a slot just behind the window can be given up while its only site restarts |
 | [winner-marks-a-needless-pause](winner-marks-a-needless-pause.md) | A store that had just started, and had the best copy, began a needless DASH Period |
