@@ -2,6 +2,7 @@ package store
 
 import (
 	"lockstep/internal/base/codec"
+	"lockstep/internal/outcome"
 	"lockstep/internal/protocol/fields"
 	"lockstep/internal/protocol/voterset"
 	"lockstep/internal/store/commit"
@@ -80,6 +81,9 @@ func (s *Store) codeSelf(c *codec.Coder, name *string) {
 	}
 	if c.Version != 1 && c.Later() {
 		codec.Uint(c, &s.member.Memory)
+	}
+	if s.gate.Writes(outcome.Recorded) && c.Later() {
+		s.disk.CodeGivenUp(c)
 	}
 	if memoryLost {
 		s.member.Memory = voterset.Lost

@@ -85,6 +85,7 @@ func newStore(name string, site outcome.Site, env Env, now timeline.Instant) *St
 	s.self, s.peers = health.NewSelf(&s.clock), health.NewRoster(&s.clock)
 	s.book = slots.Book{Store: name, Site: site, Clock: &s.clock, Self: &s.self, Peers: &s.peers, Commits: &s.commits}
 	s.disk = retention.NewDisk(&s.book)
+	s.disk.SaveGivenUp = s.saveSelf
 	s.fetches, s.scrub = transfer.NewScheduler(&s.book, s.disk, env), scrub.New(&s.book, s.disk)
 	s.lateCopies = latecopy.NewKeeper(&s.book, &s.gate, &s.loans)
 	return s

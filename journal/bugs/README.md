@@ -9,7 +9,6 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [busy-stores-come-back-late](busy-stores-come-back-late.md) | Stores that have little to spare take over 5 s to publish again after a pause |
 | [dashjs-waits-after-joining](dashjs-waits-after-joining.md) | dash.js waits for a moment if it joins just before a Period |
 | [hlsjs-retries-a-gaps-parts](hlsjs-retries-a-gaps-parts.md) | hls.js stalls on the saved parts of a segment that is a gap |
-| [judge-blames-a-restarted-store](judge-blames-a-restarted-store.md) | The judge can blame a store that was once full, and has restarted |
 | [late-cue-races-a-vote](late-cue-races-a-vote.md) | A late cue that reaches the stores as they vote can mark its break in pieces, or change a listed tag |
 | [match-ending-in-a-hold-stays-off](match-ending-in-a-hold-stays-off.md) | A match that ends during a recovery's hold stays off until the absent store returns |
 | [lost-part-stalls-players](lost-part-stalls-players.md) | A part that every site loses stalls low-latency players |
@@ -275,6 +274,7 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [hung-store-passes-on-inits](hung-store-passes-on-inits.md) | A store with a hung disk made its peers wait for it whenever its encoder resent an init segment |
 | [incoming-store-said-to-have-lost-its-disk](incoming-store-said-to-have-lost-its-disk.md) | `status` said that a healthy incoming store had lost its disk |
 | [jittery-subtitles-hold-pictures](jittery-subtitles-hold-pictures.md) | Subtitles that trail unevenly keep the pictures off air for up to 5 s longer after a pause |
+| [judge-blames-a-restarted-store](judge-blames-a-restarted-store.md) | The judge could blame a store that was once full, and had restarted |
 | [judge-counts-no-archive](judge-counts-no-archive.md) | The drill `region-down-small-disks` failed, because its judge read no archive |
 | [jump-leaves-a-slot-open](jump-leaves-a-slot-open.md) | A jump of the timestamps could leave the slot before it open, and stop live for 20 s |
 | [keyless-track-airs-during-an-upgrade](keyless-track-airs-during-an-upgrade.md) | Until an upgrade was complete, a track with no key of its class went out under another's |

@@ -1,11 +1,14 @@
-# The judge can blame a store that was once full, and has restarted (open)
+# The judge could blame a store that was once full, and had restarted
 
 **Found by** a model, in reading what [an earlier fix](judge-counts-no-archive.md) left. No drill has shown it.
 
-**How it shows.** A full store leaves a segment to an archive, gets room again and restarts. The judge's last reading then reports that segment as unsaved, which is a false alarm.
+**How it showed.** A full store left a segment to an archive, got room again and restarted. The judge's last reading then reported that segment as unsaved, which was a false alarm.
 
-**Cause.** An archive stands in only for a store that says it has given up copies, and a store counts those in memory.
+**Cause.** An archive stands in only for a store that says it has given up copies, and a store counted those in memory.
 
-**Not tried.** The store would have to save the count, or the judge to ask every store throughout a run.
+**Fix.** Once the version gate is open, the store saves the count in the write that drops the copy. That alone would excuse it for life, so the judge reads the count as it begins, and accepts only a change since.
+A store that is down at that moment is taken to have left none.
 
-**Test.** `TestAStoreStillSaysAfterARestartThatItLeftCopiesToTheArchives` is marked. It shows the store's side.
+**Not chosen.** Having the judge ask throughout a run, which would miss a store that restarts between two questions.
+
+**Tests.** `TestAStoreStillSaysAfterARestartThatItLeftCopiesToTheArchives` and `TestOnlyCopiesThatAStoreLeavesToArchivesDuringTheWatchExcuseIt`

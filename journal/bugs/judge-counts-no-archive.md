@@ -10,6 +10,6 @@
 
 **What failed.** A model's review found that the first form also passed a store that had room, and counted a shared archive twice. An archive now counts once by its id, and only in place of a site whose store says that it has been short of room.
 
-**Cost.** A store forgets that at a restart, which is [a bug of its own](judge-blames-a-restarted-store.md).
+**Cost.** A store forgot that at a restart, which was [a bug of its own](judge-blames-a-restarted-store.md).
 
 **Tests.** `TestAnArchiveThatWasReadStandsInForASiteAtTheEnd` and `TestAnArchiveStandsInOnlyForAFullSiteAndOnlyOnce`

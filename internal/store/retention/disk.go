@@ -16,6 +16,9 @@ const Record uint8 = 20
 
 // Disk is what all the channels of one store share.
 type Disk struct {
+	// SaveGivenUp puts CodeGivenUp in the write that drops a copy.
+	SaveGivenUp func()
+
 	book     *slots.Book
 	archives archives
 	channels map[uint64]*Channel

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"lockstep/internal/base/codec"
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/outcome"
 	"lockstep/internal/store/health"
@@ -152,5 +153,14 @@ func (p place) giveUp(kind step, keepers outcome.SiteSet) bool {
 	p.t.DropBytes(p.slot, keepers, forGood)
 	d.refillDue = d.refillDue || !forGood
 	d.shedding.givenUp[kind]++
+	if kind >= inTwoArchives && d.SaveGivenUp != nil {
+		d.SaveGivenUp()
+	}
 	return true
+}
+
+// CodeGivenUp reads or writes how many copies have been left to archives.
+func (d *Disk) CodeGivenUp(c *codec.Coder) {
+	codec.Int(c, &d.shedding.givenUp[inTwoArchives])
+	codec.Int(c, &d.shedding.givenUp[inArchiveAndStore])
 }

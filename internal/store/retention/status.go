@@ -16,7 +16,7 @@ type Status struct {
 	Moved       int64    `json:"moved"` // copies moved out of files that were mostly unused
 	// HeldUp says that the disk is under pressure, and some channel's live slots lie beyond an overdue, undecided span.
 	HeldUp bool `json:"held_up,omitempty"`
-	// GivenUp counts the copies given up since the start, by where else they were.
+	// GivenUp counts the copies given up, by where else they were. The counts of those left to archives outlast a restart.
 	GivenUp map[string]int64 `json:"given_up,omitempty"`
 }
 

@@ -54,7 +54,7 @@ func (t *Target) claimOf(ctx context.Context, origin int) (ownership.Claim, erro
 // markFull sets Full in the sites' reads, and returns in how many.
 func (w *Watcher) markFull(ctx context.Context, channel string, reads []judge.Read) (full int) {
 	for i, s := range w.sites {
-		hasBeenFull := func(store *Store) bool { return w.target.votesOn(store.Name, channel) && store.hasBeenFull(ctx) }
+		hasBeenFull := func(store *Store) bool { return w.target.votesOn(store.Name, channel) && w.hasBeenFull(ctx, store) }
 		if reads[i].Status == http.StatusNotFound && slices.ContainsFunc(s.stores, hasBeenFull) {
 			reads[i].Full = true
 			full++
@@ -63,8 +63,27 @@ func (w *Watcher) markFull(ctx context.Context, channel string, reads []judge.Re
 	return full
 }
 
-// hasBeenFull reports whether a store is making room, or has left any copy to an archive for that.
-func (s *Store) hasBeenFull(ctx context.Context) bool {
+// noteLeftBefore asks each store what it has left to archives already, which excuses nothing in this watch.
+func (w *Watcher) noteLeftBefore(ctx context.Context) {
+	for _, s := range w.sites {
+		for _, store := range s.stores {
+			w.tasks.Go(func() {
+				_, left := store.fullness(ctx)
+				w.leftBefore.Store(store.Name, left)
+			})
+		}
+	}
+}
+
+// hasBeenFull reports whether a store is making room, or has left a copy to an archive for that since the watch began.
+func (w *Watcher) hasBeenFull(ctx context.Context, s *Store) bool {
+	isFilling, left := s.fullness(ctx)
+	before, _ := w.leftBefore.Load(s.Name)
+	return isFilling || left > 0 && left != before // a new disk counts from 0
+}
+
+// fullness returns whether a store is making room, and how many copies it has left to archives.
+func (s *Store) fullness(ctx context.Context) (isFilling bool, left int64) {
 	ctx, cancel := context.WithTimeout(ctx, copyTimeout)
 	defer cancel()
 	var status struct {
@@ -74,7 +93,7 @@ func (s *Store) hasBeenFull(ctx context.Context) bool {
 		} `json:"disk"`
 	}
 	_ = mtls.Call(ctx, s.Client, http.MethodGet, s.URL+"/status", nil, &status) // silence excuses nothing
-	return status.Disk.Filling || status.Disk.GivenUp["two_archives"]+status.Disk.GivenUp["archive_and_store"] > 0
+	return status.Disk.Filling, status.Disk.GivenUp["two_archives"] + status.Disk.GivenUp["archive_and_store"]
 }
 
 func (t *Target) archivedSegment(ctx context.Context, origin int, ch *config.Channel, track int, slot int64) ([]byte, error) {

@@ -64,6 +64,8 @@ type Watcher struct {
 	account  account
 	writing  sync.Mutex // guards out
 	out      *judge.Writer
+
+	leftBefore sync.Map // by store; see noteLeftBefore
 }
 
 type channel struct {
@@ -163,6 +165,7 @@ func (w *Watcher) Watch(until context.Context) {
 	context.AfterFunc(until, stop)
 	w.record.Ahead = w.target.clockAhead(ctx)
 	w.record.Start = Now()
+	w.noteLeftBefore(ctx)
 	w.tasks.Go(func() { w.keepWriting(ctx) })
 	w.tasks.Go(func() { w.followSource(ctx) })
 	for _, ch := range w.own {
