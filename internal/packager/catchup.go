@@ -43,7 +43,7 @@ func (ch *channel) catchUp() {
 	p, w, top := ch.p, &ch.wants, ch.top()
 	live := top // where the live window starts matters only if a row is lacking
 	if ch.whole < top {
-		live = max(ch.windowFrom(top), ch.lowWatermark.Below)
+		live = max(ch.neededFrom(top), ch.lowWatermark.Below)
 	}
 	if p.since(max(w.liveAt, w.pastAt)) < 3*pollEvery && ch.storesWithBacklog() {
 		return

@@ -3,6 +3,7 @@ package packager
 import (
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/outcome"
+	"lockstep/internal/protocol/cue"
 )
 
 // touch has the channel's View worked out again at the next Flush.
@@ -42,9 +43,9 @@ func (ch *channel) moveEdge() {
 		if skipped := (outcome.Row{Tracks: ch.rows[i].Val}).Has(outcome.Skipped) && end != ch.cfg.End; skipped || tried {
 			continue
 		}
-		if rows := ch.window(ch.windowFrom(end), end); rows != nil {
+		if rows, before := ch.window(end); rows != nil {
 			ch.noteListing(end)
-			ch.view.Edge, ch.view.Rows, ch.view.PeriodKnown = end-1, rows, false
+			ch.view.Edge, ch.view.Rows, ch.view.Before, ch.view.PeriodKnown = end-1, rows, before, false
 			ch.listedAt = ch.p.now
 			return
 		}
@@ -64,19 +65,52 @@ func (ch *channel) windowFrom(end timeline.Slot) timeline.Slot {
 	return from
 }
 
-// window returns a row for each slot of [from, to), or nil unless a player could play them all.
-func (ch *channel) window(from, to timeline.Slot) []outcome.Row {
-	if start, end := ch.rows.Hole(from, to); start < end {
-		return nil
+// neededFrom returns the first slot that the live window depends on, if it ends at that slot.
+func (ch *channel) neededFrom(end timeline.Slot) timeline.Slot {
+	from := ch.windowFrom(end)
+	if ch.carriedLeadIn(from, end) != nil {
+		return from
 	}
-	rows := make([]outcome.Row, 0, to-from)
+	if row := ch.rows.At(from); row != nil && ch.record.read(outcome.Row{Tracks: row.Val}, ch.view.Inits) && !ch.record.PairsTags() {
+		return from
+	}
+	return max(from-ch.cfg.LeadIn(), ch.cfg.First)
+}
+
+// carriedLeadIn returns the cues of the segment before the window [from, to), if that is a short one whose first edge repeats them.
+func (ch *channel) carriedLeadIn(from, to timeline.Slot) *outcome.Cues {
+	for _, sp := range ch.rows.Within(from, max(from, to)) {
+		if row := (outcome.Row{Tracks: sp.Val}); row.Has(outcome.Resumes) && ch.cfg.ShortWindowFrom(sp.From) == from {
+			if cues, carried := cue.LeadIn(row.Cues()); carried {
+				return &cues
+			}
+		}
+	}
+	return nil
+}
+
+// window returns a row for each slot of the live window that ends at to, and the cues that its first tags follow from.
+// It returns nil unless those are known, and a player could play every row.
+func (ch *channel) window(to timeline.Slot) (rows []outcome.Row, before *outcome.Cues) {
+	from, leadIn := ch.windowFrom(to), ch.neededFrom(to)
+	if start, end := ch.rows.Hole(leadIn, to); start < end {
+		return nil, nil
+	}
+	rows = make([]outcome.Row, 0, to-from)
 	for _, row := range ch.rows.Within(from, to) {
 		for n := max(from, row.From); n < min(to, row.To); n++ {
 			rows = append(rows, outcome.Row{From: n, To: n + 1, Tracks: row.Val})
 		}
 	}
 	if _, lacks := ch.view.Inits.Lacks(rows...); lacks {
-		return nil
+		return nil, nil
 	}
-	return rows
+	if leadIn == from {
+		return rows, ch.carriedLeadIn(from, to)
+	}
+	before = new(outcome.Cues)
+	for _, row := range ch.rows.Within(leadIn, from) {
+		*before = cue.Merge(*before, outcome.Row{Tracks: row.Val}.Cues())
+	}
+	return rows, before
 }

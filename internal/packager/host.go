@@ -68,7 +68,7 @@ func (ch *channel) hearProxyWant(s *peer, m *wire.Want) {
 	if ch.cfg.End != config.Forever {
 		ch.tell(s, &wire.End{Slot: ch.cfg.End, Stage: wire.EndDecided})
 	}
-	rows, limit := ch.rows, int(ch.cfg.Slots(ch.p.cluster.Window+1)-1)
+	rows, limit := ch.rows, int(ch.cfg.Slots(ch.p.cluster.Window+1)-1+ch.cfg.LeadIn())
 	if !m.Newest {
 		if rows = rows.Within(m.From, m.To); !s.out.Crowded() {
 			limit = max(limit, welcomeRows)

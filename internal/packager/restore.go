@@ -23,7 +23,7 @@ func (p *Packager) Unlisted() (channels []*config.Channel) {
 
 func (ch *channel) unlisted() bool {
 	end := ch.cfg.End
-	return end != config.Forever && ch.lacksItsEnd() && (ch.endIsRecorded || ch.lowWatermark.Below > ch.windowFrom(end))
+	return end != config.Forever && ch.lacksItsEnd() && (ch.endIsRecorded || ch.lowWatermark.Below > ch.neededFrom(end))
 }
 
 func (ch *channel) lacksItsEnd() bool { return ch.view.Edge+1 < ch.cfg.End && !ch.view.Expired }
@@ -57,7 +57,7 @@ func (p *Packager) Restore(cfg *config.Channel, rows []outcome.Row, inits outcom
 	for _, row := range rows {
 		past.rows.Set(row.From, row.To, row.Trimmed().Padded(len(ch.cfg.Tracks)).Tracks)
 	}
-	window := past.window(past.windowFrom(ch.cfg.End), ch.cfg.End)
+	window, before := past.window(ch.cfg.End)
 	if window == nil {
 		return
 	}
@@ -72,7 +72,7 @@ func (p *Packager) Restore(cfg *config.Channel, rows []outcome.Row, inits outcom
 	}
 	period, _ := past.markAt(past.lowWatermark, window[0].To)
 	v.Blackouts = period.Blackouts
-	v.Edge, v.Rows, v.PeriodStart, v.PeriodKnown = ch.cfg.End-1, window, period.PeriodStart, true
+	v.Edge, v.Rows, v.Before, v.PeriodStart, v.PeriodKnown = ch.cfg.End-1, window, before, period.PeriodStart, true
 	if ch.cfg.Archived || ch.endIsRecorded {
 		v.FreshUntil, v.EndMissing, ch.unfed = math.MaxInt64, false, outcome.Bookmark{Below: ch.cfg.End}
 		for track, last := range window[len(window)-1].Tracks {

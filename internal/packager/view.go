@@ -45,6 +45,7 @@ type View struct {
 	Channel *config.Channel
 	Edge    timeline.Slot // the newest slot listed
 	Rows    []outcome.Row // the live window up to Edge, one Row a slot and one choice a track; empty until there is one
+	Before  *outcome.Cues // those of the segment before Rows, if their first tags follow from it
 	Inits   outcome.Inits // all that Rows name, and those of older rows as they come
 	// FirstInits has each track's first init segment, under the zero digest. It lacks one that only
 	// the archives know.

@@ -38,7 +38,7 @@ func (ch *channel) hearWant(p *health.Peer, m *wire.Want) {
 	from, to := m.From, m.To
 	if m.Newest {
 		to = ch.Top()
-		from = to - min(ch.Window(), wire.MaxRows)
+		from = to - min(ch.Window()+ch.Cfg.LeadIn(), wire.MaxRows)
 	} else if to < ch.LiveFrom() && p.Next.Crowded() {
 		return
 	}

@@ -26,7 +26,7 @@ func TestTheLowWatermarkLeavesAWindowBelowTheFirstUndecidedSlot(t *testing.T) {
 	for n := timeline.Slot(101); n <= 115; n++ {
 		ch.hearRegion("north", archivedTo(n, 1))
 	}
-	if ch.moveLowWatermark(); ch.LowWatermark.Below != 115-r.cluster.Window {
+	if ch.moveLowWatermark(); ch.LowWatermark.Below != 115-r.cluster.Window-r.ch.LeadIn() {
 		t.Fatalf("the floor is %d", ch.LowWatermark.Below)
 	}
 }

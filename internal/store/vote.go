@@ -129,6 +129,9 @@ func (t *track) scene(sp *slots.Span) policy.Scene {
 		Slot: gaprule.Slot{Number: sp.From, Late: ch.Late(sp.From), Overdue: late >= ch.Deadline()}, Old: last < ch.LiveFrom(),
 		Paused: t.Awaits(last - ch.Cfg.Slots(outcome.PauseSlots)),
 	}
+	if scene.Marks.Has(outcome.Resumes) {
+		scene.Cues = ch.cues.WithLeadIn(scene.Cues, sp.From)
+	}
 	scene.Busy = s.clock.Saturated
 	if late >= ch.Segment/2 && ch.AllOverloaded(sp.From) || ch.catchup.LeavesToSender(t.Track) {
 		scene.OverloadedAfter()

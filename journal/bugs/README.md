@@ -9,7 +9,6 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [busy-stores-come-back-late](busy-stores-come-back-late.md) | Stores that have little to spare take over 5 s to publish again after a pause |
 | [dashjs-waits-after-joining](dashjs-waits-after-joining.md) | dash.js waits for a moment if it joins just before a Period |
 | [hlsjs-retries-a-gaps-parts](hlsjs-retries-a-gaps-parts.md) | hls.js stalls on the saved parts of a segment that is a gap |
-| [late-cue-races-a-vote](late-cue-races-a-vote.md) | A late cue that reaches the stores as they vote can mark its break in pieces, or change a listed tag |
 | [match-ending-in-a-hold-stays-off](match-ending-in-a-hold-stays-off.md) | A match that ends during a recovery's hold stays off until the absent store returns |
 | [lost-part-stalls-players](lost-part-stalls-players.md) | A part that every site loses stalls low-latency players |
 | [overload-stalls-too-many-channels](overload-stalls-too-many-channels.md) | As an overload begins, more channels stall than must |
@@ -35,6 +34,7 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [emptied-full-store-lends-nothing](emptied-full-store-lends-nothing.md) | A store that has lost its state and cannot write lends nothing |
 | [filtered-track-starts-a-live-period](filtered-track-starts-a-live-period.md) | A change of a track that an output leaves out starts a Period in its live MPD |
 | [first-cue-lost-in-a-drop-out](first-cue-lost-in-a-drop-out.md) | A cue that the active input loses at every site is lost, though the backup has it |
+| [late-cue-races-a-vote](late-cue-races-a-vote.md) | A late cue that reaches the stores as they vote can mark its break in pieces |
 | [first-scene-cut-ends-a-request](first-scene-cut-ends-a-request.md) | A scene cut on an encoder's first boundary costs its first slot, if a request ends with it |
 | [forgotten-change-leaves-no-trace](forgotten-change-leaves-no-trace.md) | A confirmed change is lost if every node and archive that can be heard has forgotten it |
 | [guessed-hold-stalls-live](guessed-hold-stalls-live.md) | A recovery that does not know the source's time keeps live off for `max_source_skew` |

@@ -62,6 +62,7 @@ func (p *packagerNode) checkView(ch *channel, v *packager.View) {
 }
 
 func (p *packagerNode) checkWindow(ch *channel, v *packager.View) {
+	p.checkLeadIn(ch, v)
 	first := max(ch.First, ch.SegmentStart(v.Edge+1)-ch.Slots(p.cluster.Window))
 	first = p.checkShortWindow(ch, first, v.Edge)
 	if int64(len(v.Rows)) != v.Edge+1-first {

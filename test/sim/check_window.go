@@ -1,10 +1,14 @@
 package sim
 
 import (
+	"slices"
 	"time"
 
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/outcome"
+	"lockstep/internal/packager"
+	"lockstep/internal/packager/manifest"
+	"lockstep/internal/protocol/cue"
 )
 
 // checkShortWindow returns where the window of an edge must start, given where a whole one would. It may start
@@ -33,6 +37,24 @@ func (p *packagerNode) checkShortWindow(ch *channel, whole, edge timeline.Slot) 
 	}
 	ch.shown.Delete(0, whole-ch.Slots(longestTrail))
 	return first
+}
+
+// checkLeadIn demands that a window has the cues which were decided for the segment before it, if its first tags follow from them.
+func (p *packagerNode) checkLeadIn(ch *channel, v *packager.View) {
+	if l := (manifest.Listing{Channel: v.Channel, Rows: v.Rows, Inits: v.Inits}); len(v.Rows) == 0 || !l.NeedsBefore() {
+		return
+	}
+	var want outcome.Cues
+	from := v.Rows[0].From
+	for n := from - ch.Slots(1); n < from; n++ {
+		want = cue.Merge(want, ch.fate(ch.Lead(), n).value.Cues)
+	}
+	running := func(cues outcome.Cues) []cue.Break {
+		return slices.DeleteFunc(cue.Unpack(cues), func(b cue.Break) bool { return !b.Touches(ch.Segment.Times(from), ch.Segment.Times(from)) })
+	}
+	if v.Before == nil || !slices.Equal(running(*v.Before), running(want)) {
+		p.failf("wrong lead-in", "%s lists %s from %d, without the breaks %+v of the segment before", p.name, ch.Name, from, cue.Unpack(want))
+	}
 }
 
 // longestTrail is how many segments before a window the record of what was listed is kept for.

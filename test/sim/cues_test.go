@@ -282,19 +282,18 @@ func (w *world) demandPairedTags() {
 	if tags := cueTags(l); !wholeBreaks.MatchString(tags) {
 		w.failf("unpaired tags", "from the start, they are %s", tags)
 	}
-	all, size := l.Rows, int(w.cluster.Window)
+	all, size, bySegment := l.Rows, int(w.cluster.Window), strings.SplitAfter(cueTags(l), ".")
 	for i := range len(all) - size {
-		if l.Rows, l.Form = all[i:i+size], manifest.Live; !breaksInAWindow.MatchString(cueTags(l)) {
-			w.failf("unpaired tags", "from segment %d, they are %s", l.Rows[0].From, cueTags(l))
+		l.Rows, l.Form = all[i:i+size], manifest.Live
+		if got, want := cueTags(l), strings.Join(bySegment[i:i+size], ""); got != want {
+			w.failf("changed tags", "from segment %d, they are %s, and were %s", l.Rows[0].From, got, want)
 		}
+		l.Before = new(all[i].Cues())
 	}
 }
 
-// These match what cueTags returns. A list may start or end inside a break only if it is a window.
-var (
-	wholeBreaks     = regexp.MustCompile(`^(\.|O\.(C\.)*(I|$))*$`)
-	breaksInAWindow = regexp.MustCompile(`^((C\.)*(I|$))?(\.|O\.(C\.)*(I|$))*$`)
-)
+// wholeBreaks matches what cueTags returns, if each break that opens is closed before the next.
+var wholeBreaks = regexp.MustCompile(`^(\.|O\.(C\.)*(I|$))*$`)
 
 // cueTags has an O, C or I for each CUE-OUT, CUE-OUT-CONT or CUE-IN of a playlist, and a dot for each segment.
 func cueTags(l manifest.Listing) string {

@@ -77,7 +77,7 @@ var bugs = []bug{
 	{"a guest never follows the stores", "packager/proxy.go",
 		"p.since(v.lateAt) < bypassFor", "false"},
 	{"a window may have holes", "packager/edge.go",
-		"ch.rows.Hole(from, to); start < end {", "ch.rows.Hole(to-1, to); start < end {"},
+		"ch.rows.Hole(leadIn, to); start < end {", "ch.rows.Hole(to-1, to); start < end {"},
 	{"no slot is marked as paused", "store/policy/pause.go",
 		"Value: v, Marks: sc.mediaMarks() | outcome.Paused.If(paused)}", "Value: v, Marks: sc.mediaMarks()}"},
 	{"a site that is cut off makes the others mark their slots", "store/policy/pause.go",

@@ -89,7 +89,7 @@ func (n *node) restore(ctx context.Context, ch *config.Channel) error {
 	history, window := forOrigin{n}, ch.Slots(n.config.Current().Window)
 	rows, err := history.Rows(ctx, ch, max(ch.First, ch.End-ch.Slots(restoreSlots)), ch.End)
 	if err != nil {
-		rows, err = history.Rows(ctx, ch, max(ch.First, ch.End-window), ch.End) // older ones may have expired
+		rows, err = history.Rows(ctx, ch, max(ch.First, ch.End-window-ch.LeadIn()), ch.End) // older ones may have expired
 	}
 	if errors.Is(err, origin.ErrExpired) {
 		n.follower.do(func(core *packager.Packager, _ timeline.Instant) { core.Expire(ch) })

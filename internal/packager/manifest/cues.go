@@ -16,6 +16,11 @@ import (
 // cueScheme is that of a DASH event which holds an SCTE-35 section in base64.
 const cueScheme = "urn:scte:scte35:2014:xml+bin"
 
+// NeedsBefore reports whether the tags of a playlist's first segment depend on Before.
+func (l *Listing) NeedsBefore() bool {
+	return l.from() > l.Channel.First && l.record(l.Rows[0]).PairsTags()
+}
+
 // breakTags writes one playlist's ad breaks. docs/ad-breaks.md says where each tag falls.
 type breakTags struct {
 	*text
@@ -25,7 +30,7 @@ type breakTags struct {
 	breaks []cue.Break
 
 	before  []cue.Break // those of the segment before the next that is marked
-	follows bool        // the playlist has that segment
+	follows bool        // they are known
 }
 
 func (w *breakTags) read(row outcome.Row) []cue.Break {
@@ -92,7 +97,7 @@ func (w *breakTags) markers(l *Listing, row outcome.Row, n timeline.Slot) {
 		return
 	}
 	from, to := l.Channel.Segment.Times(n), l.Channel.Segment.Times(n+1)
-	if follows && l.record(row).Version >= outcome.Recorded { // c35a30af went by each segment alone
+	if follows && l.record(row).PairsTags() {
 		breaks = cue.Following(before, breaks, from, to)
 	}
 	var entered, through, opened *cue.Break // the first that runs into the segment, right through it, and on from inside it

@@ -14,7 +14,6 @@ import (
 	"lockstep/internal/plan/config"
 	"lockstep/internal/protocol/cue"
 	"lockstep/internal/protocol/presentation"
-	"lockstep/test/openbug"
 )
 
 // cued lists some of eight slots, of which 3 and 4 are gaps. A break starts in slot 1, and returns early in slot 5.
@@ -245,22 +244,36 @@ func TestTagsPairUpThoughSlotsDisagree(t *testing.T) {
 	}
 }
 
+const waysToDecide = 4 * 4 * 4 * 4 * 4
+
+// wayToDecide returns one of the runs of five slots that decidedAs takes.
+func wayToDecide(n int) (decided string) {
+	for ; len(decided) < 5; n /= 4 {
+		decided += string("-sre"[n%4])
+	}
+	return decided
+}
+
 func TestASegmentKeepsItsTagsAsTheWindowSlides(t *testing.T) {
-	raced := openbug.Expect(t, "late-cue-races-a-vote", "as the oldest")
-	for decided, t := range map[string]testing.TB{"-srre-": t, "--rre-": raced, "-sr---": raced} {
+	for way := range waysToDecide {
+		decided := wayToDecide(way)
 		l := decidedAs(decided, outcome.Recorded)
 		for listed := strings.Split(placesOf(l), "."); len(l.Rows) > 1; {
-			l.Rows, listed = l.Rows[1:], listed[1:]
-			if oldest, _, _ := strings.Cut(placesOf(l), "."); strings.TrimSpace(oldest) != strings.TrimSpace(listed[0]) {
-				t.Errorf("in %s, a segment was listed with %q, and has %q as the oldest", decided, listed[0], oldest)
+			l.Before, l.Rows, listed = new(l.Rows[0].Cues()), l.Rows[1:], listed[1:]
+			if got, want := placesOf(l), strings.TrimSpace(strings.Join(listed, ".")); got != want {
+				t.Fatalf("in %s, segments were listed as %q, and are %q as the oldest", decided, want, got)
 			}
 		}
 	}
 }
 
-func TestABreakIsMarkedOnceThoughSlotsDisagree(t *testing.T) {
-	raced := openbug.Expect(t, "late-cue-races-a-vote", "in pieces")
-	if places := placesOf(decidedAs("-sere-", outcome.Recorded)); strings.Count(places, "OUT") != 1 {
-		raced.Errorf("the break is marked in pieces: %s", places)
+func TestABreakIsMarkedOnceUnlessASlotEndsItAndALaterOneGoesOn(t *testing.T) {
+	running, paired := regexp.MustCompile(`[sr]+`), regexp.MustCompile(`^(\.|OUT\.(CONT\.)*IN\.)*$`)
+	for way := range waysToDecide {
+		decided := "-" + wayToDecide(way) + "-"
+		places := strings.ReplaceAll(placesOf(decidedAs(decided, outcome.Recorded)), " ", "")
+		if pieces := len(running.FindAllString(decided, -1)); !paired.MatchString(places) || strings.Count(places, "OUT") != pieces {
+			t.Fatalf("%s is marked as %s; want %d whole pieces", decided, places, pieces)
+		}
 	}
 }

@@ -30,6 +30,7 @@ type Listing struct {
 	Inits   outcome.Inits // all that Rows name; others tell what a track with only gaps is like
 	Firsts  outcome.Inits // each track's first, under the zero digest, as far as they are known
 	Rows    []outcome.Row // consecutive and not empty; folded (see AppendFolded) unless the form is Live
+	Before  *outcome.Cues // those of the segment before Rows, which a playlist's first tags follow from; nil if they go by their own
 	Form    Form
 	Parts   *Parts // of a live window, if Rows are parts joined
 

@@ -7,6 +7,7 @@ import (
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/outcome"
 	"lockstep/internal/plan/config"
+	"lockstep/internal/protocol/cue"
 )
 
 // skipTargets is the least distance from a playlist's end, in target durations, that HLS lets a
@@ -24,7 +25,7 @@ func Media(l Listing, track int, skip bool) []byte {
 	// the playlists of the other forms to start together.
 	mayBeNew := l.Form == Live && !l.outlasts(track)
 	for mayBeNew && len(l.Rows) > 1 && l.Rows[0].Tracks[track].IsAbsent() {
-		l.Rows = l.Rows[1:]
+		l.Before, l.Rows = new(l.Rows[0].Cues()), l.Rows[1:]
 	}
 	l.blackOut()
 	ch := l.Channel
@@ -41,6 +42,9 @@ func Media(l Listing, track int, skip bool) []byte {
 	formats, init := l.formats(), l.initAt(track, listFrom)
 	t.mediaHeader(&l, target, listFrom, init)
 	breaks := breakTags{text: t}
+	if l.Before != nil {
+		breaks.before, breaks.follows = cue.Unpack(*l.Before), true
+	}
 	// begin writes all of segment n that can be listed before it is whole.
 	begin := func(n timeline.Slot, row outcome.Row) {
 		row.From = n

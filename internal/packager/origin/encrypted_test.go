@@ -71,7 +71,7 @@ func simulateProtected(t *testing.T, edit func(*config.Channel) *config.Channel,
 			return rotated
 		}
 		r.origin = origin.New(t.Context(), origin.Options{
-			Cluster: &config.Cluster{Channels: []*config.Channel{ch}}, Core: r, Now: r.now, Wrapping: wrapping.In(r.credentials),
+			Cluster: &config.Cluster{Channels: []*config.Channel{ch}, ArchiveSpan: config.DefaultArchiveSpan}, Core: r, Now: r.now, Wrapping: wrapping.In(r.credentials),
 			Reader: segments.NewCache(t.Context(), r, segments.NoKeeper{}, 8<<20),
 		})
 		test(r)

@@ -65,7 +65,7 @@ func newStory(t *testing.T, seed uint64) *story {
 // move sends the viewers to a packager that has seen none of the match.
 func (s *story) move() {
 	s.start()
-	s.origin.Reconfigure(&config.Cluster{Channels: []*config.Channel{s.ch}, Window: window, Outputs: []config.Output{
+	s.origin.Reconfigure(&config.Cluster{Channels: []*config.Channel{s.ch}, Window: window, ArchiveSpan: config.DefaultArchiveSpan, Outputs: []config.Output{
 		{Name: "live"}, {Name: "uk"}, {Name: "cheap", Filter: must(config.ParseFilter("video_bitrate:0-200000"))},
 		{Name: "late", Delay: 6 * time.Second}, {Name: "long", Window: 30 * time.Second},
 	}})

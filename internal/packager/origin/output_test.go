@@ -21,7 +21,7 @@ import (
 // addOutput gives the cluster one output, named uk, and a backup region.
 func (r *rig) addOutput(o config.Output) {
 	o.Name = "uk"
-	r.origin.Reconfigure(&config.Cluster{Channels: []*config.Channel{r.ch}, Window: window, Outputs: []config.Output{{Name: config.LiveOutput}, o}, Regions: []config.Region{{URL: "https://west"}}})
+	r.origin.Reconfigure(&config.Cluster{Channels: []*config.Channel{r.ch}, Window: window, ArchiveSpan: config.DefaultArchiveSpan, Outputs: []config.Output{{Name: config.LiveOutput}, o}, Regions: []config.Region{{URL: "https://west"}}})
 	r.publish(0, lease)
 }
 
@@ -293,7 +293,7 @@ func TestTheLastUpdateOfALiveMPDIsStaticAndKeepsItsPeriods(t *testing.T) {
 
 func (r *protectedRig) listWithNoRegionURL() {
 	packagers := []config.Packager{{Name: "north-packager", Viewers: "packager.internal:8040"}}
-	r.origin.Reconfigure(&config.Cluster{Channels: []*config.Channel{r.ch}, Window: window, Regions: []config.Region{{Packagers: packagers}}})
+	r.origin.Reconfigure(&config.Cluster{Channels: []*config.Channel{r.ch}, Window: window, ArchiveSpan: config.DefaultArchiveSpan, Regions: []config.Region{{Packagers: packagers}}})
 	r.list()
 }
 

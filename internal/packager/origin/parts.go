@@ -79,7 +79,7 @@ func (s *state) listing(q *request) manifest.Listing {
 		s = s.joined
 	}
 	l := manifest.Listing{
-		Channel: s.Channel, Inits: s.Inits, Firsts: s.FirstInits, Rows: s.Rows, PeriodStart: s.PeriodStart, Backups: s.backups, Ended: s.ended(),
+		Channel: s.Channel, Inits: s.Inits, Firsts: s.FirstInits, Rows: s.Rows, Before: s.Before, PeriodStart: s.PeriodStart, Backups: s.backups, Ended: s.ended(),
 		Output: q.output.Name, LicenceBase: q.output.licenceBase, LicenceIsGuess: q.output.noRegionURL, Licensed: q.output.licensed, Final: q.finalMPD,
 		Filter: q.output.Filter, Excluded: s.documentsOf(q.output).excluded, Delay: s.delay,
 	}

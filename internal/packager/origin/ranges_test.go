@@ -131,7 +131,7 @@ func TestASilentRegionHoldsUpNoManifestThatThisOneHasArchived(t *testing.T) {
 func TestManyChannelsWatchedFromHoursBackCostInProportion(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const channels, back, reloads = 400, 3 * 1800, 3
-		r, cluster := newRig(t, newChannel()), &config.Cluster{}
+		r, cluster := newRig(t, newChannel()), &config.Cluster{ArchiveSpan: config.DefaultArchiveSpan}
 		for i := range channels {
 			ch := *r.ch
 			ch.Name = fmt.Sprint("ch", i)

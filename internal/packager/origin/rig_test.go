@@ -63,6 +63,7 @@ type rig struct {
 
 	bytesOf   func(track int, n timeline.Slot) []byte
 	leadNames func(timeline.Slot) outcome.Names    // if set, of the first track's outcomes
+	leadCues  func(timeline.Slot) outcome.Cues     // likewise; the parts of a segment must have the same
 	tracksAt  func(timeline.Slot) []outcome.Choice // if set, in place of all other settings of outcomes
 	takedowns config.Takedowns
 
@@ -112,7 +113,7 @@ func (r *rig) start() {
 	t, ch := r.T, r.ch
 	r.origin = origin.New(t.Context(), origin.Options{
 		Wrapping: wrapping.In(r.credentials),
-		Cluster:  &config.Cluster{Channels: []*config.Channel{ch}}, Core: r, Reader: segments.NewCache(t.Context(), r, segments.NoKeeper{}, 1<<20), Now: r.now,
+		Cluster:  &config.Cluster{Channels: []*config.Channel{ch}, ArchiveSpan: config.DefaultArchiveSpan}, Core: r, Reader: segments.NewCache(t.Context(), r, segments.NoKeeper{}, 1<<20), Now: r.now,
 		Secrets: &r.secrets, Takedowns: func() config.Takedowns { return r.takedowns },
 		Confirmed: func() bool { return !r.cutOff.Load() }, ArchiveEra: func(string) uint64 { return r.era.Load() },
 		Deleted: func(ctx context.Context, _ *config.Channel, from, to timeline.Slot) (deleted, doubted span.Set[timeline.Slot]) {
@@ -159,8 +160,12 @@ func (r *rig) pass(d time.Duration) {
 
 func (r *rig) view(lease time.Duration) packager.View {
 	from := max(r.ch.First, r.ch.SegmentStart(r.edge+1)-r.ch.Slots(window))
+	var before *outcome.Cues
+	if from > r.ch.First && r.leadCues != nil {
+		before = new(r.leadCues(from - 1))
+	}
 	return packager.View{
-		Channel: r.ch, Edge: r.edge, Rows: r.rows(from, r.edge+1),
+		Channel: r.ch, Edge: r.edge, Rows: r.rows(from, r.edge+1), Before: before,
 		Inits:       outcome.Inits{{Track: 0}: r.inits[0], {Track: 1}: r.inits[1], {Digest: outcome.DigestOf(r.record)}: r.record},
 		PeriodStart: r.ch.First, PeriodKnown: true, FreshUntil: r.now().Mono + lease,
 	}
@@ -184,6 +189,9 @@ func (r *rig) choice(track int, n timeline.Slot) outcome.Choice {
 	choice := r.unnamedChoice(track, n)
 	if track == 0 && r.leadNames != nil {
 		choice.Names = r.leadNames(n)
+	}
+	if track == 0 && r.leadCues != nil {
+		choice.Cues = r.leadCues(n)
 	}
 	return choice
 }

@@ -155,6 +155,12 @@ func (c *channel) shifted(s *state, asked *request, later web.Replier) web.Respo
 		if err := c.gather(ctx, s, r.from, r.to, &l); err != nil {
 			return b, err
 		}
+		// The span before may be deleted while this one is kept, and the playlist must keep its bytes then.
+		if opensSpan := r.from%c.origin.roster.cluster.Load().ArchiveSpan == 0; !opensSpan {
+			if err := c.gatherBefore(ctx, s, &q, &l); err != nil {
+				return b, err
+			}
+		}
 		return c.renderInTurn(&q, l)
 	}
 	respond := func(b *body) web.Response {
@@ -205,6 +211,24 @@ func (c *channel) renderInTurn(q *request, l manifest.Listing) (b body, err erro
 		return nil
 	})
 	return b, err
+}
+
+// gatherBefore fills in the cues of the segment before a listing's rows, if the manifest that q asks for depends on them.
+func (c *channel) gatherBefore(ctx context.Context, s *state, q *request, l *manifest.Listing) error {
+	from := first(l.Rows)
+	switch {
+	case !q.kind.isPlaylist() || !l.NeedsBefore():
+		l.Before = nil
+	case s.listed() && from == first(s.Rows):
+		l.Before = s.Before
+	default:
+		rows, err := c.origin.past.history.rows(ctx, c, s, from-1, from)
+		if err != nil {
+			return err
+		}
+		l.Before = new(rows[0].Cues())
+	}
+	return nil
 }
 
 // gather fills in a listing's rows, those of [from, to), and their init segments.

@@ -21,7 +21,7 @@ func (r *rig) planWith(name string) {
 		added.Name, added.From = name, ch.SegmentStart(r.edge)+ch.Slots(10)
 		ch.Tracks = append(slices.Clone(ch.Tracks), added)
 	}
-	r.origin.Reconfigure(&config.Cluster{Channels: []*config.Channel{&ch}})
+	r.origin.Reconfigure(&config.Cluster{Channels: []*config.Channel{&ch}, ArchiveSpan: config.DefaultArchiveSpan})
 }
 
 func withAndWithoutParts(t *testing.T, test func(*rig)) {

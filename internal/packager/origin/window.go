@@ -73,6 +73,9 @@ func (c *channel) makeWindow(s *state, q request, r recipe, takedowns config.Tak
 			}
 			l.PeriodStart = l.PeriodOf(from)
 			l.Rows = clip(l.Rows, from, to)
+			if err := c.gatherBefore(ctx, whole, &q, &l); err != nil {
+				return body{}, err
+			}
 			if manifest.Corrected(l.Rows, l.Inits) {
 				l.Takedowns = takedowns
 			}
@@ -119,6 +122,9 @@ func (c *channel) windowReach(s *state, q *request, to timeline.Slot) reach {
 		kept := ch.Segment.Into(keeps) - q.output.DelayIn(ch) - edgeSlack
 		every = min(every, max(1, kept-usual)) // so that the first Period's start is kept too
 		oldest = max(oldest, ch.HeldBackTo(to-kept))
+	}
+	if oldest > ch.First && q.kind.isPlaylist() && s.listed() && s.newest.PairsTags() {
+		from = max(from, min(oldest+ch.LeadIn(), to-usual))
 	}
 	if readFrom := max(ch.First, from-from%every); readFrom >= oldest {
 		return reach{from, readFrom, every}

@@ -6,6 +6,9 @@ import (
 	"lockstep/internal/media/timeline"
 )
 
+// LeadIn returns how many slots before a live window must be decided too. They make the one segment that its first CUE tags follow from.
+func (ch *Channel) LeadIn() timeline.Slot { return ch.Slots(1) }
+
 // WindowFrom returns where a whole live window starts if it ends with slot edge. It holds whole segments,
 // and then any parts of the next.
 func (c *Cluster) WindowFrom(ch *Channel, edge timeline.Slot) timeline.Slot {

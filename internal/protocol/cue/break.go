@@ -45,6 +45,9 @@ func (b Break) Touches(from, to time.Duration) bool {
 	return b.Opens < to && (!b.Closed() || b.Closes >= from)
 }
 
+// runsAt reports whether the break goes on into the slot that starts then.
+func (b Break) runsAt(start time.Duration) bool { return b.Touches(start, start) }
+
 // ID names the break in manifests. Sources reuse event ids, so it is a hash of all that is said of the start:
 // whatever sites have heard, one ID cannot come to stand for two things.
 func (b Break) ID() uint32 {

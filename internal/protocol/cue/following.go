@@ -11,12 +11,11 @@ import (
 // of voting prevents that. Here the slot before has the last word on which breaks are running as this one starts. So each that
 // opens is closed once before it opens again, whatever was decided.
 func Following(before, own []Break, from, to time.Duration) (all []Break) {
-	wasRunning := func(b Break) bool { return b.Opens < from && b.Touches(from, to) }
 	for _, b := range own {
 		if !b.Touches(from, to) {
 			continue
 		}
-		if i := slices.IndexFunc(before, b.Is); i >= 0 && wasRunning(before[i]) {
+		if i := slices.IndexFunc(before, b.Is); i >= 0 && before[i].runsAt(from) {
 			b.Opens = before[i].Opens
 		} else {
 			b.Opens = max(b.Opens, from)
@@ -24,7 +23,7 @@ func Following(before, own []Break, from, to time.Duration) (all []Break) {
 		all = append(all, b)
 	}
 	for _, b := range before {
-		if wasRunning(b) && !slices.ContainsFunc(all, b.Is) {
+		if b.runsAt(from) && !slices.ContainsFunc(all, b.Is) {
 			b.End, b.Closes = min(b.end(), from), from
 			all = append(all, b)
 		}

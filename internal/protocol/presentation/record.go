@@ -42,6 +42,9 @@ type Record struct {
 // Corrected is false for slots that 1de96a6f may have published. They keep the bytes and the manifests that it gave them.
 func (r *Record) Corrected() bool { return r.Version >= outcome.Corrected }
 
+// PairsTags reports whether a segment's CUE tags follow from the segment before too. c35a30af went by each segment alone.
+func (r *Record) PairsTags() bool { return r.Version >= outcome.Recorded }
+
 // Sound returns the number that tells a track's sound from others of its language and role, or 0 if there are none.
 func (r *Record) Sound(track int) uint8 {
 	if track < len(r.Sounds) {

@@ -3,6 +3,7 @@ package cues
 import (
 	"slices"
 
+	"lockstep/internal/media/timeline"
 	"lockstep/internal/outcome"
 	"lockstep/internal/protocol/cue"
 	"lockstep/internal/protocol/paxos"
@@ -24,6 +25,20 @@ func (ch *Channel) CuesOf(t *slots.Track, sp *slots.Span) outcome.Cues {
 	ch.cues.Follow(cue.TurnsOf(ch.Cfg, ch.anchors))
 	ch.cues.Await(ch.anchors.Slips())
 	return ch.listable(ch.cues.Propose(ch.Cfg.Segment.Times(sp.From), ch.Cfg.Segment.Times(sp.To), fixed))
+}
+
+// WithLeadIn adds to the breaks of a slot that opens a short window those that were decided for the segment before that window.
+func (ch *Channel) WithLeadIn(own outcome.Cues, edge timeline.Slot) outcome.Cues {
+	ledger, to := ch.Lead().Ledger(), ch.Cfg.ShortWindowFrom(edge)
+	from := to - ch.Cfg.LeadIn()
+	if start, end := ledger.Hole(from, to); start < end || !ch.gate.Writes(outcome.Recorded) {
+		return own
+	}
+	var leadIn outcome.Cues
+	for _, e := range ledger.Within(from, to) {
+		leadIn = cue.Merge(leadIn, e.Val.Cues)
+	}
+	return cue.WithLeadIn(own, leadIn, ch.Cfg.Segment.Times(to))
 }
 
 func (ch *Channel) decidedAround(sp *slots.Span) (fixed cue.Neighbours) {

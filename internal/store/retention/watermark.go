@@ -73,7 +73,7 @@ func (ch *Channel) keptFrom() timeline.Slot {
 	for _, t := range ch.Tracks {
 		// After the source jumps back, the live edge is at a hole, far below the top.
 		hole, _ := t.Ledger().Hole(recorded, config.Forever)
-		from = min(from, ch.Cfg.SegmentStart(hole)-window)
+		from = min(from, ch.Cfg.SegmentStart(hole)-window-ch.Cfg.LeadIn())
 	}
 	return from
 }
