@@ -26,6 +26,7 @@ type channelCmd struct {
 	Create   channelCreateCmd   `cmd:"" help:"Create a channel. With no start it starts as soon as it can, and with no group it is placed."`
 	Set      channelSetCmd      `cmd:"" help:"Change some of a channel's keys."`
 	Use      channelUseCmd      `cmd:"" help:"Pin the primary or the backup input of a channel, or leave the choice to the sites."`
+	Push     channelPushCmd     `cmd:"" help:"Print where a venue pushes to, and what it last sent."`
 	Blackout channelBlackoutCmd `cmd:"" help:"Start, end or list a channel's blackouts."`
 	End      channelEndCmd      `cmd:"" help:"End a channel as soon as it can. Its recording stays."`
 	Delete   channelDeleteCmd   `cmd:"" help:"Delete a channel that has not started, or one that is archived, whose recording is then no longer served."`

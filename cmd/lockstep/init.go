@@ -88,7 +88,7 @@ func (c *initCmd) generate(layout local.Layout) (*config.Cluster, error) {
 	return local.Generate(local.Plan{
 		Layout: layout, Dir: c.Data, Port: c.Port,
 		Channels: c.Channels, BitrateScale: c.BitrateScale, Mix: mix, Start: time.Now().Add(c.StartIn),
-		Seed: cmp.Or(c.Seed, rand.Uint64()), Dropouts: c.Dropouts, Differ: c.Differ, Part: timeline.Ratio(c.Part),
+		Seed: cmp.Or(c.Seed, rand.Uint64()), Dropouts: c.Dropouts, Differ: c.Differ, Pushes: true, Part: timeline.Ratio(c.Part),
 		Retention: c.Retention, ArchiveRetention: c.ArchiveRetention, MaxDisk: int64(c.MaxDisk), Cache: int64(c.Cache),
 	})
 }

@@ -42,9 +42,10 @@ type upCmd struct {
 	BitrateScale *float64 `xor:"scale" placeholder:"X" help:"A channel is about 16 Mbit/s at 1 (default: 0.02)."`
 	Dir          string   `type:"path" default:"lockstep-data" help:"Where the cluster keeps everything. Run again on the same folder, it resumes."`
 	Port         *int     `placeholder:"P" help:"The console's port. Generated nodes take some of the next 199 (default: 8000)."`
-	Config       string   `xor:"channels,scale,part,differ,backups,feed,protect" type:"existingfile" placeholder:"FILE" help:"Run this cluster file in place of a generated one."`
+	Config       string   `xor:"channels,scale,part,differ,backups,feed,push,protect" type:"existingfile" placeholder:"FILE" help:"Run this cluster file in place of a generated one."`
 	Part         seconds  `xor:"part" placeholder:"SECONDS" help:"Give the generated channels low-latency parts of this length, such as 1/2."`
 	Feed         string   `xor:"feed" placeholder:"URL|FILE" help:"Add a channel named feed, from MPEG-TS at udp://HOST:PORT or from a video file in a loop. It needs ffmpeg."`
+	Push         bool     `xor:"push" help:"Add a channel named venue, and print where OBS or ffmpeg can push to it. It needs ffmpeg."`
 	Differ       bool     `xor:"differ" help:"Give each site's encoders different bytes, as real encoders have."`
 	Protect      bool     `xor:"protect" help:"Encrypt the channels with Clear Key, and change their keys every ten minutes."`
 	Backups      bool     `xor:"backups" help:"List every region in the manifests, so that players fail over. ffmpeg then needs -http_persistent 0."`
@@ -183,11 +184,14 @@ func (u *upCmd) generate(ctx context.Context, folder *local.Folder) (_ *config.C
 	plan := local.Plan{
 		Layout: local.Loopback(local.Size{}.For(channels)), Dir: folder.Dir, Port: *cmp.Or(u.Port, new(upPort)),
 		Channels: channels, BitrateScale: *cmp.Or(u.BitrateScale, new(upBitrateScale)), Start: local.StartOf(channels),
-		Seed: rand.Uint64(), Differ: u.Differ, Part: timeline.Ratio(u.Part),
+		Seed: rand.Uint64(), Differ: u.Differ, Pushes: true, Part: timeline.Ratio(u.Part),
 	}
 	cfg, err := local.Generate(plan)
 	if err == nil && u.Feed != "" {
 		err = local.AddFeed(cfg, plan, u.Feed, seen)
+	}
+	if err == nil && u.Push {
+		err = local.AddPush(cfg, plan)
 	}
 	if err != nil {
 		return nil, err
@@ -215,6 +219,8 @@ func (u *upCmd) contradiction(cfg *config.Cluster) string {
 	switch first := cfg.Channel(local.ChannelName(0)); {
 	case u.Feed != "" && (feed == nil || feed.Feed == nil || feed.Feed.Relay != u.Feed):
 		return "--feed"
+	case u.Push && cfg.Channel(local.PushName) == nil:
+		return "--push"
 	case u.Channels != nil && *u.Channels != generated:
 		return "--channels"
 	case u.BitrateScale != nil && first != nil &&
@@ -239,8 +245,11 @@ func printLive(cfg *config.Cluster, dir, consoleURL string) {
 	})
 	fmt.Printf("\n%d channels are live in %d regions.\n  Console  %s\n", len(onAir), len(cfg.Regions), consoleURL)
 	if len(cfg.Channels) > 0 {
-		live := cfg.Regions[0].Packagers[0].ViewerURL() + "/live/" + cmp.Or(cfg.Channel(local.FeedName), append(onAir, cfg.Channels[0])[0]).Name
+		live := cfg.Regions[0].Packagers[0].ViewerURL() + "/live/" + cmp.Or(cfg.Channel(local.PushName), cfg.Channel(local.FeedName), append(onAir, cfg.Channels[0])[0]).Name
 		fmt.Printf("  HLS      %s/master.m3u8\n  DASH     %s/manifest.mpd\n", live, live)
+	}
+	if ch := cfg.Channel(local.PushName); ch != nil && ch.Feed.IsPushed() {
+		fmt.Printf("  Push to  %s\n", config.PushURL("rtmp", cfg.Sites[0].PushAddress(ch.Name), ch.Feed.Key))
 	}
 	var bits int64
 	for _, ch := range cfg.Channels {

@@ -96,6 +96,21 @@ paths:
       parameters: *conditional
       responses: *channel
 
+  /v1/channels/{name}/push:
+    parameters: [*name]
+    get:
+      summary: Get the URLs to which a venue pushes, with the stream key in each, and what its sender last sent.
+      x-role: operator
+      responses: *done
+
+  /v1/channels/{name}/push/rotate:
+    parameters: [*name]
+    post:
+      summary: Give a pushed feed a new stream key, and end any push that has the old one.
+      x-role: operator
+      parameters: *conditional
+      responses: *channel
+
   /v1/channels/{name}/holds:
     parameters: [*name]
     get:
@@ -486,7 +501,7 @@ components:
       items: {type: object, required: [name, kind], description: The keys that a track has in a cluster file}
     Node:
       type: object
-      description: The keys that a node has in a cluster file, without its host's own (listen, data, max_disk, cache, viewer_cert and viewer_key).
+      description: The keys that a node has in a cluster file, without its host's own (listen, data, max_disk, cache, viewer_cert, viewer_key, push_cert and push_key).
       required: [role, address]
       properties:
         role: {enum: [store, packager, encoder, source]}

@@ -24,6 +24,8 @@ var routes = []route{
 	{"PATCH", "/v1/channels/{name}", pki.Operator, "", (*call).patchChannel},
 	{"DELETE", "/v1/channels/{name}", pki.Operator, "", (*call).deleteChannel},
 	{"POST", "/v1/channels/{name}/end", pki.Operator, "", (*call).endChannel},
+	{"GET", "/v1/channels/{name}/push", pki.Operator, "", (*call).getPush},
+	{"POST", "/v1/channels/{name}/push/rotate", pki.Operator, "", (*call).rotateKey},
 
 	{"GET", "/v1/channels/{name}/holds", pki.Reader, "", (*call).listHolds},
 	{"POST", "/v1/channels/{name}/holds", pki.Operator, "", (*call).addHold},

@@ -11,6 +11,7 @@ import (
 	"errors"
 	"time"
 
+	"lockstep/internal/encoder/gateway"
 	"lockstep/internal/outcome"
 	"lockstep/internal/plan/config"
 )
@@ -67,6 +68,8 @@ type Report struct {
 	Hears []string `json:"hears,omitempty"`
 	// Releases is a store's or an encoder's word on former holders that its plan still has.
 	Releases []config.Release `json:"releases,omitempty"`
+	// Senders is the latest push of each of an encoder's stream keys.
+	Senders map[gateway.Digest]gateway.Sender `json:"senders,omitempty"`
 }
 
 // Receipt answers a Report.

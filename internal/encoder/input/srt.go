@@ -3,18 +3,14 @@ package input
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"net"
 	"slices"
-	"strings"
 	"sync"
-	"syscall"
 	"time"
 
 	srt "github.com/datarhei/gosrt"
 	"github.com/datarhei/gosrt/packet"
-	"golang.org/x/sys/unix"
 
 	"lockstep/internal/plan/config"
 )
@@ -41,7 +37,7 @@ func (s *socket) call() error {
 		return err
 	}
 	s.setFailure(nil)
-	return drain(s.ctx, &srtDatagrams{Conn: conn}, s.deliver)
+	return DrainSRT(s.ctx, conn, s.deliver)
 }
 
 // callOnce looks the sender's name up each time, since it may move.
@@ -50,7 +46,7 @@ func (s *socket) callOnce(ctx context.Context) (srt.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	through, err := startProxy(loopback, sender)
+	through, err := startProxy(loopback, sender, 0)
 	if err != nil {
 		return nil, err
 	}
@@ -112,64 +108,27 @@ func (s *socket) dial(call func(context.Context) (srt.Conn, error)) (srt.Conn, e
 
 // listen gives each caller to the feed that it names.
 func (s *socket) listen() error {
-	options := srtOptions(s.address)
-	options.ListenerControl, options.Logger = prepareListener, refusals{srt.NewLogger(nil), s}
-	address, err := net.ResolveUDPAddr("udp", s.address.HostPort())
+	listener, err := ListenSRT(s.ctx, s.address.HostPort(), srtOptions(s.address), 0, func(cause error) {
+		if s.failed != nil {
+			s.failed(fmt.Errorf("%s: a caller was refused: %w", s.address, cause))
+		}
+	})
 	if err != nil {
 		return err
 	}
-	listener, err := srt.Listen("srt", loopback.String(), options)
-	if err != nil {
-		return err
-	}
-	through, err := startProxy(address, listener.Addr().(*net.UDPAddr))
-	if err != nil {
-		listener.Close()
-		return err
-	}
-	defer through.close()
 	var callers sync.WaitGroup
 	defer callers.Wait()
 	defer listener.Close()
-	defer context.AfterFunc(s.ctx, listener.Close)()
 	s.setFailure(nil)
 	for caller := 1; ; caller++ {
-		request, err := listener.Accept2()
+		request, from, err := listener.Accept()
 		if err != nil {
 			return err
 		}
-		if f, conn := s.admit(request, through.callerAt(request.RemoteAddr())); conn != nil {
+		if f, conn := s.admit(request, from); conn != nil {
 			callers.Go(func() { f.receive(caller, conn) })
 		}
 	}
-}
-
-// refusals learns of the callers that gosrt turns away by itself, which it tells only to its log.
-type refusals struct {
-	srt.Logger
-	socket *socket
-}
-
-func (r refusals) Print(topic string, _ uint32, _ int, message func() string) {
-	if topic != "handshake:recv:error" || r.socket.failed == nil {
-		return
-	}
-	cause := message()
-	if strings.Contains(cause, "required flags") {
-		cause = "it must use SRT's live mode, with tsbpd on"
-	}
-	r.socket.failed(fmt.Errorf("%s: a caller was refused: %s", r.socket.address, cause))
-}
-
-// prepareListener undoes gosrt's SO_REUSEADDR, with which a second listener would bind silently and take the first one's senders.
-func prepareListener(_, _ string, conn syscall.RawConn) error {
-	var err error
-	failure := conn.Control(func(fd uintptr) {
-		err = errors.Join(
-			unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_REUSEADDR, 0),
-			unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_RCVBUF, receiveBuffer))
-	})
-	return errors.Join(failure, err)
 }
 
 // admit accepts a caller for the feed whose stream id and passphrase it has, or else refuses it. Several feeds can fit
@@ -220,7 +179,7 @@ func (f *feed) receive(caller int, conn srt.Conn) {
 	defer f.arbiter.leave(caller)
 	ctx, turnAway := context.WithCancel(f.ctx)
 	defer turnAway()
-	_ = drain(ctx, &srtDatagrams{Conn: conn}, func(p []byte) { // a caller's end is no failure
+	_ = DrainSRT(ctx, conn, func(p []byte) { // a caller's end is no failure
 		if !f.arbiter.offer(caller, p, time.Now()) {
 			turnAway()
 		}

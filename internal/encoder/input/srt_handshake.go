@@ -9,6 +9,7 @@ import (
 // The first word of some SRT packets, and where their parts start.
 const (
 	handshakePacket = 0x8000_0000
+	shutdownPacket  = 0x8005_0000
 	optionsPacket   = 0xffff_0001 // before SRT 1.3, a sender's options follow the handshake
 	headerSize      = 16
 	extensionsAt    = headerSize + 48

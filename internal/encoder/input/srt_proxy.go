@@ -28,6 +28,7 @@ const (
 type proxy struct {
 	front    *net.UDPConn
 	listener *net.UDPAddr
+	lingers  time.Duration // see ListenSRT
 	running  sync.WaitGroup
 
 	mu     sync.Mutex
@@ -41,10 +42,11 @@ type path struct {
 	caller   netip.AddrPort
 	called   []byte // the control messages of its first packet
 	accepted atomic.Bool
+	closing  atomic.Bool
 }
 
 // startProxy returns once it listens at the front address.
-func startProxy(front, listener *net.UDPAddr) (*proxy, error) {
+func startProxy(front, listener *net.UDPAddr, lingers time.Duration) (*proxy, error) {
 	network := "udp"
 	if front.IP.To4() != nil {
 		network = "udp4"
@@ -55,7 +57,7 @@ func startProxy(front, listener *net.UDPAddr) (*proxy, error) {
 	}
 	_ = conn.SetReadBuffer(receiveBuffer) // with less, SRT asks again for what is dropped
 	udp.NoteDestinations(conn)
-	x := &proxy{front: conn, listener: listener, paths: map[netip.AddrPort]*path{}}
+	x := &proxy{front: conn, listener: listener, lingers: lingers, paths: map[netip.AddrPort]*path{}}
 	x.running.Go(x.carryCalls)
 	return x, nil
 }
@@ -76,9 +78,17 @@ func (x *proxy) carryCalls() {
 		} else if err != nil {
 			continue
 		}
-		if to := x.pathOf(caller, control[:controlSize], isPacket(packet[:size], handshakePacket)); to != nil {
+		switch to := x.pathOf(caller, control[:controlSize], isPacket(packet[:size], handshakePacket)); {
+		case to == nil:
+		case x.lingers == 0 || !isPacket(packet[:size], shutdownPacket):
 			conform(packet[:size])
 			_, _ = to.Write(packet[:size]) // SRT makes up for a loss
+		case !to.closing.Swap(true):
+			held := slices.Clone(packet[:size])
+			time.AfterFunc(x.lingers, func() {
+				_, _ = to.Write(held)
+				to.closing.Store(false)
+			})
 		}
 	}
 	x.mu.Lock()

@@ -125,6 +125,16 @@ func (t *Transcoder) Receive(at config.FeedAddress, p []byte, now timeline.Insta
 	}
 }
 
+// End says that an address's sender has gone, so that no slot waits for the rest of its frames.
+func (t *Transcoder) End(at config.FeedAddress, now timeline.Instant) {
+	t.now = now
+	for _, f := range t.all() {
+		if f.source.Address == at {
+			f.breakOff()
+		}
+	}
+}
+
 // hear takes a store's reply to a progress report.
 func (t *Transcoder) hear(store string, reply wire.Reply) {
 	if t.isOld(store) {

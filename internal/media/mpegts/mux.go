@@ -9,12 +9,14 @@ import (
 )
 
 // Muxer writes some of a Demuxer's streams as a transport stream of their own, for a decoder that reads
-// from a pipe and so needs no clock and no repeated tables.
+// from a pipe and so needs no clock.
 type Muxer struct{ counters map[uint16]byte }
 
-// AppendTables appends the tables that list the streams. Call it first.
+// AppendTables appends the tables that list the streams. Call it first, and again wherever a reader may join.
 func (m *Muxer) AppendTables(dst []byte, streams []*Stream) []byte {
-	m.counters = map[uint16]byte{}
+	if m.counters == nil {
+		m.counters = map[uint16]byte{}
+	}
 	mapPID := uint16(0x20)
 	for slices.ContainsFunc(streams, func(s *Stream) bool { return s.PID == mapPID }) {
 		mapPID++

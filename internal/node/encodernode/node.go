@@ -19,6 +19,7 @@ import (
 	"lockstep/internal/encoder/synthetic/feed"
 	"lockstep/internal/encoder/uploader"
 	"lockstep/internal/media/timeline"
+	"lockstep/internal/node/gatewaynode"
 	"lockstep/internal/node/transcodernode"
 	"lockstep/internal/node/uploadernode"
 	"lockstep/internal/plan/config"
@@ -97,6 +98,7 @@ func RunWith(ctx context.Context, live *config.Live, control Control, o syntheti
 	o.HasStreams = n.stores.HasStreams
 	n.core = synthetic.New(o)
 	n.feeds = transcodernode.Feeds{Site: site, Encoder: o.Name, Lock: &n.mu, Uploader: n.core.Uploader(), Tape: input, Log: o.Log, IsOld: n.stores.IsOld}
+	n.feeds.Pushes = gatewaynode.NewClient(creds)
 	n.feeds.Reconfigure(ctx, cluster)
 	n.mu.Unlock()
 	live.OnChange(func(*config.Cluster) { n.reconfigure(ctx) })
@@ -114,13 +116,14 @@ func RunWith(ctx context.Context, live *config.Live, control Control, o syntheti
 	o.Log.Info("encoder is running", "site", n.site, "address", conn.LocalAddr())
 	group.Go(func() error { return n.receive(ctx, conn, o.Name) })
 	group.Go(func() error { return n.tick(ctx) })
+	go gatewaynode.Keep(ctx, live, o.Name, creds, o.Log)
 	return group.Wait()
 }
 
 func (n *node) describe(r *load.Report) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	r.Releases = n.core.Uploader().Releases()
+	r.Releases, r.Senders = n.core.Uploader().Releases(), n.feeds.Pushes.Senders()
 }
 
 func listen(ctx context.Context, address string) (*net.UDPConn, error) {

@@ -9,12 +9,14 @@ import (
 	"sync"
 	"time"
 
+	"lockstep/internal/encoder/gateway"
 	"lockstep/internal/encoder/input"
 	"lockstep/internal/encoder/tape"
 	"lockstep/internal/encoder/transcoder"
 	"lockstep/internal/encoder/uploader"
 	"lockstep/internal/media/mpegts"
 	"lockstep/internal/media/timeline"
+	"lockstep/internal/node/gatewaynode"
 	"lockstep/internal/outcome"
 	"lockstep/internal/plan/config"
 )
@@ -31,11 +33,14 @@ type Feeds struct {
 	Lock     sync.Locker
 	Uploader *uploader.Uploader
 	Tape     *tape.Tape
+	Pushes   *gatewaynode.Client
 	Log      *slog.Logger
 	IsOld    func(store string) bool // see transcoder.Options
 
 	running    map[uint64]*feed // by the channel's fingerprint
 	inputs     input.Inputs
+	ctx        context.Context // ends the fetches of pushes
+	gateways   []config.Encoder
 	maxSkew    time.Duration
 	assignedAt time.Duration
 }
@@ -46,6 +51,7 @@ type feed struct {
 	out       *uploader.Channel
 	log       *slog.Logger
 	stop      context.CancelFunc
+	pushes    *gatewaynode.Client
 	receivers map[config.FeedAddress]*receiver
 }
 
@@ -53,12 +59,15 @@ type feed struct {
 type receiver struct {
 	booking
 	subscription *input.Subscription // nil unless it holds the address
+	key          gateway.Digest      // of the push that it fetches instead, if any
+	stopFetching context.CancelFunc
 }
 
 // Reconfigure starts and stops feeds to match the cluster file. Their ffmpegs run until ctx ends.
 func (f *Feeds) Reconfigure(ctx context.Context, c *config.Cluster) {
 	before := f.running
 	f.running, f.maxSkew = map[uint64]*feed{}, c.MaxSourceSkew
+	f.ctx, f.gateways = ctx, c.Gateways()
 	for _, cfg := range c.Channels {
 		if cfg.Feed == nil || c.EncoderOf(f.Site, cfg) != f.Encoder {
 			continue
@@ -88,7 +97,7 @@ func (f *Feeds) start(ctx context.Context, cfg *config.Channel) *feed {
 		Launch:  func(r *transcoder.Run) transcoder.Process { return Launch(ctx, f.Lock, r) },
 		Examine: func(d mpegts.Doubt, answer func(bool)) { go Examine(ctx, f.Lock, log, d, answer) },
 	}, now)
-	return &feed{Transcoder: t, out: out, log: log, stop: stop, receivers: map[config.FeedAddress]*receiver{}}
+	return &feed{Transcoder: t, out: out, log: log, stop: stop, pushes: f.Pushes, receivers: map[config.FeedAddress]*receiver{}}
 }
 
 // Tick is called before each of the uploader's.
@@ -120,9 +129,12 @@ func (f *Feeds) assign(now timeline.Instant) {
 		bookings = append(bookings, running.book(now.Wall)...)
 	}
 	assignInputs(bookings, now.Wall, f.maxSkew)
+	f.wantPushes(now.Wall)
 	for _, running := range f.running {
 		for _, r := range running.receivers {
-			if r.holds && r.subscription == nil {
+			if r.holds && r.address.Mode == config.Pushed {
+				f.fetchPush(running, r)
+			} else if r.holds && r.subscription == nil {
 				f.subscribe(running, r)
 			}
 		}
@@ -175,6 +187,10 @@ func (f *feed) release() {
 }
 
 func (r *receiver) release() {
+	if r.stopFetching != nil {
+		r.stopFetching()
+		r.key, r.stopFetching = "", nil
+	}
 	if r.subscription != nil {
 		r.subscription.Close()
 		r.subscription = nil

@@ -45,9 +45,12 @@ func assignInputs(bookings []*booking, now time.Time, maxSkew time.Duration) {
 }
 
 func (b *booking) wants(now time.Time, margin time.Duration) bool {
-	// The host's clock must agree, since timestamps that have jumped ahead may come back.
-	over := b.finished && b.offAirBy(now) > 0 && now.Sub(b.began) >= firstLook
-	return !over && b.offAirBy(now) <= margin
+	return !b.isOver(now) && b.offAirBy(now) <= margin
+}
+
+// isOver needs the host's clock to agree, since timestamps that have jumped ahead may come back.
+func (b *booking) isOver(now time.Time) bool {
+	return b.finished && b.offAirBy(now) > 0 && now.Sub(b.began) >= firstLook
 }
 
 // offAirBy returns how long it is until the channel starts, or since it ended; 0 while it is on air.

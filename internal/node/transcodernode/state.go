@@ -7,6 +7,7 @@ import (
 	"syscall"
 
 	"lockstep/internal/encoder/transcoder"
+	"lockstep/internal/plan/config"
 	"lockstep/internal/protocol/anchor"
 	"lockstep/internal/protocol/wire"
 )
@@ -29,6 +30,9 @@ func (f *feed) state() wire.InputState {
 // statusOf is the transcoder's Status, with what only the socket knows.
 func (f *feed) statusOf(which anchor.Input) transcoder.Status {
 	r := f.receivers[f.Addresses()[which]]
+	if r.address.Mode == config.Pushed {
+		return f.pushStatus(r, f.Status(which))
+	}
 	if r.subscription == nil {
 		return transcoder.Status{}
 	}

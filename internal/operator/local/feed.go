@@ -12,8 +12,8 @@ import (
 	"lockstep/internal/plan/config"
 )
 
-// FeedName is the channel that `up --feed` adds.
-const FeedName = "feed"
+// FeedName is the channel that `up --feed` adds, and PushName the one that `up --push` does.
+const FeedName, PushName = "feed", "venue"
 
 // feedPatience is how long a feed has to show a picture.
 const feedPatience = 20 * time.Second
@@ -30,9 +30,27 @@ func SurveyFeed(ctx context.Context, relay string) (survey.Feed, error) {
 }
 
 // AddFeed adds a channel whose feed the source relays to a generated cluster, on its last three ports.
-// The ladder is small, since one machine encodes it three times.
-func AddFeed(c *config.Cluster, p Plan, relay string, seen survey.Feed) (err error) {
-	ch := &config.Channel{Name: FeedName, Epoch: time.Unix(0, 0).UTC(), Segment: timeline.NewRatio(2, 1), End: config.Forever, Group: p.groupOf(0), External: true}
+func AddFeed(c *config.Cluster, p Plan, relay string, seen survey.Feed) error {
+	// A file is played with timestamps that the offset 0 fits.
+	feed := &config.Feed{Relay: relay, Offsets: []config.FeedOffset{{}}, FindOffset: config.IsURL(relay)}
+	for site := range feed.Inputs {
+		feed.Inputs[site] = fmt.Sprintf("udp://%s:%d", loopback, p.Port+Ports-outcome.Sites+site)
+	}
+	return addEncoded(c, p, FeedName, feed, seen)
+}
+
+// AddPush adds a channel that takes a push.
+func AddPush(c *config.Cluster, p Plan) error {
+	feed := &config.Feed{Offsets: []config.FeedOffset{{}}, FindOffset: true, Key: config.NewStreamKey(), Conceal: true}
+	for site := range feed.Inputs {
+		feed.Inputs[site] = config.PushInput
+	}
+	return addEncoded(c, p, PushName, feed, survey.Feed{Rate: timeline.NewRatio(30, 1), HasSound: true})
+}
+
+// addEncoded gives the channel a small ladder, since one machine encodes it three times.
+func addEncoded(c *config.Cluster, p Plan, name string, feed *config.Feed, seen survey.Feed) (err error) {
+	ch := &config.Channel{Name: name, Feed: feed, Epoch: time.Unix(0, 0).UTC(), Segment: timeline.NewRatio(2, 1), End: config.Forever, Group: p.groupOf(0), External: true}
 	// ffmpeg needs a keyframe before the first slot.
 	ch.First = ch.SlotFrom(p.Start.Add(StartLead))
 	ch.Tracks = []config.Track{
@@ -50,11 +68,6 @@ func AddFeed(c *config.Cluster, p Plan, relay string, seen survey.Feed) (err err
 		if ch.Tracks[i].Grid, err = timeline.NewGrid(ch.Segment, rate, timeline.Ratio{}, timescale); err != nil {
 			return err
 		}
-	}
-	// A file is played with timestamps that the offset 0 fits.
-	ch.Feed = &config.Feed{Relay: relay, Offsets: []config.FeedOffset{{}}, FindOffset: config.IsURL(relay)}
-	for site := range ch.Feed.Inputs {
-		ch.Feed.Inputs[site] = fmt.Sprintf("udp://%s:%d", loopback, p.Port+Ports-outcome.Sites+site)
 	}
 	if p.Part.Num > 0 {
 		ch, err = ch.InParts(p.Part)

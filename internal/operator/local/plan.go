@@ -44,6 +44,7 @@ type Plan struct {
 	Seed     uint64
 	Dropouts bool // the reference load's drop-outs of input, on top of its delays
 	Differ   bool // each site's encoders make different bytes
+	Pushes   bool // the first encoder of each site on each host takes pushes
 
 	// Zero is the cluster file's default for each of these.
 	Retention, ArchiveRetention time.Duration
@@ -75,6 +76,14 @@ func Generate(p Plan) (*config.Cluster, error) {
 	if p.Source != "" {
 		address := g.address(p.Source)
 		c.Source = &config.Source{Name: "source", Address: address, Listen: listen(address), Seed: p.Seed, Inputs: ReferenceInputs(p.Dropouts)}
+	}
+	for _, site := range c.Sites {
+		hosts := map[string]bool{}
+		for i, e := range site.Encoders {
+			if host := (config.Node{Address: e.Address}).Host(); p.Pushes && !hosts[host] {
+				site.Encoders[i].Push, hosts[host] = g.address(host), true
+			}
+		}
 	}
 	bitrates := make([]int64, max(p.Groups, 1))
 	for i := range p.Channels {

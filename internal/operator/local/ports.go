@@ -67,7 +67,7 @@ func shiftPorts(c *config.Cluster, by int) {
 	}
 	for _, site := range c.Sites {
 		for i := range site.Encoders {
-			shift(&site.Encoders[i].Address, &site.Encoders[i].Listen)
+			shift(&site.Encoders[i].Address, &site.Encoders[i].Listen, &site.Encoders[i].Push)
 		}
 		for i := range site.Stores {
 			shift(&site.Stores[i].Address, &site.Stores[i].Listen)

@@ -85,6 +85,7 @@ type Encoder struct {
 	Data    string        // its folder; empty for the default
 	Habits  Habits
 	Drain   bool // its channels are to be moved to others
+	Gateway
 }
 
 // Store is one voter. It votes on its share of the channels for slots that start in [From, Until).

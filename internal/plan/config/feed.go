@@ -21,7 +21,7 @@ const MaxFeedDelay = 10 * time.Second
 
 // Feed is an MPEG-TS contribution feed, which each site's encoder turns into the channel's tracks.
 type Feed struct {
-	Inputs [outcome.Sites]string // where each site gets it: see ParseFeedAddress
+	Inputs [outcome.Sites]string // where each site gets it: PushInput, or see ParseFeedAddress
 	// Backups is where each site gets a second feed of the same programme, whose timestamps may be any. All are empty if there is none.
 	Backups [outcome.Sites]string
 	// Delays is how much later each site gets the same timestamps. Only sites that get their own encodings need it.
@@ -37,6 +37,10 @@ type Feed struct {
 	Colour Colour
 	// FindOffset says that the plan gives no first offset, and leaves it to the voters.
 	FindOffset bool
+	// Key is the stream key of a pushed feed.
+	Key string
+	// Conceal has the encoders repeat a picture, or add silence, where the feed lacks one. Otherwise the slot is short.
+	Conceal bool
 }
 
 // FeedOffset is what is added to a feed's timestamps, from a slot on, to give time since the epoch.
@@ -70,7 +74,7 @@ func readFeed(c *Cluster, ch *Channel, v value) {
 	if !v.present() {
 		return
 	}
-	field := v.fields("input", "backup", "offset", "new_offsets", "relay", "program", "backup_program", "use", "delay", "backup_delay", "colour")
+	field := v.fields("input", "backup", "offset", "new_offsets", "relay", "program", "backup_program", "use", "delay", "backup_delay", "colour", "key", "conceal")
 	f := &Feed{Offsets: []FeedOffset{{}}, FindOffset: !field("offset").present()}
 	if !f.FindOffset {
 		f.Offsets[0].Ticks = field("offset").ticks()
@@ -85,6 +89,7 @@ func readFeed(c *Cluster, ch *Channel, v value) {
 	if field("backup_delay").present() && !f.HasBackup() {
 		field("backup_delay").failf("needs a backup")
 	}
+	readPush(f, field)
 	f.Use, f.Colour = readUse(f, field("use")), readColour(field("colour"))
 	for _, site := range c.Sites {
 		if len(site.Encoders) == 0 {
@@ -108,6 +113,9 @@ func readFeed(c *Cluster, ch *Channel, v value) {
 
 // readAddresses reads one address for all sites, or one for each.
 func readAddresses(c *Cluster, v value) (addresses [outcome.Sites]string) {
+	if v.present() && v.node.Value == PushInput {
+		return [outcome.Sites]string{PushInput, PushInput, PushInput}
+	}
 	bySite := func(string) value { return v }
 	if v.present() && v.node.Kind == yaml.MappingNode {
 		bySite = v.fields(c.Sites[0].Name, c.Sites[1].Name, c.Sites[2].Name)
@@ -203,7 +211,16 @@ func marshalFeed(c *Cluster, ch *Channel) mapping {
 	for _, o := range f.Offsets[1:] {
 		later = append(later, line().set("from", ch.Start(o.From)).set("offset", strconv.FormatInt(int64(o.Ticks), 10)))
 	}
+	if f.Inputs[0] == PushInput {
+		inputs = mapping{word(PushInput)}
+	}
+	if f.Backups[0] == PushInput {
+		backups = mapping{word(PushInput)}
+	}
 	m := line().set("input", inputs).set("backup", backups).set("delay", delays).set("backup_delay", backupDelays).set("relay", f.Relay)
+	if m.set("key", f.Key); f.Conceal != f.IsPushed() {
+		m.set("conceal", strconv.FormatBool(f.Conceal))
+	}
 	if !f.FindOffset {
 		m.set("offset", strconv.FormatInt(int64(f.Offsets[0].Ticks), 10))
 	}

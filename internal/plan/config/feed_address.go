@@ -23,6 +23,7 @@ const (
 	UDP FeedMode = iota // with RTP or without
 	SRTCaller
 	SRTListener
+	Pushed // a gateway takes it from the venue
 )
 
 // FeedAddress is where an encoder gets a feed. Equal addresses bring the same feed.
@@ -158,11 +159,17 @@ func (a FeedAddress) HostPort() string { return net.JoinHostPort(a.Host, strconv
 
 // String leaves out the passphrase and the stream id, which may be a secret too.
 func (a FeedAddress) String() string {
-	if a.Mode == UDP {
+	switch a.Mode {
+	case UDP:
 		return "udp://" + a.HostPort()
+	case Pushed:
+		return "the push address"
 	}
 	return "srt://" + a.HostPort()
 }
+
+// listens reports whether the encoder takes a port of its host for the address.
+func (a FeedAddress) listens() bool { return a.Mode == UDP || a.Mode == SRTListener }
 
 func (a FeedAddress) onEveryAddress() bool {
 	return a.Host == "" || net.ParseIP(a.Host).IsUnspecified()
@@ -185,7 +192,7 @@ func (a FeedAddress) Socket() FeedAddress {
 // Excludes reports whether one host cannot receive at both addresses at once, because they need two sockets on one port.
 func (a FeedAddress) Excludes(b FeedAddress) bool {
 	switch {
-	case a.Port != b.Port || a.Socket() == b.Socket() || a.Mode == SRTCaller || b.Mode == SRTCaller:
+	case a.Port != b.Port || a.Socket() == b.Socket() || !a.listens() || !b.listens():
 		return false
 	case a.isMulticast() && b.isMulticast():
 		return false
@@ -216,6 +223,9 @@ func (a FeedAddress) toldApart(b FeedAddress) bool {
 	}
 	return false
 }
+
+// ResourceOf returns what a stream id names, whether that is all of it or its key "r".
+func ResourceOf(streamID string) string { return streamKeys(streamID)["r"] }
 
 // streamKeys reads a stream id in the form of SRT's access control guidelines. Any other names a resource.
 func streamKeys(id string) map[string]string {

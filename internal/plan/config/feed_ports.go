@@ -25,13 +25,15 @@ func (f *Feed) HasBackup() bool { return f.Backups[0] != "" }
 
 // Sources returns what a site takes as its primary input, and then as its backup if there is one.
 func (f *Feed) Sources(site outcome.Site) []FeedSource {
-	address, _ := ParseFeedAddress(f.Inputs[site]) // addresses were checked when they were read
-	sources := []FeedSource{{address, f.Program}}
-	if f.HasBackup() {
-		address, _ = ParseFeedAddress(f.Backups[site])
-		sources = append(sources, FeedSource{address, cmp.Or(f.BackupProgram, f.Program)})
+	sources := []FeedSource{{sourceAddress(f.Inputs[site], primaryPush), f.Program}}
+	if !f.HasBackup() {
+		return sources
 	}
-	return sources
+	backup := FeedSource{Address: sourceAddress(f.Backups[site], backupPush)}
+	if backup.Address.Mode != Pushed {
+		backup.Program = cmp.Or(f.BackupProgram, f.Program)
+	}
+	return append(sources, backup)
 }
 
 // toldApart reports whether one host can take both, and get different programmes.
@@ -42,7 +44,7 @@ func (s FeedSource) toldApart(o FeedSource) bool {
 
 // On returns the sources that are received on a port.
 func (f *Feed) On(port FeedPort) []FeedSource {
-	return slices.DeleteFunc(f.Sources(port.Site), func(s FeedSource) bool { return s.Address.Mode == SRTCaller || s.Address.Port != port.Port })
+	return slices.DeleteFunc(f.Sources(port.Site), func(s FeedSource) bool { return !s.Address.listens() || s.Address.Port != port.Port })
 }
 
 // FeedPort is a port on which an encoder's host receives a channel's feed.
@@ -61,7 +63,7 @@ func (c *Cluster) FeedPorts(ch *Channel) (ports []FeedPort) {
 		name, encoders := c.EncoderOf(site, ch), c.Sites[site].Encoders
 		i := slices.IndexFunc(encoders, func(e Encoder) bool { return e.Name == name })
 		for _, source := range ch.Feed.Sources(site) {
-			if i >= 0 && source.Address.Mode != SRTCaller {
+			if i >= 0 && source.Address.listens() {
 				host, _, _ := net.SplitHostPort(encoders[i].Address)
 				ports = append(ports, FeedPort{site, host, source.Address.Port})
 			}

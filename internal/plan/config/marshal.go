@@ -57,7 +57,8 @@ func marshalSite(c *Cluster, i int) mapping {
 	var encoders, stores []mapping
 	for _, e := range site.Encoders {
 		encoders = append(encoders, nodeLine(e.Name, e.Address, e.Listen).set("group", e.Group).set("differ", e.Differ).set("beside", e.Beside).
-			set("keep", e.Keep).set("data", e.Data).set("habits", e.Habits.line()).set("drain", e.Drain))
+			set("keep", e.Keep).set("data", e.Data).set("habits", e.Habits.line()).set("drain", e.Drain).
+			set("push", e.Push).set("push_cert", e.PushCert).set("push_key", e.PushKey))
 	}
 	for _, s := range site.Stores {
 		stores = append(stores, nodeLine(s.Name, s.Address, s.Listen).set("group", s.Group).set("data", s.Data).

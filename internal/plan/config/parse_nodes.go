@@ -113,11 +113,12 @@ func readSites(c *Cluster, v value) {
 }
 
 func readEncoder(v value, site *Site) Encoder {
-	field := v.fields("name", "address", "listen", "differ", "beside", "keep", "data", "habits", "group", "drain")
+	field := v.fields("name", "address", "listen", "differ", "beside", "keep", "data", "habits", "group", "drain", "push", "push_cert", "push_key")
 	e := Encoder{Name: field("name").nodeName(), Address: field("address").uniqueAddress("UDP"), Differ: field("differ").flag()}
 	e.Group, e.Drain = field("group").group(), field("drain").flag()
 	e.Listen = field("listen").address(e.Address, true)
 	e.Keep, e.Habits = field("keep").duration(0, time.Second, time.Hour), readHabits(field("habits"))
+	readGateway(&e, v, field)
 	if field("data").present() {
 		e.Data = field("data").dataFolder(e.Address)
 	}

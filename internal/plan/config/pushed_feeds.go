@@ -11,13 +11,13 @@ import (
 // leaves that host only when an operator says where it is to go, or takes the host's last encoder out of the plan.
 
 // pushedTo returns the address on which a site's encoder listens for each of the channel's pushed inputs.
-// Any encoder can join a multicast group or call an SRT sender, so those are left out.
+// Any encoder can join a multicast group, call an SRT sender or fetch from a gateway, so those are left out.
 func (ch *Channel) pushedTo(site outcome.Site) (hosts []string) {
 	if ch.Feed == nil {
 		return nil
 	}
 	for _, s := range ch.Feed.Sources(site) {
-		if s.Address.Mode != SRTCaller && !s.Address.isMulticast() {
+		if s.Address.listens() && !s.Address.isMulticast() {
 			hosts = append(hosts, s.Address.Socket().Host)
 		}
 	}

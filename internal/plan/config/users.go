@@ -55,15 +55,18 @@ var (
 	webQueryPattern   = regexp.MustCompile(`^(https?://[^?\s]*\?).*`) // a key server's may have a token
 )
 
-// HasSecrets reports whether a text may have a feed's address that WithoutSecrets changes.
+// HasSecrets reports whether a text may have a feed's address or key that WithoutSecrets changes.
 func HasSecrets(text string) bool {
-	return strings.Contains(text, "passphrase=") || strings.Contains(text, "streamid=")
+	return strings.Contains(text, "passphrase=") || strings.Contains(text, "streamid=") || strings.Contains(text, keyPrefix)
 }
 
 // WithoutSecrets returns a value of a cluster file as a reader may see it.
 func WithoutSecrets(text string) string {
 	if strings.HasPrefix(text, "http") {
 		return webQueryPattern.ReplaceAllString(text, "${1}"+HiddenPassphrase)
+	}
+	if keyPattern.MatchString(text) {
+		return keyPrefix + HiddenPassphrase
 	}
 	if !HasSecrets(text) {
 		return text
@@ -90,7 +93,7 @@ func (c *Cluster) WithoutSecrets() *Cluster {
 		for site, input := range feed.Inputs {
 			feed.Inputs[site], feed.Backups[site] = WithoutSecrets(input), WithoutSecrets(feed.Backups[site])
 		}
-		feed.Relay = WithoutSecrets(feed.Relay)
+		feed.Relay, feed.Key = WithoutSecrets(feed.Relay), WithoutSecrets(feed.Key)
 		shown.Channels[i], channel.Feed = &channel, &feed
 	}
 	return &shown

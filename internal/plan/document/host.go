@@ -11,7 +11,7 @@ import (
 // hostKeys are a host's own settings, which only its own file gives. A region's `archive.dir` is one too.
 var hostKeys = map[Kind][]string{
 	Settings: {"credentials"},
-	Node:     {"listen", "data", "max_disk", "cache", "viewer_cert", "viewer_key"},
+	Node:     {"listen", "data", "max_disk", "cache", "viewer_cert", "viewer_key", "push_cert", "push_key"},
 }
 
 // AddressKeys are those of a node that the plan has, and for which a host's file may have its own values.
@@ -106,6 +106,7 @@ func SetHostSettings(c, host *config.Cluster, former map[string][]string) {
 			e, own := &site.Encoders[j], encoders[site.Encoders[j].Name]
 			reach(e.Name, &e.Address, own.Address)
 			e.Listen, e.Data = listen(e.Address, own.Listen, own.Address), own.Data
+			e.PushCert, e.PushKey = own.PushCert, own.PushKey
 		}
 	}
 	regions := byName(host.Regions, func(r config.Region) string { return r.Name })

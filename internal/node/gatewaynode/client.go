@@ -1,0 +1,255 @@
+package gatewaynode
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"maps"
+	"net/http"
+	"net/url"
+	"slices"
+	"sync"
+	"time"
+
+	"lockstep/internal/encoder/gateway"
+	"lockstep/internal/plan/config"
+	"lockstep/internal/transport/pki"
+)
+
+// Client is an encoder's way to the pushes of its channels, at whichever gateway they arrive. It is safe for concurrent use.
+type Client struct {
+	creds *pki.Credentials
+
+	mu      sync.Mutex
+	wants   []gateway.Want
+	watches map[peer]*watch
+	keys    map[gateway.Digest]*choice
+}
+
+// peer is a gateway.
+type peer struct{ name, address string }
+
+// watch is what one gateway has last said.
+type watch struct {
+	stop    context.CancelFunc
+	notices map[gateway.Digest][]gateway.Notice
+	heardAt time.Time
+	failure error
+}
+
+// choice is the state of one key.
+type choice struct {
+	onAir   source
+	sender  gateway.Sender // of that push; before the first, of any that has come
+	changed chan struct{}  // closed, and replaced, when another is on air
+}
+
+// source is a push at a gateway.
+type source struct {
+	peer
+	id string
+}
+
+// NewClient returns one that wants nothing yet.
+func NewClient(creds *pki.Credentials) *Client {
+	return &Client{creds: creds, watches: map[peer]*watch{}, keys: map[gateway.Digest]*choice{}}
+}
+
+// Want has the gateways watched for some keys, and for no others, until ctx ends. It does not wait.
+func (c *Client) Want(ctx context.Context, gateways []config.Encoder, wants []gateway.Want) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	areNew, before := !slices.Equal(wants, c.wants), c.watches
+	if c.wants, c.watches = wants, map[peer]*watch{}; areNew {
+		c.keepKeys()
+	}
+	for _, g := range gateways {
+		p := peer{g.Name, g.Address}
+		if w := before[p]; w != nil && !areNew {
+			c.watches[p] = w
+			delete(before, p)
+		} else if len(wants) > 0 {
+			c.watches[p] = c.startWatch(ctx, p, w)
+		}
+	}
+	for _, w := range before {
+		w.stop()
+	}
+}
+
+func (c *Client) keepKeys() {
+	before := c.keys
+	c.keys = map[gateway.Digest]*choice{}
+	for _, want := range c.wants {
+		if c.keys[want.Key] = before[want.Key]; before[want.Key] == nil {
+			c.keys[want.Key] = &choice{changed: make(chan struct{})}
+		}
+	}
+}
+
+// startWatch returns one that knows what an earlier watch, which may be nil, last heard.
+func (c *Client) startWatch(ctx context.Context, p peer, earlier *watch) *watch {
+	w, wants := &watch{}, c.wants
+	if earlier != nil {
+		*w = *earlier
+	}
+	ctx, w.stop = context.WithCancel(ctx)
+	go func() {
+		for ctx.Err() == nil {
+			err := c.watch(ctx, p, w, wants)
+			c.mu.Lock()
+			w.failure = err
+			c.mu.Unlock()
+			time.Sleep(retryEvery)
+		}
+	}()
+	return w
+}
+
+func (c *Client) watch(ctx context.Context, p peer, w *watch, wants []gateway.Want) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	silence := time.AfterFunc(answerWithin, cancel)
+	defer silence.Stop()
+	body, _ := json.Marshal(wants) // they are plain values
+	response, err := c.call(ctx, http.MethodPost, p, "/watch", body)
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	for lines := json.NewDecoder(response.Body); ; silence.Reset(answerWithin) {
+		var notices []gateway.Notice
+		if err := lines.Decode(&notices); err != nil {
+			return err
+		}
+		c.hear(ctx, w, notices)
+	}
+}
+
+var errGone = errors.New("the gateway no longer has the push")
+
+func (c *Client) call(ctx context.Context, method string, p peer, path string, body []byte) (*http.Response, error) {
+	request, err := http.NewRequestWithContext(ctx, method, "https://"+p.address+path, bytes.NewReader(body))
+	if err != nil {
+		return nil, err
+	}
+	response, err := c.creds.Client(p.name).Do(request)
+	if err != nil || response.StatusCode == http.StatusOK {
+		return response, err
+	}
+	if _ = response.Body.Close(); response.StatusCode == http.StatusNotFound {
+		return nil, errGone
+	}
+	return nil, errors.New(response.Status)
+}
+
+func (c *Client) hear(ctx context.Context, w *watch, notices []gateway.Notice) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	w.notices, w.heardAt, w.failure = map[gateway.Digest][]gateway.Notice{}, time.Now(), nil
+	for _, n := range notices {
+		w.notices[n.Key] = append(w.notices[n.Key], n)
+	}
+	for key := range w.notices {
+		if c.keys[key] != nil {
+			c.choose(context.WithoutCancel(ctx), key)
+		}
+	}
+}
+
+// noticesOf returns what all gateways have said of a key, as it stands now, and where each push is.
+func (c *Client) noticesOf(key gateway.Digest) (all []gateway.Notice, at map[string]peer) {
+	at = map[string]peer{}
+	for p, w := range c.watches {
+		for _, n := range w.notices[key] {
+			since := time.Since(w.heardAt)
+			if n.Silent += since; n.Age > 0 {
+				n.Age += since
+			}
+			if since > answerWithin && n.Sender.Ended == "" {
+				n.Sender.Ended = "its gateway does not answer"
+			}
+			all, at[n.ID] = append(all, n), p
+		}
+	}
+	return all, at
+}
+
+func (c *Client) choose(ctx context.Context, key gateway.Digest) {
+	state := c.keys[key]
+	all, at := c.noticesOf(key)
+	chosen, end := gateway.Choose(state.onAir.id, all)
+	if chosen != state.onAir.id {
+		close(state.changed)
+		state.onAir, state.changed = source{at[chosen], chosen}, make(chan struct{})
+	}
+	state.sender = c.senderOf(key)
+	for id, cause := range end {
+		go func() {
+			ctx, cancel := context.WithTimeout(ctx, answerWithin)
+			defer cancel()
+			if response, err := c.call(ctx, http.MethodDelete, at[id], "/pushes/"+id+"?cause="+url.QueryEscape(cause), nil); err == nil {
+				_ = response.Body.Close() // otherwise the next notice brings another try
+			}
+		}()
+	}
+}
+
+// senderOf returns the push that is on air, or else the last that began.
+func (c *Client) senderOf(key gateway.Digest) gateway.Sender {
+	state := c.keys[key]
+	last := state.sender
+	if last.Ended == "" {
+		last.Ended = errGone.Error()
+	}
+	all, _ := c.noticesOf(key)
+	for _, n := range all {
+		if n.ID == state.onAir.id && n.Sender.Ended == "" {
+			return n.Sender
+		}
+		if !n.Sender.Began.Before(last.Began) {
+			last = n.Sender
+		}
+	}
+	return last
+}
+
+// Sender returns a key's latest push, if it has had any since the encoder started.
+func (c *Client) Sender(key gateway.Digest) (_ gateway.Sender, known bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.keys[key] == nil || c.keys[key].sender.Began.IsZero() {
+		return gateway.Sender{}, false
+	}
+	return c.senderOf(key), true
+}
+
+// Senders returns what Sender knows of the keys that were heard last, as many as fit in a report of the node's load.
+func (c *Client) Senders() map[gateway.Digest]gateway.Sender {
+	const most = 64
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	keys := slices.SortedFunc(maps.Keys(c.keys), func(a, b gateway.Digest) int { return c.keys[b].sender.Heard.Compare(c.keys[a].sender.Heard) })
+	all := map[gateway.Digest]gateway.Sender{}
+	for _, key := range keys[:min(len(keys), most)] {
+		if !c.keys[key].sender.Began.IsZero() {
+			all[key] = c.senderOf(key)
+		}
+	}
+	return all
+}
+
+// Err names a gateway whose pushes cannot reach this encoder, if there is one.
+func (c *Client) Err() (err error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	first := ""
+	for p, w := range c.watches {
+		if w.failure != nil && (first == "" || p.name < first) {
+			first, err = p.name, fmt.Errorf("the gateway of %s does not answer at TCP %s", p.name, p.address)
+		}
+	}
+	return err
+}

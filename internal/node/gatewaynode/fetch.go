@@ -1,0 +1,105 @@
+package gatewaynode
+
+import (
+	"bufio"
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"net/http"
+	"slices"
+	"time"
+
+	"lockstep/internal/encoder/gateway"
+	"lockstep/internal/media/mpegts"
+)
+
+// maxEntry is above all that a remuxer can hold back.
+const maxEntry = 1 << 30
+
+// Fetch gives take the packets of whichever push with a wanted key is on air, until ctx ends. take must not keep the slice.
+// It calls ended after the last packets of a push that is known to be over.
+func (c *Client) Fetch(ctx context.Context, key gateway.Digest, take func([]byte), ended func()) {
+	for last := (source{}); ctx.Err() == nil; {
+		c.mu.Lock()
+		state := c.keys[key]
+		if state == nil {
+			c.mu.Unlock()
+			return
+		}
+		onAir, changed := state.onAir, state.changed
+		c.mu.Unlock()
+		if onAir != last {
+			f := fetch{Client: c, source: onAir, take: take}
+			f.run(ctx, changed)
+			if last = onAir; f.next > 0 {
+				ended()
+			}
+		}
+		select {
+		case <-ctx.Done():
+		case <-changed:
+		}
+	}
+}
+
+// fetch is the reading of one push.
+type fetch struct {
+	*Client
+	source
+	take   func([]byte)
+	next   uint64
+	buffer []byte
+}
+
+// run goes on from where it was after each break, until the push has ended or has been replaced.
+func (f *fetch) run(ctx context.Context, replaced <-chan struct{}) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	go func() {
+		select {
+		case <-ctx.Done():
+		case <-replaced:
+			time.AfterFunc(noticeEvery, cancel) // its last packets may be on their way
+		}
+	}()
+	for {
+		if err := f.read(ctx); err == nil || errors.Is(err, errGone) || ctx.Err() != nil {
+			return
+		}
+		time.Sleep(retryEvery / 2)
+	}
+}
+
+// read returns nil at the push's end.
+func (f *fetch) read(ctx context.Context) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	silence := time.AfterFunc(answerWithin, cancel) // a new connection finds a path that has come back sooner than TCP's retries would
+	defer silence.Stop()
+	response, err := f.call(ctx, http.MethodGet, f.peer, fmt.Sprintf("/pushes/%s?from=%d", f.id, f.next), nil)
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	for in := bufio.NewReader(response.Body); ; silence.Reset(answerWithin) {
+		var h header
+		if err := binary.Read(in, binary.BigEndian, &h); err != nil || h.Size == 0 {
+			return err
+		}
+		if h.Size > maxEntry {
+			return errGone
+		}
+		f.buffer = slices.Grow(f.buffer[:0], int(h.Size))[:h.Size]
+		if _, err := io.ReadFull(in, f.buffer); err != nil {
+			return err
+		}
+		if h.Number != f.next {
+			f.take(mpegts.Hole(math.MaxInt64))
+		}
+		f.take(f.buffer)
+		f.next = h.Number + 1
+	}
+}

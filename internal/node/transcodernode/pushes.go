@@ -1,0 +1,82 @@
+package transcodernode
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"time"
+
+	"lockstep/internal/encoder/gateway"
+	"lockstep/internal/encoder/transcoder"
+	"lockstep/internal/media/timeline"
+	"lockstep/internal/plan/config"
+)
+
+// wantPushes tells the gateways of every channel's keys. They take a push long before its channel starts, so that a venue can test it.
+func (f *Feeds) wantPushes(now time.Time) {
+	var wants []gateway.Want
+	for _, running := range f.running {
+		for address, r := range running.receivers {
+			want := gateway.Want{Key: running.keyOf(address), Channel: running.cfg.Name, Ended: r.isOver(now)}
+			if running.cfg.Feed.Conceal {
+				want.Rate = running.cfg.FinestGrid().Rate
+			}
+			if want.Key != "" {
+				wants = append(wants, want)
+			}
+		}
+	}
+	slices.SortFunc(wants, func(a, b gateway.Want) int {
+		return cmp.Or(cmp.Compare(a.Key, b.Key), cmp.Compare(a.Channel, b.Channel))
+	})
+	f.Pushes.Want(f.ctx, f.gateways, wants)
+}
+
+// keyOf returns "" unless the address is a push, and the plan gives its key.
+func (f *feed) keyOf(address config.FeedAddress) gateway.Digest {
+	if key := f.cfg.Feed.KeyOf(address); address.Mode == config.Pushed && key != "" {
+		return gateway.DigestOf(key)
+	}
+	return ""
+}
+
+// fetchPush does for a push what subscribe does for an address.
+func (f *Feeds) fetchPush(to *feed, r *receiver) {
+	key := to.keyOf(r.address)
+	if key == r.key {
+		return
+	}
+	r.release()
+	ctx, stop := context.WithCancel(f.ctx)
+	r.key, r.stopFetching = key, stop
+	locked := func(do func(timeline.Instant)) {
+		f.Lock.Lock()
+		defer f.Lock.Unlock()
+		if ctx.Err() == nil {
+			do(timeline.Now())
+		}
+	}
+	go f.Pushes.Fetch(ctx, key,
+		func(p []byte) { locked(func(now timeline.Instant) { to.Receive(r.address, p, now) }) },
+		func() { locked(func(now timeline.Instant) { to.End(r.address, now) }) })
+}
+
+// pushStatus adds to the transcoder's Status what the gateways know. Before the channel reads the push, that is all there is.
+func (f *feed) pushStatus(r *receiver, status transcoder.Status) transcoder.Status {
+	sender, known := f.pushes.Sender(f.keyOf(r.address))
+	switch {
+	case !r.holds && known:
+		return transcoder.Status{Detail: sender.String()}
+	case !r.holds:
+		return transcoder.Status{}
+	case status.Condition != transcoder.Working && status.Condition != transcoder.NoPackets:
+	case known:
+		status.Detail = sender.String()
+	default:
+		status.Detail = "nobody has pushed with the channel's key"
+	}
+	if err := f.pushes.Err(); err != nil && status.Condition == transcoder.NoPackets {
+		status.Detail += "; " + err.Error()
+	}
+	return status
+}
