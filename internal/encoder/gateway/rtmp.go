@@ -60,12 +60,12 @@ func (r *Remuxer) ReadRTMP(m message.Message) (err error) {
 		}
 	case *message.Audio:
 		if m.AACConfig != nil {
-			r.rtmp.aac = m.AACConfig
+			r.describeSound(m.AACConfig)
 		} else if m.AU != nil {
 			return r.readSound(m.Codec == message.CodecMPEG4Audio, m.Codec == message.CodecMPEG1Audio, m.DTS, m.AU)
 		}
 	case *message.AudioExSequenceStart:
-		r.rtmp.aac = m.AACConfig
+		r.describeSound(m.AACConfig)
 	case *message.AudioExCodedFrames:
 		return r.readSound(m.FourCC == message.FourCCMP4A, m.FourCC == message.FourCCMP3, m.DTS, m.Payload)
 	case *message.AudioExMultitrack:
@@ -95,6 +95,13 @@ func (r *Remuxer) describePictures(avc *mp4.AVCDecoderConfiguration, hevc *mp4.H
 			}
 		}
 		r.useStream(&t.pictures, picturesPID, mpegts.HEVC)
+	}
+}
+
+// describeSound lists AAC before its first frame, so that no encoder starts the track with silence.
+func (r *Remuxer) describeSound(aac *mpeg4audio.AudioSpecificConfig) {
+	if r.rtmp.aac = aac; aac != nil {
+		r.useStream(&r.rtmp.sound, soundPID, mpegts.ADTS)
 	}
 }
 
@@ -149,13 +156,13 @@ func (r *Remuxer) readSound(isAAC, isMP3 bool, at time.Duration, frame []byte) (
 	t := &r.rtmp
 	switch {
 	case isMP3:
+		t.aac = nil
 		r.useStream(&t.sound, soundPID, mpegts.MPEGAudio)
 	case !isAAC:
 		return errSound
 	case t.aac == nil:
 		return nil // nothing can decode it
 	default:
-		r.useStream(&t.sound, soundPID, mpegts.ADTS)
 		// ADTS names only the core of HE-AAC, and a decoder finds the rest in the frames.
 		core := mpeg4audio.ADTSPacket{Type: mpeg4audio.ObjectTypeAACLC, SampleRate: t.aac.SampleRate, ChannelConfig: t.aac.ChannelConfig, AU: frame}
 		if frame, err = (mpeg4audio.ADTSPackets{&core}).Marshal(); err != nil {

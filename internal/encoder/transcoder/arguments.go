@@ -31,7 +31,11 @@ func (r *Run) Arguments() []string {
 		// A damaged picture still ends ffmpeg when it is to be shown, which a slot waits for.
 		checks = "crccheck"
 	}
-	args := strings.Fields(`-nostdin -loglevel error -xerror -copyts -err_detect:a crccheck+explode -err_detect:v ` + checks + `
+	strictness := "-loglevel error -xerror -err_detect:a crccheck+explode -err_detect:v " + checks
+	if r.cfg.Feed.Conceal {
+		strictness = "-loglevel fatal -max_error_rate 1"
+	}
+	args := strings.Fields(`-nostdin -copyts ` + strictness + `
 		-reinit_filter:v 0 -filter_threads 1 -threads 1 -fpsprobesize 0 -analyzeduration 3000000 -probesize 50000000 -f mpegts -i pipe:0`)
 	if r.lane != picturesLane {
 		const private = 0x06

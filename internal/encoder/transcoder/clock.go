@@ -75,6 +75,7 @@ func (f *feed) observe(u mpegts.Unit) {
 			f.say("the feed's timestamps jumped, or its delay did; its frames are kept until the stores give it an anchor", "by", jump.Round(time.Millisecond))
 		}
 		f.carryCues(u.DTS)
+		f.padEnd()
 		f.leaveTimeBase()
 		f.cutRuns()
 		for range len(f.kept.events) {

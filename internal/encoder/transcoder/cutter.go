@@ -45,9 +45,9 @@ type cutter struct {
 func newCutter(r *Run, index int) (c *cutter, anchor int64) {
 	t := &r.cfg.Tracks[index]
 	c = &cutter{run: r, input: r.input, index: index, track: t, out: r.feed.out.Track(index), restsOn: map[timeline.Slot]time.Duration{}}
-	anchor = t.Grid.NearestFrame(r.keyAt)
+	anchor = t.Grid.NearestFrame(r.keyAt - r.padded)
 	if t.Kind == config.Audio {
-		anchor = t.Grid.NearestFrame(r.keyAt - soundEarly)
+		anchor = t.Grid.NearestFrame(r.keyAt - r.padded - soundEarly)
 	}
 	c.next, c.unowed = anchor, max(r.from, t.Grid.SlotOf(anchor-1)+1)
 	switch {
@@ -66,7 +66,7 @@ func newCutter(r *Run, index int) (c *cutter, anchor int64) {
 func (c *cutter) whole(n timeline.Slot) bool {
 	g, in := &c.track.Grid, c.input
 	start, end := g.FrameTime(g.FirstFrame(n))+rounding, g.FrameTime(g.FirstFrame(n+1))-rounding
-	inside := start >= in.from && (!c.run.ending || c.hasRead(n))
+	inside := (start >= in.from || c.run.padded > 0) && (!c.run.ending || c.hasRead(n))
 	return inside && n < c.run.until && !slices.ContainsFunc(in.holes, func(h hole) bool { return h.from < end && start < h.to })
 }
 

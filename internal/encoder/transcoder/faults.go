@@ -56,10 +56,14 @@ func (s *spell) lasts(now, segment time.Duration) bool {
 
 // noteLoss takes each loss or damage, and passes over those in a stream that no track takes.
 func (f *feed) noteLoss(s *mpegts.Stream) {
-	if s == f.video || slices.ContainsFunc(f.sounds, func(c choice) bool { return c.stream == s }) {
+	if f.takes(s) {
 		f.breakPast(s)
 		f.faults.losses.note(f.eventAt, f.cfg.SegmentDuration(), s != f.video)
 	}
+}
+
+func (f *feed) takes(s *mpegts.Stream) bool {
+	return s == f.video || slices.ContainsFunc(f.sounds, func(c choice) bool { return c.stream == s })
 }
 
 func (f *feed) keepsLosing() bool { return f.faults.losses.goOn(f.eventAt, f.cfg.SegmentDuration()) }
@@ -83,5 +87,5 @@ func (f *feed) reportFaults() {
 }
 
 func (f *feed) unfedTracks() []int {
-	return f.tracksWhere(func(i int) bool { return f.sourceOf(f.laneOf(i)) == nil })
+	return f.tracksWhere(func(i int) bool { return f.streamOf(f.laneOf(i)) == nil })
 }

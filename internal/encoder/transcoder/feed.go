@@ -77,6 +77,7 @@ type feed struct {
 	forerunner *feed         // one that it has replaced, until the cues of that are dealt with
 	cuedAt     time.Duration // when the newest that is stated was sent
 	credit     credit
+	concealed  concealment
 
 	runs       []*Run
 	stalls     []stall
@@ -95,11 +96,11 @@ type feed struct {
 func newFeed(c *common, which anchor.Input, log *slog.Logger) *feed {
 	f := &feed{common: c, which: which, log: log.With("input", which), until: config.Forever, encodingAt: c.now.Mono, saidAt: map[string]time.Duration{}}
 	f.heardOf, f.played, f.failures = map[*mpegts.Stream]*sound{}, map[*mpegts.Stream]bool{}, map[lane]string{}
-	f.recorder = &recorder{feed: f}
+	f.recorder, f.concealed = &recorder{feed: f}, newConcealment()
 	f.seams.sounds = map[*mpegts.Stream]*seam{}
 	f.demuxer = mpegts.Demuxer{
 		Provisional: true, OnProgramme: f.programme, OnUnit: f.arrive,
-		OnLoss:  func(s *mpegts.Stream) { f.admit(event{unit: mpegts.Unit{Stream: s}, lost: true}) },
+		OnLoss:  f.hearLoss,
 		OnCue:   f.hearCue,
 		OnDoubt: func(d mpegts.Doubt) { f.examine(d, func(whole bool) { f.isWhole = &whole }) },
 	}
@@ -171,7 +172,7 @@ func (f *feed) programme(streams []*mpegts.Stream) {
 	f.chooseSounds()
 	// A sound that has gone, or is now labelled as something else, leaves its track at once.
 	for _, r := range f.runs {
-		if r.lane != picturesLane && r.input.stream != f.sourceOf(r.lane) {
+		if r.lane != picturesLane && r.input.stream != f.sourceOf(r.lane) && r.input.stream != f.concealed.silence {
 			if f.isCovered && !r.ending {
 				f.cutRuns()
 			}
@@ -258,6 +259,9 @@ func (f *feed) unit(u mpegts.Unit, mayStartRuns bool) {
 	case u.Stream != f.video:
 	case u.Timed:
 		f.picture(u)
+		if f.conceals() {
+			f.accompany(u)
+		}
 		f.resume(u.Stream)
 		if u.Key && mayStartRuns {
 			f.keyframe(u)
@@ -275,11 +279,13 @@ func (f *feed) unit(u mpegts.Unit, mayStartRuns bool) {
 }
 
 func (f *feed) picture(u mpegts.Unit) {
-	stepsBack := f.pace.begun && mpegts.Between(f.pace.last, u.DTS) <= 0
-	jumped := f.handled.jumpsTo(u.DTS, f.eventAt) || stepsBack
+	step := mpegts.Between(f.pace.last, u.DTS)
+	jumped := f.handled.jumpsTo(u.DTS, f.eventAt)
+	isConcealed := f.pace.begun && !jumped && f.concealsStep(step)
+	jumped = jumped || f.pace.begun && step <= 0
 	bridged := f.reorder.bridges(u, &f.pace, f.grid().Rate)
 	follows := f.pace.follows(u.DTS, f.grid().Rate) || bridged
-	if f.thinning.lacks(f.form.Order(u), u.PTS, &f.pace, f.grid().Rate) || !follows {
+	if lacks := f.thinning.lacks(f.form.Order(u), u.PTS, &f.pace, f.grid().Rate) || !follows; lacks && !isConcealed {
 		f.loss(u.Stream)
 		if jumped {
 			f.breakOff()
@@ -377,6 +383,9 @@ func (f *feed) madeSlot(l lane, n timeline.Slot) {
 func (f *feed) onAir() bool { return f.cfg.First <= f.current() && f.current() < f.cfg.End }
 
 func (f *feed) heard(s *mpegts.Stream) bool {
+	if s == f.concealed.silence {
+		s = f.video
+	}
 	if f.inBacklog { // it may have stopped since
 		return f.eventAt-f.heardAt[s] < silence
 	}

@@ -44,8 +44,16 @@ func (f *feed) tracksIn(l lane, n timeline.Slot) (tracks []int) {
 	return tracks
 }
 
-// sourceOf returns the stream that a lane is made from, or nil while that is not there or is silent.
+// sourceOf returns the stream that a lane is made from, or nil if there is none.
 func (f *feed) sourceOf(l lane) *mpegts.Stream {
+	if s := f.streamOf(l); s != nil || l == picturesLane || !f.conceals() {
+		return s
+	}
+	return f.concealed.silence
+}
+
+// streamOf returns the feed's own stream for a lane, or nil while that is not there or is silent.
+func (f *feed) streamOf(l lane) *mpegts.Stream {
 	if l == picturesLane {
 		return f.video
 	}

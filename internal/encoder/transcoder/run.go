@@ -42,6 +42,7 @@ type Run struct {
 	anchor      anchor.Anchor // that places them
 	key         timeline.PTS  // of its first picture
 	keyAt       time.Duration
+	padded      time.Duration      // by how much it starts before that, if its first slot is concealed
 	videoFormat mpegts.VideoFormat // of that picture, and all that it converts
 	lane        lane
 	input       *input
@@ -93,6 +94,7 @@ func newRun(f *feed, source *mpegts.Stream, tracks []int, key mpegts.Unit, at ti
 		at += f.delayOfSound(at)
 	}
 	r.startAt(key, at)
+	r.padStart()
 	for _, i := range tracks {
 		c, first := newCutter(r, i)
 		r.cutters, r.outputs = append(r.cutters, c), append(r.outputs, newOutput(r, c, first))
@@ -280,7 +282,7 @@ func (r *Run) tick() {
 	if r.until <= r.cfg.Segment.Into(reached-silence) {
 		r.cut()
 	}
-	if !f.heard(r.input.stream) {
+	if !f.heard(r.input.stream) && !r.fallsSilent() {
 		r.stall()
 	}
 	for _, c := range r.cutters {

@@ -38,7 +38,12 @@ func (f *feed) soundOf(stream *mpegts.Stream) *sound {
 func (f *feed) hearSound(u mpegts.Unit) mpegts.Unit {
 	const mostUnits = 256 // of a stream whose timestamps stand still
 	s := f.soundOf(u.Stream)
-	if missing := s.meter.Missing(u); missing > 0 {
+	switch missing := s.meter.Missing(u); {
+	case missing == 0, f.conceals() && s.steadier.jitters && missing < mostJitter:
+	case f.conceals():
+		f.concealed.sound += min(missing, mostConcealed)
+		s.steadier.restart()
+	default:
 		f.say("some of the feed's sound is missing, so its tracks are short at this site", "slot", f.current(), "missing", missing.Round(time.Millisecond))
 		f.losingSound(f, u.Stream)
 		for _, r := range f.runs {

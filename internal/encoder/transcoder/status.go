@@ -47,7 +47,9 @@ type Status struct {
 	Condition Condition
 	// Detail is one line for an operator. It may quote the feed or ffmpeg, so it is text from outside.
 	Detail string
-	Tracks []int // those that are not being made, by their position in the channel; none if it is Working
+	// Concealed says what has been made up for, if anything. Detail ends with it.
+	Concealed string
+	Tracks    []int // those that are not being made, by their position in the channel; none if it is Working
 }
 
 // Status says how an input stood at the last call. It changes nothing.
@@ -78,7 +80,7 @@ func (f *feed) status() Status {
 	failing := f.tracksWhere(func(i int) bool { return f.failures[f.laneOf(i)] != "" && f.sourceOf(f.laneOf(i)) != nil })
 	unfed := f.unfedTracks()
 	switch {
-	case len(unfed) > 0:
+	case len(unfed) > 0 && !f.conceals():
 		t := &f.cfg.Tracks[unfed[0]]
 		sought := fmt.Sprintf("%s sound in %s for track %s", cmp.Or(t.Role, "main"), cmp.Or(t.Language, "any language"), t.Name)
 		if t.PID != 0 {
@@ -94,7 +96,14 @@ func (f *feed) status() Status {
 	if track, loses := f.losesHDR(); loses {
 		detail += fmt.Sprintf("; its HDR is converted to SDR, since track %s declares no colour", track)
 	}
-	return Status{Detail: detail}
+	concealed := f.concealed.String()
+	if concealed != "" {
+		concealed = "; " + concealed
+	}
+	if len(unfed) > 0 {
+		concealed += "; track " + f.cfg.Tracks[unfed[0]].Name + " is silent, since the feed lacks its sound"
+	}
+	return Status{Detail: detail + concealed, Concealed: concealed}
 }
 
 // tracksWhere picks from the tracks that are made from the feed now.

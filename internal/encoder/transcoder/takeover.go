@@ -65,7 +65,7 @@ func (r *Run) successor(key mpegts.Unit) *Run {
 	r.finishBefore()
 	next := &Run{
 		feed: r.feed, cfg: r.cfg, from: r.from, until: r.until, anchor: r.anchor, lane: r.lane, input: r.input, cutters: r.cutters,
-		before: r, tookOver: true,
+		before: r, tookOver: true, padded: r.padded,
 	}
 	next.startAt(key, r.timeOf(key.PTS))
 	r.cutters, r.ending = nil, true

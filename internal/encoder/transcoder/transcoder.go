@@ -1,7 +1,7 @@
 // Package transcoder turns a channel's MPEG-TS feeds into its tracks at one site. A feed's own timestamps and the
 // anchors that the channel's voters decide place every frame, so sites agree although no encoder talks to another.
 //
-// ffmpeg decodes and encodes, and hides whatever it can. So it is never shown a loss: each ffmpeg is one
+// ffmpeg decodes and encodes, and hides whatever it can. So unless the feed conceals, it is never shown a loss: each ffmpeg is one
 // Run, which gets an unbroken piece of one stream from a keyframe on, and ends where that piece does. A slot
 // is complete only if it lies wholly within one run. See journal/contribution-feed.md and journal/following-anchors.md.
 //
@@ -130,6 +130,10 @@ func (t *Transcoder) End(at config.FeedAddress, now timeline.Instant) {
 	t.now = now
 	for _, f := range t.all() {
 		if f.source.Address == at {
+			for _, st := range slices.Clone(f.stalls) {
+				f.resume(st.stream)
+			}
+			f.padEnd()
 			f.breakOff()
 		}
 	}

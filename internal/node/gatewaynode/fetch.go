@@ -10,6 +10,7 @@ import (
 	"math"
 	"net/http"
 	"slices"
+	"syscall"
 	"time"
 
 	"lockstep/internal/encoder/gateway"
@@ -66,7 +67,8 @@ func (f *fetch) run(ctx context.Context, replaced <-chan struct{}) {
 		}
 	}()
 	for {
-		if err := f.read(ctx); err == nil || errors.Is(err, errGone) || ctx.Err() != nil {
+		// A push does not outlive its gateway's process.
+		if err := f.read(ctx); err == nil || errors.Is(err, errGone) || errors.Is(err, syscall.ECONNREFUSED) || ctx.Err() != nil {
 			return
 		}
 		time.Sleep(retryEvery / 2)

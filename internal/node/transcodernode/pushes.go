@@ -69,9 +69,11 @@ func (f *feed) pushStatus(r *receiver, status transcoder.Status) transcoder.Stat
 		return transcoder.Status{Detail: sender.String()}
 	case !r.holds:
 		return transcoder.Status{}
+	case sender.Ended != "":
+		status.Condition, status.Detail = transcoder.NoPackets, sender.String()
 	case status.Condition != transcoder.Working && status.Condition != transcoder.NoPackets:
 	case known:
-		status.Detail = sender.String()
+		status.Detail = sender.String() + status.Concealed
 	default:
 		status.Detail = "nobody has pushed with the channel's key"
 	}

@@ -109,6 +109,9 @@ func (v *Voter) proposeSeries(next *Decision, i Input, words sightings, s *Scene
 	began := anchor.Place(earliest.First, now)
 	// No site may have made a slot of the new anchor's by the old one, nor be about to.
 	anchor.From = max(s.slotFrom(began), s.slotAt(words.reached()), s.slotFrom(words.that(Placed).reached()))
+	if s.Channel.Feed.Conceal { // the encoders fill the slot in which a time base begins, and the one in which it ends
+		anchor.From = max(s.slotAt(began), s.slotAt(words.reached())+1)
+	}
 	if i == Primary && len(next.Anchors[i]) == 0 {
 		next.Planned = plannedAt(s.Channel, anchor.From) // none of those has fitted
 	}

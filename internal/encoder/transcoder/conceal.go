@@ -1,0 +1,135 @@
+package transcoder
+
+import (
+	"bytes"
+	"cmp"
+	"fmt"
+	"time"
+
+	"lockstep/internal/media/mpegts"
+	"lockstep/internal/media/timeline"
+)
+
+// With one uplink no site has a better copy, so a feed that conceals shows ffmpeg its losses, and lets it hide them. A missing
+// picture is the one before, a damaged one is mended as a television would, and missing sound is silence. Stores need no word
+// of that: such a copy is made of less of the feed, and so ranks below a whole one. See journal/concealment.md.
+
+// mostConcealed is the longest hole in the pictures that is filled.
+const mostConcealed = 5 * time.Second
+
+// silentFrame is 1,024 samples of stereo AAC at 48 kHz, with its ADTS header.
+var silentFrame = []byte{0xff, 0xf1, 0x4c, 0x80, 0x01, 0xbf, 0xfc, 0x21, 0x10, 0x04, 0x60, 0x8c, 0x1c}
+
+// concealment is what a feed needs for that, and how much it has concealed.
+type concealment struct {
+	silence  *mpegts.Stream // keeps step with the pictures, for any track whose sound is not there
+	silentTo timeline.PTS
+	key      mpegts.Unit  // the newest
+	furthest timeline.PTS // that any picture since is shown
+
+	pictures, losses int
+	sound            time.Duration
+}
+
+func newConcealment() concealment {
+	const unusedPID = 0x1ffe
+	return concealment{silence: mpegts.NewStream(unusedPID, mpegts.ADTS)}
+}
+
+func (c *concealment) String() string {
+	if c.pictures+c.losses == 0 && c.sound == 0 {
+		return ""
+	}
+	return fmt.Sprintf("concealed %d missing pictures, %d losses of packets and %v of sound", c.pictures, c.losses, c.sound.Round(time.Millisecond))
+}
+
+func (c *common) conceals() bool { return c.cfg.Feed.Conceal }
+
+// hearLoss takes each that the demuxer reports. One that is concealed still counts against the input, if there is another.
+func (f *feed) hearLoss(s *mpegts.Stream) {
+	if !f.conceals() {
+		f.admit(event{unit: mpegts.Unit{Stream: s}, lost: true})
+	} else if f.takes(s) {
+		f.concealed.losses++
+		f.faults.losses.note(f.now.Mono, f.cfg.SegmentDuration(), s != f.video)
+	}
+}
+
+// concealsStep takes the step of the decode times to a picture, and reports whether runs may go on across it.
+func (f *feed) concealsStep(step time.Duration) bool {
+	if !f.conceals() || step > mostConcealed {
+		return false
+	}
+	if frame := max(f.form.Frame, frameOf(f.grid().Rate)); skips(step, frame, frame) {
+		f.concealed.pictures += int(step.Round(frame)/frame) - 1
+	}
+	return true
+}
+
+// accompany is called before each timed picture is handled, and brings the silence up to it.
+func (f *feed) accompany(picture mpegts.Unit) {
+	const frameTicks, frames = 1024 * timeline.PTSRate / 48000, 4
+	c := &f.concealed
+	if picture.Key {
+		c.key = picture
+	}
+	if picture.Key || mpegts.Between(c.furthest, picture.PTS) > 0 {
+		c.furthest = picture.PTS
+	}
+	if behind := mpegts.Between(c.silentTo, picture.DTS); behind > mostConcealed || behind < -leastStepBack {
+		c.silentTo = picture.DTS - picture.DTS%frameTicks // the same at every site
+		f.soundOf(c.silence).lose()
+	}
+	for ; mpegts.Between(c.silentTo, picture.DTS) >= 0; c.silentTo += frames * frameTicks {
+		f.unit(mpegts.NewUnit(c.silence, c.silentTo, c.silentTo, bytes.Repeat(silentFrame, frames)), false)
+	}
+}
+
+// padStart has the first runs of a time base fill the slot in which it begins, with their first picture and with silence.
+func (r *Run) padStart() {
+	// An anchor goes by the first decode time, which may be in the slot before the first picture's.
+	if start := r.cfg.Segment.Times(r.from); r.feed.conceals() && r.from <= r.anchor.From+1 && r.keyAt+soundAhead > start {
+		r.padded = max(r.keyAt-start, rounding)
+	}
+}
+
+// padEnd has the runs fill the slot of the last picture, since no more of its time base will come.
+func (f *feed) padEnd() {
+	for _, r := range f.runs {
+		if f.conceals() && !f.isCovered && !r.ending {
+			r.padThrough(r.cfg.Segment.Into(r.timeOf(f.concealed.furthest) + rounding))
+		}
+	}
+}
+
+// padThrough ends a run with slot n. It is given a unit that it has had before, for a time just past that slot, and ffmpeg fills the hole.
+func (r *Run) padThrough(n timeline.Slot) {
+	f := r.feed
+	last := f.concealed.key
+	if recent := f.soundOf(r.input.stream).recent; len(recent) > 0 {
+		last = recent[len(recent)-1]
+	}
+	if r.input.begun && last.Stream == r.input.stream && n >= r.from {
+		past := max(r.cfg.Segment.Times(min(n+1, r.until)), r.input.furthest, r.input.to) + soundAhead
+		last.Timed, last.PTS = true, (r.key+timeline.PTSOf(past-r.keyAt))&(timeline.PTSWrap-1)
+		last.DTS = last.PTS
+		r.take(last)
+	}
+	r.endBefore(n + 1)
+	r.cut()
+}
+
+// fallsSilent gives a track silence, if its sound has stopped while the pictures have gone on. It reports whether they have.
+func (r *Run) fallsSilent() bool {
+	f := r.feed
+	if !f.conceals() || r.lane == picturesLane || r.ending || r.timeOf(f.handled.last) < cmp.Or(r.input.to, r.keyAt)+silence*3/4 {
+		return false
+	}
+	next := r.firstUnmade()
+	if r.input.begun {
+		next = max(next, r.cfg.Segment.Into(r.input.to)+1)
+	}
+	r.padThrough(next - 1)
+	f.takeUp(r.lane, next)
+	return true
+}
