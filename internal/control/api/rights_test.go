@@ -22,7 +22,8 @@ func TestEachCallNeedsItsRole(t *testing.T) {
 	store := user{c.members[0], "a-store-0", "store"}
 	for _, r := range routes {
 		request := r.method + " " + strings.NewReplacer("{name}", "x", "{event}", "1").Replace(r.path)
-		readsOnlyThePlan := r.method == http.MethodGet && r.path != "/v1/channels/{name}/clip" // a clip is clear media
+		readsOnlyThePlan := r.method == http.MethodGet && r.path != "/v1/channels/{name}/clip" && // a clip is clear media
+			r.path != "/v1/channels/{name}/push" // and this gives the stream key
 		if readsOnlyThePlan != (r.role == pki.Reader) {
 			t.Errorf("%s has the role %s", request, r.role)
 		}

@@ -57,6 +57,7 @@ func TestEveryChangingCallChecksItsRoleInEveryStage(t *testing.T) {
 			{true, "PATCH" + matchPath, `{"archive_retention": null}`},
 			{true, "DELETE" + matchPath, ""},
 			{false, "POST" + matchPath + "/end", ""},
+			{false, "POST" + matchPath + "/push/rotate", ""},
 			{false, "POST" + matchPath + "/holds", `{"from": "2030-06-01T19:30:00Z"}`},
 			{true, "DELETE" + matchPath + "/holds?from=" + heldFrom, ""},
 			{true, "POST" + matchPath + "/takedowns", `{"start": "2030-06-01T19:10:00Z", "end": "2030-06-01T19:11:00Z"}`},

@@ -58,7 +58,10 @@ func (r *Remuxer) Take() (packets []byte) {
 }
 
 // Finish makes packets of all that waits, once the push has ended.
-func (r *Remuxer) Finish() { r.steadier.flush() }
+func (r *Remuxer) Finish() {
+	r.demuxer.Finish()
+	r.steadier.flush()
+}
 
 // Media describes the push.
 func (r *Remuxer) Media() Media { return r.media }

@@ -178,7 +178,9 @@ func (r *Run) takePicture(in *input, u mpegts.Unit) {
 
 // write gives ffmpeg a unit.
 func (r *Run) write(u mpegts.Unit) {
-	r.vet(u)
+	if !r.feed.conceals() {
+		r.vet(u)
+	}
 	u = u.WithoutShape().WithoutFlawedSEI()
 	u.Stream = &r.listed
 	r.process.Write(r.muxer.AppendUnit(r.unsent, u, keyTicks-r.key))

@@ -43,7 +43,7 @@ type vetter struct {
 
 // vet has each picture checked before ffmpeg gets the start of the next, without which it does not decode it.
 func (r *Run) vet(u mpegts.Unit) {
-	if !u.Stream.IsHEVC() || r.feed.conceals() {
+	if !u.Stream.IsHEVC() {
 		return
 	}
 	if r.vetter == nil {

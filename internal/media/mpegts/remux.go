@@ -45,3 +45,13 @@ func (m *Muxer) AppendLoss(dst []byte, s *Stream) []byte {
 func (m *Muxer) AppendCue(dst []byte, s *Stream, section []byte) []byte {
 	return m.append(dst, s.PID, append([]byte{0}, section...))
 }
+
+// Finish gives the units that were waiting for the next to start, once the stream has ended. One that may be cut short is left out.
+func (d *Demuxer) Finish() {
+	for _, state := range d.pids {
+		if state.open && state.stream.Kind != Cues && state.endsUnit() {
+			d.finish(state)
+		}
+	}
+	d.release()
+}

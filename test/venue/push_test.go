@@ -1,0 +1,193 @@
+//go:build system
+
+package venue
+
+import (
+	"flag"
+	"fmt"
+	"net/http"
+	"slices"
+	"strings"
+	"sync"
+	"syscall"
+	"testing"
+	"time"
+
+	"lockstep/internal/control/api"
+	"lockstep/internal/control/client"
+	"lockstep/internal/plan/config"
+	"lockstep/test/rig"
+)
+
+var pushed = flag.Int("pushed", 4, "how many of the 50 events are pushed to; each runs about ten ffmpegs")
+
+// together runs parts of a test at once, however few tests may run in parallel.
+func together(t *testing.T, parts map[string]func(*testing.T)) {
+	var running sync.WaitGroup
+	for name, part := range parts {
+		running.Go(func() { t.Run(name, part) })
+	}
+	running.Wait()
+}
+
+func TestEventsOutliveTheSiteThatTakesTheirPushes(t *testing.T) {
+	t.Parallel()
+	const before, absence, after = 8, 3, 10 // seconds
+	first, second := film(t, before+absence+after, "null"), film(t, after, "null", "-vf", "negate")
+	c := start(t)
+	var events []*event
+	from := time.Now().Add(8 * time.Second).Truncate(2 * time.Second)
+	for i := range 50 {
+		starts := from
+		if i >= *pushed {
+			starts = from.Add(time.Duration(i) * time.Hour)
+		}
+		events = append(events, c.book(t, fmt.Sprint("match-", i), object{"start": starts, "end": starts.Add(time.Hour)}))
+	}
+	time.Sleep(time.Until(from))
+	var sending, killing sync.WaitGroup
+	sending.Add(*pushed)
+	killing.Go(func() {
+		sending.Wait()
+		time.Sleep(before * time.Second)
+		c.Processes.Where(func(n config.Node) bool { return n.Place == "ashford" }).Kill()
+	})
+	parts := map[string]func(*testing.T){}
+	for i, e := range events[:*pushed] {
+		p := e.push()
+		urls, site := [][]string{p.RTMP, p.SRT}[i%2], i/2%2*2
+		parts[e.name] = func(t *testing.T) {
+			e.t = t
+			sender, began := send(t, first, urls[site]), time.Now()
+			sending.Done()
+			killing.Wait()
+			wanted := (before + absence + after) * rate
+			if site == 0 {
+				// What was on its way to the gateway is part of the absence: a sender's start, and SRT's latency.
+				wanted = int((time.Since(began) - 2*time.Second) * rate / time.Second)
+				sender.Kill()
+				time.Sleep(absence * time.Second)
+				sender, began = send(t, second, urls[1]), time.Now()
+				e.awaitMedia(began, 8*time.Second)
+				t.Log("on air again after", time.Since(began).Round(time.Millisecond))
+			}
+			sender.Wait()
+			file, gaps := e.recording("video", time.Now().Add(2*time.Second))
+			shown := numbers(t, file)
+			lacked := lacking(shown, 0, wanted)
+			if site == 0 {
+				lacked = append(lacked, lacking(shown, 1<<bits-after*rate, 1<<bits)...)
+			}
+			if len(lacked) > 0 || site != 0 && gaps > 0 {
+				t.Errorf("%s has %d gaps in %q, and lacks the pictures %v", urls[site], gaps, e.listed("video"), lacked)
+			}
+		}
+	}
+	together(t, parts)
+}
+
+func TestAGatewayKnowsItsSenders(t *testing.T) {
+	t.Parallel()
+	own, other := film(t, 40, "null"), film(t, 40, "null", "-vf", "negate")
+	c := start(t)
+	isOthers := func(number int) bool { return number >= 1<<(bits-1) }
+	turnedAway := func(t *testing.T, film, url, cause string) {
+		t.Helper()
+		sender := send(t, film, url)
+		sender.Wait()
+		if said, _ := sender.LogTail(); sender.State().Success() || !strings.Contains(said, cause) {
+			t.Errorf("ffmpeg ended with %v and said %q, want %q", sender.State(), said, cause)
+		}
+	}
+	together(t, map[string]func(*testing.T){
+		"a test long before the start, and a new key": func(t *testing.T) {
+			e := c.book(t, "tomorrow", object{"start": time.Now().Add(24 * time.Hour)})
+			old := e.push()
+			sender := send(t, own, old.RTMPS[2])
+			e.awaitSender("RTMPS push from 127.0.0.1")
+			e.awaitSender("224x128 at 30")
+			if said := c.Run("status", "--channel", e.name); !strings.Contains(said, "RTMPS push from") {
+				t.Errorf("status says %s", said)
+			}
+			e.call(t, http.MethodPost, client.ChannelPath(e.name)+"/push/rotate", nil, new(any))
+			if sender.Wait(); sender.State().Success() {
+				t.Error("the push outlived its key")
+			}
+			turnedAway(t, own, old.RTMP[0], "no channel has this stream key")
+			turnedAway(t, own, old.SRT[1], "failed")
+			send(t, own, strings.Replace(e.push().SRT[1], "streamid=", "streamid=#!::m=publish,r=", 1))
+			e.awaitSender("SRT push from 127.0.0.1")
+		},
+		"a second sender is turned away": func(t *testing.T) {
+			e := c.book(t, "rivals", nil)
+			send(t, own, e.push().SRT[0])
+			e.awaitMedia(time.Now(), 15*time.Second)
+			turnedAway(t, other, e.push().RTMP[1], "another sender is already pushing")
+			file, gaps := e.recording("video", time.Now())
+			if shown := numbers(t, file); gaps > 0 || slices.ContainsFunc(shown, isOthers) {
+				t.Errorf("it has %d gaps, and shows %v", gaps, shown)
+			}
+		},
+		"a half-open connection gives way": func(t *testing.T) {
+			e := c.book(t, "half-open", nil)
+			stuck := send(t, own, e.push().RTMP[0])
+			e.awaitMedia(time.Now(), 15*time.Second)
+			stuck.Signal(syscall.SIGSTOP)
+			defer stuck.Kill()
+			send(t, other, e.push().RTMP[0])
+			e.awaitMedia(time.Now().Add(2*time.Second), 8*time.Second)
+			if file, _ := e.recording("video", time.Now()); !slices.ContainsFunc(numbers(t, file), isOthers) {
+				t.Error("the new sender is not on air")
+			}
+		},
+		"a backup push takes over": func(t *testing.T) {
+			e := c.book(t, "backed", object{"feed": object{"input": "push", "backup": "push"}})
+			primary := send(t, own, e.push().RTMP[0])
+			e.awaitMedia(time.Now(), 15*time.Second)
+			send(t, other, e.push().Backup.RTMP[1])
+			e.awaitMedia(time.Now().Add(4*time.Second), 15*time.Second)
+			primary.Kill()
+			file, gaps := e.recording("video", time.Now().Add(6*time.Second))
+			if shown := numbers(t, file); gaps > 0 || !isOthers(shown[len(shown)-1]) {
+				t.Errorf("it has %d gaps, and shows %v", gaps, shown)
+			}
+		},
+	})
+}
+
+func TestAPushFollowsItsChannelToOtherEncoders(t *testing.T) {
+	t.Parallel()
+	sent, c := film(t, 60, "null"), start(t)
+	e := c.book(t, "moved", nil)
+	send(t, sent, e.push().RTMP[0])
+	e.awaitMedia(time.Now(), 15*time.Second)
+	// Each site's encoder is drained in turn. The gateway stays up, whether it has the channel or not.
+	var left []string
+	for _, site := range c.Config.Sites[:2] {
+		var had string
+		rig.Eventually(t, 15*time.Second, func() error {
+			var load api.Load
+			c.call(t, http.MethodGet, "load", nil, &load)
+			onAir := func(e config.Encoder) int {
+				return load.Nodes[slices.IndexFunc(load.Nodes, func(n api.NodeLoad) bool { return n.Name == e.Name })].OnAir
+			}
+			if had == "" {
+				had = slices.MaxFunc(site.Encoders, func(a, b config.Encoder) int { return onAir(a) - onAir(b) }).Name
+				c.call(t, http.MethodPatch, "nodes/"+had, object{"drain": true}, new(any))
+			}
+			if onAir(config.Encoder{Name: had}) > 0 {
+				return fmt.Errorf("%s still has a channel", had)
+			}
+			return nil
+		})
+		left = append(left, had)
+	}
+	// With the third site's encoders gone, only those that have taken the channel on can make it.
+	e.awaitMedia(time.Now().Add(4*time.Second), 15*time.Second)
+	c.Processes.Where(func(n config.Node) bool { return n.Role == "encoder" && n.Place == "coralline" }).Kill()
+	file, gaps := e.recording("video", time.Now().Add(4*time.Second))
+	shown := numbers(t, file)
+	if lacked := lacking(shown, 0, int(time.Since(e.booked)/time.Second-7)*rate); gaps > 0 || len(lacked) > 0 {
+		t.Errorf("after leaving %v it has %d gaps, and lacks the pictures %v", left, gaps, lacked)
+	}
+}
