@@ -143,6 +143,6 @@ func overPoorUplink(t *testing.T, e *event, film string) {
 		}
 	}()
 	address.Host = path.LocalAddr().String()
-	send(t, film, address.String()+"&linger=2").Wait()
+	send(t, film, address.String()).Wait()
 	time.Sleep(time.Second) // for what is on the path
 }

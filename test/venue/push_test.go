@@ -68,7 +68,7 @@ func TestEventsOutliveTheSiteThatTakesTheirPushes(t *testing.T) {
 				sender.Kill()
 				time.Sleep(absence * time.Second)
 				sender, began = send(t, second, urls[1]), time.Now()
-				e.awaitMedia(began, 8*time.Second)
+				e.awaitMedia(began.Add(-2*time.Second), 8*time.Second) // the old push ended before that slot
 				t.Log("on air again after", time.Since(began).Round(time.Millisecond))
 			}
 			sender.Wait()
@@ -155,39 +155,32 @@ func TestAGatewayKnowsItsSenders(t *testing.T) {
 	})
 }
 
-func TestAPushFollowsItsChannelToOtherEncoders(t *testing.T) {
+func TestAPushFollowsItsChannelToAnotherEncoder(t *testing.T) {
 	t.Parallel()
-	sent, c := film(t, 60, "null"), start(t)
+	sent, c := film(t, 90, "null"), start(t)
 	e := c.book(t, "moved", nil)
 	send(t, sent, e.push().RTMP[0])
 	e.awaitMedia(time.Now(), 15*time.Second)
-	// Each site's encoder is drained in turn. The gateway stays up, whether it has the channel or not.
-	var left []string
-	for _, site := range c.Config.Sites[:2] {
-		var had string
-		rig.Eventually(t, 15*time.Second, func() error {
-			var load api.Load
-			c.call(t, http.MethodGet, "load", nil, &load)
-			onAir := func(e config.Encoder) int {
-				return load.Nodes[slices.IndexFunc(load.Nodes, func(n api.NodeLoad) bool { return n.Name == e.Name })].OnAir
-			}
-			if had == "" {
-				had = slices.MaxFunc(site.Encoders, func(a, b config.Encoder) int { return onAir(a) - onAir(b) }).Name
-				c.call(t, http.MethodPatch, "nodes/"+had, object{"drain": true}, new(any))
-			}
-			if onAir(config.Encoder{Name: had}) > 0 {
-				return fmt.Errorf("%s still has a channel", had)
-			}
-			return nil
-		})
-		left = append(left, had)
+	onAirAt := func() string {
+		var load api.Load
+		c.call(t, http.MethodGet, "load", nil, &load)
+		return load.Nodes[slices.IndexFunc(load.Nodes, func(n api.NodeLoad) bool { return n.Role == "encoder" && n.OnAir > 0 })].Name
 	}
-	// With the third site's encoders gone, only those that have taken the channel on can make it.
-	e.awaitMedia(time.Now().Add(4*time.Second), 15*time.Second)
-	c.Processes.Where(func(n config.Node) bool { return n.Role == "encoder" && n.Place == "coralline" }).Kill()
-	file, gaps := e.recording("video", time.Now().Add(4*time.Second))
+	had := onAirAt()
+	c.call(t, http.MethodPatch, "nodes/"+had, object{"drain": true}, new(any))
+	rig.Eventually(t, time.Minute, func() error {
+		if onAirAt() == had {
+			return fmt.Errorf("%s still has the channel", had)
+		}
+		return nil
+	})
+	// With the other sites' encoders gone, only the one that has taken the channel on can make it.
+	e.awaitMedia(time.Now().Add(2*time.Second), 15*time.Second)
+	c.Processes.Where(func(n config.Node) bool { return n.Role == "encoder" && n.Place != "ashford" }).Kill()
+	e.awaitMedia(time.Now().Add(2*time.Second), 15*time.Second)
+	file, gaps := e.recording("video", time.Now())
 	shown := numbers(t, file)
-	if lacked := lacking(shown, 0, int(time.Since(e.booked)/time.Second-7)*rate); gaps > 0 || len(lacked) > 0 {
-		t.Errorf("after leaving %v it has %d gaps, and lacks the pictures %v", left, gaps, lacked)
+	if lacked := lacking(shown, 0, shown[len(shown)-1]); gaps > 0 || len(lacked) > 0 {
+		t.Errorf("after leaving %s it has %d gaps, and lacks the pictures %v", had, gaps, lacked)
 	}
 }

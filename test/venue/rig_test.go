@@ -125,7 +125,7 @@ func ffmpeg(t *testing.T, input []byte, args ...string) []byte {
 func send(t *testing.T, film, url string) *local.Process {
 	container := "flv"
 	if strings.HasPrefix(url, "srt:") {
-		container = "mpegts"
+		container, url = "mpegts", url+"&linger=2" // or ffmpeg closes with its last packets unsent
 	}
 	return rig.Background(t, "ffmpeg", "-nostdin", "-v", "error", "-re", "-i", film, "-c", "copy", "-max_interleave_delta", "300000", "-f", container, url)
 }

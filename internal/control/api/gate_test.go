@@ -29,6 +29,18 @@ func TestAFeedGetsNoColourOrDelayUntilTheGateOpens(t *testing.T) {
 	c.admin().expect(201, "PUT /v1/channels/final", booking)
 }
 
+func TestNothingIsPushedOrConcealedUntilTheGateOpens(t *testing.T) {
+	c := newCluster(t, planText(1, ""))
+	c.commit(&state.Change{Topology: &state.Topology{Document: c.plan().Topology().Document}})
+	const gateway = `{"push": "a.example.net:1935"}`
+	c.admin().refused(409, "upgraded", "PATCH /v1/nodes/a-encoder-0", gateway)
+	c.admin().refused(409, "upgraded", "PUT /v1/channels/final", pushed)
+	c.admin().refused(409, "upgraded", "PUT /v1/channels/final", `{"ladder": "hd", "feed": {"input": "udp://:5000", "conceal": false}}`)
+	c.upgradeAllBut("a-encoder-0")
+	c.admin().expect(200, "PATCH /v1/nodes/a-encoder-0", gateway)
+	c.admin().expect(201, "PUT /v1/channels/final", pushed)
+}
+
 func TestAFileOfKeysGetsNoSignersUntilTheGateOpens(t *testing.T) {
 	c := newCluster(t, planText(1, ""))
 	c.commit(&state.Change{Topology: &state.Topology{Document: c.plan().Topology().Document}})

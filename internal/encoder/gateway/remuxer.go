@@ -83,11 +83,11 @@ func (r *Remuxer) WhyNoPictures() error {
 }
 
 func (r *Remuxer) list(streams []*mpegts.Stream) {
-	r.steadier.flush()
-	if r.streams = streams; !slices.Contains(streams, r.video) {
+	if !slices.Contains(streams, r.video) {
+		r.steadier.flush()
 		r.video = nil
 	}
-	if r.video != nil {
+	if r.streams = streams; r.video != nil {
 		r.made = r.muxer.AppendTables(r.made, streams)
 	}
 }

@@ -84,7 +84,7 @@ func (s *steadier) place(p *heldPicture) {
 	length, next := s.timeOf(1), s.frame+1
 	late := (p.PTS - s.origin).Unwrap(s.placed) - s.timeOf(next)
 	if late.Abs() > length*7/8 {
-		next += int64(late.Round(length) / length)
+		next = max(next+int64(late.Round(length)/length), s.frame)
 	}
 	at := s.timeOf(next)
 	if next == s.frame { // the sender is faster than the grid, and an encoder shows the last picture of each frame

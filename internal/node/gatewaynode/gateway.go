@@ -62,6 +62,10 @@ type watcher struct {
 	news  chan struct{}
 }
 
+func newGateway(name string, log *slog.Logger) *Gateway {
+	return &Gateway{name: name, log: log, complaints: monitor.NewComplaints(log), watchers: map[*watcher]bool{}, pushes: map[string]*push{}}
+}
+
 // Keep runs the named encoder's gateway whenever the plan gives it one, until ctx ends. A failure stops no channel.
 func Keep(ctx context.Context, live *config.Live, name string, creds *pki.Credentials, log *slog.Logger) {
 	self := func() config.Encoder {
@@ -92,7 +96,9 @@ func Keep(ctx context.Context, live *config.Live, name string, creds *pki.Creden
 
 // Run runs a gateway until ctx ends or it fails.
 func Run(ctx context.Context, self config.Encoder, creds *pki.Credentials, log *slog.Logger) error {
-	g := &Gateway{name: self.Name, log: log, complaints: monitor.NewComplaints(log), watchers: map[*watcher]bool{}, pushes: map[string]*push{}}
+	g := newGateway(self.Name, log)
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
 	secure, err := g.settingsForRTMPS(ctx, self.Gateway, creds)
 	if err != nil {
 		return err
@@ -101,9 +107,14 @@ func Run(ctx context.Context, self config.Encoder, creds *pki.Credentials, log *
 	if err != nil {
 		return err
 	}
+	defer forEncoders.Close()
+	forVenues, err := net.Listen("tcp", self.PushListen())
+	if err != nil {
+		return err
+	}
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return g.serveEncoders(ctx, forEncoders, creds) })
-	group.Go(func() error { return g.serveRTMP(ctx, self.PushListen(), secure) })
+	group.Go(func() error { g.serveRTMP(ctx, forVenues, secure); return nil })
 	group.Go(func() error { return g.serveSRT(ctx, self.PushListen()) })
 	timeline.Every(ctx, noticeEvery, g.lookOver)
 	return group.Wait()

@@ -41,11 +41,7 @@ func (g *Gateway) settingsForRTMPS(ctx context.Context, self config.Gateway, cre
 
 // serveRTMP takes RTMP and RTMPS on one port. When too many callers have yet to show a key the oldest is dropped, so
 // that idle connections keep no sender out.
-func (g *Gateway) serveRTMP(ctx context.Context, address string, secure *tls.Config) error {
-	listener, err := net.Listen("tcp", address)
-	if err != nil {
-		return err
-	}
+func (g *Gateway) serveRTMP(ctx context.Context, listener net.Listener, secure *tls.Config) {
 	var serving sync.WaitGroup
 	defer serving.Wait()
 	defer context.AfterFunc(ctx, func() { _ = listener.Close() })()
@@ -65,7 +61,6 @@ func (g *Gateway) serveRTMP(ctx context.Context, address string, secure *tls.Con
 			g.takeRTMP(ctx, &rtmpConn{Conn: conn}, secure, func() { callers.Remove(conn) })
 		})
 	}
-	return nil
 }
 
 func (g *Gateway) takeRTMP(ctx context.Context, c *rtmpConn, secure *tls.Config, admitted func()) {

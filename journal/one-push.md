@@ -1,0 +1,37 @@
+# One push from a venue
+
+**Problem.** A school has one uplink and OBS. Lockstep took no RTMP, and an SRT sender reached only the encoder that listened. A trial built its own gateway from nginx-rtmp and three ffmpegs, and still lacked keys, routing and redundancy.
+
+## Who finds whom
+
+| Option | Why not, or why |
+|---|---|
+| The gateway looks the key up in the plan, and sends to three encoders | An encoder follows only its share of the plan, so every gateway would need every pushed channel and its key. Every encoder would need a listener, and a move would need both ends to agree on when. |
+| The gateway asks the control log for each key | No push could start while the log has no quorum. |
+| **Encoders tell every gateway their keys, and fetch** | Chosen. A gateway needs no plan, and sees only digests. A move, a drain or a new key is only a change in what some encoder asks for. |
+
+The price is a connection from each encoder that has pushed channels to each gateway, and a wait of up to 1.5 s before a wrong key is refused, since a key may be newer than the encoders' last word.
+Each push has a connection of its own to each encoder, so a large one delays no other. The gateway logs 4 s of packets, and a reader that is broken off goes on from its number.
+
+## Two pushes with one key
+
+The two may be at different gateways, so no gateway can choose. Each encoder chooses from the gateways' notices, and has the loser ended, which makes the sites agree.
+"The newest wins" was rejected because two senders that both reconnect would take turns for ever. The arbiter of SRT listeners was not reused because it lets an older caller take the feed back, and an old TCP connection does wake to flush its buffer.
+
+## Timestamps
+
+Stamping pushes by the gateway's clock was considered, so that a reconnect would need no anchor. A sender's first burst then leaves it up to a second from where the old anchor puts it, which is too near to count as a jump and stays as lag.
+So timestamps keep the sender's origin, and a reconnect is a jump like a head end's restart. The anchor takes about 0.6 s, during which the frames are kept.
+
+Only the times at which pictures are shown are steadied. Sound already has a steadier in each encoder, which needs no agreement.
+
+- Tracking the phase and rounding to the nearest frame was rejected on paper: timestamps that swing by 11 ms each way also fit a grid half a frame off, on which every second picture is lost. Counting pictures has no such state.
+- Pictures must be counted in the order in which they are shown. The first version gave up the pictures that it held whenever the streams were listed anew, and ffmpeg sends AAC's configuration after the first pictures.
+  That put three out of order, after which the encoder's ffmpeg distrusted presentation times for good and went by the jittering decode times. 18% of the pictures were lost.
+
+## Limits on a sender
+
+A sender that is ahead of real time was first held back at 1.5 s. ffmpeg starts a live source with the 5 s that it has probed, which would have stayed as delay, and in SRT as steady loss. The limit is 8 s.
+gosrt drops what it holds when a sender closes, which was the last 800 ms of every push, so the proxy delays that packet.
+
+gortmplib's `Reader` takes over 2 s to start, so raw messages are read instead.
