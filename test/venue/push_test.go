@@ -6,6 +6,7 @@ import (
 	"flag"
 	"fmt"
 	"net/http"
+	"os"
 	"slices"
 	"strings"
 	"sync"
@@ -15,6 +16,7 @@ import (
 
 	"lockstep/internal/control/api"
 	"lockstep/internal/control/client"
+	"lockstep/internal/operator/local"
 	"lockstep/internal/plan/config"
 	"lockstep/test/rig"
 )
@@ -32,7 +34,7 @@ func together(t *testing.T, parts map[string]func(*testing.T)) {
 
 func TestEventsOutliveTheSiteThatTakesTheirPushes(t *testing.T) {
 	t.Parallel()
-	const before, absence, after = 8, 3, 10 // seconds
+	const before, absence, after = 10, 3, 10 // seconds
 	first, second := film(t, before+absence+after, "null"), film(t, after, "null", "-vf", "negate")
 	c := start(t)
 	var events []*event
@@ -45,11 +47,15 @@ func TestEventsOutliveTheSiteThatTakesTheirPushes(t *testing.T) {
 		events = append(events, c.book(t, fmt.Sprint("match-", i), object{"start": starts, "end": starts.Add(time.Hour)}))
 	}
 	time.Sleep(time.Until(from))
+	senders, sent := make([]*local.Process, *pushed), make([]time.Duration, *pushed)
 	var sending, killing sync.WaitGroup
 	sending.Add(*pushed)
 	killing.Go(func() {
 		sending.Wait()
 		time.Sleep(before * time.Second)
+		for i, sender := range senders {
+			sent[i] = sentBy(t, sender)
+		}
 		c.Processes.Where(func(n config.Node) bool { return n.Place == "ashford" }).Kill()
 	})
 	parts := map[string]func(*testing.T){}
@@ -58,16 +64,18 @@ func TestEventsOutliveTheSiteThatTakesTheirPushes(t *testing.T) {
 		urls, site := [][]string{p.RTMP, p.SRT}[i%2], i/2%2*2
 		parts[e.name] = func(t *testing.T) {
 			e.t = t
-			sender, began := send(t, first, urls[site]), time.Now()
+			sender := send(t, first, urls[site])
+			senders[i] = sender
 			sending.Done()
 			killing.Wait()
 			wanted := (before + absence + after) * rate
 			if site == 0 {
-				// What was on its way to the gateway is part of the absence: a sender's start, and SRT's latency.
-				wanted = int((time.Since(began) - 2*time.Second) * rate / time.Second)
+				// What the gateway held is part of the absence: some pictures that are reordered, and SRT's latency.
+				wanted = int((sent[i] - []time.Duration{400, 1200}[i%2]*time.Millisecond) * rate / time.Second)
 				sender.Kill()
 				time.Sleep(absence * time.Second)
-				sender, began = send(t, second, urls[1]), time.Now()
+				began := time.Now()
+				sender = send(t, second, urls[1])
 				e.awaitMedia(began.Add(-2*time.Second), 8*time.Second) // the old push ended before that slot
 				t.Log("on air again after", time.Since(began).Round(time.Millisecond))
 			}
@@ -95,7 +103,7 @@ func TestAGatewayKnowsItsSenders(t *testing.T) {
 		t.Helper()
 		sender := send(t, film, url)
 		sender.Wait()
-		if said, _ := sender.LogTail(); sender.State().Success() || !strings.Contains(said, cause) {
+		if said, _ := os.ReadFile(sender.Log); sender.State().Success() || !strings.Contains(string(said), cause) {
 			t.Errorf("ffmpeg ended with %v and said %q, want %q", sender.State(), said, cause)
 		}
 	}

@@ -8,8 +8,10 @@ import (
 	"fmt"
 	"math"
 	"net/http"
+	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -127,7 +129,17 @@ func send(t *testing.T, film, url string) *local.Process {
 	if strings.HasPrefix(url, "srt:") {
 		container, url = "mpegts", url+"&linger=2" // or ffmpeg closes with its last packets unsent
 	}
-	return rig.Background(t, "ffmpeg", "-nostdin", "-v", "error", "-re", "-i", film, "-c", "copy", "-max_interleave_delta", "300000", "-f", container, url)
+	return rig.Background(t, "ffmpeg", "-nostdin", "-v", "error", "-progress", "-", "-stats_period", "0.2", "-re", "-i", film, "-c", "copy", "-max_interleave_delta", "300000", "-f", container, url)
+}
+
+// sentBy returns how much of its film a sender has said that it has sent.
+func sentBy(t *testing.T, sender *local.Process) time.Duration {
+	said, err := os.ReadFile(sender.Log)
+	rig.Must(t, err)
+	times := regexp.MustCompile(`out_time_us=(\d+)\n`).FindAllSubmatch(said, -1)
+	sent, err := time.ParseDuration(string(times[len(times)-1][1]) + "us")
+	rig.Must(t, err)
+	return sent
 }
 
 // listed returns a track's segments since the channel's start, with "" for each gap.
