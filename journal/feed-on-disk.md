@@ -60,4 +60,8 @@ A model read the change, and tried it on real processes. With one encoder's fold
 At 20 Mbit/s, 182 MB waited for an anchor, and only the slot of the jump was a gap. With a backup input, a wait of 50 s left no gap and no file.
 After two stores were down for 54 s across a jump, live resumed in 9.3 s, and in 18.3 s with `c35a30af`. A feed with no jump took 2.3 s with both. Each is one run on a busy machine.
 
+With 128x72 pictures, the same outage and jump took 4.1 and 4.4 s, and 6.4 s at 640x360, with the whole cluster on four cores that other runs shared. A run with a shorter outage showed where the time goes.
+The anchor came after 0.6 s and the live slots after 2.1 s. Live resumed at 3.6 s, when the last of the ten slots before them had been replayed: a short window needs the lead track's whole window decided, and here that must first be encoded.
+Deciding those slots as skipped before they have copies would remove the wait. That is not built.
+
 It only narrowed [the splice's bug](bugs/splice-after-a-full-packet.md).

@@ -72,6 +72,7 @@ A model that wrote none of this read it, and tried it on real processes.
 | The 412 while a former store is down was in no table of limits. | It is now. |
 
 An HDR match that opens on SDR bars is a limit. Its twin is an SDR channel with the same bars. The first segment is due before the two differ, and players cannot cross a change of transfer function.
+On a running cluster, such HLG and PQ feeds aired with no gap, stated BT.709 and no `VIDEO-RANGE`, and were named by `status --channel` at all three sites. The HLG feed's test colour came out within 2 of 255 of its calculated SDR value.
 The limits for a shared name, a slate before any init segment and a segment's first part also hold, each by its twin.
 The last two, and the colour, would go if formats had to be declared. That would refuse bookings that work today.
 

@@ -32,6 +32,9 @@ const (
 
 // Checker reads one stream.
 type Checker struct {
+	// MayBePadded lets any bytes follow the end of a slice. A slice that is cut short is still found, but one with a hole may not be.
+	MayBePadded bool
+
 	sequences [16]*sequence
 	tools     [64]*tools
 	picture   picture
@@ -96,7 +99,7 @@ func (c *Checker) segment(kind int, r *bitstream.Reader) Verdict {
 	if !dependent {
 		p.header = readHeader(r, p.sequence, t, firstIDR <= kind && kind <= lastIDR)
 	}
-	if !endHeader(r, t) || !p.readSegment(r.Rest(), dependent) {
+	if !endHeader(r, t) || !p.readSegment(r.Rest(), dependent, c.MayBePadded) {
 		return Damaged
 	}
 	return Whole

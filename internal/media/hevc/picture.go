@@ -82,7 +82,7 @@ func (p *picture) startsAnew(b treeBlock) bool {
 }
 
 // readSegment reports whether a segment's data ends just where its last tree block does.
-func (p *picture) readSegment(data []byte, dependent bool) bool {
+func (p *picture) readSegment(data []byte, dependent, mayBePadded bool) bool {
 	if !dependent {
 		p.first, p.initial = p.done, initialContexts(&p.header)
 		p.contexts = p.initial
@@ -93,7 +93,7 @@ func (p *picture) readSegment(data []byte, dependent bool) bool {
 		p.readTreeBlock(p.order[p.done])
 		p.done++
 		if next, ended := p.ends(); ended {
-			return !p.failed() && !slices.ContainsFunc(data[next:], func(b byte) bool { return b != 0 })
+			return !p.failed() && (mayBePadded || !slices.ContainsFunc(data[next:], func(b byte) bool { return b != 0 }))
 		}
 		if p.isComplete() {
 			return false

@@ -16,12 +16,11 @@ const (
 	mostWaiting = 64 << 20
 )
 
-// Doubt is a frame that may have been cut short, as an elementary stream that can be decoded. It follows its keyframe, unless it is one.
+// Doubt is a frame that may have been cut short, as an elementary stream that can be decoded. It follows its keyframe.
 // The frames between the two are left out, since they change how it looks and not how it is parsed.
 type Doubt struct {
-	Stream Stream
-	Data   []byte
-	Frames int
+	Stream     Stream
+	Key, Frame []byte // the first is empty if the frame is a keyframe
 }
 
 // recent is what a Doubt is made of.
@@ -69,15 +68,15 @@ func (d *Demuxer) doubt(state *pid) bool {
 		form = stated
 	}
 	r.note(u, form)
-	pieces, frames := r.newest.pieces, 1
+	var key [][]byte
 	if !r.newest.isKey {
-		pieces, frames = slices.Concat(r.key.pieces, p.preamble(u.Stream), pieces), 2
+		key = slices.Concat(r.key.pieces, p.preamble(u.Stream))
 	}
 	if r.newest.fields != 2 || !r.newest.isKey && r.key.fields != 2 {
 		return false
 	}
 	d.doubted, state.rest = state, doubtEvery
-	d.OnDoubt(Doubt{Stream: *u.Stream, Data: bytes.Join(pieces, nil), Frames: frames})
+	d.OnDoubt(Doubt{Stream: *u.Stream, Key: bytes.Join(key, nil), Frame: bytes.Join(r.newest.pieces, nil)})
 	return true
 }
 

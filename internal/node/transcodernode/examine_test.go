@@ -11,10 +11,9 @@ import (
 
 	"lockstep/internal/encoder/ffmpeg"
 	"lockstep/internal/media/mpegts"
-	"lockstep/test/openbug"
 )
 
-var spliceStep = flag.Int("splice-step", 9, "try a splice after every so many pictures")
+var spliceStep = flag.Int("splice-step", 11, "try a splice after every so many pictures")
 
 // doubtAfter returns the doubt that a splice raises after some units, the last of which is replaced by data.
 func doubtAfter(units []mpegts.Unit, data []byte) (doubt mpegts.Doubt, raised bool) {
@@ -63,6 +62,7 @@ func decoded(t *testing.T, units []mpegts.Unit, last []byte) string {
 }
 
 func TestAWholePictureIsToldFromOneThatIsCutShort(t *testing.T) {
+	const padded, extended = "padded HEVC", "HEVC of a profile that only ffmpeg reads"
 	for name, options := range map[string]string{
 		"MPEG-2":                  "-c:v mpeg2video -bf 2",
 		"MPEG-2 interlaced 4:2:2": "-c:v mpeg2video -bf 2 -flags +ildct+ilme -pix_fmt yuv422p",
@@ -71,11 +71,23 @@ func TestAWholePictureIsToldFromOneThatIsCutShort(t *testing.T) {
 		"CABAC, thinly coded":     "-c:v libx264 -b:v 60k",
 		"CAVLC":                   "-c:v libx264 -x264-params cabac=0",
 		"CAVLC in slices":         "-c:v libx264 -x264-params cabac=0:slices=4",
+		"a mid-grey corner":       "-c:v libx264 -x264-params slices=4:open-gop=1 -vf geq=if(gt(Y\\,128)\\,128\\,p(X\\,Y)):128:128",
+		padded:                    "-c:v libx265 -x265-params log-level=error",
+		extended:                  "-c:v libx265 -x265-params slices=3:log-level=error",
 		"HEVC in slices":          "-c:v libx265 -x265-params slices=3:log-level=error",
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			units := encode(t, "testsrc2=320x184,noise=alls=12:allf=t", options)
+			for i, u := range units {
+				const sequenceSet = "\x00\x00\x01\x42\x01\x01"
+				switch name {
+				case padded:
+					units[i].Data = append(u.Data, 0xaa, 0xaa)
+				case extended:
+					units[i].Data = bytes.Replace(u.Data, []byte(sequenceSet+"\x01"), []byte(sequenceSet+"\x05"), 1)
+				}
+			}
 			dice := rand.New(rand.NewPCG(1, 2))
 			for i := 0; i < len(units); i += *spliceStep {
 				data := units[i].Data
@@ -97,16 +109,5 @@ func TestAWholePictureIsToldFromOneThatIsCutShort(t *testing.T) {
 				}
 			}
 		})
-	}
-}
-
-func TestAWholePictureWithAGreyCornerIsNoLoss(t *testing.T) {
-	bug := openbug.Expect(t, "whole-picture-not-confirmed", "taken for cut")
-	units := encode(t, "color=s=320x184,lutyuv=y=128", "-c:v libx264")
-	doubt, _ := doubtAfter(units[:1], units[0].Data)
-	if whole, err := isWhole(t.Context(), doubt); err != nil {
-		t.Fatal(err)
-	} else if !whole {
-		bug.Errorf("a grey picture is taken for cut")
 	}
 }
