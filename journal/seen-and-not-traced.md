@@ -49,12 +49,12 @@ So it would have waited about 20 s for the next to expire, and kept a file that 
 | A booking straight after `status` had called a new cluster well got "the control log has no plan yet". | The first plan is proposed by a chore, a moment after the members have a leader. `status` does not ask whether there is one. |
 | `TestThreeFFmpegsSurviveARestart` had a gap, and `TestPartsReachTheScreenSoonThroughFaults` missed its delay. So did several drills and stories of `test/inputs`. | Over 140 threads were waiting for 32 cores. All passed with cores to spare. |
 
-## Seen in four recorded upgrades from `c35a30af`
+## Seen in five recorded upgrades from `c35a30af`
 
-Three ran at once on four cores, and their recorder stood still for seconds at a time, so their checks of time say nothing. In one, a region stayed on `c35a30af` throughout, and none of 22,672 comparisons of manifests differed.
+Three ran at once on four cores, and their recorder stood still for seconds at a time, so their checks of time say nothing. In one of those and in a later one, a region stayed on `c35a30af` throughout, and none of 49,728 comparisons of manifests differed.
 
 | What was seen | What is known |
 |---|---|
 | With 70 s of retention, one region's archive ended with stray indexes of expired spans, the oldest written 190 s before. | That run was saturated, and the region was catching up. The same seed left none on cores of its own. |
-| Six DASH Periods had no cause that the checker knew of. | The first four were within 10 s of a pause of two stores, in the saturated run with both releases. |
+| Six DASH Periods had no cause that the checker knew of. | The first four were within 10 s of a pause of two stores, in the saturated run with both releases. That seed had none on cores of its own. |
 | On cores of its own, a store fetched three copies in each of three slots, though the encoders' bytes matched and the last fault was over 20 s old. | Nothing was late or wrong. The saturated run of that seed had it too. |
