@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"slices"
+	"strings"
 	"time"
 
 	"lockstep/internal/media/timeline"
@@ -18,13 +19,14 @@ import (
 type initCmd struct {
 	File string `arg:"" optional:"" type:"path" default:"cluster.yaml" help:"The cluster file to write. Certificates go in certs/ beside it."`
 
-	Stores    []string `sep:"none" group:"Hosts" placeholder:"SITE=HOST,..." help:"A site's stores. Give it three times. A host named twice gets two nodes. With no hosts at all, everything is on this machine."`
-	Packagers []string `sep:"none" group:"Hosts" placeholder:"REGION=HOST,..." help:"A region's packagers. Give it once for each region."`
-	Source    string   `group:"Hosts" placeholder:"HOST" help:"The simulated source. Leave it out if real encoders feed every channel."`
-	Encoders  []string `sep:"none" group:"Hosts" placeholder:"SITE=HOST,..." help:"A site's encoders, for feeds and the source (default: none, or with a source one beside each store)."`
-	Groups    int      `group:"Hosts" placeholder:"N" help:"How many groups to deal each place's nodes out to (default: as many as get a store at each site and two packagers in each region)."`
-	Port      int      `group:"Hosts" default:"7100" help:"Each host's nodes take the ports after this one."`
-	Data      string   `group:"Hosts" placeholder:"DIR" help:"Where each host keeps data/ and archive/ (default: beside its copy of the file)."`
+	Stores     []string `sep:"none" group:"Hosts" placeholder:"SITE=HOST,..." help:"A site's stores. Give it three times. A host named twice gets two nodes. With no hosts at all, everything is on this machine."`
+	Packagers  []string `sep:"none" group:"Hosts" placeholder:"REGION=HOST,..." help:"A region's packagers. Give it once for each region."`
+	Source     string   `group:"Hosts" placeholder:"HOST" help:"The simulated source. Leave it out if real encoders feed every channel."`
+	Encoders   []string `sep:"none" group:"Hosts" placeholder:"SITE=HOST,..." help:"A site's encoders, for feeds and the source (default: none, or with a source one beside each store)."`
+	Tiebreaker string   `group:"Hosts" placeholder:"SITE" help:"The site that has stores and no encoders, if only two encode."`
+	Groups     int      `group:"Hosts" placeholder:"N" help:"How many groups to deal each place's nodes out to (default: as many as get a store at each site and two packagers in each region)."`
+	Port       int      `group:"Hosts" default:"7100" help:"Each host's nodes take the ports after this one."`
+	Data       string   `group:"Hosts" placeholder:"DIR" help:"Where each host keeps data/ and archive/ (default: beside its copy of the file)."`
 
 	Scenario     string        `group:"Channels" type:"existingfile" placeholder:"FILE" help:"Take the channels, inputs, retentions and sizes from this drill's scenario, in place of their flags."`
 	Set          []string      `sep:"none" group:"Channels" placeholder:"KEY=VALUE" help:"Replaces a value of that scenario."`
@@ -49,6 +51,9 @@ func (c *initCmd) Run() error {
 		return fmt.Errorf("%s exists already", c.File)
 	}
 	layout, err := c.layout()
+	if err == nil {
+		err = layout.SetTiebreaker(c.Tiebreaker)
+	}
 	if err != nil {
 		return err
 	}
@@ -109,6 +114,9 @@ func (c *initCmd) generateForDrill(layout local.Layout) (*config.Cluster, error)
 func (c *initCmd) layout() (local.Layout, error) {
 	if len(c.Stores)+len(c.Packagers)+len(c.Encoders) == 0 && c.Source == "" {
 		return local.Loopback(local.Size{Groups: c.Groups}.For(c.Channels)), nil
+	}
+	if slices.ContainsFunc(c.Encoders, func(list string) bool { return strings.HasPrefix(list, c.Tiebreaker+"=") }) {
+		return local.Layout{}, fmt.Errorf("%s is the tiebreaker, and so can have no --encoders", c.Tiebreaker)
 	}
 	layout, err := local.ParseLayout(c.Source, c.Stores, c.Encoders, c.Packagers)
 	layout.Groups = cmp.Or(c.Groups, layout.MostGroups(2))

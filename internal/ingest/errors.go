@@ -54,6 +54,7 @@ var causes = []struct {
 	{ErrEarly, Cause{"time", http.StatusServiceUnavailable}},
 	{store.ErrOutOfTime, Cause{"time", http.StatusBadRequest}},
 	{store.ErrTooLate, Cause{"time", http.StatusBadRequest}},
+	{store.ErrTiebreaker, Cause{"address", http.StatusForbidden}},
 	{store.ErrNotMine, Cause{"address", http.StatusNotFound}},
 }
 

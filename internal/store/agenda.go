@@ -55,8 +55,8 @@ func (ch *channel) untilChores() time.Duration {
 	if !steady || steadyFor <= 0 {
 		return policy.Chores
 	}
-	n := ch.Slot()
-	wait := agenda.UntilSteadyChores(ch.Late(n-1), ch.Cfg.Duration())
+	n := ch.SlotAt(ch.Now() + ch.Trails)
+	wait := agenda.UntilSteadyChores(ch.Late(n-1)+ch.Trails, ch.Cfg.Duration())
 	oldest := ch.OverdueBelow()
 	if oldest < n && slices.ContainsFunc(ch.Tracks, func(t *slots.Track) bool { return t.Awaits(oldest) }) {
 		wait = min(wait, ch.Deadline()-ch.Late(oldest)) // for openExpired

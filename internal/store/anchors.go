@@ -122,7 +122,11 @@ func (ch *channel) feedsStatus() *anchor.Status {
 	if scene == nil {
 		return nil
 	}
-	return ch.anchors.Status(scene)
+	status := ch.anchors.Status(scene)
+	if ch.IsTiebreaker(scene.Me) {
+		status.Standings = nil // it is meant to have no input
+	}
+	return status
 }
 
 func (ch *channel) appendAnchors(b []byte) []byte {

@@ -21,11 +21,12 @@ const SmallSegment = transfer.SmallSegment
 
 // Why a store refuses an upload.
 var (
-	ErrNotMine   = errors.New("another store of this site takes the slot")
-	ErrOutOfTime = errors.New("the slot is too far from this site's time")
-	ErrTooLate   = latecopy.ErrTooLate
-	ErrMayGoOn   = errors.New("the channel is over by this store's cluster file, but the sites have yet to agree on that")
-	ErrHalted    = errors.New("the channel is halted")
+	ErrNotMine    = errors.New("another store of this site takes the slot")
+	ErrOutOfTime  = errors.New("the slot is too far from this site's time")
+	ErrTooLate    = latecopy.ErrTooLate
+	ErrMayGoOn    = errors.New("the channel is over by this store's cluster file, but the sites have yet to agree on that")
+	ErrTiebreaker = errors.New("this site is the tiebreaker, and takes no uploads; send them to the other two sites")
+	ErrHalted     = errors.New("the channel is halted")
 )
 
 // Env is the world outside a Store. No method may block, or call the Store before it returns.

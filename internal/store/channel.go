@@ -145,6 +145,9 @@ func (ch *channel) configure(cfg *config.Channel) {
 			ch.tracks[i].CarryOwnInits(tracks[at].Track)
 		}
 	}
+	for _, t := range ch.tracks {
+		t.Differs = t.Differs || s.cluster.HasTiebreaker() // see Compare
+	}
 	ch.voters.Agreed = ch.voters.Agreed || ch.voters.IsBound()
 	c := &ch.Source
 	c.Epoch, c.Segment, c.MaxSkew = cfg.Epoch, ch.Segment, s.cluster.MaxSourceSkew

@@ -78,7 +78,7 @@ func (s *Store) callTurns() {
 // stands by to be. So too the one before, whose route may turn to a sender that is still making it.
 // A store that is behind has no use for a head start.
 func (ch *channel) subscribe() {
-	s, next := ch.s, ch.SlotAt(ch.Now()+agenda.StreamLead(ch.Cfg.Duration()))
+	s, next := ch.s, ch.SlotAt(ch.Now()+ch.Trails+agenda.StreamLead(ch.Cfg.Duration()))
 	for n := max(next-1, 0); n <= next; n++ {
 		if ch.Late(n) > s.cluster.RepairAfter || n >= ch.Cfg.End || s.clock.Overloaded() {
 			continue
@@ -117,7 +117,7 @@ func (s *Store) watchQuiet() {
 
 // reviewHedge looks again at the slot that is ending, if it is undecided and p votes on it.
 func (ch *channel) reviewHedge(p *health.Peer) {
-	n := ch.SlotAt(ch.Now()+agenda.StreamLead(ch.Cfg.Duration())) - 1
+	n := ch.SlotAt(ch.Now()+ch.Trails+agenda.StreamLead(ch.Cfg.Duration())) - 1
 	undecided := func(t *track) bool { return t.Awaits(n) }
 	if n < ch.Cfg.First || !slices.ContainsFunc(ch.tracks, undecided) || ch.MembershipAt(n).Peers[p.Site] != p {
 		return

@@ -32,7 +32,7 @@ const MaxSlotReports = report.MaxSlotReports
 func (s *Store) Status(now timeline.Instant) Status {
 	s.clock.Advance(now)
 	status := Status{
-		Name: s.name, Site: s.cluster.Sites[s.site].Name,
+		Name: s.name, Site: s.cluster.Sites[s.site].Name, Tiebreaker: s.book.IsTiebreaker(s.site),
 		LostState:   s.lostState || slices.ContainsFunc(s.channelList, func(ch *channel) bool { return ch.voters.NeedsRecovery() }),
 		HoldsBack:   slices.ContainsFunc(s.channelList, func(ch *channel) bool { return ch.Active() && ch.voters.HeldBelow() > 0 }),
 		Incarnation: s.history.Now.Incarnation, Counters: s.counters, Peers: report.Peers(&s.book),

@@ -19,6 +19,9 @@ func (s *Store) Begin(ref Ref, now timeline.Instant) (keep bool, err error) {
 		return false, err
 	}
 	ch, n := t.ch, ref.Slot
+	if ch.IsTiebreaker(s.site) {
+		return false, ErrTiebreaker
+	}
 	earliest := ch.SlotAt(ch.HostNow()-s.cluster.MaxSourceSkew) - 1
 	isOld, isExpired := n < min(earliest, ch.LiveFrom()), n < ch.ExpiredBelow()
 	if isExpired {

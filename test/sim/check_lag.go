@@ -23,7 +23,7 @@ func (w *world) comeback(a, b outcome.Site) time.Duration {
 func (w *world) leavesNothingToWaitFor(ch *channel, site outcome.Site, d time.Duration) bool {
 	d += time.Duration(w.cluster.Window+outcome.PauseSlots) * ch.SegmentDuration()
 	atWork := w.sites[site].fed.lasted(w.now, d) && w.source.flawless.lasted(w.now, d) && w.liveSlot(ch) < ch.end()
-	return !ch.WaitsForEncoder() || atWork
+	return !ch.WaitsForEncoder() || atWork || w.cluster.Sites[site].Tiebreaker
 }
 
 func (w *world) latef(kind, format string, args ...any) {

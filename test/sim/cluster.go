@@ -137,7 +137,10 @@ func (w *world) build(c *config.Cluster) {
 		w.markHabits(c.Sites[i].Encoders[0].Habits)
 		w.tracef("site %d: %+v", i, c.Sites[i].Encoders[0])
 		w.sites[i] = &site{index: outcome.Site(i), habits: c.Sites[i].Encoders[0].Habits, input: input{delay: w.dice.between(0, 200*ms)}}
-		w.sites[i].encoder = w.newEncoder(w.sites[i], c.Sites[i].Encoders[0].Name)
+		w.sites[i].planned, w.sites[i].encoder = c.Sites[i].Encoders[0], w.newEncoder(w.sites[i], c.Sites[i].Encoders[0].Name)
+		if c.Sites[i].Tiebreaker {
+			w.sites[i].retireEncoder(c)
+		}
 	}
 	for _, s := range c.Stores() {
 		w.addStore(s)

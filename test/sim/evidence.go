@@ -48,7 +48,7 @@ func (w *world) qualityAt(site outcome.Site, n timeline.Slot) quality {
 }
 
 func (w *world) makeTheSameBytes(a, b outcome.Site) bool {
-	return a == b || !w.cluster.Sites[a].Encoders[0].Differ && !w.cluster.Sites[b].Encoders[0].Differ
+	return a == b || !w.sites[a].planned.Differ && !w.sites[b].planned.Differ
 }
 
 // evidenceAt returns what a site's encoder measures.

@@ -80,6 +80,9 @@ func (w *world) observe() {
 		if s.misled && w.sites[s.site].fed.lasted(w.now, grace) && w.source.flawless.lasted(w.now, grace) && s.healthy.lasted(w.now, grace) && w.feeds(s) {
 			s.misled = false
 		}
+		if w.cluster.Sites[s.site].Tiebreaker {
+			s.followTime()
+		}
 		s.timely.set(!s.misled, w.now)
 		s.configured.set(s.wrongFile == nil && s.staleFile == 0 && s.wallError.Abs() <= maxClockError, w.now)
 		if !s.healthy.on || s.misled || !s.seated.on || !allLinked {

@@ -55,7 +55,7 @@ func evenlySpread(_ *world, c *config.Cluster) {
 	for _, ch := range c.Channels {
 		order, name := ch.Order, ch.Name
 		clear(ch.Order[:])
-		for i := 0; c.Preference(ch, 0) != order; i++ {
+		for i := 0; new(config.Cluster).Preference(ch, 0) != order; i++ {
 			ch.Name = fmt.Sprint(name, "-", i)
 		}
 	}

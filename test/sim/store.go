@@ -33,6 +33,7 @@ type storeNode struct {
 	requests  []*request
 	intakes   map[string]*intake             // by channel
 	streams   map[store.Stream]time.Duration // when what has been sent of each arrives
+	asked     int                            // how many fetches and streams it has begun
 
 	traced time.Duration // its view of the source, when last traced
 
@@ -181,6 +182,7 @@ func (s *storeNode) Write(w store.Write) {
 
 // Fetch implements store.Env.
 func (s *storeNode) Fetch(f store.Fetch) {
+	s.asked++
 	patience := time.Second
 	if f.Background {
 		patience *= 5

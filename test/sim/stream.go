@@ -23,6 +23,7 @@ func (s *storeNode) Stream(st store.Stream) {
 	piece := int(float64(st.Channel.Tracks[st.Track].Bitrate) / 8 * (segment / chunks).Seconds())
 	s.tracef("%s streams %s %d/%d from %s", s.name, st.Channel.Name, st.Track, st.Slot, st.From)
 	s.streams[st] = 0
+	s.asked++
 	s.later(3*segment, func() { delete(s.streams, st) })
 	left := max(st.Channel.Segment.Times(st.Slot+1)-s.live(s.channel(st.Channel.ID())), 0)
 	for i := range chunks - 1 {

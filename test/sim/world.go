@@ -96,6 +96,8 @@ type world struct {
 type site struct {
 	index             outcome.Site
 	encoder           *encoderNode
+	planned           config.Encoder
+	rehire            func() // lets a tiebreaker's encoder start again
 	habits            config.Habits
 	input             input
 	lateUntil         time.Duration // when the last frame that was held up arrives

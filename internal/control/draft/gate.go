@@ -21,6 +21,9 @@ func (d *Draft) finishGate(next *config.Topology) error {
 	if !d.change.Topology.Gate().Writes(outcome.Recorded) && len(next.Nodes().Gateways()) > 0 {
 		return refuse(Conflict, "an encoder can have a `push` address only once every store and packager is upgraded")
 	}
+	if next.Nodes().HasTiebreaker() && !d.change.Topology.Gate().Writes(outcome.Recorded) {
+		return refuse(Conflict, "a site can be a tiebreaker only once every store and packager is upgraded")
+	}
 	if d.change.Topology.Gate().Writes(outcome.Corrected) {
 		return nil
 	}

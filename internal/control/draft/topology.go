@@ -124,7 +124,7 @@ func settingsOfChannels(c *config.Cluster) []byte {
 	rest.Source, rest.Regions, rest.ManualPlacement = nil, nil, false
 	rest.Retention, rest.MaxSourceSkew, rest.WaitForSite, rest.RepairAfter, rest.Standby = 0, 0, 0, 0, false
 	for i, site := range c.Sites {
-		rest.Sites[i] = config.Site{Name: site.Name}
+		rest.Sites[i] = config.Site{Name: site.Name, Tiebreaker: site.Tiebreaker}
 	}
 	// S3 limits the size of a channel's objects.
 	usesS3 := slices.ContainsFunc(c.Regions, func(r config.Region) bool { return r.Archive.S3 != nil })

@@ -62,8 +62,11 @@ func (rs *Relays) Reconfigure(ctx context.Context, c *config.Cluster) {
 }
 
 func (rs *Relays) run(ctx context.Context, r *relay, ch *config.Channel, log *slog.Logger) error {
-	var sites [outcome.Sites]net.Conn
+	sites := map[outcome.Site]net.Conn{}
 	for site := range outcome.Site(outcome.Sites) {
+		if ch.Feed.Inputs[site] == "" {
+			continue // it is the tiebreaker
+		}
 		conn, err := new(net.Dialer).DialContext(ctx, "udp", ch.Feed.Sources(site)[0].Address.HostPort())
 		if err != nil {
 			return err

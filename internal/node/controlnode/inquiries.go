@@ -28,7 +28,7 @@ func (n *Node) askStore(ctx context.Context, name string) map[string]draft.Store
 	}
 	says := map[string]draft.StoreSays{}
 	for _, ch := range status.Channels {
-		says[ch.Name] = draft.StoreSays{Outgoing: ch.Outgoing, Top: ch.Top, Ended: ch.Ended, Voting: ch.Voting && !ch.Left, Held: ch.Held, Fed: !ch.Unfed, Unstated: status.Holdings == nil}
+		says[ch.Name] = draft.StoreSays{Outgoing: ch.Outgoing, Top: ch.Top, Ended: ch.Ended, Voting: ch.Voting && !ch.Left, Held: ch.Held, Fed: !ch.Unfed && !status.Tiebreaker, Unstated: status.Holdings == nil}
 	}
 	for channel, count := range status.LateCopies { // it may no longer vote on these
 		word := says[channel]

@@ -23,6 +23,18 @@ type Layout struct {
 type SiteLayout struct {
 	Name             string
 	Encoders, Stores []string
+	Tiebreaker       bool
+}
+
+// SetTiebreaker takes the named site's encoders away, and makes it the tiebreaker. With no name it does nothing.
+func (l *Layout) SetTiebreaker(name string) error {
+	i := slices.IndexFunc(l.Sites[:], func(site SiteLayout) bool { return site.Name == name })
+	if i >= 0 {
+		l.Sites[i].Tiebreaker, l.Sites[i].Encoders = true, nil
+	} else if name != "" {
+		return fmt.Errorf("the tiebreaker must be one of the sites, %s, %s or %s, and not %q", l.Sites[0].Name, l.Sites[1].Name, l.Sites[2].Name, name)
+	}
+	return nil
 }
 
 // RegionLayout is the hosts of one region.
@@ -68,7 +80,7 @@ func Loopback(size Size) Layout {
 	hosts := func(n int) []string { return slices.Repeat([]string{loopback}, max(n, 1)) }
 	layout := Layout{Source: loopback, Groups: size.Groups}
 	for i, name := range SiteNames {
-		layout.Sites[i] = SiteLayout{name, hosts(size.Encoders), hosts(size.Stores)}
+		layout.Sites[i] = SiteLayout{Name: name, Encoders: hosts(size.Encoders), Stores: hosts(size.Stores)}
 	}
 	for _, name := range RegionNames {
 		layout.Regions = append(layout.Regions, RegionLayout{name, hosts(size.Packagers)})
@@ -81,7 +93,7 @@ func Loopback(size Size) Layout {
 func ParseLayout(source string, stores, encoders, packagers []string) (Layout, error) {
 	switch {
 	case len(stores) != outcome.Sites:
-		return Layout{}, fmt.Errorf("a cluster needs the stores of exactly %d sites, and has those of %d", outcome.Sites, len(stores))
+		return Layout{}, fmt.Errorf("a cluster needs the stores of exactly %d sites, and has those of %d; if only two encode, give the third a store and name it with --tiebreaker", outcome.Sites, len(stores))
 	case len(packagers) == 0:
 		return Layout{}, errors.New("a cluster needs the packagers of at least one region")
 	}

@@ -131,7 +131,7 @@ func listen(address string) string {
 }
 
 func (g generator) site(index outcome.Site, layout SiteLayout) config.Site {
-	site := config.Site{Name: layout.Name}
+	site := config.Site{Name: layout.Name, Tiebreaker: layout.Tiebreaker}
 	for i, host := range layout.Stores {
 		name, address := fmt.Sprintf("%s-store-%d", site.Name, i+1), g.address(host)
 		site.Stores = append(site.Stores, config.Store{

@@ -16,6 +16,8 @@ type Place struct {
 	Health
 	Nodes    []Node `json:"nodes"`
 	Encoders []Node `json:"encoders,omitempty"`
+	// Tiebreaker says that a site is meant to have no encoders.
+	Tiebreaker bool `json:"tiebreaker,omitempty"`
 	// Needed says why a site cannot be stopped now without a pause, a gap or a risk to saved media.
 	Needed string `json:"needed,omitempty"`
 }

@@ -68,13 +68,17 @@ func sumUp(c *config.Cluster, got answers, at time.Time) Report {
 	r := Report{At: at.UTC(), Channels: channels(c, got, at), Control: controlOf(c, got), stores: got.stores}
 	for i, site := range c.Sites {
 		place := sitePlace(site, got, r.Channels, r.Control, at)
-		place.Encoders = encodersOf(c, outcome.Site(i), got, r.Channels)
+		place.Encoders, place.Tiebreaker = encodersOf(c, outcome.Site(i), got, r.Channels), site.Tiebreaker
 		place.noteAbsentFormer(c, r.Channels)
 		r.Sites = append(r.Sites, place)
 	}
 	for i, site := range c.Sites {
+		var forInput string
+		if !site.Tiebreaker {
+			forInput = cmp.Or(neededToEncode(i, r.Sites), neededForFeeds(site.Name, r.Channels))
+		}
 		r.Sites[i].Needed = cmp.Or(needed(outcome.Site(i), r.Channels), neededToHold(outcome.Site(i), r.Channels), neededAsFormer(c, r.Sites[i], got, r.Channels),
-			neededToEncode(i, r.Sites), neededForFeeds(site.Name, r.Channels), r.Control.needs(site))
+			forInput, r.Control.needs(site))
 	}
 	for _, region := range c.Regions {
 		r.Regions = append(r.Regions, regionPlace(region, got, r.Channels, r.Control, at))

@@ -23,6 +23,7 @@ type standing struct {
 	hindrance, remedy string // why it cannot decide slots, and what to do; empty if it can
 	hears             outcome.SiteSet
 	fed, everFed      bool // its encoder delivers; or has since the store started
+	tiebreaker        bool
 	repairing         bool
 	unsaved           bool          // its encoder has lately sent copies that the store could not keep
 	restarting        bool          // its encoder has ended, and no slot that began since has been delivered
@@ -60,6 +61,7 @@ func (c *Channel) weighSites(cluster *config.Cluster, ch *config.Channel, got an
 			v = own[max(0, slices.IndexFunc(own, func(o vote) bool { return o.node == v.node }))]
 		}
 		c.sites[site] = standingOf(v, ch, got)
+		c.sites[site].tiebreaker = cluster.Sites[site].Tiebreaker
 	}
 	for i := range c.sites {
 		for j, other := range c.sites {
@@ -174,21 +176,22 @@ func needed(site outcome.Site, channels []Channel) string {
 			continue
 		}
 		a, b, linked := ch.sites.without(site)
+		own := ch.sites[site]
 		for _, s := range []standing{a, b} {
+			replacesEncoder := !s.tiebreaker && !own.tiebreaker
 			switch {
 			case s.hindrance != "" && ch.ended:
 				return fmt.Sprintf("segments of %s could be out of reach: no archive has them all, and %s", ch.Name, s.hindrance)
 			case s.hindrance != "":
 				return fmt.Sprintf("%s would pause: %s", ch.Name, s.hindrance)
-			case !s.fed && ch.sites.anyFed():
+			case replacesEncoder && !s.fed && ch.sites.anyFed():
 				return fmt.Sprintf("%s would lack an encoder: %s gets no complete copies", ch.Name, s.store)
-			case s.restarting:
+			case replacesEncoder && s.restarting:
 				return fmt.Sprintf("%s would lack an encoder: that of %s has just stopped", ch.Name, s.store)
 			case s.repairing:
 				return fmt.Sprintf("segments of %s could be out of reach: %s is still fetching them", ch.Name, s.store)
 			}
 		}
-		own := ch.sites[site]
 		if own.unsaved && !ch.sites.anyFed() && !ch.ended {
 			return fmt.Sprintf("%s would lose its only input, whose copies %s cannot save", ch.Name, own.store)
 		}
@@ -202,7 +205,7 @@ func needed(site outcome.Site, channels []Channel) string {
 // awaited counts the channels that reach other sites, and have not reached a store since it started.
 func awaited(s config.Store, channels []Channel) (n int) {
 	for _, ch := range channels {
-		if own := ch.sites[s.Site]; own.store == s.Name && !own.everFed && ch.sites.anyFed() {
+		if own := ch.sites[s.Site]; own.store == s.Name && !own.tiebreaker && !own.everFed && ch.sites.anyFed() {
 			n++
 		}
 	}

@@ -23,6 +23,7 @@ const (
 	Complete   = "complete"
 	Short      = "short"
 	Distrusted = "distrusted"
+	Tiebreaker = "tiebreaker" // none was due
 	Absent     = "absent"
 	Refused    = "refused" // absent, and the store has been refusing the track's uploads
 	Unknown    = "unknown" // the site did not answer, or has left the slot to the archives

@@ -75,14 +75,14 @@ type sightings map[string][outcome.Sites]timeline.Slot
 func (first sightings) unproven(cluster *config.Cluster, without outcome.Site, channels []Channel) (why string, patience time.Duration) {
 	for _, c := range channels {
 		ch, seen := cluster.Channel(c.Name), first[c.Name]
-		if ch == nil || ch.IsCutByCluster() {
+		if ch == nil || ch.IsCutByCluster() || cluster.Sites[without].Tiebreaker {
 			continue
 		}
 		for site, s := range c.sites {
 			if seen[site] == 0 || s.now < seen[site] {
 				seen[site] = s.now
 			}
-			if outcome.Site(site) != without && s.fed && s.delivered <= seen[site]+1 {
+			if outcome.Site(site) != without && s.fed && !s.tiebreaker && s.delivered <= seen[site]+1 {
 				why = fmt.Sprintf("%s could lack an encoder: that of %s has yet to deliver a new segment", c.Name, s.store)
 				patience = max(patience, (fedWithin+3)*ch.SegmentDuration())
 			}

@@ -21,7 +21,11 @@ func (r Report) Text(all bool) string {
 	nodes := [][]any{{"PLACE", "NODE", "STATE", "CHANNELS", ""}}
 	for _, place := range slices.Concat(r.Sites, r.Regions) {
 		for _, n := range slices.Concat(place.Nodes, place.Encoders) {
-			nodes = append(nodes, []any{place.Name, n.Name, n.State, n.Channels, cmp.Or(n.Reason, n.Viewers)})
+			detail := n.Viewers
+			if place.Tiebreaker {
+				detail = Tiebreaker
+			}
+			nodes = append(nodes, []any{place.Name, n.Name, n.State, n.Channels, cmp.Or(n.Reason, detail)})
 		}
 	}
 	text += table(nodes) + r.versions()
@@ -104,7 +108,7 @@ func (h History) Text() string {
 		usual := len(h.Slots) > 1 && row[2] == "media"
 		for site := range h.Sites {
 			own := distinct(slot, func(t Track) string { return t.Copies[site].word() })
-			row, usual = append(row, own), usual && (own == Complete || own == Unknown)
+			row, usual = append(row, own), usual && (own == Complete || own == Unknown || own == Tiebreaker)
 		}
 		rows = append(rows, row)
 		if len(h.Slots) == 1 {

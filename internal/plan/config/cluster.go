@@ -64,13 +64,15 @@ type Input struct {
 	Dropout, DropoutEvery    time.Duration // length of a drop-out, and the mean time between them on a channel
 }
 
-// Site is one place that encodes every channel.
+// Site is one place that votes on every channel, and encodes it unless it is the tiebreaker.
 type Site struct {
 	Name      string
 	Encoders  []Encoder
 	Stores    []Store
 	DrainFrom time.Time // from then on its pictures are the last choice; zero if never
 	Ingest    string    // an address that leads outside encoders to any of its stores; may be empty
+	// Tiebreaker says that it encodes nothing; see tiebreaker.go.
+	Tiebreaker bool
 }
 
 // Encoder is one process of the synthetic encoder.

@@ -21,7 +21,7 @@ const MaxFeedDelay = 10 * time.Second
 
 // Feed is an MPEG-TS contribution feed, which each site's encoder turns into the channel's tracks.
 type Feed struct {
-	Inputs [outcome.Sites]string // where each site gets it: PushInput, or see ParseFeedAddress
+	Inputs [outcome.Sites]string // where each site gets it: PushInput, or see ParseFeedAddress. A tiebreaker's may be empty.
 	// Backups is where each site gets a second feed of the same programme, whose timestamps may be any. All are empty if there is none.
 	Backups [outcome.Sites]string
 	// Delays is how much later each site gets the same timestamps. Only sites that get their own encodings need it.
@@ -92,8 +92,8 @@ func readFeed(c *Cluster, ch *Channel, v value) {
 	readPush(f, field)
 	f.Use, f.Colour = readUse(f, field("use")), readColour(field("colour"))
 	for _, site := range c.Sites {
-		if len(site.Encoders) == 0 {
-			v.failf("needs an encoder at every site, and %s has none", site.Name)
+		if len(site.Encoders) == 0 && !site.Tiebreaker {
+			v.failf("needs an encoder at %s, which has none; give it one, or give that site `tiebreaker: true`", site.Name)
 		}
 	}
 	for _, item := range field("new_offsets").list(0, MaxOffsets) {
@@ -111,7 +111,7 @@ func readFeed(c *Cluster, ch *Channel, v value) {
 	checkEncodable(ch, v)
 }
 
-// readAddresses reads one address for all sites, or one for each.
+// readAddresses reads one address for all sites, or one for each. A tiebreaker needs none, and a recording may be from a time when any site was one.
 func readAddresses(c *Cluster, v value) (addresses [outcome.Sites]string) {
 	if v.present() && v.node.Value == PushInput {
 		return [outcome.Sites]string{PushInput, PushInput, PushInput}
@@ -121,7 +121,9 @@ func readAddresses(c *Cluster, v value) (addresses [outcome.Sites]string) {
 		bySite = v.fields(c.Sites[0].Name, c.Sites[1].Name, c.Sites[2].Name)
 	}
 	for i, site := range c.Sites {
-		addresses[i] = bySite(site.Name).feedURL()
+		if address := bySite(site.Name); address.present() || !site.Tiebreaker && !v.r.recorded {
+			addresses[i] = address.feedURL()
+		}
 	}
 	return addresses
 }
@@ -154,7 +156,7 @@ func readBackup(c *Cluster, f *Feed, backup, program value) {
 	f.Backups = readAddresses(c, backup)
 	for site := outcome.Site(0); site < outcome.Sites && !backup.r.failed(); site++ {
 		both := f.Sources(site)
-		if both[0].Address.Excludes(both[1].Address) || !both[0].toldApart(both[1]) {
+		if len(both) == 2 && (both[0].Address.Excludes(both[1].Address) || !both[0].toldApart(both[1])) {
 			backup.failf("cannot be told from the input at %s; give it its own port, group or streamid", c.Sites[site].Name)
 		}
 	}
@@ -167,11 +169,11 @@ func readRelay(c *Cluster, f *Feed, v value) {
 	if f.Relay = v.path(); IsURL(v.text()) {
 		f.Relay = v.feedURL()
 	}
-	unicast := func(input string) bool {
+	isOtherwise := func(input string) bool {
 		address, err := ParseFeedAddress(input)
-		return err == nil && address.Mode == UDP && !address.isMulticast()
+		return input != "" && (err != nil || address.Mode != UDP || address.isMulticast())
 	}
-	if c.Source == nil || !unicast(f.Inputs[0]) || !unicast(f.Inputs[1]) || !unicast(f.Inputs[2]) {
+	if c.Source == nil || slices.ContainsFunc(f.Inputs[:], isOtherwise) {
 		v.failf("needs a source, and a unicast udp:// input for each site")
 	}
 }

@@ -21,12 +21,15 @@ type FeedSource struct {
 }
 
 // HasBackup reports whether the feed has a second input.
-func (f *Feed) HasBackup() bool { return f.Backups[0] != "" }
+func (f *Feed) HasBackup() bool { return f.Backups != [outcome.Sites]string{} }
 
-// Sources returns what a site takes as its primary input, and then as its backup if there is one.
+// Sources returns what a site takes as its primary input, and then as its backup if there is one. A tiebreaker may have neither.
 func (f *Feed) Sources(site outcome.Site) []FeedSource {
+	if f.Inputs[site] == "" {
+		return nil
+	}
 	sources := []FeedSource{{sourceAddress(f.Inputs[site], primaryPush), f.Program}}
-	if !f.HasBackup() {
+	if f.Backups[site] == "" {
 		return sources
 	}
 	backup := FeedSource{Address: sourceAddress(f.Backups[site], backupPush)}

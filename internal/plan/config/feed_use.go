@@ -20,7 +20,7 @@ func ParseFeedUse(text string) (use FeedUse, ok bool) {
 
 func readUse(f *Feed, v value) FeedUse {
 	use := scalar(v, "", "primary, backup or auto", ParseFeedUse)
-	if use == UseBackup && f.Backups[0] == "" {
+	if use == UseBackup && !f.HasBackup() {
 		v.failf("names the backup, and the feed has none")
 	}
 	return use

@@ -48,7 +48,7 @@ func treeOf(c *Cluster) *yaml.Node {
 
 func marshalSite(c *Cluster, i int) mapping {
 	site := c.Sites[i]
-	m := block().set("name", site.Name).set("drain_from", site.DrainFrom).set("ingest", site.Ingest)
+	m := block().set("name", site.Name).set("tiebreaker", site.Tiebreaker).set("drain_from", site.DrainFrom).set("ingest", site.Ingest)
 	if c.Source != nil {
 		in := c.Source.Inputs[i]
 		m.set("input", line().set("delay", in.Delay).set("jitter", in.Jitter).set("loss", in.Loss).set("duplicate", in.Duplicate).

@@ -152,7 +152,7 @@ func readChannels(whole *Cluster, v value, ladders map[string][]rung) {
 			ch.Distrust = append(ch.Distrust, readDistrust(c, ch, item))
 		}
 		for _, d := range ch.Distrust {
-			if !ch.Trusts(0, d.From) && !ch.Trusts(1, d.From) && !ch.Trusts(2, d.From) {
+			if !slices.ContainsFunc(c.EncodingSites(), func(site outcome.Site) bool { return ch.Trusts(site, d.From) }) {
 				field("distrust").failf("leaves no site to take pictures from at %s", ch.Start(d.From).Format(time.RFC3339))
 			}
 		}

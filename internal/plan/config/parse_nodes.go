@@ -83,7 +83,7 @@ type storeChange struct {
 
 func readSites(c *Cluster, v value) {
 	for i, entry := range v.list(outcome.Sites, outcome.Sites) {
-		field := entry.fields("name", "input", "drain_from", "ingest", "encoders", "stores")
+		field := entry.fields("name", "tiebreaker", "input", "drain_from", "ingest", "encoders", "stores")
 		site := &c.Sites[i]
 		site.Name, site.DrainFrom = field("name").uniqueName("site or region"), field("drain_from").time(time.Time{})
 		site.Ingest = field("ingest").address("", false)
@@ -109,6 +109,7 @@ func readSites(c *Cluster, v value) {
 		for _, e := range field("encoders").list(0, MaxNodesPerPlace) {
 			site.Encoders = append(site.Encoders, readEncoder(e, site))
 		}
+		readTiebreaker(c, site, field)
 	}
 }
 

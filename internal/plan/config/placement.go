@@ -156,10 +156,13 @@ func (ch *Channel) groupAt(site outcome.Site, n timeline.Slot) string {
 }
 
 // Preference returns the order in which sites' pictures are chosen for slot n: the channel's own,
-// with drained sites last.
+// with a drained site after the others and the tiebreaker last.
 func (c *Cluster) Preference(ch *Channel, n timeline.Slot) [outcome.Sites]outcome.Site {
-	drained := func(site outcome.Site) int {
-		if c.Drained(site, ch, n) {
+	demotion := func(site outcome.Site) int {
+		switch {
+		case c.Sites[site].Tiebreaker:
+			return 2
+		case c.Drained(site, ch, n):
 			return 1
 		}
 		return 0
@@ -168,7 +171,7 @@ func (c *Cluster) Preference(ch *Channel, n timeline.Slot) [outcome.Sites]outcom
 	if ch.Spread() {
 		order = spreadOrders[ch.ID()%uint64(len(spreadOrders))]
 	}
-	slices.SortStableFunc(order[:], func(a, b outcome.Site) int { return drained(a) - drained(b) })
+	slices.SortStableFunc(order[:], func(a, b outcome.Site) int { return demotion(a) - demotion(b) })
 	return order
 }
 

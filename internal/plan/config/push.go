@@ -6,6 +6,8 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+
+	"lockstep/internal/outcome"
 )
 
 // PushInput is written in place of a feed's address if a venue pushes the feed to one of the cluster's gateways.
@@ -87,7 +89,8 @@ func (f *Feed) IsPushed() bool {
 
 // Pushes returns the addresses of the inputs that are pushes, in order.
 func (f *Feed) Pushes() (all []FeedAddress) {
-	for _, s := range f.Sources(0) {
+	site := slices.IndexFunc(f.Inputs[:], func(input string) bool { return input != "" }) // a tiebreaker may have none
+	for _, s := range f.Sources(outcome.Site(site)) {
 		if s.Address.Mode == Pushed {
 			all = append(all, s.Address)
 		}

@@ -111,7 +111,7 @@ func (ch *Channel) AddTo(scene *policy.Scene, t *slots.Track, sp *slots.Span) {
 		if site == ch.Site {
 			stated = ch.supply.OwnStatus()
 		}
-		scene.Peers[site].Incomplete = ch.supply.Of(t).IsIncomplete(site, n)
+		scene.Peers[site].Incomplete = ch.supply.Of(t).BringsNone(site, n)
 		scene.Peers[site].HasInput = justMoved || stated.HasInput
 		if stated.KeepsUp {
 			scene.Evidence.KeepUp = scene.Evidence.KeepUp.With(site)

@@ -93,7 +93,7 @@ func (ch *Channel) openTrack(t *slots.Track, r *slots.Range, n timeline.Slot, li
 		if !r.Lent[site].IsGap() {
 			open.InReach = append(open.InReach, r.Lent[site].Provenance)
 		}
-		if !stated.Stated() && !record.Offered() && record.Stage == paxos.Waiting && !ch.supply.Of(t).IsIncomplete(site, n) {
+		if !stated.Stated() && !record.Offered() && record.Stage == paxos.Waiting && !ch.supply.Of(t).BringsNone(site, n) {
 			open.Awaited = open.Awaited.With(site)
 		}
 	}

@@ -26,7 +26,7 @@ func (ch *Channel) Testify(a wire.Answer, heldUntil timeline.Slot) *wire.Answer 
 			a.Holes |= 1 << i
 		}
 	}
-	margin := min(policy.LeaseMargin, ch.Segment/4)
+	margin := min(policy.LeaseMargin, ch.Segment/4) + ch.Trails
 	a.Slot = ch.SlotAt(ch.Now() + margin)
 	for i := range a.Leases {
 		if n := a.Slot + int64(i); q.Lease {

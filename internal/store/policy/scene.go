@@ -85,7 +85,7 @@ type Peer struct {
 	Outranked    bool            // its evidence is worse than another site's, so it sends on no route; see evidence.go
 	Refuses      bool            // it ejected every site, as one does that can keep no copy; set only if stores are overloaded
 	Drained      bool            // the plan makes its pictures the last choice
-	Incomplete   bool            // it has said that its copy of the slot lacks frames
+	Incomplete   bool            // it has said that its copy of the slot lacks frames, or it is the tiebreaker
 	HasInput     bool            // it has said that its encoder is delivering
 	InTime       bool            // its encoder delivers soon enough for live to wait for it; set only while a site is drained
 	Lends        bool            // the store that lends the site's copy is live; it may be another than the voter

@@ -21,6 +21,7 @@ import (
 type Status struct {
 	Name        string          `json:"name"`
 	Site        string          `json:"site"`
+	Tiebreaker  bool            `json:"tiebreaker,omitempty"` // its site is
 	Voting      bool            `json:"voting"`               // on every channel of its share
 	Reason      string          `json:"reason,omitempty"`     // why not
 	LostState   bool            `json:"forgot"`               // it lost its disk, and waits for peers to admit it

@@ -100,6 +100,9 @@ func (ch *Channel) report(t *slots.Track, n timeline.Slot) TrackReport {
 }
 
 func (ch *Channel) ownWord(delivered slots.Own, n timeline.Slot) string {
+	if delivered == slots.OwnAbsent && ch.IsTiebreaker(ch.Site) {
+		return "tiebreaker"
+	}
 	if !ch.Cfg.Trusts(ch.Site, n) {
 		return "distrusted"
 	}

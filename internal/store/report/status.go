@@ -70,7 +70,7 @@ func (ch *Channel) Status() ChannelStatus {
 		for i := range t.Open() {
 			status.Open += t.Open()[i].To - t.Open()[i].From
 		}
-		status.Unfed = status.Unfed || madeHere && ch.unfed(t, status.Now)
+		status.Unfed = status.Unfed || madeHere && !ch.IsTiebreaker(ch.Site) && ch.unfed(t, status.Now)
 	}
 	status.Behind = status.Unfed && ch.oldUploadAt != 0 && ch.Clock.Since(ch.oldUploadAt) < UnfedSegments*ch.Segment
 	status.Mismatched = ch.mismatched.Recent(ch.Clock.Now.Mono)

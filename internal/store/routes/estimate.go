@@ -49,6 +49,14 @@ func (m *measures) slowRoutes(first outcome.Site, before wire.Routes) wire.Route
 	return slow
 }
 
+// slowerWay is slowRoutes for a cluster with a tiebreaker, which is never a way round. Only one direction between the other two can be slow.
+func (m *measures) slowerWay(tiebreaker outcome.Site, before wire.Routes) (slow wire.Routes) {
+	a, b := (tiebreaker+1)%outcome.Sites, (tiebreaker+2)%outcome.Sites
+	later := m.laterThan(min(m.decidedAt(a, b), m.decidedAt(b, a)), before)
+	slow[a], slow[b] = later[a]&outcome.SiteSet(0).With(b), later[b]&outcome.SiteSet(0).With(a)
+	return slow
+}
+
 // laterThan returns the routes that are clearly later than a time. One that was slow before must come closer to it.
 func (m *measures) laterThan(limit time.Duration, before wire.Routes) (slow wire.Routes) {
 	for sender := range outcome.Site(outcome.Sites) {

@@ -69,7 +69,7 @@ func (ch *Channel) sites(n timeline.Slot, unfit outcome.SiteSet) policy.Sites {
 		if ch.sendsThoughSlow(site, look.Ejects, n) {
 			look.Ejects &^= outcome.SiteSet(0).With(site)
 		}
-		if unfit.Has(site) || !ch.Cfg.Trusts(site, n) { // it has nothing to send, whether or not it knows
+		if unfit.Has(site) || !ch.Cfg.Trusts(site, n) || ch.IsTiebreaker(site) { // it has nothing to send, whether or not it knows
 			look.Ejects = look.Ejects.With(site)
 		}
 		// One slot loads no link. But while a site is away, a slow sender takes its share of the channels that give no order.

@@ -53,7 +53,7 @@ func (ch *Channel) CompareRoutes() {
 	inputs := ch.supply.ReadInputs()
 	ch.learnDiffering(inputs.Differ)
 	judges := ch.Cluster.Preference(ch.Cfg, ch.Slot())[0] == ch.Site
-	allPresent := inputs.Peers == outcome.Sites-1 && ch.supply.Fed()
+	allPresent := inputs.Peers == len(ch.Cluster.EncodingSites())-1 && ch.supply.Fed()
 	if !judges || !allPresent || ch.Differing()|inputs.Differ == 0 {
 		ch.slow.streak = 0
 		return
@@ -88,6 +88,9 @@ func (ch *Channel) learnDiffering(tracks uint32) {
 func (ch *Channel) judgeRoutes(m *measures) {
 	s, now := &ch.slow, ch.Clock.Now.Mono
 	found := m.slowRoutes(ch.Site, s.Routes)
+	if tiebreaker, ok := ch.Cluster.Tiebreaker(); ok {
+		found = m.slowerWay(tiebreaker, s.Routes)
+	}
 	both := found.Union(s.Routes)
 	if s.streak++; found == s.Routes || both == s.Routes && s.penalty.Holds(now) {
 		s.streak = 0
@@ -104,7 +107,7 @@ func (ch *Channel) judgeRoutes(m *measures) {
 	s.adopt(wire.SlowRoutes{Version: s.Version + 1, Routes: found, From: earliest + ch.Cfg.Slots(1) + 1})
 }
 
-// order returns the order of sites for slot n. It starts with the first route that is not slow, has no drained site, and has no sender
+// order returns the order of sites for slot n. It starts with the first route that is not slow, has no drained site or tiebreaker, and has no sender
 // in passedOver. A channel that gives its own order keeps its sender, and the next sender if that one is passed over.
 func (ch *Channel) order(n timeline.Slot, passedOver outcome.SiteSet) [outcome.Sites]outcome.Site {
 	order, slow := ch.Cluster.Preference(ch.Cfg, n), ch.slow.at(n)
@@ -115,10 +118,11 @@ func (ch *Channel) order(n timeline.Slot, passedOver outcome.SiteSet) [outcome.S
 	if ch.Cfg.Spread() {
 		senders = order[:]
 	}
+	isAvoided := func(site outcome.Site) bool { return ch.Cluster.Drained(site, ch.Cfg, n) || ch.IsTiebreaker(site) }
 	for _, sender := range senders {
 		for _, receiver := range order {
-			drained := ch.Cluster.Drained(sender, ch.Cfg, n) || ch.Cluster.Drained(receiver, ch.Cfg, n)
-			if sender != receiver && !slow[sender].Has(receiver) && !passedOver.Has(sender) && !drained {
+			avoided := isAvoided(sender) || isAvoided(receiver)
+			if sender != receiver && !slow[sender].Has(receiver) && !passedOver.Has(sender) && !avoided {
 				return policy.Route{Sender: sender, Receiver: receiver}.Order()
 			}
 		}

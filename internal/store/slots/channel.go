@@ -31,8 +31,11 @@ type Channel struct {
 
 	Segment time.Duration  // how long a whole segment lasts
 	Source  timeline.Clock // the source's time, as this site sees it
-	Due     agenda.Entry
-	News    uint64 // counts steps, outcomes and calls of Reconsider; while it stands, so does all that follows from the slots alone
+	// Trails is how far that is behind the earliest site's. With a tiebreaker no route goes round a site whose input is late,
+	// so its leases and streams go by the earliest time. Otherwise it is 0.
+	Trails time.Duration
+	Due    agenda.Entry
+	News   uint64 // counts steps, outcomes and calls of Reconsider; while it stands, so does all that follows from the slots alone
 
 	// RecordDigest names the presentation record in use, which is never pruned. It is zero from a change until the record is next needed.
 	RecordDigest outcome.Digest
@@ -46,6 +49,9 @@ type Channel struct {
 
 // Active reports whether the channel steps slots and hears messages.
 func (ch *Channel) Active() bool { return ch.Cfg != nil && ch.Halted == "" }
+
+// IsTiebreaker reports whether the plan has a site encode nothing.
+func (b *Book) IsTiebreaker(site outcome.Site) bool { return b.Cluster.Sites[site].Tiebreaker }
 
 // AddTrack gives the channel one more.
 func (ch *Channel) AddTrack() *Track {

@@ -114,9 +114,11 @@ func (t *Track) Horizon() timeline.Slot {
 
 // Compare notes whether the site's own copy of a slot is like the one that another site offered or that was chosen.
 // Once this site has offered its copy, a like one says nothing: it may have come from here.
+//
+// With a tiebreaker, copies always count as differing. To wait for a match would be to wait for the later of only two encoders.
 func (t *Track) Compare(own, other outcome.Value, offered bool) {
 	if !own.IsGap() && !other.IsGap() && (own != other || !offered) {
-		t.Differs = own != other
+		t.Differs = own != other || t.Channel.Cluster.HasTiebreaker()
 	}
 }
 

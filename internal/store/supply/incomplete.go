@@ -33,6 +33,11 @@ func (t *Track) IsIncomplete(site outcome.Site, n timeline.Slot) bool {
 	return t.incompletes.has(site, n)
 }
 
+// BringsNone reports whether a site is known to bring no complete copy of slot n, though it may have yet to say "no copy".
+func (t *Track) BringsNone(site outcome.Site, n timeline.Slot) bool {
+	return t.IsIncomplete(site, n) || t.ch.IsTiebreaker(site)
+}
+
 // MarkIncomplete says that this site's upload of slot n has skipped frames.
 func (t *Track) MarkIncomplete(n timeline.Slot) {
 	t.ch.markIncomplete([]wire.Incomplete{{Track: t.Index, Slot: n}})

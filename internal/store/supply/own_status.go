@@ -54,6 +54,8 @@ func (ch *Channel) encoderState() wire.EncoderState {
 	switch {
 	case ch.Refusing(), ch.isResending():
 		return wire.EncoderRefused
+	case ch.IsTiebreaker(ch.Site):
+		return wire.EncoderSilent
 	case ch.isStalled():
 		return wire.EncoderStalled
 	case ch.progressSourceSilent(false):

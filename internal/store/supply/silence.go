@@ -43,7 +43,7 @@ func (t *Track) encoderGone(sp *slots.Span) bool {
 
 // AwaitsSilentEncoder reports whether the encoder is silent, and some of its overdue slots are waited for all the same.
 func (ch *Channel) AwaitsSilentEncoder() bool {
-	return ch.progressSourceSilent(false) && (ch.Cfg.WaitsForEncoder() || ch.isSilenceExcused())
+	return !ch.IsTiebreaker(ch.Site) && ch.progressSourceSilent(false) && (ch.Cfg.WaitsForEncoder() || ch.isSilenceExcused())
 }
 
 // AwaitedFrom returns the first slot for which the channel's wait_for_encoder has not run out, if it is waiting. Each slot has the

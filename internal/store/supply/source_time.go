@@ -78,7 +78,11 @@ func (ch *Channel) takePeerClockOffset(p *health.Peer, sourceNow time.Duration) 
 	if (said.shift - b.own).Abs() <= ch.Segment/2 {
 		said.agreedAt = mono
 	}
-	if (mono + shift - ch.Now()).Abs() > ch.Segment/2 {
+	tolerance := ch.Segment / 2
+	if ch.IsTiebreaker(ch.Site) { // no input will ever set its time more exactly
+		tolerance = policy.InputJitter
+	}
+	if (mono + shift - ch.Now()).Abs() > tolerance {
 		ch.Source.Anchor(ch.Clock.Now, mono+shift)
 		b.followed = true
 		ch.Reconsider()
@@ -140,6 +144,10 @@ func (ch *Channel) ReadInputs() Inputs {
 		inputs.Peers++
 		inputs.Differ |= ps.stated.Differ
 		inputs.Behind[p.Site] = ch.usualShift + ch.Clock.Uptime() - there - max(p.BestRoundTrip(), p.SlowRoundTrips())/2
+	}
+	ch.Trails = 0
+	if ch.Cluster.HasTiebreaker() {
+		ch.Trails = min(-slices.Min(inputs.Behind[:]), ch.Segment)
 	}
 	if inputs.Peers == 0 {
 		ch.dropLead()

@@ -94,6 +94,9 @@ func (t *Track) Supply(sp *slots.Span) policy.Supply {
 		return policy.Withheld
 	}
 	ch, last := t.ch, sp.To-1
+	if ch.IsTiebreaker(ch.Site) && !t.MayRecover(sp.From) && !t.Uploading(sp.From, sp.To) {
+		return policy.Missing
+	}
 	late, gone := ch.Late(last), t.encoderGone(sp)
 	fromFormer, leftOnDisk := t.comesFromFormer(sp), t.mayBeLeftOnDisk(sp)
 	pending := !gone && ch.progressSource.owes(t.Index, sp.From, sp.To) || fromFormer

@@ -123,7 +123,7 @@ func (ch *Channel) hasReached(due timeline.Slot, begun func(*Track) timeline.Slo
 	missed := func(t *Track) bool { return begun(t) < due && ch.Cfg.Carries(int(t.Index), due) }
 	// An ejection is not for one slot, and the slot that has just ended may still be undecided.
 	trusted := ch.Cfg.Trusts(ch.Site, n) || ch.Cfg.Trusts(ch.Site, n-1)
-	return trusted && !ch.progressSourceSilent(false) && (due < ch.Cfg.First || !slices.ContainsFunc(ch.tracks, missed))
+	return trusted && !ch.IsTiebreaker(ch.Site) && !ch.progressSourceSilent(false) && (due < ch.Cfg.First || !slices.ContainsFunc(ch.tracks, missed))
 }
 
 // NoteQueued says that the uploads of slot n, and of the one before it, began late.

@@ -33,7 +33,7 @@ func (t *Track) Subscribe(n timeline.Slot) {
 	route, ok := sites.Route(empty)
 	t.ch.routes.Follow(t.Track, n, route)
 	survivor, hedges := sites.Hedge(route, t.ch.Site)
-	hedges = hedges && !t.ch.Cluster.Standby && t.ch.Late(n) > -policy.StreamLead // an earlier death leaves time enough
+	hedges = hedges && !t.ch.Cluster.Standby && t.ch.Late(n)+t.ch.Trails > -policy.StreamLead // an earlier death leaves time enough
 	switch {
 	case ok && hedges && !contest.Records[survivor].Offered():
 		t.Stream(n, outcome.SiteSet(0).With(survivor)&^empty, true)

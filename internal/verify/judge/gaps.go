@@ -32,6 +32,9 @@ func (t *track) judgeGaps() {
 		if got == nil {
 			got = make([]input, len(t.record.Cluster.Sites))
 		}
+		if site := slices.Index(t.record.Cluster.Sites, t.record.Cluster.Tiebreaker); site >= 0 {
+			got[site] = withheld
+		}
 		if t.entries[slot].Gap {
 			t.judgeGap(slot, got)
 		} else if slices.Min(got) >= skipped && !t.channel.Joined() {

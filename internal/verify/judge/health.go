@@ -86,6 +86,9 @@ func healthOf(c *Cluster, outages []Outage, segment time.Duration, waits bool) *
 		owed: make([]spans, sites), voting: make([]spans, sites), unfed: make([]spans, sites),
 		away: make([]spans, sites), blind: make([]spans, sites), down: make([]spans, sites), spoilt: make([]spans, sites),
 	}
+	if site := slices.Index(c.Sites, c.Tiebreaker); site >= 0 {
+		h.blind[site], h.unfed[site] = spans{{0, Endless}}, spans{{0, Endless}}
+	}
 	moments := []Time{0}
 	for _, o := range outages {
 		s := spanOf(o.Window)
@@ -118,7 +121,7 @@ func healthOf(c *Cluster, outages []Outage, segment time.Duration, waits bool) *
 		if !quorum {
 			h.paused = h.paused.add(span{from, to})
 		}
-		isWaiting := waits && !slices.ContainsFunc(c.Sites, func(site string) bool { return !isOut(now, Encoder, site) })
+		isWaiting := waits && !slices.ContainsFunc(c.Sites, func(site string) bool { return site != c.Tiebreaker && !isOut(now, Encoder, site) })
 		if isWaiting {
 			h.awaited = h.awaited.add(span{from, to})
 		}

@@ -25,11 +25,12 @@ type Record struct {
 
 // Cluster is the configuration that the promises are judged against.
 type Cluster struct {
-	Channels []Channel
-	Sites    []string
-	Origins  []Origin
-	Window   int64         // slots in a live manifest
-	Keeps    time.Duration // how long stores must keep a segment
+	Channels   []Channel
+	Sites      []string
+	Tiebreaker string // the site that makes no copies, if any
+	Origins    []Origin
+	Window     int64         // slots in a live manifest
+	Keeps      time.Duration // how long stores must keep a segment
 }
 
 // Channel is a timeline and a ladder. Lengths and rates are exact fractions such as "30000/1001".

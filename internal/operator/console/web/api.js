@@ -4,7 +4,7 @@ import { sleep } from "./dom.js";
 /**
  * @typedef {{state: string, reason?: string}} Health
  * @typedef {Health & {name: string, channels: number, version?: string, viewers?: string}} ClusterNode
- * @typedef {Health & {name: string, nodes: ClusterNode[], encoders?: ClusterNode[], needed?: string}} Place
+ * @typedef {Health & {name: string, nodes: ClusterNode[], encoders?: ClusterNode[], tiebreaker?: boolean, needed?: string}} Place
  * @typedef {{name: string, role: "reader" | "operator" | "admin", signed_in: boolean}} User
  * @typedef {Health & {name: string, lag_ms: number, marks?: string[], at?: string}} Tile
  * @typedef {Health & {names: string[], channels: number}} Reason

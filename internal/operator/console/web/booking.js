@@ -41,7 +41,7 @@ async function checkEndHolds(name, asked) {
 export async function book({ sites, has_source: hasSource, key_servers: keyServers = [] }) {
   /** @type {[string, {name: string}[]][]} */
   const ladders = Object.entries((await control("GET", ["ladders"])).body.ladders);
-  const siteNames = sites.map((site) => site.name);
+  const siteNames = sites.filter((site) => !site.tiebreaker).map((site) => site.name);
   const sources = [["feed", "a feed"], ["external", "outside encoders"], ...(hasSource ? [["source", "the simulated source"]] : [])];
   const protections = [["", "none"], ...keyServers.map((name) => [name]), ["built-in", "Clear Key, for trials"]];
   const feedFields = [

@@ -40,7 +40,7 @@ export function showPlaces({ sites, regions, offers }) {
       const [, detail, button] = /** @type {HTMLButtonElement[]} */ ([...card.children]);
       card.className = `place ${place.state}`;
       card.title = [...place.nodes, ...(place.encoders ?? [])].map(describe).join("\n");
-      detail.textContent = { ok: verb, down: `down: ${place.nodes[0]?.reason}`, paused: "paused: waiting for two sites" }[place.state] ?? place.reason ?? "";
+      detail.textContent = { ok: place.tiebreaker ? `${verb}, as the tiebreaker` : verb, down: `down: ${place.nodes[0]?.reason}`, paused: "paused: waiting for two sites" }[place.state] ?? place.reason ?? "";
       const offer = id === "sites" ? offers?.[place.name] : undefined;
       if (offer === "none") detail.textContent += " (started from outside)";
       button.hidden = !offer || offer === "none" || !mayAct();

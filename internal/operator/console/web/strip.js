@@ -114,7 +114,7 @@ function copyCells(slot) {
   const sites = tracks[0].copies.map((_, site) =>
     worst(tracks.map(({ outcome, copies: { [site]: { own, chosen, outranked } } }) => {
       if (outranked && !chosen) return "outranked";
-      if (own === "absent" && outcome === "open") return "open";
+      if (own === "tiebreaker" || (own === "absent" && outcome === "open")) return "open";
       return chosen ? "chosen" : own;
     })),
   );

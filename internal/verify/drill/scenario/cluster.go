@@ -30,6 +30,9 @@ func (s *Scenario) GenerateOn(layout local.Layout, dir string, port int, start t
 	if err != nil {
 		return nil, fmt.Errorf("part: %w", err)
 	}
+	if err := layout.SetTiebreaker(s.Tiebreaker); err != nil {
+		return nil, err
+	}
 	generated, err := local.Generate(local.Plan{
 		Layout: layout, Dir: dir, Port: port,
 		Channels: s.Channels, BitrateScale: s.BitrateScale, Mix: s.Mix, Part: part, Start: start, Seed: s.Seed, Dropouts: s.Dropouts, Differ: s.Differ,

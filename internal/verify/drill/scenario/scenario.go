@@ -34,6 +34,7 @@ type Scenario struct {
 	BitrateScale     float64       `yaml:"bitrate_scale"`
 	Mix              local.Mix     `yaml:"mix"`
 	Nodes            local.Size    `yaml:"nodes"`
+	Tiebreaker       string        `yaml:"tiebreaker"`    // the site that has no encoders, if any
 	MembersApart     bool          `yaml:"members_apart"` // the control members are stores with no channels
 	Part             string        `yaml:"part"`          // seconds in a low-latency part of the generated channels
 	Protect          *Protect      `yaml:"protect"`       // the generated channels are encrypted

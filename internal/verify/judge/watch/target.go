@@ -55,6 +55,9 @@ func NewTarget(c *config.Cluster, creds *pki.Credentials) *Target {
 	t.archives, t.span, t.planned = map[string]*reader.Reader{}, c.ArchiveSpan, map[string]*config.Channel{}
 	for _, site := range c.Sites {
 		t.Cluster.Sites = append(t.Cluster.Sites, site.Name)
+		if site.Tiebreaker {
+			t.Cluster.Tiebreaker = site.Name
+		}
 	}
 	for _, s := range c.Stores() {
 		t.Stores = append(t.Stores, Store{s.Name, int(s.Site), "https://" + s.Address, creds.Client(s.Name)})
