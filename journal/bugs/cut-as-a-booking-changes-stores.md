@@ -26,3 +26,6 @@ Carrying the chain of voter sets across fingerprints was also rejected, since it
 **Tests.** `TestAChangedBookingThatBeginsWithItsVotersHasOneOutcome` and `TestAStoreThatHasHandedABookingOnHasNoFirstSeatOnItsReplacement` run the stores' cores.
 `TestAChangedMatchBeginsWithItsVotersAndIsHandedOnByThem`, `TestAMatchGoesToOtherStoresOnlyOnceItsOwnHaveGivenItUp` and `TestAMatchThatIsBeingHandedOverIsNeitherChangedNorBookedAgainWithOneStoreOfEachSetAway` test the API,
 and `TestAMatchThatIsRebookedOffDrainedStoresAirsWithoutThem` real processes.
+
+**Second reading,** by another model. Through `lockstep apply` on real processes, with two of a booking's stores paused, other stores were refused it until those resumed, and it then aired. Ordinary changes took 0.05 to 0.15 s, and 1.1 s just as a site died. The rewritten tests are as strict.
+It found one more form: a deleted booking's stores were asked only about its last fingerprint, so it could leave two that had aired an earlier one. All now count; see `TestAMatchStaysWithStoresThatHaveAiredAnyOfItsEarlierBookings`.

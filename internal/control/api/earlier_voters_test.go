@@ -124,6 +124,24 @@ func TestAMatchGoesToOtherStoresOnlyOnceItsOwnHaveGivenItUp(t *testing.T) {
 	c.operator().create("match", keys)
 }
 
+// Two stores missed both the change and the deletion, and are back before the leader has seen what they aired.
+func TestAMatchStaysWithStoresThatHaveAiredAnyOfItsEarlierBookings(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, planText(2, ""))
+	c.operator().create("match", `, "group": "g1", "start": `+c.in(time.Minute))
+	_, first := c.planned("match")
+	c.operator().expect(200, "PATCH /v1/channels/match", `{"start": `+c.in(time.Hour)+`}`)
+	c.operator().expect(200, "DELETE /v1/channels/match", "")
+	c.wait(2 * time.Minute)
+	c.endingsAre(func(store string, says *voterset.Ending) bool {
+		if store != "c-store-1" {
+			says.Aired = first.Fingerprint()
+		}
+		return true
+	})
+	c.operator().refused(409, "[a-store-1 b-store-1], which have not given it up", "PUT /v1/channels/match", `{"ladder": "hd", "group": "default", "start": `+c.in(time.Hour)+`}`)
+}
+
 func TestAChangedMatchBeginsWithItsVotersAndIsHandedOnByThem(t *testing.T) {
 	later := func(c *cluster) string { return `"start": ` + c.in(2*time.Hour) }
 	for name, change := range map[string]func(c *cluster){

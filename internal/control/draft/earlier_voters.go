@@ -19,10 +19,10 @@ import (
 type EarlierBooking struct {
 	Channel string
 
-	stores      [outcome.Sites][]string // those that must speak for each site
-	edition     uint64                  // of the plan that they must have
-	voters      config.VoterSet         // the voter set that they must be on for good, if that is in doubt
-	fingerprint uint64                  // of a deleted one, of which they must have no outcome
+	stores    [outcome.Sites][]string // those that must speak for each site
+	edition   uint64                  // of the plan that they must have
+	voters    config.VoterSet         // the voter set that they must be on for good, if that is in doubt
+	cancelled []uint64                // the fingerprints of a deleted one and of those before it, of which they must have no outcome
 }
 
 // Endings is each store's word on some channels. A store that did not answer has nil.
@@ -50,20 +50,19 @@ func (b EarlierBooking) Check(answers Endings) (mayPass bool, err error) {
 			"book it under another name, or delete it and say that they are dead with `lockstep control release`", b.Channel, silent)
 	case len(silent)+len(behind) < outcome.Sites-1:
 		return true, nil
-	case b.fingerprint != 0:
+	case b.cancelled != nil:
 		return true, refuse(Conflict, "channel %s was booked on the stores %v, which have not given it up; try again, or book it under another name", b.Channel, append(behind, silent...))
 	}
 	return true, refuse(Conflict, "channel %s is being handed to the stores %v, and two of them must have it first; try again, or delete it and book it again", b.Channel, b.voters)
 }
 
 func (b EarlierBooking) isMetBy(says voterset.Ending) bool {
-	hasAired := b.fingerprint != 0 && says.Aired == b.fingerprint
 	for site, name := range b.voters {
 		if name != "" && says.Voters[site] != config.NameID(name) {
 			return false
 		}
 	}
-	return says.Edition >= b.edition && !hasAired
+	return says.Edition >= b.edition && !slices.Contains(b.cancelled, says.Aired)
 }
 
 // changesBooking reports whether the edit gives a booking another fingerprint.
@@ -107,10 +106,14 @@ func (d *Draft) changedBooking(e *edit, old *config.Cluster) EarlierBooking {
 // deletedBooking asks every store that may have been a voter. NoteLastVoters rules the earlier ones out.
 func (d *Draft) deletedBooking(record *state.Channel, c *config.Cluster) EarlierBooking {
 	r := record.Removals[len(record.Removals)-1]
-	b := EarlierBooking{Channel: record.Name, edition: d.topology.EditionAt(record.KeysRevision), fingerprint: r.Fingerprint}
+	b := EarlierBooking{Channel: record.Name, edition: d.topology.EditionAt(record.KeysRevision), cancelled: []uint64{r.Fingerprint}}
+	bookings := d.earlierBookings(record)
+	for _, ch := range bookings {
+		b.cancelled = append(b.cancelled, ch.Fingerprint())
+	}
 	var was *config.Channel
 	if last := len(record.Earlier) - 1; last >= 0 {
-		was = d.earlierBookings(record)[record.Earlier[last]]
+		was = bookings[record.Earlier[last]]
 	}
 	if was != nil {
 		b.stores = possibleVoters(c, was)
