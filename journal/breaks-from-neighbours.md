@@ -61,3 +61,6 @@ A model that wrote none of this read it, and ran it on real processes.
 - The stated limit covered more than a race forces. A tag that changes breaks promise 3, and an option above avoids it, so [the bug](bugs/late-cue-races-a-vote.md) was opened again for that and for a break in pieces.
 - With parts, rotating keys and a site killed, both regions had the same paired tags on video and text, and no live entry changed. A cancel that only a paused store had was listed as an incident.
 - The simulator's scene lets 2% of its seeds disagree, and one more, where it excused one named seed. It also demands paired tags in every seed, which it did not before.
+
+Another model read the lead-in and the window that follows retention, and found no wrong answer. Two real clusters ran for 135 s with ten cues each, four packagers killed, 44 and 60 s of retention, and outputs with a window and a delay.
+In 387,000 entries of live, `start=` and outputs' playlists no segment's tags changed, and all four regions had the same bytes. Seven parts of the two fixes were taken out in turn, and a test failed for each. No slots disagreed in those runs.
