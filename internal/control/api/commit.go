@@ -204,7 +204,11 @@ func (c *call) awaitPause() {
 
 func (c *call) validate(s step, dryRun bool) (a attempt) {
 	started := time.Now()
-	defer func() { a.took = time.Since(started) }()
+	defer func() {
+		if a.took = time.Since(started); a.change == nil {
+			a.draft.Abandon()
+		}
+	}()
 	a.draft = draft.New(c.state, c.user.Name, c.now())
 	a.draft.Loads = c.Loads
 	receipt, err := c.receipt()

@@ -101,6 +101,7 @@ func (d *Draft) SetChannel(name string, keys document.Keys) error {
 		return refuse(Mistake, "channel %s: %s: is only for a channel that the cluster has archived", name, archivedKey)
 	}
 	keepRebooked(keys, e.next.Keys)
+	d.keepEpoch(keys, e.next.Keys)
 	keepStreamKey(keys, e.next.Keys)
 	d.fillInBlackouts(name, keys)
 	e.next.Keys = document.Of(document.WithoutNulls(keys))
@@ -117,6 +118,7 @@ func (d *Draft) CreateChannel(name string, keys document.Keys) (created bool, er
 	request := Digest(document.Of(keys))
 	if record, err := d.Channel(name); err == nil {
 		keepRebooked(keys, record.Keys)
+		d.keepEpoch(keys, record.Keys)
 		keepStreamKey(keys, record.Keys)
 		if record.Request != request && record.Keys != withPassphrasesOf(document.Of(keys), record.Keys) {
 			return false, refuse(Conflict, "channel %s exists, with other keys; choose another name, change it with PATCH, or replace it by giving its ETag in If-Match", name)

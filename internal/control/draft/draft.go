@@ -37,6 +37,8 @@ type Draft struct {
 	edits        map[string]*edit // by state.ChannelKey
 	finished     *config.Topology // as Finish has found it to be
 
+	dealt []string // the channels whose epochs Loads counts already
+
 	toErase   []config.Takedown // see CheckErased
 	adminOnly string
 	measures  bool // it records a measurement, which is no event of the history

@@ -88,6 +88,7 @@ func (ap *applying) noteDrift(key string, wanted document.Document) {
 	inFile, inPlan := withPassphrasesOf(wanted, is).Keys(), is.Keys()
 	delete(inFile, archivedKey) // the record has that apart from its keys
 	keepStreamKey(inFile, is)
+	ap.keepEpoch(inFile, is)
 	for _, field := range keysOfAny(inFile, inPlan) {
 		if document.Of(inFile[field]) != document.Of(inPlan[field]) {
 			ap.drift = append(ap.drift, subject+": "+field)

@@ -23,11 +23,17 @@ const MaxRecords = 1_000_000
 func (d *Draft) finishChannels(old, next *config.Topology) error {
 	var edits []*edit
 	for _, key := range slices.Sorted(maps.Keys(d.edits)) {
-		e := d.edits[key]
-		err := d.readEdit(e, old, next)
-		if err == nil {
-			err = d.putBackIfLost(e, next)
+		edits = append(edits, d.edits[key])
+		err := d.readEdit(d.edits[key], old, next)
+		if err != nil {
+			return err
 		}
+	}
+	if err := d.dealEpochs(edits, next); err != nil {
+		return err
+	}
+	for _, e := range edits {
+		err := d.putBackIfLost(e, next)
 		if err == nil && old != nil {
 			err = d.rebookOtherTracks(e, next)
 		}
@@ -40,7 +46,6 @@ func (d *Draft) finishChannels(old, next *config.Topology) error {
 		if err != nil {
 			return err
 		}
-		edits = append(edits, e)
 	}
 	if old != nil {
 		err := d.checkEdits(edits, old, next)

@@ -18,6 +18,9 @@ func (d *Draft) finishGate(next *config.Topology) error {
 		d.change.Topology.Version = outcome.Newest
 		d.note("upgrade", document.Settings, "", "")
 	}
+	if !d.change.Topology.Gate().Writes(outcome.Recorded) && d.nextTopology.Keys()["spread_epochs"] != nil {
+		return refuse(Conflict, "the cluster can have spread_epochs only once every store and packager is upgraded")
+	}
 	if !d.change.Topology.Gate().Writes(outcome.Recorded) && len(next.Nodes().Gateways()) > 0 {
 		return refuse(Conflict, "an encoder can have a `push` address only once every store and packager is upgraded")
 	}

@@ -10,6 +10,7 @@ import (
 type Survey struct {
 	Table
 	Calendar
+	Bursts Bursts // empty unless the cluster spreads epochs
 
 	// Nodes is the plan without its channels, and Active has the active ones by name. Neither may be changed.
 	Nodes  *config.Cluster
@@ -23,17 +24,21 @@ func (s *Survey) SetPlan(nodes *config.Cluster) {
 		names = append(names, node.Name)
 	}
 	s.SetNodes(names)
-	s.Nodes, s.Active, s.Calendar = nodes, map[string]*config.Channel{}, Calendar{}
+	s.Nodes, s.Active, s.Calendar, s.Bursts = nodes, map[string]*config.Channel{}, Calendar{}, Bursts{}
 }
 
 // Put adds or replaces a channel.
 func (s *Survey) Put(ch *config.Channel, now time.Time) {
 	s.Active[ch.Name] = ch
 	s.Book(ch.Name, Bookings(s.Nodes, ch, now))
+	if s.Nodes.SpreadEpochs {
+		s.Bursts.Put(s.Nodes, ch, now)
+	}
 }
 
 // Drop forgets a channel.
 func (s *Survey) Drop(channel string) {
 	delete(s.Active, channel)
 	s.Book(channel, nil)
+	s.Bursts.Drop(channel)
 }

@@ -126,14 +126,25 @@ func (t *Tracker) Reserve(now time.Time, claims []Claim) (release func(), err er
 		return func() {}, nil
 	}
 	t.Look(now, func(r *Room) { err = r.Reserve(claims) })
-	return func() {
-		t.Look(now, func(*Room) {
-			for _, claim := range claims {
-				t.survey.Book(claim.Channel, nil)
-				if t.survey.Active[claim.Channel] != nil {
-					t.survey.Put(t.survey.Active[claim.Channel], now)
-				}
+	var channels []string
+	for _, claim := range claims {
+		channels = append(channels, claim.Channel)
+	}
+	return func() { t.Release(now, channels...) }, err
+}
+
+// Release goes back to what the plan has of some channels.
+func (t *Tracker) Release(now time.Time, channels ...string) {
+	if len(channels) == 0 {
+		return
+	}
+	t.Look(now, func(*Room) {
+		for _, name := range channels {
+			planned := t.survey.Active[name]
+			t.survey.Drop(name)
+			if planned != nil {
+				t.survey.Put(planned, now)
 			}
-		})
-	}, err
+		}
+	})
 }

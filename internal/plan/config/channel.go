@@ -53,6 +53,9 @@ type Channel struct {
 	Distrust []Distrust
 	Priority int // under overload, channels with a higher one stay on time
 
+	// LeavesEpoch says that its keys leave the epoch to the cluster. In a file, Epoch is then 1970 whatever the plan has.
+	LeavesEpoch bool
+
 	EncoderWaits
 
 	Protect   Protection

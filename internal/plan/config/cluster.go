@@ -31,6 +31,8 @@ type Cluster struct {
 	ArchiveSpan int64         // slots in an archive object
 	// ManualPlacement keeps the cluster from giving channels other nodes by itself, even when theirs have failed.
 	ManualPlacement bool
+	// SpreadEpochs has the cluster give new channels their epochs; see epochs.go.
+	SpreadEpochs bool
 
 	// Edition is the number under which this node knows the file's plan, which orders plans. It is no part of the file.
 	Edition uint64

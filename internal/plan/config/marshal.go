@@ -30,7 +30,7 @@ func treeOf(c *Cluster) *yaml.Node {
 	root := block().set("version", Version).set("credentials", c.Credentials).set("window", c.Window).
 		set("max_source_skew", c.MaxSourceSkew).set("repair_after", c.RepairAfter.String()).set("wait_for_site", c.WaitForSite).
 		set("standby", c.Standby).set("manual_placement", c.ManualPlacement).set("retention", c.Retention).set("archive_span", c.ArchiveSpan).set("revoked", marshalRevoked(c.Revoked))
-	root.set("outputs", marshalOutputs(c.Outputs))
+	root.set("spread_epochs", c.SpreadEpochs).set("outputs", marshalOutputs(c.Outputs))
 	root.set("key_servers", marshalKeyServers(c.KeyServers))
 	if c.Source != nil {
 		root.set("source", nodeLine(c.Source.Name, c.Source.Address, c.Source.Listen).set("seed", c.Source.Seed))
@@ -145,7 +145,7 @@ func marshalChannel(c *Cluster, ch *Channel, ladder string) mapping {
 		return ch.Start(max(n, 0))
 	}
 	m := line().set("name", ch.Name).set("group", ch.Group).set("pinned", ch.Pinning.text()).set("encoders", ch.Encoders).set("ladder", ladder).set("start", start(ch.First)).set("end", start(ch.End)).
-		set("epoch", unless(ch.Epoch.UTC(), defaultEpoch)).set("segment", unless(ch.Segment, defaultSegment)).
+		set("epoch", marshalEpoch(c, ch)).set("segment", unless(ch.Segment, defaultSegment)).
 		set("offset", ch.Offset).set("external", ch.External).set("slate", ch.Slate).set("priority", ch.Priority).set("rebooked", ch.Rebooked)
 	m.set("feed", marshalFeed(c, ch)).set("wait_for_encoder", ch.WaitForEncoder).set("trails", ch.Trails)
 	if ch.Order != [outcome.Sites]outcome.Site{} {

@@ -95,7 +95,7 @@ func onlyDocument(text []byte) (*yaml.Node, error) {
 
 func readCluster(root value) *Cluster {
 	field := root.fields("version", "credentials", "window", "max_source_skew", "repair_after", "standby", "manual_placement", "wait_for_site", "retention",
-		"archive_span", "source", "sites", "regions", "ladders", "channels", "revoked", "key_servers", "outputs")
+		"archive_span", "spread_epochs", "source", "sites", "regions", "ladders", "channels", "revoked", "key_servers", "outputs")
 	if version := field("version").integer(Version, 1, 1<<31); version != Version {
 		field("version").failf("this program reads version %d, not %d", Version, version)
 		return nil
@@ -106,6 +106,7 @@ func readCluster(root value) *Cluster {
 		MaxSourceSkew:   field("max_source_skew").duration(DefaultMaxSourceSkew, time.Second, time.Hour),
 		RepairAfter:     field("repair_after").duration(DefaultRepairAfter, 0, 10*time.Second),
 		ManualPlacement: field("manual_placement").flag(),
+		SpreadEpochs:    field("spread_epochs").flag(),
 		Standby:         field("standby").flag(),
 		WaitForSite:     field("wait_for_site").duration(DefaultWaitForSite, 10*time.Second, 24*time.Hour),
 		ArchiveSpan:     field("archive_span").integer(DefaultArchiveSpan, 1, 1000),

@@ -130,6 +130,7 @@ func readChannels(whole *Cluster, v value, ladders map[string][]rung) {
 		readChanges(ch, field("changes"), ladders)
 		readFeed(c, ch, field("feed"))
 		checkPIDs(ch, entry)
+		ch.LeavesEpoch = leavesEpoch(whole, ch, field)
 		ch.EncoderWaits = readEncoderWaits(ch, field)
 		ch.Priority = int(field("priority").integer(0, -MaxPriority, MaxPriority))
 		ch.Rebooked = field("rebooked").integer(0, 0, math.MaxInt32)

@@ -83,6 +83,7 @@ func (d *director) prepareCopies(ctx context.Context, model *config.Channel) (do
 	keys, ladder := file.Channels[model.Name].Keys(), "like-"+model.Name
 	tracks := file.Ladders[document.Text(keys["ladder"])]
 	keys["ladder"] = ladder
+	keys["epoch"] = model.Epoch.UTC().Format(time.RFC3339Nano) // the judge has been told its slots
 	for _, own := range []string{"name", "group", "pinned", "moves", "encoders"} {
 		delete(keys, own)
 	}

@@ -16,7 +16,7 @@ import (
 )
 
 // clusterKeys are the keys of the cluster file that a scenario may set.
-var clusterKeys = []string{"window", "max_source_skew", "repair_after", "standby", "manual_placement", "retention", "archive_span", "ladders", "channels"}
+var clusterKeys = []string{"window", "max_source_skew", "repair_after", "standby", "manual_placement", "retention", "archive_span", "spread_epochs", "ladders", "channels"}
 
 // Generate returns the scenario's cluster on this machine. Its channels begin at start, less their age.
 func (s *Scenario) Generate(dir string, port int, start time.Time) (*config.Cluster, error) {
@@ -73,7 +73,11 @@ func (s *Scenario) GenerateOn(layout local.Layout, dir string, port int, start t
 		}
 		put(lookUp(root, "sites").Content[site], "input", &input)
 	}
-	return config.ParseTree(root, dir)
+	c, err := config.ParseTree(root, dir)
+	if err == nil {
+		local.DealEpochs(c)
+	}
+	return c, err
 }
 
 // MockKeyServer names the SPEKE server that a drill runs itself.
