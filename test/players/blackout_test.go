@@ -19,13 +19,9 @@ import (
 func TestPlayersCrossALostPartAndABlackoutOnTheSlate(t *testing.T) {
 	t.Parallel()
 	c := rig.Start(t, rig.Options{Edit: func(c *config.Cluster) {
-		whole := barCoded(c.Channels[0])
-		grid, err := config.TextGrid(whole.Segment)
-		rig.Must(t, err)
+		whole := subtitled(t, barCoded(c.Channels[0]))
 		whole.Slate = true
-		whole.Tracks = append(whole.Tracks, config.Track{
-			Name: "en", Kind: config.Text, Codec: config.WebVTT, Grid: grid, Bitrate: 8000, Description: config.Description{Language: "en"},
-		})
+		var err error
 		c.Channels[0], err = whole.InParts(timeline.NewRatio(1, 2))
 		rig.Must(t, err)
 		c.Outputs = []config.Output{{Name: "uk", Window: time.Minute}}

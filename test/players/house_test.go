@@ -122,7 +122,9 @@ func (h *house) each(wait func(context.Context, *audience.Viewer) error) {
 	defer cancel()
 	for i, v := range h.viewers {
 		if err := wait(ctx, v); err != nil {
-			h.t.Errorf("%s: %v", h.players[i].Name, err)
+			var log []string
+			rig.Must(h.t, v.Evaluate("record.log.slice(0, 30)", &log))
+			h.t.Errorf("%s: %v\n%s", h.players[i].Name, err, strings.Join(log, "\n"))
 		}
 	}
 }

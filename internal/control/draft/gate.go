@@ -2,6 +2,7 @@ package draft
 
 import (
 	"reflect"
+	"slices"
 
 	"lockstep/internal/outcome"
 	"lockstep/internal/plan/config"
@@ -26,6 +27,9 @@ func (d *Draft) finishGate(next *config.Topology) error {
 	}
 	if next.Nodes().HasTiebreaker() && !d.change.Topology.Gate().Writes(outcome.Recorded) {
 		return refuse(Conflict, "a site can be a tiebreaker only once every store and packager is upgraded")
+	}
+	if !d.change.Topology.Gate().Writes(outcome.Recorded) && slices.ContainsFunc(next.Nodes().Outputs, config.Output.NeedsRecorded) {
+		return refuse(Conflict, "an output can have cdns or carry_query only once every store and packager is upgraded")
 	}
 	if d.change.Topology.Gate().Writes(outcome.Corrected) {
 		return nil

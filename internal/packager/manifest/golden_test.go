@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"lockstep/internal/outcome"
+	"lockstep/internal/plan/config"
 )
 
 var update = flag.Bool("update", false, "rewrite the files in testdata")
@@ -41,7 +42,12 @@ func TestGolden(t *testing.T) {
 		inVersion(l, outcome.Newest, today)
 	}
 
+	steered := event
+	steered.Delivery = config.Delivery{CDNs: []config.CDN{{Name: "b", URL: "https://b.example"}, {Name: "a", URL: "https://a.example/tv"}}, Carried: []string{"token", "user"}}
+
 	all := map[string][]byte{
+		"steered-master.m3u8": Master(steered),
+		"steered.mpd":         MPD(steered),
 		"master.m3u8":         Master(live),
 		"master-backups.m3u8": Master(event),
 		"live.m3u8":           Media(live, 0, false),

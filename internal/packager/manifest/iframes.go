@@ -17,15 +17,15 @@ func IFrames(l Listing, track int, skip bool) []byte {
 	return slices.Insert(playlist, bytes.Index(playlist, []byte("#EXT-X-MEDIA-SEQUENCE")), []byte("#EXT-X-I-FRAMES-ONLY\n")...)
 }
 
-// iFrameStreams names the I-frame playlists of one region.
+// iFrameStreams names the I-frame playlists of one pathway.
 //
 // No outcome gives a first picture's size, and that of a still scene is nearly all of its segment. So
 // the bandwidth is the track's own, which is the only bound that always holds.
-func (m *master) iFrameStreams(base string) {
+func (m *master) iFrameStreams(p pathway) {
 	for _, track := range m.video {
 		m.raw("#EXT-X-I-FRAME-STREAM-INF:BANDWIDTH=").number(m.peak(track))
 		m.codecList(m.codecs(nil, track)).resolution(track).videoRange(track)
-		m.raw(`,URI="`).folder(base, m.Listing).name(m.Channel.Tracks[track].Name)
-		m.raw("/"+IFrameFolder+"media.m3u8").query(m.playlistQuery(), "&").raw("\"\n")
+		m.stableVariant(p, track, IFrameFolder, 0).raw(`,URI="`).folder(p.base, m.Listing).name(m.Channel.Tracks[track].Name)
+		m.raw("/" + IFrameFolder + "media.m3u8").carryAfter(m.playlistQuery()).raw("\"\n")
 	}
 }

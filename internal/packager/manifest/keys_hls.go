@@ -31,7 +31,7 @@ func (t *text) initMap(l *Listing, m mapping) {
 	if m.key != nil {
 		t.keyTags(l, m.key)
 	}
-	t.raw(`#EXT-X-MAP:URI="`).raw(labelled(m.file, m.key)).raw("\"\n")
+	t.raw(`#EXT-X-MAP:URI="`).raw(labelled(m.file, m.key)).carry().raw("\"\n")
 }
 
 // keyTags writes each DRM's tags as its key server gave them. Stores have checked that they are only that.
@@ -57,7 +57,7 @@ func (t *text) clearKeyTag(l *Listing, id []byte) {
 	if l.iFrames {
 		t.raw("../")
 	}
-	t.raw("../").raw(hex.EncodeToString(id)).raw(KeySuffix + `",KEYFORMAT="identity"` + "\n")
+	t.raw("../").raw(hex.EncodeToString(id)).raw(KeySuffix).carry().raw(`",KEYFORMAT="identity"` + "\n")
 }
 
 // playlistQuery returns what a multivariant playlist passes on to the others.

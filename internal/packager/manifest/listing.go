@@ -47,6 +47,8 @@ type Listing struct {
 	PeriodEvery timeline.Slot
 	Takedowns   config.Takedowns // that such a window leaves out; see takedowns.go
 
+	config.Delivery // with CDNs, Backups is not listed
+
 	LicenceBase    string        // the base URL at which an MPD's players ask for Clear Key licences
 	LicenceIsGuess bool          // no region has a URL, so that is a packager's own address, which viewers may not reach
 	Wrapping       *wrapping.Key // if set, an MPD holds those licences itself, since viewers may not reach LicenceBase

@@ -17,7 +17,7 @@ type master struct {
 }
 
 // Master renders the HLS multivariant playlist. The ladder appears once with relative URLs, which
-// keep a viewer in the region that it asked, and then once for each backup region. It returns nil if the output has no variant to offer.
+// keep a viewer in the region that it asked, and then once for each backup region; or once for each CDN. It returns nil if the output has no variant to offer.
 func Master(l Listing) []byte {
 	l.blackOut()
 	m := master{text: newText(384 * int64(len(l.Channel.Tracks)*(1+len(l.Backups)))), formats: l.formats()}
@@ -29,14 +29,16 @@ func Master(l Listing) []byte {
 	if slices.ContainsFunc(m.captions(), config.Service.IsCEA708) {
 		version = 7 // RFC 8216, section 7
 	}
-	m.raw("#EXTM3U\n#EXT-X-VERSION:").number(version).raw("\n#EXT-X-INDEPENDENT-SEGMENTS\n")
+	m.playlistHeader(&l, version)
+	m.raw("#EXT-X-INDEPENDENT-SEGMENTS\n")
+	m.steering()
 	m.sessionKeys()
-	bases := append([]string{""}, l.Backups...)
-	for place, base := range bases {
-		m.ladder(place, base)
+	pathways := l.pathways()
+	for _, p := range pathways {
+		m.ladder(p)
 	}
-	for _, base := range bases {
-		m.iFrameStreams(base)
+	for _, p := range pathways {
+		m.iFrameStreams(p)
 	}
 	m.startBack(&l) // last, because ffmpeg takes the tag for a variant, and numbers the others after it
 	return m.b
@@ -72,19 +74,20 @@ func (m *master) content(track int) content {
 	return contentOf(&m.Channel.Tracks[track], m.usual(track))
 }
 
-// ladder writes every rendition and variant of one region.
-func (m *master) ladder(place int, base string) {
-	m.textRenditions(place, base)
+// ladder writes every rendition and variant of one pathway.
+func (m *master) ladder(p pathway) {
+	m.textRenditions(p)
 	audio := slices.Concat(m.groups...)
 	if len(m.groups) == 0 || len(m.video) == 0 && len(groupBy(audio, m.content)) == 1 {
 		for _, track := range slices.Concat(m.video, audio) {
 			m.variant(track, nil)
-			m.textGroup(place).raw("\n").playlistURL(m.Listing, track, base).raw("\n")
+			m.stableVariant(p, track, "", 0)
+			m.textGroup(p.place).raw("\n").playlistURL(m.Listing, track, p.base).raw("\n")
 		}
 		return
 	}
 	for g := range m.groups {
-		m.renditions(place, g, base)
+		m.renditions(p, g)
 	}
 	for g, group := range m.groups {
 		variants := m.video
@@ -93,7 +96,8 @@ func (m *master) ladder(place int, base string) {
 		}
 		for _, track := range variants {
 			m.variant(track, group)
-			m.textGroup(place).raw(",AUDIO=").groupID(place, g).raw("\n").playlistURL(m.Listing, track, base).raw("\n")
+			m.stableVariant(p, track, "", g)
+			m.textGroup(p.place).raw(",AUDIO=").groupID(p.place, g).raw("\n").playlistURL(m.Listing, track, p.base).raw("\n")
 		}
 	}
 }
@@ -112,7 +116,7 @@ func (m *master) defaultOf(group []int) int {
 
 // renditions writes one audio group. Players match renditions across groups by name, so the same
 // content has one name in all of them.
-func (m *master) renditions(place, g int, base string) {
+func (m *master) renditions(p pathway, g int) {
 	group := m.groups[g]
 	for _, track := range group {
 		c := m.content(track)
@@ -121,7 +125,7 @@ func (m *master) renditions(place, g int, base string) {
 		if all := slices.Concat(m.groups...); first {
 			name = all[slices.IndexFunc(all, alike)]
 		}
-		m.raw("#EXT-X-MEDIA:TYPE=AUDIO,GROUP-ID=").groupID(place, g).raw(`,NAME="`).name(m.Channel.Tracks[name].Name).raw(`"`)
+		m.raw("#EXT-X-MEDIA:TYPE=AUDIO,GROUP-ID=").groupID(p.place, g).raw(`,NAME="`).name(m.Channel.Tracks[name].Name).raw(`"`)
 		if c.language != "" {
 			m.raw(`,LANGUAGE="`).name(c.language).raw(`"`)
 		}
@@ -137,7 +141,7 @@ func (m *master) renditions(place, g int, base string) {
 		if channels := int64(m.usual(track).Channels); channels > 0 {
 			m.raw(`,CHANNELS="`).number(channels).raw(`"`)
 		}
-		m.raw(`,URI="`).playlistURL(m.Listing, track, base).raw("\"\n")
+		m.stableRendition(p, track).raw(`,URI="`).playlistURL(m.Listing, track, p.base).raw("\"\n")
 	}
 }
 
@@ -198,5 +202,5 @@ func (m *master) videoRange(track int) {
 }
 
 func (t *text) playlistURL(l *Listing, track int, base string) *text {
-	return t.folder(base, l).name(l.Channel.Tracks[track].Name).raw("/media.m3u8").query(l.playlistQuery(), "&")
+	return t.folder(base, l).name(l.Channel.Tracks[track].Name).raw("/media.m3u8").carryAfter(l.playlistQuery())
 }

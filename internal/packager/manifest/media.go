@@ -107,8 +107,8 @@ func (t *text) mediaHeader(l *Listing, target int64, listFrom timeline.Slot, ini
 	if skipped > 0 {
 		version = 9
 	}
-	t.raw("#EXTM3U\n#EXT-X-VERSION:").number(version)
-	t.raw("\n#EXT-X-TARGETDURATION:").number(target).raw("\n")
+	t.playlistHeader(l, version)
+	t.raw("#EXT-X-TARGETDURATION:").number(target).raw("\n")
 	if l.Form != Recording {
 		t.raw("#EXT-X-SERVER-CONTROL:CAN-BLOCK-RELOAD=YES,CAN-SKIP-UNTIL=").number(skipTargets * target)
 		if l.Parts != nil {
@@ -191,7 +191,7 @@ func (t *text) segmentAs(g *timeline.Grid, n timeline.Slot, folder, suffix strin
 		t.raw("#EXT-X-GAP\n")
 	}
 	t.raw("#EXTINF:").decimal((g.FirstFrame(n+1)-first)*g.FrameTicks, g.Timescale, 1e6).raw(",\n")
-	t.raw(folder).number(g.DecodeTime(first)).raw(suffix).raw("\n")
+	t.raw(folder).number(g.DecodeTime(first)).raw(suffix).carry().raw("\n")
 }
 
 // slateRange flags slot n. HLS wants the same date ranges in every playlist, so the tag names the

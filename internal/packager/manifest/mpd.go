@@ -1,6 +1,7 @@
 package manifest
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 	"time"
@@ -59,6 +60,7 @@ func MPD(l Listing) []byte {
 	t.mpdHeader(&l, zero, length)
 	t.backups(&l)
 	t.locations(&l)
+	t.requestParam(&l)
 	if ch.HasParts() {
 		t.serviceDescription(ch)
 	}
@@ -80,17 +82,19 @@ func MPD(l Listing) []byte {
 		periodWriter{t, formats, p}.sets()
 		t.raw("</Period>\n")
 	}
+	t.urlQueryInfo(&l)
 	if !l.static() {
-		// The first clock is that of the region that was asked, under whatever prefix it has.
+		// The clock of the region that was asked is under whatever prefix that has.
 		root := strings.Repeat("../", strings.Count(config.OutputPath(l.Output), "/"))
-		for _, base := range append([]string{root}, l.Backups...) {
-			t.raw(`<UTCTiming schemeIdUri="urn:mpeg:dash:utc:http-xsdate:2014" value="`).region(base).raw("/time")
+		for _, p := range l.pathways() {
+			t.raw(`<UTCTiming schemeIdUri="urn:mpeg:dash:utc:http-xsdate:2014" value="`).region(cmp.Or(p.base, root)).raw("/time")
 			if corrected {
 				t.raw("?" + ClockQuery).name(ch.Name)
 			}
 			t.raw("\"/>\n")
 		}
 	}
+	t.contentSteering(&l)
 	return t.raw("</MPD>\n").b
 }
 
@@ -150,9 +154,12 @@ func (t *text) serviceDescription(ch *config.Channel) {
 	t.raw(`"/><PlaybackRate min="0.9" max="1.1"/></ServiceDescription>` + "\n")
 }
 
-// backups lists the region that the viewer asked and then all regions, for segments.
+// backups lists the region that the viewer asked and then all regions, for segments; or else the CDNs.
 func (t *text) backups(l *Listing) {
-	if len(l.Backups) == 0 {
+	for _, cdn := range l.CDNs {
+		t.raw(`<BaseURL serviceLocation="`).name(cdn.Name).raw(`">`).folder(cdn.URL, l).raw("</BaseURL>\n")
+	}
+	if len(l.Backups) == 0 || len(l.CDNs) > 0 {
 		return
 	}
 	t.raw("<BaseURL serviceLocation=\"nearest\">./</BaseURL>\n")
@@ -175,7 +182,7 @@ func (l *Listing) updated() bool { return !l.static() && (!l.Ended || l.correcte
 
 // locations is backups for updates.
 func (t *text) locations(l *Listing) {
-	if !l.updated() || len(l.Backups) == 0 && !l.Ended {
+	if !l.updated() || len(l.Backups)+len(l.CDNs)+len(l.Carried) == 0 && !l.Ended {
 		return
 	}
 	name := "manifest.mpd"
@@ -185,9 +192,19 @@ func (t *text) locations(l *Listing) {
 	if l.Ended {
 		name = FinalPrefix + name
 	}
+	query := l.Query
+	if len(l.Carried) > 0 {
+		query = "" // players add it, and dash.js would add it once more at each update
+	}
+	for _, cdn := range l.CDNs {
+		t.raw(`<Location serviceLocation="`).name(cdn.Name).raw(`">`).folder(cdn.URL, l).raw(name).query(query, "&amp;").raw("</Location>\n")
+	}
+	if len(l.CDNs) > 0 {
+		return
+	}
 	// dash.js reads only the first Location, and older ExoPlayers only the last.
 	for _, base := range slices.Compact(slices.Concat([]string{""}, l.Backups, []string{""})) {
-		t.raw("<Location>").folder(base, l).raw(name).query(l.Query, "&amp;").raw("</Location>\n")
+		t.raw("<Location>").folder(base, l).raw(name).query(query, "&amp;").raw("</Location>\n")
 	}
 }
 

@@ -131,7 +131,7 @@ func (t *text) parts(f *formats, breaks *breakTags, track int, n, target int64, 
 }
 
 func (t *text) partURI(track *config.Track, n timeline.Slot, folder string) *text {
-	return t.raw(`URI="` + PartFolder).raw(folder).number(track.Grid.Name(n)).raw(suffixOf(track)).raw(`"`)
+	return t.raw(`URI="` + PartFolder).raw(folder).number(track.Grid.Name(n)).raw(suffixOf(track)).carry().raw(`"`)
 }
 
 // outlook ends a live playlist with the part that comes next, and with where the other tracks are. A
@@ -144,7 +144,7 @@ func (t *text) outlook(l *Listing, track int) {
 	}
 	for other, choice := range last.Tracks {
 		if other != track && !choice.IsAbsent() && l.Lists(other) {
-			t.raw(`#EXT-X-RENDITION-REPORT:URI="../`).name(ch.Tracks[other].Name).raw(`/media.m3u8",LAST-MSN=`).number(ch.SegmentOf(last.From))
+			t.raw(`#EXT-X-RENDITION-REPORT:URI="../`).name(ch.Tracks[other].Name).raw("/media.m3u8").carry().raw(`",LAST-MSN=`).number(ch.SegmentOf(last.From))
 			t.raw(",LAST-PART=").number(last.From - ch.SegmentStart(last.From)).raw("\n")
 		}
 	}

@@ -49,14 +49,14 @@ func (l *Listing) captionsIn(n timeline.Slot, corrected bool) []config.Service {
 	return nil
 }
 
-// textRenditions writes one region's subtitles, and with the first region the captions, which have no URL.
+// textRenditions writes one pathway's subtitles, and with the first the captions, which have no URL.
 // None is a default: a viewer turns them on.
-func (m *master) textRenditions(place int, base string) {
+func (m *master) textRenditions(p pathway) {
 	var offered []content
 	for _, i := range m.subtitles {
 		track := &m.Channel.Tracks[i]
 		c := content{shortLanguage(track.Language), track.Role}
-		m.raw(`#EXT-X-MEDIA:TYPE=SUBTITLES,GROUP-ID="text-`).number(int64(place)).raw(`",NAME="`).name(track.Name)
+		m.raw(`#EXT-X-MEDIA:TYPE=SUBTITLES,GROUP-ID="text-`).number(int64(p.place)).raw(`",NAME="`).name(track.Name)
 		if m.raw(`",LANGUAGE="`).name(c.language).raw(`"`); !slices.Contains(offered, c) {
 			m.raw(",AUTOSELECT=YES") // HLS wants no two of these alike
 		}
@@ -67,9 +67,9 @@ func (m *master) textRenditions(place int, base string) {
 			m.raw(",FORCED=YES")
 		default:
 		}
-		m.raw(`,URI="`).playlistURL(m.Listing, i, base).raw("\"\n")
+		m.stableRendition(p, i).raw(`,URI="`).playlistURL(m.Listing, i, p.base).raw("\"\n")
 	}
-	if place > 0 {
+	if p.place > 0 {
 		return
 	}
 	for _, service := range m.captions() {

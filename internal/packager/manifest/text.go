@@ -9,9 +9,12 @@ import (
 )
 
 // text is a manifest under construction. Numbers are written from integers, never from floats.
-type text struct{ b []byte }
+type text struct {
+	b       []byte
+	carried string // the query that ends each URL of a playlist; see carried.go
+}
 
-func newText(capacity int64) *text { return &text{make([]byte, 0, capacity)} }
+func newText(capacity int64) *text { return &text{b: make([]byte, 0, capacity)} }
 
 // raw writes markup.
 func (t *text) raw(s string) *text {

@@ -68,6 +68,7 @@ func (s *story) move() {
 	s.origin.Reconfigure(&config.Cluster{Channels: []*config.Channel{s.ch}, Window: window, ArchiveSpan: config.DefaultArchiveSpan, Outputs: []config.Output{
 		{Name: "live"}, {Name: "uk"}, {Name: "cheap", Filter: must(config.ParseFilter("video_bitrate:0-200000"))},
 		{Name: "late", Delay: 6 * time.Second}, {Name: "long", Window: 30 * time.Second},
+		{Name: "cdn", Delivery: config.Delivery{CDNs: []config.CDN{{Name: "a", URL: "https://a.example"}}, Carried: []string{"token"}}},
 	}})
 }
 
@@ -104,7 +105,9 @@ func (s *story) takeDown() {
 	}
 }
 
-var storyOutputs = []string{"live", "uk", "cheap", "late", "long"}
+const storyToken = "?token={$token}"
+
+var storyOutputs = []string{"live", "uk", "cheap", "late", "long", "cdn"}
 
 // storyVoters is what outcomes show of the stores that decide them.
 type storyVoters struct {
@@ -233,6 +236,10 @@ func (s *story) readPlaylist(folder, file string) {
 	s.reached[folder+file] = [2]int64{n, to}
 	var entry, init, key string
 	for line := range strings.Lines(string(c.is(http.StatusOK).Body)) {
+		line, carries := strings.ReplaceAll(line, storyToken, ""), strings.Contains(line, storyToken)
+		if hasURL := line[0] != '#' || strings.Contains(line, `URI="`); hasURL && carries != strings.HasPrefix(folder, "/out/cdn/") {
+			s.Fatalf("%s has the token wrong in %s", folder+file, line)
+		}
 		switch tag, value, _ := strings.Cut(strings.TrimSpace(line), ":"); tag {
 		case "#EXT-X-MAP":
 			init = strings.Trim(strings.TrimPrefix(value, "URI="), `"`)

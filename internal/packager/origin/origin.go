@@ -152,6 +152,9 @@ func (o *Origin) serve(r *web.Request, later web.Replier) web.Response {
 	if string(rest) == admissionFile {
 		return admitted
 	}
+	if string(rest) == manifest.SteeringFile {
+		return out.steering
+	}
 	return o.serveIn(out, rest, r, later)
 }
 

@@ -17,7 +17,8 @@ import (
 // output is one of the plan's outputs. It keeps its address while its settings stay, so that can be part of a cache's key.
 type output struct {
 	config.Output
-	now func() timeline.Instant
+	now      func() timeline.Instant
+	steering web.Response
 
 	licenceBase  string
 	noRegionURL  bool    // so that is a packager's own address
@@ -38,12 +39,22 @@ func (o *Origin) configureOutputs(cluster *config.Cluster) {
 	for _, planned := range all {
 		kept := before[planned.Name]
 		if kept == nil || !reflect.DeepEqual(kept.Output, planned) || kept.licenceBase != base || kept.noRegionURL != noURL {
-			kept = &output{Output: planned, now: o.options.Now, licenceBase: base, noRegionURL: noURL}
+			kept = &output{Output: planned, now: o.options.Now, steering: steeringOf(planned), licenceBase: base, noRegionURL: noURL}
 			kept.whenLicensed = &output{Output: planned, now: o.options.Now, licenceBase: base, noRegionURL: noURL, licensed: true}
 		}
 		after[planned.Name] = kept
 	}
 	o.outputs.Store(&after)
+}
+
+var noSteering = web.Text(http.StatusGone, "this output names no CDNs")
+
+// steeringOf returns the answer for an output's manifest.SteeringFile. At 410, players stop asking.
+func steeringOf(out config.Output) web.Response {
+	if len(out.CDNs) == 0 {
+		return noSteering
+	}
+	return web.Response{Status: http.StatusOK, Type: "application/json", CacheControl: oneSecond, Body: manifest.Steering(out.CDNs)}
 }
 
 // cutOutput splits /out/{output}/{rest}, or /live/{rest}.

@@ -81,7 +81,7 @@ func (s *state) listing(q *request) manifest.Listing {
 	l := manifest.Listing{
 		Channel: s.Channel, Inits: s.Inits, Firsts: s.FirstInits, Rows: s.Rows, Before: s.Before, PeriodStart: s.PeriodStart, Backups: s.backups, Ended: s.ended(),
 		Output: q.output.Name, LicenceBase: q.output.licenceBase, LicenceIsGuess: q.output.noRegionURL, Licensed: q.output.licensed, Final: q.finalMPD,
-		Filter: q.output.Filter, Excluded: s.documentsOf(q.output).excluded, Delay: s.delay,
+		Filter: q.output.Filter, Excluded: s.documentsOf(q.output).excluded, Delay: s.delay, Delivery: q.output.Delivery,
 	}
 	if s.parts != nil {
 		l.Parts = &s.parts.window

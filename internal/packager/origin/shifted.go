@@ -149,6 +149,7 @@ func (c *channel) shifted(s *state, asked *request, later web.Replier) web.Respo
 		l := manifest.Listing{Channel: s.Channel, Firsts: s.FirstInits, Form: r.form, Query: r.query, Backups: s.backups, Ended: r.ended}
 		l.LicenceBase, l.LicenceIsGuess, l.Licensed = q.output.licenceBase, q.output.noRegionURL, q.output.licensed
 		l.Output, l.Filter, l.Excluded, l.Delay = q.output.Name, q.output.Filter, s.documentsOf(q.output).excluded, s.delay
+		l.Delivery = q.output.Delivery
 		if q.isAsRecorded() {
 			l.Backups = nil // they are viewers' addresses
 		}

@@ -18,13 +18,14 @@ const (
 	MaxOutputDelay  = 24 * time.Hour
 )
 
-// Output is a named view of every channel. Only its secrets may change, since viewers hold its manifests.
+// Output is a named view of every channel. Only its secrets and its CDNs may change, since viewers hold its manifests.
 type Output struct {
 	Name        string
 	Filter      Filter
 	Window      time.Duration // of its live manifests; 0 for the cluster's
 	Delay       time.Duration // behind the live edge
 	SecretsFile string        // on each packager's host; "" if anyone may ask
+	Delivery
 }
 
 // Output returns the output with that name.
@@ -78,13 +79,13 @@ func readOutputs(v value) (outputs []Output) {
 		if !entry.present() {
 			entry.failf("has no settings; write {} for an output that needs none")
 		}
-		field := entry.fields("filter", "window", "delay", "secrets_file")
+		field := entry.fields("filter", "window", "delay", "secrets_file", "cdns", "carry_query")
 		filter, err := ParseFilter(field("filter").text())
 		if err != nil {
 			field("filter").failf("%v", err)
 		}
 		outputs = append(outputs, Output{
-			Name: entry.key, Filter: filter, SecretsFile: field("secrets_file").path(),
+			Name: entry.key, Filter: filter, SecretsFile: field("secrets_file").path(), Delivery: readDelivery(field),
 			Window: field("window").duration(0, time.Second, MaxOutputWindow), Delay: field("delay").duration(0, 0, MaxOutputDelay),
 		})
 	}
@@ -96,6 +97,7 @@ func marshalOutputs(outputs []Output) mapping {
 	all := block()
 	for _, o := range outputs {
 		settings := line().set("filter", o.Filter.String()).set("window", o.Window).set("delay", o.Delay).set("secrets_file", o.SecretsFile)
+		o.marshal(settings)
 		all.Content = append(all.Content, word(o.Name), settings.Node)
 	}
 	return all
@@ -106,7 +108,7 @@ func checkOutputs(old, next *Cluster) error {
 		was, _ := old.Output(named.Name)
 		is, stays := next.Output(named.Name)
 		if stays && is.View() != was.View() {
-			return fmt.Errorf("output %s: only its secrets_file can change, since viewers hold its manifests; add an output with another name", was.Name)
+			return fmt.Errorf("output %s: only its secrets_file and cdns can change, since viewers hold its manifests; add an output with another name", was.Name)
 		}
 	}
 	return nil
@@ -114,8 +116,15 @@ func checkOutputs(old, next *Cluster) error {
 
 // View words the settings that shape the output's manifests. The plan stores this text.
 func (o *Output) View() string {
-	return fmt.Sprintf("filter: %q, window: %s, delay: %s", o.Filter, o.Window, o.Delay)
+	view := fmt.Sprintf("filter: %q, window: %s, delay: %s", o.Filter, o.Window, o.Delay)
+	if len(o.Carried) > 0 {
+		view += ", carry_query: [" + strings.Join(o.Carried, ", ") + "]"
+	}
+	return view
 }
+
+// NeedsRecorded reports whether the output has a setting that c35a30af could not read.
+func (o Output) NeedsRecorded() bool { return len(o.CDNs)+len(o.Carried) > 0 }
 
 // RemovedOutputs adds to the Views of the outputs that are gone those that a change removes. It refuses one that comes back
 // as another, since its viewers may still hold its manifests.

@@ -14,7 +14,8 @@ func withOutputs(t *testing.T, outputs string) string {
 }
 
 func TestOutputsAreReadBackAsWritten(t *testing.T) {
-	c := mustParse(t, withOutputs(t, `{uk: {filter: "video_height:0-720;audio_language:en,es", window: 2h, delay: 30s, secrets_file: /etc/uk}, all: {}}`))
+	c := mustParse(t, withOutputs(t, `{uk: {filter: "video_height:0-720;audio_language:en,es", window: 2h, delay: 30s, secrets_file: /etc/uk},
+  all: {cdns: [{name: b, url: "https://b.example"}, {name: a, url: "https://a.example/tv"}], carry_query: [token]}}`))
 	uk, _ := c.Output("uk")
 	if uk.Window != 2*time.Hour || uk.Delay != 30*time.Second || uk.SecretsFile != "/etc/uk" || len(c.Outputs) != 2 {
 		t.Fatalf("they were read as %+v", c.Outputs)
@@ -26,14 +27,18 @@ func TestOutputsAreReadBackAsWritten(t *testing.T) {
 
 func TestAMistakeInAnOutputIsNamed(t *testing.T) {
 	for outputs, cause := range map[string]string{
-		`{"a/b": {}}`:                          "a/b",
-		`{uk: }`:                               "write {}",
-		`{uk: {window: 25h}}`:                  "window",
-		`{uk: {secret: x}}`:                    "unknown key",
-		`{uk: {filter: "height:720"}}`:         "video_height",
-		`{uk: {filter: "video_height:720-0"}}`: "range",
-		`{uk: {filter: "video_height"}}`:       "range",
-		`{uk: {filter: "audio_language:e!"}}`:  "not a language",
+		`{"a/b": {}}`:               "a/b",
+		`{uk: {cdns: [{name: a}]}}`: "url",
+		`{uk: {cdns: [{name: a, url: "http://a"}, {name: a, url: "http://b"}]}}`: "another CDN",
+		`{uk: {carry_query: ["a&b"]}}`:                                           "letters",
+		`{uk: {carry_query: [start]}}`:                                           "already",
+		`{uk: }`:                                                                 "write {}",
+		`{uk: {window: 25h}}`:                                                    "window",
+		`{uk: {secret: x}}`:                                                      "unknown key",
+		`{uk: {filter: "height:720"}}`:                                           "video_height",
+		`{uk: {filter: "video_height:720-0"}}`:                                   "range",
+		`{uk: {filter: "video_height"}}`:                                         "range",
+		`{uk: {filter: "audio_language:e!"}}`:                                    "not a language",
 	} {
 		if _, err := Parse([]byte(withOutputs(t, outputs)), "/"); err == nil || !strings.Contains(err.Error(), cause) {
 			t.Errorf("%s gave %v", outputs, err)
@@ -41,10 +46,12 @@ func TestAMistakeInAnOutputIsNamed(t *testing.T) {
 	}
 }
 
-func TestOnlyAnOutputsSecretsCanChange(t *testing.T) {
+func TestOnlyAnOutputsSecretsAndCDNsCanChange(t *testing.T) {
 	old := mustParse(t, withOutputs(t, `{uk: {window: 1h}}`))
 	for outputs, allowed := range map[string]bool{
 		`{uk: {window: 1h, secrets_file: /a}, live: {secrets_file: /b}}`: true,
+		`{uk: {window: 1h, cdns: [{name: a, url: "http://a"}]}}`:         true,
+		`{uk: {window: 1h, carry_query: [token]}}`:                       false,
 		`{fr: {delay: 1m}}`:                            true,
 		`{uk: {window: 2h}}`:                           false,
 		`{uk: {window: 1h, delay: 2s}}`:                false,
