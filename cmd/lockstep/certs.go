@@ -57,10 +57,12 @@ func (c *certsRenewCmd) Run(certs *certsCmd) error {
 	return certs.change(renew, "Copy each <name>.pem to its holder, Prometheus included. Nodes pick theirs up without a restart.")
 }
 
-type certsAddCmd struct{}
+type certsAddCmd struct {
+	File string `arg:"" optional:"" type:"existingfile" help:"Your own authority: its certificate, any above that, and its key, in PEM (default: make one)."`
+}
 
-func (certsAddCmd) Run(certs *certsCmd) error {
-	add := func(dir string, _ *config.Cluster) error { return pki.AddAuthority(dir) }
+func (c *certsAddCmd) Run(certs *certsCmd) error {
+	add := func(dir string, _ *config.Cluster) error { return pki.AddAuthority(dir, c.File) }
 	return certs.change(add, "Copy ca.pem to every node, encoder, operator and Prometheus, and only then run `lockstep certs renew`.")
 }
 

@@ -192,7 +192,7 @@ func TestLinkDoesNotOutliveARetiredAuthority(t *testing.T) {
 	must(t, os.CopyFS(left, os.DirFS(dir)))
 	a, b := start(t, left, packager), start(t, dir, store)
 	join(t, a, b, b.address)
-	must(t, pki.AddAuthority(dir))
+	must(t, pki.AddAuthority(dir, ""))
 	must(t, pki.Renew(dir, cluster))
 	must(t, pki.RetireAuthority(dir, cluster))
 	await(t, "the link end", func() bool { return !a.up() && !b.up() })

@@ -166,7 +166,7 @@ func TestALeanConnectionEnds(t *testing.T) {
 		dir := t.TempDir()
 		withLean(t, dir, "", func(r leanRig) {
 			cluster := &config.Cluster{Source: &config.Source{Name: "source"}}
-			must(r.T, pki.AddAuthority(dir))
+			must(r.T, pki.AddAuthority(dir, ""))
 			must(r.T, pki.Renew(dir, cluster))
 			must(r.T, pki.RetireAuthority(dir, cluster))
 			r.expectEnd(reverifyEvery)

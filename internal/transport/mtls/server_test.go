@@ -86,7 +86,7 @@ func TestABusyConnectionDoesNotOutliveItsAuthority(t *testing.T) {
 			t.Fatalf("a refusal came back as %v", err)
 		}
 
-		must(t, pki.AddAuthority(dir))
+		must(t, pki.AddAuthority(dir, ""))
 		must(t, pki.Renew(dir, cluster))
 		must(t, pki.RetireAuthority(dir, cluster))
 		for retired := time.Now(); call(http.MethodGet) == nil; time.Sleep(time.Second) {
@@ -120,7 +120,7 @@ func TestAnEndlessUploadDoesNotOutliveItsAuthority(t *testing.T) {
 		must(t, err)
 		time.Sleep(time.Minute)
 
-		must(t, pki.AddAuthority(dir))
+		must(t, pki.AddAuthority(dir, ""))
 		must(t, pki.Renew(dir, cluster))
 		must(t, pki.RetireAuthority(dir, cluster))
 		retired := time.Now()

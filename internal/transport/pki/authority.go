@@ -29,11 +29,13 @@ const (
 
 // signer is a certificate with its private key.
 type signer struct {
-	cert *x509.Certificate
-	key  crypto.Signer
+	cert  *x509.Certificate
+	key   crypto.Signer
+	above []*x509.Certificate // the rest of its chain, if it is an intermediate
 }
 
 // authority is the content of authority.pem. The last signer issues; one before it is being retired.
+// An operator may write that file, with an intermediate of their own.
 type authority struct {
 	signers    []signer
 	feedSecret []byte
@@ -48,7 +50,7 @@ func certify(template *x509.Certificate, life time.Duration, parent *signer) (si
 		return signer{}, err
 	}
 	if parent == nil {
-		parent = &signer{template, key}
+		parent = &signer{cert: template, key: key}
 	}
 	template.NotBefore, template.NotAfter = time.Now().Add(-backdate), time.Now().Add(life)
 	template.BasicConstraintsValid = true
@@ -57,12 +59,21 @@ func certify(template *x509.Certificate, life time.Duration, parent *signer) (si
 		return signer{}, err
 	}
 	cert, err := x509.ParseCertificate(der)
-	return signer{cert, key}, err
+	return signer{cert: cert, key: key}, err
 }
+
+func (s signer) chain() []*x509.Certificate { return append([]*x509.Certificate{s.cert}, s.above...) }
 
 func (s signer) encode() ([]byte, error) {
 	key, err := x509.MarshalPKCS8PrivateKey(s.key)
-	return append(encodeBlock(certificateBlock, s.cert.Raw), encodeBlock(privateKeyBlock, key)...), err
+	return append(encodeCertificates(s.chain()), encodeBlock(privateKeyBlock, key)...), err
+}
+
+func encodeCertificates(certs []*x509.Certificate) (text []byte) {
+	for _, cert := range certs {
+		text = append(text, encodeBlock(certificateBlock, cert.Raw)...)
+	}
+	return text
 }
 
 func (a *authority) issuer() *signer { return &a.signers[len(a.signers)-1] }
@@ -79,6 +90,14 @@ func (a *authority) addSigner() error {
 		KeyUsage:       x509.KeyUsageCertSign,
 	}, authorityLife, nil)
 	a.signers = append(a.signers, s)
+	return err
+}
+
+func (a *authority) adoptSigner(path string) error {
+	own, err := decodeAuthorityFile(path)
+	if err == nil {
+		a.signers = append(a.signers, *own.issuer())
+	}
 	return err
 }
 
@@ -101,56 +120,47 @@ func openAuthority(dir string) (*authority, error) {
 	return a, a.write(dir)
 }
 
+// readAuthority also gives an operator's own authority what it lacks: a feed secret, and a ca.pem.
 func readAuthority(dir string) (*authority, error) {
-	text, err := os.ReadFile(authorityFile(dir))
+	a, err := decodeAuthorityFile(authorityFile(dir))
 	if err != nil {
 		return nil, err
 	}
-	a, err := decodeAuthority(text)
-	if err != nil {
-		return nil, fmt.Errorf("%s: %w", authorityFile(dir), err)
+	if a.feedSecret == nil {
+		a.feedSecret = []byte(rand.Text())
+		err = a.writeKeys(dir)
 	}
-	return a, nil
-}
-
-func decodeAuthority(text []byte) (*authority, error) {
-	certs, keys, secrets := decodeBlocks(text, certificateBlock), decodeBlocks(text, privateKeyBlock), decodeBlocks(text, feedSecretBlock)
-	if len(certs) == 0 || len(certs) != len(keys) || len(secrets) != 1 {
-		return nil, errors.New("expected certificates, a private key for each, and one feed secret")
+	if _, statErr := os.Stat(TrustFile(dir)); err == nil && errors.Is(statErr, fs.ErrNotExist) {
+		err = a.write(dir)
 	}
-	a := &authority{feedSecret: secrets[0]}
-	for i := range certs {
-		cert, err := x509.ParseCertificate(certs[i])
-		if err != nil {
-			return nil, err
-		}
-		key, err := x509.ParsePKCS8PrivateKey(keys[i])
-		if err != nil {
-			return nil, err
-		}
-		signing, ok := key.(crypto.Signer)
-		if !ok {
-			return nil, errors.New("a private key cannot sign")
-		}
-		a.signers = append(a.signers, signer{cert, signing})
-	}
-	return a, nil
+	return a, err
 }
 
 // write saves the keys before ca.pem, so that no node ever trusts an authority whose key is lost.
+// Nodes trust only the signers, and not the roots above them, which may also sign for others.
 func (a *authority) write(dir string) error {
-	private := encodeBlock(feedSecretBlock, a.feedSecret)
 	var public []byte
+	before, _ := os.ReadFile(TrustFile(dir)) // a new cluster has none
+	if _, id, _ := decodeTrust(before); id != "" && id != clusterIDOf(a.issuer().cert) {
+		public = []byte(clusterIDLabel + id + "\n")
+	}
+	for _, s := range a.signers {
+		public = append(public, encodeBlock(certificateBlock, s.cert.Raw)...)
+	}
+	if err := a.writeKeys(dir); err != nil {
+		return err
+	}
+	return disk.WriteFile(TrustFile(dir), public, 0o644)
+}
+
+func (a *authority) writeKeys(dir string) error {
+	private := encodeBlock(feedSecretBlock, a.feedSecret)
 	for _, s := range a.signers {
 		text, err := s.encode()
 		if err != nil {
 			return err
 		}
 		private = append(private, text...)
-		public = append(public, encodeBlock(certificateBlock, s.cert.Raw)...)
 	}
-	if err := disk.WriteFile(authorityFile(dir), private, 0o600); err != nil {
-		return err
-	}
-	return disk.WriteFile(TrustFile(dir), public, 0o644)
+	return disk.WriteFile(authorityFile(dir), private, 0o600)
 }

@@ -24,7 +24,7 @@ func TestAClusterKeepsItsIDThroughRotations(t *testing.T) {
 		t.Fatalf("%q does not tell two clusters apart", id)
 	}
 	for range 2 {
-		steps := [...]string{idAfter(dir, AddAuthority(dir)), idAfter(dir, Renew(dir, cluster)), idAfter(dir, RetireAuthority(dir, cluster))}
+		steps := [...]string{idAfter(dir, AddAuthority(dir, "")), idAfter(dir, Renew(dir, cluster)), idAfter(dir, RetireAuthority(dir, cluster))}
 		if steps != [...]string{id, id, id} {
 			t.Fatalf("a rotation turned %s into %v", id, steps)
 		}

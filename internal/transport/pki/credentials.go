@@ -48,6 +48,7 @@ type material struct {
 	roots               *x509.CertPool
 	clusterID           string
 	cert                tls.Certificate
+	chain               []*x509.Certificate // cert's
 	feedKeys            map[string][]byte
 	verified            sync.Map // a validity by a certificate's bytes; only the authority can add to them
 }
@@ -79,17 +80,9 @@ func materialOf(dir, name string, nodeText []byte, previous *material) (*materia
 	if previous != nil && bytes.Equal(trustText, previous.trustText) && bytes.Equal(nodeText, previous.nodeText) {
 		return previous, nil
 	}
-	m := &material{trustText: trustText, nodeText: nodeText, roots: x509.NewCertPool(), feedKeys: decodeFeedKeys(nodeText)}
-	for _, der := range decodeBlocks(trustText, certificateBlock) {
-		authority, err := x509.ParseCertificate(der)
-		if err != nil {
-			return nil, fmt.Errorf("%s: %w", TrustFile(dir), err)
-		}
-		m.roots.AddCert(authority)
-		m.clusterID = clusterIDOf(authority) // the newest is the one that outlasts a rotation
-	}
-	if m.clusterID == "" {
-		return nil, fmt.Errorf("%s holds no certificate", TrustFile(dir))
+	m := &material{trustText: trustText, nodeText: nodeText, feedKeys: decodeFeedKeys(nodeText)}
+	if m.roots, m.clusterID, err = decodeTrust(trustText); err != nil {
+		return nil, fmt.Errorf("%s: %w", TrustFile(dir), err)
 	}
 	if m.cert, err = tls.X509KeyPair(nodeText, nodeText); err != nil {
 		return nil, fmt.Errorf("%s: %w", NodeFile(dir, name), err)
@@ -97,7 +90,14 @@ func materialOf(dir, name string, nodeText []byte, previous *material) (*materia
 	if holder := identityOf(m.cert.Leaf).Name; holder != name {
 		return nil, fmt.Errorf("%s was issued to %q", NodeFile(dir, name), holder)
 	}
-	if err := m.verify(m.cert.Leaf); err != nil {
+	if m.chain, err = parseCertificates(m.cert.Certificate); err != nil {
+		return nil, fmt.Errorf("%s: %w", NodeFile(dir, name), err)
+	}
+	err = m.verify(m.chain)
+	if _, isUnknown := errors.AsType[x509.UnknownAuthorityError](err); isUnknown {
+		err = fmt.Errorf("%w; the first file needs every intermediate up to an authority in the second, and its last was issued by %q", err, m.chain[len(m.chain)-1].Issuer)
+	}
+	if err != nil {
 		return nil, fmt.Errorf("%s is not valid under %s: %w", NodeFile(dir, name), TrustFile(dir), err)
 	}
 	return m, nil
@@ -106,20 +106,25 @@ func materialOf(dir, name string, nodeText []byte, previous *material) (*materia
 // validity is when all the certificates of a chain are valid.
 type validity struct{ from, until time.Time }
 
-// verify checks a certificate's signature once, though it comes with each of a peer's connections.
-func (m *material) verify(cert *x509.Certificate) error {
+// verify checks a certificate's signature once, though it comes with each of a peer's connections. Any intermediates follow it in the chain.
+func (m *material) verify(chain []*x509.Certificate) error {
+	cert := chain[0]
 	if known, ok := m.verified.Load(string(cert.Raw)); ok {
 		if v, now := known.(validity), time.Now(); now.After(v.from) && now.Before(v.until) {
 			return nil
 		}
 	}
-	chains, err := cert.Verify(x509.VerifyOptions{Roots: m.roots, KeyUsages: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth}})
+	intermediates := x509.NewCertPool()
+	for _, above := range chain[1:] {
+		intermediates.AddCert(above)
+	}
+	chains, err := cert.Verify(x509.VerifyOptions{Roots: m.roots, Intermediates: intermediates, KeyUsages: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth}})
 	if err != nil {
 		return err
 	}
 	m.verified.Store(string(cert.Raw), validity{
 		slices.MaxFunc(chains[0], func(a, b *x509.Certificate) int { return a.NotBefore.Compare(b.NotBefore) }).NotBefore,
-		slices.MinFunc(chains[0], func(a, b *x509.Certificate) int { return a.NotAfter.Compare(b.NotAfter) }).NotAfter,
+		firstEnd(chains[0]),
 	})
 	return nil
 }
@@ -152,8 +157,12 @@ func (c *Credentials) reread() (*material, error) {
 // Identity returns who this node is.
 func (c *Credentials) Identity() Identity { return identityOf(c.current().cert.Leaf) }
 
-// Expires returns when this node's certificate stops being valid.
-func (c *Credentials) Expires() time.Time { return c.current().cert.Leaf.NotAfter }
+// Expires returns when this node's certificate stops being valid, or one of its intermediates does.
+func (c *Credentials) Expires() time.Time { return firstEnd(c.current().chain) }
+
+func firstEnd(chain []*x509.Certificate) time.Time {
+	return slices.MinFunc(chain, func(a, b *x509.Certificate) int { return a.NotAfter.Compare(b.NotAfter) }).NotAfter
+}
 
 // FeedKey returns the key that authenticates the source's frames to one site, or nil if this node
 // has none. The source holds every site's key, and an encoder only that of its own site.
@@ -165,7 +174,7 @@ func (c *Credentials) Verify(state tls.ConnectionState) error {
 	if len(state.PeerCertificates) == 0 {
 		return errors.New("the peer sent no certificate")
 	}
-	return cmp.Or(c.current().verify(state.PeerCertificates[0]), c.CheckNotRevoked(PeerOf(&state)))
+	return cmp.Or(c.current().verify(state.PeerCertificates), c.CheckNotRevoked(PeerOf(&state)))
 }
 
 // ServerTLS returns a configuration that admits only holders of this cluster's certificates.

@@ -16,7 +16,10 @@ func (c *Credentials) OfUser(text []byte) (*Credentials, error) {
 	if err != nil {
 		return nil, errors.New("this is not a user's credential, which has a certificate and its key; `lockstep certs user` makes one")
 	}
-	err = c.admit(pair.Leaf)
+	chain, err := parseCertificates(pair.Certificate)
+	if err == nil {
+		err = c.admit(chain)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -29,14 +32,14 @@ func (c *Credentials) OfUser(text []byte) (*Credentials, error) {
 }
 
 // CheckUser returns why credentials from OfUser no longer count, or nil. They may have expired or been revoked, or their authority retired.
-func (c *Credentials) CheckUser(user *Credentials) error { return c.admit(user.current().cert.Leaf) }
+func (c *Credentials) CheckUser(user *Credentials) error { return c.admit(user.current().chain) }
 
-func (c *Credentials) admit(cert *x509.Certificate) error {
-	err := c.current().verify(cert)
+func (c *Credentials) admit(chain []*x509.Certificate) error {
+	err := c.current().verify(chain)
 	if err != nil {
 		return fmt.Errorf("the credential is not valid in this cluster: %w", err)
 	}
-	holder := identityOf(cert)
+	holder := identityOf(chain[0])
 	if !holder.Role.IsUser() {
 		return fmt.Errorf("the credential is that of the node %s, and not a user's", holder.Name)
 	}

@@ -56,7 +56,7 @@ func Issue(dir string, cluster *config.Cluster) error {
 		return err
 	}
 	for _, h := range holdersIn(dir, cluster) {
-		if m, err := readMaterial(dir, h.Name, nil); err == nil && h.fits(m.cert.Leaf) {
+		if m, err := readMaterial(dir, h.Name, nil); err == nil && h.fits(m.cert.Leaf) && time.Until(firstEnd(m.chain)) > renewWithin {
 			continue
 		}
 		if err := a.issue(dir, h); err != nil {
@@ -67,7 +67,7 @@ func Issue(dir string, cluster *config.Cluster) error {
 }
 
 func (h holder) fits(cert *x509.Certificate) bool {
-	return identityOf(cert) == h.Identity && time.Until(cert.NotAfter) > renewWithin &&
+	return identityOf(cert) == h.Identity &&
 		!slices.ContainsFunc(h.hosts, func(host string) bool { return host != "" && cert.VerifyHostname(host) != nil })
 }
 
@@ -97,7 +97,8 @@ func Renew(dir string, cluster *config.Cluster, names ...string) error {
 
 // AddAuthority starts a rotation: ca.pem lists a second authority, which signs from now on.
 // Every node must have the new ca.pem before any gets a renewed certificate.
-func AddAuthority(dir string) error {
+// It is made here, unless own names a file that has it.
+func AddAuthority(dir, own string) error {
 	a, err := readAuthority(dir)
 	if err != nil {
 		return err
@@ -105,7 +106,12 @@ func AddAuthority(dir string) error {
 	if len(a.signers) > 1 {
 		return errors.New("a rotation is under way: renew the certificates and retire the old authority first")
 	}
-	if err := a.addSigner(); err != nil {
+	if own == "" {
+		err = a.addSigner()
+	} else {
+		err = a.adoptSigner(own)
+	}
+	if err != nil {
 		return err
 	}
 	return a.write(dir)
@@ -152,12 +158,16 @@ func (a *authority) issue(dir string, h holder) error {
 	if err != nil {
 		return fmt.Errorf("certificate for %s: %w", h.Name, err)
 	}
+	leaf.above = slices.DeleteFunc(a.issuer().chain(), isRoot)
 	text, err := leaf.encode()
 	if err != nil {
 		return err
 	}
 	for _, site := range h.feeds {
 		text = append(text, encodeFeedKey(a.feedSecret, site)...)
+	}
+	if _, err := materialOf(dir, h.Name, text, nil); err != nil {
+		return fmt.Errorf("no node would accept a certificate from %s: %w", authorityFile(dir), err)
 	}
 	return disk.WriteFile(NodeFile(dir, h.Name), text, 0o600)
 }

@@ -106,8 +106,8 @@ func TestEveryStepOfARotationKeepsNodesTalking(t *testing.T) {
 				t.Fatalf("the old certificate works: %v", works)
 			}
 		}
-		after(AddAuthority(dir), true)
-		if AddAuthority(dir) == nil || RetireAuthority(dir, cluster) == nil {
+		after(AddAuthority(dir, ""), true)
+		if AddAuthority(dir, "") == nil || RetireAuthority(dir, cluster) == nil {
 			t.Fatal("a step was taken out of turn")
 		}
 		after(Renew(dir, cluster, "ashford-store-1"), true)

@@ -54,7 +54,7 @@ func TestARotationTakesUsersAlong(t *testing.T) {
 	must(t, IssueUser(dir, cluster, "prometheus", Reader))
 	must(t, IssueUser(dir, cluster, "gone", Admin))
 	cluster.Revoked = []string{"gone"}
-	must(t, AddAuthority(dir))
+	must(t, AddAuthority(dir, ""))
 	must(t, Renew(dir, cluster))
 	must(t, RetireAuthority(dir, cluster))
 	if role := load(t, dir, "prometheus").Identity().Role; role != Reader {
