@@ -1,11 +1,15 @@
 package main
 
 import (
+	"context"
+	"errors"
 	"fmt"
+	"log/slog"
 
 	"lockstep/internal/node/controlnode"
 	"lockstep/internal/node/storenode"
 	"lockstep/internal/plan/config"
+	"lockstep/internal/transport/pki"
 )
 
 type formatCmd struct {
@@ -28,16 +32,34 @@ func (c *formatCmd) Run() error {
 	if err != nil {
 		return err
 	}
-	formatMember, err := controlnode.PrepareFormat(c.Config, c.Name) // first, since a folder is formatted only once
+	if err := format(c.Config, store); err != nil {
+		return err
+	}
+	fmt.Printf("Formatted %s for %s.\n", store.Data, store.Name)
+	return nil
+}
+
+func format(file string, store config.Node) error {
+	formatMember, err := controlnode.PrepareFormat(file, store.Name) // first, since a folder is formatted only once
 	if err != nil {
 		return err
 	}
 	if err := storenode.Format(store.Data); err != nil {
 		return err
 	}
-	if err := formatMember(); err != nil {
+	return formatMember()
+}
+
+// formatIfNew returns once a store can start. An empty folder is formatted only if the whole cluster is new.
+func formatIfNew(ctx context.Context, file string, host *config.Cluster, store config.Node, creds *pki.Credentials, log *slog.Logger) error {
+	if err := storenode.CheckEmpty(store.Data); errors.Is(err, storenode.ErrUsed) {
+		return nil
+	} else if err != nil {
 		return err
 	}
-	fmt.Printf("Formatted %s for %s.\n", store.Data, store.Name)
-	return nil
+	isNew, err := controlnode.AwaitFirstStart(ctx, host, store.Name, creds, log)
+	if !isNew {
+		return err
+	}
+	return format(file, store)
 }

@@ -3,14 +3,20 @@ package main
 import (
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
+	"net"
+	"net/http"
 	"os"
 	"os/signal"
 	"runtime/debug"
 	"syscall"
 	"time"
 
+	"golang.org/x/net/netutil"
+
 	"lockstep/internal/base/disk"
+	"lockstep/internal/base/monitor"
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/node/controlnode"
 	"lockstep/internal/node/encodernode"
@@ -24,25 +30,40 @@ import (
 type nodeFlags struct {
 	Config string `required:"" type:"path" placeholder:"FILE" env:"LOCKSTEP_CONFIG" help:"The cluster file. It gives this host's settings and the way to the other nodes; 'lockstep apply' changes the plan."`
 	Name   string `required:"" help:"This node's name in the cluster file."`
+	Probes string `placeholder:"HOST:PORT" env:"LOCKSTEP_PROBES" help:"Answer /livez and /readyz here, over plain HTTP."`
 
 	// `up` sets this. Its nodes share one file, which --port may take back to addresses that the plan has since replaced.
 	OwnAddresses bool `hidden:"" env:"LOCKSTEP_OWN_ADDRESSES"`
 
-	restored bool // see storeCmd
+	restored, formatIfNew bool // see storeCmd
+	probes                monitor.Probes
 }
 
 // controlStopsWithin bounds the wait for Control at a node's end, since a disk may hang. All that it acknowledged is synced.
 const controlStopsWithin = time.Second
+
+// Limits of the probes' port, which anyone may reach.
+const (
+	probeWithin   = 5 * time.Second
+	maxProbeBytes = 4 << 10
+	maxProbes     = 64
+)
 
 // run joins the control log, and runs the node once there is a plan.
 func (f *nodeFlags) run(ctx context.Context, log *slog.Logger, role string, run func(context.Context, *controlnode.Node) error) error {
 	log = log.With("node", f.Name)
 	reload := make(chan os.Signal, 1)
 	signal.Notify(reload, syscall.SIGHUP)
+	if err := f.serveProbes(ctx); err != nil {
+		return err
+	}
 	var lock *os.File
 	defer func() { _ = lock.Close() }() // there may be none
 	open := func(host *config.Cluster, creds *pki.Credentials) (controlnode.Predecessor, error) {
 		self, err := host.Node(role, f.Name)
+		if err == nil && f.formatIfNew {
+			err = formatIfNew(ctx, f.Config, host, self, creds, log)
+		}
 		if err == nil {
 			lock, err = lockFolder(self)
 		}
@@ -66,7 +87,10 @@ func (f *nodeFlags) run(ctx context.Context, log *slog.Logger, role string, run 
 		Publish: timeline.GoBy, EncodersFolder: encodernode.FolderOf,
 	})
 	if err == nil {
-		debug.FreeOSMemory() // reading a cluster file takes about fifty times its size
+		debug.FreeOSMemory()                       // reading a cluster file takes about fifty times its size
+		if role == "encoder" || role == "source" { // with a plan, they are as ready as they can be
+			f.probes.Follow(func() bool { return true })
+		}
 		err = run(running, control)
 		stop()
 		awaitControl(control)
@@ -75,6 +99,21 @@ func (f *nodeFlags) run(ctx context.Context, log *slog.Logger, role string, run 
 		return nil
 	}
 	return err
+}
+
+// serveProbes answers them until ctx ends, if they are wanted.
+func (f *nodeFlags) serveProbes(ctx context.Context) error {
+	if f.Probes == "" {
+		return nil
+	}
+	listener, err := net.Listen("tcp", f.Probes)
+	if err != nil {
+		return fmt.Errorf("--probes: %w", err)
+	}
+	server := &http.Server{Handler: f.probes.Handler(), ReadTimeout: probeWithin, MaxHeaderBytes: maxProbeBytes}
+	context.AfterFunc(ctx, func() { _ = server.Close() })
+	go func() { _ = server.Serve(netutil.LimitListener(listener, maxProbes)) }() // if it fails, so do the probes
+	return nil
 }
 
 // lockFolder keeps a second process of the same name from writing to a node's share. The lock may be nil:

@@ -22,6 +22,6 @@ type packagerCmd struct {
 func (c *packagerCmd) Run(ctx context.Context, log *slog.Logger) error {
 	debug.SetGCPercent(packagerGarbage)
 	return c.run(ctx, log, "packager", func(ctx context.Context, n *controlnode.Node) error {
-		return packagernode.Options{Control: n, AccessLog: c.AccessLog}.Run(ctx, n.Live(), n.Name, n.Log)
+		return packagernode.Options{Control: n, AccessLog: c.AccessLog, Probes: &c.probes}.Run(ctx, n.Live(), n.Name, n.Log)
 	})
 }

@@ -14,15 +14,16 @@ import (
 type storeCmd struct {
 	nodeFlags
 
-	Restored bool `help:"The data folder comes from a backup or snapshot, and may be old. Give it for the first start only."`
+	Restored    bool `help:"The data folder comes from a backup or snapshot, and may be old. Give it for the first start only."`
+	FormatIfNew bool `help:"Format an empty data folder if every store and packager says that the cluster has never run. It is safe to give at every start."`
 }
 
 func (c *storeCmd) Run(ctx context.Context, log *slog.Logger) error {
-	options := storenode.Options{Restored: c.Restored, Locked: true, InLull: garbage.Postpone()}
+	options := storenode.Options{Restored: c.Restored, Locked: true, Probes: &c.probes, InLull: garbage.Postpone()}
 	if cores := runtime.GOMAXPROCS(0); os.Getenv("GOMAXPROCS") == "" {
 		options.UseCores = func(wanted int) { runtime.GOMAXPROCS(min(wanted, cores)) }
 	}
-	c.restored = c.Restored
+	c.restored, c.formatIfNew = c.Restored, c.FormatIfNew
 	return c.run(ctx, log, "store", func(ctx context.Context, n *controlnode.Node) error {
 		options.Control = n
 		return options.Run(ctx, n.Live(), n.Name, n.Log)

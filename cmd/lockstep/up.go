@@ -232,7 +232,7 @@ func (u *upCmd) contradiction(cfg *config.Cluster) string {
 		return "--bitrate-scale"
 	case u.Part.Num > 0 && first != nil && (!first.HasParts() || first.Segment != timeline.Ratio(u.Part)):
 		return "--part"
-	case u.Differ && len(cfg.Sites[0].Encoders) > 0 && !cfg.Sites[0].Encoders[0].Differ:
+	case u.Differ && slices.ContainsFunc(cfg.Sites[cfg.EncodingSites()[0]].Encoders, func(e config.Encoder) bool { return !e.Differ }):
 		return "--differ"
 	case u.Tiebreaker != "" && !slices.ContainsFunc(cfg.Sites[:], func(site config.Site) bool { return site.Tiebreaker && site.Name == u.Tiebreaker }):
 		return "--tiebreaker"
@@ -255,7 +255,7 @@ func printLive(cfg *config.Cluster, dir, consoleURL string) {
 		fmt.Printf("  HLS      %s/master.m3u8\n  DASH     %s/manifest.mpd\n", live, live)
 	}
 	if ch := cfg.Channel(local.PushName); ch != nil && ch.Feed.IsPushed() {
-		fmt.Printf("  Push to  %s\n", config.PushURL("rtmp", cfg.Sites[0].PushAddress(ch.Name), ch.Feed.Key))
+		fmt.Printf("  Push to  %s\n", config.PushURL("rtmp", cfg.Sites[cfg.EncodingSites()[0]].PushAddress(ch.Name), ch.Feed.Key))
 	}
 	var bits int64
 	for _, ch := range cfg.Channels {

@@ -16,9 +16,14 @@ import (
 
 const archivedPositionPath = Prefix + "archived-position"
 
-// serveArchivedPosition answers with that of the newest image in a packager's archive, which is zero if there is none.
-// A damaged one counts as none, since only a running log can replace it.
 func (n *Node) serveArchivedPosition(w http.ResponseWriter, r *http.Request) {
+	at, err := n.archivedPosition(r.Context())
+	reply(w, at, err)
+}
+
+// archivedPosition returns that of the newest image in a packager's archive, which is zero if there is none.
+// A damaged one counts as none, since only a running log can replace it.
+func (n *Node) archivedPosition(ctx context.Context) (chain.Position, error) {
 	known := n.known()
 	if known.Packager(n.Name) == nil {
 		known = n.host.Load()
@@ -28,7 +33,7 @@ func (n *Node) serveArchivedPosition(w http.ResponseWriter, r *http.Request) {
 	var summary raftlog.Summary
 	archive, err := spread.Open(known.Regions[own].Archive)
 	if err == nil {
-		image, err = newestImage(r.Context(), n.creds.ClusterID(), archive, func(key string, damage error) {
+		image, err = newestImage(ctx, n.creds.ClusterID(), archive, func(key string, damage error) {
 			n.Log.Warn("the archive's copy of the plan is damaged, so it cannot show whether the control members' disks are old", "key", key, "cause", damage)
 		})
 	}
@@ -38,7 +43,7 @@ func (n *Node) serveArchivedPosition(w http.ResponseWriter, r *http.Request) {
 	if summary.Cluster == "" && summary.At.Generation != n.follower.Status().Position.Generation {
 		summary.At = chain.Position{} // it may be a former owner's
 	}
-	reply(w, summary.At, err)
+	return summary.At, err
 }
 
 // askArchivedPosition implements raftlog.Options.AskArchive.

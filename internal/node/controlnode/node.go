@@ -7,7 +7,6 @@ import (
 	"context"
 	"log/slog"
 	"maps"
-	"net"
 	"net/http"
 	"os"
 	"slices"
@@ -33,6 +32,8 @@ const (
 	Folder = "control"
 	// WaitsForPlan is what a store answers to all but Control until it has a plan.
 	WaitsForPlan = "this store is waiting for the plan"
+	// WithoutPlan says what to do if no store has one.
+	WithoutPlan = "in a new cluster, stop the stores, empty their folders and run `lockstep format` for each; if every disk is lost, run `lockstep recover`"
 	// choresEvery is how often a node looks at what needs no event: its standing, a seed, a fork's image, the catalog.
 	choresEvery = 250 * time.Millisecond
 	// complainEvery is how often a node that cannot start says what it waits for.
@@ -205,14 +206,15 @@ func (n *Node) followerOptions(members func() []string) follower.Options {
 
 // waitingService returns what the node serves until it has a plan, and where. The handler is nil if it serves nothing.
 func (n *Node) waitingService() (listen string, handler http.Handler) {
-	mux, refusal := http.NewServeMux(), WaitsForPlan
+	var mux *http.ServeMux
 	switch n.Role {
 	case "store":
-		listen = n.host.Load().Store(n.Name).Listen
+		listen, mux = n.host.Load().Store(n.Name).Listen, refusingMux(WaitsForPlan)
 		mux.Handle(Prefix, n.handler)
 		mux.Handle(api.Path, n.handler)
 	case "packager":
-		listen, refusal = n.host.Load().Packager(n.Name).Listen, "this packager is waiting for the plan"
+		listen, mux = n.host.Load().Packager(n.Name).Listen, refusingMux("this packager is waiting for the plan")
+		mux.Handle(pastPath, n.handler)
 		mux.Handle(archivedPositionPath, n.handler)
 		notes := pki.Allow(n.unlessRevoked(http.HandlerFunc(n.serveArchive)), pki.Admin)
 		for _, path := range []string{"keys/" + ImagesDir, "objects/" + ImagesDir + "/", "keys/" + ownership.TakedownsDir, "objects/" + ownership.RemovedKey} {
@@ -221,24 +223,17 @@ func (n *Node) waitingService() (listen string, handler http.Handler) {
 	default:
 		return "", nil
 	}
-	mux.HandleFunc("/", func(w http.ResponseWriter, _ *http.Request) { // an encoder takes a 404 for a refusal
-		http.Error(w, refusal, http.StatusServiceUnavailable)
-	})
 	return listen, mux
 }
 
 func (n *Node) awaitPlan(ctx context.Context) error {
 	listen, handler := n.waitingService()
 	if handler != nil && !n.started() {
-		listener, err := net.Listen("tcp", listen)
+		stop, err := serveMeanwhile(ctx, listen, mtls.Server{Credentials: n.creds, Handler: handler, Log: n.Log})
 		if err != nil {
 			return err
 		}
-		serving, stop := context.WithCancel(ctx)
-		var server sync.WaitGroup
-		defer server.Wait()
 		defer stop()
-		server.Go(func() { _ = mtls.Server{Credentials: n.creds, Handler: handler, Log: n.Log}.Serve(serving, listener) }) // if it fails, the node says that it waits
 	}
 	for {
 		select {
@@ -250,7 +245,7 @@ func (n *Node) awaitPlan(ctx context.Context) error {
 			if n.plan.Load() != nil {
 				n.Log.Warn("waiting until the plan has this node; `lockstep apply` adds it")
 			} else {
-				n.Log.Warn("waiting for the plan, from a control member or another node; if every disk is lost, run `lockstep recover`", "cause", n.follower.Status().Trouble)
+				n.Log.Warn("waiting for the plan, from a control member or another node; "+WithoutPlan, "cause", n.follower.Status().Trouble)
 			}
 		}
 	}

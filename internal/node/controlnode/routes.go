@@ -85,6 +85,7 @@ func (n *Node) routes() http.Handler {
 	allow("GET "+PredecessorPrefix, n.servePredecessor, append(anyNode, pki.Operator)...)
 	allow("GET "+takedown.Path, n.serveTakedowns, pki.Reader)
 	allow("GET "+withdrawalsPath, n.serveWithdrawals, anyNode...)
+	allow("GET "+pastPath, n.servePast, pki.Store)
 	allow("GET "+clockPath, n.serveClock, pki.Store)
 	if n.Role == "packager" {
 		allow("GET "+archivedPositionPath, n.serveArchivedPosition, pki.Store)

@@ -9,12 +9,14 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"net/http"
 	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"lockstep/internal/archive"
+	"lockstep/internal/base/monitor"
 	"lockstep/internal/control/lookup"
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/node/controlnode"
@@ -43,6 +45,8 @@ type Options struct {
 	// AccessLog is the file that gets a line for each reply to a viewer. It is off because it takes
 	// processor time and disk. Turn it on when no cache in front keeps one; see journal/naming-channels.md.
 	AccessLog string
+	// Probes, if set, follow /healthz.
+	Probes *monitor.Probes
 	// NoLeases asks the stores for every request, and so trusts no clock. It is off because it adds a round
 	// trip to each answer. Turn it on only to measure that; see journal/leases.md.
 	NoLeases bool
@@ -121,6 +125,7 @@ func (o Options) Run(ctx context.Context, cfg *config.Live, name string, log *sl
 	defer n.proxies.Close()
 	cfg.OnChange(func(*config.Cluster) { n.reconfigure() })
 	n.reconfigure()
+	o.Probes.Follow(func() bool { return n.origin.Health().Status == http.StatusOK })
 	log.Info("packager started", "viewers", self.ViewerURL(), "address", self.Address, "channels", len(cfg.Current().Channels))
 
 	group, ctx := errgroup.WithContext(ctx)

@@ -24,14 +24,8 @@ func Format(dataDir string) error {
 		return err
 	}
 	defer lock.Close()
-	entries, err := os.ReadDir(dataDir)
-	if err != nil {
+	if err := CheckEmpty(dataDir); err != nil {
 		return err
-	}
-	for _, e := range entries {
-		if e.Name() != "lost+found" {
-			return fmt.Errorf("%w: %s holds %s", ErrUsed, dataDir, e.Name())
-		}
 	}
 	if err := disk.MakeDir(stateDir(dataDir)); err != nil {
 		return err
@@ -41,6 +35,20 @@ func Format(dataDir string) error {
 		return err
 	}
 	return errors.Join(log.Write(store.Format()), log.Close())
+}
+
+// CheckEmpty returns ErrUsed for a folder that holds anything. One that does not exist is empty.
+func CheckEmpty(dataDir string) error {
+	entries, err := os.ReadDir(dataDir)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	for _, e := range entries {
+		if e.Name() != "lost+found" {
+			return fmt.Errorf("%w: %s holds %s", ErrUsed, dataDir, e.Name())
+		}
+	}
+	return err
 }
 
 // clusterIDFile names the cluster whose votes a data folder holds.

@@ -29,8 +29,12 @@ func (h *health) check(find func() []string) []string {
 	return h.problems
 }
 
+func (n *node) problems() []string {
+	return n.health.check(func() []string { return n.status().Problems })
+}
+
 func (n *node) serveHealth(w http.ResponseWriter, r *http.Request) {
-	problems := n.health.check(func() []string { return n.status().Problems })
+	problems := n.problems()
 	if len(problems) > 0 {
 		reply(w, r, http.StatusServiceUnavailable, strings.Join(problems, "\n"))
 		return

@@ -43,6 +43,8 @@ type Options struct {
 	UseCores func(wanted int)
 	// InLull, if set, is called now and then between the ends of segments.
 	InLull func()
+	// Probes, if set, follow /healthz.
+	Probes *monitor.Probes
 
 	// These replace the real disks when set.
 	state, media disk.Folder
@@ -162,6 +164,7 @@ func (o Options) run(ctx context.Context, cfg *config.Live, name string, log *sl
 	if err := n.voter.open(); err != nil {
 		return err
 	}
+	o.Probes.Follow(func() bool { return len(n.problems()) == 0 })
 	return n.run(ctx, changed)
 }
 

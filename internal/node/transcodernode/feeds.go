@@ -41,6 +41,7 @@ type Feeds struct {
 	inputs     input.Inputs
 	ctx        context.Context // ends the fetches of pushes
 	gateways   []config.Encoder
+	where      string // see feed
 	maxSkew    time.Duration
 	assignedAt time.Duration
 }
@@ -50,6 +51,7 @@ type feed struct {
 	cfg       *config.Channel
 	out       *uploader.Channel
 	log       *slog.Logger
+	where     string // the encoder and its host, since an address may name none
 	stop      context.CancelFunc
 	pushes    *gatewaynode.Client
 	receivers map[config.FeedAddress]*receiver
@@ -68,6 +70,7 @@ func (f *Feeds) Reconfigure(ctx context.Context, c *config.Cluster) {
 	before := f.running
 	f.running, f.maxSkew = map[uint64]*feed{}, c.MaxSourceSkew
 	f.ctx, f.gateways = ctx, c.Gateways()
+	f.where = c.NodeNamed(f.Encoder).Host() + ", the host of " + f.Encoder
 	for _, cfg := range c.Channels {
 		if cfg.Feed == nil || c.EncoderOf(f.Site, cfg) != f.Encoder {
 			continue
@@ -97,7 +100,7 @@ func (f *Feeds) start(ctx context.Context, cfg *config.Channel) *feed {
 		Launch:  func(r *transcoder.Run) transcoder.Process { return Launch(ctx, f.Lock, r) },
 		Examine: func(d mpegts.Doubt, answer func(bool)) { go Examine(ctx, f.Lock, log, d, answer) },
 	}, now)
-	return &feed{Transcoder: t, out: out, log: log, stop: stop, pushes: f.Pushes, receivers: map[config.FeedAddress]*receiver{}}
+	return &feed{Transcoder: t, out: out, log: log, where: f.where, stop: stop, pushes: f.Pushes, receivers: map[config.FeedAddress]*receiver{}}
 }
 
 // Tick is called before each of the uploader's.

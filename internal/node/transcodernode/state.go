@@ -47,7 +47,7 @@ func (f *feed) statusOf(which anchor.Input) transcoder.Status {
 	case failure != nil:
 		status.Detail = failure.Error()
 	default:
-		status.Detail = "nothing arrives at " + r.address.String()
+		status.Detail = "nothing arrives at " + r.address.String() + " on " + f.where
 	}
 	return status
 }

@@ -91,9 +91,20 @@ func (c *Channel) explainInputs() {
 		c.worsen(Degraded, "%s", why)
 	case c.State == OffAir && !c.ended:
 		c.Reason = why
+	case c.State == Gap && c.onlyFedSite() != "":
+		c.Reason += fmt.Sprintf(": only %s gets the feed, so whatever it lacks is a gap; feed the other sites too or use `input: push`, and see `feed.conceal` (%s)", c.onlyFedSite(), why)
 	case c.State == Degraded, c.State == Gap:
 		c.Reason += ": " + why
 	}
+}
+
+// onlyFedSite returns "" unless the feed works at just one.
+func (c *Channel) onlyFedSite() string {
+	working := slices.DeleteFunc(slices.Clone(c.Inputs), func(in Input) bool { return !in.Works() })
+	if len(working) != 1 {
+		return ""
+	}
+	return working[0].Site
 }
 
 // encodersOf lists a site's encoders as its stores hear them. A site's state goes by its stores, which tell of any lack of copies.

@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"lockstep/internal/media/timeline"
+	"lockstep/internal/node/controlnode"
 	"lockstep/internal/node/storenode"
 	"lockstep/internal/outcome"
 	"lockstep/internal/plan/config"
@@ -227,6 +228,26 @@ func neededToEncode(site int, sites []Place) string {
 		dead, found := other.deadEncoder()
 		if found && i != site {
 			return fmt.Sprintf("a channel would lack an encoder: %s is down", dead.Name)
+		}
+	}
+	return ""
+}
+
+// silence is why no site may be stopped if no store answers, since nothing is then known of the channels.
+func (got answers) silence() string {
+	for _, a := range got.stores {
+		if a.err == nil {
+			return ""
+		}
+	}
+	return "anything could happen: no store answers"
+}
+
+// lackOfPlan says what to do if some stores run, and none of those has a plan.
+func (got answers) lackOfPlan() string {
+	for _, a := range got.stores {
+		if a.err != nil && strings.Contains(a.err.Error(), controlnode.WaitsForPlan) && got.silence() != "" {
+			return "No store has a plan. To mend that " + controlnode.WithoutPlan + "."
 		}
 	}
 	return ""

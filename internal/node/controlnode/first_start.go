@@ -1,0 +1,141 @@
+package controlnode
+
+// An empty folder may be a new store's, or the replacement for a lost disk. Only the first may be formatted, and only the other
+// nodes can tell which it is. A store votes only by a plan, which it shares with other stores, with packagers and with the archives.
+// So if none of those has a plan, no store has voted. In any other case the store starts as one that has lost its votes, which
+// is always safe, and suits a store that is added to a running cluster too.
+
+import (
+	"context"
+	"log/slog"
+	"net"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"lockstep/internal/control/raftlog/chain"
+	"lockstep/internal/plan/config"
+	"lockstep/internal/transport/mtls"
+	"lockstep/internal/transport/pki"
+)
+
+const (
+	pastPath = Prefix + "past"
+	// awaitsFirstStart is what such a store answers to all else.
+	awaitsFirstStart = "this store's folder is empty, and it waits for every store and packager to say whether the cluster is new"
+)
+
+// past is what a node knows of whether its cluster has ever run.
+type past struct {
+	HasRun    bool `json:"has_run"`
+	Undecided bool `json:"undecided"` // it is a store that is itself asking
+}
+
+func (n *Node) servePast(w http.ResponseWriter, r *http.Request) {
+	hasRun := n.plan.Load() != nil || n.member != nil && n.member.state.Topology() != nil
+	if hasRun || n.Role != "packager" {
+		mtls.Reply(w, past{HasRun: hasRun})
+		return
+	}
+	at, err := n.archivedPosition(r.Context())
+	reply(w, past{HasRun: at != chain.Position{}}, err)
+}
+
+// AwaitFirstStart reports whether a store with an empty folder is of a new cluster. One node's word shows that it is not.
+// That it is needs the word of all, so meanwhile the store answers the others on its port.
+func AwaitFirstStart(ctx context.Context, host *config.Cluster, store string, creds *pki.Credentials, log *slog.Logger) (isNew bool, err error) {
+	mux := refusingMux(awaitsFirstStart)
+	mux.Handle("GET "+pastPath, pki.Allow(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { mtls.Reply(w, past{Undecided: true}) }), pki.Store))
+	stop, err := serveMeanwhile(ctx, host.Store(store).Listen, mtls.Server{Credentials: creds, Handler: mux, Log: log})
+	if err != nil {
+		return false, err
+	}
+	defer stop()
+	others := newPeers(host, creds)
+	defer others.client.CloseIdleConnections()
+	for complainAt := time.Now().Add(complainEvery); ; {
+		witness, awaited := judgePasts(host, store, others.askPasts(ctx))
+		switch {
+		case witness != "":
+			log.Info("the cluster has run before, so this store's empty folder is not formatted", "says", witness)
+			return false, nil
+		case len(awaited) == 0:
+			log.Info("the cluster is new, so this store's folder is formatted")
+			return true, nil
+		case time.Now().After(complainAt):
+			complainAt = time.Now().Add(complainEvery)
+			log.Warn(awaitsFirstStart, "awaited", awaited)
+		}
+		select {
+		case <-ctx.Done():
+			return false, ctx.Err()
+		case <-time.After(choresEvery):
+		}
+	}
+}
+
+// judgePasts names a node that knows the cluster to have run, or else those for which a store must wait. Members also wait for
+// the other stores to be formatted, since they make the first plan, and three stores of a group that came after it could not admit each other.
+func judgePasts(host *config.Cluster, store string, said map[string]past) (witness string, awaited []string) {
+	members := MembersOf(host)
+	for _, node := range host.Nodes() {
+		word, answered := said[node.Name]
+		goesFirst := word.Undecided && slices.Contains(members, store) && !slices.Contains(members, node.Name)
+		switch {
+		case word.HasRun:
+			return node.Name, nil
+		case node.Data != "" && (!answered || goesFirst):
+			awaited = append(awaited, node.Name)
+		}
+	}
+	return "", awaited
+}
+
+// askPasts returns the word of each store and packager that answers.
+func (n *peers) askPasts(ctx context.Context) map[string]past {
+	ctx, cancel := context.WithTimeout(ctx, complainEvery)
+	defer cancel()
+	said := map[string]past{}
+	var mu sync.Mutex
+	var asking errgroup.Group
+	asking.SetLimit(askedAtOnce)
+	for node := range n.groupsByNode() {
+		asking.Go(func() error {
+			var word past
+			err := mtls.Call(ctx, n.client, http.MethodGet, "http://"+node+pastPath, nil, &word)
+			mu.Lock()
+			defer mu.Unlock()
+			if err == nil {
+				said[node] = word
+			}
+			if word.HasRun {
+				cancel() // a dead node need not be waited for
+			}
+			return nil
+		})
+	}
+	_ = asking.Wait() // none fails
+	return said
+}
+
+// refusingMux answers 503 to whatever is not added to it, since an encoder takes a 404 for a refusal.
+func refusingMux(why string) *http.ServeMux {
+	mux := http.NewServeMux()
+	mux.HandleFunc("/", func(w http.ResponseWriter, _ *http.Request) { http.Error(w, why, http.StatusServiceUnavailable) })
+	return mux
+}
+
+// serveMeanwhile answers on a node's port until the node itself is ready to.
+func serveMeanwhile(ctx context.Context, listen string, server mtls.Server) (stop func(), err error) {
+	listener, err := net.Listen("tcp", listen)
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	var serving sync.WaitGroup
+	serving.Go(func() { _ = server.Serve(ctx, listener) }) // if it fails, the node says that it waits
+	return func() { cancel(); serving.Wait() }, nil
+}

@@ -1,0 +1,63 @@
+package controlnode_test
+
+import (
+	"context"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"lockstep/internal/node/controlnode"
+)
+
+// firstStarts has stores that are stopped ask, all at once, whether the cluster is new. It returns how many find that it is, and how many that it is not.
+func (c *cluster) firstStarts(within time.Duration, names ...string) (isNew, hasRun int) {
+	ctx, cancel := context.WithTimeout(c.t.Context(), within)
+	defer cancel()
+	answers := make(chan *int)
+	for _, name := range names {
+		creds := c.credentials(name)
+		go func() {
+			switch found, err := controlnode.AwaitFirstStart(ctx, c.known, name, creds, slog.New(slog.DiscardHandler)); {
+			case err != nil:
+				answers <- new(int)
+			case found:
+				answers <- &isNew
+			default:
+				answers <- &hasRun
+			}
+		}()
+	}
+	for range names {
+		*<-answers++
+	}
+	return isNew, hasRun
+}
+
+func TestAnEmptyStoreIsNewOnlyIfEveryNodeAndArchiveSaysSo(t *testing.T) {
+	c := start(t)
+	c.keepImage()
+	expect := func(when string, within time.Duration, wantNew, wantRun int, asking ...string) {
+		t.Helper()
+		if isNew, hasRun := c.firstStarts(within, asking...); isNew != wantNew || hasRun != wantRun {
+			t.Errorf("%s, %d stores take the cluster for new, and %d know that it has run", when, isNew, hasRun)
+		}
+	}
+	c.stop("a", "b", "c", "n")
+	expect("with one packager left", time.Minute, 0, 3, stores...)
+
+	c.stop("s")
+	for _, name := range everyone {
+		must(t, os.RemoveAll(filepath.Join(c.dir, name)))
+	}
+	c.start("s")
+	expect("while the only archive with a plan is out of reach", 2*time.Second, 0, 0, stores...)
+
+	c.start("n")
+	expect("once it is in reach", time.Minute, 0, 3, stores...)
+
+	must(t, os.RemoveAll(c.known.Regions[0].Archive.Dir))
+	c.start("b", "c")
+	expect("with nothing left anywhere", time.Minute, 1, 0, "a")
+}
