@@ -16,9 +16,10 @@ for platform in "${platforms[@]}"; do
 	export CGO_ENABLED=0 GOOS=${platform%/*} GOARCH=${platform#*/}
 	name=lockstep-$version-$GOOS-$GOARCH
 	mkdir "$stage/$name"
-	go build -trimpath -o "$stage/$name/lockstep" ./cmd/lockstep
-	git ls-files -z '*.md' LICENSE deploy docs scenarios ':!:*/testdata/*' ':!:experiments' ':!:deploy/release.sh' |
-		xargs -0 cp --parents -t "$stage/$name"
+	go build -trimpath -ldflags "-X lockstep/internal/base/monitor.release=$version" -o "$stage/$name/lockstep" ./cmd/lockstep
+	git ls-files -z README.md CHANGELOG.md LICENSE deploy docs scenarios ':!:deploy/release.sh' | xargs -0 cp --parents -t "$stage/$name"
+	# The journal and the code stay in the repository, so a link to them becomes its text.
+	find "$stage/$name" -name '*.md' -exec sed -i -E 's#\[([^][]*)\]\((\.\./)*(journal|internal|cmd|test|audit|bench|experiments|DEVELOPERS\.md|deploy/release\.sh)[^)]*\)#\1#g' {} +
 	go list -deps -f '{{with .Module}}{{if not .Main}}{{.Path}} {{.Dir}}{{end}}{{end}}' ./cmd/lockstep | sort -u |
 		while read -r module dir; do
 			find "$dir" -maxdepth 1 -type f \( -iname 'licen[cs]e*' -o -iname 'notice*' -o -iname 'copying*' \) \

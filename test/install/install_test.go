@@ -9,6 +9,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"runtime"
 	"strconv"
 	"strings"
@@ -55,14 +56,32 @@ func TestFromAClone(t *testing.T) {
 	expectWorking(t, filepath.Join(bin, "lockstep"))
 }
 
+// expectLinksResolve checks the manual's links to other files.
+func expectLinksResolve(t *testing.T, root string) {
+	for page := range strings.FieldsSeq(run(t, root, "find", root, "-name", "*.md")) {
+		text, err := os.ReadFile(page)
+		rig.Must(t, err)
+		for _, link := range regexp.MustCompile(`\]\(([^#:)]+)[#)]`).FindAllSubmatch(text, -1) {
+			if _, err := os.Stat(filepath.Join(filepath.Dir(page), string(link[1]))); err != nil {
+				t.Errorf("%s links to %s", page, link[1])
+			}
+		}
+	}
+}
+
 func TestFromAReleaseArchive(t *testing.T) {
 	t.Parallel()
 	checkout, dir := clone(t), t.TempDir()
 	run(t, checkout, "deploy/release.sh", dir, runtime.GOOS+"/"+runtime.GOARCH)
+	version := strings.TrimSpace(run(t, checkout, "git", "describe", "--tags", "--match", "v[0-9]*", "--always"))
 	rig.Must(t, os.RemoveAll(checkout))
 	run(t, dir, "sh", "-c", "sha256sum --check SHA256SUMS && tar --strip-components=1 -xzf lockstep-*.tar.gz")
-	run(t, dir, "test", "-s", "LICENSE", "-a", "-s", "THIRD-PARTY-LICENSES", "-a", "-s", "docs/deployment.md")
+	run(t, dir, "test", "-s", "LICENSE", "-a", "-s", "THIRD-PARTY-LICENSES", "-a", "-s", "docs/deployment.md", "-a", "!", "-e", "journal")
+	expectLinksResolve(t, dir)
 	program := filepath.Join(dir, "lockstep")
+	if said := run(t, dir, program, "--version"); said != "lockstep "+version+"\n" {
+		t.Errorf("release %s calls itself %q", version, said)
+	}
 	expectWorking(t, program)
 
 	units, err := filepath.Glob(filepath.Join(dir, "deploy", "systemd", "*.service"))
