@@ -156,6 +156,8 @@ its figures are of that day too. The [manual](../README.md#manual) has today's p
 
 | Entry | Decision and result | Replaced |
 |---|---|---|
+| [tiebreaker](tiebreaker.md) | A third site with no encoders votes as any other, and takes media only while one is out. Its link must be twice as wide. | |
+| [first-start-and-chart](first-start-and-chart.md) | An empty store formats itself only if no node or archive has a plan. | |
 | [former-holders](former-holders.md) | The plan records each store or encoder that has lost a channel, until it says that it holds nothing more. | Guesses at who may have had it |
 | [channels-own-time](channels-own-time.md) | The plan records how far each source is from the clocks, and every change is dated by that. | |
 | [configuration](configuration.md) | One file, in which every change names a future time. | That each node believes its own, by changes-of-plan |

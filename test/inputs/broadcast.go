@@ -53,10 +53,17 @@ type Feed struct {
 // Start returns once every channel that is fed is on air.
 func Start(t *testing.T, channels ...Channel) *Broadcast {
 	t.Helper()
+	return StartWith(t, func(*config.Cluster) {}, channels...)
+}
+
+// StartWith is Start for a cluster whose nodes are edited first.
+func StartWith(t *testing.T, edit func(*config.Cluster), channels ...Channel) *Broadcast {
+	t.Helper()
 	rig.Must(t, encodeAll(channels))
 	b, port := &Broadcast{Feeds: map[string]*Feed{}}, rig.Ports(t)+1
 	b.Cluster = rig.New(t, rig.Options{Channels: len(channels), Edit: func(c *config.Cluster) {
 		c.Source = nil
+		edit(c)
 		for i := range c.Regions {
 			c.Regions[i].URL = "" // as under up, manifests list no other region; at a gap hls.js would race through them all
 		}
