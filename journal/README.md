@@ -119,6 +119,8 @@ its figures are of that day too. The [manual](../README.md#manual) has today's p
 | [trick-play](trick-play.md) | An I-frame is cut from its segment when it is asked for, so no format changed and old recordings have them. | |
 | [ad-breaks](ad-breaks.md) | Each slot's outcome repeats the breaks that touch it, and stores tell each other the cues that they hear. There is no cue track and no second protocol. | |
 | [a-packager-that-knows-nothing-yet](a-packager-that-knows-nothing-yet.md) | It needs proof before it gives a key, and waits before it refuses a segment. | |
+| [cutting-at-splices](cutting-at-splices.md) | Outcomes record where a copy can be cut. DASH lists every piece, and HLS moves a boundary, since no count of added segments can be agreed. | |
+| [content-steering](content-steering.md) | Manifests only name a token's parameter, so viewers share them. Each player needed its own form. | |
 | [breaks-from-neighbours](breaks-from-neighbours.md) | No rule of voting makes neighbouring slots agree on a late cue, so playlists pair the tags by the segment before. | |
 | [subtitles-wait](subtitles-wait.md) | Each text track has one declared wait, and later subtitles are late copies. Three forecasts went. | |
 | [subtitles](subtitles.md) | A text track is decided as any other, but gives up with the pictures. Its gap is an empty segment that no manifest shows. | Its waits, by subtitles-wait |

@@ -69,7 +69,7 @@ func (p *playlist) edgeOf(body []byte) (timeline.Slot, error) {
 		edge += timeline.Slot(numberAfter(body, skipTag))
 	}
 	var name [32]byte
-	if !bytes.Contains(body, append(strconv.AppendInt(name[:0], p.track.Grid.Name(edge), 10), ".m4s\n"...)) {
+	if !bytes.Contains(body, append(strconv.AppendInt(name[:0], p.track.Grid.Name(edge), 10), ".m4s"...)) {
 		return 0, fmt.Errorf("%s does not end with slot %d:\n%.2000s", p.path, edge, body)
 	}
 	return edge, nil

@@ -32,6 +32,7 @@ type benchCase struct {
 
 var cases = []benchCase{
 	{"playlists", "polled playlists for each core, against nginx", (*bench).playlists},
+	{"outputs", "playlists of outputs for advertisements and for several CDNs, against those of live", (*bench).outputs},
 	{"windows", "delta updates of a two-hour window, against those of 20 s", (*bench).windows},
 	{"segments", "cached segments for each core, against nginx", (*bench).segments},
 	{"held", "memory and delay of 15,000 blocking reloads", (*bench).held},
@@ -88,7 +89,7 @@ func main() {
 	flag.StringVar(&b.shaka, "shaka", "", "the `path` of Shaka Packager, for the case encryptors")
 	first := flag.Int("first-cpu", 0, "the lowest processor to use")
 	processors := flag.Int("cpus", runtime.NumCPU(), "processors to use: an eighth for the server, half for the viewers")
-	flag.IntVar(&b.pollers, "pollers", connections, "connections, in the cases playlists and windows")
+	flag.IntVar(&b.pollers, "pollers", connections, "connections, in the cases playlists, outputs and windows")
 	unpinned := flag.Bool("unpinned", false, "let the server use every processor, as under lockstep up, and give nginx one worker")
 	flag.Parse()
 	server := max(*processors/8, 1)

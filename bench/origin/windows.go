@@ -30,7 +30,7 @@ func (b *bench) windows(ctx context.Context) error {
 		},
 	}
 	return b.onStage(ctx, set, func(s *stage) error {
-		short, long := newGuide(s.Config.Channels).ofDeltas(config.LiveOutput), newGuide(s.Config.Channels).ofDeltas("long")
+		short, long := newGuide(s.Config.Channels).of(config.LiveOutput, deltaQuery), newGuide(s.Config.Channels).of("long", deltaQuery)
 		err := sleep(ctx, s.Config.Channels[0].Segment.Times(s.Config.Window))
 		if err == nil {
 			err = s.crowd(ctx, s.self.Viewers, 1, long.playlists[0].checkIsLong)
@@ -43,10 +43,10 @@ func (b *bench) windows(ctx context.Context) error {
 	})
 }
 
-// ofDeltas makes the guide ask one output for delta updates.
-func (g *guide) ofDeltas(output string) *guide {
+// of makes the guide ask one output, with some query.
+func (g *guide) of(output, query string) *guide {
 	for _, p := range g.playlists {
-		p.path = config.OutputPath(output) + p.ch.Name + "/" + p.track.Name + "/media.m3u8" + deltaQuery
+		p.path = config.OutputPath(output) + p.ch.Name + "/" + p.track.Name + "/media.m3u8" + query
 	}
 	return g
 }

@@ -63,7 +63,7 @@ func TestAStoreThatWasDownForHoursDoesNotBringBackACancelledBreak(t *testing.T) 
 	all[0].mustOpen()
 	r.run(time.Minute)
 	for _, e := range all[1].news().lead().Ledger() {
-		if !e.Val.Cues.IsZero() {
+		if len(cue.Unpack(e.Val.Cues)) > 0 {
 			t.Fatalf("slot %d has it", e.From)
 		}
 	}

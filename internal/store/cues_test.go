@@ -30,7 +30,7 @@ func (r *trio) slotsWithBreaks(from, to timeline.Slot) (slots []timeline.Slot) {
 	r.run(time.Second)
 	r.hosts[1].expectMedia(100, to)
 	for _, e := range r.hosts[1].channels[r.ch.ID()].lead().Ledger() {
-		if !e.Val.Cues.IsZero() {
+		if len(cue.Unpack(e.Val.Cues)) > 0 {
 			slots = append(slots, e.From)
 		}
 	}

@@ -120,7 +120,7 @@ func TestAShortBreakInTrailingPicturesIsListedThoughItsSoundIsAGap(t *testing.T)
 	r.trail(trailing{lag: 4, verbs: verbs, sound: r.hosts, pictures: r.hosts, hearing: r.hosts, silent: []timeline.Slot{105, 106}})
 	if e := r.hosts[1].news().lead().Ledger().At(105); e == nil || !e.Val.IsGap() {
 		t.Fatalf("the sound is %v", e)
-	} else if e.Val.Cues.IsZero() {
+	} else if len(cue.Unpack(e.Val.Cues)) == 0 {
 		t.Error("its slot has no break")
 	}
 }

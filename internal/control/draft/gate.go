@@ -29,7 +29,7 @@ func (d *Draft) finishGate(next *config.Topology) error {
 		return refuse(Conflict, "a site can be a tiebreaker only once every store and packager is upgraded")
 	}
 	if !d.change.Topology.Gate().Writes(outcome.Recorded) && slices.ContainsFunc(next.Nodes().Outputs, config.Output.NeedsRecorded) {
-		return refuse(Conflict, "an output can have cdns or carry_query only once every store and packager is upgraded")
+		return refuse(Conflict, "an output can have cdns, carry_query, breaks or interstitials only once every store and packager is upgraded")
 	}
 	if d.change.Topology.Gate().Writes(outcome.Corrected) {
 		return nil

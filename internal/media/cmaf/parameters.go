@@ -75,14 +75,5 @@ func SelfDescribing(segment []byte, init Init) ([]byte, error) {
 	if samples[0].Data = WithParameterSets(samples[0].Data, init); len(samples[0].Data) == int(samples[0].Size) {
 		return segment, nil // its encoder repeats them
 	}
-	chunk := Chunk{Sequence: first.Sequence, DecodeTime: first.DecodeTime, SampleDuration: first.SampleDuration}
-	for _, s := range samples {
-		chunk.Sizes, chunk.Sync = append(chunk.Sizes, uint32(len(s.Data))), append(chunk.Sync, s.Sync)
-		chunk.Offsets = append(chunk.Offsets, int32(s.Offset))
-	}
-	out := AppendChunkHeader(slices.Clone(segment[:moofAt]), chunk)
-	for _, s := range samples {
-		out = append(out, s.Data...)
-	}
-	return append(out, segment[mdatEnd:]...), nil
+	return append(appendFragment(slices.Clone(segment[:moofAt]), first.Sequence, samples), segment[mdatEnd:]...), nil
 }

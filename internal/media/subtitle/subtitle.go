@@ -6,6 +6,8 @@ package subtitle
 
 import (
 	"bytes"
+	"cmp"
+	"errors"
 
 	"lockstep/internal/media/cmaf"
 	"lockstep/internal/media/timeline"
@@ -65,6 +67,21 @@ func (t Track) Segment(n timeline.Slot, samples []cmaf.Sample) []byte {
 	}
 	showUntil(t.Grid.Name(n+1), blank)
 	return cmaf.TextSegment(uint32(n), all)
+}
+
+// Cut returns the segment for the ticks [from, to) of some consecutive segments, from slot n's on.
+func (t Track) Cut(n timeline.Slot, segments []byte, from, to int64) ([]byte, error) {
+	samples, err := cmaf.Samples(segments, cmaf.Init{Kind: cmaf.Text, TrackID: 1})
+	var kept []cmaf.Sample
+	for _, s := range samples {
+		if start, end := max(s.DecodeTime, from), min(s.DecodeTime+s.Duration, to); start < end {
+			kept = append(kept, cmaf.Sample{DecodeTime: start, Duration: end - start, Data: s.Data})
+		}
+	}
+	if err != nil || kept == nil {
+		return nil, cmp.Or(err, errors.New("the segments have none of that time"))
+	}
+	return cmaf.TextSegment(uint32(n), kept), nil
 }
 
 // Saying returns a segment that shows some plain words in the ticks [from, to) of slot n.

@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"lockstep/internal/media/scte35"
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/outcome"
 	"lockstep/internal/plan/config"
@@ -24,6 +23,7 @@ func (l *Listing) NeedsBefore() bool {
 // breakTags writes one playlist's ad breaks. docs/ad-breaks.md says where each tag falls.
 type breakTags struct {
 	*text
+	config.Breaks
 	started, ended []uint32 // the breaks whose date ranges are written, by ID
 
 	cues   outcome.Cues // the last that were read
@@ -50,20 +50,26 @@ func (w *breakTags) ranges(ch *config.Channel, row outcome.Row, from, to timelin
 		id := b.ID()
 		if !slices.Contains(w.started, id) {
 			w.started = append(w.started, id)
-			if w.dateRange(ch, b); b.Planned > 0 {
-				w.raw(",PLANNED-DURATION=").seconds(b.Planned)
-			}
-			attribute := "SCTE35-OUT"
-			if b.IsMessage() {
-				attribute = "SCTE35-CMD"
-			}
-			w.section(attribute, b.Out).raw("\n")
+			w.startRange(ch, b)
+			w.interstitial(ch, b, w.breaks)
 		}
 		if !b.IsMessage() && b.Closed() && b.Closes < ch.Segment.Times(to) && !slices.Contains(w.ended, id) {
 			w.ended = append(w.ended, id)
 			w.dateRange(ch, b).raw(",DURATION=").seconds(b.End-b.Start).section("SCTE35-IN", b.In).raw("\n")
+			w.interstitialEnd(ch, b, w.breaks)
 		}
 	}
+}
+
+func (t *text) startRange(ch *config.Channel, b cue.Break) {
+	if t.dateRange(ch, b); b.Planned > 0 {
+		t.raw(",PLANNED-DURATION=").seconds(b.Planned)
+	}
+	attribute := "SCTE35-OUT"
+	if b.IsMessage() {
+		attribute = "SCTE35-CMD"
+	}
+	t.section(attribute, b.Out).raw("\n")
 }
 
 // skipped writes the date ranges of a row's slots below listFrom, which a delta update keeps.
@@ -104,7 +110,7 @@ func (w *breakTags) markers(l *Listing, row outcome.Row, n timeline.Slot) {
 	for i, b := range breaks {
 		earlier, lasts := b.Opens < from, !b.Closed() || b.Closes >= to
 		switch b := &breaks[i]; {
-		case !b.Touches(from, to), scte35.IsOverlay(b.Type), b.IsMessage():
+		case !b.Touches(from, to), !b.Interrupts():
 		case earlier && lasts && through == nil:
 			through = b
 		case earlier && entered == nil:
@@ -113,6 +119,11 @@ func (w *breakTags) markers(l *Listing, row outcome.Row, n timeline.Slot) {
 			opened = b
 		}
 	}
+	w.mark(from, entered, through, opened)
+}
+
+// mark writes them for a segment that starts at from, given the break that ends there, the one that goes on, and the one that starts.
+func (w *breakTags) mark(from time.Duration, entered, through, opened *cue.Break) {
 	if through != nil {
 		if w.raw("#EXT-X-CUE-OUT-CONT:ElapsedTime=").seconds(from - through.Start); through.Planned > 0 {
 			w.raw(",Duration=").seconds(through.Planned)
@@ -141,13 +152,18 @@ func (t *text) eventStream(ch *config.Channel, p period, rows []outcome.Row) {
 		}
 		if written = append(written, id); len(written) == 1 {
 			t.raw(`<EventStream schemeIdUri="` + cueScheme + `" timescale="`).number(timeline.PTSRate)
-			t.raw(`" presentationTimeOffset="`).number(cue.Ticks(ch.Segment.Times(p.start))).raw("\">\n")
+			starts, _ := p.times(ch, 0)
+			t.raw(`" presentationTimeOffset="`).number(cue.Ticks(starts)).raw("\">\n")
 		}
 		if t.raw(`<Event id="`).number(int64(id)).raw(`" presentationTime="`).number(cue.Ticks(at)); lasts > 0 {
 			t.raw(`" duration="`).number(cue.Ticks(lasts))
 		}
 		t.raw(`"><Signal xmlns="http://www.scte.org/schemas/35/2016"><Binary>`)
 		t.raw(base64.StdEncoding.EncodeToString([]byte(section))).raw("</Binary></Signal></Event>\n")
+	}
+	if p.cuts != nil && p.cuts.running != nil { // inserters read only the first
+		b := p.cuts.running
+		event(b.ID(), b.Start, b.Planned, b.Out)
 	}
 	first, _ := slices.BinarySearchFunc(rows, p.listedFrom, func(row outcome.Row, n timeline.Slot) int { return int(row.To - 1 - n) })
 	for _, row := range rows[first:] {
@@ -156,7 +172,7 @@ func (t *text) eventStream(ch *config.Channel, p period, rows []outcome.Row) {
 		}
 		for _, b := range cue.Unpack(row.Cues()) {
 			from, to := ch.Segment.Times(max(row.From, p.listedFrom)), ch.Segment.Times(min(row.To, p.listedTo))
-			if !b.Touches(from, to) {
+			if !b.Touches(from, to) || !p.carries(b) {
 				continue
 			}
 			if event(b.ID(), b.Start, b.Planned, b.Out); b.In != "" && b.Closes < to {

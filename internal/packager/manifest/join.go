@@ -39,10 +39,36 @@ func JoinFor(ch *config.Channel, parts []outcome.Row, inits outcome.Inits, outpu
 			}
 			if n = ch.Slots(to); n <= part.To {
 				segments = append(segments, outcome.Row{From: from, To: to, Tracks: open})
+				joinKeyframes(ch, segments[len(segments)-1], parts[:i+1])
 			}
 		}
 	}
 	return segments
+}
+
+// joinKeyframes gives a segment that has cues those of its parts, which end some rows. Each part starts with one. A part under
+// another init segment brings its parameter sets only there.
+func joinKeyframes(ch *config.Channel, segment outcome.Row, rows []outcome.Row) {
+	if segment.Cues().IsZero() {
+		return
+	}
+	for i := range segment.Tracks {
+		joined, g := &segment.Tracks[i], &ch.Tracks[i].Grid
+		if joined.IsGap() || ch.Tracks[i].Kind != config.Video {
+			continue
+		}
+		var positions []int64
+		for _, part := range rows[int64(len(rows))-ch.Parts:] { // a row with media has one slot
+			start := g.FirstFrame(part.From) - g.FirstFrame(ch.Slots(segment.From))
+			positions = append(positions, start)
+			for position := range part.Tracks[i].Keyframes.Each {
+				if part.Tracks[i].Init == joined.Init {
+					positions = append(positions, start+position)
+				}
+			}
+		}
+		joined.Keyframes = outcome.KeyframesAt(positions[1:]...)
+	}
 }
 
 func opened(first []outcome.Choice, startsPeriod bool) []outcome.Choice {

@@ -48,6 +48,11 @@ type Listing struct {
 	Takedowns   config.Takedowns // that such a window leaves out; see takedowns.go
 
 	config.Delivery // with CDNs, Backups is not listed
+	config.Breaks
+
+	// An output that splits reads, and does not list, the rows on each side of Rows.
+	Earlier []outcome.Row // in a live window: the one before, or for an MPD all from where its first Period may start
+	Later   []outcome.Row // in a playlist that may grow: the next, if that is decided
 
 	LicenceBase    string        // the base URL at which an MPD's players ask for Clear Key licences
 	LicenceIsGuess bool          // no region has a URL, so that is a packager's own address, which viewers may not reach

@@ -23,6 +23,10 @@ const skipTargets = 6
 func Media(l Listing, track int, skip bool) []byte {
 	// Players place a live playlist by its dates, so a new track's starts with its first slot. They take
 	// the playlists of the other forms to start together.
+	var split *splitter
+	if l.Split && !l.iFrames {
+		split = l.splitter()
+	}
 	mayBeNew := l.Form == Live && !l.outlasts(track)
 	for mayBeNew && len(l.Rows) > 1 && l.Rows[0].Tracks[track].IsAbsent() {
 		l.Before, l.Rows = new(l.Rows[0].Cues()), l.Rows[1:]
@@ -30,7 +34,7 @@ func Media(l Listing, track int, skip bool) []byte {
 	l.blackOut()
 	ch := l.Channel
 	g := &ch.Tracks[track].Grid
-	target := ch.TargetDuration()
+	target := l.TargetDuration(ch)
 	listFrom := l.from()
 	if skip && !l.finished() {
 		// Slots below the one that holds this frame end more than skipTargets before the last.
@@ -41,7 +45,7 @@ func Media(l Listing, track int, skip bool) []byte {
 	t := newText(320 + 96*(l.to()-listFrom) + l.Parts.room())
 	formats, init := l.formats(), l.initAt(track, listFrom)
 	t.mediaHeader(&l, target, listFrom, init)
-	breaks := breakTags{text: t}
+	breaks := breakTags{text: t, Breaks: l.Breaks}
 	if l.Before != nil {
 		breaks.before, breaks.follows = cue.Unpack(*l.Before), true
 	}
@@ -52,10 +56,17 @@ func Media(l Listing, track int, skip bool) []byte {
 			init = own
 			t.initMap(&l, init)
 		}
-		t.segmentDate(ch, g, n, formats.dateDelay(track, l.opening(row)))
-		if len(l.Parts.of(n)) > 0 {
+		starts := g.FrameTime(g.FirstFrame(n))
+		if tail := split.tail(n - 1); tail != nil {
+			starts = timeOf(g, tail.ticks[track])
+		}
+		t.segmentDate(ch, g, starts, formats.dateDelay(track, l.opening(row)))
+		switch {
+		case len(l.Parts.of(n)) > 0:
 			t.parts(formats, &breaks, track, n, target, l.expectedInit(track, row))
-		} else {
+		case split != nil:
+			breaks.cutRanges(split, row, n)
+		default:
 			breaks.ranges(ch, row, n, n+1)
 		}
 	}
@@ -80,11 +91,17 @@ func Media(l Listing, track int, skip bool) []byte {
 				t.slateRange(ch, row, n)
 			}
 			t.noSubtitlesRanges(&l, track, row, n, n+1)
-			breaks.markers(&l, row, n)
-			gone := l.Takedowns.Touch(ch, n, n+1)
-			if ch.Tracks[track].Kind == config.Text {
-				t.textSegment(&ch.Tracks[track], n, row.Tracks[track], gone)
+			if split != nil {
+				breaks.cutMarkers(split, n)
 			} else {
+				breaks.markers(&l, row, n)
+			}
+			switch gone := l.Takedowns.Touch(ch, n, n+1); {
+			case split.isCut(n) && !row.Tracks[track].IsAbsent():
+				t.cutSegment(split, track, n, gone)
+			case ch.Tracks[track].Kind == config.Text:
+				t.textSegment(&ch.Tracks[track], n, row.Tracks[track], gone)
+			default:
 				t.segment(g, n, folder, own == "" || gone)
 			}
 		}
@@ -98,6 +115,7 @@ func Media(l Listing, track int, skip bool) []byte {
 		}
 		t.outlook(&l, track)
 	}
+	breaks.announce(&l)
 	return t.b
 }
 
@@ -176,8 +194,8 @@ func (f *formats) dateDelay(track int, row outcome.Row) int64 {
 	return f.delay(track, row)
 }
 
-func (t *text) segmentDate(ch *config.Channel, g *timeline.Grid, n timeline.Slot, delay int64) {
-	shown := g.FrameTime(g.FirstFrame(n)) + time.Duration(delay*int64(time.Second)/g.Timescale)
+func (t *text) segmentDate(ch *config.Channel, g *timeline.Grid, starts time.Duration, delay int64) {
+	shown := starts + time.Duration(delay*int64(time.Second)/g.Timescale)
 	t.raw("#EXT-X-PROGRAM-DATE-TIME:").date(ch.Epoch.Add(shown)).raw("\n")
 }
 

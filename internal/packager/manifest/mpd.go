@@ -33,10 +33,8 @@ func MPD(l Listing) []byte {
 	if !corrected {
 		l.Delay = 0
 	}
-	all, formats := periods(&l), l.formats()
-	for i := range all {
-		all[i].row = l.shown(all[i].row)
-	}
+	all, split := l.shownPeriods()
+	formats := l.formats()
 	if !slices.ContainsFunc(all, l.offers) {
 		return nil
 	}
@@ -68,18 +66,21 @@ func MPD(l Listing) []byte {
 		if len(l.Remaining(p.listedFrom, p.listedTo)) == 0 || !l.offers(p) {
 			continue
 		}
-		start := ch.Segment.Times(p.start - zero)
-		t.raw(`<Period id="`).number(p.start).raw(`" start="`).period(start)
+		start, end := p.times(ch, zero)
+		if t.raw(`<Period id="`).number(p.start); p.cuts != nil && p.cuts.number > 0 {
+			t.raw("-").number(int64(p.cuts.number))
+		}
+		t.raw(`" start="`).period(start)
 		// The last Period stays open: it may grow, and dash.js ends for good at the end of a sole Period. On the epoch's timeline
 		// only the presentation's length ever closes it. If all Periods state theirs, dash.js takes the sum for the end, and none for the last.
 		if i < len(all)-1 {
-			t.raw(`" duration="`).period(ch.Segment.Times(p.listedTo-zero) - start)
+			t.raw(`" duration="`).period(end - start)
 		} else if l.finished() && (l.Form != Live || !corrected) {
 			t.raw(`" duration="`).period(length - start)
 		}
 		t.raw("\">\n")
 		t.eventStream(ch, p, l.Rows)
-		periodWriter{t, formats, p}.sets()
+		periodWriter{t, formats, p, split}.sets()
 		t.raw("</Period>\n")
 	}
 	t.urlQueryInfo(&l)
@@ -96,6 +97,19 @@ func MPD(l Listing) []byte {
 	}
 	t.contentSteering(&l)
 	return t.raw("</MPD>\n").b
+}
+
+// shownPeriods returns the listing's Periods, each with its row as the output shows it, and what has cut them if it splits.
+func (l *Listing) shownPeriods() ([]period, *splitter) {
+	if l.Split {
+		split := l.splitter()
+		return split.periods(), split
+	}
+	all := periods(l)
+	for i := range all {
+		all[i].row = l.shown(all[i].row)
+	}
+	return all, nil
 }
 
 // pastLastFrame returns the length of a recording that counts from the slot zero. Its last frames mostly end after
@@ -208,10 +222,14 @@ func (t *text) locations(l *Listing) {
 	}
 }
 
-func (w periodWriter) segmentTimeline(g *timeline.Grid, delay int64) {
+func (w periodWriter) segmentTimeline(track int, delay int64) {
 	w.raw("<SegmentTimeline>")
 	for from, to := range w.Remaining(w.listedFrom, w.listedTo).Ranges() {
-		w.segmentRuns(g, from, to, delay)
+		if w.cuts != nil {
+			w.cutTimeline(track, from, to, delay)
+		} else {
+			w.segmentRuns(&w.Channel.Tracks[track].Grid, from, to, delay)
+		}
 	}
 	w.raw("</SegmentTimeline>\n")
 }

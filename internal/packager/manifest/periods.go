@@ -16,6 +16,7 @@ type period struct {
 	start                timeline.Slot // its id and start; below listedFrom once its first slots have left the window
 	listedFrom, listedTo timeline.Slot
 	row                  outcome.Row // its first listed, which stands for all
+	cuts                 *cutPeriod  // nil unless the output splits
 }
 
 // periods cuts a listing wherever its rows change, and leaves no slot out. A Period's start must never change,
@@ -30,7 +31,7 @@ func periods(l *Listing) []period {
 	for i, row := range l.Rows {
 		if live && row.HasGap() {
 			for n := row.From; n < row.To; n++ {
-				all = append(all, period{n, n, n + 1, row})
+				all = append(all, period{n, n, n + 1, row, nil})
 			}
 			continue
 		}
@@ -38,7 +39,7 @@ func periods(l *Listing) []period {
 			all[last].listedTo = row.To
 			continue
 		}
-		p := period{row.From, row.From, row.To, row}
+		p := period{row.From, row.From, row.To, row, nil}
 		if i == 0 && live {
 			p.start = l.PeriodStart
 			if end := settled(l.Channel, p); end <= row.From {
@@ -60,7 +61,7 @@ func (l *Listing) ownPeriods() (all []period) {
 	event.Form = Event
 	for _, p := range periods(&event) {
 		for from := p.listedFrom; from < p.listedTo; from = all[len(all)-1].listedTo {
-			all = append(all, period{from, from, min(from-from%every+every, p.listedTo), p.row})
+			all = append(all, period{from, from, min(from-from%every+every, p.listedTo), p.row, nil})
 		}
 	}
 	all[0].start = l.PeriodStart

@@ -26,6 +26,7 @@ type periodWriter struct {
 	*text
 	*formats
 	period
+	split *splitter // nil unless the output splits
 }
 
 // set is an AdaptationSet: tracks among which a player may switch by itself.
@@ -222,7 +223,8 @@ func (w periodWriter) segmentTemplate(g *timeline.Grid, folder, init string) {
 	if w.Channel.HasParts() {
 		folder, init = PartFolder+folder, PartFolder+init
 	}
-	offset := timeline.NewRatio(1, g.Timescale).Into(w.Channel.Segment.Times(w.start))
+	starts, _ := w.times(w.Channel, 0)
+	offset := ticksInto(g, starts)
 	w.raw(`<SegmentTemplate timescale="`).number(g.Timescale).raw(`" presentationTimeOffset="`).number(offset)
 	w.raw(`" initialization="$RepresentationID$/`).raw(init)
 	w.raw(`" media="$RepresentationID$/`).raw(folder).raw("$Time$.m4s\">\n")
@@ -255,13 +257,15 @@ func (w periodWriter) representation(i int) {
 	case choice.IsGap():
 		folder, file = GapFolder, GapFolder+standInFile(ch, i, w.row)
 	}
-	w.segmentTemplate(g, folder, labelled(file, w.key(i, w.row)))
+	w.segmentTemplate(g, w.segmentFolder(folder), labelled(file, w.key(i, w.row)))
 	delay := w.delay(i, w.row)
 	if choice.IsGap() {
 		// With no d it lasts to the Period's end, so it stays as it is while the Period grows.
 		w.raw(`<FailoverContent valid="`).raw(strconv.FormatBool(slate))
 		w.raw(`"><FCS t="`).number(g.Name(w.listedFrom) + delay).raw("\"/></FailoverContent>\n")
+	} else if w.cuts != nil && w.cuts.conformed {
+		w.standIns(i, delay, func(row outcome.Row) bool { return row.Tracks[i].IsGap() })
 	}
-	w.segmentTimeline(g, delay)
+	w.segmentTimeline(i, delay)
 	w.raw("</SegmentTemplate>\n</Representation>\n")
 }

@@ -30,8 +30,8 @@ func (t *text) noSubtitlesRanges(l *Listing, track int, row outcome.Row, from, t
 	}
 }
 
-// noSubtitlesContent flags each stretch of the Period that lacks a track's subtitles.
-func (w periodWriter) noSubtitlesContent(track int) {
+// standIns flags each stretch of the Period in which something playable stands in for a track's media.
+func (w periodWriter) standIns(track int, delay int64, lacks func(outcome.Row) bool) {
 	var stretches [][2]timeline.Slot
 	first := sort.Search(len(w.Rows), func(i int) bool { return w.Rows[i].To > w.listedFrom })
 	for _, row := range w.Rows[first:] {
@@ -40,7 +40,7 @@ func (w periodWriter) noSubtitlesContent(track int) {
 			break
 		}
 		switch last := len(stretches) - 1; {
-		case !w.lacksSubtitles(track, row):
+		case !lacks(row):
 		case last >= 0 && stretches[last][1] == from:
 			stretches[last][1] = to
 		default:
@@ -53,7 +53,7 @@ func (w periodWriter) noSubtitlesContent(track int) {
 	g := &w.Channel.Tracks[track].Grid
 	w.raw(`<FailoverContent valid="true">`)
 	for _, s := range stretches {
-		w.raw(`<FCS t="`).number(g.Name(s[0])).raw(`" d="`).number(g.Name(s[1]) - g.Name(s[0])).raw(`"/>`)
+		w.raw(`<FCS t="`).number(g.Name(s[0]) + delay).raw(`" d="`).number(g.Name(s[1]) - g.Name(s[0])).raw(`"/>`)
 	}
 	w.raw("</FailoverContent>\n")
 }

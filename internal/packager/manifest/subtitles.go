@@ -133,9 +133,9 @@ func (w periodWriter) textSets() {
 		w.descriptor("Role", roleScheme, role)
 		w.raw(`<Representation id="`).name(track.Name).raw(`" bandwidth="`).number(w.bandwidth(i))
 		w.raw(`" codecs="`).raw(Subtitles(track).Codec()).raw("\">\n")
-		w.segmentTemplate(&track.Grid, hiddenFolder(w.row.Tracks[i]), outcome.FirstInitFile)
-		w.noSubtitlesContent(i)
-		w.segmentTimeline(&track.Grid, 0)
+		w.segmentTemplate(&track.Grid, w.segmentFolder(hiddenFolder(w.row.Tracks[i])), outcome.FirstInitFile)
+		w.standIns(i, 0, func(row outcome.Row) bool { return w.lacksSubtitles(i, row) })
+		w.segmentTimeline(i, 0)
 		w.raw("</SegmentTemplate>\n</Representation>\n</AdaptationSet>\n")
 	}
 }

@@ -46,13 +46,16 @@ type outputDocuments struct {
 	all      []document
 	excluded outcome.TrackSet // by its filter
 	hidesAny bool             // of the window's slots, by a blackout
+
+	cutOnce    sync.Once
+	awaitsNext bool // see heldBack
 }
 
 func (s *state) documentsOf(out *output) *outputDocuments {
 	found, ok := s.documents.byOutput.Load(out)
 	if !ok {
 		all := make([]document, int(media)+trackDocuments*len(s.Channel.Tracks)+2)
-		found, _ = s.documents.byOutput.LoadOrStore(out, &outputDocuments{all, out.Filter.Excluded(s.Channel), manifest.HidesAny(s.Rows, s.Inits, out.Name)})
+		found, _ = s.documents.byOutput.LoadOrStore(out, &outputDocuments{all: all, excluded: out.Filter.Excluded(s.Channel), hidesAny: manifest.HidesAny(s.Rows, s.Inits, out.Name)})
 	}
 	return found.(*outputDocuments)
 }

@@ -7,6 +7,7 @@ import (
 	"regexp"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -21,7 +22,7 @@ import (
 	"lockstep/internal/protocol/presentation"
 )
 
-// story is a random life of a match: two encoders, losses, pauses, blackouts, moves between stores, a change of bitrate and a track that ends.
+// story is a random life of a match: two encoders, losses, pauses, ad breaks, blackouts, moves between stores, a change of bitrate and a track that ends.
 // From the seed protectedSeeds on, it also has keys, of which some are late, and it begins under the release before.
 type story struct {
 	*rig
@@ -29,6 +30,7 @@ type story struct {
 	said    map[string]string // what any manifest has said of an entry or a Period
 	reached map[string][2]int64
 	served  map[string]bool
+	breaks  *storyBreaks
 }
 
 const storySegments, storyLead, protectedSeeds = 28, 1, 8
@@ -51,7 +53,7 @@ func newStory(t *testing.T, seed uint64) *story {
 	if seed&4 != 0 {
 		ch = must(ch.InParts(timeline.NewRatio(1, 1)))
 	}
-	s := &story{newRig(t, ch), map[timeline.Slot][]outcome.Choice{}, map[string]string{}, map[string][2]int64{}, map[string]bool{}}
+	s := &story{newRig(t, ch), map[timeline.Slot][]outcome.Choice{}, map[string]string{}, map[string][2]int64{}, map[string]bool{}, newStoryBreaks(ch, rand.New(rand.NewPCG(seed, 2)))}
 	s.edge, s.named = ch.First-1, outcome.Inits{}
 	s.inits = append(s.inits, picture.Init(ch, 2), manifest.Subtitles(&ch.Tracks[3]).Init())
 	s.tracksAt = func(n timeline.Slot) []outcome.Choice { return s.decided[n] }
@@ -68,7 +70,8 @@ func (s *story) move() {
 	s.origin.Reconfigure(&config.Cluster{Channels: []*config.Channel{s.ch}, Window: window, ArchiveSpan: config.DefaultArchiveSpan, Outputs: []config.Output{
 		{Name: "live"}, {Name: "uk"}, {Name: "cheap", Filter: must(config.ParseFilter("video_bitrate:0-200000"))},
 		{Name: "late", Delay: 6 * time.Second}, {Name: "long", Window: 30 * time.Second},
-		{Name: "cdn", Delivery: config.Delivery{CDNs: []config.CDN{{Name: "a", URL: "https://a.example"}}, Carried: []string{"token"}}},
+		{Name: "split", Breaks: config.Breaks{Split: true}}, {Name: "late-split", Delay: 6 * time.Second, Window: 30 * time.Second, Breaks: config.Breaks{Split: true}},
+		{Name: "cdn", Breaks: config.Breaks{Interstitials: "https://ads.example/list"}, Delivery: config.Delivery{CDNs: []config.CDN{{Name: "a", URL: "https://a.example"}}, Carried: []string{"token"}}},
 	}})
 }
 
@@ -107,7 +110,7 @@ func (s *story) takeDown() {
 
 const storyToken = "?token={$token}"
 
-var storyOutputs = []string{"live", "uk", "cheap", "late", "long", "cdn"}
+var storyOutputs = []string{"live", "uk", "cheap", "late", "long", "cdn", "split", "late-split"}
 
 // storyVoters is what outcomes show of the stores that decide them.
 type storyVoters struct {
@@ -159,17 +162,18 @@ func (s *story) decide(random *rand.Rand) {
 		}
 		record.Merge(&voters.noted)
 		if hidden {
-			record.Blackouts = []config.Blackout{{To: config.Forever, Outputs: []string{"cheap", "late", "long", "uk"}}}
+			record.Blackouts = []config.Blackout{{To: config.Forever, Outputs: []string{"cheap", "late", "long", "split", "uk"}}}
 		}
 		row := make([]outcome.Choice, len(ch.Tracks))
 		for i := range row {
 			track, at := &ch.Tracks[i], [2]int64{int64(i), n}
 			var init outcome.Digest
+			positions, keyframes := s.breaks.keyframesOf(track, n)
 			if track.Kind == config.Text {
 				init, media[at] = keep(i, s.inits[i]), manifest.Subtitles(track).Saying(n, track.Grid.Name(n), track.Grid.Name(n+1), "goal")
 				row[i].Marks = outcome.Text
 			} else {
-				coder := picture.NewCoder(ch, i, 0).With(setup)
+				coder := picture.NewCoder(ch, i, 0).With(setup).WithKeyframes(positions)
 				init, media[at] = keep(i, coder.Init()), coder.AppendFrames(nil, n, 0, feed.SlotTokens(1, ch, i, n))
 			}
 			switch {
@@ -177,12 +181,14 @@ func (s *story) decide(random *rand.Rand) {
 				row[i].Marks = outcome.Absent
 			case lost>>i&1 == 0:
 				row[i].Value, row[i].Holders = outcome.Of(media[at]), voters.holders
+				row[i].Keyframes = keyframes
 				row[i].Init, row[i].Marks = init, row[i].Marks|outcome.Paused.If(paused && track.Kind != config.Text)
 			case track.Kind != config.Text:
 				row[i].Names, row[i].Marks = outcome.NamesOf(init, outcome.Digest{}), outcome.Dated.If(ch.HasParts())
 			}
 		}
 		row[storyLead].Names = outcome.NamesOf(row[storyLead].Names.GapInit(), keep(storyLead, record.Encode()))
+		row[storyLead].Cues = s.breaks.cuesOf(ch, n)
 		s.decided[n] = row
 	}
 }
@@ -215,12 +221,20 @@ func (s *story) serves(path string) {
 	s.Helper()
 	if !s.served[path] {
 		s.served[path] = true
-		c := s.send(path)
-		for synctest.Wait(); c.response.Load() == nil; {
-			s.pass(20 * time.Millisecond)
-		}
-		c.is(http.StatusOK)
+		s.await(path).is(http.StatusOK)
 	}
+}
+
+func (s *story) await(path string) *call {
+	c := s.send(path)
+	for synctest.Wait(); c.response.Load() == nil; {
+		s.pass(20 * time.Millisecond)
+	}
+	return c
+}
+
+func (s *story) recordOf(row outcome.Row) *presentation.Record {
+	return must(presentation.Decode(s.named[row.RecordName()]))
 }
 
 // readPlaylist checks a media playlist. As in the live form a gap has the map of whatever is listed beside it, only media's is compared.
@@ -245,7 +259,7 @@ func (s *story) readPlaylist(folder, file string) {
 			init = strings.Trim(strings.TrimPrefix(value, "URI="), `"`)
 		case "#EXT-X-KEY":
 			key = value
-		case "#EXT-X-GAP", "#EXTINF", "#EXT-X-PROGRAM-DATE-TIME":
+		case "#EXT-X-GAP", "#EXTINF", "#EXT-X-PROGRAM-DATE-TIME", "#EXT-X-CUE-OUT", "#EXT-X-CUE-OUT-CONT", "#EXT-X-CUE-IN":
 			entry += line
 		default:
 			if tag[0] == '#' {
@@ -264,8 +278,8 @@ func (s *story) readPlaylist(folder, file string) {
 }
 
 var (
-	wholePeriod    = regexp.MustCompile(`(?s)<Period id="(\d+)" (start="[^"]*")[^>]*>(.*?)</Period>`)
-	growsInPeriod  = regexp.MustCompile(`<SegmentTimeline>.*</SegmentTimeline>|<FCS[^>]*>|<FailoverContent valid="true">(<FCS t="\d+" d="\d+"/>)+</FailoverContent>\n`) // the last flags subtitles
+	wholePeriod    = regexp.MustCompile(`(?s)<Period id="([\d-]+)" (start="[^"]*")[^>]*>(.*?)</Period>`)
+	growsInPeriod  = regexp.MustCompile(`(?s:<EventStream.*</EventStream>\n)|<SegmentTimeline>.*</SegmentTimeline>|<FCS[^>]*>|<FailoverContent valid="true">(<FCS t="\d+" d="\d+"/>)+</FailoverContent>\n`) // the last flags subtitles
 	periodsOffsets = regexp.MustCompile(`presentationTimeOffset="\d+"`)
 	firstSegment   = regexp.MustCompile(`(?s)<Representation id="(\w+)".*?initialization="[^/]*([^"]*)" media="[^/]*([^"]*)".*?<S t="(\d+)"`)
 )
@@ -289,7 +303,7 @@ func (s *story) readMPD(folder, file string) {
 			s.serves(folder + r[1] + strings.Replace(r[3], "$Time$", r[4], 1))
 		}
 		offers := periodsOffsets.ReplaceAllString(fixed, "")
-		if isNew && offers == before && file == "manifest.mpd" && !s.ch.HasParts() {
+		if isNew && offers == before && file == "manifest.mpd" && !s.ch.HasParts() && !strings.Contains(folder, "split") {
 			s.explain(folder, must(strconv.ParseInt(period[1], 10, 64)))
 		}
 		before = offers
@@ -299,9 +313,7 @@ func (s *story) readMPD(folder, file string) {
 // explain wants a cause for a Period that offers just what the one before it does.
 func (s *story) explain(folder string, n timeline.Slot) {
 	rows := s.rows(n-1, n+1)
-	keysOf := func(row outcome.Row) *presentation.KeySet {
-		return must(presentation.Decode(s.named[row.RecordName()])).Keys
-	}
+	keysOf := func(row outcome.Row) *presentation.KeySet { return s.recordOf(row).Keys }
 	switch {
 	case rows[0].HasGap(), rows[1].HasGap(), rows[1].Paused(), n%manifest.PeriodSlots(s.ch) == 0:
 	case rows[0].Tracks[0].Init != rows[1].Tracks[0].Init, s.ch.NextChange(n-1) == n:
@@ -312,9 +324,14 @@ func (s *story) explain(folder string, n timeline.Slot) {
 }
 
 func TestNoHistoryRewritesAManifestOrListsWhatIsNotServed(t *testing.T) {
+	var exactInDASH, exactInHLS atomic.Int64
+	t.Cleanup(func() {
+		if dash, hls := exactInDASH.Load(), exactInHLS.Load(); dash < 2*protectedSeeds || hls < protectedSeeds {
+			t.Errorf("only %d breaks start at their splices in DASH, and %d in HLS", dash, hls)
+		}
+	})
 	for seed := range uint64(2 * protectedSeeds) {
-		synctest.Test(t, func(t *testing.T) {
-			t.Log("seed", seed)
+		inParallel(t, fmt.Sprint("seed ", seed), func(t *testing.T) {
 			s := newStory(t, seed)
 			start := s.ch.First
 			for step := range s.ch.Slots(storySegments + 4) {
@@ -346,6 +363,16 @@ func TestNoHistoryRewritesAManifestOrListsWhatIsNotServed(t *testing.T) {
 			if len(s.served) < 5*3*storySegments {
 				t.Errorf("only %d URLs were listed", len(s.served))
 			}
+			dash, hls := s.checkSplit(start)
+			exactInDASH.Add(int64(dash))
+			exactInHLS.Add(int64(hls))
 		})
 	}
+}
+
+func inParallel(t *testing.T, name string, test func(*testing.T)) {
+	t.Run(name, func(t *testing.T) {
+		t.Parallel()
+		synctest.Test(t, test)
+	})
 }

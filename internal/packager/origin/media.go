@@ -78,7 +78,7 @@ func (c *channel) mediaSegment(s *state, q *request, later web.Replier) web.Resp
 	age := s.Edge - q.slot
 	live := s.listed() && age < min(int64(len(s.Rows)), s.Channel.Slots(liveSlots))
 	onOffer := age < int64(len(s.Rows)) && s.listed() && !s.closed(c.origin.options.Now)
-	if !onOffer && c.isPastRetention(s, q.slot, q.slot+1) {
+	if !onOffer && c.isPastRetention(s, q.firstSlot(s.Channel), q.slot+1) {
 		return expired
 	}
 	if !live && q.busy {
@@ -91,6 +91,8 @@ func (c *channel) mediaSegment(s *state, q *request, later web.Replier) web.Resp
 		return c.onceChecked(s, *q, later)
 	case q.visibility == filtered:
 		return filteredOut
+	case q.cut != nil && (q.cut.InBreak || q.visibility == shown):
+		return c.cutSegment(s, *q, live, later)
 	case q.visibility == keyless && q.standIn == missingContent:
 		return mediaResponse(&s.Channel.Tracks[q.track], missing)
 	case q.visibility == keyless:

@@ -58,8 +58,11 @@ func (s *state) given() packager.View {
 
 // of returns the state that answers a request.
 func (s *state) of(q *request) *state {
-	if q.output.Delay > 0 && s.delay == 0 {
+	switch {
+	case q.output.Delay > 0 && s.delay == 0:
 		return s.inSlotsOf(q).delayed(q.output)
+	case q.output.Split && q.kind == media:
+		return s.heldBack(q)
 	}
 	return s.inSlotsOf(q)
 }
@@ -81,7 +84,7 @@ func (s *state) listing(q *request) manifest.Listing {
 	l := manifest.Listing{
 		Channel: s.Channel, Inits: s.Inits, Firsts: s.FirstInits, Rows: s.Rows, Before: s.Before, PeriodStart: s.PeriodStart, Backups: s.backups, Ended: s.ended(),
 		Output: q.output.Name, LicenceBase: q.output.licenceBase, LicenceIsGuess: q.output.noRegionURL, Licensed: q.output.licensed, Final: q.finalMPD,
-		Filter: q.output.Filter, Excluded: s.documentsOf(q.output).excluded, Delay: s.delay, Delivery: q.output.Delivery,
+		Filter: q.output.Filter, Excluded: s.documentsOf(q.output).excluded, Delay: s.delay, Delivery: q.output.Delivery, Breaks: q.output.Breaks,
 	}
 	if s.parts != nil {
 		l.Parts = &s.parts.window

@@ -58,9 +58,10 @@ type request struct {
 	wrapping           *wrapping.Key  // see manifest.Listing
 	arrived, sharedFor time.Duration
 
-	slot  timeline.Slot // the segment's, or _HLS_msn if blocking
-	shift *shift        // nil for a live manifest
-	delay int64         // ticks by which the segment's name is after its decode time
+	slot  timeline.Slot     // the segment's, or _HLS_msn if blocking
+	shift *shift            // nil for a live manifest
+	cut   *manifest.CutName // of a segment that a split output makes
+	delay int64             // ticks by which the segment's name is after its decode time
 	track int32
 	kind  kind
 
@@ -111,7 +112,7 @@ func unescape(b []byte) []byte {
 
 // parse reads the path below the channel's folder, and the query. It returns a refusal or nil.
 func (q *request) parse(s *state, path []byte, r *web.Request) *web.Response {
-	ch, listsParts := s.Channel, s.parts != nil && q.output.Delay == 0
+	ch, listsParts := s.Channel, s.parts != nil && q.output.Delay == 0 && !q.output.Split
 	track, file, nested := bytes.Cut(path, []byte{'/'})
 	mpdName, final := bytes.CutPrefix(path, []byte(manifest.FinalPrefix))
 	switch {
@@ -174,6 +175,9 @@ func (q *request) parseFile(ch *config.Channel, file []byte) *web.Response {
 	if !suffixed && track.Codec == config.WebVTT {
 		digits, suffixed = bytes.CutSuffix(file, []byte(manifest.WebVTTSuffix))
 		q.asTextFile = true
+	}
+	if cut, isCut := bytes.CutPrefix(digits, []byte(manifest.CutFolder)); isCut && suffixed {
+		return q.parseCut(ch, cut)
 	}
 	name, numeric := web.Number(digits)
 	if !suffixed || !numeric || len(digits) > 1 && digits[0] == '0' || name >= 1<<62 {

@@ -75,6 +75,7 @@ type recipe struct {
 	takedowns    int32 // how many the channel has; none is ever withdrawn
 	firsts       int32 // how many first init segments are known: gaps that name no format are like them
 	init         outcome.Digest
+	cut          manifest.CutName
 	kind         kind
 	form         manifest.Form
 	skip, gzip   bool
@@ -149,11 +150,14 @@ func (c *channel) shifted(s *state, asked *request, later web.Replier) web.Respo
 		l := manifest.Listing{Channel: s.Channel, Firsts: s.FirstInits, Form: r.form, Query: r.query, Backups: s.backups, Ended: r.ended}
 		l.LicenceBase, l.LicenceIsGuess, l.Licensed = q.output.licenceBase, q.output.noRegionURL, q.output.licensed
 		l.Output, l.Filter, l.Excluded, l.Delay = q.output.Name, q.output.Filter, s.documentsOf(q.output).excluded, s.delay
-		l.Delivery = q.output.Delivery
+		l.Delivery, l.Breaks = q.output.Delivery, q.output.Breaks
 		if q.isAsRecorded() {
 			l.Backups = nil // they are viewers' addresses
 		}
 		if err := c.gather(ctx, s, r.from, r.to, &l); err != nil {
+			return b, err
+		}
+		if err := c.gatherLater(ctx, s, &q, &l); err != nil {
 			return b, err
 		}
 		// The span before may be deleted while this one is kept, and the playlist must keep its bytes then.

@@ -28,7 +28,7 @@ func (c *channel) isTakenDown(s *state, q *request) bool {
 	case len(takedowns) == 0 || q.kind == initSegment:
 		return false
 	case q.kind == segment:
-		return takedowns.Touch(s.Channel, q.slot, q.slot+1)
+		return takedowns.Touch(s.Channel, q.firstSlot(s.Channel), q.slot+1)
 	case q.shift != nil:
 		return takedowns.Touch(s.Channel, q.shift.from, q.shift.to)
 	case q.hasOwnWindow():

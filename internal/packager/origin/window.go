@@ -71,9 +71,17 @@ func (c *channel) makeWindow(s *state, q request, r recipe, takedowns config.Tak
 			if err := c.gather(ctx, whole, window.readFrom, to, &l); err != nil {
 				return body{}, err
 			}
+			if l.Split && q.kind == mpd {
+				if err := c.gatherBreakStart(ctx, whole, window.oldest, &l); err != nil {
+					return body{}, err
+				}
+			}
 			l.PeriodStart = l.PeriodOf(from)
+			if l.Split && l.Form == manifest.Live {
+				l.Earlier = clip(l.Rows, first(l.Rows), from)
+			}
 			l.Rows = clip(l.Rows, from, to)
-			if err := c.gatherBefore(ctx, whole, &q, &l); err != nil {
+			if err := cmp.Or(c.gatherLater(ctx, whole, &q, &l), c.gatherBefore(ctx, whole, &q, &l)); err != nil {
 				return body{}, err
 			}
 			if manifest.Corrected(l.Rows, l.Inits) {
@@ -101,6 +109,7 @@ type reach struct {
 	from     timeline.Slot // the first that it lists
 	readFrom timeline.Slot // the first whose row tells where its DASH Period starts
 	every    timeline.Slot // how often a Period starts, at least
+	oldest   timeline.Slot // the first that is sure to be kept
 }
 
 // windowReach returns that of an output's window that ends before to. The window gives up what retention takes, a Period at a time,
@@ -126,10 +135,17 @@ func (c *channel) windowReach(s *state, q *request, to timeline.Slot) reach {
 	if oldest > ch.First && q.kind.isPlaylist() && s.listed() && s.newest.PairsTags() {
 		from = max(from, min(oldest+ch.LeadIn(), to-usual))
 	}
+	if q.output.Split && q.kind.isPlaylist() {
+		// Its first segment may start in the slot before. The usual window spares that one, so as never to wait for older slots after a pause.
+		if length == usual && s.delay == 0 && first(s.Rows) > ch.First {
+			from = max(from, first(s.Rows)+1)
+		}
+		return reach{from, max(ch.First, from-1), every, oldest}
+	}
 	if readFrom := max(ch.First, from-from%every); readFrom >= oldest {
-		return reach{from, readFrom, every}
+		return reach{from, readFrom, every, oldest}
 	}
 	nextPeriod := (oldest + every - 1) / every * every
 	from = max(from, min(nextPeriod, to-usual))
-	return reach{from, min(from, max(oldest, from-from%every)), every}
+	return reach{from, min(from, max(oldest, from-from%every)), every, oldest}
 }

@@ -26,6 +26,7 @@ type Output struct {
 	Delay       time.Duration // behind the live edge
 	SecretsFile string        // on each packager's host; "" if anyone may ask
 	Delivery
+	Breaks
 }
 
 // Output returns the output with that name.
@@ -51,19 +52,24 @@ func OutputPath(name string) string {
 }
 
 // HasOwnWindow reports whether its live manifests list other slots than the cluster's window has.
-func (o *Output) HasOwnWindow() bool { return o.Window > 0 || o.Delay > 0 }
+func (o *Output) HasOwnWindow() bool { return o.Window > 0 || o.Delay > 0 || o.Split }
 
 // DelayIn returns the delay as a number of a channel's segments, rounded up.
 func (o *Output) DelayIn(ch *Channel) int64 { return ch.SegmentFrom(-ch.Segment.Into(-o.Delay)) }
 
 // WindowIn returns how many of a channel's segments its live manifests list, given the cluster's window.
 func (o *Output) WindowIn(ch *Channel, usual int64) int64 {
-	if o.Window == 0 {
-		return usual
-	}
 	const leastTargets = 3 // RFC 8216, section 6.2.2
-	length := max(o.Window, leastTargets*time.Duration(ch.TargetDuration())*time.Second)
-	return ch.SegmentFrom(-ch.Segment.Into(-length))
+	target := time.Duration(o.TargetDuration(ch)) * time.Second
+	segmentsIn := func(length time.Duration) int64 { return ch.SegmentFrom(-ch.Segment.Into(-length)) }
+	var least int64
+	if o.Split { // its playlists may leave out a segment at each end
+		least = segmentsIn(leastTargets*target) + 3
+	}
+	if o.Window == 0 {
+		return max(usual, least)
+	}
+	return max(segmentsIn(max(o.Window, leastTargets*target)), least)
 }
 
 func readOutputs(v value) (outputs []Output) {
@@ -79,13 +85,13 @@ func readOutputs(v value) (outputs []Output) {
 		if !entry.present() {
 			entry.failf("has no settings; write {} for an output that needs none")
 		}
-		field := entry.fields("filter", "window", "delay", "secrets_file", "cdns", "carry_query")
+		field := entry.fields("filter", "window", "delay", "secrets_file", "cdns", "carry_query", "breaks", "interstitials")
 		filter, err := ParseFilter(field("filter").text())
 		if err != nil {
 			field("filter").failf("%v", err)
 		}
 		outputs = append(outputs, Output{
-			Name: entry.key, Filter: filter, SecretsFile: field("secrets_file").path(), Delivery: readDelivery(field),
+			Name: entry.key, Filter: filter, SecretsFile: field("secrets_file").path(), Delivery: readDelivery(field), Breaks: readBreaks(field),
 			Window: field("window").duration(0, time.Second, MaxOutputWindow), Delay: field("delay").duration(0, 0, MaxOutputDelay),
 		})
 	}
@@ -97,7 +103,8 @@ func marshalOutputs(outputs []Output) mapping {
 	all := block()
 	for _, o := range outputs {
 		settings := line().set("filter", o.Filter.String()).set("window", o.Window).set("delay", o.Delay).set("secrets_file", o.SecretsFile)
-		o.marshal(settings)
+		o.Delivery.marshal(settings)
+		o.Breaks.marshal(settings)
 		all.Content = append(all.Content, word(o.Name), settings.Node)
 	}
 	return all
@@ -120,11 +127,17 @@ func (o *Output) View() string {
 	if len(o.Carried) > 0 {
 		view += ", carry_query: [" + strings.Join(o.Carried, ", ") + "]"
 	}
+	if o.Split {
+		view += ", breaks: split"
+	}
+	if o.Interstitials != "" {
+		view += ", interstitials: " + o.Interstitials
+	}
 	return view
 }
 
 // NeedsRecorded reports whether the output has a setting that c35a30af could not read.
-func (o Output) NeedsRecorded() bool { return len(o.CDNs)+len(o.Carried) > 0 }
+func (o Output) NeedsRecorded() bool { return len(o.CDNs)+len(o.Carried) > 0 || o.Breaks != Breaks{} }
 
 // RemovedOutputs adds to the Views of the outputs that are gone those that a change removes. It refuses one that comes back
 // as another, since its viewers may still hold its manifests.

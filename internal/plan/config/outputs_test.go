@@ -15,9 +15,10 @@ func withOutputs(t *testing.T, outputs string) string {
 
 func TestOutputsAreReadBackAsWritten(t *testing.T) {
 	c := mustParse(t, withOutputs(t, `{uk: {filter: "video_height:0-720;audio_language:en,es", window: 2h, delay: 30s, secrets_file: /etc/uk},
-  all: {cdns: [{name: b, url: "https://b.example"}, {name: a, url: "https://a.example/tv"}], carry_query: [token]}}`))
+  all: {cdns: [{name: b, url: "https://b.example"}, {name: a, url: "https://a.example/tv"}], carry_query: [token]},
+  ads: {breaks: split, interstitials: "https://ads.example/list?k=v"}}`))
 	uk, _ := c.Output("uk")
-	if uk.Window != 2*time.Hour || uk.Delay != 30*time.Second || uk.SecretsFile != "/etc/uk" || len(c.Outputs) != 2 {
+	if uk.Window != 2*time.Hour || uk.Delay != 30*time.Second || uk.SecretsFile != "/etc/uk" || len(c.Outputs) != 3 {
 		t.Fatalf("they were read as %+v", c.Outputs)
 	}
 	if back := mustParse(t, string(Marshal(c))); !reflect.DeepEqual(back.Outputs, c.Outputs) {
@@ -32,6 +33,8 @@ func TestAMistakeInAnOutputIsNamed(t *testing.T) {
 		`{uk: {cdns: [{name: a, url: "http://a"}, {name: a, url: "http://b"}]}}`: "another CDN",
 		`{uk: {carry_query: ["a&b"]}}`:                                           "letters",
 		`{uk: {carry_query: [start]}}`:                                           "already",
+		`{uk: {breaks: true}}`:                                                   "split",
+		`{uk: {interstitials: 'https://a/"'}}`:                                   "percent-encoded",
 		`{uk: }`:                                                                 "write {}",
 		`{uk: {window: 25h}}`:                                                    "window",
 		`{uk: {secret: x}}`:                                                      "unknown key",
@@ -52,11 +55,12 @@ func TestOnlyAnOutputsSecretsAndCDNsCanChange(t *testing.T) {
 		`{uk: {window: 1h, secrets_file: /a}, live: {secrets_file: /b}}`: true,
 		`{uk: {window: 1h, cdns: [{name: a, url: "http://a"}]}}`:         true,
 		`{uk: {window: 1h, carry_query: [token]}}`:                       false,
-		`{fr: {delay: 1m}}`:                            true,
-		`{uk: {window: 2h}}`:                           false,
-		`{uk: {window: 1h, delay: 2s}}`:                false,
-		`{uk: {window: 1h, filter: "video_height:1"}}`: false,
-		`{uk: {window: 1h}, live: {delay: 2s}}`:        false,
+		`{uk: {window: 1h, breaks: split}}`:                              false,
+		`{fr: {delay: 1m}}`:                                              true,
+		`{uk: {window: 2h}}`:                                             false,
+		`{uk: {window: 1h, delay: 2s}}`:                                  false,
+		`{uk: {window: 1h, filter: "video_height:1"}}`:                   false,
+		`{uk: {window: 1h}, live: {delay: 2s}}`:                          false,
 	} {
 		if err := CheckChange(old, mustParse(t, withOutputs(t, outputs)), time.Now()); (err == nil) != allowed {
 			t.Errorf("%s gave %v", outputs, err)

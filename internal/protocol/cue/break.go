@@ -35,6 +35,8 @@ type Break struct {
 	End    time.Duration
 	In     string        // the section that ended it; empty if its time ran out
 	Closes time.Duration // is to End as Opens is to Start
+
+	announced bool // see announce.go
 }
 
 // Closed reports whether the break's end is known.
@@ -99,6 +101,9 @@ func codeBreaks(c *codec.Coder, all *[]Break) {
 		codec.Int(c, &b.End)
 		codec.Bytes(c, &b.In)
 		codec.Int(c, &b.Closes)
+		if c.Later() && (c.Reading() || b.announced) {
+			codec.Bool(c, &b.announced)
+		}
 	})
 }
 
@@ -119,6 +124,10 @@ func Pack(all []Break) outcome.Cues {
 
 // Unpack is the inverse of Pack. Cues that cannot be read have no breaks, in every region alike.
 func Unpack(cues outcome.Cues) []Break {
+	return slices.DeleteFunc(decode(cues), func(b Break) bool { return b.announced })
+}
+
+func decode(cues outcome.Cues) []Break {
 	if cues.IsZero() {
 		return nil
 	}
@@ -130,12 +139,12 @@ func Unpack(cues outcome.Cues) []Break {
 	return all
 }
 
-// Merge returns the breaks of two slots together, each with its end if either has that.
+// Merge returns the breaks of two slots together, each with its end if either has that, and what the later announces.
 func Merge(earlier, later outcome.Cues) outcome.Cues {
-	if later.IsZero() || earlier == later {
+	if earlier == later {
 		return earlier
 	}
-	return Pack(merged(Unpack(earlier), Unpack(later)))
+	return withAnnounced(Pack(merged(Unpack(earlier), Unpack(later))), Announced(later))
 }
 
 func merged(all, more []Break) []Break {

@@ -24,7 +24,12 @@ func (ch *Channel) CuesOf(t *slots.Track, sp *slots.Span) outcome.Cues {
 	ch.addVotes(&fixed, sp)
 	ch.cues.Follow(cue.TurnsOf(ch.Cfg, ch.anchors))
 	ch.cues.Await(ch.anchors.Slips())
-	return ch.listable(ch.cues.Propose(ch.Cfg.Segment.Times(sp.From), ch.Cfg.Segment.Times(sp.To), fixed))
+	to := ch.Cfg.Segment.Times(sp.To)
+	own := ch.listable(ch.cues.Propose(ch.Cfg.Segment.Times(sp.From), to, fixed))
+	if fixed.Next != 0 || !ch.gate.Writes(outcome.Recorded) { // only the newest slot's announcements are read
+		return own
+	}
+	return ch.cues.Announce(own, to)
 }
 
 // WithLeadIn adds to the breaks of a slot that opens a short window those that were decided for the segment before that window.

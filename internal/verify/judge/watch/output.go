@@ -16,6 +16,8 @@ func (t *Target) Through(c *config.Cluster, name, secret string) error {
 	switch {
 	case !exists:
 		return fmt.Errorf("the cluster has no output named %q", name)
+	case output.Split:
+		return fmt.Errorf("the output %s cuts segments at breaks, so they cannot be compared with the stores' copies; check another", name)
 	case output.SecretsFile != "" && secret == "":
 		return fmt.Errorf("the output %s needs one of its secrets: set LOCKSTEP_CDN_SECRET", name)
 	case !httpguts.ValidHeaderFieldValue(secret):

@@ -1,0 +1,183 @@
+package manifest
+
+import (
+	"slices"
+	"strconv"
+	"time"
+
+	"lockstep/internal/media/timeline"
+	"lockstep/internal/outcome"
+	"lockstep/internal/plan/config"
+	"lockstep/internal/protocol/cue"
+)
+
+// DASH names segments by their times, so an MPD simply lists every piece.
+//
+// Inserters take a Period that has an Event for one whole break. So a break stays one Period where the programme would start another.
+// Its segments are all made to play under the init segments and keys of its first slot, and the slate stands in for its gaps.
+
+// cutPeriod is what a Period has on an output that splits.
+type cutPeriod struct {
+	stretches []stretch
+	number    int           // of its first piece, within that one's slot
+	from, to  time.Duration // since the epoch
+	running   *cue.Break    // nil in the programme
+	events    []uint32      // the IDs of all the breaks that run in it
+	conformed bool          // its segments are made to suit its row
+}
+
+// stretch is the whole slots [from, to), or else one piece of the slot from.
+type stretch struct {
+	from, to timeline.Slot
+	piece    int // its number, or wholeSlots
+}
+
+const wholeSlots = -1
+
+// periods is that function for an output that splits. It starts from the earliest row, so that a Period keeps its start as the window slides.
+func (s *splitter) periods() []period {
+	whole := *s.Listing
+	whole.Rows = slices.Concat(s.Earlier, s.Rows)
+	whole.PeriodStart = whole.from()
+	var all []period
+	for _, usual := range periods(&whole) {
+		for n := usual.listedFrom; n < usual.listedTo; n = all[len(all)-1].listedTo {
+			row, _ := s.rowOf(n)
+			pieces := s.pieces(n)
+			for i := range pieces {
+				st := stretch{n, n + 1, i}
+				if len(pieces) == 1 {
+					st.piece = wholeSlots
+				}
+				if row.Cues().IsZero() {
+					st.to = min(row.To, usual.listedTo)
+				}
+				all = s.extend(all, row, st, n == usual.listedFrom && i == 0)
+			}
+		}
+	}
+	all = slices.DeleteFunc(all, func(p period) bool { return p.listedTo <= s.from() })
+	for i := range all {
+		all[i].listedFrom = max(all[i].listedFrom, s.from())
+	}
+	return all
+}
+
+// extend adds a stretch to the last Period, or starts another. wouldStart says that other outputs start one there.
+func (s *splitter) extend(all []period, row outcome.Row, st stretch, wouldStart bool) []period {
+	pieces, number := s.pieces(st.from), max(st.piece, 0)
+	own, from, to := &pieces[number], s.Channel.Segment.Times(st.from), s.Channel.Segment.Times(st.to)
+	if number > 0 {
+		from = own.at
+	}
+	if number+1 < len(pieces) {
+		to = pieces[number+1].at
+	}
+	if len(all) == 0 || !s.goesOn(&all[len(all)-1], row, own, wouldStart) {
+		p := period{start: st.from, listedFrom: st.from, row: row, cuts: &cutPeriod{number: number, from: from, running: own.outermost()}}
+		if like, ok := s.conformed(row); ok && p.cuts.running != nil {
+			p.row, p.cuts.conformed = like, true
+		}
+		all = append(all, p)
+	}
+	p := &all[len(all)-1]
+	p.listedTo, p.cuts.to = st.to, to
+	if last := len(p.cuts.stretches) - 1; last >= 0 && st.piece == wholeSlots && p.cuts.stretches[last].piece == wholeSlots {
+		p.cuts.stretches[last].to = st.to
+	} else {
+		p.cuts.stretches = append(p.cuts.stretches, st)
+	}
+	for _, b := range own.breaks {
+		if !slices.Contains(p.cuts.events, b.ID()) {
+			p.cuts.events = append(p.cuts.events, b.ID())
+		}
+	}
+	return all
+}
+
+func (s *splitter) goesOn(p *period, row outcome.Row, next *piece, wouldStart bool) bool {
+	switch {
+	case !sameBreak(p.cuts.running, next.outermost()):
+		return false
+	case p.cuts.conformed:
+		return s.suits(p.row, row)
+	}
+	return !wouldStart
+}
+
+// conformed returns the row that stands for a break which opens with the given one. It has media on every track, in the format
+// of what is there or is lost. It fails if a track has no format or key yet.
+func (s *splitter) conformed(opening outcome.Row) (like outcome.Row, ok bool) {
+	like = opening
+	like.Tracks = slices.Clone(opening.Tracks)
+	for i, choice := range opening.Tracks {
+		own := &like.Tracks[i]
+		if own.Marks &^= outcome.Hidden; choice.IsAbsent() || s.Channel.Tracks[i].Kind == config.Text {
+			continue
+		}
+		own.Value = outcome.Value{Size: 1, Init: formatOf(choice)}
+		if own.Init.IsZero() || s.Channel.Encrypts(i) && s.key(i, opening) == nil {
+			return like, false
+		}
+	}
+	return like, true
+}
+
+// suits reports whether a row has the tracks of a conformed one, and all its media can play under that one's init segments.
+func (s *splitter) suits(like, row outcome.Row) bool {
+	for i, choice := range row.Tracks {
+		isMedia := !choice.IsGap() && s.Channel.Tracks[i].Kind != config.Text
+		if choice.IsAbsent() != like.Tracks[i].IsAbsent() || isMedia && !s.playsUnder(i, choice.Init, like.Tracks[i].Init) {
+			return false
+		}
+	}
+	return true
+}
+
+// segmentFolder returns that of the Period's segments, given the one that other outputs would have. A slot that has a gap is not cut.
+func (p *period) segmentFolder(usual string) string {
+	switch {
+	case p.cuts == nil || p.row.HasGap():
+		return usual
+	case p.cuts.conformed:
+		return CutFolder + strconv.FormatInt(p.start, 10) + "/"
+	}
+	return CutFolder
+}
+
+// times returns when the Period starts and ends, on a timeline that starts with the slot zero.
+func (p *period) times(ch *config.Channel, zero timeline.Slot) (from, to time.Duration) {
+	from, to = ch.Segment.Times(p.start-zero), ch.Segment.Times(p.listedTo-zero)
+	if p.cuts == nil {
+		return from, to
+	}
+	return from + p.cuts.from - ch.Segment.Times(p.start), to + p.cuts.to - ch.Segment.Times(p.listedTo)
+}
+
+// carries reports whether the Period has a break's Events. An inserter would replace any that had them.
+func (p *period) carries(b cue.Break) bool {
+	return p.cuts == nil || !b.Interrupts() || slices.Contains(p.cuts.events, b.ID())
+}
+
+// cutTimeline is segmentTimeline for the slots [from, to) of a Period that has cuts.
+func (w periodWriter) cutTimeline(track int, from, to timeline.Slot, delay int64) {
+	g := &w.Channel.Tracks[track].Grid
+	for _, st := range w.cuts.stretches {
+		switch {
+		case st.piece == wholeSlots:
+			w.segmentRuns(g, max(st.from, from), min(st.to, to), delay)
+		case from <= st.from && st.from < to:
+			start, end := w.split.ticksOf(track, st.from, st.piece)
+			w.raw(`<S t="`).number(start + delay).raw(`" d="`).number(end - start).raw(`"/>`)
+		}
+	}
+}
+
+// ticksOf returns the decode times [from, to) of one of slot n's pieces.
+func (s *splitter) ticksOf(track int, n timeline.Slot, number int) (from, to int64) {
+	all := s.pieces(n)
+	if number+1 < len(all) {
+		return all[number].tick(s.Channel, track, n), all[number+1].ticks[track]
+	}
+	return all[number].tick(s.Channel, track, n), s.Channel.Tracks[track].Grid.Name(n + 1)
+}

@@ -1,0 +1,154 @@
+package manifest
+
+import (
+	"fmt"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"lockstep/internal/media/cmaf"
+	"lockstep/internal/media/scte35"
+	"lockstep/internal/media/timeline"
+	"lockstep/internal/outcome"
+	"lockstep/internal/plan/config"
+	"lockstep/internal/protocol/cue"
+)
+
+// scheduled lists some slots of 2 s, at 50 and 25 frames a second, with what stores decide of some fired breaks. Times are in milliseconds.
+func scheduled(form Form, slots int64, breaks config.Breaks, fired ...[3]time.Duration) Listing {
+	ch := channel(timeline.NewRatio(2, 1), timeline.NewRatio(50, 1), timeline.Ratio{})
+	l := history{ch, make([]int, slots)}.whole(form)
+	l.Breaks = breaks
+	var board cue.Board
+	var last outcome.Cues
+	for n, row := range l.Rows {
+		from, to := ch.Segment.Times(row.From), ch.Segment.Times(row.To)
+		for i, times := range fired { // its start, its end, and when it returns or is called off
+			at := func(ms time.Duration) time.Time { return ch.Epoch.Add(ms * time.Millisecond) }
+			c := config.Cue{Event: uint32(i + 1), Fired: at(0), Start: at(times[0]), End: at(times[1])}
+			if times[2] > 0 && n > 0 {
+				c.Recalled, c.Return = at(2000), at(times[2])
+			}
+			for _, s := range cue.Fired(ch, c) {
+				board.Hear(s)
+			}
+		}
+		last = board.Propose(from, to, cue.Neighbours{Before: last, Settled: from})
+		board.Learn(last)
+		row.Tracks[ch.Lead()].Cues = board.Announce(last, to)
+	}
+	return l
+}
+
+var periodStart = regexp.MustCompile(`<Period id="[^"]*" start="PT([^"]*)S"[^>]*>\n(<EventStream)?`)
+
+func periodStarts(l Listing) string {
+	var all []string
+	for _, found := range periodStart.FindAllStringSubmatch(string(MPD(l)), -1) {
+		all = append(all, found[1]+strings.Replace(found[2], "<EventStream", " break", 1))
+	}
+	return strings.Join(all, ", ")
+}
+
+var cueOrLength = regexp.MustCompile(`CUE-(?:OUT|IN)\b-?|EXTINF:[\d.]*[1-9.]`)
+
+func lengthsAndTags(l Listing) string {
+	all := strings.Join(cueOrLength.FindAllString(string(Media(l, 0, false)), -1), " ") + " "
+	return strings.TrimSpace(strings.NewReplacer("CUE-OUT- ", "", "CUE-", "", "EXTINF:", "", ". ", " ").Replace(all))
+}
+
+// The break runs from 2.8 s to 7 s, and its end has keyframes.
+func TestASpliceTakesEffectAtTheFirstKeyframesThatAllRenditionsHave(t *testing.T) {
+	for name, c := range map[string]struct {
+		fast, slow []int64 // the keyframes in slot 1
+		late       int64   // frames of the slower, by which pictures are presented after their decode times
+		gap        bool    // in slot 2
+		dash, hls  string
+	}{
+		"at the splice":        {fast: []int64{40}, slow: []int64{20}, dash: "0, 2.8 break, 7", hls: "2 0.8 OUT 3.2 1 IN 3 2"},
+		"a frame early":        {fast: []int64{39, 50}, slow: []int64{20, 25}, dash: "0, 2.78 break, 7", hls: "2 0.78 OUT 3.22 1 IN 3 2"},
+		"none there":           {fast: []int64{10, 50}, slow: []int64{5, 25}, dash: "0, 3 break, 7", hls: "2 1 OUT 3 1 IN 3 2"},
+		"in one rendition":     {fast: []int64{40, 50}, slow: []int64{25}, dash: "0, 3 break, 7", hls: "2 1 OUT 3 1 IN 3 2"},
+		"none in the slot":     {fast: []int64{40}, dash: "0, 4 break, 7", hls: "2 2 OUT 2 1 IN 3 2"},
+		"before a gap":         {fast: []int64{40}, slow: []int64{20}, gap: true, dash: "0, 2.8 break, 7", hls: "2 2 OUT 2 1 IN 3 2"},
+		"presented a bit late": {fast: []int64{36}, slow: []int64{18}, late: 2, dash: "0, 2.8 break, 7", hls: "2 0.72 OUT 3.28 0.92 IN 3.08 2"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			l := scheduled(Recording, 6, config.Breaks{Split: true}, [3]time.Duration{2800, 7000})
+			for track, positions := range [][]int64{c.fast, c.slow, nil} {
+				g, frames := &l.Channel.Tracks[track].Grid, int64(2-track)
+				init, _ := cmaf.Canonical(l.Inits[outcome.InitName{Track: track}], g.Timescale, c.late*frames*g.FrameTicks)
+				l.Inits[outcome.InitName{Track: track, Digest: outcome.DigestOf(init)}] = init
+				for _, row := range l.Rows {
+					row.Tracks[track].Init = outcome.DigestOf(init)
+				}
+				if track < 2 {
+					l.Rows[1].Tracks[track].Keyframes, l.Rows[3].Tracks[track].Keyframes = outcome.KeyframesAt(positions...), outcome.KeyframesAt((25-c.late)*frames)
+				}
+				if c.gap {
+					l.Rows[2].Tracks[track].Value = outcome.Value{}
+				}
+			}
+			l.Rows = AppendFolded(nil, l.Rows...)
+			if dash, hls := periodStarts(l), lengthsAndTags(l); dash != c.dash || hls != c.hls {
+				t.Errorf("the Periods start at %s, and the playlist has %s", dash, hls)
+			}
+		})
+	}
+}
+
+func TestALivePlaylistListsABreakFromWhenItIsAgreedUntilItIsCalledOff(t *testing.T) {
+	interstitial := regexp.MustCompile(`ID="ad-\d+",CLASS="com.apple.hls.interstitial",START-DATE="1970-01-01T00:00:(.*)`)
+	listed := func(l Listing) (all []string) {
+		for _, found := range interstitial.FindAllStringSubmatch(string(Media(l, 0, false)), -1) {
+			all = append(all, regexp.MustCompile(`ad-\d+`).ReplaceAllString(found[1], "ID"))
+		}
+		return all
+	}
+	const asks = `.000Z",PLANNED-DURATION=%d.000,X-ASSET-LIST="https://ads.example/?k=v&_HLS_interstitial_id=ID&channel=news&event=%d&duration=%[1]d.000"`
+	first, second := "05"+fmt.Sprintf(asks, 30, 1), "40"+fmt.Sprintf(asks, 10, 2)
+	returned := `05.000Z",DURATION=4.000,X-PLAYOUT-LIMIT=4.000`
+	for slots, want := range map[int64][]string{1: {first, second}, 2: {first}, 3: {first}, 5: {first, returned}} {
+		l := scheduled(Live, slots, config.Breaks{Interstitials: "https://ads.example/?k=v"}, [3]time.Duration{5000, 35000, 9000}, [3]time.Duration{40000, 50000, 2000})
+		if got := listed(l); !slices.Equal(got, want) {
+			t.Errorf("after %d slots it lists\n%q, want\n%q", slots, got, want)
+		}
+		if l.Breaks = (config.Breaks{}); strings.Contains(string(Media(l, 0, false)), "DATERANGE") != (slots > 2) {
+			t.Errorf("after %d slots, another output has\n%s", slots, Media(l, 0, false))
+		}
+	}
+}
+
+func TestABreakInsideAnotherIsNoInterstitialAndNoPeriod(t *testing.T) {
+	l, _ := cued(Event, 0, 8)
+	l.Breaks = config.Breaks{Split: true, Interstitials: "https://ads.example/"}
+	if playlist := string(Media(l, 0, false)); strings.Count(playlist, "X-ASSET-LIST") != 1 || strings.Count(playlist, "CUE-IN") != 1 {
+		t.Errorf("the playlist is\n%s", playlist)
+	}
+	overlay := cue.Break{Type: 0x38, Start: time.Second, Opens: time.Second}
+	l = scheduled(Recording, 3, l.Breaks)
+	l.Rows[1].Tracks[2].Cues = cue.Pack([]cue.Break{overlay})
+	if !scte35.IsOverlay(overlay.Type) || strings.Count(string(MPD(l)), "<Period") != 1 || strings.Contains(string(Media(l, 0, false)), "X-ASSET-LIST") {
+		t.Errorf("an overlay interrupts the programme:\n%s%s", MPD(l), Media(l, 0, false))
+	}
+}
+
+func FuzzParseCutName(f *testing.F) {
+	for _, name := range []string{"12-34", "7/12", "12", "012", "4611686018427387904", "1-2-3"} {
+		f.Add(name)
+	}
+	f.Fuzz(func(t *testing.T, text string) {
+		name, ok := ParseCutName([]byte(text))
+		spelt := fmt.Sprint(name.From)
+		if name.To > 0 {
+			spelt += fmt.Sprint("-", name.To)
+		} else if name.InBreak {
+			spelt = fmt.Sprint(name.Like, "/", spelt)
+		}
+		if ok && spelt != text {
+			t.Errorf("%q is a second name of %q", text, spelt)
+		}
+	})
+}

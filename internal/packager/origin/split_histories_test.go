@@ -1,0 +1,196 @@
+package origin_test
+
+import (
+	"math/rand/v2"
+	"net/http"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"lockstep/internal/media/cmaf"
+	"lockstep/internal/media/timeline"
+	"lockstep/internal/outcome"
+	"lockstep/internal/plan/config"
+	"lockstep/internal/protocol/cue"
+)
+
+// storyBreaks is a story's ad breaks. Some follow one another at once, return early or are called off, and encoders miss some splices.
+type storyBreaks struct {
+	board  cue.Board
+	last   outcome.Cues
+	keyed  []time.Duration // the splices that have keyframes
+	starts []time.Duration // of those that air, and are long enough for a Period wherever they are cut
+}
+
+func newStoryBreaks(ch *config.Channel, random *rand.Rand) *storyBreaks {
+	b := new(storyBreaks)
+	within := func(most time.Duration) time.Duration {
+		return time.Duration(random.Int64N(most.Milliseconds())) * time.Millisecond
+	}
+	at := ch.Start(ch.First).Add(3*time.Second + within(4*time.Second))
+	for event := uint32(1); at.Before(ch.Start(ch.End).Add(-6 * time.Second)); event++ {
+		fired := config.Cue{Event: event, Fired: at.Add(-time.Minute), Start: at, End: at.Add(time.Second + within(14*time.Second)), Recalled: at.Add(-time.Second)}
+		switch at = fired.End; random.IntN(6) {
+		case 0:
+			fired.Return = fired.Recalled
+		case 1:
+			fired.Return, at = fired.End, fired.End
+			fired.End = fired.End.Add(time.Minute)
+		}
+		if at.Sub(fired.Start) > 2*ch.SegmentDuration() && fired.Return != fired.Recalled {
+			b.starts = append(b.starts, fired.Start.Sub(ch.Epoch))
+		}
+		for _, signal := range cue.Fired(ch, fired) {
+			if b.board.Hear(signal); random.IntN(5) > 0 {
+				b.keyed = append(b.keyed, signal.Splices()...)
+			}
+		}
+		at = at.Add(within(9*time.Second) * time.Duration(min(random.IntN(4), 1)))
+	}
+	return b
+}
+
+// cuesOf is called for each slot in turn.
+func (b *storyBreaks) cuesOf(ch *config.Channel, n timeline.Slot) outcome.Cues {
+	from, to := ch.Segment.Times(n), ch.Segment.Times(n+1)
+	b.last = b.board.Propose(from, to, cue.Neighbours{Before: b.last, Settled: from})
+	b.board.Learn(b.last)
+	return b.board.Announce(b.last, to)
+}
+
+func (b *storyBreaks) keyframesOf(track *config.Track, n timeline.Slot) (positions []int, recorded outcome.Keyframes) {
+	var all []int64
+	for _, at := range b.keyed {
+		if k := cue.FrameAt(&track.Grid, at) - track.Grid.FirstFrame(n); track.Kind == config.Video && 0 < k && k < track.Grid.Frames(n) {
+			all = append(all, k)
+		}
+	}
+	slices.Sort(all)
+	for _, k := range slices.Compact(all) {
+		positions = append(positions, int(k))
+	}
+	return positions, outcome.KeyframesAt(slices.Compact(all)...)
+}
+
+// ticksOf fetches a segment, which must start with a keyframe, and returns its decode times [from, to).
+func (s *story) ticksOf(track *config.Track, path string) (from, to int64) {
+	kind := map[config.Kind]string{config.Video: cmaf.Video, config.Audio: cmaf.Audio, config.Text: cmaf.Text}[track.Kind]
+	samples := must(cmaf.Samples(s.await(path).is(http.StatusOK).Body, cmaf.Init{Kind: kind, TrackID: 1}))
+	from, to = samples[0].DecodeTime, samples[0].DecodeTime
+	for _, sample := range samples {
+		if sample.DecodeTime != to || !samples[0].Sync {
+			s.Fatalf("%s has a hole, or starts with no keyframe", path)
+		}
+		to += sample.Duration
+	}
+	return from, to
+}
+
+var (
+	representation = regexp.MustCompile(`(?s)<Representation id="(\w+)".*?presentationTimeOffset="(\d+)".*? media="[^/]*([^"]*)".*?<SegmentTimeline>(.*?)</Seg`)
+	timelineEntry  = regexp.MustCompile(`<S(?: t="(\d+)")? d="(\d+)"(?: r="(\d+)")?`)
+	firstEvent     = regexp.MustCompile(`<Event id="\d+" presentationTime="(\d+)"`)
+	playlistEntry  = regexp.MustCompile(`(#EXT-X-CUE-OUT[:\n])?[^#]*(#EXT-X-GAP\n)?#EXTINF:([\d.]+),\n(.*)`)
+)
+
+func number(digits string) int64 { n, _ := strconv.ParseInt(digits, 10, 64); return n }
+
+// checkSplitMPD follows every track through a recording on an output that splits. Its segments must have each frame once, and
+// each break must be one Period, which starts at its splice if that has a keyframe. It returns how many do.
+func (s *story) checkSplitMPD(folder, query string, from timeline.Slot) (exact int) {
+	ch := s.ch.Joined()
+	reached, periods := map[string]int64{}, map[int64]int{}
+	for _, period := range wholePeriod.FindAllStringSubmatch(string(s.await(folder+"manifest.mpd"+query).is(http.StatusOK).Body), -1) {
+		var event int64
+		if found := firstEvent.FindStringSubmatch(period[3]); found != nil {
+			event = number(found[1])
+			periods[event]++
+		}
+		for _, r := range representation.FindAllStringSubmatch(period[3], -1) {
+			track := &ch.Tracks[ch.Track(r[1])]
+			at := max(reached[r[1]], track.Grid.Name(from))
+			if early := at - number(r[2]); early < 0 && track.Kind != config.Audio || max(early, -early) > 2*track.Grid.FrameTicks {
+				s.Fatalf("%s of Period %s starts %d ticks after it", r[1], period[1], early)
+			}
+			if r[1] == "360p" && strings.Contains(period[1], "-") && (event/3-at)*(event/3-at) <= 1001*1001 {
+				exact++
+			}
+			for _, entry := range timelineEntry.FindAllStringSubmatch(r[4], -1) {
+				if entry[1] != "" && number(entry[1]) != at {
+					s.Fatalf("%s of Period %s goes on at %s, and had reached %d", r[1], period[1], entry[1], at)
+				}
+				for range 1 + number(entry[3]) {
+					path := folder + r[1] + strings.Replace(r[3], "$Time$", strconv.FormatInt(at, 10), 1)
+					if at += number(entry[2]); strings.Contains(path, "/gap/") {
+						continue
+					}
+					if start, end := s.ticksOf(track, path); start != at-number(entry[2]) || end != at {
+						s.Fatalf("%s has the ticks [%d, %d), and is listed with %s", path, start, end, entry[2])
+					}
+				}
+			}
+			reached[r[1]] = at
+		}
+	}
+	for _, start := range s.breaks.starts {
+		want := 1
+		if s.dividesBreak(start) {
+			want = max(1, periods[cue.Ticks(start)])
+		}
+		if got := periods[cue.Ticks(start)]; got != want {
+			s.Errorf("the break at %v has %d Periods", start-ch.Segment.Times(ch.First), got)
+		}
+	}
+	return exact
+}
+
+// dividesBreak reports whether the break that starts then has what no one Period can: the end of a track, or a track with no key as it opens.
+func (s *story) dividesBreak(start time.Duration) bool {
+	opens := s.ch.SegmentStart(s.ch.Segment.Into(start))
+	for _, row := range s.rows(opens, opens+s.ch.Slots(2)) {
+		if s.recordOf(row).MayWithhold() {
+			return true
+		}
+	}
+	ended := s.rows(s.ch.Tracks[2].Until, s.ch.Tracks[2].Until+1)[0]
+	return slices.ContainsFunc(cue.Unpack(ended.Cues()), func(b cue.Break) bool { return b.Start == start })
+}
+
+// checkSplitPlaylist is checkSplitMPD for HLS.
+func (s *story) checkSplitPlaylist(folder, query string, from timeline.Slot, track *config.Track) (exact int) {
+	folder += track.Name + "/"
+	at, n := track.Grid.Name(from), from
+	for _, entry := range playlistEntry.FindAllStringSubmatch(string(s.await(folder+"media.m3u8"+query).is(http.StatusOK).Body), -1) {
+		seconds := must(strconv.ParseFloat(entry[3], 64))
+		start, end := at, at+int64(seconds*float64(track.Grid.Timescale)+0.5)
+		if entry[2] == "" {
+			start, end = s.ticksOf(track, folder+strings.Replace(entry[4], ".vtt", ".m4s", 1))
+		}
+		if n++; start != at || seconds >= 4.5 || (float64(end-start)/float64(track.Grid.Timescale)-seconds)*1e5 > 1 || end > track.Grid.Name(n) {
+			s.Fatalf("%s has the ticks [%d, %d), and is listed from %d for %v s", folder+entry[4], start, end, at, seconds)
+		}
+		isSplice := func(splice time.Duration) bool {
+			return track.Grid.DecodeTime(cue.FrameAt(&track.Grid, splice)) == start
+		}
+		if at = end; entry[1] != "" && slices.ContainsFunc(s.breaks.keyed, isSplice) {
+			exact++
+		}
+	}
+	if n != s.ch.SegmentOf(s.ch.End) || at != track.Grid.Name(n) {
+		s.Errorf("%s ends before segment %d, at %d", folder, n, at)
+	}
+	return exact
+}
+
+// checkSplit checks the whole story's recording, and returns how many breaks start at their splices in DASH and in HLS.
+func (s *story) checkSplit(start timeline.Slot) (dash, hls int) {
+	const folder = "/out/split/news/"
+	query, from := "?start="+s.timeOf(start)+"&end="+s.timeOf(s.ch.End), s.ch.SegmentOf(start)
+	tracks := s.ch.Joined().Tracks
+	for i := range tracks[1:] {
+		s.checkSplitPlaylist(folder, query, from, &tracks[1+i])
+	}
+	return s.checkSplitMPD(folder, query, from), s.checkSplitPlaylist(folder, query, from, &tracks[0])
+}

@@ -1,0 +1,15 @@
+# Content steering and tokens
+
+**Problem.** A token in the query reached no segment in any player, and backup URLs belonged to regions, so CDNs could not have their own.
+
+**Options for tokens.** Writing each viewer's token into its manifests works in every player, but no cache could share them, and one that tried would hand a token to strangers. So manifests only name the parameters, and players fill them in.
+
+**What the players needed.**
+
+| Player | Found | Done |
+|---|---|---|
+| dash.js 5.3.0 | It reads only `$querypart$`, and appends that to a `Location` that has a query already. | The whole query is carried, and `Location` has none. |
+| Shaka 5.3.8, DASH | It carries a query to updates and to the steering file only with `RequestParam`, and throws on a relative steering URL. | The MPD has both forms, and an absolute URL. |
+| Shaka 5.3.8, HLS | Once it steers, it fills in no variable, and asks for `token={$token}`. | With variables the tag has no `PATHWAY-ID`. Shaka then treats the pathways as backups, and hls.js still steers. |
+
+The order is one list in the plan, so there is no second setting to keep in step with it.

@@ -1,0 +1,57 @@
+# Cutting at splices
+
+## The problem
+
+No inserter could use a break. There was no keyframe at a splice, `CUE-OUT` was up to a segment early, and a break that was fired 20 s ahead was first listed 1 s after it began.
+An MPD had its events in a Period that also held the programme, and inserters replace such a Period whole.
+
+An output had to stay a pure function of the plan and the outcomes, with no new wait in the vote.
+
+## A keyframe from ffmpeg
+
+ffmpeg reads `-force_key_frames` once, and no filter can mark a picture for it later.
+
+| Option | Result |
+|---|---|
+| `source`, which follows the feed's keyframes | Not built. It adds one for each of the feed's, and none where the feed has none. |
+| Start a new run at the next slot | Not built. It needs a slot more of notice, and two ffmpegs encode at once. |
+| Another ffmpeg takes over at the feed's next keyframe, as at a change of format | Chosen. It was there already. If the head end has put a keyframe at the splice, no notice is needed at all. |
+
+It costs one more keyframe for each cue, where the takeover is. Splices on slots' boundaries start no ffmpeg.
+
+**Found on the way.** The encoder kept only the first sync flag of each chunk. When frames came together, a keyframe among them was not marked, and 3 of the new test's 8 cases failed.
+
+## Where a copy can be cut
+
+Tracks are decided apart, so the lead's outcome cannot say whether the pictures have a keyframe. Reading the bytes would put a fetch before each manifest.
+So ingest records the positions of a copy's closed keyframes in its `Value`. They are a function of the bytes, so equal copies stay equal. Recording only those near a known splice would have made them differ.
+
+A store that knows of a splice gives a copy with no keyframe there a flaw, and the existing rule for flaws does the ranking.
+
+## Numbering in HLS
+
+DASH names segments by time, so an MPD simply lists each piece. HLS needs a media sequence number that every window agrees on.
+
+| Option | Result |
+|---|---|
+| Add a segment, with a running count in the lead's outcome | Not built. Slots are decided side by side, and live ones first after an outage, so [neighbours can disagree](breaks-from-neighbours.md). A count that steps back renumbers a playlist. |
+| Add a segment, and count in the packager | Not built. The count needs every slot since the channel began, and one old slot may stay undecided for `wait_for_site`. |
+| Two segments in every slot, with a movable middle | Not built. Half of all segments would start with no keyframe. |
+| Move the nearer boundary | Not built. Segments last at most 1.5 slots, but every slot is listed one slot late, which a gap would push past promise 5. |
+| Move the next boundary back | Chosen. A slot's own row and its two neighbours settle everything. |
+
+The price is a target duration of two slots, so players stay about twice as far behind. A slot with a cut also waits for the next, because its tail can join that only under the same map.
+Otherwise the slot stays whole, and no picture is lost.
+
+## One Period for a break
+
+A gap, another init segment or a new key starts a Period everywhere else. Inside a break, the packager makes each segment suit the first: it adds the parameter sets, puts the slate in a gap, and encrypts with the break's first key.
+A URL names that first slot, and is served only if both slots are in the same break, so it cannot be used to get the programme under an old key.
+
+A Period's start must outlast the window. The bookmark that gives other outputs theirs is shared, and restarts at each gap. So these MPDs use an output's own window, which reads older rows, and they come back later after an outage of two sites.
+Playlists need only one older row, and take it from the live window.
+
+## Announcing
+
+A slot's outcome repeats up to four coming breaks, in entries that `cue.Unpack` leaves out. The vote never reads them, so a cancel works as before. Only the newest slot's are listed, at a live playlist's end.
+An interstitial's playout limit is added with its end, because an attribute can never change and a break can return early.

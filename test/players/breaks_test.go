@@ -1,0 +1,150 @@
+//go:build system
+
+package players
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"net/http"
+	"net/http/httptest"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"lockstep/internal/media/timeline"
+	"lockstep/internal/operator/local"
+	"lockstep/internal/plan/config"
+	"lockstep/internal/protocol/cue"
+	"lockstep/test/players/audience"
+	"lockstep/test/rig"
+)
+
+// fire has the source signal a break that starts about a third of the way into slot n, and returns when it does.
+func (h *house) fire(n timeline.Slot, lasts time.Duration) time.Time {
+	h.t.Helper()
+	said := h.Run("cue", "--channel", h.channel.Name, "--duration", lasts.String(), "--in", time.Until(h.channel.Start(n).Add(h.channel.Duration()/3)).String())
+	start, err := time.Parse(time.RFC3339, regexp.MustCompile(`\S+Z`).FindString(said))
+	rig.Must(h.t, err)
+	return start
+}
+
+// Some players get the advertisement from a stitcher, and the others fetch it as an interstitial.
+func TestPlayersShowAnAdvertisementInPlaceOfABreakWhileASiteDies(t *testing.T) {
+	t.Parallel()
+	const lasts = 4600 * time.Millisecond
+	inserter := newStitcher()
+	server := httptest.NewServer(inserter)
+	t.Cleanup(server.Close)
+	c := rig.Start(t, rig.Options{Differ: true, Edit: func(c *config.Cluster) {
+		c.Channels[0] = barCoded(c.Channels[0])
+		c.Outputs = []config.Output{{Name: "guided", Breaks: config.Breaks{Interstitials: server.URL + "/ad/list.json"}}, {Name: "split", Breaks: config.Breaks{Split: true}}}
+	}})
+	ch := c.Config.Channels[0]
+	inserter.channel, inserter.origin = ch, c.Viewers(0)
+	stitched, guided := &house{Cluster: c, t: t, channel: ch, output: "split"}, &house{Cluster: c, t: t, channel: ch, output: "guided"}
+	guided.awaitSlots(settled + 2)
+	stitched.seat(server.URL, audience.Players...)
+	shaka := audience.ShakaHLS
+	shaka.Setup = `player.configure("ads.supportsMultipleMediaElements", false); player.getAdManager().setContainers(document.createElement("div"), document.createElement("div"))`
+	guided.seat(c.Viewers(0), audience.HLSJS, shaka)
+
+	opens := guided.now() + 4
+	start := guided.fire(opens, lasts)
+	rig.Eventually(t, time.Until(start), func() error {
+		return errors.Join(guided.allRegionsList("audio/media.m3u8", []string{"X-ASSET-LIST"}), stitched.allRegionsList("audio/media.m3u8", []string{"SCTE35-OUT"}))
+	})
+	time.Sleep(time.Until(start.Add(lasts / 2)))
+	c.Processes.At("ashford").Kill()
+
+	g := &ch.Tracks[0].Grid
+	from, to := cue.FrameAt(g, start.Sub(ch.Epoch)), cue.FrameAt(g, start.Add(lasts).Sub(ch.Epoch))
+	for _, h := range []*house{guided, stitched} {
+		h.watchThrough(g.SlotOf(to) + 1)
+		for i, v := range h.viewers {
+			var record audience.Record
+			rig.Must(t, v.Evaluate("record", &record))
+			if err := showsAd(record, from, to, h == stitched); err != nil {
+				t.Errorf("%s on %s: %v\n%s", h.players[i].Name, h.output, err, strings.Join(record.Log, "\n"))
+			}
+		}
+	}
+	stitched.leave(seamless)
+}
+
+// showsAd demands grey pictures in place of the frames [from, to). If exact, those must be all that the advertisement covers.
+// Otherwise the player has switched by itself, and may be a hiccup out.
+func showsAd(r audience.Record, from, to int64, exact bool) error {
+	isGrey := func(p audience.Picture) bool { return p.Number < 0 }
+	first := slices.IndexFunc(r.Pictures, isGrey)
+	if first < 1 {
+		return errors.New("it showed no advertisement")
+	}
+	before, margin := r.Pictures[first-1], int64(0)
+	if !exact {
+		margin = int64(hiccup.Seconds() * audience.Rate)
+	}
+	grey := 0
+	for _, p := range r.Pictures {
+		if isGrey(p) {
+			grey++
+			covers := audience.FramesBetween(from, before.Number) + int64(math.Round((p.Time-before.Time)*audience.Rate))
+			if exact && (covers < 0 || covers >= to-from) {
+				return fmt.Errorf("the advertisement covered frame %d of a break of %d", covers, to-from)
+			}
+		} else if k := audience.FramesBetween(from, p.Number); margin <= k && k < to-from-margin {
+			return fmt.Errorf("it showed frame %d of a break of %d", k, to-from)
+		}
+	}
+	if int64(grey) < (to-from)/2 {
+		return fmt.Errorf("it showed only %d pictures of the advertisement", grey)
+	}
+	return nil
+}
+
+// The channel has parts and subtitles. During the break its keys change, a site dies and every site loses a part.
+func TestPlayersCrossAProtectedBreakThatStaysOnePeriod(t *testing.T) {
+	t.Parallel()
+	const lasts, keySlots = 10400 * time.Millisecond, 8
+	c := rig.Start(t, rig.Options{Edit: func(c *config.Cluster) {
+		whole := subtitled(t, barCoded(c.Channels[0]))
+		whole.Slate, whole.Protect = true, config.Protection{Keys: config.BuiltInKeys, Rotate: whole.Segment.Times(keySlots)}
+		var err error
+		c.Channels[0], err = whole.InParts(timeline.NewRatio(1, 2))
+		rig.Must(t, err)
+		c.Regions[0].URL = c.Regions[0].Packagers[0].ViewerURL()
+		c.Outputs = []config.Output{{Name: "split", Breaks: config.Breaks{Split: true}}}
+	}})
+	h := &house{Cluster: c, t: t, channel: c.Config.Channels[0].Joined(), output: "split"}
+	h.awaitSlots(settled + 2)
+	var players []audience.Player
+	for _, p := range audience.Players {
+		players = append(players, choosing(licensed(p, h.folder(h.Viewers(0))+"licence"), "en"))
+	}
+	h.seat(h.Viewers(0), players...)
+	parts := c.Config.Channels[0]
+	_, nextKeys := parts.KeyPeriod(parts.Slots(h.now() + 5))
+	opens := parts.SegmentOf(nextKeys) - 3
+	start := h.fire(opens, lasts)
+	time.Sleep(time.Until(start))
+	c.Processes.At("ashford").Kill()
+	time.Sleep(time.Until(h.channel.Start(opens + 1)))
+	h.drop(200*time.Millisecond, local.SiteNames[1:]...)
+	time.Sleep(time.Until(h.channel.Start(opens + 8)))
+	h.watchFor(10 * time.Second)
+	h.each(func(ctx context.Context, v *audience.Viewer) error {
+		return v.Until(ctx, "new Set(words.map(w => w.text)).size > 8")
+	})
+	h.leave(seamless)
+
+	query := "?start=" + h.channel.Start(opens-1).Format(time.RFC3339) + "&end=" + h.channel.Start(opens+7).Format(time.RFC3339)
+	rig.Must(t, h.allRegionsList("manifest.mpd"+query, []string{fmt.Sprintf(`<Period id="%d-1"`, opens), `<FailoverContent valid="true">`}))
+	_, mpd, err := rig.Get(t, http.DefaultClient, h.folder(h.Viewers(0))+"manifest.mpd"+query)
+	rig.Must(t, err)
+	if periods, breaks := strings.Count(string(mpd), "<Period "), strings.Count(string(mpd), "<EventStream"); periods != 3 || breaks != 1 {
+		t.Errorf("the recording has %d Periods, of which %d have the break:\n%s", periods, breaks, mpd)
+	}
+}
