@@ -66,11 +66,13 @@ func (d *Draft) checkAddedTracks(e *edit) error {
 	return nil
 }
 
-// checkTextWaits refuses a ladder that an earlier release could not read.
-func (d *Draft) checkTextWaits(ladder string, tracks document.Document) error {
+// checkTrackKeys refuses a ladder that an earlier release could not read.
+func (d *Draft) checkTrackKeys(ladder string, tracks document.Document) error {
 	isFirstPlan := d.topology == nil
-	if !isFirstPlan && !d.topology.Gate().Writes(outcome.Recorded) && document.AnyHas(tracks, "wait") {
-		return refuse(Conflict, "ladder %s: a text track can have a `wait` only once every store and packager is upgraded", ladder)
+	for _, key := range []string{"wait", "copy", "preset"} {
+		if !isFirstPlan && !d.topology.Gate().Writes(outcome.Recorded) && document.AnyHas(tracks, key) {
+			return refuse(Conflict, "ladder %s: a track can have `%s` only once every store and packager is upgraded", ladder, key)
+		}
 	}
 	return nil
 }

@@ -42,7 +42,7 @@ func (d *Draft) finishLadders(nodes *config.Topology) error {
 			if err != nil {
 				return mistake("ladder "+name, err)
 			}
-			if err := d.checkTextWaits(name, tracks); err != nil {
+			if err := d.checkTrackKeys(name, tracks); err != nil {
 				return err
 			}
 		}

@@ -100,6 +100,49 @@ func TestAChannelStaysOnAirThroughTwoWeeksOfDrift(t *testing.T) {
 	}
 }
 
+// copyingSites returns some whose video track is copied, from senders with a keyframe every second.
+func copyingSites(t *testing.T, edit func(*config.Feed), senders ...*sender) *sites {
+	all := newSites(t, edit, senders...)
+	all.cfg.Tracks[0].Copy, all.cfg.Tracks[0].Width, all.cfg.Tracks[0].Height = true, 0, 0 // these pictures state no size
+	all.change(func(f *config.Feed) { f.Conceal = true })
+	for _, s := range senders {
+		s.keyEvery = perSlot / 2
+	}
+	return all
+}
+
+func TestACopiedTracksKeyframesStayOnItsSlotsThroughDriftAndJumps(t *testing.T) {
+	t.Parallel()
+	const every, watched = 40, 20 // slots
+	for _, ppm := range []time.Duration{9000, -9000} {
+		a, _ := headEnds()
+		all := copyingSites(t, asItIs, a)
+		all.frame = 7
+		for slot := 0; slot <= 12*every; slot += every {
+			all.frame = max(all.frame, slot*perSlot)
+			// The drift is in when its pictures come, and not in how far apart its keyframes are stamped.
+			a.ahead = int(time.Duration(all.frame) * ppm / 1e6)
+			all.run(slot+watched, 0)
+			all.expect(1, slot+4, slot+watched-3)
+		}
+		if ahead := all.at[0].report.Now - all.scene(0).Host; ahead.Abs() > 3*time.Second {
+			t.Errorf("at %d ppm the channel ends %v ahead of the clock", ppm, ahead)
+		}
+	}
+	for frame := 0; frame < perSlot; frame += 3 {
+		a, _ := headEnds()
+		all := copyingSites(t, asItIs, a)
+		all.run(5, frame)
+		a.ahead = 5000 + 7*frame
+		all.run(9, frame)
+		all.restart(1)
+		all.run(16, 0)
+		all.expect(1, 1, 4)
+		all.expect(1, 7, 8)
+		all.expect(1, 12, 14)
+	}
+}
+
 func TestTheBackupAirsFromTheSlotInWhichThePrimaryDiesUntilThatHasRecovered(t *testing.T) {
 	for _, frame := range []int{5, 25, 48} {
 		a, b := headEnds()

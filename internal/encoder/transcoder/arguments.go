@@ -1,6 +1,7 @@
 package transcoder
 
 import (
+	"cmp"
 	"fmt"
 	"strings"
 	"time"
@@ -33,38 +34,44 @@ func (r *Run) Arguments() []string {
 	}
 	strictness := "-loglevel error -xerror -err_detect:a crccheck+explode -err_detect:v " + checks
 	if r.cfg.Feed.Conceal {
-		strictness = "-loglevel fatal -max_error_rate 1"
+		strictness = "-loglevel fatal -max_error_rate 1 -flags2:v +showall"
 	}
 	args := strings.Fields(`-nostdin -copyts ` + strictness + `
 		-reinit_filter:v 0 -filter_threads 1 -threads 1 -fpsprobesize 0 -analyzeduration 3000000 -probesize 50000000 -f mpegts -i pipe:0`)
-	if r.lane != picturesLane {
+	if r.lane != picturesLane && !r.outputs[0].cutter.track.Copy {
 		const private = 0x06
 		if r.listed.Type == private { // ffmpeg would probe PCM for 2,500 packets, though its descriptor names it
 			args = append([]string{"-max_probe_packets", "4"}, args...)
 		}
 		return append(args, strings.Fields(fmt.Sprintf("-map 0:0 %s -c:a pcm_f32le -f nut -flush_packets 1 pipe:%d", r.outputs[0].cutter.mix(), FirstOutput))...)
 	}
-	graph, threads := r.pictureGraph()
 	var thumbnails []string
-	if r.meter != nil {
-		graph, thumbnails = r.withThumbnails(graph)
+	if r.measuredOutput() >= 0 {
+		graph, threads := r.pictureGraph()
+		if r.meter != nil {
+			graph, thumbnails = r.withThumbnails(graph)
+		}
+		args = append(args, "-filter_complex_threads", fmt.Sprint(threads), "-filter_complex", graph)
 	}
-	args = append(args, "-filter_complex_threads", fmt.Sprint(threads), "-filter_complex", graph)
 	for j, o := range r.outputs {
-		args = append(args, strings.Fields(fmt.Sprintf("-map [out%d] %s %s pipe:%d", j, o.pictureOptions(), fragments, FirstOutput+j))...)
+		options := o.copyOptions()
+		if !o.cutter.track.Copy {
+			options = fmt.Sprintf("-map [out%d] %s %s", j, o.pictureOptions(), fragments)
+		}
+		args = append(args, strings.Fields(fmt.Sprintf("%s pipe:%d", options, FirstOutput+j))...)
 	}
 	return append(args, thumbnails...)
 }
 
 // SoundArguments returns those of the ffmpeg that turns an output of sound into fragmented MP4, from its standard input to
-// its standard output. For an output of pictures it returns nil.
+// its standard output. For an output of pictures, or one that is copied, it returns nil.
 //
 // At a change of the sound's layout or rate ffmpeg must rebuild its filters, and drops what they hold. Those before an AAC encoder hold
 // part of a frame. So the run's first ffmpeg only mixes the sound to one form, and this one never sees a change.
 func (r *Run) SoundArguments(output int) []string {
 	o := r.outputs[output]
 	c := o.cutter
-	if c.track.Kind != config.Audio {
+	if c.track.Kind != config.Audio || c.track.Copy {
 		return nil
 	}
 	zero, container := o.zero(), fragments
@@ -103,6 +110,14 @@ func biasOf(rate timeline.Ratio) time.Duration { return frameOf(rate) * 3 / 10 }
 
 func (c *cutter) bias() time.Duration { return biasOf(c.track.Grid.Rate) }
 
+// mostLookAhead bounds the lag that a preset adds. lookAheads has the frames of those of x264's that could exceed it.
+const mostLookAhead = 700 * time.Millisecond
+
+var lookAheads = map[config.Preset]int{"faster": 20, "fast": 30, "medium": 40, "slow": 50}
+
+// looksAhead reports whether the output has B-frames, and so holds frames back. Viewers of parts could not wait for that.
+func (o *output) looksAhead() bool { return o.cutter.track.Preset != "" && !o.run.cfg.HasParts() }
+
 // pictureOptions returns those of a video track's encoder.
 func (o *output) pictureOptions() string {
 	c := o.cutter
@@ -111,18 +126,26 @@ func (o *output) pictureOptions() string {
 	if c.run.cfg.HasParts() {
 		repeatHeaders = 1 // another site's part may come before this one's
 	}
-	encoder := fmt.Sprintf("libx264 -preset veryfast -threads %d -sc_threshold 0 -x264-params repeat-headers=%d", threads, repeatHeaders)
+	tune, lookAhead := "-tune zerolatency", ""
+	if o.looksAhead() {
+		tune = ""
+		if frames := int(mostLookAhead / frameOf(g.Rate)); frames < lookAheads[c.track.Preset] {
+			lookAhead = fmt.Sprint(":rc-lookahead=", frames)
+		}
+	}
+	encoder := fmt.Sprintf("libx264 -preset %s -threads %d -sc_threshold 0 -x264-params repeat-headers=%d%s",
+		cmp.Or(c.track.Preset, "veryfast"), threads, repeatHeaders, lookAhead)
 	if c.declared().Codec == config.HEVC {
 		// A newer ffmpeg drops repeated parameter sets from hvc1, so it is asked for hev1, which Run.Init renames.
-		encoder = fmt.Sprintf("libx265 -preset superfast -tag:v %s -x265-params pools=%d:scenecut=0:open-gop=0:info=0:log-level=error:repeat-headers=%d",
-			[]string{"hvc1", "hev1"}[repeatHeaders], threads, repeatHeaders)
+		encoder = fmt.Sprintf("libx265 -preset %s -tag:v %s -x265-params pools=%d:scenecut=0:open-gop=0:info=0:log-level=error:repeat-headers=%d",
+			cmp.Or(c.track.Preset, "superfast"), []string{"hvc1", "hev1"}[repeatHeaders], threads, repeatHeaders)
 	}
 	// A frame starts a slot if it lies less than one frame into it.
 	frame, slot := g.Rate.Den*g.Segment.Den, g.Segment.Num*g.Rate.Num
 	into := (o.anchor%slot*frame + g.Phase.Num*g.Segment.Den*g.Rate.Num/g.Phase.Den) % slot
-	return fmt.Sprintf(`-fps_mode passthrough -c:v %s -tune zerolatency -b:v %d -maxrate %[2]d -bufsize %[2]d -chroma_sample_location left
+	return fmt.Sprintf(`-fps_mode passthrough -c:v %s -b:v %d -maxrate %[2]d -bufsize %[2]d -chroma_sample_location left
 		-g 9999 -forced-idr 1 -force_key_frames expr:lt(mod(n*%d+%d,%d),%[3]d)%[7]s -video_track_timescale %[6]d -frag_duration 1`,
-		encoder, c.bitrate(), frame, into, slot, g.Timescale, o.spliceTerms())
+		encoder+" "+tune, c.bitrate(), frame, into, slot, g.Timescale, o.spliceTerms())
 }
 
 // mix returns the options that make the track's layout and rate, with timestamps that never step back.

@@ -31,17 +31,19 @@ func (c *captions) add(shown time.Duration, constructs []byte) {
 	c.waiting, c.seen = slices.Insert(c.waiting, at, caption{shown, constructs}), true
 }
 
-// into returns a sample with the captions that are shown in [from, to), and forgets all before to.
+// into returns a sample with the captions that are shown in [from, to). It forgets those, and any that no B-frame can still be for.
 func (c *captions) into(sample []byte, codec config.Codec, from, to time.Duration) []byte {
 	if !c.seen {
 		return sample
 	}
 	var constructs []byte
-	for ; len(c.waiting) > 0 && c.waiting[0].shown < to; c.waiting = c.waiting[1:] {
-		if c.waiting[0].shown >= from {
-			constructs = append(constructs, c.waiting[0].constructs...)
+	c.waiting = slices.DeleteFunc(c.waiting, func(w caption) bool {
+		isDue := from <= w.shown && w.shown < to
+		if isDue {
+			constructs = append(constructs, w.constructs...)
 		}
-	}
+		return isDue || w.shown < from-leap
+	})
 	return withCaptions(sample, codec, constructs)
 }
 

@@ -131,6 +131,7 @@ type concealer struct {
 	endsAt     int
 	failed     bool
 	isSound    func() bool
+	copies     bool
 }
 
 func (c *concealer) Write(p []byte)   { c.input.Write(p) }
@@ -153,6 +154,7 @@ func (c *concealer) work(now timeline.Instant) {
 		return
 	}
 	if c.isSound == nil {
+		c.copies = slices.Contains(c.run.Arguments(), "copy")
 		c.isSound = sync.OnceValue(func() bool { return c.run.SoundArguments(0) != nil })
 	}
 	isSound := c.isSound()
@@ -174,6 +176,10 @@ func (c *concealer) work(now timeline.Instant) {
 			}
 			return
 		}
+		if c.copies {
+			c.run.Samples(0, []cmaf.Sample{{DecodeTime: int64(u.PTS) * 1000 / frameTicks, Sync: u.Key, Data: u.Data[6:10]}}, now)
+			return
+		}
 		for ; c.shown != nil && c.shown.PTS < u.PTS; c.shown.PTS += frameTicks {
 			show()
 		}
@@ -183,7 +189,7 @@ func (c *concealer) work(now timeline.Instant) {
 	if c.finished && c.shown != nil {
 		show()
 	}
-	if c.finished && (c.shown != nil || isSound) {
+	if c.finished && (c.shown != nil || isSound || c.copies) {
 		c.run.Ended(nil, now)
 	}
 }

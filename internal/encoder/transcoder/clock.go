@@ -87,6 +87,9 @@ func (f *feed) observe(u mpegts.Unit) {
 	if f.isObserved() {
 		f.follower.Mark(f.which, u.Data)
 	}
+	if f.isObserved() && u.Key {
+		f.follower.Keyframe(f.which)
+	}
 	f.countPicture()
 	c.begun, c.lastDTS, c.at = true, u.DTS, f.now.Mono
 	f.setClock()

@@ -14,7 +14,7 @@ import (
 // picture is the one before, a damaged one is mended as a television would, and missing sound is silence. Stores need no word
 // of that: such a copy is made of less of the feed, and so ranks below a whole one. See journal/concealment.md.
 
-// mostConcealed is the longest hole in the pictures that is filled.
+// mostConcealed is the longest hole in a stream that is filled.
 const mostConcealed = 5 * time.Second
 
 // silentFrame is 1,024 samples of stereo AAC at 48 kHz, with its ADTS header.
@@ -79,6 +79,9 @@ func (f *feed) accompany(picture mpegts.Unit) {
 	if behind := mpegts.Between(c.silentTo, picture.DTS); behind > mostConcealed || behind < -leastStepBack {
 		c.silentTo = picture.DTS - picture.DTS%frameTicks // the same at every site
 		f.soundOf(c.silence).lose()
+		for _, r := range f.runs {
+			r.stop(c.silence)
+		}
 	}
 	for ; mpegts.Between(c.silentTo, picture.DTS) >= 0; c.silentTo += frames * frameTicks {
 		f.unit(mpegts.NewUnit(c.silence, c.silentTo, c.silentTo, bytes.Repeat(silentFrame, frames)), false)

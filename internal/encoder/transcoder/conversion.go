@@ -3,6 +3,7 @@ package transcoder
 import (
 	"cmp"
 	"fmt"
+	"iter"
 	"math"
 	"slices"
 
@@ -47,6 +48,17 @@ func sameSamples(a, b mpegts.VideoFormat) bool {
 	return a.Width == b.Width && a.Height == b.Height && a.Chroma == b.Chroma && a.Depth == b.Depth && a.Halved == b.Halved
 }
 
+// encoded gives the outputs that are not copied, with their numbers.
+func (r *Run) encoded() iter.Seq2[int, *output] {
+	return func(yield func(int, *output) bool) {
+		for j, o := range r.outputs {
+			if !o.cutter.track.Copy && !yield(j, o) {
+				return
+			}
+		}
+	}
+}
+
 // pictureGraph returns ffmpeg's filters for a run of pictures, with the outputs out0, out1 and so on, and how many threads they need.
 func (r *Run) pictureGraph() (graph string, threads int) {
 	// Side data of HDR would go into the init segment, and only in some versions and runs.
@@ -59,7 +71,7 @@ func (r *Run) pictureGraph() (graph string, threads int) {
 	// Light is dear to convert, so that is done once for all tracks of one colour, at the size of the largest.
 	var colours []colour
 	var branches, ends string
-	for _, o := range r.outputs {
+	for _, o := range r.encoded() {
 		if to := o.conversion(r.videoFormat).to; !slices.Contains(colours, to) {
 			colours = append(colours, to)
 		}
@@ -69,7 +81,7 @@ func (r *Run) pictureGraph() (graph string, threads int) {
 		var largest conversion
 		var tracks, inputs string
 		count := 0
-		for j, o := range r.outputs {
+		for j, o := range r.encoded() {
 			v := o.conversion(r.videoFormat)
 			if v.to != to {
 				continue

@@ -32,6 +32,7 @@ type cutter struct {
 	held    []cmaf.Sample
 
 	captions captions
+	copied   []int64 // the frames that a copied track has had of its newest slot
 
 	next     int64           // frame
 	unowed   timeline.Slot   // the first slot that has never been pending
@@ -56,7 +57,7 @@ func newCutter(r *Run, index int) (c *cutter, anchor int64) {
 		// has to catch up, and two runs that overlap cost little more than one.
 		anchor = t.Grid.FirstFrame(c.unowed)
 		c.next = anchor
-	case !c.isDolby():
+	case !c.isDolby() && !t.Copy:
 		c.next-- // AAC starts with a frame of priming
 	}
 	return c, anchor
@@ -89,7 +90,10 @@ func (c *cutter) take(samples []cmaf.Sample) {
 	g := &c.track.Grid
 	for _, s := range samples {
 		// A frame takes the captions of its own picture, and of the next if the feed has twice the rate.
-		k := c.next + int64(len(c.held))
+		k := c.given()
+		if s.Offset != 0 {
+			k += s.Offset * c.scale.Den / (c.scale.Num * g.FrameTicks)
+		}
 		past := (g.FrameTime(k+1) - g.FrameTime(k)) * 3 / 5
 		s.Data = c.captions.into(s.Data, c.declared().Codec, g.FrameTime(k-1)+past, g.FrameTime(k)+past)
 		c.held = append(c.held, s)
@@ -137,6 +141,11 @@ func (c *cutter) add(first int64, frames []cmaf.Sample) {
 		header.Sizes, data = append(header.Sizes, uint32(len(s.Data))), append(data, s.Data...)
 		if !header.RestAreSync && len(frames) > 1 { // a splice's keyframe may be any of them
 			header.Sync = append(header.Sync, s.Sync)
+		}
+	}
+	if slices.ContainsFunc(frames, func(s cmaf.Sample) bool { return s.Offset != 0 }) {
+		for _, s := range frames {
+			header.Offsets = append(header.Offsets, int32(s.Offset))
 		}
 	}
 	c.body, c.size = append(c.body, append(cmaf.AppendChunkHeader(box, header), data...)), c.size+len(data)

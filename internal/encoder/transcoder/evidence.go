@@ -48,9 +48,13 @@ func (m *meter) finished() bool {
 	return o.run.exited || o.anchor+m.count >= o.end
 }
 
-// measuredOutput returns the number of the smallest output of those with the most frames.
+// measuredOutput returns the number of the smallest output of those with the most frames, or -1 if all are copied.
 func (r *Run) measuredOutput() (best int) {
-	for j, o := range r.outputs {
+	best = -1
+	for j, o := range r.encoded() {
+		if best < 0 {
+			best = j
+		}
 		track, rival := o.cutter.track, r.outputs[best].cutter.track
 		frame, rivalFrame := frameOf(track.Grid.Rate), frameOf(rival.Grid.Rate)
 		if frame < rivalFrame || frame == rivalFrame && track.Height < rival.Height {
@@ -79,8 +83,11 @@ func (r *Run) soundTap() (filters, output string) {
 }
 
 // Measure has the run state evidence. Call it before asking for any arguments. The ffmpeg that encodes then has one more
-// output, on its next file descriptor, which the host reads through the meter into Measured.
+// output, on its next file descriptor, which the host reads through the meter into Measured. A run that only copies has no meter.
 func (r *Run) Measure() *evidence.Meter {
+	if r.statesEvidence = true; r.measuredOutput() < 0 {
+		return nil
+	}
 	r.meter = &meter{output: r.outputs[r.measuredOutput()]}
 	r.input.meters = append(slices.DeleteFunc(r.input.meters, (*meter).finished), r.meter)
 	c := r.meter.output.cutter
@@ -154,7 +161,7 @@ func (c *cutter) awaitsReadings(n timeline.Slot) bool {
 func (c *cutter) evidenceBefore(last int64) []byte {
 	g := &c.track.Grid
 	n := g.SlotOf(last)
-	if c.run.meter == nil || last+1 < g.FirstFrame(n+1) {
+	if !c.run.statesEvidence || last+1 < g.FirstFrame(n+1) {
 		return nil
 	}
 	from, to := c.measuredTime(n)

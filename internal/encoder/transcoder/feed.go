@@ -85,6 +85,7 @@ type feed struct {
 	replay     *replay         // that it reads for, or nil if it is live
 	inBacklog  bool            // events that have waited for the stores are being handled
 	failures   map[lane]string // why ffmpeg last ended, unless it has made a slot since
+	misfits    map[int]string  // why a copied track has gaps, by its position
 	early      []early
 	madeTo     timeline.Slot // one past the last of which it has made any track
 	eventAt    time.Duration // when the event that is being handled came
@@ -97,7 +98,7 @@ func newFeed(c *common, which anchor.Input, log *slog.Logger) *feed {
 	f := &feed{common: c, which: which, log: log.With("input", which), until: config.Forever, encodingAt: c.now.Mono, saidAt: map[string]time.Duration{}}
 	f.heardOf, f.played, f.failures = map[*mpegts.Stream]*sound{}, map[*mpegts.Stream]bool{}, map[lane]string{}
 	f.recorder, f.concealed = &recorder{feed: f}, newConcealment()
-	f.seams.sounds = map[*mpegts.Stream]*seam{}
+	f.seams.sounds, f.misfits = map[*mpegts.Stream]*seam{}, map[int]string{}
 	f.demuxer = mpegts.Demuxer{
 		Provisional: true, OnProgramme: f.programme, OnUnit: f.arrive,
 		OnLoss:  f.hearLoss,

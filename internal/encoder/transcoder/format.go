@@ -62,7 +62,7 @@ func (r *Run) formatOf(track int) config.Format {
 // losesHDR names a track that is made in SDR of HDR pictures, though the plan has not asked for that.
 func (f *feed) losesHDR() (track string, loses bool) {
 	for _, r := range f.runs {
-		for _, o := range r.outputs {
+		for _, o := range r.encoded() {
 			if o.cutter.track.Kind != config.Video || r.ending || r.declared(o.cutter.index).Colour != "" {
 				continue
 			}

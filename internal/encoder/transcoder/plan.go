@@ -130,7 +130,7 @@ func (r *Run) fitsPlan(current timeline.Slot) bool {
 	making := func(cfg *config.Channel, i int) (t config.Track) {
 		if i < len(cfg.Tracks) && cfg.Carries(i, n) {
 			of := &cfg.Tracks[i]
-			t = config.Track{Name: of.Name, Kind: of.Kind, Grid: of.Grid, Width: of.Width, Height: of.Height, Bitrate: cfg.BitrateAt(i, n), Description: of.Description, Format: cfg.FormatAt(i, n)}
+			t = config.Track{Name: of.Name, Kind: of.Kind, Grid: of.Grid, Width: of.Width, Height: of.Height, Bitrate: cfg.BitrateAt(i, n), Description: of.Description, Format: cfg.FormatAt(i, n), Encoding: of.Encoding}
 		}
 		return t
 	}

@@ -35,26 +35,28 @@ type Process interface {
 // Run is one ffmpeg, which makes a lane's slots [from, until) for as long as its input is unbroken.
 // The host calls Init and Samples with what each output gives, and last of all Ended.
 type Run struct {
-	feed        *feed
-	cfg         *config.Channel
-	process     Process
-	from, until timeline.Slot
-	anchor      anchor.Anchor // that places them
-	key         timeline.PTS  // of its first picture
-	keyAt       time.Duration
-	padded      time.Duration      // by how much it starts before that, if its first slot is concealed
-	videoFormat mpegts.VideoFormat // of that picture, and all that it converts
-	lane        lane
-	input       *input
-	listed      mpegts.Stream // as ffmpeg was told of its input, which may move to another PID
-	cutters     []*cutter     // one for each track, until another run takes them over
-	outputs     []*output     // likewise, and for life
-	muxer       mpegts.Muxer
-	vetter      *vetter // if its pictures are HEVC
-	meter       *meter  // if it states evidence
-	unsent      []byte
-	doubted     doubtedSound
-	leading     bool // the newest picture is shown before the run's keyframe
+	feed           *feed
+	cfg            *config.Channel
+	process        Process
+	from, until    timeline.Slot
+	anchor         anchor.Anchor // that places them
+	key            timeline.PTS  // of its first picture
+	keyAt          time.Duration
+	padded         time.Duration      // by how much it starts before that, if its first slot is concealed
+	videoFormat    mpegts.VideoFormat // of that picture, and all that it converts
+	lane           lane
+	input          *input
+	listed         mpegts.Stream // as ffmpeg was told of its input, which may move to another PID
+	cutters        []*cutter     // one for each track, until another run takes them over
+	outputs        []*output     // likewise, and for life
+	muxer          mpegts.Muxer
+	vetter         *vetter // if its pictures are HEVC
+	meter          *meter  // if it states evidence, and has an output that is not copied
+	statesEvidence bool
+	firstWritten   *timeline.PTS // of the units that ffmpeg has been given
+	unsent         []byte
+	doubted        doubtedSound
+	leading        bool // the newest picture is shown before the run's keyframe
 
 	tookOver bool          // from another, in mid-slot
 	before   *Run          // that one, while it may need more input
@@ -181,6 +183,9 @@ func (r *Run) write(u mpegts.Unit) {
 	if !r.feed.conceals() {
 		r.vet(u)
 	}
+	if r.firstWritten == nil {
+		r.firstWritten = new(u.PTS)
+	}
 	u = u.WithoutShape().WithoutFlawedSEI()
 	u.Stream = &r.listed
 	r.process.Write(r.muxer.AppendUnit(r.unsent, u, keyTicks-r.key))
@@ -198,7 +203,7 @@ func (r *Run) notePicture(in *input, u mpegts.Unit) {
 		if n := r.cfg.Segment.Into(in.shown + rounding); in.shown < in.furthest && n >= c.track.Grid.SlotOf(c.next) {
 			c.restsOn[n] = in.furthest
 		}
-		if len(constructs) > 0 {
+		if len(constructs) > 0 && !c.track.Copy {
 			c.captions.add(in.shown, constructs)
 		}
 	}
@@ -301,6 +306,7 @@ func (r *Run) Outputs() int { return len(r.outputs) }
 // Init takes an output's init segment.
 func (r *Run) Init(output int, segment []byte, parsed cmaf.Init) {
 	o := r.outputs[output]
+	o.parsed = parsed
 	o.init, o.scale = cmaf.AsHVC1(segment), timeline.NewRatio(parsed.Timescale, o.cutter.track.Grid.Timescale)
 }
 
@@ -309,7 +315,7 @@ func (r *Run) Samples(output int, samples []cmaf.Sample, now timeline.Instant) {
 	o := r.outputs[output]
 	if !r.over && slices.Contains(o.cutter.outputs, o) {
 		r.feed.now, o.cutter.run.gaveAt = now, now.Mono
-		o.waiting = append(o.waiting, samples...)
+		o.receive(samples)
 		o.cutter.drain()
 		if r.lane == picturesLane && r.feed.isCovered {
 			r.feed.releaseHeld()

@@ -2,6 +2,7 @@ package transcoder_test
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"slices"
 	"testing"
@@ -55,6 +56,8 @@ type sender struct {
 	beside    []byte // other programmes that its tables list
 	sounds    []byte // the low bytes of their PIDs
 	shift     timeline.PTS
+	ahead     int // by how many pictures it is
+	keyEvery  int // 0 for the usual
 	stopped   [outcome.Sites]bool
 	muxer     mpegts.Muxer
 	soundSent timeline.PTS
@@ -135,7 +138,7 @@ func (all *sites) run(slot, frame int) {
 	for ; all.frame < slot*perSlot+frame; all.frame++ {
 		for name, s := range all.senders {
 			address, _ := config.ParseFeedAddress(s.address)
-			packets := s.packets(name, all.frame)
+			packets := s.packets(name, all.frame+s.ahead)
 			for i, p := range all.at {
 				if !s.stopped[i] {
 					p.Transcoder.Receive(address, packets, all.now(i))
@@ -202,7 +205,7 @@ func (s *sender) packets(name, frame int) (packets []byte) {
 		packets = append(packets, packetOf(pid*(0x20+int(s.programme)), frame, binary.BigEndian.AppendUint32(section, mpegts.CRC(section)))...)
 	}
 	data := binary.BigEndian.AppendUint32([]byte{0, 0, 1, 1, 0x80, 0xff}, uint32(name+1)<<28|uint32(frame))
-	if frame%keyEvery == 0 {
+	if frame%cmp.Or(s.keyEvery, keyEvery) == 0 {
 		data[3] = 5
 	}
 	send := func(pid uint16, pts timeline.PTS, data []byte) {

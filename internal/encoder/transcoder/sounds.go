@@ -40,8 +40,8 @@ func (f *feed) hearSound(u mpegts.Unit) mpegts.Unit {
 	s := f.soundOf(u.Stream)
 	switch missing := s.meter.Missing(u); {
 	case missing == 0, f.conceals() && s.steadier.jitters && missing < mostJitter:
-	case f.conceals():
-		f.concealed.sound += min(missing, mostConcealed)
+	case f.conceals() && missing <= mostConcealed:
+		f.concealed.sound += missing
 		s.steadier.restart()
 	default:
 		f.say("some of the feed's sound is missing, so its tracks are short at this site", "slot", f.current(), "missing", missing.Round(time.Millisecond))

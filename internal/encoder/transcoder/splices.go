@@ -29,6 +29,6 @@ func (o *output) spliceTerms() (terms string) {
 // missesSplice reports whether the run's ffmpeg would make no keyframe at some splice, and one that started at key would.
 func (r *Run) missesSplice(key mpegts.Unit) bool {
 	return slices.ContainsFunc(r.outputs, func(o *output) bool {
-		return slices.ContainsFunc(o.splicesFrom(o.takenOverAt(r.timeOf(key.PTS))), func(k int64) bool { return !slices.Contains(o.splices, k) })
+		return !o.cutter.track.Copy && slices.ContainsFunc(o.splicesFrom(o.takenOverAt(r.timeOf(key.PTS))), func(k int64) bool { return !slices.Contains(o.splices, k) })
 	})
 }

@@ -27,12 +27,13 @@ const (
 	FFmpegFailing           // it has ended or fallen behind, and has made no slot since
 	PortInUse               // the input cannot be opened; only the host knows that
 	TwoSenders              // one is ignored, and it may be the right one; only the host knows that too
+	Misfit                  // a track is copied, and the feed is not as that needs
 
 	Conditions // how many there are
 )
 
 func (c Condition) String() string {
-	names := []string{"working", "no packets", "not MPEG-TS", "no such programme", "no such stream", "no anchor", "no keyframe", "ffmpeg failing", "port in use", "two senders"}
+	names := []string{"working", "no packets", "not MPEG-TS", "no such programme", "no such stream", "no anchor", "no keyframe", "ffmpeg failing", "port in use", "two senders", "cannot be copied"}
 	if int(c) >= len(names) {
 		return fmt.Sprint("condition ", uint8(c))
 	}
@@ -78,7 +79,7 @@ func (f *feed) status() Status {
 		return Status{Condition: NoAnchor, Detail: "the stores have no anchor for these timestamps; see whether the other sites get the same feed", Tracks: all}
 	}
 	failing := f.tracksWhere(func(i int) bool { return f.failures[f.laneOf(i)] != "" && f.sourceOf(f.laneOf(i)) != nil })
-	unfed := f.unfedTracks()
+	unfed, misfits := f.unfedTracks(), f.tracksWhere(func(i int) bool { return f.misfits[i] != "" })
 	switch {
 	case len(unfed) > 0 && !f.conceals():
 		t := &f.cfg.Tracks[unfed[0]]
@@ -87,6 +88,8 @@ func (f *feed) status() Status {
 			sought = "sound for track " + t.Name
 		}
 		return Status{Condition: NoStream, Detail: f.whyNoStream(sought, f.sounds[unfed[0]], mpegts.Sound), Tracks: unfed}
+	case len(misfits) > 0:
+		return Status{Condition: Misfit, Detail: f.misfits[misfits[0]], Tracks: misfits}
 	case len(failing) > 0:
 		return Status{Condition: FFmpegFailing, Detail: f.failures[f.laneOf(failing[0])], Tracks: failing}
 	case f.onAir() && f.now.Mono-f.encodingAt >= sayEvery:

@@ -2,6 +2,7 @@ package transcoder
 
 import (
 	"bytes"
+	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -28,6 +29,8 @@ type output struct {
 	end     int64
 	splices []int64 // the frames that it was told to make keyframes of, beside those that start slots
 	init    []byte
+	parsed  cmaf.Init
+	first   *cmaf.Sample   // that it gave
 	scale   timeline.Ratio // the init segment's ticks in one of the grid's
 	waiting []cmaf.Sample  // for the output before to reach this one's anchor
 }
@@ -36,6 +39,17 @@ func newOutput(r *Run, c *cutter, anchor int64) *output {
 	o := &output{run: r, cutter: c, format: r.formatOf(c.index), anchor: anchor, end: math.MaxInt64}
 	c.outputs, o.splices = append(c.outputs, o), o.splicesFrom(anchor)
 	return o
+}
+
+// receive takes frames in the order of decoding. The first is shown in its own place, whatever delay a version of ffmpeg gives them all.
+func (o *output) receive(samples []cmaf.Sample) {
+	for _, s := range samples {
+		if o.first == nil {
+			o.first = new(s)
+		}
+		s.DecodeTime, s.Offset = s.DecodeTime-o.first.DecodeTime, s.Offset-o.first.Offset
+		o.waiting = append(o.waiting, s)
+	}
 }
 
 // takenOverAt returns the first frame of an ffmpeg that would take over at a picture.
@@ -88,6 +102,10 @@ func (r *Run) successor(key mpegts.Unit) *Run {
 func (r *Run) feedBefore(u mpegts.Unit) {
 	switch {
 	case r.leading && sameSamples(r.videoFormat, r.before.videoFormat):
+		if len(r.keyframe) > 0 && slices.ContainsFunc(r.outputs, (*output).looksAhead) {
+			// B-frames would be predicted from a frame that is then left out, so it takes the place of the last that is not.
+			r.keyframe[0].PTS -= timeline.PTSOf(cmp.Or(r.feed.form.Frame, frameOf(r.feed.grid().Rate))) - 1
+		}
 		for _, held := range append(r.keyframe, u) {
 			r.before.write(held.AsContinuation())
 		}
@@ -148,12 +166,16 @@ func (c *cutter) drain() {
 			}
 			c.init, c.scale = o.init, o.scale
 		}
-		c.take(o.waiting[:min(int64(len(o.waiting)), o.end-c.given())])
+		if c.track.Copy {
+			c.takeCopies(o)
+		} else {
+			c.take(o.waiting[:min(int64(len(o.waiting)), o.end-c.given())])
+		}
 		o.waiting = nil
 		if len(c.outputs) == 1 || c.given() < o.end && !o.run.exited {
 			return
 		}
-		if c.given() < o.end {
+		if c.given() < o.end && !c.track.Copy {
 			c.skipTo(o.end)
 		}
 		c.outputs = slices.Delete(c.outputs, 0, 1)

@@ -87,7 +87,7 @@ func (t *Transcoder) Configure(cfg *config.Channel, maxSkew time.Duration, tenur
 	if reflect.DeepEqual(cfg, t.cfg) {
 		return
 	}
-	t.cfg = cfg
+	t.cfg, t.follower.ByKeyframe = cfg, cfg.CopiesPictures()
 	if t.replay != nil { // the next goes by the new plan
 		t.replay.feed.abortRuns()
 		t.replay = nil

@@ -113,7 +113,7 @@ func (p *process) live(ctx context.Context, args []string, sounds [][]string) er
 			})
 		}
 	}
-	if err == nil && sounds[0] == nil {
+	if err == nil && sounds[0] == nil && p.meter != nil {
 		err = p.addMeter(cmd, &readers)
 	}
 	if err == nil {

@@ -160,6 +160,8 @@ func (c change) checkChannel(was, is *Channel) error {
 		return errors.New("it has started, so its timeline (epoch, segment, offset, start) and its opening ladder cannot change; to add or end a track, give it `changes`")
 	case was.External != is.External:
 		return errors.New("it has started, so it cannot change between the stand-in and real encoders (`external` or a `feed`): its slate and its segments' names depend on that; add a channel with a new name")
+	case !keepsEncodings(was, is):
+		return errors.New("it has started, so no track's `copy` or `preset` can change, and it cannot begin to copy pictures; with `changes`, give a track with another preset a new name")
 	case !samePlanBelow(was, is, horizon):
 		return fmt.Errorf("its ladder or slate would differ in slots that have begun; with `changes`, %w", c.tooSoon("ladder or slate"))
 	case !sameOffsets(was.Feed, is.Feed, max(kept, was.First), horizon):

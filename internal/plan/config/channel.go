@@ -100,6 +100,7 @@ type Track struct {
 	// From and Until are where a Change starts and ends it, or else 0; see Channel.Span.
 	From, Until timeline.Slot
 	Description
+	Encoding
 }
 
 // Distrust rules out one site's pictures for the slots [From, To).

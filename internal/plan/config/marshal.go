@@ -131,7 +131,7 @@ func marshalTracks(tracks []Track) (lines []mapping) {
 		lines = append(lines, line().set("name", t.Name).set("kind", t.Kind).set("rate", t.Grid.Rate).set("phase", t.Grid.Phase).
 			set("timescale", t.Grid.Timescale).set("bitrate", t.Bitrate).set("width", t.Width).set("height", t.Height).
 			set("language", t.Language).set("role", t.Role).set("pid", t.PID).set("codec", t.Codec).set("captions", t.Captions).set("events", t.Events).set("peak_bitrate", t.PeakBitrate).
-			set("wait", t.Wait))
+			set("wait", t.Wait).set("copy", t.Copy).set("preset", t.Preset))
 		marshalFormat(lines[len(lines)-1], t.Format)
 	}
 	return lines

@@ -42,7 +42,7 @@ func readLadders(v value) map[string][]rung {
 
 func readTrack(v value) Track {
 	field := v.fields("name", "kind", "rate", "phase", "timescale", "bitrate", "width", "height", "language", "role", "peak_bitrate", "codec", "captions", "events",
-		"colour", "aspect", "layout", "delay", "pid", "wait")
+		"colour", "aspect", "layout", "delay", "pid", "wait", "copy", "preset")
 	t := Track{Name: field("name").name(), Bitrate: defaultTextBitrate}
 	t.Kind = scalar(field("kind").required(), "", "video, audio or text", func(s string) (Kind, bool) {
 		return Kind(s), Kind(s) == Video || Kind(s) == Audio || Kind(s) == Text
@@ -52,6 +52,7 @@ func readTrack(v value) Track {
 	}
 	t.Description = readDescription(field, &t)
 	t.Format = readFormat(field, t.Kind)
+	t.Encoding = readEncoding(field, &t)
 	t.PID = readPID(field("pid"), t.Kind)
 	t.Wait = readWait(field("wait"), t.Kind)
 	t.Grid.Phase = field("phase").ratio(zero)
@@ -162,6 +163,7 @@ func readChannels(whole *Cluster, v value, ladders map[string][]rung) {
 		}
 		ch = readParts(ch, field("part"))
 		checkFormats(ch, field("ladder"))
+		checkEncodings(ch, field("ladder"))
 		if ch.Archived = archived; !archived {
 			ports.add(c, ch, field("feed"))
 		}

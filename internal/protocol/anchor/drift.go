@@ -21,7 +21,7 @@ func (v *Voter) proposeCorrection(next *Decision, i Input, words sightings, s *S
 		}
 		drift, limit = borneOut(leads, 0), maxStep
 	}
-	if len(words) < outcome.Sites {
+	if limit = max(limit, s.coarseness()); len(words) < outcome.Sites {
 		limit *= patienceForSite // one that is only cut off would go on by the old anchor
 	}
 	drifts := len(placed) > 0 && last.Series != 0 && last.From <= s.slotAt(now) && drift.Abs() > limit
@@ -29,7 +29,11 @@ func (v *Voter) proposeCorrection(next *Decision, i Input, words sightings, s *S
 		return false
 	}
 	last.From = s.segmentFrom(max(now, words.reached()) + notice)
-	last.Offset = onGrid(advanced(last.Offset, -clamped(drift, maxStep)), placed[0].Shown, s)
+	if whole := s.coarseness(); whole > 0 {
+		last.Offset = advanced(last.Offset, -clamped(drift, whole))
+	} else {
+		last.Offset = onGrid(advanced(last.Offset, -clamped(drift, maxStep)), placed[0].Shown, s)
+	}
 	next.addAnchor(i, last)
 	return true
 }

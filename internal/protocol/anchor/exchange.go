@@ -29,7 +29,7 @@ type Observation struct {
 
 	First  timeline.PTS  // the decode time of its first picture
 	Now    timeline.PTS  // the decode time that is due as the report is made, going by the least delayed of the last pictures
-	Shown  timeline.PTS  // the presentation time of a recent picture; a new anchor puts that on a frame of the channel's grid
+	Shown  timeline.PTS  // the presentation time of a recent picture; a new anchor puts that on a frame of the channel's grid; see Follower.ByKeyframe
 	Silent time.Duration // since the last picture came
 
 	// Selection is what the encoder takes, once that has made a slot. It includes streams that are away just now.

@@ -9,6 +9,9 @@ import (
 
 // Follower is an encoder's side of the exchange, for one channel. All its times are monotonic.
 type Follower struct {
+	// ByKeyframe has anchors go by a time base's first keyframe, for a channel that copies its pictures. Until that comes, none is asked for.
+	ByKeyframe bool
+
 	lastID     uint64
 	inputs     [Inputs]followed
 	answer     *Answer
@@ -47,6 +50,13 @@ func (f *Follower) Picture(input Input, dts, pts timeline.PTS, now time.Duration
 	}
 	in.base.take(dts, pts, now)
 	return begins
+}
+
+// Keyframe says that the picture which Picture has just had is one.
+func (f *Follower) Keyframe(input Input) {
+	if b := &f.inputs[input].base; b.key == nil {
+		b.key = new(b.shown)
+	}
 }
 
 // Lags reports whether an input has fallen behind, though its pictures still come.
@@ -101,11 +111,14 @@ func (f *Follower) Report(now time.Duration) *Report {
 	for i, in := range f.inputs {
 		b := &in.base
 		held := f.held(Input(i), now)
-		if b.id == 0 {
+		if b.id == 0 || f.ByKeyframe && b.key == nil {
 			r[i].Held = held
 			continue
 		}
 		r[i] = Observation{TimeBase: b.id, Jumped: in.jumped, First: b.first, Now: b.due(now), Shown: b.shown, Silent: max(now-b.lastAt, 0), Selection: in.taken, Marks: b.marks, Faults: in.faults, Held: held, Behind: f.behind(Input(i))}
+		if f.ByKeyframe {
+			r[i].Shown = *b.key
+		}
 		if len(in.anchors) > 0 {
 			last := in.anchors[len(in.anchors)-1]
 			r[i].Series, r[i].Offset = last.Series, last.Offset

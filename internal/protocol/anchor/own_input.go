@@ -153,7 +153,7 @@ func (v *Voter) seekSeries(i Input, stamps stamping, s *Scene) (unsure bool) {
 	}
 	series := v.decision.series(i, last.Series)
 	anchor, _ := inForce(series, in.reading.by(s.Now), s)
-	miss := between(anchor.Offset, v.fit(i, s)).Abs()
+	miss := max(between(anchor.Offset, v.fit(i, s)).Abs()-s.coarseness()/2, 0)
 	resumes := in.placedSeries == last.Series && between(in.placed.by(s.Now), in.reading.by(s.Now)).Abs() <= leastJump/2
 	// After a jump, a series that seems to fit may still be that of another time base. Where they began tells.
 	justJumped := in.Jumped && !in.isOlder(maxDelay, s)

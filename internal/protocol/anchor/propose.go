@@ -155,11 +155,23 @@ func (in *ownInput) mayLeadAlone(s *Scene) bool {
 	return in.standing == Unplaced && s.Now-in.beganAt >= aloneAfter
 }
 
-// onGrid returns the nearest offset by which a picture is shown on a frame of the channel's grid.
+// onGrid returns the nearest offset by which a picture is shown on a frame of the channel's grid. If the channel copies
+// its pictures, that one is a keyframe, and must start a segment.
 func onGrid(offset, shown timeline.PTS, s *Scene) timeline.PTS {
-	grid := s.Channel.FinestGrid()
-	frame := grid.NearestFrame(Anchor{Offset: offset}.Place(shown, s.Host))
+	grid, at := s.Channel.FinestGrid(), Anchor{Offset: offset}.Place(shown, s.Host)
+	frame := grid.NearestFrame(at)
+	if s.Channel.CopiesPictures() {
+		frame = grid.FirstFrame(s.slotAt(at + s.coarseness()/2))
+	}
 	return wrapped(timeline.PTSOf(grid.FrameTime(frame)) - shown)
+}
+
+// coarseness returns how far apart the offsets are that the channel can have, if that is more than a frame.
+func (s *Scene) coarseness() time.Duration {
+	if s.Channel.CopiesPictures() {
+		return s.Channel.SegmentDuration()
+	}
+	return 0
 }
 
 // proposeSelection records what enough sites take from an input.

@@ -15,6 +15,7 @@ type timeBase struct {
 	beganAt, lastAt    time.Duration
 	step, lead         time.Duration // of the last picture
 	marks              Marks
+	key                *timeline.PTS // when its first keyframe is shown
 
 	windowAt time.Duration
 	best     [2]time.Duration // the greatest lead in this window, and in the one before
