@@ -87,6 +87,7 @@ its figures are of that day too. The [manual](../README.md#manual) has today's p
 | [contribution-feed](contribution-feed.md) | Our encoder never shows ffmpeg a loss. Each unbroken piece of a feed gets its own, and a slot is complete only within one. | One ffmpeg for all streams, by choosing-streams; following a feed's look, by converting-feeds |
 | [one-push](one-push.md) | Encoders fetch a venue's push from whichever gateway has it, so a gateway needs no plan. | |
 | [concealment](concealment.md) | A feed that conceals shows ffmpeg its losses, and fills the slots in which it begins and ends. | |
+| [copying-and-presets](copying-and-presets.md) | The voters put a copied feed's keyframe on a slot's start, and ffmpeg only repacks its frames. | |
 | [choosing-streams](choosing-streams.md) | A channel takes the programme and sounds that its file names or that alone fit, and otherwise none. Each stream has its own ffmpeg. | |
 | [deciding-anchors](deciding-anchors.md) | The voters replace one bounded record of anchors and switches by Paxos. Encoders only describe their time bases, and stores judge them. | |
 | [following-anchors](following-anchors.md) | A feed with nothing to make runs through a delay line, so the encoder can obey a decision about slots that are already past. | Encoding both inputs all the time |

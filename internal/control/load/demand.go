@@ -28,41 +28,61 @@ const (
 	storeUploads, storeBytes         = 3000, 200e6
 	packagerSegments, packagerBytes  = 5000, 300e6
 	syntheticUploads, syntheticBytes = 5000, 300e6
-	encodedPixels                    = 120e6
+	// These are of grainy 1080p60 at 20 Mbit/s. The feed is taken to be as large as the largest track, and is scaled for each.
+	decodedPixels, scaledPixels, encodedPixels = 170e6, 800e6, 80e6
+	hevcCosts                                  = 3
 )
+
+// presetCosts are how many times as long each takes as no preset.
+var presetCosts = map[config.Preset]float64{"": 1, "ultrafast": 0.5, "superfast": 1, "veryfast": 1.5, "faster": 2.3, "fast": 2.8, "medium": 3.2, "slow": 4.5}
 
 // StoreDemand returns what a channel takes of its store at one site, from slot n until its next change.
 func StoreDemand(c *config.Cluster, ch *config.Channel, n timeline.Slot) Demand {
-	segments, bytes, _ := rates(ch, n)
+	segments, bytes := rates(ch, n)
 	return Demand{segments/storeUploads + bytes/storeBytes, int64(bytes * c.KeptFor(ch).Seconds()), segments}
 }
 
 // EncoderDemand is StoreDemand for its encoder.
 func EncoderDemand(ch *config.Channel, n timeline.Slot) Demand {
-	segments, bytes, pixels := rates(ch, n)
-	if ch.Feed == nil {
-		pixels = 0
+	segments, bytes := rates(ch, n)
+	return Demand{Cores: segments/syntheticUploads + bytes/syntheticBytes + ffmpegCores(ch, max(n, ch.First))}
+}
+
+// ffmpegCores returns what it takes to make a channel's pictures of its feed. Those that are copied take next to nothing.
+func ffmpegCores(ch *config.Channel, n timeline.Slot) (cores float64) {
+	var feedPixels, encoded float64
+	for i := range ch.Tracks {
+		t := &ch.Tracks[i]
+		if ch.Feed == nil || t.Kind != config.Video || !ch.Carries(i, n) {
+			continue
+		}
+		pixels := float64(t.Width*t.Height) * float64(t.Grid.Rate.Num) / float64(max(t.Grid.Rate.Den, 1))
+		if feedPixels = max(feedPixels, pixels); t.Copy {
+			continue
+		}
+		if ch.FormatAt(i, n).Codec == config.HEVC {
+			pixels *= hevcCosts
+		}
+		cores, encoded = cores+pixels*presetCosts[t.Preset]/encodedPixels, encoded+1
 	}
-	return Demand{Cores: segments/syntheticUploads + bytes/syntheticBytes + pixels/encodedPixels}
+	return cores + min(encoded, 1)*feedPixels/decodedPixels + encoded*feedPixels/scaledPixels
 }
 
 // PackagerDemand is StoreDemand for each of its owners, with no viewers.
 func PackagerDemand(ch *config.Channel, n timeline.Slot) Demand {
-	segments, bytes, _ := rates(ch, n)
+	segments, bytes := rates(ch, n)
 	return Demand{Cores: segments/packagerSegments + bytes/packagerBytes}
 }
 
 // rates returns what a channel's tracks make in a second of slot n.
-func rates(ch *config.Channel, n timeline.Slot) (segments, bytes, pixels float64) {
+func rates(ch *config.Channel, n timeline.Slot) (segments, bytes float64) {
 	n = max(n, ch.First)
 	for i := range ch.Tracks {
-		t := &ch.Tracks[i]
 		if ch.Carries(i, n) {
 			segments += 1 / ch.Duration().Seconds()
-			pixels += float64(t.Width*t.Height) * float64(t.Grid.Rate.Num) / float64(max(t.Grid.Rate.Den, 1))
 		}
 	}
-	return segments, float64(ch.BitrateIn(n)) / 8, pixels
+	return segments, float64(ch.BitrateIn(n)) / 8
 }
 
 // Period is the Unix seconds [From, To).

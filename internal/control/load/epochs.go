@@ -24,7 +24,7 @@ type burden struct {
 // A link is charged for all that it carries while the third site is lost.
 func burdens(c *config.Cluster, ch *config.Channel, now time.Time) (all []burden) {
 	n := min(max(ch.First, ch.SlotAt(now)), ch.End-1)
-	segments, bytes, _ := rates(ch, n)
+	segments, bytes := rates(ch, n)
 	length, order := ch.SegmentDuration().String(), c.Preference(ch, n)
 	for i, site := range order {
 		all = append(all, burden{length + " " + c.Tenures(site, ch).At(n).Store, Demand{Disk: int64(bytes), Segments: segments}})
