@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net/http"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
@@ -98,6 +99,8 @@ func TestAGatewayKnowsItsSenders(t *testing.T) {
 	t.Parallel()
 	own, other := film(t, 40, "null"), film(t, 40, "null", "-vf", "negate")
 	c := start(t)
+	sorenson := filepath.Join(t.TempDir(), "film.flv") // which ffmpeg makes of -f flv alone
+	ffmpeg(t, nil, "-i", own, sorenson)
 	isOthers := func(number int) bool { return number >= 1<<(bits-1) }
 	turnedAway := func(t *testing.T, film, url, cause string) {
 		t.Helper()
@@ -123,14 +126,19 @@ func TestAGatewayKnowsItsSenders(t *testing.T) {
 			}
 			turnedAway(t, own, old.RTMP[0], "no channel has this stream key")
 			turnedAway(t, own, old.SRT[1], "failed")
+			turnedAway(t, sorenson, e.push().RTMP[0], "send H.264")
 			send(t, own, strings.Replace(e.push().SRT[1], "streamid=", "streamid=#!::m=publish,r=", 1))
 			e.awaitSender("SRT push from 127.0.0.1")
 		},
-		"a second sender is turned away": func(t *testing.T) {
+		"a second sender and many bookings disturb no push": func(t *testing.T) {
 			e := c.book(t, "rivals", nil)
 			send(t, own, e.push().SRT[0])
 			e.awaitMedia(time.Now(), 15*time.Second)
 			turnedAway(t, other, e.push().RTMP[1], "another sender is already pushing")
+			for i := range 100 { // each changes what the encoders ask of the gateways
+				starts := time.Now().Add(time.Duration(100+i) * time.Hour)
+				c.book(t, fmt.Sprint("later-", i), object{"start": starts, "end": starts.Add(time.Hour)})
+			}
 			file, gaps := e.recording("video", time.Now())
 			if shown := numbers(t, file); gaps > 0 || slices.ContainsFunc(shown, isOthers) {
 				t.Errorf("it has %d gaps, and shows %v", gaps, shown)

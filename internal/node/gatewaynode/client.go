@@ -22,10 +22,11 @@ import (
 type Client struct {
 	creds *pki.Credentials
 
-	mu      sync.Mutex
-	wants   []gateway.Want
-	watches map[peer]*watch
-	keys    map[gateway.Digest]*choice
+	mu           sync.Mutex
+	wants        []gateway.Want
+	wantsChanged chan struct{} // closed, and replaced, when they do
+	watches      map[peer]*watch
+	keys         map[gateway.Digest]*choice
 }
 
 // peer is a gateway.
@@ -54,25 +55,28 @@ type source struct {
 
 // NewClient returns one that wants nothing yet.
 func NewClient(creds *pki.Credentials) *Client {
-	return &Client{creds: creds, watches: map[peer]*watch{}, keys: map[gateway.Digest]*choice{}}
+	return &Client{creds: creds, wantsChanged: make(chan struct{}), watches: map[peer]*watch{}, keys: map[gateway.Digest]*choice{}}
 }
 
 // Want has the gateways watched for some keys, and for no others, until ctx ends. It does not wait.
 func (c *Client) Want(ctx context.Context, gateways []config.Encoder, wants []gateway.Want) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	areNew, before := !slices.Equal(wants, c.wants), c.watches
-	if c.wants, c.watches = wants, map[peer]*watch{}; areNew {
+	if !slices.Equal(wants, c.wants) {
+		close(c.wantsChanged)
+		c.wants, c.wantsChanged = wants, make(chan struct{})
 		c.keepKeys()
 	}
-	for _, g := range gateways {
-		p := peer{g.Name, g.Address}
-		if w := before[p]; w != nil && !areNew {
-			c.watches[p] = w
-			delete(before, p)
-		} else if len(wants) > 0 {
-			c.watches[p] = c.startWatch(ctx, p, w)
+	before := c.watches
+	c.watches = map[peer]*watch{}
+	for i := 0; i < len(gateways) && len(wants) > 0; i++ {
+		p := peer{gateways[i].Name, gateways[i].Address}
+		if c.watches[p] = before[p]; before[p] == nil {
+			ctx, stop := context.WithCancel(ctx)
+			c.watches[p] = &watch{stop: stop}
+			go c.keepWatching(ctx, p, c.watches[p])
 		}
+		delete(before, p)
 	}
 	for _, w := range before {
 		w.stop()
@@ -89,26 +93,38 @@ func (c *Client) keepKeys() {
 	}
 }
 
-// startWatch returns one that knows what an earlier watch, which may be nil, last heard.
-func (c *Client) startWatch(ctx context.Context, p peer, earlier *watch) *watch {
-	w, wants := &watch{}, c.wants
-	if earlier != nil {
-		*w = *earlier
-	}
-	ctx, w.stop = context.WithCancel(ctx)
-	go func() {
-		for ctx.Err() == nil {
-			err := c.watch(ctx, p, w, wants)
-			c.mu.Lock()
-			w.failure = err
-			c.mu.Unlock()
-			time.Sleep(retryEvery)
+// keepWatching asks again when the wants change, or its request fails. A request ends only once the next has been answered,
+// or a stream of bookings could leave the gateway with no word of the pushes that are on air.
+func (c *Client) keepWatching(ctx context.Context, p peer, w *watch) {
+	for stopLast := func() {}; ctx.Err() == nil; {
+		c.mu.Lock()
+		wants, changed := c.wants, c.wantsChanged
+		c.mu.Unlock()
+		pause, answered := time.After(retryEvery), make(chan struct{})
+		request, stop := context.WithCancel(ctx)
+		go func() {
+			defer stop()
+			if err := c.watch(request, p, w, wants, sync.OnceFunc(func() { close(answered) })); request.Err() == nil {
+				c.mu.Lock()
+				defer c.mu.Unlock()
+				w.failure = err
+			}
+		}()
+		select {
+		case <-request.Done():
+		case <-answered:
+			stopLast()
+			stopLast = stop
+			select {
+			case <-request.Done():
+			case <-changed:
+			}
 		}
-	}()
-	return w
+		<-pause
+	}
 }
 
-func (c *Client) watch(ctx context.Context, p peer, w *watch, wants []gateway.Want) error {
+func (c *Client) watch(ctx context.Context, p peer, w *watch, wants []gateway.Want, answered func()) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	silence := time.AfterFunc(answerWithin, cancel)
@@ -125,6 +141,7 @@ func (c *Client) watch(ctx context.Context, p peer, w *watch, wants []gateway.Wa
 			return err
 		}
 		c.hear(ctx, w, notices)
+		answered()
 	}
 }
 

@@ -33,11 +33,9 @@ func (c *Client) Fetch(ctx context.Context, key gateway.Digest, take func([]byte
 		onAir, changed := state.onAir, state.changed
 		c.mu.Unlock()
 		if onAir != last {
-			f := fetch{Client: c, source: onAir, take: take}
+			f := fetch{Client: c, source: onAir, take: take, ended: ended}
 			f.run(ctx, changed)
-			if last = onAir; f.next > 0 {
-				ended()
-			}
+			last = onAir
 		}
 		select {
 		case <-ctx.Done():
@@ -51,7 +49,9 @@ type fetch struct {
 	*Client
 	source
 	take   func([]byte)
+	ended  func()
 	next   uint64
+	isOpen bool // packets have come since ended was last called
 	buffer []byte
 }
 
@@ -67,11 +67,17 @@ func (f *fetch) run(ctx context.Context, replaced <-chan struct{}) {
 		}
 	}()
 	for {
-		// A push does not outlive its gateway's process.
-		if err := f.read(ctx); err == nil || errors.Is(err, errGone) || errors.Is(err, syscall.ECONNREFUSED) || ctx.Err() != nil {
+		err := f.read(ctx)
+		isOver := err == nil || errors.Is(err, errGone) || ctx.Err() != nil
+		// A refusal nearly always shows that the gateway has died. It may come from a firewall, so the calls go on.
+		if f.isOpen && (isOver || errors.Is(err, syscall.ECONNREFUSED)) {
+			f.isOpen = false
+			f.ended()
+		}
+		if isOver {
 			return
 		}
-		time.Sleep(retryEvery / 2)
+		time.Sleep(retryEvery)
 	}
 }
 
@@ -102,6 +108,6 @@ func (f *fetch) read(ctx context.Context) error {
 			f.take(mpegts.Hole(math.MaxInt64))
 		}
 		f.take(f.buffer)
-		f.next = h.Number + 1
+		f.next, f.isOpen = h.Number+1, true
 	}
 }

@@ -28,6 +28,8 @@ const (
 	noticeEvery = 200 * time.Millisecond
 	// wantedWithin is how long an encoder may take to name a key that is new to it, or to a gateway that has just started.
 	wantedWithin = 1500 * time.Millisecond
+	// unwantedLasts ends a push that no encoder names. It outlasts their calling again after a break.
+	unwantedLasts = answerWithin + time.Second
 	// picturesWithin ends a push that brings none. It outlasts the 250 frames that x264 may leave between keyframes.
 	picturesWithin = 20 * time.Second
 	// endedFor is how long encoders are still told of a push that has ended, and can fetch its last packets.
@@ -209,7 +211,7 @@ func (g *Gateway) lookOver() {
 			p.end(errNoPictures)
 		case refusal == nil:
 			p.unwantedFor = 0
-		case p.unwantedFor > wantedWithin:
+		case p.unwantedFor > unwantedLasts:
 			p.end(refusal)
 		default:
 			p.unwantedFor += noticeEvery

@@ -9,6 +9,7 @@ import (
 	"io"
 	"net"
 	"path"
+	"strings"
 	"sync"
 	"time"
 
@@ -80,8 +81,10 @@ func (g *Gateway) takeRTMP(ctx context.Context, c *rtmpConn, secure *tls.Config,
 	}
 	admitted()
 	_ = c.SetDeadline(time.Time{})
-	defer context.AfterFunc(p.ctx, c.interrupt)()
-	c.turnAway(g.finish(p, c.receive(p)))
+	unwatch := context.AfterFunc(p.ctx, c.interrupt)
+	err = c.receive(p)
+	unwatch()
+	c.turnAway(g.finish(p, err))
 }
 
 // rtmpConn is a caller's connection. It reads no more than it is allowed, since the library holds whatever it is sent.
@@ -141,7 +144,9 @@ func (c *rtmpConn) receive(p *push) (err error) {
 		if err == nil {
 			err = p.remuxer.ReadRTMP(m)
 		}
-		if err != nil {
+		if err != nil && strings.HasPrefix(err.Error(), "unsupported") { // the library's errors have no types
+			return fmt.Errorf("%w; send H.264 or HEVC, and AAC", err)
+		} else if err != nil {
 			return err
 		}
 	}
