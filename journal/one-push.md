@@ -35,3 +35,15 @@ A sender that is ahead of real time was first held back at 1.5 s. ffmpeg starts 
 gosrt drops what it holds when a sender closes, which was the last 800 ms of every push, so the proxy delays that packet.
 
 gortmplib's `Reader` takes over 2 s to start, so raw messages are read instead.
+
+## Measured
+
+Eight pushes of 720p30 at 3 Mbit/s, from ffmpeg to `lockstep up` on four busy cores, with both tracks copied. Each figure is from one run, and costs are processor time over 15 s.
+The gateway's is what its encoder's process used beyond the other two sites'. MediaMTX, from conda-forge, passed the same pushes to three RTMP readers each, without TLS.
+
+| For each push | RTMP | SRT |
+|---|---|---|
+| The gateway | 0.014 cores | 0.027 |
+| MediaMTX | 0.027 | 0.044 |
+| A site's encoder and its ffmpegs | 0.029 | 0.021 |
+| From starting ffmpeg to the first listing | 3.4 to 4.1 s | 4.5 to 4.9 s |
