@@ -16,7 +16,7 @@ archive_span: 30      # slots in one archive object
 # The simulator of contribution feeds. Leave it out if real encoders feed every channel.
 source: {name: source, address: "127.0.0.1:8001", seed: 1}
 
-# Exactly three sites. Their names and order never change.
+# Exactly three sites. Their names and order never change. One may have `tiebreaker: true` in place of encoders.
 sites:
   - name: ashford
     # What the path from the simulator does to frames; by default, nothing. loss, duplicate and

@@ -9,7 +9,7 @@
 | Ask the peers whether they have heard this store | They cannot say if they have lost their own disks. |
 
 **Choice.** A store votes only by a plan, so the cluster is new exactly if no store, packager or archive has one. With `--format-if-new`, an empty store asks them all. Otherwise it starts as one that has lost its votes, which is always safe.
-Stores that are added later need nothing more, since such a store is already a first voter of channels that are created after its start.
+I thought that stores which are added later needed nothing more. That holds for one that joins a group, which its peers admit. But in a trial, a new group's three empty stores each waited for another to vouch for it. So a store also formats if a member with a quorum says that no active channel is of its group, or names it as a first voter.
 
 The members make the first plan, so they wait until the other stores are formatted. Otherwise the three stores of a group could all come too late, and none could admit the others. Only one member can come too late, since a plan needs two.
 

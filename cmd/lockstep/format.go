@@ -50,16 +50,19 @@ func format(file string, store config.Node) error {
 	return formatMember()
 }
 
-// formatIfNew returns once a store can start. An empty folder is formatted only if the whole cluster is new.
+// formatIfNew returns once a store can start. An empty folder is formatted only if it has no votes to forget.
 func formatIfNew(ctx context.Context, file string, host *config.Cluster, store config.Node, creds *pki.Credentials, log *slog.Logger) error {
 	if err := storenode.CheckEmpty(store.Data); errors.Is(err, storenode.ErrUsed) {
 		return nil
 	} else if err != nil {
 		return err
 	}
-	isNew, err := controlnode.AwaitFirstStart(ctx, host, store.Name, creds, log)
-	if !isNew {
+	switch found, err := controlnode.AwaitFirstStart(ctx, host, store.Name, creds, log); found {
+	case controlnode.NewCluster:
+		return format(file, store)
+	case controlnode.NewStore:
+		return storenode.Format(store.Data)
+	default:
 		return err
 	}
-	return format(file, store)
 }

@@ -15,7 +15,7 @@ type storeCmd struct {
 	nodeFlags
 
 	Restored    bool `help:"The data folder comes from a backup or snapshot, and may be old. Give it for the first start only."`
-	FormatIfNew bool `help:"Format an empty data folder if every store and packager says that the cluster has never run. It is safe to give at every start."`
+	FormatIfNew bool `help:"Format an empty data folder if the other nodes say that the cluster is new, or that this store has no channel. It is safe to give at every start."`
 }
 
 func (c *storeCmd) Run(ctx context.Context, log *slog.Logger) error {

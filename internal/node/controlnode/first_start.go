@@ -2,8 +2,8 @@ package controlnode
 
 // An empty folder may be a new store's, or the replacement for a lost disk. Only the first may be formatted, and only the other
 // nodes can tell which it is. A store votes only by a plan, which it shares with other stores, with packagers and with the archives.
-// So if none of those has a plan, no store has voted. In any other case the store starts as one that has lost its votes, which
-// is always safe, and suits a store that is added to a running cluster too.
+// So if none of those has a plan, no store has voted. Nor has a store any vote to forget if the plan gives it no channel, as in a
+// group that has just been added. In any other case it starts as one that has lost its votes, which is always safe.
 
 import (
 	"context"
@@ -17,13 +17,16 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"lockstep/internal/control/raftlog/chain"
+	"lockstep/internal/control/state"
 	"lockstep/internal/plan/config"
 	"lockstep/internal/transport/mtls"
 	"lockstep/internal/transport/pki"
 )
 
 const (
-	pastPath = Prefix + "past"
+	pastPath, unusedPath = Prefix + "past", Prefix + "unused"
+	// askUnusedWithin bounds each member's part in that, since a store that has lost its disk is waiting to start.
+	askUnusedWithin = 2 * time.Second
 	// awaitsFirstStart is what such a store answers to all else.
 	awaitsFirstStart = "this store's folder is empty, and it waits for every store and packager to say whether the cluster is new"
 )
@@ -44,14 +47,52 @@ func (n *Node) servePast(w http.ResponseWriter, r *http.Request) {
 	reply(w, past{HasRun: at != chain.Position{}}, err)
 }
 
-// AwaitFirstStart reports whether a store with an empty folder is of a new cluster. One node's word shows that it is not.
-// That it is needs the word of all, so meanwhile the store answers the others on its port.
-func AwaitFirstStart(ctx context.Context, host *config.Cluster, store string, creds *pki.Credentials, log *slog.Logger) (isNew bool, err error) {
+// serveUnused tells a store whether no active channel is of its group, or has ever had it for a first voter.
+func (m *member) serveUnused(w http.ResponseWriter, r *http.Request) {
+	if err := m.Barrier(r.Context()); err != nil || m.state.Topology() == nil {
+		reply(w, false, err)
+		return
+	}
+	store := pki.Peer(r).Name
+	tags := m.state.Topology().TagsOf(store)
+	namesIt := func(ch *state.Channel) bool { return slices.Contains(ch.FirstVoters[:], store) }
+	active, _ := m.state.Tagged(state.ActiveTag)
+	mtls.Reply(w, !slices.ContainsFunc(active, func(ch *state.Channel) bool {
+		inItsShare := slices.ContainsFunc(ch.Tags, func(tag string) bool { return slices.Contains(tags, tag) })
+		return inItsShare || namesIt(ch) || slices.ContainsFunc(ch.Earlier, namesIt)
+	}))
+}
+
+// isUnused asks the members in turn. With no answer, the store may be in use.
+func (n *peers) isUnused(ctx context.Context) (unused bool) {
+	for _, member := range MembersOf(n.host.Load()) {
+		asking, cancel := context.WithTimeout(ctx, askUnusedWithin)
+		err := mtls.Call(asking, n.client, http.MethodGet, "http://"+member+unusedPath, nil, &unused)
+		if cancel(); err == nil {
+			return unused
+		}
+	}
+	return false
+}
+
+// FirstStart is what an empty folder turns out to be.
+type FirstStart int
+
+// The kinds of FirstStart.
+const (
+	MayHaveVoted FirstStart = iota
+	NewStore                // of a cluster that has its plan
+	NewCluster
+)
+
+// AwaitFirstStart finds that out for a store. One node's word shows that the cluster has run. That it is new needs the word of all,
+// so meanwhile the store answers the others on its port.
+func AwaitFirstStart(ctx context.Context, host *config.Cluster, store string, creds *pki.Credentials, log *slog.Logger) (FirstStart, error) {
 	mux := refusingMux(awaitsFirstStart)
 	mux.Handle("GET "+pastPath, pki.Allow(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { mtls.Reply(w, past{Undecided: true}) }), pki.Store))
 	stop, err := serveMeanwhile(ctx, host.Store(store).Listen, mtls.Server{Credentials: creds, Handler: mux, Log: log})
 	if err != nil {
-		return false, err
+		return MayHaveVoted, err
 	}
 	defer stop()
 	others := newPeers(host, creds)
@@ -59,19 +100,22 @@ func AwaitFirstStart(ctx context.Context, host *config.Cluster, store string, cr
 	for complainAt := time.Now().Add(complainEvery); ; {
 		witness, awaited := judgePasts(host, store, others.askPasts(ctx))
 		switch {
+		case witness != "" && others.isUnused(ctx):
+			log.Info("the plan gives this store no channel, so its folder is formatted")
+			return NewStore, nil
 		case witness != "":
 			log.Info("the cluster has run before, so this store's empty folder is not formatted", "says", witness)
-			return false, nil
+			return MayHaveVoted, nil
 		case len(awaited) == 0:
 			log.Info("the cluster is new, so this store's folder is formatted")
-			return true, nil
+			return NewCluster, nil
 		case time.Now().After(complainAt):
 			complainAt = time.Now().Add(complainEvery)
 			log.Warn(awaitsFirstStart, "awaited", awaited)
 		}
 		select {
 		case <-ctx.Done():
-			return false, ctx.Err()
+			return MayHaveVoted, ctx.Err()
 		case <-time.After(choresEvery):
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -22,7 +23,7 @@ func (c *cluster) firstStarts(within time.Duration, names ...string) (isNew, has
 			switch found, err := controlnode.AwaitFirstStart(ctx, c.known, name, creds, slog.New(slog.DiscardHandler)); {
 			case err != nil:
 				answers <- new(int)
-			case found:
+			case found != controlnode.MayHaveVoted:
 				answers <- &isNew
 			default:
 				answers <- &hasRun
@@ -60,4 +61,15 @@ func TestAnEmptyStoreIsNewOnlyIfEveryNodeAndArchiveSaysSo(t *testing.T) {
 	must(t, os.RemoveAll(c.known.Regions[0].Archive.Dir))
 	c.start("b", "c")
 	expect("with nothing left anywhere", time.Minute, 1, 0, "a")
+}
+
+func TestAnEmptyStoreOfARunningClusterIsNewOnlyIfItHasNoChannel(t *testing.T) {
+	c := startFrom(t, strings.Replace(file, "data: a}", "data: a}, {name: spare, address: '%s', data: spare, group: spare, member: true}", 1))
+	c.stop("a")
+	if isNew, _ := c.firstStarts(time.Minute, "a"); isNew != 0 {
+		t.Error("a store that has a channel is taken for new")
+	}
+	if isNew, _ := c.firstStarts(time.Minute, "spare"); isNew != 1 {
+		t.Error("a store that has none is not")
+	}
 }

@@ -105,6 +105,7 @@ func (n *Node) routes() http.Handler {
 	allow("POST "+progressPath, m.serveProgress, pki.Packager)
 	allow("POST "+lookupPath, n.forPlanned(m.serveQuestion), pki.Packager, pki.Store)
 	allow("GET "+lookupPath, n.forPlanned(m.serveLookup), pki.Packager)
+	allow("GET "+unusedPath, m.serveUnused, pki.Store)
 	allow("GET "+barrierPath, m.serveBarrier, pki.Packager)
 	allow("GET "+archivedPath, n.forPlanned(m.serveArchived), pki.Packager)
 	allow("GET "+ImagePath, n.forPlanned(m.serveImage), pki.Packager, pki.Admin)

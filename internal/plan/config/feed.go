@@ -121,8 +121,11 @@ func readAddresses(c *Cluster, v value) (addresses [outcome.Sites]string) {
 		bySite = v.fields(c.Sites[0].Name, c.Sites[1].Name, c.Sites[2].Name)
 	}
 	for i, site := range c.Sites {
-		if address := bySite(site.Name); address.present() || !site.Tiebreaker && !v.r.recorded {
+		switch address := bySite(site.Name); {
+		case address.present() || !v.present():
 			addresses[i] = address.feedURL()
+		case !site.Tiebreaker && !v.r.recorded:
+			v.failf("needs an address for %s, as for every site that encodes", site.Name)
 		}
 	}
 	return addresses

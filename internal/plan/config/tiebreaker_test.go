@@ -46,7 +46,7 @@ func TestMistakesAboutATiebreakerAreNamed(t *testing.T) {
 		{"{name: b, encoders: [{name: be, address: \"b:2\"}],", "{name: b, tiebreaker: true,", "a is one already"},
 		{"tiebreaker: true,", "tiebreaker: true, encoders: [{name: ae, address: \"a:2\"}],", "a is a tiebreaker, and so has none"},
 		{"tiebreaker: true,", "", "give that site `tiebreaker: true`"},
-		{"tiebreaker: true,", "encoders: [{name: ae, address: \"a:2\"}],", "a: is required"},
+		{"tiebreaker: true,", "encoders: [{name: ae, address: \"a:2\"}],", "needs an address for a"},
 		{"    order: [a, c, b]", "    distrust: [{site: b, from: 2030-01-02T00:00:00Z}, {site: c, from: 2030-01-02T00:00:00Z}]", "leaves no site"},
 	} {
 		_, err := Parse([]byte(strings.Replace(twoSites, mistake[0], mistake[1], 1)), "/")
