@@ -33,7 +33,7 @@ func (c *cueCmd) Run(ctx context.Context) error {
 		return err
 	}
 	ch := cluster.Channel(c.Channel)
-	if ch == nil || !ch.FromSource() || cluster.Source == nil {
+	if ch == nil || !ch.FromSource() || ch.Feed != nil || cluster.Source == nil {
 		return c.fire(ctx)
 	}
 	simulator := source.Client{HTTP: creds.Client(cluster.Source.Name), Address: cluster.Source.Address}

@@ -32,7 +32,7 @@ func (h *house) fire(n timeline.Slot, lasts time.Duration) time.Time {
 	return start
 }
 
-// Some players get the advertisement from a stitcher, and the others fetch it as an interstitial.
+// Some players get the advertisement from a stitcher, and the others fetch it as an interstitial, at low latency.
 func TestPlayersShowAnAdvertisementInPlaceOfABreakWhileASiteDies(t *testing.T) {
 	t.Parallel()
 	const lasts = 4600 * time.Millisecond
@@ -40,10 +40,12 @@ func TestPlayersShowAnAdvertisementInPlaceOfABreakWhileASiteDies(t *testing.T) {
 	server := httptest.NewServer(inserter)
 	t.Cleanup(server.Close)
 	c := rig.Start(t, rig.Options{Differ: true, Edit: func(c *config.Cluster) {
-		c.Channels[0] = barCoded(c.Channels[0])
+		var err error
+		c.Channels[0], err = barCoded(c.Channels[0]).InParts(timeline.NewRatio(1, 2))
+		rig.Must(t, err)
 		c.Outputs = []config.Output{{Name: "guided", Breaks: config.Breaks{Interstitials: server.URL + "/ad/list.json"}}, {Name: "split", Breaks: config.Breaks{Split: true}}}
 	}})
-	ch := c.Config.Channels[0]
+	ch := c.Config.Channels[0].Joined()
 	inserter.channel, inserter.origin = ch, c.Viewers(0)
 	stitched, guided := &house{Cluster: c, t: t, channel: ch, output: "split"}, &house{Cluster: c, t: t, channel: ch, output: "guided"}
 	guided.awaitSlots(settled + 2)

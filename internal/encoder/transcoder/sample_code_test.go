@@ -34,3 +34,17 @@ func TestHEVCWithPartsIsHVC1AndRepeatsItsParameterSets(t *testing.T) {
 		}
 	})
 }
+
+// ffmpeg keeps the first init segment of an HLS recording, which may be the slate's.
+func TestPicturesThatMayFollowTheSlateRepeatTheirParameterSets(t *testing.T) {
+	s := play(t, green(t, []float64{5}, "setdar=16/9"+avc), func(ch *config.Channel) { ch.Slate = true })
+	s.seen(t, 0)
+	s.Lock()
+	defer s.Unlock()
+	chunks := s.copies[0][first]
+	init, err := cmaf.ParseInit(chunks[0])
+	rig.Must(t, err)
+	if sets, _ := cmaf.ParameterSets(init); !bytes.Contains(bytes.Join(chunks[1:], nil), sets[0]) {
+		t.Error("the segment has none of its own")
+	}
+}

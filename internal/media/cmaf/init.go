@@ -27,6 +27,7 @@ type Init struct {
 
 	Width, Height        int    // video only
 	Colour               Colour // video only
+	Vision               Vision // video only
 	SampleRate, Channels int    // audio only; what the decoder puts out
 	Language             string // audio only; BCP 47, of letters, digits and '-'; empty if undetermined
 

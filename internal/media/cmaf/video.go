@@ -31,7 +31,7 @@ func (in *Init) readVideoEntry(entry Box) (err error) {
 	if stated := boxColour(r.rest); stated != (Colour{}) {
 		in.Colour, in.ColourWasMissed = stated, false
 	}
-	in.Codec = entry.Type.String() + parameters
+	in.Codec, in.Vision = entry.Type.String()+parameters, readVision(entry.Type, r.rest)
 	return err
 }
 

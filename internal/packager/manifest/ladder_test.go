@@ -16,6 +16,7 @@ import (
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/outcome"
 	"lockstep/internal/plan/config"
+	"lockstep/internal/protocol/presentation"
 )
 
 // rich has H.264 and HDR HEVC; English, Spanish and described AAC; and English E-AC-3 5.1.
@@ -43,13 +44,16 @@ func rich(gaps ...int) Listing {
 
 // withColour adds a colr box to an HEVC init segment.
 func withColour(init []byte, codes string) []byte {
-	colr := "\x00\x00\x00\x13colrnclx" + codes + "\x00"
+	return withBox(init, "\x00\x00\x00\x13colrnclx"+codes+"\x00")
+}
+
+func withBox(init []byte, box string) []byte {
 	for _, parent := range []string{"moov", "trak", "mdia", "minf", "stbl", "stsd", "hvc1"} {
 		size := init[bytes.Index(init, []byte(parent))-2:]
-		grown := int(size[0])<<8 | int(size[1]) + len(colr)
+		grown := int(size[0])<<8 | int(size[1]) + len(box)
 		size[0], size[1] = byte(grown>>8), byte(grown)
 	}
-	return slices.Insert(init, bytes.Index(init, []byte("hvcC"))-4, []byte(colr)...)
+	return slices.Insert(init, bytes.Index(init, []byte("hvcC"))-4, []byte(box)...)
 }
 
 func expectAll(t *testing.T, text []byte, parts ...string) {
@@ -69,6 +73,25 @@ func TestAudioIsGroupedByCodingAndNamedByContent(t *testing.T) {
 		`GROUP-ID="audio-0-1",NAME="english",LANGUAGE="en",DEFAULT=YES,AUTOSELECT=YES,CHANNELS="6",URI="dolby/`,
 		`CODECS="avc1.42c01f,mp4a.40.2",RESOLUTION=640x360,FRAME-RATE=29.970,AUDIO="audio-0"`,
 		`,ec-3",RESOLUTION=1280x720,FRAME-RATE=59.940,VIDEO-RANGE=PQ,AUDIO="audio-0-1"`)
+}
+
+func TestDolbyAtmosAndVisionAreAnnouncedOnceTheGateIsOpen(t *testing.T) {
+	for _, version := range []outcome.Version{outcome.Corrected, outcome.Recorded} {
+		l := rich(-1)
+		pictures, sound := outcome.InitName{Track: 0}, outcome.InitName{Track: 5}
+		l.Inits[pictures] = withBox(l.Inits[pictures], string(cmaf.AppendBox(nil, "dvvC", append([]byte{1, 0, 8 << 1, 6<<3 | 5, 1 << 4}, make([]byte, 19)...))))
+		l.Inits[sound] = cmaf.Dolby{Timescale: 48000, SampleRate: 48000, Enhanced: true, Config: []byte{6, 0, 0x20, 0x0f, 0, 1, 16}}.Init()
+		nameRecord(l.Inits, l.Rows[0], presentation.Record{Version: version})
+		for _, part := range []string{
+			`CHANNELS="16/JOC",URI="dolby/`, `VIDEO-RANGE=PQ,SUPPLEMENTAL-CODECS="dvh1.08.06/db1p"`,
+			`scte214:supplementalCodecs="dvh1.08.06"`, `EC3_ExtensionType:2018" value="JOC"`, `EC3_ExtensionComplexityIndex:2018" value="16"`,
+		} {
+			if has := bytes.Contains(append(Master(l), MPD(l)...), []byte(part)); has != (version == outcome.Recorded) {
+				t.Errorf("at version %d, having %s is %v", version, part, has)
+			}
+		}
+		parseMPD(t, MPD(l))
+	}
 }
 
 // A player that has lost its language or its codec for a slot must not be handed another.

@@ -13,7 +13,7 @@ type master struct {
 	*formats
 	video     []int
 	subtitles []int
-	groups    [][]int // the audio tracks, by coding: a player that lacks a codec drops only its group's variants
+	groups    [][]int // the audio tracks, by coding
 }
 
 // Master renders the HLS multivariant playlist. The ladder appears once with relative URLs, which
@@ -86,16 +86,20 @@ func (m *master) ladder(p pathway) {
 		}
 		return
 	}
-	for g := range m.groups {
-		m.renditions(p, g)
+	var groups []audioGroup
+	for _, tracks := range m.groups {
+		groups = append(groups, m.audioGroups(tracks)...)
 	}
-	for g, group := range m.groups {
-		variants := m.video
+	for g, group := range groups {
+		m.renditions(p, g, group.tracks)
+	}
+	for g, group := range groups {
+		variants := group.video
 		if len(variants) == 0 {
-			variants = []int{m.defaultOf(group)}
+			variants = []int{m.defaultOf(group.tracks)}
 		}
 		for _, track := range variants {
-			m.variant(track, group)
+			m.variant(track, group.tracks)
 			m.stableVariant(p, track, "", g)
 			m.textGroup(p.place).raw(",AUDIO=").groupID(p.place, g).raw("\n").playlistURL(m.Listing, track, p.base).raw("\n")
 		}
@@ -115,15 +119,15 @@ func (m *master) defaultOf(group []int) int {
 }
 
 // renditions writes one audio group. Players match renditions across groups by name, so the same
-// content has one name in all of them.
-func (m *master) renditions(p pathway, g int) {
-	group := m.groups[g]
+// sound has one name in all of them.
+func (m *master) renditions(p pathway, g int, group []int) {
 	for _, track := range group {
 		c := m.content(track)
 		alike := func(other int) bool { return m.content(other) == c }
+		same := func(other int) bool { return m.sound(other) == m.sound(track) }
 		name, first := track, group[slices.IndexFunc(group, alike)] == track
-		if all := slices.Concat(m.groups...); first {
-			name = all[slices.IndexFunc(all, alike)]
+		if all := slices.Concat(m.groups...); group[slices.IndexFunc(group, same)] == track {
+			name = all[slices.IndexFunc(all, same)]
 		}
 		m.raw("#EXT-X-MEDIA:TYPE=AUDIO,GROUP-ID=").groupID(p.place, g).raw(`,NAME="`).name(m.Channel.Tracks[name].Name).raw(`"`)
 		if c.language != "" {
@@ -138,9 +142,7 @@ func (m *master) renditions(p pathway, g int) {
 		if c.role == config.AudioDescription {
 			m.raw(`,CHARACTERISTICS="public.accessibility.describes-video"`)
 		}
-		if channels := int64(m.usual(track).Channels); channels > 0 {
-			m.raw(`,CHANNELS="`).number(channels).raw(`"`)
-		}
+		m.channels(m.usual(track))
 		m.stableRendition(p, track).raw(`,URI="`).playlistURL(m.Listing, track, p.base).raw("\"\n")
 	}
 }
@@ -199,6 +201,7 @@ func (m *master) videoRange(track int) {
 	case transferHLG:
 		m.raw(",VIDEO-RANGE=HLG")
 	}
+	m.supplementalCodecs(m.usual(track).Vision)
 }
 
 func (t *text) playlistURL(l *Listing, track int, base string) *text {

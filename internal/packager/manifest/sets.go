@@ -243,11 +243,13 @@ func (w periodWriter) representation(i int) {
 		w.raw(`" codecs="`).name(init.Codec)
 	}
 	if track.Kind == config.Video {
+		w.vision(init.Vision)
 		w.raw(`" width="`).number(int64(track.Width)).raw(`" height="`).number(int64(track.Height))
 		w.raw(`" frameRate="`).number(g.Rate.Num).raw("/").number(g.Rate.Den).raw("\">\n")
 	} else {
 		w.raw(`" audioSamplingRate="`).number(int64(init.SampleRate)).raw("\">\n")
 		w.descriptor("AudioChannelConfiguration", "urn:mpeg:dash:23003:3:audio_channel_configuration:2011", strconv.Itoa(init.Channels))
+		w.atmos(init)
 	}
 	folder, file := "", outcome.InitFile(choice.Init)
 	switch {

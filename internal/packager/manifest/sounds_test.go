@@ -40,3 +40,24 @@ func TestDifferentSoundsOfOneLanguageAndRoleHaveSetsOfTheirOwn(t *testing.T) {
 		t.Errorf("the sets are %q, want %q", sets, want)
 	}
 }
+
+func TestEachBitrateOfASoundHasAnHLSGroupOfItsOwn(t *testing.T) {
+	ch := news()
+	high, low, spanish := ch.Tracks[2], ch.Tracks[2], ch.Tracks[2]
+	high.Name, low.Name, low.Bitrate, spanish.Name, spanish.Language = "high", "low", 48_000, "spanish", "es"
+	ch.Tracks = append(ch.Tracks[:2], low, high, spanish)
+	for version, want := range map[outcome.Version]string{
+		outcome.Corrected: "0 low low, 0 high high, 0 spanish spanish, 0 720p, 0 360p",
+		outcome.Recorded:  "0 low high, 0 spanish spanish, 0-1 low low, 0-1 spanish spanish, 0 720p, 0-1 360p",
+	} {
+		l := history{ch, make([]int, 1)}.whole(Live)
+		nameRecord(l.Inits, l.Rows[0], presentation.Record{Version: version})
+		var got []string
+		for _, match := range regexp.MustCompile(`"audio-([\d-]+)"(?:,NAME="(\w+)".*URI="|\n)(\w+)`).FindAllStringSubmatch(string(Master(l)), -1) {
+			got = append(got, strings.Join(strings.Fields(strings.Join(match[1:], " ")), " "))
+		}
+		if strings.Join(got, ", ") != want {
+			t.Errorf("at version %d the groups are %q", version, got)
+		}
+	}
+}
