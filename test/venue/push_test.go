@@ -144,6 +144,29 @@ func TestAGatewayKnowsItsSenders(t *testing.T) {
 				t.Errorf("it has %d gaps, and shows %v", gaps, shown)
 			}
 		},
+		"a test that is still running goes on air, in parts": func(t *testing.T) {
+			e := c.book(t, "early", object{"start": time.Now().Add(9 * time.Second), "part": "1/2", "epoch": "2020-01-01T00:00:00.4Z"})
+			send(t, own, e.push().SRT[2])
+			file, gaps := e.recording("video", e.booked.Add(8*time.Second))
+			shown := numbers(t, file)
+			if lacked := lacking(shown, shown[0], shown[len(shown)-1]); gaps > 0 || len(lacked) > 0 || !isMedia(e.listed("audio")[0]) {
+				t.Errorf("it lists %q, and lacks the pictures %v", e.listed("audio"), lacked)
+			}
+		},
+		"a copied push comes back with other keyframes": func(t *testing.T) {
+			c.call(t, http.MethodPut, "ladders/copied", []object{
+				{"name": "video", "kind": "video", "rate": rate, "width": 224, "height": 128, "bitrate": "100k", "copy": true},
+				{"name": "audio", "kind": "audio", "bitrate": "64k"},
+			}, new(any))
+			e := c.book(t, "copied", object{"ladder": "copied"})
+			send(t, film(t, 6, "null", "-g", "60"), e.push().RTMP[0]).Wait()
+			send(t, film(t, 6, "null", "-g", "30", "-vf", "negate"), e.push().SRT[1]).Wait()
+			file, _ := e.recording("video", time.Now().Add(4*time.Second))
+			shown := numbers(t, file)
+			if lacked := append(lacking(shown, 0, 6*rate), lacking(shown, 1<<bits-6*rate, 1<<bits)...); len(lacked) > 0 {
+				t.Errorf("it lists %q, and lacks the pictures %v", e.listed("video"), lacked)
+			}
+		},
 		"a half-open connection gives way": func(t *testing.T) {
 			e := c.book(t, "half-open", nil)
 			stuck := send(t, own, e.push().RTMP[0])

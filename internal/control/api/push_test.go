@@ -61,6 +61,11 @@ func TestAReaderSeesNoStreamKey(t *testing.T) {
 			t.Errorf("%s shows a reader %s", path, said)
 		}
 	}
+	for _, url := range slices.Concat(c.pushOf("final").RTMP, c.pushOf("final").SRT) { // the console hides them from everyone
+		if strings.Contains(config.WithoutSecrets(url), keys[1]) {
+			t.Errorf("%s keeps its key", url)
+		}
+	}
 	// What a reader was shown can be written back, and never becomes a key.
 	shown := c.reader().expect(200, "GET /v1/channels/final", "")
 	c.operator().expect(200, "PUT /v1/channels/final", shown.Body.String(), "If-Match", shown.etag())

@@ -16,7 +16,10 @@ const PushInput = "push"
 // keyPrefix begins every stream key, so that WithoutSecrets knows one wherever it stands.
 const keyPrefix = "streamkey-"
 
-var keyPattern = regexp.MustCompile(`^` + keyPrefix + `[A-Za-z0-9-]{16,64}$`)
+var (
+	keyPattern    = regexp.MustCompile(`^` + keyPrefix + `[A-Za-z0-9-]{16,64}$`)
+	anyKeyPattern = regexp.MustCompile(keyPrefix + `[A-Za-z0-9-]{16,}`) // also in a URL, or as a backup's
+)
 
 // NewStreamKey returns a key that nobody can guess.
 func NewStreamKey() string { return keyPrefix + strings.ToLower(rand.Text()) }

@@ -65,9 +65,6 @@ func WithoutSecrets(text string) string {
 	if strings.HasPrefix(text, "http") {
 		return webQueryPattern.ReplaceAllString(text, "${1}"+HiddenPassphrase)
 	}
-	if keyPattern.MatchString(text) {
-		return keyPrefix + HiddenPassphrase
-	}
 	if !HasSecrets(text) {
 		return text
 	}
@@ -78,6 +75,7 @@ func WithoutSecrets(text string) string {
 		}
 		return fmt.Sprintf("%cstreamid=%s-%08x", pair[0], HiddenPassphrase, uint32(NameID(pair[1:])))
 	})
+	text = anyKeyPattern.ReplaceAllString(text, keyPrefix+HiddenPassphrase)
 	return passphrasePattern.ReplaceAllString(text, "${1}"+HiddenPassphrase)
 }
 
