@@ -205,6 +205,10 @@ func TestAPushFollowsItsChannelToAnotherEncoder(t *testing.T) {
 		c.call(t, http.MethodGet, "load", nil, &load)
 		return load.Nodes[slices.IndexFunc(load.Nodes, func(n api.NodeLoad) bool { return n.Role == "encoder" && n.OnAir > 0 })].Name
 	}
+	if said, err := rig.Lockstep(t, "status", "--dir", c.Dir, "--can-stop", "ashford"); err == nil || !strings.Contains(said, "until its venue pushes to another site") {
+		t.Errorf("of the gateway's site, --can-stop says %s", said)
+	}
+	c.Run("status", "--can-stop", "coralline", "--wait", "20s")
 	had := onAirAt()
 	c.call(t, http.MethodPatch, "nodes/"+had, object{"drain": true}, new(any))
 	rig.Eventually(t, time.Minute, func() error {

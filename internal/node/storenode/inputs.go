@@ -37,6 +37,8 @@ type InputStatus struct {
 	Detail    string `json:"detail"`             // it may quote the feed or ffmpeg
 	OnAir     bool   `json:"on_air"`             // by the encoder's time; before that, a silent input is no trouble
 	Starting  bool   `json:"starting,omitempty"` // the input is open, and the channel is yet to start
+	// OnlyThrough names the site whose gateways take all of the channel's inputs that arrive, if one does.
+	OnlyThrough string `json:"only_through,omitempty"`
 }
 
 // Troubled reports whether the encoder should be making something that it is not.
@@ -69,6 +71,7 @@ func (all *encoders) hear(name string, header http.Header, lineup *lineup, repor
 		said.Inputs = append(said.Inputs, InputStatus{
 			Channel: ch.Name, Condition: transcoder.Condition(r.Input.Condition).String(),
 			Detail: clipped(r.Input.Detail, transcoder.MaxDetail), OnAir: ch.First <= slot && slot < ch.End, Starting: slot < ch.First,
+			OnlyThrough: clipped(r.Input.OnlyThrough, transcoder.MaxDetail),
 		})
 	}
 	all.mu.Lock()

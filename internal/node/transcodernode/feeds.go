@@ -40,7 +40,7 @@ type Feeds struct {
 	running    map[uint64]*feed // by the channel's fingerprint
 	inputs     input.Inputs
 	ctx        context.Context // ends the fetches of pushes
-	gateways   []config.Encoder
+	plan       *config.Cluster
 	where      string // see feed
 	maxSkew    time.Duration
 	assignedAt time.Duration
@@ -69,7 +69,7 @@ type receiver struct {
 func (f *Feeds) Reconfigure(ctx context.Context, c *config.Cluster) {
 	before := f.running
 	f.running, f.maxSkew = map[uint64]*feed{}, c.MaxSourceSkew
-	f.ctx, f.gateways = ctx, c.Gateways()
+	f.ctx, f.plan = ctx, c
 	f.where = c.NodeNamed(f.Encoder).Host() + ", the host of " + f.Encoder
 	for _, cfg := range c.Channels {
 		if cfg.Feed == nil || c.EncoderOf(f.Site, cfg) != f.Encoder {
@@ -152,7 +152,9 @@ func (f *Feeds) assign(now timeline.Instant) {
 				delete(running.receivers, address)
 			}
 		}
-		running.out.SetInput(running.state())
+		state := running.state()
+		state.OnlyThrough = f.onlyThrough(running)
+		running.out.SetInput(state)
 	}
 }
 

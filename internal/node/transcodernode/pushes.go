@@ -10,6 +10,7 @@ import (
 	"lockstep/internal/encoder/transcoder"
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/plan/config"
+	"lockstep/internal/protocol/anchor"
 )
 
 // wantPushes tells the gateways of every channel's keys. They take a push long before its channel starts, so that a venue can test it.
@@ -29,7 +30,7 @@ func (f *Feeds) wantPushes(now time.Time) {
 	slices.SortFunc(wants, func(a, b gateway.Want) int {
 		return cmp.Or(cmp.Compare(a.Key, b.Key), cmp.Compare(a.Channel, b.Channel))
 	})
-	f.Pushes.Want(f.ctx, f.gateways, wants)
+	f.Pushes.Want(f.ctx, f.plan.Gateways(), wants)
 }
 
 // keyOf returns "" unless the address is a push, and the plan gives its key.
@@ -59,6 +60,24 @@ func (f *Feeds) fetchPush(to *feed, r *receiver) {
 	go f.Pushes.Fetch(ctx, key,
 		func(p []byte) { locked(func(now timeline.Instant) { to.Receive(r.address, p, now) }) },
 		func() { locked(func(now timeline.Instant) { to.End(r.address, now) }) })
+}
+
+// onlyThrough returns the site whose gateways take all of a channel's inputs that arrive, or "".
+func (f *Feeds) onlyThrough(of *feed) string {
+	if !of.cfg.Feed.IsPushed() {
+		return ""
+	}
+	var sites []string
+	for i, source := range of.cfg.Feed.Sources(f.Site) {
+		if of.Status(anchor.Input(i)).Condition != transcoder.NoPackets {
+			sender, _ := f.Pushes.Sender(of.keyOf(source.Address))
+			sites = append(sites, f.plan.NodeNamed(sender.Gateway).Place)
+		}
+	}
+	if sites = slices.Compact(sites); len(sites) != 1 {
+		return ""
+	}
+	return sites[0]
 }
 
 // pushStatus adds to the transcoder's Status what the gateways know. Before the channel reads the push, that is all there is.

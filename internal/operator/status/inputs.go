@@ -67,11 +67,14 @@ func willFail(in Input, all []Input) bool {
 	return in.Unready() && (!slices.Contains(awaited, in.Condition) || slices.ContainsFunc(all, Input.Works))
 }
 
-// neededForFeeds covers the inputs of which no store lacks a copy so far: a backup, and the feed of a channel that is about to start.
+// neededForFeeds covers the inputs of which no store lacks a copy so far: a push, a backup, and the feed of a channel that is about to start.
 func neededForFeeds(site string, channels []Channel) string {
 	for _, ch := range channels {
 		isFed := slices.ContainsFunc(ch.Inputs, func(in Input) bool { return in.Site == site && in.Works() })
 		for _, in := range ch.Inputs {
+			if in.OnAir && in.OnlyThrough == site {
+				return ch.Name + " would be off air until its venue pushes to another site"
+			}
 			if in.Site != site && (willFail(in, ch.Inputs) || isFed && in.Troubled() && !ch.sites.anyFed()) {
 				return fmt.Sprintf("%s would lack an input: %s at %s", ch.Name, in.Condition, in.Site)
 			}

@@ -10,6 +10,9 @@ const VersionHeader = "Lockstep-Version"
 type InputState struct {
 	Condition uint8  // a transcoder.Condition
 	Detail    string // one line; empty if the channel has no feed, or its input is not open
+	// OnlyThrough names the site whose gateways take all of the channel's inputs that arrive, if one does. It needs
+	// outcome.Recorded, and so is coded at the report's end.
+	OnlyThrough string
 }
 
 func (s *InputState) code(c *codec.Coder) {

@@ -88,14 +88,18 @@ func codeProgressReport(c *codec.Coder, s *ProgressReport) {
 	if c.Later() {
 		cue.CodeSignals(c, &s.Standby)
 	}
-	if s.Former || s.Asks != nil || s.Held != nil || c.Reading() && c.More() {
+	isPushed := s.Input.OnlyThrough != ""
+	if s.Former || s.Asks != nil || s.Held != nil || isPushed || c.Reading() && c.More() {
 		codec.Bool(c, &s.Former)
 	}
-	if s.Asks != nil || s.Held != nil || c.Reading() && c.More() {
+	if s.Asks != nil || s.Held != nil || isPushed || c.Reading() && c.More() {
 		codeRanges(c, &s.Asks)
 	}
-	if s.Held != nil || c.Reading() && c.More() {
+	if s.Held != nil || isPushed || c.Reading() && c.More() {
 		codeHeldEvidence(c, &s.Held)
+	}
+	if isPushed || c.Reading() && c.More() {
+		codec.Bytes(c, &s.Input.OnlyThrough)
 	}
 	c.EndFrame(frame)
 }
