@@ -18,6 +18,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/bluenviron/gortmplib"
+
 	"lockstep/internal/encoder/synthetic/picture"
 	"lockstep/internal/operator/local"
 	"lockstep/internal/plan/config"
@@ -103,7 +105,12 @@ func TestOnlyViewerPathsAnswerWithoutACredential(t *testing.T) {
 		p, ports := named(t, d, node.Name), []string{node.Address}
 		switch node.Role {
 		case "encoder":
-			ports = nil
+			// Its gateway has a port for other encoders, and one for venues, which speaks no HTTP and wants a stream key.
+			push := cfg.Gateways()[slices.IndexFunc(cfg.Gateways(), func(e config.Encoder) bool { return e.Name == node.Name })].Push
+			ports = append(ports, push)
+			expectShutOut(t, nobody, "http://"+push+"/healthz")
+			expectShutOut(t, nobody, "https://"+push+"/healthz")
+			expectKeyWanted(t, config.PushURL("rtmp", push, config.NewStreamKey()))
 		case "packager":
 			ports = []string{strings.TrimPrefix(p.URL, "http://"), node.Address}
 			expectClosed(p.URL)
@@ -112,12 +119,10 @@ func TestOnlyViewerPathsAnswerWithoutACredential(t *testing.T) {
 		if got := listening(t, p.Pid); !slices.Equal(got, ports) {
 			t.Errorf("%s listens on %v, and should on %v", node.Name, got, ports)
 		}
-		if node.Role != "encoder" {
-			expectShutOut(t, nobody, "https://"+node.Address+"/healthz")
-			expectShutOut(t, outsider, "https://"+node.Address+"/healthz")
-			if status, _, _ := rig.Get(t, nobody, "http://"+node.Address+"/healthz"); status != 0 && status != http.StatusBadRequest {
-				t.Errorf("%s answered %d without TLS", node.Name, status)
-			}
+		expectShutOut(t, nobody, "https://"+node.Address+"/healthz")
+		expectShutOut(t, outsider, "https://"+node.Address+"/healthz")
+		if status, _, _ := rig.Get(t, nobody, "http://"+node.Address+"/healthz"); status != 0 && status != http.StatusBadRequest {
+			t.Errorf("%s answered %d without TLS", node.Name, status)
 		}
 	}
 	console, err := url.Parse(d.Console)
@@ -126,6 +131,20 @@ func TestOnlyViewerPathsAnswerWithoutACredential(t *testing.T) {
 	expectClosed("http://" + console.Host + "/" + strings.Repeat("A", len(console.Path)-2))
 	if got := listening(t, up.Pid()); !slices.Equal(got, []string{console.Host}) {
 		t.Errorf("up listens on %v", got)
+	}
+}
+
+// expectKeyWanted demands that a gateway lets an RTMP client neither push nor play.
+func expectKeyWanted(t *testing.T, address string) {
+	t.Helper()
+	parsed, err := url.Parse(address)
+	rig.Must(t, err)
+	for _, pushes := range []bool{true, false} {
+		client := gortmplib.Client{URL: parsed, Publish: pushes}
+		if client.Initialize(t.Context()) == nil {
+			client.Close()
+			t.Errorf("%s admitted a client with a wrong key; pushing: %v", address, pushes)
+		}
 	}
 }
 

@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"lockstep/internal/media/timeline"
 	"lockstep/internal/operator/local"
 	"lockstep/internal/plan/config"
 	"lockstep/test/players/audience"
@@ -28,7 +29,11 @@ func TestPlayersPlayAPush(t *testing.T) {
 		edit                       func(*config.Channel)
 	}{
 		"from an amateur": {"rtmp", "flv", "-an -fps_mode passthrough -enc_time_base 1/90000 -g 47 -vf " + flaws, func(ch *config.Channel) { ch.Tracks[0].Preset = "medium" }},
-		"copied and protected": {"srt", "mpegts", "-g 60 -sc_threshold 0", func(ch *config.Channel) {
+		"copied and protected": {"srt", "mpegts", "-vf fps=30000/1001 -g 60 -sc_threshold 0", func(ch *config.Channel) {
+			// The page numbers protected pictures by their times, at that rate.
+			starts := ch.Start(ch.First)
+			ch.Segment, ch.Tracks[0].Grid.Rate = timeline.NewRatio(1001, 500), timeline.NewRatio(30000, 1001)
+			ch.First = ch.SlotFrom(starts)
 			ch.Tracks[0].Copy, ch.Tracks[1].Copy, ch.Protect = true, true, config.Protection{Keys: config.BuiltInKeys}
 		}},
 	} {
