@@ -11,14 +11,22 @@ import (
 // mostHeld is yieldAfter of 100 Mbit/s, in datagrams.
 const mostHeld = 5000
 
+// livingPause is the longest that a living feed leaves between its clock references.
+const livingPause = 100 * time.Millisecond
+
 // oneSender passes on one sender's datagrams of a UDP port, since two that are mixed make a feed of neither.
 //
 // Another's are held until it is clear what that sender is. If the first goes on, it is a rival, and they are dropped. If the
 // first stays silent for yieldAfter, it is the first restarted or replaced, and they are passed on with none missing.
+// A pause of the network or of this host silences both, so a known rival must itself send for that long.
 type oneSender struct {
 	holder  sender
 	heardAt time.Time
 	held    []datagram
+
+	rival     sender
+	rivalAt   time.Time
+	rivalSent time.Duration // since the holder was last heard
 }
 
 type datagram struct {
@@ -55,7 +63,7 @@ func (o *oneSender) offer(ready [][]byte, p []byte, address netip.AddrPort, now 
 		}
 		return ready, rival
 	}
-	if !from.is(o.holder) && now.Sub(o.heardAt) < yieldAfter && len(o.held) < mostHeld {
+	if !from.is(o.holder) && o.silence(from, now) < yieldAfter && len(o.held) < mostHeld {
 		o.held = append(o.held, datagram{from, slices.Clone(p)})
 		return ready, rival
 	}
@@ -63,9 +71,19 @@ func (o *oneSender) offer(ready [][]byte, p []byte, address netip.AddrPort, now 
 		if held.from.is(from) {
 			ready = append(ready, held.bytes)
 		} else {
-			rival = held.from.address
+			o.rival, rival = held.from, held.from.address
 		}
 	}
 	o.holder, o.heardAt, o.held = from, now, nil
+	o.rivalAt, o.rivalSent = now, 0
 	return append(ready, p), rival
+}
+
+// silence notes another sender's datagram, and returns how much of the holder's silence counts for that sender.
+func (o *oneSender) silence(from sender, now time.Time) time.Duration {
+	if !from.is(o.rival) {
+		return now.Sub(o.heardAt)
+	}
+	o.rivalAt, o.rivalSent = now, o.rivalSent+min(now.Sub(o.rivalAt), livingPause)
+	return o.rivalSent
 }

@@ -8,7 +8,7 @@ import (
 )
 
 func TestOneSenderOfAPortIsTakenAtATime(t *testing.T) {
-	// Each letter is 100 ms. Letters have their own ports and RTP sources, but a capital is a second path of the same source.
+	// Each letter is 100 ms, and a dot is that of silence. Letters have their own ports and RTP sources, but a capital is a second path of the same source.
 	for _, c := range []struct {
 		name, sent, want string
 		bare, rival      bool
@@ -17,11 +17,17 @@ func TestOneSenderOfAPortIsTakenAtATime(t *testing.T) {
 		{name: "the same with no RTP", sent: "aababababab", want: "aaaaaa", bare: true, rival: true},
 		{name: "a sender that restarts at once", sent: "aabbbbbb", want: "aabbbbbb"},
 		{name: "the first of two stops", sent: "ababbbbb", want: "aabbbbb", rival: true},
+		{name: "both pause, and the second is heard first", sent: "abab........baba", want: "aaaa", rival: true},
+		{name: "both pause, and only the second goes on", sent: "aba........bbbbbb", want: "aabbbbbb", rival: true},
+		{name: "a sender that restarts after a pause", sent: "aa........b", want: "aab"},
 		{name: "one stream over two paths", sent: "aAaAaA", want: "aAaAaA"},
 	} {
 		var port oneSender
 		got, sawRival := "", false
 		for i, letter := range []byte(c.sent) {
+			if letter == '.' {
+				continue
+			}
 			p := wrapped(uint32(strings.ToLower(c.sent)[i]), int(letter))
 			if c.bare {
 				p = []byte{syncByte, letter}
