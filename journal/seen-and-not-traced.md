@@ -58,3 +58,9 @@ Three ran at once on four cores, and their recorder stood still for seconds at a
 | With 70 s of retention, one region's archive ended with stray indexes of expired spans, the oldest written 190 s before. | That run was saturated, and the region was catching up. The same seed left none on cores of its own. |
 | Six DASH Periods had no cause that the checker knew of. | The first four were within 10 s of a pause of two stores, in the saturated run with both releases. That seed had none on cores of its own. |
 | On cores of its own, a store fetched three copies in each of three slots, though the encoders' bytes matched and the last fault was over 20 s old. | Nothing was late or wrong. The saturated run of that seed had it too. |
+
+## Seen once in a test of full disks
+
+On saturated processors, `TestStoresFillWhileNoRegionArchives` found a slot at one site, two slots before the last store said that it was full. The test did not record whether that slot was decided, and an undecided one need not be at two.
+In ten quieter runs, the last decided slot came one to five after that moment. In heavier ones, a store took over 10 s to answer, and two sites held every slot that seemed to be missing.
+The test now checks every decided slot, prints what the stores know of one that is missing, and still demands that the earlier ones are all served in the end.

@@ -5,11 +5,13 @@ package disks
 
 import (
 	"bytes"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -18,6 +20,7 @@ import (
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/node/storenode"
 	"lockstep/internal/plan/config"
+	"lockstep/internal/store/report"
 	"lockstep/internal/transport/pki"
 	"lockstep/test/needs"
 	"lockstep/test/rig"
@@ -141,16 +144,18 @@ func TestStoresFillWhileNoRegionArchives(t *testing.T) {
 		return fmt.Errorf("full stores answer an upload with %q", answers)
 	})
 
-	// A crash on a full disk loses nothing either.
+	// A crash on a full disk loses nothing either. Only a decided slot need be at two sites, and the last is not tied to when the stores say that they are full.
 	time.Sleep(time.Until(c.channel().Start(full + 8)))
+	decided := slices.DeleteFunc(slotsBetween(from, c.now()), func(slot timeline.Slot) bool { return !c.isDecided(slot) })
+	t.Logf("slots %d were decided, and the last store was full at %d", decided, full)
 	c.Processes.Of("store").Kill()
 	rig.Must(t, c.Processes.Of("store").Start())
 	saved := map[timeline.Slot][]byte{}
-	for slot := from; slot < full-1; slot++ {
+	for _, slot := range decided {
 		rig.Eventually(t, 10*time.Second, func() error {
 			copies := c.copiesOf(slot)
 			if len(copies) < 2 {
-				return fmt.Errorf("slot %d, of %d to %d, is at %d sites", slot, from, full, len(copies))
+				return fmt.Errorf("%d sites give slot %d: %s", len(copies), slot, c.reportsOf(slot))
 			}
 			saved[slot] = copies[0]
 			return nil
@@ -168,9 +173,28 @@ func TestStoresFillWhileNoRegionArchives(t *testing.T) {
 	if len(c.copiesOf(from)) > 1 {
 		t.Error("the oldest slot was not freed")
 	}
-	for slot, segment := range saved {
-		c.awaitServed(slot, segment)
+	for _, slot := range slices.Concat(decided, slotsBetween(from, full-1)) {
+		c.awaitServed(slot, saved[slot])
 	}
+}
+
+func slotsBetween(from, to timeline.Slot) (slots []timeline.Slot) {
+	for slot := from; slot < to; slot++ {
+		slots = append(slots, slot)
+	}
+	return slots
+}
+
+// isDecided reports whether any store knows that the first track has media in a slot.
+func (c cluster) isDecided(slot timeline.Slot) bool {
+	for line := range bytes.Lines(c.reportsOf(slot)) {
+		var reports []report.SlotReport
+		rig.Must(c.t, json.Unmarshal(line, &reports))
+		if len(reports) > 0 && reports[0].Tracks[0].State == "media" {
+			return true
+		}
+	}
+	return false
 }
 
 // With one of two regions down, nothing expires. Stores share out what one archive holds, and then refuse and say why.
