@@ -78,7 +78,7 @@ func TestPlayersAreSteeredBetweenCDNsThatDemandAToken(t *testing.T) {
 	h.steer(a, b)
 	h.awaitSlots(settled)
 	var players []audience.Player
-	for _, p := range audience.Players {
+	for _, p := range []audience.Player{audience.HLSJS, advised(audience.ShakaHLS), audience.DashJS, audience.ShakaDASH} {
 		p = choosing(p, "en")
 		p.Manifest += "?token=viewer-" + p.Name
 		players = append(players, p)
