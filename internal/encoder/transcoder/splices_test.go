@@ -22,9 +22,11 @@ func TestASpliceGetsAKeyframe(t *testing.T) {
 	for name, c := range map[string]struct {
 		heard        int
 		starts, ends time.Duration // in frames
+		preset       config.Preset
 		want         []int64
 	}{
 		"with notice":                     {heard: 5, starts: 37, ends: 71, want: []int64{0, 15, 37, 50, 71}},
+		"with B-frames":                   {heard: 5, starts: 37, ends: 71, preset: "fast", want: []int64{0, 15, 37, 50, 71}},
 		"at the feed's next keyframe":     {heard: 20, starts: 30, ends: 71, want: []int64{0, 30, 50, 71}},
 		"before the feed's next keyframe": {heard: 17, starts: 24, ends: 71, want: []int64{0, 30, 50, 71}},
 		"on the slots' boundaries":        {heard: 5, starts: 50, ends: 100, want: []int64{0, 50}},
@@ -33,6 +35,7 @@ func TestASpliceGetsAKeyframe(t *testing.T) {
 			withEachFFmpeg(t, func(t *testing.T) {
 				slot := time.Now().Unix() / 2
 				s, feed := siteFor(t, stream, timeline.NewRatio(25, 1), slot, func(*mpegts.Unit, timeline.PTS) bool { return true })
+				s.cfg.Tracks[0].Preset = c.preset
 				heard := packetOfPicture(feed, 15+c.heard)
 				s.give(feed[:heard])
 				cued, start := *s.cfg, s.cfg.Start(slot)
