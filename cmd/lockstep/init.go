@@ -24,6 +24,7 @@ type initCmd struct {
 	Source     string   `group:"Hosts" placeholder:"HOST" help:"The simulated source. Leave it out if real encoders feed every channel."`
 	Encoders   []string `sep:"none" group:"Hosts" placeholder:"SITE=HOST,..." help:"A site's encoders, for feeds and the source (default: none, or with a source one beside each store)."`
 	Tiebreaker string   `group:"Hosts" placeholder:"SITE" help:"The site that has stores and no encoders, if only two encode."`
+	Cores      int      `group:"Hosts" placeholder:"N" help:"How many cores each host of --stores has. A large one gets several stores (default: one store, until 'lockstep grow')."`
 	Groups     int      `group:"Hosts" placeholder:"N" help:"How many groups to deal each place's nodes out to (default: as many as get a store at each site and two packagers in each region)."`
 	Port       int      `group:"Hosts" default:"7100" help:"Each host's nodes take the ports after this one."`
 	Data       string   `group:"Hosts" placeholder:"DIR" help:"Where each host keeps data/ and archive/ (default: beside its copy of the file)."`
@@ -113,13 +114,16 @@ func (c *initCmd) generateForDrill(layout local.Layout) (*config.Cluster, error)
 
 func (c *initCmd) layout() (local.Layout, error) {
 	if len(c.Stores)+len(c.Packagers)+len(c.Encoders) == 0 && c.Source == "" {
+		if c.Cores != 0 {
+			return local.Layout{}, errors.New("--cores needs --stores")
+		}
 		return local.Loopback(local.Size{Groups: c.Groups}.For(c.Channels)), nil
 	}
 	if slices.ContainsFunc(c.Encoders, func(list string) bool { return strings.HasPrefix(list, c.Tiebreaker+"=") }) {
 		return local.Layout{}, fmt.Errorf("%s is the tiebreaker, and so can have no --encoders", c.Tiebreaker)
 	}
 	layout, err := local.ParseLayout(c.Source, c.Stores, c.Encoders, c.Packagers)
-	layout.Groups = cmp.Or(c.Groups, layout.MostGroups(2))
+	layout.Groups, layout.Cores = cmp.Or(c.Groups, layout.MostGroups(2)), c.Cores
 	return layout, err
 }
 

@@ -40,6 +40,7 @@ type commands struct {
 	Cue     cueCmd     `cmd:"" group:"Operate" help:"Signal an ad break on a channel."`
 	Apply   applyCmd   `cmd:"" group:"Operate" help:"Change what differs between a cluster file and the one that was last applied."`
 	Place   placeCmd   `cmd:"" group:"Operate" help:"Even out the channels over the groups."`
+	Grow    growCmd    `cmd:"" group:"Operate" help:"Give each large host as many stores as its cores can use."`
 	Load    loadCmd    `cmd:"" group:"Operate" help:"Show how busy each node is, and what is booked on it."`
 	Where   whereCmd   `cmd:"" group:"Operate" help:"Say which store takes a channel at each site, or which packagers own it in a region."`
 	Status  statusCmd  `cmd:"" group:"Operate" help:"Show the state of nodes and channels, or why a slot was a gap."`

@@ -26,7 +26,7 @@ type statusCmd struct {
 	All       bool   `help:"List every channel, not only the worst."`
 	JSON      bool   `name:"json" help:"Print JSON."`
 
-	CanStop string        `placeholder:"SITE" help:"Succeed only if this site can be stopped now: the other two vote, their encoders deliver, and their link carries the media."`
+	CanStop string        `placeholder:"SITE|HOST" help:"Succeed only if this site, or this host's site, can be stopped now: the other two vote, their encoders deliver, and their link carries the media."`
 	Wait    time.Duration `help:"With --can-stop: wait up to this long for that."`
 }
 

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"os"
@@ -16,11 +17,14 @@ type storeCmd struct {
 
 	Restored    bool `help:"The data folder comes from a backup or snapshot, and may be old. Give it for the first start only."`
 	FormatIfNew bool `help:"Format an empty data folder if the other nodes say that the cluster is new, or that this store has no channel. It is safe to give at every start."`
+	// `host` sets this, since a limit on its cores is one on all its stores together.
+	HostCores int `hidden:"" env:"LOCKSTEP_HOST_CORES"`
 }
 
 func (c *storeCmd) Run(ctx context.Context, log *slog.Logger) error {
-	options := storenode.Options{Restored: c.Restored, Locked: true, Probes: &c.probes, InLull: garbage.Postpone()}
+	options := storenode.Options{Restored: c.Restored, Locked: true, HostCores: c.HostCores, Probes: &c.probes, InLull: garbage.Postpone()}
 	if cores := runtime.GOMAXPROCS(0); os.Getenv("GOMAXPROCS") == "" {
+		options.HostCores = cmp.Or(c.HostCores, runtime.NumCPU())
 		options.UseCores = func(wanted int) { runtime.GOMAXPROCS(min(wanted, cores)) }
 	}
 	c.restored, c.formatIfNew = c.Restored, c.FormatIfNew

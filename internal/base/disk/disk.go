@@ -89,6 +89,12 @@ func Space(path string) (total, free int64, err error) {
 	return int64(fs.Blocks * blockUnit(&fs)), int64(fs.Bavail * blockUnit(&fs)), nil
 }
 
+// SameFileSystem reports whether two paths exist and are on one file system.
+func SameFileSystem(path, other string) bool {
+	var a, b unix.Stat_t
+	return unix.Stat(path, &a) == nil && unix.Stat(other, &b) == nil && a.Dev == b.Dev
+}
+
 // Map returns block-aligned memory outside the Go heap, where it does not raise the collector's goal.
 func Map(size int64) ([]byte, error) {
 	memory, err := unix.Mmap(-1, 0, int(size), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_ANON|unix.MAP_PRIVATE)

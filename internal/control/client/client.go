@@ -63,10 +63,9 @@ func Of(cluster *config.Cluster, creds Credentials) *Client {
 	var first, second []Member
 	at := func(s config.Store) Member { return Member{s.Name, "https://" + s.Address, creds.Client(s.Name)} }
 	for _, site := range cluster.Sites {
-		member := site.Member()
-		first = append(first, at(member))
-		if i := slices.IndexFunc(site.Stores, func(s config.Store) bool { return s.Name != member.Name }); i >= 0 {
-			second = append(second, at(site.Stores[i]))
+		first = append(first, at(site.Member()))
+		if successors := site.Successors(); len(successors) > 0 {
+			second = append(second, at(successors[0]))
 		}
 	}
 	c := New(append(first, second...)...)

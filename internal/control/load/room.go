@@ -111,9 +111,26 @@ func (r *Room) fitsWithin(share, segments float64, node string, during Period, m
 	case need.Cores > share*h.Cores:
 		return fmt.Errorf("%s would need %.2f of its %.3g cores, and may be booked for %.2f", node, need.Cores, h.Cores, share*h.Cores)
 	case need.Segments > segments:
-		return fmt.Errorf("%s would take %.0f segments a second, and one store may be booked for %.0f; run several on a large host", node, need.Segments, segments)
+		return fmt.Errorf("%s would take %.0f segments a second, and one store may be booked for %.0f; `lockstep grow` gives a large host several", node, need.Segments, segments)
 	case h.Disk > 0 && need.Disk > h.Disk:
 		return fmt.Errorf("%s would need %s of disk, and has %s", node, humanize.Bytes(uint64(need.Disk)), humanize.Bytes(uint64(h.Disk)))
+	}
+	return r.fitsHost(node, during, Demand{Disk: need.Disk})
+}
+
+// fitsHost adds up the disk of a host's stores. A store's own grows as it fills, by room that its neighbours may be booked for.
+func (r *Room) fitsHost(store string, during Period, need Demand) error {
+	others, has := r.Neighbours(store), r.Health(store).Disk
+	if len(others) == 0 || has == 0 {
+		return nil
+	}
+	for _, other := range others {
+		if disk := r.Health(other.Name).Disk; disk > 0 {
+			need, has = need.Plus(r.Expected(other.Name, during)), has+disk
+		}
+	}
+	if need.Disk > has {
+		return fmt.Errorf("the stores of %s would need %s of disk, and have %s", others[0].Host(), humanize.Bytes(uint64(need.Disk)), humanize.Bytes(uint64(has)))
 	}
 	return nil
 }

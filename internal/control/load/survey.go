@@ -15,6 +15,8 @@ type Survey struct {
 	// Nodes is the plan without its channels, and Active has the active ones by name. Neither may be changed.
 	Nodes  *config.Cluster
 	Active map[string]*config.Channel
+
+	neighbours map[string][]config.Store // as far as they have been asked for
 }
 
 // SetPlan replaces the nodes, and forgets every channel.
@@ -25,6 +27,17 @@ func (s *Survey) SetPlan(nodes *config.Cluster) {
 	}
 	s.SetNodes(names)
 	s.Nodes, s.Active, s.Calendar, s.Bursts = nodes, map[string]*config.Channel{}, Calendar{}, Bursts{}
+	s.neighbours = map[string][]config.Store{}
+}
+
+// Neighbours is config.Cluster.Neighbours for any node.
+func (s *Survey) Neighbours(node string) []config.Store {
+	others, known := s.neighbours[node]
+	if !known && s.Nodes != nil && s.Nodes.Store(node) != nil {
+		others = s.Nodes.Neighbours(*s.Nodes.Store(node))
+		s.neighbours[node] = others
+	}
+	return others
 }
 
 // Put adds or replaces a channel.

@@ -21,7 +21,7 @@ func (m *Mender) NextMember(c *config.Cluster) (store, reason string) {
 		if m.running-m.nodes[member].soundAt < replaceMemberAfter {
 			continue
 		}
-		for _, s := range site.Stores {
+		for _, s := range site.Successors() {
 			if s.Until.IsZero() && m.Trusted(s.Name) && m.nodes[s.Name].Steady >= settleTime {
 				return s.Name, m.Failure(member)
 			}

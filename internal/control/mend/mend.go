@@ -261,14 +261,31 @@ func (r *relief) pickEncoder(takers []string, ch *config.Channel) (string, error
 
 func (r *relief) pick(nodes []string, ch *config.Channel, need load.Demand) (node string, err error) {
 	err = errors.New("no other at its site has been well for long enough")
-	onProbation := slices.DeleteFunc(slices.Clone(nodes), r.Trusted)
-	trusted := slices.DeleteFunc(slices.Clone(nodes), func(name string) bool { return !r.Trusted(name) })
-	choices := slices.Collect(slices.Chunk(trusted, spreadOver))
-	for _, few := range slices.AppendSeq(choices, slices.Chunk(onProbation, spreadOver)) {
+	for _, few := range r.choices(nodes) {
 		node, err = r.room.Pick(few, load.Rest(ch, r.room.Now()), need)
 		if err == nil {
 			break
 		}
 	}
 	return node, err
+}
+
+// choices deals some nodes into sets, best first. The failed store's neighbours come last, since its trouble may be its host's.
+func (r *relief) choices(nodes []string) [][]string {
+	var trusted, onProbation, neighbours []string
+	for _, name := range nodes {
+		switch {
+		case slices.ContainsFunc(r.room.Neighbours(r.failed), func(s config.Store) bool { return s.Name == name }):
+			neighbours = append(neighbours, name)
+		case r.Trusted(name):
+			trusted = append(trusted, name)
+		default:
+			onProbation = append(onProbation, name)
+		}
+	}
+	var sets [][]string
+	for _, kind := range [][]string{trusted, onProbation, neighbours} {
+		sets = slices.AppendSeq(sets, slices.Chunk(kind, spreadOver))
+	}
+	return sets
 }

@@ -17,13 +17,14 @@ import (
 
 // lineup is one version of the cluster file, indexed for requests. It is never changed.
 type lineup struct {
-	live     *config.Live
-	cluster  *config.Cluster
-	self     config.Store
-	stores   map[string]config.Store
-	channels map[string]channel
-	byID     map[uint64]channel
-	peers    map[string]trunk.Peer // every store, this one included
+	live       *config.Live
+	cluster    *config.Cluster
+	self       config.Store
+	neighbours []config.Store // on its host
+	stores     map[string]config.Store
+	channels   map[string]channel
+	byID       map[uint64]channel
+	peers      map[string]trunk.Peer // every store, this one included
 }
 
 type channel struct {
@@ -73,6 +74,7 @@ func newLineup(cluster *config.Cluster, name string, previous *lineup) *lineup {
 		l.channels[ch.Name] = channel{ch, ch.Fingerprint(), intakes, cmp.Or(old.progressSource, new(ingest.ProgressSource)), cmp.Or(old.events, new(eventIntake))}
 		l.byID[ch.ID()] = l.channels[ch.Name]
 	}
+	l.neighbours = cluster.Neighbours(l.self)
 	l.meetPeers(share.Channels)
 	return l
 }

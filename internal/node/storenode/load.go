@@ -14,6 +14,7 @@ import (
 // describe fills in the store's report to the control members. It looks at no channel, since votes wait meanwhile.
 func (n *node) describe(r *load.Report) {
 	space := n.media.Space()
+	r.Cores = n.partOfCores(r.Cores, time.Now())
 	r.Disk, r.Used = space.Used+max(space.Free, 0), space.Used
 	r.Trouble = message(cmp.Or(n.voter.trouble(), n.media.Refusal(medialog.Ingest)))
 	r.WriteTime = max(space.Writing, n.voter.writeTime(timeline.Mono()))

@@ -41,6 +41,8 @@ type Options struct {
 	Restored bool // the operator says that the disk may be old
 	// UseCores, if set, is told how many cores the store's channels can use, at the start and at each change.
 	UseCores func(wanted int)
+	// HostCores, if set, is how many the store shares with the others on its host.
+	HostCores int
 	// InLull, if set, is called now and then between the ends of segments.
 	InLull func()
 	// Probes, if set, follow /healthz.
@@ -64,8 +66,9 @@ type node struct {
 
 	archived archivedIntakes
 
-	useCores func(wanted int)
-	inLull   func()
+	hostCores int
+	useCores  func(wanted int)
+	inLull    func()
 
 	listener       *socket.Listener
 	mesh           *link.Mesh
@@ -122,7 +125,7 @@ func (o Options) run(ctx context.Context, cfg *config.Live, name string, log *sl
 		return err
 	}
 	self := n.lineup.Load().self
-	n.useCores, n.inLull = o.UseCores, o.InLull
+	n.hostCores, n.useCores, n.inLull = o.HostCores, o.UseCores, o.InLull
 	n.fitCores()
 
 	if !o.Locked {
@@ -139,7 +142,7 @@ func (o Options) run(ctx context.Context, cfg *config.Live, name string, log *sl
 	defer n.listener.Close()
 
 	n.media, err = medialog.Open(medialog.Options{
-		Data: self.Data, MaxDisk: self.MaxDisk, Log: log, Folder: o.media,
+		Data: self.Data, MaxDisk: self.MaxDisk, Log: log, Folder: o.media, Neighbours: n.neighboursFolders,
 		Rate: n.lineup.Load().rate(), Slot: n.lineup.Load().longestSlot(), Recall: n.lineup.Load().recall(),
 	})
 	if err != nil {

@@ -60,10 +60,14 @@ func (p *Proposal) Write(c *config.Cluster, text []byte, now time.Time) ([]byte,
 		}
 		node.Style = yaml.FlowStyle
 	}
+	return encode(&file)
+}
+
+func encode(file *yaml.Node) ([]byte, error) {
 	var out bytes.Buffer
 	encoder := yaml.NewEncoder(&out)
 	encoder.SetIndent(2)
-	err := encoder.Encode(&file)
+	err := encoder.Encode(file)
 	return out.Bytes(), err
 }
 

@@ -17,6 +17,7 @@ type Layout struct {
 	Sites   [outcome.Sites]SiteLayout
 	Regions []RegionLayout
 	Groups  int // each place's nodes are dealt out to so many in turn; 0 is 1
+	Cores   int // of each store's host, which gets as many stores as suit them
 }
 
 // SiteLayout is the hosts of one site.

@@ -17,7 +17,7 @@ import (
 	"lockstep/internal/plan/config"
 )
 
-const loopback = "127.0.0.1"
+const loopback = config.TrialHost
 
 // StartLead is how far ahead a new cluster on one machine should start its channels, so that its
 // nodes are up for the first frame and it does not begin with a gap. A second of it is for the control log's first election.
@@ -59,6 +59,8 @@ func Generate(p Plan) (*config.Cluster, error) {
 		return nil, fmt.Errorf("the number of channels must be from 0 to %d", config.MaxChannels)
 	case p.Channels > 0 && !(p.BitrateScale > 0 && p.BitrateScale <= 10):
 		return nil, errors.New("the bitrate scale must be above 0 and at most 10")
+	case p.Cores < 0 || config.StoresFor(p.Cores) >= Ports:
+		return nil, fmt.Errorf("a host's cores must be from 1 to %d", Ports*config.CoresPerStore-1)
 	case p.Groups < 0 || p.Groups > max(p.MostGroups(1), 1):
 		return nil, fmt.Errorf("each group needs a store at every site and a packager in every region, so these nodes make from 1 to %d groups", p.MostGroups(1))
 	}
@@ -132,16 +134,22 @@ func listen(address string) string {
 
 func (g generator) site(index outcome.Site, layout SiteLayout) config.Site {
 	site := config.Site{Name: layout.Name, Tiebreaker: layout.Tiebreaker}
-	for i, host := range layout.Stores {
+	perHost, inGroup := config.StoresFor(g.Cores), map[string]int{}
+	for i, host := range slices.Repeat(layout.Stores, perHost) {
 		name, address := fmt.Sprintf("%s-store-%d", site.Name, i+1), g.address(host)
-		site.Stores = append(site.Stores, config.Store{
-			Name: name, Site: index, Group: g.groupOf(i), Address: address, Listen: listen(address), Data: filepath.Join(g.Dir, "data", name), MaxDisk: g.MaxDisk,
-		})
+		store := config.Store{
+			Name: name, Site: index, Group: g.groupOf(i % len(layout.Stores)), Address: address, Listen: listen(address),
+			Data: filepath.Join(g.Dir, "data", name), MaxDisk: g.MaxDisk,
+		}
+		if inGroup[store.Group]++; perHost > 1 {
+			store.Pair = config.PairName(inGroup[store.Group])
+		}
+		site.Stores = append(site.Stores, store)
 	}
 	for i, host := range layout.Encoders {
 		name, address := fmt.Sprintf("%s-encoder-%d", site.Name, i+1), g.address(host)
 		encoder := config.Encoder{Name: name, Group: g.groupOf(i), Address: address, Listen: listen(address), Differ: g.Differ}
-		if host != loopback && slices.Equal(layout.Encoders, layout.Stores) {
+		if host != loopback && perHost == 1 && slices.Equal(layout.Encoders, layout.Stores) {
 			encoder.Beside = site.Stores[i].Name
 		}
 		site.Encoders = append(site.Encoders, encoder)

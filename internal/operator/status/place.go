@@ -1,6 +1,7 @@
 package status
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"time"
@@ -92,7 +93,29 @@ func sitePlace(site config.Site, got answers, channels []Channel, control Contro
 		}
 		nodes = append(nodes, node)
 	}
+	noteDeadHosts(site, nodes)
 	return newPlace(site.Name, nodes)
+}
+
+// noteDeadHosts points at the host where all of several stores on it are down.
+func noteDeadHosts(site config.Site, nodes []Node) {
+	for i, s := range site.Stores {
+		if nodes[i].State != Down {
+			continue
+		}
+		var all, down int
+		for j, other := range site.Stores {
+			if other.SharesHost(s) {
+				all++
+			}
+			if other.SharesHost(s) && nodes[j].State == Down {
+				down++
+			}
+		}
+		if all > 1 && down == all {
+			nodes[i].Reason = fmt.Sprintf("none of the %d stores on %s answers: %s", all, s.Host(), nodes[i].Reason)
+		}
+	}
 }
 
 func regionPlace(region config.Region, got answers, channels []Channel, control Control, at time.Time) Place {

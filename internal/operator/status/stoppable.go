@@ -24,9 +24,9 @@ const lateFetchedWithin = 2 * late.AskEvery
 func (c Client) AwaitStoppable(ctx context.Context, name string, wait time.Duration, replan func() *config.Cluster) error {
 	first, linksAreWide, began := sightings{}, false, time.Now()
 	for deadline := began.Add(wait); ; c.Cluster = replan() {
-		site, known := c.Cluster.SiteNamed(name)
-		if !known {
-			return fmt.Errorf("the cluster file has no site %q", name)
+		site, err := siteOf(c.Cluster, name)
+		if err != nil {
+			return err
 		}
 		report := c.Report(ctx)
 		needed, patience := first.unproven(c.Cluster, site, report.Channels)
@@ -50,6 +50,27 @@ func (c Client) AwaitStoppable(ctx context.Context, name string, wait time.Durat
 			return fmt.Errorf("%s cannot be stopped now: without it, %s", name, needed)
 		}
 		time.Sleep(askStoppableEvery)
+	}
+}
+
+// siteOf takes the name of a site, or of a host whose stores and encoders are all of one. A host may be stopped when its site may.
+func siteOf(c *config.Cluster, name string) (outcome.Site, error) {
+	if site, known := c.SiteNamed(name); known {
+		return site, nil
+	}
+	sites := map[string]bool{}
+	for _, n := range c.Nodes() {
+		if _, isSite := c.SiteNamed(n.Place); isSite && n.Host() == name {
+			sites[n.Place] = true
+		}
+	}
+	switch names := slices.Sorted(maps.Keys(sites)); len(names) {
+	case 0:
+		return 0, fmt.Errorf("the cluster file has no site %q, and no store or encoder on such a host", name)
+	case 1:
+		return siteOf(c, names[0])
+	default:
+		return 0, fmt.Errorf("%s cannot be stopped: it has nodes of the sites %v", name, names)
 	}
 }
 

@@ -7,6 +7,22 @@ func (s Site) Member() Store {
 	return s.Stores[max(0, slices.IndexFunc(s.Stores, func(s Store) bool { return s.Member }))]
 }
 
+// Successors returns the site's other stores, in the order in which they would replace its member. Those on its host come last.
+func (s Site) Successors() []Store {
+	var apart, beside []Store
+	member := s.Member()
+	for _, other := range s.Stores {
+		switch {
+		case other.Name == member.Name:
+		case other.SharesHost(member):
+			beside = append(beside, other)
+		default:
+			apart = append(apart, other)
+		}
+	}
+	return append(apart, beside...)
+}
+
 // OnlyForControl reports whether the group has nothing but members of the control log. It then carries no channels, and needs
 // neither packagers nor a store at every site.
 func (g *Group) OnlyForControl() bool {

@@ -41,6 +41,8 @@ type Options struct {
 	Rate    int64  // bytes a second that are expected; it sizes the ring and the files
 	MaxDisk int64  // bytes that the data folder may take; 0 for the whole file system
 	Log     *slog.Logger
+	// Neighbours returns the data folders of the host's other stores. It may be nil.
+	Neighbours func() []string
 
 	// Slot is the longest that a copy takes to arrive. Its first piece must still be in the ring when the
 	// regions fetch it, or the live edge waits for the disk. So the ring holds two such times of ingest.
@@ -125,7 +127,7 @@ func Open(o Options) (*Log, error) {
 	if err != nil {
 		return nil, err
 	}
-	capacity, _, err := disk.Space(l.dir)
+	capacity, _, err := o.partOfDisk()
 	if err != nil {
 		return nil, err
 	}
@@ -136,7 +138,7 @@ func Open(o Options) (*Log, error) {
 	least := min(max(o.Rate*ringSeconds, minRing), maxRing)
 	l.maxLag = least / 8
 	l.firm = min(max(2*o.bytesIn(o.Slot), least), maxRing) / mib * mib
-	if l.ring, err = disk.Map(max(l.firm, min(o.bytesIn(o.Recall), disk.LooseLimit()/hostShare)/ringStep*ringStep)); err != nil {
+	if l.ring, err = disk.Map(max(l.firm, min(o.bytesIn(o.Recall), disk.LooseLimit()/hostShare/int64(1+len(o.neighbours())))/ringStep*ringStep)); err != nil {
 		return nil, err
 	}
 	l.measure()

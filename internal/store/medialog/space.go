@@ -158,7 +158,7 @@ func (l *Log) SetMaxDisk(bytes int64) {
 func (l *Log) measure() Space {
 	l.measuring.Lock()
 	defer l.measuring.Unlock()
-	total, free, err := disk.Space(l.options.Data)
+	total, free, err := l.options.partOfDisk()
 	s := Space{Used: l.otherFiles(), Free: free, limit: "on its file system", FileSize: l.fileSize}
 	if err != nil {
 		s.limit = fmt.Sprintf("as far as is known (%v)", err)
@@ -186,6 +186,26 @@ func (l *Log) measure() Space {
 	s.end = made + max(s.Free-s.votes, 0)/l.fileSize*l.fileSize
 	l.space = s
 	return s
+}
+
+// partOfDisk returns the store's part of its file system, and of the room that is free there. Stores that share one each count an
+// equal part of that room, so no two keep the same bytes in reserve, and yet one that has more channels may fill more.
+func (o *Options) partOfDisk() (total, free int64, err error) {
+	parts := int64(1)
+	for _, folder := range o.neighbours() {
+		if disk.SameFileSystem(o.Data, folder) {
+			parts++
+		}
+	}
+	total, free, err = disk.Space(o.Data)
+	return total / parts, free / parts, err
+}
+
+func (o *Options) neighbours() []string {
+	if o.Neighbours == nil {
+		return nil
+	}
+	return o.Neighbours()
 }
 
 // otherFiles returns the size of what the data folder holds beside media.
