@@ -73,7 +73,7 @@ func TestLayoutFromListsOfHosts(t *testing.T) {
 	stores, packagers := []string{"a=a1,a2", "b=b1 b1", "c=c1"}, []string{"north=n1"}
 	layout, err := ParseLayout("s", stores, []string{"c=c2"}, packagers)
 	must(t, err)
-	if got := fmt.Sprint(layout); got != "{s [{a [a1 a2] [a1 a2] false} {b [b1 b1] [b1 b1] false} {c [c2] [c1] false}] [{north [n1]}] 0}" {
+	if got := fmt.Sprint(layout); got != "{s [{a [a1 a2] [a1 a2] false} {b [b1 b1] [b1 b1] false} {c [c2] [c1] false}] [{north [n1]}] 0 0}" {
 		t.Error(got)
 	}
 	layout, err = ParseLayout("", stores, nil, packagers)

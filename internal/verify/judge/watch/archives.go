@@ -55,7 +55,7 @@ func (t *Target) claimOf(ctx context.Context, origin int) (ownership.Claim, erro
 func (w *Watcher) markFull(ctx context.Context, channel string, reads []judge.Read) (full int) {
 	for i, s := range w.sites {
 		hasBeenFull := func(store *Store) bool { return w.target.votesOn(store.Name, channel) && w.hasBeenFull(ctx, store) }
-		if reads[i].Status == http.StatusNotFound && slices.ContainsFunc(s.stores, hasBeenFull) {
+		if reads[i].Status == http.StatusNotFound && slices.ContainsFunc(s.stores(), hasBeenFull) {
 			reads[i].Full = true
 			full++
 		}
@@ -66,7 +66,7 @@ func (w *Watcher) markFull(ctx context.Context, channel string, reads []judge.Re
 // noteLeftBefore asks each store what it has left to archives already, which excuses nothing in this watch.
 func (w *Watcher) noteLeftBefore(ctx context.Context) {
 	for _, s := range w.sites {
-		for _, store := range s.stores {
+		for _, store := range s.stores() {
 			w.tasks.Go(func() {
 				_, left := store.fullness(ctx)
 				w.leftBefore.Store(store.Name, left)

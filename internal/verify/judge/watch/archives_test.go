@@ -15,7 +15,7 @@ func TestOnlyCopiesThatAStoreLeavesToArchivesDuringTheWatchExcuseIt(t *testing.T
 	}))
 	defer server.Close()
 	store := &Store{Name: "a", URL: server.URL, Client: server.Client()}
-	w := &Watcher{sites: []*site{{stores: []*Store{store}}}}
+	w := &Watcher{sites: []*site{{target: &Target{Stores: []Store{*store}}}}}
 	left.Store(5)
 	w.noteLeftBefore(t.Context())
 	w.tasks.Wait()

@@ -20,19 +20,27 @@ const (
 
 // site reads copies from one site's stores.
 type site struct {
-	target *Target
-	stores []*Store
-	places chan struct{} // bounds the requests in flight
+	target   *Target
+	position int
+	places   chan struct{} // bounds the requests in flight
 }
 
 func newSite(t *Target, position int) *site {
-	s := &site{target: t, places: make(chan struct{}, poolSize)}
-	for i := range t.Stores {
-		if t.Stores[i].Site == position {
-			s.stores = append(s.stores, &t.Stores[i])
+	return &site{target: t, position: position, places: make(chan struct{}, poolSize)}
+}
+
+// stores returns the site's, with those that the plan has gained during the watch.
+func (s *site) stores() (stores []*Store) {
+	s.target.mu.RLock()
+	defer s.target.mu.RUnlock()
+	for _, list := range [][]Store{s.target.Stores, s.target.gained} {
+		for i := range list {
+			if list[i].Site == s.position {
+				stores = append(stores, &list[i])
+			}
 		}
 	}
-	return s
+	return stores
 }
 
 // readCopies asks all sites at once for their own copy of a segment.
@@ -63,8 +71,9 @@ func (w *Watcher) readCopies(ctx context.Context, ch *channel, l *log, e judge.E
 // that has been replaced may hang.
 func (s *site) read(ctx context.Context, channel, path string) reply {
 	best := reply{sent: Now(), status: http.StatusNotFound}
-	replies, asked := make(chan reply, len(s.stores)), 0
-	for _, store := range s.stores {
+	stores := s.stores()
+	replies, asked := make(chan reply, len(stores)), 0
+	for _, store := range stores {
 		if s.target.votesOn(store.Name, channel) {
 			asked++
 			go func() {

@@ -27,7 +27,10 @@ type Target struct {
 	archives map[string]*reader.Reader // by packager
 	span     int64                     // the cluster's archive_span
 
+	creds *pki.Credentials
+
 	mu      sync.RWMutex
+	gained  []Store                    // by later plans
 	planned map[string]*config.Channel // as the last plan to have each had it
 	voters  map[[2]string]bool         // each store, with each channel that it has voted on or is to
 	ending  map[string]*config.Channel // those that had an end in the last plan to have them
@@ -52,7 +55,7 @@ type Store struct {
 // NewTarget describes the cluster of a cluster file, reached with the operator's credential.
 func NewTarget(c *config.Cluster, creds *pki.Credentials) *Target {
 	t := &Target{Cluster: judge.Cluster{Window: c.Window, Keeps: c.Retention}, voters: map[[2]string]bool{}, ending: map[string]*config.Channel{}}
-	t.archives, t.span, t.planned = map[string]*reader.Reader{}, c.ArchiveSpan, map[string]*config.Channel{}
+	t.creds, t.archives, t.span, t.planned = creds, map[string]*reader.Reader{}, c.ArchiveSpan, map[string]*config.Channel{}
 	for _, site := range c.Sites {
 		t.Cluster.Sites = append(t.Cluster.Sites, site.Name)
 		if site.Tiebreaker {
@@ -60,7 +63,7 @@ func NewTarget(c *config.Cluster, creds *pki.Credentials) *Target {
 		}
 	}
 	for _, s := range c.Stores() {
-		t.Stores = append(t.Stores, Store{s.Name, int(s.Site), "https://" + s.Address, creds.Client(s.Name)})
+		t.Stores = append(t.Stores, t.reach(s))
 	}
 	for _, ch := range c.Channels {
 		t.Cluster.Channels = append(t.Cluster.Channels, describe(ch))
@@ -79,6 +82,10 @@ func NewTarget(c *config.Cluster, creds *pki.Credentials) *Target {
 		t.Source = &source.Client{HTTP: creds.Client(c.Source.Name), Address: c.Source.Address}
 	}
 	return t
+}
+
+func (t *Target) reach(s config.Store) Store {
+	return Store{s.Name, int(s.Site), "https://" + s.Address, t.creds.Client(s.Name)}
 }
 
 // Expect has channels judged as they will be once they have been changed or created. Call it before New.
@@ -102,6 +109,15 @@ func (t *Target) Expect(planned []*config.Channel) {
 func (t *Target) Follow(c *config.Cluster) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
+	known := map[string]bool{}
+	for _, s := range slices.Concat(t.Stores, t.gained) {
+		known[s.Name] = true
+	}
+	for _, s := range c.Stores() {
+		if !known[s.Name] {
+			t.gained = append(t.gained, t.reach(s))
+		}
+	}
 	for _, ch := range c.Channels {
 		t.planned[ch.Name] = ch
 		delete(t.ending, ch.Name)
