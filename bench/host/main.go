@@ -37,6 +37,7 @@ var (
 	cores     = flag.Int("cores", 2, "of each host")
 	stores    = flag.Int("stores", 0, "on each host; 0 for as many as `lockstep init` gives it")
 	unpaired  = flag.Bool("unpaired", false, "deal channels to the stores of each site independently")
+	spread    = flag.Bool("spread", false, "spread the channels over epochs")
 	channels  = flag.String("channels", "500", "channels of six tracks; a list makes one run for each")
 	scale     = flag.Float64("scale", 0.005, "a channel is about 16 Mbit/s at 1")
 	encoders  = flag.Int("encoders", 4, "at each site")
@@ -137,6 +138,11 @@ func write(file string, port, channels int, start time.Time) (*config.Cluster, e
 			site.Stores[i].Pair = ""
 		}
 	}
+	for _, ch := range c.Channels {
+		ch.LeavesEpoch = *spread
+	}
+	c.SpreadEpochs = *spread
+	local.DealEpochs(c)
 	if c, err = local.Save(file, c); err != nil {
 		return nil, err
 	}
