@@ -36,7 +36,6 @@ var (
 	dir       = flag.String("dir", "/dev/shm", "a folder on the disk to use")
 	cores     = flag.Int("cores", 2, "of each host")
 	stores    = flag.Int("stores", 0, "on each host; 0 for as many as `lockstep init` gives it")
-	unpaired  = flag.Bool("unpaired", false, "deal channels to the stores of each site independently")
 	spread    = flag.Bool("spread", false, "spread the channels over epochs")
 	channels  = flag.String("channels", "500", "channels of six tracks; a list makes one run for each")
 	scale     = flag.Float64("scale", 0.005, "a channel is about 16 Mbit/s at 1")
@@ -132,11 +131,6 @@ func write(file string, port, channels int, start time.Time) (*config.Cluster, e
 	c, err := local.Generate(local.Plan{Layout: layout, Dir: filepath.Dir(file), Port: port, Channels: channels, BitrateScale: *scale, Start: start, Differ: true})
 	if err != nil {
 		return nil, err
-	}
-	for _, site := range c.Sites {
-		for i := 0; *unpaired && i < len(site.Stores); i++ {
-			site.Stores[i].Pair = ""
-		}
 	}
 	for _, ch := range c.Channels {
 		ch.LeavesEpoch = *spread

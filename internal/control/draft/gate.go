@@ -31,9 +31,6 @@ func (d *Draft) finishGate(next *config.Topology) error {
 	if !d.change.Topology.Gate().Writes(outcome.Recorded) && slices.ContainsFunc(next.Nodes().Outputs, config.Output.NeedsRecorded) {
 		return refuse(Conflict, "an output can have cdns, carry_query, breaks or interstitials only once every store and packager is upgraded")
 	}
-	if next.Nodes().HasPairs() && !d.change.Topology.Gate().Writes(outcome.Recorded) {
-		return refuse(Conflict, "a store can have a pair only once every store and packager is upgraded")
-	}
 	if d.change.Topology.Gate().Writes(outcome.Corrected) {
 		return nil
 	}

@@ -91,17 +91,8 @@ func (g *growth) lacking(s config.Store, cores map[string]float64) int {
 // addBeside adds a store on the host and in the group of the site's store i.
 func (g *growth) addBeside(i int) config.Store {
 	first, entry := g.site.Stores[i], g.entries.Content[i]
-	inGroup := slices.DeleteFunc(slices.Clone(g.site.Stores), func(s config.Store) bool { return s.Group != first.Group })
-	if len(inGroup) == 1 && first.Pair == "" && !hasAnchor(entry) { // it has had every channel, under any name
-		g.site.Stores = slices.Clone(g.site.Stores)
-		g.site.Stores[i].Pair, inGroup[0].Pair = config.PairName(1), config.PairName(1)
-		setText(entry, "pair", config.PairName(1))
-	}
 	s := config.Store{Site: first.Site, Group: first.Group, From: g.from}
 	s.Name = g.unused(len(g.site.Stores)+1, func(n int) string { return fmt.Sprintf("%s-store-%d", g.site.Name, n) })
-	for n := len(inGroup) + 1; s.Pair == "" || slices.ContainsFunc(inGroup, func(other config.Store) bool { return other.Pair == s.Pair }); n++ {
-		s.Pair = config.PairName(n)
-	}
 	port := g.unusedPort(first)
 	s.Address = net.JoinHostPort(first.Host(), port)
 
@@ -114,7 +105,6 @@ func (g *growth) addBeside(i int) config.Store {
 	if s.Group != "" {
 		setText(next, "group", s.Group)
 	}
-	setText(next, "pair", s.Pair)
 	setText(next, "data", filepath.Join(filepath.Dir(filepath.Clean(textOf(entry, "data", first.Data))), s.Name))
 	if limit := textOf(entry, "max_disk", ""); limit != "" {
 		setText(next, "max_disk", limit)

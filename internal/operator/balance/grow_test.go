@@ -25,7 +25,7 @@ channels:
 
 var growsAt = time.Date(2130, 1, 1, 0, 0, 0, 0, time.UTC)
 
-func TestGrowthKeepsThePastAndGivesAChannelOnePairAtEverySite(t *testing.T) {
+func TestGrowthKeepsThePastAndSharesOutTheChannels(t *testing.T) {
 	text := threeHosts
 	for i := range 30 {
 		text += fmt.Sprintf("  - {name: ch%d, ladder: hd, external: true, start: 2020-01-01T00:00:00Z}\n", i)
@@ -49,13 +49,8 @@ func TestGrowthKeepsThePastAndGivesAChannelOnePairAtEverySite(t *testing.T) {
 	}
 	used := map[string]bool{}
 	for _, ch := range next.Channels {
-		pairs := map[string]bool{}
 		for site := range outcome.Site(outcome.Sites) {
-			store := next.Tenures(site, ch).At(ch.SlotFrom(growsAt.Add(time.Hour))).Store
-			pairs[next.Store(store).Pair], used[store] = true, true
-		}
-		if len(pairs) != 1 {
-			t.Errorf("%s has the pairs %v", ch.Name, pairs)
+			used[next.Tenures(site, ch).At(ch.SlotFrom(growsAt.Add(time.Hour))).Store] = true
 		}
 	}
 	if len(used) != 9 {

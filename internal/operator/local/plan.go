@@ -134,17 +134,13 @@ func listen(address string) string {
 
 func (g generator) site(index outcome.Site, layout SiteLayout) config.Site {
 	site := config.Site{Name: layout.Name, Tiebreaker: layout.Tiebreaker}
-	perHost, inGroup := config.StoresFor(g.Cores), map[string]int{}
+	perHost := config.StoresFor(g.Cores)
 	for i, host := range slices.Repeat(layout.Stores, perHost) {
 		name, address := fmt.Sprintf("%s-store-%d", site.Name, i+1), g.address(host)
-		store := config.Store{
+		site.Stores = append(site.Stores, config.Store{
 			Name: name, Site: index, Group: g.groupOf(i % len(layout.Stores)), Address: address, Listen: listen(address),
 			Data: filepath.Join(g.Dir, "data", name), MaxDisk: g.MaxDisk,
-		}
-		if inGroup[store.Group]++; perHost > 1 {
-			store.Pair = config.PairName(inGroup[store.Group])
-		}
-		site.Stores = append(site.Stores, store)
+		})
 	}
 	for i, host := range layout.Encoders {
 		name, address := fmt.Sprintf("%s-encoder-%d", site.Name, i+1), g.address(host)

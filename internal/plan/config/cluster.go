@@ -97,7 +97,6 @@ type Store struct {
 	Name        string
 	Site        outcome.Site
 	Group       string
-	Pair        string // it is dealt the same channels as the stores of other sites that have this pair; may be empty
 	Address     string // mutual TLS: ingest, copies and links
 	Listen      string // defaults to Address
 	Data        string

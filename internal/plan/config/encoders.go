@@ -1,6 +1,7 @@
 package config
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 
@@ -28,25 +29,12 @@ func (c *Cluster) EncoderOf(site outcome.Site, ch *Channel) string {
 	}
 	var places []string
 	for _, e := range encoders {
-		places = append(places, c.dealtAs(site, e))
+		places = append(places, cmp.Or(e.Beside, e.Name))
 	}
 	if i := slices.Index(places, Rendezvous(ch.Name, places)); i >= 0 {
 		return encoders[i].Name
 	}
 	return ""
-}
-
-// dealtAs returns the name under which an encoder is dealt channels: that of the store beside it, or else its own.
-func (c *Cluster) dealtAs(site outcome.Site, e Encoder) string {
-	if e.Beside == "" {
-		return e.Name
-	}
-	for _, s := range c.nodesOf(e.Group).Stores[site] {
-		if s.Name == e.Beside {
-			return s.dealtAs()
-		}
-	}
-	return e.Beside
 }
 
 // SameEncoders returns at how many sites a channel has an encoder in c, and at how many of those it keeps it, as is, in next.

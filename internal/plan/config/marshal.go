@@ -61,7 +61,7 @@ func marshalSite(c *Cluster, i int) mapping {
 			set("push", e.Push).set("push_cert", e.PushCert).set("push_key", e.PushKey))
 	}
 	for _, s := range site.Stores {
-		stores = append(stores, nodeLine(s.Name, s.Address, s.Listen).set("group", s.Group).set("pair", s.Pair).set("data", s.Data).
+		stores = append(stores, nodeLine(s.Name, s.Address, s.Listen).set("group", s.Group).set("data", s.Data).
 			set("max_disk", exactBytes(s.MaxDisk)).set("from", s.From).set("until", s.Until).set("member", s.Member).set("drain", s.Drain))
 	}
 	return m.set("encoders", encoders).set("stores", stores)

@@ -95,9 +95,6 @@ func readSites(c *Cluster, v value) {
 		before := len(v.r.mistakes)
 		for _, s := range field("stores").list(1, MaxNodesPerPlace) {
 			store, itsChanges := readStore(s, outcome.Site(i))
-			if store.Pair != "" {
-				checkPair(store, site.Stores, s)
-			}
 			site.Stores = append(site.Stores, store)
 			v.r.storeChanges[store.Group] = append(v.r.storeChanges[store.Group], itsChanges...)
 		}
@@ -138,16 +135,13 @@ func readEncoder(v value, site *Site) Encoder {
 }
 
 func readStore(v value, site outcome.Site) (Store, []storeChange) {
-	field := v.fields("name", "address", "listen", "data", "max_disk", "from", "until", "group", "pair", "member", "drain")
+	field := v.fields("name", "address", "listen", "data", "max_disk", "from", "until", "group", "member", "drain")
 	s := Store{
 		Name: field("name").nodeName(), Site: site, Group: field("group").group(), Address: field("address").uniqueAddress("TCP"),
 		MaxDisk: field("max_disk").bytes(0), From: field("from").time(time.Time{}), Until: field("until").time(time.Time{}),
 	}
 	s.Listen, s.Data = field("listen").address(s.Address, true), field("data").dataFolder(s.Address)
 	s.Member, s.Drain = field("member").flag(), field("drain").flag()
-	if field("pair").present() {
-		s.Pair = field("pair").name()
-	}
 	var changes []storeChange
 	if !s.From.IsZero() {
 		changes = append(changes, storeChange{s.From, site, field("from")})

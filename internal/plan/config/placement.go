@@ -121,19 +121,19 @@ func (c *Cluster) tenures(site outcome.Site, ch *Channel) Tenures {
 		if n >= ch.End {
 			break // a channel that has ended stays where it was
 		}
-		var serving []Store
+		var serving []string
 		group, assigned := ch.groupAt(site, n), ch.assignedAt(site, n)
 		for _, s := range stores {
 			serves := slot(s.From, Always) <= n && n < slot(s.Until, Forever)
 			if serves && s.Name == assigned {
-				serving = []Store{s}
+				serving = []string{assigned}
 				break
 			}
 			if serves && s.Group == group {
-				serving = append(serving, s)
+				serving = append(serving, s.Name)
 			}
 		}
-		switch owner := dealtTo(ch.Name, serving); {
+		switch owner := Rendezvous(ch.Name, serving); {
 		case len(ts) == 0:
 			ts = Tenures{{Always, Forever, owner}}
 		case ts[len(ts)-1].Store != owner:
