@@ -155,7 +155,11 @@ func (h *hostCmd) addedTo(running local.Processes) (local.Processes, error) {
 		_, err := os.Lstat(n.Data)
 		return errors.Is(err, fs.ErrNotExist) && cfg.Store(n.Name).From.After(time.Now())
 	}
-	return added, added.Of("store").Where(isNew).Format()
+	err = added.Of("store").Where(isNew).Format()
+	for _, p := range added.Of("store") {
+		p.Argv = append(p.Argv, "--format-if-new") // which knows one of a new group
+	}
+	return added, err
 }
 
 // nodes reads the cluster file, and returns the nodes that it puts on this host.
