@@ -69,6 +69,7 @@ its figures are of that day too. The [manual](../README.md#manual) has today's p
 | [store-bytes](store-bytes.md) | Archives read from a longer ring that is loose, and uploads have a lean loop. Half the release's time is still missed. | |
 | [upload-streams](upload-streams.md) | Lockstep's encoders multiplex their uploads, and stores save and answer them in batches. Small channels cost a fifth less, and the targets are missed. | |
 | [store-ceiling](store-ceiling.md) | Flat out, parsing waits for the core's lock. A small cluster pays a fixed cost for the control log, whose idle leader now repeats itself less. | |
+| [stores-on-a-host](stores-on-a-host.md) | A large host runs one store process for every two cores. They divide its room, and pairing them across sites gained nothing. | |
 | [format-version-5](format-version-5.md) | One new version for every fact that is now recorded | |
 
 ## Sources and encoders
