@@ -54,6 +54,7 @@ func TestScenarios(t *testing.T) {
 		"parts":                func(r drill.Report) bool { return r.Seen.Gaps == 0 && hit(r) },
 		"protected":            func(r drill.Report) bool { return r.Seen.Gaps == 0 && hit(r) },
 		"black-input":          func(r drill.Report) bool { return r.Seen.Black > 0 },
+		"tiebreaker":           func(r drill.Report) bool { return hit(r) && repaired(r) },
 		"sick-sites":           hit,
 		"full-disk-then-cut":   hit,
 	} {
