@@ -8,6 +8,7 @@ import (
 	"os"
 	"syscall"
 
+	"lockstep/internal/base/buffers"
 	"lockstep/internal/base/disk"
 	"lockstep/internal/base/spare"
 )
@@ -17,19 +18,14 @@ const (
 	// ever read, and filling the cache with it costs more than the write itself.
 	directFrom = 256 << 10
 	chunkBytes = 2 << 20
-	// A file of up to tinyBytes takes no chunk. Many are written at once, and each would pin a whole one.
-	tinyBytes = 4 << 10
 )
 
 var chunks = spare.New(func() *[chunkBytes]byte { return (*[chunkBytes]byte)(disk.Aligned(chunkBytes)) })
 
-// writeSynced creates a file of exactly size bytes, durable but for its name.
-func writeSynced(name string, size int64, body io.Reader, to *owner) error {
-	file, err := disk.OpenFile(name, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o640)
-	if err != nil {
-		return err
-	}
-	if err = to.give(name); err == nil {
+// writeSynced gives a new file exactly size bytes, makes it durable but for its name, and closes it.
+func writeSynced(file *os.File, size int64, body io.Reader, to *owner) error {
+	err := to.give(file.Name())
+	if err == nil {
 		err = fill(file, size, body)
 	}
 	if err == nil {
@@ -60,36 +56,32 @@ func (s section) Read(p []byte) (int, error) {
 }
 
 func fill(file *os.File, size int64, body io.Reader) error {
-	direct := size >= directFrom
-	if direct {
-		// A full disk then refuses at once, before any segment is fetched for it.
-		if err := disk.Allocate(file, disk.RoundUp(size)); err != nil {
-			return err
-		}
-		disk.BypassCache(file)
+	if size < directFrom { // many are written at once, so each takes only the memory that it needs
+		whole := buffers.Get(int(size))
+		defer buffers.Put(whole)
+		return copyBlocks(file, body, whole, size)
 	}
-	var chunk []byte
-	if size <= tinyBytes {
-		chunk = make([]byte, size)
-	} else {
-		pooled := chunks.Get()
-		defer chunks.Put(pooled)
-		chunk = pooled[:]
+	// A full disk then refuses at once, before any segment is fetched for it.
+	if err := disk.Allocate(file, disk.RoundUp(size)); err != nil {
+		return err
 	}
+	disk.BypassCache(file)
+	chunk := chunks.Get()
+	defer chunks.Put(chunk)
 	for left := size; left > 0; left -= chunkBytes {
 		n := min(left, chunkBytes)
-		if _, err := io.ReadFull(body, chunk[:n]); err != nil {
-			return fmt.Errorf("reading an object of %d bytes: %w", size, err)
-		}
-		if direct {
-			n = disk.RoundUp(n)
-		}
-		if _, err := file.Write(chunk[:n]); err != nil {
+		if err := copyBlocks(file, body, chunk[:disk.RoundUp(n)], n); err != nil {
 			return err
 		}
 	}
-	if direct {
-		return file.Truncate(size)
+	return file.Truncate(size)
+}
+
+// copyBlocks reads size bytes into the start of memory, and writes all of that.
+func copyBlocks(file *os.File, body io.Reader, memory []byte, size int64) error {
+	if _, err := io.ReadFull(body, memory[:size]); err != nil {
+		return fmt.Errorf("reading the object: %w", err)
 	}
-	return nil
+	_, err := file.Write(memory)
+	return err
 }

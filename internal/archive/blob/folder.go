@@ -34,13 +34,15 @@ const (
 type Folder struct {
 	root   string
 	rooted *lru.Cache[string, struct{}] // folders whose own names are known to be synced
+	mounts *lru.Cache[string, mounted]  // folders that have been written to
 	owner  *owner                       // of what it makes; nil for this process's user
 }
 
 // NewFolder returns the store in root, which the first write creates.
 func NewFolder(root string) *Folder {
 	rooted, _ := lru.New[string, struct{}](1 << 15) // fails only for a size below 1
-	return &Folder{root: filepath.Clean(root), rooted: rooted}
+	mounts, _ := lru.New[string, mounted](1 << 15)
+	return &Folder{root: filepath.Clean(root), rooted: rooted, mounts: mounts}
 }
 
 func (f *Folder) path(key string) (string, error) {
@@ -144,34 +146,43 @@ func (f *Folder) write(ctx context.Context, key string, size int64, body io.Read
 	if err != nil {
 		return err
 	}
-	mount, err := f.mountOf(key)
+	mount, err := f.mountToWrite(key, filepath.Dir(name))
 	if err != nil {
 		return err
 	} else if mount != f.root {
 		_ = sweep(mount) // Sweep does not look behind links, and the next write tries again
 	}
 	partial := filepath.Join(mount, partialDir, rand.Text())
-	defer func() { _ = os.Remove(partial) }() // or else Sweep does
-	if err := f.inFolder(partial, func() error { return writeSynced(partial, size, body, f.owner) }); err != nil {
+	var file *os.File
+	if err := f.inFolder(partial, func() (err error) {
+		file, err = disk.OpenFile(partial, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o640)
+		return err
+	}); err != nil {
+		return err
+	}
+	defer func() { _ = syscall.Unlink(partial) }() // or else Sweep does
+	if err := writeSynced(file, size, body, f.owner); err != nil {
 		return err
 	}
 	err = f.inFolder(name, func() error { return publish(partial, name) })
 	if errors.Is(err, fs.ErrExist) {
 		return fmt.Errorf("%s: %w", key, ErrExists)
 	} else if err != nil {
+		f.mounts.Remove(filepath.Dir(name)) // the same folder may now be reached through another mount
 		return err
 	}
 	return f.Settle(ctx, key)
 }
 
-// inFolder makes the folder that name lies in, if need be, and then calls create.
+// inFolder calls create. If the folder that name lies in was missing, it makes that and calls create again.
 func (f *Folder) inFolder(name string, create func() error) error {
+	if err := create(); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
 	dir := filepath.Dir(name)
-	if _, err := os.Stat(dir); err != nil {
-		f.rooted.Remove(dir)
-		if err := f.owner.makeDirs(dir); err != nil {
-			return err
-		}
+	f.rooted.Remove(dir)
+	if err := f.owner.makeDirs(dir); err != nil {
+		return err
 	}
 	return create()
 }

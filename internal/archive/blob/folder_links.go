@@ -33,6 +33,26 @@ func (f *Folder) mountOf(key string) (string, error) {
 	return mount, nil
 }
 
+// mounted is the mount that a folder was found to lie on.
+type mounted struct {
+	folder fs.FileInfo
+	mount  string
+}
+
+// mountToWrite is mountOf for a key in the folder dir. It follows the path step by step only if that leads to
+// another folder than it last did, as it does once anything on the way has been moved to another file system.
+func (f *Folder) mountToWrite(key, dir string) (string, error) {
+	folder, missing := os.Stat(dir)
+	if last, known := f.mounts.Get(dir); known && missing == nil && os.SameFile(last.folder, folder) {
+		return last.mount, nil
+	}
+	mount, err := f.mountOf(key)
+	if err == nil && missing == nil {
+		f.mounts.Add(dir, mounted{folder, mount})
+	}
+	return mount, err
+}
+
 // unlessMissing returns nil for the error of a key that is known not to exist, and any other as it is.
 func (f *Folder) unlessMissing(key string, err error) error {
 	if os.IsNotExist(err) {

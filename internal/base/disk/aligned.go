@@ -10,6 +10,12 @@ import (
 // Aligned returns memory that a file which bypasses the cache can be read into or written from.
 func Aligned(size int64) []byte { return align(make([]byte, size+Block)) }
 
+// Borrow is Aligned from package buffers, to which the caller gives room back.
+func Borrow(size int64) (aligned, room []byte) {
+	room = buffers.Get(int(size + Block))
+	return align(room), room
+}
+
 // align returns all but a Block of b.
 func align(b []byte) []byte {
 	size := int64(len(b) - Block)
@@ -27,9 +33,8 @@ func (f osFile) ReadDeviceAt(p []byte, offset int64) (int, error) {
 	BypassCache(direct)
 	uncache(direct, offset, int64(len(p))) // for a file system that declines
 	skip := offset % Block
-	room := buffers.Get(int(RoundUp(skip+int64(len(p))) + Block))
+	blocks, room := Borrow(RoundUp(skip + int64(len(p))))
 	defer buffers.Put(room)
-	blocks := align(room)
 	got, err := direct.ReadAt(blocks, offset-skip)
 	if got = copy(p, blocks[min(int(skip), got):got]); got == len(p) {
 		err = nil // the file may end within the last block
