@@ -70,7 +70,9 @@ func (s Set[T]) Minus(other Set[T]) Set[T] {
 func (s Set[T]) Within(other Set[T]) bool { return len(s.Minus(other)) == 0 }
 
 // combine walks the edges of both sets. After an odd number of a set's edges it is inside that set.
-func (s Set[T]) combine(other Set[T], has func(inFirst, inSecond bool) bool) (result Set[T]) {
+// The result is mostly one of the two, and then takes no memory of its own.
+func (s Set[T]) combine(other Set[T], has func(inFirst, inSecond bool) bool) Set[T] {
+	result := make(Set[T], 0, 8)
 	for i, j := 0, 0; i < len(s) || j < len(other); {
 		edge := T(math.MaxInt64)
 		if i < len(s) {
@@ -89,7 +91,15 @@ func (s Set[T]) combine(other Set[T], has func(inFirst, inSecond bool) bool) (re
 			result = append(result, edge)
 		}
 	}
-	return result
+	switch {
+	case len(result) == 0:
+		return nil
+	case slices.Equal(result, s):
+		return slices.Clip(s)
+	case slices.Equal(result, other):
+		return slices.Clip(other)
+	}
+	return append(Set[T](nil), result...)
 }
 
 // IsValid reports whether a set that was read from outside is well formed, with no negative number.
