@@ -255,7 +255,7 @@ func (a *audit) track(ctx context.Context, x *object.Index, track int) error {
 	if _, known := a.oldestInit[track]; !known && len(t.Segments) > 0 {
 		a.oldestInit[track] = t.Segments[0].Init
 	}
-	for _, digest := range t.Inits() {
+	for _, digest := range x.Inits(track) {
 		name := outcome.InitName{Track: track, Digest: digest}
 		if a.checked[name] {
 			continue
@@ -266,7 +266,7 @@ func (a *audit) track(ctx context.Context, x *object.Index, track int) error {
 			delete(a.checked, name)
 			continue
 		}
-		if errors.Is(problem, blob.ErrNotFound) && !t.Names(digest) && a.rules.from > a.ch.First {
+		if errors.Is(problem, blob.ErrNotFound) && !x.Names(track, digest) && a.rules.from > a.ch.First {
 			if _, elsewhere := a.peers.Init(ctx, a.ch, track, digest); reader.Lacking(elsewhere) {
 				continue // the track's first went with history that has been let go
 			}

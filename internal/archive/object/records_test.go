@@ -34,7 +34,7 @@ func TestAnIndexKeepsWhatItsOutcomesName(t *testing.T) {
 	if joined, err := Join(heads); err != nil || !reflect.DeepEqual(joined, x) {
 		t.Errorf("its track objects give %+v: %v", joined, err)
 	}
-	if needs := x.Track(1).Inits(); !slices.Equal(needs, []outcome.Digest{{}, media.Init, first, init, second}) {
+	if needs := x.Inits(1); !slices.Equal(needs, []outcome.Digest{{}, media.Init, first, init, second}) {
 		t.Errorf("the lead track needs %v", needs)
 	}
 }

@@ -17,8 +17,6 @@ type Track struct {
 	Header   []byte
 	Segments []Segment
 	Size     int64
-
-	named []outcome.Digest // by the outcomes' Names
 }
 
 // MaxHeaderBytes returns the most that the index at the start of a track object can take.
@@ -40,17 +38,12 @@ func (x *Index) Track(track int) Track {
 	}
 	own.Rows = Append(own.Rows[:0], own.Rows, x.From, x.To)
 
-	t := Track{Header: own.Encode()}
+	t := Track{Header: own.Encode(), Segments: make([]Segment, 0, len(own.Rows))}
 	t.Size = int64(len(t.Header))
 	for _, row := range own.Rows {
 		if v := row.Tracks[0].Value; !v.IsGap() {
 			t.Segments = append(t.Segments, Segment{Value: v, Slot: row.From, Offset: t.Size})
 			t.Size += int64(v.Size)
-		}
-		for digest := range row.Tracks[0].Names.Each {
-			if !slices.Contains(t.named, digest) {
-				t.named = append(t.named, digest)
-			}
 		}
 	}
 	return t
@@ -64,27 +57,34 @@ func (t Track) Find(slot timeline.Slot) (Segment, bool) {
 	return Segment{}, false
 }
 
-// Inits returns the digests of the init segments and presentation records that the object needs beside it. If it has any
+// Inits returns the digests of the init segments and presentation records that a track's object needs beside it. If it has any
 // media they start with the zero digest, since the track's first init segment is kept for ever.
-func (t Track) Inits() (digests []outcome.Digest) {
-	for _, s := range t.Segments {
-		for _, digest := range []outcome.Digest{{}, s.Init} {
-			if !slices.Contains(digests, digest) {
-				digests = append(digests, digest)
-			}
-		}
-	}
-	for _, digest := range t.named {
+func (x *Index) Inits(track int) (digests []outcome.Digest) {
+	add := func(digest outcome.Digest) {
 		if !slices.Contains(digests, digest) {
 			digests = append(digests, digest)
+		}
+	}
+	for _, row := range x.Rows {
+		if c := &row.Tracks[track]; !c.IsGap() {
+			add(outcome.Digest{})
+			add(c.Init)
+		}
+	}
+	for _, row := range x.Rows {
+		for digest := range row.Tracks[track].Names.Each {
+			add(digest)
 		}
 	}
 	return digests
 }
 
-// Names reports whether any of the object's outcomes names an init segment or record.
-func (t Track) Names(init outcome.Digest) bool {
-	return slices.Contains(t.named, init) || slices.ContainsFunc(t.Segments, func(s Segment) bool { return s.Init == init })
+// Names reports whether any of a track's outcomes names an init segment or record.
+func (x *Index) Names(track int, init outcome.Digest) bool {
+	return slices.ContainsFunc(x.Rows, func(row outcome.Row) bool {
+		c := row.Tracks[track]
+		return !c.IsGap() && c.Init == init || slices.Contains(slices.Collect(c.Names.Each), init)
+	})
 }
 
 // Join rebuilds a span's index from the indexes at the start of its track objects.

@@ -16,13 +16,12 @@ import (
 // that those which this Writer has seen are still there.
 // If a track's first is lost or out of reach with the rest of its early history, media that names another goes on.
 func (w *Writer) EnsureInits(ctx context.Context, ch *config.Channel, track int, x *object.Index, lookAgain bool) error {
-	t := x.Track(track)
-	for _, digest := range t.Inits() {
+	for _, digest := range x.Inits(track) {
 		if _, known := w.archivedInits().Get(object.InitKey(ch, track, digest)); known && !lookAgain {
 			continue
 		}
 		_, err := w.CheckInit(ctx, ch, track, digest)
-		if lostEarly := !t.Names(digest) && errors.As(err, new(Unobtainable)) && w.Live.LowWatermark(ch) > ch.First; err != nil && !lostEarly {
+		if lostEarly := !x.Names(track, digest) && errors.As(err, new(Unobtainable)) && w.Live.LowWatermark(ch) > ch.First; err != nil && !lostEarly {
 			return err
 		}
 	}

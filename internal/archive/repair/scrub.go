@@ -171,10 +171,9 @@ func (p *Scrub) sample(ctx context.Context, ch *config.Channel, x *object.Index)
 
 func (p *Scrub) noteInits(ch *config.Channel, x *object.Index) {
 	for track := range x.Tracks() {
-		t := x.Track(track)
-		for _, digest := range t.Inits() {
+		for _, digest := range x.Inits(track) {
 			name, by := outcome.InitName{Track: track, Digest: digest}, ch.First
-			if t.Names(digest) {
+			if x.Names(track, digest) {
 				by = x.From
 			}
 			p.inits[name] = neededInit{max(p.inits[name].by, by)}
