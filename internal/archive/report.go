@@ -11,9 +11,17 @@ import (
 
 // channelReport is what a packager can tell the stores of one channel, provided that its archive is then found to be the same.
 type channelReport struct {
-	wire.Archived
+	wire.Archived // but for its Terms, which forStores adds
 
+	grid     reconcile.Grid
+	terms    catalog.Terms
 	upToDate bool // all that is recorded has been checked
+}
+
+// forStores completes the report. That is its dearest part, and many reports are never sent.
+func (h channelReport) forStores(archive uint64) wire.Archived {
+	h.Archive, h.Terms = archive, h.grid.ForStores(h.terms)
+	return h.Archived
 }
 
 // wrote takes the recorder's word that it has written a span whole.
@@ -41,15 +49,15 @@ func (d *channelWorker) holdings() (channelReport, bool) {
 	}
 	written = written.Intersect(d.grid(ch).Touching(duty.Owed))
 
-	var h channelReport
-	h.Below, h.Terms = ch.End, d.grid(ch).ForStores(status.Report.Terms)
+	h := channelReport{grid: d.grid(ch), terms: status.Report.Terms}
+	h.Below = ch.End
 	h.Verifies, h.Verified = true, status.Report.Held.Union(written)
 	if duty.Keeps != catalog.Forever {
 		h.Keeps = duty.Keeps
 	}
 	end, _ := d.recorder.End()
 	awaited := status.Awaited.Minus(written).Minus(reconcile.Range(0, min(d.live.LowWatermark(ch), end)))
-	if h.Terms.Serial == 0 { // a store of the last release takes the one slot to speak for the history too
+	if h.terms.Serial == 0 { // a store of the last release takes the one slot to speak for the history too
 		awaited = awaited.Union(status.Missing)
 	}
 	if len(awaited) > 0 {

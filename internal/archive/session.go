@@ -185,8 +185,7 @@ func (t *session) vouch(ctx context.Context) error {
 		t.progress.Store(progress)
 		t.live.Claimed(id)
 		for d, h := range held {
-			h.Archive = id
-			t.live.Archived(d.channel.Load(), h.Archived)
+			t.live.Archived(d.channel.Load(), h.forStores(id))
 			told[d] = h.upToDate
 		}
 	}
