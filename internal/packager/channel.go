@@ -25,6 +25,7 @@ type channel struct {
 
 	view     View
 	changed  bool
+	hasNews  bool             // more than answers has come since the View was published
 	run      outcome.Bookmark // the last that was worked out for a View
 	waypoint outcome.Bookmark // the newest that a store or an owner has given
 	unfed    outcome.Bookmark // how far findFirstInits has come

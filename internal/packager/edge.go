@@ -8,15 +8,22 @@ import (
 
 // touch has the channel's View worked out again at the next Flush.
 func (ch *channel) touch() {
+	ch.touchFreshness()
+	ch.hasNews = true
+}
+
+// touchFreshness is touch for what can only make the View fresher. It is not published again unless that happens:
+// three stores answer each question, and it is the second answer that counts.
+func (ch *channel) touchFreshness() {
 	if !ch.changed {
 		ch.changed, ch.p.changed = true, append(ch.p.changed, ch)
 	}
 }
 
 func (ch *channel) publish() {
-	ch.changed = false
-	if v := &ch.view; !v.Halted {
-		edge := v.Edge
+	v, hasNews := &ch.view, ch.hasNews
+	edge, freshUntil, periodKnown := v.Edge, v.FreshUntil, v.PeriodKnown
+	if ch.changed, ch.hasNews = false, false; !v.Halted {
 		ch.findFirstInits()
 		ch.moveEdge()
 		if v.Unfed = 0; ch.unfed.Below > v.Edge {
@@ -31,7 +38,9 @@ func (ch *channel) publish() {
 		}
 		ch.vouch()
 	}
-	ch.p.env.Publish(ch.view)
+	if hasNews || v.Edge != edge || v.FreshUntil != freshUntil || v.PeriodKnown != periodKnown {
+		ch.p.env.Publish(ch.view)
+	}
 }
 
 // moveEdge finds the newest slot that is not skipped, and whose window is decided on every track.

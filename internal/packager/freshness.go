@@ -204,7 +204,7 @@ func (ch *channel) hearAnswer(a *wire.Answer) {
 	t.pending = append(t.pending[max(0, len(t.pending)-maxPending+1):], a)
 	t.latest, f.sourceSlot = a, a.Slot
 	ch.wants.hinted = max(ch.wants.hinted, slices.Min(a.Clear))
-	ch.touch()
+	ch.touchFreshness()
 }
 
 // freshUntil returns the last time at which no region can have had an edge above this one.
