@@ -5,6 +5,8 @@ import (
 	"errors"
 	"io"
 	"sync/atomic"
+
+	"lockstep/internal/base/stack"
 )
 
 // maxAbandoned bounds the threads that a hung file system can keep.
@@ -29,6 +31,7 @@ func (a *abandoning) begin(ctx context.Context, call func()) error {
 	}
 	inTime := context.AfterFunc(ctx, func() { a.abandoned.Add(1) })
 	go func() {
+		stack.Grow()
 		if call(); !inTime() {
 			a.abandoned.Add(-1)
 		}

@@ -7,6 +7,8 @@ import (
 	"errors"
 	"sync"
 	"time"
+
+	"lockstep/internal/base/stack"
 )
 
 // ErrShed says that work was refused or never started because too much was ahead of it.
@@ -96,6 +98,7 @@ func (p *Pool[K, V]) Run(work func(context.Context) (V, error)) (value V, err er
 		return value, ErrShed
 	}
 	defer func() { <-p.turns }()
+	stack.Grow() // only now, since many more may wait than run
 	ctx, cancel := context.WithTimeout(p.ctx, p.limits.Timeout)
 	defer cancel()
 	err = Contain(func() (err error) {

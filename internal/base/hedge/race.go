@@ -9,6 +9,8 @@ import (
 	"slices"
 	"sync/atomic"
 	"time"
+
+	"lockstep/internal/base/stack"
 )
 
 // Race is one round of asking. Each source is asked when the one before has failed or proved slow,
@@ -62,6 +64,7 @@ func (r Race[S, T]) Run(ctx context.Context) (answer T, ok bool) {
 		running, slowAt = append(running, a), time.Now().Add(r.Slow)
 		timer.Reset(r.Silent)
 		go func() {
+			stack.Grow()
 			a.answer, a.err = r.Try(context.WithValue(ctx, answeringKey{}, &a.answering), source)
 			select {
 			case finished <- a:

@@ -3,6 +3,8 @@ package origin
 import (
 	"runtime"
 	"sync"
+
+	"lockstep/internal/base/stack"
 )
 
 // One goroutine reviews up to so many channels, or so many held requests, before another is started. Each is about a millisecond's work.
@@ -37,6 +39,7 @@ func (c *channel) reviewSoon() {
 }
 
 func (r *reviewers) work() {
+	stack.Grow()
 	for c := r.next(); c != nil; c = r.next() {
 		c.reviewQueued.Store(false)
 		c.review()
