@@ -203,11 +203,13 @@ func testNames(b backend) {
 
 func TestSweepRemovesOnlyWritesThatWereAbandoned(t *testing.T) {
 	dir := t.TempDir()
-	old, recent := filepath.Join(dir, ".partial", "old"), filepath.Join(dir, ".partial", "recent")
-	rig.Must(t, errors.Join(os.Mkdir(filepath.Dir(old), 0o750), os.WriteFile(old, nil, 0o600), os.WriteFile(recent, nil, 0o600),
-		os.Chtimes(old, time.Time{}, time.Now().Add(-time.Hour)), blob.NewFolder(dir).Sweep(t.Context())))
-	if left, _ := filepath.Glob(filepath.Join(dir, ".partial", "*")); !slices.Equal(left, []string{recent}) {
-		t.Errorf("left %v", left)
+	for _, partials := range []string{".partial", ".partial/A"} { // earlier releases used the first
+		old, recent := filepath.Join(dir, partials, "old"), filepath.Join(dir, partials, "recent")
+		rig.Must(t, errors.Join(os.Mkdir(filepath.Dir(old), 0o750), os.WriteFile(old, nil, 0o600), os.WriteFile(recent, nil, 0o600),
+			os.Chtimes(old, time.Time{}, time.Now().Add(-time.Hour)), blob.NewFolder(dir).Sweep(t.Context())))
+		if left, _ := filepath.Glob(filepath.Join(dir, partials, "*")); !slices.Equal(left, []string{recent}) {
+			t.Errorf("left %v", left)
+		}
 	}
 }
 

@@ -143,7 +143,7 @@ func (r *recording) archived(t *testing.T, region int, ch *config.Channel, below
 // killInMidWrite kills a region's packagers until three half-written files prove the moment.
 func (r *recording) killInMidWrite(t *testing.T) {
 	partials := func() int {
-		entries, _ := os.ReadDir(filepath.Join(r.Config.Regions[crashing].Archive.Dir, ".partial"))
+		entries, _ := filepath.Glob(filepath.Join(r.Config.Regions[crashing].Archive.Dir, ".partial", "*", "*"))
 		return len(entries)
 	}
 	for left, deadline := 0, time.Now().Add(time.Minute); left < 3; time.Sleep(200 * time.Microsecond) {

@@ -23,6 +23,7 @@ import (
 const (
 	// partialDir holds files that are still being written. A file gets its real name by a hard
 	// link, which, unlike a rename, fails if the name is taken. The root has one, and so may a linked folder.
+	// The root's has 32 subfolders, or writers would spin on one folder's lock in the kernel.
 	partialDir = ".partial"
 
 	// abandonedAfter is how long a partial file may lie untouched. A writer that is only stalled
@@ -149,10 +150,13 @@ func (f *Folder) write(ctx context.Context, key string, size int64, body io.Read
 	mount, err := f.mountToWrite(key, filepath.Dir(name))
 	if err != nil {
 		return err
-	} else if mount != f.root {
-		_ = sweep(mount) // Sweep does not look behind links, and the next write tries again
 	}
-	partial := filepath.Join(mount, partialDir, rand.Text())
+	random := rand.Text()
+	partial := filepath.Join(mount, partialDir, random[:1], random)
+	if mount != f.root { // Sweep does not look behind links, so there each write sweeps the one folder that all use
+		partial = filepath.Join(mount, partialDir, random)
+		_, _ = sweep(filepath.Dir(partial))
+	}
 	var file *os.File
 	if err := f.inFolder(partial, func() (err error) {
 		file, err = disk.OpenFile(partial, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o640)
@@ -229,18 +233,28 @@ func (f *Folder) Delete(_ context.Context, key string) error {
 }
 
 // Sweep implements Store.
-func (f *Folder) Sweep(context.Context) error { return sweep(f.root) }
-
-func sweep(mount string) error {
-	dir := filepath.Join(mount, partialDir)
-	entries, err := os.ReadDir(dir)
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil
-	}
-	for _, entry := range entries {
-		if info, gone := entry.Info(); gone == nil && time.Since(info.ModTime()) > abandonedAfter {
-			err = errors.Join(err, os.RemoveAll(filepath.Join(dir, entry.Name())))
-		}
+func (f *Folder) Sweep(context.Context) error {
+	subfolders, err := sweep(filepath.Join(f.root, partialDir))
+	for _, dir := range subfolders {
+		_, failed := sweep(dir)
+		err = errors.Join(err, failed)
 	}
 	return err
+}
+
+// sweep removes the abandoned files of one folder, and returns the folders within it.
+func sweep(dir string) (subfolders []string, err error) {
+	entries, err := os.ReadDir(dir)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	for _, entry := range entries {
+		name := filepath.Join(dir, entry.Name())
+		if entry.IsDir() {
+			subfolders = append(subfolders, name)
+		} else if info, gone := entry.Info(); gone == nil && time.Since(info.ModTime()) > abandonedAfter {
+			err = errors.Join(err, os.RemoveAll(name))
+		}
+	}
+	return subfolders, err
 }

@@ -114,3 +114,17 @@ func TestWhatRootWritesBelongsToTheArchivesOwner(t *testing.T) {
 		return err
 	}))
 }
+
+func TestWritesFollowAFolderThatIsMovedWhileTheStoreIsOpen(t *testing.T) {
+	root, cold := t.TempDir(), t.TempDir()
+	f := NewFolder(root)
+	for _, key := range []string{"a/1/x", "a/1/y"} {
+		must(t, Write(t.Context(), f.Put, key, nil))
+	}
+	must(t, os.CopyFS(cold, os.DirFS(filepath.Join(root, "a"))))
+	must(t, errors.Join(os.RemoveAll(filepath.Join(root, "a")), os.Symlink(cold, filepath.Join(root, "a"))))
+	must(t, Write(t.Context(), f.Put, "a/1/z", nil))
+	if !isThere(filepath.Join(cold, partialDir)) {
+		t.Error("the file was not made behind the link")
+	}
+}
