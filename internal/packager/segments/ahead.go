@@ -2,6 +2,7 @@ package segments
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"time"
 
@@ -48,19 +49,33 @@ func (s *Cache) isWatched(ref Ref) bool {
 // Expect starts to fetch a new row's watched tracks, so that they cross the wide area while the
 // playlist is on its way to the first viewer. The archive needs them anyway. It does not block.
 func (s *Cache) Expect(ch *config.Channel, row outcome.Row) {
-	var small [1 << outcome.Sites][]Decided // by their voters, which are mostly the same
+	var wanted []Decided
 	for track, choice := range row.Tracks {
-		r := read{class: &s.live, Ref: Ref{ch, track, row.From}, chosen: known(choice)}
-		switch {
-		case choice.IsGap() || !s.isWatched(r.Ref):
-		case r.IsProtected():
-			go s.expectProtected(r)
-		case choice.Size > maxBundled:
-			r.viaOwners = true
-			s.load(r, func(*Segment, error) {})
-		case s.live.flights.Claim(r.key()):
-			voters := int(choice.Holders) % len(small)
-			small[voters] = append(small[voters], Decided{r.Ref, choice})
+		if ref := (Ref{ch, track, row.From}); !choice.IsGap() && s.isWatched(ref) {
+			wanted = append(wanted, Decided{ref, choice})
+		}
+	}
+	if !slices.ContainsFunc(wanted, Decided.IsProtected) {
+		s.loadAhead(wanted)
+		return
+	}
+	go func() { // asking for the owners may block
+		if len(s.sources.Owners(wanted[0].Ref)) > 0 { // only the packager that is to encrypt media fetches it clear
+			wanted = slices.DeleteFunc(wanted, Decided.IsProtected)
+		}
+		s.loadAhead(wanted)
+	}()
+}
+
+// loadAhead starts to load some of a row's segments, the small ones together.
+func (s *Cache) loadAhead(wanted []Decided) {
+	var small [1 << outcome.Sites][]Decided // by their voters, which are mostly the same
+	for _, d := range wanted {
+		if d.Choice.Size > maxBundled {
+			s.load(s.aheadOf(d, false), func(*Segment, error) {})
+		} else if s.live.flights.Claim(d.key()) {
+			voters := int(d.Choice.Holders) % len(small)
+			small[voters] = append(small[voters], d)
 		}
 	}
 	for _, claimed := range small {
@@ -68,6 +83,11 @@ func (s *Cache) Expect(ch *config.Channel, row outcome.Row) {
 			go s.loadTogether(claimed)
 		}
 	}
+}
+
+// aheadOf returns the read of a segment that no viewer has asked for yet. Owners give out no clear media that is protected.
+func (s *Cache) aheadOf(d Decided, alone bool) read {
+	return read{class: &s.live, Ref: d.Ref, chosen: known(d.Choice), viaOwners: !d.IsProtected(), alone: alone}
 }
 
 // loadTogether does the claimed jobs of a row's small segments in one turn. If no bundle brings them, each goes its own way.
@@ -88,18 +108,11 @@ func (s *Cache) loadTogether(claimed []Decided) {
 		case err != nil:
 			s.live.flights.Settle(d.key(), nil, err)
 		case bodies == nil:
-			s.live.flights.Start(d.key(), s.flightOf(read{class: &s.live, Ref: d.Ref, chosen: known(d.Choice), viaOwners: true, alone: tried}))
+			s.live.flights.Start(d.key(), s.flightOf(s.aheadOf(d, tried)))
 		default:
 			segment := newSegment(bodies[i], d.Choice.Value)
 			segment.unrecorded.Store(true)
 			s.live.flights.Settle(d.key(), s.live.keep(d.Ref, segment), nil)
 		}
-	}
-}
-
-// expectProtected fetches clear media only at the packager that is to encrypt it. It may block.
-func (s *Cache) expectProtected(r read) {
-	if len(s.sources.Owners(r.Ref)) == 0 {
-		s.load(r, func(*Segment, error) {})
 	}
 }

@@ -12,6 +12,7 @@ import (
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/outcome"
 	"lockstep/internal/packager/segments"
+	"lockstep/internal/plan/config"
 	"lockstep/internal/protocol/wire"
 )
 
@@ -105,13 +106,17 @@ func TestSmallLiveSegmentsShareARequest(t *testing.T) {
 
 func TestAWatchedRowIsOneRequestThatItsViewersWaitFor(t *testing.T) {
 	const tracks = 6
-	for name, c := range map[string]struct{ status, runs, copies int }{
-		"the store has them all": {http.StatusOK, 1, 0},
-		"it lacks one":           {http.StatusNotFound, 1, tracks},
+	for name, c := range map[string]struct {
+		status, runs, copies int
+		protect              config.Protection
+	}{
+		"the store has them all": {status: http.StatusOK, runs: 1},
+		"it lacks one":           {status: http.StatusNotFound, runs: 1, copies: tracks},
+		"they are protected":     {status: http.StatusOK, runs: 1, protect: config.Protection{Keys: config.BuiltInKeys}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			simulate(t, nil, func(r *rig) {
-				r.ch.Segment, r.ch.Tracks = timeline.NewRatio(2, 1), slices.Repeat(r.ch.Tracks, tracks)
+				r.ch.Segment, r.ch.Tracks, r.ch.Protect = timeline.NewRatio(2, 1), slices.Repeat(r.ch.Tracks, tracks), c.protect
 				near := &smallStore{asked: map[string]int{}}
 				near.runs.after, near.runs.status = 5*ms, c.status
 				cache := segments.NewCache(r.Context(), smallSources{r, near, near}, r, cacheBytes)
@@ -135,6 +140,9 @@ func TestAWatchedRowIsOneRequestThatItsViewersWaitFor(t *testing.T) {
 				time.Sleep(2 * time.Second)
 				clear(near.asked)
 				cache.Expect(r.ch, outcome.Row{From: 2, To: 3, Tracks: slices.Repeat([]outcome.Choice{chosen(2)}, tracks)})
+				if r.ch.Protected() {
+					synctest.Wait() // for it to find that no other packager encrypts them
+				}
 				view(2)
 				if near.asked["runs"] != c.runs || near.asked["copies"] != c.copies {
 					t.Errorf("the store was asked for %v", near.asked)
