@@ -58,7 +58,7 @@ func BenchmarkWriteSpan(b *testing.B) {
 }
 
 // BenchmarkSpanLayout reports the processor time of a channel's slot, written as it is, and as one object for
-// the whole span. TMPDIR chooses the file system. journal/packager-cost.md says why the rival was not built.
+// the whole span. TMPDIR chooses the file system. journal/one-object-for-a-span.md says why the rival was not built.
 func BenchmarkSpanLayout(b *testing.B) {
 	for _, size := range []struct{ span, divisor int }{{5, 64}, {30, 64}, {5, 1}, {30, 1}} {
 		x, segments := referenceSpan(size.span, size.divisor)
