@@ -5,4 +5,6 @@ In one more, dash.js waited 2 s and skipped a slot. The other two live viewers, 
 
 **Cause.** Not traced. It is not known whether the keys or the slate play a part, or only the lack of a processor. The channel changes its keys every 6 s, and its top rendition has a key of its own.
 
-**Test.** `TestAProtectedSlateAndRecordingPlay`. Only those two live viewers' waits and skips are marked, up to what a gap of two slots may cost. They must still play on, with sound.
+`TestPlayersCrossAProtectedBreakThatStaysOnePeriod` met the same wait and skip in dash.js, before its break, while another browser test was starting.
+
+**Test.** `TestAProtectedSlateAndRecordingPlay` and `TestPlayersCrossAProtectedBreakThatStaysOnePeriod`. Only those two live viewers' waits and skips are marked, up to what a gap of two slots may cost. They must still play on, with sound.

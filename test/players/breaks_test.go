@@ -140,7 +140,7 @@ func TestPlayersCrossAProtectedBreakThatStaysOnePeriod(t *testing.T) {
 	h.each(func(ctx context.Context, v *audience.Viewer) error {
 		return v.Until(ctx, "new Set(words.map(w => w.text)).size > 8")
 	})
-	h.leave(seamless)
+	h.leaveProtectedSlate()
 
 	query := "?start=" + h.channel.Start(opens-1).Format(time.RFC3339) + "&end=" + h.channel.Start(opens+7).Format(time.RFC3339)
 	rig.Must(t, h.allRegionsList("manifest.mpd"+query, []string{fmt.Sprintf(`<Period id="%d-1"`, opens), `<FailoverContent valid="true">`}))

@@ -3,11 +3,11 @@
 package players
 
 import (
+	"errors"
 	"fmt"
 	"net/http"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -20,7 +20,7 @@ import (
 	"lockstep/test/rig"
 )
 
-// cdn is the shipped nginx cache in front of one region. It refuses all but /time to a request with no token.
+// cdn is the shipped nginx cache in front of one region. It demands a token, except for /time and the output named open.
 type cdn struct {
 	config.CDN
 	process *local.Process
@@ -31,7 +31,7 @@ func (h *house) startCDN(name, listen string, region int) cdn {
 	packager, dir := strings.TrimPrefix(h.Viewers(region), "http://"), h.t.TempDir()
 	text, err := nginx.Shipped(rig.Root(h.t), listen, packager, packager)
 	rig.Must(h.t, err)
-	const guard = `access_log requests tokens; if ($request_uri !~ "^/time|[?&]token=viewer-") { return 403; }`
+	const guard = `access_log requests tokens; if ($request_uri !~ "^/time|^/out/open/|[?&]token=viewer-") { return 403; }`
 	p, err := nginx.New(dir, 1, "log_format tokens '$status $arg_token $request_uri';\n"+strings.Replace(text, "access_log off;", guard, 1))
 	rig.Must(h.t, err)
 	c := cdn{config.CDN{Name: name, URL: "http://" + listen}, rig.Background(h.t, p.Argv...), filepath.Join(dir, "requests")}
@@ -50,10 +50,11 @@ func (c cdn) served(start, part string) (lines []string) {
 	return lines
 }
 
-// steer sets the order of the output's CDNs through the API.
+// steer sets the order of both outputs' CDNs through the API.
 func (h *house) steer(first, second cdn) {
 	store := h.Config.Sites[1].Stores[0]
-	body := fmt.Sprintf(`{"outputs": {%q: {"carry_query": ["token"], "cdns": [{"name": %q, "url": %q}, {"name": %q, "url": %q}]}}}`, h.output, first.Name, first.URL, second.Name, second.URL)
+	cdns := fmt.Sprintf(`"cdns": [{"name": %q, "url": %q}, {"name": %q, "url": %q}]`, first.Name, first.URL, second.Name, second.URL)
+	body := fmt.Sprintf(`{"outputs": {"sport": {"carry_query": ["token"], %s}, "open": {%[1]s}}}`, cdns)
 	rig.Eventually(h.t, time.Minute, func() error {
 		request, err := http.NewRequestWithContext(h.t.Context(), http.MethodPatch, "https://"+store.Address+"/v1/settings", strings.NewReader(body))
 		rig.Must(h.t, err)
@@ -77,14 +78,18 @@ func TestPlayersAreSteeredBetweenCDNsThatDemandAToken(t *testing.T) {
 	a, b := h.startCDN("a", fmt.Sprint("127.0.0.1:", c.Port+101), 0), h.startCDN("b", fmt.Sprint("127.0.0.1:", c.Port+102), 1)
 	h.steer(a, b)
 	h.awaitSlots(settled)
-	var players []audience.Player
-	for _, p := range []audience.Player{audience.HLSJS, advised(audience.ShakaHLS), audience.DashJS, audience.ShakaDASH} {
+	withToken := func(p audience.Player) audience.Player {
 		p = choosing(p, "en")
 		p.Manifest += "?token=viewer-" + p.Name
-		players = append(players, p)
+		return p
 	}
-	h.seat(a.URL, players...)
-	h.watchFor(2 * time.Second)
+	unsteered, open := *h, *h // in HLS, Shaka either carries a token or is steered
+	open.output = "open"
+	h.seat(a.URL, withToken(audience.HLSJS), withToken(audience.DashJS), withToken(audience.ShakaDASH))
+	open.seat(a.URL, choosing(audience.ShakaHLS, "en"))
+	unsteered.seat(a.URL, withToken(audience.ShakaHLS))
+	unsteered.watchFor(2 * time.Second)
+	unsteered.leave(seamless)
 	if early := b.served("", ".m4s"); early != nil {
 		t.Errorf("the second CDN was asked before its turn: %q", early)
 	}
@@ -92,13 +97,17 @@ func TestPlayersAreSteeredBetweenCDNsThatDemandAToken(t *testing.T) {
 	h.Processes.At("ashford").Kill()
 	h.steer(b, a)
 	rig.Eventually(t, time.Minute, func() error {
-		for _, p := range slices.Delete(slices.Clone(players), 1, 2) { // in HLS, Shaka is not steered if it carries a token, and moves when its CDN fails
-			if len(b.served("200 viewer-"+p.Name+" ", "/audio/")) < 3 || b.served("200 viewer-"+p.Name+" ", "/en/") == nil {
+		for _, p := range h.players {
+			if start := "200 viewer-" + p.Name + " "; len(b.served(start, "/audio/")) < 3 || b.served(start, "/en/") == nil {
 				return fmt.Errorf("%s has not moved", p.Name)
 			}
 		}
+		if len(b.served("200 - /out/open/", "/audio/")) < 3 || a.served("200 - /out/open/", ".vtt") == nil { // it never steers subtitles
+			return errors.New("in HLS, Shaka has not moved, or has had no subtitles")
+		}
 		return nil
 	})
+	open.leave(seamless)
 	a.process.Stop()
 	h.watchThrough(h.now() + 1)
 	h.leave(seamless)

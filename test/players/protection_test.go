@@ -160,10 +160,16 @@ func TestAProtectedSlateAndRecordingPlay(t *testing.T) {
 		return seamless(p, e)
 	})
 	h.watchFor(rotation)
-	stumbling := openbug.Expect(t, "protected-slate-stalls-busy-players", "it stumbled")
+	h.leaveProtectedSlate()
+}
+
+// leaveProtectedSlate is leave for the live viewers of a protected channel that has a slate.
+func (h *house) leaveProtectedSlate() {
+	stumbling := openbug.Expect(h.t, "protected-slate-stalls-busy-players", "it stumbled")
 	h.leave(func(p audience.Player, e audience.Experience) error {
 		err := seamless(p, e)
-		if err != nil && crosses(e, h.channel.Segment.Times(2)) == nil && (p == audience.ShakaHLS || p == audience.DashJS) {
+		mayStumble := strings.HasPrefix(p.Name, audience.ShakaHLS.Name) || strings.HasPrefix(p.Name, audience.DashJS.Name)
+		if err != nil && crosses(e, h.channel.Segment.Times(2)) == nil && mayStumble {
 			stumbling.Errorf("%s: it stumbled: %v", p.Name, err)
 			return nil
 		}
