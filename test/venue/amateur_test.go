@@ -32,7 +32,7 @@ type amateur struct {
 }
 
 func TestAnAmateursStreamAirs(t *testing.T) {
-	t.Parallel()
+	inTurn(t)
 	c, parts := start(t), map[string]func(*testing.T){}
 	for name, a := range map[string]amateur{
 		"busy-laptop":   {filters: "select='mod(n+1,100)'"},

@@ -34,7 +34,7 @@ func together(t *testing.T, parts map[string]func(*testing.T)) {
 }
 
 func TestEventsOutliveTheSiteThatTakesTheirPushes(t *testing.T) {
-	t.Parallel()
+	inTurn(t)
 	const before, absence, after = 10, 3, 10 // seconds
 	first, second := film(t, before+absence+after, "null"), film(t, after, "null", "-vf", "negate")
 	c := start(t)
@@ -96,7 +96,7 @@ func TestEventsOutliveTheSiteThatTakesTheirPushes(t *testing.T) {
 }
 
 func TestAGatewayKnowsItsSenders(t *testing.T) {
-	t.Parallel()
+	inTurn(t)
 	own, other := film(t, 40, "null"), film(t, 40, "null", "-vf", "negate")
 	c := start(t)
 	sorenson := filepath.Join(t.TempDir(), "film.flv") // which ffmpeg makes of -f flv alone

@@ -14,6 +14,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -31,6 +32,16 @@ const (
 	// tone is loud for the first fifth of each second, so that it shows both a break and a slip.
 	tone = "aevalsrc='sin(2*PI*1000*t)*if(lt(mod(t,1),0.2),0.6,0.2)':sample_rate=44100"
 )
+
+// crowding is held by each test that runs dozens of ffmpegs. On four cores they would starve each other's clusters.
+var crowding sync.Mutex
+
+// inTurn is t.Parallel for such a test.
+func inTurn(t *testing.T) {
+	t.Parallel()
+	crowding.Lock()
+	t.Cleanup(crowding.Unlock)
+}
 
 // cluster has two encoders at each site. The first is the gateway, and either may have a channel.
 type cluster struct {

@@ -81,10 +81,14 @@ func (g *Gateway) takeRTMP(ctx context.Context, c *rtmpConn, secure *tls.Config,
 	}
 	admitted()
 	_ = c.SetDeadline(time.Time{})
-	unwatch := context.AfterFunc(p.ctx, c.interrupt)
-	err = c.receive(p)
-	unwatch()
-	c.turnAway(g.finish(p, err))
+	interrupted := make(chan struct{})
+	context.AfterFunc(p.ctx, func() {
+		c.interrupt()
+		close(interrupted)
+	})
+	cause := g.finish(p, c.receive(p))
+	<-interrupted // or that could cut the last words short
+	c.turnAway(cause)
 }
 
 // rtmpConn is a caller's connection. It reads no more than it is allowed, since the library holds whatever it is sent.
