@@ -60,6 +60,12 @@ func (on archiveScope) channelsIn(ctx context.Context, region config.Region) ([]
 	if err != nil {
 		return on.channels, fmt.Errorf("%s: its copy of the plan, in %s, is of no use to `recover` until a packager has written it again: %w", region.Name, controlnode.ImagesDir, err)
 	}
+	on.channels = slices.Clone(on.channels)
+	for _, recorded := range known { // with no node in reach, the channels are the file's, which may lack their epochs
+		if i := slices.Index(on.channels, on.cluster.Channel(recorded.Name)); i >= 0 && on.channels[i].LeavesEpoch {
+			on.channels[i] = recorded
+		}
+	}
 	known = slices.DeleteFunc(known, func(ch *config.Channel) bool { return on.cluster.Channel(ch.Name) != nil })
 	if len(known) == 0 || controlnode.NewObserver(on.cluster, on.creds).HasQuorum(ctx) {
 		return on.channels, nil
@@ -237,7 +243,7 @@ func (c *archiveSalvageCmd) Run(ctx context.Context, of *archiveCmd) error {
 			losses, err := verifier.Salvage(ctx, ch)
 			for _, l := range losses {
 				lost++
-				fmt.Printf("%s %s: lost %s of slot %d, at %s\n", region.Name, ch.Name, ch.Tracks[l.Track].Name, l.Slot, ch.Start(l.Slot).UTC().Format(time.RFC3339))
+				fmt.Printf("%s %s: lost %s of slot %d, at %s\n", region.Name, ch.Name, ch.Tracks[l.Track].Name, l.Slot, ch.Start(l.Slot).UTC().Format(time.RFC3339Nano))
 			}
 			if unheard := verifier.Unheard(); len(losses) > 0 && len(unheard) > 0 {
 				fmt.Printf("%s %s: WARNING: these packagers did not answer, and may still have those segments: %s. %s\n", region.Name, ch.Name, strings.Join(unheard, ", "), advice)
@@ -289,7 +295,7 @@ func (c *archiveAbandonCmd) Run(ctx context.Context, of *archiveCmd) error {
 			if err != nil {
 				return fmt.Errorf("%s %s: %w", region.Name, ch.Name, err)
 			}
-			fmt.Printf("%s %s: what is missing before %s is given up\n", region.Name, ch.Name, slices.Max(abandon.Missing).UTC().Format(time.RFC3339))
+			fmt.Printf("%s %s: what is missing before %s is given up\n", region.Name, ch.Name, slices.Max(abandon.Missing).UTC().Format(time.RFC3339Nano))
 		}
 	}
 	return nil

@@ -146,7 +146,7 @@ func confirmHistory(ctx context.Context, on archiveScope, region config.Region, 
 	times := reconcile.Grid{Channel: ch, Span: on.cluster.ArchiveSpan}.Times(missed)
 	err = on.api.ChangeCatalog(ctx, api.CatalogCommand{Abandon: &catalog.Abandon{Region: region.Name, Channel: ch.Name, Missing: times}})
 	if err == nil {
-		fmt.Printf("%s %s: what is missing before %s is given up\n", region.Name, ch.Name, slices.Max(times).UTC().Format(time.RFC3339))
+		fmt.Printf("%s %s: what is missing before %s is given up\n", region.Name, ch.Name, slices.Max(times).UTC().Format(time.RFC3339Nano))
 	}
 	return err
 }

@@ -54,9 +54,9 @@ func (c *channelListCmd) Run(ctx context.Context, of *channelCmd) error {
 		for _, ch := range channels {
 			end := "open"
 			if !ch.End.IsZero() {
-				end = ch.End.Format(time.RFC3339)
+				end = ch.End.Format(time.RFC3339Nano)
 			}
-			fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\n", ch.Name, ch.Stage, ch.Group, ch.Start.Format(time.RFC3339), end)
+			fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\n", ch.Name, ch.Stage, ch.Group, ch.Start.Format(time.RFC3339Nano), end)
 		}
 		return table.Flush()
 	})

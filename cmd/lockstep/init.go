@@ -66,6 +66,7 @@ func (c *initCmd) Run() error {
 		return err
 	}
 	cluster.Credentials = "certs"
+	local.DealEpochs(cluster)
 	if cluster, err = local.Save(c.File, cluster); err != nil {
 		return err
 	}
@@ -94,7 +95,7 @@ func (c *initCmd) generate(layout local.Layout) (*config.Cluster, error) {
 	return local.Generate(local.Plan{
 		Layout: layout, Dir: c.Data, Port: c.Port,
 		Channels: c.Channels, BitrateScale: c.BitrateScale, Mix: mix, Start: time.Now().Add(c.StartIn),
-		Seed: cmp.Or(c.Seed, rand.Uint64()), Dropouts: c.Dropouts, Differ: c.Differ, Pushes: true, Part: timeline.Ratio(c.Part),
+		Seed: cmp.Or(c.Seed, rand.Uint64()), Dropouts: c.Dropouts, Differ: c.Differ, Pushes: true, SpreadEpochs: true, Part: timeline.Ratio(c.Part),
 		Retention: c.Retention, ArchiveRetention: c.ArchiveRetention, MaxDisk: int64(c.MaxDisk), Cache: int64(c.Cache),
 	})
 }
@@ -109,6 +110,7 @@ func (c *initCmd) generateForDrill(layout local.Layout) (*config.Cluster, error)
 	case c.Source == "":
 		return nil, errors.New("--scenario needs --source and the other hosts")
 	}
+	s.SpreadEpochsByDefault()
 	return s.GenerateOn(layout, c.Data, c.Port, time.Now().Add(c.StartIn))
 }
 

@@ -42,13 +42,14 @@ type upCmd struct {
 	BitrateScale *float64 `xor:"scale" placeholder:"X" help:"A channel is about 16 Mbit/s at 1 (default: 0.02)."`
 	Dir          string   `type:"path" default:"lockstep-data" help:"Where the cluster keeps everything. Run again on the same folder, it resumes."`
 	Port         *int     `placeholder:"P" help:"The console's port. Generated nodes take some of the next 199 (default: 8000)."`
-	Config       string   `xor:"channels,scale,part,differ,tiebreaker,backups,feed,push,protect" type:"existingfile" placeholder:"FILE" help:"Run this cluster file in place of a generated one."`
+	Config       string   `xor:"channels,scale,part,differ,tiebreaker,backups,feed,push,protect,spread" type:"existingfile" placeholder:"FILE" help:"Run this cluster file in place of a generated one."`
 	Part         seconds  `xor:"part" placeholder:"SECONDS" help:"Give the generated channels low-latency parts of this length, such as 1/2."`
 	Feed         string   `xor:"feed" placeholder:"URL|FILE" help:"Add a channel named feed, from MPEG-TS at udp://HOST:PORT or from a video file in a loop. It needs ffmpeg."`
 	Push         bool     `xor:"push" help:"Add a channel named venue, and print where OBS or ffmpeg can push to it. It needs ffmpeg."`
 	Differ       bool     `xor:"differ" help:"Give each site's encoders different bytes, as real encoders have."`
 	Tiebreaker   string   `xor:"tiebreaker" placeholder:"SITE" help:"Run this site, such as coralline, with a store and no encoder."`
 	Protect      bool     `xor:"protect" help:"Encrypt the channels with Clear Key, and change their keys every ten minutes."`
+	SpreadEpochs bool     `xor:"spread" help:"Give the channels different epochs, as init does. With hundreds of them, that lowers the lag."`
 	Backups      bool     `xor:"backups" help:"List every region in the manifests, so that players fail over. ffmpeg then needs -http_persistent 0."`
 }
 
@@ -185,7 +186,7 @@ func (u *upCmd) generate(ctx context.Context, folder *local.Folder) (_ *config.C
 	plan := local.Plan{
 		Layout: local.Loopback(local.Size{}.For(channels)), Dir: folder.Dir, Port: *cmp.Or(u.Port, new(upPort)),
 		Channels: channels, BitrateScale: *cmp.Or(u.BitrateScale, new(upBitrateScale)), Start: local.StartOf(channels),
-		Seed: rand.Uint64(), Differ: u.Differ, Pushes: true, Part: timeline.Ratio(u.Part),
+		Seed: rand.Uint64(), Differ: u.Differ, Pushes: true, SpreadEpochs: u.SpreadEpochs, Part: timeline.Ratio(u.Part),
 	}
 	if err := plan.SetTiebreaker(u.Tiebreaker); err != nil {
 		return nil, err
@@ -200,6 +201,7 @@ func (u *upCmd) generate(ctx context.Context, folder *local.Folder) (_ *config.C
 	if err != nil {
 		return nil, err
 	}
+	local.DealEpochs(cfg)
 	for _, ch := range cfg.Channels {
 		if u.Protect {
 			ch.Protect = config.Protection{Keys: config.BuiltInKeys, Rotate: upRotation}
@@ -225,6 +227,8 @@ func (u *upCmd) contradiction(cfg *config.Cluster) string {
 		return "--feed"
 	case u.Push && cfg.Channel(local.PushName) == nil:
 		return "--push"
+	case u.SpreadEpochs && !cfg.SpreadEpochs:
+		return "--spread-epochs"
 	case u.Channels != nil && *u.Channels != generated:
 		return "--channels"
 	case u.BitrateScale != nil && first != nil &&

@@ -59,6 +59,12 @@ func checkRunning(running, next, plan *config.Cluster, now time.Time) error {
 			ch.Ahead, ch.Rebooked = planned.Ahead, cmp.Or(ch.Rebooked, planned.Rebooked)
 		}
 	}
+	for i, ch := range running.Channels {
+		// An export names the epoch that the running file left to the cluster.
+		if is := next.Channel(ch.Name); ch.LeavesEpoch && is != nil && !is.LeavesEpoch {
+			running.Channels[i] = cmp.Or(plan.Channel(ch.Name), ch)
+		}
+	}
 	return config.CheckChange(running, next, now)
 }
 

@@ -78,5 +78,5 @@ func startOf(ch *config.Channel, tenure config.Tenure, now int64) string {
 	if tenure.From <= now {
 		return "now"
 	}
-	return ch.Start(tenure.From).UTC().Format(time.RFC3339)
+	return ch.Start(tenure.From).UTC().Format(time.RFC3339Nano)
 }

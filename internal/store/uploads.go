@@ -33,7 +33,7 @@ func (s *Store) Begin(ref Ref, now timeline.Instant) (keep bool, err error) {
 		return t.lateCopies.Begin(n)
 	case n > ch.latestUpload(), isOld && n < ch.LowWatermark.Below && !fills:
 		return false, fmt.Errorf("%w: it is slot %d, and this site is at slot %d; timestamps count from the channel's epoch, %s",
-			ErrOutOfTime, n, ch.Slot(), ch.Cfg.Epoch.UTC().Format(time.RFC3339))
+			ErrOutOfTime, n, ch.Slot(), ch.Cfg.Epoch.UTC().Format(time.RFC3339Nano))
 	case n >= ch.Cfg.End && ch.voters.End() == 0 && ch.Late(ch.Cfg.End-1) > 0 && ch.MembershipAt(ch.Cfg.End-1).Mine:
 		return false, ErrMayGoOn // it may have missed a file that puts the end off
 	case n >= ch.Cfg.End:

@@ -59,7 +59,7 @@ func Abandon(ctx context.Context, cluster *config.Cluster, region config.Region,
 	}
 	if !missed.Overlaps(below-1, below) {
 		return nil, fmt.Errorf("it misses nothing just before %s, and the stores have what follows %s; give the time at which the hole ends, "+
-			"or if a segment is lost, run lockstep archive salvage", ch.Start(below).UTC().Format(time.RFC3339), ch.Start(lowWatermark).UTC().Format(time.RFC3339))
+			"or if a segment is lost, run lockstep archive salvage", ch.Start(below).UTC().Format(time.RFC3339Nano), ch.Start(lowWatermark).UTC().Format(time.RFC3339Nano))
 	}
 	grid := reconcile.Grid{Channel: ch, Span: cluster.ArchiveSpan}
 	return &catalog.Abandon{Region: region.Name, Channel: ch.Name, Missing: grid.Times(missed.Intersect(grid.Below(below)))}, nil

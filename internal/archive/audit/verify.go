@@ -73,7 +73,7 @@ func (r Report) Summary(ch *config.Channel) string {
 }
 
 func (r Report) ownSummary(ch *config.Channel) string {
-	at := func(slot timeline.Slot) string { return ch.Start(slot).UTC().Format(time.RFC3339) }
+	at := func(slot timeline.Slot) string { return ch.Start(slot).UTC().Format(time.RFC3339Nano) }
 	extent := at(r.From) + " to " + at(r.To)
 	switch {
 	case r.From != r.To:

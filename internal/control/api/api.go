@@ -41,7 +41,9 @@ type Server struct {
 	AskHealth   AskHealth
 	AskErased   AskErased
 	AskRecorded AskRecorded
-	Members     Members
+	// AskFingerprints is draft.AskFingerprints.
+	AskFingerprints func(ctx context.Context, channels []string) map[string][]uint64
+	Members         Members
 	// Loads is to be given nodes' reports. Until it has any, channels are placed by their bookings alone, and none is refused for lack of room.
 	Loads *load.Tracker
 	// ClusterID and History, which is raftlog.Member.View, may be set too. Without them, exports are known by their revisions alone.

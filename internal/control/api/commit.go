@@ -210,7 +210,7 @@ func (c *call) validate(s step, dryRun bool) (a attempt) {
 		}
 	}()
 	a.draft = draft.New(c.state, c.user.Name, c.now())
-	a.draft.Loads = c.Loads
+	a.draft.Loads, a.draft.AskFingerprints = c.Loads, c.askFingerprints
 	receipt, err := c.receipt()
 	if err == nil {
 		err = c.checkNotAmong(a.draft.Revoked())

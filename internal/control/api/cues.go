@@ -71,7 +71,7 @@ func (c *call) checkLastBreak(d *draft.Draft) error {
 	}
 	for _, fired := range ch.Cues {
 		if uint64(fired.Event) > last {
-			return failure{http.StatusConflict, "another break has been fired meanwhile, for " + fired.Start.UTC().Format(time.RFC3339)}
+			return failure{http.StatusConflict, "another break has been fired meanwhile, for " + fired.Start.UTC().Format(time.RFC3339Nano)}
 		}
 	}
 	return nil

@@ -108,7 +108,7 @@ func (c *call) awaitExtensions(a *attempt) error {
 	}
 	first := all[missed[0]]
 	cause := fmt.Sprintf("the later end of %.1000s came too late: the stores had not heard of it, and ended %s for good at %s; add a channel with a new name",
-		fmt.Sprint(missed), missed[0], first.Channel.Start(first.EndedAt).UTC().Format(time.RFC3339))
+		fmt.Sprint(missed), missed[0], first.Channel.Start(first.EndedAt).UTC().Format(time.RFC3339Nano))
 	return failure{http.StatusConflict, cause}
 }
 

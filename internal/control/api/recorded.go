@@ -46,3 +46,12 @@ func askPackagers[T any](ctx context.Context, packagers []config.Packager, ask f
 	asking.Wait()
 	return answers
 }
+
+func (c *call) askFingerprints(channels []string) map[string][]uint64 {
+	if c.AskFingerprints == nil {
+		return nil
+	}
+	ctx, cancel := context.WithDeadline(c.ctx, c.deadline)
+	defer cancel()
+	return c.AskFingerprints(ctx, channels)
+}

@@ -174,6 +174,11 @@ func (ap *applying) mergeTouched(key string, v versions) (said, last document.Do
 			return v.wanted, last, err
 		}
 	}
+	if kind == document.Channel && value != "" {
+		keys := value.Keys()
+		ap.dropOutgrownEpoch(keys, v.wanted.Keys(), v.current)
+		value = document.Of(keys)
+	}
 	return v.wanted, last, ap.setPart(key, value, ap.topology)
 }
 

@@ -166,7 +166,9 @@ func (d *Draft) PatchChannel(name string, patch document.Keys) error {
 	if patch["blackouts"] != nil {
 		d.askBlackouts(name)
 	}
-	return d.SetChannel(name, keys.Keys())
+	merged := keys.Keys()
+	d.dropOutgrownEpoch(merged, patch, record.Keys)
+	return d.SetChannel(name, merged)
 }
 
 // EndChannel ends a channel as soon as it can, unless it ends by then anyway.

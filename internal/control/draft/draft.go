@@ -21,6 +21,8 @@ import (
 type Draft struct {
 	// Loads says where there is room. A member replaces it with its own, which has nodes' reports and has read the plan already.
 	Loads *load.Tracker
+	// AskFingerprints may be set too. It is called only for a new channel whose start has passed.
+	AskFingerprints AskFingerprints
 
 	state  *state.State
 	now    time.Time

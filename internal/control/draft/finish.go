@@ -29,7 +29,7 @@ func (d *Draft) finishChannels(old, next *config.Topology) error {
 			return err
 		}
 	}
-	if err := d.dealEpochs(edits, next); err != nil {
+	if err := d.giveEpochs(edits, old, next); err != nil {
 		return err
 	}
 	for _, e := range edits {

@@ -47,7 +47,11 @@ func (d *Draft) formerGroup(nodes *config.Cluster, ch *config.Channel) *config.G
 	record := d.record(ch.Name)
 	for i := 0; record != nil && i < len(record.Removals); i++ {
 		r := record.Removals[i]
-		if store := nodes.Store(r.Stores[0]); store != nil && r.Fingerprint == ch.Fingerprint() {
+		isSame := r.Fingerprint == ch.Fingerprint()
+		if ch.LeavesEpoch {
+			_, isSame = ch.FindEpoch(r.Fingerprint)
+		}
+		if store := nodes.Store(r.Stores[0]); store != nil && isSame {
 			return nodes.Group(store.Group)
 		}
 	}

@@ -52,6 +52,8 @@ type Inheritance struct {
 	Removals  []config.Removal
 	// Catalog has the commands for what the archives keep beyond the plan, while notices run.
 	Catalog []catalog.Command
+	// AskFingerprints is nil unless the archives may have channels under epochs that File lacks.
+	AskFingerprints AskFingerprints
 }
 
 // Import is Seed for a cluster that is already running. Archives then delete nothing until an admin has confirmed it.
@@ -81,6 +83,7 @@ func Restart(in Inheritance, who string, now time.Time) (*state.Change, error) {
 // first returns a log's first entry. With no plan before it, there is no change to check.
 func first(in Inheritance, who string, now time.Time) (*state.Change, error) {
 	d := New(state.New(), who, now)
+	d.AskFingerprints = in.AskFingerprints
 	nodes, err := document.ParseTopology(in.File.Topology)
 	if err != nil {
 		return nil, mistake("", err)

@@ -44,7 +44,7 @@ func Over(ch *config.Channel, start, end time.Time) (config.Takedown, error) {
 
 // Check returns why a takedown may not be made, or nil. The live window starts at liveFrom.
 func Check(ch *config.Channel, t config.Takedown, liveFrom timeline.Slot) error {
-	when := func(n timeline.Slot) string { return ch.Start(n).UTC().Format(time.RFC3339) }
+	when := func(n timeline.Slot) string { return ch.Start(n).UTC().Format(time.RFC3339Nano) }
 	if t.From < ch.SegmentOf(ch.First) || t.To <= t.From {
 		return fmt.Errorf("channel %s has no segments %d to %d", ch.Name, t.From, t.To)
 	}

@@ -5,12 +5,10 @@ package controlnode
 import (
 	"context"
 	"net/http"
-	"slices"
 
 	"lockstep/internal/archive/spread"
 	"lockstep/internal/control/raftlog"
 	"lockstep/internal/control/raftlog/chain"
-	"lockstep/internal/plan/config"
 	"lockstep/internal/transport/mtls"
 )
 
@@ -24,14 +22,9 @@ func (n *Node) serveArchivedPosition(w http.ResponseWriter, r *http.Request) {
 // archivedPosition returns that of the newest image in a packager's archive, which is zero if there is none.
 // A damaged one counts as none, since only a running log can replace it.
 func (n *Node) archivedPosition(ctx context.Context) (chain.Position, error) {
-	known := n.known()
-	if known.Packager(n.Name) == nil {
-		known = n.host.Load()
-	}
-	own := slices.IndexFunc(known.Regions, func(region config.Region) bool { return region.Name == known.Packager(n.Name).Region })
 	var image []byte
 	var summary raftlog.Summary
-	archive, err := spread.Open(known.Regions[own].Archive)
+	archive, err := spread.Open(n.ownArchive())
 	if err == nil {
 		image, err = newestImage(ctx, n.creds.ClusterID(), archive, func(key string, damage error) {
 			n.Log.Warn("the archive's copy of the plan is damaged, so it cannot show whether the control members' disks are old", "key", key, "cause", damage)

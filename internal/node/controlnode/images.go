@@ -109,9 +109,7 @@ func OpenArchive(ctx context.Context, archive config.Archive) (blob.Reader, erro
 
 // serveArchive lets `recover` read through a packager that has no plan yet, and so cannot start its archive.
 func (n *Node) serveArchive(w http.ResponseWriter, r *http.Request) {
-	host := n.host.Load()
-	own := slices.IndexFunc(host.Regions, func(region config.Region) bool { return region.Name == host.Packager(n.Name).Region })
-	archive, err := OpenArchive(r.Context(), host.Regions[own].Archive)
+	archive, err := OpenArchive(r.Context(), n.ownArchive())
 	if err != nil {
 		http.Error(w, err.Error(), http.StatusServiceUnavailable)
 		return
@@ -178,4 +176,14 @@ func readImage(ctx context.Context, archive blob.Reader, key string) ([]byte, er
 	}
 	defer body.Close()
 	return io.ReadAll(body)
+}
+
+// ownArchive returns a packager's, as the plan has it, or else its host's file.
+func (n *Node) ownArchive() config.Archive {
+	known := n.known()
+	if known.Packager(n.Name) == nil {
+		known = n.host.Load()
+	}
+	own := slices.IndexFunc(known.Regions, func(region config.Region) bool { return region.Name == known.Packager(n.Name).Region })
+	return known.Regions[own].Archive
 }

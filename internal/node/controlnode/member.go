@@ -64,6 +64,7 @@ func newMember(n *Node) (m *member, err error) {
 	m.loads, m.api.ClusterID, m.api.History, m.api.Members = m.api.Loads, m.Cluster, m.View, m
 	m.api.AskStore, m.api.AskEnds, m.api.AskHealth = n.askStore, n.askEnds, n.askHealth
 	m.api.AskErased, m.api.AskRecorded, m.api.AskAccounts = n.askErased, n.askRecorded, n.askAccounts
+	m.api.AskFingerprints = n.askFingerprints
 	m.followers = follower.Server{Member: m.Member, Source: m.state, Fork: m.saveFork, Shares: new(follower.Collector)}
 	return m, nil
 }

@@ -216,6 +216,7 @@ func (n *Node) waitingService() (listen string, handler http.Handler) {
 		listen, mux = n.host.Load().Packager(n.Name).Listen, refusingMux("this packager is waiting for the plan")
 		mux.Handle(pastPath, n.handler)
 		mux.Handle(archivedPositionPath, n.handler)
+		mux.Handle(fingerprintsPath, n.handler)
 		notes := pki.Allow(n.unlessRevoked(http.HandlerFunc(n.serveArchive)), pki.Admin)
 		for _, path := range []string{"keys/" + ImagesDir, "objects/" + ImagesDir + "/", "keys/" + ownership.TakedownsDir, "objects/" + ownership.RemovedKey} {
 			mux.Handle("/archive/v1/"+path, notes)

@@ -48,7 +48,7 @@ func (m *member) recover(ctx context.Context, order Recovery, who string) (Recov
 		shares := inReach.over(base)
 		joined := draft.Shares{Items: shares.items, Revisions: shares.itemsFrom, Partial: shares.partial(), Takedowns: order.Takedowns}
 		doubtful = joined.JoinSecrets(m.state, order.File)
-		change, err := m.firstChange(order, joined, shares.onlyEncoders(), base.Revision, who)
+		change, err := m.firstChange(ctx, order, joined, shares.onlyEncoders(), base.Revision, who)
 		if errors.Is(err, draft.ErrNotSeeded) {
 			return nil, nil, errors.New("no member, node or archive has a plan to recover")
 		}
@@ -73,7 +73,7 @@ func (m *member) recover(ctx context.Context, order Recovery, who string) (Recov
 }
 
 // firstChange returns the new generation's first entry, for a state that has the revisions up to since. It may be nil.
-func (m *member) firstChange(order Recovery, shares draft.Shares, onlyEncoders bool, since uint64, who string) (*state.Change, error) {
+func (m *member) firstChange(ctx context.Context, order Recovery, shares draft.Shares, onlyEncoders bool, since uint64, who string) (*state.Change, error) {
 	switch {
 	case m.state.Topology() != nil:
 		return draft.Recover(m.state, shares, since, who, m.Now())
@@ -86,7 +86,12 @@ func (m *member) firstChange(order Recovery, shares draft.Shares, onlyEncoders b
 	if err != nil {
 		return nil, err
 	}
-	return draft.Restart(draft.Inheritance{File: file, Removals: order.Removals, Takedowns: order.Takedowns}, who, m.Now())
+	ask := func(channels []string) map[string][]uint64 {
+		ctx, cancel := context.WithTimeout(ctx, planTimeout)
+		defer cancel()
+		return m.node.askFingerprints(ctx, channels)
+	}
+	return draft.Restart(draft.Inheritance{File: file, Removals: order.Removals, Takedowns: order.Takedowns, AskFingerprints: ask}, who, m.Now())
 }
 
 func (m *member) groupsBehind(shares gathered, base chain.Position) []string {

@@ -89,6 +89,7 @@ func (n *Node) routes() http.Handler {
 	allow("GET "+clockPath, n.serveClock, pki.Store)
 	if n.Role == "packager" {
 		allow("GET "+archivedPositionPath, n.serveArchivedPosition, pki.Store)
+		allow("POST "+fingerprintsPath, n.serveFingerprints, pki.Store)
 	}
 	m := n.member
 	if m == nil {

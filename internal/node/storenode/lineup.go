@@ -25,6 +25,7 @@ type lineup struct {
 	channels   map[string]channel
 	byID       map[uint64]channel
 	peers      map[string]trunk.Peer // every store, this one included
+	inBurst    *config.Channel       // see config.InBurst
 }
 
 type channel struct {
@@ -75,6 +76,7 @@ func newLineup(cluster *config.Cluster, name string, previous *lineup) *lineup {
 		l.byID[ch.ID()] = l.channels[ch.Name]
 	}
 	l.neighbours = cluster.Neighbours(l.self)
+	l.inBurst = config.InBurst(share.Channels)
 	l.meetPeers(share.Channels)
 	return l
 }

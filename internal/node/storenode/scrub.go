@@ -72,11 +72,8 @@ func (v *voter) keepScrubbing(ctx context.Context) {
 	})
 }
 
-// inLull goes by one channel, since most end their segments together.
-func (l *lineup) inLull(now time.Time) bool {
-	channels := l.cluster.ShareOf(l.self.Name).Channels
-	return len(channels) == 0 || channels[0].UntilLull(now) == 0
-}
+// inLull is always true for a store with no burst, so that work which could wait goes on evenly.
+func (l *lineup) inLull(now time.Time) bool { return l.inBurst == nil || l.inBurst.UntilLull(now) == 0 }
 
 // background asks the core for the next copies to work on, unless the disk is behind.
 func (v *voter) background(next func(*store.Store, timeline.Instant) []store.Held) (l *incarnation, batch []store.Held) {

@@ -51,6 +51,7 @@ func AddPush(c *config.Cluster, p Plan) error {
 // addEncoded gives the channel a small ladder, since one machine encodes it three times.
 func addEncoded(c *config.Cluster, p Plan, name string, feed *config.Feed, seen survey.Feed) (err error) {
 	ch := &config.Channel{Name: name, Feed: feed, Epoch: time.Unix(0, 0).UTC(), Segment: timeline.NewRatio(2, 1), End: config.Forever, Group: p.groupOf(0), External: true}
+	ch.LeavesEpoch = p.SpreadEpochs
 	// ffmpeg needs a keyframe before the first slot.
 	ch.First = ch.SlotFrom(p.Start.Add(StartLead))
 	ch.Tracks = []config.Track{

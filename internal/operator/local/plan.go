@@ -46,6 +46,8 @@ type Plan struct {
 	Differ   bool // each site's encoders make different bytes
 	Pushes   bool // the first encoder of each site on each host takes pushes
 
+	SpreadEpochs bool // the caller calls DealEpochs once it has added its own channels
+
 	// Zero is the cluster file's default for each of these.
 	Retention, ArchiveRetention time.Duration
 	MaxDisk, Cache              int64
@@ -69,6 +71,7 @@ func Generate(p Plan) (*config.Cluster, error) {
 	}
 	g := generator{p, map[string]int{}}
 	c := &config.Cluster{Credentials: filepath.Join(p.Dir, "certs"), RepairAfter: config.DefaultRepairAfter, WaitForSite: config.DefaultWaitForSite, Retention: p.Retention}
+	c.SpreadEpochs = p.SpreadEpochs
 	for _, region := range p.Regions {
 		c.Regions = append(c.Regions, g.region(region))
 	}
@@ -96,6 +99,7 @@ func Generate(p Plan) (*config.Cluster, error) {
 			ch.Pinning = config.Unpinned // no operator has chosen its group
 		}
 		ch.External = c.Source == nil
+		ch.LeavesEpoch = p.SpreadEpochs && !ch.External
 		if p.Part.Num > 0 {
 			var err error
 			if ch, err = ch.InParts(p.Part); err != nil {

@@ -130,7 +130,7 @@ func judgeChannel(ch *config.Channel, votes []vote, listings []listing, at time.
 	case !slices.ContainsFunc(listings, func(l listing) bool { return !l.Ended }):
 		c.Health, c.ended, c.Content = c.endedHealth(ch, at), true, packager.Content{}
 	case c.Edge == nil && c.State != Late:
-		c.Health = Health{Starting, "its first slot starts at " + ch.Start(ch.First).UTC().Format(time.RFC3339)}
+		c.Health = Health{Starting, "its first slot starts at " + ch.Start(ch.First).UTC().Format(time.RFC3339Nano)}
 	case len(c.Voting) < outcome.Sites:
 		c.worsen(Degraded, "%d of %d sites vote", len(c.Voting), outcome.Sites)
 	case len(c.Unfed) > 0:
@@ -148,7 +148,7 @@ func (c *Channel) endedHealth(ch *config.Channel, at time.Time) Health {
 	if now := ch.SlotAt(at); end < now && now < ch.End {
 		state = OffAir
 	}
-	return Health{state, "its stores ended it for good at " + ch.Start(end).UTC().Format(time.RFC3339) + ", since they had missed a change to its `end`"}
+	return Health{state, "its stores ended it for good at " + ch.Start(end).UTC().Format(time.RFC3339Nano) + ", since they had missed a change to its `end`"}
 }
 
 func (c *Channel) addVote(v vote) {

@@ -53,7 +53,7 @@ func (c *Channel) checkHoldings(cluster *config.Cluster, ch *config.Channel, hel
 		alone := held.OnlyAt(site)
 		if len(alone) > 0 {
 			c.lastHolders = c.lastHolders.With(site)
-			c.worsen(Degraded, "some segments from %s on are only at %s, and in no archive", ch.Start(alone[0]).UTC().Format(time.RFC3339), cluster.Sites[site].Name)
+			c.worsen(Degraded, "some segments from %s on are only at %s, and in no archive", ch.Start(alone[0]).UTC().Format(time.RFC3339Nano), cluster.Sites[site].Name)
 		}
 	}
 }

@@ -120,7 +120,7 @@ func (c change) checkBlackouts(was, is *Channel) error {
 	for _, b := range is.Blackouts {
 		includes := func(old Blackout) bool { return old.SameStart(b) && old.To >= b.To }
 		goesOn := func(old Blackout) bool { return old.SameStart(b) && old.To >= horizon }
-		from := is.Start(b.From).UTC().Format(time.RFC3339)
+		from := is.Start(b.From).UTC().Format(time.RFC3339Nano)
 		switch {
 		case slices.ContainsFunc(was.Blackouts, includes):
 		case min(b.To, is.End) <= now:
@@ -142,7 +142,7 @@ func checkBlackoutsOverlap(was, is *Channel) error {
 		leftOver := func(old Blackout) bool { return old.SameStart(b) && (was.First == is.First || !was.Overlaps(old)) }
 		if !is.Overlaps(b) && (was == nil || !slices.ContainsFunc(was.Blackouts, leftOver)) {
 			return fmt.Errorf("the blackout from %s would hide nothing, since the channel starts at %s and is not on air then; move the blackout, or take it out",
-				is.Start(b.From).UTC().Format(time.RFC3339), is.Start(is.First).UTC().Format(time.RFC3339))
+				is.Start(b.From).UTC().Format(time.RFC3339Nano), is.Start(is.First).UTC().Format(time.RFC3339Nano))
 		}
 	}
 	return nil

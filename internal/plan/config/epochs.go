@@ -1,6 +1,9 @@
 package config
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 // Channels that share an epoch end their segments at one instant, and queue for the stores and links. So a cluster that has
 // SpreadEpochs gives each new channel one of a few epochs, evenly spaced over the first segment of 1970.
@@ -35,6 +38,19 @@ func (ch *Channel) NthEpoch(n int) time.Time {
 // NearestEpoch returns the number of the epoch whose segments end most nearly with the channel's.
 func (ch *Channel) NearestEpoch() int {
 	segment := ch.SegmentDuration()
-	into := ch.Epoch.Sub(defaultEpoch)%segment + segment
-	return int((into*Epochs+segment/2)/segment) % Epochs
+	return int((ch.phase()*Epochs+segment/2)/segment) % Epochs
+}
+
+// FindEpoch takes a channel that was read with no epoch, and returns the one under which it has any of some fingerprints.
+func (ch *Channel) FindEpoch(fingerprints ...uint64) (time.Time, bool) {
+	for n := range Epochs {
+		dealt := *ch
+		dealt.Epoch = ch.NthEpoch(n)
+		matches := slices.Contains(fingerprints, dealt.Fingerprint())
+		dealt.First -= ch.Slots(1) // under a later epoch, its `start` may fall in the segment before
+		if matches || n > 0 && slices.Contains(fingerprints, dealt.Fingerprint()) {
+			return dealt.Epoch, true
+		}
+	}
+	return time.Time{}, false
 }

@@ -45,6 +45,15 @@ func (s FeedSource) toldApart(o FeedSource) bool {
 	return s.Address.Socket() != o.Address.Socket() || s.Address.toldApart(o.Address) || ownProgrammes
 }
 
+func (s FeedSource) takesTurnsWith(o FeedSource) bool {
+	return !s.Address.isMulticast() && !s.toldApart(o)
+}
+
+// TakesTurnsWith reports whether two channels have an input on a port that only one at a time can take.
+func (ch *Channel) TakesTurnsWith(other *Channel, port FeedPort) bool {
+	return slices.ContainsFunc(ch.Feed.On(port), func(ours FeedSource) bool { return slices.ContainsFunc(other.Feed.On(port), ours.takesTurnsWith) })
+}
+
 // On returns the sources that are received on a port.
 func (f *Feed) On(port FeedPort) []FeedSource {
 	return slices.DeleteFunc(f.Sources(port.Site), func(s FeedSource) bool { return !s.Address.listens() || s.Address.Port != port.Port })
@@ -97,7 +106,7 @@ func checkSharing(site string, ch, other *Channel, ours, theirs FeedSource) erro
 	case ours.Address.Excludes(theirs.Address):
 		return fmt.Errorf("at %s, channel %s listens on port %d in another way; give them different ports, or leave %s between them",
 			site, other.Name, port, PortHandover)
-	case !onAirWithin(0, ch, other) || ours.Address.isMulticast() || ours.toldApart(theirs):
+	case !onAirWithin(0, ch, other) || !ours.takesTurnsWith(theirs):
 		return nil
 	case ours.Address.Mode == SRTListener:
 		return fmt.Errorf("at %s, channel %s listens on port %d at the same time; give each its own streamid, or its own port", site, other.Name, port)

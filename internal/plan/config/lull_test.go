@@ -26,3 +26,23 @@ func TestWorkIsPutOffUntilBetweenTwoSegmentsEnds(t *testing.T) {
 		}
 	}
 }
+
+func TestANodeHasABurstOnlyIfManyOfItsChannelsAreInStep(t *testing.T) {
+	var channels []*Channel
+	add := func(seconds int64, epoch int) {
+		ch := &Channel{Segment: timeline.NewRatio(seconds, 1)}
+		ch.Epoch, channels = ch.NthEpoch(epoch), append(channels, ch)
+	}
+	for n := range 2 * Epochs {
+		add(2, (n+1)%Epochs)
+	}
+	if ch := InBurst(channels); ch != nil {
+		t.Errorf("spread channels have a burst at %s", ch.Epoch)
+	}
+	for n := range int64(Epochs) {
+		add(1+n%3, 0)
+	}
+	if ch := InBurst(channels); ch == nil || !ch.Epoch.Equal(defaultEpoch) {
+		t.Errorf("beside as many outside encoders, the burst is that of %v", ch)
+	}
+}

@@ -155,7 +155,7 @@ func readChannels(whole *Cluster, v value, ladders map[string][]rung) {
 		}
 		for _, d := range ch.Distrust {
 			if !slices.ContainsFunc(c.EncodingSites(), func(site outcome.Site) bool { return ch.Trusts(site, d.From) }) {
-				field("distrust").failf("leaves no site to take pictures from at %s", ch.Start(d.From).Format(time.RFC3339))
+				field("distrust").failf("leaves no site to take pictures from at %s", ch.Start(d.From).Format(time.RFC3339Nano))
 			}
 		}
 		if !ch.External && c.Source == nil {

@@ -41,6 +41,8 @@ const (
 	TrickleShare = 32
 	// RepairsBesideLive is how many repairs from a site go on while live slots need the processors.
 	RepairsBesideLive = 8
+	// RepairsWithNoLull takes its place at a store whose epochs are spread. It is about the mean at one that has lulls.
+	RepairsWithNoLull = 40
 	// SetAside is how many repairs may wait for one site's link while later ones are tried on the other's.
 	SetAside = 8192
 	// FetchSpan is how many times its allowed silence a fetch may take in all.

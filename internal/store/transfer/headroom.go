@@ -62,7 +62,8 @@ func (s *Scheduler) rests(f *flow, ceiling int64) bool {
 }
 
 // hush keeps the links clear for the end of a slot whose last bytes must cross, in so much time. Its offers, bytes
-// and votes cross one after another, so they would each wait in any queue.
+// and votes cross one after another, so they would each wait in any queue. It is only for the burst: where epochs
+// are spread, some slot is always about to end, and a flow would never find out what a link has to spare.
 func (s *Scheduler) hush(in time.Duration) {
 	if in < policy.FlowTime {
 		s.hushedUntil = max(s.hushedUntil, s.book.Clock.Now.Mono+in+policy.Suspect)

@@ -132,6 +132,7 @@ func (ch *Channel) makeUpFor(from, to timeline.Slot) {
 func (s *Scheduler) TickRepairs() {
 	if s.book.Clock.Now.Mono >= s.rateDueAt {
 		s.liveRate, s.rateDueAt = s.measureLiveRate(), s.book.Clock.Now.Mono+policy.IdleChores
+		s.inBurst = s.findBurst()
 	}
 	for ; len(s.asked) > 0 && s.book.Clock.Since(s.asked[0].askedAt) >= policy.Repeat; s.asked = s.asked[1:] {
 		s.repairs = append(s.repairs, s.asked[0])

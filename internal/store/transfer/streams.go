@@ -22,7 +22,7 @@ func (t *Track) Subscribe(n timeline.Slot) {
 	if !routes.Unmatched(t.Track, &sites) {
 		return
 	}
-	if left := -t.ch.Late(n); left > policy.Chores {
+	if left := -t.ch.Late(n); left > policy.Chores && s.endsInBurst(t.ch.Channel) {
 		s.hush(left)
 	}
 	var contest policy.Contest

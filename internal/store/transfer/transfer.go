@@ -80,11 +80,12 @@ type Scheduler struct {
 	pace int
 	// deciding is what isDeciding said at the last tick.
 	deciding bool
+	inBurst  *slots.Channel // see config.InBurst
 
 	pending     [outcome.Sites]int64 // bytes that the live window may fetch before the next background fetch
 	hushedUntil time.Duration
 	liveRate    int64         // in bytes a second
-	rateDueAt   time.Duration // when to work that out again, which walks every track
+	rateDueAt   time.Duration // when to work that and inBurst out again, which walks every track
 
 	// Decided slots, each in one list. The first two are taken from the end.
 	repairs   []repair

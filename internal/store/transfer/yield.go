@@ -3,6 +3,7 @@ package transfer
 import (
 	"slices"
 
+	"lockstep/internal/plan/config"
 	"lockstep/internal/store/health"
 	"lockstep/internal/store/policy"
 	"lockstep/internal/store/slots"
@@ -13,19 +14,41 @@ import (
 
 // yieldsToLive reports whether a further repair must wait, because live slots need either store's time.
 func (s *Scheduler) yieldsToLive(from *health.Peer) bool {
-	return s.flows[policy.RepairFetch][from.Site].running >= policy.RepairsBesideLive && (s.deciding || from.BacklogTime > 0)
+	running := s.flows[policy.RepairFetch][from.Site].running
+	if s.deciding && s.inBurst == nil && from.BacklogTime == 0 {
+		return running >= policy.RepairsWithNoLull
+	}
+	return running >= policy.RepairsBesideLive && (s.deciding || from.BacklogTime > 0)
 }
 
-// isDeciding reports whether segments are about to end, or some that have just ended are undecided. The first
-// channel's lull is left to repairs in any case, or channels that end at different times would keep them waiting for ever.
+// isDeciding reports whether segments are about to end, or some that have just ended are undecided. The burst's
+// lull is left to repairs in any case, or channels that end at other times would keep them waiting for ever.
 func (s *Scheduler) isDeciding() bool {
-	channels := s.book.Channels()
-	first := slices.IndexFunc(channels, (*slots.Channel).Active)
-	if first < 0 {
+	if ch := s.inBurst; ch != nil && ch.Active() && ch.Cfg.UntilLull(ch.Cfg.Epoch.Add(ch.Now())) == 0 {
 		return false
 	}
-	cfg, now := channels[first].Cfg, channels[first].Now()
-	return cfg.UntilLull(cfg.Epoch.Add(now)) > 0 && slices.ContainsFunc(channels, endsSlot)
+	return slices.ContainsFunc(s.book.Channels(), endsSlot)
+}
+
+func (s *Scheduler) findBurst() *slots.Channel {
+	var active []*config.Channel
+	for _, ch := range s.book.Channels() {
+		if ch.Active() {
+			active = append(active, ch.Cfg)
+		}
+	}
+	first := config.InBurst(active)
+	for _, ch := range s.book.Channels() {
+		if first != nil && ch.Cfg == first {
+			return ch
+		}
+	}
+	return nil
+}
+
+// endsInBurst reports whether a channel's slots end with most others'.
+func (s *Scheduler) endsInBurst(ch *slots.Channel) bool {
+	return s.inBurst != nil && s.inBurst.Active() && ch.Cfg.InStep(s.inBurst.Cfg)
 }
 
 func endsSlot(ch *slots.Channel) bool {

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"lockstep/internal/plan/config"
 	"lockstep/internal/store/policy"
 	"lockstep/internal/store/slots/slotstest"
 )
@@ -32,4 +33,34 @@ func TestRepairsMakeWayWhileLiveSlotsAreBeingDecided(t *testing.T) {
 	expect("in the lull after one that stays undecided", true)
 	r.B.BacklogTime = time.Second
 	expect("from a store with a backlog", false)
+}
+
+func TestRepairsGoOnEvenlyWhereEpochsAreSpread(t *testing.T) {
+	r, track, _ := newTrack(t)
+	s := track.ch.scheduler
+	for n := 1; n < config.Epochs; n++ {
+		cfg, other := *r.Cfg, r.Add(uint64(n))
+		cfg.Epoch = cfg.NthEpoch(n)
+		other.Cfg, other.Segment, other.Source = &cfg, r.Segment, r.Source
+		other.Source.Epoch = cfg.Epoch
+		other.AddTrack()
+	}
+	r.RunTo(first + 2)
+	repairs := &s.flows[policy.RepairFetch][r.B.Site]
+	for range policy.RepairsWithNoLull - 1 {
+		repairs.begin(1)
+	}
+	for range r.Segment / policy.Chores {
+		r.Run(policy.Chores)
+		s.TickRepairs()
+		before := s.yieldsToLive(r.B)
+		repairs.begin(1)
+		if at := s.yieldsToLive(r.B); before || !at {
+			t.Errorf("%s into the channel, repairs yield below their limit: %t; at it: %t", r.Now(), before, at)
+		}
+		repairs.end(1, 0)
+	}
+	if s.endsInBurst(r.Channel) {
+		t.Error("its slots' ends would hush the links")
+	}
 }

@@ -122,10 +122,15 @@ func (d *Drill) run(ctx context.Context, c *config.Cluster, steps []scenario.Ste
 	if err != nil {
 		return nil, err
 	}
-	target := watch.NewTarget(c, creds)
 	following, stopFollowing := context.WithCancel(ctx)
 	defer stopFollowing()
 	plan := controlnode.NewObserver(c, creds).Follow(following)
+	for _, ch := range c.Channels {
+		if planned := plan.Current().Channel(ch.Name); ch.LeavesEpoch && planned != nil {
+			*ch = *planned // in place, since the steps refer to it
+		}
+	}
+	target := watch.NewTarget(c, creds)
 	plan.OnChange(target.Follow)
 	target.Follow(plan.Current())
 	start := cmp.Or(d.Start, time.Now().Add(time.Duration(len(c.Channels))*setUpEach).Truncate(beat).Add(beat))

@@ -80,6 +80,13 @@ func (s *Scenario) GenerateOn(layout local.Layout, dir string, port int, start t
 	return c, err
 }
 
+// SpreadEpochsByDefault sets the cluster's spread_epochs, unless the scenario has.
+func (s *Scenario) SpreadEpochsByDefault() {
+	settings := map[string]yaml.Node{"spread_epochs": {Kind: yaml.ScalarNode, Value: "true"}}
+	maps.Copy(settings, s.Cluster)
+	s.Cluster = settings
+}
+
 // MockKeyServer names the SPEKE server that a drill runs itself.
 const MockKeyServer = "mock"
 
