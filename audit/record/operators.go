@@ -53,6 +53,7 @@ type Change struct {
 // Match is a short channel that was booked and then extended through the API.
 type Match struct {
 	Name       string
+	Epoch      time.Time // zero for 1970
 	Start, End time.Time // the last that were confirmed
 	Planned    time.Time // its end in the plan, at the end of the run
 	Recordings []Manifest

@@ -1,9 +1,11 @@
 package verdict
 
 import (
+	"cmp"
 	"fmt"
 	"net/http"
 	"slices"
+	"time"
 
 	"lockstep/audit/layout"
 	"lockstep/audit/record"
@@ -234,8 +236,9 @@ func (j *judge) needsRecovery(m record.Match) bool {
 
 // matches checks that a channel was recorded in every region from its start to the last end that was confirmed.
 func (j *judge) matches() {
-	grid := j.cluster.Channels[0]
 	for _, m := range j.Matches {
+		grid := *j.cluster.Channels[0]
+		grid.Epoch = cmp.Or(m.Epoch, time.Unix(0, 0))
 		for _, r := range m.Recordings {
 			if r.Unknown() && !j.inService(r.Exchange) {
 				continue

@@ -20,12 +20,12 @@ func (d *desk) bookMatches(ctx context.Context) {
 		m := record.Match{Name: fmt.Sprint("match-", n)}
 		path := "/v1/channels/" + m.Name
 		got, _ := d.settle(ctx, user, d.change(http.MethodPut, path, map[string]any{"ladder": like.Ladder, "end": time.Now().Add(length).Truncate(like.Segment())}))
-		var keys struct{ Start, End time.Time }
+		var keys struct{ Epoch, Start, End time.Time }
 		if got.status/100 != 2 || json.Unmarshal(got.body, &keys) != nil {
 			slog.Info("a match was not booked", "status", got.status, "answer", string(got.body))
 			continue
 		}
-		m.Start, m.End = keys.Start, keys.End
+		m.Epoch, m.Start, m.End = keys.Epoch, keys.Start, keys.End
 		sleep(ctx, time.Until(m.End)-5*time.Second-rand.N(3*time.Second))
 		got, _ = d.settle(ctx, user, d.change(http.MethodPatch, path, map[string]any{"end": m.End.Add(extension)}))
 		if got.status == http.StatusOK {

@@ -8,12 +8,14 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"lockstep/internal/archive/object"
+	"lockstep/internal/node/controlnode"
 	"lockstep/internal/operator/local"
 	"lockstep/internal/plan/config"
 	"lockstep/internal/transport/pki"
@@ -200,7 +202,20 @@ func TestAStoreWithNoFromDoesNotStartAndARestartDoesNotAcceptIt(t *testing.T) {
 
 func TestAnEndedChannelComesBackAfterEveryStoreLostItsDisk(t *testing.T) {
 	t.Parallel()
-	c := operate(t, rig.Start(t, rig.Options{Channels: 2, Edit: shortMemory}))
+	t.Run("from the archives' plan", func(t *testing.T) { comesBack(t, false) })
+	t.Run("from a file that lacks the epochs", func(t *testing.T) { comesBack(t, true) })
+}
+
+func comesBack(t *testing.T, onlyFile bool) {
+	t.Parallel()
+	c := operate(t, rig.Start(t, rig.Options{Channels: 2, Edit: func(c *config.Cluster) {
+		shortMemory(c)
+		for _, ch := range c.Channels {
+			if c.SpreadEpochs = onlyFile; onlyFile {
+				ch.Epoch = ch.NthEpoch(3) // a new deal would not give both the same
+			}
+		}
+	}}))
 	end := c.Config.Channels[1].SlotFrom(soon().Add(8 * time.Second))
 	c.Change(func(next *config.Cluster) { next.Channels[1].End = end })
 	live, ended := c.Config.Channels[0], c.Config.Channels[1]
@@ -218,9 +233,20 @@ func TestAnEndedChannelComesBackAfterEveryStoreLostItsDisk(t *testing.T) {
 	}
 
 	lost := slices.Concat(c.Processes.Of("store"), c.Processes.Of("packager"))
+	if onlyFile {
+		lost = c.Processes
+	}
 	lost.Kill()
 	for _, p := range lost {
 		rig.Must(t, os.RemoveAll(p.Data))
+	}
+	if onlyFile {
+		for _, region := range c.Config.Regions {
+			rig.Must(t, os.RemoveAll(filepath.Join(region.Archive.Dir, controlnode.ImagesDir)))
+		}
+		text, err := os.ReadFile(c.File)
+		rig.Must(t, err)
+		rig.Must(t, os.WriteFile(c.File, regexp.MustCompile(`, epoch: [^,}]*`).ReplaceAll(text, nil), 0o644))
 	}
 	rig.Must(t, lost.Start())
 	rig.Eventually(t, 20*time.Second, func() error {

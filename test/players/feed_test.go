@@ -24,7 +24,7 @@ func TestAFilePlaysThroughASiteLoss(t *testing.T) {
 	t.Parallel()
 	dir, file := t.TempDir(), filepath.Join(t.TempDir(), "a film.mp4")
 	rig.Must(t, exec.Command("ffmpeg", "-f", "lavfi", "-i", "smptebars=size=320x180:rate=30000/1001", "-f", "lavfi", "-i", "sine", "-t", "5", file).Run())
-	_, described := rig.Up(t, rig.Binary(t), dir, "--channels", "0", "--port", strconv.Itoa(rig.Ports(t)), "--feed", file)
+	_, described := rig.Up(t, rig.Binary(t), dir, "--channels", "0", "--port", strconv.Itoa(rig.Ports(t)), "--feed", file, "--spread-epochs")
 	cluster, err := config.Load(local.FileIn(dir))
 	rig.Must(t, err)
 	h := &house{Cluster: &rig.Cluster{Cluster: &local.Cluster{Config: cluster}}, t: t, channel: cluster.Channel("feed")}

@@ -78,7 +78,7 @@ func TestPartsReachTheScreenSoonThroughFaults(t *testing.T) {
 	if program := os.Getenv("MEDIAMTX"); program != "" {
 		rival := audience.QuickHLSJS
 		rival.Manifest = "index.m3u8"
-		seats = append(seats, seating{rival, "MediaMTX", startMediaMTX(t, program, h.channel.Tracks[0].Grid), 0},
+		seats = append(seats, seating{rival, "MediaMTX", startMediaMTX(t, program, h.channel.Tracks[0].Grid, h.channel.Epoch), 0},
 			seating{audience.ShakaHLS, "no parts", whole, 0}, seating{audience.DashJS, "no parts", whole, 0})
 	}
 	h.awaitSlots(h.channel.Slots(settled) + 1)
@@ -103,7 +103,7 @@ func TestPartsReachTheScreenSoonThroughFaults(t *testing.T) {
 	for i, s := range seats {
 		record, err := h.viewers[i].Stop()
 		rig.Must(t, err)
-		e, delays := record.Since(from).Judge(audience.Rate), record.Delays(h.channel.Tracks[0].Grid, from)
+		e, delays := record.Since(from).Judge(audience.Rate), record.Delays(h.channel.Tracks[0].Grid, h.channel.Epoch, from)
 		if len(delays) == 0 {
 			t.Errorf("%s with %s showed nothing\n%s", s.Name, s.what, strings.Join(record.Log, "\n"))
 			continue
@@ -121,7 +121,7 @@ func TestPartsReachTheScreenSoonThroughFaults(t *testing.T) {
 }
 
 // startMediaMTX serves pictures with a bar code as LL-HLS, with parts of half a second, and returns their folder.
-func startMediaMTX(t *testing.T, program string, g timeline.Grid) string {
+func startMediaMTX(t *testing.T, program string, g timeline.Grid, epoch time.Time) string {
 	t.Helper()
 	const width, height, block, bits = 416, 234, 16, 24
 	port, file := rig.Ports(t), filepath.Join(t.TempDir(), "mediamtx.yml")
@@ -140,12 +140,12 @@ func startMediaMTX(t *testing.T, program string, g timeline.Grid) string {
 	rig.Must(t, encoder.Start())
 	go func() {
 		defer func() { _ = encoder.Wait() }() // it is killed when the test ends
-		for k := g.NearestFrame(time.Duration(time.Now().Add(time.Second).UnixNano())); ; k++ {
+		for k := g.NearestFrame(time.Since(epoch) + time.Second); ; k++ {
 			row := make([]byte, width)
 			for bit := range bits {
 				copy(row[(1+bit)*block:], bytes.Repeat([]byte{255 * byte(k>>(bits-1-bit)&1)}, block))
 			}
-			time.Sleep(time.Until(time.Unix(0, int64(g.FrameTime(k)))))
+			time.Sleep(time.Until(epoch.Add(g.FrameTime(k))))
 			if _, err := pictures.Write(bytes.Repeat(row, height)); err != nil {
 				return
 			}

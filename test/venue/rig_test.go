@@ -51,7 +51,7 @@ type cluster struct {
 
 func start(t *testing.T) *cluster {
 	c := &cluster{Cluster: rig.New(t, rig.Options{Size: local.Size{Encoders: 2}, Edit: func(c *config.Cluster) {
-		c.Channels = nil
+		c.Channels, c.SpreadEpochs = nil, true
 		for i := range c.Sites {
 			c.Sites[i].Encoders[0].Push = fmt.Sprint("127.0.0.1:", local.PortOf(c)+local.Ports-1-i)
 		}

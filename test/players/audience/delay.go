@@ -15,10 +15,10 @@ var (
 )
 
 // Delays returns, in order of size, how long after the source made it each picture reached the screen,
-// from a moment on. The frames are counted from 1970.
-func (r Record) Delays(g timeline.Grid, from time.Time) (delays []time.Duration) {
+// from a moment on. The frames are counted from the epoch.
+func (r Record) Delays(g timeline.Grid, epoch, from time.Time) (delays []time.Duration) {
 	for _, p := range r.Pictures {
-		if shown := milliseconds(p.At); p.Number >= 0 && p.At >= from.UnixMilli() {
+		if shown := time.UnixMilli(p.At).Sub(epoch); p.Number >= 0 && p.At >= from.UnixMilli() {
 			newest := g.NearestFrame(shown)
 			delays = append(delays, shown-g.FrameTime(newest-FramesBetween(p.Number, newest)))
 		}
