@@ -19,7 +19,7 @@ import (
 func TestPlayersCrossALostPartAndABlackoutOnTheSlate(t *testing.T) {
 	t.Parallel()
 	c := rig.Start(t, rig.Options{Edit: func(c *config.Cluster) {
-		whole := subtitled(t, barCoded(c.Channels[0]))
+		whole := subtitled(t, dealt(barCoded(c.Channels[0])))
 		whole.Slate = true
 		var err error
 		c.Channels[0], err = whole.InParts(timeline.NewRatio(1, 2))
@@ -30,7 +30,7 @@ func TestPlayersCrossALostPartAndABlackoutOnTheSlate(t *testing.T) {
 	h.awaitSlots(settled)
 	from := h.now() + 10
 	c.Run("channel", "blackout", "start", h.channel.Name, "--outputs", "uk",
-		"--from", h.channel.Start(from).Format(time.RFC3339), "--until", h.channel.Start(from+2).Format(time.RFC3339))
+		"--from", h.channel.Start(from).Format(time.RFC3339Nano), "--until", h.channel.Start(from+2).Format(time.RFC3339Nano))
 	c.Config.Channels[0].Blackouts = []config.Blackout{{From: 4 * from, To: 4 * (from + 2), Outputs: []string{"uk"}}}
 	verdict := c.WatchOutput(c.Config, "uk")
 	var players []audience.Player

@@ -68,10 +68,15 @@ func open(t *testing.T, slate bool) *house {
 	return &house{Cluster: c, t: t, channel: c.Config.Channels[0]}
 }
 
-// barCoded returns a channel that starts with the given one, or just after. Its epoch is one that a cluster might deal it.
+// dealt gives a channel an epoch that is no whole second, as a cluster that spreads them would.
+func dealt(ch *config.Channel) *config.Channel {
+	ch.Epoch = ch.NthEpoch(3)
+	return ch
+}
+
+// barCoded returns a channel that starts when the given one does.
 func barCoded(like *config.Channel) *config.Channel {
 	ch := local.ReferenceChannel(1, 0.02, like.Start(like.First))
-	ch.Epoch = ch.NthEpoch(3)
 	ch.Tracks = ch.Tracks[2:]
 	ch.Tracks[2].Name, ch.Tracks[2].Width, ch.Tracks[2].Height = "234p", 416, 234
 	return ch

@@ -79,7 +79,7 @@ func TestProtectedChannelsPlayThroughRotationsAndFaults(t *testing.T) {
 	keyServer, vendorLicences := vendor(t)
 	front := httptest.NewUnstartedServer(nil)
 	c := rig.Start(t, rig.Options{Channels: 2, Differ: true, Edit: func(c *config.Cluster) {
-		whole := barCoded(c.Channels[0])
+		whole := dealt(barCoded(c.Channels[0]))
 		parts, err := whole.InParts(timeline.NewRatio(1, 2))
 		rig.Must(t, err)
 		parts.Name, parts.Protect = "parts", config.Protection{Keys: config.BuiltInKeys, Rotate: rotation}
@@ -127,7 +127,7 @@ func TestProtectedChannelsPlayThroughRotationsAndFaults(t *testing.T) {
 func TestAProtectedSlateAndRecordingPlay(t *testing.T) {
 	t.Parallel()
 	c := rig.Start(t, rig.Options{Edit: func(c *config.Cluster) {
-		ch := barCoded(c.Channels[0])
+		ch := dealt(barCoded(c.Channels[0]))
 		ch.Tracks[0].Name, ch.Tracks[0].Width, ch.Tracks[0].Height = "592p", 1024, 592 // so that it has another key
 		ch.Slate, ch.Protect = true, config.Protection{Keys: config.BuiltInKeys, Rotate: rotation}
 		c.Channels[0] = ch
@@ -141,7 +141,7 @@ func TestAProtectedSlateAndRecordingPlay(t *testing.T) {
 	h.drop(3*time.Second, local.SiteNames[:]...)
 
 	recording := &house{Cluster: c, t: t, channel: h.channel}
-	slots := fmt.Sprintf("start=%s&end=%s", h.channel.Start(lost-2).UTC().Format(time.RFC3339), h.channel.Start(lost+3).UTC().Format(time.RFC3339))
+	slots := fmt.Sprintf("start=%s&end=%s", h.channel.Start(lost-2).UTC().Format(time.RFC3339Nano), h.channel.Start(lost+3).UTC().Format(time.RFC3339Nano))
 	_, playlist, err := rig.Get(t, http.DefaultClient, h.folder(h.Viewers(1))+"592p/media.m3u8?"+slots)
 	if err != nil || !strings.Contains(string(playlist), "\nslate/") {
 		t.Errorf("the recording has no slate: %v\n%s", err, playlist)

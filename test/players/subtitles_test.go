@@ -44,7 +44,7 @@ func choosing(p audience.Player, language string) audience.Player {
 func TestSubtitlesComeAtTheRightFrame(t *testing.T) {
 	t.Parallel()
 	c := rig.Start(t, rig.Options{Edit: func(c *config.Cluster) {
-		ch := barCoded(c.Channels[0])
+		ch := dealt(barCoded(c.Channels[0]))
 		grid, err := config.TextGrid(ch.Segment)
 		rig.Must(t, err)
 		for _, track := range [][2]string{{"en", config.WebVTT}, {"nl", config.IMSC}} {
