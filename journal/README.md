@@ -215,4 +215,4 @@ its figures are of that day too. The [manual](../README.md#manual) has today's p
 | [promises-compared](promises-compared.md) | Each promise, judge and fault test that was loosened: what has been restored, and why the rest has not. | |
 | [seen-and-not-traced](seen-and-not-traced.md) | A lasting pause and some gaps were each seen once. | |
 | [receipts-for-the-judge](receipts-for-the-judge.md) | The judge excuses frames that the network lost, and none that an encoder did. | |
-| [spread-epochs](spread-epochs.md) | New channels are dealt one of ten epochs, so that they do not queue for one instant. | |
+| [spread-epochs](spread-epochs.md) | New channels are dealt one of eight epochs, so that they do not queue for one instant. | |

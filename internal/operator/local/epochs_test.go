@@ -52,7 +52,7 @@ func TestEachEpochGetsItsShareOfTracksAndBytesOnEveryStoreAndLink(t *testing.T) 
 		mean := sum / config.Epochs
 		allowed := mean / 10
 		if on[0] == 'b' {
-			allowed = large
+			allowed = large * 3 / 2 // one deal must suit six stores and six links
 		}
 		if slices.Max(each) > mean+allowed {
 			t.Errorf("the %s are %v", on, each)

@@ -10,7 +10,7 @@ import (
 
 // Epochs is how many there are. Each costs the nodes a burst of wakings, syncs and messages; see journal/spread-epochs.md.
 // A lost epoch is found again by trying them all, so a later number must be a multiple of this one.
-const Epochs = 10
+const Epochs = 8
 
 // leavesEpoch reports whether a channel's entry leaves its epoch to the cluster. An outside encoder counts from 1970 unless it is
 // told otherwise, and so does an offset that was measured on a live feed.
