@@ -10,7 +10,7 @@ On 8 cores, one store with 1,800 small channels used 1.8 cores and had a median 
 | Option | Result |
 |---|---|
 | Shards hidden inside one store | Not built. A witness's stamp is a position in one log, and a voter is one store, so one shard's rollback would pass unseen or disown them all. |
-| Several stores in one process | Not built, so not measured. It could save only part of the cost of splitting, which is small (below). The stores would share a heap, its collections and any panic, and budgets would still be needed for those that systemd runs. |
+| Several stores in one process | Not built, so not measured. It could save only part of the cost of splitting, which is small on a busy host (below). The stores would share a heap, its collections and any panic, and budgets would still be needed for those that systemd runs. |
 | **Several processes** | Chosen. The protocol, the stored formats and the plan's keys are unchanged. |
 | A group for each store of a host | Each group needs its own packagers in every region. With 400 channels, four groups took packagers from 1.35 cores to 2.09. |
 | A `pair` key, so that a channel's stores have the same number at every site | Built, and taken out in the commit "Take out pairs of stores". See the wrong guess below. |
@@ -48,9 +48,28 @@ Lag is in ms. These ran on a 32-core AMD EPYC machine, of which the source, enco
 
 Those with several stores had `pair`, but for the one with a median of 298. The host stole processor time in the runs of 3,600 channels, of 4 cores and of 8 stores.
 
+At a median lag of about 400 ms, 8 cores thus carry 3 times the channels of 2. These are single runs. A host of 2 cores did better with two stores than with the one that it is given, and against that the gain is nearer 2.5.
+
+These ran on the final code, twice each, on 12 quiet cores of another machine, of which the rest had 4.
+
+| Cores | Stores | Channels | Median lag | Worst | Cores in use |
+|---|---|---|---|---|---|
+| 1 | 1 | 400 | 278, 289 | 357, 387 | 0.35, 0.36 |
+| 4 | 2 | 1,200 | 245, 255 | 363, 408 | 1.26, 1.20 |
+| 4 | 2 | 1,600 | 311, 312 | 459, 445 | 1.46, 1.35 |
+| 4 | 1 | 800 | 538, 285 | 1,410, 546 | 1.07, 0.85 |
+| 4 | 2 | 800 | 179, 194 | 227, 301 | 0.83, 0.91 |
+| 4 | 4 | 800 | 155, 159 | 239, 260 | 1.02, 1.04 |
+
+**The cost of splitting** is within the noise at 400 channels for each store, and about a fifth at 200. It is mostly fixed for each store: with 100 channels each, three sites and four regions, four stores cost 1.65 times one.
+A store for each core lowers the lag a little more and costs that fifth, so a host gets one for every two.
+
+**Growth on air** was tried with one store at each site becoming three or four, and a host then killed. With 16 encrypted channels in parts, there was no bad slot in 30,048.
+With matches that began during the growth, and ffmpeg uploading to the old stores, two runs had none in 2,932. A third shared its cores with a linter and tests. It had 32 late slots, all on ffmpeg's channel, beginning before the growth.
+
 ## A wrong guess
 
-Rendezvous hashing deals each site's stores independently, so with four stores each sends its votes to four peers at a site, in batches a quarter of the size. A first run, on a busy machine, had four stores cost 1.65 times one, and we blamed that.
+Rendezvous hashing deals each site's stores independently, so with four stores each sends its votes to four peers at a site, in batches a quarter of the size. We blamed that for the 1.65 above, which came from a first run on a busy machine.
 With `pair`, 4 stores on 4 cores and 600 channels took 0.91 and 1.00 cores, against 0.80 and 0.93 without; a third pair of runs was disturbed. With 800 channels on spread epochs it was 1.15, 1.20 and 1.28, against 1.22, 1.24 and 1.25.
 About 3% does not pay for a key in the plan and a wait for the version gate.
 
