@@ -14,7 +14,7 @@ import (
 // An upload may stay in the host's memory and off the disk: as a reserve, which is probably not needed, or as a loan, for which there is no room.
 
 // Need is whether a store has use for a reserve: an upload that its host keeps in memory, because the
-// site is at neither end of the slot's route. That saves one of four writes of each published byte.
+// site is not the sender of the slot's route. That saves two of four writes of each published byte.
 //
 // Invariant: a reserve is neither acknowledged nor offered. To the core it is an upload that is still
 // arriving, so losing it is no worse than losing that.
@@ -35,7 +35,7 @@ func (s *Store) MayReserve(ref Ref, now timeline.Instant) bool {
 	}
 	sites := t.ch.routes.SitesOf(t.Track, ref.Slot)
 	route, ok := sites.Route(0)
-	return ok && route.Sender != s.site && route.Receiver != s.site && t.ch.Late(ref.Slot) < t.ch.Segment/2
+	return ok && route.Sender != s.site && t.ch.Late(ref.Slot) < t.ch.Segment/2
 }
 
 // NeedOf says what to do with a reserve that is complete. Bytes with another checksum are other bytes, so it needs no digest.
@@ -53,12 +53,24 @@ func (s *Store) NeedOf(ref Ref, own outcome.Checksum, now timeline.Instant) Need
 	return Needed
 }
 
-// HasOnlySpares reports whether the host may leave the channel's uploads unread for the moment, in favour of work that a slot
-// waits for. It must ask again within policy.RecheckSpares.
-func (s *Store) HasOnlySpares(cfg *config.Channel, now timeline.Instant) bool {
+// HasOnlySpares reports whether the host may leave the channel's uploads of slot n unread for the moment. It must call Begin for each,
+// and ask again as more of one comes, and within policy.RecheckSpares once one has ended.
+func (s *Store) HasOnlySpares(cfg *config.Channel, n timeline.Slot, now timeline.Instant) bool {
 	s.clock.Advance(now)
 	t, err := s.trackOf(cfg, 0)
-	return err == nil && t.ch.routes.HasOnlySpares()
+	return err == nil && t.ch.routes.HasOnlySpares(n)
+}
+
+// DropSpare takes the place of Complete for such an upload, which is complete by its encoder's word. It reports whether
+// other bytes have been decided, and so are durable at two sites. If not, it does nothing.
+func (s *Store) DropSpare(ref Ref, now timeline.Instant) bool {
+	s.clock.Advance(now)
+	t, err := s.trackOf(ref.Channel, ref.Track)
+	if err != nil || !t.Differs || !t.NoteSpare(ref.Slot) {
+		return false
+	}
+	t.noteComplete(ref.Slot)
+	return true
 }
 
 // Loan is a complete copy that is in memory alone.

@@ -149,11 +149,15 @@ func (s *Store) Complete(ref Ref, c Copy, init []byte, now timeline.Instant) err
 	if t.ch.cues.MissesSplice(t.Track, ref.Slot, c.Keyframes, init) {
 		t.ch.comparison.AddFlaws(t.Track, ref.Slot, outcome.MissedSplice)
 	}
-	s.counters.Complete++
-	t.ch.report.NoteCopied(ref.Slot)
-	t.supply.NoteDelivered(ref.Slot)
+	t.noteComplete(ref.Slot)
 	t.keep(ref.Slot, c, true)
 	return nil
+}
+
+func (t *track) noteComplete(n timeline.Slot) {
+	t.ch.s.counters.Complete++
+	t.ch.report.NoteCopied(n)
+	t.supply.NoteDelivered(n)
 }
 
 // Short says that this site's encoder finished a slot, and that no usable copy came of it.

@@ -209,7 +209,8 @@ func (t *Track) proceed(p *parcel) {
 	if !last && pieces <= u.sent {
 		return
 	}
-	u.last, u.state, u.sent = Part{Upload: u, Body: u.body(), From: u.sent, Last: last}, p.State, pieces
+	plain := last && len(u.parcels) == 1 && p.State == Complete && p.Evidence == nil && !p.isFromSpool()
+	u.last, u.state, u.sent = Part{Upload: u, Body: u.body(), From: u.sent, Last: last, Plain: plain}, p.State, pieces
 	t.channel.uploader.Send(u.last)
 }
 

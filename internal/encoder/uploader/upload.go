@@ -78,6 +78,8 @@ type Part struct {
 	Body Body // all of it so far
 	From int  // how many of its pieces earlier parts held
 	Last bool
+	// Plain marks the last part of one complete slot that states no evidence. A store that has no use for it need not read it.
+	Plain bool
 }
 
 // Append appends the part's bytes.

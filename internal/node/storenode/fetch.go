@@ -41,9 +41,6 @@ func (l *incarnation) fetch(f store.Fetch, d *download) {
 	if err != nil && l.ctx.Err() == nil && !errors.Is(err, trunk.ErrNotHeld) {
 		l.node.complaints.Add("a fetch failed", "from", f.From, "channel", f.Channel.Name, "slot", f.Slot, "error", err)
 	}
-	if f.IsLive() {
-		l.node.rush.note()
-	}
 	_, isOwn := errors.AsType[ownFault](err)
 	l.tell(func(core *store.Store, now timeline.Instant) {
 		if err != nil {

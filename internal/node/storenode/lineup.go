@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 
 	"lockstep/internal/ingest"
+	"lockstep/internal/media/timeline"
 	"lockstep/internal/outcome"
 	"lockstep/internal/plan/config"
 	"lockstep/internal/store"
@@ -162,13 +163,19 @@ func (l *lineup) slotOf(r *http.Request) (store.Ref, *intake, error) {
 	if err != nil {
 		return store.Ref{}, nil, err
 	}
-	name, isSegment := strings.CutSuffix(r.PathValue("name"), ".m4s")
-	tfdt, err := strconv.ParseUint(name, 10, 53)
-	slot, named := ch.Tracks[track].Grid.SlotNamed(int64(tfdt))
-	if !isSegment || err != nil || !named {
+	slot, named := slotNamed(&ch.Tracks[track], r.PathValue("name"))
+	if !named {
 		return store.Ref{}, nil, refuse(http.StatusNotFound, "no segment is named %.80q; expected {tfdt}.m4s, with the tfdt of a slot's first frame", r.PathValue("name"))
 	}
 	return store.Ref{Channel: ch.Channel, Track: track, Slot: slot}, ch.intakes[track], nil
+}
+
+// slotNamed reads a segment's file name.
+func slotNamed(t *config.Track, file string) (slot timeline.Slot, ok bool) {
+	name, isSegment := strings.CutSuffix(file, ".m4s")
+	tfdt, err := strconv.ParseUint(name, 10, 53)
+	slot, named := t.Grid.SlotNamed(int64(tfdt))
+	return slot, isSegment && err == nil && named
 }
 
 // intakeOf returns nil if the track has left the cluster file.

@@ -76,7 +76,6 @@ type node struct {
 	voter          *voter
 	reads          *reads
 	reserves       reserves
-	rush           rush
 	partialUploads partialUploads
 	outbox         outbox
 	trunks         *trunk.Pool

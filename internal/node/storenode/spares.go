@@ -1,12 +1,11 @@
 package storenode
 
 import (
-	"runtime"
+	"path"
 	"slices"
-	"sync"
-	"sync/atomic"
 	"time"
 
+	"lockstep/internal/base/buffers"
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/plan/config"
 	"lockstep/internal/store"
@@ -14,143 +13,156 @@ import (
 	"lockstep/internal/transport/uploads"
 )
 
-// All channels end a slot together, and hundreds of small ones keep a store busy for some hundred milliseconds. When encoders
-// differ, two of a slot's three copies are spare, and nothing waits for them. So a stream leaves their last frames unread, and
-// reads on to the copies that this site sends. It returns to the spares in the next lull, or when the core has use for them.
+// When encoders differ, two of a slot's three copies are spare, and a small one costs more to parse than to receive. So a stream
+// leaves it unread, and drops it once the slot is decided. It reads it as soon as the core has use for it.
 //
-// Invariant: an unread frame is like one that is still in the socket. The core knows nothing of it, and its encoder has no answer.
+// Invariant: unread bytes are like those that are still in the socket. The core knows only that the upload has begun,
+// and its encoder has no answer.
 
-// spareHelping is how many spare copies are read before more urgent work gets another chance. It takes about a millisecond.
-const spareHelping = 24
-
-// rush is the work that slots wait for, on all of a store's streams.
-type rush struct {
-	lastAt atomic.Int64 // by timeline.Mono
-	lull   sync.Mutex   // held by the one stream that is reading spares, so that they take one core at most
-}
-
-func (r *rush) note() { r.lastAt.Store(int64(timeline.Mono())) }
-
-// takeLull locks lull, unless the rush goes on or another stream has it.
-func (r *rush) takeLull() bool {
-	return timeline.Mono()-time.Duration(r.lastAt.Load()) >= policy.SpareLull && r.lull.TryLock()
-}
-
-// spares is a stream's uploads with unread frames.
+// spares is a stream's uploads that are unread.
 type spares struct {
-	waiting []uint32      // their numbers, oldest first; some may have been read since
-	news    chan struct{} // that it is no longer empty; closed with the stream
+	ended []*streamed   // those that are whole, oldest first
+	news  chan struct{} // that there are some; closed with the stream
 
 	// The core's last answer. A channel's tracks come together.
-	asked   *config.Channel
+	asked   store.Ref // with no track
 	askedAt time.Duration
 	isSpare bool
 }
 
-// unread is the frames of one upload that have been put off.
+// unread is the bytes of one upload that have been put off.
 type unread struct {
 	waits bool
+	ref   store.Ref
 	bytes []byte
 	ends  bool
 }
 
-// putOff keeps a frame for later, if it is of a small spare copy.
+func (u *unread) release() {
+	buffers.Put(u.bytes)
+	*u = unread{}
+}
+
+// areSpare reports whether a slot's copies are. The caller holds the voter's lock.
+func (all *spares) areSpare(core *store.Store, ref store.Ref, now timeline.Instant) bool {
+	if !all.knows(ref, now.Mono) {
+		all.asked, all.askedAt = store.Ref{Channel: ref.Channel, Slot: ref.Slot}, now.Mono
+		all.isSpare = core.HasOnlySpares(ref.Channel, ref.Slot, now)
+	}
+	return all.isSpare
+}
+
+func (all *spares) knows(ref store.Ref, now time.Duration) bool {
+	return all.asked == store.Ref{Channel: ref.Channel, Slot: ref.Slot} && now-all.askedAt < policy.RecheckSpares/2
+}
+
+// beginSpare leaves a new upload unread, if it is of a small spare copy. An upload of parts may go on to other slots than it names.
+func (s *uploadStream) beginSpare(u *streamed) {
+	ch, track := u.to.Channel, &u.to.Tracks[u.to.track]
+	slot, named := slotNamed(track, path.Base(u.path))
+	size := segmentSize(ch, u.to.track)
+	if !named || size >= store.SmallSegment || track.Kind == config.Text || ch.Slots(1) > 1 {
+		return
+	}
+	ref := store.Ref{Channel: ch, Track: u.to.track, Slot: slot}
+	if s.spares.knows(ref, timeline.Mono()) && !s.spares.isSpare {
+		return
+	}
+	_ = s.voter.current().do(func(core *store.Store, now timeline.Instant) (err error) { // the parser will meet the same refusal
+		if s.spares.areSpare(core, ref, now) {
+			u.unread.waits, err = core.Begin(ref, now)
+		}
+		return err
+	})
+	if u.unread.waits {
+		u.unread.ref, u.unread.bytes = ref, buffers.Get(int(size + size/4))[:0]
+	}
+}
+
+// putOff keeps a frame of an unread upload, if that is still spare. Otherwise it reads what has been put off.
 func (s *uploadStream) putOff(f uploads.Frame) bool {
 	u := s.open[f.Number]
-	if u == nil || f.Kind != uploads.Piece && f.Kind != uploads.End || u.unread.ends {
+	if u == nil || !u.unread.waits {
 		return false
 	}
-	size := max(segmentSize(u.to.Channel, u.to.track), int64(len(u.unread.bytes)+len(f.Body)))
-	if size >= store.SmallSegment || u.to.Tracks[u.to.track].Kind == config.Text || !s.isSpare(u) {
-		return false
-	}
-	if !u.unread.waits {
-		s.spares.waiting = append(s.spares.waiting, u.number)
-		wake(s.spares.news)
-	}
-	u.unread.waits, u.unread.ends = true, f.Kind == uploads.End
-	if f.Kind == uploads.Piece {
+	fits := f.Kind == uploads.Piece && len(u.unread.bytes)+len(f.Body) <= 2*store.SmallSegment
+	switch {
+	case u.unread.ends:
+		s.spares.ended = slices.DeleteFunc(s.spares.ended, func(other *streamed) bool { return other == u })
+	case fits && s.isSpare(u):
 		u.unread.bytes = append(u.unread.bytes, f.Body...)
+		return true
+	case f.IsPlainEnd() && s.isSpare(u):
+		u.unread.ends, s.spares.ended = true, append(s.spares.ended, u)
+		wake(s.spares.news)
+		return true
 	}
-	return true
+	s.readSpare(u)
+	return false
 }
 
 func (s *uploadStream) isSpare(u *streamed) bool {
-	last := &s.spares
-	if last.asked != u.to.Channel || timeline.Mono()-last.askedAt >= policy.Tick {
-		s.voter.current().read(func(core *store.Store, now timeline.Instant) {
-			last.asked, last.askedAt, last.isSpare = u.to.Channel, now.Mono, core.HasOnlySpares(u.to.Channel, now)
-		})
+	if !s.spares.knows(u.unread.ref, timeline.Mono()) {
+		s.voter.current().read(func(core *store.Store, now timeline.Instant) { s.spares.areSpare(core, u.unread.ref, now) })
 	}
-	return last.isSpare
+	return s.spares.isSpare
 }
 
-// keepReadingSpares runs until the stream is closed.
-func (s *uploadStream) keepReadingSpares() {
+// keepSettlingSpares runs until the stream is closed.
+func (s *uploadStream) keepSettlingSpares() {
 	for range s.spares.news {
-		checkedAt := timeline.Mono()
-		time.Sleep(policy.SpareLull) // the rush may be just beginning
-		for more := true; more; {
-			if timeline.Mono()-checkedAt >= policy.RecheckSpares {
-				more = s.inFirstStage(s.readNeeded)
-				checkedAt = timeline.Mono()
-				continue
-			}
-			hasLull := s.rush.takeLull()
-			if !hasLull {
-				time.Sleep(policy.SpareLull)
-				continue
-			}
-			more = s.inFirstStage(func() { s.readSpares(spareHelping) })
-			runtime.Gosched()
-			s.rush.lull.Unlock()
+		for more := true; more; more = s.settleSpares() {
+			time.Sleep(policy.RecheckSpares)
 		}
 	}
 }
 
-// inFirstStage does some of that stage's work as a batch, and reports whether any spares are left.
-func (s *uploadStream) inFirstStage(work func()) (more bool) {
+// settleSpares drops the whole copies whose slots are decided, and reads those that are needed. It reports whether any are left.
+func (s *uploadStream) settleSpares() (more bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if len(s.spares.waiting) == 0 {
+	if len(s.spares.ended) == 0 {
 		return false // as in a stream that is closed
 	}
-	work()
-	s.endBatch()
-	return len(s.spares.waiting) > 0
-}
-
-// readNeeded reads the copies that are no longer spare.
-func (s *uploadStream) readNeeded() {
-	s.spares.waiting = slices.DeleteFunc(s.spares.waiting, func(number uint32) bool {
-		u := s.open[number]
-		if u != nil && s.isSpare(u) {
-			return false
-		}
-		s.readSpare(number)
-		return true
+	var dropped, needed []*streamed
+	err := s.voter.current().do(func(core *store.Store, now timeline.Instant) error {
+		s.spares.ended = slices.DeleteFunc(s.spares.ended, func(u *streamed) bool {
+			switch {
+			case core.DropSpare(u.unread.ref, now):
+				dropped = append(dropped, u)
+			case !s.spares.areSpare(core, u.unread.ref, now):
+				needed = append(needed, u)
+			default:
+				return false
+			}
+			return true
+		})
+		return nil
 	})
+	if err != nil {
+		needed, s.spares.ended = s.spares.ended, nil
+	}
+	for _, u := range dropped {
+		s.metrics.ingested.Add(float64(len(u.unread.bytes)))
+		s.end(u, u.Close()) // which has read nothing, and so is answered as a success
+	}
+	s.readSpares(needed)
+	s.endBatch()
+	return len(s.spares.ended) > 0
 }
 
-// readSpares reads so many of the oldest at most.
-func (s *uploadStream) readSpares(most int) {
-	count := min(most, len(s.spares.waiting))
-	for _, number := range s.spares.waiting[:count] {
-		s.readSpare(number)
+func (s *uploadStream) readSpares(all []*streamed) {
+	for _, u := range all {
+		s.readSpare(u)
 	}
-	s.spares.waiting = s.spares.waiting[count:]
 }
 
-// readSpare acts on an upload's unread frames, if it has any.
-func (s *uploadStream) readSpare(number uint32) {
-	u := s.open[number]
-	if u == nil || !u.unread.waits {
-		return
-	}
+// readSpare acts on an upload's unread frames.
+func (s *uploadStream) readSpare(u *streamed) {
 	kept := u.unread
-	u.unread = unread{bytes: kept.bytes[:0]}
-	s.write(u, kept.bytes)
-	if kept.ends && s.open[number] == u {
+	defer kept.release()
+	u.unread = unread{}
+	if s.write(u, kept.bytes); kept.ends && s.open[u.number] == u {
 		s.end(u, u.Close())
 	}
 }

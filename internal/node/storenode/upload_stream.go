@@ -32,7 +32,7 @@ type uploadStream struct {
 	run  string
 	from ingest.Sender
 
-	// These are the first stage's, which keepReadingSpares shares with the stream's reader.
+	// These are the first stage's, which keepSettlingSpares shares with the stream's reader.
 	mu       sync.Mutex
 	spares   spares
 	open     map[uint32]*streamed
@@ -83,7 +83,7 @@ func (n *node) serveUploads(w http.ResponseWriter, r *http.Request) {
 	s.spares.news = make(chan struct{}, 1)
 	conn := mtls.Accepted(r)
 	var stages sync.WaitGroup
-	stages.Go(s.keepReadingSpares)
+	stages.Go(s.keepSettlingSpares)
 	stages.Go(s.keepSaving)
 	stages.Go(func() {
 		s.keepAnswering(func(answers []byte) {
@@ -109,7 +109,8 @@ func (n *node) serveUploads(w http.ResponseWriter, r *http.Request) {
 func (s *uploadStream) close(cause error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.readSpares(len(s.spares.waiting))
+	s.readSpares(s.spares.ended)
+	s.spares.ended = nil
 	close(s.spares.news)
 	for _, u := range s.open {
 		s.end(u, brokeOff(cause))
@@ -126,7 +127,6 @@ func (s *uploadStream) take(f uploads.Frame) error {
 	if putOff {
 		return nil
 	}
-	s.readSpare(f.Number)
 	switch u := s.open[f.Number]; {
 	case f.Kind < uploads.Begin || f.Kind > uploads.Heartbeat || f.Kind == uploads.Begin && u != nil:
 		return fmt.Errorf("upload %d has an unexpected frame of kind %d", f.Number, f.Kind)
@@ -136,7 +136,6 @@ func (s *uploadStream) take(f uploads.Frame) error {
 	case f.Kind == uploads.Piece:
 		s.write(u, f.Body)
 	case f.Kind == uploads.End:
-		s.rush.note()
 		s.end(u, u.Close())
 	case f.Kind == uploads.Cancel:
 		s.end(u, brokeOff(errors.New("the encoder gave it up")))
@@ -161,6 +160,7 @@ func (s *uploadStream) begin(number uint32, path string) {
 	u.intake, s.open[number] = intake, u
 	u.Reset(ingest.Request{Host: s, Channel: to.Channel, Index: to.track, Track: &intake.track, ProgressSource: to.progressSource, From: s.from, Run: s.run})
 	u.renewDeadline()
+	s.beginSpare(u)
 }
 
 func (s *uploadStream) write(u *streamed, p []byte) {
@@ -185,6 +185,7 @@ func (s *uploadStream) end(u *streamed, err error) {
 	if u.intake != nil {
 		u.Abort() // its complete copies go on
 	}
+	u.unread.release()
 	u.answer = ingest.Answer{Err: err}
 	s.gathered.ended = append(s.gathered.ended, u)
 }
@@ -195,7 +196,7 @@ func (s *uploadStream) endBatch() {
 	if now-s.sweptAt >= uploads.HeartbeatEvery {
 		s.sweptAt = now
 		for _, u := range s.open {
-			if now > u.deadline && !u.unread.waits {
+			if now > u.deadline && !u.unread.ends {
 				patience, _ := u.Patience()
 				s.end(u, tookTooLong(patience))
 			}

@@ -106,7 +106,7 @@ func (w *streamWriter) add(o *outgoing) {
 		})
 	}
 	if o.part.Last {
-		w.chunk = uploads.Append(w.chunk, uploads.End, o.number, nil)
+		w.chunk = uploads.AppendEnd(w.chunk, o.number, o.part.Plain)
 	}
 }
 

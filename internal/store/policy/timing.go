@@ -208,9 +208,8 @@ const (
 	MediaSyncSpacing = 3 * time.Millisecond
 	// AnswerSpacing gathers the answers on an upload stream. No slot waits for them.
 	AnswerSpacing = 10 * time.Millisecond
-	// Spare copies are read once a store has had no more urgent work for SpareLull. While they wait, it
-	// asks every RecheckSpares whether a route has turned to them.
-	SpareLull, RecheckSpares = 4 * time.Millisecond, 2 * Tick
+	// RecheckSpares is how often a store asks whether the slot of an unread copy is decided, or its route has turned.
+	RecheckSpares = Tick
 	// SyncPatience is how long an upload waits for either log. It is then refused, and its encoder keeps it.
 	SyncPatience = 5 * time.Second
 	// HungDisk is how long a copy waits for its sync, and a store that is told to stop for its disks.

@@ -141,6 +141,11 @@ func Unmatched(t *slots.Track, sites *policy.Sites) bool {
 
 // GoesOnWithout reports whether an undecided slot is well on its way with another site's bytes.
 func (ch *Channel) GoesOnWithout(t *slots.Track, n timeline.Slot) bool {
+	return -ch.Segment/2 < ch.Late(n) && ch.isSentByPeer(t, n)
+}
+
+// isSentByPeer is the same, however far off the slot's end is.
+func (ch *Channel) isSentByPeer(t *slots.Track, n timeline.Slot) bool {
 	patience := 2 * ch.Cluster.RepairAfter
 	var empty outcome.SiteSet
 	if r := t.Open().At(n); r != nil {
@@ -157,5 +162,5 @@ func (ch *Channel) GoesOnWithout(t *slots.Track, n timeline.Slot) bool {
 	}
 	sites := ch.SitesOf(t, n)
 	route, ok := sites.Route(empty | ch.Comparison.PassedOver(t, n))
-	return ok && route.Sender != ch.Site && -ch.Segment/2 < ch.Late(n) && ch.Late(n) < patience
+	return ok && route.Sender != ch.Site && ch.Late(n) < patience
 }

@@ -9,12 +9,14 @@ import (
 	"lockstep/internal/store/slots"
 )
 
-// HasOnlySpares reports whether a slot is ending that needs none of this site's own copies, since another site sends it.
-// It holds for a third of a slot at most, which is far from any deadline. Copies with evidence are never spare: they are compared.
-func (ch *Channel) HasOnlySpares() bool {
-	n := ch.SlotAt(ch.Now()+policy.LeaseMargin) - 1
-	inTime := ch.Late(n) < min(ch.Cfg.Duration()/3, 3*ch.Cluster.RepairAfter)
-	if n <= ch.Cfg.First || !inTime || ch.Cfg.Feed != nil || !ch.supply.EncoderReports() {
+// HasOnlySpares reports whether slot n needs none of this site's own copies, since another site sends it. That holds until a third
+// of a slot after its end at most, which is far from any deadline. Copies with evidence are never spare: they are compared.
+// Nor are those of one slot in policy.ReadSparesEvery, which show whether encoders still differ.
+func (ch *Channel) HasOnlySpares(n timeline.Slot) bool {
+	late, slot := ch.Late(n), ch.Cfg.Duration()
+	inTime := -slot-policy.LeaseMargin < late && late < min(slot/3, 3*ch.Cluster.RepairAfter)
+	isSample := (ch.ID+uint64(n))%policy.ReadSparesEvery == 0
+	if n <= ch.Cfg.First || !inTime || isSample || ch.Cfg.Feed != nil || !ch.supply.EncoderReports() {
 		return false
 	}
 	if slices.ContainsFunc(ch.Tracks, func(t *slots.Track) bool { return ch.mayNeedOwn(t, n) }) {
@@ -22,7 +24,7 @@ func (ch *Channel) HasOnlySpares() bool {
 	}
 	// All tracks then have the same route, so one that is undecided speaks for the rest.
 	open := slices.IndexFunc(ch.Tracks, func(t *slots.Track) bool { return !t.IsText() && t.Awaits(n) })
-	return open < 0 || ch.GoesOnWithout(ch.Tracks[open], n)
+	return open < 0 || ch.isSentByPeer(ch.Tracks[open], n)
 }
 
 // mayNeedOwn reports whether anything sets a track's slot apart from one that just takes the channel's route.
@@ -31,7 +33,7 @@ func (ch *Channel) mayNeedOwn(t *slots.Track, n timeline.Slot) bool {
 		return false
 	}
 	uploads := ch.supply.Of(t)
-	if !t.Differs || ch.Comparison.HasEvidence(t) || uploads.Begun() < n || t.Awaits(n-1) {
+	if !t.Differs || ch.Comparison.HasEvidence(t) || t.IsGap(n) || t.Awaits(n-1) && ch.Late(n) > -policy.LeaseMargin {
 		return true
 	}
 	for site := range outcome.Site(outcome.Sites) {

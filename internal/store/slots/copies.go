@@ -100,6 +100,16 @@ func (t *Track) KeepDecided(n timeline.Slot, c Copy, isOwn bool) {
 	}
 }
 
+// NoteSpare says that this site's encoder has completed slot n, if that has been decided with media, and reports whether it has.
+func (t *Track) NoteSpare(n timeline.Slot) bool {
+	e := t.ledger.At(n)
+	if e == nil || e.Val.IsGap() || e.Val.IsMissing() {
+		return false
+	}
+	e.Val.own = max(e.Val.own, OwnComplete)
+	return true
+}
+
 // NoteShort says that this site's encoder finished slot n with no usable copy. It returns the slot's range, if it has one.
 func (t *Track) NoteShort(n timeline.Slot) *Span {
 	e := t.ledger.At(n)

@@ -40,7 +40,7 @@ type Kind uint8
 const (
 	Begin     Kind = iota + 1 // the path
 	Piece                     // the next bytes of the body, of any length
-	End                       // the body is whole
+	End                       // the body is whole; see AppendEnd
 	Cancel                    // it has broken off
 	Heartbeat                 // nothing
 	Answer                    // an HTTP status (2), and a message
@@ -64,6 +64,17 @@ func Append(b []byte, kind Kind, number uint32, fill func([]byte) []byte) []byte
 	binary.BigEndian.PutUint32(b[start-4:], uint32(len(b)-start))
 	return b
 }
+
+// AppendEnd adds an End. A plain one has the byte 1: it is the encoder's word that the body is one complete slot, with no evidence.
+func AppendEnd(b []byte, number uint32, plain bool) []byte {
+	if !plain {
+		return Append(b, End, number, nil)
+	}
+	return Append(b, End, number, func(b []byte) []byte { return append(b, 1) })
+}
+
+// IsPlainEnd reports whether f is such an End.
+func (f Frame) IsPlainEnd() bool { return f.Kind == End && len(f.Body) == 1 && f.Body[0] == 1 }
 
 // AppendAnswer adds an Answer, with as much of the message as fits.
 func AppendAnswer(b []byte, number uint32, status int, message string) []byte {
