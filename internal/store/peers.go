@@ -15,6 +15,7 @@ import (
 // watchStandings has each channel reconsider when this store, or one of its peers, changes standing
 // or begins a suspicion.
 func (s *Store) watchStandings() {
+	s.peers.ReviewSilences()
 	var changed []*health.Peer
 	for _, p := range s.peers.All() {
 		if p.Review() {
@@ -42,6 +43,13 @@ func (s *Store) watchStandings() {
 		}
 	}
 	s.wasStarted = self
+}
+
+// Unlinked says, before a Tick, that the host has no connection to a store.
+func (s *Store) Unlinked(name string) {
+	if p := s.peers.Named(name); p != nil {
+		p.NoteUnlinked()
+	}
 }
 
 // probeDisk keeps a slow disk writing while a peer's is slow too. Gaps wait for as long as both are, and a store

@@ -37,8 +37,8 @@ func TestCopiesAreSpareOnlyWhileAnotherSiteIsSendingTheSlot(t *testing.T) {
 		then  func(*trio)
 		spare []string
 	}{
-		"long before the slot's end": {func(*trio) {}, nil},
-		"as it ends":                 {func(r *trio) { r.deliver(104) }, []string{"b", "c"}},
+		"before the slot's end": {func(*trio) {}, []string{"b", "c"}},
+		"as it ends":            {func(r *trio) { r.deliver(104) }, []string{"b", "c"}},
 		"the sender's input drops out": {func(r *trio) {
 			r.hosts[0].MarkIncomplete(ref(r), r.now)
 			r.deliver(104)
@@ -69,7 +69,7 @@ func TestCopiesAreSpareOnlyWhileAnotherSiteIsSendingTheSlot(t *testing.T) {
 		test.then(r)
 		var spare []string
 		for _, h := range r.hosts {
-			if h.HasOnlySpares(r.ch, r.now) {
+			if h.HasOnlySpares(r.ch, 104, r.now) {
 				spare = append(spare, h.name)
 			}
 		}

@@ -76,12 +76,21 @@ func (n *node) keepTrunks(ctx context.Context) {
 	})
 }
 
-// tellArrivals tells the core what the trunks have brought since the last tick.
+// tellArrivals tells the core what the trunks have brought since the last tick, and from which stores no message can come.
 func (n *node) tellArrivals(core *store.Store, now timeline.Instant) {
+	n.tellUnlinked(core)
 	for name, count := range n.arrived.Range {
 		bytes := count.(*atomic.Int64).Swap(0)
 		if bytes > 0 {
 			core.Arrived(name.(string), bytes, now)
+		}
+	}
+}
+
+func (n *node) tellUnlinked(core *store.Store) {
+	for name := range n.lineup.Load().peers {
+		if !n.mesh.IsUp(name) {
+			core.Unlinked(name)
 		}
 	}
 }

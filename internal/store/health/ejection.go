@@ -74,7 +74,7 @@ func (p *Peer) judge() (news bool) {
 	grave := p.stalled || !p.Live()
 	queued := p.RoundTrip > p.pace.best+policy.LongQueue
 	now := p.clock.Now.Mono
-	if !grave && !queued && p.Standing() > Suspected {
+	if !grave && !queued && p.silence() <= policy.Suspect {
 		p.soundAt = now
 		return false
 	}

@@ -53,7 +53,7 @@ type Peer struct {
 	link       gauge
 	inbound    Inbound
 	yield      yield
-	quiet      quiet
+	silences   silences
 	savedStamp witness.Stamp
 
 	soundAt, queueExpectedUntil time.Duration // monotonic
@@ -99,7 +99,7 @@ func (p *Peer) Standing() Standing {
 	switch {
 	case !p.Live():
 		return Unreachable
-	case p.silence() > policy.Suspect:
+	case p.silences.missing || p.silence() > policy.Suspect:
 		return Suspected
 	case p.Starting:
 		return Starting
@@ -120,6 +120,7 @@ func (p *Peer) Hear(h *wire.Header, knowsUs bool) {
 	if !wasLive {
 		p.LiveSince, p.MetAt, p.standing = now, c.Now.Mono, Unreachable
 	}
+	p.endSilence()
 	p.HeardUs, p.PromptAt = max(p.HeardUs, h.Echo), now
 	p.RoundTrip, p.onWire = now-p.HeardUs, max(now-h.Echo-h.Held, 0)
 	if !p.Starting {

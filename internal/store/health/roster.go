@@ -105,7 +105,7 @@ func (r *Roster) Look(p, other *Peer) policy.Peer {
 	if p != nil {
 		look.Live, look.Starting = p.Live(), p.Live() && p.Starting
 		look.Since, look.Prompt = p.LiveSince, p.Standing() > Suspected
-		look.Quiet, look.RoundTrip = p.quiet.holds, p.BestRoundTrip()
+		look.Quiet, look.RoundTrip = p.silences.quiet, p.BestRoundTrip()
 		readyAt, promptAt = p.ReadyAt, p.PromptAt
 	}
 	if !look.Live || look.Starting {

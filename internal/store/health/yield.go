@@ -56,6 +56,7 @@ func (p *Peer) FetchesTrail(other *Peer) bool {
 
 // NoteBytes says that so many more bytes of media have come from the peer.
 func (p *Peer) NoteBytes(bytes int64) {
+	p.endSilence()
 	now := p.clock.Running()
 	earned := max(p.yield.flowsUntil, now) + policy.TimeAtMinRate(bytes)
 	p.yield.bytesAt, p.yield.flowsUntil = now, min(earned, now+policy.LiveSilence)

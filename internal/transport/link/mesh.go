@@ -84,6 +84,13 @@ func (m *Mesh) Send(to string, envelope []byte) {
 	}
 }
 
+// IsUp reports whether there is a link to a peer. One that is being replaced stays up.
+func (m *Mesh) IsUp(peer string) bool {
+	m.mu.RLock()
+	defer m.mu.RUnlock()
+	return m.conns[peer] != nil
+}
+
 // Stats describes a Mesh for metrics.
 type Stats struct {
 	Connected []string // peers, in order of name
