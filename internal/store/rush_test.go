@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"lockstep/internal/media/timeline"
 	"lockstep/internal/store/policy"
 )
 
@@ -76,5 +77,39 @@ func TestCopiesAreSpareOnlyWhileAnotherSiteIsSendingTheSlot(t *testing.T) {
 		if !slices.Equal(spare, test.spare) {
 			t.Errorf("%s: the copies of %q are spare; want %q", name, spare, test.spare)
 		}
+	}
+}
+
+func TestASpareCopyIsDroppedOnlyOnceMediaIsDecided(t *testing.T) {
+	r := beforeEndOf104(t, 0)
+	c, before := r.hosts[2], r.hosts[2].counters.Complete
+	drops := func(n timeline.Slot) bool { return c.DropSpare(Ref{Channel: r.ch, Track: 0, Slot: n}, r.now) }
+	if drops(104) {
+		t.Error("it was dropped before the slot was decided")
+	}
+	r.deliver(104, "a's")
+	r.run(2 * r.cluster.RepairAfter)
+	if !drops(104) || c.counters.Complete != before+1 {
+		t.Error("it was not dropped afterwards, and counted as complete")
+	}
+	r.deliver(105, "", "", "")
+	r.feed(5 * time.Second)
+	if r.stateOf(105) != "gap" || drops(105) {
+		t.Errorf("the next slot is %s; want a gap, which keeps its copy", r.stateOf(105))
+	}
+}
+
+func TestSomeSpareCopiesAreReadAllTheSame(t *testing.T) {
+	r, read := beforeEndOf104(t, 0), 0
+	for n := timeline.Slot(104); n < 104+policy.ReadSparesEvery; n++ {
+		r.encode(n, n+1, true)
+		c := r.hosts[2]
+		c.State(r.ch, ProgressReport{From: "encoder", Now: r.now.Wall.Sub(r.ch.Epoch)}, r.now)
+		if !c.HasOnlySpares(r.ch, n+1, r.now) {
+			read++
+		}
+	}
+	if read != 1 {
+		t.Errorf("%d slots in %d were read; want 1", read, policy.ReadSparesEvery)
 	}
 }

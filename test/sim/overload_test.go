@@ -138,3 +138,36 @@ func TestSyntheticEncodersThatStallTogetherLoseNoSlot(t *testing.T) {
 		}
 	}
 }
+
+// Stores suspect a punctual peer sooner than others, and an overload may begin at any moment of a slot.
+func TestOverloadIsNotTakenForDeath(t *testing.T) {
+	for name, calmFor := range map[string]time.Duration{"from the start": 0, "in mid-slot": 11 * time.Second, "as a slot ends": 12 * time.Second} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			r := play(0, nil, func(w *world) {
+				buildChannels(w, referenceChannels, 0, 1)
+				w.weight = 20
+				w.fillProcessors(1.3)
+				overloaded := w.weight
+				w.weight, w.catchUp = overloaded/10, time.Hour // lag is not judged
+				if calmFor == 0 {
+					w.during(time.Second, faultNamed("kill every store").begin(w, 0))
+				}
+				w.runFor(calmFor)
+				w.weight = overloaded
+				w.runFor(20 * time.Second)
+				w.weight /= 4
+				w.until(func() bool { return w.trailing() < 3*w.segment() })
+				for _, s := range w.stores {
+					counted := s.core.Status(s.instant()).Counters
+					if t.Logf("%s: %+v", s.name, counted); counted.Gaps > 0 {
+						t.Errorf("%s decided %d gaps", s.name, counted.Gaps)
+					}
+				}
+			})
+			if r.Violation != nil {
+				t.Error(r.Violation)
+			}
+		})
+	}
+}

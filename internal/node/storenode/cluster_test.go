@@ -152,16 +152,21 @@ func (c *cluster) segment() sample.Segment {
 	time.Sleep(c.track().Grid.FrameTime(1)) // a slot's last frame may be this much over a segment after the previous one's
 	c.next = max(c.next, c.sites[0].now())
 	c.next++
-	progressReport := wire.ProgressReport{Channel: c.ch.ID(), Fingerprint: c.ch.Fingerprint(), Timed: true, Now: c.ch.Segment.Times(c.next)}
 	for _, s := range c.sites {
-		body := bytes.NewReader(wire.AppendProgressReports(nil, []wire.ProgressReport{progressReport}))
-		post := must(http.NewRequest(http.MethodPost, "https://"+s.Address+"/statements", body))
-		post.Close = true                                    // it says no more, and so is not to be waited for
-		if response, err := s.encoder.Do(post); err == nil { // a site may be stopped
-			_ = response.Body.Close()
-		}
+		s.report(c.next, true)
 	}
 	return sample.Segment{Track: c.track(), Slot: c.next - 1, Size: 100 << 10}
+}
+
+// report says that the source is at the start of a slot. After its last report, an encoder is not waited for.
+func (s *site) report(slot timeline.Slot, isLast bool) {
+	ch := s.c.ch
+	report := wire.ProgressReport{Channel: ch.ID(), Fingerprint: ch.Fingerprint(), Timed: true, Now: ch.Segment.Times(slot)}
+	post := must(http.NewRequest(http.MethodPost, "https://"+s.Address+"/statements", bytes.NewReader(wire.AppendProgressReports(nil, []wire.ProgressReport{report}))))
+	post.Close = isLast
+	if response, err := s.encoder.Do(post); err == nil { // a site may be stopped
+		_ = response.Body.Close()
+	}
 }
 
 // publish sends one segment to some sites, and waits until they have decided for it.

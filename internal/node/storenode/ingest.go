@@ -175,18 +175,25 @@ type bodyTaker interface {
 
 func readBody(u bodyTaker, buffer []byte, control *http.ResponseController, r *http.Request) error {
 	patience, turn := u.Patience()
-	_ = control.SetReadDeadline(time.Now().Add(patience))
+	deadline := time.Now().Add(patience)
+	_ = control.SetReadDeadline(deadline)
 	body, err := decoded(r)
 	for err == nil {
 		var size int
 		size, err = body.Read(buffer)
+		readAt := timeline.Mono()
 		if err := u.Write(buffer[:size]); err != nil {
 			return err
 		}
-		if p, t := u.Patience(); t != turn {
-			patience, turn = p, t
-			_ = control.SetReadDeadline(time.Now().Add(patience))
+		switch p, t := u.Patience(); {
+		case t != turn:
+			patience, turn, deadline = p, t, time.Now().Add(p)
+		case timeline.Mono()-readAt > policy.SlowWrite: // a wait for the disk is not the encoder's stall
+			deadline = deadline.Add(timeline.Mono() - readAt)
+		default:
+			continue
 		}
+		_ = control.SetReadDeadline(deadline)
 	}
 	switch {
 	case errors.Is(err, io.EOF):

@@ -1,59 +1,71 @@
 package storenode
 
 import (
-	"bytes"
 	"net/http"
+	"path"
 	"slices"
 	"testing"
 	"time"
 
 	"lockstep/internal/outcome"
 	"lockstep/internal/plan/config"
-	"lockstep/internal/protocol/wire"
-	"lockstep/internal/store/policy"
 	"lockstep/internal/transport/uploads"
 	"lockstep/test/sample"
 )
 
-// beginSpare has the second site begin a small copy of a slot that the first is to send. It returns the frames that end it.
-func beginSpare(t *testing.T) (ts *testStream, segment sample.Segment, rest []byte) {
+// startDiffering returns a cluster of small copies that differ, and go from the first site to the second.
+func startDiffering(t *testing.T) *cluster {
 	c := startCluster(t, cutByCluster, func(ch *config.Channel) {
 		ch.Order, ch.Tracks[0].Bitrate = [...]outcome.Site{0, 1, 2}, 100_000
 	})
-	segment = c.segment()
-	for i, s := range c.sites { // so that they know their encoders to differ
+	segment := c.segment()
+	for i, s := range c.sites {
 		segment.Size = (20 + i) << 10
 		s.deliver(segment)
 	}
-	s := c.sites[1]
-	s.awaitState(segment.Slot, "media")
+	c.sites[1].awaitState(segment.Slot, "media")
+	return c
+}
 
-	segment.Slot = c.segment().Slot
-	report := wire.ProgressReport{Channel: c.ch.ID(), Fingerprint: c.ch.Fingerprint(), Timed: true, Now: c.ch.Segment.Times(c.next)}
-	s.send(s.encoder, http.MethodPost, "/statements", bytes.NewReader(wire.AppendProgressReports(nil, []wire.ProgressReport{report})))
+// beginSpare has the second site begin a copy of the next slot. It returns the frames that end it.
+func (c *cluster) beginSpare() (ts *testStream, segment sample.Segment, rest []byte) {
+	s, segment := c.sites[1], c.segment()
+	segment.Size = 24 << 10
+	s.report(c.next, false)
 	ts, chunks := s.openUploads(), segment.Chunks(4)
-	ts.upload(1, s.ingestPath(), chunks[0])
-	ts.upload(2, "/", nil)
-	<-ts.answers[2]         // so the first has begun
-	time.Sleep(policy.Tick) // for as long as the stream remembers the core's answer
-	return ts, segment, slices.Concat(frame(uploads.Piece, 1, chunks[1]), frame(uploads.Piece, 1, slices.Concat(chunks[2:]...)), frame(uploads.End, 1, nil))
+	ts.upload(1, path.Join(path.Dir(s.ingestPath()), path.Base(s.copyPath(segment.Slot))), chunks[0])
+	return ts, segment, uploads.AppendEnd(slices.Concat(frame(uploads.Piece, 1, chunks[1]), frame(uploads.Piece, 1, slices.Concat(chunks[2:]...))), 1, true)
+}
+
+// A store may read any copy, as it does some to compare them, so the test goes on until it has left one.
+func TestASpareCopyIsDroppedUnreadOnceItsSlotIsDecided(t *testing.T) {
+	c := startDiffering(t)
+	eventually(t, "a short copy is answered as a whole one", func() bool {
+		ts, segment, _ := c.beginSpare()
+		must(ts.body.Write(uploads.AppendEnd(nil, 1, true))) // three of its four chunks are missing
+		segment.Size++
+		c.sites[0].deliver(segment)
+		ts.awaitState(segment.Slot, "media")
+		got := <-ts.answers[1]
+		return got.status/100 == 2 && got.body == "" // one that is read is called short
+	})
 }
 
 func TestASpareCopyIsPublishedIfNoOtherComes(t *testing.T) {
-	ts, segment, rest := beginSpare(t)
+	ts, segment, rest := startDiffering(t).beginSpare()
 	must(ts.body.Write(rest))
 	ts.expect(http.StatusOK, "", <-ts.answers[1])
 	ts.expectPublished(t, segment)
 }
 
 func TestAnUnreadSpareCopyOutlivesItsStream(t *testing.T) {
-	ts, segment, rest := beginSpare(t)
+	ts, segment, rest := startDiffering(t).beginSpare()
 	must(ts.body.Write(append(rest, frame(uploads.Answer, 1, nil)...)))
 	ts.expectPublished(t, segment)
 }
 
-func TestABrokenSpareCopyIsRefused(t *testing.T) {
-	ts, _, _ := beginSpare(t)
+func TestABrokenSpareCopyIsRefusedUnlessItsEncoderCallsItPlain(t *testing.T) {
+	ts, _, _ := startDiffering(t).beginSpare()
 	must(ts.body.Write(append(frame(uploads.Piece, 1, []byte("this is no MP4 at all")), frame(uploads.End, 1, nil)...)))
 	if got := <-ts.answers[1]; got.status/100 != 4 {
 		t.Errorf("the answer was %v; want a refusal", got)
