@@ -132,8 +132,8 @@ func (ch *Channel) isLagging() bool {
 
 // owesMedia reports whether a report owes pictures or sound of a live slot that ended at least so long ago.
 func (ch *Channel) owesMedia(st *ProgressReport, ago time.Duration) bool {
-	from, to := ch.WindowFrom(), ch.SlotAt(ch.Now()-ago)
-	return slices.ContainsFunc(ch.tracks, func(t *Track) bool { return !t.IsText() && st.owes(t.Index, from, to) })
+	end := ch.SlotAt(ch.Now() - ago)
+	return slices.ContainsFunc(ch.tracks, func(t *Track) bool { return !t.IsText() && t.isOwedLive(st, end) })
 }
 
 // Dismiss says that an encoder's progress reports are being replaced by a post, which may leave the channel out.
