@@ -75,7 +75,7 @@ func (s *uploadStream) beginSpare(u *streamed) {
 		return err
 	})
 	if u.unread.waits {
-		u.unread.ref, u.unread.bytes = ref, buffers.Get(int(size + size/4))[:0]
+		u.unread.ref, u.unread.bytes = ref, buffers.Get(int(size) + minPiece)[:0] // with room for its boxes
 	}
 }
 
