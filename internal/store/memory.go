@@ -54,7 +54,7 @@ func (s *Store) NeedOf(ref Ref, own outcome.Checksum, now timeline.Instant) Need
 }
 
 // HasOnlySpares reports whether the host may leave the channel's uploads of slot n unread for the moment. It must call Begin for each,
-// and ask again as more of one comes, and within policy.RecheckSpares once one has ended.
+// and ask again as more of one comes, and after each Tick once one has ended.
 func (s *Store) HasOnlySpares(cfg *config.Channel, n timeline.Slot, now timeline.Instant) bool {
 	s.clock.Advance(now)
 	t, err := s.trackOf(cfg, 0)

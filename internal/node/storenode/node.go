@@ -76,6 +76,7 @@ type node struct {
 	voter          *voter
 	reads          *reads
 	reserves       reserves
+	ticks          ticks
 	partialUploads partialUploads
 	outbox         outbox
 	trunks         *trunk.Pool

@@ -39,21 +39,30 @@ func (all *reserves) add(r reserve) {
 
 // keepReserves settles reserves until ctx ends. An upload that is still waiting then loses its connection.
 func (n *node) keepReserves(ctx context.Context) {
-	all := &n.reserves
-	timeline.Every(ctx, store.TickEvery, func() {
-		all.mu.Lock()
-		defer all.mu.Unlock()
-		if len(all.waiting) == 0 {
+	for {
+		select {
+		case <-ctx.Done():
 			return
+		case <-n.ticks.next():
+			n.settleReserves()
 		}
-		n.voter.current().read(func(core *store.Store, now timeline.Instant) {
-			all.waiting = slices.DeleteFunc(all.waiting, func(r reserve) bool {
-				need := core.NeedOf(r.ref, r.checksum, now)
-				if need != store.NotYet {
-					n.fetches.Go(func() { r.settle(need) })
-				}
-				return need != store.NotYet
-			})
+	}
+}
+
+func (n *node) settleReserves() {
+	all := &n.reserves
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	if len(all.waiting) == 0 {
+		return
+	}
+	n.voter.current().read(func(core *store.Store, now timeline.Instant) {
+		all.waiting = slices.DeleteFunc(all.waiting, func(r reserve) bool {
+			need := core.NeedOf(r.ref, r.checksum, now)
+			if need != store.NotYet {
+				n.fetches.Go(func() { r.settle(need) })
+			}
+			return need != store.NotYet
 		})
 	})
 }

@@ -1,6 +1,7 @@
 package storenode
 
 import (
+	"cmp"
 	"path"
 	"slices"
 	"time"
@@ -53,7 +54,7 @@ func (all *spares) areSpare(core *store.Store, ref store.Ref, now timeline.Insta
 }
 
 func (all *spares) knows(ref store.Ref, now time.Duration) bool {
-	return all.asked == store.Ref{Channel: ref.Channel, Slot: ref.Slot} && now-all.askedAt < policy.RecheckSpares/2
+	return all.asked == store.Ref{Channel: ref.Channel, Slot: ref.Slot} && now-all.askedAt < policy.Tick/2
 }
 
 // beginSpare leaves a new upload unread, if it is of a small spare copy. An upload of parts may go on to other slots than it names.
@@ -94,7 +95,9 @@ func (s *uploadStream) putOff(f uploads.Frame) bool {
 		return true
 	case f.IsPlainEnd() && s.isSpare(u):
 		u.unread.ends, s.spares.ended = true, append(s.spares.ended, u)
-		wake(s.spares.news)
+		if len(s.spares.ended) == 1 {
+			wake(s.spares.news)
+		}
 		return true
 	}
 	s.readSpare(u)
@@ -110,9 +113,15 @@ func (s *uploadStream) isSpare(u *streamed) bool {
 
 // keepSettlingSpares runs until the stream is closed.
 func (s *uploadStream) keepSettlingSpares() {
-	for range s.spares.news {
-		for more := true; more; more = s.settleSpares() {
-			time.Sleep(policy.RecheckSpares)
+	var ticked <-chan struct{} // nil while none is waiting
+	for open := true; open; {
+		select {
+		case _, open = <-s.spares.news:
+			ticked = cmp.Or(ticked, s.ticks.next())
+		case <-ticked:
+			if ticked = s.ticks.next(); !s.settleSpares() {
+				ticked = nil
+			}
 		}
 	}
 }
@@ -125,6 +134,7 @@ func (s *uploadStream) settleSpares() (more bool) {
 		return false // as in a stream that is closed
 	}
 	var dropped, needed []*streamed
+	s.spares.asked = store.Ref{}
 	err := s.voter.current().do(func(core *store.Store, now timeline.Instant) error {
 		s.spares.ended = slices.DeleteFunc(s.spares.ended, func(u *streamed) bool {
 			switch {

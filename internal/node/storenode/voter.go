@@ -162,6 +162,7 @@ func (v *voter) keepTime(ctx context.Context) {
 				v.overworked.Store(core.Overworked(now))
 				return nil
 			})
+			v.node.ticks.announce()
 		case <-v.unflushed:
 			_ = v.current().do(func(core *store.Store, now timeline.Instant) error { core.Flush(now); return nil })
 			time.Sleep(policy.FlushSpacing)

@@ -210,8 +210,6 @@ const (
 	MediaSyncSpacing = 3 * time.Millisecond
 	// AnswerSpacing gathers the answers on an upload stream. No slot waits for them.
 	AnswerSpacing = 10 * time.Millisecond
-	// RecheckSpares is how often a store asks whether the slot of an unread copy is decided, or its route has turned.
-	RecheckSpares = Tick
 	// SyncPatience is how long an upload waits for either log. It is then refused, and its encoder keeps it.
 	SyncPatience = 5 * time.Second
 	// HungDisk is how long a copy waits for its sync, and a store that is told to stop for its disks.
