@@ -14,7 +14,7 @@ import (
 // An upload may stay in the host's memory and off the disk: as a reserve, which is probably not needed, or as a loan, for which there is no room.
 
 // Need is whether a store has use for a reserve: an upload that its host keeps in memory, because the
-// site is not the sender of the slot's route. That saves two of four writes of each published byte.
+// site is at neither end of the slot's route. That saves one of four writes of each published byte.
 //
 // Invariant: a reserve is neither acknowledged nor offered. To the core it is an upload that is still
 // arriving, so losing it is no worse than losing that.
@@ -35,7 +35,7 @@ func (s *Store) MayReserve(ref Ref, now timeline.Instant) bool {
 	}
 	sites := t.ch.routes.SitesOf(t.Track, ref.Slot)
 	route, ok := sites.Route(0)
-	return ok && route.Sender != s.site && t.ch.Late(ref.Slot) < t.ch.Segment/2
+	return ok && route.Sender != s.site && route.Receiver != s.site && t.ch.Late(ref.Slot) < t.ch.Segment/2
 }
 
 // NeedOf says what to do with a reserve that is complete. Bytes with another checksum are other bytes, so it needs no digest.
