@@ -38,14 +38,25 @@ type Source interface {
 // Opener returns an order's Source, which calls more, from any goroutine, whenever Read has news.
 type Opener func(o Order, more func()) Source
 
+// rank is an order's place in line. When a route turns, all that has been made of every channel's slot must cross at once,
+// and viewers are waiting only for the copies that are complete.
+type rank uint8
+
+const (
+	foremost rank = iota // it has news, and stays here if its copy is complete
+	growing
+	standingBy
+	ranks
+)
+
 // sender is the sending end of a trunk.
 type sender struct {
 	gathered *time.Timer
 
 	mu     sync.Mutex
 	orders map[uint32]*order
-	ready  [2][]*order // in turn; standby ones in the second
-	armed  bool        // gathered is running, or the writer will look again
+	ready  [ranks][]*order // in turn
+	armed  bool            // gathered is running, or the writer will look again
 }
 
 // order is an Order under way. Only the writer touches its source.
@@ -55,7 +66,7 @@ type order struct {
 
 	// These are under the sender's lock.
 	standby, cancelled, over bool
-	queued                   [2]bool
+	queued                   [ranks]bool
 	insisted                 outcome.Digest
 }
 
@@ -153,15 +164,19 @@ func (s *sender) change(o *order, edit func()) {
 }
 
 func (s *sender) queue(o *order) {
-	rank := 0
 	if o.standby {
-		rank = 1
-	}
-	if !o.queued[rank] {
-		o.queued[rank], s.ready[rank] = true, append(s.ready[rank], o)
+		s.join(o, standingBy)
+	} else {
+		s.join(o, foremost)
 	}
 	if !s.armed {
 		s.armed = true
 		s.gathered.Reset(gatherFor)
+	}
+}
+
+func (s *sender) join(o *order, r rank) {
+	if !o.queued[r] {
+		o.queued[r], s.ready[r] = true, append(s.ready[r], o)
 	}
 }

@@ -109,22 +109,32 @@ func TestManyOrdersComeWholeAndApart(t *testing.T) {
 	all.Wait()
 }
 
+// expectToPass has a small order follow a large one that is under way, and checks that it ends first.
+func (r *rig) expectToPass(t *testing.T, small, large Order) {
+	small.Slot, large.Slot = 1000, 96<<20
+	ended := make(chan string, 2)
+	var once sync.Once
+	slowly := writerFunc(func(p []byte) (int, error) {
+		once.Do(func() { r.Ask(r.peer, Live, small, 1, sink{io.Discard, func() { ended <- "small" }}) })
+		time.Sleep(2 * time.Millisecond)
+		return len(p), nil
+	})
+	r.Ask(r.peer, Live, large, 1, sink{slowly, func() { ended <- "large" }})
+	if first := <-ended; first != "small" {
+		t.Errorf("the %s order ended first", first)
+	}
+}
+
 func TestLiveBytesPassStandbyOnesAndBackgroundWorkHoldsUpNeither(t *testing.T) {
 	r := newRig(t)
 	stuck := writerFunc(func(p []byte) (int, error) { <-t.Context().Done(); return len(p), nil })
 	r.Ask(r.peer, Background, Order{Slot: 1 << 20}, 1, sink{Writer: stuck})
+	r.expectToPass(t, Order{}, Order{Standby: true})
+}
 
-	ended := make(chan string, 2)
-	var once sync.Once
-	slowly := writerFunc(func(p []byte) (int, error) {
-		once.Do(func() { r.Ask(r.peer, Live, Order{Slot: 1000}, 1, sink{io.Discard, func() { ended <- "live" }}) })
-		time.Sleep(2 * time.Millisecond)
-		return len(p), nil
-	})
-	r.Ask(r.peer, Live, Order{Slot: 96 << 20, Standby: true}, 1, sink{slowly, func() { ended <- "standby" }})
-	if first := <-ended; first != "live" {
-		t.Errorf("the %s order ended first", first)
-	}
+// The rig's sources of track 0 have no digest, like drafts that are still being made.
+func TestACompleteCopyPassesOneThatIsGrowing(t *testing.T) {
+	newRig(t).expectToPass(t, Order{Track: 1}, Order{Track: 0})
 }
 
 func TestAnOrderThatBringsNothingStallsAndIsCancelled(t *testing.T) {

@@ -3,6 +3,7 @@ package trunk
 import (
 	"errors"
 	"io"
+	"slices"
 	"time"
 
 	"lockstep/internal/outcome"
@@ -36,7 +37,7 @@ func (s *sender) writeUntil(broken <-chan struct{}, write func(batch []byte) err
 func (s *sender) rest(longest time.Duration) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.armed = len(s.ready[0])+len(s.ready[1]) > 0; s.armed {
+	if s.armed = slices.ContainsFunc(s.ready[:], func(line []*order) bool { return len(line) > 0 }); s.armed {
 		longest = gatherFor
 	}
 	s.gathered.Reset(longest)
@@ -49,6 +50,10 @@ func (s *sender) fill(batch []byte) (_ []byte, full bool) {
 		o, state, rank := s.next()
 		if o == nil {
 			return batch, false
+		}
+		if rank == foremost && state.isGrowing() {
+			s.putBack(o)
+			continue
 		}
 		room := batch[len(batch)+headerSize : cap(batch)-maxLast]
 		size, err := state.read(room)
@@ -66,29 +71,40 @@ func (s *sender) fill(batch []byte) (_ []byte, full bool) {
 }
 
 // next returns the order whose turn it is, and how it stands, or nil. News from now on queues it again.
-func (s *sender) next() (o *order, state order, rank int) {
+func (s *sender) next() (o *order, state order, _ rank) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.armed = true
-	for rank, queue := range &s.ready {
-		for ; len(queue) > 0; queue = queue[1:] {
-			if o, s.ready[rank] = queue[0], queue[1:]; !o.over {
-				o.queued[rank] = false
-				return o, *o, rank
+	for r := range ranks {
+		for queue := s.ready[r]; len(queue) > 0; queue = queue[1:] {
+			if o, s.ready[r] = queue[0], queue[1:]; !o.over {
+				o.queued[r] = false
+				return o, *o, r
 			}
 		}
 	}
 	return nil, state, 0
 }
 
+func (o *order) isGrowing() bool {
+	return !o.cancelled && o.insisted.IsZero() && o.source.Digest().IsZero()
+}
+
+// putBack has a growing order wait for the complete ones.
+func (s *sender) putBack(o *order) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.join(o, growing)
+}
+
 // endTurn forgets an order that is over, and keeps the place of one that was cut short.
-func (s *sender) endTurn(o *order, rank int, over, cut bool) {
+func (s *sender) endTurn(o *order, r rank, over, cut bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if o.over = over; over {
 		delete(s.orders, o.number)
 	} else if cut {
-		s.ready[rank] = append([]*order{o}, s.ready[rank]...)
+		s.ready[r] = append([]*order{o}, s.ready[r]...)
 	}
 }
 
