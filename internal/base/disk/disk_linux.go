@@ -54,13 +54,3 @@ func pathError(op string, f *os.File, call func(fd int) error) error {
 
 // Populate advises that mapped memory will soon be written, so that it is faulted in now.
 func Populate(memory []byte) { _ = unix.Madvise(memory, unix.MADV_POPULATE_WRITE) }
-
-// Loosen lets the kernel take mapped memory back, if it runs short, until that is next written. What it takes reads as zeros.
-func Loosen(memory []byte) { _ = unix.Madvise(memory, unix.MADV_FREE) }
-
-// LooseLimit returns the size of the host's memory, or 0 if Loosen does nothing.
-func LooseLimit() int64 {
-	var host unix.Sysinfo_t
-	_ = unix.Sysinfo(&host) // fails only for a bad address
-	return int64(host.Totalram) * int64(host.Unit)
-}

@@ -25,9 +25,3 @@ func preferHugePages([]byte)         {}
 
 // Populate is advice that only Linux takes.
 func Populate([]byte) {}
-
-// Loosen is advice that only Linux takes.
-func Loosen([]byte) {}
-
-// LooseLimit returns 0, since Loosen does nothing.
-func LooseLimit() int64 { return 0 }

@@ -143,7 +143,7 @@ func (o Options) run(ctx context.Context, cfg *config.Live, name string, log *sl
 
 	n.media, err = medialog.Open(medialog.Options{
 		Data: self.Data, MaxDisk: self.MaxDisk, Log: log, Folder: o.media, Neighbours: n.neighboursFolders,
-		Rate: n.lineup.Load().rate(), Slot: n.lineup.Load().longestSlot(), Recall: n.lineup.Load().recall(),
+		Rate: n.lineup.Load().rate(), Slot: n.lineup.Load().longestSlot(),
 	})
 	if err != nil {
 		return fmt.Errorf("opening the media log: %w", err)

@@ -203,7 +203,7 @@ func (c *Copy) Close() {
 }
 
 // awaitRoom returns, with the lock still held, once size bytes can be put in the ring. Unwritten
-// bytes take at most half of the firm part, which leaves the writer room to pad.
+// bytes take at most half of it, which leaves the writer room to pad.
 func (c *Copy) awaitRoom(size int) error {
 	l := c.log
 	var timeout <-chan time.Time
@@ -213,7 +213,7 @@ func (c *Copy) awaitRoom(size int) error {
 			return ErrClosed
 		case l.failures != c.failures:
 			return l.failure
-		case l.head+int64(size)-l.written <= l.firm/2:
+		case l.head+int64(size)-l.written <= int64(len(l.ring))/2:
 			return nil
 		case l.writing() > policy.SyncPatience: // one goroutine may have many copies, and must not wait for each
 			return ErrSlow

@@ -14,6 +14,7 @@ import (
 	"errors"
 	"log/slog"
 	"path/filepath"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -47,9 +48,6 @@ type Options struct {
 	// Slot is the longest that a copy takes to arrive. Its first piece must still be in the ring when the
 	// regions fetch it, or the live edge waits for the disk. So the ring holds two such times of ingest.
 	Slot time.Duration
-	// Recall is how long after their arrival the archives read copies. The ring grows to hold that too,
-	// with memory that the host may take back.
-	Recall time.Duration
 
 	// Folder holds the files. The default is Folder(Data).
 	Folder disk.Folder
@@ -69,14 +67,13 @@ type Log struct {
 	firstFile uint32
 	fileSize  int64
 	ring      []byte // position p lies at p % len(ring)
-	firm      int64  // the newest so many bytes of it are never loose; see ring.go
 	maxLag    int64  // unwritten bytes, above which the disk is behind
 	opened    opened
 
-	wakeWriter, wakeKeeper, wakeMapper, stop chan struct{}
-	workers                                  sync.WaitGroup
-	ringUsers                                sync.RWMutex // shared by reads of the ring; Close takes it to unmap
-	measuring                                sync.Mutex   // keeps an old measurement from replacing a newer one
+	wakeWriter, wakeKeeper, stop chan struct{}
+	workers                      sync.WaitGroup
+	ringUsers                    sync.RWMutex // shared by reads of the ring; Close takes it to unmap
+	measuring                    sync.Mutex   // keeps an old measurement from replacing a newer one
 
 	writingSince atomic.Pointer[time.Time] // nil between writes
 
@@ -117,7 +114,7 @@ func Open(o Options) (*Log, error) {
 	}
 	l := &Log{
 		options: o, dir: string(Folder(o.Data).Dir), opened: newOpened(),
-		wakeWriter: make(chan struct{}, 1), wakeKeeper: make(chan struct{}, 1), wakeMapper: make(chan struct{}, 1),
+		wakeWriter: make(chan struct{}, 1), wakeKeeper: make(chan struct{}, 1),
 		stop: make(chan struct{}), moved: make(chan struct{}), files: map[uint32]int64{}, pins: map[uint32]int{}, doomed: map[uint32]bool{},
 	}
 	if err := disk.MakeDir(l.dir); err != nil {
@@ -137,15 +134,21 @@ func Open(o Options) (*Log, error) {
 	l.fileSize = max(min(max(o.Rate*fileSeconds, minFile), maxFile, capacity/filesOnSmallDisk)/mib, 1) * mib
 	least := min(max(o.Rate*ringSeconds, minRing), maxRing)
 	l.maxLag = least / 8
-	l.firm = min(max(2*o.bytesIn(o.Slot), least), maxRing) / mib * mib
-	if l.ring, err = disk.Map(max(l.firm, min(o.bytesIn(o.Recall), disk.LooseLimit()/hostShare/int64(1+len(o.neighbours())))/ringStep*ringStep)); err != nil {
+	if l.ring, err = disk.Map(min(max(2*o.bytesIn(o.Slot), least), maxRing) / mib * mib); err != nil {
 		return nil, err
 	}
 	l.measure()
 	l.workers.Go((&writer{Log: l, maker: &maker{Log: l, marker: marker}, complaints: monitor.NewComplaints(o.Log)}).run)
 	l.workers.Go(l.keepHouse)
-	l.workers.Go(l.mapAhead)
+	l.workers.Go(l.mapRing)
 	return l, nil
+}
+
+// mapRing has the ring's pages ready before the head reaches them, since their faults would be taken with the lock held.
+func (l *Log) mapRing() {
+	for pages := range slices.Chunk(l.ring, 4*mib) {
+		disk.Populate(pages)
+	}
 }
 
 // Close fails every copy that is not yet durable.

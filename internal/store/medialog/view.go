@@ -12,7 +12,7 @@ import (
 var ErrOvertaken = errors.New("the copy left the ring while it was being sent")
 
 // View is copies as they lie in the ring, to be sent without being gathered first. Nothing keeps them
-// there: appends may overwrite them, and the host may take them. One goroutine uses it, and must Close it.
+// there: appends may overwrite them. One goroutine uses it, and must Close it.
 type View struct {
 	log    *Log
 	head   int64

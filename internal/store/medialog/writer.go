@@ -25,7 +25,6 @@ type writer struct {
 	file       disk.File // holds position Log.written; nil until something is written there
 	unsynced   int64
 	lastSync   time.Time
-	loosened   int64 // the position up to which the ring has been loosened
 }
 
 func (w *writer) run() {
@@ -56,7 +55,6 @@ func (w *writer) run() {
 			b.err = err
 			close(b.done)
 		}
-		w.loosen()
 	}
 }
 
@@ -97,9 +95,6 @@ func (w *writer) write(from, to int64) (err error) {
 		}
 		from += size
 		w.unsynced += size
-		if from%ringStep < size {
-			wake(w.wakeMapper)
-		}
 		if from%w.fileSize == 0 {
 			if err := errors.Join(w.sync(), w.closeFile()); err != nil {
 				return err
