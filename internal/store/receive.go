@@ -24,7 +24,7 @@ func (s *Store) Receive(from string, envelope []byte, now timeline.Instant) erro
 		return nil
 	}
 	if !p.IsStore {
-		s.beat(p, policy.Heartbeat)
+		s.beat(p, policy.Heartbeat/2)
 	}
 	for _, item := range items {
 		offer, isLate := item.Message.(*wire.LateOffer)

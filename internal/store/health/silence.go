@@ -55,7 +55,7 @@ func (p *Peer) NoteUnlinked() { p.silences.missing = true }
 func (r *Roster) ReviewSilences() {
 	for _, p := range r.all {
 		isHeard := func(other *Peer) bool {
-			return other.IsStore && other.Site != p.Site && other.silence() <= 2*policy.Heartbeat
+			return other.IsStore && other.Site != p.Site && other.silence() <= policy.Quiet
 		}
 		if p.IsStore && p.silence() > p.patience() && slices.ContainsFunc(r.all, isHeard) {
 			p.silences.missing = true
@@ -72,7 +72,7 @@ func (p *Peer) ReviewQuiet() (changed bool) {
 	s := &p.silences
 	was, ready := s.quiet, p.Standing() == Ready
 	mayHedge := was || !s.hedgeRest.Holds(p.clock.Now.Mono)
-	after := min(p.patience()*2/3, policy.Quiet)
+	after := min(p.patience()*3/4, policy.Quiet)
 	s.quiet = ready && mayHedge && p.silence() > after && !p.Overloaded && !p.clock.Overloaded()
 	return ready && s.quiet != was
 }

@@ -55,8 +55,8 @@ const (
 	LongestLag = 3 * time.Minute
 	// FirstProgressReport is how long after its uploads an encoder's progress reports may come back: they give up a dead connection, and then a dial.
 	FirstProgressReport = 12 * time.Second
-	// Heartbeat is how long a store is silent towards a store of another site before its next tick sends one.
-	Heartbeat = 30 * time.Millisecond
+	// Heartbeat is the longest that a store is silent towards a store of another site.
+	Heartbeat = 60 * time.Millisecond
 	// PackagerHeartbeat may be longer, since a packager's own heartbeats are answered at once.
 	PackagerHeartbeat = 300 * time.Millisecond
 	// Quiet is the longest silence before a hedge. That moves no route, but has the third site get the bytes that it would need if the peer had died.
@@ -99,7 +99,7 @@ const (
 	FirstSuspicion = 4 * time.Second
 	// LongQueue is how much longer than its best, within PaceMemory, a round trip may take. It allows for
 	// a peer that answers only with its next heartbeat.
-	LongQueue, PaceMemory = Suspect + 2*Heartbeat, time.Minute
+	LongQueue, PaceMemory = Suspect + Heartbeat, time.Minute
 	// TurnTime is how long links may queue after a route has turned in mid-slot. A whole slot of all channels crosses sooner.
 	TurnTime = 1500 * time.Millisecond
 	// StatusRepeat is how often a store sends its status of a channel again, or asks for a peer's, until it is answered.
