@@ -30,7 +30,9 @@ its figures are of that day too. The [manual](../README.md#manual) has today's p
 | [what-aired](what-aired.md) | The leader records where stores have overrun a sooner end, so no interface reports what was only asked. Also extensions, keys after a recovery, and `--force`. | |
 | [steady-time](steady-time.md) | Nodes count time by monotonic clocks, and follow a step only on evidence. A wrong time server ends no match and deletes nothing. | |
 | [routes-by-time](routes-by-time.md) | Channels keep off routes that measured inputs, links and disks show to be slow. | |
-| [hedges-and-spares](hedges-and-spares.md) | The third site fetches while a death is still being noticed, and stores read spare copies last. `standby` stays off. | |
+| [sooner-suspicion](sooner-suspicion.md) | A peer is suspected as soon as its own record allows, and complete copies cross first. | |
+| [spare-copies-unread](spare-copies-unread.md) | Small spare copies are dropped unparsed, and the ring holds only the live edge. A store's memory halves; its processor time misses the target. | |
+| [hedges-and-spares](hedges-and-spares.md) | The third site fetches while a death is still being noticed, and stores read spare copies last. `standby` stays off. | Its spare copies, by spare-copies-unread |
 | [lag-through-a-loss](lag-through-a-loss.md) | A lapse shuns a sick site as soon as a dead one, and spread preferences stay the default over `standby`. The target of 500 ms at p99.9 was missed. | Its tail and the late site, by late-and-spoiled-inputs |
 | [late-and-spoiled-inputs](late-and-spoiled-inputs.md) | A route turns as soon as a copy is spoiled, and a site whose input lags only receives. With five times the drop-outs, steady p99.9 fell from 1,105 ms to 507. | |
 | [many-small-channels](many-small-channels.md) | Why 4,000 channels failed: four stores were short of processors, and reserves held up small uploads. With 125 channels on 4 cores, one group had p99.9 of 0.7 s through faults. | |
@@ -60,13 +62,13 @@ its figures are of that day too. The [manual](../README.md#manual) has today's p
 | Entry | Decision and result | Replaced |
 |---|---|---|
 | [votes-log](votes-log.md) | Votes have their own file of frames, with checkpoints, which tells a torn write from damage. | |
-| [media-log](media-log.md) | Media goes into one log as it arrives, by direct writes from a ring. A slot's end leaves one chunk to sync. | The length of its ring, by store-bytes |
+| [media-log](media-log.md) | Media goes into one log as it arrives, by direct writes from a ring. A slot's end leaves one chunk to sync. |  |
 | [disk-pressure](disk-pressure.md) | Bytes and outcomes are freed apart, spare copies go in a fixed order, and a failed read deletes nothing. | Its last step, by [full-disk-leaves-one-archive](bugs/full-disk-leaves-one-archive.md) |
 | [room-to-finish-a-span](room-to-finish-a-span.md) | Later spans never get the room that the first undecided ones need, so full disks empty with no gap. | |
 | [formats](formats.md) | Records and messages can grow, a digest resists collisions, and each outcome names its init segment. | SHA-256, by store-cost |
 | [ingest-cost](ingest-cost.md) | The first release took small segments at about twice the rate of a receiver that never syncs. | Its figures, by ingest-adapter and store-cost |
 | [store-cost](store-cost.md) | Bytes cross on trunks, digests are BLAKE3, and the third site holds a reserve. A published byte costs three writes, not four. | Its figures for ingest, by store-bytes |
-| [store-bytes](store-bytes.md) | Archives read from a longer ring that is loose, and uploads have a lean loop. Half the release's time is still missed. | |
+| [store-bytes](store-bytes.md) | Archives read from a longer ring that is loose, and uploads have a lean loop. Half the release's time is still missed. | Its ring, by spare-copies-unread |
 | [upload-streams](upload-streams.md) | Lockstep's encoders multiplex their uploads, and stores save and answer them in batches. Small channels cost a fifth less, and the targets are missed. | |
 | [store-ceiling](store-ceiling.md) | Flat out, parsing waits for the core's lock. A small cluster pays a fixed cost for the control log, whose idle leader now repeats itself less. | |
 | [stores-on-a-host](stores-on-a-host.md) | A large host runs one store process for every two cores. They divide its room, and pairing them across sites gained nothing. | |
