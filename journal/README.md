@@ -62,7 +62,7 @@ its figures are of that day too. The [manual](../README.md#manual) has today's p
 | Entry | Decision and result | Replaced |
 |---|---|---|
 | [votes-log](votes-log.md) | Votes have their own file of frames, with checkpoints, which tells a torn write from damage. | |
-| [media-log](media-log.md) | Media goes into one log as it arrives, by direct writes from a ring. A slot's end leaves one chunk to sync. |  |
+| [media-log](media-log.md) | Media goes into one log as it arrives, by direct writes from a ring. A slot's end leaves one chunk to sync. | |
 | [disk-pressure](disk-pressure.md) | Bytes and outcomes are freed apart, spare copies go in a fixed order, and a failed read deletes nothing. | Its last step, by [full-disk-leaves-one-archive](bugs/full-disk-leaves-one-archive.md) |
 | [room-to-finish-a-span](room-to-finish-a-span.md) | Later spans never get the room that the first undecided ones need, so full disks empty with no gap. | |
 | [formats](formats.md) | Records and messages can grow, a digest resists collisions, and each outcome names its init segment. | SHA-256, by store-cost |

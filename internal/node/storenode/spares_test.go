@@ -18,18 +18,25 @@ func startDiffering(t *testing.T) *cluster {
 	c := startCluster(t, cutByCluster, func(ch *config.Channel) {
 		ch.Order, ch.Tracks[0].Bitrate = [...]outcome.Site{0, 1, 2}, 100_000
 	})
+	c.differ()
+	return c
+}
+
+// differ has a slot decided of which every site has made another copy.
+func (c *cluster) differ() {
 	segment := c.segment()
 	for i, s := range c.sites {
 		segment.Size = (20 + i) << 10
 		s.deliver(segment)
 	}
-	c.sites[1].awaitState(segment.Slot, "media")
-	return c
+	for _, s := range c.sites {
+		s.awaitState(segment.Slot, "media")
+	}
 }
 
-// beginSpare has the second site begin a copy of the next slot. It returns the frames that end it.
-func (c *cluster) beginSpare() (ts *testStream, segment sample.Segment, rest []byte) {
-	s, segment := c.sites[1], c.segment()
+// beginSpare has a site begin a copy of the next slot. It returns the frames that end it.
+func (c *cluster) beginSpare(site int) (ts *testStream, segment sample.Segment, rest []byte) {
+	s, segment := c.sites[site], c.segment()
 	segment.Size = 24 << 10
 	s.report(c.next, false)
 	ts, chunks := s.openUploads(), segment.Chunks(4)
@@ -41,10 +48,12 @@ func (c *cluster) beginSpare() (ts *testStream, segment sample.Segment, rest []b
 func TestASpareCopyIsDroppedUnreadOnceItsSlotIsDecided(t *testing.T) {
 	c := startDiffering(t)
 	eventually(t, "a short copy is answered as a whole one", func() bool {
-		ts, segment, _ := c.beginSpare()
+		c.differ()
+		ts, segment, _ := c.beginSpare(2)
 		must(ts.body.Write(uploads.AppendEnd(nil, 1, true))) // three of its four chunks are missing
 		segment.Size++
 		c.sites[0].deliver(segment)
+		c.sites[1].deliver(segment)
 		ts.awaitState(segment.Slot, "media")
 		got := <-ts.answers[1]
 		return got.status/100 == 2 && got.body == "" // one that is read is called short
@@ -52,20 +61,20 @@ func TestASpareCopyIsDroppedUnreadOnceItsSlotIsDecided(t *testing.T) {
 }
 
 func TestASpareCopyIsPublishedIfNoOtherComes(t *testing.T) {
-	ts, segment, rest := startDiffering(t).beginSpare()
+	ts, segment, rest := startDiffering(t).beginSpare(1)
 	must(ts.body.Write(rest))
 	ts.expect(http.StatusOK, "", <-ts.answers[1])
 	ts.expectPublished(t, segment)
 }
 
 func TestAnUnreadSpareCopyOutlivesItsStream(t *testing.T) {
-	ts, segment, rest := startDiffering(t).beginSpare()
+	ts, segment, rest := startDiffering(t).beginSpare(1)
 	must(ts.body.Write(append(rest, frame(uploads.Answer, 1, nil)...)))
 	ts.expectPublished(t, segment)
 }
 
 func TestABrokenSpareCopyIsRefusedUnlessItsEncoderCallsItPlain(t *testing.T) {
-	ts, _, _ := startDiffering(t).beginSpare()
+	ts, _, _ := startDiffering(t).beginSpare(1)
 	must(ts.body.Write(append(frame(uploads.Piece, 1, []byte("this is no MP4 at all")), frame(uploads.End, 1, nil)...)))
 	if got := <-ts.answers[1]; got.status/100 != 4 {
 		t.Errorf("the answer was %v; want a refusal", got)
