@@ -56,7 +56,11 @@ func TestASpareCopyIsDroppedUnreadOnceItsSlotIsDecided(t *testing.T) {
 		c.sites[1].deliver(segment)
 		ts.awaitState(segment.Slot, "media")
 		got := <-ts.answers[1]
-		return got.status/100 == 2 && got.body == "" // one that is read is called short
+		dropped := got.status/100 == 2 && got.body == "" // one that is read is called short
+		if !dropped {
+			time.Sleep(c.ch.Duration() * 3 / 4) // a route that has turned to this site goes back only in mid-slot
+		}
+		return dropped
 	})
 }
 
