@@ -44,6 +44,10 @@ func TestCopiesAreSpareOnlyWhileAnotherSiteIsSendingTheSlot(t *testing.T) {
 			r.hosts[0].MarkIncomplete(ref(r), r.now)
 			r.deliver(104)
 		}, nil},
+		"the third site's disk refuses a copy": {func(r *trio) {
+			r.hosts[2].Refused(ref(r), r.now)
+			r.deliver(104)
+		}, []string{"b"}},
 		"the sender dies": {func(r *trio) {
 			r.hosts = r.hosts[1:]
 			r.deliver(104)

@@ -5,6 +5,7 @@ import (
 
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/outcome"
+	"lockstep/internal/protocol/wire"
 	"lockstep/internal/store/policy"
 	"lockstep/internal/store/slots"
 )
@@ -18,6 +19,9 @@ func (ch *Channel) HasOnlySpares(n timeline.Slot) bool {
 	isSample := (ch.ID+uint64(n))%policy.ReadSparesEvery == 0
 	if n <= ch.Cfg.First || !inTime || isSample || ch.Cfg.Feed != nil || !ch.supply.EncoderReports() {
 		return false
+	}
+	if ch.Room.Fullness != wire.Roomy || ch.supply.Refusing() {
+		return false // it is by refusing uploads that a site keeps routes away from its disk
 	}
 	if slices.ContainsFunc(ch.Tracks, func(t *slots.Track) bool { return ch.mayNeedOwn(t, n) }) {
 		return false
