@@ -16,6 +16,7 @@ A prototype that halved the timers took 50 to 70 ms off p99.9, but every run of 
 
 A store remembers the longest silence that each peer has come back from in the last 5 to 10 s, and suspects it after one and a half times that, within 90 and 200 ms.
 It waits the whole 200 ms if either store says that it is overloaded, if the peer is just back, or if the third site is silent too.
+So it does beside a tiebreaker: in one simulated run, a silence of 163 ms was suspected, and 325 segments later went there.
 An early suspicion ejects nobody. One that proves wrong is not tried again for 20 s, which doubles. So at worst a store makes one more mistake than before in that time.
 
 Two facts need no timer:
@@ -38,7 +39,14 @@ Each cell is the worst lag in ms for a death at that time after the slot's end, 
 
 The worst moment gains little there, since the hedge already hid most of the wait and the link takes the rest.
 
-MEASURED
+On real processes, with the mix of [spare-copies-unread](spare-copies-unread.md), Brennan Point was cut off 110 ms after a slot's end. Each row is one run with no bad slot, and checkpoints were still under the lock.
+The builds differ by that entry's changes too. **The targets of 430 and 500 ms with spread epochs, and 550 and 650 with one, are missed.**
+
+| p99.9; worst, in ms | Before | After |
+|---|---|---|
+| Spread epochs, without the trunk's order | 1,065; 1,067, in a run that was already late | 614; 660 |
+| The same with it, on a busier machine | | 539; 588, and 985; 998 as the site returned |
+| One epoch, without the trunk's order | 894; 924 | 719; 1,263, with time stolen by the host |
 
 ## Overload
 

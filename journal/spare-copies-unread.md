@@ -47,7 +47,15 @@ stores on one host need no budget for it, and there is less code. In a run of un
 
 ## The result
 
-MEASURED
+Each pair ran in turn on 32 cores, against the commit that had just added spread epochs. The new build still had the receiver's reserve, which is below. Cores are the mean of three stores.
+
+| | Cores: before; after | For each core of the encoders | Resident MiB |
+|---|---|---|---|
+| The mix, ten epochs, real disk, long ring in both | 0.70 and 0.80; 0.69 | 0.71 and 0.75; 0.64 | 1,730; 1,780 |
+| The mix, one epoch, in memory, short ring | 0.61; 0.61 | 0.62; 0.58 | 2,130; 1,260 |
+| 1,400 small channels, ten epochs | 1.53, and late; 1.00 | 0.69; 0.52 | 1,590; 1,640 |
+
+So small channels gain most, the mix about a tenth, and **the target for processor time is missed.** Memory is at 0.5 to 0.6 on the mix, and no lower for small channels alone.
 
 ## What failed
 

@@ -48,6 +48,7 @@ func (r *Roster) Add(name string) *Peer {
 
 // Meet takes the peers from the share of a store at the given site.
 func (r *Roster) Meet(cluster *config.Cluster, share *config.Share, site outcome.Site) {
+	hasTiebreaker := slices.ContainsFunc(cluster.Sites[:], func(s config.Site) bool { return s.Tiebreaker })
 	for _, p := range r.all {
 		p.visitor = !p.IsStore && cluster.Packager(p.Name) != nil
 		p.Present = p.visitor
@@ -56,6 +57,7 @@ func (r *Roster) Meet(cluster *config.Cluster, share *config.Share, site outcome
 		if node.Site != site {
 			p := r.Add(node.Name)
 			p.Present, p.IsStore, p.Site, p.Place = true, true, node.Site, cluster.Sites[node.Site].Name
+			p.silences.costly = hasTiebreaker
 		}
 	}
 	for _, node := range share.Packagers {

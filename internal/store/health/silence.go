@@ -17,6 +17,7 @@ import (
 type silences struct {
 	quiet, missing     bool
 	hedgeRest, tooSoon Penalty // after a hedge, and after a wrong suspicion
+	costly             bool    // a wrong one would send media to a tiebreaker, which is to get none while both other sites are well
 
 	longest [2]time.Duration // that it has come back from, in this policy.SilenceMemory and in the last
 	since   time.Duration    // running time at which this one began
@@ -41,7 +42,7 @@ func (p *Peer) endSilence() {
 func (p *Peer) patience() time.Duration {
 	s, c := &p.silences, p.clock
 	isKnown := c.RanSince(p.LiveSince) >= policy.SilenceMemory
-	if !isKnown || p.Overloaded || c.Overloaded() || s.tooSoon.Holds(c.Now.Mono) {
+	if !isKnown || s.costly || p.Overloaded || c.Overloaded() || s.tooSoon.Holds(c.Now.Mono) {
 		return policy.Suspect
 	}
 	return min(max(slices.Max(s.longest[:])*3/2, policy.SuspectPunctual), policy.Suspect)
