@@ -23,7 +23,7 @@ Members cannot see each other's, so ties go by the channel's name.
 
 These are runs of `scenarios/mix.yaml`'s load, with 14 s each steady, with Brennan Point cut off, and after its return. Each store had two cores and all else ten, on a machine of 32 that ran two clusters at once.
 They were made before checkpoints left the core's lock and before quicker suspicion. No slot was bad. Runs with one letter ran together, and the host stole the given share of the stores' time while they were steady.
-The machine's speed drifted by more than most of these differences, so compare costs only within a letter.
+The machine's speed drifted by more than most of these differences, so compare costs only within a letter. `go run ./bench/mix` repeats this load, with a longer loss.
 
 | Epochs; change | Run; stolen | Steady: median / p99.9, ms | Site lost: p99.9 / worst | Back: p99.9 / worst | Steady cores of stores |
 |---|---|---|---|---|---|

@@ -19,7 +19,7 @@ import (
 func TestPlayersCrossALostPartAndABlackoutOnTheSlate(t *testing.T) {
 	t.Parallel()
 	c := rig.Start(t, rig.Options{Edit: func(c *config.Cluster) {
-		whole := subtitled(t, barCoded(c.Channels[0]))
+		whole := subtitled(t, dealt(barCoded(c.Channels[0])))
 		whole.Slate = true
 		var err error
 		c.Channels[0], err = whole.InParts(timeline.NewRatio(1, 2))

@@ -47,7 +47,7 @@ func slowToStart(p audience.Player) audience.Player {
 func TestPartsReachTheScreenSoonThroughFaults(t *testing.T) {
 	t.Parallel()
 	c := rig.Start(t, rig.Options{Channels: 2, Differ: true, Edit: func(c *config.Cluster) {
-		whole := barCoded(c.Channels[0])
+		whole := dealt(barCoded(c.Channels[0]))
 		parts, err := whole.InParts(timeline.NewRatio(1, 2))
 		rig.Must(t, err)
 		parts.Name, parts.Order = "parts", [...]outcome.Site{0, 1, 2}

@@ -47,7 +47,7 @@ func TestEventsOutliveTheSiteThatTakesTheirPushes(t *testing.T) {
 		}
 		events = append(events, c.book(t, fmt.Sprint("match-", i), object{"start": starts, "end": starts.Add(time.Hour)}))
 	}
-	time.Sleep(time.Until(from))
+	time.Sleep(time.Until(from.Add(2 * time.Second))) // by when each has begun its first segment, whatever its epoch
 	senders, sent := make([]*local.Process, *pushed), make([]time.Duration, *pushed)
 	var sending, killing sync.WaitGroup
 	sending.Add(*pushed)

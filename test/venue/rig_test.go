@@ -20,6 +20,7 @@ import (
 
 	"lockstep/internal/control/api"
 	"lockstep/internal/control/client"
+	"lockstep/internal/media/timeline"
 	"lockstep/internal/operator/local"
 	"lockstep/internal/plan/config"
 	"lockstep/internal/transport/pki"
@@ -51,7 +52,7 @@ type cluster struct {
 
 func start(t *testing.T) *cluster {
 	c := &cluster{Cluster: rig.New(t, rig.Options{Size: local.Size{Encoders: 2}, Edit: func(c *config.Cluster) {
-		c.Channels = nil
+		c.Channels, c.SpreadEpochs = nil, true
 		for i := range c.Sites {
 			c.Sites[i].Encoders[0].Push = fmt.Sprint("127.0.0.1:", local.PortOf(c)+local.Ports-1-i)
 		}
@@ -79,7 +80,7 @@ type event struct {
 	*cluster
 	t      *testing.T
 	name   string
-	booked time.Time
+	booked time.Time // the start of its first segment
 }
 
 // book returns once the channel has started, unless the keys give a start.
@@ -89,11 +90,14 @@ func (c *cluster) book(t *testing.T, name string, more object) *event {
 	for key, value := range more {
 		keys[key] = value
 	}
-	var booked struct{ Start time.Time }
-	if c.call(t, http.MethodPut, client.ChannelPath(name), keys, &booked); more["start"] == nil {
-		time.Sleep(time.Until(booked.Start))
+	var booked struct{ Epoch, Start time.Time }
+	c.call(t, http.MethodPut, client.ChannelPath(name), keys, &booked)
+	grid := config.Channel{Epoch: booked.Epoch, Segment: timeline.NewRatio(2, 1)}
+	first := grid.Start(grid.SlotFrom(booked.Start))
+	if more["start"] == nil {
+		time.Sleep(time.Until(first))
 	}
-	return &event{c, t, name, booked.Start}
+	return &event{c, t, name, first}
 }
 
 func (e *event) push() (p api.Push) {
