@@ -62,6 +62,7 @@ its figures are of that day too. The [manual](../README.md#manual) has today's p
 | Entry | Decision and result | Replaced |
 |---|---|---|
 | [votes-log](votes-log.md) | Votes have their own file of frames, with checkpoints, which tells a torn write from damage. | |
+| [checkpoints](checkpoints.md) | A snapshot is taken a few channels at a tick, and written beside the log. | |
 | [media-log](media-log.md) | Media goes into one log as it arrives, by direct writes from a ring. A slot's end leaves one chunk to sync. | |
 | [disk-pressure](disk-pressure.md) | Bytes and outcomes are freed apart, spare copies go in a fixed order, and a failed read deletes nothing. | Its last step, by [full-disk-leaves-one-archive](bugs/full-disk-leaves-one-archive.md) |
 | [room-to-finish-a-span](room-to-finish-a-span.md) | Later spans never get the room that the first undecided ones need, so full disks empty with no gap. | |

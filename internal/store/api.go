@@ -35,6 +35,7 @@ type Env interface {
 	Send(to string, envelope []byte)
 	// Write starts a write of the votes log. The host calls Synced once it is durable, and only then
 	// can another follow. If it fails, the host must drop the Store and Open a new one.
+	// Once it has also written a Draft, it calls Drafted.
 	Write(Write)
 	transfer.Host
 	// Release names the media files that the store still needs. The map is valid during the call.
@@ -56,6 +57,7 @@ type Options struct {
 type (
 	Write      = statelog.Write
 	Checkpoint = statelog.Checkpoint
+	Draft      = statelog.Draft
 	Ledger     = statelog.Ledger
 	Saved      = statelog.Saved
 	Location   = medialog.Location

@@ -24,7 +24,7 @@ func (s *Store) Flush(now timeline.Instant) {
 	for _, p := range s.peers.All() {
 		p.Writing = p.Next.Take()
 	}
-	if !s.commits.NeedsWrite() {
+	if !s.commits.NeedsWrite() && (s.snapshot == nil || !s.snapshot.whole) {
 		s.finish(s.commits.Skip())
 		return
 	}
@@ -54,6 +54,7 @@ func (s *Store) WriteFailed(now timeline.Instant) {
 		s.history, durable = s.opened, s.opened.Now // the disk lacks this start, so nobody may hear of it
 	}
 	s.commits.Discard(durable)
+	s.snapshot = nil
 	s.self.CannotWrite, s.self.Vouched, s.self.Stuck = true, false, false
 }
 
@@ -75,14 +76,21 @@ func (s *Store) sendLoans() {
 }
 
 func (s *Store) beginWrite() Write {
-	c := &s.commits
-	if !c.CheckpointDue {
-		c.Records = s.peers.AppendChanged(c.Records)
-		return c.Begin(s.history.Now, s.clock.Now.Mono)
+	c, stamp, now := &s.commits, s.history.Now, s.clock.Now.Mono
+	if c.CheckpointDue {
+		s.snapshot = s.newSnapshot() // one that is under way may have what must be disowned
+		return c.BeginCheckpoint(s.endSnapshot(), stamp, now)
 	}
-	checkpoint := s.book.CloseLedger()
-	s.counters.Checkpoints++
-	return c.BeginCheckpoint(checkpoint, s.snapshot(), s.history.Now, s.clock.Now.Mono)
+	c.Records = s.peers.AppendChanged(c.Records)
+	switch shot := s.snapshot; {
+	case shot == nil:
+	case shot.whole:
+		return c.BeginDraft(func() *Draft { s.dropChannels(); return s.endSnapshot() }, stamp, now)
+	default:
+		shot.follow(c.Records)
+		shot.followed = 0
+	}
+	return c.Begin(stamp, now)
 }
 
 // finish does what waited for a batch.

@@ -66,18 +66,25 @@ func (s *Store) followCurrentPlan() {
 	}
 	if s.clock.Since(s.droppedAt) >= policy.ReleaseEvery {
 		s.droppedAt = s.clock.Now.Mono
-		s.dropChannels()
+		if slices.ContainsFunc(s.channelList, (*channel).readyToDrop) {
+			s.planCheckpoint()
+		}
 	}
 }
 
-// dropChannels drops those that have left the share. One checkpoint takes them all off the disk.
+// readyToDrop reports whether the channel has left the share, and has nothing that is still needed.
+func (ch *channel) readyToDrop() bool {
+	hasLeft := ch.voters.HasLeft() && !ch.misfit
+	return hasLeft && ch.lateCopies.KeepUndecided() && !ch.LateCopies.KnowsChannel(ch.ID) && !ch.HasAnyCopy(ch.mayBeUnarchived)
+}
+
+// dropChannels drops those that are ready, as a checkpoint ends. That takes them off the disk.
 func (s *Store) dropChannels() {
+	if !s.current || !s.self.Started() {
+		return
+	}
 	s.channelList = slices.DeleteFunc(s.channelList, func(ch *channel) bool {
-		hasLeft := ch.voters.HasLeft() && !ch.misfit
-		if !hasLeft || !ch.lateCopies.KeepUndecided() {
-			return false
-		}
-		if s.book.LateCopies.KnowsChannel(ch.ID) || ch.HasAnyCopy(ch.mayBeUnarchived) {
+		if !ch.readyToDrop() {
 			return false
 		}
 		ch.voters.Forget()

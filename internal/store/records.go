@@ -7,7 +7,6 @@ import (
 	"lockstep/internal/protocol/voterset"
 	"lockstep/internal/store/commit"
 	"lockstep/internal/store/membership"
-	"lockstep/internal/store/scrub"
 )
 
 // A record is a kind and its fields, and replaces what earlier records said of the same thing. The
@@ -20,33 +19,16 @@ const (
 // Format returns the first write for a store of a new cluster.
 func Format() Write {
 	var s Store
-	return Write{Records: s.appendSelf(s.commits.SnapshotBuffer()), Checkpoint: &Checkpoint{}}
+	return Write{Records: s.appendSelf(nil), Checkpoint: &Checkpoint{}}
 }
 
-func (s *Store) saveSelf() { s.commits.Records = s.appendSelf(s.commits.Records) }
+func (s *Store) saveSelf() {
+	s.commits.SwitchToDraft()
+	s.commits.Records = s.appendSelf(s.commits.Records)
+}
 
 func (ch *channel) save() {
 	ch.s.commits.Records = ch.appendState(ch.s.commits.Records)
-}
-
-// snapshot returns records for everything but the ledger.
-func (s *Store) snapshot() []byte {
-	b := s.appendSelf(nil)
-	for _, p := range s.peers.All() {
-		b = p.AppendStamp(b)
-	}
-	for _, ch := range s.channelList {
-		b = ch.appendState(b)
-		b = ch.blackouts.AppendPast(ch.blackouts.AppendSnapshot(ch.keys.AppendSnapshot(b)))
-		if !ch.anchors.IsBlank() {
-			b = ch.appendAnchors(b)
-		}
-		for _, t := range ch.tracks {
-			b = t.AppendSnapshot(b)
-		}
-		b = ch.report.AppendSnapshot(b)
-	}
-	return s.appendKeeping(b)
 }
 
 // appendSelf adds the first record of every snapshot. A release that does not read its version refuses the disk.
@@ -116,17 +98,4 @@ func (ch *channel) code(c *codec.Coder) {
 		ch.voters.CodeLastPlan(c)
 		codec.Uint(c, &ch.FirstLedger)
 	}
-}
-
-// appendKeeping adds the records of what the disk keeps to a snapshot.
-func (s *Store) appendKeeping(b []byte) []byte {
-	for _, ch := range s.channelList {
-		b = ch.cues.AppendSignals(ch.retention.AppendSnapshot(b))
-	}
-	b = s.book.Suspects.AppendSnapshot(b)
-	b = s.lateCopies.AppendSnapshot(b)
-	if s.Damaged() {
-		b = commit.Append(b, scrub.DamageRecord, s.scrub.CodeDamage)
-	}
-	return b
 }

@@ -34,6 +34,9 @@ type host struct {
 	name  string
 	saved Saved
 
+	drafted   *Saved // what the disk would hold after a switch
+	slowDraft bool   // drafts are not reported as written
+
 	fetched  []Fetch
 	streamed []Stream
 	released []map[uint32]bool
@@ -116,6 +119,7 @@ func (r *trio) check(err error) {
 }
 
 func (h *host) open() (err error) {
+	h.drafted = nil
 	h.Store, err = Open(Options{
 		Cluster: h.trio.cluster, Name: h.name, Env: h, Saved: h.saved, Boot: uint64(h.now.Wall.Unix()), Log: slog.New(slog.DiscardHandler),
 	}, h.now)
@@ -202,12 +206,28 @@ func (h *host) Send(to string, envelope []byte) {
 	}
 }
 
-func (h *host) Write(w Write) {
+// savedAfter returns what a disk holds after a write, if that is no draft.
+func savedAfter(saved Saved, w Write) Saved {
 	if c := w.Checkpoint; c != nil {
-		kept := slices.DeleteFunc(h.saved.Ledgers, func(l Ledger) bool { return !slices.Contains(c.Keep, l.Number) })
-		h.saved = Saved{Ledgers: append(kept, Ledger{Number: c.Number, Records: c.Ledger})}
+		kept := slices.DeleteFunc(slices.Clone(saved.Ledgers), func(l Ledger) bool { return !slices.Contains(c.Keep, l.Number) })
+		saved = Saved{Ledgers: append(kept, Ledger{Number: c.Number, Records: c.Ledger})}
 	}
-	h.saved.Batches = append(h.saved.Batches, w.Records)
+	saved.Batches = append(saved.Batches, w.Records)
+	return saved
+}
+
+func (h *host) Write(w Write) {
+	if h.drafted != nil && (w.Switch || w.Checkpoint != nil) {
+		h.saved, h.drafted = *h.drafted, nil
+	}
+	if h.saved = savedAfter(h.saved, w); h.drafted != nil {
+		*h.drafted = savedAfter(*h.drafted, w)
+	}
+	if w.Draft != nil {
+		if h.drafted = new(savedAfter(h.saved, w.Draft.AtOnce())); !h.slowDraft {
+			h.queue = append(h.queue, func() { h.Drafted(h.now) })
+		}
+	}
 	if !h.hung {
 		h.queue = append(h.queue, func() { h.Synced(h.now) })
 	}

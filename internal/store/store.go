@@ -67,6 +67,7 @@ type Store struct {
 
 	wasStarted [2]bool // started and starting, at the last tick
 
+	snapshot   *snapshot // nil unless one is being taken
 	fetches    *transfer.Scheduler
 	scrub      *scrub.Scrubber
 	recovery   recall.Recovery
@@ -181,7 +182,7 @@ func (s *Store) Tick(now timeline.Instant) {
 	s.fetches.TickRepairs()
 	s.lateCopies.Tick()
 	s.tickDisk()
-	s.commits.PlanCheckpoint(&s.book.Room, s.clock.Now.Mono)
+	s.tickCheckpoint()
 	s.Flush(now)
 	for _, p := range s.peers.All() {
 		if p.IsStore {

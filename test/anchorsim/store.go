@@ -107,6 +107,10 @@ func (n *storeNode) Send(name string, envelope []byte) {
 // Write may reach the disk just before a crash, or not at all.
 func (n *storeNode) Write(w store.Write) {
 	n.later(n.upTo(n.sync), func() {
+		if w.Draft != nil {
+			w = w.Draft.AtOnce()
+			n.later(ms, func() { n.core.Drafted(n.instant()) })
+		}
 		if c := w.Checkpoint; c != nil {
 			kept := slices.DeleteFunc(slices.Clone(n.saved.Ledgers), func(l store.Ledger) bool { return !slices.Contains(c.Keep, l.Number) })
 			n.saved = store.Saved{Ledgers: append(kept, store.Ledger{Number: c.Number, Records: c.Ledger})}

@@ -124,6 +124,7 @@ func (s *storeNode) die() {
 	if s.pending != nil {
 		s.votes.failIn = s.dice.IntN(12)
 		_ = s.votesLog.Write(*s.pending)
+		s.votesLog.Aside()()
 		s.votes.failIn, s.pending = -1, nil
 	}
 	for _, r := range slices.Clone(s.requests) {
@@ -172,11 +173,25 @@ func (s *storeNode) Write(w store.Write) {
 		if err := s.votesLog.Write(w); err != nil {
 			s.failf("write refused", "%s: %v", s.name, err)
 		}
-		if s.pending = nil; w.Checkpoint != nil && s.now-s.born > 5*time.Second {
-			s.mark("checkpoint while running")
-		}
+		s.pending = nil
+		s.workAside(w, took)
 		s.declared = false
 		s.later(took/4, func() { s.core.Synced(s.instant()) })
+	})
+}
+
+// workAside does what a write has left, a few writes later. A crash may come before that, or in the middle of it.
+func (s *storeNode) workAside(w store.Write, took time.Duration) {
+	if w.Switch {
+		s.mark("checkpoint while running")
+	} else if w.Draft == nil {
+		return
+	}
+	work := s.votesLog.Aside()
+	s.later(4*took+100*ms, func() {
+		if work(); w.Draft != nil {
+			s.core.Drafted(s.instant())
+		}
 	})
 }
 

@@ -82,6 +82,20 @@ func (l *incarnation) awaitSync() error {
 	}
 }
 
+// workAside starts whatever a write has left for another goroutine. Closing the log waits for that.
+func (l *incarnation) workAside(w store.Write) {
+	work := l.disk.Aside()
+	switch {
+	case w.Draft != nil:
+		go func() {
+			work()
+			l.tell((*store.Store).Drafted)
+		}()
+	case w.Switch:
+		go work()
+	}
+}
+
 func (l *incarnation) Send(to string, envelope []byte) { l.node.mesh.Send(to, envelope) }
 func (l *incarnation) Write(w store.Write)             { l.writes <- w }
 func (l *incarnation) Release(inUse map[uint32]bool)   { l.node.media.Release(inUse) }

@@ -23,7 +23,7 @@ type metrics struct {
 	ingested, served, scrubbed  prometheus.Counter
 	votesWritten, votesFailures prometheus.Counter
 	refusals                    *prometheus.CounterVec
-	votesSync                   prometheus.Histogram
+	votesSync, turns            prometheus.Histogram
 }
 
 // answers counts requests by status code.
@@ -65,6 +65,9 @@ func newMetrics(n *node) *metrics {
 		votesFailures: perLog("write_failures_total", "Writes that the disk failed.", func() int64 { return n.media.Stats().Failures }),
 		votesSync: auto.NewHistogram(prometheus.HistogramOpts{
 			Name: "votes_sync_seconds", Help: "Time to make a write of the votes log durable.", Buckets: prometheus.ExponentialBuckets(0.00025, 4, 8),
+		}),
+		turns: auto.NewHistogram(prometheus.HistogramOpts{
+			Name: "turn_seconds", Help: "Time for which one piece of work held up all the store's votes.", Buckets: []float64{0.001, 0.003, 0.01, 0.03, 0.1, 0.3, 1},
 		}),
 	}
 	m.refusals = counter("refusals_total", "Uploads, slots of streams and connections that were refused, by cause.", "cause")

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"runtime"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -32,7 +31,7 @@ type voter struct {
 	restored  bool // until a write has recorded it
 	unflushed chan struct{}
 
-	mu          sync.Mutex // around every call of a core, and every change of the lineup
+	mu          timedMutex // around every call of a core, and every change of the lineup
 	incarnation atomic.Pointer[incarnation]
 
 	writingSince atomic.Int64          // by timeline.Mono; 0 between writes
@@ -43,7 +42,9 @@ type voter struct {
 }
 
 func newVoter(n *node, folder disk.Folder, restored bool) *voter {
-	return &voter{node: n, folder: folder, restored: restored, unflushed: make(chan struct{}, 1)}
+	v := &voter{node: n, folder: folder, restored: restored, unflushed: make(chan struct{}, 1)}
+	v.mu.observe = func(held time.Duration) { n.metrics.turns.Observe(held.Seconds()) }
+	return v
 }
 
 func (v *voter) current() *incarnation { return v.incarnation.Load() }
@@ -218,6 +219,7 @@ func (v *voter) writeFor(ctx context.Context, l *incarnation) error {
 			if err := v.write(l.disk, w); err != nil {
 				return fmt.Errorf("%w: %w", errVotesLog, err)
 			}
+			l.workAside(w)
 		}
 		time.Sleep(lastSync + policy.SyncSpacing - timeline.Mono())
 		lastSync = timeline.Mono()

@@ -13,8 +13,6 @@ import (
 	"lockstep/internal/base/codec"
 	"lockstep/internal/protocol/witness"
 	"lockstep/internal/store/medialog"
-	"lockstep/internal/store/policy"
-	"lockstep/internal/store/space"
 	"lockstep/internal/store/statelog"
 )
 
@@ -31,15 +29,16 @@ type Batch struct {
 type Group struct {
 	Records       []byte // of the batch that is gathering; add to them with Save or Append
 	LedgerNumber  uint32 // of the file to which the next checkpoint moves the outcomes in the log
-	CheckpointDue bool
+	CheckpointDue bool   // the next write must replace the log
 
 	next    Batch
 	writing *write
 	beganAt time.Duration // monotonic; the last write
 	synced  witness.Stamp
 
-	ledger           []byte // the outcomes in the log
-	Logged, snapshot int    // bytes since the last checkpoint, and in it
+	draft            *draft
+	ledger           [][]byte // the outcomes in the log
+	Logged, snapshot int      // bytes since the last checkpoint, and in it
 }
 
 type write struct {
@@ -49,9 +48,6 @@ type write struct {
 
 // Save adds a record to the batch that is gathering.
 func (g *Group) Save(kind uint8, code func(*codec.Coder)) { g.Records = Append(g.Records, kind, code) }
-
-// KeepInLedger has the next checkpoint move a record of the log to its ledger file. Snapshots leave outcomes out.
-func (g *Group) KeepInLedger(record []byte) { g.ledger = append(g.ledger, record...) }
 
 // AfterSync has f returned among the Waiters once all that has been saved so far is durable.
 func (g *Group) AfterSync(f func()) { g.next.Waiters = append(g.next.Waiters, f) }
@@ -82,7 +78,7 @@ func (g *Group) IdleFor(now time.Duration) time.Duration {
 func (g *Group) Durable() witness.Stamp { return g.synced }
 
 // NeedsWrite reports whether the batch that is gathering has anything for the disk.
-func (g *Group) NeedsWrite() bool { return len(g.Records) > 0 || g.CheckpointDue }
+func (g *Group) NeedsWrite() bool { return len(g.Records) > 0 || g.CheckpointDue || g.switchDue() }
 
 // Skip ends a batch that needs no write.
 func (g *Group) Skip() Batch {
@@ -93,27 +89,13 @@ func (g *Group) Skip() Batch {
 
 // Begin closes the batch that is gathering, and returns the write that appends it to the log.
 func (g *Group) Begin(stamp witness.Stamp, now time.Duration) statelog.Write {
-	w := statelog.Write{Records: g.Records}
+	w := statelog.Write{Records: g.Records, Switch: g.switchDue()}
+	if w.Switch {
+		g.endDraft()
+	}
 	g.Logged += 2 * (len(g.Records) + blockSize) // the log writes it twice
 	g.begin(stamp, now)
 	return w
-}
-
-// CloseLedger returns the ledger file of a checkpoint, and starts the next. keep names the earlier ones that are still needed.
-func (g *Group) CloseLedger(keep []uint32) *statelog.Checkpoint {
-	checkpoint := &statelog.Checkpoint{Number: g.LedgerNumber, Ledger: g.ledger, Keep: keep}
-	g.ledger, g.LedgerNumber = make([]byte, 0, len(g.ledger)), g.LedgerNumber+1
-	return checkpoint
-}
-
-// SnapshotBuffer returns memory for the next snapshot. Growing one of many megabytes would hold up every vote.
-func (g *Group) SnapshotBuffer() []byte { return make([]byte, 0, g.snapshot+g.snapshot/4) }
-
-// BeginCheckpoint is Begin for a write that replaces the log. The snapshot, taken after CloseLedger, stands for the batch's records.
-func (g *Group) BeginCheckpoint(checkpoint *statelog.Checkpoint, snapshot []byte, stamp witness.Stamp, now time.Duration) statelog.Write {
-	g.CheckpointDue, g.Logged, g.snapshot = false, 0, len(snapshot)
-	g.begin(stamp, now)
-	return statelog.Write{Records: snapshot, Checkpoint: checkpoint}
 }
 
 func (g *Group) begin(stamp witness.Stamp, now time.Duration) {
@@ -131,16 +113,4 @@ func (g *Group) End() Batch {
 // Discard drops both batches, with all that waits for them, once nothing more can be written. durable is what the disk holds.
 func (g *Group) Discard(durable witness.Stamp) {
 	*g = Group{LedgerNumber: g.LedgerNumber, synced: durable}
-}
-
-// PlanCheckpoint makes one due if the log has grown enough. It waits for a lull if it can, because votes queue behind a checkpoint.
-func (g *Group) PlanCheckpoint(room *space.Room, now time.Duration) {
-	slack := policy.CheckpointAfter
-	if room.Urgent { // the last room is counted in media files, and the log must not grow into it
-		slack = min(slack, int(room.FileSize/4))
-	}
-	limit := slack + 2*g.snapshot
-	if g.Logged > limit && (now-g.beganAt >= policy.Lull || g.Logged > 2*limit) {
-		g.CheckpointDue = true
-	}
 }

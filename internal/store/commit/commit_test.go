@@ -2,13 +2,13 @@ package commit
 
 import (
 	"testing"
-	"time"
 
 	"lockstep/internal/base/codec"
 	"lockstep/internal/protocol/witness"
 	"lockstep/internal/store/medialog"
 	"lockstep/internal/store/policy"
 	"lockstep/internal/store/space"
+	"lockstep/internal/store/statelog"
 )
 
 func TestWhatComesDuringAWriteWaitsForTheNext(t *testing.T) {
@@ -37,26 +37,44 @@ func TestACheckpointMovesEachOutcomeToALedgerOnce(t *testing.T) {
 	g := Group{LedgerNumber: 4}
 	g.KeepInLedger([]byte("outcome"))
 	first, second := g.CloseLedger(nil), g.CloseLedger(nil)
-	if first.Number != 4 || string(first.Ledger) != "outcome" || second.Number != 5 || len(second.Ledger) > 0 {
+	if first.Number != 4 || string(first.AtOnce().Checkpoint.Ledger) != "outcome" || second.Number != 5 || len(second.Ledger) > 0 {
 		t.Errorf("the ledgers are %+v and %+v", first, second)
 	}
 }
 
-func TestACheckpointWaitsForALullUnlessTheLogIsFarTooLong(t *testing.T) {
+func TestTheLogMayGrowLessOnAFullDisk(t *testing.T) {
 	for _, c := range []struct {
-		logged int
-		idle   time.Duration
-		due    bool
+		logged   int
+		room     space.Room
+		outgrown bool
 	}{
-		{policy.CheckpointAfter / 2, policy.Lull, false},
-		{policy.CheckpointAfter * 3 / 2, 0, false},
-		{policy.CheckpointAfter * 3 / 2, policy.Lull, true},
-		{policy.CheckpointAfter * 3, 0, true},
+		{policy.CheckpointAfter + 400, space.Room{}, false},
+		{policy.CheckpointAfter + 401, space.Room{}, true},
+		{1200, space.Room{Urgent: true, FileSize: 4000}, false},
+		{1201, space.Room{Urgent: true, FileSize: 4000}, true},
 	} {
-		g := Group{Logged: c.logged}
-		g.PlanCheckpoint(&space.Room{}, c.idle)
-		if g.CheckpointDue != c.due {
-			t.Errorf("%+v: due is %v", c, g.CheckpointDue)
+		g := Group{Logged: c.logged, snapshot: 100}
+		if g.Outgrown(&c.room) != c.outgrown {
+			t.Errorf("%+v: the answer is wrong", c)
 		}
+	}
+}
+
+func TestWhatOnlyADraftDropsIsFreedAtTheSwitch(t *testing.T) {
+	var g Group
+	g.FreeAfterSync(medialog.Location{File: 1})
+	g.BeginDraft(func() *statelog.Draft {
+		g.FreeAfterSync(medialog.Location{File: 2})
+		return g.CloseLedger(nil)
+	}, witness.Stamp{}, 0)
+	if freed := g.End().Freed; len(freed) != 1 || freed[0].File != 1 || g.NeedsWrite() {
+		t.Fatalf("the draft's write frees %v", freed)
+	}
+	g.SwitchToDraft()
+	if !g.NeedsWrite() || !g.Begin(witness.Stamp{}, 0).Switch {
+		t.Fatal("there is no switch")
+	}
+	if freed := g.End().Freed; len(freed) != 1 || freed[0].File != 2 || g.HasDraft() {
+		t.Fatalf("the switch frees %v", freed)
 	}
 }

@@ -3,7 +3,6 @@ package late
 import (
 	"testing"
 
-	"lockstep/internal/base/codec"
 	"lockstep/internal/outcome"
 )
 
@@ -19,13 +18,5 @@ func BenchmarkFullBook(b *testing.B) {
 		for b.Loop() {
 			book.ChannelsDueTo(Archive{"north", 1})
 		}
-	})
-	b.Run("checkpoint", func(b *testing.B) {
-		var c codec.Coder
-		for b.Loop() {
-			c.Buf = c.Buf[:0]
-			book.Snapshot(func(r Record) { r.Code(&c) })
-		}
-		b.ReportMetric(float64(len(c.Buf)), "bytes")
 	})
 }

@@ -1,9 +1,6 @@
 package late
 
 import (
-	"maps"
-	"slices"
-
 	"lockstep/internal/base/codec"
 	"lockstep/internal/outcome"
 	"lockstep/internal/protocol/fields"
@@ -82,13 +79,13 @@ func (b *Book) Replay(r Record) {
 	}
 }
 
-// Snapshot gives records for the whole Book.
-func (b *Book) Snapshot(save func(Record)) {
-	for _, id := range slices.Sorted(maps.Keys(b.names)) {
+// Snapshot gives records for all that the Book has of a channel.
+func (b *Book) Snapshot(id uint64, save func(Record)) {
+	if b.names[id] != "" {
 		save(b.nameRecord(id))
 	}
-	for _, id := range b.channelIDs() {
-		for _, e := range b.channels[id].entries {
+	if ch := b.channels[id]; ch != nil {
+		for _, e := range ch.entries {
 			save(e.record())
 		}
 	}

@@ -116,7 +116,7 @@ func (k *Keeper) save(do late.Actions) {
 }
 
 // AppendSnapshot adds a record of each late copy to b.
-func (k *Keeper) AppendSnapshot(b []byte) []byte {
-	k.book.LateCopies.Snapshot(func(r late.Record) { b = commit.Append(b, LateRecord, r.Code) })
+func (ch *Channel) AppendSnapshot(b []byte) []byte {
+	ch.LateCopies.Snapshot(ch.ID, func(r late.Record) { b = commit.Append(b, LateRecord, r.Code) })
 	return b
 }

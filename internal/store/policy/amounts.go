@@ -15,8 +15,10 @@ const (
 	// maxBackOff bounds how many times longer a site waits before it leads again. The wait grows so that
 	// two leaders cannot outbid each other for ever, however slow their link.
 	maxBackOff = 4
-	// CheckpointAfter is how many bytes more than twice its last checkpoint the votes log may hold.
+	// CheckpointAfter is how many bytes more than four times its last checkpoint the votes log may hold.
 	CheckpointAfter = 16 << 20
+	// SnapshotEffort is how many bytes a tick touches for a checkpoint, which takes under a millisecond.
+	SnapshotEffort = 512 << 10
 )
 
 // Moving bytes between sites.

@@ -165,8 +165,6 @@ const (
 	ReportStands = 12 * time.Second
 	// AskLowWatermarkEvery is how often a store with no membership asks what it no longer needs.
 	AskLowWatermarkEvery = 10 * time.Second
-	// Lull is a pause in writes that suggests the burst at a slot's end is over, and a checkpoint may begin.
-	Lull = 100 * time.Millisecond
 	// ReleaseEvery is how often files that nothing refers to are let go.
 	ReleaseEvery = time.Second
 	// MaxFileIdle is how long a media file stays open with nothing in use and nothing arriving. Its bytes may yet be taken down, and

@@ -34,6 +34,7 @@ type Book struct {
 
 // Add enters a channel that the book does not have yet.
 func (b *Book) Add(id uint64) *Channel {
+	b.Commits.SwitchToDraft() // for FirstLedger
 	ch := &Channel{Book: b, ID: id, FirstLedger: b.Commits.LedgerNumber, Due: b.Agenda.NewEntry(id)}
 	ch.Reconsider()
 	b.channels = append(b.channels, ch)

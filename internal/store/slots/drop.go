@@ -25,7 +25,7 @@ func (ch *Channel) HasAnyCopy(counts func(timeline.Slot) bool) bool {
 	return slices.ContainsFunc(ch.Suspects.All(), func(u Suspect) bool { return u.Track.Channel == ch && counts(u.Slot) })
 }
 
-// Drop takes the channel out of the book, and frees its copies. The next write is a checkpoint, whose snapshot lacks it.
+// Drop takes the channel out of the book, and frees its copies. No record says so: the ledger must be closed next, for a checkpoint that lacks it.
 // It is left empty and never due, for any queue that still names it.
 func (ch *Channel) Drop() {
 	for _, t := range ch.Tracks {
@@ -33,7 +33,6 @@ func (ch *Channel) Drop() {
 	}
 	ch.Due.Cancel()
 	ch.channels = slices.DeleteFunc(ch.channels, func(other *Channel) bool { return other == ch })
-	ch.Commits.CheckpointDue = true
 }
 
 func (t *Track) empty() {

@@ -46,35 +46,48 @@ func (f *ledgerFiles) noteRecord(file uint32) {
 }
 
 // CloseLedger returns the ledger file of a checkpoint. It names its entries' timelines, for a disk that loses its snapshot.
-func (b *Book) CloseLedger() *statelog.Checkpoint {
-	b.emptyLedgers()
+func (b *Book) CloseLedger() *statelog.Draft {
+	var record []byte
 	for _, ch := range b.channels {
 		if slices.ContainsFunc(ch.Tracks, func(t *Track) bool { return len(t.ledger) > 0 }) {
-			b.Commits.KeepInLedger(ch.AppendRecord(nil, FingerprintRecord, ch.CodeFingerprint))
+			record = ch.AppendRecord(record[:0], FingerprintRecord, ch.CodeFingerprint)
+			b.Commits.KeepInLedger(record)
 		}
 	}
 	return b.Commits.CloseLedger(slices.Sorted(maps.Keys(b.ledgers.slots)))
 }
 
-// emptyLedgers records again what is left in ledger files that are nearly unused. Otherwise the few outcomes
+// SparseLedgers is the numbers of ledger files that are nearly unused. A checkpoint empties them. Otherwise the few outcomes
 // of a channel that has ended or is stuck would keep every other channel's on the disk.
-func (b *Book) emptyLedgers() {
-	f, sparse := &b.ledgers, map[uint32]bool{}
+type SparseLedgers []uint32
+
+// SparseLedgers returns those that are so now.
+func (b *Book) SparseLedgers() (sparse SparseLedgers) {
+	f := &b.ledgers
 	for number, records := range f.recorded {
 		if slots := f.slots[number]; slots == 0 {
 			delete(f.recorded, number)
 		} else if slots <= records/8 && number != b.Commits.LedgerNumber {
-			sparse[number] = true
+			sparse = append(sparse, number)
 		}
 	}
+	return sparse
+}
+
+// EmptyLedgers records again what the channel has in those files, and returns about how many bytes it has touched.
+func (ch *Channel) EmptyLedgers(sparse SparseLedgers) (effort int) {
+	const cacheLine = 64
 	if len(sparse) == 0 {
-		return
+		return 0
 	}
-	for t := range b.AllTracks {
+	before := len(ch.Commits.Records)
+	for _, t := range ch.Tracks {
 		for i := range t.ledger {
-			if e := t.ledger[i]; sparse[e.Val.File] {
+			if e := &t.ledger[i]; slices.Contains(sparse, e.Val.File) {
 				t.put(e.From, e.To, e.Val)
 			}
 		}
+		effort += cacheLine * len(t.ledger)
 	}
+	return effort + len(ch.Commits.Records) - before
 }

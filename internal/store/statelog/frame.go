@@ -1,8 +1,10 @@
 package statelog
 
 import (
+	"bufio"
 	"encoding/binary"
 	"fmt"
+	"io"
 	"iter"
 	"strconv"
 	"strings"
@@ -30,14 +32,38 @@ func fileNumber(kind, name string) (uint32, bool) {
 	return uint32(n), err == nil && fileName(kind, uint32(n)) == name
 }
 
-// checksum binds a frame to its place, so that a block that lands elsewhere is not believed.
+// seed binds a frame's checksum to its place, so that a block that lands elsewhere is not believed.
+func seed(name string, offset int64) uint64 { return xxh3.HashString(name) + uint64(offset) }
+
 func checksum(name string, offset int64, checked []byte) uint64 {
-	return xxh3.HashSeed(checked, xxh3.HashString(name)+uint64(offset))
+	return xxh3.HashSeed(checked, seed(name, offset))
 }
 
-// appendFrame appends the frame that holds payload at that offset of the named file.
-func appendFrame(b []byte, name string, offset int64, payload []byte) []byte {
-	return frame{offset: offset, version: single, payload: payload}.append(b, name)
+// writeFrame writes a frame that stands alone at that offset of the named file, and returns the room that it takes.
+// Its payload may be many megabytes, so the pieces are never joined.
+func writeFrame(file disk.File, name string, offset int64, pieces [][]byte) (int64, error) {
+	length := 0
+	for _, piece := range pieces {
+		length += len(piece)
+	}
+	header, sum := appendHeader(nil, magic, single, length), xxh3.NewSeed(seed(name, offset))
+	_, _ = sum.Write(header[8:])
+	for _, piece := range pieces {
+		_, _ = sum.Write(piece)
+	}
+	binary.LittleEndian.PutUint64(header, sum.Sum64())
+	w := bufio.NewWriterSize(io.NewOffsetWriter(file, offset), min(headerSize+length, growth))
+	_, _ = w.Write(header) // Flush returns any error
+	for _, piece := range pieces {
+		_, _ = w.Write(piece)
+	}
+	return disk.RoundUp(int64(headerSize + length)), w.Flush()
+}
+
+// appendHeader leaves the checksum zero.
+func appendHeader(b []byte, mark string, version uint32, length int) []byte {
+	b = append(binary.LittleEndian.AppendUint64(b, 0), mark...)
+	return binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint32(b, version), uint64(length))
 }
 
 // appendTwice appends a frame and, from the next block, its echo. A bad last frame looks like a write that
@@ -75,11 +101,7 @@ func (f frame) append(b []byte, name string) []byte {
 	if f.isEcho {
 		mark = echoMagic
 	}
-	b = binary.LittleEndian.AppendUint64(b, 0)
-	b = append(b, mark...)
-	b = binary.LittleEndian.AppendUint32(b, f.version)
-	b = binary.LittleEndian.AppendUint64(b, uint64(len(f.payload)))
-	b = append(b, f.payload...)
+	b = append(appendHeader(b, mark, f.version, len(f.payload)), f.payload...)
 	binary.LittleEndian.PutUint64(b[start:], checksum(name, f.offset, b[start+8:]))
 	return b
 }

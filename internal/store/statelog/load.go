@@ -19,7 +19,7 @@ func Open(folder disk.Folder) (*Log, Saved, error) {
 		return nil, Saved{}, err
 	}
 	slices.Sort(names)
-	l := &Log{folder: folder}
+	l := &Log{folder: folder, aside: func() {}}
 	var ledgers []uint32
 	for _, name := range names {
 		if n, ok := fileNumber(votesKind, strings.TrimPrefix(name, damagedPrefix)); ok {

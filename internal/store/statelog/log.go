@@ -7,15 +7,14 @@
 //
 // A ledger file has one frame. A votes file has a frame that lists its ledger files, the checkpoint,
 // and then each Write twice. A file gets its name only once its first frames are synced, so a checkpoint
-// takes effect at one instant: when its votes file is renamed.
+// takes effect at one instant: when its votes file is renamed. Until then, writes go on in the old file.
 //
-// A Log is not goroutine-safe. It starts no goroutine and reads no clock, so that the simulator
+// A Log is not goroutine-safe, but for the work that Aside returns. It starts no goroutine and reads no clock, so that the simulator
 // can run it.
 package statelog
 
 import (
 	"errors"
-	"slices"
 
 	"lockstep/internal/base/disk"
 )
@@ -38,6 +37,9 @@ type Log struct {
 	end, allocated int64
 	frame          []byte // reused
 	written        int64
+
+	next  *successor // nil unless a checkpoint is under way
+	aside func()     // see Aside; it works only once
 }
 
 // Write returns once w is durable. The first Write after Open must be a checkpoint, so that
@@ -49,8 +51,17 @@ func (l *Log) Write(w Write) error {
 		l.failed = l.checkpoint(w.Checkpoint, w.Records)
 	case l.votes == nil:
 		l.failed = errors.New("the first write after a start is not a checkpoint")
+	case w.Switch:
+		l.next.batches = append(l.next.batches, w.Records)
+		l.failed = l.switchFiles()
 	default:
 		l.failed = l.append(w.Records)
+		if l.next != nil {
+			l.next.batches = append(l.next.batches, w.Records)
+		}
+	}
+	if w.Draft != nil && l.failed == nil {
+		l.beginDraft(w.Draft)
 	}
 	return l.failed
 }
@@ -60,6 +71,10 @@ func (l *Log) Written() int64 { return l.written }
 
 // Close loses nothing, and nor does leaving it out.
 func (l *Log) Close() error {
+	l.aside()
+	if l.next != nil {
+		_ = l.next.close() // it never took effect
+	}
 	if l.votes == nil {
 		return nil
 	}
@@ -82,73 +97,10 @@ func (l *Log) append(records []byte) error {
 	return l.votes.Sync()
 }
 
-func (l *Log) checkpoint(c *Checkpoint, records []byte) error {
-	if err := l.setAside(); err != nil {
-		return err
-	}
-	ledger, _, err := l.publish(fileName(ledgerKind, c.Number), c.Ledger)
-	if err != nil {
-		return err
-	}
-	if err := ledger.Close(); err != nil {
-		return err
-	}
-	l.ledgers = slices.DeleteFunc(l.ledgers, func(n uint32) bool { return n == c.Number || !slices.Contains(c.Keep, n) })
-	l.ledgers = append(l.ledgers, c.Number)
-	slices.Sort(l.ledgers)
-
-	votes, end, err := l.publish(fileName(votesKind, l.number+1), encodeNumbers(l.ledgers), records)
-	if err != nil {
-		return err
-	}
-	err = l.Close()
-	l.number, l.votes, l.end, l.allocated = l.number+1, votes, end, end
-	l.sweep()
-	return err
-}
-
-// publish makes a file appear, whole and durable, and returns it open with the offset of its end.
-func (l *Log) publish(name string, payloads ...[]byte) (f disk.File, end int64, err error) {
-	if f, err = l.folder.Create(unfinished); err != nil {
-		return nil, 0, err
-	}
-	for _, payload := range payloads {
-		if err == nil {
-			end, err = l.put(f, appendFrame(nil, name, end, payload), end)
-		}
-	}
-	if err == nil {
-		err = f.Sync()
-	}
-	if err == nil {
-		err = l.folder.Rename(unfinished, name)
-	}
-	if err == nil {
-		err = l.folder.SyncDir()
-	}
-	if err != nil {
-		return nil, 0, errors.Join(err, f.Close())
-	}
-	return f, end, nil
-}
-
 // put writes a frame and returns where the next one goes.
 func (l *Log) put(f disk.File, frame []byte, offset int64) (int64, error) {
 	size := disk.RoundUp(int64(len(frame)))
 	l.written += size
 	_, err := f.WriteAt(frame, offset)
 	return offset + size, err
-}
-
-// sweep deletes files that are no longer needed. Open ignores them, so whatever fails here can
-// wait for the next checkpoint's sweep.
-func (l *Log) sweep() {
-	names, _ := l.folder.List()
-	for _, name := range names {
-		votes, isVotes := fileNumber(votesKind, name)
-		ledger, isLedger := fileNumber(ledgerKind, name)
-		if isVotes && votes != l.number || isLedger && !slices.Contains(l.ledgers, ledger) {
-			_ = l.folder.Remove(name)
-		}
-	}
 }
