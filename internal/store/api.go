@@ -51,6 +51,9 @@ type Options struct {
 	Boot     uint64 // random, and not 0
 	Restored bool   // the operator says that the disk may be old
 	Log      *slog.Logger
+	// TurnIsOver reports whether the call under way has kept others waiting for long enough. Work on many channels
+	// then stops, and returns what is left. If it is nil, none ever is.
+	TurnIsOver func() bool
 }
 
 // What the two logs keep, in their own terms.

@@ -9,38 +9,65 @@ import (
 	"lockstep/internal/store/policy"
 )
 
-// Receive takes an envelope from a store of another site, or from a packager.
-func (s *Store) Receive(from string, envelope []byte, now timeline.Instant) error {
+// Envelope is what is left to hear of one from a store of another site, or from a packager.
+type Envelope struct {
+	from   string
+	header wire.Header
+	items  []wire.Item
+}
+
+// OpenEnvelope reads one. It needs no store, and so no lock.
+func OpenEnvelope(from string, sealed []byte) (*Envelope, error) {
+	header, items, err := wire.Open(sealed)
+	return &Envelope{from, header, items}, err
+}
+
+// Receive opens an envelope, and hears all of it.
+func (s *Store) Receive(from string, sealed []byte, now timeline.Instant) error {
+	e, err := OpenEnvelope(from, sealed)
+	for more := err == nil; more; {
+		more, err = s.Hear(e, now)
+	}
+	return err
+}
+
+// Hear takes a turn's worth of an envelope, and reports whether any is left. Each part counts as an envelope
+// with the same header, as if its sender had cut it there.
+func (s *Store) Hear(e *Envelope, now timeline.Instant) (more bool, err error) {
 	s.clock.Advance(now)
-	p := s.peers.Caller(s.cluster, from)
+	p := s.peers.Caller(s.cluster, e.from)
 	if p == nil {
-		return fmt.Errorf("%s is neither a packager nor a store that shares a group with this one from another site", from)
+		return false, fmt.Errorf("%s is neither a packager nor a store that shares a group with this one from another site", e.from)
 	}
-	header, items, err := wire.Open(envelope)
-	if err != nil {
-		return err
-	}
-	if !s.hearHeader(p, header) {
-		return nil
+	if !s.hearHeader(p, e.header) {
+		return false, nil
 	}
 	if !p.IsStore {
 		s.beat(p, policy.Heartbeat/2)
 	}
-	for _, item := range items {
-		offer, isLate := item.Message.(*wire.LateOffer)
-		switch ch := s.channels[item.ID]; {
-		case isLate && p.IsStore:
-			s.hearLateOffer(p, item.Topic, offer)
-		case ch == nil || !ch.Active():
-		case item.Fingerprint != ch.Fingerprint:
-			ch.refuse(p)
-		case p.IsStore:
-			ch.hearStore(p, item.Message)
-		default:
-			ch.hearPackager(p, item.Message)
+	for i, item := range e.items {
+		if i > 0 && item.ID != e.items[i-1].ID && s.turnIsOver() {
+			e.items = e.items[i:]
+			return true, nil
 		}
+		s.hearItem(p, item)
 	}
-	return nil
+	return false, nil
+}
+
+func (s *Store) hearItem(p *health.Peer, item wire.Item) {
+	offer, isLate := item.Message.(*wire.LateOffer)
+	switch ch := s.channels[item.ID]; {
+	case isLate && p.IsStore:
+		s.hearLateOffer(p, item.Topic, offer)
+	case ch == nil || !ch.Active():
+	case item.Fingerprint != ch.Fingerprint:
+		ch.refuse(p)
+	case p.IsStore:
+		ch.hearStore(p, item.Message)
+	default:
+		ch.hearPackager(p, item.Message)
+	}
 }
 
 func (ch *channel) hearStore(p *health.Peer, message wire.Message) {

@@ -30,9 +30,31 @@ const MaxSlotReports = report.MaxSlotReports
 
 // Status describes the store and each channel that it has a share in.
 func (s *Store) Status(now timeline.Instant) Status {
+	var channels []ChannelStatus
+	for _, cfg := range s.cluster.ShareOf(s.name).Channels {
+		channels = s.AppendStatus(channels, cfg, now)
+	}
+	return s.StatusWith(channels, now)
+}
+
+// AppendStatus adds a channel's status to a list, if the store has a share in it.
+func (s *Store) AppendStatus(all []ChannelStatus, cfg *config.Channel, now timeline.Instant) []ChannelStatus {
+	s.clock.Advance(now)
+	switch ch := s.channels[cfg.ID()]; {
+	case ch == nil:
+	case ch.misfit:
+		return append(all, ChannelStatus{Name: cfg.Name, Halted: misfitReason})
+	case ch.IsMember():
+		return append(all, ch.status())
+	}
+	return all
+}
+
+// StatusWith is Status for a host that has asked for the channels' one by one.
+func (s *Store) StatusWith(channels []ChannelStatus, now timeline.Instant) Status {
 	s.clock.Advance(now)
 	status := Status{
-		Name: s.name, Site: s.cluster.Sites[s.site].Name, Tiebreaker: s.book.IsTiebreaker(s.site),
+		Name: s.name, Site: s.cluster.Sites[s.site].Name, Tiebreaker: s.book.IsTiebreaker(s.site), Channels: channels,
 		LostState:   s.lostState || slices.ContainsFunc(s.channelList, func(ch *channel) bool { return ch.voters.NeedsRecovery() }),
 		HoldsBack:   slices.ContainsFunc(s.channelList, func(ch *channel) bool { return ch.Active() && ch.voters.HeldBelow() > 0 }),
 		Incarnation: s.history.Now.Incarnation, Counters: s.counters, Peers: report.Peers(&s.book),
@@ -42,13 +64,6 @@ func (s *Store) Status(now timeline.Instant) Status {
 	status.AwaitsHandover = s.awaitsHandover()
 	status.Counters.Fetches = s.fetches.Begun()
 	status.LateCopies, status.LateUnfetched = s.book.LateCopies.Unarchived(), s.lateCopies.Unfetched()
-	for _, cfg := range s.cluster.ShareOf(s.name).Channels {
-		if ch := s.channels[cfg.ID()]; ch.misfit {
-			status.Channels = append(status.Channels, ChannelStatus{Name: cfg.Name, Halted: misfitReason})
-		} else if ch.IsMember() {
-			status.Channels = append(status.Channels, ch.status())
-		}
-	}
 	switch {
 	case s.recovery.Running():
 		status.Reason = "it is recovering"

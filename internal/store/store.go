@@ -40,6 +40,8 @@ type Store struct {
 	site    outcome.Site
 	cluster *config.Cluster
 
+	turnIsOver func() bool
+
 	lostStateAt time.Duration // or when it started, if that is later
 	droppedAt   time.Duration // when it last looked for channels to drop
 
@@ -81,7 +83,7 @@ type Store struct {
 func newStore(name string, site outcome.Site, env Env, now timeline.Instant) *Store {
 	s := &Store{
 		env: env, name: name, site: site, clock: health.NewClock(now), lostStateAt: now.Mono,
-		channels: map[uint64]*channel{},
+		channels: map[uint64]*channel{}, turnIsOver: func() bool { return false },
 	}
 	s.self, s.peers = health.NewSelf(&s.clock), health.NewRoster(&s.clock)
 	s.book = slots.Book{Store: name, Site: site, Clock: &s.clock, Self: &s.self, Peers: &s.peers, Commits: &s.commits}
@@ -101,6 +103,9 @@ func Open(o Options, now timeline.Instant) (*Store, error) {
 	}
 	s := newStore(o.Name, stores[i].Site, o.Env, now)
 	s.log = o.Log
+	if o.TurnIsOver != nil {
+		s.turnIsOver = o.TurnIsOver
+	}
 	s.member.Start(o.Name, &s.history, o.Boot)
 	s.cluster, s.book.Cluster = o.Cluster, o.Cluster
 	if err := s.load(o.Saved); err != nil {
@@ -163,15 +168,13 @@ func (s *Store) Reconfigure(cluster *config.Cluster, now timeline.Instant) {
 	s.lateCopies.FollowPlan(share.Channels)
 }
 
-// Tick runs the timers.
-func (s *Store) Tick(now timeline.Instant) {
+// Tick runs the timers. If it has left some for want of time, it returns true, and the host calls TickOn.
+func (s *Store) Tick(now timeline.Instant) (more bool) {
 	s.clock.Advance(now)
 	s.clock.Tick()
 	s.peers.DropVisitors()
 	s.watchStandings()
-	if !s.book.Agenda.Overdrawn(s.clock.Now.Mono) {
-		s.book.Agenda.VisitDue(s.clock.Running(), s.visit)
-	}
+	more = s.visitDue()
 	for _, p := range s.peers.All() {
 		s.serveUnsent(p)
 	}
@@ -191,9 +194,22 @@ func (s *Store) Tick(now timeline.Instant) {
 			s.beat(p, policy.PackagerHeartbeat)
 		}
 	}
+	return more
 }
 
-// Ticked says that the last Tick has ended now, and so how long it took.
+// TickOn runs more of the timers that are due, and reports whether it has left some again.
+func (s *Store) TickOn(now timeline.Instant) (more bool) {
+	s.clock.Advance(now)
+	more = s.visitDue()
+	s.Flush(now)
+	return more
+}
+
+func (s *Store) visitDue() (more bool) {
+	return !s.book.Agenda.Overdrawn(s.clock.Now.Mono) && s.book.Agenda.VisitDue(s.clock.Running(), s.visit, s.turnIsOver)
+}
+
+// Ticked says that the last Tick or TickOn has ended now, and so how long it took.
 func (s *Store) Ticked(now timeline.Instant) {
 	if s.clock.BacklogTime() > 0 {
 		s.book.Agenda.Spend(now.Mono-s.clock.Now.Mono, now.Mono)

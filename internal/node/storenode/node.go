@@ -240,10 +240,15 @@ func (n *node) reconfigure(cluster *config.Cluster) {
 }
 
 func (n *node) receive(from string, envelope []byte) {
-	err := n.voter.current().do(func(core *store.Store, now timeline.Instant) error {
-		defer core.Flush(now)
-		return core.Receive(from, envelope, now)
-	})
+	l := n.voter.current()
+	opened, err := store.OpenEnvelope(from, envelope)
+	for more := true; more && err == nil; {
+		err = l.do(func(core *store.Store, now timeline.Instant) (err error) {
+			defer core.Flush(now)
+			more, err = core.Hear(opened, now)
+			return err
+		})
+	}
 	if err != nil && !errors.Is(err, errVotesLog) {
 		n.complaints.Add("refused a message", "from", from, "error", err)
 	}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"slices"
 	"strconv"
 	"time"
 
@@ -90,8 +91,13 @@ func (n *node) status() Status {
 		ConfigRefusal: message(n.config.Refusal()), CertificateExpires: n.creds.Expires(), File: n.config.Standing(),
 		WrappingID: wrapping.IDIn(n.config.Current().Credentials),
 	}
-	n.voter.current().read(func(core *store.Store, now timeline.Instant) {
-		s.Status, s.Disk.DiskStatus = core.Status(now), core.DiskStatus()
+	l, share := n.voter.current(), n.lineup.Load().cluster.ShareOf(n.name).Channels
+	statuses := slices.Grow([]store.ChannelStatus(nil), len(share))
+	l.readEach(len(share), func(core *store.Store, i int, now timeline.Instant) {
+		statuses = core.AppendStatus(statuses, share[i], now)
+	})
+	l.read(func(core *store.Store, now timeline.Instant) {
+		s.Status, s.Disk.DiskStatus = core.StatusWith(statuses, now), core.DiskStatus()
 	})
 	if s.Disk.HeldUp {
 		s.Disk.Refusal = message(n.media.Refusal(medialog.HeldUp))

@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"lockstep/internal/media/timeline"
+	"lockstep/internal/store"
+	"lockstep/internal/store/policy"
 )
 
 // timedMutex is a lock that reports how long each holder kept it.
@@ -23,4 +25,18 @@ func (m *timedMutex) Unlock() {
 	held := timeline.Mono() - m.takenAt
 	m.mutex.Unlock()
 	m.observe(held)
+}
+
+// turnIsOver may be called only by the holder.
+func (m *timedMutex) turnIsOver() bool { return timeline.Mono()-m.takenAt >= policy.Turn }
+
+// readEach is read for so many questions, with other work let in between them.
+func (l *incarnation) readEach(count int, ask func(core *store.Store, i int, now timeline.Instant)) {
+	for i := 0; i < count; {
+		l.read(func(core *store.Store, now timeline.Instant) {
+			for first := i; i < count && (i == first || !l.mu.turnIsOver()); i++ {
+				ask(core, i, now)
+			}
+		})
+	}
 }

@@ -90,7 +90,7 @@ func (v *voter) load() (*incarnation, error) {
 	l.writable, l.endWrites = context.WithCancelCause(l.ctx)
 	l.core, err = store.Open(store.Options{
 		Cluster: v.node.lineup.Load().cluster, Name: v.node.name, Env: l, Saved: saved,
-		Boot: rand.Uint64() | 1, Restored: v.restored, Log: v.node.log,
+		Boot: rand.Uint64() | 1, Restored: v.restored, Log: v.node.log, TurnIsOver: v.mu.turnIsOver,
 	}, timeline.Now())
 	if err != nil {
 		l.end(errStopping)
@@ -151,23 +151,35 @@ func (v *voter) keepTime(ctx context.Context) {
 		case <-ticker.C:
 			// Ticks measure running time, so one waits its turn behind what has come from the network.
 			runtime.Gosched()
-			saturated := processors.look(timeline.Mono())
-			room := space.RoomOf(v.node.media.Space())
-			_ = v.current().do(func(core *store.Store, now timeline.Instant) error {
-				core.SetRoom(room)
-				core.SetCurrent(v.hasCurrentPlan())
-				v.node.tellArrivals(core, now)
-				core.SetSaturated(saturated)
-				core.Tick(now)
-				core.Ticked(timeline.Now())
-				v.overworked.Store(core.Overworked(now))
-				return nil
-			})
+			v.tick(processors.look(timeline.Mono()))
 			v.node.ticks.announce()
 		case <-v.unflushed:
 			_ = v.current().do(func(core *store.Store, now timeline.Instant) error { core.Flush(now); return nil })
 			time.Sleep(policy.FlushSpacing)
 		}
+	}
+}
+
+// tick runs the core's timers, in turns, until they are done or the next tick is due.
+func (v *voter) tick(saturated time.Duration) {
+	l, room, next := v.current(), space.RoomOf(v.node.media.Space()), timeline.Mono()+store.TickEvery
+	var more bool
+	err := l.do(func(core *store.Store, now timeline.Instant) error {
+		core.SetRoom(room)
+		core.SetCurrent(v.hasCurrentPlan())
+		v.node.tellArrivals(core, now)
+		core.SetSaturated(saturated)
+		more = core.Tick(now)
+		core.Ticked(timeline.Now())
+		v.overworked.Store(core.Overworked(now))
+		return nil
+	})
+	for more && err == nil && timeline.Mono() < next {
+		err = l.do(func(core *store.Store, now timeline.Instant) error {
+			more = core.TickOn(now)
+			core.Ticked(timeline.Now())
+			return nil
+		})
 	}
 }
 

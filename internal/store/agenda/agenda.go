@@ -48,6 +48,7 @@ var tickSteps = [Ages]int{Live: policy.LiveSteps, Old: policy.OldSteps}
 type Queue struct {
 	due    [Ages]minheap.Heap[appointment]
 	paidAt time.Duration // monotonic; when ticks will have had no more than their share; see allowance.go
+	steps  [Ages]int     // taken of their shares
 	visits int           // in the last call of VisitDue
 }
 
@@ -74,21 +75,26 @@ func (q *Queue) NewEntry(channel uint64) Entry {
 	return Entry{queue: q, channel: channel, DueAt: [Ages]time.Duration{NotDue, NotDue}}
 }
 
-// VisitDue visits the channels that are due, longest overdue first, until each age has had its share of the tick.
-// visit returns how many steps it took.
-func (q *Queue) VisitDue(now time.Duration, visit func(channel uint64, a Age) int) {
+// VisitDue visits the channels that are due, longest overdue first, until each age has had its share of the tick. visit returns
+// how many steps it took. If turnIsOver says so first, VisitDue returns true, and its next call goes on with what is left of those shares.
+func (q *Queue) VisitDue(now time.Duration, visit func(channel uint64, a Age) int, turnIsOver func() bool) (more bool) {
 	q.visits = 0
 	for a := range Ages {
 		due := &q.due[a]
-		for steps := 0; steps < tickSteps[a] && len(*due) > 0 && (*due)[0].at <= now; {
+		for q.steps[a] < tickSteps[a] && len(*due) > 0 && (*due)[0].at <= now {
+			if q.visits > 0 && turnIsOver() {
+				return true
+			}
 			next := due.Pop()
 			if next.at == next.entry.DueAt[a] {
 				next.entry.DueAt[a] = NotDue
 				q.visits++
-				steps += visit(next.entry.channel, a)
+				q.steps[a] += visit(next.entry.channel, a)
 			}
 		}
 	}
+	q.steps = [Ages]int{}
+	return false
 }
 
 // Wake has the channel's ranges of one age looked at by the given time.

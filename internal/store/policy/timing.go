@@ -15,6 +15,8 @@ import (
 const (
 	// Tick is how often a store looks at its queue of due times.
 	Tick = 20 * time.Millisecond
+	// Turn is how long work on many channels goes on before it lets other work in.
+	Turn = 3 * time.Millisecond
 	// MaxTickCredit is the most running time that one tick adds, however late it comes.
 	MaxTickCredit = 3 * Tick
 	// Pause is a time between two calls that only a store which was not running sees.
