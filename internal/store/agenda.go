@@ -5,7 +5,9 @@ import (
 	"slices"
 	"time"
 
+	"lockstep/internal/media/timeline"
 	"lockstep/internal/store/agenda"
+	"lockstep/internal/store/catchup"
 	"lockstep/internal/store/policy"
 	"lockstep/internal/store/slots"
 )
@@ -31,9 +33,10 @@ func (ch *channel) visit(a agenda.Age) (steps int) {
 		ch.handOverAged()
 	}
 	stale := ch.Due.TakeStale(a)
-	ch.inPlay(a, func(t *track, sp *slots.Span) {
+	wasPutOff := ch.putOffBelow[a]
+	ch.putOffBelow[a] = ch.inPlay(a, func(t *track, sp *slots.Span) {
 		r := &sp.Val
-		if stale || r.DueAt <= now || r.AwaitsEncoder() && t.supply.Supply(sp) != r.Supply {
+		if stale || sp.From < wasPutOff && catchup.PutsOff(t.Track) || r.DueAt <= now || r.AwaitsEncoder() && t.supply.Supply(sp) != r.Supply {
 			t.noteUnsent(a, sp)
 			steps++
 			t.step(sp)
@@ -41,6 +44,9 @@ func (ch *channel) visit(a agenda.Age) (steps int) {
 			ch.Due.Wake(a, min(t.noteUnsent(a, sp), r.NextLook(a, now)))
 		}
 	})
+	if ch.putOffBelow[a] != slots.BeforeAll {
+		ch.Due.Wake(a, now+agenda.Watch[a])
+	}
 	return steps
 }
 
@@ -80,11 +86,12 @@ func (ch *channel) handOverAged() {
 }
 
 // inPlay calls do for each open range of one age that the store is working on. do may decide it.
-func (ch *channel) inPlay(a agenda.Age, do func(*track, *slots.Span)) {
+// It returns the slot below which it has put some off.
+func (ch *channel) inPlay(a agenda.Age, do func(*track, *slots.Span)) (putOffBelow timeline.Slot) {
 	if !ch.Active() {
-		return
+		return slots.BeforeAll
 	}
-	live := max(ch.LiveFrom(), 0)
+	live, putOffBelow := max(ch.LiveFrom(), 0), ch.catchup.PutOffBelow()
 	for _, t := range ch.tracks {
 		if len(t.Open()) == 0 {
 			continue
@@ -92,6 +99,9 @@ func (ch *channel) inPlay(a agenda.Age, do func(*track, *slots.Span)) {
 		from, to, most := live, t.Horizon(), math.MaxInt
 		if a == agenda.Old {
 			from, to, most = 0, min(live, to), policy.OldRanges
+		}
+		if catchup.PutsOff(t.Track) {
+			from = max(from, putOffBelow)
 		}
 		for _, membership := range ch.Memberships {
 			n, end := max(from, membership.From), min(to, membership.To)
@@ -112,4 +122,5 @@ func (ch *channel) inPlay(a agenda.Age, do func(*track, *slots.Span)) {
 			}
 		}
 	}
+	return putOffBelow
 }

@@ -9,6 +9,7 @@ import (
 	"lockstep/internal/plan/config"
 	"lockstep/internal/protocol/anchor"
 	"lockstep/internal/protocol/voterset"
+	"lockstep/internal/store/agenda"
 	"lockstep/internal/store/blackouts"
 	"lockstep/internal/store/catchup"
 	"lockstep/internal/store/comparison"
@@ -60,8 +61,9 @@ type channel struct {
 	booked *config.Channel
 
 	savedOffset time.Duration
-	opened      timeline.Slot // every slot of its memberships below this is open or decided
-	agedBelow   timeline.Slot // LiveFrom, at the last visit
+	opened      timeline.Slot              // every slot of its memberships below this is open or decided
+	agedBelow   timeline.Slot              // LiveFrom, at the last visit
+	putOffBelow [agenda.Ages]timeline.Slot // at the last visit of each age; see catchup.Channel.PutOffBelow
 
 	wantedAt  time.Duration // running time; when a Want was last answered
 	settlesAt time.Duration // running time; until then it is not steady

@@ -97,6 +97,7 @@ func (t *track) enter(from, to timeline.Slot, choice outcome.Choice) {
 	s.recovery.NoteLearned(t.ch.Late(from))
 	if t.IsLead() {
 		t.ch.MarkAbsent(from, to)
+		t.wakeAwaitingSkips(to)
 	}
 	t.ch.announce(from, to, voted)
 }

@@ -6,6 +6,7 @@ import (
 
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/outcome"
+	"lockstep/internal/plan/config"
 	"lockstep/internal/protocol/paxos"
 	"lockstep/internal/store/agenda"
 	"lockstep/internal/store/gaprule"
@@ -30,11 +31,12 @@ func (t *track) step(sp *slots.Span) {
 	var fetches bool
 	r.CuesDue = role == slots.Voter && t.awaitsCues(sp)
 	r.FormatDue = role == slots.Voter && t.formats.AwaitsFormat(sp)
+	r.SkipsDue = role == slots.Voter && ch.catchup.AwaitsSkips(t.Track, sp)
 	lacksKeys := t.IsLead() && ch.keys.Lacking()
 	switch role {
 	case slots.Voter:
-		if t.ch.catchup.AwaitsSkips(t.Track, sp) {
-			scene.Due = scene.Now + policy.Tick
+		if r.SkipsDue {
+			scene.Due = scene.Now + policy.Chores // nothing says when the short window is given up
 			break
 		}
 		if scene.CuesDue = r.CuesDue; r.CuesDue || r.FormatDue {
@@ -186,6 +188,15 @@ func (t *track) awaitsCues(sp *slots.Span) bool {
 func (ch *channel) stepAwaitingCues(n timeline.Slot) {
 	if sp := ch.lead().Open().At(n); sp != nil && sp.Val.CuesDue && ch.Active() {
 		ch.lead().step(sp)
+	}
+}
+
+// wakeAwaitingSkips has the lead's first undecided slot from n on stepped, if it waits for those before it.
+func (t *track) wakeAwaitingSkips(n timeline.Slot) {
+	next, _ := t.Ledger().Hole(n, config.Forever)
+	if sp := t.Open().At(next); sp != nil && sp.Val.SkipsDue {
+		sp.Val.DueAt = 0
+		t.ch.WakeFor(next, 0)
 	}
 }
 

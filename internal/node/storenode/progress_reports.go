@@ -16,7 +16,7 @@ import (
 )
 
 // serveProgressReports takes what one of the site's encoders says of its channels. The body is read and
-// parsed outside the core's lock, which is then taken once for all of them.
+// parsed outside the core's lock, which is then taken once for all of them. The replies take turns.
 func (n *node) serveProgressReports(w http.ResponseWriter, r *http.Request) {
 	lineup := n.lineup.Load()
 	from := pki.Peer(r)
@@ -38,18 +38,23 @@ func (n *node) serveProgressReports(w http.ResponseWriter, r *http.Request) {
 		}
 	}
 	n.encoders.hear(from.Name, r.Header, lineup, all)
-	replies := make([]wire.Reply, 0, len(all))
-	n.voter.current().tell(func(core *store.Store, now timeline.Instant) {
+	l := n.voter.current()
+	l.tell(func(core *store.Store, now timeline.Instant) {
 		core.BeginPost(from.Name)
 		for i, ch := range channels {
-			if ch == nil {
-				continue
+			if ch != nil {
+				core.State(ch, store.Stated(from.Name, all[i]), now)
 			}
-			core.State(ch, store.Stated(from.Name, all[i]), now)
-			if reply, some := core.Reply(ch); some {
-				core.AnswerAsks(ch, all[i].Asks, &reply)
-				replies = append(replies, reply)
-			}
+		}
+	})
+	replies := make([]wire.Reply, 0, len(all))
+	l.tellEach(len(channels), func(core *store.Store, i int, _ timeline.Instant) {
+		if channels[i] == nil {
+			return
+		}
+		if reply, some := core.Reply(channels[i]); some {
+			core.AnswerAsks(channels[i], all[i].Asks, &reply)
+			replies = append(replies, reply)
 		}
 	})
 	_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(policy.ReplyTimeout))

@@ -40,3 +40,13 @@ func (l *incarnation) readEach(count int, ask func(core *store.Store, i int, now
 		})
 	}
 }
+
+// tellEach is the same for tell.
+func (l *incarnation) tellEach(count int, call func(core *store.Store, i int, now timeline.Instant)) {
+	l.readEach(count, func(core *store.Store, i int, now timeline.Instant) {
+		if l.ctx.Err() == nil {
+			call(core, i, now)
+		}
+	})
+	wake(l.unflushed)
+}

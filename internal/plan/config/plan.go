@@ -112,7 +112,12 @@ func (ch *Channel) HighestBitrate(track int, from, to timeline.Slot) int64 {
 // Lead returns the track whose outcome also decides which tracks a slot has, and whether it has the
 // slate. It is carried for the channel's whole life, so it is the first audio track if there is one.
 func (ch *Channel) Lead() int {
-	return max(0, slices.IndexFunc(ch.Tracks, func(t Track) bool { return t.Kind == Audio && t.From == 0 }))
+	for i := range ch.Tracks { // a Track is too large to copy for each of a store's steps
+		if t := &ch.Tracks[i]; t.Kind == Audio && t.From == 0 {
+			return i
+		}
+	}
+	return 0
 }
 
 // MarksAt returns what the plan would have in the outcome of a track's slot n. Marks say how the slot

@@ -18,8 +18,9 @@ import (
 
 // Shared is what the channels of one store have in common. Its zero value is ready to use.
 type Shared struct {
-	savesUntil  time.Duration // monotonic; see LeavesToSender
-	offAirUntil time.Duration // monotonic; until then, some channel is taken to have no live window for want of a pending slot
+	savesUntil   time.Duration // monotonic; see LeavesToSender
+	resumesUntil time.Duration // monotonic; until then, some channel is taken to be agreeing on a short window
+	offAirUntil  time.Duration // monotonic; until then, some channel is taken to have no live window for want of a pending slot
 }
 
 // Channel is one channel's way back.

@@ -123,3 +123,26 @@ func (ch *Channel) MayBeLeftOut(t *slots.Track, n timeline.Slot) bool {
 	together, _ := ch.Together()
 	return ok || together < policy.RejoinSpread // the peer's offers of the first edge may be on their way
 }
+
+// PutOffBelow returns the slot below which the channel's ranges can wait, on the tracks that PutsOff names. They are those that a short
+// window leaves out, and they wait for as long as any channel of the store is agreeing on one. That is two thirds of a window.
+//
+// Such a range is neither stepped nor told to peers, but news of it is still taken and answered.
+func (ch *Channel) PutOffBelow() timeline.Slot {
+	now, newest := ch.Clock.Now.Mono, ch.Cfg.ShortWindowFrom(ch.Slot()-1)
+	hasOlder := func(t *slots.Track) bool { return PutsOff(t) && len(t.Open()) > 0 && t.Open()[0].From < newest }
+	if !slices.ContainsFunc(ch.Tracks, hasOlder) {
+		return slots.BeforeAll
+	}
+	if first, ok := ch.Resuming(); ok {
+		ch.shared.resumesUntil = now + policy.Repeat
+		return ch.Cfg.ShortWindowFrom(first)
+	}
+	if now < ch.shared.resumesUntil {
+		return ch.ResumedFrom()
+	}
+	return slots.BeforeAll
+}
+
+// PutsOff reports whether a track's slots wait. The lead's bring the short window about, and copies that match move no bytes.
+func PutsOff(t *slots.Track) bool { return t.Differs && !t.IsLead() }

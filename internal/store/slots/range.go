@@ -19,8 +19,13 @@ import (
 // Invariants: only a range of one slot has copies or offers. The site's offer, and its vote for
 // media, name copies that were durable first.
 type Range struct {
+	// A visit reads these of every range, most of which it does not step. So they lie together, beside the range's slots.
+	DueAt  time.Duration // running time, as of the last step
+	ToldAt [outcome.Sites]time.Duration
+	Queued [policy.FetchClasses]outcome.SiteSet // whose bytes it waits its turn for
+	copies [outcome.Sites]Copy                  // oldest first
+
 	policy.Contest
-	copies   [outcome.Sites]Copy // oldest first
 	own      Own
 	ownValue outcome.Value
 	Evidence outcome.Evidence // of that copy
@@ -30,20 +35,18 @@ type Range struct {
 	regard            regard
 	plan              wire.Plan // the newest that a peer has told of
 
-	Lenders  [outcome.Sites]*health.Peer          // of the copies in Lent
-	InMemory bool                                 // the disk has refused this site's copy; see package loans
-	HeardIn  [outcome.Sites]uint32                // the incarnation that each peer's record is from
-	Queued   [policy.FetchClasses]outcome.SiteSet // whose bytes it waits its turn for
+	Lenders  [outcome.Sites]*health.Peer // of the copies in Lent
+	InMemory bool                        // the disk has refused this site's copy; see package loans
+	HeardIn  [outcome.Sites]uint32       // the incarnation that each peer's record is from
 
-	// As of the last step. Times are running time.
+	// As of the last step.
 	Role      Role
 	Lending   bool
 	LentSpare outcome.Value // see Contest.Spare
 	CuesDue   bool          // more cues may be on their way
+	SkipsDue  bool          // see catchup.Channel.AwaitsSkips
 	FormatDue bool          // see Track.AwaitsFormat
 	Supply    policy.Supply
-	DueAt     time.Duration
-	ToldAt    [outcome.Sites]time.Duration
 }
 
 // Span is a Range with its slots.
@@ -82,12 +85,15 @@ func (r *Range) OwnValue() outcome.Value { return r.ownValue }
 
 // HasMedia reports whether any site is known to have a copy, or this one is still after one.
 func (r *Range) HasMedia() bool {
+	if r.HasCopy() || r.InLine() {
+		return true
+	}
 	for site := range r.Records {
 		if record := &r.Records[site]; record.Offered() || !record.Vote.IsGap() || !r.Lent[site].IsGap() {
 			return true
 		}
 	}
-	return !r.copies[0].IsGap() || r.InMemory || r.Fetching() || r.InLine()
+	return r.InMemory || r.Fetching()
 }
 
 // HasNoCopy reports whether a site has said so.
