@@ -1,11 +1,14 @@
 package store
 
 import (
+	"fmt"
+	"runtime"
 	"slices"
 	"testing"
 
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/outcome"
+	"lockstep/internal/plan/config"
 )
 
 // BenchmarkSlot is what three stores' cores spend on one slot of 200 channels, with every tick and message.
@@ -59,6 +62,39 @@ func (r *trio) uploadEverywhere(n timeline.Slot, differing bool) {
 		for _, ch := range r.cluster.Channels {
 			r.check(h.Complete(Ref{Channel: ch, Slot: n}, own, initSegment, r.now))
 		}
+	}
+}
+
+// BenchmarkMemory reports what a store's core keeps for each track, with a retention of so many slots.
+func BenchmarkMemory(b *testing.B) {
+	const tracks = 200
+	heap := func() uint64 {
+		var stats runtime.MemStats
+		runtime.GC()
+		runtime.ReadMemStats(&stats)
+		return stats.HeapAlloc
+	}
+	for _, kept := range []timeline.Slot{30, 300} {
+		b.Run(fmt.Sprint(kept), func(b *testing.B) {
+			for b.Loop() {
+				r := newTrio(b)
+				r.addChannels(tracks - 1)
+				h, before := r.hosts[0], heap()
+				h.Reconfigure(r.cluster, r.now)
+				c := Copy{Value: outcome.Of(initSegment), At: Location{First: 1, File: 1}}
+				h.eachTrack(func(t *track) {
+					for n := range 3 * kept {
+						t.RangeOf(n + 1)
+						t.Enter(n, n+1, outcome.Choice{Value: c.Value}, false)
+						t.Expire(0, n+1-kept)
+					}
+					t.Close(0, config.Forever)
+				})
+				h.commits.Discard(h.commits.Durable())
+				b.ReportMetric(float64(heap()-before)/tracks, "B/track")
+				runtime.KeepAlive(r)
+			}
+		})
 	}
 }
 

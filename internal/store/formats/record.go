@@ -1,6 +1,7 @@
 package formats
 
 import (
+	"bytes"
 	"time"
 
 	"lockstep/internal/media/timeline"
@@ -106,7 +107,7 @@ func (ch *Channel) saveRecord(from, to timeline.Slot) outcome.Digest {
 func (ch *Channel) keepRecord(with inForce) outcome.Digest {
 	record := ch.presenting.record
 	record.Keys, record.Blackouts, record.Bitrates, record.Sounds, record.Version = with.keys, with.blackouts, with.bitrates, with.sounds, with.version
-	coded := record.Encode()
+	coded := bytes.Clone(record.Encode()) // with no room to spare, since it is kept
 	digest := outcome.DigestOf(coded)
 	ch.lead().KeepNamed(digest, coded)
 	return digest

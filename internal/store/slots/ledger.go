@@ -1,8 +1,10 @@
 package slots
 
 import (
+	"slices"
 	"time"
 
+	"lockstep/internal/base/span"
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/outcome"
 	"lockstep/internal/protocol/wire"
@@ -154,6 +156,9 @@ func (t *Track) set(from, to timeline.Slot, e Entry) {
 	if last := len(t.ledger) - 1; e.IsGap() && last >= 0 && t.ledger[last].To == from && t.ledger[last].Val == e {
 		t.ledger[last].To = to
 		return
+	}
+	if size := len(t.ledger); size == cap(t.ledger) { // ledgers are most of a store's own memory, and append would add up to as much again
+		t.ledger = append(slices.Grow(span.Map[Entry](nil), size+size/8+4), t.ledger...)
 	}
 	t.ledger.Set(from, to, e)
 }

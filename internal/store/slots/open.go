@@ -106,7 +106,9 @@ func (t *Track) closeRanges(from, to timeline.Slot, keep outcome.Value) (kept Co
 			}
 		}
 	}
-	t.open.Delete(from, to)
+	if t.open.Delete(from, to); len(t.open) == 0 {
+		t.open = nil // a Range is large, and a track has none for most of each slot
+	}
 	if i := t.open.Search(to); i < len(t.open) && t.Channel.Cfg != nil && t.open[i].From < t.Channel.LiveFrom() {
 		t.Channel.Due.Wake(agenda.Old, t.Channel.Clock.Running()) // another range comes into play
 	}
