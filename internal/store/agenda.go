@@ -36,7 +36,9 @@ func (ch *channel) visit(a agenda.Age) (steps int) {
 	wasPutOff := ch.putOffBelow[a]
 	ch.putOffBelow[a] = ch.inPlay(a, func(t *track, sp *slots.Span) {
 		r := &sp.Val
-		if stale || sp.From < wasPutOff && catchup.PutsOff(t.Track) || r.DueAt <= now || r.AwaitsEncoder() && t.supply.Supply(sp) != r.Supply {
+		awaitsTurn := a == agenda.Old && r.Queued[policy.BacklogFetch] != 0 // and looks afresh when that comes
+		isStale := stale && !awaitsTurn || sp.From < wasPutOff && catchup.PutsOff(t.Track)
+		if isStale || r.DueAt <= now || r.AwaitsEncoder() && t.supply.Supply(sp) != r.Supply {
 			t.noteUnsent(a, sp)
 			steps++
 			t.step(sp)

@@ -18,6 +18,8 @@
 //	outcomes.go  two votes have decided the slot
 //	rows.go      packagers are told
 //
+// No call should take more than a few milliseconds. Work on many channels goes in turns (Options.TurnIsOver), and so does a checkpoint (checkpoint.go).
+//
 // # The parts
 //
 // Each uses only those above it in this list.

@@ -160,9 +160,9 @@ func (v *voter) keepTime(ctx context.Context) {
 	}
 }
 
-// tick runs the core's timers, in turns, until they are done or the next tick is due.
+// tick runs the core's timers, in turns. The next tick waits for the last of them, since late ticks are how a store knows that it is overloaded.
 func (v *voter) tick(saturated time.Duration) {
-	l, room, next := v.current(), space.RoomOf(v.node.media.Space()), timeline.Mono()+store.TickEvery
+	l, room := v.current(), space.RoomOf(v.node.media.Space())
 	var more bool
 	err := l.do(func(core *store.Store, now timeline.Instant) error {
 		core.SetRoom(room)
@@ -174,7 +174,7 @@ func (v *voter) tick(saturated time.Duration) {
 		v.overworked.Store(core.Overworked(now))
 		return nil
 	})
-	for more && err == nil && timeline.Mono() < next {
+	for more && err == nil {
 		err = l.do(func(core *store.Store, now timeline.Instant) error {
 			more = core.TickOn(now)
 			core.Ticked(timeline.Now())

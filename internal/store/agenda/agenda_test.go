@@ -13,7 +13,7 @@ func visits(q *Queue, now time.Duration, steps int) (channels [Ages][]uint64) {
 	q.VisitDue(now, func(channel uint64, a Age) int {
 		channels[a] = append(channels[a], channel)
 		return steps
-	})
+	}, func() bool { return false })
 	return channels
 }
 
