@@ -40,3 +40,11 @@ A crash before the rename leaves the old file, which is whole.
 | A start, a loss of state and a channel that is booked anew must disown records before anything more is said. | These still take a checkpoint at once, under the lock. |
 
 The tests cut the power at every call of a draft, and compare what a start reads from the draft with what it reads from the log that never had one.
+
+## Measured
+
+`BenchmarkCheckpoint` has 6,000 tracks, each with 4 KB of init segments and ten open slots. All its work takes 108 ms, and the longest tick took 7 ms, on a busy machine.
+
+Real processes were measured only together with [turns at the lock](turns-and-windows.md), which has the figures. Over a run of 500 channels, no store had a turn over 30 ms.
+We had expected the lag in a site's loss to fall with that. Three runs of each build do not show it beyond their noise: the slot in which the site dies is still the worst.
+Real disks were not measured.
