@@ -60,3 +60,10 @@ Wider spacing in the stores saved nothing, and added 15 ms.
 - **The lull** was the first channel's. With spread epochs, the scrub, the collector and repairs at full speed would all have fallen on the same few epochs' slots. A store now has a lull only if a third of its channels are in step, and otherwise does that work evenly.
 - **Links were hushed before every slot's end,** which would now be always, so a background flow could never grow. They are hushed only for such a burst.
 - Archives' workers already wait for their own channel's lull. Keys' periods, spans, leases and manifests count from the epoch, and needed nothing.
+
+## Left open
+
+- The targets were a steady median of 160 ms and p99.9 of 260, and through a loss a p99.9 of 430 and a worst of 500. The runs above miss them all, and none has both this and the later changes to checkpoints and suspicion.
+- Gathering at the encoder is the one batching that paid: 5 to 8% of the stores' time against twenty epochs beside it, and with 10 ms a store cost only 5% more than with one epoch. It delays a slot's last chunk too, and those runs were slower through a loss, so it is not in.
+  The next thing to try is to gather only chunks that end no segment.
+- Repairs' even pace, and the links with no hush, were not measured apart from the rest. Nothing ran on separate machines.
