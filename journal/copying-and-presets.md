@@ -32,7 +32,7 @@ Making a missing picture's neighbour last twice as long was rejected, since a se
 No real footage was at hand.
 
 When one ffmpeg takes over from another in an open group, the old one is given the keyframe to decode the pictures before it, and its last frame is dropped. With B-frames that frame is one that others are predicted from.
-So the keyframe is stamped one picture early, and replaces the last of those. One picture is then early, where otherwise the slot would be a gap.
+So the keyframe is stamped with the time of the last of those, by which a filter knows it and keeps it from the encoder. At first it replaced that picture, and so was shown early.
 
 ## Cost
 

@@ -47,3 +47,16 @@ The gateway's is what its encoder's process used beyond the other two sites'. Me
 | MediaMTX | 0.027 | 0.044 |
 | A site's encoder and its ffmpegs | 0.029 | 0.021 |
 | From starting ffmpeg to the first listing | 3.4 to 4.1 s | 4.5 to 4.9 s |
+
+## A second reading
+
+A model followed the README on a cluster with a tiebreaker, spread epochs and encryption. Wrong and rotated keys were refused with their cause. No key showed in the logs, the metrics, the console's API, or anything that a reader could print.
+An admin's history does show keys, and so does the plan's copy in each archive.
+
+For 15 s a gateway was given 400 idle callers, and 160 connections and 3,200 datagrams of junk a second. Its push had no gap, and a second, unpaced sender was admitted meanwhile.
+In two earlier tries that sender did not get in. In one it met the burst of 400, which drops the oldest callers. In the other the processors were starved, and the first push had a gap too.
+
+At 30 a second the players' test of a copied track was out by 9 frames in five minutes. The page numbers protected pictures at 29.97, which makes exactly that.
+
+One wrong picture was fixed, at [a takeover in an open group](copying-and-presets.md#presets). Four losses are open: [a quick reconnect](bugs/quick-reconnect-loses-pictures.md), [a late sender](bugs/late-sender-loses-pictures.md),
+[a site that is cut off](bugs/sender-stays-at-a-cut-off-site.md), and [a copied track's missing picture](bugs/missing-picture-costs-a-copied-segment.md).

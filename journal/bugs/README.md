@@ -11,6 +11,10 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [hlsjs-retries-a-gaps-parts](hlsjs-retries-a-gaps-parts.md) | hls.js stalls on the saved parts of a segment that is a gap |
 | [match-ending-in-a-hold-stays-off](match-ending-in-a-hold-stays-off.md) | A match that ends during a recovery's hold stays off until the absent store returns |
 | [lost-part-stalls-players](lost-part-stalls-players.md) | A part that every site loses stalls low-latency players |
+| [late-sender-loses-pictures](late-sender-loses-pictures.md) | A sender that stalls and stays late loses its pictures up to a keyframe |
+| [missing-picture-costs-a-copied-segment](missing-picture-costs-a-copied-segment.md) | One missing picture costs a copied track its segment |
+| [quick-reconnect-loses-pictures](quick-reconnect-loses-pictures.md) | A sender that is back within a segment loses the rest of it |
+| [sender-stays-at-a-cut-off-site](sender-stays-at-a-cut-off-site.md) | A push stays at a site that is cut off from the others |
 | [overload-stalls-too-many-channels](overload-stalls-too-many-channels.md) | As an overload begins, more channels stall than must |
 | [protected-slate-stalls-busy-players](protected-slate-stalls-busy-players.md) | On a busy machine, Shaka and dash.js can stall on a protected channel with a slate |
 | [rare-seeds-late](rare-seeds-late.md) | A simulated run now and then passes three segments, for a reason that is not known |

@@ -1,15 +1,19 @@
 package transcoder_test
 
 import (
+	"bytes"
+	"encoding/binary"
 	"fmt"
 	"math/rand/v2"
 	"testing"
 	"time"
 
 	"lockstep/internal/encoder/transcoder"
+	"lockstep/internal/media/cmaf"
 	"lockstep/internal/media/scte35"
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/plan/config"
+	"lockstep/test/openbug"
 )
 
 func asItIs(*config.Feed) {}
@@ -31,6 +35,70 @@ func TestAJumpCostsOnlyTheSlotsUpToItsNextKeyframe(t *testing.T) {
 				all.expect(0, 4, resumes)
 				all.expect(1, resumes, 9)
 			})
+		}
+	}
+}
+
+// aired returns the numbers of the pictures in a site's complete slots.
+func (p *place) aired() map[int]bool {
+	aired := map[int]bool{}
+	for _, chunks := range p.copies[0] {
+		samples, _ := cmaf.Samples(bytes.Join(chunks[1:], nil), cmaf.Init{TrackID: 1})
+		for _, s := range samples {
+			aired[int(binary.BigEndian.Uint32(s.Data))%(1<<28)] = true
+		}
+	}
+	return aired
+}
+
+func TestASenderThatStallsAndStaysLateLosesNoPicture(t *testing.T) {
+	const stalled, late = 5*perSlot + 5, 75
+	a, _ := headEnds()
+	a.keyEvery = perSlot
+	all := newSites(t, func(f *config.Feed) { f.Conceal = true }, a)
+	all.run(0, stalled)
+	all.senders = nil
+	all.run(0, stalled+late)
+	all.senders, a.ahead = []*sender{a}, -late
+	all.run(14, 10)
+	all.expect(1, 1, 5)
+	all.expect(1, 11, 13)
+	aired := all.at[0].aired()
+	var lacked []int
+	for picture := 4 * perSlot; picture < 10*perSlot; picture++ {
+		if !aired[picture] {
+			lacked = append(lacked, picture)
+		}
+	}
+	lost := openbug.Expect(t, "late-sender-loses-pictures", "are not aired")
+	if len(lacked) > 0 {
+		lost.Errorf("the pictures %v are not aired", lacked)
+	}
+}
+
+func TestASenderThatIsBackWithinItsSlotLosesOnlyItsAbsence(t *testing.T) {
+	const left, back = 5*perSlot + 5, 5*perSlot + 10 // the second is a keyframe
+	a, _ := headEnds()
+	all := newSites(t, func(f *config.Feed) { f.Conceal = true }, a)
+	all.run(0, left)
+	for i, p := range all.at {
+		p.End(p.Addresses()[0], all.now(i))
+	}
+	a.stop(true)
+	all.run(0, back)
+	a.stop(false)
+	a.shift = timeline.PTSOf(time.Hour)
+	all.run(9, 10)
+	all.expect(1, 1, 5)
+	all.expect(1, 6, 9)
+	aired := all.at[0].aired()
+	if !aired[left-1] {
+		t.Error("the last picture before it left is not aired")
+	}
+	lost := openbug.Expect(t, "quick-reconnect-loses-pictures", "is not aired")
+	for picture := back; picture < 6*perSlot; picture++ {
+		if !aired[picture] {
+			lost.Fatalf("picture %d is not aired, though the sender was back from %d", picture, back)
 		}
 	}
 }

@@ -63,6 +63,9 @@ func (r *Run) encoded() iter.Seq2[int, *output] {
 func (r *Run) pictureGraph() (graph string, threads int) {
 	// Side data of HDR would go into the init segment, and only in some versions and runs.
 	graph = "[0:0]sidedata=delete:MASTERING_DISPLAY_METADATA,sidedata=delete:CONTENT_LIGHT_LEVEL,"
+	if r.looksAhead() {
+		graph += withoutLentKeyframe
+	}
 	if r.videoFormat.Halved {
 		graph += "setfield=prog,"
 	}

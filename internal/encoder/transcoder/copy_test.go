@@ -15,6 +15,7 @@ import (
 	"lockstep/internal/media/cmaf"
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/plan/config"
+	"lockstep/test/openbug"
 	"lockstep/test/rig"
 )
 
@@ -95,6 +96,17 @@ func TestAFeedThatCannotBeCopiedIsRefusedWithAdvice(t *testing.T) {
 			t.Errorf("with %s, the complete slots are %v", c.options, got)
 		}
 		s.Unlock()
+	}
+}
+
+func TestAMissingPictureCostsACopiedTrackNoSlot(t *testing.T) {
+	s := play(t, toCopy(t, "-vf select=not(eq(n\\,90)) -fps_mode passthrough"), copying, concealing)
+	s.await(t, "the slots around it", func() bool { return s.copies[0][first] != nil && s.copies[0][first+2] != nil })
+	s.Lock()
+	defer s.Unlock()
+	gap := openbug.Expect(t, "missing-picture-costs-a-copied-segment", "are [0 2")
+	if got := s.complete(0, first); !slices.Contains(got, 1) {
+		gap.Errorf("the complete slots are %v", got)
 	}
 }
 

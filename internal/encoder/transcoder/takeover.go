@@ -102,8 +102,8 @@ func (r *Run) successor(key mpegts.Unit) *Run {
 func (r *Run) feedBefore(u mpegts.Unit) {
 	switch {
 	case r.leading && sameSamples(r.videoFormat, r.before.videoFormat):
-		if len(r.keyframe) > 0 && slices.ContainsFunc(r.outputs, (*output).looksAhead) {
-			// B-frames would be predicted from a frame that is then left out, so it takes the place of the last that is not.
+		if len(r.keyframe) > 0 && r.before.looksAhead() {
+			// B-frames would be predicted from a frame that is then left out, so it is stamped for withoutLentKeyframe to drop.
 			r.keyframe[0].PTS -= timeline.PTSOf(cmp.Or(r.feed.form.Frame, frameOf(r.feed.grid().Rate))) - 1
 		}
 		for _, held := range append(r.keyframe, u) {
@@ -122,6 +122,11 @@ func (r *Run) feedBefore(u mpegts.Unit) {
 		r.finishBefore()
 	}
 }
+
+// withoutLentKeyframe is a filter that drops a keyframe which is stamped with the time of the picture before, give or take their rounding.
+const withoutLentKeyframe = "select='not(key*lt(abs(t-prev_t),0.002))',"
+
+func (r *Run) looksAhead() bool { return slices.ContainsFunc(r.outputs, (*output).looksAhead) }
 
 // mostKeyframeUnits bounds the memory of a stream that has stopped giving timestamps.
 const mostKeyframeUnits = 256

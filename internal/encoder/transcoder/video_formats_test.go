@@ -227,9 +227,6 @@ func TestNoPictureIsLostOrRepeatedAtAChangeOfShape(t *testing.T) {
 					}).seen(t, 0, 1, 2)
 					for i, got := range frames {
 						number := got.number()
-						if way >= 2 && strings.Contains(name, "open") && i/doubled == 74 && number == 5 {
-							continue // a track with B-frames shows an open group's keyframe one picture early
-						}
 						if want := (30 + i/doubled) % 20; number != want || got.bars != (i/doubled >= 75) {
 							t.Fatalf("at %d a second, frame %d shows picture %d, want %d; bars: %v", 25*doubled, i, number, want, got.bars)
 						}

@@ -20,6 +20,7 @@ import (
 	"lockstep/internal/encoder/gateway"
 	"lockstep/internal/media/mpegts"
 	"lockstep/internal/media/timeline"
+	"lockstep/test/openbug"
 )
 
 // wanting returns a gateway that has one watcher.
@@ -68,6 +69,21 @@ func TestPushesThatBringNothingMakeWayAndEnd(t *testing.T) {
 			t.Errorf("it ended with %v", context.Cause(all[1].ctx))
 		}
 	})
+}
+
+// The watcher that stays is the encoder of the gateway's own site. A gateway is told nothing else of a partition.
+func TestASenderIsSentAwayFromASiteThatIsCutOff(t *testing.T) {
+	g, otherSite := wanting(school), &watcher{wants: map[gateway.Digest][]gateway.Want{school.Key: {school}}}
+	g.watchers[otherSite] = true
+	p := admitted(t, g)
+	delete(g.watchers, otherSite)
+	for range time.Minute / noticeEvery {
+		g.lookOver()
+	}
+	stays := openbug.Expect(t, "sender-stays-at-a-cut-off-site", "still open")
+	if p.ctx.Err() == nil {
+		stays.Errorf("the push is still open after a minute")
+	}
 }
 
 func TestASenderIsHeldToItsBitrateAndToRealTime(t *testing.T) {

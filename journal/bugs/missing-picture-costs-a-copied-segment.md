@@ -1,0 +1,9 @@
+# One missing picture costs a copied track its segment (open)
+
+**Found by** the author of copied tracks. Status says so, and advises a steady rate. Tracks that are encoded from the same feed repeat a picture, and have no gap.
+
+**Cause.** A segment is complete only with exactly its grid's frames, and a coded picture cannot be repeated without encoding.
+
+**Not fixed.** The picture before could last twice as long. Stores would then have to judge a copy by its duration in place of its count of frames.
+
+**Test.** `TestAMissingPictureCostsACopiedTrackNoSlot`.
