@@ -75,7 +75,7 @@ Allocations fell by a third. Memory halved with one epoch, since small objects a
 ## What failed, and what was left
 
 - **Wrong guess:** that a span's segments still came in many requests. A small channel's span of 5 is one request already, and a real-size one is cut only by the limit of 4 MiB. In a store, nearly all of serving regions is TLS and the socket, so nothing changed there.
-- **A wider burst for the pace was built, and taken out.** The pace strings each beat's recorders out, and wakes a thread 26 times a second for them. With a second's worth at once, the scheduler's share went from 14.0 to 12.5 with spread epochs,
+- **A wider burst for the pace was built, and taken out.** The pace strings each beat's recorders out, and wakes a thread 26 times a second for them. With a second's worth at once, and the changes above, the scheduler's share went from 14.0 to 12.5 with spread epochs,
   and from 7.7 to 7.5 without. But a backlog then passed three times real time, which `TestTheReferenceLoadIsRecordedEvenlyWithinBounds` caught in one run of two.
 - Without `fallocate`, real-size slots took 3,727, 3,211 and 3,490 µs in memory against 3,924, 3,143 and 3,666, and no less on ext4. It stays, since it lets a full disk refuse before anything is fetched.
 - A segment is still checked twice, as it arrives and as it is written. The second costs one point, and is all that stands between a reused buffer and the archive.
