@@ -10,7 +10,7 @@ On 8 cores, one store with 1,800 small channels used 1.8 cores and had a median 
 | Option | Result |
 |---|---|
 | Shards hidden inside one store | Not built. A witness's stamp is a position in one log, and a voter is one store, so one shard's rollback would pass unseen or disown them all. |
-| Several stores in one process | Not built, so not measured. It could save only part of the cost of splitting, which is small on a busy host (below). The stores would share a heap, its collections and any panic, and budgets would still be needed for those that systemd runs. |
+| Several stores in one process | Not built, so not measured. It might save part of the cost of splitting (below). The stores would share a heap, its collections and any panic, and budgets would still be needed for those that systemd runs. |
 | **Several processes** | Chosen. The protocol, the stored formats and the plan's keys are unchanged. |
 | A group for each store of a host | Each group needs its own packagers in every region. With 400 channels, four groups took packagers from 1.35 cores to 2.09. |
 | A `pair` key, so that a channel's stores have the same number at every site | Built, and taken out in the commit "Take out pairs of stores". See the wrong guess below. |
@@ -50,7 +50,20 @@ Those with several stores had `pair`, but for the one with a median of 298. The 
 
 At a median lag of about 400 ms, 8 cores thus carry 3 times the channels of 2. These are single runs. A host of 2 cores did better with two stores than with the one that it is given, and against that the gain is nearer 2.5.
 
-These ran on the final code, twice each, on 12 quiet cores of another machine, of which the rest had 4.
+The final code ran on the same kind of machine. So 8 cores carry three times the channels at a lower lag, and not four times. A channel costs 1.3 to 1.6 times the processor time that it does on 2 cores.
+We have no profile that says how much of that is the split, and how much a busier machine.
+
+| Cores | Stores | Channels | Median lag | Worst | Cores in use |
+|---|---|---|---|---|---|
+| 2 | 1 | 900 | 399, 338, 342 | 716, 495, 478 | 0.96, 0.67, 0.65 |
+| 8 | 1 | 900 | 348 | 462 | 0.76 |
+| 8 | 4 | 2,700 | 341, 306, 307 | 683, 430, 446 | 3.71, 2.94, 2.87 |
+| 2 | 1 | 1,200 | 428 | 729 | 0.94 |
+| 8 | 4 | 3,600 | 457, 420 | 1,227, 1,080 | 4.41, 3.90 |
+| 2 | 1 | 1,200, spread epochs | 103 | 238 | 0.86 |
+| 8 | 4 | 3,600, spread epochs | 94 | 241 | 3.79 |
+
+These too ran on the final code, twice each, on 12 quiet cores of another machine, of which the rest had 4.
 
 | Cores | Stores | Channels | Median lag | Worst | Cores in use |
 |---|---|---|---|---|---|
@@ -61,7 +74,7 @@ These ran on the final code, twice each, on 12 quiet cores of another machine, o
 | 4 | 2 | 800 | 179, 194 | 227, 301 | 0.83, 0.91 |
 | 4 | 4 | 800 | 155, 159 | 239, 260 | 1.02, 1.04 |
 
-**The cost of splitting** is within the noise at 400 channels for each store, and about a fifth at 200. It is mostly fixed for each store: with 100 channels each, three sites and four regions, four stores cost 1.65 times one.
+**The cost of splitting** the same channels on the same cores is within the noise at 400 channels for each store, and about a fifth at 200. With 100 channels each, three sites and four regions, four stores cost 1.65 times one.
 A store for each core lowers the lag a little more and costs that fifth, so a host gets one for every two.
 
 **Growth on air** was tried with one store at each site becoming three or four, and a host then killed. With 16 encrypted channels in parts, there was no bad slot in 30,048.
