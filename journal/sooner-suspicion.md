@@ -47,6 +47,7 @@ The builds differ by that entry's changes too. **The targets of 430 and 500 ms w
 | Spread epochs, without the trunk's order | 1,065; 1,067, in a run that was already late | 614; 660 |
 | The same with it, on a busier machine | | 539; 588, and 985; 998 as the site returned |
 | One epoch, without the trunk's order | 894; 924 | 719; 1,263, with time stolen by the host |
+| Ashford cut off at 40 ms, on a busy machine: `c35a30af`; the final build with spread epochs | 1,300; 1,300 | 1,189; 1,395. The death's own slot went from 1.3 to 0.7 s. The worst came 6 to 8 s later, and was not traced |
 
 ## Overload
 
@@ -60,7 +61,13 @@ Those had small channels on ten epochs, and one run each. The new build also had
 | 1,400 on two cores a store, from their start, through a loss and return | p99.9 4,611 ms; 31 late slots; no gap | 958 ms; no bad slot |
 | 1,500 on one core, which was 90% busy | 2,080 ms; no bad slot | 1,685 ms; no bad slot |
 
+Two runs of the final build went further. With 650 channels on one epoch and all three stores on one shared core, they fetched half of what live needed, were up to 37 s late, and made no gap. The old build gave no verdict in the 110 s allowed.
+With 2,000 channels on one core a store, about 1.3 times their limit, the cluster had not gone live when the rig stopped it at 30 GB of memory. **That run has no verdict and no control.**
+
 ## What failed
 
 Heartbeats of 30 ms were built first. In the simulator they gained up to 100 ms more at some moments, and nothing at the worst. They also changed every seed's history, so that a count of rare events and a comparison
 with 4 ms to spare fell on the wrong side of their limits. We took them out.
+
+One seed of the recovery tests then failed for a file that was not deleted. The store had freed the copy in question, but the file also had copies above every store's low watermark.
+The simulator now allows that, and only that. Why those watermarks were still 62 s behind live, with a retention of 24 s, was not traced.

@@ -55,6 +55,8 @@ Each pair ran in turn on 32 cores, against the commit that had just added spread
 | The mix, one epoch, in memory, short ring | 0.61; 0.61 | 0.62; 0.58 | 2,130; 1,260 |
 | 1,400 small channels, ten epochs | 1.53, and late; 1.00 | 0.69; 0.52 | 1,590; 1,640 |
 
+One more pair, on a busy machine with data in memory, had 0.78 cores for `c35a30af` with one epoch, and 0.76 for the final build with spread epochs. For each core of the encoders that is 0.78 and 0.69.
+
 So small channels gain most, the mix about a tenth, and **the target for processor time is missed.** Memory is at 0.5 to 0.6 on the mix, and no lower for small channels alone.
 
 ## What failed
