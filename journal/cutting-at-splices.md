@@ -55,3 +55,12 @@ Playlists need only one older row, and take it from the live window.
 
 A slot's outcome repeats up to four coming breaks, in entries that `cue.Unpack` leaves out. The vote never reads them, so a cancel works as before. Only the newest slot's are listed, at a live playlist's end.
 An interstitial's playout limit is added with its end, because an attribute can never change and a break can return early.
+
+## A second reading
+
+A model read live manifests in three regions, and then recordings in two after the stores' retention had passed. The channels had dealt epochs, rotating keys, and ffmpeg's own keyframes.
+They met an early return, a cancel, a break of 0.9 s, a blackout across two breaks and an outage of two sites. No entry, Period or body changed, and no piece passed a blackout or a takedown.
+
+**Fixed.** On a channel that starts at its epoch, `cut/0.m4s` was answered with one byte. It had the same key in the cache as the note of whether its slot is blacked out.
+
+**Open.** These outputs [can be later than promise 5 allows](bugs/split-outputs-can-be-late.md). That had been written down as a limit.

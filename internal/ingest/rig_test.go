@@ -351,11 +351,25 @@ func (d *draft) Write(p []byte) error { d.segment = append(d.segment, p...); ret
 func (d *draft) Pause() error         { return nil }
 func (d *draft) Close()               { d.rig.unclosed-- }
 
+// checkKeyframes wants a keyframe in the bytes wherever a copy's Value says that it can be cut.
+func (d *draft) checkKeyframes(c Copy) {
+	init, _ := cmaf.ParseInit(c.Init)
+	samples, err := cmaf.Samples(d.segment, init)
+	for k := range c.Value.Keyframes.Each {
+		if err != nil || init.Kind != cmaf.Video || k < 1 || k >= int64(len(samples)) || !samples[k].Sync {
+			d.rig.Errorf("slot %d cannot be cut at frame %d: %v", c.Slot, k, err)
+		}
+	}
+}
+
 func (d *draft) Save(c Copy, done func(store.Location, error)) {
 	want := outcome.Of(d.segment)
 	want.Provenance, want.Keyframes = c.Evidence.Provenance(), c.Value.Keyframes
 	if want.Init = outcome.DigestOf(c.Init); c.Value != want {
 		d.rig.Errorf("the Value of slot %d is not that of its bytes", c.Slot)
+	}
+	if !c.Value.Keyframes.IsZero() {
+		d.checkKeyframes(c)
 	}
 	d.init, d.keyframes = c.Init, c.Value.Keyframes
 	d.rig.saved = append(d.rig.saved, d.saved)

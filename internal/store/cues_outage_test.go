@@ -66,6 +66,9 @@ func TestAStoreThatWasDownForHoursDoesNotBringBackACancelledBreak(t *testing.T) 
 		if len(cue.Unpack(e.Val.Cues)) > 0 {
 			t.Fatalf("slot %d has it", e.From)
 		}
+		if e.To > 105 && !e.Val.Cues.IsZero() {
+			t.Fatalf("slot %d announces it after it was due", e.From)
+		}
 	}
 }
 

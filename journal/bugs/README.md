@@ -20,6 +20,7 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [rare-seeds-late](rare-seeds-late.md) | A simulated run now and then passes three segments, for a reason that is not known |
 | [shaka-stops-fetching-after-a-lost-part](shaka-stops-fetching-after-a-lost-part.md) | After a lost part, Shaka rarely stops fetching sound for a window |
 | [slow-start-in-quick-turns](slow-start-in-quick-turns.md) | When stores restart in quick turns on a busy machine, live manifests are late or answer 503 |
+| [split-outputs-can-be-late](split-outputs-can-be-late.md) | An output that splits can be later than promise 5 allows |
 
 ## Limits
 

@@ -102,14 +102,14 @@ func TestPlayersAreSteeredBetweenCDNsThatDemandAToken(t *testing.T) {
 				return fmt.Errorf("%s has not moved", p.Name)
 			}
 		}
-		if len(b.served("200 - /out/open/", "/audio/")) < 3 || a.served("200 - /out/open/", ".vtt") == nil { // it never steers subtitles
-			return errors.New("in HLS, Shaka has not moved, or has had no subtitles")
+		if len(b.served("200 - /out/open/", "/audio/")) < 3 || b.served("200 - /out/open/", ".vtt") == nil {
+			return errors.New("in HLS, Shaka has not moved")
 		}
 		return nil
 	})
-	open.leave(seamless)
 	a.process.Stop()
 	h.watchThrough(h.now() + 1)
+	open.leave(seamless)
 	h.leave(seamless)
 	refused := append(a.served("403", ""), b.served("403", "")...)
 	isFirstOfDashJS := func(line string) bool { return strings.Contains(line, "steering.json?_DASH_pathway") } // it has yet to read the whole MPD

@@ -67,8 +67,8 @@ func (m *master) textRenditions(p pathway) {
 			m.raw(",FORCED=YES")
 		default:
 		}
-		if p.name != "" { // Shaka merges subtitles that differ only in their pathway, and then finds no URL for them
-			m.raw(`,X-PATHWAY-ID="`).name(p.name).raw(`"`)
+		if p.name != "" { // Shaka learns no pathway from the variants that use subtitles, as it does for sound
+			m.raw(`,PATHWAY-ID="`).name(p.name).raw(`"`)
 		}
 		m.stableRendition(p, i).raw(`,URI="`).playlistURL(m.Listing, i, p.base).raw("\"\n")
 	}

@@ -51,7 +51,7 @@ func (c *channel) cutSegment(s *state, q request, live bool, later web.Replier) 
 	if live && name == (manifest.CutName{From: track.Grid.Name(q.slot)}) && s.isPlain(&q) {
 		return c.mediaSegment(s, &q, later)
 	}
-	r := recipe{channel: s.Channel, kind: segment, track: q.track, cut: name, checksFor: q.output}
+	r := recipe{channel: s.Channel, kind: segment, track: q.track, cut: name, to: q.slot + 1, checksFor: q.output} // to tells the name 0 from onceChecked's recipe
 	return c.made(r, later, func(ctx context.Context) (body, error) { return c.makeCut(ctx, s, &q, name) }, func(b *body) web.Response {
 		switch whole := q; {
 		case b.empty:

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"net/http"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"lockstep/internal/encoder/synthetic/feed"
@@ -12,6 +13,7 @@ import (
 	"lockstep/internal/outcome"
 	"lockstep/internal/plan/config"
 	"lockstep/internal/protocol/cue"
+	"lockstep/test/openbug"
 )
 
 // splitAt gives the channel a long break from frame 20 of a slot, and an output that splits.
@@ -80,6 +82,51 @@ func TestOnlyTheCutsThatAManifestCanListAreServed(t *testing.T) {
 			r.pass(100 * time.Millisecond)
 			asked.is(status)
 			r.get(path).is(http.StatusNotFound)
+		}
+	})
+}
+
+// A channel whose epoch is its start has a segment that is named 0.
+func TestTheFirstSegmentAfterTheEpochIsServedOnASplitOutput(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ch := newChannel()
+		ch.Epoch, ch.First = ch.Start(ch.First), 0
+		r := newRig(t, ch)
+		r.splitAt(r.edge)
+		asked := r.get(uk("/live/news/360p/cut/0.m4s"))
+		r.pass(100 * time.Millisecond)
+		if got, want := asked.is(http.StatusOK).Body, r.bytesOf(0, 0); string(got) != string(want) {
+			t.Errorf("it has %d bytes, and the slot has %d", len(got), len(want))
+		}
+	})
+}
+
+// After an outage of two sites, the slots before the live window are decided last.
+func TestASplitOutputNeedsNoSlotBeforeTheLiveWindow(t *testing.T) {
+	simulate(t, func(r *rig) {
+		late := openbug.Expect(r.T, "split-outputs-can-be-late", "the MPD waits")
+		r.elsewhere = r.edge + 1 - window
+		r.splitAt(r.edge + window)
+		r.get(mpd).is(http.StatusOK)
+		r.get(uk(playlist)).lists(r.elsewhere+1, r.edge+1)
+		asked := r.get(uk(mpd))
+		if r.pass(time.Second); asked.response.Load() == nil {
+			late.Errorf("the MPD waits for older slots")
+		}
+	})
+}
+
+// The next slot may be a gap while a site is silent, and is then listed 3.4 segments after this one's end.
+func TestASlotWithASpliceIsListedWithinThreeSegments(t *testing.T) {
+	simulate(t, func(r *rig) {
+		late := openbug.Expect(r.T, "split-outputs-can-be-late", "is not listed")
+		cut := r.edge + 1
+		r.splitAt(cut)
+		r.pass(time.Until(r.ch.Start(cut + 1 + 3)))
+		r.publish(1, lease)
+		r.get(playlist).endsAt(cut)
+		if _, to := r.get(uk(playlist)).listed(); to <= cut {
+			late.Errorf("the slot is not listed three segments after its end")
 		}
 	})
 }

@@ -280,6 +280,7 @@ func (s *story) readPlaylist(folder, file string) {
 var (
 	wholePeriod    = regexp.MustCompile(`(?s)<Period id="([\d-]+)" (start="[^"]*")[^>]*>(.*?)</Period>`)
 	growsInPeriod  = regexp.MustCompile(`(?s:<EventStream.*</EventStream>\n)|<SegmentTimeline>.*</SegmentTimeline>|<FCS[^>]*>|<FailoverContent valid="true">(<FCS t="\d+" d="\d+"/>)+</FailoverContent>\n`) // the last flags subtitles
+	wholeEvent     = regexp.MustCompile(`<Event id="(\d+)".*`)
 	periodsOffsets = regexp.MustCompile(`presentationTimeOffset="\d+"`)
 	firstSegment   = regexp.MustCompile(`(?s)<Representation id="(\w+)".*?initialization="[^/]*([^"]*)" media="[^/]*([^"]*)".*?<S t="(\d+)"`)
 )
@@ -295,6 +296,12 @@ func (s *story) readMPD(folder, file string) {
 		what := "Period " + period[1] + " of " + folder + strings.TrimPrefix(file, manifest.FinalPrefix)
 		isNew := s.said[what] == ""
 		s.stays(what, period[2]+fixed)
+		for _, event := range wholeEvent.FindAllStringSubmatch(period[3], -1) {
+			s.stays("Event "+event[1]+" of "+what, event[0])
+		}
+		if strings.Contains(folder, "split") { // an inserter goes by it
+			s.stays("the first Event of "+what, fmt.Sprintf("%q", wholeEvent.FindString(period[3])))
+		}
 		if !strings.Contains(fixed, "cea-608") {
 			s.Fatalf("Period %s of %s has no captions", period[1], folder+file)
 		}
