@@ -242,7 +242,7 @@ func (r *rival) Receive(from string, envelope []byte, now timeline.Instant) erro
 	return nil // a region's heartbeat
 }
 
-func (r *rival) Tick(now timeline.Instant) {
+func (r *rival) Tick(now timeline.Instant) (more bool) {
 	r.now = now
 	clock := r.cluster.Channels[0]
 	r.log.tick(now, now.Wall.Sub(clock.Start(clock.SlotAt(now.Wall))))
@@ -256,6 +256,7 @@ func (r *rival) Tick(now timeline.Instant) {
 			r.reports = append(r.reports, m)
 		}
 	}
+	return false
 }
 
 func (r *rival) Synced(now timeline.Instant) {

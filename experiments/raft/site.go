@@ -39,7 +39,7 @@ type decider interface {
 	Fetched(store.Fetch, store.Location, timeline.Instant)
 	FetchFailed(store.Fetch, bool, timeline.Instant)
 	Receive(string, []byte, timeline.Instant) error
-	Tick(timeline.Instant)
+	Tick(timeline.Instant) (more bool)
 	Flush(timeline.Instant)
 	Synced(timeline.Instant)
 }
@@ -113,7 +113,7 @@ func (c *siteCmd) Run() error {
 	go h.encode(cluster, c.Site, newInput(c.Seed, c.Dropouts))
 	go func() {
 		for range time.Tick(tick) {
-			h.do(h.decider.Tick)
+			h.do(func(now timeline.Instant) { h.decider.Tick(now) }) // what it leaves waits for the next
 		}
 	}()
 	for lines := bufio.NewScanner(os.Stdin); lines.Scan(); {
