@@ -51,6 +51,16 @@ Twenty cost no more here, but fifty had cost a prototype's stores 30% against 10
 
 Wider spacing in the stores saved nothing, and added 15 ms.
 
+**Gathering for 15 ms only the chunks that end no segment** should have kept the saving without the delay, and did not. With eight epochs some slot's end is nearly always near, I think. It is not in.
+These steady runs were made in this order, on twelve cores of a shared machine. In the third, the cores other than the stores' were 80% busy.
+
+| | Median / p99.9 / worst, ms | Cores of stores | One store's system calls; context switches in 14 s |
+|---|---|---|---|
+| Without | 160 / 238 / 320 | 2.39 | 231,000; 40,900 |
+| With | 165 / 256 / 311 | 2.34 | 219,000; 38,600 |
+| With | 202 / 755 / 757 | 2.70 | 242,000; 39,200 |
+| Without | 166 / 283 / 291 | 2.52 | 240,000; 41,800 |
+
 ## What assumed 1970
 
 - **A file or a request has no epoch,** so whatever brings a channel back from one had to find it. A fingerprint covers the epoch, and there are only eight to try. The plan has the fingerprints of deleted channels, and archives those of lost ones.
@@ -63,7 +73,6 @@ Wider spacing in the stores saved nothing, and added 15 ms.
 
 ## Left open
 
-- The targets were a steady median of 160 ms and p99.9 of 260, and through a loss a p99.9 of 430 and a worst of 500. The runs above miss them all, and none has both this and the later changes to checkpoints and suspicion.
+- The targets were a steady median of 160 ms and p99.9 of 260, and through a loss a p99.9 of 430 and a worst of 500. Only one steady run above meets its two, and none meets those for a loss. None has the later changes to checkpoints and suspicion.
 - Gathering at the encoder is the one batching that paid: 5 to 8% of the stores' time against twenty epochs beside it, and with 10 ms a store cost only 5% more than with one epoch. It delays a slot's last chunk too, and those runs were slower through a loss, so it is not in.
-  The next thing to try is to gather only chunks that end no segment.
 - Repairs' even pace, and the links with no hush, were not measured apart from the rest. Nothing ran on separate machines.
