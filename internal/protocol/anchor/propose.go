@@ -57,6 +57,13 @@ func (all sightings) suffice(sites int) bool {
 	return sites >= 2 || sites == 1 && len(all.that(Unfed)) == len(all)-1
 }
 
+// areTied reports whether this site and another both ask for an anchor, and no site has one or is about to ask.
+// If their time bases are unrelated, alike gives this site's, since it is first.
+func (all sightings) areTied() bool {
+	asking := all.that(Unplaced, Stray)
+	return len(asking) == 2 && len(all[:1].that(Unplaced, Stray)) == 1 && len(all.that(Placed, Arriving)) == 0
+}
+
 // reached returns the channel's time of the last picture that any site placed.
 func (all sightings) reached() (latest time.Duration) {
 	for _, word := range all {
@@ -88,7 +95,8 @@ func (v *Voter) propose(s *Scene) *Decision {
 // proposeSeries anchors a time base that enough sites ask for, so that it goes on with the channel's time.
 func (v *Voter) proposeSeries(next *Decision, i Input, words sightings, s *Scene) bool {
 	asking := alike(words.that(Unplaced, Stray))
-	if !words.suffice(len(asking)) || len(asking) == 1 && !v.inputs[i].mayLeadAlone(s) {
+	winsTie := s.BreaksTie && words.areTied()
+	if !words.suffice(len(asking)) && !winsTie || len(asking) == 1 && !v.inputs[i].mayLeadAlone(s) {
 		return false
 	}
 	// A site that does not know how late its feed is asks for too great an offset.

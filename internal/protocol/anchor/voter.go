@@ -25,6 +25,9 @@ type Scene struct {
 	Token    uint64          // names the incarnation
 	MayVote  bool            // the store trusts its disk, and the version gate is open
 	Upgraded bool            // every store is of a release that reads Sighting.Lags
+
+	// BreaksTie says that only two sites encode, and that this one comes first in the channel's order.
+	BreaksTie bool
 }
 
 func (s *Scene) slotAt(t time.Duration) timeline.Slot { return max(s.Channel.Segment.Into(t), 0) }
