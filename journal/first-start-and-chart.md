@@ -19,3 +19,10 @@ It is a flag, and not the default, because an archive that is not mounted looks 
 A guard pod whose readiness probe ran `--can-stop` could make a disruption budget ask it, but would load the links with the whole bitrate at every probe. A `preStop` hook asks only when needed, though it can only delay.
 
 **A company's authority.** Nodes trust the intermediate that signs for them, and not its root, since any other authority below that root could otherwise make an admin. A cluster's id comes from its first authority's key, and an outside certificate cannot inherit it, so `ca.pem` may state it in a line of text.
+
+## A second reading
+
+**"The plan gives it no channel" did not prove that a store had never voted.** A recovery of the log can lose a channel that its stores still have, and that channel can come back with its first voters. A store that lost its volume meanwhile was formatted as new, and took its seat again with no votes, unless a peer that remembered it was in reach. This was found by reading.
+The member now answers with the plan's edition, and the store is formatted with a `voterset.Memory` that begins after it. On any older channel, its peers must admit it.
+
+**A channel that is booked on a new group before its stores first start** still needs `recover`. Nothing records a store's first start, so those three look exactly like three lost volumes, and waiting is the safe mistake. Refusing the booking would break an `apply` that adds a group with its channels, whose stores are then formatted by hand.

@@ -9,6 +9,7 @@ import (
 	"lockstep/internal/node/controlnode"
 	"lockstep/internal/node/storenode"
 	"lockstep/internal/plan/config"
+	"lockstep/internal/protocol/voterset"
 	"lockstep/internal/transport/pki"
 )
 
@@ -57,12 +58,12 @@ func formatIfNew(ctx context.Context, file string, host *config.Cluster, store c
 	} else if err != nil {
 		return err
 	}
-	switch found, err := controlnode.AwaitFirstStart(ctx, host, store.Name, creds, log); found {
+	switch memory, err := controlnode.AwaitFirstStart(ctx, host, store.Name, creds, log); memory {
+	case voterset.Lost:
+		return err
 	case controlnode.NewCluster:
 		return format(file, store)
-	case controlnode.NewStore:
-		return storenode.Format(store.Data)
 	default:
-		return err
+		return storenode.FormatFrom(store.Data, memory)
 	}
 }

@@ -299,3 +299,17 @@ func TestAnUploadFromBeforeTheStartIsPassedOnToTheFirstVoter(t *testing.T) {
 		t.Errorf("%s keeps it: %t; it says %v", first.name, keep, err)
 	}
 }
+
+// The plan gave the store no channel when it was formatted, as after a recovery of the log that has lost one.
+func TestAStoreThatIsFormattedLaterIsAFirstVoterOnlyOfLaterChannels(t *testing.T) {
+	r := newTrio(t)
+	earlier := r.create("earlier", 2000)
+	h := r.hosts[0]
+	h.saved = Saved{Batches: [][]byte{FormatFrom(voterset.After(r.cluster.Edition)).Records}}
+	later := r.create("later", 2000)
+	h.mustOpen()
+	r.follow(h)
+	if h.channels[earlier.ID()].Memberships[0].Member || !h.channels[later.ID()].Memberships[0].Member {
+		t.Error("it should be a member of the later channel alone")
+	}
+}

@@ -17,8 +17,12 @@ const (
 )
 
 // Format returns the first write for a store of a new cluster.
-func Format() Write {
+func Format() Write { return FormatFrom(0) }
+
+// FormatFrom returns the first write for a store that may have voted on channels that are older than its memory.
+func FormatFrom(memory voterset.Memory) Write {
 	var s Store
+	s.member.Memory = memory
 	return Write{Records: s.appendSelf(nil), Checkpoint: &Checkpoint{}}
 }
 

@@ -3,7 +3,8 @@ package controlnode
 // An empty folder may be a new store's, or the replacement for a lost disk. Only the first may be formatted, and only the other
 // nodes can tell which it is. A store votes only by a plan, which it shares with other stores, with packagers and with the archives.
 // So if none of those has a plan, no store has voted. Nor has a store any vote to forget if the plan gives it no channel, as in a
-// group that has just been added. In any other case it starts as one that has lost its votes, which is always safe.
+// group that has just been added. That holds only for channels that are created later, since one that a recovery of the log has lost
+// can come back. In any other case it starts as one that has lost its votes, which is always safe.
 
 import (
 	"context"
@@ -19,6 +20,7 @@ import (
 	"lockstep/internal/control/raftlog/chain"
 	"lockstep/internal/control/state"
 	"lockstep/internal/plan/config"
+	"lockstep/internal/protocol/voterset"
 	"lockstep/internal/transport/mtls"
 	"lockstep/internal/transport/pki"
 )
@@ -47,52 +49,49 @@ func (n *Node) servePast(w http.ResponseWriter, r *http.Request) {
 	reply(w, past{HasRun: at != chain.Position{}}, err)
 }
 
-// serveUnused tells a store whether no active channel is of its group, or has ever had it for a first voter.
+// serveUnused tells a store the memory that it may claim. That is Lost if an active channel is of its group, or has ever had it for a first voter.
 func (m *member) serveUnused(w http.ResponseWriter, r *http.Request) {
 	if err := m.Barrier(r.Context()); err != nil || m.state.Topology() == nil {
-		reply(w, false, err)
+		reply(w, voterset.Lost, err)
 		return
 	}
-	store := pki.Peer(r).Name
-	tags := m.state.Topology().TagsOf(store)
+	store, topology := pki.Peer(r).Name, m.state.Topology()
+	memory := voterset.After(topology.EditionAt(m.state.Revision()))
+	tags := topology.TagsOf(store)
 	namesIt := func(ch *state.Channel) bool { return slices.Contains(ch.FirstVoters[:], store) }
-	active, _ := m.state.Tagged(state.ActiveTag)
-	mtls.Reply(w, !slices.ContainsFunc(active, func(ch *state.Channel) bool {
+	usesIt := func(ch *state.Channel) bool {
 		inItsShare := slices.ContainsFunc(ch.Tags, func(tag string) bool { return slices.Contains(tags, tag) })
 		return inItsShare || namesIt(ch) || slices.ContainsFunc(ch.Earlier, namesIt)
-	}))
+	}
+	if active, _ := m.state.Tagged(state.ActiveTag); slices.ContainsFunc(active, usesIt) {
+		memory = voterset.Lost
+	}
+	mtls.Reply(w, memory)
 }
 
-// isUnused asks the members in turn. With no answer, the store may be in use.
-func (n *peers) isUnused(ctx context.Context) (unused bool) {
+// askUnused asks the members in turn. With no answer, the store may be in use.
+func (n *peers) askUnused(ctx context.Context) (memory voterset.Memory) {
 	for _, member := range MembersOf(n.host.Load()) {
 		asking, cancel := context.WithTimeout(ctx, askUnusedWithin)
-		err := mtls.Call(asking, n.client, http.MethodGet, "http://"+member+unusedPath, nil, &unused)
+		err := mtls.Call(asking, n.client, http.MethodGet, "http://"+member+unusedPath, nil, &memory)
 		if cancel(); err == nil {
-			return unused
+			return memory
 		}
 	}
-	return false
+	return voterset.Lost
 }
 
-// FirstStart is what an empty folder turns out to be.
-type FirstStart int
+// NewCluster is the memory of a store whose cluster has never had a plan.
+const NewCluster voterset.Memory = 0
 
-// The kinds of FirstStart.
-const (
-	MayHaveVoted FirstStart = iota
-	NewStore                // of a cluster that has its plan
-	NewCluster
-)
-
-// AwaitFirstStart finds that out for a store. One node's word shows that the cluster has run. That it is new needs the word of all,
-// so meanwhile the store answers the others on its port.
-func AwaitFirstStart(ctx context.Context, host *config.Cluster, store string, creds *pki.Credentials, log *slog.Logger) (FirstStart, error) {
+// AwaitFirstStart returns the memory with which a store's empty folder may be formatted, or Lost if it must not be. One node's word
+// shows that the cluster has run. That it is new needs the word of all, so meanwhile the store answers the others on its port.
+func AwaitFirstStart(ctx context.Context, host *config.Cluster, store string, creds *pki.Credentials, log *slog.Logger) (voterset.Memory, error) {
 	mux := refusingMux(awaitsFirstStart)
 	mux.Handle("GET "+pastPath, pki.Allow(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { mtls.Reply(w, past{Undecided: true}) }), pki.Store))
 	stop, err := serveMeanwhile(ctx, host.Store(store).Listen, mtls.Server{Credentials: creds, Handler: mux, Log: log})
 	if err != nil {
-		return MayHaveVoted, err
+		return voterset.Lost, err
 	}
 	defer stop()
 	others := newPeers(host, creds)
@@ -100,12 +99,10 @@ func AwaitFirstStart(ctx context.Context, host *config.Cluster, store string, cr
 	for complainAt := time.Now().Add(complainEvery); ; {
 		witness, awaited := judgePasts(host, store, others.askPasts(ctx))
 		switch {
-		case witness != "" && others.isUnused(ctx):
-			log.Info("the plan gives this store no channel, so its folder is formatted")
-			return NewStore, nil
 		case witness != "":
-			log.Info("the cluster has run before, so this store's empty folder is not formatted", "says", witness)
-			return MayHaveVoted, nil
+			memory := others.askUnused(ctx)
+			log.Info("the cluster has run before, so this store's empty folder is formatted only if the plan gives it no channel", "says", witness, "formatted", memory != voterset.Lost)
+			return memory, nil
 		case len(awaited) == 0:
 			log.Info("the cluster is new, so this store's folder is formatted")
 			return NewCluster, nil
@@ -115,7 +112,7 @@ func AwaitFirstStart(ctx context.Context, host *config.Cluster, store string, cr
 		}
 		select {
 		case <-ctx.Done():
-			return MayHaveVoted, ctx.Err()
+			return voterset.Lost, ctx.Err()
 		case <-time.After(choresEvery):
 		}
 	}

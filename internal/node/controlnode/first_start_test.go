@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"lockstep/internal/node/controlnode"
+	"lockstep/internal/protocol/voterset"
 )
 
 // firstStarts has stores that are stopped ask, all at once, whether the cluster is new. It returns how many find that it is, and how many that it is not.
@@ -23,7 +24,7 @@ func (c *cluster) firstStarts(within time.Duration, names ...string) (isNew, has
 			switch found, err := controlnode.AwaitFirstStart(ctx, c.known, name, creds, slog.New(slog.DiscardHandler)); {
 			case err != nil:
 				answers <- new(int)
-			case found != controlnode.MayHaveVoted:
+			case found != voterset.Lost:
 				answers <- &isNew
 			default:
 				answers <- &hasRun
@@ -69,7 +70,12 @@ func TestAnEmptyStoreOfARunningClusterIsNewOnlyIfItHasNoChannel(t *testing.T) {
 	if isNew, _ := c.firstStarts(time.Minute, "a"); isNew != 0 {
 		t.Error("a store that has a channel is taken for new")
 	}
-	if isNew, _ := c.firstStarts(time.Minute, "spare"); isNew != 1 {
+	memory, err := controlnode.AwaitFirstStart(t.Context(), c.known, "spare", c.credentials("spare"), slog.New(slog.DiscardHandler))
+	must(t, err)
+	if memory == voterset.Lost {
 		t.Error("a store that has none is not")
+	}
+	if created := c.live("b").Current().Channels[0].Creation.Edition; memory.Covers(created) {
+		t.Errorf("with the memory %d, it claims never to have voted on a channel of edition %d", memory, created)
 	}
 }

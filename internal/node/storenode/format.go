@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"lockstep/internal/base/disk"
+	"lockstep/internal/protocol/voterset"
 	"lockstep/internal/store"
 	"lockstep/internal/store/statelog"
 )
@@ -18,7 +19,10 @@ var ErrUsed = errors.New("the data folder is not empty")
 
 // Format readies a folder for a store of a new cluster. Never format the replacement for a lost
 // disk: a store that starts on an empty folder knows that it lost state, and a formatted one does not.
-func Format(dataDir string) error {
+func Format(dataDir string) error { return FormatFrom(dataDir, 0) }
+
+// FormatFrom readies one for a store that claims never to have voted only on the channels that a memory covers.
+func FormatFrom(dataDir string, memory voterset.Memory) error {
 	lock, err := disk.Lock(dataDir)
 	if err != nil {
 		return err
@@ -34,7 +38,7 @@ func Format(dataDir string) error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(log.Write(store.Format()), log.Close())
+	return errors.Join(log.Write(store.FormatFrom(memory)), log.Close())
 }
 
 // CheckEmpty returns ErrUsed for a folder that holds anything. One that does not exist is empty.
