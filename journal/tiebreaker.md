@@ -45,3 +45,11 @@ The worst lag when an encoding site dies, over three moments around a slot's end
 I had expected no difference. But two encoding sites that are left share the dying slot between both directions of their link, and a third of it is there already. With a tiebreaker all of it must cross one link after the death. Only sending it ahead, as `standby` does, would avoid that, and that is all of the media. So the manual asks for a link twice as wide.
 
 2,000 seeds of random faults, with evidence, parts, subtitles and changes between two encoding sites and three, broke no promise.
+
+## A second reading
+
+A model followed the manual on five hosts, which were network namespaces, with an RSA intermediate of its own and an encrypted feed from ffmpeg. It killed each site in turn, with a blackout during each loss.
+
+**Feeds with unrelated timestamps stayed off air,** since an anchor needed two sites' word and only two can speak. Now the site that is first in the order may propose its own when both ask, after the wait of a site that is fed alone. Only a proposal changes, so an anchor that is on air stays.
+
+**The lag test did not compare like with like.** It shows what the manual advises, and is now named for that. The comparison on equal links is [an open bug](bugs/dying-slot-is-late-beside-a-tiebreaker.md). Making the slowest site the tiebreaker did not flatter it.

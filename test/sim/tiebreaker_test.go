@@ -8,6 +8,7 @@ import (
 
 	"lockstep/internal/outcome"
 	"lockstep/internal/plan/config"
+	"lockstep/test/openbug"
 )
 
 // With -v these print the figures of journal/tiebreaker.md.
@@ -71,7 +72,7 @@ func TestATiebreakerTakesNoMediaWhileBothStoresAreWell(t *testing.T) {
 }
 
 // Two encoding sites that are left share the bytes between both directions of their link. One sends them all to a tiebreaker, so that link must be twice as wide.
-func TestLosingASiteBesideATiebreakerCostsWhatItDoesAmongThree(t *testing.T) {
+func TestATiebreakerNeedsLinksTwiceAsWideForTheLagOfThreeSites(t *testing.T) {
 	const tiebreaker = 2
 	for lost := range outcome.Site(tiebreaker) {
 		t.Run(fmt.Sprint("site ", lost), func(t *testing.T) {
@@ -90,5 +91,15 @@ func TestLosingASiteBesideATiebreakerCostsWhatItDoesAmongThree(t *testing.T) {
 				t.Error("that is over 100 ms more")
 			}
 		})
+	}
+}
+
+func TestLosingASiteBesideATiebreakerCostsWhatItDoesAmongThreeOnTheSameLinks(t *testing.T) {
+	t.Parallel()
+	story := loseSite(0, 40*ms)
+	beside, amongThree := lagsOf(t, 1, story, tiebreakerAt(2)).worst(), lagsOf(t, 1, story).worst()
+	expect := openbug.Expect(t, "dying-slot-is-late-beside-a-tiebreaker", "later than among three")
+	if beside > amongThree+100*ms {
+		expect.Errorf("the worst lag is %v, which is %v later than among three", beside, beside-amongThree)
 	}
 }
