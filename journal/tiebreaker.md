@@ -48,8 +48,8 @@ I had expected no difference. But two encoding sites that are left share the dyi
 
 ## A second reading
 
-A model followed the manual on five hosts, which were network namespaces, with an RSA intermediate of its own and an encrypted feed from ffmpeg. It killed each site in turn, with a blackout during each loss.
+A model followed the manual on five hosts, which were network namespaces, with an RSA intermediate of its own and an encrypted feed from ffmpeg. It killed each site in turn, with a blackout during each loss. Neither region listed a gap in 63 segments. `lockstep check` counted the 16 with the slate as gaps.
 
-**Feeds with unrelated timestamps stayed off air,** since an anchor needed two sites' word and only two can speak. Now the site that is first in the order may propose its own when both ask, after the wait of a site that is fed alone. Only a proposal changes, so an anchor that is on air stays.
+**Feeds with unrelated timestamps stayed off air,** since an anchor needed two sites' word and only two can speak. Now the site that is first in the order may propose its own when both ask, after the wait of a site that is fed alone. Only a proposal changes, so an anchor that is on air stays. On those hosts, losing the site on air then cost 4 segments.
 
 **The lag test did not compare like with like.** It shows what the manual advises, and is now named for that. The comparison on equal links is [an open bug](bugs/dying-slot-is-late-beside-a-tiebreaker.md). Making the slowest site the tiebreaker did not flatter it.

@@ -148,6 +148,9 @@ func TestStoresFillWhileNoRegionArchives(t *testing.T) {
 	time.Sleep(time.Until(c.channel().Start(full + 8)))
 	decided := slices.DeleteFunc(slotsBetween(from, c.now()), func(slot timeline.Slot) bool { return !c.isDecided(slot) })
 	t.Logf("slots %d were decided, and the last store was full at %d", decided, full)
+	if !slices.Contains(decided, from+1) {
+		t.Fatal("no store reports a slot from when all had room, so the crash would test nothing")
+	}
 	c.Processes.Of("store").Kill()
 	rig.Must(t, c.Processes.Of("store").Start())
 	saved := map[timeline.Slot][]byte{}
