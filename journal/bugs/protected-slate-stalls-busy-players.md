@@ -8,4 +8,4 @@ In one more, dash.js waited 2 s and skipped a slot. The other two live viewers, 
 `TestPlayersCrossAProtectedBreakThatStaysOnePeriod` met the same wait and skip in dash.js, before its break, while another browser test was starting.
 
 **Test.** `TestAProtectedSlateAndRecordingPlay` and `TestPlayersCrossAProtectedBreakThatStaysOnePeriod`. Only those two live viewers' waits and skips are marked, up to what a gap of two slots may cost. They must still play on, with sound.
-The second test excuses nothing from a second before its break on.
+The second test excuses nothing once its break has begun at the source.

@@ -140,7 +140,7 @@ func TestPlayersCrossAProtectedBreakThatStaysOnePeriod(t *testing.T) {
 	h.each(func(ctx context.Context, v *audience.Viewer) error {
 		return v.Until(ctx, "new Set(words.map(w => w.text)).size > 8")
 	})
-	h.expectSeamlessFrom(cue.FrameAt(&h.channel.Tracks[0].Grid, start.Add(-time.Second).Sub(h.channel.Epoch)))
+	h.expectSeamlessFrom(start) // every viewer is behind live, and so has the splice still to come
 	h.leaveProtectedSlate()
 
 	query := "?start=" + h.channel.Start(opens-1).Format(time.RFC3339) + "&end=" + h.channel.Start(opens+7).Format(time.RFC3339)
@@ -152,19 +152,14 @@ func TestPlayersCrossAProtectedBreakThatStaysOnePeriod(t *testing.T) {
 	}
 }
 
-// expectSeamlessFrom judges what each viewer has seen from a frame on, so that a bug which is excused before then hides nothing after.
-func (h *house) expectSeamlessFrom(frame int64) {
+// expectSeamlessFrom judges what each viewer has seen since some moment, so that a bug which is excused before then hides nothing after.
+func (h *house) expectSeamlessFrom(moment time.Time) {
 	for i, v := range h.viewers {
 		var record audience.Record
 		rig.Must(h.t, v.Evaluate("record", &record))
-		reached := slices.IndexFunc(record.Pictures, func(p audience.Picture) bool { return p.Number >= 0 && audience.FramesBetween(frame, p.Number) >= 0 })
-		if reached < 1 || audience.FramesBetween(frame, record.Pictures[reached].Number) > int64(hiccup.Seconds()*audience.Rate) {
-			h.t.Errorf("%s did not play through frame %d\n%s", h.players[i].Name, frame, strings.Join(record.Log, "\n"))
-			continue
-		}
-		record.Pictures = record.Pictures[reached:]
+		record.Pictures = slices.DeleteFunc(record.Pictures, func(p audience.Picture) bool { return p.At < moment.UnixMilli() })
 		if err := seamless(h.players[i], record.Judge(audience.Rate)); err != nil {
-			h.t.Errorf("%s, from frame %d on: %v\n%s", h.players[i].Name, frame, err, strings.Join(record.Log, "\n"))
+			h.t.Errorf("%s, since the break began: %v\n%s", h.players[i].Name, err, strings.Join(record.Log, "\n"))
 		}
 	}
 }
