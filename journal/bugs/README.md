@@ -12,7 +12,6 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [hlsjs-retries-a-gaps-parts](hlsjs-retries-a-gaps-parts.md) | hls.js stalls on the saved parts of a segment that is a gap |
 | [match-ending-in-a-hold-stays-off](match-ending-in-a-hold-stays-off.md) | A match that ends during a recovery's hold stays off until the absent store returns |
 | [lost-part-stalls-players](lost-part-stalls-players.md) | A part that every site loses stalls low-latency players |
-| [late-sender-loses-pictures](late-sender-loses-pictures.md) | A sender that stalls and stays late loses its pictures up to a keyframe |
 | [missing-picture-costs-a-copied-segment](missing-picture-costs-a-copied-segment.md) | One missing picture costs a copied track its segment |
 | [quick-reconnect-loses-pictures](quick-reconnect-loses-pictures.md) | A sender that is back within a segment loses the rest of it |
 | [sender-stays-at-a-cut-off-site](sender-stays-at-a-cut-off-site.md) | A push stays at a site that is cut off from the others |
@@ -930,3 +929,4 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [script-stays-connected-in-silence](script-stays-connected-in-silence.md) | The ffmpeg script stayed connected while its feed was silent, so live paused |
 | [slow-reads-hold-the-window](slow-reads-hold-the-window.md) | A site whose reads were slow, but did not fail, kept a healthy pair late after an outage |
 | [late-test-input-opens-with-gaps](late-test-input-opens-with-gaps.md) | A test channel whose input was late at every site opened with gaps |
+| [late-sender-loses-pictures](late-sender-loses-pictures.md) | A sender that stalled and stayed late lost its pictures up to a keyframe |

@@ -52,27 +52,32 @@ func (p *place) aired() map[int]bool {
 }
 
 func TestASenderThatStallsAndStaysLateLosesNoPicture(t *testing.T) {
-	const stalled, late = 5*perSlot + 5, 75
-	a, _ := headEnds()
-	a.keyEvery = perSlot
-	all := newSites(t, func(f *config.Feed) { f.Conceal = true }, a)
-	all.run(0, stalled)
-	all.senders = nil
-	all.run(0, stalled+late)
-	all.senders, a.ahead = []*sender{a}, -late
-	all.run(14, 10)
-	all.expect(1, 1, 5)
-	all.expect(1, 11, 13)
-	aired := all.at[0].aired()
-	var lacked []int
-	for picture := 4 * perSlot; picture < 10*perSlot; picture++ {
-		if !aired[picture] {
-			lacked = append(lacked, picture)
+	for _, keyEvery := range []int{perSlot, 250} {
+		for _, late := range []int{55, 75, 140} {
+			for stalled := 5 * perSlot; stalled < 6*perSlot; stalled += 21 {
+				t.Run(fmt.Sprintf("keyframes %d apart, and %d late at %d", keyEvery, late, stalled), func(t *testing.T) {
+					a, _ := headEnds()
+					a.keyEvery = keyEvery
+					all := newSites(t, func(f *config.Feed) { f.Conceal = true }, a)
+					all.run(0, stalled)
+					all.senders = nil
+					all.run(0, stalled+late)
+					all.senders, a.ahead = []*sender{a}, -late
+					all.run(16, 10)
+					all.expect(1, 13, 15)
+					aired := all.at[0].aired()
+					var lacked []int
+					for picture := 4 * perSlot; picture < 12*perSlot; picture++ {
+						if !aired[picture] {
+							lacked = append(lacked, picture)
+						}
+					}
+					if len(lacked) > 0 {
+						t.Errorf("the pictures %v are not aired", lacked)
+					}
+				})
+			}
 		}
-	}
-	lost := openbug.Expect(t, "late-sender-loses-pictures", "are not aired")
-	if len(lacked) > 0 {
-		lost.Errorf("the pictures %v are not aired", lacked)
 	}
 }
 
@@ -177,6 +182,19 @@ func copyingSites(t *testing.T, edit func(*config.Feed), senders ...*sender) *si
 		s.keyEvery = perSlot / 2
 	}
 	return all
+}
+
+func TestACopiedTrackComesBackAfterItsKeyframesMove(t *testing.T) {
+	a, _ := headEnds()
+	all := copyingSites(t, asItIs, a)
+	all.run(5, 10)
+	a.shift += frameTicks // it skips a picture, and counts on to its next keyframe
+	all.run(20, 0)
+	all.expect(1, 1, 4)
+	gaps := openbug.Expect(t, "missing-picture-costs-a-copied-segment", "still has gaps")
+	if all.at[0].shown(t, 17).sender == 0 {
+		gaps.Errorf("24 s later the track still has gaps")
+	}
 }
 
 func TestACopiedTracksKeyframesStayOnItsSlotsThroughDriftAndJumps(t *testing.T) {

@@ -17,6 +17,7 @@ type clock struct {
 	begun   bool // a picture has come
 	lastDTS timeline.PTS
 	at      time.Duration // when it came
+	slipped bool          // the feed conceals, and has only become late, so the next runs can go on from its past
 
 	timed    bool          // an anchor places that picture
 	anchor   anchor.Anchor // that one
@@ -81,7 +82,11 @@ func (f *feed) observe(u mpegts.Unit) {
 		for range len(f.kept.events) {
 			f.handle(f.kept.pop(), false)
 		}
-		f.anchors, f.past, f.stalls = nil, kept{}, nil
+		f.anchors, f.stalls = nil, nil
+		step := mpegts.Between(c.lastDTS, u.DTS)
+		if c.slipped = f.conceals() && 0 < step && step <= leap; !c.slipped {
+			f.past = kept{}
+		}
 		f.out.ReportSoon()
 	}
 	if f.isObserved() {

@@ -85,6 +85,7 @@ func (f *feed) catchUp() {
 			f.recorder.stretch.spilled = true
 		}
 	}
+	f.bridgeSlip()
 	start, first := 0, config.Forever
 	for i, e := range f.kept.events {
 		if !f.isKeyframe(e) {
