@@ -1,10 +1,13 @@
-# A push stays at a site that is cut off from the others (open)
+# A push stayed at a site that was cut off from the others
 
-**Found by** the author of pushes, by reading. If the venue still reaches that site, its sender sees nothing wrong. The other two sites have no input, so the channel is off air until the link returns or someone restarts the sender.
+**Found by** the author of pushes, by reading. If the venue still reached that site, its sender saw nothing wrong. The other two sites had no input, so the channel was off air until the link returned.
 
-**Cause.** A gateway keeps a push for as long as any encoder wants it, and its own site's does.
+**Cause.** A gateway kept a push for as long as any encoder wanted it, and its own site's did.
 
-**Not fixed.** Hanging up when no other site fetches would be wrong while only their encoders are down, since the push is then on air. The encoder would have to tell the gateway that its store reaches neither other site.
-Even that looks the same as two sites being down, when refusing the sender would lose input that is now kept. Hanging up once costs only a reconnect, but a sender with one name for all sites may come back to the same one.
+**Fix.** The store tells its encoder that it reaches neither other voter, and the encoder tells the gateways. A gateway hangs up once no other site has asked for the key for 4 s of that.
+Neither fact is enough alone. With only the other encoders down, or only this store cut off, the push is on air.
 
-**Test.** `TestASenderIsSentAwayFromASiteThatIsCutOff` has only the gateway. No partition of a running cluster has been tried.
+**Where it ends.** A site cannot tell being cut off from the other two being down, nor whether a sender has another address. If it has none, refusing it would lose input that is kept and recorded later.
+So the gateway hangs up once, and keeps a push that begins while it is cut off. That costs such a sender its reconnect, and leaves one that comes back to the same site off air.
+
+**Tests.** `TestASenderIsSentAwayOnlyFromASiteThatIsCutOff`, and `TestASenderIsSentAwayFromASiteThatIsCutOff`, which freezes the other two sites of a cluster.

@@ -227,3 +227,29 @@ func TestAPushFollowsItsChannelToAnotherEncoder(t *testing.T) {
 		t.Errorf("after leaving %s it has %d gaps, and lacks the pictures %v", had, gaps, lacked)
 	}
 }
+
+// To the gateway's site, others that are frozen are as if behind a link that has died.
+func TestASenderIsSentAwayFromASiteThatIsCutOff(t *testing.T) {
+	t.Parallel()
+	sent, c := film(t, 60, "null"), start(t)
+	e := c.book(t, "cut-off", nil)
+	urls := e.push().RTMP
+	sender := send(t, sent, urls[0])
+	e.awaitMedia(time.Now(), 15*time.Second)
+	signalOthers := func(signal os.Signal) {
+		for _, p := range slices.Concat(c.Processes.At(local.SiteNames[1]), c.Processes.At(local.SiteNames[2])) {
+			p.Signal(signal)
+		}
+	}
+	signalOthers(syscall.SIGSTOP)
+	cut := time.Now()
+	sender.Wait()
+	t.Log("sent away after", time.Since(cut).Round(time.Millisecond))
+	signalOthers(syscall.SIGCONT)
+	if sender.State().Success() {
+		t.Fatal("the sender was kept to its end")
+	}
+	e.awaitSender("this site is cut off")
+	send(t, sent, urls[1])
+	e.awaitMedia(time.Now(), 20*time.Second)
+}

@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"lockstep/internal/media/timeline"
+	"lockstep/internal/outcome"
 )
 
 // Digest stands for a stream key between nodes. Nobody can push with it.
@@ -34,6 +35,8 @@ type Want struct {
 	Channel string         `json:"channel"`
 	Rate    timeline.Ratio `json:"rate,omitzero"`   // on whose grid the pictures are to be put; zero leaves them as they are
 	Ended   bool           `json:"ended,omitempty"` // the channel has, so the key only earns that answer
+	Site    outcome.Site   `json:"site"`
+	Alone   bool           `json:"alone,omitempty"` // the site reaches no other, and so cannot publish
 }
 
 // Sender is what an operator is shown of a push.

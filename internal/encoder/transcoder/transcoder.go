@@ -201,6 +201,9 @@ func (t *Transcoder) Tick(now timeline.Instant) {
 	t.tendTape()
 }
 
+// IsAlone reports whether the site's store reaches no other site, if the channel is pushed.
+func (t *Transcoder) IsAlone() bool { return t.follower.IsAlone(t.now.Mono) }
+
 // Active returns the input that is on air.
 func (t *Transcoder) Active() anchor.Input { return t.switches.At(t.cfg.Segment.Into(t.channelNow())) }
 

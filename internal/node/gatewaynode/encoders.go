@@ -47,7 +47,9 @@ func (g *Gateway) serveWatch(w http.ResponseWriter, r *http.Request) {
 		http.Error(w, err.Error(), http.StatusBadRequest)
 		return
 	}
-	watcher := &watcher{wants: map[gateway.Digest][]gateway.Want{}, news: make(chan struct{}, 1)}
+	ctx, stop := context.WithCancel(r.Context())
+	defer stop()
+	watcher := &watcher{wants: map[gateway.Digest][]gateway.Want{}, news: make(chan struct{}, 1), began: time.Now(), stop: stop}
 	for _, want := range wants {
 		watcher.wants[want.Key] = append(watcher.wants[want.Key], want)
 	}
@@ -68,7 +70,7 @@ func (g *Gateway) serveWatch(w http.ResponseWriter, r *http.Request) {
 			return
 		}
 		select {
-		case <-r.Context().Done():
+		case <-ctx.Done():
 			return
 		case <-watcher.news:
 		case <-time.After(pause):

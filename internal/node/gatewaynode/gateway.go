@@ -19,6 +19,7 @@ import (
 	"lockstep/internal/base/monitor"
 	"lockstep/internal/encoder/gateway"
 	"lockstep/internal/media/timeline"
+	"lockstep/internal/outcome"
 	"lockstep/internal/plan/config"
 	"lockstep/internal/transport/pki"
 )
@@ -44,6 +45,7 @@ const (
 var (
 	errUnknownKey = errors.New("no channel has this stream key")
 	errEnded      = errors.New("the channel with this stream key has ended")
+	errCutOff     = errors.New("this site is cut off from the others; connect again, to another site")
 	errStopping   = errors.New("the gateway is stopping; connect again, to any site")
 )
 
@@ -62,6 +64,8 @@ type Gateway struct {
 type watcher struct {
 	wants map[gateway.Digest][]gateway.Want
 	news  chan struct{}
+	began time.Time
+	stop  context.CancelFunc // ends the request
 }
 
 func newGateway(name string, log *slog.Logger) *Gateway {
@@ -169,7 +173,7 @@ func (g *Gateway) add(ctx context.Context, key gateway.Digest, sender gateway.Se
 		slices.MaxFunc(others, func(a, b *push) int { return int(a.notice().Silent - b.notice().Silent) }).end(errors.New(gateway.Replaced))
 	}
 	p := newPush(ctx, rand.Text(), want, sender, g.announce)
-	g.pushes[p.id] = p
+	g.pushes[p.id], p.beganCutOff = p, g.isCutOff(key)
 	g.log.Info("a push has begun", "channel", want.Channel, "protocol", sender.Protocol, "from", sender.From)
 	return p, nil
 }
@@ -200,12 +204,41 @@ func (g *Gateway) announce(key gateway.Digest) {
 	}
 }
 
-// lookOver ends the pushes that bring nothing, and those that nobody wants any longer.
+// isCutOff reports whether a key is wanted only by a site that cannot publish. It is called with the lock held.
+//
+// A request outlasts a link that has died. So while one site is alone the others' are ended, and those that can will ask again.
+func (g *Gateway) isCutOff(key gateway.Digest) bool {
+	var alone outcome.SiteSet
+	for w := range g.watchers {
+		for _, want := range w.wants[key] {
+			if want.Alone && !want.Ended {
+				alone = alone.With(want.Site)
+			}
+		}
+	}
+	isCutOff := alone != 0
+	for w := range g.watchers {
+		if alone != 0 && len(w.wants[key]) > 0 && !alone.Has(w.wants[key][0].Site) {
+			if isCutOff = false; time.Since(w.began) > answerWithin {
+				w.stop()
+			}
+		}
+	}
+	return isCutOff
+}
+
+// lookOver ends the pushes that bring nothing, those that nobody wants any longer, and those whose site has been cut off.
+// One that began after that is kept: its sender may have no other site, and what it brings is recorded once the others return.
 func (g *Gateway) lookOver() {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	for _, p := range g.pushes {
 		_, refusal := g.wanted(p.key)
+		if !g.isCutOff(p.key) {
+			p.beganCutOff = false
+		} else if !p.beganCutOff {
+			refusal = errCutOff
+		}
 		switch {
 		case p.notice().Silent > picturesWithin:
 			p.end(errNoPictures)

@@ -20,7 +20,6 @@ import (
 	"lockstep/internal/encoder/gateway"
 	"lockstep/internal/media/mpegts"
 	"lockstep/internal/media/timeline"
-	"lockstep/test/openbug"
 )
 
 // wanting returns a gateway that has one watcher.
@@ -71,18 +70,48 @@ func TestPushesThatBringNothingMakeWayAndEnd(t *testing.T) {
 	})
 }
 
-// The watcher that stays is the encoder of the gateway's own site. A gateway is told nothing else of a partition.
-func TestASenderIsSentAwayFromASiteThatIsCutOff(t *testing.T) {
-	g, otherSite := wanting(school), &watcher{wants: map[gateway.Digest][]gateway.Want{school.Key: {school}}}
-	g.watchers[otherSite] = true
-	p := admitted(t, g)
-	delete(g.watchers, otherSite)
-	for range time.Minute / noticeEvery {
-		g.lookOver()
-	}
-	stays := openbug.Expect(t, "sender-stays-at-a-cut-off-site", "still open")
-	if p.ctx.Err() == nil {
-		stays.Errorf("the push is still open after a minute")
+func TestASenderIsSentAwayOnlyFromASiteThatIsCutOff(t *testing.T) {
+	alone, remote := school, school
+	alone.Alone, remote.Site = true, 1
+	for name, c := range map[string]struct {
+		own       []gateway.Want
+		asksAgain bool // the other site's encoder does
+		want      error
+	}{
+		"it is cut off":                   {[]gateway.Want{alone}, false, errCutOff},
+		"next week's match has the key":   {[]gateway.Want{school, alone}, false, errCutOff},
+		"only its store is":               {[]gateway.Want{alone}, true, nil},
+		"only the other encoders are off": {[]gateway.Want{school}, false, nil},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				g := wanting(school)
+				watch := func(wants ...gateway.Want) *watcher {
+					w := &watcher{wants: map[gateway.Digest][]gateway.Want{school.Key: wants}, began: time.Now()}
+					g.watchers[w], w.stop = true, func() { delete(g.watchers, w) }
+					return w
+				}
+				other := watch(remote)
+				wait := func() {
+					for range 2 * unwantedLasts / noticeEvery {
+						time.Sleep(noticeEvery)
+						if c.asksAgain && !g.watchers[other] {
+							other = watch(remote)
+						}
+						g.lookOver()
+					}
+				}
+				p := admitted(t, g)
+				watch(c.own...)
+				if wait(); !errors.Is(context.Cause(p.ctx), c.want) {
+					t.Errorf("the push ended with %v, want %v", context.Cause(p.ctx), c.want)
+				}
+				back := admitted(t, g)
+				if wait(); back.ctx.Err() != nil {
+					t.Errorf("a sender that came back ended with %v", context.Cause(back.ctx))
+				}
+			})
+		})
 	}
 }
 

@@ -37,6 +37,7 @@ type push struct {
 	end         context.CancelCauseFunc
 	announce    func(gateway.Digest)
 	unwantedFor time.Duration // under the gateway's lock
+	beganCutOff bool          // likewise; its site was, and has been ever since
 
 	remuxer *gateway.Remuxer
 	bytes   *rate.Limiter

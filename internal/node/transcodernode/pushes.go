@@ -18,7 +18,7 @@ func (f *Feeds) wantPushes(now time.Time) {
 	var wants []gateway.Want
 	for _, running := range f.running {
 		for address, r := range running.receivers {
-			want := gateway.Want{Key: running.keyOf(address), Channel: running.cfg.Name, Ended: r.isOver(now)}
+			want := gateway.Want{Key: running.keyOf(address), Channel: running.cfg.Name, Ended: r.isOver(now), Site: f.Site, Alone: running.IsAlone()}
 			if running.cfg.Feed.Conceal {
 				want.Rate = running.cfg.FinestGrid().Rate
 			}

@@ -53,6 +53,8 @@ type Answer struct {
 	Switches Switches
 	// Waits says that an input's time base has been waiting for other sites, so its frames are kept for WaitsFor.
 	Waits [Inputs]bool
+	// Alone says that neither other voter is in touch. It is said only of a channel that is pushed.
+	Alone bool
 }
 
 // Placement is the part of an Answer about one input.
@@ -109,9 +111,12 @@ func (a *Answer) Code(c *codec.Coder) {
 		p.Selection.code(c)
 	}
 	a.Switches.code(c)
-	if c.Later() && (c.Reading() || a.Waits != [Inputs]bool{}) {
+	if c.Later() && (c.Reading() || a.Waits != [Inputs]bool{} || a.Alone) {
 		for i := range a.Waits {
 			codec.Bool(c, &a.Waits[i])
+		}
+		if a.Alone || c.Reading() && c.More() {
+			codec.Bool(c, &a.Alone)
 		}
 	}
 }

@@ -160,6 +160,11 @@ func (f *Follower) Assume(ch *config.Channel, maxSkew time.Duration, now timelin
 // Answered reports whether any store has answered. Until then Now, Switches and Recorded know nothing.
 func (f *Follower) Answered() bool { return f.answer != nil }
 
+// IsAlone reports whether the site's store is answering, and says that it reaches no other site.
+func (f *Follower) IsAlone(now time.Duration) bool {
+	return f.answer != nil && f.answer.Alone && !f.isUnanswered(now)
+}
+
 // Anchors returns those of an input's present time base. What was made of it in a slot by any other offset is to be discarded.
 func (f *Follower) Anchors(input Input) []Anchor { return f.inputs[input].anchors }
 

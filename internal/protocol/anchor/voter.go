@@ -236,6 +236,7 @@ func (v *Voter) Answer(s *Scene) *Answer {
 		return nil
 	}
 	a := &Answer{Number: v.decision.Number, Now: v.channelTime(s), Switches: v.decision.Switches}
+	a.Alone = s.Live == 0 && s.Channel.Feed.IsPushed()
 	for i := range Inputs {
 		a.Inputs[i].Selection, a.Waits[i] = v.decision.Selections[i], v.inputs[i].waits
 		if !v.hasUnknownSeries(i) && !v.awaitsFirstDecision(i, s) {
