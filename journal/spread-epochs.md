@@ -51,7 +51,7 @@ Twenty cost no more here, but fifty had cost a prototype's stores 30% against 10
 
 Wider spacing in the stores saved nothing, and added 15 ms.
 
-**Gathering for 15 ms only the chunks that end no segment** should have kept the saving without the delay, and did not. With eight epochs some slot's end is nearly always near, I think. It is not in.
+**Gathering for 15 ms only the chunks that end no segment** should have kept the saving without the delay, and did not. With eight epochs some slot's end is nearly always near, I think. It is kept as [a patch](../experiments/gathering/earlier-chunks.patch).
 These steady runs were made in this order, on twelve cores of a shared machine. In the third, the cores other than the stores' were 80% busy.
 
 | | Median / p99.9 / worst, ms | Cores of stores | One store's system calls; context switches in 14 s |
