@@ -48,3 +48,9 @@ The tests cut the power at every call of a draft, and compare what a start reads
 Real processes were measured only together with [turns at the lock](turns-and-windows.md), which has the figures. Over a run of 500 channels, no store had a turn over 30 ms.
 We had expected the lag in a site's loss to fall with that. Three runs of each build do not show it beyond their noise: the slot in which the site dies is still the worst.
 Real disks were not measured.
+
+## A second reading
+
+It found no loss. For it, a build began a checkpoint whenever it had none under way, and took 16 KB at a tick. Drills of 130 s killed one store 28 times while channels were created and ended,
+and all three 19 times. Each store made about 600 checkpoints, no slot was bad, and every listed segment was read again. Full, failing and old disks, and upgrades from `c35a30af`, passed with that build too.
+A killed process loses no unsynced write, so a loss of power rests on the unit tests and the simulator.

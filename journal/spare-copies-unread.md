@@ -69,3 +69,8 @@ which this lowers, so part of that is a heavier test. We did not separate the tw
 
 The profile is flat: no function of ours has over 1%. The core is a third, the cipher and sockets a sixth, and parsing a tenth. The next steps are the core's straight path, and one turn for all of a channel's tracks.
 A channel's tracks already share an upload stream, a trunk's write and a sync, so we built nothing more for that.
+
+## A second reading
+
+It found no fault. A dropped copy is answered only once its slot is decided for media and that is synced, as a reserve is. Lockstep's encoders send cues and init segments apart from the copies, so none goes unread.
+A drill with differing encoders and drop-outs killed one site six times, and had no gap in 3,168 slots. Differing cues and evidence were read, and not run.

@@ -14,7 +14,7 @@ But the survivor still offered them, both peers opened them, and all three stepp
 | Change | Why it is safe |
 |---|---|
 | Ticks, envelopes, replies to encoders and statuses stop between channels after 3 ms, and go on in another turn. Envelopes are parsed outside the lock. | Each part of an envelope is heard with its header, as if the sender had cut it there. |
-| While any channel is agreeing on a short window, the slots that such windows leave out are neither stepped nor offered. | News of them is still taken and answered, so a peer that is heading for a gap hears of the copy. |
+| While any channel is agreeing on a short window, the slots that such windows leave out are neither stepped nor offered. | A site that lacks one still says so, and news is still answered. So it hears of the copy. |
 | The first edge is woken when the slots before it are decided. It had been polled at every tick, with a walk of the whole channel. | It is still looked at every 100 ms. |
 | An old slot that is in line to fetch is not stepped when its channel reconsiders. | It is stepped when its turn comes, and every 10 s. |
 | A track's ledger grows by an eighth, and its list of open slots is freed when empty. | |
@@ -55,3 +55,12 @@ Of the time until live is back, about a second goes to hearing offers, two to fe
 - About a quarter of the fetches are made by both returning stores.
 - The lock is still held four fifths of the time. A profile is flat: a third is steps, an eighth is replies to encoders, and much of both is cache misses in open slots of over 1 KB each.
 - A start, a change to the nodes of the plan, a channel that is booked anew, and a long list of suspect copies still take one turn that grows with the store.
+
+## A second reading
+
+**Putting slots off could make an avoidable gap.** The wait for a silent peer runs from the meeting, and it ran on while all three sites kept silent by agreement.
+If the short window was then given up, two sites that lacked a slot gave it up at their first step, before the third's offer could cross.
+A site now never puts off a live slot that it knows it lacks, and the wait for any other starts again when that ends. `TestSlotsPutOffForAShortWindowThatFailsBecomeNoGaps` has both forms.
+The figures above are from before this. Visits now pass over the slots that are put off, and the cost of that was not measured.
+
+No slot can be left for ever: a short window is given up within three segments, and an old slot in line is still stepped every 10 s. Reading the turns found no rule that needs a whole tick or envelope in one.

@@ -37,8 +37,8 @@ func (ch *channel) visit(a agenda.Age) (steps int) {
 	ch.putOffBelow[a] = ch.inPlay(a, func(t *track, sp *slots.Span) {
 		r := &sp.Val
 		awaitsTurn := a == agenda.Old && r.Queued[policy.BacklogFetch] != 0 // and looks afresh when that comes
-		isStale := stale && !awaitsTurn || sp.From < wasPutOff && catchup.PutsOff(t.Track)
-		if isStale || r.DueAt <= now || r.AwaitsEncoder() && t.supply.Supply(sp) != r.Supply {
+		wasLeft := sp.From < wasPutOff && catchup.PutsOff(t.Track) && r.Supply != policy.Missing
+		if stale && !awaitsTurn || wasLeft || r.DueAt <= now || r.AwaitsEncoder() && t.supply.Supply(sp) != r.Supply {
 			t.noteUnsent(a, sp)
 			steps++
 			t.step(sp)
@@ -99,11 +99,12 @@ func (ch *channel) inPlay(a agenda.Age, do func(*track, *slots.Span)) (putOffBel
 			continue
 		}
 		from, to, most := live, t.Horizon(), math.MaxInt
-		if a == agenda.Old {
-			from, to, most = 0, min(live, to), policy.OldRanges
-		}
+		waitBelow := slots.BeforeAll
 		if catchup.PutsOff(t.Track) {
-			from = max(from, putOffBelow)
+			waitBelow = putOffBelow
+		}
+		if a == agenda.Old {
+			from, to, most = max(waitBelow, 0), min(live, to), policy.OldRanges
 		}
 		for _, membership := range ch.Memberships {
 			n, end := max(from, membership.From), min(to, membership.To)
@@ -119,10 +120,19 @@ func (ch *channel) inPlay(a agenda.Age, do func(*track, *slots.Span)) (putOffBel
 				if sp.To > sp.From+1 || !sp.Val.HasMedia() { // no other can be split or joined
 					sp = t.rangeAt(max(n, sp.From), end)
 				}
-				n = sp.To
-				do(t, sp)
+				if n = sp.To; n > waitBelow || t.mayHeadForGap(sp) {
+					do(t, sp)
+				} else {
+					sp.Val.PutOff(ch.Clock.Running())
+				}
 			}
 		}
 	}
 	return putOffBelow
+}
+
+// mayHeadForGap reports whether this site will bring no copy of a range. It is then never put off while it is live: the wait for
+// its peers runs from their meeting, so they must be asked in that time.
+func (t *track) mayHeadForGap(sp *slots.Span) bool {
+	return !sp.Val.HasCopy() && t.supply.Supply(sp) == policy.Missing
 }

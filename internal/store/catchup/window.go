@@ -127,7 +127,7 @@ func (ch *Channel) MayBeLeftOut(t *slots.Track, n timeline.Slot) bool {
 // PutOffBelow returns the slot below which the channel's ranges can wait, on the tracks that PutsOff names. They are those that a short
 // window leaves out, and they wait for as long as any channel of the store is agreeing on one. That is two thirds of a window.
 //
-// Such a range is neither stepped nor told to peers, but news of it is still taken and answered.
+// Such a range is neither stepped nor told to peers, unless it may be heading for a gap. News of it is still taken and answered.
 func (ch *Channel) PutOffBelow() timeline.Slot {
 	now, newest := ch.Clock.Now.Mono, ch.Cfg.ShortWindowFrom(ch.Slot()-1)
 	hasOlder := func(t *slots.Track) bool { return PutsOff(t) && len(t.Open()) > 0 && t.Open()[0].From < newest }

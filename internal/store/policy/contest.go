@@ -58,6 +58,9 @@ func (m *moment) note(holds bool, now time.Duration) {
 	}
 }
 
+// PutOff says that the sites are leaving the slot alone, so that a peer's silence until now does not count against it.
+func (c *Contest) PutOff(now time.Duration) { c.overdue.at = now }
+
 // OfferedFor returns how long a complete copy has been known of, or 0 if none is.
 func (c *Contest) OfferedFor(now time.Duration) time.Duration {
 	if !c.firstCopy.set {
