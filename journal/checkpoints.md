@@ -52,5 +52,5 @@ Real disks were not measured.
 ## A second reading
 
 It found no loss. For it, a build began a checkpoint whenever it had none under way, and took 16 KB at a tick. Drills of 130 s killed one store 28 times while channels were created and ended,
-and all three 19 times. Each store made about 600 checkpoints, no slot was bad, and every listed segment was read again. Full, failing and old disks, and upgrades from `c35a30af`, passed with that build too.
+and all three 19 times. Each store made about 600 checkpoints, no slot was bad, and every listed segment was read again. Full, failing and old disks, and upgrades from `c35a30af`, passed with that build too, as did a store that went back to `c35a30af` before the gate opened.
 A killed process loses no unsynced write, so a loss of power rests on the unit tests and the simulator.
