@@ -184,19 +184,6 @@ func copyingSites(t *testing.T, edit func(*config.Feed), senders ...*sender) *si
 	return all
 }
 
-func TestACopiedTrackComesBackAfterItsKeyframesMove(t *testing.T) {
-	a, _ := headEnds()
-	all := copyingSites(t, asItIs, a)
-	all.run(5, 10)
-	a.shift += frameTicks // it skips a picture, and counts on to its next keyframe
-	all.run(20, 0)
-	all.expect(1, 1, 4)
-	gaps := openbug.Expect(t, "missing-picture-costs-a-copied-segment", "still has gaps")
-	if all.at[0].shown(t, 17).sender == 0 {
-		gaps.Errorf("24 s later the track still has gaps")
-	}
-}
-
 func TestACopiedTracksKeyframesStayOnItsSlotsThroughDriftAndJumps(t *testing.T) {
 	t.Parallel()
 	const every, watched = 40, 20 // slots

@@ -93,7 +93,7 @@ func (f *feed) observe(u mpegts.Unit) {
 		f.follower.Mark(f.which, u.Data)
 	}
 	if f.isObserved() && u.Key {
-		f.follower.Keyframe(f.which)
+		f.follower.Keyframe(f.which, f.startsSegment(u.PTS))
 	}
 	f.countPicture()
 	c.begun, c.lastDTS, c.at = true, u.DTS, f.now.Mono

@@ -15,6 +15,22 @@ import (
 // grid, so they are placed here by their times before the cutter counts them. The voters have put a keyframe at a slot's start,
 // and the sender must go on with one in step with the slots. See journal/copying-and-presets.md.
 
+// startsSegment takes each keyframe as it comes, and reports whether it is of those that the voters are to put at the segments' starts.
+// Those that are there already stay. But a sender that counts pictures to its next keyframe moves them all when it skips one.
+func (f *feed) startsSegment(key timeline.PTS) bool {
+	if !f.cfg.CopiesPictures() || len(f.anchors) == 0 {
+		f.keyframes = nil
+		return false
+	}
+	g, newest := f.grid(), f.anchors[len(f.anchors)-1]
+	frameAt := func(t timeline.PTS) int64 { return g.NearestFrame(f.place(t, newest)) }
+	isAtStart := func(t timeline.PTS) bool { return frameAt(t) == g.FirstFrame(g.SlotOf(frameAt(t))) }
+	now := frameAt(key)
+	before := now - g.Frames(g.SlotOf(now))
+	f.keyframes = append(slices.DeleteFunc(f.keyframes, func(t timeline.PTS) bool { return frameAt(t) < before || frameAt(t) >= now }), key)
+	return isAtStart(key) || frameAt(f.keyframes[0]) == before && !slices.ContainsFunc(f.keyframes, isAtStart)
+}
+
 // copyOptions are those of a copied output. Sound's init segment is made from its first frame.
 func (o *output) copyOptions() string {
 	if o.cutter.track.Kind == config.Audio {

@@ -86,6 +86,7 @@ type feed struct {
 	inBacklog  bool            // events that have waited for the stores are being handled
 	failures   map[lane]string // why ffmpeg last ended, unless it has made a slot since
 	misfits    map[int]string  // why a copied track has gaps, by its position
+	keyframes  []timeline.PTS  // of the last segment's time, if the channel copies its pictures
 	early      []early
 	madeTo     timeline.Slot // one past the last of which it has made any track
 	eventAt    time.Duration // when the event that is being handled came

@@ -1,6 +1,7 @@
 package anchor
 
 import (
+	"slices"
 	"time"
 
 	"lockstep/internal/outcome"
@@ -11,6 +12,7 @@ const patienceForSite = 3
 
 // proposeCorrection steps an input whose source's clock has drifted. The active input is held near the hosts' clocks,
 // on the word of two, and the other near the active one. A step repeats or skips a moment, and loses no slot.
+// A channel that copies its pictures is also stepped to meet keyframes that have moved.
 func (v *Voter) proposeCorrection(next *Decision, i Input, words sightings, s *Scene) bool {
 	now, last, placed := v.channelTime(s), next.lastAnchor(i), words.that(Placed)
 	drift, limit := borneOut(v.leads(s), next.Lead), maxDrift
@@ -25,15 +27,32 @@ func (v *Voter) proposeCorrection(next *Decision, i Input, words sightings, s *S
 		limit *= patienceForSite // one that is only cut off would go on by the old anchor
 	}
 	drifts := len(placed) > 0 && last.Series != 0 && last.From <= s.slotAt(now) && drift.Abs() > limit
-	if v.drifting[i].note(drifts, s.Now) < driftAfter {
+	hasDrifted := v.drifting[i].note(drifts, s.Now) >= driftAfter
+	moved := placed.withKeyframesOff(last, s)
+	switch whole := s.coarseness(); {
+	case words.suffice(len(moved)) && last.From <= s.slotAt(now):
+		last.Offset = onGrid(last.Offset, moved[0].Shown, s)
+	case !hasDrifted:
 		return false
-	}
-	last.From = s.segmentFrom(max(now, words.reached()) + notice)
-	if whole := s.coarseness(); whole > 0 {
+	case whole > 0:
 		last.Offset = advanced(last.Offset, -clamped(drift, whole))
-	} else {
+	default:
 		last.Offset = onGrid(advanced(last.Offset, -clamped(drift, maxStep)), placed[0].Shown, s)
 	}
+	last.From = s.segmentFrom(max(now, words.reached()) + notice)
 	next.addAnchor(i, last)
 	return true
+}
+
+// withKeyframesOff returns the sites of a channel that copies its pictures at which an anchor no longer starts segments with keyframes.
+// One that has only just been placed may not have seen any but a keyframe between those.
+func (all sightings) withKeyframesOff(a Anchor, s *Scene) sightings {
+	if !s.Channel.CopiesPictures() || a.Series == 0 {
+		return nil
+	}
+	grid := s.Channel.FinestGrid()
+	return slices.DeleteFunc(slices.Clone(all), func(word Sighting) bool {
+		frame := grid.NearestFrame(a.Place(word.Shown, s.Host))
+		return word.Series != a.Series || word.Steady < 2*s.coarseness() || frame == grid.FirstFrame(grid.SlotOf(frame))
+	})
 }

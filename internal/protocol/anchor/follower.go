@@ -9,7 +9,7 @@ import (
 
 // Follower is an encoder's side of the exchange, for one channel. All its times are monotonic.
 type Follower struct {
-	// ByKeyframe has anchors go by a time base's first keyframe, for a channel that copies its pictures. Until that comes, none is asked for.
+	// ByKeyframe has anchors go by a keyframe, for a channel that copies its pictures. Until a time base has one, none is asked for.
 	ByKeyframe bool
 
 	lastID     uint64
@@ -52,9 +52,9 @@ func (f *Follower) Picture(input Input, dts, pts timeline.PTS, now time.Duration
 	return begins
 }
 
-// Keyframe says that the picture which Picture has just had is one.
-func (f *Follower) Keyframe(input Input) {
-	if b := &f.inputs[input].base; b.key == nil {
+// Keyframe says that the picture which Picture has just had is one, and whether it is known to be of those that are to start segments.
+func (f *Follower) Keyframe(input Input, startsSegment bool) {
+	if b := &f.inputs[input].base; b.key == nil || startsSegment {
 		b.key = new(b.shown)
 	}
 }

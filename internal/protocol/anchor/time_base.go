@@ -15,7 +15,7 @@ type timeBase struct {
 	beganAt, lastAt    time.Duration
 	step, lead         time.Duration // of the last picture
 	marks              Marks
-	key                *timeline.PTS // when its first keyframe is shown
+	key                *timeline.PTS // when the keyframe that anchors go by is shown
 
 	windowAt time.Duration
 	best     [2]time.Duration // the greatest lead in this window, and in the one before
