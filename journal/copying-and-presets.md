@@ -17,7 +17,7 @@ A correction of drift is then a whole segment, since half a second would round t
 A copier of our own would need no process, but would repeat what a run does: owing slots, early anchors, the backup's fills, and replay from disk. As one more output of the lane's ffmpeg it gets all that, and an init segment for H.264 and HEVC alike.
 Only placing differs. Encoded frames are counted, and copied ones go by their times.
 
-Making a missing picture's neighbour last twice as long was rejected, since a segment has exactly its grid's frames everywhere else.
+Making a missing picture's neighbour last twice as long was rejected, since a segment has exactly its grid's frames everywhere else. [Such a segment is encoded](bugs/missing-picture-costs-a-copied-segment.md).
 
 ## Presets
 

@@ -59,4 +59,4 @@ In two earlier tries that sender did not get in. In one it met the burst of 400,
 At 30 a second the players' test of a copied track was out by 9 frames in five minutes. The page numbers protected pictures at 29.97, which makes exactly that.
 
 Fixed were a wrong picture at [a takeover in an open group](copying-and-presets.md#presets), the losses of [a late sender](bugs/late-sender-loses-pictures.md), and a push that stayed at [a site that is cut off](bugs/sender-stays-at-a-cut-off-site.md).
-It left [a quick reconnect](bugs/quick-reconnect-loses-pictures.md) and [a copied track's missing picture](bugs/missing-picture-costs-a-copied-segment.md) as bugs with marked tests.
+It left [a quick reconnect](bugs/quick-reconnect-loses-pictures.md) and [a copied track's missing picture](bugs/missing-picture-costs-a-copied-segment.md) as bugs with marked tests, and their files say what became of them.

@@ -123,8 +123,8 @@ func (o *output) pictureOptions() string {
 	c := o.cutter
 	g, threads := &c.track.Grid, 1+c.track.Height/200
 	repeatHeaders := 0
-	if c.run.cfg.HasParts() || c.run.cfg.EverSlate() {
-		repeatHeaders = 1 // another site's part may come before this one's, and some players keep a slate's init segment
+	if c.run.cfg.HasParts() || c.run.cfg.EverSlate() || c.input.mends {
+		repeatHeaders = 1 // another site's part may come before this one's, and some players keep the init segment of a slate or of copied pictures
 	}
 	tune, lookAhead := "-tune zerolatency", ""
 	if o.looksAhead() {

@@ -27,7 +27,10 @@ type concealment struct {
 	key      mpegts.Unit  // the newest
 	furthest timeline.PTS // that any picture since is shown
 
+	lackedIn timeline.Slot // the last in which pictures were missing, or 0
+
 	pictures, losses int
+	mended           int // slots of copied tracks
 	sound            time.Duration
 }
 
@@ -40,7 +43,11 @@ func (c *concealment) String() string {
 	if c.pictures+c.losses == 0 && c.sound == 0 {
 		return ""
 	}
-	return fmt.Sprintf("concealed %d missing pictures, %d losses of packets and %v of sound", c.pictures, c.losses, c.sound.Round(time.Millisecond))
+	said := fmt.Sprintf("concealed %d missing pictures, %d losses of packets and %v of sound", c.pictures, c.losses, c.sound.Round(time.Millisecond))
+	if c.mended > 0 {
+		said += fmt.Sprintf(", and encoded %d segments that could not be copied", c.mended)
+	}
+	return said
 }
 
 func (c *common) conceals() bool { return c.cfg.Feed.Conceal }
@@ -62,6 +69,7 @@ func (f *feed) concealsStep(step time.Duration) bool {
 	}
 	if frame := max(f.form.Frame, frameOf(f.grid().Rate)); skips(step, frame, frame) {
 		f.concealed.pictures += int(step.Round(frame)/frame) - 1
+		f.concealed.lackedIn = f.current()
 	}
 	return true
 }

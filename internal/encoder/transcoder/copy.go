@@ -96,6 +96,11 @@ func (c *cutter) takeCopiedPicture(s cmaf.Sample, k int64) {
 	opens := s.Sync && k == g.FirstFrame(n) && k >= given
 	follows := len(c.copied) > 0 && g.SlotOf(c.copied[0]) == n && !slices.Contains(c.copied, k)
 	if opens && k > given || !opens && !follows {
+		if opens {
+			c.mendThrough(n - 1)
+		} else {
+			c.mendThrough(n)
+		}
 		if c.copied = nil; len(c.pending) > 0 && c.pending[0] <= n {
 			c.run.feed.advise(c, fmt.Sprintf("segment %d lacks pictures, or its keyframe; send a steady %s pictures a second, with a keyframe every %d exactly and none at changes of scene",
 				c.pending[0], g.Rate, g.Frames(n)))

@@ -15,7 +15,6 @@ import (
 	"lockstep/internal/media/cmaf"
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/plan/config"
-	"lockstep/test/openbug"
 	"lockstep/test/rig"
 )
 
@@ -78,13 +77,11 @@ func TestAFeedThatCannotBeCopiedIsRefusedWithAdvice(t *testing.T) {
 	for _, c := range []struct {
 		options, advice string
 		track           int
-		whole           []int64
 	}{
-		{"-force_key_frames 0,0.4,1,3.2,5.4,7.6", "a keyframe every 50 exactly", 0, nil},
-		{"-vf fps=50", "a steady 25 pictures a second", 0, nil},
-		{"-vf select=not(eq(n\\,140)) -fps_mode passthrough", "lacks pictures", 0, []int64{0, 1}},
-		{"-s 192x108", "are 192x108; send 160x90", 0, nil},
-		{"-ar 44100", "44100 samples a second; send 48000", 1, nil},
+		{"-force_key_frames 0,0.4,1,3.2,5.4,7.6", "a keyframe every 50 exactly", 0},
+		{"-vf fps=50", "a steady 25 pictures a second", 0},
+		{"-s 192x108", "are 192x108; send 160x90", 0},
+		{"-ar 44100", "44100 samples a second; send 48000", 1},
 	} {
 		s := play(t, toCopy(t, c.options), copying, concealing)
 		s.await(t, c.advice, func() bool {
@@ -92,7 +89,7 @@ func TestAFeedThatCannotBeCopiedIsRefusedWithAdvice(t *testing.T) {
 		})
 		s.file(t, 1-c.track) // the other track is whole
 		s.Lock()
-		if got := s.complete(c.track, first); slices.Contains(got, 2) || c.whole != nil && !slices.Equal(got, c.whole) {
+		if got := s.complete(c.track, first); slices.Contains(got, 2) {
 			t.Errorf("with %s, the complete slots are %v", c.options, got)
 		}
 		s.Unlock()
@@ -100,13 +97,28 @@ func TestAFeedThatCannotBeCopiedIsRefusedWithAdvice(t *testing.T) {
 }
 
 func TestAMissingPictureCostsACopiedTrackNoSlot(t *testing.T) {
-	s := play(t, toCopy(t, "-vf select=not(eq(n\\,90)) -fps_mode passthrough"), copying, concealing)
-	s.await(t, "the slots around it", func() bool { return s.copies[0][first] != nil && s.copies[0][first+2] != nil })
-	s.Lock()
-	defer s.Unlock()
-	gap := openbug.Expect(t, "missing-picture-costs-a-copied-segment", "are [0 2")
-	if got := s.complete(0, first); !slices.Contains(got, 1) {
-		gap.Errorf("the complete slots are %v", got)
+	const hevc = "-c:v libx265 -preset ultrafast -x265-params open-gop=0:scenecut=0:log-level=none:pools=none"
+	for name, c := range map[string]struct {
+		missing int // slot 1 has the pictures from 75 to 124
+		options string
+	}{"within": {90, ""}, "its last": {124, ""}, "its keyframe": {75, ""}, "HEVC": {90, hevc}} {
+		t.Run(name, func(t *testing.T) {
+			stream := toCopy(t, fmt.Sprintf("%s -vf select=not(eq(n\\,%d)) -fps_mode passthrough", c.options, c.missing))
+			withEachFFmpeg(t, func(t *testing.T) {
+				s := play(t, stream, copying, concealing)
+				// A player that keeps the first init segment must decode it all.
+				const pictures = "-an -fps_mode passthrough"
+				got, sent := hashes(t, s.file(t, 0), pictures), hashes(t, stream, pictures)
+				if len(got) != 150 || !slices.Equal(got[:50], sent[25:75]) || !slices.Equal(got[100:], sent[124:174]) {
+					t.Errorf("it has %d pictures, or those of the slots around are not the feed's", len(got))
+				}
+				s.Lock()
+				defer s.Unlock()
+				if said := s.Status().Detail; !strings.Contains(said, "encoded 1 segments") {
+					t.Errorf("status says %q", said)
+				}
+			})
+		})
 	}
 }
 

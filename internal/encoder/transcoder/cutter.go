@@ -115,7 +115,9 @@ func (c *cutter) take(samples []cmaf.Sample) {
 			continue
 		}
 		if c.add(k, frames); c.next < g.FirstFrame(n+1) {
-			c.put(uploader.Growing)
+			if !c.mayMend() {
+				c.put(uploader.Growing)
+			}
 			continue
 		}
 		c.put(uploader.Complete)

@@ -102,7 +102,7 @@ func (f *feed) coverSlot(l lane, n timeline.Slot, key mpegts.Unit, at time.Durat
 		f.say("the feed has no sound for a track, which has gaps until it does", "track", f.cfg.Tracks[l].Name, "detail", f.status().Detail)
 		return f.planEnd(n)
 	}
-	r := newRun(f, source, tracks, key, at, n, min(f.planEnd(n), n+f.cfg.Segment.Into(longestRun)))
+	r := newRun(f, f.cfg, source, tracks, key, at, n, min(f.planEnd(n), n+f.cfg.Segment.Into(longestRun)))
 	if l == picturesLane {
 		f.startWithSound(r)
 	} else {

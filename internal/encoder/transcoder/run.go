@@ -78,6 +78,7 @@ type Run struct {
 type input struct {
 	stream   *mpegts.Stream
 	stretch  *stretch
+	mends    bool // a slot of a copied track; see mend.go
 	begun    bool
 	from, to time.Duration
 	shown    time.Duration // when the newest picture is
@@ -89,8 +90,8 @@ type input struct {
 // hole is a time in which sound is missing, which ffmpeg fills with silence, or of which no ffmpeg has made pictures.
 type hole struct{ from, to time.Duration }
 
-func newRun(f *feed, source *mpegts.Stream, tracks []int, key mpegts.Unit, at time.Duration, from, until timeline.Slot) *Run {
-	r := &Run{feed: f, cfg: f.cfg, lane: f.laneOf(tracks[0]), input: &input{stream: source, stretch: f.recorder.stretch}, from: from, until: until}
+func newRun(f *feed, cfg *config.Channel, source *mpegts.Stream, tracks []int, key mpegts.Unit, at time.Duration, from, until timeline.Slot) *Run {
+	r := &Run{feed: f, cfg: cfg, lane: f.laneOf(tracks[0]), input: &input{stream: source, stretch: f.recorder.stretch}, from: from, until: until}
 	r.anchor, _ = f.anchorOf(from)
 	if r.lane != picturesLane {
 		at += f.delayOfSound(at)
@@ -286,7 +287,7 @@ func (r *Run) tick() {
 	if own := r.timeOf(f.clock.lastDTS); r.cfg.Segment.Into(own) >= r.until {
 		reached = own // the clock may have leapt to the next anchor, while sound and late pictures are still to come
 	}
-	if r.until <= r.cfg.Segment.Into(reached-silence) {
+	if r.until <= r.cfg.Segment.Into(reached-silence) || r.isDoneMending() {
 		r.cut()
 	}
 	if !f.heard(r.input.stream) && !r.fallsSilent() {

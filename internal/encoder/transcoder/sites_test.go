@@ -153,11 +153,14 @@ func (all *sites) run(slot, frame int) {
 
 func (all *sites) step(i int) {
 	p, now, scene := all.at[i], all.now(i), all.scene(i)
-	p.ffmpegs = slices.DeleteFunc(p.ffmpegs, func(c *concealer) bool {
+	running := p.ffmpegs
+	p.ffmpegs = nil // what one gives may start another
+	running = slices.DeleteFunc(running, func(c *concealer) bool {
 		finished := c.finished && !c.paused
 		c.work(now)
 		return finished
 	})
+	p.ffmpegs = append(running, p.ffmpegs...)
 	p.Tick(now)
 	p.deliver(now)
 	p.report.Feeds = nil
