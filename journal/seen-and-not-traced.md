@@ -46,7 +46,6 @@ So it would have waited about 20 s for the next to expire, and kept a file that 
 
 | What was seen | What is known |
 |---|---|
-| A booking straight after `status` had called a new cluster well got "the control log has no plan yet". | The first plan is proposed by a chore, a moment after the members have a leader. `status` does not ask whether there is one. |
 | `TestThreeFFmpegsSurviveARestart` had a gap, and `TestPartsReachTheScreenSoonThroughFaults` missed its delay. So did several drills and stories of `test/inputs`. | Over 140 threads were waiting for 32 cores. All passed with cores to spare. |
 
 ## Seen in five recorded upgrades from `c35a30af`

@@ -11,6 +11,7 @@ import (
 
 	"lockstep/internal/node/controlnode"
 	"lockstep/internal/protocol/voterset"
+	"lockstep/test/openbug"
 )
 
 // firstStarts has stores that are stopped ask, all at once, whether the cluster is new. It returns how many find that it is, and how many that it is not.
@@ -77,5 +78,21 @@ func TestAnEmptyStoreOfARunningClusterIsNewOnlyIfItHasNoChannel(t *testing.T) {
 	}
 	if created := c.live("b").Current().Channels[0].Creation.Edition; memory.Covers(created) {
 		t.Errorf("with the memory %d, it claims never to have voted on a channel of edition %d", memory, created)
+	}
+}
+
+func TestAStoreThatHasNeverStartedIsNewThoughItHasAChannel(t *testing.T) {
+	text := strings.Replace(file, "external: true", "external: true, group: first", 1)
+	for _, site := range stores {
+		text = strings.Replace(text, "data: "+site+"}", "data: "+site+", group: first}, {name: "+site+"2, address: '%s', data: "+site+"2, group: added}", 1)
+	}
+	for _, region := range []string{"n", "s"} {
+		text = strings.Replace(text, "data: "+region+"}", "data: "+region+", group: first}, {name: "+region+"2, address: '%s', viewers: '"+region+"2.invalid:80', data: "+region+"2, group: added}", 1)
+	}
+	c := startFrom(t, text)
+	must(t, c.apply(c.first+"  - {name: match, ladder: radio, external: true, start: 2040-01-01T00:00:00Z, group: added}\n"))
+	marked := openbug.Expect(t, "added-group-with-a-channel-needs-recover", "taken for a lost volume")
+	if _, hasRun := c.firstStarts(time.Minute, "a2", "b2", "c2"); hasRun > 0 {
+		marked.Errorf("each of %d stores that have never started is taken for a lost volume", hasRun)
 	}
 }
