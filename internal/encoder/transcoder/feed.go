@@ -232,7 +232,7 @@ func (f *feed) arrive(u mpegts.Unit) {
 	}
 	f.heardAt[u.Stream], f.played[u.Stream] = f.now.Mono, true
 	if u.Stream == f.video && u.Timed {
-		f.seams.picture(u.DTS, f.now.Mono)
+		f.seams.picture(u.DTS, f.now.Mono, f.conceals())
 		f.observe(u)
 		if u.Key && !f.demuxer.Provisional && !f.isEncoding() {
 			f.followStandby()
@@ -282,7 +282,7 @@ func (f *feed) unit(u mpegts.Unit, mayStartRuns bool) {
 
 func (f *feed) picture(u mpegts.Unit) {
 	step := mpegts.Between(f.pace.last, u.DTS)
-	jumped := f.handled.jumpsTo(u.DTS, f.eventAt)
+	jumped := f.handled.jumpsTo(u.DTS, f.eventAt, f.conceals())
 	isConcealed := f.pace.begun && !jumped && f.concealsStep(step)
 	jumped = jumped || f.pace.begun && step <= 0
 	bridged := f.reorder.bridges(u, &f.pace, f.grid().Rate)

@@ -103,7 +103,7 @@ func (rec *recorder) scoutAhead(p []byte) {
 // notePicture takes each timed picture as it comes, and whether the follower has begun a time base with it.
 func (rec *recorder) notePicture(u mpegts.Unit, begins bool) {
 	f, isFirst := rec.feed, rec.newest.at == 0
-	jumps := rec.newest.jumpsTo(u.DTS, f.now.Mono) && rec.scout != nil || begins
+	jumps := rec.newest.jumpsTo(u.DTS, f.now.Mono, f.conceals()) && rec.scout != nil || begins
 	if isFirst {
 		jumps = !rec.goesOnAt(u.DTS)
 	}

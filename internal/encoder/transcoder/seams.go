@@ -25,13 +25,19 @@ const (
 type stamp struct {
 	last timeline.PTS
 	at   time.Duration
+	late time.Duration // how far it has fallen behind
 }
 
-// jumpsTo takes the next, and reports whether neither its order nor a silence explains it.
-func (s *stamp) jumpsTo(next timeline.PTS, now time.Duration) bool {
+// jumpsTo takes the next, and reports whether neither its order nor a silence explains it. Where pictures may be left out,
+// the silence may have come a few steps before: whatever reorders them holds the last before a hole until the first after it comes.
+func (s *stamp) jumpsTo(next timeline.PTS, now time.Duration, hasHoles bool) bool {
 	was, step := *s, mpegts.Between(s.last, next)
-	*s = stamp{next, now}
-	return was.at != 0 && (step < -leastStepBack || step > now-was.at+leap)
+	late := was.late + now - was.at - step
+	jumps := was.at != 0 && (step < -leastStepBack || late < -leap)
+	if *s = (stamp{last: next, at: now}); hasHoles && was.at != 0 && !jumps {
+		s.late = min(max(late, 0), mostConcealed)
+	}
+	return jumps
 }
 
 // seams pairs the jumps of a feed's pictures with those of its sounds.
@@ -49,9 +55,9 @@ type seam struct {
 }
 
 // picture takes the decode time of each as it arrives.
-func (all *seams) picture(dts timeline.PTS, now time.Duration) {
+func (all *seams) picture(dts timeline.PTS, now time.Duration, hasHoles bool) {
 	end := all.pictures
-	if !all.pictures.jumpsTo(dts, now) {
+	if !all.pictures.jumpsTo(dts, now, hasHoles) {
 		return
 	}
 	for _, s := range all.sounds {
@@ -76,7 +82,7 @@ func (all *seams) sound(u mpegts.Unit, now time.Duration) (trails, leads bool) {
 		return s.trailing, false
 	}
 	step := mpegts.Between(s.last, u.PTS)
-	jumps := s.jumpsTo(u.PTS, now)
+	jumps := s.jumpsTo(u.PTS, now, false)
 	if jumps && !s.trailing {
 		s.ledAt = now
 		return false, step.Abs() > leap // a lesser step keeps its anchor, and ffmpeg trims what it repeats

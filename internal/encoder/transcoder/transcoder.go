@@ -87,7 +87,7 @@ func (t *Transcoder) Configure(cfg *config.Channel, maxSkew time.Duration, tenur
 	if reflect.DeepEqual(cfg, t.cfg) {
 		return
 	}
-	t.cfg, t.follower.ByKeyframe = cfg, cfg.CopiesPictures()
+	t.cfg, t.follower.ByKeyframe, t.follower.Conceals = cfg, cfg.CopiesPictures(), cfg.Feed.Conceal
 	if t.replay != nil { // the next goes by the new plan
 		t.replay.feed.abortRuns()
 		t.replay = nil

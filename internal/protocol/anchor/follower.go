@@ -11,6 +11,8 @@ import (
 type Follower struct {
 	// ByKeyframe has anchors go by a keyframe, for a channel that copies its pictures. Until a time base has one, none is asked for.
 	ByKeyframe bool
+	// Conceals says that the inputs may leave pictures out, and so may be late with those before a hole.
+	Conceals bool
 
 	lastID     uint64
 	inputs     [Inputs]followed
@@ -39,7 +41,8 @@ func (f *Follower) Picture(input Input, dts, pts timeline.PTS, now time.Duration
 	in := &f.inputs[input]
 	dts, pts = wrapped(dts), wrapped(pts)
 	old := in.base
-	jumps := old.id == 0 || old.jumps(dts, now)
+	followsHole := f.Conceals && old.isBackOnTime(dts, now)
+	jumps := old.id == 0 || old.jumps(dts, now) && !followsHole
 	begins = jumps || old.slipped(now)
 	if begins {
 		f.lastID++

@@ -36,6 +36,11 @@ func (b *timeBase) jumps(dts timeline.PTS, now time.Duration) bool {
 	return !isNext && (step-silent).Abs() > leastJump
 }
 
+// isBackOnTime reports whether a picture's step forward only makes up for the lateness of those before it.
+func (b *timeBase) isBackOnTime(dts timeline.PTS, now time.Duration) bool {
+	return between(b.last, dts) > 0 && between(b.due(now), dts).Abs() <= leastJump/2
+}
+
 // slipped reports whether the feed has settled at another delay. One that is catching up after a stall has not settled.
 func (b *timeBase) slipped(now time.Duration) bool {
 	settled := now-b.windowAt >= window && (b.best[0]-b.best[1]).Abs() < window/4
