@@ -63,3 +63,12 @@ Three ran at once on four cores, and their recorder stood still for seconds at a
 On saturated processors, `TestStoresFillWhileNoRegionArchives` found a slot at one site, two slots before the last store said that it was full. The test did not record whether that slot was decided, and an undecided one need not be at two.
 In ten quieter runs, the last decided slot came one to five after that moment. In heavier ones, a store took over 10 s to answer, and two sites held every slot that seemed to be missing.
 The test now checks every decided slot, prints what the stores know of one that is missing, and still demands that the earlier ones are all served in the end.
+
+## Seen while checkpoints and pushes were tried
+
+| What was seen | What is known |
+|---|---|
+| A drill of a drained group had 36 gaps in 7,128 slots, which its judge excused. | Five drills had started at once, and its logs were not kept. `scenarios/drained-group.yaml` then had none in 47,160. |
+| A throwaway scene in the simulator made gaps when links were starved after a pause, or had round trips of 900 ms. | Its judge was not told of those faults. It did so whether or not slots were put off. |
+| A copied track lacked one picture after a hole of 4 s in its push. | Each such hole made one live gap. Nobody checked that its late copy reached a clip. |
+| While a push port was flooded with junk on saturated processors, the running push had a gap and a new sender never got in. | Of two other floods, one dropped a new sender, and neither harmed the running push. |
