@@ -56,7 +56,7 @@ The release's first turn was the machine's first, and both clusters were slow, a
 | Cores of stores; packagers, with spread epochs | 0.65 of the release's | 1.06; 1.14. With one epoch they are 0.91; 1.06. | **missed** |
 | Stores' memory | 0.5 | 0.34, and 0.49 with one epoch | met |
 
-- **Lag fell only with spread epochs.** With one, the worst slot was the death's own in every run but one, where a slot of the return tied with it. Sooner suspicion's gain is not visible there.
+- **Lag fell only with spread epochs.** With one, the worst slot was the death's own in every run. Sooner suspicion's gain is not visible there.
 - **Spreading costs** stores 16% and packagers 7%, which is more than the cuts saved. The packagers' cuts do not show at all: the release's own runs, at 1.69 to 2.17 cores, span nearly all of the new ones.
 - With spread epochs and Ashford or Brennan Point lost, each second's worst lag stays at 300 to 400 ms until 6 s after the return. With Coralline lost it stays near 200 ms, since that site's input is the last anyway.
 - Part of the memory has only [moved to the kernel's cache](spare-copies-unread.md#the-ring-holds-only-the-live-edge), or would on a real disk.
@@ -75,8 +75,8 @@ In the first two the stores' six cores were 70 to 95% busy while the stores used
 
 ## Overload
 
-`3fcf027f` then took turns with `1bb70e6d`, which spreads over ten epochs and has none of the other changes. All channels were small, with spread epochs, and were judged from 6 s after the start.
-A cluster of 1,400 ran beside a larger one, and each was allowed 105 s in all. That was too short: four clusters gave no verdict.
+`3fcf027f` then took turns with `1bb70e6d`, which spreads over ten epochs and has the old suspicion and checkpoints. All channels were small, with spread epochs, and were judged from 6 s after the start.
+A cluster of 1,400 ran beside a larger one, and each was allowed 105 s in all. That was too short: four clusters gave no verdict, two of them in the machine's first turn, when its cores waited 83 s for their host.
 
 | Channels; cores a store | `1bb70e6d` | `3fcf027f` |
 |---|---|---|
