@@ -9,7 +9,7 @@ So have [an output's manifests that differed in an upgrade](bugs/window-follows-
 
 | What was seen | What is known | What is not |
 |---|---|---|
-| A start with 2,000 small channels and spread epochs, with seed 86382 and no fault, had [4 avoidable gaps](the-mix-measured.md#overload). | The cores of the encoders and packagers were 92% busy, the stores' were not, and there were 557 ballots a second. | Which wait ran out, and whether sooner suspicion had a part. |
+| A start with 2,000 small channels and spread epochs, with seed 86382 and no fault, had [4 avoidable gaps](the-mix-measured.md#overload). | The cores of the encoders and packagers were 92% busy, the stores' were not, and there were 557 ballots a second. | Why starved stand-in encoders closed segments early, as they did when [it was repeated](the-mix-measured.md#the-gaps-with-logs-kept). |
 | With links of 40 Mbit/s under 64 Mbit/s of channels, 3 of 48 segments that one site had whole became gaps. A quieter run passed. | A store logged that its peer had sent no bytes for 1 s. The test's own proxy carried that link. | Whether the proxy or the store stood still. |
 | `overlapping`, with seed 876389078, had 18 avoidable gaps, 187 slots that could not be fetched and 669 late ones. The same seed passed on a later build, with cores of its own. | Three or four drills shared three cores. The printed examples are from the first 25 s, in which several faults overlapped. No body was wrong or unsaved. | Whether the site with the copy kept up. The judge knows only of the faults that the drill makes. |
 | `overlapping`, with seed 3948572750, had 13 live manifests refused in one region for about a second. That region was cut off from one site, and a second had just been paused. | The machine had over 400 threads waiting for 32 cores. The same seed passed on that build with cores to spare. | Whether a process stood still. |

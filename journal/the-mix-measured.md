@@ -91,3 +91,17 @@ So the case to try again is starved encoders in front of stores that do not thin
 The fix of a gap in [slots that are put off](turns-and-windows.md#a-second-reading) came after `3fcf027f`.
 
 The runs on one core were catching up with their start, and were within 2 s of live at their end. So they show stores at their limit for 20 s, and **not a lasting load of 1.3 times that**.
+
+## The gaps, with logs kept
+
+That start with 2,000 channels was repeated on `16af659f`, with fewer and fewer cores for the source, encoders, packagers and judge. Each store kept its two, and used 1.3 to 1.5.
+
+| Those cores; how busy | Seed | Avoidable gaps | Late | Unfetchable |
+|---|---|---|---|---|
+| 10; 75% | 86382 | 0 | 605 | 0 |
+| 8; 90% | 86382 | 1,157 | 5,616 | 70 |
+| 7; 95% | 5511 | 151 | 3,722 | 0 |
+
+In both runs with gaps, each store had been sent 18,000 to 40,000 short copies. The one stand-in encoder whose log was read said that it had closed segments with frames missing, though the judge says that its site got every frame.
+So these gaps seem to begin in starved stand-ins, and not in the vote or in suspicion. No single slot was followed, and why the stand-ins closed early is not known. The unfetchable ones that were printed are live manifests that got 503.
+`c35a30af`, with one epoch and ten such cores, did not go live in time to be judged.
