@@ -96,6 +96,16 @@ func TestAFeedThatCannotBeCopiedIsRefusedWithAdvice(t *testing.T) {
 	}
 }
 
+func TestACopiedSlotThatLacksAPictureIsShortUnlessItsFeedConceals(t *testing.T) {
+	s := play(t, toCopy(t, "-vf select=not(eq(n\\,90)) -fps_mode passthrough"), copying)
+	s.await(t, "the slots around it", func() bool { return s.copies[0][first] != nil && s.copies[0][first+2] != nil })
+	s.Lock()
+	defer s.Unlock()
+	if got := s.complete(0, first); slices.Contains(got, 1) {
+		t.Errorf("the complete slots are %v", got)
+	}
+}
+
 func TestAMissingPictureCostsACopiedTrackNoSlot(t *testing.T) {
 	const hevc = "-c:v libx265 -preset ultrafast -x265-params open-gop=0:scenecut=0:log-level=none:pools=none"
 	for name, c := range map[string]struct {
@@ -111,6 +121,8 @@ func TestAMissingPictureCostsACopiedTrackNoSlot(t *testing.T) {
 				got, sent := hashes(t, s.file(t, 0), pictures), hashes(t, stream, pictures)
 				if len(got) != 150 || !slices.Equal(got[:50], sent[25:75]) || !slices.Equal(got[100:], sent[124:174]) {
 					t.Errorf("it has %d pictures, or those of the slots around are not the feed's", len(got))
+				} else if moving := len(slices.Compact(got[50:100])); moving < 49 {
+					t.Errorf("the slot that was encoded has only %d different pictures", moving)
 				}
 				s.Lock()
 				defer s.Unlock()

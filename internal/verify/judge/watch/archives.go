@@ -5,6 +5,7 @@ import (
 	"context"
 	"net/http"
 	"slices"
+	"time"
 
 	"lockstep/internal/archive/blob"
 	"lockstep/internal/archive/object"
@@ -15,6 +16,8 @@ import (
 	"lockstep/internal/transport/pki"
 	"lockstep/internal/verify/judge"
 )
+
+const askFullnessEvery = 100 * time.Millisecond
 
 // archiveOf returns a reader of the archive that one packager finds. Unlike its viewers' address, that never answers from a store or a cache.
 func archiveOf(p config.Packager, creds *pki.Credentials) *reader.Reader {
@@ -64,12 +67,18 @@ func (w *Watcher) markFull(ctx context.Context, channel string, reads []judge.Re
 }
 
 // noteLeftBefore asks each store what it has left to archives already, which excuses nothing in this watch.
+// One that is down is asked until it answers.
 func (w *Watcher) noteLeftBefore(ctx context.Context) {
 	for _, s := range w.sites {
 		for _, store := range s.stores() {
+			w.leftBefore.Store(store.Name, nil)
 			w.tasks.Go(func() {
-				_, left := store.fullness(ctx)
-				w.leftBefore.Store(store.Name, left)
+				for wait := time.Duration(0); pause(ctx, wait); wait = askFullnessEvery {
+					if _, left, err := store.fullness(ctx); err == nil {
+						w.leftBefore.Store(store.Name, left)
+						return
+					}
+				}
 			})
 		}
 	}
@@ -77,13 +86,14 @@ func (w *Watcher) noteLeftBefore(ctx context.Context) {
 
 // hasBeenFull reports whether a store is making room, or has left a copy to an archive for that since the watch began.
 func (w *Watcher) hasBeenFull(ctx context.Context, s *Store) bool {
-	isFilling, left := s.fullness(ctx)
-	before, _ := w.leftBefore.Load(s.Name)
-	return isFilling || left > 0 && left != before // a new disk counts from 0
+	isFilling, left, _ := s.fullness(ctx) // silence excuses nothing
+	before, wasListed := w.leftBefore.Load(s.Name)
+	neverAnswered := wasListed && before == nil
+	return isFilling || left > 0 && left != before && !neverAnswered // a new disk counts from 0
 }
 
 // fullness returns whether a store is making room, and how many copies it has left to archives.
-func (s *Store) fullness(ctx context.Context) (isFilling bool, left int64) {
+func (s *Store) fullness(ctx context.Context) (isFilling bool, left int64, err error) {
 	ctx, cancel := context.WithTimeout(ctx, copyTimeout)
 	defer cancel()
 	var status struct {
@@ -92,8 +102,8 @@ func (s *Store) fullness(ctx context.Context) (isFilling bool, left int64) {
 			GivenUp map[string]int64 `json:"given_up"`
 		} `json:"disk"`
 	}
-	_ = mtls.Call(ctx, s.Client, http.MethodGet, s.URL+"/status", nil, &status) // silence excuses nothing
-	return status.Disk.Filling, status.Disk.GivenUp["two_archives"] + status.Disk.GivenUp["archive_and_store"]
+	err = mtls.Call(ctx, s.Client, http.MethodGet, s.URL+"/status", nil, &status)
+	return status.Disk.Filling, status.Disk.GivenUp["two_archives"] + status.Disk.GivenUp["archive_and_store"], err
 }
 
 func (t *Target) archivedSegment(ctx context.Context, origin int, ch *config.Channel, track int, slot int64) ([]byte, error) {

@@ -9,8 +9,11 @@ import (
 )
 
 func TestOnlyCopiesThatAStoreLeavesToArchivesDuringTheWatchExcuseIt(t *testing.T) {
-	var left atomic.Int64
+	var left, asked atomic.Int64
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		if asked.Add(1) == 1 {
+			panic(http.ErrAbortHandler) // it is down as the watch begins
+		}
 		_, _ = fmt.Fprintf(w, `{"disk": {"given_up": {"two_archives": %d}}}`, left.Load())
 	}))
 	defer server.Close()
