@@ -10,13 +10,11 @@ import (
 	"math/rand/v2"
 	"net"
 	"sync"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"lockstep/internal/control/load"
 	"lockstep/internal/encoder/synthetic"
-	"lockstep/internal/encoder/synthetic/feed"
 	"lockstep/internal/encoder/uploader"
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/node/gatewaynode"
@@ -27,7 +25,7 @@ import (
 	"lockstep/internal/transport/pki"
 )
 
-// receiveBuffer holds the frames that arrive while a burst of uploads has the processors.
+// receiveBuffer holds the frames that arrive while the reader waits for a processor.
 const receiveBuffer = 4 << 20
 
 type node struct {
@@ -35,10 +33,17 @@ type node struct {
 	live  *config.Live
 	site  string
 
+	unheard chan datagram
+	news    chan struct{} // says that there are some
+
 	mu     sync.Mutex
 	core   *synthetic.Encoder
 	stores *uploadernode.Client
 	feeds  transcodernode.Feeds
+}
+
+func newNode(creds *pki.Credentials, live *config.Live, site string) *node {
+	return &node{creds: creds, live: live, site: site, unheard: make(chan datagram, maxUnheard), news: make(chan struct{}, 1)}
 }
 
 // Control is the encoder's way to the control log.
@@ -68,7 +73,7 @@ func RunWith(ctx context.Context, live *config.Live, control Control, o syntheti
 	}
 	group, ctx := errgroup.WithContext(ctx)
 	context.AfterFunc(ctx, func() { conn.Close() })
-	n := &node{creds: creds, live: live, site: cluster.Sites[site].Name}
+	n := newNode(creds, live, cluster.Sites[site].Name)
 	n.stores = uploadernode.NewClient(ctx, &n.mu, live, creds)
 	n.stores.Answered = func(u *uploader.Upload, status int, message string) {
 		n.core.Answered(u, status, message, timeline.Now())
@@ -114,8 +119,8 @@ func RunWith(ctx context.Context, live *config.Live, control Control, o syntheti
 		go left.keepSending(ctx, live)
 	}
 	o.Log.Info("encoder is running", "site", n.site, "address", conn.LocalAddr())
-	group.Go(func() error { return n.receive(ctx, conn, o.Name) })
-	group.Go(func() error { return n.tick(ctx) })
+	group.Go(func() error { return n.read(ctx, conn, o.Name) })
+	group.Go(func() error { return n.run(ctx) })
 	go gatewaynode.Keep(ctx, live, o.Name, creds, o.Log)
 	return group.Wait()
 }
@@ -145,61 +150,4 @@ func (n *node) reconfigure(ctx context.Context) {
 	n.core.Reconfigure(n.live.Current())
 	n.feeds.Reconfigure(ctx, n.live.Current())
 	n.stores.Prune()
-}
-
-func (n *node) tick(ctx context.Context) error {
-	ticker := time.NewTicker(synthetic.TickEvery)
-	defer ticker.Stop()
-	for {
-		n.mu.Lock()
-		now := timeline.Now()
-		n.feeds.Tick(now)
-		n.core.Tick(now)
-		n.mu.Unlock()
-		select {
-		case <-ticker.C:
-		case <-ctx.Done():
-			return nil
-		}
-	}
-}
-
-func (n *node) cue(c feed.Cue, err error) {
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	if err != nil {
-		n.core.Unreadable(err)
-	} else {
-		n.core.Cue(c, timeline.Now())
-	}
-}
-
-func (n *node) receive(ctx context.Context, conn *net.UDPConn, name string) error {
-	codec := feed.NewCodec(func() []byte { return n.creds.FeedKey(n.site) })
-	datagram, stamp := make([]byte, feed.MaxDatagram+1), make([]byte, maxStamp)
-	receipts := newReceipts(conn, codec, name)
-	var frames []feed.Frame
-	for {
-		size, stampSize, _, from, err := conn.ReadMsgUDPAddrPort(datagram, stamp)
-		if ctx.Err() != nil {
-			return nil
-		}
-		if err != nil {
-			return fmt.Errorf("receiving frames: %w", err)
-		}
-		if feed.IsCue(datagram[:size]) {
-			n.cue(codec.ParseCue(datagram[:size]))
-			continue
-		}
-		frames, err = codec.Parse(frames[:0], datagram[:size])
-		if err == nil {
-			receipts.note(datagram[:size], from)
-		}
-		n.mu.Lock()
-		if err != nil {
-			n.core.Unreadable(err)
-		}
-		n.core.Receive(frames, waited(stamp[:stampSize], time.Now()), timeline.Now()) // the kernel stamps by the host's clock
-		n.mu.Unlock()
-	}
 }

@@ -2,11 +2,12 @@ package sourcenode
 
 import (
 	"net"
+	"time"
 
 	"lockstep/internal/encoder/synthetic/feed"
 )
 
-// hearReceipts puts what the network has lost into the source's record, until the socket is closed.
+// hearReceipts puts what encoders have missed into the source's record, until the socket is closed.
 func (n *node) hearReceipts(socket *net.UDPConn) {
 	datagram := make([]byte, feed.MaxDatagram)
 	for {
@@ -23,7 +24,7 @@ func (n *node) hearReceipts(socket *net.UDPConn) {
 			return from.codec
 		})
 		if err == nil {
-			n.core.Lost(from.site, from.deliveries.Hear(receipt))
+			n.core.Missed(from.site, from.name, from.deliveries.Hear(receipt), time.Now())
 		}
 		n.mu.Unlock()
 	}

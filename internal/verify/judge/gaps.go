@@ -87,7 +87,7 @@ func (t *track) judgeGap(slot int64, got []input) {
 		return // nothing is known of the faults then
 	}
 	decided := t.firstListed(slot)
-	var able []string
+	var able, sure []string // the second had room for every datagram, too
 	best := withheld
 	for site, name := range t.record.Cluster.Sites {
 		h := t.health
@@ -103,13 +103,21 @@ func (t *track) judgeGap(slot int64, got []input) {
 			t.blame(AvoidableGap, slot, "%s held a complete copy", name)
 		}
 		able = append(able, name)
+		if !t.source.overflowed(site, start, end) {
+			sure = append(sure, name)
+		}
 	}
 	if (best == doubtful || best == skipped) && !t.channel.External {
 		t.report.Seen.SourceGaps++
 	}
 	// If there may be faults that nobody declared, one site's encoder gets the benefit of the doubt.
-	if t.source != nil && (len(able) > 1 || len(able) == 1 && t.record.Faults.Complete) {
-		t.blame(AvoidableGap, slot, "%v got every frame and could be reached", able)
+	enough := func(sites []string) bool { return len(sites) > 1 || len(sites) == 1 && t.record.Faults.Complete }
+	switch {
+	case t.source == nil:
+	case enough(sure):
+		t.blame(AvoidableGap, slot, "%v got every frame and could be reached", sure)
+	case enough(able):
+		t.blame(RigFault, slot, "%v were sent every frame, but stand-in encoders were too slow to read their sockets", able)
 	}
 }
 
@@ -159,9 +167,20 @@ func (s *Source) byChannel() func(channel string) *Source {
 	for _, change := range s.Clock {
 		clocks[change.Channel] = append(clocks[change.Channel], change)
 	}
-	return func(channel string) *Source {
-		return &Source{Losses: slices.Concat(losses[""], losses[channel]), Clock: clocks[channel]}
+	overflows := map[string][]Overflow{}
+	for _, o := range s.Overflows {
+		for _, channel := range o.Channels {
+			overflows[channel] = append(overflows[channel], o)
+		}
 	}
+	return func(channel string) *Source {
+		return &Source{Losses: slices.Concat(losses[""], losses[channel]), Clock: clocks[channel], Overflows: overflows[channel]}
+	}
+}
+
+// overflowed reports whether a site's encoder dropped datagrams at some time in [from, to).
+func (s *Source) overflowed(site int, from, to Time) bool {
+	return s != nil && slices.ContainsFunc(s.Overflows, func(o Overflow) bool { return o.Site == site && o.From < to && from < o.To })
 }
 
 func (s *Source) losses() []Loss {

@@ -17,6 +17,7 @@ const (
 	Unfetchable  Kind = "unfetchable"   // promise 2: listed, but not served
 	Backwards    Kind = "backwards"     // promise 3: an older manifest after a newer one, or an entry dropped early
 	AvoidableGap Kind = "avoidable-gap" // promise 4: a gap though a reachable site had a copy
+	RigFault     Kind = "rig-fault"     // a gap that was avoidable, unless stand-in encoders dropped its frames, as they did some
 	Invented     Kind = "invented"      // promise 4: media though no site got all its frames
 	Black        Kind = "black"         // black pictures, though a healthy site had the programme
 	Late         Kind = "late"          // promise 5
@@ -26,7 +27,7 @@ const (
 )
 
 // Kinds lists every Kind in the order of a report.
-var Kinds = []Kind{WrongLength, Unsaved, Different, Unfetchable, Backwards, AvoidableGap, Invented, Black, Late, Clear, Malformed, Unobserved}
+var Kinds = []Kind{WrongLength, Unsaved, Different, Unfetchable, Backwards, AvoidableGap, RigFault, Invented, Black, Late, Clear, Malformed, Unobserved}
 
 // examplesOfKind bounds the violations that a report spells out.
 const examplesOfKind = 8

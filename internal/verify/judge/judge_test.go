@@ -109,6 +109,13 @@ func (s *scene) withhold(sites ...int) {
 	}
 }
 
+// overflow has some sites' encoders of a channel drop datagrams within a slot.
+func (s *scene) overflow(channel string, slot int64, sites ...int) {
+	for _, site := range sites {
+		s.Source.Overflows = append(s.Source.Overflows, Overflow{site, []string{channel}, endOf(slot) - 500*ms, endOf(slot) - 200*ms})
+	}
+}
+
 func between(from, to Time) Window { return Window{From: time.Unix(0, from), To: time.Unix(0, to)} }
 
 // outage starts as the victim does.
@@ -253,6 +260,10 @@ func TestEachViolationIsCaught(t *testing.T) {
 		}},
 		{"a gap after every store was stopped, though encoders kept the slot", AvoidableGap, func(s *scene) { s.gap(); s.stopStores(3000 * ms) }},
 		{"a gap beside a copy, with no source", AvoidableGap, func(s *scene) { s.gap(); s.Source, s.copyAt(2).Status = nil, 200 }},
+		{"a gap while every encoder's socket overflowed", RigFault, func(s *scene) { s.gap(); s.overflow("news", victim, 0, 1, 2) }},
+		{"a gap while two of them did", AvoidableGap, func(s *scene) { s.gap(); s.overflow("news", victim, 0, 1) }},
+		{"a gap after they did", AvoidableGap, func(s *scene) { s.gap(); s.overflow("news", victim-1, 0, 1, 2) }},
+		{"a gap while other channels' did", AvoidableGap, func(s *scene) { s.gap(); s.overflow("sport", victim, 0, 1, 2) }},
 		{"media from no frames", Invented, func(s *scene) { s.withhold(0, 1, 2) }},
 		{"just over three segments", Late, func(s *scene) { s.stall(6001 * ms) }},
 		{"late with one site down", Late, func(s *scene) { s.stall(6001 * ms); s.outage(9000*ms, Store, "c", "") }},

@@ -191,6 +191,15 @@ type Shape struct {
 type Source struct {
 	Losses []Loss
 	Clock  []ClockChange // in order; none for a channel whose clock is the host's
+
+	Overflows []Overflow
+}
+
+// Overflow says that a stand-in encoder's socket dropped some of the channels' frames that were due in [From, To).
+type Overflow struct {
+	Site     int
+	Channels []string
+	From, To Time
 }
 
 // Loss says that a site did not get the frames whose grid time is in [From, To).

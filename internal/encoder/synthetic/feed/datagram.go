@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"hash"
+	"slices"
 
 	"lockstep/internal/media/timeline"
 )
@@ -76,7 +77,7 @@ func (c *Codec) Parse(dst []Frame, datagram []byte) ([]Frame, error) {
 	case !c.signed(datagram):
 		return dst, errors.New("the datagram was not made with this cluster's feed key")
 	}
-	frames := dst
+	frames := slices.Grow(dst, (tagAt-headerSize)/frameSize)
 	for b := datagram[headerSize:tagAt]; len(b) > 0; b = b[frameSize:] {
 		f := Frame{
 			Channel:   binary.BigEndian.Uint64(b),

@@ -83,6 +83,16 @@ type Holdup struct {
 	By   time.Duration `json:"by"`
 }
 
+// Overflow says that an encoder's socket had no room for some datagrams. They held frames of its Channels that were due in [From, To).
+type Overflow struct {
+	Site      string    `json:"site"`
+	Encoder   string    `json:"encoder"`
+	Channels  []string  `json:"channels"`
+	From      time.Time `json:"from"`
+	To        time.Time `json:"to"`
+	Datagrams int64     `json:"datagrams"`
+}
+
 // ClockChange says that from host time At on, a channel's clock reads
 // t + Ahead + (t − At) × PPM / 1,000,000 at host time t. With no change it reads t.
 type ClockChange struct {
@@ -102,6 +112,8 @@ type Record struct {
 	Ranges  []Range       `json:"ranges"`
 	Holdups []Holdup      `json:"holdups,omitempty"`
 	Clocks  []ClockChange `json:"clocks"` // all of them, oldest first
+
+	Overflows []Overflow `json:"overflows,omitempty"`
 
 	// The record is bounded. Ranges that last changed before Forgotten may be missing.
 	Forgotten time.Time `json:"forgotten,omitzero"`

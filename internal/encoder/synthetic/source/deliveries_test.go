@@ -37,7 +37,7 @@ func TestOnlyWhatTheNetworkLosesIsExcused(t *testing.T) {
 			case receiptLost:
 				r.First++
 			default:
-				for _, f := range d.Hear(r) {
+				for _, f := range d.Hear(r).Lost {
 					got = append(got, f.Token)
 				}
 				r.First++

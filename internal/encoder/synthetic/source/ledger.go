@@ -15,9 +15,11 @@ const (
 	holdupReach  = 50 * time.Millisecond
 )
 
-// entry is a Range of a stream's frames. With no stream it is a Holdup, and from and to are host times.
+// entry is a Range of a stream's frames. With an outlet it is an Overflow, and with neither a Holdup. In those, from and to are host times.
 type entry struct {
 	stream   *stream
+	outlet   *outlet
+	dropped  int64 // datagrams
 	site     outcome.Site
 	from, to int64
 	fate     Fate
@@ -55,6 +57,15 @@ func (l *ledger) noteHoldup(site outcome.Site, due, by, now time.Duration) {
 	e.from, e.to, e.by, e.changed = min(e.from, int64(due)), max(e.to, int64(due+grain)), max(e.by, by), now
 }
 
+// noteOverflow records that an encoder's socket has dropped datagrams which left between two host times.
+func (l *ledger) noteOverflow(o *outlet, dropped int64, from, now time.Duration) {
+	if e := o.overflow; e == nil || e.gone || int64(from) > e.to {
+		o.overflow = l.add(entry{outlet: o, site: o.site, from: int64(from)})
+	}
+	e := o.overflow
+	e.to, e.dropped, e.changed = int64(now), e.dropped+dropped, now
+}
+
 func (l *ledger) add(e entry) *entry {
 	if len(l.entries) == maxEntries {
 		l.forgetHalf()
@@ -88,6 +99,10 @@ func (s *Source) Record(since time.Time) Record {
 		if e.changed < earliest {
 			continue
 		}
+		if e.outlet != nil {
+			r.Overflows = append(r.Overflows, s.overflowOf(e, underWay))
+			continue
+		}
 		if e.stream == nil {
 			r.Holdups = append(r.Holdups, Holdup{s.cluster.Sites[e.site].Name, s.started.Add(time.Duration(e.from)), s.started.Add(time.Duration(e.to)), e.by})
 			continue
@@ -101,4 +116,18 @@ func (s *Source) Record(since time.Time) Record {
 		}
 	}
 	return r
+}
+
+// overflowOf takes the longest that a frame is under way before it leaves.
+func (s *Source) overflowOf(e *entry, underWay time.Duration) Overflow {
+	o := Overflow{
+		Site: s.cluster.Sites[e.site].Name, Encoder: e.outlet.encoder, Datagrams: e.dropped,
+		From: s.started.Add(time.Duration(e.from) - underWay - Slack), To: s.started.Add(time.Duration(e.to)),
+	}
+	for _, ch := range s.channels {
+		if ch.outlets[e.site] == e.outlet {
+			o.Channels = append(o.Channels, ch.cfg.Name)
+		}
+	}
+	return o
 }

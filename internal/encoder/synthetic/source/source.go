@@ -54,6 +54,8 @@ type outlet struct {
 	site    outcome.Site
 	encoder string
 	frames  []feed.Frame
+	// overflow is the latest of its socket, or nil.
+	overflow *entry
 }
 
 // New returns a Source whose first frames are those due at or after now. The cluster must have a source.

@@ -20,10 +20,16 @@ const (
 
 // account is the source's record, pieced together over all the lives of its process.
 type account struct {
-	lives   []source.Record                 // without their ranges
-	ranges  map[source.Range]source.Range   // each as it grows, by what does not change
-	holdups map[source.Holdup]source.Holdup // likewise
-	holes   []judge.Window                  // periods for which the source had forgotten its ranges
+	lives     []source.Record                 // without their ranges
+	ranges    map[source.Range]source.Range   // each as it grows, by what does not change
+	holdups   map[source.Holdup]source.Holdup // likewise
+	overflows map[overflowKey]source.Overflow // likewise
+	holes     []judge.Window                  // periods for which the source had forgotten its ranges
+}
+
+type overflowKey struct {
+	encoder string
+	from    judge.Time
 }
 
 // clockAhead returns how far this host's clock is ahead of the source's, from the quickest of several
@@ -68,6 +74,10 @@ func (w *Watcher) followSource(ctx context.Context) {
 func (a *account) add(record source.Record, since time.Time) {
 	if a.ranges == nil {
 		a.ranges, a.holdups = map[source.Range]source.Range{}, map[source.Holdup]source.Holdup{}
+		a.overflows = map[overflowKey]source.Overflow{}
+	}
+	for _, o := range record.Overflows {
+		a.overflows[overflowKey{o.Encoder, o.From.UnixNano()}] = o
 	}
 	for _, h := range record.Holdups {
 		a.holdups[source.Holdup{Site: h.Site, From: h.From.UTC()}] = h
@@ -117,6 +127,12 @@ func (a *account) source(channels []*channel, sites []string) *judge.Source {
 		site := slices.Index(sites, h.Site)
 		if site >= 0 {
 			s.Losses = append(s.Losses, judge.Loss{Site: site, From: h.From.UnixNano(), To: h.To.UnixNano(), Late: h.By})
+		}
+	}
+
+	for _, o := range a.overflows {
+		if site := slices.Index(sites, o.Site); site >= 0 {
+			s.Overflows = append(s.Overflows, judge.Overflow{Site: site, Channels: o.Channels, From: o.From.UnixNano(), To: o.To.UnixNano()})
 		}
 	}
 
