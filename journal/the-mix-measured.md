@@ -103,5 +103,5 @@ That start with 2,000 channels was repeated on `16af659f`, with fewer and fewer 
 | 7; 95% | 5511 | 151 | 3,722 | 0 |
 
 In both runs with gaps, each store had been sent 18,000 to 40,000 short copies. The one stand-in encoder whose log was read said that it had closed segments with frames missing, though the judge says that its site got every frame.
-So these gaps seem to begin in starved stand-ins, and not in the vote or in suspicion. No single slot was followed, and why the stand-ins closed early is not known. The unfetchable ones that were printed are live manifests that got 503.
+So these gaps seem to begin in starved stand-ins, and not in the vote or in suspicion. [Their sockets had overflowed](starved-stand-ins.md). The unfetchable ones that were printed are live manifests that got 503.
 `c35a30af`, with one epoch and ten such cores, did not go live in time to be judged.
