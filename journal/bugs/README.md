@@ -13,7 +13,6 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [hlsjs-retries-a-gaps-parts](hlsjs-retries-a-gaps-parts.md) | hls.js stalls on the saved parts of a segment that is a gap |
 | [match-ending-in-a-hold-stays-off](match-ending-in-a-hold-stays-off.md) | A match that ends during a recovery's hold stays off until the absent store returns |
 | [lost-part-stalls-players](lost-part-stalls-players.md) | A part that every site loses stalls low-latency players |
-| [copied-track-loses-its-last-segment](copied-track-loses-its-last-segment.md) | A copied track loses the segment in which its sender leaves |
 | [late-feed-loses-pictures](late-feed-loses-pictures.md) | A feed that does not conceal loses pictures if it stalls and stays late |
 | [quick-reconnect-loses-pictures](quick-reconnect-loses-pictures.md) | A sender that is back within a segment loses the rest of it |
 | [overload-stalls-too-many-channels](overload-stalls-too-many-channels.md) | As an overload begins, more channels stall than must |
@@ -931,6 +930,7 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [slow-reads-hold-the-window](slow-reads-hold-the-window.md) | A site whose reads were slow, but did not fail, kept a healthy pair late after an outage |
 | [late-test-input-opens-with-gaps](late-test-input-opens-with-gaps.md) | A test channel whose input was late at every site opened with gaps |
 | [missing-picture-costs-a-copied-segment](missing-picture-costs-a-copied-segment.md) | One missing picture cost a copied track its segment, or all later ones |
+| [copied-track-loses-its-last-segment](copied-track-loses-its-last-segment.md) | A copied track lost the segment in which its sender left |
 | [long-hole-passes-for-a-jump](long-hole-passes-for-a-jump.md) | A long hole in a push's pictures passed for a jump |
 | [late-sender-loses-pictures](late-sender-loses-pictures.md) | A sender that stalled and stayed late lost its pictures up to a keyframe |
 | [sender-stays-at-a-cut-off-site](sender-stays-at-a-cut-off-site.md) | A push stayed at a site that was cut off from the others |

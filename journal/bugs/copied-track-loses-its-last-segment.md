@@ -1,9 +1,13 @@
-# A copied track loses the segment in which its sender leaves (open)
+# A copied track lost the segment in which its sender left
 
-**Found by** the fix of [a missing picture](missing-picture-costs-a-copied-segment.md), on a cluster. Encoded tracks fill that segment with their last picture.
+**Found by** the fix of [a missing picture](missing-picture-costs-a-copied-segment.md), on a cluster. Encoded tracks filled that segment with their last picture.
 
-**Cause.** A segment that lacks pictures is encoded when the next one's first picture shows that. At a push's end none comes, and only a run that is still reading starts such work. A replay from disk starts none either.
+**Cause.** A segment that lacks pictures was encoded when ffmpeg's next output showed that, and only while the run was still reading. At a push's end no such output comes.
+The same rule lost the segment before, if ffmpeg was behind, and every such segment of a replay from disk.
 
-**Not fixed.** The last segment would have to be handed to an encoding run before the runs are padded.
+**Another form.** Only the moment of the sender's leaving padded the last slot. If that slot was made later, from the delay line or from disk, encoded tracks lost it too.
+
+**Fix.** When a copying run's input ends, it looks in the feed's past for pending slots that did not come whole, and has those encoded. Replays no longer have a rule of their own.
+That the sender has left is kept with the stretch of input, so whichever run makes the last slot pads it.
 
 **Test.** `TestACopiedTrackHasTheSlotInWhichItsSenderLeaves`.

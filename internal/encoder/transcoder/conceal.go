@@ -106,9 +106,10 @@ func (r *Run) padStart() {
 
 // padEnd has the runs fill the slot of the last picture, since no more of its time base will come.
 func (f *feed) padEnd() {
-	for _, r := range f.runs {
-		if f.conceals() && !f.isCovered && !r.ending {
-			r.padThrough(r.cfg.Segment.Into(r.timeOf(f.concealed.furthest) + rounding))
+	for i := 0; i < len(f.runs); i++ { // padding one that copies starts another, which encodes that slot
+		if r := f.runs[i]; f.conceals() && !f.isCovered && !r.ending {
+			f.concealed.lackedIn = r.cfg.Segment.Into(r.timeOf(f.concealed.furthest) + rounding)
+			r.padThrough(f.concealed.lackedIn)
 		}
 	}
 }

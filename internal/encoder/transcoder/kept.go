@@ -102,6 +102,9 @@ func (f *feed) catchUp() {
 		f.handle(f.kept.pop(), i >= start)
 	}
 	f.kept.waits, f.inBacklog = false, false
+	if s := f.recorder.stretch; s != nil && s.isLeft {
+		f.padEnd()
+	}
 }
 
 func (f *feed) isKeyframe(e event) bool { return e.unit.Key && e.unit.Stream == f.video }

@@ -16,19 +16,49 @@ const mendsFor = 12 * time.Second
 
 // mayMend reports whether the track's slots may turn out to need encoding. None of their frames is uploaded until that is known.
 func (c *cutter) mayMend() bool {
-	return c.track.Copy && c.track.Kind == config.Video && c.run.feed.conceals() && c.run.feed.replay == nil
+	return c.track.Copy && c.track.Kind == config.Video && c.run.feed.conceals()
 }
 
 // mendThrough has the slots up to n encoded, if missing pictures explain why they cannot be copied. The others stay pending.
 func (c *cutter) mendThrough(n timeline.Slot) {
-	r, lackedIn := c.run, c.run.feed.concealed.lackedIn
-	if !c.mayMend() || r.ending || lackedIn == 0 || n > lackedIn+r.cfg.Segment.Into(mendsFor)+4 {
-		return
+	if c.mayMend() && !c.run.ending {
+		c.owe(n)
+		c.mendEach(func(pending timeline.Slot) bool { return pending <= n })
 	}
-	if c.owe(n); len(c.pending) > 0 && c.pending[0] <= n {
-		c.body, c.size = nil, 0
+}
+
+// mendRest is called as the run's input ends. What ffmpeg has yet to give would show a flaw only when the past may be another time base's.
+func (c *cutter) mendRest() {
+	if c.mayMend() {
+		c.mendEach(func(n timeline.Slot) bool { return c.hasRead(n) && !c.cameWhole(n) })
 	}
-	c.pending = slices.DeleteFunc(c.pending, func(pending timeline.Slot) bool { return pending <= n && c.mend(pending) })
+}
+
+// cameWhole reports whether the past has a keyframe at the start of slot n, and a picture for each of its frames.
+func (c *cutter) cameWhole(n timeline.Slot) bool {
+	f, g := c.run.feed, &c.track.Grid
+	var pictures int64
+	for _, e := range f.past.events {
+		if k := g.NearestFrame(c.run.timeOf(e.unit.PTS)); e.unit.Stream == f.video && e.unit.Timed && g.SlotOf(k) == n {
+			if pictures++; k == g.FirstFrame(n) && !e.unit.Key {
+				return false
+			}
+		}
+	}
+	return pictures == g.Frames(n)
+}
+
+// mendEach hands some of the pending slots to runs of their own.
+func (c *cutter) mendEach(which func(timeline.Slot) bool) {
+	lackedIn := c.run.feed.concealed.lackedIn
+	for i, n := range slices.Backward(c.pending) {
+		if lackedIn == 0 || n > lackedIn+c.run.cfg.Segment.Into(mendsFor)+4 || !which(n) || !c.mend(n) {
+			continue
+		}
+		if c.pending = slices.Delete(c.pending, i, i+1); i == 0 {
+			c.body, c.size = nil, 0
+		}
+	}
 }
 
 // mend starts the run that owes slot n from now on, if the past has a keyframe for it.
@@ -45,7 +75,9 @@ func (c *cutter) mend(n timeline.Slot) (started bool) {
 		for _, e := range f.past.events[i:] {
 			r.take(e.unit)
 		}
-		f.concealed.mended++
+		if f.concealed.mended++; r.cutters[0].hasRead(n) {
+			r.cut()
+		}
 		return true
 	}
 	return false

@@ -2,10 +2,12 @@ package transcoder_test
 
 import (
 	"fmt"
+	"strings"
 	"testing"
+	"time"
 
 	"lockstep/internal/media/timeline"
-	"lockstep/test/openbug"
+	"lockstep/internal/outcome"
 )
 
 func TestACopiedTrackComesBackAfterItsKeyframesMove(t *testing.T) {
@@ -58,19 +60,58 @@ func TestACopiedTrackKeepsItsAnchorThoughEncodersStartAtAKeyframeBetween(t *test
 	}
 }
 
+// The sender leaves in slot 5. Each site makes that live, or from its delay line, or from its disk.
 func TestACopiedTrackHasTheSlotInWhichItsSenderLeaves(t *testing.T) {
-	const left = 5*perSlot + 30
-	a, _ := headEnds()
-	all := copyingSites(t, asItIs, a)
-	all.run(0, left)
-	for i, p := range all.at {
-		p.End(p.Addresses()[0], all.now(i))
+	t.Parallel()
+	starve := func(all *sites, is bool) {
+		for _, p := range all.at {
+			for _, c := range p.ffmpegs {
+				c.paused = is && !c.killed
+			}
+		}
 	}
-	a.stop(true)
-	all.run(8, 0)
-	all.expect(1, 1, 5)
-	lost := openbug.Expect(t, "copied-track-loses-its-last-segment", "is not aired")
-	if !all.at[0].aired()[left-2] {
-		lost.Errorf("picture %d is not aired", left-2)
+	for _, way := range []string{"live", "jump", "starved", "stores away briefly", "stores away"} {
+		for _, frames := range []int{2, 30, perSlot} {
+			for _, skipped := range []int{0, 1} {
+				t.Run(fmt.Sprintf("%s, %d frames in, %d skipped", way, frames, skipped), func(t *testing.T) {
+					const skipsAt = 4*perSlot + 40
+					a, _ := headEnds()
+					all, left := copyingSites(t, asItIs, a), 5*perSlot+frames
+					all.decideByCopies()
+					all.run(3, 0)
+					starve(all, way == "starved")
+					if strings.HasPrefix(way, "stores") {
+						all.down = [outcome.Sites]bool{true, true, true}
+						all.run(3, 10)
+						a.shift += timeline.PTSOf(time.Hour)
+					}
+					all.run(0, skipsAt)
+					all.senders = nil
+					all.run(0, skipsAt+skipped)
+					all.senders = []*sender{a}
+					all.run(0, left)
+					if way == "jump" {
+						a.shift += timeline.PTSOf(time.Hour)
+					} else {
+						a.stop(true)
+						for i, p := range all.at {
+							p.End(p.Addresses()[0], all.now(i))
+						}
+					}
+					all.run(map[bool]int{true: 8, false: 20}[way == "stores away briefly"], 0)
+					starve(all, false)
+					all.down = [outcome.Sites]bool{}
+					all.run(40, 0)
+					for i, p := range all.at {
+						aired := p.aired()
+						for picture := 4 * perSlot; picture < left-1; picture++ {
+							if !aired[picture] && picture != skipsAt {
+								t.Fatalf("site %d has not aired picture %d of %d\n%s", i, picture, left, &p.log)
+							}
+						}
+					}
+				})
+			}
+		}
 	}
 }

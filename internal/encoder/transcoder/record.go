@@ -49,6 +49,7 @@ type stretch struct {
 	anchors []anchor.Anchor
 	// spilled says that the feed has let go of some of it for want of an anchor, and unheard that it never read those bytes' cues.
 	spilled, unheard bool
+	isLeft           bool       // by its sender, so its last slot is padded whenever that is made
 	owed             trackSlots // that a replay is to try
 	stuck            slots      // of those, the ones on which an ffmpeg has hung
 }
@@ -112,6 +113,7 @@ func (rec *recorder) notePicture(u mpegts.Unit, begins bool) {
 		rec.stretch = nil
 		rec.openPiece()
 	}
+	rec.stretch.isLeft = false
 	if rec.open.Last = u.DTS; rec.open.First == tape.None {
 		rec.open.First = u.DTS
 	}

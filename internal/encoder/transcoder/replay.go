@@ -33,6 +33,7 @@ type replay struct {
 	wanted      trackSlots
 	again       trackSlots // that its runs have put off
 	hasBegun    bool       // its input has reached the first slot
+	isLast      bool       // no more of the stretch will come
 	pieces      []*piece   // that are yet to be read
 	last        *piece     // that was
 	steps       [][]byte   // of that, which the feed has yet to get
@@ -47,8 +48,12 @@ func (t *Transcoder) reviewOwed(rec *recorder, s *stretch, lacking *trackSlots) 
 		possible = possible.Union(span.Range(a.From, a.Until))
 	}
 	if s.spilled && possible != nil && s == rec.stretch {
-		// The slot of the newest picture is the live runs'.
-		received := rec.slotsOf(s).Intersect(span.Range(0, t.cfg.Segment.Into(rec.feed.clock.reading)))
+		// The slot of the newest picture is the live runs', unless no more of it will come.
+		until := t.cfg.Segment.Into(rec.feed.clock.reading)
+		if s.isLeft {
+			until++
+		}
+		received := rec.slotsOf(s).Intersect(span.Range(0, until))
 		for i := range t.cfg.Tracks {
 			s.owed[i] = s.owed[i].Union(received)
 		}
@@ -131,7 +136,7 @@ func (t *Transcoder) replayFrom(rec *recorder, s *stretch, from, until timeline.
 	for i := range s.owed {
 		p.wanted[i] = s.owed[i].Intersect(span.Range(p.from, p.until))
 	}
-	p.feed = t.newReplayFeed(p, rec.feed.source)
+	p.feed, p.isLast = t.newReplayFeed(p, rec.feed.source), s != rec.stretch || s.isLeft
 	if isBacked && t.switches.At(from) == s.input {
 		p.feed.isCovered, p.feed.backedFrom = true, 1
 	}
@@ -176,6 +181,9 @@ func (t *Transcoder) tendReplay() {
 	p.read()
 	movedAt, isOver := p.movedAt, len(p.pieces)+len(p.steps) == 0
 	if isOver {
+		if p.isLast {
+			p.feed.padEnd()
+		}
 		p.feed.cutRuns()
 	}
 	for _, r := range p.feed.runs {

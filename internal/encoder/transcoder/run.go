@@ -257,6 +257,7 @@ func (r *Run) cut() {
 	if !r.ending {
 		for _, c := range r.cutters {
 			c.owe(r.cfg.Segment.Into(r.input.to)) // no tick has, if it was fed from the past
+			c.mendRest()
 		}
 		r.ending, r.cutAt = true, r.feed.now.Mono
 		r.doubted.release(r.write)

@@ -135,6 +135,9 @@ func (t *Transcoder) End(at config.FeedAddress, now timeline.Instant) {
 			}
 			f.padEnd()
 			f.breakOff()
+			if s := f.recorder.stretch; s != nil {
+				s.isLeft = true
+			}
 		}
 	}
 }
