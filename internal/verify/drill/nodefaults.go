@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"hash/crc32"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"slices"
@@ -70,6 +72,8 @@ func (d *director) breakNode(step scenario.Step, a *actor, saved string) (undo f
 			return a.timeSlice(step.Share)
 		}
 		return a.starve(step.Cores)
+	case scenario.Stall:
+		return a.stall(rand.New(rand.NewPCG(uint64(d.start.Unix()), uint64(crc32.ChecksumIEEE([]byte(step.String()))))))
 	case scenario.StallArchive:
 		return a.tamper(stalledLinks(step.For))
 	case scenario.SlowDisk:

@@ -20,6 +20,8 @@ const (
 	savedUp = 100 * time.Millisecond
 	// spread is how many processors it may run on for each core, so that busy neighbours leave it its share.
 	spread = 8
+
+	shortestStall, longestStall = 50 * time.Millisecond, 500 * time.Millisecond
 )
 
 // starve holds the node to so many cores, by pausing it whenever it has used more than its share.
@@ -60,13 +62,26 @@ func (a *actor) starve(cores float64) (undo func()) {
 // timeSlice lets the node run for only a share of each savedUp, as a machine does that loses time to other tenants.
 // Unlike a number of cores, that means the same under any load and on any machine.
 func (a *actor) timeSlice(share float64) (undo func()) {
-	ctx, stop := context.WithCancel(context.Background())
 	running := time.Duration(share * float64(savedUp))
+	return a.interrupt(func() (runs, stops time.Duration) { return running, savedUp - running })
+}
+
+// stall takes half of the node's time in irregular stalls. Nodes whose dice are alike stall together, as on one host.
+func (a *actor) stall(dice *rand.Rand) (undo func()) {
+	draw := func() time.Duration {
+		return shortestStall + time.Duration(dice.Int64N(int64(longestStall-shortestStall)))
+	}
+	return a.interrupt(func() (runs, stops time.Duration) { return draw(), draw() })
+}
+
+// interrupt lets the node run and stops it by turns.
+func (a *actor) interrupt(next func() (runs, stops time.Duration)) (undo func()) {
+	ctx, stop := context.WithCancel(context.Background())
 	var slicing sync.WaitGroup
 	slicing.Go(func() {
-		for sleep(ctx, running) {
+		for runs, stops := next(); sleep(ctx, runs); runs, stops = next() {
 			resume := a.hold(&a.paused)
-			sleep(ctx, savedUp-running)
+			sleep(ctx, stops)
 			resume()
 		}
 	})
