@@ -76,3 +76,8 @@ These steady runs were made in this order, on twelve cores of a shared machine. 
 - The targets were a steady median of 160 ms and p99.9 of 260, and through a loss a p99.9 of 430 and a worst of 500. Only one steady run above meets its two, and none meets those for a loss. None has the later changes to checkpoints and suspicion.
 - Gathering at the encoder is the one batching that paid: 5 to 8% of the stores' time against twenty epochs beside it, and with 10 ms a store cost only 5% more than with one epoch. It delays a slot's last chunk too, and those runs were slower through a loss, so it is not in.
 - Repairs' even pace, and the links with no hush, were not measured apart from the rest. Nothing ran on separate machines.
+
+## A second reading
+
+A model that had written none of this read the dealing. Once `spread_epochs` was turned off again, a dealt epoch counted as the user's own. A `PUT` that left it out then moved the booking to 1970, or was refused if it was on air,
+and a booking that was given an outside encoder kept an epoch which that encoder does not know. An epoch in the first minute of 1970 now counts as dealt, whatever the setting.

@@ -96,3 +96,7 @@ About 3% does not pay for a key in the plan and a wait for the version gate.
 - Stores that `taskset` or a cpuset gives cores of their own are booked for too few, unless they have `GOMAXPROCS` too.
 - `--can-stop HOST` answers for the whole site, so it may refuse for a channel that the host does not carry.
 - `lockstep host` has no part in restarts, and systemd needs one unit for each store.
+
+## A second reading
+
+A model that had written none of this read the code, and found no loss or wrong answer. `check` reads copies from a store that joins during its watch, but does not probe it, so that store's outages excuse nothing.

@@ -208,6 +208,20 @@ func TestABookingThatGetsAnOutsideEncoderGoesBackTo1970(t *testing.T) {
 	c.expectKeys("told", `{"epoch": `+epoch+`}`)
 }
 
+func TestADealtEpochIsStillTheClustersOnceSpreadingIsOff(t *testing.T) {
+	c := newCluster(t, spreadPlan(""))
+	booking := `{"ladder": "hd", "start": ` + c.in(time.Hour) + `}`
+	epoch := c.bookOff1970("final", booking)
+	c.admin().expect(200, "PATCH /v1/settings", `{"spread_epochs": false}`)
+	etag := c.admin().expect(200, "GET /v1/channels/final", "").etag()
+	c.admin().expect(200, "PUT /v1/channels/final", strings.Replace(booking, "{", `{"priority": 2, `, 1), "If-Match", etag)
+	c.expectKeys("final", `{"epoch": `+epoch+`}`)
+	c.operator().expect(200, "PATCH /v1/channels/final", `{"external": true}`)
+	if epoch := c.epochOf("final"); epoch != "" {
+		t.Errorf("with an outside encoder, it keeps the epoch %s", epoch)
+	}
+}
+
 func TestEpochsAreNotSpreadUntilTheGateOpens(t *testing.T) {
 	c := newCluster(t, planText(1, ""))
 	c.commit(&state.Change{Topology: &state.Topology{Document: c.plan().Topology().Document}})

@@ -176,7 +176,7 @@ func (ap *applying) mergeTouched(key string, v versions) (said, last document.Do
 	}
 	if kind == document.Channel && value != "" {
 		keys := value.Keys()
-		ap.dropOutgrownEpoch(keys, v.wanted.Keys(), v.current)
+		dropOutgrownEpoch(keys, v.wanted.Keys(), v.current)
 		value = document.Of(keys)
 	}
 	return v.wanted, last, ap.setPart(key, value, ap.topology)

@@ -167,7 +167,7 @@ func (d *Draft) PatchChannel(name string, patch document.Keys) error {
 		d.askBlackouts(name)
 	}
 	merged := keys.Keys()
-	d.dropOutgrownEpoch(merged, patch, record.Keys)
+	dropOutgrownEpoch(merged, patch, record.Keys)
 	return d.SetChannel(name, merged)
 }
 

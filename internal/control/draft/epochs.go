@@ -147,18 +147,19 @@ func (d *Draft) writeEpoch(e *edit, epoch time.Time, nodes *config.Topology) (er
 // keepEpoch gives keys that leave the epoch out the one that the channel has.
 func (d *Draft) keepEpoch(keys document.Keys, own document.Document) {
 	nodes, err := d.nodes()
-	if err != nil || !nodes.Nodes().SpreadEpochs || keys[epochKey] != nil {
+	if err != nil || keys[epochKey] != nil {
 		return
 	}
-	if was := own.Keys(); was[epochKey] != nil && !outgrowsEpoch(keys, was) {
+	was := own.Keys()
+	isKept := nodes.Nodes().SpreadEpochs && was[epochKey] != nil || hasDealtEpoch(was)
+	if isKept && !outgrowsEpoch(keys, was) {
 		keys[epochKey] = was[epochKey]
 	}
 }
 
 // dropOutgrownEpoch is for keys that were merged from the channel's own and a request that may name an epoch.
-func (d *Draft) dropOutgrownEpoch(keys, request document.Keys, own document.Document) {
-	nodes, err := d.nodes()
-	if err == nil && nodes.Nodes().SpreadEpochs && request[epochKey] == nil && outgrowsEpoch(keys, own.Keys()) {
+func dropOutgrownEpoch(keys, request document.Keys, own document.Document) {
+	if request[epochKey] == nil && outgrowsEpoch(keys, own.Keys()) {
 		delete(keys, epochKey)
 	}
 }
@@ -169,7 +170,12 @@ func outgrowsEpoch(is, was document.Keys) bool {
 		feed, _ := keys["feed"].(document.Keys)
 		return document.Text(keys["external"]) == "true" || feed["offset"] != nil
 	}
-	return strings.HasPrefix(document.Text(was[epochKey]), "1970-01-01T00:00:") && countsFrom1970(is) && !countsFrom1970(was)
+	return hasDealtEpoch(was) && countsFrom1970(is) && !countsFrom1970(was)
+}
+
+// hasDealtEpoch goes by the epoch alone, since the cluster may have stopped spreading them.
+func hasDealtEpoch(keys document.Keys) bool {
+	return strings.HasPrefix(document.Text(keys[epochKey]), "1970-01-01T00:00:")
 }
 
 // Abandon gives back what a draft holds that will not be reserved.

@@ -31,7 +31,10 @@ type Cluster struct {
 	ArchiveSpan int64         // slots in an archive object
 	// ManualPlacement keeps the cluster from giving channels other nodes by itself, even when theirs have failed.
 	ManualPlacement bool
-	// SpreadEpochs has the cluster give new channels their epochs; see epochs.go.
+	// SpreadEpochs has the cluster give new channels their epochs (epochs.go), so that they do not all queue at one instant. With 500
+	// channels in a group, that about halves the lag. It is off when the key is absent because those channels' segments no longer start
+	// on even seconds, which older files and scripts may rely on, and stores batch less. Turn it on from about a hundred channels
+	// in a group; `init` does. See journal/spread-epochs.md.
 	SpreadEpochs bool
 
 	// Edition is the number under which this node knows the file's plan, which orders plans. It is no part of the file.
