@@ -4,6 +4,7 @@ A model that wrote none of the product read what these runs left, and ran none o
 
 The drill `region-down-small-disks` [has since been traced](bugs/judge-counts-no-archive.md), and so has [a lasting pause on full disks](bugs/absent-site-holds-the-reserve.md).
 So have [an output's manifests that differed in an upgrade](bugs/window-follows-deletions-heard.md).
+So has [a slot at one site in a test of full disks](bugs/undecided-slot-taken-for-a-lost-copy.md).
 
 ## Seen once, on saturated processors
 
@@ -58,12 +59,6 @@ Three ran at once on four cores, and their recorder stood still for seconds at a
 | With 70 s of retention, one region's archive ended with stray indexes of expired spans, the oldest written 190 s before. | That run was saturated, and the region was catching up. The same seed left none on cores of its own. |
 | Six DASH Periods had no cause that the checker knew of. | The first four were within 10 s of a pause of two stores, in the saturated run with both releases. That seed had none on cores of its own. |
 | On cores of its own, a store fetched three copies in each of three slots, though the encoders' bytes matched and the last fault was over 20 s old. | Nothing was late or wrong. The saturated run of that seed had it too. |
-
-## Seen once in a test of full disks
-
-On saturated processors, `TestStoresFillWhileNoRegionArchives` found a slot at one site, two slots before the last store said that it was full. The test did not record whether that slot was decided, and an undecided one need not be at two.
-In ten quieter runs, the last decided slot came one to five after that moment. In heavier ones, a store took over 10 s to answer, and two sites held every slot that seemed to be missing.
-The test now checks every decided slot, prints what the stores know of one that is missing, and still demands that the earlier ones are all served in the end.
 
 ## Seen while checkpoints and pushes were tried
 

@@ -278,3 +278,32 @@ func TestAFullStoreThatHasRestartedAsksItsEncoderForTheSlotThatTheOthersLack(t *
 		t.Errorf("the slot is %s", r.stateOf(101))
 	}
 }
+
+// Disks fill at different moments, so the last one with room takes slots that no other site can. Those lie at one site until room returns.
+func TestASlotAtOnlyTheLastDiskWithRoomIsUndecidedThroughACrash(t *testing.T) {
+	r := afterOneSlot(t)
+	full, roomy := r.hosts[:2], r.hosts[2]
+	for _, h := range full {
+		h.stalled = true // their disks take no fetch
+		h.fill(wire.Shut)
+	}
+	r.supply(101, 102, 1, roomy)
+	r.keepAtThirdEncoder(16*time.Second, wire.Shut, wire.Shut, wire.Roomy)
+	r.restartAllAfter(time.Second)
+	r.keepAtThirdEncoder(10*time.Second, wire.Shut, wire.Shut, wire.Shut)
+	for _, h := range r.hosts {
+		_, held := h.Lookup(Ref{Channel: r.ch, Slot: 101}, outcome.Digest{})
+		if state := h.Slots(r.ch, 101, 102)[0].Tracks[0].State; state != "open" || held != (h == roomy) || slices.Contains(r.listed, 101) {
+			t.Fatalf("at %s the slot is %s, and held: %t; listed are %d", h.name, state, held, r.listed)
+		}
+	}
+
+	for _, h := range full {
+		h.stalled = false
+	}
+	r.restartAllAfter(time.Second) // which ends the fetches that hung
+	r.keepAtThirdEncoder(6*time.Second, wire.Roomy, wire.Roomy, wire.Roomy)
+	if got := roomy.Slots(r.ch, 101, 102)[0].Tracks[0]; got.State != "media" || len(got.Holders) < 2 {
+		t.Errorf("with room again, the slot is %s at %v", got.State, got.Holders)
+	}
+}

@@ -281,6 +281,7 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [jittery-subtitles-hold-pictures](jittery-subtitles-hold-pictures.md) | Subtitles that trail unevenly keep the pictures off air for up to 5 s longer after a pause |
 | [judge-blames-a-restarted-store](judge-blames-a-restarted-store.md) | The judge could blame a store that was once full, and had restarted |
 | [judge-counts-no-archive](judge-counts-no-archive.md) | The drill `region-down-small-disks` failed, because its judge read no archive |
+| [undecided-slot-taken-for-a-lost-copy](undecided-slot-taken-for-a-lost-copy.md) | A test of full disks found a slot at one site, which was undecided |
 | [jump-leaves-a-slot-open](jump-leaves-a-slot-open.md) | A jump of the timestamps could leave the slot before it open, and stop live for 20 s |
 | [keyless-track-airs-during-an-upgrade](keyless-track-airs-during-an-upgrade.md) | Until an upgrade was complete, a track with no key of its class went out under another's |
 | [keys-outlast-the-retention](keys-outlast-the-retention.md) | Archives kept a record for each key period for ever |
