@@ -58,6 +58,10 @@ func TestHostsAndShardsWorkFromOneTimetable(t *testing.T) {
 	if report.Channels != 6 || len(report.Unlisted)+len(report.Unfed) > 0 {
 		t.Errorf("not every channel was judged:\n%v", &report)
 	}
+	measured := slices.DeleteFunc(slices.Clone(report.Machines), func(m judge.Machine) bool { return len(m.Series) == 0 || m.Busy <= 0 })
+	if len(measured) != 3 {
+		t.Errorf("the host and two observers were not all measured:\n%v", &report)
+	}
 	// The timetable has the store and its encoder, and each shard has found the store gone.
 	excused := slices.DeleteFunc(report.Faults.Outages, func(o judge.Outage) bool { return o.To.Sub(o.From) != 15*time.Second })
 	if len(excused) != 4 {

@@ -33,7 +33,7 @@ func newMetrics(n *node) *metrics {
 			Buckets: []float64{.1, .2, .3, .4, .5, .75, 1, 2, 4, 6, 10, 30},
 		}),
 	}
-	m.registry.MustRegister(m, m.lag, m.oversized.count, n.archive, collectors.NewGoCollector(),
+	m.registry.MustRegister(m, m.lag, m.oversized.count, n.archive, monitor.Machine, collectors.NewGoCollector(),
 		collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	return m
 }

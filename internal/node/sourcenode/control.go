@@ -6,6 +6,11 @@ import (
 	"net/http"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"lockstep/internal/base/monitor"
 	"lockstep/internal/encoder/synthetic/source"
 	"lockstep/internal/transport/mtls"
 	"lockstep/internal/transport/pki"
@@ -22,6 +27,9 @@ func (n *node) routes(log *slog.Logger) http.Handler {
 		log.Info("signalling a break", "channel", c.Channel, "in", c.In, "duration", c.Duration)
 	}))
 	mux.HandleFunc("GET /record", n.serveRecord)
+	registry := prometheus.NewRegistry()
+	registry.MustRegister(monitor.Machine, collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	mux.Handle("GET /metrics", promhttp.HandlerFor(registry, promhttp.HandlerOpts{}))
 	return pki.Allow(mux, pki.Operator)
 }
 

@@ -19,7 +19,6 @@ import (
 	"lockstep/internal/operator/local"
 	"lockstep/internal/plan/config"
 	"lockstep/internal/transport/pki"
-	"lockstep/internal/verify/drill/cost"
 	"lockstep/internal/verify/drill/relay"
 	"lockstep/internal/verify/drill/scenario"
 	"lockstep/internal/verify/judge"
@@ -157,16 +156,17 @@ func (d *Drill) run(ctx context.Context, c *config.Cluster, steps []scenario.Ste
 	report := &Report{About: s.About, Seed: s.Seed}
 	playing, stop := context.WithDeadline(ctx, direction.start.Add(s.Duration))
 	defer stop()
+	var machines []judge.Machine
 	var parts sync.WaitGroup
 	parts.Go(func() { watcher.Watch(playing) })
 	parts.Go(func() { direction.run(playing, steps) })
-	parts.Go(func() { report.Cost = d.measure(playing, c, creds, st) })
+	parts.Go(func() { report.Cost, machines = d.measure(playing, c, creds, st) })
 	parts.Wait()
 	watcher.Reread(ctx)
 	if st != nil {
 		st.noteCrashes()
 	}
-	if err := watcher.Finish(direction.faults); err != nil {
+	if err := watcher.Finish(direction.faults, machines...); err != nil {
 		return nil, err
 	}
 	record, err := judge.Open(d.Record)
@@ -179,35 +179,6 @@ func (d *Drill) run(ctx context.Context, c *config.Cluster, steps []scenario.Ste
 	report.Failures, report.Mendings = d.failures, direction.mendings
 	report.Report, err = judge.Judge(judge.Faults{}, record)
 	return report, err
-}
-
-// measure follows the nodes' costs until ctx ends. Of several observers, only the first does.
-func (d *Drill) measure(ctx context.Context, c *config.Cluster, creds *pki.Credentials, st *stage) (total Cost) {
-	if d.Shard.Index != 0 {
-		return total
-	}
-	var probes []cost.Probe
-	for _, n := range c.Nodes() {
-		probe := cost.Probe{Name: n.Name, Role: n.Role}
-		if n.Role == "store" || n.Role == "packager" {
-			probe.Metrics, probe.Client = "https://"+n.Address+"/metrics", creds.Client(n.Name)
-		}
-		if st != nil {
-			probe.Pid, probe.Data = st.actors[n.Name].Pid, n.Data
-		}
-		if probe.Metrics != "" || probe.Pid != nil {
-			probes = append(probes, probe)
-		}
-	}
-	if st != nil {
-		probes = append(probes, cost.Probe{Name: "relays", Role: "drill", Pid: st.network.Pid})
-	}
-	meter := cost.Start(ctx, append(probes, cost.Probe{Name: "drill", Role: "drill", Pid: os.Getpid}))
-	before := st.betweenSites()
-	meter.Run(ctx, d.Scenario.Duration)
-	total = Cost{Nodes: meter.Nodes(), AllBetweenSites: st.betweenSites() - before}
-	total.sum()
-	return total
 }
 
 // fail notes something that spoils the drill, though it is no bad slot.

@@ -37,7 +37,11 @@ func (d *Drill) Timetable(c *config.Cluster) (judge.Faults, error) {
 		fmt.Fprintf(d.Progress, "%7.1f s  %s  %v\n", step.At.Seconds(), from.Format(time.RFC3339Nano), step)
 		outages := h.toLinks(step)
 		for _, n := range step.Nodes {
-			outages = append(outages, h.toNode(step, n))
+			o := h.toNode(step, n)
+			if n.Role != "packager" {
+				o.Node, o.Channels = n.Name, nil // it may have others by then, and the observers will know
+			}
+			outages = append(outages, o)
 		}
 		for _, o := range outages {
 			o.Window = judge.Window{From: from, To: from.Add(d.excusedFor(step, o.Part))}

@@ -13,6 +13,7 @@ import (
 	"lockstep/internal/plan/config"
 	"lockstep/internal/plan/document"
 	"lockstep/internal/verify/drill/scenario"
+	"lockstep/internal/verify/judge"
 )
 
 // bookedLadder is the name of the ladder of created channels that nothing feeds.
@@ -59,6 +60,9 @@ func (d *director) createFed(ctx context.Context, step scenario.Step) error {
 		if models[e.Like] == nil {
 			keys, err := d.prepareCopies(ctx, e.Like)
 			if err != nil {
+				for _, never := range step.Events {
+					_ = d.noteRefusal(never, err) // it returns err
+				}
 				return err
 			}
 			models[e.Like] = keys
@@ -68,7 +72,7 @@ func (d *director) createFed(ctx context.Context, step scenario.Step) error {
 		e := step.Events[i]
 		keys := maps.Clone(models[e.Like])
 		keys["start"] = d.boundaryOf(e)
-		return d.call(ctx, http.MethodPut, client.ChannelPath(e.Name), keys)
+		return d.noteRefusal(e, d.call(ctx, http.MethodPut, client.ChannelPath(e.Name), keys))
 	})
 }
 
@@ -93,8 +97,19 @@ func (d *director) prepareCopies(ctx context.Context, model *config.Channel) (do
 func (d *director) end(ctx context.Context, step scenario.Step) error {
 	return d.callEvenly(ctx, step, func(i int) error {
 		e := step.Events[i]
-		return d.call(ctx, http.MethodPatch, client.ChannelPath(e.Name), document.Keys{"end": d.boundaryOf(e)})
+		return d.noteRefusal(e, d.call(ctx, http.MethodPatch, client.ChannelPath(e.Name), document.Keys{"end": d.boundaryOf(e)}))
 	})
+}
+
+// noteRefusal tells the judge if an event's call has failed, and returns the error.
+func (d *director) noteRefusal(e scenario.Event, err error) error {
+	if err != nil {
+		d.mu.Lock()
+		defer d.mu.Unlock()
+		cause := fmt.Sprintf("asked at %.1f s, failed at %.1f s: %v", e.Call.Seconds(), time.Since(d.start).Seconds(), err)
+		d.faults.Refusals = append(d.faults.Refusals, judge.Refusal{Channel: e.Name, Cause: cause})
+	}
+	return err
 }
 
 func (d *director) boundaryOf(e scenario.Event) string {

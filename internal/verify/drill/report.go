@@ -63,7 +63,7 @@ func (r *Report) String() string {
 	for _, mending := range r.Mendings {
 		fmt.Fprintln(&b, mending)
 	}
-	fmt.Fprintf(&b, "Seed %d. %v", r.Seed, r.Report)
+	fmt.Fprintf(&b, "Seed %d.\n%v", r.Seed, r.Report)
 	for _, failure := range r.Failures {
 		fmt.Fprintf(&b, "Failure: %s\n", failure)
 	}
@@ -95,7 +95,7 @@ func (r *Report) writeTotals(b *strings.Builder) {
 	ratio := func(part, whole int64) float64 { return float64(part) / float64(max(whole, 1)) }
 	fmt.Fprintf(b, "\nPublished about %.0f Mbit/s with %.2f cores of stores and %.2f of packagers.\n",
 		float64(r.PublishedBytes)*8/1e6/r.Seconds, c.CPUSeconds["store"]/r.Seconds, c.CPUSeconds["packager"]/r.Seconds)
-	if c.CPUSeconds["source"] > 0 {
+	if c.CPUSeconds["encoder"] > 0 {
 		fmt.Fprintf(b, "Synthetic encoders took %.2f cores, the source %.2f, and relays, viewers and observers %.2f.\n",
 			c.CPUSeconds["encoder"]/r.Seconds, c.CPUSeconds["source"]/r.Seconds, c.CPUSeconds["drill"]/r.Seconds)
 	}

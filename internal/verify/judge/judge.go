@@ -11,23 +11,24 @@ type Kind string
 
 // The kinds of violation.
 const (
-	WrongLength  Kind = "wrong-length"  // promises 1 and 4: a name, length or sample count that is not the slot's
-	Unsaved      Kind = "unsaved"       // promise 2: listed, but not at two sites
-	Different    Kind = "different"     // promises 2 and 3: two answers for one slot or URL
-	Unfetchable  Kind = "unfetchable"   // promise 2: listed, but not served
-	Backwards    Kind = "backwards"     // promise 3: an older manifest after a newer one, or an entry dropped early
-	AvoidableGap Kind = "avoidable-gap" // promise 4: a gap though a reachable site had a copy
-	RigFault     Kind = "rig-fault"     // a gap that was avoidable, unless stand-in encoders dropped its frames, as they did some
-	Invented     Kind = "invented"      // promise 4: media though no site got all its frames
-	Black        Kind = "black"         // black pictures, though a healthy site had the programme
-	Late         Kind = "late"          // promise 5
-	Clear        Kind = "clear"         // a protected channel's media is not encrypted under the key that is listed
-	Malformed    Kind = "malformed"     // a manifest that does not parse
-	Unobserved   Kind = "unobserved"    // the record shows nothing to judge
+	WrongLength    Kind = "wrong-length"    // promises 1 and 4: a name, length or sample count that is not the slot's
+	Unsaved        Kind = "unsaved"         // promise 2: listed, but not at two sites
+	Different      Kind = "different"       // promises 2 and 3: two answers for one slot or URL
+	Unfetchable    Kind = "unfetchable"     // promise 2: listed, but not served
+	Backwards      Kind = "backwards"       // promise 3: an older manifest after a newer one, or an entry dropped early
+	AvoidableGap   Kind = "avoidable-gap"   // promise 4: a gap though a reachable site had a copy
+	RigFault       Kind = "rig-fault"       // a gap that was avoidable, unless stand-in encoders dropped its frames, as they did some
+	Invented       Kind = "invented"        // promise 4: media though no site got all its frames
+	Black          Kind = "black"           // black pictures, though a healthy site had the programme
+	Late           Kind = "late"            // promise 5
+	Clear          Kind = "clear"           // a protected channel's media is not encrypted under the key that is listed
+	Malformed      Kind = "malformed"       // a manifest that does not parse
+	RefusedBooking Kind = "refused-booking" // the API did not start or end a channel when asked
+	Unobserved     Kind = "unobserved"      // the record shows nothing to judge
 )
 
 // Kinds lists every Kind in the order of a report.
-var Kinds = []Kind{WrongLength, Unsaved, Different, Unfetchable, Backwards, AvoidableGap, RigFault, Invented, Black, Late, Clear, Malformed, Unobserved}
+var Kinds = []Kind{WrongLength, Unsaved, Different, Unfetchable, Backwards, AvoidableGap, RigFault, Invented, Black, Late, Clear, Malformed, RefusedBooking, Unobserved}
 
 // examplesOfKind bounds the violations that a report spells out.
 const examplesOfKind = 8
@@ -80,8 +81,16 @@ func Judge(known Faults, files ...*File) (*Report, error) {
 		accounts[i] = f.Source.byChannel()
 	}
 	tr.lags.byWindow = make([]period, len(tr.windows))
+	refused := map[string]bool{}
+	for _, refusal := range r.Faults.Refusals {
+		refused[refusal.Channel] = true
+		tr.report.add(Violation{Kind: RefusedBooking, Playlist: refusal.Channel, Detail: refusal.Cause})
+	}
 	for c := range r.Cluster.Channels {
 		ch := &r.Cluster.Channels[c]
+		if refused[ch.Name] {
+			continue // nobody knows which slots it owes
+		}
 		var playlists []*Playlist
 		var source *Source
 		for i, f := range files {

@@ -12,15 +12,17 @@ import (
 // merge joins the heads of observers that watched one cluster at the same time.
 func merge(files []*File, known Faults) (*Record, error) {
 	all := files[0].Record
-	all.Faults, all.Source = Faults{}, nil
+	all.Faults, all.Source, all.Machines = Faults{}, nil, nil
 	for _, f := range files {
 		if !reflect.DeepEqual(f.Cluster, all.Cluster) {
 			return nil, errors.New("the records are of different clusters")
 		}
 		all.Start, all.End = min(all.Start, f.Start), max(all.End, f.End)
 		all.Faults.add(f.Faults)
+		all.Machines = append(all.Machines, f.Machines...)
 	}
 	all.Faults.add(known)
+	all.Duties.narrow(all.Faults.Outages) // every observer follows the whole plan
 	return &all, all.Cluster.CheckFaults(all.Faults)
 }
 
@@ -28,6 +30,7 @@ func (f *Faults) add(more Faults) {
 	f.Complete = f.Complete || more.Complete
 	f.Outages = append(f.Outages, more.Outages...)
 	f.Windows = append(f.Windows, more.Windows...)
+	f.Refusals = append(f.Refusals, more.Refusals...)
 }
 
 // CheckFaults makes sure that every outage names a part and places that the cluster has.

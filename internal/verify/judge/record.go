@@ -21,6 +21,8 @@ type Record struct {
 	Ahead      time.Duration // of the observer's clock, over the source host's
 	Source     *Source       // nil if the source keeps no record
 	Faults     Faults
+	Duties     Duties
+	Machines   []Machine
 }
 
 // Cluster is the configuration that the promises are judged against.
@@ -226,6 +228,14 @@ type Faults struct {
 	Complete bool     `json:"complete" yaml:"complete"` // nothing else was broken
 	Outages  []Outage `json:"outages" yaml:"outages"`
 	Windows  []Window `json:"windows" yaml:"windows,omitempty"` // periods whose lag is also reported apart
+
+	Refusals []Refusal `json:"refusals,omitempty" yaml:"-"`
+}
+
+// Refusal says that the API did not confirm a channel's start or end, which the observers had been told to expect.
+type Refusal struct {
+	Channel string `json:"channel"`
+	Cause   string `json:"cause"`
 }
 
 // Window is the period [From, To).
@@ -256,5 +266,6 @@ type Outage struct {
 	Place    string   `json:"place,omitempty" yaml:"place,omitempty"`
 	Peer     string   `json:"peer,omitempty" yaml:"peer,omitempty"`
 	Channels []string `json:"channels,omitempty" yaml:"channels,omitempty"` // empty for all
+	Node     string   `json:"node,omitempty" yaml:"node,omitempty"`         // a store or encoder, whose channels then replace those
 	Resent   bool     `json:"resent,omitempty" yaml:"resent,omitempty"`     // the site's encoders lose nothing by it, and deliver afterwards
 }

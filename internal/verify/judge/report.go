@@ -33,6 +33,7 @@ type Report struct {
 	Faults         Faults       `json:"faults"`
 	Windows        []WindowLag  `json:"windows"`
 	Series         []Point      `json:"series"`
+	Machines       []Machine    `json:"machines,omitempty"`
 }
 
 // Violation is one bad slot.
@@ -104,7 +105,7 @@ type Seen struct {
 func newReport(r *Record) *Report {
 	report := &Report{
 		Version: 1, Start: time.Unix(0, r.Start).UTC(), Seconds: millis(time.Duration(r.End-r.Start)) / 1e3,
-		Sampling: r.Sampling, SourceKnown: true, Faults: r.Faults,
+		Sampling: r.Sampling, SourceKnown: true, Faults: r.Faults, Machines: r.Machines,
 		ByKind: map[Kind]int{}, Examples: []Violation{},
 	}
 	for _, kind := range Kinds {
@@ -125,6 +126,7 @@ func (r *Report) Clean() bool { return len(r.Examples) == 0 }
 func (r *Report) String() string {
 	var b strings.Builder
 	line := func(format string, args ...any) { fmt.Fprintf(&b, format+"\n", args...) }
+	writeMachines(&b, r.Machines)
 	s, seen := r.Sampling, r.Seen
 	line("Watched %d playlists of %d channels for %.0f s: %d slots, %d of them gaps.", seen.Playlists, r.Channels, r.Seconds, seen.Slots, seen.Gaps)
 	line("Sampled %.3g%% of playlists, %.3g%% of their bodies, hops on %.3g%% of slots; read %.3g%% again at the end.",
@@ -174,7 +176,11 @@ func (r *Report) String() string {
 			line("  %s: %d", kind, r.ByKind[kind])
 		}
 		for _, v := range r.Examples {
-			if v.Kind == kind {
+			switch {
+			case v.Kind != kind:
+			case kind == RefusedBooking:
+				line("    %s: %s", v.Playlist, strings.ReplaceAll(v.Detail, "\n", " "))
+			default:
 				line("    %s slot %d (ended at %.1f s): %s", v.Playlist, v.Slot, v.At, v.Detail)
 			}
 		}

@@ -57,6 +57,8 @@ type gauge struct {
 	mu    sync.Mutex
 	node  Node
 	last  reading
+
+	machine []machineReading
 }
 
 // Start takes the readings from which totals count.
@@ -114,7 +116,11 @@ func (g *gauge) add(r reading, at time.Duration) {
 	advance(&total.Written, &last.Written, r.Written)
 	advance(&total.Ingested, &last.Ingested, r.Ingested)
 	advance(&total.Fetched, &last.Fetched, r.Fetched)
-	g.node.Series = append(g.node.Series, Sample{at.Round(100 * time.Millisecond).Seconds(), r.Levels, *total})
+	seconds := at.Round(100 * time.Millisecond).Seconds()
+	g.node.Series = append(g.node.Series, Sample{seconds, r.Levels, *total})
+	if r.machine.Busy > 0 {
+		g.machine = append(g.machine, machineReading{seconds, r.machine})
+	}
 }
 
 func advance[T int64 | float64](total, last *T, now T) {
@@ -126,7 +132,9 @@ func advance[T int64 | float64](total, last *T, now T) {
 // Nodes returns the results. Call it once Run has returned.
 func (m *Meter) Nodes() (nodes []Node) {
 	for _, g := range m.gauges {
-		nodes = append(nodes, g.node)
+		if g.probe.Metrics != "" || g.probe.Pid != nil {
+			nodes = append(nodes, g.node)
+		}
 	}
 	return nodes
 }

@@ -10,11 +10,14 @@ import (
 	"github.com/prometheus/common/expfmt"
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/procfs"
+
+	"lockstep/internal/base/usage"
 )
 
 // Probe is how to measure one node. What the kernel says of a child replaces the node's own word.
 type Probe struct {
 	Name, Role string
+	Machine    string // its name; empty if another probe stands for it
 	Metrics    string // URL; empty if it has none
 	Client     *http.Client
 	Pid        func() int // nil if it runs on another machine
@@ -25,13 +28,17 @@ type Probe struct {
 type reading struct {
 	Levels
 	Totals
-	born float64 // tells lives apart
+	machine usage.Machine
+	born    float64 // tells lives apart
 }
 
 func (p *Probe) read(ctx context.Context) (r reading, ok bool) {
 	ok = p.Metrics != "" && p.scrape(ctx, &r)
 	if p.Pid != nil {
 		ok = inspect(p.Pid(), &r)
+		if p.Machine != "" {
+			r.machine = usage.ReadMachine()
+		}
 	}
 	if p.Data != "" {
 		r.Disk = FolderSize(p.Data)
@@ -67,7 +74,10 @@ func (p *Probe) scrape(ctx context.Context, r *reading) bool {
 			CPUSeconds: sum("process_cpu_seconds_total"), Written: whole("lockstep_store_written_bytes_total"),
 			Ingested: whole("lockstep_store_ingested_bytes_total"), Fetched: whole("lockstep_store_fetched_bytes_total"),
 		},
-		sum("process_start_time_seconds"),
+		usage.Machine{}, sum("process_start_time_seconds"),
+	}
+	for name, value := range r.machine.Counters() {
+		*value = sum(name)
 	}
 	return true
 }

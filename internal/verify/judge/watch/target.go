@@ -2,6 +2,7 @@ package watch
 
 import (
 	"crypto/tls"
+	"maps"
 	"net/http"
 	"slices"
 	"sync"
@@ -32,7 +33,7 @@ type Target struct {
 	mu      sync.RWMutex
 	gained  []Store                    // by later plans
 	planned map[string]*config.Channel // as the last plan to have each had it
-	voters  map[[2]string]bool         // each store, with each channel that it has voted on or is to
+	duties  judge.Duties               // a store has each channel that it has voted on or is to
 	ending  map[string]*config.Channel // those that had an end in the last plan to have them
 }
 
@@ -54,7 +55,7 @@ type Store struct {
 
 // NewTarget describes the cluster of a cluster file, reached with the operator's credential.
 func NewTarget(c *config.Cluster, creds *pki.Credentials) *Target {
-	t := &Target{Cluster: judge.Cluster{Window: c.Window, Keeps: c.Retention}, voters: map[[2]string]bool{}, ending: map[string]*config.Channel{}}
+	t := &Target{Cluster: judge.Cluster{Window: c.Window, Keeps: c.Retention}, duties: judge.Duties{}, ending: map[string]*config.Channel{}}
 	t.creds, t.archives, t.span, t.planned = creds, map[string]*reader.Reader{}, c.ArchiveSpan, map[string]*config.Channel{}
 	for _, site := range c.Sites {
 		t.Cluster.Sites = append(t.Cluster.Sites, site.Name)
@@ -118,6 +119,10 @@ func (t *Target) Follow(c *config.Cluster) {
 			t.gained = append(t.gained, t.reach(s))
 		}
 	}
+	now := Now()
+	if len(t.planned) == 0 {
+		now = 0 // the first plan is as old as the cluster
+	}
 	for _, ch := range c.Channels {
 		t.planned[ch.Name] = ch
 		delete(t.ending, ch.Name)
@@ -126,11 +131,12 @@ func (t *Target) Follow(c *config.Cluster) {
 		}
 		for _, site := range c.Sites {
 			for _, tenure := range c.Tenures(site.Stores[0].Site, ch) {
-				t.voters[[2]string{tenure.Store, ch.Name}] = true
+				t.duties.Note(tenure.Store, ch.Name, now)
 			}
 			for _, heir := range c.Heirs(site.Stores[0].Site, ch) {
-				t.voters[[2]string{heir, ch.Name}] = true
+				t.duties.Note(heir, ch.Name, now)
 			}
+			t.duties.Note(c.EncoderOf(site.Stores[0].Site, ch), ch.Name, now)
 		}
 	}
 }
@@ -150,7 +156,19 @@ func (t *Target) endedBy(now time.Time) (ended []judge.Channel) {
 func (t *Target) votesOn(store, channel string) bool {
 	t.mu.RLock()
 	defer t.mu.RUnlock()
-	return t.voters[[2]string{store, channel}]
+	_, votes := t.duties[store][channel]
+	return votes
+}
+
+// dutiesSoFar returns a copy, since the plan may go on changing.
+func (t *Target) dutiesSoFar() judge.Duties {
+	t.mu.RLock()
+	defer t.mu.RUnlock()
+	duties := judge.Duties{}
+	for node, channels := range t.duties {
+		duties[node] = maps.Clone(channels)
+	}
+	return duties
 }
 
 func describe(slots *config.Channel) judge.Channel {

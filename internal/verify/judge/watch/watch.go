@@ -221,13 +221,14 @@ func (w *Watcher) Replan(now *Target) {
 	w.record.Cluster = w.record.Cluster.Replanned(&later)
 }
 
-// Finish ends the record, with the faults that the caller knows of. Call it after Watch and Reread.
-func (w *Watcher) Finish(known judge.Faults) error {
+// Finish ends the record, with the faults and machines that the caller knows of. Call it after Watch and Reread.
+func (w *Watcher) Finish(known judge.Faults, machines ...judge.Machine) error {
 	for _, ch := range w.channels {
 		w.writeOut(ch)
 	}
 	known.Outages = append(known.Outages, w.record.Faults.Outages...)
 	w.record.Faults, w.record.Source = known, w.account.source(w.channels, w.target.Cluster.Sites)
+	w.record.Machines, w.record.Duties = machines, w.target.dutiesSoFar()
 	return w.out.Finish(&w.record)
 }
 
