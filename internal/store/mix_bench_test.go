@@ -1,0 +1,188 @@
+package store
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"lockstep/internal/base/span"
+	"lockstep/internal/media/timeline"
+	"lockstep/internal/outcome"
+	"lockstep/internal/plan/config"
+	"lockstep/internal/protocol/wire"
+)
+
+// BenchmarkChannelSlot is what one store's core spends on one slot of one small channel, with all that its host and four regions ask of it.
+// Encoders differ and epochs are spread. There are so many channels that each is out of the processor's cache when its turn comes, as in a real store.
+func BenchmarkChannelSlot(b *testing.B) {
+	for _, tracks := range []int{6, 1} {
+		b.Run(fmt.Sprint(tracks, "-tracks"), func(b *testing.B) {
+			const channels = 1000
+			m := newMix(b, channels, tracks)
+			m.run(30 * time.Second)
+			b.ReportAllocs()
+			for b.Loop() {
+				m.run(m.ch.Duration())
+			}
+			b.ReportMetric(float64(b.Elapsed().Microseconds())/float64(b.N*channels*outcome.Sites), "µs/channel-slot")
+			m.expectLive()
+		})
+	}
+}
+
+// mix is a trio with the encoders and packagers of many channels.
+type mix struct {
+	*trio
+	byEpoch [config.Epochs][]*config.Channel
+	unread  [outcome.Sites][]Ref // spare copies that are whole
+	terms   wire.Terms
+}
+
+func newMix(tb testing.TB, channels, tracks int) *mix {
+	m := &mix{trio: newTrio(tb), terms: wire.Terms{Serial: 1}}
+	cluster, everything := *m.cluster, span.Range(0, config.Forever)
+	cluster.Channels, cluster.Regions, cluster.ArchiveSpan, cluster.Retention = nil, nil, 5, 20*time.Second
+	for _, name := range []string{"north", "east", "south", "west"} {
+		cluster.Regions = append(cluster.Regions, config.Region{Name: name, Packagers: []config.Packager{{Name: name, Region: name}}})
+		m.terms.Duties = append(m.terms.Duties, wire.Duty{Region: name, Keeps: wire.Lasting, Wanted: everything, Owed: everything})
+	}
+	for i := range channels {
+		ch := *m.ch
+		ch.Name, ch.Order, ch.Tracks = fmt.Sprint("channel", i), [outcome.Sites]outcome.Site{}, slices.Repeat(ch.Tracks, tracks)
+		ch.Epoch = ch.Epoch.Add(time.Duration(i%config.Epochs) * ch.Duration() / config.Epochs)
+		ch.Tracks[tracks-1].Kind = config.Audio
+		cluster.Channels, m.byEpoch[i%config.Epochs] = append(cluster.Channels, &ch), append(m.byEpoch[i%config.Epochs], &ch)
+	}
+	m.cluster = &cluster
+	for _, h := range m.hosts {
+		h.saved = Saved{Batches: [][]byte{Format().Records}}
+		h.mustOpen()
+		for _, ch := range cluster.Channels {
+			for track := range tracks {
+				m.check(h.PutInit(ch, track, initSegment, m.now))
+			}
+		}
+	}
+	return m
+}
+
+func (m *mix) run(d time.Duration) {
+	for end := m.now.Mono + d; m.now.Mono < end; {
+		m.trio.run(TickEvery)
+		for site, h := range m.hosts {
+			h.fetched, h.streamed, h.released, h.saved, m.sent = nil, nil, nil, Saved{}, nil
+			m.settleSpares(site)
+			if m.now.Mono%StateEvery == 0 {
+				m.report(h)
+			}
+			if m.now.Mono%(StateEvery/2) == 0 {
+				h.ReservedRoom()
+			}
+			for _, channels := range m.byEpoch {
+				m.play(site, channels)
+			}
+		}
+	}
+}
+
+// play does what is due at one site on the channels of one epoch.
+func (m *mix) play(site int, channels []*config.Channel) {
+	if len(channels) == 0 {
+		return
+	}
+	n := channels[0].SlotAt(m.now.Wall)
+	switch m.now.Wall.Sub(channels[0].Start(n)).Truncate(TickEvery) {
+	case 3 * TickEvery:
+		for _, ch := range channels {
+			m.upload(site, ch, n-1)
+		}
+	case 10 * TickEvery:
+		m.ask(m.hosts[site], channels, n, true)
+	case 60 * TickEvery:
+		m.ask(m.hosts[site], channels, n, false)
+	}
+}
+
+// upload ends slot n at a site, and begins the next.
+func (m *mix) upload(site int, ch *config.Channel, n timeline.Slot) {
+	h := m.hosts[site]
+	spare := h.HasOnlySpares(ch, n, m.now)
+	for track := range ch.Tracks {
+		if ref := (Ref{Channel: ch, Track: track, Slot: n}); spare {
+			m.unread[site] = append(m.unread[site], ref)
+		} else if n >= ch.First {
+			m.complete(site, ref)
+		}
+	}
+	h.HasOnlySpares(ch, n+1, m.now)
+	for track := range ch.Tracks {
+		_, err := h.Begin(Ref{Channel: ch, Track: track, Slot: n + 1}, m.now)
+		m.check(err)
+	}
+}
+
+func (m *mix) complete(site int, ref Ref) {
+	v := outcome.Value{Digest: outcome.Digest{byte(outcome.BLAKE3), byte(site), byte(ref.Slot)}, Size: 1}
+	m.check(m.hosts[site].Complete(ref, Copy{Value: v, At: Location{First: 1, File: 1, Offset: uint32(ref.Slot)}}, initSegment, m.now))
+}
+
+func (m *mix) settleSpares(site int) {
+	h, spare, asked := m.hosts[site], false, Ref{}
+	m.unread[site] = slices.DeleteFunc(m.unread[site], func(ref Ref) bool {
+		if h.DropSpare(ref, m.now) {
+			return true
+		}
+		if asked.Channel != ref.Channel {
+			asked, spare = ref, h.HasOnlySpares(ref.Channel, ref.Slot, m.now)
+		}
+		if !spare {
+			m.complete(site, ref)
+		}
+		return !spare
+	})
+}
+
+func (m *mix) report(h *host) {
+	h.BeginPost("encoder")
+	var pending [config.Epochs][][]Slots
+	for i, ch := range m.cluster.Channels {
+		owed := &pending[i%config.Epochs]
+		if *owed == nil {
+			n := ch.SlotAt(m.now.Wall.Add(-4 * TickEvery))
+			*owed = slices.Repeat([][]Slots{{{From: n, To: n + 2}}}, len(ch.Tracks))
+		}
+		h.State(ch, ProgressReport{From: "encoder", Now: m.now.Wall.Sub(ch.Epoch), Pending: *owed}, m.now)
+	}
+	for _, ch := range m.cluster.Channels {
+		h.Reply(ch)
+	}
+}
+
+// ask has each region ask for leases, and perhaps report its archive, which it does twice a span.
+func (m *mix) ask(h *host, channels []*config.Channel, n timeline.Slot, reports bool) {
+	for i, region := range m.cluster.Regions {
+		var body []byte
+		for k, ch := range channels {
+			topic, turn := wire.Topic{ID: ch.ID(), Fingerprint: h.channels[ch.ID()].Fingerprint}, n+int64(k+i)
+			body = wire.Append(body, topic, &wire.Question{Boot: 1, Asked: m.now.Mono, Next: n, Lease: true})
+			if below := (n - 2) / 5 * 5; reports && (turn%5 == 0 || turn%5 == 2) {
+				body = wire.Append(body, topic, &wire.Archived{
+					Bookmark: outcome.Bookmark{Below: below}, Archive: uint64(i + 1), Verifies: true, Verified: span.Range(0, below), Terms: m.terms,
+				})
+			}
+		}
+		m.check(h.Receive(region.Name, wire.Seal(wire.Header{}, body), m.now))
+	}
+}
+
+func (m *mix) expectLive() {
+	for _, ch := range m.hosts[0].Status(m.now).Channels {
+		if ch.Top < ch.Now-1 || ch.LowWatermark < ch.Now-30 {
+			m.tb.Fatalf("in slot %d, %s is decided up to %d, and archived up to %d", ch.Now, ch.Name, ch.Top, ch.LowWatermark)
+		}
+	}
+	if counted := m.hosts[0].counters; counted.Gaps > 0 {
+		m.tb.Fatalf("%+v", counted)
+	}
+}
