@@ -205,6 +205,7 @@ its figures are of that day too. The [manual](../README.md#manual) has today's p
 | [layout-and-words](layout-and-words.md) | No two folders import each other, and coined words gave way to the ordinary ones. The entry has the table, for reading older entries. | |
 | [store-in-parts](store-in-parts.md) | The store is layers of parts that own their state, under a root of 28 files where there were 97. The entry says what stayed there, and what the split costs. | |
 | [mending](mending.md) | The leader assigns a failed node's channels to others of its site, on the word of more than itself. A site's stores share one least pace of repairs. | |
+| [slow-machines](slow-machines.md) | Each node samples how long it waits to run. A slow store or encoder gives up all its channels to much quicker ones, with notice, also while a site is away. | |
 | [uploads-follow-voters](uploads-follow-voters.md) | Stores state who votes, and the encoders of Lockstep upload there, however late a move is. | |
 | [runs](runs.md) | An encoder names its run, so a store need not guess whose chunk it has. A copy that was joined on trust ranks last. | |
 | [refusing-at-ingest](refusing-at-ingest.md) | A store refuses frames whose encoder or init segment it would have to guess. | |

@@ -1,4 +1,4 @@
-about: A store's host and a packager get half their time, in irregular stalls. 30 s later another site falls silent, and no channel may wait for the slow host.
+about: A host of a store and an encoder gets half its time, in irregular stalls. 30 s later another site falls silent, and no channel may wait for the slow host.
 duration: 56s
 channels: 24
 bitrate_scale: 0.05

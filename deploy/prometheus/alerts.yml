@@ -328,6 +328,12 @@ groups:
         labels: {severity: page}
         annotations:
           summary: '{{ $value }} channels have lost a store or an encoder, and no other at its site can take them.'
+      - alert: LockstepSlowNode
+        expr: max by (node) (lockstep_control_slow_node_stalled_ratio) > 0
+        for: 2m
+        labels: {severity: warn}
+        annotations:
+          summary: '{{ $labels.node }} waits for its processors for {{ $value | humanizePercentage }} of the time.'
       - alert: LockstepClockSkew
         expr: lockstep_store_source_offset_max_seconds > 30
         for: 5m

@@ -102,6 +102,7 @@ var faults = []fault{
 	{"ControlNoQuorum", set("lockstep_control_quorum", "", "0x200")},
 	{"ControlMember", set("lockstep_control_member_troubled", store, one)},
 	{"NoRoomToMend", set("lockstep_control_unmended_channels", store, one)},
+	{"SlowNode", set("lockstep_control_slow_node_stalled_ratio", store, one)},
 	{"ControlFork", set("lockstep_control_forks", store, one)},
 	{"ClockSkew", set("lockstep_store_source_offset_max_seconds", store, "45x200")},
 	{"CertificateExpiring", set("lockstep_certificate_expiry_timestamp_seconds", store, "2000000x200")},

@@ -417,7 +417,7 @@ paths:
     get:
       summary: >
         List each store, encoder and packager under `nodes`, with its `channels`, those `on_air`, its `cores`, `busy_cores` and `booked_cores`,
-        its `disk` and `booked_disk` in bytes, and any `trouble`. It is this member's own view, and needs no quorum.
+        its `disk` and `booked_disk` in bytes, the share of the time that it is `stalled`, and any `trouble`. It is this member's own view, and needs no quorum.
       x-role: reader
       responses: *done
 

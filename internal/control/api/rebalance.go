@@ -7,7 +7,6 @@ import (
 
 	"lockstep/internal/control/draft"
 	"lockstep/internal/control/load"
-	"lockstep/internal/control/rebalance"
 	"lockstep/internal/outcome"
 	"lockstep/internal/plan/config"
 )
@@ -30,7 +29,7 @@ func (s *Server) HandOver(ctx context.Context, all []draft.Handover) error {
 }
 
 // Vet asks the stores of channels that are on air whether some moves are safe, and sorts the moves by their word.
-func (s *Server) Vet(ctx context.Context, moves []draft.Reassignment) (safe, unsafe []draft.Reassignment) {
+func (s *Server) Vet(ctx context.Context, moves []draft.Reassignment, isSafe func(outcome.Site, [outcome.Sites]draft.StoreSays) bool) (safe, unsafe []draft.Reassignment) {
 	voters := map[string]config.VoterSet{}
 	var stores []string
 	s.Loads.Look(s.now(), func(r *load.Room) {
@@ -43,8 +42,9 @@ func (s *Server) Vet(ctx context.Context, moves []draft.Reassignment) (safe, uns
 			for site := range outcome.Site(outcome.Sites) {
 				names[site] = r.Nodes.Tenures(site, ch).At(ch.VotingSlot(site, r.Now())).Store
 			}
-			voters[ch.Name], stores = names, slices.Concat(stores, names[:])
+			voters[ch.Name], stores = names, append(stores, names[:]...)
 		}
+		stores = slices.DeleteFunc(stores, func(store string) bool { return r.Health(store).Silent >= load.SilentAfter })
 	})
 	answers := s.askStores(ctx, stores)
 	for _, move := range moves {
@@ -53,7 +53,7 @@ func (s *Server) Vet(ctx context.Context, moves []draft.Reassignment) (safe, uns
 		for site, name := range names {
 			says[site] = answers[name][move.Channel]
 		}
-		if onAir && !rebalance.IsSafe(move.Site, says) {
+		if onAir && !isSafe(move.Site, says) {
 			unsafe = append(unsafe, move)
 		} else {
 			safe = append(safe, move)

@@ -9,6 +9,7 @@ package load
 
 import (
 	"errors"
+	"fmt"
 	"time"
 
 	"lockstep/internal/encoder/gateway"
@@ -28,8 +29,12 @@ const (
 	// Smoothing is about how many reports make up a node's Busy.
 	Smoothing = 20
 
-	// SlowShare is the Stalled from which a packager counts as short of processor time.
-	SlowShare = 0.25
+	// A node is slow once its Stalled, averaged over about stallSmoothing reports, has been SlowShare or more for slowReports of them.
+	// So one that loses half its time is slow after 10 s, and one that pauses once is not.
+	SlowShare                   = 0.25
+	stallSmoothing, slowReports = 5, 7
+	// A slow node's channels go only to one that is stalled this many times less. If all are slow, their hosts share the cause.
+	muchQuicker = 3
 
 	// MaxReport is the most bytes of a report as JSON.
 	MaxReport = 64 << 10
@@ -53,7 +58,7 @@ type Report struct {
 	Cores float64 `json:"cores"`
 	Busy  float64 `json:"busy"`
 
-	// Stalled is the share of that time for which a packager's timers were overdue.
+	// Stalled is the share of that time for which its work had to wait. Of c35a30af's nodes, only packagers say.
 	Stalled float64 `json:"stalled,omitempty"`
 
 	// Disk is how many bytes of media a store can hold, with those that it has.
@@ -88,7 +93,7 @@ func (r Receipt) Aged(by time.Duration) (lapses []time.Duration) {
 
 // Check returns why a report cannot be true.
 func (r *Report) Check() error {
-	if r.Cores < 1 || r.Cores > maxCores || r.Busy < 0 || r.Busy > maxCores || r.Disk < 0 || r.Used < 0 || r.WriteTime < 0 || r.WellFor < 0 {
+	if r.Cores < 1 || r.Cores > maxCores || r.Busy < 0 || r.Busy > maxCores || r.Disk < 0 || r.Used < 0 || r.WriteTime < 0 || r.WellFor < 0 || r.Stalled < 0 || r.Stalled > 1 {
 		return errors.New("a figure of the report is out of range")
 	}
 	return nil
@@ -96,8 +101,10 @@ func (r *Report) Check() error {
 
 // Health is what a member knows of one node. Its durations count only time in which the member ran.
 type Health struct {
-	// Report is the last one, but that Busy is an average.
+	// Report is the last one, but that Busy and Stalled are averages.
 	Report
+	// Slow says that its work has been waiting steadily.
+	Slow bool
 	// Heard is false for a node that has not reported since the member started. It may be down, or run an earlier release.
 	Heard bool
 	// Outlasted says that it went on running while the member restarted. The two did not start together, as after a power cut.
@@ -116,6 +123,16 @@ func (h Health) Well() bool { return h.Heard && h.Silent < SilentAfter && h.Trou
 // Unfit reports whether the node is known not to be. One that the member has had no time to hear is neither.
 func (h Health) Unfit() bool { return h.Silent >= SilentAfter || h.Trouble != "" }
 
+// Outpaces reports whether another node is slow, and this one much quicker.
+func (h Health) Outpaces(other Health) bool {
+	return other.Slow && other.Stalled >= SlowShare && muchQuicker*h.Stalled < other.Stalled
+}
+
+// Slowness describes a node that is slow.
+func (h Health) Slowness(node string) string {
+	return fmt.Sprintf("%s is short of processor time: its work waits %.0f%% of the time", node, 100*h.Stalled)
+}
+
 // Table has the last report of each node of the plan. The zero Table has no nodes.
 type Table struct {
 	ticked  time.Time
@@ -130,6 +147,8 @@ type row struct {
 	outlasted bool
 	heardAt   time.Duration
 	since     time.Duration // when its present trouble or steadiness began
+	slowFor   int           // in reports; it falls again with each that is not slow
+	slow      bool          // from when slowFor reaches slowReports until it is 0
 }
 
 // Tick advances the table's time. Call it several times in each ReportEvery.
@@ -168,7 +187,25 @@ func (t *Table) Hear(node string, report Report) {
 	}
 	r.outlasted = !r.heard && report.Known || r.outlasted && unbroken
 	report.Busy = r.report.Busy + (report.Busy-r.report.Busy)/Smoothing
+	report.Stalled = r.report.Stalled + (report.Stalled-r.report.Stalled)/stallSmoothing
 	r.report, r.heard, r.heardAt = report, true, t.running
+	if report.Stalled >= SlowShare {
+		r.slowFor = min(r.slowFor+1, slowReports)
+	} else {
+		r.slowFor = max(r.slowFor-1, 0)
+	}
+	r.slow = r.slowFor == slowReports || r.slow && r.slowFor > 0
+}
+
+// SlowNodes returns the Stalled of each node that is slow and in touch.
+func (t *Table) SlowNodes() map[string]float64 {
+	slow := map[string]float64{}
+	for name, r := range t.rows {
+		if r.slow && t.running-r.heardAt < SilentAfter {
+			slow[name] = r.report.Stalled
+		}
+	}
+	return slow
 }
 
 // Health describes a node. It is zero for one that the plan lacks.
@@ -177,7 +214,7 @@ func (t *Table) Health(node string) Health {
 	if r == nil {
 		return Health{}
 	}
-	h := Health{Report: r.report, Heard: r.heard, Outlasted: r.outlasted, Silent: t.running - r.heardAt}
+	h := Health{Report: r.report, Slow: r.slow, Heard: r.heard, Outlasted: r.outlasted, Silent: t.running - r.heardAt}
 	switch {
 	case h.Well():
 		h.Steady = t.running - r.since

@@ -1,4 +1,4 @@
-// Package mend decides when a channel gets another store or encoder at a site because its own has failed, and which.
+// Package mend decides when a channel gets another store or encoder at a site because its own has failed or is slow, and which.
 //
 // A [Watch] turns nodes' reports into verdicts: dead, sick, flapping or trusted. [Mender.Decide] turns those into reassignments, which
 // the control log's leader commits. The channel's voters then decide the move itself, so a wrong verdict costs work and never an answer.
@@ -54,6 +54,9 @@ type Mender struct {
 	paces     [outcome.Sites]*rate.Limiter
 	shortages map[string]shortage // by node
 	refusals  map[move]refusal
+
+	slowPaces [outcome.Sites]*rate.Limiter // apart from paces, so that no failed node waits for a slow one
+	moving    map[move]time.Duration       // until when each move off a slow node may be under way
 }
 
 // move is a Reassignment without its destination.
@@ -83,24 +86,17 @@ type shortage struct {
 }
 
 // Decide returns the reassignments that are due, and what cannot be mended for want of room. Observe must have seen the same Room.
-//
-// While a whole site is out of touch the other two carry everything alone, and are best left undisturbed. It then replaces only their
-// dead encoders, which takes no vote and interrupts nothing. If it hears no other site, this member is the one that is cut off.
 func (m *Mender) Decide(room *load.Room) (due []draft.Reassignment, short []Shortage) {
 	earlier := m.shortages
 	m.shortages = map[string]shortage{}
 	maps.DeleteFunc(m.refusals, func(_ move, r refusal) bool { return m.running-r.at >= refusalLasts })
-	inTouch := m.sitesInTouch(room.Nodes)
-	if room.Nodes.ManualPlacement || len(inTouch) < outcome.Sites-1 {
-		return nil, nil
-	}
-	for _, site := range inTouch {
+	for _, site := range m.sitesToMend(room.Nodes) {
 		if m.paces[site] == nil {
 			m.paces[site] = rate.NewLimiter(sitePace, siteBurst)
 		}
 		for _, name := range slices.Concat(storesOf(room.Nodes.Sites[site]), encodersOf(room.Nodes.Sites[site])) {
 			r := relief{Mender: m, room: room, site: site, failed: name, reason: m.Failure(name)}
-			if r.reason == "" || len(inTouch) < outcome.Sites && !r.isDeadEncoder() {
+			if r.reason == "" {
 				continue
 			}
 			lack, lacked := earlier[name]
@@ -116,7 +112,15 @@ func (m *Mender) Decide(room *load.Room) (due []draft.Reassignment, short []Shor
 	return due, short
 }
 
-// relief takes the channels off one failed node.
+// sitesToMend returns those that are in touch. If it hears no other site, this member is the one that is cut off.
+func (m *Mender) sitesToMend(c *config.Cluster) []outcome.Site {
+	if inTouch := m.sitesInTouch(c); !c.ManualPlacement && len(inTouch) >= outcome.Sites-1 {
+		return inTouch
+	}
+	return nil
+}
+
+// relief takes the channels off one failed or slow node.
 type relief struct {
 	*Mender
 	room           *load.Room
@@ -126,10 +130,6 @@ type relief struct {
 	disk  map[string]int64 // given to each store so far
 	due   []draft.Reassignment
 	short Shortage
-}
-
-func (r *relief) isDeadEncoder() bool {
-	return r.room.Nodes.Store(r.failed) == nil && r.isDead(r.nodes[r.failed])
 }
 
 func (r *relief) run() {
@@ -218,18 +218,17 @@ func (r *relief) voters(ch *config.Channel) (names config.VoterSet) {
 	return names
 }
 
-// mayReplaceStore demands the channel's other two voters, since they decide the move. If the store is still alive, they must be
-// better off than it is: disks that fill or crawl at several sites have a common cause, which would follow the channel.
+// mayReplaceStore demands two of the channel's voters, since they decide the move. The store itself is one if it is still in touch.
+// The others must then be better off than it is: disks that fill or crawl at several sites have a common cause, which would follow the channel.
 func (r *relief) mayReplaceStore(ch *config.Channel) bool {
 	voters, isDead := r.voters(ch), r.isDead(r.nodes[r.failed])
 	next := r.room.Nodes.Tenures(r.site, ch).At(ch.SlotFrom(ch.AssignsAt(r.room.Now()))).Store
-	isUnfit := func(store string) bool {
-		return store != r.failed && (!r.isWitness(store) || !isDead && r.nodes[store].sickFor > ailingAfter)
-	}
 	if next == r.failed { // a late source has yet to reach it
 		voters[r.site] = next
 	}
-	return voters[r.site] == r.failed && !slices.ContainsFunc(voters[:], isUnfit)
+	present := slices.DeleteFunc(slices.Clone(voters[:]), func(store string) bool { return !r.isWitness(store) })
+	isAiling := func(store string) bool { return store != r.failed && r.nodes[store].sickFor > ailingAfter }
+	return voters[r.site] == r.failed && len(present) >= outcome.Sites-1 && (isDead || !slices.ContainsFunc(present, isAiling))
 }
 
 // mayReplaceEncoder demands the word of the channel's store, which alone would hear the encoder, unless that is dead too.
@@ -277,7 +276,7 @@ func (r *relief) choices(nodes []string) [][]string {
 		switch {
 		case slices.ContainsFunc(r.room.Neighbours(r.failed), func(s config.Store) bool { return s.Name == name }):
 			neighbours = append(neighbours, name)
-		case r.Trusted(name):
+		case r.Trusted(name) && r.Quick(name):
 			trusted = append(trusted, name)
 		default:
 			onProbation = append(onProbation, name)

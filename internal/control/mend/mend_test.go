@@ -85,12 +85,17 @@ func (r *rig) run(d time.Duration) {
 		r.Observe(room)
 		var due []draft.Reassignment
 		due, r.short = r.Decide(room)
+		if r.now.Nanosecond() == 0 {
+			due = append(due, r.DecideSlow(room)...)
+		}
 		for _, move := range due {
-			ch := r.plan.Channel(move.Channel)
-			if move.Store != "" {
-				ch.Assigned = r.plan.WithStore(ch, config.Assignment{Site: move.Site, From: r.plan.ReplacesFrom(move.Site, ch, r.now), Store: move.Store, AtOnce: true})
-			} else {
+			switch ch := r.plan.Channel(move.Channel); {
+			case move.Store == "":
 				ch.Assigned = r.plan.WithEncoder(ch, move.Site, move.Encoder)
+			case move.From.IsZero():
+				ch.Assigned = r.plan.WithStore(ch, config.Assignment{Site: move.Site, From: r.plan.ReplacesFrom(move.Site, ch, r.now), Store: move.Store, AtOnce: true})
+			default:
+				ch.Assigned = r.plan.WithStore(ch, config.Assignment{Site: move.Site, From: move.From, Store: move.Store})
 			}
 		}
 		if len(due) > 0 {
@@ -175,6 +180,7 @@ func TestWhatCountsAsAFailure(t *testing.T) {
 		"a site goes":                    {func(r *rig) { r.down["a0"], r.down["a1"] = true, true }, ""},
 		"an encoder dies as a site goes": {func(r *rig) { r.down["a0-enc"], r.down["b0"], r.down["b1"] = true, true, true }, "a1-enc:2"},
 		"a store dies as a site goes":    {func(r *rig) { r.down["a0"], r.down["b0"], r.down["b1"] = true, true, true }, ""},
+		"a disk crawls as a site goes":   {func(r *rig) { r.reports["a0"].WriteTime, r.down["b0"], r.down["b1"] = time.Second, true, true }, "a1:2"},
 		"the leader is cut off": {func(r *rig) {
 			r.unheard = map[string]bool{"a0-enc": true, "b0": true, "b1": true, "c0": true, "c1": true}
 		}, ""},

@@ -49,6 +49,7 @@ type node struct {
 	sickness string
 	isSick   bool            // from when sickFor reaches sickAfter until it has halved
 	lapses   []time.Duration // its own restarts, absences and sicknesses, and not its whole site's
+	spells   spells
 }
 
 func (n *node) inTouch() bool { return n.Heard && n.Silent < load.SilentAfter }
@@ -74,6 +75,8 @@ func (w *Watch) Observe(room *load.Room) {
 				w.nodes[name].soundAt = w.running
 			}
 		}
+		w.observePace(storesOf(site))
+		w.observePace(encodersOf(site))
 	}
 	for _, n := range w.nodes {
 		for _, heard := range n.Hears {

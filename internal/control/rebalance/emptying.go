@@ -11,9 +11,6 @@ import (
 	"lockstep/internal/outcome"
 )
 
-// A slow packager's channels go only to one whose timers are overdue this many times less. If all are slow, their hosts share the cause.
-const muchQuicker = 3
-
 // relieve hands over the channels of a region's dead and slow packagers.
 func (r *round) relieve(p *pool) {
 	if p.role != packagers {
@@ -25,7 +22,7 @@ func (r *round) relieve(p *pool) {
 			continue
 		}
 		isBetter := func(other *node) bool {
-			return other.isSteady() && !other.onProbation() && (isDead(h) || muchQuicker*r.room.Health(other.name).Stalled < h.Stalled)
+			return other.isSteady() && !other.onProbation() && (isDead(h) || r.room.Health(other.name).Outpaces(h))
 		}
 		if len(p.takers(isBetter)) > 0 {
 			r.relieveOne(p, n, isBetter)
@@ -77,7 +74,10 @@ func (r *round) drain(p *pool) {
 				}
 				continue
 			}
-			to, err := r.refuge(p, c, p.takers((*node).isSteady))
+			to, err := r.refuge(p, c, p.takers(func(n *node) bool { return n.isSteady() && !n.slow }))
+			if err != nil {
+				to, err = r.refuge(p, c, p.takers((*node).isSteady))
+			}
 			if err != nil {
 				r.stuck[n.name] = err.Error()
 			} else if to.moves < MovesPerNode {

@@ -183,6 +183,16 @@ func TestAStoreThatIsMeasuredToBeOverloadedShedsAndIsNotFilledAgain(t *testing.T
 	w.expectNoMove(30 * time.Minute)
 }
 
+func TestASlowStoreIsGivenNothingThatAnotherCanTake(t *testing.T) {
+	w := newWorld(t, 3)
+	w.add(20, "small", 0)
+	w.says("a-store-1", load.Report{Cores: 4, Stalled: 0.5})
+	w.run(5 * time.Minute)
+	w.Nodes.Sites[0].Stores[0].Drain = true
+	w.run(5 * time.Minute)
+	w.expectCount(20, "a-store-2")
+}
+
 func TestAFailedPackagerHandsOverInTenSecondsAndComesBackEverMoreSlowly(t *testing.T) {
 	slow := func() load.Report { return load.Report{Cores: 4, Stalled: 0.5} }
 	for reason, report := range map[string]func() load.Report{"silent": nil, "short of processor time": slow} {

@@ -25,12 +25,13 @@ type record struct {
 	unfit    time.Duration // rises while it is not, and falls while it is, so that one good second hides nothing
 	failed   bool          // from when unfit reaches failedAfter until it is 0 again
 	failures int
+	slow     bool // a store or encoder that is, or was lately
 	// unseen is the cores that its newest channels were measured to use elsewhere beyond their estimate. It fades as its own average takes them in.
 	unseen float64
 }
 
-// Observe takes in the newest reports. Every member calls it, so a new leader need not begin again. trusted is package mend's word on a store or encoder.
-func (b *Balancer) Observe(room *load.Room, trusted func(node string) bool) {
+// Observe takes in the newest reports. Every member calls it, so a new leader need not begin again. trusted and quick are package mend's word on a store or encoder.
+func (b *Balancer) Observe(room *load.Room, trusted, quick func(node string) bool) {
 	known, nodes := b.records, room.Nodes.Nodes()
 	silent := slices.DeleteFunc(slices.Clone(nodes), func(n config.Node) bool { return !isDead(room.Health(n.Name)) })
 	b.inTouch += DecideEvery
@@ -49,10 +50,13 @@ func (b *Balancer) Observe(room *load.Room, trusted func(node string) bool) {
 			r.fit = 0
 		case !h.Heard:
 			r.failed = h.Silent >= firstProbation // it may still be starting
+		case node.Role == "packager" && h.Slow: // which has taken as long to find out
+			r.observe(false, failedAfter)
 		case node.Role == "packager":
-			r.observe(h.Well() && h.Stalled < load.SlowShare, h.Silent)
+			r.observe(h.Well(), h.Silent)
 		default:
 			r.observe(h.Well() && trusted(node.Name), h.Silent)
+			r.slow = !quick(node.Name)
 		}
 	}
 }
@@ -75,7 +79,7 @@ func (r *record) observe(isFit bool, silent time.Duration) {
 func (r *record) fail() { r.fit, r.failures = 0, min(r.failures+1, maxFailures) }
 
 // isProven reports whether the node may take any channel.
-func (r *record) isProven() bool { return r.fit >= firstProbation<<(2*r.failures) }
+func (r *record) isProven() bool { return !r.slow && r.fit >= firstProbation<<(2*r.failures) }
 
 // isSteady reports whether the node can be relied on just now.
 func (r *record) isSteady() bool { return r != nil && r.fit >= failedAfter }
@@ -89,5 +93,5 @@ func failure(packager string, h load.Health) string {
 	if isDead(h) {
 		return fmt.Sprintf("%s has been silent for %s", packager, h.Silent.Round(time.Second))
 	}
-	return fmt.Sprintf("%s is short of processor time: its timers are overdue %.0f%% of the time", packager, 100*h.Stalled)
+	return h.Slowness(packager)
 }

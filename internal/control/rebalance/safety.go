@@ -63,14 +63,12 @@ func (r *round) readiness(p *pool, c *candidate) readiness {
 func (r *round) readinessAtSite(p *pool, ch *config.Channel) (result readiness, waitsFor string) {
 	_, isHeld := r.held[ch.Name]
 	isStarting := ch.Start(ch.First).Sub(r.now).Abs() < spacing
-	earlier := slices.DeleteFunc(slices.Clone(ch.Assigned.Stores), func(a config.Assignment) bool { return a.Site != p.site })
-	isSpent := p.role == stores && len(earlier) >= config.MaxAssignments/2 // the rest are kept for failures
 	switch {
 	case isStarting || ch.SlotFrom(r.now.Add(spacing)) >= ch.End:
 		return unable, ""
 	case isHeld:
 		return unable, "its three stores to vote, and another site to be fed"
-	case isSpent:
+	case p.role == stores && ch.Assigned.IsHalfSpent(p.site):
 		return unable, "the stores that it has left to free its slots"
 	}
 	s, result := r.storesOf(ch), ready

@@ -111,7 +111,7 @@ func (w *world) tick() *load.Room {
 		}
 	}
 	room := w.Room(w.now)
-	w.Observe(room, func(string) bool { return true })
+	w.Observe(room, func(string) bool { return true }, func(node string) bool { return !room.Health(node).Slow })
 	return room
 }
 

@@ -42,14 +42,14 @@ func (m *member) balance(ctx context.Context) (err error) {
 		if room.Nodes == nil {
 			return
 		}
-		balancer.Observe(room, m.mending.mender.Trusted)
+		balancer.Observe(room, m.mending.mender.Trusted, m.mending.mender.Quick)
 		if leads {
 			moves, stuck = balancer.Decide(room), balancer.Stuck()
 		}
 	})
 	m.balancing.stuck.Store(&stuck)
 	if len(moves.Reassignments) > 0 {
-		safe, unsafe := m.api.Vet(ctx, moves.Reassignments)
+		safe, unsafe := m.api.Vet(ctx, moves.Reassignments, rebalance.IsSafe)
 		for _, move := range unsafe {
 			balancer.Hold(move.Channel, m.Now())
 		}

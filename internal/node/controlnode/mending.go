@@ -18,6 +18,8 @@ import (
 type Mending struct {
 	Made      int64           `json:"made,omitempty"` // reassignments, since the store started
 	Shortages []mend.Shortage `json:"shortages,omitempty"`
+	// Slow has the share of the time for which each slow node is stalled.
+	Slow map[string]float64 `json:"slow,omitempty"`
 }
 
 // mending is a member's part in package mend. It has a goroutine of its own, since other chores may wait for a dead store.
@@ -26,6 +28,7 @@ type mending struct {
 	reported  string      // the last failure, so that it is logged once
 	made      atomic.Int64
 	shortages atomic.Pointer[[]mend.Shortage]
+	slow      atomic.Pointer[map[string]float64]
 	receipts  atomic.Pointer[map[string]load.Receipt]
 }
 
@@ -41,6 +44,10 @@ func (m *mending) status() Mending {
 	shortages := m.shortages.Load()
 	if shortages != nil {
 		s.Shortages = *shortages
+	}
+	slow := m.slow.Load()
+	if slow != nil {
+		s.Slow = *slow
 	}
 	return s
 }
@@ -79,6 +86,29 @@ func (m *member) mend(ctx context.Context) error {
 		return m.api.RecordReleases(ctx)
 	}
 	return nil
+}
+
+// leaveSlow takes channels off slow stores and encoders. It runs beside other mending, since it waits for the stores' word.
+func (m *member) leaveSlow(ctx context.Context) {
+	leads := m.Current() && m.Status().Leads()
+	var slow map[string]float64
+	err := flight.Contain(func() error {
+		var due []draft.Reassignment
+		m.loads.Look(m.Now(), func(room *load.Room) {
+			if leads && room.Nodes != nil {
+				due, slow = m.mending.mender.DecideSlow(room), room.SlowNodes()
+			}
+		})
+		m.mending.slow.Store(&slow)
+		if len(due) == 0 {
+			return nil
+		}
+		safe, _ := m.api.Vet(ctx, due, mend.IsSafe)
+		return m.reassign(ctx, safe)
+	})
+	if err != nil && !errors.Is(err, raftlog.ErrNoQuorum) && ctx.Err() == nil {
+		m.Log.Warn("a slow node could not be wholly relieved; that will be tried again", "cause", err)
+	}
 }
 
 // mendEndedEvery is longer than other mending takes, since each round asks the stores.

@@ -34,5 +34,12 @@ func (s Status) Collect(m monitor.Samples) {
 		unmended += shortage.Channels
 	}
 	m.Gauge("unmended_channels", "Channels that need another store or encoder at some site, where none has room. Only the leader counts them.", float64(unmended))
-	m.Counter("mended_total", "Times that this member has given a channel another store or encoder in place of a failed one.", s.Mending.Made)
+	slow := s.Mending.Slow
+	if len(slow) == 0 {
+		slow = map[string]float64{"": 0}
+	}
+	for node, stalled := range slow {
+		m.Gauge("slow_node_stalled_ratio", "The share of the time for which a slow node's work waits. Only the leader names any; otherwise it is 0.", stalled, "node", node)
+	}
+	m.Counter("mended_total", "Times that this member has given a channel another store or encoder in place of a failed or slow one.", s.Mending.Made)
 }

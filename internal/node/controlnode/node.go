@@ -19,6 +19,7 @@ import (
 	"lockstep/internal/control/api"
 	"lockstep/internal/control/catalog"
 	"lockstep/internal/control/follower"
+	"lockstep/internal/control/load"
 	"lockstep/internal/control/rebalance"
 	"lockstep/internal/control/state"
 	"lockstep/internal/media/timeline"
@@ -124,6 +125,7 @@ func Start(ctx context.Context, o Options) (*Node, error) {
 		n.running.Go(func() { n.member.noteEarlyEnds(ctx) })
 		n.running.Go(func() { n.member.noteWhatAired(ctx) })
 		n.running.Go(func() { timeline.Every(ctx, mendEndedEvery, func() { n.member.mendEnded(ctx) }) })
+		n.running.Go(func() { timeline.Every(ctx, load.ReportEvery, func() { n.member.leaveSlow(ctx) }) })
 		n.running.Go(func() { n.member.noteSourceTimes(ctx) })
 		n.running.Go(func() { timeline.Every(ctx, choresEvery, func() { n.member.chores(ctx) }) })
 		n.running.Go(func() { timeline.Every(ctx, choresEvery, func() { n.member.mendOnce(ctx) }) })

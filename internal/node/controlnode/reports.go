@@ -29,8 +29,10 @@ func (n *Node) KeepReporting(ctx context.Context, describe func(*load.Report)) {
 	troubledAt := at
 	var takenBy sync.Map // by member
 	var lapses lapses
+	var stalls usage.Stalls
+	calls.Go(func() { stalls.Watch(ctx) })
 	report := func() {
-		r := load.Report{Boot: boot, Cores: float64(usage.Cores), Reads: outcome.Newest}
+		r := load.Report{Boot: boot, Cores: float64(usage.Cores), Stalled: stalls.Share(), Reads: outcome.Newest}
 		usedBefore, before := used, at
 		used, at = n.processorTime(), time.Now()
 		r.Busy = max(0, used-usedBefore).Seconds() / max(at.Sub(before), load.ReportEvery).Seconds()

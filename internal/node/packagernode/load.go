@@ -20,7 +20,8 @@ type standing struct {
 // describe fills in the packager's report to the control members.
 func (n *node) describe(r *load.Report) {
 	s, now := &n.standing, timeline.Mono()
-	r.Stalled = min(1, float64(n.follower.overdue.Swap(0))/float64(max(now-s.reportedAt, load.ReportEvery)))
+	overdue := float64(n.follower.overdue.Swap(0)) / float64(max(now-s.reportedAt, load.ReportEvery))
+	r.Stalled = max(r.Stalled, min(overdue, 1)) // a packager's own load counts too, since it hands that on with its channels
 	s.reportedAt = now
 	if r.Stalled >= load.SlowShare {
 		s.slowAt = now

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"lockstep/internal/node/controlnode"
@@ -22,6 +23,7 @@ type Control struct {
 func controlOf(c *config.Cluster, got answers) (control Control) {
 	var told, awaitsImport bool
 	var importWaits, forkedAt, unmended string
+	slow := map[string]float64{}
 	for _, s := range c.Stores() {
 		said := got.stores[s.Name].said.Control
 		if said == nil {
@@ -44,6 +46,7 @@ func controlOf(c *config.Cluster, got answers) (control Control) {
 		for _, lack := range said.Mending.Shortages {
 			unmended = fmt.Sprintf("%s has failed, and %d of its channels have nowhere to go: %s", lack.Node, lack.Channels, lack.Why)
 		}
+		maps.Copy(slow, said.Mending.Slow)
 	}
 	switch {
 	case !told:
@@ -56,10 +59,27 @@ func controlOf(c *config.Cluster, got answers) (control Control) {
 		control.Health = Health{Degraded, forkedAt + " had changes that it has lost; see `lockstep control status`"}
 	case unmended != "":
 		control.Health = Health{Degraded, unmended}
+	case len(slow) > 0:
+		control.Health = Health{Degraded, describeSlow(slow)}
 	default:
 		control.Health = Health{OK, fmt.Sprintf("revision %d; %s leads, and %d of 3 members vote", control.Revision, control.Leader, len(control.Voting))}
 	}
 	return control
+}
+
+// describeSlow names the slowest few.
+func describeSlow(stalled map[string]float64) string {
+	const named = 4
+	nodes := slices.Sorted(maps.Keys(stalled))
+	slices.SortStableFunc(nodes, func(a, b string) int { return cmp.Compare(stalled[b], stalled[a]) })
+	var items []string
+	for _, node := range nodes[:min(len(nodes), named)] {
+		items = append(items, fmt.Sprintf("%s %.0f%%", node, 100*stalled[node]))
+	}
+	if len(nodes) > named {
+		items = append(items, fmt.Sprintf("and %d more in `lockstep load`", len(nodes)-named))
+	}
+	return "some nodes are slow, and wait for their processors for much of the time: " + strings.Join(items, ", ")
 }
 
 // checkControl leaves a lack of any quorum to Control, which reports it once.

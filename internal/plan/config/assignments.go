@@ -33,6 +33,11 @@ type Assignment struct {
 	Group string `json:"-"`
 }
 
+// IsHalfSpent reports whether a site has had so many stores that the rest of MaxAssignments must be kept for failures.
+func (a Assignments) IsHalfSpent(site outcome.Site) bool {
+	return len(slices.DeleteFunc(slices.Clone(a.Stores), func(s Assignment) bool { return s.Site != site })) >= MaxAssignments/2
+}
+
 // Equal reports whether two are alike in every field.
 func (a Assignments) Equal(other Assignments) bool {
 	sameOwners := func(x, y OwnerAssignment) bool { return x.Packagers == y.Packagers }

@@ -1,0 +1,157 @@
+package mend
+
+// This file has channels leave a store or encoder whose machine stalls. The other two sites hide such a node, until one of them fails.
+// It still works, so its channels move with notice and one site at a time. See journal/slow-machines.md.
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"lockstep/internal/control/draft"
+	"lockstep/internal/control/load"
+	"lockstep/internal/outcome"
+	"lockstep/internal/plan/config"
+)
+
+const (
+	// A node that has been outpaced must be quick for firstRest before it gets any channel that could stay where it is. That grows fourfold
+	// with each further spell, up to maxSpells of them, until it has been quick for spellMemory.
+	firstRest, maxSpells, spellMemory = time.Minute, 4, 3 * time.Hour
+	// worthLeaving is how long a channel must still have to run.
+	worthLeaving = 30 * time.Second
+)
+
+// spells is a node's history of being outpaced: slow while another of its site and role is much quicker. When all are slow, none is.
+type spells struct {
+	count   int
+	lasts   bool          // the node has been slow ever since the newest began
+	endedAt time.Duration // by Watch.running
+}
+
+// observePace compares some nodes that could take each other's channels.
+func (w *Watch) observePace(names []string) {
+	quickest := load.Health{Report: load.Report{Stalled: 1}}
+	for _, name := range names {
+		if n := w.nodes[name]; n.Well() && n.Stalled < quickest.Stalled {
+			quickest = n.Health
+		}
+	}
+	for _, name := range names {
+		n, s := w.nodes[name], &w.nodes[name].spells
+		if !s.lasts && quickest.Outpaces(n.Health) {
+			s.count, s.lasts = min(s.count+1, maxSpells), true
+		}
+		if s.lasts {
+			s.lasts, s.endedAt = n.Slow, w.running
+		} else if w.running-s.endedAt >= spellMemory {
+			s.count = 0
+		}
+	}
+}
+
+// Quick reports whether a store or encoder is not slow, and has not been outpaced lately.
+func (w *Watch) Quick(name string) bool {
+	n := w.nodes[name]
+	return n != nil && !n.Slow && (n.spells.count == 0 || w.running-n.spells.endedAt >= firstRest<<(2*(n.spells.count-1)))
+}
+
+// DecideSlow returns the reassignments that take channels off slow nodes. The caller makes those that the channels' stores say are safe: see IsSafe.
+func (m *Mender) DecideSlow(room *load.Room) (due []draft.Reassignment) {
+	if m.moving == nil {
+		m.moving = map[move]time.Duration{}
+	}
+	maps.DeleteFunc(m.moving, func(_ move, until time.Duration) bool { return m.running >= until })
+	for _, site := range m.sitesToMend(room.Nodes) {
+		if m.slowPaces[site] == nil {
+			m.slowPaces[site] = rate.NewLimiter(sitePace, siteBurst)
+		}
+		for _, name := range slices.Concat(storesOf(room.Nodes.Sites[site]), encodersOf(room.Nodes.Sites[site])) {
+			if m.nodes[name] != nil && m.nodes[name].Slow && m.isWitness(name) && m.Failure(name) == "" {
+				r := relief{Mender: m, room: room, site: site, failed: name, reason: m.nodes[name].Slowness(name), disk: map[string]int64{}}
+				due = append(due, r.leaveSlow()...)
+			}
+		}
+	}
+	return due
+}
+
+func (r *relief) leaveSlow() (due []draft.Reassignment) {
+	now, isStore := r.room.Now(), r.room.Nodes.Store(r.failed) != nil
+	takers := r.takers(slices.DeleteFunc(r.otherNodes(isStore), func(name string) bool { return !r.isRefuge(name) }))
+	if len(takers) == 0 {
+		return nil
+	}
+	for _, name := range r.channels(isStore) {
+		ch, key := r.room.Active[name], move{name, r.site, isStore}
+		if r.slowPaces[r.site].TokensAt(now) < 1 {
+			break
+		}
+		if ch == nil || r.refusals[key].why != nil || r.isMoving(key) || !r.mayLeave(ch, isStore) {
+			continue
+		}
+		next := draft.Reassignment{Channel: name, Site: r.site, From: now.Add(config.MinNotice), Reason: r.reason}
+		var err error
+		if isStore {
+			next.Store, err = r.pickStore(takers, ch)
+		} else {
+			next.Encoder, err = r.pickEncoder(takers, ch)
+		}
+		if err == nil {
+			r.slowPaces[r.site].AllowN(now, 1)
+			due, r.moving[key] = append(due, next), r.running+moveTakes(ch)
+		}
+	}
+	return due
+}
+
+// moveTakes is the notice, the wait for the next slot, and that slot.
+func moveTakes(ch *config.Channel) time.Duration { return config.MinNotice + 2*ch.SegmentDuration() }
+
+// isRefuge reports whether a node would be a lasting gain. A host's stores stall together, so one slow one speaks for them all.
+func (r *relief) isRefuge(name string) bool {
+	hostIsSlow := slices.ContainsFunc(r.room.Neighbours(name), func(s config.Store) bool { return !r.Quick(s.Name) })
+	return r.Trusted(name) && r.Quick(name) && !hostIsSlow && r.nodes[name].Outpaces(r.nodes[r.failed].Health)
+}
+
+// isMoving reports whether the same move is under way, or any at another site. A site's store and encoder may move together.
+func (r *relief) isMoving(next move) bool {
+	for site := range outcome.Site(outcome.Sites) {
+		for _, ofStore := range []bool{true, false} {
+			other := move{next.channel, site, ofStore}
+			if _, is := r.moving[other]; is && (site != next.site || other == next) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// mayLeave keeps a move away from the channel's start and end, and from every other change of its stores that the plan has.
+func (r *relief) mayLeave(ch *config.Channel, isStore bool) bool {
+	c, now := r.room.Nodes, r.room.Now()
+	if ch.Start(ch.First).Sub(now).Abs() < moveTakes(ch) || ch.SlotFrom(now.Add(worthLeaving)) >= ch.End {
+		return false
+	}
+	for site := range outcome.Site(outcome.Sites) {
+		tenures := c.Tenures(site, ch)
+		settled := tenures.At(ch.VotingSlot(site, now.Add(-2*ch.SegmentDuration())))
+		if (isStore || site != r.site) && settled != tenures.At(ch.SlotFrom(now.Add(moveTakes(ch)))) {
+			return false
+		}
+	}
+	if !isStore {
+		return c.EncoderOf(r.site, ch) == r.failed
+	}
+	return r.mayReplaceStore(ch) && !ch.Assigned.IsHalfSpent(r.site)
+}
+
+// IsSafe reports whether a channel can leave a slow node with no gap, by the word of the store that the plan names at each site.
+// That site's store and another must be voting, since they decide the move. The other must be fed, if the first is.
+func IsSafe(site outcome.Site, says [outcome.Sites]draft.StoreSays) bool {
+	own, others := says[site], slices.Delete(slices.Clone(says[:]), int(site), int(site)+1)
+	votes := func(s draft.StoreSays) bool { return s.Voting && !s.Held }
+	return votes(own) && slices.ContainsFunc(others, func(s draft.StoreSays) bool { return votes(s) && (s.Fed || !own.Fed) })
+}

@@ -1,0 +1,181 @@
+package mend
+
+import (
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"lockstep/internal/control/draft"
+	"lockstep/internal/outcome"
+	"lockstep/internal/plan/config"
+)
+
+var seeds = flag.Uint64("seeds", 30, "how many random clusters to try")
+
+// stall has some hosts' stores and encoders wait for a share of the time.
+func (r *rig) stall(share float64, stores ...string) {
+	for _, store := range stores {
+		r.reports[store].Stalled, r.reports[store+"-enc"].Stalled = share, share
+	}
+}
+
+// users returns how many channels have a host's store or encoder now.
+func (r *rig) users(store string) (count int) {
+	site := r.plan.Store(store).Site
+	for _, ch := range r.plan.Channels {
+		if r.plan.Tenures(site, ch).At(ch.SlotAt(r.now)).Store == store || r.plan.EncoderOf(site, ch) == store+"-enc" {
+			count++
+		}
+	}
+	return count
+}
+
+func TestWhoLeavesASlowMachine(t *testing.T) {
+	const both = "a1:2 a1-enc:2"
+	for name, c := range map[string]struct {
+		fault func(*rig)
+		want  string
+	}{
+		"a host loses half its time": {func(r *rig) { r.stall(0.5, "a0") }, both},
+		"only its store does":        {func(r *rig) { r.reports["a0"].Stalled = 0.5 }, "a1:2"},
+		"another site is away":       {func(r *rig) { r.stall(0.5, "a0"); r.down["b0"], r.down["b1"] = true, true }, both},
+		"it loses a fifth":           {func(r *rig) { r.stall(0.2, "a0") }, ""},
+		"it is slow for 6 s":         {func(r *rig) { r.stall(0.5, "a0"); r.run(6 * time.Second); r.stall(0, "a0") }, ""},
+		"the other loses a fifth":    {func(r *rig) { r.stall(0.5, "a0"); r.stall(0.2, "a1") }, ""},
+		"the other is sick":          {func(r *rig) { r.reports["a0"].Stalled, r.reports["a1"].WriteTime = 0.5, time.Second }, ""},
+		"the other has no room":      {func(r *rig) { r.reports["a0"].Stalled, r.reports["a1"].Cores = 0.5, 0.001 }, ""},
+		"the other is on its host":   {func(r *rig) { r.shareHost(); r.reports["a0"].Stalled = 0.5 }, ""},
+		"the cluster is manual":      {func(r *rig) { r.stall(0.5, "a0"); r.plan.ManualPlacement = true }, ""},
+		"no other voter is left":     {func(r *rig) { r.reports["a0"].Stalled, r.down["b0"], r.down["c0"] = 0.5, true, true }, ""},
+		"the channels are ending": {func(r *rig) {
+			for _, ch := range r.plan.Channels {
+				ch.End = ch.SlotAt(r.now.Add(worthLeaving))
+			}
+			r.stall(0.5, "a0")
+		}, ""},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t, 2, 2)
+			c.fault(r)
+			r.run(time.Minute)
+			r.expect(c.want)
+		})
+	}
+}
+
+func TestASlowStoreIsTheLastChoiceForADeadOnesChannels(t *testing.T) {
+	for groups, want := range map[int]string{2: "a1:2", 3: "a2:2"} {
+		r := newRig(t, groups, 2)
+		r.stall(0.5, "a1")
+		r.run(time.Minute)
+		r.down["a0"] = true
+		r.run(FailedAfter)
+		r.expect(want)
+	}
+}
+
+// Each of two stores is slow whenever it has the channel.
+func TestAChannelThatSlowsItsStoreSoonStopsMoving(t *testing.T) {
+	r := newRig(t, 2, 1)
+	ch := r.plan.Channels[0]
+	for range 3600 {
+		r.reports["a0"].Stalled, r.reports["a1"].Stalled = 0, 0
+		r.reports[r.plan.Tenures(0, ch).At(ch.SlotAt(r.now)).Store].Stalled = 0.5
+		ch.Assigned = ch.Assigned.Since(r.now.Add(-time.Minute))
+		r.run(time.Second)
+	}
+	if len(r.made) < 2 || len(r.made) > 2*maxSpells { // after which each rests for over an hour
+		t.Errorf("it has moved %d times in an hour", len(r.made))
+	}
+}
+
+// runNoisily has each slow host's reports swing about a half, and the others' stay under a tenth.
+func (r *rig) runNoisily(random *rand.Rand, d time.Duration, slow []string) {
+	for range d / time.Second {
+		for _, s := range r.plan.Stores() {
+			r.stall(0.1*random.Float64(), s.Name)
+			if slices.Contains(slow, s.Name) {
+				r.stall(0.25+0.5*random.Float64(), s.Name)
+			}
+		}
+		r.run(time.Second)
+	}
+}
+
+// Two sites each get some slow hosts, and the third may be away.
+func TestSlowHostsAreLeftWithin30SecondsOneSiteAtATimeAndOnlyOnce(t *testing.T) {
+	for seed := range *seeds {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			random := rand.New(rand.NewPCG(seed, 0))
+			groups := 2 + random.IntN(5)
+			r := newRig(t, groups, slices.Repeat([]int{1 + random.IntN(20)}, groups)...)
+			var slow []string
+			sites, isAway := random.Perm(outcome.Sites), random.IntN(2) == 0
+			for g := range groups {
+				r.down[fmt.Sprintf("%c%d", 'a'+sites[2], g)] = isAway
+			}
+			for _, site := range sites[:2] {
+				for _, g := range random.Perm(groups)[:random.IntN(groups)] {
+					slow = append(slow, fmt.Sprintf("%c%d", 'a'+site, g))
+				}
+			}
+			r.runNoisily(random, 30*time.Second, slow)
+			for _, store := range slow {
+				if r.users(store) > 0 {
+					t.Errorf("%s still has %d channels", store, r.users(store))
+				}
+			}
+			r.runNoisily(random, 2*time.Minute, slow)
+			r.expectNeededAndApart(slow)
+		})
+	}
+}
+
+func (r *rig) expectNeededAndApart(slow []string) {
+	for i, m := range r.made {
+		if giver, _, _ := strings.Cut(m.Reason, " "); !slices.Contains(slow, strings.TrimSuffix(giver, "-enc")) {
+			r.Errorf("%v is needless", m)
+		}
+		for _, earlier := range r.made[:i] {
+			isRepeat := earlier.Site == m.Site && (earlier.Store == "") == (m.Store == "")
+			overlaps := earlier.Site != m.Site && m.From.Sub(earlier.From) < config.MinNotice+2*time.Second
+			if earlier.Channel == m.Channel && (isRepeat || overlaps) {
+				r.Errorf("%v follows %v", m, earlier)
+			}
+		}
+	}
+}
+
+func TestNothingMovesWhenEveryMachineIsSlowAndNobodyIsHeldToBlame(t *testing.T) {
+	for seed := range *seeds {
+		random := rand.New(rand.NewPCG(seed, 1))
+		r := newRig(t, 4, 2, 2, 2, 2)
+		var all []string
+		for _, s := range r.plan.Stores() {
+			all = append(all, s.Name)
+		}
+		r.runNoisily(random, time.Duration(random.IntN(90))*time.Second, all)
+		r.runNoisily(random, 15*time.Second, nil)
+		r.expect("")
+		if i := slices.IndexFunc(all, func(store string) bool { return !r.Quick(store) }); i >= 0 {
+			t.Errorf("with seed %d, %s may take no channels", seed, all[i])
+		}
+	}
+}
+
+func TestLeavingASlowNodeNeedsItsStoreAndAnotherThatIsFed(t *testing.T) {
+	well, unfed, held := draft.StoreSays{Voting: true, Fed: true}, draft.StoreSays{Voting: true}, draft.StoreSays{Voting: true, Held: true, Fed: true}
+	for says, want := range map[[3]draft.StoreSays]bool{
+		{well, well, {}}: true, {unfed, unfed, {}}: true, {unfed, well, unfed}: false, {{}, well, {}}: false, {well, {}, well}: false,
+		{held, well, unfed}: false, {{Fed: true}, well, unfed}: false,
+	} {
+		if IsSafe(1, says) != want {
+			t.Errorf("with %+v, it is not %v", says, want)
+		}
+	}
+}
