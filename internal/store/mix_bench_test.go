@@ -11,6 +11,7 @@ import (
 	"lockstep/internal/outcome"
 	"lockstep/internal/plan/config"
 	"lockstep/internal/protocol/wire"
+	"lockstep/test/sample"
 )
 
 // BenchmarkChannelSlot is what one store's core spends on one slot of one small channel, with all that its host and four regions ask of it.
@@ -37,6 +38,7 @@ type mix struct {
 	byEpoch [config.Epochs][]*config.Channel
 	unread  [outcome.Sites][]Ref // spare copies that are whole
 	terms   wire.Terms
+	inits   [][]byte // by track
 }
 
 func newMix(tb testing.TB, channels, tracks int) *mix {
@@ -47,11 +49,16 @@ func newMix(tb testing.TB, channels, tracks int) *mix {
 		cluster.Regions = append(cluster.Regions, config.Region{Name: name, Packagers: []config.Packager{{Name: name, Region: name}}})
 		m.terms.Duties = append(m.terms.Duties, wire.Duty{Region: name, Keeps: wire.Lasting, Wanted: everything, Owed: everything})
 	}
+	ladder := slices.Repeat(m.ch.Tracks, tracks)
+	ladder[tracks-1].Kind = config.Audio
+	for i := range ladder {
+		ladder[i].Width, ladder[i].Height = 640, 360
+		m.inits = append(m.inits, sample.Init(&ladder[i]))
+	}
 	for i := range channels {
 		ch := *m.ch
-		ch.Name, ch.Order, ch.Tracks = fmt.Sprint("channel", i), [outcome.Sites]outcome.Site{}, slices.Repeat(ch.Tracks, tracks)
+		ch.Name, ch.Order, ch.Tracks = fmt.Sprint("channel", i), [outcome.Sites]outcome.Site{}, slices.Clone(ladder)
 		ch.Epoch = ch.Epoch.Add(time.Duration(i%config.Epochs) * ch.Duration() / config.Epochs)
-		ch.Tracks[tracks-1].Kind = config.Audio
 		cluster.Channels, m.byEpoch[i%config.Epochs] = append(cluster.Channels, &ch), append(m.byEpoch[i%config.Epochs], &ch)
 	}
 	m.cluster = &cluster
@@ -60,7 +67,7 @@ func newMix(tb testing.TB, channels, tracks int) *mix {
 		h.mustOpen()
 		for _, ch := range cluster.Channels {
 			for track := range tracks {
-				m.check(h.PutInit(ch, track, initSegment, m.now))
+				m.check(h.PutInit(ch, track, m.inits[track], m.now))
 			}
 		}
 	}
@@ -124,7 +131,7 @@ func (m *mix) upload(site int, ch *config.Channel, n timeline.Slot) {
 
 func (m *mix) complete(site int, ref Ref) {
 	v := outcome.Value{Digest: outcome.Digest{byte(outcome.BLAKE3), byte(site), byte(ref.Slot)}, Size: 1}
-	m.check(m.hosts[site].Complete(ref, Copy{Value: v, At: Location{First: 1, File: 1, Offset: uint32(ref.Slot)}}, initSegment, m.now))
+	m.check(m.hosts[site].Complete(ref, Copy{Value: v, At: Location{First: 1, File: 1, Offset: uint32(ref.Slot)}}, m.inits[ref.Track], m.now))
 }
 
 func (m *mix) settleSpares(site int) {
