@@ -90,6 +90,7 @@ its figures are of that day too. The [manual](../README.md#manual) has today's p
 | [ingest-adapter](ingest-adapter.md) | Every upload is rewritten into the channel's own form, so that real encoders' habits need no second path. | |
 | [ffmpeg-recipe](ffmpeg-recipe.md) | The recipe leaves a loss as a hole. ffmpeg's defaults hide one in four places. | |
 | [contribution-feed](contribution-feed.md) | Our encoder never shows ffmpeg a loss. Each unbroken piece of a feed gets its own, and a slot is complete only within one. | One ffmpeg for all streams, by choosing-streams; following a feed's look, by converting-feeds |
+| [events-that-run-themselves](events-that-run-themselves.md) | The log's leader starts and ends an event by changing its keys, on silence that the encoders have counted. | |
 | [one-push](one-push.md) | Encoders fetch a venue's push from whichever gateway has it, so a gateway needs no plan. | |
 | [concealment](concealment.md) | A feed that conceals shows ffmpeg its losses, and fills the slots in which it begins and ends. | |
 | [copying-and-presets](copying-and-presets.md) | The voters put a copied feed's keyframe on a slot's start, and ffmpeg only repacks its frames. | |

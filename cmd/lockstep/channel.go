@@ -23,6 +23,7 @@ type channelCmd struct {
 
 	List     channelListCmd     `cmd:"" help:"List the channels."`
 	Get      channelGetCmd      `cmd:"" help:"Print a channel's keys."`
+	State    channelStateCmd    `cmd:"" help:"Say how far a channel has come, and what is wrong with it."`
 	Create   channelCreateCmd   `cmd:"" help:"Create a channel. With no start it starts as soon as it can, and with no group it is placed."`
 	Set      channelSetCmd      `cmd:"" help:"Change some of a channel's keys."`
 	Use      channelUseCmd      `cmd:"" help:"Pin the primary or the backup input of a channel, or leave the choice to the sites."`
@@ -50,13 +51,13 @@ func (c *channelListCmd) Run(ctx context.Context, of *channelCmd) error {
 	}
 	return of.print(document.Keys{"channels": channels}, func() error {
 		table := tabwriter.NewWriter(os.Stdout, 0, 0, 2, ' ', 0)
-		fmt.Fprintln(table, "CHANNEL\tSTAGE\tGROUP\tSTART\tEND")
+		fmt.Fprintln(table, "CHANNEL\tSTAGE\tGROUP\tSTART\tEND\tSTATE")
 		for _, ch := range channels {
 			end := "open"
 			if !ch.End.IsZero() {
 				end = ch.End.Format(time.RFC3339Nano)
 			}
-			fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\n", ch.Name, ch.Stage, ch.Group, ch.Start.Format(time.RFC3339Nano), end)
+			fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\t%s\n", ch.Name, ch.Stage, ch.Group, ch.Start.Format(time.RFC3339Nano), end, ch.State)
 		}
 		return table.Flush()
 	})

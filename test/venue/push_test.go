@@ -17,6 +17,7 @@ import (
 
 	"lockstep/internal/control/api"
 	"lockstep/internal/control/client"
+	"lockstep/internal/control/state"
 	"lockstep/internal/operator/local"
 	"lockstep/internal/plan/config"
 	"lockstep/test/rig"
@@ -33,63 +34,101 @@ func together(t *testing.T, parts map[string]func(*testing.T)) {
 	running.Wait()
 }
 
+// The site that dies also leads the control log, which still owes the scheduler every event so far. Every other event starts with its push.
 func TestEventsOutliveTheSiteThatTakesTheirPushes(t *testing.T) {
-	inTurn(t)
+	endTurn := inTurn(t)
 	const before, absence, after = 10, 3, 10 // seconds
 	first, second := film(t, before+absence+after, "null"), film(t, after, "null", "-vf", "negate")
-	c := start(t)
+	c := start(t, func(c *config.Cluster) { c.WaitForSite, c.ArchiveSpan = silence, 2 })
+	scheduler, doomed := c.receive(t), c.leadingSite(t)
+	scheduler.setDown(true)
 	var events []*event
 	from := time.Now().Add(8 * time.Second).Truncate(2 * time.Second)
 	for i := range 50 {
 		starts := from
-		if i >= *pushed {
+		if i > *pushed {
 			starts = from.Add(time.Duration(i) * time.Hour)
 		}
-		events = append(events, c.book(t, fmt.Sprint("match-", i), object{"start": starts, "end": starts.Add(time.Hour)}))
+		keys := object{"start": starts, "end": starts.Add(time.Hour), "end_after_silence": silence.String()}
+		if (i+i/2)%2 == 0 {
+			keys["start_with_push"], keys["end"] = true, nil
+		}
+		events = append(events, c.book(t, fmt.Sprint("match-", i), keys))
 	}
 	time.Sleep(time.Until(from.Add(2 * time.Second))) // by when each has begun its first segment, whatever its epoch
 	senders, sent := make([]*local.Process, *pushed), make([]time.Duration, *pushed)
-	var sending, killing sync.WaitGroup
+	var sending, killing, crowd sync.WaitGroup
+	var killed time.Time
 	sending.Add(*pushed)
+	crowd.Add(*pushed)
 	killing.Go(func() {
 		sending.Wait()
 		time.Sleep(before * time.Second)
 		for i, sender := range senders {
 			sent[i] = sentBy(t, sender)
 		}
-		c.Processes.Where(func(n config.Node) bool { return n.Place == "ashford" }).Kill()
+		killed = time.Now()
+		c.Processes.Where(func(n config.Node) bool { return n.Place == local.SiteNames[doomed] }).Kill()
+		scheduler.setDown(false)
 	})
-	parts := map[string]func(*testing.T){}
+	parts := map[string]func(*testing.T){"the next test": func(*testing.T) { crowd.Wait(); endTurn() }}
+	parts["a sender that has only the lost site's address"] = func(t *testing.T) {
+		e := events[*pushed]
+		e.t = t
+		send(t, first, e.push().RTMP[doomed])
+		killing.Wait()
+		if end := scheduler.await(e, "input_up on_air input_down ended recorded")[state.Ended].End; end.Before(killed.Add(2 * silence)) {
+			t.Errorf("it ended %v after its gateway", end.Sub(killed))
+		}
+	}
 	for i, e := range events[:*pushed] {
 		p := e.push()
-		urls, site := [][]string{p.RTMP, p.SRT}[i%2], i/2%2*2
+		urls, isDoomed := [][]string{p.RTMP, p.SRT}[i%2], i/2%2 == 0
+		url, story := urls[(doomed+2)%3], "input_up on_air input_down ended recorded"
+		if isDoomed {
+			url, story = urls[doomed], "input_up on_air input_down input_up input_down ended recorded"
+		}
 		parts[e.name] = func(t *testing.T) {
+			leaveCrowd := sync.OnceFunc(crowd.Done)
+			defer leaveCrowd()
 			e.t = t
-			sender := send(t, first, urls[site])
+			sender := send(t, first, url)
 			senders[i] = sender
 			sending.Done()
 			killing.Wait()
 			wanted := (before + absence + after) * rate
-			if site == 0 {
+			if isDoomed {
 				// What the gateway held is part of the absence: some pictures that are reordered, and SRT's latency.
 				wanted = int((sent[i] - []time.Duration{400, 1200}[i%2]*time.Millisecond) * rate / time.Second)
 				sender.Kill()
 				time.Sleep(absence * time.Second)
 				began := time.Now()
-				sender = send(t, second, urls[1])
+				sender = send(t, second, urls[(doomed+1)%3])
+				e.booked = e.firstSegment(e.state().Start)
 				e.awaitMedia(began.Add(-2*time.Second), 8*time.Second) // the old push ended before that slot
 				t.Log("on air again after", time.Since(began).Round(time.Millisecond))
 			}
+			s := e.state()
+			if e.booked = e.firstSegment(s.Start); s.State != "on_air" || s.Health == api.Failing {
+				t.Errorf("its state is %+v", s)
+			}
 			sender.Wait()
-			file, gaps := e.recording("video", time.Now().Add(2*time.Second))
+			left := time.Now()
+			file, gaps := e.recording("video", left.Add(2*time.Second))
 			shown := numbers(t, file)
 			lacked := lacking(shown, 0, wanted)
-			if site == 0 {
+			if isDoomed {
 				lacked = append(lacked, lacking(shown, 1<<bits-after*rate, 1<<bits)...)
 			}
-			if len(lacked) > 0 || site != 0 && gaps > 0 {
-				t.Errorf("%s has %d gaps in %q, and lacks the pictures %v", urls[site], gaps, e.listed("video"), lacked)
+			if len(lacked) > 0 || !isDoomed && gaps > 0 {
+				t.Errorf("%s has %d gaps in %q, and lacks the pictures %v", url, gaps, e.listed("video"), lacked)
 			}
+			leaveCrowd()
+			got := scheduler.await(e, story)
+			if end := got[state.Ended].End; end.Before(left.Add(silence)) || e.state().State != "recorded" {
+				t.Errorf("it ended %v after its sender, and is %+v", end.Sub(left), e.state())
+			}
+			t.Log("ended", got[state.Ended].End.Sub(left), "after its sender, and recorded", got[state.Recorded].Time.Sub(got[state.Ended].End), "later")
 		}
 	}
 	together(t, parts)

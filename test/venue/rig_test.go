@@ -37,11 +37,13 @@ const (
 // crowding is held by each test that runs dozens of ffmpegs. On four cores they would starve each other's clusters.
 var crowding sync.Mutex
 
-// inTurn is t.Parallel for such a test.
-func inTurn(t *testing.T) {
+// inTurn is t.Parallel for such a test. The turn ends with the test, unless endTurn is called sooner.
+func inTurn(t *testing.T) (endTurn func()) {
 	t.Parallel()
 	crowding.Lock()
-	t.Cleanup(crowding.Unlock)
+	endTurn = sync.OnceFunc(crowding.Unlock)
+	t.Cleanup(endTurn)
+	return endTurn
 }
 
 // cluster has two encoders at each site. The first is the gateway, and either may have a channel.
@@ -50,11 +52,14 @@ type cluster struct {
 	api *client.Client
 }
 
-func start(t *testing.T) *cluster {
+func start(t *testing.T, edits ...func(*config.Cluster)) *cluster {
 	c := &cluster{Cluster: rig.New(t, rig.Options{Size: local.Size{Encoders: 2}, Edit: func(c *config.Cluster) {
 		c.Channels, c.SpreadEpochs = nil, true
 		for i := range c.Sites {
 			c.Sites[i].Encoders[0].Push = fmt.Sprint("127.0.0.1:", local.PortOf(c)+local.Ports-1-i)
+		}
+		for _, edit := range edits {
+			edit(c)
 		}
 	}})}
 	rig.Must(t, c.Processes.Start())
@@ -80,6 +85,7 @@ type event struct {
 	*cluster
 	t      *testing.T
 	name   string
+	epoch  time.Time
 	booked time.Time // the start of its first segment
 }
 
@@ -92,12 +98,17 @@ func (c *cluster) book(t *testing.T, name string, more object) *event {
 	}
 	var booked struct{ Epoch, Start time.Time }
 	c.call(t, http.MethodPut, client.ChannelPath(name), keys, &booked)
-	grid := config.Channel{Epoch: booked.Epoch, Segment: timeline.NewRatio(2, 1)}
-	first := grid.Start(grid.SlotFrom(booked.Start))
-	if more["start"] == nil {
-		time.Sleep(time.Until(first))
+	e := &event{cluster: c, t: t, name: name, epoch: booked.Epoch}
+	if e.booked = e.firstSegment(booked.Start); more["start"] == nil {
+		time.Sleep(time.Until(e.booked))
 	}
-	return &event{c, t, name, first}
+	return e
+}
+
+// firstSegment returns the start of the first one from a time on.
+func (e *event) firstSegment(from time.Time) time.Time {
+	grid := config.Channel{Epoch: e.epoch, Segment: timeline.NewRatio(2, 1)}
+	return grid.Start(grid.SlotFrom(from))
 }
 
 func (e *event) push() (p api.Push) {

@@ -20,6 +20,7 @@ import (
 	"time"
 
 	"lockstep/internal/control/draft"
+	"lockstep/internal/control/inputs"
 	"lockstep/internal/control/load"
 	"lockstep/internal/control/raftlog"
 	"lockstep/internal/control/raftlog/chain"
@@ -46,6 +47,8 @@ type Server struct {
 	Members         Members
 	// Loads is to be given nodes' reports. Until it has any, channels are placed by their bookings alone, and none is refused for lack of room.
 	Loads *load.Tracker
+	// Inputs is to be given encoders' reports of those.
+	Inputs inputs.Table
 	// ClusterID and History, which is raftlog.Member.View, may be set too. Without them, exports are known by their revisions alone.
 	ClusterID string
 	History   func(read func(*chain.History))

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"maps"
 	"net/http"
 	"slices"
@@ -15,6 +16,7 @@ import (
 type Listed struct {
 	Name  string            `json:"name"`
 	Stage state.Stage       `json:"stage"`
+	State Phase             `json:"state"`
 	Group string            `json:"group"` // in which its moves leave it
 	Start time.Time         `json:"start"`
 	End   time.Time         `json:"end,omitzero"`
@@ -47,7 +49,7 @@ func (c *call) listChannels() (reply, error) {
 				break
 			}
 			if ch.Exists() && (stage == "" || stage == ch.Stage) && (group == "" || group == ch.Group) {
-				page.Channels = append(page.Channels, Listed{ch.Name, ch.Stage, ch.Group, ch.Start, ch.End, `"` + tagOf(ch.KeysRevision) + `"`, ch.Keys})
+				page.Channels = append(page.Channels, Listed{ch.Name, ch.Stage, c.phaseOf(ch), ch.Group, cmp.Or(ch.AwaitsPushFrom, ch.Start), ch.End, `"` + tagOf(ch.KeysRevision) + `"`, ch.Keys})
 			}
 		}
 		return reply{body: page}, nil

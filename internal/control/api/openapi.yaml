@@ -96,6 +96,15 @@ paths:
       parameters: *conditional
       responses: *channel
 
+  /v1/channels/{name}/state:
+    parameters: [*name]
+    get:
+      summary: Read how far a channel has come, whether its input arrives, and what is wrong with it.
+      x-role: reader
+      responses:
+        "200": {description: Its state, content: {application/json: {schema: {$ref: "#/components/schemas/ChannelState"}}}}
+        <<: *failures
+
   /v1/channels/{name}/push:
     parameters: [*name]
     get:
@@ -331,6 +340,14 @@ paths:
       requestBody: *patch
       responses: *done
 
+  /v1/webhooks:
+    get:
+      summary: >
+        List the `webhooks` that the settings name, each with its `name`, how many events are `waiting`, the time of the `oldest`, and how many
+        were `dropped`. A webhook is sent a POST with the schema Events.
+      x-role: reader
+      responses: *done
+
   /v1/catalog:
     get:
       summary: Read the archives' catalog, with one channel's record.
@@ -443,6 +460,38 @@ components:
     Stage:
       description: An archived channel has ended, and only the archives still have it.
       enum: [active, archived]
+    State:
+      description: A channel is waiting from its start until its input has come and its first segment is decided.
+      enum: [booked, waiting, on_air, ended, recorded]
+    ChannelState:
+      type: object
+      required: [state, health, problems]
+      properties:
+        state: {$ref: "#/components/schemas/State"}
+        start: {<<: *time, description: It is left out until a push has started a channel that waits for one.}
+        end: *time
+        input: {enum: [up, down], description: It is left out until a feed has come, and after the end.}
+        input_since: *time
+        health: {enum: [ok, degraded, failing], description: Viewers notice only the last.}
+        problems: {type: array, items: {type: string}}
+    Events:
+      type: object
+      description: The body of a webhook's request, which is signed as the Standard Webhooks specification has it.
+      properties:
+        events:
+          type: array
+          maxItems: 200
+          items:
+            type: object
+            required: [id, type, channel, time, start]
+            properties:
+              id: {type: string, description: It is the same if the event is sent again.}
+              type: {enum: [input_up, input_down, on_air, ended, recorded]}
+              channel: {type: string}
+              time: *time
+              start: *time
+              end: *time
+              detail: {type: string, description: Why the input is down.}
     Channel:
       type: object
       description: The keys that a channel has in a cluster file. These are the usual ones.
@@ -452,6 +501,8 @@ components:
         ladder: {type: string}
         start: {<<: *time, description: Without it a new channel starts with the first segment that is 1 s or more ahead.}
         end: {<<: *time, description: Without it the end is open.}
+        start_with_push: {type: boolean, description: The channel starts with the first push after its start. The cluster then moves its start, and takes this key out.}
+        end_after_silence: {type: string, example: 10m, description: The cluster ends the channel once its feed has been silent for so long.}
         group: {type: string, description: Without it a new channel goes to the least busy group that has room and can receive its feed.}
         segment: &exact {type: [number, string], examples: [2, 1/2]}
         part: *exact
@@ -489,6 +540,7 @@ components:
             properties:
               name: {type: string}
               stage: {$ref: "#/components/schemas/Stage"}
+              state: {$ref: "#/components/schemas/State"}
               group: {type: string}
               start: *time
               end: *time

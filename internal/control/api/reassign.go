@@ -87,6 +87,10 @@ func (s *Server) commitOwn(ctx context.Context, d *draft.Draft) error {
 	if change == nil {
 		return err
 	}
+	return s.proposeOwn(ctx, change)
+}
+
+func (s *Server) proposeOwn(ctx context.Context, change *state.Change) error {
 	result, err := s.log.Propose(ctx, raftlog.Proposal{Data: change.Encode()})
 	switch outcome := state.Outcome(result.Data); {
 	case err != nil || outcome == state.Done:

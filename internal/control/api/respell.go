@@ -12,7 +12,7 @@ import (
 // respellings has, for the keys of the plan that may be typed as text, what gives the type that the OpenAPI file promises.
 var respellings = map[string]func(string) (any, bool){
 	"start": asTime, "end": asTime, "from": asTime, "until": asTime, "epoch": asTime, "drain_from": asTime,
-	"external": asFlag, "slate": asFlag, "copy": asFlag, "conceal": asFlag, "drain": asFlag, "member": asFlag, "tiebreaker": asFlag, "manual_placement": asFlag, "spread_epochs": asFlag,
+	"external": asFlag, "slate": asFlag, "copy": asFlag, "conceal": asFlag, "start_with_push": asFlag, "drain": asFlag, "member": asFlag, "tiebreaker": asFlag, "manual_placement": asFlag, "spread_epochs": asFlag,
 	"priority": asInteger, "rebooked": asInteger, "program": asInteger, "width": asInteger, "height": asInteger,
 }
 

@@ -24,6 +24,7 @@ var routes = []route{
 	{"PATCH", "/v1/channels/{name}", pki.Operator, "", (*call).patchChannel},
 	{"DELETE", "/v1/channels/{name}", pki.Operator, "", (*call).deleteChannel},
 	{"POST", "/v1/channels/{name}/end", pki.Operator, "", (*call).endChannel},
+	{"GET", "/v1/channels/{name}/state", pki.Reader, "", (*call).getState},
 	{"GET", "/v1/channels/{name}/push", pki.Operator, "", (*call).getPush},
 	{"POST", "/v1/channels/{name}/push/rotate", pki.Operator, "", (*call).rotateKey},
 
@@ -60,6 +61,7 @@ var routes = []route{
 	{"GET", "/v1/settings", pki.Reader, "", getPart(document.Settings)},
 	{"PATCH", "/v1/settings", pki.Admin, "", changePart(document.Settings)},
 
+	{"GET", "/v1/webhooks", pki.Reader, "", (*call).listWebhooks},
 	{"GET", "/v1/catalog", pki.Reader, "channel", (*call).getCatalog},
 	{"POST", "/v1/catalog", pki.Admin, "", (*call).commandCatalog},
 	{"GET", "/v1/revocations", pki.Reader, "", (*call).listRevocations},

@@ -237,6 +237,7 @@ func (d *Draft) ArchiveChannel(name string) error {
 	}
 	d.edit(name).next.Stage = state.Archived
 	d.note("archive", document.Channel, name, "")
+	d.Reach(name, state.Recorded, "")
 	return nil
 }
 

@@ -142,6 +142,7 @@ func (d *Draft) Finish() (*state.Change, error) {
 	if err != nil || len(d.change.Events) == 0 && !d.measures && d.change.Applied == nil {
 		return nil, err
 	}
+	d.finishMilestones(next.Nodes())
 	return &d.change, nil
 }
 

@@ -126,7 +126,7 @@ func (d *Draft) checkEdits(edits []*edit, old, next *config.Topology) error {
 	active, all := d.state.ChannelCount()
 	for _, e := range edits {
 		before := e.before()
-		err := cmp.Or(d.checkDeletion(e), d.checkAddedTracks(e), d.checkEncoderWaits(e), d.checkFeedKeys(e), d.checkPush(e, next.Nodes()))
+		err := cmp.Or(d.checkDeletion(e), d.checkAddedTracks(e), d.checkEncoderWaits(e), d.checkFeedKeys(e), d.checkTriggers(e), d.checkPush(e, next.Nodes()))
 		if err != nil {
 			return err
 		}
@@ -228,7 +228,7 @@ func (d *Draft) complete(e *edit, old, next *config.Topology) {
 	r.BlackoutStarts = KeptBlackoutStarts(ch)
 	d.keepCuts(e)
 	r.Group, r.Start, r.End = config.GroupLabel(ch.LastGroup()), ch.Start(ch.First).UTC(), time.Time{}
-	if ch.End != config.Forever {
+	if r.AwaitsPushFrom = ch.AwaitsPushFrom; ch.End != config.Forever {
 		r.End = ch.Start(ch.End).UTC()
 	}
 	if r.Stage == state.Archived {

@@ -19,8 +19,10 @@ func (d *Draft) finishGate(next *config.Topology) error {
 		d.change.Topology.Version = outcome.Newest
 		d.note("upgrade", document.Settings, "", "")
 	}
-	if !d.change.Topology.Gate().Writes(outcome.Recorded) && d.nextTopology.Keys()["spread_epochs"] != nil {
-		return refuse(Conflict, "the cluster can have spread_epochs only once every store and packager is upgraded")
+	for _, key := range []string{"spread_epochs", "webhooks"} {
+		if !d.change.Topology.Gate().Writes(outcome.Recorded) && d.nextTopology.Keys()[key] != nil {
+			return refuse(Conflict, "the cluster can have %s only once every store and packager is upgraded", key)
+		}
 	}
 	if !d.change.Topology.Gate().Writes(outcome.Recorded) && len(next.Nodes().Gateways()) > 0 {
 		return refuse(Conflict, "an encoder can have a `push` address only once every store and packager is upgraded")

@@ -25,7 +25,7 @@ func (d *Draft) fillIn(nodes *config.Topology, keys document.Keys) {
 		return // Finish reports it
 	}
 	if soon {
-		keys["start"] = timeText(ch.Start(ch.First))
+		keys["start"] = timeText(ch.EarliestStart())
 	}
 	if !unplaced {
 		return

@@ -121,7 +121,7 @@ func affectedTags(before, after *config.Topology) (tags []string) {
 // settingsOfChannels returns, to compare, a cluster without its nodes and without the settings that no rule on channels reads.
 func settingsOfChannels(c *config.Cluster) []byte {
 	rest := *c
-	rest.Source, rest.Regions, rest.ManualPlacement, rest.SpreadEpochs = nil, nil, false, false
+	rest.Source, rest.Regions, rest.Webhooks, rest.ManualPlacement, rest.SpreadEpochs = nil, nil, nil, false, false
 	rest.Retention, rest.MaxSourceSkew, rest.WaitForSite, rest.RepairAfter, rest.Standby = 0, 0, 0, 0, false
 	for i, site := range c.Sites {
 		rest.Sites[i] = config.Site{Name: site.Name, Tiebreaker: site.Tiebreaker}

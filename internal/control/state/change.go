@@ -29,6 +29,12 @@ type Change struct {
 	Catalog   []catalog.Command            `json:"catalog,omitempty"`
 	Events    []*Event                     `json:"events,omitempty"`
 
+	// Milestones are added to their channels' lives, and to the backlogs of Webhooks.
+	Milestones []*Milestone `json:"milestones,omitempty"`
+	Webhooks   []string     `json:"webhooks,omitempty"`
+	// Delivered has, by webhook, the ID of the last milestone that it has taken. With "" its backlog is forgotten.
+	Delivered map[string]string `json:"delivered,omitempty"`
+
 	// Pause asks every member to hold back other changes for so long, and 0 ends that. A change of nodes depends on all their
 	// channels, so on a busy cluster its conditions would otherwise never hold. Nothing but progress rests on it.
 	Pause *time.Duration `json:"pause,omitempty"`
@@ -74,7 +80,7 @@ func DecodeChange(entry []byte) (*Change, error) {
 	if err != nil {
 		return nil, err
 	}
-	if hasNil(c.Channels) || hasNil(c.Events) || hasNil(c.Receipts) {
+	if hasNil(c.Channels) || hasNil(c.Events) || hasNil(c.Receipts) || hasNil(c.Milestones) {
 		return nil, errors.New("the change lists an empty item")
 	}
 	return c, nil

@@ -78,6 +78,8 @@ type Channel struct {
 	Group string    `json:"group,omitempty"` // the label of the one in which its moves leave it
 	Start time.Time `json:"start,omitzero"`
 	End   time.Time `json:"end,omitzero"`
+	// AwaitsPushFrom is as in config.Triggers.
+	AwaitsPushFrom time.Time `json:"awaits_push_from,omitzero"`
 
 	// Apply sets these. KeysRevision is that of the last change to Keys or Ladders.
 	Revision     uint64 `json:"revision,omitempty"`
@@ -119,6 +121,9 @@ func (s *contents) putChannel(ch *Channel, at time.Time) {
 	}
 	if was.Exists() && s.topology != nil && !sameBlackouts(was, ch) {
 		ch.BlackoutsEdition = s.topology.EditionAt(s.revision)
+	}
+	if ch.Stage != Active {
+		delete(s.lives, LifeKey(ch.Name))
 	}
 	s.indexChannel(ch)
 	s.shareInactive(was, ch, at)

@@ -37,6 +37,9 @@ type snapshotHead struct {
 	Events   int `json:"events"`
 
 	LaddersRevision uint64 `json:"ladders_revision,omitempty"`
+
+	Lives    map[string]Life    `json:"lives,omitempty"`
+	Backlogs map[string]Backlog `json:"backlogs,omitempty"`
 }
 
 // Snapshot implements raftlog.StateMachine.
@@ -50,6 +53,7 @@ func (s *State) Snapshot() func(io.Writer) error {
 		Channels: channels.Len(), Receipts: len(receipts), Events: len(events),
 	}
 	head.Inactive, head.Dropped = s.inactive.clone(), maps.Clone(s.dropped)
+	head.Lives, head.Backlogs = maps.Clone(s.lives), maps.Clone(s.backlogs)
 	head.Archives, head.LaddersRevision = s.archives, s.laddersRevision
 	head.Archives.Catalog = s.archives.Catalog.Clone()
 	for name, t := range s.tags {
@@ -108,11 +112,18 @@ func readSnapshot(decoder *json.Decoder) (*contents, error) {
 	if err != nil {
 		return nil, err
 	}
+	for _, b := range head.Backlogs {
+		if hasNil(b.Waiting) {
+			return nil, errors.New("a backlog lists an empty item")
+		}
+	}
 	s := emptyContents()
 	s.archives, s.laddersRevision = head.Archives, head.LaddersRevision
 	s.revision, s.topology, s.revoked, s.pausedUntil = head.Revision, head.Topology, head.Revoked, head.PausedUntil
 	s.applied.add(&head.Applied, head.Applied.Revision)
 	maps.Copy(s.ladders, head.Ladders)
+	maps.Copy(s.lives, head.Lives)
+	maps.Copy(s.backlogs, head.Backlogs)
 	for channel, all := range head.Takedowns {
 		s.putTakedowns(channel, all)
 	}

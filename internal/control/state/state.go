@@ -43,6 +43,8 @@ type contents struct {
 	archives    archives
 	inactive    inactiveChanges
 	dropped     map[string]Revised[uint64] // by group; see droppedKind
+	lives       map[string]Life            // by LifeKey
+	backlogs    map[string]Backlog         // by webhook
 	// laddersRevision is that of the last change to any ladder, or 0 if a release that did not record it made that.
 	laddersRevision uint64
 
@@ -77,6 +79,8 @@ func emptyContents() contents {
 		inactive:  inactiveChanges{},
 		dropped:   map[string]Revised[uint64]{},
 		tags:      map[string]*tag{},
+		lives:     map[string]Life{},
+		backlogs:  map[string]Backlog{},
 
 		channelLog: new(tag),
 	}
@@ -114,6 +118,7 @@ func (s *contents) write(c *Change, entry raftlog.Entry) {
 			delete(s.ladders, name)
 		}
 	}
+	s.writeMilestones(c, entry.Time)
 	for _, ch := range c.Channels {
 		s.putChannel(ch, entry.Time)
 	}
@@ -204,6 +209,8 @@ func (s *contents) revisionOf(key string) uint64 {
 		return s.ladders[name].Revision
 	case kind == document.Channel && s.channel(name) != nil:
 		return s.channel(name).Revision
+	case kind == lifeKind:
+		return s.lives[key].Revision
 	case kind == takedownsKind:
 		return s.takedowns[name].Revision
 	case kind == receiptKind && s.receipts.byKey[name] != nil:

@@ -19,6 +19,7 @@ import (
 	"lockstep/internal/control/load"
 	"lockstep/internal/control/raftlog"
 	"lockstep/internal/control/state"
+	"lockstep/internal/control/webhook"
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/outcome"
 	"lockstep/internal/plan/config"
@@ -40,6 +41,7 @@ type member struct {
 	followers follower.Server
 	blackouts blackoutReports
 	balancing balancing
+	webhooks  webhook.Sender
 	barriers  flight.Rounds[uint64]
 
 	mu    sync.Mutex
@@ -65,6 +67,7 @@ func newMember(n *Node) (m *member, err error) {
 	m.api.AskStore, m.api.AskEnds, m.api.AskHealth = n.askStore, n.askEnds, n.askHealth
 	m.api.AskErased, m.api.AskRecorded, m.api.AskAccounts = n.askErased, n.askRecorded, n.askAccounts
 	m.api.AskFingerprints = n.askFingerprints
+	m.webhooks = webhook.Sender{State: m.state, Log: m.Member, Now: m.Now}
 	m.followers = follower.Server{Member: m.Member, Source: m.state, Fork: m.saveFork, Shares: new(follower.Collector)}
 	return m, nil
 }

@@ -51,7 +51,8 @@ type Status struct {
 	Quorum       bool              `json:"quorum,omitempty"`       // its member is in touch with one
 	Time         TimeStatus        `json:"time,omitzero"`
 	Mending      Mending           `json:"mending,omitzero"`
-	Unmoved      map[string]string `json:"unmoved,omitempty"` // at the leader: why a drained or failed node keeps channels, by node
+	Unmoved      map[string]string `json:"unmoved,omitempty"`  // at the leader: why a drained or failed node keeps channels, by node
+	Webhooks     map[string]string `json:"webhooks,omitempty"` // at the leader: why one is failing, by name
 }
 
 // Status describes the node's share, and its member if it is a store.
@@ -65,6 +66,9 @@ func (n *Node) Status() Status {
 		s.Unmoved = n.member.balancing.status()
 		s.Member, s.Quorum = new(n.member.Status()), n.member.Current()
 		s.Mending = n.member.mending.status()
+		if s.Member.Leads() {
+			s.Webhooks = n.member.webhooks.Failures()
+		}
 	}
 	return s
 }
@@ -102,6 +106,7 @@ func (n *Node) routes() http.Handler {
 	allow("POST "+follower.Path, m.serveFollower, anyNode...)
 	allow("POST "+raftlog.WitnessPath, func(w http.ResponseWriter, r *http.Request) { m.ServeWitness(w, r, pki.Peer(r).Name) }, pki.Packager)
 	allow("POST "+reportPath, m.serveReport, anyNode...)
+	allow("POST "+inputsPath, m.serveInputs, pki.Encoder)
 	allow("POST "+blackoutsPath, m.blackouts.serve, pki.Store)
 	allow("POST "+progressPath, m.serveProgress, pki.Packager)
 	allow("POST "+lookupPath, n.forPlanned(m.serveQuestion), pki.Packager, pki.Store)

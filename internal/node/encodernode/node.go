@@ -13,6 +13,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"lockstep/internal/control/inputs"
 	"lockstep/internal/control/load"
 	"lockstep/internal/encoder/synthetic"
 	"lockstep/internal/encoder/uploader"
@@ -49,6 +50,7 @@ func newNode(creds *pki.Credentials, live *config.Live, site string) *node {
 // Control is the encoder's way to the control log.
 type Control interface {
 	KeepReporting(ctx context.Context, describe func(*load.Report))
+	KeepReportingInputs(ctx context.Context, report func() inputs.Report)
 }
 
 // Run runs the named encoder until ctx ends, with no control log.
@@ -113,6 +115,7 @@ func RunWith(ctx context.Context, live *config.Live, control Control, o syntheti
 
 	if control != nil {
 		go control.KeepReporting(ctx, n.describe)
+		go control.KeepReportingInputs(ctx, n.inputs)
 	}
 	if o.Spool != nil {
 		left := &leftovers{spool: o.Spool, site: site, client: creds.Client, log: o.Log}
@@ -129,6 +132,12 @@ func (n *node) describe(r *load.Report) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	r.Releases, r.Senders = n.core.Uploader().Releases(), n.feeds.Pushes.Senders()
+}
+
+func (n *node) inputs() inputs.Report {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.feeds.Inputs()
 }
 
 func listen(ctx context.Context, address string) (*net.UDPConn, error) {

@@ -73,7 +73,7 @@ func (c *Client) Want(ctx context.Context, gateways []config.Encoder, wants []ga
 		p := peer{gateways[i].Name, gateways[i].Address}
 		if c.watches[p] = before[p]; before[p] == nil {
 			ctx, stop := context.WithCancel(ctx)
-			c.watches[p] = &watch{stop: stop}
+			c.watches[p] = &watch{stop: stop, heardAt: time.Now()}
 			go c.keepWatching(ctx, p, c.watches[p])
 		}
 		delete(before, p)
@@ -256,6 +256,32 @@ func (c *Client) Senders() map[gateway.Digest]gateway.Sender {
 		}
 	}
 	return all
+}
+
+// Arrives reports whether a push with a key brings pictures, and how long ago its first keyframe came.
+func (c *Client) Arrives(key gateway.Digest) (age time.Duration, arrives bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	all, _ := c.noticesOf(key)
+	for _, n := range all {
+		if n.Sender.Ended == "" && n.Silent < answerWithin {
+			age = max(age, n.Age)
+		}
+	}
+	return age, age > 0
+}
+
+// MayMiss reports whether a push could be arriving unknown to this encoder, or its sender be waiting for a gateway to come back.
+// One that has not answered for so long is given up.
+func (c *Client) MayMiss(patience time.Duration) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, w := range c.watches {
+		if since := time.Since(w.heardAt); since < patience && (since > answerWithin || w.failure != nil) {
+			return true
+		}
+	}
+	return false
 }
 
 // Err names a gateway whose pushes cannot reach this encoder, if there is one.

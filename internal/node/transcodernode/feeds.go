@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"lockstep/internal/control/inputs"
 	"lockstep/internal/encoder/gateway"
 	"lockstep/internal/encoder/input"
 	"lockstep/internal/encoder/tape"
@@ -44,6 +45,7 @@ type Feeds struct {
 	where      string // see feed
 	maxSkew    time.Duration
 	assignedAt time.Duration
+	report     inputs.Report
 }
 
 type feed struct {
@@ -55,6 +57,7 @@ type feed struct {
 	stop      context.CancelFunc
 	pushes    *gatewaynode.Client
 	receivers map[config.FeedAddress]*receiver
+	input     inputs.Input
 }
 
 // receiver is a feed's use of one address.
@@ -126,7 +129,8 @@ func (f *Feeds) Close() {
 }
 
 func (f *Feeds) assign(now timeline.Instant) {
-	f.assignedAt = now.Mono
+	elapsed := now.Mono - f.assignedAt
+	f.assignedAt, f.report = now.Mono, inputs.Report{}
 	var bookings []*booking
 	for _, running := range f.running {
 		bookings = append(bookings, running.book(now.Wall)...)
@@ -155,6 +159,7 @@ func (f *Feeds) assign(now timeline.Instant) {
 		state := running.state()
 		state.OnlyThrough = f.onlyThrough(running)
 		running.out.SetInput(state)
+		f.noteInput(running, state, now.Wall, elapsed)
 	}
 }
 

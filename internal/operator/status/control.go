@@ -43,6 +43,9 @@ func controlOf(c *config.Cluster, got answers) (control Control) {
 		for _, node := range slices.Sorted(maps.Keys(said.Unmoved)) {
 			unmended = fmt.Sprintf("some channels of %s cannot be moved: %s", node, said.Unmoved[node])
 		}
+		for _, name := range slices.Sorted(maps.Keys(said.Webhooks)) {
+			unmended = cmp.Or(unmended, fmt.Sprintf("webhook %s is failing: %s", name, said.Webhooks[name]))
+		}
 		for _, lack := range said.Mending.Shortages {
 			unmended = fmt.Sprintf("%s has failed, and %d of its channels have nowhere to go: %s", lack.Node, lack.Channels, lack.Why)
 		}

@@ -57,6 +57,7 @@ type Channel struct {
 	LeavesEpoch bool
 
 	EncoderWaits
+	Triggers
 
 	Protect   Protection
 	Blackouts []Blackout

@@ -18,6 +18,7 @@ type Cluster struct {
 	Outputs     []Output // by name
 	Revoked     []string // the users whose credentials no longer count, in order
 	KeyServers  map[string]KeyServer
+	Webhooks    map[string]Webhook
 
 	Window        int64         // slots in a live manifest
 	MaxSourceSkew time.Duration // how far a source may be from a host's clock

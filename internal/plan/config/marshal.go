@@ -2,6 +2,7 @@ package config
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"slices"
 	"strconv"
@@ -31,7 +32,7 @@ func treeOf(c *Cluster) *yaml.Node {
 		set("max_source_skew", c.MaxSourceSkew).set("repair_after", c.RepairAfter.String()).set("wait_for_site", c.WaitForSite).
 		set("standby", c.Standby).set("manual_placement", c.ManualPlacement).set("retention", c.Retention).set("archive_span", c.ArchiveSpan).set("revoked", marshalRevoked(c.Revoked))
 	root.set("spread_epochs", c.SpreadEpochs).set("outputs", marshalOutputs(c.Outputs))
-	root.set("key_servers", marshalKeyServers(c.KeyServers))
+	root.set("key_servers", marshalKeyServers(c.KeyServers)).set("webhooks", marshalWebhooks(c.Webhooks))
 	if c.Source != nil {
 		root.set("source", nodeLine(c.Source.Name, c.Source.Address, c.Source.Listen).set("seed", c.Source.Seed))
 	}
@@ -144,10 +145,11 @@ func marshalChannel(c *Cluster, ch *Channel, ladder string) mapping {
 		}
 		return ch.Start(max(n, 0))
 	}
-	m := line().set("name", ch.Name).set("group", ch.Group).set("pinned", ch.Pinning.text()).set("encoders", ch.Encoders).set("ladder", ladder).set("start", start(ch.First)).set("end", start(ch.End)).
+	m := line().set("name", ch.Name).set("group", ch.Group).set("pinned", ch.Pinning.text()).set("encoders", ch.Encoders).set("ladder", ladder).set("start", cmp.Or(ch.AwaitsPushFrom, start(ch.First))).set("end", start(ch.End)).
 		set("epoch", marshalEpoch(c, ch)).set("segment", unless(ch.Segment, defaultSegment)).
 		set("offset", ch.Offset).set("external", ch.External).set("slate", ch.Slate).set("priority", ch.Priority).set("rebooked", ch.Rebooked)
 	m.set("feed", marshalFeed(c, ch)).set("wait_for_encoder", ch.WaitForEncoder).set("trails", ch.Trails)
+	m.set("start_with_push", ch.AwaitsPush()).set("end_after_silence", ch.EndAfterSilence)
 	if ch.Order != [outcome.Sites]outcome.Site{} {
 		var order []mapping
 		for _, site := range ch.Order {

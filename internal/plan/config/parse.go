@@ -95,7 +95,7 @@ func onlyDocument(text []byte) (*yaml.Node, error) {
 
 func readCluster(root value) *Cluster {
 	field := root.fields("version", "credentials", "window", "max_source_skew", "repair_after", "standby", "manual_placement", "wait_for_site", "retention",
-		"archive_span", "spread_epochs", "source", "sites", "regions", "ladders", "channels", "revoked", "key_servers", "outputs")
+		"archive_span", "spread_epochs", "source", "sites", "regions", "ladders", "channels", "revoked", "key_servers", "outputs", "webhooks")
 	if version := field("version").integer(Version, 1, 1<<31); version != Version {
 		field("version").failf("this program reads version %d, not %d", Version, version)
 		return nil
@@ -113,7 +113,7 @@ func readCluster(root value) *Cluster {
 		Outputs:         readOutputs(field("outputs")),
 		Revoked:         readRevoked(field("revoked")),
 	}
-	c.KeyServers = readKeyServers(field("key_servers"))
+	c.KeyServers, c.Webhooks = readKeyServers(field("key_servers")), readWebhooks(field("webhooks"))
 	if c.Credentials == "" {
 		c.Credentials = filepath.Join(root.r.dir, "certs")
 	}

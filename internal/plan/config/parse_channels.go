@@ -109,7 +109,7 @@ func readChannels(whole *Cluster, v value, ladders map[string][]rung) {
 	ports, recorded := feedPorts{}, v.r.recorded
 	for _, entry := range v.list(0, MaxChannels) {
 		field := entry.fields("name", "ladder", "start", "end", "epoch", "segment", "part", "offset", "external", "feed", "slate", "order", "distrust", "changes", "group", "encoders", "pinned", "moves",
-			"archive_retention", "holds", "protect", "blackouts", "priority", "archived", "rebooked", "wait_for_encoder", "trails")
+			"archive_retention", "holds", "protect", "blackouts", "priority", "archived", "rebooked", "wait_for_encoder", "trails", "start_with_push", "end_after_silence")
 		c, archived := whole, field("archived").flag()
 		if v.r.recorded = recorded || archived; archived {
 			c = whole.forRecordings()
@@ -130,6 +130,7 @@ func readChannels(whole *Cluster, v value, ladders map[string][]rung) {
 		ch.Tracks = readChannelTracks(ch, field("ladder"), ladders)
 		readChanges(ch, field("changes"), ladders)
 		readFeed(c, ch, field("feed"))
+		readTriggers(ch, field)
 		checkPIDs(ch, entry)
 		ch.LeavesEpoch = leavesEpoch(whole, ch, field)
 		ch.EncoderWaits = readEncoderWaits(ch, field)

@@ -112,7 +112,7 @@ func readKeyServer(v value) KeyServer {
 	field := v.fields("speke", "cpix", "systems", "authorization_file", "ca_file")
 	s := KeyServer{CPIX: field("cpix").text(), AuthorizationFile: field("authorization_file").text(), CAFile: field("ca_file").text()}
 	s.SPEKE = field("speke").text()
-	if s.SPEKE != "" && !isKeyServerURL(s.SPEKE) { // the mistake does not quote it, since it may have a password
+	if s.SPEKE != "" && !isSecureURL(s.SPEKE) { // the mistake does not quote it, since it may have a password
 		field("speke").failf("expected an https:// URL, or http:// on loopback, with no user or password; those go in authorization_file")
 	}
 	if field("speke").present() == field("cpix").present() {
@@ -133,8 +133,8 @@ func readKeyServer(v value) KeyServer {
 	return s
 }
 
-// isKeyServerURL demands TLS beyond this host, since a server's answer has the keys in the clear.
-func isKeyServerURL(text string) bool {
+// isSecureURL demands TLS beyond this host. A key server's answer has the keys in the clear.
+func isSecureURL(text string) bool {
 	u, err := url.Parse(text)
 	if err != nil || u.Hostname() == "" || u.User != nil {
 		return false

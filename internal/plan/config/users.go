@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"fmt"
+	"maps"
 	"regexp"
 	"slices"
 	"strings"
@@ -65,6 +66,9 @@ func WithoutSecrets(text string) string {
 	if strings.HasPrefix(text, "http") {
 		return webQueryPattern.ReplaceAllString(text, "${1}"+HiddenPassphrase)
 	}
+	if strings.HasPrefix(text, webhookSecretPrefix) {
+		return webhookSecretPrefix + HiddenPassphrase
+	}
 	if !HasSecrets(text) {
 		return text
 	}
@@ -82,7 +86,10 @@ func WithoutSecrets(text string) string {
 // WithoutSecrets returns the cluster as a reader may see it.
 func (c *Cluster) WithoutSecrets() *Cluster {
 	shown := *c
-	shown.Channels, shown.index = slices.Clone(c.Channels), nil
+	shown.Channels, shown.index, shown.Webhooks = slices.Clone(c.Channels), nil, maps.Clone(c.Webhooks)
+	for name, w := range c.Webhooks {
+		shown.Webhooks[name] = Webhook{WithoutSecrets(w.URL), WithoutSecrets(w.Secret)}
+	}
 	for i, ch := range shown.Channels {
 		if ch.Feed == nil {
 			continue

@@ -1,0 +1,38 @@
+# Events that run themselves
+
+**Problem.** A trial as a new user found that nothing starts or ends with the camera, and that a scheduler can learn nothing without polling `status`. With 9,600 school matches, nobody is there to press a button.
+
+## Starting with a push
+
+A channel's first slot is part of its fingerprint, so it must be known before any node makes anything.
+
+| Option | Why not, or why |
+|---|---|
+| Air gaps from `start`, and hide them in manifests | Stores vote on hours of nothing, and every reader of a recording needs a new rule. |
+| A booking with no first slot | Every rule of the plan, and every node, assumes one. |
+| **Park the first slot at the last moment, and move it when the push comes** | Chosen. Moving a booking's start exists, with its guards against stores that miss it. A venue that never pushes needs no rule: the booking airs a gap and ends. |
+
+The new start is in the past, by up to 3 s, since a gateway keeps 4 s of packets. The usual notice would lose the first 1 to 3 s of every match. It is safe because no node has made anything of those slots.
+The guess was that stores would give such slots up before the encoders had them. They did not: in the cluster test both such events have every picture from the first, over RTMP and SRT.
+
+## Ending after a silence
+
+An end cannot be undone, so it must not follow from a lack of news.
+
+| Option | Why not, or why |
+|---|---|
+| The leader compares the time of the last `input_down` with its clock | It is one reading of a clock, and a push that came and went while reports were lost is missed. |
+| Stores count gaps | A dead encoder or gateway makes gaps too. |
+| **Encoders count the time in which they know that nothing arrives** | Chosen. The count is in ticks, so a paused process adds nothing. The leader keeps no state, and needs `input_down` in the log and every encoder's count past the limit. |
+
+Which lost gateway stops the count? Only that of the last push would end a match whose sender had reconnected to a site that is cut off, where its pictures are kept. Any gateway, for ever, would let one dead host keep every event on air.
+So it is any gateway, for `wait_for_site`, which already says how long a silent site's media is waited for. The cost is that events end up to that much later after a site's loss.
+
+## Milestones and webhooks
+
+Milestones are not in a channel's record, since that is in its nodes' shares, and each flap of an input would reconfigure a dozen nodes. Nor are they in the history, whose readers expect changes of the plan.
+Encoders' reports of inputs are not part of the load report, whose 64 KiB would hold about a thousand, and whose refusal makes a node look dead.
+
+A request has up to 200 events. One request for each would need concurrency to keep up with a site's loss, and then order for each channel and a cursor with holes. With batches, a backlog is a queue.
+
+**Measured,** in one run of `TestEventsOutliveTheSiteThatTakesTheirPushes` with spans of 30 segments, a silence of 10 s and the leader's site killed. Four events ended 16.3 to 18.0 s after their senders, and were recorded 39 to 50 s after that.
