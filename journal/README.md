@@ -197,6 +197,7 @@ its figures are of that day too. The [manual](../README.md#manual) has today's p
 | [judge](judge.md) | Observers record, and a judge with its own arithmetic gives the verdict afterwards. | |
 | [drills-at-10000](drills-at-10000.md) | Every machine works from one timetable, which also fixes the channels that come and go. What limited the source and the judge. | |
 | [friday-night](friday-night.md) | The runs of 3,000 and 10,000 channels, and what they broke. | |
+| [groups-on-separate-machines](groups-on-separate-machines.md) | One group and five on rented machines, whose hosts steal time. | |
 | [drills](drills.md) | Faults of links come from TCP relays, so a drill needs no root and no hooks in the product. | |
 | [separate-machines](separate-machines.md) | Runs on virtual machines with power loss and partitions, the failed ones included. | |
 | [audits](audits.md) | A model that has read no source audits each release with its own checker. The entry lists what that found, and how the checker changed. | |
