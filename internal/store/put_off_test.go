@@ -93,6 +93,13 @@ func putOffUntilShort(t *testing.T, shortAt timeline.Slot) {
 			r.hosts[1].Short(doomed[0], r.now)
 			r.hosts[2].Short(doomed[0], r.now)
 		}
+		// A site asks at once about a slot that it lacks, and leaves those beside it alone.
+		if b := r.hosts[1].channels[ch.ID()].tracks[other]; n == 120 && shortAt < n {
+			lacked, beside := &b.Open().At(114).Val, &b.Open().At(115).Val
+			if !lacked.Records[0].Offered() || beside.Records[0].Offered() {
+				t.Errorf("2 s after the meeting, b has a's offer of the slot that it lacks: %t; of the next: %t", lacked.Records[0].Offered(), beside.Records[0].Offered())
+			}
+		}
 	}
 	if got := r.hosts[1].Slots(r.ch, 114, 115)[0].Tracks[other].State; got != "media" {
 		t.Errorf("the slot is %s", got)
