@@ -36,3 +36,14 @@ Encoders' reports of inputs are not part of the load report, whose 64 KiB would 
 A request has up to 200 events. One request for each would need concurrency to keep up with a site's loss, and then order for each channel and a cursor with holes. With batches, a backlog is a queue.
 
 **Measured,** in one run of `TestEventsOutliveTheSiteThatTakesTheirPushes` with spans of 30 segments, a silence of 10 s and the leader's site killed. Four events ended 16.3 to 18.0 s after their senders, and were recorded 39 to 50 s after that.
+
+## Room
+
+The trial had 40 of 50 bookings for the next day refused, since the machines had to exist already. A booking over 6 hours ahead is now accepted, and the calendar's sums for each pool are the forecast.
+A flag to ask for that would have kept the old answer for old schedulers, but the default would then be the wrong one for a season's fixtures.
+
+Accepting is not enough. Evening out moves only channels on air, so new machines would have stood idle until the overload had begun. Bookings now leave an overbooked node, by the bookings alone, since a busy moment says nothing of Friday.
+Sending channels home fills a store further than a booking may, and so could have undone each such move. It now holds a booking to the limit for bookings.
+
+An event with no end is booked for 12 hours. A period that rolled on with the clock was dropped: each later edit of the channel would have been a new claim, and could be refused.
+One segment in five for a copied track's mending is a guess between a wired sender, which needs almost none, and one that skips a picture in 100, which needs nearly half.

@@ -88,7 +88,10 @@ func (c *channelCmd) call(ctx context.Context, method, name, suffix string, body
 	if err != nil {
 		return err
 	}
-	return c.print(document.Keys{"keys": keys, "etag": answer.ETag, "created": answer.Created}, func() error {
+	return c.print(document.Keys{"keys": keys, "etag": answer.ETag, "created": answer.Created, "forecast": answer.Forecast}, func() error {
+		if answer.Forecast != "" {
+			fmt.Printf("# There is no room for it yet: %s. `lockstep load` says how many machines to add.\n", answer.Forecast)
+		}
 		switch {
 		case flags.DryRun:
 			fmt.Println("# Nothing was changed. The cluster would accept this.")

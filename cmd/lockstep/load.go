@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"os"
 	"text/tabwriter"
+	"time"
 
 	"github.com/dustin/go-humanize"
 
@@ -36,6 +37,12 @@ func (c *loadCmd) Run(ctx context.Context) error {
 				disk = humanize.Bytes(uint64(n.BookedDisk)) + " of " + humanize.Bytes(uint64(n.Disk))
 			}
 			fmt.Fprintf(table, "%s\t%d\t%d\t%.3g\t%.2f\t%.0f%%\t%.2f\t%s\t%s\n", n.Name, n.OnAir, n.Channels, n.Cores, n.BusyCores, 100*n.Stalled, n.BookedCores, disk, n.Trouble)
+		}
+		if len(load.Forecast) > 0 {
+			fmt.Fprintln(table, "\nSHORT FROM\tPLACE\tROLE\tHAS\tNEEDS\tBOOKED\tPEAK AT")
+		}
+		for _, s := range load.Forecast {
+			fmt.Fprintf(table, "%s\t%s\t%s\t%d\t%d\t%.2f\t%s\n", s.From.Format(time.RFC3339), s.Place, s.Role, s.Has, s.Needs, s.Cores, s.Peak.Format(time.TimeOnly))
 		}
 		return table.Flush()
 	})

@@ -1,6 +1,6 @@
 // Runs a match from a control room's console, and fails if anything is amiss:
 //   node console-room.js URL LOCKSTEP DIR CREDENTIALS
-// The cluster has ten channels, all but the first with a gap, the output abroad, the operator maria and the reader wall.
+// The cluster has ten channels, all but the first with a gap, the output abroad, a gateway, the operator maria and the reader wall.
 import assert from "node:assert/strict";
 import { execFileSync } from "node:child_process";
 import { once } from "node:events";
@@ -191,6 +191,25 @@ async function aBookingIsPinnedAndDeleted() {
   await page.locator(".tile.booked").waitFor({ state: "detached" });
 }
 
+async function aPushIsBookedAndItsAddressCopied() {
+  await context.grantPermissions(["clipboard-read", "clipboard-write"]);
+  await press("Book…");
+  await dialog.getByLabel("Made from").selectOption("push");
+  await dialog.getByLabel("Wait from the start").check();
+  await fill({ Name: "school", "End if silent for": "20m" });
+  await confirm("school is booked");
+  await see("#schedule", "from a push after");
+  await see("#caption", "Starts with its push");
+  await press("Push address");
+  const [address] = lockstep("channel", "push", "school").split("\n");
+  await see("#consequence", address);
+  await confirm("is copied");
+  assert.equal(await page.evaluate(() => navigator.clipboard.readText()), address);
+  await press("Delete");
+  await confirm("is deleted");
+  await page.locator(".tile.booked").waitFor({ state: "detached" });
+}
+
 async function aMatchIsBookedAndExtended() {
   await press("Book…");
   await dialog.getByLabel("Made from").selectOption("source");
@@ -299,6 +318,7 @@ try {
   await anotherSiteGetsNothing();
   await aMatchIsBookedAndExtended();
   await aBookingIsPinnedAndDeleted();
+  await aPushIsBookedAndItsAddressCopied();
   await anIncidentOpensAllItsChannels();
   await theMatchIsEnded();
   await nothingGoesOnAirUnconfirmedOrTwice();

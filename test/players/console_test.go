@@ -50,7 +50,9 @@ func TestConsoleInABrowser(t *testing.T) {
 
 func TestAControlRoomRunsAMatchInABrowser(t *testing.T) {
 	t.Parallel()
-	c := rig.Start(t, rig.Options{Channels: 10, BitrateScale: 0.01, Edit: func(c *config.Cluster) { c.Outputs = []config.Output{{Name: "abroad"}} }})
+	c := rig.Start(t, rig.Options{Channels: 10, BitrateScale: 0.01, Edit: func(c *config.Cluster) {
+		c.Outputs, c.Sites[0].Encoders[0].Push = []config.Output{{Name: "abroad"}}, fmt.Sprint("127.0.0.1:", local.PortOf(c)+local.Ports-3)
+	}})
 	for name, role := range map[string]string{"console": "reader", "wall": "reader", "maria": "operator"} {
 		c.Run("certs", "user", name, "--role", role)
 	}

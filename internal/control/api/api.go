@@ -108,6 +108,7 @@ type reply struct {
 	etag     string
 	location string // of a redirect
 	stage    state.Stage
+	shortage error  // that a booking will meet
 	revision uint64 // of the change that the call made
 	// tagWithRevision says that the ETag is the revision at which the change commits.
 	tagWithRevision bool
@@ -119,6 +120,7 @@ type reply struct {
 const (
 	RevisionHeader = "Lockstep-Revision"
 	StageHeader    = "Lockstep-Stage"
+	ForecastHeader = "Lockstep-Forecast"
 )
 
 func (s *Server) handler(r route) http.HandlerFunc {
@@ -209,6 +211,9 @@ func (r reply) write(w http.ResponseWriter, hideSecrets, asTyped bool) {
 	}
 	if r.stage != "" {
 		w.Header().Set(StageHeader, string(r.stage))
+	}
+	if r.shortage != nil {
+		w.Header().Set(ForecastHeader, r.shortage.Error())
 	}
 	if r.revision != 0 && !r.unchanged {
 		w.Header().Set(RevisionHeader, strconv.FormatUint(r.revision, 10))

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"lockstep/internal/control/draft"
+	"lockstep/internal/control/load"
 	"lockstep/internal/control/state"
 	"lockstep/internal/plan/document"
 )
@@ -97,7 +98,9 @@ func (c *call) changeChannel(status *int, edit func(*draft.Draft) error) (reply,
 			if keys == "" {
 				return reply{body: document.Keys{}}
 			}
-			return reply{status: *status, body: keys, etag: tagOf(revision), tagWithRevision: revision == 0}
+			said := reply{status: *status, body: keys, etag: tagOf(revision), tagWithRevision: revision == 0}
+			c.Loads.Look(c.now(), func(r *load.Room) { said.shortage = r.Shortage(c.name()) })
+			return said
 		},
 	})
 }

@@ -9,7 +9,8 @@ import (
 
 // Load is the answer to GET /v1/load.
 type Load struct {
-	Nodes []NodeLoad `json:"nodes"`
+	Nodes    []NodeLoad       `json:"nodes"`
+	Forecast []load.Shortfall `json:"forecast"`
 }
 
 // NodeLoad is how busy one store, encoder or packager is. What only its reports give is 0 until it has sent one.
@@ -38,7 +39,7 @@ func (c *call) load() (reply, error) {
 		if r.Nodes == nil {
 			return
 		}
-		unreleased = r.Unreleased()
+		unreleased, answer.Forecast = r.Unreleased(), r.Forecast()
 		for _, node := range r.Nodes.Nodes() {
 			h, onward := r.Health(node.Name), load.Onward(r.Now())
 			booked, trouble := r.Peak(node.Name, onward), r.Unwell(node.Name)

@@ -159,8 +159,9 @@ type Request struct {
 
 // Answer is what comes with a 2xx answer's body.
 type Answer struct {
-	Created bool
-	ETag    string
+	Created  bool
+	ETag     string
+	Forecast string // what a booking's nodes will lack
 }
 
 // Do makes a call, and decodes its answer's body into into.
@@ -268,7 +269,7 @@ func (m Member) do(ctx context.Context, r Request, body []byte, key string, into
 		return Answer{}, err
 	}
 	if response.StatusCode < http.StatusMultipleChoices {
-		return Answer{response.StatusCode == http.StatusCreated, response.Header.Get("ETag")}, json.Unmarshal(text, into)
+		return Answer{response.StatusCode == http.StatusCreated, response.Header.Get("ETag"), response.Header.Get(api.ForecastHeader)}, json.Unmarshal(text, into)
 	}
 	var failure api.Failure
 	if json.Unmarshal(text, &failure) != nil || failure.Error == "" {

@@ -66,7 +66,9 @@ func (d *Draft) Reserve() (release func(), err error) {
 		e := d.edits[state.ChannelKey(record.Name)]
 		if e != nil && e.is != nil && record.Stage == state.Active && !e.restores() && e.before().Keys != record.Keys {
 			onAir := e.was != nil && d.hasStarted(e.was)
-			claims = append(claims, load.Claim{Channel: record.Name, Bookings: load.Bookings(d.finished.Nodes(), e.is, d.now), OnAir: onAir})
+			claims = append(claims, load.Claim{
+				Channel: record.Name, Bookings: load.Bookings(d.finished.Nodes(), e.is, d.now), OnAir: onAir, IsFarAhead: e.is.EarliestStart().Sub(d.now) > load.FarAhead,
+			})
 		}
 	}
 	release, err = d.Loads.Reserve(d.now, claims)

@@ -31,6 +31,8 @@ const (
 	// These are of grainy 1080p60 at 20 Mbit/s. The feed is taken to be as large as the largest track, and is scaled for each.
 	decodedPixels, scaledPixels, encodedPixels = 170e6, 800e6, 80e6
 	hevcCosts                                  = 3
+	// mendedShare is that of a copied track's segments which are taken to lack a picture, and so to be encoded.
+	mendedShare = 0.2
 )
 
 // presetCosts are how many times as long each takes as no preset.
@@ -48,7 +50,7 @@ func EncoderDemand(ch *config.Channel, n timeline.Slot) Demand {
 	return Demand{Cores: segments/syntheticUploads + bytes/syntheticBytes + ffmpegCores(ch, max(n, ch.First))}
 }
 
-// ffmpegCores returns what it takes to make a channel's pictures of its feed. Those that are copied take next to nothing.
+// ffmpegCores returns what it takes to make a channel's pictures of its feed. Those that are copied take next to nothing, unless it conceals.
 func ffmpegCores(ch *config.Channel, n timeline.Slot) (cores float64) {
 	var feedPixels, encoded float64
 	for i := range ch.Tracks {
@@ -58,6 +60,9 @@ func ffmpegCores(ch *config.Channel, n timeline.Slot) (cores float64) {
 		}
 		pixels := float64(t.Width*t.Height) * float64(t.Grid.Rate.Num) / float64(max(t.Grid.Rate.Den, 1))
 		if feedPixels = max(feedPixels, pixels); t.Copy {
+			if ch.Feed.Conceal {
+				cores += mendedShare * pixels * (1/decodedPixels + 1/scaledPixels + 1/encodedPixels)
+			}
 			continue
 		}
 		if ch.FormatAt(i, n).Codec == config.HEVC {
@@ -96,6 +101,7 @@ func Moment(at time.Time) Period { return Period{at.Unix(), at.Unix() + 1} }
 
 // Rest returns what is left of a channel's life. It is empty if the channel has ended.
 func Rest(ch *config.Channel, now time.Time) Period {
+	ch = asBooked(ch, now)
 	return periodOf(ch, max(ch.First, ch.SlotAt(ch.AssignsAt(now))), ch.End)
 }
 
@@ -126,6 +132,7 @@ type Booking struct {
 
 // Bookings returns all that the plan has a channel take of stores, encoders and packagers from now on.
 func Bookings(c *config.Cluster, ch *config.Channel, now time.Time) (all []Booking) {
+	ch = asBooked(ch, now)
 	var stores []config.Tenure
 	var encoders, owners []string
 	for site := range outcome.Site(outcome.Sites) {

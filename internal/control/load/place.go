@@ -81,6 +81,8 @@ type Claim struct {
 	Bookings []Booking
 	// OnAir says that it has started. It may then go on at its nodes however full they are: a match that runs long is never cut off.
 	OnAir bool
+	// IsFarAhead says that there is time to add machines for it.
+	IsFarAhead bool
 }
 
 // Reserve books all the claims, or none if a node has no room for what one of them adds.
@@ -106,7 +108,7 @@ func (r *Room) checkClaim(claim Claim, before []Booking) error {
 			covers := had.From <= b.From && had.To >= b.To && had.Cores >= b.Cores && had.Disk >= b.Disk
 			return had.Node == b.Node && (covers || claim.OnAir)
 		})
-		if hadIt || b.Demand == (Demand{}) {
+		if hadIt || claim.IsFarAhead || b.Demand == (Demand{}) {
 			continue
 		}
 		err := r.Admits(b.Node, b.Period, Demand{})

@@ -15,12 +15,13 @@ import (
 type Tracker struct {
 	plan *state.State
 
-	mu         sync.Mutex
-	survey     Survey
-	nodes      *config.Topology
-	tracks     map[document.Document][]config.Track // by ladders. Most channels have the same, and share them
-	handedOver map[string]uint64                    // see HandedOverAt
-	cursor     state.Cursor
+	mu          sync.Mutex
+	survey      Survey
+	nodes       *config.Topology
+	tracks      map[document.Document][]config.Track // by ladders. Most channels have the same, and share them
+	handedOver  map[string]uint64                    // see HandedOverAt
+	cursor      state.Cursor
+	prolongedAt time.Time
 
 	// Reports wait here, so that none is held up while a large plan is read.
 	inboxMu sync.Mutex
@@ -41,7 +42,12 @@ func (t *Tracker) Hear(node string, r Report) {
 
 // Tick lets time pass. Call it several times in each ReportEvery.
 func (t *Tracker) Tick(now time.Time) {
-	t.Look(now, func(r *Room) { r.Tick(now) })
+	t.Look(now, func(r *Room) {
+		if r.Tick(now); now.Sub(t.prolongedAt).Abs() >= time.Hour {
+			t.prolongedAt = now
+			r.prolong(now)
+		}
+	})
 }
 
 // Look calls a function with a Room that has all that the plan and the reports have. The function must not keep it, or wait.

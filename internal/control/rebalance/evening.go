@@ -119,6 +119,9 @@ func (r *round) mayMove(p *pool, c *candidate) bool {
 func (r *round) isComfortable(n *node, c *candidate, costFactor float64) bool {
 	rest := load.Rest(c.Channel, r.now)
 	cores := r.room.Expected(n.name, rest).Cores + n.unseen + costFactor*c.need.Cores
+	if c.First > c.SlotAt(r.now) && r.room.Admits(n.name, rest, c.need) != nil {
+		return false // makeRoom would move it on
+	}
 	return cores <= comfortable*n.cores && r.room.Fits(n.name, rest, c.need) == nil
 }
 

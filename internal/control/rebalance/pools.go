@@ -63,7 +63,7 @@ type candidate struct {
 	waitsFor  string // why it is unable, unless that passes by itself
 }
 
-// pools returns those that have a choice of nodes. Stores come first, since the others follow them.
+// pools returns those that have nodes. Stores come first, since the others follow them.
 func (r *round) pools() []*pool {
 	c := r.room.Nodes
 	var ofStores, others []*pool
@@ -86,7 +86,7 @@ func (r *round) pools() []*pool {
 		}
 		others = append(others, p)
 	}
-	return slices.DeleteFunc(append(ofStores, others...), func(p *pool) bool { return len(p.nodes) == 0 || len(p.nodes) == 1 && !p.nodes[0].drained })
+	return slices.DeleteFunc(append(ofStores, others...), func(p *pool) bool { return len(p.nodes) == 0 })
 }
 
 func (r *round) join(p *pool, n *node) {

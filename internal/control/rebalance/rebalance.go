@@ -61,7 +61,7 @@ type membership struct {
 // Hold leaves a channel's stores and encoders alone for a while. It is for one whose stores have said that a move is unsafe.
 func (b *Balancer) Hold(channel string, now time.Time) { b.held[channel] = now }
 
-// Stuck returns why a drained or failed node's channels cannot be moved, by node. The map is never changed.
+// Stuck returns why a drained, failed or overbooked node's channels cannot be moved, by node. The map is never changed.
 func (b *Balancer) Stuck() map[string]string { return b.stuck }
 
 // Decide returns the moves that are due. Only the log's leader calls it, after Observe.
@@ -88,6 +88,7 @@ func (b *Balancer) Decide(room *load.Room) Moves {
 			r.shed(p)
 			r.sendHome(p)
 			r.even(p)
+			r.makeRoom(p)
 		}
 	}
 	if isDue {

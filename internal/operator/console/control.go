@@ -29,6 +29,9 @@ const (
 
 type controlCall struct{ method, path string }
 
+// showPush is the one call whose answer keeps its secrets. The page makes it only when an operator presses its button.
+var showPush = controlCall{http.MethodGet, "channels/{channel}/push"}
+
 // controlCalls are those that the page makes. No other is passed on, so not even an admin's session can change nodes or users.
 var controlCalls = []controlCall{
 	{http.MethodGet, "history"},
@@ -38,6 +41,7 @@ var controlCalls = []controlCall{
 	{http.MethodPatch, "channels/{channel}"},
 	{http.MethodDelete, "channels/{channel}"},
 	{http.MethodPost, "channels/{channel}/end"},
+	showPush,
 	{http.MethodGet, "channels/{channel}/blackouts"},
 	{http.MethodPost, "channels/{channel}/blackouts"},
 	{http.MethodDelete, "channels/{channel}/blackouts"},
@@ -47,7 +51,7 @@ var controlCalls = []controlCall{
 }
 
 func (call controlCall) least() pki.Role {
-	if call.method == http.MethodGet {
+	if call.method == http.MethodGet && call != showPush {
 		return pki.Reader
 	}
 	return pki.Operator
@@ -89,6 +93,8 @@ func (c *Console) serveControl(w http.ResponseWriter, r *http.Request, u *user) 
 		http.Error(w, refusal.Cause, refusal.Status)
 	case err != nil:
 		http.Error(w, err.Error(), http.StatusBadGateway)
+	case strings.HasSuffix(r.Pattern, showPush.path):
+		reply(w, body)
 	default:
 		if answer.ETag != "" {
 			w.Header().Set("ETag", answer.ETag)

@@ -21,9 +21,11 @@ type selected struct {
 	End       time.Time `json:"end,omitzero"`
 	Listed    time.Time `json:"listed,omitzero"` // where the newest whole segment that is published ends
 
-	Simulated bool           `json:"simulated,omitempty"`
-	HasBackup bool           `json:"has_backup,omitempty"`
-	Pinned    config.FeedUse `json:"pinned,omitempty"`
+	Simulated      bool           `json:"simulated,omitempty"`
+	Pushed         bool           `json:"pushed,omitempty"`
+	AwaitsPushFrom time.Time      `json:"awaits_push_from,omitzero"`
+	HasBackup      bool           `json:"has_backup,omitempty"`
+	Pinned         config.FeedUse `json:"pinned,omitempty"`
 
 	// These are running, or still to come.
 	Blackouts []draft.Blackout `json:"blackouts,omitempty"`
@@ -55,6 +57,7 @@ func (s *snapshot) selected(name string, newest *config.Cluster) *selected {
 	}
 	if ch.Feed != nil {
 		answer.HasBackup, answer.Pinned = ch.Feed.HasBackup(), ch.Feed.Use
+		answer.Pushed, answer.AwaitsPushFrom = ch.Feed.IsPushed(), ch.AwaitsPushFrom
 	}
 	for _, b := range draft.ListBlackouts(ch, s.At) {
 		isOver := ch.End <= ch.SlotAt(s.At) || !b.Until.IsZero() && !b.Until.After(s.At)

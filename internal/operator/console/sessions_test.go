@@ -102,11 +102,20 @@ func TestAChangeIsMadeWithItsUsersCredential(t *testing.T) {
 	}
 }
 
+func TestOnlyTheCallForAPushAddressShowsASecret(t *testing.T) {
+	r := newRig(t, forRoom)
+	r.expect(200, "opensesame", "GET /api/v1/channels/ch001/push", "", r.as("maria")...)
+	<-r.calls
+	if w := r.expect(200, "srt://truck", "GET /api/v1/channels/push", "", r.as("maria")...); strings.Contains(w.Body.String(), "opensesame") {
+		t.Errorf("a channel named push shows %s", w.Body)
+	}
+}
+
 func TestNoChangeOrClipIsPassedOnForAReaderOrAGuest(t *testing.T) {
 	r := newRig(t, forOne) // whose own credential is an admin's
 	wall, admin := r.as("wall"), r.as(pki.OperatorName)
 	for _, call := range everyCall() {
-		if !strings.HasPrefix(call, "GET") || strings.HasSuffix(call, "/clip") {
+		if !strings.HasPrefix(call, "GET") || strings.HasSuffix(call, "/clip") || strings.HasSuffix(call, "/push") {
 			r.expect(403, "sign in to do this", call, "{}")
 			r.expect(403, "wall has the role reader", call, "{}", wall...)
 		}

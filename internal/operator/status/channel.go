@@ -34,6 +34,7 @@ type Channel struct {
 
 	sites       standings
 	lastHolders outcome.SiteSet // each has a segment that is nowhere else
+	bookedFor   time.Time       // if its first slot is still to come
 	ended       bool            // whatever the plan says
 }
 
@@ -130,7 +131,13 @@ func judgeChannel(ch *config.Channel, votes []vote, listings []listing, at time.
 	case !slices.ContainsFunc(listings, func(l listing) bool { return !l.Ended }):
 		c.Health, c.ended, c.Content = c.endedHealth(ch, at), true, packager.Content{}
 	case c.Edge == nil && c.State != Late:
-		c.Health = Health{Starting, "its first slot starts at " + ch.Start(ch.First).UTC().Format(time.RFC3339Nano)}
+		why := "its first slot starts at "
+		if ch.AwaitsPush() {
+			why = "it starts with the first push after "
+		}
+		if c.Health = (Health{Starting, why + ch.EarliestStart().UTC().Format(time.RFC3339Nano)}); c.Live < ch.First {
+			c.bookedFor = ch.EarliestStart()
+		}
 	case len(c.Voting) < outcome.Sites:
 		c.worsen(Degraded, "%d of %d sites vote", len(c.Voting), outcome.Sites)
 	case len(c.Unfed) > 0:

@@ -14,7 +14,7 @@ import (
 // maxListed is how many channels a report lists unless it is asked for all.
 const maxListed = 12
 
-// Text is the report for a terminal. It lists the worst channels first.
+// Text is the report for a terminal. It lists the channels in trouble first, then the others on air, then bookings by their starts.
 func (r Report) Text(all bool) string {
 	text := table([][]any{{strings.ToUpper(string(r.State)) + ": " + r.Reason}, {cmp.Or(r.Repair, r.stoppable())}, {""}})
 
@@ -35,7 +35,9 @@ func (r Report) Text(all bool) string {
 	text += "\n"
 
 	listed := slices.Clone(r.Channels)
-	slices.SortStableFunc(listed, func(a, b Channel) int { return b.State.rank() - a.State.rank() })
+	slices.SortStableFunc(listed, func(a, b Channel) int {
+		return cmp.Or(a.offAir()-b.offAir(), b.State.rank()-a.State.rank(), a.bookedFor.Compare(b.bookedFor))
+	})
 	if !all {
 		listed = listed[:min(len(listed), maxListed)]
 	}
@@ -52,6 +54,17 @@ func (r Report) Text(all bool) string {
 		text += fmt.Sprintf("and %d more, none worse (--all lists them)\n", left)
 	}
 	return text + r.keptInput()
+}
+
+// offAir puts channels that have nothing to show after all others.
+func (c *Channel) offAir() int {
+	switch {
+	case c.State == Ended:
+		return 2
+	case c.State == Starting && !c.bookedFor.IsZero():
+		return 1
+	}
+	return 0
 }
 
 // versions says which release the nodes run, and names those that differ from most.

@@ -3,6 +3,7 @@ import { end, moveEnd, unbook } from "./booking.js";
 import { asking } from "./dialog.js";
 import { byID, element, reconcile } from "./dom.js";
 import { blackOut, callOffBlackout, endBlackout, endBreak, fireBreak, pinInput, putUpSlate } from "./playout.js";
+import { showPush } from "./push.js";
 import { mayAct } from "./session.js";
 import { length, now, when } from "./time.js";
 
@@ -27,6 +28,8 @@ export function showActions(channel, outputs) {
   offer("slate", slate ? "Slate off" : "Slate", () => (slate ? endBlackout(channel.name, slate) : putUpSlate(channel)), over);
   offer("blackout", "Blackout", () => blackOut(channel, outputs), over);
   offer("pin", "Pin input", () => pinInput(channel), over || (!channel.has_backup && "It has no backup input."));
+  offer("push", "Push address", () => showPush(channel), over);
+  byID("act-push").hidden = !channel.pushed;
   offer("extend", channel.end ? "Extend" : "Set end", () => moveEnd(channel), over);
   offer("end", early ? "Delete" : "End now", () => (early ? unbook(channel) : end(channel)), over);
   for (const button of byID("actions").children) button.classList.toggle("lit", channel.marks?.includes(button.classList[0]) ?? false);

@@ -16,7 +16,7 @@ import { sleep } from "./dom.js";
  *   asked_until?: string, ended_late?: boolean, called_off?: boolean}} Blackout
  * @typedef {{event: number, start: string, end: string, return?: string, aired?: {from?: string, until?: string, never?: boolean}}} Cue
  * @typedef {Tile & {inputs?: Input[], content?: Content, epoch: string, segment_ms: number, start: string, end?: string, listed?: string,
- *   simulated?: boolean, has_backup?: boolean, pinned?: string, blackouts?: Blackout[], cues?: Cue[]}} Channel
+ *   simulated?: boolean, pushed?: boolean, awaits_push_from?: string, has_backup?: boolean, pinned?: string, blackouts?: Blackout[], cues?: Cue[]}} Channel
  * @typedef {Health & {at: string, now: string, mend?: string, revision: number, sites: Place[], regions: Place[], wall: Wall, selected?: Channel,
  *   user: User, outputs: string[], key_servers?: string[], has_source: boolean, offers?: Record<string, "kill" | "start" | "none">}} Report
  * @typedef {{own: string, chosen: boolean, outranked?: string}} Copy

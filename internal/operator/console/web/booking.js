@@ -42,11 +42,15 @@ export async function book({ sites, has_source: hasSource, key_servers: keyServe
   /** @type {[string, {name: string}[]][]} */
   const ladders = Object.entries((await control("GET", ["ladders"])).body.ladders);
   const siteNames = sites.filter((site) => !site.tiebreaker).map((site) => site.name);
-  const sources = [["feed", "a feed"], ["external", "outside encoders"], ...(hasSource ? [["source", "the simulated source"]] : [])];
+  const sources = [["feed", "a feed"], ["push", "a push"], ["external", "outside encoders"], ...(hasSource ? [["source", "the simulated source"]] : [])];
   const protections = [["", "none"], ...keyServers.map((name) => [name]), ["built-in", "Clear Key, for trials"]];
   const feedFields = [
     textField("Input", { name: "input", placeholder: "udp://239.1.1.7:5000" }),
     textField("Backup", { name: "backup", placeholder: "none" }),
+  ];
+  const pushFields = [
+    checkField("Wait from the start until the venue pushes", { name: "awaits" }),
+    textField("End if silent for", { name: "silence", placeholder: "never, or 20m" }),
   ];
   return {
     title: "Book a channel",
@@ -58,12 +62,14 @@ export async function book({ sites, has_source: hasSource, key_servers: keyServe
       ...feedFields,
       textField("Start (UTC)", { name: "start", placeholder: "now, or 19:45, or 2027-05-29 19:45" }),
       textField("End (UTC)", { name: "end", placeholder: "none, or 21:45, or +2h" }),
+      ...pushFields,
       choiceField("Protection", "keys", protections),
       checkField("Show the slate in place of a gap", { name: "slate" }),
     ],
     order(answers) {
       const [name, source, keys] = ["channel", "source", "keys"].map((field) => answer(answers, field));
       for (const field of feedFields) field.hidden = source !== "feed";
+      for (const field of pushFields) field.hidden = source !== "push";
       if (!/^\w/.test(name)) throw new Error("Give it a name that starts with a letter or digit.");
       const [input, backup] = source === "feed" ? ["input", "backup"].map((field) => readAddresses(answer(answers, field), siteNames)) : [];
       if (source === "feed" && !input) throw new Error(`Give the feed's address, or one each for ${siteNames.join(", ")}, with spaces between.`);
@@ -73,6 +79,7 @@ export async function book({ sites, has_source: hasSource, key_servers: keyServe
         start: from,
         end: until,
         ...(source === "feed" && { feed: { input, backup } }),
+        ...(source === "push" && { feed: { input: "push" }, start_with_push: answers.has("awaits") || undefined, end_after_silence: answer(answers, "silence") || undefined }),
         ...(source === "external" && { external: true }),
         ...(keys && { protect: { keys } }),
         ...(answers.has("slate") && { slate: true }),
@@ -96,13 +103,13 @@ export async function book({ sites, has_source: hasSource, key_servers: keyServe
 }
 
 /** @param {Channel} channel @returns {Promise<Question>} */
-export async function moveEnd({ name, start, epoch, segment_ms: segmentMs }) {
+export async function moveEnd({ name, start, awaits_push_from: awaitsFrom, epoch, segment_ms: segmentMs }) {
   // Read afresh, and held to its tag, so that this cannot undo a colleague's longer extension.
   const { body: keys, etag } = await control("GET", ["channels", name]);
   // A channel ends with a whole segment, so that is the time to show and to record.
   const segmentEnd = (/** @type {number} */ time) => Math.floor(Date.parse(epoch) + Math.ceil((time - Date.parse(epoch)) / segmentMs) * segmentMs);
   const was = keys.end ? segmentEnd(Date.parse(keys.end)) : undefined;
-  const earliest = Math.max(now(), Date.parse(start));
+  const earliest = Math.max(now(), Date.parse(awaitsFrom ?? start));
   const proposed = (was ?? earliest) + USUAL_EXTENSION_MS;
   return {
     title: was ? `Extend ${name}` : `Set the end of ${name}`,
@@ -142,14 +149,14 @@ export async function end({ name }) {
 }
 
 /** @param {Channel} channel @returns {Promise<Question>} */
-export async function unbook({ name, start }) {
+export async function unbook({ name, start, awaits_push_from: awaitsFrom }) {
   const etag = await tagOf(name);
   return {
     title: `Delete the booking of ${name}?`,
     verb: "Delete the booking",
     grave: true,
     order: () => ({
-      consequence: `It will not start at ${spell(Date.parse(start))}.`,
+      consequence: awaitsFrom ? "No push will start it." : `It will not start at ${spell(Date.parse(start))}.`,
       async run(key) {
         await control("DELETE", ["channels", name], { key, etag });
         const isBack = await tagOf(name).catch((error) => (isRefusal(error, 404) ? "" : Promise.reject(error)));

@@ -58,7 +58,8 @@ export function showChannel(report, channel) {
   Object.assign(byID("name"), { textContent: shortened(name, HEADER_LETTERS), title: name });
   Object.assign(byID("reason"), { className: state, textContent: reason && state !== "booked" ? `${words(state)}: ${reason}` : words(state) });
   byID("reason").title = reason ?? "";
-  byID("schedule").textContent = end ? `${when(start)} to ${when(end)}` : `from ${when(start)}`;
+  const from = channel.awaits_push_from ? `a push after ${when(channel.awaits_push_from)}` : when(start);
+  byID("schedule").textContent = end ? `${from} to ${when(end)}` : `from ${from}`;
   byID("inputs").replaceChildren(...inputs.map(({ site, condition, detail }) => element("li", {}, `${site}: ${condition} (${detail})`)));
   showTally(channel);
   showActions(channel, report.outputs);

@@ -118,6 +118,7 @@ export class Player {
     this.#video.autoplay = !this.isPaused;
     if (!channel) return;
     const start = Date.parse(channel.start);
+    if (channel.awaits_push_from && start > now()) return this.#show("Starts with its push");
     if (!channel.listed) return this.#show(start > now() ? `Starts at ${spell(start)}` : "Nothing is published yet");
     this.#show(caption);
     const { signal } = this.#run;

@@ -111,7 +111,7 @@ export async function putUpSlate({ name }) {
 }
 
 /** @param {Channel} channel @param {string[]} allOutputs @returns {Promise<Question>} */
-export async function blackOut({ name, start }, allOutputs) {
+export async function blackOut({ name, start: latest, awaits_push_from: start = latest }, allOutputs) {
   const etag = await tagOf(name);
   return {
     title: `Black out ${name}`,
