@@ -93,6 +93,7 @@ its figures are of that day too. The [manual](../README.md#manual) has today's p
 | [events-that-run-themselves](events-that-run-themselves.md) | The log's leader starts and ends an event by changing its keys, on silence that the encoders have counted. | |
 | [one-push](one-push.md) | Encoders fetch a venue's push from whichever gateway has it, so a gateway needs no plan. | |
 | [concealment](concealment.md) | A feed that conceals shows ffmpeg its losses, and fills the slots in which it begins and ends. | |
+| [joining-time-bases](joining-time-bases.md) | Runs are held while a sender may return, and encoders tell the voters where the old pictures end. | |
 | [copying-and-presets](copying-and-presets.md) | The voters put a copied feed's keyframe on a slot's start, and ffmpeg only repacks its frames. | |
 | [choosing-streams](choosing-streams.md) | A channel takes the programme and sounds that its file names or that alone fit, and otherwise none. Each stream has its own ffmpeg. | |
 | [deciding-anchors](deciding-anchors.md) | The voters replace one bounded record of anchors and switches by Paxos. Encoders only describe their time bases, and stores judge them. | |

@@ -13,8 +13,6 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [hlsjs-retries-a-gaps-parts](hlsjs-retries-a-gaps-parts.md) | hls.js stalls on the saved parts of a segment that is a gap |
 | [match-ending-in-a-hold-stays-off](match-ending-in-a-hold-stays-off.md) | A match that ends during a recovery's hold stays off until the absent store returns |
 | [lost-part-stalls-players](lost-part-stalls-players.md) | A part that every site loses stalls low-latency players |
-| [late-feed-loses-pictures](late-feed-loses-pictures.md) | A feed that does not conceal loses pictures if it stalls and stays late |
-| [quick-reconnect-loses-pictures](quick-reconnect-loses-pictures.md) | A sender that is back within a segment loses the rest of it |
 | [overload-stalls-too-many-channels](overload-stalls-too-many-channels.md) | As an overload begins, more channels stall than must |
 | [protected-slate-stalls-busy-players](protected-slate-stalls-busy-players.md) | On a busy machine, Shaka and dash.js can stall on a protected channel with a slate |
 | [rare-seeds-late](rare-seeds-late.md) | A simulated run now and then passes three segments, for a reason that is not known |
@@ -31,6 +29,7 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [short-window-agreed-slowly](short-window-agreed-slowly.md) | With parts, two sites that meet after a pause can take just over 5 s to publish |
 | [both-copies-lost-before-archiving](both-copies-lost-before-archiving.md) | A segment whose two copies are lost before it is archived stays listed, and answers 503 |
 | [break-due-in-a-stall](break-due-in-a-stall.md) | A break that falls due while its feed stalls starts before its picture |
+| [copied-reconnects-add-up](copied-reconnects-add-up.md) | A copied track skips a segment if its sender keeps reconnecting within one |
 | [cue-after-its-slot-is-listed](cue-after-its-slot-is-listed.md) | A cue cannot change what a manifest has listed |
 | [dashjs-sticks-in-a-gap](dashjs-sticks-in-a-gap.md) | dash.js may never start if it joins in a gap |
 | [dead-pinned-input-stays](dead-pinned-input-stays.md) | A pinned input stays on air when it dies |
@@ -934,4 +933,6 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [copied-track-loses-its-last-segment](copied-track-loses-its-last-segment.md) | A copied track lost the segment in which its sender left |
 | [long-hole-passes-for-a-jump](long-hole-passes-for-a-jump.md) | A long hole in a push's pictures passed for a jump |
 | [late-sender-loses-pictures](late-sender-loses-pictures.md) | A sender that stalled and stayed late lost its pictures up to a keyframe |
+| [late-feed-loses-pictures](late-feed-loses-pictures.md) | A feed that did not conceal lost pictures if it stalled and stayed late |
+| [quick-reconnect-loses-pictures](quick-reconnect-loses-pictures.md) | A sender that was back within a segment lost the rest of it |
 | [sender-stays-at-a-cut-off-site](sender-stays-at-a-cut-off-site.md) | A push stayed at a site that was cut off from the others |

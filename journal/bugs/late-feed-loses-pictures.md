@@ -1,10 +1,10 @@
-# A feed that does not conceal loses pictures if it stalls and stays late (open)
+# A feed that did not conceal lost pictures if it stalled and stayed late
 
-**Found by** trying [a late sender](late-sender-loses-pictures.md) on an ordinary feed with no backup.
+**Found by** trying [a late sender](late-sender-loses-pictures.md) on an ordinary feed with no backup. A stall of 3 s lost 75 pictures.
 
-**Cause.** The feed begins a new time base. The old one's last slot is short, and the new anchor starts only with the first slot that lies wholly in the new one.
+**Cause.** The feed begins a new time base. The old one's last slot is short, and the new anchor started only with the first slot that lay wholly in the new one.
 
-**Not fixed.** Starting the runs from the keyframe before, as a feed that conceals does, still lost 25 to 90 pictures at 25 a second, in 24 cases on a fake clock.
-The voters would also have to start the anchor at the first picture of the short slot.
+**Fix.** The encoder tells the voters the first picture of the short slot. The new anchor starts with the slot that has that picture, and the runs start from the feed's past. Up to a segment is shown twice. See [joining time bases](../joining-time-bases.md).
+Starting the runs from the past was not enough by itself: it still lost 25 to 90 pictures at 25 a second, in 24 cases on a fake clock.
 
-**Test.** `TestALateFeedThatDoesNotConcealLosesNoPicture`. With a stall of 3 s it loses 75 pictures.
+**Tests.** `TestALateFeedThatDoesNotConcealLosesNoPicture` and `TestALateFeedLosesNoPictureWhereverItStalls`.

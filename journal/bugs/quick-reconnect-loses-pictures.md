@@ -1,11 +1,16 @@
-# A sender that is back within a segment loses the rest of it (open)
+# A sender that was back within a segment lost the rest of it
 
-**Found by** the author of pushes, by reading. The segment repeats the old push's last picture, with silence. The new push's pictures and sound up to its end are in no recording.
+**Found by** the author of pushes, by reading. The segment repeated the old push's last picture, with silence. The new push's pictures and sound up to its end were in no recording.
 
-**Cause.** The slot in which a push ends is padded at once, and the next anchor starts with the slot after it (`proposeSeries`). No slot is made by two anchors.
-By reading, a sender that [stalls and stays late](late-sender-loses-pictures.md) by less than a segment meets the same rule.
+**Cause.** The slot in which a push ended was padded at once, and the next anchor started with the slot after it.
 
-**Not fixed.** The voters could move the new push on to the next slot's start. But that is up to a segment from where each site would fit it, and `seekSeries` takes a miss of over a second for another time base.
-The moves would also add up, and the correction of drift would then skip as many pictures. The cure is to put off the padding until the slot's end, and let the new anchor's run take over in mid-slot, as at a change of format.
+**Fix.** The runs are held until the slot's end, and go on with the new push. Where that cannot be done, the voters move the new push on to the first free place. See [joining time bases](../joining-time-bases.md).
 
-**Test.** `TestASenderThatIsBackWithinItsSlotLosesOnlyItsAbsence`, with three transcoders and their voters on a fake clock.
+**Other forms** that the tests then found, and that are fixed too:
+
+- A sender whose timestamps ran on got no new anchor, and lost the rest of the slot in which it left and all of that in which it returned.
+- A push that began with a burst had its first pictures put where the old push's last ones were.
+- After a push of under a second, the next one's timestamps stepped back too little to count as a jump.
+
+**Tests.** `TestASenderThatIsBackWithinItsSlotLosesOnlyItsAbsence`, `TestAReconnectCostsNoPicture`, `TestAQuickReconnectCostsNoPictureThroughAFault` and `TestASenderThatKeepsReconnectingLosesNoPictureAndKeepsTime` have three transcoders and their voters on a fake clock.
+`TestAHeldSlotGoesOnWithTheNextSender` has real ffmpeg.

@@ -13,7 +13,6 @@ import (
 	"lockstep/internal/media/scte35"
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/plan/config"
-	"lockstep/test/openbug"
 )
 
 func asItIs(*config.Feed) {}
@@ -100,10 +99,9 @@ func TestASenderThatIsBackWithinItsSlotLosesOnlyItsAbsence(t *testing.T) {
 	if !aired[left-1] {
 		t.Error("the last picture before it left is not aired")
 	}
-	lost := openbug.Expect(t, "quick-reconnect-loses-pictures", "is not aired")
 	for picture := back; picture < 6*perSlot; picture++ {
 		if !aired[picture] {
-			lost.Fatalf("picture %d is not aired, though the sender was back from %d", picture, back)
+			t.Fatalf("picture %d is not aired, though the sender was back from %d", picture, back)
 		}
 	}
 }

@@ -180,7 +180,11 @@ func (c *concealer) work(now timeline.Instant) {
 			c.run.Samples(0, []cmaf.Sample{{DecodeTime: int64(u.PTS) * 1000 / frameTicks, Sync: u.Key, Data: u.Data[6:10]}}, now)
 			return
 		}
-		for ; c.shown != nil && c.shown.PTS < u.PTS; c.shown.PTS += frameTicks {
+		if c.shown == nil { // the first picture is repeated back to where the count starts
+			c.shown = new(u)
+			c.shown.PTS -= max(u.PTS-c.zero("setpts"), 0) / frameTicks * frameTicks
+		}
+		for ; c.shown.PTS < u.PTS; c.shown.PTS += frameTicks {
 			show()
 		}
 		c.shown = &u

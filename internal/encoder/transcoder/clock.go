@@ -17,7 +17,7 @@ type clock struct {
 	begun   bool // a picture has come
 	lastDTS timeline.PTS
 	at      time.Duration // when it came
-	slipped bool          // the feed conceals, and has only become late, so the next runs can go on from its past
+	slipped bool          // the feed has only become late, so the next runs can go on from its past
 
 	timed    bool          // an anchor places that picture
 	anchor   anchor.Anchor // that one
@@ -76,15 +76,14 @@ func (f *feed) observe(u mpegts.Unit) {
 			f.say("the feed's timestamps jumped, or its delay did; its frames are kept until the stores give it an anchor", "by", jump.Round(time.Millisecond))
 		}
 		f.carryCues(u.DTS)
-		f.padEnd()
+		f.partTimeBases(u)
 		f.leaveTimeBase()
 		f.cutRuns()
 		for range len(f.kept.events) {
 			f.handle(f.kept.pop(), false)
 		}
 		f.anchors, f.stalls = nil, nil
-		step := mpegts.Between(c.lastDTS, u.DTS)
-		if c.slipped = f.conceals() && 0 < step && step <= leap; !c.slipped {
+		if !c.slipped {
 			f.past = kept{}
 		}
 		f.out.ReportSoon()

@@ -24,8 +24,7 @@ var silentFrame = []byte{0xff, 0xf1, 0x4c, 0x80, 0x01, 0xbf, 0xfc, 0x21, 0x10, 0
 type concealment struct {
 	silence  *mpegts.Stream // keeps step with the pictures, for any track whose sound is not there
 	silentTo timeline.PTS
-	key      mpegts.Unit  // the newest
-	furthest timeline.PTS // that any picture since is shown
+	furthest timeline.PTS // that any picture since the newest keyframe is shown
 
 	lackedIn timeline.Slot // the last in which pictures were missing, or 0
 
@@ -78,9 +77,6 @@ func (f *feed) concealsStep(step time.Duration) bool {
 func (f *feed) accompany(picture mpegts.Unit) {
 	const frameTicks, frames = 1024 * timeline.PTSRate / 48000, 4
 	c := &f.concealed
-	if picture.Key {
-		c.key = picture
-	}
 	if picture.Key || mpegts.Between(c.furthest, picture.PTS) > 0 {
 		c.furthest = picture.PTS
 	}
@@ -96,39 +92,30 @@ func (f *feed) accompany(picture mpegts.Unit) {
 	}
 }
 
-// padStart has the first runs of a time base fill the slot in which it begins, with their first picture and with silence.
+// padStart has the first runs of a time base, or of a sender, fill the slot in which it begins, with their first picture and with silence.
 func (r *Run) padStart() {
-	// An anchor goes by the first decode time, which may be in the slot before the first picture's.
-	if start := r.cfg.Segment.Times(r.from); r.feed.conceals() && r.from <= r.anchor.From+1 && r.keyAt+soundAhead > start {
+	// An anchor may go by the first decode time, which may be in the slot before the first picture's.
+	f, start := r.feed, r.cfg.Segment.Times(r.from)
+	if f.conceals() && r.from <= max(r.anchor.From, f.join.returnedIn)+1 && r.keyAt+soundAhead > start {
 		r.padded = max(r.keyAt-start, rounding)
 	}
 }
 
-// padEnd has the runs fill the slot of the last picture, since no more of its time base will come.
-func (f *feed) padEnd() {
-	for i := 0; i < len(f.runs); i++ { // padding one that copies starts another, which encodes that slot
-		if r := f.runs[i]; f.conceals() && !f.isCovered && !r.ending {
-			f.concealed.lackedIn = r.cfg.Segment.Into(r.timeOf(f.concealed.furthest) + rounding)
-			r.padThrough(f.concealed.lackedIn)
-		}
-	}
-}
-
-// padThrough ends a run with slot n. It is given a unit that it has had before, for a time just past that slot, and ffmpeg fills the hole.
+// padThrough ends a run with slot n.
 func (r *Run) padThrough(n timeline.Slot) {
-	f := r.feed
-	last := f.concealed.key
-	if recent := f.soundOf(r.input.stream).recent; len(recent) > 0 {
-		last = recent[len(recent)-1]
-	}
-	if r.input.begun && last.Stream == r.input.stream && n >= r.from {
-		past := max(r.cfg.Segment.Times(min(n+1, r.until)), r.input.furthest, r.input.to) + soundAhead
-		last.Timed, last.PTS = true, (r.key+timeline.PTSOf(past-r.keyAt))&(timeline.PTSWrap-1)
-		last.DTS = last.PTS
-		r.take(last)
+	if r.input.begun && n >= r.from {
+		r.fillTo(max(r.cfg.Segment.Times(min(n+1, r.until)), r.input.furthest, r.input.to) + soundAhead)
 	}
 	r.endBefore(n + 1)
 	r.cut()
+}
+
+// fillTo gives a run a unit that it has had before, for a later time, and ffmpeg fills the hole.
+func (r *Run) fillTo(at time.Duration) {
+	u := r.input.filler
+	u.Stream, u.PTS = r.input.stream, (r.key+timeline.PTSOf(at-r.keyAt))&(timeline.PTSWrap-1)
+	u.DTS = u.PTS
+	r.take(u)
 }
 
 // fallsSilent gives a track silence, if its sound has stopped while the pictures have gone on. It reports whether they have.

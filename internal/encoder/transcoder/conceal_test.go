@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"lockstep/internal/media/mpegts"
+	"lockstep/internal/media/timeline"
 	"lockstep/internal/plan/config"
 )
 
@@ -36,6 +37,48 @@ func TestAMissingPictureIsTheOneBefore(t *testing.T) {
 			t.Errorf("status says %q", said)
 		}
 	})
+}
+
+// The sender leaves before picture 90, and is back with picture 105. Slot 1 has those from 80 to 129.
+func TestAHeldSlotGoesOnWithTheNextSender(t *testing.T) {
+	const left, back = 90, 105
+	const numbered = "-f lavfi -i color=s=%s:r=25,geq=30+8*mod(N+%d\\,20):128:128,setdar=16/9 -threads 1 -frames:v %d %s -output_ts_offset %v -f mpegts -"
+	for name, c := range map[string]struct {
+		size   string
+		preset config.Preset
+	}{"alike": {"192x144", ""}, "another size": {"256x144", ""}, "with B-frames": {"192x144", "medium"}, "with both": {"256x144", "medium"}} {
+		t.Run(name, func(t *testing.T) {
+			both := slices.Concat(pipe(t, nil, "ffmpeg", numbered, "192x144", 0, left, avc, 10), pipe(t, nil, "ffmpeg", numbered, c.size, back, 120, avc, 10+back*0.04))
+			stream := pipe(t, both, "ffmpeg", "-i - -f lavfi -i sine=r=48000:d=9 -af aselect=not(between(t\\,3.55\\,4.25)) -c:v copy -c:a aac -pes_payload_size 0 -muxdelay 0.1 -f mpegts -")
+			withEachFFmpeg(t, func(t *testing.T) {
+				picture := 15
+				s := playWith(t, stream, func(s *site) { s.cfg.Feed.Conceal, s.cfg.Tracks[0].Preset = true, c.preset }, func(s *site, u mpegts.Unit, now timeline.Instant) {
+					if u.Stream.Kind == mpegts.Pictures {
+						if picture++; picture == left {
+							s.End(s.Addresses()[0], now)
+						}
+					}
+				})
+				frames, _ := s.seen(t, 0, 1, 2)
+				for i, got := range frames {
+					want := 30 + i
+					if want == back-1 && name == "with both" {
+						want = left - 15 // the old ffmpeg ends with its last keyframe
+					} else if left <= want && want < back {
+						want = left - 1
+					}
+					if got.number() != want%20 {
+						t.Fatalf("frame %d shows picture %d, want %d", i, got.number(), want%20)
+					}
+				}
+				const bytesASecond = 2 * 48000
+				heard := pipe(t, s.file(t, 1), "ffmpeg", "-xerror -i - -ac 1 -f s16le -")
+				if rest := heard[bytesASecond*7/2:][:bytesASecond/10]; bytes.Count(rest, []byte{0}) > len(rest)/4 {
+					t.Error("the rest of the slot is silent")
+				}
+			})
+		})
+	}
 }
 
 func TestDamageCostsAConcealingFeedNoSlot(t *testing.T) {

@@ -84,7 +84,7 @@ func firstAfter(n timeline.Slot, slots ...timeline.Slot) timeline.Slot {
 func (f *feed) trimRuns() {
 	f.discardEarly(func(was anchor.Anchor) bool { return !f.placesAlike(was.From, was) || !f.hasTurn(was.From) })
 	for _, r := range f.runs {
-		n := r.firstUnmade()
+		n := max(r.firstUnmade(), r.input.joinedIn)
 		// A run that has all its input may be of the time base before, whose frames keep the anchor that they had.
 		end := f.turnEnd(n)
 		if !r.ending {

@@ -20,7 +20,7 @@ func (r *Run) isEarly() bool { return !r.outlived && r.anchor.From > r.feed.cloc
 // leaveTimeBase is called at a jump. The runs that were not early go on to finish their slots, whatever the next time base has reached.
 func (f *feed) leaveTimeBase() {
 	f.discardEarly(func(anchor.Anchor) bool { return true })
-	for _, r := range f.runs {
+	for _, r := range f.allRuns() {
 		r.outlived = !r.isEarly()
 	}
 	f.clock.reached = 0

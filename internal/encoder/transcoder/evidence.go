@@ -176,7 +176,7 @@ func (c *cutter) evidenceBefore(last int64) []byte {
 	}
 	e.Samples = c.input.payload.Samples([2]time.Duration{from + offGrid, g.FrameTime((g.FirstFrame(n)+last)/2) + offGrid})
 	e.Fingerprint, e.Size = c.input.payload.Of(from+offGrid, to)
-	e.Measured, e.Input, e.Anchor = true, uint8(c.run.feed.which), c.run.anchor.ID()
+	e.Measured, e.Input, e.Anchor = true, uint8(c.run.feed.which), c.run.anchorIn(n).ID()
 	c.evidence = &e
 	return cmsd.AppendBox(nil, e)
 }

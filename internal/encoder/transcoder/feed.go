@@ -78,6 +78,7 @@ type feed struct {
 	cuedAt     time.Duration // when the newest that is stated was sent
 	credit     credit
 	concealed  concealment
+	join       join
 
 	runs       []*Run
 	stalls     []stall
@@ -125,7 +126,7 @@ func (f *feed) followPlan() {
 }
 
 func (f *feed) abortRuns() {
-	for _, r := range f.runs {
+	for _, r := range f.allRuns() {
 		r.abort()
 	}
 }
@@ -328,6 +329,7 @@ func (f *feed) readPictures(u mpegts.Unit) {
 // keyframe starts the runs that are lacking, and those that its format needs.
 func (f *feed) keyframe(u mpegts.Unit) {
 	f.opening.note(f.form.VideoFormat, f.current() >= f.cfg.First)
+	f.rejoin(u)
 	f.followFormat(u)
 	if track, loses := f.losesHDR(); loses {
 		f.say("the feed's HDR is converted to SDR, since the channel opened in SDR and declares no colour", "track", track)
@@ -351,6 +353,7 @@ func (f *feed) tick() {
 	f.tickedAt = now.Mono
 	f.demux(nil)
 	f.reportFaults()
+	f.tendHeld()
 	if !f.hasTurn(f.current()) {
 		f.encodingAt = now.Mono
 	}

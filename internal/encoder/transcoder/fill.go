@@ -77,7 +77,7 @@ func (f *feed) oldestToFill() timeline.Slot { return f.current() - f.cfg.Slots(2
 // brokenFrom returns the first slot to fill for a feed whose runs have been cut.
 func (f *feed) brokenFrom() timeline.Slot {
 	from := max(f.madeTo, f.oldestToFill())
-	for _, r := range f.runs {
+	for _, r := range f.allRuns() {
 		for _, c := range r.cutters {
 			if len(c.pending) > 0 {
 				from = max(from, c.pending[len(c.pending)-1]+1)

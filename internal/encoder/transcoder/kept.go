@@ -103,7 +103,7 @@ func (f *feed) catchUp() {
 	}
 	f.kept.waits, f.inBacklog = false, false
 	if s := f.recorder.stretch; s != nil && s.isLeft {
-		f.padEnd()
+		f.holdEnd()
 	}
 }
 

@@ -89,7 +89,7 @@ func (f *feed) coverSlot(l lane, n timeline.Slot, key mpegts.Unit, at time.Durat
 		}
 		// A track gets another sound at every site at once, so the run goes on until the next can make a whole slot.
 		if r.input.stream != source {
-			r.handOver(f.cfg.Segment.Into(at+soundAhead) + 1)
+			r.handOver(max(f.cfg.Segment.Into(at+soundAhead)+1, n))
 		}
 		if !r.ending && n < r.until {
 			return r.until

@@ -88,19 +88,6 @@ func (f *feed) refill(n timeline.Slot) {
 	}
 }
 
-// bridgeSlip starts the first runs of a time base from the keyframe before it, if its pictures go on from those of the last.
-func (f *feed) bridgeSlip() {
-	slipped, a := f.clock.slipped, f.clock.anchor
-	f.clock.slipped = false
-	for start, key := range slices.Backward(f.past.events) {
-		if slipped && f.isKeyframe(key) {
-			n := max(a.From, f.cfg.First, f.cfg.Segment.Into(f.place(key.unit.PTS, a)))
-			f.startFromPast(n, start, a, picturesLane, lane(len(f.cfg.Tracks)))
-			return
-		}
-	}
-}
-
 // startsInTime reports whether an event is a keyframe from which runs can make slot n.
 func (f *feed) startsInTime(e event, n timeline.Slot, a anchor.Anchor) bool {
 	return f.isKeyframe(e) && f.cfg.Segment.Into(f.place(e.unit.PTS, a)+soundAhead) < n

@@ -182,7 +182,7 @@ func (t *Transcoder) tendReplay() {
 	movedAt, isOver := p.movedAt, len(p.pieces)+len(p.steps) == 0
 	if isOver {
 		if p.isLast {
-			p.feed.padEnd()
+			p.feed.holdEnd()
 		}
 		p.feed.cutRuns()
 	}

@@ -43,7 +43,8 @@ type Run struct {
 	key            timeline.PTS  // of its first picture
 	keyAt          time.Duration
 	padded         time.Duration      // by how much it starts before that, if its first slot is concealed
-	videoFormat    mpegts.VideoFormat // of that picture, and all that it converts
+	resumedAt      time.Duration      // when the keyframe is with which it went on after it was held, or 0
+	videoFormat    mpegts.VideoFormat // of its first picture, and all that it converts
 	lane           lane
 	input          *input
 	listed         mpegts.Stream // as ffmpeg was told of its input, which may move to another PID
@@ -84,6 +85,10 @@ type input struct {
 	shown    time.Duration // when the newest picture is
 	furthest time.Duration // the latest that any picture so far is shown
 	holes    []hole
+	// If the run has gone on after it was held, its slots before joinedIn are those of anchorBefore.
+	joinedIn     timeline.Slot
+	anchorBefore anchor.Anchor
+	filler       mpegts.Unit // the newest that decodes by itself
 	measures
 }
 
@@ -128,13 +133,16 @@ func soundFrom(key, first time.Duration) time.Duration {
 
 func (r *Run) take(u mpegts.Unit) {
 	in := r.inputOf(u.Stream)
-	switch {
-	case in == nil, !in.begun && !u.Timed:
-	case u.Stream.Kind == mpegts.Sound:
-		r.notePayload(u)
+	if in == nil || !in.begun && !u.Timed {
+		return
+	}
+	isSound := u.Stream.Kind == mpegts.Sound
+	if u.Timed && (u.Key || isSound) {
+		in.filler = u
+	}
+	if r.notePayload(u); isSound {
 		r.takeSound(in, u)
-	default:
-		r.notePayload(u)
+	} else {
 		r.takePicture(in, u)
 	}
 }
@@ -155,7 +163,7 @@ func (r *Run) takeSound(in *input, u mpegts.Unit) {
 
 func (r *Run) takePicture(in *input, u mpegts.Unit) {
 	if u.Timed {
-		r.leading = r.timeOf(u.PTS) < r.keyAt
+		r.leading = r.timeOf(u.PTS) < max(r.keyAt, r.resumedAt)
 	} else if r.leading && r.feed.form.CountFields(u) >= 2 {
 		r.leading = false // another picture, whose time is not known
 	}

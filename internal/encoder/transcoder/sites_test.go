@@ -10,6 +10,7 @@ import (
 
 	"lockstep/internal/base/codec"
 	"lockstep/internal/base/disk/disktest"
+	"lockstep/internal/encoder/evidence"
 	"lockstep/internal/encoder/transcoder"
 	"lockstep/internal/media/cmaf"
 	"lockstep/internal/media/mpegts"
@@ -35,7 +36,8 @@ type sites struct {
 	cutOff  bool                // the voters do not hear each other
 	down    [outcome.Sites]bool // a site's store is
 
-	answerAsks func([]wire.Pending, *wire.Reply) // may be nil
+	statesEvidence bool
+	answerAsks     func([]wire.Pending, *wire.Reply) // may be nil
 }
 
 // place is one of the sites.
@@ -93,6 +95,9 @@ func (all *sites) restart(i int) {
 		disk = old.disk
 	}
 	p.site = newSiteOn(all.t, disk, timeline.NewRatio(25, 1), 0, all.now(i), func(_ *site, r *transcoder.Run) transcoder.Process {
+		if all.statesEvidence {
+			r.Measure()
+		}
 		p.ffmpegs = append(p.ffmpegs, &concealer{run: r})
 		return p.ffmpegs[len(p.ffmpegs)-1]
 	})
@@ -157,6 +162,9 @@ func (all *sites) step(i int) {
 	p.ffmpegs = nil // what one gives may start another
 	running = slices.DeleteFunc(running, func(c *concealer) bool {
 		finished := c.finished && !c.paused
+		if all.statesEvidence {
+			c.run.Measured(make([]evidence.Reading, 10), now)
+		}
 		c.work(now)
 		return finished
 	})

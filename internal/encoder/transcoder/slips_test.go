@@ -7,7 +7,6 @@ import (
 
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/plan/config"
-	"lockstep/test/openbug"
 )
 
 func TestALateFeedThatDoesNotConcealLosesNoPicture(t *testing.T) {
@@ -27,9 +26,8 @@ func TestALateFeedThatDoesNotConcealLosesNoPicture(t *testing.T) {
 			lacked++
 		}
 	}
-	lost := openbug.Expect(t, "late-feed-loses-pictures", "are not aired")
 	if lacked > 0 {
-		lost.Errorf("%d pictures are not aired", lacked)
+		t.Errorf("%d pictures are not aired", lacked)
 	}
 }
 

@@ -119,7 +119,10 @@ func (f *feed) releaseHeld() {
 }
 
 // cutRuns ends the input of them all.
-func (f *feed) cutRuns() {
+func (f *feed) cutRuns() { f.cutRunsBefore(f.firstUnread()) }
+
+// firstUnread returns the first slot of which some run is still to be given a part, or config.Forever.
+func (f *feed) firstUnread() timeline.Slot {
 	broken := config.Forever
 	for _, r := range f.runs {
 		for n := r.firstUnmade(); !r.ending && n < r.until; n++ {
@@ -129,7 +132,7 @@ func (f *feed) cutRuns() {
 			}
 		}
 	}
-	f.cutRunsBefore(broken)
+	return broken
 }
 
 // cutRunsBefore also leaves the slots from the broken one on to the other input, if that stands ready.

@@ -133,8 +133,11 @@ func (t *Transcoder) End(at config.FeedAddress, now timeline.Instant) {
 			for _, st := range slices.Clone(f.stalls) {
 				f.resume(st.stream)
 			}
-			f.padEnd()
+			f.holdEnd()
 			f.breakOff()
+			if f.isObserved() && f.conceals() {
+				f.follower.End(f.which)
+			}
 			if s := f.recorder.stretch; s != nil {
 				s.isLeft = true
 			}
@@ -200,7 +203,7 @@ func (t *Transcoder) Tick(now timeline.Instant) {
 		f.coverAhead()
 		f.tick()
 	}
-	t.replaced = slices.DeleteFunc(t.replaced, func(f *feed) bool { return len(f.runs) == 0 })
+	t.replaced = slices.DeleteFunc(t.replaced, func(f *feed) bool { return len(f.allRuns()) == 0 })
 	t.tendTape()
 }
 

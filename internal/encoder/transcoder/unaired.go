@@ -124,7 +124,7 @@ func (t *Transcoder) review(why occasion) {
 // making returns the slots that the live runs owe.
 func (t *Transcoder) making() (all trackSlots) {
 	for _, f := range t.all() {
-		for _, r := range f.runs {
+		for _, r := range f.allRuns() {
 			for _, c := range r.cutters {
 				for _, n := range c.pending {
 					all[c.index] = all[c.index].Union(span.Range(n, n+1))

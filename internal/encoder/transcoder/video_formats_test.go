@@ -67,7 +67,8 @@ func play(t *testing.T, stream []byte, declare ...func(*config.Channel)) *site {
 	})
 }
 
-func playWith(t *testing.T, stream []byte, prepare func(*site)) *site {
+// playWith calls each of after when a unit has been received.
+func playWith(t *testing.T, stream []byte, prepare func(*site), after ...func(*site, mpegts.Unit, timeline.Instant)) *site {
 	var units []mpegts.Unit
 	var keys []timeline.PTS
 	var tables []byte
@@ -95,6 +96,9 @@ func playWith(t *testing.T, stream []byte, prepare func(*site)) *site {
 	for _, u := range units {
 		s.Tick(at(u))
 		s.Receive(muxer.AppendUnit(nil, u, 0), at(u))
+		for _, do := range after {
+			do(s, u, at(u))
+		}
 	}
 	return s
 }

@@ -40,6 +40,7 @@ type Observation struct {
 	Held time.Duration
 	// Behind is 0, or how far the pictures have fallen behind their usual timing, as they do on a congested link.
 	Behind time.Duration
+	Join   Join // while it has no anchor
 }
 
 func (o *Observation) lags() bool { return o.Behind > 0 }
@@ -85,17 +86,21 @@ func (o *Observation) code(c *codec.Coder) {
 	codec.Int(c, &o.Silent)
 	c.Check(o.Silent >= 0, "an input's silence is negative")
 	o.Selection.code(c)
-	if c.Later() && (c.Reading() || len(o.Marks) > 0 || o.Faults != Faults{} || o.Held > 0 || o.lags()) {
+	hasBehind := c.Reading() || o.lags() || o.Join.isStated()
+	if c.Later() && (hasBehind || len(o.Marks) > 0 || o.Faults != Faults{} || o.Held > 0) {
 		o.Marks.code(c)
 		o.Faults.code(c)
 	}
-	if c.Later() && (c.Reading() || o.Held > 0 || o.lags()) {
+	if c.Later() && (hasBehind || o.Held > 0) {
 		codec.Int(c, &o.Held)
 		c.Check(o.Held >= 0, "an input is held for a negative time")
 	}
-	if c.Later() && (c.Reading() || o.lags()) {
+	if c.Later() && hasBehind {
 		codec.Int(c, &o.Behind)
 		c.Check(o.Behind >= 0, "an input is behind by a negative time")
+	}
+	if c.Later() && (c.Reading() || o.Join.isStated()) {
+		o.Join.code(c)
 	}
 }
 

@@ -25,8 +25,10 @@ type Follower struct {
 type followed struct {
 	base    timeBase
 	jumped  bool
+	left    bool          // its sender has, since its last picture
 	slipped time.Duration // how far the time base before had fallen behind, if the timestamps have run on
 	faults  Faults
+	join    Join
 	anchors []Anchor
 	taken   Selection
 	unread  stopwatch // since its first bytes came, until the first answer
@@ -42,7 +44,9 @@ func (f *Follower) Picture(input Input, dts, pts timeline.PTS, now time.Duration
 	dts, pts = wrapped(dts), wrapped(pts)
 	old := in.base
 	followsHole := f.Conceals && old.isBackOnTime(dts, now)
-	jumps := old.id == 0 || old.jumps(dts, now) && !followsHole
+	startsAnew := in.left && between(old.last, dts) <= 0
+	jumps := old.id == 0 || startsAnew || old.jumps(dts, now) && !followsHole
+	in.left = false
 	begins = jumps || old.slipped(now)
 	if begins {
 		f.lastID++
@@ -54,6 +58,9 @@ func (f *Follower) Picture(input Input, dts, pts timeline.PTS, now time.Duration
 	in.base.take(dts, pts, now)
 	return begins
 }
+
+// End says that an input's sender has gone. If the next one's timestamps step back, however little, they are another time base.
+func (f *Follower) End(input Input) { f.inputs[input].left = true }
 
 // Keyframe says that the picture which Picture has just had is one, and whether it is known to be of those that are to start segments.
 func (f *Follower) Keyframe(input Input, startsSegment bool) {
@@ -98,6 +105,9 @@ func (f *Follower) Extend(input Input, first timeline.PTS) {
 // SetFaults notes an input's.
 func (f *Follower) SetFaults(input Input, faults Faults) { f.inputs[input].faults = faults }
 
+// SetJoin notes where an input's time base meets the one before.
+func (f *Follower) SetJoin(input Input, join Join) { f.inputs[input].join = join }
+
 // Select notes what the encoder takes from an input. What is over the limits is left out.
 func (f *Follower) Select(input Input, taken Selection) {
 	listed := taken.Listed[:min(len(taken.Listed), MaxListed)]
@@ -125,6 +135,8 @@ func (f *Follower) Report(now time.Duration) *Report {
 		if len(in.anchors) > 0 {
 			last := in.anchors[len(in.anchors)-1]
 			r[i].Series, r[i].Offset = last.Series, last.Offset
+		} else if in.join.isStated() {
+			r[i].Join = in.join
 		}
 	}
 	return &r

@@ -70,6 +70,7 @@ type Sighting struct {
 	Fit   timeline.PTS
 	First timeline.PTS // where the time base began, or where it was maxDelay ago
 	Shown timeline.PTS
+	Join  Join
 
 	Selection Selection // what the encoder takes, if that is not what is recorded
 	Marks     Marks     // the newest
@@ -117,13 +118,17 @@ func (s *Sighting) code(c *codec.Coder) {
 	codeTimestamp(c, &s.First)
 	codeTimestamp(c, &s.Shown)
 	s.Selection.code(c)
-	if c.Later() && (c.Reading() || len(s.Marks) > 0 || s.Faults != Faults{} || s.Spoilt > 0 || s.Series != 0 || s.Lags) {
+	hasLags := c.Reading() || s.Lags || s.Join.isStated()
+	if c.Later() && (hasLags || len(s.Marks) > 0 || s.Faults != Faults{} || s.Spoilt > 0 || s.Series != 0) {
 		s.Marks.code(c)
 		s.Faults.code(c)
 		codec.Int(c, &s.Spoilt)
 		codec.Uint(c, &s.Series)
 	}
-	if c.Later() && (c.Reading() || s.Lags) {
+	if c.Later() && hasLags {
 		codec.Bool(c, &s.Lags)
+	}
+	if c.Later() && (c.Reading() || s.Join.isStated()) {
+		s.Join.code(c)
 	}
 }

@@ -166,7 +166,11 @@ func (v *Voter) seekSeries(i Input, stamps stamping, s *Scene) (unsure bool) {
 	switch {
 	case stamps == differs:
 		in.contradicted, in.contradictedAt, in.declare = true, s.Now, nil
+	case beganAlike && in.placedSeries == last.Series && in.Join.overlaps(anchor, s) && !v.isContradicted(i, s):
+		// The sender before was so brief that this one's timestamps nearly fit.
 	case resumes, isNear && beganAlike, miss <= leastJump/2 && !justJumped:
+		in.series = last.Series
+	case beganAlike && in.placedSeries != last.Series && s.mayBeMoved(anchor, v.fit(i, s)):
 		in.series = last.Series
 	case (isNear || isNew && miss <= maxDelay) && v.sharesPicturesWith(i, last.Series, s):
 		in.series = last.Series
@@ -246,6 +250,9 @@ func (v *Voter) sighting(i Input, s *Scene) Sighting {
 	}
 	word.Fit, word.First, word.Shown, word.Marks = v.fit(i, s), in.firstWithin(maxDelay, s), in.Shown, in.Marks
 	word.Faults, word.Series, word.Lags = in.Faults, in.series, in.lags() && s.Upgraded
+	if s.Upgraded {
+		word.Join = in.Join
+	}
 	if in.faultsAt != 0 {
 		word.Spoilt = max(word.Steady-(s.Now-in.faultsAt), 0)
 	}

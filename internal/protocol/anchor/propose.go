@@ -115,10 +115,13 @@ func (v *Voter) proposeSeries(next *Decision, i Input, words sightings, s *Scene
 	earliest := slices.MinFunc(asking, func(a, b Sighting) int { return cmp.Compare(0, between(a.First, b.First)) })
 	next.Firsts[i] = earliest.First
 	began := anchor.Place(earliest.First, now)
-	// No site may have made a slot of the new anchor's by the old one, nor be about to.
-	anchor.From = max(s.slotFrom(began), s.slotAt(words.reached()), s.slotFrom(words.that(Placed).reached()))
-	if s.Channel.Feed.Conceal { // the encoders fill the slot in which a time base begins, and the one in which it ends
+	switch join := asking.join(); {
+	case join.isStated():
+		anchor = v.joined(next, anchor, join, chosen, words, s)
+	case s.Channel.Feed.Conceal: // the encoders fill the slot in which a time base begins; the other input, or none, has made the one before
 		anchor.From = max(s.slotAt(began), s.slotAt(words.reached())+1)
+	default: // no site may have made a slot of the new anchor's by the old one, nor be about to
+		anchor.From = max(s.slotFrom(began), s.slotAt(words.reached()), s.slotFrom(words.that(Placed).reached()))
 	}
 	if i == Primary && len(next.Anchors[i]) == 0 {
 		next.Planned = plannedAt(s.Channel, anchor.From) // none of those has fitted

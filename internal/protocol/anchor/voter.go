@@ -24,7 +24,7 @@ type Scene struct {
 	Member   bool            // this incarnation of the store is in it
 	Token    uint64          // names the incarnation
 	MayVote  bool            // the store trusts its disk, and the version gate is open
-	Upgraded bool            // every store is of a release that reads Sighting.Lags
+	Upgraded bool            // every store is of a release that reads Sighting.Lags and Sighting.Join
 
 	// BreaksTie says that only two sites encode, and that this one comes first in the channel's order.
 	BreaksTie bool

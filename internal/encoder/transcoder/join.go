@@ -1,0 +1,197 @@
+package transcoder
+
+import (
+	"slices"
+	"time"
+
+	"lockstep/internal/media/mpegts"
+	"lockstep/internal/media/timeline"
+	"lockstep/internal/protocol/anchor"
+)
+
+// A feed that conceals fills the slot in which its sender leaves. But the sender may be back before that slot ends, so the runs are
+// first held, with their input open. They take up its first keyframe by the new anchor, and to ffmpeg the absence is a hole like any other:
+//
+//	frames of the slot   0 1 2 3 | 3 3 3 | 4 5 6
+//	pictures of          old push | held | new push
+//
+// The voters are told where the old pictures end, and put the new ones no sooner. See journal/joining-time-bases.md.
+
+// join is where the feed's pictures last broke off, until runs go on from there.
+type join struct {
+	anchor.Join
+	slot       timeline.Slot // that has the last picture
+	held       []*Run
+	series     uint64        // that placed it
+	returnedIn timeline.Slot // the last that a sender's first keyframe has begun with no new anchor, or 0
+}
+
+func (r *Run) isHeld() bool { return slices.Contains(r.feed.join.held, r) }
+
+// anchorIn returns the one that the run's copy of slot n names.
+func (r *Run) anchorIn(n timeline.Slot) anchor.Anchor {
+	if n < r.input.joinedIn {
+		return r.input.anchorBefore
+	}
+	return r.anchor
+}
+
+// allRuns returns those that are held too.
+func (f *feed) allRuns() []*Run {
+	if len(f.join.held) == 0 {
+		return f.runs
+	}
+	return slices.Concat(f.runs, f.join.held)
+}
+
+// stateJoin tells the voters.
+func (f *feed) stateJoin(free time.Duration, next timeline.PTS) {
+	if f.join.Join = (anchor.Join{Free: free, Next: next & (timeline.PTSWrap - 1)}); f.isObserved() {
+		f.follower.SetJoin(f.which, f.join.Join)
+	}
+}
+
+// holdEnd is called when no more of the sender's pictures will come. It holds the runs of the last one's slot, and pads the others.
+func (f *feed) holdEnd() {
+	if !f.conceals() || f.isCovered || !f.isEncoding() {
+		return
+	}
+	j, last := &f.join, f.place(f.concealed.furthest, f.clock.anchor)
+	f.padHeld()
+	j.slot, j.series = f.cfg.Segment.Into(last+rounding), f.clock.anchor.Series
+	f.concealed.lackedIn = j.slot
+	f.stateJoin(last+frameOf(f.grid().Rate), j.Next)
+	for _, r := range f.runs {
+		if !r.ending && r.input.begun && r.from <= j.slot && j.slot < r.until {
+			r.endBefore(j.slot + 1)
+			j.held = append(j.held, r)
+		}
+	}
+	f.runs = slices.DeleteFunc(f.runs, (*Run).isHeld)
+	f.padRuns(0, j.slot)
+	// All of a slot's tracks must name one anchor. And a run that lags may leave the slot to a replay, which reads one time base.
+	cannotWait := func(r *Run) bool { return r.firstUnmade() > j.slot || r.firstUnmade() < j.slot-f.cfg.Slots(1) }
+	if f.replay != nil || f.cfg.Segment.Into(j.Free+rounding) > j.slot || slices.ContainsFunc(j.held, cannotWait) {
+		f.padHeld()
+	}
+}
+
+// padRuns ends those from the i-th on with slot n.
+func (f *feed) padRuns(i int, n timeline.Slot) {
+	for ; i < len(f.runs); i++ { // padding one that copies starts another, which encodes that slot
+		if r := f.runs[i]; !r.ending {
+			r.padThrough(n)
+		}
+	}
+}
+
+// padHeld fills the rest of the slot that is held, if one is.
+func (f *feed) padHeld() {
+	j, running := &f.join, len(f.runs)
+	if len(j.held) > 0 {
+		f.runs, j.held = append(f.runs, j.held...), nil
+		f.padRuns(running, j.slot)
+		f.stateJoin(f.cfg.Segment.Times(j.slot+1), j.Next)
+	}
+}
+
+// tendHeld pads the slot once nothing more can come for it: its time is up, or the pictures that came in time get no anchor.
+func (f *feed) tendHeld() {
+	awaitsAnchor := !f.clock.timed && f.video != nil && f.heard(f.video) && f.kept.age(f.now.Mono) < keepFor/2
+	if len(f.join.held) > 0 && !awaitsAnchor && (!f.clock.timed || f.current() > f.join.slot) {
+		f.padHeld()
+	}
+}
+
+// partTimeBases is called with the first picture of a new one, before the runs are cut.
+func (f *feed) partTimeBases(first mpegts.Unit) {
+	c := &f.clock
+	step := mpegts.Between(c.lastDTS, first.DTS)
+	c.slipped = 0 < step && step <= leap && (f.conceals() || !f.isCovered && f.isEncoding())
+	if f.holdEnd(); c.slipped || f.cfg.CopiesPictures() {
+		f.padHeld() // the new pictures start with no keyframe, or with one that must start a slot
+	}
+	if !c.slipped || f.conceals() {
+		f.stateJoin(f.join.Free, first.PTS)
+		return
+	}
+	// The slot that the old runs leave short is made anew, so its pictures are still to air.
+	short := f.cfg.Segment.Times(min(f.firstUnread(), f.cfg.Segment.Into(c.reading)))
+	f.stateJoin(short, c.lastDTS-timeline.PTSOf(c.reading-short))
+}
+
+// bridgeSlip starts the first runs of a time base from the past, if its pictures go on from those of the last.
+func (f *feed) bridgeSlip() {
+	c := &f.clock
+	if !c.slipped {
+		return
+	}
+	c.slipped = false
+	n := max(c.anchor.From, f.cfg.First, f.cfg.Segment.Into(f.place(f.join.Next, c.anchor)+rounding))
+	for l := picturesLane; int(l) < len(f.cfg.Tracks); l++ {
+		f.takeUp(l, n)
+	}
+	f.stateJoin(0, 0)
+}
+
+// rejoin takes each keyframe that may start runs. The held ones go on with it if it lies in the rest of their slot.
+func (f *feed) rejoin(key mpegts.Unit) {
+	j := &f.join
+	if j.Free == 0 || !f.clock.timed {
+		return
+	}
+	a, placed := f.anchorOf(j.slot)
+	at := f.place(key.PTS, a) + rounding
+	if placed && f.hasTurn(j.slot) && j.Free <= at && f.cfg.Segment.Into(at) == j.slot {
+		f.choosePictures()
+		f.chooseSounds()
+		held := j.held
+		j.held = nil
+		for _, r := range held {
+			f.runs = append(f.runs, r.goOn(key, a))
+		}
+	}
+	f.padHeld()
+	if n := f.cfg.Segment.Into(f.place(key.PTS, f.clock.anchor) + rounding); n > j.slot && f.clock.anchor.Series == j.series {
+		j.returnedIn = n
+	}
+	f.stateJoin(0, 0)
+}
+
+// goOn has a held run read on from a keyframe, as an anchor places that. It returns the run that then has the slot.
+func (r *Run) goOn(key mpegts.Unit, a anchor.Anchor) *Run {
+	f, in, source := r.feed, r.input, r.feed.sourceOf(r.lane)
+	if in.joinedIn != f.join.slot {
+		in.joinedIn, in.anchorBefore = f.join.slot, r.anchor
+	}
+	moved := r.anchor.Offset - a.Offset
+	if r.anchor, r.key = a, (r.key+moved)&(timeline.PTSWrap-1); r.firstWritten != nil {
+		*r.firstWritten += moved
+	}
+	switch sameCodec := source.Type == r.listed.Type; {
+	case r.ending:
+	case r.lane != picturesLane && !sameCodec:
+		r.padThrough(f.join.slot)
+	case r.lane != picturesLane:
+		in.stream = source
+		for _, u := range f.soundOf(source).recent {
+			if r.timeOf(u.PTS) > in.to {
+				r.take(u)
+			}
+		}
+	case sameCodec && r.converts(f.form.VideoFormat):
+		in.stream, r.resumedAt = source, r.timeOf(key.PTS)
+	default:
+		// The old ffmpeg fills the absence. One that looks ahead may be given no frame that is then left out.
+		until := r.timeOf(key.PTS)
+		if r.looksAhead() {
+			until -= frameOf(f.grid().Rate)
+		}
+		if until > in.furthest+rounding {
+			r.fillTo(until)
+		}
+		in.stream = source
+		return r.successor(key)
+	}
+	return r
+}

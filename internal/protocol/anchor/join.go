@@ -1,0 +1,80 @@
+package anchor
+
+import (
+	"time"
+
+	"lockstep/internal/base/codec"
+	"lockstep/internal/media/timeline"
+)
+
+// Join is what an encoder knows of where a time base meets the one before. With it the voters choose an anchor by which no picture
+// is left out. It is zero after a jump in a feed that does not conceal, or where the other input stood ready. See journal/joining-time-bases.md.
+type Join struct {
+	// Free is the channel's time from which the time base before makes nothing. It lies within a slot while the encoder holds that open.
+	Free time.Duration
+	// Next is the presentation time of the first picture that is still to air.
+	Next timeline.PTS
+}
+
+// rounding covers a timestamp that its source rounded to a millisecond.
+const rounding = time.Millisecond
+
+func (j Join) isStated() bool { return j.Free > 0 }
+
+// overlaps reports whether an anchor puts the next picture where others have been.
+func (j Join) overlaps(a Anchor, s *Scene) bool {
+	return a.Place(j.Next, s.Host)+rounding < j.Free && j.isStated()
+}
+
+func (j *Join) code(c *codec.Coder) {
+	codec.Int(c, &j.Free)
+	codeTimestamp(c, &j.Next)
+	c.Check(j.isStated(), "a join has no time")
+}
+
+// join returns the one that suits all the sites which state any.
+func (all sightings) join() (j Join) {
+	for _, word := range all {
+		if !word.Join.isStated() {
+			continue
+		}
+		if !j.isStated() || between(word.Join.Next, j.Next) > 0 {
+			j.Next = word.Join.Next
+		}
+		j.Free = max(j.Free, word.Join.Free)
+	}
+	return j
+}
+
+// joined returns the anchor from the slot that has the join's next picture. A feed that conceals is moved later if that picture's place is taken.
+func (v *Voter) joined(next *Decision, a Anchor, j Join, chosen Sighting, words sightings, s *Scene) Anchor {
+	// No site may have finished a slot of the new anchor's by the old one.
+	free := max(j.Free, s.Channel.Segment.Times(s.slotAt(words.reached())))
+	overlap := free - a.Place(j.Next, s.Host) - rounding
+	// Beyond this limit the correction of drift would skip as many pictures, and more slowly than a sender can reconnect.
+	drift, limit := borneOut(v.leads(s), next.Lead), max(maxDrift, s.coarseness())
+	if s.Channel.Feed.Conceal && 0 < overlap && overlap <= s.mostMoved() && drift <= limit {
+		rate := s.Channel.FinestGrid().Rate
+		step := max(s.coarseness(), timeline.NewRatio(rate.Den, rate.Num).Times(1))
+		a.Offset = onGrid(advanced(a.Offset, (overlap/step+1)*step), chosen.Shown, s)
+		if next.Lead == 0 && drift+between(chosen.Fit, a.Offset) > limit {
+			next.Lead = s.coarseness() // copied pictures move by a whole segment, so one reconnect may take them past it
+		}
+	}
+	a.From = s.slotAt(max(a.Place(j.Next, s.Host), free) + rounding)
+	if !s.Channel.Feed.Conceal { // nor may one that has not slipped be about to
+		a.From = max(a.From, s.slotFrom(words.onTime().that(Placed).reached()))
+	}
+	return a
+}
+
+// mostMoved returns the greatest overlap for which a time base is moved. A sender with more is sending again what has aired.
+func (s *Scene) mostMoved() time.Duration {
+	return s.Channel.Segment.Times(1) + s.coarseness() + leastJump
+}
+
+// mayBeMoved reports whether joined can have given an anchor to a time base for which this site would ask another offset.
+func (s *Scene) mayBeMoved(a Anchor, fit timeline.PTS) bool {
+	moved := between(fit, a.Offset)
+	return s.Channel.Feed.Conceal && 0 < moved && moved <= s.mostMoved()+s.coarseness()
+}

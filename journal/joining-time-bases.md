@@ -1,0 +1,47 @@
+# Joining one time base to the next
+
+**Problem.** No slot was made by two anchors, and the voters did not know what the encoders had made of the old one's last. So [a quick reconnect](bugs/quick-reconnect-loses-pictures.md) and [a late feed](bugs/late-feed-loses-pictures.md) each lost the rest of a slot.
+
+## Options
+
+These were weighed by argument. Only the last two were built.
+
+| Option | Verdict |
+|---|---|
+| Always move the new push on to the next slot | The moves add up, by a second each on average, and the correction of drift then skips as many pictures. |
+| Cut the slot short, and make it anew from both pushes | A store takes three short copies for a gap. |
+| Pad at once, and join the two ffmpegs' frames | With B-frames the old one's output cannot be cut at any frame, and sound would have a seam. |
+| **Hold the runs, and give the same ffmpegs the new push** | Chosen. A run's timestamps are shifted by the difference of the anchors, so the absence is a hole that ffmpeg fills already. Only that slot is made so. Fresh runs make the next, as at a site that has restarted. |
+| **Move the new push by just its overlap** | Chosen for the rest: copied pictures, a first burst, and a slot that could not be held. |
+
+## The missing fact
+
+An encoder that awaits an anchor now states a `Join`: from when the old time base makes nothing, and the first picture that is still to air. The anchor starts with that picture's slot, and is moved if the place is taken.
+For a late feed that picture is the first of the short slot. The rule that a concealing feed's anchor starts after the old one's last slot remains only where no site states a join, as when a backup fills the slot.
+
+A slot is not held if one of its tracks is already complete, since all must name one anchor. Nor is it if ffmpeg is a segment behind, since a replay reads one time base. It is given up after 6 s without an anchor. In each case the new push is moved.
+
+A site takes a moved anchor for its own if its time base began at the same timestamp, and the anchor is later than it would have asked. An older series never is.
+
+## Measured
+
+ffmpeg pushed numbered pictures by RTMP to `lockstep up` on a busy machine, one file after another, to the same gateway or another. Each row is one run.
+
+| Track | Reconnects | Absence, in frames at 30 a second | Pictures lost | Segments without sound |
+|---|---|---|---|---|
+| Encoded | 8 | 9 to 15 | 0 of 1,353 | 0 of 25 |
+| Copied | 3 | The rest of the segment | 0 of 603 | 0 of 12 |
+
+## What went wrong
+
+- Letting every copied channel run two segments ahead failed the test of drift, rightly. The allowance is now recorded as the decision's `Lead`, and only when a join needs it.
+- On a cluster, 4 of 8 reconnects lost the sound of the slot *before* the held one. ffmpeg gives the last of that only with more input, by when the run named the new anchor, and stores refused it beside the old one's pictures. The fake ffmpeg had stated no evidence.
+- The fake ffmpeg did not repeat a first picture back to the slot's start, so a restarted site seemed to be 14 pictures out.
+- A run that started from an old keyframe made the run before give up slots that it would not make itself. That cost a slot's sound.
+
+## What is left
+
+- [A copied sender that keeps reconnecting](bugs/copied-reconnects-add-up.md) is a limit.
+- A push that is replaced before it has an anchor, within about half a second, is not aired.
+- A site that restarts in the slot makes it from the new push alone. Its copy has less of the feed than the others'.
+- If the size changes at the reconnect and a track has a `preset`, the absence ends with one frame of the old push's last keyframe.
