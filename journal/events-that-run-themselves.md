@@ -47,3 +47,8 @@ Sending channels home fills a store further than a booking may, and so could hav
 
 An event with no end is booked for 12 hours. A period that rolled on with the clock was dropped: each later edit of the channel would have been a new claim, and could be refused.
 One segment in five for a copied track's mending is a guess between a wired sender, which needs almost none, and one that skips a picture in 100, which needs nearly half.
+
+## Found by using it
+
+A blackout on a waiting event was refused, since it did not overlap the parked slot. One that was over before the push came would then have kept the event from starting. Blackouts now go by the earliest start.
+On a cluster, two events that started in a blackout showed the slate from their first segment, one of them encrypted.

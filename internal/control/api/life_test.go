@@ -173,6 +173,20 @@ func TestATestBeforeItsStartDoesNotStartAnEvent(t *testing.T) {
 	c.expectKeys("final", `{"start": "2030-06-01T18:01:00Z", "start_with_push": null}`)
 }
 
+func TestRightsCanBeSetWhileAnEventWaitsAndDoNotKeepItFromStarting(t *testing.T) {
+	c := withFinal(t, byItself+"}")
+	c.operator().expect(200, "POST /v1/channels/final/blackouts", `{"until": `+c.in(time.Minute)+`}`)
+	c.operator().expect(200, "POST /v1/channels/final/holds", `{"from": `+c.in(0)+`, "until": `+c.in(time.Minute)+`}`)
+	c.operator().expect(200, "POST /v1/channels/final/holds", `{"from": `+c.in(time.Minute)+`, "until": `+c.in(time.Hour)+`}`)
+	c.operator().refused(422, "would hide nothing", "PATCH /v1/channels/final", `{"start": `+c.in(24*time.Hour)+`}`)
+	c.wait(10 * time.Minute)
+	c.members[0].hears(allUp, 2)
+	c.expectKeys("final", `{"start": `+c.in(-2*time.Second)+`, "start_with_push": null}`)
+	if held := c.reader().expect(200, "GET /v1/catalog?channel=final", "").Body.String(); !strings.Contains(held, "holds") {
+		t.Errorf("the catalog has %s", held)
+	}
+}
+
 func TestHealthNamesWhatIsWrong(t *testing.T) {
 	misfit := inputs.Input{Up: true, Trouble: "track 720p is copied, and the feed's pictures are 640x360; send 1280x720"}
 	for _, c := range []struct {

@@ -56,7 +56,7 @@ func (d *Draft) StartWithPush(name string, cameAgo time.Duration) error {
 		return err
 	}
 	joined := ch.Joined()
-	start := joined.Start(max(joined.SlotAt(d.now.Add(-min(cameAgo, ReachesBack))), joined.SlotFrom(ch.AwaitsPushFrom)))
+	start := joined.Start(max(joined.SlotAt(d.now.Add(-min(cameAgo, ReachesBack))), joined.EarliestSlot()))
 	keys := record.Keys.Keys()
 	keys["start"] = timeText(start)
 	delete(keys, "start_with_push")

@@ -30,7 +30,7 @@ func asBooked(ch *config.Channel, now time.Time) *config.Channel {
 		return ch
 	}
 	booked, start := *ch, ch.Start(ch.First)
-	if booked.First = ch.SlotFrom(ch.EarliestStart()); isOpenEvent(ch) && now.Sub(start) < eventLasts/2 {
+	if booked.First = ch.EarliestSlot(); isOpenEvent(ch) && now.Sub(start) < eventLasts/2 {
 		booked.End = ch.SlotFrom(start.Add(eventLasts))
 	}
 	return &booked

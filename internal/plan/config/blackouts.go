@@ -132,17 +132,21 @@ func (c change) checkBlackouts(was, is *Channel) error {
 	return nil
 }
 
-// Overlaps reports whether a blackout covers any of the channel's slots.
-func (ch *Channel) Overlaps(b Blackout) bool { return max(b.From, ch.First) < min(b.To, ch.End) }
+// Overlaps reports whether a blackout covers any slot that the channel has, or that a push may yet give it.
+func (ch *Channel) Overlaps(b Blackout) bool {
+	return max(b.From, ch.EarliestSlot()) < min(b.To, ch.End)
+}
 
 // checkBlackoutsOverlap refuses a blackout for the wrong day, and a new start that takes a match out of its blackout.
-// One may still be ended before the match starts, or be left over by an early end.
+// One may still be ended before the match starts, or be left over by an early end or a late push.
 func checkBlackoutsOverlap(was, is *Channel) error {
 	for _, b := range is.Blackouts {
-		leftOver := func(old Blackout) bool { return old.SameStart(b) && (was.First == is.First || !was.Overlaps(old)) }
+		leftOver := func(old Blackout) bool {
+			return old.SameStart(b) && (was.First == is.First || !was.Overlaps(old) || was.AwaitsPush() && !is.AwaitsPush())
+		}
 		if !is.Overlaps(b) && (was == nil || !slices.ContainsFunc(was.Blackouts, leftOver)) {
 			return fmt.Errorf("the blackout from %s would hide nothing, since the channel starts at %s and is not on air then; move the blackout, or take it out",
-				is.Start(b.From).UTC().Format(time.RFC3339Nano), is.Start(is.First).UTC().Format(time.RFC3339Nano))
+				is.Start(b.From).UTC().Format(time.RFC3339Nano), is.EarliestStart().UTC().Format(time.RFC3339Nano))
 		}
 	}
 	return nil

@@ -1,6 +1,10 @@
 package config
 
-import "time"
+import (
+	"time"
+
+	"lockstep/internal/media/timeline"
+)
 
 const (
 	// LongestWait is how long a channel waits for its first input.
@@ -20,13 +24,16 @@ type Triggers struct {
 // AwaitsPush reports whether the channel is to start with a push, and none has started it.
 func (t Triggers) AwaitsPush() bool { return !t.AwaitsPushFrom.IsZero() }
 
-// EarliestStart returns the `start` among the channel's keys.
-func (ch *Channel) EarliestStart() time.Time {
+// EarliestSlot returns the first slot from the `start` among the channel's keys.
+func (ch *Channel) EarliestSlot() timeline.Slot {
 	if ch.AwaitsPush() {
-		return ch.AwaitsPushFrom
+		return ch.SlotFrom(ch.AwaitsPushFrom)
 	}
-	return ch.Start(ch.First)
+	return ch.First
 }
+
+// EarliestStart returns when that starts.
+func (ch *Channel) EarliestStart() time.Time { return ch.Start(ch.EarliestSlot()) }
 
 // readTriggers is called once the feed has been read, and before a channel is cut into parts.
 func readTriggers(ch *Channel, field func(string) value) {
