@@ -35,7 +35,7 @@ const Path = "/v1/"
 
 // Server answers the API at one member.
 type Server struct {
-	// AskStore, AskEnds, AskAccounts, AskHealth and Members may be set before the first call.
+	// AskStore, AskEnds, AskAccounts, AskHealth, Members and Relief may be set before the first call.
 	AskStore    AskStore
 	AskEnds     AskEnds
 	AskAccounts AskAccounts
@@ -45,6 +45,7 @@ type Server struct {
 	// AskFingerprints is draft.AskFingerprints.
 	AskFingerprints func(ctx context.Context, channels []string) map[string][]uint64
 	Members         Members
+	Relief          Relief
 	// Loads is to be given nodes' reports. Until it has any, channels are placed by their bookings alone, and none is refused for lack of room.
 	Loads *load.Tracker
 	// Inputs is to be given encoders' reports of those.
@@ -64,7 +65,7 @@ type Server struct {
 
 // New returns the API of a member whose log feeds s. Changes are judged at the time that now gives.
 func New(s *state.State, log raftlog.Log, now func() time.Time) *Server {
-	server := &Server{Loads: load.NewTracker(s), state: s, log: log, now: now, limits: newLimits(), turns: newTurns(rand.Text()), mux: http.NewServeMux()}
+	server := &Server{Relief: noRelief{}, Loads: load.NewTracker(s), state: s, log: log, now: now, limits: newLimits(), turns: newTurns(rand.Text()), mux: http.NewServeMux()}
 	server.History = func(read func(*chain.History)) { read(&chain.History{Now: chain.Position{Revision: s.Revision()}}) }
 	allowed := map[string][]string{}
 	for _, r := range routes {
@@ -93,6 +94,8 @@ type call struct {
 	route   route
 	user    pki.Identity
 	body    []byte
+	// relief does nothing once the call has made its change, or if another member has passed it on.
+	relief Relief
 	// deadline is when the call gives up waiting for the log. Time spent on validation puts it off.
 	deadline time.Time
 	// conditional says that the present validation has checked the preconditions.
@@ -125,7 +128,7 @@ const (
 
 func (s *Server) handler(r route) http.HandlerFunc {
 	return func(w http.ResponseWriter, request *http.Request) {
-		c := &call{Server: s, ctx: request.Context(), request: request, route: r, user: pki.Peer(request)}
+		c := newCall(s, request, r)
 		err := c.authorize(r.role)
 		if err == nil {
 			err = c.checkQuery(r)
@@ -141,6 +144,9 @@ func (s *Server) handler(r route) http.HandlerFunc {
 		}
 		defer leave()
 		answer, err := c.serve()
+		if c.forwardIfRelieved(w, err) {
+			return
+		}
 		if err != nil {
 			fail(w, err)
 			return

@@ -45,8 +45,10 @@ func (c *call) barrier() error {
 	ctx, cancel := context.WithDeadline(c.ctx, c.deadline)
 	defer cancel()
 	for {
-		err := c.log.Barrier(ctx)
-		switch {
+		err := c.untilRelieved(ctx, c.log.Barrier)
+		switch _, isRelieved := errors.AsType[relieved](err); {
+		case isRelieved:
+			return err
 		case err != nil:
 			return failure{http.StatusServiceUnavailable, fmt.Sprintf("%v; nothing was changed", err)}
 		case c.state.Topology() != nil:
@@ -65,7 +67,7 @@ func (c *call) propose(change *state.Change) (raftlog.Result, error) {
 	}
 	ctx, cancel := context.WithDeadline(c.ctx, c.deadline)
 	defer cancel()
-	result, err := c.log.Propose(ctx, raftlog.Proposal{Data: entry})
+	result, err := c.commitEntry(ctx, entry)
 	if err != nil && !errors.Is(err, raftlog.ErrFailed) {
 		return result, failure{http.StatusServiceUnavailable, fmt.Sprintf("%v; the change may or may not be made, and is safe to repeat", err)}
 	}
@@ -106,6 +108,9 @@ func (c *call) commit(s step) (reply, error) {
 		err = c.barrier()
 	}
 	for err == nil {
+		if err := c.checkNotRelieved(); err != nil {
+			return reply{}, err
+		}
 		if !pausing {
 			c.awaitPause()
 		}
@@ -187,7 +192,7 @@ func (c *call) proposeAttempt(a *attempt) (done bool, err error) {
 	case outcome != state.Done:
 		return false, fmt.Errorf("the log could not apply the change: %s", outcome)
 	}
-	a.reply.revision = result.Revision
+	a.reply.revision, c.relief = result.Revision, noRelief{}
 	if a.reply.tagWithRevision {
 		a.reply.etag = tagOf(result.Revision)
 	}

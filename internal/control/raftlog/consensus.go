@@ -27,12 +27,13 @@ const (
 // consensus is one run of Raft on one folder. It ends with ctx.
 type consensus struct {
 	*raft.Raft
-	ctx    context.Context
-	id     membership.ID
-	floor  membership.Floor
-	stream *stream
-	inbox  chan raft.RPC
-	now    func() time.Time
+	ctx     context.Context
+	id      membership.ID
+	floor   membership.Floor
+	stream  *stream
+	network *raft.NetworkTransport
+	inbox   chan raft.RPC
+	now     func() time.Time
 }
 
 // startRaft returns once Raft runs. Any failure, now or later, goes to stop.
@@ -43,6 +44,7 @@ func (m *Member) startRaft(ctx context.Context, stop context.CancelCauseFunc, f 
 	network := raft.NewNetworkTransportWithConfig(&raft.NetworkTransportConfig{
 		Stream: c.stream, Logger: logger, MaxPool: 3, MaxRPCsInFlight: rpcsInFlight, Timeout: rpcTimeout,
 	})
+	c.network = network
 	context.AfterFunc(ctx, func() { _ = network.Close() })
 	started := make(chan struct{})
 	t := &transport{
@@ -129,6 +131,12 @@ func (c *consensus) adoptTerm(term uint64) {
 	case c.inbox <- raft.RPC{Command: request, RespChan: make(chan raft.RPCResponse, 1)}:
 	case <-time.After(retryAfter):
 	}
+}
+
+// askToStand has a voter call an election at once, in which the others vote though they have a leader. That is always safe.
+func (c *consensus) askToStand(voter membership.ID) {
+	request := &raft.TimeoutNowRequest{RPCHeader: raft.RPCHeader{ProtocolVersion: raft.ProtocolVersionMax}}
+	_ = c.network.TimeoutNow(raft.ServerID(voter), raft.ServerAddress(voter), request, new(raft.TimeoutNowResponse)) // the next report shows whether it worked
 }
 
 // take starts a change of the members. Whether it worked shows in the next report.

@@ -161,7 +161,7 @@ func openFolder(dir string, wrap func(Database) Database, into *replica) (*folde
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, errNoFolder
 	}
-	f := &folder{db: &checked{applying: make(chan struct{}, 1)}}
+	f := &folder{db: &checked{pace: new(pace), applying: make(chan struct{}, 1)}}
 	text, err := os.ReadFile(filepath.Join(path, identityFile))
 	if err == nil {
 		err = json.Unmarshal(text, &f.identity)

@@ -53,6 +53,7 @@ func contain(work func() error) (err error) {
 // checked is a Database with a checksum on everything, which returns errors and never panics.
 type checked struct {
 	db           Database
+	pace         *pace
 	writingSince atomic.Pointer[time.Time]
 	applying     chan struct{} // is held from the record of a commit until it is applied, so that the record never goes back
 
@@ -78,7 +79,8 @@ func (c *checked) update(change func()) {
 	change()
 }
 
-func (c *checked) write(work func() error) error {
+func (c *checked) write(bytes int, work func() error) error {
+	defer c.pace.watch(bytes)()
 	c.writingSince.Store(new(time.Now()))
 	defer c.writingSince.Store(nil)
 	return contain(work)
@@ -124,11 +126,12 @@ func (c *checked) get(index uint64, l *raft.Log) error {
 }
 
 func (c *checked) append(logs []*raft.Log) error {
-	summed := make([]*raft.Log, len(logs))
+	summed, bytes := make([]*raft.Log, len(logs)), 0
 	for i, l := range logs {
+		bytes += len(l.Data)
 		summed[i] = &raft.Log{Index: l.Index, Term: l.Term, Type: l.Type, Data: l.Data, AppendedAt: l.AppendedAt, Extensions: entrySum(l.Index, l)}
 	}
-	err := c.write(func() error { return c.db.StoreLogs(summed) })
+	err := c.write(bytes, func() error { return c.db.StoreLogs(summed) })
 	if err == nil {
 		c.update(func() { c.last = idOf(logs[len(logs)-1]) })
 	}
@@ -169,7 +172,7 @@ func (c *checked) value(key []byte) ([]byte, error) {
 }
 
 func (c *checked) setValue(key, value []byte) error {
-	return c.write(func() error { return c.db.Set(key, append(sum(key, value), value...)) })
+	return c.write(len(value), func() error { return c.db.Set(key, append(sum(key, value), value...)) })
 }
 
 func (c *checked) number(key []byte) (uint64, error) {

@@ -63,3 +63,13 @@ type Log interface {
 	// the machine that follows it is linearizable.
 	Barrier(context.Context) error
 }
+
+// Relief is what they need to be as quick at a member whose disk is slow.
+type Relief interface {
+	// StandIn returns the store to ask instead, or "" if this member's disk is quick or no majority's is.
+	StandIn() string
+	// UntilRelieved returns a context that also ends once there is a stand-in.
+	UntilRelieved(context.Context) (context.Context, context.CancelFunc)
+	// ProposeAt is Propose at another member. This one's state machine may not have the change yet.
+	ProposeAt(ctx context.Context, store string, p Proposal) (Result, error)
+}

@@ -48,6 +48,7 @@ type Member struct {
 	client        *http.Client
 	witnesses     witnesses
 	leaderChanged signal
+	pace          pace
 	orders        chan func()            // run while the folder is closed
 	heard         chan membership.Report // from members that ask
 	fresh         membership.ID          // a folder that Run has just made, and that so cannot be old

@@ -22,6 +22,8 @@ const (
 	// ExchangePath is where members exchange their reports.
 	ExchangePath = Prefix + "exchange"
 	entriesPath  = Prefix + "entries"
+	proposePath  = Prefix + "propose"
+	probePath    = Prefix + "probe"
 	imagePath    = Prefix + "image"
 
 	// A request at entriesPath with awaitParameter gets appliedAnswer if the leader soon applies the entry. Earlier releases never say that.
@@ -39,6 +41,8 @@ func (m *Member) Handler() http.Handler {
 	mux.HandleFunc("GET "+raftPath, m.serveRaft)
 	mux.HandleFunc("POST "+ExchangePath, m.serveExchange)
 	mux.HandleFunc("POST "+entriesPath, m.serveEntry)
+	mux.HandleFunc("POST "+proposePath, m.serveProposal)
+	mux.HandleFunc("POST "+probePath, m.serveProbe)
 	mux.HandleFunc("GET "+imagePath, m.ServeImage)
 	return mux
 }

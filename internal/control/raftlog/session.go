@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"lockstep/internal/control/raftlog/membership"
@@ -25,6 +26,8 @@ type session struct {
 	answered chan struct{}
 	callers  map[string]time.Time // when each store last asked
 	archives archives
+
+	standingBack atomic.Bool
 }
 
 // useFolder returns why it has stopped.
@@ -34,6 +37,7 @@ func (m *Member) useFolder(ctx context.Context) error {
 		m.update(func() { m.empty = m.empty && errors.Is(err, errNoFolder) })
 		return err
 	}
+	f.db.pace = &m.pace
 	m.witnesses.forget()
 	m.update(func() { m.empty, m.folder, m.answers, m.lag = false, f, map[string]answer{}, membership.Lag{} })
 	s := &session{Member: m, folder: f, opened: time.Now(), answered: make(chan struct{}, 1), callers: map[string]time.Time{}}
@@ -63,6 +67,8 @@ func (s *session) run() {
 			s.admit()
 		case <-s.leaderChanged.next():
 			s.maintain()
+		case <-s.pace.changed.next():
+			s.standBack()
 		case <-ticks.C:
 			s.askAll()
 			s.admit()
@@ -136,6 +142,7 @@ func (s *session) ask(store string, self membership.Report) {
 		s.answers[store] = answer{reply, time.Now()}
 		s.lag.Hear(now, reply.Report, time.Now())
 	})
+	s.pace.changed.notify()
 	if reply.Forked && s.outvoted(self) {
 		s.stop(errForked)
 	}

@@ -30,6 +30,7 @@ func (m *Member) report() (self membership.Report, known bool) {
 		return self, known
 	}
 	self.Admitted, self.Floor, self.Leader, self.Servers = true, c.floor, c.leader(), serversOf(c.servers())
+	self.Quick = m.quickStores()
 	if self.Leads() && m.replica.applied().Term == self.Term { // until then its state may name the members of long ago
 		self.Wanted = m.Members()
 		if len(self.Wanted) == 0 {
@@ -77,12 +78,14 @@ type Status struct {
 	Closed bool `json:"closed,omitempty"`
 	// Behind says that it has a leader, but cannot yet stand in for another member.
 	Behind bool `json:"behind,omitempty"`
+	// StandIn is the store that answers in its place, while its disk is slow.
+	StandIn string `json:"stand_in,omitempty"`
 }
 
 // Status describes the member. Its ID is empty, with no trouble, at a store that is not a member.
 func (m *Member) Status() Status {
 	self, known := m.report()
-	status := Status{Report: self, Closed: !known, Behind: self.Leader != "" && m.behind()}
+	status := Status{Report: self, Closed: !known, Behind: self.Leader != "" && m.behind(), StandIn: m.StandIn()}
 	m.View(func(*chain.History) { status.Forks = m.replica.Forks })
 	trouble := m.obsolete()
 	m.update(func() {

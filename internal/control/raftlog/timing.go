@@ -15,6 +15,11 @@ const (
 	snapshotEvery = 10 * time.Second
 	// stalledAfter is how long a leader's write may take before it lets another member take over.
 	stalledAfter = 2 * time.Second
+	// slowWrite is how long a write of a sound disk may take, beside its bytes at leastWriteRate a second. A change waits for
+	// about three in a row.
+	slowWrite, leastWriteRate = 300 * time.Millisecond, 20 << 20
+	// slowFor is how long a disk counts as slow after a slow write, and probeEvery how often it is then tried.
+	slowFor, probeEvery = 10 * time.Second, time.Second
 
 	// quorumTimeout bounds Propose and Barrier, and leaves the API time to answer within 5 s.
 	quorumTimeout = 4500 * time.Millisecond

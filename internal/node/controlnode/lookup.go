@@ -28,7 +28,7 @@ func (m *member) serveQuestion(w http.ResponseWriter, r *http.Request) {
 	if !raftlog.Decode(w, r, maxQuestion, &q) {
 		return
 	}
-	current := m.Current()
+	current := prompt{m.Member}.Current()
 	answer := lookup.AnswerFrom(m.state, q)
 	answer.Current = current
 	mtls.Reply(w, answer)

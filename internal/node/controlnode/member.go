@@ -57,7 +57,7 @@ func newMember(n *Node) (m *member, err error) {
 	m = &member{node: n, state: state.New(), clock: api.NewClock(n.Now, timeline.Mono), unreadable: map[string]bool{}}
 	m.Member, err = raftlog.New(raftlog.Options{
 		Store: n.Name, Dir: filepath.Join(n.self.Data, Folder), Cluster: n.creds.ClusterID(), Machine: m.state, Log: n.Log, Now: m.clock.Now,
-		Dial: n.dial, Members: m.wanted, Witnesses: n.witnesses, AskArchive: n.askArchivedPosition, SnapshotAfter: n.SnapshotAfter,
+		Dial: n.dial, Members: m.wanted, Witnesses: n.witnesses, AskArchive: n.askArchivedPosition, SnapshotAfter: n.SnapshotAfter, WrapDatabase: n.WrapDatabase,
 	})
 	if err != nil {
 		return nil, err
@@ -66,9 +66,9 @@ func newMember(n *Node) (m *member, err error) {
 	m.loads, m.api.ClusterID, m.api.History, m.api.Members = m.api.Loads, m.Cluster, m.View, m
 	m.api.AskStore, m.api.AskEnds, m.api.AskHealth = n.askStore, n.askEnds, n.askHealth
 	m.api.AskErased, m.api.AskRecorded, m.api.AskAccounts = n.askErased, n.askRecorded, n.askAccounts
-	m.api.AskFingerprints = n.askFingerprints
 	m.webhooks = webhook.Sender{State: m.state, Log: m.Member, Now: m.Now}
-	m.followers = follower.Server{Member: m.Member, Source: m.state, Fork: m.saveFork, Shares: new(follower.Collector)}
+	m.api.AskFingerprints, m.api.Relief = n.askFingerprints, m
+	m.followers = follower.Server{Member: prompt{m.Member}, Source: m.state, Fork: m.saveFork, Shares: new(follower.Collector)}
 	return m, nil
 }
 

@@ -20,6 +20,7 @@ import (
 	"lockstep/internal/control/catalog"
 	"lockstep/internal/control/follower"
 	"lockstep/internal/control/load"
+	"lockstep/internal/control/raftlog"
 	"lockstep/internal/control/rebalance"
 	"lockstep/internal/control/state"
 	"lockstep/internal/media/timeline"
@@ -64,6 +65,7 @@ type Options struct {
 
 	// For tests.
 	SnapshotAfter uint64
+	WrapDatabase  func(raftlog.Database) raftlog.Database
 	Now           func() time.Time // the node's time
 }
 

@@ -13,11 +13,13 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"lockstep/internal/control/client"
 	"lockstep/internal/control/draft"
+	"lockstep/internal/control/raftlog/logtest"
 	"lockstep/internal/node/controlnode"
 	"lockstep/internal/operator/local"
 	"lockstep/internal/plan/config"
@@ -38,6 +40,7 @@ type cluster struct {
 	stops  map[string]func()
 	kept   sync.Map // the Predecessors of those that have one, by name
 	clocks sync.Map // likewise, of those whose clock is wrong
+	delays sync.Map // how long each write of the control log takes, as an *atomic.Int64 by name
 }
 
 func start(t *testing.T) *cluster { return startFrom(t, file) }
@@ -118,6 +121,8 @@ func (c *cluster) run(ctx context.Context, self config.Node, creds *pki.Credenti
 	defer logFile.Close()
 	log := slog.New(slog.NewTextHandler(logFile, nil))
 	options := controlnode.Options{File: c.fileOf(self.Name), Role: self.Role, Name: self.Name, Log: log}
+	delay, _ := c.delays.LoadOrStore(self.Name, new(atomic.Int64))
+	options.WrapDatabase = logtest.Delayed(delay.(*atomic.Int64))
 	if clock, wrong := c.clocks.Load(self.Name); wrong {
 		options.Now = clock.(func() time.Time)
 	}

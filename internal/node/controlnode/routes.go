@@ -100,6 +100,7 @@ func (n *Node) routes() http.Handler {
 		return mux
 	}
 	mux.Handle(api.Path, m.onlyAtMember(m.api))
+	allow(forwardedPrefix+api.Path, n.forPlanned(m.serveForwarded), pki.Store)
 	allow("GET "+TimePath, n.serveTime, anyNode...)
 	allow("POST "+TimePath, n.serveTimeConfirmation, pki.Admin)
 	allow(raftlog.Prefix, m.Handler().ServeHTTP, pki.Store)

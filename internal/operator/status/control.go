@@ -22,14 +22,17 @@ type Control struct {
 
 func controlOf(c *config.Cluster, got answers) (control Control) {
 	var told, awaitsImport bool
-	var importWaits, forkedAt, unmended string
 	slow := map[string]float64{}
+	var importWaits, forkedAt, unmended, slowDisk string
 	for _, s := range c.Stores() {
 		said := got.stores[s.Name].said.Control
 		if said == nil {
 			continue
 		}
 		told, awaitsImport, importWaits = true, awaitsImport || said.AwaitsImport, cmp.Or(importWaits, said.ImportWaits)
+		if said.IsMember() && said.Member.StandIn != "" {
+			slowDisk = fmt.Sprintf("; the disk of %s is slow, so %s answers in its place", s.Name, said.Member.StandIn)
+		}
 		if !said.IsMember() || !said.Quorum {
 			continue
 		}
@@ -65,7 +68,7 @@ func controlOf(c *config.Cluster, got answers) (control Control) {
 	case len(slow) > 0:
 		control.Health = Health{Degraded, describeSlow(slow)}
 	default:
-		control.Health = Health{OK, fmt.Sprintf("revision %d; %s leads, and %d of 3 members vote", control.Revision, control.Leader, len(control.Voting))}
+		control.Health = Health{OK, fmt.Sprintf("revision %d; %s leads, and %d of 3 members vote", control.Revision, control.Leader, len(control.Voting)) + slowDisk}
 	}
 	return control
 }

@@ -40,6 +40,9 @@ type Report struct {
 	Leader   ID       `json:"leader,omitempty"`
 	Wanted   []string `json:"wanted,omitempty"` // from a leader: the stores that should be members
 
+	// Quick has the stores whose disks are quick, of this one and those that it hears.
+	Quick []string `json:"quick,omitempty"`
+
 	Restored bool `json:"restored,omitempty"` // the operator has said that its folder may be old
 }
 
