@@ -161,6 +161,8 @@ its figures are of that day too. The [manual](../README.md#manual) has today's p
 | [serving-cost](serving-cost.md) | Few workers run the event loops, which doubles playlists for each core on a large machine. A row is one fetch. The aims for a packager's processor time were missed. | |
 | [serving-encrypted-channels](serving-encrypted-channels.md) | Cheaper writes to S3 and fewer walks save packagers 7%, which misses the aim. Full workers get help, which restores the peak rate. Fewer renewals of leases gained nothing. | |
 | [placement-by-load](placement-by-load.md) | Bookings and nodes' reports place, refuse and even out channels. A starved packager hands over, but viewers who stay on it still wait. | |
+| [lossy-links](lossy-links.md) | A stream is striped over as many connections as the kernel's windows call for. Live holds at 3% loss under Reno, where 0.1% stopped it. | |
+| [slow-control-disk](slow-control-disk.md) | A member with a slow disk gives up the lead and passes its calls on. Bookings' p99 falls from 4.7 s to 0.6. | |
 | [groups](groups.md) | A `group` key divides the nodes. Among simulated peers, a store has ten links at 400 channels and at 40,000. | |
 
 ## Operating

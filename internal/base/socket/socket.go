@@ -13,6 +13,7 @@ import (
 	"net"
 	"os"
 	"sync"
+	"sync/atomic"
 	"syscall"
 )
 
@@ -39,6 +40,9 @@ type Conn struct {
 	writing sync.Mutex
 	out     *buffer // nil except within Gather
 	unsent  int
+
+	written, lookedAt atomic.Int64  // bytes; see Look
+	resent            atomic.Uint32 // packets, when Look last found bytes waiting
 }
 
 // Dial connects to a TCP address.
@@ -149,6 +153,7 @@ func (c *Conn) send(p []byte) (sent int, failure error) {
 			switch n, err := write(int(fd), p[sent:]); {
 			case err == nil:
 				sent += n
+				c.written.Add(int64(n))
 			case errors.Is(err, syscall.EAGAIN):
 				return false
 			case !errors.Is(err, syscall.EINTR):

@@ -7,6 +7,7 @@ import (
 	"lockstep/internal/packager/segments"
 	"lockstep/internal/plan/config"
 	"lockstep/internal/transport/pki"
+	"lockstep/internal/transport/stripe"
 )
 
 // holders is the way to the segments of each store and owner that has been needed. It is safe for concurrent use.
@@ -43,8 +44,9 @@ func (s *holders) at(name, address string, isOwner bool) segments.Holder {
 		if h = (segments.Holder{Name: name, IsOwner: isOwner}); isOwner {
 			h.Live, h.Low = s.creds.Multiplexed(name), s.creds.Multiplexed(name)
 		} else {
-			h.Live = s.creds.Client(name)
-			h.Low = &http.Client{Transport: h.Live.Transport.(*http.Transport).Clone()}
+			live := s.creds.Client(name).Transport.(*http.Transport)
+			h.Live = &http.Client{Transport: stripe.Transport{RoundTripper: live}}
+			h.Low = &http.Client{Transport: stripe.Transport{RoundTripper: live.Clone()}}
 		}
 		s.known[name] = h
 	}

@@ -7,11 +7,9 @@ import (
 	"errors"
 	"io"
 	"net/http"
-	"strconv"
 	"time"
 
 	"lockstep/internal/base/buffers"
-	"lockstep/internal/base/socket"
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/outcome"
 	"lockstep/internal/plan/config"
@@ -19,7 +17,6 @@ import (
 	"lockstep/internal/store"
 	"lockstep/internal/store/medialog"
 	"lockstep/internal/store/policy"
-	"lockstep/internal/transport/mtls"
 	"lockstep/internal/transport/pki"
 )
 
@@ -171,23 +168,22 @@ func (n *node) sendSegment(w http.ResponseWriter, r *http.Request, kind config.K
 }
 
 func (n *node) sendMedia(w http.ResponseWriter, r *http.Request, kind config.Kind, size int, send func(io.Writer) error) {
-	control := http.NewResponseController(w)
-	_ = control.SetWriteDeadline(time.Now().Add(policy.SendTime(size)))
+	_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(policy.SendTime(size)))
 	w.Header().Set("Content-Type", string(kind)+"/mp4")
-	w.Header().Set("Content-Length", strconv.Itoa(size))
-	write := func() error { return errors.Join(send(w), control.Flush()) }
-	var err error
-	if r.ProtoMajor == 1 {
-		err = mtls.Accepted(r).(*socket.Conn).Gather(write)
-	} else {
-		err = write() // other requests share the connection
-	}
-	if err != nil {
+	if n.links.SendBody(w, r, size, crossesIn(wire.PriorityOf(r)), send) != nil {
 		panic(http.ErrAbortHandler) // closes the connection
 	}
 	if r.Method != http.MethodHead {
 		n.metrics.served.Add(float64(size))
 	}
+}
+
+// crossesIn returns how long an answer should take, on a link that needs stripes for that.
+func crossesIn(p priority) time.Duration {
+	if p == wire.Live {
+		return policy.LiveCrossing
+	}
+	return policy.BackgroundCrossing
 }
 
 func (n *node) findCopy(r *http.Request) (copies []found, err error) {

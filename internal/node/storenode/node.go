@@ -29,6 +29,7 @@ import (
 	"lockstep/internal/transport/link"
 	"lockstep/internal/transport/mtls"
 	"lockstep/internal/transport/pki"
+	"lockstep/internal/transport/stripe"
 	"lockstep/internal/transport/trunk"
 )
 
@@ -80,6 +81,7 @@ type node struct {
 	partialUploads partialUploads
 	outbox         outbox
 	trunks         *trunk.Pool
+	links          stripe.Sender
 	rehearsals     [outcome.Sites]flight.Rounds[[]Rehearsed] // by the site that they do without
 
 	fetches    sync.WaitGroup

@@ -11,6 +11,7 @@ import (
 	"lockstep/internal/base/buffers"
 	"lockstep/internal/outcome"
 	"lockstep/internal/store"
+	"lockstep/internal/transport/pki"
 	"lockstep/internal/transport/trunk"
 )
 
@@ -39,7 +40,9 @@ func (n *node) serveTrunk(w http.ResponseWriter, r *http.Request) {
 		}
 		return c
 	}
-	trunk.Serve(w, r, open, func(bytes int) { n.metrics.served.Add(float64(bytes)) })
+	name := pki.Peer(r).Name
+	to := func() trunk.Peer { return n.lineup.Load().peers[name] }
+	trunk.Serve(w, r, &n.links, to, open, func(bytes int) { n.metrics.served.Add(float64(bytes)) })
 }
 
 // lend gives a reader its copy, verified, and takes the memory back when ctx ends.

@@ -3,9 +3,9 @@ package storenode
 import (
 	"context"
 	"errors"
-	"log/slog"
+	"io"
 	"net/http"
-	"net/http/httputil"
+	"net/url"
 	"strconv"
 	"strings"
 	"time"
@@ -14,6 +14,7 @@ import (
 	"lockstep/internal/store"
 	"lockstep/internal/store/policy"
 	"lockstep/internal/transport/pki"
+	"lockstep/internal/transport/stripe"
 )
 
 const (
@@ -49,14 +50,26 @@ func (n *node) serveRelay(w http.ResponseWriter, r *http.Request) {
 	}
 	defer memory.leave(amount)
 	_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(policy.ReplyTimeout))
-	proxy := httputil.ReverseProxy{
-		Transport: n.creds.Client(peer.Name).Transport,
-		ErrorLog:  slog.NewLogLogger(n.log.Handler(), slog.LevelDebug),
-		Rewrite: func(p *httputil.ProxyRequest) {
-			to := p.Out.URL
-			to.Scheme, to.Host, to.RawPath = "https", peer.Address, ""
-			to.Path = "/copies/" + ch.Name + "/" + ch.Tracks[track].Name + "/" + strconv.FormatUint(tfdt, 10) + ".m4s"
-		},
+	path := "/copies/" + ch.Name + "/" + ch.Tracks[track].Name + "/" + strconv.FormatUint(tfdt, 10) + ".m4s"
+	to := &url.URL{Scheme: "https", Host: peer.Address, Path: path, RawQuery: r.URL.RawQuery}
+	request := &http.Request{Method: r.Method, URL: to, Header: r.Header}
+	response, err := stripe.Transport{RoundTripper: n.creds.Client(peer.Name).Transport}.RoundTrip(request.WithContext(ctx))
+	if err != nil {
+		fail(w, r, refusal{http.StatusBadGateway, err})
+		return
 	}
-	proxy.ServeHTTP(w, r.WithContext(ctx))
+	defer response.Body.Close()
+	pass := func(w io.Writer) error {
+		_, err := io.Copy(w, response.Body)
+		return err
+	}
+	if response.StatusCode != http.StatusOK {
+		w.WriteHeader(response.StatusCode)
+		_ = pass(w) // the status says enough
+		return
+	}
+	if response.ContentLength >= 0 { // a striped answer states none
+		size = uint64(response.ContentLength)
+	}
+	n.sendMedia(w, r, ch.Tracks[track].Kind, int(size), pass)
 }

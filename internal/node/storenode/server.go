@@ -19,6 +19,7 @@ import (
 	"lockstep/internal/store/policy"
 	"lockstep/internal/transport/link"
 	"lockstep/internal/transport/pki"
+	"lockstep/internal/transport/stripe"
 	"lockstep/internal/transport/trunk"
 	"lockstep/internal/transport/uploads"
 )
@@ -42,6 +43,7 @@ func (n *node) routes() http.Handler {
 	allow("GET /runs", n.serveRun, pki.Store, pki.Packager, pki.Operator)
 	allow("GET /relay/{store}/copies/{channel}/{track}/{name}", n.serveRelay, pki.Packager)
 	allow("POST "+trunk.Path, n.serveTrunk, pki.Store)
+	allow("GET "+stripe.Path, n.links.ServeHTTP, pki.Store, pki.Packager)
 	allow("GET /status", n.serveStatus, pki.Reader, pki.Packager, pki.Store)
 	allow("POST "+controlnode.EndsPath, n.serveEnds, pki.Store)
 	allow("POST "+controlnode.AccountsPath, n.serveAccounts, pki.Store)

@@ -35,6 +35,7 @@ type Status struct {
 	Disk               DiskStatus          `json:"disk"`
 	File               config.Standing     `json:"file"`
 	Control            *controlnode.Status `json:"control,omitempty"`
+	LossyLinks         []LossyLink         `json:"lossy_links,omitempty"`
 	Refusals           []Refusal           `json:"refusals,omitempty"`       // of uploads, in the last minute
 	ConfigRefusal      string              `json:"config_refusal,omitempty"` // why the file on disk is not in use
 	CertificateExpires time.Time           `json:"certificate_expires"`
@@ -102,6 +103,7 @@ func (n *node) status() Status {
 	if s.Disk.HeldUp {
 		s.Disk.Refusal = message(n.media.Refusal(medialog.HeldUp))
 	}
+	s.LossyLinks = n.lossyLinks()
 	if n.control != nil {
 		s.Control = new(n.control.Status())
 	}

@@ -11,6 +11,7 @@ import (
 
 	"lockstep/internal/node/storenode"
 	"lockstep/internal/outcome"
+	"lockstep/internal/plan/config"
 	"lockstep/internal/transport/mtls"
 	"lockstep/internal/transport/trunk"
 )
@@ -38,6 +39,31 @@ func (c Client) narrowLink(ctx context.Context, without outcome.Site, report Rep
 		for _, link := range a.said {
 			if link.Carried < link.Needed {
 				return fmt.Sprintf("channels would stall: the link from %s to %s carries %s, and would need %s", link.From, stores[i].Name, bitrate(link.Carried), bitrate(link.Needed))
+			}
+		}
+	}
+	return ""
+}
+
+// checkLinks notes a store's lossy links. They degrade it only if more connections do not make up for the loss.
+func (n *Node) checkLinks(lossy []storenode.LossyLink) {
+	var to []string
+	for _, l := range lossy {
+		if to = append(to, l.To); l.IsNarrow() {
+			n.worsen(Degraded, "its link to %s loses too many packets to carry the media: one connection carries %s", l.To, bitrate(l.PerConnection))
+		}
+	}
+	if n.Health == (Health{State: OK}) && to != nil {
+		n.Reason = "loses packets to " + list(to) + ", and makes up for that with more connections"
+	}
+}
+
+// neededAsDetour names a link between the other two sites that is too lossy to do without a site.
+func neededAsDetour(c *config.Cluster, site outcome.Site, got answers) string {
+	for _, from := range c.Stores() {
+		for _, l := range got.stores[from.Name].said.LossyLinks {
+			if to := c.Store(l.To); l.IsNarrow() && to != nil && from.Site != site && to.Site != site {
+				return fmt.Sprintf("channels could stall: the link from %s to %s loses too many packets", from.Name, l.To)
 			}
 		}
 	}

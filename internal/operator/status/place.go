@@ -91,6 +91,7 @@ func sitePlace(site config.Site, got answers, channels []Channel, control Contro
 		if n := awaited(s, channels); n > 0 {
 			node.worsen(Starting, "has had no complete copy of %s since it started", count(n, "channel"))
 		}
+		node.checkLinks(a.said.LossyLinks)
 		nodes = append(nodes, node)
 	}
 	noteDeadHosts(site, nodes)

@@ -78,7 +78,7 @@ func sumUp(c *config.Cluster, got answers, at time.Time) Report {
 			forInput = cmp.Or(neededToEncode(i, r.Sites), neededForFeeds(site.Name, r.Channels))
 		}
 		r.Sites[i].Needed = cmp.Or(needed(outcome.Site(i), r.Channels), neededToHold(outcome.Site(i), r.Channels), neededAsFormer(c, r.Sites[i], got, r.Channels),
-			forInput, r.Control.needs(site), got.silence())
+			forInput, neededAsDetour(c, outcome.Site(i), got), r.Control.needs(site), got.silence())
 	}
 	for _, region := range c.Regions {
 		r.Regions = append(r.Regions, regionPlace(region, got, r.Channels, r.Control, at))

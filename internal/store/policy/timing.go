@@ -231,6 +231,9 @@ const (
 const (
 	// A fetch fails when its peer sends nothing for so long. In the background it waits behind all else.
 	LiveSilence, BackgroundSilence = time.Second, 5 * time.Second
+	// LiveCrossing is how long a packager's live read should take on a lossy link, and BackgroundCrossing its other reads.
+	// Each gets as many connections as that needs.
+	LiveCrossing, BackgroundCrossing = 400 * time.Millisecond, 1500 * time.Millisecond
 	// WarmEvery is how often trunks are looked after, so that no live slot waits for a new connection.
 	WarmEvery = 250 * time.Millisecond
 	// ReplyTimeout bounds a small answer, or one that is relayed, so that a stuck reader holds nothing for long.

@@ -51,13 +51,14 @@ const (
 	pad // four bytes: how many zeros to send when there is nothing else
 )
 
-// A sender sends these. An order ends with one of the last three.
+// A sender sends these. An order ends with end, notHeld or failed.
 const (
 	heartbeat kind = iota + 16
 	piece          // the next bytes
 	end            // the digest of the copy that they are, by the sender's word
 	notHeld
-	failed // why
+	failed  // why
+	striped // the next frames come as a striped stream, until that ends
 )
 
 // ErrNotHeld is a sender's word that it lacks what was ordered, as opposed to a failure to deliver it.

@@ -3,11 +3,14 @@ package trunk
 import (
 	"context"
 	"encoding/binary"
+	"net/http"
+	"strconv"
 	"sync"
 	"sync/atomic"
 
 	"lockstep/internal/base/codec"
 	"lockstep/internal/transport/pki"
+	"lockstep/internal/transport/stripe"
 )
 
 // Class keeps one kind of work off the trunks of another, so that live bytes never queue behind old ones.
@@ -28,6 +31,8 @@ const (
 	maxTrunks    = 16
 	// A congested link is shared by connection, so background work gets one for every so many live ones.
 	backgroundShare = 3
+	// On a lossy link, trunks get connections for so many times their channels' rate. A slot then crosses in a third of its length.
+	peakOverRate = 3
 )
 
 // Peer is a store of another site.
@@ -43,6 +48,28 @@ func (p Peer) trunks(class Class) int {
 		return (count + backgroundShare - 1) / backgroundShare
 	}
 	return count
+}
+
+// peakPerTrunk returns the bytes a second that each trunk of a class should be able to carry.
+func (p Peer) peakPerTrunk(class Class) int64 {
+	peak := peakOverRate * p.Rate / int64(p.trunks(class))
+	if class == Background {
+		return peak / backgroundShare
+	}
+	return peak
+}
+
+// Carries returns about how many bytes a second the live trunks to a peer carry, if its link is lossy.
+func (p Peer) Carries(links *stripe.Sender) int64 {
+	return int64(p.trunks(Live)) * links.Carries(p.Name, p.peakPerTrunk(Live))
+}
+
+// classHeader names a trunk's Class in its request.
+const classHeader = "Lockstep-Class"
+
+func classOf(r *http.Request) Class {
+	class, _ := strconv.ParseUint(r.Header.Get(classHeader), 10, 8) // an earlier release names none, and takes no stripes
+	return Class(class)
 }
 
 // Pool is a store's trunks from its peers. It is safe for concurrent use, and only Close blocks.
@@ -115,7 +142,7 @@ func (p *Pool) trunk(from Peer, class Class, i int) (t *Trunk, isNew bool) {
 	}
 	t = newTrunk(p.ctx, &b.brought)
 	if b.trunks[class][i] = t; p.ctx.Err() == nil {
-		p.running.Go(func() { t.run(p.creds.Client(from.Name), from.Address) })
+		p.running.Go(func() { t.run(p.creds.Client(from.Name), from.Address, class) })
 	}
 	return t, true
 }

@@ -2,16 +2,19 @@ package trunk
 
 import (
 	"bufio"
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 	"net/http"
+	"strconv"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"lockstep/internal/outcome"
+	"lockstep/internal/transport/stripe"
 )
 
 var errSilent = fmt.Errorf("the peer has sent nothing for %v", silenceLimit)
@@ -40,8 +43,8 @@ func newTrunk(ctx context.Context, brought *atomic.Int64) *Trunk {
 }
 
 // run connects, and hands out pieces until the trunk fails.
-func (t *Trunk) run(client *http.Client, address string) {
-	t.fail(t.receive(client, address))
+func (t *Trunk) run(client *http.Client, address string, class Class) {
+	t.fail(t.receive(client, address, class))
 	t.mu.Lock()
 	transfers := t.transfers
 	t.transfers = nil
@@ -51,12 +54,14 @@ func (t *Trunk) run(client *http.Client, address string) {
 	}
 }
 
-func (t *Trunk) receive(client *http.Client, address string) error {
+func (t *Trunk) receive(client *http.Client, address string, class Class) error {
 	request, err := http.NewRequestWithContext(t.ctx, http.MethodPost, "https://"+address+Path, orders{t})
 	if err != nil {
 		return err
 	}
 	request.ContentLength = -1
+	request.Header.Set(classHeader, strconv.Itoa(int(class)))
+	stripe.Accept(request)
 	watchdog := time.AfterFunc(2*silenceLimit, func() { t.fail(errSilent) })
 	defer watchdog.Stop()
 	response, err := client.Do(request)
@@ -67,13 +72,21 @@ func (t *Trunk) receive(client *http.Client, address string) error {
 	if response.StatusCode != http.StatusOK {
 		return fmt.Errorf("the peer refused a trunk: %s", response.Status)
 	}
-	in, buffer := bufio.NewReaderSize(watched{response.Body, watchdog}, readAhead), make([]byte, maxBatch)
+	var body io.Reader = response.Body
+	in, buffer := bufio.NewReaderSize(watched{body, watchdog}, readAhead), make([]byte, maxBatch)
 	for {
 		f, err := readFrame(in, buffer)
 		if err != nil {
 			return err
 		}
 		t.frames.Add(1)
+		if f.kind == striped {
+			early, _ := in.Peek(in.Buffered())
+			rest := io.MultiReader(bytes.NewReader(bytes.Clone(early)), body)
+			body = io.MultiReader(stripe.Join(t.ctx, client.Transport, address, rest), rest)
+			in.Reset(watched{body, watchdog})
+			continue
+		}
 		t.mu.Lock()
 		x := t.transfers[f.number]
 		t.mu.Unlock()

@@ -14,6 +14,7 @@ import (
 	"lockstep/internal/base/socket"
 	"lockstep/internal/outcome"
 	"lockstep/internal/transport/mtls"
+	"lockstep/internal/transport/stripe"
 )
 
 const (
@@ -70,8 +71,9 @@ type order struct {
 	insisted                 outcome.Digest
 }
 
-// Serve is the sending end of a trunk, until that fails. It tells sent of the bytes that it writes.
-func Serve(w http.ResponseWriter, r *http.Request, open Opener, sent func(bytes int)) {
+// Serve is the sending end of a trunk, until that fails. to returns the receiver as the plan has it now.
+// It tells sent of the bytes that it writes.
+func Serve(w http.ResponseWriter, r *http.Request, links *stripe.Sender, to func() Peer, open Opener, sent func(bytes int)) {
 	control := http.NewResponseController(w)
 	conn, ok := mtls.Accepted(r).(*socket.Conn)
 	if !ok || r.ProtoMajor != 1 || control.EnableFullDuplex() != nil {
@@ -85,15 +87,14 @@ func Serve(w http.ResponseWriter, r *http.Request, open Opener, sent func(bytes 
 		defer close(broken)
 		_ = s.readOrders(bufio.NewReader(r.Body), open) // the receiver finds the trunk closed, and reports that
 	}()
+	class := classOf(r)
+	out := outlet{w: w, conn: conn, answer: links.Answer(w, r), rate: func() int64 { return to().peakPerTrunk(class) }}
 	s.writeUntil(broken, func(batch []byte) error {
 		sent(len(batch))
-		_ = control.SetWriteDeadline(time.Now().Add(writeTimeout))
-		return conn.Gather(func() error {
-			_, err := w.Write(batch)
-			return errors.Join(err, control.Flush())
-		})
+		return out.write(batch)
 	})
 	_ = conn.Close()
+	_ = out.endStripes() // it fails, as the connection is closed
 	<-broken
 	for _, o := range s.orders {
 		_ = o.source.Close()

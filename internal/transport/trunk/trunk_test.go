@@ -17,6 +17,7 @@ import (
 	"lockstep/internal/plan/config"
 	"lockstep/internal/transport/mtls"
 	"lockstep/internal/transport/pki"
+	"lockstep/internal/transport/stripe"
 )
 
 func must[T any](v T, err error) T {
@@ -67,7 +68,9 @@ func newRig(t *testing.T) *rig {
 	creds, listener := must(pki.Load(dir, "source")), must(socket.Listen("127.0.0.1:0", 100))
 	r := &rig{Pool: NewPool(creds), peer: Peer{Name: "source", Address: listener.Addr().String()}, closed: make(chan Order, 1000)}
 	open := func(o Order, _ func()) Source { return source{bytes.NewReader(bytesOf(o)), o, r.closed} }
-	serve := func(w http.ResponseWriter, request *http.Request) { Serve(w, request, open, func(int) {}) }
+	serve := func(w http.ResponseWriter, request *http.Request) {
+		Serve(w, request, new(stripe.Sender), func() Peer { return Peer{} }, open, func(int) {})
+	}
 	var ctx context.Context
 	ctx, r.stop = context.WithCancel(t.Context())
 	go func() {

@@ -1,0 +1,5 @@
+//go:build !linux
+
+package socket
+
+func (*Conn) askKernel() (s Sending, resent uint32, isKnown bool) { return s, 0, false }
