@@ -16,6 +16,7 @@ import (
 	"golang.org/x/net/netutil"
 
 	"lockstep/internal/base/disk"
+	"lockstep/internal/base/hugepages"
 	"lockstep/internal/base/monitor"
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/node/controlnode"
@@ -51,6 +52,7 @@ const (
 
 // run joins the control log, and runs the node once there is a plan.
 func (f *nodeFlags) run(ctx context.Context, log *slog.Logger, role string, run func(context.Context, *controlnode.Node) error) error {
+	hugepages.Keep()
 	log = log.With("node", f.Name)
 	reload := make(chan os.Signal, 1)
 	signal.Notify(reload, syscall.SIGHUP)
