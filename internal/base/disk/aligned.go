@@ -25,7 +25,7 @@ func align(b []byte) []byte {
 
 // ReadDeviceAt bypasses the cache, which it would fill with bytes that nobody else wants.
 func (f osFile) ReadDeviceAt(p []byte, offset int64) (int, error) {
-	direct, err := os.Open(f.Name())
+	direct, err := OpenFile(f.Name(), os.O_RDONLY, 0)
 	if err != nil {
 		return 0, err
 	}

@@ -91,11 +91,29 @@ func (n *node) sendFromRing(w http.ResponseWriter, r *http.Request, kind config.
 
 // readCopies fills answer with the copies, verified.
 func (n *node) readCopies(ctx context.Context, answer []byte, copies []found, p priority) error {
-	for _, c := range copies {
-		if err := n.readFound(ctx, answer[:c.Size], c, p); err != nil {
+	wanted, onDisk := make([]medialog.Wanted, len(copies)), 0
+	for i, c := range copies {
+		into := answer[:c.Size]
+		wanted[i], answer = medialog.Wanted{At: c.At, Value: c.Value, Into: into, Filled: n.media.ReadRecent(into, c.At, c.Value)}, answer[c.Size:]
+		if !wanted[i].Filled {
+			onDisk++
+		}
+	}
+	if onDisk > 1 {
+		leave, err := n.reads.enterDisk(ctx, p, n.media.Behind())
+		if err != nil {
 			return err
 		}
-		answer = answer[c.Size:]
+		n.media.ReadTogether(wanted)
+		leave()
+	}
+	for i, w := range wanted {
+		if w.Filled {
+			continue
+		}
+		if err := n.readFound(ctx, w.Into, copies[i], p); err != nil {
+			return err
+		}
 	}
 	return nil
 }

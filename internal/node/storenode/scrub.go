@@ -3,6 +3,7 @@ package storenode
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync"
 	"time"
 
@@ -63,9 +64,11 @@ func (v *voter) keepScrubbing(ctx context.Context) {
 		paidUntil += time.Duration(owed) * policy.ScrubEvery
 		for ; owed > 0; owed-- {
 			l, batch := v.background((*store.Store).ToScrub)
-			for _, held := range batch {
-				if ctx.Err() == nil {
-					l.scrub(held)
+			for some := range slices.Chunk(batch, policy.ScrubCopies) {
+				for _, held := range l.withoutIntact(some) {
+					if ctx.Err() == nil {
+						l.scrub(held)
+					}
 				}
 			}
 		}
@@ -81,6 +84,28 @@ func (v *voter) background(next func(*store.Store, timeline.Instant) []store.Hel
 		_ = l.do(func(core *store.Store, now timeline.Instant) error { batch = next(core, now); return nil })
 	}
 	return l, batch
+}
+
+// withoutIntact checks the small copies that can share reads, and returns the rest of a batch, with any that have failed.
+func (l *incarnation) withoutIntact(batch []store.Held) (rest []store.Held) {
+	var small []store.Held
+	var wanted []medialog.Wanted
+	for _, held := range batch {
+		if held.Suspect || held.Size > store.SmallSegment {
+			rest = append(rest, held)
+		} else {
+			small, wanted = append(small, held), append(wanted, medialog.Wanted{At: held.At, Value: held.Value, Into: buffers.Get(int(held.Size))})
+		}
+	}
+	l.node.media.CheckTogether(wanted)
+	for i, w := range wanted {
+		if buffers.Put(w.Into); w.Filled {
+			l.node.metrics.scrubbed.Add(float64(w.Value.Size))
+		} else {
+			rest = append(rest, small[i])
+		}
+	}
+	return rest
 }
 
 // scrub goes to the disk even for a recent copy, which a read would be served from memory.

@@ -13,7 +13,7 @@ const minPiece, wholePiece, maxPiece = 4 << 10, store.SmallSegment, 256 << 10
 
 // pieceSize returns how much of a segment of that size to gather before it goes to the log. Larger
 // pieces make a copy cheaper to read back; smaller ones leave less to write when the slot ends.
-// Each piece takes a read of its own, so a small segment gets one, with room to be larger than planned.
+// Each piece takes a read of its own, so less than a wholePiece goes only with the copy's end.
 func pieceSize(segment int64) int {
 	return int(min(max(segment/4, min(2*segment, wholePiece), minPiece), maxPiece))
 }
@@ -44,7 +44,7 @@ func (s *stager) Write(p []byte) (int, error) {
 		n := min(len(rest), s.pieceSize-len(s.pieces[last]))
 		s.pieces[last], rest, s.size = append(s.pieces[last], rest[:n]...), rest[n:], s.size+int64(n)
 		s.mu.Unlock()
-		if err := s.flush(s.pieceSize); err != nil {
+		if err := s.flush(max(s.pieceSize, wholePiece)); err != nil {
 			return 0, err
 		}
 	}
@@ -52,7 +52,7 @@ func (s *stager) Write(p []byte) (int, error) {
 }
 
 // pause is called when no more bytes are due for a while.
-func (s *stager) pause() error { return s.flush(s.pieceSize / 2) }
+func (s *stager) pause() error { return s.flush(max(s.pieceSize/2, wholePiece)) }
 
 // seal starts the copy's sync.
 func (s *stager) seal() error {

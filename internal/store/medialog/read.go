@@ -73,7 +73,7 @@ func (l *Log) read(segment []byte, at Location, want outcome.Value, read fileRea
 	l.stats.DiskReads++
 	l.mu.Unlock()
 
-	err := gatherNear(segment, at.File, at.Offset, func(p []byte, file, offset uint32) error { return l.readFile(p, file, offset, read) })
+	err := gatherNear(segment, at.File, at.Offset, l.readBy(read))
 	switch {
 	case blamesFile(err):
 		return fmt.Errorf("%w: %w", ErrCorrupt, err)
@@ -81,6 +81,10 @@ func (l *Log) read(segment []byte, at Location, want outcome.Value, read fileRea
 		return fmt.Errorf("%w: the bytes at offset %d of media file %d have another digest", ErrGarbled, at.Offset, at.File)
 	}
 	return err
+}
+
+func (l *Log) readBy(how fileRead) readAt {
+	return func(p []byte, file, offset uint32) error { return l.readFile(p, file, offset, how) }
 }
 
 // blamesFile reports whether a read failed because of the file or its device. Those fail in many ways,

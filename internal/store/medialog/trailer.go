@@ -41,7 +41,7 @@ type readAt func(p []byte, file, offset uint32) error
 
 // gatherNear is gather for reads that are dear. A small copy usually lies just before its trailer, so one brings both.
 func gatherNear(segment []byte, file, offset uint32, read readAt) error {
-	if len(segment) > min(maxNear, int(offset)) {
+	if !isNear(len(segment), offset) {
 		return gather(segment, file, offset, read)
 	}
 	near, from := buffers.Get(len(segment)+usualTrailer), offset-uint32(len(segment))
@@ -49,13 +49,21 @@ func gatherNear(segment []byte, file, offset uint32, read readAt) error {
 	if read(near, file, from) != nil { // the fault may lie in another copy's bytes
 		return gather(segment, file, offset, read)
 	}
-	return gather(segment, file, offset, func(p []byte, f, at uint32) error {
+	return gather(segment, file, offset, read.beyond(near, file, from))
+}
+
+// isNear reports whether a copy of that size is likely to lie just before its trailer, which is at offset.
+func isNear(size int, offset uint32) bool { return size <= min(maxNear, int(offset)) }
+
+// beyond returns a readAt that reads only what is not in near, which has been read from that place.
+func (read readAt) beyond(near []byte, file, from uint32) readAt {
+	return func(p []byte, f, at uint32) error {
 		if f != file || at < from || int(at-from)+len(p) > len(near) {
 			return read(p, f, at)
 		}
 		copy(p, near[at-from:])
 		return nil
-	})
+	}
 }
 
 // gather fills segment with the extents that the trailer at a place lists.
