@@ -29,7 +29,7 @@ func (s *Server) HandOver(ctx context.Context, all []draft.Handover) error {
 }
 
 // Vet asks the stores of channels that are on air whether some moves are safe, and sorts the moves by their word.
-func (s *Server) Vet(ctx context.Context, moves []draft.Reassignment, isSafe func(outcome.Site, [outcome.Sites]draft.StoreSays) bool) (safe, unsafe []draft.Reassignment) {
+func (s *Server) Vet(ctx context.Context, moves []draft.Reassignment, isSafe func(draft.Reassignment, [outcome.Sites]draft.StoreSays) bool) (safe, unsafe []draft.Reassignment) {
 	voters := map[string]config.VoterSet{}
 	var stores []string
 	s.Loads.Look(s.now(), func(r *load.Room) {
@@ -53,7 +53,7 @@ func (s *Server) Vet(ctx context.Context, moves []draft.Reassignment, isSafe fun
 		for site, name := range names {
 			says[site] = answers[name][move.Channel]
 		}
-		if onAir && !isSafe(move.Site, says) {
+		if onAir && !isSafe(move, says) {
 			unsafe = append(unsafe, move)
 		} else {
 			safe = append(safe, move)

@@ -56,7 +56,7 @@ type Mender struct {
 	refusals  map[move]refusal
 
 	slowPaces [outcome.Sites]*rate.Limiter // apart from paces, so that no failed node waits for a slow one
-	moving    map[move]time.Duration       // until when each move off a slow node may be under way
+	attempts  map[move]attempt
 }
 
 // move is a Reassignment without its destination.
@@ -65,6 +65,8 @@ type move struct {
 	site    outcome.Site
 	ofStore bool
 }
+
+func moveOf(r draft.Reassignment) move { return move{r.Channel, r.Site, r.Store != ""} }
 
 type refusal struct {
 	why error
@@ -77,7 +79,7 @@ func (m *Mender) NoteRefusal(r draft.Reassignment, why error) {
 	if m.refusals == nil {
 		m.refusals = map[move]refusal{}
 	}
-	m.refusals[move{r.Channel, r.Site, r.Store != ""}] = refusal{why, m.running}
+	m.refusals[moveOf(r)] = refusal{why, m.running}
 }
 
 type shortage struct {

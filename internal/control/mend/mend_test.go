@@ -25,6 +25,7 @@ type rig struct {
 	reports map[string]*load.Report
 	down    map[string]bool
 	unheard map[string]bool // by the leader alone
+	unfed   [3]bool         // by site
 
 	made  []draft.Reassignment
 	short []Shortage
@@ -86,7 +87,7 @@ func (r *rig) run(d time.Duration) {
 		var due []draft.Reassignment
 		due, r.short = r.Decide(room)
 		if r.now.Nanosecond() == 0 {
-			due = append(due, r.DecideSlow(room)...)
+			due = append(due, r.vet(r.DecideSlow(room))...)
 		}
 		for _, move := range due {
 			switch ch := r.plan.Channel(move.Channel); {

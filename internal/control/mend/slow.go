@@ -22,7 +22,15 @@ const (
 	firstRest, maxSpells, spellMemory = time.Minute, 4, 3 * time.Hour
 	// worthLeaving is how long a channel must still have to run.
 	worthLeaving = 30 * time.Second
+	// askAgainAfter spares the stores a question each second about a move that stays unsafe.
+	askAgainAfter = 4 * time.Second
 )
+
+// attempt is a recent move off a slow node. It is not repeated before its time is up.
+type attempt struct {
+	until    time.Duration // by Watch.running
+	underWay bool
+}
 
 // spells is a node's history of being outpaced: slow while another of its site and role is much quicker. When all are slow, none is.
 type spells struct {
@@ -60,10 +68,10 @@ func (w *Watch) Quick(name string) bool {
 
 // DecideSlow returns the reassignments that take channels off slow nodes. The caller makes those that the channels' stores say are safe: see IsSafe.
 func (m *Mender) DecideSlow(room *load.Room) (due []draft.Reassignment) {
-	if m.moving == nil {
-		m.moving = map[move]time.Duration{}
+	if m.attempts == nil {
+		m.attempts = map[move]attempt{}
 	}
-	maps.DeleteFunc(m.moving, func(_ move, until time.Duration) bool { return m.running >= until })
+	maps.DeleteFunc(m.attempts, func(_ move, a attempt) bool { return m.running >= a.until })
 	for _, site := range m.sitesToMend(room.Nodes) {
 		if m.slowPaces[site] == nil {
 			m.slowPaces[site] = rate.NewLimiter(sitePace, siteBurst)
@@ -89,7 +97,7 @@ func (r *relief) leaveSlow() (due []draft.Reassignment) {
 		if r.slowPaces[r.site].TokensAt(now) < 1 {
 			break
 		}
-		if ch == nil || r.refusals[key].why != nil || r.isMoving(key) || !r.mayLeave(ch, isStore) {
+		if ch == nil || r.refusals[key].why != nil || r.mustWait(key) || !r.mayLeave(ch, isStore) {
 			continue
 		}
 		next := draft.Reassignment{Channel: name, Site: r.site, From: now.Add(config.MinNotice), Reason: r.reason}
@@ -101,7 +109,7 @@ func (r *relief) leaveSlow() (due []draft.Reassignment) {
 		}
 		if err == nil {
 			r.slowPaces[r.site].AllowN(now, 1)
-			due, r.moving[key] = append(due, next), r.running+moveTakes(ch)
+			due, r.attempts[key] = append(due, next), attempt{r.running + moveTakes(ch), true}
 		}
 	}
 	return due
@@ -116,17 +124,14 @@ func (r *relief) isRefuge(name string) bool {
 	return r.Trusted(name) && r.Quick(name) && !hostIsSlow && r.nodes[name].Outpaces(r.nodes[r.failed].Health)
 }
 
-// isMoving reports whether the same move is under way, or any at another site. A site's store and encoder may move together.
-func (r *relief) isMoving(next move) bool {
+// mustWait reports whether a move has just been tried, or one is under way at another site. A site's store and encoder may move together.
+func (r *relief) mustWait(next move) bool {
 	for site := range outcome.Site(outcome.Sites) {
-		for _, ofStore := range []bool{true, false} {
-			other := move{next.channel, site, ofStore}
-			if _, is := r.moving[other]; is && (site != next.site || other == next) {
-				return true
-			}
+		if site != next.site && (r.attempts[move{next.channel, site, true}].underWay || r.attempts[move{next.channel, site, false}].underWay) {
+			return true
 		}
 	}
-	return false
+	return r.attempts[next] != attempt{}
 }
 
 // mayLeave keeps a move away from the channel's start and end, and from every other change of its stores that the plan has.
@@ -149,9 +154,19 @@ func (r *relief) mayLeave(ch *config.Channel, isStore bool) bool {
 }
 
 // IsSafe reports whether a channel can leave a slow node with no gap, by the word of the store that the plan names at each site.
-// That site's store and another must be voting, since they decide the move. The other must be fed, if the first is.
-func IsSafe(site outcome.Site, says [outcome.Sites]draft.StoreSays) bool {
-	own, others := says[site], slices.Delete(slices.Clone(says[:]), int(site), int(site)+1)
+// A store's move is decided by itself and another, which must be fed if the first is. An encoder's costs its site a slot or two,
+// so it needs both other sites fed: one alone may drop out just then.
+func IsSafe(m draft.Reassignment, says [outcome.Sites]draft.StoreSays) bool {
+	own, others := says[m.Site], slices.Delete(slices.Clone(says[:]), int(m.Site), int(m.Site)+1)
 	votes := func(s draft.StoreSays) bool { return s.Voting && !s.Held }
-	return votes(own) && slices.ContainsFunc(others, func(s draft.StoreSays) bool { return votes(s) && (s.Fed || !own.Fed) })
+	carries := func(s draft.StoreSays) bool { return votes(s) && (s.Fed || !own.Fed) }
+	if m.Store == "" {
+		return votes(own) && carries(others[0]) && carries(others[1])
+	}
+	return votes(own) && slices.ContainsFunc(others, carries)
+}
+
+// NoteUnsafe says that one of DecideSlow's moves is not made. It then holds up no other site's, and is tried again later.
+func (m *Mender) NoteUnsafe(r draft.Reassignment) {
+	m.attempts[moveOf(r)] = attempt{until: m.running + askAgainAfter}
 }

@@ -23,15 +23,35 @@ func (r *rig) stall(share float64, stores ...string) {
 	}
 }
 
-// users returns how many channels have a host's store or encoder now.
-func (r *rig) users(store string) (count int) {
-	site := r.plan.Store(store).Site
-	for _, ch := range r.plan.Channels {
-		if r.plan.Tenures(site, ch).At(ch.SlotAt(r.now)).Store == store || r.plan.EncoderOf(site, ch) == store+"-enc" {
-			count++
+// vet returns the moves that are safe, if every store that is up votes.
+func (r *rig) vet(moves []draft.Reassignment) (safe []draft.Reassignment) {
+	for _, m := range moves {
+		var says [outcome.Sites]draft.StoreSays
+		ch := r.plan.Channel(m.Channel)
+		for site := range outcome.Site(outcome.Sites) {
+			says[site] = draft.StoreSays{Voting: !r.down[r.plan.Tenures(site, ch).At(ch.SlotAt(r.now)).Store], Fed: !r.unfed[site]}
+		}
+		if IsSafe(m, says) {
+			safe = append(safe, m)
+		} else {
+			r.NoteUnsafe(m)
 		}
 	}
-	return count
+	return safe
+}
+
+// users returns how many channels have a host's store now, and how many its encoder.
+func (r *rig) users(store string) (ofStore, ofEncoder int) {
+	site := r.plan.Store(store).Site
+	for _, ch := range r.plan.Channels {
+		if r.plan.Tenures(site, ch).At(ch.SlotAt(r.now)).Store == store {
+			ofStore++
+		}
+		if r.plan.EncoderOf(site, ch) == store+"-enc" {
+			ofEncoder++
+		}
+	}
+	return ofStore, ofEncoder
 }
 
 func TestWhoLeavesASlowMachine(t *testing.T) {
@@ -40,17 +60,20 @@ func TestWhoLeavesASlowMachine(t *testing.T) {
 		fault func(*rig)
 		want  string
 	}{
-		"a host loses half its time": {func(r *rig) { r.stall(0.5, "a0") }, both},
-		"only its store does":        {func(r *rig) { r.reports["a0"].Stalled = 0.5 }, "a1:2"},
-		"another site is away":       {func(r *rig) { r.stall(0.5, "a0"); r.down["b0"], r.down["b1"] = true, true }, both},
-		"it loses a fifth":           {func(r *rig) { r.stall(0.2, "a0") }, ""},
-		"it is slow for 6 s":         {func(r *rig) { r.stall(0.5, "a0"); r.run(6 * time.Second); r.stall(0, "a0") }, ""},
-		"the other loses a fifth":    {func(r *rig) { r.stall(0.5, "a0"); r.stall(0.2, "a1") }, ""},
-		"the other is sick":          {func(r *rig) { r.reports["a0"].Stalled, r.reports["a1"].WriteTime = 0.5, time.Second }, ""},
-		"the other has no room":      {func(r *rig) { r.reports["a0"].Stalled, r.reports["a1"].Cores = 0.5, 0.001 }, ""},
-		"the other is on its host":   {func(r *rig) { r.shareHost(); r.reports["a0"].Stalled = 0.5 }, ""},
-		"the cluster is manual":      {func(r *rig) { r.stall(0.5, "a0"); r.plan.ManualPlacement = true }, ""},
-		"no other voter is left":     {func(r *rig) { r.reports["a0"].Stalled, r.down["b0"], r.down["c0"] = 0.5, true, true }, ""},
+		"a host loses half its time":  {func(r *rig) { r.stall(0.5, "a0") }, both},
+		"only its store does":         {func(r *rig) { r.reports["a0"].Stalled = 0.5 }, "a1:2"},
+		"another site is away":        {func(r *rig) { r.stall(0.5, "a0"); r.down["b0"], r.down["b1"] = true, true }, "a1:2"},
+		"one other site has no input": {func(r *rig) { r.stall(0.5, "a0"); r.unfed[1] = true }, "a1:2"},
+		"neither other site has any":  {func(r *rig) { r.stall(0.5, "a0"); r.unfed[1], r.unfed[2] = true, true }, ""},
+		"no site has any":             {func(r *rig) { r.stall(0.5, "a0"); r.unfed = [3]bool{true, true, true} }, both},
+		"it loses a fifth":            {func(r *rig) { r.stall(0.2, "a0") }, ""},
+		"it is slow for 6 s":          {func(r *rig) { r.stall(0.5, "a0"); r.run(6 * time.Second); r.stall(0, "a0") }, ""},
+		"the other loses a fifth":     {func(r *rig) { r.stall(0.5, "a0"); r.stall(0.2, "a1") }, ""},
+		"the other is sick":           {func(r *rig) { r.reports["a0"].Stalled, r.reports["a1"].WriteTime = 0.5, time.Second }, ""},
+		"the other has no room":       {func(r *rig) { r.reports["a0"].Stalled, r.reports["a1"].Cores = 0.5, 0.001 }, ""},
+		"the other is on its host":    {func(r *rig) { r.shareHost(); r.reports["a0"].Stalled = 0.5 }, ""},
+		"the cluster is manual":       {func(r *rig) { r.stall(0.5, "a0"); r.plan.ManualPlacement = true }, ""},
+		"no other voter is left":      {func(r *rig) { r.reports["a0"].Stalled, r.down["b0"], r.down["c0"] = 0.5, true, true }, ""},
 		"the channels are ending": {func(r *rig) {
 			for _, ch := range r.plan.Channels {
 				ch.End = ch.SlotAt(r.now.Add(worthLeaving))
@@ -126,8 +149,8 @@ func TestSlowHostsAreLeftWithin30SecondsOneSiteAtATimeAndOnlyOnce(t *testing.T) 
 			}
 			r.runNoisily(random, 30*time.Second, slow)
 			for _, store := range slow {
-				if r.users(store) > 0 {
-					t.Errorf("%s still has %d channels", store, r.users(store))
+				if ofStore, ofEncoder := r.users(store); ofStore > 0 || ofEncoder > 0 && !isAway {
+					t.Errorf("%s still has %d channels, and its encoder %d", store, ofStore, ofEncoder)
 				}
 			}
 			r.runNoisily(random, 2*time.Minute, slow)
@@ -168,14 +191,11 @@ func TestNothingMovesWhenEveryMachineIsSlowAndNobodyIsHeldToBlame(t *testing.T) 
 	}
 }
 
-func TestLeavingASlowNodeNeedsItsStoreAndAnotherThatIsFed(t *testing.T) {
-	well, unfed, held := draft.StoreSays{Voting: true, Fed: true}, draft.StoreSays{Voting: true}, draft.StoreSays{Voting: true, Held: true, Fed: true}
-	for says, want := range map[[3]draft.StoreSays]bool{
-		{well, well, {}}: true, {unfed, unfed, {}}: true, {unfed, well, unfed}: false, {{}, well, {}}: false, {well, {}, well}: false,
-		{held, well, unfed}: false, {{Fed: true}, well, unfed}: false,
-	} {
-		if IsSafe(1, says) != want {
-			t.Errorf("with %+v, it is not %v", says, want)
+func TestAStoreThatAbstainsAllowsNoMove(t *testing.T) {
+	well, held := draft.StoreSays{Voting: true, Fed: true}, draft.StoreSays{Voting: true, Held: true, Fed: true}
+	for _, says := range [][3]draft.StoreSays{{well, held, well}, {held, well, {Fed: true}}} {
+		if IsSafe(draft.Reassignment{Site: 1, Store: "b1"}, says) {
+			t.Errorf("it is safe with %+v", says)
 		}
 	}
 }

@@ -282,7 +282,7 @@ func TestAMoveNeedsThreeVotersAndAnotherSiteThatIsFed(t *testing.T) {
 		{well, well, unfed}: true, {unfed, unfed, unfed}: true, {unfed, well, unfed}: false, {well, well, {}}: false, {well, {Fed: true}, well}: false,
 		{well, well, {Voting: true, Held: true, Fed: true}}: false,
 	} {
-		if IsSafe(1, says) != want {
+		if IsSafe(draft.Reassignment{Site: 1}, says) != want {
 			t.Errorf("with %+v, it is not %v", says, want)
 		}
 	}

@@ -155,7 +155,8 @@ func (r *round) affinity(p *pool, n *node, c *candidate) (score int) {
 
 // IsSafe reports whether a channel can do without one site for a moment, by the word of the store that the plan names at each.
 // All three must be voting, so an earlier move has been decided. The site must not be the only one that is fed.
-func IsSafe(site outcome.Site, says [outcome.Sites]draft.StoreSays) bool {
+func IsSafe(move draft.Reassignment, says [outcome.Sites]draft.StoreSays) bool {
+	site := move.Site
 	others := slices.Delete(slices.Clone(says[:]), int(site), int(site)+1)
 	abstains := func(s draft.StoreSays) bool { return !s.Voting || s.Held }
 	return !slices.ContainsFunc(says[:], abstains) && (others[0].Fed || others[1].Fed || !says[site].Fed)

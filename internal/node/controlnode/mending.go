@@ -103,7 +103,12 @@ func (m *member) leaveSlow(ctx context.Context) {
 		if len(due) == 0 {
 			return nil
 		}
-		safe, _ := m.api.Vet(ctx, due, mend.IsSafe)
+		safe, unsafe := m.api.Vet(ctx, due, mend.IsSafe)
+		m.loads.Look(m.Now(), func(*load.Room) {
+			for _, move := range unsafe {
+				m.mending.mender.NoteUnsafe(move)
+			}
+		})
 		return m.reassign(ctx, safe)
 	})
 	if err != nil && !errors.Is(err, raftlog.ErrNoQuorum) && ctx.Err() == nil {
