@@ -197,6 +197,17 @@ func (t *Table) Hear(node string, report Report) {
 	r.slow = r.slowFor == slowReports || r.slow && r.slowFor > 0
 }
 
+// Quickest returns the Health of the least stalled of some nodes that is well. If none is, it outpaces nobody.
+func (t *Table) Quickest(nodes []string) Health {
+	quickest := Health{Report: Report{Stalled: 1}}
+	for _, node := range nodes {
+		if h := t.Health(node); h.Well() && h.Stalled < quickest.Stalled {
+			quickest = h
+		}
+	}
+	return quickest
+}
+
 // SlowNodes returns the Stalled of each node that is slow and in touch.
 func (t *Table) SlowNodes() map[string]float64 {
 	slow := map[string]float64{}

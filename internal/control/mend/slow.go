@@ -40,13 +40,8 @@ type spells struct {
 }
 
 // observePace compares some nodes that could take each other's channels.
-func (w *Watch) observePace(names []string) {
-	quickest := load.Health{Report: load.Report{Stalled: 1}}
-	for _, name := range names {
-		if n := w.nodes[name]; n.Well() && n.Stalled < quickest.Stalled {
-			quickest = n.Health
-		}
-	}
+func (w *Watch) observePace(room *load.Room, names []string) {
+	quickest := room.Quickest(names)
 	for _, name := range names {
 		n, s := w.nodes[name], &w.nodes[name].spells
 		if !s.lasts && quickest.Outpaces(n.Health) {

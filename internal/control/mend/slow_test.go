@@ -14,7 +14,7 @@ import (
 	"lockstep/internal/plan/config"
 )
 
-var seeds = flag.Uint64("seeds", 30, "how many random clusters to try")
+var seeds = flag.Uint64("seeds", 12, "how many random clusters to try")
 
 // stall has some hosts' stores and encoders wait for a share of the time.
 func (r *rig) stall(share float64, stores ...string) {

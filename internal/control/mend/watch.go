@@ -75,8 +75,8 @@ func (w *Watch) Observe(room *load.Room) {
 				w.nodes[name].soundAt = w.running
 			}
 		}
-		w.observePace(storesOf(site))
-		w.observePace(encodersOf(site))
+		w.observePace(room, storesOf(site))
+		w.observePace(room, encodersOf(site))
 	}
 	for _, n := range w.nodes {
 		for _, heard := range n.Hears {

@@ -18,7 +18,7 @@ func (r *round) relieve(p *pool) {
 	}
 	for _, n := range p.nodes {
 		h := r.room.Health(n.name)
-		if !n.failed || n.fit > 0 || !isDead(h) && !p.canSpare(n) {
+		if !n.failed || n.fit > 0 {
 			continue
 		}
 		isBetter := func(other *node) bool {
@@ -37,15 +37,20 @@ func (p *pool) canSpare(slow *node) bool {
 	return len(out) <= max(1, len(p.nodes)/4)
 }
 
+// relieveOne makes a slow packager the second owner of any channel that it must keep. Proxies then fetch nothing from it.
 func (r *round) relieveOne(p *pool, n *node, isBetter func(*node) bool) {
 	h := r.room.Health(n.name)
+	mayLeave := isDead(h) || p.canSpare(n)
 	for _, c := range r.channelsOf(p, n) {
 		if p.taken[c.Name] || len(p.taken) >= reliefPerPool {
 			continue
 		}
 		takers := p.takers(isBetter)
-		to, err := r.refuge(p, c, takers)
 		secondIsBetter := slices.ContainsFunc(takers, func(other *node) bool { return other.name == c.holders[1] })
+		if !mayLeave {
+			takers = nil
+		}
+		to, err := r.refuge(p, c, takers)
 		switch {
 		case err == nil:
 			c.readiness = ready
@@ -74,10 +79,7 @@ func (r *round) drain(p *pool) {
 				}
 				continue
 			}
-			to, err := r.refuge(p, c, p.takers(func(n *node) bool { return n.isSteady() && !n.slow }))
-			if err != nil {
-				to, err = r.refuge(p, c, p.takers((*node).isSteady))
-			}
+			to, err := r.refuge(p, c, p.takers((*node).isSteady))
 			if err != nil {
 				r.stuck[n.name] = err.Error()
 			} else if to.moves < MovesPerNode {
@@ -96,6 +98,9 @@ func (r *round) refuge(p *pool, c *candidate, takers []*node) (best *node, err e
 		score := r.affinity(p, n, c)
 		if c.pinned && n.group == c.homeGroup {
 			score += 2 * outcome.Sites
+		}
+		if !n.slow {
+			score += 4 * outcome.Sites
 		}
 		if score <= bestScore || !r.accepts(p, n, c) {
 			continue

@@ -259,6 +259,44 @@ func TestPackagersOnABusyHostKeepTheirChannels(t *testing.T) {
 	w.expectNoMove(5 * time.Minute)
 }
 
+func TestABusySpellOfAWholeRegionPutsNoPackagerOnProbation(t *testing.T) {
+	w := newWorld(t, 2)
+	w.add(20, "small", 0, pin)
+	for _, stalled := range []float64{0.5, 0} {
+		for _, p := range w.Nodes.Packagers() {
+			w.says(p.Name, load.Report{Cores: 4, Stalled: stalled})
+		}
+		w.expectNoMove(time.Minute)
+	}
+	w.says("north-0-0", load.Report{Cores: 4, Stalled: 0.5})
+	w.run(failedAfter)
+	w.expectCount(0, "north-0-0")
+}
+
+// Up to half of a region's packagers are slow, which is more than it can spare, but never both of a group.
+func TestNoProxyFetchesFromASlowPackagerAfter30Seconds(t *testing.T) {
+	for seed := range *seeds {
+		random := rand.New(rand.NewPCG(seed, 2))
+		groups := 1 + random.IntN(20)
+		w, slow := newWorld(t, groups), map[string]bool{}
+		for group := range groups {
+			w.add(10, "small", group, pin)
+		}
+		w.run(time.Minute)
+		for _, group := range random.Perm(groups)[:1+random.IntN(groups)] {
+			name := fmt.Sprintf("north-%d-%d", group, random.IntN(2))
+			slow[name], w.reports[name] = true, func() load.Report { return load.Report{Cores: 4, Stalled: 0.25 + float64(w.now.Unix()%3)/4} }
+		}
+		w.run(30 * time.Second)
+		for _, ch := range w.Active {
+			if owners := w.Nodes.Owners("north", ch); slow[owners[0]] {
+				t.Fatalf("with seed %d, %s has %v", seed, ch.Name, owners)
+			}
+		}
+		w.expectNoMove(2 * time.Minute)
+	}
+}
+
 func TestAChannelWhoseAudienceSlowsItsOwnerDoesNotGoRoundTheRegion(t *testing.T) {
 	w := newWorld(t, 4)
 	w.add(1, "small", 0)
@@ -271,7 +309,7 @@ func TestAChannelWhoseAudienceSlowsItsOwnerDoesNotGoRoundTheRegion(t *testing.T)
 		}
 	}
 	moves := w.run(4 * time.Minute)
-	if len(moves) != 2 {
+	if len(moves) != 3 || w.count(moves[2].from) != 1 { // two packagers give it up, and the third only becomes its second owner
 		t.Errorf("the moves are %v", moves)
 	}
 }

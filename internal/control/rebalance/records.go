@@ -25,7 +25,7 @@ type record struct {
 	unfit    time.Duration // rises while it is not, and falls while it is, so that one good second hides nothing
 	failed   bool          // from when unfit reaches failedAfter until it is 0 again
 	failures int
-	slow     bool // a store or encoder that is, or was lately
+	slow     bool // it takes no channel that could go elsewhere, or stay
 	// unseen is the cores that its newest channels were measured to use elsewhere beyond their estimate. It fades as its own average takes them in.
 	unseen float64
 }
@@ -39,6 +39,7 @@ func (b *Balancer) Observe(room *load.Room, trusted, quick func(node string) boo
 		b.inTouch = 0
 	}
 	b.records = make(map[string]*record, len(known))
+	quickest := quickestPackagers(room)
 	for _, node := range nodes {
 		r, h := known[node.Name], room.Health(node.Name)
 		if r == nil {
@@ -50,15 +51,30 @@ func (b *Balancer) Observe(room *load.Room, trusted, quick func(node string) boo
 			r.fit = 0
 		case !h.Heard:
 			r.failed = h.Silent >= firstProbation // it may still be starting
-		case node.Role == "packager" && h.Slow: // which has taken as long to find out
+		case node.Role == "packager" && quickest[node.Place].Outpaces(h): // which has taken as long to find out
 			r.observe(false, failedAfter)
 		case node.Role == "packager":
 			r.observe(h.Well(), h.Silent)
+			r.slow = h.Slow
 		default:
 			r.observe(h.Well() && trusted(node.Name), h.Silent)
 			r.slow = !quick(node.Name)
 		}
 	}
+}
+
+// quickestPackagers returns each region's. A slow packager has failed only if that one is much quicker, or a busy spell of the
+// whole region would leave them all on probation.
+func quickestPackagers(room *load.Room) map[string]load.Health {
+	quickest := map[string]load.Health{}
+	for _, region := range room.Nodes.Regions {
+		var names []string
+		for _, p := range region.Packagers {
+			names = append(names, p.Name)
+		}
+		quickest[region.Name] = room.Quickest(names)
+	}
+	return quickest
 }
 
 func (r *record) observe(isFit bool, silent time.Duration) {
