@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -22,6 +23,7 @@ type menders struct {
 	ledAt   time.Duration
 	deaf    map[[2]*storeNode]int // faults that keep one store's reports from a member
 	made    []mended
+	slow    *storeNode // it reports that it is stalled
 }
 
 // mender is what a member knows in one life.
@@ -60,17 +62,23 @@ func (m *menders) repeat(period time.Duration, do func()) {
 	m.after(m.dice.between(0, period), again)
 }
 
+// isUp is true of the slow store in its stalls, which only delay what it sends and hears.
+func (m *menders) isUp(s *storeNode) bool { return s.running() || s == m.slow }
+
 func (m *menders) reaches(a, b *storeNode) bool {
-	return a.running() && b.running() && (a == b || m.net.open(a.place, b.place))
+	return m.isUp(a) && m.isUp(b) && (a == b || m.net.open(a.place, b.place))
 }
 
 func (m *menders) report(s *storeNode) {
-	if !s.running() {
+	if !m.isUp(s) {
 		return
 	}
 	r := reports.Report{Boot: uint64(s.incarnation), Cores: 4, WriteTime: max(s.writeTime, s.disk.slowMedia/2)}
 	if s.disk.votesFail+s.disk.mediaFails+s.disk.full > 0 {
 		r.Trouble = "its disk takes no writes"
+	}
+	if s == m.slow {
+		r.Stalled = 0.5
 	}
 	for _, peer := range s.core.Peers() {
 		if peer.Role == "store" && peer.Live {
@@ -101,7 +109,7 @@ func (m *menders) tick() {
 		if member == m.leader && m.hasQuorum(member) {
 			m.ledAt = m.now
 			due, _ := member.Decide(room)
-			m.reassign(due)
+			m.reassign(append(due, member.DecideSlow(room)...))
 		}
 	}
 }
@@ -132,7 +140,7 @@ func (m *menders) reassign(due []changes.Reassignment) {
 			m.tracef("MEND %s to %s: %s", r.Channel, r.Store, r.Reason)
 			m.mark("reassigned")
 			ch := c.Channel(r.Channel)
-			ch.Assigned = c.WithStore(ch, config.Assignment{Site: r.Site, From: m.began.Add(m.now), Store: r.Store, AtOnce: true})
+			ch.Assigned = c.WithStore(ch, config.Assignment{Site: r.Site, From: cmp.Or(r.From, m.began.Add(m.now)), Store: r.Store, AtOnce: r.From.IsZero()})
 			m.processes[r.Store].node.(*storeNode).awaitMembershipFrom(m.now)
 			m.made = append(m.made, mended{r, m.now})
 		}

@@ -35,6 +35,21 @@ func TestMendingKeepsEveryPromise(t *testing.T) {
 	}
 }
 
+func TestASlowOrSickStoreIsLeftWithNoGapWhileASiteIsAway(t *testing.T) {
+	for seed := *first; seed < *first+max(*mendingSeeds/4, 1); seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			var trace io.Writer
+			if *mendingSeeds == 1 {
+				trace = os.Stdout
+			}
+			if r := RunMendingWithTwoSites(seed, trace); r.Violation != nil {
+				t.Error(r.Violation)
+			}
+		})
+	}
+}
+
 func TestUnarchivedSegmentsStayAtTwoSitesAsEveryStoreIsReplaced(t *testing.T) {
 	for seed := *first; seed < *first+max(*mendingSeeds/8, 1); seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {

@@ -34,7 +34,8 @@ func spareGroups(w *world, c *config.Cluster) {
 		group := fmt.Sprint("g", i+5)
 		groups = append(groups, group)
 		for site := range c.Sites {
-			c.Sites[site].Stores = append(c.Sites[site].Stores, config.Store{Name: fmt.Sprint(c.Sites[site].Name, i+5), Site: outcome.Site(site), Group: group})
+			name := fmt.Sprint(c.Sites[site].Name, i+5)
+			c.Sites[site].Stores = append(c.Sites[site].Stores, config.Store{Name: name, Address: name + ":1", Site: outcome.Site(site), Group: group})
 		}
 		for r, region := range c.Regions {
 			c.Regions[r].Packagers = append(region.Packagers, config.Packager{Name: region.Name + group, Region: region.Name, Group: group})
@@ -148,6 +149,35 @@ func RunReplacements(seed uint64, trace io.Writer) Result {
 				m.runFor(2 * votersWithin)
 				m.demandCopiesWithout(failed...)
 			}
+		}}, w.drawCluster())
+	})
+}
+
+// RunMendingWithTwoSites plays one seed in which a site is away, and a store of another stalls or has a crawling disk.
+// The input at the third keeps dropping out, so the move must lose nothing of the second's.
+func RunMendingWithTwoSites(seed uint64, trace io.Writer) Result {
+	return play(seed, trace, func(w *world) {
+		w.perform(scene{"a store is left while a site is away", []setting{dutiful, spareGroups}, func(w *world) {
+			m := w.startMending()
+			w.unlucky = w.anySite()
+			m.runFor(mend.FailedAfter)
+			s := m.storeAt(m.unlucky)
+			defer m.harm(int(m.unlucky+1)%outcome.Sites, true, true, 1, cut)()
+			m.during(m.dice.between(5*time.Second, 15*time.Second), nothing)
+			defer m.demandMedia()()
+			defer m.dropOuts((m.unlucky + 2) % outcome.Sites)()
+			end := m.now + 2*votersWithin
+			if m.dice.chance(0.5) {
+				defer add(&s.disk.slowVotes, 2*time.Second)() // at most, so a second on average
+				m.during(2*votersWithin, nothing)
+			}
+			for m.now < end {
+				m.slow = s
+				m.during(m.dice.between(50*ms, 500*ms), s.pause())
+				m.during(m.dice.between(50*ms, 500*ms), nothing)
+			}
+			m.demandVotersWithout(s)
+			m.demandMovesAtMost(1)
 		}}, w.drawCluster())
 	})
 }
