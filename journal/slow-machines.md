@@ -5,3 +5,56 @@
 On separate machines, the worst lag through a site's loss went with hosts that had lost half their time to other tenants. Three sites hide one slow store, since routes go round it. Once another site is lost, every slot needs it.
 `scenarios/slow-machines.yaml` shows that on one machine. One host's store and encoder are stopped for half of the time, in stalls of 50 to 500 ms, and 30 s later another site is cut off.
 The p99.9 through that loss was 1,835 ms, against 541 with no stalls.
+
+## What is measured
+
+| Option | Why not, or why |
+|---|---|
+| Processor time, which nodes reported already | A stalled node uses no more of it. |
+| The kernel's count of stolen time | It misses a container's quota and other programs on the host, and some hypervisors give none. |
+| How late the store's ticks are | That includes its own load. An overloaded store would give all its channels to a neighbour, which would then be worse. Evening out already sheds such load by degrees. |
+| **How late a goroutine that takes no lock is woken** | Chosen. It is sampled every 47 ms, and a sample counts as stalled if it waits over 10 ms, which is one turn of Go's scheduler. Every role measures alike. |
+
+So it sees no stall of under 10 ms, and reads 40% for stalls of 50 ms in every 100. A packager also keeps its ticks' lateness, since its audience moves with its channels.
+The scenario's stalls read 38 to 52%. No other node was found slow in any drill, though the machine's 32 cores had a load average of up to 128. **The threshold of 25% has not been compared with real stolen time.**
+
+## What is done about it
+
+A stall delays every channel alike, so shedding some would not make the rest quicker. A slow node therefore gives up all of them in one round, to the four least busy nodes that are three times quicker.
+That is in `mend`, which already had takers, room, hosts and a pace for whole stores. Evening out moves 8 channels in 5 s, and would need 150 s for 250.
+The move is an ordinary assignment with 5 s of notice, and not one made at once, since the old store still works. Verdicts are relative, so a spell that slows every machine moves nothing and puts nobody on probation.
+
+A channel that is slow at two sites moves at the second 9 s after the first. With slow hosts at all three, the last would take about 35 s.
+
+**While a site is away,** the old rule was to replace only dead encoders. It is deleted. A store is now replaced whenever two of the channel's voters are in touch, and it may be one of them.
+
+**Packagers** already handed over, up to a quarter of a region. Beyond that a slow one stayed the first owner, from which every proxy fetches. It now becomes the second.
+A busy spell of a whole region also put all its packagers on probation, after which none could take even a dead one's channels.
+
+## Measured
+
+These are single drills of 24 channels at a twentieth of real size, on seven cores that were shared with other work. The last has 500 small encrypted channels with spread epochs, on twelve. All had two stores and two encoders at each site.
+
+| Fault | Worst lag in each 2 s, ms | Moved after | Bad slots |
+|---|---|---|---|
+| One host; a site is cut off at 30 s | Up to 757, and 492 through the loss | 10 s | 0 |
+| Hosts at two sites; the same loss | Up to 971, and 383 through the loss | 11 and 21 s | 0 |
+| One store, while a site is away and the third drops out every 4 s | Up to 871, and 282 to 451 from 20 s after the first stall | 11 s | 0 |
+| One host with 261 channels; the same loss | Up to 932, and 628 through the loss | 11 s | 0 |
+
+With a site away and syncs of 1 s, a store's channels were reassigned after 10 s, but were live again only after 32 s, since that disk takes part in deciding the move. Before, they stayed late for as long as the fault lasted.
+The simulator plays that case and the stalls, with a third site that keeps dropping out, and 300 seeds had no gap. Its first version drew each sync from 0 to 1 s. Half of those are under the 500 ms that count as sick, and 8 of 300 runs were not mended in 30 s.
+
+With 10,000 channels and a slow host at each site, the round that decides 1,500 moves takes 44 ms (`BenchmarkLeaving`).
+
+## Wrong guesses
+
+- **That an encoder could move whenever a store could.** The old one stops before the new one has a whole segment. With a site away and the third dropping out, that gave 42 gaps. An encoder now waits until both other sites are fed.
+  So a slow encoder keeps its channels while a site is away, and always beside a tiebreaker. To move it then, the old one would have to go on until the new one delivers.
+- **That a move which the stores call unsafe could count as under way.** It was asked for again and again, and held up the same channel's move at another site for ever.
+- Rests that doubled let a channel which slows its own store move 10 times in an hour. Growing fourfold gives 7, and then about two an hour.
+
+## Left open
+
+- A channel whose two owners are both slow keeps them if over a quarter of the region is slow.
+- A control member stays on a slow store.

@@ -6,5 +6,5 @@ differ: true
 protect: {rotate: 1m}
 nodes: {groups: 1, stores: 2, encoders: 2, packagers: 3}
 faults:
-  - {at: 0s, do: stall, to: [ashford-store-2, ashford-encoder-2], for: 56s}
+  - {at: 0s, do: stall, to: [ashford-store-2, ashford-encoder-2], for: 56s, mended: true}
   - {at: 30s, jitter: 2s, do: cut, to: brennan-point, for: 14s}

@@ -94,6 +94,20 @@ func TestALostStoreIsReplacedBeforeAnotherSiteFallsSilent(t *testing.T) {
 	}
 }
 
+func TestChannelsLeaveASlowHostWithNoBadSlot(t *testing.T) {
+	t.Parallel()
+	file := filepath.Join(t.TempDir(), "report.json")
+	output, err := rig.Lockstep(t, "drill", scenario(t, "slow-machines"), "--report", file,
+		"--set", "channels=6", "--set", "nodes={groups: 1, stores: 2, encoders: 2, packagers: 1}")
+	t.Log(output)
+	rig.Must(t, err)
+	var report drill.Report
+	readJSON(t, file, &report)
+	if left := report.Mendings[0]; left.Channels == 0 || left.Voters == 0 {
+		t.Error(left)
+	}
+}
+
 // isOnlyHeldUp reports whether all that a drill holds against a cluster is live manifests that were late, or got 503.
 func isOnlyHeldUp(r drill.Report) bool {
 	isOther := func(v judge.Violation) bool { return v.Kind != judge.Late && v.Kind != judge.Unfetchable }

@@ -17,7 +17,7 @@ const tick = 250 * time.Millisecond
 
 // rig is a leader, and nodes that report to it. Group N has the stores aN, bN and cN, and an encoder such as aN-enc beside each.
 type rig struct {
-	*testing.T
+	testing.TB
 	Mender
 	plan    *config.Cluster
 	survey  load.Survey
@@ -32,8 +32,8 @@ type rig struct {
 }
 
 // newRig puts so many channels into each of the first groups, and runs for a minute.
-func newRig(t *testing.T, groups int, channels ...int) *rig {
-	r := &rig{T: t, now: time.Date(2030, 6, 1, 0, 0, 0, 0, time.UTC), reports: map[string]*load.Report{}, down: map[string]bool{}, unheard: map[string]bool{}}
+func newRig(t testing.TB, groups int, channels ...int) *rig {
+	r := &rig{TB: t, now: time.Date(2030, 6, 1, 0, 0, 0, 0, time.UTC), reports: map[string]*load.Report{}, down: map[string]bool{}, unheard: map[string]bool{}}
 	each := func(format string) string {
 		var items []string
 		for g := range groups {

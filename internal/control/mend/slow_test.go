@@ -9,6 +9,8 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"lockstep/internal/control/draft"
 	"lockstep/internal/outcome"
 	"lockstep/internal/plan/config"
@@ -196,6 +198,21 @@ func TestAStoreThatAbstainsAllowsNoMove(t *testing.T) {
 	for _, says := range [][3]draft.StoreSays{{well, held, well}, {held, well, {Fed: true}}} {
 		if IsSafe(draft.Reassignment{Site: 1, Store: "b1"}, says) {
 			t.Errorf("it is safe with %+v", says)
+		}
+	}
+}
+
+// BenchmarkLeaving is the busiest round of 10,000 channels on 40 hosts at each site, when one at each site is slow.
+func BenchmarkLeaving(b *testing.B) {
+	r := newRig(b, 40, slices.Repeat([]int{250}, 40)...)
+	r.stall(0.5, "a0", "b1", "c2")
+	r.plan.ManualPlacement = true
+	r.run(FailedAfter)
+	r.plan.ManualPlacement = false
+	for b.Loop() {
+		r.attempts, r.slowPaces = nil, [outcome.Sites]*rate.Limiter{}
+		if due := r.DecideSlow(r.survey.Room(r.now)); len(due) != 3*2*250 {
+			b.Fatalf("it has %d moves", len(due))
 		}
 	}
 }

@@ -95,7 +95,7 @@ var (
 		Stop:           {Nodes, "to", "role for", nil},
 		Pause:          {Nodes, "to for", "role mended", nil},
 		Starve:         {Nodes, "to for", "cores share role enough", nil},
-		Stall:          {Nodes, "to for", "role", nil},
+		Stall:          {Nodes, "to for", "role mended", nil},
 		Misconfigure:   {Nodes, "to for by", "role channels", []string{"encoder", "store", "packager"}},
 		EmptyDisk:      {Nodes, "to", "role for", withDisks},
 		OldDisk:        {Nodes, "to by", "role for", withDisks},
