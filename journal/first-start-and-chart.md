@@ -25,4 +25,4 @@ A guard pod whose readiness probe ran `--can-stop` could make a disruption budge
 **"The plan gives it no channel" did not prove that a store had never voted.** A recovery of the log can lose a channel that its stores still have, and that channel can come back with its first voters. A store that lost its volume meanwhile was formatted as new, and took its seat again with no votes, unless a peer that remembered it was in reach. This was found by reading.
 The member now answers with the plan's edition, and the store is formatted with a `voterset.Memory` that begins after it. On any older channel, its peers must admit it.
 
-**A channel that is booked on a new group before its stores first start** still needs `recover`. Nothing records a store's first start, so those three look exactly like three lost volumes, and waiting is the safe mistake. Refusing the booking would break an `apply` that adds a group with its channels, whose stores are then formatted by hand.
+**A channel that was booked on a new group before its stores first started** still needed `recover`, since those three looked exactly like three lost volumes. The log [now records the first start](bugs/added-group-with-a-channel-needs-recover.md) of a store that it adds.

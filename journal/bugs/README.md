@@ -6,7 +6,6 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 
 | Entry | What is seen |
 |---|---|
-| [added-group-with-a-channel-needs-recover](added-group-with-a-channel-needs-recover.md) | A group that has a channel before its stores first start needs `recover` |
 | [busy-stores-come-back-late](busy-stores-come-back-late.md) | Stores that have little to spare take over 5 s to publish again after a pause |
 | [dashjs-waits-after-joining](dashjs-waits-after-joining.md) | dash.js waits for a moment if it joins just before a Period |
 | [dying-slot-is-late-beside-a-tiebreaker](dying-slot-is-late-beside-a-tiebreaker.md) | Beside a tiebreaker, the slot in which a site dies is later on narrow links |
@@ -80,6 +79,7 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [absent-store-drops-confirmed-copies](absent-store-drops-confirmed-copies.md) | A store that was away for longer than `retention` dropped the only copies of segments that it had confirmed |
 | [absent-taken-for-a-second-outcome](absent-taken-for-a-second-outcome.md) | The simulator took an absent track for a second outcome |
 | [adapter-disowns-a-backlog](adapter-disowns-a-backlog.md) | After a cut of over 30 segments, the link's return turned slots that the encoders kept into gaps |
+| [added-group-with-a-channel-needs-recover](added-group-with-a-channel-needs-recover.md) | A group that had a channel before its stores first started needed `recover` |
 | [added-region-keeps-a-hole-at-its-start](added-region-keeps-a-hole-at-its-start.md) | An added region that keeps longer can be left with a lasting hole at its start |
 | [added-store-unhealthy](added-store-unhealthy.md) | A store that was added after a channel had ended failed `/healthz` for ever |
 | [ambiguous-request-body](ambiguous-request-body.md) | The viewers' port answered 200 to a request whose body had two lengths |

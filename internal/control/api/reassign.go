@@ -171,3 +171,14 @@ func (s *Server) ReplaceMember(ctx context.Context, store, reason string) error 
 	}
 	return s.commitOwn(ctx, d)
 }
+
+// NoteStarted records, in the cluster's own name, that some stores which were added have begun to run.
+func (s *Server) NoteStarted(ctx context.Context, stores []string) error {
+	d := draft.New(s.state, Cluster, s.now())
+	d.NoteStarted(stores)
+	err := s.commitOwn(ctx, d)
+	if errors.Is(err, errStale) {
+		return nil
+	}
+	return err
+}

@@ -36,6 +36,7 @@ type Draft struct {
 	// What is to be. Finish validates it.
 	nextTopology document.Document
 	opensGate    bool
+	started      []string         // see NoteStarted
 	edits        map[string]*edit // by state.ChannelKey
 	finished     *config.Topology // as Finish has found it to be
 

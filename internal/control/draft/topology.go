@@ -54,7 +54,7 @@ func (d *Draft) Wide() bool {
 
 // finishTopology returns the topology that the change leaves, which is old itself if that stays as it is.
 func (d *Draft) finishTopology(old *config.Topology) (*config.Topology, error) {
-	if d.nextTopology == "" || d.nextTopology == d.topology.Document && !d.opensGate {
+	if d.nextTopology == "" || d.nextTopology == d.topology.Document && !d.opensGate && d.started == nil {
 		return old, nil
 	}
 	next, err := document.ParseTopology(d.nextTopology)
@@ -64,6 +64,7 @@ func (d *Draft) finishTopology(old *config.Topology) (*config.Topology, error) {
 	before, after := partsByKey(d.topology.Document), partsByKey(d.nextTopology)
 	d.change.Topology = &state.Topology{Document: d.nextTopology, Former: formerAddresses(d.topology.Former, before, after), LastEdition: d.topology.LastEdition}
 	d.change.Topology.Departed = departedStores(d.topology.Departed, old.Nodes(), next.Nodes())
+	d.change.Topology.Unstarted = d.unstartedStores(old.Nodes(), next.Nodes())
 	d.removedStores = departedStores(nil, old.Nodes(), next.Nodes())
 	d.change.Topology.RemovedOutputs, err = config.RemovedOutputs(d.topology.RemovedOutputs, old.Nodes(), next.Nodes())
 	if err != nil {
@@ -78,7 +79,7 @@ func (d *Draft) finishTopology(old *config.Topology) (*config.Topology, error) {
 		kind, name := document.SplitKey(key)
 		d.noteChange(kind, name, before[key], after[key])
 	}
-	if len(d.change.Events) == noted {
+	if len(d.change.Events) == noted && d.started == nil {
 		d.note("reorder", document.Settings, "", "")
 	}
 	d.needAdmin(config.AdminOnly(old.Nodes(), next.Nodes(), d.now))

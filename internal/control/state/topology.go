@@ -9,6 +9,7 @@ import (
 	"lockstep/internal/outcome"
 	"lockstep/internal/plan/config"
 	"lockstep/internal/plan/document"
+	"lockstep/internal/protocol/voterset"
 )
 
 // Topology is the record of the cluster's settings, sites, regions and nodes.
@@ -18,6 +19,9 @@ type Topology struct {
 	Former map[string][]string `json:"former,omitempty"`
 	// Departed names the stores that have been taken out of the plan.
 	Departed []string `json:"departed,omitempty"`
+	// Unstarted has the stores that were added and have not run since, with the memory that each one's empty folder may claim. A store
+	// obeys no plan that lists it here, so it cannot have voted. See IsUnstarted. It needs outcome.Recorded.
+	Unstarted map[string]voterset.Memory `json:"unstarted,omitempty"`
 	// RemovedOutputs has, by name, the config.Output.View of each output that the plan once had.
 	RemovedOutputs map[string]string `json:"removed_outputs,omitempty"`
 	// LastEdition is the number of the cluster file that the log took over, or 0. Stores rank plans by such numbers, and
@@ -48,6 +52,15 @@ type Member struct {
 func (t *Topology) Parsed() (*config.Topology, error) {
 	t.parsing.Do(func() { t.parsed, t.err = document.ParseTopology(t.NamingLive()) })
 	return t.parsed, t.err
+}
+
+// IsUnstarted returns a store's entry in Unstarted. One from before a recovery does not count, since the log may have lost the start.
+func (t *Topology) IsUnstarted(store string) (memory voterset.Memory, is bool) {
+	if t == nil {
+		return 0, false
+	}
+	memory, is = t.Unstarted[store]
+	return memory, is && uint64(memory)/config.EditionsPerGeneration == t.Recoveries
 }
 
 // Gate returns the version gate.
@@ -150,6 +163,6 @@ func (t *Topology) EditionAt(revision uint64) uint64 {
 func (s *contents) countRecoveries(generation uint64) {
 	if s.topology != nil && s.topology.Recoveries+1 < generation {
 		t := s.topology
-		s.putTopology(&Topology{Document: t.Document, Former: t.Former, Departed: t.Departed, RemovedOutputs: t.RemovedOutputs, LastEdition: t.LastEdition, Version: t.Version, Recoveries: generation - 1})
+		s.putTopology(&Topology{Document: t.Document, Former: t.Former, Departed: t.Departed, Unstarted: t.Unstarted, RemovedOutputs: t.RemovedOutputs, LastEdition: t.LastEdition, Version: t.Version, Recoveries: generation - 1})
 	}
 }

@@ -4,7 +4,8 @@ package controlnode
 // nodes can tell which it is. A store votes only by a plan, which it shares with other stores, with packagers and with the archives.
 // So if none of those has a plan, no store has voted. Nor has a store any vote to forget if the plan gives it no channel, as in a
 // group that has just been added. That holds only for channels that are created later, since one that a recovery of the log has lost
-// can come back. In any other case it starts as one that has lost its votes, which is always safe.
+// can come back. Nor has one that the log has added, and has not yet recorded as started.
+// In any other case it starts as one that has lost its votes, which is always safe.
 
 import (
 	"context"
@@ -49,13 +50,41 @@ func (n *Node) servePast(w http.ResponseWriter, r *http.Request) {
 	reply(w, past{HasRun: at != chain.Position{}}, err)
 }
 
-// serveUnused tells a store the memory that it may claim. That is Lost if an active channel is of its group, or has ever had it for a first voter.
+// noteStarting takes a node's request for its share as the sign that it runs. An empty store asks only once it has chosen whether to format.
+func (m *member) noteStarting(node string) {
+	if _, is := m.state.Topology().IsUnstarted(node); is {
+		m.starting.Store(node, true)
+	}
+}
+
+// recordStarts makes one change for all the stores that have started, since each change of the nodes goes to every node.
+func (m *member) recordStarts(ctx context.Context) error {
+	var stores []string
+	for store := range m.starting.Range {
+		if _, is := m.state.Topology().IsUnstarted(store.(string)); is {
+			stores = append(stores, store.(string))
+		} else {
+			m.starting.Delete(store)
+		}
+	}
+	if stores == nil {
+		return nil
+	}
+	return m.api.NoteStarted(ctx, stores)
+}
+
+// serveUnused tells a store the memory that it may claim. Unless it has never started, that is Lost if an active channel is of its group,
+// or has ever had it for a first voter.
 func (m *member) serveUnused(w http.ResponseWriter, r *http.Request) {
 	if err := m.Barrier(r.Context()); err != nil || m.state.Topology() == nil {
 		reply(w, voterset.Lost, err)
 		return
 	}
 	store, topology := pki.Peer(r).Name, m.state.Topology()
+	if memory, is := topology.IsUnstarted(store); is {
+		mtls.Reply(w, memory)
+		return
+	}
 	memory := voterset.After(topology.EditionAt(m.state.Revision()))
 	tags := topology.TagsOf(store)
 	namesIt := func(ch *state.Channel) bool { return slices.Contains(ch.FirstVoters[:], store) }
@@ -101,7 +130,7 @@ func AwaitFirstStart(ctx context.Context, host *config.Cluster, store string, cr
 		switch {
 		case witness != "":
 			memory := others.askUnused(ctx)
-			log.Info("the cluster has run before, so this store's empty folder is formatted only if the plan gives it no channel", "says", witness, "formatted", memory != voterset.Lost)
+			log.Info("the cluster has run before, so this store's empty folder is formatted only if it has never started, or has no channel", "says", witness, "formatted", memory != voterset.Lost)
 			return memory, nil
 		case len(awaited) == 0:
 			log.Info("the cluster is new, so this store's folder is formatted")

@@ -2,16 +2,19 @@ package controlnode_test
 
 import (
 	"context"
+	"fmt"
 	"log/slog"
 	"os"
 	"path/filepath"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
 
 	"lockstep/internal/node/controlnode"
+	"lockstep/internal/plan/config"
 	"lockstep/internal/protocol/voterset"
-	"lockstep/test/openbug"
+	"lockstep/internal/transport/pki"
 )
 
 // firstStarts has stores that are stopped ask, all at once, whether the cluster is new. It returns how many find that it is, and how many that it is not.
@@ -36,6 +39,13 @@ func (c *cluster) firstStarts(within time.Duration, names ...string) (isNew, has
 		*<-answers++
 	}
 	return isNew, hasRun
+}
+
+// memoryOf returns that with which a stopped store would format an empty folder.
+func (c *cluster) memoryOf(store string) voterset.Memory {
+	memory, err := controlnode.AwaitFirstStart(c.t.Context(), c.known, store, c.credentials(store), slog.New(slog.DiscardHandler))
+	must(c.t, err)
+	return memory
 }
 
 func TestAnEmptyStoreIsNewOnlyIfEveryNodeAndArchiveSaysSo(t *testing.T) {
@@ -71,8 +81,7 @@ func TestAnEmptyStoreOfARunningClusterIsNewOnlyIfItHasNoChannel(t *testing.T) {
 	if isNew, _ := c.firstStarts(time.Minute, "a"); isNew != 0 {
 		t.Error("a store that has a channel is taken for new")
 	}
-	memory, err := controlnode.AwaitFirstStart(t.Context(), c.known, "spare", c.credentials("spare"), slog.New(slog.DiscardHandler))
-	must(t, err)
+	memory := c.memoryOf("spare")
 	if memory == voterset.Lost {
 		t.Error("a store that has none is not")
 	}
@@ -81,18 +90,69 @@ func TestAnEmptyStoreOfARunningClusterIsNewOnlyIfItHasNoChannel(t *testing.T) {
 	}
 }
 
+// addGroup applies a group of the stores a2, b2 and c2 together with its channel. It starts none of its nodes.
+func addGroup(t *testing.T) *cluster {
+	c := startFrom(t, strings.Replace(file, "external: true", "external: true, group: default", 1))
+	text := c.first + "  - {name: match, ladder: radio, external: true, start: 2040-01-01T00:00:00Z, group: added}\n"
+	_, port, _ := strings.Cut(c.known.Store("a").Address, ":")
+	first, err := strconv.Atoi(port)
+	must(t, err)
+	for i, name := range everyone {
+		node := fmt.Sprintf("name: %s2, address: '127.0.0.1:%d', data: %[1]s2, group: added", name, first+10+i)
+		if c.known.Store(name) == nil {
+			node += ", viewers: '" + name + "2.invalid:80'"
+		}
+		text = strings.Replace(text, "data: "+name+"}", "data: "+name+"}, {"+node+"}", 1)
+	}
+	must(t, c.apply(text))
+	c.known, err = config.Parse([]byte(text), c.dir)
+	must(t, err)
+	must(t, pki.Issue(c.known.Credentials, c.known))
+	c.copyTo(text, "a2", "b2", "c2")
+	return c
+}
+
 func TestAStoreThatHasNeverStartedIsNewThoughItHasAChannel(t *testing.T) {
-	text := strings.Replace(file, "external: true", "external: true, group: first", 1)
-	for _, site := range stores {
-		text = strings.Replace(text, "data: "+site+"}", "data: "+site+", group: first}, {name: "+site+"2, address: '%s', data: "+site+"2, group: added}", 1)
+	c := addGroup(t)
+	if isNew, _ := c.firstStarts(time.Minute, "a2", "b2", "c2"); isNew != 3 {
+		t.Errorf("only %d of three stores that have never started are taken for new", isNew)
 	}
-	for _, region := range []string{"n", "s"} {
-		text = strings.Replace(text, "data: "+region+"}", "data: "+region+", group: first}, {name: "+region+"2, address: '%s', viewers: '"+region+"2.invalid:80', data: "+region+"2, group: added}", 1)
+	memory := c.memoryOf("a2")
+	c.start("a2")
+	match, news := c.live("a2").Current().Channel("match"), c.live("a").Current().Channel("news")
+	if !memory.Covers(match.Creation.Edition) || memory.Covers(news.Creation.Edition) {
+		t.Errorf("its memory is %d, its channel is of edition %d, and the one before of %d", memory, match.Creation.Edition, news.Creation.Edition)
 	}
-	c := startFrom(t, text)
-	must(t, c.apply(c.first+"  - {name: match, ladder: radio, external: true, start: 2040-01-01T00:00:00Z, group: added}\n"))
-	marked := openbug.Expect(t, "added-group-with-a-channel-needs-recover", "taken for a lost volume")
-	if _, hasRun := c.firstStarts(time.Minute, "a2", "b2", "c2"); hasRun > 0 {
-		marked.Errorf("each of %d stores that have never started is taken for a lost volume", hasRun)
+	c.stop("a2")
+	if isNew, _ := c.firstStarts(time.Minute, "a2"); isNew != 0 {
+		t.Error("a store that has had the channel is taken for new")
+	}
+}
+
+func TestAnAddedStoreObeysNoPlanUntilItsStartIsRecorded(t *testing.T) {
+	c := addGroup(t)
+	await(t, "a packager has the new nodes", func() bool { return c.live("n").Current().Store("a2") != nil })
+	c.stop("b", "c")
+	c.start("a2")
+	defer c.stop("a2")
+	await(t, "it has borrowed a share, and waits", func() bool {
+		log, _ := os.ReadFile(c.logOf("a2"))
+		return strings.Contains(string(log), "once a control member has recorded that it runs")
+	})
+	if _, started := c.nodes.Load("a2"); started {
+		t.Error("it runs with no quorum")
+	}
+	c.start("b", "c")
+	c.live("a2")
+}
+
+func TestARecoveredLogVouchesForNoEarlierStore(t *testing.T) {
+	c := addGroup(t)
+	await(t, "a packager has the new nodes", func() bool { return c.live("n").Current().Store("a2") != nil })
+	before := c.memoryOf("a2")
+	c.empty(stores...)
+	c.recover()
+	if after := c.memoryOf("a2"); after.Covers(uint64(before)) {
+		t.Errorf("it may claim the memory %d, though the log may have lost its start", after)
 	}
 }

@@ -24,6 +24,7 @@ func (m *member) serveFollower(w http.ResponseWriter, r *http.Request) {
 	if !keepsPlan(peer) || m.hasRemoved(peer.Name) {
 		server.Fork = func(context.Context, string, []follower.Item) error { return nil }
 	}
+	m.noteStarting(peer.Name)
 	server.Source = screenedSource{m.state, peer}
 	server.Serve(w, r, peer.Name)
 }

@@ -42,6 +42,7 @@ type member struct {
 	blackouts blackoutReports
 	balancing balancing
 	webhooks  webhook.Sender
+	starting  sync.Map // the names of unstarted stores that have asked for their shares
 	barriers  flight.Rounds[uint64]
 
 	mu    sync.Mutex
@@ -141,7 +142,9 @@ func (m *member) chores(ctx context.Context) {
 	if !m.Current() {
 		return
 	}
-	err := flight.Contain(func() error { return errors.Join(m.seed(ctx), m.mergeForkImages(ctx), m.lead(ctx)) })
+	err := flight.Contain(func() error {
+		return errors.Join(m.seed(ctx), m.mergeForkImages(ctx), m.recordStarts(ctx), m.lead(ctx))
+	})
 	if err != nil && !errors.Is(err, raftlog.ErrNoQuorum) && err.Error() != m.reported {
 		m.reported = err.Error()
 		m.Log.Error("a chore of the control member has failed, and will be tried again", "cause", err)

@@ -271,6 +271,10 @@ func (n *Node) deliver(changes follower.Changes) {
 	n.changing.Lock()
 	defer n.changing.Unlock()
 	trouble := n.share.Apply(changes)
+	if _, waits := n.share.Topology.IsUnstarted(n.Name); waits {
+		n.Log.Info("this store has been added, and takes its channels once a control member has recorded that it runs")
+		return
+	}
 	next := &plan{trouble: trouble, catalog: n.share.Catalog(), channels: maps.Clone(n.share.Channels)}
 	next.catalogRevision, next.topology = n.share.CatalogRevision, n.share.Topology
 	if next.trouble != nil {
