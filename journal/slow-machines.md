@@ -16,7 +16,11 @@ The p99.9 through that loss was 1,835 ms, against 541 with no stalls.
 | **How late a goroutine that takes no lock is woken** | Chosen. It is sampled every 47 ms, and a sample counts as stalled if it waits over 10 ms, which is one turn of Go's scheduler. Every role measures alike. |
 
 So it sees no stall of under 10 ms, and reads 40% for stalls of 50 ms in every 100. A packager also keeps its ticks' lateness, since its audience moves with its channels.
-The scenario's stalls read 38 to 52%. No other node was found slow in any drill, though the machine's 32 cores had a load average of up to 128. **The threshold of 25% has not been compared with real stolen time.**
+The scenario's stalls read 38 to 52%. No other node was found slow in any drill, though the machine's 32 cores had a load average of up to 128.
+
+In one run of a group on separate machines, a store's host had 33% of its time stolen, and read 0 to 3%. That time came in short pieces, and 8 to 19% was still counted once the store was dead.
+Its channels' median, p99 and p99.9 were 177, 276 and 363 ms, against 159, 237 and 273 on the site's other store. So it was hardly slow, and kept them. That run's tail came in the ten seconds after a site's loss and return,
+alike for all channels and packagers, while the stores that carried it had at most 11% stolen. **No real host has yet been seen to pass the threshold.**
 
 ## What is done about it
 

@@ -151,6 +151,9 @@ func TestARecoveredLogVouchesForNoEarlierStore(t *testing.T) {
 	await(t, "a packager has the new nodes", func() bool { return c.live("n").Current().Store("a2") != nil })
 	before := c.memoryOf("a2")
 	c.empty(stores...)
+	for _, name := range stores {
+		c.live(name)
+	}
 	c.recover()
 	if after := c.memoryOf("a2"); after.Covers(uint64(before)) {
 		t.Errorf("it may claim the memory %d, though the log may have lost its start", after)
