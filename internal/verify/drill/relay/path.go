@@ -89,13 +89,19 @@ func (p *Path) send(size int) (left, arrive time.Time) {
 	return left, left.Add(delay)
 }
 
+func (p *Path) isCut() bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return slices.ContainsFunc(p.troubles, func(t *Trouble) bool { return t.Cut })
+}
+
 // awaitOpen waits while the path is cut, unless done is closed first.
 func (p *Path) awaitOpen(done <-chan struct{}) bool {
 	for {
 		p.mu.Lock()
-		cut, changed := slices.ContainsFunc(p.troubles, func(t *Trouble) bool { return t.Cut }), p.changed
+		changed := p.changed
 		p.mu.Unlock()
-		if !cut {
+		if !p.isCut() {
 			return true
 		}
 		select {

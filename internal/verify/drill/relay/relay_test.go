@@ -71,3 +71,32 @@ func TestAOneWayCutHoldsOneDirectionUntilItHeals(t *testing.T) {
 		t.Errorf("once healed: %v", err)
 	}
 }
+
+// The reader starts late, so every buffer on the way fills and the relay must take up half-written flights again.
+func TestASlowReaderHoldsUpTheWriterAndLosesNothing(t *testing.T) {
+	out := NewPath(time.Millisecond, 1)
+	caller, callee := pair(t, out, NewPath(0, 2))
+	sent := make([]byte, 64<<20)
+	_, _ = rand.Read(sent)
+	_ = caller.SetWriteDeadline(time.Now().Add(500 * time.Millisecond))
+	written, err := caller.Write(sent)
+	if !errors.Is(err, os.ErrDeadlineExceeded) {
+		t.Fatalf("%d bytes were taken with no reader: %v", written, err)
+	}
+	_ = caller.(*net.TCPConn).CloseWrite()
+	if got, err := io.ReadAll(callee); err != nil || !bytes.Equal(got, sent[:written]) {
+		t.Errorf("got %d of %d bytes: %v", len(got), written, err)
+	}
+}
+
+func TestANarrowPathKeepsToItsRate(t *testing.T) {
+	const rate, size = 4 << 20, 1 << 20
+	out := NewPath(0, 1)
+	out.Add(Trouble{Rate: rate})
+	caller, callee := pair(t, out, NewPath(0, 2))
+	start := time.Now()
+	go func() { _, _ = caller.Write(make([]byte, size)) }()
+	if _, err := io.ReadFull(callee, make([]byte, size)); err != nil || time.Since(start) < size*time.Second/rate {
+		t.Errorf("it took %v: %v", time.Since(start), err)
+	}
+}
