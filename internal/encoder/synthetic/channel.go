@@ -23,11 +23,14 @@ const (
 
 // channel follows one source's clock, and hands each credible frame to the tracks that use it.
 type channel struct {
+	streams  []stream
+	stirred  bool // the next tick may have something to do
+	tickedAt time.Duration
+
 	encoder *Encoder
 	cfg     *config.Channel
 	node    config.Encoder // that its coders were made for
 	offset  time.Duration
-	streams []stream
 	tracks  []*track
 	out     *uploader.Channel
 
@@ -39,10 +42,10 @@ type channel struct {
 }
 
 type stream struct {
-	feed.Stream
-	newest  time.Duration
-	heardAt time.Duration // when its last credible frame came
 	held
+	heardAt time.Duration // when its last credible frame came
+	newest  time.Duration
+	feed.Stream
 }
 
 // arrival is a frame with its timestamp unwrapped.
@@ -93,6 +96,7 @@ func (ch *channel) fitLadder() {
 }
 
 func (ch *channel) handOverAll(now time.Duration) {
+	ch.observeHeld()
 	for i := range ch.streams {
 		ch.handOver(&ch.streams[i], now)
 	}
@@ -106,6 +110,7 @@ func (ch *channel) retire() {
 
 // readClock brings the channel's idea of the current slot up to date, and the uploader's.
 func (ch *channel) readClock(now timeline.Instant) (sourceNow time.Duration) {
+	ch.observeHeld()
 	sourceNow = ch.clock.Now(now)
 	ch.current = ch.cfg.Segment.Into(sourceNow)
 	ch.out.SetTime(sourceNow, ch.clock.Anchored())
@@ -126,12 +131,18 @@ func (ch *channel) arrivalOf(f feed.Frame, stamped, now timeline.Instant) timeli
 	return stamped
 }
 
-func (ch *channel) receive(f feed.Frame, now timeline.Instant) {
+// receive takes a frame that could not be held.
+func (ch *channel) receive(f feed.Frame, stamped, read timeline.Instant) {
+	ch.observeHeld()
+	ch.stirred = true
+	now := ch.arrivalOf(f, stamped, read)
 	before := ch.clock.Now(now)
 	a := arrival{time: f.Timestamp.Unwrap(before-ch.offset) + ch.offset, at: now.Mono, token: f.Token, stream: f.Stream}
 	switch ch.clock.Observe(now, a.time) {
 	case timeline.Credible:
 		ch.accept(a, now.Mono)
+		s := &ch.streams[a.stream]
+		ch.holdFrom(s, s.Grid.NearestFrame(s.newest)+1)
 	case timeline.StartsRun, timeline.ExtendsRun:
 		if gap := a.time - ch.streams[a.stream].newest; a.time < before && gap.Abs() <= ch.patience() {
 			// Old, but the next in line: it was held up on its way.
@@ -198,6 +209,7 @@ func (ch *channel) raiseWild(count int, ahead time.Duration) {
 
 func (ch *channel) accept(a arrival, now time.Duration) {
 	s := &ch.streams[a.stream]
+	ch.handOver(s, now)
 	k := s.Grid.NearestFrame(a.time)
 	if k < 0 {
 		return
@@ -208,11 +220,6 @@ func (ch *channel) accept(a arrival, now time.Duration) {
 		ch.encoder.alarms.describe(OffGrid, "channel", ch.cfg.Name, "kind", s.Kind, "off_by", off,
 			"phase", s.Grid.Phase, "phase_that_fits", fittingPhase(s.Grid, off))
 	}
-	if onGrid > s.newest && s.hold(k, a.token) {
-		s.newest = onGrid
-		return
-	}
-	ch.handOver(s, now)
 	s.newest = max(s.newest, onGrid)
 	for _, tap := range s.Taps {
 		t := ch.tracks[tap.Track]
@@ -221,7 +228,6 @@ func (ch *channel) accept(a arrival, now time.Duration) {
 		}
 		t.closePassed(s.newest, ch.patience(), now)
 	}
-	ch.holdFrom(s, k+1)
 }
 
 // fittingPhase returns the phase, to a 90 kHz tick, of the grid that lies off by so much from g.
@@ -238,8 +244,11 @@ func (ch *channel) patience() time.Duration {
 
 func (ch *channel) tick(now timeline.Instant, awake bool) {
 	const fade = 1024 // ticks; a half-life of 35 s
-	ch.disorder -= ch.disorder / fade
+	ticks := min(now.Mono-ch.tickedAt+TickEvery/2, longestTick) / TickEvery
+	ch.disorder -= ch.disorder * ticks / fade
+	ch.tickedAt, ch.stirred = now.Mono, len(ch.doubted) > 0
 
+	ch.observeHeld()
 	ch.believe(now) // a credible frame may have moved the clock by almost a segment, with no jump
 	stale := 0
 	for stale < len(ch.doubted) && now.Mono-ch.doubted[stale].at > doubtSegments*ch.clock.Segment {
@@ -258,6 +267,7 @@ func (ch *channel) tick(now timeline.Instant, awake bool) {
 	}
 	for _, t := range ch.tracks {
 		t.catchUp(now.Mono)
+		ch.stirred = ch.stirred || len(t.lagging) > 0
 		if awake {
 			// Silence is no sign of loss: a source that stalls may catch up. After a segment, though,
 			// its frames would not be credible.

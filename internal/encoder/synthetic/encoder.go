@@ -64,9 +64,11 @@ type Encoder struct {
 
 	channels []*channel // in the configuration's order, so that a simulation replays
 	byID     map[uint64]*channel
+	streams  map[uint64]*stream // by streamKey
 	uploader uploader.Uploader
 	alarms   alarms
 
+	heard             timeline.Instant // when the last frames arrived
 	tickedAt, awakeAt time.Duration
 	lateAt            time.Duration // when a tick or a frame last had to wait for a processor
 }
@@ -101,7 +103,7 @@ func (e *Encoder) Reconfigure(c *config.Cluster) {
 	e.uploader.Terms = uploader.Terms{Keep: node.Keep, Window: c.Window, NoResends: node.Habits.NoResends, Chains: !node.Habits.Whole}
 	e.uploader.Follow(c, site, e.options.Name)
 	before, known := e.channels, e.byID
-	e.channels, e.byID = nil, map[uint64]*channel{}
+	e.channels, e.byID, e.streams = nil, map[uint64]*channel{}, map[uint64]*stream{}
 	for _, cfg := range c.Channels {
 		if !found || cfg.External || c.EncoderOf(site, cfg) != node.Name {
 			continue
@@ -112,6 +114,9 @@ func (e *Encoder) Reconfigure(c *config.Cluster) {
 		}
 		ch.configure(cfg.Finishing(ch.cfg, ch.current), c.MaxSourceSkew, c.Tenures(site, cfg))
 		e.channels, e.byID[cfg.ID()] = append(e.channels, ch), ch
+		for i := range ch.streams {
+			e.streams[streamKey(cfg.ID(), uint8(i))] = &ch.streams[i]
+		}
 	}
 	for _, ch := range before {
 		if e.byID[ch.cfg.ID()] != ch {
@@ -119,6 +124,8 @@ func (e *Encoder) Reconfigure(c *config.Cluster) {
 		}
 	}
 }
+
+func streamKey(channel uint64, stream uint8) uint64 { return feed.Mix(channel, uint64(stream)) }
 
 // Receive takes frames, which have waited so long in the host's socket. They are judged by when they
 // arrived, or an encoder that is short of processors would take its own lateness for a jump of the source.
@@ -129,12 +136,13 @@ func (e *Encoder) Receive(frames []feed.Frame, waited time.Duration, now timelin
 	if waited > TickEvery {
 		e.lateAt = now.Mono
 	}
-	arrived := timeline.Instant{Mono: now.Mono - waited, Wall: now.Wall.Add(-waited)}
+	e.heard = timeline.Instant{Mono: now.Mono - waited, Wall: now.Wall.Add(-waited)}
 	for _, f := range frames {
-		if ch := e.byID[f.Channel]; ch != nil && int(f.Stream) < len(ch.streams) {
-			ch.receive(f, ch.arrivalOf(f, arrived, now))
-		} else {
+		switch s := e.streams[streamKey(f.Channel, f.Stream)]; {
+		case s == nil:
 			e.alarms.raise(Stray, 1)
+		case !s.hold(f, e.heard.Mono):
+			e.byID[f.Channel].receive(f, e.heard, now)
 		}
 	}
 }
@@ -157,7 +165,16 @@ func (e *Encoder) Tick(now timeline.Instant) {
 	e.tickedAt = now.Mono
 	awake := now.Mono >= e.awakeAt
 	for _, ch := range e.channels {
-		ch.tick(now, awake)
+		if !ch.isSteady(now.Mono) {
+			ch.tick(now, awake)
+		}
+	}
+	if e.uploader.IsReportDue(now.Mono) { // and it needs every channel's time
+		for _, ch := range e.channels {
+			if ch.tickedAt != now.Mono {
+				ch.tick(now, awake)
+			}
+		}
 	}
 	e.uploader.SetHostTime(now.Wall)
 	e.uploader.Tick(now.Mono)

@@ -22,7 +22,7 @@ const farewell = time.Minute
 // a Tick, but only when every segment that the input so far has begun has been Put: a store takes a
 // slot that has ended and is not pending as one that will never come.
 func (c *Uploader) Report(now time.Duration) {
-	if c.State == nil || now < c.stateAt {
+	if c.State == nil || !c.IsReportDue(now) {
 		return
 	}
 	c.stateAt = max(c.stateAt, now-stateEvery/2) + stateEvery
@@ -60,6 +60,9 @@ func (c *Uploader) Report(now time.Duration) {
 		}
 	}
 }
+
+// IsReportDue reports whether Report would say anything now.
+func (c *Uploader) IsReportDue(now time.Duration) bool { return now >= c.stateAt }
 
 // keepTellingLastStore keeps empty progress reports going to the store of a channel that is over. One that
 // restarts with slots undecided would otherwise wait for the spool of an encoder that it has not heard.

@@ -65,7 +65,7 @@ func (t *Track) SetInit(init []byte) {
 	if bytes.Equal(init, t.init) {
 		return
 	}
-	t.init = init
+	t.init, t.channel.settled = init, false
 	for _, r := range t.routes {
 		r.hasInit = false
 	}
@@ -73,7 +73,7 @@ func (t *Track) SetInit(init []byte) {
 
 func (t *Track) reroute(tenures config.Tenures) {
 	before := t.routes
-	t.routes = nil
+	t.routes, t.channel.settled = nil, false
 	for _, tenure := range tenures {
 		r := &route{track: t, from: tenure.From, store: t.channel.uploader.storeNamed(tenure.Store)}
 		if i := slices.IndexFunc(before, func(old *route) bool { return old.store == r.store && old.from == r.from }); i >= 0 {
@@ -112,6 +112,7 @@ func (t *Track) routeOf(p *parcel) *route {
 
 // pump sends whatever may be sent now.
 func (t *Track) pump(now time.Duration) {
+	defer func() { t.channel.settled = t.channel.settled && t.isSettled() }()
 	for _, r := range t.routes {
 		t.sendInit(r, now)
 	}
@@ -131,6 +132,15 @@ func (t *Track) pump(now time.Duration) {
 	if p := t.nextRetry(); p != nil && t.start(p, true) {
 		t.proceed(p)
 	}
+}
+
+// isSettled reports whether the track waits only for its maker, or for answers to uploads that are whole.
+func (t *Track) isSettled() bool {
+	waits := func(p *parcel) bool {
+		return p.Body != nil && (p.upload == nil || p.State != Growing && !p.upload.last.Last)
+	}
+	lacksInit := func(r *route) bool { return !r.hasInit && !r.over() }
+	return !t.spooled.inUse && len(t.late.parcels) == 0 && !slices.ContainsFunc(t.parcels, waits) && !slices.ContainsFunc(t.routes, lacksInit)
 }
 
 // sendUrgent starts the parcels that a store has called urgent, several at a time unless it is refusing some.

@@ -70,6 +70,9 @@ type Channel struct {
 	// OnAir, unless nil, reports whether a signal is from the input that is active when it is due.
 	OnAir func(cue.Signal) bool
 
+	// settled says that every track is, so that only the ticks before progress reports need visit them.
+	settled bool
+
 	uploader  *Uploader
 	cfg       *config.Channel
 	topic     wire.Topic
@@ -149,9 +152,15 @@ func (ch *Channel) drop() {
 // Tick gives up what is too old, and sends what is due.
 func (c *Uploader) Tick(now time.Duration) {
 	c.reviewOverload(now)
+	visitsAll := c.IsReportDue(now)
 	for _, ch := range c.channels {
+		if ch.settled && !visitsAll {
+			continue
+		}
+		ch.settled = true // until a pump finds otherwise
 		for _, t := range ch.tracks {
 			if now < t.restsUntil {
+				ch.settled = false
 				continue
 			}
 			t.rest(now)

@@ -48,10 +48,20 @@ func (n *node) read(ctx context.Context, conn *net.UDPConn, name string) error {
 		case n.unheard <- d:
 		case <-ctx.Done():
 		}
-		select {
-		case n.news <- struct{}{}:
-		default:
-		}
+		n.announce()
+	}
+}
+
+// announce has the core hear what has been read. Mostly the node is idle, and the reader does that itself and wakes nobody.
+func (n *node) announce() {
+	if len(n.unheard) == 1 && n.mu.TryLock() {
+		defer n.mu.Unlock()
+		n.hear()
+		return
+	}
+	select {
+	case n.news <- struct{}{}:
+	default:
 	}
 }
 
