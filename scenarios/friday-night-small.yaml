@@ -8,7 +8,7 @@ differ: true
 dropouts: true
 protect: {rotate: 1m}
 links: [{between: sites, and: sites, capacity: 3.25}]   # 2.5 times the 324 kbit/s that 250 comes to with headers
-cluster: {retention: 40s, archive_span: 10}
+cluster: {retention: 40s, archive_span: 10, spread_epochs: true}
 archive_retention: 60s
 cache_mib: 64
 viewers: {count: 1000, zipf: 1.1, blocking: 0.5, hopping: 0.05, rewind: 0.02, match: {at: 10s, over: 60s}}

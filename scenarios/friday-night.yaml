@@ -10,7 +10,7 @@ differ: true
 dropouts: true
 protect: {rotate: 1m}
 links: [{between: sites, and: sites, capacity: 2.5}]
-cluster: {retention: 40s}
+cluster: {retention: 40s, spread_epochs: true}
 archive_retention: 5m
 viewers: {count: 10000, zipf: 1.1, blocking: 0.5, hopping: 0.05, rewind: 0.02, segments: 0.01, match: {at: 10s, over: 60s}}
 watch: {playlists: 0.17, bodies: 0.005, hops: 0.05, reread: 0.002}   # one track of every channel, in every region
