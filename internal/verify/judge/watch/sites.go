@@ -79,6 +79,9 @@ func (s *site) read(ctx context.Context, channel, path string) reply {
 			go func() {
 				var body bytes.Buffer
 				status := store.get(ctx, path, &body)
+				if brokeOff := status == 0 && body.Len() > 0; brokeOff { // as a store does if the copy leaves its memory meanwhile
+					status = store.get(ctx, path, &body)
+				}
 				replies <- reply{status: status, body: body.Bytes()}
 			}()
 		}
