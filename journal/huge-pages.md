@@ -20,11 +20,11 @@ A store's heap is about 400 MiB. Finding the page is thus half of each miss. The
 | `MADV_HUGEPAGE` on the heap | The runtime maps each new part afresh, which drops the advice. Page faults may then wait for the kernel to compact memory, and ranges that the runtime has given back are filled again. |
 | **`MADV_COLLAPSE` every 4 s, on ranges that are seven eighths resident** | No fault waits for compaction, and memory grows by a seventh of those ranges at most. It needs Linux 6.1. |
 
-An [earlier trial](upload-streams.md#what-was-not-done-and-why) found no gain, in one run of a build that spent less of its time on misses. We do not know how much of its heap had become huge pages.
+An [earlier trial](upload-streams.md#what-was-not-done-and-why) found no gain, in one run. We do not know how much of its heap had become huge pages.
 
 ## What it gained
 
-One store of three had the change, so all met the same machine. Cells are thousandths of a core, by `perf`. Without it, the three cores agree within 3%, and the first two stores' parsing within 3%.
+One store of three had the change, so all met the same machine. Cells are thousandths of a core, by `perf`. Without it, the three cores agree within 4%, and the first two stores' parsing within 3%.
 
 | Run | The core: with; the two without | Parsing uploads: with; without |
 |---|---|---|
@@ -32,4 +32,4 @@ One store of three had the change, so all met the same machine. Cells are thousa
 | As built | 128; 147, 152 | 74; 98 |
 | As built, on a real disk; 10% stolen | 166; 189, 185 | |
 
-So a store's Go code takes 11 to 25% less time. **Packagers showed no gain,** though two thirds of their memory became huge pages. A machine that is not virtual finds pages sooner, and should gain less. That was not measured.
+So a store's Go code takes 11 to 28% less time. **Packagers showed no gain,** though two thirds of their memory became huge pages. A machine that is not virtual finds pages sooner, and should gain less. That was not measured.

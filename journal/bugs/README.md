@@ -755,6 +755,7 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [returning-store-proposes-old-file](returning-store-proposes-old-file.md) | A store that missed an `apply` proposed its old file again |
 | [rewinds-refused-after-a-pause](rewinds-refused-after-a-pause.md) | When a backlog had crossed, some of its listed segments answered 503, "too many requests" |
 | [rewinds-wait-for-dead-stores](rewinds-wait-for-dead-stores.md) | With a site or every store down, rewinds took 7.5 s or got 503, though the archive had them |
+| [ring-overtakes-a-live-answer](ring-overtakes-a-live-answer.md) | A store broke off a large copy that was near the end of its ring |
 | [rival-takes-over-in-a-pause](rival-takes-over-in-a-pause.md) | A second sender took a UDP port over when both had paused |
 | [room-in-wrong-block-size](room-in-wrong-block-size.md) | Free room was counted in the wrong block size, and dials piled up on a paused store |
 | [route-waits-for-an-abstainer](route-waits-for-an-abstainer.md) | A route waited for a receiver that had said that it abstains |

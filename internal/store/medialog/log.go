@@ -182,6 +182,11 @@ func (l *Log) place(position int64) (file, offset uint32) {
 	return l.firstFile + uint32(position/l.fileSize), uint32(position % l.fileSize)
 }
 
+// positionOf is the reverse, for where an extent starts.
+func (l *Log) positionOf(e extent) int64 {
+	return (int64(e.file)-int64(l.firstFile))*l.fileSize + int64(e.offset)
+}
+
 // leftInFile returns how many bytes lie between a position and the end of its file.
 func (l *Log) leftInFile(position int64) int64 { return l.fileSize - position%l.fileSize }
 

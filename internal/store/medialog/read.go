@@ -49,7 +49,7 @@ func (l *Log) readRing(p []byte, file, offset uint32, head int64) error {
 
 // inRing returns the ring's own memory that holds an extent.
 func (l *Log) inRing(e extent, head int64) (start, wrapped []byte, err error) {
-	position := (int64(e.file)-int64(l.firstFile))*l.fileSize + int64(e.offset)
+	position := l.positionOf(e)
 	if position < max(0, head-int64(len(l.ring))) || position+int64(e.length) > head {
 		return nil, nil, errNotInRing
 	}

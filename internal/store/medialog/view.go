@@ -21,14 +21,19 @@ type View struct {
 }
 
 type viewed struct {
-	pieces [][]byte
+	pieces []viewedPiece
 	want   outcome.Value
+}
+
+type viewedPiece struct {
+	bytes    []byte
+	position int64
 }
 
 func (c viewed) intact() bool {
 	var checker outcome.Checker
 	for _, piece := range c.pieces {
-		checker.Add(piece)
+		checker.Add(piece.bytes)
 	}
 	return checker.Matches(c.want)
 }
@@ -44,7 +49,7 @@ func (l *Log) View() *View {
 // Close lets the log close.
 func (v *View) Close() { v.log.ringUsers.RUnlock() }
 
-// Add takes a copy, if it is in the ring and undamaged.
+// Add takes a copy, if it is in the ring and undamaged. It declines one that reaches into the oldest quarter, which would be overwritten too soon.
 func (v *View) Add(at Location, want outcome.Value) bool {
 	if v.closed || want.IsGap() {
 		return false
@@ -54,10 +59,10 @@ func (v *View) Add(at Location, want outcome.Value) bool {
 		return l.readRing(p, file, offset, v.head)
 	})
 	for _, e := range extents {
-		start, wrapped, _ := l.inRing(e, v.head)
-		c.pieces = append(c.pieces, start, wrapped)
+		start, wrapped, _ := l.inRing(e, v.head+int64(len(l.ring))/4)
+		c.pieces = append(c.pieces, viewedPiece{start, l.positionOf(e)}, viewedPiece{wrapped, l.positionOf(e) + int64(len(start))})
 	}
-	c.pieces = slices.DeleteFunc(c.pieces, func(piece []byte) bool { return len(piece) == 0 })
+	c.pieces = slices.DeleteFunc(c.pieces, func(piece viewedPiece) bool { return len(piece.bytes) == 0 })
 	if !c.intact() { // which it is not if any of that failed
 		return false
 	}
@@ -68,19 +73,22 @@ func (v *View) Add(at Location, want outcome.Value) bool {
 	return true
 }
 
-// Send writes the copies. Each is verified again before its last byte goes, so no wrong one ever arrives whole.
+// Send writes the copies. If the head has passed a piece before that was sent, its copy is verified again before the last byte goes.
+// So no wrong one ever arrives whole.
 func (v *View) Send(w io.Writer) error {
 	for _, c := range v.copies {
 		var last [1]byte
+		wasPassed := false
 		for i, piece := range c.pieces {
-			if i == len(c.pieces)-1 {
-				piece, last[0] = piece[:len(piece)-1], piece[len(piece)-1]
+			if end := len(piece.bytes) - 1; i == len(c.pieces)-1 {
+				piece.bytes, last[0] = piece.bytes[:end], piece.bytes[end]
 			}
-			if _, err := w.Write(piece); err != nil {
+			if _, err := w.Write(piece.bytes); err != nil {
 				return err
 			}
+			wasPassed = wasPassed || v.log.hasPassed(piece.position)
 		}
-		if !c.intact() {
+		if wasPassed && !c.intact() {
 			return ErrOvertaken
 		}
 		if _, err := w.Write(last[:]); err != nil {
@@ -88,4 +96,11 @@ func (v *View) Send(w io.Writer) error {
 		}
 	}
 	return nil
+}
+
+// hasPassed reports whether the ring may have been overwritten at a position.
+func (l *Log) hasPassed(position int64) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return position < l.head-int64(len(l.ring))
 }

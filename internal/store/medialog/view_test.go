@@ -40,3 +40,57 @@ func TestAViewThatIsOvertakenNeverSendsAWholeCopy(t *testing.T) {
 		t.Fatalf("it sent %d of %d bytes: %v", sent.Len(), len(first), err)
 	}
 }
+
+// streamedAround saves a copy in two pieces, with so many other bytes between them.
+func streamedAround(t *testing.T, l *Log, segment []byte, between int) Location {
+	c, err := l.Begin(Ingest)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer c.Close()
+	first := c.Append(segment[:len(segment)/2])
+	mustSave(t, l, make([]byte, between))
+	second := c.Append(segment[len(segment)/2:])
+	at, err := c.Commit()
+	if err = errors.Join(first, second, err); err != nil {
+		t.Fatal(err)
+	}
+	return at
+}
+
+func TestAViewDeclinesACopyThatIsAboutToLeaveTheRing(t *testing.T) {
+	l, segment := open(t, Options{}), noise(0, mib)
+	at, got := streamedAround(t, l, segment, len(l.ring)*7/8), make([]byte, len(segment))
+	view := l.View()
+	added := view.Add(at, outcome.Of(segment))
+	if view.Close(); added || !l.ReadRecent(got, at, outcome.Of(segment)) {
+		t.Errorf("the view took it (%t), or it cannot be copied from the ring either", added)
+	}
+}
+
+// busyWriter has something happen before each write.
+type busyWriter struct {
+	bytes.Buffer
+	before func()
+}
+
+func (w *busyWriter) Write(p []byte) (int, error) {
+	w.before()
+	return w.Buffer.Write(p)
+}
+
+func TestAViewGoesOnThoughWhatItHasSentIsOverwritten(t *testing.T) {
+	l, segment := open(t, Options{}), noise(0, mib)
+	at := streamedAround(t, l, segment, len(l.ring)/2)
+	view := l.View()
+	defer view.Close()
+	var sent busyWriter
+	sent.before = func() {
+		if sent.Len() == len(segment)/2 {
+			mustSave(t, l, make([]byte, len(l.ring)*3/4))
+		}
+	}
+	if !view.Add(at, outcome.Of(segment)) || view.Send(&sent) != nil || !bytes.Equal(sent.Bytes(), segment) {
+		t.Errorf("it sent %d of %d bytes", sent.Len(), len(segment))
+	}
+}
