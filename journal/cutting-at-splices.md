@@ -40,16 +40,32 @@ DASH names segments by time, so an MPD simply lists each piece. HLS needs a medi
 | Move the nearer boundary | Not built. Segments last at most 1.5 slots, but every slot is listed one slot late, which a gap would push past promise 5. |
 | Move the next boundary back | Chosen. A slot's own row and its two neighbours settle everything. |
 
-The price is a target duration of two slots, so players stay about twice as far behind. A slot with a cut also waits for the next, because its tail can join that only under the same map.
-Otherwise the slot stays whole, and no picture is lost.
+The price is a target duration of two slots, so players stay about twice as far behind.
+
+## Listing a cut at once
+
+At first a slot with a cut waited for the next, because its tail could join that only under the same map. That [broke promise 5](bugs/split-outputs-can-be-late.md), and ruled out parts.
+Once the short segment is listed, its tail needs a home whatever comes next.
+
+| Option | Result |
+|---|---|
+| Give the slot after a splice a shorter deadline | Not built. It adds a rule to the vote, and promise 4 leaves no room. |
+| Make the tail a segment, and join the next two slots, at every change of map | Not built. Encoders that take turns would pass that debt on for ever, and no window could know of it. |
+| Make the next slot suit the tail's map and key | Chosen. It is what a break's Period does already. |
+| The second option, only where the format changes | Chosen for that case, since the slate would otherwise replace a whole slot. It looks back two slots, so a live playlist is two segments shorter than the cluster's window. |
+
+Every media sequence number is now on time. The tail's pictures still come with the next slot, unless the channel has parts. Only a running count could list them sooner, since any two pieces that share a number wait for the later.
+A segment has the key of the slot in which it starts, so a key opens one slot more than on other outputs.
+
+**With parts,** a cut must not depend on later parts, and a joined row does: one lost part makes it a gap. So playlists find cuts in the rows of parts, also in recordings, and the first part with a splice decides.
 
 ## One Period for a break
 
 A gap, another init segment or a new key starts a Period everywhere else. Inside a break, the packager makes each segment suit the first: it adds the parameter sets, puts the slate in a gap, and encrypts with the break's first key.
 A URL names that first slot, and is served only if both slots are in the same break, so it cannot be used to get the programme under an old key.
 
-A Period's start must outlast the window. The bookmark that gives other outputs theirs is shared, and restarts at each gap. So these MPDs use an output's own window, which reads older rows, and they come back later after an outage of two sites.
-Playlists need only one older row, and take it from the live window.
+A Period's start must outlast the window. The bookmark that gives other outputs theirs is shared, and restarts at each gap. So these MPDs also read older rows, back to the bookmark's Period or a five-minute mark.
+Those are all decided, even after an outage. A break needs its first row too. It reads back one row at a time, and stops where publishing last resumed with a short window. Stopping at each paused slot would have given the break a Period for every one.
 
 ## Announcing
 
@@ -63,4 +79,4 @@ They met an early return, a cancel, a break of 0.9 s, a blackout across two brea
 
 **Fixed.** On a channel that starts at its epoch, `cut/0.m4s` was answered with one byte. It had the same key in the cache as the note of whether its slot is blacked out.
 
-**Open.** These outputs [can be later than promise 5 allows](bugs/split-outputs-can-be-late.md). That had been written down as a limit.
+**Found, and since fixed.** These outputs [could be later than promise 5 allows](bugs/split-outputs-can-be-late.md).

@@ -24,15 +24,17 @@ import (
 )
 
 // fire has the source signal a break that starts about a third of the way into slot n, and returns when it does.
-func (h *house) fire(n timeline.Slot, lasts time.Duration) time.Time {
+func (h *house) fire(n timeline.Slot, lasts time.Duration, flags ...string) time.Time {
 	h.t.Helper()
-	said := h.Run("cue", "--channel", h.channel.Name, "--duration", lasts.String(), "--in", time.Until(h.channel.Start(n).Add(h.channel.Duration()/3)).String())
+	in := time.Until(h.channel.Start(n).Add(h.channel.Duration() / 3))
+	said := h.Run(append([]string{"cue", "--channel", h.channel.Name, "--duration", lasts.String(), "--in", in.String()}, flags...)...)
 	start, err := time.Parse(time.RFC3339, regexp.MustCompile(`\S+Z`).FindString(said))
 	rig.Must(h.t, err)
 	return start
 }
 
-// Some players get the advertisement from a stitcher, and the others fetch it as an interstitial, at low latency.
+// Some players get the advertisement from a stitcher, and some fetch it as an interstitial, at low latency.
+// The rest cross the cuts with no advertisement, in parts or in a recording.
 func TestPlayersShowAnAdvertisementInPlaceOfABreakWhileASiteDies(t *testing.T) {
 	t.Parallel()
 	const lasts = 4600 * time.Millisecond
@@ -53,6 +55,8 @@ func TestPlayersShowAnAdvertisementInPlaceOfABreakWhileASiteDies(t *testing.T) {
 	shaka := audience.ShakaHLS
 	shaka.Setup = `player.configure("ads.supportsMultipleMediaElements", false); player.getAdManager().setContainers(document.createElement("div"), document.createElement("div"))`
 	guided.seat(c.Viewers(0), audience.HLSJS, shaka)
+	quick := &house{Cluster: c, t: t, channel: ch, output: "split"}
+	quick.seat(c.Viewers(0), audience.QuickHLSJS, audience.QuickShaka, audience.QuickDashJS)
 
 	opens := guided.now() + 4
 	start := guided.fire(opens, lasts)
@@ -64,6 +68,15 @@ func TestPlayersShowAnAdvertisementInPlaceOfABreakWhileASiteDies(t *testing.T) {
 
 	g := &ch.Tracks[0].Grid
 	from, to := cue.FrameAt(g, start.Sub(ch.Epoch)), cue.FrameAt(g, start.Add(lasts).Sub(ch.Epoch))
+	quick.watchThrough(g.SlotOf(to) + 1)
+	quick.leave(seamless)
+	recording := &house{Cluster: c, t: t, channel: ch, output: "split"}
+	for _, p := range []audience.Player{audience.HLSJS, audience.DashJS} {
+		p.Manifest += "?start=" + ch.Start(opens-1).Format(time.RFC3339) + "&end=" + ch.Start(g.SlotOf(to)+2).Format(time.RFC3339)
+		recording.seat(c.Viewers(0), p)
+	}
+	recording.watchThrough(g.SlotOf(to))
+	recording.leave(seamless)
 	for _, h := range []*house{guided, stitched} {
 		h.watchThrough(g.SlotOf(to) + 1)
 		for i, v := range h.viewers {
@@ -107,7 +120,11 @@ func showsAd(r audience.Record, from, to int64, exact bool) error {
 	return nil
 }
 
+// withoutParts keeps a player as far behind live as a lost part needs.
+var withoutParts = map[string]string{"hlsjs": "player.config.lowLatencyMode = false", "shaka": `player.configure("streaming.lowLatencyMode", false)`}
+
 // The channel has parts and subtitles. During the break its keys change, a site dies and every site loses a part.
+// It returns early, and another is called off.
 func TestPlayersCrossAProtectedBreakThatStaysOnePeriod(t *testing.T) {
 	t.Parallel()
 	const lasts, keySlots = 10400 * time.Millisecond, 8
@@ -124,13 +141,16 @@ func TestPlayersCrossAProtectedBreakThatStaysOnePeriod(t *testing.T) {
 	h.awaitSlots(settled + 2)
 	var players []audience.Player
 	for _, p := range audience.Players {
-		players = append(players, choosing(licensed(p, h.folder(h.Viewers(0))+"licence"), "en"))
+		p = choosing(licensed(p, h.folder(h.Viewers(0))+"licence"), "en")
+		p.Setup += ";" + withoutParts[p.Library]
+		players = append(players, p)
 	}
 	h.seat(h.Viewers(0), players...)
 	parts := c.Config.Channels[0]
 	_, nextKeys := parts.KeyPeriod(parts.Slots(h.now() + 5))
 	opens := parts.SegmentOf(nextKeys) - 3
-	start := h.fire(opens, lasts)
+	start := h.fire(opens, time.Minute, "--return", lasts.String())
+	h.fire(opens+6, lasts, "--cancel", "2s")
 	time.Sleep(time.Until(start))
 	c.Processes.At("ashford").Kill()
 	time.Sleep(time.Until(h.channel.Start(opens + 1)))

@@ -92,6 +92,8 @@ func (s *stitcher) stitchPlaylist(track *config.Track, playlist string) string {
 			n, _ = strconv.ParseInt(value, 10, 64)
 			passed, _ := slices.BinarySearch([]int64{b.out, b.in}, n)
 			line += fmt.Sprintf("#EXT-X-DISCONTINUITY-SEQUENCE:%d\n", passed)
+		case "#EXT-X-PART", "#EXT-X-PART-INF", "#EXT-X-PRELOAD-HINT", "#EXT-X-SERVER-CONTROL": // it has no parts of its advertisement
+			continue
 		case "#EXT-X-MAP":
 			if programmeMap = line; b.out < n && n < b.in {
 				line = adMap

@@ -43,26 +43,42 @@ func (p *piece) tick(ch *config.Channel, track int, n timeline.Slot) int64 {
 // splitter cuts a listing's slots.
 type splitter struct {
 	*formats
-	rows []outcome.Row // with those before and after the listing's, as its output shows them
-	cut  map[timeline.Slot][]piece
+	rows  []outcome.Row // with those before the listing's, as its output shows them
+	cut   map[timeline.Slot][]piece
+	parts map[timeline.Slot]*splitter // see storedIn
 }
 
 // splitter must be called before blackOut.
 func (l *Listing) splitter() *splitter {
-	s := &splitter{l.formats(), slices.Concat(l.Earlier, l.Rows, l.Later), map[timeline.Slot][]piece{}}
+	l.Earlier = brokenAtSegments(l.Channel, l.Earlier)
+	s := &splitter{l.formats(), slices.Concat(l.Earlier, l.Rows), map[timeline.Slot][]piece{}, map[timeline.Slot]*splitter{}}
 	for i, row := range s.rows {
 		s.rows[i] = l.shown(row)
 	}
 	return s
 }
 
+// brokenAtSegments ends each row that starts inside a segment with that segment, since it goes by the record of the segment's first part.
+func brokenAtSegments(ch *config.Channel, rows []outcome.Row) (broken []outcome.Row) {
+	for _, row := range rows {
+		if next := ch.Slots(ch.SegmentFrom(row.From)); row.From < next && next < row.To {
+			broken = append(broken, outcome.Row{From: row.From, To: next, Tracks: row.Tracks})
+			row.From = next
+		}
+		broken = append(broken, row)
+	}
+	return broken
+}
+
 // rowOf returns slot n's, or false if that is not known.
-func (s *splitter) rowOf(n timeline.Slot) (outcome.Row, bool) {
-	i := sort.Search(len(s.rows), func(i int) bool { return s.rows[i].To > n })
-	if i == len(s.rows) || s.rows[i].From > n {
+func (s *splitter) rowOf(n timeline.Slot) (outcome.Row, bool) { return rowIn(s.rows, n) }
+
+func rowIn(rows []outcome.Row, n timeline.Slot) (outcome.Row, bool) {
+	i := sort.Search(len(rows), func(i int) bool { return rows[i].To > n })
+	if i == len(rows) || rows[i].From > n {
 		return outcome.Row{}, false
 	}
-	return s.rows[i], true
+	return rows[i], true
 }
 
 var uncut = []piece{{}}

@@ -39,21 +39,29 @@ func (s *splitter) periods() []period {
 	whole := *s.Listing
 	whole.Rows = slices.Concat(s.Earlier, s.Rows)
 	whole.PeriodStart = whole.from()
+	usual := periods(&whole)
+	if s.Bookmarked {
+		usual = append(usual, s.sharedPeriods()...)
+	}
+	starts := []timeline.Slot{whole.to()}
+	for _, p := range usual {
+		starts = append(starts, p.start)
+	}
+	slices.Sort(starts)
 	var all []period
-	for _, usual := range periods(&whole) {
-		for n := usual.listedFrom; n < usual.listedTo; n = all[len(all)-1].listedTo {
-			row, _ := s.rowOf(n)
-			pieces := s.pieces(n)
-			for i := range pieces {
-				st := stretch{n, n + 1, i}
-				if len(pieces) == 1 {
-					st.piece = wholeSlots
-				}
-				if row.Cues().IsZero() {
-					st.to = min(row.To, usual.listedTo)
-				}
-				all = s.extend(all, row, st, n == usual.listedFrom && i == 0)
+	for n := whole.from(); n < whole.to(); n = all[len(all)-1].listedTo {
+		row, _ := s.rowOf(n)
+		next, _ := slices.BinarySearch(starts, n+1)
+		pieces := s.pieces(n)
+		for i := range pieces {
+			st := stretch{n, n + 1, i}
+			if len(pieces) == 1 {
+				st.piece = wholeSlots
 			}
+			if row.Cues().IsZero() {
+				st.to = min(row.To, starts[next])
+			}
+			all = s.extend(all, row, st, starts[next-1] == n && i == 0)
 		}
 	}
 	all = slices.DeleteFunc(all, func(p period) bool { return p.listedTo <= s.from() })
@@ -62,6 +70,15 @@ func (s *splitter) periods() []period {
 	}
 	return all
 }
+
+// sharedPeriods returns those that the cluster's window has on an output that does not split.
+func (l Listing) sharedPeriods() []period {
+	l.PeriodEvery = 0
+	return periods(&l)
+}
+
+// SharedStart returns where the first of those starts. Every slot from there on is decided, even just after an outage.
+func (l Listing) SharedStart() timeline.Slot { return l.sharedPeriods()[0].start }
 
 // extend adds a stretch to the last Period, or starts another. wouldStart says that other outputs start one there.
 func (s *splitter) extend(all []period, row outcome.Row, st stretch, wouldStart bool) []period {

@@ -1,8 +1,11 @@
 package manifest
 
 import (
+	"time"
+
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/outcome"
+	"lockstep/internal/plan/config"
 	"lockstep/internal/protocol/cue"
 )
 
@@ -12,95 +15,193 @@ import (
 //	slots      | n        : tail | n+1             |
 //	segments   | n        | n+1                    |
 //
-// The tail can join the next slot only if that plays under the same map. So a slot with a splice is listed once the next is decided.
+// Segment n is listed as soon as its splice is decided, and nothing later may change it. So segment n+1 is listed under the tail's map,
+// and slot n+1 is made to suit that, with the slate for any gap. If its format rules that out, the tail is a segment by itself, and
+// the whole slot takes its place.
 
-// AwaitsNext reports whether the listing's last slot has a cut, and so cannot be listed in HLS until Later has a row.
-func (l Listing) AwaitsNext() bool {
-	l.Rows, l.Earlier, l.Later = l.Rows[len(l.Rows)-1:], nil, nil
-	return len(l.splitter().pieces(l.to()-1)) > 1
+// LookBack is how many slots before a segment settle where it starts.
+const LookBack = 2
+
+// storedIn returns what cuts the slots that were decided for slot n, and those of them that are known. With parts, those are its parts.
+func (s *splitter) storedIn(n timeline.Slot) (stored *splitter, from, to timeline.Slot) {
+	if s.Stored == nil {
+		if _, known := s.rowOf(n); known {
+			return s, n, n + 1
+		}
+		return s, n, n
+	}
+	ch := s.Stored.Channel
+	if s.parts[n] == nil {
+		l := Listing{Channel: ch, Inits: s.Inits, Output: s.Output, Filter: s.Filter, Excluded: s.Excluded}
+		for k := ch.Slots(n); k < ch.Slots(n+1); k++ {
+			if row, known := rowIn(s.Stored.Rows, k); known {
+				l.Rows = append(l.Rows, outcome.Row{From: k, To: k + 1, Tracks: row.Tracks})
+			}
+		}
+		s.parts[n] = l.splitter()
+	}
+	return s.parts[n], ch.Slots(n), ch.Slots(n) + int64(len(s.parts[n].rows))
 }
 
-// tail returns the piece of slot n with which segment n+1 starts, or nil if that starts with its own slot.
-// It is the last that enters or leaves a break, or else the last.
+// firstRow returns the row with which slot n starts.
+func (s *splitter) firstRow(n timeline.Slot) (outcome.Row, bool) {
+	stored, from, _ := s.storedIn(n)
+	return stored.rowOf(from)
+}
+
+// runningAt returns the break in which slot n starts, or nil.
+func (s *splitter) runningAt(n timeline.Slot) *cue.Break {
+	if row, known := s.rowOf(n); known && row.Cues().IsZero() {
+		return nil
+	}
+	stored, from, _ := s.storedIn(n)
+	return stored.pieces(from)[0].outermost()
+}
+
+// tail returns the piece of slot n that starts at its splice, or nil. No later part has a say in it.
 func (s *splitter) tail(n timeline.Slot) *piece {
 	if s == nil {
 		return nil
 	}
-	all := s.pieces(n)
-	chosen := len(all) - 1
-	if chosen == 0 || !s.joinsNext(n) || !sameBreak(all[chosen].outermost(), s.pieces(n + 1)[0].outermost()) {
+	if row, known := s.rowOf(n); known && row.Cues().IsZero() {
 		return nil
 	}
-	for i := 1; i < len(all); i++ {
-		if !sameBreak(all[i-1].outermost(), all[i].outermost()) {
-			chosen = i
+	stored, from, to := s.storedIn(n)
+	for k := from; k < to; k++ {
+		if row, _ := stored.rowOf(k); row.HasGap() {
+			return nil
 		}
+		all := stored.pieces(k)
+		i := len(all) - 1
+		for i > 0 && sameBreak(all[i-1].outermost(), all[i].outermost()) {
+			i--
+		}
+		if sameBreak(all[i].outermost(), s.runningAt(n)) {
+			continue
+		}
+		tail := piece{at: max(all[i].at, stored.Channel.Segment.Times(k)), breaks: all[i].breaks}
+		for track := range s.Channel.Tracks {
+			tail.ticks = append(tail.ticks, all[i].tick(stored.Channel, track, k))
+		}
+		return &tail
 	}
-	return &all[chosen]
+	return nil
 }
 
-// joinsNext reports whether one segment can hold media of slot n and of the next, on every track.
-func (s *splitter) joinsNext(n timeline.Slot) bool {
-	row, _ := s.rowOf(n)
-	next, known := s.rowOf(n + 1)
-	if !known || next.HasGap() {
-		return false
+// tailOn is tail for a slot that has a track.
+func (s *splitter) tailOn(track int, n timeline.Slot) *piece {
+	tail := s.tail(n)
+	if tail == nil {
+		return nil
 	}
-	for i, choice := range row.Tracks {
-		if choice.IsAbsent() != next.Tracks[i].IsAbsent() || !s.mapOf(i, row).equal(s.mapOf(i, next)) {
-			return false
-		}
+	if row, _ := s.firstRow(n); row.Tracks[track].IsAbsent() {
+		return nil
 	}
-	return true
+	return tail
+}
+
+// start returns the decode time with which segment n starts on a track.
+func (s *splitter) start(track int, n timeline.Slot) int64 {
+	g := &s.Channel.Tracks[track].Grid
+	if s.tailOn(track, n-2) != nil && s.changesFormat(track, n-1) {
+		return g.Name(n - 1)
+	}
+	if tail := s.tailOn(track, n-1); tail != nil {
+		return tail.ticks[track]
+	}
+	return g.Name(n)
+}
+
+// changesFormat reports whether slot n has a map of its own, and cannot play under that of the slot before.
+func (s *splitter) changesFormat(track int, n timeline.Slot) bool {
+	before, _ := s.firstRow(n - 1)
+	row, known := s.firstRow(n)
+	return known && s.Channel.Tracks[track].Kind != config.Text && s.hasMap(track, row) &&
+		!s.playsUnder(track, formatOf(row.Tracks[track]), formatOf(before.Tracks[track]))
+}
+
+// hasMap reports whether a row gives a track a format, and any key that it needs.
+func (l *Listing) hasMap(track int, row outcome.Row) bool {
+	choice := row.Tracks[track]
+	hasFormat := !choice.IsGap() || !formatOf(choice).IsZero() || l.Channel.Tracks[track].Kind == config.Text
+	return !choice.IsAbsent() && hasFormat && (!l.Channel.Encrypts(track) || l.key(track, row) != nil)
+}
+
+// startsEarly reports whether segment n starts in the slot before its own.
+func (s *splitter) startsEarly(track int, n timeline.Slot) bool {
+	return s != nil && s.start(track, n) < s.Channel.Tracks[track].Grid.Name(n)
 }
 
 // isCut reports whether segment n is not just its slot.
-func (s *splitter) isCut(n timeline.Slot) bool { return s.tail(n-1) != nil || s.tail(n) != nil }
+func (s *splitter) isCut(track int, n timeline.Slot) bool {
+	return s.startsEarly(track, n) || s.startsEarly(track, n+1)
+}
 
-// cutSegment lists such a segment. Its name has both ends, since a recording that starts or ends there has the slot whole.
-func (t *text) cutSegment(s *splitter, track int, n timeline.Slot, gone bool) {
-	ch := s.Channel
-	g := &ch.Tracks[track].Grid
-	from, to := g.Name(n), g.Name(n+1)
-	if tail := s.tail(n - 1); tail != nil {
-		from, gone = tail.ticks[track], gone || s.Takedowns.Touch(ch, n-1, n)
+// cutOpening returns the map, the time and the delay of a segment that is cut. They are those of the slot in which it starts.
+func (s *splitter) cutOpening(track int, n timeline.Slot) (m mapping, starts time.Duration, delay int64) {
+	t := &s.Channel.Tracks[track]
+	if starts = t.Grid.FrameTime(t.Grid.FirstFrame(n)); s.startsEarly(track, n) {
+		starts, n = timeOf(&t.Grid, s.start(track, n)), n-1
 	}
-	if tail := s.tail(n); tail != nil {
-		to = tail.ticks[track]
+	if t.Kind == config.Text {
+		return m, starts, 0
 	}
-	if gone {
+	row, _ := s.firstRow(n)
+	format := formatOf(row.Tracks[track])
+	return mapping{outcome.InitFile(format), s.key(track, row)}, starts, s.named(track, format).Delay
+}
+
+// showsSlate reports whether the slate stands in for slot n's gaps, whatever the channel's setting.
+func (s *splitter) showsSlate(n timeline.Slot) bool { return s.tail(n-1) != nil || s.tail(n) != nil }
+
+// cutSegment lists a segment that is cut. Its name has both ends, since a recording that starts there has no tail before it.
+func (t *text) cutSegment(s *splitter, track int, n timeline.Slot) {
+	own := &s.Channel.Tracks[track]
+	name := CutName{From: s.start(track, n), To: s.start(track, n+1)}
+	if s.finished() {
+		name.To = min(name.To, own.Grid.Name(s.to()))
+	}
+	if first, last := name.Slots(&own.Grid); s.Takedowns.Touch(s.Channel, first, last+1) {
 		t.raw("#EXT-X-GAP\n")
 	}
-	t.raw("#EXTINF:").decimal(to-from, g.Timescale, 1e6).raw(",\n")
-	t.raw(CutFolder).number(from).raw("-").number(to).raw(suffixOf(&ch.Tracks[track])).carry().raw("\n")
+	t.raw("#EXTINF:").decimal(name.To-name.From, own.Grid.Timescale, 1e6).raw(",\n")
+	t.cutName(own, name).raw("\n")
 }
 
 // cutRanges is ranges for segment n. A slot's date ranges go with its tail, so that a break's stands at the segment that starts it.
-func (w *breakTags) cutRanges(s *splitter, row outcome.Row, n timeline.Slot) {
-	if s.tail(n-1) != nil {
-		before, _ := s.rowOf(n - 1)
+func (w *breakTags) cutRanges(s *splitter, n timeline.Slot) {
+	if before, known := s.rowOf(n - 1); known && s.tail(n-1) != nil {
 		w.ranges(s.Channel, before, n-1, n)
 	}
-	if s.tail(n) == nil {
+	if row, known := s.rowOf(n); known && s.tail(n) == nil {
 		w.ranges(s.Channel, row, n, n+1)
 	}
 }
 
-// cutMarkers is markers for segment n, which lies in one break or in none.
-func (w *breakTags) cutMarkers(s *splitter, n timeline.Slot) {
-	running, starts := s.pieces(n)[0].outermost(), s.Channel.Segment.Times(n)
-	var before *cue.Break
-	if _, known := s.rowOf(n - 1); known {
-		before = s.pieces(n - 1)[0].outermost()
-	} else if running != nil && running.Opens < starts {
+// openingMarkers is markers for the start of segment n. It comes before any of the segment's parts.
+func (w *breakTags) openingMarkers(s *splitter, n timeline.Slot) {
+	running, starts := s.runningAt(n), s.Channel.Segment.Times(n)
+	before := s.runningAt(n - 1)
+	if _, known := s.firstRow(n - 1); !known && running != nil && running.Opens < starts {
 		before = running
 	}
 	if tail := s.tail(n - 1); tail != nil {
-		starts = tail.at
+		running, starts = tail.outermost(), tail.at
 	}
 	if sameBreak(before, running) {
 		w.mark(starts, nil, running, nil)
 	} else {
 		w.mark(starts, before, nil, running)
+	}
+}
+
+// laterMarkers marks a second splice in the tail with which segment n starts.
+func (w *breakTags) laterMarkers(s *splitter, n timeline.Slot) {
+	tail := s.tail(n - 1)
+	if tail == nil {
+		return
+	}
+	if _, known := s.firstRow(n); known && !sameBreak(tail.outermost(), s.runningAt(n)) {
+		w.mark(tail.at, tail.outermost(), nil, s.runningAt(n))
 	}
 }

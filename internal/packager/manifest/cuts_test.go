@@ -72,7 +72,7 @@ func TestASpliceTakesEffectAtTheFirstKeyframesThatAllRenditionsHave(t *testing.T
 		"none there":           {fast: []int64{10, 50}, slow: []int64{5, 25}, dash: "0, 3 break, 7", hls: "2 1 OUT 3 1 IN 3 2"},
 		"in one rendition":     {fast: []int64{40, 50}, slow: []int64{25}, dash: "0, 3 break, 7", hls: "2 1 OUT 3 1 IN 3 2"},
 		"none in the slot":     {fast: []int64{40}, dash: "0, 4 break, 7", hls: "2 2 OUT 2 1 IN 3 2"},
-		"before a gap":         {fast: []int64{40}, slow: []int64{20}, gap: true, dash: "0, 2.8 break, 7", hls: "2 2 OUT 2 1 IN 3 2"},
+		"before a gap":         {fast: []int64{40}, slow: []int64{20}, gap: true, dash: "0, 2.8 break, 7", hls: "2 0.8 OUT 3.2 1 IN 3 2"},
 		"presented a bit late": {fast: []int64{36}, slow: []int64{18}, late: 2, dash: "0, 2.8 break, 7", hls: "2 0.72 OUT 3.28 0.92 IN 3.08 2"},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -144,7 +144,8 @@ func FuzzParseCutName(f *testing.F) {
 		spelt := fmt.Sprint(name.From)
 		if name.To > 0 {
 			spelt += fmt.Sprint("-", name.To)
-		} else if name.InBreak {
+		}
+		if name.HasLike {
 			spelt = fmt.Sprint(name.Like, "/", spelt)
 		}
 		if ok && spelt != text {

@@ -24,7 +24,7 @@ func AppendFolded(folded []outcome.Row, rows ...outcome.Row) []outcome.Row {
 	return folded
 }
 
-const foldedMarks = outcome.Absent | outcome.SlateTurned | outcome.SlateFormat | outcome.Text
+const foldedMarks = outcome.Absent | outcome.SlateTurned | outcome.SlateFormat | outcome.Text | outcome.Resumes
 
 // fold keeps keyframes only where a break may need them, since some encoders have others in every slot.
 func fold(c outcome.Choice, hasCues bool) outcome.Choice {

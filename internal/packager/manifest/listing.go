@@ -50,9 +50,10 @@ type Listing struct {
 	config.Delivery // with CDNs, Backups is not listed
 	config.Breaks
 
-	// An output that splits reads, and does not list, the rows on each side of Rows.
-	Earlier []outcome.Row // in a live window: the one before, or for an MPD all from where its first Period may start
-	Later   []outcome.Row // in a playlist that may grow: the next, if that is decided
+	// These are for an output that splits.
+	Earlier    []outcome.Row // are read and not listed: LookBack slots, or for an MPD all from where its first Period may start
+	Stored     *Parts        // for a playlist of a channel with parts: those of Earlier and Rows, and any that Parts has after them; folded
+	Bookmarked bool          // the MPD has the cluster's window, and starts a Period wherever that does too
 
 	LicenceBase    string        // the base URL at which an MPD's players ask for Clear Key licences
 	LicenceIsGuess bool          // no region has a URL, so that is a packager's own address, which viewers may not reach

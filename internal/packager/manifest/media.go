@@ -44,6 +44,10 @@ func Media(l Listing, track int, skip bool) []byte {
 
 	t := newText(320 + 96*(l.to()-listFrom) + l.Parts.room())
 	formats, init := l.formats(), l.initAt(track, listFrom)
+	if split.isCut(track, listFrom) {
+		own, _, _ := split.cutOpening(track, listFrom)
+		init = cmp.Or(own, init)
+	}
 	t.mediaHeader(&l, target, listFrom, init)
 	breaks := breakTags{text: t, Breaks: l.Breaks}
 	if l.Before != nil {
@@ -52,29 +56,43 @@ func Media(l Listing, track int, skip bool) []byte {
 	// begin writes all of segment n that can be listed before it is whole.
 	begin := func(n timeline.Slot, row outcome.Row) {
 		row.From = n
-		if own := l.mapOf(track, row); own.file != "" && !own.equal(init) {
+		var own mapping
+		var starts time.Duration
+		var delay int64
+		if split.isCut(track, n) {
+			own, starts, delay = split.cutOpening(track, n)
+		} else {
+			own, starts, delay = l.mapOf(track, row), g.FrameTime(g.FirstFrame(n)), formats.dateDelay(track, l.opening(row))
+		}
+		if own.file != "" && !own.equal(init) {
 			init = own
 			t.initMap(&l, init)
 		}
-		starts := g.FrameTime(g.FirstFrame(n))
-		if tail := split.tail(n - 1); tail != nil {
-			starts = timeOf(g, tail.ticks[track])
+		t.segmentDate(ch, g, starts, delay)
+		if split != nil {
+			breaks.cutRanges(split, n)
+			breaks.openingMarkers(split, n)
 		}
-		t.segmentDate(ch, g, starts, formats.dateDelay(track, l.opening(row)))
 		switch {
+		case l.Parts != nil && split.isCut(track, n):
+			t.cutParts(split, &breaks, track, n, target)
 		case len(l.Parts.of(n)) > 0:
 			t.parts(formats, &breaks, track, n, target, l.expectedInit(track, row))
-		case split != nil:
-			breaks.cutRanges(split, row, n)
-		default:
+		case split == nil:
 			breaks.ranges(ch, row, n, n+1)
+		}
+	}
+	// flag marks slot n if it shows the slate for a gap.
+	flag := func(n timeline.Slot, row outcome.Row) {
+		if ch.SlateIn(row) || split.showsSlate(n) {
+			t.slateRange(ch, row, n)
 		}
 	}
 	opening, steer := l.openingSlot()
 	for _, row := range l.Rows {
-		from, flagged := max(row.From, listFrom), ch.SlateIn(row) && row.HasGap() && !row.Has(outcome.Hidden)
+		from, flagged := max(row.From, listFrom), (ch.SlateIn(row) || split != nil) && row.HasGap() && !row.Has(outcome.Hidden)
 		for n := row.From; flagged && n < min(row.To, listFrom); n++ {
-			t.slateRange(ch, row, n) // a delta update keeps date ranges
+			flag(n, row) // a delta update keeps date ranges
 		}
 		t.noSubtitlesRanges(&l, track, row, row.From, min(row.To, listFrom))
 		breaks.skipped(&l, row, listFrom)
@@ -84,21 +102,21 @@ func Media(l Listing, track int, skip bool) []byte {
 				t.startAt(ch, opening-l.from())
 			}
 			if flagged && !ch.OfParts {
-				t.slateRange(ch, row, n)
+				flag(n, row)
 			}
 			begin(n, row)
 			if flagged && ch.OfParts { // its first parts were listed before any was known to be lost
-				t.slateRange(ch, row, n)
+				flag(n, row)
 			}
 			t.noSubtitlesRanges(&l, track, row, n, n+1)
 			if split != nil {
-				breaks.cutMarkers(split, n)
+				breaks.laterMarkers(split, n)
 			} else {
 				breaks.markers(&l, row, n)
 			}
 			switch gone := l.Takedowns.Touch(ch, n, n+1); {
-			case split.isCut(n) && !row.Tracks[track].IsAbsent():
-				t.cutSegment(split, track, n, gone)
+			case split.isCut(track, n):
+				t.cutSegment(split, track, n)
 			case ch.Tracks[track].Kind == config.Text:
 				t.textSegment(&ch.Tracks[track], n, row.Tracks[track], gone)
 			default:
@@ -106,14 +124,21 @@ func Media(l Listing, track int, skip bool) []byte {
 			}
 		}
 	}
+	next := outcome.Row{From: l.to()}
+	if l.finished() && split.startsEarly(track, next.From) || split.startsEarly(track, next.From+1) { // a last tail, or a splice among the newest parts
+		begin(next.From, next)
+		breaks.laterMarkers(split, next.From)
+		t.cutSegment(split, track, next.From)
+		next.From++
+	}
 	switch {
 	case l.finished():
 		t.raw("#EXT-X-ENDLIST\n")
 	case l.Parts != nil:
-		if unjoined := l.to(); len(l.Parts.of(unjoined)) > 0 {
-			begin(unjoined, outcome.Row{From: unjoined})
+		if len(l.Parts.of(next.From)) > 0 || split.startsEarly(track, next.From) {
+			begin(next.From, next)
 		}
-		t.outlook(&l, track)
+		t.outlook(&l, split, track)
 	}
 	breaks.announce(&l)
 	return t.b

@@ -40,7 +40,7 @@ func (p *Parts) room() int64 {
 
 // of returns the rows of as many of segment n's parts as there are. An output's own window may begin before the first.
 func (p *Parts) of(n int64) []outcome.Row {
-	if p == nil || p.Channel.Slots(n) < p.Rows[0].From {
+	if p == nil || p.Channel.Slots(n) < p.Rows[0].From || p.Channel.Slots(n) > p.to() {
 		return nil
 	}
 	rows := p.Rows[p.Channel.Slots(n)-p.Rows[0].From:]
@@ -107,12 +107,17 @@ func (t *text) partControl(p *Parts) {
 	t.raw("\n#EXT-X-PART-INF:PART-TARGET=").decimal(target, 1000, 1000)
 }
 
+// isFar reports whether a segment that ends before a part is too far from the playlist's end to have its parts listed.
+func (p *Parts) isFar(end timeline.Slot, target int64) bool {
+	return p.Channel.Segment.Times(p.to()-end) >= time.Duration(partTargets*target)*time.Second
+}
+
 // parts lists those of segment n, if it is near enough to the playlist's end. A break's date range comes with its part.
 // If the segment is listed under an expected init segment, a part that cannot play under that is listed as a gap.
 func (t *text) parts(f *formats, breaks *breakTags, track int, n, target int64, expected outcome.Digest) {
 	p := f.Parts
 	ch, rows := p.Channel, p.of(n)
-	far := ch.Segment.Times(p.to()-rows[len(rows)-1].To) >= time.Duration(partTargets*target)*time.Second
+	far := p.isFar(rows[len(rows)-1].To, target)
 	g := &ch.Tracks[track].Grid
 	for _, row := range rows {
 		if breaks.ranges(ch, row, row.From, row.To); far {
@@ -136,16 +141,19 @@ func (t *text) partURI(track *config.Track, n timeline.Slot, folder string) *tex
 
 // outlook ends a live playlist with the part that comes next, and with where the other tracks are. A
 // part is listed on all tracks at once, so they are all where this one is.
-func (t *text) outlook(l *Listing, track int) {
+func (t *text) outlook(l *Listing, split *splitter, track int) {
 	p := l.Parts
 	ch, last := p.Channel, p.Rows[len(p.Rows)-1]
-	if !last.Tracks[track].IsAbsent() { // a blackout is taken to go on
+	if n := p.segmentWith(split, track, last.To); split.startsEarly(track, n) {
+		t.raw(`#EXT-X-PRELOAD-HINT:TYPE=PART,URI="`).cutName(&ch.Tracks[track], split.partName(track, n, last.To)).raw("\"\n")
+	} else if !last.Tracks[track].IsAbsent() { // a blackout is taken to go on
 		t.raw("#EXT-X-PRELOAD-HINT:TYPE=PART,").partURI(&ch.Tracks[track], last.To, hiddenFolder(last.Tracks[track])).raw("\n")
 	}
 	for other, choice := range last.Tracks {
 		if other != track && !choice.IsAbsent() && l.Lists(other) {
-			t.raw(`#EXT-X-RENDITION-REPORT:URI="../`).name(ch.Tracks[other].Name).raw("/media.m3u8").carry().raw(`",LAST-MSN=`).number(ch.SegmentOf(last.From))
-			t.raw(",LAST-PART=").number(last.From - ch.SegmentStart(last.From)).raw("\n")
+			n := p.segmentWith(split, other, last.From)
+			t.raw(`#EXT-X-RENDITION-REPORT:URI="../`).name(ch.Tracks[other].Name).raw("/media.m3u8").carry().raw(`",LAST-MSN=`).number(n)
+			t.raw(",LAST-PART=").number(last.From - p.firstPartOf(split, other, n)).raw("\n")
 		}
 	}
 }

@@ -33,8 +33,8 @@ func DecodedRecord(digest outcome.Digest, coded []byte) *presentation.Record {
 func (l *Listing) firstPart(row outcome.Row) outcome.Row {
 	opening := l.opening(row)
 	if start := l.Channel.SegmentStart(row.From); start != row.From {
-		for _, earlier := range l.Rows {
-			if earlier.From <= start && start < earlier.To {
+		for _, rows := range [...][]outcome.Row{l.Earlier, l.Rows} {
+			if earlier, known := rowIn(rows, start); known {
 				opening = earlier
 			}
 		}

@@ -66,7 +66,7 @@ func (c *channel) answer(s *state, q *request, later web.Replier) web.Response {
 		return offAir
 	case q.kind == segment, q.shift != nil && q.shift.from > s.Edge:
 		return notYet
-	case q.blocking && q.slot > s.Edge && !s.ended():
+	case q.blocking && s.awaited(q) > s.Edge && !s.ended():
 		return tooFar
 	case q.shift != nil:
 		return c.shifted(s, q, later)

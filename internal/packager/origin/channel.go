@@ -193,9 +193,9 @@ func (c *channel) standing(s *state, q *request) standing {
 	case q.shift != nil && q.shift.from > s.Edge:
 		ahead, reach = q.shift.from-s.Edge, reloadReach
 	case q.namesPart:
-		ahead, reach = q.slot-s.Edge, partReach(s.Channel)
+		ahead, reach = s.awaited(q)-s.Edge, partReach(s.Channel)
 	case q.blocking:
-		ahead, reach = q.slot-s.Edge, s.Channel.Slots(reloadReach)
+		ahead, reach = s.awaited(q)-s.Edge, s.Channel.Slots(reloadReach)
 	}
 	if 0 < ahead && ahead <= reach {
 		return early

@@ -9,24 +9,33 @@ import (
 	"lockstep/internal/media/cenc"
 	"lockstep/internal/media/cmaf"
 	"lockstep/internal/media/timeline"
+	"lockstep/internal/outcome"
 	"lockstep/internal/packager/manifest"
 	"lockstep/internal/packager/segments"
 	"lockstep/internal/packager/web"
 	"lockstep/internal/plan/config"
-	"lockstep/internal/protocol/cue"
 )
 
 // An output with `breaks: split` has segments of its own, in manifest.CutFolder. They are made from the clear ones, and encrypted last.
 
-// parseCut reads a name in that folder, without its suffix. The request is for the last slot that it needs.
-func (q *request) parseCut(ch *config.Channel, text []byte) *web.Response {
+// parseCut reads a name in that folder, without its suffix. The request is for the last slot that it needs. HLS lists a segment as soon as
+// its last part is decided, so its names count in the slots of stored.
+func (q *request) parseCut(ch, stored *config.Channel, text []byte) *web.Response {
 	name, ok := manifest.ParseCutName(text)
-	if !ok || !q.output.Split || q.inParts || q.firstFrame || q.standIn != noStandIn {
+	if !ok || !q.output.Split || q.inParts && name.To != 0 || q.firstFrame || q.standIn != noStandIn {
 		return &noPath
 	}
 	first, last := name.Slots(&ch.Tracks[q.track].Grid)
-	if first < ch.First || last > first+1 || name.InBreak && (name.Like < ch.First || name.Like > first) {
+	like := first
+	if name.HasLike {
+		like = name.Like
+	}
+	if like < ch.First || like > first || name.To != 0 && last > like+1 {
 		return &noName
+	}
+	if name.To != 0 {
+		name.Like, name.HasLike, q.inParts = stored.Slots(like), true, stored.HasParts()
+		_, last = name.Slots(&stored.Tracks[q.track].Grid)
 	}
 	q.kind, q.slot, q.cut = segment, last, &name
 	return nil
@@ -73,12 +82,12 @@ func (s *state) isPlain(q *request) bool {
 
 // makeCut returns no bytes for a name that no manifest lists.
 func (c *channel) makeCut(ctx context.Context, s *state, q *request, name manifest.CutName) (b body, err error) {
-	track := &s.Channel.Tracks[q.track]
+	ch, track := s.Channel, &s.Channel.Tracks[q.track]
 	first, _ := name.Slots(&track.Grid)
 	l := s.listing(q)
 	l.Parts = nil
-	if l.Rows, err = c.rowsAt(ctx, s, first, q.slot+1); err == nil && name.InBreak && name.Like < first {
-		l.Earlier, err = c.origin.past.history.rows(ctx, c, s, name.Like, name.Like+1)
+	if l.Rows, err = c.rowsAt(ctx, s, ch.SegmentStart(first), q.slot+1); err == nil && name.HasLike && name.Like < ch.SegmentStart(first) {
+		l.Earlier, err = c.origin.past.history.rows(ctx, c, s, ch.SegmentStart(name.Like), name.Like+1)
 	}
 	if err == nil {
 		l.Inits, err = c.initsOf(ctx, s, slices.Concat(l.Earlier, l.Rows))
@@ -95,47 +104,50 @@ func (c *channel) makeCut(ctx context.Context, s *state, q *request, name manife
 	case track.Kind == config.Text:
 		return c.cutText(s, q, first, cutting)
 	}
-	init := l.Inits.Of(int(q.track), l.Rows[0].Tracks[q.track].Value)
-	var media []byte
-	if cutting.IsSlate {
-		slate := manifest.SlateLike(s.Channel, int(q.track), l.Inits.Of(int(q.track), cutting.Like.Tracks[q.track].Value))
-		media, init = slate.Segment(first), slate.Init()
-	} else {
-		media, err = c.cutMedia(s, q, first, cutting, init, name.InBreak)
+	var key cenc.Key
+	if ch.Encrypts(int(q.track)) {
+		key, err = c.contentKey(ctx, s, int(q.track), cutting.Record)
 	}
-	if err != nil || !s.Channel.Encrypts(int(q.track)) {
-		return newBody(media), err
-	}
-	key, err := c.contentKey(ctx, s, int(q.track), cutting.Like.RecordName())
-	if err == nil {
-		media, err = cenc.Order{EntriesFirst: true}.Segment(media, init, key)
-	}
-	return newBody(media), err
-}
-
-// cutMedia cuts pictures or sound out of the slots from first on. In a break's Period, pictures may follow those of another init segment.
-func (c *channel) cutMedia(s *state, q *request, first timeline.Slot, cutting manifest.Cutting, init []byte, inBreak bool) ([]byte, error) {
-	parsed, err := cmaf.ParseInit(init)
-	media := cmaf.AppendSegmentType(nil)
+	joined := cmaf.AppendSegmentType(nil)
 	for n := first; n <= q.slot && err == nil; n++ {
-		var whole []byte
-		if whole, err = c.clearSegment(s, q.track, n); err == nil {
-			media, err = cmaf.AppendCut(media, whole, parsed, cutting.From, cutting.To)
+		var media, init []byte
+		if choice := cutting.Choices[n-first]; choice.IsGap() {
+			slate := manifest.SlateLike(ch, int(q.track), l.Inits[outcome.InitName{Track: int(q.track), Digest: cutting.Format}])
+			media, init = slate.Segment(n), slate.Init()
+		} else {
+			init = l.Inits.Of(int(q.track), choice.Value)
+			media, err = c.clearSegment(s, q.track, n)
 		}
+		if err == nil {
+			media, err = cutMedia(media, init, cutting, name.HasLike)
+		}
+		if err == nil && ch.Encrypts(int(q.track)) {
+			media, err = cenc.Order{EntriesFirst: true}.Segment(media, init, key)
+		}
+		joined = append(joined, media...)
 	}
-	if err == nil && inBreak && parsed.Kind == cmaf.Video {
-		return cmaf.SelfDescribing(media, parsed)
-	}
-	return media, err
+	return newBody(joined), err
 }
 
-func (c *channel) cutText(s *state, q *request, first timeline.Slot, cutting manifest.Cutting) (body, error) {
+// cutMedia cuts pictures or sound out of one slot's. Pictures that may follow those of another init segment get their own's parameter sets.
+func cutMedia(whole, init []byte, cutting manifest.Cutting, mayFollow bool) ([]byte, error) {
+	parsed, err := cmaf.ParseInit(init)
+	if err != nil {
+		return nil, err
+	}
+	media, err := cmaf.AppendCut(nil, whole, parsed, cutting.From, cutting.To)
+	if err != nil || !mayFollow || parsed.Kind != cmaf.Video {
+		return media, err
+	}
+	return cmaf.SelfDescribing(media, parsed)
+}
+
+func (c *channel) cutText(s *state, q *request, first timeline.Slot, cutting manifest.Cutting) (_ body, err error) {
 	subtitles := manifest.Subtitles(&s.Channel.Tracks[q.track])
 	var slots []byte
 	for n := first; n <= q.slot; n++ {
 		whole := subtitles.Segment(n, nil)
-		if q.visibility != hidden {
-			var err error
+		if choice := cutting.Choices[n-first]; !choice.Marks.Has(outcome.Hidden | outcome.Absent) {
 			if whole, err = c.clearSegment(s, q.track, n); err != nil {
 				return body{}, err
 			}
@@ -155,53 +167,4 @@ func (c *channel) clearSegment(s *state, track int32, n timeline.Slot) ([]byte, 
 		return nil, errors.New(string(whole.Body))
 	}
 	return whole.Body, nil
-}
-
-// heldBack returns the state as a split output's playlists have it. They list a slot that has a cut only with the next.
-func (s *state) heldBack(q *request) *state {
-	if !s.listed() || s.ended() || s.Edge+1 != end(s.Rows) || s.Rows[len(s.Rows)-1].Cues().IsZero() {
-		return s
-	}
-	own := s.documentsOf(q.output)
-	own.cutOnce.Do(func() { own.awaitsNext = s.listing(q).AwaitsNext() })
-	if !own.awaitsNext {
-		return s
-	}
-	held := *s
-	if held.Edge--; held.Edge < first(s.Rows) {
-		held.Rows, held.documents = nil, new(documents)
-	}
-	return &held
-}
-
-// gatherLater fills in the row after a listing's, which a playlist needs to cut its last slot.
-func (c *channel) gatherLater(ctx context.Context, s *state, q *request, l *manifest.Listing) (err error) {
-	to := end(l.Rows)
-	if q.kind != media || !l.Split || l.Form == manifest.Recording || to >= end(s.Rows) {
-		return nil
-	}
-	if l.Later, err = c.origin.past.history.rows(ctx, c, s, to, to+1); err == nil {
-		l.Inits, err = c.initsOf(ctx, s, slices.Concat(l.Earlier, l.Rows, l.Later))
-	}
-	return err
-}
-
-// gatherBreakStart adds to a listing's first rows those back to the start of the breaks that run into them, since each is one Period.
-// It goes back no further than oldest.
-func (c *channel) gatherBreakStart(ctx context.Context, s *state, oldest timeline.Slot, l *manifest.Listing) error {
-	running := slices.DeleteFunc(cue.Unpack(l.Rows[0].Cues()), func(b cue.Break) bool { return !b.Interrupts() })
-	for {
-		from := first(l.Rows)
-		for _, b := range cue.Unpack(l.Rows[0].Cues()) {
-			if slices.ContainsFunc(running, b.Is) {
-				from = min(from, s.Channel.Segment.Into(b.Opens)-1) // the slot before may have it too, from an earlier start
-			}
-		}
-		if from = max(from, oldest, s.Channel.First); from >= first(l.Rows) {
-			return nil
-		}
-		if err := c.gather(ctx, s, from, end(l.Rows), l); err != nil {
-			return err
-		}
-	}
 }

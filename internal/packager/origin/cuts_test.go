@@ -1,6 +1,7 @@
 package origin_test
 
 import (
+	"bytes"
 	"fmt"
 	"net/http"
 	"testing"
@@ -9,11 +10,11 @@ import (
 
 	"lockstep/internal/encoder/synthetic/feed"
 	"lockstep/internal/encoder/synthetic/picture"
+	"lockstep/internal/media/cmaf"
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/outcome"
 	"lockstep/internal/plan/config"
 	"lockstep/internal/protocol/cue"
-	"lockstep/test/openbug"
 )
 
 // splitAt gives the channel a long break from frame 20 of a slot, and an output that splits.
@@ -37,18 +38,58 @@ func (r *rig) splitAt(opens timeline.Slot) (splice int64) {
 	return g.DecodeTime(g.FirstFrame(opens) + 20)
 }
 
-func TestAReloadForASlotWithASpliceWaitsForTheNext(t *testing.T) {
+// The next slot may be a gap while a site is silent, and is then listed 3.4 segments after this one's end.
+func TestASlotWithASpliceIsListedAtOnceAndItsTailSurvivesAGap(t *testing.T) {
 	simulate(t, func(r *rig) {
-		r.splitAt(r.edge + 1)
-		reload := r.get(uk(fmt.Sprint(playlist, "?_HLS_msn=", r.edge+1)))
-		r.publish(1, lease)
-		if r.pass(time.Second); reload.response.Load() != nil {
-			t.Fatal("it was answered before the segment's length was known")
+		cut, g := r.edge+1, &r.ch.Tracks[0].Grid
+		splice, media := r.splitAt(cut), r.tracksAt
+		r.tracksAt = func(n timeline.Slot) []outcome.Choice {
+			row := media(n)
+			if n == cut+1 {
+				row[0].Value = outcome.Value{}
+			}
+			return row
 		}
+		reload := r.get(uk(fmt.Sprint(playlist, "?_HLS_msn=", cut))).held()
 		r.publish(1, lease)
 		r.pass(100 * time.Millisecond)
-		if _, to := reload.listed(); to != r.edge+1 {
-			t.Errorf("it lists up to %d, and the edge is %d", to, r.edge)
+		reload.has(fmt.Sprint(g.Name(cut), "-", splice, ".m4s\n"))
+		r.publish(1, lease)
+		tail := fmt.Sprint("cut/", splice, "-", g.Name(cut+2), ".m4s")
+		r.get(uk(playlist)).has(tail, fmt.Sprint(`ID="slate-`, cut+1))
+		got := r.samples(uk("/live/news/360p/" + tail))
+		want := must(cmaf.Samples(r.bytesOf(0, cut), cmaf.Init{TrackID: 1}))[20:]
+		if len(got) != len(want)+int(g.Frames(cut+1)) || !bytes.HasSuffix(got[0].Data, want[0].Data) {
+			t.Errorf("the segment has %d pictures, and the tail %d", len(got), len(want))
+		}
+	})
+}
+
+func (r *rig) samples(path string) []cmaf.Sample {
+	asked := r.get(path)
+	r.pass(100 * time.Millisecond)
+	return must(cmaf.Samples(asked.is(http.StatusOK).Body, cmaf.Init{TrackID: 1}))
+}
+
+func TestATailThatCannotJoinTheNextSlotIsASegmentByItself(t *testing.T) {
+	simulate(t, func(r *rig) {
+		cut, g := r.edge-3, &r.ch.Tracks[0].Grid
+		splice, media := r.splitAt(cut), r.tracksAt
+		hdr := must(cmaf.Restated(r.inits[0], g.Timescale, 0, config.PQ.CodePoints()))
+		r.named = r.named.With(outcome.InitName{Digest: outcome.DigestOf(hdr)}, hdr)
+		r.tracksAt = func(n timeline.Slot) []outcome.Choice {
+			row := media(n)
+			if n > cut {
+				row[0].Init = outcome.DigestOf(hdr)
+			}
+			return row
+		}
+		r.publish(0, lease)
+		rest := fmt.Sprint("cut/", g.Name(cut+1), "-", g.Name(cut+3), ".m4s")
+		r.get(uk(playlist)).has(fmt.Sprint("cut/", splice, "-", g.Name(cut+1), ".m4s\n#EXT-X-MAP:URI=\"", outcome.InitFile(outcome.DigestOf(hdr))), rest)
+		got, want := r.samples(uk("/live/news/360p/"+rest)), must(cmaf.Samples(r.bytesOf(0, cut+1), cmaf.Init{TrackID: 1}))
+		if !bytes.Equal(got[1].Data, want[1].Data) {
+			t.Error("the slot in the new format is not served")
 		}
 	})
 }
@@ -101,32 +142,37 @@ func TestTheFirstSegmentAfterTheEpochIsServedOnASplitOutput(t *testing.T) {
 	})
 }
 
-// After an outage of two sites, the slots before the live window are decided last.
+// After an outage of two sites, the slots before the live window are decided last. Its first Period starts with a paused slot.
 func TestASplitOutputNeedsNoSlotBeforeTheLiveWindow(t *testing.T) {
-	simulate(t, func(r *rig) {
-		late := openbug.Expect(r.T, "split-outputs-can-be-late", "the MPD waits")
-		r.elsewhere = r.edge + 1 - window
-		r.splitAt(r.edge + window)
-		r.get(mpd).is(http.StatusOK)
-		r.get(uk(playlist)).lists(r.elsewhere+1, r.edge+1)
-		asked := r.get(uk(mpd))
-		if r.pass(time.Second); asked.response.Load() == nil {
-			late.Errorf("the MPD waits for older slots")
-		}
-	})
-}
-
-// The next slot may be a gap while a site is silent, and is then listed 3.4 segments after this one's end.
-func TestASlotWithASpliceIsListedWithinThreeSegments(t *testing.T) {
-	simulate(t, func(r *rig) {
-		late := openbug.Expect(r.T, "split-outputs-can-be-late", "is not listed")
-		cut := r.edge + 1
-		r.splitAt(cut)
-		r.pass(time.Until(r.ch.Start(cut + 1 + 3)))
-		r.publish(1, lease)
-		r.get(playlist).endsAt(cut)
-		if _, to := r.get(uk(playlist)).listed(); to <= cut {
-			late.Errorf("the slot is not listed three segments after its end")
-		}
-	})
+	for name, opens := range map[string]timeline.Slot{"in the programme": 100, "in a break": -100} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, func(r *rig) {
+				r.edge += window // past a multiple of five minutes
+				resumes := r.edge
+				r.elsewhere = r.ch.ShortWindowFrom(resumes)
+				r.splitAt(resumes + opens)
+				media := r.tracksAt
+				r.tracksAt = func(n timeline.Slot) []outcome.Choice {
+					row := media(n)
+					row[1].Marks = outcome.Resumes.If(n == resumes) | outcome.Paused.If(n <= resumes)
+					return row
+				}
+				for range 2 * window {
+					view := r.view(lease)
+					view.Rows = view.Rows[max(0, r.elsewhere-view.Rows[0].From):]
+					view.PeriodStart = min(view.Rows[0].From, resumes)
+					r.start() // a packager that has kept no rows
+					r.addOutput(config.Output{Breaks: config.Breaks{Split: true}})
+					r.origin.Publish(view)
+					r.get(uk(playlist)).lists(max(r.elsewhere, r.edge+3-window), r.edge+1)
+					start := resumes
+					if opens < 0 {
+						start = r.elsewhere
+					}
+					r.get(uk(mpd)).has(fmt.Sprintf(`<Period id="%d"`, start))
+					r.edge++
+				}
+			})
+		})
+	}
 }

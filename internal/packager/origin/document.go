@@ -47,8 +47,8 @@ type outputDocuments struct {
 	excluded outcome.TrackSet // by its filter
 	hidesAny bool             // of the window's slots, by a blackout
 
-	cutOnce    sync.Once
-	awaitsNext bool // see heldBack
+	cutOnce     sync.Once
+	earlyStarts map[manifest.TrackSegment]timeline.Slot // see awaited
 }
 
 func (s *state) documentsOf(out *output) *outputDocuments {

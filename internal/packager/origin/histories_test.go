@@ -331,16 +331,17 @@ func (s *story) explain(folder string, n timeline.Slot) {
 }
 
 func TestNoHistoryRewritesAManifestOrListsWhatIsNotServed(t *testing.T) {
-	var exactInDASH, exactInHLS atomic.Int64
+	var exactInDASH, exactInHLS, cutParts atomic.Int64
 	t.Cleanup(func() {
-		if dash, hls := exactInDASH.Load(), exactInHLS.Load(); dash < 2*protectedSeeds || hls < protectedSeeds {
-			t.Errorf("only %d breaks start at their splices in DASH, and %d in HLS", dash, hls)
+		if dash, hls := exactInDASH.Load(), exactInHLS.Load(); dash < 2*protectedSeeds || hls < protectedSeeds || cutParts.Load() == 0 {
+			t.Errorf("only %d breaks start at their splices in DASH, and %d in HLS, with %d parts cut", dash, hls, cutParts.Load())
 		}
 	})
 	for seed := range uint64(2 * protectedSeeds) {
 		inParallel(t, fmt.Sprint("seed ", seed), func(t *testing.T) {
 			s := newStory(t, seed)
 			start := s.ch.First
+			var reloads []*call
 			for step := range s.ch.Slots(storySegments + 4) {
 				switch step {
 				case s.ch.Slots(window + 4):
@@ -348,9 +349,21 @@ func TestNoHistoryRewritesAManifestOrListsWhatIsNotServed(t *testing.T) {
 					start += s.ch.Slots(1)
 				case int64(3 + seed), s.ch.Slots(storySegments + 2):
 					s.move()
+					reloads = nil
 				}
 				if s.step(); s.edge == s.ch.End-1 {
 					s.pass(s.ch.Duration() / 2)
+				}
+				for _, reload := range reloads {
+					s.pass(time.Millisecond)
+					reload.is(http.StatusOK)
+				}
+				reloads = nil
+				for i := 0; i < len(s.ch.Tracks) && s.ch.HasParts(); i++ {
+					if next, cut := s.checkSplitParts(&s.ch.Tracks[i]); next != nil {
+						reloads = append(reloads, next)
+						cutParts.Add(int64(cut))
+					}
 				}
 				for _, output := range storyOutputs {
 					folder, fromStart := config.OutputPath(output)+"news/", "?start="+s.timeOf(start)

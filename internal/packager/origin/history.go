@@ -45,6 +45,19 @@ type ladder struct {
 	channel *channel
 	tracks  int
 	era     uint64 // see expiry
+	parts   int64  // in a segment, if the rows are those
+}
+
+func (c *channel) ladder(s *state) ladder {
+	return ladder{c, len(s.Channel.Tracks), c.era(), s.Channel.Slots(1)}
+}
+
+// keptFrom returns how far back from slot n the rows are in memory.
+func (h history) keptFrom(c *channel, s *state, n timeline.Slot) timeline.Slot {
+	if stretch, _ := h.stretches.Get(c.ladder(s)); touches(stretch, n, n) {
+		return first(stretch)
+	}
+	return n
 }
 
 func newHistory() history {
@@ -54,7 +67,7 @@ func newHistory() history {
 // rows returns the folded rows of exactly [from, to), which must not be empty.
 func (h history) rows(ctx context.Context, c *channel, s *state, from, to timeline.Slot) ([]outcome.Row, error) {
 	var rows []outcome.Row
-	key := ladder{c, len(s.Channel.Tracks), c.era()}
+	key := c.ladder(s)
 	core := c.core(s)
 	// kept looks afresh, since a job that waited for its turn may find that another has read its rows.
 	kept := func(n timeline.Slot) (known []outcome.Row, next timeline.Slot) {
@@ -73,7 +86,7 @@ func (h history) rows(ctx context.Context, c *channel, s *state, from, to timeli
 		more, next := kept(n)
 		if more == nil {
 			// Every track of a range asks at once. They share a read, and a turn if it needs an archive.
-			shared, err, _ := h.reads.Do(fmt.Sprint(c.name, " ", key.tracks, key.era, n, next), func() (read any, err error) {
+			shared, err, _ := h.reads.Do(fmt.Sprint(c.name, " ", key.tracks, key.era, key.parts, n, next), func() (read any, err error) {
 				work := func(ctx context.Context) (err error) {
 					piece, _ := kept(n)
 					if piece == nil {
@@ -117,7 +130,7 @@ func (h history) recordAt(ctx context.Context, c *channel, s *state, n timeline.
 	if s.joined != nil {
 		s, n = s.joined, s.Channel.SegmentOf(n)
 	}
-	stretch, _ := h.stretches.Get(ladder{c, len(s.Channel.Tracks), c.era()})
+	stretch, _ := h.stretches.Get(c.ladder(s))
 	if rows := clip(stretch, n, n+1); len(rows) > 0 {
 		return rows[0].RecordName(), nil
 	}
@@ -164,7 +177,7 @@ func (h history) keep(key ladder, rows []outcome.Row) {
 	default:
 		return
 	}
-	stretch = clip(stretch, end(stretch)-MaxSpan, end(stretch))
+	stretch = clip(stretch, end(stretch)-MaxSpan*key.parts, end(stretch))
 	h.stretches.Put(key, stretch, int64(len(stretch)*(rowBytes+choiceBytes*key.tracks)))
 }
 

@@ -84,6 +84,9 @@ func (c *channel) mediaSegment(s *state, q *request, later web.Replier) web.Resp
 	if !live && q.busy {
 		return c.inTurn(s, *q, later)
 	}
+	if q.cut != nil && q.cut.HasLike { // it goes by each slot's record
+		return c.cutSegment(s, *q, live, later)
+	}
 	q.visibility = cmp.Or(q.visibility, s.visibilityInWindow(q))
 	isText := s.Channel.Tracks[q.track].Kind == config.Text
 	switch {
@@ -91,7 +94,7 @@ func (c *channel) mediaSegment(s *state, q *request, later web.Replier) web.Resp
 		return c.onceChecked(s, *q, later)
 	case q.visibility == filtered:
 		return filteredOut
-	case q.cut != nil && (q.cut.InBreak || q.visibility == shown):
+	case q.cut != nil && q.visibility == shown:
 		return c.cutSegment(s, *q, live, later)
 	case q.visibility == keyless && q.standIn == missingContent:
 		return mediaResponse(&s.Channel.Tracks[q.track], missing)

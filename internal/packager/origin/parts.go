@@ -1,6 +1,7 @@
 package origin
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -48,6 +49,9 @@ func (c *channel) joinedState(view packager.View, last *state) *state {
 	return s
 }
 
+// stored returns the state whose slots are those that were decided.
+func (s *state) stored() *state { return cmp.Or(s.parts, s) }
+
 // given returns the View that the state was made from, but for parts that come before any whole segment.
 func (s *state) given() packager.View {
 	if s.parts != nil {
@@ -58,11 +62,8 @@ func (s *state) given() packager.View {
 
 // of returns the state that answers a request.
 func (s *state) of(q *request) *state {
-	switch {
-	case q.output.Delay > 0 && s.delay == 0:
+	if q.output.Delay > 0 && s.delay == 0 {
 		return s.inSlotsOf(q).delayed(q.output)
-	case q.output.Split && q.kind == media:
-		return s.heldBack(q)
 	}
 	return s.inSlotsOf(q)
 }

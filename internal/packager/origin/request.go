@@ -74,8 +74,9 @@ type request struct {
 	gzip, busy     bool
 	impatient      bool // it has said how long it waits, as a cache does that has another region to ask
 
-	inParts   bool // slot counts parts, and the answer may change with each
-	namesPart bool // it has _HLS_part
+	inParts   bool  // slot counts parts, and the answer may change with each
+	namesPart bool  // it has _HLS_part
+	part      int16 // of a blocking reload: slot is so many parts after the start of the slot that _HLS_msn names
 }
 
 // shift is the range that ?start= and ?end= ask for.
@@ -112,7 +113,7 @@ func unescape(b []byte) []byte {
 
 // parse reads the path below the channel's folder, and the query. It returns a refusal or nil.
 func (q *request) parse(s *state, path []byte, r *web.Request) *web.Response {
-	ch, listsParts := s.Channel, s.parts != nil && q.output.Delay == 0 && !q.output.Split
+	ch, listsParts := s.Channel, s.parts != nil && q.output.Delay == 0
 	track, file, nested := bytes.Cut(path, []byte{'/'})
 	mpdName, final := bytes.CutPrefix(path, []byte(manifest.FinalPrefix))
 	switch {
@@ -130,11 +131,11 @@ func (q *request) parse(s *state, path []byte, r *web.Request) *web.Response {
 		}
 		if part, ok := bytes.CutPrefix(file, []byte(manifest.PartFolder)); ok && s.parts != nil {
 			q.inParts = true
-			return q.parseFile(s.parts.Channel, part)
+			return q.parseFile(s.parts.Channel, s.parts.Channel, part)
 		}
 		switch file, q.firstFrame = cutIFrameFolder(&ch.Tracks[q.track], file); {
 		case string(file) != "media.m3u8":
-			return q.parseFile(ch, file)
+			return q.parseFile(ch, s.stored().Channel, file)
 		case q.firstFrame:
 			q.kind = iFrames
 		default:
@@ -150,7 +151,7 @@ func (q *request) parse(s *state, path []byte, r *web.Request) *web.Response {
 	return q.parseQuery(s, r.Query)
 }
 
-func (q *request) parseFile(ch *config.Channel, file []byte) *web.Response {
+func (q *request) parseFile(ch, stored *config.Channel, file []byte) *web.Response {
 	if rest, ok := bytes.CutPrefix(file, []byte(manifest.SlateFolder)); ok {
 		file, q.standIn = rest, slate
 	} else if rest, ok := bytes.CutPrefix(file, []byte(manifest.GapFolder)); ok {
@@ -177,7 +178,7 @@ func (q *request) parseFile(ch *config.Channel, file []byte) *web.Response {
 		q.asTextFile = true
 	}
 	if cut, isCut := bytes.CutPrefix(digits, []byte(manifest.CutFolder)); isCut && suffixed {
-		return q.parseCut(ch, cut)
+		return q.parseCut(ch, stored, cut)
 	}
 	name, numeric := web.Number(digits)
 	if !suffixed || !numeric || len(digits) > 1 && digits[0] == '0' || name >= 1<<62 {
@@ -254,8 +255,11 @@ func (q *request) parsePart(ch *config.Channel, text []byte, named bool) *web.Re
 			return &badPart
 		}
 		offset = min(int64(n), ch.Parts) // one past a segment's last is the next one's first
+		if q.output.Split {
+			offset = min(int64(n), 2*ch.Parts)
+		}
 	}
-	q.slot = first + offset
+	q.slot, q.part = first+offset, int16(offset)
 	return nil
 }
 

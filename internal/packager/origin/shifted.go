@@ -157,7 +157,7 @@ func (c *channel) shifted(s *state, asked *request, later web.Replier) web.Respo
 		if err := c.gather(ctx, s, r.from, r.to, &l); err != nil {
 			return b, err
 		}
-		if err := c.gatherLater(ctx, s, &q, &l); err != nil {
+		if err := c.gatherStored(ctx, s, &q, &l); err != nil {
 			return b, err
 		}
 		// The span before may be deleted while this one is kept, and the playlist must keep its bytes then.

@@ -1,6 +1,8 @@
 package origin_test
 
 import (
+	"fmt"
+	"math"
 	"math/rand/v2"
 	"net/http"
 	"regexp"
@@ -178,10 +180,57 @@ func (s *story) checkSplitPlaylist(folder, query string, from timeline.Slot, tra
 			exact++
 		}
 	}
-	if n != s.ch.SegmentOf(s.ch.End) || at != track.Grid.Name(n) {
+	if end := s.ch.SegmentOf(s.ch.End); n != end && n != end+1 || at != track.Grid.Name(end) { // a last tail is one more segment
 		s.Errorf("%s ends before segment %d, at %d", folder, n, at)
 	}
 	return exact
+}
+
+var (
+	partEntry   = regexp.MustCompile(`#EXT-X-PART:DURATION=([\d.]+),URI="([^"]*)"(,GAP)?`)
+	reportEntry = regexp.MustCompile(`URI="../360p/media.m3u8",LAST-MSN=(\d+),LAST-PART=(\d+)`)
+)
+
+// checkSplitParts reads a live playlist with parts. They must never change, and must make up their segments. A reload for any of the
+// newest must be answered, and one for the next must wait for the next step. It returns that, and how many parts are cut.
+func (s *story) checkSplitParts(track *config.Track) (next *call, cut int) {
+	folder := "/out/split/news/" + track.Name + "/"
+	c := s.get(folder + "media.m3u8")
+	if status := c.response.Load(); status == nil || status.Status != http.StatusOK || s.edge == s.ch.End-1 {
+		return nil, 0
+	}
+	n, _ := c.listed()
+	var parts int
+	var seconds float64
+	var newest string
+	for line := range strings.Lines(string(c.is(http.StatusOK).Body)) {
+		if length, ends := strings.CutPrefix(line, "#EXTINF:"); ends {
+			if whole := must(strconv.ParseFloat(strings.TrimSuffix(length, ",\n"), 64)); parts > 0 && math.Abs(whole-seconds) > 1e-5 {
+				s.Fatalf("segment %d of %s lasts %v s, and its parts %v s", n, folder, whole, seconds)
+			}
+			n, parts, seconds = n+1, 0, 0
+		}
+		part := partEntry.FindStringSubmatch(line)
+		if part == nil {
+			continue
+		}
+		newest = fmt.Sprint(n, "&_HLS_part=", parts)
+		s.stays("part "+newest+" of "+folder, line)
+		length := must(strconv.ParseFloat(part[1], 64))
+		parts, seconds = parts+1, seconds+length
+		if path := folder + strings.Replace(part[2], ".vtt", ".m4s", 1); part[3] == "" && !s.served[path] {
+			s.served[path], cut = true, cut+strings.Count(path, "/cut/")
+			if from, to := s.ticksOf(track, path); math.Abs(float64(to-from)/float64(track.Grid.Timescale)-length) > 1e-5 {
+				s.Fatalf("%s has the ticks [%d, %d), and is listed with %v s", path, from, to, length)
+			}
+		}
+	}
+	if report := reportEntry.FindStringSubmatch(string(s.get("/out/split/news/audio/media.m3u8").is(http.StatusOK).Body)); track.Name == "360p" && report[1]+"&_HLS_part="+report[2] != newest {
+		s.Fatalf("the newest part is %s, and is reported as %s", newest, report[0])
+	}
+	s.get(folder + "media.m3u8?_HLS_msn=" + newest).is(http.StatusOK)
+	s.get(fmt.Sprint(folder, "media.m3u8?_HLS_msn=", n-1)).is(http.StatusOK)
+	return s.get(fmt.Sprint(folder, "media.m3u8?_HLS_msn=", n, "&_HLS_part=", parts)).held(), cut
 }
 
 // checkSplit checks the whole story's recording, and returns how many breaks start at their splices in DASH and in HLS.

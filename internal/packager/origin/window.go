@@ -13,9 +13,9 @@ import (
 )
 
 // hasOwnWindow reports whether q, if it asks for a live manifest, is answered by ownWindow. An MPD of parts is only for those who
-// stay at the edge, so it always has the cluster's window.
+// stay at the edge, so it always has the cluster's window, but older rows may still say where its first Period starts.
 func (q *request) hasOwnWindow() bool {
-	return q.output.HasOwnWindow() && (q.kind != mpd || !q.inParts)
+	return q.output.HasOwnWindow() && (q.kind != mpd || !q.inParts || q.output.Split)
 }
 
 // maxWindowBody is the largest manifest of an own window that a slot's documents keep. Nothing bounds their memory
@@ -36,7 +36,7 @@ type windowBody struct {
 func (c *channel) ownWindow(s *state, q *request, later web.Replier) web.Response {
 	whole := cmp.Or(s.joined, s) // the state in segments
 	window := c.windowReach(whole, q, whole.Edge+1)
-	r := c.recipeFor(whole, q)
+	r := c.recipeFor(s, q)
 	r.form, r.from, r.to, r.ended, r.skip, r.finalMPD = manifest.Live, window.from, s.Edge+1, s.ended(), q.skip, q.finalMPD
 	takedowns := c.takedowns()
 	r.takedowns = int32(len(takedowns))
@@ -64,30 +64,18 @@ func (c *channel) makeWindow(s *state, q request, r recipe, takedowns config.Tak
 	answer := func() web.Response {
 		return c.made(r, later, func(ctx context.Context) (body, error) {
 			l := whole.listing(&q)
-			l.Form, l.Ended, l.PeriodEvery = r.form, r.ended, window.every
-			if !q.inParts {
-				l.Parts = nil
+			gather := c.gatherWindow
+			if q.isBookmarked() {
+				l, gather = s.listing(&q), c.gatherBookmarked
 			}
-			if err := c.gather(ctx, whole, window.readFrom, to, &l); err != nil {
-				return body{}, err
-			}
-			if l.Split && q.kind == mpd {
-				if err := c.gatherBreakStart(ctx, whole, window.oldest, &l); err != nil {
-					return body{}, err
-				}
-			}
-			l.PeriodStart = l.PeriodOf(from)
-			if l.Split && l.Form == manifest.Live {
-				l.Earlier = clip(l.Rows, first(l.Rows), from)
-			}
-			l.Rows = clip(l.Rows, from, to)
-			if err := cmp.Or(c.gatherLater(ctx, whole, &q, &l), c.gatherBefore(ctx, whole, &q, &l)); err != nil {
+			l.Form, l.Ended = r.form, r.ended
+			if err := gather(ctx, s, &q, window, &l); err != nil {
 				return body{}, err
 			}
 			if manifest.Corrected(l.Rows, l.Inits) {
 				l.Takedowns = takedowns
 			}
-			if q.kind == mpd && len(l.Remaining(from, to)) == 0 { // it would have no Period
+			if q.kind == mpd && len(l.Remaining(first(l.Rows), end(l.Rows))) == 0 { // it would have no Period
 				return body{}, ErrTakenDown
 			}
 			return c.renderInTurn(&q, l)
@@ -102,6 +90,28 @@ func (c *channel) makeWindow(s *state, q request, r recipe, takedowns config.Tak
 		return c.unlessExpired(whole, from, to, later, answer)
 	}
 	return answer()
+}
+
+// gatherWindow fills in the rows of an own window.
+func (c *channel) gatherWindow(ctx context.Context, s *state, q *request, window reach, l *manifest.Listing) error {
+	s = cmp.Or(s.joined, s)
+	if l.PeriodEvery = window.every; !q.inParts {
+		l.Parts = nil
+	}
+	if err := c.gather(ctx, s, window.readFrom, s.Edge+1, l); err != nil {
+		return err
+	}
+	if l.Split && q.kind == mpd {
+		if err := c.gatherBreakStart(ctx, s, l, func(from timeline.Slot) (timeline.Slot, error) { return max(from, window.oldest), nil }); err != nil {
+			return err
+		}
+	}
+	l.PeriodStart = l.PeriodOf(window.from)
+	if l.Split && l.Form == manifest.Live {
+		l.Earlier = clip(l.Rows, first(l.Rows), window.from)
+	}
+	l.Rows = clip(l.Rows, window.from, s.Edge+1)
+	return cmp.Or(c.gatherStored(ctx, s, q, l), c.gatherBefore(ctx, s, q, l))
 }
 
 // reach is how far back an output's window goes, in segments.
@@ -136,11 +146,12 @@ func (c *channel) windowReach(s *state, q *request, to timeline.Slot) reach {
 		from = max(from, min(oldest+ch.LeadIn(), to-usual))
 	}
 	if q.output.Split && q.kind.isPlaylist() {
-		// Its first segment may start in the slot before. The usual window spares that one, so as never to wait for older slots after a pause.
-		if length == usual && s.delay == 0 && first(s.Rows) > ch.First {
-			from = max(from, first(s.Rows)+1)
+		readFrom := max(ch.First, from-manifest.LookBack)
+		if length == usual && s.delay == 0 { // it reads only the live window, so as never to wait for older slots after a pause
+			readFrom = first(s.Rows)
+			from = max(from, readFrom, to-usual+manifest.LookBack)
 		}
-		return reach{from, max(ch.First, from-1), every, oldest}
+		return reach{from, readFrom, every, oldest}
 	}
 	if readFrom := max(ch.First, from-from%every); readFrom >= oldest {
 		return reach{from, readFrom, every, oldest}

@@ -63,7 +63,7 @@ func (o *Output) WindowIn(ch *Channel, usual int64) int64 {
 	target := time.Duration(o.TargetDuration(ch)) * time.Second
 	segmentsIn := func(length time.Duration) int64 { return ch.SegmentFrom(-ch.Segment.Into(-length)) }
 	var least int64
-	if o.Split { // its playlists may leave out a segment at each end
+	if o.Split { // its playlists leave out two segments, and the last may be short
 		least = segmentsIn(leastTargets*target) + 3
 	}
 	if o.Window == 0 {
