@@ -29,6 +29,7 @@ type channelCmd struct {
 	Use      channelUseCmd      `cmd:"" help:"Pin the primary or the backup input of a channel, or leave the choice to the sites."`
 	Push     channelPushCmd     `cmd:"" help:"Print where a venue pushes to, and what it last sent."`
 	Blackout channelBlackoutCmd `cmd:"" help:"Start, end or list a channel's blackouts."`
+	Slate    channelSlateCmd    `cmd:"" help:"Show your own picture in a channel's gaps and blackouts. It needs ffmpeg."`
 	End      channelEndCmd      `cmd:"" help:"End a channel as soon as it can. Its recording stays."`
 	Delete   channelDeleteCmd   `cmd:"" help:"Delete a channel that has not started, or one that is archived, whose recording is then no longer served."`
 }

@@ -138,6 +138,7 @@ func TestPlayersCrossAProtectedBreakThatStaysOnePeriod(t *testing.T) {
 		c.Outputs = []config.Output{{Name: "split", Breaks: config.Breaks{Split: true}}}
 	}})
 	h := &house{Cluster: c, t: t, channel: c.Config.Channels[0].Joined(), output: "split"}
+	h.showOnSlate(red)
 	h.awaitSlots(settled + 2)
 	var players []audience.Player
 	for _, p := range audience.Players {

@@ -55,6 +55,9 @@ try {
   await page.getByRole("searchbox").clear();
   await seePlaying();
 
+  await page.waitForFunction(() => /** @type {HTMLImageElement | null} */ (document.querySelector(".tile[title^=ch003] img"))?.naturalHeight === 180);
+  assert.equal(await page.locator(".tile img").count(), 1);
+
   await drop("brennan-point");
   await see("#why", "published as encoded at ashford and coralline (frames missing at brennan-point)");
 

@@ -24,6 +24,9 @@ func TestConsoleInABrowser(t *testing.T) {
 	const channels = "12"
 	dir := t.TempDir()
 	_, up := rig.Up(t, rig.Binary(t), dir, "--channels", channels, "--port", strconv.Itoa(rig.Ports(t)))
+	if said, err := rig.Lockstep(t, "channel", "set", "--dir", dir, "ch003", "thumbnails=true"); err != nil {
+		t.Fatalf("%v\n%s", err, said)
+	}
 	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
 	defer cancel()
 	if output, err := exec.CommandContext(ctx, "node", "console.js", up.Console, channels).CombinedOutput(); err != nil {

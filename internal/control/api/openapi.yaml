@@ -510,6 +510,8 @@ components:
         part: *exact
         external: {type: boolean}
         slate: {type: boolean}
+        slate_picture: {type: string, description: "The slate's picture, as `lockstep channel slate --print` codes it."}
+        thumbnails: {oneOf: [{type: boolean}, {type: string, enum: [clear]}], description: "A protected channel must say `clear`, since thumbnails are never encrypted."}
         priority: {type: integer, minimum: -1000000, maximum: 1000000, description: Under overload the channels with a higher one stay on time.}
         wait_for_encoder: {type: string, example: 3m, description: How long a segment that no site has waits for silent encoders before it is a gap. By default it does not wait.}
         trails: {type: string, example: 14s, description: How far a track of an outside encoder may trail the others from its start.}

@@ -87,6 +87,14 @@ func (d *Draft) checkEncoderWaits(e *edit) error {
 	return refuse(Conflict, "channel %s can have wait_for_encoder or trails only once every store and packager is upgraded", e.is.Name)
 }
 
+// checkPictures refuses keys that an earlier release could not read.
+func (d *Draft) checkPictures(e *edit) error {
+	if d.topology.Gate().Writes(outcome.Recorded) || e.is == nil || e.is.Pictures == (config.Pictures{}) {
+		return nil
+	}
+	return refuse(Conflict, "channel %s can have slate_picture or thumbnails only once every store and packager is upgraded", e.is.Name)
+}
+
 // checkFeedKeys refuses those of a feed that an earlier release could not read.
 func (d *Draft) checkFeedKeys(e *edit) error {
 	if d.topology.Gate().Writes(outcome.Recorded) || e.is == nil || e.is.Feed == nil {

@@ -1,5 +1,5 @@
-// Package slate makes what stands in for a gap: plain grey pictures and silence, in the codec of the
-// track that they interrupt. Every byte is a pure function of the track and the slot.
+// Package slate makes what stands in for a gap: plain grey pictures or an operator's own, and silence, in the codec of the
+// track that they interrupt. Every byte is a pure function of the track, the slot and that picture.
 //
 // A slate has its own init segment. Some players keep the first one that they saw, so a slate also
 // decodes under the track's: pictures carry their parameter sets, with ids that encoders leave free.
@@ -24,7 +24,8 @@ type Track struct {
 	// Caches hold these bytes from the first release, so they must never change.
 	Plain bool
 
-	late int64 // ticks; only In and Following set it, since a slate that names no format is on time whatever it is like
+	late  int64      // ticks; only In and Following set it, since a slate that names no format is on time whatever it is like
+	shown *Rendition // see Showing
 }
 
 // Delay returns how many ticks after its decode time each segment's presentation starts. The init segment does not state it.
@@ -44,10 +45,14 @@ func (t Track) Init() []byte {
 // Segment returns a full-length segment for slot n, with the brand "slat".
 func (t Track) Segment(n timeline.Slot) []byte {
 	g := &t.Grid
-	frames := t.frames(n, int(g.Frames(n)))
+	frames := t.ownFrames(int(g.Frames(n)))
+	allAreSync := frames == nil && (t.Width == 0 || t.isHEVC())
+	if frames == nil {
+		frames = t.frames(n, int(g.Frames(n)))
+	}
 	chunk := cmaf.Chunk{
 		Sequence: uint32(n), DecodeTime: g.Name(n), SampleDuration: g.FrameTicks,
-		FirstIsSync: true, RestAreSync: t.Width == 0 || t.isHEVC(),
+		FirstIsSync: true, RestAreSync: allAreSync,
 	}
 	if t.late > 0 {
 		chunk.Offsets = slices.Repeat([]int32{int32(t.Delay())}, len(frames))

@@ -2,11 +2,13 @@ package console
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 	"strings"
 	"time"
 
 	"lockstep/internal/operator/status"
+	"lockstep/internal/packager/manifest"
 	"lockstep/internal/plan/config"
 )
 
@@ -14,6 +16,8 @@ const (
 	pageTiles    = 500
 	reasonsShown = 3
 	namesShown   = 3 // for each reason
+
+	thumbnailEvery = 3 // segments
 )
 
 var (
@@ -31,6 +35,8 @@ type tile struct {
 	LagMS int64     `json:"lag_ms"`
 	Marks []string  `json:"marks,omitempty"`
 	At    time.Time `json:"at,omitzero"` // when the incident that was searched for began here
+
+	Thumbnail string `json:"thumbnail,omitempty"` // a recent one's path in the channel's folder
 }
 
 // wall is one page of the tiles that match a search.
@@ -78,11 +84,32 @@ func healthOf(ch status.Channel, planned *config.Channel) status.Health {
 	return ch.Health
 }
 
+// thumbnailOf names one that the output live has. It moves on only every few segments, since a packager must decode each.
+func thumbnailOf(ch status.Channel, planned *config.Channel, live config.Output) string {
+	if !planned.Thumbnails || ch.Edge == nil {
+		return ""
+	}
+	var smallest *config.Track
+	excluded := live.Filter.Excluded(planned)
+	for i := range planned.Tracks {
+		t := &planned.Tracks[i]
+		if t.Kind == config.Video && planned.Carries(i, *ch.Edge) && !excluded.Has(i) && (smallest == nil || t.Height < smallest.Height) {
+			smallest = t
+		}
+	}
+	if smallest == nil {
+		return ""
+	}
+	n := planned.SegmentOf(*ch.Edge+1) - 1 - live.DelayIn(planned)
+	return fmt.Sprint(smallest.Name, "/", manifest.ThumbnailFolder, max(n-n%thumbnailEvery, planned.SegmentOf(planned.First)), manifest.ThumbnailSuffix)
+}
+
 // tilesOf sorts by state alone, so that a tile does not move when a break starts.
 func tilesOf(report status.Report, plan *config.Cluster) []tile {
 	tiles := make([]tile, len(report.Channels))
+	live, _ := plan.Output(config.LiveOutput)
 	for i, ch := range report.Channels {
-		tiles[i] = tile{Name: ch.Name, Health: healthOf(ch, plan.Channels[i]), LagMS: ch.LagMS, Marks: marksOf(ch)}
+		tiles[i] = tile{Name: ch.Name, Health: healthOf(ch, plan.Channels[i]), LagMS: ch.LagMS, Marks: marksOf(ch), Thumbnail: thumbnailOf(ch, plan.Channels[i], live)}
 	}
 	slices.SortStableFunc(tiles, func(a, b tile) int {
 		return cmp.Compare(slices.Index(worstFirst, a.State), slices.Index(worstFirst, b.State))

@@ -40,6 +40,7 @@ func Master(l Listing) []byte {
 	for _, p := range pathways {
 		m.iFrameStreams(p)
 	}
+	m.imageStream()
 	m.startBack(&l) // last, because ffmpeg takes the tag for a variant, and numbers the others after it
 	return m.b
 }

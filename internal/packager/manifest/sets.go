@@ -57,6 +57,7 @@ func (w periodWriter) sets() {
 		w.adaptationSet(s, all)
 	}
 	w.textSets()
+	w.imageSet()
 }
 
 // Which players keep a set, and do not drop it as unplayable.

@@ -113,7 +113,7 @@ func (c *channel) makeCut(ctx context.Context, s *state, q *request, name manife
 		var media, init []byte
 		if choice := cutting.Choices[n-first]; choice.IsGap() {
 			slate := manifest.SlateLike(ch, int(q.track), l.Inits[outcome.InitName{Track: int(q.track), Digest: cutting.Format}])
-			media, init = slate.Segment(n), slate.Init()
+			media, init = slate.Showing(l.SlatePicture(n)).Segment(n), slate.Init()
 		} else {
 			init = l.Inits.Of(int(q.track), choice.Value)
 			media, err = c.clearSegment(s, q.track, n)

@@ -47,6 +47,8 @@ type outputDocuments struct {
 	excluded outcome.TrackSet // by its filter
 	hidesAny bool             // of the window's slots, by a blackout
 
+	thumbnails sync.Map // the playlists of those, by track
+
 	cutOnce     sync.Once
 	earlyStarts map[manifest.TrackSegment]timeline.Slot // see awaited
 }
@@ -84,6 +86,10 @@ func (c *channel) live(s *state, q *request) web.Response {
 		i, l.Form = len(all)-1, manifest.Recording
 	}
 	d := &all[i]
+	if q.thumbnail {
+		kept, _ := s.documentsOf(q.output).thumbnails.LoadOrStore(q.track, new(document))
+		d = kept.(*document)
+	}
 	d.rendered.Do(func() {
 		_ = flight.Contain(func() error { d.plain = c.render(q, l); return nil }) // a failure leaves no bytes
 	})
@@ -115,6 +121,9 @@ func (c *channel) render(q *request, l manifest.Listing) body {
 		l.Wrapping = q.wrapping
 		return newBody(manifest.MPD(l))
 	case iFrames:
+		if q.thumbnail {
+			return newBody(manifest.Thumbnails(l, int(q.track)))
+		}
 		return newBody(manifest.IFrames(l, int(q.track), q.skip))
 	default:
 		return newBody(manifest.Media(l, int(q.track), q.skip))

@@ -140,14 +140,16 @@ func (c *channel) protectedParts(ctx context.Context, s *state, j segments.Joint
 	return parts, nil
 }
 
-// slateBody returns a track's slate for slot n, encrypted as its media would have been.
+// slateBody returns a track's slate for slot n, with the picture that was decided for it, and encrypted as its media would have been.
 func (c *channel) slateBody(ctx context.Context, s *state, track int, slate slates.Track, n timeline.Slot) (body, error) {
-	if !s.Channel.Encrypts(track) {
-		return newBody(slate.Segment(n)), nil
-	}
 	record, err := c.recordAt(ctx, s, n)
-	if err != nil {
-		return body{}, err
+	if err == nil && !record.Digest.IsZero() {
+		var coded []byte
+		coded, err = c.namedInit(ctx, s, record)
+		slate = slate.Showing(manifest.DecodedRecord(record.Digest, coded).SlatePicture)
+	}
+	if err != nil || !s.Channel.Encrypts(track) {
+		return newBody(slate.Segment(n)), err
 	}
 	key, err := c.contentKey(ctx, s, track, record)
 	if err != nil {

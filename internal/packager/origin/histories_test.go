@@ -154,6 +154,7 @@ func (s *story) decide(random *rand.Rand) {
 		if ch.Protected() && n < ch.First+ch.Slots(1) {
 			record.Version, lost, hidden = 0, 0, false // that release rewrote the map of hidden subtitles, and its slots keep its ways
 		}
+		record.Thumbnails = record.Corrected() && ch.SegmentOf(n-ch.First)%19 > 8
 		if n > ch.First { // stores have noted the first slot's format
 			record.Add(must(presentation.NewFormat(ch, 0, ch.First, presentation.Published, s.inits[0])))
 		}

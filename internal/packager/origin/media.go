@@ -84,6 +84,9 @@ func (c *channel) mediaSegment(s *state, q *request, later web.Replier) web.Resp
 	if !live && q.busy {
 		return c.inTurn(s, *q, later)
 	}
+	if q.thumbnail {
+		return c.thumbnail(s, *q, later)
+	}
 	if q.cut != nil && q.cut.HasLike { // it goes by each slot's record
 		return c.cutSegment(s, *q, live, later)
 	}

@@ -68,6 +68,7 @@ type request struct {
 	form
 	visibility visibility
 	firstFrame bool // of the segment, and no more of it
+	thumbnail  bool // of the segment, or in place of each entry of an I-frame playlist
 	finalMPD   bool // see manifest.FinalPrefix
 
 	blocking, skip bool
@@ -133,10 +134,15 @@ func (q *request) parse(s *state, path []byte, r *web.Request) *web.Response {
 			q.inParts = true
 			return q.parseFile(s.parts.Channel, s.parts.Channel, part)
 		}
+		file, q.thumbnail = bytes.CutPrefix(file, []byte(manifest.ThumbnailFolder))
 		switch file, q.firstFrame = cutIFrameFolder(&ch.Tracks[q.track], file); {
+		case q.thumbnail && (q.firstFrame || ch.Tracks[q.track].Kind != config.Video):
+			return &noPath
+		case q.thumbnail && string(file) != "media.m3u8":
+			return q.parseThumbnail(ch, file)
 		case string(file) != "media.m3u8":
 			return q.parseFile(ch, s.stored().Channel, file)
-		case q.firstFrame:
+		case q.firstFrame || q.thumbnail:
 			q.kind = iFrames
 		default:
 			q.kind, q.inParts = media, listsParts

@@ -30,6 +30,7 @@ type past struct {
 	jobs      *flight.Pool[recipe, body]
 	expiries  *flight.Pool[string, struct{}]
 	renderers turns
+	decoders  turns // of thumbnails
 	history   history
 	inits     archivedInits
 }
@@ -42,6 +43,7 @@ func newPast(ctx context.Context) past {
 		}),
 		expiries:  flight.NewPool[string, struct{}](ctx, expiryLimits),
 		renderers: make(turns, max(1, runtime.GOMAXPROCS(0)/4)),
+		decoders:  make(turns, max(1, runtime.GOMAXPROCS(0)/4)),
 		history:   newHistory(),
 		inits:     newArchivedInits(),
 	}
@@ -81,6 +83,7 @@ type recipe struct {
 	skip, gzip   bool
 	ended, slate bool
 	finalMPD     bool
+	thumbnail    bool
 	visibility   visibility // of a slate's slot
 	checksFor    *output    // see onceChecked
 }
@@ -185,7 +188,7 @@ func (c *channel) shifted(s *state, asked *request, later web.Replier) web.Respo
 
 // recipeFor returns the recipe of the manifest that q asks for, but for its form and its slots.
 func (c *channel) recipeFor(s *state, q *request) recipe {
-	r := recipe{channel: s.Channel, output: q.output, era: c.era(), track: q.track, firsts: int32(len(s.FirstInits)), kind: q.kind, gzip: q.gzip}
+	r := recipe{channel: s.Channel, output: q.output, era: c.era(), track: q.track, firsts: int32(len(s.FirstInits)), kind: q.kind, gzip: q.gzip, thumbnail: q.thumbnail}
 	if !q.kind.isPlaylist() && len(s.backups) > 0 {
 		r.backups = &s.backups[0]
 	}

@@ -57,6 +57,7 @@ type Channel struct {
 	LeavesEpoch bool
 
 	EncoderWaits
+	Pictures
 	Triggers
 
 	Protect   Protection

@@ -158,6 +158,7 @@ func marshalChannel(c *Cluster, ch *Channel, ladder string) mapping {
 		m.set("order", order)
 	}
 	marshalRights(m, ch)
+	marshalPictures(m, ch)
 	m.set("protect", line().set("keys", ch.Protect.Keys).set("rotate", ch.Protect.Rotate)).set("blackouts", marshalBlackouts(ch))
 	var distrust []mapping
 	for _, d := range ch.Distrust {

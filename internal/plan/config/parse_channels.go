@@ -109,7 +109,7 @@ func readChannels(whole *Cluster, v value, ladders map[string][]rung) {
 	ports, recorded := feedPorts{}, v.r.recorded
 	for _, entry := range v.list(0, MaxChannels) {
 		field := entry.fields("name", "ladder", "start", "end", "epoch", "segment", "part", "offset", "external", "feed", "slate", "order", "distrust", "changes", "group", "encoders", "pinned", "moves",
-			"archive_retention", "holds", "protect", "blackouts", "priority", "archived", "rebooked", "wait_for_encoder", "trails", "start_with_push", "end_after_silence")
+			"archive_retention", "holds", "protect", "blackouts", "priority", "archived", "rebooked", "wait_for_encoder", "trails", "slate_picture", "thumbnails", "start_with_push", "end_after_silence")
 		c, archived := whole, field("archived").flag()
 		if v.r.recorded = recorded || archived; archived {
 			c = whole.forRecordings()
@@ -146,6 +146,7 @@ func readChannels(whole *Cluster, v value, ladders map[string][]rung) {
 		}
 		readRights(ch, field("archive_retention"), field("holds"))
 		ch.Protect, ch.Blackouts = readProtection(ch, field("protect")), readBlackouts(ch, field("blackouts"))
+		ch.Pictures = readPictures(ch, field)
 		checkKeyServerOf(c, ch, field("protect"))
 		checkBlackoutOutputs(c, ch, field("blackouts"))
 		checkText(ch, field)

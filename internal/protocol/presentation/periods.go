@@ -22,6 +22,7 @@ func (r *Record) Setup(digest outcome.Digest) uint64 {
 		return xxh3.Hash(digest[:])
 	}
 	shown := Record{Version: outcome.Corrected, Bitrates: r.Bitrates, Sounds: r.Sounds} // so that an upgrade starts no Period
+	shown.Thumbnails = r.Thumbnails
 	if r.Keys != nil {
 		shown.Keys = new(*r.Keys)
 		shown.Keys.Until = 0

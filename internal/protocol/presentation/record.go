@@ -31,10 +31,11 @@ type Record struct {
 	readings  [outcome.Sites]reading
 
 	// These are what is in force in the slots that name the record. A segment goes by its first part's record.
-	Keys      *KeySet // nil for a clear channel
-	Blackouts []config.Blackout
-	Bitrates  []int64 // by track; nil while each has its first
-	Sounds    []uint8 // as config.Channel.Sounds gives them; nil before outcome.Recorded
+	Keys            *KeySet // nil for a clear channel
+	Blackouts       []config.Blackout
+	Bitrates        []int64 // by track; nil while each has its first
+	Sounds          []uint8 // as config.Channel.Sounds gives them; nil before outcome.Recorded
+	config.Pictures         // none before outcome.Recorded
 	// Version is 0 before outcome.Corrected, and the record then has no Bitrates.
 	Version outcome.Version
 }
@@ -141,7 +142,7 @@ func Decode(coded []byte) (*Record, error) {
 		return nil, c.Err()
 	}
 	r.Merge(&read) // which puts the formats in order
-	r.Keys, r.Blackouts, r.Bitrates, r.Sounds, r.Version = read.Keys, read.Blackouts, read.Bitrates, read.Sounds, read.Version
+	r.Keys, r.Blackouts, r.Bitrates, r.Sounds, r.Pictures, r.Version = read.Keys, read.Blackouts, read.Bitrates, read.Sounds, read.Pictures, read.Version
 	return &r, nil
 }
 
@@ -164,7 +165,8 @@ func (r *Record) code(c *codec.Coder) {
 	}
 	codec.Slice(c, &r.firstKeys, config.MaxTracks, codeFirstKey)
 	// The rest is written only if it says something, so that Setup's hashes stay.
-	hasSounds := len(r.Sounds) > 0
+	hasPictures := r.Pictures != config.Pictures{}
+	hasSounds := len(r.Sounds) > 0 || hasPictures
 	if c.Reading() && c.More() || r.readings != [outcome.Sites]reading{} || hasSounds {
 		r.codeReadings(c)
 	}
@@ -173,6 +175,10 @@ func (r *Record) code(c *codec.Coder) {
 	}
 	if c.Reading() && len(r.Sounds) == 0 {
 		r.Sounds = nil
+	}
+	if c.Reading() && c.More() || hasPictures {
+		codec.Bool(c, &r.Thumbnails)
+		codec.Bytes(c, &r.SlatePicture)
 	}
 }
 

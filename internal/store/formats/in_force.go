@@ -17,6 +17,7 @@ type inForce struct {
 	blackouts []config.Blackout
 	bitrates  []int64
 	sounds    []uint8
+	pictures  config.Pictures
 	version   outcome.Version
 }
 
@@ -25,14 +26,17 @@ func (ch *Channel) inForceIn(from, to timeline.Slot) inForce {
 		return inForce{keys: ch.keys.In(from, to).AsPresented(), blackouts: ch.blackouts.In(from, to)}
 	}
 	f := inForce{keys: ch.keys.In(from, to), blackouts: ch.blackouts.In(from, to), bitrates: ch.Cfg.ChangedBitrates(from), version: ch.gate.Version()}
-	if ch.Cfg.Feed != nil && ch.gate.Writes(outcome.Recorded) {
+	if !ch.gate.Writes(outcome.Recorded) {
+		return f
+	}
+	if f.pictures = ch.Cfg.Pictures; ch.Cfg.Feed != nil {
 		f.sounds = ch.Cfg.Sounds()
 	}
 	return f
 }
 
 func (f inForce) equal(other inForce) bool {
-	sameLadder := slices.Equal(f.bitrates, other.bitrates) && slices.Equal(f.sounds, other.sounds)
+	sameLadder := slices.Equal(f.bitrates, other.bitrates) && slices.Equal(f.sounds, other.sounds) && f.pictures == other.pictures
 	return sameLadder && f.version == other.version && f.keys.Equal(other.keys) && slices.EqualFunc(f.blackouts, other.blackouts, config.Blackout.Equal)
 }
 
@@ -49,8 +53,8 @@ func (t *Track) outdatedOffers(sp *slots.Span) (outdated outcome.SiteSet) {
 			continue
 		}
 		r, err := presentation.Decode(t.Init(theirs.Offer.Names.Record()))
-		// Bitrates and sounds come from the plan alone, so the store cannot tell whose are the newer, and either will do. So will either version.
-		if own := ch.presenting.inForce; err != nil || !own.equal(inForce{r.Keys, r.Blackouts, own.bitrates, own.sounds, own.version}) {
+		// Bitrates, sounds and pictures come from the plan alone, so the store cannot tell whose are the newer, and either will do. So will either version.
+		if own := ch.presenting.inForce; err != nil || !own.equal(inForce{r.Keys, r.Blackouts, own.bitrates, own.sounds, own.pictures, own.version}) {
 			outdated = outdated.With(site)
 		}
 	}

@@ -107,6 +107,7 @@ func (ch *Channel) saveRecord(from, to timeline.Slot) outcome.Digest {
 func (ch *Channel) keepRecord(with inForce) outcome.Digest {
 	record := ch.presenting.record
 	record.Keys, record.Blackouts, record.Bitrates, record.Sounds, record.Version = with.keys, with.blackouts, with.bitrates, with.sounds, with.version
+	record.Pictures = with.pictures
 	coded := bytes.Clone(record.Encode()) // with no room to spare, since it is kept
 	digest := outcome.DigestOf(coded)
 	ch.lead().KeepNamed(digest, coded)

@@ -6,7 +6,7 @@ import { sleep } from "./dom.js";
  * @typedef {Health & {name: string, channels: number, version?: string, viewers?: string}} ClusterNode
  * @typedef {Health & {name: string, nodes: ClusterNode[], encoders?: ClusterNode[], tiebreaker?: boolean, needed?: string}} Place
  * @typedef {{name: string, role: "reader" | "operator" | "admin", signed_in: boolean}} User
- * @typedef {Health & {name: string, lag_ms: number, marks?: string[], at?: string}} Tile
+ * @typedef {Health & {name: string, lag_ms: number, marks?: string[], at?: string, thumbnail?: string}} Tile
  * @typedef {Health & {names: string[], channels: number}} Reason
  * @typedef {{counts: {word: string, channels: number}[], tiles: Tile[], matches: number, page: number, pages: number,
  *   reasons: Reason[], more_reasons?: number}} Wall

@@ -39,6 +39,9 @@ function showLinks(channel, { viewers }) {
   byID("links").replaceChildren(link("HLS", "master.m3u8"), link("DASH", "manifest.mpd"));
 }
 
+/** @param {import("./api.js").Report} report */
+export const bestPackager = ({ regions }) => regions.flatMap((region) => region.nodes).toSorted((a, b) => rank(a) - rank(b))[0];
+
 /** Any packager that answers serves any channel, but one that is late may be cut off. The last one stays while it serves. @param {ClusterNode} node */
 function rank(node) {
   const unfitness = ["late", "down"].indexOf(node.state) + 1;
@@ -64,7 +67,7 @@ export function showChannel(report, channel) {
   showTally(channel);
   showActions(channel, report.outputs);
 
-  const [packager] = report.regions.flatMap((region) => region.nodes).toSorted((a, b) => rank(a) - rank(b));
+  const packager = bestPackager(report);
   if (name !== shown.channel || packager.name !== shown.packager) showLinks(name, packager);
   shown = { channel: name, packager: packager.name };
   showMonitor(channel, packager.name);

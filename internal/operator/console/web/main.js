@@ -2,7 +2,7 @@
 import { addressOf, wanted } from "./address.js";
 import { getReport, isRefusal } from "./api.js";
 import { book } from "./booking.js";
-import { hideChannel, showChannel } from "./channel.js";
+import { bestPackager, hideChannel, showChannel } from "./channel.js";
 import { asking } from "./dialog.js";
 import { byID, setText, sleep } from "./dom.js";
 import { refreshHistory } from "./history.js";
@@ -45,7 +45,7 @@ function draw(report) {
   setText(byID("unknown"), `There is no channel "${channel}", or it is archived. Choose one from the wall.`);
   byID("book").onclick = asking(() => book(report));
   showPlaces(report);
-  showWall(report.wall, selected);
+  showWall(report.wall, selected, bestPackager(report).name);
   if (report.selected) showChannel(report, report.selected);
   else hideChannel();
   chooseStrip(selected, at);

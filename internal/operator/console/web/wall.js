@@ -94,8 +94,17 @@ function describeMatches({ matches, pages }) {
   return `${pages > 1 ? `Page ${page + 1} of ${pages}. ` : ""}${number}${sought ? " found" : ""}, worst first, with the publish lag in the slowest region.`;
 }
 
-/** @param {Wall} answer @param {string} selected */
-export function showWall(answer, selected) {
+/** A picture that fails to load is hidden, so that an old one is never taken for the present. @param {Element} tile @param {string} path */
+function showThumbnail(tile, path) {
+  const image = tile.querySelector("img");
+  if (!path) return image?.remove();
+  const shown = image ?? tile.appendChild(element("img", { alt: "" }));
+  shown.onload = shown.onerror = () => (shown.style.visibility = shown.naturalWidth ? "" : "hidden");
+  if (shown.getAttribute("src") !== path) shown.src = path;
+}
+
+/** @param {Wall} answer @param {string} selected @param {string} packager has the thumbnails */
+export function showWall(answer, selected, packager) {
   [shown, page] = [answer.tiles, answer.page];
   showCounts(answer);
   showReasons(answer);
@@ -120,6 +129,7 @@ export function showWall(answer, selected) {
     setText(tile.children[1], label(ch));
     setText(tile.children[2], isFew ? marks.join(" · ") : (SHORT_MARKS[marks[0]] ?? ""));
     tile.children[2].className = marks[0] ?? "";
+    showThumbnail(tile, isFew && ch.thumbnail ? `preview/${packager}/${name}/${ch.thumbnail}` : "");
   });
   keepTabStop();
 }

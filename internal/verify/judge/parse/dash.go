@@ -85,7 +85,7 @@ func DASHIn(folder string, delay time.Duration, text []byte, slotAt func(track s
 			return 0, nil, fmt.Errorf("start of a Period: %w", err)
 		}
 		for _, set := range period.Sets {
-			if set.Content == "text" {
+			if set.Content == "text" || set.Content == "image" {
 				continue
 			}
 			for _, r := range set.Representations {
