@@ -10,7 +10,6 @@ import (
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/operator/local"
 	"lockstep/internal/plan/config"
-	"lockstep/internal/verify/judge"
 	"lockstep/test/openbug"
 	"lockstep/test/players/audience"
 	"lockstep/test/rig"
@@ -58,8 +57,7 @@ func TestPlayersCrossALostPartAndABlackoutOnTheSlate(t *testing.T) {
 		}
 	}
 	time.Sleep(time.Until(h.channel.Start(from + 1)))
-	loss := judge.Outage{Window: judge.Window{From: time.Now(), To: time.Now().Add(time.Hour)}, Part: judge.Store, Place: "ashford"}
-	c.Processes.At("ashford").Kill()
+	loss := h.lose("ashford")
 	h.watchThrough(max(h.now(), from+2))
 	h.expectThumbnails()
 	h.showOnSlate(blue)

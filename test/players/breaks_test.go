@@ -51,6 +51,7 @@ func TestPlayersShowAnAdvertisementInPlaceOfABreakWhileASiteDies(t *testing.T) {
 	inserter.channel, inserter.origin = ch, c.Viewers(0)
 	stitched, guided := &house{Cluster: c, t: t, channel: ch, output: "split"}, &house{Cluster: c, t: t, channel: ch, output: "guided"}
 	guided.awaitSlots(settled + 2)
+	verdict := c.WatchOutput(c.Config, "split")
 	stitched.seat(server.URL, audience.Players...)
 	shaka := audience.ShakaHLS
 	shaka.Setup = `player.configure("ads.supportsMultipleMediaElements", false); player.getAdManager().setContainers(document.createElement("div"), document.createElement("div"))`
@@ -64,7 +65,7 @@ func TestPlayersShowAnAdvertisementInPlaceOfABreakWhileASiteDies(t *testing.T) {
 		return errors.Join(guided.allRegionsList("audio/media.m3u8", []string{"X-ASSET-LIST"}), stitched.allRegionsList("audio/media.m3u8", []string{"SCTE35-OUT"}))
 	})
 	time.Sleep(time.Until(start.Add(lasts / 2)))
-	c.Processes.At("ashford").Kill()
+	loss := quick.lose("ashford")
 
 	g := &ch.Tracks[0].Grid
 	from, to := cue.FrameAt(g, start.Sub(ch.Epoch)), cue.FrameAt(g, start.Add(lasts).Sub(ch.Epoch))
@@ -88,6 +89,7 @@ func TestPlayersShowAnAdvertisementInPlaceOfABreakWhileASiteDies(t *testing.T) {
 		}
 	}
 	stitched.leave(seamless)
+	verdict(loss)
 }
 
 // showsAd demands grey pictures in place of the frames [from, to). If exact, those must be all that the advertisement covers.

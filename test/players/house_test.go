@@ -15,6 +15,7 @@ import (
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/operator/local"
 	"lockstep/internal/plan/config"
+	"lockstep/internal/verify/judge"
 	"lockstep/test/players/audience"
 	"lockstep/test/rig"
 )
@@ -156,6 +157,13 @@ func (h *house) drop(length time.Duration, sites ...string) timeline.Slot {
 	time.Sleep(time.Until(h.channel.Start(n).Add(h.channel.Duration() / 4)))
 	h.Run("drop", "--channel", h.channel.Name, "--sites", strings.Join(sites, ","), "--for", length.String())
 	return n
+}
+
+// lose kills a site for the rest of the test, and returns what the judge must know of that.
+func (h *house) lose(site string) judge.Outage {
+	loss := judge.Outage{Window: judge.Window{From: time.Now(), To: time.Now().Add(time.Hour)}, Part: judge.Store, Place: site}
+	h.Processes.At(site).Kill()
+	return loss
 }
 
 // seamless is what a viewer must get whenever there is no gap.

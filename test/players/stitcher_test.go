@@ -132,7 +132,7 @@ func (s *stitcher) stitchPeriod(period string) string {
 		track, entries := &s.channel.Tracks[s.channel.Track(found[2])], timelineEntry.FindAllStringSubmatch(representation, -1)
 		number := func(digits string) int64 { n, _ := strconv.ParseInt(digits, 10, 64); return n }
 		_, offset, _ := strings.Cut(representation, `presentationTimeOffset="`)
-		at, list := number(entries[0][1])-number(offset[:strings.IndexByte(offset, '"')]), ""
+		at, list := max(0, number(entries[0][1])-number(offset[:strings.IndexByte(offset, '"')])), ""
 		for _, entry := range entries {
 			for range 1 + number(entry[3]) {
 				s.offer(track, "dash", at, number(entry[2]))

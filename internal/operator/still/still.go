@@ -21,6 +21,9 @@ const (
 	MaxPixels    = 64_000_000
 )
 
+// leastBudget lets a plain picture through on a test channel of a few kilobits a second.
+const leastBudget = 4 << 10
+
 // quantizers are tried in turn, until the picture fits.
 var quantizers = []int{22, 26, 30, 34, 38, 42, 46, 51}
 
@@ -74,7 +77,7 @@ func targetsOf(ch *config.Channel) (all []target, grey []string) {
 			continue
 		}
 		bits := ch.HighestBitrate(i, ch.First, config.Forever) * ch.Duration().Milliseconds() / 1000
-		all = append(all, target{track, format, track.Grid.Frames(0) + 1, bits / 8})
+		all = append(all, target{track, format, track.Grid.Frames(0) + 1, max(bits/8, leastBudget)})
 	}
 	return all, grey
 }

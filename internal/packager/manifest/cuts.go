@@ -147,11 +147,12 @@ func (s *splitter) cutAt(row outcome.Row, n timeline.Slot, splice time.Duration)
 		case choice.IsAbsent():
 		case track.Kind == config.Text:
 			p.ticks[i] = min(ticksInto(&track.Grid, p.at), track.Grid.Name(n+1)-1)
-		case track.Kind == config.Audio: // at its first frame from then on, as at a slot's start, but so that it has some on each side
+		case track.Kind == config.Audio:
+			// The piece starts with the frame that is playing then, since dash.js may skip a short one that starts after its Period. Each side has some.
 			g, delay := &track.Grid, s.delay(i, row)
-			before, _ := g.FrameAt(ticksInto(g, p.at) - delay - 1)
+			playing, _ := g.FrameAt(ticksInto(g, p.at) - delay)
 			last, _ := g.FrameAt(g.Name(n+1) - delay - 1)
-			p.ticks[i] = g.DecodeTime(min(max(before, g.FirstFrame(n))+1, last))
+			p.ticks[i] = g.DecodeTime(min(max(playing, g.FirstFrame(n)+1), last))
 		}
 	}
 	return p, true

@@ -109,6 +109,9 @@ func (c *channel) makeCut(ctx context.Context, s *state, q *request, name manife
 		key, err = c.contentKey(ctx, s, int(q.track), cutting.Record)
 	}
 	joined := cmaf.AppendSegmentType(nil)
+	if slices.ContainsFunc(cutting.Choices, outcome.Choice.IsGap) {
+		joined = cmaf.AppendSegmentType(nil, "slat")
+	}
 	for n := first; n <= q.slot && err == nil; n++ {
 		var media, init []byte
 		if choice := cutting.Choices[n-first]; choice.IsGap() {

@@ -12,18 +12,24 @@ func covered(all []Blackout, segment, overrun int64) bool {
 	return slices.ContainsFunc(all, func(b Blackout) bool { return b.From <= segment && segment-overrun < b.To })
 }
 
-// judgeBlackout blames media that a blackout should have hidden, and reports whether one accounts for a slate.
-func (t *track) judgeBlackout(slot int64) (hidden bool) {
+// hasNoticed reports whether a slot ends so long after the watch began that the blackouts which were planned then are in force.
+func (t *track) hasNoticed(slot int64) bool {
+	return t.end(slot) > t.record.Start+(blackoutNotice+1)*Time(t.grid.Segment())
+}
+
+// isBlackedOut reports whether a blackout accounts for a slate.
+func (t *track) isBlackedOut(slot int64) bool {
 	segment := slot / t.channel.Slots(1)
-	noticed := t.end(slot) > t.record.Start+(blackoutNotice+1)*Time(t.grid.Segment())
-	if t.entries[slot].Gap {
-		if noticed && slices.Equal(t.channel.Blackouts, t.channel.EarlyBlackouts) {
-			return covered(t.channel.Blackouts, segment, 0)
-		}
-		return covered(t.channel.Blackouts, segment, blackoutNotice)
+	if t.hasNoticed(slot) && slices.Equal(t.channel.Blackouts, t.channel.EarlyBlackouts) {
+		return covered(t.channel.Blackouts, segment, 0)
 	}
-	if noticed && covered(t.channel.EarlyBlackouts, segment, 0) && covered(t.channel.Blackouts, segment, 0) {
+	return covered(t.channel.Blackouts, segment, blackoutNotice)
+}
+
+// judgeShown blames media that a blackout should have hidden.
+func (t *track) judgeShown(slot int64) {
+	segment := slot / t.channel.Slots(1)
+	if t.hasNoticed(slot) && covered(t.channel.EarlyBlackouts, segment, 0) && covered(t.channel.Blackouts, segment, 0) {
 		t.blame(Invented, slot, "listed as media, though the output is blacked out")
 	}
-	return false
 }

@@ -31,11 +31,12 @@ func (t *track) compare(dash Entry) {
 		t.blame(Different, dash.Slot, "media in HLS, but left out of DASH")
 	case dash.leftOut():
 		t.blame(Different, dash.Slot, "left out of DASH, with no gap marked")
+	case hls.IsCut(): // it has the map of the slot before, and only its body tells of a gap
 	case known && hls.Gap && !dash.Gap:
 		t.blame(Different, dash.Slot, "a gap in HLS, but media in DASH")
 	case known && !hls.Gap && dash.Gap:
 		t.blame(Different, dash.Slot, "media in HLS, but a gap in DASH")
-	case known && hls.Init != dash.Init && dash.Slot%t.channel.Slots(1) == 0: // HLS names it once for all of a segment's parts
+	case known && hls.Init != dash.Init && !dash.InBreak && dash.Slot%t.channel.Slots(1) == 0: // HLS names it once for all of a segment's parts
 		t.blame(Different, dash.Slot, "decoded under %s in HLS, but %s in DASH", hls.Init, dash.Init)
 	}
 }

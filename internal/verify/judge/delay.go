@@ -29,7 +29,7 @@ func (t *track) undelayed(e Entry, dash bool, delays map[string]int64) Entry {
 		return e
 	}
 	ticks, known := delays[e.Init]
-	if want := t.grid.Bounds(e.Slot); !known && e.Date != 0 {
+	if want := t.boundsOf(e, e.Slot); !known && e.Date != 0 {
 		stated := min(max(time.Duration(e.Date-want.Date), 0), t.grid.Segment()/2)
 		ticks = int64(stated) * t.timescale / 1e9
 		if dash {

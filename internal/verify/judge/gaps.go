@@ -25,8 +25,20 @@ func (t *track) judgeGaps() {
 	slots := slices.Sorted(maps.Keys(t.entries))
 	inputs := t.inputs(slots)
 	for _, slot := range slots {
-		if t.judgeBlackout(slot) {
+		gap, known := t.isGap(slot)
+		switch {
+		case !known:
 			continue
+		case gap && t.isBlackedOut(slot):
+			t.report.Seen.BlackedOut++
+			continue
+		case gap:
+			t.report.Seen.Gaps++
+		default:
+			t.judgeShown(slot)
+		}
+		if t.entries[slot].IsCut() && t.channel.Joined() {
+			continue // a lost part may be of either slot that it has some of
 		}
 		got := inputs[slot]
 		if got == nil {
@@ -35,7 +47,7 @@ func (t *track) judgeGaps() {
 		if site := slices.Index(t.record.Cluster.Sites, t.record.Cluster.Tiebreaker); site >= 0 {
 			got[site] = withheld
 		}
-		if t.entries[slot].Gap {
+		if gap {
 			t.judgeGap(slot, got)
 		} else if slices.Min(got) >= skipped && !t.channel.Joined() {
 			t.blame(Invented, slot, "listed as media, though every site missed some of its frames")

@@ -134,6 +134,7 @@ func (tr *trial) judgeChannel(ch *Channel, playlists []*Playlist, source *Source
 	}
 	for _, t := range tracks {
 		t.judgeEntries()
+		t.judgeCuts()
 		t.judgeOrder()
 		t.judgeRefusals()
 		t.judgeLag()

@@ -109,7 +109,7 @@ func (t *track) timeSlot(slot int64, a Answer) {
 		l.bySecond[end/1e9] = s
 	}
 	series, all, window := &s.media, &l.media, &l.windowMedia
-	if t.entries[slot].Gap {
+	if t.entries[slot].Gap && !t.isBlackedOut(slot) {
 		series, all, window = &s.gaps, &l.gaps, &l.windowGaps
 	}
 	series.add(lag)

@@ -36,12 +36,7 @@ func (t *track) judgeEntries() {
 			}
 		}
 	}
-	for _, e := range t.entries {
-		t.report.Seen.Slots++
-		if e.Gap {
-			t.report.Seen.Gaps++
-		}
-	}
+	t.report.Seen.Slots += len(t.entries)
 }
 
 // absent reports whether a slot is the channel's, but before the track was added or after it was removed.
@@ -50,7 +45,7 @@ func (t *track) absent(slot int64) bool {
 }
 
 func (t *track) judgeBounds(e Entry) {
-	switch want := t.grid.Bounds(e.Slot); {
+	switch want := t.boundsOf(e, e.Slot); {
 	case e.Slot < t.channel.First || e.Slot >= t.channel.End:
 		t.blame(WrongLength, e.Slot, "listed, though the channel's slots are %d to %d", t.channel.First, t.channel.End-1)
 	case e.Name != want.Name:
@@ -81,7 +76,7 @@ func (t *track) judgeOrder() {
 					t.origin(old.Origin), t.since(old.Got), t.origin(a.Origin), t.since(a.Got), old.First, a.First, p.DASH)
 			}
 			editions[edition{p.DASH, a.Edition}] = a
-			whole := max(a.Last-t.window()+1, t.channel.First)
+			whole := max(a.Last-t.playlistWindow()+1, t.channel.First)
 			if oldest := t.mustStartBy(shown, whole, a.Last); !p.DASH && a.First > oldest {
 				t.blame(Backwards, oldest, "%s dropped it from a window that ends at %d", t.origin(a.Origin), a.Last)
 			}

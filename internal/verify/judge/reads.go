@@ -37,7 +37,10 @@ func (t *track) judgeReads() {
 		if body != nil {
 			t.judgeShape(*body)
 		}
-		if !t.channel.Joined() {
+		if t.entries[slot].IsCut() {
+			body = nil // two sites must hold the same copy of its slot
+		}
+		if gap, known := t.isGap(slot); known && !gap && !t.channel.Joined() {
 			t.judgeSaved(slot, body, AtListing)
 			t.judgeSaved(slot, body, AtEnd)
 		}
@@ -84,14 +87,14 @@ func (t *track) mayFail(r Read) bool {
 
 func (t *track) judgeShape(r Read) {
 	t.report.Seen.Segments++
-	if !t.channel.Cut {
+	if !t.channel.Cut && !t.entries[r.Slot].IsCut() {
 		t.weigh(r.Size)
 	}
 	ticks := t.grid.frameTicks()
-	switch got, want := r.Shape, t.grid.Bounds(r.Slot); {
+	switch got, want := r.Shape, t.boundsOf(t.entries[r.Slot], r.Slot); {
 	case !got.Sound:
 		t.blame(WrongLength, r.Slot, "the body is cut off, has a hole, or does not start on a keyframe")
-	case got.Filler:
+	case got.Filler && !t.entries[r.Slot].IsCut():
 		t.blame(WrongLength, r.Slot, "the body is filler, but is not listed as such")
 	case got.DecodeTime != want.Name || int64(got.Samples) != want.Frames:
 		t.blame(WrongLength, r.Slot, "%d samples from %d, not %d from %d", got.Samples, got.DecodeTime, want.Frames, want.Name)

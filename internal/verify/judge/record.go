@@ -52,6 +52,7 @@ type Channel struct {
 	// These are the watched output's, in segments.
 	Window int64 // 0 for the cluster's
 	Delay  int64
+	Split  bool // it cuts segments at splices
 	// Blackouts are those in the plan at the end of the watch, and EarlyBlackouts those at its start.
 	Blackouts, EarlyBlackouts []Blackout
 }
@@ -124,15 +125,17 @@ const Endless = math.MaxInt64
 
 // Entry is what a manifest says about one slot.
 type Entry struct {
-	Slot   int64
-	Name   int64         // the number in its URL
-	Length time.Duration // as stated
-	Date   Time          // when it is said to start; 0 if the manifest does not say
-	Group  int64         // its discontinuity sequence in HLS, the start of its Period in DASH
-	Target int16         // the playlist's target duration in seconds; 0 in DASH
-	Gap    bool
-	Init   string // the init segment that it is to be decoded under, relative to the track's folder; none for a gap
-	Key    string // where its key is, likewise, if an HLS playlist gives that to anyone
+	Slot    int64
+	Name    int64         // the number in its URL
+	Until   int64         // the second number there, if it is cut; see cuts.go
+	Length  time.Duration // as stated
+	Date    Time          // when it is said to start; 0 if the manifest does not say
+	Group   int64         // its discontinuity sequence in HLS, the start of its Period in DASH
+	Target  int16         // the playlist's target duration in seconds; 0 in DASH
+	Gap     bool
+	InBreak bool   // an MPD lists it under the init segment with which its break began
+	Init    string // the init segment that it is to be decoded under, relative to the track's folder; none for a gap
+	Key     string // where its key is, likewise, if an HLS playlist gives that to anyone
 }
 
 // leftOut reports whether the entry only stands for a slot that an MPD skips.

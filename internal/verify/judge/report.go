@@ -91,8 +91,9 @@ type WindowLag struct {
 type Seen struct {
 	Playlists    int `json:"playlists"` // followed, counting each region
 	Manifests    int `json:"manifests"`
-	Refused      int `json:"refused"` // requests that failed without breaking a promise by that alone
-	Slots        int `json:"slots"`   // distinct slots of a track
+	Refused      int `json:"refused"`     // requests that failed without breaking a promise by that alone
+	Slots        int `json:"slots"`       // distinct slots of a track
+	BlackedOut   int `json:"blacked_out"` // slots that have a blackout's slate, and so are no gaps
 	Gaps         int `json:"gaps"`
 	SourceGaps   int `json:"source_gaps"` // of those, the ones excused only by frames that were late or never made
 	Black        int `json:"black"`       // segments that were read, and had black input in them
@@ -133,6 +134,9 @@ func (r *Report) String() string {
 		100*s.Playlists, 100*s.Bodies, 100*s.Hops, 100*s.Reread)
 	line("Read %d manifests (%.0f a second) and %d bodies; %d requests were refused. Found at two sites %d times, could not tell %d times.",
 		seen.Manifests, float64(seen.Manifests)/r.Seconds, seen.Bodies, seen.Refused, seen.Saved, seen.SavedUnknown)
+	if seen.BlackedOut > 0 {
+		line("%d slots have a blackout's slate.", seen.BlackedOut)
+	}
 	if seen.SourceGaps > 0 {
 		line("%d gaps are put down to frames that were late or never made. Unless a fault did that, the source could not keep up.", seen.SourceGaps)
 	}

@@ -23,6 +23,14 @@ func (t *track) shownLive() []int64 {
 	return slices.Compact(slots)
 }
 
+// playlistWindow is window for HLS.
+func (t *track) playlistWindow() int64 {
+	if t.channel.Split {
+		return t.window() - SplitLookBack
+	}
+	return t.window()
+}
+
 // mustStartBy returns the slot at or before which a live window must start, if a whole one would start at oldest.
 // After a long pause a window may start short, but it may never leave out what any live manifest lists.
 func (t *track) mustStartBy(shown []int64, oldest, last int64) int64 {

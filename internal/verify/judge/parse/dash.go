@@ -4,6 +4,7 @@ import (
 	"encoding/xml"
 	"errors"
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -101,6 +102,13 @@ func DASHIn(folder string, delay time.Duration, text []byte, slotAt func(track s
 	return doc.Published.Add(-delay).UnixNano(), tracks, nil
 }
 
+var cutTemplate = regexp.MustCompile(`^` + CutFolder + `(\d+/)?\$Time\$\.m4s$`)
+
+// goesOn reports whether a piece starts where the pieces before it in its slot end.
+func goesOn(before judge.Entry, tick, scale int64) bool {
+	return tick == before.Name+(int64(before.Length)*scale+5e8)/1e9
+}
+
 // extend appends the segments of a Period that starts at the given time.
 func (r *representation) extend(entries []judge.Entry, folder string, start judge.Time, slotAt func(string, int64) (int64, bool)) ([]judge.Entry, error) {
 	scale := r.Template.Timescale
@@ -108,6 +116,8 @@ func (r *representation) extend(entries []judge.Entry, folder string, start judg
 		return nil, errors.New("no timescale")
 	}
 	nanos := func(ticks int64) int64 { return ticks/scale*1e9 + ticks%scale*1e9/scale }
+	media, _ := strings.CutPrefix(r.Template.Media, folder)
+	isCut, inBreak := cutTemplate.MatchString(media), strings.Count(media, "/") > 1
 	var tick int64
 	for _, run := range r.Template.Runs {
 		if run.Time != nil {
@@ -116,11 +126,19 @@ func (r *representation) extend(entries []judge.Entry, folder string, start judg
 		length := int64(run.Duration)
 		for range int(run.Repeat) + 1 {
 			slot, ok := slotAt(r.ID, tick+length/2)
+			if isCut { // a piece may be only a slot's last frame, whose middle is in the next
+				slot, ok = slotAt(r.ID, tick)
+			}
+			if last := len(entries) - 1; isCut && last >= 0 && entries[last].Slot == slot && goesOn(entries[last], tick, scale) {
+				tick += length
+				entries[last].Length = time.Duration(nanos(tick - entries[last].Name))
+				continue
+			}
 			gap := slices.ContainsFunc(r.Template.Failovers, func(f failover) bool {
 				return f.Time <= tick && (f.Duration == nil || tick-f.Time < *f.Duration)
 			})
 			switch {
-			case !gap && r.Template.Media != folder+segmentFile:
+			case !gap && !isCut && r.Template.Media != folder+segmentFile:
 				return nil, fmt.Errorf("no gap is marked, but segments are at %.60q", r.Template.Media)
 			case !ok:
 				return nil, errors.New("no such track")
@@ -134,7 +152,7 @@ func (r *representation) extend(entries []judge.Entry, folder string, start judg
 			}
 			entry := judge.Entry{
 				Slot: slot, Name: tick, Length: time.Duration(nanos(length)), Date: start + nanos(tick-r.Template.Offset),
-				Group: start, Gap: gap,
+				Group: start, Gap: gap, InBreak: isCut && inBreak,
 			}
 			if !gap {
 				entry.Init = strings.TrimPrefix(r.Template.Init, folder)

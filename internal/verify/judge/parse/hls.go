@@ -12,6 +12,9 @@ import (
 	"lockstep/internal/verify/judge"
 )
 
+// CutFolder is where, inside a track's folder, an output that splits has its own segments.
+const CutFolder = "cut/"
+
 // HLS returns the entries of a media playlist, numbered by its media sequence.
 func HLS(text []byte) ([]judge.Entry, error) {
 	rest, ok := bytes.CutPrefix(text, []byte("#EXTM3U\n"))
@@ -32,7 +35,11 @@ func HLS(text []byte) ([]judge.Entry, error) {
 		default:
 			name, slate := bytes.CutPrefix(line, []byte("slate/"))
 			next.Gap = next.Gap || slate
-			next.Name, err = strconv.ParseInt(string(bytes.TrimSuffix(name, []byte(".m4s"))), 10, 64)
+			if bytes.HasPrefix(name, []byte(CutFolder)) {
+				_, err = fmt.Sscanf(string(name), CutFolder+"%d-%d.m4s", &next.Name, &next.Until)
+			} else {
+				next.Name, err = strconv.ParseInt(string(bytes.TrimSuffix(name, []byte(".m4s"))), 10, 64)
+			}
 			entry := next
 			if entry.Gap {
 				entry.Init, entry.Key = "", "" // whichever is in force, nothing of the channel's is decoded under it

@@ -149,6 +149,10 @@ func (l *log) parse(text []byte, live bool) (listing, []judge.Entry, error) {
 	if err != nil {
 		return listing{}, nil, err
 	}
+	if l.channel.Split {
+		listed, segments := l.ofSplit(text, segments, live)
+		return listed, segments, nil
+	}
 	first, last := segments[0].Slot, segments[len(segments)-1].Slot
 	if !live || !l.channel.ListsParts() {
 		return listing{first, last, last}, segments, nil
@@ -162,6 +166,20 @@ func (l *log) parse(text []byte, live bool) (listing, []judge.Entry, error) {
 		return listing{l.channel.Slots(first), lastPart, lastPart}, parts, nil
 	}
 	return listing{first, last, lastPart}, segments, nil
+}
+
+// ofSplit is the rest of parse for an output that splits. It leaves out the segments that are as they are only because a recording starts or ends there.
+func (l *log) ofSplit(text []byte, segments []judge.Entry, live bool) (listing, []judge.Entry) {
+	listed := listing{first: segments[0].Slot, last: segments[len(segments)-1].Slot}
+	if hasEnded(text) && segments[len(segments)-1].Until == l.grid.Name(listed.last) {
+		segments, listed.last = segments[:len(segments)-1], listed.last-1
+	}
+	if !live {
+		segments = segments[min(judge.SplitLookBack, len(segments)):]
+	}
+	newestParts := bytes.Count(text[bytes.LastIndex(text, []byte("#EXTINF:")):], []byte("#EXT-X-PART:"))
+	listed.edition = (listed.last+1)*2*max(l.channel.Parts, 1) + int64(newestParts)
+	return listed, segments
 }
 
 func (l *log) flaw(err error) {
@@ -297,6 +315,9 @@ func (l *log) initNames() []string {
 }
 
 func (l *log) segmentPath(e judge.Entry) string {
+	if e.IsCut() {
+		return fmt.Sprintf("%s%s%d-%d.m4s", l.path, parse.CutFolder, e.Name, e.Until)
+	}
 	return fmt.Sprintf("%s%s%d.m4s", l.path, l.folder, e.Name)
 }
 

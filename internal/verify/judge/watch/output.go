@@ -16,8 +16,6 @@ func (t *Target) Through(c *config.Cluster, name, secret string) error {
 	switch {
 	case !exists:
 		return fmt.Errorf("the cluster has no output named %q", name)
-	case output.Split:
-		return fmt.Errorf("the output %s cuts segments at breaks, so they cannot be compared with the stores' copies; check another", name)
 	case output.SecretsFile != "" && secret == "":
 		return fmt.Errorf("the output %s needs one of its secrets: set LOCKSTEP_CDN_SECRET", name)
 	case !httpguts.ValidHeaderFieldValue(secret):
@@ -31,6 +29,9 @@ func (t *Target) Through(c *config.Cluster, name, secret string) error {
 		ch := c.Channel(described.Name)
 		excluded := output.Filter.Excluded(ch)
 		described.Window, described.Delay = output.WindowIn(ch, c.Window), output.DelayIn(ch)
+		if described.Split = output.Split; output.Split && output.Window == 0 {
+			described.Window = c.Window
+		}
 		blackOut(described, ch, name)
 		described.Tracks = slices.DeleteFunc(described.Tracks, func(track judge.Track) bool { return excluded.Has(ch.Track(track.Name)) })
 	}

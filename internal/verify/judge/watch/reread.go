@@ -115,7 +115,7 @@ func (r rereader) playlist(ctx context.Context, ch *channel, l *log) {
 			hash = read.Content()
 			l.body(e, read, got.body)
 		})
-		if !ch.Joined() && Now()-l.grid.Middle(slot) < judge.Time(r.target.Cluster.Keeps) {
+		if !ch.Joined() && !e.IsCut() && Now()-l.grid.Middle(slot) < judge.Time(r.target.Cluster.Keeps) {
 			r.copies(ctx, ch, l, e, hash)
 		}
 	}

@@ -47,6 +47,9 @@ func (s *site) stores() (stores []*Store) {
 func (w *Watcher) readCopies(ctx context.Context, ch *channel, l *log, e judge.Entry, purpose judge.Purpose) []judge.Read {
 	ctx, cancel := context.WithTimeout(ctx, copyTimeout)
 	defer cancel()
+	if e.IsCut() {
+		e.Name, e.Until = l.grid.Name(e.Slot), 0
+	}
 	path := "/copies" + strings.TrimPrefix(l.segmentPath(e), "/live")
 	reads := make([]judge.Read, len(w.sites))
 	var asking sync.WaitGroup

@@ -122,7 +122,7 @@ func (w *Watcher) newChannel(described *judge.Channel, position int) *channel {
 	for _, region := range w.target.regions() {
 		ch.origins = append(ch.origins, region[position%len(region)])
 	}
-	if described.Joined() && described.ListsParts() {
+	if described.Joined() && described.ListsParts() && !described.Split { // whose parts are not numbered by their segments
 		ch.parts = w.newChannel(described.InParts(), position)
 	}
 	return ch
