@@ -129,6 +129,7 @@ its figures are of that day too. The [manual](../README.md#manual) has today's p
 | [ad-breaks](ad-breaks.md) | Each slot's outcome repeats the breaks that touch it, and stores tell each other the cues that they hear. There is no cue track and no second protocol. | |
 | [a-packager-that-knows-nothing-yet](a-packager-that-knows-nothing-yet.md) | It needs proof before it gives a key, and waits before it refuses a segment. | |
 | [cutting-at-splices](cutting-at-splices.md) | Outcomes record where a copy can be cut. DASH lists every piece, and HLS moves a boundary, since no count of added segments can be agreed. | |
+| [slates-and-thumbnails](slates-and-thumbnails.md) | Both are chosen in the presentation record. The command line codes a slate once, and packagers decode thumbnails on demand. | |
 | [content-steering](content-steering.md) | Manifests only name a token's parameter, so viewers share them. Each player needed its own form. | |
 | [breaks-from-neighbours](breaks-from-neighbours.md) | No rule of voting makes neighbouring slots agree on a late cue, so playlists pair the tags by the segment before. | |
 | [subtitles-wait](subtitles-wait.md) | Each text track has one declared wait, and later subtitles are late copies. Three forecasts went. | |

@@ -45,7 +45,7 @@ Running live waits for nothing new, and the vote has no new rule.
 
 **One exception.** A `start=` playlist that begins with an archive span goes by its first segment's own row. A hold or the retention may keep that span and delete the one before, and the URL must keep its bytes.
 Two histories that differ only in the deleted row are then the same to every node. The playlist's tags never change and pair up, but if that very slot disagreed with the one before, its first tag is not the one that live had.
-Keeping a span more for every hold would end that, as would a copy of the lead-in's cues in each index. The second makes the writing of every span wait for the one before. Neither was built.
+Keeping a span more for every hold would end that, as would a copy of the lead-in's cues in each index. The second makes the writing of every span wait for the one before. Neither was built, and it is [an open bug](bugs/span-opens-with-another-tag.md).
 
 ## Two facts that were missing
 

@@ -59,6 +59,9 @@ A segment has the key of the slot in which it starts, so a key opens one slot mo
 
 **With parts,** a cut must not depend on later parts, and a joined row does: one lost part makes it a gap. So playlists find cuts in the rows of parts, also in recordings, and the first part with a splice decides.
 
+**Found in a player.** Sound was cut at its first frame after the splice, and so began just after its Period. dash.js then looks 0.3 s further on, and skipped a first piece that was shorter, with its pictures.
+It did so at all four splices of two runs with parts. Sound is now cut before the frame that is playing. A slower rendition's first picture can still be after the Period's start, since an earlier one might be trimmed with all that depends on it.
+
 ## One Period for a break
 
 A gap, another init segment or a new key starts a Period everywhere else. Inside a break, the packager makes each segment suit the first: it adds the parameter sets, puts the slate in a gap, and encrypts with the break's first key.

@@ -17,6 +17,7 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [rare-seeds-late](rare-seeds-late.md) | A simulated run now and then passes three segments, for a reason that is not known |
 | [shaka-stops-fetching-after-a-lost-part](shaka-stops-fetching-after-a-lost-part.md) | After a lost part, Shaka rarely stops fetching sound for a window |
 | [slow-start-in-quick-turns](slow-start-in-quick-turns.md) | When stores restart in quick turns on a busy machine, live manifests are late or answer 503 |
+| [span-opens-with-another-tag](span-opens-with-another-tag.md) | A playlist that starts with an archive span may open with another tag than live gave |
 
 ## Limits
 

@@ -6,6 +6,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
+	"os"
 	"slices"
 	"strings"
 
@@ -45,16 +47,16 @@ func Code(ctx context.Context, file []byte, ch *config.Channel) (_ slate.Picture
 	if err != nil {
 		return "", nil, err
 	}
-	var area int64
+	var lines int64
 	for _, t := range targets {
-		area += int64(t.track.Width * t.track.Height)
+		lines += int64(t.track.Height)
 	}
-	// The small renditions go first, and leave the room that they do not need to the large.
-	slices.SortStableFunc(targets, func(a, b target) int { return a.track.Width*a.track.Height - b.track.Width*b.track.Height })
+	// Room is shared by height, since a small picture needs more bits for each pixel. The small go first, and leave what they do not need.
+	slices.SortStableFunc(targets, func(a, b target) int { return a.track.Height - b.track.Height })
 	var all []slate.Rendition
 	for _, t := range targets {
-		own, room := int64(t.track.Width*t.track.Height), slate.MaxPictureBytes-int64(len(slate.NewPicture(all)))
-		t.budget, area = min(t.budget, room*own/area), area-own
+		own, room := int64(t.track.Height), slate.MaxPictureBytes-int64(len(slate.NewPicture(all)))
+		t.budget, lines = min(t.budget, room*own/lines), lines-own
 		r, err := t.fit(ctx, pixels)
 		if err != nil {
 			return "", nil, fmt.Errorf("track %s: %w", t.track.Name, err)
@@ -82,10 +84,10 @@ func targetsOf(ch *config.Channel) (all []target, grey []string) {
 	return all, grey
 }
 
-func run(ctx context.Context, input []byte, args string) ([]byte, error) {
+func run(ctx context.Context, input io.Reader, args string) ([]byte, error) {
 	var output bytes.Buffer
-	cmd := ffmpeg.Command(ctx, strings.Fields("-v error -xerror -protocol_whitelist pipe "+args+" pipe:1")...)
-	cmd.Stdin, cmd.Stdout = bytes.NewReader(input), &output
+	cmd := ffmpeg.Command(ctx, strings.Fields("-v error -xerror "+args+" pipe:1")...)
+	cmd.Stdin, cmd.Stdout = input, &output
 	err := ffmpeg.Run(cmd)
 	return output.Bytes(), err
 }
@@ -93,7 +95,19 @@ func run(ctx context.Context, input []byte, args string) ([]byte, error) {
 // decode returns a file's first picture as a PPM: upright, and black where it is transparent.
 func decode(ctx context.Context, file []byte) ([]byte, error) {
 	const readers = "png_pipe,apng,jpeg_pipe,webp_pipe,bmp_pipe,tiff_pipe,gif,gif_pipe"
-	pixels, err := run(ctx, file, fmt.Sprint("-format_whitelist ", readers, " -err_detect crccheck+explode -max_pixels ", MaxPixels, " -i pipe:0 -frames:v 1",
+	copied, err := os.CreateTemp("", "lockstep-slate") // ffmpeg must seek in a GIF or TIFF
+	if err != nil {
+		return nil, err
+	}
+	defer func() { _, _ = copied.Close(), os.Remove(copied.Name()) }()
+	if _, err = copied.WriteAt(file, 0); err != nil {
+		return nil, err
+	}
+	strictness := "crccheck"
+	if bytes.HasPrefix(file, []byte("\xff\xd8")) { // ffmpeg would fill in a JPEG that is cut off, but so strict it refuses ordinary TIFFs
+		strictness = "explode"
+	}
+	pixels, err := run(ctx, copied, fmt.Sprint("-format_whitelist ", readers, " -err_detect ", strictness, " -max_pixels ", MaxPixels, " -i file:/dev/stdin -frames:v 1",
 		" -vf format=gbrap,premultiply=inplace=1,format=rgb24 -f image2pipe -c:v ppm"))
 	if err != nil || len(pixels) == 0 {
 		return nil, errors.Join(fmt.Errorf("expected a whole PNG, JPEG, WebP, GIF, BMP or TIFF picture of at most %d megapixels, and ffmpeg to read it", MaxPixels/1_000_000), err)
@@ -126,7 +140,7 @@ func (t target) code(ctx context.Context, pixels []byte, quantizer int) (slate.R
 	}
 	filters := fmt.Sprintf("scale=%[1]d:%[2]d:force_original_aspect_ratio=decrease,pad=%[1]d:%[2]d:-1:-1,"+
 		"scale=%[3]d:%[2]d:out_color_matrix=bt709:out_range=tv,format=yuv420p,setsar=%[1]d/%[3]d,loop=%[4]d:1", shownWidth, height, width, t.frames)
-	mp4, err := run(ctx, pixels, fmt.Sprintf("-f ppm_pipe -framerate %d/%d -i pipe:0 -vf %s -frames:v %d -c:v %s", rate.Num, rate.Den, filters, t.frames, coder)+
+	mp4, err := run(ctx, bytes.NewReader(pixels), fmt.Sprintf("-f ppm_pipe -framerate %d/%d -i pipe:0 -vf %s -frames:v %d -c:v %s", rate.Num, rate.Den, filters, t.frames, coder)+
 		" -colorspace bt709 -color_primaries bt709 -color_trc bt709 -f mp4 -movflags empty_moov+default_base_moof+frag_custom+skip_trailer")
 	if err == nil {
 		r.Frames, err = framesOf(mp4)

@@ -64,7 +64,7 @@ func TestAPictureIsShownInEachCodec(t *testing.T) {
 				t.Errorf("%s has %d %d %d at %v", codec, r>>8, g>>8, b>>8, at)
 			}
 		}
-		frames := must(run(t.Context(), slices.Concat(own.Init(), own.Segment(7), own.Segment(8)), "-err_detect explode -f mp4 -i pipe:0 -f framecrc"))
+		frames := must(run(t.Context(), bytes.NewReader(slices.Concat(own.Init(), own.Segment(7), own.Segment(8))), "-err_detect explode -f mp4 -i pipe:0 -f framecrc"))
 		if got, g := bytes.Count(frames, []byte("\n0,")), own.Grid; int64(got) != g.Frames(7)+g.Frames(8) {
 			t.Errorf("two slots of %s have %d pictures", codec, got)
 		}
@@ -89,6 +89,17 @@ func TestNoiseIsBlurredToFitOrRefused(t *testing.T) {
 	}
 	if _, _, err = Code(t.Context(), asPNG(noise), ch); err == nil || !strings.Contains(err.Error(), "too much detail") {
 		t.Errorf("at 8 kbit/s it gave %v", err)
+	}
+}
+
+func TestEveryKindOfFileGivesTheSamePixels(t *testing.T) {
+	t.Parallel()
+	ppm := slices.Concat([]byte("P6\n320 180\n255\n"), bytes.Repeat([]byte{255, 255, 255, 0, 0, 0}, 160*180))
+	for _, codec := range []string{"png", "png -pix_fmt rgba64be", "tiff", "bmp", "gif -pix_fmt gray", "libwebp -lossless 1 -pix_fmt bgra"} {
+		file := must(run(t.Context(), bytes.NewReader(ppm), "-f ppm_pipe -i pipe:0 -f image2pipe -c:v "+codec))
+		if pixels, err := decode(t.Context(), file); err != nil || !slices.EqualFunc(pixels, ppm, func(a, b byte) bool { return max(a, b)-min(a, b) <= 1 }) {
+			t.Errorf("%s was read as %.30q: %v", codec, pixels, err)
+		}
 	}
 }
 

@@ -10,6 +10,7 @@ import (
 	"lockstep/internal/outcome"
 	"lockstep/internal/plan/config"
 	"lockstep/internal/protocol/cue"
+	"lockstep/test/openbug"
 )
 
 // raceCues has two segments in every five decided with a break that is running, and the rest without it.
@@ -71,6 +72,19 @@ func TestEveryPlaylistGivesASegmentTheSameCueTags(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestAPlaylistThatStartsWithASpanHasTheTagsThatLiveGave(t *testing.T) {
+	simulate(t, func(r *rig) {
+		differs := openbug.Expect(r.T, "span-opens-with-another-tag", "another tag")
+		tagOf := r.raceCues()
+		r.publish(1, lease)
+		from := (r.edge/config.DefaultArchiveSpan - 3) * config.DefaultArchiveSpan
+		opening, _, _ := strings.Cut(string(r.get(playlist+"?start="+r.timeOf(from)).is(200).Body), "#EXTINF")
+		if !strings.Contains(opening, "#EXT-X-CUE-"+tagOf(from)+"\n") {
+			differs.Errorf("it opens with another tag than %s:\n%s", tagOf(from), opening)
+		}
+	})
 }
 
 func TestARecordingKeepsItsBytesWhenTheSpanBeforeItIsDeleted(t *testing.T) {

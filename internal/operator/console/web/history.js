@@ -46,6 +46,7 @@ function describeBlackouts(list, before) {
 
 /** Words one key that a change set. @param {string} key @param {any} value */
 function describeKey(key, value) {
+  if (key === "slate_picture" && value) return "a new picture for the slate";
   if (value === null) return `no ${key}`;
   if (key === "start" || key === "end") return `${key}s at ${when(value)}`;
   if (key === "feed" && Object.keys(value).join() === "use") return value.use ? `pinned to the ${value.use} input` : "input unpinned";
