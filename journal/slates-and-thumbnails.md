@@ -32,3 +32,5 @@ The record holds the frames themselves. With only a digest there, stores, packag
 ffmpeg only decodes, which the standards define to the bit. Its scaler is not so defined, so scaling and colour are ours, in integers. A test pins the JPEG's bytes against a change in Go's encoder.
 
 A tile has one picture, since a Period can start at any slot and would misalign a grid.
+
+**Found in a player.** Shaka loads the thumbnails' playlist before any other, and takes its distance from live from that. With no `PART-HOLD-BACK` there, it stayed 5.9 s behind on a channel with parts, and gave no thumbnail. The playlist now repeats the hold-back.

@@ -155,10 +155,21 @@ func (t *text) mediaHeader(l *Listing, target int64, listFrom timeline.Slot, ini
 	if l.Form != Recording {
 		t.raw("#EXT-X-SERVER-CONTROL:CAN-BLOCK-RELOAD=YES,CAN-SKIP-UNTIL=").number(skipTargets * target)
 		if l.Parts != nil {
-			t.partControl(l.Parts)
+			t.raw(",").partControl(l.Parts)
 		}
 		t.raw("\n")
 	}
+	if t.sequence(l); skipped > 0 {
+		t.raw("#EXT-X-SKIP:SKIPPED-SEGMENTS=").number(skipped).raw("\n")
+	}
+	// EXT-X-SKIP stands for the skipped segments' tags too, so a player takes their last map to be in force after it.
+	if init.file != "" {
+		t.initMap(l, init)
+	}
+}
+
+// sequence writes a playlist's type and its first number.
+func (t *text) sequence(l *Listing) *text {
 	switch l.Form {
 	case Live:
 	case Event:
@@ -166,14 +177,7 @@ func (t *text) mediaHeader(l *Listing, target int64, listFrom timeline.Slot, ini
 	case Recording:
 		t.raw("#EXT-X-PLAYLIST-TYPE:VOD\n")
 	}
-	t.raw("#EXT-X-MEDIA-SEQUENCE:").number(l.from()).raw("\n")
-	if skipped > 0 {
-		t.raw("#EXT-X-SKIP:SKIPPED-SEGMENTS=").number(skipped).raw("\n")
-	}
-	// EXT-X-SKIP stands for the skipped segments' tags too, so a player takes their last map to be in force after it.
-	if init.file != "" {
-		t.initMap(l, init)
-	}
+	return t.raw("#EXT-X-MEDIA-SEQUENCE:").number(l.from()).raw("\n")
 }
 
 // initOf returns the folder of a track's segments in a row, and their init segment. A gap has none.

@@ -101,10 +101,10 @@ func (l *Listing) opening(row outcome.Row) outcome.Row {
 }
 
 // partControl continues EXT-X-SERVER-CONTROL.
-func (t *text) partControl(p *Parts) {
+func (t *text) partControl(p *Parts) *text {
 	target := p.Channel.PartTarget().Milliseconds()
-	t.raw(",PART-HOLD-BACK=").decimal(holdBackParts*target, 1000, 1000)
-	t.raw("\n#EXT-X-PART-INF:PART-TARGET=").decimal(target, 1000, 1000)
+	t.raw("PART-HOLD-BACK=").decimal(holdBackParts*target, 1000, 1000)
+	return t.raw("\n#EXT-X-PART-INF:PART-TARGET=").decimal(target, 1000, 1000)
 }
 
 // isFar reports whether a segment that ends before a part is too far from the playlist's end to have its parts listed.

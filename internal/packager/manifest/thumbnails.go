@@ -67,13 +67,19 @@ func (m *master) imageStream() {
 }
 
 // Thumbnails renders that playlist. A slot with no thumbnail is a gap.
+//
+// Shaka reads it first, and takes its distance from live from it, so it has the other playlists' hold-back. It offers no
+// blocking reload, which would hold up their parts.
 func Thumbnails(l Listing, track int) []byte {
-	l.Parts = nil
 	l.blackOut()
 	ch := l.Channel
 	t := newText(320 + 160*(l.to()-l.from()))
-	t.mediaHeader(&l, ch.TargetDuration(), l.from(), mapping{})
-	t.raw("#EXT-X-IMAGES-ONLY\n")
+	t.playlistHeader(&l, 7)
+	t.raw("#EXT-X-TARGETDURATION:").number(l.TargetDuration(ch)).raw("\n")
+	if l.Parts != nil {
+		t.raw("#EXT-X-SERVER-CONTROL:").partControl(l.Parts).raw("\n")
+	}
+	t.sequence(&l).raw("#EXT-X-IMAGES-ONLY\n")
 	for _, row := range l.Rows {
 		offered := l.hasThumbnail(track, row)
 		for n := row.From; n < row.To; n++ {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"net/http"
+	"regexp"
 	"slices"
 	"testing"
 	"time"
@@ -46,6 +47,21 @@ func TestASlateShowsThePictureThatWasDecidedWithItsSlot(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestThumbnailsHaveTheHoldBackOfTheirOutput(t *testing.T) {
+	for _, output := range []config.Output{{}, {Window: time.Minute}, {Delay: time.Minute}, {Breaks: config.Breaks{Split: true}}} {
+		simulateBlackout(t, true, func(r *blackoutRig) {
+			r.addOutput(output)
+			r.advance(0)
+			timing := func(path string) []string {
+				return regexp.MustCompile(`(TARGETDURATION:|PART-HOLD-BACK=)[\d.]+`).FindAllString(string(r.fetch(uk(path)).is(http.StatusOK).Body), -1)
+			}
+			if got, want := timing("/live/news/360p/thumbnail/media.m3u8"), timing(playlist); !slices.Equal(got, want) {
+				t.Errorf("%+v has %s, and its pictures %s", output, got, want)
+			}
+		})
+	}
 }
 
 func TestThumbnailsAreOfferedOnlyForTheSlotsThatHaveThem(t *testing.T) {

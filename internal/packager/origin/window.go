@@ -95,7 +95,7 @@ func (c *channel) makeWindow(s *state, q request, r recipe, takedowns config.Tak
 // gatherWindow fills in the rows of an own window.
 func (c *channel) gatherWindow(ctx context.Context, s *state, q *request, window reach, l *manifest.Listing) error {
 	s = cmp.Or(s.joined, s)
-	if l.PeriodEvery = window.every; !q.inParts {
+	if l.PeriodEvery = window.every; !q.inParts && (!q.thumbnail || s.delay > 0) {
 		l.Parts = nil
 	}
 	if err := c.gather(ctx, s, window.readFrom, s.Edge+1, l); err != nil {
