@@ -16,7 +16,7 @@ The p99.9 through that loss was 1,835 ms, against 541 with no stalls.
 | **How late a goroutine that takes no lock is woken** | Chosen. It is sampled every 47 ms, and a sample counts as stalled if it waits over 10 ms, which is one turn of Go's scheduler. Every role measures alike. |
 
 So it sees no stall of under 10 ms, and reads 40% for stalls of 50 ms in every 100. A packager also keeps its ticks' lateness, since its audience moves with its channels.
-The scenario's stalls read 38 to 52%. No other node was found slow in any drill, though the machine's 32 cores had a load average of up to 128.
+The scenario's stalls read 38 to 52%. Healthy nodes were found slow only in the saturated drill below.
 
 In one run of a group on separate machines, a store's host had 33% of its time stolen, and read 0 to 3%. That time came in short pieces, and 8 to 19% was still counted once the store was dead.
 Its channels' median, p99 and p99.9 were 177, 276 and 363 ms, against 159, 237 and 273 on the site's other store. So it was hardly slow, and kept them. That run's tail came in the ten seconds after a site's loss and return,
@@ -49,6 +49,16 @@ These are single drills of 24 channels at a twentieth of real size, on seven cor
 With a site away and syncs of 1 s, a store's channels were reassigned after 10 s, but were live again only after 32 s, since that disk takes part in deciding the move. Before, they stayed late for as long as the fault lasted.
 The simulator plays that case and the stalls, with a third site that keeps dropping out, and 300 seeds had no gap. Its first version drew each sync from 0 to 1 s. Half of those are under the 500 ms that count as sick, and 8 of 300 runs were not mended in 30 s.
 
+Two drills on twelve cores had Friday night's faults on small channels, with two stores to a group at each site and a starved packager in each region. Hosts at two sites stalled from the start, and another store while the third site was away.
+
+| Groups; channels | The first hosts' channels had new voters after | Worst lag, ms | Bad slots |
+|---|---|---|---|
+| 2; 160 | 18 and 20 s | 917 before that. 1,201 while the last store stalled, and at most 406 from 18 s after its first stall | 0 |
+| 4; 240 | 18 and 30 s | 4,065, at the site's return | 0, but 3 of 24 bookings were refused after up to 8 s |
+
+The second had 80 nodes, which saturated the cores: even healthy ones read 16 to 34%. Few were then three times quicker than the slow ones, so encoders took 44 s to move. Two members' stores lost channels as the cluster started.
+Its refusals and its slow return were not traced.
+
 With 10,000 channels and a slow host at each site, the round that decides 1,500 moves takes 44 ms (`BenchmarkLeaving`).
 
 ## Wrong guesses
@@ -61,4 +71,5 @@ With 10,000 channels and a slow host at each site, the round that decides 1,500 
 ## Left open
 
 - A channel whose two owners are both slow keeps them if over a quarter of the region is slow.
+- What a proxy gains by the change of first owner is shown only by the plan. One attempt to time its fetches was too noisy to show a difference.
 - A control member stays on a slow store.
