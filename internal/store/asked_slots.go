@@ -10,12 +10,15 @@ import (
 // AnswerAsks adds to a reply what became of slots that an encoder has input for. The encoder forgets the input of those that
 // have aired, so an old slot of which this store no longer knows counts as lost.
 func (s *Store) AnswerAsks(cfg *config.Channel, asks []wire.Pending, reply *wire.Reply) {
-	first, err := s.trackOf(cfg, 0)
-	if err != nil || len(asks) == 0 {
+	if len(asks) == 0 {
+		return
+	}
+	ch, err := s.channelOf(cfg)
+	if err != nil {
 		return
 	}
 	asked := wire.SetOf(asks)
-	for _, t := range first.ch.tracks {
+	for _, t := range ch.tracks {
 		decided := asked.Intersect(span.Range(0, t.ch.LowWatermark.Below))
 		lost := decided.Intersect(span.Range(0, t.GapsKnownFrom()))
 		for from, to := range asked.Ranges() {

@@ -35,7 +35,9 @@ import (
 // Invariant: it steps slots and hears messages only while it is active.
 type channel struct {
 	*slots.Channel
-	s *Store
+	s      *Store
+	misfit bool // the cluster file has it differently from the disk
+	tracks []*track
 
 	// Each part's share of the channel.
 	supply     *supply.Channel
@@ -55,8 +57,6 @@ type channel struct {
 	lateCopies *latecopy.Channel
 	anchors    anchor.Voter
 
-	misfit bool // the cluster file has it differently from the disk
-	tracks []*track
 	// booked is the last plan that fitted. Unlike Cfg, it outlasts a change of plan.
 	booked *config.Channel
 
@@ -139,9 +139,9 @@ func (ch *channel) configure(cfg *config.Channel) {
 		s.log.Error("a channel is halted: "+misfitReason, "channel", cfg.Name)
 		return
 	}
-	ch.Cfg, ch.Fingerprint, ch.Segment = cfg, fingerprint, cfg.SegmentDuration()
-	ch.booked = cfg
 	ch.grow(len(cfg.Tracks))
+	ch.Configure(cfg)
+	ch.Fingerprint, ch.booked = fingerprint, cfg
 	for i := 0; differs && i < len(cfg.Tracks); i++ {
 		if at := config.SameTrack(cfg, i, was); at >= 0 {
 			ch.tracks[i].CarryOwnInits(tracks[at].Track)
@@ -250,4 +250,4 @@ func (ch *channel) halt(why string) {
 	}
 }
 
-func (ch *channel) lead() *track { return ch.tracks[ch.Cfg.Lead()] }
+func (ch *channel) lead() *track { return ch.tracks[ch.Lead().Index] }

@@ -45,7 +45,7 @@ func (s *Store) NeedOf(ref Ref, own outcome.Checksum, now timeline.Instant) Need
 	if err != nil {
 		return Needed
 	}
-	if e := t.Ledger().At(ref.Slot); e != nil && e.Val.Checksum != own && !e.Val.IsMissing() {
+	if e := t.Decided(ref.Slot); e != nil && e.Val.Checksum != own && !e.Val.IsMissing() {
 		return Superseded
 	} else if e == nil && t.ch.routes.GoesOnWithout(t.Track, ref.Slot) {
 		return NotYet
@@ -57,8 +57,8 @@ func (s *Store) NeedOf(ref Ref, own outcome.Checksum, now timeline.Instant) Need
 // and ask again as more of one comes, and after each Tick once one has ended.
 func (s *Store) HasOnlySpares(cfg *config.Channel, n timeline.Slot, now timeline.Instant) bool {
 	s.clock.Advance(now)
-	t, err := s.trackOf(cfg, 0)
-	return err == nil && t.ch.routes.HasOnlySpares(n)
+	ch, err := s.channelOf(cfg)
+	return err == nil && ch.routes.HasOnlySpares(n)
 }
 
 // DropSpare takes the place of Complete for such an upload, which is complete by its encoder's word. It reports whether

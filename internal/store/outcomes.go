@@ -118,7 +118,7 @@ func (t *track) inherit(from, to timeline.Slot, choice outcome.Choice) {
 		if !m.Inherited {
 			end = min(end, t.ch.voters.End())
 		}
-		if t.Inherit(first, end, choice) && t.Needs(first, &t.Ledger().At(first).Val) {
+		if t.Inherit(first, end, choice) && t.Needs(first, &t.Decided(first).Val) {
 			t.transfer.QueueRepair(first)
 		}
 	}

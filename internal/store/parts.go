@@ -119,7 +119,7 @@ func (t *track) hearPart(p *health.Peer, m *wire.Part) {
 	live := ch.LiveFrom()
 	old := from < live
 	for budget := wire.MaxRows; from < to && budget > 0 && ch.Active(); {
-		if e := t.Ledger().At(from); e == nil {
+		if e := t.Decided(from); e == nil {
 			if from = t.hearRecord(p, from, to, m); from <= live {
 				budget -= wire.MaxRows / policy.OldRanges
 			}

@@ -34,17 +34,17 @@ func Stated(from string, sent wire.ProgressReport) ProgressReport {
 // State takes a progress source's progress report. The store keeps st.Pending, so the caller must not change it.
 func (s *Store) State(cfg *config.Channel, st ProgressReport, now timeline.Instant) {
 	s.clock.Advance(now)
-	t, err := s.trackOf(cfg, 0)
+	ch, err := s.channelOf(cfg)
 	if err != nil {
 		return
 	}
-	t.ch.observeFeeds(st.Feeds)
+	ch.observeFeeds(st.Feeds)
 	if st.Feeds != nil {
-		st.Pending = t.ch.withUnanchored(st.Pending)
+		st.Pending = ch.withUnanchored(st.Pending)
 	}
-	t.ch.supply.Hear(st)
-	t.ch.hearHeld(st.Held)
-	t.ch.cues.HearSignals(st.Signals)
+	ch.supply.Hear(st)
+	ch.hearHeld(st.Held)
+	ch.cues.HearSignals(st.Signals)
 }
 
 // BeginPost says that all of an encoder's progress reports follow, and replace its last. There may be none.
@@ -58,25 +58,24 @@ func (s *Store) BeginPost(encoder string) {
 // Signal takes SCTE-35 that this site's encoder has heard. One that does not say when it was sent was sent now.
 func (s *Store) Signal(cfg *config.Channel, signal cue.Signal, now timeline.Instant) error {
 	s.clock.Advance(now)
-	t, err := s.trackOf(cfg, 0)
+	ch, err := s.channelOf(cfg)
 	if err != nil {
 		return err
 	}
-	if !t.ch.cues.InReach(signal) {
-		return fmt.Errorf("%w: a cue is due in %v; the limit is %v either way", ErrOutOfTime, signal.At-t.ch.Now(), cue.Reach)
+	if !ch.cues.InReach(signal) {
+		return fmt.Errorf("%w: a cue is due in %v; the limit is %v either way", ErrOutOfTime, signal.At-ch.Now(), cue.Reach)
 	}
-	signal.Sent = cmp.Or(signal.Sent, t.ch.Now())
-	t.ch.cues.HearSignals([]cue.Signal{signal})
+	signal.Sent = cmp.Or(signal.Sent, ch.Now())
+	ch.cues.HearSignals([]cue.Signal{signal})
 	return nil
 }
 
 // Reply answers the progress report that State has just taken. It states the site's voters, and sorts any backlog.
 func (s *Store) Reply(cfg *config.Channel) (reply wire.Reply, some bool) {
-	t, err := s.trackOf(cfg, 0)
+	ch, err := s.channelOf(cfg)
 	if err != nil {
 		return reply, false
 	}
-	ch := t.ch
 	reply = wire.Reply{Channel: ch.ID, Voters: ch.voters.StatedVoters(), Published: ch.formats.PublishedFormats(), Anchors: ch.answerFeeds()}
 	ch.catchup.SortBacklog(&reply)
 	for i := range reply.Done {

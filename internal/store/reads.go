@@ -52,7 +52,7 @@ func (s *Store) Unreadable(h Held, now timeline.Instant) (isNews bool) {
 func (s *Store) Intact(h Held, now timeline.Instant) {
 	s.clock.Advance(now)
 	t := h.Place().Track
-	playable := t.Ledger().At(h.Slot) != nil || t.Init(h.Init) != nil
+	playable := t.Decided(h.Slot) != nil || t.Init(h.Init) != nil
 	if !s.book.Suspects.Has(h.AsSuspect()) || !playable {
 		return
 	}

@@ -20,11 +20,11 @@ func (s *Store) SourceTimes(now timeline.Instant) map[string]time.Duration {
 
 // SourceOffset returns the source's time less this host's, as the store last knew it. That outlasts a restart.
 func (s *Store) SourceOffset(cfg *config.Channel) time.Duration {
-	t, err := s.trackOf(cfg, 0)
+	ch, err := s.channelOf(cfg)
 	if err != nil {
 		return 0
 	}
-	return t.ch.Source.Offset
+	return ch.Source.Offset
 }
 
 // sourceAhead is SourceTimes for one channel. A source that has gone back is at the last decided slot until it passes that.

@@ -66,6 +66,7 @@ type Store struct {
 	// The map has a list beside it, so that every walk is in a repeatable order.
 	channels    map[uint64]*channel
 	channelList []*channel
+	byPlan      map[*config.Channel]*channel // those of the share, which saves hashing their names
 
 	wasStarted [2]bool // started and starting, at the last tick
 
@@ -148,8 +149,10 @@ func (s *Store) Reconfigure(cluster *config.Cluster, now timeline.Instant) {
 			ch.Cfg, ch.Memberships, ch.misfit = nil, nil, false
 		}
 	}
+	s.byPlan = make(map[*config.Channel]*channel, len(share.Channels))
 	for _, cfg := range share.Channels {
 		ch := s.channel(cfg.ID())
+		s.byPlan[cfg] = ch
 		if unchanged[ch.ID] {
 			ch.Cfg = cfg
 			ch.blackouts.FollowPlan()
@@ -257,16 +260,35 @@ func (s *Store) Overworked(now timeline.Instant) bool {
 	return s.clock.Overworked()
 }
 
-// trackOf returns the track even with an error, if the channel is only halted.
-func (s *Store) trackOf(cfg *config.Channel, i int) (*track, error) {
-	switch ch := s.channels[cfg.ID()]; {
+// channelOf returns the channel even with an error, if it is only halted.
+func (s *Store) channelOf(cfg *config.Channel) (*channel, error) {
+	ch := s.byPlan[cfg]
+	if ch == nil {
+		ch = s.channels[cfg.ID()]
+	}
+	switch {
 	case ch != nil && ch.misfit:
 		return nil, fmt.Errorf("%w: %s", ErrHalted, misfitReason)
-	case ch == nil || ch.Cfg == nil || i >= len(ch.tracks):
-		return nil, fmt.Errorf("%w: this store does not know channel %s yet", ErrNotMine, cfg.Name)
+	case ch == nil || ch.Cfg == nil:
+		return nil, errUnknown(cfg)
 	case ch.Halted != "":
-		return ch.tracks[i], fmt.Errorf("%w: %s", ErrHalted, ch.Halted)
-	default:
-		return ch.tracks[i], nil
+		return ch, fmt.Errorf("%w: %s", ErrHalted, ch.Halted)
 	}
+	return ch, nil
+}
+
+// trackOf is channelOf for one of its tracks.
+func (s *Store) trackOf(cfg *config.Channel, i int) (*track, error) {
+	ch, err := s.channelOf(cfg)
+	switch {
+	case ch == nil:
+		return nil, err
+	case i >= len(ch.tracks):
+		return nil, errUnknown(cfg)
+	}
+	return ch.tracks[i], err
+}
+
+func errUnknown(cfg *config.Channel) error {
+	return fmt.Errorf("%w: this store does not know channel %s yet", ErrNotMine, cfg.Name)
 }

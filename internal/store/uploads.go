@@ -38,7 +38,7 @@ func (s *Store) Begin(ref Ref, now timeline.Instant) (keep bool, err error) {
 		return false, ErrMayGoOn // it may have missed a file that puts the end off
 	case n >= ch.Cfg.End:
 		return false, nil
-	case ch.MembershipAt(n).Inherited && (t.Ledger().At(n) != nil || ch.voters.HoldsForVoter(n)):
+	case ch.MembershipAt(n).Inherited && (t.Decided(n) != nil || ch.voters.HoldsForVoter(n)):
 		// The store that had the slot may be dead. This one lends the copy to its voters, or keeps it as a late one.
 	case n >= ch.LowWatermark.Below && !ch.MembershipAt(n).Mine, t.showsTimeToAnother(n):
 		ch.voters.AskForInherited(n)
@@ -63,7 +63,7 @@ func (s *Store) Begin(ref Ref, now timeline.Instant) (keep bool, err error) {
 	if t.lateCopies.Takes(n) {
 		return t.beginLate(n, isOld)
 	}
-	if e := t.Ledger().At(n); e != nil {
+	if e := t.Decided(n); e != nil {
 		// The bytes are of use only to a store that lacks the chosen ones and may have made the same, or
 		// while they are on time, to tell what its own encoder makes.
 		mayMatch, tells := !e.Val.Held() && (!t.Differs || t.supply.Begun() == n), e.Val.Own() == slots.OwnAbsent && t.supply.Begun() == n

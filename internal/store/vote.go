@@ -164,7 +164,7 @@ func (t *track) scene(sp *slots.Span) policy.Scene {
 		}
 	}
 	t.supply.HurryText(sp, &scene)
-	if scene.Own == policy.Missing || scene.Subtitles || sp.Val.Mine().Stage >= paxos.NoCopy {
+	if scene.MayGiveUp(&sp.Val.Contest) || scene.Subtitles {
 		scene.Statuses = t.supply.Statuses(sp.From)
 		scene.LiveIsLate = scene.Overdue && !scene.Aged && !scene.Unpaired && ch.supply.LiveIsLate()
 	}
@@ -205,7 +205,7 @@ func (t *track) keep(n timeline.Slot, c Copy, isOwn bool) {
 	if t.IsGap(n) {
 		t.lateCopies.Keep(n, c, isOwn)
 	}
-	if t.Ledger().At(n) != nil {
+	if t.Decided(n) != nil {
 		t.KeepDecided(n, c, isOwn)
 		return
 	}

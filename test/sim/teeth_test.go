@@ -141,7 +141,7 @@ var bugs = []bug{
 	{"a store votes beyond a change of tracks that is still to be decided", "store/membership/memberships.go",
 		"closed := ch.turnFrom()", "closed := config.Forever"},
 	{"deadlines follow the host's clock", "store/slots/time.go",
-		"{ return ch.Source.Proven(ch.Clock.Now) }", "{ return ch.HostNow() }"},
+		"{ return ch.Source.Proven(&ch.Clock.Now) }", "{ return ch.HostNow() }"},
 	{"a copy is seconded before the third site's evidence has come", "store/policy/evidence.go",
 		"(harmless || !c.comparing)", "(harmless || true)"},
 	{"two black sites outvote the one with pictures", "store/evidence/rank.go",

@@ -21,6 +21,9 @@ const (
 // Clock is a site's "now" on one channel, as time since the channel's epoch: the newest credible
 // timestamp plus monotonic time since. Fill in the exported fields before use.
 type Clock struct {
+	anchored bool
+	shift    time.Duration // source time less monotonic time
+
 	Epoch   time.Time
 	Segment time.Duration
 	MaxSkew time.Duration
@@ -33,11 +36,9 @@ type Clock struct {
 	// Offset is source time less wall time. It is all there is to go by before the first timestamp.
 	Offset time.Duration
 
-	anchored bool
-	shift    time.Duration // source time less monotonic time
-	newest   time.Duration
-	ceiling  struct{ time, at time.Duration } // the latest time that could be believed, and when
-	run      struct {
+	newest  time.Duration
+	ceiling struct{ time, at time.Duration } // the latest time that could be believed, and when
+	run     struct {
 		length             int
 		began, shift, last time.Duration
 	}
@@ -55,11 +56,11 @@ func (c *Clock) Now(at Instant) time.Duration {
 }
 
 // Proven is Now, but without a timestamp it counts only time that has certainly passed.
-func (c *Clock) Proven(at Instant) time.Duration {
+func (c *Clock) Proven(at *Instant) time.Duration {
 	if c.anchored {
-		return c.Now(at)
+		return at.Mono + c.shift
 	}
-	return c.Now(at) - at.Unproven
+	return c.Now(*at) - at.Unproven
 }
 
 // Follow judges a timestamp that has just arrived, and follows it if it is the newest credible one.

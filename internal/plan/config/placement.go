@@ -171,7 +171,9 @@ func (c *Cluster) Preference(ch *Channel, n timeline.Slot) [outcome.Sites]outcom
 	if ch.Spread() {
 		order = spreadOrders[ch.ID()%uint64(len(spreadOrders))]
 	}
-	slices.SortStableFunc(order[:], func(a, b outcome.Site) int { return demotion(a) - demotion(b) })
+	if demotion(0)+demotion(1)+demotion(2) > 0 {
+		slices.SortStableFunc(order[:], func(a, b outcome.Site) int { return demotion(a) - demotion(b) })
+	}
 	return order
 }
 

@@ -20,8 +20,8 @@ type Change struct {
 // opening returns how the channel is planned to be before its first change.
 func (ch *Channel) opening() Change {
 	plan := Change{From: ch.First, Slate: ch.Slate}
-	for i, t := range ch.Tracks {
-		if t.From == 0 {
+	for i := range ch.Tracks {
+		if t := &ch.Tracks[i]; t.From == 0 {
 			plan.Bitrates[i] = t.Bitrate
 		}
 	}

@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"slices"
 	"time"
 
 	"lockstep/internal/base/codec"
@@ -72,6 +73,13 @@ type Duty struct {
 	Keeps        time.Duration // up to Lasting
 	Wanted, Owed span.Set[timeline.Slot]
 	Widened      uint64
+}
+
+// Equal reports whether two Terms are the same.
+func (t Terms) Equal(other Terms) bool {
+	return t.Mark == other.Mark && t.Serial == other.Serial && slices.EqualFunc(t.Duties, other.Duties, func(a, b Duty) bool {
+		return a.Region == b.Region && a.Keeps == b.Keeps && a.Widened == b.Widened && slices.Equal(a.Wanted, b.Wanted) && slices.Equal(a.Owed, b.Owed)
+	})
 }
 
 // maxDuties is far more regions than a cluster has.

@@ -117,11 +117,15 @@ type Item struct {
 
 // Append adds a message to an envelope's body.
 func Append(body []byte, topic Topic, m Message) []byte {
-	c := codec.Coder{Buf: append(body, byte(m.kind()))}
+	return appendWith(new(codec.Coder), body, topic, m)
+}
+
+func appendWith(c *codec.Coder, body []byte, topic Topic, m Message) []byte {
+	c.Buf = append(body, byte(m.kind()))
 	frame := c.BeginFrame()
-	codec.Fixed(&c, &topic.ID)
-	codec.Fixed(&c, &topic.Fingerprint)
-	m.code(&c)
+	codec.Fixed(c, &topic.ID)
+	codec.Fixed(c, &topic.Fingerprint)
+	m.code(c)
 	c.EndFrame(frame)
 	return c.Buf
 }

@@ -1,5 +1,7 @@
 package wire
 
+import "lockstep/internal/base/codec"
+
 const (
 	bodySize = 256 << 10
 	// crowded is how much may wait for one node before answers about old slots are left for later.
@@ -14,7 +16,8 @@ const MaxRows = 64
 // Outbox gathers messages for one node into the bodies of envelopes.
 type Outbox struct {
 	Bodies [][]byte
-	spare  []byte // the memory of the next body
+	spare  []byte      // the memory of the next body
+	coder  codec.Coder // so that no message needs one of its own
 }
 
 // Add appends a message, unless the outbox is full.
@@ -26,7 +29,7 @@ func (o *Outbox) Add(topic Topic, m Message) {
 		}
 		o.Bodies, o.spare, last = append(o.Bodies, o.spare), nil, last+1
 	}
-	o.Bodies[last] = Append(o.Bodies[last], topic, m)
+	o.Bodies[last] = appendWith(&o.coder, o.Bodies[last], topic, m)
 }
 
 // Reuse gives back the memory of a body that has been sealed. That of a rare, large one is let go.

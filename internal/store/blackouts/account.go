@@ -31,25 +31,29 @@ func (ch *Channel) Account(from timeline.Slot, voterSet uint64, stays bool) (a p
 
 // addLedger adds the outcomes of [from, to) that the store has.
 func (ch *Channel) addLedger(a *presentation.Account, from, to timeline.Slot) {
-	lead := ch.Lead()
-	var record outcome.Digest
-	var hidden []config.Blackout
+	lead, last := ch.Lead(), &ch.lastRead
 	for _, decided := range lead.Ledger().Within(from, to) {
-		if named := decided.Val.Names.Record(); named != record {
+		if named := decided.Val.Names.Record(); named != last.record {
 			r, err := presentation.Decode(lead.Init(named))
 			if err != nil && !named.IsZero() {
 				continue // it is on its way
 			}
-			if record, hidden = named, nil; err == nil {
-				hidden = r.Blackouts
+			if *last = (readRecord{record: named}); err == nil {
+				last.hidden = r.Blackouts
 			}
 		}
 		a.Decided = a.Decided.Union(span.Range(decided.From, decided.To))
-		for _, b := range hidden {
+		for _, b := range last.hidden {
 			a.NoteBlackout(b, decided.To)
 		}
 		for _, b := range cue.Unpack(decided.Val.Cues) {
 			a.NoteBreak(presentation.ListedBreak{Event: b.Event, Opens: b.Opens, Closes: b.Closes})
 		}
 	}
+}
+
+// readRecord is the blackouts of a presentation record. Many slots name the same one, and it is dear to decode.
+type readRecord struct {
+	record outcome.Digest
+	hidden []config.Blackout
 }

@@ -26,10 +26,11 @@ type Channel struct {
 	*slots.Channel
 	reports *Reports
 
-	told    [outcome.Sites]told
-	pending []*pending
-	adopted *adoption // nil until it is needed, after a start
-	past    past
+	told     [outcome.Sites]told
+	pending  []*pending
+	adopted  *adoption // nil until it is needed, after a start
+	past     past
+	lastRead readRecord
 }
 
 // told is the edition that a site's store was last sent, in one run of that store.

@@ -148,7 +148,7 @@ func (ch *Channel) sortPending(t *slots.Track, pending []supply.Slots, sends *se
 				n = live - 1
 				continue
 			}
-			if e := t.Ledger().At(n); e != nil {
+			if e := t.Decided(n); e != nil {
 				if n < current && (e.Val.IsGap() || e.Val.Held() || t.Differs || ch.Room.Fullness >= wire.FetchesOnly) {
 					done = AppendSlot(done, n)
 				}

@@ -90,7 +90,7 @@ func (ch *Channel) ResumeMarks(t *slots.Track, sp *slots.Span) outcome.Marks {
 		return outcome.Skipped.If(sp.To > ch.Cluster.WindowFrom(ch.Cfg, first)-ch.Cfg.Slots(1))
 	}
 	from := ch.Cluster.WindowFrom(ch.Cfg, sp.From)
-	if before := t.Ledger().At(sp.From - 1); before == nil || mayBeEdge(*before) || sp.To > sp.From+1 {
+	if before := t.Decided(sp.From - 1); before == nil || mayBeEdge(*before) || sp.To > sp.From+1 {
 		return 0
 	}
 	start, end := t.Ledger().Hole(from, sp.From)

@@ -183,7 +183,7 @@ func (ch *Channel) keepFrom() timeline.Slot {
 }
 
 func (ch *Channel) fate(k evidence.Key) evidence.Fate {
-	e := ch.Tracks[k.Track].Ledger().At(k.Slot)
+	e := ch.Tracks[k.Track].Decided(k.Slot)
 	return evidence.Fate{Active: ch.activeInput(k.Slot), Decided: e != nil, Chosen: e != nil && e.Val.Own() == slots.OwnChosen}
 }
 

@@ -30,7 +30,7 @@ func (ch *Channel) pick(scene *policy.Scene, n timeline.Slot) evidence.Pick {
 	row := evidence.Row{Active: ch.activeInput(n), Made: made}
 	var leadIsOpen, fetching, comparing bool
 	for _, t := range ch.Tracks {
-		decided := t.Ledger().At(n)
+		decided := t.Decided(n)
 		switch {
 		case t.IsText() || !ch.Cfg.Carries(int(t.Index), n):
 		case decided == nil:

@@ -16,7 +16,7 @@ import (
 func (ch *Channel) noteLateCue(s cue.Signal) {
 	n := ch.SlotAt(s.At)
 	isAwaited := func(t *slots.Track) bool { return !t.IsText() && t.Awaits(n) }
-	if ch.Lead().Ledger().At(n) == nil || !slices.ContainsFunc(ch.Tracks, isAwaited) || len(ch.lateCues) == cue.MaxSignals {
+	if ch.Lead().Decided(n) == nil || !slices.ContainsFunc(ch.Tracks, isAwaited) || len(ch.lateCues) == cue.MaxSignals {
 		return
 	}
 	ch.lateCues = append(ch.lateCues, s.At)
@@ -27,7 +27,7 @@ func (ch *Channel) settleLateCues() {
 	ch.lateCues = slices.DeleteFunc(ch.lateCues, func(at time.Duration) bool {
 		n := ch.SlotAt(at)
 		for _, t := range ch.Tracks {
-			switch e := t.Ledger().At(n); {
+			switch e := t.Decided(n); {
 			case t.IsText() || t.IsLead():
 			case e == nil:
 				return !t.Awaits(n)

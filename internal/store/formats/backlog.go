@@ -90,25 +90,27 @@ func (t *Track) hearLastCopy(p *health.Peer, named wire.LastCopy) bool {
 	return t.HoldNamed(p, outcome.NamesOf(named.Init, outcome.Digest{}))
 }
 
-// formatOfCopy returns a copy's format, if a gap can name it: this store must have that very init segment to give its peers.
+// formatOfCopy returns a copy's format or else none, and reports whether a gap can name it: this store must have that very init segment to give its peers.
 func (t *Track) formatOfCopy(d outcome.Digest) (presentation.Format, bool) {
 	init := t.Init(d)
 	if init == nil {
 		return presentation.Format{}, false
 	}
-	f, cached := t.formats.copies[d]
-	if !cached {
-		var err error
-		f, err = presentation.NewFormat(t.ch.Cfg, int(t.Index), 0, presentation.Published, init)
-		if err != nil {
-			return f, false
-		}
-		if t.formats.copies == nil || len(t.formats.copies) >= slots.SpareInits {
-			t.formats.copies = map[outcome.Digest]presentation.Format{}
-		}
-		t.formats.copies[d] = f
+	known := t.formats.copies
+	if i := slices.IndexFunc(known, func(f formatOfInit) bool { return f.init == d }); i >= 0 {
+		return known[i].Format, known[i].Digest == d
 	}
+	f, err := presentation.NewFormat(t.ch.Cfg, int(t.Index), 0, presentation.Published, init)
+	if err != nil {
+		return presentation.Format{}, false
+	}
+	t.formats.copies = append(known[max(len(known)+1-slots.SpareInits, 0):], formatOfInit{d, f})
 	return f, f.Digest == d
+}
+
+type formatOfInit struct {
+	init outcome.Digest
+	presentation.Format
 }
 
 func (t *Track) hasDecidedMedia(from, to timeline.Slot) bool {

@@ -48,4 +48,4 @@ func (ch *Channel) Follow(of *slots.Track) *Track {
 	return t
 }
 
-func (ch *Channel) lead() *Track { return ch.tracks[ch.Cfg.Lead()] }
+func (ch *Channel) lead() *Track { return ch.tracks[ch.Lead().Index] }

@@ -118,8 +118,10 @@ func (ch *Channel) keepRecord(with inForce) outcome.Digest {
 func (t *Track) Present(sp *slots.Span, scene *policy.Scene) {
 	ch := t.ch
 	ch.noteDeclared(sp.From)
-	marks, gapInit := t.gapIn(sp.From, sp.To)
-	scene.Marks, scene.GapInit = scene.Marks|marks, gapInit
+	if scene.MayGiveUp(&sp.Val.Contest) {
+		marks, gapInit := t.gapIn(sp.From, sp.To)
+		scene.Marks, scene.GapInit = scene.Marks|marks, gapInit
+	}
 	if t.IsLead() && ch.gate.Writes(outcome.Presented) {
 		scene.Record = ch.saveRecord(sp.From, sp.To)
 		scene.Outdated = t.outdatedOffers(sp)
@@ -160,7 +162,7 @@ func (t *Track) HoldNamed(p *health.Peer, names outcome.Names) bool {
 
 // AdmitsPart reports whether the store has all that a peer's part names. If not, the part counts as lost, and the peer repeats it.
 func (t *Track) AdmitsPart(p *health.Peer, m *wire.Part) bool {
-	if e := t.Ledger().At(m.From); e != nil && e.To >= m.To {
+	if e := t.Decided(m.From); e != nil && e.To >= m.To {
 		return true // it is only answered
 	}
 	hasRecord := t.ch.lead().HoldNamed(p, outcome.NamesOf(outcome.Digest{}, m.Presentation))

@@ -16,9 +16,9 @@ import (
 
 // trackFormats spares a track from working the same thing out for every slot.
 type trackFormats struct {
-	noted    presentation.Format                    // of the last media that was decided
-	copies   map[outcome.Digest]presentation.Format // of the last few init segments that undecided copies named
-	peers    [outcome.Sites]wire.LastCopy           // the newest that each has named
+	noted    presentation.Format          // of the last media that was decided
+	copies   []formatOfInit               // of the last few init segments that copies named
+	peers    [outcome.Sites]wire.LastCopy // the newest that each has named
 	numbered struct {
 		of     outcome.Digest
 		format slate.Format
@@ -95,8 +95,8 @@ func (t *Track) NoteMedia(n timeline.Slot, v outcome.Value) {
 	}
 	f := &t.formats.noted
 	if f.Init == nil || f.Digest != v.Init {
-		fresh, err := presentation.NewFormat(t.ch.Cfg, int(t.Index), n, presentation.Published, t.Init(v.Init))
-		if err != nil {
+		fresh, _ := t.formatOfCopy(v.Init)
+		if fresh.Init == nil {
 			return
 		}
 		*f = fresh

@@ -23,7 +23,7 @@ func (t *Track) Takes(n timeline.Slot) bool {
 // MayBeGap reports whether a slot is a gap, or is so old that the store has forgotten whether it was.
 func (t *Track) MayBeGap(n timeline.Slot) bool {
 	ch := t.ch
-	return t.IsGap(n) || n < min(t.GapsKnownFrom(), ch.LowWatermark.Below) && n >= ch.Cfg.First && t.Ledger().At(n) == nil
+	return t.IsGap(n) || n < min(t.GapsKnownFrom(), ch.LowWatermark.Below) && n >= ch.Cfg.First && t.Decided(n) == nil
 }
 
 // Begin reports whether an upload is wanted, for a slot that Takes late copies.

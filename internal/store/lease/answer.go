@@ -42,7 +42,7 @@ func leftOut(t *slots.Track, n timeline.Slot) bool {
 		return true
 	}
 	r := t.Open().At(n)
-	return t.Ledger().At(n) == nil && (r == nil || !r.Val.Mine().Voted)
+	return t.Decided(n) == nil && (r == nil || !r.Val.Mine().Voted)
 }
 
 // breaksEveryWindow looks for slots a window apart, above next, that the store has all left out. A source

@@ -7,7 +7,21 @@ import (
 )
 
 // StatedVoters tells this site's encoder which of the site's stores votes on each slot, so that it uploads there.
-func (ch *Channel) StatedVoters() (voters wire.Voters) {
+// The encoder asks five times a second, so the answer is kept. It is for reading.
+func (ch *Channel) StatedVoters() wire.Voters {
+	if ch.stated.by != ch.Cluster {
+		ch.stated.by, ch.stated.Voters = ch.Cluster, ch.listVoters()
+	}
+	return ch.stated.Voters
+}
+
+// statedVoters is that answer, which holds until the plan changes or the memberships are drawn again.
+type statedVoters struct {
+	wire.Voters
+	by *config.Cluster
+}
+
+func (ch *Channel) listVoters() (voters wire.Voters) {
 	for _, set := range ch.voterSets {
 		if set.IsEnd() {
 			break

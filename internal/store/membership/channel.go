@@ -74,6 +74,8 @@ type Channel struct {
 	// Agreed says that a peer has the channel with the same fingerprint. Until then the store binds itself to nothing.
 	Agreed bool
 
+	stated statedVoters
+
 	self   *Self
 	supply *supply.Channel
 	leases *lease.Channel

@@ -27,7 +27,7 @@ func (ch *Channel) drawMemberships() {
 		}
 	}
 	ch.pending.Reopen, ch.ladder.planned = true, ch.plannedTurn()
-	ch.earlier.known = nil
+	ch.earlier.known, ch.stated = nil, statedVoters{}
 	ch.Reconsider()
 }
 

@@ -28,7 +28,7 @@ type Contest struct {
 	// nothing else tells the slot from an outage's, whose long wait would keep a full disk from emptying.
 	Spared outcome.SiteSet
 
-	seen       [outcome.Sites]paxos.Record // the records at the last Step
+	seen       [outcome.Sites]progress // of the records, at the last Step
 	changedAt  time.Duration
 	firstCopy  moment // a complete copy became known, here or by an offer
 	offered    [outcome.Sites]moment
@@ -44,6 +44,13 @@ type Contest struct {
 	deliveries [outcome.Sites]delivery
 	comparison
 	gathering
+}
+
+// progress is how far a record has come. Its values change only with that.
+type progress struct {
+	offered, voted    bool
+	stage             paxos.Stage
+	promised, votedIn paxos.Ballot
 }
 
 // moment is since when something has been true.
@@ -116,12 +123,13 @@ func (c *Contest) Step(sc *Scene) (Fetch, bool) {
 
 func (c *Contest) watch(sc *Scene) {
 	c.overdue.note(sc.Overdue, sc.Now)
-	if c.seen != c.Records {
-		c.seen, c.changedAt = c.Records, sc.Now
-	}
 	anyCopy, inLine := sc.hasCopy() && !sc.Peers[c.Me].RanksLast, false
 	for site := range c.Records {
-		c.offered[site].note(c.Records[site].Offered(), sc.Now)
+		r := &c.Records[site]
+		if now := (progress{r.Offered(), r.Voted, r.Stage, r.Promised, r.VotedIn}); now != c.seen[site] {
+			c.seen[site], c.changedAt = now, sc.Now
+		}
+		c.offered[site].note(r.Offered(), sc.Now)
 		c.hadCopy[site].note(c.offered[site].set || !c.Lent[site].IsGap(), sc.Now)
 		anyCopy = anyCopy || c.offered[site].set && !sc.Peers[site].RanksLast
 		inLine = inLine || sc.inFetchFailingLine(outcome.Site(site))

@@ -47,6 +47,9 @@ func (s *Sites) Route(empty outcome.SiteSet) (best Route, found bool) {
 			if from.Ejects.Has(receiver) || to.Ejects.Has(sender) {
 				flaws += slow
 			}
+			if flaws == 0 {
+				return Route{sender, receiver}, true
+			}
 			if flaws < least {
 				best, found, least = Route{sender, receiver}, true, flaws
 			}

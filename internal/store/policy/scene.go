@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"lockstep/internal/outcome"
+	"lockstep/internal/protocol/paxos"
 	"lockstep/internal/store/evidence"
 	"lockstep/internal/store/gaprule"
 )
@@ -110,6 +111,11 @@ func (sc *Scene) OverloadedAfter() {
 		peer.Refuses = peer.Ejects == 1<<outcome.Sites-1
 		peer.Ejects, peer.Prompt = 0, peer.Live && !peer.Mute
 	}
+}
+
+// MayGiveUp reports whether the site's next step could propose a gap. It needs only the scene's Own.
+func (sc *Scene) MayGiveUp(c *Contest) bool {
+	return sc.Own == Missing || c.Records[c.Me].Stage >= paxos.NoCopy
 }
 
 func (sc *Scene) holds(v outcome.Value) bool { return !v.IsGap() && slices.Contains(sc.Held[:], v) }

@@ -60,7 +60,7 @@ func (ch *Channel) Slots(from, to timeline.Slot) []SlotReport {
 }
 
 func (ch *Channel) isDecided(n timeline.Slot) bool {
-	return !slices.ContainsFunc(ch.Tracks, func(t *slots.Track) bool { return t.Ledger().At(n) == nil })
+	return !slices.ContainsFunc(ch.Tracks, func(t *slots.Track) bool { return t.Decided(n) == nil })
 }
 
 // showWithheld gives the tracks that are out of step with the rest as the gaps that viewers get.
@@ -77,7 +77,7 @@ func (ch *Channel) report(t *slots.Track, n timeline.Slot) TrackReport {
 	report, delivered := TrackReport{State: "open"}, slots.OwnAbsent
 	if r := t.Open().At(n); r != nil {
 		delivered = r.Val.Own()
-	} else if sp := t.Ledger().At(n); sp != nil && sp.Val.IsGap() {
+	} else if sp := t.Decided(n); sp != nil && sp.Val.IsGap() {
 		delivered, report.State = sp.Val.Own(), "gap"
 	} else if sp != nil {
 		e := sp.Val
@@ -90,7 +90,7 @@ func (ch *Channel) report(t *slots.Track, n timeline.Slot) TrackReport {
 	} else if n < ch.LowWatermark.Below {
 		report.State = "archived"
 	}
-	if sp := t.Ledger().At(n); sp != nil {
+	if sp := t.Decided(n); sp != nil {
 		report.Cues = append(report.Cues, sp.Val.Cues.Coded()...)
 		report.Marks, report.Doubted = sp.Val.Marks, t.MayRecover(n)
 		report.GapInit, report.Record = sp.Val.Names.GapInit(), sp.Val.Names.Record()

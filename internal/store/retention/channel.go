@@ -39,6 +39,7 @@ func (ch *Channel) Follow(misfit bool) {
 	ch.inPlan = ch.Cfg != nil && slices.ContainsFunc(ch.Cluster.Lineage(ch.Site, ch.Cfg), func(t config.Tenure) bool { return t.Store == ch.Store })
 	ch.Archives.follow(Plan{Regions: ch.Cluster.Regions, Channel: ch.Cfg, Removed: ch.Cfg == nil && !misfit})
 	ch.disk.saveArchives()
+	ch.disk.reserveUntil = 0
 }
 
 // LongGone reports whether the plan has lacked the channel for the store's whole retention. Before that it may be

@@ -101,7 +101,7 @@ func (d *Disk) tendDepartures() {
 func (ch *Channel) HearLeaving(t *slots.Track, p *health.Peer, m *wire.Leaving, lostState bool) (repair bool) {
 	d, answer := ch.disk, &wire.Staying{Leaving: *m}
 	defer ch.Tell(p, answer)
-	sp := t.Ledger().At(m.Slot)
+	sp := t.Decided(m.Slot)
 	if sp == nil || sp.Val.IsGap() {
 		return false
 	}

@@ -28,6 +28,9 @@ type Disk struct {
 	releasedAt time.Duration // when the host was last told which media files are needed
 	refusedAt  time.Duration // when the disk last refused uploads; 0 if it has not
 	refillDue  bool          // some copies that it should hold are neither held nor queued for repair
+
+	reserve      int64
+	reserveUntil time.Duration // monotonic; see Reserve
 }
 
 // NewDisk returns one with no channels.
@@ -91,7 +94,7 @@ func (d *Disk) ToRelease() (inUse map[uint32]bool, due bool) {
 // Needless reports whether there is proof that a suspect copy may go.
 func (d *Disk) Needless(c slots.Suspect) bool {
 	ch, key := d.channels[c.Track.Channel.ID], c.Track.LateKey(c.Slot)
-	decided, open := c.Track.Ledger().At(c.Slot), c.Track.Open().At(c.Slot)
+	decided, open := c.Track.Decided(c.Slot), c.Track.Open().At(c.Slot)
 	switch {
 	case ch.LateCopies.Misses(key):
 		return false

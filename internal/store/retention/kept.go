@@ -43,7 +43,7 @@ func (ch *Recordings) LastMark(limit timeline.Slot) (outcome.Bookmark, bool) {
 // those that are proved. Raise returns the slots whose outcomes and copies go.
 func (ch *Recordings) raise(from, to timeline.Slot, stored Slots) (expired Slots) {
 	ch.marks = slices.DeleteFunc(ch.marks, func(m outcome.Bookmark) bool { return m.Below <= to })
-	ch.kept = ch.kept.Union(stored.Intersect(span.Range(from, to)).Minus(ch.proof.Twice))
+	ch.kept = ch.kept.Union(stored.Intersect(span.Range(from, to)).Minus(ch.Proof().Twice))
 	if len(ch.kept) > 0 {
 		ch.save() // its record counts from the low watermark
 	}
@@ -52,7 +52,7 @@ func (ch *Recordings) raise(from, to timeline.Slot, stored Slots) (expired Slots
 
 // expire returns the kept slots that have been proved since. Their outcomes and copies go.
 func (ch *Recordings) expire() Slots {
-	expired := ch.kept.Intersect(ch.proof.Twice)
+	expired := ch.kept.Intersect(ch.Proof().Twice)
 	if len(expired) > 0 {
 		ch.kept = ch.kept.Minus(expired)
 		ch.save()

@@ -1,7 +1,6 @@
 package retention
 
 import (
-	"maps"
 	"slices"
 	"time"
 
@@ -11,6 +10,7 @@ import (
 	"lockstep/internal/plan/config"
 	"lockstep/internal/protocol/holdings"
 	"lockstep/internal/protocol/wire"
+	"lockstep/internal/store/health"
 	"lockstep/internal/store/policy"
 )
 
@@ -34,8 +34,8 @@ type Recordings struct {
 	reports []*report     // at most one for a region
 	relayed timeline.Slot // a peer's word, for a store that no packager reports to
 
-	proof    holdings.Proof
-	recorded counts
+	tally       tally         // see counted
+	standsUntil time.Duration // monotonic; no report goes stale before then
 
 	marks []outcome.Bookmark // every point above the low watermark that was reported, in order: where the low watermark may rest
 	kept  Slots              // the spans below the low watermark that the archives are not proved to have
@@ -43,6 +43,13 @@ type Recordings struct {
 	// unproven is how far below the low watermark the ledger begins. It stands in for kept in a record that has none.
 	unproven timeline.Slot
 	hasKept  bool
+}
+
+// tally is what the reports come to. Regions report a span at about the same time, so it is worked out only when it is next needed.
+type tally struct {
+	current  bool
+	recorded counts
+	proof    holdings.Proof
 }
 
 // counts has the slots below which one archive, and enough of them, have all that can still be had.
@@ -72,6 +79,9 @@ type word struct {
 	at        time.Duration
 	withdrawn bool
 }
+
+// usualRegions is how many reports a list has room for at first, which keeps it off the heap.
+const usualRegions = 4
 
 // Packager is the sender of a message.
 type Packager struct{ Name, Region string }
@@ -118,8 +128,16 @@ func (ch *Recordings) hear(from Packager, m *wire.Archived, now time.Duration) (
 	if r.Archive != before.Archive || r.below != before.below || !sameTerms || !r.Verified.Within(before.Verified) {
 		ch.save()
 	}
-	ch.count()
+	if !r.repeats(&before) {
+		ch.count()
+	}
 	return voided
+}
+
+// repeats reports whether a report proves just what an earlier one of its region did.
+func (r *report) repeats(earlier *report) bool {
+	sameWord := r.Archive == earlier.Archive && r.below == earlier.below && slices.Equal(r.Verified, earlier.Verified) && r.Terms.Equal(earlier.Terms)
+	return sameWord && r.basis == earlier.basis && earlier.heard && !earlier.stale
 }
 
 // take puts a message in the report's place. A channel's two owners differ by a little, so one that trails leaves what the other
@@ -149,7 +167,7 @@ func (ch *Recordings) hearClaimed(from Packager, m *wire.Claimed, now time.Durat
 	}
 	last, known := r.speakers[from.Name]
 	if known {
-		r.speakers[from.Name] = word{below: last.below, withdrawn: true}
+		r.speakers[from.Name], ch.standsUntil = word{below: last.below, withdrawn: true}, 0
 	}
 	if r.Archive == m.Archive || r.isSpokenFor(now) {
 		return
@@ -168,24 +186,32 @@ func (ch *Recordings) hearClaimed(from Packager, m *wire.Claimed, now time.Durat
 // noteSilence takes out of the proof the reports that their regions have stopped repeating. An archive may be lost together with
 // its packagers, or while they are cut off.
 func (ch *Recordings) noteSilence(now time.Duration) {
+	if now < ch.standsUntil {
+		return
+	}
+	ch.standsUntil = now + policy.ReportStands
 	for _, r := range ch.reports {
-		if r.heard && !r.stale && !r.isSpokenFor(now) {
+		switch until := r.spokenForUntil(); {
+		case !r.heard || r.stale:
+		case now <= until:
+			ch.standsUntil = min(ch.standsUntil, until)
+		default:
 			r.stale = true
 			ch.count()
 		}
 	}
 }
 
-func (r *report) isSpokenFor(now time.Duration) bool {
-	if r == nil {
-		return false
-	}
-	for w := range maps.Values(r.speakers) {
-		if !w.withdrawn && now-w.at <= policy.ReportStands {
-			return true
+func (r *report) isSpokenFor(now time.Duration) bool { return r != nil && now <= r.spokenForUntil() }
+
+func (r *report) spokenForUntil() time.Duration {
+	until := health.Never
+	for _, w := range r.speakers {
+		if !w.withdrawn {
+			until = max(until, w.at+policy.ReportStands)
 		}
 	}
-	return false
+	return until
 }
 
 // hearRelayed takes what a peer has said with relay. It counts only at a store that the packagers do not know of,
@@ -208,8 +234,8 @@ func (ch *Recordings) dropRelayed() {
 
 // relay returns the slot below which this store's own reports leave it no need of a copy.
 func (ch *Recordings) relay(lowWatermark timeline.Slot) timeline.Slot {
-	unproven := ch.kept.Union(span.Range(lowWatermark, config.Forever)).Minus(ch.proof.Twice)
-	return below(ch.recorded.twice).Minus(unproven).FirstMissing(0)
+	unproven := ch.kept.Union(span.Range(lowWatermark, config.Forever)).Minus(ch.Proof().Twice)
+	return below(ch.counted().recorded.twice).Minus(unproven).FirstMissing(0)
 }
 
 // meet notes which archive a region has now. What any other one reported is void, on every channel.
@@ -284,7 +310,7 @@ func (ch *Recordings) terms() wire.Terms {
 }
 
 func (ch *Recordings) reportedTerms() wire.Terms {
-	var reports []holdings.Report
+	reports := make([]holdings.Report, 0, usualRegions)
 	for _, r := range ch.reports {
 		if ch.plan.keeps(r.Region) > 0 {
 			reports = append(reports, r.Report)
@@ -294,22 +320,32 @@ func (ch *Recordings) reportedTerms() wire.Terms {
 }
 
 // count follows every change of what the proof rests on.
-func (ch *Recordings) count() {
-	ch.proof, ch.recorded = ch.weigh(ch.believes)
+func (ch *Recordings) count() { ch.tally.current = false }
+
+func (ch *Recordings) counted() *tally {
+	if !ch.tally.current {
+		ch.tally = ch.countAnew()
+	}
+	return &ch.tally
+}
+
+func (ch *Recordings) countAnew() tally {
+	proof, recorded := ch.weigh(ch.believes)
 	if !ch.plan.Removed && slices.ContainsFunc(ch.reports, func(r *report) bool { return r.stale }) {
-		ch.proof, _ = ch.weigh(func(r *report) bool { return r.heard && !r.stale })
+		proof, _ = ch.weigh(func(r *report) bool { return r.heard && !r.stale })
 	}
 	if ch.relayed > 0 {
-		ch.proof = holdings.Proof{Once: ch.proof.Once.Union(below(ch.relayed)), Twice: ch.proof.Twice.Union(below(ch.relayed))}
-		ch.recorded.twice = max(ch.recorded.twice, ch.relayed)
+		proof = holdings.Proof{Once: proof.Once.Union(below(ch.relayed)), Twice: proof.Twice.Union(below(ch.relayed))}
+		recorded.twice = max(recorded.twice, ch.relayed)
 	}
+	return tally{true, recorded, proof}
 }
 
 // weigh returns what some of the reports prove, and how far they have come if their holes are passed over.
 func (ch *Recordings) weigh(believes func(*report) bool) (holdings.Proof, counts) {
 	var (
 		terms            = ch.terms()
-		verified, passed []holdings.Report
+		verified, passed = make([]holdings.Report, 0, usualRegions), make([]holdings.Report, 0, usualRegions)
 		furthest         timeline.Slot
 	)
 	for _, r := range ch.reports {
@@ -335,13 +371,13 @@ func (ch *Recordings) prove(terms wire.Terms, reports []holdings.Report) holding
 }
 
 // Proof returns what the reports that count show.
-func (ch *Recordings) Proof() holdings.Proof { return ch.proof }
+func (ch *Recordings) Proof() holdings.Proof { return ch.counted().proof }
 
 // RecordedBelow returns the slot below which enough archives have all that can still be had. It is no ground for freeing a copy.
-func (ch *Recordings) RecordedBelow() timeline.Slot { return ch.recorded.twice }
+func (ch *Recordings) RecordedBelow() timeline.Slot { return ch.counted().recorded.twice }
 
 // onceRecordedBelow is the same for one archive.
-func (ch *Recordings) onceRecordedBelow() timeline.Slot { return ch.recorded.once }
+func (ch *Recordings) onceRecordedBelow() timeline.Slot { return ch.counted().recorded.once }
 
 // ReportedBelow is RecordedBelow, whether or not the archives can be reached now.
 func (ch *Recordings) ReportedBelow() timeline.Slot {

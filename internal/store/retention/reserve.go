@@ -5,6 +5,7 @@ import (
 
 	"lockstep/internal/base/span"
 	"lockstep/internal/media/timeline"
+	"lockstep/internal/store/policy"
 	"lockstep/internal/store/slots"
 )
 
@@ -19,7 +20,15 @@ import (
 const copiesOfASlot = 2
 
 // Reserve returns the bytes that it takes to decide one span of each channel that may have any undecided here.
-func (d *Disk) Reserve() (bytes int64) {
+// It follows the plan at once. Otherwise it changes only as channels start and end, so their list is walked once in policy.IdleChores.
+func (d *Disk) Reserve() int64 {
+	if now := d.book.Clock.Now.Mono; now >= d.reserveUntil {
+		d.reserve, d.reserveUntil = d.sumReserves(), now+policy.IdleChores
+	}
+	return d.reserve
+}
+
+func (d *Disk) sumReserves() (bytes int64) {
 	for _, ch := range d.channels {
 		if !ch.Active() || len(ch.unarchivedBelow(ch.Horizon())) == 0 {
 			continue

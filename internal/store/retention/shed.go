@@ -55,7 +55,7 @@ type place struct {
 
 // in returns the slot's entry if its decided copy lies in that file, and otherwise nil.
 func (p place) in(file uint32) *slots.Entry {
-	e := p.t.Ledger().At(p.slot)
+	e := p.t.Decided(p.slot)
 	if e == nil || !e.Val.Held() || file < e.Val.Copy().At.First || file > e.Val.Copy().At.File {
 		return nil
 	}
@@ -144,7 +144,7 @@ func (p place) shed(e *slots.Entry, kind step) bool {
 // sites that have promised to keep theirs.
 func (p place) giveUp(kind step, keepers outcome.SiteSet) bool {
 	ch, d := p.ch, p.ch.disk
-	sp := p.t.Ledger().At(p.slot)
+	sp := p.t.Decided(p.slot)
 	if sp == nil || !sp.Val.Held() {
 		return false
 	}

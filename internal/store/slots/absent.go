@@ -31,7 +31,7 @@ func (t *Track) enterAbsent(from, to timeline.Slot) {
 	t.clear = max(t.clear, to)
 	for from < to {
 		_, end := t.ledger.Hole(from, to)
-		old := t.ledger.At(from)
+		old := t.Decided(from)
 		if old != nil {
 			end = min(old.To, to)
 		}

@@ -17,25 +17,28 @@ import (
 //
 // Invariant: once it has an outcome, or the store has said anything that binds it, its fingerprint never changes and its low watermark only rises.
 type Channel struct {
+	// Nearly every call reads these, so they lie together.
 	*Book
-	ID, Fingerprint uint64
 	Cfg             *config.Channel // nil while the cluster file lacks it, or has it differently
 	Halted          string          // why, if it is
+	ID, Fingerprint uint64
 	Tracks          []*Track
-	LowWatermark    outcome.Bookmark        // nobody votes below it
-	TakenDown       span.Set[timeline.Slot] // no decided copy of these is kept
-	FirstLedger     uint32                  // the number of the ledger file that was next when the channel was added
-
-	Tenures     [outcome.Sites]config.Tenures // whose the slots are by the cluster file
-	Memberships []Membership                  // and who votes on them; none while Cfg is nil
-
-	Segment time.Duration  // how long a whole segment lasts
-	Source  timeline.Clock // the source's time, as this site sees it
-	// Trails is how far that is behind the earliest site's. With a tiebreaker no route goes round a site whose input is late,
+	lead            *Track
+	Memberships     []Membership   // who votes on the slots; none while Cfg is nil
+	slot            timeline.Ratio // how many seconds one lasts
+	Segment         time.Duration  // how long a whole segment does
+	shortBelow      timeline.Slot  // no range from this slot on has a short copy
+	// Trails is how far Source is behind the earliest site's time. With a tiebreaker no route goes round a site whose input is late,
 	// so its leases and streams go by the earliest time. Otherwise it is 0.
-	Trails time.Duration
-	Due    agenda.Entry
-	News   uint64 // counts steps, outcomes and calls of Reconsider; while it stands, so does all that follows from the slots alone
+	Trails       time.Duration
+	News         uint64           // counts steps, outcomes and calls of Reconsider; while it stands, so does all that follows from the slots alone
+	Source       timeline.Clock   // the source's time, as this site sees it
+	LowWatermark outcome.Bookmark // nobody votes below it
+	Due          agenda.Entry
+
+	TakenDown   span.Set[timeline.Slot]       // no decided copy of these is kept
+	FirstLedger uint32                        // the number of the ledger file that was next when the channel was added
+	Tenures     [outcome.Sites]config.Tenures // whose the slots are by the cluster file
 
 	// RecordDigest names the presentation record in use, which is never pruned. It is zero from a change until the record is next needed.
 	RecordDigest outcome.Digest
@@ -47,6 +50,14 @@ type Channel struct {
 	emptied     timeline.Slot // an ended channel has no copy below this
 }
 
+// Configure takes the channel from a cluster file. It must have all of that one's tracks.
+func (ch *Channel) Configure(cfg *config.Channel) {
+	ch.Cfg, ch.slot, ch.Segment, ch.lead = cfg, cfg.Segment, cfg.SegmentDuration(), ch.Tracks[cfg.Lead()]
+	for i, t := range ch.Tracks {
+		t.text = i < len(cfg.Tracks) && cfg.Tracks[i].Kind == config.Text
+	}
+}
+
 // Active reports whether the channel steps slots and hears messages.
 func (ch *Channel) Active() bool { return ch.Cfg != nil && ch.Halted == "" }
 
@@ -55,13 +66,13 @@ func (b *Book) IsTiebreaker(site outcome.Site) bool { return b.Cluster.Sites[sit
 
 // AddTrack gives the channel one more.
 func (ch *Channel) AddTrack() *Track {
-	t := &Track{Channel: ch, Index: uint8(len(ch.Tracks))}
+	t := &Track{Channel: ch, Index: uint8(len(ch.Tracks)), top: BeforeAll}
 	ch.Tracks = append(ch.Tracks, t)
 	return t
 }
 
 // Lead returns the track whose outcomes carry what is decided of a slot as a whole.
-func (ch *Channel) Lead() *Track { return ch.Tracks[ch.Cfg.Lead()] }
+func (ch *Channel) Lead() *Track { return ch.lead }
 
 // Tell queues a message, which leaves once everything before it is durable. p may be nil.
 func (ch *Channel) Tell(p *health.Peer, m wire.Message) {

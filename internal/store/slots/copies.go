@@ -21,7 +21,7 @@ type Copy struct {
 func (t *Track) CopiesOf(n timeline.Slot) (all [outcome.Sites]Copy) {
 	if c, held := t.LateCopy(n); held {
 		all[0] = c
-	} else if e := t.ledger.At(n); e != nil && e.Val.held {
+	} else if e := t.Decided(n); e != nil && e.Val.held {
 		all[0] = e.Val.Copy()
 	} else if r := t.open.At(n); r != nil {
 		all = r.Val.copies
@@ -42,7 +42,7 @@ func (t *Track) LateKey(n timeline.Slot) late.Key {
 
 // IsGap reports whether slot n is known to be a gap in pictures or sound. Its late copy may outlast its outcome.
 func (t *Track) IsGap(n timeline.Slot) bool {
-	e := t.ledger.At(n)
+	e := t.Decided(n)
 	return e != nil && e.Val.IsMissing() || t.Channel.LateCopies.Knows(t.LateKey(n)) || n < t.Channel.LowWatermark.Below && t.oldGaps.Has(n)
 }
 
@@ -84,7 +84,7 @@ func (r *Range) add(c Copy) (displaced Copy) {
 
 // KeepDecided is KeepOpen for the decided slot n. It keeps only the chosen bytes, and only if they are not here yet.
 func (t *Track) KeepDecided(n timeline.Slot, c Copy, isOwn bool) {
-	sp := t.ledger.At(n)
+	sp := t.Decided(n)
 	if isOwn && sp.To == sp.From+1 {
 		t.Compare(c.Value, sp.Val.Value, sp.Val.own == OwnChosen)
 		sp.Val.own = max(sp.Val.own, OwnComplete)
@@ -102,7 +102,7 @@ func (t *Track) KeepDecided(n timeline.Slot, c Copy, isOwn bool) {
 
 // NoteSpare says that this site's encoder has completed slot n, if that has been decided with media, and reports whether it has.
 func (t *Track) NoteSpare(n timeline.Slot) bool {
-	e := t.ledger.At(n)
+	e := t.Decided(n)
 	if e == nil || e.Val.IsGap() || e.Val.IsMissing() {
 		return false
 	}
@@ -112,13 +112,13 @@ func (t *Track) NoteSpare(n timeline.Slot) bool {
 
 // NoteShort says that this site's encoder finished slot n with no usable copy. It returns the slot's range, if it has one.
 func (t *Track) NoteShort(n timeline.Slot) *Span {
-	e := t.ledger.At(n)
+	e := t.Decided(n)
 	if e != nil && e.To == e.From+1 && e.Val.own == OwnAbsent {
 		e.Val.own = OwnShort
 	}
 	sp := t.Undecided(n, t.Channel.Horizon())
 	if sp != nil {
-		sp.Val.own = max(sp.Val.own, OwnShort)
+		sp.Val.own, t.Channel.shortBelow = max(sp.Val.own, OwnShort), max(t.Channel.shortBelow, sp.To)
 		t.SaveRange(sp) // the encoder will not say it again after a restart
 	}
 	return sp
@@ -127,6 +127,9 @@ func (t *Track) NoteShort(n timeline.Slot) *Span {
 // ExpectAgain forgets the short copies from a slot that has not begun. The source has jumped back and will pass
 // those slots again, so their copies rule nothing out.
 func (ch *Channel) ExpectAgain(from timeline.Slot) {
+	if from >= ch.shortBelow {
+		return
+	}
 	for _, t := range ch.Tracks {
 		ahead := t.open.Within(from, config.Forever)
 		for i := range ahead {
@@ -147,7 +150,7 @@ func (t *Track) Relocate(n timeline.Slot, c Copy, to medialog.Location) {
 		t.SaveRange(r)
 		return
 	}
-	moved := t.ledger.At(n).Val
+	moved := t.Decided(n).Val
 	moved.at = to
 	t.put(n, n+1, moved)
 }
@@ -157,11 +160,11 @@ func (t *Track) Lose(n timeline.Slot, c Copy) (decided bool) {
 	r := t.open.At(n)
 	if r != nil {
 		_ = slices.DeleteFunc(r.Val.copies[:], func(held Copy) bool { return held == c }) // shifts and clears in place
-		r.Val.own = OwnShort
+		r.Val.own, t.Channel.shortBelow = OwnShort, max(t.Channel.shortBelow, r.To)
 		t.SaveRange(r)
 		return false
 	}
-	e := t.ledger.At(n).Val
+	e := t.Decided(n).Val
 	e.held, e.at = false, medialog.Location{}
 	t.put(n, n+1, e)
 	return true
@@ -170,7 +173,7 @@ func (t *Track) Lose(n timeline.Slot, c Copy) (decided bool) {
 // DropBytes frees the held copy of the decided slot n, and keeps its outcome. keepers are the sites that have promised to
 // keep theirs. Unless it is for good, this site stays among the holders.
 func (t *Track) DropBytes(n timeline.Slot, keepers outcome.SiteSet, forGood bool) {
-	e := t.ledger.At(n).Val
+	e := t.Decided(n).Val
 	t.Channel.Free(e.Copy())
 	e.held, e.at, e.Holders = false, medialog.Location{}, e.Holders|keepers
 	if forGood {

@@ -93,7 +93,7 @@ func (t *Track) Inherit(from, to timeline.Slot, choice outcome.Choice) (entered 
 
 // NoteShown takes an outcome of slot n that a peer has sent. The peer names itself in it if it has the bytes.
 func (t *Track) NoteShown(n timeline.Slot, peer outcome.Site, choice outcome.Choice) {
-	e := t.ledger.At(n)
+	e := t.Decided(n)
 	if e != nil && e.Val.Value == choice.Value && choice.Holders.Has(peer) {
 		e.Val.shown = e.Val.shown.With(peer)
 	}
@@ -101,14 +101,14 @@ func (t *Track) NoteShown(n timeline.Slot, peer outcome.Site, choice outcome.Cho
 
 // Volunteer counts this site among the holders of the decided slot n until a restart, so that it fetches the bytes.
 func (t *Track) Volunteer(n timeline.Slot) {
-	e := &t.ledger.At(n).Val
+	e := &t.Decided(n).Val
 	e.Holders = e.Holders.With(t.Channel.Site)
 }
 
 // AnswerFor is Volunteer, but is saved.
 func (t *Track) AnswerFor(n timeline.Slot) {
 	t.Volunteer(n)
-	t.put(n, n+1, t.ledger.At(n).Val)
+	t.put(n, n+1, t.Decided(n).Val)
 }
 
 // Expire drops the outcomes of [from, to), and frees their copies. The caller saves the low watermark, or what is kept below that.
@@ -120,6 +120,7 @@ func (t *Track) Expire(from, to timeline.Slot) {
 		}
 	}
 	t.ledger.Delete(from, to)
+	t.noteTop()
 }
 
 // TellOutcome sends an outcome to the slots' other voters.
@@ -142,7 +143,7 @@ func (t *Track) hold(n timeline.Slot, e *Entry, at medialog.Location) {
 // put adds or replaces an entry, in memory and in the log.
 func (t *Track) put(from, to timeline.Slot, e Entry) {
 	files := &t.Channel.ledgers
-	if old := t.ledger.At(from); old != nil {
+	if old := t.Decided(from); old != nil {
 		files.count(old.Val.File, from-to)
 	}
 	e.File = t.Channel.Commits.LedgerNumber
@@ -153,6 +154,7 @@ func (t *Track) put(from, to timeline.Slot, e Entry) {
 }
 
 func (t *Track) set(from, to timeline.Slot, e Entry) {
+	t.top = max(t.top, to)
 	if last := len(t.ledger) - 1; e.IsGap() && last >= 0 && t.ledger[last].To == from && t.ledger[last].Val == e {
 		t.ledger[last].To = to
 		return

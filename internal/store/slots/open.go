@@ -1,6 +1,8 @@
 package slots
 
 import (
+	"sync"
+
 	"lockstep/internal/base/span"
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/outcome"
@@ -11,6 +13,32 @@ import (
 
 func (t *Track) newRange() Range {
 	return Range{Contest: policy.Contest{Slot: paxos.Slot{Me: t.Channel.Site}}, ToldAt: Untold}
+}
+
+// A Range is large, and a track has one for only a tenth of each slot. So tracks pass their memory on.
+var spareRanges = sync.Pool{New: func() any { return new([1]Span) }}
+
+// openRange starts one for slots that have none.
+func (t *Track) openRange(from, to timeline.Slot) {
+	if len(t.open) > 0 {
+		t.open.Set(from, to, t.newRange())
+		return
+	}
+	t.open = spareRanges.Get().(*[1]Span)[:]
+	clear(t.open)
+	sp := &t.open[0]
+	sp.From, sp.To, sp.Val.Me, sp.Val.ToldAt = from, to, t.Channel.Site, Untold
+}
+
+// dropRanges forgets those of [from, to).
+func (t *Track) dropRanges(from, to timeline.Slot) {
+	if t.open.Delete(from, to); len(t.open) > 0 {
+		return
+	}
+	if cap(t.open) == 1 {
+		spareRanges.Put((*[1]Span)(t.open[:1]))
+	}
+	t.open = nil
 }
 
 // Undecided returns the range of slot n alone, or nil from horizon on or if the store takes no part in deciding it.
@@ -30,7 +58,7 @@ func (t *Track) RangeFrom(n, limit timeline.Slot, joins bool) *Span {
 	if t.open.At(n) == nil {
 		_, limit = t.open.Hole(n, limit)
 		_, limit = t.ledger.Hole(n, limit)
-		t.open.Set(n, limit, t.newRange())
+		t.openRange(n, limit)
 		t.Channel.WakeFor(n, policy.Chores) // in case the caller does not step it
 	}
 	t.open.Split(n)
@@ -96,7 +124,7 @@ func (t *Track) closeRanges(from, to timeline.Slot, keep outcome.Value) (kept Co
 				delivered = OwnChosen
 			}
 		}
-		for _, c := range r.copies {
+		for _, c := range &r.copies {
 			switch {
 			case c.IsGap():
 			case c.Value == keep:
@@ -106,9 +134,7 @@ func (t *Track) closeRanges(from, to timeline.Slot, keep outcome.Value) (kept Co
 			}
 		}
 	}
-	if t.open.Delete(from, to); len(t.open) == 0 {
-		t.open = nil // a Range is large, and a track has none for most of each slot
-	}
+	t.dropRanges(from, to)
 	if i := t.open.Search(to); i < len(t.open) && t.Channel.Cfg != nil && t.open[i].From < t.Channel.LiveFrom() {
 		t.Channel.Due.Wake(agenda.Old, t.Channel.Clock.Running()) // another range comes into play
 	}

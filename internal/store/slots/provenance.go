@@ -40,7 +40,7 @@ func (r *Range) holdsUnofferable() bool {
 func (ch *Channel) goesWithDecided(n timeline.Slot, p outcome.Provenance) bool {
 	others := false
 	for _, t := range ch.Tracks {
-		e := t.ledger.At(n)
+		e := t.Decided(n)
 		if e == nil || e.Val.IsGap() || e.Val.Provenance.IsZero() {
 			continue
 		}

@@ -85,6 +85,7 @@ func (t *Track) Replay(kind uint8, c *codec.Coder, file uint32, ledgerFrom timel
 		codeRange(c, &sp)
 		c.Check(len(t.ledger.Within(sp.From, sp.To)) == 0, "a slot is open after it was decided")
 		t.open.Set(sp.From, sp.To, sp.Val)
+		t.Channel.shortBelow = max(t.Channel.shortBelow, sp.To)
 	case EntryRecord:
 		t.replayEntry(c, file, ledgerFrom)
 	case OldGapsRecord:
@@ -115,6 +116,7 @@ func (ch *Channel) EndReplay(expired span.Set[timeline.Slot]) {
 		for from, to := range expired.Ranges() {
 			t.ledger.Delete(from, to)
 		}
+		t.noteTop()
 		for _, e := range t.ledger {
 			ch.ledgers.count(e.Val.File, e.To-e.From)
 		}

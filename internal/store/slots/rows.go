@@ -11,6 +11,9 @@ import (
 
 // RowFrom returns the first row within [from, to) that is decided on every track.
 func (ch *Channel) RowFrom(from, to timeline.Slot) (outcome.Row, bool) {
+	if slices.ContainsFunc(ch.Tracks, func(t *Track) bool { return t.top <= from }) {
+		return outcome.Row{}, false
+	}
 	var choices [config.MaxTracks]outcome.Choice
 	end := to
 	for i := 0; i < len(ch.Tracks); i++ {
@@ -26,17 +29,14 @@ func (ch *Channel) RowFrom(from, to timeline.Slot) (outcome.Row, bool) {
 		}
 	}
 	row := outcome.Row{From: from, To: end, Tracks: append([]outcome.Choice(nil), choices[:len(ch.Tracks)]...)}
-	return row, ch.knowsTracksOf(choices[ch.Cfg.Lead()].Marks)
+	return row, ch.knowsTracksOf(choices[ch.lead.Index].Marks)
 }
 
 // Top returns one past the newest slot that every track has reached.
 func (ch *Channel) Top() timeline.Slot {
 	top := config.Forever
 	for _, t := range ch.Tracks {
-		if len(t.ledger) == 0 {
-			return ch.LowWatermark.Below
-		}
-		top = min(top, t.ledger[len(t.ledger)-1].To)
+		top = min(top, t.top)
 	}
 	return max(top, ch.LowWatermark.Below)
 }
@@ -66,7 +66,7 @@ func (ch *Channel) AiredBelow() timeline.Slot {
 	aired := ch.LowWatermark.Below
 	for _, t := range ch.Tracks {
 		if !t.IsText() {
-			aired = max(aired, t.Reach(func(*Range) bool { return false }))
+			aired = max(aired, t.top)
 		}
 	}
 	return aired
@@ -75,7 +75,7 @@ func (ch *Channel) AiredBelow() timeline.Slot {
 // MayResumeFrom reports whether this store has voted for a short window at or above slot n, or learned of one.
 func (ch *Channel) MayResumeFrom(n timeline.Slot) bool {
 	t := ch.Lead()
-	return slices.ContainsFunc(t.Ledger().Within(n, config.Forever), func(e span.Span[Entry]) bool { return e.Val.Marks.Has(outcome.Resumes) }) ||
+	return n < t.top && slices.ContainsFunc(t.Ledger().Within(n, config.Forever), func(e span.Span[Entry]) bool { return e.Val.Marks.Has(outcome.Resumes) }) ||
 		slices.ContainsFunc(t.Open().Within(n, config.Forever), func(r Span) bool { return r.Val.Mine().Vote.Marks.Has(outcome.Resumes) })
 }
 

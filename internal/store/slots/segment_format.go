@@ -24,7 +24,7 @@ func (t *Track) mayMixFormats() bool {
 func (t *Track) FirstPart(n timeline.Slot) (first outcome.Value, known bool) {
 	known = true
 	for earlier := max(t.Channel.Cfg.SegmentStart(n), t.Channel.Cfg.First); earlier < n; earlier++ {
-		if e := t.ledger.At(earlier); e != nil && !e.Val.IsGap() {
+		if e := t.Decided(earlier); e != nil && !e.Val.IsGap() {
 			return e.Val.Value, true
 		}
 		known = known && !t.Awaits(earlier)

@@ -10,19 +10,19 @@ import (
 )
 
 // Now returns the source's time, as this site sees it. Deadlines, ends and retention all go by it.
-func (ch *Channel) Now() time.Duration { return ch.Source.Proven(ch.Clock.Now) }
+func (ch *Channel) Now() time.Duration { return ch.Source.Proven(&ch.Clock.Now) }
 
 // HostNow returns the same by this node's time of day.
 func (ch *Channel) HostNow() time.Duration { return ch.Clock.Now.Wall.Sub(ch.Cfg.Epoch) }
 
 // SlotAt returns the slot that has that time of the source.
-func (ch *Channel) SlotAt(t time.Duration) timeline.Slot { return ch.Cfg.Segment.Into(t) }
+func (ch *Channel) SlotAt(t time.Duration) timeline.Slot { return ch.slot.Into(t) }
 
 // Slot returns the one that is being made.
 func (ch *Channel) Slot() timeline.Slot { return ch.SlotAt(ch.Now()) }
 
 // Late returns how long ago slot n ended.
-func (ch *Channel) Late(n timeline.Slot) time.Duration { return ch.Now() - ch.Cfg.Segment.Times(n+1) }
+func (ch *Channel) Late(n timeline.Slot) time.Duration { return ch.Now() - ch.slot.Times(n+1) }
 
 // Deadline is how late a site's own copy may be.
 func (ch *Channel) Deadline() time.Duration { return policy.Deadline(ch.Segment) }
@@ -78,7 +78,7 @@ func (t *Track) HoldsUpPeriod(sp *Span) bool {
 		return false
 	}
 	for n := sp.To; n <= t.Channel.WindowFrom(); n++ {
-		if e := t.ledger.At(n); e == nil || e.Val.IsGap() || e.Val.Marks.Has(outcome.Paused) {
+		if e := t.Decided(n); e == nil || e.Val.IsGap() || e.Val.Marks.Has(outcome.Paused) {
 			return false
 		}
 	}

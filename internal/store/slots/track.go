@@ -6,7 +6,6 @@ import (
 	"lockstep/internal/base/span"
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/outcome"
-	"lockstep/internal/plan/config"
 	"lockstep/internal/protocol/paxos"
 )
 
@@ -18,11 +17,14 @@ type Track struct {
 	Index   uint8
 	Differs bool // the site's last copy was unlike another site's; see Compare
 
+	// Most calls find a track out of the processor's cache, and read only these.
+	text   bool
+	top    timeline.Slot // where the ledger ends, or BeforeAll
+	clear  timeline.Slot
 	open   span.Map[Range]
 	ledger span.Map[Entry]
-	inits  inits
-	clear  timeline.Slot
 
+	inits   inits
 	oldGaps span.Set[timeline.Slot] // see old_gaps.go
 }
 
@@ -31,6 +33,21 @@ func (t *Track) Open() span.Map[Range] { return t.open }
 
 // Ledger returns the decided slots, for reading.
 func (t *Track) Ledger() span.Map[Entry] { return t.ledger }
+
+// Decided returns slot n's entry in the ledger, or nil.
+func (t *Track) Decided(n timeline.Slot) *span.Span[Entry] {
+	if n >= t.top {
+		return nil
+	}
+	return t.ledger.At(n)
+}
+
+// noteTop follows every change of the ledger.
+func (t *Track) noteTop() {
+	if t.top = BeforeAll; len(t.ledger) > 0 {
+		t.top = t.ledger[len(t.ledger)-1].To
+	}
+}
 
 // Clear returns the slot from which the store has neither voted nor learned an outcome.
 func (t *Track) Clear() timeline.Slot { return t.clear }
@@ -42,16 +59,14 @@ func (t *Track) NoteVoted(to timeline.Slot) { t.clear = max(t.clear, to) }
 func (t *Track) RecallVoted() { t.clear = t.Reach(func(r *Range) bool { return r.Mine().Voted }) }
 
 // IsLead reports whether this is the channel's Lead.
-func (t *Track) IsLead() bool { return t == t.Channel.Lead() }
+func (t *Track) IsLead() bool { return t == t.Channel.lead }
 
 // IsText reports whether the track has subtitles.
-func (t *Track) IsText() bool {
-	return int(t.Index) < len(t.Channel.Cfg.Tracks) && t.Channel.Cfg.Tracks[t.Index].Kind == config.Text
-}
+func (t *Track) IsText() bool { return t.text }
 
 // Awaits reports whether slot n is this store's, and it has still to learn the outcome.
 func (t *Track) Awaits(n timeline.Slot) bool {
-	return n >= t.Channel.LowWatermark.Below && t.Channel.MembershipAt(n).Mine && t.ledger.At(n) == nil
+	return n >= t.Channel.LowWatermark.Below && t.Channel.MembershipAt(n).Mine && t.Decided(n) == nil
 }
 
 // LacksOutcome reports whether any slot of [from, to) is not in the ledger.
@@ -62,22 +77,18 @@ func (t *Track) LacksOutcome(from, to timeline.Slot) bool {
 
 // Completed reports whether this site's encoder delivered a complete copy of slot n.
 func (t *Track) Completed(n timeline.Slot) bool {
-	e, r := t.ledger.At(n), t.open.At(n)
+	e, r := t.Decided(n), t.open.At(n)
 	return e != nil && e.Val.own >= OwnComplete || r != nil && r.Val.own >= OwnComplete
 }
 
 // Reach returns one past the highest slot that is decided, or is in a range that counts.
 func (t *Track) Reach(counts func(*Range) bool) timeline.Slot {
-	reach := BeforeAll
-	if len(t.ledger) > 0 {
-		reach = t.ledger[len(t.ledger)-1].To
-	}
-	for i := len(t.open) - 1; i >= 0 && t.open[i].To > reach; i-- {
+	for i := len(t.open) - 1; i >= 0 && t.open[i].To > t.top; i-- {
 		if counts(&t.open[i].Val) {
 			return t.open[i].To
 		}
 	}
-	return reach
+	return t.top
 }
 
 // Reach is track.reach for all the tracks, and at least the low watermark.
@@ -91,7 +102,7 @@ func (ch *Channel) Reach(counts func(*Range) bool) timeline.Slot {
 
 // MediaEnd returns one past the highest slot that is decided for media, or n if that is higher.
 func (t *Track) MediaEnd(n timeline.Slot) timeline.Slot {
-	for i := len(t.ledger) - 1; i >= 0 && t.ledger[i].To > n; i-- {
+	for i := len(t.ledger) - 1; t.top > n && i >= 0 && t.ledger[i].To > n; i-- {
 		if !t.ledger[i].Val.IsGap() {
 			return t.ledger[i].To
 		}

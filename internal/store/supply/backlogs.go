@@ -16,7 +16,8 @@ import (
 
 // backlog is what one encoder last said that it owes of a channel.
 type backlog struct {
-	report    ProgressReport
+	from      string
+	pending   [][]Slots
 	heardAt   time.Duration // running time
 	dismissed bool          // it has posted again without the channel
 }
@@ -27,14 +28,14 @@ func (ch *Channel) noteBacklog(st *ProgressReport) {
 		return
 	}
 	ch.backlogs = slices.DeleteFunc(ch.backlogs, func(b backlog) bool {
-		return b.report.From == st.From || ch.Clock.RanSince(b.heardAt) >= ch.Cluster.WaitForSite
+		return b.from == st.From || ch.Clock.RanSince(b.heardAt) >= ch.Cluster.WaitForSite
 	})
-	ch.backlogs = append(ch.backlogs, backlog{report: ProgressReport{From: st.From, Pending: st.Pending}, heardAt: ch.Clock.Running()})
+	ch.backlogs = append(ch.backlogs, backlog{from: st.From, pending: st.Pending, heardAt: ch.Clock.Running()})
 }
 
 func (ch *Channel) dismissBacklog(encoder string) {
 	for i := range ch.backlogs {
-		if b := &ch.backlogs[i]; b.report.From == encoder {
+		if b := &ch.backlogs[i]; b.from == encoder {
 			b.dismissed = true
 		}
 	}
@@ -43,7 +44,7 @@ func (ch *Channel) dismissBacklog(encoder string) {
 // hasBacklog reports whether an encoder meets a condition, other than the progress source while that speaks.
 func (t *Track) hasBacklog(meets func(*backlog) bool) bool {
 	for i := range t.ch.backlogs {
-		if b := &t.ch.backlogs[i]; (b.report.From != t.ch.progressSource.From || t.ch.progressSourceSilent(false)) && meets(b) {
+		if b := &t.ch.backlogs[i]; (b.from != t.ch.progressSource.From || t.ch.progressSourceSilent(false)) && meets(b) {
 			return true
 		}
 	}
@@ -53,7 +54,7 @@ func (t *Track) hasBacklog(meets func(*backlog) bool) bool {
 // comesFromFormer reports whether an encoder that no longer cuts the channel is speaking, and owes some of a range.
 func (t *Track) comesFromFormer(sp *slots.Span) bool {
 	return t.hasBacklog(func(b *backlog) bool {
-		return b.report.owes(t.Index, sp.From, sp.To) && !b.dismissed && t.ch.Clock.RanSince(b.heardAt) < policy.Patience(t.ch.Segment, false)
+		return owes(b.pending, t.Index, sp.From, sp.To) && !b.dismissed && t.ch.Clock.RanSince(b.heardAt) < policy.Patience(t.ch.Segment, false)
 	})
 }
 
@@ -77,7 +78,7 @@ func (t *Track) mayBeLeftOnDisk(sp *slots.Span) bool {
 func (t *Track) wasOwed(sp *slots.Span) bool {
 	ch := t.ch
 	return t.hasBacklog(func(b *backlog) bool {
-		mayOwe := b.report.owes(t.Index, sp.From, sp.To) || ch.missedInPause(b, sp.To-1)
+		mayOwe := owes(b.pending, t.Index, sp.From, sp.To) || ch.missedInPause(b, sp.To-1)
 		return mayOwe && !b.dismissed && ch.Clock.RanSince(b.heardAt) < ch.Cluster.WaitForSite
 	})
 }

@@ -1,10 +1,8 @@
 package supply
 
 import (
-	"slices"
 	"time"
 
-	"lockstep/internal/media/timeline"
 	"lockstep/internal/protocol/wire"
 	"lockstep/internal/store/policy"
 )
@@ -82,13 +80,7 @@ func (ch *Channel) isStalled() bool {
 
 // hasOverdue reports whether a report owes an overdue slot of the live window. For older ones, media wins anyway.
 func (ch *Channel) hasOverdue(st *ProgressReport) bool {
-	overdue := ch.SlotAt(ch.Now() - ch.Deadline())
-	return slices.ContainsFunc(ch.tracks, func(t *Track) bool { return t.isOwedLive(st, overdue) })
-}
-
-// isOwedLive reports whether a report owes a slot of the live window, below end. Most owe none at all, which is quicker to see.
-func (t *Track) isOwedLive(st *ProgressReport, end timeline.Slot) bool {
-	return st.owes(t.Index, 0, end) && st.owes(t.Index, t.ch.WindowFrom(), end)
+	return ch.owesLive(st, ch.SlotAt(ch.Now()-ch.Deadline()), func(*Track) bool { return true })
 }
 
 // restate brings a track's part of the status up to date.

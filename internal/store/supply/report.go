@@ -132,8 +132,17 @@ func (ch *Channel) isLagging() bool {
 
 // owesMedia reports whether a report owes pictures or sound of a live slot that ended at least so long ago.
 func (ch *Channel) owesMedia(st *ProgressReport, ago time.Duration) bool {
-	end := ch.SlotAt(ch.Now() - ago)
-	return slices.ContainsFunc(ch.tracks, func(t *Track) bool { return !t.IsText() && t.isOwedLive(st, end) })
+	return ch.owesLive(st, ch.SlotAt(ch.Now()-ago), func(t *Track) bool { return !t.IsText() })
+}
+
+// owesLive reports whether a report owes a slot of the live window, below end, on a track that counts. Most owe none at all, which is quicker to see.
+func (ch *Channel) owesLive(st *ProgressReport, end timeline.Slot, counts func(*Track) bool) bool {
+	for i := range uint8(len(ch.tracks)) {
+		if st.owes(i, 0, end) && counts(ch.tracks[i]) && st.owes(i, ch.WindowFrom(), end) {
+			return true
+		}
+	}
+	return false
 }
 
 // Dismiss says that an encoder's progress reports are being replaced by a post, which may leave the channel out.
@@ -152,7 +161,11 @@ func (ch *Channel) EncoderReports() bool { return ch.progressSource.From != "" }
 
 // owes reports whether the report has any of a track's slots [from, to).
 func (f *ProgressReport) owes(track uint8, from, to timeline.Slot) bool {
-	return int(track) < len(f.Pending) && slices.ContainsFunc(f.Pending[track], func(pending Slots) bool { return pending.From < to && from < pending.To })
+	return owes(f.Pending, track, from, to)
+}
+
+func owes(pending [][]Slots, track uint8, from, to timeline.Slot) bool {
+	return int(track) < len(pending) && slices.ContainsFunc(pending[track], func(owed Slots) bool { return owed.From < to && from < owed.To })
 }
 
 // spokeAfter reports whether the last progress report was made after that time of the source. One from a progress source

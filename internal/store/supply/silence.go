@@ -89,7 +89,7 @@ func (ch *Channel) awaitsFirstReport() bool {
 // isWorthWaitingFor reports whether a copy from an encoder that is away could still spare a range its gap.
 // So one that has gone for good costs nothing while the others deliver.
 func (t *Track) isWorthWaitingFor(sp *slots.Span) bool {
-	if t.IsText() && t.ch.Lead().Ledger().At(sp.To-1) != nil {
+	if t.IsText() && t.ch.Lead().Decided(sp.To-1) != nil {
 		return false
 	}
 	others := sp.Val.Others()

@@ -75,8 +75,8 @@ func (ch *Channel) StatedBy(p *health.Peer) *wire.Status {
 
 var unknownStatus wire.Status
 
-// OwnHints returns what this store's status says of them.
-func (ch *Channel) OwnHints() wire.Hints { return ch.statuses.own.Hints }
+// OwnHints returns what this store's status says of them, for reading.
+func (ch *Channel) OwnHints() *wire.Hints { return &ch.statuses.own.Hints }
 
 // sourceNow returns the source's time at the peer, less the time that its envelopes take. Its status must be current.
 func (ps *peerStatus) sourceNow(clock *health.Clock) time.Duration {

@@ -98,11 +98,11 @@ func (t *Track) Supply(sp *slots.Span) policy.Supply {
 		return policy.Missing
 	}
 	late, gone := ch.Late(last), t.encoderGone(sp)
-	fromFormer, leftOnDisk := t.comesFromFormer(sp), t.mayBeLeftOnDisk(sp)
+	fromFormer := t.comesFromFormer(sp)
 	pending := !gone && ch.progressSource.owes(t.Index, sp.From, sp.To) || fromFormer
 	isFilled := fromFormer || pending && ch.Cfg.Feed != nil && ch.Cfg.Feed.HasBackup() // the other input makes a short slot again
 	ruledOut := sp.Val.Own() == slots.OwnShort && !isFilled || sp.From == last && t.Distrusted(&sp.Val, last) || t.OutOfStep(sp)
-	if t.textMissing(sp, late, pending) && (gone || ch.spokeAfter(ch.Cfg.Segment.Times(last)+ch.Cfg.Duration()/2)) && !t.MayRecover(sp.From) && !leftOnDisk {
+	if t.textMissing(sp, late, pending) && (gone || ch.spokeAfter(ch.Cfg.Segment.Times(last)+ch.Cfg.Duration()/2)) && !t.MayRecover(sp.From) && !t.mayBeLeftOnDisk(sp) {
 		return policy.Missing
 	}
 	pending = pending || t.IsText() && !gone && ch.owesPictures(sp.From, sp.To) // subtitles may come with those, however late
@@ -117,7 +117,7 @@ func (t *Track) Supply(sp *slots.Span) policy.Supply {
 		return policy.Withheld
 	case pending || t.Uploading(sp.From, sp.To):
 		return policy.Arriving
-	case late >= ch.Deadline() && (ch.spokeOf(sp) || gone) && !leftOnDisk:
+	case late >= ch.Deadline() && (ch.spokeOf(sp) || gone) && !t.mayBeLeftOnDisk(sp):
 		return policy.Missing
 	}
 	return policy.Expected

@@ -38,7 +38,7 @@ func (ch *Channel) picturesDecidedAt(from, to timeline.Slot) time.Duration {
 		if start, end := t.Ledger().Hole(from, to); start < end {
 			return agenda.NotDue
 		}
-		at = max(at, t.Ledger().At(to-1).Val.LearnedAt())
+		at = max(at, t.Decided(to-1).Val.LearnedAt())
 	}
 	return at
 }

@@ -72,7 +72,7 @@ func (f *Fetch) IsLive() bool { return f.class == policy.LiveFetch }
 
 // LacksInit reports whether the bytes for an undecided slot have come without their init segment.
 func (t *Track) LacksInit(f *Fetch) bool {
-	return t.Ledger().At(f.Slot) == nil && t.Init(f.Value.Init) == nil
+	return t.Decided(f.Slot) == nil && t.Init(f.Value.Init) == nil
 }
 
 // End frees the share of a link that a fetch had, and judges the link and the peer by it.

@@ -157,7 +157,7 @@ func (s *Scheduler) StartRepairs() {
 			queue = &s.spares
 		}
 		next := (*queue)[len(*queue)-1]
-		t, e := next.t, next.t.Ledger().At(next.slot)
+		t, e := next.t, next.t.Decided(next.slot)
 		optional := queue == &s.spares || t.ch.retention.InOneArchive(next.slot) // a full disk would give it up again
 		if e == nil || !t.wants(next.slot, &e.Val) {
 			t.ch.unrepaired--
@@ -214,7 +214,7 @@ func (s *Scheduler) takeBack() bool {
 
 // spare reports whether a decided segment is in two places already, so that its repair can wait.
 func (t *Track) spare(n timeline.Slot) bool {
-	return n < t.ch.retention.ArchivedBelow() || t.SafeElsewhere(n, &t.Ledger().At(n).Val)
+	return n < t.ch.retention.ArchivedBelow() || t.SafeElsewhere(n, &t.Decided(n).Val)
 }
 
 // askWhoHolds reports whether there was a live peer to ask that is not known to hold a segment.

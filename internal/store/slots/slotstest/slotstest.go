@@ -53,12 +53,14 @@ func New(tb testing.TB) *Rig {
 	book := &slots.Book{Store: "a", Cluster: cluster, Clock: &clock, Self: &self, Peers: &peers, Commits: new(commit.Group)}
 
 	ch := book.Add(cfg.ID())
-	ch.Cfg, ch.Fingerprint, ch.Segment, ch.LowWatermark = cfg, cfg.Fingerprint(), cfg.SegmentDuration(), outcome.Outset(First)
+	ch.AddTrack()
+	ch.Configure(cfg)
+	ch.Fingerprint, ch.LowWatermark = cfg.Fingerprint(), outcome.Outset(First)
 	ch.Source = timeline.Clock{Epoch: cfg.Epoch, Segment: ch.Segment, MaxSkew: cluster.MaxSourceSkew}
 	for site := range ch.Tenures {
 		ch.Tenures[site] = cluster.Tenures(outcome.Site(site), cfg)
 	}
-	r := &Rig{Channel: ch, Track: ch.AddTrack(), B: peers.Named("b"), C: peers.Named("c"), tb: tb}
+	r := &Rig{Channel: ch, Track: ch.Lead(), B: peers.Named("b"), C: peers.Named("c"), tb: tb}
 	r.Heard = []*health.Peer{r.B, r.C}
 	voters := [...]*health.Peer{nil, r.B, r.C}
 	ch.Memberships = []slots.Membership{{From: slots.BeforeAll, To: config.Forever, Member: true, Named: true, Mine: true, Peers: voters}}
