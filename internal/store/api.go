@@ -54,6 +54,8 @@ type Options struct {
 	// TurnIsOver reports whether the call under way has kept others waiting for long enough. Work on many channels
 	// then stops, and returns what is left. If it is nil, none ever is.
 	TurnIsOver func() bool
+	// GeneralOnly turns the straight path off, which changes nothing but the cost (journal/straight-path.md). It is for tests of just that.
+	GeneralOnly bool
 }
 
 // What the two logs keep, in their own terms.

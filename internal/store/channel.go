@@ -220,6 +220,7 @@ func (ch *channel) chores() {
 	ch.s.counters.Outranked += ch.comparison.Close()
 	ch.routes.CompareRoutes()
 	ch.supply.TendStatuses(ch.routes.Hints())
+	ch.routes.ForgetRoutes()
 	ch.subscribe()
 	ch.voters.NoteOldest()
 	for _, t := range ch.tracks {

@@ -12,7 +12,8 @@
 // Read package slots first, then api.go, store.go and channel.go. Then follow one slot:
 //
 //	uploads.go   the site's own copy is complete
-//	vote.go      its range takes a step, by the rules of packages policy and paxos
+//	steady.go    its range takes the four moves of the straight path
+//	vote.go      or after any fault a step by the general rules of package policy, in a scene (scene.go)
 //	parts.go     the site's record goes to the peers, and theirs come
 //	commit.go    but each leaves only once it is synced
 //	outcomes.go  two votes have decided the slot

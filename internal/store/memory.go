@@ -33,8 +33,7 @@ func (s *Store) MayReserve(ref Ref, now timeline.Instant) bool {
 	if err != nil || !t.Differs {
 		return false
 	}
-	sites := t.ch.routes.SitesOf(t.Track, ref.Slot)
-	route, ok := sites.Route(0)
+	route, ok := t.ch.routes.RouteOf(t.Track, ref.Slot, 0)
 	return ok && route.Sender != s.site && route.Receiver != s.site && t.ch.Late(ref.Slot) < t.ch.Segment/2
 }
 

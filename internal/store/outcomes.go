@@ -64,6 +64,9 @@ func (t *track) enter(from, to timeline.Slot, choice outcome.Choice) {
 	t.ch.News++
 	open := t.Open().At(from)
 	voted := open != nil && open.Val.Mine().Voted
+	if open != nil && open.Val.Contested {
+		s.counters.Contested += to - from
+	}
 	var why gaprule.Reason
 	if voted && choice.IsLost() {
 		why = open.Val.Why

@@ -40,7 +40,8 @@ type Store struct {
 	site    outcome.Site
 	cluster *config.Cluster
 
-	turnIsOver func() bool
+	turnIsOver  func() bool
+	generalOnly bool
 
 	lostStateAt time.Duration // or when it started, if that is later
 	droppedAt   time.Duration // when it last looked for channels to drop
@@ -103,7 +104,7 @@ func Open(o Options, now timeline.Instant) (*Store, error) {
 		return nil, fmt.Errorf("the cluster has no store named %q", o.Name)
 	}
 	s := newStore(o.Name, stores[i].Site, o.Env, now)
-	s.log = o.Log
+	s.log, s.generalOnly = o.Log, o.GeneralOnly
 	if o.TurnIsOver != nil {
 		s.turnIsOver = o.TurnIsOver
 	}

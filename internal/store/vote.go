@@ -2,30 +2,36 @@ package store
 
 import (
 	"slices"
-	"time"
 
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/outcome"
 	"lockstep/internal/plan/config"
 	"lockstep/internal/protocol/paxos"
 	"lockstep/internal/store/agenda"
-	"lockstep/internal/store/gaprule"
 	"lockstep/internal/store/health"
 	"lockstep/internal/store/policy"
-	"lockstep/internal/store/routes"
 	"lockstep/internal/store/slots"
 )
 
 // step makes the site's moves in a range, and then records and tells them. The range may be gone after.
 func (t *track) step(sp *slots.Span) {
-	ch, s, r := t.ch, t.ch.s, &sp.Val
+	ch, n := t.ch, sp.From
 	ch.News++
-	if !t.IsLead() {
-		defer ch.stepAwaitingCues(sp.From)
+	sp.Val.DropForgotten(ch.MembershipAt(n))
+	before := sp.Val.Mine()
+	if !t.stepSteadily(sp, &before) {
+		t.contest(sp, &before)
 	}
-	membership := ch.MembershipAt(sp.From)
-	r.DropForgotten(membership)
-	before, spared, picked, scene := r.Mine(), r.Spared, r.Picked, t.scene(sp)
+	if !t.IsLead() {
+		ch.stepAwaitingCues(n)
+	}
+}
+
+// contest is step by the general rules, which have an answer to every fault. before is the site's record as it was last saved and told.
+func (t *track) contest(sp *slots.Span, before *paxos.Record) {
+	ch, s, r := t.ch, t.ch.s, &sp.Val
+	r.Contested = true
+	membership, spared, picked, scene := ch.MembershipAt(sp.From), r.Spared, r.Picked, t.scene(sp)
 	role, _ := ch.voters.RoleAt(sp.From)
 	var wanted policy.Fetch
 	var fetches bool
@@ -57,38 +63,23 @@ func (t *track) step(sp *slots.Span) {
 		}
 	}
 	if fetches {
-		if !ch.catchup.MayBeLeftOut(t.Track, sp.From) {
-			t.transfer.Fetch(sp, wanted, &scene)
-		}
-		if !r.InLine() {
-			scene.Due = min(scene.Due, scene.Now+2*scene.RepairAfter) // to judge the attempt
-		}
+		t.fetch(sp, wanted, &scene)
 	}
 	if t.IsLead() && r.Picked != picked && scene.Pick.Mixed {
 		t.WakeOtherTracks(sp.From)
 	}
-	mine := r.Mine()
-	if mine.Promised > 0 && before.Promised == 0 {
-		s.counters.Ballots += sp.To - sp.From
-	}
-	if mine.Voted {
-		t.NoteVoted(sp.To)
-		t.formats.HoldNamed(nil, mine.Vote.Names) // if it is this store's own proposal, from the record
-	}
-	if choice, ok := r.Decided(); ok {
-		t.decide(sp.From, sp.To, choice)
+	r.Unsaved = r.Unsaved || r.Spared != spared
+	if t.conclude(sp, before) {
 		return
 	}
-	if mine != before && mine.Binding() || r.Spared != spared {
-		t.SaveRange(sp)
-	}
+	mine := r.Mine()
 	outOfStep := t.OutOfStep(sp)
 	lends := (role != slots.Voter || (r.KeptBack() || lacksKeys) && r.AtRisk(&scene) || r.LacksOffered()) && r.HasCopy() && !outOfStep
 	if s.self.Stuck && slots.IsLacked(sp) { // its offer, and any loan that it has told of, may be waiting for the disk
 		lends = (r.HasCopy() || r.InMemory) && !outOfStep
 	}
 	spare := r.Spare(&scene)
-	news := mine != before || lends != r.Lending || spare != r.LentSpare || role != r.Role && mine != paxos.Record{}
+	news := mine != *before || lends != r.Lending || spare != r.LentSpare || role != r.Role && mine != paxos.Record{}
 	news = news || membership.LacksForOutgoing(r, scene.Own) && r.Supply != scene.Own
 	if s.loans.Tell(t.Track, sp, &scene, ch.retention.PairHasRoom()) {
 		news = true
@@ -104,7 +95,43 @@ func (t *track) step(sp *slots.Span) {
 		scene.Due = min(scene.Due, scene.Now+policy.Recheck)
 	}
 	r.Role, r.Lending, r.LentSpare, r.Supply, r.DueAt = role, lends, spare, scene.Own, scene.Due
-	for _, p := range membership.Peers {
+	t.tellPeers(sp, news, &scene)
+}
+
+func (t *track) fetch(sp *slots.Span, wanted policy.Fetch, scene *policy.Scene) {
+	if !t.ch.catchup.MayBeLeftOut(t.Track, sp.From) {
+		t.transfer.Fetch(sp, wanted, scene)
+	}
+	if !sp.Val.InLine() {
+		scene.Due = min(scene.Due, scene.Now+2*scene.RepairAfter) // to judge the attempt
+	}
+}
+
+// conclude records a step's moves. It reports whether they have decided the range, which is then gone.
+func (t *track) conclude(sp *slots.Span, before *paxos.Record) (decided bool) {
+	r, mine := &sp.Val, sp.Val.Mine()
+	if mine.Promised > 0 && before.Promised == 0 {
+		t.ch.s.counters.Ballots += sp.To - sp.From
+	}
+	if mine.Voted {
+		t.NoteVoted(sp.To)
+		t.formats.HoldNamed(nil, mine.Vote.Names) // if it is this store's own proposal, from the record
+	}
+	if choice, ok := r.Decided(); ok {
+		t.decide(sp.From, sp.To, choice)
+		return true
+	}
+	if mine != *before && mine.Binding() || r.Unsaved {
+		t.SaveRange(sp)
+	}
+	return false
+}
+
+// tellPeers ends a step. It sends the site's part to the peers that lack it, and plans the next look at the range.
+func (t *track) tellPeers(sp *slots.Span, news bool, scene *policy.Scene) {
+	ch, r, age := t.ch, &sp.Val, agenda.AgeOf(scene.Old)
+	peers := ch.MembershipAt(sp.From).Peers[:]
+	for _, p := range peers {
 		switch {
 		case p == nil:
 		case r.ToldAt[p.Site] == health.Never && !news && (!scene.Overdue || scene.Own == policy.Arriving):
@@ -113,62 +140,10 @@ func (t *track) step(sp *slots.Span) {
 			t.tellPart(p, sp)
 		}
 	}
-	age := agenda.AgeOf(scene.Old)
 	ch.Due.Wake(age, r.NextLook(age, scene.Now))
-	if !alone {
+	if slices.ContainsFunc(peers, (*health.Peer).Live) {
 		ch.Due.Wake(age, scene.Now+policy.Repeat) // its record may be lost
 	}
-}
-
-// scene gathers what the policy needs to know of a range.
-func (t *track) scene(sp *slots.Span) policy.Scene {
-	ch, s, last := t.ch, t.ch.s, sp.To-1
-	now, late := s.clock.Running(), ch.Late(last)
-	scene := policy.Scene{
-		Now: now, Due: now + policy.IdleRecheck,
-		Segment: ch.Segment, RepairAfter: s.cluster.RepairAfter, WaitForSite: max(s.cluster.WaitForSite, ch.Cfg.WaitForEncoder),
-		Sites: t.ch.routes.SitesOf(t.Track, sp.From), Own: t.supply.Supply(sp), Marks: t.MarksAt(&sp.Val, last) | t.ch.catchup.ResumeMarks(t.Track, sp), Cues: t.ch.cues.CuesOf(t.Track, sp),
-		Slot: gaprule.Slot{Number: sp.From, Late: ch.Late(sp.From), Overdue: late >= ch.Deadline()}, Old: last < ch.LiveFrom(),
-		Paused: t.Awaits(last - ch.Cfg.Slots(outcome.PauseSlots)),
-	}
-	if scene.Marks.Has(outcome.Resumes) {
-		scene.Cues = ch.cues.WithLeadIn(scene.Cues, sp.From)
-	}
-	scene.Busy = s.clock.Saturated
-	if late >= ch.Segment/2 && ch.AllOverloaded(sp.From) || ch.catchup.LeavesToSender(t.Track) {
-		scene.OverloadedAfter()
-	}
-	if late >= ch.Segment {
-		ch.routes.MarkFetchFailing(&scene.Sites, sp.From)
-	}
-	t.formats.Present(sp, &scene)
-	scene.Rank()
-	ch.routes.NoteFlows(&scene, sp.From)
-	ch.retention.NoteRoom(sp, ch.opened, &scene)
-	for site, p := range sp.Val.Lenders {
-		scene.Peers[site].Lends = p.Live()
-	}
-	scene.Held, scene.InLine = t.Usable(sp), sp.Val.Queued[policy.CatchUpFetch]
-	ch.comparison.AddTo(&scene, t.Track, sp)
-	scene.Unmatched = routes.Unmatched(t.Track, &scene.Sites)
-	scene.OnStandby = s.cluster.Standby
-	scene.Aged = last < ch.WindowFrom() && !t.HoldsUpPeriod(sp)
-	scene.Passed = scene.Late <= -ch.Cfg.Duration() && t.MediaEnd(sp.To) > sp.To
-	ahead := min(-scene.Late, ch.Cfg.Segment.Times(sp.From+1)-ch.HostNow())
-	scene.Early = ahead > ch.Segment && !scene.Passed && !t.IsText() // subtitles may be made in advance
-	leasedFor := ch.leases.LeasedFor(last)
-	scene.Leased = leasedFor > 0
-	for _, in := range [...]time.Duration{leasedFor, ch.supply.ShortFrom() - late, ch.Deadline() - late} {
-		if in > 0 {
-			scene.Due = min(scene.Due, now+in)
-		}
-	}
-	t.supply.HurryText(sp, &scene)
-	if scene.MayGiveUp(&sp.Val.Contest) || scene.Subtitles {
-		scene.Statuses = t.supply.Statuses(sp.From)
-		scene.LiveIsLate = scene.Overdue && !scene.Aged && !scene.Unpaired && ch.supply.LiveIsLate()
-	}
-	return scene
 }
 
 // awaitsCues reports whether more cues for a range of the lead track may be on their way.

@@ -84,7 +84,7 @@ func (s *storeNode) boot() {
 	s.streams = map[store.Stream]time.Duration{}
 	s.core, err = store.Open(store.Options{
 		Cluster: s.loaded, Name: s.name, Env: s, Saved: saved, Boot: s.dice.Uint64() | 1,
-		Restored: s.mustDeclare(saved), Log: s.log.With("node", s.name),
+		Restored: s.mustDeclare(saved), Log: s.log.With("node", s.name), GeneralOnly: s.generalOnly,
 	}, s.instant())
 	if err != nil {
 		s.failf("store does not start", "%s: %v", s.name, err)

@@ -72,6 +72,7 @@ type world struct {
 	prints    map[*config.Channel]uint64 // see fingerprint
 
 	oneLane       bool   // a store does all its work in the order in which it came
+	generalOnly   bool   // the stores' straight path is off
 	steadyTime    bool   // see keepSteadyTime
 	hadClockFault bool   // a clock has been stepped or slewed, or the source has jumped
 	onTime        bool   // a scene demands promise 5, whatever the sites' health

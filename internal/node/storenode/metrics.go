@@ -145,6 +145,7 @@ func (c statusCollector) Collect(out chan<- prometheus.Metric) {
 	m.Counter("copies_total", copies, s.Counters.Complete, "verdict", "complete")
 	m.Counter("copies_total", copies, s.Counters.Short, "verdict", "short")
 	m.Counter("flawed_copies_total", "Complete copies from this site's encoders that ranked last.", s.Counters.Flawed)
+	m.Counter("contested_total", "Slots that left the straight path, which costs the least.", s.Counters.Contested)
 	m.Counter("ballots_total", "Slots that needed a ballot above 0.", s.Counters.Ballots)
 	m.Counter("fetches_total", "Fetches of a peer's copy.", s.Counters.Fetches)
 	m.Counter("failed_fetches_total", "Fetches that failed.", s.Counters.FailedFetches)

@@ -208,3 +208,6 @@ func (ch *Channel) Spells() []evidence.Spell {
 
 // HasEvidence reports whether any site has lately stated evidence of the track.
 func (ch *Channel) HasEvidence(t *slots.Track) bool { return ch.book.Knows(int(t.Index)) }
+
+// HasAnyEvidence reports whether any has, of any track, since the store started.
+func (ch *Channel) HasAnyEvidence() bool { return !ch.book.IsEmpty() }

@@ -210,6 +210,9 @@ func (b *Book) likenClosed(t *track, sc *Scene) {
 // Knows reports whether the book has evidence of any slot of a track.
 func (b *Book) Knows(track int) bool { return track < len(b.tracks) && len(b.tracks[track].slots) > 0 }
 
+// IsEmpty reports whether it has never been given any evidence.
+func (b *Book) IsEmpty() bool { return len(b.tracks) == 0 }
+
 // Made returns each site's evidence of the first track of slot n of which it has stated any, and whether any two copies
 // differ in provenance. One site's may, if its encoder has restarted between them.
 func (b *Book) Made(n timeline.Slot) (made Set, mixed bool) {

@@ -78,5 +78,8 @@ func (p *Peer) ReviewQuiet() (changed bool) {
 	return ready && s.quiet != was
 }
 
+// IsQuiet reports what that found last. p may be nil.
+func (p *Peer) IsQuiet() bool { return p != nil && p.silences.quiet }
+
 // NoteHedge says that bytes have been ordered because p is quiet.
 func (p *Peer) NoteHedge() { p.silences.hedgeRest.Impose(p.clock.Now.Mono, policy.FirstSuspicion) }

@@ -90,17 +90,17 @@ func (c *Contest) Step(sc *Scene) (Fetch, bool) {
 	route, routed := c.follow(sc)
 	if routed && route.Sender != c.Me && c.Mine().Stage == paxos.Waiting {
 		// The third site too keeps its one offer, since it is the next receiver if either end dies.
-		c.offer(sc, c.Records[route.Sender].Offer.Value)
+		c.OfferHeld(sc, c.Records[route.Sender].Offer.Value)
 	} else if routed && c.winsWithOwnCopy(sc) {
-		c.offer(sc, sc.OwnCopy)
+		c.OfferHeld(sc, sc.OwnCopy)
 	} else {
-		c.offer(sc, c.bestHeld(sc))
+		c.OfferHeld(sc, c.bestHeld(sc))
 	}
 	c.watch(sc)
-	c.join(sc)
+	c.Join(sc)
 	if route, routed = c.follow(sc); routed {
 		c.watch(sc)
-		wanted, fetches := c.fetchAlong(sc, route)
+		wanted, fetches := c.FetchAlong(sc, route)
 		return c.orGather(sc, wanted, fetches)
 	}
 	for _, peer := range c.Others() {
@@ -151,7 +151,8 @@ func (c *Contest) bestHeld(sc *Scene) outcome.Value {
 	return sc.Held[0]
 }
 
-func (c *Contest) join(sc *Scene) {
+// Join votes in the highest ballot whose value is fixed, if the site can.
+func (c *Contest) Join(sc *Scene) {
 	if b, v, ok := c.Joinable(); ok {
 		c.voteIfAble(sc, b, v)
 	}

@@ -129,8 +129,8 @@ func (c *Contest) suppliers(sc *Scene, v outcome.Value) (n int) {
 	return n
 }
 
-// fetchAlong has the route's receiver get the sender's bytes, and the third site if it steps in or hedges.
-func (c *Contest) fetchAlong(sc *Scene, route Route) (Fetch, bool) {
+// FetchAlong has the route's receiver get the sender's bytes, and the third site if it steps in or hedges.
+func (c *Contest) FetchAlong(sc *Scene, route Route) (Fetch, bool) {
 	v := c.Records[route.Sender].Offer.Value
 	survivor, hedges := sc.Hedge(route, c.Me)
 	if hedges && sc.onTime() && !v.IsGap() && !sc.holds(v) && c.Records[survivor].Holds(v) && !sc.OnStandby {

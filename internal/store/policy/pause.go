@@ -25,9 +25,9 @@ func (c *Contest) names(sc *Scene, v outcome.Value) outcome.Names {
 // mediaMarks leaves out what only a gap needs. Sites may differ in that, and their offers must match.
 func (sc *Scene) mediaMarks() outcome.Marks { return sc.Marks &^ outcome.SlateFormat }
 
-// offer offers v, if the site holds it and has made no offer. If the slot is itself as late as a pause, or stores are overloaded,
+// OfferHeld offers v, if the site holds it and has made no offer. If the slot is itself as late as a pause, or stores are overloaded,
 // it follows the mark on a peer's offer of the same bytes, since a difference in that alone would cost a ballot.
-func (c *Contest) offer(sc *Scene, v outcome.Value) {
+func (c *Contest) OfferHeld(sc *Scene, v outcome.Value) {
 	if c.Mine().Offered() || !sc.holds(v) || !c.mayOffer(sc, v) {
 		return
 	}

@@ -76,12 +76,22 @@ func (s *Sites) Standby(r Route, third outcome.Site) (from outcome.SiteSet) {
 
 // Empty returns the sites that have said that they have no copy of the slot to send.
 func (c *Contest) Empty() (empty outcome.SiteSet) {
-	for site, r := range c.Records {
-		if !r.Offered() && r.Stage != paxos.Waiting {
+	for site := range c.Records {
+		if r := &c.Records[site]; !r.Offered() && r.Stage != paxos.Waiting {
 			empty = empty.With(outcome.Site(site))
 		}
 	}
 	return empty
+}
+
+// Offering returns the sites that have made their offers.
+func (c *Contest) Offering() (sites outcome.SiteSet) {
+	for site := range outcome.Site(outcome.Sites) {
+		if c.Records[site].Offered() {
+			sites = sites.With(site)
+		}
+	}
+	return sites
 }
 
 func (p *Peer) ready() bool { return p.Prompt && !p.Starting && !p.FetchFailing && !p.RanksLast }

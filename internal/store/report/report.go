@@ -97,11 +97,12 @@ type ChannelStatus struct {
 
 // Counters are totals since the store started. Those of slots count each track.
 type Counters struct {
-	Media         int64 `json:"media"`   // slots decided for a segment
-	Gaps          int64 `json:"gaps"`    // slots decided for a gap
-	NoText        int64 `json:"no_text"` // slots of a text track decided to have no subtitles
-	Ballots       int64 `json:"ballots"` // slots in which this store took part in a ballot above 0
-	Ejects        int64 `json:"shuns"`   // times that a channel passed over a site for being late
+	Media         int64 `json:"media"`     // slots decided for a segment
+	Gaps          int64 `json:"gaps"`      // slots decided for a gap
+	NoText        int64 `json:"no_text"`   // slots of a text track decided to have no subtitles
+	Contested     int64 `json:"contested"` // slots that left the straight path at this store
+	Ballots       int64 `json:"ballots"`   // slots in which this store took part in a ballot above 0
+	Ejects        int64 `json:"shuns"`     // times that a channel passed over a site for being late
 	Complete      int64 `json:"complete"`
 	Short         int64 `json:"short"`
 	Flawed        int64 `json:"flawed"`    // complete copies that ranked last

@@ -28,6 +28,7 @@ type Channel struct {
 	supply     *supply.Channel
 	Comparison *comparison.Channel
 
+	kept     [2]keptRoute // by slot, modulo 2
 	ejecting ejecting
 	slow     slowRoutes
 }
@@ -38,7 +39,10 @@ func New(encoders *supply.Channel, compared *comparison.Channel) *Channel {
 }
 
 // HearHints takes those of a peer's status that this store must adopt.
-func (ch *Channel) HearHints(hints *wire.Hints) { ch.slow.adopt(hints.Slow) }
+func (ch *Channel) HearHints(hints *wire.Hints) {
+	ch.slow.adopt(hints.Slow)
+	ch.ForgetRoutes()
+}
 
 // Hints returns what this store's status should say of routes.
 func (ch *Channel) Hints() wire.Hints {
@@ -160,7 +164,6 @@ func (ch *Channel) isSentByPeer(t *slots.Track, n timeline.Slot) bool {
 			patience *= 2
 		}
 	}
-	sites := ch.SitesOf(t, n)
-	route, ok := sites.Route(empty | ch.Comparison.PassedOver(t, n))
+	route, ok := ch.RouteOf(t, n, empty|ch.Comparison.PassedOver(t, n))
 	return ok && route.Sender != ch.Site && ch.Late(n) < patience
 }

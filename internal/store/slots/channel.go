@@ -32,6 +32,7 @@ type Channel struct {
 	// so its leases and streams go by the earliest time. Otherwise it is 0.
 	Trails       time.Duration
 	News         uint64           // counts steps, outcomes and calls of Reconsider; while it stands, so does all that follows from the slots alone
+	Reconsidered uint64           // counts only the last
 	Source       timeline.Clock   // the source's time, as this site sees it
 	LowWatermark outcome.Bookmark // nobody votes below it
 	Due          agenda.Entry
@@ -91,6 +92,7 @@ func (ch *Channel) Tell(p *health.Peer, m wire.Message) {
 // Reconsider has every range in play stepped, because something that they all depend on has changed.
 func (ch *Channel) Reconsider() {
 	ch.News++
+	ch.Reconsidered++
 	ch.Due.WakeAll(ch.Clock.Running())
 }
 

@@ -20,10 +20,12 @@ import (
 // media, name copies that were durable first.
 type Range struct {
 	// A visit reads these of every range, most of which it does not step. So they lie together, beside the range's slots.
-	DueAt  time.Duration // running time, as of the last step
-	ToldAt [outcome.Sites]time.Duration
-	Queued [policy.FetchClasses]outcome.SiteSet // whose bytes it waits its turn for
-	copies [outcome.Sites]Copy                  // oldest first
+	DueAt     time.Duration // running time, as of the last step
+	ToldAt    [outcome.Sites]time.Duration
+	Queued    [policy.FetchClasses]outcome.SiteSet // whose bytes it waits its turn for
+	Contested bool                                 // it has left the straight path, and the general rules have it
+	Unsaved   bool                                 // the step under way must save it
+	copies    [outcome.Sites]Copy                  // oldest first
 
 	policy.Contest
 	own      Own
@@ -94,6 +96,16 @@ func (r *Range) HasMedia() bool {
 		}
 	}
 	return r.InMemory || r.Fetching()
+}
+
+// IsPlain reports whether a range is one slot of pictures or sound, and nothing has happened to this site's copies of it but that they have come.
+func (t *Track) IsPlain(sp *Span) bool {
+	r := &sp.Val
+	if r.Contested || sp.To != sp.From+1 || t.IsText() || t.mayMixFormats() {
+		return false
+	}
+	areJudged := r.regard.distrusting != 0 || r.Evidence.Stated() || !r.ownValue.Provenance.IsZero()
+	return !areJudged && !r.InMemory && !r.InLine() && !r.LacksOffered()
 }
 
 // HasNoCopy reports whether a site has said so.

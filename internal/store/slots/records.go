@@ -41,6 +41,7 @@ func (ch *Channel) CodeFingerprint(c *codec.Coder) { codec.Fixed(c, &ch.Fingerpr
 
 // SaveRange records a range's copies, and this site's record in it.
 func (t *Track) SaveRange(sp *Span) {
+	sp.Val.Unsaved = false
 	t.Channel.Commits.Records = t.appendRange(t.Channel.Commits.Records, sp)
 }
 

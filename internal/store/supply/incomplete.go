@@ -23,7 +23,7 @@ func (t *Track) noteIncomplete(site outcome.Site, n timeline.Slot) bool {
 	if !counts || n < 0 || n > ch.Slot()+1 || t.incompletes.has(site, n) || !t.Awaits(n) {
 		return false
 	}
-	t.incompletes[site][n&3] = n + 1
+	t.incompletes[site][n&3], ch.incompleteBelow = n+1, max(ch.incompleteBelow, n+1)
 	ch.Reconsider()
 	return true
 }
@@ -32,6 +32,9 @@ func (t *Track) noteIncomplete(site outcome.Site, n timeline.Slot) bool {
 func (t *Track) IsIncomplete(site outcome.Site, n timeline.Slot) bool {
 	return t.incompletes.has(site, n)
 }
+
+// HasIncomplete reports whether any has said so of any track, in slot n or a later one.
+func (ch *Channel) HasIncomplete(n timeline.Slot) bool { return n < ch.incompleteBelow }
 
 // BringsNone reports whether a site is known to bring no complete copy of slot n, though it may have yet to say "no copy".
 func (t *Track) BringsNone(site outcome.Site, n timeline.Slot) bool {

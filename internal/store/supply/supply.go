@@ -34,6 +34,7 @@ type Channel struct {
 	shared *Shared
 	tracks []*Track
 
+	incompleteBelow  timeline.Slot // see HasIncomplete
 	progressSource   progressSource
 	backlogs         []backlog // at most one of each encoder
 	statuses         statuses

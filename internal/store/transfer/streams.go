@@ -18,26 +18,28 @@ func (t *Track) Subscribed(n timeline.Slot) bool { return t.subscribed[n&1].slot
 
 // Subscribe has slot n streamed here if its route calls for that, and ends the streams that it no longer does.
 func (t *Track) Subscribe(n timeline.Slot) {
-	s, sites := t.ch.scheduler, t.ch.routes.SitesOf(t.Track, n)
-	if !routes.Unmatched(t.Track, &sites) {
-		return
+	var empty, offered outcome.SiteSet
+	if r := t.Open().At(n); r != nil {
+		empty, offered = r.Val.Empty(), r.Val.Offering()
 	}
-	if left := -t.ch.Late(n); left > policy.Chores && s.endsInBurst(t.ch.Channel) {
+	var sites policy.Sites // a steady route has no use for them
+	route, ok := t.ch.routes.SteadyRoute(n)
+	if !ok || !t.Differs || empty != 0 {
+		if sites = t.ch.routes.SitesOf(t.Track, n); !routes.Unmatched(t.Track, &sites) {
+			return
+		}
+		route, ok = sites.Route(empty)
+	}
+	if s, left := t.ch.scheduler, -t.ch.Late(n); left > policy.Chores && s.endsInBurst(t.ch.Channel) {
 		s.hush(left)
 	}
-	var contest policy.Contest
-	if r := t.Open().At(n); r != nil {
-		contest.Records = r.Val.Records
-	}
-	empty := contest.Empty()
-	route, ok := sites.Route(empty)
 	t.ch.routes.Follow(t.Track, n, route)
 	survivor, hedges := sites.Hedge(route, t.ch.Site)
 	hedges = hedges && !t.ch.Cluster.Standby && t.ch.Late(n)+t.ch.Trails > -policy.StreamLead // an earlier death leaves time enough
 	switch {
-	case ok && hedges && !contest.Records[survivor].Offered():
+	case ok && hedges && !offered.Has(survivor):
 		t.Stream(n, outcome.SiteSet(0).With(survivor)&^empty, true)
-	case !ok, contest.Records[route.Sender].Offered(): // a fetch takes over from here
+	case !ok, offered.Has(route.Sender): // a fetch takes over from here
 	case route.Receiver == t.ch.Site && t.yieldsToLastSlot(n, route.Sender):
 		t.Stream(n, 0, false)
 	case route.Receiver == t.ch.Site:
