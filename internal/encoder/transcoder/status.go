@@ -61,6 +61,11 @@ func (t *Transcoder) Status(input anchor.Input) Status {
 	return s
 }
 
+// Receives reports whether packets arrive at one of its Addresses.
+func (t *Transcoder) Receives(at config.FeedAddress) bool {
+	return slices.ContainsFunc(t.all(), func(f *feed) bool { return f.source.Address == at && f.status().Condition != NoPackets })
+}
+
 func (f *feed) status() Status {
 	all := f.tracksWhere(func(int) bool { return true })
 	lately := func(at time.Duration) bool { return at != 0 && f.now.Mono-at < silence }

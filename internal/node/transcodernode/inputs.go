@@ -6,7 +6,6 @@ import (
 	"lockstep/internal/control/inputs"
 	"lockstep/internal/encoder/transcoder"
 	"lockstep/internal/plan/config"
-	"lockstep/internal/protocol/anchor"
 	"lockstep/internal/protocol/wire"
 )
 
@@ -20,7 +19,7 @@ func (f *Feeds) noteInput(of *feed, state wire.InputState, now time.Time, elapse
 	}
 	was, is := of.input, inputs.Input{}
 	isKnown := true
-	for i, address := range of.Addresses() {
+	for _, address := range of.Addresses() {
 		switch r := of.receivers[address]; {
 		case r.isOver(now):
 			return
@@ -29,7 +28,7 @@ func (f *Feeds) noteInput(of *feed, state wire.InputState, now time.Time, elapse
 			is.Up, is.For = is.Up || arrives, max(is.For, age)
 			isKnown = isKnown && !f.Pushes.MayMiss(f.plan.WaitForSite)
 		default:
-			is.Up = is.Up || of.Status(anchor.Input(i)).Condition != transcoder.NoPackets
+			is.Up = is.Up || of.Receives(address)
 			isKnown = isKnown && r.holds
 		}
 	}
