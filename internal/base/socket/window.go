@@ -12,7 +12,7 @@ type Window struct {
 type Sending struct {
 	Window
 	Unsent int64 // bytes that have been written, and wait for the window
-	// IsHeldByLoss says that some bytes wait, and that packets have been lost since it last said so.
+	// IsHeldByLoss says that some bytes wait, that packets have been lost since it last said so, and that loss shrinks the window.
 	IsHeldByLoss bool
 }
 
@@ -26,6 +26,6 @@ func (c *Conn) WrittenSinceLook() int64 { return c.written.Load() - c.lookedAt.L
 func (c *Conn) Look() (s Sending, isKnown bool) {
 	c.lookedAt.Store(c.written.Load())
 	s, resent, isKnown := c.askKernel()
-	s.IsHeldByLoss = s.Unsent > 0 && c.resent.Swap(resent) != resent
+	s.IsHeldByLoss = s.Unsent > 0 && c.resent.Swap(resent) != resent && c.heedsLoss()
 	return s, isKnown
 }

@@ -17,3 +17,13 @@ func (c *Conn) askKernel() (s Sending, resent uint32, isKnown bool) {
 	})
 	return s, resent, isKnown
 }
+
+// heedsLoss reports whether the congestion control takes loss for a full link. BBR goes by what arrives. Its window is small only
+// while it repairs a loss, and more connections made it slower.
+func (c *Conn) heedsLoss() bool {
+	var name string
+	_ = c.raw.Control(func(fd uintptr) {
+		name, _ = unix.GetsockoptString(int(fd), unix.IPPROTO_TCP, unix.TCP_CONGESTION) // the socket has just answered
+	})
+	return name != "bbr"
+}
