@@ -17,7 +17,36 @@ A stream gets its rate divided by what that window carries. A trunk asks for thr
 
 **A window under eight packets gets no more connections.** On a link that is simply full, each new connection shrinks the windows, which would call for the next.
 
+**BBR gets no stripes.** We expected its windows to speak for themselves, but they are small while it repairs a loss. It opened 132 connections, took a quarter more processor time, and was later.
+
 **On a clean link** the cost is that one system call, and one timer for a write of over 128 KiB. The bytes are the same as before. A request must ask for stripes, so the last release never gets any.
+
+## Measured
+
+Each site and region was a network namespace, with round trips of 20, 50 and 60 ms between the sites and 10 to 70 ms to two regions. Three channels of 16 Mbit/s had differing encoders.
+Every link lost packets both ways, for 20 to 30 s with three sites and then as long with one killed. Lag is the median and the worst, in seconds. Each row is one run, on seven cores that other work kept up to fully busy.
+
+| Loss and TCP | Build | Three sites | One killed | Bad slots | Most connections on a link | Stores' cores |
+|---|---|---|---|---|---|---|
+| None, Reno | Before | 0.17; 0.21 | 0.29; 0.35 | 0 of 120 | 16 | 0.35 |
+| | After | 0.17; 0.20 | 0.29; 0.35 | 0 of 120 | 18 | 0.35 |
+| None, Reno, each site limited to 200 Mbit/s | Before | 0.19; 0.45 | 0.21; 0.87 | 0 of 180 | 19 | 0.38 |
+| | After | 0.18; 0.60 | 0.32; 0.47 | 0 of 180 | 25 | 0.42 |
+| 0.1% between sites, Reno, for 70 s | Before | 27; 64 | | 158 of 210 | | |
+| | After | 0.22; 0.48 | | 0 of 210 | | |
+| 1%, Reno | After | 0.34; 0.77 | 0.66; 2.08 | 0 of 192 | 359 | 0.39 |
+| 3%, Reno | An earlier form | 0.47; 1.14 | 0.75; 1.54 | 0 of 180 | 246 | 0.40 |
+| 10%, Reno | An earlier form | 18; 34 | 17; 31 | **156 of 180** | 758 | 0.87 |
+| 1%, BBR | Before | 0.24; 0.45 | 0.38; 0.73 | 0 of 180 | 17 | 0.30 |
+| | With stripes | 0.28; 0.74 | 0.55; 1.51 | 0 of 180 | 132 | 0.37 |
+| | After | 0.26; 0.54 | 0.37; 0.56 | 0 of 180 | 15 | 0.32 |
+| 1%, Reno, 150 small channels | After | 0.58; 1.53 | 1.34; 2.12 | 0 of 240 | 68 | 0.70 |
+| 1%, Reno, 400 small channels | After | 1.74; 6.56 | | **2 of 144** | 116 | 1.63 |
+
+- At 10%, `status` called two of the three stores degraded, and `--can-stop` refused: a link carried 3.2 Mbit/s of the 32 that it needed. The estimate in `status` is rough, since it leaves out TCP's timeouts.
+- We suspect that the small channels wait for their votes, which have one connection for each pair of stores. That is **not traced**, and the cores were 98% busy.
+- With a store and a packager of the last release among new nodes, listings stayed on time at 1%. That packager, which takes no stripes, failed four reads.
+- More than three real-size channels, and CUBIC, were not tried.
 
 ## What failed on the way
 
