@@ -41,7 +41,7 @@ ffmpeg pushed numbered pictures by RTMP to `lockstep up` on a busy machine, one 
 
 ## What is left
 
-- [A copied sender that keeps reconnecting](bugs/copied-reconnects-add-up.md) is a limit.
-- A push that is replaced before it has an anchor, within about half a second, is not aired.
-- A site that restarts in the slot makes it from the new push alone. Its copy has less of the feed than the others'.
+- [A copied sender that keeps reconnecting](bugs/copied-reconnects-add-up.md) loses segments.
+- [A push that is replaced before it has an anchor](bugs/push-replaced-before-its-anchor.md) is not aired.
+- A site that restarts in the slot makes it from the new push alone. Its copy has less of the feed than the others'. If all do, [pictures are lost](bugs/joined-slot-is-not-made-from-disk.md).
 - If the size changes at the reconnect and a track has a `preset`, the absence ends with one frame of the old push's last keyframe.

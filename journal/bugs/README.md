@@ -7,13 +7,16 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | Entry | What is seen |
 |---|---|
 | [busy-stores-come-back-late](busy-stores-come-back-late.md) | Stores that have little to spare take over 5 s to publish again after a pause |
+| [copied-reconnects-add-up](copied-reconnects-add-up.md) | A copied track skips a segment after a few quick reconnects |
 | [dashjs-waits-after-joining](dashjs-waits-after-joining.md) | dash.js waits for a moment if it joins just before a Period |
 | [dying-slot-is-late-beside-a-tiebreaker](dying-slot-is-late-beside-a-tiebreaker.md) | Beside a tiebreaker, the slot in which a site dies is later on narrow links |
 | [hlsjs-retries-a-gaps-parts](hlsjs-retries-a-gaps-parts.md) | hls.js stalls on the saved parts of a segment that is a gap |
+| [joined-slot-is-not-made-from-disk](joined-slot-is-not-made-from-disk.md) | A slot in which two time bases meet lacks pictures if it cannot be made from memory |
 | [match-ending-in-a-hold-stays-off](match-ending-in-a-hold-stays-off.md) | A match that ends during a recovery's hold stays off until the absent store returns |
 | [lost-part-stalls-players](lost-part-stalls-players.md) | A part that every site loses stalls low-latency players |
 | [overload-stalls-too-many-channels](overload-stalls-too-many-channels.md) | As an overload begins, more channels stall than must |
 | [protected-slate-stalls-busy-players](protected-slate-stalls-busy-players.md) | On a busy machine, Shaka and dash.js can stall on a protected channel with a slate |
+| [push-replaced-before-its-anchor](push-replaced-before-its-anchor.md) | A push that is replaced before it has an anchor is not aired |
 | [rare-seeds-late](rare-seeds-late.md) | A simulated run now and then passes three segments, for a reason that is not known |
 | [shaka-stops-fetching-after-a-lost-part](shaka-stops-fetching-after-a-lost-part.md) | After a lost part, Shaka rarely stops fetching sound for a window |
 | [slow-start-in-quick-turns](slow-start-in-quick-turns.md) | When stores restart in quick turns on a busy machine, live manifests are late or answer 503 |
@@ -28,7 +31,6 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [short-window-agreed-slowly](short-window-agreed-slowly.md) | With parts, two sites that meet after a pause can take just over 5 s to publish |
 | [both-copies-lost-before-archiving](both-copies-lost-before-archiving.md) | A segment whose two copies are lost before it is archived stays listed, and answers 503 |
 | [break-due-in-a-stall](break-due-in-a-stall.md) | A break that falls due while its feed stalls starts before its picture |
-| [copied-reconnects-add-up](copied-reconnects-add-up.md) | A copied track skips a segment if its sender keeps reconnecting within one |
 | [cue-after-its-slot-is-listed](cue-after-its-slot-is-listed.md) | A cue cannot change what a manifest has listed |
 | [dashjs-sticks-in-a-gap](dashjs-sticks-in-a-gap.md) | dash.js may never start if it joins in a gap |
 | [dead-pinned-input-stays](dead-pinned-input-stays.md) | A pinned input stays on air when it dies |

@@ -1,10 +1,12 @@
-# A copied track skips a segment if its sender keeps reconnecting within one (a limit)
+# A copied track skips a segment after a few quick reconnects (open)
 
-**Found by** the fix of [a quick reconnect](quick-reconnect-loses-pictures.md).
+**Found by** the fix of [a quick reconnect](quick-reconnect-loses-pictures.md), which took it for a limit. A model's second reading showed that it can be avoided.
 
-**Why no fix can exist.** A copied push's first keyframe must start a segment, or none of its segments can be copied. So a sender that leaves and returns within one segment fills more of the channel's time than has passed.
-If it keeps doing so, either pictures are left out, or the channel runs ever further ahead of the clock that bookings, blackouts and DASH players go by. The argument rests on segments of one length, and on not encoding the whole push, which is not booked.
+**Cause.** A copied push's first keyframe must start a segment, or none of its segments can be copied. So a sender that leaves and returns within one segment fills more of the channel's time than has passed.
+The channel may run ahead of the clock by a segment more than drift may. Beyond that it skips a segment, as for drift. An encoded track loses nothing.
 
-**What the product does.** It lets the channel run ahead by a segment more than drift may, so one such reconnect loses nothing. Beyond that it skips a segment, as for drift. A longer absence does not win the time back. An encoded track has no such limit.
+That time is never won back. In the test the third quick reconnect costs 50 pictures, though the sender was away for 20 s before each.
 
-**Test.** `TestACopiedSenderThatKeepsReconnectingKeepsTime`.
+**Why it is open.** The channel's time could stand still while nobody sends, but only a feed's pictures move it today. A sender that is never away for long would need its push encoded, which is not booked.
+
+**Tests.** `TestALongAbsenceWinsBackTheTimeThatACopiedReconnectTook` is marked. `TestACopiedSenderThatKeepsReconnectingKeepsTime` bounds the loss.
