@@ -237,6 +237,7 @@ func (n *node) reconfigure(cluster *config.Cluster) {
 	next := newLineup(cluster, n.name, n.lineup.Load())
 	n.voter.reconfigure(next)
 	n.media.SetMaxDisk(next.self.MaxDisk)
+	n.media.SetLoad(next.rate(), next.longestSlot())
 	n.mesh.Dial(next.dialed())
 	n.fitCores()
 }

@@ -213,7 +213,7 @@ func (c *Copy) awaitRoom(size int) error {
 			return ErrClosed
 		case l.failures != c.failures:
 			return l.failure
-		case l.head+int64(size)-l.written <= int64(len(l.ring))/2:
+		case l.head+int64(size)-l.written <= l.ring.size()/2:
 			return nil
 		case l.writing() > policy.SyncPatience: // one goroutine may have many copies, and must not wait for each
 			return ErrSlow
@@ -234,9 +234,6 @@ func (c *Copy) awaitRoom(size int) error {
 
 // put copies p to the head of the ring, which has room for it.
 func (l *Log) put(p []byte) {
-	for len(p) > 0 {
-		n := copy(l.ringFrom(l.head), p)
-		l.head += int64(n)
-		p = p[n:]
-	}
+	l.ring.put(l.head, p)
+	l.head += int64(len(p))
 }

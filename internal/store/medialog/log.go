@@ -14,7 +14,6 @@ import (
 	"errors"
 	"log/slog"
 	"path/filepath"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -53,8 +52,6 @@ type Options struct {
 	Folder disk.Folder
 }
 
-func (o Options) bytesIn(d time.Duration) int64 { return o.Rate * d.Milliseconds() / 1000 }
-
 // Folder returns where a store's data folder keeps its media.
 func Folder(data string) disk.DirectDir {
 	return disk.DirectDir{Dir: disk.Dir(filepath.Join(data, "media"))}
@@ -66,19 +63,17 @@ type Log struct {
 	dir       string
 	firstFile uint32
 	fileSize  int64
-	ring      []byte // position p lies at p % len(ring)
-	maxLag    int64  // unwritten bytes, above which the disk is behind
 	opened    opened
 
 	wakeWriter, wakeKeeper, stop chan struct{}
 	workers                      sync.WaitGroup
-	ringUsers                    sync.RWMutex // shared by reads of the ring; Close takes it to unmap
-	measuring                    sync.Mutex   // keeps an old measurement from replacing a newer one
+	measuring                    sync.Mutex // keeps an old measurement from replacing a newer one
 
 	writingSince atomic.Pointer[time.Time] // nil between writes
 
 	mu      sync.Mutex // never held across I/O
 	closed  bool
+	ring    *ring
 	head    int64         // the next byte goes here
 	written int64         // the ring may be overwritten below this; a multiple of disk.Block
 	skipTo  int64         // where head goes once all is written, unless it has come there by itself
@@ -113,7 +108,7 @@ func Open(o Options) (*Log, error) {
 		o.Folder = Folder(o.Data)
 	}
 	l := &Log{
-		options: o, dir: string(Folder(o.Data).Dir), opened: newOpened(),
+		options: o, dir: string(Folder(o.Data).Dir), opened: newOpened(), ring: new(ring),
 		wakeWriter: make(chan struct{}, 1), wakeKeeper: make(chan struct{}, 1),
 		stop: make(chan struct{}), moved: make(chan struct{}), files: map[uint32]int64{}, pins: map[uint32]int{}, doomed: map[uint32]bool{},
 	}
@@ -132,23 +127,14 @@ func Open(o Options) (*Log, error) {
 		capacity = min(capacity, o.MaxDisk)
 	}
 	l.fileSize = max(min(max(o.Rate*fileSeconds, minFile), maxFile, capacity/filesOnSmallDisk)/mib, 1) * mib
-	least := min(max(o.Rate*ringSeconds, minRing), maxRing)
-	l.maxLag = least / 8
-	if l.ring, err = disk.Map(min(max(2*o.bytesIn(o.Slot), least), maxRing) / mib * mib); err != nil {
+	if l.ring.bytes, err = disk.Map(o.ringFor(o.Rate)); err != nil {
 		return nil, err
 	}
 	l.measure()
 	l.workers.Go((&writer{Log: l, maker: &maker{Log: l, marker: marker}, complaints: monitor.NewComplaints(o.Log)}).run)
 	l.workers.Go(l.keepHouse)
-	l.workers.Go(l.mapRing)
+	l.workers.Go(l.keepRing)
 	return l, nil
-}
-
-// mapRing has the ring's pages ready before the head reaches them, since their faults would be taken with the lock held.
-func (l *Log) mapRing() {
-	for pages := range slices.Chunk(l.ring, 4*mib) {
-		disk.Populate(pages)
-	}
 }
 
 // Close fails every copy that is not yet durable.
@@ -158,9 +144,7 @@ func (l *Log) Close() error {
 	l.mu.Unlock()
 	close(l.stop)
 	l.workers.Wait()
-	l.ringUsers.Lock()
-	defer l.ringUsers.Unlock()
-	return disk.Unmap(l.ring)
+	return l.ring.free()
 }
 
 // Stats returns the log's counters.
@@ -174,7 +158,7 @@ func (l *Log) Stats() Stats {
 func (l *Log) Behind() bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	return l.head-l.written > l.maxLag
+	return l.head-l.written > min(l.ring.size(), Options{}.ringFor(l.options.Rate))/8
 }
 
 // place returns the file and offset of a position.
@@ -182,16 +166,13 @@ func (l *Log) place(position int64) (file, offset uint32) {
 	return l.firstFile + uint32(position/l.fileSize), uint32(position % l.fileSize)
 }
 
-// positionOf is the reverse, for where an extent starts.
-func (l *Log) positionOf(e extent) int64 {
-	return (int64(e.file)-int64(l.firstFile))*l.fileSize + int64(e.offset)
+// positionOf is the reverse.
+func (l *Log) positionOf(file, offset uint32) int64 {
+	return (int64(file)-int64(l.firstFile))*l.fileSize + int64(offset)
 }
 
 // leftInFile returns how many bytes lie between a position and the end of its file.
 func (l *Log) leftInFile(position int64) int64 { return l.fileSize - position%l.fileSize }
-
-// ringFrom returns the ring from a position to where it wraps.
-func (l *Log) ringFrom(position int64) []byte { return l.ring[position%int64(len(l.ring)):] }
 
 func wake(c chan struct{}) {
 	select {

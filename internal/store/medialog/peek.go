@@ -5,17 +5,13 @@ package medialog
 // ring overtakes gets other bytes.
 func (c *Copy) Peek(p []byte, offset int64) error {
 	l := c.log
-	l.ringUsers.RLock()
-	defer l.ringUsers.RUnlock()
 	l.mu.Lock()
-	closed, head, extents := l.closed, l.head, append([]extent(nil), c.extents...)
+	recent, extents := l.useRing(), append([]extent(nil), c.extents...)
 	l.mu.Unlock()
-	if closed {
-		return ErrClosed
-	}
+	defer recent.leave()
 	for _, e := range extents {
 		if n := min(int64(len(p)), int64(e.length)-offset); n > 0 {
-			if err := l.readRing(p[:n], e.file, e.offset+uint32(offset), head); err != nil {
+			if err := recent.read(p[:n], e.file, e.offset+uint32(offset)); err != nil {
 				return err
 			}
 			p = p[n:]

@@ -20,42 +20,17 @@ var ErrCorrupt = errors.New("the copy on disk is damaged or cannot be read")
 // ErrGarbled is an ErrCorrupt in which the device did answer, with other bytes. That seldom repairs.
 var ErrGarbled = fmt.Errorf("%w: it reads as other bytes", ErrCorrupt)
 
-var errNotInRing = errors.New("not in the ring")
-
 // ReadRecent fills segment, which has the Value's size, if that needs no disk read.
 func (l *Log) ReadRecent(segment []byte, at Location, want outcome.Value) bool {
-	l.ringUsers.RLock()
-	defer l.ringUsers.RUnlock()
-	l.mu.Lock()
-	closed, head := l.closed, l.head
-	l.mu.Unlock()
-
-	// Appends go on meanwhile, and may overwrite the oldest bytes. The digest then differs.
-	read := func(p []byte, file, offset uint32) error { return l.readRing(p, file, offset, head) }
-	if closed || gather(segment, at.File, at.Offset, read) != nil || !want.Matches(segment) {
+	recent := l.recent()
+	defer recent.leave()
+	if gather(segment, at.File, at.Offset, recent.read) != nil || !want.Matches(segment) {
 		return false
 	}
 	l.mu.Lock()
 	l.stats.RingReads++
 	l.mu.Unlock()
 	return true
-}
-
-func (l *Log) readRing(p []byte, file, offset uint32, head int64) error {
-	start, wrapped, err := l.inRing(extent{file, offset, uint32(len(p))}, head)
-	copy(p[copy(p, start):], wrapped)
-	return err
-}
-
-// inRing returns the ring's own memory that holds an extent.
-func (l *Log) inRing(e extent, head int64) (start, wrapped []byte, err error) {
-	position := l.positionOf(e)
-	if position < max(0, head-int64(len(l.ring))) || position+int64(e.length) > head {
-		return nil, nil, errNotInRing
-	}
-	start = l.ringFrom(position)
-	start = start[:min(len(start), int(e.length))]
-	return start, l.ring[:int(e.length)-len(start)], nil
 }
 
 // Read fills segment, which has the Value's size, from the disk, and verifies it.

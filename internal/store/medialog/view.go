@@ -14,9 +14,7 @@ var ErrOvertaken = errors.New("the copy left the ring while it was being sent")
 // View is copies as they lie in the ring, to be sent without being gathered first. Nothing keeps them
 // there: appends may overwrite them. One goroutine uses it, and must Close it.
 type View struct {
-	log    *Log
-	head   int64
-	closed bool
+	recent
 	copies []viewed
 }
 
@@ -40,27 +38,27 @@ func (c viewed) intact() bool {
 
 // View returns an empty one.
 func (l *Log) View() *View {
-	l.ringUsers.RLock()
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	return &View{log: l, head: l.head, closed: l.closed}
+	v := &View{recent: l.recent()}
+	if v.ring != nil {
+		v.tail = v.ring.tail(v.head + v.ring.size()/4)
+	}
+	return v
 }
 
 // Close lets the log close.
-func (v *View) Close() { v.log.ringUsers.RUnlock() }
+func (v *View) Close() { v.leave() }
 
 // Add takes a copy, if it is in the ring and undamaged. It declines one that reaches into the oldest quarter, which would be overwritten too soon.
 func (v *View) Add(at Location, want outcome.Value) bool {
-	if v.closed || want.IsGap() {
+	if want.IsGap() {
 		return false
 	}
 	l, c := v.log, viewed{want: want}
-	extents, _ := readTrailer(int(want.Size), at.File, at.Offset, func(p []byte, file, offset uint32) error {
-		return l.readRing(p, file, offset, v.head)
-	})
+	extents, _ := readTrailer(int(want.Size), at.File, at.Offset, v.read)
 	for _, e := range extents {
-		start, wrapped, _ := l.inRing(e, v.head+int64(len(l.ring))/4)
-		c.pieces = append(c.pieces, viewedPiece{start, l.positionOf(e)}, viewedPiece{wrapped, l.positionOf(e) + int64(len(start))})
+		position := l.positionOf(e.file, e.offset)
+		start, wrapped, _ := v.find(position, int64(e.length))
+		c.pieces = append(c.pieces, viewedPiece{start, position}, viewedPiece{wrapped, position + int64(len(start))})
 	}
 	c.pieces = slices.DeleteFunc(c.pieces, func(piece viewedPiece) bool { return len(piece.bytes) == 0 })
 	if !c.intact() { // which it is not if any of that failed
@@ -86,7 +84,7 @@ func (v *View) Send(w io.Writer) error {
 			if _, err := w.Write(piece.bytes); err != nil {
 				return err
 			}
-			wasPassed = wasPassed || v.log.hasPassed(piece.position)
+			wasPassed = wasPassed || v.hasPassed(piece.position)
 		}
 		if wasPassed && !c.intact() {
 			return ErrOvertaken
@@ -99,8 +97,8 @@ func (v *View) Send(w io.Writer) error {
 }
 
 // hasPassed reports whether the ring may have been overwritten at a position.
-func (l *Log) hasPassed(position int64) bool {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	return position < l.head-int64(len(l.ring))
+func (v *View) hasPassed(position int64) bool {
+	v.log.mu.Lock()
+	defer v.log.mu.Unlock()
+	return position < v.ring.tail(v.log.head)
 }

@@ -34,7 +34,7 @@ func TestAViewThatIsOvertakenNeverSendsAWholeCopy(t *testing.T) {
 	if !view.Add(at, outcome.Of(first)) {
 		t.Fatal("a new copy is not in the ring")
 	}
-	mustSave(t, l, make([]byte, len(l.ring)))
+	mustSave(t, l, make([]byte, l.ringSize()))
 	var sent bytes.Buffer
 	if err := view.Send(&sent); !errors.Is(err, ErrOvertaken) || sent.Len() >= len(first) {
 		t.Fatalf("it sent %d of %d bytes: %v", sent.Len(), len(first), err)
@@ -60,7 +60,7 @@ func streamedAround(t *testing.T, l *Log, segment []byte, between int) Location 
 
 func TestAViewDeclinesACopyThatIsAboutToLeaveTheRing(t *testing.T) {
 	l, segment := open(t, Options{}), noise(0, mib)
-	at, got := streamedAround(t, l, segment, len(l.ring)*7/8), make([]byte, len(segment))
+	at, got := streamedAround(t, l, segment, l.ringSize()*7/8), make([]byte, len(segment))
 	view := l.View()
 	added := view.Add(at, outcome.Of(segment))
 	if view.Close(); added || !l.ReadRecent(got, at, outcome.Of(segment)) {
@@ -81,13 +81,13 @@ func (w *busyWriter) Write(p []byte) (int, error) {
 
 func TestAViewGoesOnThoughWhatItHasSentIsOverwritten(t *testing.T) {
 	l, segment := open(t, Options{}), noise(0, mib)
-	at := streamedAround(t, l, segment, len(l.ring)/2)
+	at := streamedAround(t, l, segment, l.ringSize()/2)
 	view := l.View()
 	defer view.Close()
 	var sent busyWriter
 	sent.before = func() {
 		if sent.Len() == len(segment)/2 {
-			mustSave(t, l, make([]byte, len(l.ring)*3/4))
+			mustSave(t, l, make([]byte, l.ringSize()*3/4))
 		}
 	}
 	if !view.Add(at, outcome.Of(segment)) || view.Send(&sent) != nil || !bytes.Equal(sent.Bytes(), segment) {

@@ -70,7 +70,7 @@ func (w *writer) take() (b *batch, from, to int64) {
 	if b, w.waiting = w.waiting, nil; b != nil || w.head < w.skipTo {
 		w.lastSync = time.Now()
 		padding := disk.RoundUp(w.head) - w.head
-		clear(w.ringFrom(w.head)[:padding])
+		clear(w.ring.from(w.head)[:padding])
 		w.head += padding
 	}
 	return b, w.written, w.head &^ (disk.Block - 1)
@@ -86,11 +86,8 @@ func (w *writer) write(from, to int64) (err error) {
 				return err
 			}
 		}
-		blocks := w.ringFrom(from)
-		size := min(to-from, int64(len(blocks)), w.leftInFile(from), maxWrite)
-		w.writingSince.Store(new(time.Now()))
-		_, err = w.file.WriteAt(blocks[:size], int64(offset))
-		if w.writingSince.Store(nil); err != nil {
+		size, err := w.writeSome(from, min(to-from, w.leftInFile(from), maxWrite), int64(offset))
+		if err != nil {
 			return err
 		}
 		from += size
@@ -106,6 +103,18 @@ func (w *writer) write(from, to int64) (err error) {
 		w.mu.Unlock()
 	}
 	return nil
+}
+
+// writeSome writes up to size bytes from a position, and fewer where the ring wraps.
+func (w *writer) writeSome(from, size, offset int64) (int64, error) {
+	ring := w.holdRing()
+	defer ring.users.RUnlock()
+	blocks := ring.from(from)
+	blocks = blocks[:min(size, int64(len(blocks)))]
+	w.writingSince.Store(new(time.Now()))
+	defer w.writingSince.Store(nil)
+	_, err := w.file.WriteAt(blocks, offset)
+	return int64(len(blocks)), err
 }
 
 // skip carries out EndFile, if nothing has been appended since the last write.
