@@ -52,3 +52,8 @@ One segment in five for a copied track's mending is a guess between a wired send
 
 A blackout on a waiting event was refused, since it did not overlap the parked slot. One that was over before the push came would then have kept the event from starting. Blackouts now go by the earliest start.
 On a cluster, two events that started in a blackout showed the slate from their first segment, one of them encrypted.
+
+Another model found that the encoder's report indexed its inputs by its addresses, and so crashed it when a channel on air was given another address.
+
+Of 16 runs of the cluster test, two at a time on busy cores, one failed: a reconnect was on air after over 8 s. Both of its ffmpegs reached the gateway 4 s after they were started, while other channels had no gap.
+An SRT handshake would have timed out by then, so they probably started late. That is not proved.

@@ -48,6 +48,21 @@ The gateway's is what its encoder's process used beyond the other two sites'. Me
 | A site's encoder and its ffmpegs | 0.029 | 0.021 |
 | From starting ffmpeg to the first listing | 3.4 to 4.1 s | 4.5 to 4.9 s |
 
+### From the first byte to the first listing
+
+A relay stamped each push's first byte, and the media playlist was polled every 20 ms. The push was the same, with a keyframe every 2 s and both tracks copied. There were six of each, at random moments, on nine busy cores.
+
+| Seconds | RTMP | SRT |
+|---|---|---|
+| Lockstep, with the channel on air | 3.26 to 3.34 | 4.33 to 4.34 |
+| Lockstep, with `start_with_push` | 3.25 to 3.32 | 4.33 to 4.35 |
+| MediaMTX 1.17.1 with its default, low-latency HLS | 4.07 to 4.11, and once 6.08 | 2.10 to 2.13, and twice 4.11 |
+| MediaMTX with `hlsVariant: fmp4` and 2 s segments | 8.07 to 8.09, and once 10.08 | 6.11 to 6.12, and once 8.11 |
+
+So Lockstep is sooner over RTMP, and 2.2 s later than MediaMTX's default over SRT, of which 0.8 s is the latency that it asks for.
+One segment would allow about 2.3 s. ffmpeg probes for all 3 s of `-analyzeduration` at each run's start. With `-scan_all_pmts 0`, three of four starts with a push took 2.3 s over RTMP, but a channel on air still took 3.3 s.
+That was not traced, and the option is not in, since it changes how every feed's runs start.
+
 ## A second reading
 
 A model followed the README on a cluster with a tiebreaker, spread epochs and encryption. Wrong and rotated keys were refused with their cause. No key showed in the logs, the metrics, the console's API, or anything that a reader could print.

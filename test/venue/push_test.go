@@ -36,7 +36,8 @@ func together(t *testing.T, parts map[string]func(*testing.T)) {
 
 // The site that dies also leads the control log, which still owes the scheduler every event so far. Every other event starts with its push.
 func TestEventsOutliveTheSiteThatTakesTheirPushes(t *testing.T) {
-	endTurn := inTurn(t)
+	t.Parallel()
+	endTurn := takeTurn(t)
 	const before, absence, after = 10, 3, 10 // seconds
 	first, second := film(t, before+absence+after, "null"), film(t, after, "null", "-vf", "negate")
 	c := start(t, func(c *config.Cluster) { c.WaitForSite, c.ArchiveSpan = silence, 2 })

@@ -37,9 +37,15 @@ const (
 // crowding is held by each test that runs dozens of ffmpegs. On four cores they would starve each other's clusters.
 var crowding sync.Mutex
 
-// inTurn is t.Parallel for such a test. The turn ends with the test, unless endTurn is called sooner.
-func inTurn(t *testing.T) (endTurn func()) {
+// inTurn is t.Parallel for such a test.
+func inTurn(t *testing.T) {
 	t.Parallel()
+	time.Sleep(time.Second / 4) // lets the test go first whose end overlaps the next one's turn
+	takeTurn(t)
+}
+
+// takeTurn returns what ends the turn before the test does.
+func takeTurn(t *testing.T) (endTurn func()) {
 	crowding.Lock()
 	endTurn = sync.OnceFunc(crowding.Unlock)
 	t.Cleanup(endTurn)
