@@ -159,6 +159,9 @@ func (d *Draft) checkEdits(edits []*edit, old, next *config.Topology) error {
 			d.needAdmin(config.PutBack(e.next.Name))
 		}
 	}
+	if err := d.checkPicturesFit(edits); err != nil {
+		return err
+	}
 	if old != next {
 		before, after := old.Unplaced(were), next.Unplaced(are)
 		err := config.CheckChange(before, after, d.now, removals...)
