@@ -60,7 +60,7 @@ A segment has the key of the slot in which it starts, so a key opens one slot mo
 **With parts,** a cut must not depend on later parts, and a joined row does: one lost part makes it a gap. So playlists find cuts in the rows of parts, also in recordings, and the first part with a splice decides.
 
 **Found in a player.** Sound was cut at its first frame after the splice, and so began just after its Period. dash.js then looks 0.3 s further on, and skipped a first piece that was shorter, with its pictures.
-It did so at all four splices of two runs with parts. Sound is now cut before the frame that is playing. A slower rendition's first picture can still be after the Period's start, since an earlier one might be trimmed with all that depends on it.
+It did so at all four splices of two runs with parts. Sound is now cut before the frame that is playing. For the same reason a Period starts with the last of the renditions' keyframes, and not the first. A faster rendition's is then a frame before it, and dash.js and Shaka keep 0.1 s from before a Period.
 
 ## One Period for a break
 

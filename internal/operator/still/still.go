@@ -26,7 +26,7 @@ const (
 // leastBudget lets a plain picture through on a test channel of a few kilobits a second.
 const leastBudget = 4 << 10
 
-// quantizers are tried in turn, until the picture fits.
+// quantizers run from the sharpest to the smallest.
 var quantizers = []int{22, 26, 30, 34, 38, 42, 46, 51}
 
 // target is a rendition that a channel needs.
@@ -116,14 +116,23 @@ func decode(ctx context.Context, file []byte) ([]byte, error) {
 }
 
 // fit codes the sharpest rendition that keeps to the budget.
-func (t target) fit(ctx context.Context, pixels []byte) (slate.Rendition, error) {
-	for _, quantizer := range quantizers {
-		r, err := t.code(ctx, pixels, quantizer)
-		if err != nil || int64(len(slate.NewPicture([]slate.Rendition{r}))) <= t.budget {
+func (t target) fit(ctx context.Context, pixels []byte) (best slate.Rendition, err error) {
+	// Most pictures fit at the first try. The rest are searched by halves.
+	for low, high, try := 0, len(quantizers), 0; low < high; try = (low + high) / 2 {
+		r, err := t.code(ctx, pixels, quantizers[try])
+		switch {
+		case err != nil:
 			return r, err
+		case int64(len(slate.NewPicture([]slate.Rendition{r}))) <= t.budget:
+			best, high = r, try
+		default:
+			low = try + 1
 		}
 	}
-	return slate.Rendition{}, fmt.Errorf("the picture has too much detail for %d bytes; use a plainer one", t.budget)
+	if best.Frames == nil {
+		return best, fmt.Errorf("the picture has too much detail for %d bytes; use a plainer one", t.budget)
+	}
+	return best, nil
 }
 
 // code makes one slot of it, with black bars where its shape is not the track's.
@@ -134,7 +143,7 @@ func (t target) code(ctx context.Context, pixels []byte, quantizer int) (slate.R
 		shownWidth = height * aspect.Width / aspect.Height
 	}
 	// The parameter sets take ids that encoders and the grey slate leave free.
-	coder := fmt.Sprintf("libx264 -profile:v baseline -x264-params qp=%d:ipratio=1:sps-id=30:ref=1:keyint=infinite:scenecut=0 -bsf:v filter_units=remove_types=6", quantizer)
+	coder := fmt.Sprintf("libx264 -preset veryfast -profile:v baseline -x264-params qp=%d:ipratio=1:sps-id=30:ref=1:keyint=infinite:scenecut=0 -bsf:v filter_units=remove_types=6", quantizer)
 	if r.HEVC {
 		coder = fmt.Sprintf("libx265 -tag:v hvc1 -x265-params qp=%d:ipratio=1:bframes=0:keyint=-1:scenecut=0:open-gop=0:wpp=0:info=0:log-level=error", quantizer)
 	}

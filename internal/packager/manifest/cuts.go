@@ -158,7 +158,8 @@ func (s *splitter) cutAt(row outcome.Row, n timeline.Slot, splice time.Duration)
 	return p, true
 }
 
-// cutPictures finds the first keyframes for a splice that all renditions share, give or take their rates, and returns when the earliest is shown.
+// cutPictures finds the first keyframes for a splice that all renditions share, give or take their rates, and returns when the last is shown.
+// So every rendition's piece covers the start of its Period.
 func (s *splitter) cutPictures(row outcome.Row, n timeline.Slot, splice time.Duration, ticks []int64) (at time.Duration, found bool) {
 	var shown []time.Duration
 	var longestFrame time.Duration
@@ -179,7 +180,7 @@ func (s *splitter) cutPictures(row outcome.Row, n timeline.Slot, splice time.Dur
 	case slices.Max(shown)-slices.Min(shown) > 2*longestFrame:
 		return s.cutPictures(row, n, slices.Max(shown), ticks)
 	}
-	return slices.Min(shown), true
+	return slices.Max(shown), true
 }
 
 // keyframeFor returns the position of the keyframe that serves a splice at some position, or else that of the slot's end.

@@ -68,7 +68,7 @@ func TestASpliceTakesEffectAtTheFirstKeyframesThatAllRenditionsHave(t *testing.T
 		dash, hls  string
 	}{
 		"at the splice":        {fast: []int64{40}, slow: []int64{20}, dash: "0, 2.8 break, 7", hls: "2 0.8 OUT 3.2 1 IN 3 2"},
-		"a frame early":        {fast: []int64{39, 50}, slow: []int64{20, 25}, dash: "0, 2.78 break, 7", hls: "2 0.78 OUT 3.22 1 IN 3 2"},
+		"a frame early":        {fast: []int64{39, 50}, slow: []int64{20, 25}, dash: "0, 2.8 break, 7", hls: "2 0.78 OUT 3.22 1 IN 3 2"},
 		"none there":           {fast: []int64{10, 50}, slow: []int64{5, 25}, dash: "0, 3 break, 7", hls: "2 1 OUT 3 1 IN 3 2"},
 		"in one rendition":     {fast: []int64{40, 50}, slow: []int64{25}, dash: "0, 3 break, 7", hls: "2 1 OUT 3 1 IN 3 2"},
 		"none in the slot":     {fast: []int64{40}, dash: "0, 4 break, 7", hls: "2 2 OUT 2 1 IN 3 2"},
