@@ -104,21 +104,21 @@ func (t *Track) save(which func(*parcel) bool) {
 			if to == nil || p.spooled || p.State != Complete || !which(p) {
 				continue
 			}
-			to.Save(t.spooled.key, p.slot, t.contentOf(p.Body))
+			to.Save(t.spooled.key, p.slot, t.contentOf(p.Body, p.Size))
 			p.spooled, t.spooled.inUse = true, true
 		}
 	}
 }
 
 // contentOf returns a function that makes a body's bytes, and that any goroutine may call.
-func (t *Track) contentOf(body Body) func() spool.Segment {
+func (t *Track) contentOf(body Body, size int) func() spool.Segment {
 	init, bringsInit := t.init, t.channel.cfg.Feed != nil
 	return func() spool.Segment {
 		media := Part{Body: body}
 		if bringsInit {
 			init, media.From = body.AppendChunk(nil, 0)
 		}
-		return spool.Segment{Init: init, Media: media.Append(nil)}
+		return spool.Segment{Init: init, Media: media.Append(make([]byte, 0, size+size/8))}
 	}
 }
 

@@ -28,11 +28,13 @@ type video struct {
 	repeatsSets     bool // each keyframe has the parameter sets in front of it, as docs/low-latency.md asks of encoders
 	track           config.Track
 	columns, blocks int // macroblocks in a row and in a frame
+	recent          *recentSlices
 }
 
 func newH264(t config.Track, repeatsSets bool) *video {
 	h := &video{track: t, repeatsSets: repeatsSets}
 	h.columns, h.blocks = h.format(0).Columns(), h.format(0).Blocks()
+	h.recent = recentOf(h.format(0))
 	return h
 }
 
@@ -58,7 +60,7 @@ func (h *video) appendSample(dst []byte, s sample) []byte {
 		dst = h.appendIDR(dst, s, bars)
 		paddingEnd += h.keyframeExtra()
 	} else {
-		dst = h.appendP(dst, s, bars)
+		dst = h.appendRecentP(dst, s, bars)
 	}
 	if room := paddingEnd - len(dst) - smallestFiller; room >= 0 {
 		n := nal.Begin(dst, nalFiller)

@@ -4,12 +4,14 @@ import (
 	"crypto/tls"
 	"maps"
 	"net/http"
+	"reflect"
 	"slices"
 	"sync"
 	"time"
 
 	"lockstep/internal/archive/reader"
 	"lockstep/internal/encoder/synthetic/source"
+	"lockstep/internal/outcome"
 	"lockstep/internal/plan/config"
 	"lockstep/internal/transport/pki"
 	"lockstep/internal/verify/judge"
@@ -33,6 +35,7 @@ type Target struct {
 	mu      sync.RWMutex
 	gained  []Store                    // by later plans
 	planned map[string]*config.Channel // as the last plan to have each had it
+	sites   [outcome.Sites]config.Site // of the last plan
 	duties  judge.Duties               // a store has each channel that it has voted on or is to
 	ending  map[string]*config.Channel // those that had an end in the last plan to have them
 }
@@ -123,7 +126,12 @@ func (t *Target) Follow(c *config.Cluster) {
 	if len(t.planned) == 0 {
 		now = 0 // the first plan is as old as the cluster
 	}
+	sameNodes := reflect.DeepEqual(t.sites, c.Sites)
+	t.sites = c.Sites
 	for _, ch := range c.Channels {
+		if sameNodes && t.planned[ch.Name] == ch {
+			continue // a scheduler makes many changes a second, each to one channel
+		}
 		t.planned[ch.Name] = ch
 		delete(t.ending, ch.Name)
 		if ch.End != config.Forever {
