@@ -24,8 +24,9 @@ The judge counted a datagram that reached the host as delivered, so that an enco
 |---|---|---|---|---|
 | Before | about 49,000 | 38,490 | 1,463 | 4,033 |
 | After, under a profiler | 77 on the whole machine, which others shared | 234 | 0 | 4,823 |
+| With [the cheaper rig](cheaper-rig.md) and later stores | 0 | not read | 0 | 0 |
 
-The planned drop-outs make about 200 short segments in 10 s. The late slots remain, since the six cores were 92 and 97% busy.
+The planned drop-outs make about 200 short segments in 10 s. The first two runs were late since their six cores could not keep up.
 `TestNoFrameIsLostWhileTheNodeIsBusy` holds the lock while more datagrams come than any socket holds.
 
 A larger socket would only have put off the loss, and most hosts limit it. To excuse the gaps would have let a run pass that tested nothing.
