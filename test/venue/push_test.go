@@ -45,7 +45,7 @@ func TestEventsOutliveTheSiteThatTakesTheirPushes(t *testing.T) {
 	scheduler.setDown(true)
 	var events []*event
 	from := time.Now().Add(8 * time.Second).Truncate(2 * time.Second)
-	for i := range 50 {
+	for i := range max(50, *pushed+1) { // one more than those is left by its sender
 		starts := from
 		if i > *pushed {
 			starts = from.Add(time.Duration(i) * time.Hour)
