@@ -53,7 +53,14 @@ One segment in five for a copied track's mending is a guess between a wired send
 A blackout on a waiting event was refused, since it did not overlap the parked slot. One that was over before the push came would then have kept the event from starting. Blackouts now go by the earliest start.
 On a cluster, two events that started in a blackout showed the slate from their first segment, one of them encrypted.
 
-Another model found that the encoder's report indexed its inputs by its addresses, and so crashed it when a channel on air was given another address.
-
 Of 16 runs of the cluster test, two at a time on busy cores, one failed: a reconnect was on air after over 8 s. Both of its ffmpegs reached the gateway 4 s after they were started, while other channels had no gap.
 An SRT handshake would have timed out by then, so they probably started late. That is not proved.
+
+## A second reading
+
+A model that had not written this used it from the manual, with ffmpeg and a receiver of its own that checked each signature.
+
+- **Giving a channel that had begun another UDP address crashed its encoder.** The report of inputs took each address that is read for an input, and the old one is read for a while. It now asks by address: `TestAnInputIsStillUpWhileThePlanGivesItAnotherAddress`.
+- One site held both the leader and an encrypted event's gateway, and was killed. The sender came back elsewhere after 14 s, and the event, whose silence was 10 s, went on. An event that had started a second before the kill lost no picture.
+- A sender that came back 12 s into a silence of 10 s aired for the 6 s to the end, and was then cut off. An end needs 5 s of notice, and so does calling it off, so deciding sooner only moves that window. The manual now says so.
+- An event that lost nothing still leaves its last seconds of input in files, which `status` lists, because a piece is taken to reach a second into the gap after it. That is not changed.

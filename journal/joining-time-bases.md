@@ -45,3 +45,20 @@ ffmpeg pushed numbered pictures by RTMP to `lockstep up` on a busy machine, one 
 - [A push that is replaced before it has an anchor](bugs/push-replaced-before-its-anchor.md) is not aired.
 - A site that restarts in the slot makes it from the new push alone. Its copy has less of the feed than the others'. If all do, [pictures are lost](bugs/joined-slot-is-not-made-from-disk.md).
 - If the size changes at the reconnect and a track has a `preset`, the absence ends with one frame of the old push's last keyframe.
+
+## A second reading
+
+A model that had not written this pushed six numbered files in a row to each channel, and counted the pictures in a clip of the recording. Each row is one run, on a busy machine.
+
+| Channel | Pictures lost of 870 |
+|---|---|
+| SRT, encrypted, with a blackout | 0 |
+| SRT, changing between H.264, HEVC and MPEG-2 | 0 |
+| RTMP, with a backup that nobody pushes to | 0 |
+| RTMP, encrypted, with parts | 38, and 0 after the fix |
+
+**With parts, only the part was filled.** A segment that lacks a part is a gap in recordings, so each start and end of a push could cost most of one. Runs are now held to the end of the segment, and a new anchor starts with a segment unless the old one has made some of it.
+A held part waits for up to a segment, where the gap had made players wait for 3 s. Two more runs with parts, by SRT and with absences of up to 4 s, lost none of 2,320. Before the fix the one by SRT had lost 131 of 1,450.
+`TestAReconnectLeavesNoSegmentWithoutSomeOfItsParts` fails without it.
+
+What was left and loses pictures is now three open bugs. The fake ffmpeg now repeats its first picture just as the real one's `fps` filter does with `start_time=0`.

@@ -8,6 +8,7 @@ import (
 
 	"lockstep/internal/media/mpegts"
 	"lockstep/internal/media/timeline"
+	"lockstep/internal/protocol/anchor"
 )
 
 // With one uplink no site has a better copy, so a feed that conceals shows ffmpeg its losses, and lets it hide them. A missing
@@ -92,11 +93,23 @@ func (f *feed) accompany(picture mpegts.Unit) {
 	}
 }
 
-// padStart has the first runs of a time base, or of a sender, fill the slot in which it begins, with their first picture and with silence.
+// padsFrom reports whether a run that starts with slot n is among the first of a time base, or of a sender. Those fill the segment in
+// which it begins, with their first picture and with silence.
+func (f *feed) padsFrom(n timeline.Slot, a anchor.Anchor) bool {
+	// An anchor may go by the first decode time, which may be in the segment before the first picture's.
+	return f.conceals() && n <= max(a.From, f.join.returnedIn)+f.cfg.Slots(1)
+}
+
+// firstSlotOf returns the first that runs are to make from a keyframe in slot n.
+func (f *feed) firstSlotOf(n timeline.Slot, a anchor.Anchor) timeline.Slot {
+	if start := max(f.cfg.SegmentStart(n), f.madeTo); f.padsFrom(start, a) && !f.isCovered {
+		n = min(n, start)
+	}
+	return max(n, a.From, f.cfg.First)
+}
+
 func (r *Run) padStart() {
-	// An anchor may go by the first decode time, which may be in the slot before the first picture's.
-	f, start := r.feed, r.cfg.Segment.Times(r.from)
-	if f.conceals() && r.from <= max(r.anchor.From, f.join.returnedIn)+1 && r.keyAt+soundAhead > start {
+	if start := r.cfg.Segment.Times(r.from); r.feed.padsFrom(r.from, r.anchor) && r.keyAt+soundAhead > start {
 		r.padded = max(r.keyAt-start, rounding)
 	}
 }

@@ -103,7 +103,7 @@ func (c *cutter) take(samples []cmaf.Sample) {
 		k, n := c.next, g.SlotOf(c.next)
 		frames := c.held[:min(int64(len(c.held)), g.FirstFrame(n+1)-k)]
 		if k+int64(len(frames)) == g.FirstFrame(n+1) {
-			awaitsJoin := n == c.run.feed.join.slot && c.run.isHeld()
+			awaitsJoin := n >= c.run.feed.join.from && c.run.isHeld()
 			if awaitsJoin || reached < c.restsOn[n] || c.awaitsReadings(n) || c.awaitsOtherLanes(n) || c.awaitsNextPicture(n) {
 				return
 			}

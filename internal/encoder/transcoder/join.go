@@ -9,21 +9,22 @@ import (
 	"lockstep/internal/protocol/anchor"
 )
 
-// A feed that conceals fills the slot in which its sender leaves. But the sender may be back before that slot ends, so the runs are
+// A feed that conceals fills the segment in which its sender leaves. But the sender may be back before that ends, so the runs are
 // first held, with their input open. They take up its first keyframe by the new anchor, and to ffmpeg the absence is a hole like any other:
 //
-//	frames of the slot   0 1 2 3 | 3 3 3 | 4 5 6
+//	frames               0 1 2 3 | 3 3 3 | 4 5 6
 //	pictures of          old push | held | new push
 //
-// The voters are told where the old pictures end, and put the new ones no sooner. See journal/joining-time-bases.md.
+// The voters are told where the old pictures end, and put the new ones no sooner. All the segment's parts are filled,
+// since one that is missing makes the whole a gap. See journal/joining-time-bases.md.
 
 // join is where the feed's pictures last broke off, until runs go on from there.
 type join struct {
 	anchor.Join
-	slot       timeline.Slot // that has the last picture
+	from, last timeline.Slot // the slots that are to be filled, which end with the last picture's segment
 	held       []*Run
 	series     uint64        // that placed it
-	returnedIn timeline.Slot // the last that a sender's first keyframe has begun with no new anchor, or 0
+	returnedIn timeline.Slot // the start of the last segment that a sender's first keyframe has begun with no new anchor, or 0
 }
 
 func (r *Run) isHeld() bool { return slices.Contains(r.feed.join.held, r) }
@@ -51,27 +52,32 @@ func (f *feed) stateJoin(free time.Duration, next timeline.PTS) {
 	}
 }
 
-// holdEnd is called when no more of the sender's pictures will come. It holds the runs of the last one's slot, and pads the others.
+// holdEnd is called when no more of the sender's pictures will come. It holds the runs of the last one's segment, and pads the others.
 func (f *feed) holdEnd() {
 	if !f.conceals() || f.isCovered || !f.isEncoding() {
 		return
 	}
 	j, last := &f.join, f.place(f.concealed.furthest, f.clock.anchor)
 	f.padHeld()
-	j.slot, j.series = f.cfg.Segment.Into(last+rounding), f.clock.anchor.Series
-	f.concealed.lackedIn = j.slot
-	f.stateJoin(last+frameOf(f.grid().Rate), j.Next)
+	n, free := f.cfg.Segment.Into(last+rounding), last+frameOf(f.grid().Rate)
+	j.from, j.last, j.series = f.cfg.Segment.Into(free+rounding), f.cfg.SegmentStart(n)+f.cfg.Slots(1)-1, f.clock.anchor.Series
+	f.concealed.lackedIn = j.last
 	for _, r := range f.runs {
-		if !r.ending && r.input.begun && r.from <= j.slot && j.slot < r.until {
-			r.endBefore(j.slot + 1)
+		if !r.ending && r.input.begun && r.from <= j.last && n < r.until {
+			r.endBefore(j.last + 1)
 			j.held = append(j.held, r)
+			j.from = max(j.from, r.firstUnmade()) // all of a slot's tracks must name one anchor
 		}
 	}
 	f.runs = slices.DeleteFunc(f.runs, (*Run).isHeld)
-	f.padRuns(0, j.slot)
-	// All of a slot's tracks must name one anchor. And a run that lags may leave the slot to a replay, which reads one time base.
-	cannotWait := func(r *Run) bool { return r.firstUnmade() > j.slot || r.firstUnmade() < j.slot-f.cfg.Slots(1) }
-	if f.replay != nil || f.cfg.Segment.Into(j.Free+rounding) > j.slot || slices.ContainsFunc(j.held, cannotWait) {
+	f.padRuns(0, j.last)
+	f.stateJoin(max(free, f.cfg.Segment.Times(min(j.from, j.last+1))), j.Next)
+	// A run that lags may leave its slots to a replay, which reads one time base. And it can name only two anchors.
+	lags := func(r *Run) bool {
+		joinedIn := r.input.joinedIn
+		return r.firstUnmade() < n-f.cfg.Slots(1) || r.firstUnmade() < joinedIn && joinedIn < j.from
+	}
+	if f.replay != nil || j.from > j.last || slices.ContainsFunc(j.held, lags) {
 		f.padHeld()
 	}
 }
@@ -85,20 +91,25 @@ func (f *feed) padRuns(i int, n timeline.Slot) {
 	}
 }
 
-// padHeld fills the rest of the slot that is held, if one is.
+// padHeld fills the rest of the segment that is held, if one is.
 func (f *feed) padHeld() {
 	j, running := &f.join, len(f.runs)
 	if len(j.held) > 0 {
 		f.runs, j.held = append(f.runs, j.held...), nil
-		f.padRuns(running, j.slot)
-		f.stateJoin(f.cfg.Segment.Times(j.slot+1), j.Next)
+		f.padRuns(running, j.last)
+		f.stateJoin(f.cfg.Segment.Times(j.last+1), j.Next)
 	}
 }
 
-// tendHeld pads the slot once nothing more can come for it: its time is up, or the pictures that came in time get no anchor.
+// tendHeld pads the segment once nothing more can come for it: its time is up, or the pictures that came in time get no anchor.
 func (f *feed) tendHeld() {
+	for _, r := range f.join.held {
+		for _, c := range r.cutters {
+			c.owe(f.current())
+		}
+	}
 	awaitsAnchor := !f.clock.timed && f.video != nil && f.heard(f.video) && f.kept.age(f.now.Mono) < keepFor/2
-	if len(f.join.held) > 0 && !awaitsAnchor && (!f.clock.timed || f.current() > f.join.slot) {
+	if len(f.join.held) > 0 && !awaitsAnchor && (!f.clock.timed || f.current() > f.join.last) {
 		f.padHeld()
 	}
 }
@@ -127,22 +138,22 @@ func (f *feed) bridgeSlip() {
 		return
 	}
 	c.slipped = false
-	n := max(c.anchor.From, f.cfg.First, f.cfg.Segment.Into(f.place(f.join.Next, c.anchor)+rounding))
+	n := max(c.anchor.From, f.cfg.First, f.cfg.SegmentStart(f.cfg.Segment.Into(f.place(f.join.Next, c.anchor)+rounding)))
 	for l := picturesLane; int(l) < len(f.cfg.Tracks); l++ {
 		f.takeUp(l, n)
 	}
 	f.stateJoin(0, 0)
 }
 
-// rejoin takes each keyframe that may start runs. The held ones go on with it if it lies in the rest of their slot.
+// rejoin takes each keyframe that may start runs. The held ones go on with it if it lies in the rest of their segment.
 func (f *feed) rejoin(key mpegts.Unit) {
 	j := &f.join
 	if j.Free == 0 || !f.clock.timed {
 		return
 	}
-	a, placed := f.anchorOf(j.slot)
+	a, placed := f.anchorOf(j.last)
 	at := f.place(key.PTS, a) + rounding
-	if placed && f.hasTurn(j.slot) && j.Free <= at && f.cfg.Segment.Into(at) == j.slot {
+	if placed && f.hasTurn(j.last) && j.Free <= at && f.cfg.Segment.Into(at) <= j.last {
 		f.choosePictures()
 		f.chooseSounds()
 		held := j.held
@@ -152,17 +163,17 @@ func (f *feed) rejoin(key mpegts.Unit) {
 		}
 	}
 	f.padHeld()
-	if n := f.cfg.Segment.Into(f.place(key.PTS, f.clock.anchor) + rounding); n > j.slot && f.clock.anchor.Series == j.series {
-		j.returnedIn = n
+	if n := f.cfg.Segment.Into(f.place(key.PTS, f.clock.anchor) + rounding); n > j.last && f.clock.anchor.Series == j.series {
+		j.returnedIn = f.cfg.SegmentStart(n)
 	}
 	f.stateJoin(0, 0)
 }
 
-// goOn has a held run read on from a keyframe, as an anchor places that. It returns the run that then has the slot.
+// goOn has a held run read on from a keyframe, as an anchor places that. It returns the run that then has the segment.
 func (r *Run) goOn(key mpegts.Unit, a anchor.Anchor) *Run {
 	f, in, source := r.feed, r.input, r.feed.sourceOf(r.lane)
-	if in.joinedIn != f.join.slot {
-		in.joinedIn, in.anchorBefore = f.join.slot, r.anchor
+	if n := max(f.join.from, a.From); in.joinedIn != n {
+		in.joinedIn, in.anchorBefore = n, r.anchor
 	}
 	moved := r.anchor.Offset - a.Offset
 	if r.anchor, r.key = a, (r.key+moved)&(timeline.PTSWrap-1); r.firstWritten != nil {
@@ -171,7 +182,7 @@ func (r *Run) goOn(key mpegts.Unit, a anchor.Anchor) *Run {
 	switch sameCodec := source.Type == r.listed.Type; {
 	case r.ending:
 	case r.lane != picturesLane && !sameCodec:
-		r.padThrough(f.join.slot)
+		r.padThrough(f.cfg.Segment.Into(r.timeOf(key.PTS) + rounding))
 	case r.lane != picturesLane:
 		in.stream = source
 		for _, u := range f.soundOf(source).recent {

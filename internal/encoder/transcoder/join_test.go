@@ -240,3 +240,42 @@ func TestALateFeedLosesNoPictureWhereverItStalls(t *testing.T) {
 		}
 	}
 }
+
+// A recording, and a player that takes whole segments, have none of a segment that lacks a part.
+func TestAReconnectLeavesNoSegmentWithoutSomeOfItsParts(t *testing.T) {
+	t.Parallel()
+	const parts = 2
+	for _, runsOn := range []bool{false, true} {
+		for _, left := range []int{10, perSlot, 70} {
+			for _, absent := range []int{4, 45, 70, 130, 170} {
+				t.Run(fmt.Sprintf("runs on: %v, at frame %d for %d", runsOn, left, absent), func(t *testing.T) {
+					r := newReconnects(t, false)
+					r.statesEvidence = true
+					inParts := *r.cfg
+					inParts.Parts, r.cfg = parts, &inParts
+					r.change(conceals)
+					r.senders = nil
+					r.run(1, 10)
+					r.senders = []*sender{r.a}
+					r.send(3*perSlot - 10 + left)
+					r.leave(absent, !runsOn)
+					r.send(8 * perSlot)
+					r.expectAll(0, 1, 2)
+					for track, copies := range r.at[0].copies[:2] {
+						for n := first; n < first+12; n += parts {
+							if (copies[n] == nil) != (copies[n+1] == nil) {
+								t.Errorf("track %d has only one of the parts %d and %d\n%s", track, n-first, n+1-first, &r.at[0].log)
+							}
+						}
+						for n := first + 2; n < first+12; n++ {
+							want := r.at[0].voter.Decision().AnchorAt(anchor.Primary, n)
+							if chunks := copies[n]; chunks != nil && !bytes.Contains(chunks[len(chunks)-1], fmt.Append(nil, want.Series)) {
+								t.Errorf("track %d of part %d does not name %+v", track, n-first, want)
+							}
+						}
+					}
+				})
+			}
+		}
+	}
+}

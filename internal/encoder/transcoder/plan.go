@@ -72,7 +72,7 @@ func (f *feed) cover(key mpegts.Unit) []*Run {
 		at := f.place(key.PTS, a)
 		horizon := min(f.cfg.Segment.Into(at+lead)+1, a.Until, f.cfg.End)
 		for l := picturesLane; int(l) < len(f.cfg.Tracks); l++ {
-			for n := max(f.cfg.Segment.Into(at), a.From, f.cfg.First); n < horizon; {
+			for n := f.firstSlotOf(f.cfg.Segment.Into(at), a); n < horizon; {
 				n = f.coverSlot(l, n, key, at)
 			}
 		}

@@ -51,7 +51,7 @@ func (t *Transcoder) reviewOwed(rec *recorder, s *stretch, lacking *trackSlots) 
 		// The slot of the newest picture is the live runs', unless no more of it will come.
 		until := t.cfg.Segment.Into(rec.feed.clock.reading)
 		if s.isLeft {
-			until++
+			until = t.cfg.SegmentStart(until) + t.cfg.Slots(1)
 		}
 		received := rec.slotsOf(s).Intersect(span.Range(0, until))
 		for i := range t.cfg.Tracks {

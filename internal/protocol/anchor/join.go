@@ -62,7 +62,9 @@ func (v *Voter) joined(next *Decision, a Anchor, j Join, chosen Sighting, words 
 		}
 	}
 	a.From = s.slotAt(max(a.Place(j.Next, s.Host), free) + rounding)
-	if !s.Channel.Feed.Conceal { // nor may one that has not slipped be about to
+	if s.Channel.Feed.Conceal { // the encoders fill its segment's earlier parts
+		a.From = max(s.Channel.SegmentStart(a.From), s.slotAt(free+rounding))
+	} else { // nor may one that has not slipped be about to
 		a.From = max(a.From, s.slotFrom(words.onTime().that(Placed).reached()))
 	}
 	return a
@@ -70,7 +72,7 @@ func (v *Voter) joined(next *Decision, a Anchor, j Join, chosen Sighting, words 
 
 // mostMoved returns the greatest overlap for which a time base is moved. A sender with more is sending again what has aired.
 func (s *Scene) mostMoved() time.Duration {
-	return s.Channel.Segment.Times(1) + s.coarseness() + leastJump
+	return s.Channel.SegmentDuration() + s.coarseness() + leastJump
 }
 
 // mayBeMoved reports whether joined can have given an anchor to a time base for which this site would ask another offset.
