@@ -32,6 +32,7 @@ its figures are of that day too. The [manual](../README.md#manual) has today's p
 | [routes-by-time](routes-by-time.md) | Channels keep off routes that measured inputs, links and disks show to be slow. | |
 | [sooner-suspicion](sooner-suspicion.md) | A peer is suspected as soon as its own record allows, and complete copies cross first. | |
 | [a-ring-that-grows](a-ring-that-grows.md) | A store that is booked after its start enlarges its ring as the media arrives. | |
+| [store-node-cuts](store-node-cuts.md) | Small copies share their reads. With huge pages, stores take 9 to 13% less, where the aim was half. | |
 | [huge-pages](huge-pages.md) | Nodes join the full parts of their heap into huge pages, which takes about a sixth off the time of a store's Go code. | |
 | [spare-copies-unread](spare-copies-unread.md) | Small spare copies are dropped unparsed, and the ring holds only the live edge. A store's memory halves; its processor time misses the target. | |
 | [hedges-and-spares](hedges-and-spares.md) | The third site fetches while a death is still being noticed, and stores read spare copies last. `standby` stays off. | Its spare copies, by spare-copies-unread |

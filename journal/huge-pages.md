@@ -32,4 +32,4 @@ One store of three had the change, so all met the same machine. Cells are thousa
 | As built | 128; 147, 152 | 74; 98 |
 | As built, on a real disk; 10% stolen | 166; 189, 185 | |
 
-So a store's Go code takes 11 to 28% less time. **Packagers showed no gain,** though two thirds of their memory became huge pages. A machine that is not virtual finds pages sooner, and should gain less. That was not measured.
+So a store's Go code takes 11 to 28% less time. Packagers showed no gain in these runs, and about 5% [on a quiet machine](store-node-cuts.md#what-was-kept), as did encoders. A machine that is not virtual finds pages sooner, and should gain less. That was not measured.
