@@ -3,7 +3,7 @@
 package players
 
 import (
-	"errors"
+	"fmt"
 	"testing"
 	"time"
 
@@ -73,7 +73,7 @@ func TestPlayersCrossALostPartAndABlackoutOnTheSlate(t *testing.T) {
 	}
 	h.leave(func(p audience.Player, e audience.Experience) error {
 		if e.Slates < 60 {
-			return errors.New("it did not show the slate for the blackout")
+			return fmt.Errorf("it showed only %d pictures of the slate for the blackout", e.Slates)
 		}
 		e.Waits -= waits[p.Name]
 		return seamless(p, e)

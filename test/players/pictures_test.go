@@ -34,9 +34,10 @@ func (h *house) showOnSlate(colour color.Color) {
 	h.Run("channel", "slate", h.channel.Name, file)
 }
 
-// noteRed counts the moments at which the middle of the picture is red.
+// noteRed counts the moments at which the middle of a slate is red, up to five. Each reading takes time from the count of pictures.
 const noteRed = `; globalThis.reds = 0; const dot = new OffscreenCanvas(1, 1).getContext("2d", {willReadFrequently: true});
 	setInterval(() => {
+		if (reds >= 5 || !(record.pictures.at(-1)?.number < 0)) return;
 		dot.drawImage(video, video.videoWidth / 2, video.videoHeight / 2, 1, 1, 0, 0, 1, 1);
 		const [r, g, b] = dot.getImageData(0, 0, 1, 1).data;
 		if (r > 230 && g < 40 && b < 40) reds++;
