@@ -82,7 +82,7 @@ func (ch *channel) handOverAged() {
 		from = 0
 	}
 	ch.agedBelow = live
-	if from < live && slices.ContainsFunc(ch.Tracks, func(t *slots.Track) bool { return len(t.Open().Within(from, live)) > 0 }) {
+	if from < live && ch.HasOpen() && slices.ContainsFunc(ch.Tracks, func(t *slots.Track) bool { return len(t.Open().Within(from, live)) > 0 }) {
 		ch.Due.Wake(agenda.Old, ch.Clock.Running())
 	}
 }
@@ -90,7 +90,7 @@ func (ch *channel) handOverAged() {
 // inPlay calls do for each open range of one age that the store is working on. do may decide it.
 // It returns the slot below which it has put some off.
 func (ch *channel) inPlay(a agenda.Age, do func(*track, *slots.Span)) (putOffBelow timeline.Slot) {
-	if !ch.Active() {
+	if !ch.Active() || !ch.HasOpen() {
 		return slots.BeforeAll
 	}
 	live, putOffBelow := max(ch.LiveFrom(), 0), ch.catchup.PutOffBelow()

@@ -79,7 +79,8 @@ func (t *track) tellPart(p *health.Peer, sp *slots.Span) {
 	t.ch.comparison.TellEvidence(p, t.Track, sp.From)
 	t.ch.cues.TellSignals(t.Track, p, sp.From)
 	for from := sp.From; from < sp.To; {
-		part := wire.Part{Track: t.Index, From: from, To: sp.To, VoterSet: membership.VoterSet}
+		part := &t.ch.Scratch.Part
+		*part = wire.Part{Track: t.Index, From: from, To: sp.To, VoterSet: membership.VoterSet}
 		if role != slots.Learner {
 			part.Record, part.Lost = r.Mine(), r.Lost[r.Me]
 		} else if membership.Member && !r.HasCopy() && !r.Mine().Binding() {
@@ -89,12 +90,12 @@ func (t *track) tellPart(p *health.Peer, sp *slots.Span) {
 			part.Lent = r.Copies()[0].Value
 		}
 		part.Lent = cmp.Or(r.LentSpare, part.Lent, r.Lent[r.Me])
-		t.TellTrust(r, p.Site, &part)
-		t.ch.comparison.TellFlaws(t.Track, p, r, &part)
-		t.TellPlan(&part)
-		t.ch.blackouts.TellEdition(p, &part)
-		t.formats.TellRecord(p, &part)
-		t.ch.Tell(p, &part)
+		t.TellTrust(r, p.Site, part)
+		t.ch.comparison.TellFlaws(t.Track, p, r, part)
+		t.TellPlan(part)
+		t.ch.blackouts.TellEdition(p, part)
+		t.formats.TellRecord(p, part)
+		t.ch.Tell(p, part)
 		from = part.To
 	}
 }

@@ -8,6 +8,7 @@
 package commit
 
 import (
+	"bytes"
 	"time"
 
 	"lockstep/internal/base/codec"
@@ -18,6 +19,9 @@ import (
 
 // blockSize is the least that a write adds to the log.
 const blockSize = 4096
+
+// largestKept is the most memory that one batch passes on to the next.
+const largestKept = 4 << 20
 
 // Batch is what must wait until some records are durable.
 type Batch struct {
@@ -89,7 +93,7 @@ func (g *Group) Skip() Batch {
 
 // Begin closes the batch that is gathering, and returns the write that appends it to the log.
 func (g *Group) Begin(stamp witness.Stamp, now time.Duration) statelog.Write {
-	w := statelog.Write{Records: g.Records, Switch: g.switchDue()}
+	w := statelog.Write{Records: bytes.Clone(g.Records), Switch: g.switchDue()}
 	if w.Switch {
 		g.endDraft()
 	}
@@ -100,7 +104,10 @@ func (g *Group) Begin(stamp witness.Stamp, now time.Duration) statelog.Write {
 
 func (g *Group) begin(stamp witness.Stamp, now time.Duration) {
 	g.writing, g.beganAt = &write{g.next, stamp}, now
-	g.next, g.Records = Batch{}, make([]byte, 0, len(g.Records))
+	g.next, g.Records = Batch{}, g.Records[:0] // batches differ so much in size that a new one would keep growing
+	if cap(g.Records) > largestKept {
+		g.Records = nil
+	}
 }
 
 // End says that the write under way is durable, and returns what waited for it.

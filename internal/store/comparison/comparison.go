@@ -162,6 +162,9 @@ func (ch *Channel) HasSuspect(t *slots.Track, n timeline.Slot) bool {
 
 // Close counts the comparisons that are over, and returns how many of those this site lost.
 func (ch *Channel) Close() (lost int64) {
+	if !ch.HasAnyEvidence() {
+		return 0
+	}
 	lost = ch.book.Close(evidence.Scene{
 		Me: ch.Site, Now: ch.Slot(), KeepFrom: ch.keepFrom(), PerSegment: ch.Cfg.Slots(1), Milliseconds: ch.Cfg.Duration().Milliseconds(), Fate: ch.fate,
 	})

@@ -11,10 +11,10 @@ import (
 )
 
 // Testify fills in an answer. Slots below the low watermark, and those below heldUntil, which the store holds back from, count as voted on.
-func (ch *Channel) Testify(a wire.Answer, heldUntil timeline.Slot) *wire.Answer {
+func (ch *Channel) Testify(a wire.Answer, heldUntil timeline.Slot) wire.Answer {
+	a.Clear = slices.Grow(a.Clear[:0], len(ch.Tracks))[:len(ch.Tracks)]
 	q, unknown := a.Question, max(ch.LowWatermark.Below, heldUntil)
 	mayBeShort := ch.MayResumeFrom(q.Next) // holes a whole window apart would not break such a one
-	a.Clear = make([]timeline.Slot, len(ch.Tracks))
 	for i, t := range ch.Tracks {
 		absentBelow := t.VotedAbsentBelow()
 		a.Clear[i] = max(unknown, t.Clear(), absentBelow)
@@ -33,7 +33,7 @@ func (ch *Channel) Testify(a wire.Answer, heldUntil timeline.Slot) *wire.Answer 
 			a.Leases[i] = ch.lease(n, min(-ch.Late(n)-margin, ch.longestLease()))
 		}
 	}
-	return &a
+	return a
 }
 
 // leftOut reports whether the store has neither voted on slot n nor learned its outcome.
@@ -68,14 +68,15 @@ func (ch *Channel) Relay(p *health.Peer, q wire.Question) {
 	if q.Relay == 0 || ch.Clock.Overloaded() {
 		return
 	}
-	q.For = p.Name
+	relayed := q
+	relayed.For = p.Name
 	var asked []*health.Peer
 	for _, membership := range ch.Memberships {
 		for _, other := range membership.Peers {
 			wanted := other.Live() && q.Relay.Has(other.Site)
 			if wanted && membership.To > ch.LowWatermark.Below && !slices.Contains(asked, other) {
 				asked = append(asked, other)
-				ch.Tell(other, &q)
+				ch.Tell(other, &relayed)
 			}
 		}
 	}

@@ -10,7 +10,7 @@ import (
 
 const first = slotstest.First
 
-func ask(ch *Channel, heldUntil timeline.Slot) *wire.Answer {
+func ask(ch *Channel, heldUntil timeline.Slot) wire.Answer {
 	return ch.Testify(wire.Answer{Question: wire.Question{Next: first, Lease: true}}, heldUntil)
 }
 

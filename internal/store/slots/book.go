@@ -4,6 +4,7 @@ import (
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/outcome"
 	"lockstep/internal/plan/config"
+	"lockstep/internal/protocol/wire"
 	"lockstep/internal/store/agenda"
 	"lockstep/internal/store/commit"
 	"lockstep/internal/store/health"
@@ -27,6 +28,13 @@ type Book struct {
 	Media      space.Files[Place] // what refers to each media file
 	LateCopies late.Book
 	Suspects   Suspects
+
+	// Scratch has a message of each kind that every slot needs. Tell keeps nothing of a message, so one serves all.
+	Scratch struct {
+		Part    wire.Part
+		Outcome wire.Outcome
+		Answer  wire.Answer
+	}
 
 	channels []*Channel
 	ledgers  ledgerFiles

@@ -24,10 +24,11 @@ type Channel struct {
 	ID, Fingerprint uint64
 	Tracks          []*Track
 	lead            *Track
-	Memberships     []Membership   // who votes on the slots; none while Cfg is nil
-	slot            timeline.Ratio // how many seconds one lasts
-	Segment         time.Duration  // how long a whole segment does
-	shortBelow      timeline.Slot  // no range from this slot on has a short copy
+	Memberships     []Membership     // who votes on the slots; none while Cfg is nil
+	slot            timeline.Ratio   // how many seconds one lasts
+	Segment         time.Duration    // how long a whole segment does
+	open            outcome.TrackSet // those that may have a range
+	shortBelow      timeline.Slot    // no range from this slot on has a short copy
 	// Trails is how far Source is behind the earliest site's time. With a tiebreaker no route goes round a site whose input is late,
 	// so its leases and streams go by the earliest time. Otherwise it is 0.
 	Trails       time.Duration
@@ -61,6 +62,9 @@ func (ch *Channel) Configure(cfg *config.Channel) {
 
 // Active reports whether the channel steps slots and hears messages.
 func (ch *Channel) Active() bool { return ch.Cfg != nil && ch.Halted == "" }
+
+// HasOpen reports whether any track may have a range. For most of each slot none has.
+func (ch *Channel) HasOpen() bool { return ch.open != 0 }
 
 // IsTiebreaker reports whether the plan has a site encode nothing.
 func (b *Book) IsTiebreaker(site outcome.Site) bool { return b.Cluster.Sites[site].Tiebreaker }

@@ -18,6 +18,7 @@ const SpareInits = 8
 // Invariant: a store takes a copy of an undecided slot only if it has that copy's init segment. So
 // whatever is saved at two sites can be decoded at both.
 type inits struct {
+	last   namedInit   // what find returned last, which every slot asks for again
 	known  []namedInit // oldest first
 	runs   runInits
 	own    outcome.Digest // what this site's encoder sent last, if it names no run; zero until it has sent one
@@ -32,8 +33,12 @@ type namedInit struct {
 }
 
 func (in *inits) find(d outcome.Digest) []byte {
-	for _, known := range in.known {
+	if in.last.digest == d && in.last.bytes != nil {
+		return in.last.bytes
+	}
+	for _, known := range slices.Backward(in.known) {
 		if known.digest == d {
+			in.last = known
 			return known.bytes
 		}
 	}
@@ -163,5 +168,5 @@ func (t *Track) pruneInits() {
 	}
 	t.Channel.LateCopies.EachHeld(t.Channel.ID, func(_ late.Key, c late.Copy) { named[c.Init] = true })
 	in.known = slices.DeleteFunc(in.known, func(known namedInit) bool { return !named[known.digest] })
-	in.needed = len(in.known)
+	in.needed, in.last = len(in.known), namedInit{}
 }

@@ -125,8 +125,10 @@ func (t *Track) Expire(from, to timeline.Slot) {
 
 // TellOutcome sends an outcome to the slots' other voters.
 func (t *Track) TellOutcome(from, to timeline.Slot, choice outcome.Choice) {
+	m := &t.Channel.Scratch.Outcome
+	*m = wire.Outcome{Track: t.Index, From: from, To: to, Choice: choice}
 	for _, p := range t.Channel.MembershipAt(from).Peers {
-		t.Channel.Tell(p, &wire.Outcome{Track: t.Index, From: from, To: to, Choice: choice})
+		t.Channel.Tell(p, m)
 	}
 }
 

@@ -20,6 +20,7 @@ var spareRanges = sync.Pool{New: func() any { return new([1]Span) }}
 
 // openRange starts one for slots that have none.
 func (t *Track) openRange(from, to timeline.Slot) {
+	t.Channel.open |= 1 << t.Index
 	if len(t.open) > 0 {
 		t.open.Set(from, to, t.newRange())
 		return
@@ -38,7 +39,7 @@ func (t *Track) dropRanges(from, to timeline.Slot) {
 	if cap(t.open) == 1 {
 		spareRanges.Put((*[1]Span)(t.open[:1]))
 	}
-	t.open = nil
+	t.open, t.Channel.open = nil, t.Channel.open&^(1<<t.Index)
 }
 
 // Undecided returns the range of slot n alone, or nil from horizon on or if the store takes no part in deciding it.

@@ -86,7 +86,7 @@ func (t *Track) Replay(kind uint8, c *codec.Coder, file uint32, ledgerFrom timel
 		codeRange(c, &sp)
 		c.Check(len(t.ledger.Within(sp.From, sp.To)) == 0, "a slot is open after it was decided")
 		t.open.Set(sp.From, sp.To, sp.Val)
-		t.Channel.shortBelow = max(t.Channel.shortBelow, sp.To)
+		t.Channel.open, t.Channel.shortBelow = t.Channel.open|1<<t.Index, max(t.Channel.shortBelow, sp.To)
 	case EntryRecord:
 		t.replayEntry(c, file, ledgerFrom)
 	case OldGapsRecord:
@@ -113,7 +113,7 @@ func (t *Track) replayEntry(c *codec.Coder, file uint32, ledgerFrom timeline.Slo
 // EndReplay drops what later records have made void, and counts what is left against the ledger files.
 func (ch *Channel) EndReplay(expired span.Set[timeline.Slot]) {
 	for _, t := range ch.Tracks {
-		t.open.Delete(BeforeAll, ch.LowWatermark.Below) // version 1 decided the init segment as slot -1
+		t.dropRanges(BeforeAll, ch.LowWatermark.Below) // version 1 decided the init segment as slot -1
 		for from, to := range expired.Ranges() {
 			t.ledger.Delete(from, to)
 		}
