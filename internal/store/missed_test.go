@@ -8,31 +8,50 @@ import (
 	"lockstep/internal/store/policy"
 )
 
-// afterOnlyBRan returns a trio whose encoders differ, and in which b, the receiver, has been alone and has offered slots 101 to 103.
-func afterOnlyBRan(t *testing.T) *trio {
+// afterOnlyOneRan returns a trio whose encoders differ, and in which one site has been alone and has offered slots 101 to 103.
+func afterOnlyOneRan(t *testing.T, site int) *trio {
 	r := newTrio(t)
 	r.deliver(100, "a", "b", "c")
 	r.run(time.Second)
 	r.hosts[0].channelList[0].tracks[0].Differs = true // a sender learns that only from a later status
 	all := r.hosts
-	r.hosts = all[1:2]
+	r.hosts = all[site : site+1]
 	r.supply(101, 104, 1, r.hosts...)
 	r.run(time.Second)
 	r.hosts = all
-	all[1].losing = true // until the others have met, and so agree on which of them fetches
+	all[site].losing = true // until the others have met, and so agree on which of them fetches
 	r.run(policy.Suspect / 2)
-	all[1].losing = false
+	all[site].losing = false
 	return r
 }
 
 func TestASmallSlotOfAPauseCostsOneFetchAndNoBallot(t *testing.T) {
-	r := afterOnlyBRan(t)
+	r := afterOnlyOneRan(t, 1)
 	r.run(policy.Repeat)
 	a, b, c := r.hosts[0], r.hosts[1], r.hosts[2]
 	b.expectMedia(101, 104)
 	if fetches := slices.Concat(a.fetchedSlots(), c.fetchedSlots()); len(fetches) != 3 || b.counters.Ballots > 0 {
 		t.Errorf("they fetched %v, and held %d ballots", fetches, b.counters.Ballots)
 	}
+}
+
+// The first site fetches and offers the last one's slots. By the order of sites, the second would then be its receiver.
+func TestASlotOfAPauseIsNotFetchedAgainWhileItsSecondVoteIsAwaited(t *testing.T) {
+	r := afterOnlyOneRan(t, 2)
+	a, b, c := r.hosts[0], r.hosts[1], r.hosts[2]
+	a.stalled, b.fetched = true, nil
+	r.run(policy.Repeat)
+	c.hung = true
+	for _, f := range a.fetched {
+		a.finishFetch(f)
+	}
+	if r.run(policy.Suspect / 2); len(a.fetched) != 3 || len(b.fetched) > 0 {
+		t.Errorf("a fetched %v, and b %v", a.fetchedSlots(), b.fetchedSlots())
+	}
+	c.hung = false
+	c.Synced(r.now)
+	r.run(TickEvery)
+	b.expectMedia(101, 104)
 }
 
 func TestAStoreWithNoPeerLeavesItsOffersAlone(t *testing.T) {

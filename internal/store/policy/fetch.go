@@ -136,7 +136,7 @@ func (c *Contest) FetchAlong(sc *Scene, route Route) (Fetch, bool) {
 	if hedges && sc.onTime() && !v.IsGap() && !sc.holds(v) && c.Records[survivor].Holds(v) && !sc.OnStandby {
 		return Fetch{v, survivor}, c.deliveries[survivor].idle(sc)
 	}
-	wanted := !v.IsGap() && !sc.holds(v) && (route.Receiver == c.Me || c.stepsIn(sc, route))
+	wanted := !v.IsGap() && !sc.holds(v) && !c.peersSuffice(sc, v) && (route.Receiver == c.Me || c.stepsIn(sc, route))
 	return Fetch{v, route.Sender}, wanted && c.deliveries[route.Sender].idle(sc)
 }
 

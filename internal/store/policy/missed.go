@@ -49,6 +49,13 @@ func (c *Contest) offeredApart(sc *Scene, site outcome.Site) bool {
 	return metSince(site) && c.delivers(sc, site)
 }
 
+// peersSuffice reports whether both peers have made the same offer of v, in a slot from a pause. They then decide it alone, though
+// the route may have turned from the one that fetched v to this site. If their marks differ, this site's offer saves a ballot.
+func (c *Contest) peersSuffice(sc *Scene, v outcome.Value) bool {
+	others := c.Others()
+	return c.Turned && c.suppliers(sc, v) > 1 && c.Records[others[0]].Offer == c.Records[others[1]].Offer
+}
+
 // crossingWait is how long a route's receiver has to second the sender's offer. A crowd of slots takes turns to fetch.
 func (c *Contest) crossingWait(sc *Scene, receiver outcome.Site) time.Duration {
 	if sc.Overloaded && !sc.Peers[receiver].Refuses { // a second fetch would wait in the same queues
