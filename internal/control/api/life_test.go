@@ -16,6 +16,7 @@ import (
 	"lockstep/internal/plan/config"
 	"lockstep/internal/plan/document"
 	"lockstep/internal/protocol/voterset"
+	"lockstep/test/openbug"
 )
 
 const (
@@ -239,5 +240,21 @@ func TestAReaderSeesNoSecretOfAWebhook(t *testing.T) {
 		if said := shown[where]; strings.Contains(said, hookSecret) || strings.Contains(said, "t0ken") || !strings.Contains(said, "scheduler") {
 			t.Errorf("%s shows %s", where, said)
 		}
+	}
+}
+
+func TestAnEventStartsWithAPushThatCameWhileNoMemberLed(t *testing.T) {
+	const ago = 8 * time.Second
+	c := withFinal(t, byItself+"}")
+	c.members[0].hears(allGone, 100)
+	came := inputs.Input{Up: true, For: ago}
+	c.members[1].hears(words{"a": came, "b": came, "c": came}, 1)
+	start := c.stateOf("final").Start
+	if start.IsZero() {
+		t.Fatal("it has not started")
+	}
+	lost := openbug.Expect(t, "push-in-an-election-loses-its-start", "after its push")
+	if late := start.Sub(c.time().Add(-ago)); late > 0 {
+		lost.Errorf("it starts %v after its push", late)
 	}
 }
