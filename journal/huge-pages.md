@@ -33,3 +33,10 @@ One store of three had the change, so all met the same machine. Cells are thousa
 | As built, on a real disk; 10% stolen | 166; 189, 185 | |
 
 So a store's Go code takes 11 to 28% less time. Packagers showed no gain in these runs, and about 5% [on a quiet machine](store-node-cuts.md#what-was-kept), as did encoders. A machine that is not virtual finds pages sooner, and should gain less. That was not measured.
+
+## What failed
+
+The same call puts the program's code on huge pages. The store that had it spent 101 thousandths in the core, beside 111 and 110. In a second run another store had it, and spent 109, beside 106 and 101. So there is no gain that we can show, and it was left out.
+
+A third run of that trial, with seed 26961, had 1,504 bad slots, which were late by up to 13 s or answered 503. None was a gap. For nine seconds the host took up to 40% of the six cores that the relays and packagers shared, and those were then nearly full.
+Lag rose from the first of those seconds, and trunks at all three stores fell silent together. We infer that the relays were starved. Why it took 9 s more to catch up is **not traced**.
