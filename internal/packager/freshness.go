@@ -20,6 +20,8 @@ const (
 	// For watchedFor after a request had to wait, leases are renewed when renewWithin is left.
 	watchedFor  = 10 * time.Second
 	renewWithin = 300 * time.Millisecond
+	// Blocking reloads alone have them renewed this long before the next slot is due, which leaves their answers room for max-age=1.
+	renewBeforeListing = 2 * choresEvery
 	// relayAfter is longer than any usual round trip.
 	relayAfter = 250 * time.Millisecond
 	// manyQuestions is how many may wait before it pays not to look at them all.
@@ -35,6 +37,7 @@ const (
 // Nor was there while two had left out the very next slot, and one slot of every window above it.
 type freshness struct {
 	neededAt, askedAt time.Duration
+	polledAt          time.Duration // the last neededAt that was not a blocking reload's
 	doubtAt           time.Duration // of the first question that has not made this edge fresh
 	asking            bool
 	sourceSlot        timeline.Slot // by the last answer
@@ -71,7 +74,21 @@ func (p *Packager) Ask(channel string, now timeline.Instant) {
 	}
 }
 
+// Await is Ask for a blocking reload, which waits for a later slot too. Its answer and the next reload need a lease only
+// just after that slot is listed. So while no other request has had to wait, a channel's leases are renewed once in a slot.
+func (p *Packager) Await(channel string, now timeline.Instant) {
+	p.advance(now)
+	if ch := p.use(channel); ch != nil {
+		ch.needNow()
+	}
+}
+
 func (ch *channel) need() {
+	ch.freshness.polledAt = ch.p.now.Mono
+	ch.needNow()
+}
+
+func (ch *channel) needNow() {
 	if ch.freshness.neededAt = ch.p.now.Mono; ch.view.FreshUntil < ch.p.now.Mono {
 		ch.ask()
 	}
@@ -79,10 +96,15 @@ func (ch *channel) need() {
 
 func (ch *channel) renewLeases() {
 	p, f := ch.p, &ch.freshness
+	if !p.leases || p.since(f.neededAt) >= watchedFor {
+		return
+	}
 	if refused := ch.view.FreshUntil <= f.askedAt && ch.askedOfThisEdge(); refused {
 		return // stores that gave no lease for this edge will give none
 	}
-	if p.leases && p.since(f.neededAt) < watchedFor && p.since(f.askedAt) >= renewWithin && ch.view.FreshUntil < p.now.Mono+renewWithin {
+	slotIsDue := p.since(ch.listedAt.Mono) >= ch.cfg.Duration()-renewBeforeListing
+	wanted := p.since(f.polledAt) < watchedFor || slotIsDue
+	if wanted && p.since(f.askedAt) >= renewWithin && ch.view.FreshUntil < p.now.Mono+renewWithin {
 		ch.ask()
 	}
 }

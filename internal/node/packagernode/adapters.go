@@ -75,7 +75,8 @@ func (n forCore) newRows(view packager.View) []outcome.Row {
 // forOrigin is the origin.Core.
 type forOrigin struct{ *node }
 
-func (n forOrigin) Ask(channel string) { n.follower.ask(channel) }
+func (n forOrigin) Ask(channel string)   { n.follower.ask(channel, true) }
+func (n forOrigin) Await(channel string) { n.follower.ask(channel, false) }
 
 func (n forOrigin) Rows(ctx context.Context, ch *config.Channel, from, to timeline.Slot) ([]outcome.Row, error) {
 	rows, err := rowSources{

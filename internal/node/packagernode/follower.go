@@ -40,13 +40,13 @@ type follower struct {
 
 	// Viewers' goroutines leave their questions here, so that they never wait for the core.
 	askMu sync.Mutex
-	asked map[string]struct{}
+	asked map[string]bool // false if only blocking reloads have asked
 	wake  chan struct{}
 }
 
 func newFollower(log *slog.Logger) *follower {
 	return &follower{
-		complaints: monitor.NewComplaints(log), asked: map[string]struct{}{}, wake: make(chan struct{}, 1),
+		complaints: monitor.NewComplaints(log), asked: map[string]bool{}, wake: make(chan struct{}, 1),
 		inbox: make(chan delivery, inboxSize), closed: make(chan struct{}),
 	}
 }
@@ -66,9 +66,9 @@ func (f *follower) do(use func(*packager.Packager, timeline.Instant)) {
 }
 
 // ask has the core ask the stores about a channel soon. It does not block.
-func (f *follower) ask(channel string) {
+func (f *follower) ask(channel string, polled bool) {
 	f.askMu.Lock()
-	f.asked[channel] = struct{}{}
+	f.asked[channel] = f.asked[channel] || polled
 	f.askMu.Unlock()
 	select {
 	case f.wake <- struct{}{}:
@@ -79,7 +79,7 @@ func (f *follower) ask(channel string) {
 func (f *follower) run(ctx context.Context) {
 	tick := time.NewTimer(packager.TickEvery)
 	defer tick.Stop()
-	for asked := map[string]struct{}{}; ; {
+	for asked := map[string]bool{}; ; {
 		select {
 		case <-ctx.Done():
 			return
@@ -92,8 +92,12 @@ func (f *follower) run(ctx context.Context) {
 			asked, f.asked = f.asked, asked
 			f.askMu.Unlock()
 			f.do(func(core *packager.Packager, now timeline.Instant) {
-				for channel := range asked {
-					core.Ask(channel, now)
+				for channel, polled := range asked {
+					if polled {
+						core.Ask(channel, now)
+					} else {
+						core.Await(channel, now)
+					}
 				}
 				core.Flush(now)
 			})

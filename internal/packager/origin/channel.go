@@ -97,12 +97,12 @@ func (c *channel) stateOf(view packager.View, last *state) *state {
 	next := &state{View: view, backups: c.origin.backups}
 	if last != nil && last.Edge == view.Edge && len(last.Rows) == len(view.Rows) {
 		if next.advanced = last.advanced; last.Channel == view.Channel {
-			next.documents = last.documents
+			next.documents, next.newest = last.documents, last.newest
 		}
 	} else {
 		next.advanced = c.origin.options.Now().Mono
 	}
-	if next.listed() {
+	if next.listed() && next.newest == nil {
 		name := view.Rows[len(view.Rows)-1].RecordName()
 		next.newest = manifest.DecodedRecord(name.Digest, view.Inits[name])
 	}
@@ -262,7 +262,10 @@ func (c *channel) hold(s *state, q *request, later web.Replier) web.Response {
 	if c.state.Load() != s {
 		c.reviewSoon()
 	}
-	if why == stale || first { // the core renews leases only for channels that are asked for
+	asks := why == stale || first // the core renews leases only for channels that are asked for
+	if asks && q.blocking && q.slot > s.of(q).Edge {
+		o.options.Core.Await(c.name)
+	} else if asks {
 		o.options.Core.Ask(c.name)
 	}
 	return web.Later

@@ -54,6 +54,18 @@ func TestALeaseNeedsNoQuestion(t *testing.T) {
 	})
 }
 
+func TestOnlyAReloadThatWaitsForItsSlotIsNoPoll(t *testing.T) {
+	simulate(t, func(r *rig) {
+		r.publish(0, -1)
+		r.send(reload(r.edge + 1)).held()
+		equal(t, "questions", r.asks.Load(), 1)
+		equal(t, "polls", r.polls.Load(), 0)
+		r.send(reload(r.edge)).held()
+		r.send(playlist).held()
+		equal(t, "polls", r.polls.Load(), 2)
+	})
+}
+
 func TestACutOffRegionFailsAfterTwoSegments(t *testing.T) {
 	simulate(t, func(r *rig) {
 		r.publish(0, -1)

@@ -55,6 +55,7 @@ type rig struct {
 	edge        timeline.Slot // of the last View; the first test slot is ch.First+age
 
 	asks, storeReads, archiveReads, rowsRead, initsRead atomic.Int64
+	polls                                               atomic.Int64 // those of the asks that were not for a blocking reload
 
 	era      atomic.Uint64 // the archive's
 	cutOff   atomic.Bool
@@ -236,7 +237,8 @@ func (r *rig) Oldest(*config.Channel) timeline.Slot {
 	return r.expired
 }
 
-func (r *rig) Ask(string) { r.asks.Add(1) }
+func (r *rig) Ask(string)   { r.asks.Add(1); r.polls.Add(1) }
+func (r *rig) Await(string) { r.asks.Add(1) }
 
 func (r *rig) readArchive(ctx context.Context, n timeline.Slot) error {
 	if r.stuck != nil {
