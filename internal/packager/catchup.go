@@ -135,7 +135,7 @@ func (ch *channel) wantLive(live, top timeline.Slot) {
 	}
 	if peers, _ := ch.choose(want.From, &w.liveTurn); peers != nil {
 		w.liveAt = p.now.Mono
-		ch.tellEach(peers, &want)
+		ch.tellEach(peers, new(want)) // a copy, or every look at every channel would allocate
 	}
 }
 

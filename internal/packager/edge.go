@@ -111,7 +111,11 @@ func (ch *channel) window(to timeline.Slot) (rows []outcome.Row, before *outcome
 			rows = append(rows, outcome.Row{From: n, To: n + 1, Tracks: row.Val})
 		}
 	}
-	if _, lacks := ch.view.Inits.Lacks(rows...); lacks {
+	unlisted := rows // a View keeps the init segments of its rows
+	if v := &ch.view; len(v.Rows) > 0 && v.Rows[0].From <= from {
+		unlisted = rows[min(max(0, v.Edge+1-from), to-from):]
+	}
+	if _, lacks := ch.view.Inits.Lacks(unlisted...); lacks {
 		return nil, nil
 	}
 	if leadIn == from {

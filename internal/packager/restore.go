@@ -72,6 +72,7 @@ func (p *Packager) Restore(cfg *config.Channel, rows []outcome.Row, inits outcom
 	}
 	period, _ := past.markAt(past.lowWatermark, window[0].To)
 	v.Blackouts = period.Blackouts
+	ch.trouble.gapsBelow = ch.cfg.End // these rows have not been heard
 	v.Edge, v.Rows, v.Before, v.PeriodStart, v.PeriodKnown = ch.cfg.End-1, window, before, period.PeriodStart, true
 	if ch.cfg.Archived || ch.endIsRecorded {
 		v.FreshUntil, v.EndMissing, ch.unfed = math.MaxInt64, false, outcome.Bookmark{Below: ch.cfg.End}

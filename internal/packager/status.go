@@ -40,13 +40,17 @@ func (ch *channel) status() ChannelStatus {
 	} else {
 		status.Still = max(0, min(status.Still, p.now.Wall.Sub(ch.cfg.Start(ch.cfg.First+1))))
 	}
+	// To read every row of every channel would hold the lock for milliseconds.
 	for _, row := range v.Rows {
-		if row.HasGap() {
+		if row.From < ch.trouble.gapsBelow && row.HasGap() {
 			status.Gaps++
 		}
-		if status.Blank++; slices.ContainsFunc(row.Tracks, func(c outcome.Choice) bool { return !c.IsGap() }) {
-			status.Blank = 0
+	}
+	for _, row := range slices.Backward(v.Rows) {
+		if slices.ContainsFunc(row.Tracks, func(c outcome.Choice) bool { return !c.IsGap() }) {
+			break
 		}
+		status.Blank++
 	}
 	status.Protected = ch.cfg.Protected()
 	if status.Protected && status.Listed {

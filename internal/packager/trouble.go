@@ -22,6 +22,7 @@ const (
 // trouble is what an owner remembers of a channel for operators. Nothing that is published depends on it.
 // Gaps come from the rows, so a packager that restarts finds them again, back to the stores' low watermark.
 type trouble struct {
+	gapsBelow  timeline.Slot // no row from here on has a gap
 	gaps, late incident.Runs
 	cues       incident.Runs
 	countFrom  timeline.Slot // older gaps were there when this packager came, and are no news
@@ -31,7 +32,10 @@ type trouble struct {
 
 // noteGaps takes a row that is new here.
 func (ch *channel) noteGaps(row outcome.Row) {
-	if ch.visit == nil && row.HasGap() {
+	if !row.HasGap() {
+		return
+	}
+	if ch.trouble.gapsBelow = max(ch.trouble.gapsBelow, row.To); ch.visit == nil {
 		ch.trouble.gaps.Add(ch.runOf(row.From, row.To))
 		ch.p.gapSlots += max(0, row.To-max(row.From, ch.trouble.countFrom))
 	}

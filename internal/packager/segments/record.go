@@ -31,7 +31,7 @@ func (s *Cache) Record(ctx context.Context, run []Decided, scratch *Scratch) (bo
 	}
 	how := terms{priority: wire.Recording, scratch: scratch}
 	bodies = make([][]byte, len(run))
-	var uncached []outcome.Value
+	uncached := make([]outcome.Value, 0, len(run))
 	for i, d := range run {
 		if segment := s.cached(d.key()); segment != nil {
 			bodies[i] = segment.Bytes
@@ -40,7 +40,7 @@ func (s *Cache) Record(ctx context.Context, run []Decided, scratch *Scratch) (bo
 			uncached = append(uncached, d.Choice.Value)
 		}
 	}
-	var lacking []Decided
+	lacking := make([]Decided, 0, len(uncached))
 	kept := s.kept(uncached, scratch)
 	for i, d := range run {
 		if bodies[i] != nil {
