@@ -125,7 +125,8 @@ func (b budgeted) Delete(ctx context.Context, g reconcile.Grid, from timeline.Sl
 // keepUp copies, checks and deletes by the catalog, and takes a step of the scrub each span.
 func (d *channelWorker) keepUp(ctx context.Context, archive *spans.Archive) {
 	scrub := &repair.Scrub{Repairer: d.repairer}
-	stepAt, steps := timeline.Mono()+rand.N(d.spanTime()), 0
+	// Channels start together, and would otherwise all list a page in the same span of every few.
+	stepAt, steps := timeline.Mono()+rand.N(d.spanTime()), int(uint16(d.channel.Load().ID()))
 	for pause, failures := timeline.OnBeat(1, d.beat()), 0; sleep(ctx, pause); {
 		end, resumed := d.recorder.End()
 		if pause = d.untilNextLook(); !resumed {

@@ -98,7 +98,7 @@ func (f *Folder) List(_ context.Context, dir, after string, limit int) ([]string
 }
 
 func (f *Folder) walk(keys []string, dir, after string, limit int) ([]string, error) {
-	entries, err := os.ReadDir(filepath.Join(f.root, filepath.FromSlash(dir)))
+	entries, err := readDir(filepath.Join(f.root, filepath.FromSlash(dir)))
 	if err := f.unlessMissing(dir, err); err != nil {
 		return nil, err
 	}
@@ -130,6 +130,16 @@ func (f *Folder) walk(keys []string, dir, after string, limit int) ([]string, er
 		}
 	}
 	return keys, nil
+}
+
+// readDir is os.ReadDir without its sorting.
+func readDir(name string) ([]fs.DirEntry, error) {
+	dir, err := disk.OpenFile(name, os.O_RDONLY|syscall.O_DIRECTORY, 0)
+	if err != nil {
+		return nil, err
+	}
+	defer func() { _ = dir.Close() }()
+	return dir.ReadDir(-1)
 }
 
 // Put implements Store.

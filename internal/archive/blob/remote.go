@@ -78,7 +78,26 @@ type Remote struct {
 
 // Get implements Reader.
 func (r Remote) Get(ctx context.Context, key string, offset, length int64) (io.ReadCloser, error) {
-	return r.get(ctx, "objects/"+key, url.Values{"offset": {fmt.Sprint(offset)}, "length": {fmt.Sprint(length)}})
+	body, err := r.get(ctx, "objects/"+key, url.Values{"offset": {fmt.Sprint(offset)}, "length": {fmt.Sprint(length)}})
+	if err != nil {
+		return nil, err
+	}
+	return &rangeBody{body, length}, nil
+}
+
+// rangeBody reads on to the answer's end once it has given all that was asked for. Its readers stop at their last byte,
+// and a connection that is left short of the end is closed, so that each object would cost a handshake and a slow start.
+type rangeBody struct {
+	io.ReadCloser
+	left int64
+}
+
+func (b *rangeBody) Read(p []byte) (int, error) {
+	n, err := b.ReadCloser.Read(p)
+	if b.left -= int64(n); b.left == 0 && err == nil {
+		_, _ = io.CopyN(io.Discard, b.ReadCloser, 1) // a failure costs only the connection
+	}
+	return n, err
 }
 
 // List implements Reader.

@@ -60,10 +60,13 @@ func NewS3(where config.S3) (*S3, error) {
 	}
 	transport.MaxIdleConnsPerHost = 128
 	transport.DialContext = inBulk(transport.DialContext)
+	if secure {
+		transport.DialTLSContext = secureInBulk(transport)
+	}
 	client, err := minio.NewCore(endpoint.Host, &minio.Options{
 		Creds:           keys,
 		Secure:          secure,
-		Transport:       strictAnswers{transport},
+		Transport:       strictAnswers{liftingKeys{transport}},
 		Region:          where.Region, // if empty, the endpoint's or the bucket's own
 		MaxRetries:      attempts,
 		TrailingHeaders: true,
@@ -114,20 +117,22 @@ func (s *S3) List(ctx context.Context, dir, after string, limit int) ([]string, 
 		return nil, err
 	}
 	limit = min(limit, MaxList)
-	options := minio.ListObjectsOptions{Prefix: s.prefix + dir + "/", Recursive: true, MaxKeys: limit}
+	options := minio.ListObjectsOptions{Prefix: s.prefix + dir + "/", Recursive: true, MaxKeys: limit, FetchOwner: new(false)}
 	if after != "" {
 		options.StartAfter = s.prefix + after
 	}
-	var keys []string
-	for object := range s.client.ListObjectsIter(ctx, s.bucket, options) {
+	var keys, lifted []string
+	for object := range s.client.ListObjectsIter(context.WithValue(ctx, liftedKeys{}, &lifted), s.bucket, options) {
 		if object.Err != nil {
 			return nil, object.Err
 		}
-		if strings.HasSuffix(object.Key, "/") {
-			continue // some servers and consoles list folders
+		for _, key := range append(lifted, object.Key) {
+			if !strings.HasSuffix(key, "/") { // some servers and consoles list folders
+				keys = append(keys, strings.TrimPrefix(key, s.prefix))
+			}
 		}
-		if keys = append(keys, strings.TrimPrefix(object.Key, s.prefix)); len(keys) == limit {
-			break
+		if lifted = nil; len(keys) >= limit {
+			return keys[:limit], nil
 		}
 	}
 	return keys, ctx.Err() // a cancelled listing just ends

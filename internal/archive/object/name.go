@@ -16,8 +16,16 @@ const MaxSlot timeline.Slot = 99_999_999_999_999
 
 // numbered spreads names over two levels of folders, so that no folder grows with a channel's age.
 func numbered(dir string, n int64) string {
-	digits := fmt.Sprintf("%014d", n)
+	digits := fourteenDigits(n)
 	return dir + "/" + digits[:7] + "/" + digits[7:10] + "/" + digits
+}
+
+// fourteenDigits is the format %014d, which as a rule it makes in a fraction of the time. A listing checks thousands of names.
+func fourteenDigits(n int64) string {
+	if n < 0 || n > MaxSlot {
+		return fmt.Sprintf("%014d", n)
+	}
+	return strconv.FormatInt(MaxSlot+1+n, 10)[1:]
 }
 
 // TrackDir names the folder of a track's objects and init segments.
@@ -38,7 +46,7 @@ func InitChecksumKey(ch *config.Channel, track int) string {
 
 // TrackKey names a track's object for the slots [from, to).
 func TrackKey(ch *config.Channel, track int, from, to timeline.Slot) string {
-	return fmt.Sprintf("%s_%d.m4s", numbered(TrackDir(ch, track), from), to-from)
+	return numbered(TrackDir(ch, track), from) + "_" + strconv.FormatInt(to-from, 10) + ".m4s"
 }
 
 // TrackSlots is the inverse of TrackKey. ok is false for anything else that lies in the folder.

@@ -146,8 +146,11 @@ func (s Segment) Check(b []byte) error {
 }
 
 // Take reads the segment's bytes from r and checks them.
-func (s Segment) Take(r io.Reader) ([]byte, error) {
-	b := make([]byte, s.Size)
+func (s Segment) Take(r io.Reader) ([]byte, error) { return s.TakeInto(nil, r) }
+
+// TakeInto is Take into the memory of an earlier segment, if that is large enough.
+func (s Segment) TakeInto(earlier []byte, r io.Reader) ([]byte, error) {
+	b := slices.Grow(earlier[:0], int(s.Size))[:s.Size]
 	n := 0
 	for n < len(b) {
 		more, err := r.Read(b[n:])

@@ -130,12 +130,13 @@ func (w *Writer) checkSegments(ctx context.Context, key string, t object.Track, 
 		return err
 	}
 	defer func() { _ = body.Close() }()
+	var last []byte
 	for _, seg := range segments {
 		if err := w.Pace.wait(ctx, 1); err != nil {
 			return err
 		}
 		watchdog.Reset(StallTimeout)
-		if _, err := seg.Take(body); err != nil && !errors.Is(err, object.ErrLost) {
+		if last, err = seg.TakeInto(last, body); err != nil && !errors.Is(err, object.ErrLost) {
 			return err
 		}
 		from += int64(seg.Size)

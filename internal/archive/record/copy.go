@@ -36,7 +36,7 @@ func (c *regionCopy) next(ctx context.Context, seg object.Segment) ([]byte, erro
 		return nil, err
 	}
 	c.stream = opened
-	return opened.first, nil
+	return opened.last, nil
 }
 
 // open starts a stream at a segment. The stream outlives the attempt, whose deadline applies only to
@@ -53,22 +53,22 @@ func (c *regionCopy) open(ctx, attempt context.Context, s *reader.Reader, seg ob
 	hedge.Answering(attempt)
 	context.AfterFunc(streaming, func() { _ = body.Close() }) // only read
 	opened := &stream{body: body, stop: stop}
-	opened.first, err = opened.take(seg)
+	_, err = opened.take(seg)
 	return opened, err
 }
 
 // stream is the rest of a track object in one region.
 type stream struct {
-	body  io.Reader
-	stop  context.CancelFunc
-	first []byte
+	body io.Reader
+	stop context.CancelFunc
+	last []byte // the segment that was last taken, whose memory the next takes over
 }
 
-func (s *stream) take(seg object.Segment) ([]byte, error) {
+func (s *stream) take(seg object.Segment) (_ []byte, err error) {
 	defer time.AfterFunc(StallTimeout/4, s.stop).Stop()
-	b, err := seg.Take(s.body)
+	s.last, err = seg.TakeInto(s.last, s.body)
 	if err != nil {
 		s.stop()
 	}
-	return b, err
+	return s.last, err
 }

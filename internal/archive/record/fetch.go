@@ -44,6 +44,9 @@ func (c *storeCopy) handOver() storeCopy {
 	return next
 }
 
+// hasReady reports whether the last run has segments left, so that the stores may not need to be asked.
+func (c *storeCopy) hasReady() bool { return len(c.ready) > 0 }
+
 // next returns a segment that comes after all those asked for before, whose bytes it may reuse.
 func (c *storeCopy) next(ctx context.Context, track int, seg object.Segment) (b []byte, err error) {
 	passed := slices.IndexFunc(c.rest, func(d segments.Decided) bool { return d.Track == track && d.Slot == seg.Slot })

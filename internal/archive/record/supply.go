@@ -65,7 +65,7 @@ func (s *supply) write(ctx context.Context, put blob.PutFunc, track int, reuse b
 func (s *supply) fetch(ctx context.Context, stored *storeCopy, copied *regionCopy, seg object.Segment) (b []byte, err error) {
 	var storeErr error
 	fromStores := func() bool {
-		if storeErr != nil || !s.Live.Stored(s.ch).Has(seg.Slot) {
+		if storeErr != nil || !stored.hasReady() && !s.Live.Stored(s.ch).Has(seg.Slot) {
 			return false
 		}
 		b, storeErr = stored.next(ctx, copied.track, seg)

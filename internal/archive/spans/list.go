@@ -23,7 +23,7 @@ func List(ctx context.Context, own *reader.Reader, g reconcile.Grid, from timeli
 func list(ctx context.Context, own *reader.Reader, g reconcile.Grid, from timeline.Slot) (listing, error) {
 	ctx, cancel := context.WithTimeout(ctx, record.StallTimeout)
 	defer cancel()
-	l := listing{Grid: g, page: worker.Page{To: g.Channel.End}, keys: map[string]bool{}, inits: map[int][]string{}}
+	l := listing{Grid: g, page: worker.Page{To: g.Channel.End}, objects: map[trackObject]bool{}, inits: map[int][]string{}}
 	for track := range g.Channel.Tracks {
 		if err := l.addTrack(ctx, own, track, from); err != nil {
 			return listing{}, err
@@ -41,9 +41,15 @@ func list(ctx context.Context, own *reader.Reader, g reconcile.Grid, from timeli
 // listing is a page in the making.
 type listing struct {
 	reconcile.Grid
-	page  worker.Page
-	keys  map[string]bool  // of track objects
-	inits map[int][]string // the keys of init segments, for the tracks whose listings came so far
+	page    worker.Page
+	objects map[trackObject]bool
+	inits   map[int][]string // the keys of init segments, for the tracks whose listings came so far
+}
+
+// trackObject is what a track object's name says.
+type trackObject struct {
+	track    int
+	from, to timeline.Slot
 }
 
 func (l *listing) addTrack(ctx context.Context, own *reader.Reader, track int, from timeline.Slot) error {
@@ -55,7 +61,7 @@ func (l *listing) addTrack(ctx context.Context, own *reader.Reader, track int, f
 	_, listedTo := l.SpanAt(from)
 	for _, key := range keys {
 		if first, end, ok := object.TrackSlots(ch, track, key); ok {
-			l.keys[key], l.page.Present = true, l.page.Present.Union(l.Over(first, end))
+			l.objects[trackObject{track, first, end}], l.page.Present = true, l.page.Present.Union(l.Over(first, end))
 			listedTo = max(listedTo, object.SpanStart(ch, l.Span, first))
 		}
 	}
@@ -106,7 +112,7 @@ func (l *listing) plannedTracks(slots reconcile.Slots) (count int) {
 
 func (l *listing) hasTracks(count int, from, to timeline.Slot) bool {
 	for track := range count {
-		if !l.keys[object.TrackKey(l.Channel, track, from, to)] {
+		if !l.objects[trackObject{track, from, to}] {
 			return false
 		}
 	}
