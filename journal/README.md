@@ -162,6 +162,7 @@ its figures are of that day too. The [manual](../README.md#manual) has today's p
 | [homes](homes.md) | Two packagers of a region follow a channel, and the rest are guests. Each byte enters once, not 2 to 8.6 times. The aim for processor time was missed. | Spooling every fetched segment, and its processor figures, by packager-wakings |
 | [packager-wakings](packager-wakings.md) | Reused buffers, a spool for only what the cache drops, and timers on one beat. Packagers take 0.44 to 0.96 of the first release's time; the aim was half. | |
 | [one-object-for-a-span](one-object-for-a-span.md) | It would save 1 to 7% of a packager and not play, so it was not built. Smaller changes gain about a tenth, and up to half of the memory; the aim was 0.65. | |
+| [aged-archives](aged-archives.md) | Listing an old archive in S3 cost a packager 0.2 cores, and now costs 0.02. The mix gained a few percent; the aim was half. The archive's format stays. | |
 | [serving-cost](serving-cost.md) | Few workers run the event loops, which doubles playlists for each core on a large machine. A row is one fetch. The aims for a packager's processor time were missed. | |
 | [serving-encrypted-channels](serving-encrypted-channels.md) | Cheaper writes to S3 and fewer walks save packagers 7%, which misses the aim. Full workers get help, which restores the peak rate. Fewer renewals of leases gained nothing. | |
 | [placement-by-load](placement-by-load.md) | Bookings and nodes' reports place, refuse and even out channels. A starved packager hands over, but viewers who stay on it still wait. | |
