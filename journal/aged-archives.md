@@ -57,7 +57,20 @@ All channels started together, so all listed in the same span of every seven. Ea
 We first renewed no lease at all for blocking reloads, since they wait anyway. But their answers get `max-age=1` only while a lease has room for it, so one renewal stays, just before the slot is due.
 The price: other viewers' requests no longer find the leases that blocking reloads kept up. A lone viewer who polls such a channel waits a round trip about once in 10 s, as it would with no other viewer.
 
-RESULT
+## The result on the mix
+
+Two packagers had all these changes and two had none. No run had a bad slot. South is the furthest region, and without any change takes 4 to 5% less than the others.
+
+| Run; stolen | Cores with the changes | Without |
+|---|---|---|
+| 1; 0.7% | 0.409, 0.414 | 0.425, and 0.408 in the south |
+| 2; 4.4% | 0.410, and 0.422 in the south | 0.442, 0.444 |
+| 3; 4.1% | 0.411, and 0.412 in the south | 0.438, 0.444 |
+
+That is **3 to 7% less,** and in the south 0 to 2%. Its questions fell only to 390 a second, which is not explained. One run with the changes everywhere, through a site's loss and return, had a p99.9 of 350 ms and a worst of 469.
+`bench/origin playlists` served 60, 66 and 69 thousand a second for each core, against 61, 67 and 71 before. Its other cases were not run.
+
+[Huge pages](huge-pages.md) cost a young packager 2 points, so we tried without them. Two packagers then took 0.43 cores against 0.39, and they stay.
 
 ## What was tried and left out
 
@@ -77,5 +90,5 @@ Against that stand two layouts for ever in listing, deleting, erasing, verifying
 
 ## Left
 
-- Retention's mark moves for all channels at once, so they all delete in the same few seconds. Its cost in a long run was not profiled.
+- Retention's mark moves for all channels at once, so they all delete in the same few seconds. Deleting took about 6% at span 5, in one run of 150 channels.
 - No packager was profiled against a real S3 server or on a real disk. The changes do not touch how files are written.

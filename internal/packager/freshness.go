@@ -21,7 +21,7 @@ const (
 	watchedFor  = 10 * time.Second
 	renewWithin = 300 * time.Millisecond
 	// Blocking reloads alone have them renewed this long before the next slot is due, which leaves their answers room for max-age=1.
-	renewBeforeListing = 2 * choresEvery
+	renewBeforeListing = 250 * time.Millisecond
 	// relayAfter is longer than any usual round trip.
 	relayAfter = 250 * time.Millisecond
 	// manyQuestions is how many may wait before it pays not to look at them all.
