@@ -63,3 +63,11 @@ Its record shows two spikes, in every region and for channels of every size. Slo
   The returning stores took three times their usual time for 2 s, to learn a minute's outcomes.
 
 On the 16 machines that store's host was already 76% busy, so we take it that the same rise made a queue. Its lock was not measured there. **This is traced and not fixed.**
+
+## Two verdicts of `unsaved`
+
+That run on 16 machines had one. The store had begun to send the copy, and broke off after 2,080,768 of 2,158,344 bytes. What is missing fits in its last write, as when a copy is overwritten in memory while it is sent. Nothing logged that.
+The judge now asks once more for a copy that breaks off. It must still get all the bytes.
+
+The other came in a drill that loses a store. Slots that are archived are not copied again after such a loss, on purpose, while the last reading demands two sites for as long as `retention`.
+`mending.yaml` shows it with `cluster.archive_span=2` and `watch.reread=1`, on `6de71d87` too. **The judge is not changed,** since that would widen an excuse.
