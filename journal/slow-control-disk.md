@@ -49,5 +49,13 @@ None of these was built.
 
 - If the quorum needs a slow disk, calls wait for it, and at 1.4 s a sync they fail.
 - A member of the last release neither stands in nor counts as quick.
-- A call that moves a blackout's end later reads its member's state after the change. If the disk turns slow just then, it waits for the disk, and may get 503.
+- A call that changes the nodes, or moves a channel's or a blackout's end later, reads its member's state after the change. If the disk turns slow just then, it waits for the disk, and may get 503.
 - The rule that silences a leader after a write of 2 s stays, for a disk that has hung while there is no stand-in.
+
+## A second reading
+
+A model that wrote none of this found two wrong answers, with one cause. When the stand-in finished a change that was under way, the slow member went on with its own state, which lacked that change.
+A later `end` then got 200 though no store had confirmed it, and a change of the members got 200 before the log had passed to them. Only blackouts had a barrier there. One barrier now serves all three.
+The tests are `TestAnExtensionThatAStandInCommitsStillWaitsForTheStores` and `TestAChangeOfMembersThatAStandInCommitsStillWaitsForTheHandover`.
+
+It found no fault in who may pass a call on. Only a store of the plan may, and the stand-in checks the user's role and revocation again.

@@ -82,14 +82,12 @@ func (c *call) awaitProlongations(channels []string) error {
 	ctx, cancel := context.WithDeadline(c.ctx, c.deadline)
 	defer cancel()
 	channels = slices.Clone(channels)
-	err := c.log.Barrier(ctx) // so that this member's state has the change
-	for ; err == nil; err = ctx.Err() {
+	for isInTime := true; isInTime; isInTime = raftlog.Pause(ctx, askEndsEvery) {
 		plan := draft.New(c.state, Cluster, c.now())
 		channels = slices.DeleteFunc(channels, func(name string) bool { return !plan.AwaitsProlongation(name) })
 		if len(channels) == 0 {
 			return nil
 		}
-		raftlog.Pause(ctx, askEndsEvery)
 	}
 	return failure{http.StatusServiceUnavailable, fmt.Sprintf("the plan has the change, but the stores of two sites have yet to confirm the later `until` of a blackout of %.1000s; "+
 		"unless they hear of it in time, the programme is shown from the old one; the call is safe to repeat", fmt.Sprint(channels))}

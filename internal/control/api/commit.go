@@ -163,7 +163,10 @@ func (c *call) commit(s step) (reply, error) {
 
 // awaitStores returns nil once the stores have taken the later ends that an attempt asks for, and any new members the log.
 func (c *call) awaitStores(a *attempt) error {
-	err := c.awaitExtensions(a)
+	err := c.awaitOwnState(a)
+	if err == nil {
+		err = c.awaitExtensions(a)
+	}
 	if err == nil {
 		err = c.awaitHandover()
 	}

@@ -80,6 +80,22 @@ func (c *call) untilRelieved(ctx context.Context, wait func(context.Context) err
 	}
 }
 
+// awaitOwnState returns nil once this member has a change that its stand-in has committed, if the answer depends on that.
+// The earlier state would show nothing to wait for.
+func (c *call) awaitOwnState(a *attempt) error {
+	changesNodes := a.change != nil && a.change.Topology != nil
+	readsState := changesNodes || len(a.extensions) > 0 || len(a.prolonged) > 0
+	if !readsState || c.state.Revision() >= a.reply.revision {
+		return nil
+	}
+	ctx, cancel := context.WithDeadline(c.ctx, c.deadline)
+	defer cancel()
+	if err := c.log.Barrier(ctx); err != nil {
+		return failure{http.StatusServiceUnavailable, "the plan has the change, but this member's disk is too slow to tell whether the stores have taken it; the call is safe to repeat"}
+	}
+	return nil
+}
+
 // commitEntry has the stand-in finish a proposal if the disk turns slow under it. It has the same ID there, so it is made once.
 func (c *call) commitEntry(ctx context.Context, entry []byte) (result raftlog.Result, err error) {
 	p := raftlog.Proposal{ID: rand.Text(), Data: entry}
