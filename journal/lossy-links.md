@@ -44,7 +44,7 @@ Every link lost packets both ways, for 20 to 30 s with three sites and then as l
 | 1%, Reno, 400 small channels | After | 1.74; 6.56 | | **2 of 144** | 116 | 1.63 |
 
 - At 10%, `status` called two of the three stores degraded, and `--can-stop` refused: a link carried 3.2 Mbit/s of the 32 that it needed. The estimate in `status` is rough, since it leaves out TCP's timeouts.
-- We suspect that the small channels wait for their votes, which have one connection for each pair of stores. That is **not traced**, and the cores were 98% busy.
+- The small channels wait for their votes, which have one connection for each pair of stores. See the second reading below.
 - With a store and a packager of the last release among new nodes, listings stayed on time at 1%. That packager, which takes no stripes, failed four reads.
 - More than three real-size channels, and CUBIC, were not tried.
 
@@ -72,3 +72,13 @@ None of these was built.
 | Choose BBR for each socket | It works where the module is loaded and allowed, which a program without root cannot arrange. It would also overrule the host's own choice. |
 | Ranges of a copy, in parallel requests | The slowest fixed share sets the time, the store reads and checks the copy once for each, and a draft has no size yet. |
 | QUIC, or our own protocol over UDP | It needs new ports in every firewall, and costs more for each byte on the clean links that most have. |
+
+## A second reading
+
+A model that wrote none of this ran 400 small channels of six tracks again, and read the kernel's figures for the votes' connections every 1.5 s.
+With no loss, each carried 1.1 to 1.3 Mbit/s, so about 3 kbit/s for each channel, and the worst lag was 0.34 s. At 1% loss their windows fell to 5 to 30 packets, and they carried 1 to 3 Mbit/s.
+On the links of 50 and 60 ms, up to 940 kB then waited in the sender's kernel, which is over 3 s. The link of 20 ms kept emptying. The worst lag was 3.2 s in 26 s, with no bad slot.
+
+So the limit is that one connection, and not the processors. It is lower on longer links, and for channels with more tracks or with parts. To lift it, votes would have to be striped too.
+
+The lag of 7.2 s in the system test was from before a trunk was watched. Its log has fetches that failed with no bytes for a second, both before and after the kill, which fits that guess and does not prove it.

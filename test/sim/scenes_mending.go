@@ -167,9 +167,13 @@ func RunMendingWithTwoSites(seed uint64, trace io.Writer) Result {
 			defer m.demandMedia()()
 			defer m.dropOuts((m.unlucky + 2) % outcome.Sites)()
 			end := m.now + 2*votersWithin
-			if m.dice.chance(0.5) {
+			switch m.dice.IntN(3) {
+			case 0:
 				defer add(&s.disk.slowVotes, 2*time.Second)() // at most, so a second on average
 				m.during(2*votersWithin, nothing)
+			case 1: // half of its writes are quick enough, so it takes longer to be found sick
+				defer add(&s.disk.slowVotes, time.Second)()
+				m.during(4*votersWithin, nothing)
 			}
 			for m.now < end {
 				m.slow = s
