@@ -92,3 +92,5 @@ Against that stand two layouts for ever in listing, deleting, erasing, verifying
 
 - Retention's mark moves for all channels at once, so they all delete in the same few seconds. Deleting took about 6% at span 5, in one run of 150 channels.
 - No packager was profiled against a real S3 server or on a real disk. The changes do not touch how files are written.
+- A [large cluster's](cheaper-rig.md#friday-night-on-32-cores) packagers cost more for a channel. With 600 small channels, 300 viewers and eight packagers in each region, each took 0.135 cores for its 75.
+  Each also follows as many again as their second owner, and serves others as a proxy. That was not profiled, so their shares are not known.
