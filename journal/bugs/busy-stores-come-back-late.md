@@ -21,6 +21,7 @@ Of 450 seeds of the scene, 9 were late.
 Simulated ones that are 70% busy still take 18 s. The window's own copies need 4 s of such a store, so only a smaller first window could close this.
 
 [Putting off what a short window leaves out](../turns-and-windows.md) took real stores with 1,000 such channels from 16 to 20 s down to 6 or 7. The simulated ones still take 18 to 22 s.
+[A cheaper core](../straight-path.md) left about a tenth as many late slots with those 1,000 channels.
 
 **Test.** `TestStoresWithLittleToSpareComeBackFromAPause` is marked for the 5 s. It fails if they are not back in a minute.
 `TestScenarios/two-down-one-back` is marked for lateness and 503s alone, and only if live is back within about 10 s.
