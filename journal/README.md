@@ -232,6 +232,7 @@ its figures are of that day too. The [manual](../README.md#manual) has today's p
 | [seen-and-not-traced](seen-and-not-traced.md) | A lasting pause and some gaps were each seen once. | |
 | [receipts-for-the-judge](receipts-for-the-judge.md) | The judge excuses frames that the network lost, and none that an encoder did. | |
 | [spread-epochs](spread-epochs.md) | New channels are dealt one of eight epochs, so that they do not queue for one instant. | |
+| [a-sites-return](a-sites-return.md) | A returning store asks one peer for the rows that it missed, and no longer tells both of every open slot. | |
 | [cheaper-rig](cheaper-rig.md) | The drill's own cost fell by a fifth, not to a third. 3,000 channels do not fit on 32 cores. What a site's return costs. | |
 | [starved-stand-ins](starved-stand-ins.md) | The gaps of an overloaded start were datagrams that stand-in encoders dropped. They now read without the node's lock, and the judge is told of any drop. | |
 | [the-mix-measured](the-mix-measured.md) | With every change together, spread epochs halve the lag and memory is a third. Processor time has not fallen. | |

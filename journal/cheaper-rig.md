@@ -62,7 +62,7 @@ Its record shows two spikes, in every region and for channels of every size. Slo
   The store with the double share held its lock for 0.38 of the time in the 2 s after the return, and 0.33 when routes turned, against 0.23 before. Two thirds of the first rise is each channel's chores, which we think a change in a peer's standing brings forward for all channels at once.
   The returning stores took three times their usual time for 2 s, to learn a minute's outcomes.
 
-On the 16 machines that store's host was already 76% busy, so we take it that the same rise made a queue. Its lock was not measured there. **This is traced and not fixed.**
+On the 16 machines that store's host was already 76% busy, so we take it that the same rise made a queue. Its lock was not measured there. [A later look](a-sites-return.md) found the cause in what the returning stores send.
 
 ## Two verdicts of `unsaved`
 

@@ -51,8 +51,9 @@ func (t *track) noteUnsent(a agenda.Age, sp *slots.Span) time.Duration {
 func (s *Store) serveUnsent(p *health.Peer) {
 	p.Unsent.Serve(s.clock.Running(), p.HeardUs, s.clock.Overloaded() || p.Overloaded, func(id uint64, a agenda.Age) (sent int) {
 		ch := s.channels[id]
+		sent = ch.askForMissed(p, a)
 		ch.inPlay(a, func(t *track, sp *slots.Span) {
-			if slices.Contains(ch.MembershipAt(sp.From).Peers[:], p) && s.mayLack(p, &sp.Val) {
+			if slices.Contains(ch.MembershipAt(sp.From).Peers[:], p) && s.mayLack(p, &sp.Val) && !ch.asksFirst(p, sp) {
 				t.tellPart(p, sp)
 				sent++
 			}

@@ -111,6 +111,7 @@ func (s *Store) send(p *health.Peer, body []byte) {
 		Sent: s.clock.Running(), Echo: p.Echo, Held: min(s.clock.Since(p.HeardAt), policy.EchoWithin), Edition: s.cluster.Edition, GivenUp: p.GivingUp.Ours,
 		Starting: s.self.Starting() || s.lostState || s.self.Stuck, LostState: s.lostState, Behind: s.clock.Overloaded(), Stalled: s.stalled(), BacklogTime: s.clock.BacklogTime(),
 		Fullness: s.book.Room.Fullness, Versions: s.gate.Versions(), Paused: s.clock.Uptime() - s.clock.Running(), SlowDisk: s.self.SlowDisk(),
+		Paired: s.peers.PairedWithout(p),
 	}, body))
 }
 

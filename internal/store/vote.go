@@ -136,7 +136,7 @@ func (t *track) tellPeers(sp *slots.Span, news bool, scene *policy.Scene) {
 		case p == nil:
 		case r.ToldAt[p.Site] == health.Never && !news && (!scene.Overdue || scene.Own == policy.Arriving):
 			r.ToldAt[p.Site] = scene.Now // there is nothing to tell yet, and no need to ask
-		case news || p.Live() && r.ToldAt[p.Site] < p.LiveSince:
+		case news || p.Live() && r.ToldAt[p.Site] < p.LiveSince && !ch.asksFirst(p, sp):
 			t.tellPart(p, sp)
 		}
 	}

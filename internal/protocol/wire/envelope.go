@@ -46,6 +46,8 @@ type Header struct {
 	Held time.Duration
 	// SlowDisk says that a write has lately taken so long that the store could not decide slots in time.
 	SlowDisk bool
+	// Paired says that the sender has long been in touch with the third site, so that the two could decide slots without the receiver.
+	Paired bool
 }
 
 // Uptime returns how long ago the sending store started, by its monotonic clock.
@@ -81,7 +83,7 @@ func (h *Header) code(c *codec.Coder) {
 		codec.Uint(c, &h.Edition)
 	}
 	// An older release may stop before any of the rest.
-	timed := h.Paused != 0 || h.Held != 0 || h.SlowDisk
+	timed := h.Paused != 0 || h.Held != 0 || h.SlowDisk || h.Paired
 	versioned := h.Versions != Versions{} || timed
 	if h.GivenUp != 0 || h.Fullness != Roomy || versioned || c.Reading() && c.More() {
 		codec.Int(c, new(int64)) // three fields that only the second release uses
@@ -101,8 +103,11 @@ func (h *Header) code(c *codec.Coder) {
 		codec.Int(c, &h.Paused)
 		codec.Int(c, &h.Held)
 	}
-	if h.SlowDisk || c.Reading() && c.More() {
+	if h.SlowDisk || h.Paired || c.Reading() && c.More() {
 		codec.Bool(c, &h.SlowDisk)
+	}
+	if h.Paired || c.Reading() && c.More() {
+		codec.Bool(c, &h.Paired)
 	}
 }
 

@@ -44,6 +44,14 @@ func TestAHeaderSaysHowLongItsSenderHasBeenPaused(t *testing.T) {
 	}
 }
 
+func TestAHeaderSaysThatItsSenderIsPaired(t *testing.T) {
+	want := header
+	want.Paired = true
+	if got, _, err := Open(Seal(want, nil)); err != nil || got != want {
+		t.Errorf("%+v is read as %+v, %v", want, got, err)
+	}
+}
+
 func TestAHeaderSaysThatItsSendersDiskIsSlow(t *testing.T) {
 	want := header
 	want.SlowDisk = true

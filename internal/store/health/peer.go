@@ -41,7 +41,8 @@ type Peer struct {
 	PromptAt  time.Duration // when it was last heard while live
 	ReadyAt   time.Duration // the same, while it was also able to vote
 
-	MetAt time.Duration // LiveSince, in monotonic time
+	MetAt  time.Duration // LiveSince, in monotonic time
+	WentOn bool          // it had been paired with the third site when they met
 
 	Ejection Ejection
 
@@ -118,7 +119,7 @@ func (p *Peer) Hear(h *wire.Header, knowsUs bool) {
 	}
 	now := c.Running()
 	if !wasLive {
-		p.LiveSince, p.MetAt, p.standing = now, c.Now.Mono, Unreachable
+		p.LiveSince, p.MetAt, p.standing, p.WentOn = now, c.Now.Mono, Unreachable, h.Paired
 	}
 	p.endSilence()
 	p.HeardUs, p.PromptAt = max(p.HeardUs, h.Echo), now

@@ -99,6 +99,13 @@ func (r *Roster) HeardAll() bool {
 	return !slices.ContainsFunc(r.all, func(p *Peer) bool { return p.Present && p.HeardAt == Never })
 }
 
+// PairedWithout reports whether p is a store, and one of the third site has been live for longer than a restart or a catch-up takes.
+func (r *Roster) PairedWithout(p *Peer) bool {
+	return p.IsStore && slices.ContainsFunc(r.all, func(third *Peer) bool {
+		return third.IsStore && third.Site != p.Site && third.Live() && r.clock.RanSince(third.LiveSince) >= policy.PresumedDown
+	})
+}
+
 // Look returns how p looks, given the voter of the third site. Either may be nil. A store that starts again and again is no better
 // than a silent one. Silence counts only while this store runs and has the other site, since until then the fault may be here.
 func (r *Roster) Look(p, other *Peer) policy.Peer {
