@@ -34,3 +34,10 @@ ffmpeg only decodes, which the standards define to the bit. Its scaler is not so
 A tile has one picture, since a Period can start at any slot and would misalign a grid.
 
 **Found in a player.** Shaka loads the thumbnails' playlist before any other, and takes its distance from live from that. With no `PART-HOLD-BACK` there, it stayed 5.9 s behind on a channel with parts, and gave no thumbnail. The playlist now repeats the hold-back.
+
+## A second reading
+
+**Fixed.** Thumbnails shared a pool of jobs with every channel's cuts, slates and rewinds, and each read its segment before it waited for a decoder. In a simulated flood of 10,000, a live cut segment was refused.
+Each channel now has a small pool of its own for them, so few hold media, and channels take turns at the decoders. ffmpeg also has a limit on a picture's size.
+
+ffmpeg 5.1 and 9.0 decoded the same bytes from nine kinds of H.264 and HEVC, with full range, interlacing, 4:2:2 and 10 bits among them. Both refuse H.264 in RGB.

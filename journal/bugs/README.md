@@ -22,6 +22,7 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [shaka-stops-fetching-after-a-lost-part](shaka-stops-fetching-after-a-lost-part.md) | After a lost part, Shaka rarely stops fetching sound for a window |
 | [slow-start-in-quick-turns](slow-start-in-quick-turns.md) | When stores restart in quick turns on a busy machine, live manifests are late or answer 503 |
 | [span-opens-with-another-tag](span-opens-with-another-tag.md) | A playlist that starts with an archive span may open with another tag than live gave |
+| [splice-shares-a-segment](splice-shares-a-segment.md) | In HLS, the pictures after a splice share a segment with the next slot |
 
 ## Limits
 
@@ -940,4 +941,5 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [late-feed-loses-pictures](late-feed-loses-pictures.md) | A feed that did not conceal lost pictures if it stalled and stayed late |
 | [quick-reconnect-loses-pictures](quick-reconnect-loses-pictures.md) | A sender that was back within a segment lost the rest of it |
 | [sender-stays-at-a-cut-off-site](sender-stays-at-a-cut-off-site.md) | A push stayed at a site that was cut off from the others |
+| [hlsjs-skips-an-interstitial](hlsjs-skips-an-interstitial.md) | hls.js could stall at an interstitial, and show no advertisement |
 | [split-outputs-can-be-late](split-outputs-can-be-late.md) | An output that splits could be later than promise 5 allows |

@@ -19,7 +19,10 @@ import (
 	"lockstep/internal/media/cmaf"
 )
 
-const quality = 70
+const (
+	quality   = 70
+	maxPixels = "40000000" // is above 8K, and bounds the memory that a wrong header can claim
+)
 
 // Of returns the thumbnail of a clear segment.
 func Of(ctx context.Context, init, segment []byte, size image.Point) ([]byte, error) {
@@ -34,7 +37,7 @@ func Of(ctx context.Context, init, segment []byte, size image.Point) ([]byte, er
 	var decoded bytes.Buffer
 	// Decoders hide damage in their own ways, so that is an error.
 	cmd := ffmpeg.Command(ctx, "-v", "error", "-xerror", "-protocol_whitelist", "pipe", "-threads", "1", "-err_detect", "explode", "-noautorotate",
-		"-f", "mp4", "-i", "pipe:0", "-frames:v", "1", "-strict", "-1", "-f", "yuv4mpegpipe", "pipe:1")
+		"-max_pixels", maxPixels, "-f", "mp4", "-i", "pipe:0", "-frames:v", "1", "-strict", "-1", "-f", "yuv4mpegpipe", "pipe:1")
 	cmd.Stdin, cmd.Stdout = bytes.NewReader(slices.Concat(init, first)), &decoded
 	if err = ffmpeg.Run(cmd); err != nil {
 		return nil, err

@@ -65,7 +65,9 @@ func (w *breakTags) interstitialEnd(ch *config.Channel, b cue.Break, all []cue.B
 	}
 }
 
+// interstitialRange starts either tag. Without ONCE, hls.js decides anew at each reload whether the advertisement goes into the
+// programme's buffer, and shows none if it changes its mind: journal/bugs/hlsjs-skips-an-interstitial.md.
 func (t *text) interstitialRange(ch *config.Channel, b cue.Break) *text {
-	t.raw(`#EXT-X-DATERANGE:ID="ad-`).number(int64(b.ID())).raw(`",CLASS="com.apple.hls.interstitial"`)
+	t.raw(`#EXT-X-DATERANGE:ID="ad-`).number(int64(b.ID())).raw(`",CLASS="com.apple.hls.interstitial",CUE="ONCE"`)
 	return t.raw(`,START-DATE="`).date(ch.Epoch.Add(b.Start)).raw(`"`)
 }

@@ -1,6 +1,7 @@
 package manifest
 
 import (
+	"slices"
 	"time"
 
 	"lockstep/internal/media/timeline"
@@ -152,7 +153,38 @@ func (s *splitter) cutOpening(track int, n timeline.Slot) (m mapping, starts tim
 }
 
 // showsSlate reports whether the slate stands in for slot n's gaps, whatever the channel's setting.
-func (s *splitter) showsSlate(n timeline.Slot) bool { return s.tail(n-1) != nil || s.tail(n) != nil }
+func (s *splitter) showsSlate(n timeline.Slot) bool {
+	for track := range s.Channel.Tracks {
+		if s.startsEarly(track, n) {
+			return true
+		}
+	}
+	return s.tail(n-1) != nil || s.tail(n) != nil
+}
+
+// isMisfit reports whether slot n must share a segment with the slot before, under whose map it cannot play. The slate replaces it.
+func (s *splitter) isMisfit(track int, n timeline.Slot) bool {
+	return s.tailOn(track, n-2) != nil && s.changesFormat(track, n-1) && s.changesFormat(track, n) && s.tailOn(track, n-1) == nil
+}
+
+// withMisfitsLost returns rows in which those are gaps, so that they are flagged. A format changes only at a row's start.
+func (s *splitter) withMisfitsLost(rows []outcome.Row) (all []outcome.Row) {
+	for _, row := range rows {
+		if s.tail(row.From-2) != nil {
+			first := outcome.Row{From: row.From, To: row.From + 1, Tracks: slices.Clone(row.Tracks)}
+			for track := range first.Tracks {
+				if s.isMisfit(track, first.From) {
+					first.Tracks[track].Value = outcome.Value{}
+				}
+			}
+			all, row.From = append(all, first), first.To
+		}
+		if row.From < row.To {
+			all = append(all, row)
+		}
+	}
+	return all
+}
 
 // cutSegment lists a segment that is cut. Its name has both ends, since a recording that starts there has no tail before it.
 func (t *text) cutSegment(s *splitter, track int, n timeline.Slot) {

@@ -100,7 +100,7 @@ func TestASpliceTakesEffectAtTheFirstKeyframesThatAllRenditionsHave(t *testing.T
 }
 
 func TestALivePlaylistListsABreakFromWhenItIsAgreedUntilItIsCalledOff(t *testing.T) {
-	interstitial := regexp.MustCompile(`ID="ad-\d+",CLASS="com.apple.hls.interstitial",START-DATE="1970-01-01T00:00:(.*)`)
+	interstitial := regexp.MustCompile(`ID="ad-\d+",CLASS="com.apple.hls.interstitial",CUE="ONCE",START-DATE="1970-01-01T00:00:(.*)`)
 	listed := func(l Listing) (all []string) {
 		for _, found := range interstitial.FindAllStringSubmatch(string(Media(l, 0, false)), -1) {
 			all = append(all, regexp.MustCompile(`ad-\d+`).ReplaceAllString(found[1], "ID"))

@@ -31,7 +31,9 @@ func Media(l Listing, track int, skip bool) []byte {
 	for mayBeNew && len(l.Rows) > 1 && l.Rows[0].Tracks[track].IsAbsent() {
 		l.Before, l.Rows = new(l.Rows[0].Cues()), l.Rows[1:]
 	}
-	l.blackOut()
+	if l.blackOut(); split != nil {
+		l.Rows = split.withMisfitsLost(l.Rows)
+	}
 	ch := l.Channel
 	g := &ch.Tracks[track].Grid
 	target := l.TargetDuration(ch)

@@ -15,6 +15,7 @@ import (
 	"lockstep/internal/outcome"
 	"lockstep/internal/plan/config"
 	"lockstep/internal/protocol/cue"
+	"lockstep/test/openbug"
 )
 
 // splitAt gives the channel a long break from frame 20 of a slot, and an output that splits.
@@ -42,21 +43,19 @@ func (r *rig) splitAt(opens timeline.Slot) (splice int64) {
 func TestASlotWithASpliceIsListedAtOnceAndItsTailSurvivesAGap(t *testing.T) {
 	simulate(t, func(r *rig) {
 		cut, g := r.edge+1, &r.ch.Tracks[0].Grid
-		splice, media := r.splitAt(cut), r.tracksAt
-		r.tracksAt = func(n timeline.Slot) []outcome.Choice {
-			row := media(n)
-			if n == cut+1 {
-				row[0].Value = outcome.Value{}
-			}
-			return row
-		}
+		splice := r.splitAt(cut)
+		r.changePictures(func(n timeline.Slot) bool { return n == cut+1 }, func(c *outcome.Choice) { c.Value = outcome.Value{} })
 		reload := r.get(uk(fmt.Sprint(playlist, "?_HLS_msn=", cut))).held()
 		r.publish(1, lease)
 		r.pass(100 * time.Millisecond)
 		reload.has(fmt.Sprint(g.Name(cut), "-", splice, ".m4s\n"))
+		next := r.get(uk(fmt.Sprint(playlist, "?_HLS_msn=", cut+1)))
+		r.pass(time.Second)
+		next.held()
 		r.publish(1, lease)
+		r.pass(100 * time.Millisecond)
 		tail := fmt.Sprint("cut/", splice, "-", g.Name(cut+2), ".m4s")
-		r.get(uk(playlist)).has(tail, fmt.Sprint(`ID="slate-`, cut+1))
+		next.has(tail, fmt.Sprint(`ID="slate-`, cut+1))
 		got := r.samples(uk("/live/news/360p/" + tail))
 		want := must(cmaf.Samples(r.bytesOf(0, cut), cmaf.Init{TrackID: 1}))[20:]
 		if len(got) != len(want)+int(g.Frames(cut+1)) || !bytes.HasSuffix(got[0].Data, want[0].Data) {
@@ -71,27 +70,107 @@ func (r *rig) samples(path string) []cmaf.Sample {
 	return must(cmaf.Samples(asked.is(http.StatusOK).Body, cmaf.Init{TrackID: 1}))
 }
 
+// changePictures edits the first track's outcome in some slots.
+func (r *rig) changePictures(in func(timeline.Slot) bool, edit func(*outcome.Choice)) {
+	before := r.tracksAt
+	r.tracksAt = func(n timeline.Slot) []outcome.Choice {
+		row := before(n)
+		if in(n) {
+			edit(&row[0])
+		}
+		return row
+	}
+}
+
+// inHDR gives some slots a format that cannot play under the others' map, and returns its name.
+func (r *rig) inHDR(in func(timeline.Slot) bool) outcome.Digest {
+	hdr := must(cmaf.Restated(r.inits[0], r.ch.Tracks[0].Grid.Timescale, 0, config.PQ.CodePoints()))
+	r.named = r.named.With(outcome.InitName{Digest: outcome.DigestOf(hdr)}, hdr)
+	r.changePictures(in, func(c *outcome.Choice) { c.Init = outcome.DigestOf(hdr) })
+	return outcome.DigestOf(hdr)
+}
+
 func TestATailThatCannotJoinTheNextSlotIsASegmentByItself(t *testing.T) {
 	simulate(t, func(r *rig) {
 		cut, g := r.edge-3, &r.ch.Tracks[0].Grid
-		splice, media := r.splitAt(cut), r.tracksAt
-		hdr := must(cmaf.Restated(r.inits[0], g.Timescale, 0, config.PQ.CodePoints()))
-		r.named = r.named.With(outcome.InitName{Digest: outcome.DigestOf(hdr)}, hdr)
-		r.tracksAt = func(n timeline.Slot) []outcome.Choice {
-			row := media(n)
-			if n > cut {
-				row[0].Init = outcome.DigestOf(hdr)
-			}
-			return row
-		}
+		splice := r.splitAt(cut)
+		hdr := r.inHDR(func(n timeline.Slot) bool { return n > cut })
 		r.publish(0, lease)
 		rest := fmt.Sprint("cut/", g.Name(cut+1), "-", g.Name(cut+3), ".m4s")
-		r.get(uk(playlist)).has(fmt.Sprint("cut/", splice, "-", g.Name(cut+1), ".m4s\n#EXT-X-MAP:URI=\"", outcome.InitFile(outcome.DigestOf(hdr))), rest)
+		r.get(uk(playlist)).has(fmt.Sprint("cut/", splice, "-", g.Name(cut+1), ".m4s\n#EXT-X-MAP:URI=\"", outcome.InitFile(hdr)), rest)
 		got, want := r.samples(uk("/live/news/360p/"+rest)), must(cmaf.Samples(r.bytesOf(0, cut+1), cmaf.Init{TrackID: 1}))
 		if !bytes.Equal(got[1].Data, want[1].Data) {
 			t.Error("the slot in the new format is not served")
 		}
 	})
+}
+
+// The slot after a splice has another format, and so shares a segment with the next, which is lost or has the first format again.
+func TestASlateInTheSecondSlotAfterASpliceIsFlagged(t *testing.T) {
+	for _, isLost := range []bool{true, false} {
+		simulate(t, func(r *rig) {
+			cut, g := r.edge-4, &r.ch.Tracks[0].Grid
+			r.splitAt(cut)
+			r.inHDR(func(n timeline.Slot) bool { return n == cut+1 })
+			r.changePictures(func(n timeline.Slot) bool { return isLost && n == cut+2 }, func(c *outcome.Choice) { c.Value = outcome.Value{} })
+			r.publish(0, lease)
+			joined := fmt.Sprint("cut/", g.Name(cut+1), "-", g.Name(cut+3), ".m4s")
+			r.get(uk(playlist)).has(joined)
+			for _, path := range []string{playlist, "/live/news/audio/media.m3u8", playlist + "?start=" + r.timeOf(cut-2) + "&end=" + r.timeOf(cut+4)} {
+				r.get(uk(path)).has(fmt.Sprint(`ID="slate-`, cut+2), `X-TRACKS="360p"`)
+			}
+			if !isLost {
+				lost := openbug.Expect(r.T, "splice-shares-a-segment", "the slate replaces")
+				got, want := r.samples(uk("/live/news/360p/"+joined)), must(cmaf.Samples(r.bytesOf(0, cut+2), cmaf.Init{TrackID: 1}))
+				if !bytes.Equal(got[len(got)-1].Data, want[len(want)-1].Data) {
+					lost.Errorf("the slate replaces a slot that was delivered")
+				}
+			}
+		})
+	}
+}
+
+// The next slot may be a gap while a site is silent, and is then listed 3.4 segments after this one's end.
+func TestThePicturesAfterASpliceAreListedWithinThreeSegments(t *testing.T) {
+	simulate(t, func(r *rig) {
+		late := openbug.Expect(r.T, "splice-shares-a-segment", "is not listed")
+		cut := r.edge + 1
+		splice := r.splitAt(cut)
+		r.pass(time.Until(r.ch.Start(cut + 1 + 3)))
+		r.publish(1, lease)
+		r.get(playlist).endsAt(cut)
+		if !bytes.Contains(r.get(uk(playlist)).is(http.StatusOK).Body, fmt.Append(nil, "cut/", splice, "-")) {
+			late.Errorf("the tail is not listed three segments after its end")
+		}
+	})
+}
+
+func TestAKeyOpensNoSlotPastItsRotation(t *testing.T) {
+	for _, hasSplice := range []bool{false, true} {
+		simulateProtected(t, nil, func(r *protectedRig) {
+			last, g, records := r.rotation-1, &r.ch.Tracks[0].Grid, r.leadNames
+			opens, verdict := r.edge, testing.TB(r.T)
+			if hasSplice {
+				opens, verdict = last, openbug.Expect(r.T, "splice-shares-a-segment", "under the earlier key")
+			}
+			splice := r.splitAt(opens)
+			r.changePictures(func(n timeline.Slot) bool { return n < r.rotation }, func(c *outcome.Choice) { c.Names = records(last) })
+			r.changePictures(func(n timeline.Slot) bool { return n >= r.rotation }, func(c *outcome.Choice) { c.Names = records(r.rotation) })
+			r.publish(0, lease)
+			for name, isListed := range map[string]bool{
+				fmt.Sprint(splice, "-", g.Name(last+2)):                    hasSplice,
+				fmt.Sprint(g.Name(last), "-", g.Name(last+2)):              false,
+				fmt.Sprint(last, "/", g.Name(last+1), "-", g.Name(last+2)): hasSplice, // as a part would be
+			} {
+				asked := r.get(uk("/live/news/360p/cut/" + name + ".m4s"))
+				if r.pass(200 * time.Millisecond); !isListed {
+					asked.is(http.StatusNotFound)
+				} else if asked.response.Load().Status == http.StatusOK {
+					verdict.Errorf("%s has the next period's first slot under the earlier key", name)
+				}
+			}
+		})
+	}
 }
 
 func TestABreakKeepsItsPeriodLongAfterItsStartHasLeftTheWindow(t *testing.T) {

@@ -91,3 +91,21 @@ func TestThumbnailsAreOfferedOnlyForTheSlotsThatHaveThem(t *testing.T) {
 		}
 	})
 }
+
+func TestAFloodOfThumbnailsHoldsUpNothingElse(t *testing.T) {
+	simulate(t, func(r *rig) {
+		cut, g := r.edge-1, &r.ch.Tracks[0].Grid
+		splice := r.splitAt(cut)
+		r.publish(0, lease)
+		r.lowWatermark, r.stuck = r.edge-window, make(chan struct{})
+		for n := range timeline.Slot(10_000) {
+			r.send(fmt.Sprint("/live/news/360p/thumbnail/", r.lowWatermark-1-n, ".jpg"))
+		}
+		r.samples(uk(fmt.Sprint("/live/news/360p/cut/", g.Name(cut), "-", splice, ".m4s")))
+		if read := r.rowsRead.Load(); read > 100 {
+			t.Errorf("%d thumbnails are being read at once", read)
+		}
+		close(r.stuck)
+		r.pass(2 * time.Second)
+	})
+}

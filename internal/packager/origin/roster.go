@@ -49,7 +49,7 @@ func (o *Origin) channel(name []byte) *channel {
 }
 
 func (o *Origin) newChannel(ch *config.Channel) *channel {
-	c := &channel{origin: o, name: ch.Name, segment: ch.SegmentDuration()}
+	c := &channel{origin: o, name: ch.Name, segment: ch.SegmentDuration(), thumbnails: o.past.thumbnailJobs()}
 	c.patience = holdTargets * time.Duration(ch.TargetDuration()) * time.Second
 	c.publish(packager.NoView(ch))
 	return c

@@ -26,8 +26,9 @@ const (
 // turns only for what is scarce: for the archives, so that a slow one holds up no job that does without
 // it, and for the processor, most of which is left to live viewers.
 type past struct {
+	ctx       context.Context
 	made      *weighted.LRU[recipe, product]
-	jobs      *flight.Pool[recipe, body]
+	jobs      *jobs
 	expiries  *flight.Pool[string, struct{}]
 	renderers turns
 	decoders  turns // of thumbnails
@@ -35,8 +36,11 @@ type past struct {
 	inits     archivedInits
 }
 
+type jobs = flight.Pool[recipe, body]
+
 func newPast(ctx context.Context) past {
 	return past{
+		ctx:  ctx,
 		made: weighted.New[recipe, product](madeBytes, nil),
 		jobs: flight.NewPool[recipe, body](ctx, flight.Limits{
 			Running: 8192, Jobs: 8192, Callers: 256 << 10, Queued: turnWithin, Timeout: 20 * time.Second,
@@ -109,7 +113,11 @@ func (c *channel) made(r recipe, later web.Replier, build func(context.Context) 
 	if kept, ok := p.made.Get(key); ok && kept.serves(r) {
 		return respond(&kept.body)
 	}
-	p.jobs.Do(r, func(ctx context.Context) (body, error) {
+	pool := p.jobs
+	if r.thumbnail && r.kind == segment {
+		pool = c.thumbnails
+	}
+	pool.Do(r, func(ctx context.Context) (body, error) {
 		if kept, ok := p.made.Get(key); ok && kept.serves(r) {
 			return kept.body, nil
 		}

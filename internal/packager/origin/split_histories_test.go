@@ -160,6 +160,14 @@ func (s *story) dividesBreak(start time.Duration) bool {
 	return slices.ContainsFunc(cue.Unpack(ended.Cues()), func(b cue.Break) bool { return b.Start == start })
 }
 
+// hasSplice reports whether a break opens or closes in segment n.
+func (s *story) hasSplice(n timeline.Slot) bool {
+	isInside := func(at time.Duration) bool { return s.ch.SegmentOf(s.ch.Segment.Into(at)) == n }
+	return slices.ContainsFunc(s.rows(s.ch.Slots(n), s.ch.Slots(n+1)), func(row outcome.Row) bool {
+		return slices.ContainsFunc(cue.Unpack(row.Cues()), func(b cue.Break) bool { return isInside(b.Opens) || b.Closed() && isInside(b.Closes) })
+	})
+}
+
 // checkSplitPlaylist is checkSplitMPD for HLS.
 func (s *story) checkSplitPlaylist(folder, query string, from timeline.Slot, track *config.Track) (exact int) {
 	folder += track.Name + "/"
@@ -173,6 +181,9 @@ func (s *story) checkSplitPlaylist(folder, query string, from timeline.Slot, tra
 		if n++; start != at || seconds >= 4.5 || (float64(end-start)/float64(track.Grid.Timescale)-seconds)*1e5 > 1 || end > track.Grid.Name(n) {
 			s.Fatalf("%s has the ticks [%d, %d), and is listed from %d for %v s", folder+entry[4], start, end, at, seconds)
 		}
+		if start < track.Grid.Name(n-1) && !s.hasSplice(n-2) {
+			s.Fatalf("%s starts before its slot, and the slot before has no splice", folder+entry[4])
+		}
 		isSplice := func(splice time.Duration) bool {
 			return track.Grid.DecodeTime(cue.FrameAt(&track.Grid, splice)) == start
 		}
@@ -180,7 +191,7 @@ func (s *story) checkSplitPlaylist(folder, query string, from timeline.Slot, tra
 			exact++
 		}
 	}
-	if end := s.ch.SegmentOf(s.ch.End); n != end && n != end+1 || at != track.Grid.Name(end) { // a last tail is one more segment
+	if end := s.ch.SegmentOf(s.ch.End); n != end && n != end+1 || at != track.Grid.Name(end) { // one more segment starts before its slot, and so is a tail
 		s.Errorf("%s ends before segment %d, at %d", folder, n, at)
 	}
 	return exact

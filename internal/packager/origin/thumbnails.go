@@ -6,7 +6,9 @@ import (
 	"errors"
 	"net/http"
 	"os/exec"
+	"time"
 
+	"lockstep/internal/base/flight"
 	"lockstep/internal/media/thumbnail"
 	"lockstep/internal/outcome"
 	"lockstep/internal/packager/manifest"
@@ -20,6 +22,14 @@ var (
 	noThumbnail = web.Text(http.StatusNotFound, "the channel had no thumbnails then, or this output lacks the track")
 	noDecoder   = web.Text(http.StatusServiceUnavailable, "this packager has no ffmpeg, which thumbnails need")
 )
+
+// thumbnailJobs returns a pool for one channel's. Any slot that is kept can be asked for, far faster than it can be decoded. So a flood must
+// take no job from segments, and only a few of a channel's may hold media or stand in line for a decoder.
+func (p *past) thumbnailJobs() *jobs {
+	return flight.NewPool[recipe, body](p.ctx, flight.Limits{
+		Running: max(4, cap(p.decoders)), Jobs: 64, Callers: 16 << 10, Queued: turnWithin, Timeout: 20 * time.Second,
+	})
+}
 
 // parseThumbnail reads a name in manifest.ThumbnailFolder.
 func (q *request) parseThumbnail(ch *config.Channel, file []byte) *web.Response {
