@@ -34,14 +34,14 @@ ffmpeg pushed numbered pictures by RTMP to `lockstep up` on a busy machine, one 
 
 ## What went wrong
 
-- Letting every copied channel run two segments ahead failed the test of drift, rightly. The allowance is now recorded as the decision's `Lead`, and only when a join needs it.
+- Letting every copied channel run two segments ahead failed the test of drift, rightly. The allowance now holds only once the input has had a second series.
 - On a cluster, 4 of 8 reconnects lost the sound of the slot *before* the held one. ffmpeg gives the last of that only with more input, by when the run named the new anchor, and stores refused it beside the old one's pictures. The fake ffmpeg had stated no evidence.
 - The fake ffmpeg did not repeat a first picture back to the slot's start, so a restarted site seemed to be 14 pictures out.
 - A run that started from an old keyframe made the run before give up slots that it would not make itself. That cost a slot's sound.
 
 ## What is left
 
-- [A copied sender that keeps reconnecting](bugs/copied-reconnects-add-up.md) loses segments.
+- [A copied sender that keeps reconnecting within a segment](bugs/copied-reconnects-add-up.md) loses segments.
 - [A push that is replaced before it has an anchor](bugs/push-replaced-before-its-anchor.md) is not aired.
 - A site that restarts in the slot makes it from the new push alone. Its copy has less of the feed than the others'. If all do, [pictures are lost](bugs/joined-slot-is-not-made-from-disk.md).
 - If the size changes at the reconnect and a track has a `preset`, the absence ends with one frame of the old push's last keyframe.
@@ -62,3 +62,19 @@ A held part waits for up to a segment, where the gap had made players wait for 3
 `TestAReconnectLeavesNoSegmentWithoutSomeOfItsParts` fails without it.
 
 What was left and loses pictures is now three open bugs. The fake ffmpeg now repeats its first picture just as the real one's `fps` filter does with `start_time=0`.
+
+## Winning the time back
+
+Each move puts the channel ahead of the clocks, and [a copied track's moves added up](bugs/copied-reconnects-add-up.md). Only the last two options were built.
+
+| Option | Verdict |
+|---|---|
+| Start a returning push a whole segment in the past | A store gives a slot up a segment after its end, which can be before the anchor comes. |
+| Decide a correction during the absence | A sender that returned just then with its old timestamps would have a segment skipped. |
+| **Round a copied push towards the clocks** | Chosen. It starts no sooner than the segment that is under way, so an absence that crosses a segment's start never puts the channel further ahead. |
+| **Let the time stand still** | Chosen. It begins a segment after the last picture, when no site has any input, and wins no more than a correction would bear. |
+
+Standing still needs no decision, since the sites' times are compared anyway when the next anchor is chosen. Encoders follow it, because stores give slots up by their encoder's time.
+The first gaps of such an absence are listed later by as much. A sender that returns with its old timestamps keeps its anchor, and wins nothing.
+
+A join used to set the decision's `Lead`, which moved the norm for good. That rule is deleted.

@@ -7,7 +7,6 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | Entry | What is seen |
 |---|---|
 | [busy-stores-come-back-late](busy-stores-come-back-late.md) | Stores that have little to spare take over 5 s to publish again after a pause |
-| [copied-reconnects-add-up](copied-reconnects-add-up.md) | A copied track skips a segment after a few quick reconnects |
 | [dashjs-waits-after-joining](dashjs-waits-after-joining.md) | dash.js waits for a moment if it joins just before a Period |
 | [dying-slot-is-late-beside-a-tiebreaker](dying-slot-is-late-beside-a-tiebreaker.md) | Beside a tiebreaker, the slot in which a site dies is later on narrow links |
 | [hlsjs-retries-a-gaps-parts](hlsjs-retries-a-gaps-parts.md) | hls.js stalls on the saved parts of a segment that is a gap |
@@ -939,6 +938,7 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [long-hole-passes-for-a-jump](long-hole-passes-for-a-jump.md) | A long hole in a push's pictures passed for a jump |
 | [late-sender-loses-pictures](late-sender-loses-pictures.md) | A sender that stalled and stayed late lost its pictures up to a keyframe |
 | [late-feed-loses-pictures](late-feed-loses-pictures.md) | A feed that did not conceal lost pictures if it stalled and stayed late |
+| [copied-reconnects-add-up](copied-reconnects-add-up.md) | A copied track skipped a segment after a few reconnects |
 | [quick-reconnect-loses-pictures](quick-reconnect-loses-pictures.md) | A sender that was back within a segment lost the rest of it |
 | [sender-stays-at-a-cut-off-site](sender-stays-at-a-cut-off-site.md) | A push stayed at a site that was cut off from the others |
 | [hlsjs-skips-an-interstitial](hlsjs-skips-an-interstitial.md) | hls.js could stall at an interstitial, and show no advertisement |

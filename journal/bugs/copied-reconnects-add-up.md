@@ -1,12 +1,17 @@
-# A copied track skips a segment after a few quick reconnects (open)
+# A copied track skipped a segment after a few reconnects
 
-**Found by** the fix of [a quick reconnect](quick-reconnect-loses-pictures.md), which took it for a limit. A model's second reading showed that it can be avoided.
+**Found by** the fix of [a quick reconnect](quick-reconnect-loses-pictures.md), which took it for a limit. A model's second reading showed that it could be avoided.
 
 **Cause.** A copied push's first keyframe must start a segment, or none of its segments can be copied. So a sender that leaves and returns within one segment fills more of the channel's time than has passed.
-The channel may run ahead of the clock by a segment more than drift may. Beyond that it skips a segment, as for drift. An encoded track loses nothing.
+That time was never won back, and beyond two segments the correction of drift skipped one. In the test the third quick reconnect cost 50 pictures, though the sender was away for 20 s before each.
 
-That time is never won back. In the test the third quick reconnect costs 50 pictures, though the sender was away for 20 s before each.
+**Fix.** While the channel is ahead of the clocks, its time [stands still when nobody sends](../joining-time-bases.md#winning-the-time-back).
 
-**Why it is open.** The channel's time could stand still while nobody sends, but only a feed's pictures move it today. A sender that is never away for long would need its push encoded, which is not booked.
+**Other forms** that are fixed too:
 
-**Tests.** `TestALongAbsenceWinsBackTheTimeThatACopiedReconnectTook` is marked. `TestACopiedSenderThatKeepsReconnectingKeepsTime` bounds the loss.
+- A slower reconnect took the nearest start of a segment, so those added up by chance. It now takes the one on the side of the clocks.
+- A sender whose timestamps ran on through over 5 s of absence, and whose keyframes had moved, lost the segment in which it returned. That is now encoded.
+
+**The limit.** A sender that is back within the segment in which it left, about three times with no longer absence between, still costs a segment. Its pictures need more segments than the time has, and only encoding them all would avoid that.
+
+**Tests.** `TestALongAbsenceWinsBackTheTimeThatACopiedReconnectTook`, `TestCopiedReconnectsThatAreNotQuickDoNotAddUp` and `TestTimeIsWonBackOnlyFromSlotsThatNoStoreHasGivenUp`. `TestACopiedSenderThatKeepsReconnectingKeepsTime` bounds the limit.

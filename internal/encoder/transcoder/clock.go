@@ -26,11 +26,17 @@ type clock struct {
 	reached  timeline.Slot // the furthest that any reading of this time base has been
 }
 
+// sourceNow runs on from the newest picture. But the voters' time may stand still while a sender is away, and stores must then give up no slot.
 func (f *feed) sourceNow() time.Duration {
-	if !f.clock.timed {
+	c := &f.clock
+	if !c.timed {
 		return f.channelNow()
 	}
-	return f.clock.reading + f.now.Mono - f.clock.at
+	now := c.reading + f.now.Mono - c.at
+	if f.conceals() && f.replay == nil {
+		now = min(now, max(f.channelNow(), c.reading+f.cfg.SegmentDuration()))
+	}
+	return now
 }
 
 func (f *feed) current() timeline.Slot { return f.cfg.Segment.Into(f.sourceNow()) }

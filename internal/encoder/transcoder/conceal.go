@@ -64,7 +64,11 @@ func (f *feed) hearLoss(s *mpegts.Stream) {
 
 // concealsStep takes the step of the decode times to a picture, and reports whether runs may go on across it.
 func (f *feed) concealsStep(step time.Duration) bool {
-	if !f.conceals() || step > mostConcealed {
+	if !f.conceals() {
+		return false
+	}
+	if step > mostConcealed {
+		f.concealed.lackedIn = f.current() // the keyframes after it may have moved
 		return false
 	}
 	if frame := max(f.form.Frame, frameOf(f.grid().Rate)); skips(step, frame, frame) {

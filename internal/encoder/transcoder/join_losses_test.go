@@ -1,10 +1,13 @@
 package transcoder_test
 
 import (
+	"fmt"
 	"testing"
+	"time"
 
 	"lockstep/internal/outcome"
 	"lockstep/internal/plan/config"
+	"lockstep/internal/protocol/anchor"
 	"lockstep/test/openbug"
 )
 
@@ -85,13 +88,80 @@ func TestAJoinedSlotIsMadeWholeFromDisk(t *testing.T) {
 func TestALongAbsenceWinsBackTheTimeThatACopiedReconnectTook(t *testing.T) {
 	t.Parallel()
 	r := newReconnects(t, true)
-	var beforeLast int
 	for range 3 {
 		r.leave(10*perSlot, true)
 		r.send(4*perSlot + 5)
-		beforeLast = len(r.sent)
 		r.leave(5, true)
 		r.send(12*perSlot + 5)
 	}
-	r.expectAllBut(openbug.Expect(t, "copied-reconnects-add-up", "are not aired"), beforeLast, len(r.sent)-1)
+	r.expectAll(0, 1, 2)
+}
+
+// Each push ends just where the nearest start of a segment is the later one.
+func TestCopiedReconnectsThatAreNotQuickDoNotAddUp(t *testing.T) {
+	t.Parallel()
+	r := newReconnects(t, true)
+	for range 10 {
+		r.send(5*perSlot + 27)
+		r.leave(perSlot, true)
+	}
+	r.send(12 * perSlot)
+	r.expectAll(0, 1, 2)
+	if ahead := r.ahead(0); ahead.Abs() > 2*time.Second {
+		t.Errorf("the channel ends %v ahead of the clock", ahead)
+	}
+}
+
+func (r *reconnects) ahead(site int) time.Duration {
+	return r.at[site].voter.Answer(r.scene(site)).Now - r.scene(site).Host
+}
+
+// A store gives a slot up once its encoder has stated a time a segment past that slot's end.
+func TestTimeIsWonBackOnlyFromSlotsThatNoStoreHasGivenUp(t *testing.T) {
+	t.Parallel()
+	nothing := func(*reconnects) {}
+	for name, c := range map[string]struct {
+		during, after func(*reconnects)
+		runsOn        bool
+	}{
+		"plain":               {during: nothing, after: nothing},
+		"timestamps run on":   {during: nothing, after: nothing, runsOn: true},
+		"a store restarts":    {during: func(r *reconnects) { r.restartStore(0) }, after: nothing},
+		"an encoder restarts": {during: func(r *reconnects) { r.stop(0) }, after: nothing},
+		"a store is away":     {during: func(r *reconnects) { r.down[0] = true }, after: func(r *reconnects) { r.down[0] = false; r.restartStore(0) }},
+		"a clock is wrong":    {during: func(r *reconnects) { r.at[0].skew = -time.Minute }, after: nothing},
+	} {
+		for _, absent := range []int{10, 80, 400} {
+			t.Run(fmt.Sprint(name, " for ", absent), func(t *testing.T) {
+				r := newReconnects(t, true)
+				for range 2 {
+					r.send(4*perSlot + 5)
+					r.leave(5, true)
+				}
+				r.send(4*perSlot + 5)
+				r.leave(70, false)
+				r.senders = nil
+				c.during(r)
+				var stated time.Duration
+				for range absent {
+					r.run(0, r.frame+1)
+					stated = max(stated, r.at[1].report.Now, r.at[2].report.Now)
+				}
+				c.after(r)
+				r.leave(0, !c.runsOn)
+				r.send(7 * perSlot)
+				r.expectAll(1, 2)
+				if c.runsOn {
+					return // it keeps its anchor
+				}
+				anchors := r.at[1].voter.Decision().Anchors[anchor.Primary]
+				if end := r.cfg.Segment.Times(anchors[len(anchors)-1].From + 1); stated > end+time.Second/2 {
+					t.Errorf("the push's first slot had been over for %v", stated-end)
+				}
+				if ahead := r.ahead(1); absent > 100 && ahead.Abs() > time.Second {
+					t.Errorf("the channel ends %v ahead of the clock", ahead)
+				}
+			})
+		}
+	}
 }

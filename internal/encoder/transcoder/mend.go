@@ -61,12 +61,14 @@ func (c *cutter) mendEach(which func(timeline.Slot) bool) {
 	}
 }
 
-// mend starts the run that owes slot n from now on, if the past has a keyframe for it.
+// mend starts the run that owes slot n from now on, if the past has a keyframe for it. A sender's first will do for the slot that it is in.
 func (c *cutter) mend(n timeline.Slot) (started bool) {
 	f, g := c.run.feed, &c.track.Grid
+	oldest := slices.IndexFunc(f.past.events, f.isKeyframe)
 	for i, key := range slices.Backward(f.past.events) {
 		at := c.run.timeOf(key.unit.PTS)
-		if !f.isKeyframe(key) || g.NearestFrame(at) > g.FirstFrame(n) {
+		isPadded := i == oldest && g.SlotOf(g.NearestFrame(at)) == n && f.padsFrom(n, c.run.anchor)
+		if !f.isKeyframe(key) || g.NearestFrame(at) > g.FirstFrame(n) && !isPadded {
 			continue
 		}
 		r := newRun(f, c.asEncoded(), f.video, []int{c.index}, key.unit, at, n, n+1)

@@ -23,7 +23,7 @@ type Decision struct {
 	Selections [Inputs]Selection
 	Switches   Switches
 
-	// Lead is how far ahead of the hosts' clocks the channel's time is kept. It is 0 unless an offset of the plan, or a join of copied pictures, put it elsewhere.
+	// Lead is how far ahead of the hosts' clocks the channel's time is kept. It is 0 unless an offset of the plan put it elsewhere.
 	Lead time.Duration
 	// Planned is the newest of the plan's offsets that has been followed or passed over.
 	Planned config.FeedOffset

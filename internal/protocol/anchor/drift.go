@@ -22,6 +22,8 @@ func (v *Voter) proposeCorrection(next *Decision, i Input, words sightings, s *S
 			leads = append(leads, -word.Delay)
 		}
 		drift, limit = borneOut(leads, 0), maxStep
+	} else if drift > 0 {
+		limit = next.mostAhead(i, s)
 	}
 	if limit = max(limit, s.coarseness()); len(words) < outcome.Sites {
 		limit *= patienceForSite // one that is only cut off would go on by the old anchor

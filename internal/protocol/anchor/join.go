@@ -47,19 +47,16 @@ func (all sightings) join() (j Join) {
 }
 
 // joined returns the anchor from the slot that has the join's next picture. A feed that conceals is moved later if that picture's place is taken.
-func (v *Voter) joined(next *Decision, a Anchor, j Join, chosen Sighting, words sightings, s *Scene) Anchor {
+func (v *Voter) joined(next *Decision, i Input, a Anchor, j Join, chosen Sighting, words sightings, s *Scene) Anchor {
 	// No site may have finished a slot of the new anchor's by the old one.
 	free := max(j.Free, s.Channel.Segment.Times(s.slotAt(words.reached())))
 	overlap := free - a.Place(j.Next, s.Host) - rounding
 	// Beyond this limit the correction of drift would skip as many pictures, and more slowly than a sender can reconnect.
-	drift, limit := borneOut(v.leads(s), next.Lead), max(maxDrift, s.coarseness())
-	if s.Channel.Feed.Conceal && 0 < overlap && overlap <= s.mostMoved() && drift <= limit {
+	hasRoom := borneOut(v.leads(s), next.Lead) <= next.mostAhead(i, s)
+	if s.Channel.Feed.Conceal && 0 < overlap && overlap <= s.mostMoved() && hasRoom {
 		rate := s.Channel.FinestGrid().Rate
 		step := max(s.coarseness(), timeline.NewRatio(rate.Den, rate.Num).Times(1))
 		a.Offset = onGrid(advanced(a.Offset, (overlap/step+1)*step), chosen.Shown, s)
-		if next.Lead == 0 && drift+between(chosen.Fit, a.Offset) > limit {
-			next.Lead = s.coarseness() // copied pictures move by a whole segment, so one reconnect may take them past it
-		}
 	}
 	a.From = s.slotAt(max(a.Place(j.Next, s.Host), free) + rounding)
 	if s.Channel.Feed.Conceal { // the encoders fill its segment's earlier parts

@@ -212,7 +212,7 @@ func (v *Voter) peerStaysPlaced(i Input, margin time.Duration, s *Scene) bool {
 
 func (v *Voter) notePlaced(i Input, s *Scene) {
 	in := &v.inputs[i]
-	in.placed, in.placedSeries = in.reading, in.series
+	in.placed, in.placedSeries, v.absence.stood[i] = in.reading, in.series, 0
 	now, _ := v.feedTime(i, s)
 	in.reached = now - (s.Now - in.reading.at) - in.Silent - in.Behind
 	delay := clamped(v.channelTime(s)-now, maxDelay)
@@ -226,7 +226,7 @@ func (v *Voter) feedTime(i Input, s *Scene) (now time.Duration, known bool) {
 	in := &v.inputs[i]
 	series, timestamp := v.anchorsOf(i, in.placedSeries, s), in.placed.by(s.Now)
 	anchor, _ := inForce(series, timestamp, s)
-	return anchor.Place(timestamp, s.Host), len(series) > 0
+	return anchor.Place(timestamp, s.Host) - v.absence.stood[i], len(series) > 0
 }
 
 // fit returns the offset by which the present time base would go on where the channel's time is at this site.
@@ -235,11 +235,19 @@ func (v *Voter) fit(i Input, s *Scene) timeline.PTS {
 	if v.hasUnknownSeries(i) {
 		return in.Offset
 	}
-	due, known := v.feedTime(i, s)
-	if !known || s.Now-in.placed.at > ownTimeLasts {
-		due = v.channelTime(s) - v.delays[i]
+	due := v.dueTime(i, s)
+	if s.Channel.Feed.Conceal { // a keyframe then takes the segment's start on the side of the clocks
+		due -= clamped(v.aheadAt(due+v.delays[i], s), s.coarseness()/2)
 	}
 	return wrapped(timeline.PTSOf(due) - in.reading.by(s.Now))
+}
+
+// dueTime returns the channel's time of a picture that arrives at this site now.
+func (v *Voter) dueTime(i Input, s *Scene) time.Duration {
+	if due, known := v.feedTime(i, s); known && s.Now-v.inputs[i].placed.at <= ownTimeLasts {
+		return due
+	}
+	return v.channelTime(s) - v.delays[i]
 }
 
 func (v *Voter) sighting(i Input, s *Scene) Sighting {

@@ -117,7 +117,7 @@ func (v *Voter) proposeSeries(next *Decision, i Input, words sightings, s *Scene
 	began := anchor.Place(earliest.First, now)
 	switch join := asking.join(); {
 	case join.isStated():
-		anchor = v.joined(next, anchor, join, chosen, words, s)
+		anchor = v.joined(next, i, anchor, join, chosen, words, s)
 	case s.Channel.Feed.Conceal: // the encoders fill the segment in which a time base begins; the other input, or none, has made the one before
 		anchor.From = max(s.Channel.SegmentStart(s.slotAt(began)), s.slotAt(words.reached())+1)
 	default: // no site may have made a slot of the new anchor's by the old one, nor be about to

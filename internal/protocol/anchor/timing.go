@@ -54,7 +54,7 @@ const (
 	firstHold, longestHold = 15 * time.Second, 8 * time.Minute
 	flapsCount             = time.Hour
 
-	// A voter speaks every tellEvery, and every repeatEvery during a ballot and for newsLasts after a change.
+	// A voter speaks every tellEvery, and every repeatEvery during a ballot, while its time stands still, and for newsLasts after a change.
 	tellEvery, repeatEvery, newsLasts = time.Second, 200 * time.Millisecond, 2 * time.Second
 	// wordLasts is how long a peer's word counts.
 	wordLasts = 3500 * time.Millisecond

@@ -58,6 +58,7 @@ type Voter struct {
 	startedAt time.Duration
 	inputs    [Inputs]ownInput
 	clock     ownClock
+	absence   absence
 	peers     [outcome.Sites]peer
 	ballot    ballot
 	drifting  [Inputs]stopwatch
@@ -172,6 +173,7 @@ func (v *Voter) Step(s *Scene) (do Actions) {
 		v.judge(i, s)
 		v.noteWaiting(i, s)
 	}
+	v.standStill(s)
 	v.takePart(s)
 	v.noteTakeover(s)
 	v.noteSlips(s)
@@ -197,7 +199,7 @@ func (v *Voter) isTimeToTell(s *Scene) bool {
 		v.told, v.newsAt = latest, s.Now
 		return true
 	}
-	if v.ballot.wanted.running || s.Now-v.newsAt < newsLasts {
+	if v.ballot.wanted.running || v.absence.isStill || s.Now-v.newsAt < newsLasts {
 		return s.Now-v.toldAt >= repeatEvery
 	}
 	return s.Now-v.toldAt >= tellEvery
