@@ -35,6 +35,12 @@ Real processes ran 300 channels of the mix, with each site's stores on one core,
 
 In the first of each, the store with the double share heard 26,000 records from the returning site before the change. After it, they took under 1 ms of each quarter second.
 
+We then put all 17 processes on five cores, with 280 channels, which take over four of them. In two runs the worst slot of the return took 2.6 s, and 2.1 s with the first rule below, against 0.8 and 0.9 s for the loss.
+The returning stores' work then takes the others' processors. In the slots that we followed, a stream between the other two was over a second late, and ballots followed.
+Two more runs, one before the change and one after, went side by side while the host was 95% busy. Both fell up to 30 s behind while the site was still away, and had over 3,500 bad slots and no gap.
+
+With Coralline's store on `c35a30af` and the other two upgraded, cuts of Brennan Point and of Coralline had no bad slot.
+
 ## Not kept
 
 - **A route moves back only at the start of a slot,** which the pardoning store's status names. Today it turns a quarter to a half of the way in, and what has been made so far must cross at once, on connections that have been idle.
@@ -51,6 +57,7 @@ In the first of each, the store with the double share heard 26,000 records from 
 
 - The spike 6 s after the return has not been reproduced, and so is not known to be fixed.
 - For about a second, a returning store that is short of time takes itself for a route's receiver, and fetches live slots that the pair decides without it. That was 42 slots of 300 channels.
+- Where all sites share processors that are nearly full, a return still costs more than a loss.
 - The first seconds of a loss are as they were.
 
 **Test.** `TestASitesReturnDelaysLiveOnBusyStoresAboutAsMuchAsItsLoss` allows 100 ms over the loss. The three sites take 54 to 84 ms more, and took 600 to 830 ms more without the change.
