@@ -215,6 +215,8 @@ func (c *channel) isFinal(s *state, q *request) bool {
 	switch s = s.of(q); {
 	case q.kind == initSegment:
 		return q.standIn != noStandIn || s.init(q) != nil
+	case q.kind == keyFile:
+		return s.listed()
 	case q.kind == segment:
 		return c.isPast(s, q.slot)
 	case q.shift != nil && q.shift.to != config.Forever:
@@ -386,6 +388,8 @@ func (c *channel) conclude(s *state, w *waiter) web.Response {
 		return noTrack
 	}
 	switch why := c.standing(s, &w.request); {
+	case w.kind == keyFile:
+		return c.keyFile(s, w.keys, w.later)
 	case why == ready || w.kind == initSegment || c.isFinal(s, &w.request): // the archive may have it
 		return c.answer(s, &w.request, w.later)
 	case why == early:

@@ -49,16 +49,35 @@ func isKeyFile(path []byte) bool {
 	return string(path) == manifest.LicenceFile || bytes.HasSuffix(path, []byte(manifest.KeySuffix))
 }
 
-// keyFile answers for such a path. Any wrapping key derives some key for any id, so a record must show that this host's is the right one.
-func (c *channel) keyFile(s *state, path []byte, r *web.Request, later web.Replier) web.Response {
+// keyRequest is what a request for such a path asks.
+type keyRequest struct {
+	path []byte
+	body string
+}
+
+// serveKeys answers for such a path. A viewer that has its manifest from another packager may ask for a key
+// before anything else, so the request waits for this one's first rows as any other does. No output's delay applies.
+func (c *channel) serveKeys(s *state, path []byte, r *web.Request, later web.Replier) web.Response {
 	if !manifest.GivesKeys(s.Channel) {
 		return keysElsewhere
 	}
+	if s.listed() {
+		return c.keyFile(s, &keyRequest{path, r.Body}, later)
+	}
+	q := request{kind: keyFile, keys: &keyRequest{bytes.Clone(path), r.Body}, output: new(output), arrived: r.Arrived, impatient: r.Patience > 0}
+	if c.standing(s, &q) != ready {
+		return c.hold(s, &q, later)
+	}
+	return c.keyFile(s, q.keys, later)
+}
+
+// keyFile gives out keys. Any wrapping key derives some key for any id, so a record must show that this host's is the right one.
+func (c *channel) keyFile(s *state, asked *keyRequest, later web.Replier) web.Response {
 	source := c.wrappingKey(s)
 	if source == nil {
 		return noWrappingKey
 	}
-	answer := c.keysFrom(source, path, r.Body)
+	answer := c.keysFrom(source, asked.path, asked.body)
 	if answer.Status != http.StatusOK || s.listed() && s.newest.Keys != nil {
 		return answer
 	}

@@ -18,6 +18,7 @@ import (
 	"lockstep/internal/media/cmaf"
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/outcome"
+	"lockstep/internal/packager"
 	"lockstep/internal/packager/manifest"
 	"lockstep/internal/packager/origin"
 	"lockstep/internal/packager/segments"
@@ -211,14 +212,37 @@ func TestAPackagerThatHasListedNothingChecksItsWrappingKeyAgainstTheRecording(t 
 			if !isRight {
 				must(0, os.WriteFile(filepath.Join(r.credentials, wrapping.FileName), bytes.Repeat([]byte("5"), 64), 0o600))
 			}
-			key := r.key(0, r.ch.First)
-			file := fmt.Sprintf("/live/news/%x.key", key.ID)
-			if isRight {
-				r.serves(file, key.Secret[:])
-				return
+			key, view := r.key(0, r.ch.First), packager.NoView(r.ch)
+			view.Role = packager.Proxy
+			r.origin.Publish(view)
+			file, licence := r.send(fmt.Sprintf("/live/news/%x.key", key.ID)), r.send("/live/news/licence", licenceFor(key))
+			r.pass(2*r.ch.SegmentDuration() + 100*time.Millisecond) // no store answers
+			if !isRight {
+				file.is(http.StatusServiceUnavailable)
+				licence.is(http.StatusServiceUnavailable)
+			} else if !bytes.Equal(file.is(http.StatusOK).Body, key.Secret[:]) {
+				t.Error("it is another key")
 			}
-			r.get(file).is(http.StatusServiceUnavailable)
-			r.get("/live/news/licence", licenceFor(key)).is(http.StatusServiceUnavailable)
+		})
+	}
+}
+
+func TestARequestForAKeyWaitsForAPackagersFirstRows(t *testing.T) {
+	for _, role := range []packager.Role{packager.Unfollowed, packager.Proxy, packager.Owner} {
+		simulateProtected(t, nil, func(r *protectedRig) {
+			view := packager.NoView(r.ch)
+			view.Role = role
+			r.origin.Publish(view)
+			key := r.key(0, r.edge)
+			file, licence := r.send(fmt.Sprintf("/live/news/%x.key", key.ID)).held(), r.send("/live/news/licence", licenceFor(key)).held()
+			if r.asks.Load() == 0 {
+				t.Error("nothing has made the packager follow the channel")
+			}
+			r.list()
+			synctest.Wait()
+			if licence.is(http.StatusOK); !bytes.Equal(file.is(http.StatusOK).Body, key.Secret[:]) {
+				t.Error("it is another key")
+			}
 		})
 	}
 }

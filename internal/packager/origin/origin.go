@@ -172,7 +172,7 @@ func (o *Origin) serveIn(out *output, path []byte, r *web.Request, later web.Rep
 	}
 	s := c.state.Load()
 	if isKeyFile(rest) {
-		return c.keyFile(s, rest, r, later)
+		return c.serveKeys(s, rest, r, later)
 	}
 	q := request{output: out, arrived: r.Arrived, gzip: r.Gzip, busy: r.Busy, impatient: r.Patience > 0}
 	if refusal := q.parse(s, rest, r); refusal == &noTrack {

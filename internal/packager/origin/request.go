@@ -30,6 +30,7 @@ const (
 	iFrames
 	initSegment
 	segment
+	keyFile
 )
 
 // isPlaylist reports whether the kind is one that lists a track's slots.
@@ -56,6 +57,7 @@ type request struct {
 	init               outcome.Digest // of an init segment; zero for the first
 	label              *cenc.Label    // of the key that an init segment is named with, if any
 	wrapping           *wrapping.Key  // see manifest.Listing
+	keys               *keyRequest    // of a keyFile
 	arrived, sharedFor time.Duration
 
 	slot  timeline.Slot     // the segment's, or _HLS_msn if blocking
