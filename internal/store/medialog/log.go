@@ -27,7 +27,6 @@ const (
 
 	minRing, maxRing = 32 * mib, 2048 * mib
 	minFile, maxFile = 16 * mib, 1024 * mib
-	ringSeconds      = 4  // of ingest, at least
 	fileSeconds      = 10 // of ingest: how finely the log expires
 	filesOnSmallDisk = 32
 )

@@ -104,7 +104,7 @@ func (r recent) read(p []byte, file, offset uint32) error {
 
 // ringFor returns how large a ring is wanted at that many bytes a second.
 func (o Options) ringFor(rate int64) int64 {
-	holds := max(2*o.Slot, ringSeconds*time.Second)
+	holds := max(2*o.Slot, policy.RingHolds)
 	return min(max(rate*holds.Milliseconds()/1000, minRing), maxRing) / mib * mib
 }
 
@@ -129,7 +129,7 @@ func (l *Log) keepRing() {
 		case <-ticker.C:
 		}
 		l.mu.Lock()
-		arrived := (l.stats.Written - before) * int64(time.Second/policy.Housekeeping)
+		arrived := (l.stats.Written - before) * 1000 / policy.Housekeeping.Milliseconds()
 		planned, needed, size := l.options.ringFor(l.options.Rate), l.options.ringFor(arrived), l.ring.size()
 		before = l.stats.Written
 		l.mu.Unlock()

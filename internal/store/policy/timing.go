@@ -218,6 +218,8 @@ const (
 	ReopenAfter = 500 * time.Millisecond
 	// Housekeeping is how often the media log measures its room, which other programs may be using up.
 	Housekeeping = 500 * time.Millisecond
+	// RingHolds is the least ingest that the media log keeps in memory, so that live reads need no disk.
+	RingHolds = 4 * time.Second
 	// A votes log that cannot be read is tried so often, and for so long, before the store goes on as one
 	// that lost state. That is longer than a multipath device takes to fail over.
 	RereadEvery, RereadFor = 250 * time.Millisecond, 10 * time.Second
