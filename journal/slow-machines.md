@@ -73,3 +73,8 @@ With 10,000 channels and a slow host at each site, the round that decides 1,500 
 - A channel whose two owners are both slow keeps them if over a quarter of the region is slow.
 - What a proxy gains by the change of first owner is shown only by the plan. One attempt to time its fetches was too noisy to show a difference.
 - A control member stays on a slow store.
+
+## A second reading
+
+A model that wrote none of this put the syncs of 0 to 1 s back in the simulator's story. Such a disk is only just sick, so the verdict takes longer: all of 300 runs were mended in 60 s, with no gap.
+The story now plays stalls, and syncs of up to 1, 2 and 4 s. Fresh seeds at 2 s showed a real fault: the two stores [outbid each other](bugs/slow-disk-duels-over-voters.md) while the channel was sealed.

@@ -277,6 +277,7 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [highlight-waits-for-a-hung-packager](highlight-waits-for-a-hung-packager.md) | A highlight took 5 s if its packager had only just hung |
 | [hung-console-looks-well](hung-console-looks-well.md) | A page went on showing the last report for 20 s after the console hung |
 | [hung-store-lends-nothing](hung-store-lends-nothing.md) | A slot that only one site had became a gap while that store's disk hung |
+| [slow-disk-duels-over-voters](slow-disk-duels-over-voters.md) | With a site away, a move off a store with a crawling disk could keep its channels off air |
 | [wait-for-the-disk-blamed-on-encoder](wait-for-the-disk-blamed-on-encoder.md) | An upload that waited for a hung disk was refused as stalled |
 | [hung-store-passes-on-inits](hung-store-passes-on-inits.md) | A store with a hung disk made its peers wait for it whenever its encoder resent an init segment |
 | [incoming-store-said-to-have-lost-its-disk](incoming-store-said-to-have-lost-its-disk.md) | `status` said that a healthy incoming store had lost its disk |

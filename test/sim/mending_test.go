@@ -7,6 +7,7 @@ import (
 	"os"
 	"sync/atomic"
 	"testing"
+	"time"
 )
 
 var mendingSeeds = flag.Uint64("mending-seeds", 32, "how many seeds play a cluster that mends itself, from -first on; 1 prints every event")
@@ -36,17 +37,27 @@ func TestMendingKeepsEveryPromise(t *testing.T) {
 }
 
 func TestASlowOrSickStoreIsLeftWithNoGapWhileASiteIsAway(t *testing.T) {
-	for seed := *first; seed < *first+max(*mendingSeeds/4, 1); seed++ {
-		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			t.Parallel()
-			var trace io.Writer
-			if *mendingSeeds == 1 {
-				trace = os.Stdout
-			}
-			if r := RunMendingWithTwoSites(seed, trace); r.Violation != nil {
-				t.Error(r.Violation)
-			}
-		})
+	for _, c := range []struct {
+		longestSync, within time.Duration
+		seeds               uint64
+	}{
+		{0, 2 * votersWithin, *mendingSeeds / 8},
+		{time.Second, 4 * votersWithin, *mendingSeeds / 16}, // half of its writes are quick enough, so it takes longer to be found sick
+		{2 * time.Second, 2 * votersWithin, *mendingSeeds / 8},
+		{4 * time.Second, 3 * votersWithin, *mendingSeeds / 2}, // the move itself needs a few of its writes
+	} {
+		for seed := *first; seed < *first+max(c.seeds, 1); seed++ {
+			t.Run(fmt.Sprint(c.longestSync, "/", seed), func(t *testing.T) {
+				t.Parallel()
+				var trace io.Writer
+				if *mendingSeeds == 1 {
+					trace = os.Stdout
+				}
+				if r := RunMendingWithTwoSites(seed, c.longestSync, c.within, trace); r.Violation != nil {
+					t.Error(r.Violation)
+				}
+			})
+		}
 	}
 }
 

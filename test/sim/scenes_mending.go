@@ -155,7 +155,8 @@ func RunReplacements(seed uint64, trace io.Writer) Result {
 
 // RunMendingWithTwoSites plays one seed in which a site is away, and a store of another stalls or has a crawling disk.
 // The input at the third keeps dropping out, so the move must lose nothing of the second's.
-func RunMendingWithTwoSites(seed uint64, trace io.Writer) Result {
+// With no longestSync it stalls. It must have been left within that time.
+func RunMendingWithTwoSites(seed uint64, longestSync, within time.Duration, trace io.Writer) Result {
 	return play(seed, trace, func(w *world) {
 		w.perform(scene{"a store is left while a site is away", []setting{dutiful, spareGroups}, func(w *world) {
 			m := w.startMending()
@@ -166,14 +167,10 @@ func RunMendingWithTwoSites(seed uint64, trace io.Writer) Result {
 			m.during(m.dice.between(5*time.Second, 15*time.Second), nothing)
 			defer m.demandMedia()()
 			defer m.dropOuts((m.unlucky + 2) % outcome.Sites)()
-			end := m.now + 2*votersWithin
-			switch m.dice.IntN(3) {
-			case 0:
-				defer add(&s.disk.slowVotes, 2*time.Second)() // at most, so a second on average
-				m.during(2*votersWithin, nothing)
-			case 1: // half of its writes are quick enough, so it takes longer to be found sick
-				defer add(&s.disk.slowVotes, time.Second)()
-				m.during(4*votersWithin, nothing)
+			end := m.now + within
+			if longestSync > 0 {
+				defer add(&s.disk.slowVotes, longestSync)()
+				m.during(within, nothing)
 			}
 			for m.now < end {
 				m.slow = s

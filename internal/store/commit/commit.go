@@ -39,6 +39,7 @@ type Group struct {
 	writing *write
 	beganAt time.Duration // monotonic; the last write
 	synced  witness.Stamp
+	ended   uint64 // writes
 
 	draft            *draft
 	ledger           [][]byte // the outcomes in the log
@@ -81,6 +82,17 @@ func (g *Group) IdleFor(now time.Duration) time.Duration {
 // Durable returns the stamp of the last write that has ended.
 func (g *Group) Durable() witness.Stamp { return g.synced }
 
+// NextWrite returns the number of the write that will have what is saved now.
+func (g *Group) NextWrite() uint64 {
+	if g.Busy() {
+		return g.ended + 2
+	}
+	return g.ended + 1
+}
+
+// HasEnded reports whether the write of that number is durable.
+func (g *Group) HasEnded(write uint64) bool { return write <= g.ended }
+
 // NeedsWrite reports whether the batch that is gathering has anything for the disk.
 func (g *Group) NeedsWrite() bool { return len(g.Records) > 0 || g.CheckpointDue || g.switchDue() }
 
@@ -113,11 +125,11 @@ func (g *Group) begin(stamp witness.Stamp, now time.Duration) {
 // End says that the write under way is durable, and returns what waited for it.
 func (g *Group) End() Batch {
 	done := g.writing
-	g.writing, g.synced = nil, done.stamp
+	g.writing, g.synced, g.ended = nil, done.stamp, g.ended+1
 	return done.Batch
 }
 
 // Discard drops both batches, with all that waits for them, once nothing more can be written. durable is what the disk holds.
 func (g *Group) Discard(durable witness.Stamp) {
-	*g = Group{LedgerNumber: g.LedgerNumber, synced: durable}
+	*g = Group{LedgerNumber: g.LedgerNumber, synced: durable, ended: g.ended}
 }

@@ -95,6 +95,7 @@ type Channel struct {
 	earlier       earlier
 	reminded      reminder
 	promisedAt    time.Duration // running time
+	promisedIn    uint64        // the write that has the promise
 	joiners       [outcome.Sites]joiner
 	standoffUntil time.Duration // a peer waits for a membership, as it does itself
 	refusedSince  time.Duration // running time; see noteRefusal

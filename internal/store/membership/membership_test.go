@@ -50,9 +50,19 @@ func TestEachPromiseAndTheSuccessorAreSaved(t *testing.T) {
 	}
 
 	r.Run(5 * time.Second)
+	if do = ch.PursueReconfiguration(); do.Save {
+		t.Fatal("it outbids a ballot whose leader has yet to get its promise")
+	}
+	r.Sync()
+	r.Run(5 * time.Second)
 	do = ch.PursueReconfiguration()
 	if !do.Save || ch.reconfiguration.Promised <= leader.Promised {
 		t.Fatalf("once that has stalled it asks for %+v, and has promised %d", do, ch.reconfiguration.Promised)
+	}
+	r.Sync()
+	r.Run(5 * time.Second)
+	if do = ch.PursueReconfiguration(); do.Save {
+		t.Fatal("it outbids its own ballot of the second round")
 	}
 
 	end := voterset.Set{Number: first.Number + 1, From: 110}

@@ -57,7 +57,7 @@ func (ch *Channel) PursueReconfiguration() Actions {
 	}
 	if ch.sitsOn(last) {
 		peers, reachable := ch.peersOn(last), func(p *health.Peer) bool { return ch.wayTo(p) != nil }
-		if mine.Sealed() && ch.Clock.RanSince(ch.promisedAt) >= ch.ballotTime() && slices.ContainsFunc(peers[:], reachable) {
+		if ch.outlastsBallot() && slices.ContainsFunc(peers[:], reachable) {
 			ch.prepare(mine.Seal)
 		}
 		ch.tellProposal()
@@ -77,6 +77,21 @@ func (ch *Channel) invite() {
 	}
 }
 
+// outlastsBallot reports whether it is time to start another. A new ballot voids all that is on its way to a slow disk, while the channel
+// stays sealed. So a ballot's time begins once this store's promise has left, and a leader gives up only its first; see choose.
+func (ch *Channel) outlastsBallot() bool {
+	if !ch.Commits.HasEnded(ch.promisedIn) {
+		ch.promisedAt = ch.Clock.Running()
+	}
+	b := ch.reconfiguration.Promised
+	staysLeader := b.Leader() == ch.Site && b.Round() > 1
+	return ch.reconfiguration.Sealed() && !staysLeader && ch.Clock.RanSince(ch.promisedAt) >= ch.ballotTime()
+}
+
+func (ch *Channel) notePromise() {
+	ch.promisedAt, ch.promisedIn = ch.Clock.Running(), ch.Commits.NextWrite()
+}
+
 // ballotTime is how long a ballot has before this store starts another. It grows, for slow links and disks.
 func (ch *Channel) ballotTime() time.Duration {
 	return time.Duration(min(ch.reconfiguration.Promised.Round(), 8)+1) * (policy.Repeat + time.Duration(ch.Site)*policy.Chores)
@@ -84,7 +99,7 @@ func (ch *Channel) ballotTime() time.Duration {
 
 func (ch *Channel) prepare(from timeline.Slot) {
 	ch.reconfiguration.Prepare(ch.Site, from, ch.ownReach())
-	ch.promisedAt = ch.Clock.Running()
+	ch.notePromise()
 	ch.pending.Save = true
 }
 
@@ -197,7 +212,7 @@ func (ch *Channel) hearProposal(sender *health.Peer, m *wire.Proposal) {
 	}
 	wished, changes := last.Agree(&wish, &m.Wish)
 	if mine.Follow(m.Record, ch.ownReach()); mine.Promised != before.Promised {
-		ch.promisedAt = ch.Clock.Running()
+		ch.notePromise()
 	} else if changes && !mine.Sealed() {
 		ch.prepare(wished.From)
 	}
