@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"lockstep/internal/outcome"
 	"lockstep/internal/plan/config"
@@ -99,12 +100,18 @@ func BenchmarkRender(b *testing.B) {
 	ch.First = today
 	h := history{ch, make([]int, 6*1800)}
 	live, match := h.listing(Live, today, today+30, false), h.whole(Event)
+	split, broken := live, scheduled(Live, 30, config.Breaks{}, [3]time.Duration{20800, 47000})
+	splitBroken := broken
+	split.Split, splitBroken.Split = true, true
 	for name, render := range map[string]func() []byte{
-		"live-playlist":    func() []byte { return Media(live, 0, false) },
-		"live-mpd":         func() []byte { return MPD(live) },
-		"6-hours-playlist": func() []byte { return Media(match, 0, false) },
-		"6-hours-delta":    func() []byte { return Media(match, 0, true) },
-		"6-hours-mpd":      func() []byte { return MPD(match) },
+		"split-playlist":       func() []byte { return Media(split, 0, false) },
+		"break-playlist":       func() []byte { return Media(broken, 0, false) },
+		"split-break-playlist": func() []byte { return Media(splitBroken, 0, false) },
+		"live-playlist":        func() []byte { return Media(live, 0, false) },
+		"live-mpd":             func() []byte { return MPD(live) },
+		"6-hours-playlist":     func() []byte { return Media(match, 0, false) },
+		"6-hours-delta":        func() []byte { return Media(match, 0, true) },
+		"6-hours-mpd":          func() []byte { return MPD(match) },
 	} {
 		b.Run(name, func(b *testing.B) {
 			b.ReportAllocs()

@@ -27,7 +27,7 @@ var (
 // take no job from segments, and only a few of a channel's may hold media or stand in line for a decoder.
 func (p *past) thumbnailJobs() *jobs {
 	return flight.NewPool[recipe, body](p.ctx, flight.Limits{
-		Running: max(4, cap(p.decoders)), Jobs: 64, Callers: 16 << 10, Queued: turnWithin, Timeout: 20 * time.Second,
+		Running: max(2, cap(p.decoders)), Jobs: 64, Callers: 16 << 10, Queued: turnWithin, Timeout: 20 * time.Second,
 	})
 }
 
