@@ -26,3 +26,5 @@ A guard pod whose readiness probe ran `--can-stop` could make a disruption budge
 The member now answers with the plan's edition, and the store is formatted with a `voterset.Memory` that begins after it. On any older channel, its peers must admit it.
 
 **A channel that was booked on a new group before its stores first started** still needed `recover`, since those three looked exactly like three lost volumes. The log [now records the first start](bugs/added-group-with-a-channel-needs-recover.md) of a store that it adds.
+
+A model that wrote none of the record of first starts read it for a way in which an empty or old disk could vote as a new one: under a name that was used before, on a borrowed share, or after a recovery. It found none, and ran no new case.

@@ -68,3 +68,10 @@ Three ran at once on four cores, and their recorder stood still for seconds at a
 | A throwaway scene in the simulator made gaps when links were starved after a pause, or had round trips of 900 ms. | Its judge was not told of those faults. It did so whether or not slots were put off. |
 | A copied track lacked one picture after a hole of 4 s in its push. | Each such hole made one live gap. Nobody checked that its late copy reached a clip. |
 | While a push port was flooded with junk on saturated processors, the running push had a gap and a new sender never got in. | Of two other floods, one dropped a new sender, and neither harmed the running push. |
+
+## Seen in a second reading of slow machines
+
+| What was seen | What is known |
+|---|---|
+| With parts, a stalling host and a slow disk, 24 channels fell 24 to 96 s behind in five drills of five, with no gap. Connections through the relays rose about tenfold. | The cores were saturated where that was measured. One of the five ran a build from before stripes and the straight path. Without parts, the same faults and a site's loss gave no bad slot. In one run, fetches between healthy stores timed out first, and each new connection costs a handshake. |
+| `TestFullDiskRefusesInOrderAndRecovers` once had no room for a repair. | The cores were saturated. |
