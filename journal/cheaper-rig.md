@@ -70,4 +70,4 @@ That run on 16 machines had one. The store had begun to send the copy, and broke
 The judge now asks once more for a copy that breaks off. It must still get all the bytes.
 
 The other came in a drill that loses a store. Slots that are archived are not copied again after such a loss, on purpose, while the last reading demands two sites for as long as `retention`.
-`mending.yaml` shows it with `cluster.archive_span=2` and `watch.reread=1`, on `6de71d87` too. **The judge is not changed,** since that would widen an excuse.
+`mending.yaml` shows it with `cluster.archive_span=2` and `watch.reread=1`, on `6de71d87` too. [The judge was wrong](bugs/judge-wants-a-lost-stores-archived-copies.md).

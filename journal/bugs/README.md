@@ -284,6 +284,8 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [jittery-subtitles-hold-pictures](jittery-subtitles-hold-pictures.md) | Subtitles that trail unevenly keep the pictures off air for up to 5 s longer after a pause |
 | [judge-blames-a-restarted-store](judge-blames-a-restarted-store.md) | The judge could blame a store that was once full, and had restarted |
 | [judge-counts-no-archive](judge-counts-no-archive.md) | The drill `region-down-small-disks` failed, because its judge read no archive |
+| [judge-wants-a-lost-stores-archived-copies](judge-wants-a-lost-stores-archived-copies.md) | After a store was lost, the judge called archived segments unsaved |
+| [drills-begin-with-a-gap](drills-begin-with-a-gap.md) | On a busy machine, drills began with a gap, and their tests took it for a fault's |
 | [undecided-slot-taken-for-a-lost-copy](undecided-slot-taken-for-a-lost-copy.md) | A test of full disks found a slot at one site, which was undecided |
 | [jump-leaves-a-slot-open](jump-leaves-a-slot-open.md) | A jump of the timestamps could leave the slot before it open, and stop live for 20 s |
 | [keyless-track-airs-during-an-upgrade](keyless-track-airs-during-an-upgrade.md) | Until an upgrade was complete, a track with no key of its class went out under another's |

@@ -15,3 +15,10 @@ func TestAStoreThatRestartsInReachOfOnePeerSavesItsOnlyCopy(t *testing.T) {
 	t.Log(output)
 	rig.Must(t, err)
 }
+
+func TestTheArchivesHaveWhatIsNotCopiedAgainAfterAStoreIsLost(t *testing.T) {
+	t.Parallel()
+	output, err := rig.Lockstep(t, "drill", filepath.Join("testdata", "lost-after-archiving.yaml"))
+	t.Log(output)
+	rig.Must(t, err)
+}

@@ -76,3 +76,16 @@ func mendedStores(steps []scenario.Step) map[string]time.Duration {
 	}
 	return excuses
 }
+
+// lostStores returns when a scenario destroys each store that it does.
+func lostStores(steps []scenario.Step, start time.Time) map[string]time.Time {
+	lost := map[string]time.Time{}
+	for _, step := range steps {
+		for _, n := range step.Nodes {
+			if step.Do == scenario.Lose && n.Role == "store" {
+				lost[n.Name] = start.Add(step.At)
+			}
+		}
+	}
+	return lost
+}

@@ -105,25 +105,16 @@ func (t *track) judgeShape(r Read) {
 
 // judgeSaved checks that two sites held the body. A site that did not answer gets the benefit of the
 // doubt only if it was out of order when asked, and could have saved the segment before that.
-// At the end, an archive from which the body was read stands in for a site that has been short of room.
+// At the end, archives may stand in for sites.
 func (t *track) judgeSaved(slot int64, body *Read, when Purpose) {
 	var asked Time
 	holders := map[uint64][]int16{}
 	var doubtful []int16
-	statuses, archives, full := map[string]int16{}, map[uint64]bool{}, map[int16]bool{}
+	statuses := map[string]int16{}
 	end := t.end(slot)
 	for _, r := range t.reads[slot] {
-		if !r.Copy || r.Purpose != when {
+		if !r.Copy || r.Purpose != when || r.Archive != 0 {
 			continue
-		}
-		if r.Archive != 0 {
-			if when == AtEnd && r.Status == http.StatusOK && body != nil && r.Content() == body.Content() {
-				archives[r.Archive] = true
-			}
-			continue
-		}
-		if r.Full && r.Status == http.StatusNotFound {
-			full[r.Place] = true
 		}
 		asked = max(asked, r.Got)
 		statuses[t.record.Cluster.Sites[r.Place]] = r.Status
@@ -147,14 +138,38 @@ func (t *track) judgeSaved(slot int64, body *Read, when Purpose) {
 			sure = sites
 		}
 	}
+	standIns := 0
+	if when == AtEnd && body != nil {
+		standIns = t.record.Cluster.StandIns(t.reads[slot], body.Content())
+	}
 	switch {
-	case len(sure)+min(len(archives), len(full)) >= 2:
+	case len(sure)+standIns >= 2:
 		t.report.Seen.Saved++
 	case len(distinct(append(doubtful, sure...))) >= 2:
 		t.report.Seen.SavedUnknown++
 	default:
 		t.blame(Unsaved, slot, "at %.3f s only %d sites held the listed bytes; they answered %v", t.since(asked), len(sure), statuses)
 	}
+}
+
+// StandIns returns how many sites' copies of one segment the archives replace, by the reads at the end. Each archive that gave
+// the same content replaces one. It may for a site that has been short of room. For a site that has lost a store, it may
+// only if the segment is archived in full: in two archives, or in the only region's.
+func (c *Cluster) StandIns(reads []Read, content uint64) int {
+	archives, excused := map[uint64]bool{}, map[int16]bool{}
+	for _, r := range reads {
+		if r.Archive != 0 && r.Status == http.StatusOK && r.Content() == content {
+			archives[r.Archive] = true
+		}
+	}
+	hasTwoRegions := slices.ContainsFunc(c.Origins, func(o Origin) bool { return o.Region != c.Origins[0].Region })
+	isArchived := len(archives) >= 2 || !hasTwoRegions
+	for _, r := range reads {
+		if r.Full && r.Status == http.StatusNotFound || r.Lost && r.Status != http.StatusOK && isArchived {
+			excused[r.Place] = true
+		}
+	}
+	return min(len(archives), len(excused))
 }
 
 func distinct(sites []int16) []int16 {

@@ -172,6 +172,7 @@ type Read struct {
 	Copy      bool
 	Archive   uint64 // if the copy is an archive's and not a site's, its id
 	Full      bool   // the site lacks the copy, and says that it has been short of room
+	Lost      bool   // the drill has destroyed a store of the site that had the channel during the slot
 	Purpose   Purpose
 	Shape     Shape
 }

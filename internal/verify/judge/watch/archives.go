@@ -24,7 +24,7 @@ func archiveOf(p config.Packager, creds *pki.Credentials) *reader.Reader {
 	return &reader.Reader{Reader: blob.Remote{Client: creds.Client(p.Name), URL: "https://" + p.Address}}
 }
 
-// readArchived returns a read for each archive that gives a segment. A store that is short of room may leave a copy to those.
+// readArchived returns a read for each archive that gives a segment. A site that is short of room, or has lost a store, may leave a copy to those.
 func (w *Watcher) readArchived(ctx context.Context, ch *channel, l *log, e judge.Entry) (reads []judge.Read) {
 	w.target.mu.RLock()
 	planned := w.target.planned[ch.Name]
@@ -54,16 +54,22 @@ func (t *Target) claimOf(ctx context.Context, origin int) (ownership.Claim, erro
 	return ownership.Read(ctx, t.archives[t.Cluster.Origins[origin].Name])
 }
 
-// markFull sets Full in the sites' reads, and returns in how many.
-func (w *Watcher) markFull(ctx context.Context, channel string, reads []judge.Read) (full int) {
+// markFull sets Full in the sites' reads.
+func (w *Watcher) markFull(ctx context.Context, channel string, reads []judge.Read) {
 	for i, s := range w.sites {
 		hasBeenFull := func(store *Store) bool { return w.target.votesOn(store.Name, channel) && w.hasBeenFull(ctx, store) }
-		if reads[i].Status == http.StatusNotFound && slices.ContainsFunc(s.stores(), hasBeenFull) {
-			reads[i].Full = true
-			full++
-		}
+		reads[i].Full = reads[i].Status == http.StatusNotFound && slices.ContainsFunc(s.stores(), hasBeenFull)
 	}
-	return full
+}
+
+// markLost sets Lost in the sites' reads of the slot that has this middle. A store that was lost before then never had the segment.
+func (w *Watcher) markLost(channel string, middle judge.Time, reads []judge.Read) {
+	for i, s := range w.sites {
+		reads[i].Lost = slices.ContainsFunc(s.stores(), func(store *Store) bool {
+			at, isLost := w.options.Lost[store.Name]
+			return isLost && middle < at.UnixNano() && w.target.votesOn(store.Name, channel)
+		})
+	}
 }
 
 // noteLeftBefore asks each store what it has left to archives already, which excuses nothing in this watch.

@@ -137,10 +137,12 @@ func (r rereader) copies(ctx context.Context, ch *channel, l *log, e judge.Entry
 	for {
 		reads := r.readCopies(ctx, ch, l, e, judge.AtEnd)
 		if holders(reads, hash) < 2 {
-			full, archived := r.markFull(ctx, ch.Name, reads), r.readArchived(ctx, ch, l, e)
-			reads = append(reads, archived[:min(full, len(archived))]...)
+			r.markFull(ctx, ch.Name, reads)
+			r.markLost(ch.Name, l.grid.Middle(e.Slot), reads)
+			reads = append(reads, r.readArchived(ctx, ch, l, e)...)
 		}
-		if holders(reads, hash) >= 2 || Now()-l.grid.Middle(e.Slot) > judge.Time(r.target.Cluster.Keeps) || !r.again(ctx) {
+		isSaved := holders(reads, hash)+r.target.Cluster.StandIns(reads, hash) >= 2
+		if isSaved || Now()-l.grid.Middle(e.Slot) > judge.Time(r.target.Cluster.Keeps) || !r.again(ctx) {
 			l.copies(reads)
 			return
 		}
@@ -149,7 +151,7 @@ func (r rereader) copies(ctx context.Context, ch *channel, l *log, e judge.Entry
 
 func holders(reads []judge.Read, hash uint64) (count int) {
 	for _, read := range reads {
-		if read.Status == http.StatusOK && read.Content() == hash {
+		if read.Archive == 0 && read.Status == http.StatusOK && read.Content() == hash {
 			count++
 		}
 	}

@@ -41,7 +41,8 @@ type Options struct {
 	Probe    bool // note as outages the times when a node does not answer
 	// Excuses has, for some stores, the longest that one such outage excuses anything.
 	Excuses  map[string]time.Duration
-	Patience time.Duration // how long the reading at the end waits for repairs
+	Lost     map[string]time.Time // when some stores are destroyed
+	Patience time.Duration        // how long the reading at the end waits for repairs
 }
 
 // DefaultPatience is enough for a store to fetch again what it lost of a short run.

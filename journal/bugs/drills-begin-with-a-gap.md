@@ -1,0 +1,32 @@
+# On a busy machine, drills began with a gap, and their tests took it for a fault's
+
+**Found by** `TestScenarios`. In one run six scenarios failed, each with no bad slot and with 24 or 48 gaps, which is one or two slots of every track.
+
+**Cause.** A drill writes its channels' start into the cluster file, 4 to 6 s ahead. The source and the encoders wait for the control log's first plan, which usually takes half of that.
+In one kept run the channels started at 52.0 s, the source at 52.9 s and the last encoder at 54.1 s. Nobody had sent the first slot, so it was rightly a gap.
+The watch then found it in the live window. The judge does not rule on it, but counts it, and the tests demand no gaps at all. Those that demand some could pass on these alone.
+
+**Wrong guess.** That the cheaper rig had made it so. In a pair of runs side by side, its source was running 1.7 s before the start, and that of `6de71d87` 2.2 s. A node's start-up before it reads its file takes about 78 ms of processor time in both.
+
+**Fix.** If a live window has a gap once the cluster publishes, the drill makes the cluster anew with 8 s more before the start, and then with 24 s. That is before any fault or watch, and no limit or count has changed.
+The third try goes on regardless, so a product that always begins with a gap still fails. One that does so now and then would not. Scenarios with `age` or `dropouts` ask for gaps, and have one try.
+
+**What failed.** Waiting until the gaps had left the live window. Viewers who rewind still found them, in nine runs of ten.
+
+**Not chosen.** A longer lead for every drill, which slows them all and is still a guess. Leaving earlier slots out of the count, which changes the judge for the rig's fault.
+
+**Test.** `TestAScenarioSeesNoGapOfASourceThatStartedLate`
+
+## The avoidable gaps of the same day
+
+Three runs had them, with 165 to 230 threads waiting for 32 cores. In each, a store with the only copy was restarted. The judge counts a store as working from the moment that the drill starts its process.
+That usually takes under 0.2 s to listen, and no timer is on that path.
+
+| Run | One slot, by the nodes' logs |
+|---|---|
+| `restarting-holder`, 96 gaps | The slot ended at 6.0 s. The store was killed at 3.0 s, and its next three processes, with 1.8 s to live each, died before they had started. It was first back at 14.1 s. |
+| `restarting-holder`, 1 gap | The slot ended at 14.0 s, and the kill broke off one track's fetch at 14.4 s. The next process took 1.3 s to start, and was killed half a second later, with no sign of a link. The store was back at 19.3 s. |
+| `restart-and-cut.yaml`, 24 gaps | The slot ended at 12.0 s. The store took 1.2 s to start, and listened from 15.4 s. The gap was listed at 17.4 s, in a run whose other slots took up to 3.9 s. |
+
+In none was the copy in reach for long enough within 1.5 segments of its end, so promise 4 held. The judge is not changed: if it waited for a store's own word, it would excuse a product that starts slowly.
+These drills therefore still fail on a machine so busy that a store needs over a second to start.

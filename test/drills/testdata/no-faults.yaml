@@ -1,0 +1,3 @@
+about: One channel, and nothing goes wrong.
+duration: 4s
+channels: 1
