@@ -56,7 +56,7 @@ func (p *Packager) newChannel(cfg *config.Channel) *channel {
 		lowWatermarks: lowWatermarks{said: [outcome.Sites]outcome.Bookmark{start, start, start}, askedAt: never},
 		wants:         wants{liveAt: never, pastAt: never, recentAt: never, grewAt: never},
 		archive:       archive{mark: start, toldAt: p.now.Mono},
-		freshness:     freshness{neededAt: never, polledAt: never, askedAt: never, doubtAt: never},
+		freshness:     freshness{neededAt: never, awaitedAt: never, polledAt: never, firstPolledAt: never, askedAt: never, doubtAt: never},
 	}
 }
 

@@ -37,7 +37,9 @@ const (
 // Nor was there while two had left out the very next slot, and one slot of every window above it.
 type freshness struct {
 	neededAt, askedAt time.Duration
-	polledAt          time.Duration // the last neededAt that was not a blocking reload's
+	awaitedAt         time.Duration // the last neededAt that was a blocking reload's
+	polledAt          time.Duration // and that was another viewer's, as opposed to a proxy's
+	firstPolledAt     time.Duration // of those, with no pause of idleAfter since
 	doubtAt           time.Duration // of the first question that has not made this edge fresh
 	asking            bool
 	sourceSlot        timeline.Slot // by the last answer
@@ -79,12 +81,17 @@ func (p *Packager) Ask(channel string, now timeline.Instant) {
 func (p *Packager) Await(channel string, now timeline.Instant) {
 	p.advance(now)
 	if ch := p.use(channel); ch != nil {
+		ch.freshness.awaitedAt = p.now.Mono
 		ch.needNow()
 	}
 }
 
 func (ch *channel) need() {
-	ch.freshness.polledAt = ch.p.now.Mono
+	f := &ch.freshness
+	if ch.p.since(f.polledAt) >= idleAfter {
+		f.firstPolledAt = ch.p.now.Mono
+	}
+	f.polledAt = ch.p.now.Mono
 	ch.needNow()
 }
 
@@ -94,17 +101,21 @@ func (ch *channel) needNow() {
 	}
 }
 
+// renewLeases keeps up those that this packager's own viewers need. One visit, as of a viewer on its way to another packager, needs none.
 func (ch *channel) renewLeases() {
 	p, f := ch.p, &ch.freshness
-	if !p.leases || p.since(f.neededAt) >= watchedFor {
-		return
+	reloadIsDue := p.since(f.awaitedAt) < watchedFor && p.since(ch.listedAt.Mono) >= ch.cfg.Duration()-renewBeforeListing
+	isPolled := p.since(f.polledAt) < watchedFor && f.polledAt-f.firstPolledAt >= renewWithin
+	if reloadIsDue || isPolled {
+		ch.renew()
 	}
-	if refused := ch.view.FreshUntil <= f.askedAt && ch.askedOfThisEdge(); refused {
-		return // stores that gave no lease for this edge will give none
-	}
-	slotIsDue := p.since(ch.listedAt.Mono) >= ch.cfg.Duration()-renewBeforeListing
-	wanted := p.since(f.polledAt) < watchedFor || slotIsDue
-	if wanted && p.since(f.askedAt) >= renewWithin && ch.view.FreshUntil < p.now.Mono+renewWithin {
+}
+
+// renew asks for a new lease if little of the last is left.
+func (ch *channel) renew() {
+	p, f := ch.p, &ch.freshness
+	refused := ch.view.FreshUntil <= f.askedAt && ch.askedOfThisEdge() // stores that gave no lease for this edge will give none
+	if p.leases && !refused && p.since(f.askedAt) >= renewWithin && ch.view.FreshUntil < p.now.Mono+renewWithin {
 		ch.ask()
 	}
 }
@@ -169,7 +180,7 @@ func (p *Packager) askQuestions() {
 		if twoLacking || failed {
 			question.Relay = lacking
 		}
-		for _, s := range ch.informants(ch.view.Edge + 1) {
+		for _, s := range ch.respondents() {
 			ch.tell(s, &question)
 		}
 		ch.visit.noteQuestion(p.now.Mono)

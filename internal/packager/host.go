@@ -88,11 +88,13 @@ func (ch *channel) hearProxyWant(s *peer, m *wire.Want) {
 	}
 }
 
-// hearProxyQuestion treats a proxy's question as a viewer's request: it waits for a View that is fresh.
+// hearProxyQuestion has a proxy's question wait for a View that is fresh. The proxy knows which leases its viewers
+// need and asks for each, so an owner renews none ahead for it.
 func (ch *channel) hearProxyQuestion(s *peer, m *wire.Question) {
 	if g := ch.host(s); g != nil {
 		g.questions = append(g.questions[max(0, len(g.questions)-maxPending+1):], proxyQuestion{m, ch.p.now.Mono, never})
-		ch.need()
+		ch.needNow()
+		ch.renew()
 		ch.vouchTo(g)
 	}
 }

@@ -234,7 +234,7 @@ func (ch *channel) hear(s *peer, message wire.Message) {
 	case *wire.Answer:
 		ch.hearAnswer(m)
 	case *wire.Vouch:
-		ch.hearVouch(m)
+		ch.hearVouch(s, m)
 	case *wire.Question:
 		ch.hearProxyQuestion(s, m)
 	case *wire.Want:

@@ -28,11 +28,18 @@ const (
 type visit struct {
 	usedAt, heardAt, remindedAt, subscribedAt time.Duration
 
-	vouches []*wire.Vouch // these will count once the edge has reached theirs
+	vouches []vouch       // these will count once the edge has reached theirs
 	vouched time.Duration // the FreshUntil that the owners have shown
+	voucher *peer         // the owner that showed it
 	owedAt  time.Duration // of the oldest question that vouched does not cover, or never
 	lateAt  time.Duration // when such a question was last older than ownersPatience
 	direct  bool          // it follows the stores too
+}
+
+// vouch is an owner's word.
+type vouch struct {
+	*wire.Vouch
+	from *peer
 }
 
 func newVisit(now time.Duration) *visit {
@@ -146,13 +153,24 @@ func (ch *channel) keepVisiting() {
 	}
 }
 
+// respondents returns whom to put a question to. A renewal that no viewer waits for goes only to the owner that gave the
+// last lease, so that the other need not ask the stores too. If it fails, the next question goes to both.
+func (ch *channel) respondents() []*peer {
+	v := ch.visit
+	isRenewal := v != nil && !v.direct && v.owedAt == never && ch.freshness.neededAt <= ch.view.FreshUntil
+	if isRenewal && ch.p.live(v.voucher) && slices.Contains(ch.owners, v.voucher) {
+		return []*peer{v.voucher}
+	}
+	return ch.informants(ch.view.Edge + 1)
+}
+
 func (v *visit) noteQuestion(now time.Duration) {
 	if v != nil && v.owedAt == never && v.vouched < now {
 		v.owedAt = now
 	}
 }
 
-func (ch *channel) hearVouch(m *wire.Vouch) {
+func (ch *channel) hearVouch(s *peer, m *wire.Vouch) {
 	v := ch.visit
 	if v == nil || m.Boot != ch.p.boot {
 		return
@@ -160,9 +178,9 @@ func (ch *channel) hearVouch(m *wire.Vouch) {
 	if m.End != config.Forever {
 		ch.hearEnd(&wire.End{Slot: m.End, Stage: wire.EndDecided})
 	}
-	v.vouches = append(v.vouches[max(0, len(v.vouches)-maxPending+1):], m)
+	v.vouches = append(v.vouches[max(0, len(v.vouches)-maxPending+1):], vouch{m, s})
 	ch.wants.hinted = max(ch.wants.hinted, m.Edge+1)
-	ch.touch()
+	ch.touchFreshness()
 }
 
 // vouchedUntil is freshUntil by the owners' word. A lease is counted from when the question left
@@ -172,9 +190,9 @@ func (ch *channel) vouchedUntil() time.Duration {
 	if v == nil {
 		return never
 	}
-	v.vouches = slices.DeleteFunc(v.vouches, func(m *wire.Vouch) bool {
-		if m.Edge <= ch.view.Edge {
-			v.vouched = max(v.vouched, m.Asked+max(0, relied(m.Lease)))
+	v.vouches = slices.DeleteFunc(v.vouches, func(m vouch) bool {
+		if until := m.Asked + max(0, relied(m.Lease)); m.Edge <= ch.view.Edge && until > v.vouched {
+			v.vouched, v.voucher = until, m.from
 		}
 		return m.Edge <= ch.view.Edge
 	})
