@@ -15,3 +15,53 @@ Five groups, with 2,500 channels on 73 machines, are the smallest cluster that i
 
 1. Does a group cost more among five than alone, and for what?
 2. Is there a bad slot when the control members are ordinary stores with channels, and a region has ten packagers?
+
+## Three findings in the five groups' run
+
+### The 503s were for keys
+
+The three bad slots were not manifests. Each answer had 59 bytes, which is the length of one message only: that no key is recorded for the slot.
+The observer had asked a packager of another group for a built-in key before that had listed the channel. A packager checks its wrapping key against a record, and with no rows it looked only at the channel's first slot, which it could not read.
+Such a request now waits for the packager's first rows, as one for an init segment does. If none come in two segments, the archive is tried as before.
+
+### The tail was one slow store, and no packager
+
+Of 4,200 listings that took over 900 ms, 4,177 took over 700 ms in every region. From 35 to 68 s a region listed a slot at most 289 ms after the first, and 144 ms at p99.9.
+
+| Lag from 35 to 68 s, ms | Group 1 | 2 | 3 | 4 | 5 |
+|---|---|---|---|---|---|
+| p99.9 | 492 | 315 | 2,523 | 325 | 312 |
+
+The host of `brennan-point-store-3`, in group 3, had 40 to 69% of its time stolen for two minutes. Once its site was cut off, that group's p99.9 fell to 551 ms. So this store was far worse than a dead one, for two reasons.
+
+1. **It kept its channels,** and went from 239 to 283. It reported stalls of 10 to 25%, where [a slow node](slow-machines.md) needs 25% for seven reports. No other store passed 10%, and most read 0 or 1%.
+2. **Routes can return to such a store.** We stopped one simulated store for 60% of the time, in stalls of 2 to 40 ms, under the load of `TestASlowSiteIsNoWorseThanADeadOne`. With two sound sites, lags reached 2 s.
+   In the one run that we traced, it became a sender again 6, 10 and 16 s after the routes had left it. Its copy was then slow to cross, it began a ballot for that copy, and it ejected the sound receiver.
+   The real stores left no such trace, so it is not shown that they did the same.
+
+Neither is changed. A threshold near 10% for stores would have told this one from the other 29. Packagers need their own, since healthy ones read up to 27% with their ticks' lateness.
+It must be tried on a crowded machine too, where healthy nodes have read 16 to 34%. Routes could also keep off a store for as long as it says that it is overloaded and the other two do not.
+
+### A proxy's cost was in questions, and not in rows
+
+An owner took each question of a proxy for a viewer's poll, and renewed its leases three or four times a slot for the next 10 s. Both owners did so, and vouched anew for each longer lease.
+That undid [renewing once in a slot](aged-archives.md) for every viewer at a proxy, as four in five are among ten packagers. Three rules replace it:
+
+1. An owner renews ahead only for its own viewers. A proxy renews for itself, and its question makes the owner ask the stores if little of the lease is left.
+2. A renewal that no viewer waits for goes only to the owner that gave the last lease. Any other question goes to both, and both still send rows.
+3. Polls start renewals only once a second one has had to wait, so a viewer who passes through costs one question.
+
+What makes a View fresh is unchanged. The counts are from the rig of `TestAProxyCostsWhatItsViewersAsk`, for 30 slots of one channel, with stores 40 ms away.
+
+| At the proxy | Questions to stores: before; rules 1 and 2; all three | Questions and vouches between packagers | Requests that waited, and for how long in all |
+|---|---|---|---|
+| Blocking reloads | 714; 138; 96 | 422; 141; 93 | 1 for 42 ms, as before |
+| One request | 261; 69; 12 | 149; 73; 10 | 1 for 42 ms, as before |
+| A poll every 2.03 s | 774; 339; 330 | 708; 355; 345 | 9 for 346 ms, from 9 for 186 |
+| A poll every 11 ms | 3,654; 3,315; 3,318 | 3,070; 2,628; 2,629 | 1,033 for 45 s, from 1,108 for 49 |
+
+The price is in the third row: a poll that finds no lease at its proxy less often finds one at an owner, and waits for the stores.
+**The gain in processor time was not measured.** Two drills to compare it did not start on a saturated machine.
+
+Rows are not held back for batching. That would add lag, and with 40 packagers in a region two of them share too few channels to fill a batch.
+What still grows with a region is heartbeats: five a second each way for every owner that a packager is a proxy of.
