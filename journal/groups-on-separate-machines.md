@@ -34,7 +34,7 @@ Of 4,200 listings that took over 900 ms, 4,177 took over 700 ms in every region.
 
 The host of `brennan-point-store-3`, in group 3, had 40 to 69% of its time stolen for two minutes. Once its site was cut off, that group's p99.9 fell to 551 ms. So this store was far worse than a dead one, for two reasons.
 
-1. **It kept its channels,** and went from 239 to 283. It reported stalls of 10 to 25%, where [a slow node](slow-machines.md) needs 25% for seven reports. No other store passed 10%, and most read 0 or 1%.
+1. **It kept its channels,** and went from 239 to 283. It reported stalls of 10 to 25%, where [a slow node](slow-machines.md) needs 25% for seven reports. No other store passed 10% before the cut, and most read 0 or 1%.
 2. **Routes can return to such a store.** We stopped one simulated store for 60% of the time, in stalls of 2 to 40 ms, under the load of `TestASlowSiteIsNoWorseThanADeadOne`. With two sound sites, lags reached 2 s.
    In the one run that we traced, it became a sender again 6, 10 and 16 s after the routes had left it. Its copy was then slow to cross, it began a ballot for that copy, and it ejected the sound receiver.
    The real stores left no such trace, so it is not shown that they did the same.

@@ -191,10 +191,13 @@ func (ch *channel) vouchedUntil() time.Duration {
 		return never
 	}
 	v.vouches = slices.DeleteFunc(v.vouches, func(m vouch) bool {
-		if until := m.Asked + max(0, relied(m.Lease)); m.Edge <= ch.view.Edge && until > v.vouched {
+		if m.Edge > ch.view.Edge {
+			return false
+		}
+		if until := m.Asked + max(0, relied(m.Lease)); until > v.vouched {
 			v.vouched, v.voucher = until, m.from
 		}
-		return m.Edge <= ch.view.Edge
+		return true
 	})
 	if v.vouched >= v.owedAt {
 		v.owedAt = never

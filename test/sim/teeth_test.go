@@ -71,7 +71,7 @@ var bugs = []bug{
 	{"one site's answer makes a view fresh", "packager/freshness.go",
 		"pair := min(shown(a.testimony), shown(b.testimony))", "pair := max(shown(a.testimony), shown(b.testimony))"},
 	{"a guest relies on a home's word before it has the home's edge", "packager/proxy.go",
-		"if m.Edge <= ch.view.Edge {", "if m.Edge <= ch.view.Edge+1 {"},
+		"if m.Edge > ch.view.Edge {", "if m.Edge > ch.view.Edge+1 {"},
 	{"a home vouches for a view that is older than the question", "packager/host.go",
 		"(g *proxy) {\n	v := &ch.view\n", "(g *proxy) {\n	v := new(ch.view)\n	v.FreshUntil = max(v.FreshUntil, ch.p.now.Mono)\n"},
 	{"a guest never follows the stores", "packager/proxy.go",
