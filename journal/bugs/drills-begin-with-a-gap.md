@@ -19,14 +19,18 @@ The third try goes on regardless, so a product that always begins with a gap sti
 
 ## The avoidable gaps of the same day
 
-Three runs had them, with 165 to 230 threads waiting for 32 cores. In each, a store with the only copy was restarted. The judge counts a store as working from the moment that the drill starts its process.
+Four runs had them, with 165 to 390 threads waiting for 32 cores. In each, a store with the only copy was restarted. The judge counts a store as working from the moment that the drill starts its process.
 That usually takes under 0.2 s to listen, and no timer is on that path.
 
 | Run | One slot, by the nodes' logs |
 |---|---|
 | `restarting-holder`, 96 gaps | The slot ended at 6.0 s. The store was killed at 3.0 s, and its next three processes, with 1.8 s to live each, died before they had started. It was first back at 14.1 s. |
 | `restarting-holder`, 1 gap | The slot ended at 14.0 s, and the kill broke off one track's fetch at 14.4 s. The next process took 1.3 s to start, and was killed half a second later, with no sign of a link. The store was back at 19.3 s. |
+| `restarting-holder`, 24 gaps | The slot ended at 6.0 s, just after a kill. The next process took 1.5 s to start, and was killed 0.6 s later. The gap was listed at 9.9 s, before the one after it had started. |
 | `restart-and-cut.yaml`, 24 gaps | The slot ended at 12.0 s. The store took 1.2 s to start, and listened from 15.4 s. The gap was listed at 17.4 s, in a run whose other slots took up to 3.9 s. |
 
-In none was the copy in reach for long enough within 1.5 segments of its end, so promise 4 held. The judge is not changed: if it waited for a store's own word, it would excuse a product that starts slowly.
+In none did the store run for more than 0.6 s between the slot's end and 1.5 segments later. The logs do not show whether its encoder had resent the slot in that time. The judge is not changed: if it waited for a store's own word, it would excuse a product that starts slowly.
 These drills therefore still fail on a machine so busy that a store needs over a second to start.
+
+`only-copy-away` failed once on that machine, with 360 late slots. Live was back 6.3 s after the drill had started two stores, where 4.3 s is usual and 5 s is the limit. Most of the usual time is `Comeback`.
+The stores took 1.2 s to start. Delaying their start by as much, on purpose, gave the same verdict and 5.4 s, and delaying the encoders changed nothing. The other 0.9 s is not traced.
