@@ -2,6 +2,7 @@ package tape
 
 import (
 	"fmt"
+	"strconv"
 	"strings"
 	"time"
 
@@ -27,6 +28,10 @@ type Label struct {
 	// First and Last are the decode times of its pictures, and Key that of its first keyframe. Each is None if it has none.
 	First, Last, Key timeline.PTS
 	Lacks            uint32 // a bit for each track of which the input had no stream
+	// Anchor is the one that places its last picture, or is zero. Its Until is not kept.
+	Anchor anchor.Anchor
+	// EndsPush says that its sender had gone after its last byte.
+	EndsPush bool
 	// Left says that some of it is a gap, and that the encoder can make no more of it.
 	Left bool
 }
@@ -37,32 +42,52 @@ const None timeline.PTS = -1
 // A file holds only the feed's bytes, so that any player reads it. Its name has the label, the format's version and a checksum of the bytes,
 // and sorts by time within an input. Files with other names, such as a later format's, are left alone.
 const (
-	nameFormat = "%s %s %s v1 %x %x %x %d %d %d %d %d %d %d %x %x %s"
+	nameFormat = "%s %s %s v1 %x %s %x %s"
 	separator  = "," // in place of the spaces; no channel has one in its name
 	timeFormat = "20060102T150405.000Z"
+	// The other numbers are joined so, which keeps the longest name within 255 bytes.
+	numberBase, numberSeparator = 36, "_"
 
 	leftEnding, waitingEnding = "gap.ts", "waiting.ts"
 )
 
 func (l *Label) name(sum uint64) string {
-	ending := waitingEnding
+	ending, endsPush := waitingEnding, int64(0)
 	if l.Left {
 		ending = leftEnding
 	}
-	name := fmt.Sprintf(nameFormat, l.Channel, l.Input, l.Began.UTC().Format(timeFormat), l.Fingerprint, l.Number, l.Stretch,
-		l.Ended.Sub(l.Began).Milliseconds(), l.From, l.To, l.PerSegment, l.First, l.Last, l.Key, l.Lacks, sum, ending)
+	if l.EndsPush {
+		endsPush = 1
+	}
+	var numbers []string
+	for _, n := range []int64{
+		l.Number, l.Stretch, l.Ended.Sub(l.Began).Milliseconds(), l.From, l.To - l.From, l.PerSegment, int64(l.First), int64(l.Last), int64(l.Key),
+		int64(l.Lacks), l.Anchor.From, int64(l.Anchor.Offset), int64(l.Anchor.Series), endsPush,
+	} {
+		numbers = append(numbers, strconv.FormatInt(n, numberBase))
+	}
+	name := fmt.Sprintf(nameFormat, l.Channel, l.Input, l.Began.UTC().Format(timeFormat), l.Fingerprint, strings.Join(numbers, numberSeparator), sum, ending)
 	return strings.ReplaceAll(name, " ", separator)
 }
 
+// parseName takes only what name gives, so a field that is wrong needs no check of its own.
 func parseName(name string) (l Label, sum uint64, ok bool) {
-	var input, began, ending string
-	var lasts int64
-	_, err := fmt.Sscanf(strings.ReplaceAll(name, separator, " "), nameFormat, &l.Channel, &input, &began, &l.Fingerprint, &l.Number, &l.Stretch,
-		&lasts, &l.From, &l.To, &l.PerSegment, &l.First, &l.Last, &l.Key, &l.Lacks, &sum, &ending)
+	var input, began, numbers, ending string
+	_, err := fmt.Sscanf(strings.ReplaceAll(name, separator, " "), nameFormat, &l.Channel, &input, &began, &l.Fingerprint, &numbers, &sum, &ending)
+	next := func() int64 {
+		var digits string
+		digits, numbers, _ = strings.Cut(numbers, numberSeparator)
+		n, _ := strconv.ParseInt(digits, numberBase, 64)
+		return n
+	}
 	if input == anchor.Backup.String() {
 		l.Input = anchor.Backup
 	}
-	l.Began, _ = time.Parse(timeFormat, began) // a wrong one gives another name
-	l.Ended, l.Left = l.Began.Add(time.Duration(lasts)*time.Millisecond), ending == leftEnding
+	l.Began, _ = time.Parse(timeFormat, began)
+	l.Number, l.Stretch, l.Ended, l.From = next(), next(), l.Began.Add(time.Duration(next())*time.Millisecond), next()
+	l.To, l.PerSegment = l.From+next(), next()
+	l.First, l.Last, l.Key, l.Lacks = timeline.PTS(next()), timeline.PTS(next()), timeline.PTS(next()), uint32(next())
+	l.Anchor = anchor.Anchor{From: next(), Offset: timeline.PTS(next()), Series: uint64(next())}
+	l.EndsPush, l.Left = next() == 1, ending == leftEnding
 	return l, sum, err == nil && l.name(sum) == name && 0 <= l.From && l.From < l.To && l.To <= config.Forever
 }

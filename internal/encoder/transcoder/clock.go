@@ -73,7 +73,9 @@ func (f *feed) observe(u mpegts.Unit) {
 	c := &f.clock
 	c.furthest = max(c.furthest, f.sourceNow())
 	begins := f.isObserved() && f.follower.Picture(f.which, u.DTS, u.PTS, f.now.Mono)
-	if f.replay == nil && f.recorder.scout == nil {
+	if f.replay != nil {
+		f.replay.notePicture(u)
+	} else if f.recorder.scout == nil {
 		f.recorder.notePicture(u, begins)
 	}
 	if begins {

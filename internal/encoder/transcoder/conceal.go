@@ -100,6 +100,9 @@ func (f *feed) accompany(picture mpegts.Unit) {
 // padsFrom reports whether a run that starts with slot n is among the first of a time base, or of a sender. Those fill the segment in
 // which it begins, with their first picture and with silence.
 func (f *feed) padsFrom(n timeline.Slot, a anchor.Anchor) bool {
+	if s := f.recorder.stretch; f.replay == nil && s != nil && s.spilled {
+		return false // a replay has the pictures that belong there
+	}
 	// An anchor may go by the first decode time, which may be in the segment before the first picture's.
 	return f.conceals() && n <= max(a.From, f.join.returnedIn)+f.cfg.Slots(1)
 }

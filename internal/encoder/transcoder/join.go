@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"lockstep/internal/encoder/tape"
 	"lockstep/internal/media/mpegts"
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/protocol/anchor"
@@ -52,6 +53,18 @@ func (f *feed) stateJoin(free time.Duration, next timeline.PTS) {
 	}
 }
 
+// endPush is called when the sender has gone.
+func (f *feed) endPush() {
+	for _, st := range slices.Clone(f.stalls) {
+		f.resume(st.stream)
+	}
+	f.holdEnd()
+	f.breakOff()
+	if f.isObserved() && f.conceals() {
+		f.follower.End(f.which)
+	}
+}
+
 // holdEnd is called when no more of the sender's pictures will come. It holds the runs of the last one's segment, and pads the others.
 func (f *feed) holdEnd() {
 	if !f.conceals() || f.isCovered || !f.isEncoding() {
@@ -72,12 +85,9 @@ func (f *feed) holdEnd() {
 	f.runs = slices.DeleteFunc(f.runs, (*Run).isHeld)
 	f.padRuns(0, j.last)
 	f.stateJoin(max(free, f.cfg.Segment.Times(min(j.from, j.last+1))), j.Next)
-	// A run that lags may leave its slots to a replay, which reads one time base. And it can name only two anchors.
-	lags := func(r *Run) bool {
-		joinedIn := r.input.joinedIn
-		return r.firstUnmade() < n-f.cfg.Slots(1) || r.firstUnmade() < joinedIn && joinedIn < j.from
-	}
-	if f.replay != nil || j.from > j.last || slices.ContainsFunc(j.held, lags) {
+	// A run can name only two anchors.
+	namesTwo := func(r *Run) bool { return r.firstUnmade() < r.input.joinedIn && r.input.joinedIn < j.from }
+	if j.from > j.last || slices.ContainsFunc(j.held, namesTwo) {
 		f.padHeld()
 	}
 }
@@ -129,6 +139,28 @@ func (f *feed) partTimeBases(first mpegts.Unit) {
 	// The slot that the old runs leave short is made anew, so its pictures are still to air.
 	short := f.cfg.Segment.Times(min(f.firstUnread(), f.cfg.Segment.Into(c.reading)))
 	f.stateJoin(short, c.lastDTS-timeline.PTSOf(c.reading-short))
+}
+
+// joinRecalled states the join, if the time base before was an earlier process's. A replay fills the segment in which that ends.
+func (f *feed) joinRecalled() {
+	rec := f.recorder
+	if !f.conceals() || f.join.Free != 0 || len(rec.stretch.recalled) > 0 {
+		return
+	}
+	next := rec.open.First
+	for _, p := range slices.Backward(rec.pieces) {
+		switch {
+		case p.label.First == tape.None:
+		case p.stretch == rec.stretch:
+			next = p.label.First
+		case p.closedAt == 0 && len(p.stretch.anchors) > 0 && next != tape.None:
+			last, _ := p.timeOf(f.cfg, p.label.Last)
+			f.stateJoin(f.cfg.Segment.Times(f.cfg.SegmentStart(f.cfg.Segment.Into(last+rounding))+f.cfg.Slots(1)), next)
+			return
+		default:
+			return
+		}
+	}
 }
 
 // bridgeSlip starts the first runs of a time base from the past, if its pictures go on from those of the last.

@@ -79,8 +79,31 @@ func TestAJoinedSlotIsMadeWholeFromDisk(t *testing.T) {
 			r.send(before)
 			happen(r)
 			r.send(20 * perSlot)
-			r.expectAllBut(openbug.Expect(t, "joined-slot-is-not-made-from-disk", "are not aired"), before, before+2*perSlot)
+			r.expectAll(0, 1, 2)
 		})
+	}
+}
+
+func TestARestartOfAllEncodersAroundAReconnectCostsNoPicture(t *testing.T) {
+	t.Parallel()
+	for _, copies := range []bool{false, true} {
+		for _, left := range []int{3, 15, 40} {
+			for _, back := range []int{-1, 0, 4, 20, 28, 60} { // for how many pictures the sender has been, or -1 if it never leaves
+				t.Run(fmt.Sprintf("copied: %v, at frame %d, back for %d", copies, left, back), func(t *testing.T) {
+					r := newReconnects(t, copies)
+					r.decideByCopies()
+					if r.send(5*perSlot + left); back >= 0 {
+						r.leave(2, true)
+						r.send(back)
+					}
+					for i := range r.at {
+						r.stop(i)
+					}
+					r.send(8 * perSlot)
+					r.expectAll(0, 1, 2)
+				})
+			}
+		}
 	}
 }
 

@@ -51,6 +51,9 @@ func (c *cutter) cameWhole(n timeline.Slot) bool {
 // mendEach hands some of the pending slots to runs of their own.
 func (c *cutter) mendEach(which func(timeline.Slot) bool) {
 	lackedIn := c.run.feed.concealed.lackedIn
+	if c.run.padded >= frameOf(c.track.Grid.Rate) {
+		lackedIn = max(lackedIn, c.run.from)
+	}
 	for i, n := range slices.Backward(c.pending) {
 		if lackedIn == 0 || n > lackedIn+c.run.cfg.Segment.Into(mendsFor)+4 || !which(n) || !c.mend(n) {
 			continue

@@ -46,7 +46,10 @@ type piece struct {
 type stretch struct {
 	id      int64
 	input   anchor.Input
+	next    *stretch // or nil
 	anchors []anchor.Anchor
+	// recalled are those that an earlier process had. They count once the stretch is over, since no store will then give it any.
+	recalled []anchor.Anchor
 	// spilled says that the feed has let go of some of it for want of an anchor, and unheard that it never read those bytes' cues.
 	spilled, unheard bool
 	isLeft           bool       // by its sender, so its last slot is padded whenever that is made
@@ -62,9 +65,35 @@ func (rec *recorder) recall(found []*tape.Piece, input anchor.Input) {
 			continue
 		}
 		if rec.stretch == nil || rec.stretch.id != label.Stretch {
-			rec.stretch = &stretch{id: label.Stretch, input: input, spilled: true, unheard: true}
+			rec.beginStretch(&stretch{id: label.Stretch, input: input, spilled: true, unheard: true})
+		}
+		if s, a := rec.stretch, label.Anchor; a.Series != 0 && (len(s.recalled) == 0 || a.From > s.recalled[len(s.recalled)-1].From) {
+			if len(s.recalled) > 0 {
+				s.recalled[len(s.recalled)-1].Until = a.From
+			}
+			a.Until = config.Forever
+			s.recalled = append(s.recalled, a)
 		}
 		rec.pieces = append(rec.pieces, &piece{Piece: saved, label: label, stretch: rec.stretch})
+	}
+}
+
+func (rec *recorder) beginStretch(next *stretch) {
+	if s := rec.stretch; s != nil {
+		if s.next = next; len(s.anchors) == 0 {
+			s.anchors = s.recalled
+		}
+	}
+	rec.stretch = next
+}
+
+// noteEnd is called when the sender has gone.
+func (rec *recorder) noteEnd() {
+	if rec.closePiece(); rec.stretch != nil {
+		rec.stretch.isLeft = true
+	}
+	if len(rec.pieces) > 0 {
+		rec.pieces[len(rec.pieces)-1].label.EndsPush = true
 	}
 }
 
@@ -110,7 +139,7 @@ func (rec *recorder) notePicture(u mpegts.Unit, begins bool) {
 	}
 	if jumps {
 		rec.closePiece()
-		rec.stretch = nil
+		rec.beginStretch(&stretch{id: rec.open.Number, input: f.which})
 		rec.openPiece()
 	}
 	rec.stretch.isLeft = false
@@ -152,7 +181,11 @@ func (rec *recorder) closePiece() {
 	f := rec.feed
 	p := &piece{Piece: f.tape.New(rec.data), label: rec.open, stretch: rec.stretch, closedAt: f.now.Mono}
 	began := f.channelNow() - (f.now.Mono - rec.openedAt)
-	p.cover(f.cfg, began, began+p.label.Ended.Sub(p.label.Began))
+	ended := began + p.label.Ended.Sub(p.label.Began)
+	if f.conceals() && p.label.First != tape.None {
+		ended += 2 * f.cfg.SegmentDuration() // its anchor may move it to clear the push before
+	}
+	p.cover(f.cfg, began, ended)
 	p.place(f.cfg)
 	for i, track := range f.cfg.Tracks {
 		if f.reading && track.Kind == config.Audio && f.heardAt[f.sounds[i].stream] < rec.openedAt {
@@ -172,24 +205,43 @@ func (p *piece) cover(cfg *config.Channel, from, to time.Duration) {
 // place gives the piece the slots of its pictures, if it has some and an anchor.
 func (p *piece) place(cfg *config.Channel) {
 	if p.label.First != tape.None && len(p.stretch.anchors) > 0 {
-		p.cover(cfg, p.timeOf(cfg, p.label.First), p.timeOf(cfg, p.label.Last))
+		from, _ := p.timeOf(cfg, p.label.First)
+		to, by := p.timeOf(cfg, p.label.Last)
+		p.cover(cfg, from, to)
+		p.label.Anchor = anchor.Anchor{From: by.From, Offset: by.Offset & (timeline.PTSWrap - 1), Series: by.Series}
 	}
 }
 
-// timeOf returns the time since the epoch of one of the piece's timestamps. Its stretch must have an anchor.
-func (p *piece) timeOf(cfg *config.Channel, t timeline.PTS) (at time.Duration) {
-	for _, a := range slices.Backward(p.stretch.anchors) {
-		if at = a.Place(t, cfg.Segment.Times(p.label.From)); cfg.Segment.Into(at) >= a.From {
+// timeOf returns the time since the epoch of one of the piece's timestamps, and the anchor that puts it there. Its stretch must have an anchor.
+func (p *piece) timeOf(cfg *config.Channel, t timeline.PTS) (at time.Duration, by anchor.Anchor) {
+	for _, by = range slices.Backward(p.stretch.anchors) {
+		if at = by.Place(t, cfg.Segment.Times(p.label.From)); cfg.Segment.Into(at) >= by.From {
 			break
 		}
 	}
-	return at
+	return at, by
 }
 
 // spill notes that the feed lets go of some of its input. If that had no anchor yet, it is replayed once it has.
 func (f *feed) spill() {
 	if s := f.recorder.stretch; s != nil && !f.clock.timed {
+		if f.clock.slipped && !f.conceals() && !s.spilled {
+			f.recorder.takeOverFrom(f.join.Next)
+		}
 		s.spilled, s.unheard = true, s.unheard || !f.reading
+	}
+}
+
+// takeOverFrom gives the present stretch the pieces of the one before that have pictures from a timestamp on, since its anchor is to air those.
+func (rec *recorder) takeOverFrom(next timeline.PTS) {
+	for _, p := range slices.Backward(rec.pieces) {
+		if p.stretch == rec.stretch {
+			continue
+		}
+		if p.stretch.next != rec.stretch || p.stretch.owed.union() != nil || p.label.Last != tape.None && mpegts.Between(next, p.label.Last) < 0 {
+			return
+		}
+		p.stretch, p.label.Stretch, p.label.Anchor = rec.stretch, rec.stretch.id, anchor.Anchor{}
 	}
 }
 
@@ -206,6 +258,9 @@ func (rec *recorder) followFeed() (changed bool) {
 		if i := slices.IndexFunc(rec.pieces, func(p *piece) bool { return p.stretch == s && p.label.First != tape.None }); i >= 0 {
 			f.follower.Extend(f.which, rec.pieces[i].label.First)
 		}
+	}
+	if len(f.anchors) == 0 && f.isObserved() {
+		f.joinRecalled()
 	}
 	if slices.Equal(s.anchors, f.anchors) {
 		return false

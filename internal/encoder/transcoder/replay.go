@@ -29,6 +29,7 @@ const (
 type replay struct {
 	feed        *feed
 	stretch     *stretch
+	reads       *stretch // whose anchors its feed has: at first any earlier one that has part of the first slot
 	from, until timeline.Slot
 	wanted      trackSlots
 	again       trackSlots // that its runs have put off
@@ -47,20 +48,22 @@ func (t *Transcoder) reviewOwed(rec *recorder, s *stretch, lacking *trackSlots) 
 	for _, a := range s.anchors {
 		possible = possible.Union(span.Range(a.From, a.Until))
 	}
-	if s.spilled && possible != nil && s == rec.stretch {
-		// The slot of the newest picture is the live runs', unless no more of it will come.
-		until := t.cfg.Segment.Into(rec.feed.clock.reading)
-		if s.isLeft {
-			until = t.cfg.SegmentStart(until) + t.cfg.Slots(1)
-		}
+	if s.spilled && len(s.anchors) > 0 && rec.feed != nil && rec.feed.reading {
+		until, isKnown := rec.spilledUntil(s)
 		received := rec.slotsOf(s).Intersect(span.Range(0, until))
 		for i := range t.cfg.Tracks {
 			s.owed[i] = s.owed[i].Union(received)
 		}
-		s.spilled = false
+		s.spilled = !isKnown
 	}
 	if s.owed.union() == nil {
 		return
+	}
+	if next, from := s.placedAfter(); next != nil { // a slot in which they meet is the later one's
+		possible = possible.Intersect(span.Range(0, from))
+		for i := 0; i < len(s.owed) && t.cfg.Feed.Conceal; i++ {
+			next.owed[i] = next.owed[i].Union(s.owed[i].Minus(possible))
+		}
 	}
 	if !t.cfg.Feed.HasBackup() || t.cfg.Feed.Use != "" {
 		possible = possible.Intersect(t.turnsOf(s.input))
@@ -71,6 +74,31 @@ func (t *Transcoder) reviewOwed(rec *recorder, s *stretch, lacking *trackSlots) 
 	possible = possible.Intersect(rec.slotsOf(s)).Minus(t.unaired.madeFrom[s.input.Other()].Minus(t.unaired.madeFrom[s.input]))
 	for i := range s.owed {
 		s.owed[i] = s.owed[i].Intersect(possible).Intersect(lacking[i])
+	}
+}
+
+// placedAfter returns the next stretch that has had an anchor, and its first slot.
+func (s *stretch) placedAfter() (next *stretch, from timeline.Slot) {
+	for next = s.next; next != nil; next = next.next {
+		if known := slices.Concat(next.anchors, next.recalled); len(known) > 0 {
+			return next, known[0].From
+		}
+	}
+	return nil, 0
+}
+
+// spilledUntil returns the first slot of a stretch that is left to the live runs, and whether that is final.
+func (rec *recorder) spilledUntil(s *stretch) (until timeline.Slot, isKnown bool) {
+	f := rec.feed
+	switch n := f.cfg.Segment.Into(f.clock.reading); {
+	case s != rec.stretch:
+		return config.Forever, true
+	case s.isLeft:
+		return f.cfg.SegmentStart(n) + f.cfg.Slots(1), true
+	case f.conceals() && f.hasTurn(n): // they start with a keyframe, which may be in mid-slot
+		return n + 1, f.isEncoding()
+	default:
+		return n, true
 	}
 }
 
@@ -118,10 +146,13 @@ func (t *Transcoder) startReplay() {
 
 // replayFrom starts a replay of the first of some slots, unless the open piece has part of those. isBacked says that the other input could fill in.
 func (t *Transcoder) replayFrom(rec *recorder, s *stretch, from, until timeline.Slot, isBacked bool) (started bool) {
-	p := &replay{stretch: s, from: from, until: min(until, from+max(t.cfg.Segment.Into(replayLasts), 1)), clock: t.now.Mono, movedAt: t.now.Mono}
+	p := &replay{stretch: s, reads: s, from: from, until: min(until, from+max(t.cfg.Segment.Into(replayLasts), 1)), clock: t.now.Mono, movedAt: t.now.Mono}
 	var lead leadIn
 	for _, one := range slices.Backward(rec.pieces) {
-		isOwn := one.stretch == s && one.label.From <= p.until && p.from < one.label.To
+		isOwn := (one.stretch == s || len(p.pieces) > 0 && p.joins(one, t.cfg)) && one.label.From <= p.until && p.from < one.label.To
+		if isOwn {
+			p.reads = one.stretch
+		}
 		if lead.takes(one) || isOwn {
 			p.pieces = slices.Insert(p.pieces, 0, one)
 		}
@@ -145,6 +176,26 @@ func (t *Transcoder) replayFrom(rec *recorder, s *stretch, from, until timeline.
 	return true
 }
 
+// joins reports whether a piece of an earlier stretch can have pictures of the replay's first slot, as live runs would have joined them.
+func (p *replay) joins(earlier *piece, cfg *config.Channel) bool {
+	return cfg.Feed.Conceal && len(earlier.stretch.anchors) > 0 && p.from == p.stretch.anchors[0].From
+}
+
+// notePicture takes each timed picture as it comes. Runs start with those of the first stretch, and each later one brings its own anchors.
+func (p *replay) notePicture(u mpegts.Unit) {
+	f, in := p.feed, p.last
+	switch isLeadIn := f.launchAt == math.MaxInt64; {
+	case mpegts.Between(in.label.First, u.DTS) < 0 || mpegts.Between(u.DTS, in.label.Last) < 0: // it may be the last of the stretch before
+	case isLeadIn && in.stretch == p.reads:
+		f.launchAt = 0
+	case !isLeadIn && in.stretch != p.reads:
+		f.partTimeBases(u)
+		f.leaveTimeBase()
+		f.cutRuns()
+		p.reads, f.anchors, f.stalls, f.past = in.stretch, in.stretch.anchors, nil, kept{}
+	}
+}
+
 // newReplayFeed returns one whose anchors are fixed, whose turn is the replay's slots, and that tells the voters nothing.
 func (t *Transcoder) newReplayFeed(p *replay, source config.FeedSource) *feed {
 	c, input := t.common, p.stretch.input
@@ -157,7 +208,7 @@ func (t *Transcoder) newReplayFeed(p *replay, source config.FeedSource) *feed {
 
 	f := newFeed(&c, input, slog.New(slog.DiscardHandler))
 	f.recorder.stretch = p.stretch
-	f.replay, f.source, f.anchors, f.launchAt = p, source, p.stretch.anchors, math.MaxInt64
+	f.replay, f.source, f.anchors, f.launchAt = p, source, p.reads.anchors, math.MaxInt64
 	if !p.stretch.unheard {
 		f.demuxer.OnCue = nil
 	}
@@ -184,6 +235,7 @@ func (t *Transcoder) tendReplay() {
 		if p.isLast {
 			p.feed.holdEnd()
 		}
+		p.feed.padHeld()
 		p.feed.cutRuns()
 	}
 	for _, r := range p.feed.runs {
@@ -208,7 +260,7 @@ func (t *Transcoder) tendReplay() {
 	t.replay, t.unaired.reviewAt = nil, 0
 }
 
-// open goes on to the next piece. Pieces of the stretch before start no run.
+// open goes on to the next piece.
 func (p *replay) open(data []byte) {
 	f, next := p.feed, p.pieces[0]
 	p.pieces = p.pieces[1:]
@@ -216,9 +268,13 @@ func (p *replay) open(data []byte) {
 		f.now.Mono = p.clock
 		f.receive(mpegts.Hole(math.MaxInt64))
 	}
-	if p.last = next; next.stretch == p.stretch && f.launchAt == math.MaxInt64 {
-		f.launchAt = 0
+	if p.last != nil {
+		if p.last.label.EndsPush {
+			f.endPush()
+		}
+		p.clock += max(next.label.Began.Sub(p.last.label.Ended), 0)
 	}
+	p.last = next
 	p.steps = slices.Collect(slices.Chunk(data, len(data)/pieceSteps+1))
 }
 

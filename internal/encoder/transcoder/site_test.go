@@ -2,6 +2,7 @@ package transcoder_test
 
 import (
 	"bytes"
+	"cmp"
 	"log/slog"
 	"maps"
 	"net/http"
@@ -43,11 +44,11 @@ const primary = "udp://:5000"
 var tenures = config.Tenures{{Store: "store", To: config.Forever}}
 
 func newSite(t *testing.T, rate timeline.Ratio, offset timeline.PTS, now timeline.Instant, launch func(*site, *transcoder.Run) transcoder.Process) *site {
-	return newSiteOn(t, disktest.Memory{}, rate, offset, now, launch)
+	return newSiteOn(t, disktest.Memory{}, nil, rate, offset, now, launch)
 }
 
-// newSiteOn returns one whose encoder finds some files.
-func newSiteOn(t *testing.T, disk disktest.Memory, rate timeline.Ratio, offset timeline.PTS, now timeline.Instant, launch func(*site, *transcoder.Run) transcoder.Process) *site {
+// newSiteOn returns one whose encoder finds some files. With no channel it has the usual one.
+func newSiteOn(t *testing.T, disk disktest.Memory, cfg *config.Channel, rate timeline.Ratio, offset timeline.PTS, now timeline.Instant, launch func(*site, *transcoder.Run) transcoder.Process) *site {
 	s := &site{disk: disk, copies: [4]map[timeline.Slot]uploader.Chunks{{}, {}, {}, {}}}
 	s.cfg = &config.Channel{
 		Name: "feed", Epoch: time.Unix(0, 0), Segment: timeline.NewRatio(2, 1), End: config.Forever,
@@ -62,6 +63,7 @@ func newSiteOn(t *testing.T, disk disktest.Memory, rate timeline.Ratio, offset t
 		{Name: "video", Kind: config.Video, Grid: video, Width: 160, Height: 90, Bitrate: 200_000},
 		{Name: "audio", Kind: config.Audio, Grid: audio, Bitrate: 96_000},
 	}
+	s.cfg = cmp.Or(cfg, s.cfg)
 	s.uploader.Options = uploader.Options{
 		Send: func(p uploader.Part) {
 			if p.Last {

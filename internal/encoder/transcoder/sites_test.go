@@ -94,7 +94,7 @@ func (all *sites) restart(i int) {
 	if old != nil {
 		disk = old.disk
 	}
-	p.site = newSiteOn(all.t, disk, timeline.NewRatio(25, 1), 0, all.now(i), func(_ *site, r *transcoder.Run) transcoder.Process {
+	p.site = newSiteOn(all.t, disk, all.cfg, timeline.NewRatio(25, 1), 0, all.now(i), func(_ *site, r *transcoder.Run) transcoder.Process {
 		if all.statesEvidence {
 			r.Measure()
 		}
@@ -108,7 +108,6 @@ func (all *sites) restart(i int) {
 		return
 	}
 	p.copies = old.copies
-	p.Configure(all.cfg, time.Minute, tenures)
 }
 
 // restartStore leaves a site's voter with what it has saved.

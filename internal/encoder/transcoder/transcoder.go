@@ -130,17 +130,8 @@ func (t *Transcoder) End(at config.FeedAddress, now timeline.Instant) {
 	t.now = now
 	for _, f := range t.all() {
 		if f.source.Address == at {
-			for _, st := range slices.Clone(f.stalls) {
-				f.resume(st.stream)
-			}
-			f.holdEnd()
-			f.breakOff()
-			if f.isObserved() && f.conceals() {
-				f.follower.End(f.which)
-			}
-			if s := f.recorder.stretch; s != nil {
-				s.isLeft = true
-			}
+			f.endPush()
+			f.recorder.noteEnd()
 		}
 	}
 }
