@@ -27,7 +27,8 @@ type Label struct {
 	PerSegment timeline.Slot // slots, since a takedown counts in segments
 	// First and Last are the decode times of its pictures, and Key that of its first keyframe. Each is None if it has none.
 	First, Last, Key timeline.PTS
-	Lacks            uint32 // a bit for each track of which the input had no stream
+	Shown            timeline.PTS // the presentation time of its first picture, or 0
+	Lacks            uint32       // a bit for each track of which the input had no stream
 	// Anchor is the one that places its last picture, or is zero. Its Until is not kept.
 	Anchor anchor.Anchor
 	// EndsPush says that its sender had gone after its last byte.
@@ -62,7 +63,7 @@ func (l *Label) name(sum uint64) string {
 	var numbers []string
 	for _, n := range []int64{
 		l.Number, l.Stretch, l.Ended.Sub(l.Began).Milliseconds(), l.From, l.To - l.From, l.PerSegment, int64(l.First), int64(l.Last), int64(l.Key),
-		int64(l.Lacks), l.Anchor.From, int64(l.Anchor.Offset), int64(l.Anchor.Series), endsPush,
+		int64(l.Shown), int64(l.Lacks), l.Anchor.From, int64(l.Anchor.Offset), int64(l.Anchor.Series), endsPush,
 	} {
 		numbers = append(numbers, strconv.FormatInt(n, numberBase))
 	}
@@ -86,7 +87,8 @@ func parseName(name string) (l Label, sum uint64, ok bool) {
 	l.Began, _ = time.Parse(timeFormat, began)
 	l.Number, l.Stretch, l.Ended, l.From = next(), next(), l.Began.Add(time.Duration(next())*time.Millisecond), next()
 	l.To, l.PerSegment = l.From+next(), next()
-	l.First, l.Last, l.Key, l.Lacks = timeline.PTS(next()), timeline.PTS(next()), timeline.PTS(next()), uint32(next())
+	l.First, l.Last, l.Key = timeline.PTS(next()), timeline.PTS(next()), timeline.PTS(next())
+	l.Shown, l.Lacks = timeline.PTS(next()), uint32(next())
 	l.Anchor = anchor.Anchor{From: next(), Offset: timeline.PTS(next()), Series: uint64(next())}
 	l.EndsPush, l.Left = next() == 1, ending == leftEnding
 	return l, sum, err == nil && l.name(sum) == name && 0 <= l.From && l.From < l.To && l.To <= config.Forever

@@ -100,11 +100,12 @@ func (f *feed) accompany(picture mpegts.Unit) {
 // padsFrom reports whether a run that starts with slot n is among the first of a time base, or of a sender. Those fill the segment in
 // which it begins, with their first picture and with silence.
 func (f *feed) padsFrom(n timeline.Slot, a anchor.Anchor) bool {
-	if s := f.recorder.stretch; f.replay == nil && s != nil && s.spilled {
-		return false // a replay has the pictures that belong there
+	s := f.recorder.stretch
+	if !f.conceals() || s.spilled && f.replay == nil { // a replay then has the pictures that belong there
+		return false
 	}
 	// An anchor may go by the first decode time, which may be in the segment before the first picture's.
-	return f.conceals() && n <= max(a.From, f.join.returnedIn)+f.cfg.Slots(1)
+	return n <= max(a.From, f.join.returnedIn, s.beganIn)+f.cfg.Slots(1)
 }
 
 // firstSlotOf returns the first that runs are to make from a keyframe in slot n.
@@ -112,7 +113,7 @@ func (f *feed) firstSlotOf(n timeline.Slot, a anchor.Anchor) timeline.Slot {
 	if start := max(f.cfg.SegmentStart(n), f.madeTo); f.padsFrom(start, a) && !f.isCovered {
 		n = min(n, start)
 	}
-	return max(n, a.From, f.cfg.First)
+	return max(n, a.From, f.cfg.First, f.recorder.stretch.beganIn)
 }
 
 func (r *Run) padStart() {

@@ -18,6 +18,9 @@ func (f *feed) takeAnchors() (changed bool) {
 	if len(given) > 0 {
 		newest := given[len(given)-1]
 		f.log.Info("the feed has an anchor", "from_slot", newest.From, "offset", newest.Offset)
+		if s := f.recorder.stretch; s != nil && s.replaced != nil {
+			f.placeReplaced(given[0])
+		}
 	}
 	// Corrections of drift do not apply to a picture from before them, so a feed that has stopped keeps its time.
 	if len(given) == 0 || f.kept.waits || f.now.Mono-f.clock.at < keepFor {

@@ -144,16 +144,14 @@ func (f *feed) partTimeBases(first mpegts.Unit) {
 // joinRecalled states the join, if the time base before was an earlier process's. A replay fills the segment in which that ends.
 func (f *feed) joinRecalled() {
 	rec := f.recorder
-	if !f.conceals() || f.join.Free != 0 || len(rec.stretch.recalled) > 0 {
-		return
-	}
-	next := rec.open.First
+	next := rec.open.Shown
 	for _, p := range slices.Backward(rec.pieces) {
 		switch {
 		case p.label.First == tape.None:
 		case p.stretch == rec.stretch:
-			next = p.label.First
-		case p.closedAt == 0 && len(p.stretch.anchors) > 0 && next != tape.None:
+			next = p.label.Shown
+		case len(p.stretch.anchors) == 0:
+		case p.closedAt == 0 && f.join.Free == 0:
 			last, _ := p.timeOf(f.cfg, p.label.Last)
 			f.stateJoin(f.cfg.Segment.Times(f.cfg.SegmentStart(f.cfg.Segment.Into(last+rounding))+f.cfg.Slots(1)), next)
 			return

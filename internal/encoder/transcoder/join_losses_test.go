@@ -44,9 +44,57 @@ func TestAPushThatIsReplacedBeforeItHasAnAnchorIsAired(t *testing.T) {
 			r.leave(3, true)
 			r.setStoresAway(false)
 			r.send(10 * perSlot)
-			r.expectAllBut(openbug.Expect(t, "push-replaced-before-its-anchor", "are not aired"), before, before+c.lasts)
+			r.expectAll(0, 1, 2)
 		})
 	}
+}
+
+func TestPushesThatWaitTogetherForAnAnchorAreAired(t *testing.T) {
+	t.Parallel()
+	type push struct{ after, lasts int }
+	for name, c := range map[string]struct {
+		pushes   []push
+		restarts bool
+	}{
+		"a long one":             {pushes: []push{{60, 9 * perSlot}, {10, 30}}},
+		"with a long absence":    {pushes: []push{{4, 120}, {12 * perSlot, 7 * perSlot}}},
+		"three":                  {pushes: []push{{55, 130}, {50, 75}, {60, 110}, {50, 30}}},
+		"with encoders restarts": {pushes: []push{{60, 130}, {70, 40}}, restarts: true},
+	} {
+		for _, copies := range []bool{false, true} {
+			t.Run(fmt.Sprint(name, ", copied: ", copies), func(t *testing.T) {
+				r := newReconnects(t, copies)
+				r.decideByCopies()
+				r.send(3*perSlot + 10)
+				r.setStoresAway(true)
+				for _, p := range c.pushes {
+					r.leave(p.after, true)
+					r.send(p.lasts)
+				}
+				for i := 0; i < len(r.at) && c.restarts; i++ {
+					r.stop(i)
+				}
+				r.setStoresAway(false)
+				r.send(12 * perSlot)
+				r.expectAll(0, 1, 2)
+			})
+		}
+	}
+}
+
+func TestAPushThatWaitsBetweenTwoOthersIsAiredAfterALongAbsence(t *testing.T) {
+	t.Parallel()
+	r := newReconnects(t, false)
+	r.decideByCopies()
+	r.send(3 * perSlot)
+	r.setStoresAway(true)
+	for range 3 {
+		r.leave(5*perSlot, true)
+		r.send(2 * perSlot)
+	}
+	r.setStoresAway(false)
+	r.send(8 * perSlot)
+	r.expectAllBut(openbug.Expect(t, "push-replaced-before-its-anchor", "are not aired"), 5*perSlot, 7*perSlot)
 }
 
 func TestAJoinedSlotIsMadeWholeFromDisk(t *testing.T) {

@@ -50,6 +50,10 @@ type stretch struct {
 	anchors []anchor.Anchor
 	// recalled are those that an earlier process had. They count once the stretch is over, since no store will then give it any.
 	recalled []anchor.Anchor
+	// replaced has the pushes that wait with it for an anchor, and itself. If there were any, it began in beganIn. See replaced.go.
+	replaced []extent
+	beganIn  timeline.Slot
+	isJoined bool // its join has been extended to whatever came before
 	// spilled says that the feed has let go of some of it for want of an anchor, and unheard that it never read those bytes' cues.
 	spilled, unheard bool
 	isLeft           bool       // by its sender, so its last slot is padded whenever that is made
@@ -144,7 +148,7 @@ func (rec *recorder) notePicture(u mpegts.Unit, begins bool) {
 	}
 	rec.stretch.isLeft = false
 	if rec.open.Last = u.DTS; rec.open.First == tape.None {
-		rec.open.First = u.DTS
+		rec.open.First, rec.open.Shown = u.DTS, u.PTS
 	}
 	if u.Key && rec.open.Key == tape.None {
 		rec.open.Key = u.DTS
@@ -259,17 +263,23 @@ func (rec *recorder) followFeed() (changed bool) {
 			f.follower.Extend(f.which, rec.pieces[i].label.First)
 		}
 	}
-	if len(f.anchors) == 0 && f.isObserved() {
+	if f.conceals() && len(f.anchors) == 0 && f.isObserved() && !s.isJoined && len(s.recalled) == 0 {
 		f.joinRecalled()
+		f.makeRoomForReplaced()
+		s.isJoined = true
 	}
 	if slices.Equal(s.anchors, f.anchors) {
 		return false
 	}
-	s.anchors = f.anchors
+	rec.setAnchors(s, f.anchors)
+	return true
+}
+
+func (rec *recorder) setAnchors(s *stretch, anchors []anchor.Anchor) {
+	s.anchors = anchors
 	for _, p := range rec.pieces {
 		if p.stretch == s {
-			p.place(f.cfg)
+			p.place(rec.feed.cfg)
 		}
 	}
-	return true
 }

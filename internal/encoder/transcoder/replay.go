@@ -46,7 +46,7 @@ type replay struct {
 func (t *Transcoder) reviewOwed(rec *recorder, s *stretch, lacking *trackSlots) {
 	var possible slots
 	for _, a := range s.anchors {
-		possible = possible.Union(span.Range(a.From, a.Until))
+		possible = possible.Union(span.Range(max(a.From, s.beganIn), a.Until))
 	}
 	if s.spilled && len(s.anchors) > 0 && rec.feed != nil && rec.feed.reading {
 		until, isKnown := rec.spilledUntil(s)
@@ -77,10 +77,10 @@ func (t *Transcoder) reviewOwed(rec *recorder, s *stretch, lacking *trackSlots) 
 	}
 }
 
-// placedAfter returns the next stretch that has had an anchor, and its first slot.
+// placedAfter returns the next stretch that has had another series of anchors, and its first slot.
 func (s *stretch) placedAfter() (next *stretch, from timeline.Slot) {
-	for next = s.next; next != nil; next = next.next {
-		if known := slices.Concat(next.anchors, next.recalled); len(known) > 0 {
+	for next = s.next; next != nil && len(s.anchors) > 0; next = next.next {
+		if known := slices.Concat(next.anchors, next.recalled); len(known) > 0 && known[0].Series != s.anchors[0].Series {
 			return next, known[0].From
 		}
 	}

@@ -163,7 +163,8 @@ func (rec *recorder) slotsOf(s *stretch) (all slots) {
 
 // awaitsAnchor reports whether a stretch lacks one only because stores are away.
 func (t *Transcoder) awaitsAnchor(rec *recorder, s *stretch) bool {
-	return s == rec.stretch && s.spilled && len(s.anchors) == 0 && rec.newest.at != 0 && t.storesAreAway(s)
+	isUnplaced := s == rec.stretch && s.spilled && len(s.anchors) == 0 || rec.awaits(s)
+	return isUnplaced && rec.newest.at != 0 && t.storesAreAway(s)
 }
 
 func (t *Transcoder) storesAreAway(s *stretch) bool {
@@ -227,7 +228,7 @@ func (p *piece) touches(some *trackSlots) bool {
 
 // mayYetMake reports whether a gap could still get a late copy from the piece, once its stretch has an anchor or its feed goes on.
 func (rec *recorder) mayYetMake(p *piece) bool {
-	if p.stretch != rec.stretch || p.label.First == tape.None {
+	if p.stretch != rec.stretch && !rec.awaits(p.stretch) || p.label.First == tape.None {
 		return false
 	}
 	return len(p.stretch.anchors) == 0 || slices.ContainsFunc(rec.feed.stalls, func(st stall) bool { return st.from < p.label.To })
