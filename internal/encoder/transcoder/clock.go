@@ -94,6 +94,9 @@ func (f *feed) observe(u mpegts.Unit) {
 		if !c.slipped {
 			f.past = kept{}
 		}
+		if !c.slipped && f.conceals() {
+			f.breakOff() // after a brief push, the timestamps step back too little to show it
+		}
 		f.out.ReportSoon()
 	}
 	if f.isObserved() {

@@ -1,6 +1,7 @@
 package transcoder_test
 
 import (
+	"bytes"
 	"fmt"
 	"testing"
 	"time"
@@ -27,6 +28,17 @@ func (r *reconnects) expectAllBut(bug testing.TB, from, until int) {
 	}
 }
 
+// expectAllWithSound also demands that no slot has silence in place of the sender's sound.
+func (r *reconnects) expectAllWithSound() {
+	r.t.Helper()
+	r.expectAll(0, 1, 2)
+	for n, chunks := range r.at[0].copies[1] {
+		if !bytes.HasSuffix(chunks[len(chunks)-1], r.a.sounds[:1]) {
+			r.t.Errorf("slot %d is silent", n-first)
+		}
+	}
+}
+
 func TestAPushThatIsReplacedBeforeItHasAnAnchorIsAired(t *testing.T) {
 	t.Parallel()
 	const before = 3*perSlot + 10
@@ -44,7 +56,7 @@ func TestAPushThatIsReplacedBeforeItHasAnAnchorIsAired(t *testing.T) {
 			r.leave(3, true)
 			r.setStoresAway(false)
 			r.send(10 * perSlot)
-			r.expectAll(0, 1, 2)
+			r.expectAllWithSound()
 		})
 	}
 }
@@ -76,7 +88,7 @@ func TestPushesThatWaitTogetherForAnAnchorAreAired(t *testing.T) {
 				}
 				r.setStoresAway(false)
 				r.send(12 * perSlot)
-				r.expectAll(0, 1, 2)
+				r.expectAllWithSound()
 			})
 		}
 	}
@@ -127,7 +139,7 @@ func TestAJoinedSlotIsMadeWholeFromDisk(t *testing.T) {
 			r.send(before)
 			happen(r)
 			r.send(20 * perSlot)
-			r.expectAll(0, 1, 2)
+			r.expectAllWithSound()
 		})
 	}
 }
@@ -148,7 +160,7 @@ func TestARestartOfAllEncodersAroundAReconnectCostsNoPicture(t *testing.T) {
 						r.stop(i)
 					}
 					r.send(8 * perSlot)
-					r.expectAll(0, 1, 2)
+					r.expectAllWithSound()
 				})
 			}
 		}

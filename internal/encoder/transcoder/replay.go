@@ -272,7 +272,11 @@ func (p *replay) open(data []byte) {
 		if p.last.label.EndsPush {
 			f.endPush()
 		}
-		p.clock += max(next.label.Began.Sub(p.last.label.Ended), 0)
+		absent := max(next.label.Began.Sub(p.last.label.Ended), 0)
+		p.clock += absent
+		for s := range f.heardAt {
+			f.heardAt[s] += absent // a sound that comes back just after the first keyframe must not pass for one that has stopped
+		}
 	}
 	p.last = next
 	p.steps = slices.Collect(slices.Chunk(data, len(data)/pieceSteps+1))
