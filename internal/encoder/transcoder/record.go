@@ -48,7 +48,7 @@ type stretch struct {
 	input   anchor.Input
 	next    *stretch // or nil
 	anchors []anchor.Anchor
-	// recalled are those that an earlier process had. They count once the stretch is over, since no store will then give it any.
+	// recalled are those that an earlier process had, if the feed conceals. They count once the stretch is over, since no store will then give it any.
 	recalled []anchor.Anchor
 	// replaced has the pushes that wait with it for an anchor, and itself. If there were any, it began in beganIn. See replaced.go.
 	replaced []extent
@@ -71,15 +71,22 @@ func (rec *recorder) recall(found []*tape.Piece, input anchor.Input) {
 		if rec.stretch == nil || rec.stretch.id != label.Stretch {
 			rec.beginStretch(&stretch{id: label.Stretch, input: input, spilled: true, unheard: true})
 		}
-		if s, a := rec.stretch, label.Anchor; a.Series != 0 && (len(s.recalled) == 0 || a.From > s.recalled[len(s.recalled)-1].From) {
-			if len(s.recalled) > 0 {
-				s.recalled[len(s.recalled)-1].Until = a.From
-			}
-			a.Until = config.Forever
-			s.recalled = append(s.recalled, a)
+		if rec.feed.conceals() {
+			rec.stretch.recallAnchor(label.Anchor)
 		}
 		rec.pieces = append(rec.pieces, &piece{Piece: saved, label: label, stretch: rec.stretch})
 	}
+}
+
+func (s *stretch) recallAnchor(a anchor.Anchor) {
+	last := len(s.recalled) - 1
+	if a.Series == 0 || last >= 0 && a.From <= s.recalled[last].From {
+		return
+	}
+	if a.Until = config.Forever; last >= 0 {
+		s.recalled[last].Until = a.From
+	}
+	s.recalled = append(s.recalled, a)
 }
 
 func (rec *recorder) beginStretch(next *stretch) {

@@ -232,7 +232,8 @@ func (t *Transcoder) tendReplay() {
 	p.read()
 	movedAt, isOver := p.movedAt, len(p.pieces)+len(p.steps) == 0
 	if isOver {
-		if p.isLast {
+		// An earlier process may have made the slots after the last piece that it kept.
+		if p.isLast && p.last != nil && (p.last.closedAt != 0 || p.last.label.EndsPush) {
 			p.feed.holdEnd()
 		}
 		p.feed.padHeld()
