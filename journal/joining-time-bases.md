@@ -19,7 +19,7 @@ These were weighed by argument. Only the last two were built.
 An encoder that awaits an anchor now states a `Join`: from when the old time base makes nothing, and the first picture that is still to air. The anchor starts with that picture's slot, and is moved if the place is taken.
 For a late feed that picture is the first of the short slot. The rule that a concealing feed's anchor starts after the old one's last slot remains only where no site states a join, as when a backup fills the slot.
 
-A slot is not held if one of its tracks is already complete, since all must name one anchor. Nor is it if ffmpeg is a segment behind, since a replay reads one time base. It is given up after 6 s without an anchor. In each case the new push is moved.
+A slot is not held if one of its tracks is already complete, since all must name one anchor. It is given up after 6 s without an anchor. In each case the new push is moved.
 
 A site takes a moved anchor for its own if its time base began at the same timestamp, and the anchor is later than it would have asked. An older series never is.
 
@@ -42,8 +42,7 @@ ffmpeg pushed numbered pictures by RTMP to `lockstep up` on a busy machine, one 
 ## What is left
 
 - [A copied sender that keeps reconnecting within a segment](bugs/copied-reconnects-add-up.md) loses segments.
-- [A push that is replaced before it has an anchor](bugs/push-replaced-before-its-anchor.md) is not aired.
-- A site that restarts in the slot makes it from the new push alone. Its copy has less of the feed than the others'. If all do, [pictures are lost](bugs/joined-slot-is-not-made-from-disk.md).
+- [Some pushes that are replaced before they have an anchor](bugs/push-replaced-before-its-anchor.md) are not aired.
 - If the size changes at the reconnect and a track has a `preset`, the absence ends with one frame of the old push's last keyframe.
 
 ## A second reading
@@ -78,3 +77,26 @@ Standing still needs no decision, since the sites' times are compared anyway whe
 The first gaps of such an absence are listed later by as much. A sender that returns with its old timestamps keeps its anchor, and wins nothing.
 
 A join used to set the decision's `Lead`, which moved the norm for good. That rule is deleted.
+
+On a cluster with a copied track, 13 pushes by RTMP lost none of 2,153 pictures in the recording. Eight of the reconnects were immediate, and three came after 7.5 s. That is one run, on a busy machine.
+
+## Joining from disk
+
+[A replay](bugs/joined-slot-is-not-made-from-disk.md) could have restamped the earlier push's units into the later time base. But pieces end between bytes and not between units, so some would get the wrong shift.
+It runs the live feed's own holding instead, which also covers a change of codec or size. The rule that a run which lags is not held is deleted.
+
+Two guesses were wrong. Recalling anchors for every feed let a restarted site make a slot's pictures from one input when its sound was from the other, so only feeds that conceal do it.
+And the last piece on disk is not always the push's last, so padding after it remade an aired slot from one picture.
+
+## Pushes that wait together
+
+Only the last option was built.
+
+| Option | Verdict |
+|---|---|
+| Report the oldest time base that waits, and then the next | A site that was cut off would ask for an old push while the others placed the newest from where they first saw it. Its backlog of that one, which airs today, would be lost. |
+| Restamp the waiting push to end where the next begins | After a long absence it would air far from its time, and perhaps outside its blackout. |
+| Carry every waiting time base in reports and decisions | It is the whole cure, and changes four messages. |
+| **Extend the newest one's join back** | Chosen. The decided first slot is the oldest push's place, and the others follow in whole segments. No message changes, and the newest push is placed as before. |
+
+The price is that each waiting push is padded to whole segments, and that the newest may be moved by up to one to make room. [Some cases are left](bugs/push-replaced-before-its-anchor.md).

@@ -10,12 +10,11 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [dashjs-waits-after-joining](dashjs-waits-after-joining.md) | dash.js waits for a moment if it joins just before a Period |
 | [dying-slot-is-late-beside-a-tiebreaker](dying-slot-is-late-beside-a-tiebreaker.md) | Beside a tiebreaker, the slot in which a site dies is later on narrow links |
 | [hlsjs-retries-a-gaps-parts](hlsjs-retries-a-gaps-parts.md) | hls.js stalls on the saved parts of a segment that is a gap |
-| [joined-slot-is-not-made-from-disk](joined-slot-is-not-made-from-disk.md) | A slot in which two time bases meet lacks pictures if it cannot be made from memory |
 | [match-ending-in-a-hold-stays-off](match-ending-in-a-hold-stays-off.md) | A match that ends during a recovery's hold stays off until the absent store returns |
 | [lost-part-stalls-players](lost-part-stalls-players.md) | A part that every site loses stalls low-latency players |
 | [overload-stalls-too-many-channels](overload-stalls-too-many-channels.md) | As an overload begins, more channels stall than must |
 | [protected-slate-stalls-busy-players](protected-slate-stalls-busy-players.md) | On a busy machine, Shaka and dash.js can stall on a protected channel with a slate |
-| [push-replaced-before-its-anchor](push-replaced-before-its-anchor.md) | A push that is replaced before it has an anchor is not aired |
+| [push-replaced-before-its-anchor](push-replaced-before-its-anchor.md) | Some pushes that are replaced before they have an anchor are not aired |
 | [push-in-an-election-loses-its-start](push-in-an-election-loses-its-start.md) | An event loses the start of a push that comes while the control log has no leader |
 | [rare-seeds-late](rare-seeds-late.md) | A simulated run now and then passes three segments, for a reason that is not known |
 | [shaka-stops-fetching-after-a-lost-part](shaka-stops-fetching-after-a-lost-part.md) | After a lost part, Shaka rarely stops fetching sound for a window |
@@ -942,6 +941,7 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [late-sender-loses-pictures](late-sender-loses-pictures.md) | A sender that stalled and stayed late lost its pictures up to a keyframe |
 | [late-feed-loses-pictures](late-feed-loses-pictures.md) | A feed that did not conceal lost pictures if it stalled and stayed late |
 | [copied-reconnects-add-up](copied-reconnects-add-up.md) | A copied track skipped a segment after a few reconnects |
+| [joined-slot-is-not-made-from-disk](joined-slot-is-not-made-from-disk.md) | A slot in which two time bases met lacked pictures if it could not be made from memory |
 | [quick-reconnect-loses-pictures](quick-reconnect-loses-pictures.md) | A sender that was back within a segment lost the rest of it |
 | [sender-stays-at-a-cut-off-site](sender-stays-at-a-cut-off-site.md) | A push stayed at a site that was cut off from the others |
 | [hlsjs-skips-an-interstitial](hlsjs-skips-an-interstitial.md) | hls.js could stall at an interstitial, and show no advertisement |

@@ -1,10 +1,17 @@
-# A push that is replaced before it has an anchor is not aired (open)
+# Some pushes that are replaced before they have an anchor are not aired (open)
 
 **Found by** the fix of [a quick reconnect](quick-reconnect-loses-pictures.md). A model's second reading measured it.
 
-**Cause.** An encoder asks for an anchor only for its newest time base. When the next begins, it lets go of the pictures that still wait.
-In the test a push of 9 pictures at 25 a second was lost, and one of 12 was aired, with the next 3 frames later. While two sites' stores are away no anchor comes, so a push of any length between two reconnects is lost to viewers and the recording.
+**Cause.** An encoder asks for an anchor only for its newest time base. So a push of under half a second was lost, and while two sites' stores were away, so was one of any length between two reconnects.
 
-**Why it is open.** The pictures are at hand, and so is their place. Reports and decisions would have to carry every time base that waits, in order, and a replay would have to make the older ones.
+**What is fixed.** Such pushes now [take the first segments of the next one's anchor](../joining-time-bases.md#pushes-that-wait-together), and are made from disk.
 
-**Test.** `TestAPushThatIsReplacedBeforeItHasAnAnchorIsAired` is marked.
+**What is left.** These stay in files:
+
+- A second or later push that waits, if the absences since the first add up to more than about two segments. Only the first one's place is decided, and this one would air too far from where it came.
+- A push shorter than a segment that begins and is replaced while the segment of the push before is held. Room for it would put the channel so far ahead that more pictures are skipped than it has.
+- Any such push of a channel that has a backup input, which may have aired those slots.
+
+**Why it is open.** Each waiting push would need a place of its own in reports and decisions.
+
+**Tests.** `TestAPushThatWaitsBetweenTwoOthersIsAiredAfterALongAbsence` is marked. `TestAPushThatIsReplacedBeforeItHasAnAnchorIsAired` and `TestPushesThatWaitTogetherForAnAnchorAreAired` show what is fixed.
