@@ -14,6 +14,7 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [lost-part-stalls-players](lost-part-stalls-players.md) | A part that every site loses stalls low-latency players |
 | [overload-stalls-too-many-channels](overload-stalls-too-many-channels.md) | As an overload begins, more channels stall than must |
 | [protected-slate-stalls-busy-players](protected-slate-stalls-busy-players.md) | On a busy machine, Shaka and dash.js can stall on a protected channel with a slate |
+| [push-cut-by-a-restart-loses-its-end](push-cut-by-a-restart-loses-its-end.md) | A push that ends while all encoders restart loses its last segment |
 | [push-replaced-before-its-anchor](push-replaced-before-its-anchor.md) | Some pushes that are replaced before they have an anchor are not aired |
 | [push-in-an-election-loses-its-start](push-in-an-election-loses-its-start.md) | An event loses the start of a push that comes while the control log has no leader |
 | [rare-seeds-late](rare-seeds-late.md) | A simulated run now and then passes three segments, for a reason that is not known |

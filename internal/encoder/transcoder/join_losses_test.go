@@ -167,6 +167,21 @@ func TestARestartOfAllEncodersAroundAReconnectCostsNoPicture(t *testing.T) {
 	}
 }
 
+func TestAPushThatEndsWhileAllEncodersRestartKeepsItsLastSegment(t *testing.T) {
+	t.Parallel()
+	r := newReconnects(t, false)
+	r.decideByCopies()
+	r.send(5*perSlot + 15)
+	for i := range r.at {
+		r.stop(i)
+	}
+	r.senders = nil
+	r.run(0, r.frame+2*perSlot)
+	r.a.ahead, r.senders = 1000-r.frame%100, []*sender{r.a}
+	r.send(8 * perSlot)
+	r.expectAllBut(openbug.Expect(t, "push-cut-by-a-restart-loses-its-end", "are not aired"), 5*perSlot, 5*perSlot+15)
+}
+
 // Each long absence is far longer than the quick reconnect before it has put the channel ahead.
 func TestALongAbsenceWinsBackTheTimeThatACopiedReconnectTook(t *testing.T) {
 	t.Parallel()
