@@ -185,6 +185,9 @@ func (rec *recorder) openPiece() {
 	}
 }
 
+// followsRestart reports whether the piece is its process's first, which is numbered by its time.
+func (p *piece) followsRestart() bool { return p.label.Number == p.label.Began.UnixMilli() }
+
 func (rec *recorder) closePiece() {
 	if len(rec.data) == 0 {
 		return

@@ -268,6 +268,10 @@ func (p *replay) open(data []byte) {
 	if p.last != nil && next.label.Number != p.last.label.Number+1 || len(data) == 0 {
 		f.now.Mono = p.clock
 		f.receive(mpegts.Hole(math.MaxInt64))
+		if f.conceals() && f.video != nil && len(data) > 0 && !next.followsRestart() {
+			f.loss(f.video) // the pieces between have aired, so their slots are not to be concealed
+			f.breakOff()
+		}
 	}
 	if p.last != nil {
 		if p.last.label.EndsPush {
