@@ -8,14 +8,12 @@ The watch then found it in the live window. The judge does not rule on it, but c
 
 **Wrong guess.** That the cheaper rig had made it so. In a pair of runs side by side, its source was running 1.7 s before the start, and that of `6de71d87` 2.2 s. A node's start-up before it reads its file takes about 78 ms of processor time in both.
 
-**Fix.** If a live window has a gap once the cluster publishes, the drill makes the cluster anew with 8 s more before the start, and then with 24 s. That is before any fault or watch, and no limit or count has changed.
-The third try goes on regardless, so a product that always begins with a gap still fails. One that does so now and then would not. Scenarios with `age` or `dropouts` ask for gaps, and have one try.
+**Not changed.** The gap is right, and drills need a machine on which their nodes start in time.
+
+**Taken back.** For a while the drill made its cluster anew, with a later start, if a live window had a gap before the first fault. That would also have passed a product that begins with a gap now and then.
+A sound form would go by when the source and the encoders really began.
 
 **What failed.** Waiting until the gaps had left the live window. Viewers who rewind still found them, in nine runs of ten.
-
-**Not chosen.** A longer lead for every drill, which slows them all and is still a guess. Leaving earlier slots out of the count, which changes the judge for the rig's fault.
-
-**Test.** `TestAScenarioSeesNoGapOfASourceThatStartedLate`
 
 ## The avoidable gaps of the same day
 

@@ -80,21 +80,6 @@ func (c *Cluster) AwaitLive(ctx context.Context) error {
 	return c.Processes.Failure()
 }
 
-// HasGaps reports whether some live window has a gap. Call it after AwaitLive.
-func (c *Cluster) HasGaps(ctx context.Context) (bool, error) {
-	creds, err := pki.Load(c.Config.Credentials, pki.OperatorName)
-	if err != nil {
-		return false, err
-	}
-	for _, p := range c.Processes.Of("packager") {
-		gapped, err := c.awaitEdges(ctx, creds, p, c.Config.ShareOf(p.Name).Channels, time.Now().Add(-startsSoon))
-		if len(gapped) > 0 || err != nil {
-			return len(gapped) > 0, err
-		}
-	}
-	return false, nil
-}
-
 // showsEverything reports whether anyone may ask /live/ for any track's newest segment.
 func showsEverything(c *config.Cluster) bool {
 	live, served := c.Output(config.LiveOutput)

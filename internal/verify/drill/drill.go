@@ -31,10 +31,6 @@ const beat = 2 * time.Second
 // setUpEach is about how long an observer takes to prepare for one channel.
 const setUpEach = 200 * time.Microsecond
 
-// extraLeads put off the channels' start in each try to bring a cluster up. On a busy machine the nodes may miss it, and
-// the gaps that follow are none of the scenario's. The last try goes on regardless, so gaps with another cause still show.
-var extraLeads = [...]time.Duration{0, 8 * time.Second, 24 * time.Second}
-
 // Drill is one run of a scenario.
 type Drill struct {
 	Scenario *scenario.Scenario
@@ -60,28 +56,12 @@ func (d *Drill) RunHere(ctx context.Context, binary, dir string) (report *Report
 			err = errors.Join(err, d.tidy(dir, report != nil && report.Clean()))
 		}
 	}()
-	asksForGaps := d.Scenario.Age > 0 || d.Scenario.Dropouts
-	for try := 0; ; try++ {
-		start, isLast := local.StartOf(d.Scenario.Channels).Add(extraLeads[try]), try == len(extraLeads)-1
-		report, err = d.runIn(ctx, binary, dir, start, !asksForGaps && !isLast)
-		if !errors.Is(err, errBeganWithGaps) {
-			return report, err
-		}
-		fmt.Fprintln(d.Progress, "The channels began with gaps. Starting again, with more time for the nodes to come up.")
-		if err := clearFolder(dir); err != nil {
-			return nil, err
-		}
-	}
-}
-
-// runIn makes the cluster in an empty folder, with channels that begin at start, and runs the scenario on it.
-func (d *Drill) runIn(ctx context.Context, binary, dir string, start time.Time, mustBeginWhole bool) (*Report, error) {
 	port, reservation, err := local.ReservePorts()
 	if err != nil {
 		return nil, err
 	}
 	defer reservation.Close()
-	c, err := d.Scenario.Generate(dir, port, start)
+	c, err := d.Scenario.Generate(dir, port, local.StartOf(d.Scenario.Channels))
 	if err != nil {
 		return nil, err
 	}
@@ -106,7 +86,7 @@ func (d *Drill) runIn(ctx context.Context, binary, dir string, start time.Time, 
 	defer st.Processes.Kill()
 	fmt.Fprintf(d.Progress, "Seed %d. Starting %d processes for %d channels in %s.\n", d.Scenario.Seed, len(st.Processes), len(c.Channels), dir)
 	st.Waiting = d.Progress
-	if err := st.open(ctx, mustBeginWhole); err != nil {
+	if err := st.open(ctx); err != nil {
 		return nil, err
 	}
 	return d.run(ctx, st.Config, steps, st)

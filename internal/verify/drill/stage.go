@@ -115,23 +115,14 @@ func (st *stage) viewFrom(place string) *config.Cluster {
 	return &c
 }
 
-var errBeganWithGaps = errors.New("the channels began with gaps")
-
-// open starts every node and waits until the cluster publishes. If it must be whole, a gap by then is errBeganWithGaps.
-func (st *stage) open(ctx context.Context, mustBeWhole bool) error {
+// open starts every node and waits until the cluster publishes.
+func (st *stage) open(ctx context.Context) error {
 	if err := st.Processes.Start(); err != nil {
 		return err
 	}
 	ctx, cancel := context.WithTimeout(ctx, startTimeout)
 	defer cancel()
-	if err := st.AwaitLive(ctx); err != nil || !mustBeWhole {
-		return err
-	}
-	hasGaps, err := st.HasGaps(ctx)
-	if hasGaps {
-		return errBeganWithGaps
-	}
-	return err
+	return st.AwaitLive(ctx)
 }
 
 // noteCrashes looks for nodes that have ended unasked.
@@ -172,13 +163,4 @@ func emptyFolder(dir string) (string, error) {
 		return "", err
 	}
 	return filepath.Abs(dir)
-}
-
-// clearFolder deletes all that is in dir. The folder stays, since it may be a link or a mount point.
-func clearFolder(dir string) error {
-	entries, err := os.ReadDir(dir)
-	for _, entry := range entries {
-		err = errors.Join(err, os.RemoveAll(filepath.Join(dir, entry.Name())))
-	}
-	return err
 }

@@ -1,3 +1,0 @@
-about: One channel, and nothing goes wrong.
-duration: 4s
-channels: 1
