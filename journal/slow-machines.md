@@ -20,7 +20,37 @@ The scenario's stalls read 38 to 52%. Healthy nodes were found slow only in the 
 
 In one run of a group on separate machines, a store's host had 33% of its time stolen, and read 0 to 3%. That time came in short pieces, and 8 to 19% was still counted once the store was dead.
 Its channels' median, p99 and p99.9 were 177, 276 and 363 ms, against 159, 237 and 273 on the site's other store. So it was hardly slow, and kept them. That run's tail came in the ten seconds after a site's loss and return,
-alike for all channels and packagers, while the stores that carried it had at most 11% stolen. **No real host has yet been seen to pass the threshold.**
+alike for all channels and packagers, while the stores that carried it had at most 11% stolen.
+
+## When a store or encoder is left
+
+The first rule was 25% stalled for 10 s, which came from the scenario. A run on 73 machines then had the very case that it was for, and it did nothing. These are that run's 30 stores and the earlier run's 6.
+Lags are to a slot's first listing anywhere, in each 10 s after the first, by the stores that a channel started on.
+
+| Store | Stolen | Stalled | Its channels' median and p99, ms |
+|---|---|---|---|
+| Most | Bursts of up to 68% | 0 to 3%, with single readings of up to 11 | About 150 and 200 to 450 while all sites were up |
+| The earlier run's | 33% throughout | 0 to 3% | Up to 172 and 309 |
+| A control member, for 20 s of a site's loss | 11 to 19% | 7 to 9% | 253 and 964, against 180 and 351 on the other store of its group and site |
+| The slow one | 45 to 69% throughout | 10 to 25% | Up to 280, and 664 to 2,387 |
+
+So the measure was right, and tells the costly hosts apart where stolen time does not. The mistake was to read it as the share of slots that suffer. A slot waits for a node many times, and one stall makes it late.
+The slow store also went from 239 channels to 283, since new channels kept off only dead and sick nodes.
+
+The rule now counts late slots, in `mend/pace.go`. Each report's stalled share, less three times that of the site's quickest, gives the chance that one of ten wake-ups meets a stall. What passes 30% adds up, and at 5 s' worth of slots the node is left.
+No second counts for more than one, so a burst of under 7 s is never enough. From half of that until its rest is over, the node is *shunned*: new channels and evening out keep off it.
+The ten is an estimate. It and the 30% were chosen on these same records, and no other run has checked them. The 25% still decides for packagers, whose measure includes their own load and reads 4 to 20% when they are well. It also names nodes when all are slow.
+
+The records have only an average every 10 s, so `pace_test.go` draws the reports behind them, with the spread that the slow store's averages imply.
+
+| Replayed | First rule | Now |
+|---|---|---|
+| The slow store still has channels after 30 s | 38 of 40 draws | 5 of 300. The median is 22 s, and the worst 42 |
+| One of six hosts with bursts is left within 100 s | 0 of 40 | 10 of 300 |
+| Ten minutes of 2, 10 or 40 hosts that all stall alike, at 5 to 30% | Moves in 5 of 12 cases, up to 108 | None. In 160 more draws, 2 had moves, both with 40 hosts at 30% |
+
+A lower fixed threshold was tried on the same shapes. It found the slow store as soon, but among ten hosts that stalled alike, noise made one seem three times quicker in most runs.
+For the same reason the yardstick is the worse of a short and a long average, and in a large site it is the quickest tenth's. The mean wait would be a more direct cost than the share, but no run has recorded it.
 
 ## What is done about it
 
@@ -73,6 +103,9 @@ With 10,000 channels and a slow host at each site, the round that decides 1,500 
 - A channel whose two owners are both slow keeps them if over a quarter of the region is slow.
 - What a proxy gains by the change of first owner is shown only by the plan. One attempt to time its fetches was too noisy to show a difference.
 - A control member stays on a slow store.
+- If nine in ten of a large site's stores are slow, none is left.
+- A store or encoder that stalls from its own load is left like any other, if a neighbour is idle. The rests limit how often.
+- The present rule has not yet run on separate machines. The drills above were made with the first.
 
 ## A second reading
 

@@ -72,3 +72,22 @@ func TestNewStoresThatVoteOnABookingAreCalledOffOneSiteAtATime(t *testing.T) {
 	c.admin().expect(200, "POST /v1/apply", replacing("a"))
 	c.admin().expect(200, "POST /v1/apply", replacing())
 }
+
+func TestAMatchKeepsOffASlowHostUnlessNoOtherAdmitsIt(t *testing.T) {
+	for busy, want := range map[float64]string{0: "a-store-0", 2.5: "a-store-1"} {
+		c := newCluster(t, planText(2, ""))
+		c.outlive()
+		for _, m := range c.members {
+			m.Loads.Look(c.time(), func(r *load.Room) {
+				r.Shun("a-store-1", true)
+				for range 5 * load.Smoothing {
+					r.Hear("a-store-0", load.Report{Cores: 4, Busy: busy})
+				}
+			})
+		}
+		c.operator().create("match", `, "group": "g1", "start": `+c.in(time.Minute))
+		if got := c.plan().Channel("match").FirstVoters; got != (config.VoterSet{want, "b-store-1", "c-store-1"}) {
+			t.Errorf("with %v cores of the other in use, its first voters are %v", busy, got)
+		}
+	}
+}

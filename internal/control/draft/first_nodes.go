@@ -21,8 +21,8 @@ func (d *Draft) choosesVoters(e *edit) bool {
 	return e.was == nil || e.was.Fingerprint() != e.is.Fingerprint()
 }
 
-// avoidUnfitNodes assigns a new channel other nodes where its group would give it a store or an encoder that is drained
-// or unwell. It refuses the channel if two dead stores remain.
+// avoidUnfitNodes assigns a new channel other nodes where its group would give it a store or an encoder that is drained,
+// unwell or slow. It refuses the channel if two dead stores remain.
 func (d *Draft) avoidUnfitNodes(e *edit, nodes *config.Topology) (err error) {
 	if !d.choosesVoters(e) {
 		return nil
@@ -74,7 +74,7 @@ func lastVoters(c *config.Cluster, e *edit) (voters config.VoterSet) {
 
 // storeInstead returns the store that should take a new channel in place of the planned one, or "".
 func storeInstead(r *load.Room, c *config.Cluster, e *edit, planned *config.Store) string {
-	if planned == nil || !planned.Drain && !isAvoided(r, c, planned.Name) {
+	if planned == nil || !planned.Drain && !isAvoided(r, c, planned.Name) && !isShunned(r, c, planned.Name) {
 		return ""
 	}
 	takers := load.Takers(c, planned.Site, r.Now())
@@ -83,7 +83,11 @@ func storeInstead(r *load.Room, c *config.Cluster, e *edit, planned *config.Stor
 			takers = slices.DeleteFunc(takers, func(name string) bool { return name != removal.Stores[planned.Site] })
 		}
 	}
-	store, _ := r.Pick(takers, load.Rest(e.is, r.Now()), load.StoreDemand(c, e.is, e.is.First))
+	during := load.Rest(e.is, r.Now())
+	store, _ := r.Pick(takers, during, load.StoreDemand(c, e.is, e.is.First))
+	if canKeep := !planned.Drain && !isAvoided(r, c, planned.Name); canKeep && r.Admits(store, during, load.Demand{}) != nil {
+		return "" // a slow store is better than a refusal
+	}
 	return store
 }
 
@@ -92,12 +96,17 @@ func isAvoided(r *load.Room, c *config.Cluster, node string) bool {
 	return !c.ManualPlacement && r.Health(node).Unfit()
 }
 
+// isShunned reports whether they keep off it for being slower than others.
+func isShunned(r *load.Room, c *config.Cluster, node string) bool {
+	return !c.ManualPlacement && r.Health(node).Shunned
+}
+
 // encoderInstead is storeInstead for a site's encoder.
 func encoderInstead(r *load.Room, c *config.Cluster, ch *config.Channel, site outcome.Site) string {
 	if !ch.IsCutByCluster() {
 		return ""
 	}
-	if planned := c.Encoder(site, c.EncoderOf(site, ch)); planned == nil || !planned.Drain && !isAvoided(r, c, planned.Name) {
+	if planned := c.Encoder(site, c.EncoderOf(site, ch)); planned == nil || !planned.Drain && !isAvoided(r, c, planned.Name) && !isShunned(r, c, planned.Name) {
 		return ""
 	}
 	var takers []string

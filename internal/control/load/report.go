@@ -31,10 +31,11 @@ const (
 
 	// A node is slow once its Stalled, averaged over about stallSmoothing reports, has been SlowShare or more for slowReports of them.
 	// So one that loses half its time is slow after 10 s, and one that pauses once is not.
+	// A packager then hands over. Far less than that makes slots late at a store or encoder, so package mend compares those with each other.
 	SlowShare                   = 0.25
 	stallSmoothing, slowReports = 5, 7
-	// A slow node's channels go only to one that is stalled this many times less. If all are slow, their hosts share the cause.
-	muchQuicker = 3
+	// MuchQuicker is how many times less a node must be stalled to take a slow one's channels. If all are slow, their hosts share the cause.
+	MuchQuicker = 3
 
 	// MaxReport is the most bytes of a report as JSON.
 	MaxReport = 64 << 10
@@ -105,6 +106,10 @@ type Health struct {
 	Report
 	// Slow says that its work has been waiting steadily.
 	Slow bool
+	// LastStalled is the Stalled of the last report alone.
+	LastStalled float64
+	// Shunned says that it is, or lately was, slower than others of its site. It gets only channels that none of them can take.
+	Shunned bool
 	// Heard is false for a node that has not reported since the member started. It may be down, or run an earlier release.
 	Heard bool
 	// Outlasted says that it went on running while the member restarted. The two did not start together, as after a power cut.
@@ -125,7 +130,7 @@ func (h Health) Unfit() bool { return h.Silent >= SilentAfter || h.Trouble != ""
 
 // Outpaces reports whether another node is slow, and this one much quicker.
 func (h Health) Outpaces(other Health) bool {
-	return other.Slow && other.Stalled >= SlowShare && muchQuicker*h.Stalled < other.Stalled
+	return other.Slow && other.Stalled >= SlowShare && MuchQuicker*h.Stalled < other.Stalled
 }
 
 // Slowness describes a node that is slow.
@@ -142,13 +147,15 @@ type Table struct {
 
 // row has its times by Table.running.
 type row struct {
-	report    Report
-	heard     bool
-	outlasted bool
-	heardAt   time.Duration
-	since     time.Duration // when its present trouble or steadiness began
-	slowFor   int           // in reports; it falls again with each that is not slow
-	slow      bool          // from when slowFor reaches slowReports until it is 0
+	report      Report
+	heard       bool
+	outlasted   bool
+	heardAt     time.Duration
+	since       time.Duration // when its present trouble or steadiness began
+	slowFor     int           // in reports; it falls again with each that is not slow
+	slow        bool          // from when slowFor reaches slowReports until it is 0
+	lastStalled float64
+	shunned     bool
 }
 
 // Tick advances the table's time. Call it several times in each ReportEvery.
@@ -187,6 +194,7 @@ func (t *Table) Hear(node string, report Report) {
 	}
 	r.outlasted = !r.heard && report.Known || r.outlasted && unbroken
 	report.Busy = r.report.Busy + (report.Busy-r.report.Busy)/Smoothing
+	r.lastStalled = report.Stalled
 	report.Stalled = r.report.Stalled + (report.Stalled-r.report.Stalled)/stallSmoothing
 	r.report, r.heard, r.heardAt = report, true, t.running
 	if report.Stalled >= SlowShare {
@@ -195,6 +203,13 @@ func (t *Table) Hear(node string, report Report) {
 		r.slowFor = max(r.slowFor-1, 0)
 	}
 	r.slow = r.slowFor == slowReports || r.slow && r.slowFor > 0
+}
+
+// Shun sets a node's Health.Shunned.
+func (t *Table) Shun(node string, shunned bool) {
+	if r := t.rows[node]; r != nil {
+		r.shunned = shunned
+	}
 }
 
 // Quickest returns the Health of the least stalled of some nodes that is well. If none is, it outpaces nobody.
@@ -225,7 +240,7 @@ func (t *Table) Health(node string) Health {
 	if r == nil {
 		return Health{}
 	}
-	h := Health{Report: r.report, Slow: r.slow, Heard: r.heard, Outlasted: r.outlasted, Silent: t.running - r.heardAt}
+	h := Health{Report: r.report, Slow: r.slow, LastStalled: r.lastStalled, Shunned: r.shunned, Heard: r.heard, Outlasted: r.outlasted, Silent: t.running - r.heardAt}
 	switch {
 	case h.Well():
 		h.Steady = t.running - r.since

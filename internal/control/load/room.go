@@ -147,22 +147,24 @@ func (r *Room) Unwell(node string) error {
 	return fmt.Errorf("%s has not reported for %s", node, h.Silent.Round(time.Second))
 }
 
-// Pick gives a demand to the least busy of some nodes that is well and has room for it. Of equals it takes the first.
+// Pick gives a demand to the least busy of some nodes that is well and has room for it. Of equals it takes the first, and a shunned one comes last.
 // If there is none, the error says why the nearest miss was one.
 func (r *Room) Pick(nodes []string, during Period, need Demand) (string, error) {
 	var best string
 	var least float64
+	var bestIsShunned bool
 	var full, unwell error
 	for _, node := range nodes {
 		sickness, shortage := r.Unwell(node), r.Fits(node, during, need)
-		share := r.Share(node, during, need)
+		share, isShunned := r.Share(node, during, need), r.Health(node).Shunned
 		switch {
 		case sickness != nil:
 			unwell = cmp.Or(unwell, sickness)
 		case shortage != nil:
 			full = cmp.Or(full, shortage)
-		case best == "" || share < least:
-			best, least = node, share
+		case isShunned && !bestIsShunned && best != "":
+		case best == "" || share < least || bestIsShunned && !isShunned:
+			best, least, bestIsShunned = node, share, isShunned
 		}
 	}
 	if best == "" {

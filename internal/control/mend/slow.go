@@ -17,9 +17,6 @@ import (
 )
 
 const (
-	// A node that has been outpaced must be quick for firstRest before it gets any channel that could stay where it is. That grows fourfold
-	// with each further spell, up to maxSpells of them, until it has been quick for spellMemory.
-	firstRest, maxSpells, spellMemory = time.Minute, 4, 3 * time.Hour
 	// worthLeaving is how long a channel must still have to run.
 	worthLeaving = 30 * time.Second
 	// askAgainAfter spares the stores a question each second about a move that stays unsafe.
@@ -30,35 +27,6 @@ const (
 type attempt struct {
 	until    time.Duration // by Watch.running
 	underWay bool
-}
-
-// spells is a node's history of being outpaced: slow while another of its site and role is much quicker. When all are slow, none is.
-type spells struct {
-	count   int
-	lasts   bool          // the node has been slow ever since the newest began
-	endedAt time.Duration // by Watch.running
-}
-
-// observePace compares some nodes that could take each other's channels.
-func (w *Watch) observePace(room *load.Room, names []string) {
-	quickest := room.Quickest(names)
-	for _, name := range names {
-		n, s := w.nodes[name], &w.nodes[name].spells
-		if !s.lasts && quickest.Outpaces(n.Health) {
-			s.count, s.lasts = min(s.count+1, maxSpells), true
-		}
-		if s.lasts {
-			s.lasts, s.endedAt = n.Slow, w.running
-		} else if w.running-s.endedAt >= spellMemory {
-			s.count = 0
-		}
-	}
-}
-
-// Quick reports whether a store or encoder is not slow, and has not been outpaced lately.
-func (w *Watch) Quick(name string) bool {
-	n := w.nodes[name]
-	return n != nil && !n.Slow && (n.spells.count == 0 || w.running-n.spells.endedAt >= firstRest<<(2*(n.spells.count-1)))
 }
 
 // DecideSlow returns the reassignments that take channels off slow nodes. The caller makes those that the channels' stores say are safe: see IsSafe.
@@ -72,7 +40,7 @@ func (m *Mender) DecideSlow(room *load.Room) (due []draft.Reassignment) {
 			m.slowPaces[site] = rate.NewLimiter(sitePace, siteBurst)
 		}
 		for _, name := range slices.Concat(storesOf(room.Nodes.Sites[site]), encodersOf(room.Nodes.Sites[site])) {
-			if m.nodes[name] != nil && m.nodes[name].Slow && m.isWitness(name) && m.Failure(name) == "" {
+			if m.nodes[name] != nil && m.nodes[name].pace.outpaced && m.isWitness(name) && m.Failure(name) == "" {
 				r := relief{Mender: m, room: room, site: site, failed: name, reason: m.nodes[name].Slowness(name), disk: map[string]int64{}}
 				due = append(due, r.leaveSlow()...)
 			}
@@ -116,7 +84,7 @@ func moveTakes(ch *config.Channel) time.Duration { return config.MinNotice + 2*c
 // isRefuge reports whether a node would be a lasting gain. A host's stores stall together, so one slow one speaks for them all.
 func (r *relief) isRefuge(name string) bool {
 	hostIsSlow := slices.ContainsFunc(r.room.Neighbours(name), func(s config.Store) bool { return !r.Quick(s.Name) })
-	return r.Trusted(name) && r.Quick(name) && !hostIsSlow && r.nodes[name].Outpaces(r.nodes[r.failed].Health)
+	return r.Trusted(name) && r.Quick(name) && !hostIsSlow && lateShare(r.nodes[r.failed].Stalled, r.nodes[name].yardstick()) > toleratedShare
 }
 
 // mustWait reports whether a move has just been tried, or one is under way at another site. A site's store and encoder may move together.

@@ -49,7 +49,7 @@ type node struct {
 	sickness string
 	isSick   bool            // from when sickFor reaches sickAfter until it has halved
 	lapses   []time.Duration // its own restarts, absences and sicknesses, and not its whole site's
-	spells   spells
+	pace     pace
 }
 
 func (n *node) inTouch() bool { return n.Heard && n.Silent < load.SilentAfter }
@@ -75,8 +75,8 @@ func (w *Watch) Observe(room *load.Room) {
 				w.nodes[name].soundAt = w.running
 			}
 		}
-		w.observePace(room, storesOf(site))
-		w.observePace(room, encodersOf(site))
+		w.observePace(room, storesOf(site), passed)
+		w.observePace(room, encodersOf(site), passed)
 	}
 	for _, n := range w.nodes {
 		for _, heard := range n.Hears {

@@ -96,7 +96,7 @@ func (m *member) leaveSlow(ctx context.Context) {
 		var due []draft.Reassignment
 		m.loads.Look(m.Now(), func(room *load.Room) {
 			if leads && room.Nodes != nil {
-				due, slow = m.mending.mender.DecideSlow(room), room.SlowNodes()
+				due, slow = m.mending.mender.DecideSlow(room), m.mending.mender.SlowNodes(room)
 			}
 		})
 		m.mending.slow.Store(&slow)

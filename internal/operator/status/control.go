@@ -85,7 +85,7 @@ func describeSlow(stalled map[string]float64) string {
 	if len(nodes) > named {
 		items = append(items, fmt.Sprintf("and %d more in `lockstep load`", len(nodes)-named))
 	}
-	return "some nodes are slow, and wait for their processors for much of the time: " + strings.Join(items, ", ")
+	return "some nodes are slow, and wait for their processors for this share of the time: " + strings.Join(items, ", ")
 }
 
 // checkControl leaves a lack of any quorum to Control, which reports it once.
