@@ -52,6 +52,9 @@ The records have only an average every 10 s, so `pace_test.go` draws the reports
 A lower fixed threshold was tried on the same shapes. It found the slow store as soon, but among ten hosts that stalled alike, noise made one seem three times quicker in most runs.
 For the same reason the yardstick is the worse of a short and a long average, and in a large site it is the quickest tenth's. The mean wait would be a more direct cost than the share, but no run has recorded it.
 
+One drill had the scenario's stalls cut to a fifth, which read 16%, on a machine with a load average near 380. The encoder was left after 20 s. **The store was not left in 56 s.**
+That is as designed if its one neighbour read over 4%, but the readings were not kept. There were no gaps or bad slots.
+
 ## What is done about it
 
 A stall delays every channel alike, so shedding some would not make the rest quicker. A slow node therefore gives up all of them in one round, to the four least busy nodes that are three times quicker.
@@ -105,7 +108,7 @@ With 10,000 channels and a slow host at each site, the round that decides 1,500 
 - A control member stays on a slow store.
 - If nine in ten of a large site's stores are slow, none is left.
 - A store or encoder that stalls from its own load is left like any other, if a neighbour is idle. The rests limit how often.
-- The present rule has not yet run on separate machines. The drills above were made with the first.
+- The present rule has not yet run on separate machines. The drills under "Measured" were made with the first.
 
 ## A second reading
 
