@@ -65,3 +65,8 @@ The price is in the third row: a poll that finds no lease at its proxy less ofte
 
 Rows are not held back for batching. That would add lag, and with 40 packagers in a region two of them share too few channels to fill a batch.
 What still grows with a region is heartbeats: five a second each way for every owner that a packager is a proxy of.
+
+## The question for five groups again
+
+The rule for leaving a slow host was fitted to the records of those two runs, and a guest's cost was cut by counts in a test. On machines that neither has seen:
+does the rule leave the slow hosts and no others, and do packagers take fewer cores? Each of the other two sites is lost once.
