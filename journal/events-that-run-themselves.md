@@ -12,7 +12,7 @@ A channel's first slot is part of its fingerprint, so it must be known before an
 | A booking with no first slot | Every rule of the plan, and every node, assumes one. |
 | **Park the first slot at the last moment, and move it when the push comes** | Chosen. Moving a booking's start exists, with its guards against stores that miss it. A venue that never pushes needs no rule: the booking airs a gap and ends. |
 
-The new start is in the past, by up to 3 s, since a gateway keeps 4 s of packets. The usual notice would lose the first 1 to 3 s of every match. It is safe because no node has made anything of those slots.
+The new start is in the past. At first that was by up to 3 s, since a gateway keeps 4 s of packets, but encoders now [keep the push](bugs/push-in-an-election-loses-its-start.md) until there is a leader. The usual notice would lose the first 1 to 3 s of every match. It is safe because no node has made anything of those slots.
 The guess was that stores would give such slots up before the encoders had them. They did not: in the cluster test both such events have every picture from the first, over RTMP and SRT.
 
 ## Ending after a silence

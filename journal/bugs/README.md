@@ -16,7 +16,6 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [protected-slate-stalls-busy-players](protected-slate-stalls-busy-players.md) | On a busy machine, Shaka and dash.js can stall on a protected channel with a slate |
 | [push-cut-by-a-restart-loses-its-end](push-cut-by-a-restart-loses-its-end.md) | A push that ends while all encoders restart loses its last segment |
 | [push-replaced-before-its-anchor](push-replaced-before-its-anchor.md) | Some pushes that are replaced before they have an anchor are not aired |
-| [push-in-an-election-loses-its-start](push-in-an-election-loses-its-start.md) | An event loses the start of a push that comes while the control log has no leader |
 | [rare-seeds-late](rare-seeds-late.md) | A simulated run now and then passes three segments, for a reason that is not known |
 | [shaka-stops-fetching-after-a-lost-part](shaka-stops-fetching-after-a-lost-part.md) | After a lost part, Shaka rarely stops fetching sound for a window |
 | [slow-start-in-quick-turns](slow-start-in-quick-turns.md) | When stores restart in quick turns on a busy machine, live manifests are late or answer 503 |
@@ -947,3 +946,4 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [sender-stays-at-a-cut-off-site](sender-stays-at-a-cut-off-site.md) | A push stayed at a site that was cut off from the others |
 | [hlsjs-skips-an-interstitial](hlsjs-skips-an-interstitial.md) | hls.js could stall at an interstitial, and show no advertisement |
 | [split-outputs-can-be-late](split-outputs-can-be-late.md) | An output that splits could be later than promise 5 allows |
+| [push-in-an-election-loses-its-start](push-in-an-election-loses-its-start.md) | An event lost the start of a push that came while the control log had no leader |

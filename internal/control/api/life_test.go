@@ -16,7 +16,6 @@ import (
 	"lockstep/internal/plan/config"
 	"lockstep/internal/plan/document"
 	"lockstep/internal/protocol/voterset"
-	"lockstep/test/openbug"
 )
 
 const (
@@ -253,8 +252,7 @@ func TestAnEventStartsWithAPushThatCameWhileNoMemberLed(t *testing.T) {
 	if start.IsZero() {
 		t.Fatal("it has not started")
 	}
-	lost := openbug.Expect(t, "push-in-an-election-loses-its-start", "after its push")
 	if late := start.Sub(c.time().Add(-ago)); late > 0 {
-		lost.Errorf("it starts %v after its push", late)
+		t.Errorf("it starts %v after its push", late)
 	}
 }

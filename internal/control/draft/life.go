@@ -11,10 +11,6 @@ import (
 	"lockstep/internal/plan/config"
 )
 
-// ReachesBack is how long before the present a push may start its channel. A gateway keeps a push's packets for longer,
-// and the first segment is still listed in time.
-const ReachesBack = 3 * time.Second
-
 // Life returns a channel's, and makes the change depend on it.
 func (d *Draft) Life(name string) state.Life {
 	life := d.state.Life(name)
@@ -49,14 +45,15 @@ func (d *Draft) finishMilestones(nodes *config.Cluster) {
 	}
 }
 
-// StartWithPush starts a channel that awaits one, with the segment in which it came. From then on its keys are an ordinary channel's.
+// StartWithPush starts a channel that awaits one, with the segment in which it came, since when its encoders have kept it.
+// From then on its keys are an ordinary channel's.
 func (d *Draft) StartWithPush(name string, cameAgo time.Duration) error {
 	record, ch, err := d.parsed(name)
 	if err != nil || !ch.AwaitsPush() || d.hasStarted(ch) {
 		return err
 	}
 	joined := ch.Joined()
-	start := joined.Start(max(joined.SlotAt(d.now.Add(-min(cameAgo, ReachesBack))), joined.EarliestSlot()))
+	start := joined.Start(max(joined.SlotAt(d.now.Add(-cameAgo)), joined.EarliestSlot()))
 	keys := record.Keys.Keys()
 	keys["start"] = timeText(start)
 	delete(keys, "start_with_push")

@@ -49,6 +49,7 @@ type Transcoder struct {
 	replay   *replay // the one under way, or nil
 	isOld    func(store string) bool
 	maxSkew  time.Duration
+	parked   anchor.Follower // takes the stores' answers while the channel awaits its start
 }
 
 // common is what a channel's feeds share.
@@ -70,11 +71,15 @@ type common struct {
 
 // New returns a Transcoder. Call Configure next.
 func New(o Options, now timeline.Instant) *Transcoder {
-	t := &Transcoder{common: common{out: o.Out, launch: o.Launch, examine: o.Examine, now: now, follower: anchor.NewFollower(o.Seed)}, site: o.Site, log: o.Log, isOld: o.IsOld}
+	t := &Transcoder{common: common{launch: o.Launch, examine: o.Examine, now: now, follower: anchor.NewFollower(o.Seed)}, site: o.Site, log: o.Log, isOld: o.IsOld}
 	t.tape, t.unaired = o.Tape, &unaired{}
 	t.resuming, t.losingSound = t.fillBeforeResuming, t.yieldLostSound
-	o.Out.Observe, o.Out.Hear, o.Out.OnAir = t.follower.Report, t.hear, t.isOnAir
+	t.sendTo(o.Out)
 	return t
+}
+
+func (t *Transcoder) sendTo(out *uploader.Channel) {
+	t.out, out.Observe, out.Hear, out.OnAir = out, t.follower.Report, t.hear, t.isOnAir
 }
 
 // Configure follows a change of the plan that leaves the channel's fingerprint as it was.
@@ -138,6 +143,10 @@ func (t *Transcoder) End(at config.FeedAddress, now timeline.Instant) {
 
 // hear takes a store's reply to a progress report.
 func (t *Transcoder) hear(store string, reply wire.Reply) {
+	if t.AwaitsStart() {
+		t.parked.Hear(reply.Anchors, t.now.Mono)
+		return
+	}
 	if t.isOld(store) {
 		t.follower.Assume(t.cfg, t.maxSkew, t.now)
 	}
@@ -199,7 +208,9 @@ func (t *Transcoder) Tick(now timeline.Instant) {
 }
 
 // IsAlone reports whether the site's store reaches no other site, if the channel is pushed.
-func (t *Transcoder) IsAlone() bool { return t.follower.IsAlone(t.now.Mono) }
+func (t *Transcoder) IsAlone() bool {
+	return t.follower.IsAlone(t.now.Mono) || t.parked.IsAlone(t.now.Mono)
+}
 
 // Active returns the input that is on air.
 func (t *Transcoder) Active() anchor.Input { return t.switches.At(t.cfg.Segment.Into(t.channelNow())) }

@@ -37,6 +37,8 @@ type unaired struct {
 	lost      trackSlots // gaps, by the stores' word
 	madeFrom  [2]slots   // by input: those of which this site has made any track
 	reviewAt  time.Duration
+
+	awaitsStart bool // as of the last review; see start.go
 }
 
 func (u *unaired) noteMade(f *feed, track int, n timeline.Slot) {
@@ -86,9 +88,14 @@ func (t *Transcoder) review(why occasion) {
 	u, current := t.unaired, t.timeTeller().current()
 	var lacking, overdue, undecided, owed, awaited trackSlots
 	making := t.making()
+	t.noteWait()
 	for i, track := range t.cfg.Tracks {
-		if from, until := t.cfg.Span(i); track.Kind != config.Text {
-			lacking[i] = span.Range(max(from, t.cfg.First), min(until, t.cfg.End)).Minus(u.settled[i])
+		from, until := t.cfg.Span(i)
+		if u.awaitsStart {
+			from = t.cfg.EarliestSlot()
+		}
+		if track.Kind != config.Text {
+			lacking[i] = span.Range(from, min(until, t.cfg.End)).Minus(u.settled[i])
 		}
 		if why == deleted { // nobody wants its live slots
 			lacking[i] = lacking[i].Minus(span.Range(current-t.cfg.Slots(1), config.Forever))
@@ -118,7 +125,9 @@ func (t *Transcoder) review(why occasion) {
 	if why != moved { // otherwise no slot is to come from here
 		kept = kept.Intersect(span.Range(0, current))
 	}
-	t.out.SetUnmade(awaited[:len(t.cfg.Tracks)], asks.Intersect(kept))
+	if !u.awaitsStart { // otherwise no store has those slots
+		t.out.SetUnmade(awaited[:len(t.cfg.Tracks)], asks.Intersect(kept))
+	}
 }
 
 // making returns the slots that the live runs owe.

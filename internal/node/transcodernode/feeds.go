@@ -80,7 +80,7 @@ func (f *Feeds) Reconfigure(ctx context.Context, c *config.Cluster) {
 		}
 		key := cfg.Fingerprint()
 		if f.running[key] = before[key]; before[key] == nil {
-			f.running[key] = f.start(ctx, cfg)
+			f.running[key] = f.start(ctx, cfg, before)
 		}
 		f.running[key].cfg = cfg
 		f.running[key].Configure(cfg, c.MaxSourceSkew, c.Tenures(f.Site, cfg))
@@ -94,10 +94,19 @@ func (f *Feeds) Reconfigure(ctx context.Context, c *config.Cluster) {
 	}
 }
 
-func (f *Feeds) start(ctx context.Context, cfg *config.Channel) *feed {
+// start returns the feed of a new fingerprint. If a push has started the channel, that is the one which has kept the push, taken out of before.
+func (f *Feeds) start(ctx context.Context, cfg *config.Channel, before map[uint64]*feed) *feed {
+	out := f.Uploader.Open(cfg)
+	for key, waiting := range before {
+		if waiting.input.Up && waiting.cfg.StartsAs(cfg) && waiting.AwaitsStart() {
+			delete(before, key)
+			waiting.out = out
+			waiting.Start(cfg, out)
+			return waiting
+		}
+	}
 	ctx, stop := context.WithCancel(ctx)
 	log, now := f.Log.With("channel", cfg.Name), timeline.Now()
-	out := f.Uploader.Open(cfg)
 	t := transcoder.New(transcoder.Options{
 		Site: f.Site, Out: out, Tape: f.Tape, Log: log, Seed: rand.Uint32(), IsOld: f.IsOld,
 		Launch:  func(r *transcoder.Run) transcoder.Process { return Launch(ctx, f.Lock, r) },
@@ -173,6 +182,7 @@ func (f *feed) book(now time.Time) (bookings []*booking) {
 	}
 	for address, r := range f.receivers {
 		r.cfg, r.finished, r.holds = f.cfg, f.Finished(), false
+		r.isStarting = f.input.Up && f.AwaitsStart()
 		if slices.Contains(wanted, address) {
 			bookings = append(bookings, &r.booking)
 		}

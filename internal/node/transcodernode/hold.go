@@ -18,6 +18,8 @@ type booking struct {
 	began    time.Time // when this encoder took the channel on
 	finished bool      // the feed has passed the channel's end
 	holds    bool      // set by assignInputs
+
+	isStarting bool // its push has come, and the control log has yet to start it
 }
 
 // assignInputs says which channels hold their inputs now. A channel wants its input from just before its first slot could
@@ -45,7 +47,7 @@ func assignInputs(bookings []*booking, now time.Time, maxSkew time.Duration) {
 }
 
 func (b *booking) wants(now time.Time, margin time.Duration) bool {
-	return !b.isOver(now) && b.offAirBy(now) <= margin
+	return b.isStarting || !b.isOver(now) && b.offAirBy(now) <= margin
 }
 
 // isOver needs the host's clock to agree, since timestamps that have jumped ahead may come back.

@@ -15,6 +15,7 @@ func (f *Feeds) Inputs() inputs.Report { return f.report }
 // noteInput brings a feed's count up to date. Time in which the encoder did not run is no silence.
 func (f *Feeds) noteInput(of *feed, state wire.InputState, now time.Time, elapsed time.Duration) {
 	if of.cfg.EarliestStart().After(now) {
+		of.input = inputs.Input{}
 		return
 	}
 	was, is := of.input, inputs.Input{}
@@ -31,6 +32,9 @@ func (f *Feeds) noteInput(of *feed, state wire.InputState, now time.Time, elapse
 			is.Up = is.Up || of.Receives(address)
 			isKnown = isKnown && r.holds
 		}
+	}
+	if was.Up && of.AwaitsStart() { // the encoder keeps that push, even if it has ended before any leader has heard of it
+		is.Up, is.For = true, max(is.For, was.For+elapsed)
 	}
 	if !is.Up && !was.Up && isKnown {
 		is.For = was.For + min(elapsed, 2*assignEvery)

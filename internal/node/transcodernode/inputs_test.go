@@ -4,8 +4,10 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"lockstep/internal/base/disk/disktest"
 	"lockstep/internal/encoder/tape"
@@ -31,8 +33,8 @@ channels:
   - {name: studio, ladder: small, start: 2020-01-01T00:00:00Z, feed: {input: "udp://%s"}}
 `
 
-// For a while the channel then reads more addresses than it has inputs.
-func TestAnInputIsStillUpWhileThePlanGivesItAnotherAddress(t *testing.T) {
+// newFeeds returns some whose lock the test holds.
+func newFeeds(t *testing.T) *Feeds {
 	input, err := tape.Open(disktest.Memory{}, func() (int64, error) { return 1 << 40, nil })
 	if err != nil {
 		t.Fatal(err)
@@ -42,8 +44,13 @@ func TestAnInputIsStillUpWhileThePlanGivesItAnotherAddress(t *testing.T) {
 		Pushes: gatewaynode.NewClient(nil), Log: slog.New(slog.DiscardHandler),
 	}
 	f.Lock.Lock()
-	defer f.Lock.Unlock()
-	defer f.Close()
+	t.Cleanup(func() { f.Close(); f.Lock.Unlock() })
+	return f
+}
+
+// For a while the channel then reads more addresses than it has inputs.
+func TestAnInputIsStillUpWhileThePlanGivesItAnotherAddress(t *testing.T) {
+	f := newFeeds(t)
 	for _, wantUp := range []bool{false, true} {
 		port, err := net.ListenPacket("udp", "127.0.0.1:0") // the test keeps it, so that nothing else arrives
 		if err != nil {
@@ -60,5 +67,36 @@ func TestAnInputIsStillUpWhileThePlanGivesItAnotherAddress(t *testing.T) {
 		}
 		running := f.running[plan.Channels[0].Fingerprint()]
 		running.Receive(running.Addresses()[0], new(mpegts.Muxer).AppendTables(nil, nil), timeline.Now())
+	}
+}
+
+// No gateway answers here, so to the encoder the push has ended as soon as it has come.
+func TestAPushIsReadAndReportedUntilALeaderStartsItsChannel(t *testing.T) {
+	f, from := newFeeds(t), time.Now().Add(-time.Minute).UTC().Format(time.RFC3339)
+	plan := func(keys string) *feed {
+		text := strings.NewReplacer(`2020-01-01T00:00:00Z, feed: {input: "udp://%s"}`, from+keys+", end_after_silence: 1m, feed: {input: push, key: streamkey-0123456789abcdef}",
+			`"127.0.0.1:2"`, `"127.0.0.1:2", push: "127.0.0.1:9"`).Replace(oneFeed)
+		c, err := config.Parse([]byte(text), t.TempDir())
+		if err != nil {
+			t.Fatal(err)
+		}
+		c.Sites[0].Encoders[0].Push = "" // so that none is called
+		f.Reconfigure(t.Context(), c)
+		return f.running[c.Channels[0].Fingerprint()]
+	}
+	waiting := plan(", start_with_push: true")
+	push := waiting.receivers[waiting.Addresses()[0]]
+	if push.holds || f.Inputs()["studio"].Up {
+		t.Fatalf("before its push it reads: %v, and reports %+v", push.holds, f.Inputs())
+	}
+	waiting.input.Up = true
+	now := timeline.Now()
+	now.Mono += 20 * time.Second
+	f.assign(now)
+	if said := f.Inputs()["studio"]; !push.holds || !said.Up || said.For < 20*time.Second {
+		t.Errorf("with no leader it reads: %v, and reports %+v", push.holds, said)
+	}
+	if started := plan(""); started != waiting || push.stopFetching == nil || f.Inputs()["studio"].Up {
+		t.Errorf("once started it has the same feed: %v, and reports %+v", started == waiting, f.Inputs())
 	}
 }

@@ -83,10 +83,10 @@ func (f *Feeds) onlyThrough(of *feed) string {
 // pushStatus adds to the transcoder's Status what the gateways know. Before the channel reads the push, that is all there is.
 func (f *feed) pushStatus(r *receiver, status transcoder.Status) transcoder.Status {
 	sender, known := f.pushes.Sender(f.keyOf(r.address))
-	switch {
-	case !r.holds && known:
+	switch reads := r.holds && !r.isStarting; {
+	case !reads && known:
 		return transcoder.Status{Detail: sender.String()}
-	case !r.holds:
+	case !reads:
 		return transcoder.Status{}
 	case sender.Ended != "":
 		status.Condition, status.Detail = transcoder.NoPackets, sender.String()

@@ -24,6 +24,16 @@ type Triggers struct {
 // AwaitsPush reports whether the channel is to start with a push, and none has started it.
 func (t Triggers) AwaitsPush() bool { return !t.AwaitsPushFrom.IsZero() }
 
+// StartsAs reports whether next is this channel, which awaits a push, as a push has started it.
+func (ch *Channel) StartsAs(next *Channel) bool {
+	if ch.Name != next.Name || !ch.AwaitsPush() || next.AwaitsPush() {
+		return false
+	}
+	moved := *ch
+	moved.First = next.First
+	return moved.Fingerprint() == next.Fingerprint()
+}
+
 // EarliestSlot returns the first slot from the `start` among the channel's keys.
 func (ch *Channel) EarliestSlot() timeline.Slot {
 	if ch.AwaitsPush() {
