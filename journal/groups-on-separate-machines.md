@@ -16,6 +16,25 @@ Five groups, with 2,500 channels on 73 machines, are the smallest cluster that i
 1. Does a group cost more among five than alone, and for what?
 2. Is there a bad slot when the control members are ordinary stores with channels, and a region has ten packagers?
 
+## The runs
+
+Each is `scenarios/friday-night.yaml` cut down to one group or five, with spread epochs, on machines of 4 virtual cores: two stores at a site and two packagers in a region for each group, and an encoder beside each store.
+The control members were ordinary stores. Links had the profile's round trips, and those between sites carried 2.5 times the bitrate. Archives were in a mock of S3. A store and its encoder died at 70 s, and another site was cut off from 102 to 162 s.
+Traffic went through tunnels that took about as much processor time again, and the machines' speeds differ by up to a factor of two. No datagram was dropped in any run. Lags are p99.9 / worst, in ms, and cores are those of 5 to 65 s.
+
+| Groups; build; seed | Cut off | No fault | Site lost | 30 s from its return | Cores of stores; packagers | Most stolen at a store | Bad slots |
+|---|---|---|---|---|---|---|---|
+| 1; `a6a46f6d`; 688549744 | Brennan Point | 357 / 441 | 837 / 948 | 1,232 / 1,508 | 3.9; 3.0 | 33% | 1 of 78,922 |
+| 5; `e811a465`; 892618166 | Brennan Point | 1,485 / 3,332 | 737 / 1,320 | 728 / 1,125 | 22.3; 26.7 | 41% | 3 of 381,250 |
+| 5; `6040d955`; 166210740 | Ashford | 1,166 / 2,580 | 69,086 / 79,548 | 71,304 / 79,548 | 21.9; 20.4 | 35% | **14,930** of 371,056 |
+
+- **The first run's bad slot** was saved. A store broke off its answer to the judge near the end, by its size because the copy was [overwritten in memory](store-node-cuts.md) as it was sent. Its tail led to the work on [a site's return](a-sites-return.md).
+- **The second run's** were refused keys, and its tail was one slow store. Both are traced below.
+- **In the third,** four slow hosts were left, the last of them while Ashford was away, and live stalled from that moment. Its bad slots were late or refused, and none was an avoidable gap. The run that was to lose Coralline was not made.
+- **Cost** is 6.9 cores for one group, and 9.8 and then 8.5 for each of five, where the target allows 5.5. The packagers' fall is between single runs on different machines.
+
+In the second run, some init segments could not be archived. The mock drops an object that two of its machines are sent at the same moment, which fits the errors. The third run's mock keeps it.
+
 ## Three findings in the five groups' run
 
 ### The 503s were for keys
@@ -39,7 +58,7 @@ The host of `brennan-point-store-3`, in group 3, had 40 to 69% of its time stole
    In the one run that we traced, it became a sender again 6, 10 and 16 s after the routes had left it. Its copy was then slow to cross, it began a ballot for that copy, and it ejected the sound receiver.
    The real stores left no such trace, so it is not shown that they did the same.
 
-Neither is changed. A threshold near 10% for stores would have told this one from the other 29. Packagers need their own, since healthy ones read up to 27% with their ticks' lateness.
+[The rule for slow nodes](slow-machines.md) has since been replaced, and routes are unchanged. A threshold near 10% for stores would have told this one from the other 29. Packagers need their own, since healthy ones read up to 27% with their ticks' lateness.
 It must be tried on a crowded machine too, where healthy nodes have read 16 to 34%. Routes could also keep off a store for as long as it says that it is overloaded and the other two do not.
 
 ### A proxy's cost was in questions, and not in rows
