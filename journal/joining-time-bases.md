@@ -100,3 +100,16 @@ Only the last option was built.
 | **Extend the newest one's join back** | Chosen. The decided first slot is the oldest push's place, and the others follow in whole segments. No message changes, and the newest push is placed as before. |
 
 The price is that each waiting push is padded to whole segments, and that the newest may be moved by up to one to make room. [Some cases are left](bugs/push-replaced-before-its-anchor.md).
+
+### A second reading of these three
+
+A model that had not written them ran 96 random series of reconnects on the fake clock, with copied tracks or parts, and mostly with the stores away. It compared when each picture came with when it aired.
+The three sites made the same bytes in all of them.
+
+- **A waiting push aired up to 4.1 s sooner than it came, or 3.3 s later, and so outside its blackout.** A label now has that distance, and the segments that it reaches beyond a blackout's edge stay in files.
+  The first fix kept the distance in memory, and a restart aired them. Leaving the whole push out would have cost far more pictures.
+- **With parts, 8 of 32 series left a segment without its last part,** so a recording would lack all of it. Pieces reached only a second past their last picture, and a replay could begin with a part that has none.
+  A replaced push's pieces now reach to the segment's end, and the backlog is divided between segments.
+- The [open bug](bugs/push-replaced-before-its-anchor.md) has further forms, which are now marked.
+
+Before those fixes, on a cluster with two stores stopped for 26 s, two channels each lost none of 1,640 pictures in four pushes. One was encrypted, and had parts and a blackout.

@@ -31,6 +31,8 @@ type Label struct {
 	Lacks            uint32       // a bit for each track of which the input had no stream
 	// Anchor is the one that places its last picture, or is zero. Its Until is not kept.
 	Anchor anchor.Anchor
+	// Moved is how much later than it came it airs, in whole milliseconds, if its push was replaced before it had an anchor.
+	Moved time.Duration
 	// EndsPush says that its sender had gone after its last byte.
 	EndsPush bool
 	// Left says that some of it is a gap, and that the encoder can make no more of it.
@@ -63,7 +65,7 @@ func (l *Label) name(sum uint64) string {
 	var numbers []string
 	for _, n := range []int64{
 		l.Number, l.Stretch, l.Ended.Sub(l.Began).Milliseconds(), l.From, l.To - l.From, l.PerSegment, int64(l.First), int64(l.Last), int64(l.Key),
-		int64(l.Shown), int64(l.Lacks), l.Anchor.From, int64(l.Anchor.Offset), int64(l.Anchor.Series), endsPush,
+		int64(l.Shown), int64(l.Lacks), l.Anchor.From, int64(l.Anchor.Offset), int64(l.Anchor.Series), l.Moved.Milliseconds(), endsPush,
 	} {
 		numbers = append(numbers, strconv.FormatInt(n, numberBase))
 	}
@@ -90,6 +92,7 @@ func parseName(name string) (l Label, sum uint64, ok bool) {
 	l.First, l.Last, l.Key = timeline.PTS(next()), timeline.PTS(next()), timeline.PTS(next())
 	l.Shown, l.Lacks = timeline.PTS(next()), uint32(next())
 	l.Anchor = anchor.Anchor{From: next(), Offset: timeline.PTS(next()), Series: uint64(next())}
+	l.Moved = time.Duration(next()) * time.Millisecond
 	l.EndsPush, l.Left = next() == 1, ending == leftEnding
 	return l, sum, err == nil && l.name(sum) == name && 0 <= l.From && l.From < l.To && l.To <= config.Forever
 }

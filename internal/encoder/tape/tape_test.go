@@ -171,7 +171,7 @@ func TestTheFilesOfAFolderThatIsRemovedAreNamedNoMore(t *testing.T) {
 	}
 }
 
-const stableName = "match-1,backup,20010909T014642.000Z,v1,7,1_1_rs_2_2_2_2i_50_-1_0_2_0_0_0_0,ab,waiting.ts"
+const stableName = "match-1,backup,20010909T014642.000Z,v1,7,1_1_rs_2_2_2_2i_50_-1_0_2_0_0_0_0_0,ab,waiting.ts"
 
 func TestTheFormatIsStable(t *testing.T) {
 	if label, sum, ok := parseName(stableName); !ok || sum != 0xab || label != labelOf(1) {
@@ -185,6 +185,7 @@ func TestTheLongestNameFitsAFolder(t *testing.T) {
 	l.Channel, l.Input, l.Fingerprint, l.Number, l.Stretch = strings.Repeat("a", 63), anchor.Primary, 1<<63, 1<<43, 1<<43
 	l.From, l.To, l.First, l.Last, l.Key, l.Shown, l.Lacks = slot, slot+1000, timestamp, timestamp, timestamp, timestamp, 1<<31
 	l.Anchor, l.EndsPush = anchor.Anchor{From: slot, Offset: timestamp, Series: 1 << 43}, true
+	l.Moved = -time.Minute
 	name := l.name(1 << 63)
 	if read, _, ok := parseName(name); !ok || read != l || len(name) > 255 {
 		t.Errorf("a name of %d bytes reads as %+v", len(name), read)

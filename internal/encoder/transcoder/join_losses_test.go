@@ -63,7 +63,6 @@ func TestAPushThatIsReplacedBeforeItHasAnAnchorIsAired(t *testing.T) {
 
 func TestPushesThatWaitTogetherForAnAnchorAreAired(t *testing.T) {
 	t.Parallel()
-	type push struct{ after, lasts int }
 	for name, c := range map[string]struct {
 		pushes   []push
 		restarts bool

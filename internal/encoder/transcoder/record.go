@@ -53,7 +53,8 @@ type stretch struct {
 	// replaced has the pushes that wait with it for an anchor, and itself. If there were any, it began in beganIn. See replaced.go.
 	replaced []extent
 	beganIn  timeline.Slot
-	isJoined bool // its join has been extended to whatever came before
+	isJoined bool          // its join has been extended to whatever came before
+	moved    time.Duration // how much later than it came it airs, if it was replaced
 	// spilled says that the feed has let go of some of it for want of an anchor, and unheard that it never read those bytes' cues.
 	spilled, unheard bool
 	isLeft           bool       // by its sender, so its last slot is padded whenever that is made
@@ -73,6 +74,7 @@ func (rec *recorder) recall(found []*tape.Piece, input anchor.Input) {
 		}
 		if rec.feed.conceals() {
 			rec.stretch.recallAnchor(label.Anchor)
+			rec.stretch.moved = cmp.Or(rec.stretch.moved, label.Moved)
 		}
 		rec.pieces = append(rec.pieces, &piece{Piece: saved, label: label, stretch: rec.stretch})
 	}
@@ -222,6 +224,9 @@ func (p *piece) place(cfg *config.Channel) {
 		from, _ := p.timeOf(cfg, p.label.First)
 		to, by := p.timeOf(cfg, p.label.Last)
 		p.cover(cfg, from, to)
+		if p.stretch.next != nil { // a push that was replaced fills its last segment
+			p.label.To, p.label.Moved = cfg.Slots(cfg.SegmentFrom(p.label.To)), p.stretch.moved
+		}
 		p.label.Anchor = anchor.Anchor{From: by.From, Offset: by.Offset & (timeline.PTSWrap - 1), Series: by.Series}
 	}
 }

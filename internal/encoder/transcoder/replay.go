@@ -65,6 +65,9 @@ func (t *Transcoder) reviewOwed(rec *recorder, s *stretch, lacking *trackSlots) 
 			next.owed[i] = next.owed[i].Union(s.owed[i].Minus(possible))
 		}
 	}
+	if s.moved != 0 {
+		possible = possible.Minus(s.leaks(t.cfg))
+	}
 	if !t.cfg.Feed.HasBackup() || t.cfg.Feed.Use != "" {
 		possible = possible.Intersect(t.turnsOf(s.input))
 	}
@@ -133,7 +136,7 @@ func (t *Transcoder) startReplay() {
 			ready := s.owed.union().Minus(busy.union()).Minus(untried[s.input.Other()].Minus(t.turnsOf(s.input)))
 			switch {
 			case turn == recent && !s.unheard: // otherwise older input may have the cue of a break that is still running
-				ready = ready.Minus(s.stuck).Minus(span.Range(0, t.out.WindowFrom()))
+				ready = ready.Minus(s.stuck).Minus(span.Range(0, t.cfg.SegmentStart(t.out.WindowFrom())))
 			case turn <= old:
 				ready = ready.Minus(s.stuck)
 			}
@@ -146,7 +149,9 @@ func (t *Transcoder) startReplay() {
 
 // replayFrom starts a replay of the first of some slots, unless the open piece has part of those. isBacked says that the other input could fill in.
 func (t *Transcoder) replayFrom(rec *recorder, s *stretch, from, until timeline.Slot, isBacked bool) (started bool) {
-	p := &replay{stretch: s, reads: s, from: from, until: min(until, from+max(t.cfg.Segment.Into(replayLasts), 1)), clock: t.now.Mono, movedAt: t.now.Mono}
+	// A replay can begin with no part that only repeats a push's last picture, so the one before ends with a segment.
+	until = min(until, t.cfg.Slots(t.cfg.SegmentFrom(from+max(t.cfg.Segment.Into(replayLasts), 1))))
+	p := &replay{stretch: s, reads: s, from: from, until: until, clock: t.now.Mono, movedAt: t.now.Mono}
 	var lead leadIn
 	for _, one := range slices.Backward(rec.pieces) {
 		isOwn := (one.stretch == s || len(p.pieces) > 0 && p.joins(one, t.cfg)) && one.label.From <= p.until && p.from < one.label.To
