@@ -169,6 +169,7 @@ func (t *track) hearRecord(p *health.Peer, n, limit timeline.Slot, m *wire.Part)
 	if record.Offered() && !before.Offered() {
 		t.formats.WantInit(n, record.Offer.Value) // so that it is here before the bytes are
 	}
+	wasWithheld := !blank && ch.presumesDecided(p, r) // an ask counts as telling, so the repeat may be seconds away
 	r.Val.Hear(p.Site, record)
 	t.ch.comparison.NoteOfferedFlaws(t.Track, p.Site, r)
 	// A stage can go back, with the peer's clock or after a recovery. It binds no vote.
@@ -176,7 +177,8 @@ func (t *track) hearRecord(p *health.Peer, n, limit timeline.Slot, m *wire.Part)
 	// Repeats may be seconds apart, which is too slow for a peer that is heading for a gap. An answer
 	// may be lost, so while both peers are, and could agree on one, each is answered every time.
 	atRisk := record.Stage > before.Stage && !record.Offered() || r.Val.PeersEmpty()
-	if atRisk && r.Val.Mine().Offered() && ch.Clock.RanSince(r.Val.ToldAt[p.Site]) >= policy.Repeat {
+	isOwed := atRisk && r.Val.Mine().Offered() && ch.Clock.RanSince(r.Val.ToldAt[p.Site]) >= policy.Repeat
+	if isOwed || wasWithheld && r.Val.Mine() != (paxos.Record{}) {
 		t.tellPart(p, r)
 	}
 	// After an outage most messages are repeats. An old range may be out of play here, and in play there.

@@ -16,15 +16,19 @@ import (
 // To tell both of each track's slots, and have both answer, would take the time of the very stores that carry live. So it first asks
 // one of them for the rows, a helping of channels at a time. journal/a-sites-return.md has the figures.
 //
-// Invariant: asking only puts a record off. A range that is still open when a repeat is due is told as any other.
+// Invariant: asking only puts a record off. It is told as soon as the peer shows that the range is open there too, or else when a repeat is due.
 
-// asksFirst reports whether p has probably decided a range while this store was away, and has not been asked since. p may be nil.
-func (ch *channel) asksFirst(p *health.Peer, sp *slots.Span) bool {
-	if !p.Live() || !p.WentOn || sp.Val.ToldAt[p.Site] >= p.LiveSince {
+// presumesDecided reports whether p has probably decided a range while this store was away. p may be nil.
+func (ch *channel) presumesDecided(p *health.Peer, sp *slots.Span) bool {
+	if !p.Live() || !p.WentOn || sp.Val.Records[p.Site] != (paxos.Record{}) {
 		return false
 	}
-	endedApart := ch.Late(sp.To-1) > ch.Clock.RanSince(p.LiveSince)
-	return endedApart && sp.Val.Records[p.Site] == paxos.Record{}
+	return ch.Late(sp.To-1) > ch.Clock.RanSince(p.LiveSince)
+}
+
+// asksFirst reports whether that holds, and p has not been asked since they met.
+func (ch *channel) asksFirst(p *health.Peer, sp *slots.Span) bool {
+	return ch.presumesDecided(p, sp) && sp.Val.ToldAt[p.Site] < p.LiveSince
 }
 
 // awaitsAsking reports whether that holds for either peer. A change of peers is then no reason to step the range.

@@ -1,0 +1,38 @@
+package store
+
+import (
+	"testing"
+	"time"
+
+	"lockstep/internal/protocol/paxos"
+	"lockstep/internal/protocol/wire"
+)
+
+// Only b has the last slots before its return. With a backlog its repeats are 8 s apart, and the pair would give them up sooner.
+func TestAReturningStoreThatHasAskedTellsItsOfferOnceAPeerLacksTheSlot(t *testing.T) {
+	r := afterOneSlot(t)
+	b := r.hosts[1]
+	r.cut = map[[2]string]bool{{"a", "b"}: true, {"b", "a"}: true, {"c", "b"}: true, {"b", "c"}: true}
+	r.supply(101, 110, 1, r.hosts...)
+	r.supply(110, 111, 1, b)
+	r.cut = nil
+	ch, a := b.channels[r.ch.ID()], b.peers.Named("a")
+	for i := 0; !a.Live() || ch.lead().Open().At(110).Val.ToldAt[a.Site] < a.LiveSince; i++ {
+		if r.run(TickEvery); time.Duration(i)*TickEvery > time.Second {
+			t.Fatal("b has not asked")
+		}
+	}
+	offers := func() (count int) {
+		for _, item := range r.messagesSent() {
+			if part, ok := item.Message.(*wire.Part); ok && part.From == 110 && part.Record.Offered() {
+				count++
+			}
+		}
+		return count
+	}
+	r.sent = nil
+	ch.lead().hearPart(a, &wire.Part{From: 110, To: 111, VoterSet: ch.MembershipAt(110).VoterSet, Record: paxos.Record{Stage: paxos.NoCopy}})
+	if r.run(2 * TickEvery); offers() == 0 {
+		t.Error("b keeps its offer to itself")
+	}
+}
