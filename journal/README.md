@@ -55,6 +55,7 @@ its figures are of that day too. The [manual](../README.md#manual) has today's p
 | [overload](overload.md) | Slots wait while uploads are queueing, and small fetches share a connection. | Its waits, by told-not-guessing; its connection, by store-cost |
 | [overload-feedback](overload-feedback.md) | A store that is behind says so, and late work gets only spare time. At 60% of a processor, 22 of 100 simulated stalls still end late; it was 98. | Its figures, by replies-and-arrears |
 | [straight-path](straight-path.md) | A steady channel's slots take four moves, and the core reads less. It costs 0.7 of what it did, and the vote by rows is not built. | |
+| [resting-chores](resting-chores.md) | A channel at rest does its chores once in a slot, and routes go round a store that may not vote yet. | |
 | [turns-and-windows](turns-and-windows.md) | Work on many channels goes in turns of 3 ms, and slots that a short window leaves out wait for it. | |
 | [backlogs-and-priorities](backlogs-and-priorities.md) | A waiting backlog is not polled, a pause is filled from the offers that are there, and overload waits at the encoder in order of priority. | |
 | [congestion-collapse](congestion-collapse.md) | Past its limit a store gives its timers a fixed share, some channels stall so that the rest stay on air, and archives and repairs make way. | |

@@ -58,6 +58,5 @@ Those second fetches stay. One ballot for the lead's whole window would need a n
 
 ## What failed
 
-- **Chores once in a slot,** for a channel that has decided all that has ended ([the patch](../experiments/resting-chores/once-in-a-slot.patch)). It took the core's share to 14.5 to 15.0%, and the pause to 96, 34 and 0 late slots.
-  But tests found that it missed a hole below the newest outcome, and judged late evidence a slot later. With both mended, one seed of `TestManyStoresTogetherRefillASiteAtLittleCostToLive` had a lag of 755 ms, where 425 is allowed. That was not traced.
+- **Chores once in a slot** were left out at first, for one seed's lag. [They are in now](resting-chores.md).
 - **One record for a copy and its offer** would save about 1% of the core. It changed the simulator's runs, and one comparison of lags went from 22 ms to 28, where 25 is allowed. It was left out.

@@ -3,7 +3,6 @@ package store
 import (
 	"math"
 	"slices"
-	"time"
 
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/store/agenda"
@@ -22,14 +21,7 @@ func (ch *channel) visit(a agenda.Age) (steps int) {
 		ch.Due.RestUntil(a, now+ch.Rest(a))
 	}
 	if a == agenda.Live {
-		if ch.Due.Stale(a) {
-			ch.settlesAt = now + policy.Settle
-		}
-		if ch.Due.Stale(a) || now >= ch.Due.ChoresAt {
-			ch.chores()
-			ch.Due.ChoresAt = now + ch.untilChores()
-		}
-		ch.Due.Wake(a, ch.Due.ChoresAt)
+		ch.tend(now)
 		ch.handOverAged()
 	}
 	stale := ch.Due.TakeStale(a)
@@ -50,26 +42,6 @@ func (ch *channel) visit(a agenda.Age) (steps int) {
 		ch.Due.Wake(a, now+agenda.Watch[a])
 	}
 	return steps
-}
-
-// untilChores returns how long the channel can do without chores, unless it has to reconsider.
-func (ch *channel) untilChores() time.Duration {
-	if !ch.Active() || !ch.IsMember() {
-		return policy.IdleChores
-	}
-	// A feed's anchors and missing keys have timers of their own, which chores run.
-	steady := ch.Clock.Running() >= ch.settlesAt && ch.Cfg.Feed == nil && !ch.keys.Lacking() && ch.voters.Steady()
-	steadyFor := ch.supply.SteadyFor()
-	if !steady || steadyFor <= 0 {
-		return policy.Chores
-	}
-	n := ch.SlotAt(ch.Now() + ch.Trails)
-	wait := agenda.UntilSteadyChores(ch.Late(n-1)+ch.Trails, ch.Cfg.Duration())
-	oldest := ch.OverdueBelow()
-	if oldest < n && slices.ContainsFunc(ch.Tracks, func(t *slots.Track) bool { return t.Awaits(oldest) }) {
-		wait = min(wait, ch.Deadline()-ch.Late(oldest)) // for openExpired
-	}
-	return max(min(wait, steadyFor), policy.Tick)
 }
 
 // handOverAged has the old ranges looked at if any has aged since the last visit, or was old when it was opened.

@@ -20,7 +20,6 @@ import (
 	"lockstep/internal/store/latecopy"
 	"lockstep/internal/store/lease"
 	"lockstep/internal/store/membership"
-	"lockstep/internal/store/policy"
 	"lockstep/internal/store/recall"
 	"lockstep/internal/store/report"
 	"lockstep/internal/store/retention"
@@ -67,6 +66,9 @@ type channel struct {
 
 	wantedAt  time.Duration // running time; when a Want was last answered
 	settlesAt time.Duration // running time; until then it is not steady
+	lookAt    time.Duration // running time; see tend
+	restsIn   timeline.Slot // the last before which all was found to be decided
+	ordered   timeline.Slot // the last whose streams have been ordered
 	askedAt   time.Duration
 }
 
@@ -90,7 +92,7 @@ func (ch *channel) joinParts() {
 	ch.formats, ch.leases = formats.New(ch.Channel, &s.gate, ch.keys, ch.blackouts), lease.New(ch.Channel)
 	ch.comparison = comparison.New(ch.supply, &ch.anchors)
 	ch.voters = membership.New(ch.supply, ch.leases, &s.member)
-	ch.routes = routes.New(ch.supply, ch.comparison)
+	ch.routes = routes.New(ch.supply, ch.comparison, ch.leases)
 	ch.catchup = catchup.New(ch.supply, ch.routes, &s.catchup)
 	ch.transfer, ch.cues = transfer.New(s.fetches, ch.retention, ch.routes), cues.New(ch.supply, &s.gate, &ch.anchors)
 	ch.recall, ch.report = recall.New(ch.Channel), report.New(ch.supply)
@@ -188,59 +190,6 @@ func (ch *channel) wipe(next *config.Channel) bool {
 	ch.joinParts()
 	ch.s.commits.CheckpointDue = true
 	return true
-}
-
-// chores is what a channel does whether or not it has open slots.
-func (ch *channel) chores() {
-	ch.moveLowWatermark()
-	if !ch.Active() {
-		return
-	}
-	ch.cues.TendCues()
-	for _, b := range ch.cues.NewLateCancels() {
-		ch.s.log.Warn("an ad break stays listed, since its cancel came too late", "channel", ch.Cfg.Name, "event", b.Event, "start", ch.Cfg.Epoch.Add(b.Start).UTC())
-	}
-	ch.tendAnchors(nil)
-	ch.applyVoters(ch.voters.ReviewHold())
-	ch.voters.AskForLegacy()
-	ch.retention.AskPeers()
-	ch.transfer.WatchHolders()
-	if !ch.IsMember() {
-		return
-	}
-	ch.voters.Aim()
-	ch.retention.WatchRoom()
-	ch.keys.Tend()
-	if ahead, known := ch.sourceAhead(ch.Clock.Now); known {
-		ch.formats.NoteAhead(ahead)
-	}
-	ch.formats.SendNextRecord()
-	ch.openExpired()
-	ch.routes.JudgeOwnUploads()
-	ch.s.counters.Outranked += ch.comparison.Close()
-	ch.routes.CompareRoutes()
-	ch.supply.TendStatuses(ch.routes.Hints())
-	ch.routes.ForgetRoutes()
-	ch.subscribe()
-	ch.voters.NoteOldest()
-	for _, t := range ch.tracks {
-		t.formats.ShareInit()
-	}
-	ch.voters.AskForEarlier(ch.retention.ArchivedBelow())
-	if ch.Clock.Since(ch.askedAt) >= policy.Repeat {
-		ch.askedAt = ch.Clock.Now.Mono
-		ch.voters.Greet()
-		ch.blackouts.Report(ch.voters.VoterSets().Last().Number, ch.voters.Stays())
-		ch.cues.HearFiredCues()
-		compared := ch.recall.CompareOutcomes()
-		if compared {
-			ch.save()
-		}
-		ch.applyVoters(ch.voters.PursueReconfiguration())
-	}
-	if (ch.Source.Offset - ch.savedOffset).Abs() > ch.Segment/4 {
-		ch.save()
-	}
 }
 
 func (ch *channel) halt(why string) {

@@ -74,11 +74,17 @@ func (s *Store) callTurns() {
 	s.fetches.CallTurns(func(t *slots.Track, sp *slots.Span) { s.trackFor(t).step(sp) })
 }
 
+// slotToStream returns the slot that is being made, or the next if that is about to begin.
+func (ch *channel) slotToStream() timeline.Slot {
+	return ch.SlotAt(ch.Now() + ch.Trails + agenda.StreamLead(ch.Cfg.Duration()))
+}
+
 // subscribe has the slot that is being made streamed here, if this site is its route's receiver or
 // stands by to be. So too the one before, whose route may turn to a sender that is still making it.
 // A store that is behind has no use for a head start.
 func (ch *channel) subscribe() {
-	s, next := ch.s, ch.SlotAt(ch.Now()+ch.Trails+agenda.StreamLead(ch.Cfg.Duration()))
+	s, next := ch.s, ch.slotToStream()
+	ch.ordered = next
 	for n := max(next-1, 0); n <= next; n++ {
 		if ch.Late(n) > s.cluster.RepairAfter || n >= ch.Cfg.End || s.clock.Overloaded() {
 			continue
@@ -117,7 +123,7 @@ func (s *Store) watchQuiet() {
 
 // reviewHedge looks again at the slot that is ending, if it is undecided and p votes on it.
 func (ch *channel) reviewHedge(p *health.Peer) {
-	n := ch.SlotAt(ch.Now()+ch.Trails+agenda.StreamLead(ch.Cfg.Duration())) - 1
+	n := ch.slotToStream() - 1
 	undecided := func(t *track) bool { return t.Awaits(n) }
 	if n < ch.Cfg.First || !slices.ContainsFunc(ch.tracks, undecided) || ch.MembershipAt(n).Peers[p.Site] != p {
 		return

@@ -10,6 +10,7 @@ import (
 	"lockstep/internal/protocol/paxos"
 	"lockstep/internal/protocol/wire"
 	"lockstep/internal/store/comparison"
+	"lockstep/internal/store/lease"
 	"lockstep/internal/store/policy"
 	"lockstep/internal/store/routes"
 	"lockstep/internal/store/slots/slotstest"
@@ -28,7 +29,7 @@ func afterAPause(t *testing.T, until timeline.Slot) (*slotstest.Rig, *Channel) {
 	r.Run(policy.Chores)
 	encoders := supply.New(r.Channel, new(supply.Shared))
 	encoders.Follow(r.Track)
-	return r, New(encoders, routes.New(encoders, comparison.New(encoders, new(anchor.Voter))), new(Shared))
+	return r, New(encoders, routes.New(encoders, comparison.New(encoders, new(anchor.Voter)), lease.New(encoders.Channel)), new(Shared))
 }
 
 func TestTheFirstEdgeResumesOnlyOnceItsWholeWindowIsSkipped(t *testing.T) {

@@ -20,7 +20,8 @@ import (
 // Channel is the leases that bind a store on one channel.
 type Channel struct {
 	*slots.Channel
-	leases []lease
+	leases       []lease
+	assumedUntil time.Duration // monotonic
 }
 
 // New returns a channel on which this run of the store has promised nothing.
@@ -28,8 +29,11 @@ func New(ch *slots.Channel) *Channel { return &Channel{Channel: ch} }
 
 // Assume binds the store by a lease that another store of its site may have given, until that monotonic time.
 func (ch *Channel) Assume(from timeline.Slot, until time.Duration) {
-	ch.leases = append(ch.leases, lease{from, until})
+	ch.leases, ch.assumedUntil = append(ch.leases, lease{from, until}), until
 }
+
+// IsWaitingOut reports whether such a lease still binds the store.
+func (ch *Channel) IsWaitingOut() bool { return ch.Clock.Now.Mono < ch.assumedUntil }
 
 // lease is a promise to cast no vote at or above a slot until a time.
 type lease struct {

@@ -144,11 +144,13 @@ func (ch *Channel) suspected() outcome.SiteSet {
 	return cmp.Or(ch.grave(), slight|unfed)
 }
 
-// grave returns the sites that are of no use to this one, which is both if its own disk has stalled.
+// grave returns the sites that are of no use to this one. That is both if its own disk has stalled, or if it has just taken
+// its seat and may not vote yet, while they can. A route through it would hold a slot up until it may.
 func (ch *Channel) grave() (sites outcome.SiteSet) {
 	now := ch.Clock.Now.Mono
+	standsAside := ch.Self.Disk.Holds(now) || ch.leases.IsWaitingOut() && ch.HasReadyPair(ch.Slot())
 	for _, p := range ch.MembershipAt(ch.Slot()).Peers {
-		if p != nil && (p.Ejection.Grave(now) || ch.Self.Disk.Holds(now)) {
+		if p != nil && (standsAside || p.Ejection.Grave(now)) {
 			sites = sites.With(p.Site)
 		}
 	}

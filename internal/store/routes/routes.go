@@ -17,6 +17,7 @@ import (
 	"lockstep/internal/protocol/paxos"
 	"lockstep/internal/protocol/wire"
 	"lockstep/internal/store/comparison"
+	"lockstep/internal/store/lease"
 	"lockstep/internal/store/policy"
 	"lockstep/internal/store/slots"
 	"lockstep/internal/store/supply"
@@ -26,6 +27,7 @@ import (
 type Channel struct {
 	*slots.Channel
 	supply     *supply.Channel
+	leases     *lease.Channel
 	Comparison *comparison.Channel
 
 	kept     [2]keptRoute // by slot, modulo 2
@@ -34,8 +36,8 @@ type Channel struct {
 }
 
 // New returns a channel that has nothing against any site.
-func New(encoders *supply.Channel, compared *comparison.Channel) *Channel {
-	return &Channel{Channel: encoders.Channel, supply: encoders, Comparison: compared}
+func New(encoders *supply.Channel, compared *comparison.Channel, leases *lease.Channel) *Channel {
+	return &Channel{Channel: encoders.Channel, supply: encoders, leases: leases, Comparison: compared}
 }
 
 // HearHints takes those of a peer's status that this store must adopt.

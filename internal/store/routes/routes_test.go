@@ -8,6 +8,7 @@ import (
 	"lockstep/internal/protocol/anchor"
 	"lockstep/internal/protocol/wire"
 	"lockstep/internal/store/comparison"
+	"lockstep/internal/store/lease"
 	"lockstep/internal/store/policy"
 	"lockstep/internal/store/slots/slotstest"
 	"lockstep/internal/store/supply"
@@ -21,7 +22,7 @@ func newChannel(t *testing.T) (*slotstest.Rig, *Channel) {
 	encoders := supply.New(r.Channel, new(supply.Shared))
 	encoders.Follow(r.Track)
 	encoders.Hear(supply.ProgressReport{Now: r.Now()})
-	return r, New(encoders, comparison.New(encoders, new(anchor.Voter)))
+	return r, New(encoders, comparison.New(encoders, new(anchor.Voter)), lease.New(encoders.Channel))
 }
 
 func route(ch *Channel) policy.Route {

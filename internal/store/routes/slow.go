@@ -131,14 +131,15 @@ func (ch *Channel) order(n timeline.Slot, passedOver outcome.SiteSet) [outcome.S
 }
 
 // ejectSlowPairs has two sites eject each other if they are slow both ways, so that one site's passing complaint does not bring
-// the route back to them. But a site that both others eject is worse than slow, and so is a drained sender.
+// the route back to them. But a site that both others eject is worse than slow. So is one that ejects both, and a drained sender.
 func ejectSlowPairs(sites *policy.Sites, slow wire.Routes) {
 	if slow == (wire.Routes{}) {
 		return
 	}
 	for site := range outcome.Site(outcome.Sites) {
-		a, b := &sites.Peers[(site+1)%outcome.Sites], &sites.Peers[(site+2)%outcome.Sites]
-		if a.Ejects.Has(site) && b.Ejects.Has(site) {
+		a, b, own := (site+1)%outcome.Sites, (site+2)%outcome.Sites, sites.Peers[site].Ejects
+		ejectedByBoth := sites.Peers[a].Ejects.Has(site) && sites.Peers[b].Ejects.Has(site)
+		if ejectedByBoth || own.Has(a) && own.Has(b) {
 			return
 		}
 	}

@@ -9,6 +9,7 @@ import (
 	"lockstep/internal/protocol/anchor"
 	"lockstep/internal/store/comparison"
 	"lockstep/internal/store/formats"
+	"lockstep/internal/store/lease"
 	"lockstep/internal/store/policy"
 	"lockstep/internal/store/retention"
 	"lockstep/internal/store/routes"
@@ -32,7 +33,7 @@ func newTrack(t *testing.T) (*slotstest.Rig, *Track, *host) {
 	r, h := slotstest.New(t), new(host)
 	disk, encoders := retention.NewDisk(r.Book), supply.New(r.Channel, new(supply.Shared))
 	encoders.Follow(r.Track)
-	sites := routes.New(encoders, comparison.New(encoders, new(anchor.Voter)))
+	sites := routes.New(encoders, comparison.New(encoders, new(anchor.Voter)), lease.New(encoders.Channel))
 	ch := New(NewScheduler(r.Book, disk, h), disk.Add(r.Channel), sites)
 	return r, ch.Follow(formats.New(r.Channel, nil, nil, nil).Follow(r.Track)), h
 }
