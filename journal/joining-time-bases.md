@@ -113,3 +113,6 @@ The three sites made the same bytes in all of them.
 - The [open bug](bugs/push-replaced-before-its-anchor.md) has further forms, which are now marked.
 
 Before those fixes, on a cluster with two stores stopped for 26 s, two channels each lost none of 1,640 pictures in four pushes. One was encrypted, and had parts and a blackout.
+After them, two such runs had a blackout's start at and within a waiting push. The first lost nothing. The second left out just the 60 pictures of the segment before the blackout.
+
+Recording a push's own first slot in its labels mended only some of the restarts that are left, and was dropped.
