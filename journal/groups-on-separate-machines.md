@@ -89,3 +89,22 @@ What still grows with a region is heartbeats: five a second each way for every o
 
 The rule for leaving a slow host was fitted to the records of those two runs, and a guest's cost was cut by counts in a test. On machines that neither has seen:
 does the rule leave the slow hosts and no others, and do packagers take fewer cores? Each of the other two sites is lost once.
+
+## A stall that the move did not cause
+
+In a run of `6040d955` with 2,500 channels on 73 machines, 14,274 slots were late, by up to 80 s. Ashford was cut off from 102 to 162 s, and at 120 s the 365 channels of `brennan-point-store-10` were moved off it as slow.
+The first guess was that this move had waited for the absent site. The observers' records say otherwise: the lateness began 8 to 12 s before the move, and the worst of it was in another group.
+
+The table counts the channels of the cluster file whose slot was listed over 3 s late, or was in no live manifest that an observer got though the slot of 190 s was. In these columns, groups 2 to 4 had at most one between them.
+
+| The slot ended at, s | 104 | 108 | 112 | 116 | 120 | 128 | 136 | 144 | 160 | 172 | 188 |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| Group 5, that of store 10 | 0 | 93 | 152 | 285 | 388 | 389 | 324 | 60 | 62 | 0 | 0 |
+| Group 1, that of store 6 | 0 | 0 | 71 | 179 | 114 | 96 | 105 | 106 | 102 | 109 | 95 |
+
+1. **Store 10's host lost half its time,** while its vote was needed. Most of its channels were on time again 24 s after the move, with Ashford still away. The host's spell ended at about 130 s, so the move's share in that is not known.
+   About 60 stayed late until Ashford returned, which was not traced. Nothing here speaks for keeping channels on a slow store while a site is away, so that rule is unchanged.
+2. **`brennan-point-store-6` could not keep up with its own work.** Its machine took about 1.7 times its neighbours' processor time from the start, for no more channels. Earlier moves took it from 230 channels to 320.
+   After the cut the machine stayed 80% busy, with little stolen. Uploads from the encoder beside it timed out, and so did requests for its status. It was never found slow: [an open bug](bugs/overworked-store-keeps-its-channels.md).
+   No profile was taken, so what it spent its time on is not known. The records do not name a channel's store: the link is by group and time.
+3. **`ashford-store-1` [crashed](bugs/dropped-channel-crashes-a-store.md) at 170 s,** and its channels were reassigned at 192 s. It too is in group 1, which is probably why that group stayed late after the heal. That is fixed.

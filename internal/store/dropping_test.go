@@ -169,3 +169,27 @@ func TestALostChannelKeepsItsVotersThoughNoCopyNeedsKeeping(t *testing.T) {
 		}
 	}
 }
+
+// A peer is sent no more records until it has read the last, so a channel can wait in its line for any time.
+func TestAChannelIsDroppedWhileItsRecordsWaitForAPeer(t *testing.T) {
+	r := withRecording(t)
+	a, b := r.hosts[0], r.hosts[1]
+	r.hosts[2].losing = true
+	r.deliver(r.ch.SlotAt(r.now.Wall), "")
+	r.run(time.Second)
+	a.losing = true
+	r.run(2 * time.Second)
+	r.remove("match")
+	r.follow(r.hosts...)
+	r.run(2 * policy.ReleaseEvery)
+	for _, h := range r.hosts {
+		if h.channels[r.ch.ID()] != nil {
+			t.Fatalf("%s has not dropped the channel", h.name)
+		}
+	}
+	a.losing = false
+	r.run(5 * time.Second)
+	if !a.peers.Named(b.name).Live() {
+		t.Error("the store does not hear its peer again")
+	}
+}

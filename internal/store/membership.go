@@ -91,6 +91,9 @@ func (s *Store) dropChannels() {
 		ch.Drop()
 		s.disk.Remove(ch.retention)
 		s.lateCopies.Remove(ch.lateCopies)
+		for _, p := range s.peers.All() {
+			p.Unsent.Remove(ch.ID)
+		}
 		delete(s.channels, ch.ID)
 		return true
 	})

@@ -13,6 +13,7 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [match-ending-in-a-hold-stays-off](match-ending-in-a-hold-stays-off.md) | A match that ends during a recovery's hold stays off until the absent store returns |
 | [lost-part-stalls-players](lost-part-stalls-players.md) | A part that every site loses stalls low-latency players |
 | [overload-stalls-too-many-channels](overload-stalls-too-many-channels.md) | As an overload begins, more channels stall than must |
+| [overworked-store-keeps-its-channels](overworked-store-keeps-its-channels.md) | A store that is overloaded by its own work keeps its channels, which stall while a site is away |
 | [protected-slate-stalls-busy-players](protected-slate-stalls-busy-players.md) | On a busy machine, Shaka and dash.js can stall on a protected channel with a slate |
 | [push-cut-by-a-restart-loses-its-end](push-cut-by-a-restart-loses-its-end.md) | A push that ends while all encoders restart loses its last segment |
 | [push-replaced-before-its-anchor](push-replaced-before-its-anchor.md) | Some pushes that are replaced before they have an anchor are not aired |
@@ -947,3 +948,4 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [hlsjs-skips-an-interstitial](hlsjs-skips-an-interstitial.md) | hls.js could stall at an interstitial, and show no advertisement |
 | [split-outputs-can-be-late](split-outputs-can-be-late.md) | An output that splits could be later than promise 5 allows |
 | [push-in-an-election-loses-its-start](push-in-an-election-loses-its-start.md) | An event lost the start of a push that came while the control log had no leader |
+| [dropped-channel-crashes-a-store](dropped-channel-crashes-a-store.md) | A store crashed as a link returned, if it had dropped a channel meanwhile |

@@ -1,6 +1,7 @@
 package agenda
 
 import (
+	"slices"
 	"time"
 
 	"lockstep/internal/store/policy"
@@ -28,6 +29,14 @@ func (u *Unsent) Add(channel uint64, a Age) {
 		u.queued[a] = map[uint64]bool{}
 	}
 	u.queued[a][channel], u.channels[a] = true, append(u.channels[a], channel)
+}
+
+// Remove takes a channel out of the line.
+func (u *Unsent) Remove(channel uint64) {
+	for a := range Ages {
+		delete(u.queued[a], channel)
+		u.channels[a] = slices.DeleteFunc(u.channels[a], func(other uint64) bool { return other == channel })
+	}
 }
 
 // Serve makes the next helping, live slots first, if it is time. The peer has read what was sent until read.
