@@ -30,7 +30,7 @@ Traffic went through tunnels that took about as much processor time again, and t
 
 - **The first run's bad slot** was saved. A store broke off its answer to the judge near the end, by its size because the copy was [overwritten in memory](store-node-cuts.md) as it was sent. Its tail led to the work on [a site's return](a-sites-return.md).
 - **The second run's** were refused keys, and its tail was one slow store. Both are traced below.
-- **In the third,** four slow hosts were left, the last of them while Ashford was away, and live stalled from that moment. Its bad slots were late or refused, and none was an avoidable gap. The run that was to lose Coralline was not made.
+- **In the third,** four slow hosts were left, the last of them while Ashford was away. Live stalled in two groups, [from before that move](#a-stall-that-the-move-did-not-cause), and a store crashed. Its bad slots were late or refused, and none was an avoidable gap. The run that was to lose Coralline was not made.
 - **Cost** is 6.9 cores for one group, and 9.8 and then 8.5 for each of five, where the target allows 5.5. The packagers' fall is between single runs on different machines.
 
 In the second run, some init segments could not be archived. The mock drops an object that two of its machines are sent at the same moment, which fits the errors. The third run's mock keeps it.
