@@ -32,8 +32,7 @@ Of the two that it gave up on, one was still being encoded. The other's push had
 
 **What is left.**
 
-- If no leader comes before the booking's parked slot, the channel starts there, and what came before stays in files. Nobody else can decide another first slot.
-- An encoder that restarts forgets a push that has ended. If all three do, it starts nothing, and stays in files.
+- A push [stays in files](push-without-a-leader-stays-in-files.md) if no leader comes before the booking's parked slot, or if it ends and all its encoders restart first.
 - The disk's room is shared by an encoder's channels, and the oldest input goes first, as when stores are away.
 
 **Tests.** `TestAnEventStartsWithAPushThatCameWhileNoMemberLed` has the leader's side, and `TestAPushIsReadAndReportedUntilALeaderStartsItsChannel` the encoder's.

@@ -120,6 +120,40 @@ func TestAPushThatWaitedForAnAnchorAirsNothingOfABlackoutOutsideIt(t *testing.T)
 	}
 }
 
+// Room for the first push moves the second 3 s later, but the channel's time follows only once the stores are back.
+func TestTheNewestPushAirsNothingOfABlackoutAfterIt(t *testing.T) {
+	t.Parallel()
+	blackout := config.Blackout{From: first + 4, To: first + 14}
+	r := reconnectsIn(t, func(cfg *config.Channel) { cfg.Parts, cfg.Blackouts = 2, []config.Blackout{blackout} })
+	r.send(215)
+	r.setStoresAway(true)
+	r.leave(10, true)
+	r.send(300)
+	r.leave(40, true)
+	hidden := map[int]bool{}
+	for frame := range 16 * perSlot {
+		r.setStoresAway(frame < 2*perSlot)
+		hidden[r.frame+r.a.ahead] = blackout.Covers(r.cfg.Segment.Into(r.at[0].voter.Answer(r.scene(0)).Now))
+		r.send(1)
+	}
+	leaked := map[int]bool{}
+	for n, chunks := range r.at[0].copies[0] {
+		samples, _ := cmaf.Samples(bytes.Join(chunks[1:], nil), cmaf.Init{TrackID: 1})
+		for _, s := range samples {
+			if picture := int(binary.BigEndian.Uint32(s.Data)) % (1 << 28); hidden[picture] && !blackout.Covers(n) {
+				leaked[picture] = true
+			}
+		}
+	}
+	leak := openbug.Expect(t, "moved-push-outlasts-a-blackout", "air after it")
+	switch {
+	case len(leaked) > 3*perSlot/2:
+		t.Errorf("%d pictures leak, which is more than the push was moved by", len(leaked))
+	case len(leaked) > 0:
+		leak.Errorf("%d pictures that came during the blackout air after it", len(leaked))
+	}
+}
+
 func TestEveryPushThatIsReplacedBeforeItHasAnAnchorIsAired(t *testing.T) {
 	t.Parallel()
 	for name, c := range map[string]struct {

@@ -36,6 +36,7 @@ func (t *Transcoder) noteWait() {
 		return
 	}
 	for _, rec := range t.unaired.recorders {
+		rec.closePiece()
 		for _, p := range rec.pieces {
 			p.label.Left = p.label.Left || p.label.Began.Before(t.cfg.Start(t.cfg.First))
 		}

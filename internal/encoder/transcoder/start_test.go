@@ -7,6 +7,7 @@ import (
 
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/protocol/anchor"
+	"lockstep/test/openbug"
 )
 
 // newAwaited returns sites whose channel is parked at a slot. Its sender's next picture is a keyframe, some frames after slot 2 begins.
@@ -93,6 +94,30 @@ func TestAPushThatNoLeaderHearsOfStaysInFiles(t *testing.T) {
 		}
 		if made := p.complete(0, r.cfg.First); len(made) < 10 || made[0] != 0 {
 			t.Errorf("site %d has made the slots %v from the parked one", i, made)
+		}
+	}
+}
+
+func TestAPushIsAiredFromItsFirstPictureIfNoLeaderComesWithinItsWait(t *testing.T) {
+	t.Parallel()
+	const parked = 20
+	r := newAwaited(t, false, parked, 0)
+	r.send(2 * parked * perSlot)
+	unaired := openbug.Expect(t, "push-without-a-leader-stays-in-files", "only in files")
+	for i, p := range r.at {
+		_ = p.tape.Work(r.now(i).Wall, nil) // its folder never fails
+		aired, inFiles, lacked := p.aired(), p.picturesInFiles(), 0
+		for n, picture := range r.sent[:len(r.sent)-3*perSlot] {
+			switch {
+			case aired[picture]:
+			case n >= (parked-2)*perSlot || !inFiles[picture]:
+				t.Fatalf("site %d has lost picture %d, which the bug does not explain", i, n)
+			default:
+				lacked++
+			}
+		}
+		if lacked > 0 {
+			unaired.Errorf("site %d has %d pictures only in files", i, lacked)
 		}
 	}
 }
