@@ -236,4 +236,4 @@ its figures are of that day too. The [manual](../README.md#manual) has today's p
 | [a-sites-return](a-sites-return.md) | A returning store asks one peer for the rows that it missed, and no longer tells both of every open slot. | |
 | [cheaper-rig](cheaper-rig.md) | The drill's own cost fell by a fifth, not to a third. 3,000 channels do not fit on 32 cores. What a site's return costs. | |
 | [starved-stand-ins](starved-stand-ins.md) | The gaps of an overloaded start were datagrams that stand-in encoders dropped. They now read without the node's lock, and the judge is told of any drop. | |
-| [the-mix-measured](the-mix-measured.md) | With every change together, spread epochs halve the lag and memory is a third. Processor time has not fallen. | |
+| [the-mix-measured](the-mix-measured.md) | With every change together, spread epochs nearly halve the lag and memory is a third. Processor time has fallen by 7 to 15%. | |

@@ -105,3 +105,41 @@ That start with 2,000 channels was repeated on `16af659f`, with fewer and fewer 
 In both runs with gaps, each store had been sent 18,000 to 40,000 short copies. The one stand-in encoder whose log was read said that it had closed segments with frames missing, though the judge says that its site got every frame.
 So these gaps seem to begin in starved stand-ins, and not in the vote or in suspicion. [Their sockets had overflowed](starved-stand-ins.md). The unfetchable ones that were printed are live manifests that got 503.
 `c35a30af`, with one epoch and ten such cores, did not go live in time to be judged.
+
+## Measured again
+
+`8ab9eadc` took turns with the release in the same way. Both ran under the newer drill, whose [relays are cheaper](cheaper-rig.md), and a short run that was not read went first. It lacks [resting chores](resting-chores.md).
+**No run had a bad slot.** Those marked * had one or two gaps, which the judge found unavoidable.
+
+| Build; turn | Cut | Seed | Steady: median / p99.9 | Lost: p99.9 / worst | Back | Whole | Cores of stores; packagers | Memory | Stolen |
+|---|---|---|---|---|---|---|---|---|---|
+| Release; 1 | A 110 | 67871 | 362 / 529 | 1,570 / 1,622 | 1,660 / 2,053 | 1,657 / 2,053 | 2.33; 2.07 | 6,279 | 0.5% |
+| Release; 1 | A 30 | 91635 | 326 / 472 | 1,035 / 1,051 | 918 / 918 | 975 / 1,051 | 2.22; 2.07 | 6,144 | 0.5% |
+| Release; 2 | B 110 | 24478 | 278 / 388 | 776 / 783 | 1,234 / 1,337 | 1,195 / 1,337 | 2.02; 1.87 | 6,239 | 1.9% |
+| Release; 2 | B 30 | 83573 | 299 / 433 | 747 / 823 | 940 / 940 | 955 / 962 | 2.21; 2.44 | 6,392 | 2.2% |
+| Release; 3 | C 110 | 36152 | 290 / 441 | 651 / 700 | 525 / 597 | 647 / 700 | 2.03; 1.92 | 6,400 | 0.1% |
+| Release; 3 | C 30 | 45311 | 301 / 448 | 651 / 657 | 412 / 436 | 639 / 657 | 2.17; 2.18 | 6,507 | 0.1% |
+| One epoch; 1 | A 110 | 88757 | 254 / 399 | 1,038 / 1,103 | 720 / 721 | 1,030 / 1,103 | 1.60; 1.69 | 2,867 | 0.6% |
+| One epoch; 1 | B 30 | 33428 | 254 / 353 | 760 / 770 | 556 / 556 | 756 / 770 | 1.63; 1.71 | 3,047 | 0.0% |
+| One epoch; 1 | C -60 | 65879 | 238 / 350 | 483 / 507 | 371 / 436 | 479 / 507 | 1.53; 1.61 | 3,032 | 0.0% |
+| One epoch; 2 | A 30 | 78495 | 259 / 383 | 669 / 687 | 616 / 616 | 657 / 687 | 1.80; 2.05 | 3,073 | 0.1% |
+| One epoch; 2 | B -60 | 28685 | 252 / 384 | 638 / 695 | 481 / 482 | 638 / 695 | 1.75; 2.20 | 3,029 | 0.0% |
+| One epoch; 2 | C 110 | 94298* | 236 / 359 | 662 / 1,185 | 480 / 481 | 653 / 1,185 | 1.51; 1.53 | 2,885 | 0.0% |
+| One epoch; 3 | A -60 | 82071 | 247 / 411 | 735 / 753 | 612 / 612 | 728 / 753 | 1.74; 2.15 | 3,092 | 0.1% |
+| One epoch; 3 | B 110 | 21112 | 238 / 389 | 859 / 860 | 442 / 479 | 859 / 860 | 1.61; 1.96 | 2,977 | 0.1% |
+| One epoch; 3 | C 30 | 49210 | 243 / 362 | 544 / 550 | 408 / 409 | 540 / 550 | 1.78; 2.40 | 2,904 | 0.2% |
+| Spread; 1 | A 110 | 39236 | 159 / 220 | 567 / 713 | 360 / 373 | 551 / 713 | 1.91; 1.92 | 2,133 | 0.7% |
+| Spread; 1 | B 30 | 37183 | 155 / 307 | 378 / 509 | 319 / 325 | 374 / 509 | 1.79; 1.72 | 2,111 | 0.0% |
+| Spread; 1 | C -60 | 92983* | 156 / 221 | 279 / 1,192 | 245 / 245 | 255 / 1,192 | 1.81; 1.77 | 2,132 | 0.0% |
+| Spread; 2 | A 30 | 17212 | 153 / 214 | 410 / 494 | 329 / 330 | 403 / 494 | 1.87; 1.75 | 2,129 | 0.1% |
+| Spread; 2 | B -60 | 53756* | 158 / 234 | 367 / 1,383 | 383 / 383 | 383 / 1,383 | 1.91; 2.02 | 2,125 | 0.0% |
+| Spread; 2 | C 110 | 79557 | 151 / 203 | 467 / 478 | 212 / 334 | 456 / 478 | 1.87; 1.85 | 2,128 | 0.1% |
+| Spread; 3 | A -60 | 58788 | 157 / 223 | 384 / 488 | 334 / 334 | 379 / 488 | 1.90; 2.20 | 2,083 | 0.1% |
+| Spread; 3 | B 110 | 8774 | 155 / 210 | 388 / 455 | 323 / 325 | 358 / 455 | 1.87; 2.18 | 2,092 | 0.1% |
+| Spread; 3 | C 30 | 29225 | 162 / 312 | 295 / 321 | 227 / 227 | 287 / 321 | 2.03; 2.56 | 2,133 | 0.2% |
+
+- **Spread epochs met both limits in 4 runs of 9,** against 7 before. The p99.9 was within 430 ms in seven, and the worst within 500 in five. The medians are 379 and 494 ms, against 370 and 407. Whether the code, the new relays or chance made the worst slot later is not known.
+- **One epoch missed in 7 of 9.** Its medians are 657 and 753 ms.
+- **Processor time is missed:** 0.85 of the release's for stores and 0.93 for packagers, or 0.74 and 0.95 with one epoch. Memory is 0.34, and met.
+- The machine's cores waited 13, 30 and 2 s for their host in the release's turns, and 8, 3 and 5 s in the new build's, which are three times as long. So the release's first four runs are unfair to it. Against its last two alone, the ratios are 0.89 and 0.94.
+- The three runs with a gap are the three new ones with a slot of over 1.15 s, and the run with two gaps had two such seconds. That fits a drop-out at a remaining site, as above. The logs were not kept, so it is still **not traced**.
