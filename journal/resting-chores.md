@@ -36,7 +36,7 @@ Two clusters ran side by side on 32 cores, each with 1,000 small channels, sprea
 | After; the second | 0, 0, 0 | 0.1, 0.1, 7.7 |
 | After, with the change below; the first | 212, 225, 0 | 0.0, 0.1, 5.4 |
 
-The older build met more stolen time, so only its first runs compare fairly. The second cluster did better with either build. **So the target is met in three runs of six, and has no margin.**
+The older build met more stolen time, so only its first runs compare fairly. The second cluster did better with either build. **So the target is met in four runs of six, and has no margin.**
 
 ## What failed
 
